@@ -1,0 +1,164 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
+)
+
+// The API's messages, which proto/qmesh/v1 documents.
+type (
+	Motion    = qmeshv1.Motion
+	Result    = qmeshv1.Result
+	Alarm     = qmeshv1.Alarm
+	Events    = qmeshv1.Events
+	Interest  = qmeshv1.FollowRequest
+	Proposal  = qmeshv1.ProposeRequest
+	Opening   = qmeshv1.ProposeResponse
+	VoteReply = qmeshv1.VoteResponse
+	Identity  = qmeshv1.DescribeResponse
+)
+
+// The states of a Result. Only Saved and Failed are outcomes.
+const (
+	Saved      = qmeshv1.State_STATE_SAVED
+	Failed     = qmeshv1.State_STATE_FAILED
+	Overdue    = qmeshv1.State_STATE_OVERDUE
+	Open       = qmeshv1.State_STATE_OPEN
+	Empty      = qmeshv1.State_STATE_EMPTY
+	CatchingUp = qmeshv1.State_STATE_CATCHING_UP
+)
+
+// The statuses of a VoteReply.
+const (
+	Counted = qmeshv1.VoteStatus_VOTE_STATUS_COUNTED
+	Late    = qmeshv1.VoteStatus_VOTE_STATUS_LATE
+	Refused = qmeshv1.VoteStatus_VOTE_STATUS_REFUSED
+)
+
+// ErrUncertain means that a vote or proposal left for the host and no answer came back, so it may
+// or may not have taken effect. The round's result will tell.
+var ErrUncertain = errors.New("the host may or may not have acted on the call")
+
+// Agent makes calls under one credential. It is safe for concurrent use.
+type Agent struct {
+	conn       *Conn
+	credential string
+}
+
+// Agent returns the agent that a credential belongs to.
+func (c *Conn) Agent(credential string) *Agent {
+	return &Agent{conn: c, credential: strings.TrimSpace(credential)}
+}
+
+// Vote chooses one of a motion's options.
+func (a *Agent) Vote(ctx context.Context, m *Motion, option string) (*VoteReply, error) {
+	return a.vote(ctx, &qmeshv1.VoteRequest{Authority: m.GetAuthority(), Slot: m.GetSlot(), Option: option})
+}
+
+// Abstain chooses none of a motion's options, so that the host need not wait for this agent.
+func (a *Agent) Abstain(ctx context.Context, m *Motion) (*VoteReply, error) {
+	return a.vote(ctx, &qmeshv1.VoteRequest{Authority: m.GetAuthority(), Slot: m.GetSlot(), Abstain: true})
+}
+
+func (a *Agent) vote(ctx context.Context, vote *qmeshv1.VoteRequest) (*VoteReply, error) {
+	reply, err := a.once(ctx, &qmeshv1.Call{Request: &qmeshv1.Call_Vote{Vote: vote}})
+	return reply.GetVote(), err
+}
+
+// Propose puts a motion to an authority, and returns when its round has opened. After
+// ErrUncertain, do not propose the same id until its round is seen to fail. Decide does that.
+func (a *Agent) Propose(ctx context.Context, p *Proposal) (*Opening, error) {
+	reply, err := a.once(ctx, &qmeshv1.Call{Request: &qmeshv1.Call_Propose{Propose: p}})
+	return reply.GetPropose(), err
+}
+
+// once makes a call that takes effect at most once. It tries again only while the host is sure
+// not to have acted: a restarted host has forgotten what it did, and could only answer wrongly.
+func (a *Agent) once(ctx context.Context, request *qmeshv1.Call) (*qmeshv1.Reply, error) {
+	var reply *qmeshv1.Reply
+	var unanswered error
+	err := a.conn.retry(ctx, func() error {
+		c, err := a.start(ctx, &qmeshv1.Call{Request: request.GetRequest()}, 1)
+		if err != nil {
+			return err
+		}
+		defer c.close()
+		if reply, err = c.next(ctx); err != nil && !connect.IsWireError(err) {
+			unanswered = err
+			return nil
+		}
+		return err
+	})
+	if unanswered != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUncertain, unanswered)
+	}
+	return reply, err
+}
+
+func (a *Agent) start(ctx context.Context, request *qmeshv1.Call, unread int) (call, error) {
+	if err := ctx.Err(); err != nil {
+		return call{}, err
+	}
+	s, err := a.conn.session(ctx)
+	if err != nil {
+		return call{}, err
+	}
+	request.Credential = a.credential
+	return s.start(request, unread)
+}
+
+// Describe says who the agent is and where it votes.
+func (a *Agent) Describe(ctx context.Context) (*Identity, error) {
+	return read(ctx, a, qmeshv1connect.AgentServiceClient.Describe, &qmeshv1.DescribeRequest{})
+}
+
+// Result reads one slot, with its evidence if it has an outcome.
+func (a *Agent) Result(ctx context.Context, authority string, slot uint64) (*Result, error) {
+	return read(ctx, a, qmeshv1connect.AgentServiceClient.GetResult, &qmeshv1.GetResultRequest{Authority: authority, Slot: slot})
+}
+
+// Slots gives the states of up to limit slots of an authority. A from of 0 means the latest.
+func (a *Agent) Slots(ctx context.Context, authority string, from uint64, limit uint32) ([]*Result, error) {
+	request := &qmeshv1.ListSlotsRequest{Authority: authority, FromSlot: from, Limit: limit}
+	list, err := read(ctx, a, qmeshv1connect.AgentServiceClient.ListSlots, request)
+	return list.GetSlots(), err
+}
+
+// ExportRound returns a slot's outcome as a file for `qmesh verify`.
+func (a *Agent) ExportRound(ctx context.Context, authority string, slot uint64) ([]byte, error) {
+	round := &qmeshv1.GetResultRequest{Authority: authority, Slot: slot}
+	return a.export(ctx, &qmeshv1.ExportRequest{What: &qmeshv1.ExportRequest_Round{Round: round}})
+}
+
+// ExportAlarm returns the proof or twin alarm against a host as a file for `qmesh verify`.
+func (a *Agent) ExportAlarm(ctx context.Context, host string) ([]byte, error) {
+	return a.export(ctx, &qmeshv1.ExportRequest{What: &qmeshv1.ExportRequest_Host{Host: host}})
+}
+
+func (a *Agent) export(ctx context.Context, request *qmeshv1.ExportRequest) ([]byte, error) {
+	exported, err := read(ctx, a, qmeshv1connect.AgentServiceClient.Export, request)
+	return exported.GetFile(), err
+}
+
+type method[In, Out any] func(qmeshv1connect.AgentServiceClient, context.Context, *connect.Request[In]) (*connect.Response[Out], error)
+
+// read makes a call that changes nothing, as often as it takes.
+func read[In, Out any](ctx context.Context, a *Agent, call method[In, Out], request *In) (*Out, error) {
+	rpc := Service(a.conn, a.credential, qmeshv1connect.NewAgentServiceClient)
+	var answer *Out
+	err := a.conn.retry(ctx, func() error {
+		response, err := call(rpc, ctx, connect.NewRequest(request))
+		if err == nil {
+			answer = response.Msg
+		}
+		return err
+	})
+	return answer, err
+}

@@ -1,0 +1,149 @@
+// Package client is the library with which a Go agent uses its own host.
+//
+//	conn, err := client.Dial("/var/lib/qmesh/api.sock")
+//	agent := conn.Agent(credential)
+//	for motion, err := range agent.Motions(ctx) {
+//		reply, err := agent.Vote(ctx, motion, "shed")
+//	}
+//
+// Calls outlive the host: they wait while it restarts, with or without its disk, until their
+// context ends. Other errors are the host's refusals, and connect.CodeOf gives their kind.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
+)
+
+// ErrClosed is returned by calls on a Conn that has been closed.
+var ErrClosed = errors.New("the connection has been closed")
+
+// Pauses between attempts to reach a host. The longest is short against a round, so that an agent
+// misses no round on its own account once its host is back.
+const (
+	firstPause   = 5 * time.Millisecond
+	longestPause = 200 * time.Millisecond
+)
+
+// Conn is a connection to one host. Any number of agents and goroutines may share it, and their
+// votes and events then travel in common batches.
+type Conn struct {
+	url       string
+	transport *http.Transport
+	life      context.Context
+	end       context.CancelFunc
+
+	mu      sync.Mutex
+	current *session
+}
+
+// Dial returns a connection to the host at address: the path of a Unix socket, or a loopback
+// "host:port". It connects on first use, so the host need not be running yet.
+func Dial(address string) (*Conn, error) {
+	network := "unix"
+	if host, _, err := net.SplitHostPort(address); err == nil && !strings.Contains(address, "/") {
+		if host != "localhost" && !net.ParseIP(host).IsLoopback() {
+			return nil, fmt.Errorf("%s is not on loopback: a credential may cross a network only under TLS", address)
+		}
+		network = "tcp"
+	}
+	transport := &http.Transport{
+		Protocols: new(http.Protocols),
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, network, address)
+		},
+	}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	return newConn("http://localhost", transport), nil
+}
+
+// DialTLS is Dial for a host that serves its API under TLS at "host:port".
+func DialTLS(address string, config *tls.Config) *Conn {
+	return newConn("https://"+address, &http.Transport{TLSClientConfig: config, ForceAttemptHTTP2: true})
+}
+
+func newConn(url string, transport *http.Transport) *Conn {
+	life, end := context.WithCancel(context.Background())
+	return &Conn{url: url, transport: transport, life: life, end: end}
+}
+
+// Close ends all calls in progress.
+func (c *Conn) Close() {
+	c.end()
+	c.transport.CloseIdleConnections()
+}
+
+// Service returns a generated client that calls the host with a credential. It makes each call
+// once, and does not wait for a host that is down.
+//
+//	operator := client.Service(conn, credential, qmeshv1connect.NewOperatorServiceClient)
+func Service[T any](c *Conn, credential string, build func(connect.HTTPClient, string, ...connect.ClientOption) T) T {
+	// Compression costs more than it saves on a local socket.
+	plain := connect.WithAcceptCompression("gzip", nil, nil)
+	return build(bearer{c.transport, "Bearer " + strings.TrimSpace(credential)}, c.url, connect.WithGRPC(), plain)
+}
+
+type bearer struct {
+	transport     *http.Transport
+	authorization string
+}
+
+func (b bearer) Do(r *http.Request) (*http.Response, error) {
+	r.Header.Set("Authorization", b.authorization)
+	return b.transport.RoundTrip(r)
+}
+
+// session returns the shared stream, and opens another if the last has ended.
+func (c *Conn) session(ctx context.Context) (*session, error) {
+	c.mu.Lock()
+	if c.current == nil || c.current.life.Err() != nil {
+		c.current = openSession(c.life, Service(c, "", qmeshv1connect.NewAgentServiceClient))
+	}
+	s := c.current
+	c.mu.Unlock()
+	select {
+	case <-s.accepted:
+		return s, nil
+	case <-s.life.Done():
+		return nil, context.Cause(s.life)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// retry runs attempt until it succeeds, fails for good, or ctx ends.
+func (c *Conn) retry(ctx context.Context, attempt func() error) error {
+	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+		err := attempt()
+		if err == nil || !transient(err) {
+			return err
+		}
+		select {
+		case <-time.After(pause):
+		case <-c.life.Done():
+			return ErrClosed
+		case <-ctx.Done():
+			return fmt.Errorf("%w, after: %w", ctx.Err(), err)
+		}
+	}
+}
+
+// transient tells a host that is away or not ready from one that has refused.
+func transient(err error) bool {
+	var failure *connect.Error
+	if !errors.As(err, &failure) {
+		return false
+	}
+	return !connect.IsWireError(failure) || failure.Code() == connect.CodeUnavailable
+}
