@@ -1,0 +1,137 @@
+package keys
+
+import (
+	"crypto/ecdh"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"sync"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	blst "github.com/supranational/blst/bindings/go"
+)
+
+// Standard is the suite of real networks. Its Ed25519 rule is the cofactored
+// equation, under which single and batch checks always agree, with small-order
+// keys and all non-canonical encodings refused.
+var Standard Suite = &standard{}
+
+// ErrWeakKey marks a key under which others than its holder could sign.
+var ErrWeakKey = errors.New("weak or malformed key")
+
+// maxCachedKeys bounds each cache of decoded keys. A full cache starts again.
+const maxCachedKeys = 1 << 13
+
+type standard struct {
+	hosts cache[Public, *ed25519.ExpandedPublicKey]
+	seats cache[SeatKey, *blst.P2Affine]
+}
+
+type cache[K comparable, V any] struct {
+	mu     sync.Mutex
+	values map[K]V
+}
+
+func (c *cache[K, V]) get(key K, build func(K) V) V {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	value, ok := c.values[key]
+	if !ok {
+		if c.values == nil || len(c.values) >= maxCachedKeys {
+			c.values = map[K]V{}
+		}
+		value = build(key)
+		c.values[key] = value
+	}
+	return value
+}
+
+// expand returns nil for bytes that are not a key.
+func expand(key Public) *ed25519.ExpandedPublicKey {
+	expanded, err := ed25519.NewExpandedPublicKey(key[:])
+	if err != nil {
+		return nil
+	}
+	return expanded
+}
+
+func (s *standard) Verify(key Public, digest Hash, sig Signature) bool {
+	expanded := s.hosts.get(key, expand)
+	return expanded != nil && ed25519.VerifyExpanded(expanded, digest[:], sig[:])
+}
+
+func (s *standard) VerifyBatch(batch []Signed) []bool {
+	if len(batch) == 1 {
+		return []bool{s.Verify(batch[0].Key, batch[0].Digest, batch[0].Signature)}
+	}
+	verifier := ed25519.NewBatchVerifierWithCapacity(len(batch))
+	for i := range batch {
+		entry := &batch[i]
+		if expanded := s.hosts.get(entry.Key, expand); expanded != nil {
+			verifier.AddExpanded(expanded, entry.Digest[:], entry.Signature[:])
+		} else {
+			verifier.Add(entry.Key[:], entry.Digest[:], entry.Signature[:])
+		}
+	}
+	_, verdicts := verifier.Verify(rand.Reader)
+	return verdicts
+}
+
+// Validate refuses a key that is not a canonical point of prime order.
+func (p Public) Validate() error {
+	compressed := curve.CompressedEdwardsY(p)
+	point, err := new(curve.EdwardsPoint).SetCompressedY(&compressed)
+	if err != nil || !compressed.IsCanonicalVartime() || point.IsSmallOrder() || !point.IsTorsionFree() {
+		return ErrWeakKey
+	}
+	return nil
+}
+
+// Derive returns an independent secret for each label.
+func (s Seed) Derive(label string) Seed {
+	mac := hmac.New(sha256.New, s[:])
+	mac.Write([]byte(label))
+	return Seed(mac.Sum(nil))
+}
+
+// Ed25519 returns the private key that Standard derives from the seed, in the
+// layout of crypto/ed25519. Links use it for TLS.
+func (s Seed) Ed25519() []byte {
+	derived := s.Derive("sign")
+	return ed25519.NewKeyFromSeed(derived[:])
+}
+
+type signer struct {
+	seed    Seed
+	private ed25519.PrivateKey
+	seal    *ecdh.PrivateKey
+	seats   cache[int, *blst.SecretKey]
+}
+
+func (*standard) NewSigner(seed Seed) Signer {
+	derived := seed.Derive("seal")
+	seal, err := ecdh.X25519().NewPrivateKey(derived[:])
+	if err != nil {
+		panic(err) // Any 32 bytes are an X25519 key.
+	}
+	return &signer{seed: seed, private: seed.Ed25519(), seal: seal}
+}
+
+func (s *signer) Public() Public   { return Public(s.private[ed25519.SeedSize:]) }
+func (s *signer) SealKey() SealKey { return SealKey(s.seal.PublicKey().Bytes()) }
+
+func (s *signer) Sign(digest Hash) Signature { return Signature(ed25519.Sign(s.private, digest[:])) }
+
+func (s *signer) Shared(peer SealKey) (Hash, error) {
+	public, err := ecdh.X25519().NewPublicKey(peer[:])
+	if err != nil {
+		return Hash{}, err
+	}
+	secret, err := s.seal.ECDH(public)
+	if err != nil {
+		return Hash{}, err
+	}
+	return Sum(secret), nil
+}

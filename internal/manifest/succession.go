@@ -1,0 +1,82 @@
+package manifest
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Next returns a copy of the manifest to edit into its successor. Call SetTerms when done.
+func (m *Manifest) Next(issued time.Time, note string) *Draft {
+	draft, err := Decode(m.file)
+	if err != nil {
+		panic(err) // The file was decoded once already.
+	}
+	draft.Network, draft.Number, draft.Previous = m.network, m.Number+1, m.Hash
+	draft.Issued, draft.Note, draft.Signatures = issued, note, nil
+	return draft
+}
+
+// SetTerms begins a new term for each authority that is new or differs from the last manifest's.
+func (b *Body) SetTerms(last *Manifest) {
+	for id := range b.Authorities {
+		b.Authorities[id].Term = b.term(AuthorityID(id), &last.Body)
+	}
+}
+
+func (b *Body) term(id AuthorityID, last *Body) uint64 {
+	if int(id) >= len(last.Authorities) {
+		return b.Number
+	}
+	now, was := &b.Authorities[id], &last.Authorities[id]
+	if !slices.Equal(now.Openers, was.Openers) || !slices.Equal(now.Voters, was.Voters) ||
+		now.Deadline != was.Deadline || now.WinPermille != was.WinPermille || now.Retired != was.Retired {
+		return b.Number
+	}
+	hosts := slices.Clone(now.Openers)
+	for _, agent := range now.Voters {
+		if b.Agents[agent].Host != last.Agents[agent].Host {
+			return b.Number
+		}
+		hosts = append(hosts, b.Agents[agent].Host)
+	}
+	for _, host := range hosts {
+		now, was := &b.Hosts[host], &last.Hosts[host]
+		if now.Key != was.Key || len(now.Seats) < len(was.Seats) || !slices.Equal(now.Seats[:len(was.Seats)], was.Seats) {
+			return b.Number
+		}
+	}
+	return was.Term
+}
+
+// follows checks that identifiers and slot numbers keep their meaning from the last manifest.
+func (b *Body) follows(last *Manifest) error {
+	if b.Network != last.network || b.Previous != last.Hash {
+		return fmt.Errorf("it does not follow manifest %d of network %v", last.Number, last.network)
+	}
+	if len(b.Hosts) < len(last.Hosts) || len(b.Agents) < len(last.Agents) || len(b.Authorities) < len(last.Authorities) {
+		return errors.New("hosts, agents and authorities may be retired, but not deleted")
+	}
+	for id, was := range last.Hosts {
+		if b.Hosts[id].Name != was.Name {
+			return fmt.Errorf("host %q may not be renamed", was.Name)
+		}
+	}
+	for id, was := range last.Agents {
+		if b.Agents[id].Name != was.Name {
+			return fmt.Errorf("agent %q may not be renamed", was.Name)
+		}
+	}
+	for id, was := range last.Authorities {
+		if now := b.Authorities[id]; now.Name != was.Name || now.Period != was.Period || now.Offset != was.Offset {
+			return fmt.Errorf("authority %q: its name, period and offset are fixed; retire it and add another", was.Name)
+		}
+	}
+	for id, now := range b.Authorities {
+		if want := b.term(AuthorityID(id), &last.Body); now.Term != want {
+			return fmt.Errorf("authority %q: its term must be %d, not %d", now.Name, want, now.Term)
+		}
+	}
+	return nil
+}
