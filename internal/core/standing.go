@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/keys"
+	"github.com/quarantine-mesh/qmesh/internal/manifest"
 )
 
 // ProofKind names an offence. The numbers are part of the wire format.
@@ -20,7 +21,25 @@ const (
 	ProofBrokenLog
 	ProofFalsifiedLog
 	ProofFalseVouch
+	ProofEarlyVote
 )
+
+// MaxEvidence is the size of the largest evidence that can be true.
+const MaxEvidence = 16 << 10
+
+// Finding is what a true proof shows.
+type Finding struct {
+	Host HostID
+	// Key is the convicted key. The host may have been given another since.
+	Key keys.Public
+	// Offence says what the host did, as a clause without its subject: "signed two ballots in slot 7".
+	Offence string
+}
+
+// ProofCheck judges one kind of evidence. An error that wraps manifest.ErrCannotJudge
+// blames nobody; any other says that the proof is false. Hosts stake their own standing
+// on a verdict, so later manifests must never change it. It may run beside the loop.
+type ProofCheck func(chain *manifest.Chain, evidence []byte) (Finding, error)
 
 // Proof is evidence of an offence, in the format of the package that checks its kind.
 type Proof struct {
@@ -56,6 +75,12 @@ type Presence interface {
 	// Observe takes note of a statement whose signature the caller has checked. It
 	// returns false if the statement comes from an incarnation that is shut out.
 	Observe(statement *Statement) bool
+	// Heard is Observe for a statement that its signer has just sent over its own
+	// link, which shows that the incarnation is still running.
+	Heard(statement *Statement) bool
+	// MayVote reports whether this incarnation may give a ballot, an endorsement or
+	// a commitment in a slot that begins at the given time. Giving one otherwise convicts.
+	MayVote(slotStart time.Time) bool
 	// Newest returns a host's newest known incarnation.
 	Newest(host HostID) (Incarnation, bool)
 }
