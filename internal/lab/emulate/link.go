@@ -47,7 +47,7 @@ type Peer struct {
 type Links struct {
 	self  int
 	links map[int]*link // fixed after NewLinks
-	sent  atomic.Int64
+	sent  *atomic.Int64
 }
 
 // link is shared by all connections to one neighbour, so that they share its rate.
@@ -61,9 +61,9 @@ type link struct {
 	conns     map[*conn]struct{}
 }
 
-// NewLinks returns the links of the host self.
-func NewLinks(self int, peers []Peer) *Links {
-	l := &Links{self: self, links: make(map[int]*link, len(peers))}
+// NewLinks returns the links of the host self, which add the bytes written to them to sent.
+func NewLinks(self int, peers []Peer, sent *atomic.Int64) *Links {
+	l := &Links{self: self, sent: sent, links: make(map[int]*link, len(peers))}
 	for _, p := range peers {
 		l.links[p.Host] = &link{remote: p.Remote, conns: map[*conn]struct{}{}}
 	}
@@ -98,9 +98,6 @@ func (l *Links) Reset(peer int) {
 		c.reset()
 	}
 }
-
-// Sent returns how many bytes the host has written to all its links.
-func (l *Links) Sent() int64 { return l.sent.Load() }
 
 // Dial connects to a neighbour's emulated listener.
 func (l *Links) Dial(ctx context.Context, peer int, address string) (net.Conn, error) {

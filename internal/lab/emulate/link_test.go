@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -27,8 +28,8 @@ func must[T any](v T, err error) T {
 
 func connect(t testing.TB, shape Shape, remote bool) pair {
 	p := pair{
-		nearLinks: NewLinks(0, []Peer{{Host: 1, Shape: shape, Remote: remote}}),
-		farLinks:  NewLinks(1, []Peer{{Host: 0, Shape: shape, Remote: remote}}),
+		nearLinks: NewLinks(0, []Peer{{Host: 1, Shape: shape, Remote: remote}}, new(atomic.Int64)),
+		farLinks:  NewLinks(1, []Peer{{Host: 0, Shape: shape, Remote: remote}}, new(atomic.Int64)),
 	}
 	listener := must(p.farLinks.Listen("127.0.0.1:0"))
 	p.near = must(p.nearLinks.Dial(t.Context(), 1, listener.Addr().String()))
@@ -75,7 +76,7 @@ func TestJitterKeepsOrder(t *testing.T) {
 
 func TestASlowLinkStallsItsWriter(t *testing.T) {
 	p := connect(t, Shape{BitsPerSecond: 8_000_000}, false)
-	before, start := p.nearLinks.Sent(), time.Now()
+	before, start := p.nearLinks.sent.Load(), time.Now()
 	for range 20 {
 		must(p.near.Write(bytes.Repeat([]byte{7}, 10_000)))
 	}
@@ -86,7 +87,7 @@ func TestASlowLinkStallsItsWriter(t *testing.T) {
 	if took := time.Since(start); took < 199*time.Millisecond {
 		t.Errorf("200 kB crossed a 1 MB/s link in %v", took)
 	}
-	if sent := p.nearLinks.Sent() - before; sent != 200_000 {
+	if sent := p.nearLinks.sent.Load() - before; sent != 200_000 {
 		t.Errorf("counted %d bytes", sent)
 	}
 }
