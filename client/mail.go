@@ -1,0 +1,283 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/quarantine-mesh/qmesh/internal/pace"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
+)
+
+const (
+	// longestLinger is how long a busy agent's sends and confirms wait to share one write.
+	longestLinger = 40 * time.Millisecond
+	// closeWait is how long Close gives the host to take the last confirms.
+	closeWait = 2 * time.Second
+)
+
+// MailOptions says what an agent wants from its mail. The zero value only sends, and hears nothing back.
+type MailOptions struct {
+	// Receive makes this Mail the agent's receiver. An agent has one: an earlier one is ended.
+	Receive bool
+	// Cursor is what Mail.Cursor returned before the agent last stopped. With it, no message
+	// comes twice even if the host has lost its disk meanwhile.
+	Cursor []byte
+	// OnReceipt is called, one call at a time, as messages change state. Each message gets exactly
+	// one final receipt, unless the Mail ends first. It may call Send, and must not block for long.
+	OnReceipt func(Receipt)
+}
+
+// Mail is an agent's messaging session. It numbers messages, keeps each until it is consumed or
+// undeliverable, and sends them again when the host restarts, with or without its disk. Its
+// methods may be called from any goroutine.
+type Mail struct {
+	conn    *Conn
+	rpc     qmeshv1connect.MailServiceClient
+	options MailOptions
+	life    context.Context
+	end     context.CancelCauseFunc
+	closing chan struct{}
+	close   func()
+	stopped sync.WaitGroup
+	arrived chan struct{}
+
+	// reporting keeps calls of OnReceipt in order. It is taken before mu.
+	reporting sync.Mutex
+
+	mu       sync.Mutex
+	out      outbox
+	in       inbox
+	write    *time.Timer
+	writeDue time.Time // zero while write is not running
+	rested   time.Time // before this, new work waits for company
+	expire   *time.Timer
+	// expireDue is zero while expire is not running.
+	expireDue time.Time
+}
+
+type exchangeStream = connect.BidiStreamForClient[qmeshv1.ExchangeRequest, qmeshv1.ExchangeResponse]
+
+// Mail starts a messaging session, which lasts until Close. The host need not be running yet.
+func (a *Agent) Mail(options MailOptions) (*Mail, error) {
+	in, err := newInbox(options.Cursor)
+	if err != nil {
+		return nil, err
+	}
+	var session [8]byte
+	_, _ = rand.Read(session[:]) // never fails
+	m := &Mail{
+		conn:    a.conn,
+		rpc:     Service(a.conn, a.credential, qmeshv1connect.NewMailServiceClient),
+		options: options,
+		closing: make(chan struct{}),
+		arrived: make(chan struct{}, 1),
+		out:     outbox{session: binary.BigEndian.Uint64(session[:]) | 1, streams: map[string]*outStream{}},
+		in:      in,
+		rested:  time.Now(),
+		write:   time.NewTimer(time.Hour),
+		expire:  time.NewTimer(time.Hour),
+	}
+	m.close = sync.OnceFunc(func() { close(m.closing) })
+	m.life, m.end = context.WithCancelCause(a.conn.life)
+	m.stopped.Go(m.stayConnected)
+	m.stopped.Go(m.watchExpiry)
+	return m, nil
+}
+
+// Session returns the number under which receivers see this Mail's messages.
+func (m *Mail) Session() uint64 { return m.out.session }
+
+// Done is closed when the Mail has ended: by Close, by a refused credential, or by a newer receiver.
+func (m *Mail) Done() <-chan struct{} { return m.life.Done() }
+
+// Err returns why the Mail has ended, or nil.
+func (m *Mail) Err() error {
+	err := context.Cause(m.life)
+	if errors.Is(err, context.Canceled) {
+		return ErrClosed
+	}
+	return err
+}
+
+// Flush writes waiting sends and confirms now. It is never needed: they wait for 40 ms at most,
+// and only when the agent is busy.
+func (m *Mail) Flush() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.writeBy(time.Now())
+}
+
+// Close hands the last sends and confirms to the host, if it can be reached, and ends the Mail.
+// Messages that are queued stay on their way, though nobody gets their receipts.
+func (m *Mail) Close() {
+	m.close()
+	giveUp := time.AfterFunc(closeWait, func() { m.end(ErrClosed) })
+	defer giveUp.Stop()
+	m.stopped.Wait()
+}
+
+// writeBy makes sure that the next write starts no later than due. The caller holds mu.
+func (m *Mail) writeBy(due time.Time) {
+	if m.writeDue.IsZero() || due.Before(m.writeDue) {
+		m.writeDue = due
+		m.write.Reset(time.Until(due))
+	}
+}
+
+func (m *Mail) stayConnected() {
+	m.end(m.conn.retry(m.life, func() error {
+		err := m.exchange()
+		select {
+		case <-m.closing:
+			return ErrClosed
+		default:
+			return err
+		}
+	}))
+}
+
+// exchange runs one stream to the host until it breaks.
+func (m *Mail) exchange() error {
+	ctx, cancel := context.WithCancel(m.life)
+	stream := m.rpc.Exchange(ctx)
+	var writer sync.WaitGroup
+	defer func() {
+		cancel()
+		writer.Wait()
+		_ = stream.CloseResponse()
+	}()
+	m.mu.Lock()
+	hello := &qmeshv1.ExchangeRequest{Receive: m.options.Receive, Confirm: m.in.cursor()}
+	m.mu.Unlock()
+	_ = stream.Send(hello) // Receive reports the cause of a failure.
+
+	for listening := false; ; listening = true {
+		update, err := stream.Receive()
+		if err != nil {
+			if !listening {
+				_ = stream.CloseRequest()
+			}
+			if connect.IsWireError(err) {
+				return err
+			}
+			return connect.NewError(connect.CodeUnavailable, err)
+		}
+		if !listening {
+			// Waiting for the host's answer keeps "never arrived" true of what is sent while it is down.
+			m.mu.Lock()
+			m.out.rewind()
+			m.writeBy(time.Now())
+			m.mu.Unlock()
+			writer.Go(func() { m.writeAll(ctx, stream) })
+		}
+		m.update(func() {
+			m.out.apply(update.GetReceipts(), time.Now())
+			if !m.out.retryAt.IsZero() {
+				m.writeBy(m.out.retryAt)
+			}
+			if m.in.accept(update) {
+				signal(m.arrived)
+			}
+		})
+	}
+}
+
+func (m *Mail) writeAll(ctx context.Context, stream *exchangeStream) {
+	defer func() { _ = stream.CloseRequest() }()
+	for closing := false; !closing; {
+		select {
+		case <-m.write.C:
+		case <-m.closing:
+			closing = true
+		case <-ctx.Done():
+			return
+		}
+		for more := true; more; {
+			var request *qmeshv1.ExchangeRequest
+			request, more = m.nextRequest()
+			if request != nil && stream.Send(request) != nil {
+				return
+			}
+		}
+	}
+}
+
+// nextRequest returns what is due, or nil, and whether more is due than one request can hold.
+func (m *Mail) nextRequest() (*qmeshv1.ExchangeRequest, bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now := time.Now()
+	confirm, items := m.in.takeConfirms()
+	batches, more := m.out.takeBatches(now)
+	for _, batch := range batches {
+		items += len(batch.GetPayloads())
+	}
+	m.writeDue = time.Time{}
+	if !m.out.retryAt.IsZero() {
+		m.writeBy(m.out.retryAt)
+	}
+	if len(confirm) == 0 && len(batches) == 0 {
+		return nil, false
+	}
+	m.rested = now.Add(pace.Pause(items, longestLinger))
+	return &qmeshv1.ExchangeRequest{Confirm: confirm, Batches: batches}, more
+}
+
+// writeSoon schedules a write for new work. The caller holds mu.
+func (m *Mail) writeSoon() {
+	m.writeBy(m.rested)
+}
+
+// watchExpiry gives up on messages for a host that cannot: one that is down, or has forgotten them.
+func (m *Mail) watchExpiry() {
+	for {
+		select {
+		case <-m.expire.C:
+		case <-m.life.Done():
+			return
+		}
+		m.update(func() {
+			m.expireDue = time.Time{}
+			if next := m.out.expire(time.Now()); !next.IsZero() {
+				m.expireBy(next)
+			}
+		})
+	}
+}
+
+func (m *Mail) expireBy(due time.Time) {
+	if m.expireDue.IsZero() || due.Before(m.expireDue) {
+		m.expireDue = due
+		m.expire.Reset(time.Until(due))
+	}
+}
+
+// update makes a change under the lock, and then reports the receipts that it led to.
+func (m *Mail) update(change func()) {
+	m.reporting.Lock()
+	defer m.reporting.Unlock()
+	m.mu.Lock()
+	change()
+	receipts := m.out.receipts
+	m.out.receipts = receipts[:0] // Only update adds to them, so the space is free again by then.
+	m.mu.Unlock()
+	if m.options.OnReceipt != nil {
+		for _, r := range receipts {
+			m.options.OnReceipt(r)
+		}
+	}
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
