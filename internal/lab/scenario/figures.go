@@ -1,0 +1,35 @@
+package scenario
+
+import "strings"
+
+// Figures lists every number that result.json can hold, in the order in which reports show them.
+// It lives here so that a misspelt [expect] line is refused before the run, not after it.
+var Figures = expandFigures(`
+	hosts cores
+	rounds.due rounds.saved rounds.late rounds.failed rounds.unopened rounds.cut_off rounds.unresolved
+	rounds.saved_share rounds.owed_share rounds.wrong rounds.lost rounds.owed rounds.owed_missed
+	rounds.latency_ms.* rounds.close_latency_ms.* rounds.floor_ms.* rounds.learned_ms.*
+	rounds.takeover_ms.* rounds.rejoin_ms.* rounds.verified
+	twins.alarms twins.missed
+	messages.offered messages.acknowledged messages.delivered messages.undeliverable messages.refused
+	messages.lost messages.duplicated messages.reordered messages.altered messages.owed_missed
+	messages.delivered_share messages.latency_ms.* messages.logged_per_host
+	quarantine.honest quarantine.guilty quarantine.guilty_missed
+	quarantine.detect_ms.* quarantine.spread_ms.* quarantine.stranded
+	routing.busiest_before routing.busiest_after routing.pile_up routing.vs_shortest routing.recover_ms
+	cost.cpu_per_host cost.cpu_busiest_host cost.cpu_ms_per_round cost.bytes_per_round cost.lab_cpu
+	cost.rss_mib.* cost.disk_bytes_per_s.* cost.link_bytes_per_s.* cost.audit_cpu_share cost.audit_byte_share
+`)
+
+// expandFigures splits a list of keys, in which a distribution ends in "*".
+func expandFigures(list string) []string {
+	var keys []string
+	for key := range strings.FieldsSeq(list) {
+		if stem, ok := strings.CutSuffix(key, "*"); ok {
+			keys = append(keys, stem+"p50", stem+"p99", stem+"max")
+		} else {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
