@@ -39,6 +39,8 @@ type Env struct {
 
 	// Ports holds the receiver of each port's packets. A core sets its own.
 	Ports [NumPorts]func(Packet)
+	// ReceiveFrame takes each frame that a neighbour wrote, and may keep it. The relay sets it.
+	ReceiveFrame func(from HostID, frame []byte)
 	// CatchUp lists what this host must still learn before it votes or answers.
 	CatchUp CatchUp
 
@@ -46,6 +48,8 @@ type Env struct {
 	Started Signal
 	// Idle fires after each batch of events, before the relay flushes: the moment to send what was gathered.
 	Idle Signal
+	// Flush fires after Idle, for the relay to write its frames.
+	Flush Signal
 	// ManifestChanged fires when Chain has grown.
 	ManifestChanged Signal
 	// StandingChanged fires when a host has lost its vote, or may carry less or more than before.

@@ -31,11 +31,9 @@ func (s Seed) seat(seat int) *blst.SecretKey {
 	return blst.KeyGen(derived[:])
 }
 
-// Seat returns a seat's public key and the proof that the seed's holder has its private key.
-func (s Seed) Seat(seat int) (SeatKey, Share) {
-	private := s.seat(seat)
-	key := new(blst.P2Affine).From(private).Compress()
-	return SeatKey(key), Share(new(blst.P1Affine).Sign(private, key, possessionDomain).Compress())
+func (s *signer) Possession(seat int) Share {
+	key := s.SeatKey(seat)
+	return Share(new(blst.P1Affine).Sign(s.seats.get(seat, s.seed.seat), key[:], possessionDomain).Compress())
 }
 
 // Validate checks a seat's key and its proof of possession. Without it, a host

@@ -68,6 +68,8 @@ type Signer interface {
 	Public() Public
 	SealKey() SealKey
 	SeatKey(seat int) SeatKey
+	// Possession proves that the signer holds a seat's private key.
+	Possession(seat int) Share
 	// Sign is deterministic.
 	Sign(digest Hash) Signature
 	// SignShare returns the sum of the given seats' signatures, at the cost of one. It needs at least one seat.

@@ -1,0 +1,148 @@
+// Package config knows a host's folder: its settings, its key and its manifests.
+package config
+
+import (
+	"bytes"
+	_ "embed"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/quarantine-mesh/qmesh/internal/disk"
+	"github.com/quarantine-mesh/qmesh/internal/keys"
+	"github.com/quarantine-mesh/qmesh/internal/manifest"
+)
+
+// Example is a config file that explains every setting and changes none.
+//
+//go:embed config.toml
+var Example []byte
+
+// Config is what one host's operator may choose alone. config.toml explains each field.
+type Config struct {
+	Listen       string     `toml:"listen"`
+	API          string     `toml:"api"`
+	Console      string     `toml:"console"`
+	TLSCert      string     `toml:"tls_cert"`
+	TLSKey       string     `toml:"tls_key"`
+	LogBudgetMiB int64      `toml:"log_budget_mib"`
+	ReserveMiB   int64      `toml:"reserve_mib"`
+	LogLevel     slog.Level `toml:"log_level"`
+}
+
+// Folder is the path of a host's folder.
+type Folder string
+
+// Path returns the place of a file that is named relative to the folder, or absolutely.
+func (f Folder) Path(name string) string {
+	if filepath.IsAbs(name) {
+		return name
+	}
+	return filepath.Join(string(f), name)
+}
+
+// ConfigFile is where the settings are. A host without one has the defaults.
+func (f Folder) ConfigFile() string { return f.Path("config.toml") }
+
+// KeyFile holds the host's private keys.
+func (f Folder) KeyFile() string { return f.Path("host.key") }
+
+// NextKeyFile holds a key that waits for the manifest that names it.
+func (f Folder) NextKeyFile() string { return f.Path("next.key") }
+
+// Data is the folder of all that the host can get back from its peers.
+func (f Folder) Data() string { return f.Path("data") }
+
+// ManifestFile is where the manifest with the given number is kept.
+func (f Folder) ManifestFile(number uint64) string {
+	return f.Path(fmt.Sprintf("manifests/%06d.manifest", number))
+}
+
+// Config reads the folder's settings.
+func (f Folder) Config() (Config, error) {
+	c := Config{API: "unix:api.sock", LogBudgetMiB: 2048, ReserveMiB: 16}
+	data, err := os.ReadFile(f.ConfigFile())
+	if errors.Is(err, fs.ErrNotExist) {
+		return c, nil
+	} else if err != nil {
+		return c, err
+	}
+	err = toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff")))).DisallowUnknownFields().Decode(&c)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return c, fmt.Errorf("%s:%d: unknown setting %q", f.ConfigFile(), line, unknown.Errors[0].Key())
+	} else if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := bad.Position()
+		return c, fmt.Errorf("%s:%d: %w", f.ConfigFile(), line, err)
+	} else if err != nil {
+		return c, fmt.Errorf("%s: %w", f.ConfigFile(), err)
+	}
+	if c.LogBudgetMiB < 1 || c.ReserveMiB < 0 {
+		return c, fmt.Errorf("%s: log_budget_mib must be 1 or more, and reserve_mib 0 or more", f.ConfigFile())
+	}
+	return c, nil
+}
+
+// Chain reads and checks the folder's manifests.
+func (f Folder) Chain() (*manifest.Chain, error) {
+	var files [][]byte
+	for {
+		file, err := os.ReadFile(f.ManifestFile(uint64(len(files) + 1)))
+		if errors.Is(err, fs.ErrNotExist) && len(files) > 0 {
+			break
+		} else if err != nil {
+			return nil, fmt.Errorf("%s has no first manifest: %w", f, err)
+		}
+		files = append(files, file)
+	}
+	chain, err := manifest.NewChain(keys.Standard, files...)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", filepath.Dir(f.ManifestFile(1)), err)
+	}
+	return chain, nil
+}
+
+// SaveChain writes the manifests that the folder lacks.
+func (f Folder) SaveChain(chain *manifest.Chain) error {
+	if err := os.MkdirAll(filepath.Dir(f.ManifestFile(1)), 0o750); err != nil {
+		return err
+	}
+	for i, file := range chain.Files() {
+		path := f.ManifestFile(uint64(i + 1))
+		if _, err := os.Stat(path); err == nil {
+			continue
+		}
+		if err := disk.WriteNew(path, file, 0o640); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ErrNotEnrolled marks a folder whose key the newest manifest does not name, or has revoked.
+var ErrNotEnrolled = errors.New("this host's key is not in the newest manifest, or is retired or revoked there")
+
+// Identity returns the host that the folder's key belongs to. If the manifest
+// names the folder's next key instead, that one takes the old key's place.
+func (f Folder) Identity(m *manifest.Manifest) (manifest.HostID, keys.Secret, error) {
+	for _, path := range []string{f.KeyFile(), f.NextKeyFile()} {
+		secret, err := keys.LoadSecret(path)
+		if errors.Is(err, fs.ErrNotExist) && path == f.NextKeyFile() {
+			break
+		} else if err != nil {
+			return 0, keys.Secret{}, err
+		}
+		if id, ok := m.HostByKey(keys.Standard.NewSigner(secret.Signing).Public()); ok && m.Active(id) {
+			if path == f.NextKeyFile() {
+				err = errors.Join(os.Rename(path, f.KeyFile()), disk.SyncDir(string(f)))
+			}
+			return id, secret, err
+		}
+	}
+	return 0, keys.Secret{}, fmt.Errorf("%s, manifest %d: %w", f.KeyFile(), m.Number, ErrNotEnrolled)
+}

@@ -1,0 +1,25 @@
+// Package node puts a host's protocol cores together. The daemon and the
+// simulator each supply the world around it, in a core.Env.
+package node
+
+import (
+	"github.com/quarantine-mesh/qmesh/internal/core"
+)
+
+// Node is one incarnation of a host. Only its loop may touch it.
+type Node struct {
+	Env *core.Env
+}
+
+// New builds the cores on an Env that has its identity, Loop, Disk and Links.
+// They do nothing until Env.Started fires.
+func New(env *core.Env) *Node {
+	n := &Node{Env: env}
+	return n
+}
+
+// Settle ends a batch of events: the cores send what they gathered, and the relay writes it.
+func (n *Node) Settle() {
+	n.Env.Idle.Fire()
+	n.Env.Flush.Fire()
+}
