@@ -2,6 +2,7 @@ package tally
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/core"
 	"github.com/quarantine-mesh/qmesh/internal/keys"
@@ -111,6 +112,20 @@ func ReadBallot(r *wire.Reader) *Ballot {
 		b.FirstSeat, b.Sums = r.Below(manifest.MaxElectorate), readSums(r, manifest.MaxSeats)
 	})
 	return b
+}
+
+// VoteSlot returns the start of the slot that a ballot votes in, and false for any
+// other statement. Later manifests never change the answer.
+func VoteSlot(chain *manifest.Chain, s *core.Statement) (start time.Time, ok bool) {
+	slot, ok := SlotOf(s)
+	if !ok || s.Purpose != PurposeBallot || slot.Term > s.Manifest {
+		return time.Time{}, false
+	}
+	a, err := Of(chain, slot)
+	if err != nil {
+		return time.Time{}, false
+	}
+	return a.Start(), true
 }
 
 // OwnSeats reports whether the ballot makes one choice for each seat of its signer, and for no other.

@@ -10,7 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/wire"
 )
 
-// maxConflictBody is more than any motion, ballot or tally needs. It keeps proofs under 8 KiB.
+// maxConflictBody is more than any motion, ballot or tally needs. It keeps proofs small.
 const maxConflictBody = 3 << 10
 
 var conflictKinds = map[keys.Purpose]core.ProofKind{
@@ -36,41 +36,41 @@ func Conflict(a, b *core.Statement) (core.Proof, bool) {
 }
 
 // CheckConflictingBallots checks a proof that one incarnation signed two ballots in one slot.
-func CheckConflictingBallots(chain *manifest.Chain, evidence []byte) (culprit keys.Public, explanation string, err error) {
+func CheckConflictingBallots(chain *manifest.Chain, evidence []byte) (core.Finding, error) {
 	return checkConflict(chain, evidence, PurposeBallot, "ballots")
 }
 
 // CheckConflictingMotions checks a proof that one incarnation opened two rounds in one slot.
-func CheckConflictingMotions(chain *manifest.Chain, evidence []byte) (culprit keys.Public, explanation string, err error) {
+func CheckConflictingMotions(chain *manifest.Chain, evidence []byte) (core.Finding, error) {
 	return checkConflict(chain, evidence, PurposeMotion, "motions")
 }
 
 // CheckConflictingTallies checks a proof that one incarnation signed two tallies, or a tally and a failure, in one slot.
-func CheckConflictingTallies(chain *manifest.Chain, evidence []byte) (culprit keys.Public, explanation string, err error) {
+func CheckConflictingTallies(chain *manifest.Chain, evidence []byte) (core.Finding, error) {
 	return checkConflict(chain, evidence, PurposeTally, "tallies")
 }
 
-func checkConflict(chain *manifest.Chain, evidence []byte, purpose keys.Purpose, plural string) (keys.Public, string, error) {
+func checkConflict(chain *manifest.Chain, evidence []byte, purpose keys.Purpose, plural string) (core.Finding, error) {
 	r := wire.NewReader(evidence)
 	a, b := core.ReadStatement(r, purpose), core.ReadStatement(r, purpose)
 	if err := r.Finish(); err != nil {
-		return keys.Public{}, "", err
+		return core.Finding{}, err
 	}
 	if _, ok := Conflict(&a, &b); !ok {
-		return keys.Public{}, "", invalid("these are not different %s of one incarnation in one slot", plural)
+		return core.Finding{}, invalid("these are not different %s of one incarnation in one slot", plural)
 	}
 	culprit, where, err := accused(chain, &a)
 	if err != nil {
-		return keys.Public{}, "", err
+		return core.Finding{}, err
 	}
 	other, _, err := accused(chain, &b)
 	if err != nil {
-		return keys.Public{}, "", err
+		return core.Finding{}, err
 	}
 	if other != culprit {
-		return keys.Public{}, "", invalid("two keys signed the %s", plural)
+		return core.Finding{}, invalid("two keys signed the %s", plural)
 	}
-	return culprit, fmt.Sprintf("It signed two different %s %s, without a restart in between.", plural, where), nil
+	return core.Finding{Host: a.Host, Key: culprit, Offence: fmt.Sprintf("signed two different %s %s", plural, where)}, nil
 }
 
 // accused verifies a statement, and says in words which slot it is about. The
@@ -97,25 +97,25 @@ func Forgery(s *core.Statement) core.Proof {
 
 // CheckForgedVote checks a proof that a host signed a ballot for seats that are
 // not its own, or a ballot or assent with a signature share that is wrong.
-func CheckForgedVote(chain *manifest.Chain, evidence []byte) (culprit keys.Public, explanation string, err error) {
+func CheckForgedVote(chain *manifest.Chain, evidence []byte) (core.Finding, error) {
 	s, err := core.DecodeStatement(evidence, "")
 	if err != nil {
-		return keys.Public{}, "", err
+		return core.Finding{}, err
 	}
 	culprit, where, err := accused(chain, &s)
 	if err != nil {
-		return keys.Public{}, "", err
+		return core.Finding{}, err
 	}
 	slot, _ := SlotOf(&s)
 	a, err := Of(chain, slot)
 	if err != nil {
-		return keys.Public{}, "", err
+		return core.Finding{}, err
 	}
 	offence, err := a.forged(s.Purpose, evidence)
 	if err != nil {
-		return keys.Public{}, "", err
+		return core.Finding{}, err
 	}
-	return culprit, fmt.Sprintf("It signed %s, %s.", offence, where), nil
+	return core.Finding{Host: s.Host, Key: culprit, Offence: fmt.Sprintf("signed %s, %s", offence, where)}, nil
 }
 
 func (a Agreement) forged(purpose keys.Purpose, statement []byte) (offence string, err error) {
