@@ -4,11 +4,15 @@ package node
 
 import (
 	"github.com/quarantine-mesh/qmesh/internal/core"
+	"github.com/quarantine-mesh/qmesh/internal/presence"
+	"github.com/quarantine-mesh/qmesh/internal/quarantine"
 )
 
 // Node is one incarnation of a host. Only its loop may touch it.
 type Node struct {
-	Env *core.Env
+	Env        *core.Env
+	Presence   *presence.Presence
+	Quarantine *quarantine.Keeper
 }
 
 // New builds the cores on an Env that has its identity, Loop, Disk and Links.

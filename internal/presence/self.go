@@ -1,0 +1,91 @@
+package presence
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/core"
+)
+
+// selfTable holds one value, under lastKey: the newest announcement of this host's that it knows.
+const selfTable core.Table = "incarnation"
+
+var lastKey = []byte("last")
+
+const (
+	// clockJump is the largest step back of the clock that is waited out. After a
+	// larger one the earlier reading is taken to have been wrong, so that it locks nobody out.
+	clockJump = time.Minute
+	// lastWords is how long a halting host stays up to pass on its alarm.
+	lastWords = time.Second
+	// syncRetry spaces the attempts to record a higher number on a failing disk.
+	syncRetry = time.Second
+)
+
+// ErrTwin is wrapped by the reason of a host that halts because its key runs elsewhere.
+var ErrTwin = errors.New("a newer process is running with this host's key")
+
+// begin chooses the incarnation. Its number is the clock's, unless the disk knows
+// a higher one, so a start needs no answer from a peer and seldom needs correcting.
+func (p *Presence) begin() {
+	env := p.env
+	now := env.Wall().Add(time.Millisecond - 1).Truncate(time.Millisecond)
+	votesFrom := now
+	last, err := decodeAnnouncement(env.Disk.Get(selfTable, lastKey))
+	if err != nil {
+		last = Announcement{}
+	} else if ahead := last.VotesFrom.Sub(now); ahead > 0 && ahead < clockJump {
+		votesFrom = last.VotesFrom
+	}
+	env.Incarnation = core.Incarnation{Number: max(last.Incarnation.Number+1, uint64(max(0, now.UnixMilli()))), Nonce: env.Rand.Uint64()}
+	p.votesFrom = votesFrom
+
+	own := env.Sign(PurposeAnnouncement, AnnouncementBody(votesFrom, last.Incarnation))
+	e := p.entry(env.Self)
+	e.announcement, e.announced, e.checked, e.newest = own.Encode(), env.Incarnation, true, env.Incarnation
+	env.Disk.Put(selfTable, lastKey, e.announcement)
+	// Nothing waits for this sync: a start that the disk forgets is learned again from peers.
+	env.Started.Watch(func() { env.Disk.Sync(func(error) {}) })
+}
+
+// MayVote implements core.Presence.
+func (p *Presence) MayVote(slotStart time.Time) bool {
+	if !p.leaving && p.votesFrom.Sub(p.env.Wall()) > clockJump {
+		p.leaving = true
+		p.env.After(0, func() { p.env.Restart("the clock was far ahead at the last start, and has been corrected") })
+	}
+	return !p.leaving && !slotStart.Before(p.votesFrom)
+}
+
+// superseded answers a checked announcement of this host's that is newer than the running one.
+//
+// If it names this incarnation, it began later, and so is a twin. If not, it may be
+// an earlier life that the disk has forgotten. Moving past it is right either way:
+// the next incarnation will name it, and if it is alive it will halt.
+func (p *Presence) superseded(newer *Announcement) {
+	if p.leaving {
+		return
+	}
+	p.leaving = true
+	if newer.Follows != p.env.Incarnation {
+		p.env.Disk.Put(selfTable, lastKey, newer.Encode())
+		p.restartOnceSynced(fmt.Sprintf("peers know incarnation %v of this host, which is above this one", newer.Incarnation))
+		return
+	}
+	sighting := p.env.Sign(PurposeSighting, sightingBody(newer.Incarnation))
+	p.raise(TwinEvidence(TwinSighted, &sighting, &newer.Statement))
+	p.env.After(lastWords, func() {
+		p.env.Halt(fmt.Errorf("%w (incarnation %v): stop one of the two, or give the host a new key", ErrTwin, newer.Incarnation))
+	})
+}
+
+func (p *Presence) restartOnceSynced(reason string) {
+	p.env.Disk.Sync(func(err error) {
+		if err != nil {
+			p.env.After(syncRetry, func() { p.restartOnceSynced(reason) })
+			return
+		}
+		p.env.Restart(reason)
+	})
+}

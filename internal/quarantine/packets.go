@@ -1,0 +1,63 @@
+package quarantine
+
+import (
+	"github.com/quarantine-mesh/qmesh/internal/core"
+	"github.com/quarantine-mesh/qmesh/internal/keys"
+	"github.com/quarantine-mesh/qmesh/internal/proof"
+	"github.com/quarantine-mesh/qmesh/internal/wire"
+)
+
+// The first byte of a packet on core.PortProof. Both kinds travel one hop.
+const (
+	packetOffer   = 1
+	packetHolding = 2
+)
+
+// maxTags fills a packet. A host with more culprits is offered the rest again, and drops them unchecked.
+const maxTags = core.MaxPayload/len(tag{}) - 1
+
+// tag is enough of a culprit's key to tell it from all others.
+type tag [16]byte
+
+func tagOf(key keys.Public) tag { return tag(key[:len(tag{})]) }
+
+// offer is a proof on its way to a neighbour. It names the culprit, so that a repeat costs no check.
+type offer struct {
+	culprit tag
+	vouch   core.Statement
+	proof   core.Proof
+}
+
+// EncodeOffer returns the packet that passes a proof to a neighbour.
+func EncodeOffer(culprit keys.Public, vouch *core.Statement, p core.Proof) []byte {
+	w := wire.Writer{packetOffer}
+	w.Raw(culprit[:len(tag{})])
+	vouch.Put(&w)
+	w.Raw(proof.Encode(p))
+	return w
+}
+
+func readOffer(r *wire.Reader) (o offer, err error) {
+	r.Fill(o.culprit[:])
+	o.vouch = core.ReadStatement(r, proof.PurposeVouch)
+	if err := r.Err(); err != nil {
+		return o, err
+	}
+	o.proof, err = proof.Decode(r.Rest())
+	return o, err
+}
+
+// EncodeHolding returns the packet that lists the culprits a host knows, and asks for the others.
+func EncodeHolding(culprits []keys.Public) []byte {
+	w := wire.Writer{packetHolding}
+	wire.PutList(&w, culprits[:min(len(culprits), maxTags)], func(w *wire.Writer, key keys.Public) { w.Raw(key[:len(tag{})]) })
+	return w
+}
+
+func readHolding(r *wire.Reader) ([]tag, error) {
+	tags := wire.List(r, maxTags, func(r *wire.Reader) (t tag) {
+		r.Fill(t[:])
+		return t
+	})
+	return tags, r.Finish()
+}
