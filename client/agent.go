@@ -22,6 +22,7 @@ type (
 	Proposal  = qmeshv1.ProposeRequest
 	Opening   = qmeshv1.ProposeResponse
 	VoteReply = qmeshv1.VoteResponse
+	Bundle    = qmeshv1.Bundle
 	Identity  = qmeshv1.DescribeResponse
 )
 
@@ -131,20 +132,20 @@ func (a *Agent) Slots(ctx context.Context, authority string, from uint64, limit 
 	return list.GetSlots(), err
 }
 
-// ExportRound returns a slot's outcome as a file for `qmesh verify`.
-func (a *Agent) ExportRound(ctx context.Context, authority string, slot uint64) ([]byte, error) {
-	round := &qmeshv1.GetResultRequest{Authority: authority, Slot: slot}
-	return a.export(ctx, &qmeshv1.ExportRequest{What: &qmeshv1.ExportRequest_Round{Round: round}})
+// Manifests returns a bundle that holds only the network's manifests, for verify.Open.
+func (a *Agent) Manifests(ctx context.Context) (*Bundle, error) {
+	return read(ctx, a, qmeshv1connect.AgentServiceClient.Export, &qmeshv1.ExportRequest{})
 }
 
-// ExportAlarm returns the proof or twin alarm against a host as a file for `qmesh verify`.
-func (a *Agent) ExportAlarm(ctx context.Context, host string) ([]byte, error) {
-	return a.export(ctx, &qmeshv1.ExportRequest{What: &qmeshv1.ExportRequest_Host{Host: host}})
+// ExportRound returns a slot's outcome with the manifests that it is judged by.
+func (a *Agent) ExportRound(ctx context.Context, authority string, slot uint64) (*Bundle, error) {
+	round := &qmeshv1.ExportRequest_Round{Round: &qmeshv1.GetResultRequest{Authority: authority, Slot: slot}}
+	return read(ctx, a, qmeshv1connect.AgentServiceClient.Export, &qmeshv1.ExportRequest{What: round})
 }
 
-func (a *Agent) export(ctx context.Context, request *qmeshv1.ExportRequest) ([]byte, error) {
-	exported, err := read(ctx, a, qmeshv1connect.AgentServiceClient.Export, request)
-	return exported.GetFile(), err
+// ExportAlarms returns the proofs and twin alarms against a host, with the manifests.
+func (a *Agent) ExportAlarms(ctx context.Context, host string) (*Bundle, error) {
+	return read(ctx, a, qmeshv1connect.AgentServiceClient.Export, &qmeshv1.ExportRequest{What: &qmeshv1.ExportRequest_Host{Host: host}})
 }
 
 type method[In, Out any] func(qmeshv1connect.AgentServiceClient, context.Context, *connect.Request[In]) (*connect.Response[Out], error)

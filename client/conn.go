@@ -1,6 +1,6 @@
 // Package client is the library with which a Go agent uses its own host.
 //
-//	conn, err := client.Dial("/var/lib/qmesh/api.sock")
+//	conn, err := client.Dial("unix:/var/lib/qmesh/api.sock")
 //	agent := conn.Agent(credential)
 //	for motion, err := range agent.Motions(ctx) {
 //		reply, err := agent.Vote(ctx, motion, "shed")
@@ -23,6 +23,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/quarantine-mesh/qmesh/internal/endpoint"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
 
@@ -48,20 +49,17 @@ type Conn struct {
 	current *session
 }
 
-// Dial returns a connection to the host at address: the path of a Unix socket, or a loopback
-// "host:port". It connects on first use, so the host need not be running yet.
+// Dial returns a connection to the host at address: "unix:PATH" or a loopback
+// "HOST:PORT". It connects on first use, so the host need not be running yet.
 func Dial(address string) (*Conn, error) {
-	network := "unix"
-	if host, _, err := net.SplitHostPort(address); err == nil && !strings.Contains(address, "/") {
-		if host != "localhost" && !net.ParseIP(host).IsLoopback() {
-			return nil, fmt.Errorf("%s is not on loopback: a credential may cross a network only under TLS", address)
-		}
-		network = "tcp"
+	at := endpoint.Parse(address)
+	if !at.Local() {
+		return nil, fmt.Errorf("%s is not on loopback: a credential may cross a network only under TLS", address)
 	}
 	transport := &http.Transport{
 		Protocols: new(http.Protocols),
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, network, address)
+			return new(net.Dialer).DialContext(ctx, at.Network, at.Address)
 		},
 	}
 	transport.Protocols.SetUnencryptedHTTP2(true)

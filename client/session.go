@@ -174,7 +174,7 @@ func (c call) close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.calls, c.request.GetId())
-	if c.request.GetFollow() != nil {
+	if c.request.GetVote() == nil {
 		s.queue(&qmeshv1.Call{Id: c.request.GetId(), Request: &qmeshv1.Call_Cancel{Cancel: true}})
 	}
 }

@@ -200,8 +200,10 @@ type ProposeRequest struct {
 	Body      []byte                 `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
 	// From 2 to 16 different names.
 	Options []string `protobuf:"bytes,4,rep,name=options,proto3" json:"options,omitempty"`
-	// An option wins with more than this share of the whole electorate. 0 means half.
-	WinPercent    uint32 `protobuf:"varint,5,opt,name=win_percent,json=winPercent,proto3" json:"win_percent,omitempty"`
+	// How long after the deadline the result may still be acted on. 0 means as long again as the round may take.
+	ValidForMs uint32 `protobuf:"varint,5,opt,name=valid_for_ms,json=validForMs,proto3" json:"valid_for_ms,omitempty"`
+	// Open in this slot or be refused. 0 means the first slot in which this host may open.
+	Slot          uint64 `protobuf:"varint,6,opt,name=slot,proto3" json:"slot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -264,9 +266,16 @@ func (x *ProposeRequest) GetOptions() []string {
 	return nil
 }
 
-func (x *ProposeRequest) GetWinPercent() uint32 {
+func (x *ProposeRequest) GetValidForMs() uint32 {
 	if x != nil {
-		return x.WinPercent
+		return x.ValidForMs
+	}
+	return 0
+}
+
+func (x *ProposeRequest) GetSlot() uint64 {
+	if x != nil {
+		return x.Slot
 	}
 	return 0
 }
@@ -775,6 +784,8 @@ func (x *ListSlotsResponse) GetSlots() []*Result {
 
 type ExportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// Leave it out to get only the manifests.
+	//
 	// Types that are valid to be assigned to What:
 	//
 	//	*ExportRequest_Round
@@ -856,51 +867,6 @@ func (*ExportRequest_Round) isExportRequest_What() {}
 
 func (*ExportRequest_Host) isExportRequest_What() {}
 
-type ExportResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The evidence, with the chain of manifests that leads to it from the network's identity.
-	File          []byte `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ExportResponse) Reset() {
-	*x = ExportResponse{}
-	mi := &file_qmesh_v1_agent_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ExportResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ExportResponse) ProtoMessage() {}
-
-func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_agent_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
-func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *ExportResponse) GetFile() []byte {
-	if x != nil {
-		return x.File
-	}
-	return nil
-}
-
 type Calls struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Calls         []*Call                `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
@@ -910,7 +876,7 @@ type Calls struct {
 
 func (x *Calls) Reset() {
 	*x = Calls{}
-	mi := &file_qmesh_v1_agent_proto_msgTypes[13]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +888,7 @@ func (x *Calls) String() string {
 func (*Calls) ProtoMessage() {}
 
 func (x *Calls) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_agent_proto_msgTypes[13]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +901,7 @@ func (x *Calls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Calls.ProtoReflect.Descriptor instead.
 func (*Calls) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{13}
+	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Calls) GetCalls() []*Call {
@@ -963,7 +929,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_qmesh_v1_agent_proto_msgTypes[14]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +941,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_agent_proto_msgTypes[14]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +954,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{14}
+	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Call) GetId() uint64 {
@@ -1066,7 +1032,7 @@ type Call_Propose struct {
 }
 
 type Call_Cancel struct {
-	// Ends the follow that has this call's id. It has no reply.
+	// Ends the follow, or the waiting proposal, that has this call's id. It has no reply.
 	Cancel bool `protobuf:"varint,6,opt,name=cancel,proto3,oneof"`
 }
 
@@ -1087,7 +1053,7 @@ type Replies struct {
 
 func (x *Replies) Reset() {
 	*x = Replies{}
-	mi := &file_qmesh_v1_agent_proto_msgTypes[15]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1065,7 @@ func (x *Replies) String() string {
 func (*Replies) ProtoMessage() {}
 
 func (x *Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_agent_proto_msgTypes[15]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1078,7 @@ func (x *Replies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replies.ProtoReflect.Descriptor instead.
 func (*Replies) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{15}
+	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Replies) GetReplies() []*Reply {
@@ -1138,7 +1104,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_qmesh_v1_agent_proto_msgTypes[16]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1116,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_agent_proto_msgTypes[16]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1129,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{16}
+	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -1256,7 +1222,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_qmesh_v1_agent_proto_msgTypes[17]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1234,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_agent_proto_msgTypes[17]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1247,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{17}
+	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Failure) GetCode() uint32 {
@@ -1310,14 +1276,15 @@ const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"\anetwork\x18\x03 \x01(\tR\anetwork\x12\x1b\n" +
 	"\tvotes_for\x18\x04 \x03(\tR\bvotesFor\x12\x1f\n" +
 	"\vproposes_to\x18\x05 \x03(\tR\n" +
-	"proposesTo\"\x8d\x01\n" +
+	"proposesTo\"\xa2\x01\n" +
 	"\x0eProposeRequest\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
 	"\x04body\x18\x03 \x01(\fR\x04body\x12\x18\n" +
-	"\aoptions\x18\x04 \x03(\tR\aoptions\x12\x1f\n" +
-	"\vwin_percent\x18\x05 \x01(\rR\n" +
-	"winPercent\"]\n" +
+	"\aoptions\x18\x04 \x03(\tR\aoptions\x12 \n" +
+	"\fvalid_for_ms\x18\x05 \x01(\rR\n" +
+	"validForMs\x12\x12\n" +
+	"\x04slot\x18\x06 \x01(\x04R\x04slot\"]\n" +
 	"\x0fProposeResponse\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\x04R\x04slot\x126\n" +
 	"\bdeadline\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\"q\n" +
@@ -1354,9 +1321,7 @@ const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"\rExportRequest\x122\n" +
 	"\x05round\x18\x01 \x01(\v2\x1a.qmesh.v1.GetResultRequestH\x00R\x05round\x12\x14\n" +
 	"\x04host\x18\x02 \x01(\tH\x00R\x04hostB\x06\n" +
-	"\x04what\"$\n" +
-	"\x0eExportResponse\x12\x12\n" +
-	"\x04file\x18\x01 \x01(\fR\x04file\"-\n" +
+	"\x04what\"-\n" +
 	"\x05Calls\x12$\n" +
 	"\x05calls\x18\x01 \x03(\v2\x0e.qmesh.v1.CallR\x05calls\"\xf1\x01\n" +
 	"\x04Call\x12\x0e\n" +
@@ -1387,7 +1352,7 @@ const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"\x17VOTE_STATUS_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13VOTE_STATUS_COUNTED\x10\x01\x12\x14\n" +
 	"\x10VOTE_STATUS_LATE\x10\x02\x12\x17\n" +
-	"\x13VOTE_STATUS_REFUSED\x10\x032\xa3\x04\n" +
+	"\x13VOTE_STATUS_REFUSED\x10\x032\x9b\x04\n" +
 	"\fAgentService\x12A\n" +
 	"\bDescribe\x12\x19.qmesh.v1.DescribeRequest\x1a\x1a.qmesh.v1.DescribeResponse\x12>\n" +
 	"\aPropose\x12\x18.qmesh.v1.ProposeRequest\x1a\x19.qmesh.v1.ProposeResponse\x125\n" +
@@ -1395,8 +1360,8 @@ const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"\x04Poll\x12\x17.qmesh.v1.FollowRequest\x1a\x10.qmesh.v1.Events\x125\n" +
 	"\x06Follow\x12\x17.qmesh.v1.FollowRequest\x1a\x10.qmesh.v1.Events0\x01\x129\n" +
 	"\tGetResult\x12\x1a.qmesh.v1.GetResultRequest\x1a\x10.qmesh.v1.Result\x12D\n" +
-	"\tListSlots\x12\x1a.qmesh.v1.ListSlotsRequest\x1a\x1b.qmesh.v1.ListSlotsResponse\x12;\n" +
-	"\x06Export\x12\x17.qmesh.v1.ExportRequest\x1a\x18.qmesh.v1.ExportResponse\x121\n" +
+	"\tListSlots\x12\x1a.qmesh.v1.ListSlotsRequest\x1a\x1b.qmesh.v1.ListSlotsResponse\x123\n" +
+	"\x06Export\x12\x17.qmesh.v1.ExportRequest\x1a\x10.qmesh.v1.Bundle\x121\n" +
 	"\aSession\x12\x0f.qmesh.v1.Calls\x1a\x11.qmesh.v1.Replies(\x010\x01B9Z7github.com/quarantine-mesh/qmesh/proto/qmesh/v1;qmeshv1b\x06proto3"
 
 var (
@@ -1412,7 +1377,7 @@ func file_qmesh_v1_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_qmesh_v1_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qmesh_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_qmesh_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_qmesh_v1_agent_proto_goTypes = []any{
 	(VoteStatus)(0),               // 0: qmesh.v1.VoteStatus
 	(*DescribeRequest)(nil),       // 1: qmesh.v1.DescribeRequest
@@ -1427,34 +1392,34 @@ var file_qmesh_v1_agent_proto_goTypes = []any{
 	(*ListSlotsRequest)(nil),      // 10: qmesh.v1.ListSlotsRequest
 	(*ListSlotsResponse)(nil),     // 11: qmesh.v1.ListSlotsResponse
 	(*ExportRequest)(nil),         // 12: qmesh.v1.ExportRequest
-	(*ExportResponse)(nil),        // 13: qmesh.v1.ExportResponse
-	(*Calls)(nil),                 // 14: qmesh.v1.Calls
-	(*Call)(nil),                  // 15: qmesh.v1.Call
-	(*Replies)(nil),               // 16: qmesh.v1.Replies
-	(*Reply)(nil),                 // 17: qmesh.v1.Reply
-	(*Failure)(nil),               // 18: qmesh.v1.Failure
-	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
-	(*Motion)(nil),                // 20: qmesh.v1.Motion
-	(*Result)(nil),                // 21: qmesh.v1.Result
-	(*Alarm)(nil),                 // 22: qmesh.v1.Alarm
+	(*Calls)(nil),                 // 13: qmesh.v1.Calls
+	(*Call)(nil),                  // 14: qmesh.v1.Call
+	(*Replies)(nil),               // 15: qmesh.v1.Replies
+	(*Reply)(nil),                 // 16: qmesh.v1.Reply
+	(*Failure)(nil),               // 17: qmesh.v1.Failure
+	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
+	(*Motion)(nil),                // 19: qmesh.v1.Motion
+	(*Result)(nil),                // 20: qmesh.v1.Result
+	(*Alarm)(nil),                 // 21: qmesh.v1.Alarm
+	(*Bundle)(nil),                // 22: qmesh.v1.Bundle
 }
 var file_qmesh_v1_agent_proto_depIdxs = []int32{
-	19, // 0: qmesh.v1.ProposeResponse.deadline:type_name -> google.protobuf.Timestamp
+	18, // 0: qmesh.v1.ProposeResponse.deadline:type_name -> google.protobuf.Timestamp
 	0,  // 1: qmesh.v1.VoteResponse.status:type_name -> qmesh.v1.VoteStatus
-	20, // 2: qmesh.v1.Events.motions:type_name -> qmesh.v1.Motion
-	21, // 3: qmesh.v1.Events.results:type_name -> qmesh.v1.Result
-	22, // 4: qmesh.v1.Events.alarms:type_name -> qmesh.v1.Alarm
-	21, // 5: qmesh.v1.ListSlotsResponse.slots:type_name -> qmesh.v1.Result
+	19, // 2: qmesh.v1.Events.motions:type_name -> qmesh.v1.Motion
+	20, // 3: qmesh.v1.Events.results:type_name -> qmesh.v1.Result
+	21, // 4: qmesh.v1.Events.alarms:type_name -> qmesh.v1.Alarm
+	20, // 5: qmesh.v1.ListSlotsResponse.slots:type_name -> qmesh.v1.Result
 	9,  // 6: qmesh.v1.ExportRequest.round:type_name -> qmesh.v1.GetResultRequest
-	15, // 7: qmesh.v1.Calls.calls:type_name -> qmesh.v1.Call
+	14, // 7: qmesh.v1.Calls.calls:type_name -> qmesh.v1.Call
 	7,  // 8: qmesh.v1.Call.follow:type_name -> qmesh.v1.FollowRequest
 	5,  // 9: qmesh.v1.Call.vote:type_name -> qmesh.v1.VoteRequest
 	3,  // 10: qmesh.v1.Call.propose:type_name -> qmesh.v1.ProposeRequest
-	17, // 11: qmesh.v1.Replies.replies:type_name -> qmesh.v1.Reply
+	16, // 11: qmesh.v1.Replies.replies:type_name -> qmesh.v1.Reply
 	8,  // 12: qmesh.v1.Reply.events:type_name -> qmesh.v1.Events
 	6,  // 13: qmesh.v1.Reply.vote:type_name -> qmesh.v1.VoteResponse
 	4,  // 14: qmesh.v1.Reply.propose:type_name -> qmesh.v1.ProposeResponse
-	18, // 15: qmesh.v1.Reply.failure:type_name -> qmesh.v1.Failure
+	17, // 15: qmesh.v1.Reply.failure:type_name -> qmesh.v1.Failure
 	1,  // 16: qmesh.v1.AgentService.Describe:input_type -> qmesh.v1.DescribeRequest
 	3,  // 17: qmesh.v1.AgentService.Propose:input_type -> qmesh.v1.ProposeRequest
 	5,  // 18: qmesh.v1.AgentService.Vote:input_type -> qmesh.v1.VoteRequest
@@ -1463,16 +1428,16 @@ var file_qmesh_v1_agent_proto_depIdxs = []int32{
 	9,  // 21: qmesh.v1.AgentService.GetResult:input_type -> qmesh.v1.GetResultRequest
 	10, // 22: qmesh.v1.AgentService.ListSlots:input_type -> qmesh.v1.ListSlotsRequest
 	12, // 23: qmesh.v1.AgentService.Export:input_type -> qmesh.v1.ExportRequest
-	14, // 24: qmesh.v1.AgentService.Session:input_type -> qmesh.v1.Calls
+	13, // 24: qmesh.v1.AgentService.Session:input_type -> qmesh.v1.Calls
 	2,  // 25: qmesh.v1.AgentService.Describe:output_type -> qmesh.v1.DescribeResponse
 	4,  // 26: qmesh.v1.AgentService.Propose:output_type -> qmesh.v1.ProposeResponse
 	6,  // 27: qmesh.v1.AgentService.Vote:output_type -> qmesh.v1.VoteResponse
 	8,  // 28: qmesh.v1.AgentService.Poll:output_type -> qmesh.v1.Events
 	8,  // 29: qmesh.v1.AgentService.Follow:output_type -> qmesh.v1.Events
-	21, // 30: qmesh.v1.AgentService.GetResult:output_type -> qmesh.v1.Result
+	20, // 30: qmesh.v1.AgentService.GetResult:output_type -> qmesh.v1.Result
 	11, // 31: qmesh.v1.AgentService.ListSlots:output_type -> qmesh.v1.ListSlotsResponse
-	13, // 32: qmesh.v1.AgentService.Export:output_type -> qmesh.v1.ExportResponse
-	16, // 33: qmesh.v1.AgentService.Session:output_type -> qmesh.v1.Replies
+	22, // 32: qmesh.v1.AgentService.Export:output_type -> qmesh.v1.Bundle
+	15, // 33: qmesh.v1.AgentService.Session:output_type -> qmesh.v1.Replies
 	25, // [25:34] is the sub-list for method output_type
 	16, // [16:25] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
@@ -1490,13 +1455,13 @@ func file_qmesh_v1_agent_proto_init() {
 		(*ExportRequest_Round)(nil),
 		(*ExportRequest_Host)(nil),
 	}
-	file_qmesh_v1_agent_proto_msgTypes[14].OneofWrappers = []any{
+	file_qmesh_v1_agent_proto_msgTypes[13].OneofWrappers = []any{
 		(*Call_Follow)(nil),
 		(*Call_Vote)(nil),
 		(*Call_Propose)(nil),
 		(*Call_Cancel)(nil),
 	}
-	file_qmesh_v1_agent_proto_msgTypes[16].OneofWrappers = []any{
+	file_qmesh_v1_agent_proto_msgTypes[15].OneofWrappers = []any{
 		(*Reply_Events)(nil),
 		(*Reply_Vote)(nil),
 		(*Reply_Propose)(nil),
@@ -1508,7 +1473,7 @@ func file_qmesh_v1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qmesh_v1_agent_proto_rawDesc), len(file_qmesh_v1_agent_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

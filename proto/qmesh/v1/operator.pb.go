@@ -9,6 +9,7 @@ package qmeshv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -20,6 +21,125 @@ const (
 	// Verify that runtime/protoimpl is sufficiently up-to-date.
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
+
+// Basis says how far a statement can be trusted.
+type Basis int32
+
+const (
+	Basis_BASIS_UNSPECIFIED Basis = 0
+	// It follows from signatures that anyone can check offline.
+	Basis_BASIS_VERIFIED Basis = 1
+	// It is a host's own word: what it saw, or a reason that it gave.
+	Basis_BASIS_CLAIMED Basis = 2
+)
+
+// Enum value maps for Basis.
+var (
+	Basis_name = map[int32]string{
+		0: "BASIS_UNSPECIFIED",
+		1: "BASIS_VERIFIED",
+		2: "BASIS_CLAIMED",
+	}
+	Basis_value = map[string]int32{
+		"BASIS_UNSPECIFIED": 0,
+		"BASIS_VERIFIED":    1,
+		"BASIS_CLAIMED":     2,
+	}
+)
+
+func (x Basis) Enum() *Basis {
+	p := new(Basis)
+	*p = x
+	return p
+}
+
+func (x Basis) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Basis) Descriptor() protoreflect.EnumDescriptor {
+	return file_qmesh_v1_operator_proto_enumTypes[0].Descriptor()
+}
+
+func (Basis) Type() protoreflect.EnumType {
+	return &file_qmesh_v1_operator_proto_enumTypes[0]
+}
+
+func (x Basis) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Basis.Descriptor instead.
+func (Basis) EnumDescriptor() ([]byte, []int) {
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{0}
+}
+
+type HostView_State int32
+
+const (
+	HostView_STATE_UNSPECIFIED HostView_State = 0
+	// Nothing is known against the host. That does not show that it is running.
+	HostView_STATE_OK HostView_State = 1
+	// Paths avoid it when they can. It keeps its vote.
+	HostView_STATE_SUSPECT HostView_State = 2
+	// Its key has run twice at once. It counts once.
+	HostView_STATE_TWIN HostView_State = 3
+	// Quarantined, and still carrying for the hosts that depend on it.
+	HostView_STATE_CONFINED HostView_State = 4
+	// Quarantined, and carrying nothing.
+	HostView_STATE_REMOVED HostView_State = 5
+	// Retired or revoked by the operator. That is no quarantine.
+	HostView_STATE_RETIRED HostView_State = 6
+)
+
+// Enum value maps for HostView_State.
+var (
+	HostView_State_name = map[int32]string{
+		0: "STATE_UNSPECIFIED",
+		1: "STATE_OK",
+		2: "STATE_SUSPECT",
+		3: "STATE_TWIN",
+		4: "STATE_CONFINED",
+		5: "STATE_REMOVED",
+		6: "STATE_RETIRED",
+	}
+	HostView_State_value = map[string]int32{
+		"STATE_UNSPECIFIED": 0,
+		"STATE_OK":          1,
+		"STATE_SUSPECT":     2,
+		"STATE_TWIN":        3,
+		"STATE_CONFINED":    4,
+		"STATE_REMOVED":     5,
+		"STATE_RETIRED":     6,
+	}
+)
+
+func (x HostView_State) Enum() *HostView_State {
+	p := new(HostView_State)
+	*p = x
+	return p
+}
+
+func (x HostView_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (HostView_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_qmesh_v1_operator_proto_enumTypes[1].Descriptor()
+}
+
+func (HostView_State) Type() protoreflect.EnumType {
+	return &file_qmesh_v1_operator_proto_enumTypes[1]
+}
+
+func (x HostView_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use HostView_State.Descriptor instead.
+func (HostView_State) EnumDescriptor() ([]byte, []int) {
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{10, 0}
+}
 
 type ReadyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -227,11 +347,979 @@ func (x *CountersResponse) GetAuditCpuNs() uint64 {
 	return 0
 }
 
+type StatusRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many of each authority's latest results to include, up to 100. 0 means 10.
+	Rounds        uint32 `protobuf:"varint,1,opt,name=rounds,proto3" json:"rounds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatusRequest) Reset() {
+	*x = StatusRequest{}
+	mi := &file_qmesh_v1_operator_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatusRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatusRequest) ProtoMessage() {}
+
+func (x *StatusRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_operator_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
+func (*StatusRequest) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StatusRequest) GetRounds() uint32 {
+	if x != nil {
+		return x.Rounds
+	}
+	return 0
+}
+
+type StatusResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Host  string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	// The network's identity, in hex.
+	Network     string `protobuf:"bytes,2,opt,name=network,proto3" json:"network,omitempty"`
+	Manifest    uint64 `protobuf:"varint,3,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	Incarnation string `protobuf:"bytes,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// When this view was taken, by the host's clock.
+	Taken     *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=taken,proto3" json:"taken,omitempty"`
+	UptimeS   uint64                 `protobuf:"varint,6,opt,name=uptime_s,json=uptimeS,proto3" json:"uptime_s,omitempty"`
+	Readiness *ReadyResponse         `protobuf:"bytes,7,opt,name=readiness,proto3" json:"readiness,omitempty"`
+	Links     uint32                 `protobuf:"varint,8,opt,name=links,proto3" json:"links,omitempty"`
+	LinksUp   uint32                 `protobuf:"varint,9,opt,name=links_up,json=linksUp,proto3" json:"links_up,omitempty"`
+	Hosts     uint32                 `protobuf:"varint,10,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// The hosts that are suspect, quarantined or twins, without their reasons.
+	Troubled    []*HostView      `protobuf:"bytes,11,rep,name=troubled,proto3" json:"troubled,omitempty"`
+	Authorities []*AuthorityView `protobuf:"bytes,12,rep,name=authorities,proto3" json:"authorities,omitempty"`
+	// What an operator should look into, in plain words.
+	Concerns      []string `protobuf:"bytes,13,rep,name=concerns,proto3" json:"concerns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatusResponse) Reset() {
+	*x = StatusResponse{}
+	mi := &file_qmesh_v1_operator_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatusResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatusResponse) ProtoMessage() {}
+
+func (x *StatusResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_operator_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
+func (*StatusResponse) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *StatusResponse) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *StatusResponse) GetNetwork() string {
+	if x != nil {
+		return x.Network
+	}
+	return ""
+}
+
+func (x *StatusResponse) GetManifest() uint64 {
+	if x != nil {
+		return x.Manifest
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetIncarnation() string {
+	if x != nil {
+		return x.Incarnation
+	}
+	return ""
+}
+
+func (x *StatusResponse) GetTaken() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Taken
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetUptimeS() uint64 {
+	if x != nil {
+		return x.UptimeS
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetReadiness() *ReadyResponse {
+	if x != nil {
+		return x.Readiness
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetLinks() uint32 {
+	if x != nil {
+		return x.Links
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetLinksUp() uint32 {
+	if x != nil {
+		return x.LinksUp
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetHosts() uint32 {
+	if x != nil {
+		return x.Hosts
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetTroubled() []*HostView {
+	if x != nil {
+		return x.Troubled
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetAuthorities() []*AuthorityView {
+	if x != nil {
+		return x.Authorities
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetConcerns() []string {
+	if x != nil {
+		return x.Concerns
+	}
+	return nil
+}
+
+type AuthorityView struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The host that opened the latest saved round known here, or else the first that is not quarantined.
+	Acting string `protobuf:"bytes,2,opt,name=acting,proto3" json:"acting,omitempty"`
+	// The hosts in the electorate.
+	Hosts uint32 `protobuf:"varint,3,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// How many more of them can be lost, after those quarantined, with a quorum sure to remain. Negative: no quorum is left.
+	Spare       int32  `protobuf:"varint,4,opt,name=spare,proto3" json:"spare,omitempty"`
+	Quarantined uint32 `protobuf:"varint,5,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
+	// Voting hosts that this host suspects. They keep their votes.
+	Suspect    uint32 `protobuf:"varint,6,opt,name=suspect,proto3" json:"suspect,omitempty"`
+	DeadlineMs uint32 `protobuf:"varint,7,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	// This host votes or opens for the authority. It hears of others' rounds only by chance.
+	Followed bool `protobuf:"varint,8,opt,name=followed,proto3" json:"followed,omitempty"`
+	// The latest results known here, oldest first, without motions' bodies.
+	Rounds        []*Result `protobuf:"bytes,9,rep,name=rounds,proto3" json:"rounds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuthorityView) Reset() {
+	*x = AuthorityView{}
+	mi := &file_qmesh_v1_operator_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuthorityView) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuthorityView) ProtoMessage() {}
+
+func (x *AuthorityView) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_operator_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuthorityView.ProtoReflect.Descriptor instead.
+func (*AuthorityView) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AuthorityView) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AuthorityView) GetActing() string {
+	if x != nil {
+		return x.Acting
+	}
+	return ""
+}
+
+func (x *AuthorityView) GetHosts() uint32 {
+	if x != nil {
+		return x.Hosts
+	}
+	return 0
+}
+
+func (x *AuthorityView) GetSpare() int32 {
+	if x != nil {
+		return x.Spare
+	}
+	return 0
+}
+
+func (x *AuthorityView) GetQuarantined() uint32 {
+	if x != nil {
+		return x.Quarantined
+	}
+	return 0
+}
+
+func (x *AuthorityView) GetSuspect() uint32 {
+	if x != nil {
+		return x.Suspect
+	}
+	return 0
+}
+
+func (x *AuthorityView) GetDeadlineMs() uint32 {
+	if x != nil {
+		return x.DeadlineMs
+	}
+	return 0
+}
+
+func (x *AuthorityView) GetFollowed() bool {
+	if x != nil {
+		return x.Followed
+	}
+	return false
+}
+
+func (x *AuthorityView) GetRounds() []*Result {
+	if x != nil {
+		return x.Rounds
+	}
+	return nil
+}
+
+type HostsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Include the links.
+	Links bool `protobuf:"varint,1,opt,name=links,proto3" json:"links,omitempty"`
+	// Leave out the hosts whose state is OK.
+	TroubledOnly  bool `protobuf:"varint,2,opt,name=troubled_only,json=troubledOnly,proto3" json:"troubled_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostsRequest) Reset() {
+	*x = HostsRequest{}
+	mi := &file_qmesh_v1_operator_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostsRequest) ProtoMessage() {}
+
+func (x *HostsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_operator_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostsRequest.ProtoReflect.Descriptor instead.
+func (*HostsRequest) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *HostsRequest) GetLinks() bool {
+	if x != nil {
+		return x.Links
+	}
+	return false
+}
+
+func (x *HostsRequest) GetTroubledOnly() bool {
+	if x != nil {
+		return x.TroubledOnly
+	}
+	return false
+}
+
+type HostsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hosts         []*HostView            `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	Links         []*Link                `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"`
+	Manifest      uint64                 `protobuf:"varint,3,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostsResponse) Reset() {
+	*x = HostsResponse{}
+	mi := &file_qmesh_v1_operator_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostsResponse) ProtoMessage() {}
+
+func (x *HostsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_operator_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostsResponse.ProtoReflect.Descriptor instead.
+func (*HostsResponse) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *HostsResponse) GetHosts() []*HostView {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *HostsResponse) GetLinks() []*Link {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+func (x *HostsResponse) GetManifest() uint64 {
+	if x != nil {
+		return x.Manifest
+	}
+	return 0
+}
+
+type Link struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	A             string                 `protobuf:"bytes,1,opt,name=a,proto3" json:"a,omitempty"`
+	B             string                 `protobuf:"bytes,2,opt,name=b,proto3" json:"b,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Link) Reset() {
+	*x = Link{}
+	mi := &file_qmesh_v1_operator_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Link) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Link) ProtoMessage() {}
+
+func (x *Link) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_operator_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Link.ProtoReflect.Descriptor instead.
+func (*Link) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Link) GetA() string {
+	if x != nil {
+		return x.A
+	}
+	return ""
+}
+
+func (x *Link) GetB() string {
+	if x != nil {
+		return x.B
+	}
+	return ""
+}
+
+type HostView struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	State  HostView_State         `protobuf:"varint,2,opt,name=state,proto3,enum=qmesh.v1.HostView_State" json:"state,omitempty"`
+	Reason string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Basis  Basis                  `protobuf:"varint,4,opt,name=basis,proto3,enum=qmesh.v1.Basis" json:"basis,omitempty"`
+	// The hosts that reach the largest part of the mesh only through quarantined hosts, this one among them.
+	Dependents []string `protobuf:"bytes,5,rep,name=dependents,proto3" json:"dependents,omitempty"`
+	// When the answering host first held the proof.
+	Since         *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostView) Reset() {
+	*x = HostView{}
+	mi := &file_qmesh_v1_operator_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostView) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostView) ProtoMessage() {}
+
+func (x *HostView) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_operator_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostView.ProtoReflect.Descriptor instead.
+func (*HostView) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *HostView) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *HostView) GetState() HostView_State {
+	if x != nil {
+		return x.State
+	}
+	return HostView_STATE_UNSPECIFIED
+}
+
+func (x *HostView) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *HostView) GetBasis() Basis {
+	if x != nil {
+		return x.Basis
+	}
+	return Basis_BASIS_UNSPECIFIED
+}
+
+func (x *HostView) GetDependents() []string {
+	if x != nil {
+		return x.Dependents
+	}
+	return nil
+}
+
+func (x *HostView) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+type WhyRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Authority string                 `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
+	// 0 means the latest slot in which this host knows of a round.
+	Slot          uint64 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WhyRequest) Reset() {
+	*x = WhyRequest{}
+	mi := &file_qmesh_v1_operator_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WhyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WhyRequest) ProtoMessage() {}
+
+func (x *WhyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_operator_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WhyRequest.ProtoReflect.Descriptor instead.
+func (*WhyRequest) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *WhyRequest) GetAuthority() string {
+	if x != nil {
+		return x.Authority
+	}
+	return ""
+}
+
+func (x *WhyRequest) GetSlot() uint64 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+type WhyResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Result   *Result                `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
+	Findings []*Finding             `protobuf:"bytes,2,rep,name=findings,proto3" json:"findings,omitempty"`
+	// Every agent of the electorate, if a tally was saved.
+	Seats         []*SeatView `protobuf:"bytes,3,rep,name=seats,proto3" json:"seats,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WhyResponse) Reset() {
+	*x = WhyResponse{}
+	mi := &file_qmesh_v1_operator_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WhyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WhyResponse) ProtoMessage() {}
+
+func (x *WhyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_operator_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WhyResponse.ProtoReflect.Descriptor instead.
+func (*WhyResponse) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *WhyResponse) GetResult() *Result {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *WhyResponse) GetFindings() []*Finding {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
+}
+
+func (x *WhyResponse) GetSeats() []*SeatView {
+	if x != nil {
+		return x.Seats
+	}
+	return nil
+}
+
+type Finding struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Text          string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	Basis         Basis                  `protobuf:"varint,2,opt,name=basis,proto3,enum=qmesh.v1.Basis" json:"basis,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Finding) Reset() {
+	*x = Finding{}
+	mi := &file_qmesh_v1_operator_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Finding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Finding) ProtoMessage() {}
+
+func (x *Finding) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_operator_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Finding.ProtoReflect.Descriptor instead.
+func (*Finding) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Finding) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *Finding) GetBasis() Basis {
+	if x != nil {
+		return x.Basis
+	}
+	return Basis_BASIS_UNSPECIFIED
+}
+
+type SeatView struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Agent string                 `protobuf:"bytes,1,opt,name=agent,proto3" json:"agent,omitempty"`
+	Host  string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	// Its host's ballot is in the tally.
+	Counted bool `protobuf:"varint,3,opt,name=counted,proto3" json:"counted,omitempty"`
+	// Empty if it abstained or was not counted.
+	Option string `protobuf:"bytes,4,opt,name=option,proto3" json:"option,omitempty"`
+	// Why it was not counted, as far as this host can tell.
+	Note          string `protobuf:"bytes,5,opt,name=note,proto3" json:"note,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeatView) Reset() {
+	*x = SeatView{}
+	mi := &file_qmesh_v1_operator_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeatView) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeatView) ProtoMessage() {}
+
+func (x *SeatView) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_operator_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeatView.ProtoReflect.Descriptor instead.
+func (*SeatView) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SeatView) GetAgent() string {
+	if x != nil {
+		return x.Agent
+	}
+	return ""
+}
+
+func (x *SeatView) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *SeatView) GetCounted() bool {
+	if x != nil {
+		return x.Counted
+	}
+	return false
+}
+
+func (x *SeatView) GetOption() string {
+	if x != nil {
+		return x.Option
+	}
+	return ""
+}
+
+func (x *SeatView) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+type RouteRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RouteRequest) Reset() {
+	*x = RouteRequest{}
+	mi := &file_qmesh_v1_operator_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RouteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RouteRequest) ProtoMessage() {}
+
+func (x *RouteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_operator_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RouteRequest.ProtoReflect.Descriptor instead.
+func (*RouteRequest) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RouteRequest) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *RouteRequest) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+type RouteResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first is in use, or would be tried first. The others share as few hosts with it as the mesh allows.
+	Paths []*RoutePath `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
+	// The hosts that paths avoid, or cross only for want of another way.
+	Avoided []*HostView `protobuf:"bytes,2,rep,name=avoided,proto3" json:"avoided,omitempty"`
+	// The answering host is the sender, so its own suspicions count. Otherwise only the manifest and the proofs do.
+	Own bool `protobuf:"varint,3,opt,name=own,proto3" json:"own,omitempty"`
+	// What else bears on the choice, in plain words.
+	Notes         []string `protobuf:"bytes,4,rep,name=notes,proto3" json:"notes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RouteResponse) Reset() {
+	*x = RouteResponse{}
+	mi := &file_qmesh_v1_operator_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RouteResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RouteResponse) ProtoMessage() {}
+
+func (x *RouteResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_operator_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RouteResponse.ProtoReflect.Descriptor instead.
+func (*RouteResponse) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RouteResponse) GetPaths() []*RoutePath {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *RouteResponse) GetAvoided() []*HostView {
+	if x != nil {
+		return x.Avoided
+	}
+	return nil
+}
+
+func (x *RouteResponse) GetOwn() bool {
+	if x != nil {
+		return x.Own
+	}
+	return false
+}
+
+func (x *RouteResponse) GetNotes() []string {
+	if x != nil {
+		return x.Notes
+	}
+	return nil
+}
+
+type RoutePath struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hosts         []string               `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoutePath) Reset() {
+	*x = RoutePath{}
+	mi := &file_qmesh_v1_operator_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoutePath) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoutePath) ProtoMessage() {}
+
+func (x *RoutePath) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_operator_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoutePath.ProtoReflect.Descriptor instead.
+func (*RoutePath) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RoutePath) GetHosts() []string {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
 var File_qmesh_v1_operator_proto protoreflect.FileDescriptor
 
 const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\n" +
-	"\x17qmesh/v1/operator.proto\x12\bqmesh.v1\"\x0e\n" +
+	"\x17qmesh/v1/operator.proto\x12\bqmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x14qmesh/v1/round.proto\"\x0e\n" +
 	"\fReadyRequest\"?\n" +
 	"\rReadyResponse\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12\x18\n" +
@@ -245,10 +1333,101 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\vaudit_bytes\x18\x04 \x01(\x04R\n" +
 	"auditBytes\x12 \n" +
 	"\faudit_cpu_ns\x18\x05 \x01(\x04R\n" +
-	"auditCpuNs2\x8e\x01\n" +
+	"auditCpuNs\"'\n" +
+	"\rStatusRequest\x12\x16\n" +
+	"\x06rounds\x18\x01 \x01(\rR\x06rounds\"\xce\x03\n" +
+	"\x0eStatusResponse\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\x12\x18\n" +
+	"\anetwork\x18\x02 \x01(\tR\anetwork\x12\x1a\n" +
+	"\bmanifest\x18\x03 \x01(\x04R\bmanifest\x12 \n" +
+	"\vincarnation\x18\x04 \x01(\tR\vincarnation\x120\n" +
+	"\x05taken\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05taken\x12\x19\n" +
+	"\buptime_s\x18\x06 \x01(\x04R\auptimeS\x125\n" +
+	"\treadiness\x18\a \x01(\v2\x17.qmesh.v1.ReadyResponseR\treadiness\x12\x14\n" +
+	"\x05links\x18\b \x01(\rR\x05links\x12\x19\n" +
+	"\blinks_up\x18\t \x01(\rR\alinksUp\x12\x14\n" +
+	"\x05hosts\x18\n" +
+	" \x01(\rR\x05hosts\x12.\n" +
+	"\btroubled\x18\v \x03(\v2\x12.qmesh.v1.HostViewR\btroubled\x129\n" +
+	"\vauthorities\x18\f \x03(\v2\x17.qmesh.v1.AuthorityViewR\vauthorities\x12\x1a\n" +
+	"\bconcerns\x18\r \x03(\tR\bconcerns\"\x8a\x02\n" +
+	"\rAuthorityView\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06acting\x18\x02 \x01(\tR\x06acting\x12\x14\n" +
+	"\x05hosts\x18\x03 \x01(\rR\x05hosts\x12\x14\n" +
+	"\x05spare\x18\x04 \x01(\x05R\x05spare\x12 \n" +
+	"\vquarantined\x18\x05 \x01(\rR\vquarantined\x12\x18\n" +
+	"\asuspect\x18\x06 \x01(\rR\asuspect\x12\x1f\n" +
+	"\vdeadline_ms\x18\a \x01(\rR\n" +
+	"deadlineMs\x12\x1a\n" +
+	"\bfollowed\x18\b \x01(\bR\bfollowed\x12(\n" +
+	"\x06rounds\x18\t \x03(\v2\x10.qmesh.v1.ResultR\x06rounds\"I\n" +
+	"\fHostsRequest\x12\x14\n" +
+	"\x05links\x18\x01 \x01(\bR\x05links\x12#\n" +
+	"\rtroubled_only\x18\x02 \x01(\bR\ftroubledOnly\"{\n" +
+	"\rHostsResponse\x12(\n" +
+	"\x05hosts\x18\x01 \x03(\v2\x12.qmesh.v1.HostViewR\x05hosts\x12$\n" +
+	"\x05links\x18\x02 \x03(\v2\x0e.qmesh.v1.LinkR\x05links\x12\x1a\n" +
+	"\bmanifest\x18\x03 \x01(\x04R\bmanifest\"\"\n" +
+	"\x04Link\x12\f\n" +
+	"\x01a\x18\x01 \x01(\tR\x01a\x12\f\n" +
+	"\x01b\x18\x02 \x01(\tR\x01b\"\xeb\x02\n" +
+	"\bHostView\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x18.qmesh.v1.HostView.StateR\x05state\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12%\n" +
+	"\x05basis\x18\x04 \x01(\x0e2\x0f.qmesh.v1.BasisR\x05basis\x12\x1e\n" +
+	"\n" +
+	"dependents\x18\x05 \x03(\tR\n" +
+	"dependents\x120\n" +
+	"\x05since\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\x89\x01\n" +
+	"\x05State\x12\x15\n" +
+	"\x11STATE_UNSPECIFIED\x10\x00\x12\f\n" +
+	"\bSTATE_OK\x10\x01\x12\x11\n" +
+	"\rSTATE_SUSPECT\x10\x02\x12\x0e\n" +
+	"\n" +
+	"STATE_TWIN\x10\x03\x12\x12\n" +
+	"\x0eSTATE_CONFINED\x10\x04\x12\x11\n" +
+	"\rSTATE_REMOVED\x10\x05\x12\x11\n" +
+	"\rSTATE_RETIRED\x10\x06\">\n" +
+	"\n" +
+	"WhyRequest\x12\x1c\n" +
+	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x12\n" +
+	"\x04slot\x18\x02 \x01(\x04R\x04slot\"\x90\x01\n" +
+	"\vWhyResponse\x12(\n" +
+	"\x06result\x18\x01 \x01(\v2\x10.qmesh.v1.ResultR\x06result\x12-\n" +
+	"\bfindings\x18\x02 \x03(\v2\x11.qmesh.v1.FindingR\bfindings\x12(\n" +
+	"\x05seats\x18\x03 \x03(\v2\x12.qmesh.v1.SeatViewR\x05seats\"D\n" +
+	"\aFinding\x12\x12\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text\x12%\n" +
+	"\x05basis\x18\x02 \x01(\x0e2\x0f.qmesh.v1.BasisR\x05basis\"z\n" +
+	"\bSeatView\x12\x14\n" +
+	"\x05agent\x18\x01 \x01(\tR\x05agent\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\x12\x18\n" +
+	"\acounted\x18\x03 \x01(\bR\acounted\x12\x16\n" +
+	"\x06option\x18\x04 \x01(\tR\x06option\x12\x12\n" +
+	"\x04note\x18\x05 \x01(\tR\x04note\"2\n" +
+	"\fRouteRequest\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\"\x90\x01\n" +
+	"\rRouteResponse\x12)\n" +
+	"\x05paths\x18\x01 \x03(\v2\x13.qmesh.v1.RoutePathR\x05paths\x12,\n" +
+	"\aavoided\x18\x02 \x03(\v2\x12.qmesh.v1.HostViewR\aavoided\x12\x10\n" +
+	"\x03own\x18\x03 \x01(\bR\x03own\x12\x14\n" +
+	"\x05notes\x18\x04 \x03(\tR\x05notes\"!\n" +
+	"\tRoutePath\x12\x14\n" +
+	"\x05hosts\x18\x01 \x03(\tR\x05hosts*E\n" +
+	"\x05Basis\x12\x15\n" +
+	"\x11BASIS_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eBASIS_VERIFIED\x10\x01\x12\x11\n" +
+	"\rBASIS_CLAIMED\x10\x022\xf3\x02\n" +
 	"\x0fOperatorService\x128\n" +
 	"\x05Ready\x12\x16.qmesh.v1.ReadyRequest\x1a\x17.qmesh.v1.ReadyResponse\x12A\n" +
-	"\bCounters\x12\x19.qmesh.v1.CountersRequest\x1a\x1a.qmesh.v1.CountersResponseB9Z7github.com/quarantine-mesh/qmesh/proto/qmesh/v1;qmeshv1b\x06proto3"
+	"\bCounters\x12\x19.qmesh.v1.CountersRequest\x1a\x1a.qmesh.v1.CountersResponse\x12;\n" +
+	"\x06Status\x12\x17.qmesh.v1.StatusRequest\x1a\x18.qmesh.v1.StatusResponse\x128\n" +
+	"\x05Hosts\x12\x16.qmesh.v1.HostsRequest\x1a\x17.qmesh.v1.HostsResponse\x122\n" +
+	"\x03Why\x12\x14.qmesh.v1.WhyRequest\x1a\x15.qmesh.v1.WhyResponse\x128\n" +
+	"\x05Route\x12\x16.qmesh.v1.RouteRequest\x1a\x17.qmesh.v1.RouteResponseB9Z7github.com/quarantine-mesh/qmesh/proto/qmesh/v1;qmeshv1b\x06proto3"
 
 var (
 	file_qmesh_v1_operator_proto_rawDescOnce sync.Once
@@ -262,23 +1441,66 @@ func file_qmesh_v1_operator_proto_rawDescGZIP() []byte {
 	return file_qmesh_v1_operator_proto_rawDescData
 }
 
-var file_qmesh_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_qmesh_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_qmesh_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_qmesh_v1_operator_proto_goTypes = []any{
-	(*ReadyRequest)(nil),     // 0: qmesh.v1.ReadyRequest
-	(*ReadyResponse)(nil),    // 1: qmesh.v1.ReadyResponse
-	(*CountersRequest)(nil),  // 2: qmesh.v1.CountersRequest
-	(*CountersResponse)(nil), // 3: qmesh.v1.CountersResponse
+	(Basis)(0),                    // 0: qmesh.v1.Basis
+	(HostView_State)(0),           // 1: qmesh.v1.HostView.State
+	(*ReadyRequest)(nil),          // 2: qmesh.v1.ReadyRequest
+	(*ReadyResponse)(nil),         // 3: qmesh.v1.ReadyResponse
+	(*CountersRequest)(nil),       // 4: qmesh.v1.CountersRequest
+	(*CountersResponse)(nil),      // 5: qmesh.v1.CountersResponse
+	(*StatusRequest)(nil),         // 6: qmesh.v1.StatusRequest
+	(*StatusResponse)(nil),        // 7: qmesh.v1.StatusResponse
+	(*AuthorityView)(nil),         // 8: qmesh.v1.AuthorityView
+	(*HostsRequest)(nil),          // 9: qmesh.v1.HostsRequest
+	(*HostsResponse)(nil),         // 10: qmesh.v1.HostsResponse
+	(*Link)(nil),                  // 11: qmesh.v1.Link
+	(*HostView)(nil),              // 12: qmesh.v1.HostView
+	(*WhyRequest)(nil),            // 13: qmesh.v1.WhyRequest
+	(*WhyResponse)(nil),           // 14: qmesh.v1.WhyResponse
+	(*Finding)(nil),               // 15: qmesh.v1.Finding
+	(*SeatView)(nil),              // 16: qmesh.v1.SeatView
+	(*RouteRequest)(nil),          // 17: qmesh.v1.RouteRequest
+	(*RouteResponse)(nil),         // 18: qmesh.v1.RouteResponse
+	(*RoutePath)(nil),             // 19: qmesh.v1.RoutePath
+	(*timestamppb.Timestamp)(nil), // 20: google.protobuf.Timestamp
+	(*Result)(nil),                // 21: qmesh.v1.Result
 }
 var file_qmesh_v1_operator_proto_depIdxs = []int32{
-	0, // 0: qmesh.v1.OperatorService.Ready:input_type -> qmesh.v1.ReadyRequest
-	2, // 1: qmesh.v1.OperatorService.Counters:input_type -> qmesh.v1.CountersRequest
-	1, // 2: qmesh.v1.OperatorService.Ready:output_type -> qmesh.v1.ReadyResponse
-	3, // 3: qmesh.v1.OperatorService.Counters:output_type -> qmesh.v1.CountersResponse
-	2, // [2:4] is the sub-list for method output_type
-	0, // [0:2] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	20, // 0: qmesh.v1.StatusResponse.taken:type_name -> google.protobuf.Timestamp
+	3,  // 1: qmesh.v1.StatusResponse.readiness:type_name -> qmesh.v1.ReadyResponse
+	12, // 2: qmesh.v1.StatusResponse.troubled:type_name -> qmesh.v1.HostView
+	8,  // 3: qmesh.v1.StatusResponse.authorities:type_name -> qmesh.v1.AuthorityView
+	21, // 4: qmesh.v1.AuthorityView.rounds:type_name -> qmesh.v1.Result
+	12, // 5: qmesh.v1.HostsResponse.hosts:type_name -> qmesh.v1.HostView
+	11, // 6: qmesh.v1.HostsResponse.links:type_name -> qmesh.v1.Link
+	1,  // 7: qmesh.v1.HostView.state:type_name -> qmesh.v1.HostView.State
+	0,  // 8: qmesh.v1.HostView.basis:type_name -> qmesh.v1.Basis
+	20, // 9: qmesh.v1.HostView.since:type_name -> google.protobuf.Timestamp
+	21, // 10: qmesh.v1.WhyResponse.result:type_name -> qmesh.v1.Result
+	15, // 11: qmesh.v1.WhyResponse.findings:type_name -> qmesh.v1.Finding
+	16, // 12: qmesh.v1.WhyResponse.seats:type_name -> qmesh.v1.SeatView
+	0,  // 13: qmesh.v1.Finding.basis:type_name -> qmesh.v1.Basis
+	19, // 14: qmesh.v1.RouteResponse.paths:type_name -> qmesh.v1.RoutePath
+	12, // 15: qmesh.v1.RouteResponse.avoided:type_name -> qmesh.v1.HostView
+	2,  // 16: qmesh.v1.OperatorService.Ready:input_type -> qmesh.v1.ReadyRequest
+	4,  // 17: qmesh.v1.OperatorService.Counters:input_type -> qmesh.v1.CountersRequest
+	6,  // 18: qmesh.v1.OperatorService.Status:input_type -> qmesh.v1.StatusRequest
+	9,  // 19: qmesh.v1.OperatorService.Hosts:input_type -> qmesh.v1.HostsRequest
+	13, // 20: qmesh.v1.OperatorService.Why:input_type -> qmesh.v1.WhyRequest
+	17, // 21: qmesh.v1.OperatorService.Route:input_type -> qmesh.v1.RouteRequest
+	3,  // 22: qmesh.v1.OperatorService.Ready:output_type -> qmesh.v1.ReadyResponse
+	5,  // 23: qmesh.v1.OperatorService.Counters:output_type -> qmesh.v1.CountersResponse
+	7,  // 24: qmesh.v1.OperatorService.Status:output_type -> qmesh.v1.StatusResponse
+	10, // 25: qmesh.v1.OperatorService.Hosts:output_type -> qmesh.v1.HostsResponse
+	14, // 26: qmesh.v1.OperatorService.Why:output_type -> qmesh.v1.WhyResponse
+	18, // 27: qmesh.v1.OperatorService.Route:output_type -> qmesh.v1.RouteResponse
+	22, // [22:28] is the sub-list for method output_type
+	16, // [16:22] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_qmesh_v1_operator_proto_init() }
@@ -286,18 +1508,20 @@ func file_qmesh_v1_operator_proto_init() {
 	if File_qmesh_v1_operator_proto != nil {
 		return
 	}
+	file_qmesh_v1_round_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qmesh_v1_operator_proto_rawDesc), len(file_qmesh_v1_operator_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   4,
+			NumEnums:      2,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_qmesh_v1_operator_proto_goTypes,
 		DependencyIndexes: file_qmesh_v1_operator_proto_depIdxs,
+		EnumInfos:         file_qmesh_v1_operator_proto_enumTypes,
 		MessageInfos:      file_qmesh_v1_operator_proto_msgTypes,
 	}.Build()
 	File_qmesh_v1_operator_proto = out.File

@@ -152,7 +152,8 @@ type Motion struct {
 	Options  []string               `protobuf:"bytes,5,rep,name=options,proto3" json:"options,omitempty"`
 	Deadline *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// The host that opened the round.
-	Opener        string `protobuf:"bytes,7,opt,name=opener,proto3" json:"opener,omitempty"`
+	Opener        string                 `protobuf:"bytes,7,opt,name=opener,proto3" json:"opener,omitempty"`
+	Opened        *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=opened,proto3" json:"opened,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -236,6 +237,13 @@ func (x *Motion) GetOpener() string {
 	return ""
 }
 
+func (x *Motion) GetOpened() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Opened
+	}
+	return nil
+}
+
 // Result is the state of one slot of one authority.
 type Result struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -259,7 +267,9 @@ type Result struct {
 	// Do not act on the result after this time.
 	Expires *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=expires,proto3" json:"expires,omitempty"`
 	// The signed outcome, if it was asked for. The Go package verify checks it against a manifest.
-	Evidence      []byte `protobuf:"bytes,12,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	Evidence []byte `protobuf:"bytes,12,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	// When this host learned the outcome, by its own clock.
+	Learned       *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=learned,proto3" json:"learned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -378,6 +388,13 @@ func (x *Result) GetEvidence() []byte {
 	return nil
 }
 
+func (x *Result) GetLearned() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Learned
+	}
+	return nil
+}
+
 // Alarm reports a host that has been proved guilty, or whose key runs twice.
 type Alarm struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -467,11 +484,83 @@ func (x *Alarm) GetKey() string {
 	return ""
 }
 
+// Bundle is evidence together with all that is needed to check it from the network's identity alone.
+type Bundle struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The network's signed manifests, in order from the first.
+	Manifests [][]byte `protobuf:"bytes,1,rep,name=manifests,proto3" json:"manifests,omitempty"`
+	// The evidence of results.
+	Outcomes [][]byte `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// The evidence of alarms of each kind.
+	Proofs        [][]byte `protobuf:"bytes,3,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	Twins         [][]byte `protobuf:"bytes,4,rep,name=twins,proto3" json:"twins,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bundle) Reset() {
+	*x = Bundle{}
+	mi := &file_qmesh_v1_round_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bundle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bundle) ProtoMessage() {}
+
+func (x *Bundle) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_round_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bundle.ProtoReflect.Descriptor instead.
+func (*Bundle) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_round_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Bundle) GetManifests() [][]byte {
+	if x != nil {
+		return x.Manifests
+	}
+	return nil
+}
+
+func (x *Bundle) GetOutcomes() [][]byte {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
+func (x *Bundle) GetProofs() [][]byte {
+	if x != nil {
+		return x.Proofs
+	}
+	return nil
+}
+
+func (x *Bundle) GetTwins() [][]byte {
+	if x != nil {
+		return x.Twins
+	}
+	return nil
+}
+
 var File_qmesh_v1_round_proto protoreflect.FileDescriptor
 
 const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\n" +
-	"\x14qmesh/v1/round.proto\x12\bqmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc8\x01\n" +
+	"\x14qmesh/v1/round.proto\x12\bqmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfc\x01\n" +
 	"\x06Motion\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x12\x0e\n" +
@@ -479,7 +568,8 @@ const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\x04body\x18\x04 \x01(\fR\x04body\x12\x18\n" +
 	"\aoptions\x18\x05 \x03(\tR\aoptions\x126\n" +
 	"\bdeadline\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12\x16\n" +
-	"\x06opener\x18\a \x01(\tR\x06opener\"\xf5\x02\n" +
+	"\x06opener\x18\a \x01(\tR\x06opener\x122\n" +
+	"\x06opened\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\x06opened\"\xab\x03\n" +
 	"\x06Result\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x12%\n" +
@@ -495,7 +585,8 @@ const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\x06reason\x18\n" +
 	" \x01(\tR\x06reason\x124\n" +
 	"\aexpires\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x1a\n" +
-	"\bevidence\x18\f \x01(\fR\bevidence\"\xec\x01\n" +
+	"\bevidence\x18\f \x01(\fR\bevidence\x124\n" +
+	"\alearned\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\alearned\"\xec\x01\n" +
 	"\x05Alarm\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.qmesh.v1.Alarm.KindR\x04kind\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x18\n" +
@@ -507,7 +598,12 @@ const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"KIND_PROOF\x10\x01\x12\r\n" +
-	"\tKIND_TWIN\x10\x02*\x8c\x01\n" +
+	"\tKIND_TWIN\x10\x02\"p\n" +
+	"\x06Bundle\x12\x1c\n" +
+	"\tmanifests\x18\x01 \x03(\fR\tmanifests\x12\x1a\n" +
+	"\boutcomes\x18\x02 \x03(\fR\boutcomes\x12\x16\n" +
+	"\x06proofs\x18\x03 \x03(\fR\x06proofs\x12\x14\n" +
+	"\x05twins\x18\x04 \x03(\fR\x05twins*\x8c\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vSTATE_SAVED\x10\x01\x12\x10\n" +
@@ -531,26 +627,29 @@ func file_qmesh_v1_round_proto_rawDescGZIP() []byte {
 }
 
 var file_qmesh_v1_round_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_qmesh_v1_round_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_qmesh_v1_round_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_qmesh_v1_round_proto_goTypes = []any{
 	(State)(0),                    // 0: qmesh.v1.State
 	(Alarm_Kind)(0),               // 1: qmesh.v1.Alarm.Kind
 	(*Motion)(nil),                // 2: qmesh.v1.Motion
 	(*Result)(nil),                // 3: qmesh.v1.Result
 	(*Alarm)(nil),                 // 4: qmesh.v1.Alarm
-	(*timestamppb.Timestamp)(nil), // 5: google.protobuf.Timestamp
+	(*Bundle)(nil),                // 5: qmesh.v1.Bundle
+	(*timestamppb.Timestamp)(nil), // 6: google.protobuf.Timestamp
 }
 var file_qmesh_v1_round_proto_depIdxs = []int32{
-	5, // 0: qmesh.v1.Motion.deadline:type_name -> google.protobuf.Timestamp
-	0, // 1: qmesh.v1.Result.state:type_name -> qmesh.v1.State
-	2, // 2: qmesh.v1.Result.motion:type_name -> qmesh.v1.Motion
-	5, // 3: qmesh.v1.Result.expires:type_name -> google.protobuf.Timestamp
-	1, // 4: qmesh.v1.Alarm.kind:type_name -> qmesh.v1.Alarm.Kind
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 0: qmesh.v1.Motion.deadline:type_name -> google.protobuf.Timestamp
+	6, // 1: qmesh.v1.Motion.opened:type_name -> google.protobuf.Timestamp
+	0, // 2: qmesh.v1.Result.state:type_name -> qmesh.v1.State
+	2, // 3: qmesh.v1.Result.motion:type_name -> qmesh.v1.Motion
+	6, // 4: qmesh.v1.Result.expires:type_name -> google.protobuf.Timestamp
+	6, // 5: qmesh.v1.Result.learned:type_name -> google.protobuf.Timestamp
+	1, // 6: qmesh.v1.Alarm.kind:type_name -> qmesh.v1.Alarm.Kind
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_qmesh_v1_round_proto_init() }
@@ -564,7 +663,7 @@ func file_qmesh_v1_round_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qmesh_v1_round_proto_rawDesc), len(file_qmesh_v1_round_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -70,8 +70,8 @@ type AgentServiceClient interface {
 	GetResult(context.Context, *connect.Request[v1.GetResultRequest]) (*connect.Response[v1.Result], error)
 	// ListSlots gives the state of each of an authority's slots in a range.
 	ListSlots(context.Context, *connect.Request[v1.ListSlotsRequest]) (*connect.Response[v1.ListSlotsResponse], error)
-	// Export returns an outcome or an alarm as a file for `qmesh verify`.
-	Export(context.Context, *connect.Request[v1.ExportRequest]) (*connect.Response[v1.ExportResponse], error)
+	// Export returns the manifests, with an outcome or a host's alarms. As JSON, that is a file for `qmesh verify`.
+	Export(context.Context, *connect.Request[v1.ExportRequest]) (*connect.Response[v1.Bundle], error)
 	// Session carries the votes, proposals and events of any number of agents in batches.
 	// Each call in it has its own credential, so the stream itself needs none.
 	// The host sends an empty batch first, to show that it is listening.
@@ -131,7 +131,7 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("ListSlots")),
 			connect.WithClientOptions(opts...),
 		),
-		export: connect.NewClient[v1.ExportRequest, v1.ExportResponse](
+		export: connect.NewClient[v1.ExportRequest, v1.Bundle](
 			httpClient,
 			baseURL+AgentServiceExportProcedure,
 			connect.WithSchema(agentServiceMethods.ByName("Export")),
@@ -155,7 +155,7 @@ type agentServiceClient struct {
 	follow    *connect.Client[v1.FollowRequest, v1.Events]
 	getResult *connect.Client[v1.GetResultRequest, v1.Result]
 	listSlots *connect.Client[v1.ListSlotsRequest, v1.ListSlotsResponse]
-	export    *connect.Client[v1.ExportRequest, v1.ExportResponse]
+	export    *connect.Client[v1.ExportRequest, v1.Bundle]
 	session   *connect.Client[v1.Calls, v1.Replies]
 }
 
@@ -195,7 +195,7 @@ func (c *agentServiceClient) ListSlots(ctx context.Context, req *connect.Request
 }
 
 // Export calls qmesh.v1.AgentService.Export.
-func (c *agentServiceClient) Export(ctx context.Context, req *connect.Request[v1.ExportRequest]) (*connect.Response[v1.ExportResponse], error) {
+func (c *agentServiceClient) Export(ctx context.Context, req *connect.Request[v1.ExportRequest]) (*connect.Response[v1.Bundle], error) {
 	return c.export.CallUnary(ctx, req)
 }
 
@@ -221,8 +221,8 @@ type AgentServiceHandler interface {
 	GetResult(context.Context, *connect.Request[v1.GetResultRequest]) (*connect.Response[v1.Result], error)
 	// ListSlots gives the state of each of an authority's slots in a range.
 	ListSlots(context.Context, *connect.Request[v1.ListSlotsRequest]) (*connect.Response[v1.ListSlotsResponse], error)
-	// Export returns an outcome or an alarm as a file for `qmesh verify`.
-	Export(context.Context, *connect.Request[v1.ExportRequest]) (*connect.Response[v1.ExportResponse], error)
+	// Export returns the manifests, with an outcome or a host's alarms. As JSON, that is a file for `qmesh verify`.
+	Export(context.Context, *connect.Request[v1.ExportRequest]) (*connect.Response[v1.Bundle], error)
 	// Session carries the votes, proposals and events of any number of agents in batches.
 	// Each call in it has its own credential, so the stream itself needs none.
 	// The host sends an empty batch first, to show that it is listening.
@@ -347,7 +347,7 @@ func (UnimplementedAgentServiceHandler) ListSlots(context.Context, *connect.Requ
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qmesh.v1.AgentService.ListSlots is not implemented"))
 }
 
-func (UnimplementedAgentServiceHandler) Export(context.Context, *connect.Request[v1.ExportRequest]) (*connect.Response[v1.ExportResponse], error) {
+func (UnimplementedAgentServiceHandler) Export(context.Context, *connect.Request[v1.ExportRequest]) (*connect.Response[v1.Bundle], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qmesh.v1.AgentService.Export is not implemented"))
 }
 

@@ -38,6 +38,14 @@ const (
 	// OperatorServiceCountersProcedure is the fully-qualified name of the OperatorService's Counters
 	// RPC.
 	OperatorServiceCountersProcedure = "/qmesh.v1.OperatorService/Counters"
+	// OperatorServiceStatusProcedure is the fully-qualified name of the OperatorService's Status RPC.
+	OperatorServiceStatusProcedure = "/qmesh.v1.OperatorService/Status"
+	// OperatorServiceHostsProcedure is the fully-qualified name of the OperatorService's Hosts RPC.
+	OperatorServiceHostsProcedure = "/qmesh.v1.OperatorService/Hosts"
+	// OperatorServiceWhyProcedure is the fully-qualified name of the OperatorService's Why RPC.
+	OperatorServiceWhyProcedure = "/qmesh.v1.OperatorService/Why"
+	// OperatorServiceRouteProcedure is the fully-qualified name of the OperatorService's Route RPC.
+	OperatorServiceRouteProcedure = "/qmesh.v1.OperatorService/Route"
 )
 
 // OperatorServiceClient is a client for the qmesh.v1.OperatorService service.
@@ -46,6 +54,14 @@ type OperatorServiceClient interface {
 	Ready(context.Context, *connect.Request[v1.ReadyRequest]) (*connect.Response[v1.ReadyResponse], error)
 	// Counters returns the host's running totals since it started.
 	Counters(context.Context, *connect.Request[v1.CountersRequest]) (*connect.Response[v1.CountersResponse], error)
+	// Status sums up the host, the mesh and each authority.
+	Status(context.Context, *connect.Request[v1.StatusRequest]) (*connect.Response[v1.StatusResponse], error)
+	// Hosts gives the state of each host, and the reason for it.
+	Hosts(context.Context, *connect.Request[v1.HostsRequest]) (*connect.Response[v1.HostsResponse], error)
+	// Why explains one round.
+	Why(context.Context, *connect.Request[v1.WhyRequest]) (*connect.Response[v1.WhyResponse], error)
+	// Route shows the paths between two hosts.
+	Route(context.Context, *connect.Request[v1.RouteRequest]) (*connect.Response[v1.RouteResponse], error)
 }
 
 // NewOperatorServiceClient constructs a client for the qmesh.v1.OperatorService service. By
@@ -71,6 +87,30 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(operatorServiceMethods.ByName("Counters")),
 			connect.WithClientOptions(opts...),
 		),
+		status: connect.NewClient[v1.StatusRequest, v1.StatusResponse](
+			httpClient,
+			baseURL+OperatorServiceStatusProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("Status")),
+			connect.WithClientOptions(opts...),
+		),
+		hosts: connect.NewClient[v1.HostsRequest, v1.HostsResponse](
+			httpClient,
+			baseURL+OperatorServiceHostsProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("Hosts")),
+			connect.WithClientOptions(opts...),
+		),
+		why: connect.NewClient[v1.WhyRequest, v1.WhyResponse](
+			httpClient,
+			baseURL+OperatorServiceWhyProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("Why")),
+			connect.WithClientOptions(opts...),
+		),
+		route: connect.NewClient[v1.RouteRequest, v1.RouteResponse](
+			httpClient,
+			baseURL+OperatorServiceRouteProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("Route")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -78,6 +118,10 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 type operatorServiceClient struct {
 	ready    *connect.Client[v1.ReadyRequest, v1.ReadyResponse]
 	counters *connect.Client[v1.CountersRequest, v1.CountersResponse]
+	status   *connect.Client[v1.StatusRequest, v1.StatusResponse]
+	hosts    *connect.Client[v1.HostsRequest, v1.HostsResponse]
+	why      *connect.Client[v1.WhyRequest, v1.WhyResponse]
+	route    *connect.Client[v1.RouteRequest, v1.RouteResponse]
 }
 
 // Ready calls qmesh.v1.OperatorService.Ready.
@@ -90,12 +134,40 @@ func (c *operatorServiceClient) Counters(ctx context.Context, req *connect.Reque
 	return c.counters.CallUnary(ctx, req)
 }
 
+// Status calls qmesh.v1.OperatorService.Status.
+func (c *operatorServiceClient) Status(ctx context.Context, req *connect.Request[v1.StatusRequest]) (*connect.Response[v1.StatusResponse], error) {
+	return c.status.CallUnary(ctx, req)
+}
+
+// Hosts calls qmesh.v1.OperatorService.Hosts.
+func (c *operatorServiceClient) Hosts(ctx context.Context, req *connect.Request[v1.HostsRequest]) (*connect.Response[v1.HostsResponse], error) {
+	return c.hosts.CallUnary(ctx, req)
+}
+
+// Why calls qmesh.v1.OperatorService.Why.
+func (c *operatorServiceClient) Why(ctx context.Context, req *connect.Request[v1.WhyRequest]) (*connect.Response[v1.WhyResponse], error) {
+	return c.why.CallUnary(ctx, req)
+}
+
+// Route calls qmesh.v1.OperatorService.Route.
+func (c *operatorServiceClient) Route(ctx context.Context, req *connect.Request[v1.RouteRequest]) (*connect.Response[v1.RouteResponse], error) {
+	return c.route.CallUnary(ctx, req)
+}
+
 // OperatorServiceHandler is an implementation of the qmesh.v1.OperatorService service.
 type OperatorServiceHandler interface {
 	// Ready says whether the host is able to vote.
 	Ready(context.Context, *connect.Request[v1.ReadyRequest]) (*connect.Response[v1.ReadyResponse], error)
 	// Counters returns the host's running totals since it started.
 	Counters(context.Context, *connect.Request[v1.CountersRequest]) (*connect.Response[v1.CountersResponse], error)
+	// Status sums up the host, the mesh and each authority.
+	Status(context.Context, *connect.Request[v1.StatusRequest]) (*connect.Response[v1.StatusResponse], error)
+	// Hosts gives the state of each host, and the reason for it.
+	Hosts(context.Context, *connect.Request[v1.HostsRequest]) (*connect.Response[v1.HostsResponse], error)
+	// Why explains one round.
+	Why(context.Context, *connect.Request[v1.WhyRequest]) (*connect.Response[v1.WhyResponse], error)
+	// Route shows the paths between two hosts.
+	Route(context.Context, *connect.Request[v1.RouteRequest]) (*connect.Response[v1.RouteResponse], error)
 }
 
 // NewOperatorServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -117,12 +189,44 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(operatorServiceMethods.ByName("Counters")),
 		connect.WithHandlerOptions(opts...),
 	)
+	operatorServiceStatusHandler := connect.NewUnaryHandler(
+		OperatorServiceStatusProcedure,
+		svc.Status,
+		connect.WithSchema(operatorServiceMethods.ByName("Status")),
+		connect.WithHandlerOptions(opts...),
+	)
+	operatorServiceHostsHandler := connect.NewUnaryHandler(
+		OperatorServiceHostsProcedure,
+		svc.Hosts,
+		connect.WithSchema(operatorServiceMethods.ByName("Hosts")),
+		connect.WithHandlerOptions(opts...),
+	)
+	operatorServiceWhyHandler := connect.NewUnaryHandler(
+		OperatorServiceWhyProcedure,
+		svc.Why,
+		connect.WithSchema(operatorServiceMethods.ByName("Why")),
+		connect.WithHandlerOptions(opts...),
+	)
+	operatorServiceRouteHandler := connect.NewUnaryHandler(
+		OperatorServiceRouteProcedure,
+		svc.Route,
+		connect.WithSchema(operatorServiceMethods.ByName("Route")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/qmesh.v1.OperatorService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case OperatorServiceReadyProcedure:
 			operatorServiceReadyHandler.ServeHTTP(w, r)
 		case OperatorServiceCountersProcedure:
 			operatorServiceCountersHandler.ServeHTTP(w, r)
+		case OperatorServiceStatusProcedure:
+			operatorServiceStatusHandler.ServeHTTP(w, r)
+		case OperatorServiceHostsProcedure:
+			operatorServiceHostsHandler.ServeHTTP(w, r)
+		case OperatorServiceWhyProcedure:
+			operatorServiceWhyHandler.ServeHTTP(w, r)
+		case OperatorServiceRouteProcedure:
+			operatorServiceRouteHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -138,4 +242,20 @@ func (UnimplementedOperatorServiceHandler) Ready(context.Context, *connect.Reque
 
 func (UnimplementedOperatorServiceHandler) Counters(context.Context, *connect.Request[v1.CountersRequest]) (*connect.Response[v1.CountersResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qmesh.v1.OperatorService.Counters is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) Status(context.Context, *connect.Request[v1.StatusRequest]) (*connect.Response[v1.StatusResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qmesh.v1.OperatorService.Status is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) Hosts(context.Context, *connect.Request[v1.HostsRequest]) (*connect.Response[v1.HostsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qmesh.v1.OperatorService.Hosts is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) Why(context.Context, *connect.Request[v1.WhyRequest]) (*connect.Response[v1.WhyResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qmesh.v1.OperatorService.Why is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) Route(context.Context, *connect.Request[v1.RouteRequest]) (*connect.Response[v1.RouteResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qmesh.v1.OperatorService.Route is not implemented"))
 }
