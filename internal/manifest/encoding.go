@@ -168,6 +168,7 @@ func putAuthority(w *wire.Writer, a Authority) {
 	w.Int(int64(a.Deadline))
 	w.Count(a.WinPermille)
 	w.Bool(a.Retired)
+	w.Uint(a.ForcedFrom)
 }
 
 func readAuthority(r *wire.Reader) Authority {
@@ -182,5 +183,6 @@ func readAuthority(r *wire.Reader) Authority {
 		Deadline:    time.Duration(r.Int()),
 		WinPermille: r.Below(1000),
 		Retired:     r.Bool(),
+		ForcedFrom:  r.Uint(),
 	}
 }

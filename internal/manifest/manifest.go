@@ -110,6 +110,9 @@ type Authority struct {
 	// WinPermille is the share of all the electorate's agents that an option must exceed: 500 or more.
 	WinPermille int
 	Retired     bool
+	// ForcedFrom, unless 0, is the operator's override: this term begins at that
+	// slot, without the last term's quorum having certified that it stops there.
+	ForcedFrom uint64
 }
 
 // SlotAt returns the slot that t lies in.

@@ -21,7 +21,11 @@ func (m *Manifest) Next(issued time.Time, note string) *Draft {
 // SetTerms begins a new term for each authority that is new or differs from the last manifest's.
 func (b *Body) SetTerms(last *Manifest) {
 	for id := range b.Authorities {
-		b.Authorities[id].Term = b.term(AuthorityID(id), &last.Body)
+		a := &b.Authorities[id]
+		a.Term = b.term(AuthorityID(id), &last.Body)
+		if id < len(last.Authorities) && a.Term == b.Number && a.ForcedFrom == last.Authorities[id].ForcedFrom {
+			a.ForcedFrom = 0 // An override holds for one term only.
+		}
 	}
 }
 
@@ -31,7 +35,8 @@ func (b *Body) term(id AuthorityID, last *Body) uint64 {
 	}
 	now, was := &b.Authorities[id], &last.Authorities[id]
 	if !slices.Equal(now.Openers, was.Openers) || !slices.Equal(now.Voters, was.Voters) ||
-		now.Deadline != was.Deadline || now.WinPermille != was.WinPermille || now.Retired != was.Retired {
+		now.Deadline != was.Deadline || now.WinPermille != was.WinPermille || now.Retired != was.Retired ||
+		(now.ForcedFrom != 0 && now.ForcedFrom != was.ForcedFrom) {
 		return b.Number
 	}
 	hosts := slices.Clone(now.Openers)

@@ -1,0 +1,45 @@
+// Command qmesh is a Quarantine Mesh host, and its operator's commands.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "qmesh",
+		Short:         "A mesh of hosts that keeps agents voting correctly while some hosts are compromised",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.AddCommand(
+		newInitCommand(),
+		newRunCommand(),
+		newCredentialCommand(),
+	)
+	return root
+}
+
+// exitCode is an error for a command that has said all it has to say, and asks for an exit status.
+type exitCode int
+
+func (c exitCode) Error() string { return fmt.Sprintf("exit status %d", int(c)) }
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := newRootCommand().ExecuteContext(ctx)
+	stop()
+	if code, ok := errors.AsType[exitCode](err); ok {
+		os.Exit(int(code))
+	} else if err != nil {
+		fmt.Fprintln(os.Stderr, "qmesh:", err)
+		os.Exit(2)
+	}
+}

@@ -1,0 +1,25 @@
+package main
+
+import (
+	"cmp"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarantine-mesh/qmesh/internal/config"
+	"github.com/quarantine-mesh/qmesh/internal/host"
+)
+
+// folderFlag adds --dir, by which every command that works on one host finds it.
+func folderFlag(command *cobra.Command) *config.Folder {
+	return (*config.Folder)(command.Flags().StringP("dir", "d", cmp.Or(os.Getenv("QMESH_DIR"), "."), "the host's folder; $QMESH_DIR sets the default"))
+}
+
+func newRunCommand() *cobra.Command {
+	command := &cobra.Command{Use: "run", Short: "Run a host", Args: cobra.NoArgs}
+	folder := folderFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return host.Run(command.Context(), host.Options{Folder: *folder})
+	}
+	return command
+}

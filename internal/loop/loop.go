@@ -1,0 +1,154 @@
+// Package loop is a real host's event loop: one goroutine that runs every
+// callback of the protocol cores, and workers beside it for heavy arithmetic.
+package loop
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/core"
+	"github.com/quarantine-mesh/qmesh/internal/timers"
+)
+
+// ErrRestart is wrapped by Run's error when a core asked for a new incarnation.
+var ErrRestart = errors.New("restarting")
+
+// Loop implements core.Loop. Only Post, Now and Wall may be called from other goroutines.
+type Loop struct {
+	began  time.Time
+	wall   func() time.Time
+	timers timers.Queue
+	ended  error
+
+	wake chan struct{}
+
+	mu      sync.Mutex
+	posted  []func()
+	jobs    [2][]job // By urgency.
+	workers int
+	stopped bool
+}
+
+type job struct{ compute, done func() }
+
+// New returns a loop that reads the wall clock from wall.
+func New(wall func() time.Time) *Loop {
+	return &Loop{began: time.Now(), wall: wall, wake: make(chan struct{}, 1)}
+}
+
+// Post queues f as an event, or drops it if the loop has ended. Each caller bounds how many it has waiting.
+func (l *Loop) Post(f func()) {
+	l.mu.Lock()
+	if !l.stopped {
+		l.posted = append(l.posted, f)
+	}
+	l.mu.Unlock()
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Run runs events, and settle after each batch of them, until ctx ends or a core stops the host.
+func (l *Loop) Run(ctx context.Context, settle func()) error {
+	defer l.stop()
+	defer context.AfterFunc(ctx, func() { l.Post(func() { l.Halt(context.Cause(ctx)) }) })()
+	alarm := time.AfterFunc(time.Hour, func() { l.Post(func() {}) })
+	defer alarm.Stop()
+	var batch []func()
+	var alarmAt time.Duration
+	for l.ended == nil {
+		<-l.wake
+		// Readers that woke together get to post first, so that one signed block answers them all.
+		runtime.Gosched()
+		l.mu.Lock()
+		batch, l.posted = l.posted, batch[:0]
+		l.mu.Unlock()
+		for i := 0; i < len(batch) && l.ended == nil; i++ {
+			batch[i]()
+		}
+		clear(batch)
+		for now := l.Now(); l.ended == nil; {
+			due := l.timers.Pop(now)
+			if due == nil {
+				break
+			}
+			due()
+		}
+		if l.ended != nil {
+			break
+		}
+		settle()
+		if at, ok := l.timers.Next(); ok && at != alarmAt {
+			alarmAt = at
+			alarm.Reset(at - l.Now())
+		}
+	}
+	return l.ended
+}
+
+func (l *Loop) stop() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.stopped, l.posted, l.jobs = true, nil, [2][]job{}
+}
+
+// Now implements core.Loop.
+func (l *Loop) Now() time.Duration { return time.Since(l.began) }
+
+// Wall implements core.Loop.
+func (l *Loop) Wall() time.Time { return l.wall().Round(0) }
+
+// After implements core.Loop.
+func (l *Loop) After(d time.Duration, f func()) core.Timer { return l.timers.Add(l.Now()+max(d, 0), f) }
+
+// Restart implements core.Loop.
+func (l *Loop) Restart(reason string) { l.Halt(fmt.Errorf("%w: %s", ErrRestart, reason)) }
+
+// Halt implements core.Loop.
+func (l *Loop) Halt(reason error) {
+	if l.ended == nil {
+		l.ended = reason
+	}
+}
+
+// Work implements core.Loop. A worker exists only while there are jobs. A second
+// one starts for an urgent job, so that it never waits for a long background job.
+func (l *Loop) Work(urgency core.Urgency, compute, done func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.jobs[urgency] = append(l.jobs[urgency], job{compute, done})
+	if bit := 1 << urgency; l.workers&bit == 0 {
+		l.workers |= bit
+		go l.work(urgency)
+	}
+}
+
+func (l *Loop) work(urgency core.Urgency) {
+	for {
+		next, ok := l.take(urgency)
+		if !ok {
+			return
+		}
+		next.compute()
+		l.Post(next.done)
+		runtime.Gosched() // The result is worth more than the next job.
+	}
+}
+
+func (l *Loop) take(urgency core.Urgency) (job, bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	queue := l.jobs[urgency]
+	if len(queue) == 0 {
+		l.workers &^= 1 << urgency
+		return job{}, false
+	}
+	next := queue[0]
+	queue[0], l.jobs[urgency] = job{}, queue[1:]
+	return next, true
+}

@@ -1,0 +1,84 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/google/btree"
+	"golang.org/x/sys/unix"
+)
+
+var errReserveSpent = fmt.Errorf("the disk's reserve is in use: %w", syscall.ENOSPC)
+
+// files is the store's side on disk. Only the store's one job at a time writes to it.
+type files struct {
+	Options
+	base     *base
+	log      *writeAhead
+	reserved bool
+}
+
+func openFiles(options Options, replay func(record []byte) error) (*files, error) {
+	base, err := openBase(filepath.Join(options.Dir, "store.db"), options.Log)
+	if err != nil {
+		return nil, err
+	}
+	f := &files{Options: options, base: base}
+	if f.log, err = openWriteAhead(options.FS, filepath.Join(options.Dir, "store.wal"), base.salt, replay); err != nil {
+		return nil, errors.Join(err, base.close())
+	}
+	f.reserve()
+	return f, nil
+}
+
+func (f *files) close() error { return errors.Join(f.log.file.Close(), f.base.close()) }
+
+// checkpoint saves rows under a new salt, which voids every record of the log in the same commit.
+func (f *files) checkpoint(rows *btree.BTreeG[row]) error {
+	if err := f.FS.Commit(func() error { return f.base.save(rows) }); err != nil {
+		return err
+	}
+	f.log.restart(f.base.salt)
+	return nil
+}
+
+// tendReserve gives up the reserve if a write met a full disk, so that the next
+// can save tallies, and takes it back when it can. Until then it returns an error.
+func (f *files) tendReserve(written error) error {
+	switch {
+	case errors.Is(written, syscall.ENOSPC):
+		f.reserved = false
+		_ = os.Remove(f.reservePath()) // It may be gone already.
+	case written == nil && !f.reserved:
+		f.reserve()
+	}
+	if !f.reserved {
+		return errReserveSpent
+	}
+	return nil
+}
+
+func (f *files) reservePath() string { return filepath.Join(f.Dir, "reserve") }
+
+// reserve takes the reserve, unless that would leave less than as much again.
+// A file system that cannot reserve space counts as having it.
+func (f *files) reserve() {
+	f.reserved = true
+	if info, err := os.Stat(f.reservePath()); f.ReserveBytes == 0 || (err == nil && info.Size() == f.ReserveBytes) {
+		return
+	}
+	file, err := os.Create(f.reservePath())
+	if err == nil {
+		if err = unix.Fallocate(int(file.Fd()), 0, 0, 2*f.ReserveBytes); err == nil {
+			err = file.Truncate(f.ReserveBytes)
+		}
+		err = errors.Join(err, file.Close())
+	}
+	if errors.Is(err, syscall.ENOSPC) {
+		f.reserved = false
+		_ = os.Remove(f.reservePath()) // It may not have been made.
+	}
+}
