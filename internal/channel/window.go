@@ -1,0 +1,89 @@
+package channel
+
+import "time"
+
+const (
+	// minWindow carries 50 KB a second over a round trip of 300 ms, so ordinary flows never wait
+	// for the window, even when busy hosts make round trips look like queues.
+	minWindow = 2 * maxSegment
+	maxWindow = maxFlight * maxSegment
+	// queueTarget is how much longer than its shortest a round trip may get before the window
+	// shrinks. Loss alone would tell too late: a relay's queue holds seconds of a slow link's
+	// traffic. It must stay above the time that relays hold messages to fill frames.
+	queueTarget = 150 * time.Millisecond
+	// shortestFor is how long a shortest round trip is believed, in case the path has slowed for good.
+	shortestFor = 10 * time.Second
+
+	// minPatience keeps a scheduling hiccup from being taken for a dead path.
+	minPatience = 250 * time.Millisecond
+	maxPatience = 10 * time.Second
+	// Patience before any round trip is known.
+	firstPatience, patiencePerHop = 400 * time.Millisecond, 50 * time.Millisecond
+)
+
+// window is the congestion control of one channel: how many bytes may be on their way.
+type window struct {
+	size int
+	// threshold is where doubling each round trip gives way to one more segment each.
+	threshold int
+	shrunk    time.Duration
+
+	smooth, spread time.Duration // of the round trip; 0 until one is known
+	// The shortest round trips of this period and of the last; 0 for none.
+	shortest  [2]time.Duration
+	periodEnd time.Duration
+}
+
+func newWindow() window { return window{size: 2 * minWindow, threshold: maxWindow} }
+
+// patience returns how long to wait for an answer that is sent at once.
+func (w *window) patience(hops int) time.Duration {
+	if w.smooth == 0 {
+		return firstPatience + time.Duration(hops)*patiencePerHop
+	}
+	return min(max(w.smooth+max(4*w.spread, w.smooth/2), minPatience), maxPatience)
+}
+
+// acknowledged takes a round trip. limited says that the window was in use: an idle one must not grow.
+func (w *window) acknowledged(bytes int, limited bool, roundTrip, now time.Duration) {
+	roundTrip = min(max(roundTrip, time.Microsecond), maxPatience)
+	if w.smooth == 0 {
+		w.smooth, w.spread = roundTrip, roundTrip/2
+	}
+	w.spread += ((w.smooth - roundTrip).Abs() - w.spread) / 4
+	w.smooth += (roundTrip - w.smooth) / 8
+
+	if w.shortest[0] == 0 || now >= w.periodEnd {
+		w.shortest, w.periodEnd = [2]time.Duration{roundTrip, w.shortest[0]}, now+shortestFor
+	}
+	w.shortest[0] = min(w.shortest[0], roundTrip)
+	base := w.shortest[0]
+	if w.shortest[1] > 0 {
+		base = min(base, w.shortest[1])
+	}
+
+	switch queued := roundTrip - base; {
+	case !limited:
+	case queued > queueTarget:
+		w.congested(now)
+	case w.size < w.threshold && queued < queueTarget/2:
+		w.size = min(w.size+bytes, maxWindow)
+	default:
+		w.size = min(w.size+maxSegment*bytes/w.size, maxWindow)
+	}
+}
+
+// congested shrinks the window, once a round trip at most, and reports whether this was that once.
+func (w *window) congested(now time.Duration) bool {
+	if now-w.shrunk < w.smooth {
+		return false
+	}
+	w.size = max(w.size*7/10, minWindow)
+	w.threshold, w.shrunk = w.size, now
+	return true
+}
+
+// stalled starts over, since the next path may have any capacity.
+func (w *window) stalled() { w.size, w.threshold = minWindow, maxWindow }
+
+func (w *window) pathChanged() { w.shortest = [2]time.Duration{} }
