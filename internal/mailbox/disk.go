@@ -274,10 +274,14 @@ func (m *Mailbox) restoreOutRun(key, r *wire.Reader) bool {
 		return false
 	}
 	s := m.outStream(stream)
-	if stored.last() <= s.consumed.Sequence {
-		return false
+	for _, outcome := range s.outcomes { // The start of the run may be finished.
+		if outcome.First <= stored.first && stored.last() <= outcome.Last {
+			return false
+		}
+		if outcome.First <= stored.first {
+			stored.trim(outcome.Last)
+		}
 	}
-	stored.trim(s.consumed.Sequence)
 	m.enqueue(s, &outRun{run: stored, left: true})
 	return true
 }

@@ -265,13 +265,11 @@ func (m *Mailbox) applyStatus(s *outStream, synced uint64, consumed Mark) {
 		s.acknowledged = synced
 		s.tell()
 	}
-	if consumed = consumed.merge(s.consumed); consumed == s.consumed {
-		return
-	}
-	s.consumed = consumed
+	// An old mark can finish runs too: those that an agent sent again after this host lost its disk.
+	s.consumed = s.consumed.merge(consumed)
+	m.finishThrough(s, s.consumed.LastGap, Receipt{State: Undeliverable, MayHaveArrived: true})
+	m.finishThrough(s, s.consumed.Sequence, Receipt{State: Consumed})
 	m.saveOut(s)
-	m.finishThrough(s, consumed.LastGap, Receipt{State: Undeliverable, MayHaveArrived: true})
-	m.finishThrough(s, consumed.Sequence, Receipt{State: Consumed})
 }
 
 func (m *Mailbox) finishThrough(s *outStream, through uint64, outcome Receipt) {
