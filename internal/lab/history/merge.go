@@ -92,6 +92,7 @@ func (r *Record) sortSlots() {
 
 func (s *Slot) merge(other *Slot) {
 	s.Votes = append(s.Votes, other.Votes...)
+	s.Counted = append(s.Counted, other.Counted...)
 	for _, hearing := range other.Heard {
 		s.hear(hearing)
 	}

@@ -106,9 +106,11 @@ type Verdict struct {
 // Slot is what agents sent and got in one slot of one authority.
 type Slot struct {
 	ID SlotID
-	// Heard holds, for each motion, the first time that an agent on each host got it.
-	Heard   []Hearing
-	Votes   []Vote
+	// Heard has an entry for each motion that agents got.
+	Heard []Hearing
+	Votes []Vote
+	// Counted holds the agents that were told that their vote is in their host's ballot.
+	Counted []int32
 	Results []*Result
 	// Evidence holds signed outcomes as hosts gave them to agents, each kept once.
 	Evidence []Evidence

@@ -67,6 +67,11 @@ func (r *Recorder) Voted(id SlotID, agent int, choice plan.Choice, at Time) {
 	r.inSlot(id, func(slot *Slot) { slot.Votes = append(slot.Votes, Vote{Agent: int32(agent), Choice: choice, At: at}) })
 }
 
+// Counted records that a vote's reply was "counted".
+func (r *Recorder) Counted(id SlotID, agent int) {
+	r.inSlot(id, func(slot *Slot) { slot.Counted = append(slot.Counted, int32(agent)) })
+}
+
 // Learned records that a voter or proposer got a result. evidence may be nil;
 // it should be given for proposers, and for at least one voter on each machine.
 func (r *Recorder) Learned(id SlotID, verdict Verdict, reason string, evidence []byte, agent int, at Time) {
