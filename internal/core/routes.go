@@ -1,15 +1,31 @@
 package core
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Routes chooses paths from this host, and learns from what becomes of the packets sent on them.
 type Routes interface {
 	// Path returns the path to use to another host, or nil if none is known now.
 	// The caller must not change it.
 	Path(to HostID) Path
-	// Delivered reports an authentic answer to a packet sent on path.
+	// Send sends a packet on Path(to), and returns that path and whether the
+	// packet left. While paths to the host keep being Lost, it also floods some
+	// packets, which arrive marked Flooded if any honest path exists.
+	Send(to HostID, port Port, class Class, payload []byte) (Path, bool)
+	// Reply answers a packet along the way it came, and by flood too if it came by one.
+	Reply(to Packet, port Port, class Class, payload []byte) bool
+	// Delivered reports an authentic answer, not a flooded one, to a packet sent on path.
 	Delivered(path Path, roundTrip time.Duration)
 	// Lost reports that a packet sent on path got no answer in time. Path then
 	// climbs to disjoint paths, and to a flooded search.
 	Lost(path Path)
+}
+
+// Reversed returns a new path that runs the other way.
+func (p Path) Reversed() Path {
+	back := slices.Clone(p)
+	slices.Reverse(back)
+	return back
 }

@@ -146,3 +146,17 @@ func (g *Graph) Components() [][]int {
 	slices.SortStableFunc(pieces, func(a, b []int) int { return len(b) - len(a) })
 	return pieces
 }
+
+// EdgeIndex returns a number below EdgeIndexes that is the edge's own, whichever
+// end comes first, or Unreachable if there is no such edge. It accepts any numbers.
+func (g *Graph) EdgeIndex(a, b int) int {
+	if a, b = min(a, b), max(a, b); g.Has(a) {
+		if i := slices.Index(g.Neighbours(a), b); i >= 0 {
+			return g.starts[a] + i
+		}
+	}
+	return Unreachable
+}
+
+// EdgeIndexes returns the length of a table that EdgeIndex indexes.
+func (g *Graph) EdgeIndexes() int { return len(g.heads) }

@@ -90,3 +90,22 @@ func (g *Graph) Betweenness() []float64 {
 	}
 	return score
 }
+
+// TrimDeadEnds clears, in the set inside, every spur that leads to no node for
+// which keep is true. No simple path between kept nodes is lost.
+func (g *Graph) TrimDeadEnds(inside []bool, keep func(v int) bool) {
+	for start := range inside {
+		for v := start; v != Unreachable && inside[v] && !keep(v); {
+			ways, next := 0, Unreachable
+			for _, w := range g.Neighbours(v) {
+				if inside[w] {
+					ways, next = ways+1, w
+				}
+			}
+			if ways > 1 {
+				break
+			}
+			inside[v], v = false, next
+		}
+	}
+}

@@ -1,0 +1,144 @@
+package gather
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/core"
+	"github.com/quarantine-mesh/qmesh/internal/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/route"
+	"github.com/quarantine-mesh/qmesh/internal/topology"
+)
+
+var (
+	// balancePasses is how often each authority's tree is chosen anew, given all the others.
+	balancePasses = 3
+	// A relay at the aimed-for load costs peakToll hops extra, and one at half of it next to nothing.
+	peakToll  = 2.0
+	tollSlope = 6.0
+	// aimShare is the aimed-for load, as a share of the busiest relay's under shortest paths.
+	aimShare = 0.5
+)
+
+// rebalanceDelay lets a burst of proofs cost one plan.
+const rebalanceDelay = 200 * time.Millisecond
+
+// balancer spreads the replies of all authorities over the relays. Every opener
+// works out the same plan from the manifest and the proofs, and keeps its own part.
+type balancer struct {
+	// tolls holds each relay's extra price, for each authority that this host may open for.
+	tolls map[manifest.AuthorityID][]int
+	busy  bool
+}
+
+func (g *Gatherer) rebalanceSoon() {
+	self, b := g.env.Self, &g.balance
+	opens := func(a manifest.Authority) bool { return !a.Retired && slices.Contains(a.Openers, self) }
+	if b.busy || !slices.ContainsFunc(g.env.Manifest().Authorities, opens) {
+		return
+	}
+	b.busy = true
+	g.env.After(rebalanceDelay, func() {
+		atlas := g.atlases.Current()
+		var tolls map[manifest.AuthorityID][]int
+		g.env.Work(core.Background, func() { tolls = planTolls(atlas, self) }, func() {
+			if b.tolls, b.busy = tolls, false; g.atlases.Current() != atlas {
+				g.rebalanceSoon()
+			}
+		})
+	})
+}
+
+// tolled adds tolls to the atlas's prices. They may be from an older manifest, or nil.
+func tolled(atlas *route.Atlas, tolls []int) topology.Cost {
+	return func(from, to int) int {
+		price := atlas.Cost(from, to)
+		if price != topology.Impassable && from < len(tolls) {
+			price += tolls[from]
+		}
+		return price
+	}
+}
+
+// demand is one authority's replies.
+type demand struct {
+	id     manifest.AuthorityID
+	root   int
+	voters []int
+	// rate is its rounds a second, and load the replies a second that it puts through each relay.
+	rate float64
+	load []float64
+}
+
+func demandsOf(atlas *route.Atlas) (demands []*demand) {
+	m := atlas.Manifest
+	for id, a := range m.Authorities {
+		acting := slices.IndexFunc(a.Openers, func(host core.HostID) bool { return !atlas.Convicted(int(host)) })
+		if a.Retired || acting < 0 {
+			continue
+		}
+		d := &demand{id: manifest.AuthorityID(id), root: int(a.Openers[acting]), rate: 1 / a.Period.Seconds(), load: make([]float64, atlas.Len())}
+		for _, agent := range a.Voters {
+			if host := int(m.Agents[agent].Host); !atlas.Convicted(host) {
+				d.voters = append(d.voters, host)
+			}
+		}
+		slices.Sort(d.voters)
+		d.voters = slices.Compact(d.voters)
+		demands = append(demands, d)
+	}
+	return demands
+}
+
+// route puts the demand on its cheapest tree, and adds its load to total.
+func (d *demand) route(atlas *route.Atlas, tolls []int, total []float64) {
+	tree := atlas.Cheapest(d.root, tolled(atlas, tolls))
+	clear(d.load)
+	for _, v := range d.voters {
+		if tree.Parent[v] != topology.Unreachable {
+			d.load[tree.Parent[v]] += d.rate
+		}
+	}
+	for _, v := range slices.Backward(tree.Order) {
+		d.load[tree.Parent[v]] += d.load[v]
+	}
+	d.load[d.root] = 0
+	for v, load := range d.load {
+		total[v] += load
+	}
+}
+
+// planTolls returns the tolls for the authorities that self may open for. Each
+// authority in turn takes its load off the mesh, and puts it back where the others' load makes it cheapest.
+func planTolls(atlas *route.Atlas, self core.HostID) map[manifest.AuthorityID][]int {
+	demands, total := demandsOf(atlas), make([]float64, atlas.Len())
+	for _, d := range demands {
+		d.route(atlas, nil, total)
+	}
+	aim := max(aimShare*slices.Max(total), math.SmallestNonzeroFloat32)
+	own := map[manifest.AuthorityID][]int{}
+	tolls := make([]int, atlas.Len())
+	for range balancePasses {
+		for _, d := range demands {
+			for v := range total {
+				total[v] -= d.load[v]
+				tolls[v] = toll(total[v] / aim)
+			}
+			d.route(atlas, tolls, total)
+			if slices.Contains(atlas.Manifest.Authorities[d.id].Openers, self) {
+				own[d.id] = slices.Clone(tolls)
+			}
+		}
+	}
+	return own
+}
+
+// toll prices a relay by its load, as a share of the aim. It is capped, so that no load outweighs a suspicion.
+func toll(load float64) int {
+	const maxToll = 20
+	if load < 0.1 {
+		return 0
+	}
+	return int(route.HopCost * min(peakToll*math.Exp(tollSlope*(load-1)), maxToll))
+}

@@ -1,0 +1,178 @@
+package gather
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/core"
+	"github.com/quarantine-mesh/qmesh/internal/route"
+	"github.com/quarantine-mesh/qmesh/internal/wire"
+)
+
+const (
+	// timeoutMargin covers scheduling noise, which does not shrink with the mesh.
+	timeoutMargin = 25 * time.Millisecond
+	// unknownWireCap bounds the guess that stands in for a first measurement.
+	unknownWireCap = time.Second
+	// Until a loss is confirmed, a list orders floods worth about trialChecks
+	// signature checks in all, and at least minTrialFloods.
+	trialChecks    = 6000
+	minTrialFloods = 4
+	// minSettleWait is the least time that a reply gets before its absence counts.
+	minSettleWait = 500 * time.Millisecond
+)
+
+// ladder is a call's state of retrying.
+type ladder struct {
+	timer   core.Timer
+	stopped bool
+	// wire is the calm round trip that the timeouts rest on, and gap the wait after the next list.
+	wire, gap time.Duration
+	// dueAt is when timer should fire, and waitLimit how long progress may put off the first list.
+	dueAt, waitLimit time.Duration
+	// arrivals holds when each reply came by its first route.
+	arrivals []time.Duration
+	// allFlood says that the last list let all the missing flood.
+	allFlood bool
+}
+
+// Stop ends the retries. Late replies are still passed on.
+func (c *Call) Stop() {
+	if c.stopped = true; c.timer != nil {
+		c.timer.Stop()
+	}
+}
+
+func (c *Call) left() time.Duration { return c.series.deadline - c.g.env.Now() }
+
+// calmWire returns the measured round trip, or else a guess that leaves time for the whole ladder.
+func (c *Call) calmWire() time.Duration {
+	if wire := c.series.circuit.wire; wire > 0 {
+		return wire
+	}
+	return min(max(c.left()/8, time.Millisecond), unknownWireCap)
+}
+
+func timeoutFor(wire time.Duration) time.Duration { return wire*3/2 + timeoutMargin }
+
+// startLadder sets the first timeout. A third of the time left is its cap,
+// since relays that hold replies just short of it could stretch the estimate without end.
+func (c *Call) startLadder() {
+	env, limit := c.g.env, max(c.left()/3, timeoutMargin)
+	c.wire = min(c.calmWire(), limit*2/3)
+	c.gap, c.waitLimit = timeoutFor(c.wire), env.Now()+limit
+	wait := timeoutFor(c.calmWire()) + c.series.circuit.work[c.step]
+	c.retryAfter(min(wait, limit))
+	if !c.request.Slow {
+		env.After(max(3*wait, minSettleWait), c.settle)
+	}
+}
+
+func (c *Call) retryAfter(wait time.Duration) {
+	if c.timer != nil {
+		c.timer.Stop()
+	}
+	c.dueAt, c.timer = c.g.env.Now()+wait, c.g.env.After(wait, c.timeOut)
+}
+
+// stalled reports whether replies have all but stopped coming by their first routes.
+func (c *Call) stalled() bool {
+	recent, _ := slices.BinarySearch(c.arrivals, c.g.env.Now()-c.wire/2)
+	return len(c.arrivals)-recent <= len(c.voters)/20
+}
+
+func (c *Call) timeOut() {
+	now := c.g.env.Now()
+	// A timer that fires late shows that this host is behind, and replies may be in its own queue.
+	if busy := now-c.dueAt > timeoutMargin; now < c.waitLimit && (busy || !c.stalled()) {
+		c.retryAfter(min(c.wire/2+time.Millisecond, c.waitLimit-now))
+		return
+	}
+	c.retry()
+}
+
+// escalate lets all the missing flood as soon as a trial flood has shown that replies are being lost.
+func (c *Call) escalate() {
+	if c.setBack && !c.allFlood && !c.stopped {
+		c.retry()
+	}
+}
+
+func (c *Call) missing() []core.HostID {
+	return slices.DeleteFunc(slices.Clone(c.voters), func(voter core.HostID) bool {
+		if c.request.Wanted == nil {
+			return c.heard.Has(int(voter))
+		}
+		return !c.request.Wanted(voter)
+	})
+}
+
+// retry floods the list of the missing. Flooded replies cost every host a
+// signature check each, and would deepen an overload that only looks like loss.
+// So until a loss is confirmed, just a few flood, and the rest try other routes.
+func (c *Call) retry() {
+	env, circuit := c.g.env, c.series.circuit
+	if c.left() <= 0 || c.message.Attempt == maxAttempts-1 {
+		return
+	}
+	missing := c.missing()
+	if len(missing) == 0 {
+		c.retryAfter(max(c.gap, c.left()/4)) // A reply may yet fail its check.
+		return
+	}
+	c.loseDirect(missing)
+	flooders := missing
+	if !circuit.troubled(env.Now()) {
+		flooders = c.sample(missing, c.floodQuota()<<min(c.message.Attempt, 8))
+	}
+	c.allFlood = len(flooders) == len(missing)
+	c.message.Attempt++
+	c.message.Audience, c.message.Flood, c.message.Patience = route.SetOf(missing), route.SetOf(flooders), c.wire
+	c.attemptAt = append(c.attemptAt, env.Now())
+	c.g.stats.Retries++
+	scope := c.g.atlases.Current().Scope(with(c.message.Audience, env.Self), nil)
+	env.Net.Flood(scope, core.PortGather, core.ClassRound, c.message.Encode())
+
+	// Lists thin out, but not so far that a slow thinker's lost reply is found too late.
+	c.retryAfter(c.gap)
+	span := c.series.deadline - c.attemptAt[0]
+	if !slices.ContainsFunc(missing, func(v core.HostID) bool { return !circuit.silent.Has(int(v)) }) {
+		c.gap = max(c.gap, span/2) // All of them seem dead.
+	} else {
+		c.gap = max(c.gap, min(2*c.gap, span/6))
+	}
+}
+
+func (c *Call) loseDirect(missing []core.HostID) {
+	for _, path := range c.direct {
+		if !c.request.Slow && slices.Contains(missing, path[len(path)-1]) {
+			c.g.env.Routes.Lost(path)
+		}
+	}
+	c.direct = nil
+}
+
+func (c *Call) floodQuota() int {
+	return max(minTrialFloods, trialChecks/len(c.g.env.Manifest().Hosts))
+}
+
+// sample draws up to n of the hosts, so that relays cannot know whose replies to pass.
+func (c *Call) sample(hosts []core.HostID, n int) []core.HostID {
+	hosts = slices.Clone(hosts)
+	c.g.env.Rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	return hosts[:min(n, len(hosts))]
+}
+
+// floodersAtOnce returns the voters that must not wait for a list: those lost in
+// this series, once the tree chosen after a setback has failed too; and all that
+// were lost lately, when there is no time for two more timeouts.
+func (c *Call) floodersAtOnce() wire.Bits {
+	circuit, wire := c.series.circuit, c.series.circuit.wire
+	switch {
+	case circuit.troubled(c.g.env.Now()) && c.left() < 2*(timeoutFor(wire)+wire):
+		return slices.Clone(circuit.lost)
+	case c.series.setbacks > 1:
+		return slices.Clone(c.series.lost)
+	}
+	return nil
+}

@@ -1,0 +1,65 @@
+package gather
+
+import (
+	"github.com/quarantine-mesh/qmesh/internal/core"
+	"github.com/quarantine-mesh/qmesh/internal/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/topology"
+	"github.com/quarantine-mesh/qmesh/internal/wire"
+)
+
+// A tree is written as a depth-first walk from its root. Each host's neighbours
+// that the walk has not entered are taken in rising order, with one bit each:
+// whether it is a child. That is about 110 bytes for 300 voters among 800 hosts,
+// little enough to go in every call, and any bits at all make a tree of real links.
+
+// encodeTree writes the part of t that joins the voters to root.
+func encodeTree(m *manifest.Manifest, root core.HostID, t topology.Tree, voters []core.HostID) []byte {
+	needed := make([]bool, len(t.Parent))
+	for _, voter := range voters {
+		for v := int(voter); t.Parent[v] != topology.Unreachable && !needed[v]; v = t.Parent[v] {
+			needed[v] = true
+		}
+	}
+	var code wire.Bits
+	walkTree(m, root, root, func(bit int, parent, host core.HostID) bool {
+		child := needed[host] && t.Parent[host] == int(parent)
+		if child {
+			code.Add(bit)
+		}
+		return child
+	})
+	return code
+}
+
+// routeInTree returns the path from a host up to the root, or nil if the tree leaves the host out.
+func routeInTree(m *manifest.Manifest, root core.HostID, code wire.Bits, from core.HostID) core.Path {
+	return walkTree(m, root, from, func(bit int, _, _ core.HostID) bool { return code.Has(bit) })
+}
+
+// walkTree walks until it enters goal, and returns the path from there to the root.
+func walkTree(m *manifest.Manifest, root, goal core.HostID, isChild func(bit int, parent, host core.HostID) bool) core.Path {
+	if !m.Active(root) {
+		return nil
+	}
+	entered, bit := make([]bool, len(m.Hosts)), -1
+	var visit func(parent core.HostID) core.Path
+	visit = func(parent core.HostID) core.Path {
+		entered[parent] = true
+		for _, host := range m.Neighbours(parent) {
+			if entered[host] {
+				continue
+			}
+			if bit++; !isChild(bit, parent, host) {
+				continue
+			}
+			if host == goal {
+				return core.Path{host, parent}
+			}
+			if path := visit(host); path != nil {
+				return append(path, parent)
+			}
+		}
+		return nil
+	}
+	return visit(root)
+}

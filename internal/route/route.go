@@ -1,0 +1,293 @@
+// Package route chooses the paths of a host's own packets, from the manifest's
+// graph, the proofs and the host's own losses, so nothing has to converge. A
+// destination climbs from its best path to disjoint paths to a flooded search.
+package route
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/core"
+	"github.com/quarantine-mesh/qmesh/internal/topology"
+	"github.com/quarantine-mesh/qmesh/internal/wire"
+)
+
+const (
+	// disjointPaths is how many paths the flow looks for. Few pairs in a sparse mesh have more.
+	disjointPaths = 3
+	// maxFailed bounds the failed paths remembered for a destination.
+	maxFailed = 8
+	// searchAfter and lastResortAfter count losses in a row.
+	searchAfter     = 2
+	lastResortAfter = 6
+	// reviewEvery is how long a working path is kept before a better one is looked for.
+	reviewEvery = 10 * time.Second
+	// lossGap makes the losses of packets that were in flight together count once.
+	lossGap = 100 * time.Millisecond
+	// An answer is late when it takes lateFactor times the usual and lateMargin more.
+	lateFactor = 3
+	lateMargin = 300 * time.Millisecond
+	// endHops is what the work at a path's two ends is worth, in hops.
+	endHops = 3
+)
+
+// Router implements core.Routes.
+type Router struct {
+	env       *core.Env
+	atlases   *Atlases
+	suspicion Suspicion
+	// destinations has at most one entry a host of the manifest.
+	destinations map[core.HostID]*destination
+	// down holds the neighbours to which a connection has ended and not come back.
+	down wire.Bits
+	// best holds the cheapest paths under bestFor, as of bestAt.
+	best    topology.Tree
+	bestFor *Atlas
+	bestAt  time.Duration
+	// hopTime follows the median round trip of one hop.
+	hopTime  time.Duration
+	searches Budget
+	floods   uint64
+}
+
+type destination struct {
+	path     core.Path
+	atlas    *Atlas // The one that path was last checked against.
+	reviewAt time.Duration
+	// losses counts those since the last delivery, and failed holds their paths.
+	losses int
+	lostAt time.Duration
+	failed []core.Path
+	found  bool // Whether path came from a search.
+	// searchAt is the earliest time for the next search, and searchGap the wait after that one.
+	searchAt, searchGap time.Duration
+	answers             Budget
+}
+
+// New makes the router, and sets env.Routes.
+func New(env *core.Env) *Router {
+	r := &Router{env: env, atlases: NewAtlases(env), destinations: map[core.HostID]*destination{}}
+	env.Routes, env.Ports[core.PortRoute] = r, r.receive
+	env.LinkUp.Watch(func(peer core.HostID) { r.down.Remove(int(peer)); r.bestFor = nil })
+	env.LinkDown.Watch(func(peer core.HostID) { r.down.Add(int(peer)); r.bestFor = nil })
+	return r
+}
+
+// atlas returns the current atlas, with suspicion fitted to it.
+func (r *Router) atlas() *Atlas {
+	atlas := r.atlases.Current()
+	r.suspicion.Refresh(atlas.Graph, r.env.Now())
+	return atlas
+}
+
+// destination returns nil for this host, and for one that is not in the mesh.
+func (r *Router) destination(to core.HostID) *destination {
+	if to == r.env.Self || !r.env.Manifest().Active(to) {
+		return nil
+	}
+	if r.destinations[to] == nil {
+		r.destinations[to] = &destination{}
+	}
+	return r.destinations[to]
+}
+
+// Path keeps a destination's path for as long as it works, so a change to the
+// mesh moves only the paths that it broke.
+func (r *Router) Path(to core.HostID) core.Path {
+	d := r.destination(to)
+	if d == nil {
+		return nil
+	}
+	atlas := r.atlas()
+	if d.path != nil && (r.down.Has(int(d.path[1])) || d.atlas != atlas && !intact(atlas, d.path)) {
+		d.path = nil
+	}
+	d.atlas = atlas
+	if d.path == nil || d.losses == 0 && r.env.Now() >= d.reviewAt {
+		r.review(atlas, to, d)
+	}
+	return d.path
+}
+
+// intact reports whether a path's links exist and none of its relays is quarantined.
+func intact(atlas *Atlas, path core.Path) bool {
+	for i := 1; i < len(path); i++ {
+		if !atlas.HasEdge(int(path[i-1]), int(path[i])) || i > 1 && atlas.Convicted(int(path[i-1])) {
+			return false
+		}
+	}
+	return true
+}
+
+// review moves a destination to the best path, if that is clearly cheaper than its own.
+func (r *Router) review(atlas *Atlas, to core.HostID, d *destination) {
+	now, cost := r.env.Now(), r.cost(atlas, false)
+	if r.bestFor != atlas || now-r.bestAt > reviewEvery/2 {
+		r.best, r.bestFor, r.bestAt = atlas.Cheapest(int(r.env.Self), cost), atlas, now
+	}
+	d.reviewAt = now + reviewEvery
+	best := Hosts(r.best.Path(int(to)))
+	if d.path == nil || best != nil && priceOf(best, cost)+HopCost/2 < priceOf(d.path, cost) {
+		d.path, d.found = best, false
+	}
+}
+
+// cost prices hops from this host. Among equally short paths it prefers relays
+// with few links, which carry least, and then its own draw, so that senders spread out.
+func (r *Router) cost(atlas *Atlas, wary bool) topology.Cost {
+	self := int(r.env.Self)
+	return r.suspicion.Price(func(from, to int) int {
+		price := atlas.Cost(from, to)
+		switch {
+		case price == topology.Impassable:
+			return price
+		case from == self && r.down.Has(to):
+			return price + 4*convictCost
+		}
+		draw := (uint64(self)<<32 | uint64(to)) * 0x9e3779b97f4a7c15 >> 61
+		return price + min(len(atlas.Neighbours(to)), 10) + int(draw)
+	}, wary)
+}
+
+func priceOf(path core.Path, cost topology.Cost) (total int) {
+	for i := 1; i < len(path); i++ {
+		price := cost(int(path[i-1]), int(path[i]))
+		if price == topology.Impassable {
+			price = 2 * convictCost
+		}
+		total += price
+	}
+	return total
+}
+
+// Send implements core.Routes.
+func (r *Router) Send(to core.HostID, port core.Port, class core.Class, payload []byte) (core.Path, bool) {
+	path := r.Path(to)
+	sent := path != nil && r.env.Net.Send(path, port, class, payload)
+	if d := r.destination(to); d != nil && len(payload) <= MaxSearchPayload {
+		sent = r.search(d, Search{To: to, Port: port, Payload: payload}, class) || sent
+	}
+	return path, sent
+}
+
+// Delivered implements core.Routes. A late answer counts against its path, which
+// is how paths leave relays that are overloaded or that hold packets back.
+func (r *Router) Delivered(path core.Path, roundTrip time.Duration) {
+	d := r.destinationOf(path)
+	if d == nil {
+		return
+	}
+	r.atlas()
+	if r.late(path, roundTrip) {
+		if slices.Equal(path, d.path) && r.env.Now()-d.lostAt >= lossGap {
+			r.blame(d, path)
+			d.losses, d.reviewAt = 0, 0
+		}
+		return
+	}
+	r.suspicion.Passed(path)
+	if d.losses > 0 && intact(r.atlas(), path) {
+		d.path, d.reviewAt = path, r.env.Now()+reviewEvery
+	}
+	d.losses, d.failed, d.searchGap = 0, nil, 0
+}
+
+// late judges a round trip by those of all this host's paths, so a mesh that is slow everywhere has no suspects.
+func (r *Router) late(path core.Path, roundTrip time.Duration) bool {
+	hops := time.Duration(len(path) - 1 + endHops)
+	switch sample := roundTrip / hops; {
+	case r.hopTime == 0:
+		r.hopTime = sample
+	case sample > r.hopTime:
+		r.hopTime += r.hopTime/16 + time.Microsecond
+	default:
+		r.hopTime -= r.hopTime / 16
+	}
+	return roundTrip > lateFactor*hops*r.hopTime+lateMargin
+}
+
+func (r *Router) destinationOf(path core.Path) *destination {
+	if len(path) < 2 || path[0] != r.env.Self {
+		return nil
+	}
+	return r.destination(path[len(path)-1])
+}
+
+func (r *Router) blame(d *destination, path core.Path) {
+	r.suspicion.Failed(path, false)
+	d.lostAt, r.bestFor = r.env.Now(), nil
+}
+
+// Lost implements core.Routes.
+func (r *Router) Lost(path core.Path) {
+	d := r.destinationOf(path)
+	if d == nil || d.losses > 0 && r.env.Now()-d.lostAt < lossGap {
+		return
+	}
+	atlas, to := r.atlas(), path[len(path)-1]
+	r.blame(d, path)
+	d.losses++
+	d.failed = append(d.failed[max(0, len(d.failed)+1-maxFailed):], path)
+	if d.path == nil || slices.Equal(d.path, path) {
+		d.path, d.atlas, d.found = r.nextPath(atlas, to, d), atlas, false
+	}
+	if d.losses >= searchAfter {
+		// A resend that comes at once rides on the search; otherwise it goes empty.
+		r.env.After(lossGap/4, func() { r.search(d, Search{To: to, Port: core.PortRoute}, core.ClassMessage) })
+	}
+}
+
+// nextPath returns the path to try after a loss: at first the cheapest untried
+// one of a maximally disjoint set, and then by turns the most trusted path and
+// the one that shares least with all that failed.
+func (r *Router) nextPath(atlas *Atlas, to core.HostID, d *destination) core.Path {
+	self, cost := int(r.env.Self), r.cost(atlas, true)
+	if d.losses == 1 {
+		if path := disjointFrom(atlas, d.failed[len(d.failed)-1], cost); path != nil {
+			return path
+		}
+	}
+	if d.losses >= lastResortAfter && d.losses%2 == 0 {
+		cost = throughRemoved(cost)
+	} else if trusted := Hosts(atlas.Cheapest(self, cost).Path(int(to))); !d.tried(trusted) || d.losses%3 == 0 {
+		return trusted
+	}
+	return Hosts(atlas.Cheapest(self, Shunning(cost, d.failed...)).Path(int(to)))
+}
+
+// disjointFrom returns, of a maximally disjoint set of paths, the one that shares least with the failed one.
+func disjointFrom(atlas *Atlas, failed core.Path, cost topology.Cost) (best core.Path) {
+	shunning := Shunning(cost, failed)
+	for _, path := range disjoint(atlas, failed[0], failed[len(failed)-1], cost) {
+		if !slices.Equal(path, failed) && intact(atlas, path) && (best == nil || priceOf(path, shunning) < priceOf(best, shunning)) {
+			best = path
+		}
+	}
+	return best
+}
+
+// disjoint returns the distinct paths of a maximally disjoint set.
+func disjoint(atlas *Atlas, from, to core.HostID, cost topology.Cost) (paths []core.Path) {
+	for _, nodes := range atlas.Disjoint(int(from), int(to), disjointPaths, cost) {
+		if path := Hosts(nodes); !containsPath(paths, path) {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+// throughRemoved lets a path cross removed hosts, for when searches have found no other.
+func throughRemoved(cost topology.Cost) topology.Cost {
+	return func(from, to int) int {
+		if price := cost(from, to); price != topology.Impassable {
+			return price
+		}
+		return HopCost
+	}
+}
+
+func (d *destination) tried(path core.Path) bool { return containsPath(d.failed, path) }
+
+func containsPath(paths []core.Path, path core.Path) bool {
+	return slices.ContainsFunc(paths, func(p core.Path) bool { return slices.Equal(p, path) })
+}

@@ -1,0 +1,120 @@
+package route
+
+import (
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/core"
+	"github.com/quarantine-mesh/qmesh/internal/wire"
+)
+
+// MaxSearchPayload is the largest packet that a search carries.
+const MaxSearchPayload = core.MaxPayload - 32
+
+// A search costs every host a signature check, and a dead host would draw them
+// for ever. So they thin out for each destination, and a host has a budget for all.
+const (
+	firstSearchGap = 500 * time.Millisecond
+	lastSearchGap  = 3 * time.Second
+	searchBurst    = 16
+	searchInterval = 400 * time.Millisecond
+	// Answers have a budget for each asker, so that one cannot spend another's.
+	answerBurst = 4
+)
+
+// Search is a flooded packet for one host. It carries a core's own packet where
+// it can, since a relay that passes probes and drops the rest would fool an empty one.
+type Search struct {
+	To core.HostID
+	// Answer marks the flood that comes back, which is not answered again.
+	Answer bool
+	// Serial keeps relays from taking a repeat for a replay.
+	Serial uint64
+	// Port is the core that Payload is for, or PortRoute for none.
+	Port    core.Port
+	Payload []byte
+}
+
+// Encode returns the payload of a PortRoute packet.
+func (s Search) Encode() []byte {
+	var w wire.Writer
+	wire.PutID(&w, s.To)
+	w.Bool(s.Answer)
+	w.Uint(s.Serial)
+	w.Uint(uint64(s.Port))
+	w.Bytes(s.Payload)
+	return w
+}
+
+// DecodeSearch reads what Encode wrote.
+func DecodeSearch(data []byte) (Search, error) {
+	r := wire.NewReader(data)
+	s := Search{
+		To: wire.ID[core.HostID](r), Answer: r.Bool(), Serial: r.Uint(),
+		Port: core.Port(r.Below(int(core.NumPorts))), Payload: r.Bytes(MaxSearchPayload),
+	}
+	return s, r.Finish()
+}
+
+// search floods s if paths to its destination keep failing and the budgets allow.
+func (r *Router) search(d *destination, s Search, class core.Class) bool {
+	now := r.env.Now()
+	if d.losses < searchAfter || now < d.searchAt || !r.searches.Take(now, searchBurst, searchInterval) {
+		return false
+	}
+	d.searchGap = min(max(2*d.searchGap, firstSearchGap), lastSearchGap)
+	d.searchAt = now + d.searchGap
+	return r.flood(s, class)
+}
+
+func (r *Router) flood(s Search, class core.Class) bool {
+	r.floods++
+	s.Serial = r.env.Rand.Uint64()
+	scope := r.atlas().Scope(SetOf([]core.HostID{r.env.Self, s.To}), nil)
+	return r.env.Net.Flood(scope, core.PortRoute, class, s.Encode())
+}
+
+// Reply implements core.Routes.
+func (r *Router) Reply(to core.Packet, port core.Port, class core.Class, payload []byte) bool {
+	sent := len(to.Path) > 1 && r.env.Net.Send(to.Path.Reversed(), port, class, payload)
+	if to.Flooded && len(payload) <= MaxSearchPayload {
+		sent = r.answer(Search{To: to.Origin, Port: port, Payload: payload}, class) || sent
+	}
+	return sent
+}
+
+func (r *Router) answer(s Search, class core.Class) bool {
+	d := r.destination(s.To)
+	s.Answer = true
+	return d != nil && d.answers.Take(r.env.Now(), answerBurst, firstSearchGap) && r.flood(s, class)
+}
+
+func (r *Router) receive(p core.Packet) {
+	s, err := DecodeSearch(p.Payload)
+	if err != nil || !p.Flooded || s.To != r.env.Self || r.env.Standing.Quarantined(p.Origin) {
+		return
+	}
+	r.remember(p.Path.Reversed())
+	if s.Port == core.PortRoute {
+		if !s.Answer {
+			r.answer(Search{To: p.Origin, Port: core.PortRoute}, core.ClassMessage)
+		}
+	} else if receiver := r.env.Ports[s.Port]; receiver != nil {
+		p.Port, p.Payload = s.Port, s.Payload
+		receiver(p)
+	}
+}
+
+// remember makes a flood's trail the next path to try, if the present one is in doubt.
+func (r *Router) remember(trail core.Path) {
+	d := r.destinationOf(trail)
+	if d == nil {
+		return
+	}
+	atlas := r.atlas()
+	r.suspicion.Flooded(trail)
+	if d.losses > 0 && !d.tried(trail) {
+		d.path, d.atlas, d.found = trail, atlas, true
+	}
+	// The host is alive and can be reached, so searches are worth their cost.
+	d.searchGap, d.searchAt = 0, min(d.searchAt, r.env.Now()+firstSearchGap)
+}

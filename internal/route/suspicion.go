@@ -1,0 +1,164 @@
+package route
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/core"
+	"github.com/quarantine-mesh/qmesh/internal/topology"
+)
+
+// The model: each relay, each link and each far end is sound or faulty, and a
+// faulty one loses most packets. Figures are odds of being faulty.
+const (
+	relayPrior = 0.02
+	linkPrior  = 0.005
+	endPrior   = 0.05
+	// faultyPass is the share of packets that a faulty part lets through.
+	faultyPass = 0.2
+	// soundPass is the share that a wholly sound path delivers in time.
+	soundPass = 0.998
+	// maxTrust bounds how far below its prior a part can go, so that a relay
+	// cannot save up good conduct to hide behind.
+	maxTrust = 20
+	maxOdds  = 20
+	// suspectOdds is where a part counts as suspect, and hearsay stops clearing it.
+	suspectOdds = 0.25
+	// halfLife brings the worst suspect back into use in under two minutes.
+	halfLife = 10 * time.Second
+	// oddsCost makes even odds worth a detour of a hundred hops.
+	oddsCost = 100 * HopCost
+)
+
+// Suspicion locates faults from the fate of whole paths, by Bayes's rule. A
+// loss is shared among a path's parts by how little each is trusted, so a relay
+// common to many losses stands out, and then explains losses that would have
+// fallen on others. It only ever sets prices, so it cannot take a last path.
+//
+// It rests on this host's own packets alone: nobody can talk it into a suspicion.
+// Paths begin at this host.
+type Suspicion struct {
+	graph               *topology.Graph
+	relays, links, ends []float64
+	fadedAt             time.Duration
+}
+
+// Refresh must come before each use. It fades what is known, and fits it to the graph.
+func (s *Suspicion) Refresh(graph *topology.Graph, now time.Duration) {
+	if graph != s.graph {
+		// Hosts keep their numbers from manifest to manifest, but links do not.
+		s.graph, s.links = graph, slices.Repeat([]float64{linkPrior}, graph.EdgeIndexes())
+		for len(s.relays) < graph.Len() {
+			s.relays, s.ends = append(s.relays, relayPrior), append(s.ends, endPrior)
+		}
+	}
+	if now-s.fadedAt < halfLife/10 {
+		return
+	}
+	kept := math.Exp2(-float64(now-s.fadedAt) / float64(halfLife))
+	s.fadedAt = now
+	fade(s.relays, relayPrior, kept)
+	fade(s.links, linkPrior, kept)
+	fade(s.ends, endPrior, kept)
+}
+
+func fade(table []float64, prior, kept float64) {
+	for i, odds := range table {
+		table[i] = prior + (odds-prior)*kept
+	}
+}
+
+// eachPart visits the odds and prior of each link and relay of a path, and of its far end.
+func (s *Suspicion) eachPart(path core.Path, withEnd bool, visit func(odds *float64, prior float64)) {
+	for i := 1; i < len(path); i++ {
+		link := s.graph.EdgeIndex(int(path[i-1]), int(path[i]))
+		if link == topology.Unreachable {
+			return // The path is from another manifest.
+		}
+		visit(&s.links[link], linkPrior)
+		if i < len(path)-1 {
+			visit(&s.relays[path[i]], relayPrior)
+		} else if withEnd {
+			visit(&s.ends[path[i]], endPrior)
+		}
+	}
+}
+
+func trust(odds *float64, prior float64) { *odds = max(*odds*faultyPass, prior/maxTrust) }
+
+// Passed notes that a packet crossed the path.
+func (s *Suspicion) Passed(path core.Path) { s.eachPart(path, true, trust) }
+
+// Flooded notes the trail of a flood from the path's far end. Relays may forge
+// a trail, or pass floods to lure traffic, so it clears no suspect on the way.
+func (s *Suspicion) Flooded(trail core.Path) {
+	s.eachPart(trail, false, func(odds *float64, prior float64) {
+		if *odds < suspectOdds {
+			trust(odds, prior)
+		}
+	})
+	if end := int(trail[len(trail)-1]); end < len(s.ends) {
+		s.ends[end] = endPrior / maxTrust
+	}
+}
+
+// Failed notes that a packet on the path was lost or late. Unless the far end
+// is known to have done its part, it takes its share of the blame.
+func (s *Suspicion) Failed(path core.Path, endAnswered bool) {
+	pass := func(odds float64) float64 { return (1 + faultyPass*odds) / (1 + odds) }
+	whole := soundPass
+	s.eachPart(path, !endAnswered, func(odds *float64, _ float64) { whole *= pass(*odds) })
+	s.eachPart(path, !endAnswered, func(odds *float64, _ float64) {
+		others := whole / pass(*odds)
+		*odds = min(maxOdds, *odds*(1-faultyPass*others)/(1-others))
+	})
+}
+
+// Price returns base plus the suspicion of each hop. A wary price also charges
+// for being untried, which keeps paths on the links that have delivered.
+func (s *Suspicion) Price(base topology.Cost, wary bool) topology.Cost {
+	free := relayPrior + linkPrior
+	if wary {
+		free /= maxTrust
+	}
+	return func(from, to int) int {
+		price := base(from, to)
+		if price == topology.Impassable {
+			return price
+		}
+		// Charging a relay on the way out of it spares the far end.
+		return price + int(oddsCost*max(0, s.relays[from]+s.links[s.graph.EdgeIndex(from, to)]-free))
+	}
+}
+
+// Suspect is a relay, or a link, that paths avoid when they can.
+type Suspect struct {
+	// Host is the relay, or one end of the link.
+	Host core.HostID
+	// Peer is the link's other end, or Host again for a relay.
+	Peer core.HostID
+	// Chance is the estimated probability that it loses or delays traffic.
+	Chance float64
+}
+
+// Suspects lists the suspects, likeliest first.
+func (s *Suspicion) Suspects() []Suspect {
+	var suspects []Suspect
+	note := func(a, b int, odds float64) {
+		if odds >= suspectOdds {
+			suspects = append(suspects, Suspect{Host: core.HostID(a), Peer: core.HostID(b), Chance: odds / (1 + odds)})
+		}
+	}
+	for a := range s.graph.Len() {
+		note(a, a, s.relays[a])
+		for _, b := range s.graph.Neighbours(a) {
+			if a < b {
+				note(a, b, s.links[s.graph.EdgeIndex(a, b)])
+			}
+		}
+	}
+	slices.SortStableFunc(suspects, func(a, b Suspect) int { return cmp.Compare(b.Chance, a.Chance) })
+	return suspects
+}
