@@ -4,8 +4,10 @@ package node
 
 import (
 	"github.com/quarantine-mesh/qmesh/internal/core"
+	"github.com/quarantine-mesh/qmesh/internal/gather"
 	"github.com/quarantine-mesh/qmesh/internal/presence"
 	"github.com/quarantine-mesh/qmesh/internal/quarantine"
+	"github.com/quarantine-mesh/qmesh/internal/route"
 )
 
 // Node is one incarnation of a host. Only its loop may touch it.
@@ -13,12 +15,16 @@ type Node struct {
 	Env        *core.Env
 	Presence   *presence.Presence
 	Quarantine *quarantine.Keeper
+	Routes     *route.Router
+	Gather     *gather.Gatherer
 }
 
 // New builds the cores on an Env that has its identity, Loop, Disk and Links.
 // They do nothing until Env.Started fires.
 func New(env *core.Env) *Node {
 	n := &Node{Env: env}
+	n.Routes = route.New(env)
+	n.Gather = gather.New(env)
 	return n
 }
 

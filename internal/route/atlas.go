@@ -26,11 +26,7 @@ type Atlas struct {
 
 // NewAtlas returns the atlas of a manifest in which nobody is quarantined.
 func NewAtlas(m *manifest.Manifest) *Atlas {
-	edges := make([][2]int, len(m.Links))
-	for i, link := range m.Links {
-		edges[i] = [2]int{int(link.A), int(link.B)}
-	}
-	return &Atlas{Graph: topology.New(len(m.Hosts), edges), Manifest: m}
+	return &Atlas{Graph: m.Graph(), Manifest: m}
 }
 
 func (a *Atlas) withStanding(standing core.Standing) *Atlas {
