@@ -14,11 +14,11 @@ import (
 // maxSocketPath is the room for a path in a Unix socket's address, on the strictest system that we run on.
 const maxSocketPath = 103
 
-// Listen opens address, which is "unix:PATH" or "HOST:PORT". A port is served under
+// Listen opens a Unix socket or a port. A port is served under
 // TLS if a certificate is given, and must be unless it is on loopback. A socket left behind by an
 // earlier process is replaced, so the caller must hold the lock on the host's folder.
-func Listen(address, certFile, keyFile string) (net.Listener, error) {
-	at := endpoint.Parse(address)
+func Listen(at endpoint.Endpoint, certFile, keyFile string) (net.Listener, error) {
+	address := at.Address
 	if at.Network == "unix" {
 		return listenUnix(at.Address)
 	}

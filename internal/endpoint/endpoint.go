@@ -23,3 +23,11 @@ func (e Endpoint) Local() bool {
 	host, _, _ := net.SplitHostPort(e.Address)
 	return e.Network == "unix" || host == "localhost" || net.ParseIP(host).IsLoopback()
 }
+
+// String returns what Parse reads.
+func (e Endpoint) String() string {
+	if e.Network == "unix" {
+		return "unix:" + e.Address
+	}
+	return e.Address
+}

@@ -1,0 +1,144 @@
+package verify
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/tally"
+)
+
+// ErrDoNotAct is wrapped by the reasons for which a true outcome is no ground for an action.
+var ErrDoNotAct = errors.New("do not act")
+
+// Outcome is the one outcome of an authority's slot.
+type Outcome struct {
+	Authority string `json:"authority"`
+	Slot      uint64 `json:"slot"`
+	// Manifest is the number of the manifest whose electorate decided.
+	Manifest uint64 `json:"manifest"`
+	// Saved is false if the slot failed. A quorum then vouches only for the failure: the motion and
+	// Reason are the word of the opener alone.
+	Saved  bool   `json:"saved"`
+	Reason string `json:"reason,omitempty"`
+
+	ID      string   `json:"id"`
+	Body    []byte   `json:"body"`
+	Options []string `json:"options"`
+	Opener  string   `json:"opener"`
+
+	Opened   time.Time `json:"opened"`
+	Deadline time.Time `json:"deadline"`
+	Expires  time.Time `json:"expires"`
+
+	// Winner is empty if no option has the winning share of the whole electorate.
+	Winner string `json:"winner"`
+	// Votes counts the agents for each of Options.
+	Votes     []int `json:"votes"`
+	Abstained int   `json:"abstained"`
+	// Ballots holds each counted agent's option, which is empty if it abstained.
+	Ballots map[string]string `json:"ballots"`
+	// Agents and Hosts give the size of the electorate.
+	Agents       int `json:"agents"`
+	Hosts        int `json:"hosts"`
+	HostsCounted int `json:"hostsCounted"`
+}
+
+// Outcome checks the evidence of a result. That takes a few milliseconds.
+func (n *Network) Outcome(evidence []byte) (*Outcome, error) {
+	record, err := tally.DecodeRecord(evidence)
+	if err == nil {
+		err = record.Verify(n.chain)
+	}
+	if err != nil {
+		return nil, verdict("the outcome", err)
+	}
+	a, err := tally.Of(n.chain, record.Slot)
+	if err != nil {
+		return nil, verdict("the outcome", err)
+	}
+	m := record.Motion
+	o := &Outcome{
+		Authority: a.Name, Slot: record.Slot.Number, Manifest: record.Slot.Term, Saved: record.Saved(),
+		ID: m.ID, Body: m.Payload, Options: m.Options, Opener: a.Manifest.Hosts[m.Opener()].Name,
+		Opened: m.Opened.UTC(), Deadline: m.Deadline(n.chain).UTC(), Expires: m.Expires(n.chain).UTC(),
+		Agents: len(a.Voters), Hosts: len(a.Members),
+	}
+	if o.Saved {
+		o.count(a, a.Count(record.Tally, len(m.Options)))
+	} else if record.Tally != nil {
+		o.Reason = record.Tally.Reason
+	}
+	return o, nil
+}
+
+func (o *Outcome) count(a tally.Agreement, count tally.Count) {
+	o.Votes, o.Abstained, o.HostsCounted = count.Votes, count.Abstained, count.Members.Count()
+	if count.Winner != tally.Undecided {
+		o.Winner = o.Options[count.Winner]
+	}
+	o.Ballots = make(map[string]string, count.Counted())
+	for seat, agent := range a.SeatAgents() {
+		switch name := a.Manifest.Agents[agent].Name; count.Choices[seat] {
+		case tally.Absent:
+		case tally.Abstain:
+			o.Ballots[name] = ""
+		default:
+			o.Ballots[name] = o.Options[count.Choices[seat]]
+		}
+	}
+}
+
+// Allows returns nil only if the named authority saved this tally, option won it, and it has not
+// expired at now. The caller must still see that Body is about the thing that it controls.
+func (o *Outcome) Allows(authority, option string, now time.Time) error {
+	switch {
+	case o.Authority != authority:
+		return fmt.Errorf("%w: the round is of authority %q, not %q", ErrDoNotAct, o.Authority, authority)
+	case !o.Saved:
+		return fmt.Errorf("%w: the round failed", ErrDoNotAct)
+	case o.Winner == "":
+		return fmt.Errorf("%w: the round is undecided", ErrDoNotAct)
+	case o.Winner != option:
+		return fmt.Errorf("%w: %q won, not %q", ErrDoNotAct, o.Winner, option)
+	case now.After(o.Expires):
+		return fmt.Errorf("%w: the result expired at %s", ErrDoNotAct, stamp(o.Expires))
+	}
+	return nil
+}
+
+// Explain says in plain words what the outcome shows at the time now.
+func (o *Outcome) Explain(now time.Time) string {
+	var text strings.Builder
+	line := func(format string, args ...any) { fmt.Fprintf(&text, format+"\n", args...) }
+	if !o.Saved {
+		line("The round of authority %q in slot %d FAILED. A quorum of its %d hosts agreed that no tally will ever be saved there.", o.Authority, o.Slot, o.Hosts)
+		line("Host %q had opened motion %q at %s.", o.Opener, o.ID, stamp(o.Opened))
+		if o.Reason != "" {
+			line("The reason that it gave, which is only its word: %q.", o.Reason)
+		}
+		line("Do not act on it. The motion may be proposed again.")
+		return text.String()
+	}
+	line("Authority %q SAVED a tally in slot %d, on motion %q.", o.Authority, o.Slot, o.ID)
+	line("Host %q opened it at %s, with the body %.200q.", o.Opener, stamp(o.Opened), o.Body)
+	if o.Winner == "" {
+		line("It is UNDECIDED: no option has the winning share of all %d agents.", o.Agents)
+	} else {
+		line("The winner is %q.", o.Winner)
+	}
+	for i, option := range o.Options {
+		line("%6d voted %q", o.Votes[i], option)
+	}
+	line("%6d abstained\n%6d of the %d agents were not counted", o.Abstained, o.Agents-len(o.Ballots), o.Agents)
+	line("It holds the ballots of %d of %d hosts. A quorum endorsed it and had it on disk, so the slot has no other outcome.", o.HostsCounted, o.Hosts)
+	if now.After(o.Expires) {
+		line("It EXPIRED at %s: it is a true record, and no longer a ground to act.", stamp(o.Expires))
+	} else {
+		line("It is in force until %s.", stamp(o.Expires))
+	}
+	return text.String()
+}
+
+func stamp(t time.Time) string { return t.UTC().Format("2006-01-02 15:04:05.000 UTC") }
