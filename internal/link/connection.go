@@ -47,7 +47,7 @@ var (
 
 type connection struct {
 	net.Conn
-	ctx   context.Context //nolint:containedctx // It is the connection's lifetime.
+	ctx   context.Context // The connection's lifetime.
 	close func()
 
 	peer           core.HostID

@@ -40,7 +40,7 @@ func newTLSConfig(seed keys.Seed) (*tls.Config, error) {
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}},
 		ClientAuth:                  tls.RequireAnyClientCert,
-		InsecureSkipVerify:          true, //nolint:gosec // See above.
+		InsecureSkipVerify:          true, // See above.
 		NextProtos:                  []string{"qmesh/1"},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,

@@ -53,7 +53,7 @@ type Links struct {
 	nonce uint64 // Tells this process from a twin.
 	tls   *tls.Config
 
-	ctx     context.Context //nolint:containedctx // The loop's callbacks start goroutines that it must end.
+	ctx     context.Context // Ends every goroutine.
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 
