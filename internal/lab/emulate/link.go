@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	sockets "github.com/quarantine-mesh/qmesh/internal/link"
 )
 
 // A writer may run ahead of the wire by this many bytes or this much time,
@@ -101,8 +103,7 @@ func (l *Links) Reset(peer int) {
 
 // Dial connects to a neighbour's emulated listener.
 func (l *Links) Dial(ctx context.Context, peer int, address string) (net.Conn, error) {
-	// No keep-alives: only the emulator may decide that a link is dead.
-	socket, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
+	socket, err := sockets.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
@@ -120,7 +121,7 @@ func (l *Links) Dial(ctx context.Context, peer int, address string) (net.Conn, e
 // Listen accepts connections made by Dial. The caller must read from each
 // before it writes, as a TLS server does: the first bytes name the neighbour.
 func (l *Links) Listen(address string) (net.Listener, error) {
-	inner, err := (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address)
+	inner, err := sockets.Listen(address)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,235 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"reflect"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/config"
+	"github.com/quarantine-mesh/qmesh/internal/lab/history"
+	"github.com/quarantine-mesh/qmesh/internal/lab/hostproc"
+	"github.com/quarantine-mesh/qmesh/internal/lab/scenario"
+	"github.com/quarantine-mesh/qmesh/internal/manifest"
+)
+
+// Condition is all that the events now in force do to one host.
+type Condition struct {
+	Down, Paused bool
+	// Twin runs a second process with the host's key and a copy of its disk.
+	Twin bool
+	// Revoked excuses a host that stops because the manifest has dropped it.
+	Revoked bool
+	State   hostproc.State
+}
+
+func (c Condition) twoFaced() bool {
+	return slices.ContainsFunc(c.State.Attacks, func(a hostproc.Attack) bool { return a.Event.Do == scenario.TwoFaced })
+}
+
+// Member is one host, through all its processes.
+type Member struct {
+	Host int
+	// Conn is shared by the host's agents, and outlives its processes.
+	Conn *client.Conn
+
+	fleet  *Fleet
+	folder config.Folder
+	socket string
+
+	mu         sync.Mutex
+	condition  Condition
+	main, twin *process // nil when there is none
+	processes  int      // started so far
+	crashed    bool
+	wasTwinned bool
+}
+
+type process struct {
+	*hostproc.Process
+	number     int
+	sentBefore int64          // the host's link bytes when it started
+	told       hostproc.State // the last state sent
+	halted     atomic.Bool
+	detach     func() // ends the agents of a second face
+}
+
+// Become starts, stops, signals and tells the host's processes whatever it takes to reach a condition.
+func (m *Member) Become(c Condition) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	was := m.condition
+	m.condition = c
+	newFaces := c.twoFaced() && !was.twoFaced()
+	if c.Down || newFaces {
+		m.kill(&m.main)
+	}
+	if c.Down || newFaces || !c.Twin {
+		m.kill(&m.twin)
+	}
+	if c.Down {
+		m.crashed = false
+		return nil
+	}
+	if c.Twin && (!was.Twin || was.Down || newFaces) {
+		if err := m.startTwin(); err != nil {
+			return err
+		}
+	}
+	if err := m.revive(); err != nil {
+		return err
+	}
+	for _, p := range m.running() {
+		if c.Paused {
+			p.Signal(syscall.SIGSTOP)
+			continue
+		}
+		p.Signal(syscall.SIGCONT)
+		if !reflect.DeepEqual(p.told, c.State) {
+			p.told = c.State
+			_ = p.Send(hostproc.Command{State: &c.State}) // It fails only on a process that is ending, which watch reports.
+		}
+	}
+	return nil
+}
+
+// revive starts the main process if it should run. One that a twin has halted waits for the twin to end.
+func (m *Member) revive() (err error) {
+	if m.main != nil || m.crashed || m.condition.Revoked || m.twin != nil && !m.condition.twoFaced() {
+		return nil
+	}
+	if m.processes > 0 {
+		m.record(func(r *history.Record, now history.Time) {
+			r.Restarts = append(r.Restarts, history.Moment{Host: m.Host, At: now})
+		})
+	}
+	m.main, err = m.start(hostproc.Config{
+		Dir: string(m.folder), Listen: m.fleet.Listen[m.Host], Socket: m.socket, Console: m.fleet.Consoles[m.Host],
+	})
+	return err
+}
+
+func (m *Member) startTwin() (err error) {
+	folder, socket := string(m.folder)+"-twin", m.socket+"-twin"
+	if err := m.copyFolder(string(m.folder), folder); err != nil {
+		return err
+	}
+	m.wasTwinned = true
+	if m.twin, err = m.start(hostproc.Config{Dir: folder, Listen: "127.0.0.1:0", Socket: socket}); err != nil || !m.condition.twoFaced() {
+		return err
+	}
+	conn, err := client.Dial(socket)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	m.twin.detach = func() { cancel(); conn.Close() }
+	m.fleet.SecondFace(ctx, m.Host, func(id int) *client.Agent { return conn.Agent(m.fleet.Network.Credential(manifest.AgentID(id))) })
+	return nil
+}
+
+func (m *Member) start(c hostproc.Config) (*process, error) {
+	c.Host, c.State = m.Host, m.condition.State
+	c.Corruptible = slices.ContainsFunc(m.fleet.Plan.Scenario.Events, func(e scenario.Event) bool { return e.Do.IsAttack() })
+	p := &process{number: m.processes, told: c.State, sentBefore: m.fleet.meter.Sent(m.Host), detach: func() {}}
+	var err error
+	if p.Process, err = hostproc.Start(c, m.fleet.meter, m.logPath(), func(r hostproc.Report) { m.reported(p, r) }); err != nil {
+		return nil, err
+	}
+	m.processes++
+	go m.watch(p)
+	return p, nil
+}
+
+// reported must not take m.mu, whose holder may be waiting for the process to end.
+func (m *Member) reported(p *process, report hostproc.Report) {
+	if report.Halted != "" {
+		p.halted.Store(true)
+	}
+	if o := report.Offence; o != nil {
+		m.record(func(r *history.Record, _ history.Time) {
+			r.Offences = append(r.Offences, history.Offence{Event: o.Event, Host: m.Host, At: m.fleet.Time.Of(o.At), Shown: o.Shown})
+		})
+		m.fleet.Offended()
+	}
+}
+
+// watch deals with a process that ends without being killed.
+func (m *Member) watch(p *process) {
+	<-p.Exited()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	switch p {
+	case m.main:
+		m.kill(&m.main)
+	case m.twin:
+		m.kill(&m.twin)
+	default:
+		return
+	}
+	err := fmt.Errorf("%v: %s", p.Err(), m.lastWords())
+	if m.condition.Revoked || p.halted.Load() && m.wasTwinned {
+		err = m.revive()
+	}
+	if err != nil {
+		m.crashed = true
+		m.record(func(r *history.Record, now history.Time) {
+			r.Crashes = append(r.Crashes, history.Crash{Host: m.Host, At: now, Detail: err.Error()})
+		})
+	}
+}
+
+func (m *Member) kill(slot **process) {
+	p := *slot
+	if p == nil {
+		return
+	}
+	m.sampleUsage(p)
+	p.Signal(syscall.SIGKILL)
+	<-p.Exited()
+	p.detach()
+	if slot == &m.twin {
+		_ = os.RemoveAll(string(m.folder) + "-twin") // What is left goes with the fleet's folder.
+	}
+	*slot = nil
+}
+
+// Reset breaks the host's connections to some of its neighbours.
+func (m *Member) Reset(neighbours []int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, p := range m.running() {
+		if !m.condition.Paused { // The far end's reset reaches a paused host when it wakes.
+			_ = p.Send(hostproc.Command{Reset: neighbours})
+		}
+	}
+}
+
+// running needs m.mu.
+func (m *Member) running() []*process {
+	return slices.DeleteFunc([]*process{m.main, m.twin}, func(p *process) bool { return p == nil })
+}
+
+func (m *Member) signal(signal syscall.Signal) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, p := range m.running() {
+		p.Signal(signal)
+	}
+}
+
+func (m *Member) up() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.main != nil && !m.condition.Paused
+}
+
+func (m *Member) record(add func(r *history.Record, now history.Time)) {
+	now := m.fleet.Time.Now()
+	m.fleet.Recorder.Update(func(r *history.Record) { add(r, now) })
+}

@@ -1,0 +1,59 @@
+package fleet
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/quarantine-mesh/qmesh/internal/lab/history"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+)
+
+// Sample records what every process has used, and what every host has counted.
+// A host that has not answered when ctx ends is left out.
+func (f *Fleet) Sample(ctx context.Context) {
+	var asking sync.WaitGroup
+	for _, m := range f.local {
+		asking.Go(func() { m.sample(ctx) })
+	}
+	asking.Wait()
+}
+
+func (m *Member) sample(ctx context.Context) {
+	m.mu.Lock()
+	for _, p := range m.running() {
+		m.sampleUsage(p)
+	}
+	main, paused := m.main, m.condition.Paused
+	m.mu.Unlock()
+	if main == nil || paused {
+		return
+	}
+	answer, err := m.Operator().Counters(ctx, connect.NewRequest(&qmeshv1.CountersRequest{}))
+	if err != nil {
+		return
+	}
+	c := answer.Msg
+	m.record(func(r *history.Record, now history.Time) {
+		r.Counters = append(r.Counters, history.Counters{
+			Host: m.Host, Process: main.number, At: now,
+			VoteBytes: int64(c.GetVoteBytesRelayed()), Ballots: int64(c.GetBallotsRelayed()),
+			LinkBytes: int64(c.GetLinkBytes()), AuditBytes: int64(c.GetAuditBytes()), AuditCPU: time.Duration(c.GetAuditCpuNs()),
+		})
+	})
+}
+
+// sampleUsage needs m.mu. A twin's link bytes count as the main process's, since they share a meter.
+func (m *Member) sampleUsage(p *process) {
+	used := p.Usage()
+	sample := history.Usage{Host: m.Host, Process: p.number, CPU: used.CPU, RSS: used.PeakRSS, DiskBytes: used.DiskBytes}
+	if p == m.main {
+		sample.LinkBytes = m.fleet.meter.Sent(m.Host) - p.sentBefore
+	}
+	m.record(func(r *history.Record, now history.Time) {
+		sample.At = now
+		r.Usage = append(r.Usage, sample)
+	})
+}

@@ -1,0 +1,101 @@
+package run
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/lab/history"
+	"github.com/quarantine-mesh/qmesh/internal/lab/hostproc"
+	"github.com/quarantine-mesh/qmesh/internal/lab/scenario"
+	"github.com/quarantine-mesh/qmesh/internal/lab/voting"
+)
+
+const (
+	// sampleLead puts each sample just before a period starts, when no round is being timed.
+	sampleLead = 100 * time.Millisecond
+	// watchedSightings is how far Options.Watch may lag before it misses some.
+	watchedSightings = 256
+)
+
+// drive runs the agents and the events from the warm-up to the last kill. It returns when it stopped watching.
+func (r *run) drive(ctx context.Context) (end history.Time, err error) {
+	s := r.plan.Scenario
+	r.say("warming up for %v, then measuring for %v", s.Warmup, s.Duration)
+	watching, stopWatching := context.WithCancel(ctx)
+	sightings := make(chan voting.Sighting, watchedSightings)
+	r.voting = voting.Start(watching, voting.Config{
+		Plan: r.plan, Time: r.time, Recorder: r.recorder, Agent: r.fleet.Agent, Fail: r.fail,
+		Saw: func(s voting.Sighting) {
+			if s.Kind == scenario.OnProof {
+				r.alarmed()
+			}
+			r.director.Saw(s)
+			select {
+			case sightings <- s:
+			default:
+			}
+		},
+	})
+	r.help(func() error { return r.director.Run(watching) })
+	r.help(func() error { return r.measure(watching) })
+	if r.Watch != nil {
+		r.helpers.Go(func() { r.Watch(watching, r.fleet, sightings) })
+	}
+
+	saved := r.settle(ctx)
+	end = r.time.Now()
+	stopWatching()
+	r.helpers.Wait()
+	if ctx.Err() == nil {
+		r.recordContainment(ctx)
+		err = r.lastKill(ctx, saved)
+	}
+	r.fleet.Stop()
+	r.voting.Wait()
+	r.recorder.Update(func(record *history.Record) { record.Manifests = r.network.Chain.Files() })
+	return end, errors.Join(err, context.Cause(ctx))
+}
+
+// measure samples the hosts once a period, and the lab itself, over the measured part of the run.
+func (r *run) measure(ctx context.Context) error {
+	s := r.plan.Scenario
+	lead := min(sampleLead, s.Voting.Period/10)
+	if !r.time.Reach(ctx, -2*lead) {
+		return nil
+	}
+	var own hostproc.Profiler
+	if err := r.profile(&own, true); err != nil {
+		return err
+	}
+	var first, last hostproc.Usage
+	for at := time.Duration(0); r.time.Reach(ctx, at-lead); at = min(at+s.Voting.Period, s.Duration) {
+		var err error
+		if last, err = hostproc.OwnUsage(); err != nil {
+			return err
+		}
+		if at == 0 {
+			first = last
+		}
+		asking, cancel := context.WithTimeout(ctx, s.Voting.Period/2)
+		r.fleet.Sample(asking)
+		cancel()
+		if at == s.Duration {
+			break
+		}
+	}
+	r.recorder.Update(func(record *history.Record) { record.LabCPU = last.CPU - first.CPU })
+	return r.profile(&own, false)
+}
+
+func (r *run) profile(own *hostproc.Profiler, on bool) error {
+	if !r.Profile {
+		return nil
+	}
+	if !on {
+		return errors.Join(own.Set(""), r.director.Profile(false))
+	}
+	return errors.Join(os.MkdirAll(filepath.Join(r.Out, ProfilesFolder), 0o755), own.Set(filepath.Join(r.Out, "lab")), r.director.Profile(true))
+}
