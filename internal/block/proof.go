@@ -16,17 +16,6 @@ var ErrNoOffence = errors.New("the evidence shows no offence")
 // maxLeaf is enough for the largest leaf: a link's skipped roots, or a full group and its ticket.
 const maxLeaf = 2304
 
-// Verdict is what a true proof shows.
-type Verdict struct {
-	Culprit keys.Public
-	Host    core.HostID
-	// Explanation is a sentence in plain words.
-	Explanation string
-}
-
-// Each Check function takes a proof's evidence. An error that wraps
-// manifest.ErrCannotJudge blames nobody; any other means that the proof is false.
-
 // citation shows that a block has a leaf.
 type citation struct {
 	header Header
@@ -53,39 +42,39 @@ func (c *citation) proof(kind core.ProofKind) *core.Proof {
 }
 
 // convict checks the header's signature, and only then asks for the offence.
-func convict(chain *manifest.Chain, h *Header, offence func() string) (Verdict, error) {
+func convict(chain *manifest.Chain, h *Header, offence func() string) (core.Finding, error) {
 	key, err := h.Verify(chain)
 	if err != nil {
-		return Verdict{}, fmt.Errorf("block %d of host %d: %w", h.Height, h.Host, err)
+		return core.Finding{}, fmt.Errorf("block %d of host %d: %w", h.Height, h.Host, err)
 	}
 	deed := offence()
 	if deed == "" {
-		return Verdict{}, ErrNoOffence
+		return core.Finding{}, ErrNoOffence
 	}
-	return Verdict{key, h.Host, fmt.Sprintf("In block %d of its incarnation %v, %s %s.", h.Height, h.Incarnation, name(chain, h, h.Host), deed)}, nil
+	return core.Finding{Host: h.Host, Key: key, Offence: fmt.Sprintf("%s, in block %d of its incarnation %v", deed, h.Height, h.Incarnation)}, nil
 }
 
 // convictPair is convict for an offence that takes an earlier header of the same key and incarnation.
-func convictPair(chain *manifest.Chain, earlier, later *Header, deed string) (Verdict, error) {
+func convictPair(chain *manifest.Chain, earlier, later *Header, deed string) (core.Finding, error) {
 	if earlier.Host != later.Host || earlier.Incarnation != later.Incarnation {
-		return Verdict{}, fmt.Errorf("%w: the blocks are not of one incarnation", ErrNoOffence)
+		return core.Finding{}, fmt.Errorf("%w: the blocks are not of one incarnation", ErrNoOffence)
 	}
-	verdict, err := convict(chain, later, func() string { return deed })
+	finding, err := convict(chain, later, func() string { return deed })
 	if err != nil {
-		return Verdict{}, err
+		return core.Finding{}, err
 	}
 	key, err := earlier.Verify(chain)
 	if err != nil {
-		return Verdict{}, fmt.Errorf("block %d of host %d: %w", earlier.Height, earlier.Host, err)
+		return core.Finding{}, fmt.Errorf("block %d of host %d: %w", earlier.Height, earlier.Host, err)
 	}
-	if key != verdict.Culprit {
-		return Verdict{}, fmt.Errorf("%w: two keys signed the blocks", ErrNoOffence)
+	if key != finding.Key {
+		return core.Finding{}, fmt.Errorf("%w: two keys signed the blocks", ErrNoOffence)
 	}
-	return verdict, nil
+	return finding, nil
 }
 
 // CheckForgedRelay checks that a host signed for packets that it had changed or invented.
-func CheckForgedRelay(chain *manifest.Chain, evidence []byte) (Verdict, error) {
+func CheckForgedRelay(chain *manifest.Chain, evidence []byte) (core.Finding, error) {
 	r := wire.NewReader(evidence)
 	cited := readCitation(r)
 	inner := wire.NewReader(cited.leaf)
@@ -96,25 +85,25 @@ func CheckForgedRelay(chain *manifest.Chain, evidence []byte) (Verdict, error) {
 		offence = func() string { return leaf.floodOffence(chain, &cited.header, &envelope) }
 	}
 	if err := errors.Join(r.Finish(), inner.Finish()); err != nil {
-		return Verdict{}, err
+		return core.Finding{}, err
 	}
 	return convict(chain, &cited.header, offence)
 }
 
 // CheckFalsifiedLog checks that a host logged a frame which no neighbour sent it.
-func CheckFalsifiedLog(chain *manifest.Chain, evidence []byte) (Verdict, error) {
+func CheckFalsifiedLog(chain *manifest.Chain, evidence []byte) (core.Finding, error) {
 	r := wire.NewReader(evidence)
 	cited := readCitation(r)
 	inner := wire.NewReader(cited.leaf)
 	leaf := readReceiptLeaf(inner)
 	if err := errors.Join(r.Finish(), inner.Finish()); err != nil {
-		return Verdict{}, err
+		return core.Finding{}, err
 	}
 	return convict(chain, &cited.header, func() string { return leaf.offence(chain, &cited.header) })
 }
 
 // CheckBrokenLog checks that a block does not follow from an earlier one by the steps that it lists itself.
-func CheckBrokenLog(chain *manifest.Chain, evidence []byte) (Verdict, error) {
+func CheckBrokenLog(chain *manifest.Chain, evidence []byte) (core.Finding, error) {
 	r := wire.NewReader(evidence)
 	earlier, cited := ReadHeader(r), readCitation(r)
 	inner := wire.NewReader(cited.leaf)
@@ -123,13 +112,13 @@ func CheckBrokenLog(chain *manifest.Chain, evidence []byte) (Verdict, error) {
 	}
 	skipped := readHashes(inner, MaxGap-1)
 	if err := errors.Join(r.Finish(), inner.Finish()); err != nil {
-		return Verdict{}, err
+		return core.Finding{}, err
 	}
 	later := &cited.header
 	if !spans(&earlier, later, len(skipped)+1) || Extend(earlier.Head(), skipped...) == later.Prev {
-		return Verdict{}, ErrNoOffence
+		return core.Finding{}, ErrNoOffence
 	}
-	return convictPair(chain, &earlier, later, fmt.Sprintf("broke its log: the block does not follow from its block %d", earlier.Height))
+	return convictPair(chain, &earlier, later, fmt.Sprintf("broke its log, with a chain that does not lead on from block %d", earlier.Height))
 }
 
 func spans(earlier, later *Header, blocks int) bool {
@@ -148,17 +137,17 @@ func ForkProof(earlier, later *Header, head keys.Hash, roots []keys.Hash) core.P
 }
 
 // CheckForkedLog checks that one incarnation signed two histories.
-func CheckForkedLog(chain *manifest.Chain, evidence []byte) (Verdict, error) {
+func CheckForkedLog(chain *manifest.Chain, evidence []byte) (core.Finding, error) {
 	r := wire.NewReader(evidence)
 	earlier, later := ReadHeader(r), ReadHeader(r)
 	var head keys.Hash
 	r.Fill(head[:])
 	roots := readHashes(r, MaxGap)
 	if err := r.Finish(); err != nil {
-		return Verdict{}, err
+		return core.Finding{}, err
 	}
 	if !spans(&earlier, &later, len(roots)) || head == earlier.Head() || Extend(head, roots...) != later.Head() {
-		return Verdict{}, ErrNoOffence
+		return core.Finding{}, ErrNoOffence
 	}
-	return convictPair(chain, &earlier, &later, fmt.Sprintf("signed a history that differs from the one in its block %d: its log has forked", earlier.Height))
+	return convictPair(chain, &earlier, &later, fmt.Sprintf("forked its log, with a history other than the one that it signed at block %d", earlier.Height))
 }

@@ -66,7 +66,8 @@ type Net interface {
 	// Send sends a packet along path, which begins with this host and has at least one hop.
 	Send(path Path, port Port, class Class, payload []byte) bool
 	// Flood signs a packet and sends it to every other host in scope that can be
-	// reached through hosts in scope. An empty scope is the whole mesh.
+	// reached through hosts in scope. An empty scope is the whole mesh. It also
+	// returns false once the host is over its rate of floods in that class.
 	Flood(scope wire.Bits, port Port, class Class, payload []byte) bool
 }
 

@@ -1,0 +1,288 @@
+package relay
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/block"
+	"github.com/quarantine-mesh/qmesh/internal/core"
+	"github.com/quarantine-mesh/qmesh/internal/keys"
+	"github.com/quarantine-mesh/qmesh/internal/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/topology"
+	"github.com/quarantine-mesh/qmesh/internal/wire"
+)
+
+// Every host in scope checks a flood's signature, so each origin has a rate in each class.
+const (
+	floodsPerSecond      = 20
+	roundFloodsPerSecond = 50
+	// floodsPerSlot is added to that for each authority whose rounds the origin may open.
+	floodsPerSlot = 8
+	// floodBurst is how many seconds' worth may come at once. Past half of it, floods wait like messages.
+	floodBurst = 10 * time.Second
+	// floodBytes is the size that counts as one more flood.
+	floodBytes = 4 << 10
+	// confinedDelay holds back a flood from a confined host, so that a copy by any other path comes first.
+	confinedDelay = 15 * time.Millisecond
+)
+
+type floods struct {
+	sequence [core.NumClasses]uint64
+	seen     fingerprints
+	sources  map[sourceKey]*source // At most one for each host and class.
+	graph    *topology.Graph       // Of the newest manifest, once needed.
+
+	// Buffers for one frame.
+	arrivals []arrival
+	batch    []keys.Signed
+}
+
+type sourceKey struct {
+	origin core.HostID
+	class  core.Class
+}
+
+// source is what is known of one origin's floods in one class.
+type source struct {
+	key         keys.Public
+	incarnation core.Incarnation
+	window      window
+	// interval is the time that one flood costs, or 0 if the manifest has changed since.
+	interval time.Duration
+	// spent is by incoming link, so that old floods which one neighbour replays
+	// to a host that has just started cannot use up the origin's rate on the others.
+	spent map[core.HostID]meter
+}
+
+// arrival is a flood that is new, as far as can be told without its signature.
+type arrival struct {
+	block.Flood
+	packet    block.Packet
+	statement core.Statement
+	run       int
+	key       keys.Public
+}
+
+func (r *Relay) source(origin core.HostID, class core.Class) *source {
+	m := r.env.Manifest()
+	s := r.floods.sources[sourceKey{origin, class}]
+	if s == nil {
+		s = &source{key: m.Hosts[origin].Key, spent: map[core.HostID]meter{}}
+		r.floods.sources[sourceKey{origin, class}] = s
+	}
+	if s.interval == 0 {
+		s.interval = floodInterval(m, origin, class)
+	}
+	return s
+}
+
+func floodInterval(m *manifest.Manifest, origin core.HostID, class core.Class) time.Duration {
+	if class != core.ClassRound {
+		return time.Second / floodsPerSecond
+	}
+	rate := float64(roundFloodsPerSecond)
+	for i := range m.Authorities {
+		if a := &m.Authorities[i]; !a.Retired && slices.Contains(a.Openers, origin) {
+			rate += floodsPerSlot / a.Period.Seconds()
+		}
+	}
+	return max(1, time.Duration(float64(time.Second)/rate))
+}
+
+func (s *source) overRate(from core.HostID, now time.Duration) bool {
+	return s.spent[from].debt(now) >= floodBurst
+}
+
+// charge spends a flood's share of the rate, and says how soon the flood should go on.
+func (s *source) charge(from core.HostID, now time.Duration, p *block.Packet) haste {
+	spent := s.spent[from]
+	spent.spend(now, s.interval*time.Duration(1+len(p.Raw)/floodBytes))
+	if s.spent[from] = spent; spent.debt(now) > floodBurst/2 {
+		return max(withBulk, hasteOf(p.Entry.Class()))
+	}
+	return hasteOf(p.Entry.Class())
+}
+
+// manifestChanged forgets the floods of replaced keys, whose successors may count their incarnations afresh.
+func (r *Relay) manifestChanged() {
+	m := r.env.Manifest()
+	maps.DeleteFunc(r.floods.sources, func(k sourceKey, s *source) bool {
+		s.interval = 0
+		return m.Hosts[k.origin].Key != s.key
+	})
+	r.floods.graph = nil
+}
+
+// Flood implements core.Net.
+func (r *Relay) Flood(scope wire.Bits, port core.Port, class core.Class, payload []byte) bool {
+	s, now := r.source(r.env.Self, class), r.env.Now()
+	if len(payload) > core.MaxPayload || !scope.Within(manifest.MaxHosts) || s.overRate(r.env.Self, now) {
+		return false
+	}
+	packet := r.SignFlood(scope, port, class, payload)
+	return r.spread(&packet, scope, r.env.Self, s.charge(r.env.Self, now, &packet))
+}
+
+// SignFlood makes the host's next flood, without sending it.
+func (r *Relay) SignFlood(scope wire.Bits, port core.Port, class core.Class, payload []byte) block.Packet {
+	r.floods.sequence[class]++
+	packet := block.NewFlood(r.env, r.floods.sequence[class], scope, port, class, payload)
+	r.floods.seen.add(packet.Entry.Hash())
+	return packet
+}
+
+func inScope(scope wire.Bits, host core.HostID) bool { return len(scope) == 0 || scope.Has(int(host)) }
+
+// carriesFloods reports whether floods of a class cross the link to a neighbour.
+func (r *Relay) carriesFloods(neighbour core.HostID, class core.Class) bool {
+	return class == core.ClassProof || r.env.Standing.Carriage(neighbour) != core.Removed
+}
+
+// spread queues a flood on every link but the one that it came by. The trail has no say: a relay could have forged it.
+func (r *Relay) spread(p *block.Packet, scope wire.Bits, from core.HostID, haste haste) (sent bool) {
+	origin := p.Entry.Origin()
+	for _, l := range r.links {
+		if l.peer != from && l.peer != origin && inScope(scope, l.peer) && r.carriesFloods(l.peer, p.Entry.Class()) {
+			r.enqueue(l, p, from, origin, haste)
+			sent = true
+		}
+	}
+	return sent
+}
+
+// takeFloods checks the frame's new floods in one batch, and passes them on.
+func (r *Relay) takeFloods(l *link, now time.Duration) {
+	f := &r.floods
+	for i := range r.frame.Runs {
+		if run := &r.frame.Runs[i]; run.Flooded() {
+			for j := range run.Packets {
+				r.screen(l, i, &run.Packets[j], now)
+			}
+		}
+	}
+	if len(f.batch) == 0 {
+		return
+	}
+	r.stats.Signatures += uint64(len(f.batch))
+	var held []arrival
+	for i, good := range r.env.Manifest().Suite.VerifyBatch(f.batch) {
+		a := &f.arrivals[i]
+		if !good {
+			r.forgedFlood(l, a)
+			continue
+		}
+		// The copy lets go of the frame, which would otherwise stay for as long as any queue or core holds the flood.
+		raw := slices.Clone(a.packet.Raw)
+		a.packet.Raw, a.Payload = raw, raw[len(raw)-len(a.Payload):]
+		if r.env.Standing.Carriage(l.peer) == core.Carries {
+			r.admit(l.peer, a, now)
+		} else {
+			held = append(held, *a)
+		}
+	}
+	clear(f.arrivals)
+	f.arrivals, f.batch = f.arrivals[:0], f.batch[:0]
+	if held != nil {
+		r.admitLater(l.peer, held)
+	}
+}
+
+func (r *Relay) admitLater(from core.HostID, held []arrival) {
+	r.env.After(confinedDelay, func() {
+		for i := range held {
+			r.admit(from, &held[i], r.env.Now())
+		}
+	})
+}
+
+// screen adds a flood to the batch, unless there is a cheaper reason to drop it.
+func (r *Relay) screen(l *link, run int, p *block.Packet, now time.Duration) {
+	if r.floods.seen.has(p.Entry.Hash()) {
+		return
+	}
+	if !r.carriesFloods(l.peer, p.Entry.Class()) || r.env.Standing.Quarantined(p.Entry.Origin()) {
+		r.stats.Contained++
+		return
+	}
+	a := arrival{packet: *p, run: run}
+	a.Flood, _ = block.ReadFlood(p.Raw) // The frame's decoder has read it once already.
+	if s := r.floods.sources[sourceKey{a.Origin, p.Entry.Class()}]; s != nil {
+		if s.incarnation == a.Incarnation && s.window.tooOld(a.Sequence) {
+			r.stats.Replayed++
+			return
+		}
+		if s.overRate(l.peer, now) {
+			r.stats.Limited++
+			return
+		}
+	}
+	a.statement = a.Statement()
+	signed, err := a.statement.Signed(r.env.Chain)
+	if a.Manifest > r.frame.Header.Manifest || (err != nil && !errors.Is(err, manifest.ErrCannotJudge)) {
+		r.forgedFlood(l, &a)
+	} else if err == nil {
+		a.key = signed.Key
+		r.floods.arrivals, r.floods.batch = append(r.floods.arrivals, a), append(r.floods.batch, signed)
+	}
+}
+
+func (r *Relay) forgedFlood(l *link, a *arrival) {
+	r.stats.Rejected++
+	r.report(l, r.frame.ForgedFlood(a.run, &a.Envelope))
+}
+
+// admit delivers and spreads a flood whose signature is good, if it is new.
+func (r *Relay) admit(from core.HostID, a *arrival, now time.Duration) {
+	m, p := r.env.Manifest(), &a.packet
+	if !m.Active(a.Origin) || m.Hosts[a.Origin].Key != a.key || !inScope(a.Scope, r.env.Self) ||
+		!r.env.Presence.Observe(&a.statement) || a.Origin == r.env.Self {
+		r.floods.seen.add(p.Entry.Hash())
+		r.stats.Contained++
+		return
+	}
+	s := r.source(a.Origin, p.Entry.Class())
+	if s.overRate(from, now) {
+		r.stats.Limited++
+		return
+	}
+	path := r.pathOf(p, from)
+	if path == nil {
+		r.stats.Rejected++
+		return
+	}
+	r.floods.seen.add(p.Entry.Hash())
+	if a.Incarnation.Compare(s.incarnation) > 0 {
+		s.incarnation, s.window = a.Incarnation, window{}
+	}
+	if a.Incarnation != s.incarnation || !s.window.add(a.Sequence) {
+		r.stats.Replayed++
+		return
+	}
+	p.Trail = make(block.Route, 0, 2*len(path)).Append(path...)
+	r.spread(p, a.Scope, from, s.charge(from, now, p))
+	r.deliver(p, path, a.Payload)
+}
+
+// pathOf returns a flood's trail, with this host at its end. An honest neighbour may have been
+// given a trail that names this host or is too long, and dropping the flood for that would let
+// a relay stop it for everyone behind. So a shortest path stands in for a trail that cannot be used.
+func (r *Relay) pathOf(p *block.Packet, from core.HostID) core.Path {
+	origin, path := p.Entry.Origin(), append(p.Trail.Path(), r.env.Self)
+	if len(path) > 1 && len(path) <= block.MaxRoute && path[0] == origin && path[len(path)-2] == from && r.walkable(path) {
+		return path
+	}
+	if r.floods.graph == nil {
+		r.floods.graph = r.env.Manifest().Graph()
+	}
+	around := r.floods.graph.Without(func(v int) bool { return v == int(r.env.Self) })
+	path = path[:0]
+	for _, host := range around.BFS(int(origin)).Path(int(from)) {
+		path = append(path, core.HostID(host))
+	}
+	if len(path) == 0 || len(path) >= block.MaxRoute {
+		return nil
+	}
+	return append(path, r.env.Self)
+}

@@ -1,0 +1,202 @@
+package relay
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/block"
+	"github.com/quarantine-mesh/qmesh/internal/core"
+)
+
+// Each neighbour may cause one signature check in checkInterval, after a burst.
+// Past that the host stops reading from it, and the neighbour's own fair queues decide what waits.
+const (
+	checkInterval = 200 * time.Microsecond
+	checkBurst    = time.Second
+	// refusalChecks is the price of a frame that is refused.
+	refusalChecks = 100
+	// A removed host pays this many times as much, and for its bytes too. That leaves it a trickle.
+	removedPrice = 20
+	removedBytes = 1 << 10
+	// groupsPerCheck is how many groups cost as much as a signature.
+	groupsPerCheck = 32
+)
+
+// inbound holds the buffers for the frame being received.
+type inbound struct {
+	frame    block.Frame
+	accepted Accepted
+}
+
+func (r *Relay) receive(from core.HostID, data []byte) {
+	l := r.link(from)
+	if l == nil || l.refused {
+		return
+	}
+	r.stats.FramesReceived++
+	r.stats.BytesReceived += uint64(len(data))
+	now, before := r.env.Now(), r.stats.Signatures
+	checks := 0
+	if err := r.open(l, data, now); err != nil {
+		r.stats.FramesRefused++
+		r.env.Log.Debug("frame refused", "from", from, "reason", err)
+		checks = refusalChecks
+	}
+	checks += int(r.stats.Signatures-before) + r.frame.Groups()/groupsPerCheck
+	if r.env.Standing.Carriage(from) == core.Removed {
+		checks = (checks + len(data)/removedBytes) * removedPrice
+	}
+	l.checks.spend(now, time.Duration(checks)*checkInterval)
+	if debt := l.checks.debt(now); debt > checkBurst {
+		r.env.Links.Throttle(from, debt-checkBurst)
+	}
+}
+
+func (r *Relay) open(l *link, data []byte, now time.Duration) error {
+	f := &r.frame
+	if err := f.Decode(data, r.env.Self); err != nil {
+		return err
+	}
+	if f.Header.Host != l.peer {
+		return fmt.Errorf("it names host %d as its signer", f.Header.Host)
+	}
+	r.stats.Signatures++
+	statement, err := f.Verify(r.env.Chain)
+	if err != nil {
+		return err
+	}
+	joined, err := r.follow(l)
+	if err != nil {
+		return err
+	}
+	r.logReceipt(f.Receipt, now)
+	if !r.env.Presence.Heard(statement) {
+		r.takePresence(l)
+		return nil
+	}
+	r.accepted = Accepted{Header: f.Header, Skipped: f.Skipped, First: !joined, AuditOnly: auditOnly(f)}
+	r.Accepted.Fire(&r.accepted)
+	for i := range f.Runs {
+		if !f.Runs[i].Flooded() {
+			r.takeRun(l, i)
+		}
+	}
+	r.takeFloods(l, now)
+	return nil
+}
+
+// follow checks the frame against the connection's last, and reports whether its chain leads on from that one.
+func (r *Relay) follow(l *link) (bool, error) {
+	last := l.last
+	if l.last = r.frame.Header; l.last.Height == 0 {
+		l.last = last
+		return false, errors.New("no block has height 0")
+	}
+	if last.Height == 0 {
+		return false, nil
+	}
+	next, proof := r.frame.Follows(&last)
+	if !next {
+		l.refused = true
+		r.env.Links.Reset(l.peer)
+		if l.last.Incarnation == last.Incarnation && l.last.Height == last.Height && l.last.Head() != last.Head() {
+			fork := block.ForkProof(&last, &l.last, l.last.Head(), nil)
+			r.report(l, &fork)
+		}
+		return false, fmt.Errorf("block %d is not the next after block %d", l.last.Height, last.Height)
+	}
+	if proof != nil {
+		r.report(l, proof)
+	}
+	return proof == nil, nil
+}
+
+func (r *Relay) report(l *link, proof *core.Proof) {
+	if !r.env.Standing.Quarantined(l.peer) {
+		r.env.Standing.Report(*proof)
+	}
+}
+
+func auditOnly(f *block.Frame) bool {
+	for i := range f.Runs {
+		for j := range f.Runs[i].Packets {
+			if f.Runs[i].Packets[j].Entry.Class() != core.ClassAudit {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// takePresence delivers all that an incarnation which is shut out may still say: enough to learn of its successor.
+func (r *Relay) takePresence(l *link) {
+	for i := range r.frame.Runs {
+		run := &r.frame.Runs[i]
+		for j := range run.Packets {
+			p := &run.Packets[j]
+			if run.Flooded() || p.Entry.Port() != core.PortPresence || p.Route().Len() != 2 || !r.cameBy(l, run, p.Route(), 1) {
+				r.stats.Contained++
+				continue
+			}
+			r.deliver(p, p.Route().Path(), p.Payload())
+		}
+	}
+}
+
+// takeRun passes on or delivers a run of routed packets, unless the neighbour changed or invented one.
+func (r *Relay) takeRun(l *link, i int) {
+	run := &r.frame.Runs[i]
+	if !run.Forwarded() || !r.stamps.Vouch(&r.frame, run) {
+		if run.Forwarded() {
+			r.stats.Signatures++
+		}
+		if proof := r.frame.CheckRun(r.env.Chain, i); proof != nil {
+			r.stats.Rejected += uint64(len(run.Packets))
+			r.report(l, proof)
+			return
+		}
+	}
+	for j := range run.Packets {
+		r.takePacket(l, run, &run.Packets[j])
+	}
+}
+
+// cameBy reports whether a route has this host at the given place, after the hosts that the packet really passed.
+func (r *Relay) cameBy(l *link, run *block.Run, route block.Route, at int) bool {
+	if at < 1 || route.At(at) != r.env.Self || route.At(at-1) != l.peer {
+		return false
+	}
+	if run.Forwarded() {
+		return at > 1 && route.At(at-2) == run.From
+	}
+	return at == 1
+}
+
+func (r *Relay) takePacket(l *link, run *block.Run, p *block.Packet) {
+	route, origin, class := p.Route(), p.Entry.Origin(), p.Entry.Class()
+	at := route.Index(r.env.Self)
+	switch {
+	case !r.cameBy(l, run, route, at):
+		r.stats.Rejected++
+	case r.env.Standing.Quarantined(origin) && (route.Len() > 2 || class != core.ClassProof):
+		r.stats.Contained++
+	case l.seen.has(p.Entry.Hash()): // The route is under the hash, so a replay comes by the same link.
+		r.stats.Replayed++
+	case at+1 < route.Len():
+		l.seen.add(p.Entry.Hash())
+		next := r.link(route.At(at + 1))
+		if next == nil || (at+2 < route.Len() && !r.env.Manifest().Linked(next.peer, route.At(at+2))) {
+			r.stats.Unroutable++
+			return
+		}
+		r.enqueue(next, p, l.peer, origin, hasteOf(class))
+	default:
+		l.seen.add(p.Entry.Hash())
+		if path := route.Path(); r.walkable(path) {
+			r.deliver(p, path, p.Payload())
+		} else {
+			r.stats.Rejected++
+		}
+	}
+}
