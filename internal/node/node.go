@@ -7,12 +7,14 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/gather"
 	"github.com/quarantine-mesh/qmesh/internal/presence"
 	"github.com/quarantine-mesh/qmesh/internal/quarantine"
+	"github.com/quarantine-mesh/qmesh/internal/relay"
 	"github.com/quarantine-mesh/qmesh/internal/route"
 )
 
 // Node is one incarnation of a host. Only its loop may touch it.
 type Node struct {
 	Env        *core.Env
+	Relay      *relay.Relay
 	Presence   *presence.Presence
 	Quarantine *quarantine.Keeper
 	Routes     *route.Router
@@ -23,6 +25,9 @@ type Node struct {
 // They do nothing until Env.Started fires.
 func New(env *core.Env) *Node {
 	n := &Node{Env: env}
+	n.Relay = relay.New(env, relay.DefaultPacing)
+	n.Presence = presence.New(env)
+	n.Quarantine = quarantine.New(env)
 	n.Routes = route.New(env)
 	n.Gather = gather.New(env)
 	return n

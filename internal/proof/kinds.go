@@ -3,6 +3,7 @@ package proof
 import (
 	"fmt"
 
+	"github.com/quarantine-mesh/qmesh/internal/block"
 	"github.com/quarantine-mesh/qmesh/internal/core"
 	"github.com/quarantine-mesh/qmesh/internal/presence"
 	"github.com/quarantine-mesh/qmesh/internal/tally"
@@ -18,6 +19,10 @@ var kinds = map[core.ProofKind]struct {
 	core.ProofConflictingMotions: {"conflicting-motions", tally.CheckConflictingMotions},
 	core.ProofConflictingTallies: {"conflicting-tallies", tally.CheckConflictingTallies},
 	core.ProofForgedVote:         {"forged-vote", tally.CheckForgedVote},
+	core.ProofForgedRelay:        {"forged-relay", block.CheckForgedRelay},
+	core.ProofForkedLog:          {"forked-log", block.CheckForkedLog},
+	core.ProofBrokenLog:          {"broken-log", block.CheckBrokenLog},
+	core.ProofFalsifiedLog:       {"falsified-log", block.CheckFalsifiedLog},
 	core.ProofEarlyVote:          {"early-vote", presence.CheckEarlyVote},
 }
 
