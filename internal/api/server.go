@@ -51,6 +51,7 @@ func New(loop Loop, secret keys.Secret) *Server {
 // It then closes the listener and all connections, and the context of every request ends.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	mux := s.watchRoutes()
+	mux.Handle(s.guard(agentRole)(qmeshv1connect.NewMailServiceHandler(mailService{s}, handlerOptions)))
 	return s.serve(ctx, listener, mux)
 }
 

@@ -43,8 +43,9 @@ type receiver struct {
 	newest, echo uint64
 	// skew is our clock less the other host's, as of the packet echo, plus its time on the way.
 	skew time.Duration
-	// came is that packet's path, and back the same in reverse, or nil once it has failed.
-	came, back core.Path
+	// came is how that packet arrived, and back its path in reverse, or nil if that is no way to follow.
+	came core.Packet
+	back core.Path
 
 	owesAck, hurried bool
 }
@@ -122,23 +123,26 @@ func (c *Channel) receive(arrival core.Packet) {
 	// A replayed packet moves no path and no clock, and earns no answer.
 	if p.serial > in.newest {
 		in.newest = p.serial
-		c.acknowledged(&p, now)
+		c.acknowledged(&p, arrival, now)
 	}
 	if len(p.data) == 0 {
 		return
 	}
-	fresh := p.serial > in.echo
+	// A packet that comes by flood as well is answered again: the way back may fail where the way here works.
+	fresh := p.serial > in.echo || p.serial == in.echo && arrival.Flooded && !in.came.Flooded
 	if fresh {
 		in.echo, in.skew = p.serial, now-p.sent
-		if in.back == nil || !slices.Equal(in.came, arrival.Path) {
-			in.came, in.back = slices.Clone(arrival.Path), slices.Clone(arrival.Path)
-			slices.Reverse(in.back)
+		if arrival.Flooded {
+			in.back = nil
+		} else if in.back == nil || !slices.Equal(in.came.Path, arrival.Path) {
+			in.back = arrival.Path.Reversed()
 		}
+		in.came = core.Packet{Origin: arrival.Origin, Flooded: arrival.Flooded, Path: arrival.Path}
 	}
 	if !c.take(p.segment, p.data) && !fresh {
 		return
 	}
-	if p.hurry || len(in.ahead) > 0 {
+	if p.hurry || arrival.Flooded || len(in.ahead) > 0 {
 		in.hurried = true
 		c.Wake()
 	}

@@ -40,6 +40,8 @@ type packet struct {
 	// time since it came: so its receiver learns the round trip without the wait for the answer.
 	echoSerial uint64
 	echoTime   time.Duration
+	// echoFlooded says that it came by flood, and not by the path that it was sent on.
+	echoFlooded bool
 	// The sender has all segments below next, and segment next+1+i if bit i of ahead is set.
 	next, ahead uint64
 	// data is empty in a bare acknowledgement.
@@ -80,6 +82,7 @@ func (p *packet) seal(key cipher.AEAD, scratch *wire.Writer) []byte {
 	w.Uint(uint64(p.sent.Microseconds()))
 	w.Uint(p.echoSerial)
 	w.Uint(uint64(p.echoTime.Microseconds()))
+	w.Bool(p.echoFlooded)
 	w.Uint(p.next)
 	w.Uint(p.ahead)
 	w.Uint(p.segment)
@@ -106,7 +109,7 @@ func openPacket(key cipher.AEAD, sealed []byte, scratch *wire.Writer) (p packet,
 	r := wire.NewReader(both[len(nonce):])
 	p.hurry = r.Bool()
 	p.sent = readMicros(r)
-	p.echoSerial, p.echoTime = r.Uint(), readMicros(r)
+	p.echoSerial, p.echoTime, p.echoFlooded = r.Uint(), readMicros(r), r.Bool()
 	p.next, p.ahead, p.segment = r.Uint(), r.Uint(), r.Uint()
 	p.data = r.Raw(min(r.Left(), maxSegment))
 	return p, r.Finish()

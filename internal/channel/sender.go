@@ -15,8 +15,6 @@ const (
 	leaderPause = time.Second
 	// idlePause is the longest wait otherwise.
 	idlePause = 5 * time.Minute
-	// pathlessPause is how often a leader asks for a path while a search is out.
-	pathlessPause = 100 * time.Millisecond
 	// pathsKept is how many recent paths can still be credited with a late answer.
 	pathsKept = 8
 )
@@ -54,8 +52,8 @@ type usedPath struct {
 // transmit sends what the window allows, and then any acknowledgement that is still owed.
 func (c *Channel) transmit(now time.Duration) {
 	out := &c.out
-	if c.in.hurried && c.in.back != nil {
-		c.send(c.in.back, packet{}, now)
+	if c.in.hurried {
+		c.sendAck(now)
 	}
 	// A stalled channel takes nothing from its End, which can then say that it never left.
 	for out.timeouts == 0 && out.flying < out.window.size {
@@ -73,7 +71,7 @@ func (c *Channel) transmit(now time.Duration) {
 		}
 	}
 	if c.in.owesAck {
-		c.send(c.path(), packet{}, now)
+		c.sendAck(now)
 	}
 }
 
@@ -100,12 +98,12 @@ func (c *Channel) cutSegment() bool {
 }
 
 func (c *Channel) sendSegment(i int, hurry bool, now time.Duration) {
-	out, path := &c.out, c.path()
+	out := &c.out
 	s := &out.flight[i]
 	if s.serial == 0 {
 		out.flying += len(s.data)
 	}
-	c.send(path, packet{hurry: hurry, segment: out.base + uint64(i), data: s.data}, now)
+	path := c.send(c.seal(packet{hurry: hurry, segment: out.base + uint64(i), data: s.data}, now))
 	s.serial = c.set.serial
 	out.pathless = path == nil
 	if path != nil && !slices.Equal(path, out.lastPath()) {
@@ -114,28 +112,30 @@ func (c *Channel) sendSegment(i int, hurry bool, now time.Duration) {
 	}
 }
 
-func (c *Channel) path() core.Path {
+// send returns the path that a packet took, or nil. One that cannot leave is as good as lost.
+func (c *Channel) send(sealed []byte) core.Path {
+	env := c.set.env
 	if c.in.back != nil && !c.end.Leads() {
+		env.Net.Send(c.in.back, core.PortMail, core.ClassMessage, sealed)
 		return c.in.back
 	}
-	if path := c.set.env.Routes.Path(c.Host); path != nil {
-		return path
-	}
-	return c.in.back
+	path, _ := env.Routes.Send(c.Host, core.PortMail, core.ClassMessage, sealed)
+	return path
 }
 
-// send adds an acknowledgement to p and sends it. A packet that cannot leave is as good as lost.
-func (c *Channel) send(path core.Path, p packet, now time.Duration) {
+func (c *Channel) sendAck(now time.Duration) {
+	c.set.env.Routes.Reply(c.in.came, core.PortMail, core.ClassMessage, c.seal(packet{}, now))
+}
+
+// seal numbers p and adds an acknowledgement.
+func (c *Channel) seal(p packet, now time.Duration) []byte {
 	c.set.serial++
 	c.in.owesAck, c.in.hurried = false, false
-	if path == nil {
-		return
-	}
 	p.serial, p.sent, p.next, p.ahead = c.set.serial, now, c.in.next, c.in.aheadBits()
 	if c.in.echo > 0 {
-		p.echoSerial, p.echoTime = c.in.echo, now-c.in.skew
+		p.echoSerial, p.echoTime, p.echoFlooded = c.in.echo, now-c.in.skew, c.in.came.Flooded
 	}
-	c.set.env.Net.Send(path, core.PortMail, core.ClassMessage, p.seal(c.sealing, &c.set.plain))
+	return p.seal(c.sealing, &c.set.plain)
 }
 
 // await starts the wait for the next acknowledgement.
@@ -143,10 +143,8 @@ func (c *Channel) await(now time.Duration) {
 	out := &c.out
 	wait := out.window.patience(len(out.lastPath()))
 	switch stalled := now - out.stalledSince; {
-	case out.timeouts == 0 && !out.pathless:
+	case out.timeouts == 0:
 		wait += MaxAckDelay
-	case out.timeouts == 0, out.pathless && c.end.Leads() && stalled < 2*leaderPause:
-		wait = pathlessPause
 	case out.timeouts <= quickTries:
 	case c.end.Leads():
 		wait = max(wait, min(stalled/4, leaderPause))
@@ -176,7 +174,7 @@ func (c *Channel) timeout(now time.Duration) {
 }
 
 // acknowledged takes the acknowledgement in the newest packet.
-func (c *Channel) acknowledged(p *packet, now time.Duration) {
+func (c *Channel) acknowledged(p *packet, arrival core.Packet, now time.Duration) {
 	out := &c.out
 	if len(out.flight) == 0 || p.next < out.base || p.next > out.base+uint64(len(out.flight)) {
 		return
@@ -204,7 +202,11 @@ func (c *Channel) acknowledged(p *packet, now time.Duration) {
 	out.flight, out.base = slices.Delete(out.flight, 0, done), p.next
 	if acked > 0 {
 		roundTrip := max(now-p.echoTime, 0)
-		if path := out.pathOf(p.echoSerial); path != nil {
+		path := out.pathOf(p.echoSerial)
+		if p.echoFlooded {
+			path = arrival.Path.Reversed()
+		}
+		if path != nil && !arrival.Flooded {
 			c.set.env.Routes.Delivered(path, roundTrip)
 		}
 		out.window.acknowledged(acked, limited, roundTrip, now)

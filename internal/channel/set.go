@@ -90,7 +90,7 @@ func (s *Set) channel(host core.HostID) *Channel {
 }
 
 func (s *Set) receive(p core.Packet) {
-	if p.Flooded || p.Origin == s.env.Self || !s.env.Manifest().Active(p.Origin) {
+	if p.Origin == s.env.Self || !s.env.Manifest().Active(p.Origin) {
 		return
 	}
 	if c := s.channel(p.Origin); c.open() {

@@ -41,6 +41,9 @@ func (m *Mailbox) Attach(agent AgentID, offer func(Update) bool, ended func(erro
 
 // Send is Mailbox.Send, with receipts in the port's updates. They include a refusal.
 func (p *Port) Send(b Batch) {
+	if p.closed {
+		return
+	}
 	b.From = p.agent
 	accepted := uint64(0)
 	if s := p.m.out.streams[b.Stream]; s != nil {
@@ -48,7 +51,7 @@ func (p *Port) Send(b Batch) {
 	}
 	stream, first, err := p.m.Send(b)
 	if err != nil {
-		p.Refuse(b.Stream, b.First, b.Payloads.count, err)
+		p.report(Receipt{Stream: b.Stream, First: b.First, Last: b.First + uint64(b.Payloads.count) - 1, State: Refused, Refusal: err})
 		return
 	}
 	s := p.m.out.streams[stream]
@@ -58,11 +61,6 @@ func (p *Port) Send(b Batch) {
 	if first <= accepted {
 		s.repeat(first, min(first+uint64(b.Payloads.count)-1, accepted))
 	}
-}
-
-// Refuse reports a refusal, in order with the port's other receipts.
-func (p *Port) Refuse(stream Stream, first uint64, count int, reason error) {
-	p.report(Receipt{Stream: stream, First: first, Last: first + uint64(count) - 1, State: Refused, Refusal: reason})
 }
 
 // Receive makes the port the agent's reader, in place of any other. It is given everything that has
@@ -143,13 +141,16 @@ func (m *Mailbox) tell() {
 	due := m.duePorts
 	m.duePorts = nil
 	for _, p := range due {
-		if p.due = false; !p.closed {
-			p.tell()
-		}
+		p.due = false
+		p.Tell()
 	}
 }
 
-func (p *Port) tell() {
+// Tell offers what is new now, without waiting for more.
+func (p *Port) Tell() {
+	if p.closed {
+		return
+	}
 	p.gatherReceipts()
 	if len(p.update.Deliveries) == 0 { // An update that was turned down gets no more, which bounds it.
 		p.gatherDeliveries()

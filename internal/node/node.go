@@ -5,6 +5,7 @@ package node
 import (
 	"github.com/quarantine-mesh/qmesh/internal/core"
 	"github.com/quarantine-mesh/qmesh/internal/gather"
+	"github.com/quarantine-mesh/qmesh/internal/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/presence"
 	"github.com/quarantine-mesh/qmesh/internal/quarantine"
 	"github.com/quarantine-mesh/qmesh/internal/relay"
@@ -19,6 +20,7 @@ type Node struct {
 	Quarantine *quarantine.Keeper
 	Routes     *route.Router
 	Gather     *gather.Gatherer
+	Mailbox    *mailbox.Mailbox
 }
 
 // New builds the cores on an Env that has its identity, Loop, Disk and Links.
@@ -30,6 +32,7 @@ func New(env *core.Env) *Node {
 	n.Quarantine = quarantine.New(env)
 	n.Routes = route.New(env)
 	n.Gather = gather.New(env)
+	n.Mailbox = mailbox.New(env)
 	return n
 }
 
