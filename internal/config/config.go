@@ -88,6 +88,9 @@ func (f Folder) Config() (Config, error) {
 	return c, nil
 }
 
+// ErrNoManifest marks a folder that belongs to no network yet.
+var ErrNoManifest = errors.New("holds no manifest")
+
 // Chain reads and checks the folder's manifests.
 func (f Folder) Chain() (*manifest.Chain, error) {
 	var files [][]byte
@@ -95,8 +98,10 @@ func (f Folder) Chain() (*manifest.Chain, error) {
 		file, err := os.ReadFile(f.ManifestFile(uint64(len(files) + 1)))
 		if errors.Is(err, fs.ErrNotExist) && len(files) > 0 {
 			break
+		} else if errors.Is(err, fs.ErrNotExist) {
+			return nil, fmt.Errorf("%s %w: %s is missing", f, ErrNoManifest, f.ManifestFile(1))
 		} else if err != nil {
-			return nil, fmt.Errorf("%s has no first manifest: %w", f, err)
+			return nil, err
 		}
 		files = append(files, file)
 	}

@@ -93,6 +93,9 @@ func (c *Chain) admits(m *Manifest, signatures []Approval) error {
 	if m.Number != uint64(len(c.manifests))+1 {
 		return fmt.Errorf("manifest %d must come next", len(c.manifests)+1)
 	}
+	if m.Number == 1 && (m.Network != keys.Hash{} || m.Previous != keys.Hash{}) {
+		return errors.New("a first manifest follows nothing")
+	}
 	if m.Settings.Version < 1 || m.Settings.Version > Version {
 		return fmt.Errorf("%w %d: this build speaks up to %d", ErrUnknownVersion, m.Settings.Version, Version)
 	}

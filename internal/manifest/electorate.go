@@ -57,8 +57,11 @@ func (e *Electorate) Member(host HostID) (int, bool) {
 
 // Quorum reports whether so many members, holding so many agents, are more than two thirds by both counts.
 func (e *Electorate) Quorum(members, agents int) bool {
-	return 3*members > 2*len(e.Members) && 3*agents > 2*len(e.Voters)
+	return Supermajority(members, len(e.Members)) && Supermajority(agents, len(e.Voters))
 }
+
+// Supermajority reports whether part is more than two thirds of all.
+func Supermajority(part, all int) bool { return 3*part > 2*all }
 
 // Wins reports whether so many votes exceed the winning share of all the electorate's agents.
 func (e *Electorate) Wins(votes int) bool { return 1000*votes > e.WinPermille*len(e.Voters) }

@@ -186,3 +186,11 @@ func readAuthority(r *wire.Reader) Authority {
 		ForcedFrom:  r.Uint(),
 	}
 }
+
+// Fingerprint identifies a host's name, address and keys, for people to compare over the telephone.
+func (h Host) Fingerprint() keys.Hash {
+	var w wire.Writer
+	h.Retired = false
+	PutHost(&w, h)
+	return keys.Sum(w)
+}

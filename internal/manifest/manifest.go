@@ -35,9 +35,6 @@ const (
 	MaxBytes       = 64 << 20
 )
 
-// Version is the newest format version that this build speaks.
-const Version = 1
-
 // Body is what the operator signs.
 type Body struct {
 	Network   keys.Hash // Zero in the first manifest, whose hash is the network's identity.

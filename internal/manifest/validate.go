@@ -81,9 +81,19 @@ func (b *Body) validateHosts() error {
 			return fmt.Errorf("hosts %q and %q have the same key", other, host.Name)
 		}
 		owners[host.Key] = host.Name
-		if _, _, err := net.SplitHostPort(host.Address); err != nil || len(host.Address) > maxAddress {
-			return fmt.Errorf("host %q: address %q is not host:port", host.Name, host.Address)
+		if err := host.validateAddress(); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+// Validate checks a host's name and address.
+func (h *Host) Validate() error { return cmp.Or(names{}.add("host", h.Name), h.validateAddress()) }
+
+func (h *Host) validateAddress() error {
+	if _, _, err := net.SplitHostPort(h.Address); err != nil || len(h.Address) > maxAddress {
+		return fmt.Errorf("host %q: address %q is not host:port", h.Name, h.Address)
 	}
 	return nil
 }
@@ -142,6 +152,8 @@ func (b *Body) validateAuthority(a *Authority) error {
 		return fmt.Errorf("the winning share must be at least a half and less than all, not %d in 1000", a.WinPermille)
 	case len(a.Openers) == 0 || len(a.Openers) > MaxOpeners || hasRepeat(a.Openers) || int(slices.Max(a.Openers)) >= len(b.Hosts):
 		return fmt.Errorf("it needs 1 to %d different, known hosts", MaxOpeners)
+	case len(a.Proposers) > MaxElectorate:
+		return fmt.Errorf("%d proposers are over the limit of %d", len(a.Proposers), MaxElectorate)
 	case len(a.Voters) == 0 || len(a.Voters) > MaxElectorate:
 		return fmt.Errorf("%d voters: an electorate has 1 to %d", len(a.Voters), MaxElectorate)
 	}

@@ -1,15 +1,15 @@
 package topology
 
 import (
-	"encoding/csv"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/sheet"
 )
 
 // endHeadings are the headings that people give to a link's two ends.
@@ -19,124 +19,49 @@ var endHeadings = [][2]string{
 	{"frombus", "tobus"}, {"fbus", "tbus"}, {"bus0", "bus1"},
 }
 
-const (
-	separators = ",;\t|"
-	// headerSearchLines bounds how far below titles and notes the header may lie.
-	headerSearchLines = 50
-	absent            = -1
-)
+// columns says where an edge list keeps what. An absent column is -1.
+type columns struct{ a, b, delay, rate int }
 
-// layout says how to read an edge list.
-type layout struct {
-	separator         rune
-	header            []string // nil if the file has none
-	skipLines         int      // up to and including the header
-	a, b, delay, rate int
-}
-
-func readCSV(text string, d *draft) error {
-	lines := strings.SplitAfterN(text, "\n", headerSearchLines+1)
-	l, err := findLayout(lines)
-	if err != nil {
-		return err
-	}
-	// Blank lines stand in for the skipped ones, so that errors count lines as an editor does.
-	r := newReader(strings.Repeat("\n", l.skipLines)+strings.Join(lines[l.skipLines:], ""), l.separator)
-	for {
-		row, err := r.Read()
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-		if err := l.addRow(row, d); err != nil {
-			line, _ := r.FieldPos(0)
-			return fmt.Errorf("line %d: %w", line, err)
-		}
-	}
-}
-
-func newReader(text string, separator rune) *csv.Reader {
-	r := csv.NewReader(strings.NewReader(text))
-	r.Comma, r.FieldsPerRecord, r.TrimLeadingSpace = separator, -1, separator != '\t'
-	return r
-}
-
-// findLayout looks for the header. A file without one must have two columns,
+// readCSV looks for the header. A file without one must have two columns,
 // since nothing else would say which of them hold the ends.
-func findLayout(lines []string) (layout, error) {
-	lines = lines[:min(len(lines), headerSearchLines)]
-	for i, line := range lines {
-		for _, separator := range separators {
-			row, _ := newReader(line, separator).Read()
-			if l, ok := headerLayout(row); ok {
-				l.separator, l.skipLines = separator, i+1
-				return l, nil
+func readCSV(text string, d *draft) error {
+	c := columns{b: 1}
+	table, found := sheet.Find(text, func(headings []string) bool {
+		return slices.ContainsFunc(endHeadings, func(ends [2]string) bool {
+			a, b := slices.Index(headings, ends[0]), slices.Index(headings, ends[1])
+			if a >= 0 && b >= 0 {
+				c.a, c.b = a, b
 			}
+			return a >= 0 && b >= 0
+		})
+	})
+	if !found {
+		var first string
+		var line int
+		if table, first, line, found = sheet.Bare(text, 2); line == 0 {
+			return errors.New("no links found")
+		} else if !found {
+			return fmt.Errorf(`line %d: no header names the two ends of a link in %.60q: head those columns "a" and "b"`, line, first)
 		}
 	}
-	for i, line := range lines {
-		if line = strings.TrimSpace(line); strings.Trim(line, separators) == "" || line[0] == '#' {
-			continue
-		}
-		for _, separator := range separators {
-			if row, _ := newReader(line, separator).Read(); len(row) == 2 {
-				return layout{separator: separator, b: 1, delay: absent, rate: absent}, nil
-			}
-		}
-		return layout{}, fmt.Errorf(`line %d: no header names the two ends of a link in %.60q: head those columns "a" and "b"`, i+1, line)
-	}
-	return layout{}, errors.New("no links found")
+	c.delay, c.rate = table.Column("delay"), table.Column("rate")
+	return table.Each(func(row sheet.Row) error { return c.addRow(row, d) })
 }
 
-func headerLayout(row []string) (layout, bool) {
-	headings := normalHeadings(row)
-	for _, ends := range endHeadings {
-		l := layout{header: headings, a: slices.Index(headings, ends[0]), b: slices.Index(headings, ends[1])}
-		if l.a != absent && l.b != absent {
-			l.delay, l.rate = slices.Index(headings, "delay"), slices.Index(headings, "rate")
-			return l, true
-		}
-	}
-	return layout{}, false
-}
-
-var headingNoise = strings.NewReplacer(" ", "", "_", "", "-", "", "#", "")
-
-func normalHeadings(row []string) []string {
-	headings := make([]string, len(row))
-	for i, cell := range row {
-		headings[i] = headingNoise.Replace(strings.ToLower(strings.TrimSpace(cell)))
-	}
-	return headings
-}
-
-func (l layout) addRow(row []string, d *draft) error {
-	cell := func(i int) string {
-		if i == absent || i >= len(row) {
-			return ""
-		}
-		return strings.TrimSpace(row[i])
-	}
-	a, b := cell(l.a), cell(l.b)
-	blank := strings.TrimSpace(strings.Join(row, "")) == ""
-	comment := strings.HasPrefix(cell(0), "#") && (a == "" || b == "" || strings.HasPrefix(cell(0), "# "))
-	if blank || comment || slices.Equal(normalHeadings(row), l.header) {
-		return nil
-	}
+func (c columns) addRow(row sheet.Row, d *draft) error {
+	a, b := row.Cell(c.a), row.Cell(c.b)
 	if a == "" || b == "" {
-		return fmt.Errorf("a link needs two ends, but the row is %.60q", strings.Join(row, string(l.separator)))
+		return fmt.Errorf("a link needs two ends, but the row is %.60q", strings.Join(row, ","))
 	}
 	var link Link
 	var err error
-	if text := cell(l.delay); text != "" {
+	if text := row.Cell(c.delay); text != "" {
 		link.HasDelay = true
 		if link.Delay, err = time.ParseDuration(strings.ReplaceAll(text, " ", "")); err != nil || link.Delay < 0 {
 			return fmt.Errorf(`delay %q is not a time with a unit, such as "2.5ms"`, text)
 		}
 	}
-	if text := cell(l.rate); text != "" {
+	if text := row.Cell(c.rate); text != "" {
 		if link.Rate, err = ParseRate(text); err != nil {
 			return err
 		}

@@ -16,8 +16,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	textunicode "golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"github.com/quarantine-mesh/qmesh/internal/sheet"
 )
 
 // Limits on a topology file.
@@ -88,17 +87,11 @@ func Parse(name string, r io.Reader) (*Topology, error) {
 }
 
 func parse(extension string, r io.Reader) (*Topology, error) {
-	decoder := textunicode.BOMOverride(textunicode.UTF8.NewDecoder())
-	data, err := io.ReadAll(io.LimitReader(transform.NewReader(r, decoder), MaxFileBytes+1))
-	if err != nil {
+	text, err := sheet.Text(r, MaxFileBytes)
+	if errors.Is(err, sheet.ErrNotText) {
+		return nil, fmt.Errorf("%w: save it as UTF-8 CSV, GraphML or GML", err)
+	} else if err != nil {
 		return nil, err
-	}
-	if len(data) > MaxFileBytes {
-		return nil, fmt.Errorf("larger than the limit of %d MiB", MaxFileBytes>>20)
-	}
-	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(data))
-	if strings.ContainsRune(text, 0) {
-		return nil, errors.New("not a text file: save it as UTF-8 CSV, GraphML or GML")
 	}
 	d := draft{labels: map[string]string{}, links: map[[2]string]Link{}}
 	switch extension {

@@ -1,0 +1,6 @@
+//go:build !qmesh_nextformat
+
+package manifest
+
+// Version is the newest format version that this build speaks.
+const Version = 1
