@@ -6,7 +6,8 @@ const (
 	// minWindow carries 50 KB a second over a round trip of 300 ms, so ordinary flows never wait
 	// for the window, even when busy hosts make round trips look like queues.
 	minWindow = 2 * maxSegment
-	maxWindow = maxFlight * maxSegment
+	// maxWindow is what a relay queues for one destination.
+	maxWindow = 256 << 10
 	// queueTarget is how much longer than its shortest a round trip may get before the window
 	// shrinks. Loss alone would tell too late: a relay's queue holds seconds of a slow link's
 	// traffic. It must stay above the time that relays hold messages to fill frames.

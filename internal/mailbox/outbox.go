@@ -288,7 +288,9 @@ func (m *Mailbox) finishThrough(s *outStream, through uint64, outcome Receipt) {
 		m.releaseOut(r)
 		finished++
 	}
-	s.runs = slices.Delete(s.runs, 0, finished)
+	if s.runs = slices.Delete(s.runs, 0, finished); finished > 0 {
+		s.announceGap()
+	}
 }
 
 func (m *Mailbox) releaseOut(r *outRun) {
