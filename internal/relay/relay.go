@@ -117,6 +117,14 @@ func (r *Relay) Stats() Stats { return r.stats }
 // Up reports whether there is a connection to a neighbour.
 func (r *Relay) Up(neighbour core.HostID) bool { return r.link(neighbour) != nil }
 
+// Queued returns about how many bytes wait for a neighbour.
+func (r *Relay) Queued(neighbour core.HostID) int {
+	if l := r.link(neighbour); l != nil {
+		return l.queue.bytes
+	}
+	return 0
+}
+
 func (r *Relay) link(peer core.HostID) *link {
 	for _, l := range r.links {
 		if l.peer == peer {
