@@ -26,6 +26,12 @@ func Merge(p *plan.Plan, records []*Record) (*Record, error) {
 			all.Manifests = r.Manifests
 		}
 		all.Proposals = append(all.Proposals, r.Proposals...)
+		for _, lost := range r.Lost {
+			// A machine that left a record was only out of touch.
+			if !slices.ContainsFunc(records, func(other *Record) bool { return other.Machines[0].Index == lost.Machine }) {
+				all.Lost = append(all.Lost, lost)
+			}
+		}
 		all.Strays = append(all.Strays, r.Strays...)
 		all.Twins = append(all.Twins, r.Twins...)
 		all.Containments = append(all.Containments, r.Containments...)
@@ -75,6 +81,11 @@ func hostOffsets(p *plan.Plan, records []*Record) ([]time.Duration, error) {
 		}
 	}
 	for _, r := range records {
+		for _, lost := range r.Lost {
+			seen[lost.Machine] = true
+		}
+	}
+	for _, r := range records {
 		for index := range r.Machines[0].Count {
 			if !seen[index] {
 				return nil, fmt.Errorf("the run had %d machines, and the record of machine %d is missing", r.Machines[0].Count, index)
@@ -121,6 +132,7 @@ func (f *Flow) merge(other *Flow, latencyShift time.Duration) {
 func (r *Record) shift(by time.Duration) {
 	r.End += by
 	each(r.Proposals, func(p *Proposal) { p.At += by })
+	each(r.Lost, func(l *LostMachine) { l.At += by })
 	each(r.Strays, func(s *Stray) { s.At += by })
 	each(r.Twins, func(s *Sighting) { s.At += by })
 	each(r.Offences, func(o *Offence) { o.At += by })

@@ -28,9 +28,18 @@ type Machine struct {
 	Offset time.Duration
 }
 
+// LostMachine is a machine that died, and when another last heard from it.
+type LostMachine struct {
+	Machine int
+	Hosts   []int
+	At      Time
+}
+
 // Record is all that one machine saw, or several after Merge.
 type Record struct {
 	Machines []Machine
+	// Lost lists the machines that died during the run. Their own records are missing.
+	Lost []LostMachine
 	// End is when the lab stopped watching, before the last kill.
 	End Time
 	// Manifests holds every signed manifest of the run, as encoded, oldest first.

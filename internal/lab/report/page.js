@@ -1,0 +1,27 @@
+/** @typedef {{host: number, state: string, from: number, until: number, why: string}} ReportHostState */
+
+/** Draws the report's map as the mesh was at the time on the slider. */
+function showReportMap() {
+  /** @param {string} id */
+  const part = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
+  /** @type {MeshGraph & {authorities: number[], states: ReportHostState[]}} */
+  const mesh = JSON.parse(part("mesh").textContent ?? "");
+  const slider = /** @type {HTMLInputElement} */ (part("time"));
+
+  const map = new MeshMap(part("map"), mesh, (host) => {
+    const story = mesh.states.filter((s) => s.host === host).map((s) => s.why);
+    part("host").textContent = host < 0 ? "" : `Host ${mesh.hosts[host]}: ${story.join("; ") || "no fault or attack"}.`;
+  });
+
+  function paint() {
+    const now = slider.valueAsNumber;
+    const states = mesh.hosts.map(() => "ok");
+    for (const s of mesh.states) if (s.from <= now && now < s.until) states[s.host] = s.state;
+    map.paint(states, mesh.authorities);
+    part("now").textContent = `${now.toFixed(1)} s`;
+  }
+  slider.addEventListener("input", paint);
+  paint();
+}
+
+showReportMap();
