@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/lab/history"
 	"github.com/quarantine-mesh/qmesh/internal/lab/hostproc"
 	"github.com/quarantine-mesh/qmesh/internal/lab/scenario"
+	"github.com/quarantine-mesh/qmesh/internal/lab/traffic"
 	"github.com/quarantine-mesh/qmesh/internal/lab/voting"
 )
 
@@ -39,10 +40,11 @@ func (r *run) drive(ctx context.Context) (end history.Time, err error) {
 			}
 		},
 	})
+	r.traffic = traffic.Start(watching, traffic.Config{Plan: r.plan, Time: r.time, Recorder: r.recorder, Agent: r.fleet.Agent, Fail: r.fail})
 	r.help(func() error { return r.director.Run(watching) })
 	r.help(func() error { return r.measure(watching) })
 	if r.Watch != nil {
-		r.helpers.Go(func() { r.Watch(watching, r.fleet, sightings) })
+		r.help(func() error { return r.Watch(watching, r.fleet, sightings) })
 	}
 
 	saved := r.settle(ctx)
@@ -55,6 +57,7 @@ func (r *run) drive(ctx context.Context) (end history.Time, err error) {
 	}
 	r.fleet.Stop()
 	r.voting.Wait()
+	r.traffic.Wait()
 	r.recorder.Update(func(record *history.Record) { record.Manifests = r.network.Chain.Files() })
 	return end, errors.Join(err, context.Cause(ctx))
 }

@@ -26,11 +26,18 @@ const (
 	meetLimit = 5 * time.Second
 )
 
-// settle waits out the measured part, and then until no lab's agents wait for an outcome or a proof,
-// or until these are overdue. It returns the slots that any lab saw the first authority save.
+// settle waits out the measured part, and then until no lab's agents wait for an outcome, a receipt or
+// a proof, or until these are overdue. It returns the slots that any lab saw the first authority save.
 func (r *run) settle(ctx context.Context) (saved []uint64) {
 	s := r.plan.Scenario
 	limit := s.Duration + s.Voting.Deadline + 2*patience
+	if s.Traffic != nil {
+		drained := s.Duration + s.Traffic.Expiry + patience
+		draining, cancel := context.WithDeadline(ctx, r.time.Wall(drained))
+		r.traffic.Drain(draining)
+		cancel()
+		limit = max(limit, drained)
+	}
 	at := s.Duration
 	for a := range r.plan.Authorities {
 		at = max(at, r.plan.Opens(plan.Round{Authority: a, Number: r.plan.RoundCount(a) - 1})+s.Voting.Deadline)

@@ -26,6 +26,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/lab/plan"
 	"github.com/quarantine-mesh/qmesh/internal/lab/scenario"
 	"github.com/quarantine-mesh/qmesh/internal/lab/timeline"
+	"github.com/quarantine-mesh/qmesh/internal/lab/traffic"
 	"github.com/quarantine-mesh/qmesh/internal/lab/voting"
 	"github.com/quarantine-mesh/qmesh/internal/setup"
 )
@@ -57,7 +58,7 @@ type Options struct {
 	// Consoles holds the address of each host that is to serve its console.
 	Consoles map[int]string
 	// Watch, if not nil, runs beside the agents with what they see, until its context ends.
-	Watch func(context.Context, *fleet.Fleet, <-chan voting.Sighting)
+	Watch func(context.Context, *fleet.Fleet, <-chan voting.Sighting) error
 }
 
 // run is a run in progress.
@@ -71,6 +72,7 @@ type run struct {
 	director *director.Director
 	labs     *labs
 	voting   *voting.Load
+	traffic  *traffic.Load
 
 	fail    context.CancelCauseFunc
 	helpers sync.WaitGroup

@@ -1,0 +1,51 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarantine-mesh/qmesh/internal/lab/demo"
+	"github.com/quarantine-mesh/qmesh/internal/lab/fleet"
+	"github.com/quarantine-mesh/qmesh/internal/lab/hostproc"
+	"github.com/quarantine-mesh/qmesh/internal/lab/run"
+	"github.com/quarantine-mesh/qmesh/internal/lab/voting"
+)
+
+func newDemoCommand(status *int) *cobra.Command {
+	var out, duration string
+	cmd := &cobra.Command{
+		Use:   "demo",
+		Short: "Watch a small mesh of real processes close rounds, and catch a host that cheats",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			s, err := demo.Scenario([]string{"duration=" + duration})
+			if err != nil {
+				return err
+			}
+			if out == "" {
+				if out, err = os.MkdirTemp("", "qmesh-demo-"); err != nil {
+					return err
+				}
+			}
+			console, err := hostproc.ReservePort()
+			if err != nil {
+				return err
+			}
+			defer func() { err = errors.Join(err, console.Close()) }()
+			cmd.Printf("Starting %d hosts, each a process with its own keys and disk.\nLive console: http://%s/\n", len(s.Mesh.Topology.Names), console.Address)
+			*status, err = runAndJudge(cmd, s, run.Options{
+				Out: out, Progress: cmd.OutOrStdout(), Consoles: map[int]string{0: console.Address},
+				Watch: func(ctx context.Context, f *fleet.Fleet, sightings <-chan voting.Sighting) error {
+					return demo.Narrate(ctx, f, sightings, cmd.OutOrStdout())
+				},
+			}, false)
+			return err
+		},
+	}
+	cmd.Flags().StringVar(&out, "out", "", "the `folder` for the results (default: a new temporary one)")
+	cmd.Flags().StringVar(&duration, "duration", "20s", "how long to run: give more to look around the console")
+	return cmd
+}

@@ -1,0 +1,152 @@
+package main
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/lab/hostproc"
+)
+
+// asProgram makes the test binary act as qmesh-lab, for the tests and for the hosts that a lab starts.
+const asProgram = "QMESH_LAB_TEST_AS_PROGRAM"
+
+func TestMain(m *testing.M) {
+	if os.Getenv(asProgram) != "" {
+		main()
+	}
+	os.Exit(m.Run())
+}
+
+func lab(t *testing.T, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(t.Context(), os.Args[0], args...)
+	cmd.Env = append(os.Environ(), asProgram+"=1")
+	return cmd
+}
+
+func wantStatus(t *testing.T, cmd *exec.Cmd, want int) string {
+	t.Helper()
+	output, err := cmd.CombinedOutput()
+	if cmd.ProcessState.ExitCode() != want {
+		t.Errorf("%v: %v, want status %d:\n%s", cmd.Args[1:], err, want, output)
+	}
+	return string(output)
+}
+
+func wantFigures(t *testing.T, dir string, hosts, guilty int) {
+	t.Helper()
+	var result struct {
+		OK         bool
+		Hosts      int
+		Rounds     struct{ Saved int }
+		Quarantine struct{ Guilty int }
+	}
+	text, err := os.ReadFile(filepath.Join(dir, "result.json"))
+	if err := errors.Join(err, json.Unmarshal(text, &result)); err != nil {
+		t.Fatal(err)
+	}
+	if !result.OK || result.Hosts != hosts || result.Rounds.Saved == 0 || result.Quarantine.Guilty != guilty {
+		t.Errorf("got %s", text)
+	}
+}
+
+func TestTheDemoCatchesItsCheat(t *testing.T) {
+	t.Parallel()
+	out := t.TempDir()
+	output := wantStatus(t, lab(t, "demo", "--duration", "10s", "--out", out), 0)
+	for _, want := range []string{"Live console: http://127.0.0.1:", "its tally verifies", "against ridge verifies offline", "have contained ridge"} {
+		if !strings.Contains(output, want) {
+			t.Errorf("the demo never said %q:\n%s", want, output)
+		}
+	}
+	wantFigures(t, out, 13, 1)
+}
+
+func TestTwoLabsShareOneRunThroughFaults(t *testing.T) {
+	t.Parallel()
+	// Both labs use the same ports, each on a loopback address of its own that no other test run has.
+	port, err := hostproc.ReservePort()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = port.Close() }()
+	unique := netip.MustParseAddrPort(port.Address).Port()
+	machines := fmt.Sprintf("127.%d.%d.1,127.%[1]d.%[2]d.2", unique>>8, unique&0xff)
+	start, dirs := fmt.Sprint(time.Now().Unix()), []string{t.TempDir(), t.TempDir()}
+	done := make(chan struct{})
+	for index, dir := range dirs {
+		go func() {
+			defer func() { done <- struct{}{} }()
+			wantStatus(t, lab(t, "run", "testdata/faults.toml", "--out", dir,
+				"--machines", machines, "--index", fmt.Sprint(index), "--ports", "12000-12010", "--start", start), 0)
+		}()
+	}
+	<-done
+	<-done
+	wantStatus(t, lab(t, "check", dirs[0], dirs[1]), 0)
+	wantFigures(t, dirs[0], 7, 0)
+}
+
+func TestALabThatIsStoppedLeavesNoHostRunning(t *testing.T) {
+	t.Parallel()
+	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
+		out := t.TempDir()
+		cmd := lab(t, "run", "testdata/paused.toml", "--out", out)
+		cmd.Env = append(cmd.Env, "TMPDIR="+out)
+		progress, err := cmd.StderrPipe()
+		if err := errors.Join(err, cmd.Start()); err != nil {
+			t.Fatal(err)
+		}
+		for lines := bufio.NewScanner(progress); lines.Scan() && !strings.Contains(lines.Text(), "pause:"); {
+		}
+		if n := hostsIn(out); n != 7 {
+			t.Errorf("%d hosts are running, want 7", n)
+		}
+		_ = errors.Join(cmd.Process.Signal(signal), cmd.Wait())
+		for limit := time.Now().Add(10 * time.Second); hostsIn(out) > 0 && time.Now().Before(limit); {
+			time.Sleep(10 * time.Millisecond)
+		}
+		if n := hostsIn(out); n > 0 {
+			t.Errorf("%d hosts outlived a lab that got %v", n, signal)
+		}
+		if left, _ := filepath.Glob(filepath.Join(out, "hosts-*")); signal == syscall.SIGINT && (left != nil || cmd.ProcessState.ExitCode() != statusNotMade) {
+			t.Errorf("after Ctrl-C: %v, and folders %v", cmd.ProcessState, left)
+		}
+	}
+}
+
+// hostsIn counts the host processes whose folders are under dir.
+func hostsIn(dir string) (count int) {
+	commands, _ := filepath.Glob("/proc/[0-9]*/cmdline")
+	for _, path := range commands {
+		if command, _ := os.ReadFile(path); strings.Contains(string(command), hostproc.Subcommand+"\x00"+dir) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestBadInputIsNamed(t *testing.T) {
+	spread := "--machines 127.0.0.1,127.0.0.2 "
+	for flags, want := range map[string]string{
+		"--set voting.quorum=3":                          "quorum",
+		spread + "--index 2 --ports 9000-9100 --start 1": "--index 2",
+		spread + "--index 0 --ports 9000 --start 1":      "--ports",
+		spread + "--index 0 --ports 9000-9001 --start 1": "too few",
+		spread + "--index 0 --ports 9000-9100 --start x": "--start",
+	} {
+		args := append([]string{"run", "testdata/faults.toml", "--out", t.TempDir()}, strings.Fields(flags)...)
+		if output := wantStatus(t, lab(t, args...), statusNotMade); !strings.Contains(output, want) {
+			t.Errorf("%s: got %q, want it to name %q", flags, output, want)
+		}
+	}
+}
