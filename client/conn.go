@@ -89,16 +89,18 @@ func (c *Conn) Close() {
 func Service[T any](c *Conn, credential string, build func(connect.HTTPClient, string, ...connect.ClientOption) T) T {
 	// Compression costs more than it saves on a local socket.
 	plain := connect.WithAcceptCompression("gzip", nil, nil)
-	return build(bearer{c.transport, "Bearer " + strings.TrimSpace(credential)}, c.url, connect.WithGRPC(), plain)
+	return build(bearer{c.transport, strings.TrimSpace(credential)}, c.url, connect.WithGRPC(), plain)
 }
 
 type bearer struct {
-	transport     *http.Transport
-	authorization string
+	transport  *http.Transport
+	credential string
 }
 
 func (b bearer) Do(r *http.Request) (*http.Response, error) {
-	r.Header.Set("Authorization", b.authorization)
+	if b.credential != "" {
+		r.Header.Set("Authorization", "Bearer "+b.credential)
+	}
 	return b.transport.RoundTrip(r)
 }
 

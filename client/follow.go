@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -58,11 +59,12 @@ func (a *Agent) Decide(ctx context.Context, p *Proposal) (*Result, error) {
 	}
 	var after uint64
 	for {
+		proposed := time.Now()
 		opening, err := a.Propose(ctx, p)
 		if err != nil && !errors.Is(err, ErrUncertain) {
 			return nil, err
 		}
-		result, err := a.outcome(ctx, &f, p, opening, after)
+		result, err := a.outcome(ctx, &f, attempt{p, opening, after, proposed})
 		if err != nil {
 			return nil, errors.Join(ErrUncertain, err)
 		}
@@ -74,21 +76,32 @@ func (a *Agent) Decide(ctx context.Context, p *Proposal) (*Result, error) {
 	}
 }
 
-// outcome waits for the outcome of the slot in which p opened. If that slot is not known, it waits
-// for an outcome that names p, in a slot later than after.
-func (a *Agent) outcome(ctx context.Context, f *follower, p *Proposal, opening *Opening, after uint64) (*Result, error) {
-	ends := func(r *Result) bool {
-		if r.GetState() != Saved && r.GetState() != Failed {
-			return false
-		}
-		if opening != nil {
-			return r.GetSlot() == opening.GetSlot()
-		}
-		return r.GetMotion().GetId() == p.GetId() && r.GetSlot() > after
+// attempt is one proposal of a motion.
+type attempt struct {
+	*Proposal
+	opening *Opening // nil if the host's answer was lost
+	// An earlier attempt's failure lies in a slot up to after, or was opened before proposed.
+	after    uint64
+	proposed time.Time
+}
+
+// endedBy reports whether r is the attempt's outcome.
+func (t attempt) endedBy(r *Result) bool {
+	switch {
+	case r.GetState() != Saved && r.GetState() != Failed:
+		return false
+	case t.opening != nil:
+		return r.GetSlot() == t.opening.GetSlot()
+	case r.GetMotion().GetId() != t.GetId():
+		return false
 	}
-	if opening != nil {
+	return r.GetState() == Saved || (r.GetSlot() > t.after && !r.GetMotion().GetOpened().AsTime().Before(t.proposed))
+}
+
+func (a *Agent) outcome(ctx context.Context, f *follower, t attempt) (*Result, error) {
+	if t.opening != nil {
 		// A repeated id is answered with its earlier round, which may be over already.
-		if r, err := a.Result(ctx, p.GetAuthority(), opening.GetSlot()); err == nil && ends(r) {
+		if r, err := a.Result(ctx, t.GetAuthority(), t.opening.GetSlot()); err == nil && t.endedBy(r) {
 			return r, nil
 		}
 	}
@@ -97,7 +110,7 @@ func (a *Agent) outcome(ctx context.Context, f *follower, p *Proposal, opening *
 		if err != nil {
 			return nil, err
 		}
-		if i := slices.IndexFunc(events.GetResults(), ends); i >= 0 {
+		if i := slices.IndexFunc(events.GetResults(), t.endedBy); i >= 0 {
 			return events.GetResults()[i], nil
 		}
 	}
@@ -109,8 +122,9 @@ type follower struct {
 	interest *Interest
 	cursor   string
 	attached *call
-	// alarms has one entry for each host key and kind, so the manifests bound it.
-	alarms map[alarmKey]bool
+	// alarms has one entry for each host key and kind, so the manifests bound it. A key is proved
+	// guilty once, but may have one twin after another, so the entry is the last twin's explanation.
+	alarms map[alarmKey]string
 }
 
 type alarmKey struct {
@@ -163,10 +177,10 @@ func (f *follower) detach() {
 // repeats reports whether an alarm has been yielded before: a restarted host sends them all again.
 func (f *follower) repeats(alarm *Alarm) bool {
 	if f.alarms == nil {
-		f.alarms = map[alarmKey]bool{}
+		f.alarms = map[alarmKey]string{}
 	}
 	key := alarmKey{alarm.GetKind(), alarm.GetHost(), alarm.GetKey()}
-	seen := f.alarms[key]
-	f.alarms[key] = true
-	return seen
+	last, seen := f.alarms[key]
+	f.alarms[key] = alarm.GetExplanation()
+	return seen && (key.kind == qmeshv1.Alarm_KIND_PROOF || last == alarm.GetExplanation())
 }

@@ -23,6 +23,16 @@ func newRootCommand() *cobra.Command {
 		newInitCommand(),
 		newRunCommand(),
 		newCredentialCommand(),
+		newStatusCommand(),
+		newRoundsCommand(),
+		newHostsCommand(),
+		newWhyCommand(),
+		newRouteCommand(),
+		newConsoleCommand(),
+		newProposeCommand(),
+		newVoteCommand(),
+		newExportCommand(),
+		newVerifyCommand(),
 	)
 	return root
 }

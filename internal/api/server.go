@@ -12,7 +12,9 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/quarantine-mesh/qmesh/internal/console"
 	"github.com/quarantine-mesh/qmesh/internal/keys"
+	"github.com/quarantine-mesh/qmesh/internal/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/node"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
@@ -24,21 +26,23 @@ const (
 	maxFrame = 64 << 10
 )
 
-// Loop is the way into one incarnation of a host.
-type Loop interface {
+// Host is the way into one incarnation of a host.
+type Host interface {
+	// Install checks, stores and adopts a signed manifest. It is called off the loop.
+	Install(file []byte) error
 	// Do queues f on the host's loop and returns at once. f is dropped if the incarnation ends first.
 	Do(f func(*node.Node))
 }
 
 // Server serves one incarnation of a host.
 type Server struct {
-	loop    Loop
+	loop    Host
 	secret  keys.Secret
 	callers atomic.Pointer[callers]
 }
 
 // New returns a server that checks credentials against secret.
-func New(loop Loop, secret keys.Secret) *Server {
+func New(loop Host, secret keys.Secret) *Server {
 	s := &Server{loop: loop, secret: secret}
 	loop.Do(func(n *node.Node) {
 		s.admit(n.Env)
@@ -52,6 +56,7 @@ func New(loop Loop, secret keys.Secret) *Server {
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	mux := s.watchRoutes()
 	mux.Handle(s.guard(agentRole)(qmeshv1connect.NewMailServiceHandler(mailService{s}, handlerOptions)))
+	mux.Handle(s.guard(operatorRole)(qmeshv1connect.NewAdminServiceHandler(adminService{s}, handlerOptions, connect.WithReadMaxBytes(2*manifest.MaxBytes))))
 	return s.serve(ctx, listener, mux)
 }
 
@@ -62,7 +67,9 @@ func (s *Server) ServeConsole(ctx context.Context, listener net.Listener) error 
 
 func (s *Server) watchRoutes() *http.ServeMux {
 	mux := http.NewServeMux()
-	mux.Handle(s.guard(viewerRole)(qmeshv1connect.NewOperatorServiceHandler(qmeshv1connect.UnimplementedOperatorServiceHandler{}, handlerOptions)))
+	mux.Handle(s.guard(viewerRole)(qmeshv1connect.NewOperatorServiceHandler(operatorService{Server: s}, handlerOptions)))
+	mux.Handle(s.guard(viewerRole)("GET /readyz", http.HandlerFunc(s.readyz)))
+	mux.Handle("/", console.Handler())
 	return mux
 }
 

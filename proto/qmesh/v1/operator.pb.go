@@ -272,7 +272,8 @@ type CountersResponse struct {
 	LinkBytes uint64 `protobuf:"varint,1,opt,name=link_bytes,json=linkBytes,proto3" json:"link_bytes,omitempty"`
 	// Bytes of round traffic passed on for other hosts.
 	VoteBytesRelayed uint64 `protobuf:"varint,2,opt,name=vote_bytes_relayed,json=voteBytesRelayed,proto3" json:"vote_bytes_relayed,omitempty"`
-	// Ballots passed on for other hosts.
+	// Ballots passed on for other hosts. A relay cannot tell a voter's three replies in a round apart,
+	// so this is a third of the round packets that it passed along a path.
 	BallotsRelayed uint64 `protobuf:"varint,3,opt,name=ballots_relayed,json=ballotsRelayed,proto3" json:"ballots_relayed,omitempty"`
 	// Bytes of witness traffic sent or passed on.
 	AuditBytes uint64 `protobuf:"varint,4,opt,name=audit_bytes,json=auditBytes,proto3" json:"audit_bytes,omitempty"`
@@ -552,7 +553,9 @@ type AuthorityView struct {
 	// This host votes or opens for the authority. It hears of others' rounds only by chance.
 	Followed bool `protobuf:"varint,8,opt,name=followed,proto3" json:"followed,omitempty"`
 	// The latest results known here, oldest first, without motions' bodies.
-	Rounds        []*Result `protobuf:"bytes,9,rep,name=rounds,proto3" json:"rounds,omitempty"`
+	Rounds []*Result `protobuf:"bytes,9,rep,name=rounds,proto3" json:"rounds,omitempty"`
+	// This authority's part of the status's concerns.
+	Concerns      []string `protobuf:"bytes,10,rep,name=concerns,proto3" json:"concerns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -646,6 +649,13 @@ func (x *AuthorityView) GetFollowed() bool {
 func (x *AuthorityView) GetRounds() []*Result {
 	if x != nil {
 		return x.Rounds
+	}
+	return nil
+}
+
+func (x *AuthorityView) GetConcerns() []string {
+	if x != nil {
+		return x.Concerns
 	}
 	return nil
 }
@@ -1201,14 +1211,16 @@ func (x *RouteRequest) GetTo() string {
 
 type RouteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The first is in use, or would be tried first. The others share as few hosts with it as the mesh allows.
-	Paths []*RoutePath `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
-	// The hosts that paths avoid, or cross only for want of another way.
-	Avoided []*HostView `protobuf:"bytes,2,rep,name=avoided,proto3" json:"avoided,omitempty"`
-	// The answering host is the sender, so its own suspicions count. Otherwise only the manifest and the proofs do.
-	Own bool `protobuf:"varint,3,opt,name=own,proto3" json:"own,omitempty"`
-	// What else bears on the choice, in plain words.
-	Notes         []string `protobuf:"bytes,4,rep,name=notes,proto3" json:"notes,omitempty"`
+	// The path in use; empty if there is none. Only the sender knows what it suspects, so for any
+	// other sender than the answering host, this is the best that the manifest and the proofs allow.
+	Path []string `protobuf:"bytes,1,rep,name=path,proto3" json:"path,omitempty"`
+	// How it was chosen, in plain words.
+	Why string `protobuf:"bytes,2,opt,name=why,proto3" json:"why,omitempty"`
+	// Paths that share as few relays as the mesh allows.
+	Disjoint []*RoutePath `protobuf:"bytes,3,rep,name=disjoint,proto3" json:"disjoint,omitempty"`
+	// The relays that every path crosses.
+	Unavoidable   []string   `protobuf:"bytes,4,rep,name=unavoidable,proto3" json:"unavoidable,omitempty"`
+	Avoided       []*Avoided `protobuf:"bytes,5,rep,name=avoided,proto3" json:"avoided,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1243,30 +1255,37 @@ func (*RouteResponse) Descriptor() ([]byte, []int) {
 	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *RouteResponse) GetPaths() []*RoutePath {
+func (x *RouteResponse) GetPath() []string {
 	if x != nil {
-		return x.Paths
+		return x.Path
 	}
 	return nil
 }
 
-func (x *RouteResponse) GetAvoided() []*HostView {
+func (x *RouteResponse) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
+}
+
+func (x *RouteResponse) GetDisjoint() []*RoutePath {
+	if x != nil {
+		return x.Disjoint
+	}
+	return nil
+}
+
+func (x *RouteResponse) GetUnavoidable() []string {
+	if x != nil {
+		return x.Unavoidable
+	}
+	return nil
+}
+
+func (x *RouteResponse) GetAvoided() []*Avoided {
 	if x != nil {
 		return x.Avoided
-	}
-	return nil
-}
-
-func (x *RouteResponse) GetOwn() bool {
-	if x != nil {
-		return x.Own
-	}
-	return false
-}
-
-func (x *RouteResponse) GetNotes() []string {
-	if x != nil {
-		return x.Notes
 	}
 	return nil
 }
@@ -1315,6 +1334,68 @@ func (x *RoutePath) GetHosts() []string {
 	return nil
 }
 
+// Avoided is a relay, or a link, that a path stays clear of.
+type Avoided struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Host  string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	// The link's other end. Empty for a relay.
+	Peer          string `protobuf:"bytes,2,opt,name=peer,proto3" json:"peer,omitempty"`
+	Why           string `protobuf:"bytes,3,opt,name=why,proto3" json:"why,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Avoided) Reset() {
+	*x = Avoided{}
+	mi := &file_qmesh_v1_operator_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Avoided) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Avoided) ProtoMessage() {}
+
+func (x *Avoided) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_operator_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Avoided.ProtoReflect.Descriptor instead.
+func (*Avoided) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Avoided) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *Avoided) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+func (x *Avoided) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
+}
+
 var File_qmesh_v1_operator_proto protoreflect.FileDescriptor
 
 const file_qmesh_v1_operator_proto_rawDesc = "" +
@@ -1350,7 +1431,7 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	" \x01(\rR\x05hosts\x12.\n" +
 	"\btroubled\x18\v \x03(\v2\x12.qmesh.v1.HostViewR\btroubled\x129\n" +
 	"\vauthorities\x18\f \x03(\v2\x17.qmesh.v1.AuthorityViewR\vauthorities\x12\x1a\n" +
-	"\bconcerns\x18\r \x03(\tR\bconcerns\"\x8a\x02\n" +
+	"\bconcerns\x18\r \x03(\tR\bconcerns\"\xa6\x02\n" +
 	"\rAuthorityView\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06acting\x18\x02 \x01(\tR\x06acting\x12\x14\n" +
@@ -1361,7 +1442,9 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\vdeadline_ms\x18\a \x01(\rR\n" +
 	"deadlineMs\x12\x1a\n" +
 	"\bfollowed\x18\b \x01(\bR\bfollowed\x12(\n" +
-	"\x06rounds\x18\t \x03(\v2\x10.qmesh.v1.ResultR\x06rounds\"I\n" +
+	"\x06rounds\x18\t \x03(\v2\x10.qmesh.v1.ResultR\x06rounds\x12\x1a\n" +
+	"\bconcerns\x18\n" +
+	" \x03(\tR\bconcerns\"I\n" +
 	"\fHostsRequest\x12\x14\n" +
 	"\x05links\x18\x01 \x01(\bR\x05links\x12#\n" +
 	"\rtroubled_only\x18\x02 \x01(\bR\ftroubledOnly\"{\n" +
@@ -1409,14 +1492,19 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\x04note\x18\x05 \x01(\tR\x04note\"2\n" +
 	"\fRouteRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\tR\x02to\"\x90\x01\n" +
-	"\rRouteResponse\x12)\n" +
-	"\x05paths\x18\x01 \x03(\v2\x13.qmesh.v1.RoutePathR\x05paths\x12,\n" +
-	"\aavoided\x18\x02 \x03(\v2\x12.qmesh.v1.HostViewR\aavoided\x12\x10\n" +
-	"\x03own\x18\x03 \x01(\bR\x03own\x12\x14\n" +
-	"\x05notes\x18\x04 \x03(\tR\x05notes\"!\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\"\xb5\x01\n" +
+	"\rRouteResponse\x12\x12\n" +
+	"\x04path\x18\x01 \x03(\tR\x04path\x12\x10\n" +
+	"\x03why\x18\x02 \x01(\tR\x03why\x12/\n" +
+	"\bdisjoint\x18\x03 \x03(\v2\x13.qmesh.v1.RoutePathR\bdisjoint\x12 \n" +
+	"\vunavoidable\x18\x04 \x03(\tR\vunavoidable\x12+\n" +
+	"\aavoided\x18\x05 \x03(\v2\x11.qmesh.v1.AvoidedR\aavoided\"!\n" +
 	"\tRoutePath\x12\x14\n" +
-	"\x05hosts\x18\x01 \x03(\tR\x05hosts*E\n" +
+	"\x05hosts\x18\x01 \x03(\tR\x05hosts\"C\n" +
+	"\aAvoided\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
+	"\x04peer\x18\x02 \x01(\tR\x04peer\x12\x10\n" +
+	"\x03why\x18\x03 \x01(\tR\x03why*E\n" +
 	"\x05Basis\x12\x15\n" +
 	"\x11BASIS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eBASIS_VERIFIED\x10\x01\x12\x11\n" +
@@ -1442,7 +1530,7 @@ func file_qmesh_v1_operator_proto_rawDescGZIP() []byte {
 }
 
 var file_qmesh_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_qmesh_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_qmesh_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_qmesh_v1_operator_proto_goTypes = []any{
 	(Basis)(0),                    // 0: qmesh.v1.Basis
 	(HostView_State)(0),           // 1: qmesh.v1.HostView.State
@@ -1464,26 +1552,27 @@ var file_qmesh_v1_operator_proto_goTypes = []any{
 	(*RouteRequest)(nil),          // 17: qmesh.v1.RouteRequest
 	(*RouteResponse)(nil),         // 18: qmesh.v1.RouteResponse
 	(*RoutePath)(nil),             // 19: qmesh.v1.RoutePath
-	(*timestamppb.Timestamp)(nil), // 20: google.protobuf.Timestamp
-	(*Result)(nil),                // 21: qmesh.v1.Result
+	(*Avoided)(nil),               // 20: qmesh.v1.Avoided
+	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
+	(*Result)(nil),                // 22: qmesh.v1.Result
 }
 var file_qmesh_v1_operator_proto_depIdxs = []int32{
-	20, // 0: qmesh.v1.StatusResponse.taken:type_name -> google.protobuf.Timestamp
+	21, // 0: qmesh.v1.StatusResponse.taken:type_name -> google.protobuf.Timestamp
 	3,  // 1: qmesh.v1.StatusResponse.readiness:type_name -> qmesh.v1.ReadyResponse
 	12, // 2: qmesh.v1.StatusResponse.troubled:type_name -> qmesh.v1.HostView
 	8,  // 3: qmesh.v1.StatusResponse.authorities:type_name -> qmesh.v1.AuthorityView
-	21, // 4: qmesh.v1.AuthorityView.rounds:type_name -> qmesh.v1.Result
+	22, // 4: qmesh.v1.AuthorityView.rounds:type_name -> qmesh.v1.Result
 	12, // 5: qmesh.v1.HostsResponse.hosts:type_name -> qmesh.v1.HostView
 	11, // 6: qmesh.v1.HostsResponse.links:type_name -> qmesh.v1.Link
 	1,  // 7: qmesh.v1.HostView.state:type_name -> qmesh.v1.HostView.State
 	0,  // 8: qmesh.v1.HostView.basis:type_name -> qmesh.v1.Basis
-	20, // 9: qmesh.v1.HostView.since:type_name -> google.protobuf.Timestamp
-	21, // 10: qmesh.v1.WhyResponse.result:type_name -> qmesh.v1.Result
+	21, // 9: qmesh.v1.HostView.since:type_name -> google.protobuf.Timestamp
+	22, // 10: qmesh.v1.WhyResponse.result:type_name -> qmesh.v1.Result
 	15, // 11: qmesh.v1.WhyResponse.findings:type_name -> qmesh.v1.Finding
 	16, // 12: qmesh.v1.WhyResponse.seats:type_name -> qmesh.v1.SeatView
 	0,  // 13: qmesh.v1.Finding.basis:type_name -> qmesh.v1.Basis
-	19, // 14: qmesh.v1.RouteResponse.paths:type_name -> qmesh.v1.RoutePath
-	12, // 15: qmesh.v1.RouteResponse.avoided:type_name -> qmesh.v1.HostView
+	19, // 14: qmesh.v1.RouteResponse.disjoint:type_name -> qmesh.v1.RoutePath
+	20, // 15: qmesh.v1.RouteResponse.avoided:type_name -> qmesh.v1.Avoided
 	2,  // 16: qmesh.v1.OperatorService.Ready:input_type -> qmesh.v1.ReadyRequest
 	4,  // 17: qmesh.v1.OperatorService.Counters:input_type -> qmesh.v1.CountersRequest
 	6,  // 18: qmesh.v1.OperatorService.Status:input_type -> qmesh.v1.StatusRequest
@@ -1515,7 +1604,7 @@ func file_qmesh_v1_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qmesh_v1_operator_proto_rawDesc), len(file_qmesh_v1_operator_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,68 @@
+package main
+
+import (
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+)
+
+const cannotVote exitCode = 3
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show whether a host can vote, each authority's margin, and what needs attention",
+		Long: `Show whether a host can vote, each authority's margin, and what needs attention.
+
+SPARE is how many more voting hosts an authority can lose. SLACK is how long before
+the deadline this host knew the last outcome.
+
+Exit status: 0 all is well, 1 something needs attention, 2 no answer, 3 the host cannot vote.`,
+		Args: cobra.NoArgs,
+	}
+	host, out := targetFlags(command), outputFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		status, err := ask(command.Context(), host, operatorService, operatorCalls.Status, &qmeshv1.StatusRequest{Rounds: 1})
+		if err != nil {
+			return err
+		}
+		code := statusIf(len(status.GetConcerns()) > 0)
+		if !status.GetReadiness().GetReady() {
+			code = cannotVote
+		}
+		return out.show(status, code, func(p *page) { writeStatus(p, status) })
+	}
+	return command
+}
+
+func writeStatus(p *page, s *qmeshv1.StatusResponse) {
+	ready := "able to vote"
+	if !s.GetReadiness().GetReady() {
+		ready = "NOT ABLE TO VOTE: " + strings.Join(s.GetReadiness().GetReasons(), "; ")
+	}
+	p.line("host %s: %s", s.GetHost(), ready)
+	p.line("network %s, manifest %d, %d hosts", s.GetNetwork(), s.GetManifest(), s.GetHosts())
+	p.line("up %v, %d of %d links up, seen at %s", time.Duration(s.GetUptimeS())*time.Second, s.GetLinksUp(), s.GetLinks(), s.GetTaken().AsTime().Format(time.RFC3339))
+	p.row()
+	p.row("AUTHORITY", "ACTING", "HOSTS", "SPARE", "QUARANTINED", "SUSPECT", "LAST ROUND", "RESULT", "SLACK")
+	for _, a := range s.GetAuthorities() {
+		last, result, slack := "-", "none yet", "-"
+		if n := len(a.GetRounds()); n > 0 {
+			r := a.GetRounds()[n-1]
+			last, result, slack = roundName(r), verdictOf(r), slackOf(r)
+		} else if !a.GetFollowed() {
+			result = "no voter here"
+		}
+		p.row(a.GetName(), a.GetActing(), a.GetHosts(), a.GetSpare(), a.GetQuarantined(), a.GetSuspect(), last, result, slack)
+	}
+	p.row()
+	for _, concern := range s.GetConcerns() {
+		p.line("! %s", concern)
+	}
+	if len(s.GetConcerns()) == 0 {
+		p.line("No proof, twin or suspect is known here.")
+	}
+}

@@ -1,0 +1,56 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarantine-mesh/qmesh/client"
+)
+
+func newVoteCommand() *cobra.Command {
+	var as, authority string
+	var timeout time.Duration
+	command := &cobra.Command{
+		Use:   "vote MOTION-ID OPTION --as AGENT",
+		Short: "Wait for a motion to open, and vote on it",
+		Long: `Wait for a motion to open, and vote on it. Rounds are short, so start this before the
+motion is proposed.
+
+Exit status: 0 the vote was counted, 1 it was late or refused, 2 the motion never came.`,
+		Args: cobra.ExactArgs(2),
+	}
+	host, out, flags := targetFlags(command), outputFlag(command), command.Flags()
+	flags.StringVar(&as, "as", "", "the agent that votes")
+	flags.StringVar(&authority, "authority", "", "take the motion from this authority only")
+	flags.DurationVar(&timeout, "timeout", 5*time.Minute, "how long to wait for the motion")
+	command.RunE = func(command *cobra.Command, args []string) error {
+		conn, credential, err := host.agent(command.Context(), as)
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		ctx, cancel := context.WithTimeout(command.Context(), timeout)
+		defer cancel()
+		agent := conn.Agent(credential)
+		for motion, err := range agent.Motions(ctx) {
+			if err != nil && ctx.Err() == nil {
+				return inPlainWords(err)
+			}
+			if err != nil || motion.GetId() != args[0] || (authority != "" && motion.GetAuthority() != authority) {
+				continue
+			}
+			reply, err := agent.Vote(ctx, motion, args[1])
+			if err != nil {
+				return err
+			}
+			return out.show(reply, statusIf(reply.GetStatus() != client.Counted), func(p *page) {
+				p.row(fmt.Sprintf("%s/%d: %s", motion.GetAuthority(), motion.GetSlot(), word(reply.GetStatus(), "VOTE_STATUS_")), reply.GetReason())
+			})
+		}
+		return fmt.Errorf("no motion %q opened while this waited, for up to %v", args[0], timeout)
+	}
+	return command
+}

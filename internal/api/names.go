@@ -1,0 +1,31 @@
+package api
+
+import (
+	"connectrpc.com/connect"
+
+	"github.com/quarantine-mesh/qmesh/internal/manifest"
+)
+
+func findHost(m *manifest.Manifest, name string) (manifest.HostID, error) {
+	id, ok := m.HostByName(name)
+	if !ok {
+		return 0, refuse(connect.CodeNotFound, "manifest %d has no host %.128q", m.Number, name)
+	}
+	return id, nil
+}
+
+func findAuthority(m *manifest.Manifest, name string) (manifest.AuthorityID, error) {
+	id, ok := m.AuthorityByName(name)
+	if !ok {
+		return 0, refuse(connect.CodeNotFound, "manifest %d has no authority %.128q", m.Number, name)
+	}
+	return id, nil
+}
+
+func hostNames(m *manifest.Manifest, hosts []manifest.HostID) []string {
+	names := make([]string, len(hosts))
+	for i, host := range hosts {
+		names[i] = m.Hosts[host].Name
+	}
+	return names
+}
