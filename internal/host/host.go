@@ -132,6 +132,11 @@ func (h *incarnation) run(ctx context.Context) (err error) {
 
 	h.env.Disk, h.env.Links = kept, links
 	h.node = h.Build(h.env, h.loop.Post)
+	closeLog, err := h.keepLog()
+	if err != nil {
+		return err
+	}
+	defer closeLog()
 	h.loop.Post(h.env.Started.Fire)
 
 	stopServing, err := h.serve(ctx)

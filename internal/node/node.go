@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/quarantine"
 	"github.com/quarantine-mesh/qmesh/internal/relay"
 	"github.com/quarantine-mesh/qmesh/internal/route"
+	"github.com/quarantine-mesh/qmesh/internal/witness"
 )
 
 // Node is one incarnation of a host. Only its loop may touch it.
@@ -21,6 +22,7 @@ type Node struct {
 	Routes     *route.Router
 	Gather     *gather.Gatherer
 	Mailbox    *mailbox.Mailbox
+	Witness    *witness.Witness
 }
 
 // New builds the cores on an Env that has its identity, Loop, Disk and Links.
@@ -33,6 +35,7 @@ func New(env *core.Env) *Node {
 	n.Routes = route.New(env)
 	n.Gather = gather.New(env)
 	n.Mailbox = mailbox.New(env)
+	n.Witness = witness.New(env, n.Relay)
 	return n
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/core"
 	"github.com/quarantine-mesh/qmesh/internal/keys"
+	"github.com/quarantine-mesh/qmesh/internal/pace"
 	"github.com/quarantine-mesh/qmesh/internal/wire"
 )
 
@@ -37,7 +38,7 @@ type gossip struct {
 	presence *Presence
 	env      *core.Env
 	peers    map[core.HostID]*peer
-	flushes  allowance
+	flushes  pace.Allowance
 	due      bool // Something is owed to a neighbour.
 	waiting  bool // A timer will flush.
 	caughtUp func()
@@ -49,20 +50,8 @@ type peer struct {
 	summary    []byte // Its own, not answered yet.
 	owed       wire.Bits
 	owedAlarms wire.Bits
-	checks     allowance
+	checks     pace.Allowance
 	resyncing  bool
-}
-
-// allowance is a token bucket, kept as the time at which it will be full again.
-type allowance time.Duration
-
-func (a *allowance) take(now, gap time.Duration, burst int) bool {
-	full := max(time.Duration(*a), now) + gap
-	if full > now+gap*time.Duration(burst) {
-		return false
-	}
-	*a = allowance(full)
-	return true
 }
 
 func (g *gossip) init(p *Presence) {
@@ -166,7 +155,7 @@ func (g *gossip) readNews(n *peer, body []byte) {
 
 // afford spends one of a neighbour's checks. When they run out, it is asked again later.
 func (g *gossip) afford(n *peer) bool {
-	if n.checks.take(g.env.Now(), checkGap, 2*len(g.env.Manifest().Hosts)) {
+	if n.checks.Take(g.env.Now(), checkGap, 2*len(g.env.Manifest().Hosts)) {
 		return true
 	}
 	if !n.resyncing {
@@ -180,7 +169,7 @@ func (g *gossip) flush() {
 	if !g.due || g.waiting {
 		return
 	}
-	if g.flushes.take(g.env.Now(), flushGap, flushBurst) {
+	if g.flushes.Take(g.env.Now(), flushGap, flushBurst) {
 		g.due = false
 		var summary []byte
 		for _, host := range g.env.Manifest().Neighbours(g.env.Self) {

@@ -1,0 +1,132 @@
+package hostlog
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/block"
+	"github.com/quarantine-mesh/qmesh/internal/core"
+	"github.com/quarantine-mesh/qmesh/internal/keys"
+	"github.com/quarantine-mesh/qmesh/internal/manifest"
+)
+
+// maxNotes bounds the places of damage that a Report lists.
+const maxNotes = 20
+
+// Report is what a replay of a log has found so far.
+type Report struct {
+	Bytes, Blocks, Incarnations int64
+	// Frames counts those received, and Packets those sent.
+	Frames, Packets int64
+	// Missing counts blocks that are absent between two that are kept.
+	Missing int64
+	// Torn counts segments that end in the middle of an entry, as after a crash.
+	Torn int64
+	// Damaged counts unreadable stretches, and records that their host did not sign. Notes says where the first are.
+	Damaged int64
+	Notes   []string
+	// Proof shows the first offence found, if there is one.
+	Proof *core.Proof
+}
+
+// Replay checks a host's log: each block's signature, that it follows from the
+// last, and that neighbours signed all that it claims to have had from them.
+type Replay struct {
+	Report
+	Chain *manifest.Chain
+	Host  core.HostID
+	// Block, if set, is given each block that the host signed, and the time at which
+	// its clock logged it. The record is good only during the call.
+	Block func(at time.Time, record *block.Record)
+
+	last *block.Header
+}
+
+// Run replays all that the log holds when it begins. Pages come from read, which
+// returns what Dir.Page does. The log may be pruned meanwhile.
+func (p *Replay) Run(read func(from Position) (Page, error)) error {
+	s := scanner{record: p.check, damaged: func(at Position, torn bool) {
+		if torn {
+			p.Torn++
+		} else {
+			p.note("unreadable from %v", at)
+		}
+	}}
+	var from, end Position
+	for first := true; first || from < end; first = false {
+		page, err := read(from)
+		if err != nil {
+			return err
+		}
+		if first {
+			end = page.End
+		}
+		if len(page.Data) == 0 || page.At >= end {
+			break
+		}
+		if page.At < from {
+			return fmt.Errorf("asked for %v, and was given %v", from, page.At)
+		}
+		page.Data = page.Data[:min(Position(len(page.Data)), end-page.At)]
+		p.Bytes, from = p.Bytes+int64(len(page.Data)), page.At+Position(len(page.Data))
+		s.feed(page)
+	}
+	s.end()
+	return nil
+}
+
+func (p *Replay) note(format string, args ...any) {
+	if p.Damaged++; len(p.Notes) < maxNotes {
+		p.Notes = append(p.Notes, fmt.Sprintf(format, args...))
+	}
+}
+
+func (p *Replay) check(at time.Time, data []byte) {
+	record, err := block.DecodeRecord(data)
+	var offence *core.Proof
+	if err == nil {
+		offence, err = record.Replay(p.Chain)
+	}
+	if err == nil && record.Header.Host != p.Host {
+		err = fmt.Errorf("a block of host number %d", record.Header.Host)
+	}
+	if err != nil {
+		p.note("the entry of %s: %v", at.UTC().Format(time.RFC3339), err)
+		return
+	}
+	if fork := p.follow(record.Header); offence == nil {
+		offence = fork
+	}
+	if p.Proof == nil {
+		p.Proof = offence
+	}
+	p.Blocks, p.Frames = p.Blocks+1, p.Frames+int64(len(record.Received))
+	for i := range record.Sent {
+		p.Packets += int64(len(record.Sent[i].Packets()))
+	}
+	if p.Block != nil {
+		p.Block(at, record)
+	}
+}
+
+// follow returns a proof if a block and the one kept before it cannot lie on one chain.
+func (p *Replay) follow(h block.Header) *core.Proof {
+	last := p.last
+	p.last = &h
+	var fork core.Proof
+	switch {
+	case last == nil || last.Incarnation != h.Incarnation:
+		p.Incarnations++
+		return nil
+	case h.Height == last.Height && h.Head() != last.Head():
+		fork = block.ForkProof(last, &h, h.Head(), nil)
+	case h.Height == last.Height+1 && h.Prev != last.Head():
+		fork = block.ForkProof(last, &h, h.Prev, []keys.Hash{h.Root})
+	default:
+		if h.Height > last.Height {
+			p.Missing += int64(h.Height - last.Height - 1)
+		}
+		return nil
+	}
+	return &fork
+}

@@ -1,0 +1,168 @@
+// Package witness audits the logs of other hosts, and answers audits of this one's.
+//
+// A host is watched from two sides. Its neighbours follow its chain frame by
+// frame: they compare heads with each other around it, and spot-check the frames
+// that it claims to have received. Its witnesses, drawn from the manifest, compare
+// its checkpoints and replay a sample of its blocks in full. Either side alone
+// exposes a fork, so it does not help a forker if all of its witnesses collude.
+package witness
+
+import (
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/block"
+	"github.com/quarantine-mesh/qmesh/internal/core"
+	"github.com/quarantine-mesh/qmesh/internal/hostlog"
+	"github.com/quarantine-mesh/qmesh/internal/pace"
+	"github.com/quarantine-mesh/qmesh/internal/relay"
+	"github.com/quarantine-mesh/qmesh/internal/topology"
+	"github.com/quarantine-mesh/qmesh/internal/wire"
+)
+
+const (
+	// One origin may have a packet handled every packetGap, in bursts of packetBurst. Honest hosts stay far below.
+	packetGap   = 25 * time.Millisecond
+	packetBurst = 64
+)
+
+// Log keeps this host's blocks. Record and Page are called beside the loop.
+type Log interface {
+	// Append copies a record of this incarnation.
+	Append(height uint64, at time.Time, record []byte)
+	// Record returns a recent record of this incarnation, or nil.
+	Record(height uint64) []byte
+	// Page is hostlog.Dir.Page.
+	Page(from hostlog.Position, size int) (hostlog.Page, error)
+}
+
+// Cost is what audits have cost this host since it started, apart from carrying their packets.
+type Cost struct {
+	// CPU is the time spent in this package, by Stopwatch.
+	CPU time.Duration
+	// Heads and Checkpoints count those sent, Floods the searches for a neighbour's other neighbour.
+	Heads, Checkpoints, Floods uint64
+	// Briefs and Replays count the blocks checked in brief and in full, Unanswered the challenges that timed out.
+	Briefs, Replays, Unanswered uint64
+}
+
+// Witness is a host's part in audits. Only the loop may touch it.
+type Witness struct {
+	// Log holds the latest blocks in memory, unless it is replaced before Started.
+	Log Log
+	// Stopwatch reads a clock from any goroutine, and feeds only Cost. It stands still unless it is replaced.
+	Stopwatch func() time.Duration
+
+	env     *core.Env
+	cost    Cost
+	origins map[core.HostID]*pace.Allowance
+
+	// These are worked out when needed, and dropped when the manifest or the quarantined hosts change.
+	drawn map[core.HostID][]core.HostID
+	graph *topology.Graph
+
+	neighbours map[core.HostID]*neighbour
+	wards      map[core.HostID]*window // The latest checkpoints of the hosts that this one is a witness of.
+	ticking    core.Timer
+	nextTick   time.Duration
+	floods     pace.Allowance
+
+	requests map[uint64]*request
+	refusals map[core.HostID]*refusal
+	server
+}
+
+// New makes the host a witness, and has it log what r seals.
+func New(env *core.Env, r *relay.Relay) *Witness {
+	w := &Witness{
+		Log: &memoryLog{}, Stopwatch: func() time.Duration { return 0 }, env: env,
+		origins: map[core.HostID]*pace.Allowance{}, drawn: map[core.HostID][]core.HostID{},
+		neighbours: map[core.HostID]*neighbour{}, wards: map[core.HostID]*window{},
+		requests: map[uint64]*request{}, refusals: map[core.HostID]*refusal{}, server: server{askers: map[core.HostID]*asker{}},
+	}
+	r.Sealed.Watch(func(sealed *block.Sealed) { w.Log.Append(sealed.Header.Height, env.Wall(), sealed.Record) })
+	r.Accepted.Watch(w.accepted)
+	env.Ports[core.PortWitness] = w.receive
+	env.ManifestChanged.Watch(w.forget)
+	env.StandingChanged.Watch(w.forget)
+	return w
+}
+
+// Cost returns the totals so far.
+func (w *Witness) Cost() Cost { return w.cost }
+
+func (w *Witness) forget() {
+	clear(w.drawn)
+	w.graph = nil
+	for _, n := range w.neighbours {
+		n.around = nil
+	}
+}
+
+func (w *Witness) receive(packet core.Packet) {
+	allowance := w.origins[packet.Origin]
+	if allowance == nil {
+		allowance = new(pace.Allowance)
+		w.origins[packet.Origin] = allowance
+	}
+	r := wire.NewReader(packet.Payload)
+	kind := r.Byte()
+	if kind == PacketAnswer && !packet.Flooded {
+		w.answered(packet.Origin, r) // It needs an ID that we chose, so it needs no allowance.
+		return
+	}
+	if packet.Flooded && kind != PacketHead || !allowance.Take(w.env.Now(), packetGap, packetBurst) {
+		return
+	}
+	defer w.charge(w.Stopwatch())
+	switch kind {
+	case PacketHead, PacketCheckpoint:
+		span := readSpan(r)
+		if r.Finish() != nil || !span.sound() || w.env.Standing.Quarantined(span.Header.Host) {
+			return
+		}
+		if kind == PacketHead {
+			w.shownHead(packet, span)
+		} else {
+			w.shownCheckpoint(packet, span)
+		}
+	case PacketChallenge:
+		if c := readChallenge(r); r.Finish() == nil {
+			w.challenged(packet, c)
+		}
+	case PacketFetch:
+		if id, from := r.Fixed64(), r.Fixed64(); r.Finish() == nil {
+			w.fetched(packet, id, hostlog.Position(from))
+		}
+	}
+}
+
+func (w *Witness) charge(since time.Duration) { w.cost.CPU += w.Stopwatch() - since }
+
+// work runs a job beside the loop, behind all that rounds and proofs need.
+func (w *Witness) work(compute, done func()) {
+	var took time.Duration
+	w.env.Work(core.Background, func() {
+		start := w.Stopwatch()
+		compute()
+		took = w.Stopwatch() - start
+	}, func() {
+		defer w.charge(w.Stopwatch() - took)
+		done()
+	})
+}
+
+func (w *Witness) send(path core.Path, payload []byte) bool {
+	return len(path) > 1 && w.env.Net.Send(path, core.PortWitness, core.ClassAudit, payload)
+}
+
+// genuine checks a header that some other host has shown.
+func (w *Witness) genuine(h *block.Header) bool {
+	statement := h.Statement()
+	return statement.VerifyCurrent(w.env.Chain) == nil
+}
+
+func (w *Witness) report(proof *core.Proof, culprit core.HostID) {
+	if proof != nil && !w.env.Standing.Quarantined(culprit) {
+		w.env.Standing.Report(*proof)
+	}
+}
