@@ -150,3 +150,17 @@ func Adopt(chain *manifest.Chain, file []byte) (*manifest.Chain, error) {
 	}
 	return chain.Extend(file)
 }
+
+// Approve checks a draft, adds an operator's signature, and reports whether it needs no more.
+func Approve(chain *manifest.Chain, draft *manifest.Draft, operator keys.Signer) (complete bool, err error) {
+	if err := Check(chain, draft); err != nil {
+		return false, err
+	}
+	key := operator.Public()
+	if !slices.Contains(draft.Operators, key) && (chain == nil || !slices.Contains(chain.Latest().Operators, key)) {
+		return false, fmt.Errorf("key %v is not an operator's", key)
+	}
+	draft.Sign(operator)
+	_, err = Adopt(chain, draft.Encode())
+	return err == nil, nil
+}

@@ -39,7 +39,8 @@ func (inv *Inventory) Lay(body *manifest.Body, mesh *topology.Topology) error {
 
 	authorities := map[string]manifest.AuthorityID{}
 	for id := range body.Authorities {
-		authorities[body.Authorities[id].Name], body.Authorities[id].Retired = manifest.AuthorityID(id), true
+		a := &body.Authorities[id]
+		authorities[a.Name], a.Retired, a.Proposers = manifest.AuthorityID(id), true, nil
 	}
 	for _, from := range inv.Authorities {
 		id := place(authorities, from.Name, &body.Authorities, manifest.Authority{Name: from.Name})

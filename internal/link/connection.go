@@ -54,6 +54,7 @@ type connection struct {
 	peerKey        keys.Public
 	peerNonce      uint64
 	dialledByLower bool
+	manifestLimit int64
 
 	// The loop's.
 	adopted time.Duration
@@ -89,7 +90,7 @@ func (c *connection) readMessage() (kind, []byte, error) {
 	}
 	k, length := kind(header[0]), int64(binary.BigEndian.Uint32(header[1:]))
 	switch {
-	case k == kindManifest && length <= manifest.MaxBytes:
+	case k == kindManifest && length <= c.manifestLimit:
 		body, err := io.ReadAll(io.LimitReader(c, length)) // Memory grows only with what really comes.
 		return k, body, err
 	case length > core.MaxFrame:

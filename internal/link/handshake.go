@@ -14,6 +14,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/core"
 	"github.com/quarantine-mesh/qmesh/internal/keys"
+	"github.com/quarantine-mesh/qmesh/internal/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/wire"
 )
 
@@ -25,6 +26,8 @@ const (
 	// maxGreetings bounds the accepted connections that are not yet known to be neighbours.
 	// One more ends the oldest, so idle strangers cannot keep a neighbour out.
 	maxGreetings = 64
+	// strangerManifestBytes bounds each change that a peer with an unknown key may bring to show that it belongs.
+	strangerManifestBytes = 1 << 20
 )
 
 // newTLSConfig presents the host's key in a certificate that it signed itself.
@@ -122,7 +125,10 @@ func (l *Links) introduce(c *connection, secure *tls.Conn, timeout *time.Timer) 
 	if !ok {
 		return errors.New("the peer's key is not Ed25519")
 	}
-	c.peerKey = keys.Public(key)
+	c.peerKey, c.manifestLimit = keys.Public(key), strangerManifestBytes
+	if _, known := l.Manifests.Chain().Latest().HostByKey(c.peerKey); known {
+		c.manifestLimit = manifest.MaxBytes
+	}
 	claimed, err := l.exchangeHellos(c)
 	if err != nil {
 		return err
@@ -144,6 +150,7 @@ func (l *Links) introduce(c *connection, secure *tls.Conn, timeout *time.Timer) 
 	if c.peer, ok = m.HostByKey(c.peerKey); !ok || !l.admits(m, c) {
 		return fmt.Errorf("key %v is not a neighbour's in manifest %d", c.peerKey, m.Number)
 	}
+	c.manifestLimit = manifest.MaxBytes
 	return nil
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/core"
 	"github.com/quarantine-mesh/qmesh/internal/keys"
 	"github.com/quarantine-mesh/qmesh/internal/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/wire"
 )
 
 const (
@@ -60,6 +61,9 @@ type Links struct {
 	connections map[core.HostID]*connection
 	dialling    map[core.HostID]bool
 	failures    map[core.HostID]int
+
+	lastDeltaFrom uint64
+	lastDelta wire.Writer
 }
 
 // New prepares a host's links. They begin to connect at env.Started.
@@ -151,7 +155,7 @@ func (l *Links) adopt(c *connection) {
 	}
 	c.adopted = l.env.Now()
 	l.connections[c.peer] = c
-	c.offer(l.env.Chain)
+	l.offer(c)
 	l.running.Go(c.writeAll)
 	l.running.Go(func() {
 		err := l.readAll(c)
@@ -185,7 +189,7 @@ func (l *Links) name(peer core.HostID) string { return l.env.Manifest().Hosts[pe
 // manifestChanged passes the news on, also to a neighbour that it cuts off, which must learn why.
 func (l *Links) manifestChanged() {
 	for peer, c := range l.connections {
-		c.offer(l.env.Chain)
+		l.offer(c)
 		if !l.admits(l.env.Manifest(), c) {
 			delete(l.connections, peer)
 			c.enqueue(kindGoodbye, nil)

@@ -3,36 +3,41 @@ package link
 import (
 	"fmt"
 
-	"github.com/quarantine-mesh/qmesh/internal/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/wire"
 )
 
-// missing returns the messages that bring the peer up to chain, and counts them as sent.
-func (c *connection) missing(chain *manifest.Chain) [][]byte {
-	held, newest := c.peerHolds.Load(), chain.Latest().Number
-	if held >= newest {
-		return nil
-	}
-	c.peerHolds.Store(newest)
-	return chain.Files()[held:]
-}
-
-// offer queues the manifests that the peer lacks.
-func (c *connection) offer(chain *manifest.Chain) {
-	for _, message := range c.missing(chain) {
-		c.enqueue(kindManifest, message)
+// offer queues the manifests that the peer lacks, each as its number and a delta from the one before.
+func (l *Links) offer(c *connection) {
+	chain := l.env.Chain
+	for number := c.peerHolds.Load(); number < chain.Latest().Number; number++ {
+		if l.lastDeltaFrom != number {
+			last, _ := chain.At(number) // Both are in the chain.
+			next, _ := chain.At(number + 1)
+			l.lastDeltaFrom, l.lastDelta = number, nil
+			l.lastDelta.Uint(next.Number)
+			delta(&l.lastDelta, last.Unsigned(), next.File())
+		}
+		c.enqueue(kindManifest, l.lastDelta)
+		c.peerHolds.Store(number + 1)
 	}
 }
 
 // install adopts a manifest that the peer sent.
-func (l *Links) install(c *connection, file []byte) error {
-	draft, err := manifest.Decode(file)
+func (l *Links) install(c *connection, message []byte) error {
+	r := wire.NewReader(message)
+	number := r.Uint()
+	last, err := l.Manifests.Chain().At(number - 1)
+	var file []byte
 	if err == nil {
-		c.peerHolds.Store(max(c.peerHolds.Load(), draft.Number))
+		file, err = applyDelta(r, last.Unsigned())
+	}
+	if err == nil {
+		c.peerHolds.Store(max(c.peerHolds.Load(), number))
 		err = l.Manifests.Install(file)
 	}
 	if err != nil {
-		l.log.Warn("refused a manifest from a neighbour", "key", c.peerKey, "error", err)
-		return fmt.Errorf("the neighbour's manifest: %w", err)
+		l.log.Warn("refused a manifest from a peer", "key", c.peerKey, "error", err)
+		return fmt.Errorf("the peer's manifest: %w", err)
 	}
 	return nil
 }

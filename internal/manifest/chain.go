@@ -65,6 +65,9 @@ func (c *Chain) At(number uint64) (*Manifest, error) {
 	return c.manifests[number-1], nil
 }
 
+// Unsigned returns the part of the file that is the same whoever has signed it.
+func (m *Manifest) Unsigned() []byte { return m.file[:m.unsigned] }
+
 // Files returns every manifest's file, in order.
 func (c *Chain) Files() (files [][]byte) {
 	for _, m := range c.manifests {
@@ -78,7 +81,7 @@ func (c *Chain) check(suite keys.Suite, file []byte) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Manifest{Body: draft.Body, Hash: draft.Hash(), Suite: suite, file: file, network: draft.Network}
+	m := &Manifest{Body: draft.Body, Hash: draft.Hash(), Suite: suite, file: file, unsigned: draft.unsigned, network: draft.Network}
 	if len(c.manifests) == 0 {
 		m.network = m.Hash
 	}

@@ -19,6 +19,8 @@ const (
 type Draft struct {
 	Body
 	Signatures []Approval
+
+	unsigned int // Where the signatures began in the file that this was decoded from.
 }
 
 // Approval is one operator's signature on a manifest.
@@ -72,6 +74,7 @@ func Decode(file []byte) (*Draft, error) {
 		return nil, fmt.Errorf("%w: manifest layout %d", ErrUnknownVersion, got)
 	}
 	d := &Draft{Body: readBody(r)}
+	d.unsigned = r.Offset()
 	d.Signatures = wire.List(r, 2*MaxOperators, func(r *wire.Reader) (a Approval) {
 		r.Fill(a.Operator[:])
 		r.Fill(a.Signature[:])

@@ -130,6 +130,7 @@ type Manifest struct {
 
 	network     keys.Hash
 	file        []byte
+	unsigned int
 	neighbours  [][]HostID
 	hostByKey   map[keys.Public]HostID
 	hostByName  map[string]HostID

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarantine-mesh/qmesh/internal/config"
+	"github.com/quarantine-mesh/qmesh/internal/disk"
+	"github.com/quarantine-mesh/qmesh/internal/enrol"
+	"github.com/quarantine-mesh/qmesh/internal/keys"
+)
+
+func newKeygenCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "keygen FILE",
+		Short: "Make an operator's key in a new file, and print its public half",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			secret := keys.NewSecret()
+			if err := secret.Save(args[0]); err != nil {
+				return err
+			}
+			_, err := fmt.Fprintln(command.OutOrStdout(), keys.Standard.NewSigner(secret.Signing).Public())
+			return err
+		},
+	}
+}
+
+func newEnrolCommand() *cobra.Command {
+	var address, out string
+	var seats int
+	var rotate bool
+	command := &cobra.Command{
+		Use:   "enrol NAME --address HOST:PORT --out FILE",
+		Short: "Make this host's key, and a file with its public half for the operator",
+		Long: `Make this host's key, unless it has one, and write an enrolment for the operator.
+The private key never leaves the host's folder. Run it again to change the address or the seats.`,
+		Args: cobra.ExactArgs(1),
+	}
+	folder := folderFlag(command)
+	command.Flags().StringVar(&address, "address", "", "where neighbours reach this host")
+	command.Flags().StringVar(&out, "out", "", "the file to write; its name ends in "+enrol.Extension)
+	command.Flags().IntVar(&seats, "seats", 32, "the most agents that this host may have in one electorate")
+	command.Flags().BoolVar(&rotate, "rotate", false, "enrol a next key, which the host takes up when a manifest names it")
+	cobra.CheckErr(errors.Join(command.MarkFlagRequired("address"), command.MarkFlagRequired("out")))
+	command.RunE = func(command *cobra.Command, args []string) error {
+		secret, err := secretToEnrol(*folder, rotate)
+		if err != nil {
+			return err
+		}
+		host, request, err := enrol.Request(args[0], address, keys.Standard.NewSigner(secret.Signing), seats)
+		if err != nil {
+			return err
+		}
+		if err := disk.Replace(out, request, 0o644); err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "host %q has key %v\n", host.Name, host.Key)
+		return err
+	}
+	return command
+}
+
+// secretToEnrol returns the folder's key or its next key, and makes it first if there is none.
+func secretToEnrol(folder config.Folder, rotate bool) (keys.Secret, error) {
+	path, fresh := folder.KeyFile(), keys.NewSecret()
+	if rotate {
+		present, err := keys.LoadSecret(path)
+		if err != nil {
+			return keys.Secret{}, err
+		}
+		path, fresh.Credentials = folder.NextKeyFile(), present.Credentials
+	}
+	if err := os.MkdirAll(string(folder), 0o750); err != nil {
+		return keys.Secret{}, err
+	}
+	for _, err := range []error{fresh.Save(path), disk.WriteNew(folder.ConfigFile(), config.Example, 0o640)} {
+		if err != nil && !errors.Is(err, fs.ErrExist) {
+			return keys.Secret{}, err
+		}
+	}
+	return keys.LoadSecret(path)
+}

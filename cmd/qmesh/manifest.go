@@ -1,0 +1,179 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarantine-mesh/qmesh/internal/config"
+	"github.com/quarantine-mesh/qmesh/internal/disk"
+	"github.com/quarantine-mesh/qmesh/internal/enrol"
+	"github.com/quarantine-mesh/qmesh/internal/keys"
+	"github.com/quarantine-mesh/qmesh/internal/manifest"
+)
+
+func newManifestCommand() *cobra.Command {
+	command := &cobra.Command{Use: "manifest", Short: "Draft, sign, install, print, compare and verify manifests"}
+	command.AddCommand(newManifestDraftCommand(), newManifestSignCommand(), newManifestInstallCommand(),
+		newManifestShowCommand(), newManifestDiffCommand(), newManifestVerifyCommand())
+	return command
+}
+
+// chainIfAny returns nil for a folder that belongs to no network yet.
+func chainIfAny(folder config.Folder) (*manifest.Chain, error) {
+	chain, err := folder.Chain()
+	if errors.Is(err, config.ErrNoManifest) {
+		return nil, nil
+	}
+	return chain, err
+}
+
+// readManifest checks all that can be checked without the manifests before this one.
+func readManifest(path string) (*manifest.Draft, error) {
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	draft, err := manifest.Decode(file)
+	if err == nil {
+		err = draft.Validate()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return draft, nil
+}
+
+func printManifest(out io.Writer, d *manifest.Draft, facts []string) error {
+	_, err := fmt.Fprintf(out, "manifest %d, hash %v, issued %s, note %q\n%s", d.Number, d.Hash(), d.Issued.UTC().Format(time.RFC3339), d.Note,
+		strings.Join(append(facts, ""), "\n"))
+	return err
+}
+
+// printNews prints what a draft changes, which for a first manifest is everything.
+func printNews(out io.Writer, chain *manifest.Chain, draft *manifest.Draft) error {
+	if chain == nil {
+		return printManifest(out, draft, draft.Facts())
+	}
+	return printManifest(out, draft, manifest.Changes(&chain.Latest().Body, &draft.Body))
+}
+
+func newManifestSignCommand() *cobra.Command {
+	var keyFile string
+	command := &cobra.Command{
+		Use:   "sign FILE --key KEY",
+		Short: "Check a draft against the folder's manifests, print what it changes, and add an operator's signature",
+		Args:  cobra.ExactArgs(1),
+	}
+	folder := folderFlag(command)
+	command.Flags().StringVar(&keyFile, "key", "", "the operator's key file")
+	cobra.CheckErr(command.MarkFlagRequired("key"))
+	command.RunE = func(command *cobra.Command, args []string) error {
+		chain, err := chainIfAny(*folder)
+		if err != nil {
+			return err
+		}
+		draft, err := readManifest(args[0])
+		if err != nil {
+			return err
+		}
+		secret, err := keys.LoadSecret(keyFile)
+		if err != nil {
+			return err
+		}
+		complete, err := enrol.Approve(chain, draft, keys.Standard.NewSigner(secret.Signing))
+		if err != nil {
+			return fmt.Errorf("%s: %w", args[0], err)
+		}
+		if err := errors.Join(disk.Replace(args[0], draft.Encode(), 0o644), printNews(command.OutOrStdout(), chain, draft)); err != nil {
+			return err
+		}
+		verdict := "more operators must sign"
+		if complete {
+			verdict = "it can be installed"
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "signed; %s\n", verdict)
+		return err
+	}
+	return command
+}
+
+func newManifestShowCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "show FILE",
+		Short: "Print a manifest or a draft, one fact a line",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			draft, err := readManifest(args[0])
+			if err != nil {
+				return err
+			}
+			facts := draft.Facts()
+			for _, approval := range draft.Signatures {
+				verdict := "signed by"
+				if !keys.Standard.Verify(approval.Operator, draft.Hash(), approval.Signature) {
+					verdict = "BAD SIGNATURE in the name of"
+				}
+				facts = append(facts, fmt.Sprintf("%s %v", verdict, approval.Operator))
+			}
+			return printManifest(command.OutOrStdout(), draft, facts)
+		},
+	}
+}
+
+func newManifestDiffCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "diff OLD NEW",
+		Short: "Print the facts in which two manifests differ; exit with 1 if there are any",
+		Args:  cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, args []string) error {
+			before, errBefore := readManifest(args[0])
+			after, errAfter := readManifest(args[1])
+			if err := errors.Join(errBefore, errAfter); err != nil {
+				return err
+			}
+			changes := manifest.Changes(&before.Body, &after.Body)
+			if err := printManifest(command.OutOrStdout(), after, changes); err != nil || len(changes) == 0 {
+				return err
+			}
+			return exitCode(1)
+		},
+	}
+}
+
+func newManifestVerifyCommand() *cobra.Command {
+	var network string
+	command := &cobra.Command{
+		Use:   "verify FILE...",
+		Short: "Check a network's manifests, given in order from the first: signatures, succession and every key",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			var chain *manifest.Chain
+			for _, path := range args {
+				draft, err := readManifest(path)
+				if err != nil {
+					return err
+				}
+				if err = enrol.Check(chain, draft); err == nil {
+					chain, err = enrol.Adopt(chain, draft.Encode())
+				}
+				if err == nil && network != "" && !strings.EqualFold(network, chain.Latest().NetworkID().String()) {
+					err = fmt.Errorf("it belongs to network %v", chain.Latest().NetworkID())
+				}
+				if err != nil {
+					fmt.Fprintf(command.OutOrStdout(), "NOT VALID: %s: %v\n", path, err)
+					return exitCode(1)
+				}
+			}
+			_, err := fmt.Fprintf(command.OutOrStdout(), "manifests 1 to %d of network %v are valid\n", chain.Latest().Number, chain.Latest().NetworkID())
+			return err
+		},
+	}
+	command.Flags().StringVar(&network, "network", "", "the identity that the network must have")
+	return command
+}

@@ -1,0 +1,115 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarantine-mesh/qmesh/internal/inventory"
+	"github.com/quarantine-mesh/qmesh/internal/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/survey"
+	"github.com/quarantine-mesh/qmesh/internal/topology"
+)
+
+// namesShown keeps a survey of 800 hosts on one screen; --json has everything.
+const namesShown = 10
+
+func newPlanCommand() *cobra.Command {
+	var stop []string
+	var links int
+	var asJSON bool
+	command := &cobra.Command{
+		Use:   "plan TOPOLOGY [INVENTORY]",
+		Short: "Find a network's weak points, and say what breaks if some hosts stop",
+		Long: `Report cut vertices, how many faulty hosts each authority tolerates, single points
+of failure and the links most worth adding. With --stop, it exits with 1 if an authority would be down.`,
+		Args: cobra.RangeArgs(1, 2),
+		RunE: func(command *cobra.Command, args []string) error {
+			mesh, err := topology.Read(args[0])
+			if err != nil {
+				return err
+			}
+			agents := &inventory.Inventory{}
+			if len(args) == 2 {
+				if agents, err = inventory.Read(args[1]); err != nil {
+					return err
+				}
+			}
+			var body manifest.Body
+			if err := agents.Lay(&body, mesh); err != nil {
+				return err
+			}
+			var stopped []int
+			for _, name := range stop {
+				host, ok := mesh.Index(strings.TrimSpace(name))
+				if !ok {
+					return fmt.Errorf("--stop: %s has no host %q", args[0], name)
+				}
+				stopped = append(stopped, host)
+			}
+			report := survey.New(&body, stopped, links)
+			if asJSON {
+				err = json.NewEncoder(command.OutOrStdout()).Encode(report)
+			} else {
+				err = printSurvey(command.OutOrStdout(), report)
+			}
+			if err == nil && report.Outage != nil && slices.ContainsFunc(report.Outage.Authorities, func(o survey.Outlook) bool { return o.Opener == "" }) {
+				return exitCode(1)
+			}
+			return err
+		},
+	}
+	command.Flags().StringSliceVar(&stop, "stop", nil, "hosts to suppose stopped, with commas between")
+	command.Flags().IntVar(&links, "links", 5, "how many new links to suggest")
+	command.Flags().BoolVar(&asJSON, "json", false, "print the whole report as JSON")
+	return command
+}
+
+func printSurvey(out io.Writer, r survey.Report) error {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(w, "%d hosts, %d links, %d agents, %d cut vertices\n", r.Hosts, r.Links, r.Agents, len(r.CutVertices))
+	if len(r.CutVertices) > 0 {
+		fmt.Fprintln(w, "\nCUT VERTEX\tHOSTS CUT OFF BY ITS LOSS")
+		for _, cut := range r.CutVertices[:min(len(r.CutVertices), namesShown)] {
+			fmt.Fprintf(w, "%s\t%d\n", cut.Host, cut.CutsOff)
+		}
+	}
+	if len(r.Authorities) > 0 {
+		fmt.Fprintln(w, "\nAUTHORITY\tAGENTS\tHOSTS\tTOLERATES (f)\tSTANDBYS\tSINGLE POINTS OF FAILURE")
+		for _, a := range r.Authorities {
+			fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%d\t%s\n", a.Name, a.Agents, a.Hosts, a.Tolerates, a.Standbys, someNames(a.SinglePoints))
+		}
+	}
+	if len(r.NewLinks) > 0 {
+		fmt.Fprintln(w, "\nLINK WORTH ADDING\tHOPS APART NOW\tFEWER HOSTS CUT OFF, SUMMED OVER ALL SINGLE LOSSES")
+		for _, link := range r.NewLinks {
+			fmt.Fprintf(w, "%s - %s\t%d\t%d\n", link.A, link.B, link.Hops, link.Saves)
+		}
+	}
+	if o := r.Outage; o != nil {
+		fmt.Fprintf(w, "\nIf these stop: %s\nCut off: %s\n", someNames(o.Stopped), someNames(o.CutOff))
+		for _, a := range o.Authorities {
+			if a.Opener == "" {
+				fmt.Fprintf(w, "%s\tDOWN: its hosts reach at most %d voting hosts with %d agents\n", a.Name, a.Hosts, a.Agents)
+			} else {
+				fmt.Fprintf(w, "%s\tdecides from host %s, with %d hosts to spare\n", a.Name, a.Opener, a.Spare)
+			}
+		}
+	}
+	return w.Flush()
+}
+
+func someNames(names []string) string {
+	switch {
+	case len(names) == 0:
+		return "none"
+	case len(names) > namesShown:
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:namesShown], ", "), len(names)-namesShown)
+	}
+	return strings.Join(names, ", ")
+}

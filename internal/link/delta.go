@@ -1,0 +1,56 @@
+package link
+
+import (
+	"bytes"
+
+	"github.com/quarantine-mesh/qmesh/internal/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/wire"
+)
+
+// anchorBytes is the shortest run that a delta takes from the last manifest.
+const anchorBytes = 32
+
+// delta writes next as steps that each give some new bytes and then copy a run of
+// last. A manifest of a megabyte would hold up a slow link's votes for seconds,
+// while a change to it is mostly a few hundred bytes.
+func delta(w *wire.Writer, last, next []byte) {
+	anchors := make(map[[anchorBytes]byte]int, len(last)/anchorBytes)
+	for at := 0; at+anchorBytes <= len(last); at += anchorBytes {
+		anchors[[anchorBytes]byte(last[at:])] = at
+	}
+	step := func(fresh []byte, from, length int) {
+		w.Bytes(fresh)
+		w.Count(from)
+		w.Count(length)
+	}
+	done := 0
+	for at := 0; at+anchorBytes <= len(next); {
+		from, ok := anchors[[anchorBytes]byte(next[at:])]
+		if !ok {
+			at++
+			continue
+		}
+		length := anchorBytes
+		for from+length < len(last) && at+length < len(next) && last[from+length] == next[at+length] {
+			length++
+		}
+		step(next[done:at], from, length)
+		at += length
+		done = at
+	}
+	step(next[done:], 0, 0)
+}
+
+// applyDelta reads what delta wrote, up to the end of r.
+func applyDelta(r *wire.Reader, last []byte) ([]byte, error) {
+	var next bytes.Buffer
+	for r.Left() > 0 {
+		next.Write(r.Bytes(manifest.MaxBytes))
+		from := r.Below(len(last) + 1)
+		next.Write(last[from:][:r.Below(len(last)-from+1)])
+		if next.Len() > manifest.MaxBytes {
+			r.Fail("the manifest is over the limit of %d bytes", manifest.MaxBytes)
+		}
+	}
+	return next.Bytes(), r.Finish()
+}
