@@ -10,17 +10,27 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/quarantine-mesh/qmesh/internal/manifest"
 )
+
+// version is set by packaging/release.
+var version = "development build"
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "qmesh",
 		Short:         "A mesh of hosts that keeps agents voting correctly while some hosts are compromised",
+		Version:       fmt.Sprintf("%s, formats up to version %d", version, manifest.Version),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
 	root.AddCommand(
 		newInitCommand(),
+		newPlanCommand(),
+		newKeygenCommand(),
+		newEnrolCommand(),
+		newManifestCommand(),
 		newRunCommand(),
 		newCredentialCommand(),
 		newStatusCommand(),

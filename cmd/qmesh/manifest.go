@@ -19,7 +19,7 @@ import (
 
 func newManifestCommand() *cobra.Command {
 	command := &cobra.Command{Use: "manifest", Short: "Draft, sign, install, print, compare and verify manifests"}
-	command.AddCommand(newManifestDraftCommand(), newManifestSignCommand(), newManifestInstallCommand(),
+	command.AddCommand(newManifestDraftCommand(), newManifestSignCommand(), newManifestInstallCommand(), newManifestPublishCommand(),
 		newManifestShowCommand(), newManifestDiffCommand(), newManifestVerifyCommand())
 	return command
 }

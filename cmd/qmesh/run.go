@@ -2,6 +2,8 @@ package main
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -16,10 +18,15 @@ func folderFlag(command *cobra.Command) *config.Folder {
 }
 
 func newRunCommand() *cobra.Command {
-	command := &cobra.Command{Use: "run", Short: "Run a host", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "run", Short: "Run a host; exit with 3 if it met its twin or its key is revoked", Args: cobra.NoArgs}
 	folder := folderFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		return host.Run(command.Context(), host.Options{Folder: *folder})
+		err := host.Run(command.Context(), host.Options{Folder: *folder})
+		if errors.Is(err, host.ErrHalted) {
+			fmt.Fprintln(command.ErrOrStderr(), "qmesh:", err)
+			return exitCode(3)
+		}
+		return err
 	}
 	return command
 }

@@ -23,6 +23,9 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/store"
 )
 
+// ErrHalted is wrapped by the error of a host that stopped itself, and should not be started again until someone has looked.
+var ErrHalted = errors.New("halted")
+
 // Options say which host to run. All but Folder are seams for the lab, and default to the real thing.
 type Options struct {
 	Folder config.Folder
@@ -103,7 +106,9 @@ type incarnation struct {
 
 func (h *incarnation) run(ctx context.Context) (err error) {
 	self, secret, err := h.Folder.Identity(h.Chain().Latest())
-	if err != nil {
+	if errors.Is(err, config.ErrNotEnrolled) {
+		return fmt.Errorf("%w: %w", ErrHalted, err)
+	} else if err != nil {
 		return err
 	}
 	entry := h.Chain().Latest().Hosts[self]
@@ -146,10 +151,14 @@ func (h *incarnation) run(ctx context.Context) (err error) {
 	defer stopServing()
 
 	h.env.Log.Info("started", "incarnation", h.env.Incarnation.String(), "manifest", h.env.Manifest().Number, "listen", listener.Addr().String())
-	return h.loop.Run(ctx, func() {
+	err = h.loop.Run(ctx, func() {
 		h.node.Settle()
 		kept.Flush()
 	})
+	if errors.Is(err, loop.ErrRestart) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrHalted, err)
 }
 
 // Do queues a call on the node's loop. It is dropped if the incarnation ends first.

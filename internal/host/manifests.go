@@ -1,7 +1,6 @@
 package host
 
 import (
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,10 +28,7 @@ func (h *incarnation) Install(file []byte) error {
 	if err != nil {
 		return err
 	}
-	if held, err := h.Chain().At(draft.Number); err == nil {
-		if held.Hash != draft.Hash() {
-			return fmt.Errorf("this host holds a different manifest %d", draft.Number)
-		}
+	if h.Chain().Holds(&draft.Body) {
 		return nil
 	}
 	chain, err := h.Chain().Extend(file)

@@ -65,6 +65,12 @@ func (c *Chain) At(number uint64) (*Manifest, error) {
 	return c.manifests[number-1], nil
 }
 
+// Holds reports whether this very manifest is in the chain.
+func (c *Chain) Holds(b *Body) bool {
+	held, err := c.At(b.Number)
+	return err == nil && held.Hash == b.Hash()
+}
+
 // Unsigned returns the part of the file that is the same whoever has signed it.
 func (m *Manifest) Unsigned() []byte { return m.file[:m.unsigned] }
 
@@ -93,6 +99,9 @@ func (c *Chain) check(suite keys.Suite, file []byte) (*Manifest, error) {
 }
 
 func (c *Chain) admits(m *Manifest, signatures []Approval) error {
+	if m.Number >= 1 && m.Number <= uint64(len(c.manifests)) {
+		return errors.New("a manifest with that number is held already")
+	}
 	if m.Number != uint64(len(c.manifests))+1 {
 		return fmt.Errorf("manifest %d must come next", len(c.manifests)+1)
 	}
