@@ -29,6 +29,7 @@ func execute(ctx context.Context, args []string) (status int) {
 		newDemoCommand(&status),
 		newRunCommand(&status),
 		newCheckCommand(&status),
+		newIntruderCommand(),
 		&cobra.Command{
 			Use: hostproc.Subcommand, Hidden: true,
 			RunE: func(cmd *cobra.Command, _ []string) error { return hostproc.Serve(cmd.Context()) },

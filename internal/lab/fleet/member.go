@@ -28,8 +28,20 @@ type Condition struct {
 	State   hostproc.State
 }
 
-func (c Condition) twoFaced() bool {
-	return slices.ContainsFunc(c.State.Attacks, func(a hostproc.Attack) bool { return a.Event.Do == scenario.TwoFaced })
+// stateOf gives each face of a two-faced host every other neighbour. Left to
+// share them, the faces would only break each other's connections.
+func (c Condition) stateOf(twin bool) hostproc.State {
+	state := c.State
+	if state.TwoFaced() && len(state.Peers) > 1 {
+		state.Peers = slices.Clone(state.Peers)
+		for i := range state.Peers {
+			state.Peers[i].Silent = state.Peers[i].Silent || (i%2 == 0) == twin
+		}
+	}
+	if twin {
+		state.Profile = ""
+	}
+	return state
 }
 
 // Member is one host, through all its processes.
@@ -65,7 +77,7 @@ func (m *Member) Become(c Condition) error {
 	defer m.mu.Unlock()
 	was := m.condition
 	m.condition = c
-	newFaces := c.twoFaced() && !was.twoFaced()
+	newFaces := c.State.TwoFaced() && !was.State.TwoFaced()
 	if c.Down || newFaces {
 		m.kill(&m.main)
 	}
@@ -90,9 +102,9 @@ func (m *Member) Become(c Condition) error {
 			continue
 		}
 		p.Signal(syscall.SIGCONT)
-		if !reflect.DeepEqual(p.told, c.State) {
-			p.told = c.State
-			_ = p.Send(hostproc.Command{State: &c.State}) // It fails only on a process that is ending, which watch reports.
+		if state := c.stateOf(p == m.twin); !reflect.DeepEqual(p.told, state) {
+			p.told = state
+			_ = p.Send(hostproc.Command{State: &state}) // It fails only on a process that is ending, which watch reports.
 		}
 	}
 	return nil
@@ -100,7 +112,7 @@ func (m *Member) Become(c Condition) error {
 
 // revive starts the main process if it should run. One that a twin has halted waits for the twin to end.
 func (m *Member) revive() (err error) {
-	if m.main != nil || m.crashed || m.condition.Revoked || m.twin != nil && !m.condition.twoFaced() {
+	if m.main != nil || m.crashed || m.condition.Revoked || m.twin != nil && !m.condition.State.TwoFaced() {
 		return nil
 	}
 	if m.processes > 0 {
@@ -110,6 +122,7 @@ func (m *Member) revive() (err error) {
 	}
 	m.main, err = m.start(hostproc.Config{
 		Dir: string(m.folder), Listen: m.fleet.Listen[m.Host], Socket: m.socket, Console: m.fleet.Consoles[m.Host],
+		State: m.condition.stateOf(false),
 	})
 	return err
 }
@@ -120,7 +133,8 @@ func (m *Member) startTwin() (err error) {
 		return err
 	}
 	m.wasTwinned = true
-	if m.twin, err = m.start(hostproc.Config{Dir: folder, Listen: "127.0.0.1:0", Socket: socket}); err != nil || !m.condition.twoFaced() {
+	m.twin, err = m.start(hostproc.Config{Dir: folder, Listen: "127.0.0.1:0", Socket: socket, State: m.condition.stateOf(true)})
+	if err != nil || !m.condition.State.TwoFaced() {
 		return err
 	}
 	conn, err := client.Dial(socket)
@@ -134,7 +148,7 @@ func (m *Member) startTwin() (err error) {
 }
 
 func (m *Member) start(c hostproc.Config) (*process, error) {
-	c.Host, c.State = m.Host, m.condition.State
+	c.Host = m.Host
 	c.Corruptible = slices.ContainsFunc(m.fleet.Plan.Scenario.Events, func(e scenario.Event) bool { return e.Do.IsAttack() })
 	p := &process{number: m.processes, told: c.State, sentBefore: m.fleet.meter.Sent(m.Host), detach: func() {}}
 	var err error

@@ -26,6 +26,7 @@ type server struct {
 	clock    emulate.Clock
 	disk     emulate.Disk
 	profiler Profiler
+	attacker *attacker
 
 	reporting sync.Mutex
 }
@@ -46,7 +47,11 @@ func Serve(ctx context.Context) error {
 		return err
 	}
 	s := &server{links: emulate.NewLinks(c.Host, c.State.Peers, meter.counter(c.Host))}
+	s.attacker = newAttacker(s.report)
 	options := s.options(c)
+	if c.Corruptible {
+		s.attacker.arm(&options, c.State)
+	}
 	if err := s.enter(c.State); err != nil {
 		return err
 	}
@@ -98,10 +103,7 @@ func (s *server) enter(state State) error {
 	s.links.Set(state.Peers)
 	s.clock.Shift(state.ClockShift)
 	s.disk.Set(state.SyncDelay, state.DiskFull)
-	if len(state.Attacks) > 0 {
-		return fmt.Errorf("the attack %s is not built yet", state.Attacks[0].Event.Do)
-	}
-	return s.profiler.Set(state.Profile)
+	return errors.Join(s.attacker.enter(state), s.profiler.Set(state.Profile))
 }
 
 func (s *server) report(r Report) {

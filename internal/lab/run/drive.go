@@ -42,6 +42,7 @@ func (r *run) drive(ctx context.Context) (end history.Time, err error) {
 	})
 	r.traffic = traffic.Start(watching, traffic.Config{Plan: r.plan, Time: r.time, Recorder: r.recorder, Agent: r.fleet.Agent, Fail: r.fail})
 	r.help(func() error { return r.director.Run(watching) })
+	r.helpers.Go(func() { r.labs.beat(watching, r.time) })
 	r.help(func() error { return r.measure(watching) })
 	if r.Watch != nil {
 		r.help(func() error { return r.Watch(watching, r.fleet, sightings) })

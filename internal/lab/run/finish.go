@@ -136,3 +136,11 @@ func (r *run) fetchCopy(ctx context.Context, host int, slot uint64) bool {
 	})
 	return verdict.State == history.Saved
 }
+
+func (r *run) recordLost(where layout) {
+	r.recorder.Update(func(record *history.Record) {
+		for machine, at := range r.labs.lost() {
+			record.Lost = append(record.Lost, history.LostMachine{Machine: machine, Hosts: where.hostsOn(machine), At: r.time.Of(at)})
+		}
+	})
+}

@@ -3,6 +3,7 @@ package run
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net"
 	"slices"
 	"strconv"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/keys"
 	"github.com/quarantine-mesh/qmesh/internal/lab/machines"
+	"github.com/quarantine-mesh/qmesh/internal/lab/timeline"
 	"github.com/quarantine-mesh/qmesh/internal/lab/voting"
 )
 
@@ -52,7 +54,7 @@ const (
 	stages
 )
 
-// note is what one lab tells the others: a sighting, or a stage that it has reached.
+// note is what one lab tells the others: a sighting, a stage that it has reached, or only that it lives.
 type note struct {
 	Machine  int
 	Sighting *voting.Sighting `json:",omitempty"`
@@ -72,11 +74,12 @@ type labs struct {
 	reached [stages]map[int]note
 	changed chan struct{} // closed and replaced at each arrival
 	gone    []bool
+	heardAt map[int]time.Time
 }
 
 // joinLabs starts listening for the other labs. Only those with the same run hash are heard.
 func joinLabs(s Spread, run keys.Hash, heard func(voting.Sighting)) (*labs, error) {
-	l := &labs{self: s.Index, changed: make(chan struct{}), gone: make([]bool, max(1, len(s.Machines)))}
+	l := &labs{self: s.Index, changed: make(chan struct{}), heardAt: map[int]time.Time{}, gone: make([]bool, max(1, len(s.Machines)))}
 	for i := range l.reached {
 		l.reached[i] = map[int]note{}
 	}
@@ -92,6 +95,9 @@ func joinLabs(s Spread, run keys.Hash, heard func(voting.Sighting)) (*labs, erro
 		addresses = append(addresses, net.JoinHostPort(machine, strconv.Itoa(s.FirstPort)))
 	}
 	l.exchange = machines.Join(fmt.Sprintf("%x", run[:16]), s.Index, addresses, listener, func(n note) {
+		l.mu.Lock()
+		l.heardAt[n.Machine] = time.Now()
+		l.mu.Unlock()
 		if n.Sighting != nil {
 			heard(*n.Sighting)
 		} else if n.Stage > 0 && n.Stage < stages {
@@ -105,6 +111,25 @@ func (l *labs) share(n note) {
 	if n.Machine = l.self; l.exchange != nil {
 		l.exchange.Share(n)
 	}
+}
+
+// beatEvery bounds the error in the time of a machine's death.
+const beatEvery = 500 * time.Millisecond
+
+// beat tells the others that this lab lives, until ctx ends. Beats fall just before whole seconds, when rounds open.
+func (l *labs) beat(ctx context.Context, line *timeline.Timeline) {
+	for at := line.Now().Truncate(beatEvery) - sampleLead; l.exchange != nil && line.Reach(ctx, at); at += beatEvery {
+		l.share(note{})
+	}
+}
+
+// lost returns the machines that were given up, and when each was last heard from.
+func (l *labs) lost() map[int]time.Time {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	lost := maps.Clone(l.heardAt)
+	maps.DeleteFunc(lost, func(machine int, _ time.Time) bool { return !l.gone[machine] })
+	return lost
 }
 
 func (l *labs) arrive(n note) {

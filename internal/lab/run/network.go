@@ -21,6 +21,15 @@ type layout struct {
 	ports     []hostproc.Port
 }
 
+func (l layout) hostsOn(machine int) (hosts []int) {
+	for host, on := range l.machineOf {
+		if on == machine {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
+}
+
 // layOutAlone puts every host on a free loopback port.
 func layOutAlone(p *plan.Plan) (layout, error) {
 	l := layout{machineOf: make([]int, len(p.Hosts)), listen: map[int]string{}}

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -105,7 +104,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (err error) {
 		return fmt.Errorf("make the network: %w", err)
 	}
 	r.recorder = history.NewRecorder(r.plan, history.Machine{
-		Index: o.Spread.Index, Count: max(1, len(o.Spread.Machines)), Cores: runtime.NumCPU(), Hosts: slices.Sorted(maps.Keys(where.listen)),
+		Index: o.Spread.Index, Count: max(1, len(o.Spread.Machines)), Cores: runtime.NumCPU(), Hosts: where.hostsOn(o.Spread.Index),
 	})
 	r.fleet, err = fleet.New(fleet.Config{
 		Plan: r.plan, Network: r.network, Time: r.time, Recorder: r.recorder, Listen: where.listen, Consoles: o.Consoles, Work: o.Work,
@@ -131,6 +130,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (err error) {
 	if err != nil {
 		return err
 	}
+	r.recordLost(where)
 	return history.Save(o.Out, s, r.recorder.Finish(end))
 }
 

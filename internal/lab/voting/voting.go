@@ -188,10 +188,11 @@ var states = map[qmeshv1.State]history.State{client.Saved: history.Saved, client
 
 // VerdictOf puts a result in the record's terms. Its State is 0 for a slot that is open, empty or unknown.
 func VerdictOf(p *plan.Plan, result *client.Result) history.Verdict {
-	verdict := history.Verdict{
-		State: states[result.GetState()], Motion: motionOf(p, result.GetMotion()),
-		Winner: result.GetWinner(), Abstained: int(result.GetAbstained()),
+	verdict := history.Verdict{State: states[result.GetState()], Motion: motionOf(p, result.GetMotion())}
+	if verdict.State != history.Saved {
+		return verdict
 	}
+	verdict.Winner, verdict.Abstained = result.GetWinner(), int(result.GetAbstained())
 	for option, votes := range result.GetVotes() {
 		if option < len(verdict.Votes) {
 			verdict.Votes[option] = int(votes)
