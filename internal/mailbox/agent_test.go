@@ -33,6 +33,8 @@ type agent struct {
 	port *mailbox.Port
 	// absent agents do not receive, and stuck ones receive but do not confirm.
 	absent, stuck bool
+	// A stuck agent that dawdles confirms all but the last message.
+	dawdles bool
 
 	sent    [][]*message // by receiver
 	cursor  []mailbox.Position
@@ -117,6 +119,14 @@ func (a *agent) tick() {
 		if a.confirm && !a.stuck {
 			n.Mailbox.Confirm(a.cursor)
 			a.confirm = false
+		}
+		if a.stuck { // It may stop anywhere, also within a run.
+			for _, p := range a.cursor {
+				if p.Sequence > p.LastGap+1 && a.dawdles {
+					p.Sequence--
+					n.Mailbox.Confirm([]mailbox.Position{p})
+				}
+			}
 		}
 		for _, stream := range a.sent {
 			a.offer(stream)

@@ -70,7 +70,7 @@ func (w *world) randomFault(random *rand.Rand, backups []*sim.Disk, harsh bool) 
 		a.absent = true
 		a.reconnect()
 	case 10:
-		a.stuck = true
+		a.stuck, a.dawdles = true, random.IntN(2) == 0
 	case 11:
 		h.Disk.Full = true
 	case 12:
