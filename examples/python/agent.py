@@ -1,0 +1,148 @@
+"""A load-shedding agent that needs only Python's standard library and the JSON API.
+
+It votes to shed while the grid's frequency is low, and opens its breaker only on a tally
+that `qmesh verify` has checked.
+
+    QMESH_CREDENTIAL=... python3 agent.py --socket api.sock --network IDENTITY --feeder 7
+"""
+
+import argparse
+import base64
+import http.client
+import json
+import logging
+import os
+import socket
+import subprocess
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+LOW_HERTZ = 49.2
+Message = dict[str, Any]
+log = logging.getLogger(__name__)
+
+
+class RefusedError(Exception):
+    """The host understood the call and said no."""
+
+
+class UnixConnection(http.client.HTTPConnection):
+    """HTTP over the host's Unix socket."""
+
+    def __init__(self, path: Path) -> None:
+        super().__init__("localhost")
+        self.path = path
+
+    def connect(self) -> None:
+        self.sock = socket.socket(socket.AF_UNIX)
+        self.sock.settimeout(40)
+        self.sock.connect(str(self.path))
+
+
+@dataclass
+class Agent:
+    host: UnixConnection
+    credential: str
+    network: str
+    authority: str
+    feeder: str
+    meter: Path
+    qmesh: str
+    cursor: str = ""
+    last_slot: int = 0
+
+    def call(self, method: str, request: Message) -> Message:
+        headers = {"Content-Type": "application/json", "Authorization": f"Bearer {self.credential}"}
+        self.host.request("POST", f"/qmesh.v1.AgentService/{method}", json.dumps(request), headers)
+        response = self.host.getresponse()
+        answer: Message = json.load(response)
+        if response.status == http.HTTPStatus.SERVICE_UNAVAILABLE:
+            raise ConnectionError(answer["message"])
+        if response.status != http.HTTPStatus.OK:
+            raise RefusedError(answer["message"])
+        return answer
+
+    def run(self) -> None:
+        while True:
+            try:
+                self.poll()
+            except (OSError, http.client.HTTPException) as error:
+                # The cursor stays good while the host restarts, even without its disk.
+                log.info("waiting for the host: %s", error)
+                self.host.close()
+                time.sleep(0.2)
+
+    def poll(self) -> None:
+        interest = {"motions": True, "results": True, "authorities": [self.authority]}
+        wait_ms = 30_000 if self.cursor else 0
+        events = self.call("Poll", interest | {"cursor": self.cursor, "waitMs": wait_ms})
+        for motion in events["motions"]:
+            self.vote(motion)
+        for result in events["results"]:
+            if self.is_new_order(result):
+                log.info("OPENING the breaker of feeder %s", self.feeder)
+        if not self.cursor:
+            log.info("ready")
+        self.cursor = events["cursor"]
+
+    def vote(self, motion: Message) -> None:
+        vote: Message = {"authority": motion["authority"], "slot": motion["slot"]}
+        try:
+            vote["option"] = "shed" if float(self.meter.read_text()) < LOW_HERTZ else "hold"
+        except (OSError, ValueError):
+            vote["abstain"] = True
+        reply = self.call("Vote", vote)
+        log.info("vote on %r: %s %s", motion["id"], reply["status"], reply["reason"])
+
+    def is_new_order(self, result: Message) -> bool:
+        """The host could be compromised, so only checked evidence can open the breaker."""
+        if result["state"] != "STATE_SAVED":
+            log.info("the breaker stays as it is: %s: %r", result["state"], result["reason"])
+            return False
+        where = {"authority": result["authority"], "slot": result["slot"]}
+        demands = ["--network", self.network, "--authority", self.authority, "--allows", "shed"]
+        checked = subprocess.run(
+            [self.qmesh, "verify", "-", "--json", *demands],
+            input=json.dumps(self.call("Export", {"round": where})),
+            stdout=subprocess.PIPE,
+            text=True,
+            check=False,
+        )
+        report = json.loads(checked.stdout or "{}")
+        if checked.returncode != 0:
+            log.info("the breaker stays as it is: %s", report.get("problem", "no verdict"))
+            return False
+        outcome = report["outcomes"][0]
+        body = base64.b64decode(outcome["body"] or "")
+        if body != f"feeder {self.feeder}".encode() or outcome["slot"] <= self.last_slot:
+            log.info("the breaker stays as it is: the order for %r is not ours, or not new", body)
+            return False
+        self.last_slot = outcome["slot"]
+        return True
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--socket", type=Path, default=Path("api.sock"))
+    parser.add_argument("--network", required=True, help="the network's identity")
+    parser.add_argument("--authority", default="main")
+    parser.add_argument("--feeder", required=True)
+    parser.add_argument("--meter", type=Path, default=Path("hertz.txt"))
+    parser.add_argument("--qmesh", default="qmesh", help="the command that verifies")
+    args = parser.parse_args()
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+    Agent(
+        host=UnixConnection(args.socket),
+        credential=os.environ["QMESH_CREDENTIAL"],
+        network=args.network,
+        authority=args.authority,
+        feeder=args.feeder,
+        meter=args.meter,
+        qmesh=args.qmesh,
+    ).run()
+
+
+if __name__ == "__main__":
+    main()

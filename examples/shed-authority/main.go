@@ -1,0 +1,72 @@
+// Command shed-authority asks the electorate whether to shed a feeder, and reports the checked answer.
+//
+//	QMESH_CREDENTIAL=... shed-authority -api unix:api.sock -network IDENTITY -feeder 7 -event storm-41
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/verify"
+)
+
+var (
+	api       = flag.String("api", "unix:api.sock", "the host's API")
+	identity  = flag.String("network", "", "the network's identity")
+	authority = flag.String("authority", "main", "the authority to propose to")
+	feeder    = flag.String("feeder", "", "the feeder to shed")
+	event     = flag.String("event", "", "a name for this occasion")
+)
+
+func main() {
+	flag.Parse()
+	if err := run(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run() error {
+	conn, err := client.Dial(*api)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	agent := conn.Agent(os.Getenv("QMESH_CREDENTIAL"))
+	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
+	defer cancel()
+
+	// Decide opens the round again if it fails, and waits while it is overdue.
+	result, err := agent.Decide(ctx, &client.Proposal{
+		Authority:  *authority,
+		Id:         *event + "/" + *feeder,
+		Body:       []byte("feeder " + *feeder),
+		Options:    []string{"shed", "hold"},
+		ValidForMs: 10_000,
+	})
+	if err != nil {
+		return err
+	}
+	bundle, err := agent.Manifests(ctx)
+	if err != nil {
+		return err
+	}
+	network, err := verify.Open(*identity, bundle.GetManifests()...)
+	if err != nil {
+		return err
+	}
+	outcome, err := network.Outcome(result.GetEvidence())
+	if err != nil {
+		return err
+	}
+	fmt.Print(outcome.Explain(time.Now()))
+	if err := outcome.Allows(*authority, "shed", time.Now()); err != nil {
+		return err
+	}
+	fmt.Printf("%s is to be shed\n", outcome.Body)
+	return nil
+}
