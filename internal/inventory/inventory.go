@@ -56,10 +56,11 @@ func Read(path string) (*Inventory, error) {
 
 type reader struct {
 	Inventory
-	table       sheet.Table
-	hostOf      map[string]string
-	authorities map[string]*Authority
-	seen        map[[3]string]bool // Authority, agent and role.
+	table                      sheet.Table
+	agentNames, authorityNames sheet.Spellings
+	hostOf                     map[string]string
+	authorities                map[string]*Authority
+	seen                       map[[3]string]bool // Authority, agent and role.
 }
 
 var (
@@ -75,7 +76,10 @@ func parse(text string) (*Inventory, error) {
 	if !ok {
 		return nil, errors.New(`no header with the columns "agent" and "host"`)
 	}
-	r := reader{table: table, hostOf: map[string]string{}, authorities: map[string]*Authority{}, seen: map[[3]string]bool{}}
+	r := reader{
+		table: table, agentNames: sheet.Spellings{}, authorityNames: sheet.Spellings{},
+		hostOf: map[string]string{}, authorities: map[string]*Authority{}, seen: map[[3]string]bool{},
+	}
 	if err := table.Each(r.addRow); err != nil {
 		return nil, err
 	}
@@ -104,6 +108,9 @@ func (r *reader) addRow(row sheet.Row) error {
 		return fmt.Errorf("agent %q is on host %q here, and on %q above", agent.Name, agent.Host, host)
 	}
 	name, role := cell("authority", "authorityname"), strings.ToLower(cell("role"))
+	if err := cmp.Or(r.agentNames.Add(agent.Name), r.authorityNames.Add(name)); err != nil {
+		return err
+	}
 	if name == "" {
 		if role != "" {
 			return fmt.Errorf("agent %q has the role %q but no authority", agent.Name, role)

@@ -10,7 +10,7 @@ import (
 // A topology has no distances, so hops stand for the cost of laying a link.
 const (
 	cutsTried    = 8
-	endsTried    = 48
+	endsTried    = 8
 	mostHopsAway = 6
 )
 

@@ -83,15 +83,22 @@ func New(body *manifest.Body, stopped []int, newLinks int) Report {
 		a := body.Authorities[id]
 		report.Authorities = append(report.Authorities, Authority{a.Name, len(a.Voters), len(n.seats[id]), outlook.Spare, len(a.Openers) - 1, []string{}})
 	}
+	splits := map[int]bool{}
+	for _, cut := range n.graph.CutVertices() {
+		splits[cut.Node] = true
+		report.CutVertices = append(report.CutVertices, CutVertex{body.Hosts[cut.Node].Name, cut.Size})
+	}
+	// Losing a host that splits nothing costs one vote and one opener at most.
+	fragile := slices.ContainsFunc(report.Authorities, func(a Authority) bool { return a.Tolerates == 0 || a.Standbys == 0 })
 	for host := range body.Hosts {
+		if len(body.Authorities) == 0 || (!splits[host] && !fragile) {
+			continue
+		}
 		for id, outlook := range n.outlooks(host) {
 			if a := &report.Authorities[id]; outlook.Opener == "" {
 				a.SinglePoints = append(a.SinglePoints, body.Hosts[host].Name)
 			}
 		}
-	}
-	for _, cut := range n.graph.CutVertices() {
-		report.CutVertices = append(report.CutVertices, CutVertex{body.Hosts[cut.Node].Name, cut.Size})
 	}
 	report.NewLinks = n.bestLinks(newLinks)
 	if len(stopped) > 0 {

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -45,7 +46,10 @@ func readCSV(text string, d *draft) error {
 		}
 	}
 	c.delay, c.rate = table.Column("delay"), table.Column("rate")
-	return table.Each(func(row sheet.Row) error { return c.addRow(row, d) })
+	names := sheet.Spellings{}
+	return table.Each(func(row sheet.Row) error {
+		return cmp.Or(c.addRow(row, d), names.Add(row.Cell(c.a)), names.Add(row.Cell(c.b)))
+	})
 }
 
 func (c columns) addRow(row sheet.Row, d *draft) error {

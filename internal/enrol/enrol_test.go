@@ -1,0 +1,91 @@
+package enrol
+
+import (
+	"bytes"
+	"encoding/pem"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/inventory"
+	"github.com/quarantine-mesh/qmesh/internal/keys"
+	"github.com/quarantine-mesh/qmesh/internal/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/setup"
+	"github.com/quarantine-mesh/qmesh/internal/topology"
+)
+
+var operator = keys.Standard.NewSigner(keys.Seed{99})
+
+func entry(name string, seed byte) manifest.Host {
+	return setup.Enrol(name, name+":7400", keys.Standard.NewSigner(keys.Seed{seed}), 2)
+}
+
+func triangle(t *testing.T) Wanted {
+	mesh, err := topology.Parse("mesh.csv", strings.NewReader("a,b\nx,y\ny,z\nz,x\n"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	agents := []inventory.Agent{{Name: "ax", Host: "x"}, {Name: "ay", Host: "y"}, {Name: "az", Host: "z"}}
+	return Wanted{
+		Mesh: mesh, Operators: []keys.Public{operator.Public()},
+		Inventory:  &inventory.Inventory{Agents: agents, Authorities: []*inventory.Authority{{Name: "main", Voters: agents, Proposers: agents}}},
+		Enrolments: map[string]manifest.Host{"x": entry("x", 1), "y": entry("y", 2), "z": entry("z", 3)},
+	}
+}
+
+func extend(t *testing.T, chain *manifest.Chain, wanted Wanted) *manifest.Chain {
+	t.Helper()
+	draft, err := Draft(chain, wanted, time.Now())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if complete, err := Approve(chain, draft, operator); err != nil || !complete {
+		t.Fatalf("complete %v: %v", complete, err)
+	}
+	if chain, err = Adopt(chain, draft.Encode()); err != nil {
+		t.Fatal(err)
+	}
+	return chain
+}
+
+func TestARevokedHostStaysOutUntilItEnrolsANewKey(t *testing.T) {
+	wanted := triangle(t)
+	chain := extend(t, nil, wanted)
+	revoking := wanted
+	revoking.Revoke = []string{"z"}
+	chain = extend(t, extend(t, chain, revoking), wanted) // The second draft still finds z in every file.
+	if m := chain.Latest(); m.Active(2) || len(m.Links) != 1 || len(m.Authorities[0].Voters) != 2 || m.Authorities[0].Term != 2 {
+		t.Fatalf("after the revocation: %s", strings.Join(m.Facts(), "\n"))
+	}
+
+	draft := chain.Latest().Next(time.Now(), "")
+	draft.Hosts[2].Retired = false
+	if _, err := Approve(chain, draft, operator); err == nil || !strings.Contains(err.Error(), "revoked") {
+		t.Fatalf("a draft that brings the old key back: %v", err)
+	}
+
+	wanted.Enrolments["z"] = entry("z", 4)
+	if m := extend(t, chain, wanted).Latest(); !m.Active(2) || m.Hosts[2].Key != wanted.Enrolments["z"].Key || len(m.Authorities[0].Voters) != 3 {
+		t.Fatalf("after the readmission: %s", strings.Join(m.Facts(), "\n"))
+	}
+}
+
+func TestASeatKeyThatItsHostDoesNotHoldIsRefused(t *testing.T) {
+	wanted := triangle(t)
+	wanted.Enrolments["z"].Seats[0].Key = wanted.Enrolments["y"].Seats[1].Key
+	if _, err := Draft(nil, wanted, time.Now()); err == nil || !strings.Contains(err.Error(), `host "z", seat 0`) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestAnEnrolmentChangedOnItsWayIsRefused(t *testing.T) {
+	host, file, err := Request("x", "x:7400", operator, 1)
+	if got, errParse := parse(file); err != nil || errParse != nil || got.Fingerprint() != host.Fingerprint() {
+		t.Fatal(err, errParse)
+	}
+	block, _ := pem.Decode(file)
+	block.Bytes = bytes.Replace(block.Bytes, []byte("x:7400"), []byte("y:7400"), 1)
+	if _, err := parse(pem.EncodeToMemory(block)); err == nil {
+		t.Fatal("accepted")
+	}
+}

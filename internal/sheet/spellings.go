@@ -1,0 +1,26 @@
+package sheet
+
+import (
+	"fmt"
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
+)
+
+// Spellings notices one name written in two ways, which would silently make two things of one.
+type Spellings map[string]string
+
+// Add refuses a name with control characters, or that differs from an earlier one
+// only by letter case, Unicode form, or the "." or ".0" that a spreadsheet appends.
+func (s Spellings) Add(name string) error {
+	if strings.ContainsFunc(name, unicode.IsControl) {
+		return fmt.Errorf("the name %q has a control character", name)
+	}
+	plain := strings.TrimSuffix(strings.TrimSuffix(strings.ToLower(norm.NFKC.String(name)), ".0"), ".")
+	if earlier, ok := s[plain]; ok && earlier != name {
+		return fmt.Errorf("%+q looks like another spelling of %+q: make them the same, or clearly different", name, earlier)
+	}
+	s[plain] = name
+	return nil
+}
