@@ -35,7 +35,7 @@ func newDemoCommand(status *int) *cobra.Command {
 				return err
 			}
 			defer func() { err = errors.Join(err, console.Close()) }()
-			cmd.Printf("Starting %d hosts, each a process with its own keys and disk.\nLive console: http://%s/\n", len(s.Mesh.Topology.Names), console.Address)
+			cmd.Printf("Starting %d hosts, each a process with its own keys and disk.\n", len(s.Mesh.Topology.Names))
 			*status, err = runAndJudge(cmd, s, run.Options{
 				Out: out, Progress: cmd.OutOrStdout(), Consoles: map[int]string{0: console.Address},
 				Watch: func(ctx context.Context, f *fleet.Fleet, sightings <-chan voting.Sighting) error {

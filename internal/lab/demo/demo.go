@@ -15,6 +15,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/api"
+	"github.com/quarantine-mesh/qmesh/internal/console"
 	"github.com/quarantine-mesh/qmesh/internal/lab/fleet"
 	"github.com/quarantine-mesh/qmesh/internal/lab/plan"
 	"github.com/quarantine-mesh/qmesh/internal/lab/scenario"
@@ -50,6 +52,10 @@ func Narrate(ctx context.Context, f *fleet.Fleet, sightings <-chan voting.Sighti
 		return err
 	}
 	n := narrator{Fleet: f, network: network, out: out, agent: f.Agent(f.Plan.Authorities[0].Proposers[0])}
+	for host, address := range f.Consoles {
+		viewer := api.ViewerCredential(f.Network.Secrets[host].OperatorCredential())
+		_, err = fmt.Fprintln(out, "Live console:", console.Address(address, viewer))
+	}
 	for err == nil {
 		select {
 		case s := <-sightings:

@@ -16,12 +16,14 @@ func (d *Director) condition(m *fleet.Member) fleet.Condition {
 	c := fleet.Condition{Down: slices.Contains(d.lastKill, m.Host)}
 	for i := range d.effects {
 		e := &d.effects[i]
-		if e.phase != inForce || !slices.Contains(e.targets.Hosts, m.Host) {
+		if e.phase != inForce || !slices.Contains(e.hosts, m.Host) {
 			continue
 		}
 		switch e.Do {
 		case scenario.Kill:
 			c.Down = true
+		case scenario.Revoke:
+			c.Revoked = true
 		case scenario.Pause:
 			c.Paused = true
 		case scenario.Clone, scenario.TwoFaced:
@@ -95,7 +97,7 @@ func (d *Director) colluders() []int {
 func (d *Director) hostsUnder(matches func(*effect) bool) (hosts []int) {
 	for i := range d.effects {
 		if matches(&d.effects[i]) {
-			hosts = append(hosts, d.effects[i].targets.Hosts...)
+			hosts = append(hosts, d.effects[i].hosts...)
 		}
 	}
 	slices.Sort(hosts)

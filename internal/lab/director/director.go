@@ -16,12 +16,13 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/lab/plan"
 	"github.com/quarantine-mesh/qmesh/internal/lab/scenario"
 	"github.com/quarantine-mesh/qmesh/internal/lab/voting"
+	"github.com/quarantine-mesh/qmesh/internal/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/witness"
 )
 
 // Config is what a director needs.
 type Config struct {
-	Fleet     *fleet.Fleet
-	Witnesses func(host int) []int
+	Fleet *fleet.Fleet
 	// Share tells the other machines of a sighting that sets off an event or shows a new acting host.
 	Share func(voting.Sighting)
 	// Announce is told, in words, of each event's start and end.
@@ -50,6 +51,9 @@ type Director struct {
 	effects   []effect // one for each event
 	profiling bool
 	lastKill  []int
+	chain     *manifest.Chain
+	// uninstalled says that no host here has been given the newest manifest.
+	uninstalled bool
 }
 
 type phase int
@@ -64,6 +68,7 @@ const (
 type effect struct {
 	scenario.Event
 	targets plan.Targets
+	hosts   []int // its targets, less those that have been readmitted since
 	phase   phase
 	// start is when it was due to begin. Its end and its flaps count from there, so that machines agree on them.
 	start   history.Time
@@ -75,7 +80,13 @@ type effect struct {
 // New returns a director that has started nothing.
 func New(c Config) *Director {
 	p := c.Fleet.Plan
-	d := &Director{Config: c, plan: p, picker: p.NewPicker(c.Witnesses), wake: make(chan struct{}, 1)}
+	d := &Director{Config: c, plan: p, chain: c.Fleet.Network.Chain, wake: make(chan struct{}, 1)}
+	d.picker = p.NewPicker(func(host int) (witnesses []int) {
+		for _, id := range witness.Draw(d.chain.Latest(), manifest.HostID(host)) {
+			witnesses = append(witnesses, int(id))
+		}
+		return witnesses
+	})
 	for _, authority := range p.Authorities {
 		d.seen.acting = append(d.seen.acting, authority.Hosts[0])
 	}
@@ -126,6 +137,9 @@ func (d *Director) Run(ctx context.Context) error {
 		wait, err := d.step()
 		if err != nil {
 			return err
+		}
+		if d.install(ctx) {
+			wait = min(wait, installEvery)
 		}
 		select {
 		case <-time.After(wait):
@@ -202,7 +216,7 @@ func (e *effect) flapStep() time.Duration {
 func (d *Director) begin(i int, due history.Time) error {
 	e := &d.effects[i]
 	e.phase, e.start, e.targets = inForce, due, d.picker.Pick(i, d.acting())
-	e.touched = slices.Clone(e.targets.Hosts)
+	e.hosts, e.touched = slices.Clone(e.targets.Hosts), slices.Clone(e.targets.Hosts)
 	for _, link := range e.targets.Links {
 		e.touched = append(e.touched, d.plan.Links[link].A, d.plan.Links[link].B)
 	}
@@ -213,7 +227,14 @@ func (d *Director) begin(i int, due history.Time) error {
 		e.entry = len(r.Effects)
 		r.Effects = append(r.Effects, history.Effect{Event: i, Targets: e.targets, From: d.Fleet.Time.Now(), Until: history.Never})
 	})
-	err := d.apply(e)
+	var err error
+	switch e.Do {
+	case scenario.Revoke:
+		err = d.signManifest(nil)
+	case scenario.Readmit:
+		err = d.readmit(e.hosts)
+	}
+	err = errors.Join(err, d.apply(e))
 	d.Announce(fmt.Sprintf("%s: %s", e.Do, d.describe(e.targets)))
 	return err
 }
@@ -222,7 +243,11 @@ func (d *Director) end(i int) error {
 	e := &d.effects[i]
 	e.phase = over
 	d.picker.Undone(i)
-	err := d.apply(e)
+	var err error
+	if e.Do == scenario.Revoke {
+		err = d.readmit(e.hosts)
+	}
+	err = errors.Join(err, d.apply(e))
 	d.Fleet.Recorder.Update(func(r *history.Record) { r.Effects[e.entry].Until = d.Fleet.Time.Now() })
 	d.Announce(fmt.Sprintf("%s ends: %s", e.Do, d.describe(e.targets)))
 	return err

@@ -117,6 +117,17 @@ func (m *Member) Operator() qmeshv1connect.OperatorServiceClient {
 	return client.Service(m.Conn, m.fleet.Network.Secrets[m.Host].OperatorCredential(), qmeshv1connect.NewOperatorServiceClient)
 }
 
+// Install gives the host a chain's later manifests, as its operator would.
+func (m *Member) Install(ctx context.Context, chain *manifest.Chain) error {
+	admin := client.Service(m.Conn, m.fleet.Network.Secrets[m.Host].OperatorCredential(), qmeshv1connect.NewAdminServiceClient)
+	for _, file := range chain.Files()[1:] {
+		if _, err := admin.InstallManifest(ctx, connect.NewRequest(&qmeshv1.InstallManifestRequest{File: file})); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // WaitReady returns once every host says that it is able to vote.
 func (f *Fleet) WaitReady(ctx context.Context) error {
 	return f.Each(func(m *Member) error {

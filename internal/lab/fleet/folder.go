@@ -9,7 +9,9 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/quarantine-mesh/qmesh/internal/keys"
 	"github.com/quarantine-mesh/qmesh/internal/lab/scenario"
+	"github.com/quarantine-mesh/qmesh/internal/manifest"
 )
 
 // A torn file loses up to tornBytes of its end, and as many before that are garbled.
@@ -111,3 +113,14 @@ func (m *Member) keepLog(logs string) error {
 
 // FileName is the host's name, made safe for use in a file's.
 func (m *Member) FileName() string { return url.PathEscape(m.fleet.Plan.Hosts[m.Host]) }
+
+// Clean ends the host's processes, and leaves its folder with a new key, the given manifests and nothing else.
+// The next Become starts it.
+func (m *Member) Clean(secret keys.Secret, chain *manifest.Chain) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.kill(&m.main)
+	m.kill(&m.twin)
+	m.crashed = false
+	return errors.Join(os.RemoveAll(m.folder.Data()), os.Remove(m.folder.KeyFile()), secret.Save(m.folder.KeyFile()), m.folder.SaveChain(chain))
+}

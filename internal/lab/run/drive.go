@@ -59,7 +59,8 @@ func (r *run) drive(ctx context.Context) (end history.Time, err error) {
 	r.fleet.Stop()
 	r.voting.Wait()
 	r.traffic.Wait()
-	r.recorder.Update(func(record *history.Record) { record.Manifests = r.network.Chain.Files() })
+	manifests := r.director.Manifests()
+	r.recorder.Update(func(record *history.Record) { record.Manifests = manifests })
 	return end, errors.Join(err, context.Cause(ctx))
 }
 

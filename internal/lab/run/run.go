@@ -154,10 +154,9 @@ func (r *run) layOut() (layout, keys.Seed, error) {
 
 func (r *run) directorConfig() director.Config {
 	c := director.Config{
-		Fleet:     r.fleet,
-		Witnesses: r.plan.Graph.Neighbours,
-		Share:     func(s voting.Sighting) { r.labs.share(note{Sighting: &s}) },
-		Announce:  func(what string) { r.say("%6.1f s  %s", r.time.Now().Seconds(), what) },
+		Fleet:    r.fleet,
+		Share:    func(s voting.Sighting) { r.labs.share(note{Sighting: &s}) },
+		Announce: func(what string) { r.say("%6.1f s  %s", r.time.Now().Seconds(), what) },
 	}
 	if r.Profile {
 		c.Profiles = filepath.Join(r.Out, ProfilesFolder)
