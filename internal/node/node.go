@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/presence"
 	"github.com/quarantine-mesh/qmesh/internal/quarantine"
 	"github.com/quarantine-mesh/qmesh/internal/relay"
+	"github.com/quarantine-mesh/qmesh/internal/round"
 	"github.com/quarantine-mesh/qmesh/internal/route"
 	"github.com/quarantine-mesh/qmesh/internal/witness"
 )
@@ -21,6 +22,7 @@ type Node struct {
 	Quarantine *quarantine.Keeper
 	Routes     *route.Router
 	Gather     *gather.Gatherer
+	Rounds     *round.Service
 	Mailbox    *mailbox.Mailbox
 	Witness    *witness.Witness
 }
@@ -34,6 +36,7 @@ func New(env *core.Env) *Node {
 	n.Quarantine = quarantine.New(env)
 	n.Routes = route.New(env)
 	n.Gather = gather.New(env)
+	n.Rounds = round.New(env, n.Gather)
 	n.Mailbox = mailbox.New(env)
 	n.Witness = witness.New(env, n.Relay)
 	return n

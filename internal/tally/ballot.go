@@ -106,7 +106,7 @@ func (b *Ballot) Put(w *wire.Writer) { b.Statement.Put(w) }
 // ReadBallot reads what Put wrote.
 func ReadBallot(r *wire.Reader) *Ballot {
 	b := &Ballot{}
-	b.Statement = readBody(r, PurposeBallot, func(r *wire.Reader) {
+	b.Statement = ReadBody(r, PurposeBallot, func(r *wire.Reader) {
 		b.Slot = ReadSlot(r)
 		r.Fill(b.Motion[:])
 		b.FirstSeat, b.Sums = r.Below(manifest.MaxElectorate), readSums(r, manifest.MaxSeats)

@@ -12,7 +12,8 @@ const maxView = 1<<31 - 1
 // maxRanks bounds the pairings that one census costs.
 const maxRanks = 32
 
-func readView(r *wire.Reader) uint64 { return uint64(r.Below(maxView)) }
+// ReadView reads the number of a view, or a rank.
+func ReadView(r *wire.Reader) uint64 { return uint64(r.Below(maxView)) }
 
 // Census shows that a quorum has entered a view, and the rank of the lock that each of them holds.
 type Census struct {
@@ -50,9 +51,9 @@ func (c *Census) Put(w *wire.Writer) {
 
 // ReadCensus reads what Put wrote.
 func ReadCensus(r *wire.Reader) *Census {
-	c := &Census{View: readView(r)}
+	c := &Census{View: ReadView(r)}
 	r.Fill(c.Asked[:])
-	c.Groups = wire.List(r, maxRanks, func(r *wire.Reader) Group { return Group{readView(r), ReadCertificate(r)} })
+	c.Groups = wire.List(r, maxRanks, func(r *wire.Reader) Group { return Group{ReadView(r), ReadCertificate(r)} })
 	for i, g := range c.Groups {
 		if g.Rank > c.View || (i > 0 && g.Rank <= c.Groups[i-1].Rank) {
 			r.Fail("rank %d is out of order, or not from before view %d", g.Rank, c.View)

@@ -37,7 +37,7 @@ func (s *Assent) Put(w *wire.Writer) { s.Statement.Put(w) }
 // ReadAssent reads what Put wrote.
 func ReadAssent(r *wire.Reader) *Assent {
 	s := &Assent{}
-	s.Statement = readBody(r, PurposeAssent, func(r *wire.Reader) {
+	s.Statement = ReadBody(r, PurposeAssent, func(r *wire.Reader) {
 		s.Slot = ReadSlot(r)
 		r.Fill(s.Digest[:])
 		r.Fill(s.Share[:])

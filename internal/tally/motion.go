@@ -12,14 +12,17 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/wire"
 )
 
-// Limits of a motion. They let a whole record of the largest electorate travel in one packet.
+// Limits of a motion. They let a whole record travel in one packet.
 const (
 	MinOptions, MaxOptions = 2, 16
 	MaxOptionName          = 64
 	MaxMotionID            = 128
-	MaxPayload             = 16 << 10
+	MaxPayload             = 8 << 10
 	MaxValidity            = 366 * 24 * time.Hour
 )
+
+// maxPayloadAndSums bounds the parts of a record that can be large. It binds only in electorates of about a thousand agents and more.
+const maxPayloadAndSums = 10 << 10
 
 // Question is what a proposer asks.
 type Question struct {
@@ -52,6 +55,15 @@ func (q *Question) Validate() error {
 		}
 	}
 	return nil
+}
+
+// Fits is Validate, and also checks that the largest tally of the question would fit in a packet.
+func (q *Question) Fits(authority *manifest.Authority) error {
+	room := maxPayloadAndSums - (len(q.Options)+1)*(len(authority.Voters)/8+len(keys.Share{})+4)
+	if err := q.Validate(); err != nil || len(q.Payload) <= room {
+		return err
+	}
+	return invalid("with %d options and %d voters a motion's payload is at most %d bytes, not %d", len(q.Options), len(authority.Voters), room, len(q.Payload))
 }
 
 // Motion opens a round. Its statement holds only the payload's hash, which keeps proofs small.
@@ -96,7 +108,7 @@ func (m *Motion) Put(w *wire.Writer) {
 func ReadMotion(r *wire.Reader) *Motion {
 	m := &Motion{}
 	var payload keys.Hash
-	m.Statement = readBody(r, PurposeMotion, func(r *wire.Reader) {
+	m.Statement = ReadBody(r, PurposeMotion, func(r *wire.Reader) {
 		m.Slot, m.ID = ReadSlot(r), r.Text(MaxMotionID)
 		m.Options = wire.List(r, MaxOptions, func(r *wire.Reader) string { return r.Text(MaxOptionName) })
 		r.Fill(payload[:])
@@ -130,7 +142,7 @@ func (m *Motion) Verify(chain *manifest.Chain) error {
 	if err != nil {
 		return err
 	}
-	if err := m.Validate(); err != nil {
+	if err := m.Fits(a.Authority); err != nil {
 		return err
 	}
 	switch {

@@ -82,7 +82,7 @@ func (l *Lock) Put(w *wire.Writer) {
 
 // ReadLock reads what Put wrote.
 func ReadLock(r *wire.Reader) *Lock {
-	l := &Lock{Value: *ReadValue(r), View: readView(r), Endorsed: ReadCertificate(r)}
+	l := &Lock{Value: *ReadValue(r), View: ReadView(r), Endorsed: ReadCertificate(r)}
 	if l.View == 0 && !l.Saved() {
 		r.Fail("only closers certify a failure")
 	}

@@ -125,8 +125,8 @@ func identify(s *core.Statement) keys.Hash {
 // SameSigner reports whether two statements name one incarnation of one host.
 func SameSigner(a, b *core.Statement) bool { return a.Host == b.Host && a.Incarnation == b.Incarnation }
 
-// readBody reads a statement, and its body with read. Errors go to r.
-func readBody(r *wire.Reader, purpose keys.Purpose, read func(*wire.Reader)) core.Statement {
+// ReadBody reads a statement, and its body with read. Errors go to r.
+func ReadBody(r *wire.Reader, purpose keys.Purpose, read func(*wire.Reader)) core.Statement {
 	s := core.ReadStatement(r, purpose)
 	if r.Err() == nil {
 		body := wire.NewReader(s.Body)

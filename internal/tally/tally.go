@@ -53,7 +53,7 @@ func (t *Tally) Put(w *wire.Writer) {
 func ReadTally(r *wire.Reader) *Tally {
 	t := &Tally{}
 	var hash keys.Hash
-	t.Statement = readBody(r, PurposeTally, func(r *wire.Reader) {
+	t.Statement = ReadBody(r, PurposeTally, func(r *wire.Reader) {
 		t.Slot = ReadSlot(r)
 		r.Fill(t.Motion[:])
 		r.Fill(hash[:])

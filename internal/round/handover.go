@@ -1,0 +1,201 @@
+package round
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/core"
+	"github.com/quarantine-mesh/qmesh/internal/tally"
+	"github.com/quarantine-mesh/qmesh/internal/wire"
+)
+
+// terms is what a host knows of where each of an authority's terms begins. Several
+// handovers may name one term. All are true, and the lowest is kept.
+type terms struct {
+	first     uint64
+	handovers map[uint64]*tally.Handover // By the term that they begin.
+	starts    map[uint64]uint64
+	// stops holds the slot at which this host stopped in a term, and signed the last slot that it signed in.
+	stops  map[uint64]uint64
+	signed uint64
+	// atStart is the newest term when this host had caught up, or 0 before that.
+	atStart uint64
+
+	driver   core.Timer
+	stopping *assents
+	failures int
+	// nextCheck limits how often false handovers can make this host do a pairing.
+	nextCheck time.Duration
+}
+
+func (a *authority) loadTerms() {
+	t := &a.terms
+	t.first = tally.NextTerm(a.env.Chain, a.id, 0)
+	t.handovers, t.starts, t.stops = map[uint64]*tally.Handover{}, map[uint64]uint64{}, map[uint64]uint64{}
+	a.scan(handoverTable, a.id, 0, func(term uint64, value []byte) bool {
+		if h, err := tally.Decode(value, tally.ReadHandover); err == nil {
+			t.handovers[term], t.starts[term] = h, h.Slot.Number
+		}
+		return true
+	})
+	a.scan(stopTable, a.id, 0, func(term uint64, value []byte) bool {
+		t.stops[term] = wire.NewReader(value).Uint()
+		return true
+	})
+	t.signed = a.lastUsed(a.id, knowsNothing)
+	a.applyOverrides()
+}
+
+// applyOverrides begins the terms that the operator forced.
+func (a *authority) applyOverrides() {
+	for term := a.terms.first; term != 0; term = tally.NextTerm(a.env.Chain, a.id, term) {
+		m, _ := a.env.Chain.At(term)
+		if from := m.Authorities[a.id].ForcedFrom; from != 0 {
+			a.beginTerm(term, from)
+		}
+	}
+}
+
+// termAt returns the newest term that is known to have begun by a slot.
+func (a *authority) termAt(number uint64) uint64 {
+	newest := a.terms.first
+	for term, start := range a.terms.starts {
+		if start <= number {
+			newest = max(newest, term)
+		}
+	}
+	return newest
+}
+
+func (a *authority) signedIn(slot tally.Slot) { a.terms.signed = max(a.terms.signed, slot.Number) }
+
+// stoppedAt reports whether this host has promised to sign nothing in a slot. One that
+// started after the term was replaced may have forgotten such a promise, so it waits to see the handover.
+func (a *authority) stoppedAt(slot tally.Slot) bool {
+	if stop, ok := a.terms.stops[slot.Term]; ok && stop <= slot.Number {
+		return true
+	}
+	return slot.Term < a.terms.atStart && a.termAt(knowsNothing) <= slot.Term
+}
+
+// takeHandover keeps a handover that is news. It returns false if that is false, or could not be checked.
+// The check runs on the loop, which is bearable once a term, so that the call that carried it keeps its place.
+func (a *authority) takeHandover(h *tally.Handover) bool {
+	if h == nil {
+		return true
+	}
+	if start, ok := a.terms.starts[h.Successor]; ok && start <= h.Slot.Number {
+		return true
+	}
+	if h.Slot.Authority != a.id || a.env.Now() < a.terms.nextCheck {
+		return false
+	}
+	if h.Verify(a.env.Chain) != nil {
+		a.terms.nextCheck = a.env.Now() + 50*time.Millisecond
+		return false
+	}
+	a.terms.handovers[h.Successor] = h
+	a.env.Disk.Put(handoverTable, numberKey(a.id, h.Successor), tally.Encode(h))
+	a.beginTerm(h.Successor, h.Slot.Number)
+	a.drive(0)
+	return true
+}
+
+// beginTerm moves the slots from start on to a new term, which will close them.
+func (a *authority) beginTerm(term, start uint64) {
+	if known, ok := a.terms.starts[term]; ok && known <= start {
+		return
+	}
+	a.terms.starts[term] = start
+	for _, sl := range a.live() {
+		if agreement, err := a.agreement(sl.Slot.Number); err == nil && agreement.Slot.Term > sl.Slot.Term {
+			if sl.opening != nil {
+				sl.leave()
+			}
+			// The slot stays on this host's books, so it is not marked as dropped.
+			sl.release()
+			a.newSlot(agreement, *sl.under(agreement.Slot), false)
+		}
+	}
+}
+
+func (a *authority) caughtUp() {
+	a.terms.atStart = a.spec().Term
+	a.drive(0)
+}
+
+func (a *authority) termsChanged() {
+	a.applyOverrides()
+	a.terms.failures = 0
+	a.drive(0)
+	if e := a.env.Manifest().Electorate(a.id); !e.Retired {
+		a.env.Work(core.Background, func() {
+			e.Seats.Warm()
+			e.Hosts.Warm()
+		}, func() {})
+	}
+}
+
+// drive has the new term's openers ask the old electorate to stop, the first of them at once.
+func (a *authority) drive(after time.Duration) {
+	t := &a.terms
+	if t.stopping.stop(); t.driver != nil {
+		t.driver.Stop()
+	}
+	term, place := a.termAt(knowsNothing), slices.Index(a.spec().Openers, a.env.Self)
+	successor := tally.NextTerm(a.env.Chain, a.id, term)
+	old, err := tally.Of(a.env.Chain, tally.Slot{Authority: a.id, Term: term})
+	if successor == 0 || place < 0 || err != nil || !a.env.CatchUp.Complete() {
+		return
+	}
+	t.driver = a.env.After(after+time.Duration(place)*pace(old)/4, func() {
+		// The margin lets the stop be certified before its slot begins, so that no slot is lost.
+		old.Slot.Number = max(old.SlotAt(a.env.Wall().Add(pace(old)/4))+1, t.starts[term])
+		call := a.address(&Call{Kind: CallStop, Slot: old.Slot})
+		calls := a.newCaller(old, pace(old)/2)
+		t.stopping = calls.certify(call, old.StopDigest(successor), func(int, *Report) {}, func(stopped tally.Certificate) {
+			h := &tally.Handover{Slot: old.Slot, Successor: successor, Stopped: stopped}
+			calls.announce(&Call{Kind: CallHandover, Slot: old.Slot, Handover: h})
+			a.terms.nextCheck = 0
+			a.takeHandover(h)
+		})
+		t.driver = a.env.After(pace(old)/2, func() {
+			t.failures++
+			a.drive(pace(old) / 4 * time.Duration(min(t.failures-1, 8)))
+		})
+	})
+}
+
+// onStop signs a stop, if this host has signed nothing from that slot on and can promise that it never will.
+func (a *authority) onStop(req request, c *Call) {
+	old, err := tally.Of(a.env.Chain, c.Slot)
+	if err != nil {
+		return
+	}
+	_, member := old.Member(a.env.Self)
+	successor := tally.NextTerm(a.env.Chain, a.id, c.Slot.Term)
+	stop, stopped := a.terms.stops[c.Slot.Term]
+	stopped = stopped && stop <= c.Slot.Number
+	untouched := c.Slot.Number > a.terms.signed && !a.lease.barsFrom(old.Start()) && a.env.Presence.MayVote(old.Start())
+	if !member || !old.Holds(a.env.Self, a.env.Signer.Public()) || successor == 0 || !a.env.CatchUp.Complete() ||
+		!slices.Contains(a.spec().Openers, req.Caller) || a.termAt(c.Slot.Number) < c.Slot.Term || (!stopped && !untouched) {
+		return
+	}
+	if !stopped {
+		a.terms.stops[c.Slot.Term] = c.Slot.Number
+		a.putNumber(stopTable, numberKey(a.id, c.Slot.Term), c.Slot.Number)
+	}
+	a.lease.sync(func(err error) {
+		if err == nil {
+			assent := old.NewAssent(a.env.Signer, old.StopDigest(successor))
+			assent.Sign(a.env.Sign)
+			req.Reply(tally.Encode(assent))
+		}
+	})
+}
+
+// newestHandover returns the handover of the newest term that has one, or nil.
+func (a *authority) newestHandover() *tally.Handover {
+	return a.terms.handovers[slices.Max(append(slices.Collect(maps.Keys(a.terms.handovers)), 0))]
+}

@@ -1,0 +1,244 @@
+package round
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/core"
+	"github.com/quarantine-mesh/qmesh/internal/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/tally"
+	"github.com/quarantine-mesh/qmesh/internal/wire"
+)
+
+// MaxSpan is the most slots that one call of Slots lists.
+const MaxSpan = 512
+
+const (
+	maxLookups = 64
+	// lookupPatience is how long a lookup waits for its next find.
+	lookupPatience = 4 * time.Second
+)
+
+// ErrTooManyLookups means that the caller should try again in a moment.
+var ErrTooManyLookups = errors.New("too many reads are waiting for the mesh")
+
+// Read finds what became of a slot, through the mesh if this host does not hold it.
+// If it returns nil, it calls done once, later.
+func (s *Service) Read(id manifest.AuthorityID, number uint64, done func(Result)) error {
+	return s.Slots(id, number, 1, func(results []Result) { done(results[0]) })
+}
+
+// Slots is Read for count slots in a row. A slot is Empty only on the word of a quorum.
+func (s *Service) Slots(id manifest.AuthorityID, from uint64, count int, done func([]Result)) error {
+	if err := s.knownAuthority(id); err != nil {
+		return err
+	}
+	if count < 1 || count > MaxSpan || from+uint64(count) < from {
+		return fmt.Errorf("%w: one listing has 1 to %d slots, not %d", tally.ErrInvalid, MaxSpan, count)
+	}
+	spec := &s.env.Manifest().Authorities[id]
+	l := &lookup{Service: s, id: id, from: from, results: make([]Result, count), done: done, claims: map[int]*Report{}}
+	now := s.env.Wall()
+	for i := range l.results {
+		number := from + uint64(i)
+		result, held := s.held(id, number)
+		switch {
+		case held:
+		case number > spec.SlotAt(now):
+			result.State, result.Reason = InProgress, "the slot has not begun"
+		default:
+			result.State, result.Reason = CatchingUp, "no quorum that holds this part of the history has answered yet"
+		}
+		if l.results[i] = result; result.State == CatchingUp {
+			l.unknown.Add(i)
+		}
+	}
+	if len(l.unknown) == 0 {
+		s.env.After(0, func() { done(l.results) })
+		return nil
+	}
+	if s.lookups >= maxLookups {
+		return ErrTooManyLookups
+	}
+	return l.start(now)
+}
+
+// lookup asks an electorate which slots are in use, and fetches those from the hosts that say so.
+type lookup struct {
+	*Service
+	id      manifest.AuthorityID
+	from    uint64
+	results []Result
+	unknown wire.Bits // Offsets from from.
+	done    func([]Result)
+
+	began   time.Time
+	survey  *inquiry
+	claims  map[int]*Report
+	untried []int
+	pulling bool
+	timeout core.Timer
+}
+
+func (l *lookup) start(now time.Time) error {
+	term := tally.NextTerm(l.env.Chain, l.id, 0)
+	for next := term; next != 0; next = tally.NextTerm(l.env.Chain, l.id, next) {
+		term = next
+	}
+	a, err := tally.Of(l.env.Chain, tally.Slot{Authority: l.id, Term: term, Number: l.from})
+	if err != nil {
+		return err
+	}
+	l.lookups++
+	l.began, l.timeout = now, l.env.After(lookupPatience, l.finish)
+	l.survey = l.newCaller(a, lookupPatience).newInquiry(func(member int, reply Reply) {
+		if reply.Report != nil && l.claims[member] == nil {
+			l.claims[member], l.untried = reply.Report, append(l.untried, member)
+			l.survey.answer(member)
+		}
+	}, l.proceed)
+	l.survey.ask(&Call{Kind: CallSurvey, Slot: a.Slot, Span: uint64(len(l.results))})
+	return nil
+}
+
+func (a *authority) onSurvey(req request, c *Call) {
+	report := &Report{Slot: c.Slot, KnownFrom: a.copier.knownFrom()}
+	for _, table := range []core.Table{outcomeTable, pendingTable} {
+		a.scan(table, a.id, c.Slot.Number, func(number uint64, _ []byte) bool {
+			if number-c.Slot.Number >= c.Span {
+				return false
+			}
+			report.Used.Add(int(number - c.Slot.Number))
+			return true
+		})
+	}
+	req.Reply(report.Sign(a.env.Sign))
+}
+
+func (l *lookup) proceed() {
+	if l.pulling || l.survey.stopped {
+		return
+	}
+	for len(l.untried) > 0 {
+		member := l.untried[0]
+		l.untried = l.untried[1:]
+		if wanted := l.wantedFrom(member); len(wanted) > 0 {
+			l.pulling = true
+			l.fetch(member, l.from+uint64(wanted[0]), l.from+uint64(wanted[len(wanted)-1])+1)
+			return
+		}
+	}
+	everyone := len(l.claims) == len(l.survey.Members)
+	if everyone || !slices.ContainsFunc(slices.Collect(l.unknown.All()), func(i int) bool { return !l.vouched(i) }) {
+		l.finish()
+	}
+}
+
+func (l *lookup) wantedFrom(member int) []int {
+	return slices.DeleteFunc(slices.Collect(l.unknown.All()), func(i int) bool { return !l.claims[member].Used.Has(i) })
+}
+
+// vouched reports whether a quorum has told all that it holds of a slot. That includes an honest holder of any lock.
+func (l *lookup) vouched(i int) bool {
+	var members wire.Bits
+	for member, claim := range l.claims {
+		if claim.KnownFrom <= l.from+uint64(i) && !slices.Contains(l.untried, member) {
+			members.Add(member)
+		}
+	}
+	return l.survey.IsQuorum(members)
+}
+
+func (l *lookup) fetch(member int, from, below uint64) {
+	q := pageRequest{authority: l.id, from: from, below: below}
+	for number := from; number < below; number++ {
+		if !l.unknown.Has(int(number - l.from)) {
+			q.have = append(q.have, number)
+		}
+	}
+	l.pull(l.survey.Members[member].Host, q, func(p *page) {
+		if p == nil {
+			// The claim may be true, so this host cannot be one of those that vouch for an empty slot.
+			l.claims[member].KnownFrom, l.pulling = knowsNothing, false
+			l.proceed()
+			return
+		}
+		l.check(core.Background, func(chain *manifest.Chain) error {
+			p.records = slices.DeleteFunc(p.records, func(r *tally.Record) bool { return r.Verify(chain) != nil })
+			p.open = slices.DeleteFunc(p.open, func(v *tally.Value) bool { return v.VerifySigned(chain) != nil })
+			return nil
+		}, func(error) {
+			if l.take(p) && p.reached > from && !l.survey.stopped {
+				l.fetch(member, from, p.reached)
+				return
+			}
+			// Pages are not signed, so a relay may have emptied this one. A host vouches only if all its claims were met.
+			if slices.ContainsFunc(l.wantedFrom(member), func(i int) bool { return l.results[i].Motion == nil }) {
+				l.claims[member].KnownFrom = knowsNothing
+			}
+			l.pulling = false
+			l.proceed()
+		})
+	})
+}
+
+// take notes a page's verified entries, and reports whether any was news.
+func (l *lookup) take(p *page) (news bool) {
+	wanted := func(slot tally.Slot) (int, bool) {
+		i := slot.Number - l.from
+		return int(i), slot.Authority == l.id && i < MaxSpan && l.unknown.Has(int(i)) && !l.survey.stopped
+	}
+	for _, v := range p.open {
+		if i, ok := wanted(v.Slot); ok && l.results[i].Motion == nil {
+			l.results[i], news = l.pendingResult(&pending{cause: *v}), true
+		}
+	}
+	for _, record := range p.records {
+		if i, ok := wanted(record.Slot); ok {
+			l.unknown.Remove(i)
+			l.results[i], news = l.outcomeResult(&outcome{record: record, learned: l.env.Wall()}), true
+			if a := l.authorities[l.id]; a != nil && record.Slot.Number >= a.pruned && l.env.Disk.Err() == nil {
+				a.decide(record)
+			}
+		}
+	}
+	if news {
+		l.timeout.Stop()
+		l.timeout = l.env.After(lookupPatience, l.finish)
+	}
+	return news
+}
+
+func (l *lookup) finish() {
+	if l.survey.stopped {
+		return
+	}
+	l.survey.stop()
+	l.timeout.Stop()
+	l.lookups--
+	a := l.survey.Agreement
+	for i := range l.unknown.All() {
+		result := &l.results[i]
+		switch {
+		case result.Motion != nil:
+		case l.began.Before(a.SlotStart(result.Slot + 1).Add(a.Deadline)):
+			result.State, result.Reason = InProgress, "no round is known yet, but one could still be saved in this slot"
+		case l.vouched(i) && !l.pulling:
+			result.State, result.Reason = Empty, "a quorum heard of no round in this slot"
+		case l.archived(result.Slot):
+			result.State, result.Reason = Archived, "the voters have pruned this slot: it is in the operator's archive"
+		}
+	}
+	l.done(l.results)
+}
+
+// archived reports whether more voters say that they pruned a slot than could be lying.
+func (l *lookup) archived(number uint64) bool {
+	pruned := slices.DeleteFunc(slices.Collect(maps.Values(l.claims)), func(claim *Report) bool {
+		return claim.KnownFrom <= number || claim.KnownFrom == knowsNothing
+	})
+	return len(pruned) > l.survey.Tolerates()
+}

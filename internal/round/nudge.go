@@ -1,0 +1,96 @@
+package round
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/core"
+)
+
+// chasedAtOnce bounds the overdue slots of one authority that a host chases in a turn, and that it closes at once.
+const chasedAtOnce = 4
+
+func (a *authority) chaseSoon() {
+	if a.chaser != nil {
+		a.chaser.Stop()
+	}
+	a.chaser = a.env.After(0, a.chase)
+}
+
+// chase tells the closer whose turn it is about overdue slots. That also fetches an outcome which this host merely missed.
+func (a *authority) chase() {
+	a.chaser = nil
+	overdue := slices.DeleteFunc(a.live(), func(sl *slot) bool { return !sl.closing.left })
+	if len(overdue) == 0 {
+		return
+	}
+	now, newest := a.env.Wall(), overdue[len(overdue)-1]
+	length := turnLength(newest.Agreement)
+	a.chaser = a.env.After(length-time.Duration(nanos(now)%uint64(length)), a.chase)
+	// The newest matters most. The rest take turns, so that one which cannot be closed holds up no other.
+	newest.nudge(now)
+	rest := overdue[:len(overdue)-1]
+	for i := range min(len(rest), chasedAtOnce-1) {
+		rest[(turnAt(newest.Agreement, now)*(chasedAtOnce-1)+uint64(i))%uint64(len(rest))].nudge(now)
+	}
+}
+
+func (sl *slot) nudge(now time.Time) {
+	turn := turnAt(sl.Agreement, now)
+	if now.Before(sl.Start()) || sl.attended(turn) {
+		return
+	}
+	for range turnsPerPace {
+		closer := sl.Members[closerOf(sl.Agreement, turn)].Host
+		if closer == sl.env.Self {
+			sl.close(turn)
+			return
+		}
+		if sl.env.Standing.Quarantined(closer) || !sl.env.Manifest().Active(closer) {
+			turn++
+			continue
+		}
+		call := sl.auth.address(&Call{Kind: CallNudge, Slot: sl.Slot, Value: &sl.cause, Turn: turn})
+		sl.env.Routes.Send(closer, core.PortRound, core.ClassRound, call.Encode())
+		return
+	}
+}
+
+// onNudge handles nudges, and the records that answer them. Neither needs its sender's signature: each carries its own.
+func (s *Service) onNudge(p core.Packet) {
+	c, err := DecodeCall(p.Payload)
+	if err != nil {
+		return
+	}
+	a := s.authorities[c.Slot.Authority]
+	if a == nil || !a.takeHandover(c.Handover) {
+		return
+	}
+	if c.Kind == CallOutcome {
+		a.offer(c.Record(), nil)
+	}
+	if c.Kind != CallNudge {
+		return
+	}
+	sl, record := a.hear(c.Value)
+	if record != nil {
+		s.env.Routes.Reply(p, core.PortRound, core.ClassRound, a.address(OutcomeCall(record)).Encode())
+	}
+	if sl == nil || closerOf(sl.Agreement, c.Turn) != sl.member || !turnIsNear(sl.Agreement, c.Turn, s.env.Wall()) || a.closers() >= 2*chasedAtOnce {
+		return
+	}
+	if sl.closing.left {
+		sl.close(c.Turn)
+	} else if len(sl.closing.early) < maxWaitingCalls/2 {
+		sl.closing.early = append(sl.closing.early, func() { sl.close(c.Turn) })
+	}
+}
+
+func (a *authority) closers() (n int) {
+	for _, sl := range a.slots {
+		if sl.closer != nil {
+			n++
+		}
+	}
+	return n
+}

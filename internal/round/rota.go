@@ -1,0 +1,75 @@
+package round
+
+import (
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/core"
+	"github.com/quarantine-mesh/qmesh/internal/tally"
+)
+
+// rivalry is for how many slots an opener counts as a rival after it last opened.
+const rivalry = 3
+
+// rota decides which of an authority's hosts a voter follows. Safety does not rest on it.
+type rota struct {
+	// acting saved last, in lastSaved. Both mean nothing while lastSaved is 0.
+	acting    core.HostID
+	lastSaved uint64
+	opened    map[core.HostID]uint64 // The slot in which each opener was last heard.
+}
+
+func (a *authority) loadRota() {
+	const lookBack = 256
+	a.rota.opened = map[core.HostID]uint64{}
+	number := a.currentSlot() + 1
+	for range lookBack {
+		if number = a.last(outcomeTable, a.id, number); number == 0 {
+			return
+		}
+		if o := a.outcome(a.id, number); o != nil && o.record.Saved() {
+			a.rota.saved(o.record.Motion, number)
+			return
+		}
+	}
+}
+
+// saved notes a saved round. One from the future was saved under a wrong clock, and gives way to any other.
+func (r *rota) saved(m *tally.Motion, current uint64) {
+	if m.Slot.Number > r.lastSaved || r.lastSaved > current+1 {
+		r.acting, r.lastSaved = m.Opener(), m.Slot.Number
+	}
+}
+
+// mayOpen reports whether a host is one of the authority's, and in good standing.
+func (a *authority) mayOpen(host core.HostID) bool {
+	spec := a.spec()
+	return !spec.Retired && slices.Contains(spec.Openers, host) && a.env.Manifest().Active(host) && !a.env.Standing.Quarantined(host)
+}
+
+// acting returns the host that saved last, or else the first that may open.
+func (a *authority) acting() core.HostID {
+	if a.rota.lastSaved > 0 && a.mayOpen(a.rota.acting) {
+		return a.rota.acting
+	}
+	openers := a.spec().Openers
+	return openers[max(0, slices.IndexFunc(openers, a.mayOpen))]
+}
+
+// reserved reports whether a slot belongs to another host than this one, because that host saved the slot before.
+func (a *authority) reserved(number uint64, opener core.HostID) bool {
+	return a.rota.lastSaved+1 == number && a.rota.acting != opener && a.mayOpen(a.rota.acting)
+}
+
+// hasTurn reports whether an opener goes first in a slot that is not reserved. Only
+// hosts that opened lately take turns, so an opener without rivals never waits.
+func (a *authority) hasTurn(number uint64, opener core.HostID) bool {
+	a.rota.opened[opener] = number
+	if a.rota.lastSaved+1 == number && a.rota.acting == opener {
+		return true
+	}
+	rivals := slices.DeleteFunc(slices.Clone(a.spec().Openers), func(host core.HostID) bool {
+		last, ok := a.rota.opened[host]
+		return !ok || last+rivalry < number || last > number+1 || !a.mayOpen(host)
+	})
+	return rivals[number%uint64(len(rivals))] == opener
+}

@@ -1,0 +1,57 @@
+package round
+
+import (
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/tally"
+)
+
+const (
+	// proofSpread is how long a proof may take to reach an opener. A voter holds only older proofs against a tally.
+	proofSpread = 5 * time.Second
+	// motionSyncWait is how long a slow disk may hold up an opening.
+	motionSyncWait = 25 * time.Millisecond
+	// historyPatience is how long a starting host waits for recent outcomes before it votes without them.
+	historyPatience = 1500 * time.Millisecond
+
+	// turnsPerPace closers take a turn in one pace.
+	turnsPerPace = 5
+	// A closer leaves a slot to another that is at work on it, except in one turn
+	// out of this many. Otherwise liars could take turns to look busy for ever.
+	insistOneIn = 8
+)
+
+// pace scales the timeouts of closing. It follows the deadline, which the operator
+// has fitted to the mesh, but a long deadline must not make closing slow.
+func pace(a tally.Agreement) time.Duration {
+	return min(max(a.Deadline, 500*time.Millisecond), 4*time.Second)
+}
+
+func turnLength(a tally.Agreement) time.Duration { return pace(a) / turnsPerPace }
+
+func turnAt(a tally.Agreement, t time.Time) uint64 {
+	return uint64(max(0, t.UnixNano()) / int64(turnLength(a)))
+}
+
+// closerOf returns the member that closes in a turn. Members with close numbers
+// often fail together, so the rotation strides through them. The stride is a prime
+// above any electorate's size, and so visits each member once.
+func closerOf(a tally.Agreement, turn uint64) int {
+	const stride = 1_000_003
+	n := uint64(len(a.Members))
+	return int(((turn + uint64(a.Slot.Authority)) % n) * stride % n)
+}
+
+// turnIsNear reports whether a closer may still, or already, act on a turn. The margins allow for clocks and for slow links.
+func turnIsNear(a tally.Agreement, turn uint64, now time.Time) bool {
+	current := turnAt(a, now)
+	return turn <= current+2*turnsPerPace && turn+4*turnsPerPace >= current
+}
+
+// schedule splits a round's time, given how long its last two steps took lately. Hosts
+// wait voteWithin for their agents, and the opener waits closeWithin for ballots that could change the result.
+func schedule(deadline, lastSteps time.Duration) (voteWithin, closeWithin time.Duration) {
+	reserve := min(deadline*3/10+lastSteps, deadline*2/5)
+	closeWithin = deadline - reserve
+	return max(closeWithin-deadline/10-lastSteps/2, deadline*21/40), closeWithin
+}
