@@ -6,6 +6,7 @@ package check
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/lab/history"
@@ -72,13 +73,29 @@ func Run(p *plan.Plan, record *history.Record, verifier Verifier) *Result {
 	for _, crash := range record.Crashes {
 		j.result.violate("L1", "", 1, "host %s stopped by itself at %s: %s", p.Hosts[crash.Host], clock(crash.At), crash.Detail)
 	}
-	if len(record.Lost) > 0 {
-		j.result.Notes = append(j.result.Notes,
-			"A machine died during the run. Its hosts count as killed from then on, and what their agents sent and got was not checked.")
-	}
+	j.noteGaps()
 	j.result.Effects = j.truth.effects
 	j.result.finish(p.Scenario.Expect)
 	return j.result
+}
+
+// noteGaps says where the run fell short of its scenario, so that nobody takes it for more than it shows.
+func (j *judge) noteGaps() {
+	if len(j.record.Lost) > 0 {
+		j.result.note("A machine died during the run. Its hosts count as killed from then on, and what their agents sent and got was not checked.")
+	}
+	for i, event := range j.plan.Scenario.Events {
+		name := fmt.Sprintf("The %s event at %v", event.Do, event.At)
+		k := slices.IndexFunc(j.truth.effects, func(e history.Effect) bool { return e.Event == i })
+		switch {
+		case k < 0:
+			j.result.note("%s never happened.", name)
+		case !event.Do.OnLinks() && len(j.truth.effects[k].Hosts) < event.Count:
+			j.result.note("%s found only %d of its %d hosts.", name, len(j.truth.effects[k].Hosts), event.Count)
+		case event.Do.OwesProof() && !slices.ContainsFunc(j.record.Offences, func(o history.Offence) bool { return o.Event == i }):
+			j.result.note("%s led to no act that owes a proof.", name)
+		}
+	}
 }
 
 // clock writes a time of the run for people.

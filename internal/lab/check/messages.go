@@ -21,7 +21,7 @@ func (j *judge) checkMessages() {
 	r := j.result
 	if !slices.ContainsFunc(j.record.Flows, func(f history.Flow) bool { return len(f.Told[history.Offered]) > 0 }) {
 		if len(j.plan.Flows) > 0 {
-			r.Notes = append(r.Notes, "The scenario has traffic, but the record has no messages.")
+			r.note("The scenario has traffic, but the record has no messages.")
 		}
 		return
 	}

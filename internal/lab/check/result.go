@@ -115,6 +115,10 @@ func (r *Result) violate(promise, figure string, count int, format string, args 
 	}
 }
 
+func (r *Result) note(format string, args ...any) {
+	r.Notes = append(r.Notes, fmt.Sprintf(format, args...))
+}
+
 // measured says that the figures are being counted, so that a zero in them means something.
 func (r *Result) measured(keys ...string) {
 	for _, key := range keys {

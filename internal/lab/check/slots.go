@@ -66,8 +66,7 @@ func (j *judge) checkSlots() {
 		}
 	}
 	if unverified > 0 {
-		j.result.Notes = append(j.result.Notes,
-			fmt.Sprintf("The record has no signed copy of %d saved tallies, so their ballots were not checked.", unverified))
+		j.result.note("The record has no signed copy of %d saved tallies, so their ballots were not checked.", unverified)
 	}
 	j.checkSurvivors()
 }
@@ -262,7 +261,7 @@ func (j *judge) checkOneOutcome(s *slot) {
 func (j *judge) checkSurvivors() {
 	last := j.record.LastKill
 	if last == nil {
-		j.result.Notes = append(j.result.Notes, "The run ended without its last kill, so the survival of tallies was not checked.")
+		j.result.note("The run ended without its last kill, so the survival of tallies was not checked.")
 		return
 	}
 	j.result.measured("rounds.lost")
