@@ -28,6 +28,8 @@ type Round struct {
 	Opens  history.Time
 	Ending Ending
 	Owed   bool
+	// Acting is the authority's acting host at the opening.
+	Acting int
 	// Took is the time from the opening to the saved tally in the proposer's hands, or zero if it never got one.
 	Took time.Duration
 }
@@ -101,7 +103,7 @@ func (j *judge) checkRound(round plan.Round, attempts []attempt, samples *roundS
 		judged.Took = j.proposerTime(decided.saved, judged.Opens)
 	}
 	debt, owed := j.owed(round)
-	judged.Owed = owed
+	judged.Owed, judged.Acting = owed, debt.acting
 	if owed && ending != Saved {
 		j.result.violate("L1", "rounds.owed_missed", 1, "%s, which was to open at %s, %s. It was owed: %s",
 			j.roundName(round), clock(judged.Opens), j.whatHappened(judged, decided), j.whyOwed(debt))

@@ -104,8 +104,8 @@ func TestTrafficOffersItsMeanWithAndWithoutBursts(t *testing.T) {
 		p := planOf(t, "", fmt.Sprint("traffic.burst=", burst))
 		var logged, calm, peak float64
 		for i, flow := range p.Flows {
-			between := func(from, to time.Duration) float64 {
-				return float64(p.DueBefore(i, to*time.Second) - p.DueBefore(i, from*time.Second))
+			between := func(from, to int) float64 {
+				return float64(p.DueBefore(i, time.Duration(to)*time.Second) - p.DueBefore(i, time.Duration(from)*time.Second))
 			}
 			logged += between(0, 60) * float64(flow.Hops+1) / 60 / 118
 			calm, peak = calm+between(8, 9), peak+between(9, 10)

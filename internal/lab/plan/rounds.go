@@ -42,7 +42,7 @@ func (p *Plan) RoundCount(authority int) int {
 // and the warm-up holds as many whole periods as fit in it.
 func (p *Plan) Opens(r Round) time.Duration {
 	period := p.Scenario.Voting.Period
-	return (time.Duration(r.Number)-p.Scenario.Warmup/period)*period + p.Authorities[r.Authority].Phase
+	return time.Duration(r.Number)*period - p.Scenario.Warmup.Truncate(period) + p.Authorities[r.Authority].Phase
 }
 
 // MotionID returns the id to propose the round under.

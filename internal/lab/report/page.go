@@ -32,7 +32,15 @@ type meshData struct {
 	Hosts       []string    `json:"hosts"`
 	Links       [][2]int    `json:"links"`
 	Authorities []int       `json:"authorities"`
+	Takeovers   []takeover  `json:"takeovers"`
 	States      []hostState `json:"states"`
+}
+
+// takeover says that an authority had another acting host from some time on.
+type takeover struct {
+	Authority int     `json:"authority"`
+	Host      int     `json:"host"`
+	From      float64 `json:"from"`
 }
 
 // hostState is a time in which a host was not plainly well. A later entry covers an earlier one.
@@ -63,9 +71,14 @@ func renderPage(p *plan.Plan, r *check.Result) ([]byte, error) {
 }
 
 func mesh(p *plan.Plan, r *check.Result) meshData {
-	data := meshData{Hosts: p.Hosts, Links: append([][2]int{}, p.Graph.Edges()...), Authorities: []int{}, States: []hostState{}}
+	data := meshData{Hosts: p.Hosts, Links: append([][2]int{}, p.Graph.Edges()...), Authorities: []int{}, Takeovers: []takeover{}, States: []hostState{}}
 	for _, authority := range p.Authorities {
 		data.Authorities = append(data.Authorities, authority.Hosts[0])
+	}
+	for i, round := range r.Rounds {
+		if round.Number > 0 && round.Acting != r.Rounds[i-1].Acting {
+			data.Takeovers = append(data.Takeovers, takeover{round.Authority, round.Acting, round.Opens.Seconds()})
+		}
 	}
 	for _, e := range r.Effects {
 		event := p.Scenario.Events[e.Event]

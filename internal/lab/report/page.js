@@ -1,10 +1,11 @@
 /** @typedef {{host: number, state: string, from: number, until: number, why: string}} ReportHostState */
+/** @typedef {{authority: number, host: number, from: number}} ReportTakeover */
 
 /** Draws the report's map as the mesh was at the time on the slider. */
 function showReportMap() {
   /** @param {string} id */
   const part = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
-  /** @type {MeshGraph & {authorities: number[], states: ReportHostState[]}} */
+  /** @type {MeshGraph & {authorities: number[], takeovers: ReportTakeover[], states: ReportHostState[]}} */
   const mesh = JSON.parse(part("mesh").textContent ?? "");
   const slider = /** @type {HTMLInputElement} */ (part("time"));
 
@@ -17,7 +18,9 @@ function showReportMap() {
     const now = slider.valueAsNumber;
     const states = mesh.hosts.map(() => "ok");
     for (const s of mesh.states) if (s.from <= now && now < s.until) states[s.host] = s.state;
-    map.paint(states, mesh.authorities);
+    const acting = [...mesh.authorities];
+    for (const t of mesh.takeovers) if (t.from <= now) acting[t.authority] = t.host;
+    map.paint(states, acting);
     part("now").textContent = `${now.toFixed(1)} s`;
   }
   slider.addEventListener("input", paint);

@@ -143,6 +143,8 @@ func roundPlot(p *plan.Plan, r *check.Result) *plot {
 		}
 		drawing.Dots = append(drawing.Dots, dot)
 	}
+	layer := map[string]int{"excused": 1, "missed": 2} // So that no good round hides a bad one.
+	slices.SortStableFunc(drawing.Dots, func(a, b mark) int { return layer[a.Class] - layer[b.Class] })
 	return drawing
 }
 

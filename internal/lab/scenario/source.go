@@ -31,7 +31,7 @@ func parseSource(path string, text []byte) (*source, error) {
 	if err := toml.Unmarshal(text, &s.values); err != nil {
 		if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
 			line, column := syntax.Position()
-			return nil, fmt.Errorf("%s:%d:%d: %w\n%s", path, line, column, err, syntax)
+			return nil, fmt.Errorf("%s:%d:%d: %w\n%s", path, line, column, err, syntax.String())
 		}
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
