@@ -38,6 +38,8 @@ func newRootCommand() *cobra.Command {
 		newHostsCommand(),
 		newWhyCommand(),
 		newRouteCommand(),
+		newLogCommand(),
+		newAuditCommand(),
 		newConsoleCommand(),
 		newProposeCommand(),
 		newVoteCommand(),

@@ -57,6 +57,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	mux := s.watchRoutes()
 	mux.Handle(s.guard(agentRole)(qmeshv1connect.NewMailServiceHandler(mailService{s}, handlerOptions)))
 	mux.Handle(s.guard(operatorRole)(qmeshv1connect.NewAdminServiceHandler(adminService{s}, handlerOptions, connect.WithReadMaxBytes(2*manifest.MaxBytes))))
+	mux.Handle(s.guard(operatorRole)(qmeshv1connect.NewAuditServiceHandler(auditService{s}, handlerOptions)))
 	return s.serve(ctx, listener, mux)
 }
 

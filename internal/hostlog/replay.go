@@ -1,6 +1,7 @@
 package hostlog
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
@@ -27,6 +28,15 @@ type Report struct {
 	Notes   []string
 	// Proof shows the first offence found, if there is one.
 	Proof *core.Proof
+	// Latest holds the last blocks, oldest first.
+	Latest []Block
+}
+
+// Block is a record that its host signed.
+type Block struct {
+	*block.Record
+	// Logged is by the host's own clock, and is not signed.
+	Logged time.Time
 }
 
 // Replay checks a host's log: each block's signature, that it follows from the
@@ -35,9 +45,8 @@ type Replay struct {
 	Report
 	Chain *manifest.Chain
 	Host  core.HostID
-	// Block, if set, is given each block that the host signed, and the time at which
-	// its clock logged it. The record is good only during the call.
-	Block func(at time.Time, record *block.Record)
+	// Keep is how many blocks to leave in Latest.
+	Keep int
 
 	last *block.Header
 }
@@ -55,7 +64,9 @@ func (p *Replay) Run(read func(from Position) (Page, error)) error {
 	var from, end Position
 	for first := true; first || from < end; first = false {
 		page, err := read(from)
-		if err != nil {
+		if err != nil && p.Proof != nil {
+			return nil // A culprit cannot take a proof back by falling silent.
+		} else if err != nil {
 			return err
 		}
 		if first {
@@ -82,7 +93,7 @@ func (p *Replay) note(format string, args ...any) {
 }
 
 func (p *Replay) check(at time.Time, data []byte) {
-	record, err := block.DecodeRecord(data)
+	record, err := block.DecodeRecord(bytes.Clone(data))
 	var offence *core.Proof
 	if err == nil {
 		offence, err = record.Replay(p.Chain)
@@ -104,9 +115,8 @@ func (p *Replay) check(at time.Time, data []byte) {
 	for i := range record.Sent {
 		p.Packets += int64(len(record.Sent[i].Packets()))
 	}
-	if p.Block != nil {
-		p.Block(at, record)
-	}
+	p.Latest = append(p.Latest, Block{record, at})
+	p.Latest = p.Latest[max(0, len(p.Latest)-p.Keep):]
 }
 
 // follow returns a proof if a block and the one kept before it cannot lie on one chain.

@@ -137,6 +137,14 @@ func (p *Presence) Newest(host core.HostID) (core.Incarnation, bool) {
 	return e.newest, e.newest != core.Incarnation{}
 }
 
+// Announcement returns the newest announcement held of a host of the manifest, once checked.
+func (p *Presence) Announcement(host core.HostID) (Announcement, bool) {
+	e := p.entry(host)
+	p.settle(host, e)
+	a, err := decodeAnnouncement(e.announcement)
+	return a, err == nil
+}
+
 // Observe implements core.Presence. A statement under a key that has been replaced tells nothing, and passes.
 func (p *Presence) Observe(s *core.Statement) bool {
 	if !p.current(s) {
@@ -185,7 +193,7 @@ func (p *Presence) Heard(s *core.Statement) bool {
 		e.shutOut, e.shutOutSince = s.Incarnation, p.env.Now()
 		p.gossip.show(s.Host)
 	} else if p.env.Now()-e.shutOutSince >= lingering && e.announced == e.newest {
-		if newer, err := decodeAnnouncement(e.announcement); err == nil {
+		if newer, ok := p.Announcement(s.Host); ok {
 			p.raise(TwinEvidence(TwinHeard, s, &newer.Statement))
 		}
 	}

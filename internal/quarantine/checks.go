@@ -7,7 +7,6 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/core"
 	"github.com/quarantine-mesh/qmesh/internal/proof"
-	"github.com/quarantine-mesh/qmesh/internal/wire"
 )
 
 const (
@@ -54,22 +53,22 @@ func (x *exchange) report(p core.Proof) {
 }
 
 // offered queues a neighbour's proof, unless its culprit is known.
-func (x *exchange) offered(from *peer, body []byte) {
-	if len(body) < len(tag{}) || x.keeper.byTag[tag(body)] != nil || from.full(len(body)) {
+func (x *exchange) offered(from *peer, packet []byte) {
+	if len(packet) <= len(tag{}) || x.keeper.byTag[tag(packet[1:])] != nil || from.full(len(packet)) {
 		return
 	}
-	o, err := readOffer(wire.NewReader(bytes.Clone(body)))
-	if err != nil || o.vouch.Host != from.host {
+	o, err := DecodeOffer(bytes.Clone(packet))
+	if err != nil || o.Vouch.Host != from.host {
 		return
 	}
-	size := len(body)
+	size := len(packet)
 	from.bytes += size
 	x.enqueue(&from.lane, func() job {
 		if from.bytes -= size; x.keeper.byTag[o.culprit] != nil {
 			return nil
 		}
 		chain := x.env.Chain
-		return func() (proof.Verdict, error) { return proof.Judge(chain, &o.vouch, o.proof) }
+		return func() (proof.Verdict, error) { return proof.Judge(chain, &o.Vouch, o.Proof) }
 	})
 }
 

@@ -95,11 +95,11 @@ func (x *exchange) receive(packet core.Packet) {
 	if packet.Flooded || len(packet.Path) != 2 || len(packet.Payload) == 0 {
 		return
 	}
-	switch from, body := x.peer(packet.Origin), packet.Payload[1:]; packet.Payload[0] {
+	switch from := x.peer(packet.Origin); packet.Payload[0] {
 	case packetOffer:
-		x.offered(from, body)
+		x.offered(from, packet.Payload)
 	case packetHolding:
-		from.unread = body
+		from.unread = packet.Payload[1:]
 		x.compare(from)
 	}
 }

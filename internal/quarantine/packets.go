@@ -21,11 +21,11 @@ type tag [16]byte
 
 func tagOf(key keys.Public) tag { return tag(key[:len(tag{})]) }
 
-// offer is a proof on its way to a neighbour. It names the culprit, so that a repeat costs no check.
-type offer struct {
+// Offer is a proof on its way to a neighbour. It names the culprit, so that a repeat costs no check.
+type Offer struct {
+	Vouch   core.Statement
+	Proof   core.Proof
 	culprit tag
-	vouch   core.Statement
-	proof   core.Proof
 }
 
 // EncodeOffer returns the packet that passes a proof to a neighbour.
@@ -37,13 +37,18 @@ func EncodeOffer(culprit keys.Public, vouch *core.Statement, p core.Proof) []byt
 	return w
 }
 
-func readOffer(r *wire.Reader) (o offer, err error) {
+// DecodeOffer reads what EncodeOffer wrote. The result aliases packet.
+func DecodeOffer(packet []byte) (o Offer, err error) {
+	r := wire.NewReader(packet)
+	if r.Byte() != packetOffer {
+		r.Fail("not an offer")
+	}
 	r.Fill(o.culprit[:])
-	o.vouch = core.ReadStatement(r, proof.PurposeVouch)
+	o.Vouch = core.ReadStatement(r, proof.PurposeVouch)
 	if err := r.Err(); err != nil {
 		return o, err
 	}
-	o.proof, err = proof.Decode(r.Rest())
+	o.Proof, err = proof.Decode(r.Rest())
 	return o, err
 }
 

@@ -23,6 +23,9 @@ var attacks = map[scenario.Action]func(*campaign){
 	scenario.Replay:      replay,
 	scenario.Flood:       flood,
 	scenario.Garbage:     garbage,
+	scenario.FalseProof:  falseProof,
+	scenario.Slander:     slander,
+	scenario.RefuseAudit: refuseAudit,
 }
 
 func known(do string) error {

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/hostlog"
+	"github.com/quarantine-mesh/qmesh/internal/keys"
+	"github.com/quarantine-mesh/qmesh/internal/manifest"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
+)
+
+// readAttempts gives the mesh time to find another path to the audited host.
+const readAttempts = 4
+
+func newAuditCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "audit HOST",
+		Short: "Fetch all that a host keeps of its log through the mesh, and replay it",
+		Long: `Fetch all that a host keeps of its log through the mesh, and replay it.
+
+The checks are those of "qmesh log". A proof that the replay finds is given to the mesh,
+which quarantines the host. A host that does not answer, or whose log is damaged, is not guilty.
+
+Exit status: 0 the log is sound, 1 it is damaged or shows an offence, 2 no answer.`,
+		Args: cobra.ExactArgs(1),
+	}
+	host, view := targetFlags(command), logViewFlags(command)
+	command.RunE = func(command *cobra.Command, args []string) error {
+		conn, credential, err := host.connect("")
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		return audit(command.Context(), client.Service(conn, credential, qmeshv1connect.NewAuditServiceClient), args[0], view)
+	}
+	return command
+}
+
+func audit(ctx context.Context, service qmeshv1connect.AuditServiceClient, name string, view *logView) error {
+	first, err := readLog(ctx, service, name, 0)
+	if err != nil {
+		return err
+	}
+	chain, err := manifest.NewChain(keys.Standard, first.GetManifests()...)
+	if err != nil {
+		return err
+	}
+	host, _ := chain.Latest().HostByName(name) // ReadLog has found it.
+	report, err := view.replay(chain, host, func(from hostlog.Position) (_ hostlog.Page, err error) {
+		page := first
+		if from != 0 {
+			page, err = readLog(ctx, service, name, from)
+		}
+		return hostlog.Page{At: hostlog.Position(page.GetPosition()), Data: page.GetData(), End: hostlog.Position(page.GetEnd())}, err
+	})
+	if err != nil {
+		return err
+	}
+	if report.GetProof() != nil {
+		ctx, cancel := context.WithTimeout(ctx, readTimeout)
+		defer cancel()
+		if _, err := service.ReportProof(ctx, connect.NewRequest(&qmeshv1.ReportProofRequest{Proof: report.GetProof()})); err != nil {
+			return fmt.Errorf("%s The proof was not taken: %w", printable(report.GetOffence()), inPlainWords(err))
+		}
+	}
+	return view.print(report)
+}
+
+func readLog(ctx context.Context, service qmeshv1connect.AuditServiceClient, name string, from hostlog.Position) (*qmeshv1.ReadLogResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	for attempt := 1; ; attempt++ {
+		response, err := service.ReadLog(ctx, connect.NewRequest(&qmeshv1.ReadLogRequest{Host: name, Position: uint64(from)}))
+		if err == nil {
+			return response.Msg, nil
+		}
+		if attempt == readAttempts || !connect.IsWireError(err) || connect.CodeOf(err) != connect.CodeUnavailable {
+			return nil, inPlainWords(err)
+		}
+	}
+}
