@@ -15,7 +15,7 @@ type relayLoad struct{ voteBytes, ballots int64 }
 
 // measureRouting compares the busiest relay's load before and after the events, and with shortest paths.
 func (j *judge) measureRouting() {
-	if len(j.record.Counters) == 0 || len(j.plan.Authorities) == 0 {
+	if !slices.ContainsFunc(j.record.Counters, func(c history.Counters) bool { return c.VoteBytes > 0 }) {
 		return
 	}
 	r, period := j.result, j.plan.Scenario.Voting.Period
@@ -42,7 +42,9 @@ func (j *judge) measureRouting() {
 	}
 	if last := len(loads) - 1; last >= 0 {
 		busiest := slices.MaxFunc(loads[last], func(a, b relayLoad) int { return cmp.Compare(a.ballots, b.ballots) })
-		r.ratio("routing.vs_shortest", float64(busiest.ballots), float64(j.busiestOnShortestPaths(time.Duration(last)*period)))
+		if busiest.ballots > 0 { // A mesh that has stopped voting has not routed well.
+			r.ratio("routing.vs_shortest", float64(busiest.ballots), float64(j.busiestOnShortestPaths(time.Duration(last)*period)))
+		}
 	}
 }
 

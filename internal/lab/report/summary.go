@@ -30,7 +30,7 @@ var summaryLines = []struct {
 		{"rounds.due", "%s due", false}, {"rounds.owed", "%s owed", false}, {"rounds.saved", "%s saved", false},
 		{"rounds.late", "%s late", true}, {"rounds.failed", "%s failed", true}, {"rounds.unopened", "%s unopened", true},
 		{"rounds.cut_off", "%s cut off", true}, {"rounds.unresolved", "%s unresolved", true},
-		{"rounds.owed_missed", "%s owed and missed", true},
+		{"rounds.owed_missed", "%s owed and missed, warm-up included", true},
 	}},
 	{"To a tally", []phrase{
 		{"rounds.latency_ms.p50", "p50 %s ms", false}, {"rounds.latency_ms.p99", "p99 %s ms", false},

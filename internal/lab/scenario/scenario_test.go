@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
@@ -30,6 +31,24 @@ func TestShippedScenariosLoad(t *testing.T) {
 	for _, path := range paths {
 		if _, err := Load(path, nil); err != nil {
 			t.Error(err)
+		}
+	}
+}
+
+func TestManualsExampleLoadsAndEveryFigureIsExplained(t *testing.T) {
+	manual := func(page string) string {
+		text, err := os.ReadFile("../../../docs/" + page)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return string(text)
+	}
+	parse(t, strings.TrimPrefix(strings.Split(manual("scenarios.md"), "```")[1], "toml"))
+	results := manual("lab-results.md")
+	for _, key := range Figures {
+		parts := strings.Split(key, ".")
+		if !strings.Contains(results, parts[min(1, len(parts)-1)]+"`") {
+			t.Errorf("the manual does not explain %s", key)
 		}
 	}
 }
