@@ -89,7 +89,8 @@ func (f *Frame) readRun(r *wire.Reader) Run {
 	case tagOwn, tagFloods:
 	case tagForwarded:
 		start := r.Offset()
-		run.From = readTicket(r).header.Host
+		header := readTicket(r).header
+		run.From, run.At = header.Host, Position{header.Incarnation, header.Height}
 		run.ticket = r.Since(start)
 		r.Fill(run.stamp[:])
 		if run.carried = r.Uint(); run.carried>>count != 0 {
@@ -115,7 +116,7 @@ func (f *Frame) readRun(r *wire.Reader) Run {
 }
 
 func readPacket(r *wire.Reader, flooded bool) (packet Packet) {
-	ok := false
+	var ok bool
 	if raw := r.Bytes(maxPacket); flooded {
 		packet, ok = ParseFlood(raw, r.Raw(2*r.Count(MaxRoute)))
 	} else {

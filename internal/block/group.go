@@ -1,6 +1,7 @@
 package block
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"fmt"
@@ -13,7 +14,7 @@ import (
 
 // MaxGroup is the most packets in a group that is passed on. A relay that
 // forwards part of a group lists the rest, and a proof lists them all.
-const MaxGroup = 32
+const MaxGroup = 16
 
 // Group is the packets of one frame that share a class and the receiver's next
 // hop. Those that end at the receiver, floods included, are one group: the frame's receipt.
@@ -48,7 +49,18 @@ func (t *ticket) put(w *wire.Writer) {
 
 func readTicket(r *wire.Reader) ticket { return ticket{readRootless(r), readPath(r, maxGroupPath)} }
 
-// Stamp is a MAC of a group's leaf, under a key that the group's maker shares with the host two hops on.
+// Position says in which block of its host a group was sent.
+type Position struct {
+	Incarnation core.Incarnation
+	Height      uint64
+}
+
+// Compare orders one host's positions from earlier to later.
+func (p Position) Compare(other Position) int {
+	return cmp.Or(p.Incarnation.Compare(other.Incarnation), cmp.Compare(p.Height, other.Height))
+}
+
+// Stamp is a MAC of a group's leaf and position, under a key that the group's maker shares with the host two hops on.
 type Stamp [16]byte
 
 // Stamps makes and checks stamps. It keeps a key for each host that is two hops away.
@@ -56,14 +68,14 @@ type Stamps struct {
 	env      *core.Env
 	manifest uint64
 	keys     map[[2]core.HostID]hash.Hash
-	buffer   keys.Hash
+	buffer   wire.Writer
 }
 
 // NewStamps returns the stamps of env's host.
 func NewStamps(env *core.Env) *Stamps { return &Stamps{env: env} }
 
 // stamp returns false unless from, via and to are a path of the manifest. This host is from or to.
-func (s *Stamps) stamp(from, via, to core.HostID, leaf keys.Hash) (Stamp, bool) {
+func (s *Stamps) stamp(from, via, to core.HostID, leaf keys.Hash, at Position) (Stamp, bool) {
 	m := s.env.Manifest()
 	if !m.Linked(via, from) || !m.Linked(via, to) {
 		return Stamp{}, false
@@ -81,15 +93,17 @@ func (s *Stamps) stamp(from, via, to core.HostID, leaf keys.Hash) (Stamp, bool) 
 		mac = hmac.New(sha256.New, key[:])
 		s.keys[[2]core.HostID{from, to}] = mac
 	}
-	s.buffer = leaf
+	s.buffer = append(s.buffer[:0], leaf[:]...)
+	at.Incarnation.Put(&s.buffer)
+	s.buffer.Uint(at.Height)
 	mac.Reset()
-	mac.Write(s.buffer[:])
+	mac.Write(s.buffer)
 	return Stamp(mac.Sum(s.buffer[:0])), true
 }
 
 // Vouch reports whether a forwarded run's stamp shows that its packets are what the host before the relay sent.
 func (s *Stamps) Vouch(f *Frame, run *Run) bool {
 	leaf := groupLeaf(f.Header.Host, s.env.Self, keys.Sum(run.entries))
-	want, ok := s.stamp(run.From, f.Header.Host, s.env.Self, leaf)
+	want, ok := s.stamp(run.From, f.Header.Host, s.env.Self, leaf, run.At)
 	return ok && hmac.Equal(want[:], run.stamp[:])
 }

@@ -138,7 +138,7 @@ func (s *Sealer) addSlice(out *Slice) {
 	}
 	frame.Count(len(groups) - 1)
 	for i := 1; i < len(groups); i++ {
-		stamp, _ := s.stamps.stamp(s.env.Self, out.To, s.slice.cuts[i].next, groups[i])
+		stamp, _ := s.stamps.stamp(s.env.Self, out.To, s.slice.cuts[i].next, groups[i], Position{s.env.Incarnation, s.Height + 1})
 		frame.Raw(stamp[:])
 	}
 	s.frames = append(s.frames, frame)

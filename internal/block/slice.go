@@ -17,6 +17,8 @@ type Run struct {
 	Packets []Packet
 	// From is the host before the sender for a forwarded run, and otherwise the sender.
 	From core.HostID
+	// At is where From sent a forwarded run.
+	At Position
 
 	tag     byte
 	ticket  []byte

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -30,7 +29,7 @@ const (
 
 type floods struct {
 	sequence [core.NumClasses]uint64
-	seen     fingerprints
+	seen     recent
 	sources  map[sourceKey]*source // At most one for each host and class.
 	graph    *topology.Graph       // Of the newest manifest, once needed.
 
@@ -46,7 +45,6 @@ type sourceKey struct {
 
 // source is what is known of one origin's floods in one class.
 type source struct {
-	key         keys.Public
 	incarnation core.Incarnation
 	window      window
 	// interval is the time that one flood costs, or 0 if the manifest has changed since.
@@ -69,7 +67,7 @@ func (r *Relay) source(origin core.HostID, class core.Class) *source {
 	m := r.env.Manifest()
 	s := r.floods.sources[sourceKey{origin, class}]
 	if s == nil {
-		s = &source{key: m.Hosts[origin].Key, spent: map[core.HostID]meter{}}
+		s = &source{spent: map[core.HostID]meter{}}
 		r.floods.sources[sourceKey{origin, class}] = s
 	}
 	if s.interval == 0 {
@@ -103,16 +101,6 @@ func (s *source) charge(from core.HostID, now time.Duration, p *block.Packet) ha
 		return max(withBulk, hasteOf(p.Entry.Class()))
 	}
 	return hasteOf(p.Entry.Class())
-}
-
-// manifestChanged forgets the floods of replaced keys, whose successors may count their incarnations afresh.
-func (r *Relay) manifestChanged() {
-	m := r.env.Manifest()
-	maps.DeleteFunc(r.floods.sources, func(k sourceKey, s *source) bool {
-		s.interval = 0
-		return m.Hosts[k.origin].Key != s.key
-	})
-	r.floods.graph = nil
 }
 
 // Flood implements core.Net.

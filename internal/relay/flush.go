@@ -67,7 +67,7 @@ type outbound struct {
 	timer        core.Timer
 	timerAt      time.Duration
 	picked       []*item
-	ticketed     map[*block.Group]struct{}
+	ticketed     map[*block.Group]bool
 }
 
 // dueAt returns when a link should next get a frame, and for which haste.
@@ -119,20 +119,15 @@ func (r *Relay) flush() {
 
 // fill adds a link's next frame to the draft.
 func (r *Relay) fill(l *link) {
-	if r.ticketed == nil {
-		r.ticketed = map[*block.Group]struct{}{}
-	}
-	var last *block.Group
-	for size := 0; size < l.budget && len(r.picked) < block.MaxPackets && l.queue.bytes > 0; {
-		it := l.queue.pop()
-		r.picked = append(r.picked, it)
-		size += len(it.Raw) + len(it.Trail) + 8
-		if it.Group != nil && it.Group != last {
-			last = it.Group
-			if _, ok := r.ticketed[last]; !ok {
-				r.ticketed[last] = struct{}{}
-				size += last.Size()
-			}
+	for size := 0; size < l.budget && len(r.picked) <= block.MaxPackets-block.MaxGroup && l.queue.bytes > 0; {
+		start := len(r.picked)
+		r.picked = l.queue.pop(r.picked)
+		for _, it := range r.picked[start:] {
+			size += len(it.Raw) + len(it.Trail) + 8
+		}
+		if group := r.picked[start].Group; group != nil && !r.ticketed[group] {
+			r.ticketed[group] = true
+			size += group.Size()
 		}
 	}
 	clear(r.ticketed)

@@ -88,9 +88,9 @@ func (m *mesh) enqueue(from, to string, packet block.Packet) {
 	m.Host(from).Do(func(n *node.Node) { n.Relay.Enqueue(m.id(to), packet) })
 }
 
-// alter lets a host change each packet just before it signs for it.
-func (m *mesh) alter(name string, change func(*block.Packet)) {
-	r := m.relay(name)
+// alter lets host b change each packet just before it signs for it.
+func (m *mesh) alter(change func(*block.Packet)) {
+	r := m.relay("b")
 	r.Seal = func(draft *block.Draft) block.Sealed {
 		for _, slice := range draft.Slices {
 			for i := range slice.Packets {

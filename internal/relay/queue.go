@@ -15,6 +15,8 @@ const (
 	maxFlows = 1024
 	// quantum is the bytes that a lane or a flow may send in its turn.
 	quantum = 512
+	// maxOverdraft is how far a flow may go past its turn to finish a group.
+	maxOverdraft = 4 << 10
 	// itemOverhead is about what a queued packet takes in memory, beside its bytes.
 	itemOverhead = 128
 	maxSpares    = 4096
@@ -35,7 +37,7 @@ type item struct {
 
 // share is a node of a link's tree of shares: the link, then classes, then lanes
 // (the link that packets came by), then flows (their origin). The children of a
-// node take turns. One may overdraw its credit by a packet, and pays that off
+// node take turns. One may overdraw its credit by some packets, and pays that off
 // before it sends again or is forgotten, so large packets gain nothing.
 type share struct {
 	key, turn     int
@@ -157,16 +159,23 @@ func (s *share) fullest() *share {
 	return most
 }
 
-// pop takes the packet whose turn it is. The queue must not be empty.
-func (q *queue) pop() *item {
+// pop appends the packet whose turn it is, and those behind it in its flow that
+// share its group: each frame that a group is split over must carry its ticket
+// and its entries again. The queue must not be empty.
+func (q *queue) pop(picked []*item) []*item {
 	class := q.due(&q.share)
 	lane := q.due(class)
 	flow := q.due(lane)
-	it := q.remove(class, lane, flow)
-	class.credit -= it.cost
-	lane.credit -= it.cost
-	flow.credit -= it.cost
-	return it
+	for group, size := flow.head.Group, 0; ; {
+		it := q.remove(class, lane, flow)
+		picked, size = append(picked, it), size+len(it.Raw)
+		class.credit -= it.cost
+		lane.credit -= it.cost
+		flow.credit -= it.cost
+		if group == nil || flow.head == nil || flow.head.Group != group || size >= maxOverdraft {
+			return picked
+		}
+	}
 }
 
 func (q *queue) remove(class, lane, flow *share) *item {

@@ -23,7 +23,7 @@ const (
 	groupsPerCheck = 32
 )
 
-// inbound holds the buffers for the frame being received.
+// inbound holds the frame being received.
 type inbound struct {
 	frame    block.Frame
 	accepted Accepted
@@ -31,26 +31,37 @@ type inbound struct {
 
 func (r *Relay) receive(from core.HostID, data []byte) {
 	l := r.link(from)
-	if l == nil || l.refused {
+	if l == nil || l.closing {
 		return
 	}
 	r.stats.FramesReceived++
 	r.stats.BytesReceived += uint64(len(data))
-	now, before := r.env.Now(), r.stats.Signatures
-	checks := 0
-	if err := r.open(l, data, now); err != nil {
-		r.stats.FramesRefused++
-		r.env.Log.Debug("frame refused", "from", from, "reason", err)
-		checks = refusalChecks
+	now, used := r.env.Now(), &l.checks
+	// Frames that were read before the throttle took hold are still served, unless the neighbour is sending garbage.
+	if !l.refused || used.debt(now) <= checkBurst {
+		used.spend(now, time.Duration(r.serve(l, data, now))*checkInterval)
 	}
-	checks += int(r.stats.Signatures-before) + r.frame.Groups()/groupsPerCheck
-	if r.env.Standing.Carriage(from) == core.Removed {
-		checks = (checks + len(data)/removedBytes) * removedPrice
-	}
-	l.checks.spend(now, time.Duration(checks)*checkInterval)
-	if debt := l.checks.debt(now); debt > checkBurst {
+	if debt := used.debt(now); debt > checkBurst {
 		r.env.Links.Throttle(from, debt-checkBurst)
 	}
+}
+
+// serve handles a frame, and returns its price in checks.
+func (r *Relay) serve(l *link, data []byte, now time.Duration) (checks int) {
+	before := r.stats.Signatures
+	err := r.open(l, data, now)
+	if l.refused = err != nil; l.refused {
+		r.stats.FramesRefused++
+		r.env.Log.Debug("frame refused", "from", l.peer, "reason", err)
+		checks = refusalChecks
+	} else {
+		checks = r.frame.Groups() / groupsPerCheck
+	}
+	checks += int(r.stats.Signatures - before)
+	if r.env.Standing.Carriage(l.peer) == core.Removed {
+		return (checks + len(data)/removedBytes) * removedPrice
+	}
+	return checks
 }
 
 func (r *Relay) open(l *link, data []byte, now time.Duration) error {
@@ -98,7 +109,7 @@ func (r *Relay) follow(l *link) (bool, error) {
 	}
 	next, proof := r.frame.Follows(&last)
 	if !next {
-		l.refused = true
+		l.closing = true
 		r.env.Links.Reset(l.peer)
 		if l.last.Incarnation == last.Incarnation && l.last.Height == last.Height && l.last.Head() != last.Head() {
 			fork := block.ForkProof(&last, &l.last, l.last.Head(), nil)
@@ -147,7 +158,7 @@ func (r *Relay) takePresence(l *link) {
 // takeRun passes on or delivers a run of routed packets, unless the neighbour changed or invented one.
 func (r *Relay) takeRun(l *link, i int) {
 	run := &r.frame.Runs[i]
-	if !run.Forwarded() || !r.stamps.Vouch(&r.frame, run) {
+	if !run.Forwarded() || r.IgnoreStamps || !r.stamps.Vouch(&r.frame, run) {
 		if run.Forwarded() {
 			r.stats.Signatures++
 		}
@@ -181,10 +192,9 @@ func (r *Relay) takePacket(l *link, run *block.Run, p *block.Packet) {
 		r.stats.Rejected++
 	case r.env.Standing.Quarantined(origin) && (route.Len() > 2 || class != core.ClassProof):
 		r.stats.Contained++
-	case l.seen.has(p.Entry.Hash()): // The route is under the hash, so a replay comes by the same link.
+	case run.Forwarded() && !l.forwarded.fresh(run, p.Entry.Hash()):
 		r.stats.Replayed++
 	case at+1 < route.Len():
-		l.seen.add(p.Entry.Hash())
 		next := r.link(route.At(at + 1))
 		if next == nil || (at+2 < route.Len() && !r.env.Manifest().Linked(next.peer, route.At(at+2))) {
 			r.stats.Unroutable++
@@ -192,7 +202,6 @@ func (r *Relay) takePacket(l *link, run *block.Run, p *block.Packet) {
 		}
 		r.enqueue(next, p, l.peer, origin, hasteOf(class))
 	default:
-		l.seen.add(p.Entry.Hash())
 		if path := route.Path(); r.walkable(path) {
 			r.deliver(p, path, p.Payload())
 		} else {

@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/block"
 	"github.com/quarantine-mesh/qmesh/internal/core"
 	"github.com/quarantine-mesh/qmesh/internal/keys"
+	"github.com/quarantine-mesh/qmesh/internal/manifest"
 )
 
 // Accepted describes a frame whose signature was good. It is valid only during the event, but for Skipped.
@@ -56,30 +57,40 @@ type Relay struct {
 	Sealer *block.Sealer
 	// Seal turns each draft into a block, and is Sealer.Seal unless wrapped. Frames go to the slices that the draft has afterwards.
 	Seal func(*block.Draft) block.Sealed
+	// IgnoreStamps has every ticket's signature checked, to measure what stamps save.
+	IgnoreStamps bool
 
-	env    *core.Env
-	pacing Pacing
-	stamps *block.Stamps
-	links  []*link // Those that are up, by neighbour.
-	spare  spares
-	floods floods
-	nonce  uint32
-	serial uint64 // Counts packets into the queues.
-	stats  Stats
+	env        *core.Env
+	pacing     Pacing
+	stamps     *block.Stamps
+	links      []*link // Those that are up, by neighbour.
+	spare      spares
+	neighbours map[core.HostID]*neighbour
+	manifest   *manifest.Manifest // The last one seen.
+	floods     floods
+	nonce      uint32
+	serial     uint64 // Counts packets into the queues.
+	stats      Stats
 
 	inbound
 	outbound
 }
 
+// neighbour is what outlasts a connection, so that a reset does not wipe the slate.
+type neighbour struct {
+	checks    meter
+	forwarded *forwarded
+}
+
 // link is one connection to a neighbour.
 type link struct {
 	peer core.HostID
+	*neighbour
 
 	// last is the header of the last frame received; its height is 0 before the first.
 	last    block.Header
-	refused bool // The connection is being reset.
-	checks  meter
-	seen    fingerprints
+	closing bool // The connection is being reset.
+	refused bool // The last frame was.
 
 	queue queue
 	// budget is the size of a full frame, which follows the link's speed.
@@ -95,8 +106,8 @@ type link struct {
 
 // New makes env's Net. It comes before the other cores, so that a link is ready when they hear of it.
 func New(env *core.Env, pacing Pacing) *Relay {
-	r := &Relay{env: env, pacing: pacing, stamps: block.NewStamps(env), nonce: env.Rand.Uint32()}
-	r.floods.sources = map[sourceKey]*source{}
+	r := &Relay{env: env, manifest: env.Manifest(), pacing: pacing, stamps: block.NewStamps(env), nonce: env.Rand.Uint32()}
+	r.floods.sources, r.ticketed, r.neighbours = map[sourceKey]*source{}, map[*block.Group]bool{}, map[core.HostID]*neighbour{}
 	r.Sealer = block.NewSealer(env, r.stamps)
 	r.Seal = r.Sealer.Seal
 	env.Net, env.ReceiveFrame = r, r.receive
@@ -135,13 +146,36 @@ func (r *Relay) link(peer core.HostID) *link {
 }
 
 func (r *Relay) linkUp(peer core.HostID) {
-	r.links = append(r.links, &link{peer: peer, budget: startBudget, queue: queue{spare: &r.spare}})
+	if r.neighbours[peer] == nil {
+		r.neighbours[peer] = &neighbour{forwarded: newForwarded()}
+	}
+	r.links = append(r.links, &link{peer: peer, neighbour: r.neighbours[peer], budget: startBudget, queue: queue{spare: &r.spare}})
 	slices.SortFunc(r.links, func(a, b *link) int { return cmp.Compare(a.peer, b.peer) })
 }
 
 func (r *Relay) linkDown(peer core.HostID) {
 	r.links = slices.DeleteFunc(r.links, func(l *link) bool { return l.peer == peer })
 	r.Sealer.Forget(peer)
+}
+
+// manifestChanged forgets what replaced keys have sent, since their successors may count their incarnations afresh.
+func (r *Relay) manifestChanged() {
+	m := r.env.Manifest()
+	for id := range r.manifest.Hosts {
+		if m.Hosts[id].Key == r.manifest.Hosts[id].Key {
+			continue
+		}
+		for class := range core.NumClasses {
+			delete(r.floods.sources, sourceKey{core.HostID(id), class})
+		}
+		for _, n := range r.neighbours {
+			n.forwarded.forget(core.HostID(id))
+		}
+	}
+	for _, s := range r.floods.sources {
+		s.interval = 0
+	}
+	r.manifest, r.floods.graph = m, nil
 }
 
 // Send implements core.Net.
