@@ -14,8 +14,8 @@ import (
 // BenchmarkHop gives the CPU of one packet at one host, with real keys but no sockets or disk.
 // A hub passes 160-byte messages among four arms of two hosts each.
 func BenchmarkHop(b *testing.B) {
-	for i, perSecond := range []int{1000, 1000, 5000, 5000, 40_000, 40_000} {
-		b.Run(fmt.Sprint(perSecond, "/s,stamps=", i%2 == 0), func(b *testing.B) {
+	for _, perSecond := range []int{1000, 5000, 40_000} {
+		b.Run(fmt.Sprint(perSecond, "/s"), func(b *testing.B) {
 			m := newMeshWith(b, "h-a h-b h-c h-d a-A b-B c-C d-D", keys.Standard)
 			var paths []core.Path
 			for _, pair := range strings.Fields("ab ac ad ba bc bd ca cb cd da db dc") {
@@ -23,7 +23,6 @@ func BenchmarkHop(b *testing.B) {
 			}
 			delivered := 0
 			for _, host := range m.Hosts {
-				host.Node.Relay.IgnoreStamps = i%2 == 1
 				host.Node.Env.Ports[core.PortMail] = func(core.Packet) { delivered++ }
 			}
 			payload, sent := make([]byte, 160), 0

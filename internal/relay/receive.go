@@ -158,7 +158,7 @@ func (r *Relay) takePresence(l *link) {
 // takeRun passes on or delivers a run of routed packets, unless the neighbour changed or invented one.
 func (r *Relay) takeRun(l *link, i int) {
 	run := &r.frame.Runs[i]
-	if !run.Forwarded() || r.IgnoreStamps || !r.stamps.Vouch(&r.frame, run) {
+	if !run.Forwarded() || !r.stamps.Vouch(&r.frame, run) {
 		if run.Forwarded() {
 			r.stats.Signatures++
 		}

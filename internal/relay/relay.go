@@ -57,8 +57,6 @@ type Relay struct {
 	Sealer *block.Sealer
 	// Seal turns each draft into a block, and is Sealer.Seal unless wrapped. Frames go to the slices that the draft has afterwards.
 	Seal func(*block.Draft) block.Sealed
-	// IgnoreStamps has every ticket's signature checked, to measure what stamps save.
-	IgnoreStamps bool
 
 	env        *core.Env
 	pacing     Pacing
