@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/quarantine-mesh/qmesh/internal/mailbox/mark"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
@@ -19,8 +20,6 @@ type Message struct {
 	// Gap, if not 0, says that this is no message: that many, ending at Sequence, will never come.
 	// Their sender has been told, or will be, that they are undeliverable.
 	Gap uint64
-
-	lastGap uint64
 }
 
 // Receive waits for messages, and returns all that have arrived. Each comes once, in the order in
@@ -89,11 +88,9 @@ type inKey struct {
 
 type inStream struct {
 	inKey
-	confirmed, received place
+	confirmed, received mark.Mark
 	due                 bool
 }
-
-type place struct{ sequence, lastGap uint64 }
 
 func newInbox(cursor []byte) (inbox, error) {
 	in := inbox{streams: map[inKey]*inStream{}}
@@ -106,7 +103,7 @@ func newInbox(cursor []byte) (inbox, error) {
 	}
 	for _, p := range stored.GetCursor() {
 		s := in.stream(p.GetFrom(), p.GetSession())
-		s.confirmed = place{p.GetSequence(), p.GetLastGap()}
+		s.confirmed = mark.Of(p)
 		s.received = s.confirmed
 	}
 	return in, nil
@@ -122,15 +119,11 @@ func (in *inbox) stream(from string, session uint64) *inStream {
 	return s
 }
 
-func (s *inStream) position() *qmeshv1.Position {
-	return &qmeshv1.Position{From: s.from, Session: s.session, Sequence: s.confirmed.sequence, LastGap: s.confirmed.lastGap}
-}
-
 func (in *inbox) cursor() []*qmeshv1.Position {
 	cursor := make([]*qmeshv1.Position, 0, len(in.streams))
 	for _, s := range in.streams {
-		if s.confirmed.sequence > 0 {
-			cursor = append(cursor, s.position())
+		if s.confirmed.Sequence > 0 {
+			cursor = append(cursor, s.confirmed.Position(s.from, s.session))
 		}
 	}
 	return cursor
@@ -151,17 +144,15 @@ func (in *inbox) accept(update *qmeshv1.ExchangeResponse) bool {
 	}
 	for _, d := range update.GetDeliveries() {
 		s := in.stream(d.GetFrom(), d.GetSession())
-		if last := d.GetFirst() + d.GetGap() - 1; d.GetGap() > 0 && last > s.received.sequence {
-			gap := min(d.GetGap(), last-s.received.sequence)
-			s.received = place{last, last}
-			in.unread = append(in.unread, Message{From: s.from, Session: s.session, Sequence: last, Gap: gap, lastGap: last})
+		if last := d.GetFirst() + d.GetGap() - 1; d.GetGap() > 0 && last > s.received.Sequence {
+			gap := min(d.GetGap(), last-s.received.Sequence)
+			s.received = s.received.Miss(last)
+			in.unread = append(in.unread, Message{From: s.from, Session: s.session, Sequence: last, Gap: gap})
 		}
 		for i, payload := range d.GetPayloads() {
-			if sequence := d.GetFirst() + uint64(i); sequence > s.received.sequence {
-				s.received.sequence = sequence
-				in.unread = append(in.unread, Message{
-					From: s.from, Session: s.session, Sequence: sequence, Payload: payload, lastGap: s.received.lastGap,
-				})
+			if sequence := d.GetFirst() + uint64(i); sequence > s.received.Sequence {
+				s.received.Sequence = sequence
+				in.unread = append(in.unread, Message{From: s.from, Session: s.session, Sequence: sequence, Payload: payload})
 			}
 		}
 	}
@@ -170,10 +161,10 @@ func (in *inbox) accept(update *qmeshv1.ExchangeResponse) bool {
 
 func (in *inbox) confirm(message Message) {
 	s := in.streams[inKey{message.From, message.Session}]
-	if s == nil || message.Sequence <= s.confirmed.sequence {
+	if s == nil || message.Sequence <= s.confirmed.Sequence {
 		return
 	}
-	s.confirmed = place{message.Sequence, max(message.lastGap, s.confirmed.lastGap)}
+	s.confirmed = s.received.Through(min(message.Sequence, s.received.Sequence))
 	if !s.due {
 		s.due = true
 		in.due = append(in.due, s)
@@ -184,7 +175,7 @@ func (in *inbox) confirm(message Message) {
 func (in *inbox) takeConfirms() (positions []*qmeshv1.Position, messages int) {
 	for _, s := range in.due {
 		s.due = false
-		positions = append(positions, s.position())
+		positions = append(positions, s.confirmed.Position(s.from, s.session))
 	}
 	messages = in.confirms
 	in.due, in.confirms = in.due[:0], 0

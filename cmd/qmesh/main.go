@@ -43,6 +43,8 @@ func newRootCommand() *cobra.Command {
 		newConsoleCommand(),
 		newProposeCommand(),
 		newVoteCommand(),
+		newSendCommand(),
+		newListenCommand(),
 		newExportCommand(),
 		newVerifyCommand(),
 	)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/quarantine-mesh/qmesh/internal/mailbox"
+	"github.com/quarantine-mesh/qmesh/internal/mailbox/mark"
 	"github.com/quarantine-mesh/qmesh/internal/manifest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
@@ -45,7 +46,7 @@ func readCursor(m *manifest.Manifest, to mailbox.AgentID, given []*qmeshv1.Posit
 		if from, ok := m.AgentByName(p.GetFrom()); ok {
 			cursor = append(cursor, mailbox.Position{
 				Stream: mailbox.Stream{From: from, To: to, Session: p.GetSession()},
-				Mark:   mailbox.Mark{Sequence: p.GetSequence(), LastGap: p.GetLastGap()},
+				Mark:   mark.Of(p),
 			})
 		}
 	}
@@ -53,9 +54,11 @@ func readCursor(m *manifest.Manifest, to mailbox.AgentID, given []*qmeshv1.Posit
 }
 
 func writeCursor(m *manifest.Manifest, cursor []mailbox.Position) []*qmeshv1.Position {
-	return writeEach(cursor, func(p *mailbox.Position, out *qmeshv1.Position) {
-		out.From, out.Session, out.Sequence, out.LastGap = agentName(m, p.From), p.Session, p.Sequence, p.LastGap
-	})
+	positions := make([]*qmeshv1.Position, len(cursor))
+	for i, p := range cursor {
+		positions[i] = p.Position(agentName(m, p.From), p.Session)
+	}
+	return positions
 }
 
 func writeDeliveries(m *manifest.Manifest, deliveries []mailbox.Delivery) []*qmeshv1.Delivery {

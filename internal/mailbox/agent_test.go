@@ -122,8 +122,8 @@ func (a *agent) tick() {
 		}
 		if a.stuck { // It may stop anywhere, also within a run.
 			for _, p := range a.cursor {
-				if p.Sequence > p.LastGap+1 && a.dawdles {
-					p.Sequence--
+				if sent := a.w.agents[p.From].sent[a.id]; a.dawdles && p.Sequence > 1 && !sent[p.Sequence-1].inGap && !sent[p.Sequence-2].inGap {
+					p.Mark = p.Through(p.Sequence - 1)
 					n.Mailbox.Confirm([]mailbox.Position{p})
 				}
 			}
@@ -220,8 +220,7 @@ func (a *agent) take(d mailbox.Delivery) {
 	}
 	for range d.Gap {
 		sent[position.Sequence].inGap = true
-		position.Sequence++
-		position.LastGap = position.Sequence
+		position.Mark = position.Miss(position.Sequence + 1)
 	}
 	for _, payload := range d.Payloads.Unpack() {
 		m := sent[position.Sequence]

@@ -185,7 +185,7 @@ func (s *outStream) encode() []byte {
 	w := make(wire.Writer, 0, 32)
 	w.Uint(s.accepted)
 	w.Uint(s.acknowledged)
-	s.consumed.put(&w)
+	putMark(&w, s.consumed)
 	wire.PutList(&w, s.outcomes, func(w *wire.Writer, r Receipt) {
 		w.Uint(r.First)
 		w.Uint(r.Last)
@@ -197,7 +197,7 @@ func (s *outStream) encode() []byte {
 
 func (s *inStream) encode(now time.Duration) []byte {
 	w := make(wire.Writer, 0, 16)
-	s.consumed.put(&w)
+	putMark(&w, s.consumed)
 	putMillis(&w, s.keepUntil-now)
 	return w
 }

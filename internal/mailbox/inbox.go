@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/mailbox/mark"
 )
 
 const (
@@ -184,26 +186,23 @@ func (m *Mailbox) Confirm(cursor []Position) {
 			}
 		}
 		if s != nil {
-			sequence := min(position.Sequence, MaxSequence+MaxMessages)
-			m.confirm(s, Mark{sequence, min(position.LastGap, sequence)})
+			m.confirm(s, position.Through(min(position.Sequence, MaxSequence+MaxMessages)))
 		}
 	}
 }
 
 func (m *Mailbox) confirm(s *inStream, to Mark) {
-	if to.merge(s.consumed) == s.consumed {
+	if s.consumed.Merge(to).Equal(s.consumed) {
 		return
 	}
 	p := m.peerOf(s.From)
-	// pass moves over a gap. A mark tells only of its last gap, so the sender first gets the mark as
-	// it stands: it would otherwise have to doubt the messages before.
+	// pass moves over a gap. If the mark has to join two gaps for it, the sender first gets it as it
+	// stands, and so need not doubt the messages between them.
 	pass := func(through uint64) {
-		if through > s.consumed.Sequence {
-			if p != nil && s.consumed.Sequence > s.consumed.LastGap {
-				p.statusNow(s)
-			}
-			s.consumed = Mark{through, through}
+		if p != nil && through > s.consumed.Sequence && len(s.consumed.Gaps) == mark.MaxGaps {
+			p.statusNow(s)
 		}
+		s.consumed = s.consumed.Miss(through)
 	}
 	finished := 0
 	for _, r := range s.runs {
@@ -222,8 +221,8 @@ func (m *Mailbox) confirm(s *inStream, to Mark) {
 	s.runs = slices.Delete(s.runs, 0, finished)
 	// Beyond what this host has had, it knows of no gaps but the agent's.
 	pass(min(to.Sequence, s.have))
-	s.consumed = s.consumed.merge(to)
-	s.have, s.handed = max(s.have, s.consumed.Sequence), s.handed.merge(s.consumed)
+	s.consumed = s.consumed.Merge(to)
+	s.have, s.handed = max(s.have, s.consumed.Sequence), s.handed.Merge(s.consumed)
 	m.saveIn(s)
 	s.statusDue(p)
 }

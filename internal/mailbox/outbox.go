@@ -266,8 +266,11 @@ func (m *Mailbox) applyStatus(s *outStream, synced uint64, consumed Mark) {
 		s.tell()
 	}
 	// An old mark can finish runs too: those that an agent sent again after this host lost its disk.
-	s.consumed = s.consumed.merge(consumed)
-	m.finishThrough(s, s.consumed.LastGap, Receipt{State: Undeliverable, MayHaveArrived: true})
+	s.consumed = s.consumed.Merge(consumed)
+	for _, gap := range s.consumed.Gaps {
+		m.finishThrough(s, gap.First-1, Receipt{State: Consumed})
+		m.finishThrough(s, gap.Last, Receipt{State: Undeliverable, MayHaveArrived: true})
+	}
 	m.finishThrough(s, s.consumed.Sequence, Receipt{State: Consumed})
 	m.saveOut(s)
 }

@@ -9,7 +9,7 @@ import (
 
 const (
 	// maxEarly bounds the statuses that wait, in order, for a channel that takes none. Without them
-	// a sender hears "may have arrived" for some messages that did.
+	// a sender may hear "may have arrived" for messages that were consumed between many gaps.
 	maxEarly = 64 << 10
 	// maxBlocked bounds the pairs that one host can have waiting for room. Past it, a pair's dropped
 	// runs are not asked for again, and end as a gap.

@@ -218,6 +218,6 @@ func (p *Port) gatherDeliveries() {
 func (p *Port) deliverGap(s *inStream, through uint64) {
 	if first := s.handed.Sequence + 1; first <= through {
 		p.update.Deliveries = append(p.update.Deliveries, Delivery{Stream: s.Stream, First: first, Gap: through - first + 1})
-		s.handed = Mark{through, through}
+		s.handed = s.handed.Miss(through)
 	}
 }

@@ -3,6 +3,7 @@ package mailbox
 import (
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/mailbox/mark"
 	"github.com/quarantine-mesh/qmesh/internal/wire"
 )
 
@@ -67,17 +68,21 @@ func readStream(r *wire.Reader) Stream {
 	return Stream{p.From, p.To, r.Fixed64()}
 }
 
-func (m Mark) put(w *wire.Writer) {
+func putMark(w *wire.Writer, m Mark) {
 	w.Uint(m.Sequence)
-	w.Uint(m.LastGap)
+	wire.PutList(w, m.Gaps, func(w *wire.Writer, gap mark.Range) {
+		w.Uint(gap.First)
+		w.Uint(gap.Last)
+	})
 }
 
 func readMark(r *wire.Reader) Mark {
-	m := Mark{readSequence(r), readSequence(r)}
-	if m.LastGap > m.Sequence {
-		r.Fail("a gap at %d lies beyond %d", m.LastGap, m.Sequence)
+	sequence := readSequence(r)
+	gaps := wire.List(r, mark.MaxGaps, func(r *wire.Reader) mark.Range { return mark.Range{First: r.Uint(), Last: r.Uint()} })
+	if gaps == nil {
+		return Mark{Sequence: sequence}
 	}
-	return m
+	return mark.New(sequence, gaps)
 }
 
 func readSequence(r *wire.Reader) uint64 {
@@ -133,7 +138,7 @@ func (c *recorder) put(w *wire.Writer, kind recordKind, body func(*wire.Writer))
 func (c *recorder) putRun(w *wire.Writer, s Stream, known Mark, r *run) {
 	c.put(w, kindRun, func(w *wire.Writer) {
 		s.put(w)
-		known.put(w)
+		putMark(w, known)
 		putMillis(w, r.deadline)
 		r.putMessages(w)
 	})
@@ -143,6 +148,6 @@ func (c *recorder) putStatus(w *wire.Writer, s Stream, synced uint64, consumed M
 	c.put(w, kindStatus, func(w *wire.Writer) {
 		s.put(w)
 		w.Uint(synced)
-		consumed.put(w)
+		putMark(w, consumed)
 	})
 }

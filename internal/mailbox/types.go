@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/mailbox/mark"
 	"github.com/quarantine-mesh/qmesh/internal/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/wire"
 )
@@ -152,19 +153,8 @@ type Delivery struct {
 	Gap      uint64
 }
 
-// Mark is how far a receiver has come in a stream. Both numbers only rise, so what the agent and
-// the two hosts each remember of it can be merged in any order, whoever has lost a disk.
-type Mark struct {
-	// Sequence is the number up to which the receiver has dealt with everything.
-	Sequence uint64
-	// LastGap is the highest number up to there that it did not get. Only the messages after it
-	// are sure to have been consumed.
-	LastGap uint64
-}
-
-func (m Mark) merge(other Mark) Mark {
-	return Mark{max(m.Sequence, other.Sequence), max(m.LastGap, other.LastGap)}
-}
+// Mark is how far a receiver has come in a stream.
+type Mark = mark.Mark
 
 // Position is one entry of a receiver's cursor.
 type Position struct {

@@ -472,8 +472,8 @@ type Position struct {
 	Session uint64                 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
 	// The receiver has dealt with everything up to this number.
 	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// The highest number up to there that was in a gap.
-	LastGap       uint64 `protobuf:"varint,4,opt,name=last_gap,json=lastGap,proto3" json:"last_gap,omitempty"`
+	// Ranges that cover every gap up to there. The oldest may be joined, to keep the list short.
+	Gaps          []*Gap `protobuf:"bytes,4,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -529,9 +529,62 @@ func (x *Position) GetSequence() uint64 {
 	return 0
 }
 
-func (x *Position) GetLastGap() uint64 {
+func (x *Position) GetGaps() []*Gap {
 	if x != nil {
-		return x.LastGap
+		return x.Gaps
+	}
+	return nil
+}
+
+// Gap is the messages `first` to `last`, which the receiver may not have had.
+type Gap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gap) Reset() {
+	*x = Gap{}
+	mi := &file_qmesh_v1_mail_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gap) ProtoMessage() {}
+
+func (x *Gap) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_mail_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gap.ProtoReflect.Descriptor instead.
+func (*Gap) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_mail_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Gap) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Gap) GetLast() uint64 {
+	if x != nil {
+		return x.Last
 	}
 	return 0
 }
@@ -548,7 +601,7 @@ type ReceiveRequest struct {
 
 func (x *ReceiveRequest) Reset() {
 	*x = ReceiveRequest{}
-	mi := &file_qmesh_v1_mail_proto_msgTypes[6]
+	mi := &file_qmesh_v1_mail_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +613,7 @@ func (x *ReceiveRequest) String() string {
 func (*ReceiveRequest) ProtoMessage() {}
 
 func (x *ReceiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_mail_proto_msgTypes[6]
+	mi := &file_qmesh_v1_mail_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +626,7 @@ func (x *ReceiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiveRequest.ProtoReflect.Descriptor instead.
 func (*ReceiveRequest) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_mail_proto_rawDescGZIP(), []int{6}
+	return file_qmesh_v1_mail_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReceiveRequest) GetCursor() []*Position {
@@ -601,7 +654,7 @@ type ReceiveResponse struct {
 
 func (x *ReceiveResponse) Reset() {
 	*x = ReceiveResponse{}
-	mi := &file_qmesh_v1_mail_proto_msgTypes[7]
+	mi := &file_qmesh_v1_mail_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +666,7 @@ func (x *ReceiveResponse) String() string {
 func (*ReceiveResponse) ProtoMessage() {}
 
 func (x *ReceiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_mail_proto_msgTypes[7]
+	mi := &file_qmesh_v1_mail_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +679,7 @@ func (x *ReceiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiveResponse.ProtoReflect.Descriptor instead.
 func (*ReceiveResponse) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_mail_proto_rawDescGZIP(), []int{7}
+	return file_qmesh_v1_mail_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReceiveResponse) GetDeliveries() []*Delivery {
@@ -652,7 +705,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_qmesh_v1_mail_proto_msgTypes[8]
+	mi := &file_qmesh_v1_mail_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +717,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_mail_proto_msgTypes[8]
+	mi := &file_qmesh_v1_mail_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +730,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_mail_proto_rawDescGZIP(), []int{8}
+	return file_qmesh_v1_mail_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ConfirmRequest) GetCursor() []*Position {
@@ -695,7 +748,7 @@ type ConfirmResponse struct {
 
 func (x *ConfirmResponse) Reset() {
 	*x = ConfirmResponse{}
-	mi := &file_qmesh_v1_mail_proto_msgTypes[9]
+	mi := &file_qmesh_v1_mail_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +760,7 @@ func (x *ConfirmResponse) String() string {
 func (*ConfirmResponse) ProtoMessage() {}
 
 func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_mail_proto_msgTypes[9]
+	mi := &file_qmesh_v1_mail_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +773,7 @@ func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmResponse) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_mail_proto_rawDescGZIP(), []int{9}
+	return file_qmesh_v1_mail_proto_rawDescGZIP(), []int{10}
 }
 
 type ExchangeRequest struct {
@@ -735,7 +788,7 @@ type ExchangeRequest struct {
 
 func (x *ExchangeRequest) Reset() {
 	*x = ExchangeRequest{}
-	mi := &file_qmesh_v1_mail_proto_msgTypes[10]
+	mi := &file_qmesh_v1_mail_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +800,7 @@ func (x *ExchangeRequest) String() string {
 func (*ExchangeRequest) ProtoMessage() {}
 
 func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_mail_proto_msgTypes[10]
+	mi := &file_qmesh_v1_mail_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +813,7 @@ func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeRequest) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_mail_proto_rawDescGZIP(), []int{10}
+	return file_qmesh_v1_mail_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExchangeRequest) GetReceive() bool {
@@ -798,7 +851,7 @@ type ExchangeResponse struct {
 
 func (x *ExchangeResponse) Reset() {
 	*x = ExchangeResponse{}
-	mi := &file_qmesh_v1_mail_proto_msgTypes[11]
+	mi := &file_qmesh_v1_mail_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +863,7 @@ func (x *ExchangeResponse) String() string {
 func (*ExchangeResponse) ProtoMessage() {}
 
 func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_mail_proto_msgTypes[11]
+	mi := &file_qmesh_v1_mail_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +876,7 @@ func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeResponse.ProtoReflect.Descriptor instead.
 func (*ExchangeResponse) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_mail_proto_rawDescGZIP(), []int{11}
+	return file_qmesh_v1_mail_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExchangeResponse) GetReceipts() []*Receipt {
@@ -880,12 +933,15 @@ const file_qmesh_v1_mail_proto_rawDesc = "" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x1a\n" +
 	"\bpayloads\x18\x04 \x03(\fR\bpayloads\x12\x10\n" +
-	"\x03gap\x18\x05 \x01(\x04R\x03gap\"o\n" +
+	"\x03gap\x18\x05 \x01(\x04R\x03gap\"w\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x19\n" +
-	"\blast_gap\x18\x04 \x01(\x04R\alastGap\"k\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12!\n" +
+	"\x04gaps\x18\x04 \x03(\v2\r.qmesh.v1.GapR\x04gaps\"/\n" +
+	"\x03Gap\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"k\n" +
 	"\x0eReceiveRequest\x12*\n" +
 	"\x06cursor\x18\x01 \x03(\v2\x12.qmesh.v1.PositionR\x06cursor\x12-\n" +
 	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"q\n" +
@@ -934,7 +990,7 @@ func file_qmesh_v1_mail_proto_rawDescGZIP() []byte {
 }
 
 var file_qmesh_v1_mail_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qmesh_v1_mail_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_qmesh_v1_mail_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_qmesh_v1_mail_proto_goTypes = []any{
 	(MessageState)(0),           // 0: qmesh.v1.MessageState
 	(*Batch)(nil),               // 1: qmesh.v1.Batch
@@ -943,43 +999,45 @@ var file_qmesh_v1_mail_proto_goTypes = []any{
 	(*GetReceiptsRequest)(nil),  // 4: qmesh.v1.GetReceiptsRequest
 	(*Delivery)(nil),            // 5: qmesh.v1.Delivery
 	(*Position)(nil),            // 6: qmesh.v1.Position
-	(*ReceiveRequest)(nil),      // 7: qmesh.v1.ReceiveRequest
-	(*ReceiveResponse)(nil),     // 8: qmesh.v1.ReceiveResponse
-	(*ConfirmRequest)(nil),      // 9: qmesh.v1.ConfirmRequest
-	(*ConfirmResponse)(nil),     // 10: qmesh.v1.ConfirmResponse
-	(*ExchangeRequest)(nil),     // 11: qmesh.v1.ExchangeRequest
-	(*ExchangeResponse)(nil),    // 12: qmesh.v1.ExchangeResponse
-	(*durationpb.Duration)(nil), // 13: google.protobuf.Duration
+	(*Gap)(nil),                 // 7: qmesh.v1.Gap
+	(*ReceiveRequest)(nil),      // 8: qmesh.v1.ReceiveRequest
+	(*ReceiveResponse)(nil),     // 9: qmesh.v1.ReceiveResponse
+	(*ConfirmRequest)(nil),      // 10: qmesh.v1.ConfirmRequest
+	(*ConfirmResponse)(nil),     // 11: qmesh.v1.ConfirmResponse
+	(*ExchangeRequest)(nil),     // 12: qmesh.v1.ExchangeRequest
+	(*ExchangeResponse)(nil),    // 13: qmesh.v1.ExchangeResponse
+	(*durationpb.Duration)(nil), // 14: google.protobuf.Duration
 }
 var file_qmesh_v1_mail_proto_depIdxs = []int32{
-	13, // 0: qmesh.v1.Batch.expiry:type_name -> google.protobuf.Duration
+	14, // 0: qmesh.v1.Batch.expiry:type_name -> google.protobuf.Duration
 	0,  // 1: qmesh.v1.Receipt.state:type_name -> qmesh.v1.MessageState
 	2,  // 2: qmesh.v1.Receipts.receipts:type_name -> qmesh.v1.Receipt
-	6,  // 3: qmesh.v1.ReceiveRequest.cursor:type_name -> qmesh.v1.Position
-	13, // 4: qmesh.v1.ReceiveRequest.wait:type_name -> google.protobuf.Duration
-	5,  // 5: qmesh.v1.ReceiveResponse.deliveries:type_name -> qmesh.v1.Delivery
-	6,  // 6: qmesh.v1.ReceiveResponse.cursor:type_name -> qmesh.v1.Position
-	6,  // 7: qmesh.v1.ConfirmRequest.cursor:type_name -> qmesh.v1.Position
-	6,  // 8: qmesh.v1.ExchangeRequest.confirm:type_name -> qmesh.v1.Position
-	1,  // 9: qmesh.v1.ExchangeRequest.batches:type_name -> qmesh.v1.Batch
-	2,  // 10: qmesh.v1.ExchangeResponse.receipts:type_name -> qmesh.v1.Receipt
-	5,  // 11: qmesh.v1.ExchangeResponse.deliveries:type_name -> qmesh.v1.Delivery
-	6,  // 12: qmesh.v1.ExchangeResponse.forget:type_name -> qmesh.v1.Position
-	1,  // 13: qmesh.v1.MailService.Send:input_type -> qmesh.v1.Batch
-	4,  // 14: qmesh.v1.MailService.GetReceipts:input_type -> qmesh.v1.GetReceiptsRequest
-	7,  // 15: qmesh.v1.MailService.Receive:input_type -> qmesh.v1.ReceiveRequest
-	9,  // 16: qmesh.v1.MailService.Confirm:input_type -> qmesh.v1.ConfirmRequest
-	11, // 17: qmesh.v1.MailService.Exchange:input_type -> qmesh.v1.ExchangeRequest
-	3,  // 18: qmesh.v1.MailService.Send:output_type -> qmesh.v1.Receipts
-	3,  // 19: qmesh.v1.MailService.GetReceipts:output_type -> qmesh.v1.Receipts
-	8,  // 20: qmesh.v1.MailService.Receive:output_type -> qmesh.v1.ReceiveResponse
-	10, // 21: qmesh.v1.MailService.Confirm:output_type -> qmesh.v1.ConfirmResponse
-	12, // 22: qmesh.v1.MailService.Exchange:output_type -> qmesh.v1.ExchangeResponse
-	18, // [18:23] is the sub-list for method output_type
-	13, // [13:18] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	7,  // 3: qmesh.v1.Position.gaps:type_name -> qmesh.v1.Gap
+	6,  // 4: qmesh.v1.ReceiveRequest.cursor:type_name -> qmesh.v1.Position
+	14, // 5: qmesh.v1.ReceiveRequest.wait:type_name -> google.protobuf.Duration
+	5,  // 6: qmesh.v1.ReceiveResponse.deliveries:type_name -> qmesh.v1.Delivery
+	6,  // 7: qmesh.v1.ReceiveResponse.cursor:type_name -> qmesh.v1.Position
+	6,  // 8: qmesh.v1.ConfirmRequest.cursor:type_name -> qmesh.v1.Position
+	6,  // 9: qmesh.v1.ExchangeRequest.confirm:type_name -> qmesh.v1.Position
+	1,  // 10: qmesh.v1.ExchangeRequest.batches:type_name -> qmesh.v1.Batch
+	2,  // 11: qmesh.v1.ExchangeResponse.receipts:type_name -> qmesh.v1.Receipt
+	5,  // 12: qmesh.v1.ExchangeResponse.deliveries:type_name -> qmesh.v1.Delivery
+	6,  // 13: qmesh.v1.ExchangeResponse.forget:type_name -> qmesh.v1.Position
+	1,  // 14: qmesh.v1.MailService.Send:input_type -> qmesh.v1.Batch
+	4,  // 15: qmesh.v1.MailService.GetReceipts:input_type -> qmesh.v1.GetReceiptsRequest
+	8,  // 16: qmesh.v1.MailService.Receive:input_type -> qmesh.v1.ReceiveRequest
+	10, // 17: qmesh.v1.MailService.Confirm:input_type -> qmesh.v1.ConfirmRequest
+	12, // 18: qmesh.v1.MailService.Exchange:input_type -> qmesh.v1.ExchangeRequest
+	3,  // 19: qmesh.v1.MailService.Send:output_type -> qmesh.v1.Receipts
+	3,  // 20: qmesh.v1.MailService.GetReceipts:output_type -> qmesh.v1.Receipts
+	9,  // 21: qmesh.v1.MailService.Receive:output_type -> qmesh.v1.ReceiveResponse
+	11, // 22: qmesh.v1.MailService.Confirm:output_type -> qmesh.v1.ConfirmResponse
+	13, // 23: qmesh.v1.MailService.Exchange:output_type -> qmesh.v1.ExchangeResponse
+	19, // [19:24] is the sub-list for method output_type
+	14, // [14:19] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_qmesh_v1_mail_proto_init() }
@@ -993,7 +1051,7 @@ func file_qmesh_v1_mail_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qmesh_v1_mail_proto_rawDesc), len(file_qmesh_v1_mail_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,156 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strconv"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/disk"
+)
+
+func newListenCommand() *cobra.Command {
+	var as, cursorFile string
+	var count int
+	var asJSON, raw bool
+	command := &cobra.Command{
+		Use:   "listen --as AGENT",
+		Short: "Print an agent's messages, and confirm each once it is printed",
+		Long: `Print an agent's messages, and confirm each once it is printed. An agent has one receiver at
+a time, so this ends any other.
+
+A line holds the sender, the message's number and its payload. A payload that is not plain text
+is quoted, with escapes.`,
+		Args: cobra.NoArgs,
+	}
+	host, flags := targetFlags(command), command.Flags()
+	flags.StringVar(&as, "as", "", "the agent that receives")
+	flags.StringVar(&cursorFile, "cursor", "", "keep the cursor in this file, so that nothing is printed twice even if the host loses its disk between runs")
+	flags.IntVar(&count, "count", 0, "stop after this many messages; 0 is never")
+	flags.BoolVar(&asJSON, "json", false, "print a JSON object a line, with the payload in base64")
+	flags.BoolVar(&raw, "raw", false, "print only the payloads, byte for byte, and gaps on standard error")
+	command.MarkFlagsMutuallyExclusive("json", "raw")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if count < 0 {
+			return fmt.Errorf("--count is %d, and must not be negative", count)
+		}
+		l := listener{command: command, cursorFile: cursorFile, format: messageAsText}
+		if asJSON {
+			l.format = messageAsJSON
+		} else if raw {
+			l.format = l.messageAsIs
+		}
+		cursor, err := l.loadCursor()
+		if err != nil {
+			return err
+		}
+		conn, credential, err := host.agent(command.Context(), as)
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		if l.mail, err = conn.Agent(credential).Mail(client.MailOptions{Receive: true, Cursor: cursor}); err != nil {
+			return fmt.Errorf("%s: %w", cursorFile, err)
+		}
+		defer l.mail.Close()
+		return l.run(count)
+	}
+	return command
+}
+
+type listener struct {
+	command    *cobra.Command
+	mail       *client.Mail
+	cursorFile string
+	format     func(*bytes.Buffer, client.Message)
+}
+
+func (l *listener) run(count int) error {
+	if err := l.saveCursor(); err != nil { // Better now than after the first confirm.
+		return err
+	}
+	for printed := 0; count == 0 || printed < count; {
+		messages, err := l.mail.Receive(l.command.Context())
+		if l.command.Context().Err() != nil {
+			return nil
+		} else if err != nil {
+			return inPlainWords(err)
+		}
+		var text bytes.Buffer
+		taken := 0
+		for ; taken < len(messages) && (count == 0 || printed < count); taken++ {
+			if l.format(&text, messages[taken]); messages[taken].Gap == 0 {
+				printed++
+			}
+		}
+		if _, err := text.WriteTo(l.command.OutOrStdout()); err != nil {
+			return err
+		}
+		l.mail.Confirm(messages[:taken]...)
+		if err := l.saveCursor(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *listener) loadCursor() ([]byte, error) {
+	if l.cursorFile == "" {
+		return nil, nil
+	}
+	cursor, err := os.ReadFile(l.cursorFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return cursor, err
+}
+
+func (l *listener) saveCursor() error {
+	if l.cursorFile == "" {
+		return nil
+	}
+	cursor, err := l.mail.Cursor()
+	if err != nil {
+		return err
+	}
+	return disk.Replace(l.cursorFile, cursor, 0o600)
+}
+
+func messageAsText(out *bytes.Buffer, m client.Message) {
+	if m.Gap > 0 {
+		fmt.Fprintf(out, "%s: gap: %s will never come\n", printable(m.From), messageNumbers(m.Sequence-m.Gap+1, m.Sequence))
+		return
+	}
+	// A payload that starts with a quote is quoted too, so that no two print alike.
+	text := string(m.Payload)
+	if !utf8.ValidString(text) || printable(text) != text || bytes.HasPrefix(m.Payload, []byte(`"`)) {
+		text = strconv.QuoteToGraphic(text)
+	}
+	fmt.Fprintf(out, "%s #%d: %s\n", printable(m.From), m.Sequence, text)
+}
+
+func messageAsJSON(out *bytes.Buffer, m client.Message) {
+	_ = json.NewEncoder(out).Encode(struct {
+		From     string `json:"from"`
+		Session  uint64 `json:"session,string"`
+		Sequence uint64 `json:"sequence"`
+		Gap      uint64 `json:"gap"`
+		Payload  []byte `json:"payload"`
+	}{m.From, m.Session, m.Sequence, m.Gap, append([]byte{}, m.Payload...)})
+}
+
+func (l *listener) messageAsIs(out *bytes.Buffer, m client.Message) {
+	if m.Gap > 0 {
+		var line bytes.Buffer
+		messageAsText(&line, m)
+		l.command.PrintErr(line.String())
+	}
+	out.Write(m.Payload)
+}

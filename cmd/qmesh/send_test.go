@@ -1,0 +1,79 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/quarantine-mesh/qmesh/internal/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/sim"
+)
+
+// mailCommands returns a function that runs a command as the agent that has its host's name.
+func mailCommands(t *testing.T) func(agent, input string, args ...string) (string, error) {
+	mesh := hosttest.Start(t, sim.Layout("a-b"))
+	for _, name := range []string{"a", "b"} {
+		if _, err := mesh.Agent(name).Describe(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return func(agent, input string, args ...string) (string, error) {
+		var output bytes.Buffer
+		root := newRootCommand()
+		root.SetArgs(append(args, "--as", agent, "--dir", string(mesh.Folder(agent))))
+		root.SetIn(strings.NewReader(input))
+		root.SetOut(&output)
+		err := root.ExecuteContext(t.Context())
+		return output.String(), err
+	}
+}
+
+func TestListenPrintsWhatWasSentOnceAndInOrder(t *testing.T) {
+	run := mailCommands(t)
+	want := func(wanted, agent, input string, args ...string) {
+		t.Helper()
+		if got, err := run(agent, input, args...); err != nil || got != wanted {
+			t.Errorf("%v printed %.200q and returned %v, want %.200q", args, got, err, wanted)
+		}
+	}
+	want("2 of 2 acknowledged\n", "a", "\ufeffshed 5 MW\r\n\x1b[2J\r\n", "send", "b", "--until", "acknowledged")
+	want("1 of 1 queued\n", "a", "", "send", "b", "süd", "--until", "queued")
+	cursor := filepath.Join(t.TempDir(), "cursor")
+	want("a #1: shed 5 MW\n", "b", "", "listen", "--count", "1", "--cursor", cursor)
+	want("a #2: \"\\x1b[2J\"\na #1: süd\n", "b", "", "listen", "--count", "2")
+
+	file, content := filepath.Join(t.TempDir(), "settings"), strings.Repeat("\x00\xff\n.", 1<<18)
+	if err := os.WriteFile(file, []byte(content), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	var sending sync.WaitGroup
+	sending.Go(func() { want("1 of 1 consumed\n", "a", "", "send", "b", "--file", file) })
+	want(content, "b", "", "listen", "--count", "1", "--raw", "--cursor", cursor)
+	sending.Wait()
+}
+
+func TestSendSaysWhyItFailed(t *testing.T) {
+	run := mailCommands(t)
+	for _, c := range []struct {
+		input  string
+		args   []string
+		says   string
+		status bool
+	}{
+		{"", []string{"nobody", "hello"}, `refused: no such agent`, true},
+		{"", []string{"b", "hello", "--expiry", "50ms"}, "message 1: undeliverable", true},
+		{strings.Repeat("x", 1<<20+3), []string{"b"}, "line 1 is longer than 1 MiB", false},
+		{strings.Repeat("x", 1<<20+1), []string{"b", "--file", "-"}, "larger than 1 MiB", false},
+		{"", []string{"b", "hello", "--until", "read"}, "--until", false},
+	} {
+		output, err := run("a", c.input, append([]string{"send"}, c.args...)...)
+		if said := fmt.Sprint(output, err); err == nil || !strings.Contains(said, c.says) || errors.Is(err, needsAttention) != c.status {
+			t.Errorf("send %v said %q, want %q", c.args, said, c.says)
+		}
+	}
+}
