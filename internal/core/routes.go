@@ -21,6 +21,8 @@ type Routes interface {
 	// Lost reports that a packet sent on path got no answer in time. Path then
 	// climbs to disjoint paths, and to a flooded search.
 	Lost(path Path)
+	// Refused reports that a host left its audits unanswered. Paths avoid it for a while, when they can.
+	Refused(host HostID)
 }
 
 // Reversed returns a new path that runs the other way.

@@ -11,18 +11,17 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/topology"
 )
 
-var (
+const (
 	// balancePasses is how often each authority's tree is chosen anew, given all the others.
 	balancePasses = 3
 	// A relay at the aimed-for load costs peakToll hops extra, and one at half of it next to nothing.
 	peakToll  = 2.0
-	tollSlope = 6.0
+	tollSlope = 12.0
 	// aimShare is the aimed-for load, as a share of the busiest relay's under shortest paths.
-	aimShare = 0.5
+	aimShare = 0.45
+	// rebalanceDelay lets a burst of proofs cost one plan.
+	rebalanceDelay = 200 * time.Millisecond
 )
-
-// rebalanceDelay lets a burst of proofs cost one plan.
-const rebalanceDelay = 200 * time.Millisecond
 
 // balancer spreads the replies of all authorities over the relays. Every opener
 // works out the same plan from the manifest and the proofs, and keeps its own part.

@@ -13,6 +13,8 @@ import (
 const (
 	// lateRepliesFor is how long after its deadline a call still passes replies on.
 	lateRepliesFor = 2 * time.Second
+	// untriedCost keeps a troubled caller's tree on links that have delivered.
+	untriedCost = 30 * route.HopCost
 	// maxAvoided bounds the suspects that a call names.
 	maxAvoided = 64
 )
@@ -33,8 +35,10 @@ type Call struct {
 	wide   bool
 
 	// asked holds the voters. Of those, heard have replied in any way, named by
-	// their named route, flooded by flood, and blamed have had their route judged.
-	asked, heard, named, flooded, blamed wire.Bits
+	// their named route, resent by another and flooded by flood; blamed have had their route judged.
+	asked, heard, named, resent, flooded, blamed wire.Bits
+	// failed lists the blamed voters whose routes the evidence has yet to weigh.
+	failed []core.HostID
 	// attemptAt holds when each attempt left.
 	attemptAt            []time.Duration
 	wireTimes, workTimes []time.Duration
@@ -131,7 +135,10 @@ func (c *Call) nameRoutes(atlas *route.Atlas) {
 	if tolls == nil && !troubled {
 		return
 	}
-	cost := suspicion.Price(tolled(atlas, tolls), troubled)
+	cost := suspicion.Price(tolled(atlas, tolls), 0)
+	if troubled {
+		cost = suspicion.Price(tolled(atlas, tolls), untriedCost)
+	}
 	c.tree = atlas.Cheapest(self, func(from, to int) int {
 		if from == self && g.evidence.down.Has(to) {
 			return topology.Impassable
@@ -172,102 +179,3 @@ func (c *Call) takeOwn(payload []byte) {
 	}
 }
 
-func (c *Call) take(p core.Packet, reply ReplyMessage) {
-	if c.asked.Has(int(p.Origin)) && len(p.Path) > 1 {
-		c.learn(p, reply)
-	}
-	if c.request.OnReply != nil {
-		c.request.OnReply(p.Origin, reply.Payload)
-	}
-	if p.Flooded {
-		c.escalate()
-	}
-}
-
-// learn notes what one copy of a reply shows about routes and times.
-func (c *Call) learn(p core.Packet, reply ReplyMessage) {
-	v, now, circuit, e := int(p.Origin), c.g.env.Now(), c.series.circuit, &c.g.evidence
-	first := !c.heard.Has(v)
-	c.heard.Add(v)
-	if first && (reply.Attempt > 0 || c.wide && circuit.silent.Has(v)) && !c.request.Direct {
-		circuit.wideUntil = now + troubleLasts // The narrow flood may be what failed it.
-	}
-	circuit.silent.Remove(v)
-	switch {
-	case p.Flooded && !c.flooded.Has(v):
-		c.flooded.Add(v)
-		e.trails = append(e.trails, p.Path.Reversed())
-		if first && c.message.Attempt > 0 {
-			c.noteRescued(p.Origin)
-		}
-	case !p.Flooded && reply.Copy == 0 && !c.named.Has(v):
-		c.named.Add(v)
-		if !c.blamed.Has(v) {
-			e.passed = append(e.passed, p.Path.Reversed())
-		}
-		if first && reply.Attempt < len(c.attemptAt) {
-			took := now - c.attemptAt[reply.Attempt]
-			c.arrivals = append(c.arrivals, now)
-			c.wireTimes, c.workTimes = append(c.wireTimes, took-reply.Held), append(c.workTimes, min(took, reply.Held))
-			c.noteTimes(p.Path, took)
-		}
-	case !p.Flooded && first:
-		e.passed = append(e.passed, p.Path.Reversed())
-		if c.message.Attempt > 0 {
-			c.noteRescued(p.Origin)
-		}
-	}
-}
-
-func (c *Call) noteTimes(came core.Path, took time.Duration) {
-	if c.request.Direct {
-		c.g.env.Routes.Delivered(came.Reversed(), took)
-	} else if len(c.wireTimes) == 2*len(c.voters)/3+1 {
-		follow(&c.series.circuit.wire, c.wireTimes, len(c.voters))
-		follow(&c.series.circuit.work[c.step], c.workTimes, len(c.voters))
-	}
-}
-
-// noteRescued notes a voter whose resent reply overtook its first.
-func (c *Call) noteRescued(voter core.HostID) {
-	if !c.stalled() {
-		return // Replies are slow rather than lost; settle will tell.
-	}
-	if !c.setBack {
-		c.setBack = true
-		c.series.setbacks++
-	}
-	c.blame(voter)
-}
-
-// blame holds a voter's lost reply against its named route.
-func (c *Call) blame(voter core.HostID) {
-	c.blamed.Add(int(voter))
-	c.series.lost.Add(int(voter))
-	c.series.circuit.noteLost(voter, c.g.env.Now())
-	if path := c.namedRoute(voter); path != nil {
-		c.g.evidence.lost = append(c.g.evidence.lost, path)
-	}
-}
-
-// settle judges the routes of the replies that never came by them, once there has been ample time.
-func (c *Call) settle() {
-	if c.settled || c.request.Direct {
-		return
-	}
-	c.settled = true
-	for _, voter := range c.voters {
-		switch v := int(voter); {
-		case c.named.Has(v) || c.blamed.Has(v):
-		case c.heard.Has(v):
-			c.blame(voter)
-		case !c.request.Slow:
-			c.blamed.Add(v)
-			c.series.circuit.silent.Add(v)
-			if path := c.namedRoute(voter); path != nil {
-				c.g.evidence.silent = append(c.g.evidence.silent, path)
-			}
-		}
-	}
-	c.g.evidence.weigh(c.g.atlases.Current(), c.g.env.Now())
-}

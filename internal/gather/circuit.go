@@ -28,7 +28,7 @@ type circuit struct {
 	// heard, and work what they add to that at each step. Zero is unknown.
 	wire time.Duration
 	work [stepsTimed]time.Duration
-	// lost holds the voters whose named route has failed since the trouble began.
+	// lost holds the voters whose named route has failed, and not delivered since.
 	lost          wire.Bits
 	troubledUntil time.Duration
 	// silent holds the voters that gave no sign in the last call that they should have.

@@ -15,8 +15,10 @@ type evidence struct {
 	suspicion route.Suspicion
 	// passed and trails are the ways by which routed and flooded replies came.
 	passed, trails []core.Path
-	// lost are named routes whose voter did reply, and silent those whose voter may not have.
-	lost, silent []core.Path
+	// failing holds the calls with named routes that have failed.
+	failing []*Call
+	// turned says that an authority's first reply has been lost after a calm.
+	turned bool
 	// down holds the neighbours to which a connection has ended and not come back.
 	down wire.Bits
 }
@@ -26,18 +28,20 @@ type evidence struct {
 func (e *evidence) weigh(atlas *route.Atlas, now time.Duration) *route.Suspicion {
 	s := &e.suspicion
 	s.Refresh(atlas.Graph, now)
+	if e.turned {
+		s.Distrust()
+	}
 	for _, path := range e.passed {
 		s.Passed(path)
 	}
 	for _, trail := range e.trails {
 		s.Flooded(trail)
 	}
-	for _, path := range e.lost {
-		s.Failed(path, true)
+	for _, c := range e.failing {
+		for _, path := range c.takeFailures() {
+			s.Failed(path, c.heard.Has(int(path[len(path)-1])))
+		}
 	}
-	for _, path := range e.silent {
-		s.Failed(path, false)
-	}
-	e.passed, e.trails, e.lost, e.silent = nil, nil, nil, nil
+	e.passed, e.trails, e.failing, e.turned = nil, nil, nil, false
 	return s
 }

@@ -91,7 +91,7 @@ type ReplyMessage struct {
 	Caller core.HostID
 	Nonce  uint64
 	Number uint64
-	// Attempt is the first that the voter heard, and Held how long after that it had its reply.
+	// Attempt is the first that the voter heard, and Held how long after that it sent this copy.
 	Attempt int
 	Held    time.Duration
 	// Copy counts the copies sent before, so that relays take none for a replay.

@@ -141,7 +141,7 @@ func (in *Incoming) Reply(payload []byte) {
 		env.After(0, func() { in.own.takeOwn(payload) })
 		return
 	}
-	in.reply.Payload, in.reply.Held = payload, env.Now()-in.heardAt
+	in.reply.Payload = payload
 	in.answered, in.sentAt, in.refloodAt = true, env.Now(), 0
 	path := in.namedRoute()
 	if !in.send(path) {
@@ -206,6 +206,7 @@ func (in *Incoming) secondRoute(tried ...core.Path) core.Path {
 
 func (in *Incoming) nextCopy() ReplyMessage {
 	reply := in.reply
+	reply.Held = in.g.env.Now() - in.heardAt
 	in.reply.Copy++
 	return reply
 }

@@ -27,6 +27,8 @@ const (
 	// An answer is late when it takes lateFactor times the usual and lateMargin more.
 	lateFactor = 3
 	lateMargin = 300 * time.Millisecond
+	// untriedCost leans a retry towards links that other packets have crossed.
+	untriedCost = 2 * HopCost
 	// endHops is what the work at a path's two ends is worth, in hops.
 	endHops = 3
 )
@@ -121,7 +123,7 @@ func intact(atlas *Atlas, path core.Path) bool {
 
 // review moves a destination to the best path, if that is clearly cheaper than its own.
 func (r *Router) review(atlas *Atlas, to core.HostID, d *destination) {
-	now, cost := r.env.Now(), r.cost(atlas, false)
+	now, cost := r.env.Now(), r.cost(atlas, 0)
 	if r.bestFor != atlas || now-r.bestAt > reviewEvery/2 {
 		r.best, r.bestFor, r.bestAt = atlas.Cheapest(int(r.env.Self), cost), atlas, now
 	}
@@ -134,7 +136,7 @@ func (r *Router) review(atlas *Atlas, to core.HostID, d *destination) {
 
 // cost prices hops from this host. Among equally short paths it prefers relays
 // with few links, which carry least, and then its own draw, so that senders spread out.
-func (r *Router) cost(atlas *Atlas, wary bool) topology.Cost {
+func (r *Router) cost(atlas *Atlas, untried int) topology.Cost {
 	self := int(r.env.Self)
 	return r.suspicion.Price(func(from, to int) int {
 		price := atlas.Cost(from, to)
@@ -146,7 +148,7 @@ func (r *Router) cost(atlas *Atlas, wary bool) topology.Cost {
 		}
 		draw := (uint64(self)<<32 | uint64(to)) * 0x9e3779b97f4a7c15 >> 61
 		return price + min(len(atlas.Neighbours(to)), 10) + int(draw)
-	}, wary)
+	}, untried)
 }
 
 func priceOf(path core.Path, cost topology.Cost) (total int) {
@@ -206,6 +208,13 @@ func (r *Router) late(path core.Path, roundTrip time.Duration) bool {
 	return roundTrip > lateFactor*hops*r.hopTime+lateMargin
 }
 
+// Refused implements core.Routes.
+func (r *Router) Refused(host core.HostID) {
+	r.atlas()
+	r.suspicion.Suspect(host)
+	r.bestFor = nil
+}
+
 func (r *Router) destinationOf(path core.Path) *destination {
 	if len(path) < 2 || path[0] != r.env.Self {
 		return nil
@@ -241,7 +250,7 @@ func (r *Router) Lost(path core.Path) {
 // one of a maximally disjoint set, and then by turns the most trusted path and
 // the one that shares least with all that failed.
 func (r *Router) nextPath(atlas *Atlas, to core.HostID, d *destination) core.Path {
-	self, cost := int(r.env.Self), r.cost(atlas, true)
+	self, cost := int(r.env.Self), r.cost(atlas, untriedCost)
 	if d.losses == 1 {
 		if path := disjointFrom(atlas, d.failed[len(d.failed)-1], cost); path != nil {
 			return path

@@ -38,7 +38,7 @@ const (
 // fallen on others. It only ever sets prices, so it cannot take a last path.
 //
 // It rests on this host's own packets alone: nobody can talk it into a suspicion.
-// Paths begin at this host.
+// Paths lead away from this host.
 type Suspicion struct {
 	graph               *topology.Graph
 	relays, links, ends []float64
@@ -104,6 +104,24 @@ func (s *Suspicion) Flooded(trail core.Path) {
 	}
 }
 
+// Distrust forgets all good conduct. It is for the start of an attack, when
+// relays hidden behind the first to be noticed have turned too.
+func (s *Suspicion) Distrust() {
+	for i, odds := range s.relays {
+		s.relays[i] = max(odds, relayPrior)
+	}
+	for i, odds := range s.links {
+		s.links[i] = max(odds, linkPrior)
+	}
+}
+
+// Suspect raises a relay to a suspect, on other grounds than loss.
+func (s *Suspicion) Suspect(host core.HostID) {
+	if int(host) < len(s.relays) {
+		s.relays[host] = max(s.relays[host], 2*suspectOdds)
+	}
+}
+
 // Failed notes that a packet on the path was lost or late. Unless the far end
 // is known to have done its part, it takes its share of the blame.
 func (s *Suspicion) Failed(path core.Path, endAnswered bool) {
@@ -116,20 +134,21 @@ func (s *Suspicion) Failed(path core.Path, endAnswered bool) {
 	})
 }
 
-// Price returns base plus the suspicion of each hop. A wary price also charges
-// for being untried, which keeps paths on the links that have delivered.
-func (s *Suspicion) Price(base topology.Cost, wary bool) topology.Cost {
-	free := relayPrior + linkPrior
-	if wary {
-		free /= maxTrust
-	}
+// Price returns base plus the suspicion of each hop. A link that has delivered
+// nothing lately costs untried more, which can keep paths on those that have.
+func (s *Suspicion) Price(base topology.Cost, untried int) topology.Cost {
 	return func(from, to int) int {
 		price := base(from, to)
 		if price == topology.Impassable {
 			return price
 		}
 		// Charging a relay on the way out of it spares the far end.
-		return price + int(oddsCost*max(0, s.relays[from]+s.links[s.graph.EdgeIndex(from, to)]-free))
+		link := s.links[s.graph.EdgeIndex(from, to)]
+		price += int(oddsCost * (max(0, s.relays[from]-relayPrior) + max(0, link-linkPrior)))
+		if link > linkPrior/2 {
+			price += untried
+		}
+		return price
 	}
 }
 

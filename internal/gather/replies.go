@@ -1,0 +1,156 @@
+package gather
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/core"
+)
+
+// detourAllowance is what a reply may take beyond two timeouts and still speak
+// for its route. Ways round an attack can be several times longer than calm ones.
+const detourAllowance = 250 * time.Millisecond
+
+func (c *Call) take(p core.Packet, reply ReplyMessage) {
+	if c.asked.Has(int(p.Origin)) && len(p.Path) > 1 && reply.Attempt < len(c.attemptAt) {
+		c.learn(p, reply)
+	}
+	if c.request.OnReply != nil {
+		c.request.OnReply(p.Origin, reply.Payload)
+	}
+	if p.Flooded {
+		c.escalate()
+	}
+}
+
+// learn notes what one copy of a reply shows about routes and times.
+func (c *Call) learn(p core.Packet, reply ReplyMessage) {
+	v, now, circuit, e := int(p.Origin), c.g.env.Now(), c.series.circuit, &c.g.evidence
+	took := now - c.attemptAt[reply.Attempt]
+	first, prompt := !c.heard.Has(v), took-reply.Held < 2*timeoutFor(c.wire)+detourAllowance
+	c.heard.Add(v)
+	if first && (reply.Attempt > 0 || c.wide && circuit.silent.Has(v)) && !c.request.Direct {
+		circuit.wideUntil = now + troubleLasts // The narrow flood may be what failed it.
+	}
+	circuit.silent.Remove(v)
+	switch {
+	case p.Flooded && !c.flooded.Has(v):
+		c.flooded.Add(v)
+		if prompt {
+			e.trails = append(e.trails, p.Path.Reversed())
+		}
+		if first && c.message.Attempt > 0 {
+			c.noteRescued(p.Origin)
+		}
+	case !p.Flooded && reply.Copy == 0 && !c.named.Has(v):
+		c.named.Add(v)
+		if prompt {
+			circuit.lost.Remove(v)
+			e.passed = append(e.passed, p.Path.Reversed())
+		} else if !first && !c.blamed.Has(v) {
+			c.blame(p.Origin)
+		}
+		if first {
+			c.arrivals = append(c.arrivals, now)
+			c.wireTimes, c.workTimes = append(c.wireTimes, took-reply.Held), append(c.workTimes, min(took, reply.Held))
+			c.noteTimes(p.Path, took)
+		}
+	case !p.Flooded && reply.Copy > 0 && !c.resent.Has(v):
+		c.resent.Add(v)
+		if prompt {
+			e.passed = append(e.passed, p.Path.Reversed())
+		}
+		if first && c.message.Attempt > 0 {
+			c.noteRescued(p.Origin)
+		}
+	}
+}
+
+func (c *Call) noteTimes(came core.Path, took time.Duration) {
+	if c.request.Direct {
+		c.g.env.Routes.Delivered(came.Reversed(), took)
+	} else if len(c.wireTimes) == 2*len(c.voters)/3+1 {
+		follow(&c.series.circuit.wire, c.wireTimes, len(c.voters))
+		follow(&c.series.circuit.work[c.step], c.workTimes, len(c.voters))
+	}
+}
+
+// noteRescued notes a voter whose resent reply overtook its first.
+func (c *Call) noteRescued(voter core.HostID) {
+	if !c.stalled() {
+		return // Replies are slow rather than lost; settle will tell.
+	}
+	if !c.setBack {
+		c.setBack = true
+		c.series.setbacks++
+	}
+	c.blame(voter)
+}
+
+// blame holds a voter's lost reply against its named route.
+func (c *Call) blame(voter core.HostID) {
+	c.series.lost.Add(int(voter))
+	if !c.series.circuit.troubled(c.g.env.Now()) {
+		c.g.evidence.turned = true
+	}
+	c.series.circuit.noteLost(voter, c.g.env.Now())
+	c.noteFailed(voter)
+}
+
+func (c *Call) noteFailed(voter core.HostID) {
+	c.blamed.Add(int(voter))
+	if c.failed = append(c.failed, voter); len(c.failed) == 1 {
+		c.g.evidence.failing = append(c.g.evidence.failing, c)
+	}
+}
+
+// settle judges the routes of the replies that never came by them, once there has been ample time.
+func (c *Call) settle() {
+	if c.settled || c.request.Direct {
+		return
+	}
+	c.settled = true
+	for _, voter := range c.voters {
+		switch v := int(voter); {
+		case c.named.Has(v) || c.blamed.Has(v):
+		case c.heard.Has(v):
+			c.blame(voter)
+		case !c.request.Slow:
+			c.series.circuit.silent.Add(v)
+			c.noteFailed(voter)
+		}
+	}
+	c.g.evidence.weigh(c.g.atlases.Current(), c.g.env.Now())
+}
+
+// takeFailures returns the part of each newly failed route that is in doubt:
+// from the last relay that passed on a good share of its replies in this call.
+// Without that, the trunk of the tree would be blamed for every branch.
+func (c *Call) takeFailures() (doubtful []core.Path) {
+	failed := c.failed
+	if c.failed = nil; c.tree.Parent == nil {
+		return nil
+	}
+	// A relay stays in credit while it passes on more than a third.
+	credit := make([]int, len(c.tree.Parent))
+	for _, voter := range c.voters {
+		if parent := c.tree.Parent[voter]; parent >= 0 && c.blamed.Has(int(voter)) {
+			credit[parent]--
+		} else if parent >= 0 && c.named.Has(int(voter)) {
+			credit[parent] += 2
+		}
+	}
+	for _, v := range slices.Backward(c.tree.Order[1:]) {
+		credit[c.tree.Parent[v]] += credit[v]
+	}
+	for _, voter := range failed {
+		if path := c.namedRoute(voter); path != nil {
+			from := len(path) - 2
+			for from > 0 && credit[path[from]] <= 0 {
+				from--
+			}
+			doubtful = append(doubtful, path[from:])
+		}
+	}
+	return doubtful
+}
