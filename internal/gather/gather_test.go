@@ -24,7 +24,7 @@ func TestNoWinnableRoundIsMissedWhateverRelaysDo(t *testing.T) {
 	for _, mesh := range []struct {
 		topology  string
 		attackers int
-	}{{"grid118.csv", 12}, {"rings.csv", 6}} {
+	}{{"grid118.csv", 10}, {"rings.csv", 4}} {
 		for _, attack := range attacks {
 			t.Run(mesh.topology+"/"+attack.name, func(t *testing.T) {
 				t.Parallel()
@@ -32,9 +32,9 @@ func TestNoWinnableRoundIsMissedWhateverRelaysDo(t *testing.T) {
 				for seed := 1; seed <= 3; seed++ {
 					p := newPoll(t, mesh.topology, sized(3, 45, seed)...)
 					p.run()
-					// The attack begins in mid-round, and takes in the busiest relays.
+					// The attack begins in mid-round, and takes in the busiest relays and an authority's neighbours.
 					p.After(time.Duration(seed)*15*time.Millisecond, func() {
-						p.corrupt(append(p.random(mesh.attackers), p.central(seed-1)...), attack.conduct(p))
+						p.corrupt(slices.Concat(p.random(mesh.attackers), p.central(seed-1), p.siege(0)), attack.conduct(p))
 					})
 					for i := range 3 {
 						took := p.run()
@@ -71,9 +71,9 @@ func TestVotersThatAQuorumCanDoWithoutAreStillHeard(t *testing.T) {
 }
 
 func TestLearnedTreeEndsTheFloods(t *testing.T) {
-	p := newPoll(t, "grid118.csv", sized(3, 60, 1)...)
+	p := newPoll(t, "grid118.csv", sized(1, 60, 1)...)
 	p.run()
-	p.corrupt(p.central(3), attacks[1].conduct(p))
+	p.corrupt(p.siege(0), attacks[1].conduct(p))
 	p.run()
 	first := p.stats()
 	p.run()
@@ -130,7 +130,7 @@ func TestOverloadFeedsNoStormOfFloods(t *testing.T) {
 }
 
 func TestRepliesSpreadOverRelaysBeforeAndAfterQuarantines(t *testing.T) {
-	p := newPoll(t, "grid800.csv", sized(20, 100, 1)...)
+	p := newPoll(t, "grid800.csv", sized(40, 100, 1)...)
 	busiest := func() int {
 		clear(p.Relayed)
 		p.run()

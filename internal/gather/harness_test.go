@@ -140,6 +140,16 @@ func (p *poll) central(n int) (hosts []core.HostID) {
 	return hosts
 }
 
+// siege returns all of an authority's neighbours but the one that leads to most voters.
+func (p *poll) siege(authority int) []core.HostID {
+	around := p.Chain.Latest().Neighbours(p.openers[authority])
+	reach := func(open core.HostID) int {
+		return len(p.Graph.Without(func(v int) bool { return v != int(open) && slices.Contains(around, core.HostID(v)) }).BFS(int(open)).Order)
+	}
+	open := slices.MaxFunc(around, func(a, b core.HostID) int { return reach(a) - reach(b) })
+	return slices.DeleteFunc(slices.Clone(around), func(host core.HostID) bool { return host == open })
+}
+
 func (p *poll) random(n int) (hosts []core.HostID) {
 	for _, v := range p.Rand.Perm(len(p.Hosts))[:n] {
 		hosts = append(hosts, core.HostID(v))

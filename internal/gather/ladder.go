@@ -43,6 +43,8 @@ func (c *Call) Stop() {
 	}
 }
 
+func (c *Call) age() time.Duration { return c.g.env.Now() - c.attemptAt[0] }
+
 func (c *Call) left() time.Duration { return c.series.deadline - c.g.env.Now() }
 
 // calmWire returns the measured round trip, or else a guess that leaves time for the whole ladder.
@@ -77,7 +79,7 @@ func (c *Call) retryAfter(wait time.Duration) {
 
 // stalled reports whether replies have all but stopped coming by their first routes.
 func (c *Call) stalled() bool {
-	recent, _ := slices.BinarySearch(c.arrivals, c.g.env.Now()-c.wire/2)
+	recent, _ := slices.BinarySearch(c.arrivals, c.g.env.Now()-c.age()/3)
 	return len(c.arrivals)-recent <= len(c.voters)/20
 }
 
@@ -127,7 +129,9 @@ func (c *Call) retry() {
 	}
 	c.allFlood = len(flooders) == len(missing)
 	c.message.Attempt++
-	c.message.Audience, c.message.Flood, c.message.Patience = route.SetOf(missing), route.SetOf(flooders), c.wire
+	c.message.Audience, c.message.Flood = route.SetOf(missing), route.SetOf(flooders)
+	// Early lists must catch the voters that replied at once. Later ones can allow for the farthest.
+	c.message.Patience = min(max(c.age()/2, c.wire), 3*c.wire)
 	c.attemptAt = append(c.attemptAt, env.Now())
 	c.g.stats.Retries++
 	scope := c.g.atlases.Current().Scope(with(c.message.Audience, env.Self), nil)

@@ -111,7 +111,7 @@ func (r *Router) remember(trail core.Path) {
 		return
 	}
 	atlas := r.atlas()
-	r.suspicion.Flooded(trail)
+	r.suspicion.Alive(trail[len(trail)-1])
 	if d.losses > 0 && !d.tried(trail) {
 		d.path, d.atlas, d.found = trail, atlas, true
 	}

@@ -99,8 +99,13 @@ func (s *Suspicion) Flooded(trail core.Path) {
 			trust(odds, prior)
 		}
 	})
-	if end := int(trail[len(trail)-1]); end < len(s.ends) {
-		s.ends[end] = endPrior / maxTrust
+	s.Alive(trail[len(trail)-1])
+}
+
+// Alive notes a sign of life from a host, so that losses on the way to it fall on the way.
+func (s *Suspicion) Alive(host core.HostID) {
+	if int(host) < len(s.ends) {
+		s.ends[host] = endPrior / maxTrust
 	}
 }
 
@@ -163,10 +168,12 @@ type Suspect struct {
 }
 
 // Suspects lists the suspects, likeliest first.
-func (s *Suspicion) Suspects() []Suspect {
+func (s *Suspicion) Suspects() []Suspect { return s.above(suspectOdds) }
+
+func (s *Suspicion) above(least float64) []Suspect {
 	var suspects []Suspect
 	note := func(a, b int, odds float64) {
-		if odds >= suspectOdds {
+		if odds >= least {
 			suspects = append(suspects, Suspect{Host: core.HostID(a), Peer: core.HostID(b), Chance: odds / (1 + odds)})
 		}
 	}
