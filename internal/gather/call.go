@@ -178,4 +178,3 @@ func (c *Call) takeOwn(payload []byte) {
 		c.request.OnReply(c.g.env.Self, payload)
 	}
 }
-

@@ -196,8 +196,8 @@ func (r *Router) Delivered(path core.Path, roundTrip time.Duration) {
 
 // late judges a round trip by those of all this host's paths, so a mesh that is slow everywhere has no suspects.
 func (r *Router) late(path core.Path, roundTrip time.Duration) bool {
-	hops := time.Duration(len(path) - 1 + endHops)
-	switch sample := roundTrip / hops; {
+	hops := len(path) - 1 + endHops
+	switch sample := roundTrip / time.Duration(hops); {
 	case r.hopTime == 0:
 		r.hopTime = sample
 	case sample > r.hopTime:
@@ -205,7 +205,7 @@ func (r *Router) late(path core.Path, roundTrip time.Duration) bool {
 	default:
 		r.hopTime -= r.hopTime / 16
 	}
-	return roundTrip > lateFactor*hops*r.hopTime+lateMargin
+	return roundTrip > time.Duration(lateFactor*hops)*r.hopTime+lateMargin
 }
 
 // Refused implements core.Routes.
