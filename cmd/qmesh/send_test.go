@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/sim"
@@ -17,8 +19,10 @@ import (
 // mailCommands returns a function that runs a command as the agent that has its host's name.
 func mailCommands(t *testing.T) func(agent, input string, args ...string) (string, error) {
 	mesh := hosttest.Start(t, sim.Layout("a-b"))
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
 	for _, name := range []string{"a", "b"} {
-		if _, err := mesh.Agent(name).Describe(t.Context()); err != nil {
+		if _, err := mesh.Agent(name).Describe(ctx); err != nil {
 			t.Fatal(err)
 		}
 	}
