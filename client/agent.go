@@ -34,6 +34,7 @@ const (
 	Open       = qmeshv1.State_STATE_OPEN
 	Empty      = qmeshv1.State_STATE_EMPTY
 	CatchingUp = qmeshv1.State_STATE_CATCHING_UP
+	Archived   = qmeshv1.State_STATE_ARCHIVED
 )
 
 // The statuses of a VoteReply.

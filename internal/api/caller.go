@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/base64"
 	"net/http"
+	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -80,6 +81,14 @@ func (c caller) may(allowed role) error {
 	return refuse(connect.CodePermissionDenied, "this call needs the operator's credential")
 }
 
+func bearer(header http.Header) string {
+	scheme, credential, _ := strings.Cut(header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return strings.TrimSpace(credential)
+}
+
 type callerKey struct{}
 
 // guard wraps a route, as in mux.Handle(s.guard(agentRole)(NewSomeServiceHandler(...))). It turns
@@ -88,11 +97,7 @@ func (s *Server) guard(allowed role) func(string, http.Handler) (string, http.Ha
 	refusals := connect.NewErrorWriter()
 	return func(pattern string, next http.Handler) (string, http.Handler) {
 		return pattern, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			scheme, credential, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-			if !strings.EqualFold(scheme, "Bearer") {
-				credential = ""
-			}
-			who, err := s.identify(strings.TrimSpace(credential), allowed)
+			who, err := s.identify(bearer(r.Header), allowed)
 			if err != nil {
 				_ = refusals.Write(w, r, err)
 				return
@@ -106,4 +111,13 @@ func (s *Server) guard(allowed role) func(string, http.Handler) (string, http.Ha
 func callerOf(ctx context.Context) caller {
 	who, _ := ctx.Value(callerKey{}).(caller)
 	return who
+}
+
+func (c caller) votesFor(a *manifest.Authority) bool {
+	_, found := slices.BinarySearch(a.Voters, c.agent)
+	return c.role == agentRole && found
+}
+
+func (c caller) proposesTo(a *manifest.Authority) bool {
+	return c.role == agentRole && slices.Contains(a.Proposers, c.agent)
 }

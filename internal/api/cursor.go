@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/round"
 	"github.com/quarantine-mesh/qmesh/internal/wire"
 )
 
@@ -30,14 +31,18 @@ type place struct {
 	authority manifest.AuthorityID
 	// Nothing below first is ever delivered, and nothing below replayFrom is searched for.
 	first, replayFrom uint64
-	// The slots after the latest motion and the latest overdue notice delivered.
-	nextMotion, nextOverdue uint64
+	// The slots after the latest delivered motion, overdue notice, and failure that has no certificate yet.
+	nextMotion, nextOverdue, nextGivenUp uint64
 	// The slots whose outcomes were delivered, in rising order, with gaps between the spans.
 	done []span
 }
 
 // span is the slots from start up to, and not including, end.
 type span struct{ start, end uint64 }
+
+func (p *place) marks() [5]*uint64 {
+	return [...]*uint64{&p.first, &p.replayFrom, &p.nextMotion, &p.nextOverdue, &p.nextGivenUp}
+}
 
 func placeAt(authority manifest.AuthorityID, slot uint64) place {
 	return place{authority: authority, first: slot, replayFrom: slot}
@@ -84,13 +89,21 @@ func (p *place) join(at int) {
 	}
 }
 
-func (p *place) takeOverdue(slot uint64) bool {
-	_, done := p.delivered(slot)
-	return !done && advance(&p.nextOverdue, slot)
+// take records a result as delivered, and returns false if it had been already. News is what the
+// host has only just learned, which cannot be a repeat of a notice.
+func (p *place) take(r *round.Result, news bool) bool {
+	if r.Record != nil {
+		return p.takeOutcome(r.Slot)
+	}
+	next := &p.nextOverdue
+	if r.State == round.Failed {
+		next = &p.nextGivenUp
+	}
+	_, done := p.delivered(r.Slot)
+	return !done && (advance(next, r.Slot) || news)
 }
 
-func (p *place) takeMotion(slot uint64) bool { return advance(&p.nextMotion, slot) }
-
+// advance moves next past slot, and returns false if it was past already.
 func advance(next *uint64, slot uint64) bool {
 	fresh := slot >= *next
 	*next = max(*next, slot+1)
@@ -100,7 +113,7 @@ func advance(next *uint64, slot uint64) bool {
 // rewind undoes progress past horizon, which only a clock that had jumped ahead can have made.
 // The follower would otherwise hear nothing until true time got there.
 func (p *place) rewind(horizon, now uint64) {
-	for _, slot := range []*uint64{&p.first, &p.replayFrom, &p.nextMotion, &p.nextOverdue} {
+	for _, slot := range p.marks() {
 		if *slot > horizon {
 			*slot = now
 		}
@@ -122,8 +135,8 @@ func (c *cursor) String() string {
 	w.Uint(c.alarms)
 	wire.PutList(&w, c.places, func(w *wire.Writer, p place) {
 		wire.PutID(w, p.authority)
-		for _, slot := range []uint64{p.first, p.replayFrom, p.nextMotion, p.nextOverdue} {
-			w.Uint(slot)
+		for _, slot := range p.marks() {
+			w.Uint(*slot)
 		}
 		end := p.first
 		wire.PutList(w, p.done, func(w *wire.Writer, s span) {
@@ -155,7 +168,10 @@ func parseCursor(text string) (c cursor, err error) {
 }
 
 func readPlace(r *wire.Reader) place {
-	p := place{authority: wire.ID[manifest.AuthorityID](r), first: r.Uint(), replayFrom: r.Uint(), nextMotion: r.Uint(), nextOverdue: r.Uint()}
+	p := place{authority: wire.ID[manifest.AuthorityID](r)}
+	for _, slot := range p.marks() {
+		*slot = r.Uint()
+	}
 	end := p.first
 	p.done = wire.List(r, maxSpans, func(r *wire.Reader) (s span) {
 		s.start = end + r.Uint()

@@ -5,6 +5,9 @@ import (
 	"fmt"
 
 	"connectrpc.com/connect"
+
+	"github.com/quarantine-mesh/qmesh/internal/round"
+	"github.com/quarantine-mesh/qmesh/internal/tally"
 )
 
 var (
@@ -16,4 +19,17 @@ var (
 
 func refuse(code connect.Code, format string, args ...any) error {
 	return connect.NewError(code, fmt.Errorf(format, args...))
+}
+
+// coded gives the round core's refusal its status code.
+func coded(err error) error {
+	switch {
+	case errors.Is(err, tally.ErrInvalid):
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	case errors.Is(err, round.ErrIDInUse):
+		return connect.NewError(connect.CodeAlreadyExists, err)
+	case errors.Is(err, round.ErrTooManyLookups):
+		return connect.NewError(connect.CodeUnavailable, err)
+	}
+	return connect.NewError(connect.CodeFailedPrecondition, err)
 }

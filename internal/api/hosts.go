@@ -26,6 +26,9 @@ func newSurvey(n *node.Node) survey {
 			s.suspects[suspect.Host] = suspect.String()
 		}
 	}
+	for _, host := range n.Witness.Suspects() {
+		s.suspects[host] = "it has not met this host's audit challenges"
+	}
 	for _, neighbour := range n.Env.Manifest().Neighbours(n.Env.Self) {
 		if !n.Relay.Up(neighbour) {
 			s.suspects[neighbour] = "a neighbour with no connection: it is down, or the link is"
@@ -61,7 +64,7 @@ func (s survey) view(host core.HostID) *qmeshv1.HostView {
 		view.Reason = fmt.Sprintf("The operator has retired or revoked it, as manifest %d shows.", m.Number)
 	case qmeshv1.HostView_STATE_CONFINED, qmeshv1.HostView_STATE_REMOVED:
 		record := n.Quarantine.Against(host)
-		view.Reason, view.Since = proof.Explain(n.Env.Chain, record.Finding), timestamppb.New(record.Received)
+		view.Reason, view.Since = validText(proof.Explain(n.Env.Chain, record.Finding)), timestamppb.New(record.Received)
 		view.Dependents = hostNames(m, n.Quarantine.Containment().Dependants(host))
 	case qmeshv1.HostView_STATE_TWIN:
 		twin := n.Presence.Twin(host)

@@ -1,6 +1,9 @@
 package api
 
 import (
+	"fmt"
+	"strings"
+
 	"connectrpc.com/connect"
 
 	"github.com/quarantine-mesh/qmesh/internal/manifest"
@@ -28,4 +31,13 @@ func hostNames(m *manifest.Manifest, hosts []manifest.HostID) []string {
 		names[i] = m.Hosts[host].Name
 	}
 	return names
+}
+
+// some lists the first few names.
+func some(names []string) string {
+	const most = 12
+	if len(names) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+	}
+	return strings.Join(names, ", ")
 }

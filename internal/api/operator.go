@@ -13,16 +13,12 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/core"
 	"github.com/quarantine-mesh/qmesh/internal/node"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
-	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
 
 // repliesPerRound is a voter's ballot, endorsement and commitment.
 const repliesPerRound = 3
 
-type operatorService struct {
-	*Server
-	qmeshv1connect.UnimplementedOperatorServiceHandler
-}
+type operatorService struct{ *Server }
 
 func (s operatorService) Ready(ctx context.Context, _ *connect.Request[qmeshv1.ReadyRequest]) (*connect.Response[qmeshv1.ReadyResponse], error) {
 	return respond(onLoop(ctx, s.Server, func(n *node.Node) (*qmeshv1.ReadyResponse, error) { return readiness(n), nil }))
@@ -30,7 +26,7 @@ func (s operatorService) Ready(ctx context.Context, _ *connect.Request[qmeshv1.R
 
 // readyz is Ready for a prober that reads only the status code.
 func (s *Server) readyz(w http.ResponseWriter, r *http.Request) {
-	ready, err := operatorService{Server: s}.Ready(r.Context(), nil)
+	ready, err := operatorService{s}.Ready(r.Context(), nil)
 	switch {
 	case err != nil:
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
@@ -66,6 +62,7 @@ func (s operatorService) Counters(ctx context.Context, _ *connect.Request[qmeshv
 			VoteBytesRelayed: stats.Relayed[core.ClassRound].Bytes,
 			BallotsRelayed:   stats.Routed[core.ClassRound].Packets / repliesPerRound,
 			AuditBytes:       stats.Sent[core.ClassAudit].Bytes,
+			AuditCpuNs:       uint64(n.Witness.Cost().CPU),
 		}, nil
 	}))
 }

@@ -39,6 +39,8 @@ type Server struct {
 	loop    Host
 	secret  keys.Secret
 	callers atomic.Pointer[callers]
+	// feed belongs to the loop.
+	feed *feed
 }
 
 // New returns a server that checks credentials against secret.
@@ -46,6 +48,7 @@ func New(loop Host, secret keys.Secret) *Server {
 	s := &Server{loop: loop, secret: secret}
 	loop.Do(func(n *node.Node) {
 		s.admit(n.Env)
+		s.feed = newFeed(n)
 		n.Env.ManifestChanged.Watch(func() { s.admit(n.Env) })
 	})
 	return s
@@ -55,6 +58,9 @@ func New(loop Host, secret keys.Secret) *Server {
 // It then closes the listener and all connections, and the context of every request ends.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	mux := s.watchRoutes()
+	path, agents := qmeshv1connect.NewAgentServiceHandler(agentService{s}, handlerOptions)
+	mux.Handle(s.guard(anyRole)(path, agents))
+	mux.Handle(qmeshv1connect.AgentServiceSessionProcedure, agents) // Each call in a session has its own credential.
 	mux.Handle(s.guard(agentRole)(qmeshv1connect.NewMailServiceHandler(mailService{s}, handlerOptions)))
 	mux.Handle(s.guard(operatorRole)(qmeshv1connect.NewAdminServiceHandler(adminService{s}, handlerOptions, connect.WithReadMaxBytes(2*manifest.MaxBytes))))
 	mux.Handle(s.guard(operatorRole)(qmeshv1connect.NewAuditServiceHandler(auditService{s}, handlerOptions)))
@@ -68,7 +74,7 @@ func (s *Server) ServeConsole(ctx context.Context, listener net.Listener) error 
 
 func (s *Server) watchRoutes() *http.ServeMux {
 	mux := http.NewServeMux()
-	mux.Handle(s.guard(viewerRole)(qmeshv1connect.NewOperatorServiceHandler(operatorService{Server: s}, handlerOptions)))
+	mux.Handle(s.guard(viewerRole)(qmeshv1connect.NewOperatorServiceHandler(operatorService{s}, handlerOptions)))
 	mux.Handle(s.guard(viewerRole)("GET /readyz", http.HandlerFunc(s.readyz)))
 	mux.Handle("/", console.Handler())
 	return mux

@@ -624,9 +624,10 @@ func (x *Events) GetCursor() string {
 }
 
 type GetResultRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Authority     string                 `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
-	Slot          uint64                 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Authority string                 `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
+	// 0 means the latest slot of which this host holds a result.
+	Slot          uint64 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -678,10 +679,12 @@ func (x *GetResultRequest) GetSlot() uint64 {
 type ListSlotsRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Authority string                 `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
-	// 0 means the latest slots.
+	// 0 means the latest slots, up to the present one.
 	FromSlot uint64 `protobuf:"varint,2,opt,name=from_slot,json=fromSlot,proto3" json:"from_slot,omitempty"`
-	// Up to 1,000. 0 means 20.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Up to 512. 0 means 20.
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Include the evidence of each outcome.
+	Evidence      bool `protobuf:"varint,4,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -737,9 +740,16 @@ func (x *ListSlotsRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListSlotsRequest) GetEvidence() bool {
+	if x != nil {
+		return x.Evidence
+	}
+	return false
+}
+
 type ListSlotsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One for each slot, in order, without evidence. Slots that have not begun are left out.
+	// One for each slot, in order. Slots that have not begun are left out.
 	Slots         []*Result `protobuf:"bytes,1,rep,name=slots,proto3" json:"slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1311,11 +1321,12 @@ const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"D\n" +
 	"\x10GetResultRequest\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x12\n" +
-	"\x04slot\x18\x02 \x01(\x04R\x04slot\"c\n" +
+	"\x04slot\x18\x02 \x01(\x04R\x04slot\"\x7f\n" +
 	"\x10ListSlotsRequest\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x1b\n" +
 	"\tfrom_slot\x18\x02 \x01(\x04R\bfromSlot\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\";\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1a\n" +
+	"\bevidence\x18\x04 \x01(\bR\bevidence\";\n" +
 	"\x11ListSlotsResponse\x12&\n" +
 	"\x05slots\x18\x01 \x03(\v2\x10.qmesh.v1.ResultR\x05slots\"a\n" +
 	"\rExportRequest\x122\n" +

@@ -544,7 +544,8 @@ type AuthorityView struct {
 	Acting string `protobuf:"bytes,2,opt,name=acting,proto3" json:"acting,omitempty"`
 	// The hosts in the electorate.
 	Hosts uint32 `protobuf:"varint,3,opt,name=hosts,proto3" json:"hosts,omitempty"`
-	// How many more of them can be lost, after those quarantined, with a quorum sure to remain. Negative: no quorum is left.
+	// How many more of them can be lost with a quorum sure to remain; negative if there is none. The
+	// opener takes off those whose ballots it lacked in its last round, and other hosts only the quarantined.
 	Spare       int32  `protobuf:"varint,4,opt,name=spare,proto3" json:"spare,omitempty"`
 	Quarantined uint32 `protobuf:"varint,5,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
 	// Voting hosts that this host suspects. They keep their votes.

@@ -29,16 +29,19 @@ const (
 	State_STATE_UNSPECIFIED State = 0
 	// A quorum holds the tally on disk.
 	State_STATE_SAVED State = 1
-	// No tally will ever be saved in this slot.
+	// The round will never be saved. With evidence, neither will any other in its slot. Only the host
+	// that opened the round knows this before there is evidence; it then reports the slot once more.
 	State_STATE_FAILED State = 2
 	// The deadline has passed and the host knows no outcome yet. Do not act.
 	State_STATE_OVERDUE State = 3
-	// The round is still running.
+	// The round is still running, or one could still be opened.
 	State_STATE_OPEN State = 4
-	// The host knows of no round in this slot.
+	// A quorum heard of no round in this slot.
 	State_STATE_EMPTY State = 5
-	// The host has restarted and does not have this part of its history back yet.
+	// The host lacks this part of the history, and no quorum that holds it has answered yet.
 	State_STATE_CATCHING_UP State = 6
+	// The hosts have pruned the slot. It is in the operator's archive.
+	State_STATE_ARCHIVED State = 7
 )
 
 // Enum value maps for State.
@@ -51,6 +54,7 @@ var (
 		4: "STATE_OPEN",
 		5: "STATE_EMPTY",
 		6: "STATE_CATCHING_UP",
+		7: "STATE_ARCHIVED",
 	}
 	State_value = map[string]int32{
 		"STATE_UNSPECIFIED": 0,
@@ -60,6 +64,7 @@ var (
 		"STATE_OPEN":        4,
 		"STATE_EMPTY":       5,
 		"STATE_CATCHING_UP": 6,
+		"STATE_ARCHIVED":    7,
 	}
 )
 
@@ -152,8 +157,10 @@ type Motion struct {
 	Options  []string               `protobuf:"bytes,5,rep,name=options,proto3" json:"options,omitempty"`
 	Deadline *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// The host that opened the round.
-	Opener        string                 `protobuf:"bytes,7,opt,name=opener,proto3" json:"opener,omitempty"`
-	Opened        *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=opened,proto3" json:"opened,omitempty"`
+	Opener string                 `protobuf:"bytes,7,opt,name=opener,proto3" json:"opener,omitempty"`
+	Opened *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=opened,proto3" json:"opened,omitempty"`
+	// When agents that are still silent abstain.
+	VoteBy        *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=vote_by,json=voteBy,proto3" json:"vote_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,6 +251,13 @@ func (x *Motion) GetOpened() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Motion) GetVoteBy() *timestamppb.Timestamp {
+	if x != nil {
+		return x.VoteBy
+	}
+	return nil
+}
+
 // Result is the state of one slot of one authority.
 type Result struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -269,7 +283,9 @@ type Result struct {
 	// The signed outcome, if it was asked for. The Go package verify checks it against a manifest.
 	Evidence []byte `protobuf:"bytes,12,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	// When this host learned the outcome, by its own clock.
-	Learned       *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=learned,proto3" json:"learned,omitempty"`
+	Learned *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=learned,proto3" json:"learned,omitempty"`
+	// Another round of this slot, which this host opened or followed. It has failed.
+	Rival         *Motion `protobuf:"bytes,14,opt,name=rival,proto3" json:"rival,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,6 +407,13 @@ func (x *Result) GetEvidence() []byte {
 func (x *Result) GetLearned() *timestamppb.Timestamp {
 	if x != nil {
 		return x.Learned
+	}
+	return nil
+}
+
+func (x *Result) GetRival() *Motion {
+	if x != nil {
+		return x.Rival
 	}
 	return nil
 }
@@ -560,7 +583,7 @@ var File_qmesh_v1_round_proto protoreflect.FileDescriptor
 
 const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\n" +
-	"\x14qmesh/v1/round.proto\x12\bqmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfc\x01\n" +
+	"\x14qmesh/v1/round.proto\x12\bqmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb1\x02\n" +
 	"\x06Motion\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x12\x0e\n" +
@@ -569,7 +592,8 @@ const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\aoptions\x18\x05 \x03(\tR\aoptions\x126\n" +
 	"\bdeadline\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12\x16\n" +
 	"\x06opener\x18\a \x01(\tR\x06opener\x122\n" +
-	"\x06opened\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\x06opened\"\xab\x03\n" +
+	"\x06opened\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\x06opened\x123\n" +
+	"\avote_by\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\x06voteBy\"\xd3\x03\n" +
 	"\x06Result\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x12%\n" +
@@ -586,7 +610,8 @@ const file_qmesh_v1_round_proto_rawDesc = "" +
 	" \x01(\tR\x06reason\x124\n" +
 	"\aexpires\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x1a\n" +
 	"\bevidence\x18\f \x01(\fR\bevidence\x124\n" +
-	"\alearned\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\alearned\"\xec\x01\n" +
+	"\alearned\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\alearned\x12&\n" +
+	"\x05rival\x18\x0e \x01(\v2\x10.qmesh.v1.MotionR\x05rival\"\xec\x01\n" +
 	"\x05Alarm\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.qmesh.v1.Alarm.KindR\x04kind\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x18\n" +
@@ -603,7 +628,7 @@ const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\tmanifests\x18\x01 \x03(\fR\tmanifests\x12\x1a\n" +
 	"\boutcomes\x18\x02 \x03(\fR\boutcomes\x12\x16\n" +
 	"\x06proofs\x18\x03 \x03(\fR\x06proofs\x12\x14\n" +
-	"\x05twins\x18\x04 \x03(\fR\x05twins*\x8c\x01\n" +
+	"\x05twins\x18\x04 \x03(\fR\x05twins*\xa0\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vSTATE_SAVED\x10\x01\x12\x10\n" +
@@ -612,7 +637,8 @@ const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\n" +
 	"STATE_OPEN\x10\x04\x12\x0f\n" +
 	"\vSTATE_EMPTY\x10\x05\x12\x15\n" +
-	"\x11STATE_CATCHING_UP\x10\x06B9Z7github.com/quarantine-mesh/qmesh/proto/qmesh/v1;qmeshv1b\x06proto3"
+	"\x11STATE_CATCHING_UP\x10\x06\x12\x12\n" +
+	"\x0eSTATE_ARCHIVED\x10\aB9Z7github.com/quarantine-mesh/qmesh/proto/qmesh/v1;qmeshv1b\x06proto3"
 
 var (
 	file_qmesh_v1_round_proto_rawDescOnce sync.Once
@@ -640,16 +666,18 @@ var file_qmesh_v1_round_proto_goTypes = []any{
 var file_qmesh_v1_round_proto_depIdxs = []int32{
 	6, // 0: qmesh.v1.Motion.deadline:type_name -> google.protobuf.Timestamp
 	6, // 1: qmesh.v1.Motion.opened:type_name -> google.protobuf.Timestamp
-	0, // 2: qmesh.v1.Result.state:type_name -> qmesh.v1.State
-	2, // 3: qmesh.v1.Result.motion:type_name -> qmesh.v1.Motion
-	6, // 4: qmesh.v1.Result.expires:type_name -> google.protobuf.Timestamp
-	6, // 5: qmesh.v1.Result.learned:type_name -> google.protobuf.Timestamp
-	1, // 6: qmesh.v1.Alarm.kind:type_name -> qmesh.v1.Alarm.Kind
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6, // 2: qmesh.v1.Motion.vote_by:type_name -> google.protobuf.Timestamp
+	0, // 3: qmesh.v1.Result.state:type_name -> qmesh.v1.State
+	2, // 4: qmesh.v1.Result.motion:type_name -> qmesh.v1.Motion
+	6, // 5: qmesh.v1.Result.expires:type_name -> google.protobuf.Timestamp
+	6, // 6: qmesh.v1.Result.learned:type_name -> google.protobuf.Timestamp
+	2, // 7: qmesh.v1.Result.rival:type_name -> qmesh.v1.Motion
+	1, // 8: qmesh.v1.Alarm.kind:type_name -> qmesh.v1.Alarm.Kind
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_qmesh_v1_round_proto_init() }
