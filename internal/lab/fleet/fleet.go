@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -42,7 +43,8 @@ type Config struct {
 	// Consoles holds the addresses of those that serve a console.
 	Consoles map[int]string
 	// Work is the folder in which the hosts' folders are made.
-	Work string
+	Work     string
+	LogLevel slog.Level
 	// Offended is told of each act by an intruder here that owes a proof.
 	Offended func()
 	// SecondFace attaches agents to the second process of a two-faced host, until ctx ends.

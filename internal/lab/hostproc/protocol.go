@@ -8,6 +8,7 @@
 package hostproc
 
 import (
+	"log/slog"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/lab/emulate"
@@ -19,11 +20,12 @@ const Subcommand = "host"
 
 // Config is what a host process is started with.
 type Config struct {
-	Dir     string
-	Host    int
-	Listen  string // for its neighbours
-	Socket  string // for its agents
-	Console string // empty for none
+	Dir      string
+	Host     int
+	Listen   string // for its neighbours
+	Socket   string // for its agents
+	Console  string // empty for none
+	LogLevel slog.Level
 	// Corruptible installs the intruder, which does nothing until State names an attack.
 	Corruptible bool
 	State       State

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -49,6 +50,8 @@ type Options struct {
 	Out string
 	// Work is the folder under which the hosts keep their disks. The default is Out.
 	Work string
+	// LogLevel is the hosts'.
+	LogLevel slog.Level
 	// Profile takes CPU and heap profiles of the hosts and the lab.
 	Profile bool
 	Spread  Spread
@@ -107,7 +110,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (err error) {
 		Index: o.Spread.Index, Count: max(1, len(o.Spread.Machines)), Cores: runtime.NumCPU(), Hosts: where.hostsOn(o.Spread.Index),
 	})
 	r.fleet, err = fleet.New(fleet.Config{
-		Plan: r.plan, Network: r.network, Time: r.time, Recorder: r.recorder, Listen: where.listen, Consoles: o.Consoles, Work: o.Work,
+		Plan: r.plan, Network: r.network, Time: r.time, Recorder: r.recorder, Listen: where.listen, Consoles: o.Consoles, Work: o.Work, LogLevel: o.LogLevel,
 		Offended: r.alarmed,
 		SecondFace: func(ctx context.Context, host int, agent func(int) *client.Agent) {
 			r.voting.VoteOtherwise(ctx, host, agent)
