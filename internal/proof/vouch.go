@@ -141,7 +141,7 @@ func checkFalseVouch(chain *manifest.Chain, p core.Proof) (core.Finding, error) 
 }
 
 func (f *refutation) finding(key keys.Public) core.Finding {
-	offence := fmt.Sprintf("vouched for a %s proof that is false", Name(f.fact.Kind))
+	offence := fmt.Sprintf("vouched for a false proof (%s)", Name(f.fact.Kind))
 	if f.fact.Kind == factSigned && f.claim.holds {
 		offence = "accused a host of a false vouch that the host never signed"
 	} else if !f.claim.holds {

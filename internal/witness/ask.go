@@ -145,7 +145,9 @@ func (w *Witness) settle(path core.Path, c *Challenge, met bool) {
 	}
 	state.unmet, state.at = state.unmet+1, w.env.Now()
 	if len(path) > 2 {
-		w.env.Routes.Lost(path)
+		w.env.Routes.Lost(path) // The fault may lie anywhere on the way.
+	} else if state.unmet%refusalsToSuspect == 0 {
+		w.env.Routes.Refused(host)
 	}
 }
 
