@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -78,7 +79,7 @@ func (l *listener) run(count int) error {
 	}
 	for printed := 0; count == 0 || printed < count; {
 		messages, err := l.mail.Receive(l.command.Context())
-		if l.command.Context().Err() != nil {
+		if errors.Is(err, context.Canceled) {
 			return nil
 		} else if err != nil {
 			return inPlainWords(err)

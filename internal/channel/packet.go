@@ -100,7 +100,8 @@ func openPacket(key cipher.AEAD, sealed []byte, scratch *wire.Writer) (p packet,
 		return p, fmt.Errorf("%w: a packet of %d bytes", wire.ErrMalformed, len(sealed))
 	}
 	p.serial = binary.BigEndian.Uint64(sealed)
-	nonce := append((*scratch)[:0], nonceFor(p.serial)...)
+	*scratch = append((*scratch)[:0], nonceFor(p.serial)...)
+	nonce := *scratch // Opening appends to it.
 	both, err := key.Open(nonce, nonce, sealed[serialSize:], nil)
 	if err != nil {
 		return p, err

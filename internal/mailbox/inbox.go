@@ -11,8 +11,10 @@ import (
 const (
 	// idleSessions is how many of a pair's sessions are remembered without need.
 	idleSessions = 64
-	// maxStreamsFromHost bounds what one host can make this one remember.
-	maxStreamsFromHost = 4 * maxSessions
+	// A host may have as many streams here as are left of maxStreams, and ownStreams in any case.
+	maxStreams, ownStreams = 1 << 15, 256
+	// readerBytes is what an agent that is reading may hold, whatever absent ones have taken.
+	readerBytes = 1 << 20
 	// markMargin is how long a stream's mark outlasts the last of its messages' deadlines. Until then
 	// an old copy of the sender's disk could bring them back.
 	markMargin = time.Minute
@@ -37,6 +39,10 @@ type box struct {
 	lanes  []*inLane
 	bytes  int
 	reader *Port
+}
+
+func (in *inbox) hasRoom(b *box, size int) bool {
+	return b.reader != nil && b.bytes < readerBytes || fits(size, b.bytes, in.bytes)
 }
 
 type inLane struct {
@@ -86,7 +92,7 @@ func (m *Mailbox) takeRun(p *peer, key Stream, known Mark, r run) bool {
 		s.noteGap()
 		return true
 	}
-	if !fits(r.size, s.box.bytes, m.in.bytes) {
+	if !m.in.hasRoom(s.box, r.size) {
 		return false
 	}
 	r.trim(s.have)
@@ -117,7 +123,7 @@ func (m *Mailbox) canTake(p *peer, key Stream, size int) bool {
 		return false
 	}
 	s := m.inStream(key, p)
-	return s != nil && fits(size+readyBytes, s.box.bytes, m.in.bytes)
+	return s != nil && m.in.hasRoom(s.box, size+readyBytes)
 }
 
 func (m *Mailbox) box(agent AgentID) *box {
@@ -142,7 +148,7 @@ func (m *Mailbox) inStream(key Stream, from *peer) *inStream {
 		lane.box.lanes = append(lane.box.lanes, lane)
 	}
 	m.forgetIdle(lane)
-	if len(lane.streams) >= maxSessions || from != nil && from.streams >= maxStreamsFromHost {
+	if len(lane.streams) >= maxSessions || from != nil && from.streams >= max(ownStreams, maxStreams-len(m.in.streams)) {
 		return nil
 	}
 	s := &inStream{Stream: key, box: lane.box, charged: from, keepUntil: m.env.Now() + markMargin}

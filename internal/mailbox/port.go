@@ -74,6 +74,9 @@ func (p *Port) Receive() {
 		b.reader.end(ErrReplaced)
 	}
 	b.reader, p.box = p, b
+	if len(p.m.in.blocking) > 0 {
+		p.m.commits.soon(0)
+	}
 	for _, lane := range b.lanes {
 		for _, s := range lane.streams {
 			s.handed, s.gapDue = s.consumed, false

@@ -82,7 +82,7 @@ func (m *messenger) sendAll(ctx context.Context) {
 	// Hosts tick out of step with each other, as separate programs would.
 	phase := tick * time.Duration(m.host*61%97) / 97
 	timer := time.NewTimer(0)
-	for next := time.Duration(-history.Never); next < end && m.mail.Err() == nil; {
+	for next := -history.Never; next < end && m.mail.Err() == nil; {
 		select {
 		case <-timer.C:
 		case <-ctx.Done():

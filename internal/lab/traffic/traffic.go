@@ -69,7 +69,8 @@ func Start(ctx context.Context, config Config) *Load {
 // Drain returns when all of this machine's messages have been sent and have had a final receipt, or
 // when ctx ends. That takes up to the scenario's expiry. The agents go on receiving.
 func (l *Load) Drain(ctx context.Context) {
-	for l.unfinished.Load() > 0 && l.Time.Reach(ctx, l.Time.Now()+drainStep) {
+	for l.unfinished.Load() > 0 && ctx.Err() == nil {
+		l.Time.Reach(ctx, l.Time.Now()+drainStep)
 	}
 }
 
