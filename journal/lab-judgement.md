@@ -37,3 +37,10 @@ We took the reading that is harder on the mesh, unless it could blame a mesh tha
   host can vote in every round and appear in none.
 - `recover_ms` is a flow's longest stall, not the time to its first delivery after an event. A relay that drops four
   packets in five lets a first message through at once, and a slow flow may have nothing to send for a while.
+
+## What real runs showed the checker to have wrong
+
+- With no round opened at all, `routing.vs_shortest` came out as 0, which meets any goal. It is now left out when no
+  ballot was relayed.
+- After a readmission, the checker demanded that the cleaned host hold the proof against its own old key. Fixing that
+  showed a worse hole: only a culprit's first proof was judged, so a wrong conviction of its new key would have passed.

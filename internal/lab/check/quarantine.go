@@ -27,6 +27,8 @@ type conviction struct {
 	// holders lists the honest ones, earliest first. heldAt has each host's time, or Never.
 	holders []history.Moment
 	heldAt  []history.Time
+	// debuts holds the first honest holder of each different proof.
+	debuts []history.Moment
 }
 
 func (j *judge) checkProofs() {
@@ -37,11 +39,13 @@ func (j *judge) checkProofs() {
 	for _, culprit := range slices.Sorted(maps.Keys(j.proved)) {
 		c := j.proved[culprit]
 		first := c.holders[0]
-		if j.truth.compromised[culprit].touch(-history.Never, first.At+j.slack) {
-			r.count("quarantine.guilty", 1)
-		} else {
+		// Each proof is judged apart, since a guilty host may be readmitted and then wronged.
+		unjust := func(m history.Moment) bool { return !j.truth.compromised[culprit].touch(m.At-settleTime, m.At+j.slack) }
+		if i := slices.IndexFunc(c.debuts, unjust); i >= 0 {
 			r.violate("Q1", "quarantine.honest", 1, "honest host %s was quarantined for %s, first by host %s at %s",
-				j.plan.Hosts[culprit], c.offence, j.plan.Hosts[first.Host], clock(first.At))
+				j.plan.Hosts[culprit], c.offence, j.plan.Hosts[c.debuts[i].Host], clock(c.debuts[i].At))
+		} else {
+			r.count("quarantine.guilty", 1)
 		}
 		j.checkSpread(culprit, c)
 		q := Quarantine{Host: culprit, Offence: c.offence, At: first.At, Spread: j.spread(c)}
@@ -98,6 +102,7 @@ func (j *judge) gatherProofs() {
 			j.proved[proof.Culprit] = &conviction{offence: proof.Offence, heldAt: slices.Repeat([]history.Time{history.Never}, len(j.plan.Hosts))}
 		}
 		c := j.proved[proof.Culprit]
+		c.debuts = append(c.debuts, slices.MinFunc(holders, earlier))
 		for _, m := range holders {
 			c.heldAt[m.Host] = min(c.heldAt[m.Host], m.At)
 		}
@@ -108,9 +113,11 @@ func (j *judge) gatherProofs() {
 				c.holders = append(c.holders, history.Moment{Host: host, At: at})
 			}
 		}
-		slices.SortStableFunc(c.holders, func(a, b history.Moment) int { return cmp.Compare(a.At, b.At) })
+		slices.SortStableFunc(c.holders, earlier)
 	}
 }
+
+func earlier(a, b history.Moment) int { return cmp.Compare(a.At, b.At) }
 
 // spread returns how long the proof took from its first holder to the last host still joined to that one.
 func (j *judge) spread(c *conviction) time.Duration {
@@ -126,8 +133,10 @@ func (j *judge) spread(c *conviction) time.Duration {
 
 // checkSpread demands the proof of every host that has been joined to a holder for settleTime.
 // The clock starts when a piece of the mesh first gets the proof, and again when anything heals.
+// A readmission retires the culprit's key, and from then on nobody needs the proof.
 func (j *judge) checkSpread(culprit int, c *conviction) {
-	starts := j.truth.changesIn(c.holders[0].At, j.record.End)
+	until := min(j.record.End, j.truth.nextReadmission(culprit, c.holders[0].At))
+	starts := j.truth.changesIn(c.holders[0].At, until)
 	for _, holder := range c.holders {
 		starts = append(starts, holder.At)
 	}
@@ -139,7 +148,7 @@ func (j *judge) checkSpread(culprit int, c *conviction) {
 	checked := map[piece]bool{}
 	for _, from := range starts {
 		due := from + settleTime
-		if due > j.record.End {
+		if due > until {
 			return
 		}
 		v := j.truth.healthy(from, due)

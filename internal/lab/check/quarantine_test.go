@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -46,6 +47,17 @@ func TestQuarantineOfAnHonestHostIsCaught(t *testing.T) {
 	s.prove(culprit, always(3999*milli)) // Before it had done anything.
 	if r := s.judge(); r.Figures["quarantine.honest"] != 1 {
 		t.Errorf("got %v", r.Violations)
+	}
+}
+
+func TestReadmittedHostStartsClean(t *testing.T) {
+	for _, provedAgain := range []int{0, 1} {
+		s, culprit := attacked(t, "break-chain", event("11s", "readmit", cutVertex))
+		s.prove(culprit, always(5*second)) // The culprit itself never gets the proof, even once it is healthy.
+		if provedAgain == 1 {
+			s.recorder.Proved(0, culprit, "forked-log", []byte("0"+strconv.Itoa(culprit)), 18*second)
+		}
+		s.want(s.judge(), []string{"Q1"}[:provedAgain], figures{"quarantine.honest": float64(provedAgain)})
 	}
 }
 
