@@ -233,6 +233,8 @@ func (a *authority) reconsider() {
 
 // address adds to a call what a voter needs to accept its term.
 func (a *authority) address(c *Call) *Call {
-	c.Handover = a.terms.handovers[c.Slot.Term]
+	if c.Handover = a.terms.handovers[c.Slot.Term]; a.termFrom(c.Slot.Number) < c.Slot.Term {
+		c.Handover = a.cession(c.Slot.Number)
+	}
 	return c
 }

@@ -115,6 +115,7 @@ func (c *closer) propose(census *tally.Census) {
 	if failure.Saved() {
 		failure.Tally = nil
 	}
+	failure.Ceded = sl.auth.stoppedAt(sl.Slot)
 	call := &Call{Kind: CallEndorse, Value: &failure, View: census.View, Census: census}
 	if c.best != nil {
 		call.Carry(c.best)
@@ -124,7 +125,11 @@ func (c *closer) propose(census *tally.Census) {
 		lock := &tally.Lock{Value: *call.Value, View: census.View, Endorsed: endorsed}
 		call := (&Call{Kind: CallCommit, View: census.View, Census: census}).Carry(lock)
 		c.step = c.calls.certify(c.next(call), sl.CommitDigest(lock), c.onReport, func(committed tally.Certificate) {
-			sl.publish(c.calls, &tally.Record{Lock: *lock, Committed: committed})
+			if lock.Ceded {
+				sl.auth.handOver(c.calls, committed, lock)
+			} else {
+				sl.publish(c.calls, &tally.Record{Lock: *lock, Committed: committed})
+			}
 		})
 	})
 }

@@ -144,10 +144,20 @@ func (sl *slot) obey(req request, c *Call) {
 	case c.Kind == CallCommit:
 		sl.lock = c.Lock()
 		sl.promise(req, sl.CommitDigest(sl.lock), true, nil)
+	case c.Rank == 0 && !sl.mayEndorseNew(c.Value):
 	case sl.closing.endorsedIn < c.View || sl.closing.endorsed == c.Value.Hash():
 		sl.closing.endorsedIn, sl.closing.endorsed = c.View, c.Value.Hash()
 		sl.promise(req, sl.EndorseDigest(c.View, c.Value.Hash()), true, nil)
 	}
+}
+
+// mayEndorseNew judges a value that no lock backs. After a stop only ceding is safe. A lock is another
+// matter: the quorum that first endorsed its value had not stopped, so the slot was never handed over.
+func (sl *slot) mayEndorseNew(v *tally.Value) bool {
+	if v.Ceded {
+		return tally.NextTerm(sl.env.Chain, sl.Slot.Authority, sl.Slot.Term) != 0
+	}
+	return !sl.auth.stoppedAt(sl.Slot)
 }
 
 func (sl *slot) mayRaise(closer core.HostID) bool {

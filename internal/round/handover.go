@@ -57,8 +57,24 @@ func (a *authority) applyOverrides() {
 	}
 }
 
-// termAt returns the newest term that is known to have begun by a slot.
+// termAt returns the term that decides a slot, as far as this host knows.
 func (a *authority) termAt(number uint64) uint64 {
+	if h := a.cession(number); h != nil {
+		return max(h.Successor, a.termFrom(number))
+	}
+	return a.termFrom(number)
+}
+
+// cession returns the handover of one slot alone, or nil.
+func (a *authority) cession(number uint64) *tally.Handover {
+	if a.terms.first == a.spec().Term {
+		return nil
+	}
+	return load(a.Service, cededTable, a.id, number, tally.ReadHandover)
+}
+
+// termFrom returns the newest term that is known to have begun by a slot.
+func (a *authority) termFrom(number uint64) uint64 {
 	newest := a.terms.first
 	for term, start := range a.terms.starts {
 		if start <= number {
@@ -70,13 +86,13 @@ func (a *authority) termAt(number uint64) uint64 {
 
 func (a *authority) signedIn(slot tally.Slot) { a.terms.signed = max(a.terms.signed, slot.Number) }
 
-// stoppedAt reports whether this host has promised to sign nothing in a slot. One that
-// started after the term was replaced may have forgotten such a promise, so it waits to see the handover.
+// stoppedAt reports whether this host has promised to help no outcome come about in a slot.
+// One that started after the term was replaced may have forgotten such a promise, and so keeps it in any case.
 func (a *authority) stoppedAt(slot tally.Slot) bool {
 	if stop, ok := a.terms.stops[slot.Term]; ok && stop <= slot.Number {
 		return true
 	}
-	return slot.Term < a.terms.atStart && a.termAt(knowsNothing) <= slot.Term
+	return slot.Term < a.terms.atStart && tally.NextTerm(a.env.Chain, a.id, slot.Term) != 0
 }
 
 // takeHandover keeps a handover that is news. It returns false if that is false, or could not be checked.
@@ -85,7 +101,7 @@ func (a *authority) takeHandover(h *tally.Handover) bool {
 	if h == nil {
 		return true
 	}
-	if start, ok := a.terms.starts[h.Successor]; ok && start <= h.Slot.Number {
+	if start, ok := a.terms.starts[h.Successor]; (ok && start <= h.Slot.Number) || (h.Only != nil && a.termAt(h.Slot.Number) >= h.Successor) {
 		return true
 	}
 	if h.Slot.Authority != a.id || a.env.Now() < a.terms.nextCheck {
@@ -95,6 +111,11 @@ func (a *authority) takeHandover(h *tally.Handover) bool {
 		a.terms.nextCheck = a.env.Now() + 50*time.Millisecond
 		return false
 	}
+	if h.Only != nil {
+		a.env.Disk.Put(cededTable, numberKey(a.id, h.Slot.Number), tally.Encode(h))
+		a.moveSlots()
+		return true
+	}
 	a.terms.handovers[h.Successor] = h
 	a.env.Disk.Put(handoverTable, numberKey(a.id, h.Successor), tally.Encode(h))
 	a.beginTerm(h.Successor, h.Slot.Number)
@@ -102,12 +123,15 @@ func (a *authority) takeHandover(h *tally.Handover) bool {
 	return true
 }
 
-// beginTerm moves the slots from start on to a new term, which will close them.
 func (a *authority) beginTerm(term, start uint64) {
-	if known, ok := a.terms.starts[term]; ok && known <= start {
-		return
+	if known, ok := a.terms.starts[term]; !ok || start < known {
+		a.terms.starts[term] = start
+		a.moveSlots()
 	}
-	a.terms.starts[term] = start
+}
+
+// moveSlots gives open slots to the new terms that will close them.
+func (a *authority) moveSlots() {
 	for _, sl := range a.live() {
 		if agreement, err := a.agreement(sl.Slot.Number); err == nil && agreement.Slot.Term > sl.Slot.Term {
 			if sl.opening != nil {
@@ -143,7 +167,7 @@ func (a *authority) drive(after time.Duration) {
 	if t.stopping.stop(); t.driver != nil {
 		t.driver.Stop()
 	}
-	term, place := a.termAt(knowsNothing), slices.Index(a.spec().Openers, a.env.Self)
+	term, place := a.termFrom(knowsNothing), slices.Index(a.spec().Openers, a.env.Self)
 	successor := tally.NextTerm(a.env.Chain, a.id, term)
 	old, err := tally.Of(a.env.Chain, tally.Slot{Authority: a.id, Term: term})
 	if successor == 0 || place < 0 || err != nil || !a.env.CatchUp.Complete() {
@@ -155,16 +179,21 @@ func (a *authority) drive(after time.Duration) {
 		call := a.address(&Call{Kind: CallStop, Slot: old.Slot})
 		calls := a.newCaller(old, pace(old)/2)
 		t.stopping = calls.certify(call, old.StopDigest(successor), func(int, *Report) {}, func(stopped tally.Certificate) {
-			h := &tally.Handover{Slot: old.Slot, Successor: successor, Stopped: stopped}
-			calls.announce(&Call{Kind: CallHandover, Slot: old.Slot, Handover: h})
-			a.terms.nextCheck = 0
-			a.takeHandover(h)
+			a.handOver(calls, stopped, nil)
 		})
 		t.driver = a.env.After(pace(old)/2, func() {
 			t.failures++
 			a.drive(pace(old) / 4 * time.Duration(min(t.failures-1, 8)))
 		})
 	})
+}
+
+// handOver tells both electorates of a handover that this host has collected.
+func (a *authority) handOver(old caller, stopped tally.Certificate, only *tally.Lock) {
+	h := &tally.Handover{Slot: old.Slot, Successor: tally.NextTerm(a.env.Chain, a.id, old.Slot.Term), Stopped: stopped, Only: only}
+	old.announce(&Call{Kind: CallHandover, Slot: old.Slot, Handover: h})
+	a.terms.nextCheck = 0
+	a.takeHandover(h)
 }
 
 // onStop signs a stop, if this host has signed nothing from that slot on and can promise that it never will.
@@ -179,7 +208,7 @@ func (a *authority) onStop(req request, c *Call) {
 	stopped = stopped && stop <= c.Slot.Number
 	untouched := c.Slot.Number > a.terms.signed && !a.lease.barsFrom(old.Start()) && a.env.Presence.MayVote(old.Start())
 	if !member || !old.Holds(a.env.Self, a.env.Signer.Public()) || successor == 0 || !a.env.CatchUp.Complete() ||
-		!slices.Contains(a.spec().Openers, req.Caller) || a.termAt(c.Slot.Number) < c.Slot.Term || (!stopped && !untouched) {
+		!slices.Contains(a.spec().Openers, req.Caller) || a.termFrom(c.Slot.Number) < c.Slot.Term || (!stopped && !untouched) {
 		return
 	}
 	if !stopped {

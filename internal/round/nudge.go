@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/core"
+	"github.com/quarantine-mesh/qmesh/internal/tally"
 )
 
 // chasedAtOnce bounds the overdue slots of one authority that a host chases in a turn, and that it closes at once.
@@ -71,6 +72,9 @@ func (s *Service) onNudge(p core.Packet) {
 	}
 	if c.Kind != CallNudge {
 		return
+	}
+	if now := (tally.Slot{Authority: a.id, Term: a.termAt(c.Slot.Number), Number: c.Slot.Number}); now.Term > c.Slot.Term {
+		s.env.Routes.Reply(p, core.PortRound, core.ClassRound, a.address(&Call{Kind: CallHandover, Slot: now}).Encode())
 	}
 	sl, record := a.hear(c.Value)
 	if record != nil {

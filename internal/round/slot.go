@@ -55,7 +55,8 @@ func (a *authority) newSlot(agreement tally.Agreement, state pending, stored boo
 	}
 	sl.recovering = stored || a.dropped.has(number) || a.lease.bars(start) || !a.env.Presence.MayVote(start)
 	sl.closing = closing{storedView: state.view, nonce: a.env.Rand.Uint64() | 1}
-	cause := state.cause
+	sl.cause.Ceded = false
+	cause := sl.cause
 	sl.seen = append(sl.seen, &cause)
 	if len(a.slots) >= 2*maxLive {
 		a.live()[0].drop()
@@ -156,8 +157,6 @@ func (sl *slot) barred() string {
 		return "it has no vote"
 	case !sl.env.CatchUp.Complete():
 		return "it is catching up"
-	case sl.auth.stoppedAt(sl.Slot):
-		return "its electorate is handing over"
 	case sl.env.Disk.Err() != nil:
 		return "its disk is full or failing"
 	}

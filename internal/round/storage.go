@@ -19,6 +19,8 @@ const (
 	pendingTable core.Table = "pending"
 	// handoverTable holds each term's handover, which travels with every call of that term.
 	handoverTable core.Table = "handovers"
+	// cededTable does the same for single slots.
+	cededTable core.Table = "ceded"
 	// stopTable holds the slot at which this host stopped in each term. A host that starts after a term
 	// was replaced signs nothing new in it, so it does not depend on this.
 	stopTable core.Table = "stops"

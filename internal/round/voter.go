@@ -40,6 +40,8 @@ func (sl *slot) objection(m *tally.Motion) string {
 	switch {
 	case sl.barred() != "":
 		return sl.barred()
+	case sl.auth.stoppedAt(sl.Slot):
+		return "its electorate is handing over"
 	case sl.recovering || !sl.env.Presence.MayVote(sl.Start()):
 		return "it restarted too near this slot"
 	case !sl.inOpenersView(m):

@@ -107,6 +107,9 @@ type Handover struct {
 	Slot      Slot
 	Successor uint64 // The next term.
 	Stopped   Certificate
+	// Only is set if the old term gives up this one slot, and says nothing of others. It is
+	// the lock of a ceded Value, of which just View and Endorsed travel; Stopped is then the commitment to it.
+	Only *Lock
 }
 
 // StopDigest is what a host signs to stop at this slot.
@@ -132,11 +135,22 @@ func (h *Handover) Put(w *wire.Writer) {
 	h.Slot.Put(w)
 	w.Uint(h.Successor)
 	h.Stopped.Put(w)
+	if w.Bool(h.Only != nil); h.Only != nil {
+		w.Uint(h.Only.View)
+		h.Only.Endorsed.Put(w)
+	}
 }
 
 // ReadHandover reads what Put wrote.
 func ReadHandover(r *wire.Reader) *Handover {
-	return &Handover{Slot: ReadSlot(r), Successor: r.Uint(), Stopped: ReadCertificate(r)}
+	h := &Handover{Slot: ReadSlot(r), Successor: r.Uint(), Stopped: ReadCertificate(r)}
+	if r.Bool() {
+		h.Only = &Lock{Value: Value{Slot: h.Slot, Ceded: true}, View: ReadView(r), Endorsed: ReadCertificate(r)}
+		if h.Only.View == 0 {
+			r.Fail("only closers cede a slot")
+		}
+	}
+	return h
 }
 
 // Verify checks that a quorum of the old term stopped in favour of the term that follows it.
@@ -151,6 +165,10 @@ func (h *Handover) Verify(chain *manifest.Chain) error {
 	if h.Successor != NextTerm(chain, h.Slot.Authority, h.Slot.Term) {
 		return invalid("term %d does not follow term %d", h.Successor, h.Slot.Term)
 	}
-	claim, err := a.quorumClaim("stop", h.Stopped, a.StopDigest(h.Successor))
+	digest := a.StopDigest(h.Successor)
+	if h.Only != nil {
+		digest = a.CommitDigest(h.Only)
+	}
+	claim, err := a.quorumClaim("stop", h.Stopped, digest)
 	return Check(chain, []keys.Claim{claim}, err)
 }

@@ -13,17 +13,25 @@ type Value struct {
 	Motion *Motion
 	// Tally is nil for a failure, or else the opener's reason for it.
 	Tally *Tally
+	// Ceded turns a failure into something that is no outcome: the term leaves the slot
+	// to the next. Voters who have stopped may agree to that, and to nothing else that is new.
+	Ceded bool
 }
+
+var cededHash = keys.Hash{1}
 
 // Saved reports whether the value is a tally to save.
 func (v *Value) Saved() bool { return v.Tally != nil && !v.Tally.Failed() }
 
 // Hash identifies the value within its slot. All failures are one value, whose hash is zero.
 func (v *Value) Hash() keys.Hash {
-	if !v.Saved() {
-		return keys.Hash{}
+	switch {
+	case v.Saved():
+		return v.Tally.Hash
+	case v.Ceded:
+		return cededHash
 	}
-	return v.Tally.Hash
+	return keys.Hash{}
 }
 
 // Put appends the value.
@@ -31,18 +39,19 @@ func (v *Value) Put(w *wire.Writer) {
 	v.Slot.Put(w)
 	v.Motion.Put(w)
 	PutOptional(w, v.Tally)
+	w.Bool(v.Ceded)
 }
 
 // ReadValue reads what Put wrote.
 func ReadValue(r *wire.Reader) *Value {
-	v := &Value{Slot: ReadSlot(r), Motion: ReadMotion(r), Tally: ReadOptional(r, ReadTally)}
+	v := &Value{Slot: ReadSlot(r), Motion: ReadMotion(r), Tally: ReadOptional(r, ReadTally), Ceded: r.Bool()}
 	// A round that was opened under a term which had already stopped is failed by a later one.
 	opened := v.Motion.Slot
 	if !v.Saved() && opened.Term < v.Slot.Term {
 		opened.Term = v.Slot.Term
 	}
-	if opened != v.Slot {
-		r.Fail("the motion belongs to another slot")
+	if opened != v.Slot || (v.Ceded && v.Saved()) {
+		r.Fail("the motion belongs to another slot, or its tally is both saved and ceded")
 	}
 	return v
 }
@@ -161,6 +170,9 @@ func (r *Record) Claims(a Agreement) ([]keys.Claim, error) {
 	claims, err := r.Lock.Claims(a)
 	if err != nil {
 		return nil, err
+	}
+	if r.Ceded {
+		return nil, invalid("the slot was left to the next electorate, which is no outcome")
 	}
 	committed, err := a.quorumClaim("commitment", r.Committed, a.CommitDigest(&r.Lock))
 	return append(claims, committed), err
