@@ -134,7 +134,7 @@ func (n narrator) contained(ctx context.Context, culprit int) error {
 		if host == culprit {
 			continue
 		}
-		answer, err := m.Operator().Hosts(ctx, connect.NewRequest(&qmeshv1.HostsRequest{TroubledOnly: true}))
+		answer, err := m.Operator.Hosts(ctx, connect.NewRequest(&qmeshv1.HostsRequest{TroubledOnly: true}))
 		if err != nil {
 			return err
 		}

@@ -27,7 +27,7 @@ type Config struct {
 	Share func(voting.Sighting)
 	// Announce is told, in words, of each event's start and end.
 	Announce func(string)
-	// Profiles, unless empty, is the folder for the hosts' profiles of the measured part.
+	// Profiles is the folder for the hosts' profiles.
 	Profiles string
 }
 
@@ -290,13 +290,8 @@ func (d *Director) describe(targets plan.Targets) string {
 // StartHosts starts this machine's hosts, under no fault.
 func (d *Director) StartHosts() error { return d.change(func() {}) }
 
-// Profile starts or ends the hosts' profiles, if any were asked for.
-func (d *Director) Profile(on bool) error {
-	if d.Profiles == "" {
-		return nil
-	}
-	return d.change(func() { d.profiling = on })
-}
+// Profile starts or ends the hosts' profiles.
+func (d *Director) Profile(on bool) error { return d.change(func() { d.profiling = on }) }
 
 // LastKill kills this machine's share of f hosts of the first electorate. It returns
 // all f, and the honest hosts of that electorate that still run here.

@@ -84,6 +84,7 @@ func New(c Config) (f *Fleet, err error) {
 		if m.Conn, err = client.Dial(m.socket); err != nil {
 			return f, err
 		}
+		m.Operator = client.Service(m.Conn, c.Network.Secrets[host].OperatorCredential(), qmeshv1connect.NewOperatorServiceClient)
 		f.Members[host], f.local = m, append(f.local, m)
 	}
 	manifestPath := filepath.Join(f.root, "manifest")
@@ -114,11 +115,6 @@ func (f *Fleet) Agent(id int) *client.Agent {
 // Up reports whether a host runs on this machine and is not paused.
 func (f *Fleet) Up(host int) bool { return f.Members[host] != nil && f.Members[host].up() }
 
-// Operator returns a client for the host's operator API.
-func (m *Member) Operator() qmeshv1connect.OperatorServiceClient {
-	return client.Service(m.Conn, m.fleet.Network.Secrets[m.Host].OperatorCredential(), qmeshv1connect.NewOperatorServiceClient)
-}
-
 // Install gives the host a chain's later manifests, as its operator would.
 func (m *Member) Install(ctx context.Context, chain *manifest.Chain) error {
 	admin := client.Service(m.Conn, m.fleet.Network.Secrets[m.Host].OperatorCredential(), qmeshv1connect.NewAdminServiceClient)
@@ -137,7 +133,7 @@ func (f *Fleet) WaitReady(ctx context.Context) error {
 			if !m.up() {
 				return fmt.Errorf("host %s ended while starting: %s", f.Plan.Hosts[m.Host], m.lastWords())
 			}
-			answer, err := m.Operator().Ready(ctx, connect.NewRequest(&qmeshv1.ReadyRequest{}))
+			answer, err := m.Operator.Ready(ctx, connect.NewRequest(&qmeshv1.ReadyRequest{}))
 			if err == nil {
 				if answer.Msg.GetReady() {
 					return nil

@@ -16,6 +16,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/lab/hostproc"
 	"github.com/quarantine-mesh/qmesh/internal/lab/scenario"
 	"github.com/quarantine-mesh/qmesh/internal/manifest"
+	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
 
 // Condition is all that the events now in force do to one host.
@@ -48,7 +49,8 @@ func (c Condition) stateOf(twin bool) hostproc.State {
 type Member struct {
 	Host int
 	// Conn is shared by the host's agents, and outlives its processes.
-	Conn *client.Conn
+	Conn     *client.Conn
+	Operator qmeshv1connect.OperatorServiceClient
 
 	fleet  *Fleet
 	folder config.Folder
@@ -67,6 +69,7 @@ type process struct {
 	number     int
 	sentBefore int64          // the host's link bytes when it started
 	told       hostproc.State // the last state sent
+	profiled   atomic.Bool
 	halted     atomic.Bool
 	detach     func() // ends the agents of a second face
 }
@@ -162,6 +165,9 @@ func (m *Member) start(c hostproc.Config) (*process, error) {
 
 // reported must not take m.mu, whose holder may be waiting for the process to end.
 func (m *Member) reported(p *process, report hostproc.Report) {
+	if report.Profiled {
+		p.profiled.Store(true)
+	}
 	if report.Halted != "" {
 		p.halted.Store(true)
 	}
@@ -203,7 +209,7 @@ func (m *Member) kill(slot **process) {
 	if p == nil {
 		return
 	}
-	m.sampleUsage(p)
+	m.sampleUsage(p, 0)
 	p.Signal(syscall.SIGKILL)
 	<-p.Exited()
 	p.detach()

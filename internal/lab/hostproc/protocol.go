@@ -62,6 +62,8 @@ type Command struct {
 type Report struct {
 	// Offence is the intruder's first act, in one attack, that owes a proof.
 	Offence *Offence
+	// Profiled says that the profiles are written.
+	Profiled bool
 	// Halted is why the host stopped itself on purpose.
 	Halted string
 }

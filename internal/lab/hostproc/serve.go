@@ -104,6 +104,9 @@ func (s *server) enter(state State) error {
 	s.links.Set(state.Peers)
 	s.clock.Shift(state.ClockShift)
 	s.disk.Set(state.SyncDelay, state.DiskFull)
+	if s.profiler.prefix != "" && state.Profile == "" {
+		defer s.report(Report{Profiled: true})
+	}
 	return errors.Join(s.attacker.enter(state), s.profiler.Set(state.Profile))
 }
 

@@ -15,8 +15,11 @@ import (
 )
 
 const (
-	// sampleLead puts each sample just before a period starts, when no round is being timed.
-	sampleLead = 100 * time.Millisecond
+	// sampleLead puts each sample before a period starts, when no round is being timed. All are
+	// equally early, so together they still span the run's duration and all its rounds.
+	sampleLead = 200 * time.Millisecond
+	// manifestKeepers is how many machines' records hold the manifests, which would otherwise be most of a large run's.
+	manifestKeepers = 3
 	// watchedSightings is how far Options.Watch may lag before it misses some.
 	watchedSightings = 256
 )
@@ -53,14 +56,17 @@ func (r *run) drive(ctx context.Context) (end history.Time, err error) {
 	stopWatching()
 	r.helpers.Wait()
 	if ctx.Err() == nil {
+		// Writing hundreds of profiles any earlier would hold up the last rounds.
+		err = r.endProfiles(ctx)
 		r.recordContainment(ctx)
-		err = r.lastKill(ctx, saved)
+		err = errors.Join(err, r.lastKill(ctx, saved))
 	}
 	r.fleet.Stop()
 	r.voting.Wait()
 	r.traffic.Wait()
-	manifests := r.director.Manifests()
-	r.recorder.Update(func(record *history.Record) { record.Manifests = manifests })
+	if manifests := r.director.Manifests(); r.Spread.Index < manifestKeepers {
+		r.recorder.Update(func(record *history.Record) { record.Manifests = manifests })
+	}
 	return end, errors.Join(err, context.Cause(ctx))
 }
 
@@ -68,11 +74,10 @@ func (r *run) drive(ctx context.Context) (end history.Time, err error) {
 func (r *run) measure(ctx context.Context) error {
 	s := r.plan.Scenario
 	lead := min(sampleLead, s.Voting.Period/10)
-	if !r.time.Reach(ctx, -2*lead) {
+	if !r.time.Reach(ctx, -3*lead) {
 		return nil
 	}
-	var own hostproc.Profiler
-	if err := r.profile(&own, true); err != nil {
+	if err := r.startProfiles(); err != nil {
 		return err
 	}
 	var first, last hostproc.Usage
@@ -85,22 +90,30 @@ func (r *run) measure(ctx context.Context) error {
 			first = last
 		}
 		asking, cancel := context.WithTimeout(ctx, s.Voting.Period/2)
-		r.fleet.Sample(asking)
+		r.fleet.Sample(asking, lead)
 		cancel()
 		if at == s.Duration {
 			break
 		}
 	}
 	r.recorder.Update(func(record *history.Record) { record.LabCPU = last.CPU - first.CPU })
-	return r.profile(&own, false)
+	return nil
 }
 
-func (r *run) profile(own *hostproc.Profiler, on bool) error {
+func (r *run) startProfiles() error {
 	if !r.Profile {
 		return nil
 	}
-	if !on {
-		return errors.Join(own.Set(""), r.director.Profile(false))
+	return errors.Join(os.MkdirAll(filepath.Join(r.Out, ProfilesFolder), 0o755), r.profiler.Set(filepath.Join(r.Out, "lab")), r.director.Profile(true))
+}
+
+func (r *run) endProfiles(ctx context.Context) error {
+	if !r.Profile {
+		return nil
 	}
-	return errors.Join(os.MkdirAll(filepath.Join(r.Out, ProfilesFolder), 0o755), own.Set(filepath.Join(r.Out, "lab")), r.director.Profile(true))
+	err := errors.Join(r.profiler.Set(""), r.director.Profile(false))
+	ctx, cancel := context.WithTimeout(ctx, meetLimit)
+	defer cancel()
+	r.fleet.AwaitProfiles(ctx)
+	return err
 }

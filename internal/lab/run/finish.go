@@ -74,7 +74,7 @@ func (r *run) recordContainment(ctx context.Context) {
 		}
 		ctx, cancel := context.WithTimeout(ctx, askLimit)
 		defer cancel()
-		answer, err := m.Operator().Hosts(ctx, connect.NewRequest(&qmeshv1.HostsRequest{TroubledOnly: true}))
+		answer, err := m.Operator.Hosts(ctx, connect.NewRequest(&qmeshv1.HostsRequest{TroubledOnly: true}))
 		if err != nil {
 			return err
 		}
@@ -100,7 +100,7 @@ func (r *run) lastKill(ctx context.Context, saved []uint64) error {
 	}
 	killed = slices.DeleteFunc(slices.Clone(killed), func(host int) bool { return r.fleet.Members[host] == nil })
 	r.recorder.Update(func(record *history.Record) { record.LastKill = &history.LastKill{Killed: killed} })
-	r.labs.meet(ctx, note{Stage: stageKilled}, time.Now().Add(askLimit+meetLimit))
+	r.labs.meet(ctx, note{Stage: stageKilled}, time.Now().Add(askLimit+2*meetLimit))
 
 	asking, cancel := context.WithTimeout(ctx, 5*askLimit)
 	defer cancel()

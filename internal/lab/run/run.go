@@ -23,6 +23,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/lab/director"
 	"github.com/quarantine-mesh/qmesh/internal/lab/fleet"
 	"github.com/quarantine-mesh/qmesh/internal/lab/history"
+	"github.com/quarantine-mesh/qmesh/internal/lab/hostproc"
 	"github.com/quarantine-mesh/qmesh/internal/lab/plan"
 	"github.com/quarantine-mesh/qmesh/internal/lab/scenario"
 	"github.com/quarantine-mesh/qmesh/internal/lab/timeline"
@@ -75,6 +76,8 @@ type run struct {
 	labs     *labs
 	voting   *voting.Load
 	traffic  *traffic.Load
+
+	profiler hostproc.Profiler
 
 	fail    context.CancelCauseFunc
 	helpers sync.WaitGroup
@@ -156,15 +159,12 @@ func (r *run) layOut() (layout, keys.Seed, error) {
 }
 
 func (r *run) directorConfig() director.Config {
-	c := director.Config{
+	return director.Config{
+		Profiles: filepath.Join(r.Out, ProfilesFolder),
 		Fleet:    r.fleet,
 		Share:    func(s voting.Sighting) { r.labs.share(note{Sighting: &s}) },
 		Announce: func(what string) { r.say("%6.1f s  %s", r.time.Now().Seconds(), what) },
 	}
-	if r.Profile {
-		c.Profiles = filepath.Join(r.Out, ProfilesFolder)
-	}
-	return c
 }
 
 // start brings up the hosts of all machines, and fixes the run's time.
