@@ -56,16 +56,16 @@ func (j *judge) checkProofs() {
 	offences := slices.SortedStableFunc(slices.Values(j.record.Offences), func(a, b history.Offence) int { return cmp.Compare(a.At, b.At) })
 	judged := map[int]bool{}
 	for _, offence := range offences {
-		if judged[offence.Host] || !j.owesProof(offence) {
-			continue
-		}
-		judged[offence.Host] = true
 		provedAt := history.Never
 		if c := j.proved[offence.Host]; c != nil {
 			provedAt = c.holders[0].At
-			if provedAt+j.slack >= offence.At {
-				detect = append(detect, ms(max(0, provedAt-offence.At)))
-			}
+		}
+		if judged[offence.Host] || !j.owesProof(offence, min(offence.At+proofTime, max(offence.At, provedAt))) {
+			continue
+		}
+		judged[offence.Host] = true
+		if provedAt != history.Never && provedAt+j.slack >= offence.At {
+			detect = append(detect, ms(max(0, provedAt-offence.At)))
 		}
 		if due := offence.At + proofTime; due <= j.record.End && provedAt > due {
 			r.violate("Q1", "quarantine.guilty_missed", 1, "host %s did %s at %s, and no honest host held a proof by %s",
@@ -171,9 +171,9 @@ func (j *judge) checkSpread(culprit int, c *conviction) {
 	}
 }
 
-// owesProof reports whether honest hosts were in a position to prove the offence.
-func (j *judge) owesProof(o history.Offence) bool {
-	do, until := j.plan.Scenario.Events[o.Event].Do, o.At+proofTime
+// owesProof reports whether honest hosts were in a position to prove the offence, from then until the given time.
+func (j *judge) owesProof(o history.Offence, until history.Time) bool {
+	do := j.plan.Scenario.Events[o.Event].Do
 	if !do.OwesProof() || j.truth.faulty[o.Host].touch(o.At, until) {
 		return false
 	}

@@ -57,7 +57,7 @@ func TestReadmittedHostStartsClean(t *testing.T) {
 		if provedAgain == 1 {
 			s.recorder.Proved(0, culprit, "forked-log", []byte("0"+strconv.Itoa(culprit)), 18*second)
 		}
-		s.want(s.judge(), []string{"Q1"}[:provedAgain], figures{"quarantine.honest": float64(provedAgain)})
+		s.want(s.judge(), []string{"Q1"}[:provedAgain], figures{"quarantine.honest": float64(provedAgain), "quarantine.detect_ms.max": 1000})
 	}
 }
 
@@ -150,6 +150,12 @@ func TestContainmentMustNotStrandAnHonestHost(t *testing.T) {
 		r := s.judge(func(r *history.Record) { r.Containments = []history.Containment{{Host: 0}} })
 		s.want(r, []string{"L1"}[:stranded], figures{"quarantine.stranded": float64(stranded)})
 	}
+}
+
+func TestProofIsTimedThoughItsCulpritIsLaterKilled(t *testing.T) {
+	s, culprit := attacked(t, "break-chain", event("8s", "kill", cutVertex))
+	s.prove(culprit, always(5*second))
+	s.want(s.judge(), nil, figures{"quarantine.detect_ms.max": 1000})
 }
 
 func TestTwinMustRaiseAnAlarm(t *testing.T) {
