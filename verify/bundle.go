@@ -1,10 +1,13 @@
 package verify
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -42,9 +45,11 @@ type Report struct {
 	Manifest uint64     `json:"manifest"`
 	Outcomes []*Outcome `json:"outcomes"`
 	Alarms   []*Alarm   `json:"alarms"`
+	// Coverage is set for a file of an archive.
+	Coverage *Coverage `json:"coverage,omitempty"`
 }
 
-// Bundle checks every outcome and alarm in a bundle, and stops at the first that fails.
+// Bundle checks every outcome and alarm in a bundle, on all cores, and stops if one fails.
 func (n *Network) Bundle(bundle *qmeshv1.Bundle) (*Report, error) {
 	outcomes, err := checkAll(bundle.GetOutcomes(), "outcomes", n.Outcome)
 	if err != nil {
@@ -58,16 +63,26 @@ func (n *Network) Bundle(bundle *qmeshv1.Bundle) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Report{Network: n.Identity(), Manifest: n.Manifest(), Outcomes: outcomes, Alarms: append(proofs, twins...)}, nil
+	report := &Report{Network: n.Identity(), Manifest: n.Manifest(), Outcomes: outcomes, Alarms: append(proofs, twins...)}
+	if covers := bundle.GetCovers(); covers != nil {
+		if report.Coverage, err = n.cover(covers, outcomes); err != nil {
+			return nil, verdict("the range of slots", err)
+		}
+	}
+	return report, nil
 }
 
 func checkAll[T any](list [][]byte, field string, check func([]byte) (T, error)) ([]T, error) {
 	checked := make([]T, len(list))
-	for i, evidence := range list {
-		var err error
-		if checked[i], err = check(evidence); err != nil {
-			return nil, fmt.Errorf("%s[%d]: %w", field, i, err)
-		}
+	group, failed := errgroup.WithContext(context.Background())
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i := 0; i < len(list) && failed.Err() == nil; i++ {
+		group.Go(func() (err error) {
+			if checked[i], err = check(list[i]); err != nil {
+				return fmt.Errorf("%s[%d]: %w", field, i, err)
+			}
+			return nil
+		})
 	}
-	return checked, nil
+	return checked, group.Wait()
 }

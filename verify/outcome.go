@@ -28,6 +28,9 @@ type Outcome struct {
 	Options []string `json:"options"`
 	Opener  string   `json:"opener"`
 
+	// Previous is the last slot before this one that the opener knew to be in use, or 0.
+	Previous uint64 `json:"previous"`
+
 	Opened   time.Time `json:"opened"`
 	Deadline time.Time `json:"deadline"`
 	Expires  time.Time `json:"expires"`
@@ -61,7 +64,7 @@ func (n *Network) Outcome(evidence []byte) (*Outcome, error) {
 	m := record.Motion
 	o := &Outcome{
 		Authority: a.Name, Slot: record.Slot.Number, Manifest: record.Slot.Term, Saved: record.Saved(),
-		ID: m.ID, Body: m.Payload, Options: m.Options, Opener: a.Manifest.Hosts[m.Opener()].Name,
+		ID: m.ID, Body: m.Payload, Options: m.Options, Opener: a.Manifest.Hosts[m.Opener()].Name, Previous: m.Previous,
 		Opened: m.Opened.UTC(), Deadline: m.Deadline(n.chain).UTC(), Expires: m.Expires(n.chain).UTC(),
 		Agents: len(a.Voters), Hosts: len(a.Members),
 	}

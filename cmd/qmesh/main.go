@@ -47,6 +47,8 @@ func newRootCommand() *cobra.Command {
 		newListenCommand(),
 		newExportCommand(),
 		newVerifyCommand(),
+		newArchiveCommand(),
+		newPruneCommand(),
 	)
 	return root
 }

@@ -6,16 +6,18 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/quarantine-mesh/qmesh/internal/archive"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
-const doNotAct exitCode = 3
+const genuineButLacking exitCode = 3
 
 // verifier is the flags of `qmesh verify`.
 type verifier struct {
@@ -27,15 +29,16 @@ type verifier struct {
 func newVerifyCommand() *cobra.Command {
 	var v verifier
 	command := &cobra.Command{
-		Use:   "verify FILE (--network IDENTITY | --manifest FILE)",
-		Short: "Check an exported tally or proof offline, and say what it shows",
-		Long: `Check an exported tally or proof offline, and say what it shows. FILE may be "-".
+		Use:   "verify (FILE | ARCHIVE) (--network IDENTITY | --manifest FILE)",
+		Short: "Check an exported tally, proof or archive offline, and say what it shows",
+		Long: `Check an exported tally or proof, or the folder of an archive, offline, and say what it
+shows. FILE may be "-".
 
 Anyone can make a network of their own, so say which one you trust: by the identity
 that "qmesh init" printed, or by one or more of its manifests.
 
 Exit status: 0 the file is genuine, 1 it is not, 2 it could not be judged,
-3 it is genuine, but does not allow the option given with --allows.`,
+3 it is genuine, but has a gap, or does not allow the option given with --allows.`,
 		Args: cobra.ExactArgs(1),
 	}
 	out, flags := outputFlag(command), command.Flags()
@@ -46,21 +49,22 @@ Exit status: 0 the file is genuine, 1 it is not, 2 it could not be judged,
 	command.MarkFlagsMutuallyExclusive("network", "manifest")
 	command.MarkFlagsRequiredTogether("allows", "authority")
 	command.RunE = func(command *cobra.Command, args []string) error {
-		bundle, err := readBundle(command.InOrStdin(), args[0])
-		if err != nil {
-			return err
-		}
-		report, err := v.check(bundle)
-		if err != nil && !errors.Is(err, verify.ErrInvalid) {
-			return fmt.Errorf("%s: %w", args[0], err)
-		}
+		found, err := v.checkAll(command.InOrStdin(), args[0])
 		var status exitCode
-		if err != nil {
-			status = needsAttention
-		} else if err = v.allowed(report); err != nil {
-			status = doNotAct
+		switch {
+		case errors.Is(err, verify.ErrInvalid):
+			found, status = &findings{}, needsAttention
+		case err != nil:
+			return errors.New(printable(err.Error()))
+		default:
+			if err = v.lacks(found); err != nil {
+				status = genuineButLacking
+			}
 		}
-		if err := writeVerdict(command.OutOrStdout(), out.json, report, err); err != nil || status == 0 {
+		if err != nil {
+			found.Problem = printable(err.Error())
+		}
+		if err := found.write(command.OutOrStdout(), out.json); err != nil || status == 0 {
 			return err
 		}
 		return status
@@ -68,28 +72,65 @@ Exit status: 0 the file is genuine, 1 it is not, 2 it could not be judged,
 	return command
 }
 
-func readBundle(file io.Reader, path string) (*qmeshv1.Bundle, error) {
-	if path != "-" {
-		opened, err := os.Open(path)
-		if err != nil {
-			return nil, err
-		}
-		defer func() { _ = opened.Close() }()
-		file = opened
-	}
-	bundle, err := verify.ReadBundle(file)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return bundle, nil
+// findings is what a file or an archive shows.
+type findings struct {
+	Genuine bool   `json:"genuine"`
+	Problem string `json:"problem,omitempty"`
+	verify.Report
+	Archive []*verify.Coverage `json:"archive,omitempty"`
 }
 
-func (v *verifier) check(bundle *qmeshv1.Bundle) (*verify.Report, error) {
-	network, err := v.open(bundle.GetManifests())
+func (v *verifier) checkAll(stdin io.Reader, path string) (found *findings, err error) {
+	paths := []string{path}
+	info, statErr := os.Stat(path)
+	folder := statErr == nil && info.IsDir()
+	if folder {
+		if paths, err = archive.Files(path); err == nil && len(paths) == 0 {
+			err = fmt.Errorf("%s holds no .json file", path)
+		}
+	}
+	found = &findings{Genuine: true}
+	for i := 0; i < len(paths) && err == nil; i++ {
+		var report *verify.Report
+		if report, err = v.check(stdin, paths[i]); err == nil {
+			found.add(report, folder)
+		}
+	}
+	if err == nil {
+		found.Archive, err = verify.Join(found.Archive)
+	}
+	return found, err
+}
+
+// add keeps only the sum of a whole archive's outcomes, which may be millions.
+func (f *findings) add(report *verify.Report, wholeArchive bool) {
+	f.Network, f.Manifest, f.Alarms = report.Network, max(f.Manifest, report.Manifest), append(f.Alarms, report.Alarms...)
+	if report.Coverage != nil {
+		f.Archive = append(f.Archive, report.Coverage)
+	}
+	if report.Coverage == nil || !wholeArchive {
+		f.Outcomes = append(f.Outcomes, report.Outcomes...)
+	}
+}
+
+func (v *verifier) check(stdin io.Reader, path string) (report *verify.Report, err error) {
+	var bundle *qmeshv1.Bundle
+	if path == "-" {
+		bundle, err = verify.ReadBundle(stdin)
+	} else {
+		bundle, err = archive.Read(path)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return network.Bundle(bundle)
+	network, err := v.open(bundle.GetManifests())
+	if err == nil {
+		report, err = network.Bundle(bundle)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return report, nil
 }
 
 func (v *verifier) open(offered [][]byte) (*verify.Network, error) {
@@ -109,47 +150,46 @@ func (v *verifier) open(offered [][]byte) (*verify.Network, error) {
 	return verify.OpenTrusting(trusted, offered)
 }
 
-func (v *verifier) allowed(report *verify.Report) error {
+// lacks says why genuine findings are not what was asked for.
+func (v *verifier) lacks(found *findings) error {
+	if slices.ContainsFunc(found.Archive, func(c *verify.Coverage) bool { return len(c.Gaps) > 0 }) {
+		return errors.New("the archive has gaps")
+	}
 	if v.authority == "" && v.option == "" {
 		return nil
 	}
-	if n := len(report.Outcomes); n != 1 {
+	if n := len(found.Outcomes); n != 1 {
 		return fmt.Errorf("%w: the file holds %d outcomes, not one", verify.ErrDoNotAct, n)
 	}
-	return report.Outcomes[0].Allows(v.authority, v.option, time.Now())
+	return found.Outcomes[0].Allows(v.authority, v.option, time.Now())
 }
 
-// writeVerdict prints a report, which is nil if the file is not genuine, and what is wrong, if anything.
-func writeVerdict(w io.Writer, asJSON bool, report *verify.Report, wrong error) error {
-	problem := ""
-	if wrong != nil {
-		problem = printable(wrong.Error())
-	}
+func (f *findings) write(w io.Writer, asJSON bool) error {
 	if asJSON {
 		encoder := json.NewEncoder(w)
 		encoder.SetIndent("", "  ")
-		return encoder.Encode(struct {
-			Genuine bool   `json:"genuine"`
-			Problem string `json:"problem,omitempty"`
-			*verify.Report
-		}{report != nil, problem, report})
+		return encoder.Encode(f)
 	}
-	parts := []string{"NOT GENUINE. Trust nothing in this file.\n"}
-	if report != nil {
-		parts[0] = fmt.Sprintf("Genuine. Checked against network %s, up to manifest %d.\n", report.Network, report.Manifest)
-		for _, outcome := range report.Outcomes {
-			parts = append(parts, outcome.Explain(time.Now()))
-		}
-		for _, alarm := range report.Alarms {
-			parts = append(parts, alarm.Explain())
-		}
-		if len(parts) == 1 {
+	var parts []string
+	for _, coverage := range f.Archive {
+		parts = append(parts, coverage.Explain())
+	}
+	for i := 0; i < len(f.Outcomes) && len(f.Archive) == 0; i++ {
+		parts = append(parts, f.Outcomes[i].Explain(time.Now()))
+	}
+	for _, alarm := range f.Alarms {
+		parts = append(parts, alarm.Explain())
+	}
+	heading := "NOT GENUINE. Trust nothing in this file.\n"
+	if f.Genuine {
+		heading = fmt.Sprintf("Genuine. Checked against network %s, up to manifest %d.\n", f.Network, f.Manifest)
+		if len(parts) == 0 {
 			parts = append(parts, "The file holds only manifests: no tally and no proof.\n")
 		}
 	}
-	if problem != "" {
-		parts = append(parts, problem+"\n")
+	if f.Problem != "" {
+		parts = append(parts, f.Problem+"\n")
 	}
-	_, err := io.WriteString(w, strings.Join(parts, "\n"))
+	_, err := io.WriteString(w, heading+"\n"+strings.Join(parts, "\n"))
 	return err
 }

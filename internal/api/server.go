@@ -40,15 +40,18 @@ type Server struct {
 	secret  keys.Secret
 	callers atomic.Pointer[callers]
 	// feed belongs to the loop.
-	feed *feed
+	feed    *feed
+	metrics *metrics
 }
 
 // New returns a server that checks credentials against secret.
 func New(loop Host, secret keys.Secret) *Server {
 	s := &Server{loop: loop, secret: secret}
+	s.metrics = newMetrics(s)
 	loop.Do(func(n *node.Node) {
 		s.admit(n.Env)
 		s.feed = newFeed(n)
+		s.metrics.watch(n)
 		n.Env.ManifestChanged.Watch(func() { s.admit(n.Env) })
 	})
 	return s
@@ -76,6 +79,7 @@ func (s *Server) watchRoutes() *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.Handle(s.guard(viewerRole)(qmeshv1connect.NewOperatorServiceHandler(operatorService{s}, handlerOptions)))
 	mux.Handle(s.guard(viewerRole)("GET /readyz", http.HandlerFunc(s.readyz)))
+	mux.Handle(s.guard(viewerRole)("GET /metrics", s.metrics))
 	mux.Handle("/", console.Handler())
 	return mux
 }

@@ -71,6 +71,9 @@ func statusOf(n *node.Node) *qmeshv1.StatusResponse {
 			if at := slices.IndexFunc(followed, func(s round.Status) bool { return s.Authority == id }); at >= 0 {
 				addOwnView(view, m, &followed[at])
 			}
+			if oldest := n.Rounds.Known(id, 0, 1); len(oldest) > 0 {
+				view.OldestSlot = oldest[0].Slot
+			}
 			addMarginConcerns(view)
 			status.Authorities, status.Concerns = append(status.Authorities, view), append(status.Concerns, view.GetConcerns()...)
 		}

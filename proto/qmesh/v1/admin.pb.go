@@ -110,6 +110,112 @@ func (x *InstallManifestResponse) GetManifest() uint64 {
 	return 0
 }
 
+type PruneRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Authority string                 `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
+	// The evidence of up to 256 of its outcomes.
+	Outcomes      [][]byte `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PruneRequest) Reset() {
+	*x = PruneRequest{}
+	mi := &file_qmesh_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PruneRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PruneRequest) ProtoMessage() {}
+
+func (x *PruneRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PruneRequest.ProtoReflect.Descriptor instead.
+func (*PruneRequest) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PruneRequest) GetAuthority() string {
+	if x != nil {
+		return x.Authority
+	}
+	return ""
+}
+
+func (x *PruneRequest) GetOutcomes() [][]byte {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
+type PruneResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Deleted uint64                 `protobuf:"varint,1,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// A slot below the newest one shown that the host holds and was not shown, or 0.
+	UnarchivedSlot uint64 `protobuf:"varint,2,opt,name=unarchived_slot,json=unarchivedSlot,proto3" json:"unarchived_slot,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PruneResponse) Reset() {
+	*x = PruneResponse{}
+	mi := &file_qmesh_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PruneResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PruneResponse) ProtoMessage() {}
+
+func (x *PruneResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PruneResponse.ProtoReflect.Descriptor instead.
+func (*PruneResponse) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PruneResponse) GetDeleted() uint64 {
+	if x != nil {
+		return x.Deleted
+	}
+	return 0
+}
+
+func (x *PruneResponse) GetUnarchivedSlot() uint64 {
+	if x != nil {
+		return x.UnarchivedSlot
+	}
+	return 0
+}
+
 var File_qmesh_v1_admin_proto protoreflect.FileDescriptor
 
 const file_qmesh_v1_admin_proto_rawDesc = "" +
@@ -118,9 +224,16 @@ const file_qmesh_v1_admin_proto_rawDesc = "" +
 	"\x16InstallManifestRequest\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\"5\n" +
 	"\x17InstallManifestResponse\x12\x1a\n" +
-	"\bmanifest\x18\x01 \x01(\x04R\bmanifest2f\n" +
+	"\bmanifest\x18\x01 \x01(\x04R\bmanifest\"H\n" +
+	"\fPruneRequest\x12\x1c\n" +
+	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x1a\n" +
+	"\boutcomes\x18\x02 \x03(\fR\boutcomes\"R\n" +
+	"\rPruneResponse\x12\x18\n" +
+	"\adeleted\x18\x01 \x01(\x04R\adeleted\x12'\n" +
+	"\x0funarchived_slot\x18\x02 \x01(\x04R\x0eunarchivedSlot2\xa0\x01\n" +
 	"\fAdminService\x12V\n" +
-	"\x0fInstallManifest\x12 .qmesh.v1.InstallManifestRequest\x1a!.qmesh.v1.InstallManifestResponseB9Z7github.com/quarantine-mesh/qmesh/proto/qmesh/v1;qmeshv1b\x06proto3"
+	"\x0fInstallManifest\x12 .qmesh.v1.InstallManifestRequest\x1a!.qmesh.v1.InstallManifestResponse\x128\n" +
+	"\x05Prune\x12\x16.qmesh.v1.PruneRequest\x1a\x17.qmesh.v1.PruneResponseB9Z7github.com/quarantine-mesh/qmesh/proto/qmesh/v1;qmeshv1b\x06proto3"
 
 var (
 	file_qmesh_v1_admin_proto_rawDescOnce sync.Once
@@ -134,16 +247,20 @@ func file_qmesh_v1_admin_proto_rawDescGZIP() []byte {
 	return file_qmesh_v1_admin_proto_rawDescData
 }
 
-var file_qmesh_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_qmesh_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_qmesh_v1_admin_proto_goTypes = []any{
 	(*InstallManifestRequest)(nil),  // 0: qmesh.v1.InstallManifestRequest
 	(*InstallManifestResponse)(nil), // 1: qmesh.v1.InstallManifestResponse
+	(*PruneRequest)(nil),            // 2: qmesh.v1.PruneRequest
+	(*PruneResponse)(nil),           // 3: qmesh.v1.PruneResponse
 }
 var file_qmesh_v1_admin_proto_depIdxs = []int32{
 	0, // 0: qmesh.v1.AdminService.InstallManifest:input_type -> qmesh.v1.InstallManifestRequest
-	1, // 1: qmesh.v1.AdminService.InstallManifest:output_type -> qmesh.v1.InstallManifestResponse
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
+	2, // 1: qmesh.v1.AdminService.Prune:input_type -> qmesh.v1.PruneRequest
+	1, // 2: qmesh.v1.AdminService.InstallManifest:output_type -> qmesh.v1.InstallManifestResponse
+	3, // 3: qmesh.v1.AdminService.Prune:output_type -> qmesh.v1.PruneResponse
+	2, // [2:4] is the sub-list for method output_type
+	0, // [0:2] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -160,7 +277,7 @@ func file_qmesh_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qmesh_v1_admin_proto_rawDesc), len(file_qmesh_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -556,7 +556,9 @@ type AuthorityView struct {
 	// The latest results known here, oldest first, without motions' bodies.
 	Rounds []*Result `protobuf:"bytes,9,rep,name=rounds,proto3" json:"rounds,omitempty"`
 	// This authority's part of the status's concerns.
-	Concerns      []string `protobuf:"bytes,10,rep,name=concerns,proto3" json:"concerns,omitempty"`
+	Concerns []string `protobuf:"bytes,10,rep,name=concerns,proto3" json:"concerns,omitempty"`
+	// The oldest slot of which this host holds a result, or 0.
+	OldestSlot    uint64 `protobuf:"varint,11,opt,name=oldest_slot,json=oldestSlot,proto3" json:"oldest_slot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -659,6 +661,13 @@ func (x *AuthorityView) GetConcerns() []string {
 		return x.Concerns
 	}
 	return nil
+}
+
+func (x *AuthorityView) GetOldestSlot() uint64 {
+	if x != nil {
+		return x.OldestSlot
+	}
+	return 0
 }
 
 type HostsRequest struct {
@@ -1432,7 +1441,7 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	" \x01(\rR\x05hosts\x12.\n" +
 	"\btroubled\x18\v \x03(\v2\x12.qmesh.v1.HostViewR\btroubled\x129\n" +
 	"\vauthorities\x18\f \x03(\v2\x17.qmesh.v1.AuthorityViewR\vauthorities\x12\x1a\n" +
-	"\bconcerns\x18\r \x03(\tR\bconcerns\"\xa6\x02\n" +
+	"\bconcerns\x18\r \x03(\tR\bconcerns\"\xc7\x02\n" +
 	"\rAuthorityView\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06acting\x18\x02 \x01(\tR\x06acting\x12\x14\n" +
@@ -1445,7 +1454,9 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\bfollowed\x18\b \x01(\bR\bfollowed\x12(\n" +
 	"\x06rounds\x18\t \x03(\v2\x10.qmesh.v1.ResultR\x06rounds\x12\x1a\n" +
 	"\bconcerns\x18\n" +
-	" \x03(\tR\bconcerns\"I\n" +
+	" \x03(\tR\bconcerns\x12\x1f\n" +
+	"\voldest_slot\x18\v \x01(\x04R\n" +
+	"oldestSlot\"I\n" +
 	"\fHostsRequest\x12\x14\n" +
 	"\x05links\x18\x01 \x01(\bR\x05links\x12#\n" +
 	"\rtroubled_only\x18\x02 \x01(\bR\ftroubledOnly\"{\n" +

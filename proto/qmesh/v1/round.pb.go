@@ -515,8 +515,10 @@ type Bundle struct {
 	// The evidence of results.
 	Outcomes [][]byte `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// The evidence of alarms of each kind.
-	Proofs        [][]byte `protobuf:"bytes,3,rep,name=proofs,proto3" json:"proofs,omitempty"`
-	Twins         [][]byte `protobuf:"bytes,4,rep,name=twins,proto3" json:"twins,omitempty"`
+	Proofs [][]byte `protobuf:"bytes,3,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	Twins  [][]byte `protobuf:"bytes,4,rep,name=twins,proto3" json:"twins,omitempty"`
+	// Set in a file of an archive, which claims to hold every outcome of these slots.
+	Covers        *SlotRange `protobuf:"bytes,5,opt,name=covers,proto3" json:"covers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -579,6 +581,74 @@ func (x *Bundle) GetTwins() [][]byte {
 	return nil
 }
 
+func (x *Bundle) GetCovers() *SlotRange {
+	if x != nil {
+		return x.Covers
+	}
+	return nil
+}
+
+type SlotRange struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Authority string                 `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
+	FromSlot  uint64                 `protobuf:"varint,2,opt,name=from_slot,json=fromSlot,proto3" json:"from_slot,omitempty"`
+	// The first slot after the range.
+	BelowSlot     uint64 `protobuf:"varint,3,opt,name=below_slot,json=belowSlot,proto3" json:"below_slot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlotRange) Reset() {
+	*x = SlotRange{}
+	mi := &file_qmesh_v1_round_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlotRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlotRange) ProtoMessage() {}
+
+func (x *SlotRange) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_round_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlotRange.ProtoReflect.Descriptor instead.
+func (*SlotRange) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_round_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SlotRange) GetAuthority() string {
+	if x != nil {
+		return x.Authority
+	}
+	return ""
+}
+
+func (x *SlotRange) GetFromSlot() uint64 {
+	if x != nil {
+		return x.FromSlot
+	}
+	return 0
+}
+
+func (x *SlotRange) GetBelowSlot() uint64 {
+	if x != nil {
+		return x.BelowSlot
+	}
+	return 0
+}
+
 var File_qmesh_v1_round_proto protoreflect.FileDescriptor
 
 const file_qmesh_v1_round_proto_rawDesc = "" +
@@ -623,12 +693,18 @@ const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"KIND_PROOF\x10\x01\x12\r\n" +
-	"\tKIND_TWIN\x10\x02\"p\n" +
+	"\tKIND_TWIN\x10\x02\"\x9d\x01\n" +
 	"\x06Bundle\x12\x1c\n" +
 	"\tmanifests\x18\x01 \x03(\fR\tmanifests\x12\x1a\n" +
 	"\boutcomes\x18\x02 \x03(\fR\boutcomes\x12\x16\n" +
 	"\x06proofs\x18\x03 \x03(\fR\x06proofs\x12\x14\n" +
-	"\x05twins\x18\x04 \x03(\fR\x05twins*\xa0\x01\n" +
+	"\x05twins\x18\x04 \x03(\fR\x05twins\x12+\n" +
+	"\x06covers\x18\x05 \x01(\v2\x13.qmesh.v1.SlotRangeR\x06covers\"e\n" +
+	"\tSlotRange\x12\x1c\n" +
+	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x1b\n" +
+	"\tfrom_slot\x18\x02 \x01(\x04R\bfromSlot\x12\x1d\n" +
+	"\n" +
+	"below_slot\x18\x03 \x01(\x04R\tbelowSlot*\xa0\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vSTATE_SAVED\x10\x01\x12\x10\n" +
@@ -653,7 +729,7 @@ func file_qmesh_v1_round_proto_rawDescGZIP() []byte {
 }
 
 var file_qmesh_v1_round_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_qmesh_v1_round_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_qmesh_v1_round_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_qmesh_v1_round_proto_goTypes = []any{
 	(State)(0),                    // 0: qmesh.v1.State
 	(Alarm_Kind)(0),               // 1: qmesh.v1.Alarm.Kind
@@ -661,23 +737,25 @@ var file_qmesh_v1_round_proto_goTypes = []any{
 	(*Result)(nil),                // 3: qmesh.v1.Result
 	(*Alarm)(nil),                 // 4: qmesh.v1.Alarm
 	(*Bundle)(nil),                // 5: qmesh.v1.Bundle
-	(*timestamppb.Timestamp)(nil), // 6: google.protobuf.Timestamp
+	(*SlotRange)(nil),             // 6: qmesh.v1.SlotRange
+	(*timestamppb.Timestamp)(nil), // 7: google.protobuf.Timestamp
 }
 var file_qmesh_v1_round_proto_depIdxs = []int32{
-	6, // 0: qmesh.v1.Motion.deadline:type_name -> google.protobuf.Timestamp
-	6, // 1: qmesh.v1.Motion.opened:type_name -> google.protobuf.Timestamp
-	6, // 2: qmesh.v1.Motion.vote_by:type_name -> google.protobuf.Timestamp
-	0, // 3: qmesh.v1.Result.state:type_name -> qmesh.v1.State
-	2, // 4: qmesh.v1.Result.motion:type_name -> qmesh.v1.Motion
-	6, // 5: qmesh.v1.Result.expires:type_name -> google.protobuf.Timestamp
-	6, // 6: qmesh.v1.Result.learned:type_name -> google.protobuf.Timestamp
-	2, // 7: qmesh.v1.Result.rival:type_name -> qmesh.v1.Motion
-	1, // 8: qmesh.v1.Alarm.kind:type_name -> qmesh.v1.Alarm.Kind
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	7,  // 0: qmesh.v1.Motion.deadline:type_name -> google.protobuf.Timestamp
+	7,  // 1: qmesh.v1.Motion.opened:type_name -> google.protobuf.Timestamp
+	7,  // 2: qmesh.v1.Motion.vote_by:type_name -> google.protobuf.Timestamp
+	0,  // 3: qmesh.v1.Result.state:type_name -> qmesh.v1.State
+	2,  // 4: qmesh.v1.Result.motion:type_name -> qmesh.v1.Motion
+	7,  // 5: qmesh.v1.Result.expires:type_name -> google.protobuf.Timestamp
+	7,  // 6: qmesh.v1.Result.learned:type_name -> google.protobuf.Timestamp
+	2,  // 7: qmesh.v1.Result.rival:type_name -> qmesh.v1.Motion
+	1,  // 8: qmesh.v1.Alarm.kind:type_name -> qmesh.v1.Alarm.Kind
+	6,  // 9: qmesh.v1.Bundle.covers:type_name -> qmesh.v1.SlotRange
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_qmesh_v1_round_proto_init() }
@@ -691,7 +769,7 @@ func file_qmesh_v1_round_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qmesh_v1_round_proto_rawDesc), len(file_qmesh_v1_round_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

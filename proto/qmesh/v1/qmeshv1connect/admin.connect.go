@@ -36,6 +36,8 @@ const (
 	// AdminServiceInstallManifestProcedure is the fully-qualified name of the AdminService's
 	// InstallManifest RPC.
 	AdminServiceInstallManifestProcedure = "/qmesh.v1.AdminService/InstallManifest"
+	// AdminServicePruneProcedure is the fully-qualified name of the AdminService's Prune RPC.
+	AdminServicePruneProcedure = "/qmesh.v1.AdminService/Prune"
 )
 
 // AdminServiceClient is a client for the qmesh.v1.AdminService service.
@@ -43,6 +45,9 @@ type AdminServiceClient interface {
 	// InstallManifest gives the host the next signed manifest, which it passes on to the mesh.
 	// Installing one that it holds already does nothing.
 	InstallManifest(context.Context, *connect.Request[v1.InstallManifestRequest]) (*connect.Response[v1.InstallManifestResponse], error)
+	// Prune shows the host archived outcomes. It deletes its own copies, from its oldest up to the
+	// first that it has not been shown, so nothing that is missing from an archive is ever deleted.
+	Prune(context.Context, *connect.Request[v1.PruneRequest]) (*connect.Response[v1.PruneResponse], error)
 }
 
 // NewAdminServiceClient constructs a client for the qmesh.v1.AdminService service. By default, it
@@ -62,12 +67,19 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("InstallManifest")),
 			connect.WithClientOptions(opts...),
 		),
+		prune: connect.NewClient[v1.PruneRequest, v1.PruneResponse](
+			httpClient,
+			baseURL+AdminServicePruneProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("Prune")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // adminServiceClient implements AdminServiceClient.
 type adminServiceClient struct {
 	installManifest *connect.Client[v1.InstallManifestRequest, v1.InstallManifestResponse]
+	prune           *connect.Client[v1.PruneRequest, v1.PruneResponse]
 }
 
 // InstallManifest calls qmesh.v1.AdminService.InstallManifest.
@@ -75,11 +87,19 @@ func (c *adminServiceClient) InstallManifest(ctx context.Context, req *connect.R
 	return c.installManifest.CallUnary(ctx, req)
 }
 
+// Prune calls qmesh.v1.AdminService.Prune.
+func (c *adminServiceClient) Prune(ctx context.Context, req *connect.Request[v1.PruneRequest]) (*connect.Response[v1.PruneResponse], error) {
+	return c.prune.CallUnary(ctx, req)
+}
+
 // AdminServiceHandler is an implementation of the qmesh.v1.AdminService service.
 type AdminServiceHandler interface {
 	// InstallManifest gives the host the next signed manifest, which it passes on to the mesh.
 	// Installing one that it holds already does nothing.
 	InstallManifest(context.Context, *connect.Request[v1.InstallManifestRequest]) (*connect.Response[v1.InstallManifestResponse], error)
+	// Prune shows the host archived outcomes. It deletes its own copies, from its oldest up to the
+	// first that it has not been shown, so nothing that is missing from an archive is ever deleted.
+	Prune(context.Context, *connect.Request[v1.PruneRequest]) (*connect.Response[v1.PruneResponse], error)
 }
 
 // NewAdminServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -95,10 +115,18 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("InstallManifest")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServicePruneHandler := connect.NewUnaryHandler(
+		AdminServicePruneProcedure,
+		svc.Prune,
+		connect.WithSchema(adminServiceMethods.ByName("Prune")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/qmesh.v1.AdminService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AdminServiceInstallManifestProcedure:
 			adminServiceInstallManifestHandler.ServeHTTP(w, r)
+		case AdminServicePruneProcedure:
+			adminServicePruneHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -110,4 +138,8 @@ type UnimplementedAdminServiceHandler struct{}
 
 func (UnimplementedAdminServiceHandler) InstallManifest(context.Context, *connect.Request[v1.InstallManifestRequest]) (*connect.Response[v1.InstallManifestResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qmesh.v1.AdminService.InstallManifest is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) Prune(context.Context, *connect.Request[v1.PruneRequest]) (*connect.Response[v1.PruneResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qmesh.v1.AdminService.Prune is not implemented"))
 }

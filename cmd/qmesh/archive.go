@@ -1,0 +1,108 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/archive"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+)
+
+func newArchiveCommand() *cobra.Command {
+	var names []string
+	var from uint64
+	command := &cobra.Command{
+		Use:   "archive FOLDER",
+		Short: "Copy outcomes, proofs and manifests into a folder that qmesh verify checks offline",
+		Long: `Copy outcomes, proofs and manifests into a folder that "qmesh verify" checks offline.
+Each run goes on where the folder ends, and changes no file. The first begins with the
+oldest round that this host holds. "qmesh prune" then lets each host delete its copies.
+
+Exit status: 0 the archive is up to date, 1 some authority's is not, 2 an error.`,
+		Args: cobra.ExactArgs(1),
+	}
+	host := targetFlags(command)
+	command.Flags().StringArrayVar(&names, "authority", nil, "archive only this authority's rounds; may be repeated")
+	command.Flags().Uint64Var(&from, "from", 0, "with one --authority: skip to this slot, asking the mesh for what this host lacks")
+	command.RunE = func(command *cobra.Command, args []string) error {
+		writer := archive.Writer{Dir: args[0]}
+		if from != 0 && len(names) != 1 {
+			return errors.New("--from needs one --authority, since each has its own slots")
+		}
+		authorities, err := authoritiesNamed(command.Context(), host, names)
+		if err != nil {
+			return err
+		}
+		conn, credential, err := host.connect("")
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		if err := os.MkdirAll(writer.Dir, 0o750); err != nil {
+			return err
+		}
+		writer.Host = client.Service(conn, credential, agentService)
+		behind := false
+		for _, authority := range authorities {
+			complete, err := archiveRounds(command.Context(), command.OutOrStdout(), &writer, authority, from)
+			if err != nil {
+				return inPlainWords(err)
+			}
+			behind = behind || !complete
+		}
+		alarms, err := writer.Alarms(command.Context())
+		if err != nil {
+			return inPlainWords(err)
+		}
+		if fmt.Fprintf(command.OutOrStdout(), "proofs and twin alarms: %d\n", alarms); behind {
+			return needsAttention
+		}
+		return nil
+	}
+	return command
+}
+
+func authoritiesNamed(ctx context.Context, host *target, names []string) ([]*qmeshv1.AuthorityView, error) {
+	status, err := ask(ctx, host, operatorService, operatorCalls.Status, &qmeshv1.StatusRequest{Rounds: 1})
+	if err != nil || len(names) == 0 {
+		return status.GetAuthorities(), err
+	}
+	views := make([]*qmeshv1.AuthorityView, len(names))
+	for i, name := range names {
+		// A retired authority is in no status, but the host may still hold its rounds.
+		views[i] = &qmeshv1.AuthorityView{Name: name}
+		if at := slices.IndexFunc(status.GetAuthorities(), func(a *qmeshv1.AuthorityView) bool { return a.GetName() == name }); at >= 0 {
+			views[i] = status.GetAuthorities()[at]
+		}
+	}
+	return views, nil
+}
+
+func archiveRounds(ctx context.Context, out io.Writer, writer *archive.Writer, authority *qmeshv1.AuthorityView, from uint64) (complete bool, err error) {
+	name := authority.GetName()
+	end, err := writer.End(name)
+	if err != nil {
+		return false, err
+	}
+	if from = cmp.Or(max(from, end), authority.GetOldestSlot()); from == 0 {
+		fmt.Fprintf(out, "%s: this host holds none of its rounds; if it has any, run this on one of its hosts, or give --from\n", name)
+		return authority.GetFollowed(), nil
+	}
+	progress, err := writer.Rounds(ctx, name, from)
+	if err != nil {
+		return false, err
+	}
+	fmt.Fprintf(out, "%s: %d outcomes in %d new slots, up to slot %d\n", name, progress.Outcomes, progress.Below-progress.From, progress.Below-1)
+	if stuck := progress.Stuck; stuck != nil {
+		fmt.Fprintf(out, "%s: stopped at slot %d, which is %s: %s\n", name, stuck.GetSlot(), verdictOf(stuck), printable(stuck.GetReason()))
+	}
+	return progress.Stuck == nil, nil
+}

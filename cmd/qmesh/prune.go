@@ -1,0 +1,56 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/archive"
+	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
+)
+
+func newPruneCommand() *cobra.Command {
+	var keep time.Duration
+	command := &cobra.Command{
+		Use:   "prune ARCHIVE",
+		Short: "Let a host delete the outcomes that an archive holds",
+		Long: `Let a host delete the outcomes that an archive holds. The host compares each with its
+own copy, and stops at the first of its own that the archive lacks. Proofs and manifests stay.
+
+Exit status: 0 done, 1 the archive lacks something that the host holds, 2 an error.`,
+		Args: cobra.ExactArgs(1),
+	}
+	host := targetFlags(command)
+	command.Flags().DurationVar(&keep, "keep", 24*time.Hour, "keep the rounds of this last while, for agents that are behind")
+	command.RunE = func(command *cobra.Command, args []string) error {
+		conn, credential, err := host.connect("")
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		admin := client.Service(conn, credential, qmeshv1connect.NewAdminServiceClient)
+		totals, err := archive.Prune(command.Context(), admin, args[0], time.Now().Add(-keep))
+		lacking := false
+		for _, name := range slices.Sorted(maps.Keys(totals)) {
+			fmt.Fprintf(command.OutOrStdout(), "%s: deleted %d outcomes\n", printable(name), totals[name].GetDeleted())
+			if slot := totals[name].GetUnarchivedSlot(); slot != 0 {
+				fmt.Fprintf(command.OutOrStdout(), "%s: kept slot %d and all after it: the archive has no outcome of it\n", printable(name), slot)
+				lacking = true
+			}
+		}
+		switch {
+		case err != nil:
+			return inPlainWords(err)
+		case len(totals) == 0:
+			return fmt.Errorf("%s holds no rounds written by `qmesh archive`", args[0])
+		case lacking:
+			return needsAttention
+		}
+		return nil
+	}
+	return command
+}
