@@ -35,6 +35,9 @@ type opening struct {
 	signed   bool
 	signedAt time.Duration
 	step     *assents
+	// thorough is set if each ballot is to be checked for itself.
+	thorough    bool
+	scrutinised wire.Bits
 }
 
 // openRound signs the one motion that this incarnation opens in a slot.
@@ -56,7 +59,7 @@ func (a *authority) openRound(agreement tally.Agreement, question tally.Question
 		a.index(m, false)
 	}
 	o := &opening{slot: sl, motion: m, calls: a.newCaller(agreement, agreement.Deadline), byMember: map[int]*tally.Ballot{}, refusals: map[int]string{}}
-	sl.opening = o
+	sl.opening, o.thorough = o, a.env.Rand.IntN(scrutinyOneIn) == 0
 	sl.leaveAt(m.Opened.Add(sl.Deadline))
 	o.ballots = o.calls.newInquiry(o.onBallot, o.tryToClose)
 	a.env.After(closeWithin, func() {
@@ -256,24 +259,30 @@ func (o *opening) giveUp() {
 	o.calls.announce(o.auth.address(&Call{Kind: CallGaveUp, Slot: o.Slot, Value: value}))
 }
 
+// end runs when the slot has its outcome. Ballots that come later are still looked at, since they may prove an offence.
 func (o *opening) end() {
 	o.step.stop()
 	o.ballots.relax()
+	o.env.After(pace(o.Agreement)/8, o.scrutinise)
 }
 
-// settle stops taking ballots, and checks in the background those that the tally did not.
 func (o *opening) settle() {
 	o.ballots.stop()
 	o.auth.lastOpening = o
-	thorough := o.env.Rand.IntN(scrutinyOneIn) == 0
+	o.scrutinise()
+}
+
+// scrutinise checks in the background the ballots that nothing has checked yet.
+func (o *opening) scrutinise() {
 	var members []int
 	for member := range o.valid.All() {
-		if thorough || !o.counted.Has(member) {
+		if !o.scrutinised.Has(member) && (o.thorough || !o.counted.Has(member)) {
+			o.scrutinised.Add(member)
 			members = append(members, member)
 		}
 	}
 	check, size := o.sumBallots, len(o.Members)
-	if thorough {
+	if o.thorough {
 		check, size = o.placeBallots, scrutinyBatch
 	}
 	for batch := range slices.Chunk(members, size) {

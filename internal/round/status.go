@@ -2,7 +2,6 @@ package round
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/core"
 	"github.com/quarantine-mesh/qmesh/internal/manifest"
@@ -69,22 +68,16 @@ func (a *authority) countVoters(e *manifest.Electorate, status *Status) {
 	if o != nil {
 		status.MeasuredIn = o.Slot.Number
 	}
-	var present []int // Each present host's agents.
-	agents := 0
-	for at, member := range e.Members {
-		switch {
-		case a.env.Standing.Quarantined(member.Host):
-			status.Missing = append(status.Missing, MissingVote{member.Host, "it is quarantined"})
-		case o != nil && !o.valid.Has(at):
-			status.Missing = append(status.Missing, MissingVote{member.Host, cmp.Or(o.refusals[at], "no ballot came from it")})
-		default:
-			present, agents = append(present, len(member.Agents)), agents+len(member.Agents)
+	status.Spare = e.Spare(func(at int) bool {
+		host, why := e.Members[at].Host, ""
+		if a.env.Standing.Quarantined(host) {
+			why = "it is quarantined"
+		} else if o != nil && !o.valid.Has(at) {
+			why = cmp.Or(o.refusals[at], "no ballot came from it")
 		}
-	}
-	slices.Sort(present)
-	status.Spare = min(-1, len(present)-(2*len(e.Members)/3+1))
-	for spare := 0; e.Quorum(len(present), agents); spare++ {
-		status.Spare = spare
-		present, agents = present[:len(present)-1], agents-present[len(present)-1]
-	}
+		if why != "" {
+			status.Missing = append(status.Missing, MissingVote{host, why})
+		}
+		return why == ""
+	})
 }

@@ -14,11 +14,12 @@ import (
 
 // Limits of a motion. They let a whole record travel in one packet.
 const (
-	MinOptions, MaxOptions = 2, 16
-	MaxOptionName          = 64
-	MaxMotionID            = 128
-	MaxPayload             = 8 << 10
-	MaxValidity            = 366 * 24 * time.Hour
+	MinOptions    = 2
+	MaxOptions    = 16
+	MaxOptionName = 64
+	MaxMotionID   = 128
+	MaxPayload    = 8 << 10
+	MaxValidity   = 366 * 24 * time.Hour
 )
 
 // maxPayloadAndSums bounds the parts of a record that can be large. It binds only in electorates of about a thousand agents and more.

@@ -124,7 +124,11 @@ func (a Agreement) forged(purpose keys.Purpose, statement []byte) (offence strin
 		if err != nil {
 			return "", err
 		}
-		if c, err := a.AddAssents([]*Assent{assent}); err != nil || !a.Manifest.Suite.Check(a.Claim(c, assent.Digest)) {
+		var signer wire.Bits // It stays empty for a host without a vote, which makes the claim false.
+		if member, ok := a.Member(assent.Statement.Host); ok {
+			signer.Add(member)
+		}
+		if !a.Manifest.Suite.Check(a.Claim(Certificate{signer, assent.Share}, assent.Digest)) {
 			return "a vote on a certificate with a signature share that is not its own", nil
 		}
 		return "", invalid("the assent is genuine")
