@@ -3,6 +3,7 @@ package round
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/core"
@@ -71,6 +72,7 @@ func (a *authority) openRound(agreement tally.Agreement, question tally.Question
 	// Once an agent has heard of the round, someone must remember to close it, even after a blackout.
 	ask := func() {
 		if o.ballots.call == nil && !o.gone {
+			o.trace("synced")
 			o.ballots.ask(a.address(&Call{Kind: CallMotion, Slot: m.Slot, Value: value}))
 		}
 	}
@@ -156,6 +158,7 @@ func (o *opening) tryToClose() {
 		return
 	}
 	o.summing = true
+	o.trace("ballots in")
 	o.checkBallots(core.Urgent, members, o.sumBallots, func(sums []tally.Sum) {
 		o.summing = false
 		for member := range members.All() {
@@ -226,11 +229,14 @@ func (o *opening) sign(t *tally.Tally) *tally.Value {
 }
 
 func (o *opening) seekEndorsement(value *tally.Value) {
+	o.trace("tally signed")
 	call := o.auth.address(&Call{Kind: CallEndorse, Slot: o.Slot, Value: value})
 	o.step = o.calls.certify(call, o.EndorseDigest(0, value.Hash()), o.onReport, func(endorsed tally.Certificate) {
+		o.trace("endorsed")
 		lock := &tally.Lock{Value: *value, Endorsed: endorsed}
 		call := o.auth.address((&Call{Kind: CallCommit, Slot: o.Slot}).Carry(lock))
 		o.step = o.calls.certify(call, o.CommitDigest(lock), o.onReport, func(committed tally.Certificate) {
+			o.trace("saved")
 			o.auth.lastSteps = (o.auth.lastSteps + o.env.Now() - o.signedAt) / 2
 			o.publish(o.calls, &tally.Record{Lock: *lock, Committed: committed})
 		})
@@ -253,10 +259,31 @@ func (o *opening) giveUp() {
 		members.Count(), len(o.Members), o.Agents(members), len(o.Voters), 2*len(o.Members)/3+1, 2*len(o.Voters)/3+1)
 	if o.IsQuorum(members) {
 		reason = "the opener was held up past the deadline"
+	} else if why, hosts := o.commonestRefusal(); hosts > 0 {
+		reason += fmt.Sprintf("; %d gave none and said %q", hosts, why)
+		reason = strings.ToValidUTF8(reason[:min(len(reason), tally.MaxReason)], "")
 	}
+	o.env.Log.Warn("round failed", "authority", o.Name, "slot", o.Slot.Number, "reason", reason)
 	value := o.sign(&tally.Tally{Reason: reason})
 	o.cause, o.gaveUp = *value, true
 	o.calls.announce(o.auth.address(&Call{Kind: CallGaveUp, Slot: o.Slot, Value: value}))
+}
+
+func (o *opening) commonestRefusal() (why string, hosts int) {
+	counts := map[string]int{}
+	for member := range o.Members {
+		if refusal := o.refusals[member]; refusal != "" {
+			if counts[refusal]++; counts[refusal] > hosts {
+				why, hosts = refusal, counts[refusal]
+			}
+		}
+	}
+	return why, hosts
+}
+
+// trace logs how far into the round a step was reached.
+func (o *opening) trace(step string) {
+	o.env.Log.Debug("round step", "authority", o.Name, "slot", o.Slot.Number, "step", step, "after", o.env.Wall().Sub(o.motion.Opened))
 }
 
 // end runs when the slot has its outcome. Ballots that come later are still looked at, since they may prove an offence.
