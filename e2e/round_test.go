@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/quarantine-mesh/qmesh/e2e/harness"
+	"github.com/quarantine-mesh/qmesh/internal/host/hosttest"
 )
 
 // The API's JSON, as a program that knows nothing of our Go types reads it.
@@ -60,7 +61,7 @@ func TestTallyDrivenOverJSONOutlivesTheHostThatMadeIt(t *testing.T) {
 	a.Kill()
 	round := fmt.Sprintf(`{"authority": "main", "slot": %q}`, opened.Slot)
 	var again jsonResult
-	harness.Eventually(t, "host d to know the outcome", func() bool {
+	hosttest.Eventually(t, "host d to know the outcome", func() bool {
 		mesh.Host("d").Call(credentials["d"], "AgentService/GetResult", round, &again)
 		return again.State == "STATE_SAVED"
 	})

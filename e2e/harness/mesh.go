@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/host/hosttest"
 )
 
 // Mesh is a network made by `qmesh init`. All agents vote in the authority "main".
@@ -108,7 +109,7 @@ func (h *Host) LoseDisk() {
 func (h *Host) AwaitReady() {
 	h.t.Helper()
 	viewer := h.Credential("--viewer")
-	Eventually(h.t, "host "+h.Name+" to be ready", func() bool {
+	hosttest.Eventually(h.t, "host "+h.Name+" to be ready", func() bool {
 		status, _ := h.HTTP(http.MethodGet, "/readyz", viewer, "")
 		return status == http.StatusOK
 	})
@@ -144,7 +145,7 @@ func (h *Host) Agent(n int) *client.Agent {
 
 // HTTP makes one request as curl would, with a JSON body. Without an answer, the status is 0.
 func (h *Host) HTTP(method, path, credential, body string) (status int, answer []byte) {
-	web := http.Client{Timeout: Patience, Transport: &http.Transport{
+	web := http.Client{Timeout: hosttest.Patience, Transport: &http.Transport{
 		DisableKeepAlives: true,
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "unix", h.socket())
@@ -176,25 +177,5 @@ func (h *Host) Call(credential, method, body string, answer any) {
 	}
 	if err := json.NewDecoder(bytes.NewReader(data)).Decode(answer); err != nil {
 		h.t.Fatalf("%s: %v in %s", method, err, data)
-	}
-}
-
-// Context ends with the test, or when patience runs out.
-func Context(t testing.TB) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), Patience)
-	t.Cleanup(cancel)
-	return ctx
-}
-
-// KeepVoting has each agent vote for the first option of every motion, until the test ends.
-func KeepVoting(t testing.TB, agents ...*client.Agent) {
-	for _, agent := range agents {
-		go func() {
-			for motion, err := range agent.Motions(t.Context()) {
-				if err == nil {
-					_, _ = agent.Vote(t.Context(), motion, motion.GetOptions()[0]) // The tally shows what became of it.
-				}
-			}
-		}()
 	}
 }

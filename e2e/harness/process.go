@@ -15,10 +15,9 @@ import (
 	"syscall"
 	"testing"
 	"time"
-)
 
-// Patience is how long a test waits for anything. It is no speed goal.
-const Patience = 60 * time.Second
+	"github.com/quarantine-mesh/qmesh/internal/host/hosttest"
+)
 
 var (
 	binaries string
@@ -64,16 +63,6 @@ func Build(t testing.TB, folder string) string {
 		t.Fatal(err)
 	}
 	return path
-}
-
-// Eventually waits until done returns true.
-func Eventually(t testing.TB, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(Patience); !done(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("gave up waiting for %s", what)
-		}
-	}
 }
 
 // Process is a program that is killed when its test ends.
@@ -125,7 +114,7 @@ func (p *Process) Output() string {
 // Await waits for the program to print text.
 func (p *Process) Await(text string) {
 	p.t.Helper()
-	Eventually(p.t, fmt.Sprintf("%s to print %q", filepath.Base(p.command.Path), text), func() bool { return strings.Contains(p.Output(), text) })
+	hosttest.Eventually(p.t, fmt.Sprintf("%s to print %q", filepath.Base(p.command.Path), text), func() bool { return strings.Contains(p.Output(), text) })
 }
 
 // Signal signals the program, unless it has ended.
@@ -146,7 +135,7 @@ func (p *Process) Wait() int {
 	p.t.Helper()
 	select {
 	case <-p.ended:
-	case <-time.After(Patience):
+	case <-time.After(hosttest.Patience):
 		p.t.Fatalf("%v did not end", p.command.Args)
 	}
 	return p.command.ProcessState.ExitCode()

@@ -22,8 +22,8 @@ const (
 	replayPage = 32
 	// clockSlack is how far ahead of the clock a cursor may be before it is put down to a jump.
 	clockSlack = time.Minute
-	// recentMotions is how many motions of each authority are kept, to look their options up.
-	recentMotions = 8
+	// maxMotions bounds the motions of one authority that are kept until their deadlines, for their options.
+	maxMotions = 256
 )
 
 // feed hands a host's events to followers. It queues nothing for them: one that is behind reads
@@ -216,8 +216,8 @@ func (f *feed) detach(who *follower) bool {
 
 func (f *feed) onMotion(open round.Open) {
 	slot, message := open.Motion.Slot, motionMessage(f.node.Env.Chain, open.Motion)
-	recent := f.motions[slot.Authority]
-	f.motions[slot.Authority] = slices.Insert(recent[:min(len(recent), recentMotions-1)], 0, message)
+	running := slices.DeleteFunc(f.motions[slot.Authority], func(m *qmeshv1.Motion) bool { return m.GetDeadline().AsTime().Before(open.Motion.Opened) })
+	f.motions[slot.Authority] = slices.Insert(running[:min(len(running), maxMotions-1)], 0, message)
 	for who := range f.followers {
 		p := who.cursor.place(slot.Authority)
 		if p != nil && who.interest.GetMotions() && who.who.role == agentRole && slices.Contains(open.Agents, who.who.agent) {

@@ -28,10 +28,22 @@ type Mesh struct {
 	stops map[string]func()
 	// addresses holds where each host listens now. The system picks the ports, so tests never clash.
 	addresses sync.Map
+	// loops holds the function that queues a call on each host's latest incarnation.
+	loops sync.Map
 }
 
 // Start starts every host of body, such as sim.Layout returns.
 func Start(t testing.TB, body manifest.Body) *Mesh {
+	t.Helper()
+	m := New(t, body)
+	for _, entry := range body.Hosts {
+		m.Start(entry.Name)
+	}
+	return m
+}
+
+// New is Start without starting any host.
+func New(t testing.TB, body manifest.Body) *Mesh {
 	t.Helper()
 	// The folder of t.TempDir is named after the test, and may be too long for a socket's path.
 	parent, err := os.MkdirTemp("", "qmesh")
@@ -53,9 +65,6 @@ func Start(t testing.TB, body manifest.Body) *Mesh {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, entry := range body.Hosts {
-		m.Start(entry.Name)
-	}
 	return m
 }
 
@@ -72,6 +81,7 @@ func (m *Mesh) Start(name string) {
 		Folder:    m.Folder(name),
 		Configure: func(c *config.Config) { c.ReserveMiB = 0 },
 		Log:       slog.New(slog.DiscardHandler),
+		Build:     m.build,
 		Listen: func(string) (net.Listener, error) {
 			listener, err := link.Listen("127.0.0.1:0")
 			if err == nil {
@@ -99,6 +109,7 @@ func (m *Mesh) Start(name string) {
 		cancel()
 		running.Wait()
 		m.addresses.Delete(id)
+		m.loops.Delete(id)
 	}
 }
 
