@@ -26,6 +26,12 @@ var attacks = map[scenario.Action]func(*campaign){
 	scenario.FalseProof:  falseProof,
 	scenario.Slander:     slander,
 	scenario.RefuseAudit: refuseAudit,
+
+	scenario.EquivocateBallot: equivocateBallot,
+	scenario.ForgeVote:        forgeVote,
+	scenario.EquivocateTally:  equivocateTally,
+	scenario.StallRound:       stallRound,
+	scenario.CensorBallots:    censorBallots,
 }
 
 func known(do string) error {
