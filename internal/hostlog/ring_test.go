@@ -92,7 +92,7 @@ func TestRingKeepsTheLatestBlocksWithinItsBudget(t *testing.T) {
 	if r.Bytes > budget || r.Bytes < budget*3/4 || r.Incarnations != 2 || r.Missing+r.Torn+r.Damaged > 0 || r.Proof != nil {
 		t.Errorf("%+v", r)
 	}
-	if got := r.Latest[0].Header.Height; got != w.sealer.Height {
+	if got := r.Latest[0].Header.Height; got != w.sealer.Height || w.dir.LastHead() != w.sealer.Head {
 		t.Errorf("the log ends at block %d", got)
 	}
 }

@@ -9,6 +9,10 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/block"
+	"github.com/quarantine-mesh/qmesh/internal/keys"
 )
 
 // Position is a place in a log: a segment's number, from 1, and below it 32 bits of offset.
@@ -91,6 +95,24 @@ func (d Dir) page(segments []segment, from Position, size int) (page Page, err e
 		}
 	}
 	return Page{At: page.End, End: page.End}, nil
+}
+
+// LastHead returns the chain's head after the last intact block near the end of the log, or zero.
+func (d Dir) LastHead() (head keys.Hash) {
+	const tail = 256 << 10
+	segments, _ := d.segments() // A log that cannot be read has no known head.
+	if len(segments) == 0 {
+		return head
+	}
+	last := segments[len(segments)-1]
+	page, _ := d.page(segments, positionOf(last.number, max(0, last.size-tail)), tail)
+	var latest []byte
+	s := scanner{record: func(_ time.Time, record []byte) { latest = append(latest[:0], record...) }, damaged: func(Position, bool) {}}
+	s.feed(page)
+	if record, err := block.DecodeRecord(latest); err == nil {
+		head = record.Header.Head()
+	}
+	return head
 }
 
 func (d Dir) read(at Position, size int) ([]byte, error) {

@@ -91,6 +91,7 @@ func (k *Keeper) admit(verdict proof.Verdict) *Record {
 	value.Int(record.Received.UnixMilli())
 	value.Raw(proof.Encode(verdict.Proof))
 	k.env.Disk.Put(table, key, value)
+	k.env.Disk.Sync(func(error) {}) // Nothing waits for it, and the store tries again if it fails.
 
 	k.env.Log.Warn("host quarantined", "proof", proof.Explain(k.env.Chain, verdict.Finding))
 	k.env.After(k.longestRound(), func() {

@@ -95,8 +95,6 @@ func TestQuarantineSurvivesRestartsAndLostDisks(t *testing.T) {
 		accuse(host, culprit)
 	}
 	mesh.Run(10 * time.Second)
-	host.Do(func(n *node.Node) { n.Env.Disk.Sync(func(error) {}) })
-	mesh.Run(time.Second)
 
 	host.Crash()
 	host.Start()
