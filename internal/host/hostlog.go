@@ -2,7 +2,10 @@ package host
 
 import (
 	"fmt"
+	"runtime"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/quarantine-mesh/qmesh/internal/hostlog"
 )
@@ -15,11 +18,25 @@ func (h *incarnation) keepLog() (func(), error) {
 		return nil, fmt.Errorf("cannot open the log: %w", err)
 	}
 	h.node.Relay.Follow(dir.LastHead())
-	began := time.Now()
-	h.node.Witness.Log, h.node.Witness.Stopwatch = ring, func() time.Duration { return time.Since(began) }
+	h.node.Witness.Log, h.node.Witness.Stopwatch = ring, cpuStopwatch
 	return func() {
 		if err := ring.Close(); err != nil {
 			h.env.Log.Error("the end of the log may be lost", "cause", err)
 		}
 	}, nil
+}
+
+// cpuStopwatch reads the thread's CPU clock, since on a crowded machine elapsed time is mostly waiting.
+func cpuStopwatch() func() time.Duration {
+	read := func() time.Duration {
+		var now unix.Timespec
+		_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now) // It fails only for an unknown clock.
+		return time.Duration(now.Nano())
+	}
+	runtime.LockOSThread()
+	began := read()
+	return func() time.Duration {
+		defer runtime.UnlockOSThread()
+		return read() - began
+	}
 }

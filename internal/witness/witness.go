@@ -49,8 +49,8 @@ type Cost struct {
 type Witness struct {
 	// Log holds the latest blocks in memory, unless it is replaced before Started.
 	Log Log
-	// Stopwatch reads a clock from any goroutine, and feeds only Cost. It stands still unless it is replaced.
-	Stopwatch func() time.Duration
+	// Stopwatch starts timing the calling goroutine's use of the CPU. It feeds only Cost, and stands still unless it is replaced.
+	Stopwatch func() (stop func() time.Duration)
 
 	env     *core.Env
 	cost    Cost
@@ -74,7 +74,7 @@ type Witness struct {
 // New makes the host a witness, and has it log what r seals.
 func New(env *core.Env, r *relay.Relay) *Witness {
 	w := &Witness{
-		Log: &memoryLog{}, Stopwatch: func() time.Duration { return 0 }, env: env,
+		Log: &memoryLog{}, Stopwatch: stoppedWatch, env: env,
 		origins: map[core.HostID]*pace.Allowance{}, drawn: map[core.HostID][]core.HostID{},
 		neighbours: map[core.HostID]*neighbour{}, wards: map[core.HostID]*window{},
 		requests: map[uint64]*request{}, refusals: map[core.HostID]*refusal{}, server: server{askers: map[core.HostID]*asker{}},
@@ -136,17 +136,20 @@ func (w *Witness) receive(packet core.Packet) {
 	}
 }
 
-func (w *Witness) charge(since time.Duration) { w.cost.CPU += w.Stopwatch() - since }
+func stoppedWatch() func() time.Duration { return func() time.Duration { return 0 } }
+
+func (w *Witness) charge(stop func() time.Duration) { w.cost.CPU += stop() }
 
 // work runs a job beside the loop, behind all that rounds and proofs need.
 func (w *Witness) work(compute, done func()) {
 	var took time.Duration
 	w.env.Work(core.Background, func() {
-		start := w.Stopwatch()
+		stop := w.Stopwatch()
 		compute()
-		took = w.Stopwatch() - start
+		took = stop()
 	}, func() {
-		defer w.charge(w.Stopwatch() - took)
+		defer w.charge(w.Stopwatch())
+		w.cost.CPU += took
 		done()
 	})
 }
