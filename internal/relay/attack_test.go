@@ -207,7 +207,7 @@ func TestOneOriginsFloodsAreCapped(t *testing.T) {
 	})
 	m.flood("a", core.ClassProof, "honest")
 	m.Run(time.Second)
-	if got := m.at("c"); len(got) > 250 || string(got[len(got)-1].Payload) != "honest" {
+	if got := m.at("c"); len(got) > 50 || string(got[len(got)-1].Payload) != "honest" {
 		t.Errorf("c got %d floods of 2001, the last being %q", len(got), got[len(got)-1].Payload)
 	}
 }

@@ -1,7 +1,9 @@
 package relay_test
 
 import (
+	"encoding/binary"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +11,8 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/core"
 	"github.com/quarantine-mesh/qmesh/internal/keys"
 	"github.com/quarantine-mesh/qmesh/internal/node"
+	"github.com/quarantine-mesh/qmesh/internal/relay"
+	"github.com/quarantine-mesh/qmesh/internal/topology"
 )
 
 // BenchmarkHop gives the CPU of one packet at one host, with real keys but no sockets or disk.
@@ -16,7 +20,7 @@ import (
 func BenchmarkHop(b *testing.B) {
 	for _, perSecond := range []int{1000, 5000, 40_000} {
 		b.Run(fmt.Sprint(perSecond, "/s"), func(b *testing.B) {
-			m := newMeshWith(b, "h-a h-b h-c h-d a-A b-B c-C d-D", keys.Standard)
+			m := newMeshWith(b, "h-a h-b h-c h-d a-A b-B c-C d-D", keys.Standard, relay.DefaultPacing)
 			var paths []core.Path
 			for _, pair := range strings.Fields("ab ac ad ba bc bd ca cb cd da db dc") {
 				paths = append(paths, m.path(fmt.Sprintf("%c %c h %c %c", pair[0]-32, pair[0], pair[1], pair[1]-32)))
@@ -62,5 +66,84 @@ func BenchmarkFullLink(b *testing.B) {
 				b.ReportMetric(float64(100*160*len(m.at("d")))/float64(link.Bytes), "%payload")
 			}
 		})
+	}
+}
+
+// BenchmarkPacing gives frames against delay, in simulated time, for 5,000 logged messages a second
+// at each host of a real grid. Most flows end within four hops; the given number go a dozen.
+func BenchmarkPacing(b *testing.B) {
+	const ms = time.Millisecond
+	for _, farFlows := range []int{4, 300} {
+		for _, c := range [][2]time.Duration{{5 * ms, time.Hour}, {15 * ms, time.Hour}, {25 * ms, time.Hour}, {50 * ms, time.Hour}, {50 * ms, 200 * ms}} {
+			b.Run(fmt.Sprintf("far=%d,bulk=%v,journey=%v", farFlows, c[0], c[1]), func(b *testing.B) {
+				pacing := relay.DefaultPacing
+				pacing.Bulk, pacing.Journey = c[0], c[1]
+				for b.Loop() {
+					measurePacing(b, pacing, farFlows)
+				}
+			})
+		}
+	}
+}
+
+func gridFlows(b *testing.B, pacing relay.Pacing, farFlows int) (m *mesh, flows []core.Path) {
+	grid, err := topology.Read("../../topologies/grid300.csv")
+	if err != nil {
+		b.Fatal(err)
+	}
+	var edges strings.Builder
+	for _, link := range grid.Links {
+		fmt.Fprintf(&edges, "%d-%d ", link.A, link.B)
+	}
+	m = newMeshWith(b, edges.String(), nil, pacing)
+	graph := m.Chain.Latest().Graph()
+	for len(flows) < farFlows+15*len(m.Hosts) {
+		tree := graph.BFS(m.Rand.IntN(len(m.Hosts)))
+		ends := slices.DeleteFunc(tree.Order[1:], func(v int) bool {
+			if len(flows) < farFlows {
+				return tree.Distance[v] != 12
+			}
+			return tree.Distance[v] > 4
+		})
+		if len(ends) > 0 {
+			var path core.Path
+			for _, host := range tree.Path(ends[m.Rand.IntN(len(ends))]) {
+				path = append(path, core.HostID(host))
+			}
+			flows = append(flows, path)
+		}
+	}
+	return m, flows
+}
+
+func measurePacing(b *testing.B, pacing relay.Pacing, farFlows int) {
+	m, flows := gridFlows(b, pacing, farFlows)
+	delays := map[bool][]time.Duration{}
+	for _, host := range m.Hosts {
+		host.Node.Env.Ports[core.PortMail] = func(p core.Packet) {
+			far := len(p.Path) > 5
+			delays[far] = append(delays[far], m.Now()-time.Duration(binary.BigEndian.Uint64(p.Payload)))
+		}
+	}
+	const tick, total = 100 * time.Microsecond, 2 * time.Second
+	m.every(tick, total, func() {
+		for logged := 0; logged < len(m.Hosts)/2; {
+			path := flows[m.Rand.IntN(len(flows))]
+			logged += len(path)
+			m.Hosts[path[0]].Do(func(n *node.Node) {
+				n.Relay.Send(path, core.PortMail, core.ClassMessage, binary.BigEndian.AppendUint64(nil, uint64(m.Now())))
+			})
+		}
+		clear(m.records)
+	})
+	frames := uint64(0)
+	for _, host := range m.Hosts {
+		frames += host.Node.Relay.Stats().FramesSent
+	}
+	m.Run(time.Second)
+	b.ReportMetric(float64(frames)/total.Seconds()/float64(len(m.Hosts)), "frames/s/host")
+	for far, unit := range map[bool]string{false: "near-p99-ms", true: "far-p99-ms"} {
+		slices.Sort(delays[far])
+		b.ReportMetric(delays[far][len(delays[far])*99/100].Seconds()*1000, unit)
 	}
 }

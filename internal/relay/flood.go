@@ -13,19 +13,8 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/wire"
 )
 
-// Every host in scope checks a flood's signature, so each origin has a rate in each class.
-const (
-	floodsPerSecond      = 20
-	roundFloodsPerSecond = 50
-	// floodsPerSlot is added to that for each authority whose rounds the origin may open.
-	floodsPerSlot = 8
-	// floodBurst is how many seconds' worth may come at once. Past half of it, floods wait like messages.
-	floodBurst = 10 * time.Second
-	// floodBytes is the size that counts as one more flood.
-	floodBytes = 4 << 10
-	// confinedDelay holds back a flood from a confined host, so that a copy by any other path comes first.
-	confinedDelay = 15 * time.Millisecond
-)
+// confinedDelay holds back a flood from a confined host, so that a copy by any other path comes first.
+const confinedDelay = 15 * time.Millisecond
 
 type floods struct {
 	sequence [core.NumClasses]uint64
@@ -38,22 +27,6 @@ type floods struct {
 	batch    []keys.Signed
 }
 
-type sourceKey struct {
-	origin core.HostID
-	class  core.Class
-}
-
-// source is what is known of one origin's floods in one class.
-type source struct {
-	incarnation core.Incarnation
-	window      window
-	// interval is the time that one flood costs, or 0 if the manifest has changed since.
-	interval time.Duration
-	// spent is by incoming link, so that old floods which one neighbour replays
-	// to a host that has just started cannot use up the origin's rate on the others.
-	spent map[core.HostID]meter
-}
-
 // arrival is a flood that is new, as far as can be told without its signature.
 type arrival struct {
 	block.Flood
@@ -61,46 +34,6 @@ type arrival struct {
 	statement core.Statement
 	run       int
 	key       keys.Public
-}
-
-func (r *Relay) source(origin core.HostID, class core.Class) *source {
-	m := r.env.Manifest()
-	s := r.floods.sources[sourceKey{origin, class}]
-	if s == nil {
-		s = &source{spent: map[core.HostID]meter{}}
-		r.floods.sources[sourceKey{origin, class}] = s
-	}
-	if s.interval == 0 {
-		s.interval = floodInterval(m, origin, class)
-	}
-	return s
-}
-
-func floodInterval(m *manifest.Manifest, origin core.HostID, class core.Class) time.Duration {
-	if class != core.ClassRound {
-		return time.Second / floodsPerSecond
-	}
-	rate := float64(roundFloodsPerSecond)
-	for i := range m.Authorities {
-		if a := &m.Authorities[i]; !a.Retired && slices.Contains(a.Openers, origin) {
-			rate += floodsPerSlot / a.Period.Seconds()
-		}
-	}
-	return max(1, time.Duration(float64(time.Second)/rate))
-}
-
-func (s *source) overRate(from core.HostID, now time.Duration) bool {
-	return s.spent[from].debt(now) >= floodBurst
-}
-
-// charge spends a flood's share of the rate, and says how soon the flood should go on.
-func (s *source) charge(from core.HostID, now time.Duration, p *block.Packet) haste {
-	spent := s.spent[from]
-	spent.spend(now, s.interval*time.Duration(1+len(p.Raw)/floodBytes))
-	if s.spent[from] = spent; spent.debt(now) > floodBurst/2 {
-		return max(withBulk, hasteOf(p.Entry.Class()))
-	}
-	return hasteOf(p.Entry.Class())
 }
 
 // Flood implements core.Net.

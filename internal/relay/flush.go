@@ -15,14 +15,33 @@ type Pacing struct {
 	// Urgent is the least mean time between flushes for proofs and rounds. UrgentBurst flushes need no pause.
 	Urgent      time.Duration
 	UrgentBurst int
-	// Bulk is the least time between flushes for messages. After a quiet spell the first leaves at once.
+	// Bulk is the time between flushes for messages. After a quiet spell the first leaves at once.
 	Bulk time.Duration
+	// Journey shortens that for a message with far to go, to its share for each host on the route,
+	// but to no less than a quarter.
+	Journey time.Duration
 	// Audit is the longest that an audit waits for a frame to ride in.
 	Audit time.Duration
 }
 
-// DefaultPacing keeps messages within 250 ms over a dozen hops.
-var DefaultPacing = Pacing{Urgent: 4 * time.Millisecond, UrgentBurst: 16, Bulk: 25 * time.Millisecond, Audit: 100 * time.Millisecond}
+// DefaultPacing leaves a message about half of 250 ms for disks and wires, however far it goes.
+var DefaultPacing = Pacing{
+	Urgent: 4 * time.Millisecond, UrgentBurst: 16,
+	Bulk: 50 * time.Millisecond, Journey: 200 * time.Millisecond,
+	Audit: 100 * time.Millisecond,
+}
+
+// floodHosts stands for the length of a flood's route.
+const floodHosts = 8
+
+// wait returns the longest time between flushes that suits a packet of bulk.
+func (p *Pacing) wait(packet *block.Packet) time.Duration {
+	hosts := floodHosts
+	if !packet.Flooded {
+		hosts = packet.Route().Len()
+	}
+	return max(p.Bulk/4, p.Journey/time.Duration(hosts))
+}
 
 // A full frame should hold a link for about frameTime, since a vote may have to wait behind it.
 const (
@@ -58,16 +77,16 @@ func hasteOf(class core.Class) haste {
 
 // outbound is the state of the next block.
 type outbound struct {
-	draft        block.Draft
-	sealed       block.Sealed
-	receiptBytes int
-	receiptsDue  time.Duration
-	bulkDue      time.Duration
-	urgent       meter
-	timer        core.Timer
-	timerAt      time.Duration
-	picked       []*item
-	ticketed     map[*block.Group]bool
+	draft            block.Draft
+	sealed           block.Sealed
+	receiptBytes     int
+	receiptsDue      time.Duration
+	bulkAt, bulkWait time.Duration // The last flush for bulk, and the time from it to the next.
+	urgent           meter
+	timer            core.Timer
+	timerAt          time.Duration
+	picked           []*item
+	ticketed         map[*block.Group]bool
 }
 
 // dueAt returns when a link should next get a frame, and for which haste.
@@ -80,7 +99,7 @@ func (r *Relay) dueAt(l *link) (at time.Duration, reason haste) {
 	}
 	at = never
 	urgentDue := time.Duration(r.urgent) - time.Duration(r.pacing.UrgentBurst)*r.pacing.Urgent
-	for h, due := range [numHastes]time.Duration{urgentDue, r.bulkDue, l.auditDue} {
+	for h, due := range [numHastes]time.Duration{urgentDue, r.bulkAt + r.bulkWait, l.auditDue} {
 		if l.queue.count[h] > 0 && due < at {
 			at, reason = due, haste(h)
 		}
@@ -102,14 +121,14 @@ func (r *Relay) flush() {
 			continue
 		}
 		reasons[reason] = true
-		reasons[withBulk] = reasons[withBulk] || (l.queue.count[withBulk] > 0 && r.bulkDue <= now)
+		reasons[withBulk] = reasons[withBulk] || (l.queue.count[withBulk] > 0 && r.bulkAt+r.bulkWait <= now)
 		r.fill(l)
 	}
 	if reasons[atOnce] {
 		r.urgent.spend(now, r.pacing.Urgent)
 	}
 	if reasons[withBulk] {
-		r.bulkDue = now + r.pacing.Bulk
+		r.bulkAt, r.bulkWait = now, r.pacing.Bulk
 	}
 	if len(r.draft.Slices) > 0 || (len(r.draft.Receipts) > 0 && r.receiptsDue <= now) {
 		r.seal(now)

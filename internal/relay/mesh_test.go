@@ -39,9 +39,11 @@ func (m *mesh) Carriage(host core.HostID) core.Carriage { return m.carriage[host
 func (m *mesh) Observe(s *core.Statement) bool          { return !m.shutOut[s.Host] }
 func (m *mesh) Heard(s *core.Statement) bool            { return m.Observe(s) }
 
-func newMesh(t testing.TB, edges string) *mesh { return newMeshWith(t, edges, nil) }
+func newMesh(t testing.TB, edges string) *mesh {
+	return newMeshWith(t, edges, nil, relay.DefaultPacing)
+}
 
-func newMeshWith(t testing.TB, edges string, suite keys.Suite) *mesh {
+func newMeshWith(t testing.TB, edges string, suite keys.Suite, pacing relay.Pacing) *mesh {
 	m := &mesh{
 		t: t, got: map[core.HostID][]delivery{}, records: map[core.HostID][][]byte{},
 		carriage: map[core.HostID]core.Carriage{}, shutOut: map[core.HostID]bool{},
@@ -50,7 +52,7 @@ func newMeshWith(t testing.TB, edges string, suite keys.Suite) *mesh {
 	m.Mesh = sim.New(sim.Options{Body: sim.Layout(edges), Seed: 1, Suite: suite, Build: func(env *core.Env) *node.Node {
 		starts++
 		env.Standing, env.Presence, env.Incarnation = m, m, core.Incarnation{Number: starts}
-		n := &node.Node{Env: env, Relay: relay.New(env, relay.DefaultPacing)}
+		n := &node.Node{Env: env, Relay: relay.New(env, pacing)}
 		for port := range env.Ports {
 			env.Ports[port] = func(p core.Packet) { m.got[env.Self] = append(m.got[env.Self], delivery{p, m.Now()}) }
 		}

@@ -171,7 +171,7 @@ func (r *Relay) manifestChanged() {
 		}
 	}
 	for _, s := range r.floods.sources {
-		s.interval = 0
+		s.perFlood = 0
 	}
 	r.manifest, r.floods.graph = m, nil
 }
@@ -210,6 +210,9 @@ func (r *Relay) Enqueue(to core.HostID, packet block.Packet) bool {
 func (r *Relay) enqueue(l *link, packet *block.Packet, from, flow core.HostID, haste haste) {
 	if haste == afterAuditDelay && l.queue.count[haste] == 0 {
 		l.auditDue = r.env.Now() + r.pacing.Audit
+	}
+	if haste == withBulk {
+		r.bulkWait = min(r.bulkWait, r.pacing.wait(packet))
 	}
 	r.serial++
 	it := r.spare.item()
