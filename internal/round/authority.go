@@ -11,12 +11,8 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/tally"
 )
 
-const (
-	// maxLive bounds an authority's overdue slots in memory. Older ones wait on disk.
-	maxLive = 64
-	// maxOffers bounds the records of one authority that wait to be checked. More are dropped, and fetched again.
-	maxOffers = 64
-)
+// maxLive bounds an authority's overdue slots in memory. Older ones wait on disk.
+const maxLive = 64
 
 // authority is what this host knows of one authority for which it votes or opens.
 type authority struct {
@@ -158,25 +154,6 @@ func (a *authority) onSlotCall(req request, c *Call) {
 	case c.Kind == CallCommit:
 		sl.onLock(req, c.Lock())
 	}
-}
-
-// offer checks a record that this host may lack, and keeps it. Then it calls done, if that is not nil.
-func (a *authority) offer(record *tally.Record, done func()) {
-	number, id := record.Slot.Number, keys.Sum(record.Encode())
-	if done == nil {
-		done = func() {}
-	}
-	if record.Slot.Authority != a.id || number < a.pruned || a.offers[id] || len(a.offers) >= maxOffers || a.decided(number) {
-		done()
-		return
-	}
-	a.offers[id] = true
-	a.check(core.Background, record.Verify, func(err error) {
-		if delete(a.offers, id); err == nil {
-			a.decide(record)
-		}
-		done()
-	})
 }
 
 func (a *authority) decided(number uint64) bool {

@@ -167,7 +167,9 @@ func (l *lookup) fetch(member int, from, below uint64) {
 			return
 		}
 		l.check(core.Background, func(chain *manifest.Chain) error {
-			p.records = slices.DeleteFunc(p.records, func(r *tally.Record) bool { return r.Verify(chain) != nil })
+			if errors.Join(tally.VerifyRecords(chain, p.records)...) != nil {
+				p.records = nil
+			}
 			p.open = slices.DeleteFunc(p.open, func(v *tally.Value) bool { return v.VerifySigned(chain) != nil })
 			return nil
 		}, func(error) {

@@ -24,6 +24,7 @@ type Service struct {
 	env         *core.Env
 	gatherer    *gather.Gatherer
 	lease       lease
+	learner     learner
 	authorities map[manifest.AuthorityID]*authority
 	pulls       map[uint64]*pull // By request number. Passes and lookups bound how many there are.
 	lookups     int

@@ -24,6 +24,8 @@ type voting struct {
 	// leased is set once a restart cannot bring this host back into the slot.
 	leased   bool
 	endorsed keys.Hash
+	// told is set once a record has come, checked or not.
+	told bool
 	// wait seals the ballot, or follows a rival whose turn it was not.
 	wait core.Timer
 }

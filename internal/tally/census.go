@@ -87,5 +87,5 @@ func (c *Census) Verify(chain *manifest.Chain, a Agreement) error {
 	for i, g := range c.Groups {
 		claims[i] = a.Claim(g.Certificate, a.CensusDigest(c.View, c.Asked, g.Rank))
 	}
-	return Check(chain, claims, nil)
+	return check(chain, claims, nil)
 }

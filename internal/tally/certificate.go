@@ -92,8 +92,8 @@ func (a Agreement) quorumClaim(name string, c Certificate, digest keys.Hash) (ke
 	return a.Claim(c, digest), nil
 }
 
-// Check finishes a verification: it takes the results of a Claims method, and does the pairings.
-func Check(chain *manifest.Chain, claims []keys.Claim, err error) error {
+// check finishes a verification: it takes the results of a Claims method, and does the pairings.
+func check(chain *manifest.Chain, claims []keys.Claim, err error) error {
 	if err == nil && !chain.Latest().Suite.Check(claims...) {
 		return invalid("a sum of signatures is not that of the voters that it names")
 	}
@@ -170,5 +170,5 @@ func (h *Handover) Verify(chain *manifest.Chain) error {
 		digest = a.CommitDigest(h.Only)
 	}
 	claim, err := a.quorumClaim("stop", h.Stopped, digest)
-	return Check(chain, []keys.Claim{claim}, err)
+	return check(chain, []keys.Claim{claim}, err)
 }

@@ -1,6 +1,8 @@
 package tally
 
 import (
+	"slices"
+
 	"github.com/quarantine-mesh/qmesh/internal/keys"
 	"github.com/quarantine-mesh/qmesh/internal/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/wire"
@@ -116,18 +118,21 @@ func (l *Lock) Claims(a Agreement) ([]keys.Claim, error) {
 }
 
 // Verify checks everything in the lock.
-func (l *Lock) Verify(chain *manifest.Chain) error { return l.verify(chain, l.Claims) }
+func (l *Lock) Verify(chain *manifest.Chain) error {
+	claims, err := l.prepare(chain, l.Claims)
+	return check(chain, claims, err)
+}
 
-func (v *Value) verify(chain *manifest.Chain, list func(Agreement) ([]keys.Claim, error)) error {
+// prepare does all of a verification but the pairings, and returns the claims that need them.
+func (v *Value) prepare(chain *manifest.Chain, list func(Agreement) ([]keys.Claim, error)) ([]keys.Claim, error) {
 	a, err := Of(chain, v.Slot)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := v.VerifySigned(chain); err != nil {
-		return err
+		return nil, err
 	}
-	claims, err := list(a)
-	return Check(chain, claims, err)
+	return list(a)
 }
 
 // CommitDigest is what a host signs once a lock is on its disk. It covers the
@@ -179,4 +184,18 @@ func (r *Record) Claims(a Agreement) ([]keys.Claim, error) {
 }
 
 // Verify returns nil only if the record is its slot's one outcome.
-func (r *Record) Verify(chain *manifest.Chain) error { return r.verify(chain, r.Claims) }
+func (r *Record) Verify(chain *manifest.Chain) error { return VerifyRecords(chain, []*Record{r})[0] }
+
+// VerifyRecords gives Verify's verdict on each record, faster if they are all true.
+func VerifyRecords(chain *manifest.Chain, records []*Record) []error {
+	verdicts, claims := make([]error, len(records)), make([][]keys.Claim, len(records))
+	for i, r := range records {
+		claims[i], verdicts[i] = r.prepare(chain, r.Claims)
+	}
+	if len(records) == 1 || check(chain, slices.Concat(claims...), nil) != nil {
+		for i := range records {
+			verdicts[i] = check(chain, claims[i], verdicts[i])
+		}
+	}
+	return verdicts
+}
