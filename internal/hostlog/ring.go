@@ -19,6 +19,9 @@ const (
 	// Blocks wait for writeAfter, or until writeBytes of them share one write.
 	writeAfter = 2 * time.Second
 	writeBytes = 256 << 10
+	// No promise rests on the log. Syncs only bound what a power cut takes, and what a tally's sync can find ahead of it.
+	syncAfter = 10 * time.Second
+	syncBytes = 1 << 20
 	// maxWaiting bounds what waits for a slow disk. Past it, blocks are left out of the log.
 	maxWaiting = 8 << 20
 	maxSegment = 16 << 20
@@ -41,12 +44,14 @@ type Ring struct {
 	spare    []byte
 	index    []place // By height.
 	timer    *time.Timer
-	segments []segment // Only the writer changes it.
+	segments []segment // Only the writer changes it, and file.
+	file     disk.File // The last segment, if this Ring began it.
 	closed   bool
 
-	writer  sync.Mutex
-	file    disk.File // The last segment, if this Ring began it.
-	failing bool
+	writer   sync.Mutex
+	unsynced int
+	syncedAt time.Time
+	failing  bool
 }
 
 type batch struct {
@@ -71,7 +76,7 @@ func Open(fs disk.FS, dir Dir, budget int64, log *slog.Logger) (*Ring, error) {
 	if len(segments) > 0 {
 		last = segments[len(segments)-1].number
 	}
-	return &Ring{fs: fs, dir: dir, budget: budget, log: log, segments: segments,
+	return &Ring{fs: fs, dir: dir, budget: budget, log: log, segments: segments, syncedAt: time.Now(),
 		waiting: batch{at: positionOf(last+1, 0)}, index: make([]place, indexed)}, nil
 }
 
@@ -108,7 +113,7 @@ func (r *Ring) Record(height uint64) []byte {
 		return nil
 	}
 	if entry == nil {
-		entry, _ = r.dir.read(p.at, p.size) // Pruned, or never written.
+		entry, _ = r.read(p.at, p.size) // Pruned, or never written.
 	}
 	record := recordOf(entry)
 	if record == nil && len(entry) == p.size {
@@ -125,10 +130,25 @@ func (r *Ring) Page(from Position, size int) (Page, error) {
 	r.mu.Lock()
 	segments := slices.Clone(r.segments)
 	r.mu.Unlock()
-	return r.dir.page(segments, from, size)
+	return readPage(segments, from, size, r.read)
 }
 
-// Flush writes what is waiting. A segment is synced when it is full, since no promise rests on it.
+// read takes the last segment's bytes from the file that wrote them, since a disk.FS need not show unsynced writes to others.
+func (r *Ring) read(at Position, size int) ([]byte, error) {
+	r.mu.Lock()
+	file := r.file
+	open := file != nil && r.segments[len(r.segments)-1].number == at.segment()
+	r.mu.Unlock()
+	if open {
+		data := make([]byte, size)
+		if n, _ := file.ReadAt(data, at.offset()); n == size {
+			return data, nil
+		}
+	}
+	return r.dir.read(at, size) // The segment is an earlier one, or has just been ended.
+}
+
+// Flush writes what is waiting.
 func (r *Ring) Flush() {
 	r.writer.Lock()
 	defer r.writer.Unlock()
@@ -182,6 +202,9 @@ func (r *Ring) write(b batch) error {
 		r.segments[len(r.segments)-1].size = b.at.offset() + int64(n)
 		r.mu.Unlock()
 	}
+	if r.unsynced += n; err == nil && (r.unsynced >= syncBytes || time.Since(r.syncedAt) >= syncAfter) {
+		r.unsynced, r.syncedAt, err = 0, time.Now(), r.file.Sync()
+	}
 	return err
 }
 
@@ -214,7 +237,9 @@ func (r *Ring) endSegment() error {
 		return nil
 	}
 	err := errors.Join(r.file.Sync(), r.file.Close())
+	r.mu.Lock()
 	r.file = nil
+	r.mu.Unlock()
 	if last := len(r.segments) - 1; r.segments[last].size == 0 {
 		err = errors.Join(err, r.remove(last))
 	}

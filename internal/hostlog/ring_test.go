@@ -15,6 +15,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/core"
 	"github.com/quarantine-mesh/qmesh/internal/disk"
 	"github.com/quarantine-mesh/qmesh/internal/hostlog"
+	"github.com/quarantine-mesh/qmesh/internal/lab/emulate"
 	"github.com/quarantine-mesh/qmesh/internal/proof"
 	"github.com/quarantine-mesh/qmesh/internal/sim"
 )
@@ -94,6 +95,15 @@ func TestRingKeepsTheLatestBlocksWithinItsBudget(t *testing.T) {
 	}
 	if got := r.Latest[0].Header.Height; got != w.sealer.Height || w.dir.LastHead() != w.sealer.Head {
 		t.Errorf("the log ends at block %d", got)
+	}
+}
+
+func TestUnsyncedBlocksCanBeAudited(t *testing.T) {
+	w := newWriter(t, &emulate.Disk{}, 1<<20)
+	w.seal(3)
+	page, err := w.Page(0, 1<<10)
+	if err != nil || !bytes.HasSuffix(page.Data, w.last) || !bytes.Equal(w.Record(3), w.last) {
+		t.Errorf("a page of %d bytes, %v", len(page.Data), err)
 	}
 }
 

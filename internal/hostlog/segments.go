@@ -77,10 +77,10 @@ func (d Dir) Page(from Position, size int) (Page, error) {
 	if err != nil {
 		return Page{}, err
 	}
-	return d.page(segments, from, size)
+	return readPage(segments, from, size, d.read)
 }
 
-func (d Dir) page(segments []segment, from Position, size int) (page Page, err error) {
+func readPage(segments []segment, from Position, size int, read func(at Position, size int) ([]byte, error)) (page Page, err error) {
 	if n := len(segments); n > 0 {
 		page.End = positionOf(segments[n-1].number, segments[n-1].size)
 	}
@@ -89,7 +89,7 @@ func (d Dir) page(segments []segment, from Position, size int) (page Page, err e
 		if page.At >= positionOf(s.number, s.size) {
 			continue
 		}
-		page.Data, err = d.read(page.At, int(min(int64(size), s.size-page.At.offset())))
+		page.Data, err = read(page.At, int(min(int64(size), s.size-page.At.offset())))
 		if !errors.Is(err, fs.ErrNotExist) && (err != nil || len(page.Data) > 0) {
 			return page, err
 		}
@@ -105,7 +105,7 @@ func (d Dir) LastHead() (head keys.Hash) {
 		return head
 	}
 	last := segments[len(segments)-1]
-	page, _ := d.page(segments, positionOf(last.number, max(0, last.size-tail)), tail)
+	page, _ := readPage(segments, positionOf(last.number, max(0, last.size-tail)), tail, d.read)
 	var latest []byte
 	s := scanner{record: func(_ time.Time, record []byte) { latest = append(latest[:0], record...) }, damaged: func(Position, bool) {}}
 	s.feed(page)
