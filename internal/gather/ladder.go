@@ -134,6 +134,8 @@ func (c *Call) retry() {
 	c.message.Patience = min(max(c.age()/2, c.wire), 3*c.wire)
 	c.attemptAt = append(c.attemptAt, env.Now())
 	c.g.stats.Retries++
+	env.Log.Debug("replies are missing", "authority", circuit.authority, "step", c.step, "attempt", c.message.Attempt,
+		"after", c.age(), "calm", c.wire, "missing", len(missing), "heard", c.heard.Count(), "to_flood", len(flooders))
 	scope := c.g.atlases.Current().Scope(with(c.message.Audience, env.Self), nil)
 	env.Net.Flood(scope, core.PortGather, core.ClassRound, c.message.Encode())
 

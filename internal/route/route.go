@@ -240,6 +240,7 @@ func (r *Router) Lost(path core.Path) {
 	if d.path == nil || slices.Equal(d.path, path) {
 		d.path, d.atlas, d.found = r.nextPath(atlas, to, d), atlas, false
 	}
+	r.env.Log.Debug("a path lost a packet", "path", path, "losses", d.losses, "next", d.path)
 	if d.losses >= searchAfter {
 		// A resend that comes at once rides on the search; otherwise it goes empty.
 		r.env.After(lossGap/4, func() { r.search(d, Search{To: to, Port: core.PortRoute}, core.ClassMessage) })
