@@ -19,6 +19,8 @@ const (
 	tollSlope = 12.0
 	// aimShare is the aimed-for load, as a share of the busiest relay's under shortest paths.
 	aimShare = 0.45
+	// maxStretch bounds how much farther away balance may put a quorum. Each hop is paid three times a round.
+	maxStretch = 1.3
 	// rebalanceDelay lets a burst of proofs cost one plan.
 	rebalanceDelay = 200 * time.Millisecond
 )
@@ -65,6 +67,8 @@ type demand struct {
 	id     manifest.AuthorityID
 	root   int
 	voters []int
+	// maxHops is how far from the root a quorum may be.
+	maxHops int
 	// rate is its rounds a second, and load the replies a second that it puts through each relay.
 	rate float64
 	load []float64
@@ -90,9 +94,37 @@ func demandsOf(atlas *route.Atlas) (demands []*demand) {
 	return demands
 }
 
-// route puts the demand on its cheapest tree, and adds its load to total.
-func (d *demand) route(atlas *route.Atlas, tolls []int, total []float64) {
-	tree := atlas.Cheapest(d.root, tolled(atlas, tolls))
+// quorumHops returns the hops within which a tree holds two thirds of the voters that it reaches.
+func (d *demand) quorumHops(tree topology.Tree) int {
+	depth := make([]int, len(tree.Parent))
+	for _, v := range tree.Order[1:] {
+		depth[v] = depth[tree.Parent[v]] + 1
+	}
+	hops := []int{0}
+	for _, v := range d.voters {
+		if depth[v] > 0 {
+			hops = append(hops, depth[v])
+		}
+	}
+	slices.Sort(hops)
+	return hops[2*len(hops)/3]
+}
+
+// tree returns the cheapest tree under the tolls, which it halves until the quorum is near enough.
+func (d *demand) tree(atlas *route.Atlas, tolls []int) topology.Tree {
+	for {
+		tree := atlas.Cheapest(d.root, tolled(atlas, tolls))
+		if d.quorumHops(tree) <= d.maxHops || slices.Max(tolls) == 0 {
+			return tree
+		}
+		for v := range tolls {
+			tolls[v] /= 2
+		}
+	}
+}
+
+// carry puts the demand on a tree, and adds its load to total.
+func (d *demand) carry(tree topology.Tree, total []float64) {
 	clear(d.load)
 	for _, v := range d.voters {
 		if tree.Parent[v] != topology.Unreachable {
@@ -113,7 +145,9 @@ func (d *demand) route(atlas *route.Atlas, tolls []int, total []float64) {
 func planTolls(atlas *route.Atlas, self core.HostID) map[manifest.AuthorityID][]int {
 	demands, total := demandsOf(atlas), make([]float64, atlas.Len())
 	for _, d := range demands {
-		d.route(atlas, nil, total)
+		shortest := atlas.Cheapest(d.root, atlas.Cost)
+		d.maxHops = int(math.Ceil(maxStretch * float64(d.quorumHops(shortest))))
+		d.carry(shortest, total)
 	}
 	aim := max(aimShare*slices.Max(total), math.SmallestNonzeroFloat32)
 	own := map[manifest.AuthorityID][]int{}
@@ -124,7 +158,7 @@ func planTolls(atlas *route.Atlas, self core.HostID) map[manifest.AuthorityID][]
 				total[v] -= d.load[v]
 				tolls[v] = toll(total[v] / aim)
 			}
-			d.route(atlas, tolls, total)
+			d.carry(d.tree(atlas, tolls), total)
 			if slices.Contains(atlas.Manifest.Authorities[d.id].Openers, self) {
 				own[d.id] = slices.Clone(tolls)
 			}

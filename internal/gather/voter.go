@@ -25,7 +25,7 @@ const (
 	// signature, and longer once it has sent a burst of such packets.
 	floodLinger   = 3 * time.Millisecond
 	floodBurst    = 8
-	floodInterval = 100 * time.Millisecond
+	floodInterval = 200 * time.Millisecond
 	// refloodAfter allows for a flood that a partition or a full queue stopped.
 	refloodAfter = 500 * time.Millisecond
 	// maxWaitingFloods bounds the outbox. A reply that does not fit waits for the next list.

@@ -49,6 +49,7 @@ type Router struct {
 	// hopTime follows the median round trip of one hop.
 	hopTime  time.Duration
 	searches Budget
+	crowd    crowd
 	floods   uint64
 }
 
@@ -61,9 +62,12 @@ type destination struct {
 	lostAt time.Duration
 	failed []core.Path
 	found  bool // Whether path came from a search.
-	// searchAt is the earliest time for the next search, and searchGap the wait after that one.
-	searchAt, searchGap time.Duration
-	answers             Budget
+	// carries says that a packet has been offered to the search since the last loss.
+	carries bool
+	// searchGap is the least wait after the search at searchedAt. Before any
+	// search it is zero, and searchedAt is the time of the first loss.
+	searchedAt, searchGap time.Duration
+	answers               Budget
 }
 
 // New makes the router, and sets env.Routes.
@@ -167,6 +171,7 @@ func (r *Router) Send(to core.HostID, port core.Port, class core.Class, payload 
 	path := r.Path(to)
 	sent := path != nil && r.env.Net.Send(path, port, class, payload)
 	if d := r.destination(to); d != nil && len(payload) <= MaxSearchPayload {
+		d.carries = true
 		sent = r.search(d, Search{To: to, Port: port, Payload: payload}, class) || sent
 	}
 	return path, sent
@@ -235,7 +240,10 @@ func (r *Router) Lost(path core.Path) {
 	}
 	atlas, to := r.atlas(), path[len(path)-1]
 	r.blame(d, path)
-	d.losses++
+	if d.losses == 0 {
+		d.searchedAt = r.env.Now()
+	}
+	d.losses, d.carries = d.losses+1, false
 	d.failed = append(d.failed[max(0, len(d.failed)+1-maxFailed):], path)
 	if d.path == nil || slices.Equal(d.path, path) {
 		d.path, d.atlas, d.found = r.nextPath(atlas, to, d), atlas, false
@@ -243,7 +251,11 @@ func (r *Router) Lost(path core.Path) {
 	r.env.Log.Debug("a path lost a packet", "path", path, "losses", d.losses, "next", d.path)
 	if d.losses >= searchAfter {
 		// A resend that comes at once rides on the search; otherwise it goes empty.
-		r.env.After(lossGap/4, func() { r.search(d, Search{To: to, Port: core.PortRoute}, core.ClassMessage) })
+		r.env.After(lossGap/4, func() {
+			if !d.carries || d.searchGap == 0 {
+				r.search(d, Search{To: to, Port: core.PortRoute}, core.ClassMessage)
+			}
+		})
 	}
 }
 

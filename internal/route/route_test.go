@@ -105,7 +105,7 @@ func TestSuspicionNeverTakesTheLastPath(t *testing.T) {
 	if e.tries(a.ID, d, 150) != 0 {
 		t.Fatal("an answer crossed a silent cut vertex")
 	}
-	if floods := a.Node.Routes.Floods(); floods < 10 || floods > 30 {
+	if floods := a.Node.Routes.Floods(); floods < 5 || floods > 15 {
 		t.Errorf("a minute of losses caused %d searches", floods)
 	}
 	if why, _ := a.Node.Routes.Explain(a.ID, d); !slices.Equal(why.Unavoidable, []core.HostID{x}) {

@@ -10,16 +10,49 @@ import (
 // MaxSearchPayload is the largest packet that a search carries.
 const MaxSearchPayload = core.MaxPayload - 32
 
-// A search costs every host a signature check, and a dead host would draw them
-// for ever. So they thin out for each destination, and a host has a budget for all.
+// A search costs every link its bytes and every host a signature check, and
+// congestion or a dead host makes many senders want one at once. So they thin
+// out for each destination, for each host, and with the number that others make.
 const (
 	firstSearchGap = 500 * time.Millisecond
-	lastSearchGap  = 3 * time.Second
-	searchBurst    = 16
-	searchInterval = 400 * time.Millisecond
+	lastSearchGap  = 8 * time.Second
+	searchBurst    = 6
+	searchInterval = 500 * time.Millisecond
+	// searchBytes is the payload that counts as one more search.
+	searchBytes = 1 << 10
+	// crowdGap is the wait that each other search adds, for about 20 a second in the whole mesh.
+	crowdGap = 50 * time.Millisecond
+	// crowdWindow is how long searches are counted, and maxCrowdEach how many of
+	// one host's, so that a few cannot silence the rest.
+	crowdWindow  = 4 * time.Second
+	maxCrowdEach = 4
 	// Answers have a budget for each asker, so that one cannot spend another's.
 	answerBurst = 4
 )
+
+// crowd counts the searches that have passed this host in this window and the last.
+type crowd struct {
+	each       map[core.HostID]int
+	this, last int
+	ends       time.Duration
+}
+
+func (c *crowd) size(now time.Duration) int {
+	if now >= c.ends {
+		if c.last = c.this; now >= c.ends+crowdWindow {
+			c.last = 0
+		}
+		c.each, c.this, c.ends = map[core.HostID]int{}, 0, now+crowdWindow
+	}
+	return max(c.this, c.last)
+}
+
+func (c *crowd) add(origin core.HostID, now time.Duration) {
+	if c.size(now); c.each[origin] < maxCrowdEach {
+		c.each[origin]++
+		c.this++
+	}
+}
 
 // Search is a flooded packet for one host. It carries a core's own packet where
 // it can, since a relay that passes probes and drops the rest would fool an empty one.
@@ -55,14 +88,22 @@ func DecodeSearch(data []byte) (Search, error) {
 	return s, r.Finish()
 }
 
-// search floods s if paths to its destination keep failing and the budgets allow.
+// search floods s if paths to its destination keep failing and the budgets
+// allow. The first is small and goes soonest; others wait longer the larger they are.
 func (r *Router) search(d *destination, s Search, class core.Class) bool {
-	now := r.env.Now()
-	if d.losses < searchAfter || now < d.searchAt || !r.searches.Take(now, searchBurst, searchInterval) {
+	if d.losses < searchAfter {
 		return false
 	}
-	d.searchGap = min(max(2*d.searchGap, firstSearchGap), lastSearchGap)
-	d.searchAt = now + d.searchGap
+	now, weight := r.env.Now(), 1+len(s.Payload)/searchBytes
+	gap := min(time.Duration(r.crowd.size(now))*crowdGap, lastSearchGap)
+	wait := max(d.searchGap, time.Duration(weight)*gap)
+	if d.searchGap == 0 {
+		wait /= 4
+	}
+	if d.searchGap == 0 && weight > 1 || now < d.searchedAt+wait || !r.searches.Take(now, searchBurst, searchInterval) {
+		return false
+	}
+	d.searchedAt, d.searchGap = now, min(max(2*d.searchGap, firstSearchGap), lastSearchGap)
 	return r.flood(s, class)
 }
 
@@ -90,7 +131,13 @@ func (r *Router) answer(s Search, class core.Class) bool {
 
 func (r *Router) receive(p core.Packet) {
 	s, err := DecodeSearch(p.Payload)
-	if err != nil || !p.Flooded || s.To != r.env.Self || r.env.Standing.Quarantined(p.Origin) {
+	if err != nil || !p.Flooded {
+		return
+	}
+	if !s.Answer {
+		r.crowd.add(p.Origin, r.env.Now())
+	}
+	if s.To != r.env.Self {
 		return
 	}
 	r.remember(p.Path.Reversed())
@@ -116,5 +163,5 @@ func (r *Router) remember(trail core.Path) {
 		d.path, d.atlas, d.found = trail, atlas, true
 	}
 	// The host is alive and can be reached, so searches are worth their cost.
-	d.searchGap, d.searchAt = 0, min(d.searchAt, r.env.Now()+firstSearchGap)
+	d.searchGap = min(d.searchGap, firstSearchGap)
 }
