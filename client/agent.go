@@ -12,18 +12,28 @@ import (
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
 
-// The API's messages, which proto/qmesh/v1 documents.
+// Messages of the API, whose fields proto/qmesh/v1 documents.
 type (
-	Motion    = qmeshv1.Motion
-	Result    = qmeshv1.Result
-	Alarm     = qmeshv1.Alarm
-	Events    = qmeshv1.Events
-	Interest  = qmeshv1.FollowRequest
-	Proposal  = qmeshv1.ProposeRequest
-	Opening   = qmeshv1.ProposeResponse
+	// Motion is a question that is open for votes.
+	Motion = qmeshv1.Motion
+	// Result is the state of a slot.
+	Result = qmeshv1.Result
+	// Alarm is a proof or a twin alarm.
+	Alarm = qmeshv1.Alarm
+	// Events is a batch of motions, results and alarms, with the cursor after them.
+	Events = qmeshv1.Events
+	// Interest says which events to follow, and from which cursor.
+	Interest = qmeshv1.FollowRequest
+	// Proposal is a motion to be opened.
+	Proposal = qmeshv1.ProposeRequest
+	// Opening says in which slot a proposal opened.
+	Opening = qmeshv1.ProposeResponse
+	// VoteReply says what became of a vote.
 	VoteReply = qmeshv1.VoteResponse
-	Bundle    = qmeshv1.Bundle
-	Identity  = qmeshv1.DescribeResponse
+	// Bundle is evidence with the manifests that it is judged by.
+	Bundle = qmeshv1.Bundle
+	// Identity says who an agent is.
+	Identity = qmeshv1.DescribeResponse
 )
 
 // The states of a Result. Only Saved and Failed are outcomes.

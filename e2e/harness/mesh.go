@@ -2,12 +2,9 @@ package harness
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -145,27 +142,7 @@ func (h *Host) Agent(n int) *client.Agent {
 
 // HTTP makes one request as curl would, with a JSON body. Without an answer, the status is 0.
 func (h *Host) HTTP(method, path, credential, body string) (status int, answer []byte) {
-	web := http.Client{Timeout: hosttest.Patience, Transport: &http.Transport{
-		DisableKeepAlives: true,
-		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "unix", h.socket())
-		},
-	}}
-	request, err := http.NewRequest(method, "http://localhost"+path, strings.NewReader(body))
-	if err != nil {
-		return 0, []byte(err.Error())
-	}
-	request.Header.Set("Content-Type", "application/json")
-	request.Header.Set("Authorization", "Bearer "+credential)
-	response, err := web.Do(request)
-	if err != nil {
-		return 0, []byte(err.Error())
-	}
-	defer func() { _ = response.Body.Close() }()
-	if answer, err = io.ReadAll(response.Body); err != nil {
-		return 0, []byte(err.Error())
-	}
-	return response.StatusCode, answer
+	return hosttest.HTTP(h.socket(), method, path, credential, body)
 }
 
 // Call posts JSON to a method such as "AgentService/Vote", which must succeed, and decodes the answer.

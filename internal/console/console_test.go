@@ -75,7 +75,7 @@ func TestConsoleShowsRoundsProofsAndDependantsAndNeverPassesAnOldViewForLive(t *
 	page.Await("#attention", "verified 1 confined: d")
 	clickHost(page, "d")
 	page.Await("#detail", "signed two different ballots")
-	page.Await("#detail", "1 depend on it, shaded on the map: e")
+	page.Await("#detail", "depend on it (1, shaded on the map): e")
 	mesh.Stop("b")
 	page.Await("#attention", "claimed 1 suspect: b")
 	page.Screenshot("console-small")

@@ -54,7 +54,7 @@ function hostPanel(host, neighbours, open) {
   const parts = [make("h2", "", `Host ${host.name}: ${state}`)];
   if (host.reason) parts.push(make("p", "", badge(host.basis), " ", host.reason));
   parts.push(make("p", "", MEANINGS[state]));
-  if (host.dependents.length) parts.push(make("p", "", `${host.dependents.length} depend on it, shaded on the map: `, ...hostLinks(host.dependents, open)));
+  if (host.dependents.length) parts.push(make("p", "", `Hosts that depend on it (${host.dependents.length}, shaded on the map): `, ...hostLinks(host.dependents, open)));
   parts.push(make("p", "", "Neighbours: ", ...hostLinks(neighbours, open)));
   if (host.since) {
     const since = new Date(host.since).toISOString().replace("T", " ").slice(0, 19);

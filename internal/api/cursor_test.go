@@ -1,0 +1,61 @@
+package api
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"testing"
+)
+
+func TestCursorGivesEachOutcomeOnceInAnyOrder(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		c, given := cursor{places: []place{placeAt(3, 1000)}}, map[uint64]bool{}
+		for range 300 {
+			// No more slots than make maxSpans runs, and a few from before the start.
+			slot := 995 + random.Uint64N(2*maxSpans)
+			if got, want := c.places[0].takeOutcome(slot), slot >= 1000 && !given[slot]; got != want {
+				t.Fatalf("seed %d: slot %d taken: %v, want %v", seed, slot, got, want)
+			}
+			given[slot] = true
+			var err error
+			if c, err = parseCursor(c.String()); err != nil {
+				t.Fatalf("seed %d: %v", seed, err)
+			}
+		}
+	}
+}
+
+func TestCursorStaysSmallAndStillTakesAnOutcomeThatIsLongOverdue(t *testing.T) {
+	p := placeAt(0, 1000)
+	for slot := uint64(1002); slot < 100_000; slot += 2 {
+		p.takeOutcome(slot)
+	}
+	if c := (cursor{places: []place{p}}); len(c.String()) > 150 {
+		t.Errorf("the cursor has grown to %d bytes", len(c.String()))
+	}
+	if !p.takeOutcome(1001) {
+		t.Error("the late outcome of slot 1001 was lost")
+	}
+}
+
+func TestCursorMadeUnderAClockThatHadJumpedAheadHearsAgain(t *testing.T) {
+	p := placeAt(0, 9000)
+	if p.rewind(1030, 1000); !p.takeOutcome(1000) {
+		t.Error("the present slot is still behind the cursor")
+	}
+}
+
+func FuzzCursor(f *testing.F) {
+	p := placeAt(1, 7)
+	p.takeOutcome(9)
+	f.Add((&cursor{places: []place{p}, incarnation: 5, alarms: 2}).String())
+	f.Fuzz(func(t *testing.T, text string) {
+		c, err := parseCursor(text)
+		if err != nil {
+			return
+		}
+		if again, err := parseCursor(c.String()); err != nil || !reflect.DeepEqual(again.String(), c.String()) {
+			t.Errorf("%q came back as %v, %v", text, again, err)
+		}
+	})
+}

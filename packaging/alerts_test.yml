@@ -1,0 +1,53 @@
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: a calm mesh with a rare failure and one host cut off raises only a ticket
+    interval: 1m
+    input_series:
+      - {series: 'qmesh_rounds_total{authority="north",instance="a",result="saved"}', values: 0+30x30}
+      - {series: 'qmesh_rounds_total{authority="north",instance="a",result="failed"}', values: 0x27 1 1 1}
+      - {series: 'qmesh_rounds_total{authority="north",instance="b",result="saved"}', values: 0+30x30}
+      - {series: 'qmesh_rounds_total{authority="north",instance="b",result="failed"}', values: 0x27 1 1 1}
+      - {series: 'qmesh_rounds_total{authority="north",instance="c",result="overdue"}', values: 0+30x30}
+      - {series: 'qmesh_round_deadline_share_bucket{authority="north",le="0.8"}', values: 0+30x30}
+      - {series: 'qmesh_round_deadline_share_bucket{authority="north",le="1"}', values: 0+30x30}
+      - {series: 'qmesh_round_deadline_share_bucket{authority="north",le="+Inf"}', values: 0+30x30}
+      - {series: 'qmesh_authority_spare_hosts{authority="north",instance="a"}', values: 5x30}
+      - {series: 'qmesh_hosts{instance="a",state="twin"}', values: 1x30}
+      - {series: 'qmesh_hosts{instance="a",state="removed"}', values: 0x30}
+      - {series: 'qmesh_manifest{instance="a"}', values: 3x30}
+      - {series: 'qmesh_ready{instance="c"}', values: 0x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="QmeshHostsCannotVote"}', value: 1}]
+
+  - name: each cause fires once, however many hosts see it
+    interval: 1m
+    input_series:
+      - {series: 'qmesh_rounds_total{authority="north",instance="a",result="failed"}', values: 0+30x30}
+      - {series: 'qmesh_rounds_total{authority="north",instance="b",result="failed"}', values: 0+30x30}
+      - {series: 'qmesh_round_deadline_share_bucket{authority="south",le="0.8"}', values: 0x30}
+      - {series: 'qmesh_round_deadline_share_bucket{authority="south",le="1"}', values: 0+30x30}
+      - {series: 'qmesh_round_deadline_share_bucket{authority="south",le="+Inf"}', values: 0+30x30}
+      - {series: 'qmesh_authority_spare_hosts{authority="north",instance="a"}', values: -1x30}
+      - {series: 'qmesh_authority_spare_hosts{authority="north",instance="b"}', values: 0x30}
+      - {series: 'qmesh_hosts{instance="a",state="removed"}', values: 2x30}
+      - {series: 'qmesh_hosts{instance="b",state="removed"}', values: 2x30}
+      - {series: 'qmesh_hosts{instance="a",state="twin"}', values: 0x25 1x5}
+      - {series: 'qmesh_hosts{instance="b",state="twin"}', values: 0x25 1x5}
+      - {series: 'qmesh_manifest{instance="a"}', values: 3x30}
+      - {series: 'qmesh_manifest{instance="b"}', values: 2x30}
+      - {series: 'up{job="qmesh",instance="c"}', values: 0x30}
+      - {series: 'qmesh_ready{instance="d"}', values: 0x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="QmeshRoundsNotSaved"}', value: 1}
+          - {labels: '{alertname="QmeshNoVotesToSpare"}', value: 1}
+          - {labels: '{alertname="QmeshHostQuarantined"}', value: 1}
+          - {labels: '{alertname="QmeshTwin"}', value: 1}
+          - {labels: '{alertname="QmeshHostsCannotVote"}', value: 1}
+          - {labels: '{alertname="QmeshRoundsNearDeadline"}', value: 1}
+          - {labels: '{alertname="QmeshManifestLag"}', value: 1}
