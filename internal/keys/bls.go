@@ -33,7 +33,7 @@ func (s Seed) seat(seat int) *blst.SecretKey {
 
 func (s *signer) Possession(seat int) Share {
 	key := s.SeatKey(seat)
-	return Share(new(blst.P1Affine).Sign(s.seats.get(seat, s.seed.seat), key[:], possessionDomain).Compress())
+	return Share(new(blst.P1Affine).Sign(s.seats.get(seat, maxCachedKeys, s.seed.seat), key[:], possessionDomain).Compress())
 }
 
 // Validate checks a seat's key and its proof of possession. Without it, a host
@@ -46,15 +46,20 @@ func (k SeatKey) Validate(possession Share) error {
 }
 
 func (s *signer) SeatKey(seat int) SeatKey {
-	return SeatKey(new(blst.P2Affine).From(s.seats.get(seat, s.seed.seat)).Compress())
+	return SeatKey(new(blst.P2Affine).From(s.seats.get(seat, maxCachedKeys, s.seed.seat)).Compress())
 }
 
 func (s *signer) SignShare(seats []int, digest Hash) Share {
-	sum := *s.seats.get(seats[0], s.seed.seat)
+	sum := *s.seats.get(seats[0], maxCachedKeys, s.seed.seat)
 	for _, seat := range seats[1:] {
-		sum.AddAssign(s.seats.get(seat, s.seed.seat))
+		sum.AddAssign(s.seats.get(seat, maxCachedKeys, s.seed.seat))
 	}
-	return Share(new(blst.P1Affine).Sign(&sum, digest[:], shareDomain).Compress())
+	return Share(s.suite.hash(digest).Mult(&sum).Compress())
+}
+
+// hash maps a digest to the curve. A voter checks the very digests that it has just signed, so it keeps the points.
+func (s *standard) hash(digest Hash) *blst.P1 {
+	return s.hashes.get(digest, maxCachedHashes, func(digest Hash) *blst.P1 { return blst.HashToG1(digest[:], shareDomain) })
 }
 
 func (*standard) Add(shares ...Share) (Share, error) {
@@ -84,7 +89,7 @@ func (r *roster) Warm() {
 	r.once.Do(func() {
 		points := make([]*blst.P2Affine, len(r.keys))
 		for i, key := range r.keys {
-			points[i] = r.suite.seats.get(key, func(key SeatKey) *blst.P2Affine { return new(blst.P2Affine).Uncompress(key[:]) })
+			points[i] = r.suite.seats.get(key, maxCachedKeys, func(key SeatKey) *blst.P2Affine { return new(blst.P2Affine).Uncompress(key[:]) })
 		}
 		if len(points) > 0 && !slices.Contains(points, nil) {
 			r.points, r.total = points, blst.P2AffinesAdd(points)
@@ -116,7 +121,7 @@ func (r *roster) sum(seats wire.Bits) *blst.P2 {
 }
 
 // Check tests that e(Σ wᵢ·sumᵢ, −g) · Π e(H(digest), Σ wᵢ·keyᵢ) = 1 for random weights wᵢ.
-func (*standard) Check(claims ...Claim) bool {
+func (s *standard) Check(claims ...Claim) bool {
 	type term struct {
 		hash *blst.P1
 		key  *blst.P2
@@ -145,10 +150,10 @@ func (*standard) Check(claims ...Claim) bool {
 		total.AddAssign(sum.MultAssign(weight, bits))
 		switch {
 		case uses[claim.Digest] == 1: // Weighting the hash is cheaper than weighting the key.
-			terms = append(terms, term{blst.HashToG1(claim.Digest[:], shareDomain).MultAssign(weight, bits), key})
+			terms = append(terms, term{s.hash(claim.Digest).Mult(weight, bits), key})
 		case shared[claim.Digest] == nil:
 			shared[claim.Digest] = key.Mult(weight, bits)
-			terms = append(terms, term{blst.HashToG1(claim.Digest[:], shareDomain), shared[claim.Digest]})
+			terms = append(terms, term{s.hash(claim.Digest), shared[claim.Digest]})
 		default:
 			shared[claim.Digest].AddAssign(key.Mult(weight, bits))
 		}

@@ -21,12 +21,16 @@ var Standard Suite = &standard{}
 // ErrWeakKey marks a key under which others than its holder could sign.
 var ErrWeakKey = errors.New("weak or malformed key")
 
-// maxCachedKeys bounds each cache of decoded keys. A full cache starts again.
-const maxCachedKeys = 1 << 13
+// These bound the caches of decoded keys and of hashed digests. A full cache starts again.
+const (
+	maxCachedKeys   = 1 << 13
+	maxCachedHashes = 1 << 10
+)
 
 type standard struct {
-	hosts cache[Public, *ed25519.ExpandedPublicKey]
-	seats cache[SeatKey, *blst.P2Affine]
+	hosts  cache[Public, *ed25519.ExpandedPublicKey]
+	seats  cache[SeatKey, *blst.P2Affine]
+	hashes cache[Hash, *blst.P1]
 }
 
 type cache[K comparable, V any] struct {
@@ -34,17 +38,20 @@ type cache[K comparable, V any] struct {
 	values map[K]V
 }
 
-func (c *cache[K, V]) get(key K, build func(K) V) V {
+func (c *cache[K, V]) get(key K, most int, build func(K) V) V {
+	c.mu.Lock()
+	value, ok := c.values[key]
+	c.mu.Unlock()
+	if ok {
+		return value
+	}
+	value = build(key) // Without the lock, so that an urgent job never waits for a background one.
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	value, ok := c.values[key]
-	if !ok {
-		if c.values == nil || len(c.values) >= maxCachedKeys {
-			c.values = map[K]V{}
-		}
-		value = build(key)
-		c.values[key] = value
+	if c.values == nil || len(c.values) >= most {
+		c.values = map[K]V{}
 	}
+	c.values[key] = value
 	return value
 }
 
@@ -58,7 +65,7 @@ func expand(key Public) *ed25519.ExpandedPublicKey {
 }
 
 func (s *standard) Verify(key Public, digest Hash, sig Signature) bool {
-	expanded := s.hosts.get(key, expand)
+	expanded := s.hosts.get(key, maxCachedKeys, expand)
 	return expanded != nil && ed25519.VerifyExpanded(expanded, digest[:], sig[:])
 }
 
@@ -69,7 +76,7 @@ func (s *standard) VerifyBatch(batch []Signed) []bool {
 	verifier := ed25519.NewBatchVerifierWithCapacity(len(batch))
 	for i := range batch {
 		entry := &batch[i]
-		if expanded := s.hosts.get(entry.Key, expand); expanded != nil {
+		if expanded := s.hosts.get(entry.Key, maxCachedKeys, expand); expanded != nil {
 			verifier.AddExpanded(expanded, entry.Digest[:], entry.Signature[:])
 		} else {
 			verifier.Add(entry.Key[:], entry.Digest[:], entry.Signature[:])
@@ -104,19 +111,20 @@ func (s Seed) Ed25519() []byte {
 }
 
 type signer struct {
+	suite   *standard
 	seed    Seed
 	private ed25519.PrivateKey
 	seal    *ecdh.PrivateKey
 	seats   cache[int, *blst.SecretKey]
 }
 
-func (*standard) NewSigner(seed Seed) Signer {
+func (s *standard) NewSigner(seed Seed) Signer {
 	derived := seed.Derive("seal")
 	seal, err := ecdh.X25519().NewPrivateKey(derived[:])
 	if err != nil {
 		panic(err) // Any 32 bytes are an X25519 key.
 	}
-	return &signer{seed: seed, private: seed.Ed25519(), seal: seal}
+	return &signer{suite: s, seed: seed, private: seed.Ed25519(), seal: seal}
 }
 
 func (s *signer) Public() Public   { return Public(s.private[ed25519.SeedSize:]) }
