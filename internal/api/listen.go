@@ -9,6 +9,7 @@ import (
 	"os"
 
 	"github.com/quarantine-mesh/qmesh/internal/endpoint"
+	"github.com/quarantine-mesh/qmesh/internal/socket"
 )
 
 // maxSocketPath is the room for a path in a Unix socket's address, on the strictest system that we run on.
@@ -26,7 +27,7 @@ func Listen(at endpoint.Endpoint, certFile, keyFile string) (net.Listener, error
 		if !at.Local() {
 			return nil, fmt.Errorf("%s is beyond loopback, so it needs a TLS certificate and key", address)
 		}
-		return net.Listen("tcp", address)
+		return socket.WrapListener(net.Listen("tcp", address))
 	}
 	certificate, err := tls.LoadX509KeyPair(certFile, keyFile)
 	if err != nil {
@@ -49,7 +50,7 @@ func listenUnix(path string) (net.Listener, error) {
 	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	listener, err := net.Listen("unix", path)
+	listener, err := socket.WrapListener(net.Listen("unix", path))
 	if err != nil {
 		return nil, err
 	}

@@ -6,13 +6,15 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarantine-mesh/qmesh/internal/socket"
 )
 
 // unsentBytes caps what waits in the kernel, where a vote cannot overtake bulk traffic.
 const unsentBytes = 8 << 10
 
-func limitUnsent(_, _ string, socket syscall.RawConn) error {
-	return socket.Control(func(fd uintptr) {
+func limitUnsent(_, _ string, raw syscall.RawConn) error {
+	return raw.Control(func(fd uintptr) {
 		// Not every kernel has the option, and links work without it.
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
 	})
@@ -21,11 +23,11 @@ func limitUnsent(_, _ string, socket syscall.RawConn) error {
 // Dial opens the socket for a link.
 func Dial(ctx context.Context, address string) (net.Conn, error) {
 	dialer := net.Dialer{Control: limitUnsent, KeepAlive: -1}
-	return dialer.DialContext(ctx, "tcp", address)
+	return socket.Wrap(dialer.DialContext(ctx, "tcp", address))
 }
 
 // Listen accepts the sockets for links.
 func Listen(address string) (net.Listener, error) {
 	config := net.ListenConfig{Control: limitUnsent, KeepAlive: -1}
-	return config.Listen(context.Background(), "tcp", address)
+	return socket.WrapListener(config.Listen(context.Background(), "tcp", address))
 }

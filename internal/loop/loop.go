@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/core"
+	"github.com/quarantine-mesh/qmesh/internal/socket"
 	"github.com/quarantine-mesh/qmesh/internal/timers"
 )
 
@@ -129,6 +130,7 @@ func (l *Loop) Work(urgency core.Urgency, compute, done func()) {
 }
 
 func (l *Loop) work(urgency core.Urgency) {
+	socket.WakeMonitor()
 	for {
 		next, ok := l.take(urgency)
 		if !ok {

@@ -5,6 +5,7 @@ import (
 	"os"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -51,5 +52,6 @@ func (a *alarm) ring() {
 // arm also clears earlier expiries, so the timer never has to be read.
 func arm(fd uintptr, after time.Duration) {
 	spec := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(after))}
-	_ = unix.TimerfdSettime(int(fd), 0, &spec, nil) // Cannot fail on an open timer and a positive time.
+	// It cannot fail on an open timer and a positive time. Package socket says why the call is raw.
+	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, 0, uintptr(unsafe.Pointer(&spec)), 0, 0, 0)
 }

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/socket"
 )
 
 // Each write crosses the socket at once, behind a stamp: its length (4 bytes),
@@ -43,15 +45,15 @@ type conn struct {
 	skewedAt time.Time
 
 	// The writer's state.
-	stamp [stampBytes]byte
+	out []byte
 }
 
-func newConn(links *Links, socket net.Conn) (*conn, error) {
+func newConn(links *Links, plain net.Conn) (*conn, error) {
 	alarm, err := newAlarm()
 	if err != nil {
-		return nil, errors.Join(err, socket.Close())
+		return nil, errors.Join(err, plain.Close())
 	}
-	return &conn{Conn: socket, links: links, alarm: alarm, closed: make(chan struct{}), in: bufio.NewReaderSize(socket, 8<<10)}, nil
+	return &conn{Conn: plain, links: links, alarm: alarm, closed: make(chan struct{}), in: bufio.NewReaderSize(plain, 8<<10)}, nil
 }
 
 func (c *conn) Write(p []byte) (int, error) {
@@ -61,11 +63,11 @@ func (c *conn) Write(p []byte) (int, error) {
 	}
 	now := time.Now()
 	arrival, stall := k.book(now, len(p))
-	binary.BigEndian.PutUint32(c.stamp[0:], uint32(len(p)))
-	binary.BigEndian.PutUint64(c.stamp[4:], uint64(now.UnixNano()))
-	binary.BigEndian.PutUint32(c.stamp[12:], uint32(min(arrival.Microseconds(), math.MaxUint32)))
-	both := net.Buffers{c.stamp[:], p}
-	if _, err := both.WriteTo(c.Conn); err != nil {
+	c.out = binary.BigEndian.AppendUint32(c.out[:0], uint32(len(p)))
+	c.out = binary.BigEndian.AppendUint64(c.out, uint64(now.UnixNano()))
+	c.out = binary.BigEndian.AppendUint32(c.out, uint32(min(arrival.Microseconds(), math.MaxUint32)))
+	c.out = append(c.out, p...)
+	if _, err := c.Conn.Write(c.out); err != nil {
 		return 0, c.explain(err)
 	}
 	c.links.sent.Add(int64(len(p)))
@@ -188,6 +190,6 @@ func (c *conn) Close() (err error) {
 func (c *conn) reset() {
 	c.wasReset.Store(true)
 	// Either call fails only on a connection that is already gone.
-	_ = c.Conn.(*net.TCPConn).SetLinger(0)
+	_ = c.Conn.(*socket.Conn).Conn.(*net.TCPConn).SetLinger(0)
 	_ = c.Close()
 }
