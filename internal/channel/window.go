@@ -3,15 +3,14 @@ package channel
 import "time"
 
 const (
-	// minWindow carries 50 KB a second over a round trip of 300 ms, so ordinary flows never wait
-	// for the window, even when busy hosts make round trips look like queues.
-	minWindow = 2 * maxSegment
+	minWindow, firstWindow = 2 * maxSegment, 8 * maxSegment
 	// maxWindow is what a relay queues for one destination.
 	maxWindow = 256 << 10
-	// queueTarget is how much longer than its shortest a round trip may get before the window
-	// shrinks. Loss alone would tell too late: a relay's queue holds seconds of a slow link's
-	// traffic. It must stay above the time that relays hold messages to fill frames.
-	queueTarget = 150 * time.Millisecond
+	// maxQueued is how many of its own bytes a channel leaves waiting along its path, judged by how
+	// much round trips have grown. Loss alone would tell too late, since a relay's queue holds
+	// seconds of a slow link's traffic. A limit on the delay itself would starve flows on long
+	// paths, where relays that wait to fill frames add hundreds of milliseconds to any load.
+	maxQueued = 64 << 10
 	// shortestFor is how long a shortest round trip is believed, in case the path has slowed for good.
 	shortestFor = 10 * time.Second
 
@@ -35,7 +34,7 @@ type window struct {
 	periodEnd time.Duration
 }
 
-func newWindow() window { return window{size: 2 * minWindow, threshold: maxWindow} }
+func newWindow() window { return window{size: firstWindow, threshold: maxWindow} }
 
 // patience returns how long to wait for an answer that is sent at once.
 func (w *window) patience(hops int) time.Duration {
@@ -63,11 +62,11 @@ func (w *window) acknowledged(bytes int, limited bool, roundTrip, now time.Durat
 		base = min(base, w.shortest[1])
 	}
 
-	switch queued := roundTrip - base; {
+	switch queued := float64(w.size) * float64(roundTrip-base) / float64(roundTrip); {
 	case !limited:
-	case queued > queueTarget:
+	case queued > maxQueued:
 		w.congested(now)
-	case w.size < w.threshold && queued < queueTarget/2:
+	case w.size < w.threshold && queued < maxQueued/2:
 		w.size = min(w.size+bytes, maxWindow)
 	default:
 		w.size = min(w.size+maxSegment*bytes/w.size, maxWindow)
@@ -85,6 +84,6 @@ func (w *window) congested(now time.Duration) bool {
 }
 
 // stalled starts over, since the next path may have any capacity.
-func (w *window) stalled() { w.size, w.threshold = minWindow, maxWindow }
+func (w *window) stalled() { w.size, w.threshold = min(w.size, firstWindow), maxWindow }
 
 func (w *window) pathChanged() { w.shortest = [2]time.Duration{} }

@@ -3,7 +3,9 @@ package mailbox_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -263,4 +265,26 @@ func TestQuietChannelSendsNothing(t *testing.T) {
 		return false
 	}
 	w.Run(time.Minute)
+}
+
+// Relays that hold packets to fill frames make round trips vary as queues do.
+func TestSteadyFlowKeepsUpOnALongUnevenPath(t *testing.T) {
+	var edges []string
+	for i := range 16 {
+		edges = append(edges, fmt.Sprintf("h%d-h%d", i, i+1))
+	}
+	w := newWorld(t, strings.Join(edges, " "), 1)
+	from, to := w.agents[0], w.agents[16]
+	w.await(5*time.Second, mailbox.Consumed, from.send(to, 10, long))
+	for i := range core.HostID(16) {
+		w.Link(i, i+1).Jitter = 30 * time.Millisecond
+	}
+	var last *message
+	for range 250 {
+		last = from.send(to, 4000, long)
+		w.Run(40 * time.Millisecond)
+	}
+	if w.Run(time.Second); last.delivered == 0 {
+		t.Error("a flow of 100 kB a second fell over a second behind")
+	}
 }
