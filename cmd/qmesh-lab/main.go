@@ -30,6 +30,7 @@ func execute(ctx context.Context, args []string) (status int) {
 		newRunCommand(&status),
 		newCheckCommand(&status),
 		newIntruderCommand(),
+		newSimulateCommand(&status),
 		&cobra.Command{
 			Use: hostproc.Subcommand, Hidden: true,
 			RunE: func(cmd *cobra.Command, _ []string) error { return hostproc.Serve(cmd.Context()) },

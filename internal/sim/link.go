@@ -64,8 +64,8 @@ func (m *Mesh) Heal() {
 
 // ResetLink ends the connection between two hosts, losing what is in flight.
 func (m *Mesh) ResetLink(a, b core.HostID) {
-	for _, h := range m.Hosts {
-		if h.ID == a && h.life != nil {
+	for _, h := range m.byID[a] {
+		if h.life != nil {
 			h.life.Reset(b)
 		}
 	}
@@ -103,8 +103,8 @@ func (l *life) dial(to core.HostID, wait time.Duration) {
 		if !l.alive() || l.ends[to] != nil || !l.host.Chain.Latest().Linked(l.host.ID, to) {
 			return
 		}
-		for _, peer := range mesh.Hosts {
-			if peer.ID == to && peer.life != nil && !l.paused && !peer.life.paused && !link.silent[to] && !link.silent[l.host.ID] && l.connect(peer.life, link) {
+		for _, peer := range mesh.byID[to] {
+			if peer.life != nil && !l.paused && !peer.life.paused && !link.silent[to] && !link.silent[l.host.ID] && l.connect(peer.life, link) {
 				return
 			}
 		}

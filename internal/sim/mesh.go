@@ -33,6 +33,8 @@ type Options struct {
 	Build func(*core.Env) *node.Node
 	// Log gets the hosts' logs, with simulated times. Nil discards them.
 	Log slog.Handler
+	// Stopped leaves it to the caller to start the hosts.
+	Stopped bool
 }
 
 // Mesh is a simulated network. Its hosts are started, but no time has passed.
@@ -45,6 +47,7 @@ type Mesh struct {
 	now     time.Duration
 	events  timers.Queue
 	links   map[manifest.Link]*Link
+	byID    map[core.HostID][]*Host
 }
 
 // Layout returns a network for edges such as "a-b b-c". Hosts are numbered as
@@ -90,9 +93,12 @@ func New(options Options) *Mesh {
 	if err != nil {
 		panic(err)
 	}
-	m := &Mesh{Network: network, Rand: rand.New(rand.NewPCG(options.Seed, 0)), options: options, links: map[manifest.Link]*Link{}}
+	m := &Mesh{Network: network, Rand: rand.New(rand.NewPCG(options.Seed, 0)), options: options, links: map[manifest.Link]*Link{}, byID: map[core.HostID][]*Host{}}
 	for id, secret := range network.Secrets {
-		m.AddHost(core.HostID(id), secret.Signing, network.Chain).Start()
+		m.AddHost(core.HostID(id), secret.Signing, network.Chain)
+		if !options.Stopped {
+			m.Hosts[id].Start()
+		}
 	}
 	return m
 }
@@ -104,7 +110,7 @@ func (m *Mesh) AddHost(id core.HostID, seed keys.Seed, chain *manifest.Chain) *H
 		ID: id, Name: chain.Latest().Hosts[id].Name, Signer: m.options.Suite.NewSigner(seed), Chain: chain,
 		Disk: NewDisk(), WorkTime: time.Millisecond, SyncTime: time.Millisecond, Build: m.options.Build, mesh: m,
 	}
-	m.Hosts = append(m.Hosts, h)
+	m.Hosts, m.byID[id] = append(m.Hosts, h), append(m.byID[id], h)
 	return h
 }
 

@@ -43,7 +43,7 @@ type secondFace struct {
 // equivocateTally shows some voters another motion, or in odd slots another tally. By
 // turns they are half of all, so that neither side has a quorum, and few enough that the round is still saved.
 func equivocateTally(c *campaign) {
-	c.reportNobody()
+	ReportNobody(c.env)
 	var faces bySlot[secondFace]
 	c.onAnswers(func(answer *Answer) bool {
 		if b := answer.Ballot; b != nil && faces.of(b.Slot).ballots != nil {
@@ -108,7 +108,7 @@ type stall struct {
 // stallRound stops each round at a random step, finishes it for a few voters, or finishes it just past
 // the deadline. What it knows of the round it then keeps from closers too.
 func stallRound(c *campaign) {
-	c.reportNobody()
+	ReportNobody(c.env)
 	var stalls bySlot[stall]
 	stalled := func(slot tally.Slot) bool { return stalls.held[slot] != nil }
 	c.onOwnAnswers(func(answer *Answer, _ core.Path) bool { return answer.Report == nil || !stalled(answer.Report.Slot) })
@@ -148,7 +148,7 @@ func stallRound(c *campaign) {
 
 // censorBallots leaves out ballots with votes for the first option, as many as still leave it a quorum.
 func censorBallots(c *campaign) {
-	c.reportNobody()
+	ReportNobody(c.env)
 	var admitted bySlot[wire.Bits]
 	c.onAnswers(func(answer *Answer) bool {
 		b := answer.Ballot

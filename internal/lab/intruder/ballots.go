@@ -29,7 +29,7 @@ func contrary(b *tally.Ballot) int {
 
 // onOwnBallots gives handle each ballot of this host's as it leaves. It may change the answer.
 func (c *campaign) onOwnBallots(handle func(a tally.Agreement, answer *Answer, path core.Path)) {
-	c.reportNobody()
+	ReportNobody(c.env)
 	c.onOwnAnswers(func(answer *Answer, path core.Path) bool {
 		if answer.Ballot == nil || answer.Ballot.Statement.Host != c.env.Self {
 			return true

@@ -147,9 +147,10 @@ type omerta struct{ core.Standing }
 
 func (omerta) Report(core.Proof) {}
 
-func (c *campaign) reportNobody() {
-	if _, already := c.env.Standing.(omerta); !already {
-		c.env.Standing = omerta{c.env.Standing}
+// ReportNobody keeps env's cores from reporting the offences that they see.
+func ReportNobody(env *core.Env) {
+	if _, already := env.Standing.(omerta); !already {
+		env.Standing = omerta{env.Standing}
 	}
 }
 

@@ -3,6 +3,7 @@ package round
 import (
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/keys"
 	"github.com/quarantine-mesh/qmesh/internal/tally"
 )
 
@@ -15,3 +16,6 @@ func NextTurn(a tally.Agreement, member int, now time.Time) uint64 {
 	}
 	return turn
 }
+
+// Asked returns the Asked of a census that answers these nonces.
+func Asked(nonces []uint64) keys.Hash { return asked(nonces) }

@@ -1,0 +1,57 @@
+package schedule
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/core"
+	"github.com/quarantine-mesh/qmesh/internal/keys"
+	"github.com/quarantine-mesh/qmesh/internal/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/setup"
+	"github.com/quarantine-mesh/qmesh/internal/sim"
+)
+
+// amend has the operator sign a manifest that changes one thing about one host, and give it to some host.
+func (w *world) amend() {
+	last, h := w.chain.Latest(), w.anyHost()
+	draft := last.Next(sim.Epoch, "")
+	authority := &draft.Authorities[0]
+	var seed keys.Seed
+	change := pick(w.Rand, "electorate", "electorate", "openers", "rule", "key", "key", "revocation")
+	switch change {
+	case "electorate":
+		authority.Voters = toggled(authority.Voters, firstAgent(h.ID))
+		authority.Voters = toggled(authority.Voters, firstAgent(w.anyHost().ID))
+		slices.Sort(authority.Voters)
+	case "openers":
+		authority.Openers = toggled(authority.Openers, h.ID)
+	case "rule":
+		authority.WinPermille += 50
+	case "key":
+		seed = w.history.seeds[h.ID].Derive(fmt.Sprint("manifest ", draft.Number))
+		draft.Hosts[h.ID] = setup.Enrol(h.Name, "sim:0", sim.Cheap.NewSigner(seed), agentsEach)
+	case "revocation":
+		draft.Drop(h.ID)
+	}
+	draft.SetTerms(last)
+	draft.Sign(sim.Cheap.NewSigner(w.Operator.Signing))
+	longer, err := w.chain.Extend(draft.Encode())
+	if err != nil || authority.Retired || !last.Active(h.ID) || !w.overrun && !w.tolerated(&draft.Body) {
+		return // The operator's tools refuse the first, and no promise covers the last.
+	}
+	w.tell("manifest %d changes the %s (host %d): %+v", draft.Number, change, h.ID, *authority)
+	w.count("manifests: " + change)
+	w.chain = longer
+	if change == "key" {
+		w.knockOut(h)
+		w.history.seeds[h.ID], h.Signer, h.Chain = seed, sim.Cheap.NewSigner(seed), longer
+	}
+	w.anyHost().Install(longer)
+}
+
+func toggled[T core.HostID | manifest.AgentID](list []T, item T) []T {
+	if at := slices.Index(list, item); at >= 0 {
+		return slices.Delete(list, at, at+1)
+	}
+	return append(list, item)
+}

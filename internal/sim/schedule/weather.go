@@ -1,0 +1,62 @@
+package schedule
+
+import (
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/core"
+	"github.com/quarantine-mesh/qmesh/internal/lab/intruder"
+	"github.com/quarantine-mesh/qmesh/internal/round"
+)
+
+// weather is what the scheduler does to packets that have crossed the mesh, as any relay could.
+type weather struct {
+	// loss and hold are the shares of packets that vanish, and that are overtaken for up to longestHold.
+	loss, hold  float64
+	longestHold time.Duration
+	// Hosts in the mask deaf get no call of the kinds in the mask unheard.
+	deaf, unheard uint64
+	// ambushOneIn, unless 0, crashes a voter after one reply in so many.
+	ambushOneIn int
+}
+
+func (w *world) changeWeather() {
+	now := &w.weather
+	now.loss, now.hold = pick(w.Rand, 0, 0, 0.1, 0.4), pick(w.Rand, 0, 0.1, 0.5)
+	now.longestHold = pick(w.Rand, 20*time.Millisecond, 300*time.Millisecond, 2*time.Second)
+	now.deaf = pick(w.Rand, 0, w.Rand.Uint64(), ^uint64(0))
+	now.unheard = pick(w.Rand, uint64(1)<<round.CallOutcome, 1<<round.CallOutcome|1<<round.CallCommit, w.Rand.Uint64()&w.Rand.Uint64())
+	w.tell("weather %+v", *now)
+}
+
+// interfere puts the scheduler before the ports whose packets cross relays. Packets
+// between neighbours are lost only with their connection.
+func (w *world) interfere(env *core.Env) {
+	for _, port := range []core.Port{core.PortGather, core.PortRound, core.PortHistory, core.PortMail, core.PortRoute, core.PortWitness} {
+		receive := env.Ports[port]
+		deliver := func(p core.Packet) {
+			w.ledger.arrives(env, p)
+			receive(p)
+		}
+		env.Ports[port] = func(p core.Packet) {
+			switch now := &w.weather; {
+			case !w.stormy:
+				deliver(p)
+			case w.Rand.Float64() < now.loss || now.swallows(env.Self, p):
+				w.count("packets lost")
+			case w.Rand.Float64() < now.hold:
+				w.count("packets overtaken")
+				env.After(w.upTo(now.longestHold), func() { deliver(p) })
+			default:
+				deliver(p)
+			}
+		}
+	}
+}
+
+func (now *weather) swallows(at core.HostID, p core.Packet) bool {
+	if now.deaf>>at&1 == 0 {
+		return false
+	}
+	_, call := intruder.CallIn(p.Port, p.Payload)
+	return call != nil && now.unheard>>call.Kind&1 == 1
+}
