@@ -32,7 +32,7 @@ type Call struct {
 	tree topology.Tree
 	// direct holds the routes of a direct first attempt.
 	direct []core.Path
-	wide   bool
+	reach  reach
 
 	// asked holds the voters. Of those, heard have replied in any way, named by
 	// their named route, resent by another and flooded by flood; blamed have had their route judged.
@@ -56,7 +56,7 @@ func (s *Series) Call(request Request) *Call {
 	s.calls++
 	c.message = CallMessage{Incarnation: env.Incarnation, Number: g.lastNumber, Payload: request.Payload}
 	for _, host := range slices.Concat(request.Voters, request.Listeners) {
-		if atlas.Manifest.Active(host) && host != env.Self {
+		if atlas.Manifest.Active(host) && host != env.Self && !atlas.Removed(int(host)) {
 			c.message.Audience.Add(int(host))
 		}
 	}
@@ -70,6 +70,11 @@ func (s *Series) Call(request Request) *Call {
 		env.After(0, func() {
 			g.handle(&Incoming{Caller: env.Self, Incarnation: env.Incarnation, Payload: request.Payload, g: g, own: c})
 		})
+	}
+	for v := range slices.Clone(s.circuit.silent).All() {
+		if !atlas.Manifest.Active(core.HostID(v)) || atlas.Convicted(v) {
+			s.circuit.silent.Remove(v)
+		}
 	}
 	if len(c.message.Audience) == 0 {
 		return c
@@ -104,25 +109,19 @@ func (c *Call) sendDirect() {
 
 func (c *Call) sendFlooded(atlas *route.Atlas) {
 	env, circuit, now := c.g.env, c.series.circuit, c.g.env.Now()
-	c.wide = now < circuit.wideUntil
 	if len(c.voters) > 0 {
 		c.nameRoutes(atlas)
 		c.message.Flood = c.floodersAtOnce()
-		// Voters that a quorum can do without cause no timeout, but must not lose their vote for good.
-		if len(circuit.silent) > 0 && now >= circuit.probeAt {
-			circuit.probeAt, c.wide = now+probeEvery, true
-			for _, voter := range c.sample(c.votersIn(circuit.silent), c.floodQuota()) {
-				c.message.Flood.Add(int(voter))
-			}
+	}
+	c.reach = c.series.leastReach(c.message.Audience)
+	// Voters that a quorum can do without cause no timeout, but must not lose their vote for good.
+	if silent := c.votersIn(circuit.silent); len(silent) > 0 && now >= circuit.probeAt {
+		circuit.probeAt, c.reach = now+probeEvery, reachMesh
+		for _, voter := range c.sample(silent, c.floodQuota()) {
+			c.message.Flood.Add(int(voter))
 		}
 	}
-	var scope wire.Bits
-	if c.wide {
-		scope = atlas.Scope(with(c.message.Audience, env.Self), nil)
-	} else {
-		scope = circuit.narrowScope(atlas, env.Self, c.message.Audience)
-	}
-	env.Net.Flood(scope, core.PortGather, core.ClassRound, c.message.Encode())
+	env.Net.Flood(c.series.scope(atlas, c.reach, c.message.Audience), core.PortGather, core.ClassRound, c.message.Encode())
 }
 
 // nameRoutes chooses the tree for replies. A caller that has neither a share of
@@ -145,7 +144,8 @@ func (c *Call) nameRoutes(atlas *route.Atlas) {
 		}
 		return cost(from, to)
 	})
-	code := encodeTree(atlas.Manifest, g.env.Self, c.tree, c.voters)
+	c.series.inTree = hostsJoining(c.tree, c.message.Audience)
+	code := encodeTree(atlas.Manifest, g.env.Self, c.tree, c.series.inTree)
 	if len(code) > maxTreeBytes {
 		c.tree = topology.Tree{}
 		return

@@ -1,14 +1,12 @@
 package gather
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/core"
 	"github.com/quarantine-mesh/qmesh/internal/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/route"
-	"github.com/quarantine-mesh/qmesh/internal/topology"
 	"github.com/quarantine-mesh/qmesh/internal/wire"
 )
 
@@ -32,11 +30,14 @@ type circuit struct {
 	lost          wire.Bits
 	troubledUntil time.Duration
 	// silent holds the voters that gave no sign in the last call that they should have.
-	silent             wire.Bits
-	probeAt, wideUntil time.Duration
+	silent  wire.Bits
+	probeAt time.Duration
+	// reach is the least that floods have needed lately, until reachUntil.
+	reach      reach
+	reachUntil time.Duration
 
-	// narrow is the scope of a calm flood to audience, under atlas.
-	narrow, audience wire.Bits
+	// region is the scope of a regional flood to audience, under atlas.
+	region, audience wire.Bits
 	atlas            *route.Atlas
 }
 
@@ -48,6 +49,13 @@ func (c *circuit) noteLost(voter core.HostID, now time.Duration) {
 	}
 	c.lost.Add(int(voter))
 	c.troubledUntil = now + troubleLasts
+}
+
+func (c *circuit) noteSilent(voter core.HostID, now time.Duration) {
+	if len(c.silent) == 0 {
+		c.probeAt = max(c.probeAt, now+probeEvery/2) // A new tree and a regional flood get the first try.
+	}
+	c.silent.Add(int(voter))
 }
 
 // follow moves an estimate to the value that a quorum of the voters stayed
@@ -64,34 +72,4 @@ func follow(estimate *time.Duration, samples []time.Duration, voters int) {
 	} else {
 		*estimate -= (*estimate - sample) / 4
 	}
-}
-
-// narrowScope returns the hosts at most one hop farther than the farthest of the
-// audience, less the dead ends. The extra hop leaves ways round a dead relay.
-func (c *circuit) narrowScope(atlas *route.Atlas, self core.HostID, audience wire.Bits) wire.Bits {
-	if c.atlas == atlas && bytes.Equal(c.audience, audience) {
-		return c.narrow
-	}
-	distance := atlas.Cheapest(int(self), func(_, to int) int {
-		if atlas.Removed(to) {
-			return topology.Impassable
-		}
-		return 1
-	}).Distance
-	farthest := 0
-	for v := range audience.All() {
-		farthest = max(farthest, distance[v])
-	}
-	c.atlas, c.audience = atlas, audience
-	c.narrow = atlas.Scope(with(audience, self), func(v int) bool {
-		return distance[v] != topology.Unreachable && distance[v] <= farthest+1
-	})
-	return c.narrow
-}
-
-// with returns a copy of set that holds host too.
-func with(set wire.Bits, host core.HostID) wire.Bits {
-	set = slices.Clone(set)
-	set.Add(int(host))
-	return set
 }

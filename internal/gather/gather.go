@@ -105,6 +105,8 @@ type Series struct {
 	// setbacks counts the calls that needed flooded replies, and lost holds their senders.
 	setbacks int
 	lost     wire.Bits
+	// inTree holds the hosts of the last named tree.
+	inTree wire.Bits
 }
 
 // NewSeries begins a series of calls about an authority. The deadline is on Loop.Now's clock.

@@ -33,7 +33,7 @@ func TestMessagesHaveTheirPublishedEncoding(t *testing.T) {
 	call := CallMessage{
 		Incarnation: core.Incarnation{Number: 2, Nonce: 9}, Number: 5, Attempt: 1,
 		Audience: []byte{8}, Flood: []byte{8}, Patience: 40 * time.Millisecond,
-		Manifest: 1, Tree: encodeTree(m, 0, viaTwo, []core.HostID{3}), Payload: []byte("hi"),
+		Manifest: 1, Tree: encodeTree(m, 0, viaTwo, hostsJoining(viaTwo, []byte{8})), Payload: []byte("hi"),
 	}
 	if got := hex.EncodeToString(call.Encode()); got != "01020000000000000009050101080108280000010106026869" {
 		t.Errorf("call is %s", got)

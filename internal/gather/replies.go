@@ -29,8 +29,10 @@ func (c *Call) learn(p core.Packet, reply ReplyMessage) {
 	took := now - c.attemptAt[reply.Attempt]
 	first, prompt := !c.heard.Has(v), took-reply.Held < 2*timeoutFor(c.wire)+detourAllowance
 	c.heard.Add(v)
-	if first && (reply.Attempt > 0 || c.wide && circuit.silent.Has(v)) && !c.request.Direct {
-		circuit.wideUntil = now + troubleLasts // The narrow flood may be what failed it.
+	if first && reply.Attempt > 0 {
+		circuit.needs(c.reach+1, now)
+	} else if first && circuit.silent.Has(v) {
+		circuit.needs(c.reach, now)
 	}
 	circuit.silent.Remove(v)
 	switch {
@@ -116,7 +118,7 @@ func (c *Call) settle() {
 		case c.heard.Has(v):
 			c.blame(voter)
 		case !c.request.Slow:
-			c.series.circuit.silent.Add(v)
+			c.series.circuit.noteSilent(voter, c.g.env.Now())
 			c.noteFailed(voter)
 		}
 	}

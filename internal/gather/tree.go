@@ -12,17 +12,21 @@ import (
 // whether it is a child. That is about 110 bytes for 300 voters among 800 hosts,
 // little enough to go in every call, and any bits at all make a tree of real links.
 
-// encodeTree writes the part of t that joins the voters to root.
-func encodeTree(m *manifest.Manifest, root core.HostID, t topology.Tree, voters []core.HostID) []byte {
-	needed := make([]bool, len(t.Parent))
-	for _, voter := range voters {
-		for v := int(voter); t.Parent[v] != topology.Unreachable && !needed[v]; v = t.Parent[v] {
-			needed[v] = true
+// hostsJoining returns the hosts on t's paths from its root to the ends.
+func hostsJoining(t topology.Tree, ends wire.Bits) (hosts wire.Bits) {
+	for end := range ends.All() {
+		for v := end; t.Parent[v] != topology.Unreachable && !hosts.Has(v); v = t.Parent[v] {
+			hosts.Add(v)
 		}
 	}
+	return hosts
+}
+
+// encodeTree writes the part of t that holds the needed hosts.
+func encodeTree(m *manifest.Manifest, root core.HostID, t topology.Tree, needed wire.Bits) []byte {
 	var code wire.Bits
 	walkTree(m, root, root, func(bit int, parent, host core.HostID) bool {
-		child := needed[host] && t.Parent[host] == int(parent)
+		child := needed.Has(int(host)) && t.Parent[host] == int(parent)
 		if child {
 			code.Add(bit)
 		}
