@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/quarantine-mesh/qmesh/internal/socket"
 )
 
@@ -45,7 +47,8 @@ type conn struct {
 	skewedAt time.Time
 
 	// The writer's state.
-	out []byte
+	shape Shape // that the socket has room for
+	out   []byte
 }
 
 func newConn(links *Links, plain net.Conn) (*conn, error) {
@@ -62,7 +65,10 @@ func (c *conn) Write(p []byte) (int, error) {
 		return 0, errors.New("write to an emulated link before the neighbour has named itself")
 	}
 	now := time.Now()
-	arrival, stall := k.book(now, len(p))
+	arrival, stall, shape := k.book(now, len(p))
+	if shape != c.shape {
+		c.makeRoom(shape)
+	}
 	c.out = binary.BigEndian.AppendUint32(c.out[:0], uint32(len(p)))
 	c.out = binary.BigEndian.AppendUint64(c.out, uint64(now.UnixNano()))
 	c.out = binary.BigEndian.AppendUint32(c.out, uint32(min(arrival.Microseconds(), math.MaxUint32)))
@@ -79,6 +85,19 @@ func (c *conn) Write(p []byte) (int, error) {
 	}
 	return len(p), nil
 }
+
+// makeRoom lets the socket hold what is in flight on a link of this shape. A host
+// keeps its sockets' buffers small, and they would cap a long link below its rate.
+func (c *conn) makeRoom(shape Shape) {
+	c.shape = shape
+	room := sendBufferBytes + min((shape.Delay+shape.Jitter).Seconds()*float64(shape.BitsPerSecond)/8, 1<<30)
+	if raw, err := c.tcp().SyscallConn(); err == nil {
+		// Both fail only on a closed socket, which the write reports.
+		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, int(room)) })
+	}
+}
+
+func (c *conn) tcp() *net.TCPConn { return c.Conn.(*socket.Conn).Conn.(*net.TCPConn) }
 
 func (c *conn) Read(p []byte) (int, error) {
 	for c.unread == 0 {
@@ -190,6 +209,6 @@ func (c *conn) Close() (err error) {
 func (c *conn) reset() {
 	c.wasReset.Store(true)
 	// Either call fails only on a connection that is already gone.
-	_ = c.Conn.(*socket.Conn).Conn.(*net.TCPConn).SetLinger(0)
+	_ = c.tcp().SetLinger(0)
 	_ = c.Close()
 }

@@ -160,8 +160,8 @@ func (k *link) leave(c *conn) {
 }
 
 // book puts bytes on the wire behind those already booked. It returns when
-// they reach the far end, and how long the writer must stall for them.
-func (k *link) book(now time.Time, bytes int) (arrival, stall time.Duration) {
+// they reach the far end, how long the writer must stall for them, and the link's shape.
+func (k *link) book(now time.Time, bytes int) (arrival, stall time.Duration, shape Shape) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	backlog := max(k.busyUntil.Sub(now), 0) + k.shape.timeToSend(bytes)
@@ -170,5 +170,5 @@ func (k *link) book(now time.Time, bytes int) (arrival, stall time.Duration) {
 	if k.shape.Jitter > 0 {
 		arrival += rand.N(k.shape.Jitter)
 	}
-	return arrival, backlog - max(k.shape.timeToSend(sendBufferBytes), sendBufferTime)
+	return arrival, backlog - max(k.shape.timeToSend(sendBufferBytes), sendBufferTime), k.shape
 }

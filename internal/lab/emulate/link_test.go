@@ -77,18 +77,33 @@ func TestJitterKeepsOrder(t *testing.T) {
 func TestASlowLinkStallsItsWriter(t *testing.T) {
 	p := connect(t, Shape{BitsPerSecond: 8_000_000}, false)
 	before, start := p.nearLinks.sent.Load(), time.Now()
+	arrived := make(chan time.Duration)
+	go func() {
+		read(p.far, 200_000)
+		arrived <- time.Since(start)
+	}()
 	for range 20 {
 		must(p.near.Write(bytes.Repeat([]byte{7}, 10_000)))
 	}
 	if took := time.Since(start); took < 180*time.Millisecond {
 		t.Errorf("wrote 200 kB to a 1 MB/s link in %v", took)
 	}
-	read(p.far, 200_000)
-	if took := time.Since(start); took < 199*time.Millisecond {
+	if took := <-arrived; took < 199*time.Millisecond {
 		t.Errorf("200 kB crossed a 1 MB/s link in %v", took)
 	}
 	if sent := p.nearLinks.sent.Load() - before; sent != 200_000 {
 		t.Errorf("counted %d bytes", sent)
+	}
+}
+
+func TestALongLinkHoldsWhatIsInFlight(t *testing.T) {
+	p := connect(t, Shape{}, false)
+	p.nearLinks.Set([]Peer{{Host: 1, Shape: Shape{Delay: time.Minute, BitsPerSecond: 100_000_000}}})
+	_ = p.near.SetWriteDeadline(time.Now().Add(10 * time.Second))
+	for sent := 0; sent < 500_000; sent += 10_000 {
+		if _, err := p.near.Write(make([]byte, 10_000)); err != nil {
+			t.Fatalf("after %d bytes: %v", sent, err)
+		}
 	}
 }
 
