@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/core"
@@ -58,10 +59,14 @@ func (l *Loop) Post(f func()) {
 func (l *Loop) Run(ctx context.Context, settle func()) error {
 	defer l.stop()
 	defer context.AfterFunc(ctx, func() { l.Post(func() { l.Halt(context.Cause(ctx)) }) })()
-	alarm := time.AfterFunc(time.Hour, func() { l.Post(func() {}) })
-	defer alarm.Stop()
+	alarm, err := socket.NewAlarm()
+	if err != nil {
+		return err
+	}
+	defer func() { _ = alarm.Close() }()
+	var alarmAt atomic.Int64
+	go l.wakeFor(alarm, &alarmAt)
 	var batch []func()
-	var alarmAt time.Duration
 	for l.ended == nil {
 		<-l.wake
 		// Readers that woke together get to post first, so that one signed block answers them all.
@@ -84,12 +89,27 @@ func (l *Loop) Run(ctx context.Context, settle func()) error {
 			break
 		}
 		settle()
-		if at, ok := l.timers.Next(); ok && at != alarmAt {
-			alarmAt = at
-			alarm.Reset(at - l.Now())
+		if at, ok := l.timers.Next(); ok && alarmAt.Swap(int64(at)) != int64(at) {
+			alarm.Ring(at - l.Now())
 		}
 	}
 	return l.ended
+}
+
+// wakeFor wakes the loop each time that the time in at has come, until the alarm is closed.
+func (l *Loop) wakeFor(alarm *socket.Alarm, at *atomic.Int64) {
+	var rung int64
+	_ = alarm.Wait(func() time.Duration {
+		due := at.Load()
+		if left := time.Duration(due) - l.Now(); left > 0 {
+			return left
+		}
+		if due != rung {
+			rung = due
+			l.Post(func() {})
+		}
+		return time.Hour
+	})
 }
 
 func (l *Loop) stop() {

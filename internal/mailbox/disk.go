@@ -58,7 +58,7 @@ func (m *Mailbox) release(r *run, deletes *[]uint64) {
 // Sync calls done once all that has been sent and confirmed is on disk. It waits for no other work.
 func (m *Mailbox) Sync(done func(error)) {
 	m.unsaved.waiters = append(m.unsaved.waiters, done)
-	m.commits.alarm.By(m.env.Now())
+	m.commits.after(0)
 }
 
 // commit writes what has changed, and sends the statuses and acknowledgements that are owed.
@@ -69,7 +69,7 @@ func (m *Mailbox) commit() {
 	}
 	m.duePeers = m.duePeers[:0]
 	if m.in.blocking = slices.DeleteFunc(m.in.blocking, (*peer).unblock); len(m.in.blocking) > 0 {
-		m.commits.alarm.By(m.env.Now() + blockedPause)
+		m.commits.after(blockedPause)
 	}
 
 	u := &m.unsaved
@@ -79,7 +79,7 @@ func (m *Mailbox) commit() {
 	u.waiters = nil
 	if err := m.env.Disk.Err(); err != nil {
 		// Messages still flow from memory, where they are bounded. Only the promises stop.
-		m.commits.later()
+		m.commits.after(retryPause)
 		tellAll(waiters, err)
 		return
 	}
@@ -94,7 +94,7 @@ func (m *Mailbox) commit() {
 			m.synced(outRuns, inRuns, lastID)
 		} else {
 			u.outRuns, u.inRuns = append(outRuns, u.outRuns...), append(inRuns, u.inRuns...)
-			m.commits.later()
+			m.commits.after(retryPause)
 		}
 		tellAll(waiters, err)
 	})

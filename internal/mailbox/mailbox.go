@@ -14,12 +14,11 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/channel"
 	"github.com/quarantine-mesh/qmesh/internal/core"
-	"github.com/quarantine-mesh/qmesh/internal/pace"
 )
 
 const (
 	// longestTell is how long a busy host gathers deliveries for one write to an agent.
-	longestTell = 30 * time.Millisecond
+	longestTell = 40 * time.Millisecond
 	// expiryStep spaces the searches for expired runs, each of which visits all that are held.
 	expiryStep = 100 * time.Millisecond
 	// retryPause is the wait before trying again a disk that failed or an agent that was not reading.
@@ -59,9 +58,10 @@ func New(env *core.Env) *Mailbox {
 		out: outbox{lanes: map[pair]*outLane{}, streams: map[Stream]*outStream{}},
 		in:  inbox{lanes: map[pair]*inLane{}, streams: map[Stream]*inStream{}, boxes: map[AgentID]*box{}},
 	}
-	m.channels = channel.NewSet(env, func(c *channel.Channel) channel.End { return &peer{m: m, channel: c} })
 	m.commits = newClock(env, channel.MaxAckDelay, m.commit)
 	m.tells = newClock(env, longestTell, m.tell)
+	// After the clocks, so that what they wake is sent in the same batch of events.
+	m.channels = channel.NewSet(env, func(c *channel.Channel) channel.End { return &peer{m: m, channel: c} })
 	m.expiry = core.NewAlarm(env, m.expire)
 	env.Started.Watch(m.restore)
 	env.ManifestChanged.Watch(m.followAgents)
@@ -119,31 +119,3 @@ func (m *Mailbox) expire() {
 	m.expireOut(expired)
 	m.expireIn(expired)
 }
-
-// clock runs a job for all the work that has come up, and then rests for longer the more there was.
-type clock struct {
-	env    *core.Env
-	alarm  *core.Alarm
-	items  int
-	rested time.Duration
-}
-
-func newClock(env *core.Env, longest time.Duration, job func()) *clock {
-	c := &clock{env: env}
-	run := func() {
-		c.alarm.Stop()
-		c.rested, c.items = env.Now()+pace.Pause(c.items, longest), 0
-		job()
-	}
-	c.alarm = core.NewAlarm(env, run)
-	return c
-}
-
-// soon asks for a run, on account of some items of work.
-func (c *clock) soon(items int) {
-	c.items += items
-	c.alarm.By(c.rested)
-}
-
-// later asks for a run after a pause, to try again what could not be done.
-func (c *clock) later() { c.alarm.By(c.env.Now() + retryPause) }

@@ -174,7 +174,7 @@ func (p *Port) Tell() {
 	case !p.due:
 		p.due = true
 		p.m.duePorts = append(p.m.duePorts, p)
-		p.m.tells.later()
+		p.m.tells.after(retryPause)
 	}
 }
 

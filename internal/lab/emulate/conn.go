@@ -34,7 +34,7 @@ type conn struct {
 	net.Conn
 	links     *Links
 	link      atomic.Pointer[link] // nil until the dialler has named itself
-	alarm     *alarm
+	alarm     *socket.Alarm
 	closed    chan struct{}
 	closeOnce sync.Once
 	wasReset  atomic.Bool
@@ -52,7 +52,7 @@ type conn struct {
 }
 
 func newConn(links *Links, plain net.Conn) (*conn, error) {
-	alarm, err := newAlarm()
+	alarm, err := socket.NewAlarm()
 	if err != nil {
 		return nil, errors.Join(err, plain.Close())
 	}
@@ -104,13 +104,13 @@ func (c *conn) Read(p []byte) (int, error) {
 		if err := c.readStamp(); err != nil {
 			// News of the far end's death cannot cross a silent link either.
 			if !errors.Is(err, os.ErrDeadlineExceeded) && c.link.Load() != nil {
-				_ = c.alarm.wait(c.timeLeft) // The socket's error is the one to report.
+				_ = c.alarm.Wait(c.timeLeft) // The socket's error is the one to report.
 			}
 			return 0, c.explain(err)
 		}
 	}
 	if c.timeLeft() > 0 {
-		if err := c.alarm.wait(c.timeLeft); err != nil {
+		if err := c.alarm.Wait(c.timeLeft); err != nil {
 			return 0, c.explain(err)
 		}
 	}
