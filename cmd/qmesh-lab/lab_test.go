@@ -106,7 +106,10 @@ func TestALabThatIsStoppedLeavesNoHostRunning(t *testing.T) {
 		if err := errors.Join(err, cmd.Start()); err != nil {
 			t.Fatal(err)
 		}
-		for lines := bufio.NewScanner(progress); lines.Scan() && !strings.Contains(lines.Text(), "pause:"); {
+		for lines := bufio.NewScanner(progress); lines.Scan(); {
+			if strings.Contains(lines.Text(), "pause:") {
+				break
+			}
 		}
 		if n := hostsIn(out); n != 7 {
 			t.Errorf("%d hosts are running, want 7", n)

@@ -69,7 +69,7 @@ func Narrate(ctx context.Context, f *fleet.Fleet, sightings <-chan voting.Sighti
 			return nil
 		}
 	}
-	if ctx.Err() != nil {
+	if errors.Is(err, context.Canceled) { // The run ended in the middle of a question.
 		return nil
 	}
 	return err

@@ -52,7 +52,8 @@ func direct(t *testing.T, events string) *Director {
 // at takes all steps up to a time in minutes, and returns a host's condition then.
 func (d *Director) at(minutes float64, host int) fleet.Condition {
 	d.Fleet.Time.Fix(time.Now().Add(-time.Duration(minutes * float64(time.Minute))))
-	for must(d.step()) == 0 {
+	for wait := time.Duration(0); wait == 0; {
+		wait = must(d.step())
 	}
 	return d.condition(&fleet.Member{Host: host})
 }

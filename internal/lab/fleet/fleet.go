@@ -158,7 +158,7 @@ func (f *Fleet) Stop() {
 	_ = f.Each(func(m *Member) error { return m.Become(Condition{Down: true}) }) // Stopping cannot fail.
 }
 
-// Close stops the hosts and removes their folders. Their logs move to logs, unless that is empty.
+// Close stops the hosts and removes their folders. Their logs move to the folder logs.
 func (f *Fleet) Close(logs string) error {
 	f.Stop()
 	err := f.Each(func(m *Member) error {

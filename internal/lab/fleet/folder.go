@@ -105,10 +105,10 @@ func (m *Member) lastWords() string {
 
 func (m *Member) keepLog(logs string) error {
 	log, err := os.ReadFile(m.logPath())
-	if logs == "" || err != nil { // A host that never started has no log.
+	if errors.Is(err, fs.ErrNotExist) { // The host never started.
 		return nil
 	}
-	return errors.Join(os.MkdirAll(logs, 0o755), os.WriteFile(filepath.Join(logs, m.FileName()+".log"), log, 0o644))
+	return errors.Join(err, os.MkdirAll(logs, 0o755), os.WriteFile(filepath.Join(logs, m.FileName()+".log"), log, 0o644))
 }
 
 // FileName is the host's name, made safe for use in a file's.

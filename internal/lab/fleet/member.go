@@ -1,7 +1,9 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"reflect"
@@ -18,6 +20,8 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/manifest"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
+
+var errEnded = errors.New("exit status 0")
 
 // Condition is all that the events now in force do to one host.
 type Condition struct {
@@ -192,7 +196,7 @@ func (m *Member) watch(p *process) {
 	default:
 		return
 	}
-	err := fmt.Errorf("%v: %s", p.Err(), m.lastWords())
+	err := fmt.Errorf("%w: %s", cmp.Or(p.Err(), errEnded), m.lastWords())
 	if m.condition.Revoked || p.halted.Load() && m.wasTwinned {
 		err = m.revive()
 	}

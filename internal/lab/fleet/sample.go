@@ -62,7 +62,8 @@ func (m *Member) sampleUsage(p *process, lead time.Duration) {
 // AwaitProfiles returns once the running hosts have written their profiles, or ctx ends.
 func (f *Fleet) AwaitProfiles(ctx context.Context) {
 	for _, m := range f.local {
-		for m.profiling() && f.Time.Reach(ctx, f.Time.Now()+readyPoll) {
+		for m.profiling() && ctx.Err() == nil {
+			time.Sleep(readyPoll)
 		}
 	}
 }
