@@ -56,13 +56,18 @@ func Narrate(ctx context.Context, f *fleet.Fleet, sightings <-chan voting.Sighti
 		viewer := api.ViewerCredential(f.Network.Secrets[host].OperatorCredential())
 		_, err = fmt.Fprintln(out, "Live console:", console.Address(address, viewer))
 	}
+	var culprit int
+	var spread <-chan time.Time
 	for err == nil {
 		select {
+		case <-spread:
+			err = n.contained(ctx, culprit)
 		case s := <-sightings:
 			switch s.Kind {
 			case scenario.OnSaved:
 				err = n.saved(ctx, s)
 			case scenario.OnProof:
+				culprit, spread = s.Host, time.After(spreadTime)
 				err = n.proved(ctx, s)
 			}
 		case <-ctx.Done():
@@ -107,7 +112,6 @@ func (n narrator) saved(ctx context.Context, s voting.Sighting) error {
 
 func (n narrator) proved(ctx context.Context, s voting.Sighting) error {
 	culprit := n.Plan.Hosts[s.Host]
-	n.Time.Reach(ctx, s.At+spreadTime)
 	for events, err := range n.agent.Follow(ctx, &client.Interest{Alarms: true}) {
 		if err != nil {
 			return err
@@ -120,9 +124,7 @@ func (n narrator) proved(ctx context.Context, s voting.Sighting) error {
 			if err != nil {
 				return err
 			}
-			return errors.Join(
-				n.say(s.At, "a proof of %d bytes against %s verifies offline: %s", len(alarm.GetEvidence()), culprit, checked.Explanation),
-				n.contained(ctx, s.Host))
+			return n.say(s.At, "a proof of %d bytes against %s verifies offline: %s", len(alarm.GetEvidence()), culprit, checked.Explanation)
 		}
 	}
 	return nil

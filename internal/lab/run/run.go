@@ -140,22 +140,18 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (err error) {
 	return history.Save(o.Out, s, r.recorder.Finish(end))
 }
 
-// layOut places the hosts, and returns the seed of all keys. It comes from what the labs
-// have in common, so each derives the same network, and one that was given something else does not.
+// layOut places the hosts, and returns the seed of all keys. On several machines it comes from what the
+// labs have in common, so each derives the same network, and one that was given something else does not.
 func (r *run) layOut() (layout, keys.Seed, error) {
+	if len(r.Spread.Machines) == 0 {
+		where, err := layOutAlone(r.plan)
+		return where, keys.NewSecret().Signing, err
+	}
 	s, spread := *r.plan.Scenario, r.Spread
 	s.Path, spread.Index, spread.Start = "", 0, spread.Start.UTC()
-	common, err := json.Marshal([]any{s, spread})
-	if err != nil {
-		return layout{}, keys.Seed{}, err
-	}
-	var where layout
-	if len(spread.Machines) == 0 {
-		where, err = layOutAlone(r.plan)
-	} else {
-		where, err = layOutSpread(r.plan, r.Spread)
-	}
-	return where, keys.Seed(keys.Sum(common)), err
+	common, encodeErr := json.Marshal([]any{s, spread})
+	where, err := layOutSpread(r.plan, r.Spread)
+	return where, keys.Seed(keys.Sum(common)), errors.Join(encodeErr, err)
 }
 
 func (r *run) directorConfig() director.Config {
