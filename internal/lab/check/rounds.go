@@ -152,7 +152,10 @@ func (j *judge) ending(round Round, attempts []attempt) (Ending, *slot) {
 	var open []*slot
 	for _, a := range attempts {
 		fails := func(o *outcome) bool {
-			return o.Verdict.State == history.Saved || sameMotion(o.Verdict.Motion, a.motion)
+			// Only its opener may call a round failed without a certificate, and a certificate fails the slot's rivals too.
+			certified := o.Verdict.Motion.Opener >= 0 &&
+				slices.ContainsFunc(o.Got, func(r history.Receipt) bool { return j.hostOf(r.Agent) != o.Verdict.Motion.Opener })
+			return o.Verdict.State == history.Saved || certified || sameMotion(o.Verdict.Motion, a.motion)
 		}
 		switch {
 		case a.saved != nil && a.saved.Verdict.Motion.ID == a.motion.ID:

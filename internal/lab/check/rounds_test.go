@@ -239,3 +239,19 @@ func TestLostMachineCountsAsKilledAndUnrecorded(t *testing.T) {
 		t.Errorf("notes: %q", r.Notes)
 	}
 }
+
+func TestOnlyACertifiedFailureEndsARivalRound(t *testing.T) {
+	for certified, want := range map[bool]string{true: "rounds.failed", false: "rounds.unresolved"} {
+		s := newStory(t, smallMesh)
+		s.onRound(3, func(r *told) {
+			rival := history.Motion{ID: r.MotionID(), Opener: s.plan.Authorities[0].Hosts[1]}
+			s.recorder.Heard(r.tally.Slot, rival, r.voters[0], r.opens+10*milli)
+			if r.tally.Verdict.State, r.voters = history.Failed, r.voters[1:]; !certified {
+				r.learners = r.learners[:1] // The proposer, on the opener's host.
+			}
+		})
+		if r := s.judge(); r.Figures[want] != 1 {
+			t.Errorf("want one in %s, got %v", want, r.Figures)
+		}
+	}
+}

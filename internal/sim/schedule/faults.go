@@ -19,6 +19,8 @@ type history struct {
 	lastStart []time.Duration
 	backups   [][]backup
 	clones    []*sim.Host
+	// misclocked lists the hosts whose clocks have ever jumped.
+	misclocked []core.HostID
 }
 
 type backup struct {
@@ -161,7 +163,7 @@ func (w *world) jumpClock() {
 		if h.ID != w.forgetful {
 			w.tell("host %d's clock is off by %v", h.ID, by)
 			w.count("clock jumps")
-			h.ClockError = by
+			h.ClockError, w.history.misclocked = by, append(w.history.misclocked, h.ID)
 			w.undo(func() {
 				w.tell("host %d's clock is right", h.ID)
 				h.ClockError = w.rightClock()

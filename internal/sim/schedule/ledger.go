@@ -101,8 +101,8 @@ func (l *ledger) book(slot tally.Slot) *book {
 func (l *ledger) overhear(env *core.Env, p intruder.Parcel) {
 	w := l.w
 	w.report.Fingerprint = keys.Sum(append(binary.BigEndian.AppendUint64(w.report.Fingerprint[:], uint64(w.Now())), p.Payload...))
-	if message, call := intruder.CallIn(p.Port, p.Payload); call != nil && message.Attempt == 0 {
-		if w.Trace != nil {
+	if message, call := intruder.CallIn(p.Port, p.Payload); call != nil {
+		if w.Trace != nil && message.Attempt == 0 {
 			w.tell("host %d calls %v: kind %d, slot %v, view %d, rank %d, %d nonces", env.Self, slices.Collect(message.Audience.All()), call.Kind, call.Slot, call.View, call.Rank, len(call.Nonces))
 		}
 		l.noteCall(env, call)

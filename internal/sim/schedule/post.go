@@ -69,7 +69,7 @@ func (p *post) send(from, to core.HostID) {
 		} else if err == nil {
 			w.tell("host %d sends message %d to host %d", from, len(p.letters), to)
 			p.letters = append(p.letters, l)
-			n.Env.Disk.Sync(func(err error) { l.queued = err == nil })
+			n.Mailbox.Sync(func(err error) { l.queued = err == nil })
 		}
 	})
 }

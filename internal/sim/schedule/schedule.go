@@ -49,7 +49,7 @@ type Report struct {
 	Violation *Violation
 	// Counts says how often each thing of interest happened, so that a batch can show what it covered.
 	Counts map[string]int
-	// Fingerprint hashes the time and content of every packet that an honest host sent.
+	// Fingerprint hashes the time and content of every packet that a host sent.
 	Fingerprint keys.Hash
 }
 
