@@ -113,6 +113,7 @@ func TestFailedRoundIsExplainedArchivedAndOnlyThenPruned(t *testing.T) {
 	round := fmt.Sprint("main/", opened.GetSlot())
 	a.Qmesh("why", round).Want(1, round+": failed", "2 of the voting hosts (c, d)")
 	a.Qmesh("status").Want(1, "too few of its 4 voting hosts")
+	a.Qmesh("status", "--ready").Want(0, "host a: able to vote")
 	a.Qmesh("export", round).Want(2, "no certified outcome")
 	if listed := a.Qmesh("rounds").Want(1, "failed"); strings.Contains(listed, "\x1b") {
 		t.Errorf("a motion's id reached the terminal: %q", listed)

@@ -24,12 +24,13 @@ Exit status: 0 all is well, 1 something needs attention, 2 no answer, 3 the host
 		Args: cobra.NoArgs,
 	}
 	host, out := targetFlags(command), outputFlag(command)
+	onlyReady := command.Flags().Bool("ready", false, "exit with 0 whenever the host can vote, whatever else needs attention")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		status, err := ask(command.Context(), host, operatorService, operatorCalls.Status, &qmeshv1.StatusRequest{Rounds: 1})
 		if err != nil {
 			return err
 		}
-		code := statusIf(len(status.GetConcerns()) > 0)
+		code := statusIf(len(status.GetConcerns()) > 0 && !*onlyReady)
 		if !status.GetReadiness().GetReady() {
 			code = cannotVote
 		}
@@ -47,16 +48,17 @@ func writeStatus(p *page, s *qmeshv1.StatusResponse) {
 	p.line("network %s, manifest %d, %d hosts", s.GetNetwork(), s.GetManifest(), s.GetHosts())
 	p.line("up %v, %d of %d links up, seen at %s", time.Duration(s.GetUptimeS())*time.Second, s.GetLinksUp(), s.GetLinks(), s.GetTaken().AsTime().Format(time.RFC3339))
 	p.row()
-	p.row("AUTHORITY", "ACTING", "HOSTS", "SPARE", "QUARANTINED", "SUSPECT", "LAST ROUND", "RESULT", "SLACK")
+	p.row("AUTHORITY", "ACTING", "HOSTS", "SPARE", "QUARANTINED", "SUSPECT", "LAST ROUND", "AGE", "RESULT", "SLACK")
 	for _, a := range s.GetAuthorities() {
-		last, result, slack := "-", "none yet", "-"
+		last, age, result, slack := "-", "-", "none yet", "-"
 		if n := len(a.GetRounds()); n > 0 {
 			r := a.GetRounds()[n-1]
 			last, result, slack = roundName(r), verdictOf(r), slackOf(r)
+			age = s.GetTaken().AsTime().Sub(r.GetMotion().GetOpened().AsTime()).Round(time.Second).String()
 		} else if !a.GetFollowed() {
 			result = "no voter here"
 		}
-		p.row(a.GetName(), a.GetActing(), a.GetHosts(), a.GetSpare(), a.GetQuarantined(), a.GetSuspect(), last, result, slack)
+		p.row(a.GetName(), a.GetActing(), a.GetHosts(), a.GetSpare(), a.GetQuarantined(), a.GetSuspect(), last, age, result, slack)
 	}
 	p.row()
 	for _, concern := range s.GetConcerns() {

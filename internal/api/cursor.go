@@ -38,7 +38,11 @@ type place struct {
 }
 
 // span is the slots from start up to, and not including, end.
-type span struct{ start, end uint64 }
+type span struct {
+	start, end uint64
+	// idle is how many slots just before start were empty, by the word of the motion in start.
+	idle uint64
+}
 
 func (p *place) marks() [5]*uint64 {
 	return [...]*uint64{&p.first, &p.replayFrom, &p.nextMotion, &p.nextOverdue, &p.nextGivenUp}
@@ -62,7 +66,8 @@ func (p *place) delivered(slot uint64) (next uint64, done bool) {
 }
 
 // takeOutcome records an outcome as delivered, and returns false if it had been already.
-func (p *place) takeOutcome(slot uint64) bool {
+// previous is the slot of the round before it, as its motion says.
+func (p *place) takeOutcome(slot, previous uint64) bool {
 	if _, done := p.delivered(slot); done {
 		return false
 	}
@@ -70,13 +75,11 @@ func (p *place) takeOutcome(slot uint64) bool {
 	for at < len(p.done) && p.done[at].start < slot {
 		at++
 	}
-	p.done = slices.Insert(p.done, at, span{slot, slot + 1})
+	p.done = slices.Insert(p.done, at, span{slot, slot + 1, slot - min(previous+1, slot)})
 	p.join(at + 1)
 	p.join(at)
 	if len(p.done) > maxSpans {
-		// An outcome in what is forgotten is still delivered when the host learns it, at the risk of a repeat.
-		p.replayFrom = max(p.replayFrom, p.done[0].end)
-		p.done = slices.Delete(p.done, 0, 1)
+		p.shrink()
 	}
 	return true
 }
@@ -84,16 +87,34 @@ func (p *place) takeOutcome(slot uint64) bool {
 // join merges a span with the one before it, if they touch.
 func (p *place) join(at int) {
 	if at > 0 && at < len(p.done) && p.done[at-1].end == p.done[at].start {
-		p.done[at-1].end = p.done[at].end
-		p.done = slices.Delete(p.done, at, at+1)
+		p.merge(at)
 	}
+}
+
+func (p *place) merge(at int) {
+	p.done[at-1].end = p.done[at].end
+	p.done = slices.Delete(p.done, at, at+1)
+}
+
+// shrink closes the oldest gap that held no round. An opener can be wrong about that, so its word
+// is taken only when room runs out.
+func (p *place) shrink() {
+	for at := 1; at < len(p.done); at++ {
+		if p.done[at].idle >= p.done[at].start-p.done[at-1].end {
+			p.merge(at)
+			return
+		}
+	}
+	// An outcome in what is forgotten is still delivered when the host learns it, at the risk of a repeat.
+	p.replayFrom = max(p.replayFrom, p.done[0].end)
+	p.done = slices.Delete(p.done, 0, 1)
 }
 
 // take records a result as delivered, and returns false if it had been already. News is what the
 // host has only just learned, which cannot be a repeat of a notice.
 func (p *place) take(r *round.Result, news bool) bool {
 	if r.Record != nil {
-		return p.takeOutcome(r.Slot)
+		return p.takeOutcome(r.Slot, r.Motion.Previous)
 	}
 	next := &p.nextOverdue
 	if r.State == round.Failed {
@@ -142,6 +163,7 @@ func (c *cursor) String() string {
 		wire.PutList(w, p.done, func(w *wire.Writer, s span) {
 			w.Uint(s.start - end)
 			w.Uint(s.end - s.start)
+			w.Uint(s.idle)
 			end = s.end
 		})
 	})
@@ -175,7 +197,7 @@ func readPlace(r *wire.Reader) place {
 	end := p.first
 	p.done = wire.List(r, maxSpans, func(r *wire.Reader) (s span) {
 		s.start = end + r.Uint()
-		s.end = s.start + r.Uint()
+		s.end, s.idle = s.start+r.Uint(), r.Uint()
 		if s.start < end || s.end <= s.start {
 			r.Fail("slots out of order")
 		}

@@ -13,7 +13,7 @@ func TestCursorGivesEachOutcomeOnceInAnyOrder(t *testing.T) {
 		for range 300 {
 			// No more slots than make maxSpans runs, and a few from before the start.
 			slot := 995 + random.Uint64N(2*maxSpans)
-			if got, want := c.places[0].takeOutcome(slot), slot >= 1000 && !given[slot]; got != want {
+			if got, want := c.places[0].takeOutcome(slot, slot-1), slot >= 1000 && !given[slot]; got != want {
 				t.Fatalf("seed %d: slot %d taken: %v, want %v", seed, slot, got, want)
 			}
 			given[slot] = true
@@ -28,26 +28,42 @@ func TestCursorGivesEachOutcomeOnceInAnyOrder(t *testing.T) {
 func TestCursorStaysSmallAndStillTakesAnOutcomeThatIsLongOverdue(t *testing.T) {
 	p := placeAt(0, 1000)
 	for slot := uint64(1002); slot < 100_000; slot += 2 {
-		p.takeOutcome(slot)
+		p.takeOutcome(slot, slot-1)
 	}
-	if c := (cursor{places: []place{p}}); len(c.String()) > 150 {
+	if c := (cursor{places: []place{p}}); len(c.String()) > 200 {
 		t.Errorf("the cursor has grown to %d bytes", len(c.String()))
 	}
-	if !p.takeOutcome(1001) {
+	if !p.takeOutcome(1001, 1000) {
 		t.Error("the late outcome of slot 1001 was lost")
+	}
+}
+
+func TestCursorKeepsLookingForMissedRoundsOfAnAuthorityThatLeavesSlotsEmpty(t *testing.T) {
+	const every, rounds = 5, 500
+	p := placeAt(0, 1000)
+	// A host that was away gets its history back newest first.
+	for slot := uint64(1000 + every*rounds); slot > 1000; slot -= every {
+		if next, _ := p.delivered(p.replayFrom); next > slot || !p.takeOutcome(slot, slot-every) {
+			t.Fatalf("a follower that resumes now would miss slot %d", slot)
+		}
+	}
+	for slot := uint64(1000 + every); slot <= 1000+every*rounds; slot += every {
+		if p.takeOutcome(slot, slot-every) {
+			t.Fatalf("slot %d came twice", slot)
+		}
 	}
 }
 
 func TestCursorMadeUnderAClockThatHadJumpedAheadHearsAgain(t *testing.T) {
 	p := placeAt(0, 9000)
-	if p.rewind(1030, 1000); !p.takeOutcome(1000) {
+	if p.rewind(1030, 1000); !p.takeOutcome(1000, 0) {
 		t.Error("the present slot is still behind the cursor")
 	}
 }
 
 func FuzzCursor(f *testing.F) {
 	p := placeAt(1, 7)
-	p.takeOutcome(9)
+	p.takeOutcome(9, 8)
 	f.Add((&cursor{places: []place{p}, incarnation: 5, alarms: 2}).String())
 	f.Fuzz(func(t *testing.T, text string) {
 		c, err := parseCursor(text)

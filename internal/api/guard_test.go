@@ -206,3 +206,23 @@ func TestMetricsAndReadinessFollowTheHost(t *testing.T) {
 	await("/readyz", 503, "no neighbour is connected")
 	await("/metrics", 200, "qmesh_ready 0")
 }
+
+func TestHostThatSaysItIsReadyAfterARestartCanVote(t *testing.T) {
+	mesh := startSquare(t)
+	keepQuorumVoting(t, mesh)
+	decide(t, mesh, "before", 2)
+	mesh.Stop("c")
+	mesh.Start("c")
+	hosttest.Eventually(t, "host c to be ready", func() bool {
+		status, _ := hosttest.HTTP(mesh.Socket("c"), http.MethodGet, "/readyz", mesh.Secrets[2].OperatorCredential(), "")
+		return status == http.StatusOK
+	})
+	// The agent on d is silent, so the motion wins only with c's vote.
+	a := mesh.Agent("a")
+	results := pull(t, a.Follow(hosttest.Context(t), &client.Interest{Results: true}))
+	results()
+	checked(a.Propose(hosttest.Context(t), proposal("after")))(t)
+	if got := results().GetResults(); len(got) != 1 || got[0].GetWinner() != "shed" {
+		t.Errorf("the first round after the restart gave %v", got)
+	}
+}

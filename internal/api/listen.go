@@ -8,6 +8,8 @@ import (
 	"net"
 	"os"
 
+	"golang.org/x/net/netutil"
+
 	"github.com/quarantine-mesh/qmesh/internal/endpoint"
 	"github.com/quarantine-mesh/qmesh/internal/socket"
 )
@@ -15,29 +17,35 @@ import (
 // maxSocketPath is the room for a path in a Unix socket's address, on the strictest system that we run on.
 const maxSocketPath = 103
 
-// Listen opens a Unix socket or a port. A port is served under
-// TLS if a certificate is given, and must be unless it is on loopback. A socket left behind by an
-// earlier process is replaced, so the caller must hold the lock on the host's folder.
-func Listen(at endpoint.Endpoint, certFile, keyFile string) (net.Listener, error) {
-	address := at.Address
-	if at.Network == "unix" {
-		return listenUnix(at.Address)
-	}
-	if certFile == "" && keyFile == "" {
-		if !at.Local() {
-			return nil, fmt.Errorf("%s is beyond loopback, so it needs a TLS certificate and key", address)
+// maxConnections leaves the host file descriptors for its links and its disk. More connections wait.
+const maxConnections = 2048
+
+// Listen opens a Unix socket or a port. A port is served under TLS if a certificate is given, and
+// must be unless it is on loopback. A socket left behind by an earlier process is replaced, so the
+// caller must hold the lock on the host's folder.
+func Listen(at endpoint.Endpoint, certFile, keyFile string) (listener net.Listener, err error) {
+	var secure *tls.Config
+	switch {
+	case at.Network == "unix":
+		listener, err = listenUnix(at.Address)
+	case certFile != "" || keyFile != "":
+		secure = &tls.Config{Certificates: make([]tls.Certificate, 1), MinVersion: tls.VersionTLS13, NextProtos: []string{"h2", "http/1.1"}}
+		if secure.Certificates[0], err = tls.LoadX509KeyPair(certFile, keyFile); err != nil {
+			return nil, fmt.Errorf("TLS certificate for %v: %w", at, err)
 		}
-		return socket.WrapListener(net.Listen("tcp", address))
+		listener, err = net.Listen(at.Network, at.Address)
+	case at.Local():
+		listener, err = net.Listen(at.Network, at.Address)
+	default:
+		err = fmt.Errorf("%v is beyond loopback, so it needs a TLS certificate and key", at)
 	}
-	certificate, err := tls.LoadX509KeyPair(certFile, keyFile)
 	if err != nil {
-		return nil, fmt.Errorf("TLS certificate for %s: %w", address, err)
+		return nil, err
 	}
-	return tls.Listen("tcp", address, &tls.Config{
-		Certificates: []tls.Certificate{certificate},
-		MinVersion:   tls.VersionTLS13,
-		NextProtos:   []string{"h2", "http/1.1"},
-	})
+	if listener = netutil.LimitListener(listener, maxConnections); secure != nil {
+		listener = tls.NewListener(listener, secure)
+	}
+	return listener, nil
 }
 
 func listenUnix(path string) (net.Listener, error) {

@@ -42,6 +42,9 @@ func readiness(n *node.Node) *qmeshv1.ReadyResponse {
 	for _, need := range n.Env.CatchUp.Pending() {
 		reasons = append(reasons, "catching up on "+need)
 	}
+	if len(reasons) == 0 && n.Rounds.SitsOut() {
+		reasons = append(reasons, "it has just started, and waits for a slot that no earlier start can have voted in")
+	}
 	if neighbours := n.Env.Manifest().Neighbours(n.Env.Self); len(neighbours) > 0 && !slices.ContainsFunc(neighbours, n.Relay.Up) {
 		reasons = append(reasons, "no neighbour is connected")
 	}

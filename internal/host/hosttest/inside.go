@@ -70,14 +70,13 @@ func (m *Mesh) Do(name string, f func(*node.Node)) {
 	<-done
 }
 
-// AwaitReady waits until each host has caught up, and may vote in the present slot of the first authority.
+// AwaitReady waits until each host has caught up, and may vote.
 func (m *Mesh) AwaitReady(names ...string) {
 	m.t.Helper()
-	a := &m.Chain.Latest().Authorities[0]
 	for _, name := range names {
 		Eventually(m.t, "host "+name+" to be ready", func() (ready bool) {
 			m.Do(name, func(n *node.Node) {
-				ready = n.Env.CatchUp.Complete() && n.Presence.MayVote(a.SlotStart(a.SlotAt(n.Env.Wall())))
+				ready = n.Env.CatchUp.Complete() && !n.Rounds.SitsOut()
 			})
 			return ready
 		})
