@@ -144,6 +144,11 @@ func (a *authority) onSlotCall(req request, c *Call) {
 	case record != nil && c.Kind != CallGaveUp && c.View > 0:
 		req.Reply((&Report{Slot: c.Slot, Record: record}).Sign(a.env.Sign))
 	case sl == nil || sl.Slot != c.Slot:
+	case a.env.Wall().Before(sl.Start()):
+		// A restarted host stays out of the slots that have begun on its clock, so it must never sign in any other.
+		if early := sl.Start().Sub(a.env.Wall()); early <= pace(sl.Agreement)/2 {
+			a.env.After(early, func() { a.onSlotCall(req, c) })
+		}
 	case c.View > 0:
 		sl.onCloserCall(req, c)
 	case req.Caller != c.Value.Motion.Opener():
@@ -194,7 +199,7 @@ func (a *authority) resume(closed *slot) {
 		return
 	}
 	a.reload()
-	if len(a.slots) > chasedAtOnce {
+	if len(a.slots) > closingAtOnce {
 		a.chaseSoon()
 	}
 }

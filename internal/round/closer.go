@@ -3,6 +3,7 @@ package round
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/core"
 	"github.com/quarantine-mesh/qmesh/internal/keys"
@@ -27,16 +28,50 @@ type closer struct {
 
 // close begins an attempt, unless one is under way here, or seems to be elsewhere.
 func (sl *slot) close(turn uint64) {
-	if sl.gone || sl.closer != nil || sl.member < 0 || !sl.env.CatchUp.Complete() || sl.attended(turn) {
+	if sl.gone || (sl.closer != nil && sl.closer.turn >= turn) || sl.member < 0 || !sl.env.CatchUp.Complete() || sl.attended(turn) || sl.auth.room(turn) <= 0 {
 		return
 	}
-	sl.closer = &closer{sl: sl, turn: turn, calls: sl.auth.newCaller(sl.Agreement, 4*pace(sl.Agreement)), evidence: sl.evidence}
-	sl.closer.changeView()
+	sl.closer.stop()
+	lasting := attemptPaces * pace(sl.Agreement) * time.Duration(sl.slack())
+	c := &closer{sl: sl, turn: turn, calls: sl.auth.newCaller(sl.Agreement, lasting), evidence: sl.evidence}
+	sl.closer, c.timeout = c, sl.env.After(lasting, c.stop)
+	c.changeView()
 }
 
-// attended reports whether a closer has called so lately that the closer of turn should leave the slot to it.
+// attended reports whether someone is at work on the slot, so that the closer of turn should leave it alone.
+// Each closer that has come to nothing doubles the wait: if the mesh is only slow, another would slow it further.
 func (sl *slot) attended(turn uint64) bool {
-	return sl.closing.stage > 0 && sl.env.Now()-sl.closing.stirred < pace(sl.Agreement)/3 && turn%insistOneIn != 0
+	slack := sl.slack()
+	patience := min(pace(sl.Agreement)/6<<min(sl.closing.attempts, 3), pace(sl.Agreement)) * time.Duration(slack)
+	switch {
+	case sl.busy > 0:
+		return true
+	case turn%(insistOneIn*slack) == 0:
+		return false
+	case sl.voting.told && len(sl.auth.offers) > 0:
+		return true
+	}
+	return sl.closing.attempts > 0 && sl.env.Now()-sl.closing.stirred < patience
+}
+
+// slack multiplies the time that closers get. It doubles while they keep overtaking each other, as on a mesh that
+// is far too slow. That takes time as well as views, since a liar can run through views at once.
+func (sl *slot) slack() uint64 {
+	if sl.view < 3 {
+		return 1
+	}
+	return 1 << min(sl.view-2, uint64((sl.env.Now()-sl.closing.overtaken)/(attemptPaces*pace(sl.Agreement))), maxDoublings)
+}
+
+// room returns how many more of the authority's slots may be worked on at once. A backlog must not starve new rounds.
+func (a *authority) room(turn uint64) int {
+	room := closingAtOnce
+	for _, sl := range a.slots {
+		if sl.view > 0 && (sl.attended(turn) || (sl.closer != nil && sl.closer.turn == turn)) {
+			room--
+		}
+	}
+	return room
 }
 
 func (c *closer) stop() {
@@ -47,20 +82,22 @@ func (c *closer) stop() {
 	}
 }
 
-// yield gives way to a closer that has got further.
-func (c *closer) yield(stage uint64) {
-	if c != nil && stage > c.stage {
+// yield gives way to another closer that has got further. If that has only caught up,
+// and has a later turn, this one leaves the retries to it, but still takes replies on their way.
+func (c *closer) yield(other *Call) {
+	switch {
+	case c == nil:
+	case other.stage() > c.stage:
 		c.stop()
+	case other.stage() == c.stage && other.Turn > c.turn && other.Turn <= turnAt(c.sl.Agreement, c.sl.env.Wall()):
+		c.step.relax()
 	}
 }
 
 // next ends the last step, and fills in the next one's call.
 func (c *closer) next(call *Call) *Call {
 	sl := c.sl
-	if c.step.stop(); c.timeout != nil {
-		c.timeout.Stop()
-	}
-	c.timeout = sl.env.After(pace(sl.Agreement)*3/4, c.stop)
+	c.step.stop()
 	call.Slot, call.Turn, c.stage = sl.Slot, c.turn, call.stage()
 	return sl.auth.address(call)
 }

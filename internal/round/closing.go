@@ -24,8 +24,7 @@ const (
 type closing struct {
 	left bool
 	// early holds polls that came before the deadline on this host's clock.
-	early    []func()
-	checking int
+	early []func()
 	// lockChecked is false for a lock from the opener or from disk.
 	lockChecked bool
 	// endorsed is the value that this host endorsed in view endorsedIn. It need not
@@ -33,9 +32,12 @@ type closing struct {
 	endorsedIn uint64
 	endorsed   keys.Hash
 	raises     map[core.HostID][]time.Duration
-	// stage is the furthest that any closer was seen to get, and stirred when one last called.
-	stage   uint64
-	stirred time.Duration
+	// attempts counts the closers heard. The last had turn, and called at stirred.
+	attempts int
+	turn     uint64
+	stirred  time.Duration
+	// overtaken is when this host left view 1.
+	overtaken time.Duration
 	// told is set once this host, as a closer, has passed on an outcome that a voter had.
 	told bool
 
@@ -68,8 +70,8 @@ func (sl *slot) answerEarlyCalls() {
 
 // onCloserCall checks all that a call rests on in one job, so that the state then changes in one step.
 func (sl *slot) onCloserCall(req request, c *Call) {
-	if sl.gone || sl.barred() != "" || sl.closing.checking >= maxWaitingCalls ||
-		sl.Members[closerOf(sl.Agreement, c.Turn)].Host != req.Caller || !turnIsNear(sl.Agreement, c.Turn, sl.env.Wall()) {
+	if sl.gone || sl.barred() != "" || sl.busy >= maxWaitingCalls ||
+		sl.Members[closerOf(sl.Agreement, c.Turn)].Host != req.Caller || !sl.turnIsNear(c.Turn) {
 		return
 	}
 	if !sl.closing.left && c.Census == nil {
@@ -77,6 +79,10 @@ func (sl *slot) onCloserCall(req request, c *Call) {
 			sl.closing.early = append(sl.closing.early, func() { sl.onCloserCall(req, c) })
 		}
 		return
+	}
+	if sl.closing.stirred = sl.env.Now(); c.Turn != sl.closing.turn {
+		sl.closing.turn = c.Turn
+		sl.closing.attempts++
 	}
 	own, ownChecked, a := sl.lock, sl.closing.lockChecked || sl.lock == nil, sl.Agreement
 	census, answers, lock := c.Census, c.Answers, c.Lock()
@@ -86,8 +92,16 @@ func (sl *slot) onCloserCall(req request, c *Call) {
 	if !sl.recovering {
 		answers = nil
 	}
+	if lock != nil && own != nil && ownChecked && slices.Equal(tally.Encode(lock), tally.Encode(own)) {
+		lock = nil
+	}
+	if ownChecked && census == nil && answers == nil && lock == nil {
+		sl.closing.lockChecked = true
+		sl.obey(req, c)
+		return
+	}
 	var ownErr error
-	sl.closing.checking++
+	sl.busy++
 	sl.auth.check(core.Urgent, func(chain *manifest.Chain) (err error) {
 		if !ownChecked {
 			ownErr = own.Verify(chain)
@@ -103,7 +117,7 @@ func (sl *slot) onCloserCall(req request, c *Call) {
 		}
 		return err
 	}, func(err error) {
-		sl.closing.checking--
+		sl.worked()
 		switch {
 		case sl.gone || err != nil || errors.Is(ownErr, manifest.ErrCannotJudge):
 		case sl.lock != own && !sl.closing.lockChecked:
@@ -124,15 +138,15 @@ func (sl *slot) obey(req request, c *Call) {
 	if sl.leave(); sl.barred() != "" || (c.View > sl.view && !sl.mayRaise(req.Caller)) {
 		return
 	}
+	if sl.view < 2 {
+		sl.closing.overtaken = sl.env.Now()
+	}
 	sl.view = max(sl.view, c.View)
 	if c.Census != nil && (sl.evidence == nil || c.Census.View > sl.evidence.View) {
 		sl.evidence = c.Census
 	}
-	if sl.closing.stirred = sl.env.Now(); c.stage() > sl.closing.stage {
-		sl.closing.stage = c.stage()
-		if req.Caller != sl.env.Self {
-			sl.closer.yield(c.stage())
-		}
+	if req.Caller != sl.env.Self && c.View == sl.view {
+		sl.closer.yield(c)
 	}
 	switch {
 	case sl.view > c.View || (c.Kind == CallPoll && sl.evidence != nil && sl.evidence.View >= c.View):

@@ -20,6 +20,7 @@ const (
 	quietCheck = time.Minute
 	// scrubEvery is how often the whole history is compared, which refills what the disk has damaged.
 	scrubEvery = 24 * time.Hour
+	gapPause   = 250 * time.Millisecond
 	maxBackoff = 10 * time.Second
 )
 
@@ -69,7 +70,11 @@ func (c *copier) missing(from uint64, routine bool) {
 		c.again = min(c.again, from)
 	} else {
 		c.incomplete, c.routine, c.from, c.again, c.compared, c.misses = true, routine, from, knowsNothing, nil, 0
-		c.wait(0, c.compare)
+		pause := time.Duration(0)
+		if c.a.env.CatchUp.Complete() { // What seems missing may be on its way, and many hosts may have missed it.
+			pause = gapPause + time.Duration(c.a.env.Rand.Int64N(int64(gapPause)))
+		}
+		c.wait(pause, c.compare)
 	}
 	if !routine {
 		c.a.putNumber(markTable, numberKey(c.a.id, markGap), min(c.from, c.again))
@@ -148,7 +153,7 @@ func (c *copier) fetch(peer core.HostID, below uint64) {
 			break
 		}
 	}
-	a.pull(peer, q, func(p *page) {
+	a.pull(peer, q, c.misses >= 2*maxMisses, func(p *page) {
 		if p == nil {
 			c.miss()
 			return

@@ -161,13 +161,16 @@ func (a *authority) termsChanged() {
 	}
 }
 
+// horizon is the last slot at which a stop is of use. A later one comes of a wrong clock, and would keep the new term waiting.
+func (a *authority) horizon() uint64 { return a.spec().SlotAt(a.env.Wall().Add(2*maxPace)) + 2 }
+
 // drive has the new term's openers ask the old electorate to stop, the first of them at once.
 func (a *authority) drive(after time.Duration) {
 	t := &a.terms
 	if t.stopping.stop(); t.driver != nil {
 		t.driver.Stop()
 	}
-	term, place := a.termFrom(knowsNothing), slices.Index(a.spec().Openers, a.env.Self)
+	term, place := a.termFrom(a.horizon()), slices.Index(a.spec().Openers, a.env.Self)
 	successor := tally.NextTerm(a.env.Chain, a.id, term)
 	old, err := tally.Of(a.env.Chain, tally.Slot{Authority: a.id, Term: term})
 	if successor == 0 || place < 0 || err != nil || !a.env.CatchUp.Complete() {
@@ -207,7 +210,7 @@ func (a *authority) onStop(req request, c *Call) {
 	stop, stopped := a.terms.stops[c.Slot.Term]
 	stopped = stopped && stop <= c.Slot.Number
 	untouched := c.Slot.Number > a.terms.signed && !a.lease.barsFrom(old.Start()) && a.env.Presence.MayVote(old.Start())
-	if !member || !old.Holds(a.env.Self, a.env.Signer.Public()) || successor == 0 || !a.env.CatchUp.Complete() ||
+	if !member || !old.Holds(a.env.Self, a.env.Signer.Public()) || successor == 0 || !a.env.CatchUp.Complete() || c.Slot.Number > a.horizon() ||
 		!slices.Contains(a.spec().Openers, req.Caller) || a.termFrom(c.Slot.Number) < c.Slot.Term || (!stopped && !untouched) {
 		return
 	}

@@ -105,7 +105,11 @@ func (l *lookup) start(now time.Time) error {
 }
 
 func (a *authority) onSurvey(req request, c *Call) {
-	report := &Report{Slot: c.Slot, KnownFrom: a.copier.knownFrom()}
+	now, spec := a.env.Wall(), a.spec()
+	report := &Report{
+		Slot: c.Slot, KnownFrom: a.copier.knownFrom(),
+		StartedIn: spec.SlotAt(now.Add(-a.env.Now())), OverBelow: spec.SlotAt(now.Add(-spec.Deadline)),
+	}
 	for _, table := range []core.Table{outcomeTable, pendingTable} {
 		a.scan(table, a.id, c.Slot.Number, func(number uint64, _ []byte) bool {
 			if number-c.Slot.Number >= c.Span {
@@ -132,24 +136,43 @@ func (l *lookup) proceed() {
 		}
 	}
 	everyone := len(l.claims) == len(l.survey.Members)
-	if everyone || !slices.ContainsFunc(slices.Collect(l.unknown.All()), func(i int) bool { return !l.vouched(i) }) {
+	if everyone || !slices.ContainsFunc(slices.Collect(l.unknown.All()), l.awaits) {
 		l.finish()
 	}
+}
+
+// awaits reports whether more replies could change what is said of a slot that has not been found.
+func (l *lookup) awaits(i int) bool {
+	if l.results[i].Motion != nil || l.mayBeOpen(i) {
+		return !l.survey.IsQuorum(l.survey.answered)
+	}
+	return !l.vouched(i)
+}
+
+func (l *lookup) mayBeOpen(i int) bool {
+	return l.began.Before(l.survey.SlotStart(l.results[i].Slot + 1).Add(l.survey.Deadline))
 }
 
 func (l *lookup) wantedFrom(member int) []int {
 	return slices.DeleteFunc(slices.Collect(l.unknown.All()), func(i int) bool { return !l.claims[member].Used.Has(i) })
 }
 
-// vouched reports whether a quorum has told all that it holds of a slot. That includes an honest holder of any lock.
+// vouched reports whether a quorum says that a slot is over and unused. It would include an
+// honest holder of any lock, provided that it can do without one host that has restarted, and may have lost its disk.
 func (l *lookup) vouched(i int) bool {
 	var members wire.Bits
-	for member, claim := range l.claims {
-		if claim.KnownFrom <= l.from+uint64(i) && !slices.Contains(l.untried, member) {
-			members.Add(member)
+	number, restarted, all := l.from+uint64(i), -1, l.survey.Members
+	for member := range l.survey.answered.All() {
+		claim := l.claims[member]
+		if number < claim.KnownFrom || number >= claim.OverBelow || claim.Used.Has(i) {
+			continue
+		}
+		members.Add(member)
+		if number <= claim.StartedIn && (restarted < 0 || len(all[member].Agents) > len(all[restarted].Agents)) {
+			restarted = member
 		}
 	}
-	return l.survey.IsQuorum(members)
+	return l.survey.IsQuorum(members) && (restarted < 0 || othersSuffice(l.survey.Agreement, members, restarted))
 }
 
 func (l *lookup) fetch(member int, from, below uint64) {
@@ -159,10 +182,9 @@ func (l *lookup) fetch(member int, from, below uint64) {
 			q.have = append(q.have, number)
 		}
 	}
-	l.pull(l.survey.Members[member].Host, q, func(p *page) {
+	l.pull(l.survey.Members[member].Host, q, true, func(p *page) {
 		if p == nil {
-			// The claim may be true, so this host cannot be one of those that vouch for an empty slot.
-			l.claims[member].KnownFrom, l.pulling = knowsNothing, false
+			l.pulling = false
 			l.proceed()
 			return
 		}
@@ -176,10 +198,6 @@ func (l *lookup) fetch(member int, from, below uint64) {
 			if l.take(p) && p.reached > from && !l.survey.stopped {
 				l.fetch(member, from, p.reached)
 				return
-			}
-			// Pages are not signed, so a relay may have emptied this one. A host vouches only if all its claims were met.
-			if slices.ContainsFunc(l.wantedFrom(member), func(i int) bool { return l.results[i].Motion == nil }) {
-				l.claims[member].KnownFrom = knowsNothing
 			}
 			l.pulling = false
 			l.proceed()
@@ -221,14 +239,13 @@ func (l *lookup) finish() {
 	l.survey.stop()
 	l.timeout.Stop()
 	l.lookups--
-	a := l.survey.Agreement
 	for i := range l.unknown.All() {
 		result := &l.results[i]
 		switch {
 		case result.Motion != nil:
-		case l.began.Before(a.SlotStart(result.Slot + 1).Add(a.Deadline)):
+		case l.mayBeOpen(i):
 			result.State, result.Reason = InProgress, "no round is known yet, but one could still be saved in this slot"
-		case l.vouched(i) && !l.pulling:
+		case l.vouched(i):
 			result.State, result.Reason = Empty, "a quorum heard of no round in this slot"
 		case l.archived(result.Slot):
 			result.State, result.Reason = Archived, "the voters have pruned this slot: it is in the operator's archive"

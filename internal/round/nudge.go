@@ -8,9 +8,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/tally"
 )
 
-// chasedAtOnce bounds the overdue slots of one authority that a host chases in a turn, and that it closes at once.
-const chasedAtOnce = 4
-
 func (a *authority) chaseSoon() {
 	if a.chaser != nil {
 		a.chaser.Stop()
@@ -28,19 +25,20 @@ func (a *authority) chase() {
 	now, newest := a.env.Wall(), overdue[len(overdue)-1]
 	length := turnLength(newest.Agreement)
 	a.chaser = a.env.After(length-time.Duration(nanos(now)%uint64(length)), a.chase)
+	turn := turnAt(newest.Agreement, now)
+	overdue = slices.DeleteFunc(overdue, func(sl *slot) bool { return now.Before(sl.Start()) || sl.attended(turn) })
 	// The newest matters most. The rest take turns, so that one which cannot be closed holds up no other.
-	newest.nudge(now)
-	rest := overdue[:len(overdue)-1]
-	for i := range min(len(rest), chasedAtOnce-1) {
-		rest[(turnAt(newest.Agreement, now)*(chasedAtOnce-1)+uint64(i))%uint64(len(rest))].nudge(now)
+	for room := a.room(turn); room > 0 && len(overdue) > 0; room-- {
+		at := len(overdue) - 1
+		if overdue[at] != newest {
+			at = int(turn % uint64(len(overdue)))
+		}
+		overdue[at].nudge(turn)
+		overdue = slices.Delete(overdue, at, at+1)
 	}
 }
 
-func (sl *slot) nudge(now time.Time) {
-	turn := turnAt(sl.Agreement, now)
-	if now.Before(sl.Start()) || sl.attended(turn) {
-		return
-	}
+func (sl *slot) nudge(turn uint64) {
 	for range turnsPerPace {
 		closer := sl.Members[closerOf(sl.Agreement, turn)].Host
 		if closer == sl.env.Self {
@@ -80,7 +78,7 @@ func (s *Service) onNudge(p core.Packet) {
 	if record != nil {
 		s.env.Routes.Reply(p, core.PortRound, core.ClassRound, a.address(OutcomeCall(record)).Encode())
 	}
-	if sl == nil || closerOf(sl.Agreement, c.Turn) != sl.member || !turnIsNear(sl.Agreement, c.Turn, s.env.Wall()) || a.closers() >= 2*chasedAtOnce {
+	if sl == nil || closerOf(sl.Agreement, c.Turn) != sl.member || !sl.turnIsNear(c.Turn) {
 		return
 	}
 	if sl.closing.left {
@@ -88,13 +86,4 @@ func (s *Service) onNudge(p core.Packet) {
 	} else if len(sl.closing.early) < maxWaitingCalls/2 {
 		sl.closing.early = append(sl.closing.early, func() { sl.close(c.Turn) })
 	}
-}
-
-func (a *authority) closers() (n int) {
-	for _, sl := range a.slots {
-		if sl.closer != nil {
-			n++
-		}
-	}
-	return n
 }

@@ -15,7 +15,7 @@ const (
 	pageSlots   = 512
 	pageEntries = maxOffers / 2
 	pageBytes   = core.MaxPayload - 2<<10
-	pullTimeout = time.Second
+	pullTimeout = 2 * time.Second
 )
 
 // pageRequest asks a peer for what it holds of the slots in [from, below), newest first, apart from those in have.
@@ -106,8 +106,9 @@ func (a *authority) page(q *pageRequest) *page {
 // pull is a pageRequest that waits for its page.
 type pull struct{ finish func(*page) }
 
-// pull asks one peer for one page. done gets nil if none comes, or if it covers nothing.
-func (s *Service) pull(peer core.HostID, q pageRequest, done func(*page)) {
+// pull asks one peer for one page. done gets nil if none comes, or if it covers nothing. Silence counts
+// against the path only if blame is set: it leads to flooded searches, which an overloaded mesh cannot afford.
+func (s *Service) pull(peer core.HostID, q pageRequest, blame bool, done func(*page)) {
 	if peer == s.env.Self {
 		s.env.After(0, func() { done(s.authorities[q.authority].page(&q)) })
 		return
@@ -120,7 +121,9 @@ func (s *Service) pull(peer core.HostID, q pageRequest, done func(*page)) {
 	}
 	timeout := s.env.After(pullTimeout, func() {
 		delete(s.pulls, q.id)
-		s.env.Routes.Lost(path)
+		if blame {
+			s.env.Routes.Lost(path)
+		}
 		done(nil)
 	})
 	s.pulls[q.id] = &pull{func(p *page) {

@@ -61,9 +61,10 @@ type Report struct {
 	Lock   *tally.Lock
 	// Nonce is not 0 if the host has restarted, and needs answers before it votes.
 	Nonce uint64
-	// Used answers a survey, as offsets from Slot. KnownFrom is the first slot that the host can speak for.
-	Used      wire.Bits
-	KnownFrom uint64
+	// Used answers a survey, as offsets from Slot. The host holds its history from KnownFrom
+	// on, started in slot StartedIn, and by its clock no round below OverBelow is still open.
+	Used                            wire.Bits
+	KnownFrom, StartedIn, OverBelow uint64
 
 	Statement core.Statement
 }
@@ -87,6 +88,8 @@ func (r *Report) Sign(sign tally.Sign) []byte {
 	w.Uint(r.Nonce)
 	w.Bytes(r.Used)
 	w.Uint(r.KnownFrom)
+	w.Uint(r.StartedIn)
+	w.Uint(r.OverBelow)
 	r.Statement = sign(PurposeReport, w)
 	return r.Statement.Encode()
 }
@@ -101,6 +104,7 @@ func readReport(r *wire.Reader) *Report {
 		report.Record, report.Evidence = tally.ReadOptional(r, tally.ReadRecord), tally.ReadOptional(r, tally.ReadCensus)
 		report.Assent, report.Lock = tally.ReadOptional(r, tally.ReadAssent), tally.ReadOptional(r, tally.ReadLock)
 		report.Nonce, report.Used, report.KnownFrom = r.Uint(), r.Bits(MaxSpan), r.Uint()
+		report.StartedIn, report.OverBelow = r.Uint(), r.Uint()
 	})
 	return report
 }

@@ -224,3 +224,35 @@ func TestPrunedSlotsAreArchivedAndNotCopiedBack(t *testing.T) {
 	w.Hosts[3].Do(func(n *node.Node) { n.Rounds.Prune(0, kept, func(int) {}) })
 	wantStates(t, w.slots(4, old, 2), round.Archived, round.Saved)
 }
+
+func TestBacklogOfALongPartitionClosesSoonAfterItHeals(t *testing.T) {
+	w := newWorld(t, 7)
+	w.Partition(0, 1, 2)
+	var slots []uint64
+	for range 30 {
+		slots = append(slots, w.propose(0))
+	}
+	w.Run(period)
+	w.Heal()
+	w.Run(5 * time.Second)
+	for _, slot := range slots {
+		w.want(round.Failed, slot, 0)
+	}
+}
+
+// Each step takes longer than a deadline here, so closers that gave up or overtook each other too soon would never finish.
+func TestSlotsCloseOnAMeshThatIsTooSlowForAnyRound(t *testing.T) {
+	w := newWorld(t, 7)
+	for _, h := range w.Hosts {
+		h.WorkTime = period / 3
+	}
+	var slots []uint64
+	for range 10 {
+		slots = append(slots, w.propose(0))
+	}
+	for _, slot := range slots {
+		if !w.RunUntil(time.Minute, func() bool { return w.known(1, slot).Record != nil }) {
+			t.Fatalf("slot %d never closed", slot-slots[0])
+		}
+	}
+}

@@ -15,12 +15,12 @@ type rota struct {
 	// acting saved last, in lastSaved. Both mean nothing while lastSaved is 0.
 	acting    core.HostID
 	lastSaved uint64
-	opened    map[core.HostID]uint64 // The slot in which each opener was last heard.
+	opened    map[core.HostID][2]uint64 // The last two slots in which each opener was heard.
 }
 
 func (a *authority) loadRota() {
 	const lookBack = 256
-	a.rota.opened = map[core.HostID]uint64{}
+	a.rota.opened = map[core.HostID][2]uint64{}
 	number := a.currentSlot() + 1
 	for range lookBack {
 		if number = a.last(outcomeTable, a.id, number); number == 0 {
@@ -60,16 +60,28 @@ func (a *authority) reserved(number uint64, opener core.HostID) bool {
 	return a.rota.lastSaved+1 == number && a.rota.acting != opener && a.mayOpen(a.rota.acting)
 }
 
-// hasTurn reports whether an opener goes first in a slot that is not reserved. Only
-// hosts that opened lately take turns, so an opener without rivals never waits.
-func (a *authority) hasTurn(number uint64, opener core.HostID) bool {
-	a.rota.opened[opener] = number
-	if a.rota.lastSaved+1 == number && a.rota.acting == opener {
-		return true
+// heard notes that an opener has opened in a slot.
+func (r *rota) heard(opener core.HostID, number uint64) {
+	if last := r.opened[opener]; last[0] != number {
+		r.opened[opener] = [2]uint64{number, last[0]}
 	}
-	rivals := slices.DeleteFunc(slices.Clone(a.spec().Openers), func(host core.HostID) bool {
-		last, ok := a.rota.opened[host]
-		return !ok || last+rivalry < number || last > number+1 || !a.mayOpen(host)
+}
+
+// place returns where an opener stands in the queue for a slot: the one at 0 is followed at once. Hosts
+// that opened lately take turns at that, or else it is the acting host, so that an idle authority need not
+// wait. Only earlier slots count, because voters hear this one's motions in different orders and must not split.
+func (a *authority) place(number uint64, opener core.HostID) int {
+	openers := a.spec().Openers
+	rivals := slices.DeleteFunc(slices.Clone(openers), func(host core.HostID) bool {
+		last := a.rota.opened[host]
+		return !a.mayOpen(host) || !slices.ContainsFunc(last[:], func(n uint64) bool { return n < number && n+rivalry >= number })
 	})
-	return rivals[number%uint64(len(rivals))] == opener
+	first := a.acting()
+	if len(rivals) > 0 && a.rota.lastSaved+1 != number {
+		first = rivals[number%uint64(len(rivals))]
+	}
+	if opener == first {
+		return 0
+	}
+	return 1 + int((uint64(slices.Index(openers, opener))+number)%uint64(len(openers)))
 }

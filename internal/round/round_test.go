@@ -104,7 +104,20 @@ func TestStandbyTakesOverOnlyAfterAnUnsavedSlot(t *testing.T) {
 	if _, err := w.try(1, question("early")); !errors.As(err, &busy) || busy.Acting != 0 {
 		t.Fatalf("right after a saved slot the standby got %v", err)
 	}
-	w.want(round.Saved, w.propose(1), period/10)
+	w.want(round.Saved, w.propose(1), period/4)
+	w.Run(10 * period)
+	w.want(round.Saved, w.propose(1), period/20) // Idle, and now acting, it does not wait.
+}
+
+func TestStandbysThatOpenAtOnceDoNotSplitTheVoters(t *testing.T) {
+	body := sim.Layout("a-b b-c c-d d-e e-f f-g")
+	body.Authorities[0].Openers, body.Authorities[0].Proposers = []manifest.HostID{3, 0, 6}, nil
+	w := worldOf(t, sim.Options{Body: body})
+	slot := w.propose(0)
+	if _, err := w.try(6, question("rival")); err != nil {
+		t.Fatal(err)
+	}
+	w.want(round.Saved, slot, period/2)
 }
 
 func TestStallingRivalCannotBlockTheOthers(t *testing.T) {

@@ -28,6 +28,9 @@ type slot struct {
 	// gone is set when the slot leaves memory. Callbacks that were waiting then do nothing.
 	gone     bool
 	deadline core.Timer
+	// busy counts the slot's jobs beside the loop.
+	busy       int
+	lastAssent *tally.Assent
 
 	voting  voting
 	closing closing
@@ -168,6 +171,7 @@ func (sl *slot) barred() string {
 func (sl *slot) promise(req request, digest keys.Hash, durable bool, wrap *Report) {
 	sl.auth.signedIn(sl.Slot)
 	var reply []byte
+	assent := sl.lastAssent
 	waiting, view := 1, sl.view
 	ready := func(err error) {
 		if err != nil {
@@ -181,13 +185,31 @@ func (sl *slot) promise(req request, digest keys.Hash, durable bool, wrap *Repor
 		sl.store()
 		sl.auth.lease.sync(ready)
 	}
-	agreement, signer, sign := sl.Agreement, sl.env.Signer, sl.auth.signer()
-	sl.env.Work(core.Urgent, func() {
-		assent := agreement.NewAssent(signer, digest)
-		assent.Sign(sign)
+	finish := func() {
 		if reply = tally.Encode(assent); wrap != nil {
 			wrap.Assent = assent
-			reply = wrap.Sign(sign)
+			reply = wrap.Sign(sl.env.Sign)
 		}
-	}, func() { ready(nil) })
+		ready(nil)
+	}
+	if assent != nil && assent.Digest == digest { // A second closer has asked for the same.
+		finish()
+		return
+	}
+	sl.busy++
+	agreement, signer, sign := sl.Agreement, sl.env.Signer, sl.auth.signer()
+	sl.env.Work(core.Urgent, func() {
+		assent = agreement.NewAssent(signer, digest)
+		assent.Sign(sign)
+	}, func() {
+		sl.lastAssent = assent
+		sl.worked()
+		finish()
+	})
+}
+
+// worked ends a job that busy counted. A closer's time runs from here, since until now it was waiting for this host.
+func (sl *slot) worked() {
+	sl.busy--
+	sl.closing.stirred = sl.env.Now()
 }

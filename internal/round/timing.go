@@ -14,17 +14,24 @@ const (
 	// historyPatience is how long a starting host waits for recent outcomes before it votes without them.
 	historyPatience = 1500 * time.Millisecond
 
+	minPace, maxPace = 500 * time.Millisecond, 4 * time.Second
 	// turnsPerPace closers take a turn in one pace.
 	turnsPerPace = 5
 	// A closer leaves a slot to another that is at work on it, except in one turn
 	// out of this many. Otherwise liars could take turns to look busy for ever.
 	insistOneIn = 8
+	// maxDoublings bounds the slack that closers get on a slow mesh.
+	maxDoublings = 4
+	// attemptPaces is how long a closer may work after its turn.
+	attemptPaces = 4
+	// closingAtOnce bounds the slots of one authority that closers work on at a time.
+	closingAtOnce = 3
 )
 
 // pace scales the timeouts of closing. It follows the deadline, which the operator
 // has fitted to the mesh, but a long deadline must not make closing slow.
 func pace(a tally.Agreement) time.Duration {
-	return min(max(a.Deadline, 500*time.Millisecond), 4*time.Second)
+	return min(max(a.Deadline, minPace), maxPace)
 }
 
 func turnLength(a tally.Agreement) time.Duration { return pace(a) / turnsPerPace }
@@ -43,9 +50,9 @@ func closerOf(a tally.Agreement, turn uint64) int {
 }
 
 // turnIsNear reports whether a closer may still, or already, act on a turn. The margins allow for clocks and for slow links.
-func turnIsNear(a tally.Agreement, turn uint64, now time.Time) bool {
-	current := turnAt(a, now)
-	return turn <= current+2*turnsPerPace && turn+4*turnsPerPace >= current
+func (sl *slot) turnIsNear(turn uint64) bool {
+	current := turnAt(sl.Agreement, sl.env.Wall())
+	return turn <= current+2*turnsPerPace && turn+attemptPaces*turnsPerPace*sl.slack() >= current
 }
 
 // schedule splits a round's time, given how long its last two steps took lately. Hosts

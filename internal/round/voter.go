@@ -26,7 +26,10 @@ type voting struct {
 	endorsed keys.Hash
 	// told is set once a record has come, checked or not.
 	told bool
-	// wait seals the ballot, or follows a rival whose turn it was not.
+	// candidate follows the best placed opener so far, should the one whose turn it is not come.
+	candidate func()
+	place     int
+	// wait runs candidate, and later seals the ballot.
 	wait core.Timer
 }
 
@@ -98,16 +101,21 @@ func (sl *slot) refuse(req request, report *Report) {
 
 // onMotion is step 1.
 func (sl *slot) onMotion(req request, m *tally.Motion) {
-	if sl.voting.followed == nil && sl.objection(m) == "" && !sl.auth.hasTurn(sl.Slot.Number, m.Opener()) {
-		if sl.voting.wait == nil {
-			sl.voting.wait = sl.env.After(pace(sl.Agreement)/10, func() { sl.askAgents(req, m) })
-		}
+	v := &sl.voting
+	if sl.auth.mayOpen(m.Opener()) {
+		sl.auth.rota.heard(m.Opener(), sl.Slot.Number)
+	}
+	place := sl.auth.place(sl.Slot.Number, m.Opener())
+	if place == 0 || v.followed != nil || sl.objection(m) != "" {
+		sl.askAgents(req, m)
 		return
 	}
-	if sl.auth.mayOpen(m.Opener()) {
-		sl.auth.rota.opened[m.Opener()] = sl.Slot.Number
+	if v.candidate == nil {
+		v.wait = sl.env.After(min(pace(sl.Agreement), sl.Deadline)/10, func() { v.candidate() })
 	}
-	sl.askAgents(req, m)
+	if v.candidate == nil || place < v.place {
+		v.place, v.candidate = place, func() { sl.askAgents(req, m) }
+	}
 }
 
 func (sl *slot) askAgents(req request, m *tally.Motion) {
