@@ -116,6 +116,10 @@ func (r *Recorder) Finish(end Time) *Record {
 	record.Flows = make([]Flow, len(r.flows))
 	for i := range r.flows {
 		record.Flows[i] = r.flows[i].Flow
+		// A receipt implies the earlier ones, which a host often skips. Filling those in turns thousands of ranges into one.
+		told := &record.Flows[i].Told
+		told[Acknowledged] = told[Acknowledged].Union(told[Consumed])
+		told[Queued] = told[Queued].Union(told[Acknowledged])
 	}
 	return record
 }
