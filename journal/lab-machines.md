@@ -36,7 +36,7 @@ The weights that a run uses for votes and messages are guesses, and have not bee
   as the measured part ended, while those rounds were still open. The machine was overloaded too, so that may not be
   the whole cause. Profiles now end after the rounds have settled.
 - Samples are taken before a period starts, to keep them away from openings. Recorded at their true times, they made
-  the checker interpolate at the start and stop short at the end, which hid about 1% of the CPU of a 10 s run. They are
+  the checker interpolate at the start and stop short at the end, which by arithmetic hid 1% of a 10 s run's CPU. They are
   now recorded as of the period's start.
 
 ## What filled the records
