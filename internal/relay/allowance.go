@@ -18,8 +18,31 @@ const (
 	allowedFloodsPerSlot = 8
 	allowedKiBPerSlot    = 64
 	// floodBurst is how much of the allowance may come at once. Past half of it, floods wait like messages.
-	floodBurst = 10 * time.Second
+	floodBurst = 5 * time.Second
 )
+
+// A routed packet of an urgent class makes every relay flush. An origin that sends far more of them
+// than any vote or proof needs keeps its class and its share, but waits for frames like messages.
+const (
+	urgentPerPacket = time.Millisecond
+	urgentPerByte   = time.Second / (64 << 10)
+	urgentBurst     = 2 * time.Second
+)
+
+// hasteFor charges a routed packet from this neighbour to its origin, and says how soon it should go on.
+func (n *neighbour) hasteFor(p *block.Packet, now time.Duration) haste {
+	if haste := hasteOf(p.Entry.Class()); haste != atOnce {
+		return haste
+	}
+	spent := &n.urgent[p.Entry.Origin()%maxFlows]
+	if spent.debt(now) < 2*urgentBurst {
+		spent.spend(now, urgentPerPacket+urgentPerByte*time.Duration(len(p.Raw)))
+	}
+	if spent.debt(now) > urgentBurst {
+		return withBulk
+	}
+	return atOnce
+}
 
 type sourceKey struct {
 	origin core.HostID

@@ -212,6 +212,17 @@ func TestOneOriginsFloodsAreCapped(t *testing.T) {
 	}
 }
 
+func TestUrgentJunkDoesNotCostAFrameAPacket(t *testing.T) {
+	m := newMesh(t, "x-b b-c")
+	junk := func() { m.send("x b c", core.ClassRound, strings.Repeat("x", 600)) }
+	m.every(time.Millisecond, time.Second, junk)
+	before := m.relay("b").Stats().FramesSent
+	m.every(time.Millisecond, time.Second, junk)
+	if frames := m.relay("b").Stats().FramesSent - before; frames > 100 || len(m.at("c")) < 1900 {
+		t.Errorf("1,000 packets took %d frames, and %d of 2,000 have come", frames, len(m.at("c")))
+	}
+}
+
 // In each case x fills the 3 Mbit/s link from c to d, which a's votes share.
 func TestNoFloodOfTrafficStarvesVotes(t *testing.T) {
 	for _, route := range []string{"x c d", "x b c d"} {

@@ -147,3 +147,36 @@ func measurePacing(b *testing.B, pacing relay.Pacing, farFlows int) {
 		b.ReportMetric(delays[far][len(delays[far])*99/100].Seconds()*1000, unit)
 	}
 }
+
+// BenchmarkVoteBesideAFlood gives the delay of a vote over six links of 100 Mbit/s and 2 ms,
+// and the frames on each, while another origin sends junk of every class along them.
+func BenchmarkVoteBesideAFlood(b *testing.B) {
+	for _, mbit := range []int{5, 150} {
+		b.Run(fmt.Sprint(mbit, "Mbit"), func(b *testing.B) {
+			for b.Loop() {
+				m := newMesh(b, "x-b a-b b-c c-d d-e e-f f-g")
+				for _, link := range m.Chain.Latest().Links {
+					m.Link(link.A, link.B).BytesPerSecond = 12_500_000
+				}
+				var delays []time.Duration
+				m.Host("g").Node.Env.Ports[core.PortMail] = func(p core.Packet) {
+					if sentAt, err := time.ParseDuration(string(p.Payload[:min(len(p.Payload), 20)])); err == nil {
+						delays = append(delays, m.Now()-sentAt)
+					}
+				}
+				junk, sent := strings.Repeat("x", 625), 0
+				m.every(time.Millisecond/time.Duration(mbit/5), 4*time.Second, func() {
+					m.send("x b c d e f g", core.Class(m.Rand.IntN(int(core.NumClasses))), junk)
+					if sent++; sent%(10*mbit+1) == 0 {
+						m.send("a b c d e f g", core.ClassRound, m.Now().String())
+						clear(m.records)
+					}
+				})
+				slices.Sort(delays)
+				b.ReportMetric(delays[len(delays)/2].Seconds()*1000, "p50-ms")
+				b.ReportMetric(delays[len(delays)-1].Seconds()*1000, "max-ms")
+				b.ReportMetric(float64(m.relay("d").Stats().FramesSent)/4, "frames/s")
+			}
+		})
+	}
+}

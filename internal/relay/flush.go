@@ -26,7 +26,7 @@ type Pacing struct {
 
 // DefaultPacing leaves a message about half of 250 ms for disks and wires, however far it goes.
 var DefaultPacing = Pacing{
-	Urgent: 4 * time.Millisecond, UrgentBurst: 16,
+	Urgent: 500 * time.Microsecond, UrgentBurst: 16,
 	Bulk: 50 * time.Millisecond, Journey: 200 * time.Millisecond,
 	Audit: 100 * time.Millisecond,
 }
@@ -48,7 +48,9 @@ const (
 	frameTime   = 10 * time.Millisecond
 	minBudget   = 4 << 10
 	startBudget = 16 << 10
-	maxBudget   = 128 << 10
+	maxBudget   = 32 << 10
+	// maxRiders is how far other packets may fill a frame with an urgent one, which the next hop reads only when all of it is there.
+	maxRiders = 2 << 10
 	// maxBacklog is how much may be on its way out when another frame is written.
 	maxBacklog = 2 << 10
 )
@@ -61,7 +63,7 @@ const (
 
 const never = time.Duration(math.MaxInt64)
 
-// haste says how soon a packet must cause a frame. Every packet rides in any frame that has room.
+// haste says how soon a packet must cause a frame. Every packet may ride in a frame that another caused.
 type haste uint8
 
 const (
@@ -120,9 +122,11 @@ func (r *Relay) flush() {
 			r.awaitDrain(l, 0)
 			continue
 		}
+		bulkDue := l.queue.count[withBulk] > 0 && r.bulkAt+r.bulkWait <= now
 		reasons[reason] = true
-		reasons[withBulk] = reasons[withBulk] || (l.queue.count[withBulk] > 0 && r.bulkAt+r.bulkWait <= now)
-		r.fill(l)
+		reasons[withBulk] = reasons[withBulk] || bulkDue
+		l.full = r.fill(l)
+		l.eager = l.queue.bytes > 0 && (l.eager || l.full || bulkDue)
 	}
 	if reasons[atOnce] {
 		r.urgent.spend(now, r.pacing.Urgent)
@@ -136,9 +140,14 @@ func (r *Relay) flush() {
 	r.setTimer(now)
 }
 
-// fill adds a link's next frame to the draft.
-func (r *Relay) fill(l *link) {
-	for size := 0; size < l.budget && len(r.picked) <= block.MaxPackets-block.MaxGroup && l.queue.bytes > 0; {
+// fill adds a link's next frame to the draft, and reports whether it was too small for all that waits.
+func (r *Relay) fill(l *link) (full bool) {
+	urgent := l.queue.count[atOnce] > 0
+	for size := 0; l.queue.bytes > 0; {
+		full = size >= l.budget || len(r.picked) > block.MaxPackets-block.MaxGroup
+		if full || (urgent && l.queue.count[atOnce] == 0 && size >= maxRiders) {
+			break
+		}
 		start := len(r.picked)
 		r.picked = l.queue.pop(r.picked)
 		for _, it := range r.picked[start:] {
@@ -159,8 +168,9 @@ func (r *Relay) fill(l *link) {
 		r.count(&it.Packet)
 		give(&r.spare.items, it)
 	}
-	r.picked, l.eager = r.picked[:0], l.queue.bytes > 0
+	r.picked = r.picked[:0]
 	r.draft.Slices = append(r.draft.Slices, block.Slice{To: l.peer, Packets: l.packets})
+	return full
 }
 
 func (r *Relay) count(p *block.Packet) {
@@ -189,7 +199,7 @@ func (r *Relay) seal(now time.Duration) {
 		r.env.Links.Write(r.draft.Slices[i].To, frame)
 	}
 	for _, l := range r.links {
-		if len(l.packets) > 0 && l.eager {
+		if len(l.packets) > 0 && l.full {
 			r.awaitDrain(l, now)
 		}
 		clear(l.packets)

@@ -90,7 +90,7 @@ func (r *Relay) open(l *link, data []byte, now time.Duration) error {
 	r.Accepted.Fire(&r.accepted)
 	for i := range f.Runs {
 		if !f.Runs[i].Flooded() {
-			r.takeRun(l, i)
+			r.takeRun(l, i, now)
 		}
 	}
 	r.takeFloods(l, now)
@@ -156,7 +156,7 @@ func (r *Relay) takePresence(l *link) {
 }
 
 // takeRun passes on or delivers a run of routed packets, unless the neighbour changed or invented one.
-func (r *Relay) takeRun(l *link, i int) {
+func (r *Relay) takeRun(l *link, i int, now time.Duration) {
 	run := &r.frame.Runs[i]
 	if !run.Forwarded() || !r.stamps.Vouch(&r.frame, run) {
 		if run.Forwarded() {
@@ -169,7 +169,7 @@ func (r *Relay) takeRun(l *link, i int) {
 		}
 	}
 	for j := range run.Packets {
-		r.takePacket(l, run, &run.Packets[j])
+		r.takePacket(l, run, &run.Packets[j], now)
 	}
 }
 
@@ -184,7 +184,7 @@ func (r *Relay) cameBy(l *link, run *block.Run, route block.Route, at int) bool 
 	return at == 1
 }
 
-func (r *Relay) takePacket(l *link, run *block.Run, p *block.Packet) {
+func (r *Relay) takePacket(l *link, run *block.Run, p *block.Packet, now time.Duration) {
 	route, origin, class := p.Route(), p.Entry.Origin(), p.Entry.Class()
 	at := route.Index(r.env.Self)
 	switch {
@@ -200,7 +200,7 @@ func (r *Relay) takePacket(l *link, run *block.Run, p *block.Packet) {
 			r.stats.Unroutable++
 			return
 		}
-		r.enqueue(next, p, l.peer, origin, hasteOf(class))
+		r.enqueue(next, p, l.peer, origin, l.hasteFor(p, now))
 	default:
 		if path := route.Path(); r.walkable(path) {
 			r.deliver(p, path, p.Payload())

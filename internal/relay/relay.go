@@ -78,6 +78,7 @@ type Relay struct {
 type neighbour struct {
 	checks    meter
 	forwarded *forwarded
+	urgent    [maxFlows]meter // By origin.
 }
 
 // link is one connection to a neighbour.
@@ -99,7 +100,9 @@ type link struct {
 	// eager says that what is queued has waited for the link already.
 	eager    bool
 	auditDue time.Duration
-	packets  []block.Packet // The next frame's.
+	// packets are those of the frame being sealed; full says that more would not fit.
+	packets []block.Packet
+	full    bool
 }
 
 // New makes env's Net. It comes before the other cores, so that a link is ready when they hear of it.
