@@ -14,7 +14,7 @@ import (
 const (
 	packetSummary  = 1 // A hash for each bucket of announcements. It asks for the buckets that differ.
 	packetNews     = 2 // Announcements.
-	packetGreeting = 3 // The same, first on a connection: the sender's own, and the one it holds of the receiver.
+	packetGreeting = 3 // First on a connection: the sender's clock, its announcement, and the one it holds of the receiver.
 	packetAlarm    = 4
 )
 
@@ -86,7 +86,9 @@ func (g *gossip) greet(host core.HostID, n *peer) {
 	}
 	n.owed.Add(int(g.env.Self))
 	n.owed.Add(int(host))
-	g.sendNews(host, n, packetGreeting)
+	opening := wire.Writer{packetGreeting}
+	opening.Int(g.env.Wall().UnixMilli())
+	g.sendNews(host, n, opening)
 	for _, twin := range g.presence.twins {
 		if twin.Kind != TwinHeard {
 			n.owedAlarms.Add(int(twin.Host))
@@ -125,9 +127,11 @@ func (g *gossip) receive(packet core.Packet) {
 			n.summary, g.due = body, true
 		}
 	case packetNews:
-		g.readNews(n, body)
+		g.readNews(n, wire.NewReader(body))
 	case packetGreeting:
-		if g.readNews(n, body); !g.presence.leaving {
+		r := wire.NewReader(body)
+		g.presence.doubtClock(time.UnixMilli(r.Int()))
+		if g.readNews(n, r); !g.presence.leaving {
 			g.caughtUp()
 		}
 	case packetAlarm:
@@ -137,9 +141,9 @@ func (g *gossip) receive(packet core.Packet) {
 	}
 }
 
-func (g *gossip) readNews(n *peer, body []byte) {
+func (g *gossip) readNews(n *peer, r *wire.Reader) {
 	afford := func() bool { return g.afford(n) }
-	for _, encoded := range wire.List(wire.NewReader(body), maxNews, func(r *wire.Reader) []byte { return r.Bytes(maxAnnouncement) }) {
+	for _, encoded := range wire.List(r, maxNews, func(r *wire.Reader) []byte { return r.Bytes(maxAnnouncement) }) {
 		a, err := decodeAnnouncement(encoded)
 		if err != nil || !g.presence.current(&a.Statement) {
 			continue
@@ -198,12 +202,12 @@ func (g *gossip) flushTo(host core.HostID, n *peer, summary []byte) {
 		}
 		n.summary = nil
 	}
-	g.sendNews(host, n, packetNews)
+	g.sendNews(host, n, wire.Writer{packetNews})
 	g.sendAlarms(host, n)
 	g.due = g.due || n.ask || n.owed.Count() > 0 || n.owedAlarms.Count() > 0
 }
 
-func (g *gossip) sendNews(host core.HostID, n *peer, kind byte) {
+func (g *gossip) sendNews(host core.HostID, n *peer, opening wire.Writer) {
 	owed := slices.Collect(n.owed.All())
 	owed = owed[:min(len(owed), maxNews)]
 	var news [][]byte
@@ -212,7 +216,7 @@ func (g *gossip) sendNews(host core.HostID, n *peer, kind byte) {
 			news = append(news, e.announcement)
 		}
 	}
-	if len(news) == 0 || g.post(host, encodeNews(kind, news)) {
+	if len(news) == 0 || g.post(host, encodeNews(opening, news)) {
 		for _, id := range owed {
 			n.owed.Remove(id)
 		}
@@ -250,10 +254,11 @@ func (g *gossip) post(host core.HostID, payload []byte) bool {
 }
 
 // EncodeNews returns the packet that passes encoded announcements to a neighbour.
-func EncodeNews(announcements ...[]byte) []byte { return encodeNews(packetNews, announcements) }
+func EncodeNews(announcements ...[]byte) []byte {
+	return encodeNews(wire.Writer{packetNews}, announcements)
+}
 
-func encodeNews(kind byte, announcements [][]byte) []byte {
-	w := wire.Writer{kind}
+func encodeNews(w wire.Writer, announcements [][]byte) []byte {
 	wire.PutList(&w, announcements, (*wire.Writer).Bytes)
 	return w
 }

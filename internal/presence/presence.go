@@ -21,6 +21,7 @@ type Presence struct {
 	twins     []*Twin
 	votesFrom time.Time
 	leaving   bool // This incarnation is about to restart or halt.
+	doubting  bool // A neighbour's clock was far behind this one's start.
 	gossip    gossip
 }
 

@@ -125,6 +125,20 @@ func TestClockThatWasAheadAtTheStartLocksNobodyOut(t *testing.T) {
 	}
 }
 
+func TestIdleHostNoticesItsClockWasCorrectedBeforeARoundComes(t *testing.T) {
+	mesh := start()
+	b := mesh.Host("b")
+	b.Crash()
+	b.ClockError = 4 * time.Hour
+	b.Start()
+	mesh.Run(100 * time.Second)
+	ahead := b.Node.Env.Incarnation
+	b.ClockError = 0
+	if mesh.Run(2 * time.Second); b.Node.Env.Incarnation == ahead {
+		t.Error("it is still bound by the first slot that it announced")
+	}
+}
+
 // ballot signs the beginning of a ballot, which is all that presence reads.
 func ballot(host *sim.Host, incarnation core.Incarnation, at time.Time) *core.Statement {
 	m := host.Chain.Latest()

@@ -16,7 +16,8 @@ var lastKey = []byte("last")
 const (
 	// clockJump is the largest step back of the clock that is waited out. After a
 	// larger one the earlier reading is taken to have been wrong, so that it locks nobody out.
-	clockJump = time.Minute
+	clockJump  = time.Minute
+	clockWatch = time.Second
 	// lastWords is how long a halting host stays up to pass on its alarm.
 	lastWords = time.Second
 	// syncRetry spaces the attempts to record a higher number on a failing disk.
@@ -45,17 +46,38 @@ func (p *Presence) begin() {
 	e := p.entry(env.Self)
 	e.announcement, e.announced, e.checked, e.newest = own.Encode(), env.Incarnation, true, env.Incarnation
 	env.Disk.Put(selfTable, lastKey, e.announcement)
+	env.Idle.Watch(p.checkClock)
 	// Nothing waits for this sync: a start that the disk forgets is learned again from peers.
 	env.Started.Watch(func() { env.Disk.Sync(func(error) {}) })
 }
 
 // MayVote implements core.Presence.
 func (p *Presence) MayVote(slotStart time.Time) bool {
+	p.checkClock()
+	return !p.leaving && !slotStart.Before(p.votesFrom)
+}
+
+// doubtClock watches for a correction of the clock while this incarnation's first slot lies far beyond
+// what a neighbour's clock read. Otherwise an idle host would notice only when a round came, and miss it.
+func (p *Presence) doubtClock(neighbours time.Time) {
+	if p.doubting || p.votesFrom.Sub(neighbours) <= clockJump {
+		return
+	}
+	p.doubting = true
+	var watch func()
+	watch = func() {
+		p.checkClock()
+		p.env.After(clockWatch, watch)
+	}
+	watch()
+}
+
+// checkClock begins another incarnation if this one's first slot is far in the future.
+func (p *Presence) checkClock() {
 	if !p.leaving && p.votesFrom.Sub(p.env.Wall()) > clockJump {
 		p.leaving = true
 		p.env.After(0, func() { p.env.Restart("the clock was far ahead at the last start, and has been corrected") })
 	}
-	return !p.leaving && !slotStart.Before(p.votesFrom)
 }
 
 // superseded answers a checked announcement of this host's that is newer than the running one.

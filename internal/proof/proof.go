@@ -43,6 +43,15 @@ func checkOffence(chain *manifest.Chain, p core.Proof) (core.Finding, error) {
 	return kind.check(chain, p.Evidence)
 }
 
+// NeedsPairing reports whether judging a proof may take milliseconds. All others take a few Ed25519 checks.
+func NeedsPairing(p core.Proof) bool {
+	if p.Kind == core.ProofFalseVouch {
+		f, _ := readRefutation(p.Evidence) // A malformed one is soon judged.
+		p = f.fact
+	}
+	return p.Kind == core.ProofForgedVote
+}
+
 // Explain puts a finding of Verify into plain words.
 func Explain(chain *manifest.Chain, finding core.Finding) string {
 	return fmt.Sprintf("Host %q (key %.16s) %s.", chain.Latest().Hosts[finding.Host].Name, finding.Key, finding.Offence)

@@ -6,118 +6,128 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/core"
+	"github.com/quarantine-mesh/qmesh/internal/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/proof"
 )
 
 const (
-	// maxWaiting and maxWaitingBytes bound one neighbour's unchecked offers. Past
+	// maxWaiting and maxWaitingBytes bound one source's unchecked proofs. Past
 	// them offers are dropped, and asked for again once the queue is empty.
 	maxWaiting      = 128
 	maxWaitingBytes = 256 << 10
 	// wastePause is how long a neighbour waits after a check that convicted nobody
-	// new. An honest one never causes such a check, so only liars are slowed.
+	// new. An honest one seldom causes such a check, so liars bear the delay.
 	wastePause = 200 * time.Millisecond
+	// maxInline is how many checks run on the loop before other events get their turn.
+	maxInline = 16
 )
 
 // lane is one source of unchecked proofs. Lanes take turns, one check each.
 type lane struct {
-	waiting []func() job // Each returns nil if the check is no longer needed.
+	waiting []Offer // This host's own reports have no vouch and name no culprit.
 	bytes   int
-	paused  bool
+	// busy says that the lane is paused, or that a check of its runs beside the loop.
+	busy    bool
 	dropped bool
 	// missed is called when the lane has emptied after dropping offers.
 	missed func()
 }
 
-// job is a check that runs beside the loop.
-type job func() (proof.Verdict, error)
-
-func (l *lane) full(size int) bool {
-	if len(l.waiting) < maxWaiting && l.bytes+size <= maxWaitingBytes {
-		return false
-	}
-	l.dropped = true
-	return true
+func (l *lane) hasRoom(size int) bool {
+	room := len(l.waiting) < maxWaiting && l.bytes+size <= maxWaitingBytes
+	l.dropped = l.dropped || !room
+	return room
 }
 
 // report queues a proof that another core of this host has built.
 func (x *exchange) report(p core.Proof) {
-	if x.own.full(0) {
-		return
+	if x.own.hasRoom(len(p.Evidence)) {
+		p.Evidence = bytes.Clone(p.Evidence)
+		x.enqueue(&x.own, Offer{Proof: p})
+		x.askForBatch() // The report may have come after this batch's checks.
 	}
-	p.Evidence = bytes.Clone(p.Evidence)
-	x.enqueue(&x.own, func() job {
-		chain := x.env.Chain
-		return func() (proof.Verdict, error) { return proof.Establish(chain, p) }
-	})
 }
 
 // offered queues a neighbour's proof, unless its culprit is known.
 func (x *exchange) offered(from *peer, packet []byte) {
-	if len(packet) <= len(tag{}) || x.keeper.byTag[tag(packet[1:])] != nil || from.full(len(packet)) {
+	if len(packet) <= len(tag{}) || x.keeper.byTag[tag(packet[1:])] != nil || !from.hasRoom(len(packet)) {
 		return
 	}
-	o, err := DecodeOffer(bytes.Clone(packet))
-	if err != nil || o.Vouch.Host != from.host {
-		return
+	if o, err := DecodeOffer(bytes.Clone(packet)); err == nil && o.Vouch.Host == from.host {
+		x.enqueue(&from.lane, o)
 	}
-	size := len(packet)
-	from.bytes += size
-	x.enqueue(&from.lane, func() job {
-		if from.bytes -= size; x.keeper.byTag[o.culprit] != nil {
-			return nil
-		}
-		chain := x.env.Chain
-		return func() (proof.Verdict, error) { return proof.Judge(chain, &o.Vouch, o.Proof) }
-	})
 }
 
-func (x *exchange) enqueue(l *lane, prepare func() job) {
-	l.waiting = append(l.waiting, prepare)
-	x.takeTurn(l)
+func (x *exchange) enqueue(l *lane, o Offer) {
+	l.waiting, l.bytes = append(l.waiting, o), l.bytes+o.size()
+	x.joinLine(l)
 }
 
-// takeTurn puts a lane that has work at the back of the line.
-func (x *exchange) takeTurn(l *lane) {
+// joinLine puts a lane that has work at the back of the line.
+func (x *exchange) joinLine(l *lane) {
 	if len(l.waiting) == 0 && l.dropped && l.missed != nil {
 		l.dropped = false
 		l.missed()
 	}
-	if len(l.waiting) > 0 && !l.paused && x.checking != l && !slices.Contains(x.line, l) {
+	if len(l.waiting) > 0 && !l.busy && !slices.Contains(x.line, l) {
 		x.line = append(x.line, l)
-	}
-	if x.checking == nil && len(x.line) > 0 {
-		next := x.line[0]
-		x.line = slices.Delete(x.line, 0, 1)
-		x.check(next)
 	}
 }
 
-func (x *exchange) check(l *lane) {
-	var run job
-	for run == nil && len(l.waiting) > 0 {
-		run = l.waiting[0]()
-		l.waiting = slices.Delete(l.waiting, 0, 1)
+// checkWaiting runs after each batch of events, so a proof leaves in the flush that
+// follows its arrival. Only pairings go beside the loop, one a lane: on a busy host
+// the trip there and back takes longer than the other checks do.
+func (x *exchange) checkWaiting() {
+	for checks := 0; len(x.line) > 0; {
+		if checks == maxInline {
+			x.askForBatch()
+			return
+		}
+		l := x.line[0]
+		o := l.waiting[0]
+		x.line, l.waiting, l.bytes = slices.Delete(x.line, 0, 1), slices.Delete(l.waiting, 0, 1), l.bytes-o.size()
+		if l == &x.own || x.keeper.byTag[o.culprit] == nil {
+			checks++
+			x.check(l, o)
+		}
+		x.joinLine(l)
 	}
-	if run == nil {
-		x.takeTurn(l)
+}
+
+// askForBatch makes sure that checkWaiting runs again, even if nothing else happens.
+func (x *exchange) askForBatch() { x.env.After(0, func() {}) }
+
+func (x *exchange) check(l *lane, o Offer) {
+	judge := func(chain *manifest.Chain) (proof.Verdict, error) {
+		if l == &x.own {
+			return proof.Establish(chain, o.Proof)
+		}
+		return proof.Judge(chain, &o.Vouch, o.Proof)
+	}
+	chain := x.env.Chain
+	if !proof.NeedsPairing(o.Proof) {
+		verdict, err := judge(chain)
+		x.checked(l, &o, verdict, err)
 		return
 	}
-	x.checking = l
 	var verdict proof.Verdict
 	var err error
-	x.env.Work(core.Urgent, func() { verdict, err = run() }, func() {
-		x.checked(l, verdict, err)
-		x.checking = nil
-		x.takeTurn(l)
+	l.busy = true
+	x.env.Work(core.Urgent, func() { verdict, err = judge(chain) }, func() {
+		l.busy = false
+		x.checked(l, &o, verdict, err)
+		x.joinLine(l)
 	})
 }
 
-func (x *exchange) checked(l *lane, verdict proof.Verdict, err error) {
+func (x *exchange) checked(l *lane, o *Offer, verdict proof.Verdict, err error) {
 	if err == nil {
 		if record := x.keeper.admit(verdict); record != nil {
 			x.spread(record, l)
 			return
+		}
+		if tagOf(verdict.Finding.Key) == o.culprit {
+			return // Another proof against the same culprit overtook this one.
 		}
 	}
 	if l == &x.own {
@@ -126,9 +136,9 @@ func (x *exchange) checked(l *lane, verdict proof.Verdict, err error) {
 		}
 		return
 	}
-	l.paused = true
+	l.busy = true
 	x.env.After(wastePause, func() {
-		l.paused = false
-		x.takeTurn(l)
+		l.busy = false
+		x.joinLine(l)
 	})
 }

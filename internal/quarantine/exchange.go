@@ -29,9 +29,8 @@ type exchange struct {
 	env    *core.Env
 	peers  map[core.HostID]*peer
 
-	own      lane
-	line     []*lane
-	checking *lane
+	own  lane
+	line []*lane
 
 	caughtUp  func() // Nil once called.
 	patience  core.Timer
@@ -57,6 +56,7 @@ type peer struct {
 func (x *exchange) init(k *Keeper) {
 	*x = exchange{keeper: k, env: k.env, peers: map[core.HostID]*peer{}, caughtUp: k.env.CatchUp.Need("proofs")}
 	x.env.Ports[core.PortProof] = x.receive
+	x.env.Idle.Watch(x.checkWaiting)
 	x.env.LinkUp.Watch(func(host core.HostID) {
 		p := x.peer(host)
 		p.up, p.listed, p.owed = true, false, nil

@@ -28,6 +28,8 @@ type Offer struct {
 	culprit tag
 }
 
+func (o *Offer) size() int { return len(o.Vouch.Body) + len(o.Proof.Evidence) }
+
 // EncodeOffer returns the packet that passes a proof to a neighbour.
 func EncodeOffer(culprit keys.Public, vouch *core.Statement, p core.Proof) []byte {
 	w := wire.Writer{packetOffer}

@@ -19,8 +19,10 @@ const (
 	idlePeriod  = 128 * time.Second
 	// tickPhase keeps audits clear of rounds that open on the second.
 	tickPhase = 700 * time.Millisecond
-	// busyFrames is how many frames from a neighbour make it busy.
-	busyFrames = 16
+	// A neighbour is busy once its frames have kept coming for busyAfter, never more than
+	// busyGap apart. The burst of a round is over by then, and leaves nothing to ride along with.
+	busyAfter = time.Second
+	busyGap   = 300 * time.Millisecond
 
 	// windowSpans covers some seconds of the busiest link, which is how late another host's header may be.
 	windowSpans = 1024
@@ -33,10 +35,13 @@ const (
 
 // neighbour is what this host has seen of one neighbour's chain.
 type neighbour struct {
-	host   core.HostID
-	spans  window
-	frames int           // Frames with other than audit packets since the last visit.
-	period time.Duration // How soon it needs a visit, or 0.
+	host  core.HostID
+	spans window
+	// active says that frames with other than audit packets have come since the last
+	// visit. The present run of such frames began at runBegan, and its last came at runLast.
+	active            bool
+	runBegan, runLast time.Duration
+	period            time.Duration // How soon it needs a visit, or 0.
 	// checked is the height up to which blocks have had their chance to be sampled.
 	checked uint64
 	visited time.Duration
@@ -80,10 +85,13 @@ func (w *Witness) accepted(frame *relay.Accepted) {
 
 	period := idlePeriod
 	if !frame.AuditOnly {
-		if n.frames++; n.frames >= busyFrames {
+		now := w.env.Now()
+		if now-n.runLast > busyGap {
+			n.runBegan = now
+		}
+		n.active, n.runLast, period = true, now, quietPeriod
+		if now-n.runBegan >= busyAfter {
 			period = busyPeriod
-		} else {
-			period = quietPeriod
 		}
 	}
 	w.visitWithin(n, period)
@@ -147,9 +155,9 @@ func (w *Witness) tick(period time.Duration) {
 
 func (w *Witness) visit(n *neighbour) {
 	// Audits move the chain too. If that always counted, they would keep each other going.
-	period, moved := n.period, n.frames > 0 || n.period == idlePeriod
+	period, moved := n.period, n.active || n.period == idlePeriod
 	elapsed := min(w.env.Now()-n.visited, quietPeriod)
-	n.period, n.frames, n.visited = 0, 0, w.env.Now()
+	n.period, n.active, n.visited = 0, false, w.env.Now()
 	if w.env.Standing.Quarantined(n.host) || w.env.Standing.Quarantined(w.env.Self) {
 		return
 	}
