@@ -18,7 +18,7 @@ import (
 const MaxRecord = 1<<20 + 64<<10
 
 // MaxAckDelay is the longest that an End may take to answer OwesAck.
-const MaxAckDelay = 100 * time.Millisecond
+const MaxAckDelay = 150 * time.Millisecond
 
 // End is this host's user of one channel.
 type End interface {
