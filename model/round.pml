@@ -5,12 +5,18 @@
  * The fourth voter is Byzantine and signs everything, so it needs no state, and two
  * honest signatures make a quorum. The opener and every closer are Byzantine too: any
  * call that voters would accept may reach any of them at any time, or never. Replies
- * are kept in sets, for ever. Any voter may crash, and voter 0 may come back with an old disk.
+ * are kept for ever. Any voter may crash, and voter 0 may come back with an old disk.
+ *
+ * The claim: once a quorum has committed to a value in some view, no other value has a
+ * lock in that view or a later one. Every outcome rests on a lock, so no slot has two.
+ *
+ * The search leaves out only what cannot help the attacker. A reply that gives it nothing
+ * new is not recorded. A higher lock only ties a closer's hands, so voters are asked to commit
+ * in just the view that the claim is about, and a recovering voter is shown the lowest lock
+ * that it will take. In other views, one value is enough to try.
  */
 
-#ifndef VIEWS
-#define VIEWS 4 /* The opener's view 0, and the closers'. */
-#endif
+#define VIEWS 4 /* The opener's view 0, and three of the closers'. */
 #ifndef RESTARTS
 #define RESTARTS 2
 #endif
@@ -22,165 +28,191 @@
 #endif
 
 #define HONEST 3
+#define EVERYONE 7
 #define FAILURE 0 /* Values 1 and 2 are two tallies that the opener has signed. */
 #define VALUES 3
 
-/* A lock's rank is its view plus one, or 0 for no lock. Calls carry the locks themselves. */
+/*
+ * A lock's rank is its view plus one, and 0 is no lock. A voter keeps only the rank,
+ * since closers may show any lock of that rank. Ranks heard are kept plus one, so that 0 is silence.
+ */
 typedef Voter {
-	unsigned view : 3;
+	unsigned view : 2;
 	unsigned rank : 3;
-	unsigned syncedView : 3;
+	unsigned syncedView : 2;
 	unsigned syncedRank : 3;
-	unsigned storedView : 3; /* What the disk held at the restart. */
 	bit hasEndorsed; /* In this view. It is never stored. */
-	bit recovering
+	bit recovering;
+	/* The view in which it will recover, guessed at the restart, and the other two voters' answers to its nonce. */
+	unsigned recoversIn : 3;
+	unsigned firstAnswers : 3;
+	byte secondAnswer[HONEST]
 }
 Voter voter[HONEST];
 
 /* Sets of honest voters, one bit each. */
 byte endorsed[VIEWS * VALUES];
-byte committed[VIEWS * VALUES];
+byte committed[VALUES];
 byte entered[VIEWS]; /* Those who sent a view change or an answer. */
-/* One more than the lowest rank in a voter's view changes, and in its answers to a restarted voter's nonce; or 0. */
+/* The lowest rank that a quorum's view changes can show, and the single view changes that are lower still. */
+byte census[VIEWS];
 byte changed[VIEWS * HONEST];
-byte answered[HONEST * VIEWS * HONEST];
 
 byte restarts;
-byte decided; /* A set of values. */
-hidden byte i, j;
+byte decisive = VIEWS; /* The view that the claim is about, once it is chosen. */
+hidden byte i;
 
+/* There is a process for each voter and view. It takes that view's calls. */
+#define me (_pid / VIEWS)
+#define v (_pid % VIEWS)
 #define ME voter[me]
-#define ENDORSED(v, x) endorsed[(v) * VALUES + (x)]
-#define COMMITTED(v, x) committed[(v) * VALUES + (x)]
-#define CHANGED(v, h) changed[(v) * HONEST + (h)]
-#define ANSWERED(r, v, h) answered[((r) * VIEWS + (v)) * HONEST + (h)]
-#define LOCK(rank, x) QUORUM(ENDORSED((rank) - 1, x))
+#define ENDORSED(w, x) endorsed[(w) * VALUES + (x)]
+#define CHANGED(h) changed[v * HONEST + (h)]
+#define LOCK(w, x) QUORUM(ENDORSED(w, x))
+#define JOIN(set) set = (QUORUM(set | 1 << me) -> EVERYONE : set | 1 << me)
+#define LOWER(heard, than) ((than) == 0 || (heard) < (than))
+#define MAX(a, b) ((a) > (b) -> (a) : (b))
 
-/* A census of view v shows no lock above rank. */
-#define SHOWS(v, h, rank) (CHANGED(v, h) != 0 && CHANGED(v, h) <= (rank) + 1 -> 1 << (h) : 0)
-#define CENSUS(v, rank) QUORUM(SHOWS(v, 0, rank) | SHOWS(v, 1, rank) | SHOWS(v, 2, rank))
+#define OPEN (decisive < VIEWS && v >= ME.view)
+#define MAY_POLL (OPEN && v > 0 && (v == 1 || QUORUM(entered[v - 1])))
 
-/* Both other honest voters have answered this voter's nonce from view v, with no lock above rank. */
-#define TOLD(v, h, rank) (ANSWERED(me, v, h) != 0 && ANSWERED(me, v, h) <= (rank) + 1)
-#define OTHERS_TOLD(v, rank) (TOLD(v, (me + 1) % HONEST, rank) && TOLD(v, (me + 2) % HONEST, rank))
+/* A closer must propose a lock as high as its census shows. Only if that shows none may it propose failure. */
+#define BACKED(w, x) (w < v && census[v] <= w + 2 && LOCK(w, x))
+#define PROPOSABLE(x) (census[v] != 0 && (x == FAILURE && census[v] == 1 || BACKED(0, x) || BACKED(1, x) || BACKED(2, x)))
+/* The two tallies are alike, so the first to be endorsed is called 1. */
+#define SIGNED_TALLY(x) (x == 1 || x == 2 && ENDORSED(0, 1) != 0)
+#define MAY_ENDORSE(x) (OPEN && !ME.recovering && !(ME.hasEndorsed && ME.view == v) && !LOCK(v, x) && \
+	(v == decisive || ENDORSED(v, (x + 1) % VALUES) + ENDORSED(v, (x + 2) % VALUES) == 0) && \
+	(v == 0 -> SIGNED_TALLY(x) : PROPOSABLE(x)))
 
-#define KEEP_LOWEST(cell) cell = (cell == 0 || cell > ME.rank + 1 -> ME.rank + 1 : cell)
+#define MAY_COMMIT(x) (v == decisive && OPEN && !ME.recovering && LOCK(v, x) && (v > 0 || ME.rank == 0))
+
+/* The call that ends recovery carries both others' two answers, and a lock as high as the second answers show. */
+#define SECOND(k) ME.secondAnswer[(me + k) % HONEST]
+#define SHOWN (MAX(SECOND(1), SECOND(2)) - 1)
+#define MAY_RECOVER (OPEN && ME.recovering && ME.recoversIn == v && ME.firstAnswers == (EVERYONE & ~(1 << me)) && \
+	SECOND(1) != 0 && SECOND(2) != 0 && SHOWN <= v)
+
+#define LOCKED_SINCE(x) (LOCK(3, x) || decisive <= 2 && LOCK(2, x) || decisive <= 1 && LOCK(1, x) || decisive == 0 && LOCK(0, x))
+#define KEPT(x) (!QUORUM(committed[x]) || !LOCKED_SINCE((x + 1) % VALUES) && !LOCKED_SINCE((x + 2) % VALUES))
+#define CLAIM (KEPT(0) && KEPT(1) && KEPT(2))
 
 inline sync() {
 	ME.syncedView = ME.view;
 	ME.syncedRank = ME.rank
 }
 
-inline enter(v) {
+inline enter() {
 	ME.hasEndorsed = (ME.hasEndorsed && ME.view == v);
 	ME.view = v
 }
 
-inline forgetAnswers() {
-	for (j : 0 .. VIEWS * HONEST - 1) {
-		answered[me * VIEWS * HONEST + j] = 0
+inline sendViewChange() {
+	CHANGED(me) = (LOWER(ME.rank + 1, CHANGED(me)) -> ME.rank + 1 : CHANGED(me));
+	for (i : 0 .. HONEST - 1) {
+		if
+		:: CHANGED(i) != 0 && QUORUM(1 << i | 1 << me) && LOWER(MAX(CHANGED(i), CHANGED(me)), census[v]) ->
+			census[v] = MAX(CHANGED(i), CHANGED(me))
+		:: else
+		fi
+	}
+	for (i : 0 .. HONEST - 1) {
+		CHANGED(i) = (LOWER(CHANGED(i), census[v]) -> CHANGED(i) : 0)
 	}
 }
 
 /* A poll gets an answer to every nonce there is, and a view change unless the voter is recovering. */
-inline answerPoll(v) {
-	enter(v);
+inline answerPoll() {
+	enter();
 #ifndef UNSYNCED_VIEW_CHANGE
 	sync();
 #endif
-	entered[v] = entered[v] | 1 << me;
-	if
-	:: !ME.recovering -> KEEP_LOWEST(CHANGED(v, me))
-	:: else
-	fi;
+	JOIN(entered[v]);
 	for (i : 0 .. HONEST - 1) {
 		if
-		:: voter[i].recovering && i != me -> KEEP_LOWEST(ANSWERED(i, v, me))
+		:: i != me && voter[i].recoversIn == v + 1 ->
+			voter[i].firstAnswers = voter[i].firstAnswers | 1 << me
+		:: i != me && voter[i].recoversIn == v && LOWER(ME.rank + 1, voter[i].secondAnswer[me]) ->
+			voter[i].secondAnswer[me] = ME.rank + 1
 		:: else
 		fi
 	}
+	if
+	:: !ME.recovering -> sendViewChange()
+	:: else
+	fi;
+	skip /* A d_step cannot end in a loop. */
 }
 
-inline endorse(v, x) {
-	enter(v);
+inline endorse(x) {
+	enter();
 	sync();
 #ifndef ENDORSE_TWICE
 	ME.hasEndorsed = true;
 #endif
-	ENDORSED(v, x) = ENDORSED(v, x) | 1 << me
+	JOIN(ENDORSED(v, x));
+	assert(CLAIM)
 }
 
-inline commit(v, x) {
-	enter(v);
+inline commit(x) {
+	enter();
 	ME.rank = v + 1;
 #ifndef COMMIT_BEFORE_SYNC
 	sync();
 #endif
-	COMMITTED(v, x) = COMMITTED(v, x) | 1 << me;
-	decided = decided | (QUORUM(COMMITTED(v, x)) -> 1 << x : 0);
-	assert((decided & (decided - 1)) == 0) /* A slot never has two outcomes. */
+	JOIN(committed[x]);
+	assert(CLAIM)
 }
 
+inline setRecovery(on) {
+	ME.recovering = on;
+	ME.recoversIn = 0;
+	ME.firstAnswers = 0;
+	SECOND(1) = 0;
+	SECOND(2) = 0
+}
+
+inline recover() {
+	ME.rank = MAX(ME.rank, SHOWN);
+	setRecovery(false);
+	answerPoll()
+}
+
+/* The second answers must come from above the stored view, and the first from the view before theirs. */
 inline restart() {
 	restarts++;
 	ME.view = ME.syncedView;
 	ME.rank = ME.syncedRank;
-	ME.storedView = ME.view;
 	ME.hasEndorsed = false;
-	ME.recovering = true;
-	forgetAnswers()
+	setRecovery(true);
+	ME.recoversIn = (v > ME.view -> v : 0)
 }
 
-inline loseDisk(v, kept) {
-	ME.syncedView = v;
-	ME.syncedRank = kept;
+inline loseDisk() {
+	do
+	:: ME.syncedView > 0 -> ME.syncedView--
+	:: ME.syncedRank > 0 -> ME.syncedRank--
+	:: ME.syncedRank <= ME.syncedView + 1 -> break
+	od;
 	restart();
 #ifdef VOTE_AFTER_OLD_DISK
-	ME.recovering = false;
+	setRecovery(false)
 #endif
 }
 
-/* The second answers come from view v, the first from the view before. */
-inline recover(v, shown) {
-	ME.rank = (shown > ME.rank -> shown : ME.rank);
-	ME.recovering = false;
-	ME.storedView = 0;
-	forgetAnswers();
-	answerPoll(v)
-}
-
-/* Each step draws a call: a view v, a value x, and the rank r of the lock that the call carries. */
-active [HONEST] proctype host() {
-	byte me = _pid, v, x, r;
+active [HONEST * VIEWS] proctype calls() {
+end:
 	do
-	:: atomic {
-		select (v : 0 .. VIEWS - 1);
-		if
-		:: v < ME.view
-		:: v >= ME.view && v > 0 && (v == 1 || QUORUM(entered[v - 1])) -> d_step { answerPoll(v) }
-		:: v >= ME.view ->
-			select (x : 0 .. VALUES - 1);
-			select (r : 0 .. v);
-			if
-			:: !ME.recovering && !(ME.hasEndorsed && ME.view == v) &&
-			   (v == 0 -> x != FAILURE : CENSUS(v, r) && (r == 0 -> x == FAILURE : LOCK(r, x))) ->
-				d_step { endorse(v, x) }
-			:: !ME.recovering && r == 0 && LOCK(v + 1, x) && (v > 0 || ME.rank == 0) ->
-				d_step { commit(v, x) }
-			:: ME.recovering && v > 1 && v > ME.storedView && OTHERS_TOLD(v - 1, VIEWS) && OTHERS_TOLD(v, r) && (r == 0 || LOCK(r, x)) ->
-				d_step { recover(v, r) }
-			:: else
-			fi
-		fi;
-		v = 0; x = 0; r = 0
-	}
-	:: atomic { restarts < RESTARTS -> d_step { restart() } }
-	:: atomic {
-		restarts < RESTARTS && me == 0;
-		select (v : 0 .. ME.syncedView);
-		select (r : 0 .. (ME.syncedRank > v + 1 -> v + 1 : ME.syncedRank));
-		d_step { loseDisk(v, r) };
-		v = 0; r = 0
-	}
+	:: d_step { decisive == VIEWS && me == 0 -> decisive = v }
+	:: d_step { MAY_POLL -> answerPoll() }
+	:: d_step { MAY_ENDORSE(0) -> endorse(0) }
+	:: d_step { MAY_ENDORSE(1) -> endorse(1) }
+	:: d_step { MAY_ENDORSE(2) -> endorse(2) }
+	:: d_step { MAY_COMMIT(0) -> commit(0) }
+	:: d_step { MAY_COMMIT(1) -> commit(1) }
+	:: d_step { MAY_COMMIT(2) -> commit(2) }
+	:: d_step { MAY_RECOVER -> recover() }
+	:: d_step { decisive < VIEWS && restarts < RESTARTS && v > 1 -> restart() }
+	:: atomic { decisive < VIEWS && restarts < RESTARTS && v > 1 && me == 0 -> loseDisk() }
 	od
 }

@@ -115,8 +115,11 @@ func (w *world) everyTerm(hosts []core.HostID, enough func(share) bool) bool {
 }
 
 func (w *world) keyHolders(m *manifest.Manifest, hosts []core.HostID) share {
+	replaced := m.Number != w.spec().Term
 	return shareOf(&m.Body, func(h core.HostID) bool {
-		return slices.Contains(hosts, h) && m.Hosts[h].Key == w.Hosts[h].Signer.Public()
+		// A host that has signed in a slot hours ahead cannot truthfully stop its term before then.
+		stuck := replaced && slices.Contains(w.history.farAhead, h)
+		return slices.Contains(hosts, h) && m.Hosts[h].Key == w.Hosts[h].Signer.Public() && !stuck
 	})
 }
 

@@ -19,8 +19,8 @@ type history struct {
 	lastStart []time.Duration
 	backups   [][]backup
 	clones    []*sim.Host
-	// misclocked lists the hosts whose clocks have ever jumped.
-	misclocked []core.HostID
+	// misclocked lists the hosts whose clocks have ever jumped, and farAhead those whose clocks were hours ahead.
+	misclocked, farAhead []core.HostID
 }
 
 type backup struct {
@@ -164,6 +164,9 @@ func (w *world) jumpClock() {
 			w.tell("host %d's clock is off by %v", h.ID, by)
 			w.count("clock jumps")
 			h.ClockError, w.history.misclocked = by, append(w.history.misclocked, h.ID)
+			if by > time.Hour {
+				w.history.farAhead = append(w.history.farAhead, h.ID)
+			}
 			w.undo(func() {
 				w.tell("host %d's clock is right", h.ID)
 				h.ClockError = w.rightClock()
