@@ -33,10 +33,14 @@ type balancer struct {
 	busy  bool
 }
 
+// opens reports whether a host may open rounds for any authority.
+func opens(m *manifest.Manifest, host core.HostID) bool {
+	return slices.ContainsFunc(m.Authorities, func(a manifest.Authority) bool { return !a.Retired && slices.Contains(a.Openers, host) })
+}
+
 func (g *Gatherer) rebalanceSoon() {
 	self, b := g.env.Self, &g.balance
-	opens := func(a manifest.Authority) bool { return !a.Retired && slices.Contains(a.Openers, self) }
-	if b.busy || !slices.ContainsFunc(g.env.Manifest().Authorities, opens) {
+	if b.busy || !opens(g.env.Manifest(), self) {
 		return
 	}
 	b.busy = true
@@ -66,7 +70,7 @@ func tolled(atlas *route.Atlas, tolls []int) topology.Cost {
 type demand struct {
 	id     manifest.AuthorityID
 	root   int
-	voters []int
+	voters []core.HostID
 	// maxHops is how far from the root a quorum may be.
 	maxHops int
 	// rate is its rounds a second, and load the replies a second that it puts through each relay.
@@ -83,7 +87,7 @@ func demandsOf(atlas *route.Atlas) (demands []*demand) {
 		}
 		d := &demand{id: manifest.AuthorityID(id), root: int(a.Openers[acting]), rate: 1 / a.Period.Seconds(), load: make([]float64, atlas.Len())}
 		for _, agent := range a.Voters {
-			if host := int(m.Agents[agent].Host); !atlas.Convicted(host) {
+			if host := m.Agents[agent].Host; !atlas.Convicted(int(host)) {
 				d.voters = append(d.voters, host)
 			}
 		}
@@ -94,27 +98,11 @@ func demandsOf(atlas *route.Atlas) (demands []*demand) {
 	return demands
 }
 
-// quorumHops returns the hops within which a tree holds two thirds of the voters that it reaches.
-func (d *demand) quorumHops(tree topology.Tree) int {
-	depth := make([]int, len(tree.Parent))
-	for _, v := range tree.Order[1:] {
-		depth[v] = depth[tree.Parent[v]] + 1
-	}
-	hops := []int{0}
-	for _, v := range d.voters {
-		if depth[v] > 0 {
-			hops = append(hops, depth[v])
-		}
-	}
-	slices.Sort(hops)
-	return hops[2*len(hops)/3]
-}
-
 // tree returns the cheapest tree under the tolls, which it halves until the quorum is near enough.
 func (d *demand) tree(atlas *route.Atlas, tolls []int) topology.Tree {
 	for {
 		tree := atlas.Cheapest(d.root, tolled(atlas, tolls))
-		if d.quorumHops(tree) <= d.maxHops || slices.Max(tolls) == 0 {
+		if quorumHops(tree, d.voters) <= d.maxHops || slices.Max(tolls) == 0 {
 			return tree
 		}
 		for v := range tolls {
@@ -146,7 +134,7 @@ func planTolls(atlas *route.Atlas, self core.HostID) map[manifest.AuthorityID][]
 	demands, total := demandsOf(atlas), make([]float64, atlas.Len())
 	for _, d := range demands {
 		shortest := atlas.Cheapest(d.root, atlas.Cost)
-		d.maxHops = int(math.Ceil(maxStretch * float64(d.quorumHops(shortest))))
+		d.maxHops = int(math.Ceil(maxStretch * float64(quorumHops(shortest, d.voters))))
 		d.carry(shortest, total)
 	}
 	aim := max(aimShare*slices.Max(total), math.SmallestNonzeroFloat32)

@@ -30,6 +30,7 @@ type Call struct {
 	message CallMessage
 	// tree holds the named routes; its Parent is nil if there are none.
 	tree topology.Tree
+	hops int
 	// direct holds the routes of a direct first attempt.
 	direct []core.Path
 	reach  reach
@@ -83,6 +84,7 @@ func (s *Series) Call(request Request) *Call {
 		c.sendDirect()
 	} else {
 		c.sendFlooded(atlas)
+		c.sendByBypasses()
 	}
 	if len(request.Voters) > 0 {
 		g.calls[c.message.Number] = c
@@ -96,10 +98,15 @@ func (s *Series) Call(request Request) *Call {
 	return c
 }
 
+// signed returns the call as a packet to be routed, with no orders: replies go back the way it came.
+func (c *Call) signed() []byte {
+	plain := CallMessage{Incarnation: c.message.Incarnation, Number: c.message.Number, Audience: c.message.Audience, Payload: c.message.Payload}
+	statement := c.g.env.Sign(PurposeDirectCall, plain.Encode())
+	return append([]byte{KindDirectCall}, statement.Encode()...)
+}
+
 func (c *Call) sendDirect() {
-	env := c.g.env
-	statement := env.Sign(PurposeDirectCall, c.message.Encode())
-	payload := append([]byte{KindDirectCall}, statement.Encode()...)
+	env, payload := c.g.env, c.signed()
 	for host := range c.message.Audience.All() {
 		if path, _ := env.Routes.Send(core.HostID(host), core.PortGather, core.ClassRound, payload); path != nil {
 			c.direct = append(c.direct, path)
@@ -117,7 +124,7 @@ func (c *Call) sendFlooded(atlas *route.Atlas) {
 	// Voters that a quorum can do without cause no timeout, but must not lose their vote for good.
 	if silent := c.votersIn(circuit.silent); len(silent) > 0 && now >= circuit.probeAt {
 		circuit.probeAt, c.reach = now+probeEvery, reachMesh
-		for _, voter := range c.sample(silent, c.floodQuota()) {
+		for _, voter := range c.sample(silent, trialFloods) {
 			c.message.Flood.Add(int(voter))
 		}
 	}
@@ -125,17 +132,19 @@ func (c *Call) sendFlooded(atlas *route.Atlas) {
 }
 
 // nameRoutes chooses the tree for replies. A caller that has neither a share of
-// the load plan nor losses to avoid names none, and replies follow the flood's trail.
+// the load plan nor anything to avoid names none, and replies follow the flood's trail.
 func (c *Call) nameRoutes(atlas *route.Atlas) {
 	g, circuit, self := c.g, c.series.circuit, int(c.g.env.Self)
 	troubled := circuit.troubled(g.env.Now())
+	// A caller with no experience of its own goes by whether others have needed floods.
+	wary := (troubled || circuit.wire == 0) && g.evidence.useOverheard(g.env.Now()) || troubled
 	suspicion := g.evidence.weigh(atlas, g.env.Now())
 	tolls := g.balance.tolls[circuit.authority]
-	if tolls == nil && !troubled {
+	if tolls == nil && !wary && !atlas.AnyConvicted() {
 		return
 	}
 	cost := suspicion.Price(tolled(atlas, tolls), 0)
-	if troubled {
+	if wary {
 		cost = suspicion.Price(tolled(atlas, tolls), untriedCost)
 	}
 	c.tree = atlas.Cheapest(self, func(from, to int) int {
@@ -150,7 +159,7 @@ func (c *Call) nameRoutes(atlas *route.Atlas) {
 		c.tree = topology.Tree{}
 		return
 	}
-	c.message.Manifest, c.message.Tree = atlas.Manifest.Number, code
+	c.message.Manifest, c.message.Tree, c.hops = atlas.Manifest.Number, code, quorumHops(c.tree, c.voters)
 	if troubled {
 		c.message.Twice = slices.Clone(circuit.lost)
 		for _, suspect := range suspicion.Suspects() {

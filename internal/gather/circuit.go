@@ -26,6 +26,8 @@ type circuit struct {
 	// heard, and work what they add to that at each step. Zero is unknown.
 	wire time.Duration
 	work [stepsTimed]time.Duration
+	// hops is how far they were in the tree by which wire was measured, or zero.
+	hops int
 	// lost holds the voters whose named route has failed, and not delivered since.
 	lost          wire.Bits
 	troubledUntil time.Duration
@@ -35,6 +37,9 @@ type circuit struct {
 	// reach is the least that floods have needed lately, until reachUntil.
 	reach      reach
 	reachUntil time.Duration
+
+	// bypasses lead through removed hosts to voters that no flood reaches.
+	bypasses []bypass
 
 	// region is the scope of a regional flood to audience, under atlas.
 	region, audience wire.Bits

@@ -19,8 +19,39 @@ type evidence struct {
 	failing []*Call
 	// turned says that an authority's first reply has been lost after a calm.
 	turned bool
+	// overheard holds, by origin, the trail of the last flooded reply that passed this host, whoever it was for.
+	overheard   []core.Path
+	overheardAt time.Duration
 	// down holds the neighbours to which a connection has ended and not come back.
 	down wire.Bits
+}
+
+// overheardLasts is how long after the last flooded reply its like are still worth going by.
+const overheardLasts = 20 * time.Second
+
+func (e *evidence) overhear(trail core.Path, now time.Duration) {
+	if now-e.overheardAt > overheardLasts {
+		clear(e.overheard)
+	}
+	for len(e.overheard) <= int(trail[0]) {
+		e.overheard = append(e.overheard, nil)
+	}
+	e.overheard[trail[0]], e.overheardAt = trail, now
+}
+
+// useOverheard adds the overheard trails to the evidence, and reports whether there have been any lately.
+// They show a standby or a closer the links that deliver, without a timeout and floods of its own.
+func (e *evidence) useOverheard(now time.Duration) bool {
+	if e.overheard == nil || now-e.overheardAt > overheardLasts {
+		return false
+	}
+	for _, trail := range e.overheard {
+		if trail != nil {
+			e.trails = append(e.trails, trail.Reversed())
+		}
+	}
+	clear(e.overheard)
+	return true
 }
 
 // weigh takes in the new evidence. Deliveries go first, so that each loss falls

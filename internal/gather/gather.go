@@ -133,6 +133,9 @@ func (g *Gatherer) receive(p core.Packet) {
 		if err != nil {
 			return
 		}
+		if p.Flooded {
+			g.evidence.overhear(p.Path, g.env.Now())
+		}
 		for _, reply := range replies {
 			if c := g.calls[reply.Number]; c != nil && reply.Caller == g.env.Self && reply.Nonce == g.env.Incarnation.Nonce {
 				c.take(p, reply)

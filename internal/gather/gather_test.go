@@ -204,3 +204,19 @@ func TestUnsignedCallsAndJunkAreIgnored(t *testing.T) {
 	}
 	mesh.Run(time.Second)
 }
+
+func TestVoterThatOnlyARemovedHostReachesKeepsItsVote(t *testing.T) {
+	p := newPoll(t, "grid30.csv", sized(1, 30, 1)...)
+	victim := p.voters[0][slices.IndexFunc(p.voters[0], func(v core.HostID) bool {
+		around := p.Graph.Neighbours(int(v))
+		return len(around) == 2 && p.Graph.BFS(int(p.openers[0])).Distance[v] > 2 && len(p.Graph.CutOff(around...)) == 1
+	})]
+	around := p.Chain.Latest().Neighbours(victim)
+	p.Quarantine(core.Removed, around[0])
+	p.corrupt(around[1:], attacks[0].conduct(p))
+	for i := range 15 {
+		if p.run(); i >= 3 && !p.heard[0].Has(int(victim)) {
+			t.Fatalf("period %d: voter %d is not heard", i, victim)
+		}
+	}
+}

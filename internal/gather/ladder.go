@@ -14,10 +14,8 @@ const (
 	timeoutMargin = 25 * time.Millisecond
 	// unknownWireCap bounds the guess that stands in for a first measurement.
 	unknownWireCap = time.Second
-	// Until a loss is confirmed, a list orders floods worth about trialChecks
-	// signature checks in all, and at least minTrialFloods.
-	trialChecks    = 6000
-	minTrialFloods = 4
+	// trialFloods is how many floods the first list orders while no loss is confirmed. Each later one doubles it.
+	trialFloods = 6
 	// minSettleWait is the least time that a reply gets before its absence counts.
 	minSettleWait = 500 * time.Millisecond
 )
@@ -49,10 +47,15 @@ func (c *Call) left() time.Duration { return c.series.deadline - c.g.env.Now() }
 
 // calmWire returns the measured round trip, or else a guess that leaves time for the whole ladder.
 func (c *Call) calmWire() time.Duration {
-	if wire := c.series.circuit.wire; wire > 0 {
-		return wire
+	circuit := c.series.circuit
+	switch {
+	case circuit.wire == 0:
+		return min(max(c.left()/6, time.Millisecond), unknownWireCap)
+	case c.hops > 0 && circuit.hops > 0:
+		// A tree that goes round an attack can be several times deeper than the calm one.
+		return circuit.wire * time.Duration(c.hops) / time.Duration(circuit.hops)
 	}
-	return min(max(c.left()/8, time.Millisecond), unknownWireCap)
+	return circuit.wire
 }
 
 func timeoutFor(wire time.Duration) time.Duration { return wire*3/2 + timeoutMargin }
@@ -61,9 +64,11 @@ func timeoutFor(wire time.Duration) time.Duration { return wire*3/2 + timeoutMar
 // since relays that hold replies just short of it could stretch the estimate without end.
 func (c *Call) startLadder() {
 	env, limit := c.g.env, max(c.left()/3, timeoutMargin)
-	c.wire = min(c.calmWire(), limit*2/3)
-	c.gap, c.waitLimit = timeoutFor(c.wire), env.Now()+limit
-	wait := timeoutFor(c.calmWire()) + c.series.circuit.work[c.step]
+	c.wire = c.calmWire()
+	// A list sent before a calm round trip is over could only add to the load.
+	limit = max(limit, min(c.wire, c.left()/2))
+	c.gap, c.waitLimit = min(timeoutFor(c.wire), limit), env.Now()+limit
+	wait := timeoutFor(c.wire) + c.series.circuit.work[c.step]
 	c.retryAfter(min(wait, limit))
 	if !c.request.Slow {
 		env.After(max(3*wait, minSettleWait), c.settle)
@@ -124,14 +129,14 @@ func (c *Call) retry() {
 	}
 	c.loseDirect(missing)
 	flooders := missing
-	if !circuit.troubled(env.Now()) {
-		flooders = c.sample(missing, c.floodQuota()<<min(c.message.Attempt, 8))
+	if !c.setBack && (!circuit.troubled(env.Now()) || !c.stalled() || c.age() < timeoutFor(c.wire)) {
+		flooders = c.sample(missing, trialFloods<<min(c.message.Attempt, 8))
 	}
 	c.allFlood = len(flooders) == len(missing)
 	c.message.Attempt++
 	c.message.Audience, c.message.Flood = route.SetOf(missing), route.SetOf(flooders)
 	// Early lists must catch the voters that replied at once. Later ones can allow for the farthest.
-	c.message.Patience = min(max(c.age()/2, c.wire), 3*c.wire)
+	c.message.Patience = min(max(c.age()/2, min(c.wire, c.age()*2/3)), 3*c.wire)
 	c.attemptAt = append(c.attemptAt, env.Now())
 	c.g.stats.Retries++
 	env.Log.Debug("replies are missing", "authority", circuit.authority, "step", c.step, "attempt", c.message.Attempt,
@@ -142,10 +147,13 @@ func (c *Call) retry() {
 	// Lists thin out, but not so far that a slow thinker's lost reply is found too late.
 	c.retryAfter(c.gap)
 	span := c.series.deadline - c.attemptAt[0]
-	if !slices.ContainsFunc(missing, func(v core.HostID) bool { return !circuit.silent.Has(int(v)) }) {
+	switch {
+	case !slices.ContainsFunc(missing, func(v core.HostID) bool { return !circuit.silent.Has(int(v)) }):
 		c.gap = max(c.gap, span/2) // All of them seem dead.
-	} else {
+	case c.request.Slow:
 		c.gap = max(c.gap, min(2*c.gap, span/6))
+	default:
+		c.gap = max(c.gap, min(2*c.gap, span/3))
 	}
 }
 
@@ -158,10 +166,6 @@ func (c *Call) loseDirect(missing []core.HostID) {
 	c.direct = nil
 }
 
-func (c *Call) floodQuota() int {
-	return max(minTrialFloods, trialChecks/len(c.g.env.Manifest().Hosts))
-}
-
 // sample draws up to n of the hosts, so that relays cannot know whose replies to pass.
 func (c *Call) sample(hosts []core.HostID, n int) []core.HostID {
 	hosts = slices.Clone(hosts)
@@ -171,11 +175,11 @@ func (c *Call) sample(hosts []core.HostID, n int) []core.HostID {
 
 // floodersAtOnce returns the voters that must not wait for a list: those lost in
 // this series, once the tree chosen after a setback has failed too; and all that
-// were lost lately, when there is no time for two more timeouts.
+// were lost lately, when there is no time for a timeout.
 func (c *Call) floodersAtOnce() wire.Bits {
-	circuit, wire := c.series.circuit, c.series.circuit.wire
+	circuit, wire := c.series.circuit, c.calmWire()
 	switch {
-	case circuit.troubled(c.g.env.Now()) && c.left() < 2*(timeoutFor(wire)+wire):
+	case circuit.troubled(c.g.env.Now()) && c.left() < timeoutFor(wire)+3*wire:
 		return slices.Clone(circuit.lost)
 	case c.series.setbacks > 1:
 		return slices.Clone(c.series.lost)

@@ -27,6 +27,10 @@ func (c *Call) take(p core.Packet, reply ReplyMessage) {
 func (c *Call) learn(p core.Packet, reply ReplyMessage) {
 	v, now, circuit, e := int(p.Origin), c.g.env.Now(), c.series.circuit, &c.g.evidence
 	took := now - c.attemptAt[reply.Attempt]
+	if circuit.reviewBypass(p, now) {
+		c.named.Add(v)
+		return
+	}
 	first, prompt := !c.heard.Has(v), took-reply.Held < 2*timeoutFor(c.wire)+detourAllowance
 	c.heard.Add(v)
 	if first && reply.Attempt > 0 {
@@ -72,6 +76,10 @@ func (c *Call) noteTimes(came core.Path, took time.Duration) {
 	if c.request.Direct {
 		c.g.env.Routes.Delivered(came.Reversed(), took)
 	} else if len(c.wireTimes) == 2*len(c.voters)/3+1 {
+		if circuit := c.series.circuit; circuit.wire > 0 {
+			circuit.wire = c.calmWire()
+		}
+		c.series.circuit.hops = c.hops
 		follow(&c.series.circuit.wire, c.wireTimes, len(c.voters))
 		follow(&c.series.circuit.work[c.step], c.workTimes, len(c.voters))
 	}
@@ -121,6 +129,9 @@ func (c *Call) settle() {
 			c.series.circuit.noteSilent(voter, c.g.env.Now())
 			c.noteFailed(voter)
 		}
+	}
+	if c.reach == reachMesh || c.message.Attempt > 0 {
+		c.findBypasses()
 	}
 	c.g.evidence.weigh(c.g.atlases.Current(), c.g.env.Now())
 }

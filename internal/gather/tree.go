@@ -1,6 +1,8 @@
 package gather
 
 import (
+	"slices"
+
 	"github.com/quarantine-mesh/qmesh/internal/core"
 	"github.com/quarantine-mesh/qmesh/internal/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/topology"
@@ -66,4 +68,20 @@ func walkTree(m *manifest.Manifest, root, goal core.HostID, isChild func(bit int
 		return nil
 	}
 	return visit(root)
+}
+
+// quorumHops returns the hops within which a tree holds two thirds of the voters that it reaches.
+func quorumHops(tree topology.Tree, voters []core.HostID) int {
+	depth := make([]int, len(tree.Parent))
+	for _, v := range tree.Order[1:] {
+		depth[v] = depth[tree.Parent[v]] + 1
+	}
+	hops := []int{0}
+	for _, v := range voters {
+		if depth[v] > 0 {
+			hops = append(hops, depth[v])
+		}
+	}
+	slices.Sort(hops)
+	return hops[2*len(hops)/3]
 }

@@ -21,6 +21,9 @@ const (
 	// in each interval: enough for every step of a round each second.
 	orderBurst    = 12
 	orderInterval = 300 * time.Millisecond
+	// Callers that open no rounds share one more budget, since any number may be closing overdue slots.
+	closerBurst    = 6
+	closerInterval = 500 * time.Millisecond
 	// A voter's flooded replies wait a moment to share a packet and its
 	// signature, and longer once it has sent a burst of such packets.
 	floodLinger   = 3 * time.Millisecond
@@ -53,8 +56,10 @@ type Incoming struct {
 	caller *caller
 	own    *Call // Set instead of caller, for this host's own call.
 	// latest is the newest attempt, and trail the way back to the caller by which it came.
-	latest             CallMessage
-	trail              core.Path
+	latest CallMessage
+	trail  core.Path
+	// direct is the way back by which a routed copy came, if one did.
+	direct             core.Path
 	reply              ReplyMessage
 	answered           bool
 	floodAtOnce        bool
@@ -85,10 +90,7 @@ func (g *Gatherer) hear(p core.Packet, message *CallMessage) {
 		return cmp.Compare(in.reply.Number, number)
 	})
 	if known {
-		if in := c.held[at]; message.Attempt > in.latest.Attempt {
-			in.latest, in.trail, in.keepUntil = *message, p.Path.Reversed(), now+holdFor
-			in.resend()
-		}
+		c.held[at].hearAgain(p, message)
 		return
 	}
 	in := &Incoming{
@@ -97,6 +99,9 @@ func (g *Gatherer) hear(p core.Packet, message *CallMessage) {
 		floodAtOnce: message.Attempt == 0 && message.Flood.Has(int(g.env.Self)),
 		reply:       ReplyMessage{Caller: p.Origin, Nonce: message.Incarnation.Nonce, Number: message.Number, Attempt: message.Attempt},
 	}
+	if !p.Flooded {
+		in.direct = in.trail
+	}
 	if c.held = slices.Insert(c.held, at, in); len(c.held) > maxHeldCalls {
 		c.forgotten, c.held = c.held[0].reply.Number, slices.Delete(c.held, 0, 1)
 	}
@@ -104,6 +109,20 @@ func (g *Gatherer) hear(p core.Packet, message *CallMessage) {
 		g.sweeper = g.env.After(holdFor, g.sweep)
 	}
 	g.handle(in)
+}
+
+func (in *Incoming) hearAgain(p core.Packet, message *CallMessage) {
+	switch {
+	case message.Attempt > in.latest.Attempt:
+		in.latest, in.trail, in.keepUntil = *message, p.Path.Reversed(), in.g.env.Now()+holdFor
+		in.resend()
+	case !p.Flooded && in.direct == nil:
+		if in.direct = p.Path.Reversed(); in.answered {
+			in.send(in.direct)
+		}
+	case p.Flooded && message.Attempt == 0 && in.latest.Tree == nil:
+		in.latest.Manifest, in.latest.Tree = message.Manifest, message.Tree // So that a needless bypass ends.
+	}
 }
 
 // callerOf returns nil for an incarnation older than one that has called.
@@ -147,6 +166,9 @@ func (in *Incoming) Reply(payload []byte) {
 	if !in.send(path) {
 		path = in.trail
 		in.send(path)
+	}
+	if !slices.Equal(in.direct, path) {
+		in.send(in.direct)
 	}
 	if in.latest.Twice.Has(int(env.Self)) {
 		in.send(in.secondRoute(path))
@@ -217,8 +239,8 @@ func (in *Incoming) send(path core.Path) bool {
 
 // floodOutbox holds the replies that wait to be flooded together.
 type floodOutbox struct {
-	waiting []ReplyMessage
-	budget  route.Budget
+	waiting         []ReplyMessage
+	budget, closers route.Budget
 }
 
 func (in *Incoming) flood() bool {
@@ -226,7 +248,8 @@ func (in *Incoming) flood() bool {
 	if now < in.refloodAt || g.env.Standing.Quarantined(in.Caller) {
 		return false
 	}
-	if len(g.outbox.waiting) == maxWaitingFloods || !in.caller.orders.Take(now, orderBurst, orderInterval) {
+	if len(g.outbox.waiting) == maxWaitingFloods || !in.caller.orders.Take(now, orderBurst, orderInterval) ||
+		!opens(g.env.Manifest(), in.Caller) && !g.outbox.closers.Take(now, closerBurst, closerInterval) {
 		g.stats.FloodsRefused++
 		return false
 	}

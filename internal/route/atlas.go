@@ -45,6 +45,9 @@ func (a *Atlas) withStanding(standing core.Standing) *Atlas {
 // Convicted reports whether a host is quarantined.
 func (a *Atlas) Convicted(v int) bool { return a.convicted.Has(v) }
 
+// AnyConvicted reports whether some host is quarantined.
+func (a *Atlas) AnyConvicted() bool { return len(a.convicted) > 0 }
+
 // Removed reports whether a host may no longer carry traffic.
 func (a *Atlas) Removed(v int) bool { return a.removed.Has(v) }
 

@@ -27,6 +27,12 @@ const (
 	// An answer is late when it takes lateFactor times the usual and lateMargin more.
 	lateFactor = 3
 	lateMargin = 300 * time.Millisecond
+	// An overloaded host loses packets to everyone, and must not spend what is left
+	// of its CPU on new paths. A flow costs as much as some twenty plain searches of the graph.
+	repairBurst    = 60
+	repairInterval = 25 * time.Millisecond
+	flowBurst      = 3
+	flowInterval   = 2 * time.Second
 	// untriedCost leans a retry towards links that other packets have crossed.
 	untriedCost = 2 * HopCost
 	// endHops is what the work at a path's two ends is worth, in hops.
@@ -47,10 +53,10 @@ type Router struct {
 	bestFor *Atlas
 	bestAt  time.Duration
 	// hopTime follows the median round trip of one hop.
-	hopTime  time.Duration
-	searches Budget
-	crowd    crowd
-	floods   uint64
+	hopTime                  time.Duration
+	searches, repairs, flows Budget
+	crowd                    crowd
+	floods                   uint64
 }
 
 type destination struct {
@@ -245,7 +251,7 @@ func (r *Router) Lost(path core.Path) {
 	}
 	d.losses, d.carries = d.losses+1, false
 	d.failed = append(d.failed[max(0, len(d.failed)+1-maxFailed):], path)
-	if d.path == nil || slices.Equal(d.path, path) {
+	if (d.path == nil || slices.Equal(d.path, path)) && r.repairs.Take(r.env.Now(), repairBurst, repairInterval) {
 		d.path, d.atlas, d.found = r.nextPath(atlas, to, d), atlas, false
 	}
 	r.env.Log.Debug("a path lost a packet", "path", path, "losses", d.losses, "next", d.path)
@@ -264,13 +270,13 @@ func (r *Router) Lost(path core.Path) {
 // the one that shares least with all that failed.
 func (r *Router) nextPath(atlas *Atlas, to core.HostID, d *destination) core.Path {
 	self, cost := int(r.env.Self), r.cost(atlas, untriedCost)
-	if d.losses == 1 {
+	if d.losses == 1 && r.flows.Take(r.env.Now(), flowBurst, flowInterval) {
 		if path := disjointFrom(atlas, d.failed[len(d.failed)-1], cost); path != nil {
 			return path
 		}
 	}
 	if d.losses >= lastResortAfter && d.losses%2 == 0 {
-		cost = throughRemoved(cost)
+		cost = ThroughRemoved(cost)
 	} else if trusted := Hosts(atlas.Cheapest(self, cost).Path(int(to))); !d.tried(trusted) || d.losses%3 == 0 {
 		return trusted
 	}
@@ -298,8 +304,8 @@ func disjoint(atlas *Atlas, from, to core.HostID, cost topology.Cost) (paths []c
 	return paths
 }
 
-// throughRemoved lets a path cross removed hosts, for when searches have found no other.
-func throughRemoved(cost topology.Cost) topology.Cost {
+// ThroughRemoved lets a path cross removed hosts, for when searches have found no other.
+func ThroughRemoved(cost topology.Cost) topology.Cost {
 	return func(from, to int) int {
 		if price := cost(from, to); price != topology.Impassable {
 			return price
