@@ -32,17 +32,28 @@ func (sl *slot) close(turn uint64) {
 		return
 	}
 	sl.closer.stop()
+	sl.closer = &closer{sl: sl, turn: turn, evidence: sl.evidence}
+	sl.closer.allowTime()
+	sl.closer.changeView()
+}
+
+// allowTime gives the closer time for its polls, and then again for its proposal.
+func (c *closer) allowTime() {
+	sl := c.sl
+	if c.timeout != nil {
+		c.timeout.Stop()
+	}
 	lasting := attemptPaces * pace(sl.Agreement) * time.Duration(sl.slack())
-	c := &closer{sl: sl, turn: turn, calls: sl.auth.newCaller(sl.Agreement, lasting), evidence: sl.evidence}
-	sl.closer, c.timeout = c, sl.env.After(lasting, c.stop)
-	c.changeView()
+	c.calls, c.timeout = sl.auth.newCaller(sl.Agreement, lasting), sl.env.After(lasting, c.stop)
 }
 
 // attended reports whether someone is at work on the slot, so that the closer of turn should leave it alone.
-// Each closer that has come to nothing doubles the wait: if the mesh is only slow, another would slow it further.
+// Each closer that has come to nothing doubles the wait, and one whose steps are slow gets
+// longer: if the mesh is only slow, another closer would slow it further.
 func (sl *slot) attended(turn uint64) bool {
 	slack := sl.slack()
-	patience := min(pace(sl.Agreement)/6<<min(sl.closing.attempts, 3), pace(sl.Agreement)) * time.Duration(slack)
+	longest := pace(sl.Agreement) * time.Duration(slack)
+	patience := max(min(longest/6<<min(sl.closing.attempts, 3), longest), min(3*sl.closing.stepTook, 2*longest))
 	switch {
 	case sl.busy > 0:
 		return true
@@ -66,6 +77,11 @@ func (sl *slot) slack() uint64 {
 // room returns how many more of the authority's slots may be worked on at once. A backlog must not starve new rounds.
 func (a *authority) room(turn uint64) int {
 	room := closingAtOnce
+	if a.overloaded() && (turn+uint64(a.id))%overloadedOneIn != 0 {
+		return 0
+	} else if a.env.Now() < a.strain.easeUntil {
+		room = 1
+	}
 	for _, sl := range a.slots {
 		if sl.view > 0 && (sl.attended(turn) || (sl.closer != nil && sl.closer.turn == turn)) {
 			room--
@@ -148,6 +164,7 @@ func (c *closer) onReport(_ int, report *Report) {
 // propose has the voters endorse the highest lock that is known, or else a failure, and then commit to it.
 func (c *closer) propose(census *tally.Census) {
 	sl := c.sl
+	c.allowTime()
 	failure := sl.cause
 	if failure.Saved() {
 		failure.Tally = nil

@@ -32,10 +32,12 @@ type closing struct {
 	endorsedIn uint64
 	endorsed   keys.Hash
 	raises     map[core.HostID][]time.Duration
-	// attempts counts the closers heard. The last had turn, and called at stirred.
-	attempts int
-	turn     uint64
-	stirred  time.Duration
+	// attempts counts the closers heard, and stirred is when one last called. The one that has got
+	// furthest has turn, reached stage at reached, and took stepTook over the step before.
+	attempts          int
+	turn, stage       uint64
+	reached, stepTook time.Duration
+	stirred           time.Duration
 	// overtaken is when this host left view 1.
 	overtaken time.Duration
 	// told is set once this host, as a closer, has passed on an outcome that a voter had.
@@ -61,6 +63,18 @@ func (c *Call) stage() uint64 {
 	return 8*c.View + step
 }
 
+// hear notes a call before it is verified, since a backlog of checks must not hide the closers from each other.
+func (c *closing) hear(call *Call, now time.Duration) {
+	if c.stirred = now; call.Turn != c.turn {
+		c.attempts++
+	} else if call.stage() > c.stage {
+		c.stepTook = max(c.stepTook, now-c.reached)
+	}
+	if call.stage() > c.stage || call.Turn > c.turn+attemptPaces*turnsPerPace {
+		c.turn, c.stage, c.reached = call.Turn, call.stage(), now
+	}
+}
+
 func (sl *slot) answerEarlyCalls() {
 	for _, call := range sl.closing.early {
 		sl.env.After(0, call)
@@ -71,7 +85,7 @@ func (sl *slot) answerEarlyCalls() {
 // onCloserCall checks all that a call rests on in one job, so that the state then changes in one step.
 func (sl *slot) onCloserCall(req request, c *Call) {
 	if sl.gone || sl.barred() != "" || sl.busy >= maxWaitingCalls ||
-		sl.Members[closerOf(sl.Agreement, c.Turn)].Host != req.Caller || !sl.turnIsNear(c.Turn) {
+		sl.Members[closerOf(sl.Agreement, c.Turn)].Host != req.Caller || !sl.turnIsNear(c) {
 		return
 	}
 	if !sl.closing.left && c.Census == nil {
@@ -80,17 +94,15 @@ func (sl *slot) onCloserCall(req request, c *Call) {
 		}
 		return
 	}
-	if sl.closing.stirred = sl.env.Now(); c.Turn != sl.closing.turn {
-		sl.closing.turn = c.Turn
-		sl.closing.attempts++
-	}
+	sl.closing.hear(c, sl.env.Now())
 	own, ownChecked, a := sl.lock, sl.closing.lockChecked || sl.lock == nil, sl.Agreement
 	census, answers, lock := c.Census, c.Answers, c.Lock()
-	if census != nil && sl.evidence != nil && slices.Equal(tally.Encode(census), tally.Encode(sl.evidence)) {
-		census = nil
-	}
 	if !sl.recovering {
 		answers = nil
+	}
+	// A census that only shows a quorum in some view is no news to a host that has seen one there.
+	if c.Kind != CallEndorse && answers == nil && census != nil && sl.evidence != nil && census.View <= sl.evidence.View {
+		census = nil
 	}
 	if lock != nil && own != nil && ownChecked && slices.Equal(tally.Encode(lock), tally.Encode(own)) {
 		lock = nil

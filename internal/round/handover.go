@@ -16,7 +16,7 @@ type terms struct {
 	first     uint64
 	handovers map[uint64]*tally.Handover // By the term that they begin.
 	starts    map[uint64]uint64
-	// stops holds the slot at which this host stopped in a term, and signed the last slot that it signed in.
+	// stops holds the slot at which this host stopped in a term, and signed the last slot that it endorsed or committed in.
 	stops  map[uint64]uint64
 	signed uint64
 	// atStart is the newest term when this host had caught up, or 0 before that.
@@ -43,7 +43,7 @@ func (a *authority) loadTerms() {
 		t.stops[term] = wire.NewReader(value).Uint()
 		return true
 	})
-	t.signed = a.lastUsed(a.id, knowsNothing)
+	t.signed, _ = a.getNumber(markTable, numberKey(a.id, markSigned))
 	a.applyOverrides()
 }
 
@@ -84,7 +84,13 @@ func (a *authority) termFrom(number uint64) uint64 {
 	return newest
 }
 
-func (a *authority) signedIn(slot tally.Slot) { a.terms.signed = max(a.terms.signed, slot.Number) }
+// signedIn notes an endorsement or a commitment. Ballots and view changes decide nothing, so they do not stand in a stop's way.
+func (a *authority) signedIn(slot tally.Slot) {
+	if slot.Number > a.terms.signed {
+		a.terms.signed = slot.Number
+		a.putNumber(markTable, numberKey(a.id, markSigned), slot.Number)
+	}
+}
 
 // stoppedAt reports whether this host has promised to help no outcome come about in a slot.
 // One that started after the term was replaced may have forgotten such a promise, and so keeps it in any case.
@@ -199,7 +205,7 @@ func (a *authority) handOver(old caller, stopped tally.Certificate, only *tally.
 	a.takeHandover(h)
 }
 
-// onStop signs a stop, if this host has signed nothing from that slot on and can promise that it never will.
+// onStop signs a stop, if this host has endorsed and committed nothing from that slot on and can promise that it never will.
 func (a *authority) onStop(req request, c *Call) {
 	old, err := tally.Of(a.env.Chain, c.Slot)
 	if err != nil {

@@ -27,12 +27,10 @@ func (a *authority) chase() {
 	a.chaser = a.env.After(length-time.Duration(nanos(now)%uint64(length)), a.chase)
 	turn := turnAt(newest.Agreement, now)
 	overdue = slices.DeleteFunc(overdue, func(sl *slot) bool { return now.Before(sl.Start()) || sl.attended(turn) })
-	// The newest matters most. The rest take turns, so that one which cannot be closed holds up no other.
+	// The newest matters most, the oldest has waited longest, and one that cannot be closed must hold up no other.
 	for room := a.room(turn); room > 0 && len(overdue) > 0; room-- {
-		at := len(overdue) - 1
-		if overdue[at] != newest {
-			at = int(turn % uint64(len(overdue)))
-		}
+		picks := [...]int{len(overdue) - 1, 0, int(turn % uint64(len(overdue)))}
+		at := picks[(turn+uint64(room))%uint64(len(picks))]
 		overdue[at].nudge(turn)
 		overdue = slices.Delete(overdue, at, at+1)
 	}
@@ -78,7 +76,7 @@ func (s *Service) onNudge(p core.Packet) {
 	if record != nil {
 		s.env.Routes.Reply(p, core.PortRound, core.ClassRound, a.address(OutcomeCall(record)).Encode())
 	}
-	if sl == nil || closerOf(sl.Agreement, c.Turn) != sl.member || !sl.turnIsNear(c.Turn) {
+	if sl == nil || closerOf(sl.Agreement, c.Turn) != sl.member || !sl.turnIsNear(c) {
 		return
 	}
 	if sl.closing.left {

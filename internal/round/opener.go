@@ -55,7 +55,7 @@ func (a *authority) openRound(agreement tally.Agreement, question tally.Question
 		sl = a.newSlot(agreement, pending{cause: *value}, false)
 	} else {
 		sl.note(value)
-		sl.cause = *value
+		sl.cause, sl.gaveUp = *value, false
 		sl.store()
 		a.index(m, false)
 	}

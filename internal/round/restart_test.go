@@ -1,6 +1,8 @@
 package round_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -253,6 +255,26 @@ func TestSlotsCloseOnAMeshThatIsTooSlowForAnyRound(t *testing.T) {
 	for _, slot := range slots {
 		if !w.RunUntil(time.Minute, func() bool { return w.known(1, slot).Record != nil }) {
 			t.Fatalf("slot %d never closed", slot-slots[0])
+		}
+	}
+}
+
+func TestSlotsCloseWhenEachStepTakesHalfADeadline(t *testing.T) {
+	var ring []string
+	for i := range 24 {
+		ring = append(ring, fmt.Sprintf("h%d-h%d", i, (i+1)%24))
+	}
+	w := worldOf(t, sim.Options{Body: sim.Layout(strings.Join(ring, " "))})
+	for i := range core.HostID(24) {
+		w.Link(i, (i+1)%24).Delay = period / 32 // A quorum is 8 hops away.
+	}
+	w.Hosts[12].Crash()
+	var slots []uint64
+	for range 12 {
+		slots = append(slots, w.propose(0))
+		// No round is saved by its deadline here. Closers need three steps more, and must keep up.
+		if len(slots) > 6 && w.known(1, slots[len(slots)-7]).Record == nil {
+			t.Errorf("slot %d is still open 10 s after its deadline", len(slots)-7)
 		}
 	}
 }

@@ -27,6 +27,7 @@ type Service struct {
 	learner     learner
 	authorities map[manifest.AuthorityID]*authority
 	pulls       map[uint64]*pull // By request number. Passes and lookups bound how many there are.
+	strain      strain
 	lookups     int
 	// unheard counts the authorities whose recent outcomes a starting host still waits for.
 	unheard    int

@@ -167,9 +167,11 @@ func (sl *slot) barred() string {
 }
 
 // promise sends this host's assent to digest. If durable, it first syncs the slot's
-// state, and signs meanwhile. wrap, if not nil, puts the assent in a report.
+// state, and signs meanwhile. wrap is the report around a view change or an answer, and otherwise nil.
 func (sl *slot) promise(req request, digest keys.Hash, durable bool, wrap *Report) {
-	sl.auth.signedIn(sl.Slot)
+	if wrap == nil {
+		sl.auth.signedIn(sl.Slot)
+	}
 	var reply []byte
 	assent := sl.lastAssent
 	waiting, view := 1, sl.view

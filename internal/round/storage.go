@@ -34,6 +34,7 @@ const (
 const (
 	markGap    uint64 = iota // History may be incomplete from this slot on.
 	markPruned               // Slots below this one were archived and deleted.
+	markSigned               // No later slot has this host's endorsement or commitment, unless a lease covers it.
 )
 
 func authorityKey(id manifest.AuthorityID) []byte {

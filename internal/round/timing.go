@@ -19,10 +19,12 @@ const (
 	turnsPerPace = 5
 	// A closer leaves a slot to another that is at work on it, except in one turn
 	// out of this many. Otherwise liars could take turns to look busy for ever.
-	insistOneIn = 8
+	insistOneIn = 32
+	// overloadedOneIn is the share of turns that an overloaded host takes up.
+	overloadedOneIn = 16
 	// maxDoublings bounds the slack that closers get on a slow mesh.
 	maxDoublings = 4
-	// attemptPaces is how long a closer may work after its turn.
+	// attemptPaces is how long a closer may poll after its turn, and how long it then has for its proposal.
 	attemptPaces = 4
 	// closingAtOnce bounds the slots of one authority that closers work on at a time.
 	closingAtOnce = 3
@@ -50,9 +52,13 @@ func closerOf(a tally.Agreement, turn uint64) int {
 }
 
 // turnIsNear reports whether a closer may still, or already, act on a turn. The margins allow for clocks and for slow links.
-func (sl *slot) turnIsNear(turn uint64) bool {
+func (sl *slot) turnIsNear(c *Call) bool {
 	current := turnAt(sl.Agreement, sl.env.Wall())
-	return turn <= current+2*turnsPerPace && turn+attemptPaces*turnsPerPace*sl.slack() >= current
+	lasting := attemptPaces * turnsPerPace * sl.slack()
+	if c.Kind == CallEndorse || c.Kind == CallCommit {
+		lasting *= 2
+	}
+	return c.Turn <= current+2*turnsPerPace && c.Turn+lasting >= current
 }
 
 // schedule splits a round's time, given how long its last two steps took lately. Hosts

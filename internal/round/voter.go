@@ -80,16 +80,24 @@ func (sl *slot) follows(req request, m *tally.Motion) bool {
 	}
 	if sl.opening == nil {
 		if sl.cause.Motion.Hash != m.Hash {
-			sl.cause = tally.Value{Slot: sl.Slot, Motion: m}
+			sl.cause, sl.gaveUp = tally.Value{Slot: sl.Slot, Motion: m}, false
 			sl.store()
 		}
 		sl.leaveAt(m.Opened.Add(sl.Deadline))
 	}
+	// An opener whose clock is far ahead follows only itself, and a lease out there would keep it from handing over.
+	if sl.opening == nil {
+		sl.takeLease()
+	}
+	return true
+}
+
+// takeLease syncs while the agents think, unless the last slot's lease reaches this one.
+func (sl *slot) takeLease() {
 	sl.voting.leased = sl.auth.lease.covers(sl.Start())
 	if sl.auth.lease.extend(sl.Agreement); !sl.voting.leased {
 		sl.auth.lease.sync(func(err error) { sl.voting.leased = err == nil })
 	}
-	return true
 }
 
 func (sl *slot) refuse(req request, report *Report) {
@@ -144,7 +152,6 @@ func (sl *slot) seal() {
 			choices[seat] = tally.Abstain
 		}
 	}
-	sl.auth.signedIn(sl.Slot)
 	agreement, member, signer, sign := sl.Agreement, sl.member, sl.env.Signer, sl.auth.signer()
 	var reply []byte
 	sl.env.Work(core.Urgent, func() {
@@ -166,6 +173,9 @@ func (sl *slot) onTally(req request, v *tally.Value) {
 			sl.refuse(req, &Report{Refusal: "the tally counts quarantined host " + sl.auth.hostName(host), Proof: &proof})
 			return
 		}
+	}
+	if sl.opening != nil {
+		sl.takeLease()
 	}
 	sl.voting.endorsed = v.Hash()
 	sl.promise(req, sl.EndorseDigest(0, v.Hash()), !sl.voting.leased, nil)

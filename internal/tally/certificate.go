@@ -100,7 +100,7 @@ func check(chain *manifest.Chain, claims []keys.Claim, err error) error {
 	return err
 }
 
-// Handover is the old quorum's word that it has signed nothing from a slot on,
+// Handover is the old quorum's word that it has endorsed nothing from a slot on,
 // and never will, so that the next term may begin there.
 type Handover struct {
 	// Slot names the term that stops, and the first slot that it leaves alone.
