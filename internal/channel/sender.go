@@ -15,6 +15,9 @@ const (
 	leaderPause = time.Second
 	// idlePause is the longest wait otherwise.
 	idlePause = 5 * time.Minute
+	// leadSegment is the size of the first segment of a backlog. It is the one that tries new paths
+	// if the other host is out of reach, and a search floods it to every host.
+	leadSegment = 512
 	// pathsKept is how many recent paths can still be credited with a late answer.
 	pathsKept = 8
 )
@@ -32,6 +35,7 @@ type sender struct {
 	timeoutAt    time.Duration
 	timeouts     int // in a row
 	stalledSince time.Duration
+	excused      bool // timeoutAt has been put off
 	// pathless says that the last try had no path, so its silence is no path's fault.
 	pathless bool
 	paths    []usedPath
@@ -90,6 +94,9 @@ func (c *Channel) cutSegment() bool {
 		out.unsent = slices.Clone(records)
 	}
 	n := min(len(out.unsent), maxSegment)
+	if len(out.flight) == 0 && len(out.unsent) >= maxSegment {
+		n = leadSegment
+	}
 	out.flight = append(out.flight, segment{data: out.unsent[:n]})
 	if out.unsent = out.unsent[n:]; len(out.unsent) == 0 {
 		out.unsent = nil
@@ -151,7 +158,7 @@ func (c *Channel) await(now time.Duration) {
 	default:
 		wait = max(wait, min(max(stalled/16, leaderPause), idlePause))
 	}
-	out.timeoutAt = now + wait
+	out.timeoutAt, out.excused = now+wait, false
 	c.set.watch(c)
 }
 

@@ -20,6 +20,10 @@ const MaxRecord = 1<<20 + 64<<10
 // MaxAckDelay is the longest that an End may take to answer OwesAck.
 const MaxAckDelay = 150 * time.Millisecond
 
+// ownDelay is how late a timeout must be noticed to show that this host was itself held up. The answer
+// may then be waiting in a socket, and a new path would only add to the load, so it gets more time once.
+const ownDelay = 10 * time.Millisecond
+
 // End is this host's user of one channel.
 type End interface {
 	// Reset says that a channel has begun: the other host has had none of the earlier records,
@@ -121,7 +125,9 @@ func (s *Set) checkTimeouts() {
 		if c.watched = c.open() && len(c.out.flight) > 0; !c.watched {
 			return true
 		}
-		if c.out.timeoutAt <= now {
+		if late := now - c.out.timeoutAt; late > ownDelay && !c.out.excused {
+			c.out.timeoutAt, c.out.excused = now+min(late, minPatience), true
+		} else if late >= 0 {
 			c.timeout(now)
 		}
 		s.alarm.By(c.out.timeoutAt)

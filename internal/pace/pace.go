@@ -4,11 +4,11 @@ package pace
 
 import "time"
 
-// perItem is the pause that each item in a batch earns. Above 200 items a second the batches, and
-// so the pauses, grow until they reach their limit; below that they shrink to a single item.
-const perItem = 5 * time.Millisecond
+// fullBatch is how many items earn the whole pause. A stream that brings more than that in one
+// pause stays at the limit; a slower one, or an agent that awaits each answer, gets a quarter of it.
+const fullBatch = 4
 
 // Pause returns how long after a batch of n items the next one is due, up to limit.
 func Pause(n int, limit time.Duration) time.Duration {
-	return min(time.Duration(n)*perItem, limit)
+	return limit * time.Duration(min(max(n, 1), fullBatch)) / fullBatch
 }
