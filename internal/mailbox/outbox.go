@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/core"
 )
 
 const (
@@ -116,8 +118,7 @@ func (m *Mailbox) admit(b *Batch) error {
 	if host, ok := m.hostOf(b.From); !ok || host != m.env.Self {
 		return fmt.Errorf("%w: the sender is not on this host in manifest %d", ErrUnknownAgent, manifest.Number)
 	}
-	host, ok := m.hostOf(b.To)
-	switch {
+	switch _, ok := m.hostOf(b.To); {
 	case !ok:
 		return fmt.Errorf("%w: the receiver is not in manifest %d, or is retired", ErrUnknownAgent, manifest.Number)
 	case b.Payloads.count == 0:
@@ -130,15 +131,19 @@ func (m *Mailbox) admit(b *Batch) error {
 		return fmt.Errorf("%w: its first number is %d, and must be from 1 to %d", ErrInvalid, b.First, uint64(MaxSequence))
 	case b.Session != 0 && b.Skip >= b.First:
 		return fmt.Errorf("%w: it skips %d numbers before number %d", ErrInvalid, b.Skip, b.First)
-	case m.env.Standing.Quarantined(m.env.Self):
-		return fmt.Errorf("%w, and there is a proof against this one", ErrQuarantined)
-	case m.env.Standing.Quarantined(host):
-		return fmt.Errorf("%w, and there is a proof against the receiver's host %s", ErrQuarantined, manifest.Hosts[host].Name)
 	}
 	return nil
 }
 
+// room says why new messages cannot be taken. A repeat is not asked, since a refusal must mean that
+// the messages will never arrive.
 func (m *Mailbox) room(lane *outLane, size int) error {
+	receiver, _ := m.hostOf(lane.To)
+	for _, host := range []core.HostID{m.env.Self, receiver} {
+		if m.env.Standing.Quarantined(host) {
+			return fmt.Errorf("%w, and there is a proof against host %s", ErrQuarantined, m.env.Manifest().Hosts[host].Name)
+		}
+	}
 	if err := m.env.Disk.Err(); err != nil {
 		return fmt.Errorf("%w: %w", ErrDisk, err)
 	}
