@@ -288,3 +288,31 @@ func TestSteadyFlowKeepsUpOnALongUnevenPath(t *testing.T) {
 		t.Error("a flow of 100 kB a second fell over a second behind")
 	}
 }
+
+// stuckDisk holds its syncs back until told.
+type stuckDisk struct {
+	core.Disk
+	syncs []func(error)
+}
+
+func (d *stuckDisk) Sync(done func(error)) { d.syncs = append(d.syncs, done) }
+
+func TestReceiptsWaitForTheDiskAndDeliveryDoesNot(t *testing.T) {
+	for name, before := range map[string]mailbox.State{"a": 0, "b": mailbox.Queued} {
+		w := newWorld(t, "a-b", 1)
+		w.agent("b").stuck = true
+		env := w.Host(name).Node.Env
+		disk := &stuckDisk{Disk: env.Disk}
+		env.Disk = disk
+		m := w.agent("a").send(w.agent("b"), 10, long)
+		if w.Run(2 * time.Second); m.state != before || m.delivered == 0 {
+			t.Errorf("with no sync on %s, the message is in state %d, and was delivered at %v", name, m.state, m.delivered)
+		}
+		w.Host(name).Do(func(*node.Node) {
+			for _, done := range disk.syncs {
+				disk.Disk.Sync(done)
+			}
+		})
+		w.await(time.Second, mailbox.Acknowledged, m)
+	}
+}
