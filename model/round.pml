@@ -10,10 +10,11 @@
  * The claim: once a quorum has committed to a value in some view, no other value has a
  * lock in that view or a later one. Every outcome rests on a lock, so no slot has two.
  *
- * The search leaves out only what cannot help the attacker. A reply that gives it nothing
- * new is not recorded. A higher lock only ties a closer's hands, so voters are asked to commit
- * in just the view that the claim is about, and a recovering voter is shown the lowest lock
- * that it will take. In other views, one value is enough to try.
+ * The search leaves out what cannot help the attacker. It first guesses the decisive view,
+ * and the contested one in which the claim is first broken. Higher locks and views only tie
+ * a closer's hands, so voters commit only in the decisive view, get no call whose reply would
+ * be of no use, and are shown the lowest lock that ends their recovery. With no commitment
+ * in them, other closers' views back no value that the opener's does not, so nobody endorses there.
  */
 
 #define VIEWS 4 /* The opener's view 0, and three of the closers'. */
@@ -59,7 +60,7 @@ byte census[VIEWS];
 byte changed[VIEWS * HONEST];
 
 byte restarts;
-byte decisive = VIEWS; /* The view that the claim is about, once it is chosen. */
+byte decisive = VIEWS, contested = VIEWS; /* VIEWS until they are guessed. */
 hidden byte i;
 
 /* There is a process for each voter and view. It takes that view's calls. */
@@ -73,19 +74,28 @@ hidden byte i;
 #define LOWER(heard, than) ((than) == 0 || (heard) < (than))
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 
-#define OPEN (decisive < VIEWS && v >= ME.view)
-#define MAY_POLL (OPEN && v > 0 && (v == 1 || QUORUM(entered[v - 1])))
+#define BEGUN (contested < VIEWS)
+#define OPEN (BEGUN && v >= ME.view && v <= contested)
+#define VOTING (v == 0 || v == decisive || v == contested)
+
+#define WANTS_ENTRY (v < contested && !(entered[v] & 1 << me))
+#define WANTS_CHANGE (VOTING && !ME.recovering && LOWER(ME.rank + 1, CHANGED(me)) && LOWER(ME.rank + 1, census[v]))
+#define WANTS_FIRST(h) (h != me && voter[h].recoversIn == v + 1 && !(voter[h].firstAnswers & 1 << me))
+#define WANTS_SECOND(h) (h != me && voter[h].recoversIn == v && LOWER(ME.rank + 1, voter[h].secondAnswer[me]))
+#define WANTS_ANSWER(h) (WANTS_FIRST(h) || WANTS_SECOND(h))
+#define MAY_POLL (OPEN && v > 0 && (v == 1 || QUORUM(entered[v - 1])) && \
+	(WANTS_ENTRY || WANTS_CHANGE || WANTS_ANSWER(0) || WANTS_ANSWER(1) || WANTS_ANSWER(2)))
 
 /* A closer must propose a lock as high as its census shows. Only if that shows none may it propose failure. */
 #define BACKED(w, x) (w < v && census[v] <= w + 2 && LOCK(w, x))
 #define PROPOSABLE(x) (census[v] != 0 && (x == FAILURE && census[v] == 1 || BACKED(0, x) || BACKED(1, x) || BACKED(2, x)))
 /* The two tallies are alike, so the first to be endorsed is called 1. */
 #define SIGNED_TALLY(x) (x == 1 || x == 2 && ENDORSED(0, 1) != 0)
-#define MAY_ENDORSE(x) (OPEN && !ME.recovering && !(ME.hasEndorsed && ME.view == v) && !LOCK(v, x) && \
+#define MAY_ENDORSE(x) (OPEN && VOTING && !ME.recovering && !(ME.hasEndorsed && ME.view == v) && !LOCK(v, x) && \
 	(v == decisive || ENDORSED(v, (x + 1) % VALUES) + ENDORSED(v, (x + 2) % VALUES) == 0) && \
 	(v == 0 -> SIGNED_TALLY(x) : PROPOSABLE(x)))
 
-#define MAY_COMMIT(x) (v == decisive && OPEN && !ME.recovering && LOCK(v, x) && (v > 0 || ME.rank == 0))
+#define MAY_COMMIT(x) (v == decisive && OPEN && !ME.recovering && LOCK(v, x) && !QUORUM(committed[x]) && (v > 0 || ME.rank == 0))
 
 /* The call that ends recovery carries both others' two answers, and a lock as high as the second answers show. */
 #define SECOND(k) ME.secondAnswer[(me + k) % HONEST]
@@ -108,7 +118,7 @@ inline enter() {
 }
 
 inline sendViewChange() {
-	CHANGED(me) = (LOWER(ME.rank + 1, CHANGED(me)) -> ME.rank + 1 : CHANGED(me));
+	CHANGED(me) = ME.rank + 1;
 	for (i : 0 .. HONEST - 1) {
 		if
 		:: CHANGED(i) != 0 && QUORUM(1 << i | 1 << me) && LOWER(MAX(CHANGED(i), CHANGED(me)), census[v]) ->
@@ -127,18 +137,19 @@ inline answerPoll() {
 #ifndef UNSYNCED_VIEW_CHANGE
 	sync();
 #endif
-	JOIN(entered[v]);
+	if
+	:: WANTS_ENTRY -> JOIN(entered[v])
+	:: else
+	fi;
 	for (i : 0 .. HONEST - 1) {
 		if
-		:: i != me && voter[i].recoversIn == v + 1 ->
-			voter[i].firstAnswers = voter[i].firstAnswers | 1 << me
-		:: i != me && voter[i].recoversIn == v && LOWER(ME.rank + 1, voter[i].secondAnswer[me]) ->
-			voter[i].secondAnswer[me] = ME.rank + 1
+		:: WANTS_FIRST(i) -> voter[i].firstAnswers = voter[i].firstAnswers | 1 << me
+		:: WANTS_SECOND(i) -> voter[i].secondAnswer[me] = ME.rank + 1
 		:: else
 		fi
 	}
 	if
-	:: !ME.recovering -> sendViewChange()
+	:: WANTS_CHANGE -> sendViewChange()
 	:: else
 	fi;
 	skip /* A d_step cannot end in a loop. */
@@ -148,7 +159,7 @@ inline endorse(x) {
 	enter();
 	sync();
 #ifndef ENDORSE_TWICE
-	ME.hasEndorsed = true;
+	ME.hasEndorsed = (v == decisive);
 #endif
 	JOIN(ENDORSED(v, x));
 	assert(CLAIM)
@@ -185,7 +196,7 @@ inline restart() {
 	ME.rank = ME.syncedRank;
 	ME.hasEndorsed = false;
 	setRecovery(true);
-	ME.recoversIn = (v > ME.view -> v : 0)
+	ME.recoversIn = (v > ME.view && v <= contested -> v : 0)
 }
 
 inline loseDisk() {
@@ -204,6 +215,7 @@ active [HONEST * VIEWS] proctype calls() {
 end:
 	do
 	:: d_step { decisive == VIEWS && me == 0 -> decisive = v }
+	:: d_step { !BEGUN && v >= decisive && me == 0 -> contested = v }
 	:: d_step { MAY_POLL -> answerPoll() }
 	:: d_step { MAY_ENDORSE(0) -> endorse(0) }
 	:: d_step { MAY_ENDORSE(1) -> endorse(1) }
@@ -212,7 +224,7 @@ end:
 	:: d_step { MAY_COMMIT(1) -> commit(1) }
 	:: d_step { MAY_COMMIT(2) -> commit(2) }
 	:: d_step { MAY_RECOVER -> recover() }
-	:: d_step { decisive < VIEWS && restarts < RESTARTS && v > 1 -> restart() }
-	:: atomic { decisive < VIEWS && restarts < RESTARTS && v > 1 && me == 0 -> loseDisk() }
+	:: d_step { BEGUN && restarts < RESTARTS && v > 1 -> restart() }
+	:: atomic { BEGUN && restarts < RESTARTS && v > 1 && me == 0 -> loseDisk() }
 	od
 }

@@ -37,8 +37,12 @@ func (w wiretap) Flood(scope wire.Bits, port core.Port, class core.Class, payloa
 
 // CallIn returns the round's call in a packet, with its wrapping, or nil.
 func CallIn(port core.Port, payload []byte) (gather.CallMessage, *round.Call) {
-	if port != core.PortGather || len(payload) == 0 || payload[0] != gather.KindCall {
+	if port != core.PortGather || len(payload) == 0 || payload[0] == gather.KindReplies {
 		return gather.CallMessage{}, nil
+	}
+	if payload[0] == gather.KindDirectCall {
+		statement, _ := core.DecodeStatement(payload[1:], gather.PurposeDirectCall) // A bad one holds no call.
+		payload = statement.Body
 	}
 	message, err := gather.DecodeCall(payload)
 	if err != nil {
@@ -137,7 +141,9 @@ func (c *campaign) onOpenersCalls(handle func(showing)) {
 		if c.stopped || call == nil || call.Kind > round.CallGaveUp || call.View > 0 || call.Rank > 1 || call.Value.Motion.Opener() != c.env.Self {
 			return p.Send(p.Payload)
 		}
-		handle(showing{call, message, p})
+		if p.Path == nil { // A rogue has no use for the copies that go to single voters.
+			handle(showing{call, message, p})
+		}
 		return true
 	})
 }

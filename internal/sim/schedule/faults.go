@@ -21,6 +21,8 @@ type history struct {
 	clones    []*sim.Host
 	// misclocked lists the hosts whose clocks have ever jumped, and farAhead those whose clocks were hours ahead.
 	misclocked, farAhead []core.HostID
+	// filled lists the hosts whose disks have ever been full.
+	filled []core.HostID
 }
 
 type backup struct {
@@ -179,7 +181,7 @@ func (w *world) fillDisk() {
 	h := w.anyHost()
 	w.tell("host %d's disk fills", h.ID)
 	w.count("full disks")
-	h.Disk.Full = true
+	h.Disk.Full, w.history.filled = true, append(w.history.filled, h.ID)
 	w.undo(func() { h.Disk.Full = false })
 }
 
