@@ -126,7 +126,7 @@ type Open struct {
 
 func (sl *slot) open() Open {
 	m := sl.voting.followed
-	return Open{m, sl.Members[sl.member].Agents, m.Opened.Add(m.VoteWithin), m.Opened.Add(sl.Deadline)}
+	return Open{m, sl.Members[sl.member].Agents, sl.voting.voteBy, m.Opened.Add(sl.Deadline)}
 }
 
 // OpenMotions returns the motions that still wait for an agent's vote.

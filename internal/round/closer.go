@@ -153,7 +153,7 @@ func (c *closer) onReport(_ int, report *Report) {
 	if report.Record == nil || report.Record.Slot.Number != sl.Slot.Number || sl.gone {
 		return
 	}
-	sl.auth.offer(report.Record, func() {
+	sl.auth.offer(report.Record, func(bool) {
 		if o := sl.auth.outcome(sl.auth.id, sl.Slot.Number); o != nil && !sl.closing.told {
 			sl.closing.told = true
 			sl.publish(c.calls, o.record)

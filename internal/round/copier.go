@@ -160,7 +160,7 @@ func (c *copier) fetch(peer core.HostID, below uint64) {
 		}
 		a.takeHandover(p.handover)
 		waiting := 1 + len(p.records)
-		next := func() {
+		next := func(bool) {
 			if waiting--; waiting == 0 {
 				c.fetched(peer, q, p, from)
 			}
@@ -173,7 +173,7 @@ func (c *copier) fetch(peer core.HostID, below uint64) {
 				a.hear(v)
 			}
 		}
-		next()
+		next(false)
 	})
 }
 

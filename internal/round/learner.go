@@ -1,21 +1,42 @@
 package round
 
 import (
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/core"
 	"github.com/quarantine-mesh/qmesh/internal/keys"
+	"github.com/quarantine-mesh/qmesh/internal/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/tally"
 )
 
-// maxOffers bounds the records of one authority that wait to be checked. More are dropped, and fetched again.
-const maxOffers = 64
+const (
+	// maxOffers bounds the records of one authority that wait to be checked. More are dropped, and fetched again.
+	maxOffers = 64
+	// maxOffersEach bounds those that one host has sent unasked, and shunFor is how long it is ignored after a false one.
+	maxOffersEach = 8
+	shunFor       = time.Minute
+)
+
+// source is a host that sent a record unasked. A sender that did not sign is kept
+// apart from one that did, so that nobody can get an opener shunned by using its name.
+type source struct {
+	host   core.HostID
+	signed bool
+}
+
+type standing struct {
+	waiting      int
+	shunnedUntil time.Duration
+}
 
 // learner checks the records that reach this host. Those pairings are most of what a
 // round costs a voter, and no tally waits for them. So they give way, briefly, to this host's
 // other rounds that are not saved yet, and are then done in one batch, which is cheaper too.
 type learner struct {
 	offers   []offer
+	sources  map[source]standing
 	checking bool
 	// hold is set while offers wait for other rounds.
 	hold core.Timer
@@ -25,17 +46,45 @@ type offer struct {
 	to     *authority
 	id     keys.Hash
 	record *tally.Record
-	done   func()
+	done   func(wasFalse bool)
 }
 
-// offer checks a record that this host may lack, and keeps it. Then it calls done, if that is not nil.
-func (a *authority) offer(record *tally.Record, done func()) {
-	number, id := record.Slot.Number, keys.Sum(record.Encode())
-	if done == nil {
-		done = func() {}
+// offerFrom is offer for a record that nobody asked for. A false one costs pairings, and is free to make.
+func (a *authority) offerFrom(from source, record *tally.Record) {
+	sources := a.learner.sources
+	state := sources[from]
+	if state.waiting >= maxOffersEach*a.opensFor(from.host) || a.env.Now() < state.shunnedUntil {
+		return
 	}
+	state.waiting++
+	sources[from] = state
+	a.offer(record, func(wasFalse bool) {
+		state := sources[from]
+		if state.waiting--; wasFalse {
+			state.shunnedUntil = a.env.Now() + shunFor
+		}
+		if sources[from] = state; state == (standing{}) {
+			delete(sources, from)
+		}
+	})
+}
+
+// opensFor returns how many of this host's authorities another host may open for, and at least 1.
+func (s *Service) opensFor(host core.HostID) int {
+	count := 0
+	for _, a := range s.authorities {
+		if slices.Contains(a.spec().Openers, host) {
+			count++
+		}
+	}
+	return max(count, 1)
+}
+
+// offer checks a record that this host may lack, and keeps it. Then it calls done.
+func (a *authority) offer(record *tally.Record, done func(wasFalse bool)) {
+	number, id := record.Slot.Number, keys.Sum(record.Encode())
 	if record.Slot.Authority != a.id || number < a.pruned || a.offers[id] || len(a.offers) >= maxOffers || a.decided(number) {
-		done()
+		done(false)
 		return
 	}
 	a.offers[id] = true
@@ -87,7 +136,7 @@ func (s *Service) learn() {
 			if delete(o.to.offers, o.id); verdicts[i] == nil {
 				o.to.decide(o.record)
 			}
-			o.done()
+			o.done(verdicts[i] != nil && !errors.Is(verdicts[i], manifest.ErrCannotJudge))
 		}
 		if l.checking = false; l.hold == nil {
 			s.learn()

@@ -64,7 +64,7 @@ func (s *Service) onNudge(p core.Packet) {
 		return
 	}
 	if c.Kind == CallOutcome {
-		a.offer(c.Record(), nil)
+		a.offerFrom(source{host: p.Origin}, c.Record())
 	}
 	if c.Kind != CallNudge {
 		return

@@ -15,7 +15,9 @@ const (
 	pageSlots   = 512
 	pageEntries = maxOffers / 2
 	pageBytes   = core.MaxPayload - 2<<10
-	pullTimeout = 2 * time.Second
+	// pageGap is a little less than a peer needs to check a full page.
+	pageGap, pageBurst = 20 * time.Millisecond, 200
+	pullTimeout        = 2 * time.Second
 )
 
 // pageRequest asks a peer for what it holds of the slots in [from, below), newest first, apart from those in have.
@@ -59,7 +61,7 @@ func (s *Service) onHistory(packet core.Packet) {
 	r := wire.NewReader(packet.Payload)
 	if !r.Bool() {
 		q := &pageRequest{r.Fixed64(), wire.ID[manifest.AuthorityID](r), r.Uint(), r.Uint(), wire.List(r, pageSlots, (*wire.Reader).Uint)}
-		if a := s.authorities[q.authority]; r.Finish() == nil && a != nil {
+		if a := s.authorities[q.authority]; r.Finish() == nil && a != nil && s.mayServe(packet) {
 			s.env.Routes.Reply(packet, core.PortHistory, core.ClassMessage, tally.Encode(a.page(q)))
 		}
 		return
@@ -72,6 +74,14 @@ func (s *Service) onHistory(packet core.Packet) {
 			waiting.finish(p)
 		}
 	}
+}
+
+func (s *Service) mayServe(p core.Packet) bool {
+	neighbour := p.Path[max(0, len(p.Path)-2)]
+	allowance := s.pages[neighbour]
+	may := allowance.Take(s.env.Now(), pageGap, pageBurst)
+	s.pages[neighbour] = allowance
+	return may
 }
 
 func (a *authority) page(q *pageRequest) *page {

@@ -228,3 +228,48 @@ func TestOnlyOldProofsStopATally(t *testing.T) {
 		}
 	}
 }
+
+// countingWork counts a host's background jobs.
+type countingWork struct {
+	core.Loop
+	jobs *int
+}
+
+func (c countingWork) Work(urgency core.Urgency, compute, done func()) {
+	if urgency == core.Background {
+		*c.jobs++
+	}
+	c.Loop.Work(urgency, compute, done)
+}
+
+func TestFalseRecordsCostAVoterLittleAndHideNoTrueOne(t *testing.T) {
+	r := newWorld(t, 4).rogue()
+	m := r.motion("open")
+	record := &tally.Record{Lock: tally.Lock{Value: *r.tally(m, r.ballots(m, 1, 2, 3))}}
+	record.Endorsed, _ = r.AddAssents(r.endorsements(&record.Value, 1, 2, 3))
+	record.Committed, _ = r.AddAssents(r.assents((&round.Call{Kind: round.CallCommit}).Carry(&record.Lock), 1, 2, 3))
+	jobs, victim := 0, r.world.Hosts[1].Node.Env
+	victim.Loop = countingWork{victim.Loop, &jobs}
+	for i := range 200 {
+		spoiled := *record
+		spoiled.Committed.Sum[1] += byte(1 + i)
+		r.world.Hosts[0].Do(func(*node.Node) {
+			r.env.Net.Send(core.Path{0, 1}, core.PortRound, core.ClassRound, round.OutcomeCall(&spoiled).Encode())
+		})
+		r.Run(2 * time.Millisecond)
+	}
+	if jobs > 10 {
+		t.Errorf("200 false records cost %d checks", jobs)
+	}
+	r.ask(round.OutcomeCall(record), 1)
+	r.want(round.Saved, r.Slot.Number, 0, 1)
+}
+
+func TestAgentsStillVoteOnAMotionThatComesLate(t *testing.T) {
+	r := newWorld(t, 4).rogue()
+	m := r.motion("open")
+	r.Run(m.VoteWithin + period/10)
+	if ballots := r.ballots(m, 1); len(ballots) != 1 || ballots[0].Sums[0].Choice != yes {
+		t.Errorf("got %d ballots, or one that abstains", len(ballots))
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/core"
 	"github.com/quarantine-mesh/qmesh/internal/gather"
 	"github.com/quarantine-mesh/qmesh/internal/manifest"
+	pacing "github.com/quarantine-mesh/qmesh/internal/pace"
 	"github.com/quarantine-mesh/qmesh/internal/tally"
 )
 
@@ -27,8 +28,10 @@ type Service struct {
 	learner     learner
 	authorities map[manifest.AuthorityID]*authority
 	pulls       map[uint64]*pull // By request number. Passes and lookups bound how many there are.
-	strain      strain
-	lookups     int
+	// pages limits the history served to each neighbour's side of the mesh, since requests are not signed.
+	pages   map[core.HostID]pacing.Allowance
+	strain  strain
+	lookups int
 	// unheard counts the authorities whose recent outcomes a starting host still waits for.
 	unheard    int
 	historyMet func()
@@ -38,6 +41,7 @@ type Service struct {
 func New(env *core.Env, gatherer *gather.Gatherer) *Service {
 	s := &Service{
 		env: env, gatherer: gatherer, authorities: map[manifest.AuthorityID]*authority{}, pulls: map[uint64]*pull{},
+		pages: map[core.HostID]pacing.Allowance{}, learner: learner{sources: map[source]standing{}},
 		historyMet: env.CatchUp.Need("recent outcomes"),
 	}
 	gatherer.Handle(s.onCall)
@@ -117,7 +121,7 @@ func (s *Service) onCall(req request) {
 	case CallStop:
 		a.onStop(req, c)
 	case CallOutcome:
-		a.offer(c.Record(), nil)
+		a.offerFrom(source{req.Caller, true}, c.Record())
 	case CallHandover:
 	default:
 		a.onSlotCall(req, c)

@@ -18,6 +18,7 @@ type voting struct {
 	opened time.Duration
 	// choices holds each seat's vote, or tally.Absent, from when the agents are told of the motion.
 	choices []int
+	voteBy  time.Time
 	// asked is the opener's call for the ballot; sealed is set once the agents can add nothing.
 	asked  request
 	sealed bool
@@ -132,8 +133,9 @@ func (sl *slot) askAgents(req request, m *tally.Motion) {
 	}
 	sl.voting.asked = req
 	sl.voting.choices = slices.Repeat([]int{tally.Absent}, len(sl.Members[sl.member].Agents))
-	wait := max(sl.voting.opened+m.VoteWithin-sl.env.Now(), 0)
-	sl.voting.wait = sl.env.After(min(wait, m.VoteWithin), sl.seal)
+	// A motion that comes late, after retries, must still reach the agents: a ballot of abstentions could settle the round.
+	wait := min(max(sl.voting.opened+m.VoteWithin-sl.env.Now(), sl.Deadline/20), m.VoteWithin)
+	sl.voting.voteBy, sl.voting.wait = sl.env.Wall().Add(wait), sl.env.After(wait, sl.seal)
 	sl.auth.Motions.Fire(sl.open())
 }
 
