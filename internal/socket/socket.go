@@ -84,8 +84,10 @@ func (c *Conn) Read(p []byte) (int, error) {
 func (c *Conn) Write(p []byte) (written int, err error) {
 	c.writes.Lock()
 	defer c.writes.Unlock()
-	for n := 0; written < len(p) && err == nil; written += n {
+	for written < len(p) && err == nil {
+		var n int
 		n, err = c.writes.run("write", c.raw.Write, p[written:])
+		written += n
 	}
 	return written, err
 }
