@@ -18,6 +18,16 @@ func (w *world) amend() {
 	authority := &draft.Authorities[0]
 	var seed keys.Seed
 	change := pick(w.Rand, "electorate", "electorate", "openers", "rule", "key", "key", "revocation")
+	if at := slices.IndexFunc(last.Hosts, func(h manifest.Host) bool { return h.Retired }); at >= 0 && w.oneIn(2) {
+		change, h = "readmission", w.Hosts[at]
+	} else if !last.Active(h.ID) {
+		return
+	}
+	rekeyed := change == "key" || change == "readmission"
+	if rekeyed {
+		seed = w.history.seeds[h.ID].Derive(fmt.Sprint("manifest ", draft.Number))
+		draft.Hosts[h.ID] = setup.Enrol(h.Name, "sim:0", sim.Cheap.NewSigner(seed), agentsEach)
+	}
 	switch change {
 	case "electorate":
 		authority.Voters = toggled(authority.Voters, firstAgent(h.ID))
@@ -27,22 +37,24 @@ func (w *world) amend() {
 		authority.Openers = toggled(authority.Openers, h.ID)
 	case "rule":
 		authority.WinPermille += 50
-	case "key":
-		seed = w.history.seeds[h.ID].Derive(fmt.Sprint("manifest ", draft.Number))
-		draft.Hosts[h.ID] = setup.Enrol(h.Name, "sim:0", sim.Cheap.NewSigner(seed), agentsEach)
+	case "readmission":
+		draft.Links = slices.DeleteFunc(slices.Clone(w.Chain.Latest().Links), func(l manifest.Link) bool {
+			return draft.Hosts[l.A].Retired || draft.Hosts[l.B].Retired
+		})
+		authority.Voters = slices.Sorted(slices.Values(append(authority.Voters, firstAgent(h.ID))))
 	case "revocation":
 		draft.Drop(h.ID)
 	}
 	draft.SetTerms(last)
 	draft.Sign(sim.Cheap.NewSigner(w.Operator.Signing))
 	longer, err := w.chain.Extend(draft.Encode())
-	if err != nil || authority.Retired || !last.Active(h.ID) || !w.overrun && !w.tolerated(&draft.Body) {
+	if err != nil || authority.Retired || !w.overrun && !w.tolerated(&draft.Body) {
 		return // The operator's tools refuse the first, and no promise covers the last.
 	}
 	w.tell("manifest %d changes the %s (host %d): %+v", draft.Number, change, h.ID, *authority)
 	w.count("manifests: " + change)
 	w.chain = longer
-	if change == "key" {
+	if rekeyed {
 		w.knockOut(h)
 		w.history.seeds[h.ID], h.Signer, h.Chain = seed, sim.Cheap.NewSigner(seed), longer
 	}

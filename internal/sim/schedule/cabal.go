@@ -17,19 +17,19 @@ import (
 // signs anything. Their hosts also run the lab's attacks.
 type cabal struct {
 	w         *world
-	footholds map[core.HostID]*intruder.Foothold
+	footholds map[*node.Node]*intruder.Foothold
 	// reckless cabals do what can be proved. The rest keep their votes and links for the whole storm.
 	reckless bool
 	// announcements holds those of honest hosts, to frame them with.
 	announcements []core.Statement
 }
 
-func newCabal(w *world) *cabal { return &cabal{w: w, footholds: map[core.HostID]*intruder.Foothold{}} }
+func newCabal(w *world) *cabal { return &cabal{w: w, footholds: map[*node.Node]*intruder.Foothold{}} }
 
 // enter builds a colluder. In most lives the cabal answers its calls, and in the others its own node does.
 func (c *cabal) enter(env *core.Env) *node.Node {
 	foothold := intruder.Enter(env, func(intruder.Act) {})
-	c.footholds[env.Self] = foothold
+	c.footholds[foothold.Node] = foothold
 	intruder.ReportNobody(env)
 	if !c.w.oneIn(4) {
 		ballots := map[tally.Slot][]byte{}
@@ -77,20 +77,23 @@ func (c *cabal) start(host core.HostID, attack intruder.Attack) (stop func()) {
 	for _, colluder := range w.colluders {
 		attack.Colluders = append(attack.Colluders, int(colluder))
 	}
+	var foothold *intruder.Foothold
 	stopped := false
-	w.Hosts[host].Do(func(*node.Node) {
+	w.Hosts[host].Do(func(n *node.Node) {
 		if stopped {
 			return
 		}
 		w.tell("host %d attacks: %+v", host, attack)
 		w.count("attacks: " + attack.Do)
-		if err := c.footholds[host].Start(attack); err != nil {
+		foothold = c.footholds[n]
+		if err := foothold.Start(attack); err != nil {
 			panic(err)
 		}
 	})
 	return func() {
-		stopped = true
-		c.footholds[host].Stop(attack.Do)
+		if stopped = true; foothold != nil {
+			foothold.Stop(attack.Do)
+		}
 	}
 }
 

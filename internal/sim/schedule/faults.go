@@ -49,7 +49,7 @@ func (w *world) anyHost() *sim.Host { return pick(w.Rand, w.originals()...) }
 func (w *world) someFaults() []func(*world) {
 	return slices.DeleteFunc([]func(*world){
 		(*world).crash, (*world).blackout, (*world).rollBack, (*world).clone, (*world).pause, (*world).jumpClock,
-		(*world).fillDisk, (*world).slowDisk, (*world).partition, (*world).resetLink, (*world).changeWeather, (*world).changeWeather,
+		(*world).fillDisk, (*world).slowDown, (*world).partition, (*world).resetLink, (*world).changeWeather, (*world).changeWeather,
 	}, func(func(*world)) bool { return w.Rand.IntN(5) < 3 })
 }
 
@@ -130,11 +130,13 @@ func (w *world) ambush(host core.HostID) {
 	})
 }
 
+// clone starts a twin of an unsteady host, or a colluder's second face.
 func (w *world) clone() {
-	if len(w.unsteady) == 0 || len(w.history.clones) >= 2 {
+	faulty := slices.Concat(w.unsteady, w.colluders)
+	if len(faulty) == 0 || len(w.history.clones) >= 2 {
 		return
 	}
-	h := w.Hosts[pick(w.Rand, w.unsteady...)]
+	h := w.Hosts[pick(w.Rand, faulty...)]
 	w.tell("host %d is cloned", h.ID)
 	w.count("clones")
 	twin := w.AddHost(h.ID, w.history.seeds[h.ID], h.Chain)
@@ -185,9 +187,11 @@ func (w *world) fillDisk() {
 	w.undo(func() { h.Disk.Full = false })
 }
 
-func (w *world) slowDisk() {
+// slowDown draws new speeds for all disks and processors, which lets events overtake syncs and checks.
+func (w *world) slowDown() {
 	for _, h := range w.originals() {
 		h.SyncTime = pick(w.Rand, time.Millisecond, 30*time.Millisecond, 300*time.Millisecond)
+		h.WorkTime = pick(w.Rand, time.Millisecond, time.Millisecond, 10*time.Millisecond, 60*time.Millisecond)
 	}
 }
 

@@ -188,7 +188,7 @@ func (w *world) storm() {
 	}
 	w.weather.ambushOneIn = pick(w.Rand, 0, 0, 4, 12, 40)
 	if w.oneIn(4) {
-		w.during(2*period, w.amend)
+		w.during(pick(w.Rand, period, 2*period), w.amend)
 	}
 	if w.oneIn(3) {
 		w.during(period/3, w.post.sendAny)
