@@ -22,11 +22,11 @@ const (
 )
 
 // A routed packet of an urgent class makes every relay flush. An origin that sends far more of them
-// than any vote or proof needs keeps its class and its share, but waits for frames like messages.
+// than any vote or proof needs waits for frames like messages, and gets the least share of a full link.
 const (
 	urgentPerPacket = time.Millisecond
-	urgentPerByte   = time.Second / (64 << 10)
-	urgentBurst     = 2 * time.Second
+	urgentPerByte   = time.Second / (32 << 10)
+	urgentBurst     = time.Second
 )
 
 // hasteFor charges a routed packet from this neighbour to its origin, and says how soon it should go on.

@@ -22,9 +22,15 @@ const (
 	maxSpares    = 4096
 )
 
-// classTurn is the bytes that each class may send in its turn. On a full link,
-// proofs are sure of a quarter, rounds of a half, messages of 3/16 and audits of 1/16.
-var classTurn = [core.NumClasses]int{4 * quantum, 8 * quantum, 3 * quantum, quantum}
+// excess is the class, in queues only, of urgent packets whose origin has sent too many. In their own
+// class they would take half of the share of every honest link that they meet.
+const excess = core.NumClasses
+
+// classTurn is the bytes that each class may send in its turn, and so its sure share of a full link, in 32nds.
+var classTurn = [...]int{
+	core.ClassProof: 7 * quantum, core.ClassRound: 20 * quantum,
+	core.ClassMessage: 3 * quantum, core.ClassAudit: quantum, excess: quantum,
+}
 
 // item is a queued packet.
 type item struct {
@@ -128,7 +134,11 @@ func (q *queue) push(it *item, from, origin core.HostID) (dropped uint64) {
 	if it.Group != nil {
 		it.cost += it.Group.Size() / it.Group.Entries.Len()
 	}
-	class := q.child(&q.share, int(it.Entry.Class()), classTurn[it.Entry.Class()])
+	queuedAs := it.Entry.Class()
+	if it.haste != hasteOf(queuedAs) {
+		queuedAs = excess
+	}
+	class := q.child(&q.share, int(queuedAs), classTurn[queuedAs])
 	lane := q.child(class, int(from), quantum)
 	flow := q.child(lane, int(origin)%maxFlows, quantum)
 	if flow.head == nil {
