@@ -144,9 +144,12 @@ func (w *Witness) settle(path core.Path, c *Challenge, met bool) {
 		return
 	}
 	state.unmet, state.at = state.unmet+1, w.env.Now()
+	if state.unmet%refusalsToSuspect != 0 || w.env.Now() < w.strainedUntil {
+		return
+	}
 	if len(path) > 2 {
 		w.env.Routes.Lost(path) // The fault may lie anywhere on the way.
-	} else if state.unmet%refusalsToSuspect == 0 {
+	} else {
 		w.env.Routes.Refused(host)
 	}
 }

@@ -58,7 +58,11 @@ func (w *Witness) compareHeads(n *neighbour, moved bool) (again bool) {
 		}
 		p := n.partner(host)
 		if p.awaited != 0 && p.misses < maxMisses {
-			if again = true; w.env.Now()-p.awaited > patience<<(2*p.misses) {
+			wait := patience << (2 * p.misses)
+			if w.env.Now() < w.strainedUntil {
+				wait += time.Minute // Put off, and not given up, or a forker could hide behind a flood.
+			}
+			if again = true; w.env.Now()-p.awaited > wait {
 				w.search(n, host, p)
 			}
 		}

@@ -65,6 +65,8 @@ type Witness struct {
 	ticking    core.Timer
 	nextTick   time.Duration
 	floods     pace.Allowance
+	// strainedUntil is set by a late tick. Silence then more likely comes from overload, which searches and detours would add to.
+	strainedUntil time.Duration
 
 	requests map[uint64]*request
 	refusals map[core.HostID]*refusal

@@ -225,6 +225,25 @@ func TestAuditsDieDownOnAnIdleMesh(t *testing.T) {
 	}
 }
 
+func TestOverloadedHostPutsOffItsSearches(t *testing.T) {
+	floods := func(stall time.Duration) uint64 {
+		w := newWorld(t, sim.Layout(ring), 1)
+		a := w.Host("a")
+		w.chatter(20*time.Millisecond, 0)
+		w.attack(w.Host("d").ID, "drop-relay", 1)
+		for range 20 {
+			a.Pause()
+			w.Run(stall)
+			a.Resume()
+			w.Run(time.Second - stall)
+		}
+		return a.Node.Witness.Cost().Floods
+	}
+	if calm, stalled := floods(0), floods(900*time.Millisecond); calm == 0 || stalled > 0 {
+		t.Errorf("%d searches when calm, and %d when stalled", calm, stalled)
+	}
+}
+
 func TestLiesOfEveryKindConvictOnlyThoseWhoVouch(t *testing.T) {
 	w := newWorld(t, sim.Layout("a-b b-c c-d d-e e-f f-a b-e c-f"), 1)
 	for _, link := range w.Chain.Latest().Links {
