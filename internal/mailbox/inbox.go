@@ -182,12 +182,12 @@ func (m *Mailbox) forgetIdle(lane *inLane) {
 }
 
 // Confirm marks everything up to the positions as consumed. That is not on disk until a Sync.
-// It passes over positions that it has no room for, or whose sender is unknown.
+// It passes over positions that it has no room for.
 func (m *Mailbox) Confirm(cursor []Position) {
 	for _, position := range cursor {
 		s := m.in.streams[position.Stream]
-		if p := m.peerOf(position.From); s == nil && p != nil {
-			if s = m.inStream(position.Stream, p); s != nil {
+		if s == nil { // Also for a sender whose host is revoked: it may be readmitted with its old disk.
+			if s = m.inStream(position.Stream, m.peerOf(position.From)); s != nil {
 				s.keepUntil = m.env.Now() + cursorKeep
 			}
 		}
