@@ -28,7 +28,7 @@ type Call struct {
 	// voters leaves out this host, and any that is quarantined or not in the mesh.
 	voters  []core.HostID
 	message CallMessage
-	// tree holds the named routes; its Parent is nil if there are none.
+	// tree holds the routes named at first; its Parent is nil if there are none.
 	tree topology.Tree
 	hops int
 	// direct holds the routes of a direct first attempt.
@@ -117,7 +117,7 @@ func (c *Call) sendDirect() {
 func (c *Call) sendFlooded(atlas *route.Atlas) {
 	env, circuit, now := c.g.env, c.series.circuit, c.g.env.Now()
 	if len(c.voters) > 0 {
-		c.nameRoutes(atlas)
+		c.tree, c.series.inTree = c.nameRoutes(atlas, c.message.Audience)
 		c.message.Flood = c.floodersAtOnce()
 	}
 	c.reach = c.series.leastReach(c.message.Audience)
@@ -131,43 +131,43 @@ func (c *Call) sendFlooded(atlas *route.Atlas) {
 	env.Net.Flood(c.series.scope(atlas, c.reach, c.message.Audience), core.PortGather, core.ClassRound, c.message.Encode())
 }
 
-// nameRoutes chooses the tree for replies. A caller that has neither a share of
-// the load plan nor anything to avoid names none, and replies follow the flood's trail.
-func (c *Call) nameRoutes(atlas *route.Atlas) {
+// nameRoutes puts a tree for the hosts' replies into the message, and returns
+// it. A caller that has neither a share of the load plan nor anything to avoid
+// names none, and replies follow the flood's trail.
+func (c *Call) nameRoutes(atlas *route.Atlas, hosts wire.Bits) (tree topology.Tree, joining wire.Bits) {
 	g, circuit, self := c.g, c.series.circuit, int(c.g.env.Self)
 	troubled := circuit.troubled(g.env.Now())
 	// A caller with no experience of its own goes by whether others have needed floods.
 	wary := (troubled || circuit.wire == 0) && g.evidence.useOverheard(g.env.Now()) || troubled
 	suspicion := g.evidence.weigh(atlas, g.env.Now())
-	tolls := g.balance.tolls[circuit.authority]
-	if tolls == nil && !wary && !atlas.AnyConvicted() {
-		return
-	}
-	cost := suspicion.Price(tolled(atlas, tolls), 0)
+	tolls, untried := g.balance.tolls[circuit.authority], 0
 	if wary {
-		cost = suspicion.Price(tolled(atlas, tolls), untriedCost)
+		untried = untriedCost
+	} else if tolls == nil && !atlas.AnyConvicted() {
+		return topology.Tree{}, nil
 	}
-	c.tree = atlas.Cheapest(self, func(from, to int) int {
+	cost := suspicion.Price(tolled(atlas, tolls), untried)
+	tree = atlas.Cheapest(self, func(from, to int) int {
 		if from == self && g.evidence.down.Has(to) {
 			return topology.Impassable
 		}
 		return cost(from, to)
 	})
-	c.series.inTree = hostsJoining(c.tree, c.message.Audience)
-	code := encodeTree(atlas.Manifest, g.env.Self, c.tree, c.series.inTree)
+	joining = hostsJoining(tree, hosts)
+	code := encodeTree(atlas.Manifest, g.env.Self, tree, joining)
 	if len(code) > maxTreeBytes {
-		c.tree = topology.Tree{}
-		return
+		return topology.Tree{}, nil
 	}
-	c.message.Manifest, c.message.Tree, c.hops = atlas.Manifest.Number, code, quorumHops(c.tree, c.voters)
+	c.message.Manifest, c.message.Tree, c.hops = atlas.Manifest.Number, code, quorumHops(tree, c.voters)
 	if troubled {
-		c.message.Twice = slices.Clone(circuit.lost)
+		c.message.Twice, c.message.Avoid = slices.Clone(circuit.lost), nil
 		for _, suspect := range suspicion.Suspects() {
 			if suspect.Host == suspect.Peer && c.message.Avoid.Count() < maxAvoided {
 				c.message.Avoid.Add(int(suspect.Host))
 			}
 		}
 	}
+	return tree, joining
 }
 
 func (c *Call) votersIn(set wire.Bits) []core.HostID {

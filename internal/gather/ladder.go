@@ -30,8 +30,8 @@ type ladder struct {
 	dueAt, waitLimit time.Duration
 	// arrivals holds when each reply came by its first route.
 	arrivals []time.Duration
-	// allFlood says that the last list let all the missing flood.
-	allFlood bool
+	// rung is that of the last list.
+	rung rung
 }
 
 // Stop ends the retries. Late replies are still passed on.
@@ -98,9 +98,9 @@ func (c *Call) timeOut() {
 	c.retry()
 }
 
-// escalate lets all the missing flood as soon as a trial flood has shown that replies are being lost.
+// escalate climbs a rung as soon as a trial flood has shown that replies are being lost.
 func (c *Call) escalate() {
-	if c.setBack && !c.allFlood && !c.stopped {
+	if c.setBack && c.rung == rungTrial && !c.stopped {
 		c.retry()
 	}
 }
@@ -114,11 +114,36 @@ func (c *Call) missing() []core.HostID {
 	})
 }
 
-// retry floods the list of the missing. Flooded replies cost every host a
-// signature check each, and would deepen an overload that only looks like loss.
-// So until a loss is confirmed, just a few flood, and the rest try other routes.
+// rung is what a list of the missing asks of them.
+type rung uint8
+
+const (
+	// rungTrial has a few flood, and the rest try other routes. Flooded replies cost
+	// every host a signature check, and would deepen an overload that only looks like loss.
+	rungTrial rung = iota
+	// rungScout has each flood, unless it just has for another caller. When one attack
+	// hits forty authorities, that is one flood a voter instead of fifteen.
+	rungScout
+	// rungReroute names a tree over the links that those floods crossed.
+	rungReroute
+	// rungFlood has all flood, which finds any honest path.
+	rungFlood
+)
+
+func (c *Call) nextRung() rung {
+	troubled := c.series.circuit.troubled(c.g.env.Now())
+	switch {
+	case c.rung == rungTrial && !c.setBack && (!troubled || !c.stalled() || c.age() < timeoutFor(c.wire)):
+		return rungTrial
+	case c.series.setbacks > 1 || c.left() < 3*c.wire:
+		return rungFlood
+	}
+	return min(c.rung+1, rungFlood)
+}
+
+// retry floods the list of the missing.
 func (c *Call) retry() {
-	env, circuit := c.g.env, c.series.circuit
+	env, atlas := c.g.env, c.g.atlases.Current()
 	if c.left() <= 0 || c.message.Attempt == maxAttempts-1 {
 		return
 	}
@@ -128,33 +153,45 @@ func (c *Call) retry() {
 		return
 	}
 	c.loseDirect(missing)
-	flooders := missing
-	if !c.setBack && (!circuit.troubled(env.Now()) || !c.stalled() || c.age() < timeoutFor(c.wire)) {
-		flooders = c.sample(missing, trialFloods<<min(c.message.Attempt, 8))
-	}
-	c.allFlood = len(flooders) == len(missing)
-	c.message.Attempt++
-	c.message.Audience, c.message.Flood = route.SetOf(missing), route.SetOf(flooders)
+	c.rung, c.message.Audience = c.nextRung(), route.SetOf(missing)
 	// Early lists must catch the voters that replied at once. Later ones can allow for the farthest.
 	c.message.Patience = min(max(c.age()/2, min(c.wire, c.age()*2/3)), 3*c.wire)
+	if c.rung >= rungReroute {
+		c.nameRoutes(atlas, c.message.Audience)
+		c.wire = max(c.wire, c.calmWire())
+	}
+	flooders, wait := missing, c.nextGap(missing)
+	switch c.rung {
+	case rungTrial:
+		flooders = c.sample(missing, trialFloods<<min(c.message.Attempt, 8))
+	case rungScout:
+		wait = min(3*timeoutFor(c.wire)/2, c.left()/3)
+	case rungReroute:
+		flooders, wait = c.sample(missing, trialFloods), min(timeoutFor(c.wire), c.left()/3)
+	case rungFlood:
+	}
+	c.message.Attempt++
+	c.message.Flood, c.message.Scout = route.SetOf(flooders), c.rung == rungScout
 	c.attemptAt = append(c.attemptAt, env.Now())
 	c.g.stats.Retries++
-	env.Log.Debug("replies are missing", "authority", circuit.authority, "step", c.step, "attempt", c.message.Attempt,
-		"after", c.age(), "calm", c.wire, "missing", len(missing), "heard", c.heard.Count(), "to_flood", len(flooders))
-	scope := c.g.atlases.Current().Scope(with(c.message.Audience, env.Self), nil)
-	env.Net.Flood(scope, core.PortGather, core.ClassRound, c.message.Encode())
+	env.Log.Debug("replies are missing", "authority", c.series.circuit.authority, "step", c.step, "attempt", c.message.Attempt,
+		"rung", c.rung, "after", c.age(), "calm", c.wire, "missing", len(missing), "heard", c.heard.Count(), "to_flood", len(flooders))
+	env.Net.Flood(atlas.Scope(with(c.message.Audience, env.Self), nil), core.PortGather, core.ClassRound, c.message.Encode())
+	c.retryAfter(wait)
+}
 
-	// Lists thin out, but not so far that a slow thinker's lost reply is found too late.
-	c.retryAfter(c.gap)
-	span := c.series.deadline - c.attemptAt[0]
+// nextGap returns the wait after a list. Lists thin out, but not so far that a slow thinker's lost reply is found too late.
+func (c *Call) nextGap(missing []core.HostID) time.Duration {
+	gap, span, silent := c.gap, c.series.deadline-c.attemptAt[0], c.series.circuit.silent
 	switch {
-	case !slices.ContainsFunc(missing, func(v core.HostID) bool { return !circuit.silent.Has(int(v)) }):
-		c.gap = max(c.gap, span/2) // All of them seem dead.
+	case !slices.ContainsFunc(missing, func(v core.HostID) bool { return !silent.Has(int(v)) }):
+		c.gap = max(gap, span/2) // All of them seem dead.
 	case c.request.Slow:
-		c.gap = max(c.gap, min(2*c.gap, span/6))
+		c.gap = max(gap, min(2*gap, span/6))
 	default:
-		c.gap = max(c.gap, min(2*c.gap, span/3))
+		c.gap = max(gap, min(2*gap, span/3))
 	}
+	return gap
 }
 
 func (c *Call) loseDirect(missing []core.HostID) {

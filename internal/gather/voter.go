@@ -58,6 +58,8 @@ type Incoming struct {
 	// latest is the newest attempt, and trail the way back to the caller by which it came.
 	latest CallMessage
 	trail  core.Path
+	// named is the last named route that the reply took.
+	named core.Path
 	// direct is the way back by which a routed copy came, if one did.
 	direct             core.Path
 	reply              ReplyMessage
@@ -163,7 +165,7 @@ func (in *Incoming) Reply(payload []byte) {
 	in.reply.Payload = payload
 	in.answered, in.sentAt, in.refloodAt = true, env.Now(), 0
 	path := in.namedRoute()
-	if !in.send(path) {
+	if in.named = path; !in.send(path) {
 		path = in.trail
 		in.send(path)
 	}
@@ -185,12 +187,14 @@ func (in *Incoming) resend() {
 	if !in.answered || env.Now()-in.sentAt < in.latest.Patience {
 		return
 	}
-	if in.latest.Flood.Has(int(env.Self)) && in.flood() {
+	named := in.namedRoute()
+	renamed := !slices.Equal(named, in.named) && in.send(named)
+	in.named = named
+	if in.latest.Flood.Has(int(env.Self)) && (in.latest.Scout && env.Now() < in.g.outbox.scoutedUntil || in.flood()) || renamed {
 		return
 	}
 	// The trail passes no dead relay, and the second route none that was tried.
-	named := in.namedRoute()
-	if named == nil || !slices.Equal(named, in.trail) {
+	if !slices.Equal(named, in.trail) {
 		in.send(in.trail)
 	}
 	in.send(in.secondRoute(named, in.trail))
@@ -241,6 +245,8 @@ func (in *Incoming) send(path core.Path) bool {
 type floodOutbox struct {
 	waiting         []ReplyMessage
 	budget, closers route.Budget
+	// scoutedUntil is how long the last flood stands in for a scouting one.
+	scoutedUntil time.Duration
 }
 
 func (in *Incoming) flood() bool {
@@ -253,6 +259,7 @@ func (in *Incoming) flood() bool {
 		g.stats.FloodsRefused++
 		return false
 	}
+	g.outbox.scoutedUntil = now + refloodAfter
 	in.refloodAt = now + max(refloodAfter, 3*in.latest.Patience)
 	if g.outbox.waiting = append(g.outbox.waiting, in.nextCopy()); len(g.outbox.waiting) == 1 {
 		g.floodSoon()

@@ -51,6 +51,8 @@ type sourceKey struct {
 
 // source is what is known of one origin's floods in one class.
 type source struct {
+	// opens says that the origin may open rounds.
+	opens       bool
 	incarnation core.Incarnation
 	window      window
 	// perFlood and perKiB are the prices, or 0 if the manifest has changed since.
@@ -71,6 +73,7 @@ func (r *Relay) source(origin core.HostID, class core.Class) *source {
 		if class == core.ClassRound {
 			base, slots = allowedRoundPerSecond, slotsPerSecond(r.env.Manifest(), origin)
 		}
+		s.opens = slots > 0
 		s.perFlood = time.Duration(float64(time.Second) / (base + slots*allowedFloodsPerSlot))
 		s.perKiB = time.Duration(float64(time.Second) / (base + slots*allowedKiBPerSlot))
 	}

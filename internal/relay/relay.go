@@ -223,6 +223,10 @@ func (r *Relay) enqueue(l *link, packet *block.Packet, from, flow core.HostID, h
 	if l.blocked && from != r.env.Self && !packet.Flooded {
 		it.Raw = slices.Clone(it.Raw) // Or a small packet that waits would keep its whole frame in memory.
 	}
+	if class := packet.Entry.Class(); packet.Flooded && class == core.ClassRound && !r.source(packet.Entry.Origin(), class).opens {
+		// Hundreds of voters may flood at once. In one lane with them, a call would wait for each in turn at every hop.
+		from += manifest.MaxHosts
+	}
 	r.stats.Overflowed += l.queue.push(it, from, flow)
 }
 
