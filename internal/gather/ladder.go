@@ -30,8 +30,8 @@ type ladder struct {
 	dueAt, waitLimit time.Duration
 	// arrivals holds when each reply came by its first route.
 	arrivals []time.Duration
-	// rung is that of the last list.
-	rung rung
+	// allFlood says that the last list let all the missing flood.
+	allFlood bool
 }
 
 // Stop ends the retries. Late replies are still passed on.
@@ -66,7 +66,7 @@ func (c *Call) startLadder() {
 	env, limit := c.g.env, max(c.left()/3, timeoutMargin)
 	c.wire = c.calmWire()
 	// A list sent before a calm round trip is over could only add to the load.
-	limit = max(limit, min(c.wire, c.left()/2))
+	limit = max(limit, min(c.wire*5/4, c.left()*3/5))
 	c.gap, c.waitLimit = min(timeoutFor(c.wire), limit), env.Now()+limit
 	wait := timeoutFor(c.wire) + c.series.circuit.work[c.step]
 	c.retryAfter(min(wait, limit))
@@ -98,9 +98,9 @@ func (c *Call) timeOut() {
 	c.retry()
 }
 
-// escalate climbs a rung as soon as a trial flood has shown that replies are being lost.
+// escalate lets all the missing flood as soon as a trial flood has shown that replies are being lost.
 func (c *Call) escalate() {
-	if c.setBack && c.rung == rungTrial && !c.stopped {
+	if c.setBack && !c.allFlood && !c.stopped {
 		c.retry()
 	}
 }
@@ -114,31 +114,11 @@ func (c *Call) missing() []core.HostID {
 	})
 }
 
-// rung is what a list of the missing asks of them.
-type rung uint8
-
-const (
-	// rungTrial has a few flood, and the rest try other routes. Flooded replies cost
-	// every host a signature check, and would deepen an overload that only looks like loss.
-	rungTrial rung = iota
-	// rungScout has each flood, unless it just has for another caller. When one attack
-	// hits forty authorities, that is one flood a voter instead of fifteen.
-	rungScout
-	// rungReroute names a tree over the links that those floods crossed.
-	rungReroute
-	// rungFlood has all flood, which finds any honest path.
-	rungFlood
-)
-
-func (c *Call) nextRung() rung {
-	troubled := c.series.circuit.troubled(c.g.env.Now())
-	switch {
-	case c.rung == rungTrial && !c.setBack && (!troubled || !c.stalled() || c.age() < timeoutFor(c.wire)):
-		return rungTrial
-	case c.series.setbacks > 1 || c.left() < 3*c.wire:
-		return rungFlood
-	}
-	return min(c.rung+1, rungFlood)
+// lossIsSure reports whether all the missing should flood. That costs every host a signature
+// check each, and would deepen an overload that only looks like loss. So until then
+// just a few flood, and the rest try other routes.
+func (c *Call) lossIsSure() bool {
+	return c.setBack || c.series.circuit.troubled(c.g.env.Now()) && c.stalled() && c.age() >= timeoutFor(c.wire)
 }
 
 // retry floods the list of the missing.
@@ -153,31 +133,24 @@ func (c *Call) retry() {
 		return
 	}
 	c.loseDirect(missing)
-	c.rung, c.message.Audience = c.nextRung(), route.SetOf(missing)
+	c.message.Audience = route.SetOf(missing)
 	// Early lists must catch the voters that replied at once. Later ones can allow for the farthest.
 	c.message.Patience = min(max(c.age()/2, min(c.wire, c.age()*2/3)), 3*c.wire)
-	if c.rung >= rungReroute {
-		c.nameRoutes(atlas, c.message.Audience)
-		c.wire = max(c.wire, c.calmWire())
+	if c.allFlood {
+		c.nameRoutes(atlas, c.message.Audience) // The floods so far have shown a better tree.
 	}
-	flooders, wait := missing, c.nextGap(missing)
-	switch c.rung {
-	case rungTrial:
+	flooders := missing
+	if c.allFlood = c.lossIsSure(); !c.allFlood {
 		flooders = c.sample(missing, trialFloods<<min(c.message.Attempt, 8))
-	case rungScout:
-		wait = min(3*timeoutFor(c.wire)/2, c.left()/3)
-	case rungReroute:
-		flooders, wait = c.sample(missing, trialFloods), min(timeoutFor(c.wire), c.left()/3)
-	case rungFlood:
 	}
 	c.message.Attempt++
-	c.message.Flood, c.message.Scout = route.SetOf(flooders), c.rung == rungScout
+	c.message.Flood = route.SetOf(flooders)
 	c.attemptAt = append(c.attemptAt, env.Now())
 	c.g.stats.Retries++
 	env.Log.Debug("replies are missing", "authority", c.series.circuit.authority, "step", c.step, "attempt", c.message.Attempt,
-		"rung", c.rung, "after", c.age(), "calm", c.wire, "missing", len(missing), "heard", c.heard.Count(), "to_flood", len(flooders))
+		"after", c.age(), "calm", c.wire, "missing", len(missing), "heard", c.heard.Count(), "to_flood", len(flooders))
 	env.Net.Flood(atlas.Scope(with(c.message.Audience, env.Self), nil), core.PortGather, core.ClassRound, c.message.Encode())
-	c.retryAfter(wait)
+	c.retryAfter(c.nextGap(missing))
 }
 
 // nextGap returns the wait after a list. Lists thin out, but not so far that a slow thinker's lost reply is found too late.

@@ -47,8 +47,6 @@ type CallMessage struct {
 	// the reply left more than Patience ago, and so is not merely on its way.
 	Flood    wire.Bits
 	Patience time.Duration
-	// Scout excuses those on Flood that have just flooded for any caller, since all callers see that trail.
-	Scout bool
 	// Twice lists who also replies by a second route, which stays clear of the first and of Avoid.
 	Twice, Avoid wire.Bits
 	// Tree names the routes of replies, in the graph of manifest number Manifest.
@@ -67,7 +65,6 @@ func (c *CallMessage) Encode() []byte {
 	w.Bytes(c.Audience)
 	w.Bytes(c.Flood)
 	putSpan(&w, c.Patience)
-	w.Bool(c.Scout)
 	w.Bytes(c.Twice)
 	w.Bytes(c.Avoid)
 	w.Uint(c.Manifest)
@@ -81,7 +78,7 @@ func DecodeCall(data []byte) (CallMessage, error) {
 	r := readerOf(data, KindCall)
 	c := CallMessage{
 		Incarnation: core.ReadIncarnation(r), Number: r.Uint(), Attempt: r.Below(maxAttempts),
-		Audience: r.Bits(manifest.MaxHosts), Flood: r.Bits(manifest.MaxHosts), Patience: readSpan(r), Scout: r.Bool(),
+		Audience: r.Bits(manifest.MaxHosts), Flood: r.Bits(manifest.MaxHosts), Patience: readSpan(r),
 		Twice: r.Bits(manifest.MaxHosts), Avoid: r.Bits(manifest.MaxHosts),
 		Manifest: r.Uint(), Tree: r.Bytes(maxTreeBytes), Payload: r.Bytes(MaxPayload),
 	}

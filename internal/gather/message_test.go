@@ -35,7 +35,7 @@ func TestMessagesHaveTheirPublishedEncoding(t *testing.T) {
 		Audience: []byte{8}, Flood: []byte{8}, Patience: 40 * time.Millisecond,
 		Manifest: 1, Tree: encodeTree(m, 0, viaTwo, hostsJoining(viaTwo, []byte{8})), Payload: []byte("hi"),
 	}
-	if got := hex.EncodeToString(call.Encode()); got != "0102000000000000000905010108010828000000010106026869" {
+	if got := hex.EncodeToString(call.Encode()); got != "01020000000000000009050101080108280000010106026869" {
 		t.Errorf("call is %s", got)
 	}
 	if got := routeInTree(m, 0, call.Tree, 3); !slices.Equal(got, core.Path{3, 2, 0}) {

@@ -190,7 +190,7 @@ func (in *Incoming) resend() {
 	named := in.namedRoute()
 	renamed := !slices.Equal(named, in.named) && in.send(named)
 	in.named = named
-	if in.latest.Flood.Has(int(env.Self)) && (in.latest.Scout && env.Now() < in.g.outbox.scoutedUntil || in.flood()) || renamed {
+	if in.latest.Flood.Has(int(env.Self)) && in.flood() || renamed || env.Now() < in.refloodAt {
 		return
 	}
 	// The trail passes no dead relay, and the second route none that was tried.
@@ -245,8 +245,6 @@ func (in *Incoming) send(path core.Path) bool {
 type floodOutbox struct {
 	waiting         []ReplyMessage
 	budget, closers route.Budget
-	// scoutedUntil is how long the last flood stands in for a scouting one.
-	scoutedUntil time.Duration
 }
 
 func (in *Incoming) flood() bool {
@@ -259,7 +257,6 @@ func (in *Incoming) flood() bool {
 		g.stats.FloodsRefused++
 		return false
 	}
-	g.outbox.scoutedUntil = now + refloodAfter
 	in.refloodAt = now + max(refloodAfter, 3*in.latest.Patience)
 	if g.outbox.waiting = append(g.outbox.waiting, in.nextCopy()); len(g.outbox.waiting) == 1 {
 		g.floodSoon()
