@@ -14,7 +14,7 @@ const (
 	// lateRepliesFor is how long after its deadline a call still passes replies on.
 	lateRepliesFor = 2 * time.Second
 	// untriedCost keeps a troubled caller's tree on links that have delivered.
-	untriedCost = 30 * route.HopCost
+	untriedCost = 100 * route.HopCost
 	// maxAvoided bounds the suspects that a call names.
 	maxAvoided = 64
 )
@@ -77,7 +77,7 @@ func (s *Series) Call(request Request) *Call {
 			s.circuit.silent.Remove(v)
 		}
 	}
-	if len(c.message.Audience) == 0 {
+	if len(c.message.Audience) == 0 || !atlas.Has(int(env.Self)) {
 		return c
 	}
 	if request.Direct {

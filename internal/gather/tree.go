@@ -73,8 +73,10 @@ func walkTree(m *manifest.Manifest, root, goal core.HostID, isChild func(bit int
 // quorumHops returns the hops within which a tree holds two thirds of the voters that it reaches.
 func quorumHops(tree topology.Tree, voters []core.HostID) int {
 	depth := make([]int, len(tree.Parent))
-	for _, v := range tree.Order[1:] {
-		depth[v] = depth[tree.Parent[v]] + 1
+	for _, v := range tree.Order {
+		if parent := tree.Parent[v]; parent != v {
+			depth[v] = depth[parent] + 1
+		}
 	}
 	hops := []int{0}
 	for _, v := range voters {

@@ -32,6 +32,8 @@ type opening struct {
 	refusals       map[int]string
 	// impatient is set when there is no more time to wait for ballots that could change the result.
 	impatient, summing bool
+	// absent holds the members that are no longer waited for.
+	absent wire.Bits
 	// signed is set once the round's one tally signature is spent, at signedAt.
 	signed   bool
 	signedAt time.Duration
@@ -67,6 +69,9 @@ func (a *authority) openRound(agreement tally.Agreement, question tally.Question
 		o.impatient = true
 		o.tryToClose()
 	})
+	if wait := absentWithin(agreement.Deadline, a.lastSteps); wait < closeWithin {
+		a.env.After(wait, o.stopAwaitingAbsent)
+	}
 	a.env.After(sl.Deadline, o.settle)
 
 	// Once an agent has heard of the round, someone must remember to close it, even after a blackout.
@@ -82,6 +87,19 @@ func (a *authority) openRound(agreement tally.Agreement, question tally.Question
 		ask()
 	})
 	return m
+}
+
+func (o *opening) stopAwaitingAbsent() {
+	last := o.auth.lastOpening
+	if last == nil || last.Slot.Term != o.Slot.Term {
+		return
+	}
+	for member := range o.Members {
+		if !last.ballots.answered.Has(member) {
+			o.absent.Add(member)
+		}
+	}
+	o.tryToClose()
 }
 
 func (o *opening) onBallot(member int, reply Reply) {
@@ -140,7 +158,7 @@ func (o *opening) countable() (members wire.Bits, undecided bool) {
 					votes[sum.Choice] += sum.Seats.Count()
 				}
 			}
-		case !o.ballots.answered.Has(member):
+		case !o.ballots.answered.Has(member) && !o.absent.Has(member):
 			awaited += len(o.Members[member].Agents)
 		}
 	}

@@ -61,6 +61,12 @@ func (sl *slot) turnIsNear(c *Call) bool {
 	return c.Turn <= current+2*turnsPerPace && c.Turn+lasting >= current
 }
 
+// absentWithin returns how long the opener waits for hosts that missed its last round too. That is
+// less than for others only if the last two steps have become so slow that waiting would cost the round.
+func absentWithin(deadline, lastSteps time.Duration) time.Duration {
+	return max(deadline*9/10-2*lastSteps, deadline*2/5)
+}
+
 // schedule splits a round's time, given how long its last two steps took lately. Hosts
 // wait voteWithin for their agents, and the opener waits closeWithin for ballots that could change the result.
 func schedule(deadline, lastSteps time.Duration) (voteWithin, closeWithin time.Duration) {
