@@ -39,14 +39,15 @@ type bench struct {
 //	go test ./e2e -run none -bench Calls -benchtime 10x
 //
 // Small is 4 hosts with an agent each, and an empty motion. Large is 300 hosts with 10 agents each,
-// and a motion with the most options and the longest body.
+// and a motion with 16 options and nearly the longest body that so many voters leave room for.
+// Each mesh holds 20 rounds or more. Only the first run of prune deletes any.
 func BenchmarkCalls(b *testing.B) {
 	b.Run("small", func(b *testing.B) {
 		startBench(b, harness.New(b, square, "--period", benchPeriod.String()), 2, 0).run(b)
 	})
 	b.Run("large", func(b *testing.B) {
 		grid := filepath.Join(harness.Root(), "topologies", "grid300.csv")
-		startBench(b, harness.FromFile(b, grid, "--period", benchPeriod.String(), "--agents-per-host", "10"), tally.MaxOptions, tally.MaxPayload).run(b)
+		startBench(b, harness.FromFile(b, grid, "--period", benchPeriod.String(), "--agents-per-host", "10"), tally.MaxOptions, 2900).run(b)
 	})
 }
 

@@ -89,7 +89,7 @@ func Start(t testing.TB, env []string, program string, args ...string) *Process 
 		close(p.ended)
 	}()
 	t.Cleanup(func() {
-		if p.Kill(); t.Failed() {
+		if p.Kill(); t.Failed() && !p.command.ProcessState.Success() {
 			output := p.Output()
 			t.Logf("%s %s:\n%s", filepath.Base(program), strings.Join(args, " "), output[max(0, len(output)-3000):])
 		}

@@ -208,9 +208,13 @@ func TestMetricsAndReadinessFollowTheHost(t *testing.T) {
 }
 
 func TestHostThatSaysItIsReadyAfterARestartCanVote(t *testing.T) {
-	mesh := startSquare(t)
+	t.Parallel()
+	body := squareBody()
+	body.Authorities[0].Period = time.Second // Longer than catching up takes.
+	mesh := hosttest.Start(t, body)
+	mesh.AwaitReady(fourHosts...)
 	keepQuorumVoting(t, mesh)
-	decide(t, mesh, "before", 2)
+	decide(t, mesh, "before", 1)
 	mesh.Stop("c")
 	mesh.Start("c")
 	hosttest.Eventually(t, "host c to be ready", func() bool {

@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -23,7 +24,7 @@ func newSurvey(n *node.Node) survey {
 	s := survey{n, map[core.HostID]string{}}
 	for _, suspect := range slices.Concat(n.Routes.Suspects(), n.Gather.Suspects()) {
 		if suspect.Host == suspect.Peer {
-			s.suspects[suspect.Host] = suspect.String()
+			s.suspects[suspect.Host] = strings.TrimPrefix(suspect.String(), "suspect: ")
 		}
 	}
 	for _, host := range n.Witness.Suspects() {

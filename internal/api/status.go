@@ -153,5 +153,5 @@ func addMarginConcerns(view *qmeshv1.AuthorityView) {
 }
 
 func addConcern(view *qmeshv1.AuthorityView, format string, args ...any) {
-	view.Concerns = append(view.Concerns, fmt.Sprintf("authority %s: %s", view.GetName(), fmt.Sprintf(format, args...)))
+	view.Concerns = append(view.Concerns, fmt.Sprintf("%s: %s", view.GetName(), fmt.Sprintf(format, args...)))
 }
