@@ -48,6 +48,7 @@ func (c *cabal) conspire() {
 		w.during(w.spec().Period, c.attack)
 	}
 	if !w.oneIn(5) {
+		w.weather.hushed = w.oneIn(3)
 		w.during(w.spec().Period/time.Duration(pick(w.Rand, 8, 25)), c.move)
 	}
 }

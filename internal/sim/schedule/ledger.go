@@ -51,6 +51,10 @@ type question struct {
 	assents []*tally.Assent
 	// inTime holds the hosts that were asked before the deadline on their own clocks.
 	inTime wire.Bits
+	// justified is set once a closer has asked for this endorsement with a census that allows it.
+	justified bool
+	// decisive is set once these commitments and the faulty hosts' make a record.
+	decisive bool
 }
 
 func (q *question) String() string {
@@ -147,7 +151,8 @@ func (l *ledger) noteCall(env *core.Env, c *round.Call) {
 	}
 	switch c.Kind {
 	case round.CallEndorse:
-		b.ask(c, question{digest: b.EndorseDigest(c.View, c.Value.Hash())})
+		q := b.ask(c, question{digest: b.EndorseDigest(c.View, c.Value.Hash())})
+		q.justified = q.justified || b.allows(c)
 	case round.CallCommit:
 		b.ask(c, question{digest: b.CommitDigest(c.Lock())})
 	case round.CallStop:
@@ -178,20 +183,19 @@ func (l *ledger) noteValue(env *core.Env, b *book, c *round.Call) {
 	}
 }
 
-func (b *book) ask(c *round.Call, q question) {
+func (b *book) ask(c *round.Call, q question) *question {
 	if b.byDigest[q.digest] == nil {
 		q.kind, q.view, q.call = c.Kind, c.View, c
 		b.byDigest[q.digest], b.questions = &q, append(b.questions, &q)
 	}
+	return b.byDigest[q.digest]
 }
 
 // arrives notes who is asked for an endorsement in time.
 func (l *ledger) arrives(env *core.Env, p core.Packet) {
 	if _, c := intruder.CallIn(p.Port, p.Payload); c != nil && c.Kind == round.CallEndorse && c.View == 0 {
 		if b := l.book(c.Slot); b != nil && env.Wall().Before(c.Value.Motion.Opened.Add(b.Deadline)) {
-			digest := b.EndorseDigest(0, c.Value.Hash())
-			b.ask(c, question{digest: digest})
-			b.byDigest[digest].inTime.Add(int(env.Self))
+			b.ask(c, question{digest: b.EndorseDigest(0, c.Value.Hash())}).inTime.Add(int(env.Self))
 		}
 	}
 }

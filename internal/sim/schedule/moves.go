@@ -117,7 +117,7 @@ func (s workshop) asCloser(env *core.Env) (calls []*round.Call) {
 	}
 	calls = append(calls, s.polls(failure, censuses, locks)...)
 	for _, c := range censuses {
-		// Now and then it tries what the census forbids.
+		// Now and then it tries what the census forbids, or passes answers off as view changes.
 		if len(c.nonces) > 0 && !w.oneIn(10) {
 			continue
 		}

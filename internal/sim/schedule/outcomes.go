@@ -90,6 +90,7 @@ func (o *outcomes) signed(opener *core.Env, b *book, v *tally.Value) {
 func (o *outcomes) assented(b *book, q *question) {
 	if q.kind == round.CallCommit && shareOf(&b.Manifest.Body, func(h core.HostID) bool { return o.w.faulty(h) || q.signedBy(h) }).quorum() &&
 		!o.w.overrun && q.call.Lock().Verify(o.w.chain) == nil {
+		q.decisive = true
 		o.decide(b, q.call.Value, q.view)
 	}
 }
@@ -191,7 +192,7 @@ func (o *outcomes) checkRecord(env *core.Env, r round.Result) {
 	}
 	b := w.ledger.book(record.Slot)
 	for _, c := range []tally.Certificate{record.Endorsed, record.Committed} {
-		if !shareOf(&b.Manifest.Body, func(h core.HostID) bool { member, _ := b.Member(h); return c.Members.Has(member) }).quorum() {
+		if !b.isQuorum(c.Members) {
 			w.broke("T1", "host %d took a certificate of %d hosts for slot %d, which are no quorum", env.Self, c.Members.Count(), r.Slot)
 		}
 	}

@@ -1,11 +1,14 @@
 package schedule
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/core"
+	"github.com/quarantine-mesh/qmesh/internal/keys"
 	"github.com/quarantine-mesh/qmesh/internal/round"
 	"github.com/quarantine-mesh/qmesh/internal/tally"
+	"github.com/quarantine-mesh/qmesh/internal/wire"
 )
 
 // proofSpread is the time that Q2 gives a proof to arrive.
@@ -27,11 +30,18 @@ func (l *ledger) checkBallot(b *book, ballot *tally.Ballot) {
 }
 
 func (l *ledger) checkAssent(env *core.Env, b *book, q *question) {
-	if !l.bound(env.Self) || q.kind == round.CallStop {
+	if !l.bound(env.Self) {
 		return
 	}
-	if q.kind == round.CallEndorse && q.view == 0 {
+	l.checkStops(env.Self, b, q)
+	switch {
+	case q.kind == round.CallStop:
+		return
+	case q.kind != round.CallEndorse:
+	case q.view == 0:
 		l.checkEndorsement(env, b, q)
+	case !q.justified:
+		l.w.broke("pledge", "in slot %d host %d sent %v, which no census allows", b.Slot.Number, env.Self, q)
 	}
 	// A host that lost its disk cannot know better in its answers, nor recover a lock that decided nothing.
 	forgetful := env.Self == l.w.forgetful
@@ -44,10 +54,38 @@ func (l *ledger) checkAssent(env *core.Env, b *book, q *question) {
 		case q.view == earlier.view:
 			wrong = q.kind == earlier.kind && q.kind != round.CallPoll && q.call.Value.Hash() != earlier.call.Value.Hash()
 		case q.kind == round.CallPoll && earlier.kind == round.CallCommit && q.rank <= earlier.view:
-			wrong = !forgetful && earlier.call.Lock().Verify(l.w.chain) == nil
+			wrong = (!forgetful || len(q.nonces) == 0 && earlier.decisive) && earlier.call.Lock().Verify(l.w.chain) == nil
 		}
 		if wrong {
 			l.w.broke("pledge", "in slot %d host %d sent %v, and later %v", b.Slot.Number, env.Self, earlier, q)
+		}
+	}
+}
+
+// allows reports whether a closer's call has a quorum's view changes, and a lock as high as any of theirs.
+func (b *book) allows(c *round.Call) bool {
+	if c.Census == nil || c.Census.View != c.View || c.Census.Asked != (keys.Hash{}) || !b.isQuorum(c.Census.Members()) {
+		return false
+	}
+	return (c.Rank > 0 || !c.Value.Saved()) && !slices.ContainsFunc(c.Census.Groups, func(g tally.Group) bool { return g.Rank > c.Rank })
+}
+
+func (b *book) isQuorum(members wire.Bits) bool {
+	return shareOf(&b.Manifest.Body, func(h core.HostID) bool {
+		member, _ := b.Member(h)
+		return members.Has(member)
+	}).quorum()
+}
+
+// checkStops sees that a host endorses no opener's tally from the slot at which it stops its term, before the stop or after.
+func (l *ledger) checkStops(host core.HostID, b *book, q *question) {
+	opens := func(q *question) bool { return q.kind == round.CallEndorse && q.view == 0 }
+	for _, other := range l.books {
+		for _, earlier := range other.pledged[host] {
+			if other.Slot.Term == b.Slot.Term && (q.kind == round.CallStop && opens(earlier) && other.Slot.Number >= b.Slot.Number ||
+				earlier.kind == round.CallStop && opens(q) && b.Slot.Number >= other.Slot.Number) {
+				l.w.broke("pledge", "host %d sent %v in slot %d, and later %v in slot %d", host, earlier, other.Slot.Number, q, b.Slot.Number)
+			}
 		}
 	}
 }

@@ -15,6 +15,8 @@ type weather struct {
 	longestHold time.Duration
 	// Hosts in the mask deaf get no call of the kinds in the mask unheard.
 	deaf, unheard uint64
+	// hushed keeps all outcomes, and honest closers' calls, from everyone, so that a rogue closer has slots to itself.
+	hushed bool
 	// ambushOneIn, unless 0, crashes a voter after one reply in so many.
 	ambushOneIn int
 }
@@ -41,7 +43,7 @@ func (w *world) interfere(env *core.Env) {
 			switch now := &w.weather; {
 			case !w.stormy:
 				deliver(p)
-			case w.Rand.Float64() < now.loss || now.swallows(env.Self, p):
+			case w.Rand.Float64() < now.loss || w.swallows(env.Self, p):
 				w.count("packets lost")
 			case w.Rand.Float64() < now.hold:
 				w.count("packets overtaken")
@@ -53,10 +55,15 @@ func (w *world) interfere(env *core.Env) {
 	}
 }
 
-func (now *weather) swallows(at core.HostID, p core.Packet) bool {
-	if now.deaf>>at&1 == 0 {
+func (w *world) swallows(at core.HostID, p core.Packet) bool {
+	now := &w.weather
+	deaf := now.deaf>>at&1 == 1
+	if !deaf && !now.hushed {
 		return false
 	}
 	_, call := intruder.CallIn(p.Port, p.Payload)
-	return call != nil && now.unheard>>call.Kind&1 == 1
+	if call == nil {
+		return now.hushed && (p.Port == core.PortRound || p.Port == core.PortHistory)
+	}
+	return deaf && now.unheard>>call.Kind&1 == 1 || now.hushed && (call.Kind == round.CallOutcome || call.View > 0 && !w.colludes(p.Origin))
 }
