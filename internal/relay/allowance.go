@@ -18,25 +18,35 @@ const (
 	allowedFloodsPerSlot = 8
 	allowedKiBPerSlot    = 64
 	// floodBurst is how much of the allowance may come at once. Past half of it, floods wait like messages.
-	floodBurst = 5 * time.Second
+	floodBurst = 2 * time.Second
 )
 
 // A routed packet of an urgent class makes every relay flush. An origin that sends far more of them
 // than any vote or proof needs waits for frames like messages, and gets the least share of a full link.
 const (
-	urgentPerPacket = time.Millisecond
-	urgentPerByte   = time.Second / (32 << 10)
-	urgentBurst     = time.Second
+	urgentBytesPerSecond = 32 << 10
+	// urgentBytesPerSlot is added for each slot of every authority, in which the origin may have to reply.
+	urgentBytesPerSlot = 1536
+	urgentBurst        = time.Second
 )
 
+// urgentPrice returns the time that a KiB of urgent packets costs its origin.
+func urgentPrice(m *manifest.Manifest) time.Duration {
+	rate := float64(urgentBytesPerSecond)
+	for i := range m.Authorities {
+		rate += urgentBytesPerSlot / m.Authorities[i].Period.Seconds()
+	}
+	return time.Duration(float64(1024*time.Second) / rate)
+}
+
 // hasteFor charges a routed packet from this neighbour to its origin, and says how soon it should go on.
-func (n *neighbour) hasteFor(p *block.Packet, now time.Duration) haste {
+func (n *neighbour) hasteFor(p *block.Packet, now, perKiB time.Duration) haste {
 	if haste := hasteOf(p.Entry.Class()); haste != atOnce {
 		return haste
 	}
 	spent := &n.urgent[p.Entry.Origin()%maxFlows]
 	if spent.debt(now) < 2*urgentBurst {
-		spent.spend(now, urgentPerPacket+urgentPerByte*time.Duration(len(p.Raw)))
+		spent.spend(now, perKiB*time.Duration(len(p.Raw)+itemOverhead)/1024)
 	}
 	if spent.debt(now) > urgentBurst {
 		return withBulk
@@ -84,7 +94,7 @@ func (r *Relay) source(origin core.HostID, class core.Class) *source {
 func slotsPerSecond(m *manifest.Manifest, host core.HostID) (slots float64) {
 	for i := range m.Authorities {
 		if a := &m.Authorities[i]; !a.Retired && slices.Contains(a.Openers, host) {
-			slots += 1 / a.Period.Seconds()
+			slots += 1 / min(a.Period, floodBurst).Seconds() // However rare its rounds, each must fit in a burst.
 		}
 	}
 	return slots

@@ -96,12 +96,12 @@ func (r *Relay) dueAt(l *link) (at time.Duration, reason haste) {
 	if l.blocked || l.queue.bytes == 0 {
 		return never, numHastes
 	}
+	at, free := never, l.brake.freeAt()
 	if l.eager || l.queue.bytes >= l.budget {
-		return 0, numHastes
+		at, reason = free, numHastes
 	}
-	at = never
 	urgentDue := time.Duration(r.urgent) - time.Duration(r.pacing.UrgentBurst)*r.pacing.Urgent
-	for h, due := range [numHastes]time.Duration{urgentDue, r.bulkAt + r.bulkWait, l.auditDue} {
+	for h, due := range [numHastes]time.Duration{urgentDue, max(free, r.bulkAt+r.bulkWait), max(free, l.auditDue)} {
 		if l.queue.count[h] > 0 && due < at {
 			at, reason = due, haste(h)
 		}
@@ -125,7 +125,7 @@ func (r *Relay) flush() {
 		bulkDue := l.queue.count[withBulk] > 0 && r.bulkAt+r.bulkWait <= now
 		reasons[reason] = true
 		reasons[withBulk] = reasons[withBulk] || bulkDue
-		l.full = r.fill(l)
+		l.full = r.fill(l, now)
 		l.eager = l.queue.bytes > 0 && (l.eager || l.full || bulkDue)
 	}
 	if reasons[atOnce] {
@@ -141,11 +141,11 @@ func (r *Relay) flush() {
 }
 
 // fill adds a link's next frame to the draft, and reports whether it was too small for all that waits.
-func (r *Relay) fill(l *link) (full bool) {
-	urgent := l.queue.count[atOnce] > 0
+func (r *Relay) fill(l *link, now time.Duration) (full bool) {
+	urgent, braked := l.queue.count[atOnce] > 0, now < l.brake.freeAt()
 	for size := 0; l.queue.bytes > 0; {
 		full = size >= l.budget || len(r.picked) > block.MaxPackets-block.MaxGroup
-		if full || (urgent && l.queue.count[atOnce] == 0 && size >= maxRiders) {
+		if full || (urgent && l.queue.count[atOnce] == 0 && (braked || size >= maxRiders)) {
 			break
 		}
 		start := len(r.picked)
@@ -196,7 +196,10 @@ func (r *Relay) seal(now time.Duration) {
 	for i, frame := range r.sealed.Frames {
 		r.stats.FramesSent++
 		r.stats.BytesSent += uint64(len(frame))
-		r.env.Links.Write(r.draft.Slices[i].To, frame)
+		if l := r.link(r.draft.Slices[i].To); l != nil {
+			l.brake.wrote(now, len(frame))
+			r.env.Links.Write(l.peer, frame)
+		}
 	}
 	for _, l := range r.links {
 		if len(l.packets) > 0 && l.full {
@@ -236,7 +239,11 @@ func (r *Relay) linkDrained(peer core.HostID) {
 	if l.filledAt == 0 {
 		return
 	}
-	if took := r.env.Now() - l.filledAt; took < frameTime/2 {
+	now := r.env.Now()
+	took := now - l.filledAt
+	if l.brake.drained(now, took); now < l.brake.until {
+		l.budget = minBudget
+	} else if took < frameTime/2 {
 		l.budget = min(maxBudget, l.budget*5/4)
 	} else if took > 3*frameTime/2 {
 		l.budget = max(minBudget, l.budget/2)

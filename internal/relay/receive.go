@@ -200,7 +200,7 @@ func (r *Relay) takePacket(l *link, run *block.Run, p *block.Packet, now time.Du
 			r.stats.Unroutable++
 			return
 		}
-		r.enqueue(next, p, l.peer, origin, l.hasteFor(p, now))
+		r.enqueue(next, p, l.peer, origin, l.hasteFor(p, now, r.urgentPrice))
 	default:
 		if path := route.Path(); r.walkable(path) {
 			r.deliver(p, path, p.Payload())

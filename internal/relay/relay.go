@@ -58,17 +58,18 @@ type Relay struct {
 	// Seal turns each draft into a block, and is Sealer.Seal unless wrapped. Frames go to the slices that the draft has afterwards.
 	Seal func(*block.Draft) block.Sealed
 
-	env        *core.Env
-	pacing     Pacing
-	stamps     *block.Stamps
-	links      []*link // Those that are up, by neighbour.
-	spare      spares
-	neighbours map[core.HostID]*neighbour
-	manifest   *manifest.Manifest // The last one seen.
-	floods     floods
-	nonce      uint32
-	serial     uint64 // Counts packets into the queues.
-	stats      Stats
+	env         *core.Env
+	pacing      Pacing
+	stamps      *block.Stamps
+	links       []*link // Those that are up, by neighbour.
+	spare       spares
+	neighbours  map[core.HostID]*neighbour
+	manifest    *manifest.Manifest // The last one seen.
+	urgentPrice time.Duration
+	floods      floods
+	nonce       uint32
+	serial      uint64 // Counts packets into the queues.
+	stats       Stats
 
 	inbound
 	outbound
@@ -92,6 +93,7 @@ type link struct {
 	refused bool // The last frame was.
 
 	queue queue
+	brake brake
 	// budget is the size of a full frame, which follows the link's speed.
 	budget int
 	// blocked says that a LinkDrained is due. filledAt is when a full frame caused that, or 0.
@@ -107,7 +109,7 @@ type link struct {
 
 // New makes env's Net. It comes before the other cores, so that a link is ready when they hear of it.
 func New(env *core.Env, pacing Pacing) *Relay {
-	r := &Relay{env: env, manifest: env.Manifest(), pacing: pacing, stamps: block.NewStamps(env), nonce: env.Rand.Uint32()}
+	r := &Relay{env: env, manifest: env.Manifest(), urgentPrice: urgentPrice(env.Manifest()), pacing: pacing, stamps: block.NewStamps(env), nonce: env.Rand.Uint32()}
 	r.floods.sources, r.ticketed, r.neighbours = map[sourceKey]*source{}, map[*block.Group]bool{}, map[core.HostID]*neighbour{}
 	r.Sealer = block.NewSealer(env, r.stamps)
 	r.Seal = r.Sealer.Seal
@@ -176,7 +178,7 @@ func (r *Relay) manifestChanged() {
 	for _, s := range r.floods.sources {
 		s.perFlood = 0
 	}
-	r.manifest, r.floods.graph = m, nil
+	r.manifest, r.urgentPrice, r.floods.graph = m, urgentPrice(m), nil
 }
 
 // Send implements core.Net.
