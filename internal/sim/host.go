@@ -74,7 +74,7 @@ func (h *Host) Crash() {
 		return
 	}
 	h.life, h.Node = nil, nil
-	l.Disk.crash(h.mesh.Rand)
+	l.crash(h.mesh.Rand)
 	for _, neighbour := range l.peers() {
 		l.Reset(neighbour)
 	}
@@ -142,7 +142,7 @@ func (l *life) run(f func()) {
 		l.held = append(l.held, f)
 	default:
 		f()
-		l.Disk.endEvent()
+		l.endEvent()
 		if !l.settling {
 			l.settling = true
 			l.host.mesh.After(0, l.settle)
@@ -156,7 +156,7 @@ func (l *life) settle() {
 		l.run(func() {})
 	} else if l.alive() {
 		l.host.Node.Settle()
-		l.Disk.endEvent()
+		l.endEvent()
 	}
 }
 
@@ -198,8 +198,8 @@ func (l *life) Work(urgency core.Urgency, compute, done func()) {
 func (l *life) Sync(done func(error)) {
 	mesh := l.host.mesh
 	l.syncEnds = max(l.syncEnds, mesh.now+mesh.upTo(l.host.SyncTime))
-	covers := l.Disk.written
-	l.After(l.syncEnds-mesh.now, func() { done(l.Disk.sync(covers)) })
+	covers := l.written
+	l.After(l.syncEnds-mesh.now, func() { done(l.sync(covers)) })
 }
 
 func (l *life) Restart(reason string) {

@@ -158,7 +158,10 @@ func (w *world) rightClock() time.Duration { return w.upTo(10*time.Millisecond) 
 
 // jumpClock moves one clock, or all that may move, by seconds or by hours.
 func (w *world) jumpClock() {
-	by := pick(w.Rand, -1, 1, time.Duration(1)) * pick(w.Rand, w.upTo(time.Second), w.upTo(2500*time.Millisecond), 4*time.Hour)
+	by := pick(w.Rand, w.upTo(time.Second), w.upTo(2500*time.Millisecond), 4*time.Hour)
+	if w.oneIn(3) {
+		by = -by
+	}
 	hosts := []*sim.Host{w.anyHost()}
 	if w.oneIn(4) {
 		hosts = w.originals()

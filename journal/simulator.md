@@ -1,0 +1,57 @@
+# A random simulator with an attacker that hears everything
+
+**Problem.** Two outcomes for a slot need several rare things at once: a lock that few voters hold, a crash at the wrong
+instant, and a closer that lies. The rounds' own random test had accidents but no attacker, and passed.
+
+**Design.** Whole nodes run, relay and audits included, with a stand-in for the signatures. A schedule costs about 40 ms of
+CPU (9,000 in 335 s). The colluders do not follow a script. They read every reply that any host has sent, list the calls for which
+they could now make certificates, and send a random one to random voters. A slot counts as decided as soon as they
+*could* finish its record, so they need not be lucky enough to reveal it.
+
+**Outcomes alone are too rare a symptom.** With only outcomes checked (`--outcomes-only`), four planted bugs got about 2,250
+schedules each. Committing before the sync gave two outcomes once. The other three gave none. So the checker also holds each honest
+voter to the rules that the safety argument uses, through restarts. That is what catches them:
+
+| Planted bug | First seed | The simulator's complaint | States until the model finds a second value |
+| --- | --: | --- | --: |
+| a quorum one too small | 1 | a certificate of 2 hosts out of 4 | 15 |
+| endorsing twice | 83 | two tallies endorsed in view 0 | 155 |
+| committing before the sync | 21 | after a crash, a voter denies the lock that it committed to | 2,080,402 |
+| an unsynced view change | 177 | after a crash, a voter answers from view 1, having reported view 2 | 384,118 |
+| voting straight after an old-disk restart | 6 | a restored voter endorses in view 1, having reported view 2 | 5,634 |
+
+The seeds are those of c98aacf. The model shows that each bug can really end in a second value.
+
+**Catching those five proved less than it seemed.** Four more bugs were planted as a trial, and three passed over 2,100 schedules: a
+closer may ignore the census's highest lock, recovery drops the lock that it is shown, and a stopped voter goes on voting. Honest closers
+ended slots before a rogue could use them, and no rule covered these steps. With three more rules, and schedules in which only
+rogue closers are heard, they showed at seeds 139, 89 and 129. The fourth, a recovering host that counts itself, gave two outcomes at seed 883.
+
+A planted bug was also once "caught" by a mistake in the checker, so the script now asks for each bug's own symptom.
+
+## What it found
+
+All in its first 20,000 schedules.
+
+| Found | Kind |
+| --- | --- |
+| A rogue opener calls just before its slot begins. A voter replies, loses its disk, restarts in time, and votes again | safety |
+| A reader whose clock is ahead lists slots as empty, and they are later saved | wrong answer |
+| An opener whose slot has moved to a new term follows a rival there, and reports the rival's saved round as failed | wrong answer |
+| A receiver loses its disk while the sender is revoked. After readmission a message is delivered again | wrong answer |
+| A host that is revoked as it makes a call panics while it names the replies' routes | crash |
+| One opener with its clock 4 h ahead gets a handover certified 4 h away, and locks the new term out | progress |
+| A host that started with its clock ahead notices only at the next round, and misses it | progress |
+| One of three honest voters has stopped, the other two propose a failure for ever, and the closers' rota skips the first | progress |
+
+Three complaints were limits and not bugs, and the checker allows exactly these. A host that has signed in a slot hours ahead cannot
+stop its term before then. Voters whose own clocks are wrong can call a slot empty. A host with a full disk cannot record
+a higher incarnation, so its neighbours may report a twin.
+
+## The model
+
+The first model drew a call and then tested it. It did not finish three views in 70 s. One process for each voter and
+view, with guards first, finished four views in 20.6 million states, but with no restart. Letting voters commit in one guessed
+view gave 729,000, and still passed 35 million with one restart. Guessing the contested view too, and sending no call
+whose reply is of no use, gave 31,665 states with no restart, 1.2 million with one, and 16.4 million with two (33 s, 2 GB).
+Spin's `COLLAPSE` made that worse: 73 s and 2.8 GB. The price is that the reductions rest on an argument, which the file's header gives.
