@@ -1,0 +1,236 @@
+// Package agents plays all agents of a site through the public API, and records what they send and get.
+// It runs apart from the hosts, so that agents and their record outlive every fault.
+package agents
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/quarantine-mesh/qmesh/blackbox/record"
+	"github.com/quarantine-mesh/qmesh/blackbox/site"
+	"github.com/quarantine-mesh/qmesh/client"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
+	"github.com/quarantine-mesh/qmesh/verify"
+)
+
+const (
+	startLimit = time.Minute
+	callLimit  = 5 * time.Second
+	// settleLimit is how long the mesh gets after the load to finish all rounds and messages.
+	settleLimit = longExpiry + 15*time.Second
+)
+
+// Load is the agents of a site at work.
+type Load struct {
+	site    *site.Site
+	hosts   []*host
+	network *verify.Network
+
+	// Proposing, sending and reading end first. Voting, following and receiving go on until all has settled.
+	working, listening         context.Context
+	stopWorking, stopListening context.CancelFunc
+	workers, listeners         sync.WaitGroup
+
+	mu         sync.Mutex
+	record     *record.Record
+	evidence   map[string]int
+	saved      map[string][]uint64 // by authority, in the order first seen
+	seen       map[record.Slot]bool
+	streams    map[[2]int]*record.Stream
+	unfinished int // messages without a final receipt
+}
+
+// host has a connection for each kind of work. With one for all, steady traffic would uncover a dead
+// connection for a follower that could not have noticed by itself.
+type host struct {
+	*site.Host
+	index               int
+	authorities         []*site.Authority
+	rounds, mail, reads *client.Conn
+	proposers           map[string]*proposer
+}
+
+func (h *host) first(conn *client.Conn) *client.Agent { return conn.Agent(h.Agents[0].Credential) }
+
+func (h *host) operator() qmeshv1connect.OperatorServiceClient {
+	return client.Service(h.reads, h.Viewer, qmeshv1connect.NewOperatorServiceClient)
+}
+
+// Start waits until all hosts can vote, and sets the agents to work. Each honest host sends rate messages a second.
+func Start(ctx context.Context, s *site.Site, config *tls.Config, rate int) (*Load, error) {
+	l := &Load{
+		site: s, record: &record.Record{Start: time.Now()}, evidence: map[string]int{},
+		saved: map[string][]uint64{}, seen: map[record.Slot]bool{}, streams: map[[2]int]*record.Stream{},
+	}
+	l.listening, l.stopListening = context.WithCancel(ctx)
+	l.working, l.stopWorking = context.WithCancel(l.listening)
+	for i := range s.Hosts {
+		l.hosts = append(l.hosts, dial(s, i, config))
+	}
+	if err := l.start(rate); err != nil {
+		l.Close()
+		return nil, err
+	}
+	return l, nil
+}
+
+func dial(s *site.Site, i int, config *tls.Config) *host {
+	h := &host{Host: &s.Hosts[i], index: i, proposers: map[string]*proposer{}}
+	h.rounds, h.mail, h.reads = client.DialTLS(h.API, config.Clone()), client.DialTLS(h.API, config.Clone()), client.DialTLS(h.API, config.Clone())
+	for a := range s.Authorities {
+		authority := &s.Authorities[a]
+		if slices.Contains(authority.Voters, i) {
+			h.authorities = append(h.authorities, authority)
+		}
+		if rank := slices.Index(authority.Proposers, i); rank >= 0 {
+			h.proposers[authority.Name] = &proposer{authority: authority, rank: rank, acting: rank == 0, opened: map[record.Round]bool{}}
+		}
+	}
+	return h
+}
+
+func (l *Load) start(rate int) error {
+	ctx, cancel := context.WithTimeout(l.working, startLimit)
+	defer cancel()
+	for _, h := range l.hosts {
+		if why := h.awaitReady(ctx); why != "" && h.Honest() {
+			return fmt.Errorf("%s cannot vote: %s", h.Name, why)
+		}
+	}
+	bundle, err := l.hosts[0].first(l.hosts[0].reads).Manifests(ctx)
+	if err != nil {
+		return err
+	}
+	if l.network, err = verify.Open(l.site.Identity, bundle.Manifests...); err != nil {
+		return err
+	}
+	var following sync.WaitGroup
+	for _, h := range l.hosts {
+		if len(h.authorities) > 0 {
+			for n := range h.Agents {
+				l.listeners.Go(func() { l.vote(h, n) })
+			}
+		}
+		if h.Honest() {
+			following.Add(1)
+			l.listeners.Go(func() { l.follow(h, sync.OnceFunc(following.Done)) })
+		}
+	}
+	following.Wait() // Results start from now, so no round may open before all follow.
+	for _, h := range l.honest() {
+		for _, p := range h.proposers {
+			l.workers.Go(func() { l.propose(h, p) })
+		}
+		l.workers.Go(func() { l.read(h) })
+	}
+	return l.startMail(rate)
+}
+
+// awaitReady returns "" once the host can vote, or its last reason when ctx ends. An intruder is asked once.
+func (h *host) awaitReady(ctx context.Context) (why string) {
+	for {
+		reply, err := h.operator().Ready(ctx, connect.NewRequest(&qmeshv1.ReadyRequest{}))
+		switch {
+		case err == nil && reply.Msg.Ready:
+			return ""
+		case err == nil:
+			why = "not ready: " + strings.Join(reply.Msg.Reasons, "; ")
+		case why == "" || ctx.Err() == nil:
+			why = err.Error()
+		}
+		if !h.Honest() || !sleep(ctx, 200*time.Millisecond) {
+			return why
+		}
+	}
+}
+
+func (l *Load) honest() []*host {
+	return slices.DeleteFunc(slices.Clone(l.hosts), func(h *host) bool { return !h.Honest() })
+}
+
+// Finish ends the load, lets the mesh settle, asks every host for its history, and returns the record.
+// All faults must have been undone.
+func (l *Load) Finish() *record.Record {
+	l.note(func(r *record.Record) { r.LoadEnded = l.now() })
+	l.stopWorking()
+	l.workers.Wait()
+	ctx, cancel := context.WithTimeout(l.listening, settleLimit)
+	defer cancel()
+	var audits sync.WaitGroup
+	for _, h := range l.honest() {
+		audits.Go(func() { l.audit(ctx, h) })
+	}
+	audits.Wait()
+	for !l.settled() && ctx.Err() == nil {
+		sleep(ctx, 200*time.Millisecond)
+	}
+	l.Close()
+	l.verifyEvidence()
+	return l.record
+}
+
+// settled reports whether all messages have final receipts, and all followers have had all tallies.
+func (l *Load) settled() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	missing := 0
+	for _, h := range l.honest() {
+		for _, a := range h.authorities {
+			missing += len(l.saved[a.Name])
+		}
+	}
+	for _, r := range l.record.Results {
+		if r.Source == record.Followed && r.State == client.Saved {
+			missing--
+		}
+	}
+	return l.unfinished <= 0 && missing <= 0
+}
+
+// Close stops all agents.
+func (l *Load) Close() {
+	l.stopWorking()
+	l.stopListening()
+	l.workers.Wait()
+	l.listeners.Wait()
+	for _, h := range l.hosts {
+		h.rounds.Close()
+		h.mail.Close()
+		h.reads.Close()
+	}
+}
+
+func (l *Load) now() time.Duration { return time.Since(l.record.Start) }
+
+func (l *Load) note(change func(*record.Record)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	change(l.record)
+}
+
+// refused records the end of a call that should have lasted as long as the agents listen.
+func (l *Load) refused(h *host, call string, err error) {
+	if h.Honest() && l.listening.Err() == nil {
+		l.note(func(r *record.Record) {
+			r.Errors = append(r.Errors, fmt.Sprintf("%s on %s at %v: %v", call, h.Name, l.now(), err))
+		})
+	}
+}
+
+// sleep reports false if ctx ended first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return ctx.Err() == nil
+	}
+}

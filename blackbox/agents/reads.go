@@ -1,0 +1,111 @@
+package agents
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/quarantine-mesh/qmesh/blackbox/record"
+	"github.com/quarantine-mesh/qmesh/blackbox/site"
+	"github.com/quarantine-mesh/qmesh/client"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
+)
+
+const slotsInListing = 512
+
+// read keeps asking a host for slots that are known to be saved. A call waits while the host is down,
+// so it is among the first that a restarted host gets.
+func (l *Load) read(h *host) {
+	for sleep(l.working, rand.N(2*time.Second)) {
+		authority := &l.site.Authorities[rand.IntN(len(l.site.Authorities))]
+		if len(h.authorities) > 0 && rand.IntN(4) > 0 {
+			authority = h.authorities[rand.IntN(len(h.authorities))]
+		}
+		var saved []uint64
+		l.note(func(*record.Record) { saved = l.saved[authority.Name] })
+		if len(saved) == 0 {
+			continue
+		}
+		slot := saved[len(saved)-1]
+		if rand.IntN(2) == 0 {
+			slot = saved[rand.IntN(len(saved))]
+		}
+		called := l.now()
+		ctx, cancel := context.WithTimeout(l.listening, callLimit)
+		result, err := h.first(h.reads).Result(ctx, authority.Name, slot)
+		cancel()
+		if err != nil {
+			result = &client.Result{Authority: authority.Name, Slot: slot, Reason: err.Error()}
+		}
+		l.note(func(*record.Record) { l.addResult(h, record.Read, called, result) })
+	}
+}
+
+// audit records a host's history and its view of the others, once these have settled or ctx has ended.
+func (l *Load) audit(ctx context.Context, h *host) {
+	view := record.View{Host: h.index, NotReady: h.awaitReady(ctx)}
+	for _, authority := range h.authorities {
+		called := l.now()
+		slots, err := l.list(h, authority)
+		for (err != nil || slices.ContainsFunc(slots, unsettled)) && sleep(ctx, time.Second) {
+			called = l.now()
+			slots, err = l.list(h, authority)
+		}
+		if err != nil {
+			l.refused(h, "ListSlots", err)
+		}
+		l.note(func(*record.Record) {
+			for _, slot := range slots {
+				l.addResult(h, record.Listed, called, slot)
+			}
+		})
+	}
+	call, cancel := context.WithTimeout(l.listening, callLimit)
+	defer cancel()
+	hosts, err := h.operator().Hosts(call, connect.NewRequest(&qmeshv1.HostsRequest{TroubledOnly: true}))
+	if err != nil {
+		l.refused(h, "Hosts", err)
+		return
+	}
+	for _, other := range hosts.Msg.Hosts {
+		if other.State == qmeshv1.HostView_STATE_CONFINED || other.State == qmeshv1.HostView_STATE_REMOVED {
+			view.Quarantined = append(view.Quarantined, other.Name)
+		}
+	}
+	l.note(func(r *record.Record) { r.Views = append(r.Views, view) })
+}
+
+func unsettled(r *client.Result) bool { return r.State != client.Empty && len(r.Evidence) == 0 }
+
+// list reads the slots from the first to the last in which any host said that it had opened a round.
+func (l *Load) list(h *host, authority *site.Authority) (slots []*client.Result, err error) {
+	var opened []uint64
+	l.note(func(r *record.Record) {
+		opened = slices.Clone(l.saved[authority.Name])
+		for _, p := range r.Proposals {
+			if p.Authority == authority.Name && p.Number != 0 {
+				opened = append(opened, p.Number)
+			}
+		}
+	})
+	if len(opened) == 0 {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(l.listening, 4*callLimit)
+	defer cancel()
+	service := client.Service(h.reads, h.Viewer, qmeshv1connect.NewAgentServiceClient)
+	for from, last := slices.Min(opened), slices.Max(opened); from <= last; from += slotsInListing {
+		reply, err := service.ListSlots(ctx, connect.NewRequest(&qmeshv1.ListSlotsRequest{
+			Authority: authority.Name, FromSlot: from, Limit: uint32(min(last-from+1, slotsInListing)), Evidence: true,
+		}))
+		if err != nil {
+			return slots, err
+		}
+		slots = append(slots, reply.Msg.Slots...)
+	}
+	return slots, nil
+}

@@ -1,0 +1,78 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarantine-mesh/qmesh/blackbox/judge"
+	"github.com/quarantine-mesh/qmesh/blackbox/local"
+	"github.com/quarantine-mesh/qmesh/blackbox/record"
+	"github.com/quarantine-mesh/qmesh/blackbox/site"
+)
+
+const defaultExamples = 5
+
+func localCommand() *cobra.Command {
+	c := &cobra.Command{Use: "local OUT", Short: "Run the whole check on this machine, in a new folder", Args: cobra.ExactArgs(1)}
+	bin := c.Flags().String("bin", "bin", "the folder with qmesh and qmesh-lab")
+	c.RunE = func(c *cobra.Command, args []string) error {
+		if err := os.Mkdir(args[0], 0o755); err != nil {
+			return err
+		}
+		report, err := local.Run(c.Context(), local.Long, *bin, args[0])
+		if err != nil {
+			return err
+		}
+		return conclude(c, report, defaultExamples)
+	}
+	return c
+}
+
+func checkCommand() *cobra.Command {
+	c := &cobra.Command{
+		Use:   "check SITE RECORD FAULTS",
+		Short: "Check a record against each promise",
+		Long: `Check a record against each promise.
+
+FAULTS has a line for each fault: a word for its kind, the machines' places with commas, and the Unix
+times before it was made and after it was undone. For "partition" and "one-way", list the smaller side.`,
+		Args: cobra.ExactArgs(3),
+	}
+	examples := c.Flags().Uint16("examples", defaultExamples, "how many breaches of each promise to print")
+	c.RunE = func(c *cobra.Command, args []string) error {
+		s, err := site.Load(args[0])
+		if err != nil {
+			return err
+		}
+		rec, err := record.Load(args[1])
+		if err != nil {
+			return err
+		}
+		text, err := os.ReadFile(args[2])
+		if err != nil {
+			return err
+		}
+		faults, err := record.ParseFaults(string(text))
+		if err != nil {
+			return fmt.Errorf("%s: %w", args[2], err)
+		}
+		for _, fault := range faults {
+			if slices.Min(fault.Machines) < 0 || slices.Max(fault.Machines) >= s.Machines {
+				return fmt.Errorf("%s: %q: the machines are 0 to %d", args[2], fault, s.Machines-1)
+			}
+		}
+		return conclude(c, judge.Check(s, rec, faults), int(*examples))
+	}
+	return c
+}
+
+func conclude(c *cobra.Command, report judge.Report, examples int) error {
+	report.Print(c.OutOrStdout(), examples)
+	if !report.Kept() {
+		return errBroken
+	}
+	return nil
+}

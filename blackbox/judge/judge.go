@@ -1,0 +1,223 @@
+// Package judge checks a record against the promises of docs/promises.md. It does its own arithmetic
+// from the site and the faults. From the product it takes only the verdicts on signatures.
+package judge
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/blackbox/record"
+	"github.com/quarantine-mesh/qmesh/blackbox/site"
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/verify"
+)
+
+// The manual gives only the first of these times. The others are this check's reading of "recovers by itself",
+// "takes over" and "by the deadline", for an observer on another machine.
+const (
+	proofSpread = 5 * time.Second
+	tallySpread = 5 * time.Second  // from a deadline until every connected voter has the tally
+	recovery    = 10 * time.Second // after a fault is undone, until its hosts count as healthy
+	takeover    = 15 * time.Second // the longest that a healthy quorum may go without a tally
+	reportSlack = time.Second      // from a deadline until an agent must have been told something
+)
+
+// Verdict is the result of one check.
+type Verdict struct {
+	Name string
+	// Timed is set if a machine that is short of CPU could break the promise.
+	Timed    bool
+	Cases    int
+	Breaches []string
+}
+
+// want counts one case, and a breach unless ok.
+func (v *Verdict) want(ok bool, format string, args ...any) {
+	v.Cases++
+	if !ok {
+		v.Breaches = append(v.Breaches, fmt.Sprintf(format, args...))
+	}
+}
+
+// Kept is false for a check that the run never put to the test.
+func (v *Verdict) Kept() bool { return v.Cases > 0 && len(v.Breaches) == 0 }
+
+var checks = []struct {
+	name  string
+	timed bool
+	run   func(*run, *Verdict)
+}{
+	{"signed", false, (*run).signed},
+	{"quorum", false, (*run).quorum},
+	{"winner", false, (*run).winner},
+	{"true-votes", false, (*run).trueVotes},
+	{"vote-replies", false, (*run).voteReplies},
+	{"true-motions", false, (*run).trueMotions},
+	{"no-culprit-counted", false, (*run).noCulpritCounted},
+	{"one-outcome", false, (*run).oneOutcome},
+	{"failed-stays-failed", false, (*run).failedStaysFailed},
+	{"one-tally-an-id", false, (*run).oneTallyAnID},
+	{"never-denied", false, (*run).neverDenied},
+	{"kept", false, (*run).kept},
+	{"all-rounds-end", false, (*run).allRoundsEnd},
+	{"followed-once", false, (*run).followedOnce},
+	{"readable", true, (*run).readable},
+	{"told-by-deadline", true, (*run).toldByDeadline},
+	{"winnable-saved", true, (*run).winnableSaved},
+	{"voters-reached", true, (*run).votersReached},
+	{"takeover", true, (*run).takeover},
+	{"only-proved", false, (*run).onlyProved},
+	{"honest-free", false, (*run).honestFree},
+	{"caught", false, (*run).caught},
+	{"proof-spread", true, (*run).proofSpread},
+	{"authentic", false, (*run).authentic},
+	{"in-order-once", false, (*run).inOrderOnce},
+	{"one-final-receipt", false, (*run).oneFinalReceipt},
+	{"true-receipts", false, (*run).trueReceipts},
+	{"delivered", true, (*run).delivered},
+	{"recovers", false, (*run).recovers},
+}
+
+// run is a record with its ground truth, and the indexes that several checks share.
+type run struct {
+	*record.Record
+	site   *site.Site
+	faults []record.Fault
+
+	tallies   map[record.Slot]*verify.Outcome // the first that verified
+	firstSave map[record.Slot]time.Duration   // when any host first said so
+	followed  map[hostSlot][]record.Result
+	listed    map[hostSlot]record.Result
+	parts     map[string]parts // by the machines that are troubled
+}
+
+type hostSlot struct {
+	host int
+	record.Slot
+}
+
+// Report is the verdicts on a run, with its size.
+type Report struct {
+	Verdicts []Verdict
+	Counts   []string
+}
+
+// Check runs every check.
+func Check(s *site.Site, rec *record.Record, faults []record.Fault) Report {
+	r := &run{
+		Record: rec, site: s, faults: faults, tallies: map[record.Slot]*verify.Outcome{}, firstSave: map[record.Slot]time.Duration{},
+		followed: map[hostSlot][]record.Result{}, listed: map[hostSlot]record.Result{}, parts: map[string]parts{},
+	}
+	for _, result := range rec.Results {
+		r.index(result)
+	}
+	report := Report{Counts: r.counts()}
+	for _, check := range checks {
+		verdict := Verdict{Name: check.name, Timed: check.timed}
+		check.run(r, &verdict)
+		slices.Sort(verdict.Breaches)
+		report.Verdicts = append(report.Verdicts, verdict)
+	}
+	return report
+}
+
+func (r *run) index(result record.Result) {
+	key := hostSlot{result.Host, result.Slot}
+	if result.Source == record.Followed {
+		r.followed[key] = append(r.followed[key], result)
+	}
+	if result.Source == record.Listed {
+		r.listed[key] = result
+	}
+	if result.State != client.Saved {
+		return
+	}
+	if _, ok := r.firstSave[result.Slot]; !ok {
+		r.firstSave[result.Slot] = result.At
+	}
+	if o := r.evidence(result.Evidence).Outcome; o != nil && o.Saved && r.tallies[result.Slot] == nil {
+		r.tallies[result.Slot] = o
+	}
+}
+
+func (r *run) evidence(place int) record.Evidence {
+	if place == 0 {
+		return record.Evidence{Error: "there is no evidence"}
+	}
+	return r.Evidence[place-1]
+}
+
+func (r *run) name(host int) string {
+	if host < 0 {
+		return "a stranger"
+	}
+	return r.site.Hosts[host].Name
+}
+
+// what puts a result into words.
+type what record.Result
+
+func (w what) String() string {
+	return fmt.Sprintf("%v at %v (%s)", w.State, w.At.Round(time.Millisecond), w.Reason)
+}
+
+func (r *run) counts() []string {
+	opened, failed, kinds := 0, map[record.Slot]bool{}, map[string]int{}
+	for _, p := range r.Proposals {
+		if p.Number != 0 {
+			opened++
+		}
+	}
+	for _, result := range r.Results {
+		if result.State == client.Failed && result.Evidence != 0 {
+			failed[result.Slot] = true
+		}
+	}
+	sent, final := 0, map[client.MessageState]uint64{}
+	for _, stream := range r.Streams {
+		sent += len(stream.Sent)
+		for _, receipt := range stream.Receipts {
+			final[receipt.State] += receipt.Last - receipt.First + 1
+		}
+	}
+	for _, fault := range r.faults {
+		kinds[fault.Kind]++
+	}
+	faults := fmt.Sprint(len(r.faults), " faults:")
+	for _, kind := range slices.Sorted(maps.Keys(kinds)) {
+		faults += fmt.Sprintf(" %s=%d", kind, kinds[kind])
+	}
+	return []string{
+		fmt.Sprintf("%d hosts on %d machines, %d authorities, %v of load", len(r.site.Hosts), r.site.Machines, len(r.site.Authorities), r.LoadEnded.Round(time.Second)),
+		fmt.Sprintf("%d rounds opened, %d slots saved, %d failed; %d votes, %d results", opened, len(r.tallies), len(failed), len(r.Votes), len(r.Results)),
+		fmt.Sprintf("%d messages: %d consumed, %d undeliverable, %d refused", sent, final[client.MessageConsumed], final[client.MessageUndeliverable], final[client.MessageRefused]),
+		faults,
+	}
+}
+
+// Kept reports whether every promise was put to the test, and kept.
+func (r Report) Kept() bool {
+	return !slices.ContainsFunc(r.Verdicts, func(v Verdict) bool { return !v.Kept() })
+}
+
+// Print writes the report, with up to examples breaches of each promise.
+func (r Report) Print(w io.Writer, examples int) {
+	for _, line := range r.Counts {
+		fmt.Fprintln(w, line)
+	}
+	for _, v := range r.Verdicts {
+		word := "kept"
+		if v.Cases == 0 {
+			word = "UNTESTED"
+		} else if !v.Kept() {
+			word = "BROKEN"
+		}
+		fmt.Fprintf(w, "%-8s %-20s %d of %d\n", word, v.Name, v.Cases-len(v.Breaches), v.Cases)
+		for _, breach := range v.Breaches[:min(examples, len(v.Breaches))] {
+			fmt.Fprintln(w, "          ", breach)
+		}
+	}
+}

@@ -1,0 +1,136 @@
+package judge
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/quarantine-mesh/qmesh/blackbox/record"
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/verify"
+)
+
+func TestASoundRecordKeepsEveryPromise(t *testing.T) {
+	st := newStory(t)
+	if report := Check(st.site, st.Record, st.faults); !report.Kept() {
+		report.Print(t.Output(), 3)
+		t.Fail()
+	}
+}
+
+func TestAnEmptyRecordKeepsNoPromiseOnRoundsOrMessages(t *testing.T) {
+	for _, v := range Check(newStory(t).site, &record.Record{}, nil).Verdicts {
+		if v.Kept() && v.Name != "honest-free" {
+			t.Errorf("%s counts as kept", v.Name)
+		}
+	}
+}
+
+func undeliverable(st *story) { st.Streams[0].Receipts[1].State = client.MessageUndeliverable }
+
+// Each key is a check's name, and the harm that it must notice.
+var doctorings = map[string]func(*story){
+	"signed: no evidence":     func(st *story) { st.result(1, record.Read).Evidence = 0 },
+	"signed: a bad signature": func(st *story) { st.result(1, record.Read).Evidence = st.keep(record.Evidence{Error: "forged"}) },
+	"signed: another slot's":  func(st *story) { st.result(1, record.Read).Evidence++ },
+	"signed: another winner":  func(st *story) { st.result(1, record.Read).Winner = "hold" },
+	"quorum: too few hosts":   func(st *story) { st.leaveOut(0, 3) },
+	"quorum: too few agents": func(st *story) {
+		st.leaveOut(2, 5)
+		for _, agent := range st.culprit.Agents {
+			st.tally().Ballots[agent.Name] = "shed"
+		}
+	},
+	"quorum: a stranger's vote":   func(st *story) { st.tally().Ballots["nobody"] = "shed" },
+	"quorum: half a ballot":       func(st *story) { delete(st.tally().Ballots, "h1-1") },
+	"quorum: a voter as opener":   func(st *story) { st.tally().Opener = "h4" },
+	"winner: a wrong count":       func(st *story) { st.tally().Votes[0]-- },
+	"winner: short of its share":  func(st *story) { st.site.Authorities[0].WinPercent = 95 },
+	"true-votes: changed":         func(st *story) { st.tally().Ballots["h1-0"] = "hold" },
+	"true-votes: dropped":         func(st *story) { st.tally().Ballots["h1-0"] = "" },
+	"true-votes: called late":     func(st *story) { st.Votes[0].Status = client.Late },
+	"vote-replies: both counted":  func(st *story) { st.Votes[1].Status = client.Counted },
+	"true-motions: shown":         func(st *story) { st.Motions[3].Body = "other" },
+	"true-motions: saved":         func(st *story) { st.tally().Body = []byte("other") },
+	"no-culprit-counted: counted": func(st *story) { st.tally().Ballots[st.culprit.Agents[0].Name] = "shed" },
+	"one-outcome: saved and failed": func(st *story) {
+		st.result(1, record.Read).Evidence = st.keep(record.Evidence{Outcome: &verify.Outcome{}})
+	},
+	"one-outcome: two tallies": func(st *story) {
+		other := *st.tally()
+		other.Ballots = maps.Clone(other.Ballots)
+		delete(other.Ballots, "h0-0")
+		st.result(1, record.Listed).Evidence = st.keep(record.Evidence{Outcome: &other})
+	},
+	"failed-stays-failed: given up": func(st *story) { st.say(0, record.Followed, client.Failed) },
+	"one-tally-an-id: twice":        func(st *story) { st.tally().ID = "m4" },
+	"never-denied: empty":           func(st *story) { st.say(1, record.Read, client.Empty) },
+	"kept: lost":                    func(st *story) { st.say(1, record.Listed, client.CatchingUp) },
+	"all-rounds-end: overdue":       func(st *story) { st.say(1, record.Listed, client.Overdue) },
+	"all-rounds-end: forgotten":     func(st *story) { st.say(1, record.Listed, client.Empty) },
+	"followed-once: twice":          func(st *story) { st.Results = append(st.Results, *st.result(1, record.Followed)) },
+	"followed-once: never":          func(st *story) { st.say(1, record.Followed, client.Overdue) },
+	"readable: not known":           func(st *story) { st.say(1, record.Read, client.CatchingUp) },
+	"told-by-deadline: cut off and silent": func(st *story) {
+		st.fault(record.Partition, 0, 30*sec, 1)
+		st.result(1, record.Followed).At += 3 * sec
+	},
+	"winnable-saved: late":    func(st *story) { st.result(0, record.Followed).Late = true },
+	"winnable-saved: overdue": func(st *story) { st.say(0, record.Followed, client.Overdue) },
+	"voters-reached: slow":    func(st *story) { st.result(1, record.Followed).At += 7 * sec },
+	"takeover: a drought": func(st *story) {
+		st.Results = slices.DeleteFunc(st.Results, func(r record.Result) bool { return r.Number > 2 && r.Number < 12 })
+	},
+	"only-proved: a false proof": func(st *story) { st.Alarms[0].Evidence = st.keep(record.Evidence{Error: "forged"}) },
+	"only-proved: no proof":      func(st *story) { st.Alarms = st.Alarms[1:] },
+	"honest-free: accused":       func(st *story) { st.Alarms[0].Accused = "h1" },
+	"honest-free: quarantined":   func(st *story) { st.Views[0].Quarantined = []string{"h1"} },
+	"caught: forgotten":          func(st *story) { st.Views[1].Quarantined = nil },
+	"proof-spread: slow":         func(st *story) { st.Alarms[1].At += 6 * sec },
+	"proof-spread: never":        func(st *story) { st.Alarms = st.Alarms[1:] },
+	"authentic: altered":         func(st *story) { st.Streams[0].Deliveries[0].Checksum++ },
+	"authentic: invented":        func(st *story) { st.Streams[0].Sent = st.Streams[0].Sent[:1] },
+	"in-order-once: swapped":     func(st *story) { slices.Reverse(st.Streams[0].Deliveries) },
+	"in-order-once: twice":       func(st *story) { st.Streams[0].Deliveries[1] = st.Streams[0].Deliveries[0] },
+	"in-order-once: skipped":     func(st *story) { st.Streams[0].Deliveries = st.Streams[0].Deliveries[1:] },
+	"one-final-receipt: silence": func(st *story) { st.Streams[0].Receipts[1].Last = 1 },
+	"one-final-receipt: back":    func(st *story) { slices.Reverse(st.Streams[0].Receipts) },
+	"true-receipts: not had":     func(st *story) { st.Streams[0].Deliveries[1].Gap = 1 },
+	"true-receipts: had":         undeliverable,
+	"delivered: expired":         undeliverable,
+	"recovers: not ready":        func(st *story) { st.Views[1].NotReady = "catching up" },
+	"recovers: a refusal":        func(st *story) { st.Errors = []string{"Follow: internal"} },
+}
+
+func TestEachCheckFailsOnADoctoredRecord(t *testing.T) {
+	tried := map[string]bool{}
+	for name, doctor := range doctorings {
+		check, _, _ := strings.Cut(name, ":")
+		tried[check] = true
+		st := newStory(t)
+		doctor(st)
+		if len(st.verdict(check).Breaches) == 0 {
+			t.Errorf("%s went unnoticed", name)
+		}
+	}
+	for _, check := range checks {
+		if !tried[check.name] {
+			t.Errorf("no record is doctored for %s", check.name)
+		}
+	}
+}
+
+func TestOnlyAFaultThatTakesTheQuorumExcusesARound(t *testing.T) {
+	for _, c := range []struct {
+		machines []int
+		excused  bool
+	}{{[]int{3}, false}, {[]int{0}, true}, {[]int{3, 4}, true}} {
+		st := newStory(t)
+		st.say(0, record.Followed, client.Overdue)
+		st.fault("kill", 9*sec, 11*sec, c.machines...)
+		if v := st.verdict("winnable-saved"); v.Kept() != c.excused {
+			t.Errorf("with machines %v down: %+v", c.machines, v)
+		}
+	}
+}

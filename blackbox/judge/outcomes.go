@@ -1,0 +1,135 @@
+package judge
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/blackbox/record"
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/verify"
+)
+
+// sameOutcome compares what was decided. Two hosts may hold different certificates for it.
+func sameOutcome(a, b *verify.Outcome) bool {
+	if !a.Saved || !b.Saved {
+		return a.Saved == b.Saved
+	}
+	return a.ID == b.ID && a.Opener == b.Opener && bytes.Equal(a.Body, b.Body) && slices.Equal(a.Options, b.Options) &&
+		a.Winner == b.Winner && a.Expires.Equal(b.Expires) && maps.Equal(a.Ballots, b.Ballots)
+}
+
+// oneOutcome: all evidence for a slot, from any host at any time, shows the same.
+func (r *run) oneOutcome(v *Verdict) {
+	first := map[record.Slot]record.Result{}
+	for _, result := range r.Results {
+		o := r.evidence(result.Evidence).Outcome
+		if o == nil {
+			continue
+		}
+		earlier, ok := first[result.Slot]
+		if !ok {
+			first[result.Slot] = result
+			continue
+		}
+		v.want(earlier.Evidence == result.Evidence || sameOutcome(o, r.evidence(earlier.Evidence).Outcome),
+			"%v: %s has %v, and %s a different %v", result.Slot, r.name(earlier.Host), what(earlier), r.name(result.Host), what(result))
+	}
+}
+
+// failedStaysFailed: a round that any host calls failed is never saved, before or after, even if the host has no evidence.
+func (r *run) failedStaysFailed(v *Verdict) {
+	for _, result := range r.Results {
+		if result.State == client.Failed {
+			o := r.tallies[result.Slot]
+			v.want(o == nil || result.Evidence == 0 && result.ID != "" && result.ID != o.ID, "%v is saved, but %s said %v", result.Round, r.name(result.Host), what(result))
+		}
+	}
+}
+
+// oneTallyAnID: an id that is proposed again only after it failed is saved once at most.
+func (r *run) oneTallyAnID(v *Verdict) {
+	slots := map[string][]record.Slot{}
+	for slot, o := range r.tallies {
+		slots[o.ID] = append(slots[o.ID], slot)
+	}
+	for id, saved := range slots {
+		v.want(len(saved) == 1, "%s is saved in %v", id, saved)
+	}
+}
+
+// neverDenied: once any host has said "saved", no host calls the slot empty, archived or failed, whatever its disk.
+func (r *run) neverDenied(v *Verdict) {
+	for _, result := range r.Results {
+		saved, ok := r.firstSave[result.Slot]
+		if !ok || result.Source == record.Followed || result.Called < saved {
+			continue
+		}
+		lostRival := result.State == client.Failed && result.Evidence == 0 // failedStaysFailed judges that.
+		denied := result.State == client.Empty || result.State == client.Archived || result.State == client.Failed && !lostRival
+		v.want(!denied, "%v was saved at %v, but %s said %v", result.Slot, saved, r.name(result.Host), what(result))
+	}
+}
+
+// kept: after all faults, every honest voter gives every tally.
+func (r *run) kept(v *Verdict) {
+	for slot := range r.firstSave {
+		for _, voter := range r.honestVoters(slot.Authority) {
+			result := r.listed[hostSlot{voter, slot}]
+			v.want(result.State == client.Saved, "%v was saved, but at the end %s says %v", slot, r.name(voter), what(result))
+		}
+	}
+}
+
+// allRoundsEnd: after all faults, every honest voter has an outcome for each slot in which a round opened.
+// The slot may be empty instead, unless a quorum was seen to hear of the round.
+func (r *run) allRoundsEnd(v *Verdict) {
+	opened, heard := map[record.Slot]bool{}, r.heard()
+	for _, p := range r.Proposals {
+		if p.Number != 0 {
+			opened[p.Slot] = opened[p.Slot] || r.isQuorum(r.site.Authority(p.Authority), func(voter int) bool { return heard[hostRound{voter, p.Round}] })
+		}
+	}
+	for slot, widelyHeard := range opened {
+		for _, voter := range r.honestVoters(slot.Authority) {
+			result := r.listed[hostSlot{voter, slot}]
+			v.want(result.Evidence != 0 || result.State == client.Empty && !widelyHeard, "%v had a round, but at the end %s says %v", slot, r.name(voter), what(result))
+		}
+	}
+}
+
+type hostRound struct {
+	host int
+	record.Round
+}
+
+func (r *run) heard() map[hostRound]bool {
+	heard := map[hostRound]bool{}
+	for _, m := range r.Motions {
+		heard[hostRound{m.Host, m.Round}] = true
+	}
+	return heard
+}
+
+// followedOnce: across its host's restarts and disks, a follower gets each tally once, and no failure twice.
+func (r *run) followedOnce(v *Verdict) {
+	outcomes := func(key hostSlot) (n int) {
+		for _, result := range r.followed[key] {
+			if result.Evidence != 0 {
+				n++
+			}
+		}
+		return n
+	}
+	for slot, at := range r.firstSave {
+		for _, voter := range r.honestVoters(slot.Authority) {
+			n := outcomes(hostSlot{voter, slot})
+			v.want(n == 1, "%v, saved at %v: the follower on %s got it %d times", slot, at, r.name(voter), n)
+		}
+	}
+	for key := range r.followed {
+		if _, saved := r.firstSave[key.Slot]; !saved {
+			v.want(outcomes(key) < 2, "%v: the follower on %s got its failure %d times", key.Slot, r.name(key.host), outcomes(key))
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package judge
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/blackbox/record"
+	"github.com/quarantine-mesh/qmesh/client"
+)
+
+// readable: any healthy host that reaches a quorum gives a saved tally, once the slot's deadline is past.
+func (r *run) readable(v *Verdict) {
+	for _, result := range r.Results {
+		if result.Source != record.Read {
+			continue
+		}
+		a, saved := r.site.Authority(result.Authority), r.firstSave[result.Slot]
+		if result.Called > saved+a.Deadline && r.reachesQuorum(r.partsDuring(result.Called, result.At), result.Host, a) {
+			v.want(result.State == client.Saved, "%v was saved at %v, but %s said %v", result.Slot, saved, r.name(result.Host), what(result))
+		}
+	}
+}
+
+// toldByDeadline: a running host that showed a motion says saved, failed or overdue by its deadline, cut off or not.
+func (r *run) toldByDeadline(v *Verdict) {
+	for _, m := range r.Motions {
+		if due := max(m.At, m.Deadline) + reportSlack; due < r.LoadEnded && r.running(m.Host, m.At, due) {
+			results := r.followed[hostSlot{m.Host, m.Slot}]
+			v.want(len(results) > 0 && results[0].At <= due, "%v: %s had said nothing at %v", m.Round, r.name(m.Host), due)
+		}
+	}
+}
+
+// winnable calls do for each round whose opener was joined to a healthy quorum until the deadline.
+// It leaves out slots that another of the authority's hosts also opened, or that belonged to one.
+func (r *run) winnable(do func(record.Proposal)) {
+	openers := map[record.Slot]int{}
+	for _, p := range r.Proposals {
+		openers[p.Slot]++
+	}
+	for _, p := range r.Proposals {
+		before := r.tallies[record.Slot{Authority: p.Authority, Number: p.Number - 1}]
+		saved := r.tallies[p.Slot]
+		if p.Number == 0 || openers[p.Slot] > 1 || before != nil && before.Opener != r.name(p.Host) || saved != nil && saved.Opener != r.name(p.Host) {
+			continue
+		}
+		a := r.site.Authority(p.Authority)
+		if r.reachesQuorum(r.partsDuring(p.Answered, p.Answered+a.Deadline), p.Host, a) {
+			do(p)
+		}
+	}
+}
+
+// winnableSaved: such a round is saved, and its opener knows that by the deadline.
+func (r *run) winnableSaved(v *Verdict) {
+	r.winnable(func(p record.Proposal) {
+		var said []what
+		for _, result := range r.followed[hostSlot{p.Host, p.Slot}] {
+			said = append(said, what(result))
+		}
+		v.want(len(said) > 0 && said[0].State == client.Saved && !said[0].Late, "%v opened at %v, and %s said %v", p.Round, p.Answered, r.name(p.Host), said)
+	})
+}
+
+// votersReached: every healthy voter that is joined to the opener of such a round has its tally soon after.
+func (r *run) votersReached(v *Verdict) {
+	r.winnable(func(p record.Proposal) {
+		saved, ok := r.firstSave[p.Slot]
+		due := max(saved, p.Deadline) + tallySpread
+		if !ok || due > r.LoadEnded {
+			return
+		}
+		healthy := r.partsDuring(p.Answered, due)
+		for _, voter := range r.site.Authority(p.Authority).Voters {
+			if healthy.joined(p.Host, voter) {
+				told := slices.ContainsFunc(r.followed[hostSlot{voter, p.Slot}], func(result record.Result) bool {
+					return result.State == client.Saved && result.At <= due
+				})
+				v.want(told, "%v was saved at %v, and %s did not know at %v", p.Round, saved, r.name(voter), due)
+			}
+		}
+	})
+}
+
+// takeover: while any of an authority's hosts is joined to a healthy quorum, tallies keep coming.
+func (r *run) takeover(v *Verdict) {
+	if len(r.Proposals) == 0 {
+		return
+	}
+	for i := range r.site.Authorities {
+		a := &r.site.Authorities[i]
+		var saves []time.Duration
+		for slot, at := range r.firstSave {
+			if slot.Authority == a.Name {
+				saves = append(saves, at)
+			}
+		}
+		for from := r.Proposals[0].Called; from+takeover < r.LoadEnded; from += time.Second {
+			healthy := r.partsDuring(from, from+takeover)
+			if slices.ContainsFunc(a.Proposers, func(host int) bool { return r.reachesQuorum(healthy, host, a) }) {
+				v.want(slices.ContainsFunc(saves, func(at time.Duration) bool { return from <= at && at <= from+takeover }),
+					"%s saved nothing for %v from %v", a.Name, takeover, from)
+			}
+		}
+	}
+}
+
+// recovers: after all faults each honest host can vote, and none has refused a call that the manual allows.
+func (r *run) recovers(v *Verdict) {
+	for host, h := range r.site.Hosts {
+		if h.Honest() {
+			view := record.View{NotReady: "it was not asked"}
+			if at := slices.IndexFunc(r.Views, func(view record.View) bool { return view.Host == host }); at >= 0 {
+				view = r.Views[at]
+			}
+			v.want(view.NotReady == "", "%s cannot vote at the end: %s", h.Name, view.NotReady)
+		}
+	}
+	for _, refusal := range r.Errors {
+		v.want(false, "%s", refusal)
+	}
+}

@@ -1,0 +1,174 @@
+package judge
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/blackbox/record"
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/verify"
+)
+
+// signed: a host that says "saved", or gives evidence, has evidence that verifies and says the same.
+func (r *run) signed(v *Verdict) {
+	for _, result := range r.Results {
+		if result.State != client.Saved && result.Evidence == 0 {
+			continue
+		}
+		e := r.evidence(result.Evidence)
+		o := e.Outcome
+		ok := o != nil && o.Authority == result.Authority && o.Slot == result.Number && o.Saved == (result.State == client.Saved)
+		if ok && o.Saved {
+			ok = o.ID == result.ID && o.Winner == result.Winner &&
+				slices.EqualFunc(o.Votes, result.Votes, func(a int, b uint32) bool { return a == int(b) })
+		}
+		v.want(ok, "%v: %s says %v, which its evidence does not show. %s", result.Round, r.name(result.Host), what(result), e.Error)
+	}
+}
+
+// counted reports whether a tally holds a host's ballot.
+func (r *run) counted(o *verify.Outcome, host int) bool {
+	_, ok := o.Ballots[r.site.Hosts[host].Agents[0].Name]
+	return ok
+}
+
+// quorum: one of the authority's hosts opened the tally, and it holds whole ballots of a quorum and nothing else.
+func (r *run) quorum(v *Verdict) {
+	for slot, o := range r.tallies {
+		a := r.site.Authority(slot.Authority)
+		seats, whole := 0, true
+		for _, voter := range a.Voters {
+			for _, agent := range r.site.Hosts[voter].Agents {
+				_, ok := o.Ballots[agent.Name]
+				whole = whole && ok == r.counted(o, voter)
+				if ok {
+					seats++
+				}
+			}
+		}
+		v.want(slices.Contains(a.Proposers, r.site.Index(o.Opener)) && whole && seats == len(o.Ballots) &&
+			r.isQuorum(a, func(voter int) bool { return r.counted(o, voter) }),
+			"%v: opened by %s, with %d votes, %d of them from its electorate; whole ballots: %t", slot, o.Opener, len(o.Ballots), seats, whole)
+	}
+}
+
+// winner: the counts follow from the ballots, and an option wins with more than its share of all agents.
+func (r *run) winner(v *Verdict) {
+	for slot, o := range r.tallies {
+		a := r.site.Authority(slot.Authority)
+		agents, winner, votes := 0, "", make([]int, len(o.Options))
+		for _, voter := range a.Voters {
+			agents += len(r.site.Hosts[voter].Agents)
+		}
+		for _, option := range o.Ballots {
+			if i := slices.Index(o.Options, option); i >= 0 {
+				if votes[i]++; 100*votes[i] > a.WinPercent*agents {
+					winner = option
+				}
+			}
+		}
+		v.want(winner == o.Winner && slices.Equal(votes, o.Votes), "%v: says %q by %v, but its ballots give %q by %v of %d", slot, o.Winner, o.Votes, winner, votes, agents)
+	}
+}
+
+type agentRound struct {
+	agent string
+	record.Round
+}
+
+func (r *run) votesCast() map[agentRound][]record.Vote {
+	cast := map[agentRound][]record.Vote{}
+	for _, vote := range r.Votes {
+		key := agentRound{vote.Agent, vote.Round}
+		cast[key] = append(cast[key], vote)
+	}
+	return cast
+}
+
+// trueVotes: in an honest host's ballot, each agent has the vote that it was told was counted, and none
+// that it did not cast on that motion, or that was late or refused.
+func (r *run) trueVotes(v *Verdict) {
+	cast := r.votesCast()
+	for slot, o := range r.tallies {
+		for _, voter := range r.honestVoters(slot.Authority) {
+			for _, agent := range r.site.Hosts[voter].Agents {
+				option, ok := o.Ballots[agent.Name]
+				if !ok {
+					continue
+				}
+				votes := cast[agentRound{agent.Name, record.Round{Slot: slot, ID: o.ID}}]
+				explained, contradicted := option == "", false
+				for _, vote := range votes {
+					explained = explained || vote.Option == option && vote.Status != client.Late && vote.Status != client.Refused
+					contradicted = contradicted || vote.Option != option && vote.Status == client.Counted
+				}
+				v.want(explained && !contradicted, "%v: holds %q for %s, whose calls were %v", slot, option, agent.Name, votes)
+			}
+		}
+	}
+}
+
+// voteReplies: the first vote stands, so no two different ones are counted.
+func (r *run) voteReplies(v *Verdict) {
+	intruders := map[string]bool{}
+	for _, h := range r.site.Hosts {
+		for _, agent := range h.Agents {
+			intruders[agent.Name] = !h.Honest()
+		}
+	}
+	for key, votes := range r.votesCast() {
+		if len(votes) < 2 || intruders[key.agent] {
+			continue
+		}
+		options := map[string]bool{}
+		for _, vote := range votes {
+			if vote.Status == client.Counted {
+				options[vote.Option] = true
+			}
+		}
+		v.want(len(options) < 2, "%v: %s was told that each of %v was counted", key.Round, key.agent, options)
+	}
+}
+
+func (r *run) proposalsByID() map[string][]record.Proposal {
+	byID := map[string][]record.Proposal{}
+	for _, p := range r.Proposals {
+		byID[p.ID] = append(byID[p.ID], p)
+	}
+	return byID
+}
+
+// trueMotions: what agents vote on, and what is saved, was proposed with that body in that slot.
+func (r *run) trueMotions(v *Verdict) {
+	byID := r.proposalsByID()
+	proposed := func(round record.Round, body string) bool {
+		return slices.ContainsFunc(byID[round.ID], func(p record.Proposal) bool {
+			return p.Authority == round.Authority && p.Body == body && (p.Number == round.Number || p.Number == 0)
+		})
+	}
+	for _, m := range r.Motions {
+		v.want(proposed(m.Round, m.Body), "%v: %s shows a motion that nobody proposed", m.Round, r.name(m.Host))
+	}
+	for slot, o := range r.tallies {
+		v.want(proposed(record.Round{Slot: slot, ID: o.ID}, string(o.Body)), "%v: saves %s, which nobody proposed", slot, o.ID)
+	}
+}
+
+// noCulpritCounted: a tally leaves out each host whose proof the opener had reported before the proposal.
+func (r *run) noCulpritCounted(v *Verdict) {
+	byID := r.proposalsByID()
+	for slot, o := range r.tallies {
+		proposed := time.Duration(0)
+		for _, p := range slices.Backward(byID[o.ID]) {
+			if p.Number == slot.Number || p.Number == 0 {
+				proposed = p.Called
+			}
+		}
+		for _, alarm := range r.Alarms {
+			culprit := r.site.Index(alarm.Accused)
+			if !alarm.Twin && alarm.At < proposed && r.name(alarm.Host) == o.Opener && slices.Contains(r.site.Authority(slot.Authority).Voters, culprit) {
+				v.want(!r.counted(o, culprit), "%v: proposed at %v, counts %s, whose proof %s held at %v", slot, proposed, alarm.Accused, o.Opener, alarm.At)
+			}
+		}
+	}
+}

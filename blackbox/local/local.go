@@ -1,0 +1,205 @@
+// Package local runs the outside check on one machine. Groups of hosts stand in for machines: each has
+// its own loopback address, and a fault hits a whole group.
+package local
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/blackbox/agents"
+	"github.com/quarantine-mesh/qmesh/blackbox/judge"
+	"github.com/quarantine-mesh/qmesh/blackbox/record"
+	"github.com/quarantine-mesh/qmesh/blackbox/site"
+)
+
+const machines = 8
+
+type mesh struct {
+	site    *site.Site
+	paths   site.Paths
+	tls     *tls.Config
+	network *network
+
+	mu        sync.Mutex
+	processes []*exec.Cmd
+}
+
+// Run carries out a plan with the programs in bin. It leaves the site, the hosts' logs, the record and the faults in dir.
+func Run(ctx context.Context, plan Plan, bin, dir string) (report judge.Report, err error) {
+	m := &mesh{paths: site.Paths{Bin: bin, Site: filepath.Join(dir, "site"), Data: filepath.Join(dir, "data"), Logs: filepath.Join(dir, "logs")}}
+	spec := plan.Spec
+	spec.Proxied, spec.FirstPort = true, 11400
+	subnet := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(250)) // Runs side by side do not meet.
+	for machine := range machines {
+		spec.Machines = append(spec.Machines, fmt.Sprint(subnet, machine+1))
+	}
+	if m.site, err = site.Enrol(spec, bin, m.paths.Site); err != nil {
+		return report, err
+	}
+	if m.tls, err = site.ClientTLS(m.paths.Site); err != nil {
+		return report, err
+	}
+	m.processes = make([]*exec.Cmd, len(m.site.Hosts))
+	if m.network, err = newNetwork(m.site, m.pid); err != nil {
+		return report, err
+	}
+	defer m.network.close()
+	defer func() { err = errors.Join(err, m.kill(all), os.RemoveAll(m.paths.Data)) }()
+	if err := m.start(all, site.Empty); err != nil {
+		return report, err
+	}
+	load, err := agents.Start(ctx, m.site, m.tls, plan.Rate)
+	if err != nil {
+		return report, err
+	}
+	defer load.Close()
+	faults, err := m.follow(ctx, plan)
+	if err != nil {
+		return report, err
+	}
+	rec, lines := load.Finish(), ""
+	for _, fault := range faults {
+		lines += fault.String() + "\n"
+	}
+	return judge.Check(m.site, rec, faults),
+		errors.Join(ctx.Err(), rec.Save(filepath.Join(dir, "record")), os.WriteFile(filepath.Join(dir, "faults"), []byte(lines), 0o644))
+}
+
+func (m *mesh) follow(ctx context.Context, plan Plan) (faults []record.Fault, err error) {
+	if err := wait(ctx, plan.WarmUp); err != nil {
+		return nil, err
+	}
+	for _, step := range plan.Steps {
+		if step.Kind == afterSave {
+			if step.Machines, err = m.awaitSave(ctx); err != nil {
+				return nil, err
+			}
+		}
+		from := time.Now()
+		undo, err := m.inflict(step)
+		if err == nil {
+			err = wait(ctx, step.For)
+		}
+		if err == nil {
+			err = undo()
+		}
+		faults = append(faults, record.Fault{Kind: step.Kind, Machines: step.Machines, From: from, To: time.Now()})
+		if err := errors.Join(err, wait(ctx, step.Then)); err != nil {
+			return nil, fmt.Errorf("%s of machines %v: %w", step.Kind, step.Machines, err)
+		}
+	}
+	return faults, nil
+}
+
+func (m *mesh) inflict(step Step) (undo func() error, err error) {
+	hit := func(machine int) bool { return slices.Contains(step.Machines, machine) }
+	switch step.Kind {
+	case pause:
+		return func() error { return m.signal(step.Machines, syscall.SIGCONT) }, m.signal(step.Machines, syscall.SIGSTOP)
+	case record.Partition:
+		m.network.setCut(func(from, to int) bool { return hit(from) != hit(to) })
+	case record.OneWay:
+		m.network.setCut(func(from, to int) bool { return hit(from) && !hit(to) })
+	default:
+		return func() error { return m.start(step.Machines, disks[step.Kind]) }, m.kill(step.Machines)
+	}
+	return func() error { m.network.setCut(nil); return nil }, nil
+}
+
+// awaitSave returns the machine of whichever host next saves a tally of the first authority.
+func (m *mesh) awaitSave(ctx context.Context) ([]int, error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	authority := m.site.Authorities[0]
+	saved := make(chan int, len(authority.Proposers))
+	for _, host := range authority.Proposers {
+		go func() {
+			if h := &m.site.Hosts[host]; agents.AwaitSave(ctx, m.tls, h, authority.Name) == nil {
+				saved <- h.Machine
+			}
+		}()
+	}
+	select {
+	case machine := <-saved:
+		return []int{machine}, nil
+	case <-ctx.Done():
+		return nil, fmt.Errorf("waiting for %s to save a tally: %w", authority.Name, ctx.Err())
+	}
+}
+
+// each calls do for the hosts of some machines.
+func (m *mesh) each(machines []int, do func(host int) error) (err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for host, h := range m.site.Hosts {
+		if slices.Contains(machines, h.Machine) {
+			err = errors.Join(err, do(host))
+		}
+	}
+	return err
+}
+
+func (m *mesh) start(machines []int, disk site.Disk) error {
+	return m.each(machines, func(host int) error {
+		if err := m.paths.Prepare(&m.site.Hosts[host], disk); err != nil {
+			return err
+		}
+		process, err := m.paths.Start(&m.site.Hosts[host])
+		if err == nil {
+			m.processes[host] = process
+		}
+		return err
+	})
+}
+
+func (m *mesh) signal(machines []int, signal os.Signal) error {
+	return m.each(machines, func(host int) error {
+		if m.processes[host] == nil {
+			return nil
+		}
+		return m.processes[host].Process.Signal(signal)
+	})
+}
+
+// kill fails if an honest host had already ended by itself, which a restart would otherwise hide.
+func (m *mesh) kill(machines []int) error {
+	return errors.Join(m.signal(machines, syscall.SIGKILL), m.each(machines, func(host int) error {
+		process := m.processes[host]
+		if process == nil {
+			return nil
+		}
+		m.processes[host] = nil
+		_ = process.Wait() // The state says more.
+		if h := &m.site.Hosts[host]; h.Honest() && process.ProcessState.Exited() {
+			return fmt.Errorf("%s ended by itself with %v: see its log in %s", h.Name, process.ProcessState, m.paths.Logs)
+		}
+		return nil
+	}))
+}
+
+func (m *mesh) pid(host int) int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.processes[host] == nil {
+		return 0
+	}
+	return m.processes[host].Process.Pid
+}
+
+func wait(ctx context.Context, d time.Duration) error {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,30 @@
+package local_test
+
+import (
+	"os/exec"
+	"testing"
+
+	"github.com/quarantine-mesh/qmesh/blackbox/local"
+)
+
+// The timed promises are left to .ci/check-blackbox, since other packages' tests take this one's CPU.
+func TestPromisesHoldThroughEachFaultOfOneMachine(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes about a minute")
+	}
+	bin := t.TempDir()
+	if out, err := exec.Command("go", "build", "-o", bin, "../../cmd/qmesh", "../../cmd/qmesh-lab").CombinedOutput(); err != nil {
+		t.Fatalf("go build: %v\n%s", err, out)
+	}
+	report, err := local.Run(t.Context(), local.Short, bin, t.ArtifactDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	report.Print(t.Output(), 5)
+	for _, v := range report.Verdicts {
+		// A run in which no round happens to fail gives failed-stays-failed nothing to judge.
+		if !v.Timed && !v.Kept() && (v.Cases > 0 || v.Name != "failed-stays-failed") {
+			t.Errorf("%s: %d breaches in %d cases; -artifacts keeps the logs and the record", v.Name, len(v.Breaches), v.Cases)
+		}
+	}
+}

@@ -1,0 +1,178 @@
+// Package record holds all that agents sent and got back during a run, and the faults that were made.
+// Times are offsets from the record's start, on the agents' one clock. Hosts are places in the site.
+package record
+
+import (
+	"compress/gzip"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+	"github.com/quarantine-mesh/qmesh/verify"
+)
+
+// Record is one run. Each list is in the order in which the agents saw its entries.
+type Record struct {
+	Start     time.Time
+	LoadEnded time.Duration
+
+	Proposals []Proposal
+	Motions   []Motion
+	Votes     []Vote
+	Results   []Result
+	Alarms    []Alarm
+	Evidence  []Evidence
+	Streams   []*Stream
+	Views     []View
+	// Errors are refusals of calls that the manual says are served.
+	Errors []string
+}
+
+// Slot is one slot of one authority.
+type Slot struct {
+	Authority string
+	Number    uint64
+}
+
+func (s Slot) String() string { return fmt.Sprint(s.Authority, "/", s.Number) }
+
+// Round is a motion in a slot. Rivals share a slot, and retries share an id.
+type Round struct {
+	Slot
+	ID string
+}
+
+func (r Round) String() string { return fmt.Sprint(r.Slot, " ", r.ID) }
+
+// Proposal is one call of Propose. Its slot's number is 0 unless the host said that it opened.
+type Proposal struct {
+	Round
+	Host             int
+	Body             string
+	Called, Answered time.Duration
+	Deadline         time.Duration // by the host's clock
+	Error            string
+}
+
+// Motion is a motion as a host gave it to its first agent.
+type Motion struct {
+	Round
+	Host         int
+	Body         string
+	At, Deadline time.Duration
+}
+
+// Vote is one call of Vote, or of Abstain if Option is empty. A call that got no answer has no status.
+type Vote struct {
+	Round
+	Agent, Option string
+	Status        qmeshv1.VoteStatus
+}
+
+// Source says how a result was asked for.
+type Source uint8
+
+// The sources of a result.
+const (
+	Followed Source = iota
+	Read            // under load, of a slot that some host had already called saved
+	Listed          // after the faults
+)
+
+// Result is what a host said of a slot. A read that got no answer has no state.
+type Result struct {
+	Round
+	Host       int
+	Source     Source
+	Called, At time.Duration
+	State      qmeshv1.State
+	Late       bool
+	Winner     string
+	Votes      []uint32
+	Reason     string
+	Evidence   int // a place in Record.Evidence, counted from 1; 0 for none
+}
+
+// Alarm is a proof or a twin alarm as a host reported it.
+type Alarm struct {
+	Host     int
+	At       time.Duration
+	Accused  string
+	Twin     bool
+	Evidence int
+}
+
+// Evidence is signed bytes, and what the package verify made of them.
+type Evidence struct {
+	Bytes   []byte
+	Outcome *verify.Outcome
+	Alarm   *verify.Alarm
+	Error   string
+}
+
+// Stream is the messages from the first agent of one host to that of another.
+type Stream struct {
+	From, To   int
+	Session    uint64
+	Expiry     time.Duration
+	Sent       []Sent // message n is at n-1
+	Receipts   []Receipt
+	Deliveries []Delivery
+}
+
+// Sent is a message that the library took.
+type Sent struct {
+	At       time.Duration
+	Checksum uint32
+}
+
+// Receipt is what a sender was told.
+type Receipt struct {
+	client.Receipt
+	At time.Duration
+}
+
+// Delivery is a message, or a gap that ends at Number, as its receiver got it.
+type Delivery struct {
+	At                   time.Duration
+	Session, Number, Gap uint64
+	Checksum             uint32
+}
+
+// View is what a host said of itself and the others after the faults.
+type View struct {
+	Host        int
+	NotReady    string // empty if it can vote
+	Quarantined []string
+}
+
+// Save writes the record to a file.
+func (r *Record) Save(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	zipped, _ := gzip.NewWriterLevel(file, gzip.BestSpeed) // Only a bad level fails.
+	return errors.Join(gob.NewEncoder(zipped).Encode(r), zipped.Close(), file.Close())
+}
+
+// Load reads what Save wrote.
+func Load(path string) (*Record, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	r := new(Record)
+	zipped, err := gzip.NewReader(file)
+	if err == nil {
+		err = gob.NewDecoder(zipped).Decode(r)
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
+		return nil, fmt.Errorf("%s is no record: %w", path, err)
+	}
+	return r, nil
+}

@@ -1,0 +1,171 @@
+// Package site lays out a network for the outside check, enrols it with the operator's commands, and
+// starts its hosts. It knows the product only as an operator does: by its manual and its programs.
+package site
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+)
+
+// Spec says what network to lay out.
+type Spec struct {
+	Machines        []string // names or addresses
+	HostsPerMachine int
+	Authorities     int
+	SeatsPerMachine int      // hosts that each machine gives to each electorate
+	Attacks         []string // one intruder for each
+	AttackEvery     time.Duration
+	FirstPort       int    // a machine uses three ports for each of its hosts
+	Bind            string // where hosts listen, if not on their machine's address
+	Proxied         bool   // hosts leave their manifest address to a proxy
+	Seed            uint64
+}
+
+// Site is the ground truth about a network. Hosts are referred to by their place in Hosts.
+type Site struct {
+	Identity    string
+	Machines    int
+	Hosts       []Host
+	Authorities []Authority
+}
+
+// Host is one process, with its agents.
+type Host struct {
+	Name       string
+	Machine    int
+	Address    string // in the manifest
+	Listen     string
+	API        string
+	Neighbours []int
+	Agents     []Agent // the first one also proposes and sends messages
+	Viewer     string  // a credential
+	Attack     string  // empty for an honest host
+	After      time.Duration
+}
+
+// Agent is a name with its credential.
+type Agent struct{ Name, Credential string }
+
+// Authority is an electorate and its rules. All agents of a voting host have seats.
+type Authority struct {
+	Name             string
+	Voters           []int
+	Proposers        []int
+	Period, Deadline time.Duration
+	WinPercent       int
+}
+
+// Honest reports whether the host runs the plain daemon.
+func (h *Host) Honest() bool { return h.Attack == "" }
+
+// Authority returns the authority of that name, or nil.
+func (s *Site) Authority(name string) *Authority {
+	for i := range s.Authorities {
+		if s.Authorities[i].Name == name {
+			return &s.Authorities[i]
+		}
+	}
+	return nil
+}
+
+// Index returns the place of the host of that name, or -1.
+func (s *Site) Index(name string) int {
+	return slices.IndexFunc(s.Hosts, func(h Host) bool { return h.Name == name })
+}
+
+const proposers = 3
+
+// LayOut makes a ring with a random chord from each host, and cuts it into an arc for each machine.
+// Electorates draw equally on all machines, so that one machine is well under a third of each.
+func LayOut(spec Spec) (*Site, error) {
+	machines := len(spec.Machines)
+	seats := machines * spec.SeatsPerMachine
+	if machines < 4 || spec.Authorities < 1 || spec.SeatsPerMachine < 1 || spec.SeatsPerMachine > spec.HostsPerMachine {
+		return nil, fmt.Errorf("need 4 machines or more, an authority, and from 1 to %d seats a machine", spec.HostsPerMachine)
+	}
+	random := rand.New(rand.NewPCG(spec.Seed, 0))
+	s := &Site{Machines: machines}
+	for i := range machines * spec.HostsPerMachine {
+		s.Hosts = append(s.Hosts, layOutHost(spec, i))
+	}
+	for i := range s.Hosts {
+		s.link(i, (i+1)%len(s.Hosts))
+		s.link(i, random.IntN(len(s.Hosts)))
+	}
+	for a := range spec.Authorities {
+		authority := Authority{Name: fmt.Sprint("a", a), Period: 2 * time.Second, Deadline: 2 * time.Second, WinPercent: 50}
+		if a%2 == 1 { // Rounds that overlap, and a higher bar.
+			authority.Period, authority.WinPercent = time.Second, 60
+		}
+		for seat := range seats {
+			place := (a*spec.SeatsPerMachine + seat/machines) % spec.HostsPerMachine
+			authority.Voters = append(authority.Voters, (a+seat)%machines*spec.HostsPerMachine+place)
+		}
+		authority.Proposers = authority.Voters[:proposers]
+		s.Authorities = append(s.Authorities, authority)
+	}
+	return s, s.placeIntruders(spec)
+}
+
+func layOutHost(spec Spec, i int) Host {
+	machine := i / spec.HostsPerMachine
+	port := spec.FirstPort + 3*(i%spec.HostsPerMachine)
+	at := func(port int) string { return net.JoinHostPort(spec.Machines[machine], strconv.Itoa(port)) }
+	h := Host{Name: fmt.Sprint("h", i), Machine: machine, Address: at(port), Listen: at(port), API: at(port + 1)}
+	if spec.Proxied {
+		h.Listen = at(port + 2)
+	}
+	for n := range 1 + i%3 { // Uneven, so that a quorum of hosts is not always one of agents.
+		h.Agents = append(h.Agents, Agent{Name: fmt.Sprintf("%s-%d", h.Name, n)})
+	}
+	return h
+}
+
+func (s *Site) link(a, b int) {
+	if a != b && !slices.Contains(s.Hosts[a].Neighbours, b) {
+		s.Hosts[a].Neighbours = append(s.Hosts[a].Neighbours, b)
+		s.Hosts[b].Neighbours = append(s.Hosts[b].Neighbours, a)
+	}
+}
+
+// placeIntruders picks voters that propose nothing. It keeps them apart, since a forged relay is
+// sure to be proved only among honest neighbours.
+func (s *Site) placeIntruders(spec Spec) error {
+	fits := func(i int) bool {
+		return s.Hosts[i].Honest() &&
+			!slices.ContainsFunc(s.Hosts[i].Neighbours, func(n int) bool { return !s.Hosts[n].Honest() }) &&
+			!slices.ContainsFunc(s.Authorities, func(a Authority) bool { return slices.Contains(a.Proposers, i) })
+	}
+	for n, attack := range spec.Attacks {
+		voters := slices.Clone(s.Authorities[n%len(s.Authorities)].Voters)
+		slices.Reverse(voters)
+		at := slices.IndexFunc(voters, fits)
+		if at < 0 {
+			return fmt.Errorf("no voter is left for the attack %s", attack)
+		}
+		s.Hosts[voters[at]].Attack, s.Hosts[voters[at]].After = attack, time.Duration(n+1)*spec.AttackEvery
+	}
+	return nil
+}
+
+const siteFile = "site.json"
+
+// Load reads the site that Enrol wrote to dir.
+func Load(dir string) (*Site, error) {
+	data, err := os.ReadFile(filepath.Join(dir, siteFile))
+	if err != nil {
+		return nil, err
+	}
+	s := new(Site)
+	if err := json.Unmarshal(data, s); err != nil {
+		return nil, fmt.Errorf("%s in %s: %w", siteFile, dir, err)
+	}
+	return s, nil
+}
