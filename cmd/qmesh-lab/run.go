@@ -56,6 +56,7 @@ writes only its record: gather the folders and pass them to "qmesh-lab check".`,
 	flags.StringVar(&options.Work, "work", "", "the `folder` in which hosts keep their disks during the run (default: the one for the results)")
 	flags.BoolVar(&keepLogs, "logs", false, "keep the hosts' logs in DIR/logs even if all is well")
 	flags.TextVar(&options.LogLevel, "log-level", slog.LevelInfo, "the hosts' log `level`: debug, info, warn or error")
+	flags.Int64Var(&options.LogBudgetMiB, "log-budget", 0, "the `MiB` that each host may keep of its message log (default: as for qmesh run)")
 	flags.BoolVar(&options.Profile, "profile", false, "write CPU and heap profiles of each host to DIR/profiles, and of the lab to DIR")
 	flags.StringSliceVar(&options.Spread.Machines, "machines", nil, "the `addresses` of all machines of the run, with commas")
 	flags.IntVar(&options.Spread.Index, "index", 0, "this machine's place in --machines, from 0")

@@ -45,6 +45,8 @@ type Config struct {
 	// Work is the folder in which the hosts' folders are made.
 	Work     string
 	LogLevel slog.Level
+	// LogBudgetMiB, unless 0, replaces the default size of each host's ring.
+	LogBudgetMiB int64
 	// Offended is told of each act by an intruder here that owes a proof.
 	Offended func()
 	// SecondFace attaches agents to the second process of a two-faced host, until ctx ends.

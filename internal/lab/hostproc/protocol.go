@@ -26,6 +26,8 @@ type Config struct {
 	Socket   string // for its agents
 	Console  string // empty for none
 	LogLevel slog.Level
+	// LogBudgetMiB, unless 0, replaces the default size of each host's ring.
+	LogBudgetMiB int64
 	// Corruptible installs the intruder, which does nothing until State names an attack.
 	Corruptible bool
 	State       State

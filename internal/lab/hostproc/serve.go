@@ -1,6 +1,7 @@
 package hostproc
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -71,7 +72,7 @@ func (s *server) options(c Config) host.Options {
 		Folder: config.Folder(c.Dir),
 		Configure: func(settings *config.Config) {
 			settings.Listen, settings.API, settings.Console = c.Listen, "unix:"+c.Socket, c.Console
-			settings.LogLevel = c.LogLevel
+			settings.LogLevel, settings.LogBudgetMiB = c.LogLevel, cmp.Or(c.LogBudgetMiB, settings.LogBudgetMiB)
 			settings.ReserveMiB = 0 // The emulated disk is full or not, whatever the host frees.
 		},
 		Dial: func(ctx context.Context, peer core.HostID, address string) (net.Conn, error) {

@@ -53,6 +53,8 @@ type Options struct {
 	Work string
 	// LogLevel is the hosts'.
 	LogLevel slog.Level
+	// LogBudgetMiB, unless 0, replaces the default size of each host's ring.
+	LogBudgetMiB int64
 	// Profile takes CPU and heap profiles of the hosts and the lab.
 	Profile bool
 	Spread  Spread
@@ -114,7 +116,8 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (err error) {
 	})
 	r.fleet, err = fleet.New(fleet.Config{
 		Plan: r.plan, Network: r.network, Time: r.time, Recorder: r.recorder, Listen: where.listen, Consoles: o.Consoles, Work: o.Work, LogLevel: o.LogLevel,
-		Offended: r.alarmed,
+		LogBudgetMiB: o.LogBudgetMiB,
+		Offended:     r.alarmed,
 		SecondFace: func(ctx context.Context, host int, agent func(int) *client.Agent) {
 			r.voting.VoteOtherwise(ctx, host, agent)
 		},
