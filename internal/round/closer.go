@@ -14,9 +14,10 @@ import (
 // closer is this host's attempt, in its turn, to bring an overdue slot to an outcome.
 // It only collects and passes on: voters check every step for themselves.
 type closer struct {
-	sl    *slot
-	turn  uint64
-	calls caller
+	sl       *slot
+	turn     uint64
+	calls    caller
+	callsEnd time.Duration
 	// evidence is the newest census known, and best the highest lock. Both are verified.
 	evidence *tally.Census
 	best     *tally.Lock
@@ -43,8 +44,7 @@ func (c *closer) allowTime() {
 	if c.timeout != nil {
 		c.timeout.Stop()
 	}
-	lasting := attemptPaces * pace(sl.Agreement) * time.Duration(sl.slack())
-	c.calls, c.timeout = sl.auth.newCaller(sl.Agreement, lasting), sl.env.After(lasting, c.stop)
+	c.timeout = sl.env.After(attemptPaces*pace(sl.Agreement)*time.Duration(sl.slack()), c.stop)
 }
 
 // attended reports whether someone is at work on the slot, so that the closer of turn should leave it alone.
@@ -57,7 +57,7 @@ func (sl *slot) attended(turn uint64) bool {
 	switch {
 	case sl.busy > 0:
 		return true
-	case turn%(insistOneIn*slack) == 0:
+	case oneIn(insistOneIn*slack, sl.Slot.Authority, turn):
 		return false
 	case sl.voting.told && len(sl.auth.offers) > 0:
 		return true
@@ -77,7 +77,7 @@ func (sl *slot) slack() uint64 {
 // room returns how many more of the authority's slots may be worked on at once. A backlog must not starve new rounds.
 func (a *authority) room(turn uint64) int {
 	room := closingAtOnce
-	if a.overloaded() && (turn+uint64(a.id))%overloadedOneIn != 0 {
+	if a.overloaded() && !oneIn(overloadedOneIn, a.id, turn) {
 		return 0
 	} else if a.env.Now() < a.strain.easeUntil {
 		room = 1
@@ -111,11 +111,17 @@ func (c *closer) yield(other *Call) {
 }
 
 // next ends the last step, and fills in the next one's call.
-func (c *closer) next(call *Call) *Call {
+func (c *closer) next(call *Call) {
 	sl := c.sl
 	c.step.stop()
+	// Retries are spread over the time that a series has left, so a long one would be slow to get round a dead relay.
+	// But it must outlast the replies, so it grows with the steps seen, and with the closers that have come to nothing.
+	lasting := max(pace(sl.Agreement)*time.Duration(sl.slack())<<min(sl.closing.attempts/3, 2), 3*sl.closing.stepTook)
+	if c.callsEnd-sl.env.Now() < lasting*3/4 {
+		c.calls, c.callsEnd = sl.auth.newCaller(sl.Agreement, lasting), sl.env.Now()+lasting
+	}
 	call.Slot, call.Turn, c.stage = sl.Slot, c.turn, call.stage()
-	return sl.auth.address(call)
+	sl.auth.address(call)
 }
 
 // changeView moves the voters to the view after the evidence, and goes on from their view changes.
@@ -133,7 +139,8 @@ func (c *closer) poll(askers wire.Bits, nonces []uint64, answers *tally.Census, 
 	if answers != nil && c.best != nil {
 		call.Carry(c.best)
 	}
-	p := &polling{closer: c, call: c.next(call), askers: askers, ranks: map[keys.Hash]uint64{}, restarted: map[int]uint64{}}
+	c.next(call)
+	p := &polling{closer: c, call: call, askers: askers, ranks: map[keys.Hash]uint64{}, restarted: map[int]uint64{}}
 	p.assents = c.calls.newAssents(p.onReply, func(certificates map[keys.Hash]tally.Certificate) {
 		census := &tally.Census{View: call.View, Asked: call.asks()}
 		for digest, certificate := range certificates {
@@ -169,16 +176,19 @@ func (c *closer) propose(census *tally.Census) {
 	if failure.Saved() {
 		failure.Tally = nil
 	}
-	failure.Ceded = sl.auth.stoppedAt(sl.Slot)
+	// If a failure has not got through by now, too many others may have stopped.
+	failure.Ceded = sl.auth.stoppedAt(sl.Slot) || (census.View > 2 && tally.NextTerm(sl.env.Chain, sl.Slot.Authority, sl.Slot.Term) != 0)
 	call := &Call{Kind: CallEndorse, Value: &failure, View: census.View, Census: census}
 	if c.best != nil {
 		call.Carry(c.best)
 	}
 	digest := sl.EndorseDigest(call.View, call.Value.Hash())
-	c.step = c.calls.certify(c.next(call), digest, c.onReport, func(endorsed tally.Certificate) {
+	c.next(call)
+	c.step = c.calls.certify(call, digest, c.onReport, func(endorsed tally.Certificate) {
 		lock := &tally.Lock{Value: *call.Value, View: census.View, Endorsed: endorsed}
 		call := (&Call{Kind: CallCommit, View: census.View, Census: census}).Carry(lock)
-		c.step = c.calls.certify(c.next(call), sl.CommitDigest(lock), c.onReport, func(committed tally.Certificate) {
+		c.next(call)
+		c.step = c.calls.certify(call, sl.CommitDigest(lock), c.onReport, func(committed tally.Certificate) {
 			if lock.Ceded {
 				sl.auth.handOver(c.calls, committed, lock)
 			} else {

@@ -70,18 +70,22 @@ func (r *rota) heard(opener core.HostID, number uint64) {
 // place returns where an opener stands in the queue for a slot: the one at 0 is followed at once. Hosts
 // that opened lately take turns at that, or else it is the acting host, so that an idle authority need not
 // wait. Only earlier slots count, because voters hear this one's motions in different orders and must not split.
-func (a *authority) place(number uint64, opener core.HostID) int {
+// expected says that the first in the queue opened in the last slot, and so is likely to come.
+func (a *authority) place(number uint64, opener core.HostID) (place int, expected bool) {
 	openers := a.spec().Openers
 	rivals := slices.DeleteFunc(slices.Clone(openers), func(host core.HostID) bool {
 		last := a.rota.opened[host]
 		return !a.mayOpen(host) || !slices.ContainsFunc(last[:], func(n uint64) bool { return n < number && n+rivalry >= number })
 	})
 	first := a.acting()
-	if len(rivals) > 0 && a.rota.lastSaved+1 != number {
-		first = rivals[number%uint64(len(rivals))]
+	// The acting host keeps every other turn, however many rivals it has.
+	others := slices.DeleteFunc(slices.Clone(rivals), func(host core.HostID) bool { return host == first })
+	if len(others) > 0 && a.rota.lastSaved+1 != number && (number%2 == 1 || len(others) == len(rivals)) {
+		first = others[number/2%uint64(len(others))]
 	}
 	if opener == first {
-		return 0
+		return 0, true
 	}
-	return 1 + int((uint64(slices.Index(openers, opener))+number)%uint64(len(openers)))
+	last := a.rota.opened[first]
+	return 1 + int((uint64(slices.Index(openers, opener))+number)%uint64(len(openers))), slices.Contains(last[:], number-1)
 }

@@ -1,8 +1,10 @@
 package round
 
 import (
+	"math/rand/v2"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/tally"
 )
 
@@ -49,6 +51,11 @@ func closerOf(a tally.Agreement, turn uint64) int {
 	const stride = 1_000_003
 	n := uint64(len(a.Members))
 	return int(((turn + uint64(a.Slot.Authority)) % n) * stride % n)
+}
+
+// oneIn picks one of each n turns in a row. Its place among them varies, or it could always fall to the same few members.
+func oneIn(n uint64, authority manifest.AuthorityID, turn uint64) bool {
+	return turn%n == rand.NewPCG(turn/n, uint64(authority)).Uint64()%n
 }
 
 // turnIsNear reports whether a closer may still, or already, act on a turn. The margins allow for clocks and for slow links.

@@ -114,13 +114,17 @@ func (sl *slot) onMotion(req request, m *tally.Motion) {
 	if sl.auth.mayOpen(m.Opener()) {
 		sl.auth.rota.heard(m.Opener(), sl.Slot.Number)
 	}
-	place := sl.auth.place(sl.Slot.Number, m.Opener())
+	place, expected := sl.auth.place(sl.Slot.Number, m.Opener())
 	if place == 0 || v.followed != nil || sl.objection(m) != "" {
 		sl.askAgents(req, m)
 		return
 	}
 	if v.candidate == nil {
-		v.wait = sl.env.After(min(pace(sl.Agreement), sl.Deadline)/10, func() { v.candidate() })
+		grace := min(pace(sl.Agreement), sl.Deadline) / 10
+		if expected {
+			grace *= 3 // Its motion may need a retry to get here.
+		}
+		v.wait = sl.env.After(grace, func() { v.candidate() })
 	}
 	if v.candidate == nil || place < v.place {
 		v.place, v.candidate = place, func() { sl.askAgents(req, m) }
