@@ -27,7 +27,7 @@ func (s *Assent) Sign(sign Sign) {
 	var w wire.Writer
 	s.Slot.Put(&w)
 	w.Raw(s.Digest[:])
-	w.Raw(s.Share[:])
+	s.Share.Put(&w)
 	s.Statement = sign(PurposeAssent, w)
 }
 
@@ -40,7 +40,7 @@ func ReadAssent(r *wire.Reader) *Assent {
 	s.Statement = ReadBody(r, PurposeAssent, func(r *wire.Reader) {
 		s.Slot = ReadSlot(r)
 		r.Fill(s.Digest[:])
-		r.Fill(s.Share[:])
+		s.Share.Read(r)
 	})
 	return s
 }
@@ -54,13 +54,13 @@ type Certificate struct {
 // Put appends the certificate.
 func (c *Certificate) Put(w *wire.Writer) {
 	w.Bytes(c.Members)
-	w.Raw(c.Sum[:])
+	c.Sum.Put(w)
 }
 
 // ReadCertificate reads what Put wrote.
 func ReadCertificate(r *wire.Reader) (c Certificate) {
 	c.Members = r.Bits(manifest.MaxElectorate)
-	r.Fill(c.Sum[:])
+	c.Sum.Read(r)
 	return c
 }
 
