@@ -76,3 +76,6 @@ is therefore more likely to hold all of one host's witnesses, which the neighbou
   was 270 to 580. Every offence was still proved. Audits are the first packets to be dropped in overload, and each timeout asked for a
   detour or a flood, which is more load. A host whose own ticks come late now holds those back. How much of the collapse that was
   has not been measured.
+  Afterwards seed 4 broke no promise, and seed 5 still saved 9 owed rounds up to 0.4 s late, at a load average of 260. A simulation with
+  the attackers of seed 5 on the same hosts and links, but no messages and no limit on CPU, saved every round within 340 ms. That
+  points to the crowded machine, and does not show it.
