@@ -208,15 +208,19 @@ func (c *Channel) acknowledged(p *packet, arrival core.Packet, now time.Duration
 	done := int(p.next - out.base)
 	out.flight, out.base = slices.Delete(out.flight, 0, done), p.next
 	if acked > 0 {
-		roundTrip := max(now-p.echoTime, 0)
-		path := out.pathOf(p.echoSerial)
+		roundTrip := min(max(now-p.echoTime, time.Microsecond), maxPatience)
+		path, base := out.pathOf(p.echoSerial), roundTrip
 		if p.echoFlooded {
 			path = arrival.Path.Reversed()
+		} else if out.onLastPath(p.echoSerial) {
+			base = out.window.noteShortest(roundTrip, now)
 		}
+		// The router hears of a path's delay without its queues. Those are for the window to deal
+		// with: flows that flee them by longer paths spread the overload to the whole mesh.
 		if path != nil && !arrival.Flooded {
-			c.set.env.Routes.Delivered(path, roundTrip)
+			c.set.env.Routes.Delivered(path, base)
 		}
-		out.window.acknowledged(acked, limited, roundTrip, now)
+		out.window.acknowledged(acked, limited, roundTrip, base, now)
 		out.timeouts, out.pathless = 0, false
 		c.await(now)
 	}

@@ -44,23 +44,14 @@ func (w *window) patience(hops int) time.Duration {
 	return min(max(w.smooth+max(4*w.spread, w.smooth/2), minPatience), maxPatience)
 }
 
-// acknowledged takes a round trip. limited says that the window was in use: an idle one must not grow.
-func (w *window) acknowledged(bytes int, limited bool, roundTrip, now time.Duration) {
-	roundTrip = min(max(roundTrip, time.Microsecond), maxPatience)
+// acknowledged takes a round trip, and what it would be without queues. limited says that the window
+// was in use: an idle one must not grow.
+func (w *window) acknowledged(bytes int, limited bool, roundTrip, base, now time.Duration) {
 	if w.smooth == 0 {
 		w.smooth, w.spread = roundTrip, roundTrip/2
 	}
 	w.spread += ((w.smooth - roundTrip).Abs() - w.spread) / 4
 	w.smooth += (roundTrip - w.smooth) / 8
-
-	if w.shortest[0] == 0 || now >= w.periodEnd {
-		w.shortest, w.periodEnd = [2]time.Duration{roundTrip, w.shortest[0]}, now+shortestFor
-	}
-	w.shortest[0] = min(w.shortest[0], roundTrip)
-	base := w.shortest[0]
-	if w.shortest[1] > 0 {
-		base = min(base, w.shortest[1])
-	}
 
 	switch queued := float64(w.size) * float64(roundTrip-base) / float64(roundTrip); {
 	case !limited:
@@ -71,6 +62,18 @@ func (w *window) acknowledged(bytes int, limited bool, roundTrip, now time.Durat
 	default:
 		w.size = min(w.size+maxSegment*bytes/w.size, maxWindow)
 	}
+}
+
+// noteShortest returns the shortest recent round trip, this one included.
+func (w *window) noteShortest(roundTrip, now time.Duration) time.Duration {
+	if w.shortest[0] == 0 || now >= w.periodEnd {
+		w.shortest, w.periodEnd = [2]time.Duration{roundTrip, w.shortest[0]}, now+shortestFor
+	}
+	w.shortest[0] = min(w.shortest[0], roundTrip)
+	if w.shortest[1] > 0 {
+		return min(w.shortest[0], w.shortest[1])
+	}
+	return w.shortest[0]
 }
 
 // congested shrinks the window, once a round trip at most, and reports whether this was that once.
