@@ -118,7 +118,9 @@ func (c *Call) missing() []core.HostID {
 // check each, and would deepen an overload that only looks like loss. So until then
 // just a few flood, and the rest try other routes.
 func (c *Call) lossIsSure() bool {
-	return c.setBack || c.series.circuit.troubled(c.g.env.Now()) && c.stalled() && c.age() >= timeoutFor(c.wire)
+	// After a setback in the series, its floods may be what is slowing this call.
+	expected := c.series.setbacks == 0 && c.series.circuit.troubled(c.g.env.Now())
+	return c.setBack || expected && c.stalled() && c.age() >= timeoutFor(c.wire)
 }
 
 // retry floods the list of the missing.

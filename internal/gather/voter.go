@@ -25,8 +25,9 @@ const (
 	closerBurst    = 6
 	closerInterval = 500 * time.Millisecond
 	// A voter's flooded replies wait a moment to share a packet and its
-	// signature, and longer once it has sent a burst of such packets.
+	// signature, longer if it has just sent one, and longer still after a burst.
 	floodLinger   = 3 * time.Millisecond
+	floodGap      = 60 * time.Millisecond
 	floodBurst    = 8
 	floodInterval = 200 * time.Millisecond
 	// refloodAfter allows for a flood that a partition or a full queue stopped.
@@ -245,6 +246,7 @@ func (in *Incoming) send(path core.Path) bool {
 type floodOutbox struct {
 	waiting         []ReplyMessage
 	budget, closers route.Budget
+	nextAt          time.Duration
 }
 
 func (in *Incoming) flood() bool {
@@ -265,11 +267,12 @@ func (in *Incoming) flood() bool {
 }
 
 func (g *Gatherer) floodSoon() {
-	g.env.After(max(floodLinger, g.outbox.budget.Wait(g.env.Now(), floodBurst, floodInterval)), g.floodWaiting)
+	g.env.After(max(floodLinger, g.outbox.nextAt-g.env.Now(), g.outbox.budget.Wait(g.env.Now(), floodBurst, floodInterval)), g.floodWaiting)
 }
 
 func (g *Gatherer) floodWaiting() {
 	g.outbox.budget.Take(g.env.Now(), floodBurst, floodInterval)
+	g.outbox.nextAt = g.env.Now() + floodGap
 	var among wire.Bits
 	among.Add(int(g.env.Self))
 	count, size := 0, replyOverhead
