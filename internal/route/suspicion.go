@@ -139,7 +139,7 @@ func (s *Suspicion) Failed(path core.Path, endAnswered bool) {
 	})
 }
 
-// Price returns base plus the suspicion of each hop. A link that has delivered
+// Price returns base plus the suspicion of each hop. A link or relay that has delivered
 // nothing lately costs untried more, which can keep paths on those that have.
 func (s *Suspicion) Price(base topology.Cost, untried int) topology.Cost {
 	return func(from, to int) int {
@@ -150,7 +150,8 @@ func (s *Suspicion) Price(base topology.Cost, untried int) topology.Cost {
 		// Charging a relay on the way out of it spares the far end.
 		link := s.links[s.graph.EdgeIndex(from, to)]
 		price += int(oddsCost * (max(0, s.relays[from]-relayPrior) + max(0, link-linkPrior)))
-		if link > linkPrior/2 {
+		// A dropper's own packets vouch for its links, so the relay must have delivered too.
+		if link > linkPrior/2 || s.relays[from] > relayPrior/2 {
 			price += untried
 		}
 		return price
