@@ -151,7 +151,11 @@ func (c *Call) nameRoutes(atlas *route.Atlas, hosts wire.Bits) (tree topology.Tr
 		if from == self && g.evidence.down.Has(to) {
 			return topology.Impassable
 		}
-		return cost(from, to)
+		price := cost(from, to)
+		if price != topology.Impassable && atlas.Convicted(to) {
+			price += 15 * untried // Or a few untried hops would cost more than a convict.
+		}
+		return price
 	})
 	joining = hostsJoining(tree, hosts)
 	code := encodeTree(atlas.Manifest, g.env.Self, tree, joining)

@@ -12,7 +12,8 @@ import (
 
 const (
 	// troubleLasts is how long a loss keeps a caller wary and its floods wide.
-	troubleLasts = 30 * time.Second
+	troubleLasts  = 30 * time.Second
+	sameAttackFor = 5 * time.Second
 	// probeEvery is how often silent voters get a wide flood, and leave to flood back.
 	probeEvery = 3 * time.Second
 	// stepsTimed is how many places in a series have their own estimate of voters' working time.
@@ -31,6 +32,8 @@ type circuit struct {
 	// lost holds the voters whose named route has failed, and not delivered since.
 	lost          wire.Bits
 	troubledUntil time.Duration
+	// sameAttackUntil is how long another lost quorum counts as the work of the same relays.
+	sameAttackUntil time.Duration
 	// silent holds the voters that gave no sign in the last call that they should have.
 	silent  wire.Bits
 	probeAt time.Duration

@@ -17,7 +17,7 @@ type evidence struct {
 	passed, trails []core.Path
 	// failing holds the calls with named routes that have failed.
 	failing []*Call
-	// turned says that an authority's first reply has been lost after a calm.
+	// turned says that an authority has lost its first reply, or its quorum, after a calm.
 	turned bool
 	// overheard holds, by origin, the trail of the last flooded reply that passed this host, whoever it was for.
 	overheard   []core.Path

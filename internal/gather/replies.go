@@ -93,6 +93,10 @@ func (c *Call) noteRescued(voter core.HostID) {
 	if !c.setBack {
 		c.setBack = true
 		c.series.setbacks++
+		if now, circuit := c.g.env.Now(), c.series.circuit; 3*c.heard.Count() < 2*len(c.voters) {
+			c.g.evidence.turned = c.g.evidence.turned || now >= circuit.sameAttackUntil
+			circuit.sameAttackUntil = now + sameAttackFor
+		}
 	}
 	c.blame(voter)
 }

@@ -103,7 +103,7 @@ func (r *Router) shunned(atlas *Atlas, from core.HostID) (all []Avoided) {
 	for peer := range r.down.All() {
 		all = append(all, Avoided{Host: from, Peer: core.HostID(peer), Why: "the link is down"})
 	}
-	for _, s := range r.suspicion.above(relayPrior + float64(HopCost)/oddsCost) {
+	for _, s := range r.suspicion.above(relayPrior + float32(HopCost)/oddsCost) {
 		all = append(all, Avoided{Host: s.Host, Peer: s.Peer, Why: s.String()})
 	}
 	return all

@@ -41,37 +41,47 @@ const (
 // Paths lead away from this host.
 type Suspicion struct {
 	graph               *topology.Graph
-	relays, links, ends []float64
+	relays, links, ends []part
 	fadedAt             time.Duration
 }
+
+// part is what is known of one relay, link or far end.
+type part struct {
+	odds float32
+	// tried is 1 when it has just delivered, and fades. Losses leave it alone: they
+	// also fall on the sound parts of a path, and must not turn those into strangers.
+	tried float32
+}
+
+func (p part) untried() bool { return p.tried < 0.25 }
 
 // Refresh must come before each use. It fades what is known, and fits it to the graph.
 func (s *Suspicion) Refresh(graph *topology.Graph, now time.Duration) {
 	if graph != s.graph {
 		// Hosts keep their numbers from manifest to manifest, but links do not.
-		s.graph, s.links = graph, slices.Repeat([]float64{linkPrior}, graph.EdgeIndexes())
+		s.graph, s.links = graph, slices.Repeat([]part{{odds: linkPrior}}, graph.EdgeIndexes())
 		for len(s.relays) < graph.Len() {
-			s.relays, s.ends = append(s.relays, relayPrior), append(s.ends, endPrior)
+			s.relays, s.ends = append(s.relays, part{odds: relayPrior}), append(s.ends, part{odds: endPrior})
 		}
 	}
 	if now-s.fadedAt < halfLife/10 {
 		return
 	}
-	kept := math.Exp2(-float64(now-s.fadedAt) / float64(halfLife))
+	kept := float32(math.Exp2(-float64(now-s.fadedAt) / float64(halfLife)))
 	s.fadedAt = now
 	fade(s.relays, relayPrior, kept)
 	fade(s.links, linkPrior, kept)
 	fade(s.ends, endPrior, kept)
 }
 
-func fade(table []float64, prior, kept float64) {
-	for i, odds := range table {
-		table[i] = prior + (odds-prior)*kept
+func fade(table []part, prior, kept float32) {
+	for i, p := range table {
+		table[i] = part{odds: prior + (p.odds-prior)*kept, tried: p.tried * kept}
 	}
 }
 
-// eachPart visits the odds and prior of each link and relay of a path, and of its far end.
-func (s *Suspicion) eachPart(path core.Path, withEnd bool, visit func(odds *float64, prior float64)) {
+// eachPart visits each link and relay of a path, and its far end, with the prior for its kind.
+func (s *Suspicion) eachPart(path core.Path, withEnd bool, visit func(p *part, prior float32)) {
 	for i := 1; i < len(path); i++ {
 		link := s.graph.EdgeIndex(int(path[i-1]), int(path[i]))
 		if link == topology.Unreachable {
@@ -86,7 +96,7 @@ func (s *Suspicion) eachPart(path core.Path, withEnd bool, visit func(odds *floa
 	}
 }
 
-func trust(odds *float64, prior float64) { *odds = max(*odds*faultyPass, prior/maxTrust) }
+func trust(p *part, prior float32) { *p = part{odds: max(p.odds*faultyPass, prior/maxTrust), tried: 1} }
 
 // Passed notes that a packet crossed the path.
 func (s *Suspicion) Passed(path core.Path) { s.eachPart(path, true, trust) }
@@ -94,9 +104,9 @@ func (s *Suspicion) Passed(path core.Path) { s.eachPart(path, true, trust) }
 // Flooded notes the trail of a flood from the path's far end. Relays may forge
 // a trail, or pass floods to lure traffic, so it clears no suspect on the way.
 func (s *Suspicion) Flooded(trail core.Path) {
-	s.eachPart(trail, false, func(odds *float64, prior float64) {
-		if *odds < suspectOdds {
-			trust(odds, prior)
+	s.eachPart(trail, false, func(p *part, prior float32) {
+		if p.tried = 1; p.odds < suspectOdds {
+			trust(p, prior)
 		}
 	})
 	s.Alive(trail[len(trail)-1])
@@ -105,37 +115,37 @@ func (s *Suspicion) Flooded(trail core.Path) {
 // Alive notes a sign of life from a host, so that losses on the way to it fall on the way.
 func (s *Suspicion) Alive(host core.HostID) {
 	if int(host) < len(s.ends) {
-		s.ends[host] = endPrior / maxTrust
+		s.ends[host].odds = endPrior / maxTrust
 	}
 }
 
 // Distrust forgets all good conduct. It is for the start of an attack, when
 // relays hidden behind the first to be noticed have turned too.
 func (s *Suspicion) Distrust() {
-	for i, odds := range s.relays {
-		s.relays[i] = max(odds, relayPrior)
+	for i, p := range s.relays {
+		s.relays[i] = part{odds: max(p.odds, relayPrior)}
 	}
-	for i, odds := range s.links {
-		s.links[i] = max(odds, linkPrior)
+	for i, p := range s.links {
+		s.links[i] = part{odds: max(p.odds, linkPrior)}
 	}
 }
 
 // Suspect raises a relay to a suspect, on other grounds than loss.
 func (s *Suspicion) Suspect(host core.HostID) {
 	if int(host) < len(s.relays) {
-		s.relays[host] = max(s.relays[host], 2*suspectOdds)
+		s.relays[host].odds = max(s.relays[host].odds, 2*suspectOdds)
 	}
 }
 
 // Failed notes that a packet on the path was lost or late. Unless the far end
 // is known to have done its part, it takes its share of the blame.
 func (s *Suspicion) Failed(path core.Path, endAnswered bool) {
-	pass := func(odds float64) float64 { return (1 + faultyPass*odds) / (1 + odds) }
-	whole := soundPass
-	s.eachPart(path, !endAnswered, func(odds *float64, _ float64) { whole *= pass(*odds) })
-	s.eachPart(path, !endAnswered, func(odds *float64, _ float64) {
-		others := whole / pass(*odds)
-		*odds = min(maxOdds, *odds*(1-faultyPass*others)/(1-others))
+	pass := func(p *part) float32 { return (1 + faultyPass*p.odds) / (1 + p.odds) }
+	whole := float32(soundPass)
+	s.eachPart(path, !endAnswered, func(p *part, _ float32) { whole *= pass(p) })
+	s.eachPart(path, !endAnswered, func(p *part, _ float32) {
+		others := whole / pass(p)
+		p.odds = min(maxOdds, p.odds*(1-faultyPass*others)/(1-others))
 	})
 }
 
@@ -148,10 +158,13 @@ func (s *Suspicion) Price(base topology.Cost, untried int) topology.Cost {
 			return price
 		}
 		// Charging a relay on the way out of it spares the far end.
-		link := s.links[s.graph.EdgeIndex(from, to)]
-		price += int(oddsCost * (max(0, s.relays[from]-relayPrior) + max(0, link-linkPrior)))
-		// A dropper's own packets vouch for its links, so the relay must have delivered too.
-		if link > linkPrior/2 || s.relays[from] > relayPrior/2 {
+		relay, link := s.relays[from], s.links[s.graph.EdgeIndex(from, to)]
+		price += int(oddsCost * (max(0, relay.odds-relayPrior) + max(0, link.odds-linkPrior)))
+		if link.untried() {
+			price += untried
+		}
+		// A dropper's own packets vouch for its links, but not for it.
+		if relay.untried() {
 			price += untried
 		}
 		return price
@@ -171,18 +184,18 @@ type Suspect struct {
 // Suspects lists the suspects, likeliest first.
 func (s *Suspicion) Suspects() []Suspect { return s.above(suspectOdds) }
 
-func (s *Suspicion) above(least float64) []Suspect {
+func (s *Suspicion) above(least float32) []Suspect {
 	var suspects []Suspect
-	note := func(a, b int, odds float64) {
+	note := func(a, b int, odds float32) {
 		if odds >= least {
-			suspects = append(suspects, Suspect{Host: core.HostID(a), Peer: core.HostID(b), Chance: odds / (1 + odds)})
+			suspects = append(suspects, Suspect{Host: core.HostID(a), Peer: core.HostID(b), Chance: float64(odds / (1 + odds))})
 		}
 	}
 	for a := range s.graph.Len() {
-		note(a, a, s.relays[a])
+		note(a, a, s.relays[a].odds)
 		for _, b := range s.graph.Neighbours(a) {
 			if a < b {
-				note(a, b, s.links[s.graph.EdgeIndex(a, b)])
+				note(a, b, s.links[s.graph.EdgeIndex(a, b)].odds)
 			}
 		}
 	}
