@@ -19,7 +19,7 @@ and the slowest vote went from 57 to 73 ms. Groups that mix origins still split,
 The CPU of the three was the same within the noise. We chose 16. A receiver that remembered split groups would do
 better, at the price of state that both ends must keep in step; we did not build it.
 
-With packets of 32 KiB the slowest vote in that test takes 370 ms, because each class may overdraw by one packet.
+With packets of 32 KiB the slowest vote in that test takes 280 ms, because each class may overdraw by one packet.
 Splitting packets over frames would cure it, and is not built.
 
 ## The flood allowance
@@ -30,6 +30,7 @@ took about half of every link in the mesh: rounds took 1.0 to 1.85 s and message
 rounds stayed under 1.0 s and messages at a p99 of 300 ms. Openers get more for each slot, so that short periods and large
 motions still fit. We also cut the burst from 10 s to 5 s of the allowance, after a `fifty-colluders` run missed the round
 that opened as the flood began. That cause is a guess, from arithmetic: 25 flooders' bursts are 6,750 signatures at each host.
+It is now 2 s: see [slow-links.md](slow-links.md).
 
 The allowance is counted for each incoming link. With one count for each origin, a neighbour could replay old floods to
 a host that had just started, and use up the victim's allowance. The price is that an attacker with several links can
