@@ -21,3 +21,24 @@ link adds up to 170 ms of queue for other messages of the same origin.
 **Timeouts.** The first comes after 400 ms or more, and the next four do not back off, so that the router gets through its
 disjoint paths and into a search within 2 s. Then the host tries each second while it has messages at stake. The other
 host, which has only statuses to send, follows the sender's path and backs off to minutes.
+
+**Fleeing a queue spreads it.** On an overloaded machine some flows fell 30 s behind. A simulation of `grid118` at the full
+load (155,000 messages a second), with every link cut to 600 kB a second, showed a cause: the router took queueing for a
+delaying relay, and moved flows to longer paths. After 11 s:
+
+| | Messages a second | Flows over 3 s behind | MB a second on links |
+| --- | --: | --: | --: |
+| As it was | 98,700 | 626 | 117 |
+| Timeouts not reported | 98,600 | 633 | 113 |
+| Window a quarter as patient of queues | 105,100 | 573 | 114 |
+| Delay never reported | 127,000 | 303 | 88 |
+| **The path's shortest recent round trip reported** (5b668fb) | 124,300 | 313 | 89 |
+
+The first suspects, timeouts and the window, were wrong. With the last row a relay that starts to delay still causes a
+timeout, and a path that stays slow is left once its shortest round trip has aged out.
+
+**Patience belongs to a path.** With `silent-relays.toml` moved to `grid118` and one authority, flows took 7.8 to 9.4 s to
+recover in three runs, and some 300 to 500 messages expired beside a healthy path. A relay that held packets for 700 ms had
+taught the channel to wait 3 s, which it then did on each path that dropped. A path that has not answered yet now gets twice
+the host's median time for that many hops. The next run lost nothing to expiry and recovered in 2.6 s, and the overload
+above still gave 125,000 a second.

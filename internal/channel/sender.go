@@ -24,8 +24,9 @@ const (
 
 // sender repeats segments until they are acknowledged.
 type sender struct {
-	window window
-	unsent []byte // the rest of the records that End.Fill gave
+	window   window
+	patience patience
+	unsent   []byte // the rest of the records that End.Fill gave
 	// flight holds the segments from number base on.
 	base   uint64
 	flight []segment
@@ -116,6 +117,7 @@ func (c *Channel) sendSegment(i int, hurry bool, now time.Duration) {
 	if path != nil && !slices.Equal(path, out.lastPath()) {
 		out.paths = append(out.paths[max(0, len(out.paths)-pathsKept+1):], usedPath{s.serial, path})
 		out.window.pathChanged()
+		out.patience.unproven++
 	}
 }
 
@@ -148,7 +150,7 @@ func (c *Channel) seal(p packet, now time.Duration) []byte {
 // await starts the wait for the next acknowledgement.
 func (c *Channel) await(now time.Duration) {
 	out := &c.out
-	wait := out.window.patience(len(out.lastPath()))
+	wait := out.patience.limit(len(out.lastPath()), c.set.hopTime)
 	switch stalled := now - out.stalledSince; {
 	case out.timeouts == 0:
 		wait += MaxAckDelay
@@ -210,10 +212,13 @@ func (c *Channel) acknowledged(p *packet, arrival core.Packet, now time.Duration
 	if acked > 0 {
 		roundTrip := min(max(now-p.echoTime, time.Microsecond), maxPatience)
 		path, base := out.pathOf(p.echoSerial), roundTrip
-		if p.echoFlooded {
-			path = arrival.Path.Reversed()
-		} else if out.onLastPath(p.echoSerial) {
+		present := !p.echoFlooded && out.onLastPath(p.echoSerial)
+		out.patience.note(roundTrip, present)
+		if present {
 			base = out.window.noteShortest(roundTrip, now)
+			c.set.hopTime.note(roundTrip, len(path))
+		} else if p.echoFlooded {
+			path = arrival.Path.Reversed()
 		}
 		// The router hears of a path's delay without its queues. Those are for the window to deal
 		// with: flows that flee them by longer paths spread the overload to the whole mesh.

@@ -50,8 +50,9 @@ type Set struct {
 	newEnd   func(*Channel) End
 	channels map[core.HostID]*Channel
 	// serial numbers every packet of this incarnation, so that no key meets a nonce twice.
-	serial uint64
-	awake  []*Channel
+	serial  uint64
+	awake   []*Channel
+	hopTime hopTime
 	// One timer watches all channels that await an acknowledgement. With one each, a busy host
 	// would wake a hundred times a second only to find that the acknowledgement had come.
 	waiting []*Channel

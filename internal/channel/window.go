@@ -13,12 +13,6 @@ const (
 	maxQueued = 64 << 10
 	// shortestFor is how long a shortest round trip is believed, in case the path has slowed for good.
 	shortestFor = 10 * time.Second
-
-	// minPatience keeps a scheduling hiccup from being taken for a dead path.
-	minPatience = 250 * time.Millisecond
-	maxPatience = 10 * time.Second
-	// Patience before any round trip is known.
-	firstPatience, patiencePerHop = 400 * time.Millisecond, 50 * time.Millisecond
 )
 
 // window is the congestion control of one channel: how many bytes may be on their way.
@@ -28,7 +22,7 @@ type window struct {
 	threshold int
 	shrunk    time.Duration
 
-	smooth, spread time.Duration // of the round trip; 0 until one is known
+	roundTrip time.Duration // the latest
 	// The shortest round trips of this period and of the last; 0 for none.
 	shortest  [2]time.Duration
 	periodEnd time.Duration
@@ -36,23 +30,10 @@ type window struct {
 
 func newWindow() window { return window{size: firstWindow, threshold: maxWindow} }
 
-// patience returns how long to wait for an answer that is sent at once.
-func (w *window) patience(hops int) time.Duration {
-	if w.smooth == 0 {
-		return firstPatience + time.Duration(hops)*patiencePerHop
-	}
-	return min(max(w.smooth+max(4*w.spread, w.smooth/2), minPatience), maxPatience)
-}
-
 // acknowledged takes a round trip, and what it would be without queues. limited says that the window
 // was in use: an idle one must not grow.
 func (w *window) acknowledged(bytes int, limited bool, roundTrip, base, now time.Duration) {
-	if w.smooth == 0 {
-		w.smooth, w.spread = roundTrip, roundTrip/2
-	}
-	w.spread += ((w.smooth - roundTrip).Abs() - w.spread) / 4
-	w.smooth += (roundTrip - w.smooth) / 8
-
+	w.roundTrip = roundTrip
 	switch queued := float64(w.size) * float64(roundTrip-base) / float64(roundTrip); {
 	case !limited:
 	case queued > maxQueued:
@@ -78,7 +59,7 @@ func (w *window) noteShortest(roundTrip, now time.Duration) time.Duration {
 
 // congested shrinks the window, once a round trip at most, and reports whether this was that once.
 func (w *window) congested(now time.Duration) bool {
-	if now-w.shrunk < w.smooth {
+	if now-w.shrunk < w.roundTrip {
 		return false
 	}
 	w.size = max(w.size*7/10, minWindow)
