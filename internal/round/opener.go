@@ -17,6 +17,8 @@ const (
 	scrutinyOneIn = 8
 	// scrutinyBatch keeps each background job short, since a running job cannot be overtaken.
 	scrutinyBatch = 16
+	// absentAfter is how many missed rounds make a member absent. Fewer would take a slow one for absent.
+	absentAfter = 3
 )
 
 // opening is a round that this incarnation opened.
@@ -34,6 +36,8 @@ type opening struct {
 	impatient, summing bool
 	// absent holds the members that are no longer waited for.
 	absent wire.Bits
+	// missed counts, from the deadline on, how many of this host's rounds in a row each member has not answered.
+	missed []int
 	// signed is set once the round's one tally signature is spent, at signedAt.
 	signed   bool
 	signedAt time.Duration
@@ -94,8 +98,8 @@ func (o *opening) stopAwaitingAbsent() {
 	if last == nil || last.Slot.Term != o.Slot.Term {
 		return
 	}
-	for member := range o.Members {
-		if !last.ballots.answered.Has(member) {
+	for member, missed := range last.missed {
+		if missed >= absentAfter {
 			o.absent.Add(member)
 		}
 	}
@@ -313,6 +317,15 @@ func (o *opening) end() {
 
 func (o *opening) settle() {
 	o.ballots.stop()
+	o.missed = make([]int, len(o.Members))
+	if last := o.auth.lastOpening; last != nil && last.Slot.Term == o.Slot.Term {
+		copy(o.missed, last.missed)
+	}
+	for member := range o.missed {
+		if o.missed[member]++; o.ballots.answered.Has(member) {
+			o.missed[member] = 0
+		}
+	}
 	o.auth.lastOpening = o
 	o.scrutinise()
 }

@@ -68,7 +68,7 @@ func (sl *slot) turnIsNear(c *Call) bool {
 	return c.Turn <= current+2*turnsPerPace && c.Turn+lasting >= current
 }
 
-// absentWithin returns how long the opener waits for hosts that missed its last round too. That is
+// absentWithin returns how long the opener waits for hosts that missed its last few rounds. That is
 // less than for others only if the last two steps have become so slow that waiting would cost the round.
 func absentWithin(deadline, lastSteps time.Duration) time.Duration {
 	return max(deadline*9/10-2*lastSteps, deadline*2/5)
