@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/google/btree"
@@ -68,10 +69,10 @@ func (b *base) open() error {
 		b.db, err = bolt.Open(b.path, 0o600, &bolt.Options{Timeout: time.Second, FreelistType: bolt.FreelistMapType})
 		return err
 	})
-	switch _, system := errors.AsType[*os.PathError](err); {
+	switch _, system := errors.AsType[syscall.Errno](err); {
 	case errors.Is(err, bolterrors.ErrTimeout):
 		return ErrInUse
-	case system:
+	case system: // Such as a lack of memory or of space, which says nothing about the file.
 		return err
 	case err != nil:
 		return fmt.Errorf("%w: %w", errDamaged, err)
