@@ -12,10 +12,6 @@ import (
 	"path/filepath"
 
 	"github.com/pelletier/go-toml/v2"
-
-	"github.com/quarantine-mesh/qmesh/internal/disk"
-	"github.com/quarantine-mesh/qmesh/internal/keys"
-	"github.com/quarantine-mesh/qmesh/internal/manifest"
 )
 
 // Example is a config file that explains every setting and changes none.
@@ -86,68 +82,4 @@ func (f Folder) Config() (Config, error) {
 		return c, fmt.Errorf("%s: log_budget_mib must be 1 or more, and reserve_mib 0 or more", f.ConfigFile())
 	}
 	return c, nil
-}
-
-// ErrNoManifest marks a folder that belongs to no network yet.
-var ErrNoManifest = errors.New("holds no manifest")
-
-// Chain reads and checks the folder's manifests.
-func (f Folder) Chain() (*manifest.Chain, error) {
-	var files [][]byte
-	for {
-		file, err := os.ReadFile(f.ManifestFile(uint64(len(files) + 1)))
-		if errors.Is(err, fs.ErrNotExist) && len(files) > 0 {
-			break
-		} else if errors.Is(err, fs.ErrNotExist) {
-			return nil, fmt.Errorf("%s %w: %s is missing", f, ErrNoManifest, f.ManifestFile(1))
-		} else if err != nil {
-			return nil, err
-		}
-		files = append(files, file)
-	}
-	chain, err := manifest.NewChain(keys.Standard, files...)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", filepath.Dir(f.ManifestFile(1)), err)
-	}
-	return chain, nil
-}
-
-// SaveChain writes the manifests that the folder lacks.
-func (f Folder) SaveChain(chain *manifest.Chain) error {
-	if err := os.MkdirAll(filepath.Dir(f.ManifestFile(1)), 0o750); err != nil {
-		return err
-	}
-	for i, file := range chain.Files() {
-		path := f.ManifestFile(uint64(i + 1))
-		if _, err := os.Stat(path); err == nil {
-			continue
-		}
-		if err := disk.WriteNew(path, file, 0o640); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// ErrNotEnrolled marks a folder whose key the newest manifest does not name, or has revoked.
-var ErrNotEnrolled = errors.New("this host's key is not in the newest manifest, or is retired or revoked there")
-
-// Identity returns the host that the folder's key belongs to. If the manifest
-// names the folder's next key instead, that one takes the old key's place.
-func (f Folder) Identity(m *manifest.Manifest) (manifest.HostID, keys.Secret, error) {
-	for _, path := range []string{f.KeyFile(), f.NextKeyFile()} {
-		secret, err := keys.LoadSecret(path)
-		if errors.Is(err, fs.ErrNotExist) && path == f.NextKeyFile() {
-			break
-		} else if err != nil {
-			return 0, keys.Secret{}, err
-		}
-		if id, ok := m.HostByKey(keys.Standard.NewSigner(secret.Signing).Public()); ok && m.Active(id) {
-			if path == f.NextKeyFile() {
-				err = errors.Join(os.Rename(path, f.KeyFile()), disk.SyncDir(string(f)))
-			}
-			return id, secret, err
-		}
-	}
-	return 0, keys.Secret{}, fmt.Errorf("%s, manifest %d: %w", f.KeyFile(), m.Number, ErrNotEnrolled)
 }

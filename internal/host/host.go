@@ -75,7 +75,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	options.fillDefaults(settings)
 	tuneRuntime()
-	chain, err := options.Folder.Chain()
+	chain, err := options.Folder.MendChain(options.Log)
 	if err != nil {
 		return err
 	}
@@ -83,9 +83,10 @@ func Run(ctx context.Context, options Options) error {
 		life := &incarnation{Options: options, settings: settings, loop: loop.New(options.Wall)}
 		life.chain.Store(chain)
 		err := life.run(ctx)
-		if ctx.Err() != nil {
-			return nil
-		} else if !errors.Is(err, loop.ErrRestart) {
+		switch {
+		case ctx.Err() != nil:
+			return nil //nolint:nilerr // The host was asked to stop.
+		case !errors.Is(err, loop.ErrRestart):
 			return err
 		}
 		options.Log.Warn("beginning a new incarnation", "cause", err)
@@ -102,9 +103,17 @@ type incarnation struct {
 	loop     *loop.Loop
 	env      *core.Env
 	node     *node.Node
+	links    *link.Links
 }
 
 func (h *incarnation) run(ctx context.Context) (err error) {
+	kept, err := store.Open(h.loop, store.Options{Dir: h.Folder.Data(), FS: h.FS, ReserveBytes: h.settings.ReserveMiB << 20, Log: h.Log})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, kept.Close()) }()
+	h.restoreManifests(kept)
+
 	self, secret, err := h.Folder.Identity(h.Chain().Latest())
 	if errors.Is(err, config.ErrNotEnrolled) {
 		return fmt.Errorf("%w: %w", ErrHalted, err)
@@ -119,12 +128,6 @@ func (h *incarnation) run(ctx context.Context) (err error) {
 		Rand: rand.New(rand.NewChaCha8(seed)), Log: h.Log.With("host", entry.Name),
 	}
 
-	kept, err := store.Open(h.loop, store.Options{Dir: h.Folder.Data(), FS: h.FS, ReserveBytes: h.settings.ReserveMiB << 20, Log: h.env.Log})
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, kept.Close()) }()
-
 	listener, err := h.Listen(cmp.Or(h.settings.Listen, entry.Address))
 	if err != nil {
 		return fmt.Errorf("cannot listen for neighbours: %w", err)
@@ -135,7 +138,7 @@ func (h *incarnation) run(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, links.Close()) }()
 
-	h.env.Disk, h.env.Links = kept, links
+	h.env.Disk, h.env.Links, h.links = kept, links, links
 	h.node = h.Build(h.env, h.loop.Post)
 	closeLog, err := h.keepLog()
 	if err != nil {

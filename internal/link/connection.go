@@ -54,14 +54,18 @@ type connection struct {
 	peerKey        keys.Public
 	peerNonce      uint64
 	dialledByLower bool
+
+	// The reader's.
 	manifestLimit int64
+	received      uint64 // The last manifest that the peer sent, or that the hello told it we hold.
 
 	// The loop's.
 	adopted time.Duration
 	silence int
 	wrote   bool
+	offered uint64 // The last manifest queued.
 
-	peerHolds      atomic.Uint64 // The newest manifest that the peer has, or was sent.
+	peerHolds      atomic.Uint64 // The newest manifest that the peer has shown that it holds.
 	heard, holding atomic.Bool   // Bytes came; or the reader chose not to look.
 	throttle       atomic.Int64
 

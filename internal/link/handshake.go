@@ -26,7 +26,7 @@ const (
 	// maxGreetings bounds the accepted connections that are not yet known to be neighbours.
 	// One more ends the oldest, so idle strangers cannot keep a neighbour out.
 	maxGreetings = 64
-	// strangerManifestBytes bounds each change that a peer with an unknown key may bring to show that it belongs.
+	// strangerManifestBytes bounds each change that a peer which is no neighbour yet may bring to show that it belongs.
 	strangerManifestBytes = 1 << 20
 )
 
@@ -50,10 +50,10 @@ func newTLSConfig(seed keys.Seed) (*tls.Config, error) {
 	}, nil
 }
 
-func (l *Links) accept() {
+func (l *Links) accept(listener net.Listener) {
 	var greetings [maxGreetings]context.CancelFunc
 	for i := 0; ; i = (i + 1) % maxGreetings {
-		raw, err := l.Listener.Accept()
+		raw, err := listener.Accept()
 		if l.ctx.Err() != nil || errors.Is(err, net.ErrClosed) {
 			if raw != nil {
 				_ = raw.Close() // Nothing was written.
@@ -126,8 +126,13 @@ func (l *Links) introduce(c *connection, secure *tls.Conn, timeout *time.Timer) 
 		return errors.New("the peer's key is not Ed25519")
 	}
 	c.peerKey, c.manifestLimit = keys.Public(key), strangerManifestBytes
-	if _, known := l.Manifests.Chain().Latest().HostByKey(c.peerKey); known {
-		c.manifestLimit = manifest.MaxBytes
+	m := l.Manifests.Chain().Latest()
+	// One greeting of each neighbour may bring more, or a neighbour could fill memory with many at once.
+	if peer, known := m.HostByKey(c.peerKey); known && m.Linked(l.self, peer) {
+		if _, taken := l.greeted.LoadOrStore(peer, true); !taken {
+			defer l.greeted.Delete(peer)
+			c.manifestLimit = manifest.MaxBytes
+		}
 	}
 	claimed, err := l.exchangeHellos(c)
 	if err != nil {
@@ -146,8 +151,9 @@ func (l *Links) introduce(c *connection, secure *tls.Conn, timeout *time.Timer) 
 			return err
 		}
 	}
-	m := l.Manifests.Chain().Latest()
+	m = l.Manifests.Chain().Latest()
 	if c.peer, ok = m.HostByKey(c.peerKey); !ok || !l.admits(m, c) {
+		l.tellWhy(c)
 		return fmt.Errorf("key %v is not a neighbour's in manifest %d", c.peerKey, m.Number)
 	}
 	c.manifestLimit = manifest.MaxBytes
@@ -180,6 +186,7 @@ func (l *Links) exchangeHellos(c *connection) (uint64, error) {
 	if theirs != network {
 		return 0, fmt.Errorf("the peer belongs to network %v", theirs)
 	}
+	c.received = m.Number
 	c.peerHolds.Store(claimed)
 	return claimed, nil
 }

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -109,12 +110,8 @@ func (m mesh) start(t *testing.T, id core.HostID, seed keys.Seed, chain *manifes
 	return p
 }
 
-func TestAHostWithANewKeyBringsTheManifestThatAdmitsIt(t *testing.T) {
-	m := newMesh(t, "a-b b-c")
-	b, c := m.start(t, 1, m.Secrets[1].Signing, m.Chain), m.start(t, 2, m.Secrets[2].Signing, m.Chain)
-	c.await(t, "from b")
-
-	draft, seed := m.Chain.Latest().Next(time.Now(), "a has a new key"), keys.Seed{7}
+func (m mesh) withNewKeyForA(t *testing.T, seed keys.Seed) *manifest.Chain {
+	draft := m.Chain.Latest().Next(time.Now(), "a has a new key")
 	draft.Hosts[0] = setup.Enrol("a", draft.Hosts[0].Address, keys.Standard.NewSigner(seed), 1)
 	draft.SetTerms(m.Chain.Latest())
 	draft.Sign(keys.Standard.NewSigner(m.Operator.Signing))
@@ -122,6 +119,25 @@ func TestAHostWithANewKeyBringsTheManifestThatAdmitsIt(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return longer
+}
+
+func TestAStrangerCannotRepeatAManifestThatIsHeld(t *testing.T) {
+	m := newMesh(t, "a-b")
+	longer := m.withNewKeyForA(t, keys.Seed{7})
+	b, c := m.start(t, 1, m.Secrets[1].Signing, longer), &connection{received: 2}
+	if err := b.links.install(c, manifestMessage(longer, 1)); err == nil || !strings.Contains(err.Error(), "manifest 2 after 2") {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestAHostWithANewKeyBringsTheManifestThatAdmitsIt(t *testing.T) {
+	m := newMesh(t, "a-b b-c")
+	b, c := m.start(t, 1, m.Secrets[1].Signing, m.Chain), m.start(t, 2, m.Secrets[2].Signing, m.Chain)
+	c.await(t, "from b")
+
+	seed := keys.Seed{7}
+	longer := m.withNewKeyForA(t, seed)
 	m.start(t, 0, seed, longer).await(t, "from b")
 	b.await(t, "from a")
 	b.links.Post(func() { b.links.Write(2, []byte("later")) })
@@ -172,5 +188,24 @@ func TestASmallChangeGivesASmallDelta(t *testing.T) {
 	delta(&w, last, next)
 	if got, err := applyDelta(wire.NewReader(w), last); err != nil || !bytes.Equal(got, next) || len(w) > 200 {
 		t.Fatalf("a delta of %d bytes: %v", len(w), err)
+	}
+}
+
+func TestASmallDeltaCannotUnfoldIntoALargeManifest(t *testing.T) {
+	last := make([]byte, 1<<10)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(last)
+	var bomb, honest wire.Writer
+	for range 1000 {
+		bomb.Bytes(nil)
+		bomb.Count(0)
+		bomb.Count(len(last))
+	}
+	if got, err := applyDelta(wire.NewReader(bomb), last); err == nil || len(got) > maxCopies*len(last) {
+		t.Errorf("%d bytes became %d: %v", len(bomb), len(got), err)
+	}
+	next := bytes.Repeat(last[:1000], 10)
+	delta(&honest, last, next)
+	if got, err := applyDelta(wire.NewReader(honest), last); err != nil || !bytes.Equal(got, next) {
+		t.Errorf("a manifest that really repeats the last: %v", err)
 	}
 }

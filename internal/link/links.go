@@ -57,13 +57,14 @@ type Links struct {
 	ctx     context.Context // Ends every goroutine.
 	cancel  context.CancelFunc
 	running sync.WaitGroup
+	greeted sync.Map // The neighbours that have a greeting under way.
 
 	connections map[core.HostID]*connection
 	dialling    map[core.HostID]bool
 	failures    map[core.HostID]int
 
 	lastDeltaFrom uint64
-	lastDelta wire.Writer
+	lastDelta     wire.Writer
 }
 
 // New prepares a host's links. They begin to connect at env.Started.
@@ -78,7 +79,7 @@ func New(env *core.Env, options Options) (*Links, error) {
 	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	env.Started.Watch(func() {
-		l.running.Go(l.accept)
+		l.acceptOn(l.Listener)
 		l.dialMissing()
 		l.beat()
 	})
@@ -92,6 +93,18 @@ func (l *Links) Close() error {
 	err := l.Listener.Close()
 	l.running.Wait()
 	return err
+}
+
+// Move accepts neighbours on another listener from now on, and closes the old one. Connections stay.
+func (l *Links) Move(listener net.Listener) error {
+	old := l.Listener
+	l.acceptOn(listener)
+	return old.Close()
+}
+
+func (l *Links) acceptOn(listener net.Listener) {
+	l.Listener = listener
+	l.running.Go(func() { l.accept(listener) })
 }
 
 // Connected reports whether there is a connection to a neighbour.

@@ -130,7 +130,7 @@ type Manifest struct {
 
 	network     keys.Hash
 	file        []byte
-	unsigned int
+	unsigned    int
 	neighbours  [][]HostID
 	hostByKey   map[keys.Public]HostID
 	hostByName  map[string]HostID

@@ -16,8 +16,8 @@ import (
 
 const (
 	maxAddress = 300
-	// MinPeriod and MaxPeriod bound an authority's period and its deadline.
-	MinPeriod, MaxPeriod = 50 * time.Millisecond, 24 * time.Hour
+	// minPeriod and maxPeriod bound an authority's period and its deadline.
+	minPeriod, maxPeriod = 50 * time.Millisecond, 24 * time.Hour
 )
 
 // CompareLinks gives the order in which a manifest lists links.
@@ -144,8 +144,8 @@ func (b *Body) validateAuthority(a *Authority) error {
 	switch {
 	case a.Term < 1 || a.Term > b.Number:
 		return fmt.Errorf("term %d is not a manifest up to this one", a.Term)
-	case a.Period < MinPeriod || a.Period > MaxPeriod || a.Deadline < MinPeriod || a.Deadline > MaxPeriod:
-		return fmt.Errorf("period %v and deadline %v must lie between %v and %v", a.Period, a.Deadline, MinPeriod, MaxPeriod)
+	case a.Period < minPeriod || a.Period > maxPeriod || a.Deadline < minPeriod || a.Deadline > maxPeriod:
+		return fmt.Errorf("period %v and deadline %v must lie between %v and %v", a.Period, a.Deadline, minPeriod, maxPeriod)
 	case a.Offset < 0 || a.Offset >= a.Period:
 		return fmt.Errorf("offset %v must lie within the period", a.Offset)
 	case a.WinPermille < 500 || a.WinPermille > 999:

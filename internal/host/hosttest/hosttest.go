@@ -82,20 +82,13 @@ func (m *Mesh) Start(name string) {
 		Configure: func(c *config.Config) { c.ReserveMiB = 0 },
 		Log:       slog.New(slog.DiscardHandler),
 		Build:     m.build,
+		Dial:      m.DialHost,
 		Listen: func(string) (net.Listener, error) {
 			listener, err := link.Listen("127.0.0.1:0")
 			if err == nil {
 				m.addresses.Store(id, listener.Addr().String())
 			}
 			return listener, err
-		},
-		Dial: func(ctx context.Context, peer core.HostID, _ string) (net.Conn, error) {
-			stored, _ := m.addresses.Load(peer)
-			address, listening := stored.(string)
-			if !listening {
-				return nil, net.ErrClosed
-			}
-			return link.Dial(ctx, address)
 		},
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -111,6 +104,16 @@ func (m *Mesh) Start(name string) {
 		m.addresses.Delete(id)
 		m.loops.Delete(id)
 	}
+}
+
+// DialHost is the host.Options.Dial of this mesh.
+func (m *Mesh) DialHost(ctx context.Context, peer core.HostID, _ string) (net.Conn, error) {
+	stored, _ := m.addresses.Load(peer)
+	address, listening := stored.(string)
+	if !listening {
+		return nil, net.ErrClosed
+	}
+	return link.Dial(ctx, address)
 }
 
 // Stop stops a running host.
