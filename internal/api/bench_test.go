@@ -13,8 +13,8 @@ import (
 )
 
 // BenchmarkFifteenVotes times what a host's agents do when a slot begins, by each way that the API
-// offers. Host and agents share one thread, so the time is the CPU of both. The votes name no
-// round, which leaves only the cost of the call.
+// offers. With -cpu 1, host and agents share one thread, so the time is the CPU of both. The votes
+// name no round, which leaves only the cost of the call.
 func BenchmarkFifteenVotes(b *testing.B) {
 	mesh := hosttest.New(b, squareBody())
 	mesh.Start("a")

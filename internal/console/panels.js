@@ -108,7 +108,7 @@ function authorityRow(authority, open) {
   const last = authority.rounds.at(-1), time = last && timing(last);
   const bars = last ? make("div", "bars", ...authority.rounds.map((round) => roundBar(round, open))) : make("span", "hint", authority.followed ? "none yet" : "no voter on this host");
   return make("tr", "",
-    make("td", "", authority.name),
+    Object.assign(make("td", "", authority.name), { title: authority.name }),
     make("td", "", authority.acting ? hostLink(authority.acting, open) : "none"),
     make("td", authority.spare > 0 ? "" : "bad", `${authority.spare} of ${authority.hosts}`),
     make("td", "rounds", bars),

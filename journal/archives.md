@@ -1,0 +1,26 @@
+# Showing that an archive is whole, and pruning only what it holds
+
+## Gaps
+
+Every outcome carries its own certificates, but nobody signs an empty slot. An archive that lists slots as empty is only
+the word of the host that wrote it, and a tally could be cut out of it without trace.
+
+A certificate for each empty slot would make idle authorities run rounds. Motions already name the slot of the round before
+them, so that voters notice what they missed. The offline check uses that: a named slot with no outcome is a gap, within a
+file or across two. It cannot see an outcome cut from the very end, and it says so in its report.
+
+## Pruning
+
+The operator could tell each host "delete below slot N". A mistyped N, or an archive made on a host that had missed a
+round, would then delete the last copies. So the command sends the archived outcomes themselves. The host walks its own
+from the oldest, and stops at the first that it was not shown.
+
+Checking each certificate on each host would cost a pairing check for every outcome, and at full load a host holds about
+650,000 a day (calculated: 15 electorates, a round every 2 s). The host compares bytes with its own copy, which it has
+checked already, and verifies only a copy that differs, as when two closers certified one outcome.
+
+## The file
+
+The first export was an opaque binary file inside the API's answer, so a user of curl had to unwrap it. Now the answer
+itself, as JSON, is the file. It refuses unknown fields, because a `"winner"` added by hand would otherwise sit unchecked in
+a file that verifies.
