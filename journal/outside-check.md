@@ -1,0 +1,39 @@
+# The outside check
+
+The lab and the hosts were written from the same understanding, so they could agree on a mistake. `blackbox/` was written
+from the manual, the API's definitions and `--help` alone. [docs/promises.md](../docs/promises.md) has its checks and latest results.
+
+## What it found
+
+No run has broken a safety check. The faults in the product that it found were in how soon a saved tally can be read.
+
+| Run | Finding | What followed |
+| --- | --- | --- |
+| One machine, 32 hosts, `bd20101` | An opener saved a tally, and a one-way partition muted its machine before the record left. 18 of 24 voters could reach each other, yet said `overdue` for 4.1 s after the deadline. 8 of 1,561 reads failed `readable` | `16a80e3` has a closer retry round dead relays after about 0.5 s, not 1.5 s. The next run, with the same plan, kept every check |
+| 11 machines, 220 hosts, `16a80e3` | Hosts outside an electorate asked for saved slots 1.5 to 5 s after one or two machines fell silent. 3 of 22,779 reads gave up after 4 s. One said `open`, 4.6 s past the slot's deadline | |
+
+Our first guess for the former was that the closer's role walks through dead neighbours in manifest order. It was wrong: the order was already scattered.
+
+## Choices
+
+- **Agents on a machine of their own**, over the API's TLS port. A loss of power takes every process on a machine, and an agent that
+  dies with its host cannot say what it had been told. The price is that agents never fail with their hosts, as real ones would.
+  It also gives the record one clock, which no fault moves.
+- **Progress is judged from the faults and the graph.** A host is out from the start of its machine's fault until 10 s after its
+  end, and intruders are always out. If the rest still join an opener to a quorum, its round must be saved, even in the middle
+  of a fault. That judged 914 of 1,333 rounds in the first run on separate machines. The times were set before the first run.
+- **Standbys know only what their own host tells them.** A central scheduler would never have both sides of a partition propose.
+- **Three connections to each host**, for rounds, messages and reads. On one, steady sends would uncover a dead connection for a
+  follower that could not have noticed it by itself.
+- **The Go test leaves out the timed checks**, since it shares its CPU with other packages' tests. `.ci/check-blackbox` runs alone, with all.
+
+## Faults in the check itself
+
+Its proxies must know which host is calling, and TLS hides that, so they look up who owns the caller's socket.
+
+1. At first they read `/proc/net/tcp` for each connection. In one run, pinned to two cores of a machine with a load of 950, links
+   took over 40 s to come back after all hosts were killed, with handshakes timing out. We did not prove that the lookup was the cause.
+2. `netlink.SocketGet` matched 237 sockets for one address pair, so no host got a link and the run failed at its start.
+3. They now filter one netlink dump themselves. The same test then took 56 s, where it had taken 107 s, though no longer pinned.
+
+Disks were replaced by cutting a machine's power, and then deleting its hosts' folders or restoring an earlier copy. No machine was swapped for another.
