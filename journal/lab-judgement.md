@@ -44,3 +44,7 @@ We took the reading that is harder on the mesh, unless it could blame a mesh tha
   ballot was relayed.
 - After a readmission, the checker demanded that the cleaned host hold the proof against its own old key. Fixing that
   showed a worse hole: only a culprit's first proof was judged, so a wrong conviction of its new key would have passed.
+- In rogue-authorities.toml three openers split a slot's voters, and closers certified its failure. The record named one
+  motion, so the checker called the other two unresolved. A certified failure now ends them all; an opener's own word ends only its round.
+- At seed 5 a two-faced host was a cut vertex with one face on each side. No two joined honest hosts met both, so no alarm was
+  possible, yet the checker demanded one. It now asks who met each face.

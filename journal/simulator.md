@@ -31,7 +31,7 @@ A planted bug was also once "caught" by a mistake in the checker, so the script 
 
 ## What it found
 
-All in its first 20,000 schedules.
+In seeds 1 to 51,000, run on the code of the hour. The last two showed only past seed 20,000.
 
 | Found | Kind |
 | --- | --- |
@@ -43,6 +43,8 @@ All in its first 20,000 schedules.
 | One opener with its clock 4 h ahead gets a handover certified 4 h away, and locks the new term out | progress |
 | A host that started with its clock ahead notices only at the next round, and misses it | progress |
 | One of three honest voters has stopped, the other two propose a failure for ever, and the closers' rota skips the first | progress |
+| A ballot leaves before the lease is synced. After a crash and a clock set back, the host gives a second one | pledge |
+| The electorate shrinks to one host, which loses its disk and then calls an earlier term's saved slot empty | wrong answer |
 
 Three complaints were limits and not bugs, and the checker allows exactly these. A host that has signed in a slot hours ahead cannot
 stop its term before then. Voters whose own clocks are wrong can call a slot empty. A host with a full disk cannot record

@@ -214,10 +214,28 @@ func (j *judge) checkTwins() {
 		}
 		v := j.truth.healthy(e.From, e.From+settleTime)
 		for _, host := range e.Hosts {
-			if !alarmed[host] && slices.ContainsFunc(j.plan.Graph.Neighbours(host), v.has) {
+			if !alarmed[host] && j.seenTwice(v, host, do) {
 				j.result.violate("twins", "twins.missed", 1, "host %s ran twice from %s (%s), in sight of a healthy neighbour, and no alarm went off",
 					j.plan.Hosts[host], clock(e.From), do)
 			}
 		}
 	}
+}
+
+// seenTwice reports whether healthy hosts that are joined meet both of a host's processes. Clones share
+// all links. Two faces take them in turn, as the fleet deals them, so at a cut vertex each may have a side to itself.
+func (j *judge) seenTwice(v *view, host int, do scenario.Action) bool {
+	var faces [2][]int
+	for _, link := range j.plan.Links {
+		if link.A == host || link.B == host {
+			face := len(faces[0]) - len(faces[1])
+			faces[face] = append(faces[face], link.A+link.B-host)
+		}
+	}
+	if do == scenario.Clone || len(faces[1]) == 0 {
+		return slices.ContainsFunc(j.plan.Graph.Neighbours(host), v.has)
+	}
+	return slices.ContainsFunc(faces[0], func(a int) bool {
+		return slices.ContainsFunc(faces[1], func(b int) bool { return v.joins(a, b) })
+	})
 }

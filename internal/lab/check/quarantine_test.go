@@ -159,13 +159,20 @@ func TestProofIsTimedThoughItsCulpritIsLaterKilled(t *testing.T) {
 }
 
 func TestTwinMustRaiseAnAlarm(t *testing.T) {
-	for _, do := range []string{"clone", "two-faced"} {
-		s, _ := attacked(t, do, "")
+	for _, c := range []struct{ do, host string }{{"clone", "25"}, {"two-faced", "24"}, {"two-faced", "26"}} {
+		twinned := event("4s", c.do, `hosts = ["`+c.host+`"]`)
+		s := newStory(t, smallMesh+twinned)
 		s.want(s.judge(), []string{"twins"}, figures{"twins.missed": 1})
-		s, twin := attacked(t, do, "")
+		s = newStory(t, smallMesh+twinned)
 		alarms := func(r *history.Record) {
-			r.Twins = []history.Sighting{{Host: 0, Subject: twin}, {Host: 1, Subject: twin}}
+			r.Twins = []history.Sighting{{Host: 0, Subject: s.host(c.host)}, {Host: 1, Subject: s.host(c.host)}}
 		}
 		s.want(s.judge(alarms), nil, figures{"twins.alarms": 1, "twins.missed": 0})
 	}
+}
+
+// Host 26 meets one face of host 25, the rest of the mesh meets the other, and only host 25 joins them.
+func TestFacesThatNoJoinedHostsBothMeetOweNoAlarm(t *testing.T) {
+	s, _ := attacked(t, "two-faced", "")
+	s.want(s.judge(), nil, figures{"twins.missed": 0})
 }
