@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
 )
@@ -11,11 +12,14 @@ import (
 // Spellings notices one name written in two ways, which would silently make two things of one.
 type Spellings map[string]string
 
-// Add refuses a name with control characters, or that differs from an earlier one
+// Add refuses a name with control characters or bytes that were not UTF-8, or that differs from an earlier one
 // only by letter case, Unicode form, or the "." or ".0" that a spreadsheet appends.
 func (s Spellings) Add(name string) error {
 	if strings.ContainsFunc(name, unicode.IsControl) {
 		return fmt.Errorf("the name %q has a control character", name)
+	}
+	if strings.ContainsRune(name, utf8.RuneError) {
+		return fmt.Errorf("the name %q is not valid UTF-8: save the file as UTF-8", name)
 	}
 	plain := strings.TrimSuffix(strings.TrimSuffix(strings.ToLower(norm.NFKC.String(name)), ".0"), ".")
 	if earlier, ok := s[plain]; ok && earlier != name {
