@@ -92,7 +92,7 @@ type Timer interface {
 // Urgency orders the jobs that wait for Loop.Work.
 type Urgency int
 
-// Urgent jobs go before all background jobs.
+// An urgent job never waits for a background one.
 const (
 	Urgent Urgency = iota
 	Background

@@ -26,7 +26,7 @@ func (h *incarnation) keepLog() (func(), error) {
 	}, nil
 }
 
-// cpuStopwatch reads the thread's CPU clock, since on a crowded machine elapsed time is mostly waiting.
+// cpuStopwatch reads the thread's CPU clock, since on a busy machine elapsed time is mostly waiting.
 func cpuStopwatch() func() time.Duration {
 	read := func() time.Duration {
 		var now unix.Timespec

@@ -137,8 +137,7 @@ func (l *Loop) Halt(reason error) {
 	}
 }
 
-// Work implements core.Loop. A worker exists only while there are jobs. A second
-// one starts for an urgent job, so that it never waits for a long background job.
+// Work implements core.Loop. Each urgency has its own worker, which exists only while it has jobs.
 func (l *Loop) Work(urgency core.Urgency, compute, done func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

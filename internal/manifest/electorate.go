@@ -73,3 +73,30 @@ func (e *Electorate) Tolerates() int { return (len(e.Members) - 1) / 3 }
 func (b *Body) VotesIn(host HostID, id AuthorityID) bool {
 	return slices.ContainsFunc(b.Authorities[id].Voters, func(agent AgentID) bool { return b.Agents[agent].Host == host })
 }
+
+// Spare returns how many more members could be lost, those with most agents first, and still
+// leave a quorum of those that are present. It is negative if they are no quorum as it is.
+func (e *Electorate) Spare(present func(member int) bool) int {
+	var held []int
+	for at, member := range e.Members {
+		if present(at) {
+			held = append(held, len(member.Agents))
+		}
+	}
+	return Spare(held, len(e.Members), len(e.Voters))
+}
+
+// Spare is Electorate.Spare for so many members and voters, given the agents of each present member. It sorts held.
+func Spare(held []int, members, voters int) int {
+	agents := 0
+	for _, n := range held {
+		agents += n
+	}
+	slices.Sort(held)
+	spare := min(-1, len(held)-(2*members/3+1))
+	for lost := 0; Supermajority(len(held), members) && Supermajority(agents, voters); lost++ {
+		spare = lost
+		held, agents = held[:len(held)-1], agents-held[len(held)-1]
+	}
+	return spare
+}

@@ -3,6 +3,7 @@
 package manifest
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -173,7 +174,7 @@ func (m *Manifest) Digest(purpose keys.Purpose, body []byte) keys.Hash {
 }
 
 // Active reports whether id is a host, and not retired.
-func (m *Manifest) Active(id HostID) bool { return int(id) < len(m.Hosts) && !m.Hosts[id].Retired }
+func (b *Body) Active(id HostID) bool { return int(id) < len(b.Hosts) && !b.Hosts[id].Retired }
 
 // Neighbours returns a host's neighbours in rising order, or nil for an unknown or retired host.
 func (m *Manifest) Neighbours(id HostID) []HostID {
@@ -185,12 +186,7 @@ func (m *Manifest) Neighbours(id HostID) []HostID {
 
 // Linked reports whether two hosts are neighbours.
 func (m *Manifest) Linked(a, b HostID) bool {
-	for _, neighbour := range m.Neighbours(a) {
-		if neighbour == b {
-			return true
-		}
-	}
-	return false
+	return slices.Contains(m.Neighbours(a), b)
 }
 
 // HostByKey finds a host, retired or not.

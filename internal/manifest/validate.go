@@ -69,8 +69,6 @@ func hasRepeat[T comparable](items []T) bool {
 	return len(seen) < len(items)
 }
 
-func (b *Body) active(id HostID) bool { return int(id) < len(b.Hosts) && !b.Hosts[id].Retired }
-
 func (b *Body) validateHosts() error {
 	seen, owners := names{}, map[keys.Public]string{}
 	for _, host := range b.Hosts {
@@ -101,7 +99,7 @@ func (h *Host) validateAddress() error {
 func (b *Body) validateLinks() error {
 	degree := make([]int, len(b.Hosts))
 	for i, link := range b.Links {
-		if link.A >= link.B || !b.active(link.A) || !b.active(link.B) || (i > 0 && CompareLinks(b.Links[i-1], link) >= 0) {
+		if link.A >= link.B || !b.Active(link.A) || !b.Active(link.B) || (i > 0 && CompareLinks(b.Links[i-1], link) >= 0) {
 			return fmt.Errorf("link %d (%d to %d) is out of order, or names an unknown or retired host", i+1, link.A, link.B)
 		}
 		for _, end := range []HostID{link.A, link.B} {

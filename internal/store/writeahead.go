@@ -66,8 +66,8 @@ func (w *writeAhead) recover(replay func([]byte) error) (err error) {
 		w.checksum, w.end, data = checksum, w.end+recordHeader+length, data[recordHeader+length:]
 	}
 	// The last process may have died between a write and its sync. Cores will
-	// act on what was read, so it must not be able to vanish later. If this sync
-	// fails, so does the next, and nothing is promised.
+	// act on what was read, so it must not be able to vanish later. A disk that
+	// fails here must not stop the start: at worst it turns out to be an old one.
 	if w.end > 0 {
 		_ = w.file.Sync()
 	}

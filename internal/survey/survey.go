@@ -3,7 +3,6 @@
 package survey
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/manifest"
@@ -147,16 +146,8 @@ func (n network) outlook(id, opener int, part []int) Outlook {
 			reached, o.Hosts, o.Agents = append(reached, agents), o.Hosts+1, o.Agents+agents
 		}
 	}
-	quorum := func(hosts, agents int) bool {
-		return manifest.Supermajority(hosts, len(n.seats[id])) && manifest.Supermajority(agents, len(a.Voters))
-	}
-	if !quorum(o.Hosts, o.Agents) {
-		return o
-	}
-	o.Opener = n.Hosts[opener].Name
-	slices.SortFunc(reached, func(x, y int) int { return cmp.Compare(y, x) })
-	for left := o.Agents - reached[0]; quorum(o.Hosts-o.Spare-1, left); left -= reached[o.Spare] {
-		o.Spare++
+	if spare := manifest.Spare(reached, len(n.seats[id]), len(a.Voters)); spare >= 0 {
+		o.Opener, o.Spare = n.Hosts[opener].Name, spare
 	}
 	return o
 }
