@@ -102,7 +102,7 @@ func demandsOf(atlas *route.Atlas) (demands []*demand) {
 func (d *demand) tree(atlas *route.Atlas, tolls []int) topology.Tree {
 	for {
 		tree := atlas.Cheapest(d.root, tolled(atlas, tolls))
-		if quorumHops(tree, d.voters) <= d.maxHops || slices.Max(tolls) == 0 {
+		if hopsToReach(tree, d.voters, quorumPercent) <= d.maxHops || slices.Max(tolls) == 0 {
 			return tree
 		}
 		for v := range tolls {
@@ -134,7 +134,7 @@ func planTolls(atlas *route.Atlas, self core.HostID) map[manifest.AuthorityID][]
 	demands, total := demandsOf(atlas), make([]float64, atlas.Len())
 	for _, d := range demands {
 		shortest := atlas.Cheapest(d.root, atlas.Cost)
-		d.maxHops = int(math.Ceil(maxStretch * float64(quorumHops(shortest, d.voters))))
+		d.maxHops = int(math.Ceil(maxStretch * float64(hopsToReach(shortest, d.voters, quorumPercent))))
 		d.carry(shortest, total)
 	}
 	aim := max(aimShare*slices.Max(total), math.SmallestNonzeroFloat32)

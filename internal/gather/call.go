@@ -140,9 +140,10 @@ func (c *Call) nameRoutes(atlas *route.Atlas, hosts wire.Bits) (tree topology.Tr
 	// A caller with no experience of its own goes by whether others have needed floods.
 	wary := (troubled || circuit.wire == 0) && g.evidence.useOverheard(g.env.Now()) || troubled
 	suspicion := g.evidence.weigh(atlas, g.env.Now())
-	tolls, untried := g.balance.tolls[circuit.authority], 0
+	tolls, untried, needed := g.balance.tolls[circuit.authority], 0, quorumPercent
 	if wary {
-		untried = untriedCost
+		// Voters that are cut off look near in the tree, so the quorum is among the farthest.
+		untried, needed = untriedCost, 90
 	} else if tolls == nil && !atlas.AnyConvicted() {
 		return topology.Tree{}, nil
 	}
@@ -162,7 +163,7 @@ func (c *Call) nameRoutes(atlas *route.Atlas, hosts wire.Bits) (tree topology.Tr
 	if len(code) > maxTreeBytes {
 		return topology.Tree{}, nil
 	}
-	c.message.Manifest, c.message.Tree, c.hops = atlas.Manifest.Number, code, quorumHops(tree, c.voters)
+	c.message.Manifest, c.message.Tree, c.hops = atlas.Manifest.Number, code, hopsToReach(tree, c.voters, needed)
 	if troubled {
 		c.message.Twice, c.message.Avoid = slices.Clone(circuit.lost), nil
 		for _, suspect := range suspicion.Suspects() {

@@ -134,6 +134,7 @@ func (g *Gatherer) receive(p core.Packet) {
 			return
 		}
 		if p.Flooded {
+			g.outbox.crowd.Add(p.Origin, g.env.Now())
 			g.evidence.overhear(p.Path, g.env.Now())
 		}
 		for _, reply := range replies {

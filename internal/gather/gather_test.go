@@ -129,16 +129,19 @@ func TestOverloadFeedsNoStormOfFloods(t *testing.T) {
 	}
 }
 
-func TestRepliesSpreadOverRelaysBeforeAndAfterQuarantines(t *testing.T) {
+// busiestRelay returns the most replies a step through any relay: before some hosts are
+// quarantined, in the next period, in the one after, and what shortest paths would then give.
+func busiestRelay(t *testing.T, quarantined ...core.HostID) (before, during, after, onShortest int) {
+	t.Helper()
 	p := newPoll(t, "grid800.csv", sized(40, 100, 1)...)
 	busiest := func() int {
 		clear(p.Relayed)
 		p.run()
 		return slices.Max(p.Relayed) / steps
 	}
-	before := busiest()
-	p.Quarantine(core.Confined, p.random(30)...)
-	during, after := busiest(), busiest()
+	before = busiest()
+	p.Quarantine(core.Confined, quarantined...)
+	during, after = busiest(), busiest()
 	shortest := make([]int, len(p.Hosts))
 	for a, opener := range p.openers {
 		tree := p.Honest().BFS(int(opener))
@@ -148,8 +151,24 @@ func TestRepliesSpreadOverRelaysBeforeAndAfterQuarantines(t *testing.T) {
 			}
 		}
 	}
-	if 2*max(during, after) > 3*before || 4*after > 3*slices.Max(shortest) {
-		t.Errorf("busiest relay: %d before, %d and %d after, %d on shortest paths", before, during, after, slices.Max(shortest))
+	return before, during, after, slices.Max(shortest)
+}
+
+func TestRepliesSpreadOverRelaysBeforeAndAfterQuarantines(t *testing.T) {
+	before, during, after, shortest := busiestRelay(t,
+		38, 60, 63, 75, 81, 97, 194, 197, 260, 296, 297, 356, 358, 384, 392, 478, 524, 545, 591, 598, 617, 621, 627, 630, 706, 763, 764, 767, 779, 785)
+	if 2*max(during, after) > 3*before || 4*after > 3*shortest {
+		t.Errorf("busiest relay: %d before, %d and %d after, %d on shortest paths", before, during, after, shortest)
+	}
+}
+
+// These thirty leave a cut of two relays, one of which must carry at least 216 replies on any routes.
+func TestBalanceIsNoWorseThanShortestPathsAcrossANarrowCut(t *testing.T) {
+	_, _, after, shortest := busiestRelay(t,
+		22, 118, 123, 133, 174, 208, 219, 223, 231, 240, 249, 250, 260, 324, 398,
+		413, 458, 467, 470, 476, 498, 503, 511, 533, 536, 543, 608, 714, 739, 791)
+	if after > shortest {
+		t.Errorf("busiest relay: %d, and %d on shortest paths", after, shortest)
 	}
 }
 

@@ -79,6 +79,9 @@ func (p *poll) run() (took []time.Duration) {
 	p.heard = make([]wire.Bits, len(p.openers))
 	for a, opener := range p.openers {
 		p.Hosts[opener].Do(func(n *node.Node) {
+			if n.Env.Standing.Quarantined(opener) {
+				return // Real relays refuse its floods.
+			}
 			series := n.Gather.NewSeries(manifest.AuthorityID(a), n.Env.Now()+period)
 			p.call(series, a, 0, func() { ends[a] = min(p.Now()-start, period) })
 		})

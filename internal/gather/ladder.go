@@ -14,8 +14,9 @@ const (
 	timeoutMargin = 25 * time.Millisecond
 	// unknownWireCap bounds the guess that stands in for a first measurement.
 	unknownWireCap = time.Second
-	// trialFloods is how many floods the first list orders while no loss is confirmed. Each later one doubles it.
-	trialFloods = 6
+	// trialFloods is how many floods the first list orders while none has helped. The next few double it.
+	trialFloods       = 6
+	maxTrialDoublings = 2
 	// minSettleWait is the least time that a reply gets before its absence counts.
 	minSettleWait = 500 * time.Millisecond
 )
@@ -30,6 +31,8 @@ type ladder struct {
 	dueAt, waitLimit time.Duration
 	// arrivals holds when each reply came by its first route.
 	arrivals []time.Duration
+	// floodHelped says that a flooded reply has overtaken a routed one that seems lost.
+	floodHelped bool
 	// allFlood says that the last list let all the missing flood.
 	allFlood bool
 }
@@ -100,7 +103,7 @@ func (c *Call) timeOut() {
 
 // escalate lets all the missing flood as soon as a trial flood has shown that replies are being lost.
 func (c *Call) escalate() {
-	if c.setBack && !c.allFlood && !c.stopped {
+	if c.floodHelped && !c.allFlood && !c.stopped {
 		c.retry()
 	}
 }
@@ -114,16 +117,9 @@ func (c *Call) missing() []core.HostID {
 	})
 }
 
-// lossIsSure reports whether all the missing should flood. That costs every host a signature
-// check each, and would deepen an overload that only looks like loss. So until then
-// just a few flood, and the rest try other routes.
-func (c *Call) lossIsSure() bool {
-	// After a setback in the series, its floods may be what is slowing this call.
-	expected := c.series.setbacks == 0 && c.series.circuit.troubled(c.g.env.Now())
-	return c.setBack || expected && c.stalled() && c.age() >= timeoutFor(c.wire)
-}
-
-// retry floods the list of the missing.
+// retry floods the list of the missing. Flooded replies cost every host a signature
+// check each. They would deepen an overload that only looks like loss, and do nothing for a
+// caller that is cut off. So until one has helped, just a few flood, and the rest try other routes.
 func (c *Call) retry() {
 	env, atlas := c.g.env, c.g.atlases.Current()
 	if c.left() <= 0 || c.message.Attempt == maxAttempts-1 {
@@ -142,8 +138,8 @@ func (c *Call) retry() {
 		c.nameRoutes(atlas, c.message.Audience) // The floods so far have shown a better tree.
 	}
 	flooders := missing
-	if c.allFlood = c.lossIsSure(); !c.allFlood {
-		flooders = c.sample(missing, trialFloods<<min(c.message.Attempt, 8))
+	if c.allFlood = c.floodHelped; !c.allFlood {
+		flooders = c.sample(missing, trialFloods<<min(c.message.Attempt, maxTrialDoublings))
 	}
 	c.message.Attempt++
 	c.message.Flood = route.SetOf(flooders)

@@ -46,7 +46,7 @@ func (c *Call) learn(p core.Packet, reply ReplyMessage) {
 			e.trails = append(e.trails, p.Path.Reversed())
 		}
 		if first && c.message.Attempt > 0 {
-			c.noteRescued(p.Origin)
+			c.noteRescued(p)
 		}
 	case !p.Flooded && reply.Copy == 0 && !c.named.Has(v):
 		c.named.Add(v)
@@ -67,7 +67,7 @@ func (c *Call) learn(p core.Packet, reply ReplyMessage) {
 			e.passed = append(e.passed, p.Path.Reversed())
 		}
 		if first && c.message.Attempt > 0 {
-			c.noteRescued(p.Origin)
+			c.noteRescued(p)
 		}
 	}
 }
@@ -86,7 +86,7 @@ func (c *Call) noteTimes(came core.Path, took time.Duration) {
 }
 
 // noteRescued notes a voter whose resent reply overtook its first.
-func (c *Call) noteRescued(voter core.HostID) {
+func (c *Call) noteRescued(p core.Packet) {
 	if !c.stalled() {
 		return // Replies are slow rather than lost; settle will tell.
 	}
@@ -98,7 +98,8 @@ func (c *Call) noteRescued(voter core.HostID) {
 			circuit.sameAttackUntil = now + sameAttackFor
 		}
 	}
-	c.blame(voter)
+	c.floodHelped = c.floodHelped || p.Flooded
+	c.blame(p.Origin)
 }
 
 // blame holds a voter's lost reply against its named route.

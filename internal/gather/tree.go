@@ -70,8 +70,11 @@ func walkTree(m *manifest.Manifest, root, goal core.HostID, isChild func(bit int
 	return visit(root)
 }
 
-// quorumHops returns the hops within which a tree holds two thirds of the voters that it reaches.
-func quorumHops(tree topology.Tree, voters []core.HostID) int {
+// quorumPercent is the share of the voters that a call needs.
+const quorumPercent = 67
+
+// hopsToReach returns the hops within which a tree holds a share, below 100, of the voters that it reaches.
+func hopsToReach(tree topology.Tree, voters []core.HostID, percent int) int {
 	depth := make([]int, len(tree.Parent))
 	for _, v := range tree.Order {
 		if parent := tree.Parent[v]; parent != v {
@@ -85,5 +88,5 @@ func quorumHops(tree topology.Tree, voters []core.HostID) int {
 		}
 	}
 	slices.Sort(hops)
-	return hops[2*len(hops)/3]
+	return hops[len(hops)*percent/100]
 }

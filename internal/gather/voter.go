@@ -21,9 +21,11 @@ const (
 	// in each interval: enough for every step of a round each second.
 	orderBurst    = 12
 	orderInterval = 300 * time.Millisecond
-	// Callers that open no rounds share one more budget, since any number may be closing overdue slots.
-	closerBurst    = 6
-	closerInterval = 500 * time.Millisecond
+	// All callers share one more budget, which refills more slowly with each flood
+	// that others are making. That holds the mesh to about 1,700 flooded replies a second,
+	// or else they slow every round until it orders more. Closers may use only half the burst.
+	sharedBurst = 16
+	crowdGap    = 150 * time.Microsecond
 	// A voter's flooded replies wait a moment to share a packet and its
 	// signature, longer if it has just sent one, and longer still after a burst.
 	floodLinger   = 3 * time.Millisecond
@@ -244,9 +246,10 @@ func (in *Incoming) send(path core.Path) bool {
 
 // floodOutbox holds the replies that wait to be flooded together.
 type floodOutbox struct {
-	waiting         []ReplyMessage
-	budget, closers route.Budget
-	nextAt          time.Duration
+	waiting        []ReplyMessage
+	budget, shared route.Budget
+	crowd          route.Crowd
+	nextAt         time.Duration
 }
 
 func (in *Incoming) flood() bool {
@@ -254,8 +257,12 @@ func (in *Incoming) flood() bool {
 	if now < in.refloodAt || g.env.Standing.Quarantined(in.Caller) {
 		return false
 	}
+	burst := sharedBurst
+	if !opens(g.env.Manifest(), in.Caller) {
+		burst /= 2
+	}
 	if len(g.outbox.waiting) == maxWaitingFloods || !in.caller.orders.Take(now, orderBurst, orderInterval) ||
-		!opens(g.env.Manifest(), in.Caller) && !g.outbox.closers.Take(now, closerBurst, closerInterval) {
+		!g.outbox.shared.Take(now, burst, time.Duration(1+g.outbox.crowd.Size(now))*crowdGap) {
 		g.stats.FloodsRefused++
 		return false
 	}

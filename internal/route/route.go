@@ -55,7 +55,7 @@ type Router struct {
 	// hopTime follows the median round trip of one hop.
 	hopTime                  time.Duration
 	searches, repairs, flows Budget
-	crowd                    crowd
+	crowd                    Crowd
 	floods                   uint64
 }
 

@@ -22,37 +22,9 @@ const (
 	searchBytes = 1 << 10
 	// crowdGap is the wait that each other search adds, for about 20 a second in the whole mesh.
 	crowdGap = 50 * time.Millisecond
-	// crowdWindow is how long searches are counted, and maxCrowdEach how many of
-	// one host's, so that a few cannot silence the rest.
-	crowdWindow  = 4 * time.Second
-	maxCrowdEach = 4
 	// Answers have a budget for each asker, so that one cannot spend another's.
 	answerBurst = 4
 )
-
-// crowd counts the searches that have passed this host in this window and the last.
-type crowd struct {
-	each       map[core.HostID]int
-	this, last int
-	ends       time.Duration
-}
-
-func (c *crowd) size(now time.Duration) int {
-	if now >= c.ends {
-		if c.last = c.this; now >= c.ends+crowdWindow {
-			c.last = 0
-		}
-		c.each, c.this, c.ends = map[core.HostID]int{}, 0, now+crowdWindow
-	}
-	return max(c.this, c.last)
-}
-
-func (c *crowd) add(origin core.HostID, now time.Duration) {
-	if c.size(now); c.each[origin] < maxCrowdEach {
-		c.each[origin]++
-		c.this++
-	}
-}
 
 // Search is a flooded packet for one host. It carries a core's own packet where
 // it can, since a relay that passes probes and drops the rest would fool an empty one.
@@ -95,7 +67,7 @@ func (r *Router) search(d *destination, s Search, class core.Class) bool {
 		return false
 	}
 	now, weight := r.env.Now(), 1+len(s.Payload)/searchBytes
-	gap := min(time.Duration(r.crowd.size(now))*crowdGap, lastSearchGap)
+	gap := min(time.Duration(r.crowd.Size(now))*crowdGap, lastSearchGap)
 	wait := max(d.searchGap, time.Duration(weight)*gap)
 	if d.searchGap == 0 {
 		wait /= 4
@@ -135,7 +107,7 @@ func (r *Router) receive(p core.Packet) {
 		return
 	}
 	if !s.Answer {
-		r.crowd.add(p.Origin, r.env.Now())
+		r.crowd.Add(p.Origin, r.env.Now())
 	}
 	if s.To != r.env.Self {
 		return
