@@ -13,6 +13,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/core"
 	"github.com/quarantine-mesh/qmesh/internal/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/pace"
 	"github.com/quarantine-mesh/qmesh/internal/route"
 	"github.com/quarantine-mesh/qmesh/internal/wire"
 )
@@ -35,8 +36,10 @@ type Gatherer struct {
 	handle func(*Incoming)
 	// callers has at most one entry a host.
 	callers map[core.HostID]*caller
-	sweeper core.Timer
-	outbox  floodOutbox
+	// directChecks has at most one entry a neighbour.
+	directChecks map[core.HostID]pace.Allowance
+	sweeper      core.Timer
+	outbox       floodOutbox
 }
 
 // Stats counts what a host has done since it started.
@@ -54,6 +57,7 @@ func New(env *core.Env) *Gatherer {
 	g := &Gatherer{
 		env: env, atlases: route.NewAtlases(env), handle: func(*Incoming) {},
 		calls: map[uint64]*Call{}, circuits: map[manifest.AuthorityID]*circuit{}, callers: map[core.HostID]*caller{},
+		directChecks: map[core.HostID]pace.Allowance{},
 	}
 	env.Ports[core.PortGather] = g.receive
 	env.LinkUp.Watch(func(peer core.HostID) { g.evidence.down.Remove(int(peer)) })

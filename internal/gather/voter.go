@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/core"
 	"github.com/quarantine-mesh/qmesh/internal/keys"
+	"github.com/quarantine-mesh/qmesh/internal/pace"
 	"github.com/quarantine-mesh/qmesh/internal/route"
 	"github.com/quarantine-mesh/qmesh/internal/topology"
 	"github.com/quarantine-mesh/qmesh/internal/wire"
@@ -34,6 +35,9 @@ const (
 	floodInterval = 200 * time.Millisecond
 	// refloodAfter allows for a flood that a partition or a full queue stopped.
 	refloodAfter = 500 * time.Millisecond
+	// A routed call costs a signature check on the loop, so each neighbour may bring only so many.
+	directBurst    = 128
+	directInterval = 5 * time.Millisecond
 	// maxWaitingFloods bounds the outbox. A reply that does not fit waits for the next list.
 	maxWaitingFloods = 1024
 )
@@ -45,7 +49,7 @@ type caller struct {
 	// held is in rising order of number. Calls up to forgotten were pushed out, so they are replays.
 	held      []*Incoming
 	forgotten uint64
-	orders    route.Budget
+	orders    pace.Allowance
 }
 
 // Incoming is a call as a voter gets it.
@@ -77,7 +81,16 @@ func (g *Gatherer) hearDirect(p core.Packet) {
 	if err != nil || statement.Host != p.Origin {
 		return
 	}
-	if message, err := DecodeCall(statement.Body); err == nil && statement.VerifyCurrent(g.env.Chain) == nil {
+	message, err := DecodeCall(statement.Body)
+	if err != nil || len(p.Path) < 2 {
+		return
+	}
+	neighbour := p.Path[len(p.Path)-2]
+	checks := g.directChecks[neighbour]
+	if !checks.Take(g.env.Now(), directInterval, directBurst) {
+		return
+	}
+	if g.directChecks[neighbour] = checks; statement.VerifyCurrent(g.env.Chain) == nil {
 		g.hear(p, &message)
 	}
 }
@@ -247,7 +260,7 @@ func (in *Incoming) send(path core.Path) bool {
 // floodOutbox holds the replies that wait to be flooded together.
 type floodOutbox struct {
 	waiting        []ReplyMessage
-	budget, shared route.Budget
+	budget, shared pace.Allowance
 	crowd          route.Crowd
 	nextAt         time.Duration
 }
@@ -261,8 +274,8 @@ func (in *Incoming) flood() bool {
 	if !opens(g.env.Manifest(), in.Caller) {
 		burst /= 2
 	}
-	if len(g.outbox.waiting) == maxWaitingFloods || !in.caller.orders.Take(now, orderBurst, orderInterval) ||
-		!g.outbox.shared.Take(now, burst, time.Duration(1+g.outbox.crowd.Size(now))*crowdGap) {
+	if len(g.outbox.waiting) == maxWaitingFloods || !in.caller.orders.Take(now, orderInterval, orderBurst) ||
+		!g.outbox.shared.Take(now, time.Duration(1+g.outbox.crowd.Size(now))*crowdGap, burst) {
 		g.stats.FloodsRefused++
 		return false
 	}
@@ -274,11 +287,11 @@ func (in *Incoming) flood() bool {
 }
 
 func (g *Gatherer) floodSoon() {
-	g.env.After(max(floodLinger, g.outbox.nextAt-g.env.Now(), g.outbox.budget.Wait(g.env.Now(), floodBurst, floodInterval)), g.floodWaiting)
+	g.env.After(max(floodLinger, g.outbox.nextAt-g.env.Now(), g.outbox.budget.Wait(g.env.Now(), floodInterval, floodBurst)), g.floodWaiting)
 }
 
 func (g *Gatherer) floodWaiting() {
-	g.outbox.budget.Take(g.env.Now(), floodBurst, floodInterval)
+	g.outbox.budget.Take(g.env.Now(), floodInterval, floodBurst)
 	g.outbox.nextAt = g.env.Now() + floodGap
 	var among wire.Bits
 	among.Add(int(g.env.Self))

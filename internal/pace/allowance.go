@@ -14,3 +14,8 @@ func (a *Allowance) Take(now, gap time.Duration, burst int) bool {
 	*a = Allowance(full)
 	return true
 }
+
+// Wait returns how long it is until Take will succeed.
+func (a *Allowance) Wait(now, gap time.Duration, burst int) time.Duration {
+	return max(0, time.Duration(*a)-now-gap*time.Duration(burst-1))
+}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/core"
+	"github.com/quarantine-mesh/qmesh/internal/pace"
 	"github.com/quarantine-mesh/qmesh/internal/topology"
 	"github.com/quarantine-mesh/qmesh/internal/wire"
 )
@@ -54,7 +55,7 @@ type Router struct {
 	bestAt  time.Duration
 	// hopTime follows the median round trip of one hop.
 	hopTime                  time.Duration
-	searches, repairs, flows Budget
+	searches, repairs, flows pace.Allowance
 	crowd                    Crowd
 	floods                   uint64
 }
@@ -73,7 +74,7 @@ type destination struct {
 	// searchGap is the least wait after the search at searchedAt. Before any
 	// search it is zero, and searchedAt is the time of the first loss.
 	searchedAt, searchGap time.Duration
-	answers               Budget
+	answers               pace.Allowance
 }
 
 // New makes the router, and sets env.Routes.
@@ -251,7 +252,7 @@ func (r *Router) Lost(path core.Path) {
 	}
 	d.losses, d.carries = d.losses+1, false
 	d.failed = append(d.failed[max(0, len(d.failed)+1-maxFailed):], path)
-	if (d.path == nil || slices.Equal(d.path, path)) && r.repairs.Take(r.env.Now(), repairBurst, repairInterval) {
+	if (d.path == nil || slices.Equal(d.path, path)) && r.repairs.Take(r.env.Now(), repairInterval, repairBurst) {
 		d.path, d.atlas, d.found = r.nextPath(atlas, to, d), atlas, false
 	}
 	r.env.Log.Debug("a path lost a packet", "path", path, "losses", d.losses, "next", d.path)
@@ -270,7 +271,7 @@ func (r *Router) Lost(path core.Path) {
 // the one that shares least with all that failed.
 func (r *Router) nextPath(atlas *Atlas, to core.HostID, d *destination) core.Path {
 	self, cost := int(r.env.Self), r.cost(atlas, untriedCost)
-	if d.losses == 1 && r.flows.Take(r.env.Now(), flowBurst, flowInterval) {
+	if d.losses == 1 && r.flows.Take(r.env.Now(), flowInterval, flowBurst) {
 		if path := disjointFrom(atlas, d.failed[len(d.failed)-1], cost); path != nil {
 			return path
 		}

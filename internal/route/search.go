@@ -72,7 +72,7 @@ func (r *Router) search(d *destination, s Search, class core.Class) bool {
 	if d.searchGap == 0 {
 		wait /= 4
 	}
-	if d.searchGap == 0 && weight > 1 || now < d.searchedAt+wait || !r.searches.Take(now, searchBurst, searchInterval) {
+	if d.searchGap == 0 && weight > 1 || now < d.searchedAt+wait || !r.searches.Take(now, searchInterval, searchBurst) {
 		return false
 	}
 	d.searchedAt, d.searchGap = now, min(max(2*d.searchGap, firstSearchGap), lastSearchGap)
@@ -98,7 +98,7 @@ func (r *Router) Reply(to core.Packet, port core.Port, class core.Class, payload
 func (r *Router) answer(s Search, class core.Class) bool {
 	d := r.destination(s.To)
 	s.Answer = true
-	return d != nil && d.answers.Take(r.env.Now(), answerBurst, firstSearchGap) && r.flood(s, class)
+	return d != nil && d.answers.Take(r.env.Now(), firstSearchGap, answerBurst) && r.flood(s, class)
 }
 
 func (r *Router) receive(p core.Packet) {

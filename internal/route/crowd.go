@@ -6,23 +6,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/core"
 )
 
-// Budget allows a burst of floods, and after that one in each interval. The zero value is full.
-type Budget struct{ fullAt time.Duration }
-
-// Wait returns how long it is until Take will succeed.
-func (b *Budget) Wait(now time.Duration, burst int, interval time.Duration) time.Duration {
-	return max(0, b.fullAt-now-time.Duration(burst-1)*interval)
-}
-
-// Take spends one flood, if there is one left.
-func (b *Budget) Take(now time.Duration, burst int, interval time.Duration) bool {
-	if b.Wait(now, burst, interval) > 0 {
-		return false
-	}
-	b.fullAt = max(b.fullAt, now) + interval
-	return true
-}
-
 // crowdWindow is how long floods are counted, and maxCrowdEach how many of one host's, so that a few cannot silence the rest.
 const (
 	crowdWindow  = 4 * time.Second
