@@ -107,8 +107,20 @@ func (c *copier) hurry() {
 func (c *copier) peer() (best core.HostID, found bool) {
 	env := c.a.env
 	var peers []core.HostID
-	for _, member := range env.Manifest().Electorate(c.a.id).Members {
-		if host := member.Host; host != env.Self && !slices.Contains(c.compared, host) && env.Manifest().Active(host) && !env.Standing.Quarantined(host) {
+	newest := env.Manifest().Electorate(c.a.id)
+	holders := hostsOf(newest)
+	if len(holders) <= peersPerPass {
+		holders = append(holders, newest.Openers...)
+	}
+	// A new electorate may share no host with the last, which then alone holds the history.
+	if last, err := env.Chain.At(previousTerm(env.Chain, c.a.id, newest.Term)); err == nil && c.a.termFrom(c.from) < newest.Term &&
+		len(c.compared) == 0 && c.misses%2 == 0 {
+		if old := hostsOf(last.Electorate(c.a.id)); slices.ContainsFunc(old, func(host core.HostID) bool { return host != env.Self && env.Manifest().Active(host) }) {
+			holders = old
+		}
+	}
+	for _, host := range holders {
+		if host != env.Self && !slices.Contains(c.compared, host) && env.Manifest().Active(host) && !env.Standing.Quarantined(host) {
 			peers = append(peers, host)
 		}
 	}

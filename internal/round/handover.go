@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/core"
+	"github.com/quarantine-mesh/qmesh/internal/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/tally"
 	"github.com/quarantine-mesh/qmesh/internal/wire"
 )
@@ -55,6 +56,14 @@ func (a *authority) applyOverrides() {
 			a.beginTerm(term, from)
 		}
 	}
+}
+
+// previousTerm returns the term before one of an authority's, or 0.
+func previousTerm(chain *manifest.Chain, id manifest.AuthorityID, term uint64) (previous uint64) {
+	for next := tally.NextTerm(chain, id, 0); next != 0 && next < term; next = tally.NextTerm(chain, id, next) {
+		previous = next
+	}
+	return previous
 }
 
 // termAt returns the term that decides a slot, as far as this host knows.

@@ -98,3 +98,20 @@ func TestOperatorCanForceAHandover(t *testing.T) {
 	})
 	w.want(round.Saved, w.propose(4), period)
 }
+
+func TestWhollyNewElectorateCopiesHistoryButCallsNoOlderSlotEmpty(t *testing.T) {
+	body := sim.Layout(complete(8))
+	body.Authorities[0].Voters, body.Authorities[0].Proposers = body.Authorities[0].Voters[:4], nil
+	w := worldOf(t, sim.Options{Body: body})
+	saved := w.propose(0)
+	w.Run(3 * period)
+	w.amend(0, func(a *manifest.Authority) {
+		toSecondElectorate(a)
+		a.Openers = []manifest.HostID{4}
+	})
+	w.Run(5 * period)
+	w.want(round.Saved, saved, 0, 4, 5, 6, 7)
+	results := w.slots(5, saved+1, 6)
+	wantStates(t, results[:1], round.CatchingUp)
+	wantStates(t, results[5:], round.Empty)
+}

@@ -19,7 +19,9 @@ const MaxSpan = 512
 const (
 	maxLookups = 64
 	// lookupPatience is how long a lookup waits for its next find.
-	lookupPatience = 4 * time.Second
+	lookupPatience = 6 * time.Second
+	// surveyFor is how long the survey is retried, and hedgeAfter how long one host may take over a page.
+	surveyFor, hedgeAfter = 4 * time.Second, 400 * time.Millisecond
 )
 
 // ErrTooManyLookups means that the caller should try again in a moment.
@@ -79,7 +81,9 @@ type lookup struct {
 	survey  *inquiry
 	claims  map[int]*Report
 	untried []int
-	pulling bool
+	// pulling counts the fetches under way. At hedgeAt another host is tried beside them.
+	pulling int
+	hedgeAt time.Duration
 	timeout core.Timer
 }
 
@@ -94,7 +98,7 @@ func (l *lookup) start(now time.Time) error {
 	}
 	l.lookups++
 	l.began, l.timeout = now, l.env.After(lookupPatience, l.finish)
-	l.survey = l.newCaller(a, lookupPatience).newInquiry(func(member int, reply Reply) {
+	l.survey = l.newCaller(a, surveyFor).newInquiry(func(member int, reply Reply) {
 		if reply.Report != nil && l.claims[member] == nil {
 			l.claims[member], l.untried = reply.Report, append(l.untried, member)
 			l.survey.answer(member)
@@ -110,6 +114,10 @@ func (a *authority) onSurvey(req request, c *Call) {
 		Slot: c.Slot, KnownFrom: a.copier.knownFrom(),
 		StartedIn: spec.SlotAt(now.Add(-a.env.Now())), OverBelow: spec.SlotAt(now.Add(-spec.Deadline)),
 	}
+	report.FirstTerm, report.TermFrom = a.termFrom(c.Slot.Number), knowsNothing
+	if start, ok := a.terms.starts[c.Slot.Term]; ok {
+		report.TermFrom = start
+	}
 	for _, table := range []core.Table{outcomeTable, pendingTable} {
 		a.scan(table, a.id, c.Slot.Number, func(number uint64, _ []byte) bool {
 			if number-c.Slot.Number >= c.Span {
@@ -123,17 +131,22 @@ func (a *authority) onSurvey(req request, c *Call) {
 }
 
 func (l *lookup) proceed() {
-	if l.pulling || l.survey.stopped {
+	if l.survey.stopped || (l.pulling > 0 && len(l.unknown) > 0 && l.env.Now() < l.hedgeAt) {
 		return
 	}
 	for len(l.untried) > 0 {
 		member := l.untried[0]
 		l.untried = l.untried[1:]
 		if wanted := l.wantedFrom(member); len(wanted) > 0 {
-			l.pulling = true
+			l.pulling++
+			l.hedgeAt = l.env.Now() + hedgeAfter
+			l.env.After(hedgeAfter, l.proceed)
 			l.fetch(member, l.from+uint64(wanted[0]), l.from+uint64(wanted[len(wanted)-1])+1)
 			return
 		}
+	}
+	if l.pulling > 0 && len(l.unknown) > 0 {
+		return
 	}
 	everyone := len(l.claims) == len(l.survey.Members)
 	if everyone || !slices.ContainsFunc(slices.Collect(l.unknown.All()), l.awaits) {
@@ -157,22 +170,47 @@ func (l *lookup) wantedFrom(member int) []int {
 	return slices.DeleteFunc(slices.Collect(l.unknown.All()), func(i int) bool { return !l.claims[member].Used.Has(i) })
 }
 
-// vouched reports whether a quorum says that a slot is over and unused. It would include an
-// honest holder of any lock, provided that it can do without one host that has restarted, and may have lost its disk.
+// vouched reports whether a slot is over and unused, by the word of a quorum of each term that may hold it.
+// The newest term's quorum alone would not do: it need not meet the one that saved an older slot.
 func (l *lookup) vouched(i int) bool {
-	var members wire.Bits
-	number, restarted, all := l.from+uint64(i), -1, l.survey.Members
-	for member := range l.survey.answered.All() {
-		claim := l.claims[member]
-		if number < claim.KnownFrom || number >= claim.OverBelow || claim.Used.Has(i) {
-			continue
-		}
-		members.Add(member)
-		if number <= claim.StartedIn && (restarted < 0 || len(all[member].Agents) > len(all[restarted].Agents)) {
-			restarted = member
+	number := l.from + uint64(i)
+	vouchers := map[core.HostID]*Report{}
+	for member, claim := range l.claims {
+		if number >= claim.KnownFrom && number < claim.OverBelow && !claim.Used.Has(i) {
+			vouchers[l.survey.Members[member].Host] = claim
 		}
 	}
-	return l.survey.IsQuorum(members) && (restarted < 0 || othersSuffice(l.survey.Agreement, members, restarted))
+	var terms []tally.Agreement
+	for term := l.survey.Slot.Term; term != 0; term = previousTerm(l.env.Chain, l.id, term) {
+		a, err := tally.Of(l.env.Chain, tally.Slot{Authority: l.id, Term: term, Number: number})
+		if err != nil {
+			return false
+		}
+		terms = append(terms, a)
+		// Only those count who say that no term before this one holds the slot.
+		sure := maps.Clone(vouchers)
+		maps.DeleteFunc(sure, func(_ core.HostID, claim *Report) bool { return number < claim.TermFrom && claim.FirstTerm < term })
+		if !slices.ContainsFunc(terms, func(a tally.Agreement) bool { return !vouchFor(a, sure) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// vouchFor reports whether hosts include an honest holder of any lock in a slot. They must
+// be a quorum even without one that has restarted since, and may have lost its disk.
+func vouchFor(a tally.Agreement, vouchers map[core.HostID]*Report) bool {
+	var members wire.Bits
+	restarted := -1
+	for at, member := range a.Members {
+		if claim := vouchers[member.Host]; claim != nil {
+			members.Add(at)
+			if a.Slot.Number <= claim.StartedIn && (restarted < 0 || len(member.Agents) > len(a.Members[restarted].Agents)) {
+				restarted = at
+			}
+		}
+	}
+	return a.IsQuorum(members) && (restarted < 0 || (len(a.Members) > 1 && othersSuffice(a, members, restarted)))
 }
 
 func (l *lookup) fetch(member int, from, below uint64) {
@@ -184,7 +222,7 @@ func (l *lookup) fetch(member int, from, below uint64) {
 	}
 	l.pull(l.survey.Members[member].Host, q, true, func(p *page) {
 		if p == nil {
-			l.pulling = false
+			l.pulling--
 			l.proceed()
 			return
 		}
@@ -199,7 +237,7 @@ func (l *lookup) fetch(member int, from, below uint64) {
 				l.fetch(member, from, p.reached)
 				return
 			}
-			l.pulling = false
+			l.pulling--
 			l.proceed()
 		})
 	})
@@ -243,9 +281,9 @@ func (l *lookup) finish() {
 		result := &l.results[i]
 		switch {
 		case result.Motion != nil:
-		case l.mayBeOpen(i):
+		case l.env.Wall().Before(l.survey.SlotStart(result.Slot + 1).Add(l.survey.Deadline)):
 			result.State, result.Reason = InProgress, "no round is known yet, but one could still be saved in this slot"
-		case l.vouched(i):
+		case !l.mayBeOpen(i) && l.vouched(i):
 			result.State, result.Reason = Empty, "a quorum heard of no round in this slot"
 		case l.archived(result.Slot):
 			result.State, result.Reason = Archived, "the voters have pruned this slot: it is in the operator's archive"

@@ -8,6 +8,9 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/tally"
 )
 
+// triesInOrder is how many closers may come to nothing before a slot loses its place in the queue.
+const triesInOrder = 4
+
 func (a *authority) chaseSoon() {
 	if a.chaser != nil {
 		a.chaser.Stop()
@@ -27,10 +30,13 @@ func (a *authority) chase() {
 	a.chaser = a.env.After(length-time.Duration(nanos(now)%uint64(length)), a.chase)
 	turn := turnAt(newest.Agreement, now)
 	overdue = slices.DeleteFunc(overdue, func(sl *slot) bool { return now.Before(sl.Start()) || sl.attended(turn) })
-	// The newest matters most, the oldest has waited longest, and one that cannot be closed must hold up no other.
-	for room := a.room(turn); room > 0 && len(overdue) > 0; room-- {
-		picks := [...]int{len(overdue) - 1, 0, int(turn % uint64(len(overdue)))}
-		at := picks[(turn+uint64(room))%uint64(len(picks))]
+	// The oldest has waited longest, the newest matters most, and one that cannot be closed must hold up no other.
+	for pick := range min(a.room(turn), len(overdue)) {
+		anyOne := int(turn % uint64(len(overdue)))
+		at := [closingAtOnce]int{0, len(overdue) - 1, anyOne}[pick]
+		if overdue[at].closing.attempts > triesInOrder {
+			at = anyOne
+		}
 		overdue[at].nudge(turn)
 		overdue = slices.Delete(overdue, at, at+1)
 	}

@@ -65,6 +65,8 @@ type Report struct {
 	// on, started in slot StartedIn, and by its clock no round below OverBelow is still open.
 	Used                            wire.Bits
 	KnownFrom, StartedIn, OverBelow uint64
+	// TermFrom is where the surveyed term begins, and FirstTerm the term that holds Slot.
+	TermFrom, FirstTerm uint64
 
 	Statement core.Statement
 }
@@ -90,6 +92,8 @@ func (r *Report) Sign(sign tally.Sign) []byte {
 	w.Uint(r.KnownFrom)
 	w.Uint(r.StartedIn)
 	w.Uint(r.OverBelow)
+	w.Uint(r.TermFrom)
+	w.Uint(r.FirstTerm)
 	r.Statement = sign(PurposeReport, w)
 	return r.Statement.Encode()
 }
@@ -104,7 +108,7 @@ func readReport(r *wire.Reader) *Report {
 		report.Record, report.Evidence = tally.ReadOptional(r, tally.ReadRecord), tally.ReadOptional(r, tally.ReadCensus)
 		report.Assent, report.Lock = tally.ReadOptional(r, tally.ReadAssent), tally.ReadOptional(r, tally.ReadLock)
 		report.Nonce, report.Used, report.KnownFrom = r.Uint(), r.Bits(MaxSpan), r.Uint()
-		report.StartedIn, report.OverBelow = r.Uint(), r.Uint()
+		report.StartedIn, report.OverBelow, report.TermFrom, report.FirstTerm = r.Uint(), r.Uint(), r.Uint(), r.Uint()
 	})
 	return report
 }

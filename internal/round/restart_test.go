@@ -74,6 +74,7 @@ func TestRolledBackVoterRecoversTheLockBeforeItHelpsToClose(t *testing.T) {
 	slot := w.propose(0)
 	w.want(round.Saved, slot, period/2, 0)
 	w.Hosts[0].Crash()
+	w.Run(period / 20) // The record is still on its way, and must meet the tap.
 	w.restart(1, backup)
 	w.tap = nil
 	w.Run(5 * period)

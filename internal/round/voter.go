@@ -87,7 +87,7 @@ func (sl *slot) follows(req request, m *tally.Motion) bool {
 		sl.leaveAt(m.Opened.Add(sl.Deadline))
 	}
 	// An opener whose clock is far ahead follows only itself, and a lease out there would keep it from handing over.
-	if sl.opening == nil {
+	if sl.voting.leased = sl.auth.lease.covers(sl.Start()); sl.opening == nil {
 		sl.takeLease()
 	}
 	return true
@@ -164,7 +164,17 @@ func (sl *slot) seal() {
 		ballot := agreement.NewBallot(signer, member, m.Hash, choices)
 		ballot.Sign(sign)
 		reply = tally.Encode(ballot)
-	}, func() { sl.voting.asked.Reply(reply) })
+	}, func() {
+		if sl.voting.leased {
+			sl.voting.asked.Reply(reply)
+			return
+		}
+		sl.auth.lease.sync(func(err error) {
+			if err == nil {
+				sl.voting.asked.Reply(reply)
+			}
+		})
+	})
 }
 
 // onTally is step 2. The tally's sums are not checked here: a lock whose sums are
