@@ -144,15 +144,6 @@ func (record *Record) Brief() []byte {
 	return w
 }
 
-// Signatures returns how many signatures Replay checks, at most.
-func (record *Record) Signatures() int {
-	count := 1 + len(record.Received)
-	for i := range record.Sent {
-		count += len(record.Sent[i].leaves)
-	}
-	return count
-}
-
 // Replay checks a record against its own signature, and then that a neighbour
 // signed each frame which it logs as received and each packet which it passed on.
 // It returns a proof if not. An error means that the record is damaged or cannot be judged, which is no guilt.

@@ -5,17 +5,22 @@ import "time"
 // Allowance is a token bucket, kept as the time at which it will be full again. The zero value is full.
 type Allowance time.Duration
 
+// Debt returns how long the bucket needs to fill again.
+func (a Allowance) Debt(now time.Duration) time.Duration { return max(0, time.Duration(a)-now) }
+
+// Spend takes as much as the bucket gains in the given time, whether or not it has that much.
+func (a *Allowance) Spend(now, cost time.Duration) { *a = Allowance(now + a.Debt(now) + cost) }
+
 // Take spends one token, if there is one. The bucket holds burst tokens, and gains one in each gap.
 func (a *Allowance) Take(now, gap time.Duration, burst int) bool {
-	full := max(time.Duration(*a), now) + gap
-	if full > now+gap*time.Duration(burst) {
+	if a.Wait(now, gap, burst) > 0 {
 		return false
 	}
-	*a = Allowance(full)
+	a.Spend(now, gap)
 	return true
 }
 
 // Wait returns how long it is until Take will succeed.
-func (a *Allowance) Wait(now, gap time.Duration, burst int) time.Duration {
-	return max(0, time.Duration(*a)-now-gap*time.Duration(burst-1))
+func (a Allowance) Wait(now, gap time.Duration, burst int) time.Duration {
+	return max(0, a.Debt(now)-gap*time.Duration(burst-1))
 }

@@ -1,5 +1,6 @@
 // Package pace decides how long work may wait for more of its kind, so that a busy stream shares
 // each wake-up, write or sync among many messages while a quiet one waits for nothing.
+// It also limits how often others may cause work.
 package pace
 
 import "time"

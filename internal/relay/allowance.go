@@ -7,6 +7,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/block"
 	"github.com/quarantine-mesh/qmesh/internal/core"
 	"github.com/quarantine-mesh/qmesh/internal/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/pace"
 )
 
 // A flood costs every link in its scope its bytes, and every host a signature
@@ -45,10 +46,10 @@ func (n *neighbour) hasteFor(p *block.Packet, now, perKiB time.Duration) haste {
 		return haste
 	}
 	spent := &n.urgent[p.Entry.Origin()%maxFlows]
-	if spent.debt(now) < 2*urgentBurst {
-		spent.spend(now, perKiB*time.Duration(len(p.Raw)+itemOverhead)/1024)
+	if spent.Debt(now) < 2*urgentBurst {
+		spent.Spend(now, perKiB*time.Duration(len(p.Raw)+itemOverhead)/1024)
 	}
-	if spent.debt(now) > urgentBurst {
+	if spent.Debt(now) > urgentBurst {
 		return withBulk
 	}
 	return atOnce
@@ -69,13 +70,13 @@ type source struct {
 	perFlood, perKiB time.Duration
 	// spent is by incoming link, so that old floods which one neighbour replays
 	// to a host that has just started cannot use up the origin's allowance on the others.
-	spent map[core.HostID]meter
+	spent map[core.HostID]pace.Allowance
 }
 
 func (r *Relay) source(origin core.HostID, class core.Class) *source {
 	s := r.floods.sources[sourceKey{origin, class}]
 	if s == nil {
-		s = &source{spent: map[core.HostID]meter{}}
+		s = &source{spent: map[core.HostID]pace.Allowance{}}
 		r.floods.sources[sourceKey{origin, class}] = s
 	}
 	if s.perFlood == 0 {
@@ -101,14 +102,14 @@ func slotsPerSecond(m *manifest.Manifest, host core.HostID) (slots float64) {
 }
 
 func (s *source) overRate(from core.HostID, now time.Duration) bool {
-	return s.spent[from].debt(now) >= floodBurst
+	return s.spent[from].Debt(now) >= floodBurst
 }
 
 // charge spends a flood's share of the allowance, and says how soon the flood should go on.
 func (s *source) charge(from core.HostID, now time.Duration, p *block.Packet) haste {
 	spent := s.spent[from]
-	spent.spend(now, max(s.perFlood, s.perKiB*time.Duration(len(p.Raw))/1024))
-	if s.spent[from] = spent; spent.debt(now) > floodBurst/2 {
+	spent.Spend(now, max(s.perFlood, s.perKiB*time.Duration(len(p.Raw))/1024))
+	if s.spent[from] = spent; spent.Debt(now) > floodBurst/2 {
 		return max(withBulk, hasteOf(p.Entry.Class()))
 	}
 	return hasteOf(p.Entry.Class())

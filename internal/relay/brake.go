@@ -1,6 +1,10 @@
 package relay
 
-import "time"
+import (
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/pace"
+)
 
 const (
 	// minStall is the least wait for a frame to leave that shows a full buffer.
@@ -23,12 +27,12 @@ type brake struct {
 	perKiB    time.Duration
 	agreed    int
 	until     time.Duration
-	wire      meter // What is thought to be in the buffer.
+	wire      pace.Allowance // What is thought to be in the buffer.
 }
 
 func (b *brake) wrote(now time.Duration, bytes int) {
 	if b.written += bytes; now < b.until {
-		b.wire.spend(now, b.perKiB*time.Duration(bytes)/1024*9/8)
+		b.wire.Spend(now, b.perKiB*time.Duration(bytes)/1024*9/8)
 	}
 }
 
@@ -44,7 +48,7 @@ func (b *brake) drained(now, took time.Duration) {
 		b.agreed++
 		b.perKiB += (sample - b.perKiB) / time.Duration(b.agreed+1)
 		if b.agreed == steadySamples {
-			b.agreed, b.until, b.wire = 0, now+brakeTime, meter(now+bufferTime)
+			b.agreed, b.until, b.wire = 0, now+brakeTime, pace.Allowance(now+bufferTime)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/block"
 	"github.com/quarantine-mesh/qmesh/internal/core"
+	"github.com/quarantine-mesh/qmesh/internal/pace"
 )
 
 // Pacing trades delay against CPU: a frame costs as much as some hundred packets in it.
@@ -84,7 +85,7 @@ type outbound struct {
 	receiptBytes     int
 	receiptsDue      time.Duration
 	bulkAt, bulkWait time.Duration // The last flush for bulk, and the time from it to the next.
-	urgent           meter
+	urgent           pace.Allowance
 	timer            core.Timer
 	timerAt          time.Duration
 	picked           []*item
@@ -129,7 +130,7 @@ func (r *Relay) flush() {
 		l.eager = l.queue.bytes > 0 && (l.eager || l.full || bulkDue)
 	}
 	if reasons[atOnce] {
-		r.urgent.spend(now, r.pacing.Urgent)
+		r.urgent.Spend(now, r.pacing.Urgent)
 	}
 	if reasons[withBulk] {
 		r.bulkAt, r.bulkWait = now, r.pacing.Bulk

@@ -38,10 +38,10 @@ func (r *Relay) receive(from core.HostID, data []byte) {
 	r.stats.BytesReceived += uint64(len(data))
 	now, used := r.env.Now(), &l.checks
 	// Frames that were read before the throttle took hold are still served, unless the neighbour is sending garbage.
-	if !l.refused || used.debt(now) <= checkBurst {
-		used.spend(now, time.Duration(r.serve(l, data, now))*checkInterval)
+	if !l.refused || used.Debt(now) <= checkBurst {
+		used.Spend(now, time.Duration(r.serve(l, data, now))*checkInterval)
 	}
-	if debt := used.debt(now); debt > checkBurst {
+	if debt := used.Debt(now); debt > checkBurst {
 		r.env.Links.Throttle(from, debt-checkBurst)
 	}
 }

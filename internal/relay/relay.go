@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/core"
 	"github.com/quarantine-mesh/qmesh/internal/keys"
 	"github.com/quarantine-mesh/qmesh/internal/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/pace"
 )
 
 // Accepted describes a frame whose signature was good. It is valid only during the event, but for Skipped.
@@ -77,9 +78,9 @@ type Relay struct {
 
 // neighbour is what outlasts a connection, so that a reset does not wipe the slate.
 type neighbour struct {
-	checks    meter
+	checks    pace.Allowance
 	forwarded *forwarded
-	urgent    [maxFlows]meter // By origin.
+	urgent    [maxFlows]pace.Allowance // By origin.
 }
 
 // link is one connection to a neighbour.

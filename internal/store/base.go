@@ -69,13 +69,8 @@ func (b *base) open() error {
 		b.db, err = bolt.Open(b.path, 0o600, &bolt.Options{Timeout: time.Second, FreelistType: bolt.FreelistMapType})
 		return err
 	})
-	switch _, system := errors.AsType[syscall.Errno](err); {
-	case errors.Is(err, bolterrors.ErrTimeout):
-		return ErrInUse
-	case system: // Such as a lack of memory or of space, which says nothing about the file.
-		return err
-	case err != nil:
-		return fmt.Errorf("%w: %w", errDamaged, err)
+	if err != nil {
+		return openingError(err)
 	}
 	fresh := false
 	err = guard(func() error {
@@ -88,6 +83,17 @@ func (b *base) open() error {
 		return err
 	}
 	return errors.Join(b.save(newRows()), disk.SyncDir(filepath.Dir(b.path)))
+}
+
+// openingError blames the file only if the system has not refused a call, as for a lack of memory or of space.
+func openingError(err error) error {
+	if errors.Is(err, bolterrors.ErrTimeout) {
+		return ErrInUse
+	}
+	if _, refused := errors.AsType[syscall.Errno](err); refused {
+		return err
+	}
+	return fmt.Errorf("%w: %w", errDamaged, err)
 }
 
 func (b *base) inspect(tx *bolt.Tx) (fresh bool, err error) {
