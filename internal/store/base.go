@@ -106,10 +106,15 @@ func (b *base) inspect(tx *bolt.Tx) (fresh bool, err error) {
 	}
 	bucket := tx.Bucket(rowsBucket)
 	if bucket == nil {
-		if name, _ := tx.Cursor().First(); bytes.HasPrefix(name, []byte("rows-v")) {
-			return false, fmt.Errorf("its layout %q is newer than this build", name)
+		name, _ := tx.Cursor().First()
+		if name == nil {
+			return true, nil
 		}
-		return true, nil
+		// Later layouts write their name twice, as "rows-v2rows-v2", so that no flipped bit makes one.
+		if half := len(name) / 2; bytes.HasPrefix(name, []byte("rows-v")) && bytes.Equal(name[:half], name[half:]) {
+			return false, fmt.Errorf("its layout %.16q is newer than this build", name[:half])
+		}
+		return false, fmt.Errorf("%w: it names no layout", errDamaged)
 	}
 	b.salt = uint32(bucket.Sequence())
 	cursor, last := bucket.Cursor(), []byte(nil)

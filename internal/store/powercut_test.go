@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -123,5 +124,13 @@ func TestAFlippedBitAnywhereInTheLogLeavesAnOlderStoreAndNoWrongValue(t *testing
 		if whole, _ := slices.BinarySearch(ends, at+1); !slices.Equal(b.rows("t", ""), written[:whole]) {
 			t.Fatalf("with byte %d of %v damaged: %v", at, ends, b.rows("t", ""))
 		}
+	}
+}
+
+func TestADamagedLayoutNameIsDamageAndNotANewerBuild(t *testing.T) {
+	b := newBench(t)
+	b.reopen("store.db", func(data []byte) []byte { return bytes.ReplaceAll(data, rowsBucket, []byte("rows-v3")) })
+	if aside, _ := filepath.Glob(filepath.Join(b.dir, "*.damaged-*")); len(aside) != 1 {
+		t.Errorf("set aside: %v", aside)
 	}
 }

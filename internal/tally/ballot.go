@@ -29,7 +29,7 @@ func putSums(w *wire.Writer, sums []Sum) {
 	wire.PutList(w, sums, func(w *wire.Writer, s Sum) {
 		w.Count(s.Choice - Abstain)
 		w.Bytes(s.Seats)
-		s.Share.Put(w)
+		w.Raw(s.Share[:])
 	})
 }
 
@@ -37,7 +37,7 @@ func readSums(r *wire.Reader, seats int) []Sum {
 	last := Absent
 	return wire.List(r, MaxOptions+1, func(r *wire.Reader) (s Sum) {
 		s.Choice, s.Seats = r.Below(MaxOptions+1)+Abstain, r.Bits(seats)
-		s.Share.Read(r)
+		r.Fill(s.Share[:])
 		if s.Choice <= last || len(s.Seats) == 0 {
 			r.Fail("choice %d is out of order, or has no seat", s.Choice)
 		}

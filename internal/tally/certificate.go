@@ -27,7 +27,7 @@ func (s *Assent) Sign(sign Sign) {
 	var w wire.Writer
 	s.Slot.Put(&w)
 	w.Raw(s.Digest[:])
-	s.Share.Put(&w)
+	w.Raw(s.Share[:])
 	s.Statement = sign(PurposeAssent, w)
 }
 
@@ -40,7 +40,7 @@ func ReadAssent(r *wire.Reader) *Assent {
 	s.Statement = ReadBody(r, PurposeAssent, func(r *wire.Reader) {
 		s.Slot = ReadSlot(r)
 		r.Fill(s.Digest[:])
-		s.Share.Read(r)
+		r.Fill(s.Share[:])
 	})
 	return s
 }
@@ -54,13 +54,13 @@ type Certificate struct {
 // Put appends the certificate.
 func (c *Certificate) Put(w *wire.Writer) {
 	w.Bytes(c.Members)
-	c.Sum.Put(w)
+	w.Raw(c.Sum[:])
 }
 
 // ReadCertificate reads what Put wrote.
 func ReadCertificate(r *wire.Reader) (c Certificate) {
 	c.Members = r.Bits(manifest.MaxElectorate)
-	c.Sum.Read(r)
+	r.Fill(c.Sum[:])
 	return c
 }
 
