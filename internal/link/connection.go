@@ -32,9 +32,9 @@ const (
 const (
 	headerBytes = 5
 	// A link may have inboxBytes waiting for the loop, a frame counting as at least
-	// inboxUnit. So a neighbour that floods delays the others by 32 frames at most.
-	inboxBytes = 2 * core.MaxFrame
-	inboxUnit  = inboxBytes / 32
+	// inboxUnit. So a neighbour that floods delays the others by 8 frames at most.
+	inboxBytes = core.MaxFrame
+	inboxUnit  = inboxBytes / 8
 	// maxBacklog ends a connection whose peer does not read. The relay keeps far below it.
 	maxBacklog = manifest.MaxBytes
 )
