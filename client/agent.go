@@ -118,7 +118,7 @@ func (a *Agent) start(ctx context.Context, request *qmeshv1.Call, unread int) (c
 	if err := ctx.Err(); err != nil {
 		return call{}, err
 	}
-	s, err := a.conn.session(ctx)
+	s, err := a.conn.session(ctx, a.credential)
 	if err != nil {
 		return call{}, err
 	}

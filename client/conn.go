@@ -45,8 +45,9 @@ type Conn struct {
 	life      context.Context
 	end       context.CancelFunc
 
-	mu      sync.Mutex
-	current *session
+	mu         sync.Mutex
+	current    *session
+	openedWith string
 }
 
 // Dial returns a connection to the host at address: "unix:PATH" or a loopback
@@ -104,18 +105,23 @@ func (b bearer) Do(r *http.Request) (*http.Response, error) {
 	return b.transport.RoundTrip(r)
 }
 
-// session returns the shared stream, and opens another if the last has ended.
-func (c *Conn) session(ctx context.Context) (*session, error) {
+// session returns the shared stream, and opens another with credential if the last has ended.
+func (c *Conn) session(ctx context.Context, credential string) (*session, error) {
 	c.mu.Lock()
 	if c.current == nil || c.current.life.Err() != nil {
-		c.current = openSession(c.life, Service(c, "", qmeshv1connect.NewAgentServiceClient))
+		c.current = openSession(c.life, Service(c, credential, qmeshv1connect.NewAgentServiceClient))
+		c.openedWith = credential
 	}
-	s := c.current
+	s, own := c.current, c.openedWith == credential
 	c.mu.Unlock()
 	select {
 	case <-s.accepted:
 		return s, nil
 	case <-s.life.Done():
+		// A refused credential is its holder's error. Other agents try again with their own.
+		if refusal := s.refusal.Load(); refusal != nil && own {
+			return nil, refusal
+		}
 		return nil, context.Cause(s.life)
 	case <-ctx.Done():
 		return nil, ctx.Err()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 
@@ -32,6 +33,8 @@ type session struct {
 	end      context.CancelCauseFunc
 	accepted chan struct{} // closed once the host has answered
 	wake     chan struct{}
+	// refusal is set, before life ends, if the host did not take the credential that opened the stream.
+	refusal atomic.Pointer[connect.Error]
 
 	mu     sync.Mutex
 	lastID uint64
@@ -55,7 +58,11 @@ func openSession(parent context.Context, rpc qmeshv1connect.AgentServiceClient) 
 	go s.write(stream)
 	go func() {
 		defer release()
-		end(connect.NewError(connect.CodeUnavailable, fmt.Errorf("no connection to the host: %w", s.read(stream))))
+		err := s.read(stream)
+		if failure, ok := errors.AsType[*connect.Error](err); ok && failure.Code() == connect.CodeUnauthenticated {
+			s.refusal.Store(failure)
+		}
+		end(connect.NewError(connect.CodeUnavailable, fmt.Errorf("no connection to the host: %w", err)))
 		_ = stream.CloseResponse()
 	}()
 	return s

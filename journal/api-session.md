@@ -20,7 +20,8 @@ hosts' CPU. That run was overloaded and its rounds failed, so the share in a cal
 The first runs of the benchmark gave 130 µs, then 307 and 302, for the same case. A host limits itself to one thread when it
 starts, and the test runner undid that after the first run. Hence `-cpu 1`.
 
-Sharing has two prices. Each call carries its own credential, because the stream belongs to no one agent. And one slow
+Sharing has two prices. Each call carries its own credential, because the stream belongs to no one agent. At first the stream
+itself needed none, which let a stranger make the host decode batches of 4 MiB; now some valid credential must open it. And one slow
 follower must not stall the stream, so the library detaches a follower that is 16 batches behind, and resumes it from its
 cursor: see [api-cursors.md](api-cursors.md).
 

@@ -94,14 +94,6 @@ func (h *Host) Configure(toml string) {
 	}
 }
 
-// LoseDisk leaves a stopped host only its key, its settings and its manifests.
-func (h *Host) LoseDisk() {
-	h.t.Helper()
-	if err := os.RemoveAll(filepath.Join(h.Dir, "data")); err != nil {
-		h.t.Fatal(err)
-	}
-}
-
 // AwaitReady waits until the host is able to vote.
 func (h *Host) AwaitReady() {
 	h.t.Helper()

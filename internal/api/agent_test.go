@@ -73,6 +73,14 @@ func TestVoteRepliesTellCountedLateAndRefusedApartAndVotingTwiceConvictsNobody(t
 	if result := checked(d.Result(ctx, "main", motion.GetSlot()))(t); !slices.Equal(result.GetVotes(), []uint32{3, 0}) {
 		t.Errorf("the tally is %v", result)
 	}
+	if slots := checked(d.Slots(ctx, "main", motion.GetSlot(), 1))(t); len(slots) != 1 || slots[0].GetWinner() != "shed" {
+		t.Errorf("the slot is listed as %v", slots)
+	}
+	bundle := checked(d.ExportRound(ctx, "main", motion.GetSlot()))(t)
+	network := checked(verify.Open(mesh.Chain.Latest().NetworkID().String(), bundle.GetManifests()...))(t)
+	if outcomes := checked(network.Bundle(bundle))(t).Outcomes; len(outcomes) != 1 || outcomes[0].Ballots["a"] != "shed" {
+		t.Errorf("the export shows %+v", outcomes)
+	}
 	if alarms := pull(t, d.Follow(ctx, &client.Interest{Alarms: true}))().GetAlarms(); len(alarms) > 0 {
 		t.Errorf("voting twice raised %v", alarms)
 	}

@@ -84,6 +84,14 @@ func TestEachCallOnASharedConnectionHasItsOwnCredential(t *testing.T) {
 	mesh, ctx := startSquare(t), hosttest.Context(t)
 	conn, credential := mesh.Dial("d")
 	motion := &client.Motion{Authority: "main", Slot: 1}
+	stream := client.Service(conn, "", qmeshv1connect.NewAgentServiceClient).Session(ctx)
+	_ = stream.Send(nil) // Receive gives the cause of any error.
+	if _, err := stream.Receive(); connect.CodeOf(err) != connect.CodeUnauthenticated {
+		t.Errorf("a session without a credential got %v", err)
+	}
+	if _, err := conn.Agent("wrong").Vote(ctx, motion, "shed"); connect.CodeOf(err) != connect.CodeUnauthenticated {
+		t.Errorf("a stranger who came first got %v", err)
+	}
 	checked(conn.Agent(credential).Vote(ctx, motion, "shed"))(t)
 	for credential, want := range map[string]connect.Code{
 		mesh.Credential(0):                   connect.CodeUnauthenticated,

@@ -61,9 +61,7 @@ func New(loop Host, secret keys.Secret) *Server {
 // It then closes the listener and all connections, and the context of every request ends.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	mux := s.watchRoutes()
-	path, agents := qmeshv1connect.NewAgentServiceHandler(agentService{s}, handlerOptions)
-	mux.Handle(s.guard(anyRole)(path, agents))
-	mux.Handle(qmeshv1connect.AgentServiceSessionProcedure, agents) // Each call in a session has its own credential.
+	mux.Handle(s.guard(anyRole)(qmeshv1connect.NewAgentServiceHandler(agentService{s}, handlerOptions)))
 	mux.Handle(s.guard(agentRole)(qmeshv1connect.NewMailServiceHandler(mailService{s}, handlerOptions)))
 	mux.Handle(s.guard(operatorRole)(qmeshv1connect.NewAdminServiceHandler(adminService{s}, handlerOptions, connect.WithReadMaxBytes(2*manifest.MaxBytes))))
 	mux.Handle(s.guard(operatorRole)(qmeshv1connect.NewAuditServiceHandler(auditService{s}, handlerOptions)))
@@ -101,6 +99,7 @@ func (s *Server) serve(ctx context.Context, listener net.Listener, handler http.
 		Handler:           handler,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       time.Minute,
 		MaxHeaderBytes:    16 << 10,
 		Protocols:         new(http.Protocols),
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 1024, MaxReadFrameSize: maxFrame},

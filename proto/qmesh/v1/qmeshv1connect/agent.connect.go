@@ -73,7 +73,7 @@ type AgentServiceClient interface {
 	// Export returns the manifests, with an outcome or a host's alarms. As JSON, that is a file for `qmesh verify`.
 	Export(context.Context, *connect.Request[v1.ExportRequest]) (*connect.Response[v1.Bundle], error)
 	// Session carries the votes, proposals and events of any number of agents in batches.
-	// Each call in it has its own credential, so the stream itself needs none.
+	// Any credential of this host opens the stream, and each call in it has its own.
 	// The host sends an empty batch first, to show that it is listening.
 	Session(context.Context) *connect.BidiStreamForClient[v1.Calls, v1.Replies]
 }
@@ -224,7 +224,7 @@ type AgentServiceHandler interface {
 	// Export returns the manifests, with an outcome or a host's alarms. As JSON, that is a file for `qmesh verify`.
 	Export(context.Context, *connect.Request[v1.ExportRequest]) (*connect.Response[v1.Bundle], error)
 	// Session carries the votes, proposals and events of any number of agents in batches.
-	// Each call in it has its own credential, so the stream itself needs none.
+	// Any credential of this host opens the stream, and each call in it has its own.
 	// The host sends an empty batch first, to show that it is listening.
 	Session(context.Context, *connect.BidiStream[v1.Calls, v1.Replies]) error
 }
