@@ -189,6 +189,6 @@ func (c *Call) namedRoute(voter core.HostID) core.Path {
 
 func (c *Call) takeOwn(payload []byte) {
 	if c.request.OnReply != nil {
-		c.request.OnReply(c.g.env.Self, payload)
+		c.request.OnReply(c.g.env.Self, true, payload)
 	}
 }

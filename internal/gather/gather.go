@@ -94,7 +94,8 @@ type Request struct {
 	Direct bool
 	// OnReply is given every reply, repeats and late ones too. The sender is a
 	// hint: the payload must prove who it is from.
-	OnReply func(from core.HostID, payload []byte)
+	// It is certain only if signed is set, as for a flooded copy.
+	OnReply func(from core.HostID, signed bool, payload []byte)
 	// Wanted says whether a voter's reply is still needed. If nil, any reply in the voter's name will do.
 	Wanted func(voter core.HostID) bool
 }

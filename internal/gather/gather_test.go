@@ -179,7 +179,7 @@ func ask(mesh *routetest.Mesh, request gather.Request) (given, answered int) {
 		in.Reply([]byte("yes"))
 	})
 	request.Voters = mesh.IDs("d")
-	request.OnReply = func(core.HostID, []byte) { answered++ }
+	request.OnReply = func(core.HostID, bool, []byte) { answered++ }
 	mesh.Host("a").Do(func(n *node.Node) { n.Gather.NewSeries(0, n.Env.Now()+period).Call(request) })
 	mesh.Run(period)
 	return given, answered

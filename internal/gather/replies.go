@@ -16,7 +16,7 @@ func (c *Call) take(p core.Packet, reply ReplyMessage) {
 		c.learn(p, reply)
 	}
 	if c.request.OnReply != nil {
-		c.request.OnReply(p.Origin, reply.Payload)
+		c.request.OnReply(p.Origin, p.Flooded, reply.Payload)
 	}
 	if p.Flooded {
 		c.escalate()

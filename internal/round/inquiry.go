@@ -12,7 +12,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/wire"
 )
 
-// maxRepliesEach is how many different signed replies one voter may make a caller handle. Two make a proof.
+// maxRepliesEach is how many different replies one voter may make a caller handle. Two make a proof.
 const maxRepliesEach = 4
 
 // caller makes a run of calls to one electorate, such as the steps of a round.
@@ -60,14 +60,14 @@ type inquiry struct {
 	unchecked map[core.HostID]int
 	checking  bool
 	seen      map[keys.Hash]bool
-	counts    map[core.HostID]int
+	counts    map[source]int
 	stopped   bool
 }
 
 func (from caller) newInquiry(onReply func(int, Reply), afterReplies func()) *inquiry {
 	return &inquiry{
 		caller: from, onReply: onReply, afterReplies: afterReplies,
-		seen: map[keys.Hash]bool{}, counts: map[core.HostID]int{}, unchecked: map[core.HostID]int{},
+		seen: map[keys.Hash]bool{}, counts: map[source]int{}, unchecked: map[core.HostID]int{},
 	}
 }
 
@@ -96,9 +96,11 @@ func (q *inquiry) stop() {
 	}
 }
 
-func (q *inquiry) receive(_ core.HostID, data []byte) {
-	id := keys.Sum(data)
-	if q.stopped || q.seen[id] || len(q.queue) >= maxRepliesEach*len(q.Members) {
+// receive queues a reply. Each voter has its own share of the queue, and a second for the copies that it floods.
+// Relays that collude can use up the first in its name, but then it is still wanted, and will flood.
+func (q *inquiry) receive(from core.HostID, signed bool, data []byte) {
+	id, sender := keys.Sum(data), source{from, signed}
+	if q.stopped || q.seen[id] || q.counts[sender] >= maxRepliesEach {
 		return
 	}
 	reply, err := DecodeReply(data)
@@ -106,10 +108,11 @@ func (q *inquiry) receive(_ core.HostID, data []byte) {
 		return
 	}
 	statement := reply.Statement()
-	if _, ok := q.Member(statement.Host); !ok || q.counts[statement.Host] >= maxRepliesEach ||
-		tally.ReadSlot(wire.NewReader(statement.Body)) != q.Slot {
+	if _, ok := q.Member(statement.Host); !ok || statement.Host != from || tally.ReadSlot(wire.NewReader(statement.Body)) != q.Slot {
 		return
 	}
+	q.seen[id] = true
+	q.counts[sender]++
 	q.queue = append(q.queue, reply)
 	q.unchecked[statement.Host]++
 	q.checkQueue()
@@ -145,12 +148,6 @@ func (q *inquiry) checkQueue() {
 
 func (q *inquiry) accept(reply Reply) {
 	statement := reply.Statement()
-	id := keys.Sum(statement.Encode())
-	if q.seen[id] || q.counts[statement.Host] >= maxRepliesEach {
-		return
-	}
-	q.seen[id] = true
-	q.counts[statement.Host]++
 	if q.env.Presence.Observe(statement) {
 		member, _ := q.Member(statement.Host)
 		q.onReply(member, reply)

@@ -19,8 +19,8 @@ const (
 	shunFor       = time.Minute
 )
 
-// source is a host that sent a record unasked. A sender that did not sign is kept
-// apart from one that did, so that nobody can get an opener shunned by using its name.
+// source is a host that a record or a reply is said to come from. A sender that did not sign is kept
+// apart from one that did, so that nobody can get a host shunned by using its name.
 type source struct {
 	host   core.HostID
 	signed bool

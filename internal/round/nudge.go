@@ -8,6 +8,9 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/tally"
 )
 
+// A closer needs one nudge of the many that it gets, and those that it drops come again in the next turn.
+const nudgeGap, nudgeBurst = 2 * time.Millisecond, 1000
+
 // triesInOrder is how many closers may come to nothing before a slot loses its place in the queue.
 const triesInOrder = 4
 
@@ -61,6 +64,9 @@ func (sl *slot) nudge(turn uint64) {
 
 // onNudge handles nudges, and the records that answer them. Neither needs its sender's signature: each carries its own.
 func (s *Service) onNudge(p core.Packet) {
+	if !s.mayServe(p, nudgeGap, nudgeBurst) {
+		return
+	}
 	c, err := DecodeCall(p.Payload)
 	if err != nil {
 		return

@@ -61,7 +61,7 @@ func (s *Service) onHistory(packet core.Packet) {
 	r := wire.NewReader(packet.Payload)
 	if !r.Bool() {
 		q := &pageRequest{r.Fixed64(), wire.ID[manifest.AuthorityID](r), r.Uint(), r.Uint(), wire.List(r, pageSlots, (*wire.Reader).Uint)}
-		if a := s.authorities[q.authority]; r.Finish() == nil && a != nil && s.mayServe(packet) {
+		if a := s.authorities[q.authority]; r.Finish() == nil && a != nil && s.mayServe(packet, pageGap, pageBurst) {
 			s.env.Routes.Reply(packet, core.PortHistory, core.ClassMessage, tally.Encode(a.page(q)))
 		}
 		return
@@ -76,11 +76,18 @@ func (s *Service) onHistory(packet core.Packet) {
 	}
 }
 
-func (s *Service) mayServe(p core.Packet) bool {
-	neighbour := p.Path[max(0, len(p.Path)-2)]
-	allowance := s.pages[neighbour]
-	may := allowance.Take(s.env.Now(), pageGap, pageBurst)
-	s.pages[neighbour] = allowance
+// inlet is one neighbour's side of the mesh, for one port.
+type inlet struct {
+	neighbour core.HostID
+	port      core.Port
+}
+
+// mayServe rations the work that unsigned packets can ask for.
+func (s *Service) mayServe(p core.Packet, gap time.Duration, burst int) bool {
+	from := inlet{p.Path[max(0, len(p.Path)-2)], p.Port}
+	allowance := s.allowances[from]
+	may := allowance.Take(s.env.Now(), gap, burst)
+	s.allowances[from] = allowance
 	return may
 }
 

@@ -44,7 +44,7 @@ func (r *rogue) ask(call *round.Call, hosts ...core.HostID) (replies []round.Rep
 	got := map[core.HostID][]byte{}
 	r.world.Hosts[0].Do(func(n *node.Node) {
 		n.Gather.NewSeries(0, r.env.Now()+50*time.Millisecond).Call(gather.Request{
-			Payload: call.Encode(), Voters: hosts, OnReply: func(from core.HostID, reply []byte) { got[from] = reply },
+			Payload: call.Encode(), Voters: hosts, OnReply: func(from core.HostID, _ bool, reply []byte) { got[from] = reply },
 		})
 	})
 	r.Run(60 * time.Millisecond)

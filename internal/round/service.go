@@ -28,10 +28,9 @@ type Service struct {
 	learner     learner
 	authorities map[manifest.AuthorityID]*authority
 	pulls       map[uint64]*pull // By request number. Passes and lookups bound how many there are.
-	// pages limits the history served to each neighbour's side of the mesh, since requests are not signed.
-	pages   map[core.HostID]pacing.Allowance
-	strain  strain
-	lookups int
+	allowances  map[inlet]pacing.Allowance
+	strain      strain
+	lookups     int
 	// unheard counts the authorities whose recent outcomes a starting host still waits for.
 	unheard    int
 	historyMet func()
@@ -41,7 +40,7 @@ type Service struct {
 func New(env *core.Env, gatherer *gather.Gatherer) *Service {
 	s := &Service{
 		env: env, gatherer: gatherer, authorities: map[manifest.AuthorityID]*authority{}, pulls: map[uint64]*pull{},
-		pages: map[core.HostID]pacing.Allowance{}, learner: learner{sources: map[source]standing{}},
+		allowances: map[inlet]pacing.Allowance{}, learner: learner{sources: map[source]standing{}},
 		historyMet: env.CatchUp.Need("recent outcomes"),
 	}
 	gatherer.Handle(s.onCall)
