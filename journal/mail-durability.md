@@ -32,6 +32,10 @@ the default of 0 gets a refusal that says what to send again.
 **Expiry without wall clocks.** A first sketch sent the time left. A segment that waits out a partition inside the channel
 would then arrive as fresh. Deadlines now travel on the sender's monotonic clock, and each packet carries a reading of it.
 
+That leaves the wall clock with one job: judging the runs on disk after a restart. A later batch of 3,000 schedules found
+seed 1818, where an old disk and a clock 4 h back delivered a message that had been reported as never arriving. Now a run
+that seems to have been written in the future is not sent until its agent offers it again.
+
 **Do the tests bite?** Six bugs were planted, one at a time.
 
 | Planted | Caught by |

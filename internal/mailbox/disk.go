@@ -22,6 +22,9 @@ const (
 // blockedPause is how often a pair is looked at that waits for something other than bytes.
 const blockedPause = 5 * time.Second
 
+// clockStep is how far a wall clock may seem to have gone back over a restart, and still be believed.
+const clockStep = time.Second
+
 // unsaved is what the next commit writes. A run that is finished before then is never written.
 type unsaved struct {
 	outRuns               []*outRun
@@ -264,6 +267,7 @@ func (m *Mailbox) readRun(key, r *wire.Reader) (stream Stream, stored run, ok bo
 	stream, expires, left := readStream(r), time.UnixMilli(r.Int()), readMillis(r)
 	stored = readMessages(r)
 	stored.id, stored.stored, stored.deadline = id, true, m.env.Now()+min(max(expires.Sub(m.env.Wall()), 0), left)
+	stored.ageless = expires.Sub(m.env.Wall()) > left+clockStep
 	m.lastID = max(m.lastID, id)
 	return stream, stored, key.Finish() == nil && r.Finish() == nil && stored.payloads.count > 0
 }
@@ -282,6 +286,9 @@ func (m *Mailbox) restoreOutRun(key, r *wire.Reader) bool {
 			stored.trim(outcome.Last)
 		}
 	}
+	// This may be an old disk, and the run one that has since been reported as never arriving. So it
+	// waits for its sender to offer it again. That cannot be said of one that was acknowledged.
+	stored.ageless = stored.ageless && stored.last() > s.acknowledged
 	m.enqueue(s, &outRun{run: stored, left: true})
 	return true
 }

@@ -182,6 +182,24 @@ func TestWrongClocksExpireNothing(t *testing.T) {
 	w.await(10*time.Second, mailbox.Consumed, messages...)
 }
 
+func TestOldDiskAndClockDoNotReviveAnExpiredMessage(t *testing.T) {
+	w := newWorld(t, "a-b", 1)
+	a, b := w.agent("a"), w.agent("b")
+	b.host.Crash()
+	a.send(b, 10, long)
+	w.Run(2 * time.Second)
+	expired, wanted := a.send(b, 10, 10*time.Second), a.send(b, 10, long)
+	w.await(time.Second, mailbox.Queued, expired, wanted)
+	backup := a.host.Disk.Copy()
+	if w.await(time.Minute, mailbox.Undeliverable, expired); expired.mayHave {
+		t.Fatal("the message was to expire without leaving")
+	}
+	a.host.ClockError = -time.Hour
+	b.host.Start()
+	restart(a.host, backup)
+	w.await(5*time.Second, mailbox.Consumed, a.sent[b.id][0], wanted)
+}
+
 func TestAbsentReceiverHoldsUpOnlyItsOwnStreams(t *testing.T) {
 	w := newWorld(t, "a-b b-c", 1)
 	a, b, c := w.agent("a"), w.agent("b"), w.agent("c")

@@ -94,7 +94,7 @@ func (p *peer) Fill(w *wire.Writer, size int) {
 		if len(lane.unsent) > 0 && !lane.paused {
 			r := lane.unsent[0]
 			lane.unsent[0], lane.unsent = nil, lane.unsent[1:]
-			if !r.done && r.deadline > now {
+			if !r.done && !r.ageless && r.deadline > now {
 				r.left = true
 				recorder.putRun(w, r.stream.Stream, r.stream.consumed, &r.run)
 			}

@@ -40,6 +40,8 @@ type run struct {
 	// because the memory does.
 	size         int
 	stored, done bool
+	// ageless marks a run read from a disk that seems to come from the future, so that it may be of any age.
+	ageless bool
 }
 
 func (r *run) last() uint64 { return r.first + uint64(r.payloads.count) - 1 }
