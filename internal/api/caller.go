@@ -3,9 +3,11 @@ package api
 import (
 	"context"
 	"encoding/base64"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -89,7 +91,17 @@ func bearer(header http.Header) string {
 	return strings.TrimSpace(credential)
 }
 
-type callerKey struct{}
+type (
+	callerKey    struct{}
+	probationKey struct{}
+)
+
+// probation is how long a connection may stay without showing a credential. Strangers could otherwise hold all of maxConnections.
+const probation = 10 * time.Second
+
+func onProbation(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, probationKey{}, time.AfterFunc(probation, func() { _ = conn.Close() }))
+}
 
 // guard wraps a route, as in mux.Handle(s.guard(agentRole)(NewSomeServiceHandler(...))). It turns
 // strangers away before their request's body is read. Handlers get the caller from callerOf.
@@ -101,6 +113,9 @@ func (s *Server) guard(allowed role) func(string, http.Handler) (string, http.Ha
 			if err != nil {
 				_ = refusals.Write(w, r, err)
 				return
+			}
+			if timer, ok := r.Context().Value(probationKey{}).(*time.Timer); ok {
+				timer.Stop()
 			}
 			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, who)))
 		})
