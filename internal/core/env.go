@@ -92,10 +92,13 @@ type Timer interface {
 // Urgency orders the jobs that wait for Loop.Work.
 type Urgency int
 
-// An urgent job never waits for a background one.
+// Each urgency has its own worker. Lengthy is for Go code that runs for more than some
+// milliseconds: unlike a pairing, it would otherwise take turns with the loop on one thread.
 const (
 	Urgent Urgency = iota
 	Background
+	Lengthy
+	NumUrgencies
 )
 
 // Signal calls its watchers in the order in which they came.

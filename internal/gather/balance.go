@@ -21,8 +21,10 @@ const (
 	aimShare = 0.45
 	// maxStretch bounds how much farther away balance may put a quorum. Each hop is paid three times a round.
 	maxStretch = 1.3
-	// rebalanceDelay lets a burst of proofs cost one plan.
+	// The first plan is made soon. A later one waits for up to replanSpread more, so that a burst of
+	// proofs costs one plan, and openers do not all work on it while the mesh is busiest.
 	rebalanceDelay = 200 * time.Millisecond
+	replanSpread   = 4 * time.Second
 )
 
 // balancer spreads the replies of all authorities over the relays. Every opener
@@ -44,10 +46,14 @@ func (g *Gatherer) rebalanceSoon() {
 		return
 	}
 	b.busy = true
-	g.env.After(rebalanceDelay, func() {
+	delay := rebalanceDelay
+	if b.tolls != nil {
+		delay += replanSpread/4 + time.Duration(g.env.Rand.Int64N(int64(replanSpread*3/4)))
+	}
+	g.env.After(delay, func() {
 		atlas := g.atlases.Current()
 		var tolls map[manifest.AuthorityID][]int
-		g.env.Work(core.Background, func() { tolls = planTolls(atlas, self) }, func() {
+		g.env.Work(core.Lengthy, func() { tolls = planTolls(atlas, self) }, func() {
 			if b.tolls, b.busy = tolls, false; g.atlases.Current() != atlas {
 				g.rebalanceSoon()
 			}

@@ -30,7 +30,7 @@ type Loop struct {
 
 	mu      sync.Mutex
 	posted  []func()
-	jobs    [2][]job // By urgency.
+	jobs    [core.NumUrgencies][]job // By urgency.
 	workers int
 	stopped bool
 }
@@ -115,7 +115,7 @@ func (l *Loop) wakeFor(alarm *socket.Alarm, at *atomic.Int64) {
 func (l *Loop) stop() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.stopped, l.posted, l.jobs = true, nil, [2][]job{}
+	l.stopped, l.posted, l.jobs = true, nil, [core.NumUrgencies][]job{}
 }
 
 // Now implements core.Loop.
@@ -150,6 +150,9 @@ func (l *Loop) Work(urgency core.Urgency, compute, done func()) {
 
 func (l *Loop) work(urgency core.Urgency) {
 	socket.WakeMonitor()
+	if urgency == core.Lengthy && runtime.GOMAXPROCS(0) == 1 {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	}
 	for {
 		next, ok := l.take(urgency)
 		if !ok {

@@ -57,7 +57,10 @@ type Router struct {
 	hopTime                  time.Duration
 	searches, repairs, flows pace.Allowance
 	crowd                    Crowd
-	floods                   uint64
+	// searchedAt is when this host last searched, and luck, from 0 to 2, scales its wait for the next turn.
+	searchedAt time.Duration
+	luck       float64
+	floods     uint64
 }
 
 type destination struct {
@@ -79,7 +82,7 @@ type destination struct {
 
 // New makes the router, and sets env.Routes.
 func New(env *core.Env) *Router {
-	r := &Router{env: env, atlases: NewAtlases(env), destinations: map[core.HostID]*destination{}}
+	r := &Router{env: env, atlases: NewAtlases(env), destinations: map[core.HostID]*destination{}, luck: 2 * env.Rand.Float64()}
 	env.Routes, env.Ports[core.PortRoute] = r, r.receive
 	env.LinkUp.Watch(func(peer core.HostID) { r.down.Remove(int(peer)); r.bestFor = nil })
 	env.LinkDown.Watch(func(peer core.HostID) { r.down.Add(int(peer)); r.bestFor = nil })

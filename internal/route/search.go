@@ -22,6 +22,10 @@ const (
 	searchBytes = 1 << 10
 	// crowdGap is the wait that each other search adds, for about 20 a second in the whole mesh.
 	crowdGap = 50 * time.Millisecond
+	// Past smallCrowd, that wait also lies between a host's searches for different destinations.
+	smallCrowd = 16
+	// spreadPerHost spreads first searches out, so that in a large mesh the crowd is seen before it is complete.
+	spreadPerHost = 500 * time.Microsecond
 	// Answers have a budget for each asker, so that one cannot spend another's.
 	answerBurst = 4
 )
@@ -72,11 +76,26 @@ func (r *Router) search(d *destination, s Search, class core.Class) bool {
 	if d.searchGap == 0 {
 		wait /= 4
 	}
-	if d.searchGap == 0 && weight > 1 || now < d.searchedAt+wait || !r.searches.Take(now, searchInterval, searchBurst) {
+	if d.searchGap == 0 && weight > 1 || now < d.searchedAt+wait || !r.hasTurn(d, weight) || !r.searches.Take(now, searchInterval, searchBurst) {
 		return false
 	}
+	r.searchedAt, r.luck = now, 2*r.env.Rand.Float64()
 	d.searchedAt, d.searchGap = now, min(max(2*d.searchGap, firstSearchGap), lastSearchGap)
 	return r.flood(s, class)
+}
+
+// hasTurn holds a host's searches together to its share of the mesh's budget. When a thousand
+// hosts lose packets at once the cause is congestion, which their searches would only feed.
+func (r *Router) hasTurn(d *destination, weight int) bool {
+	now := r.env.Now()
+	gap, since := time.Duration(weight*max(r.crowd.Size(now)-smallCrowd, 0))*crowdGap, r.searchedAt
+	if d.searchGap == 0 {
+		spread := time.Duration(len(r.env.Manifest().Hosts)) * spreadPerHost
+		if since = max(since, d.searchedAt); float64(now-d.searchedAt) < r.luck*float64(spread) {
+			return false
+		}
+	}
+	return float64(now-since) >= r.luck*float64(gap)
 }
 
 func (r *Router) flood(s Search, class core.Class) bool {

@@ -41,7 +41,7 @@ type life struct {
 	settling bool
 	paused   bool
 	held     []func() // Events that came during a pause.
-	workEnds [2]time.Duration
+	workEnds [core.NumUrgencies]time.Duration
 	syncEnds time.Duration
 	ends     map[core.HostID]*end
 }
