@@ -33,8 +33,11 @@ the default of 0 gets a refusal that says what to send again.
 would then arrive as fresh. Deadlines now travel on the sender's monotonic clock, and each packet carries a reading of it.
 
 That leaves the wall clock with one job: judging the runs on disk after a restart. A later batch of 3,000 schedules found
-seed 1818, where an old disk and a clock 4 h back delivered a message that had been reported as never arriving. Now a run
-that seems to have been written in the future is not sent until its agent offers it again.
+seed 1818, where an old disk and a clock 4 h back delivered a message that had been reported as never arriving. The first fix
+(a5cb56c) held back a run that seemed to have been written in the future, until its agent offered it again. The simulator's
+seed 147 then broke M2: its senders never offer twice, so a queued message sat behind a healthy link although the clock had
+been wrong for only 0.1 s. Sending once the clock is put right would fail a run that was written under a clock that was ahead,
+and was not built. Such a run now travels with its expiry by the wall clock, and the receiver's clock judges it.
 
 **Do the tests bite?** Six bugs were planted, one at a time.
 

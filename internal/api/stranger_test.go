@@ -15,7 +15,10 @@ func TestOnlyAConnectionThatShowedACredentialMayIdle(t *testing.T) {
 	mesh := startSquare(t)
 	ask := func(conn net.Conn, credential string) {
 		checked(io.WriteString(conn, "GET /readyz HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer "+credential+"\r\n\r\n"))(t)
-		answer := checked(http.ReadResponse(bufio.NewReader(conn), nil))(t)
+		answer, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
 		checked(io.ReadAll(answer.Body))(t)
 		_ = answer.Body.Close()
 	}

@@ -267,7 +267,9 @@ func (m *Mailbox) readRun(key, r *wire.Reader) (stream Stream, stored run, ok bo
 	stream, expires, left := readStream(r), time.UnixMilli(r.Int()), readMillis(r)
 	stored = readMessages(r)
 	stored.id, stored.stored, stored.deadline = id, true, m.env.Now()+min(max(expires.Sub(m.env.Wall()), 0), left)
-	stored.ageless = expires.Sub(m.env.Wall()) > left+clockStep
+	if expires.Sub(m.env.Wall()) > left+clockStep {
+		stored.expires = expires
+	}
 	m.lastID = max(m.lastID, id)
 	return stream, stored, key.Finish() == nil && r.Finish() == nil && stored.payloads.count > 0
 }
@@ -286,9 +288,9 @@ func (m *Mailbox) restoreOutRun(key, r *wire.Reader) bool {
 			stored.trim(outcome.Last)
 		}
 	}
-	// This may be an old disk, and the run one that has since been reported as never arriving. So it
-	// waits for its sender to offer it again. That cannot be said of one that was acknowledged.
-	stored.ageless = stored.ageless && stored.last() > s.acknowledged
+	if stored.last() <= s.acknowledged {
+		stored.expires = time.Time{} // It cannot have been reported as never arriving.
+	}
 	m.enqueue(s, &outRun{run: stored, left: true})
 	return true
 }

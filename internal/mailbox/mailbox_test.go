@@ -200,6 +200,25 @@ func TestOldDiskAndClockDoNotReviveAnExpiredMessage(t *testing.T) {
 	w.await(5*time.Second, mailbox.Consumed, a.sent[b.id][0], wanted)
 }
 
+func TestAQueuedMessageNeedsNoSecondOfferAfterTheClockWentBack(t *testing.T) {
+	mesh := sim.New(sim.Options{Body: sim.Layout("a-b"), Seed: 1})
+	a, b := mesh.Hosts[0], mesh.Hosts[1]
+	b.Crash()
+	a.Do(func(n *node.Node) {
+		payloads, _ := mailbox.Pack([][]byte{[]byte("open")})
+		if _, _, err := n.Mailbox.Send(mailbox.Batch{Stream: mailbox.Stream{From: 0, To: 1}, Payloads: payloads, Expiry: time.Hour}); err != nil {
+			t.Fatal(err)
+		}
+	})
+	mesh.Run(time.Second)
+	a.ClockError = -4 * time.Hour
+	restart(a, a.Disk.Copy())
+	b.Start()
+	if !mesh.RunUntil(5*time.Second, func() bool { return b.Node.Mailbox.Usage().Inbox > 0 }) {
+		t.Fatal("the message has not reached the receiver's host")
+	}
+}
+
 func TestAbsentReceiverHoldsUpOnlyItsOwnStreams(t *testing.T) {
 	w := newWorld(t, "a-b b-c", 1)
 	a, b, c := w.agent("a"), w.agent("b"), w.agent("c")

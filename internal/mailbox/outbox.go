@@ -88,9 +88,6 @@ func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 		run:  run{first: b.First, payloads: b.Payloads, deadline: m.env.Now() + b.Expiry, size: len(b.Payloads.data) + runOverhead},
 		left: !b.FirstTry,
 	}
-	if b.First <= accepted {
-		s.revive(b.First, r.last())
-	}
 	if r.last() <= accepted {
 		return b.Stream, b.First, nil
 	}
@@ -206,17 +203,6 @@ func (m *Mailbox) enqueue(s *outStream, r *outRun) {
 	s.lane.unsent = append(s.lane.unsent, r)
 	s.lane.askTurn()
 	m.expiry.By(r.deadline)
-}
-
-// revive sends the ageless runs that their sender has shown to be wanted still.
-func (s *outStream) revive(first, last uint64) {
-	for _, r := range s.overlapping(first, last) {
-		if r.ageless {
-			r.ageless = false
-			s.lane.unsent = append(s.lane.unsent, r)
-			s.lane.askTurn()
-		}
-	}
 }
 
 func (l *outLane) askTurn() {

@@ -2,6 +2,7 @@ package mailbox
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/channel"
 	"github.com/quarantine-mesh/qmesh/internal/wire"
@@ -94,7 +95,7 @@ func (p *peer) Fill(w *wire.Writer, size int) {
 		if len(lane.unsent) > 0 && !lane.paused {
 			r := lane.unsent[0]
 			lane.unsent[0], lane.unsent = nil, lane.unsent[1:]
-			if !r.done && !r.ageless && r.deadline > now {
+			if !r.done && r.deadline > now {
 				r.left = true
 				recorder.putRun(w, r.stream.Stream, r.stream.consumed, &r.run)
 			}
@@ -135,8 +136,12 @@ func (p *peer) statusNow(s *inStream) {
 func (p *peer) Record(record []byte) {
 	r := wire.NewReader(record)
 	switch kind := recordKind(r.Byte()); kind {
-	case kindRun:
+	case kindRun, kindDatedRun:
 		stream, known, deadline := readStream(r), readMark(r), p.channel.Local(readMillis(r))
+		if kind == kindDatedRun {
+			left := time.UnixMilli(r.Int()).Sub(p.m.env.Wall())
+			deadline = min(deadline, p.m.env.Now()+min(max(left, 0), MaxExpiry))
+		}
 		if messages := readMessages(r); r.Finish() == nil {
 			messages.deadline = min(deadline, p.m.env.Now()+MaxExpiry)
 			p.receiveRun(stream, known, messages)

@@ -21,6 +21,8 @@ const (
 	kindReady
 	// From the sender's host: what follows starts again at the first run that was dropped.
 	kindResume
+	// From the sender's host: a run that has an expiry by the wall clock too.
+	kindDatedRun
 )
 
 // maxMillis keeps a peer's or a disk's times from overflowing.
@@ -40,8 +42,9 @@ type run struct {
 	// because the memory does.
 	size         int
 	stored, done bool
-	// ageless marks a run read from a disk that seems to come from the future, so that it may be of any age.
-	ageless bool
+	// expires is the deadline by the wall clock, set only for a run from a disk that seems to come from the future.
+	// The disk may be old and the run long reported as never arriving, so the receiver's clock judges it too.
+	expires time.Time
 }
 
 func (r *run) last() uint64 { return r.first + uint64(r.payloads.count) - 1 }
@@ -138,10 +141,17 @@ func (c *recorder) put(w *wire.Writer, kind recordKind, body func(*wire.Writer))
 }
 
 func (c *recorder) putRun(w *wire.Writer, s Stream, known Mark, r *run) {
-	c.put(w, kindRun, func(w *wire.Writer) {
+	kind := kindRun
+	if !r.expires.IsZero() {
+		kind = kindDatedRun
+	}
+	c.put(w, kind, func(w *wire.Writer) {
 		s.put(w)
 		putMark(w, known)
 		putMillis(w, r.deadline)
+		if kind == kindDatedRun {
+			w.Int(r.expires.UnixMilli())
+		}
 		r.putMessages(w)
 	})
 }
