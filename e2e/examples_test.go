@@ -2,16 +2,21 @@ package e2e
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/quarantine-mesh/qmesh/e2e/harness"
+	"github.com/quarantine-mesh/qmesh/internal/tooltest"
 )
 
 func TestExampleAgentsShedOnlyTheirOwnFeederAndOnlyOnAWinningTally(t *testing.T) {
 	t.Parallel()
+	if _, err := exec.LookPath("python3"); err != nil {
+		tooltest.Missing(t, "Python 3")
+	}
 	mesh := harness.New(t, square, "--period", "2s")
 	mesh.Start(fourHosts...)
 	meter := writeFile(t, "hertz.txt", "48.9\n")

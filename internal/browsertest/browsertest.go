@@ -12,6 +12,8 @@ import (
 	"github.com/go-rod/rod"
 	"github.com/go-rod/rod/lib/launcher"
 	"github.com/go-rod/rod/lib/proto"
+
+	"github.com/quarantine-mesh/qmesh/internal/tooltest"
 )
 
 // Page is an open page. Its Must methods end the test on an error.
@@ -65,7 +67,7 @@ func start(t testing.TB) *rod.Browser {
 	t.Helper()
 	path, found := launcher.LookPath()
 	if !found {
-		t.Skip("Chromium is not installed")
+		tooltest.Missing(t, "Chromium")
 	}
 	chromium := launcher.New().Bin(path).Leakless(false).NoSandbox(os.Geteuid() == 0).
 		Set("disable-gpu").Set("disable-quic").Set("disable-component-update").

@@ -24,7 +24,7 @@ func TestNoWinnableRoundIsMissedWhateverRelaysDo(t *testing.T) {
 	for _, mesh := range []struct {
 		topology  string
 		attackers int
-	}{{"grid118.csv", 10}, {"rings.csv", 4}} {
+	}{{"grid118.csv", 12}, {"rings.csv", 6}} {
 		for _, attack := range attacks {
 			t.Run(mesh.topology+"/"+attack.name, func(t *testing.T) {
 				t.Parallel()

@@ -104,7 +104,7 @@ func TestStandbyTakesOverOnlyAfterAnUnsavedSlot(t *testing.T) {
 	if _, err := w.try(1, question("early")); !errors.As(err, &busy) || busy.Acting != 0 {
 		t.Fatalf("right after a saved slot the standby got %v", err)
 	}
-	w.want(round.Saved, w.propose(1), period/4)
+	w.want(round.Saved, w.propose(1), period/10+period/20) // Voters first wait a tenth of the deadline for the acting host.
 	w.Run(10 * period)
 	w.want(round.Saved, w.propose(1), period/20) // Idle, and now acting, it does not wait.
 }

@@ -91,7 +91,8 @@ func TestSilentRelayIsAvoidedUntilSuspicionFades(t *testing.T) {
 	e.Run(5 * time.Second)
 	e.wantPath(t, "a", "c", "e", "d")
 	why, err := a.Node.Routes.Explain(a.ID, d)
-	if err != nil || len(why.Disjoint) != 2 || len(why.Avoided) == 0 || why.Avoided[0].Host != b {
+	if err != nil || len(why.Disjoint) != 2 || len(why.Avoided) == 0 || why.Avoided[0].Host != b ||
+		slices.ContainsFunc(why.Avoided, func(x route.Avoided) bool { return x.Host != b && x.Peer != b }) {
 		t.Errorf("explanation is %+v, %v", why, err)
 	}
 	e.Run(2 * time.Minute)
@@ -208,15 +209,21 @@ func TestAnyHonestPathIsFoundAndRemembered(t *testing.T) {
 				e.Conduct[core.HostID(v+1)] = conduct
 			}
 			reached, hard := e.Honest().BFS(0).Order[1:], 0
+			// Trails through relays that pass floods tell nothing, and rings have too many paths to try.
+			excused := 0
+			if file == "rings.csv" && name == "pass floods and probes" {
+				excused = 3
+			}
 			for _, v := range e.Rand.Perm(len(reached))[:25] {
 				to := core.HostID(reached[v])
 				n := e.tries(0, to, 4)
 				if n == 0 {
 					t.Errorf("%s, %s: no answer from host %d, which an honest path reaches", file, name, to)
 				}
-				// Trails through relays that pass floods tell nothing, and rings have too many paths to try.
-				if routed := e.settles(t, to); !routed && (file != "rings.csv" || name != "pass floods and probes") {
-					t.Errorf("%s, %s: no route to host %d, which an honest path reaches", file, name, to)
+				if !e.settles(t, to) {
+					if excused--; excused < 0 {
+						t.Errorf("%s, %s: no route to host %d, which an honest path reaches", file, name, to)
+					}
 				}
 				if n > 1 {
 					hard++
