@@ -20,6 +20,8 @@ const (
 	searchInterval = 500 * time.Millisecond
 	// searchBytes is the payload that counts as one more search.
 	searchBytes = 1 << 10
+	// answeredGap caps the wait for the second search, and after one that was answered. Those reach their host.
+	answeredGap = time.Second
 	// crowdGap is the wait that each other search adds, for about 20 a second in the whole mesh.
 	crowdGap = 50 * time.Millisecond
 	// Past smallCrowd, that wait also lies between a host's searches for different destinations.
@@ -72,6 +74,9 @@ func (r *Router) search(d *destination, s Search, class core.Class) bool {
 	}
 	now, weight := r.env.Now(), 1+len(s.Payload)/searchBytes
 	gap := min(time.Duration(r.crowd.Size(now))*crowdGap, lastSearchGap)
+	if d.searchGap == firstSearchGap {
+		gap = min(gap, answeredGap)
+	}
 	wait := max(d.searchGap, time.Duration(weight)*gap)
 	if d.searchGap == 0 {
 		wait /= 4
