@@ -41,11 +41,22 @@ One run each, in order. The spread between runs is large, and they differ in oth
 | then counting relays as untried | 7 of 639 | No better: a wrong guess at the cause. |
 | 50dd4aa | 11 of 640 | Every first round saved. The misses came later, in a run in which three machines lost 9% to 17% of their CPU to other guests. One close vote ended undecided, because a slow voter was taken for absent. |
 | e2a48ad | 357 of 592 | Collapse. Floods slowed rounds, which timed out and ordered some 15,000 floods a second. |
+| 7867fa1 | 8 of 635 | With one budget for the mesh. Only the first two periods missed, and orders fell to 450 a second. |
+| 09f0c6d, with two trial changes | 232 of 593 | Collapse from the quarantine on, with 6,000 orders a second. |
+| 09f0c6d, with a budget for routed repeats | 376 of 606 | Collapse from the first period on. |
 
-The last run showed that the system had two stable states, and that per-caller budgets could not leave the bad one:
+The run of e2a48ad showed that the system had two stable states, and that per-caller budgets could not leave the bad one:
 fifteen callers a voter, each within its budget, fill a 100 Mbit/s link. Voters now share one budget among all callers,
 which shrinks with the number of floods that they see from others (0636a0b). A caller also orders all the missing to
 flood only after one flood has helped, since authorities that were cut off had been ordering floods that could never reach them.
+
+That did not end the collapses, and their cause is still open. In each, some 170 closers and standbys are calling at
+once, and the busiest relay carries over twice what shortest paths would give it. The three runs that collapsed were
+also the slowest before the attack (median rounds of 325 to 350 ms, against 305 to 335), and had machines that lost 12% to 19% of
+their CPU to other guests. So the attack seems to leave almost no headroom on the few honest chains, and closers use up the rest.
+Two guesses were tried once each, showed no gain, and were not kept: letting one likely dropper absorb all blame for a
+loss, and a budget for replies sent again by other routes. Not yet tried: one budget for all closers' calls, and
+holding closers back while the opener is still saving rounds.
 
 ## Finding the guilty relay
 

@@ -34,3 +34,7 @@ tries, although an honest path existed. A loss on so long a path says very littl
 very many paths, and suspicion fades. We had meant the test to demand a route. It demands one in every other case, and in this
 one that floods keep answers coming. Locating such relays would need acknowledgements from the middle of a path that
 cannot be told from real traffic.
+
+On real hosts, `rings.toml` shows the cost. No owed round was missed in three runs, but one flow took up to 9.6 s, and in two
+of the runs 1 and 12 of its messages were reported undeliverable at their 10 s expiry, with an honest path there. Repeating an
+answered search within a second (629379d) did not cure it. The lab's droppers pass searches, so every trail to that host misleads.
