@@ -132,7 +132,11 @@ func (v *Value) prepare(chain *manifest.Chain, list func(Agreement) ([]keys.Clai
 	if err := v.VerifySigned(chain); err != nil {
 		return nil, err
 	}
-	return list(a)
+	claims, err := list(a)
+	if err != nil {
+		return nil, err // A refused certificate leaves a blank claim, which must not reach a batch.
+	}
+	return claims, nil
 }
 
 // CommitDigest is what a host signs once a lock is on its disk. It covers the

@@ -143,6 +143,16 @@ func TestRecordVerifiesOnlyIfEveryRuleHolds(t *testing.T) {
 	}
 }
 
+func TestRecordWithoutAQuorumSpoilsNoOtherInItsBatch(t *testing.T) {
+	f := four()
+	short := f.recipe()
+	short.committers = 2
+	verdicts := tally.VerifyRecords(f.chain, []*tally.Record{f.record(f.recipe()), f.record(short)})
+	if verdicts[0] != nil || !errors.Is(verdicts[1], tally.ErrInvalid) {
+		t.Errorf("a true record and a false one got the verdicts %v", verdicts)
+	}
+}
+
 func TestNoBitOfARecordCanChange(t *testing.T) {
 	f := four()
 	data := f.record(f.recipe()).Encode()
