@@ -115,3 +115,19 @@ func TestWhollyNewElectorateCopiesHistoryButCallsNoOlderSlotEmpty(t *testing.T) 
 	wantStates(t, results[:1], round.CatchingUp)
 	wantStates(t, results[5:], round.Empty)
 }
+
+// Hosts 2 and 3 start knowing of the handover and of no open slot, so they have no more to do with the authority.
+func TestVotersThatHaveLeftStillHelpToCloseTheirTermsSlots(t *testing.T) {
+	w := twoElectorates(t)
+	w.nextSlot()
+	w.amend(0, toSecondElectorate)
+	w.Run(period / 8)
+	w.restart(2, nil)
+	w.restart(3, nil)
+	w.Run(period / 8)
+	opened, err := w.try(0, question("the old term's last"))
+	if err != nil || opened.Motion.Slot.Term != 1 {
+		t.Fatalf("the old term opens no more: %v", err)
+	}
+	w.want(round.Failed, opened.Motion.Slot.Number, 10*period, 0)
+}

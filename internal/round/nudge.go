@@ -71,7 +71,7 @@ func (s *Service) onNudge(p core.Packet) {
 	if err != nil {
 		return
 	}
-	a := s.authorities[c.Slot.Authority]
+	a := s.called(c.Slot)
 	if a == nil || !a.takeHandover(c.Handover) {
 		return
 	}

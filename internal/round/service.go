@@ -77,6 +77,19 @@ func (s *Service) join() {
 	s.each((*authority).termsChanged)
 }
 
+// called returns the authority that a call is for, or nil. A host that has left an electorate takes the
+// authority up again when its old term calls: the others may need it to close a slot, or to repeat a lost stop.
+func (s *Service) called(slot tally.Slot) *authority {
+	id := slot.Authority
+	if s.authorities[id] == nil && s.env.CatchUp.Complete() {
+		if old, err := tally.Of(s.env.Chain, slot); err == nil && old.Manifest.VotesIn(s.env.Self, id) {
+			s.authorities[id] = newAuthority(s, id)
+			s.authorities[id].start()
+		}
+	}
+	return s.authorities[id]
+}
+
 func (s *Service) serves(id manifest.AuthorityID) bool {
 	for number := s.env.Manifest().Number; number > 0; number-- {
 		m, _ := s.env.Chain.At(number)
@@ -110,7 +123,7 @@ func (s *Service) onCall(req request) {
 	if err != nil {
 		return
 	}
-	a := s.authorities[c.Slot.Authority]
+	a := s.called(c.Slot)
 	if a == nil || !a.takeHandover(c.Handover) {
 		return
 	}
