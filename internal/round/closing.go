@@ -233,5 +233,25 @@ func (sl *slot) recoverFrom(c *Call) {
 func othersSuffice(a tally.Agreement, members wire.Bits, restarted int) bool {
 	others := slices.Clone(members)
 	others.Remove(restarted)
-	return a.IsQuorum(others) || others.Count() == len(a.Members)-1
+	return a.IsQuorum(others) || (others.Count() == len(a.Members)-1 && !outweighs(a, restarted))
+}
+
+// outweighs reports whether a member could make a quorum with others that hold under a third of the
+// agents. All of those may be liars, so the whole electorate's answers need not show what it has forgotten.
+func outweighs(a tally.Agreement, member int) bool {
+	if len(a.Members) == 1 || 3*len(a.Members[member].Agents) <= len(a.Voters) {
+		return false
+	}
+	var others []int
+	for at, other := range a.Members {
+		if at != member {
+			others = append(others, len(other.Agents))
+		}
+	}
+	slices.Sort(others)
+	agents := 0
+	for _, held := range others[:2*len(a.Members)/3] {
+		agents += held
+	}
+	return 3*agents < len(a.Voters)
 }

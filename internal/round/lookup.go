@@ -81,6 +81,8 @@ type lookup struct {
 	survey  *inquiry
 	claims  map[int]*Report
 	untried []int
+	// retried holds the members that were silent once. The path is blamed for that, so the next try takes another.
+	retried wire.Bits
 	// pulling counts the fetches under way. At hedgeAt another host is tried beside them.
 	pulling int
 	hedgeAt time.Duration
@@ -222,6 +224,10 @@ func (l *lookup) fetch(member int, from, below uint64) {
 	}
 	l.pull(l.survey.Members[member].Host, q, true, func(p *page) {
 		if p == nil {
+			if !l.retried.Has(member) && slices.ContainsFunc(l.wantedFrom(member), func(i int) bool { return !l.vouched(i) }) {
+				l.retried.Add(member)
+				l.untried = append(l.untried, member)
+			}
 			l.pulling--
 			l.proceed()
 			return

@@ -279,3 +279,44 @@ func TestSlotsCloseWhenEachStepTakesHalfADeadline(t *testing.T) {
 		}
 	}
 }
+
+// Host 0 holds 3 of 7 agents, and makes a quorum with hosts 2 and 3, which hold under a third. Those two lose their disks
+// here, which shows host 0 what it would see if they lied.
+func TestHeavyVoterThatLostItsDiskNeverFailsASavedRound(t *testing.T) {
+	body := sim.Layout(complete(4))
+	for i, host := range []core.HostID{0, 0, 1} {
+		body.Authorities[0].Voters = append(body.Authorities[0].Voters, manifest.AgentID(len(body.Agents)))
+		body.Agents = append(body.Agents, manifest.Agent{Name: fmt.Sprint("extra", i), Host: host})
+	}
+	w := worldOf(t, sim.Options{Body: body})
+	w.tap = func(host core.HostID, call *round.Call) bool { return host != 1 || call.Kind == round.CallMotion }
+	slot := w.propose(0)
+	w.want(round.Saved, slot, period/2, 0)
+	w.Run(period / 20)
+	for _, host := range []int{0, 2, 3} {
+		w.restart(host, sim.NewDisk())
+	}
+	w.tap = nil
+	w.Run(10 * period)
+	if result := w.known(1, slot); result.State != round.Overdue {
+		t.Errorf("with no sure witness of the lock, host 1 says %v", result.State)
+	}
+	w.want(round.Saved, w.propose(0), period)
+}
+
+func TestReaderAsksAgainForARecordWhoseFirstPageWasLost(t *testing.T) {
+	body := sim.Layout(complete(5))
+	body.Authorities[0].Voters = body.Authorities[0].Voters[:4]
+	w := worldOf(t, sim.Options{Body: body})
+	slot := w.propose(0)
+	w.Run(3 * period)
+	env, heard := w.Hosts[4].Node.Env, map[core.HostID]bool{}
+	deliver := env.Ports[core.PortHistory]
+	env.Ports[core.PortHistory] = func(p core.Packet) {
+		if heard[p.Origin] {
+			deliver(p)
+		}
+		heard[p.Origin] = true
+	}
+	wantStates(t, w.slots(4, slot, 1), round.Saved)
+}
