@@ -166,8 +166,26 @@ func (w *world) closable(healthy []core.HostID, slot uint64) bool {
 	return w.everyTerm(steady, share.quorum) || !slices.ContainsFunc(healthy, func(restarted core.HostID) bool {
 		others := slices.DeleteFunc(slices.Clone(healthy), func(h core.HostID) bool { return h == restarted })
 		return !slices.Contains(steady, restarted) && !w.everyTerm(others, share.quorum) &&
-			!w.everyTerm(healthy, func(s share) bool { return s.hosts == s.allHosts })
+			(!w.everyTerm(healthy, func(s share) bool { return s.hosts == s.allHosts }) || w.outweighs(restarted, slot))
 	})
+}
+
+// outweighs reports whether nobody can speak for a restarted host in a slot: in a term that heard of the slot, it holds
+// over a third of the agents, and hosts with under a third are enough to bring it to two thirds of the hosts.
+func (w *world) outweighs(host core.HostID, slot uint64) bool {
+	for _, b := range w.ledger.books {
+		for set := 1; b.Slot.Number == slot && set < 1<<len(b.Manifest.Hosts); set++ {
+			own := shareOf(&b.Manifest.Body, func(h core.HostID) bool { return h == host })
+			if 3*own.agents <= own.allAgents {
+				break
+			}
+			rest := shareOf(&b.Manifest.Body, func(h core.HostID) bool { return h != host && set>>h&1 == 1 })
+			if rest.hosts > 0 && 3*rest.agents < rest.allAgents && 3*(rest.hosts+1) > 2*rest.allHosts {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // demandOutcomes is T3 and T2: every round that a healthy host knows of is closed, and any host can read what was saved.
