@@ -320,3 +320,18 @@ func TestReaderAsksAgainForARecordWhoseFirstPageWasLost(t *testing.T) {
 	}
 	wantStates(t, w.slots(4, slot, 1), round.Saved)
 }
+
+func TestRestartedHostSendsAroundANeighbourThatWasAlreadyGone(t *testing.T) {
+	w := worldOf(t, sim.Options{Body: sim.Layout("a-b b-d a-c c-e e-d")})
+	a, d := w.Host("a"), w.Host("d").ID
+	w.Host("b").Crash()
+	w.restart(int(a.ID), nil)
+	a.Do(func(n *node.Node) { n.Routes.Send(d, core.PortRound, core.ClassRound, nil) })
+	w.Run(period / 20)
+	a.Do(func(n *node.Node) {
+		n.Routes.Send(d, core.PortRound, core.ClassRound, nil)
+		if path, sent := n.Routes.Send(d, core.PortRound, core.ClassRound, nil); !sent {
+			t.Errorf("it still sends along %v", path)
+		}
+	})
+}

@@ -47,8 +47,9 @@ type Router struct {
 	suspicion Suspicion
 	// destinations has at most one entry a host of the manifest.
 	destinations map[core.HostID]*destination
-	// down holds the neighbours to which a connection has ended and not come back.
-	down wire.Bits
+	// down holds the neighbours to which a connection has ended and not come back, or was
+	// needed and has never begun. met holds those to which one has begun.
+	down, met wire.Bits
 	// best holds the cheapest paths under bestFor, as of bestAt.
 	best    topology.Tree
 	bestFor *Atlas
@@ -84,7 +85,7 @@ type destination struct {
 func New(env *core.Env) *Router {
 	r := &Router{env: env, atlases: NewAtlases(env), destinations: map[core.HostID]*destination{}, luck: 2 * env.Rand.Float64()}
 	env.Routes, env.Ports[core.PortRoute] = r, r.receive
-	env.LinkUp.Watch(func(peer core.HostID) { r.down.Remove(int(peer)); r.bestFor = nil })
+	env.LinkUp.Watch(func(peer core.HostID) { r.down.Remove(int(peer)); r.met.Add(int(peer)); r.bestFor = nil })
 	env.LinkDown.Watch(func(peer core.HostID) { r.down.Add(int(peer)); r.bestFor = nil })
 	return r
 }
@@ -180,6 +181,11 @@ func priceOf(path core.Path, cost topology.Cost) (total int) {
 func (r *Router) Send(to core.HostID, port core.Port, class core.Class, payload []byte) (core.Path, bool) {
 	path := r.Path(to)
 	sent := path != nil && r.env.Net.Send(path, port, class, payload)
+	if !sent && path != nil && !r.met.Has(int(path[1])) && !r.down.Has(int(path[1])) {
+		// No LinkDown comes for a neighbour that was gone before this host started.
+		r.down.Add(int(path[1]))
+		r.bestFor = nil
+	}
 	if d := r.destination(to); d != nil && len(payload) <= MaxSearchPayload {
 		d.carries = true
 		sent = r.search(d, Search{To: to, Port: port, Payload: payload}, class) || sent
