@@ -56,6 +56,8 @@ func (p *post) send(from, to core.HostID) {
 	if w.faulty(from) || w.faulty(to) {
 		return
 	}
+	// A paused host gets the storm's requests as it resumes, before it has the newest manifest.
+	calm := !w.stormy
 	w.Hosts[from].Do(func(n *node.Node) {
 		l := &letter{from: from, to: to, stormy: w.stormy}
 		payloads, err := mailbox.Pack([][]byte{strconv.AppendInt(nil, int64(len(p.letters)), 10)})
@@ -64,7 +66,7 @@ func (p *post) send(from, to core.HostID) {
 				Stream: mailbox.Stream{From: firstAgent(from), To: firstAgent(to)}, Payloads: payloads, Expiry: 12 * time.Hour,
 			})
 		}
-		if err != nil && !w.stormy && w.history.lastStart[from]+settleTime <= w.Now() && w.chain.Latest().Active(to) {
+		if err != nil && calm && w.history.lastStart[from]+settleTime <= w.Now() && w.chain.Latest().Active(to) {
 			w.broke("L1", "healthy host %d refused a message: %v", from, err)
 		} else if err == nil {
 			w.tell("host %d sends message %d to host %d", from, len(p.letters), to)
