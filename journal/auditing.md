@@ -31,6 +31,20 @@ The hosts' own count leaves out the frames that carry audits. That hardly matter
 anyway. With votes alone it is most of the cost: audits add 0.003 core a host, a fifth of a small total. On an idle grid118 they
 die down to 0.09 frames a host a second.
 
+## Checking each signature once
+
+With votes alone (`versus-cometbft.toml`, 12 cores), replays were 19% of the profile: each receipt's signature was checked on its own.
+An answer's signatures are now checked in one batch, each only once, and not at all if the header is from the auditor's own log or
+from a frame that it has accepted. The batch only clears headers, so every accusation still rests on a single check. Two runs of 24 s each:
+
+| | Replays in the profile (one run) | The hosts' own count of CPU | Of bytes | CPU-ms a round |
+| --- | --- | --- | --- | --- |
+| one at a time | 19% | 15.6%, 15.4% | 38% | 1,214, 1,204 |
+| batched | 8.3% | 11.0%, 11.1% | 38% | 1,227, 1,205 |
+
+The audits' share fell, but the total did not move, and we do not know why; the machine was shared. So the goals of 1,100 CPU-ms and of a tenth
+are still missed at this load. The same blocks are asked for as before, so the bytes and the time to detect are unchanged.
+
 ## What sampling costs in time
 
 `BenchmarkTimeToDetect`: a host with 50 flushes a second falsifies a share of its blocks. Median and worst of 40 seeds, in

@@ -210,7 +210,7 @@ func (f *Frame) CheckRun(chain *manifest.Chain, run int) *core.Proof {
 	if r.Forwarded() {
 		sent.ticket = readTicket(wire.NewReader(r.ticket))
 	}
-	if sent.offence(chain, &f.Header) == "" {
+	if sent.offence(chain, nil, &f.Header) == "" {
 		return nil
 	}
 	cited := f.citeRun(run)

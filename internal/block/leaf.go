@@ -16,13 +16,17 @@ import (
 // genuine reports whether a neighbour of signer gave it these entries to pass to next.
 // A host cannot have checked a ticket under a manifest newer than its own, so
 // that is guilt too, and the verdict never waits for another manifest.
-func (t ticket) genuine(chain *manifest.Chain, signer *Header, next core.HostID, entries keys.Hash) bool {
+func (t ticket) genuine(chain *manifest.Chain, checked Checked, signer *Header, next core.HostID, entries keys.Hash) bool {
 	if t.header.Manifest > signer.Manifest || t.header.addresses(chain, signer.Host) != nil {
 		return false
 	}
-	t.header.Root = t.path.climb(groupLeaf(signer.Host, next, entries))
-	_, err := t.header.Verify(chain)
-	return err == nil
+	return checked.verify(chain, t.headerOver(signer.Host, next, entries)) == nil
+}
+
+// headerOver returns the header that must have been signed if host to was given these entries to pass to next.
+func (t ticket) headerOver(to, next core.HostID, entries keys.Hash) Header {
+	t.header.Root = t.path.climb(groupLeaf(to, next, entries))
+	return t.header
 }
 
 // receiptLeaf says "I received this frame".
@@ -46,8 +50,8 @@ func readReceiptLeaf(r *wire.Reader) (leaf receiptLeaf) {
 	return leaf
 }
 
-func (l *receiptLeaf) offence(chain *manifest.Chain, signer *Header) string {
-	if l.ticket.genuine(chain, signer, signer.Host, l.entries) {
+func (l *receiptLeaf) offence(chain *manifest.Chain, checked Checked, signer *Header) string {
+	if l.ticket.genuine(chain, checked, signer, signer.Host, l.entries) {
 		return ""
 	}
 	return fmt.Sprintf("logged a frame from %s, which that host never sent it", name(chain, signer, l.ticket.header.Host))
@@ -75,10 +79,10 @@ func readSentLeaf(r *wire.Reader) sentLeaf {
 	return leaf
 }
 
-func (l *sentLeaf) offence(chain *manifest.Chain, signer *Header) string {
+func (l *sentLeaf) offence(chain *manifest.Chain, checked Checked, signer *Header) string {
 	switch l.tag {
 	case tagForwarded:
-		if !l.ticket.genuine(chain, signer, l.to, keys.Sum(l.entries)) {
+		if !l.ticket.genuine(chain, checked, signer, l.to, keys.Sum(l.entries)) {
 			return fmt.Sprintf("passed packets to %s as coming from %s, which that host did not send",
 				name(chain, signer, l.to), name(chain, signer, l.ticket.header.Host))
 		}

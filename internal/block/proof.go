@@ -79,7 +79,7 @@ func CheckForgedRelay(chain *manifest.Chain, evidence []byte) (core.Finding, err
 	cited := readCitation(r)
 	inner := wire.NewReader(cited.leaf)
 	leaf := readSentLeaf(inner)
-	offence := func() string { return leaf.offence(chain, &cited.header) }
+	offence := func() string { return leaf.offence(chain, nil, &cited.header) }
 	if leaf.tag == tagFloods {
 		envelope := readEnvelope(r)
 		offence = func() string { return leaf.floodOffence(chain, &cited.header, &envelope) }
@@ -99,7 +99,7 @@ func CheckFalsifiedLog(chain *manifest.Chain, evidence []byte) (core.Finding, er
 	if err := errors.Join(r.Finish(), inner.Finish()); err != nil {
 		return core.Finding{}, err
 	}
-	return convict(chain, &cited.header, func() string { return leaf.offence(chain, &cited.header) })
+	return convict(chain, &cited.header, func() string { return leaf.offence(chain, nil, &cited.header) })
 }
 
 // CheckBrokenLog checks that a block does not follow from an earlier one by the steps that it lists itself.

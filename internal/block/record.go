@@ -88,7 +88,7 @@ func DecodeRecord(data []byte) (*Record, error) {
 	record.Header.Root = record.top.build()
 	for i := range record.Received {
 		in, self := &record.Received[i], record.Header.Host
-		in.Header.Root = in.leaf.ticket.path.climb(groupLeaf(self, self, in.leaf.entries))
+		in.Header = in.leaf.ticket.headerOver(self, self, in.leaf.entries)
 	}
 	return record, nil
 }
@@ -96,7 +96,6 @@ func DecodeRecord(data []byte) (*Record, error) {
 func (record *Record) readReceived(r *wire.Reader) (in Received) {
 	start := r.Offset()
 	in.leaf.ticket = readTicket(r)
-	in.Header = in.leaf.ticket.header
 	ticket := r.Since(start)
 	if record.IsBrief {
 		r.Fill(in.leaf.entries[:])
@@ -148,12 +147,17 @@ func (record *Record) Brief() []byte {
 // signed each frame which it logs as received and each packet which it passed on.
 // It returns a proof if not. An error means that the record is damaged or cannot be judged, which is no guilt.
 func (record *Record) Replay(chain *manifest.Chain) (*core.Proof, error) {
+	return Check(chain, []*Record{record}, nil).Replay(chain, record)
+}
+
+// Replay is Record.Replay, without checking again the signatures that are known to be good.
+func (checked Checked) Replay(chain *manifest.Chain, record *Record) (*core.Proof, error) {
 	header := &record.Header
-	if _, err := header.Verify(chain); err != nil {
+	if err := checked.verify(chain, *header); err != nil {
 		return nil, fmt.Errorf("record of block %d: %w", header.Height, err)
 	}
 	for i := range record.Received {
-		if in := &record.Received[i]; in.leaf.offence(chain, header) != "" {
+		if in := &record.Received[i]; in.leaf.offence(chain, checked, header) != "" {
 			cited := citation{*header, in.raw, record.top.appendPath(record.receipts.appendPath(nil, i), 0)}
 			return cited.proof(core.ProofFalsifiedLog), nil
 		}
@@ -161,7 +165,7 @@ func (record *Record) Replay(chain *manifest.Chain) (*core.Proof, error) {
 	for i := range record.Sent {
 		out := &record.Sent[i]
 		for j := range out.leaves {
-			if out.leaves[j].offence(chain, header) != "" {
+			if out.leaves[j].offence(chain, checked, header) != "" {
 				p := out.top.appendPath(out.sent.appendPath(nil, 1+j), 0)
 				cited := citation{*header, out.raw[j], record.top.appendPath(p, record.top.leaves-len(record.Sent)+i)}
 				return cited.proof(core.ProofForgedRelay), nil

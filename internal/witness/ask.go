@@ -90,9 +90,9 @@ func (w *Witness) challenge(path core.Path, c Challenge, shown func(*Span)) {
 			w.settle(path, &c, false)
 			return
 		}
-		chain := w.env.Chain
+		chain, known := w.env.Chain, w.known(host, &c)
 		var found replayed
-		w.work(func() { found = replay(chain, host, &c, answer) }, func() {
+		w.work(func() { found = replay(chain, host, &c, answer, known) }, func() {
 			w.report(found.proof, host)
 			for i := range found.headers {
 				shown(&Span{Header: found.headers[i], Base: found.headers[i].Prev})
@@ -114,18 +114,44 @@ type replayed struct {
 	proof   *core.Proof
 }
 
+// known returns a test, to be used beside the loop, for the headers in an answer that need no
+// check: those of frames that this host took from the one challenged, and those of its own log.
+func (w *Witness) known(host core.HostID, c *Challenge) func(*block.Header) bool {
+	var accepted []block.Header
+	if n := w.neighbours[host]; n != nil {
+		for _, height := range c.Heights {
+			if at := n.spans.search(height); at < len(n.spans) {
+				accepted = append(accepted, n.spans[at].Header)
+			}
+		}
+	}
+	self, log := w.env.Self, w.Log
+	return func(h *block.Header) bool {
+		if h.Host != self {
+			return slices.Contains(accepted, *h)
+		}
+		own, err := block.DecodeRecord(log.Record(h.Height))
+		return err == nil && own.Header == *h
+	}
+}
+
 // replay checks the records of an answer, as far as they are the ones asked for. A damaged record is no guilt.
-func replay(chain *manifest.Chain, host core.HostID, c *Challenge, answer []byte) (found replayed) {
+func replay(chain *manifest.Chain, host core.HostID, c *Challenge, answer []byte, known func(*block.Header) bool) (found replayed) {
+	var records []*block.Record
 	r := wire.NewReader(answer)
 	for _, height := range c.Heights {
 		record, err := block.DecodeRecord(r.Bytes(maxAnswer))
 		if err != nil || record.IsBrief != c.Brief {
 			continue
 		}
-		if h := &record.Header; h.Host != host || h.Incarnation != c.Incarnation || h.Height != height {
-			continue
+		if h := &record.Header; h.Host == host && h.Incarnation == c.Incarnation && h.Height == height {
+			records = append(records, record)
 		}
-		if found.proof, err = record.Replay(chain); found.proof != nil {
+	}
+	checked := block.Check(chain, records, known)
+	for _, record := range records {
+		var err error
+		if found.proof, err = checked.Replay(chain, record); found.proof != nil {
 			break
 		} else if err == nil {
 			found.headers = append(found.headers, record.Header)
