@@ -54,6 +54,10 @@ func (e *evidence) useOverheard(now time.Duration) bool {
 	return true
 }
 
+// turn notes that an attack has begun. Replies that have come so far vouch for
+// nothing: they may have passed a relay a moment before it turned.
+func (e *evidence) turn() { e.turned, e.passed = true, nil }
+
 // weigh takes in the new evidence. Deliveries go first, so that each loss falls
 // on those parts of its route that delivered nothing.
 func (e *evidence) weigh(atlas *route.Atlas, now time.Duration) *route.Suspicion {

@@ -94,7 +94,9 @@ func (c *Call) noteRescued(p core.Packet) {
 		c.setBack = true
 		c.series.setbacks++
 		if now, circuit := c.g.env.Now(), c.series.circuit; 3*c.heard.Count() < 2*len(c.voters) {
-			c.g.evidence.turned = c.g.evidence.turned || now >= circuit.sameAttackUntil
+			if now >= circuit.sameAttackUntil {
+				c.g.evidence.turn()
+			}
 			circuit.sameAttackUntil = now + sameAttackFor
 		}
 	}
@@ -106,7 +108,7 @@ func (c *Call) noteRescued(p core.Packet) {
 func (c *Call) blame(voter core.HostID) {
 	c.series.lost.Add(int(voter))
 	if !c.series.circuit.troubled(c.g.env.Now()) {
-		c.g.evidence.turned = true
+		c.g.evidence.turn()
 	}
 	c.series.circuit.noteLost(voter, c.g.env.Now())
 	c.noteFailed(voter)
