@@ -11,13 +11,14 @@ import (
 
 // Each neighbour may cause one signature check in checkInterval, after a burst.
 // Past that the host stops reading from it, and the neighbour's own fair queues decide what waits.
+// The rate must stay above what an honest neighbour passes on when every voter floods its reply.
 const (
-	checkInterval = 200 * time.Microsecond
+	checkInterval = 50 * time.Microsecond
 	checkBurst    = time.Second
 	// refusalChecks is the price of a frame that is refused.
-	refusalChecks = 100
+	refusalChecks = 400
 	// A removed host pays this many times as much, and for its bytes too. That leaves it a trickle.
-	removedPrice = 20
+	removedPrice = 80
 	removedBytes = 1 << 10
 	// groupsPerCheck is how many groups cost as much as a signature.
 	groupsPerCheck = 32
