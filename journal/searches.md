@@ -38,3 +38,29 @@ cannot be told from real traffic.
 On real hosts, `rings.toml` shows the cost. No owed round was missed in three runs, but one flow took up to 9.6 s, and in two
 of the runs 1 and 12 of its messages were reported undeliverable at their 10 s expiry, with an honest path there. Repeating an
 answered search within a second (629379d) did not cure it. The lab's droppers pass searches, so every trail to that host misleads.
+
+## The honest path was found, and thrown away
+
+That explanation was only part of it. The debug log of `rings.toml` showed a sender trying a detour of over 50 hops with no dropper on it, and
+counting it lost. A simulated mesh with three short ways that pass only searches, and one honest way of 22 hops, did the same
+for all of 30 s. There were four causes, all in the channel:
+
+| Cause | Now |
+| --- | --- |
+| A new path got the timeout of the old, however much longer it was | The wait grows with the length |
+| A search through the droppers overtook the packets on the detour, and its answer "showed" them to be lost | A search says nothing about the path in use |
+| The packet that then came by the detour was a repeat, and got no answer | It gets its own, which credits the path however late |
+| A search carried one segment, often one message, so a flow of a few a second fell behind | A repeat bundles the next segments |
+
+The first, the third for the newest packet only, and the fourth did not make the simulated flow settle. With all four its last search came after 2.9 s.
+A flow of eight messages a second with nothing but searches lost its seventh message to expiry before, and now loses none. The
+budgets for searches are unchanged, and a bundle pays for its size as any search does.
+
+| `rings.toml` on real hosts | Runs | Runs with messages undeliverable | Longest stall |
+| --- | --- | --- | --- |
+| before, with the three runs above | 6 | 3 | 4.6 to 9.6 s |
+| after | 5 | 0 | 4.6 to 6.1 s |
+
+**Still open.** Stalls of some seconds remain. Most of these runs shared the machine with jobs that held up to half of its cores, and
+rounds suffered in both builds: owed rounds were late in two of three runs before (one each), and in two of five after (three and five). One more run after had
+an undecided tally that should have been a yes. All began with the second set of droppers. The links carried the same bytes in both builds.
