@@ -50,6 +50,31 @@ Three complaints were limits and not bugs, and the checker allows exactly these.
 stop its term before then. Voters whose own clocks are wrong can call a slot empty. A host with a full disk cannot record
 a higher incarnation, so its neighbours may report a twin.
 
+## A million schedules
+
+Seeds 1 to 1,000,000 at 489a9ee gave 33 failures. Each fix was put on that commit and the seeds were run again. A fix can also turn
+a run aside, so each of the first five causes has a test as well, which fails without it.
+
+| Failures | Seeds | Cause | Fix |
+| --- | --- | --- | --- |
+| 3 panics | 521089, 567755, 953578 | A record with too few signers left a blank claim in a batch of checks. The real signatures have the same type assertion, so a peer could crash a host | 209775c |
+| 1 second outcome, 2 broken pledges | 996832; 528309, 790107 | A voter with 3 of 7 agents lost its disk, and took the word of everyone else. Its only fellow signers were two colluders with 2 of 7 | ae10460 |
+| 15 slots never closed, 5 handovers stuck | 75899, 169725, 184197, 299114, 350400, 395016, 462995, 574787, 621830, 672282, 691263, 755232, 887361, 935185, 977553; 52119, 180682, 194282, 707540, 826949 | A voter that had left the electorate and restarted ignored the authority, though its old term still needed it | 02bcbdb |
+| 3 saved slots listed as catching up | 29542, 268361, 609166 | A reader asked each voter for its page only once | ae10460 |
+| 1 host never learned an outcome | 114851 | Its nudges kept to a link that had never come up, and so had never gone down | 9eb6499 |
+| 2 refused messages | 71497, 75933 | The checker's mistake: a paused host got a request from the storm as it resumed | cb03e73 |
+| 1 round overdue | 146633 | **Open.** A 1 s deadline, no voter to spare, and a dropper beside one voter, whose replies came late. The last commitment left 176 ms before the deadline, and the opener had no record in time | none |
+
+Seed 146633 passes after 9eb6499, but nothing shows that this is more than a different run.
+
+**The heavy voter cost progress.** "Everyone else" was let stand in for a quorum so that electorates of two or three hosts survive a
+restart. It is safe unless the restarted host and a tolerated set of liars are a quorum, which needs it to hold over a third of the agents.
+A host cannot tell that its disk is old, so in such an electorate the choice is between a slot that stays overdue after any restart of that
+host and a rare second outcome. We chose the first. It left a slot overdue in 4 of 3,000 schedules, against 3 unsafe runs in a million. The checker
+now allows that case (117d837), and the manual lists it as a limit.
+
+At cb03e73, seeds 3,000,001 to 3,070,000 gave no failure. The old rate would have given about two, so that is weak evidence. The million was not run again.
+
 ## The model
 
 The first model drew a call and then tested it. It did not finish three views in 70 s. One process for each voter and
