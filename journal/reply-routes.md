@@ -50,13 +50,27 @@ fifteen callers a voter, each within its budget, fill a 100 Mbit/s link. Voters 
 which shrinks with the number of floods that they see from others (0636a0b). A caller also orders all the missing to
 flood only after one flood has helped, since authorities that were cut off had been ordering floods that could never reach them.
 
-That did not end the collapses, and their cause is still open. In each, some 170 closers and standbys are calling at
-once, and the busiest relay carries over twice what shortest paths would give it. The three runs that collapsed were
-also the slowest before the attack (median rounds of 325 to 350 ms, against 305 to 335), and had machines that lost 12% to 19% of
-their CPU to other guests. So the attack seems to leave almost no headroom on the few honest chains, and closers use up the rest.
-Two guesses were tried once each, showed no gain, and were not kept: letting one likely dropper absorb all blame for a
-loss, and a budget for replies sent again by other routes. Not yet tried: one budget for all closers' calls, and
-holding closers back while the opener is still saving rounds.
+That did not end the collapses. In each, some 170 closers and standbys were calling at once, so closers got the blame. Two
+guesses were tried once each, showed no gain, and were not kept: letting one likely dropper absorb all blame for a loss, and a
+budget for replies sent again by other routes. Flushing votes every 3 ms instead of 0.5 ms was worse: 19 first rounds in time
+against 31. Taking all messages away changed little: a median first round of 1,488 ms against 1,645.
+
+Two causes were then found by logging each second step's tree beside the ground truth, and by reading the limits on the wave's way:
+
+- **Trust earned a moment too early.** For half of the authorities, the second step's tree ran 80 to 290 voters through a dropper
+  that had the best odds a relay can have. Replies early in the first step had passed it just before it turned, and were weighed
+  after the caller had forgotten all older good conduct. Those replies are now void too (a708285). Trees then lost only the 44
+  to 73 voters whom no honest path reaches.
+- **Our own throttle.** A neighbour could cause 5,000 signature checks a second, and past that the host stopped reading the link.
+  A wave of flooded replies, with its frames, passes that on an honest link, so every vote on it stalled, which ordered more floods.
+  With the first fix alone one run still collapsed, with 6 of 40 first rounds in time. At 20,000 a second (e41dc84), two short runs
+  had 32 in time, about all that can be won, with medians of 1,456 and 1,226 ms. The throttle itself was not logged, so
+  this cause is inferred from those three runs.
+
+The whole scenario at e41dc84 still missed 11 of 658 owed rounds, so it still breaks L1. The first period has no slack: a timeout
+and a trial flood take 350 ms, the wave 300 to 850 ms, and each later step 300 to 450 ms over paths of up to 43 hops. A close vote,
+which waits for the voters that are cut off, or one machine that is short of CPU, uses up the rest. Not yet tried: summing
+flooded shares on the way, and skipping the trial when a host has just overheard other authorities' floods.
 
 ## Finding the guilty relay
 
