@@ -19,8 +19,8 @@ type history struct {
 	lastStart []time.Duration
 	backups   [][]backup
 	clones    []*sim.Host
-	// misclocked lists the hosts whose clocks have ever jumped, and farAhead those whose clocks were hours ahead.
-	misclocked, farAhead []core.HostID
+	// farAhead lists the hosts whose clocks have ever been hours ahead.
+	farAhead []core.HostID
 	// filled lists the hosts whose disks have ever been full.
 	filled []core.HostID
 }
@@ -170,7 +170,7 @@ func (w *world) jumpClock() {
 		if h.ID != w.forgetful {
 			w.tell("host %d's clock is off by %v", h.ID, by)
 			w.count("clock jumps")
-			h.ClockError, w.history.misclocked = by, append(w.history.misclocked, h.ID)
+			h.ClockError = by
 			if by > time.Hour {
 				w.history.farAhead = append(w.history.farAhead, h.ID)
 			}

@@ -154,9 +154,7 @@ func (o *outcomes) checkNotDenied(number uint64) {
 	if host, ok := o.failed[v.Motion.Hash]; ok {
 		o.w.broke("T3", "host %d said that the round failed which slot %d saved", host, number)
 	}
-	// Voters know that a slot is over only by their clocks, so a whole quorum of wrong or lying ones can mislead a reader.
-	misleads := func(h core.HostID) bool { return o.w.faulty(h) || slices.Contains(o.w.history.misclocked, h) }
-	if host, ok := o.empty[number]; ok && !shareOf(&o.w.ledger.book(v.Motion.Slot).Manifest.Body, misleads).quorum() {
+	if host, ok := o.empty[number]; ok {
 		o.w.broke("T2", "host %d said that slot %d is empty, which saved a tally", host, number)
 	}
 }
