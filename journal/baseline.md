@@ -1,0 +1,57 @@
+# The baseline
+
+The tag `baseline` is commit 54ddc33, the first whole system: real hosts close rounds, keep audited logs and quarantine a
+liar. Later versions are measured against it. [Performance](../docs/performance.md) has the current figures.
+
+All runs were on a quiet 32-core AMD EPYC virtual machine. The baseline and the later commit ran in turn, three times each,
+with no run thrown away. Each used its own lab, whose checker also changed in between. The scenario files did not.
+
+## `versus-cometbft.toml`, on 12 cores
+
+| Commit | Exit | p50 ms | p99 ms | CPU-ms a round | MB a round |
+| --- | --- | --- | --- | --- | --- |
+| baseline | 3, 3, 3 | 73, 73, 76 | 92, 94, 84 | 1,798, 1,815, 1,837 | 2.44, 2.48, 2.41 |
+| 09f0c6d | 3, 3, 3 | 72, 71, 70 | 85, 105, 84 | 1,651, 1,670, 1,609 | 2.99, 3.00, 2.99 |
+
+Every round was saved. CPU fell by 9%, and both commits miss the goal of 1,100 ms. The p99 did not change beyond its spread,
+and the worst run of the six is the newer commit's. Bytes rose by 22%; which change did that was not looked for.
+
+## `first-rounds.toml`, on 32 cores
+
+There were two sittings.
+
+| Commit | Exit | p50 ms | p99 ms | Core a host |
+| --- | --- | --- | --- | --- |
+| baseline | 1, 0, 0 | 841, 701, 811 | 1,445, 1,196, 1,455 | 0.0298, 0.0270, 0.0295 |
+| f4f513d | 0, 0, 0 | 379, 373, 394 | 694, 672, 786 | 0.0131, 0.0127, 0.0135 |
+
+| Commit | Exit | Saved, of 600 | p50 ms | p99 ms | Core a host | MB a round | Audits' share of CPU |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| baseline | 1, 0, 1 | 166, 600, 600 | missed, 848, 829 | missed, 1,411, 1,438 | 0.0317, 0.0292, 0.0294 | 6.6, 3.2, 3.5 | 49%, 16%, 15% |
+| 209775c | 0, 0, 0 | 600, 600, 600 | 491, 401, 399 | 982, 691, 748 | 0.0147, 0.0137, 0.0133 | 0.79, 0.76, 0.71 | 7%, 8%, 7% |
+
+Time to a tally and CPU have halved, and bytes are under a quarter. All of the gain in time and CPU was there by f4f513d.
+
+**The baseline broke a promise in three of its six runs.**
+
+- First sitting, run 1: one tally was undecided although the votes of the round's first half gave a winner. The 32 cores were saturated.
+- Second sitting, run 3: eight violations. The two that were read were of the same kind.
+- Second sitting, run 1: a collapse. It missed 434 owed rounds and caught one of the two intruders, with half of its CPU in
+  audits. The virtual machine waited 197 core-seconds for its physical cores in that run, against 11 and 1 in the
+  other two. The newer commit's next turn, which also ran `message-load.toml`, waited 98 and saved every round.
+
+## What changed
+
+The gains were not measured commit by commit on these two scenarios. These are the changes aimed at them; the linked pages
+have each one's own figures.
+
+| Change | Commits | Reasons |
+| --- | --- | --- |
+| Records are checked in one batch, after a host's other rounds, and signed digests keep their curve points | 9db9830, e2360a6 | [pairings](round-pairings.md) |
+| A calm call floods along its named tree only | cdac22d | |
+| Fewer wake-ups: raw socket calls, a timerfd, and syncs that wait for each other | 1faa9d4, a7b4b15, a7599ce | [wake-ups](wake-ups.md) |
+| Closing no longer feeds an overload | 75a73cc, 1c74677 | [closing](round-closing.md) |
+| Searches thin out in a crowd, wait under overload, and share one budget | daace7e, 4a1f487, 09f0c6d | [searches](searches.md) |
+
+The audits' share is not quite one measure across the two: 6ebee35 began to time audits by the thread's CPU clock, so the
+baseline's includes waiting for a core.
