@@ -59,8 +59,20 @@ budgets for searches are unchanged, and a bundle pays for its size as any search
 | `rings.toml` on real hosts | Runs | Runs with messages undeliverable | Longest stall |
 | --- | --- | --- | --- |
 | before, with the three runs above | 6 | 3 | 4.6 to 9.6 s |
-| after | 5 | 0 | 4.6 to 6.1 s |
+| after | 6 | 0 | 4.6 to 6.1 s |
 
 **Still open.** Stalls of some seconds remain. Most of these runs shared the machine with jobs that held up to half of its cores, and
-rounds suffered in both builds: owed rounds were late in two of three runs before (one each), and in two of five after (three and five). One more run after had
+rounds suffered in both builds: owed rounds were late in two of three runs before (one each), and in two of six after (three and five). One more run after had
 an undecided tally that should have been a yes. All began with the second set of droppers. The links carried the same bytes in both builds.
+The one run after with half of the cores idle met every goal.
+
+Every run of `silent-relays.toml`, in which rounds fail in either build once the machine runs out of cores:
+
+| Build | Cores idle | Owed rounds missed | `recover_ms` | Exit |
+| --- | --- | --: | --: | --: |
+| before | 0 to 20% | 57, and messages expired | 13,546 | 1 |
+| before | 26 to 66% | 0 | 1,013 | 0 |
+| after | not recorded; load average 160 | 57, and a wrongly undecided tally | 3,471 | 1 |
+| after | 11 to 26% | 2, and a wrongly undecided tally | 1,925 | 1 |
+| after | 13 to 55% | 2 | 1,198 | 1 |
+| after | 30 to 62% | 0 | 905 | 0 |
