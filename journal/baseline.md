@@ -14,7 +14,7 @@ with no run thrown away. Each used its own lab, whose checker also changed in be
 | 09f0c6d | 3, 3, 3 | 72, 71, 70 | 85, 105, 84 | 1,651, 1,670, 1,609 | 2.99, 3.00, 2.99 |
 
 Every round was saved. CPU fell by 9%, and both commits miss the goal of 1,100 ms. The p99 did not change beyond its spread,
-and the worst run of the six is the newer commit's. Bytes rose by 22%; which change did that was not looked for.
+and the worst run of the six is the newer commit's. Bytes rose by 22%; the cause was not looked for.
 
 ## `first-rounds.toml`, on 32 cores
 
@@ -36,8 +36,8 @@ Time to a tally and CPU have halved, and bytes are under a quarter. All of the g
 
 - First sitting, run 1: one tally was undecided although the votes of the round's first half gave a winner. The 32 cores were saturated.
 - Second sitting, run 3: eight violations. The two that were read were of the same kind.
-- Second sitting, run 1: a collapse. It missed 434 owed rounds and caught one of the two intruders, with half of its CPU in
-  audits. The virtual machine waited 197 core-seconds for its physical cores in that run, against 11 and 1 in the
+- Second sitting, run 1: a collapse. It missed 434 owed rounds and caught one of the two intruders. The
+  virtual machine waited 197 core-seconds for its physical cores in that run, against 11 and 1 in the
   other two. The newer commit's next turn, which also ran `message-load.toml`, waited 98 and saved every round.
 
 ## What changed
@@ -53,5 +53,5 @@ have each one's own figures.
 | Closing no longer feeds an overload | 75a73cc, 1c74677 | [closing](round-closing.md) |
 | Searches thin out in a crowd, wait under overload, and share one budget | daace7e, 4a1f487, 09f0c6d | [searches](searches.md) |
 
-The audits' share is not quite one measure across the two: 6ebee35 began to time audits by the thread's CPU clock, so the
+The audits' shares cannot be compared: 6ebee35 began to time audits by the thread's CPU clock, so the
 baseline's includes waiting for a core.
