@@ -45,7 +45,7 @@ That explanation was only part of it. The debug log of `rings.toml` showed a sen
 counting it lost. A simulated mesh with three short ways that pass only searches, and one honest way of 22 hops, did the same
 for all of 30 s. There were four causes, all in the channel:
 
-| Cause | Now |
+| Cause | The change (34d4186) |
 | --- | --- |
 | A new path got the timeout of the old, however much longer it was | The wait grows with the length |
 | A search through the droppers overtook the packets on the detour, and its answer "showed" them to be lost | A search says nothing about the path in use |
@@ -53,15 +53,14 @@ for all of 30 s. There were four causes, all in the channel:
 | A search carried one segment, often one message, so a flow of a few a second fell behind | A repeat bundles the next segments |
 
 The first, the third for the newest packet only, and the fourth did not make the simulated flow settle. With all four its last search came after 2.9 s.
-A flow of eight messages a second with nothing but searches lost its seventh message to expiry before, and now loses none. The
-budgets for searches are unchanged, and a bundle pays for its size as any search does.
+A flow of eight messages a second with nothing but searches lost its seventh message to expiry before, and then lost none.
 
 | `rings.toml` on real hosts | Runs | Runs with messages undeliverable | Longest stall |
 | --- | --- | --- | --- |
 | before, with the three runs above | 6 | 3 | 4.6 to 9.6 s |
 | after | 6 | 0 | 4.6 to 6.1 s |
 
-**Still open.** Stalls of some seconds remain. Most of these runs shared the machine with jobs that held up to half of its cores, and
+Stalls of some seconds remained. Most of these runs shared the machine with jobs that held up to half of its cores, and
 rounds suffered in both builds: owed rounds were late in two of three runs before (one each), and in two of six after (three and five). One more run after had
 an undecided tally that should have been a yes. All began with the second set of droppers. The links carried the same bytes in both builds.
 The one run after with half of the cores idle met every goal.
@@ -76,3 +75,15 @@ Every run of `silent-relays.toml`, in which rounds fail in either build once the
 | after | 11 to 26% | 2, and a wrongly undecided tally | 1,925 | 1 |
 | after | 13 to 55% | 2 | 1,198 | 1 |
 | after | 30 to 62% | 0 | 905 | 0 |
+
+## The change was taken back
+
+It corrupted mail. A channel opens and seals packets in one scratch buffer. The new answer to an overtaken packet was sealed
+before that packet's data had been taken, and overwrote its first bytes. The unit tests, the simulator and six runs of `rings.toml`
+all passed. `growth.toml` did not: of 94 million messages, 4 arrived altered and 4 were lost, and many channels wedged on a
+record that no longer parsed. The outside check found the wedged channels in the same minutes, after restarts.
+
+The cause was found by reading, and no test reproduces it yet. A second buffer should cure it. But the outside check had also seen two
+flows recover slowly, which might have come from the longer timeouts, so 3c21cdc went back to the code that had passed. The four causes above are therefore open again,
+and `rings.toml` can report a message undeliverable although an honest path exists. Whoever tries again should first make the
+channel's tests overwrite the scratch buffer after each use, and let a record that does not parse reset its channel.
