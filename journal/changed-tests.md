@@ -35,3 +35,5 @@ the work that made it, and where possible the old form was run. A change stood o
 - 0636a0b split the test of balance after quarantines when its random thirty hosts changed. The first thirty keep the old limits, which we
   confirmed. The second miss both: the busiest relay carried 198 replies before, 319 during and 281 after, against 302 on shortest paths.
   The limits would be 297 and 226, and the narrow cut forces only 216. That case is held to "no worse than shortest paths" alone.
+- 3c21cdc removed two tests of flows on slow honest paths, with the change that they came with. The weakness that they showed is open
+  again: see [searches](searches.md).
