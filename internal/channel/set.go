@@ -57,7 +57,8 @@ type Set struct {
 	// would wake a hundred times a second only to find that the acknowledgement had come.
 	waiting []*Channel
 	alarm   *core.Alarm
-	plain   wire.Writer // scratch space for sealing and opening
+	// Scratch space. A packet may be answered while it is being read, so sealing and opening share none.
+	plain, opened wire.Writer
 }
 
 // NewSet takes over the mail port. It calls newEnd for each channel, on first use by either host.
