@@ -76,14 +76,16 @@ Every run of `silent-relays.toml`, in which rounds fail in either build once the
 | after | 13 to 55% | 2 | 1,198 | 1 |
 | after | 30 to 62% | 0 | 905 | 0 |
 
-## The change was taken back
+## The change was taken back, and then mended
 
 It corrupted mail. A channel opens and seals packets in one scratch buffer. The new answer to an overtaken packet was sealed
 before that packet's data had been taken, and overwrote its first bytes. The unit tests, the simulator and six runs of `rings.toml`
 all passed. `growth.toml` did not: of 94 million messages, 4 arrived altered and 4 were lost, and many channels wedged on a
 record that no longer parsed. The outside check found the wedged channels in the same minutes, after restarts.
 
-The cause was found by reading, and no test reproduces it yet. A second buffer should cure it. But the outside check had also seen two
-flows recover slowly, which might have come from the longer timeouts, so 3c21cdc went back to the code that had passed. The four causes above are therefore open again,
-and `rings.toml` can report a message undeliverable although an honest path exists. Whoever tries again should first make the
-channel's tests overwrite the scratch buffer after each use, and let a record that does not parse reset its channel.
+The cause was found by reading, so 3c21cdc first went back to the code that had passed. Reproducing it took three tries. Overtaking alone
+does no harm, since an answer is only a header, and usually overwrites nothing but the packet's own header. A sender that had just restarted made its
+header shorter, but only until it had something to echo. What works is one lost segment, after which the map of segments that came early makes the answer
+longer by a byte. `TestSegmentsThatASearchOvertookArriveWhole` does that, and fails on 34d4186. f4c4420 brings the change back with a second buffer, and passes.
+
+Still open: a record that does not parse wedges its channel until a restart, where it could reset it.
