@@ -12,6 +12,7 @@ No run has broken a safety check. The faults that it found in the product were i
 | One machine, 32 hosts, `bd20101` | An opener saved a tally, and a one-way partition muted its machine before the record left. 18 of 24 voters could reach each other, yet said `overdue` for 4.1 s after the deadline. 8 of 1,561 reads failed `readable` | `16a80e3` has a closer retry round dead relays after about 0.5 s, not 1.5 s. The next run, with the same plan, kept every check |
 | 11 machines, 220 hosts, `16a80e3` | Hosts outside an electorate asked for saved slots 1.5 to 5 s after one or two machines fell silent. 3 of 22,779 reads gave up after 4 s. One said `open`, 4.6 s past the slot's deadline | `fefa07f` asks another holder every 400 ms, and says `catching up` past the deadline. The next run, with the same plan, kept every check: 22,537 of 22,537 reads |
 | 11 machines, 220 hosts, `f057602` | 4,272 of 596,192 messages between healthy, joined hosts were not consumed. 7 streams stopped 1 to 2 s after the receiver's host restarted and logged `ignoring bad mail records`, until its next restart. In 1 more the sender's host restarted, and got no `consumed` for 145 s. 2 streams took over 6 s to find a path round 5 cut-off machines. The same plan had shown none of this on `16a80e3` or `fefa07f`, nor did one machine on `f057602` | `34d4186` had sealed an acknowledgement in the buffer that held the packet being read, and `3c21cdc` takes it back. With the same plan, that kept every check: 598,068 of 598,068 messages. The 2 slow streams were never traced, so it is not shown that they had the same cause |
+| 11 machines, 220 hosts, `f4c4420`, which is that change with a second buffer | No stream wedged. But in the same partition one stream stalled for 6.7 s, and 8 of 590,544 messages expired. One machine kept every check | The change is out again, so the hosts' code is that of `3c21cdc`. [Searches](searches.md) has the trade, and the test for the overwritten packet |
 
 Our guess at the cause of the 4.1 s was that the closer's role walks through dead neighbours in manifest order. It was wrong: the order was already scattered.
 

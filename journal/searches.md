@@ -76,7 +76,7 @@ Every run of `silent-relays.toml`, in which rounds fail in either build once the
 | after | 13 to 55% | 2 | 1,198 | 1 |
 | after | 30 to 62% | 0 | 905 | 0 |
 
-## The change was taken back, and then mended
+## The change was taken back, twice
 
 It corrupted mail. A channel opens and seals packets in one scratch buffer. The new answer to an overtaken packet was sealed
 before that packet's data had been taken, and overwrote its first bytes. The unit tests, the simulator and six runs of `rings.toml`
@@ -86,6 +86,12 @@ record that no longer parsed. The outside check found the wedged channels in the
 The cause was found by reading, so 3c21cdc first went back to the code that had passed. Reproducing it took three tries. Overtaking alone
 does no harm, since an answer is only a header, and usually overwrites nothing but the packet's own header. A sender that had just restarted made its
 header shorter, but only until it had something to echo. What works is one lost segment, after which the map of segments that came early makes the answer
-longer by a byte. `TestSegmentsThatASearchOvertookArriveWhole` does that, and fails on 34d4186. f4c4420 brings the change back with a second buffer, and passes.
+longer by a byte. `TestSegmentsThatASearchOvertookArriveWhole` does that, and fails on 34d4186. f4c4420 brought the change back with a second buffer.
 
-Still open: a record that does not parse wedges its channel until a restart, where it could reset it.
+That cured the corruption: `growth.toml` and `thirty-quarantined.toml` kept every promise, and `rings.toml` and `silent-relays.toml` met every goal.
+But the outside check failed again, on its other finding. One flow took 6.7 s to get round five cut-off machines, and 8 of 590,544 messages expired.
+Both of its runs on separate machines with the change showed this, and none of the three without it. We suspect the longer waits, and did not trace it.
+
+So this is a trade: the change helps a ring under attack, and seems to hurt a mesh that is partitioned. Partitions are far more common, so it is out again,
+and the code is that of 3c21cdc. The four causes above are open, and `rings.toml` can report a message undeliverable although an honest path exists.
+The next try should start from f4c4420, and leave out the longer wait first. It should also let a record that does not parse reset its channel.

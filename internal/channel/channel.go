@@ -46,8 +46,6 @@ type receiver struct {
 	// came is how that packet arrived, and back its path in reverse, or nil if that is no way to follow.
 	came core.Packet
 	back core.Path
-	// routed is the number of the newest packet that came by its path, and not by flood.
-	routed uint64
 
 	owesAck, hurried bool
 }
@@ -116,7 +114,7 @@ func (c *Channel) flush() {
 }
 
 func (c *Channel) receive(arrival core.Packet) {
-	p, err := openPacket(c.opening, arrival.Payload, &c.set.opened)
+	p, err := openPacket(c.opening, arrival.Payload, &c.set.plain)
 	if err != nil {
 		// Most likely sealed for an earlier incarnation. A relay that altered it is the relay's business.
 		return
@@ -126,10 +124,6 @@ func (c *Channel) receive(arrival core.Packet) {
 	if p.serial > in.newest {
 		in.newest = p.serial
 		c.acknowledged(&p, arrival, now)
-	}
-	if !arrival.Flooded && p.serial > in.routed {
-		in.routed = p.serial
-		c.cameByPath(&p, arrival, now)
 	}
 	if len(p.data) == 0 {
 		return
@@ -145,7 +139,7 @@ func (c *Channel) receive(arrival core.Packet) {
 		}
 		in.came = core.Packet{Origin: arrival.Origin, Flooded: arrival.Flooded, Path: arrival.Path}
 	}
-	if !c.takeAll(&p) && !fresh {
+	if !c.take(p.segment, p.data) && !fresh {
 		return
 	}
 	if p.hurry || arrival.Flooded || len(in.ahead) > 0 {
@@ -156,36 +150,6 @@ func (c *Channel) receive(arrival core.Packet) {
 		in.owesAck = true
 		c.end.OwesAck()
 	}
-}
-
-// cameByPath shows a path to work although searches overtake its packets, as they do where relays on
-// the shorter ways pass floods alone. Such a packet gets an answer of its own, which counts however late it is.
-func (c *Channel) cameByPath(p *packet, arrival core.Packet, now time.Duration) {
-	routes, in, out := c.set.env.Routes, &c.in, &c.out
-	if out.bySearch && !p.echoFlooded && p.echoSerial > out.credited {
-		out.credited = p.echoSerial
-		routes.Delivered(out.pathOf(p.echoSerial), p.roundTrip(now))
-		if out.timeouts == 0 && out.onLastPath(p.echoSerial) {
-			c.await(now)
-		}
-	}
-	if len(p.data) > 0 && p.serial <= in.echo && in.came.Flooded {
-		routes.Reply(arrival, core.PortMail, core.ClassMessage, c.seal(packet{echoSerial: p.serial, echoTime: p.sent}, now))
-	}
-}
-
-// takeAll reports whether any of a packet's segments is new.
-func (c *Channel) takeAll(p *packet) (isNew bool) {
-	if !p.bundled {
-		return c.take(p.segment, p.data)
-	}
-	r := wire.NewReader(p.data)
-	for i := uint64(0); i < maxFlight && r.Left() > 0 && r.Err() == nil; i++ {
-		if data := r.Bytes(maxSegment); len(data) > 0 && c.take(p.segment+i, data) {
-			isNew = true
-		}
-	}
-	return isNew
 }
 
 // take reports whether a segment is new.

@@ -47,21 +47,6 @@ type packet struct {
 	// data is empty in a bare acknowledgement.
 	segment uint64
 	data    []byte
-	// bundled says that data holds a series of segments from that number on, each as by wire.Writer.Bytes.
-	// Those that the receiver has are empty.
-	bundled bool
-}
-
-// The bits of a packet's flags.
-const (
-	flagHurry = 1 << iota
-	flagBundled
-	flagsEnd
-)
-
-// roundTrip is that of the packet which p echoes.
-func (p *packet) roundTrip(now time.Duration) time.Duration {
-	return min(max(now-p.echoTime, time.Microsecond), maxPatience)
 }
 
 // identity is one end of a channel.
@@ -93,14 +78,7 @@ func deriveKey(secret, network keys.Hash, from, to identity) (cipher.AEAD, error
 func (p *packet) seal(key cipher.AEAD, scratch *wire.Writer) []byte {
 	w := (*scratch)[:0]
 	w.Raw(nonceFor(p.serial))
-	var flags uint64
-	if p.hurry {
-		flags |= flagHurry
-	}
-	if p.bundled {
-		flags |= flagBundled
-	}
-	w.Uint(flags)
+	w.Bool(p.hurry)
 	w.Uint(uint64(p.sent.Microseconds()))
 	w.Uint(p.echoSerial)
 	w.Uint(uint64(p.echoTime.Microseconds()))
@@ -130,8 +108,7 @@ func openPacket(key cipher.AEAD, sealed []byte, scratch *wire.Writer) (p packet,
 	}
 	*scratch = both
 	r := wire.NewReader(both[len(nonce):])
-	flags := r.Below(flagsEnd)
-	p.hurry, p.bundled = flags&flagHurry != 0, flags&flagBundled != 0
+	p.hurry = r.Bool()
 	p.sent = readMicros(r)
 	p.echoSerial, p.echoTime, p.echoFlooded = r.Uint(), readMicros(r), r.Bool()
 	p.next, p.ahead, p.segment = r.Uint(), r.Uint(), r.Uint()

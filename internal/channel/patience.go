@@ -18,17 +18,11 @@ type patience struct {
 	smooth, spread time.Duration // of the round trip; 0 until one is known
 	// unproven counts the paths taken since the last that answered while it was in use.
 	unproven int
-	// hosts is the length of that last path.
-	hosts int
 }
 
 // limit returns the wait for an answer that is sent at once, over a path of some hosts.
 func (p *patience) limit(hosts int, usual hopTime) time.Duration {
 	wait := p.smooth + max(4*p.spread, p.smooth/2)
-	if p.hosts > 0 && hosts > p.hosts {
-		// A long detour must not be given up for being longer than the path that failed.
-		wait = wait * time.Duration(hosts) / time.Duration(p.hosts)
-	}
 	expected := 2 * time.Duration(usual) * time.Duration(hosts)
 	switch {
 	case p.smooth == 0:
@@ -40,8 +34,8 @@ func (p *patience) limit(hosts int, usual hopTime) time.Duration {
 	return min(max(wait, minPatience), maxPatience)
 }
 
-// note takes a round trip, and whether it was over the path in use, which has some hosts.
-func (p *patience) note(roundTrip time.Duration, present bool, hosts int) {
+// note takes a round trip, and whether it was over the path in use.
+func (p *patience) note(roundTrip time.Duration, present bool) {
 	switch {
 	case p.smooth == 0, present && p.unproven > 0:
 		p.smooth, p.spread = roundTrip, roundTrip/4
@@ -50,7 +44,7 @@ func (p *patience) note(roundTrip time.Duration, present bool, hosts int) {
 		p.smooth += (roundTrip - p.smooth) / 8
 	}
 	if present {
-		p.unproven, p.hosts = 0, hosts
+		p.unproven = 0
 	}
 }
 

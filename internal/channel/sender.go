@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/core"
-	"github.com/quarantine-mesh/qmesh/internal/wire"
 )
 
 const (
@@ -19,9 +18,6 @@ const (
 	// leadSegment is the size of the first segment of a backlog. It is the one that tries new paths
 	// if the other host is out of reach, and a search floods it to every host.
 	leadSegment = 512
-	// A packet that a search may carry takes later segments along, or a flow of small messages would move by one
-	// a search. Up to smallBundle it counts as the smallest search. largeBundle is for when searches are known to arrive.
-	smallBundle, largeBundle = 900, 3900
 	// pathsKept is how many recent paths can still be credited with a late answer.
 	pathsKept = 8
 )
@@ -44,10 +40,6 @@ type sender struct {
 	// pathless says that the last try had no path, so its silence is no path's fault.
 	pathless bool
 	paths    []usedPath
-	// bySearch says that the last segments to be acknowledged arrived by a search.
-	bySearch bool
-	// credited is the newest packet that is known to have arrived by its path.
-	credited uint64
 }
 
 type segment struct {
@@ -78,7 +70,7 @@ func (c *Channel) transmit(now time.Duration) {
 		}
 		hurry := 2*(out.flying+len(out.flight[i].data)) > out.window.size || 2*len(out.flight) > maxFlight
 		idle := out.flying == 0
-		c.sendSegments(i, 0, hurry, now)
+		c.sendSegment(i, hurry, now)
 		if idle {
 			c.await(now)
 		}
@@ -113,39 +105,17 @@ func (c *Channel) cutSegment() bool {
 	return true
 }
 
-// bundle returns a packet with segment i, and with as many of the next as fit in room bytes.
-func (s *sender) bundle(i, room int) (packet, []segment) {
-	const lengthSize = 2
-	p, end := packet{segment: s.base + uint64(i), data: s.flight[i].data}, i+1
-	for room -= len(p.data) + lengthSize; end < len(s.flight); end++ {
-		if room -= len(s.flight[end].data) + lengthSize; room < 0 {
-			break
-		}
-	}
-	if p.bundled = end > i+1; p.bundled {
-		var w wire.Writer
-		for _, each := range s.flight[i:end] {
-			w.Bytes(each.data)
-		}
-		p.data = w
-	}
-	return p, s.flight[i:end]
-}
-
-func (c *Channel) sendSegments(i, room int, hurry bool, now time.Duration) {
+func (c *Channel) sendSegment(i int, hurry bool, now time.Duration) {
 	out := &c.out
-	p, segments := out.bundle(i, room)
-	p.hurry = hurry
-	path := c.send(c.seal(p, now))
-	for j := range segments {
-		if segments[j].serial == 0 {
-			out.flying += len(segments[j].data)
-		}
-		segments[j].serial = c.set.serial
+	s := &out.flight[i]
+	if s.serial == 0 {
+		out.flying += len(s.data)
 	}
+	path := c.send(c.seal(packet{hurry: hurry, segment: out.base + uint64(i), data: s.data}, now))
+	s.serial = c.set.serial
 	out.pathless = path == nil
 	if path != nil && !slices.Equal(path, out.lastPath()) {
-		out.paths = append(out.paths[max(0, len(out.paths)-pathsKept+1):], usedPath{c.set.serial, path})
+		out.paths = append(out.paths[max(0, len(out.paths)-pathsKept+1):], usedPath{s.serial, path})
 		out.window.pathChanged()
 		out.patience.unproven++
 	}
@@ -166,15 +136,13 @@ func (c *Channel) sendAck(now time.Duration) {
 	c.set.env.Routes.Reply(c.in.came, core.PortMail, core.ClassMessage, c.seal(packet{}, now))
 }
 
-// seal numbers p and adds an acknowledgement. That is the one owed, unless p already echoes a packet.
+// seal numbers p and adds an acknowledgement.
 func (c *Channel) seal(p packet, now time.Duration) []byte {
 	c.set.serial++
+	c.in.owesAck, c.in.hurried = false, false
 	p.serial, p.sent, p.next, p.ahead = c.set.serial, now, c.in.next, c.in.aheadBits()
-	if p.echoSerial == 0 {
-		c.in.owesAck, c.in.hurried = false, false
-		if c.in.echo > 0 {
-			p.echoSerial, p.echoTime, p.echoFlooded = c.in.echo, now-c.in.skew, c.in.came.Flooded
-		}
+	if c.in.echo > 0 {
+		p.echoSerial, p.echoTime, p.echoFlooded = c.in.echo, now-c.in.skew, c.in.came.Flooded
 	}
 	return p.seal(c.sealing, &c.set.plain)
 }
@@ -196,7 +164,7 @@ func (c *Channel) await(now time.Duration) {
 	c.set.watch(c)
 }
 
-// timeout gives up on the present path, and tries the next with the oldest segments.
+// timeout gives up on the present path, and tries the next with the oldest segment.
 func (c *Channel) timeout(now time.Duration) {
 	out := &c.out
 	if out.timeouts == 0 {
@@ -210,11 +178,7 @@ func (c *Channel) timeout(now time.Duration) {
 			c.in.back = nil
 		}
 	}
-	room := smallBundle
-	if out.bySearch {
-		room = largeBundle
-	}
-	c.sendSegments(0, room, true, now)
+	c.sendSegment(0, true, now)
 	c.await(now)
 }
 
@@ -228,9 +192,7 @@ func (c *Channel) acknowledged(p *packet, arrival core.Packet, now time.Duration
 	for i := range out.flight {
 		s, number := &out.flight[i], out.base+uint64(i)
 		arrived := number < p.next || number > p.next && p.ahead>>(number-p.next-1)&1 == 1
-		// A search says nothing of the packets that it overtook on the path in use.
-		overtaken := p.echoFlooded && out.onLastPath(s.serial)
-		if s.data == nil || !arrived && (s.serial == 0 || s.serial >= p.echoSerial || overtaken) {
+		if s.data == nil || !arrived && (s.serial == 0 || s.serial >= p.echoSerial) {
 			continue
 		}
 		if s.serial != 0 {
@@ -248,11 +210,10 @@ func (c *Channel) acknowledged(p *packet, arrival core.Packet, now time.Duration
 	done := int(p.next - out.base)
 	out.flight, out.base = slices.Delete(out.flight, 0, done), p.next
 	if acked > 0 {
-		roundTrip := p.roundTrip(now)
+		roundTrip := min(max(now-p.echoTime, time.Microsecond), maxPatience)
 		path, base := out.pathOf(p.echoSerial), roundTrip
 		present := !p.echoFlooded && out.onLastPath(p.echoSerial)
-		out.patience.note(roundTrip, present, len(path))
-		out.bySearch = p.echoFlooded || arrival.Flooded
+		out.patience.note(roundTrip, present)
 		if present {
 			base = out.window.noteShortest(roundTrip, now)
 			c.set.hopTime.note(roundTrip, len(path))
@@ -263,16 +224,10 @@ func (c *Channel) acknowledged(p *packet, arrival core.Packet, now time.Duration
 		// with: flows that flee them by longer paths spread the overload to the whole mesh.
 		if path != nil && !arrival.Flooded {
 			c.set.env.Routes.Delivered(path, base)
-			if !p.echoFlooded {
-				out.credited = max(out.credited, p.echoSerial)
-			}
 		}
 		out.window.acknowledged(acked, limited, roundTrip, base, now)
-		// Nor does it buy that path more time.
-		again := out.timeouts > 0 || !p.echoFlooded
-		if out.timeouts, out.pathless = 0, false; again {
-			c.await(now)
-		}
+		out.timeouts, out.pathless = 0, false
+		c.await(now)
 	}
 	if lost && out.window.congested(now) {
 		c.set.env.Routes.Lost(out.lastPath())

@@ -57,8 +57,7 @@ type Set struct {
 	// would wake a hundred times a second only to find that the acknowledgement had come.
 	waiting []*Channel
 	alarm   *core.Alarm
-	// Scratch space. A packet may be answered while it is being read, so sealing and opening share none.
-	plain, opened wire.Writer
+	plain   wire.Writer // scratch space for sealing and opening
 }
 
 // NewSet takes over the mail port. It calls newEnd for each channel, on first use by either host.
