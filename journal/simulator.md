@@ -67,6 +67,10 @@ a run aside, so each of the first five causes has a test as well, which fails wi
 
 Seed 146633 passes after 9eb6499, but nothing shows that this is more than a different run.
 
+The same seeds at 3c21cdc, whose checker no longer excuses a false "empty", gave four failures. All are open. In 232512, 234653 and 513121 the clocks of
+a whole quorum jumped four hours ahead, a host listed a slot as empty, and the slot saved a tally once the clocks were right. "Empty" rests on clocks, and
+would have to be a signed pledge to survive that. In 345960, three of six voters refused a round with "its electorate is handing over"; it was not traced.
+
 **The heavy voter cost progress.** "Everyone else" was let stand in for a quorum so that electorates of two or three hosts survive a
 restart. It is safe unless the restarted host and a tolerated set of liars are a quorum, which needs it to hold over a third of the agents.
 A host cannot tell that its disk is old, so in such an electorate the choice is between a slot that stays overdue after any restart of that
