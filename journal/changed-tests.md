@@ -8,6 +8,7 @@ the work that made it, and where possible the old form was run. A change stood o
 | Change | What we found | Now |
 | --- | --- | --- |
 | 24145e2: the simulator excused a saved slot called empty if any other host's clock had ever jumped | Far too wide: one wrong clock hid the check. Without any excuse, seeds 1 to 48,000 pass | No excuse. A whole quorum of wrong clocks could still mislead a reader, by our reading of the code; docs/rounds.md says so |
+| c98aacf: the simulator excused a neighbour's twin alarm about a host whose disk had been full | The alarm is false, though it stays with the neighbours and quarantines nobody. It takes a full disk and a restart with the clock 4 h back | No excuse. The fault is open: of seeds 1 to 6,000, seed 783 fails |
 | 75a73cc: a standby's first tally within 500 ms, up from 200 | The old limit was wrong, since voters now wait 200 ms for the acting host. It takes 230 simulated ms | 300 ms |
 | f8162fe: on rings, with relays that pass floods and drop the rest, no host needs a route | The old test already failed there before the change. 3 of 25 hosts get no route, and floods still carry their answers | At most 3 are excused. The shortfall is real, and is a limit in docs/routing.md |
 | f8162fe: an explanation may list more than the silent relay | It now lists that relay's links too | Only that relay and its links |
@@ -30,8 +31,6 @@ the work that made it, and where possible the old form was run. A change stood o
 
 ## Left, though they mark a weakness
 
-- c98aacf excuses a neighbour's twin alarm about a host whose disk has been full. Without the excuse 1 of 6,000 seeds fails: a full
-  disk and a restart with the clock 4 h back. The alarm is false, stays with the neighbours and quarantines nobody.
 - 0636a0b split the test of balance after quarantines when its random thirty hosts changed. The first thirty keep the old limits, which we
   confirmed. The second miss both: the busiest relay carried 198 replies before, 319 during and 281 after, against 302 on shortest paths.
   The limits would be 297 and 226, and the narrow cut forces only 216. That case is held to "no worse than shortest paths" alone.

@@ -46,9 +46,9 @@ In seeds 1 to 51,000, run on the code of the hour. The last two showed only past
 | A ballot leaves before the lease is synced. After a crash and a clock set back, the host gives a second one | pledge |
 | The electorate shrinks to one host, which loses its disk and then calls an earlier term's saved slot empty | wrong answer |
 
-Three complaints were limits and not bugs. The checker allows the first and the last ([changed tests](changed-tests.md)). A host that has signed in a slot hours ahead cannot
+Three complaints were limits and not bugs. The checker allows only the first ([changed tests](changed-tests.md)). A host that has signed in a slot hours ahead cannot
 stop its term before then. Voters whose own clocks are wrong can call a slot empty. A host with a full disk cannot record
-a higher incarnation, so its neighbours may report a twin.
+a higher incarnation, so its neighbours may report a twin. Seed 783 shows that, and the counts below were made with it excused.
 
 ## A million schedules
 

@@ -21,8 +21,6 @@ type history struct {
 	clones    []*sim.Host
 	// farAhead lists the hosts whose clocks have ever been hours ahead.
 	farAhead []core.HostID
-	// filled lists the hosts whose disks have ever been full.
-	filled []core.HostID
 }
 
 type backup struct {
@@ -186,7 +184,7 @@ func (w *world) fillDisk() {
 	h := w.anyHost()
 	w.tell("host %d's disk fills", h.ID)
 	w.count("full disks")
-	h.Disk.Full, w.history.filled = true, append(w.history.filled, h.ID)
+	h.Disk.Full = true
 	w.undo(func() { h.Disk.Full = false })
 }
 

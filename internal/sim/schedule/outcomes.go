@@ -48,9 +48,7 @@ func (w *world) watch(n *node.Node) {
 		}
 	})
 	n.Presence.Alarmed.Watch(func(twin *presence.Twin) {
-		// A host that cannot record a higher number goes on under its old one, which its neighbours cannot tell from a twin.
-		stuck := twin.Kind == presence.TwinHeard && slices.Contains(w.history.filled, twin.Host)
-		if w.count("twin alarms"); !w.faulty(twin.Host) && !stuck && !w.OutcomesOnly {
+		if w.count("twin alarms"); !w.faulty(twin.Host) && !w.OutcomesOnly {
 			w.broke("pledge", "host %d raised a twin alarm of kind %d about host %d, which was never cloned", n.Env.Self, twin.Kind, twin.Host)
 		}
 	})
