@@ -5,11 +5,8 @@ import (
 	"errors"
 	"slices"
 	"strconv"
-	"sync"
 
 	blst "github.com/supranational/blst/bindings/go"
-
-	"github.com/quarantine-mesh/qmesh/internal/wire"
 )
 
 // The ciphersuite of the IETF BLS draft with small signatures and proofs of possession.
@@ -18,8 +15,8 @@ var (
 	possessionDomain = []byte("BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_")
 )
 
-// weightBits is the size of the random factors that keep errors in two claims from cancelling.
-const weightBits = 64
+// weightBytes is the size of the random factors that keep errors in two claims from cancelling.
+const weightBytes = 8
 
 // ErrBadShare marks bytes that are not a point of the curve.
 var ErrBadShare = errors.New("signature share is not a curve point")
@@ -62,62 +59,22 @@ func (s *standard) hash(digest Hash) *blst.P1 {
 	return s.hashes.get(digest, maxCachedHashes, func(digest Hash) *blst.P1 { return blst.HashToG1(digest[:], shareDomain) })
 }
 
-func (*standard) Add(shares ...Share) (Share, error) {
-	if len(shares) == 0 {
+// point decodes a share, or returns nil. An opener's shares are decoded as they come, and summed when the last has.
+func (s *standard) point(share Share) *blst.P1Affine {
+	return s.shares.get(share, maxCachedShares, func(share Share) *blst.P1Affine { return new(blst.P1Affine).Uncompress(share[:]) })
+}
+
+func (s *standard) Expect(share Share) { s.point(share) }
+
+func (s *standard) Add(shares ...Share) (Share, error) {
+	points := make([]*blst.P1Affine, len(shares))
+	for i := range shares {
+		points[i] = s.point(shares[i])
+	}
+	if len(points) == 0 || slices.Contains(points, nil) {
 		return Share{}, ErrBadShare
 	}
-	points := make(blst.P1Affines, len(shares))
-	for i := range shares {
-		if points[i].Uncompress(shares[i][:]) == nil {
-			return Share{}, ErrBadShare
-		}
-	}
-	return Share(points.Add().Compress()), nil
-}
-
-type roster struct {
-	suite  *standard
-	keys   []SeatKey
-	once   sync.Once
-	points []*blst.P2Affine // Nil if any key is malformed.
-	total  *blst.P2
-}
-
-func (s *standard) NewRoster(seats []SeatKey) Roster { return &roster{suite: s, keys: seats} }
-
-func (r *roster) Warm() {
-	r.once.Do(func() {
-		points := make([]*blst.P2Affine, len(r.keys))
-		for i, key := range r.keys {
-			points[i] = r.suite.seats.get(key, maxCachedKeys, func(key SeatKey) *blst.P2Affine { return new(blst.P2Affine).Uncompress(key[:]) })
-		}
-		if len(points) > 0 && !slices.Contains(points, nil) {
-			r.points, r.total = points, blst.P2AffinesAdd(points)
-		}
-	})
-}
-
-// sum adds the keys of the given seats, or takes the others from the total if they are fewer.
-func (r *roster) sum(seats wire.Bits) *blst.P2 {
-	r.Warm()
-	count := seats.Count()
-	if r.points == nil || count == 0 || !seats.Within(len(r.points)) {
-		return nil
-	}
-	if count == len(r.points) {
-		return r.total
-	}
-	present := 2*count <= len(r.points)
-	chosen := make([]*blst.P2Affine, 0, len(r.points)/2)
-	for i, point := range r.points {
-		if seats.Has(i) == present {
-			chosen = append(chosen, point)
-		}
-	}
-	if present {
-		return blst.P2AffinesAdd(chosen)
-	}
-	return r.total.Sub(blst.P2AffinesAdd(chosen))
+	return Share(blst.P1AffinesAdd(points).Compress()), nil
 }
 
 // Check tests that e(Σ wᵢ·sumᵢ, −g) · Π e(H(digest), Σ wᵢ·keyᵢ) = 1 for random weights wᵢ.
@@ -132,22 +89,18 @@ func (s *standard) Check(claims ...Claim) bool {
 		uses[claim.Digest]++
 	}
 	shared := map[Hash]*blst.P2{}
-	var total blst.P1
+	sums, weights := make(blst.P1Affines, len(claims)), make([]byte, len(claims)*weightBytes)
+	_, _ = rand.Read(weights) // It never fails.
 	for i, claim := range claims {
 		key := claim.Roster.(*roster).sum(claim.Seats)
-		affine := new(blst.P1Affine).Uncompress(claim.Sum[:])
-		if key == nil || affine == nil || !affine.SigValidate(true) {
+		if key == nil || sums[i].Uncompress(claim.Sum[:]) == nil || !sums[i].SigValidate(true) {
 			return false
 		}
 		weight, bits := []byte{1}, 1
 		if i > 0 {
-			weight, bits = make([]byte, weightBits/8), weightBits
-			_, _ = rand.Read(weight) // It never fails.
+			weight, bits = weights[i*weightBytes:][:weightBytes], 8*weightBytes
 			weight[0] |= 1
 		}
-		var sum blst.P1
-		sum.FromAffine(affine)
-		total.AddAssign(sum.MultAssign(weight, bits))
 		switch {
 		case uses[claim.Digest] == 1: // Weighting the hash is cheaper than weighting the key.
 			terms = append(terms, term{s.hash(claim.Digest).Mult(weight, bits), key})
@@ -160,6 +113,10 @@ func (s *standard) Check(claims ...Claim) bool {
 	}
 	if len(terms) == 0 {
 		return true
+	}
+	var total blst.P1
+	if total.FromAffine(&sums[0]); len(sums) > 1 {
+		total.AddAssign(sums[1:].Mult(weights[weightBytes:], 8*weightBytes))
 	}
 	pairing := blst.PairingCtx(true, nil)
 	blst.PairingRawAggregate(pairing, negatedGenerator, total.ToAffine())

@@ -55,6 +55,8 @@ type Suite interface {
 	VerifyBatch(batch []Signed) []bool
 	// NewRoster prepares the keys of an electorate's seats, whose possession was checked at enrolment.
 	NewRoster(seats []SeatKey) Roster
+	// Expect does ahead of time most of the work that Add would do for a share.
+	Expect(share Share)
 	// Add sums shares. It fails if one is not a point of the curve, and checks nothing else.
 	Add(shares ...Share) (Share, error)
 	// Check reports whether every claim is true. One call with many claims is

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"math/big"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -52,6 +53,43 @@ func TestASumNamesExactlyItsSigners(t *testing.T) {
 		for _, wrong := range []wire.Bits{nil, seats(2), seats(0, 1, 2, 3), seats(append(members, 5)...)} {
 			if good.Seats = wrong; Standard.Check(good) {
 				t.Errorf("the sum of %v passes for %v", members, slices.Collect(wrong.All()))
+			}
+		}
+	}
+}
+
+func TestEarlierSumsDoNotChangeAVerdict(t *testing.T) {
+	signers, roster := electorate(40)
+	random, order := rand.New(rand.NewPCG(1, 2)), rand.New(rand.NewPCG(3, 4)).Perm(40)
+	for range 30 {
+		for range 3 { // Each quorum is much like the last.
+			in, out := random.IntN(25), 25+random.IntN(15)
+			order[in], order[out] = order[out], order[in]
+		}
+		good := claim(t, signers, roster, Hash{1}, order[:25]...)
+		wrong := good
+		wrong.Seats = seats(order[1:26]...)
+		if Standard.Check(wrong) || !Standard.Check(good) {
+			t.Fatalf("a wrong verdict on the sum of %v", order[:25])
+		}
+		clear(good.Seats) // The roster must have kept its own copy.
+	}
+}
+
+func TestOneFalseClaimSpoilsABatchWhereverItIs(t *testing.T) {
+	signers, roster := electorate(3)
+	for _, size := range []int{2, 5, 40} {
+		var claims []Claim
+		for i := range size {
+			claims = append(claims, claim(t, signers, roster, Hash{byte(i)}, 0, 1+i%2))
+		}
+		if !Standard.Check(claims...) {
+			t.Errorf("%d true claims are refused", size)
+		}
+		for _, at := range []int{0, 1, size - 1} {
+			spoiled := slices.Clone(claims)
+			if spoiled[at].Sum = claims[(at+1)%size].Sum; Standard.Check(spoiled...) {
+				t.Errorf("false claim %d of %d passes", at, size)
 			}
 		}
 	}
@@ -171,6 +209,30 @@ func BenchmarkCertificate(b *testing.B) {
 			for b.Loop() {
 				if !check() {
 					b.Fatal("refused")
+				}
+			}
+		})
+	}
+}
+
+// BenchmarkOpener times the sum of 201 fresh shares, from when the last has come.
+func BenchmarkOpener(b *testing.B) {
+	signers, _ := electorate(201)
+	var shares []Share
+	for _, signer := range signers {
+		shares = append(shares, signer.SignShare([]int{0}, Hash{1}))
+	}
+	for name, early := range map[string][]Share{"decoded at the end": nil, "decoded as they come": shares[1:]} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				suite := &standard{}
+				for _, share := range early {
+					suite.Expect(share)
+				}
+				b.StartTimer()
+				if _, err := suite.Add(shares...); err != nil {
+					b.Fatal(err)
 				}
 			}
 		})

@@ -21,16 +21,18 @@ var Standard Suite = &standard{}
 // ErrWeakKey marks a key under which others than its holder could sign.
 var ErrWeakKey = errors.New("weak or malformed key")
 
-// These bound the caches of decoded keys and of hashed digests. A full cache starts again.
+// These bound the caches of decoded keys, hashed digests and decoded shares. A full cache starts again.
 const (
 	maxCachedKeys   = 1 << 13
 	maxCachedHashes = 1 << 10
+	maxCachedShares = 1 << 12
 )
 
 type standard struct {
 	hosts  cache[Public, *ed25519.ExpandedPublicKey]
 	seats  cache[SeatKey, *blst.P2Affine]
 	hashes cache[Hash, *blst.P1]
+	shares cache[Share, *blst.P1Affine]
 }
 
 type cache[K comparable, V any] struct {

@@ -131,6 +131,11 @@ func (q *inquiry) checkQueue() {
 			batch[i], _ = reply.Statement().Signed(chain) // On an error the key is zero, which no host holds.
 		}
 		valid = a.Manifest.Suite.VerifyBatch(batch)
+		for i, reply := range replies {
+			if valid[i] {
+				expectShares(a.Manifest.Suite, reply)
+			}
+		}
 	}, func() {
 		q.checking = false
 		for i, reply := range replies {
@@ -144,6 +149,18 @@ func (q *inquiry) checkQueue() {
 			q.checkQueue()
 		}
 	})
+}
+
+// expectShares decodes a reply's shares while others are on their way, so that the last one holds up the next step only briefly.
+func expectShares(suite keys.Suite, reply Reply) {
+	switch {
+	case reply.Assent != nil:
+		suite.Expect(reply.Assent.Share)
+	case reply.Ballot != nil:
+		for _, sum := range reply.Ballot.Sums {
+			suite.Expect(sum.Share)
+		}
+	}
 }
 
 func (q *inquiry) accept(reply Reply) {

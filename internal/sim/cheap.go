@@ -49,6 +49,8 @@ func (cheap) NewRoster(seats []keys.SeatKey) keys.Roster {
 
 func (cheapRoster) Warm() {}
 
+func (cheap) Expect(keys.Share) {}
+
 func (cheap) Add(shares ...keys.Share) (keys.Share, error) {
 	var sum uint64
 	for _, s := range shares {

@@ -39,6 +39,17 @@ func (b Bits) Count() (n int) {
 	return n
 }
 
+// Distance returns how many numbers are in just one of two sets.
+func (b Bits) Distance(other Bits) (n int) {
+	if len(b) < len(other) {
+		b, other = other, b
+	}
+	for i, octet := range other {
+		n += bits.OnesCount8(octet ^ b[i])
+	}
+	return n + b[len(other):].Count()
+}
+
 // All yields the members in rising order.
 func (b Bits) All() iter.Seq[int] {
 	return func(yield func(int) bool) {
