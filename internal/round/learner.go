@@ -46,6 +46,8 @@ type offer struct {
 	to     *authority
 	id     keys.Hash
 	record *tally.Record
+	// signed says that the opener's signatures in the record were checked during the round.
+	signed bool
 	done   func(wasFalse bool)
 }
 
@@ -88,10 +90,10 @@ func (a *authority) offer(record *tally.Record, done func(wasFalse bool)) {
 		return
 	}
 	a.offers[id] = true
-	l := &a.learner
-	l.offers = append(l.offers, offer{a, id, record, done})
+	l, sl := &a.learner, a.slots[number]
+	l.offers = append(l.offers, offer{a, id, record, sl != nil && sl.knows(&record.Value), done})
 	var patience time.Duration
-	if sl := a.slots[number]; sl != nil && sl.view == 0 {
+	if sl != nil && sl.view == 0 {
 		sl.voting.told = true
 		patience = min(pace(sl.Agreement)/10, sl.Period/4, record.Motion.Opened.Add(sl.Deadline).Sub(a.env.Wall())/4)
 	}
@@ -126,12 +128,12 @@ func (s *Service) learn() {
 	}
 	offers, chain := l.offers, s.env.Chain
 	l.offers, l.checking = nil, true
-	records := make([]*tally.Record, len(offers))
+	records, signed := make([]*tally.Record, len(offers)), make([]bool, len(offers))
 	for i, o := range offers {
-		records[i] = o.record
+		records[i], signed[i] = o.record, o.signed
 	}
 	var verdicts []error
-	s.env.Work(core.Background, func() { verdicts = tally.VerifyRecords(chain, records) }, func() {
+	s.env.Work(core.Background, func() { verdicts = tally.VerifyKnownRecords(chain, records, signed) }, func() {
 		for i, o := range offers {
 			if delete(o.to.offers, o.id); verdicts[i] == nil {
 				o.to.decide(o.record)

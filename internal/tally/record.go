@@ -119,17 +119,17 @@ func (l *Lock) Claims(a Agreement) ([]keys.Claim, error) {
 
 // Verify checks everything in the lock.
 func (l *Lock) Verify(chain *manifest.Chain) error {
+	if err := l.VerifySigned(chain); err != nil {
+		return err
+	}
 	claims, err := l.prepare(chain, l.Claims)
 	return check(chain, claims, err)
 }
 
-// prepare does all of a verification but the pairings, and returns the claims that need them.
+// prepare does the rest of a verification after VerifySigned, but for the pairings, and returns the claims that need them.
 func (v *Value) prepare(chain *manifest.Chain, list func(Agreement) ([]keys.Claim, error)) ([]keys.Claim, error) {
 	a, err := Of(chain, v.Slot)
 	if err != nil {
-		return nil, err
-	}
-	if err := v.VerifySigned(chain); err != nil {
 		return nil, err
 	}
 	claims, err := list(a)
@@ -192,9 +192,19 @@ func (r *Record) Verify(chain *manifest.Chain) error { return VerifyRecords(chai
 
 // VerifyRecords gives Verify's verdict on each record, faster if they are all true.
 func VerifyRecords(chain *manifest.Chain, records []*Record) []error {
+	return VerifyKnownRecords(chain, records, make([]bool, len(records)))
+}
+
+// VerifyKnownRecords is VerifyRecords, and takes the caller's word for which records have passed VerifySigned.
+func VerifyKnownRecords(chain *manifest.Chain, records []*Record, signed []bool) []error {
 	verdicts, claims := make([]error, len(records)), make([][]keys.Claim, len(records))
 	for i, r := range records {
-		claims[i], verdicts[i] = r.prepare(chain, r.Claims)
+		if !signed[i] {
+			verdicts[i] = r.VerifySigned(chain)
+		}
+		if verdicts[i] == nil {
+			claims[i], verdicts[i] = r.prepare(chain, r.Claims)
+		}
 	}
 	if len(records) == 1 || check(chain, slices.Concat(claims...), nil) != nil {
 		for i := range records {
