@@ -17,6 +17,11 @@ const (
 	// maxOffersEach bounds those that one host has sent unasked, and shunFor is how long it is ignored after a false one.
 	maxOffersEach = 8
 	shunFor       = time.Minute
+
+	// A timer that rings crowdedLag late shows that processes are queueing for the cores.
+	// The gap between such probes doubles, from firstProbe to lastProbe.
+	crowdedLag            = 500 * time.Microsecond
+	firstProbe, lastProbe = time.Millisecond, 32 * time.Millisecond
 )
 
 // source is a host that a record or a reply is said to come from. A sender that did not sign is kept
@@ -33,13 +38,16 @@ type standing struct {
 
 // learner checks the records that reach this host. Those pairings are most of what a
 // round costs a voter, and no tally waits for them. So they give way, briefly, to this host's
-// other rounds that are not saved yet, and are then done in one batch, which is cheaper too.
+// other rounds that are not saved yet and to whatever else is waiting for the machine's cores.
+// They are then done in one batch, which is cheaper too.
 type learner struct {
 	offers   []offer
 	sources  map[source]standing
 	checking bool
-	// hold is set while offers wait for other rounds.
-	hold core.Timer
+	// hold is set while offers wait, which they do until due at most. probing says that they wait for the cores.
+	hold    core.Timer
+	due     time.Duration
+	probing bool
 }
 
 type offer struct {
@@ -92,17 +100,47 @@ func (a *authority) offer(record *tally.Record, done func(wasFalse bool)) {
 	a.offers[id] = true
 	l, sl := &a.learner, a.slots[number]
 	l.offers = append(l.offers, offer{a, id, record, sl != nil && sl.knows(&record.Value), done})
-	var patience time.Duration
+	var forRounds, inAll time.Duration
 	if sl != nil && sl.view == 0 {
 		sl.voting.told = true
-		patience = min(pace(sl.Agreement)/10, sl.Period/4, record.Motion.Opened.Add(sl.Deadline).Sub(a.env.Wall())/4)
+		inAll = min(pace(sl.Agreement), sl.Period, record.Motion.Opened.Add(sl.Deadline).Sub(a.env.Wall())) / 4
+		forRounds = min(pace(sl.Agreement)/10, inAll)
+	}
+	if due := a.env.Now() + inAll; len(l.offers) == 1 || due < l.due {
+		l.due = due
 	}
 	switch {
-	case patience <= 0 || !a.roundsInFlight():
+	case inAll <= 0:
 		a.learn()
+	case l.probing:
+	case !a.roundsInFlight():
+		a.awaitCores(firstProbe)
 	case l.hold == nil:
-		l.hold = a.env.After(patience, a.learn)
+		l.hold = a.env.After(forRounds, func() { a.awaitCores(firstProbe) })
 	}
+}
+
+// awaitCores checks the offers once a timer rings on time, or they are due.
+func (s *Service) awaitCores(gap time.Duration) {
+	l, now := &s.learner, s.env.Now()
+	if l.release(); now+gap > l.due {
+		s.learn()
+		return
+	}
+	l.probing, l.hold = true, s.env.After(gap, func() {
+		if s.env.Now()-now-gap < crowdedLag {
+			s.learn()
+		} else {
+			s.awaitCores(min(2*gap, lastProbe))
+		}
+	})
+}
+
+func (l *learner) release() {
+	if l.hold != nil {
+		l.hold.Stop()
+	}
+	l.hold, l.probing = nil, false
 }
 
 // roundsInFlight reports whether this host has lately voted in a round of whose end it has heard nothing.
@@ -119,11 +157,7 @@ func (s *Service) roundsInFlight() bool {
 
 func (s *Service) learn() {
 	l := &s.learner
-	if l.hold != nil {
-		l.hold.Stop()
-		l.hold = nil
-	}
-	if l.checking || len(l.offers) == 0 {
+	if l.release(); l.checking || len(l.offers) == 0 {
 		return
 	}
 	offers, chain := l.offers, s.env.Chain
