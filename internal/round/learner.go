@@ -17,11 +17,6 @@ const (
 	// maxOffersEach bounds those that one host has sent unasked, and shunFor is how long it is ignored after a false one.
 	maxOffersEach = 8
 	shunFor       = time.Minute
-
-	// A timer that rings crowdedLag late shows that processes are queueing for the cores.
-	// The gap between such probes doubles, from firstProbe to lastProbe.
-	crowdedLag            = 500 * time.Microsecond
-	firstProbe, lastProbe = time.Millisecond, 32 * time.Millisecond
 )
 
 // source is a host that a record or a reply is said to come from. A sender that did not sign is kept
@@ -38,16 +33,14 @@ type standing struct {
 
 // learner checks the records that reach this host. Those pairings are most of what a
 // round costs a voter, and no tally waits for them. So they give way, briefly, to this host's
-// other rounds that are not saved yet and to whatever else is waiting for the machine's cores.
-// They are then done in one batch, which is cheaper too.
+// other rounds that are not saved yet, and are then done in one batch, which is cheaper too.
 type learner struct {
 	offers   []offer
 	sources  map[source]standing
 	checking bool
-	// hold is set while offers wait, which they do until due at most. probing says that they wait for the cores.
-	hold    core.Timer
-	due     time.Duration
-	probing bool
+	// hold is set while offers wait for other rounds, which they do until due at most.
+	hold core.Timer
+	due  time.Duration
 }
 
 type offer struct {
@@ -100,54 +93,31 @@ func (a *authority) offer(record *tally.Record, done func(wasFalse bool)) {
 	a.offers[id] = true
 	l, sl := &a.learner, a.slots[number]
 	l.offers = append(l.offers, offer{a, id, record, sl != nil && sl.knows(&record.Value), done})
-	var forRounds, inAll time.Duration
+	// Each record shows that rounds are still ending, and so renews the wait, within a share of the time that each has left.
+	var patience, most time.Duration
 	if sl != nil && sl.view == 0 {
 		sl.voting.told = true
-		inAll = min(pace(sl.Agreement), sl.Period, record.Motion.Opened.Add(sl.Deadline).Sub(a.env.Wall())) / 4
-		forRounds = min(pace(sl.Agreement)/10, inAll)
+		patience, most = pace(sl.Agreement)/10, min(pace(sl.Agreement), sl.Period, record.Motion.Opened.Add(sl.Deadline).Sub(a.env.Wall()))/3
 	}
-	if due := a.env.Now() + inAll; len(l.offers) == 1 || due < l.due {
-		l.due = due
+	now := a.env.Now()
+	if len(l.offers) == 1 || now+most < l.due {
+		l.due = now + most
 	}
-	switch {
-	case inAll <= 0:
+	if patience = min(patience, l.due-now); patience <= 0 || !a.roundsInFlight() {
 		a.learn()
-	case l.probing:
-	case !a.roundsInFlight():
-		a.awaitCores(firstProbe)
-	case l.hold == nil:
-		l.hold = a.env.After(forRounds, func() { a.awaitCores(firstProbe) })
-	}
-}
-
-// awaitCores checks the offers once a timer rings on time, or they are due.
-func (s *Service) awaitCores(gap time.Duration) {
-	l, now := &s.learner, s.env.Now()
-	if l.release(); now+gap > l.due {
-		s.learn()
 		return
 	}
-	l.probing, l.hold = true, s.env.After(gap, func() {
-		if s.env.Now()-now-gap < crowdedLag {
-			s.learn()
-		} else {
-			s.awaitCores(min(2*gap, lastProbe))
-		}
-	})
-}
-
-func (l *learner) release() {
 	if l.hold != nil {
 		l.hold.Stop()
 	}
-	l.hold, l.probing = nil, false
+	l.hold = a.env.After(patience, a.learn)
 }
 
 // roundsInFlight reports whether this host has lately voted in a round of whose end it has heard nothing.
 func (s *Service) roundsInFlight() bool {
 	for _, a := range s.authorities {
 		for _, sl := range a.slots {
-			if v := &sl.voting; v.followed != nil && v.sealed && !v.told && s.env.Now()-v.opened < pace(sl.Agreement)/4 {
+			if v := &sl.voting; v.followed != nil && v.sealed && !v.told && s.env.Now()-v.opened < pace(sl.Agreement)/2 {
 				return true
 			}
 		}
@@ -157,7 +127,11 @@ func (s *Service) roundsInFlight() bool {
 
 func (s *Service) learn() {
 	l := &s.learner
-	if l.release(); l.checking || len(l.offers) == 0 {
+	if l.hold != nil {
+		l.hold.Stop()
+		l.hold = nil
+	}
+	if l.checking || len(l.offers) == 0 {
 		return
 	}
 	offers, chain := l.offers, s.env.Chain
