@@ -137,10 +137,20 @@ func Check(chain *manifest.Chain, draft *manifest.Draft) error {
 			return fmt.Errorf("host %q has a key that was retired, revoked or replaced", host.Name)
 		}
 		if chain == nil || id >= len(chain.Latest().Hosts) || chain.Latest().Hosts[id].Fingerprint() != host.Fingerprint() {
-			group.Go(host.ValidateKeys)
+			group.Go(func() error { return cmp.Or(host.ValidateKeys(), checkOwnSeal(draft.Hosts, id)) })
 		}
 	}
 	return group.Wait()
+}
+
+// checkOwnSeal refuses a sealing key that another entry has too, since its holder could read the host's messages.
+func checkOwnSeal(hosts []manifest.Host, id int) error {
+	for at := range hosts {
+		if at != id && hosts[at].Seal == hosts[id].Seal {
+			return fmt.Errorf("hosts %q and %q have the same sealing key", hosts[min(at, id)].Name, hosts[max(at, id)].Name)
+		}
+	}
+	return nil
 }
 
 // Adopt returns the chain with one more manifest. A nil chain takes a first manifest.

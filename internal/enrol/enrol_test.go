@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/oasisprotocol/curve25519-voi/curve"
+
 	"github.com/quarantine-mesh/qmesh/internal/inventory"
 	"github.com/quarantine-mesh/qmesh/internal/keys"
 	"github.com/quarantine-mesh/qmesh/internal/manifest"
@@ -75,6 +77,40 @@ func TestASeatKeyThatItsHostDoesNotHoldIsRefused(t *testing.T) {
 	wanted.Enrolments["z"].Seats[0].Key = wanted.Enrolments["y"].Seats[1].Key
 	if _, err := Draft(nil, wanted, time.Now()); err == nil || !strings.Contains(err.Error(), `host "z", seat 0`) {
 		t.Fatalf("got %v", err)
+	}
+}
+
+func TestABadSealingKeyIsRefused(t *testing.T) {
+	const weak = `host "z", sealing key: weak or malformed key`
+	good := entry("z", 3).Seal
+	unreduced := good
+	unreduced[31] |= 0x80
+	point, err := new(curve.EdwardsPoint).SetMontgomery((*curve.MontgomeryPoint)(&good), 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	mixed := new(curve.MontgomeryPoint).SetEdwards(point.Add(point, curve.EIGHT_TORSION[1]))
+	chain := extend(t, nil, triangle(t))
+	for name, c := range map[string]struct {
+		seal keys.SealKey
+		want string
+	}{
+		"zeros":                      {keys.SealKey{}, weak},
+		"of order four":              {keys.SealKey{1}, weak},
+		"off the curve":              {keys.SealKey{2}, weak},
+		"not canonical":              {unreduced, weak},
+		"with a part of small order": {keys.SealKey(*mixed), weak},
+		"another host's":             {entry("y", 2).Seal, `hosts "y" and "z" have the same sealing key`},
+	} {
+		wanted := triangle(t)
+		host := entry("z", 4)
+		host.Seal = c.seal
+		wanted.Enrolments["z"] = host
+		for _, after := range []*manifest.Chain{nil, chain} {
+			if _, err := Draft(after, wanted, time.Now()); err == nil || err.Error() != c.want {
+				t.Errorf("%s: got %v", name, err)
+			}
+		}
 	}
 }
 

@@ -18,7 +18,7 @@ import (
 // keys and all non-canonical encodings refused.
 var Standard Suite = &standard{}
 
-// ErrWeakKey marks a key under which others than its holder could sign.
+// ErrWeakKey marks a key under which others than its holder could sign or read.
 var ErrWeakKey = errors.New("weak or malformed key")
 
 // These bound the caches of decoded keys, hashed digests and decoded shares. A full cache starts again.
@@ -93,6 +93,17 @@ func (p Public) Validate() error {
 	compressed := curve.CompressedEdwardsY(p)
 	point, err := new(curve.EdwardsPoint).SetCompressedY(&compressed)
 	if err != nil || !compressed.IsCanonicalVartime() || point.IsSmallOrder() || !point.IsTorsionFree() {
+		return ErrWeakKey
+	}
+	return nil
+}
+
+// Validate refuses what no private key gives: all but the canonical points of prime order.
+// Under a point of small order, the secret that a peer derives would be known to everyone.
+func (k SealKey) Validate() error {
+	given := curve.MontgomeryPoint(k)
+	point, err := new(curve.EdwardsPoint).SetMontgomery(&given, 0)
+	if err != nil || *new(curve.MontgomeryPoint).SetEdwards(point) != given || point.IsSmallOrder() || !point.IsTorsionFree() {
 		return ErrWeakKey
 	}
 	return nil

@@ -182,6 +182,9 @@ func (h *Host) ValidateKeys() error {
 	if err := h.Key.Validate(); err != nil {
 		return fmt.Errorf("host %q: %w", h.Name, err)
 	}
+	if err := h.Seal.Validate(); err != nil {
+		return fmt.Errorf("host %q, sealing key: %w", h.Name, err)
+	}
 	for i, seat := range h.Seats {
 		if err := seat.Key.Validate(seat.Possession); err != nil {
 			return fmt.Errorf("host %q, seat %d: %w", h.Name, i, err)
