@@ -23,6 +23,8 @@ type Env struct {
 	// Incarnation is fixed before Started, and for the life of this Env.
 	Incarnation Incarnation
 	Signer      keys.Signer
+	// LastStart is presence's to set. A Restart hands it to the next Env, since a full disk cannot.
+	LastStart []byte
 	// Chain is replaced by a longer one just before ManifestChanged.
 	Chain *manifest.Chain
 	// Rand is unpredictable on real hosts, and seeded in simulations.

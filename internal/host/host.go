@@ -79,8 +79,9 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	var lastStart []byte
 	for {
-		life := &incarnation{Options: options, settings: settings, loop: loop.New(options.Wall)}
+		life := &incarnation{Options: options, settings: settings, loop: loop.New(options.Wall), lastStart: lastStart}
 		life.chain.Store(chain)
 		err := life.run(ctx)
 		switch {
@@ -90,7 +91,7 @@ func Run(ctx context.Context, options Options) error {
 			return err
 		}
 		options.Log.Warn("beginning a new incarnation", "cause", err)
-		chain = life.Chain()
+		chain, lastStart = life.Chain(), life.env.LastStart
 	}
 }
 
@@ -104,6 +105,8 @@ type incarnation struct {
 	env      *core.Env
 	node     *node.Node
 	links    *link.Links
+	// lastStart is the Env.LastStart of the incarnation that this one replaces in the process.
+	lastStart []byte
 }
 
 func (h *incarnation) run(ctx context.Context) (err error) {
@@ -125,7 +128,7 @@ func (h *incarnation) run(ctx context.Context) (err error) {
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	h.secret, h.env = secret, &core.Env{
 		Self: self, Signer: keys.Standard.NewSigner(secret.Signing), Chain: h.Chain(), Loop: h.loop,
-		Rand: rand.New(rand.NewChaCha8(seed)), Log: h.Log.With("host", entry.Name),
+		Rand: rand.New(rand.NewChaCha8(seed)), Log: h.Log.With("host", entry.Name), LastStart: h.lastStart,
 	}
 
 	listener, err := h.Listen(cmp.Or(h.settings.Listen, entry.Address))

@@ -47,13 +47,15 @@ type life struct {
 }
 
 // Start begins a new incarnation, unless one is running.
-func (h *Host) Start() {
+func (h *Host) Start() { h.start(nil) }
+
+func (h *Host) start(lastStart []byte) {
 	if h.life != nil {
 		return
 	}
 	l := &life{Disk: h.Disk, host: h, began: h.mesh.now, ends: map[core.HostID]*end{}}
 	l.env = &core.Env{
-		Self: h.ID, Signer: h.Signer, Chain: h.Chain, Loop: l, Disk: l, Links: l,
+		Self: h.ID, Signer: h.Signer, Chain: h.Chain, Loop: l, Disk: l, Links: l, LastStart: lastStart,
 		Rand: rand.New(rand.NewPCG(h.mesh.Rand.Uint64(), 1)),
 		Log:  slog.New(h.mesh.options.Log).With("host", h.Name, "at", clock{h.mesh}),
 	}
@@ -206,7 +208,7 @@ func (l *life) Restart(reason string) {
 	l.env.Log.Info("restarting", "reason", reason)
 	l.After(0, func() {
 		l.host.Crash()
-		l.host.mesh.After(0, l.host.Start)
+		l.host.mesh.After(0, func() { l.host.start(l.env.LastStart) })
 	})
 }
 
