@@ -83,6 +83,20 @@ func TestRestartsOnAnyDiskAndClockRaiseNoAlarm(t *testing.T) {
 	}
 }
 
+func TestRestartOnAFullDiskWithTheClockSetBackRaisesNoAlarm(t *testing.T) {
+	mesh := start()
+	b := mesh.Host("b")
+	b.Disk.Full = true
+	for _, clock := range []time.Duration{0, -4 * time.Hour} { // The disk records neither start.
+		b.Crash()
+		b.ClockError = clock
+		b.Start()
+		mesh.Run(5 * time.Second)
+	}
+	wantKnownEverywhere(t, mesh, b)
+	wantAlarms(t, mesh)
+}
+
 func TestOfTwoProcessesWithOneKeyOneHaltsAndAllAreTold(t *testing.T) {
 	for name, copied := range map[string]bool{"a copy of the disk": true, "an empty disk": false} {
 		t.Run(name, func(t *testing.T) {

@@ -20,8 +20,6 @@ const (
 	clockWatch = time.Second
 	// lastWords is how long a halting host stays up to pass on its alarm.
 	lastWords = time.Second
-	// syncRetry spaces the attempts to record a higher number on a failing disk.
-	syncRetry = time.Second
 )
 
 // ErrTwin is wrapped by the reason of a host that halts because its key runs elsewhere.
@@ -33,10 +31,8 @@ func (p *Presence) begin() {
 	env := p.env
 	now := env.Wall().Add(time.Millisecond - 1).Truncate(time.Millisecond)
 	votesFrom := now
-	last, err := decodeAnnouncement(env.Disk.Get(selfTable, lastKey))
-	if err != nil {
-		last = Announcement{}
-	} else if ahead := last.VotesFrom.Sub(now); ahead > 0 && ahead < clockJump {
+	last := p.lastStart()
+	if ahead := last.VotesFrom.Sub(now); ahead > 0 && ahead < clockJump {
 		votesFrom = last.VotesFrom
 	}
 	env.Incarnation = core.Incarnation{Number: max(last.Incarnation.Number+1, uint64(max(0, now.UnixMilli()))), Nonce: env.Rand.Uint64()}
@@ -45,10 +41,25 @@ func (p *Presence) begin() {
 	own := env.Sign(PurposeAnnouncement, AnnouncementBody(votesFrom, last.Incarnation))
 	e := p.entry(env.Self)
 	e.announcement, e.announced, e.checked, e.newest = own.Encode(), env.Incarnation, true, env.Incarnation
-	env.Disk.Put(selfTable, lastKey, e.announcement)
+	p.noteStart(e.announcement)
 	env.Idle.Watch(p.checkClock)
 	// Nothing waits for this sync: a start that the disk forgets is learned again from peers.
 	env.Started.Watch(func() { env.Disk.Sync(func(error) {}) })
+}
+
+// lastStart returns the newest announcement of this host's that the disk or the process has kept, or a zero one.
+func (p *Presence) lastStart() (last Announcement) {
+	for _, kept := range [][]byte{p.env.Disk.Get(selfTable, lastKey), p.env.LastStart} {
+		if a, err := decodeAnnouncement(kept); err == nil && a.Incarnation.Compare(last.Incarnation) > 0 {
+			last = a
+		}
+	}
+	return last
+}
+
+func (p *Presence) noteStart(announcement []byte) {
+	p.env.LastStart = announcement
+	p.env.Disk.Put(selfTable, lastKey, announcement)
 }
 
 // MayVote implements core.Presence.
@@ -91,23 +102,16 @@ func (p *Presence) superseded(newer *Announcement) {
 	}
 	p.leaving = true
 	if newer.Follows != p.env.Incarnation {
-		p.env.Disk.Put(selfTable, lastKey, newer.Encode())
-		p.restartOnceSynced(fmt.Sprintf("peers know incarnation %v of this host, which is above this one", newer.Incarnation))
+		// It waits for no sync: an old incarnation that lingers looks like a twin.
+		p.noteStart(newer.Encode())
+		p.env.After(0, func() {
+			p.env.Restart(fmt.Sprintf("peers know incarnation %v of this host, which is above this one", newer.Incarnation))
+		})
 		return
 	}
 	sighting := p.env.Sign(PurposeSighting, sightingBody(newer.Incarnation))
 	p.raise(TwinEvidence(TwinSighted, &sighting, &newer.Statement))
 	p.env.After(lastWords, func() {
 		p.env.Halt(fmt.Errorf("%w (incarnation %v): stop one of the two, or give the host a new key", ErrTwin, newer.Incarnation))
-	})
-}
-
-func (p *Presence) restartOnceSynced(reason string) {
-	p.env.Disk.Sync(func(err error) {
-		if err != nil {
-			p.env.After(syncRetry, func() { p.restartOnceSynced(reason) })
-			return
-		}
-		p.env.Restart(reason)
 	})
 }
