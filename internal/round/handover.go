@@ -179,13 +179,19 @@ func (a *authority) termsChanged() {
 // horizon is the last slot at which a stop is of use. A later one comes of a wrong clock, and would keep the new term waiting.
 func (a *authority) horizon() uint64 { return a.spec().SlotAt(a.env.Wall().Add(2*maxPace)) + 2 }
 
-// drive has the new term's openers ask the old electorate to stop, the first of them at once.
+// drive has the new term's openers ask the old electorate to stop, the first in good standing at once.
 func (a *authority) drive(after time.Duration) {
+	openers := slices.DeleteFunc(slices.Clone(a.spec().Openers), func(host core.HostID) bool { return host != a.env.Self && !a.mayOpen(host) })
+	a.driveAs(slices.Index(openers, a.env.Self), after)
+}
+
+// driveAs is drive for a given place in the openers' queue, which is -1 on other hosts.
+func (a *authority) driveAs(place int, after time.Duration) {
 	t := &a.terms
 	if t.stopping.stop(); t.driver != nil {
 		t.driver.Stop()
 	}
-	term, place := a.termFrom(a.horizon()), slices.Index(a.spec().Openers, a.env.Self)
+	term := a.termFrom(a.horizon())
 	successor := tally.NextTerm(a.env.Chain, a.id, term)
 	old, err := tally.Of(a.env.Chain, tally.Slot{Authority: a.id, Term: term})
 	if successor == 0 || place < 0 || err != nil || !a.env.CatchUp.Complete() {
@@ -198,6 +204,9 @@ func (a *authority) drive(after time.Duration) {
 		calls := a.newCaller(old, pace(old)/2)
 		t.stopping = calls.certify(call, old.StopDigest(successor), func(int, *Report) {}, func(stopped tally.Certificate) {
 			a.handOver(calls, stopped, nil)
+			// More terms may be waiting, and those ahead in the queue have shown that they are not at work.
+			t.failures = 0
+			a.driveAs(0, 0)
 		})
 		t.driver = a.env.After(pace(old)/2, func() {
 			t.failures++

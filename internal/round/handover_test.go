@@ -49,6 +49,24 @@ func TestHandoverLosesNoSlot(t *testing.T) {
 	}
 }
 
+// Voters that start after a term was replaced give it no vote, so no round is saved until the last term has begun.
+func TestBacklogOfHandoversDoesNotWaitForADeadOpenerEachTime(t *testing.T) {
+	w := twoElectorates(t)
+	w.Hosts[0].Crash()
+	w.Partition(4)
+	for range 12 {
+		w.amend(1, func(a *manifest.Authority) { a.WinPermille++ })
+	}
+	w.Run(period)
+	w.restart(1, nil)
+	w.Run(2 * period)
+	w.Heal()
+	w.Run(2 * period)
+	if result := w.want(round.Saved, w.propose(4), period, 4); result.Record.Slot.Term != 13 {
+		t.Errorf("term %d still saves", result.Record.Slot.Term)
+	}
+}
+
 func TestNewElectorateWaitsForTheOldQuorumToStop(t *testing.T) {
 	w := twoElectorates(t)
 	w.Partition(0, 1, 2, 3)
