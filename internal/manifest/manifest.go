@@ -41,7 +41,7 @@ type Body struct {
 	Network   keys.Hash // Zero in the first manifest, whose hash is the network's identity.
 	Number    uint64    // From 1.
 	Previous  keys.Hash
-	Issued    time.Time // To the second; for people only.
+	Issued    time.Time // To the second. A host with an empty disk takes this time to have passed.
 	Note      string
 	Operators []keys.Public
 	Threshold int // How many of Operators must sign this manifest, and the next.

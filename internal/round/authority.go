@@ -24,9 +24,10 @@ type authority struct {
 	pruned  uint64
 	offers  map[keys.Hash]bool
 
-	terms  terms
-	rota   rota
-	copier copier
+	terms   terms
+	pledges pledges
+	rota    rota
+	copier  copier
 	// chaser is set while a slot is overdue.
 	chaser core.Timer
 	// lastOpening is this host's newest round, and lastSteps how long its steps after the tally have lately taken.
@@ -38,6 +39,7 @@ func newAuthority(s *Service, id manifest.AuthorityID) *authority {
 	a := &authority{Service: s, id: id, slots: map[uint64]*slot{}, offers: map[keys.Hash]bool{}}
 	a.pruned, _ = s.getNumber(markTable, numberKey(id, markPruned))
 	a.loadTerms()
+	a.loadPledges()
 	return a
 }
 

@@ -21,6 +21,7 @@ const (
 	CallStop                         // Asks a term's voters to stop at Slot.
 	CallHandover                     // Tells Handover.
 	CallSurvey                       // Asks which of Span slots from Slot on are in use.
+	CallRenounce                     // Is a survey that follows one in which no voter claimed the slots in Unclaimed.
 	numCallKinds
 )
 
@@ -49,7 +50,8 @@ type Call struct {
 	Nonces  []uint64
 	Answers *tally.Census
 
-	Span uint64
+	Span      uint64
+	Unclaimed wire.Bits // Offsets from Slot.
 }
 
 func (c *Call) aboutRound() bool { return c.Kind <= CallNudge }
@@ -100,7 +102,9 @@ func (c *Call) Put(w *wire.Writer) {
 	c.Slot.Put(w)
 	tally.PutOptional(w, c.Handover)
 	if !c.aboutRound() {
-		w.Uint(c.Span)
+		if w.Uint(c.Span); c.Kind == CallRenounce {
+			w.Bytes(c.Unclaimed)
+		}
 		return
 	}
 	c.Value.Put(w)
@@ -126,7 +130,9 @@ func DecodeCall(data []byte) (*Call, error) { return tally.Decode(data, readCall
 func readCall(r *wire.Reader) *Call {
 	c := &Call{Kind: CallKind(r.Below(int(numCallKinds))), Slot: tally.ReadSlot(r), Handover: tally.ReadOptional(r, tally.ReadHandover)}
 	if !c.aboutRound() {
-		c.Span = uint64(r.Below(MaxSpan + 1))
+		if c.Span = uint64(r.Below(MaxSpan + 1)); c.Kind == CallRenounce {
+			c.Unclaimed = r.Bits(MaxSpan)
+		}
 		return c
 	}
 	c.Value = tally.ReadValue(r)

@@ -171,6 +171,7 @@ func (sl *slot) obey(req request, c *Call) {
 		sl.lock = c.Lock()
 		sl.promise(req, sl.CommitDigest(sl.lock), true, nil)
 	case c.Rank == 0 && !sl.mayEndorseNew(c.Value):
+	case c.Value.Saved() && sl.auth.pledges.renounced.has(sl.Slot.Number):
 	case sl.closing.endorsedIn < c.View || sl.closing.endorsed == c.Value.Hash():
 		sl.closing.endorsedIn, sl.closing.endorsed = c.View, c.Value.Hash()
 		sl.promise(req, sl.EndorseDigest(c.View, c.Value.Hash()), true, nil)

@@ -223,7 +223,7 @@ func (a *authority) handOver(old caller, stopped tally.Certificate, only *tally.
 	a.takeHandover(h)
 }
 
-// onStop signs a stop, if this host has endorsed and committed nothing from that slot on and can promise that it never will.
+// onStop signs a stop, if this host has endorsed, committed and pledged nothing from that slot on and can promise that it never will.
 func (a *authority) onStop(req request, c *Call) {
 	old, err := tally.Of(a.env.Chain, c.Slot)
 	if err != nil {
@@ -233,7 +233,8 @@ func (a *authority) onStop(req request, c *Call) {
 	successor := tally.NextTerm(a.env.Chain, a.id, c.Slot.Term)
 	stop, stopped := a.terms.stops[c.Slot.Term]
 	stopped = stopped && stop <= c.Slot.Number
-	untouched := c.Slot.Number > a.terms.signed && !a.lease.barsFrom(old.Start()) && a.env.Presence.MayVote(old.Start())
+	untouched := c.Slot.Number > a.terms.signed && !a.pledges.unused.hasFrom(c.Slot.Number) &&
+		!a.lease.barsFrom(old.Start()) && a.env.Presence.MayVote(old.Start())
 	if !member || !old.Holds(a.env.Self, a.env.Signer.Public()) || successor == 0 || !a.env.CatchUp.Complete() || c.Slot.Number > a.horizon() ||
 		!slices.Contains(a.spec().Openers, req.Caller) || a.termFrom(c.Slot.Number) < c.Slot.Term || (!stopped && !untouched) {
 		return

@@ -33,7 +33,7 @@ func (s *Service) Read(id manifest.AuthorityID, number uint64, done func(Result)
 	return s.Slots(id, number, 1, func(results []Result) { done(results[0]) })
 }
 
-// Slots is Read for count slots in a row. A slot is Empty only on the word of a quorum.
+// Slots is Read for count slots in a row. A slot is Empty only on the pledges of a quorum.
 func (s *Service) Slots(id manifest.AuthorityID, from uint64, count int, done func([]Result)) error {
 	if err := s.knownAuthority(id); err != nil {
 		return err
@@ -81,6 +81,8 @@ type lookup struct {
 	survey  *inquiry
 	claims  map[int]*Report
 	untried []int
+	// insisted is set once the survey has been repeated as a CallRenounce.
+	insisted bool
 	// retried holds the members that were silent once. The path is blamed for that, so the next try takes another.
 	retried wire.Bits
 	// pulling counts the fetches under way. At hedgeAt another host is tried beside them.
@@ -100,36 +102,21 @@ func (l *lookup) start(now time.Time) error {
 	}
 	l.lookups++
 	l.began, l.timeout = now, l.env.After(lookupPatience, l.finish)
+	l.ask(a, &Call{Kind: CallSurvey})
+	return nil
+}
+
+// ask begins a survey, which ends with the last unknown slot: voters pledge all that they are asked about.
+func (l *lookup) ask(a tally.Agreement, call *Call) {
+	l.survey.stop()
 	l.survey = l.newCaller(a, surveyFor).newInquiry(func(member int, reply Reply) {
-		if reply.Report != nil && l.claims[member] == nil {
+		if reply.Report != nil && !l.survey.answered.Has(member) {
 			l.claims[member], l.untried = reply.Report, append(l.untried, member)
 			l.survey.answer(member)
 		}
 	}, l.proceed)
-	l.survey.ask(&Call{Kind: CallSurvey, Slot: a.Slot, Span: uint64(len(l.results))})
-	return nil
-}
-
-func (a *authority) onSurvey(req request, c *Call) {
-	now, spec := a.env.Wall(), a.spec()
-	report := &Report{
-		Slot: c.Slot, KnownFrom: a.copier.knownFrom(),
-		StartedIn: spec.SlotAt(now.Add(-a.env.Now())), OverBelow: spec.SlotAt(now.Add(-spec.Deadline)),
-	}
-	report.FirstTerm, report.TermFrom = a.termFrom(c.Slot.Number), knowsNothing
-	if start, ok := a.terms.starts[c.Slot.Term]; ok {
-		report.TermFrom = start
-	}
-	for _, table := range []core.Table{outcomeTable, pendingTable} {
-		a.scan(table, a.id, c.Slot.Number, func(number uint64, _ []byte) bool {
-			if number-c.Slot.Number >= c.Span {
-				return false
-			}
-			report.Used.Add(int(number - c.Slot.Number))
-			return true
-		})
-	}
-	req.Reply(report.Sign(a.env.Sign))
+	call.Slot, call.Span = a.Slot, uint64(slices.Max(slices.Collect(l.unknown.All()))+1)
+	l.survey.ask(call)
 }
 
 func (l *lookup) proceed() {
@@ -150,10 +137,28 @@ func (l *lookup) proceed() {
 	if l.pulling > 0 && len(l.unknown) > 0 {
 		return
 	}
-	everyone := len(l.claims) == len(l.survey.Members)
-	if everyone || !slices.ContainsFunc(slices.Collect(l.unknown.All()), l.awaits) {
+	switch {
+	case !slices.ContainsFunc(slices.Collect(l.unknown.All()), l.awaits):
+		l.finish()
+	case l.survey.answered.Count() < len(l.survey.Members):
+	case !l.insisted && len(l.unclaimed()) > 0:
+		l.insisted = true
+		l.ask(l.survey.Agreement, &Call{Kind: CallRenounce, Unclaimed: l.unclaimed()})
+	default:
 		l.finish()
 	}
+}
+
+// unclaimed returns the slots that no voter says are in use, but that too few have pledged.
+// Restarted voters may have forgotten an endorsement, and wait to be told that nobody has its lock.
+func (l *lookup) unclaimed() (slots wire.Bits) {
+	claims := slices.Collect(maps.Values(l.claims))
+	for i := range l.unknown.All() {
+		if !l.mayBeOpen(i) && !l.vouched(i) && !slices.ContainsFunc(claims, func(claim *Report) bool { return claim.Used.Has(i) }) {
+			slots.Add(i)
+		}
+	}
+	return slots
 }
 
 // awaits reports whether more replies could change what is said of a slot that has not been found.
@@ -172,13 +177,13 @@ func (l *lookup) wantedFrom(member int) []int {
 	return slices.DeleteFunc(slices.Collect(l.unknown.All()), func(i int) bool { return !l.claims[member].Used.Has(i) })
 }
 
-// vouched reports whether a slot is over and unused, by the word of a quorum of each term that may hold it.
+// vouched reports whether a slot is over and unused, by the pledges of a quorum of each term that may hold it.
 // The newest term's quorum alone would not do: it need not meet the one that saved an older slot.
 func (l *lookup) vouched(i int) bool {
 	number := l.from + uint64(i)
 	vouchers := map[core.HostID]*Report{}
 	for member, claim := range l.claims {
-		if number >= claim.KnownFrom && number < claim.OverBelow && !claim.Used.Has(i) {
+		if claim.Pledged.Has(i) {
 			vouchers[l.survey.Members[member].Host] = claim
 		}
 	}

@@ -61,10 +61,10 @@ type Report struct {
 	Lock   *tally.Lock
 	// Nonce is not 0 if the host has restarted, and needs answers before it votes.
 	Nonce uint64
-	// Used answers a survey, as offsets from Slot. The host holds its history from KnownFrom
-	// on, started in slot StartedIn, and by its clock no round below OverBelow is still open.
-	Used                            wire.Bits
-	KnownFrom, StartedIn, OverBelow uint64
+	// Used and Pledged answer a survey, as offsets from Slot: the slots with a round, and those that
+	// the host has promised will save none. It holds its history from KnownFrom on, and started in slot StartedIn.
+	Used, Pledged        wire.Bits
+	KnownFrom, StartedIn uint64
 	// TermFrom is where the surveyed term begins, and FirstTerm the term that holds Slot.
 	TermFrom, FirstTerm uint64
 
@@ -91,7 +91,7 @@ func (r *Report) Sign(sign tally.Sign) []byte {
 	w.Bytes(r.Used)
 	w.Uint(r.KnownFrom)
 	w.Uint(r.StartedIn)
-	w.Uint(r.OverBelow)
+	w.Bytes(r.Pledged)
 	w.Uint(r.TermFrom)
 	w.Uint(r.FirstTerm)
 	r.Statement = sign(PurposeReport, w)
@@ -108,7 +108,7 @@ func readReport(r *wire.Reader) *Report {
 		report.Record, report.Evidence = tally.ReadOptional(r, tally.ReadRecord), tally.ReadOptional(r, tally.ReadCensus)
 		report.Assent, report.Lock = tally.ReadOptional(r, tally.ReadAssent), tally.ReadOptional(r, tally.ReadLock)
 		report.Nonce, report.Used, report.KnownFrom = r.Uint(), r.Bits(MaxSpan), r.Uint()
-		report.StartedIn, report.OverBelow, report.TermFrom, report.FirstTerm = r.Uint(), r.Uint(), r.Uint(), r.Uint()
+		report.StartedIn, report.Pledged, report.TermFrom, report.FirstTerm = r.Uint(), r.Bits(MaxSpan), r.Uint(), r.Uint()
 	})
 	return report
 }

@@ -22,7 +22,7 @@ const (
 	Overdue
 	// InProgress means that the deadline has not come.
 	InProgress
-	// Empty means that no voter heard of a round in the slot.
+	// Empty means that a quorum heard of no round in the slot, and has promised that none will be saved there.
 	Empty
 	// CatchingUp means that this host cannot tell yet.
 	CatchingUp

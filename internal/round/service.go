@@ -25,6 +25,7 @@ type Service struct {
 	env         *core.Env
 	gatherer    *gather.Gatherer
 	lease       lease
+	clock       steadyClock
 	learner     learner
 	authorities map[manifest.AuthorityID]*authority
 	pulls       map[uint64]*pull // By request number. Passes and lookups bound how many there are.
@@ -56,6 +57,7 @@ func New(env *core.Env, gatherer *gather.Gatherer) *Service {
 
 func (s *Service) start() {
 	s.lease.load(s.env)
+	s.clock.start(s.env)
 	s.join()
 	if s.unheard == 0 {
 		s.historyMet()
@@ -128,7 +130,7 @@ func (s *Service) onCall(req request) {
 		return
 	}
 	switch c.Kind {
-	case CallSurvey:
+	case CallSurvey, CallRenounce:
 		a.onSurvey(req, c)
 	case CallStop:
 		a.onStop(req, c)

@@ -139,7 +139,7 @@ func (sl *slot) inOpenersView(m *tally.Motion) bool {
 // drop takes the slot out of memory for good.
 func (sl *slot) drop() {
 	sl.release()
-	sl.auth.dropped.add(sl.Slot.Number)
+	sl.auth.dropped.add(sl.Slot.Number, 0)
 }
 
 func (sl *slot) release() {

@@ -26,7 +26,7 @@ const (
 	stopTable core.Table = "stops"
 	// motionTable gives openers the last slot of each motion id. It is rebuilt as outcomes come back.
 	motionTable core.Table = "motion-ids"
-	// markTable holds each authority's marks, and the lease.
+	// markTable holds each authority's marks, the lease and the steady clock. Readers allow for one voter's loss of its pledges.
 	markTable core.Table = "round-marks"
 )
 
@@ -35,6 +35,8 @@ const (
 	markGap    uint64 = iota // History may be incomplete from this slot on.
 	markPruned               // Slots below this one were archived and deleted.
 	markSigned               // No later slot has this host's endorsement or commitment, unless a lease covers it.
+	markUnused               // See pledges.
+	markRenounced
 )
 
 func authorityKey(id manifest.AuthorityID) []byte {
@@ -70,6 +72,20 @@ func (s *Service) last(table core.Table, id manifest.AuthorityID, below uint64) 
 // lastUsed returns the highest slot below the given one in which this host knows of a round, or 0.
 func (s *Service) lastUsed(id manifest.AuthorityID, below uint64) uint64 {
 	return max(s.last(outcomeTable, id, below), s.last(pendingTable, id, below))
+}
+
+// used returns those of count slots in which this host knows of a round, as offsets from the first.
+func (a *authority) used(from, count uint64) (used wire.Bits) {
+	for _, table := range []core.Table{outcomeTable, pendingTable} {
+		a.scan(table, a.id, from, func(number uint64, _ []byte) bool {
+			if number-from >= count {
+				return false
+			}
+			used.Add(int(number - from))
+			return true
+		})
+	}
+	return used
 }
 
 func (s *Service) hasNoPending(id manifest.AuthorityID) bool {
