@@ -45,10 +45,10 @@ func (w *world) listAny() {
 	}
 }
 
-// list has an auditor on a host list the storm's slots.
+// list has an auditor on a host list the run's slots.
 func (w *world) list(h *sim.Host, done func([]round.Result)) {
 	h.Do(func(n *node.Node) {
-		err := n.Rounds.Slots(0, w.spec().SlotAt(sim.Epoch), stormSlots+2, func(results []round.Result) {
+		err := n.Rounds.Slots(0, w.spec().SlotAt(sim.Epoch), listedSlots, func(results []round.Result) {
 			for _, result := range results {
 				w.outcomes.judge(n.Env, result)
 			}

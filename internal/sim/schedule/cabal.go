@@ -135,7 +135,10 @@ func (c *cabal) answer(env *core.Env, in *gather.Incoming, ballots map[tally.Slo
 			report.Assent.Sign(env.Sign)
 		}
 		in.Reply(report.Sign(env.Sign))
-	case round.CallSurvey:
+	case round.CallSurvey, round.CallRenounce:
+		for i := range int(call.Span) {
+			report.Pledged.Add(i)
+		}
 		in.Reply(report.Sign(env.Sign))
 	}
 	if assent != nil {

@@ -164,6 +164,9 @@ func (w *world) jumpClock() {
 	if w.oneIn(4) {
 		hosts = w.originals()
 	}
+	if w.oneIn(2) { // A listing is most likely to go wrong while the clocks are.
+		w.After(w.upTo(w.spec().Period/2), w.listAny)
+	}
 	for _, h := range hosts {
 		if h.ID != w.forgetful {
 			w.tell("host %d's clock is off by %v", h.ID, by)

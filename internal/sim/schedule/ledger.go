@@ -21,6 +21,8 @@ type ledger struct {
 	// statements holds what each honest host has signed, by the slot that it names.
 	statements map[core.HostID]map[uint64][]core.Statement
 	seen       map[keys.Signature]bool
+	// unused holds the slots that each honest host has told a reader will save no tally.
+	unused map[hostSlot]bool
 }
 
 // book is the ledger's part for one agreement.
@@ -84,7 +86,7 @@ func describe(v *tally.Value) string {
 }
 
 func newLedger(w *world) *ledger {
-	return &ledger{w: w, statements: map[core.HostID]map[uint64][]core.Statement{}, seen: map[keys.Signature]bool{}}
+	return &ledger{w: w, statements: map[core.HostID]map[uint64][]core.Statement{}, seen: map[keys.Signature]bool{}, unused: map[hostSlot]bool{}}
 }
 
 // book returns nil for a slot that no manifest has.
@@ -206,6 +208,7 @@ func (l *ledger) noteReply(env *core.Env, reply round.Reply) {
 		if assent = report.Assent; report.Nonce != 0 && !slices.Contains(b.nonces, report.Nonce) {
 			b.nonces = append(b.nonces, report.Nonce)
 		}
+		l.notePledges(env.Self, report)
 		if assent == nil {
 			l.w.tell("  host %d reports: refusal %q, record %t, recovering %t", env.Self, report.Refusal, report.Record != nil, report.Nonce != 0)
 		}

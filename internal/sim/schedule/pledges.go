@@ -20,6 +20,17 @@ func (l *ledger) bound(host core.HostID) bool {
 	return !l.w.OutcomesOnly && !l.w.overrun && !l.w.faulty(host)
 }
 
+type hostSlot struct {
+	host core.HostID
+	slot uint64
+}
+
+func (l *ledger) notePledges(host core.HostID, report *round.Report) {
+	for i := range report.Pledged.All() {
+		l.unused[hostSlot{host, report.Slot.Number + uint64(i)}] = true
+	}
+}
+
 func (l *ledger) checkBallot(b *book, ballot *tally.Ballot) {
 	host := ballot.Statement.Host
 	for _, earlier := range b.ballots {
@@ -92,6 +103,9 @@ func (l *ledger) checkStops(host core.HostID, b *book, q *question) {
 
 // checkEndorsement holds a voter to the rules of the opener's view.
 func (l *ledger) checkEndorsement(env *core.Env, b *book, q *question) {
+	if l.unused[hostSlot{env.Self, b.Slot.Number}] {
+		l.w.broke("pledge", "host %d told a reader that slot %d passed unused, and then endorsed a tally there", env.Self, b.Slot.Number)
+	}
 	if !q.inTime.Has(int(env.Self)) {
 		l.w.broke("T3", "host %d endorsed in slot %d after the deadline", env.Self, b.Slot.Number)
 	}

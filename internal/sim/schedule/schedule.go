@@ -22,6 +22,9 @@ import (
 // stormSlots is for how many slots faults and attacks go on.
 const stormSlots = 5
 
+// listedSlots is how many slots auditors list. They reach past the round that the calm demands, which no pledge may cost.
+const listedSlots = 32
+
 // Violation is a broken promise.
 type Violation struct {
 	Seed uint64
@@ -94,6 +97,7 @@ func Run(seed uint64, options Options) (report Report) {
 
 func (w *world) begin(random *rand.Rand) {
 	body := drawNetwork(random)
+	body.Issued = sim.Epoch
 	w.cast = drawCast(random, &body)
 	w.ledger, w.outcomes, w.cabal, w.post = newLedger(w), newOutcomes(w), newCabal(w), newPost(w)
 	options := sim.Options{Body: body, Seed: w.seed, Stopped: true, Build: w.build}
