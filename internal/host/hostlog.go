@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"runtime"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -30,7 +31,8 @@ func (h *incarnation) keepLog() (func(), error) {
 func cpuStopwatch() func() time.Duration {
 	read := func() time.Duration {
 		var now unix.Timespec
-		_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now) // It fails only for an unknown clock.
+		// It fails only for an unknown clock. A raw call does not wake the runtime's monitor thread.
+		_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_THREAD_CPUTIME_ID, uintptr(unsafe.Pointer(&now)), 0)
 		return time.Duration(now.Nano())
 	}
 	runtime.LockOSThread()

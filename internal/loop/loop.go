@@ -26,12 +26,12 @@ type Loop struct {
 	timers timers.Queue
 	ended  error
 
-	wake chan struct{}
+	wake    chan struct{}
+	workers [core.NumUrgencies]chan struct{} // Each wakes its worker, or is nil until the first job.
 
 	mu      sync.Mutex
 	posted  []func()
 	jobs    [core.NumUrgencies][]job // By urgency.
-	workers int
 	stopped bool
 }
 
@@ -49,8 +49,12 @@ func (l *Loop) Post(f func()) {
 		l.posted = append(l.posted, f)
 	}
 	l.mu.Unlock()
+	nudge(l.wake)
+}
+
+func nudge(wake chan<- struct{}) {
 	select {
-	case l.wake <- struct{}{}:
+	case wake <- struct{}{}:
 	default:
 	}
 }
@@ -116,6 +120,11 @@ func (l *Loop) stop() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.stopped, l.posted, l.jobs = true, nil, [core.NumUrgencies][]job{}
+	for _, wake := range l.workers {
+		if wake != nil {
+			close(wake)
+		}
+	}
 }
 
 // Now implements core.Loop.
@@ -137,18 +146,28 @@ func (l *Loop) Halt(reason error) {
 	}
 }
 
-// Work implements core.Loop. Each urgency has its own worker, which exists only while it has jobs.
+// Work implements core.Loop. Each urgency has its own worker, which stays, since a new one would have to grow its stack again.
 func (l *Loop) Work(urgency core.Urgency, compute, done func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.jobs[urgency] = append(l.jobs[urgency], job{compute, done})
-	if bit := 1 << urgency; l.workers&bit == 0 {
-		l.workers |= bit
-		go l.work(urgency)
+	if l.stopped {
+		return
 	}
+	l.jobs[urgency] = append(l.jobs[urgency], job{compute, done})
+	if l.workers[urgency] == nil {
+		wake := make(chan struct{}, 1)
+		l.workers[urgency] = wake
+		go func() {
+			for range wake {
+				l.work(urgency)
+			}
+		}()
+	}
+	nudge(l.workers[urgency])
 }
 
 func (l *Loop) work(urgency core.Urgency) {
+	runtime.Gosched() // The frames of the batch that asked for this job leave first.
 	socket.WakeMonitor()
 	if urgency == core.Lengthy && runtime.GOMAXPROCS(0) == 1 {
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
@@ -169,7 +188,6 @@ func (l *Loop) take(urgency core.Urgency) (job, bool) {
 	defer l.mu.Unlock()
 	queue := l.jobs[urgency]
 	if len(queue) == 0 {
-		l.workers &^= 1 << urgency
 		return job{}, false
 	}
 	next := queue[0]
