@@ -43,8 +43,9 @@ type entry struct {
 	ballotBy   core.Incarnation
 	ballotSlot time.Time
 
-	shutOut      core.Incarnation // An older incarnation that has been heard on its link,
-	shutOutSince time.Duration    // and when it first was.
+	shutOut  core.Incarnation // An older incarnation that has been heard on its link,
+	heardAt  time.Duration    // when it last was,
+	lingered time.Duration    // and for how long it has kept sending.
 
 	twin      *Twin
 	nextAlarm time.Duration
@@ -189,11 +190,14 @@ func (p *Presence) Heard(s *core.Statement) bool {
 	if p.Observe(s) {
 		return true
 	}
-	e := p.entry(s.Host)
+	e, now := p.entry(s.Host), p.env.Now()
 	if e.shutOut != s.Incarnation {
-		e.shutOut, e.shutOutSince = s.Incarnation, p.env.Now()
+		e.shutOut, e.heardAt, e.lingered = s.Incarnation, now, 0
 		p.gossip.show(s.Host)
-	} else if p.env.Now()-e.shutOutSince >= lingering && e.announced == e.newest {
+	}
+	// One long gap shows nothing: either end may have been paused, with a frame on its way.
+	e.lingered, e.heardAt = e.lingered+min(now-e.heardAt, lingering/2), now
+	if e.lingered >= lingering && e.announced == e.newest {
 		if newer, ok := p.Announcement(s.Host); ok {
 			p.raise(TwinEvidence(TwinHeard, s, &newer.Statement))
 		}

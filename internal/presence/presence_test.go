@@ -97,6 +97,38 @@ func TestRestartOnAFullDiskWithTheClockSetBackRaisesNoAlarm(t *testing.T) {
 	wantAlarms(t, mesh)
 }
 
+func TestHostPausedBeforeItHearsOfItsEarlierLifeRaisesNoAlarm(t *testing.T) {
+	for after := time.Duration(0); after < 10*time.Millisecond; after += 500 * time.Microsecond {
+		mesh := start()
+		b := mesh.Host("b")
+		b.Crash()
+		b.Disk, b.ClockError = sim.NewDisk(), -time.Hour
+		b.Start()
+		mesh.Run(after)
+		b.Pause()
+		mesh.Run(2500 * time.Millisecond)
+		b.Resume()
+		mesh.Run(5 * time.Second)
+		wantKnownEverywhere(t, mesh, b)
+		wantAlarms(t, mesh)
+	}
+}
+
+func TestShutOutIncarnationThatKeepsSendingIsReported(t *testing.T) {
+	mesh := start()
+	a, b := mesh.Host("a"), mesh.Host("b")
+	older := b.Node.Env.Sign(presence.PurposeSighting, nil)
+	b.Crash()
+	b.Start()
+	for sent := range 3 {
+		mesh.Run(time.Second)
+		a.Do(func(n *node.Node) { n.Presence.Heard(&older) })
+		if twin := a.Node.Presence.Twin(b.ID); (twin != nil) != (sent == 2) {
+			t.Errorf("after %d s of sending, the alarm is %v", sent, twin)
+		}
+	}
+}
+
 func TestOfTwoProcessesWithOneKeyOneHaltsAndAllAreTold(t *testing.T) {
 	for name, copied := range map[string]bool{"a copy of the disk": true, "an empty disk": false} {
 		t.Run(name, func(t *testing.T) {
