@@ -46,7 +46,7 @@ func (w *world) anyHost() *sim.Host { return pick(w.Rand, w.originals()...) }
 
 func (w *world) someFaults() []func(*world) {
 	return slices.DeleteFunc([]func(*world){
-		(*world).crash, (*world).blackout, (*world).rollBack, (*world).clone, (*world).pause, (*world).jumpClock,
+		(*world).crash, (*world).blackout, (*world).rollBack, (*world).clone, (*world).pause, (*world).jumpClock, (*world).rewind,
 		(*world).fillDisk, (*world).slowDown, (*world).partition, (*world).resetLink, (*world).changeWeather, (*world).changeWeather,
 	}, func(func(*world)) bool { return w.Rand.IntN(5) < 3 })
 }
@@ -167,6 +167,23 @@ func (w *world) jumpClock() {
 	if w.oneIn(2) { // A listing is most likely to go wrong while the clocks are.
 		w.After(w.upTo(w.spec().Period/2), w.listAny)
 	}
+	w.setClocks(hosts, by)
+}
+
+// rewind sets the clocks back just after a listing, into slots that it may have called empty.
+func (w *world) rewind() {
+	if !w.oneIn(3) {
+		return
+	}
+	w.listAny()
+	w.After(50*time.Millisecond, func() {
+		if w.stormy {
+			w.setClocks(w.originals(), -2500*time.Millisecond)
+		}
+	})
+}
+
+func (w *world) setClocks(hosts []*sim.Host, by time.Duration) {
 	for _, h := range hosts {
 		if h.ID != w.forgetful {
 			w.tell("host %d's clock is off by %v", h.ID, by)
