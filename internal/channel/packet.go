@@ -29,24 +29,65 @@ const (
 	maxMicros = 1 << 50
 )
 
+// ask says what answer a packet wants.
+type ask uint8
+
+const (
+	// askLater lets the acknowledgement wait for up to MaxAckDelay, and askNow does not.
+	askLater ask = iota
+	askNow
+	// askEach marks a trial or a probe: every routed copy gets its own answer, back along its path.
+	askEach
+	asks
+)
+
+// way says how the packet that is echoed had come.
+type way uint8
+
+const (
+	// byItsPath is the one path that it was sent on.
+	byItsPath way = iota
+	// byAnyWay says nothing of a path: it was flooded, or may have had copies.
+	byAnyWay
+	// byThisPath is the reverse of the answer's own.
+	byThisPath
+	ways
+)
+
 // packet is what one sealed payload holds.
 type packet struct {
 	serial uint64
-	// hurry asks for an acknowledgement at once, back along the same path.
-	hurry bool
+	ask    ask
+	// epoch counts the times that the channel has begun again under these keys.
+	epoch uint64
 	// sent is the sender's Loop.Now.
 	sent time.Duration
-	// echoSerial is the newest packet with data that the sender has had, and echoTime its sent field plus the
-	// time since it came: so its receiver learns the round trip without the wait for the answer.
+	// echoSerial is a packet that the sender has had, and echoTime its sent field plus the time
+	// since it came: so its receiver learns the round trip without the wait for the answer.
 	echoSerial uint64
 	echoTime   time.Duration
-	// echoFlooded says that it came by flood, and not by the path that it was sent on.
-	echoFlooded bool
+	echoWay    way
 	// The sender has all segments below next, and segment next+1+i if bit i of ahead is set.
 	next, ahead uint64
-	// data is empty in a bare acknowledgement.
-	segment uint64
-	data    []byte
+	// segments are numbered from first. A bare acknowledgement has none.
+	first    uint64
+	segments []segment
+	// padding makes a probe as large as the packet that it stands in for.
+	padding int
+}
+
+// segment is a piece of the stream.
+type segment struct {
+	data []byte // empty once acknowledged
+	// open says that it ends within a record. A receiver that thinks otherwise has lost its place.
+	open bool
+	// serial is the packet that last carried it, or 0 if it is lost and waits to be sent again.
+	serial uint64
+}
+
+// roundTrip is that of the packet which p echoes.
+func (p *packet) roundTrip(now time.Duration) time.Duration {
+	return min(max(now-p.echoTime, time.Microsecond), maxPatience)
 }
 
 // identity is one end of a channel.
@@ -78,15 +119,21 @@ func deriveKey(secret, network keys.Hash, from, to identity) (cipher.AEAD, error
 func (p *packet) seal(key cipher.AEAD, scratch *wire.Writer) []byte {
 	w := (*scratch)[:0]
 	w.Raw(nonceFor(p.serial))
-	w.Bool(p.hurry)
+	w.Uint(uint64(p.ask))
+	w.Uint(p.epoch)
 	w.Uint(uint64(p.sent.Microseconds()))
 	w.Uint(p.echoSerial)
 	w.Uint(uint64(p.echoTime.Microseconds()))
-	w.Bool(p.echoFlooded)
+	w.Uint(uint64(p.echoWay))
 	w.Uint(p.next)
 	w.Uint(p.ahead)
-	w.Uint(p.segment)
-	w.Raw(p.data)
+	w.Uint(p.first)
+	w.Count(len(p.segments))
+	for _, s := range p.segments {
+		w.Bool(s.open)
+		w.Bytes(s.data)
+	}
+	w = append(w, make([]byte, p.padding)...)
 	*scratch = w
 	nonce, plain := w[:key.NonceSize()], w[key.NonceSize():]
 	sealed := make(wire.Writer, 0, serialSize+len(plain)+key.Overhead())
@@ -94,25 +141,33 @@ func (p *packet) seal(key cipher.AEAD, scratch *wire.Writer) []byte {
 	return key.Seal(sealed, nonce, plain, nil)
 }
 
-// openPacket reverses seal. The packet's data lies in scratch.
-func openPacket(key cipher.AEAD, sealed []byte, scratch *wire.Writer) (p packet, err error) {
+// opener reverses seal. It has its own space, since a packet may be answered while it is being read.
+type opener struct {
+	plain    []byte
+	segments []segment
+}
+
+// open returns a packet whose segments last until the next call.
+func (o *opener) open(key cipher.AEAD, sealed []byte) (p packet, err error) {
 	if len(sealed) < serialSize {
 		return p, fmt.Errorf("%w: a packet of %d bytes", wire.ErrMalformed, len(sealed))
 	}
 	p.serial = binary.BigEndian.Uint64(sealed)
-	*scratch = append((*scratch)[:0], nonceFor(p.serial)...)
-	nonce := *scratch // Opening appends to it.
+	o.plain = append(o.plain[:0], nonceFor(p.serial)...)
+	nonce := o.plain // Opening appends to it.
 	both, err := key.Open(nonce, nonce, sealed[serialSize:], nil)
 	if err != nil {
 		return p, err
 	}
-	*scratch = both
+	o.plain, o.segments = both, o.segments[:0]
 	r := wire.NewReader(both[len(nonce):])
-	p.hurry = r.Bool()
-	p.sent = readMicros(r)
-	p.echoSerial, p.echoTime, p.echoFlooded = r.Uint(), readMicros(r), r.Bool()
-	p.next, p.ahead, p.segment = r.Uint(), r.Uint(), r.Uint()
-	p.data = r.Raw(min(r.Left(), maxSegment))
+	p.ask, p.epoch, p.sent = ask(r.Below(int(asks))), r.Uint(), readMicros(r)
+	p.echoSerial, p.echoTime, p.echoWay = r.Uint(), readMicros(r), way(r.Below(int(ways)))
+	p.next, p.ahead, p.first = r.Uint(), r.Uint(), r.Uint()
+	for range r.Count(maxFlight) {
+		o.segments = append(o.segments, segment{open: r.Bool(), data: r.Bytes(maxSegment)})
+	}
+	p.segments, p.padding = o.segments, len(r.Rest())
 	return p, r.Finish()
 }
 

@@ -16,7 +16,8 @@ import (
 func TestPacketMatchesItsPageAndOpensUnderOneKeyOnly(t *testing.T) {
 	secret, network := keys.Sum([]byte("secret")), keys.Sum([]byte("network"))
 	from, to := identity{1, core.Incarnation{Number: 2, Nonce: 3}}, identity{4, core.Incarnation{Number: 5, Nonce: 6}}
-	sent := packet{serial: 7, hurry: true, sent: time.Second, echoSerial: 8, echoTime: time.Millisecond, next: 9, ahead: 2, segment: 10, data: []byte("hello")}
+	sent := packet{serial: 7, ask: askNow, epoch: 1, sent: time.Second, echoSerial: 8, echoTime: time.Millisecond, next: 9, ahead: 2, first: 10,
+		segments: []segment{{data: []byte("hello"), open: true}}, padding: 1}
 	key, err := deriveKey(secret, network, from, to)
 	if err != nil {
 		t.Fatal(err)
@@ -26,7 +27,7 @@ func TestPacketMatchesItsPageAndOpensUnderOneKeyOnly(t *testing.T) {
 	if err != nil || !strings.Contains(string(page), hex.EncodeToString(sealed)) {
 		t.Errorf("the page lacks the vector %x: %v", sealed, err)
 	}
-	if got, err := openPacket(key, sealed, new(wire.Writer)); err != nil || !reflect.DeepEqual(got, sent) {
+	if got, err := new(opener).open(key, sealed); err != nil || !reflect.DeepEqual(got, sent) {
 		t.Errorf("opened %+v, %v", got, err)
 	}
 
@@ -38,7 +39,7 @@ func TestPacketMatchesItsPageAndOpensUnderOneKeyOnly(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if _, err := openPacket(other, sealed, new(wire.Writer)); err == nil {
+		if _, err := new(opener).open(other, sealed); err == nil {
 			t.Errorf("the packet opens from %v to %v", ends[0], ends[1])
 		}
 	}

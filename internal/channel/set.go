@@ -35,7 +35,8 @@ type End interface {
 	// Pending reports whether Fill has records that are waiting only for room.
 	Pending() bool
 	// Record takes the next record from the other host. The bytes are its own only during the call.
-	Record(record []byte)
+	// An error ends the channel's epoch: both hosts get a Reset.
+	Record(record []byte) error
 	// OwesAck asks for a call of Channel.Wake within MaxAckDelay. The wait lets the acknowledgement
 	// ride with records, and share a wake-up with those of other channels.
 	OwesAck()
@@ -57,7 +58,8 @@ type Set struct {
 	// would wake a hundred times a second only to find that the acknowledgement had come.
 	waiting []*Channel
 	alarm   *core.Alarm
-	plain   wire.Writer // scratch space for sealing and opening
+	plain   wire.Writer // scratch space for sealing
+	opener  opener
 }
 
 // NewSet takes over the mail port. It calls newEnd for each channel, on first use by either host.
@@ -123,7 +125,7 @@ func (s *Set) watch(c *Channel) {
 func (s *Set) checkTimeouts() {
 	now := s.env.Now()
 	s.waiting = slices.DeleteFunc(s.waiting, func(c *Channel) bool {
-		if c.watched = c.open() && len(c.out.flight) > 0; !c.watched {
+		if c.watched = c.open() && c.out.awaitsAnswer(); !c.watched {
 			return true
 		}
 		if late := now - c.out.timeoutAt; late > ownDelay && !c.out.excused {

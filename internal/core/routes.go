@@ -11,8 +11,8 @@ type Routes interface {
 	// The caller must not change it.
 	Path(to HostID) Path
 	// Send sends a packet on Path(to), and returns that path and whether the
-	// packet left. While paths to the host keep being Lost, it also floods some
-	// packets, which arrive marked Flooded if any honest path exists.
+	// packet left. While paths to the host keep being Lost, it also sends some packets by other
+	// paths, and floods some, which arrive marked Flooded if any honest path exists.
 	Send(to HostID, port Port, class Class, payload []byte) (Path, bool)
 	// Reply answers a packet along the way it came, and by flood too if it came by one.
 	Reply(to Packet, port Port, class Class, payload []byte) bool
@@ -21,6 +21,11 @@ type Routes interface {
 	// Lost reports that a packet sent on path got no answer in time. Path then
 	// climbs to disjoint paths, and to a flooded search.
 	Lost(path Path)
+	// Hint offers the way back of an authentic packet, and reports whether it has become the next path to try.
+	Hint(path Path) bool
+	// Sound returns beginnings of a path that is in doubt. The caller sends along each a packet that relays
+	// cannot tell from its others, and reports the answers as Delivered. The rest count as lost.
+	Sound(path Path) []Path
 	// Refused reports that a host left its audits unanswered. Paths avoid it for a while, when they can.
 	Refused(host HostID)
 }

@@ -1,10 +1,12 @@
 package mailbox_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/core"
+	"github.com/quarantine-mesh/qmesh/internal/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/sim"
 )
 
@@ -55,4 +57,44 @@ func TestFlowDoesNotFleeAQueueThatBuildsUp(t *testing.T) {
 		}
 	}
 	t.Error("the flow never left a path that stayed slow")
+}
+
+// steadyFlow sends eight messages a second for 30 s, each with 10 s to live, and wants all consumed.
+func steadyFlow(w *world, from, to *agent) {
+	var messages []*message
+	for range 240 {
+		messages = append(messages, from.send(to, 200, 10*time.Second))
+		w.Run(125 * time.Millisecond)
+	}
+	w.await(10*time.Second, mailbox.Consumed, messages...)
+}
+
+func TestFlowKeepsUpWhenOnlySearchesGetThrough(t *testing.T) {
+	w := newWorld(t, diamond, 1)
+	w.drops = func(_ core.HostID, p core.Packet) bool { return !p.Flooded }
+	steadyFlow(w, w.agent("a"), w.agent("d"))
+}
+
+// The short ways pass searches and nothing else, so every search overtakes the packet on the honest way.
+func TestFlowSettlesOnALongPathThatSearchesOvertake(t *testing.T) {
+	edges := "a-b b-d a-c c-d a-e e-d a-h0 h20-d"
+	for i := range 20 {
+		edges += fmt.Sprintf(" h%d-h%d", i, i+1)
+	}
+	w := newWorld(t, edges, 1)
+	for _, link := range w.Chain.Latest().Links {
+		w.Link(link.A, link.B).Delay = 25 * time.Millisecond
+	}
+	a, d := w.agent("a"), w.agent("d")
+	w.await(5*time.Second, mailbox.Consumed, a.send(d, 10, long))
+	start, lastSearch := w.Now(), w.Now()
+	w.drops = func(_ core.HostID, p core.Packet) bool {
+		if p.Flooded {
+			lastSearch = w.Now()
+		}
+		return !p.Flooded && len(p.Path) == 3
+	}
+	if steadyFlow(w, a, d); lastSearch-start > 10*time.Second {
+		t.Errorf("the flow still needed a search after %v", lastSearch-start)
+	}
 }

@@ -22,7 +22,6 @@ type peer struct {
 	m       *Mailbox
 	channel *channel.Channel
 	due     bool // in Mailbox.duePeers
-	warned  bool
 
 	// As the sender's host.
 	lanes []*outLane
@@ -48,7 +47,7 @@ type block struct {
 
 // Reset implements channel.End.
 func (p *peer) Reset() {
-	p.early, p.blocked, p.warned = nil, nil, false
+	p.early, p.blocked = nil, nil
 	for _, lane := range p.lanes {
 		lane.restart()
 	}
@@ -133,7 +132,7 @@ func (p *peer) statusNow(s *inStream) {
 }
 
 // Record implements channel.End.
-func (p *peer) Record(record []byte) {
+func (p *peer) Record(record []byte) error {
 	r := wire.NewReader(record)
 	switch kind := recordKind(r.Byte()); kind {
 	case kindRun, kindDatedRun:
@@ -165,10 +164,7 @@ func (p *peer) Record(record []byte) {
 	default:
 		r.Fail("unknown kind %d", kind)
 	}
-	if err := r.Err(); err != nil && !p.warned {
-		p.warned = true
-		p.m.env.Log.Warn("ignoring bad mail records", "host", p.m.env.Manifest().Hosts[p.channel.Host].Name, "error", err)
-	}
+	return r.Err()
 }
 
 // maySend reports whether the pair runs from the peer's host to this one. It is what makes a message

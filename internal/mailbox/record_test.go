@@ -33,4 +33,4 @@ func TestRecordsMatchTheirPage(t *testing.T) {
 }
 
 // Hear hands the mailbox a record as if the host of an agent had sealed it.
-func (m *Mailbox) Hear(from AgentID, record []byte) { m.peerOf(from).Record(record) }
+func (m *Mailbox) Hear(from AgentID, record []byte) { _ = m.peerOf(from).Record(record) }

@@ -16,13 +16,13 @@ import (
 const (
 	// disjointPaths is how many paths the flow looks for. Few pairs in a sparse mesh have more.
 	disjointPaths = 3
-	// maxFailed bounds the failed paths remembered for a destination.
-	maxFailed = 8
 	// searchAfter and lastResortAfter count losses in a row.
 	searchAfter     = 2
 	lastResortAfter = 6
 	// reviewEvery is how long a working path is kept before a better one is looked for.
 	reviewEvery = 10 * time.Second
+	// longestHold is the longest that it is kept after a path that looked better has failed.
+	longestHold = 8 * reviewEvery
 	// lossGap makes the losses of packets that were in flight together count once.
 	lossGap = 100 * time.Millisecond
 	// An answer is late when it takes lateFactor times the usual and lateMargin more.
@@ -57,6 +57,8 @@ type Router struct {
 	// hopTime follows the median round trip of one hop.
 	hopTime                  time.Duration
 	searches, repairs, flows pace.Allowance
+	probes                   pace.Allowance
+	soundings                []*sounding // bounded by probes
 	crowd                    Crowd
 	// searchedAt is when this host last searched, and luck, from 0 to 2, scales its wait for the next turn.
 	searchedAt time.Duration
@@ -68,12 +70,20 @@ type destination struct {
 	path     core.Path
 	atlas    *Atlas // The one that path was last checked against.
 	reviewAt time.Duration
+	// left is the working path that a review gave up, until the new one delivers. If that fails
+	// instead, no review is made until heldUntil, and hold doubles.
+	left            core.Path
+	hold, heldUntil time.Duration
+	// slow says that path's last answer was late.
+	slow bool
 	// losses counts those since the last delivery, and failed holds their paths.
 	losses int
 	lostAt time.Duration
 	failed []core.Path
 	found  bool // Whether path came from a search.
-	// carries says that a packet has been offered to the search since the last loss.
+	// others holds the paths that copies have taken since the last loss.
+	others []core.Path
+	// carries says that a packet has been sent since the last loss.
 	carries bool
 	// searchGap is the least wait after the search at searchedAt. Before any
 	// search it is zero, and searchedAt is the time of the first loss.
@@ -120,7 +130,7 @@ func (r *Router) Path(to core.HostID) core.Path {
 		d.path = nil
 	}
 	d.atlas = atlas
-	if d.path == nil || d.losses == 0 && r.env.Now() >= d.reviewAt {
+	if d.path == nil || d.losses == 0 && r.env.Now() >= max(d.reviewAt, d.heldUntil) {
 		r.review(atlas, to, d)
 	}
 	return d.path
@@ -145,15 +155,19 @@ func (r *Router) review(atlas *Atlas, to core.HostID, d *destination) {
 	d.reviewAt = now + reviewEvery
 	best := Hosts(r.best.Path(int(to)))
 	if d.path == nil || best != nil && priceOf(best, cost)+HopCost/2 < priceOf(d.path, cost) {
-		d.path, d.found = best, false
+		d.path, d.left, d.found = best, d.path, false
 	}
 }
 
 // cost prices hops from this host. Among equally short paths it prefers relays
 // with few links, which carry least, and then its own draw, so that senders spread out.
 func (r *Router) cost(atlas *Atlas, untried int) topology.Cost {
+	return r.costUnder(&r.suspicion, atlas, untried)
+}
+
+func (r *Router) costUnder(suspicion *Suspicion, atlas *Atlas, untried int) topology.Cost {
 	self := int(r.env.Self)
-	return r.suspicion.Price(func(from, to int) int {
+	return suspicion.Price(func(from, to int) int {
 		price := atlas.Cost(from, to)
 		switch {
 		case price == topology.Impassable:
@@ -186,8 +200,17 @@ func (r *Router) Send(to core.HostID, port core.Port, class core.Class, payload 
 		r.down.Add(int(path[1]))
 		r.bestFor = nil
 	}
-	if d := r.destination(to); d != nil && len(payload) <= MaxSearchPayload {
-		d.carries = true
+	d := r.destination(to)
+	if d == nil || d.losses < searchAfter {
+		return path, sent
+	}
+	if !d.carries {
+		d.carries, d.others = true, r.otherPaths(to, d)
+		for _, other := range d.others {
+			sent = r.env.Net.Send(other, port, class, payload) || sent
+		}
+	}
+	if len(payload) <= MaxSearchPayload {
 		sent = r.search(d, Search{To: to, Port: port, Payload: payload}, class) || sent
 	}
 	return path, sent
@@ -200,19 +223,26 @@ func (r *Router) Delivered(path core.Path, roundTrip time.Duration) {
 	if d == nil {
 		return
 	}
-	r.atlas()
-	if r.late(path, roundTrip) {
-		if slices.Equal(path, d.path) && r.env.Now()-d.lostAt >= lossGap {
-			r.blame(d, path)
-			d.losses, d.reviewAt = 0, 0
-		}
+	atlas, now, late := r.atlas(), r.env.Now(), r.late(path, roundTrip)
+	r.sounded(path)
+	// A slow path is better than none, and any other is better than a slow one.
+	if (d.losses > 0 || d.slow && !late) && intact(atlas, path) {
+		d.path, d.reviewAt = path, now+reviewEvery
+	}
+	d.losses, d.failed, d.others, d.searchGap = 0, nil, nil, 0
+	if !late {
+		r.suspicion.Passed(path)
+	}
+	if !slices.Equal(path, d.path) {
 		return
 	}
-	r.suspicion.Passed(path)
-	if d.losses > 0 && intact(r.atlas(), path) {
-		d.path, d.reviewAt = path, r.env.Now()+reviewEvery
+	if d.left != nil {
+		d.left, d.hold = nil, 0
 	}
-	d.losses, d.failed, d.searchGap = 0, nil, 0
+	if d.slow = late; late && now-d.lostAt >= lossGap {
+		r.blame(d, path)
+		d.reviewAt = 0
+	}
 }
 
 // late judges a round trip by those of all this host's paths, so a mesh that is slow everywhere has no suspects.
@@ -248,62 +278,6 @@ func (r *Router) blame(d *destination, path core.Path) {
 	d.lostAt, r.bestFor = r.env.Now(), nil
 }
 
-// Lost implements core.Routes.
-func (r *Router) Lost(path core.Path) {
-	d := r.destinationOf(path)
-	if d == nil || d.losses > 0 && r.env.Now()-d.lostAt < lossGap {
-		return
-	}
-	atlas, to := r.atlas(), path[len(path)-1]
-	r.blame(d, path)
-	if d.losses == 0 {
-		d.searchedAt = r.env.Now()
-	}
-	d.losses, d.carries = d.losses+1, false
-	d.failed = append(d.failed[max(0, len(d.failed)+1-maxFailed):], path)
-	if (d.path == nil || slices.Equal(d.path, path)) && r.repairs.Take(r.env.Now(), repairInterval, repairBurst) {
-		d.path, d.atlas, d.found = r.nextPath(atlas, to, d), atlas, false
-	}
-	r.env.Log.Debug("a path lost a packet", "path", path, "losses", d.losses, "next", d.path)
-	if d.losses >= searchAfter {
-		// A resend that comes at once rides on the search; otherwise it goes empty.
-		r.env.After(lossGap/4, func() {
-			if !d.carries || d.searchGap == 0 {
-				r.search(d, Search{To: to, Port: core.PortRoute}, core.ClassMessage)
-			}
-		})
-	}
-}
-
-// nextPath returns the path to try after a loss: at first the cheapest untried
-// one of a maximally disjoint set, and then by turns the most trusted path and
-// the one that shares least with all that failed.
-func (r *Router) nextPath(atlas *Atlas, to core.HostID, d *destination) core.Path {
-	self, cost := int(r.env.Self), r.cost(atlas, untriedCost)
-	if d.losses == 1 && r.flows.Take(r.env.Now(), flowInterval, flowBurst) {
-		if path := disjointFrom(atlas, d.failed[len(d.failed)-1], cost); path != nil {
-			return path
-		}
-	}
-	if d.losses >= lastResortAfter && d.losses%2 == 0 {
-		cost = ThroughRemoved(cost)
-	} else if trusted := Hosts(atlas.Cheapest(self, cost).Path(int(to))); !d.tried(trusted) || d.losses%3 == 0 {
-		return trusted
-	}
-	return Hosts(atlas.Cheapest(self, Shunning(cost, d.failed...)).Path(int(to)))
-}
-
-// disjointFrom returns, of a maximally disjoint set of paths, the one that shares least with the failed one.
-func disjointFrom(atlas *Atlas, failed core.Path, cost topology.Cost) (best core.Path) {
-	shunning := Shunning(cost, failed)
-	for _, path := range disjoint(atlas, failed[0], failed[len(failed)-1], cost) {
-		if !slices.Equal(path, failed) && intact(atlas, path) && (best == nil || priceOf(path, shunning) < priceOf(best, shunning)) {
-			best = path
-		}
-	}
-	return best
-}
-
 // disjoint returns the distinct paths of a maximally disjoint set.
 func disjoint(atlas *Atlas, from, to core.HostID, cost topology.Cost) (paths []core.Path) {
 	for _, nodes := range atlas.Disjoint(int(from), int(to), disjointPaths, cost) {
@@ -322,10 +296,4 @@ func ThroughRemoved(cost topology.Cost) topology.Cost {
 		}
 		return HopCost
 	}
-}
-
-func (d *destination) tried(path core.Path) bool { return containsPath(d.failed, path) }
-
-func containsPath(paths []core.Path, path core.Path) bool {
-	return slices.ContainsFunc(paths, func(p core.Path) bool { return slices.Equal(p, path) })
 }

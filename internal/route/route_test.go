@@ -188,19 +188,6 @@ func dropIf(drop bool) time.Duration {
 	return 0
 }
 
-// settles reports whether host 0 soon finds a route. Until then, floods must keep answers coming.
-func (e *echoes) settles(t *testing.T, to core.HostID) bool {
-	t.Helper()
-	for range 15 {
-		if e.tries(0, to, 4) == 0 {
-			t.Errorf("answers from host %d have stopped", to)
-		} else if !e.answered.Flooded {
-			return true
-		}
-	}
-	return false
-}
-
 func TestAnyHonestPathIsFoundAndRemembered(t *testing.T) {
 	for file, attackers := range map[string]int{"grid118.csv": 20, "rings.csv": 8} {
 		for name, conduct := range conducts {
@@ -209,20 +196,15 @@ func TestAnyHonestPathIsFoundAndRemembered(t *testing.T) {
 				e.Conduct[core.HostID(v+1)] = conduct
 			}
 			reached, hard := e.Honest().BFS(0).Order[1:], 0
-			// Trails through relays that pass floods tell nothing, and rings have too many paths to try.
-			excused := 0
-			if file == "rings.csv" && name == "pass floods and probes" {
-				excused = 3
-			}
 			for _, v := range e.Rand.Perm(len(reached))[:25] {
 				to := core.HostID(reached[v])
 				n := e.tries(0, to, 4)
 				if n == 0 {
 					t.Errorf("%s, %s: no answer from host %d, which an honest path reaches", file, name, to)
 				}
-				if !e.settles(t, to) {
-					if excused--; excused < 0 {
-						t.Errorf("%s, %s: no route to host %d, which an honest path reaches", file, name, to)
+				for left := 30; e.answered == nil || e.answered.Flooded; left-- {
+					if e.try(0, to); left == 0 {
+						t.Fatalf("%s, %s: no route to host %d, which an honest path reaches", file, name, to)
 					}
 				}
 				if n > 1 {

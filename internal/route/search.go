@@ -18,6 +18,8 @@ const (
 	lastSearchGap  = 8 * time.Second
 	searchBurst    = 6
 	searchInterval = 500 * time.Millisecond
+	// searchRate, in bytes a second, leaves for answers a quarter of what relays allow one origin.
+	searchRate = 3 << 10
 	// searchBytes is the payload that counts as one more search.
 	searchBytes = 1 << 10
 	// answeredGap caps the wait for the second search, and after one that was answered. Those reach their host.
@@ -81,9 +83,12 @@ func (r *Router) search(d *destination, s Search, class core.Class) bool {
 	if d.searchGap == 0 {
 		wait /= 4
 	}
-	if d.searchGap == 0 && weight > 1 || now < d.searchedAt+wait || !r.hasTurn(d, weight) || !r.searches.Take(now, searchInterval, searchBurst) {
+	price := max(searchInterval, time.Duration(len(s.Payload))*time.Second/searchRate)
+	affordable := r.searches.Debt(now) <= max(0, searchBurst*searchInterval-price)
+	if d.searchGap == 0 && weight > 1 || now < d.searchedAt+wait || !r.hasTurn(d, weight) || !affordable {
 		return false
 	}
+	r.searches.Spend(now, price)
 	r.searchedAt, r.luck = now, 2*r.env.Rand.Float64()
 	d.searchedAt, d.searchGap = now, min(max(2*d.searchGap, firstSearchGap), lastSearchGap)
 	return r.flood(s, class)
@@ -136,7 +141,7 @@ func (r *Router) receive(p core.Packet) {
 	if s.To != r.env.Self {
 		return
 	}
-	r.remember(p.Path.Reversed())
+	r.Hint(p.Path.Reversed())
 	if s.Port == core.PortRoute {
 		if !s.Answer {
 			r.answer(Search{To: p.Origin, Port: core.PortRoute}, core.ClassMessage)
@@ -145,19 +150,4 @@ func (r *Router) receive(p core.Packet) {
 		p.Port, p.Payload = s.Port, s.Payload
 		receiver(p)
 	}
-}
-
-// remember makes a flood's trail the next path to try, if the present one is in doubt.
-func (r *Router) remember(trail core.Path) {
-	d := r.destinationOf(trail)
-	if d == nil {
-		return
-	}
-	atlas := r.atlas()
-	r.suspicion.Alive(trail[len(trail)-1])
-	if d.losses > 0 && !d.tried(trail) {
-		d.path, d.atlas, d.found = trail, atlas, true
-	}
-	// The host is alive and can be reached, so searches are worth their cost.
-	d.searchGap = min(d.searchGap, firstSearchGap)
 }

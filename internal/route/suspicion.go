@@ -80,6 +80,10 @@ func fade(table []part, prior, kept float32) {
 	}
 }
 
+func (s *Suspicion) clone() *Suspicion {
+	return &Suspicion{graph: s.graph, relays: slices.Clone(s.relays), links: slices.Clone(s.links), ends: slices.Clone(s.ends), fadedAt: s.fadedAt}
+}
+
 // eachPart visits each link and relay of a path, and its far end, with the prior for its kind.
 func (s *Suspicion) eachPart(path core.Path, withEnd bool, visit func(p *part, prior float32)) {
 	for i := 1; i < len(path); i++ {

@@ -1,0 +1,147 @@
+package mailbox_test
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/core"
+	"github.com/quarantine-mesh/qmesh/internal/topology"
+)
+
+var meshSeeds = flag.Int("mesh-seeds", 2, "how many draws of flows and faults to run on each topology")
+
+// flow is a steady stream of small messages, each with 10 s to live.
+type flow struct{ from, to *agent }
+
+// crossing is a whole topology with flows between hosts drawn at random.
+type crossing struct {
+	*world
+	graph *topology.Graph
+	flows []flow
+	// lastSearch is when a host last got a packet by flood.
+	lastSearch time.Duration
+	// droppers pass floods, and drop all routed mail that they should relay.
+	droppers []core.HostID
+}
+
+func newCrossing(t *testing.T, file string, flows int, seed uint64) *crossing {
+	t.Helper()
+	topo, err := topology.Read("../../topologies/" + file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var edges strings.Builder
+	for _, link := range topo.Links {
+		fmt.Fprintf(&edges, "h%d-h%d ", link.A, link.B)
+	}
+	c := &crossing{world: newWorld(t, edges.String(), seed)}
+	c.graph = c.Chain.Latest().Graph()
+	for _, link := range c.Chain.Latest().Links {
+		c.Link(link.A, link.B).Delay = 6 * time.Millisecond // With the wait for a frame on a busy relay.
+	}
+	for len(c.flows) < flows {
+		f := flow{c.agents[c.Rand.IntN(len(c.agents))], c.agents[c.Rand.IntN(len(c.agents))]}
+		if f.from != f.to && !slices.Contains(c.flows, f) {
+			c.flows = append(c.flows, f)
+		}
+	}
+	c.drops = func(_ core.HostID, p core.Packet) bool {
+		if p.Flooded {
+			c.lastSearch = c.Now()
+			return false
+		}
+		return slices.ContainsFunc(p.Path[1:len(p.Path)-1], func(h core.HostID) bool { return slices.Contains(c.droppers, h) })
+	}
+	c.Run(12 * time.Second) // All hosts hear of each other.
+	c.load(3 * time.Second)
+	return c
+}
+
+// load runs all flows at four messages a second.
+func (c *crossing) load(d time.Duration) {
+	const gap = 250 * time.Millisecond
+	for range d / gap {
+		for _, f := range c.flows {
+			f.from.send(f.to, 160, 10*time.Second)
+			c.Run(gap / time.Duration(len(c.flows)))
+		}
+	}
+}
+
+// wantDelivered checks the flows that a path joins without the given hosts: no message may take longer than the limit.
+func (c *crossing) wantDelivered(limit time.Duration, without []core.HostID) {
+	c.t.Helper()
+	graph := c.graph.Without(func(v int) bool { return slices.Contains(without, core.HostID(v)) })
+	var slowest []time.Duration
+	for _, f := range c.flows {
+		if graph.BFS(int(f.from.id)).Distance[f.to.id] <= 0 {
+			continue
+		}
+		var worst time.Duration
+		for _, m := range f.from.sent[f.to.id] {
+			arrived := m.delivered
+			if arrived == 0 {
+				arrived = c.Now()
+			}
+			worst = max(worst, arrived-(m.deadline-10*time.Second))
+		}
+		if slowest = append(slowest, worst); worst > limit {
+			c.t.Errorf("a message from host %d to host %d took %v", f.from.id, f.to.id, worst)
+		}
+	}
+	if len(slowest) < len(c.flows)/10 {
+		c.t.Fatalf("only %d flows kept a path", len(slowest))
+	}
+	slices.Sort(slowest)
+	var floods uint64
+	for _, h := range c.Hosts {
+		floods += h.Node.Routes.Floods()
+	}
+	c.t.Logf("%d flows; slowest message of each: p90 %d ms, max %d ms; %d floods",
+		len(slowest), slowest[len(slowest)*9/10].Milliseconds(), slowest[len(slowest)-1].Milliseconds(), floods)
+	c.checkReceipts()
+}
+
+func (c *crossing) draw(count int) (hosts []core.HostID) {
+	for _, v := range c.Rand.Perm(len(c.Hosts))[:count] {
+		hosts = append(hosts, core.HostID(v))
+	}
+	return hosts
+}
+
+func eachSeed(t *testing.T, run func(t *testing.T, seed uint64)) {
+	for seed := range uint64(*meshSeeds) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			run(t, seed)
+		})
+	}
+}
+
+// Every trail leads through a dropper, and the honest paths are few among very many long ones.
+// M2 allows 5 s.
+func TestFlowsCrossRingsPastRelaysThatPassOnlyFloods(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		c := newCrossing(t, "rings.csv", 40, seed)
+		c.droppers = c.draw(8)
+		c.load(10 * time.Second)
+		c.Run(2 * time.Second)
+		c.wantDelivered(5*time.Second, c.droppers)
+	})
+}
+
+// Most flows lose their far end, and their searches use up the mesh's budget. The rest must get round all the same.
+func TestFlowsGetRoundAPartitionWhileMostSearchInVain(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		c := newCrossing(t, "grid118.csv", 200, seed)
+		cut := c.draw(30)
+		c.Partition(cut...)
+		c.load(7 * time.Second)
+		c.Run(time.Second)
+		c.wantDelivered(5*time.Second, cut)
+	})
+}

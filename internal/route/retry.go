@@ -1,0 +1,125 @@
+package route
+
+import (
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/core"
+	"github.com/quarantine-mesh/qmesh/internal/topology"
+)
+
+const (
+	// maxFailed bounds the failed paths remembered for a destination.
+	maxFailed = 8
+	// copies is how many more paths a packet takes while its own keep failing.
+	copies = 3
+)
+
+// Lost implements core.Routes.
+func (r *Router) Lost(path core.Path) {
+	d, now := r.destinationOf(path), r.env.Now()
+	if d == nil || d.losses > 0 && now-d.lostAt < lossGap {
+		return
+	}
+	atlas, to := r.atlas(), path[len(path)-1]
+	for _, lost := range append(d.others, path) {
+		r.blame(d, lost)
+		d.failed = append(d.failed[max(0, len(d.failed)+1-maxFailed):], lost)
+	}
+	if d.losses == 0 {
+		d.searchedAt = now
+	}
+	d.losses, d.carries, d.others = d.losses+1, false, nil
+	switch {
+	case d.path != nil && !slices.Equal(d.path, path):
+	case d.left != nil:
+		d.hold = min(max(2*d.hold, 2*reviewEvery), longestHold)
+		d.path, d.left, d.atlas, d.heldUntil = d.left, nil, nil, now+d.hold
+	case r.repairs.Take(now, repairInterval, repairBurst):
+		d.path, d.atlas, d.found = r.nextPath(atlas, to, d), atlas, false
+	}
+	r.env.Log.Debug("a path lost a packet", "path", path, "losses", d.losses, "next", d.path)
+	if d.losses >= searchAfter {
+		// A resend that comes at once rides on the search; otherwise it goes empty.
+		r.env.After(lossGap/4, func() {
+			if !d.carries || d.searchGap == 0 {
+				r.search(d, Search{To: to, Port: core.PortRoute}, core.ClassMessage)
+			}
+		})
+	}
+}
+
+// Hint implements core.Routes.
+func (r *Router) Hint(path core.Path) bool {
+	d := r.destinationOf(path)
+	if d == nil {
+		return false
+	}
+	atlas := r.atlas()
+	r.suspicion.Alive(path[len(path)-1])
+	// The host can be reached, so searches are worth their cost.
+	d.searchGap = min(d.searchGap, firstSearchGap)
+	if d.losses == 0 || d.tried(path) {
+		return false
+	}
+	d.path, d.atlas, d.found = path, atlas, true
+	return true
+}
+
+// otherPaths returns paths for copies of a packet: each the most trusted one if all before it fail.
+// They leave half of the budget for repairs to the destinations' own paths.
+func (r *Router) otherPaths(to core.HostID, d *destination) (paths []core.Path) {
+	if d.path == nil {
+		return nil
+	}
+	atlas, last := r.atlas(), d.path
+	var supposed *Suspicion
+	for range copies {
+		if !r.repairs.Take(r.env.Now(), repairInterval, repairBurst/2) {
+			break
+		}
+		if supposed == nil {
+			supposed = r.suspicion.clone()
+		}
+		supposed.Failed(last, true)
+		last = Hosts(atlas.Cheapest(int(r.env.Self), r.costUnder(supposed, atlas, untriedCost)).Path(int(to)))
+		if last != nil && !slices.Equal(last, d.path) && !containsPath(paths, last) {
+			paths = append(paths, last)
+		}
+	}
+	return paths
+}
+
+// nextPath returns the path to try after a loss: at first the cheapest untried
+// one of a maximally disjoint set, and then by turns the most trusted path and
+// the one that shares least with all that failed.
+func (r *Router) nextPath(atlas *Atlas, to core.HostID, d *destination) core.Path {
+	self, cost := int(r.env.Self), r.cost(atlas, untriedCost)
+	if d.losses == 1 && r.flows.Take(r.env.Now(), flowInterval, flowBurst) {
+		if path := disjointFrom(atlas, d.failed[len(d.failed)-1], cost); path != nil {
+			return path
+		}
+	}
+	if d.losses >= lastResortAfter && d.losses%2 == 0 {
+		cost = ThroughRemoved(cost)
+	} else if trusted := Hosts(atlas.Cheapest(self, cost).Path(int(to))); !d.tried(trusted) || d.losses%3 == 0 {
+		return trusted
+	}
+	return Hosts(atlas.Cheapest(self, Shunning(cost, d.failed...)).Path(int(to)))
+}
+
+// disjointFrom returns, of a maximally disjoint set of paths, the one that shares least with the failed one.
+func disjointFrom(atlas *Atlas, failed core.Path, cost topology.Cost) (best core.Path) {
+	shunning := Shunning(cost, failed)
+	for _, path := range disjoint(atlas, failed[0], failed[len(failed)-1], cost) {
+		if !slices.Equal(path, failed) && intact(atlas, path) && (best == nil || priceOf(path, shunning) < priceOf(best, shunning)) {
+			best = path
+		}
+	}
+	return best
+}
+
+func (d *destination) tried(path core.Path) bool { return containsPath(d.failed, path) }
+
+func containsPath(paths []core.Path, path core.Path) bool {
+	return slices.ContainsFunc(paths, func(p core.Path) bool { return slices.Equal(p, path) })
+}
