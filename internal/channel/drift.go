@@ -32,6 +32,8 @@ const (
 type drift struct {
 	since time.Duration
 	tries int
+	// serial is the last try's.
+	serial uint64
 	// trying says that a try awaits its timeout, and idling that this was set for a host with nothing at stake.
 	trying, idling bool
 	aliveUntil     time.Duration
@@ -47,7 +49,9 @@ func (c *Channel) timeout(now time.Duration) {
 	out.drift.tries++
 	if path := out.lastPath(); !out.pathless {
 		c.set.env.Routes.Lost(path)
-		c.in.back = nil
+		if slices.Equal(path, c.in.back) {
+			c.in.back = nil
+		}
 	}
 	c.try(now)
 }
@@ -74,9 +78,10 @@ func (c *Channel) try(now time.Duration) {
 		return
 	}
 	c.sendSegments(0, count, askEach, now)
+	d.serial = c.set.serial
 	leads := c.end.Leads()
 	if leads && !out.pathless && (alive || d.tries <= soundEvery || d.tries%soundEvery == 0) {
-		c.set.probe(out.lastPath(), min(size, smallTry), now)
+		c.probe(min(size, smallTry), now)
 	}
 	wait := out.patience.limit(len(out.lastPath()), c.set.hopTime)
 	switch d.idling = d.tries > quickTries && !leads && !alive; {
@@ -88,11 +93,18 @@ func (c *Channel) try(now time.Duration) {
 	c.awaitFor(wait, now)
 }
 
-// probe asks relays of a path for an answer, each in its own channel. To the relays before it, that is mail like any other.
-func (s *Set) probe(path core.Path, size int, now time.Duration) {
-	for _, beginning := range s.env.Routes.Sound(path) {
-		if c := s.channel(beginning[len(beginning)-1]); c.open() {
-			s.env.Net.Send(beginning, core.PortMail, core.ClassMessage, c.seal(packet{ask: askEach, padding: size}, now))
+// probe asks relays on the last try's path for an answer, each in its own channel. To the relays
+// before it, that is mail like any other. If one stays silent, the try need not be waited for.
+func (c *Channel) probe(size int, now time.Duration) {
+	set, serial := c.set, c.out.drift.serial
+	broken := func() {
+		if c.open() && c.out.drift != nil && c.out.drift.serial == serial {
+			c.timeout(set.env.Now())
+		}
+	}
+	for _, beginning := range set.env.Routes.Sound(c.out.lastPath(), broken) {
+		if relay := set.channel(beginning[len(beginning)-1]); relay.open() {
+			set.env.Net.Send(beginning, core.PortMail, core.ClassMessage, relay.seal(packet{ask: askEach, padding: size}, now))
 		}
 	}
 }

@@ -45,7 +45,7 @@ func (c *Channel) receive(arrival core.Packet) {
 	newest, recent := p.serial > in.newest, p.sent+maxPatience > in.newestSent
 	if newest {
 		in.newest, in.newestSent = p.serial, p.sent
-		c.acknowledged(&p, now)
+		c.acknowledged(&p, arrival, now)
 	}
 	if p.echoWay == byThisPath && recent && !arrival.Flooded {
 		c.answered(arrival.Path.Reversed(), p.roundTrip(now), now)
@@ -79,16 +79,18 @@ func (c *Channel) oweAck(atOnce bool) {
 // takeAll takes a packet's segments, and reports whether it is the newest with any, or one of them is new.
 func (c *Channel) takeAll(p *packet, arrival core.Packet, now time.Duration) (news bool) {
 	in := &c.in
+	first := p.serial > in.echo
+	switch {
+	case first && arrival.Flooded:
+		in.back = nil
+	case first && !slices.Equal(in.came.Path, arrival.Path), p.serial >= in.echo && !arrival.Flooded && in.back == nil:
+		in.back = arrival.Path.Reversed()
+	}
 	// A packet that comes by flood as well is answered again: the way back may fail where the way here works.
-	if news = p.serial > in.echo || p.serial == in.echo && arrival.Flooded && !in.came.Flooded; news {
+	if news = first || p.serial == in.echo && arrival.Flooded && !in.came.Flooded; news {
 		in.echo, in.echoWay, in.skew = p.serial, byItsPath, now-p.sent
 		if arrival.Flooded || p.ask == askEach {
 			in.echoWay = byAnyWay
-		}
-		if arrival.Flooded {
-			in.back = nil
-		} else if in.back == nil || !slices.Equal(in.came.Path, arrival.Path) {
-			in.back = arrival.Path.Reversed()
 		}
 		in.came = core.Packet{Origin: arrival.Origin, Flooded: arrival.Flooded, Path: arrival.Path}
 	}

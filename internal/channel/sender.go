@@ -31,8 +31,6 @@ type sender struct {
 	// pathless says that the last packet had no path, so its silence is no path's fault.
 	pathless bool
 	paths    []usedPath
-	// echoed is the last packet known to have arrived by its path. Hearing of it again shows nothing new.
-	echoed uint64
 	// drift is nil while a path is believed to work.
 	drift *drift
 }
@@ -178,16 +176,18 @@ func (s *sender) awaitsAnswer() bool {
 }
 
 // acknowledged takes the acknowledgement in the newest packet.
-func (c *Channel) acknowledged(p *packet, now time.Duration) {
+func (c *Channel) acknowledged(p *packet, arrival core.Packet, now time.Duration) {
 	out := &c.out
 	if len(out.flight) == 0 || p.next < out.base || p.next > out.base+uint64(len(out.flight)) {
 		return
 	}
 	limited := 2*out.flying > out.window.size
 	acked, lost := out.land(p)
-	if acked > 0 && p.echoWay == byItsPath && (out.drift == nil || p.echoSerial > out.echoed) {
+	// After a timeout, an echo may be of a packet that crossed before its path failed.
+	if path := out.pathOf(p.echoSerial); acked > 0 && p.echoWay == byItsPath && !arrival.Flooded &&
+		(out.drift == nil || slices.Equal(path, arrival.Path.Reversed())) {
 		roundTrip := p.roundTrip(now)
-		path, base, present := out.pathOf(p.echoSerial), roundTrip, out.onLastPath(p.echoSerial)
+		base, present := roundTrip, out.onLastPath(p.echoSerial)
 		if out.patience.note(roundTrip, present); present {
 			base = out.window.noteShortest(roundTrip, now)
 			c.set.hopTime.note(roundTrip, len(path))
@@ -233,9 +233,6 @@ func (s *sender) land(p *packet) (acked int, lost bool) {
 		each.serial = 0
 	}
 	s.flight, s.base = slices.Delete(s.flight, 0, int(p.next-s.base)), p.next
-	if p.echoWay == byItsPath && s.drift == nil {
-		s.echoed = p.echoSerial
-	}
 	return acked, lost
 }
 

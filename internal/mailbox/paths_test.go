@@ -98,3 +98,44 @@ func TestFlowSettlesOnALongPathThatSearchesOvertake(t *testing.T) {
 		t.Errorf("the flow still needed a search after %v", lastSearch-start)
 	}
 }
+
+// A backlog of 20 kB builds up in a silence, and 2 kB more comes each second.
+func TestSearchesAloneClearABacklog(t *testing.T) {
+	w := newWorld(t, diamond, 1)
+	a, d := w.agent("a"), w.agent("d")
+	w.drops = func(core.HostID, core.Packet) bool { return true }
+	for step := range 400 {
+		if step == 100 {
+			w.drops = func(_ core.HostID, p core.Packet) bool { return !p.Flooded }
+		}
+		a.send(d, 170, long)
+		w.Run(100 * time.Millisecond)
+	}
+	w.await(4*time.Second, mailbox.Consumed, w.all()...)
+}
+
+// By the measure of the sender's other paths the honest way is always late, and suspicion of the short ways fades.
+func TestFlowKeepsASlowPathWhileTheFastOnesDrop(t *testing.T) {
+	w := newWorld(t, "a-b b-d a-c c-d a-x x-y y-d", 1)
+	a, d, x := w.agent("a"), w.agent("d"), w.agent("x")
+	w.Link(x.host.ID, w.Host("y").ID).Delay = 600 * time.Millisecond
+	w.await(5*time.Second, mailbox.Consumed, a.send(d, 10, long))
+	dropped := 0
+	w.drops = func(_ core.HostID, p core.Packet) bool {
+		drop := !p.Flooded && len(p.Path) == 3
+		if drop && p.Origin == a.host.ID && w.Now() > 20*time.Second {
+			dropped++
+		}
+		return drop
+	}
+	const count = 1000
+	for range count {
+		a.send(d, 100, 5*time.Second)
+		a.send(x, 100, long)
+		a.send(w.agent("b"), 100, long)
+		w.Run(120 * time.Millisecond)
+	}
+	if w.await(5*time.Second, mailbox.Consumed, w.all()...); dropped > count/20 {
+		t.Errorf("%d packets went to the relays that drop, long after the flow had found its way", dropped)
+	}
+}

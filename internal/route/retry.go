@@ -9,9 +9,13 @@ import (
 
 const (
 	// maxFailed bounds the failed paths remembered for a destination.
-	maxFailed = 8
+	maxFailed = 96
 	// copies is how many more paths a packet takes while its own keep failing.
 	copies = 3
+	// A host that has not been heard in keenTries losses is most likely gone, and worth one path a try.
+	keenTries = 12
+	// guessPrice is what a guess takes from the budget for repairs.
+	guessPrice = 2
 )
 
 // Lost implements core.Routes.
@@ -21,18 +25,19 @@ func (r *Router) Lost(path core.Path) {
 		return
 	}
 	atlas, to := r.atlas(), path[len(path)-1]
-	for _, lost := range append(d.others, path) {
-		r.blame(d, lost)
-		d.failed = append(d.failed[max(0, len(d.failed)+1-maxFailed):], lost)
+	if d.lostAt = now; !slices.Equal(path, d.sounded) {
+		r.blame(d, path)
 	}
+	d.failed = append(append(d.failed, d.others...), path)
+	d.failed = d.failed[max(0, len(d.failed)-maxFailed):]
 	if d.losses == 0 {
 		d.searchedAt = now
 	}
-	d.losses, d.carries, d.others = d.losses+1, false, nil
+	d.losses, d.carries, d.others, d.sounded = d.losses+1, false, nil, nil
 	switch {
 	case d.path != nil && !slices.Equal(d.path, path):
 	case d.left != nil:
-		d.hold = min(max(2*d.hold, 2*reviewEvery), longestHold)
+		d.hold = min(max(4*d.hold, reviewEvery/4), longestHold)
 		d.path, d.left, d.atlas, d.heldUntil = d.left, nil, nil, now+d.hold
 	case r.repairs.Take(now, repairInterval, repairBurst):
 		d.path, d.atlas, d.found = r.nextPath(atlas, to, d), atlas, false
@@ -58,40 +63,36 @@ func (r *Router) Hint(path core.Path) bool {
 	r.suspicion.Alive(path[len(path)-1])
 	// The host can be reached, so searches are worth their cost.
 	d.searchGap = min(d.searchGap, firstSearchGap)
-	if d.losses == 0 || d.tried(path) {
+	if d.reached = d.losses > 0; !d.reached || d.tried(path) {
 		return false
 	}
 	d.path, d.atlas, d.found = path, atlas, true
 	return true
 }
 
-// otherPaths returns paths for copies of a packet: each the most trusted one if all before it fail.
-// They leave half of the budget for repairs to the destinations' own paths.
-func (r *Router) otherPaths(to core.HostID, d *destination) (paths []core.Path) {
-	if d.path == nil {
+// otherPaths returns paths for copies of a packet. They leave half of the budget for repairs to the destinations' own paths.
+func (r *Router) otherPaths(d *destination) (paths []core.Path) {
+	if d.path == nil || !d.keen() {
 		return nil
 	}
-	atlas, last := r.atlas(), d.path
-	var supposed *Suspicion
+	tried := append(slices.Clip(d.failed), d.path)
 	for range copies {
-		if !r.repairs.Take(r.env.Now(), repairInterval, repairBurst/2) {
+		if !r.repairs.Take(r.env.Now(), guessPrice*repairInterval, repairBurst/guessPrice/2) {
 			break
 		}
-		if supposed == nil {
-			supposed = r.suspicion.clone()
+		path := r.guess(tried)
+		if path == nil {
+			break
 		}
-		supposed.Failed(last, true)
-		last = Hosts(atlas.Cheapest(int(r.env.Self), r.costUnder(supposed, atlas, untriedCost)).Path(int(to)))
-		if last != nil && !slices.Equal(last, d.path) && !containsPath(paths, last) {
-			paths = append(paths, last)
-		}
+		tried, paths = append(tried, path), append(paths, path)
 	}
 	return paths
 }
 
-// nextPath returns the path to try after a loss: at first the cheapest untried
-// one of a maximally disjoint set, and then by turns the most trusted path and
-// the one that shares least with all that failed.
+func (d *destination) keen() bool { return d.reached || d.losses <= keenTries }
+
+// nextPath returns the path to try after a loss: at first the cheapest untried one of a maximally
+// disjoint set, and then the most trusted, or if that has failed, mostly a guess.
 func (r *Router) nextPath(atlas *Atlas, to core.HostID, d *destination) core.Path {
 	self, cost := int(r.env.Self), r.cost(atlas, untriedCost)
 	if d.losses == 1 && r.flows.Take(r.env.Now(), flowInterval, flowBurst) {
@@ -99,12 +100,20 @@ func (r *Router) nextPath(atlas *Atlas, to core.HostID, d *destination) core.Pat
 			return path
 		}
 	}
-	if d.losses >= lastResortAfter && d.losses%2 == 0 {
-		cost = ThroughRemoved(cost)
-	} else if trusted := Hosts(atlas.Cheapest(self, cost).Path(int(to))); !d.tried(trusted) || d.losses%3 == 0 {
+	if d.losses >= lastResortAfter && d.losses%2 == 0 && atlas.AnyConvicted() {
+		recent := d.failed[max(0, len(d.failed)-lastResortAfter):]
+		return Hosts(atlas.CheapestPath(self, int(to), Shunning(ThroughRemoved(cost), recent...)))
+	}
+	trusted := Hosts(atlas.CheapestPath(self, int(to), cost))
+	if !d.tried(trusted) || d.losses%3 == 0 {
 		return trusted
 	}
-	return Hosts(atlas.Cheapest(self, Shunning(cost, d.failed...)).Path(int(to)))
+	if d.losses >= searchAfter && d.keen() {
+		if path := r.guess(d.failed); path != nil {
+			return path
+		}
+	}
+	return Hosts(atlas.CheapestPath(self, int(to), Shunning(cost, d.failed[len(d.failed)-1])))
 }
 
 // disjointFrom returns, of a maximally disjoint set of paths, the one that shares least with the failed one.

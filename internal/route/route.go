@@ -60,10 +60,11 @@ type Router struct {
 	probes                   pace.Allowance
 	soundings                []*sounding // bounded by probes
 	crowd                    Crowd
-	// searchedAt is when this host last searched, and luck, from 0 to 2, scales its wait for the next turn.
-	searchedAt time.Duration
-	luck       float64
-	floods     uint64
+	// searchedAt is when this host last searched. That search's weight, and luck from 0 to 2, scale its wait for the next turn.
+	searchedAt   time.Duration
+	searchWeight int
+	luck         float64
+	floods       uint64
 }
 
 type destination struct {
@@ -71,24 +72,32 @@ type destination struct {
 	atlas    *Atlas // The one that path was last checked against.
 	reviewAt time.Duration
 	// left is the working path that a review gave up, until the new one delivers. If that fails
-	// instead, no review is made until heldUntil, and hold doubles.
+	// instead, no review is made until heldUntil, and hold grows fourfold.
 	left            core.Path
 	hold, heldUntil time.Duration
 	// slow says that path's last answer was late.
-	slow bool
-	// losses counts those since the last delivery, and failed holds their paths.
+	slow    bool
+	lostAt  time.Duration
+	found   bool // Whether path came from a search.
+	answers pace.Allowance
+	trouble
+}
+
+// trouble is what has happened since a destination's last delivery.
+type trouble struct {
 	losses int
-	lostAt time.Duration
 	failed []core.Path
-	found  bool // Whether path came from a search.
-	// others holds the paths that copies have taken since the last loss.
-	others []core.Path
-	// carries says that a packet has been sent since the last loss.
+	// reached says that a packet has come from the host, so some way to it is open.
+	reached bool
+	// carries says that a packet has been sent since the last loss, and others holds the paths of its copies.
 	carries bool
-	// searchGap is the least wait after the search at searchedAt. Before any
-	// search it is zero, and searchedAt is the time of the first loss.
+	others  []core.Path
+	// sounded is the path that probes are judging, so that its loss adds nothing.
+	sounded core.Path
+	// searchGap is the least wait after the search at searchedAt, which counted as searchWeight searches.
+	// Before any search it is zero, and searchedAt is the time of the first loss.
 	searchedAt, searchGap time.Duration
-	answers               pace.Allowance
+	searchWeight          int
 }
 
 // New makes the router, and sets env.Routes.
@@ -162,12 +171,8 @@ func (r *Router) review(atlas *Atlas, to core.HostID, d *destination) {
 // cost prices hops from this host. Among equally short paths it prefers relays
 // with few links, which carry least, and then its own draw, so that senders spread out.
 func (r *Router) cost(atlas *Atlas, untried int) topology.Cost {
-	return r.costUnder(&r.suspicion, atlas, untried)
-}
-
-func (r *Router) costUnder(suspicion *Suspicion, atlas *Atlas, untried int) topology.Cost {
 	self := int(r.env.Self)
-	return suspicion.Price(func(from, to int) int {
+	return r.suspicion.Price(func(from, to int) int {
 		price := atlas.Cost(from, to)
 		switch {
 		case price == topology.Impassable:
@@ -205,7 +210,7 @@ func (r *Router) Send(to core.HostID, port core.Port, class core.Class, payload 
 		return path, sent
 	}
 	if !d.carries {
-		d.carries, d.others = true, r.otherPaths(to, d)
+		d.carries, d.others = true, r.otherPaths(d)
 		for _, other := range d.others {
 			sent = r.env.Net.Send(other, port, class, payload) || sent
 		}
@@ -224,12 +229,14 @@ func (r *Router) Delivered(path core.Path, roundTrip time.Duration) {
 		return
 	}
 	atlas, now, late := r.atlas(), r.env.Now(), r.late(path, roundTrip)
-	r.sounded(path)
+	if !late {
+		r.sounded(path)
+	}
 	// A slow path is better than none, and any other is better than a slow one.
-	if (d.losses > 0 || d.slow && !late) && intact(atlas, path) {
+	if (d.losses > 0 || d.slow && !late) && (intact(atlas, path) || !intact(atlas, d.path)) {
 		d.path, d.reviewAt = path, now+reviewEvery
 	}
-	d.losses, d.failed, d.others, d.searchGap = 0, nil, nil, 0
+	d.trouble = trouble{}
 	if !late {
 		r.suspicion.Passed(path)
 	}

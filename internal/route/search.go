@@ -21,7 +21,7 @@ const (
 	// searchRate, in bytes a second, leaves for answers a quarter of what relays allow one origin.
 	searchRate = 3 << 10
 	// searchBytes is the payload that counts as one more search.
-	searchBytes = 1 << 10
+	searchBytes = 2 << 10
 	// answeredGap caps the wait for the second search, and after one that was answered. Those reach their host.
 	answeredGap = time.Second
 	// crowdGap is the wait that each other search adds, for about 20 a second in the whole mesh.
@@ -69,7 +69,8 @@ func DecodeSearch(data []byte) (Search, error) {
 }
 
 // search floods s if paths to its destination keep failing and the budgets
-// allow. The first is small and goes soonest; others wait longer the larger they are.
+// allow. The first is small and goes soonest. A large one is paid for by the wait after it:
+// a backlog that had to wait in proportion to its size would only grow.
 func (r *Router) search(d *destination, s Search, class core.Class) bool {
 	if d.losses < searchAfter {
 		return false
@@ -79,16 +80,17 @@ func (r *Router) search(d *destination, s Search, class core.Class) bool {
 	if d.searchGap == firstSearchGap {
 		gap = min(gap, answeredGap)
 	}
-	wait := max(d.searchGap, time.Duration(weight)*gap)
+	wait := max(d.searchGap, time.Duration(max(d.searchWeight, 1))*gap)
 	if d.searchGap == 0 {
 		wait /= 4
 	}
 	price := max(searchInterval, time.Duration(len(s.Payload))*time.Second/searchRate)
 	affordable := r.searches.Debt(now) <= max(0, searchBurst*searchInterval-price)
-	if d.searchGap == 0 && weight > 1 || now < d.searchedAt+wait || !r.hasTurn(d, weight) || !affordable {
+	if d.searchGap == 0 && weight > 1 || now < d.searchedAt+wait || !r.hasTurn(d) || !affordable {
 		return false
 	}
 	r.searches.Spend(now, price)
+	r.searchWeight, d.searchWeight = weight, weight
 	r.searchedAt, r.luck = now, 2*r.env.Rand.Float64()
 	d.searchedAt, d.searchGap = now, min(max(2*d.searchGap, firstSearchGap), lastSearchGap)
 	return r.flood(s, class)
@@ -96,9 +98,9 @@ func (r *Router) search(d *destination, s Search, class core.Class) bool {
 
 // hasTurn holds a host's searches together to its share of the mesh's budget. When a thousand
 // hosts lose packets at once the cause is congestion, which their searches would only feed.
-func (r *Router) hasTurn(d *destination, weight int) bool {
+func (r *Router) hasTurn(d *destination) bool {
 	now := r.env.Now()
-	gap, since := time.Duration(weight*max(r.crowd.Size(now)-smallCrowd, 0))*crowdGap, r.searchedAt
+	gap, since := time.Duration(max(r.searchWeight, 1)*max(r.crowd.Size(now)-smallCrowd, 0))*crowdGap, r.searchedAt
 	if d.searchGap == 0 {
 		spread := time.Duration(len(r.env.Manifest().Hosts)) * spreadPerHost
 		if since = max(since, d.searchedAt); float64(now-d.searchedAt) < r.luck*float64(spread) {

@@ -11,6 +11,8 @@ import (
 const (
 	// maxProbes is how many relays of a path are asked at once.
 	maxProbes = 6
+	// verdictWeight is how many losses a silent stretch counts as.
+	verdictWeight = 2
 	// Probes have a budget, since an overloaded host loses packets to everyone.
 	probeBurst    = 48
 	probeInterval = 40 * time.Millisecond
@@ -25,16 +27,19 @@ type sounding struct {
 	path core.Path
 	// marks holds the lengths of the beginnings that have not answered yet, rising. The last is the whole path.
 	marks []int
-	began time.Duration
+	// reached is the length of the longest that has.
+	reached int
+	began   time.Duration
+	broken  func()
 }
 
 // Sound implements core.Routes.
-func (r *Router) Sound(path core.Path) (beginnings []core.Path) {
+func (r *Router) Sound(path core.Path, broken func()) (beginnings []core.Path) {
 	d, now := r.destinationOf(path), r.env.Now()
 	if d == nil || d.losses < searchAfter {
 		return nil
 	}
-	marks := marksOn(r.atlas(), path)
+	marks := r.marksOn(path)
 	if len(marks) == 0 || r.probes.Wait(now, probeInterval, probeBurst+1-len(marks)) > 0 {
 		return nil
 	}
@@ -42,25 +47,26 @@ func (r *Router) Sound(path core.Path) (beginnings []core.Path) {
 	for _, mark := range marks {
 		beginnings = append(beginnings, path[:mark:mark])
 	}
-	s := &sounding{path: path, marks: append(marks, len(path)), began: now}
+	s := &sounding{path: path, marks: append(marks, len(path)), began: now, broken: broken}
+	d.sounded = path
 	r.soundings = append(r.soundings, s)
 	r.judge(s)
 	return beginnings
 }
 
-// marksOn picks relays evenly from those at which a path could turn. Between those, one fault is as good as another.
-func marksOn(atlas *Atlas, path core.Path) (marks []int) {
-	var forks []int
+// marksOn picks relays at which the path could turn, so that the stretches between them are equally in doubt.
+func (r *Router) marksOn(path core.Path) (marks []int) {
+	atlas := r.atlas()
+	var left, stretch float32
+	for _, relay := range relaysOf(path) {
+		left += min(r.suspicion.doubt(int(relay)), relayPrior)
+	}
 	for i, relay := range relaysOf(path) {
-		if len(atlas.Neighbours(int(relay))) > 2 && !atlas.Convicted(int(relay)) {
-			forks = append(forks, i+2)
+		stretch += min(r.suspicion.doubt(int(relay)), relayPrior)
+		fork := len(atlas.Neighbours(int(relay))) > 2 && !atlas.Convicted(int(relay))
+		if fork && len(marks) < maxProbes && stretch >= left/float32(maxProbes+1-len(marks)) {
+			marks, left, stretch = append(marks, i+2), left-stretch, 0
 		}
-	}
-	if len(forks) <= maxProbes {
-		return forks
-	}
-	for i := 1; i <= maxProbes; i++ {
-		marks = append(marks, forks[i*(len(forks)+1)/(maxProbes+1)-1])
 	}
 	return marks
 }
@@ -70,6 +76,8 @@ func (r *Router) sounded(answered core.Path) {
 	for _, s := range r.soundings {
 		if n := len(answered); n <= len(s.path) && slices.Equal(answered, s.path[:n]) {
 			s.marks = slices.DeleteFunc(s.marks, func(mark int) bool { return mark <= n })
+			s.reached = max(s.reached, n)
+			r.suspicion.cleared(answered)
 		}
 	}
 }
@@ -83,10 +91,15 @@ func (r *Router) judge(s *sounding) {
 			r.env.After(wait, func() { r.judge(s) })
 			return
 		}
-		// One hop more makes the silent host a relay, since it may be the one that is dead.
+		// The stretch has the hosts at both its ends as relays: one may answer and not pass on, and the other be dead.
 		r.atlas()
-		r.suspicion.Failed(s.path[:min(mark+1, len(s.path))], mark < len(s.path))
-		r.bestFor = nil
+		stretch := s.path[max(s.reached-2, 0):min(mark+1, len(s.path))]
+		for range verdictWeight {
+			r.suspicion.Failed(stretch, mark < len(s.path))
+		}
+		if r.bestFor = nil; mark < len(s.path) {
+			defer s.broken()
+		}
 	}
 	r.soundings = slices.DeleteFunc(r.soundings, func(other *sounding) bool { return other == s })
 }

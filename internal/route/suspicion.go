@@ -80,9 +80,8 @@ func fade(table []part, prior, kept float32) {
 	}
 }
 
-func (s *Suspicion) clone() *Suspicion {
-	return &Suspicion{graph: s.graph, relays: slices.Clone(s.relays), links: slices.Clone(s.links), ends: slices.Clone(s.ends), fadedAt: s.fadedAt}
-}
+// doubt is a relay's odds, within limits that keep a few from outweighing all the rest.
+func (s *Suspicion) doubt(relay int) float32 { return min(s.relays[relay].odds, suspectOdds) }
 
 // eachPart visits each link and relay of a path, and its far end, with the prior for its kind.
 func (s *Suspicion) eachPart(path core.Path, withEnd bool, visit func(p *part, prior float32)) {
@@ -104,6 +103,11 @@ func trust(p *part, prior float32) { *p = part{odds: max(p.odds*faultyPass, prio
 
 // Passed notes that a packet crossed the path.
 func (s *Suspicion) Passed(path core.Path) { s.eachPart(path, true, trust) }
+
+// cleared notes a probe's answer, which outweighs any blame that the path's parts have shared with others.
+func (s *Suspicion) cleared(path core.Path) {
+	s.eachPart(path, true, func(p *part, prior float32) { p.odds = min(p.odds, prior) })
+}
 
 // Flooded notes the trail of a flood from the path's far end. Relays may forge
 // a trail, or pass floods to lure traffic, so it clears no suspect on the way.

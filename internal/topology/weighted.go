@@ -9,7 +9,14 @@ const Impassable = -1
 type Cost func(from, to int) int
 
 // Cheapest returns the cheapest paths from root. Distances are sums of costs.
-func (g *Graph) Cheapest(root int, cost Cost) Tree {
+func (g *Graph) Cheapest(root int, cost Cost) Tree { return g.cheapestUntil(root, Unreachable, cost) }
+
+// CheapestPath is Cheapest(from, cost).Path(to), without the work for nodes that are farther away.
+func (g *Graph) CheapestPath(from, to int, cost Cost) []int {
+	return g.cheapestUntil(from, to, cost).Path(to)
+}
+
+func (g *Graph) cheapestUntil(root, goal int, cost Cost) Tree {
 	t := newTree(g.Len())
 	if !g.Has(root) {
 		return t
@@ -21,7 +28,9 @@ func (g *Graph) Cheapest(root int, cost Cost) Tree {
 		if nearest.distance > t.Distance[v] {
 			continue
 		}
-		t.Order = append(t.Order, v)
+		if t.Order = append(t.Order, v); v == goal {
+			break
+		}
 		for _, w := range g.Neighbours(v) {
 			price := cost(v, w)
 			if d := nearest.distance + price; price != Impassable && (t.Parent[w] == Unreachable || d < t.Distance[w]) {
