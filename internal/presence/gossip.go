@@ -16,6 +16,7 @@ const (
 	packetNews     = 2 // Announcements.
 	packetGreeting = 3 // First on a connection: the sender's clock, its announcement, and the one it holds of the receiver.
 	packetAlarm    = 4
+	packetRelic    = 5
 )
 
 const (
@@ -50,6 +51,7 @@ type peer struct {
 	summary    []byte // Its own, not answered yet.
 	owed       wire.Bits
 	owedAlarms wire.Bits
+	owedRelics wire.Bits
 	checks     pace.Allowance
 	resyncing  bool
 }
@@ -94,6 +96,11 @@ func (g *gossip) greet(host core.HostID, n *peer) {
 			n.owedAlarms.Add(int(twin.Host))
 		}
 	}
+	for id, e := range g.presence.hosts {
+		if e.relic != nil && e.announcement != nil && !e.awaiting {
+			n.owedRelics.Add(int(id))
+		}
+	}
 	g.due = true
 }
 
@@ -117,6 +124,13 @@ func (g *gossip) spreadAlarm(host core.HostID) {
 	g.due = true
 }
 
+func (g *gossip) spreadRelic(host core.HostID) {
+	for _, n := range g.peers {
+		n.owedRelics.Add(int(host))
+	}
+	g.due = true
+}
+
 func (g *gossip) receive(packet core.Packet) {
 	if packet.Flooded || len(packet.Path) != 2 || len(packet.Payload) == 0 {
 		return
@@ -134,6 +148,8 @@ func (g *gossip) receive(packet core.Packet) {
 		if g.readNews(n, r); !g.presence.leaving {
 			g.caughtUp()
 		}
+	case packetRelic:
+		g.presence.takeRelic(body, func() bool { return g.afford(n) })
 	case packetAlarm:
 		if g.presence.wantsAlarm(body) && TwinKind(body[0]) != TwinHeard && g.afford(n) {
 			g.presence.raise(body)
@@ -204,7 +220,8 @@ func (g *gossip) flushTo(host core.HostID, n *peer, summary []byte) {
 	}
 	g.sendNews(host, n, wire.Writer{packetNews})
 	g.sendAlarms(host, n)
-	g.due = g.due || n.ask || n.owed.Count() > 0 || n.owedAlarms.Count() > 0
+	g.sendRelic(host, n)
+	g.due = g.due || n.ask || n.owed.Count() > 0 || n.owedAlarms.Count() > 0 || n.owedRelics.Count() > 0
 }
 
 func (g *gossip) sendNews(host core.HostID, n *peer, opening wire.Writer) {
@@ -229,6 +246,18 @@ func (g *gossip) sendAlarms(host core.HostID, n *peer) {
 		if twin := g.presence.Twin(core.HostID(id)); twin.Kind == TwinHeard || g.post(host, EncodeAlarm(twin.Evidence)) {
 			n.owedAlarms.Remove(id)
 		}
+	}
+}
+
+// sendRelic sends one relic a flush, since they may be large. It draws which, so that liars' relics starve no other.
+func (g *gossip) sendRelic(host core.HostID, n *peer) {
+	owed := slices.Collect(n.owedRelics.All())
+	if len(owed) == 0 {
+		return
+	}
+	id := owed[g.env.Rand.IntN(len(owed))]
+	if relic := g.presence.relic(core.HostID(id)); relic == nil || g.post(host, EncodeRelic(relic)) {
+		n.owedRelics.Remove(id)
 	}
 }
 
@@ -265,3 +294,6 @@ func encodeNews(w wire.Writer, announcements [][]byte) []byte {
 
 // EncodeAlarm returns the packet that passes a twin alarm's evidence to a neighbour.
 func EncodeAlarm(evidence []byte) []byte { return append([]byte{packetAlarm}, evidence...) }
+
+// EncodeRelic returns the packet that passes a statement of an unannounced incarnation to a neighbour.
+func EncodeRelic(statement []byte) []byte { return append([]byte{packetRelic}, statement...) }

@@ -38,6 +38,9 @@ type entry struct {
 	checked      bool // The announcement has been checked, and later ones will be at once.
 	// newest is the highest incarnation in any checked statement, or zero.
 	newest core.Incarnation
+	// relic is the statement that showed newest, until an announcement does. awaiting is set while one may still come.
+	relic    []byte
+	awaiting bool
 
 	ballot     []byte // The latest ballot of its newest incarnation to vote.
 	ballotBy   core.Incarnation
@@ -125,6 +128,10 @@ func (p *Presence) learn(a *Announcement, encoded []byte, afford func() bool) bo
 		p.advance(a.Host, e, a.Incarnation, true)
 	}
 	e.announcement, e.announced = bytes.Clone(encoded), a.Incarnation
+	if e.announced == e.newest {
+		e.relic = nil
+	}
+	p.awaitAnnouncement(a.Host, e)
 	p.gossip.spreadAnnouncement(a.Host)
 	return true
 }
@@ -155,6 +162,10 @@ func (p *Presence) Observe(s *core.Statement) bool {
 	e := p.entry(s.Host)
 	if e.announced.Compare(s.Incarnation) > 0 {
 		p.settle(s.Host, e)
+	}
+	if s.Incarnation.Compare(e.newest) > 0 && s.Incarnation != e.announced && s.Host != p.env.Self {
+		e.relic = s.Encode()
+		p.awaitAnnouncement(s.Host, e)
 	}
 	p.advance(s.Host, e, s.Incarnation, e.checked || e.newest != core.Incarnation{})
 	if slotStart, ok := tally.VoteSlot(p.env.Chain, s); ok {

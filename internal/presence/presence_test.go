@@ -129,6 +129,28 @@ func TestShutOutIncarnationThatKeepsSendingIsReported(t *testing.T) {
 	}
 }
 
+// Nobody holds the announcement of b's start in the future any more, but e comes across something that it signed.
+func TestOldStatementOfAForgottenHigherIncarnationShutsNobodyOut(t *testing.T) {
+	mesh := start()
+	b := mesh.Host("b")
+	b.Crash()
+	b.ClockError = 4 * time.Hour
+	b.Start()
+	old := b.Node.Env.Sign(tally.PurposeMotion, nil)
+	for _, host := range mesh.Hosts {
+		host.Crash()
+	}
+	b.Disk, b.ClockError = sim.NewDisk(), 0
+	for _, host := range mesh.Hosts {
+		host.Start()
+	}
+	mesh.Run(time.Second)
+	mesh.Host("e").Do(func(n *node.Node) { n.Presence.Observe(&old) })
+	mesh.Run(4 * time.Second)
+	wantKnownEverywhere(t, mesh, b)
+	wantAlarms(t, mesh)
+}
+
 func TestOfTwoProcessesWithOneKeyOneHaltsAndAllAreTold(t *testing.T) {
 	for name, copied := range map[string]bool{"a copy of the disk": true, "an empty disk": false} {
 		t.Run(name, func(t *testing.T) {
@@ -243,6 +265,7 @@ func TestForgedAnnouncementsAndAlarmsShutNobodyOut(t *testing.T) {
 	forged := core.Statement{Purpose: presence.PurposeAnnouncement, Host: victim.ID, Incarnation: core.Incarnation{Number: 1<<64 - 1}, Body: before.Body}
 	forged.Sign(mesh.Chain.Latest(), liar.Signer)
 	send(presence.EncodeNews(forged.Encode()))
+	send(presence.EncodeRelic(forged.Encode()))
 
 	victim.Start()
 	mesh.Run(2 * time.Second)

@@ -8,7 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/core"
 )
 
-// selfTable holds one value, under lastKey: the newest announcement of this host's that it knows.
+// selfTable holds one value, under lastKey: a statement of this host's newest incarnation that it knows, as a rule the announcement.
 const selfTable core.Table = "incarnation"
 
 var lastKey = []byte("last")
@@ -47,19 +47,21 @@ func (p *Presence) begin() {
 	env.Started.Watch(func() { env.Disk.Sync(func(error) {}) })
 }
 
-// lastStart returns the newest announcement of this host's that the disk or the process has kept, or a zero one.
+// lastStart returns this host's newest start that the disk or the process has kept, or a zero one. VotesFrom is zero if only a relic shows it.
 func (p *Presence) lastStart() (last Announcement) {
 	for _, kept := range [][]byte{p.env.Disk.Get(selfTable, lastKey), p.env.LastStart} {
-		if a, err := decodeAnnouncement(kept); err == nil && a.Incarnation.Compare(last.Incarnation) > 0 {
-			last = a
+		if s, err := core.DecodeStatement(kept, ""); err == nil && s.Incarnation.Compare(last.Incarnation) > 0 {
+			if last, err = ParseAnnouncement(s); err != nil {
+				last = Announcement{Statement: s}
+			}
 		}
 	}
 	return last
 }
 
-func (p *Presence) noteStart(announcement []byte) {
-	p.env.LastStart = announcement
-	p.env.Disk.Put(selfTable, lastKey, announcement)
+func (p *Presence) noteStart(statement []byte) {
+	p.env.LastStart = statement
+	p.env.Disk.Put(selfTable, lastKey, statement)
 }
 
 // MayVote implements core.Presence.
@@ -97,21 +99,26 @@ func (p *Presence) checkClock() {
 // an earlier life that the disk has forgotten. Moving past it is right either way:
 // the next incarnation will name it, and if it is alive it will halt.
 func (p *Presence) superseded(newer *Announcement) {
-	if p.leaving {
+	if p.leaving || newer.Follows != p.env.Incarnation {
+		p.movePast(&newer.Statement)
 		return
 	}
 	p.leaving = true
-	if newer.Follows != p.env.Incarnation {
-		// It waits for no sync: an old incarnation that lingers looks like a twin.
-		p.noteStart(newer.Encode())
-		p.env.After(0, func() {
-			p.env.Restart(fmt.Sprintf("peers know incarnation %v of this host, which is above this one", newer.Incarnation))
-		})
-		return
-	}
 	sighting := p.env.Sign(PurposeSighting, sightingBody(newer.Incarnation))
 	p.raise(TwinEvidence(TwinSighted, &sighting, &newer.Statement))
 	p.env.After(lastWords, func() {
 		p.env.Halt(fmt.Errorf("%w (incarnation %v): stop one of the two, or give the host a new key", ErrTwin, newer.Incarnation))
 	})
+}
+
+// movePast starts again, above the incarnation of a checked statement. It waits
+// for no sync: an old incarnation that lingers looks like a twin.
+func (p *Presence) movePast(higher *core.Statement) {
+	if p.leaving {
+		return
+	}
+	p.leaving = true
+	p.noteStart(higher.Encode())
+	reason := fmt.Sprintf("peers know incarnation %v of this host, which is above this one", higher.Incarnation)
+	p.env.After(0, func() { p.env.Restart(reason) })
 }
