@@ -105,8 +105,13 @@ func expectedLoad(p *plan.Plan) []int64 {
 	return load
 }
 
-// buildNetwork makes the keys and the first manifest. Hosts, agents and authorities keep the plan's numbers.
+// buildNetwork makes the keys and the first manifest.
 func buildNetwork(p *plan.Plan, addresses []string, seed keys.Seed) (*setup.Network, error) {
+	return setup.Build(keys.Standard, seed, Body(p, addresses))
+}
+
+// Body returns a plan's network. Hosts, agents and authorities keep the plan's numbers.
+func Body(p *plan.Plan, addresses []string) manifest.Body {
 	body := manifest.Body{Note: "A lab's network"}
 	for host, name := range p.Hosts {
 		body.Hosts = append(body.Hosts, manifest.Host{Name: name, Address: addresses[host]})
@@ -124,7 +129,7 @@ func buildNetwork(p *plan.Plan, addresses []string, seed keys.Seed) (*setup.Netw
 			Period: p.Scenario.Voting.Period, Offset: a.Phase, Deadline: p.Scenario.Voting.Deadline,
 		})
 	}
-	return setup.Build(keys.Standard, seed, body)
+	return body
 }
 
 func convert[To, From ~int | ~uint32](numbers []From) []To {
