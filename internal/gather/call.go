@@ -38,6 +38,8 @@ type Call struct {
 	// asked holds the voters. Of those, heard have replied in any way, named by
 	// their named route, resent by another and flooded by flood; blamed have had their route judged.
 	asked, heard, named, resent, flooded, blamed wire.Bits
+	// detours holds the relays of the routes in resent.
+	detours wire.Bits
 	// failed lists the blamed voters whose routes the evidence has yet to weigh.
 	failed []core.HostID
 	// attemptAt holds when each attempt left.

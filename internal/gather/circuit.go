@@ -30,8 +30,9 @@ type circuit struct {
 	// hops is how far they were in the tree by which wire was measured, or zero.
 	hops int
 	// lost holds the voters whose named route has failed, and not delivered since.
-	lost          wire.Bits
-	troubledUntil time.Duration
+	// Those in unrouted have been heard by flood alone.
+	lost, unrouted wire.Bits
+	troubledUntil  time.Duration
 	// sameAttackUntil is how long another lost quorum counts as the work of the same relays.
 	sameAttackUntil time.Duration
 	// silent holds the voters that gave no sign in the last call that they should have.
@@ -53,7 +54,7 @@ func (c *circuit) troubled(now time.Duration) bool { return now < c.troubledUnti
 
 func (c *circuit) noteLost(voter core.HostID, now time.Duration) {
 	if !c.troubled(now) {
-		c.lost = nil
+		c.lost, c.unrouted = nil, nil
 	}
 	c.lost.Add(int(voter))
 	c.troubledUntil = now + troubleLasts

@@ -73,8 +73,8 @@ func (e *evidence) weigh(atlas *route.Atlas, now time.Duration) *route.Suspicion
 		s.Flooded(trail)
 	}
 	for _, c := range e.failing {
-		for _, path := range c.takeFailures() {
-			s.Failed(path, c.heard.Has(int(path[len(path)-1])))
+		for _, d := range c.takeFailures() {
+			s.Failed(d.path, d.endCleared)
 		}
 	}
 	e.passed, e.trails, e.failing, e.turned = nil, nil, nil, false

@@ -40,6 +40,8 @@ type Gatherer struct {
 	directChecks map[core.HostID]pace.Allowance
 	sweeper      core.Timer
 	outbox       floodOutbox
+	// lastAnswered is the last call of another host that this one replied to.
+	lastAnswered *Incoming
 }
 
 // Stats counts what a host has done since it started.
@@ -107,9 +109,8 @@ type Series struct {
 	circuit  *circuit
 	deadline time.Duration
 	calls    int
-	// setbacks counts the calls that needed flooded replies, and lost holds their senders.
+	// setbacks counts the calls in which named routes failed.
 	setbacks int
-	lost     wire.Bits
 	// inTree holds the hosts of the last named tree.
 	inTree wire.Bits
 }
@@ -141,6 +142,7 @@ func (g *Gatherer) receive(p core.Packet) {
 		if p.Flooded {
 			g.outbox.crowd.Add(p.Origin, g.env.Now())
 			g.evidence.overhear(p.Path, g.env.Now())
+			g.followScout(p)
 		}
 		for _, reply := range replies {
 			if c := g.calls[reply.Number]; c != nil && reply.Caller == g.env.Self && reply.Nonce == g.env.Incarnation.Nonce {

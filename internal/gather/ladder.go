@@ -29,8 +29,10 @@ type ladder struct {
 	wire, gap time.Duration
 	// dueAt is when timer should fire, and waitLimit how long progress may put off the first list.
 	dueAt, waitLimit time.Duration
-	// arrivals holds when each reply came by its first route.
-	arrivals []time.Duration
+	// arrivals holds when each reply came by its first route, and rescues when one came first by another.
+	arrivals, rescues []time.Duration
+	// scouted says that a scout has left.
+	scouted bool
 	// floodHelped says that a flooded reply has overtaken a routed one that seems lost.
 	floodHelped bool
 	// allFlood says that the last list let all the missing flood.
@@ -86,9 +88,11 @@ func (c *Call) retryAfter(wait time.Duration) {
 }
 
 // stalled reports whether replies have all but stopped coming by their first routes.
-func (c *Call) stalled() bool {
-	recent, _ := slices.BinarySearch(c.arrivals, c.g.env.Now()-c.age()/3)
-	return len(c.arrivals)-recent <= len(c.voters)/20
+func (c *Call) stalled() bool { return !c.flowing(c.arrivals) }
+
+func (c *Call) flowing(times []time.Duration) bool {
+	recent, _ := slices.BinarySearch(times, c.g.env.Now()-c.age()/3)
+	return len(times)-recent > len(c.voters)/20
 }
 
 func (c *Call) timeOut() {
@@ -96,6 +100,10 @@ func (c *Call) timeOut() {
 	// A timer that fires late shows that this host is behind, and replies may be in its own queue.
 	if busy := now-c.dueAt > timeoutMargin; now < c.waitLimit && (busy || !c.stalled()) {
 		c.retryAfter(min(c.wire/2+time.Millisecond, c.waitLimit-now))
+		return
+	}
+	if c.flowing(c.rescues) {
+		c.retryAfter(timeoutMargin)
 		return
 	}
 	c.retry()
@@ -148,6 +156,7 @@ func (c *Call) retry() {
 	env.Log.Debug("replies are missing", "authority", c.series.circuit.authority, "step", c.step, "attempt", c.message.Attempt,
 		"after", c.age(), "calm", c.wire, "missing", len(missing), "heard", c.heard.Count(), "to_flood", len(flooders))
 	env.Net.Flood(atlas.Scope(with(c.message.Audience, env.Self), nil), core.PortGather, core.ClassRound, c.message.Encode())
+	c.scouted = c.scout() || c.scouted
 	c.retryAfter(c.nextGap(missing))
 }
 
@@ -181,16 +190,12 @@ func (c *Call) sample(hosts []core.HostID, n int) []core.HostID {
 	return hosts[:min(n, len(hosts))]
 }
 
-// floodersAtOnce returns the voters that must not wait for a list: those lost in
-// this series, once the tree chosen after a setback has failed too; and all that
-// were lost lately, when there is no time for a timeout.
+// floodersAtOnce returns the voters that only floods have brought in, if they must not wait
+// for a list: the tree chosen after a setback has failed too, or there is no time for a timeout.
 func (c *Call) floodersAtOnce() wire.Bits {
 	circuit, wire := c.series.circuit, c.calmWire()
-	switch {
-	case circuit.troubled(c.g.env.Now()) && c.left() < timeoutFor(wire)+3*wire:
-		return slices.Clone(circuit.lost)
-	case c.series.setbacks > 1:
-		return slices.Clone(c.series.lost)
+	if c.series.setbacks > 1 || circuit.troubled(c.g.env.Now()) && c.left() < timeoutFor(wire)+3*wire {
+		return slices.Clone(circuit.unrouted)
 	}
 	return nil
 }

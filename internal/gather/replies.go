@@ -1,7 +1,6 @@
 package gather
 
 import (
-	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/core"
@@ -52,6 +51,7 @@ func (c *Call) learn(p core.Packet, reply ReplyMessage) {
 		c.named.Add(v)
 		if prompt {
 			circuit.lost.Remove(v)
+			circuit.unrouted.Remove(v)
 			e.passed = append(e.passed, p.Path.Reversed())
 		} else if !first && !c.blamed.Has(v) {
 			c.blame(p.Origin)
@@ -64,9 +64,14 @@ func (c *Call) learn(p core.Packet, reply ReplyMessage) {
 	case !p.Flooded && reply.Copy > 0 && !c.resent.Has(v):
 		c.resent.Add(v)
 		if prompt {
+			circuit.unrouted.Remove(v)
 			e.passed = append(e.passed, p.Path.Reversed())
+			for _, relay := range p.Path[1:] {
+				c.detours.Add(int(relay))
+			}
 		}
 		if first && c.message.Attempt > 0 {
+			c.rescues = append(c.rescues, now)
 			c.noteRescued(p)
 		}
 	}
@@ -100,17 +105,23 @@ func (c *Call) noteRescued(p core.Packet) {
 			circuit.sameAttackUntil = now + sameAttackFor
 		}
 	}
-	c.floodHelped = c.floodHelped || p.Flooded
+	if p.Flooded && c.scouted {
+		c.awaitReroute(p.Origin)
+	} else if p.Flooded {
+		c.floodHelped = true
+	}
 	c.blame(p.Origin)
 }
 
 // blame holds a voter's lost reply against its named route.
 func (c *Call) blame(voter core.HostID) {
-	c.series.lost.Add(int(voter))
 	if !c.series.circuit.troubled(c.g.env.Now()) {
 		c.g.evidence.turn()
 	}
 	c.series.circuit.noteLost(voter, c.g.env.Now())
+	if !c.named.Has(int(voter)) && !c.resent.Has(int(voter)) {
+		c.series.circuit.unrouted.Add(int(voter))
+	}
 	c.noteFailed(voter)
 }
 
@@ -141,36 +152,4 @@ func (c *Call) settle() {
 		c.findBypasses()
 	}
 	c.g.evidence.weigh(c.g.atlases.Current(), c.g.env.Now())
-}
-
-// takeFailures returns the part of each newly failed route that is in doubt:
-// from the last relay that passed on a good share of its replies in this call.
-// Without that, the trunk of the tree would be blamed for every branch.
-func (c *Call) takeFailures() (doubtful []core.Path) {
-	failed := c.failed
-	if c.failed = nil; c.tree.Parent == nil {
-		return nil
-	}
-	// A relay stays in credit while it passes on more than a third.
-	credit := make([]int, len(c.tree.Parent))
-	for _, voter := range c.voters {
-		if parent := c.tree.Parent[voter]; parent >= 0 && c.blamed.Has(int(voter)) {
-			credit[parent]--
-		} else if parent >= 0 && c.named.Has(int(voter)) {
-			credit[parent] += 2
-		}
-	}
-	for _, v := range slices.Backward(c.tree.Order[1:]) {
-		credit[c.tree.Parent[v]] += credit[v]
-	}
-	for _, voter := range failed {
-		if path := c.namedRoute(voter); path != nil {
-			from := len(path) - 2
-			for from > 0 && credit[path[from]] <= 0 {
-				from--
-			}
-			doubtful = append(doubtful, path[from:])
-		}
-	}
-	return doubtful
 }

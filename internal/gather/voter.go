@@ -50,6 +50,9 @@ type caller struct {
 	held      []*Incoming
 	forgotten uint64
 	orders    pace.Allowance
+	// scouted is the way back by which its last flooded reply came, at scoutedAt.
+	scouted   core.Path
+	scoutedAt time.Duration
 }
 
 // Incoming is a call as a voter gets it.
@@ -65,15 +68,19 @@ type Incoming struct {
 	// latest is the newest attempt, and trail the way back to the caller by which it came.
 	latest CallMessage
 	trail  core.Path
-	// named is the last named route that the reply took.
-	named core.Path
+	// named and scouted are the last named route, and the last scout's trail, that the reply took.
+	named, scouted core.Path
+	// tried holds the routes that it has taken since the last list.
+	tried []core.Path
 	// direct is the way back by which a routed copy came, if one did.
 	direct             core.Path
 	reply              ReplyMessage
 	answered           bool
 	floodAtOnce        bool
 	heardAt, keepUntil time.Duration
-	sentAt, refloodAt  time.Duration
+	sentAt, listedAt   time.Duration
+	// The reply is not flooded again before refloodAt, nor sent after a scout before rescoutAt.
+	refloodAt, rescoutAt time.Duration
 }
 
 func (g *Gatherer) hearDirect(p core.Packet) {
@@ -113,7 +120,7 @@ func (g *Gatherer) hear(p core.Packet, message *CallMessage) {
 	}
 	in := &Incoming{
 		Caller: p.Origin, Incarnation: message.Incarnation, Payload: message.Payload,
-		g: g, caller: c, latest: *message, trail: p.Path.Reversed(), heardAt: now, keepUntil: now + holdFor,
+		g: g, caller: c, latest: *message, trail: p.Path.Reversed(), heardAt: now, listedAt: now, keepUntil: now + holdFor,
 		floodAtOnce: message.Attempt == 0 && message.Flood.Has(int(g.env.Self)),
 		reply:       ReplyMessage{Caller: p.Origin, Nonce: message.Incarnation.Nonce, Number: message.Number, Attempt: message.Attempt},
 	}
@@ -133,6 +140,7 @@ func (in *Incoming) hearAgain(p core.Packet, message *CallMessage) {
 	switch {
 	case message.Attempt > in.latest.Attempt:
 		in.latest, in.trail, in.keepUntil = *message, p.Path.Reversed(), in.g.env.Now()+holdFor
+		in.listedAt = in.g.env.Now()
 		in.resend()
 	case !p.Flooded && in.direct == nil:
 		if in.direct = p.Path.Reversed(); in.answered {
@@ -178,19 +186,17 @@ func (in *Incoming) Reply(payload []byte) {
 		env.After(0, func() { in.own.takeOwn(payload) })
 		return
 	}
-	in.reply.Payload = payload
-	in.answered, in.sentAt, in.refloodAt = true, env.Now(), 0
-	path := in.namedRoute()
-	if in.named = path; !in.send(path) {
-		path = in.trail
-		in.send(path)
-	}
-	if !slices.Equal(in.direct, path) {
-		in.send(in.direct)
+	in.reply.Payload, in.g.lastAnswered = payload, in
+	in.answered, in.sentAt, in.refloodAt, in.rescoutAt, in.tried = true, env.Now(), 0, 0, nil
+	// If the first attempt did not get here, the named route is in doubt.
+	if in.named = in.namedRoute(); !in.send(in.named) || in.reply.Attempt > 0 {
+		in.send(in.trail)
 	}
 	if in.latest.Twice.Has(int(env.Self)) {
-		in.send(in.secondRoute(path))
+		in.send(in.secondRoute(in.tried...))
 	}
+	in.send(in.direct)
+	in.takeScoutedWay()
 	if in.floodAtOnce {
 		in.flood()
 	}
@@ -203,10 +209,13 @@ func (in *Incoming) resend() {
 	if !in.answered || env.Now()-in.sentAt < in.latest.Patience {
 		return
 	}
+	onItsWay := env.Now() < max(in.refloodAt, in.rescoutAt)
+	in.tried = nil
+	in.takeScoutedWay()
 	named := in.namedRoute()
 	renamed := !slices.Equal(named, in.named) && in.send(named)
 	in.named = named
-	if in.latest.Flood.Has(int(env.Self)) && in.flood() || renamed || env.Now() < in.refloodAt {
+	if in.latest.Flood.Has(int(env.Self)) && in.flood() || renamed || onItsWay {
 		return
 	}
 	// The trail passes no dead relay, and the second route none that was tried.
@@ -240,7 +249,7 @@ func (in *Incoming) secondRoute(tried ...core.Path) core.Path {
 		return price + int(uint64(to+1)*salt>>58)
 	}, tried...)
 	path := route.Hosts(atlas.Cheapest(int(env.Self), cost).Path(int(in.Caller)))
-	if slices.ContainsFunc(tried, func(p core.Path) bool { return slices.Equal(p, path) }) {
+	if holds(tried, path) {
 		return nil
 	}
 	return path
@@ -253,8 +262,17 @@ func (in *Incoming) nextCopy() ReplyMessage {
 	return reply
 }
 
+// send sends a copy by a route, unless one has taken it since the last list.
 func (in *Incoming) send(path core.Path) bool {
-	return path != nil && in.g.env.Net.Send(path, core.PortGather, core.ClassRound, EncodeReplies(in.nextCopy()))
+	if path == nil || holds(in.tried, path) || !in.g.env.Net.Send(path, core.PortGather, core.ClassRound, EncodeReplies(in.nextCopy())) {
+		return false
+	}
+	in.tried = append(in.tried, path)
+	return true
+}
+
+func holds(paths []core.Path, path core.Path) bool {
+	return slices.ContainsFunc(paths, func(p core.Path) bool { return slices.Equal(p, path) })
 }
 
 // floodOutbox holds the replies that wait to be flooded together.
@@ -279,12 +297,15 @@ func (in *Incoming) flood() bool {
 		g.stats.FloodsRefused++
 		return false
 	}
-	in.refloodAt = now + max(refloodAfter, 3*in.latest.Patience)
+	in.refloodAt = now + in.repeatAfter()
 	if g.outbox.waiting = append(g.outbox.waiting, in.nextCopy()); len(g.outbox.waiting) == 1 {
 		g.floodSoon()
 	}
 	return true
 }
+
+// repeatAfter is how long a copy that should get through is given to do so.
+func (in *Incoming) repeatAfter() time.Duration { return max(refloodAfter, 3*in.latest.Patience) }
 
 func (g *Gatherer) floodSoon() {
 	g.env.After(max(floodLinger, g.outbox.nextAt-g.env.Now(), g.outbox.budget.Wait(g.env.Now(), floodInterval, floodBurst)), g.floodWaiting)
