@@ -82,6 +82,8 @@ type Links interface {
 	Backlog(to HostID) int
 	// AwaitDrain asks for one LinkDrained, once the backlog is gone.
 	AwaitDrain(to HostID)
+	// Stall returns how long the connection took to accept its last write. A busy loop adds nothing to that.
+	Stall(to HostID) time.Duration
 	// Throttle stops reading from a neighbour for a while.
 	Throttle(from HostID, d time.Duration)
 	// Reset ends the connection; LinkDown follows, and another connection is made.

@@ -65,9 +65,9 @@ type connection struct {
 	wrote   bool
 	offered uint64 // The last manifest queued.
 
-	peerHolds      atomic.Uint64 // The newest manifest that the peer has shown that it holds.
-	heard, holding atomic.Bool   // Bytes came; or the reader chose not to look.
-	throttle       atomic.Int64
+	peerHolds       atomic.Uint64 // The newest manifest that the peer has shown that it holds.
+	heard, holding  atomic.Bool   // Bytes came; or the reader chose not to look.
+	throttle, stall atomic.Int64
 
 	wake    chan struct{}
 	mu      sync.Mutex
@@ -188,9 +188,11 @@ func (c *connection) writeAll() {
 		}
 		c.mu.Unlock()
 		if len(batch) > 0 {
+			began := time.Now()
 			if _, err := c.Write(batch); err != nil {
 				return
 			}
+			c.stall.Store(int64(time.Since(began)))
 			continue
 		}
 		select {

@@ -257,6 +257,14 @@ func (l *Links) AwaitDrain(to core.HostID) {
 	}
 }
 
+// Stall implements core.Links.
+func (l *Links) Stall(to core.HostID) time.Duration {
+	if c := l.connections[to]; c != nil {
+		return time.Duration(c.stall.Load())
+	}
+	return 0
+}
+
 // Throttle implements core.Links.
 func (l *Links) Throttle(from core.HostID, d time.Duration) {
 	if c := l.connections[from]; c != nil {

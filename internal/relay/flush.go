@@ -241,7 +241,8 @@ func (r *Relay) linkDrained(peer core.HostID) {
 		return
 	}
 	now := r.env.Now()
-	took := now - l.filledAt
+	// The time that this host spent on other work must not count, or its frames would shrink just when it is busiest.
+	took := min(now-l.filledAt, r.env.Links.Stall(peer))
 	if l.brake.drained(now, took); now < l.brake.until {
 		l.budget = minBudget
 	} else if took < frameTime/2 {

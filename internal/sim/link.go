@@ -78,6 +78,7 @@ type end struct {
 	link           *Link
 	closed, broken bool
 	wireFree       time.Duration // When the last frame will have left.
+	wroteAt        time.Duration
 	lastArrival    time.Duration
 	throttledUntil time.Duration
 }
@@ -167,6 +168,7 @@ func (e *end) carry(size int, arrive func()) {
 		return
 	}
 	e.link.Bytes += size
+	e.wroteAt = mesh.now
 	e.wireFree = max(e.wireFree, mesh.now, e.other.throttledUntil)
 	if e.link.BytesPerSecond > 0 {
 		e.wireFree += time.Duration(size) * time.Second / time.Duration(e.link.BytesPerSecond)
@@ -209,6 +211,13 @@ func (l *life) AwaitDrain(to core.HostID) {
 			}
 		})
 	}
+}
+
+func (l *life) Stall(to core.HostID) time.Duration {
+	if e := l.ends[to]; e != nil {
+		return e.wireFree - e.wroteAt
+	}
+	return 0
 }
 
 func (l *life) Throttle(from core.HostID, d time.Duration) {
