@@ -17,12 +17,15 @@ const (
 	// A relay at the aimed-for load costs peakToll hops extra, and one at half of it next to nothing.
 	peakToll  = 2.0
 	tollSlope = 12.0
-	// aimShare is the aimed-for load, as a share of the busiest relay's under shortest paths.
-	aimShare = 0.45
-	// maxStretch bounds how much farther away balance may put a quorum. Each hop is paid three times a round.
-	maxStretch = 1.3
-	// The first plan is made soon. A later one waits for up to replanSpread more, so that a burst of
-	// proofs costs one plan, and openers do not all work on it while the mesh is busiest.
+	// aimShare is the aimed-for load, as a share of the busiest relay's under shortest paths. One pass aims no lower than
+	// passShare of the last one's peak, or all relays of a narrow cut would cost the most, and so the same.
+	aimShare, passShare = 0.45, 0.75
+	// lightLoad is a number of replies a second that is not worth a detour.
+	lightLoad = 50
+	// maxStretch bounds how many more hops balance may add to a round. The longest round sets the p99, so it gets less.
+	maxStretch, maxLongestStretch = 1.3, 1.05
+	// A host that opens a round on an outdated plan makes a new one at once, but only once in replanSpread. Otherwise the first plan
+	// is made soon, and a later one within replanSpread, so that a burst of proofs costs one plan and standbys do not all work at once.
 	rebalanceDelay = 200 * time.Millisecond
 	replanSpread   = 4 * time.Second
 )
@@ -32,7 +35,10 @@ const (
 type balancer struct {
 	// tolls holds each relay's extra price, for each authority that this host may open for.
 	tolls map[manifest.AuthorityID][]int
-	busy  bool
+	// timer is set while a new plan is due, and busy while it is being made.
+	timer   core.Timer
+	busy    bool
+	hurryAt time.Duration
 }
 
 // opens reports whether a host may open rounds for any authority.
@@ -41,23 +47,34 @@ func opens(m *manifest.Manifest, host core.HostID) bool {
 }
 
 func (g *Gatherer) rebalanceSoon() {
-	self, b := g.env.Self, &g.balance
-	if b.busy || !opens(g.env.Manifest(), self) {
+	b := &g.balance
+	if b.busy || b.timer != nil || !opens(g.env.Manifest(), g.env.Self) {
 		return
 	}
-	b.busy = true
 	delay := rebalanceDelay
 	if b.tolls != nil {
 		delay += replanSpread/4 + time.Duration(g.env.Rand.Int64N(int64(replanSpread*3/4)))
 	}
-	g.env.After(delay, func() {
-		atlas := g.atlases.Current()
-		var tolls map[manifest.AuthorityID][]int
-		g.env.Work(core.Lengthy, func() { tolls = planTolls(atlas, self) }, func() {
-			if b.tolls, b.busy = tolls, false; g.atlases.Current() != atlas {
-				g.rebalanceSoon()
-			}
-		})
+	b.timer = g.env.After(delay, g.rebalance)
+}
+
+// hurryBalance is for a host that is about to name a tree.
+func (g *Gatherer) hurryBalance() {
+	if b, now := &g.balance, g.env.Now(); b.timer != nil && now >= b.hurryAt {
+		b.hurryAt = now + replanSpread
+		b.timer.Stop()
+		g.rebalance()
+	}
+}
+
+func (g *Gatherer) rebalance() {
+	b, self, atlas := &g.balance, g.env.Self, g.atlases.Current()
+	b.timer, b.busy = nil, true
+	var tolls map[manifest.AuthorityID][]int
+	g.env.Work(core.Lengthy, func() { tolls = planTolls(atlas, self) }, func() {
+		if b.tolls, b.busy = tolls, false; g.atlases.Current() != atlas {
+			g.rebalanceSoon()
+		}
 	})
 }
 
@@ -77,7 +94,7 @@ type demand struct {
 	id     manifest.AuthorityID
 	root   int
 	voters []core.HostID
-	// maxHops is how far from the root a quorum may be.
+	// maxHops bounds its tree's hops.
 	maxHops int
 	// rate is its rounds a second, and load the replies a second that it puts through each relay.
 	rate float64
@@ -104,17 +121,22 @@ func demandsOf(atlas *route.Atlas) (demands []*demand) {
 	return demands
 }
 
-// tree returns the cheapest tree under the tolls, which it halves until the quorum is near enough.
+// tree returns the cheapest tree under the tolls, which it halves until the voters are near enough.
 func (d *demand) tree(atlas *route.Atlas, tolls []int) topology.Tree {
 	for {
 		tree := atlas.Cheapest(d.root, tolled(atlas, tolls))
-		if hopsToReach(tree, d.voters, quorumPercent) <= d.maxHops || slices.Max(tolls) == 0 {
+		if d.hops(tree) <= d.maxHops || slices.Max(tolls) == 0 {
 			return tree
 		}
 		for v := range tolls {
 			tolls[v] /= 2
 		}
 	}
+}
+
+// hops adds up the longest ways of a round's replies: a close vote needs nearly all ballots, and the other two steps a quorum.
+func (d *demand) hops(tree topology.Tree) int {
+	return hopsToReach(tree, d.voters, 99) + 2*hopsToReach(tree, d.voters, quorumPercent)
 }
 
 // carry puts the demand on a tree, and adds its load to total.
@@ -138,15 +160,21 @@ func (d *demand) carry(tree topology.Tree, total []float64) {
 // authority in turn takes its load off the mesh, and puts it back where the others' load makes it cheapest.
 func planTolls(atlas *route.Atlas, self core.HostID) map[manifest.AuthorityID][]int {
 	demands, total := demandsOf(atlas), make([]float64, atlas.Len())
+	longest := 0
 	for _, d := range demands {
 		shortest := atlas.Cheapest(d.root, atlas.Cost)
-		d.maxHops = int(math.Ceil(maxStretch * float64(hopsToReach(shortest, d.voters, quorumPercent))))
+		d.maxHops = d.hops(shortest)
 		d.carry(shortest, total)
+		longest = max(longest, d.maxHops)
 	}
-	aim := max(aimShare*slices.Max(total), math.SmallestNonzeroFloat32)
+	for _, d := range demands {
+		d.maxHops = int(math.Ceil(min(maxStretch*float64(d.maxHops), maxLongestStretch*float64(longest))))
+	}
+	leastAim := max(aimShare*slices.Max(total), lightLoad)
 	own := map[manifest.AuthorityID][]int{}
 	tolls := make([]int, atlas.Len())
 	for range balancePasses {
+		aim := max(leastAim, passShare*slices.Max(total))
 		for _, d := range demands {
 			for v := range total {
 				total[v] -= d.load[v]

@@ -120,6 +120,7 @@ func (g *Gatherer) NewSeries(authority manifest.AuthorityID, deadline time.Durat
 	if g.circuits[authority] == nil {
 		g.circuits[authority] = &circuit{authority: authority}
 	}
+	g.hurryBalance()
 	return &Series{g: g, circuit: g.circuits[authority], deadline: deadline}
 }
 

@@ -130,8 +130,8 @@ func TestOverloadFeedsNoStormOfFloods(t *testing.T) {
 }
 
 // busiestRelay returns the most replies a step through any relay: before some hosts are
-// quarantined, in the next period, in the one after, and what shortest paths would then give.
-func busiestRelay(t *testing.T, quarantined ...core.HostID) (before, during, after, onShortest int) {
+// quarantined, in the next period, in the one after, what shortest paths would then give, and what a cut vertex forces.
+func busiestRelay(t *testing.T, quarantined ...core.HostID) (before, during, after, onShortest, forced int) {
 	t.Helper()
 	p := newPoll(t, "grid800.csv", sized(40, 100, 1)...)
 	busiest := func() int {
@@ -151,24 +151,39 @@ func busiestRelay(t *testing.T, quarantined ...core.HostID) (before, during, aft
 			}
 		}
 	}
-	return before, during, after, slices.Max(shortest)
+	for relay, load := range shortest {
+		if load <= forced {
+			continue
+		}
+		without, cutOff := p.Honest().Without(func(v int) bool { return v == relay }), 0
+		for a, opener := range p.openers {
+			distance := without.BFS(int(opener)).Distance
+			for _, voter := range p.reachable(a) {
+				if int(opener) != relay && int(voter) != relay && distance[voter] < 0 {
+					cutOff++
+				}
+			}
+		}
+		forced = max(forced, cutOff)
+	}
+	return before, during, after, slices.Max(shortest), forced
 }
 
 func TestRepliesSpreadOverRelaysBeforeAndAfterQuarantines(t *testing.T) {
-	before, during, after, shortest := busiestRelay(t,
+	before, during, after, shortest, _ := busiestRelay(t,
 		38, 60, 63, 75, 81, 97, 194, 197, 260, 296, 297, 356, 358, 384, 392, 478, 524, 545, 591, 598, 617, 621, 627, 630, 706, 763, 764, 767, 779, 785)
 	if 2*max(during, after) > 3*before || 4*after > 3*shortest {
 		t.Errorf("busiest relay: %d before, %d and %d after, %d on shortest paths", before, during, after, shortest)
 	}
 }
 
-// These thirty leave a cut of two relays, one of which must carry at least 216 replies on any routes.
-func TestBalanceIsNoWorseThanShortestPathsAcrossANarrowCut(t *testing.T) {
-	_, _, after, shortest := busiestRelay(t,
+// These thirty make one relay the only way for so many replies that no routes could save a quarter of the peak.
+func TestBalanceComesNearWhatANarrowCutAllows(t *testing.T) {
+	before, during, after, _, forced := busiestRelay(t,
 		22, 118, 123, 133, 174, 208, 219, 223, 231, 240, 249, 250, 260, 324, 398,
 		413, 458, 467, 470, 476, 498, 503, 511, 533, 536, 543, 608, 714, 739, 791)
-	if after > shortest {
-		t.Errorf("busiest relay: %d, and %d on shortest paths", after, shortest)
+	if 2*max(during, after) > 3*before || 10*after > 11*forced {
+		t.Errorf("busiest relay: %d before, %d and %d after, %d at least on any routes", before, during, after, forced)
 	}
 }
 
