@@ -56,7 +56,8 @@ func (c *Call) learn(p core.Packet, reply ReplyMessage) {
 		} else if !first && !c.blamed.Has(v) {
 			c.blame(p.Origin)
 		}
-		if first {
+		// A late reply that the call did without says nothing of a calm mesh, or a relay that holds replies could stretch the timeouts.
+		if first && (!c.stopped || took-reply.Held < timeoutFor(c.wire)) {
 			c.arrivals = append(c.arrivals, now)
 			c.wireTimes, c.workTimes = append(c.wireTimes, took-reply.Held), append(c.workTimes, min(took, reply.Held))
 			c.noteTimes(p.Path, took)
