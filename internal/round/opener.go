@@ -34,6 +34,8 @@ type opening struct {
 	refusals       map[int]string
 	// impatient is set when there is no more time to wait for ballots that could change the result.
 	impatient, summing bool
+	// ballotAt is when the last ballot came.
+	ballotAt time.Duration
 	// absent holds the members that are no longer waited for.
 	absent wire.Bits
 	// missed counts, from the deadline on, how many of this host's rounds in a row each member has not answered.
@@ -69,10 +71,7 @@ func (a *authority) openRound(agreement tally.Agreement, question tally.Question
 	sl.opening, o.thorough = o, a.env.Rand.IntN(scrutinyOneIn) == 0
 	sl.leaveAt(m.Opened.Add(sl.Deadline))
 	o.ballots = o.calls.newInquiry(o.onBallot, o.tryToClose)
-	a.env.After(closeWithin, func() {
-		o.impatient = true
-		o.tryToClose()
-	})
+	a.env.After(closeWithin-lull(sl.Deadline), func() { o.awaitLull(maxLulls) })
 	if wait := absentWithin(agreement.Deadline, a.lastSteps); wait < closeWithin {
 		a.env.After(wait, o.stopAwaitingAbsent)
 	}
@@ -91,6 +90,25 @@ func (a *authority) openRound(agreement tally.Agreement, question tally.Question
 		ask()
 	})
 	return m
+}
+
+// awaitLull ends the wait for ballots once none has come for a moment. While they stream in, the mesh or this
+// host is only slow, and a tally without them would say "undecided" of a vote that has a winner.
+func (o *opening) awaitLull(tries int) {
+	began := o.env.Now()
+	o.env.After(lull(o.Deadline), func() {
+		if o.signed || o.gone || !o.inOpenersView(o.motion) {
+			return
+		}
+		if members, _ := o.countable(); !o.IsQuorum(members) {
+			o.awaitLull(tries)
+		} else if tries > 1 && (o.ballotAt > began || o.ballots.checking) {
+			o.awaitLull(tries - 1)
+		} else {
+			o.impatient = true
+			o.tryToClose()
+		}
+	})
 }
 
 func (o *opening) stopAwaitingAbsent() {
@@ -123,7 +141,7 @@ func (o *opening) onBallot(member int, reply Reply) {
 	case !o.OwnSeats(b):
 		o.env.Standing.Report(tally.Forgery(&b.Statement))
 	case first == nil:
-		o.byMember[member] = b
+		o.byMember[member], o.ballotAt = b, o.env.Now()
 		o.ballots.answer(member)
 		if b.Motion == o.motion.Hash && b.Sums[len(b.Sums)-1].Choice < len(o.motion.Options) {
 			o.valid.Add(member)

@@ -74,6 +74,12 @@ func absentWithin(deadline, lastSteps time.Duration) time.Duration {
 	return max(deadline*9/10-2*lastSteps, deadline*2/5)
 }
 
+// maxLulls bounds how often late ballots put off a tally, since faulty voters can send theirs one by one.
+const maxLulls = 5
+
+// lull is how long no ballot must have come before the opener closes without some that could change the result.
+func lull(deadline time.Duration) time.Duration { return deadline / 32 }
+
 // schedule splits a round's time, given how long its last two steps took lately. Hosts
 // wait voteWithin for their agents, and the opener waits closeWithin for ballots that could change the result.
 func schedule(deadline, lastSteps time.Duration) (voteWithin, closeWithin time.Duration) {
