@@ -17,6 +17,12 @@ const (
 	// maxOffersEach bounds those that one host has sent unasked, and shunFor is how long it is ignored after a false one.
 	maxOffersEach = 8
 	shunFor       = time.Minute
+
+	// A timer that rings crowdedLag late shows that processes are queueing for the cores. About
+	// half ring on time even then, so it takes calmProbes in a row, probeGap apart, to show that none are.
+	crowdedLag = 500 * time.Microsecond
+	calmProbes = 4
+	probeGap   = 250 * time.Microsecond
 )
 
 // source is a host that a record or a reply is said to come from. A sender that did not sign is kept
@@ -33,14 +39,17 @@ type standing struct {
 
 // learner checks the records that reach this host. Those pairings are most of what a
 // round costs a voter, and no tally waits for them. So they give way, briefly, to this host's
-// other rounds that are not saved yet, and are then done in one batch, which is cheaper too.
+// other rounds that are not saved yet and to whatever else is queueing for the machine's cores.
+// They are then done in one batch, which is cheaper too.
 type learner struct {
 	offers   []offer
 	sources  map[source]standing
 	checking bool
-	// hold is set while offers wait for other rounds, which they do until due at most.
+	// hold is set while offers wait, which they do until due at most.
 	hold core.Timer
 	due  time.Duration
+	// opened is when the first offer's round opened.
+	opened time.Duration
 }
 
 type offer struct {
@@ -93,24 +102,46 @@ func (a *authority) offer(record *tally.Record, done func(wasFalse bool)) {
 	a.offers[id] = true
 	l, sl := &a.learner, a.slots[number]
 	l.offers = append(l.offers, offer{a, id, record, sl != nil && sl.knows(&record.Value), done})
-	// Each record shows that rounds are still ending, and so renews the wait, within a share of the time that each has left.
-	var patience, most time.Duration
-	if sl != nil && sl.view == 0 {
-		sl.voting.told = true
-		patience, most = pace(sl.Agreement)/10, min(pace(sl.Agreement), sl.Period, record.Motion.Opened.Add(sl.Deadline).Sub(a.env.Wall()))/3
-	}
-	now := a.env.Now()
-	if len(l.offers) == 1 || now+most < l.due {
-		l.due = now + most
-	}
-	if patience = min(patience, l.due-now); patience <= 0 || !a.roundsInFlight() {
+	if sl == nil || sl.view > 0 {
 		a.learn()
 		return
 	}
+	sl.voting.told = true
+	now, age := a.env.Now(), a.env.Wall().Sub(record.Motion.Opened)
+	due := now + min(pace(sl.Agreement), sl.Period, sl.Deadline-age)/3
+	if len(l.offers) == 1 {
+		l.due, l.opened = due, now-age
+	}
+	if l.due = min(l.due, due); a.roundsInFlight() {
+		// Each record shows that rounds are still ending, and so renews the wait.
+		a.giveWay(pace(sl.Agreement)/10, calmProbes)
+	} else {
+		a.giveWay(probeGap, calmProbes)
+	}
+}
+
+// giveWay waits, and then checks the offers once so many timers have rung on time, or the offers are due.
+func (s *Service) giveWay(wait time.Duration, probes int) {
+	l, now := &s.learner, s.env.Now()
+	if l.release(); probes == 0 || now >= l.due {
+		s.learn()
+		return
+	}
+	at := min(now+wait, l.due)
+	l.hold = s.env.After(at-now, func() {
+		if now := s.env.Now(); now-at < crowdedLag {
+			s.giveWay(probeGap, probes-1)
+		} else {
+			s.giveWay((now-l.opened)/4, calmProbes) // The longer that the burst has lasted, the longer it will.
+		}
+	})
+}
+
+func (l *learner) release() {
 	if l.hold != nil {
 		l.hold.Stop()
+		l.hold = nil
 	}
-	l.hold = a.env.After(patience, a.learn)
 }
 
 // roundsInFlight reports whether this host has lately voted in a round of whose end it has heard nothing.
@@ -127,11 +158,7 @@ func (s *Service) roundsInFlight() bool {
 
 func (s *Service) learn() {
 	l := &s.learner
-	if l.hold != nil {
-		l.hold.Stop()
-		l.hold = nil
-	}
-	if l.checking || len(l.offers) == 0 {
+	if l.release(); l.checking || len(l.offers) == 0 {
 		return
 	}
 	offers, chain := l.offers, s.env.Chain
