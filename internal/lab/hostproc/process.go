@@ -7,13 +7,19 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"runtime"
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // A host that reads no command for this long is stuck, and must not hang the lab.
 const commandTimeout = 2 * time.Second
+
+// timerSlack is that of packaging/qmesh.service.
+const timerSlack = 500 * time.Microsecond
 
 // Process is the lab's handle on one host process. It is safe for concurrent use.
 type Process struct {
@@ -51,7 +57,7 @@ func Start(config Config, meter *Meter, logPath string, reported func(Report)) (
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	reports, err := cmd.StdoutPipe()
 	if err == nil {
-		err = cmd.Start()
+		err = startWithSlack(cmd)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("start the host in %s: %w", config.Dir, err), commands.Close())
@@ -60,6 +66,17 @@ func Start(config Config, meter *Meter, logPath string, reported func(Report)) (
 	go p.watch(reports, reported)
 	_ = p.send(config) // A host that cannot read this has exited, which Exited shows.
 	return p, nil
+}
+
+// startWithSlack starts a process that inherits timerSlack, which belongs to a thread.
+func startWithSlack(cmd *exec.Cmd) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if err := unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0); err != nil {
+		return os.NewSyscallError("set the timer slack", err)
+	}
+	err := cmd.Start()
+	return errors.Join(err, unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0)) // 0 is the thread's default.
 }
 
 func (p *Process) watch(reports io.Reader, reported func(Report)) {
