@@ -86,8 +86,8 @@ func BenchmarkPacing(b *testing.B) {
 	}
 }
 
-func gridFlows(b *testing.B, pacing relay.Pacing, farFlows int) (m *mesh, flows []core.Path) {
-	grid, err := topology.Read("../../topologies/grid300.csv")
+func gridEdges(b *testing.B, name string) string {
+	grid, err := topology.Read("../../topologies/" + name + ".csv")
 	if err != nil {
 		b.Fatal(err)
 	}
@@ -95,7 +95,11 @@ func gridFlows(b *testing.B, pacing relay.Pacing, farFlows int) (m *mesh, flows 
 	for _, link := range grid.Links {
 		fmt.Fprintf(&edges, "%d-%d ", link.A, link.B)
 	}
-	m = newMeshWith(b, edges.String(), nil, pacing)
+	return edges.String()
+}
+
+func gridFlows(b *testing.B, pacing relay.Pacing, farFlows int) (m *mesh, flows []core.Path) {
+	m = newMeshWith(b, gridEdges(b, "grid300"), nil, pacing)
 	graph := m.Chain.Latest().Graph()
 	for len(flows) < farFlows+15*len(m.Hosts) {
 		tree := graph.BFS(m.Rand.IntN(len(m.Hosts)))
@@ -177,6 +181,40 @@ func BenchmarkVoteBesideAFlood(b *testing.B) {
 				b.ReportMetric(delays[len(delays)-1].Seconds()*1000, "max-ms")
 				b.ReportMetric(float64(m.relay("d").Stats().FramesSent)/4, "frames/s")
 			}
+		})
+	}
+}
+
+// BenchmarkWave gives the CPU of one flooded reply at one host, with real keys but no sockets or disk.
+// Each of 118 hosts floods 12 replies. Within 70 ms, that is the rate at which 6,000 cross a mesh in 300.
+// A relay that is short of CPU gets them closer together.
+func BenchmarkWave(b *testing.B) {
+	const each = 12
+	for _, within := range []time.Duration{70 * time.Millisecond, 5 * time.Millisecond} {
+		b.Run(within.String(), func(b *testing.B) {
+			m := newMeshWith(b, gridEdges(b, "grid118"), keys.Standard, relay.DefaultPacing)
+			delivered, payload := 0, make([]byte, 220)
+			for _, host := range m.Hosts {
+				host.Node.Env.Ports[core.PortGather] = func(core.Packet) { delivered++ }
+			}
+			for b.Loop() {
+				for _, host := range slices.Repeat(m.Hosts, each) {
+					m.After(time.Duration(m.Rand.Int64N(int64(within))), func() {
+						host.Do(func(n *node.Node) { n.Relay.Flood(nil, core.PortGather, core.ClassRound, payload) })
+					})
+				}
+				m.Run(2 * time.Second)
+				clear(m.records)
+			}
+			if want := b.N * each * len(m.Hosts) * (len(m.Hosts) - 1); delivered != want {
+				b.Fatalf("%d of %d arrived", delivered, want)
+			}
+			var frames uint64
+			for _, host := range m.Hosts {
+				frames += host.Node.Relay.Stats().FramesReceived
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(delivered), "ns/flood")
+			b.ReportMetric(float64(delivered)/float64(frames), "floods/frame")
 		})
 	}
 }
