@@ -112,11 +112,13 @@ func (a *authority) offer(record *tally.Record, done func(wasFalse bool)) {
 	if len(l.offers) == 1 {
 		l.due, l.opened = due, now-age
 	}
-	if l.due = min(l.due, due); a.roundsInFlight() {
-		// Each record shows that rounds are still ending, and so renews the wait.
+	switch l.due = min(l.due, due); {
+	case a.roundsInFlight(): // Each record shows that rounds are still ending, and so renews the wait.
 		a.giveWay(pace(sl.Agreement)/10, calmProbes)
-	} else {
+	case len(a.env.Manifest().Authorities) > 1:
 		a.giveWay(probeGap, calmProbes)
+	default:
+		a.learn()
 	}
 }
 
