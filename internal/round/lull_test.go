@@ -19,12 +19,12 @@ func closeVote(t *testing.T, resumes ...time.Duration) round.Result {
 		}
 		return yes
 	}
-	w.nextSlot()
+	slot := w.propose(0)
 	for i, after := range resumes {
 		w.Hosts[7+i].Pause()
 		w.After(after, w.Hosts[7+i].Resume)
 	}
-	return w.want(round.Saved, w.propose(0), period, 0)
+	return w.want(round.Saved, slot, period, 0)
 }
 
 func TestBallotsThatAreStillStreamingInAreWaitedFor(t *testing.T) {
