@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/core"
+	"github.com/quarantine-mesh/qmesh/internal/route"
 	"github.com/quarantine-mesh/qmesh/internal/topology"
 )
 
@@ -22,10 +23,6 @@ type crossing struct {
 	*world
 	graph *topology.Graph
 	flows []flow
-	// lastSearch is when a host last got a packet by flood.
-	lastSearch time.Duration
-	// droppers pass floods, and drop all routed mail that they should relay.
-	droppers []core.HostID
 }
 
 func newCrossing(t *testing.T, file string, flows int, seed uint64) *crossing {
@@ -49,17 +46,27 @@ func newCrossing(t *testing.T, file string, flows int, seed uint64) *crossing {
 			c.flows = append(c.flows, f)
 		}
 	}
-	c.drops = func(_ core.HostID, p core.Packet) bool {
-		if p.Flooded {
-			c.lastSearch = c.Now()
-			return false
-		}
-		return slices.ContainsFunc(p.Path[1:len(p.Path)-1], func(h core.HostID) bool { return slices.Contains(c.droppers, h) })
-	}
 	c.Run(12 * time.Second) // All hosts hear of each other.
 	c.load(3 * time.Second)
 	return c
 }
+
+// conduct says whether the relay at some place on a routed packet's path drops it.
+type conduct func(c *crossing, p core.Packet, at int) bool
+
+// corrupt has some relays pass floods, and treat routed mail as they like.
+func (c *crossing) corrupt(relays []core.HostID, drops conduct) {
+	c.drops = func(_ core.HostID, p core.Packet) bool {
+		for at := 1; at < len(p.Path)-1 && !p.Flooded; at++ {
+			if slices.Contains(relays, p.Path[at]) && drops(c, p, at) {
+				return true
+			}
+		}
+		return false
+	}
+}
+
+func dropAll(*crossing, core.Packet, int) bool { return true }
 
 // load runs all flows at four messages a second.
 func (c *crossing) load(d time.Duration) {
@@ -127,11 +134,53 @@ func eachSeed(t *testing.T, run func(t *testing.T, seed uint64)) {
 func TestFlowsCrossRingsPastRelaysThatPassOnlyFloods(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		c := newCrossing(t, "rings.csv", 40, seed)
-		c.droppers = c.draw(8)
+		droppers := c.draw(8)
+		c.corrupt(droppers, dropAll)
 		c.load(10 * time.Second)
 		c.Run(2 * time.Second)
-		c.wantDelivered(5*time.Second, c.droppers)
+		c.wantDelivered(5*time.Second, droppers)
 	})
+}
+
+var conducts = map[string]conduct{
+	"drop one way": func(_ *crossing, p core.Packet, at int) bool { return p.Path[at-1] < p.Path[at] },
+	"drop half":    func(c *crossing, _ core.Packet, _ int) bool { return c.Rand.IntN(2) == 0 },
+	// Probes of the relays on a path all pass, and so clear the culprit.
+	"know their victims": func(c *crossing, p core.Packet, _ int) bool {
+		return slices.Contains(c.flows, flow{c.agents[p.Origin], c.agents[p.Path[len(p.Path)-1]]})
+	},
+	"pass small packets": func(_ *crossing, p core.Packet, _ int) bool { return len(p.Payload) > 150 },
+	"forge trails":       dropAll,
+}
+
+func TestFlowsGetPastRelaysThatMeanToLookHealthy(t *testing.T) {
+	for name, conduct := range conducts {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			eachSeed(t, func(t *testing.T, seed uint64) {
+				c := newCrossing(t, "grid118.csv", 40, seed)
+				droppers := c.draw(10)
+				if c.corrupt(droppers, conduct); name == "forge trails" {
+					c.trail = func(trail core.Path) core.Path { return c.forge(trail, droppers) }
+				}
+				c.load(10 * time.Second)
+				c.Run(2 * time.Second)
+				c.wantDelivered(5*time.Second, droppers)
+			})
+		})
+	}
+}
+
+// forge has the last of the forgers on a trail claim that the flood came to it by any other way.
+func (c *crossing) forge(trail core.Path, forgers []core.HostID) core.Path {
+	for at := len(trail) - 2; at > 1; at-- {
+		if slices.Contains(forgers, trail[at]) {
+			before := c.graph.Without(func(v int) bool { return slices.Contains(trail[at+1:], core.HostID(v)) })
+			claimed := before.CheapestPath(int(trail[0]), int(trail[at]), func(int, int) int { return 1 + c.Rand.IntN(20) })
+			return append(route.Hosts(claimed), trail[at+1:]...)
+		}
+	}
+	return trail
 }
 
 // Most flows lose their far end, and their searches use up the mesh's budget. The rest must get round all the same.

@@ -23,6 +23,8 @@ type world struct {
 	agents []*agent
 	// drops, if set, says which packets a host loses on their way to its mailbox.
 	drops func(at core.HostID, p core.Packet) bool
+	// trail, if set, replaces the path that a search has recorded.
+	trail func(core.Path) core.Path
 }
 
 type agent struct {
@@ -70,6 +72,13 @@ func newWorld(t *testing.T, edges string, seed uint64) *world {
 			if w.drops == nil || !w.drops(env.Self, p) {
 				receive(p)
 			}
+		}
+		search := env.Ports[core.PortRoute]
+		env.Ports[core.PortRoute] = func(p core.Packet) {
+			if w.trail != nil {
+				p.Path = w.trail(p.Path)
+			}
+			search(p)
 		}
 		return n
 	}})
