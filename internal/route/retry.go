@@ -46,7 +46,7 @@ func (r *Router) Lost(path core.Path) {
 	if d.losses >= searchAfter {
 		// A resend that comes at once rides on the search; otherwise it goes empty.
 		r.env.After(lossGap/4, func() {
-			if !d.carries || d.searchGap == 0 {
+			if !d.carries || !d.fitted && d.searchGap == 0 {
 				r.search(d, Search{To: to, Port: core.PortRoute}, core.ClassMessage)
 			}
 		})
@@ -105,7 +105,7 @@ func (r *Router) nextPath(atlas *Atlas, to core.HostID, d *destination) core.Pat
 		return Hosts(atlas.CheapestPath(self, int(to), Shunning(ThroughRemoved(cost), recent...)))
 	}
 	trusted := Hosts(atlas.CheapestPath(self, int(to), cost))
-	if !d.tried(trusted) || d.losses%3 == 0 {
+	if !d.tried(trusted) || d.losses >= lastResortAfter && d.losses%3 == 0 {
 		return trusted
 	}
 	if d.losses >= searchAfter && d.keen() {

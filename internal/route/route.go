@@ -92,6 +92,8 @@ type trouble struct {
 	// carries says that a packet has been sent since the last loss, and others holds the paths of its copies.
 	carries bool
 	others  []core.Path
+	// fitted says that the last packet was one that a search could carry.
+	fitted bool
 	// sounded is the path that probes are judging, so that its loss adds nothing.
 	sounded core.Path
 	// searchGap is the least wait after the search at searchedAt, which counted as searchWeight searches.
@@ -217,6 +219,7 @@ func (r *Router) Send(to core.HostID, port core.Port, class core.Class, payload 
 	}
 	if len(payload) <= MaxSearchPayload {
 		sent = r.search(d, Search{To: to, Port: port, Payload: payload}, class) || sent
+		d.fitted = d.reached || len(payload) < searchBytes
 	}
 	return path, sent
 }

@@ -69,7 +69,7 @@ func DecodeSearch(data []byte) (Search, error) {
 }
 
 // search floods s if paths to its destination keep failing and the budgets
-// allow. The first is small and goes soonest. A large one is paid for by the wait after it:
+// allow. Until the host has been heard, the first is small. A large one is paid for by the wait after it:
 // a backlog that had to wait in proportion to its size would only grow.
 func (r *Router) search(d *destination, s Search, class core.Class) bool {
 	if d.losses < searchAfter {
@@ -86,7 +86,7 @@ func (r *Router) search(d *destination, s Search, class core.Class) bool {
 	}
 	price := max(searchInterval, time.Duration(len(s.Payload))*time.Second/searchRate)
 	affordable := r.searches.Debt(now) <= max(0, searchBurst*searchInterval-price)
-	if d.searchGap == 0 && weight > 1 || now < d.searchedAt+wait || !r.hasTurn(d) || !affordable {
+	if d.searchGap == 0 && weight > 1 && !d.reached || now < d.searchedAt+wait || !r.hasTurn(d) || !affordable {
 		return false
 	}
 	r.searches.Spend(now, price)

@@ -10,7 +10,9 @@ import (
 
 const (
 	// maxProbes is how many relays of a path are asked at once.
-	maxProbes = 6
+	maxProbes = 10
+	// A path of longPath hosts is probed from the first loss on, since each try on it takes long and says little.
+	longPath = 16
 	// verdictWeight is how many losses a silent stretch counts as.
 	verdictWeight = 2
 	// Probes have a budget, since an overloaded host loses packets to everyone.
@@ -36,7 +38,7 @@ type sounding struct {
 // Sound implements core.Routes.
 func (r *Router) Sound(path core.Path, broken func()) (beginnings []core.Path) {
 	d, now := r.destinationOf(path), r.env.Now()
-	if d == nil || d.losses < searchAfter {
+	if d == nil || d.losses < searchAfter && len(path) < longPath {
 		return nil
 	}
 	marks := r.marksOn(path)
