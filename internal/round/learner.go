@@ -48,8 +48,8 @@ type learner struct {
 	// hold is set while offers wait, which they do until due at most.
 	hold core.Timer
 	due  time.Duration
-	// opened is when the first offer's round opened.
-	opened time.Duration
+	// took is how long the first offer's round took, and came when that offer did.
+	took, came time.Duration
 }
 
 type offer struct {
@@ -110,7 +110,7 @@ func (a *authority) offer(record *tally.Record, done func(wasFalse bool)) {
 	now, age := a.env.Now(), a.env.Wall().Sub(record.Motion.Opened)
 	due := now + min(pace(sl.Agreement), sl.Period, sl.Deadline-age)/3
 	if len(l.offers) == 1 {
-		l.due, l.opened = due, now-age
+		l.due, l.took, l.came = due, age, now
 	}
 	switch l.due = min(l.due, due); {
 	case a.roundsInFlight(): // Each record shows that rounds are still ending, and so renews the wait.
@@ -131,10 +131,13 @@ func (s *Service) giveWay(wait time.Duration, probes int) {
 	}
 	at := min(now+wait, l.due)
 	l.hold = s.env.After(at-now, func() {
-		if now := s.env.Now(); now-at < crowdedLag {
+		switch now := s.env.Now(); {
+		case now-l.came >= l.took: // The rounds that began with this one take about as long, and are over.
+			s.learn()
+		case now-at < crowdedLag:
 			s.giveWay(probeGap, probes-1)
-		} else {
-			s.giveWay((now-l.opened)/4, calmProbes) // The longer that the burst has lasted, the longer it will.
+		default:
+			s.giveWay(l.took/3, calmProbes)
 		}
 	})
 }
