@@ -64,9 +64,10 @@ func readEnvelope(r *wire.Reader) Envelope {
 }
 
 func (e *Envelope) entry() Entry {
-	w := make(wire.Writer, 0, maxEnvelope)
-	e.put(&w)
-	return newEntry(e.Origin, e.Origin, e.label, keys.Sum(w))
+	w := wire.Borrow()
+	defer w.Return()
+	e.put(w)
+	return newEntry(e.Origin, e.Origin, e.label, keys.Sum(*w))
 }
 
 // Flood is a flooded packet, decoded.

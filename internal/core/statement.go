@@ -65,9 +65,10 @@ func (s *Statement) Sign(m *manifest.Manifest, signer keys.Signer) {
 
 // Digest returns what the signature covers. It identifies the statement, whatever its signature.
 func (s *Statement) Digest(m *manifest.Manifest) keys.Hash {
-	w := make(wire.Writer, 0, 320)
-	s.putSigned(&w)
-	return m.Digest(s.Purpose, w)
+	w := wire.Borrow()
+	defer w.Return()
+	s.putSigned(w)
+	return m.Digest(s.Purpose, *w)
 }
 
 // Signed returns the check that Verify would make, for a batch, and the signer's key in it.

@@ -35,13 +35,14 @@ func Sum(data []byte) Hash { return sha256.Sum256(data) }
 
 // Digest is what gets signed: body, bound to a network, a format version and a purpose.
 func Digest(network Hash, version byte, purpose Purpose, body []byte) Hash {
-	w := make(wire.Writer, 0, 384)
+	w := wire.Borrow()
+	defer w.Return()
 	w.Text("qmesh")
 	w.Raw(network[:])
 	w.Byte(version)
 	w.Text(string(purpose))
 	w.Raw(body)
-	return Sum(w)
+	return Sum(*w)
 }
 
 // Suite is the signature schemes in use. Hosts use Standard; simulations swap in

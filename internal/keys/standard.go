@@ -71,11 +71,21 @@ func (s *standard) Verify(key Public, digest Hash, sig Signature) bool {
 	return expanded != nil && ed25519.VerifyExpanded(expanded, digest[:], sig[:])
 }
 
+// minBatch is the smallest batch that is faster than its single checks.
+const minBatch = 3
+
+var spareVerifiers = sync.Pool{New: func() any { return ed25519.NewBatchVerifier() }}
+
 func (s *standard) VerifyBatch(batch []Signed) []bool {
-	if len(batch) == 1 {
-		return []bool{s.Verify(batch[0].Key, batch[0].Digest, batch[0].Signature)}
+	if len(batch) < minBatch {
+		verdicts := make([]bool, len(batch))
+		for i, entry := range batch {
+			verdicts[i] = s.Verify(entry.Key, entry.Digest, entry.Signature)
+		}
+		return verdicts
 	}
-	verifier := ed25519.NewBatchVerifierWithCapacity(len(batch))
+	verifier := spareVerifiers.Get().(*ed25519.BatchVerifier)
+	defer func() { spareVerifiers.Put(verifier.Reset()) }()
 	for i := range batch {
 		entry := &batch[i]
 		if expanded := s.hosts.get(entry.Key, maxCachedKeys, expand); expanded != nil {

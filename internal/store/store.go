@@ -22,6 +22,8 @@ import (
 const (
 	// checkpointBytes is how far the log grows before a checkpoint. It bounds memory and the time to recover.
 	checkpointBytes = 2 << 20
+	// maxSpareBytes bounds a buffer that is kept for the next sync.
+	maxSpareBytes = 256 << 10
 	// lazySync is how long a write may wait if nobody asks for a sync.
 	lazySync = 2 * time.Second
 	// retryEvery paces attempts on a failing disk.
@@ -53,6 +55,7 @@ type Store struct {
 	recent    *btree.BTreeG[row] // Writes since the last checkpoint; a nil value is a deletion.
 	writes    uint64
 	unlogged  wire.Writer // Writes that no job has taken.
+	taken     wire.Writer // The last job's, whose buffer is used again once that has finished.
 	logged    int         // Bytes given to the log since the last checkpoint.
 	waiters   []func(error)
 	lazy      core.Timer
@@ -231,7 +234,10 @@ func (s *Store) Flush() {
 		s.lazy.Stop()
 	}
 	record, waiters := s.unlogged, s.waiters
-	s.unlogged, s.waiters, s.lazy, s.due, s.busy = nil, nil, nil, false, true
+	s.unlogged, s.waiters, s.lazy, s.due, s.busy = s.taken[:0], nil, nil, false, true
+	if s.taken = nil; cap(record) <= maxSpareBytes {
+		s.taken = record
+	}
 	s.logged += len(record)
 	var snapshot *btree.BTreeG[row]
 	write := func() error { return s.files.log.append(record) }

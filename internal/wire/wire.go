@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 )
 
 // ErrMalformed is wrapped by every decoding error.
@@ -14,6 +15,17 @@ var ErrMalformed = errors.New("malformed")
 
 // Writer appends values to a byte slice. The zero value is ready to use.
 type Writer []byte
+
+var spareWriters = sync.Pool{New: func() any { return new(Writer) }}
+
+// Borrow returns an empty writer for bytes that are only hashed. A writer of one's own always lives on the heap.
+func Borrow() *Writer { return spareWriters.Get().(*Writer) }
+
+// Return gives back a borrowed writer. Nothing may still refer to its bytes.
+func (w *Writer) Return() {
+	*w = (*w)[:0]
+	spareWriters.Put(w)
+}
 
 // Byte appends one byte.
 func (w *Writer) Byte(v byte) { *w = append(*w, v) }

@@ -1,6 +1,7 @@
 package emulate
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"io/fs"
@@ -78,11 +79,14 @@ type file struct {
 
 	mu       sync.RWMutex
 	size     int64
-	unsynced []byte   // the bytes of extents, one after another
+	unsynced int      // the bytes in extents
 	extents  []extent // in the order written
 }
 
-type extent struct{ offset, length int64 }
+type extent struct {
+	offset int64
+	data   []byte
+}
 
 func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 	if err := f.disk.room("write", f.path); err != nil {
@@ -90,20 +94,14 @@ func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	length := int64(len(p))
-	f.size = max(f.size, offset+length)
-	if len(f.unsynced)+len(p) > maxUnsynced {
+	f.size = max(f.size, offset+int64(len(p)))
+	if f.unsynced+len(p) > maxUnsynced {
 		if err := f.writeBack(); err != nil {
 			return 0, err
 		}
 		return f.inner.WriteAt(p, offset)
 	}
-	f.unsynced = append(f.unsynced, p...)
-	if n := len(f.extents); n > 0 && f.extents[n-1].offset+f.extents[n-1].length == offset {
-		f.extents[n-1].length += length
-	} else {
-		f.extents = append(f.extents, extent{offset, length})
-	}
+	f.unsynced, f.extents = f.unsynced+len(p), append(f.extents, extent{offset, bytes.Clone(p)})
 	return len(p), nil
 }
 
@@ -116,12 +114,10 @@ func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 		return 0, err
 	}
 	clear(p[n:length])
-	data := f.unsynced
 	for _, e := range f.extents {
-		if from, to := max(e.offset, offset), min(e.offset+e.length, offset+length); from < to {
-			copy(p[from-offset:to-offset], data[from-e.offset:])
+		if from, to := max(e.offset, offset), min(e.offset+int64(len(e.data)), offset+length); from < to {
+			copy(p[from-offset:to-offset], e.data[from-e.offset:])
 		}
-		data = data[e.length:]
 	}
 	if length < int64(len(p)) {
 		return int(length), io.EOF
@@ -131,17 +127,12 @@ func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 
 // writeBack needs f.mu.
 func (f *file) writeBack() error {
-	data := f.unsynced
 	for _, e := range f.extents {
-		if _, err := f.inner.WriteAt(data[:e.length], e.offset); err != nil {
+		if _, err := f.inner.WriteAt(e.data, e.offset); err != nil {
 			return err
 		}
-		data = data[e.length:]
 	}
-	f.unsynced, f.extents = f.unsynced[:0], f.extents[:0]
-	if cap(f.unsynced) > maxUnsynced/8 {
-		f.unsynced = nil // One large write must not count towards the host's memory for good.
-	}
+	f.unsynced, f.extents = 0, nil
 	return nil
 }
 
