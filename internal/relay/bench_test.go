@@ -187,11 +187,11 @@ func BenchmarkVoteBesideAFlood(b *testing.B) {
 
 // BenchmarkWave gives the CPU of one flooded reply at one host, with real keys but no sockets or disk.
 // Each of 118 hosts floods 12 replies. Within 70 ms, that is the rate at which 6,000 cross a mesh in 300.
-// A relay that is short of CPU gets them closer together.
+// Hosts that are short of CPU get a turn only now and then.
 func BenchmarkWave(b *testing.B) {
-	const each = 12
-	for _, within := range []time.Duration{70 * time.Millisecond, 5 * time.Millisecond} {
-		b.Run(within.String(), func(b *testing.B) {
+	const each, within = 12, 70 * time.Millisecond
+	for _, turn := range []time.Duration{0, 3 * time.Millisecond} {
+		b.Run(fmt.Sprint("turn=", turn), func(b *testing.B) {
 			m := newMeshWith(b, gridEdges(b, "grid118"), keys.Standard, relay.DefaultPacing)
 			delivered, payload := 0, make([]byte, 220)
 			for _, host := range m.Hosts {
@@ -202,6 +202,18 @@ func BenchmarkWave(b *testing.B) {
 					m.After(time.Duration(m.Rand.Int64N(int64(within))), func() {
 						host.Do(func(n *node.Node) { n.Relay.Flood(nil, core.PortGather, core.ClassRound, payload) })
 					})
+				}
+				for end := m.Now() + 3*within; turn > 0 && m.Now() < end; m.Run(turn) {
+					for _, host := range m.Hosts {
+						host.Pause()
+						m.After(time.Duration(m.Rand.Int64N(int64(turn))), func() {
+							host.Resume()
+							m.After(0, host.Pause)
+						})
+					}
+				}
+				for _, host := range m.Hosts {
+					host.Resume()
 				}
 				m.Run(2 * time.Second)
 				clear(m.records)
