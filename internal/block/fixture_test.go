@@ -65,6 +65,18 @@ func (l *line) send(from, to core.HostID, receipts []*Group, packets ...Packet) 
 	return h
 }
 
+// Verify does what a relay does with a decoded frame.
+func (f *Frame) Verify(chain *manifest.Chain) (core.Statement, error) {
+	signed, err := f.Signed(chain)
+	if err != nil {
+		return core.Statement{}, err
+	}
+	if !chain.Latest().Suite.Verify(signed.Key, signed.Digest, signed.Signature) {
+		return core.Statement{}, core.ErrBadSignature
+	}
+	return f.Accept(), nil
+}
+
 func (h hop) all() (packets []Packet) {
 	for _, run := range h.Runs {
 		packets = append(packets, run.Packets...)

@@ -18,17 +18,18 @@ type Frame struct {
 	// Skipped holds the roots of the blocks since the connection's last frame. The caller may keep it.
 	Skipped []keys.Hash
 	Runs    []Run
-	// Receipt is what the receiver logs of the frame. Verify sets it.
+	// Receipt is what the receiver logs of the frame. Accept sets it.
 	Receipt *Group
 
-	to      core.HostID
-	packets []Packet
-	entries Entries
-	stamps  []byte
-	slice   slice
-	path    path // From the slice to the block's root.
-	scratch path
-	groups  []*Group
+	to        core.HostID
+	statement core.Statement
+	packets   []Packet
+	entries   Entries
+	stamps    []byte
+	slice     slice
+	path      path // From the slice to the block's root.
+	scratch   path
+	groups    []*Group
 }
 
 func (r *Run) put(w *wire.Writer) {
@@ -55,7 +56,7 @@ func (r *Run) put(w *wire.Writer) {
 }
 
 // Decode reads a frame that was sent to the given host, and works out the root
-// that its header must cover. Packets alias data. Nothing is to be believed before Verify.
+// that its header must cover. Packets alias data. Nothing is to be believed before Accept.
 func (f *Frame) Decode(data []byte, to core.HostID) error {
 	clear(f.Runs)
 	clear(f.packets)
@@ -128,17 +129,18 @@ func readPacket(r *wire.Reader, flooded bool) (packet Packet) {
 	return packet
 }
 
-// Verify checks that a neighbour signed all of the frame, with the key that it
-// has now. Only then does it issue the tickets: the Receipt, and each packet's Group.
-// So no ticket that a host passes on or logs can convict it.
-func (f *Frame) Verify(chain *manifest.Chain) (*core.Statement, error) {
+// Signed returns the signature check which shows that a neighbour signed all of the frame, with the key that it has now.
+func (f *Frame) Signed(chain *manifest.Chain) (keys.Signed, error) {
 	if err := f.Header.addresses(chain, f.to); err != nil {
-		return nil, err
+		return keys.Signed{}, err
 	}
-	statement := f.Header.Statement()
-	if err := statement.VerifyCurrent(chain); err != nil {
-		return nil, err
-	}
+	f.statement = f.Header.Statement()
+	return f.statement.SignedCurrent(chain)
+}
+
+// Accept issues the tickets: the Receipt, and each packet's Group. It returns the header as a statement.
+// The check from Signed must have passed, or a ticket that this host passes on or logs could convict it.
+func (f *Frame) Accept() core.Statement {
 	f.groups = f.groups[:0]
 	for i := range f.slice.cuts {
 		f.groups = append(f.groups, f.group(i))
@@ -153,7 +155,7 @@ func (f *Frame) Verify(chain *manifest.Chain) (*core.Statement, error) {
 			places = places[1:]
 		}
 	}
-	return &statement, nil
+	return f.statement
 }
 
 // Groups returns the number of groups in the frame.

@@ -96,11 +96,20 @@ func (s *Statement) Verify(chain *manifest.Chain) (keys.Public, error) {
 	return signed.Key, nil
 }
 
-// VerifyCurrent is Verify for live traffic: the key must still be its host's, and the host in the mesh.
+// SignedCurrent is Signed for live traffic: the key must still be its host's, and the host in the mesh.
+func (s *Statement) SignedCurrent(chain *manifest.Chain) (keys.Signed, error) {
+	signed, err := s.Signed(chain)
+	if m := chain.Latest(); err == nil && (!m.Active(s.Host) || m.Hosts[s.Host].Key != signed.Key) {
+		return keys.Signed{}, fmt.Errorf("%w: host %d no longer has this key", ErrBadSignature, s.Host)
+	}
+	return signed, err
+}
+
+// VerifyCurrent makes the check that SignedCurrent returns.
 func (s *Statement) VerifyCurrent(chain *manifest.Chain) error {
-	key, err := s.Verify(chain)
-	if m := chain.Latest(); err == nil && (!m.Active(s.Host) || m.Hosts[s.Host].Key != key) {
-		return fmt.Errorf("%w: host %d no longer has this key", ErrBadSignature, s.Host)
+	signed, err := s.SignedCurrent(chain)
+	if err == nil && !chain.Latest().Suite.Verify(signed.Key, signed.Digest, signed.Signature) {
+		return ErrBadSignature
 	}
 	return err
 }

@@ -148,6 +148,7 @@ func (h *incarnation) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer closeLog()
+	h.loop.Gathered = h.node.Relay.TakeFrames // Or a timeout could overtake the reply that came with it.
 	h.loop.Post(h.env.Started.Fire)
 
 	stopServing, err := h.serve(ctx)

@@ -21,6 +21,9 @@ var ErrRestart = errors.New("restarting")
 
 // Loop implements core.Loop. Only Post, Now and Wall may be called from other goroutines.
 type Loop struct {
+	// Gathered, if set before Run, follows each batch of posted events. It comes before the timers that are due.
+	Gathered func()
+
 	began  time.Time
 	wall   func() time.Time
 	timers timers.Queue
@@ -81,7 +84,9 @@ func (l *Loop) Run(ctx context.Context, settle func()) error {
 		for i := 0; i < len(batch) && l.ended == nil; i++ {
 			batch[i]()
 		}
-		clear(batch)
+		if clear(batch); l.Gathered != nil && l.ended == nil {
+			l.Gathered()
+		}
 		for now := l.Now(); l.ended == nil; {
 			due := l.timers.Pop(now)
 			if due == nil {

@@ -11,7 +11,9 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/block"
 	"github.com/quarantine-mesh/qmesh/internal/core"
+	"github.com/quarantine-mesh/qmesh/internal/keys"
 	"github.com/quarantine-mesh/qmesh/internal/node"
+	"github.com/quarantine-mesh/qmesh/internal/relay"
 	"github.com/quarantine-mesh/qmesh/internal/wire"
 )
 
@@ -294,4 +296,64 @@ func TestGapInTheChainEndsTheConnection(t *testing.T) {
 	}
 	m.wantPayloads("b", "1", "reconnected")
 	m.wantNoProof()
+}
+
+// atOnce has d read in one turn all that comes within a second.
+func (m *mesh) atOnce(send func()) {
+	m.Host("d").Pause()
+	send()
+	m.Run(time.Second)
+	m.Host("d").Resume()
+	m.Run(time.Second)
+}
+
+func TestAForgedFloodHarmsNothingElseInItsBatch(t *testing.T) {
+	m := newMeshWith(t, "a-b a-c a-e b-d c-d e-d", keys.Standard, relay.DefaultPacing)
+	m.alter(func(p *block.Packet) { rewrite(p, "open", "shut") })
+	m.atOnce(func() {
+		m.flood("a", core.ClassRound, "open")
+		m.flood("a", core.ClassRound, "hold")
+	})
+	m.wantConvicted("b", core.ProofForgedRelay)
+	if got := m.at("d"); len(got) != 2 || slices.ContainsFunc(got, func(d delivery) bool { return d.Payload[0] == 's' }) {
+		t.Errorf("d got %v", got)
+	}
+	if checked := m.relay("d").Stats().Signatures; checked != 6 {
+		t.Errorf("d checked %d signatures, want those of three frames and three different floods", checked)
+	}
+}
+
+func TestABadlySignedFrameHarmsNothingElseInItsBatch(t *testing.T) {
+	m := newMeshWith(t, "a-d b-d c-d", keys.Standard, relay.DefaultPacing)
+	b := m.relay("b")
+	b.Seal = func(draft *block.Draft) block.Sealed {
+		sealed := b.Sealer.Seal(draft)
+		for _, frame := range sealed.Frames {
+			frame[bytes.Index(frame, sealed.Header.Signature[:])+40] ^= 1
+		}
+		return sealed
+	}
+	m.atOnce(func() {
+		for _, name := range []string{"a", "b", "c"} {
+			m.flood(name, core.ClassRound, name)
+		}
+	})
+	m.wantPayloads("d", "a", "c")
+	m.wantNoProof()
+
+	before := m.relay("d").Stats().Signatures
+	m.flood("b", core.ClassRound, "again")
+	if m.Run(time.Second); m.relay("d").Stats().Signatures != before+1 {
+		t.Error("d checked the flood in another of b's badly signed frames")
+	}
+}
+
+func TestAConnectionsLastFrameIsServed(t *testing.T) {
+	m := newMesh(t, "a-d")
+	m.atOnce(func() {
+		m.send("a d", core.ClassRound, "last words")
+		m.Run(10 * time.Millisecond)
+		m.Host("a").Crash()
+	})
+	m.wantPayloads("d", "last words")
 }

@@ -21,10 +21,6 @@ type floods struct {
 	seen     recent
 	sources  map[sourceKey]*source // At most one for each host and class.
 	graph    *topology.Graph       // Of the newest manifest, once needed.
-
-	// Buffers for one frame.
-	arrivals []arrival
-	batch    []keys.Signed
 }
 
 // arrival is a flood that is new, as far as can be told without its signature.
@@ -34,7 +30,11 @@ type arrival struct {
 	statement core.Statement
 	run       int
 	key       keys.Public
+	// check is the signature's place in the batch, or forged if the flood is false whatever that says.
+	check int
 }
+
+const forged = -1
 
 // Flood implements core.Net.
 func (r *Relay) Flood(scope wire.Bits, port core.Port, class core.Class, payload []byte) bool {
@@ -73,26 +73,20 @@ func (r *Relay) spread(p *block.Packet, scope wire.Bits, from core.HostID, haste
 	return sent
 }
 
-// takeFloods checks the frame's new floods in one batch, and passes them on.
-func (r *Relay) takeFloods(l *link, now time.Duration) {
-	f := &r.floods
-	for i := range r.frame.Runs {
-		if run := &r.frame.Runs[i]; run.Flooded() {
-			for j := range run.Packets {
-				r.screen(l, i, &run.Packets[j], now)
-			}
-		}
-	}
-	if len(f.batch) == 0 {
-		return
-	}
-	r.stats.Signatures += uint64(len(f.batch))
+// takeFloods passes on a frame's new floods, whose signatures have been checked.
+func (r *Relay) takeFloods(in *incoming, now time.Duration) {
+	l := in.from
 	var held []arrival
-	for i, good := range r.env.Manifest().Suite.VerifyBatch(f.batch) {
-		a := &f.arrivals[i]
-		if !good {
-			r.forgedFlood(l, a)
+	for i := range in.arrivals {
+		a := &in.arrivals[i]
+		if a.check == forged || !r.batch.verdicts[a.check] {
+			l.spoiler = true
+			r.stats.Rejected++
+			r.report(l, in.ForgedFlood(a.run, &a.Envelope))
 			continue
+		}
+		if r.floods.seen.has(a.packet.Entry.Hash()) {
+			continue // An earlier frame of the batch had it too.
 		}
 		// The copy lets go of the frame, which would otherwise stay for as long as any queue or core holds the flood.
 		raw := slices.Clone(a.packet.Raw)
@@ -103,8 +97,6 @@ func (r *Relay) takeFloods(l *link, now time.Duration) {
 			held = append(held, *a)
 		}
 	}
-	clear(f.arrivals)
-	f.arrivals, f.batch = f.arrivals[:0], f.batch[:0]
 	if held != nil {
 		r.admitLater(l.peer, held)
 	}
@@ -119,8 +111,9 @@ func (r *Relay) admitLater(from core.HostID, held []arrival) {
 }
 
 // screen adds a flood to the batch, unless there is a cheaper reason to drop it.
-func (r *Relay) screen(l *link, run int, p *block.Packet, now time.Duration) {
-	if r.floods.seen.has(p.Entry.Hash()) {
+func (r *Relay) screen(in *incoming, run int, p *block.Packet, now time.Duration) {
+	l, b, hash := in.from, &r.batch, p.Entry.Hash()
+	if r.floods.seen.has(hash) {
 		return
 	}
 	if !r.carriesFloods(l.peer, p.Entry.Class()) || r.env.Standing.Quarantined(p.Entry.Origin()) {
@@ -141,17 +134,19 @@ func (r *Relay) screen(l *link, run int, p *block.Packet, now time.Duration) {
 	}
 	a.statement = a.Statement()
 	signed, err := a.statement.Signed(r.env.Chain)
-	if a.Manifest > r.frame.Header.Manifest || (err != nil && !errors.Is(err, manifest.ErrCannotJudge)) {
-		r.forgedFlood(l, &a)
-	} else if err == nil {
-		a.key = signed.Key
-		r.floods.arrivals, r.floods.batch = append(r.floods.arrivals, a), append(r.floods.batch, signed)
+	place, shared := b.floodChecks[*hash]
+	switch a.key = signed.Key; {
+	case a.Manifest > in.Header.Manifest || (err != nil && !errors.Is(err, manifest.ErrCannotJudge)):
+		a.check = forged
+	case err != nil:
+		return
+	case shared:
+		a.check = place
+	default:
+		a.check = b.add(in, signed)
+		b.floodChecks[*hash] = a.check
 	}
-}
-
-func (r *Relay) forgedFlood(l *link, a *arrival) {
-	r.stats.Rejected++
-	r.report(l, r.frame.ForgedFlood(a.run, &a.Envelope))
+	in.arrivals = append(in.arrivals, a)
 }
 
 // admit delivers and spreads a flood whose signature is good, if it is new.

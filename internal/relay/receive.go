@@ -24,91 +24,75 @@ const (
 	groupsPerCheck = 32
 )
 
-// inbound holds the frame being received.
-type inbound struct {
-	frame    block.Frame
-	accepted Accepted
+// shuns reports whether a neighbour is sending garbage and is over its share. Others' frames
+// that were read before a throttle took hold are still served.
+func (r *Relay) shuns(l *link, now time.Duration) bool {
+	return l.closing || (l.refused && l.checks.Debt(now) > checkBurst)
 }
 
-func (r *Relay) receive(from core.HostID, data []byte) {
-	l := r.link(from)
-	if l == nil || l.closing {
+// serve handles a frame whose signatures have been checked, and charges its sender for that.
+func (r *Relay) serve(in *incoming, now time.Duration) {
+	l, checks := in.from, refusalChecks
+	if l.closing {
 		return
 	}
-	r.stats.FramesReceived++
-	r.stats.BytesReceived += uint64(len(data))
-	now, used := r.env.Now(), &l.checks
-	// Frames that were read before the throttle took hold are still served, unless the neighbour is sending garbage.
-	if !l.refused || used.Debt(now) <= checkBurst {
-		used.Spend(now, time.Duration(r.serve(l, data, now))*checkInterval)
-	}
-	if debt := used.Debt(now); debt > checkBurst {
-		r.env.Links.Throttle(from, debt-checkBurst)
-	}
-}
-
-// serve handles a frame, and returns its price in checks.
-func (r *Relay) serve(l *link, data []byte, now time.Duration) (checks int) {
-	before := r.stats.Signatures
-	err := r.open(l, data, now)
-	if l.refused = err != nil; l.refused {
+	if err := r.open(in, now); err != nil {
 		r.stats.FramesRefused++
 		r.env.Log.Debug("frame refused", "from", l.peer, "reason", err)
-		checks = refusalChecks
+		l.refused, l.spoiler = true, true
 	} else {
-		checks = r.frame.Groups() / groupsPerCheck
+		l.refused, checks = false, in.Groups()/groupsPerCheck
 	}
-	checks += int(r.stats.Signatures - before)
-	if r.env.Standing.Carriage(l.peer) == core.Removed {
-		return (checks + len(data)/removedBytes) * removedPrice
+	r.stats.Signatures += uint64(in.signatures)
+	if checks += in.signatures; r.env.Standing.Carriage(l.peer) == core.Removed {
+		checks = (checks + len(in.data)/removedBytes) * removedPrice
 	}
-	return checks
+	l.checks.Spend(now, time.Duration(checks)*checkInterval)
+	if debt := l.checks.Debt(now); debt > checkBurst {
+		r.env.Links.Throttle(l.peer, debt-checkBurst)
+	}
 }
 
-func (r *Relay) open(l *link, data []byte, now time.Duration) error {
-	f := &r.frame
-	if err := f.Decode(data, r.env.Self); err != nil {
-		return err
+func (r *Relay) open(in *incoming, now time.Duration) error {
+	l, f := in.from, &in.Frame
+	if in.err != nil {
+		return in.err
 	}
-	if f.Header.Host != l.peer {
-		return fmt.Errorf("it names host %d as its signer", f.Header.Host)
+	if !r.batch.verdicts[in.check] {
+		return core.ErrBadSignature
 	}
-	r.stats.Signatures++
-	statement, err := f.Verify(r.env.Chain)
-	if err != nil {
-		return err
-	}
-	joined, err := r.follow(l)
+	statement := f.Accept()
+	joined, err := r.follow(l, f)
 	if err != nil {
 		return err
 	}
 	r.logReceipt(f.Receipt, now)
-	if !r.env.Presence.Heard(statement) {
-		r.takePresence(l)
+	if !r.env.Presence.Heard(&statement) {
+		r.takePresence(l, f)
 		return nil
 	}
 	r.accepted = Accepted{Header: f.Header, Skipped: f.Skipped, First: !joined, AuditOnly: auditOnly(f)}
 	r.Accepted.Fire(&r.accepted)
 	for i := range f.Runs {
 		if !f.Runs[i].Flooded() {
-			r.takeRun(l, i, now)
+			r.takeRun(in, i, now)
 		}
 	}
-	r.takeFloods(l, now)
+	r.takeFloods(in, now)
 	return nil
 }
 
 // follow checks the frame against the connection's last, and reports whether its chain leads on from that one.
-func (r *Relay) follow(l *link) (bool, error) {
+func (r *Relay) follow(l *link, f *block.Frame) (bool, error) {
 	last := l.last
-	if l.last = r.frame.Header; l.last.Height == 0 {
+	if l.last = f.Header; l.last.Height == 0 {
 		l.last = last
 		return false, errors.New("no block has height 0")
 	}
 	if last.Height == 0 {
 		return false, nil
 	}
-	next, proof := r.frame.Follows(&last)
+	next, proof := f.Follows(&last)
 	if !next {
 		l.closing = true
 		r.env.Links.Reset(l.peer)
@@ -142,9 +126,9 @@ func auditOnly(f *block.Frame) bool {
 }
 
 // takePresence delivers all that an incarnation which is shut out may still say: enough to learn of its successor.
-func (r *Relay) takePresence(l *link) {
-	for i := range r.frame.Runs {
-		run := &r.frame.Runs[i]
+func (r *Relay) takePresence(l *link, f *block.Frame) {
+	for i := range f.Runs {
+		run := &f.Runs[i]
 		for j := range run.Packets {
 			p := &run.Packets[j]
 			if run.Flooded() || p.Entry.Port() != core.PortPresence || p.Route().Len() != 2 || !r.cameBy(l, run, p.Route(), 1) {
@@ -157,13 +141,14 @@ func (r *Relay) takePresence(l *link) {
 }
 
 // takeRun passes on or delivers a run of routed packets, unless the neighbour changed or invented one.
-func (r *Relay) takeRun(l *link, i int, now time.Duration) {
-	run := &r.frame.Runs[i]
-	if !run.Forwarded() || !r.stamps.Vouch(&r.frame, run) {
+func (r *Relay) takeRun(in *incoming, i int, now time.Duration) {
+	l, f := in.from, &in.Frame
+	run := &f.Runs[i]
+	if !run.Forwarded() || !r.stamps.Vouch(f, run) {
 		if run.Forwarded() {
-			r.stats.Signatures++
+			in.signatures++
 		}
-		if proof := r.frame.CheckRun(r.env.Chain, i); proof != nil {
+		if proof := f.CheckRun(r.env.Chain, i); proof != nil {
 			r.stats.Rejected += uint64(len(run.Packets))
 			r.report(l, proof)
 			return

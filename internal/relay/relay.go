@@ -72,7 +72,8 @@ type Relay struct {
 	serial      uint64 // Counts packets into the queues.
 	stats       Stats
 
-	inbound
+	batch    batch
+	accepted Accepted
 	outbound
 }
 
@@ -81,6 +82,8 @@ type neighbour struct {
 	checks    pace.Allowance
 	forwarded *forwarded
 	urgent    [maxFlows]pace.Allowance // By origin.
+	// spoiler says that it has sent something false. A false signature triples the cost of its batch, so its frames are checked apart.
+	spoiler bool
 }
 
 // link is one connection to a neighbour.
@@ -112,9 +115,11 @@ type link struct {
 func New(env *core.Env, pacing Pacing) *Relay {
 	r := &Relay{env: env, manifest: env.Manifest(), urgentPrice: urgentPrice(env.Manifest()), pacing: pacing, stamps: block.NewStamps(env), nonce: env.Rand.Uint32()}
 	r.floods.sources, r.ticketed, r.neighbours = map[sourceKey]*source{}, map[*block.Group]bool{}, map[core.HostID]*neighbour{}
+	r.batch.floodChecks = map[keys.Hash]int{}
 	r.Sealer = block.NewSealer(env, r.stamps)
 	r.Seal = r.Sealer.Seal
 	env.Net, env.ReceiveFrame = r, r.receive
+	env.Idle.Watch(r.TakeFrames)
 	env.Flush.Watch(r.flush)
 	env.LinkUp.Watch(r.linkUp)
 	env.LinkDown.Watch(r.linkDown)
@@ -158,6 +163,11 @@ func (r *Relay) linkUp(peer core.HostID) {
 }
 
 func (r *Relay) linkDown(peer core.HostID) {
+	if r.manifest == r.env.Manifest() {
+		r.TakeFrames() // The cores get a connection's last frames before they hear of its end.
+	} else if l := r.link(peer); l != nil {
+		l.closing = true // A new manifest has ended it, and the cores are not ready for packets until they have seen that.
+	}
 	r.links = slices.DeleteFunc(r.links, func(l *link) bool { return l.peer == peer })
 	r.Sealer.Forget(peer)
 }
