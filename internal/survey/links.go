@@ -2,6 +2,7 @@ package survey
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/quarantine-mesh/qmesh/internal/topology"
 )
@@ -36,10 +37,19 @@ func (n network) bestLinks(count int) []NewLink {
 	for len(links) < count {
 		var best NewLink
 		next, before, edges := g, exposure(g), slices.Clip(g.Edges())
-		for _, c := range candidates(g) {
-			with := topology.New(g.Len(), append(edges, [2]int{c.a, c.b}))
-			if saves := before - exposure(with); saves > best.Saves || (saves == best.Saves && c.hops < best.Hops) {
-				next, best = with, NewLink{n.Hosts[c.a].Name, n.Hosts[c.b].Name, c.hops, saves}
+		tried := candidates(g)
+		var trials sync.WaitGroup
+		for i := range tried {
+			trials.Go(func() {
+				c := &tried[i]
+				c.with = topology.New(g.Len(), append(edges, [2]int{c.a, c.b}))
+				c.saves = before - exposure(c.with)
+			})
+		}
+		trials.Wait()
+		for _, c := range tried {
+			if c.saves > best.Saves || (c.saves == best.Saves && c.hops < best.Hops) {
+				next, best = c.with, NewLink{n.Hosts[c.a].Name, n.Hosts[c.b].Name, c.hops, c.saves}
 			}
 		}
 		if best.Saves == 0 {
@@ -50,7 +60,12 @@ func (n network) bestLinks(count int) []NewLink {
 	return links
 }
 
-type candidate struct{ a, b, hops int }
+type candidate struct {
+	a, b, hops int
+	// Once it is tried: the graph with this link, and by how much that is less exposed.
+	with  *topology.Graph
+	saves int
+}
 
 // candidates pairs hosts behind a cut vertex with the best-connected host in reach on its other side.
 func candidates(g *topology.Graph) (pairs []candidate) {
@@ -67,7 +82,7 @@ func candidates(g *topology.Graph) (pairs []candidate) {
 				}
 			}
 			if far >= 0 {
-				pairs = append(pairs, candidate{behind[i], far, tree.Distance[far]})
+				pairs = append(pairs, candidate{a: behind[i], b: far, hops: tree.Distance[far]})
 			}
 		}
 	}

@@ -80,24 +80,14 @@ func New(body *manifest.Body, stopped []int, newLinks int) Report {
 	}
 	for id, outlook := range n.outlooks() {
 		a := body.Authorities[id]
-		report.Authorities = append(report.Authorities, Authority{a.Name, len(a.Voters), len(n.seats[id]), outlook.Spare, len(a.Openers) - 1, []string{}})
+		report.Authorities = append(report.Authorities, Authority{a.Name, len(a.Voters), len(n.seats[id]), outlook.Spare, len(a.Openers) - 1, nil})
 	}
-	splits := map[int]bool{}
-	for _, cut := range n.graph.CutVertices() {
-		splits[cut.Node] = true
+	cuts := n.graph.CutVertices()
+	for _, cut := range cuts {
 		report.CutVertices = append(report.CutVertices, CutVertex{body.Hosts[cut.Node].Name, cut.Size})
 	}
-	// Losing a host that splits nothing costs one vote and one opener at most.
-	fragile := slices.ContainsFunc(report.Authorities, func(a Authority) bool { return a.Tolerates == 0 || a.Standbys == 0 })
-	for host := range body.Hosts {
-		if len(body.Authorities) == 0 || (!splits[host] && !fragile) {
-			continue
-		}
-		for id, outlook := range n.outlooks(host) {
-			if a := &report.Authorities[id]; outlook.Opener == "" {
-				a.SinglePoints = append(a.SinglePoints, body.Hosts[host].Name)
-			}
-		}
+	for id, hosts := range n.singlePoints(cuts) {
+		report.Authorities[id].SinglePoints = n.names(hosts)
 	}
 	report.NewLinks = n.bestLinks(newLinks)
 	if len(stopped) > 0 {
@@ -114,27 +104,36 @@ func (n network) names(hosts []int) []string {
 	return names
 }
 
-func (n network) outlooks(stopped ...int) []Outlook {
-	part := make([]int, len(n.Hosts)) // From 1; 0 for a stopped host.
+// parts numbers each host's connected part from 1. A stopped host has 0.
+func (n network) parts(stopped ...int) []int {
+	part := make([]int, len(n.Hosts))
 	for i, component := range n.graph.Without(func(v int) bool { return slices.Contains(stopped, v) }).Components() {
 		for _, host := range component {
 			part[host] = i + 1
 		}
 	}
-	outlooks := make([]Outlook, len(n.Authorities))
-	for id, a := range n.Authorities {
-		best := Outlook{Name: a.Name}
-		for _, opener := range a.Openers {
-			if part[opener] == 0 || best.Opener != "" {
-				continue
-			}
-			if o := n.outlook(id, int(opener), part); o.Opener != "" || o.Hosts > best.Hosts {
-				best = o
-			}
-		}
-		outlooks[id] = best
+	return part
+}
+
+func (n network) outlooks(stopped ...int) []Outlook {
+	part, outlooks := n.parts(stopped...), make([]Outlook, len(n.Authorities))
+	for id := range outlooks {
+		outlooks[id] = n.bestOutlook(id, part)
 	}
 	return outlooks
+}
+
+func (n network) bestOutlook(id int, part []int) Outlook {
+	best := Outlook{Name: n.Authorities[id].Name}
+	for _, opener := range n.Authorities[id].Openers {
+		if part[opener] == 0 || best.Opener != "" {
+			continue
+		}
+		if o := n.outlook(id, int(opener), part); o.Opener != "" || o.Hosts > best.Hosts {
+			best = o
+		}
+	}
+	return best
 }
 
 func (n network) outlook(id, opener int, part []int) Outlook {
