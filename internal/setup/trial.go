@@ -12,11 +12,16 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/quarantine-mesh/qmesh/internal/config"
 	"github.com/quarantine-mesh/qmesh/internal/disk"
 	"github.com/quarantine-mesh/qmesh/internal/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/topology"
 )
+
+// writers is how many hosts' folders are written at once. Each waits for four syncs, which a disk can share among them.
+const writers = 64
 
 // Trial describes a network on one machine, in which every agent votes in one authority.
 type Trial struct {
@@ -81,10 +86,15 @@ func (n *Network) Write(dir string) error {
 	if err := n.Operator.Save(operator.Path("operator.key")); err != nil {
 		return err
 	}
+	var group errgroup.Group
+	group.SetLimit(writers)
 	for id, host := range n.Chain.Latest().Hosts {
-		if err := n.WriteHost(HostFolder(dir, host.Name), manifest.HostID(id), operator.ManifestFile(1)); err != nil {
-			return err
-		}
+		group.Go(func() error {
+			return n.WriteHost(HostFolder(dir, host.Name), manifest.HostID(id), operator.ManifestFile(1))
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
 	}
 	return disk.SyncDir(dir)
 }
