@@ -65,8 +65,15 @@ func (g *Graph) Without(drop func(v int) bool) *Graph {
 	for v := range gone {
 		gone[v] = !g.Has(v) || drop(v)
 	}
-	rest := g.WithoutEdges(func(a, b int) bool { return gone[a] || gone[b] })
-	rest.gone = gone
+	rest := &Graph{starts: make([]int, g.Len()+1), heads: make([]int, 0, len(g.heads)), gone: gone}
+	for v := range gone {
+		for _, next := range g.Neighbours(v) {
+			if !gone[v] && !gone[next] {
+				rest.heads = append(rest.heads, next)
+			}
+		}
+		rest.starts[v+1] = len(rest.heads)
+	}
 	return rest
 }
 
