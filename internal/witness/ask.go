@@ -115,7 +115,7 @@ type replayed struct {
 }
 
 // known returns a test, to be used beside the loop, for the headers in an answer that need no
-// check: those of frames that this host took from the one challenged, and those of its own log.
+// check: those of frames that this host took from the one challenged, and its own latest.
 func (w *Witness) known(host core.HostID, c *Challenge) func(*block.Header) bool {
 	var accepted []block.Header
 	if n := w.neighbours[host]; n != nil {
@@ -125,13 +125,13 @@ func (w *Witness) known(host core.HostID, c *Challenge) func(*block.Header) bool
 			}
 		}
 	}
-	self, log := w.env.Self, w.Log
+	self := w.env.Self
 	return func(h *block.Header) bool {
 		if h.Host != self {
 			return slices.Contains(accepted, *h)
 		}
-		own, err := block.DecodeRecord(log.Record(h.Height))
-		return err == nil && own.Header == *h
+		own := w.own[h.Height%ownHeaders].Load()
+		return own != nil && *own == *h
 	}
 }
 

@@ -8,6 +8,7 @@
 package witness
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/block"
@@ -23,6 +24,8 @@ const (
 	// One origin may have a packet handled every packetGap, in bursts of packetBurst. Honest hosts stay far below.
 	packetGap   = 25 * time.Millisecond
 	packetBurst = 64
+	// ownHeaders covers the blocks that a neighbour's audited records mostly cite.
+	ownHeaders = 256
 )
 
 // Log keeps this host's blocks. Record and Page are called beside the loop.
@@ -55,8 +58,10 @@ type Witness struct {
 	env     *core.Env
 	cost    Cost
 	origins map[core.HostID]*pace.Allowance
+	// own holds this host's latest headers, by height. Replays read it beside the loop.
+	own [ownHeaders]atomic.Pointer[block.Header]
 
-	// These are worked out when needed, and dropped when the manifest or the quarantined hosts change.
+	// These are worked out when needed, and dropped when the manifest changes; drawn also when the quarantined hosts do.
 	drawn map[core.HostID][]core.HostID
 	graph *topology.Graph
 
@@ -81,10 +86,17 @@ func New(env *core.Env, r *relay.Relay) *Witness {
 		neighbours: map[core.HostID]*neighbour{}, wards: map[core.HostID]*window{},
 		requests: map[uint64]*request{}, refusals: map[core.HostID]*refusal{}, server: server{askers: map[core.HostID]*asker{}},
 	}
-	r.Sealed.Watch(func(sealed *block.Sealed) { w.Log.Append(sealed.Header.Height, env.Wall(), sealed.Record) })
+	r.Sealed.Watch(func(sealed *block.Sealed) {
+		header := sealed.Header
+		w.own[header.Height%ownHeaders].Store(&header)
+		w.Log.Append(header.Height, env.Wall(), sealed.Record)
+	})
 	r.Accepted.Watch(w.accepted)
 	env.Ports[core.PortWitness] = w.receive
-	env.ManifestChanged.Watch(w.forget)
+	env.ManifestChanged.Watch(func() {
+		w.graph = nil
+		w.forget()
+	})
 	env.StandingChanged.Watch(w.forget)
 	return w
 }
@@ -94,7 +106,6 @@ func (w *Witness) Cost() Cost { return w.cost }
 
 func (w *Witness) forget() {
 	clear(w.drawn)
-	w.graph = nil
 	for _, n := range w.neighbours {
 		n.around = nil
 	}
