@@ -30,3 +30,12 @@ It also lets a host that starts after a term was replaced act as if it had stopp
 Later the simulator showed handovers held up by hosts whose clocks had been hours ahead. One such opener could get a stop
 certified hours away, so voters now refuse a stop far ahead. And a ballot given in a future slot barred every stop below it, so only endorsements and
 commitments now count.
+
+## A backlog of terms
+
+Seed 345960 at de29cd9 failed a round 6 s into the calm, with "its electorate is handing over". We suspected a stop that had reached no quorum, but every
+stop had one. Eight manifests had piled up, and each handover waited 1 s, the place of the only honest opener behind two quarantined ones. The round fell in
+term 7 of 9, and three voters that had restarted since rightly refused it.
+
+One stop that skips to the newest term would be fastest, but a stop names one successor so that hosts with different manifests agree. Instead the queue
+leaves out quarantined openers, and whoever collects a handover asks for the next at once. That took about 17 ms a term in this seed's mesh.
