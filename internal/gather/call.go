@@ -158,6 +158,9 @@ func (c *Call) nameRoutes(atlas *route.Atlas, hosts wire.Bits) (tree topology.Tr
 		if price != topology.Impassable && atlas.Convicted(to) {
 			price += 15 * untried // Or a few untried hops would cost more than a convict.
 		}
+		if price != topology.Impassable && g.evidence.overheard.shortcut(from, to) {
+			price += 10 * untried
+		}
 		return price
 	})
 	joining = hostsJoining(tree, hosts)

@@ -18,45 +18,26 @@ type evidence struct {
 	// failing holds the calls with named routes that have failed.
 	failing []*Call
 	// turned says that an authority has lost its first reply, or its quorum, after a calm.
-	turned bool
-	// overheard holds, by origin, the trail of the last flooded reply that passed this host, whoever it was for.
-	overheard   []core.Path
-	overheardAt time.Duration
+	turned    bool
+	overheard overheard
 	// down holds the neighbours to which a connection has ended and not come back.
 	down wire.Bits
 }
 
-// overheardLasts is how long after the last flooded reply its like are still worth going by.
-const overheardLasts = 20 * time.Second
-
-func (e *evidence) overhear(trail core.Path, now time.Duration) {
-	if now-e.overheardAt > overheardLasts {
-		clear(e.overheard)
-	}
-	for len(e.overheard) <= int(trail[0]) {
-		e.overheard = append(e.overheard, nil)
-	}
-	e.overheard[trail[0]], e.overheardAt = trail, now
+// turn notes that an attack has begun, since a call was made. Replies that have come so
+// far vouch for nothing: they may have passed a relay a moment before it turned.
+func (e *evidence) turn(since time.Duration) {
+	e.turned, e.passed = true, nil
+	e.overheard.forget(since)
 }
 
 // useOverheard adds the overheard trails to the evidence, and reports whether there have been any lately.
 // They show a standby or a closer the links that deliver, without a timeout and floods of its own.
 func (e *evidence) useOverheard(now time.Duration) bool {
-	if e.overheard == nil || now-e.overheardAt > overheardLasts {
-		return false
-	}
-	for _, trail := range e.overheard {
-		if trail != nil {
-			e.trails = append(e.trails, trail.Reversed())
-		}
-	}
-	clear(e.overheard)
-	return true
+	e.overheard.forget(now - overheardLasts)
+	e.trails = append(e.trails, e.overheard.takeTrails()...)
+	return e.overheard.any()
 }
-
-// turn notes that an attack has begun. Replies that have come so far vouch for
-// nothing: they may have passed a relay a moment before it turned.
-func (e *evidence) turn() { e.turned, e.passed = true, nil }
 
 // weigh takes in the new evidence. Deliveries go first, so that each loss falls
 // on those parts of its route that delivered nothing.

@@ -142,7 +142,7 @@ func (g *Gatherer) receive(p core.Packet) {
 		}
 		if p.Flooded {
 			g.outbox.crowd.Add(p.Origin, g.env.Now())
-			g.evidence.overhear(p.Path, g.env.Now())
+			g.evidence.overheard.add(p.Path, g.env.Now())
 			g.followScout(p)
 		}
 		for _, reply := range replies {

@@ -142,7 +142,7 @@ func (c *Call) retry() {
 	c.message.Audience = route.SetOf(missing)
 	// Early lists must catch the voters that replied at once. Later ones can allow for the farthest.
 	c.message.Patience = min(max(c.age()/2, min(c.wire, c.age()*2/3)), 3*c.wire)
-	if c.allFlood {
+	if c.allFlood || c.setBack {
 		c.nameRoutes(atlas, c.message.Audience) // The floods so far have shown a better tree.
 	}
 	flooders := missing

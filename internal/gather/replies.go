@@ -101,7 +101,7 @@ func (c *Call) noteRescued(p core.Packet) {
 		c.series.setbacks++
 		if now, circuit := c.g.env.Now(), c.series.circuit; 3*c.heard.Count() < 2*len(c.voters) {
 			if now >= circuit.sameAttackUntil {
-				c.g.evidence.turn()
+				c.g.evidence.turn(c.attemptAt[0])
 			}
 			circuit.sameAttackUntil = now + sameAttackFor
 		}
@@ -117,7 +117,7 @@ func (c *Call) noteRescued(p core.Packet) {
 // blame holds a voter's lost reply against its named route.
 func (c *Call) blame(voter core.HostID) {
 	if !c.series.circuit.troubled(c.g.env.Now()) {
-		c.g.evidence.turn()
+		c.g.evidence.turn(c.attemptAt[0])
 	}
 	c.series.circuit.noteLost(voter, c.g.env.Now())
 	if !c.named.Has(int(voter)) && !c.resent.Has(int(voter)) {
