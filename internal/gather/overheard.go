@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/core"
+	"github.com/quarantine-mesh/qmesh/internal/topology"
 )
 
 // overheardLasts is how long after a flooded reply it is still worth going by.
@@ -63,4 +64,13 @@ func (o overheard) takeTrails() (paths []core.Path) {
 // given it. A flood takes the quickest way, so that link, or the way on from it, loses or holds some of them.
 func (o overheard) shortcut(near, far int) bool {
 	return max(near, far) < len(o) && o[near].longestAt > 0 && o[far].longest > o[near].longest+3+o[near].longest/8
+}
+
+func (o overheard) anyShortcut(graph *topology.Graph) bool {
+	for near := range graph.Len() {
+		if slices.ContainsFunc(graph.Neighbours(near), func(far int) bool { return o.shortcut(near, far) }) {
+			return true
+		}
+	}
+	return false
 }

@@ -54,11 +54,13 @@ const scoutWithin = time.Second
 
 // awaitReroute gives a voter whose flood has come the time to follow the scout too. If it does not, all the missing flood.
 func (c *Call) awaitReroute(voter core.HostID) {
-	env := c.g.env
+	env, attempt := c.g.env, c.message.Attempt
 	var check func()
 	check = func() {
 		switch v := int(voter); {
 		case c.stopped || c.floodHelped || c.named.Has(v) || c.resent.Has(v) || c.left() <= 0:
+		case attempt < maxScouts && c.g.evidence.overheard.anyShortcut(c.g.atlases.Current().Graph):
+			// Relays are passing only some floods. The next list names a tree without them.
 		case c.flowing(c.rescues):
 			env.After(timeoutMargin, check)
 		default:
@@ -67,5 +69,5 @@ func (c *Call) awaitReroute(voter core.HostID) {
 		}
 	}
 	// The scout's way out is at most as long as the list's and the flood's way back together.
-	env.After(env.Now()-c.attemptAt[1]+timeoutMargin, check)
+	env.After(env.Now()-c.attemptAt[attempt]+timeoutMargin, check)
 }
