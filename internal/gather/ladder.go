@@ -14,7 +14,7 @@ const (
 	timeoutMargin = 25 * time.Millisecond
 	// unknownWireCap bounds the guess that stands in for a first measurement.
 	unknownWireCap = time.Second
-	// trialFloods is how many floods the first list orders while none has helped. The next few double it.
+	// trialFloods is how many floods the first list orders while none has helped. With no scout, the next few double it.
 	trialFloods       = 6
 	maxTrialDoublings = 2
 	// minSettleWait is the least time that a reply gets before its absence counts.
@@ -88,10 +88,14 @@ func (c *Call) retryAfter(wait time.Duration) {
 }
 
 // stalled reports whether replies have all but stopped coming by their first routes.
-func (c *Call) stalled() bool { return !c.flowing(c.arrivals) }
+func (c *Call) stalled() bool { return !c.many(c.arrivals, c.age()/3) }
 
-func (c *Call) flowing(times []time.Duration) bool {
-	recent, _ := slices.BinarySearch(times, c.g.env.Now()-c.age()/3)
+// rescuing reports whether replies are still coming in by other routes.
+func (c *Call) rescuing() bool { return c.many(c.rescues, min(c.age()/3, c.wire+timeoutMargin)) }
+
+// many reports whether more than a few replies have come within the given time.
+func (c *Call) many(times []time.Duration, within time.Duration) bool {
+	recent, _ := slices.BinarySearch(times, c.g.env.Now()-within)
 	return len(times)-recent > len(c.voters)/20
 }
 
@@ -102,7 +106,7 @@ func (c *Call) timeOut() {
 		c.retryAfter(min(c.wire/2+time.Millisecond, c.waitLimit-now))
 		return
 	}
-	if c.flowing(c.rescues) {
+	if c.rescuing() {
 		c.retryAfter(timeoutMargin)
 		return
 	}
@@ -146,7 +150,9 @@ func (c *Call) retry() {
 		c.nameRoutes(atlas, c.message.Audience) // The floods so far have shown a better tree.
 	}
 	flooders := missing
-	if c.allFlood = c.floodHelped; !c.allFlood {
+	if c.allFlood = c.floodHelped; !c.allFlood && c.scouted {
+		flooders = c.sample(missing, trialFloods)
+	} else if !c.allFlood {
 		flooders = c.sample(missing, trialFloods<<min(c.message.Attempt, maxTrialDoublings))
 	}
 	c.message.Attempt++
@@ -166,6 +172,8 @@ func (c *Call) nextGap(missing []core.HostID) time.Duration {
 	switch {
 	case !slices.ContainsFunc(missing, func(v core.HostID) bool { return !silent.Has(int(v)) }):
 		c.gap = max(gap, span/2) // All of them seem dead.
+	case c.many(c.rescues, c.g.env.Now()-c.attemptAt[c.message.Attempt-1]):
+		gap = min(gap, timeoutFor(c.wire)) // The last list helped, and the next may as soon as this one has.
 	case c.request.Slow:
 		c.gap = max(gap, min(2*gap, span/6))
 	default:

@@ -61,7 +61,7 @@ func (c *Call) awaitReroute(voter core.HostID) {
 		case c.stopped || c.floodHelped || c.named.Has(v) || c.resent.Has(v) || c.left() <= 0:
 		case attempt < maxScouts && c.g.evidence.overheard.anyShortcut(c.g.atlases.Current().Graph):
 			// Relays are passing only some floods. The next list names a tree without them.
-		case c.flowing(c.rescues):
+		case c.rescuing():
 			env.After(timeoutMargin, check)
 		default:
 			c.floodHelped = true

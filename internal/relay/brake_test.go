@@ -46,3 +46,23 @@ func TestBulkLeavesASlowLinksBufferEmptyForVotes(t *testing.T) {
 		t.Error("votes wait behind the buffer, or the link is idle")
 	}
 }
+
+func TestBusyLoopIsNotTakenForASlowLink(t *testing.T) {
+	m := newMesh(t, "a-b")
+	m.Link(m.id("a"), m.id("b")).BytesPerSecond = 12_500_000
+	const turn, packets = 20 * time.Millisecond, 80
+	sent := 0
+	for range 50 {
+		for range packets {
+			m.send("a b", core.ClassRound, strings.Repeat("x", 300))
+		}
+		sent += packets
+		m.Run(0)
+		m.Host("a").Pause()
+		m.Run(turn)
+		m.Host("a").Resume()
+	}
+	if got := len(m.at("b")); got < sent-3*packets {
+		t.Errorf("%d of %d packets have come, on a link with room for all", got, sent)
+	}
+}
