@@ -40,10 +40,11 @@ const (
 // Conn is a connection to one host. Any number of agents and goroutines may share it, and their
 // votes and events then travel in common batches.
 type Conn struct {
-	url       string
-	transport *http.Transport
-	life      context.Context
-	end       context.CancelFunc
+	url string
+	// transport speaks HTTP/2, and upgrades the HTTP/1.1 that opens a pipe.
+	transport, upgrades *http.Transport
+	life                context.Context
+	end                 context.CancelFunc
 
 	mu         sync.Mutex
 	current    *session
@@ -74,13 +75,18 @@ func DialTLS(address string, config *tls.Config) *Conn {
 
 func newConn(url string, transport *http.Transport) *Conn {
 	life, end := context.WithCancel(context.Background())
-	return &Conn{url: url, transport: transport, life: life, end: end}
+	upgrades := &http.Transport{DialContext: transport.DialContext, TLSClientConfig: transport.TLSClientConfig.Clone(), Protocols: new(http.Protocols)}
+	if upgrades.Protocols.SetHTTP1(true); upgrades.TLSClientConfig != nil {
+		upgrades.TLSClientConfig.NextProtos = nil
+	}
+	return &Conn{url: url, transport: transport, upgrades: upgrades, life: life, end: end}
 }
 
 // Close ends all calls in progress.
 func (c *Conn) Close() {
 	c.end()
 	c.transport.CloseIdleConnections()
+	c.upgrades.CloseIdleConnections()
 }
 
 // Service returns a generated client that calls the host with a credential. It makes each call
@@ -90,12 +96,16 @@ func (c *Conn) Close() {
 func Service[T any](c *Conn, credential string, build func(connect.HTTPClient, string, ...connect.ClientOption) T) T {
 	// Compression costs more than it saves on a local socket.
 	plain := connect.WithAcceptCompression("gzip", nil, nil)
-	return build(bearer{c.transport, strings.TrimSpace(credential)}, c.url, connect.WithGRPC(), plain)
+	return build(newBearer(c.transport, credential), c.url, connect.WithGRPC(), plain)
 }
 
 type bearer struct {
 	transport  *http.Transport
 	credential string
+}
+
+func newBearer(transport *http.Transport, credential string) bearer {
+	return bearer{transport, strings.TrimSpace(credential)}
 }
 
 func (b bearer) Do(r *http.Request) (*http.Response, error) {

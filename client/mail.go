@@ -11,8 +11,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/quarantine-mesh/qmesh/internal/pace"
+	"github.com/quarantine-mesh/qmesh/internal/pipe"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
-	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
 
 const (
@@ -38,15 +38,15 @@ type MailOptions struct {
 // undeliverable, and sends them again when the host restarts, with or without its disk. Its
 // methods may be called from any goroutine.
 type Mail struct {
-	conn    *Conn
-	rpc     qmeshv1connect.MailServiceClient
-	options MailOptions
-	life    context.Context
-	end     context.CancelCauseFunc
-	closing chan struct{}
-	close   func()
-	stopped sync.WaitGroup
-	arrived chan struct{}
+	conn       *Conn
+	credential string
+	options    MailOptions
+	life       context.Context
+	end        context.CancelCauseFunc
+	closing    chan struct{}
+	close      func()
+	stopped    sync.WaitGroup
+	arrived    chan struct{}
 
 	// reporting keeps calls of OnReceipt in order. It is taken before mu.
 	reporting sync.Mutex
@@ -62,8 +62,6 @@ type Mail struct {
 	expireDue time.Time
 }
 
-type exchangeStream = connect.BidiStreamForClient[qmeshv1.ExchangeRequest, qmeshv1.ExchangeResponse]
-
 // Mail starts a messaging session, which lasts until Close. The host need not be running yet.
 func (a *Agent) Mail(options MailOptions) (*Mail, error) {
 	in, err := newInbox(options.Cursor)
@@ -73,16 +71,16 @@ func (a *Agent) Mail(options MailOptions) (*Mail, error) {
 	var session [8]byte
 	_, _ = rand.Read(session[:]) // never fails
 	m := &Mail{
-		conn:    a.conn,
-		rpc:     Service(a.conn, a.credential, qmeshv1connect.NewMailServiceClient),
-		options: options,
-		closing: make(chan struct{}),
-		arrived: make(chan struct{}, 1),
-		out:     outbox{session: binary.BigEndian.Uint64(session[:]) | 1, streams: map[string]*outStream{}},
-		in:      in,
-		rested:  time.Now(),
-		write:   time.NewTimer(time.Hour),
-		expire:  time.NewTimer(time.Hour),
+		conn:       a.conn,
+		credential: a.credential,
+		options:    options,
+		closing:    make(chan struct{}),
+		arrived:    make(chan struct{}, 1),
+		out:        outbox{session: binary.BigEndian.Uint64(session[:]) | 1, streams: map[string]*outStream{}},
+		in:         in,
+		rested:     time.Now(),
+		write:      time.NewTimer(time.Hour),
+		expire:     time.NewTimer(time.Hour),
 	}
 	m.close = sync.OnceFunc(func() { close(m.closing) })
 	m.life, m.end = context.WithCancelCause(a.conn.life)
@@ -146,24 +144,23 @@ func (m *Mail) stayConnected() {
 // exchange runs one stream to the host until it breaks.
 func (m *Mail) exchange() error {
 	ctx, cancel := context.WithCancel(m.life)
-	stream := m.rpc.Exchange(ctx)
 	var writer sync.WaitGroup
 	defer func() {
 		cancel()
 		writer.Wait()
-		_ = stream.CloseResponse()
 	}()
+	stream, err := m.conn.openMailPipe(ctx, m.credential)
+	if err != nil {
+		return err
+	}
 	m.mu.Lock()
 	hello := &qmeshv1.ExchangeRequest{Receive: m.options.Receive, Confirm: m.in.cursor()}
 	m.mu.Unlock()
 	_ = stream.Send(hello) // Receive reports the cause of a failure.
 
 	for listening := false; ; listening = true {
-		update, err := stream.Receive()
-		if err != nil {
-			if !listening {
-				_ = stream.CloseRequest()
-			}
+		update := new(qmeshv1.ExchangeResponse)
+		if err := stream.Receive(update); err != nil {
 			if connect.IsWireError(err) {
 				return err
 			}
@@ -189,8 +186,8 @@ func (m *Mail) exchange() error {
 	}
 }
 
-func (m *Mail) writeAll(ctx context.Context, stream *exchangeStream) {
-	defer func() { _ = stream.CloseRequest() }()
+func (m *Mail) writeAll(ctx context.Context, stream *pipe.Pipe) {
+	defer func() { _ = stream.End(nil) }()
 	for closing := false; !closing; {
 		select {
 		case <-m.write.C:

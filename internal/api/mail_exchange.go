@@ -16,7 +16,11 @@ import (
 // exchangeDepth is how many requests may wait for the loop, and how many updates for the socket.
 const exchangeDepth = 4
 
-type exchangeStream = connect.BidiStream[qmeshv1.ExchangeRequest, qmeshv1.ExchangeResponse]
+// exchangeStream is a gRPC stream, or a pipe.
+type exchangeStream interface {
+	Receive() (*qmeshv1.ExchangeRequest, error)
+	Send(*qmeshv1.ExchangeResponse) error
+}
 
 // exchange is one Exchange call. Encoding and decoding happen on its two goroutines, off the loop.
 type exchange struct {
@@ -38,7 +42,11 @@ type mailUpdate struct {
 	refused []*qmeshv1.Receipt
 }
 
-func (s mailService) Exchange(ctx context.Context, stream *exchangeStream) error {
+func (s mailService) Exchange(ctx context.Context, stream *connect.BidiStream[qmeshv1.ExchangeRequest, qmeshv1.ExchangeResponse]) error {
+	return s.exchange(ctx, stream)
+}
+
+func (s mailService) exchange(ctx context.Context, stream exchangeStream) error {
 	first, err := stream.Receive()
 	if err != nil {
 		return err
@@ -80,7 +88,7 @@ func (e *exchange) end(err error) {
 	}
 }
 
-func (e *exchange) write(ctx context.Context, stream *exchangeStream) error {
+func (e *exchange) write(ctx context.Context, stream exchangeStream) error {
 	for {
 		select {
 		case update := <-e.updates:
@@ -110,7 +118,7 @@ func (u mailUpdate) response() *qmeshv1.ExchangeResponse {
 }
 
 // read returns nil once the agent has finished, and all that it sent is on disk and reported.
-func (e *exchange) read(ctx context.Context, stream *exchangeStream, request *qmeshv1.ExchangeRequest) (err error) {
+func (e *exchange) read(ctx context.Context, stream exchangeStream, request *qmeshv1.ExchangeRequest) (err error) {
 	for ; err == nil; request, err = stream.Receive() {
 		if err := e.handle(ctx, request); err != nil {
 			return err

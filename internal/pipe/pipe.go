@@ -1,0 +1,143 @@
+// Package pipe carries a stream of protobuf messages each way on a connection of its own. A message
+// costs one write and one read. HTTP/2 hands each through three goroutines, and adds frames of its own.
+package pipe
+
+import (
+	"bufio"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+)
+
+// A GET of MailPath that asks for an upgrade to Protocol opens a pipe for MailService.Exchange.
+const (
+	MailPath = "/mail/exchange"
+	Protocol = "qmesh-pipe/1"
+)
+
+// A frame is its kind, the size of the rest in four bytes, and the rest.
+const (
+	kindMessage = 0
+	// kindEnd is the last frame. It is empty, or holds an error as JSON.
+	kindEnd    = 2
+	headerSize = 5
+)
+
+const (
+	readAhead = 16 << 10
+	// keptBytes is the largest buffer that outlives its frame.
+	keptBytes = 64 << 10
+)
+
+// Pipe is one end. One goroutine may send while another receives.
+type Pipe struct {
+	reader  *bufio.Reader
+	writer  io.Writer
+	limit   int
+	in, out []byte
+}
+
+// New returns a pipe that takes messages of up to limit bytes.
+func New(r io.Reader, w io.Writer, limit int) *Pipe {
+	return &Pipe{reader: bufio.NewReaderSize(r, readAhead), writer: w, limit: limit}
+}
+
+// Send writes a message.
+func (p *Pipe) Send(message proto.Message) error {
+	frame, err := proto.MarshalOptions{}.MarshalAppend(p.begin(kindMessage), message)
+	if err != nil {
+		return err
+	}
+	return p.write(frame)
+}
+
+// End says that nothing more follows, and why unless the reason is nil.
+func (p *Pipe) End(reason error) error {
+	if reason == nil {
+		return p.write(p.begin(kindEnd))
+	}
+	f := failure{Code: connect.CodeOf(reason), Message: reason.Error()}
+	if coded := new(connect.Error); errors.As(reason, &coded) {
+		f.Message = coded.Message()
+	}
+	text, err := json.Marshal(f)
+	if err != nil {
+		return err
+	}
+	return p.write(append(p.begin(kindEnd), text...))
+}
+
+func (p *Pipe) begin(kind byte) []byte { return append(p.out[:0], kind, 0, 0, 0, 0) }
+
+func (p *Pipe) write(frame []byte) error {
+	if cap(frame) <= keptBytes {
+		p.out = frame
+	}
+	binary.BigEndian.PutUint32(frame[1:], uint32(len(frame)-headerSize))
+	_, err := p.writer.Write(frame)
+	return err
+}
+
+// Receive reads the next message. After the other end's End it returns the reason as a wire error, or
+// io.EOF if there was none. A connection that ends otherwise never gives io.EOF.
+func (p *Pipe) Receive(message proto.Message) error {
+	header, err := p.read(headerSize)
+	if err != nil {
+		return err
+	}
+	kind, size := header[0], binary.BigEndian.Uint32(header[1:])
+	if kind != kindMessage && kind != kindEnd {
+		return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("a frame has the unknown kind %d", kind))
+	}
+	if int64(size) > int64(p.limit) {
+		return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("a frame has %d bytes, and the limit is %d", size, p.limit))
+	}
+	body, err := p.read(int(size))
+	switch {
+	case err != nil:
+		return err
+	case kind == kindEnd && size == 0:
+		return io.EOF
+	case kind == kindEnd:
+		return Refusal(body)
+	}
+	if err := proto.Unmarshal(body, message); err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	return nil
+}
+
+// read returns bytes that last until the next call.
+func (p *Pipe) read(size int) ([]byte, error) {
+	data := p.in
+	if cap(data) < size {
+		if data = make([]byte, size, max(size, min(2*size, keptBytes))); size <= keptBytes {
+			p.in = data
+		}
+	}
+	_, err := io.ReadFull(p.reader, data[:size])
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	return data[:size], err
+}
+
+// failure is an error in the form that the API's plain calls give it.
+type failure struct {
+	Code    connect.Code `json:"code"`
+	Message string       `json:"message"`
+}
+
+// Refusal reads the other end's error from JSON.
+func Refusal(text []byte) error {
+	var f failure
+	if err := json.Unmarshal(text, &f); err != nil || f.Code == 0 {
+		return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("the other end gave an error that cannot be read: %.100q", text))
+	}
+	return connect.NewWireError(f.Code, errors.New(f.Message))
+}
