@@ -20,8 +20,6 @@ const (
 	// A try holds up to smallTry bytes, and so counts as the smallest search. Once the other host is
 	// known to be within reach it holds the backlog, up to what one origin may flood at once.
 	smallTry, largeTry = 900, 7 << 10
-	// segmentOverhead is what a segment adds to a packet, at most.
-	segmentOverhead = 3
 	// A host that stays silent has its paths probed in each of the first tries, and then in one of soundEvery.
 	soundEvery = 16
 )

@@ -24,7 +24,11 @@ const (
 	// maxFlight is how many segments may follow the first missing one: the width of packet.ahead.
 	maxFlight = 64
 
-	serialSize = 8
+	serialSize, nonceSize = 8, 12
+	// maxHeader is room for the fields before the segments, unless their numbers are absurd.
+	maxHeader = 48
+	// segmentOverhead is what a segment adds to a packet, at most.
+	segmentOverhead = 3
 	// maxMicros keeps sums of a peer's times from overflowing.
 	maxMicros = 1 << 50
 )
@@ -115,10 +119,15 @@ func deriveKey(secret, network keys.Hash, from, to identity) (cipher.AEAD, error
 	return cipher.NewGCM(block)
 }
 
-// seal returns the packet's bytes. It overwrites scratch.
-func (p *packet) seal(key cipher.AEAD, scratch *wire.Writer) []byte {
-	w := (*scratch)[:0]
-	w.Raw(nonceFor(p.serial))
+// seal returns the packet's bytes.
+func (p *packet) seal(key cipher.AEAD) []byte {
+	size := nonceSize + maxHeader + p.padding + key.Overhead()
+	for _, s := range p.segments {
+		size += len(s.data) + segmentOverhead
+	}
+	// The nonce ends with the serial, with which the packet begins. So all is written once, and sealed in place.
+	w := make(wire.Writer, nonceSize-serialSize, size)
+	w.Fixed64(p.serial)
 	w.Uint(uint64(p.ask))
 	w.Uint(p.epoch)
 	w.Uint(uint64(p.sent.Microseconds()))
@@ -134,11 +143,7 @@ func (p *packet) seal(key cipher.AEAD, scratch *wire.Writer) []byte {
 		w.Bytes(s.data)
 	}
 	w = append(w, make([]byte, p.padding)...)
-	*scratch = w
-	nonce, plain := w[:key.NonceSize()], w[key.NonceSize():]
-	sealed := make(wire.Writer, 0, serialSize+len(plain)+key.Overhead())
-	sealed.Fixed64(p.serial)
-	return key.Seal(sealed, nonce, plain, nil)
+	return key.Seal(w[:nonceSize], w[:nonceSize], w[nonceSize:], nil)[nonceSize-serialSize:]
 }
 
 // opener reverses seal. It has its own space, since a packet may be answered while it is being read.
@@ -176,7 +181,7 @@ func readMicros(r *wire.Reader) time.Duration {
 }
 
 func nonceFor(serial uint64) []byte {
-	var nonce [12]byte
-	binary.BigEndian.PutUint64(nonce[4:], serial)
+	var nonce [nonceSize]byte
+	binary.BigEndian.PutUint64(nonce[nonceSize-serialSize:], serial)
 	return nonce[:]
 }

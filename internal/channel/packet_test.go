@@ -10,7 +10,6 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/core"
 	"github.com/quarantine-mesh/qmesh/internal/keys"
-	"github.com/quarantine-mesh/qmesh/internal/wire"
 )
 
 func TestPacketMatchesItsPageAndOpensUnderOneKeyOnly(t *testing.T) {
@@ -22,7 +21,7 @@ func TestPacketMatchesItsPageAndOpensUnderOneKeyOnly(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	sealed := sent.seal(key, new(wire.Writer))
+	sealed := sent.seal(key)
 	page, err := os.ReadFile("../../docs/formats/mail.md")
 	if err != nil || !strings.Contains(string(page), hex.EncodeToString(sealed)) {
 		t.Errorf("the page lacks the vector %x: %v", sealed, err)

@@ -155,7 +155,7 @@ func (c *Channel) seal(p packet, now time.Duration) []byte {
 			p.echoSerial, p.echoTime, p.echoWay = in.echo, now-in.skew, in.echoWay
 		}
 	}
-	return p.seal(c.sealing, &c.set.plain)
+	return p.seal(c.sealing)
 }
 
 // await starts the wait for the next acknowledgement.

@@ -58,7 +58,7 @@ type Set struct {
 	// would wake a hundred times a second only to find that the acknowledgement had come.
 	waiting []*Channel
 	alarm   *core.Alarm
-	plain   wire.Writer // scratch space for sealing
+	plain   wire.Writer // scratch space for End.Fill
 	opener  opener
 }
 

@@ -12,6 +12,8 @@ const (
 	maxUpdate = 1 << 20
 	// maxUnread bounds the receipts kept for a port that takes none. Its agent can ask again.
 	maxUnread = 1 << 15
+	// usualUpdate is the most receipts or deliveries for which room is made ahead.
+	usualUpdate = 64
 )
 
 // Port is one connection of an agent.
@@ -165,7 +167,7 @@ func (p *Port) Tell() {
 	switch taken := p.offer(update); {
 	case p.closed:
 	case taken:
-		p.update = Update{}
+		p.update = Update{Receipts: make([]Receipt, 0, min(len(update.Receipts), usualUpdate))}
 		if len(p.waiting) > 0 && p.unconfirmed < maxUnconfirmed || len(p.gaps) > 0 && len(p.waiting) == 0 {
 			p.wake(0)
 		}
@@ -196,6 +198,7 @@ func (p *Port) gatherReceipts() {
 
 func (p *Port) gatherDeliveries() {
 	taken, bytes, now := 0, 0, p.m.env.Now()
+	p.update.Deliveries = make([]Delivery, 0, min(len(p.waiting), usualUpdate))
 	for ; taken < len(p.waiting) && p.unconfirmed < maxUnconfirmed && bytes < maxUpdate; taken++ {
 		r := p.waiting[taken]
 		if r.done || r.deadline <= now {

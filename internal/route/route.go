@@ -45,8 +45,8 @@ type Router struct {
 	env       *core.Env
 	atlases   *Atlases
 	suspicion Suspicion
-	// destinations has at most one entry a host of the manifest.
-	destinations map[core.HostID]*destination
+	// destinations is by host, and nil for those that nothing was sent to.
+	destinations []*destination
 	// down holds the neighbours to which a connection has ended and not come back, or was
 	// needed and has never begun. met holds those to which one has begun.
 	down, met wire.Bits
@@ -104,7 +104,7 @@ type trouble struct {
 
 // New makes the router, and sets env.Routes.
 func New(env *core.Env) *Router {
-	r := &Router{env: env, atlases: NewAtlases(env), destinations: map[core.HostID]*destination{}, luck: 2 * env.Rand.Float64()}
+	r := &Router{env: env, atlases: NewAtlases(env), luck: 2 * env.Rand.Float64()}
 	env.Routes, env.Ports[core.PortRoute] = r, r.receive
 	env.LinkUp.Watch(func(peer core.HostID) { r.down.Remove(int(peer)); r.met.Add(int(peer)); r.bestFor = nil })
 	env.LinkDown.Watch(func(peer core.HostID) { r.down.Add(int(peer)); r.bestFor = nil })
@@ -122,6 +122,9 @@ func (r *Router) atlas() *Atlas {
 func (r *Router) destination(to core.HostID) *destination {
 	if to == r.env.Self || !r.env.Manifest().Active(to) {
 		return nil
+	}
+	if missing := int(to) + 1 - len(r.destinations); missing > 0 {
+		r.destinations = append(r.destinations, make([]*destination, missing)...)
 	}
 	if r.destinations[to] == nil {
 		r.destinations[to] = &destination{}
