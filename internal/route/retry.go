@@ -14,8 +14,6 @@ const (
 	copies = 3
 	// A host that has not been heard in keenTries losses is most likely gone, and worth one path a try.
 	keenTries = 12
-	// guessPrice is what a guess takes from the budget for repairs.
-	guessPrice = 2
 )
 
 // Lost implements core.Routes.
@@ -70,16 +68,13 @@ func (r *Router) Hint(path core.Path) bool {
 	return true
 }
 
-// otherPaths returns paths for copies of a packet. They leave half of the budget for repairs to the destinations' own paths.
+// otherPaths returns paths for copies of a packet.
 func (r *Router) otherPaths(d *destination) (paths []core.Path) {
 	if d.path == nil || !d.keen() {
 		return nil
 	}
 	tried := append(slices.Clip(d.failed), d.path)
 	for range copies {
-		if !r.repairs.Take(r.env.Now(), guessPrice*repairInterval, repairBurst/guessPrice/2) {
-			break
-		}
 		path := r.guess(tried)
 		if path == nil {
 			break

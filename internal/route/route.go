@@ -57,7 +57,7 @@ type Router struct {
 	// hopTime follows the median round trip of one hop.
 	hopTime                  time.Duration
 	searches, repairs, flows pace.Allowance
-	probes                   pace.Allowance
+	probes, guesses          pace.Allowance
 	soundings                []*sounding // bounded by probes
 	crowd                    Crowd
 	// searchedAt is when this host last searched. That search's weight, and luck from 0 to 2, scale its wait for the next turn.

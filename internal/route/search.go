@@ -112,6 +112,7 @@ func (r *Router) hasTurn(d *destination) bool {
 
 func (r *Router) flood(s Search, class core.Class) bool {
 	r.floods++
+	r.env.Log.Debug("flooding a search", "to", s.To, "answer", s.Answer, "bytes", len(s.Payload))
 	s.Serial = r.env.Rand.Uint64()
 	scope := r.atlas().Scope(SetOf([]core.HostID{r.env.Self, s.To}), nil)
 	return r.env.Net.Flood(scope, core.PortRoute, class, s.Encode())
