@@ -80,6 +80,14 @@ func (c *Call) startLadder() {
 	}
 }
 
+// hasten brings the first timeout forward once half of the voters have replied by a tree that goes round an attack.
+// The estimate for such a tree is a guess, and those replies show what it really takes.
+func (c *Call) hasten() {
+	if wait := c.age() / 3; c.series.setbacks > 0 && c.message.Attempt == 0 && !c.stopped && len(c.arrivals) == len(c.voters)/2 && c.g.env.Now()+wait < c.dueAt {
+		c.retryAfter(wait)
+	}
+}
+
 func (c *Call) retryAfter(wait time.Duration) {
 	if c.timer != nil {
 		c.timer.Stop()
@@ -103,7 +111,7 @@ func (c *Call) timeOut() {
 	now := c.g.env.Now()
 	// A timer that fires late shows that this host is behind, and replies may be in its own queue.
 	if busy := now-c.dueAt > timeoutMargin; now < c.waitLimit && (busy || !c.stalled()) {
-		c.retryAfter(min(c.wire/2+time.Millisecond, c.waitLimit-now))
+		c.retryAfter(min(min(c.wire/2, c.age()/4)+time.Millisecond, c.waitLimit-now))
 		return
 	}
 	if c.rescuing() {

@@ -61,6 +61,7 @@ func (c *Call) learn(p core.Packet, reply ReplyMessage) {
 			c.arrivals = append(c.arrivals, now)
 			c.wireTimes, c.workTimes = append(c.wireTimes, took-reply.Held), append(c.workTimes, min(took, reply.Held))
 			c.noteTimes(p.Path, took)
+			c.hasten()
 		}
 	case !p.Flooded && reply.Copy > 0 && !c.resent.Has(v):
 		c.resent.Add(v)

@@ -10,8 +10,14 @@ import (
 // the missing. Relays that drop replies drop it too, so its trail shows each voter a way back that
 // passes them: one flood in place of one from every voter. Relays that let only scouts through gain a short delay.
 
-// maxScouts is how many of a call's lists have a scout.
-const maxScouts = 3
+const (
+	// maxScouts is how many of a call's lists have a scout.
+	maxScouts = 3
+	// scoutWithin is how long after a list a voter still follows a scout.
+	scoutWithin = time.Second
+	// maxCopies bounds the copies that ever longer trails can draw from a voter after one list.
+	maxCopies = 4
+)
 
 // scout floods this host's last reply towards the missing, and reports whether it had one.
 func (c *Call) scout() bool {
@@ -42,15 +48,12 @@ func (in *Incoming) takeScoutedWay() {
 		return
 	}
 	// A copy may be on its way already. But a much longer trail shows that the way it took loses packets.
-	if now < in.rescoutAt && 4*len(c.scouted) <= 5*len(in.scouted)+4 {
+	if now < in.rescoutAt && (4*len(c.scouted) <= 5*len(in.scouted)+4 || len(in.tried) >= maxCopies) {
 		return
 	}
 	in.scouted, in.rescoutAt = c.scouted, now+in.repeatAfter()
 	in.send(c.scouted)
 }
-
-// scoutWithin is how long after a list a voter still follows a scout.
-const scoutWithin = time.Second
 
 // awaitReroute gives a voter whose flood has come the time to follow the scout too. If it does not, all the missing flood.
 func (c *Call) awaitReroute(voter core.HostID) {
