@@ -29,7 +29,7 @@ func (r *Router) Lost(path core.Path) {
 	d.failed = append(append(d.failed, d.others...), path)
 	d.failed = d.failed[max(0, len(d.failed)-maxFailed):]
 	if d.losses == 0 {
-		d.searchedAt = now
+		d.began, d.searchedAt = now, now
 	}
 	d.losses, d.carries, d.others, d.sounded = d.losses+1, false, nil, nil
 	switch {

@@ -86,6 +86,7 @@ type destination struct {
 // trouble is what has happened since a destination's last delivery.
 type trouble struct {
 	losses int
+	began  time.Duration
 	failed []core.Path
 	// reached says that a packet has come from the host, so some way to it is open.
 	reached bool

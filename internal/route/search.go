@@ -28,6 +28,8 @@ const (
 	crowdGap = 50 * time.Millisecond
 	// Past smallCrowd, that wait also lies between a host's searches for different destinations.
 	smallCrowd = 16
+	// A destination that has had no path for longTrouble most likely has none. In a crowd, it waits longTroubleWait times as long.
+	longTrouble, longTroubleWait = 5 * time.Second, 6
 	// spreadPerHost spreads first searches out, so that in a large mesh the crowd is seen before it is complete.
 	spreadPerHost = 500 * time.Microsecond
 	// Answers have a budget for each asker, so that one cannot spend another's.
@@ -101,6 +103,9 @@ func (r *Router) search(d *destination, s Search, class core.Class) bool {
 func (r *Router) hasTurn(d *destination) bool {
 	now := r.env.Now()
 	gap, since := time.Duration(max(r.searchWeight, 1)*max(r.crowd.Size(now)-smallCrowd, 0))*crowdGap, r.searchedAt
+	if d.searchGap > 0 && now-d.began > longTrouble {
+		gap *= longTroubleWait
+	}
 	if d.searchGap == 0 {
 		spread := time.Duration(len(r.env.Manifest().Hosts)) * spreadPerHost
 		if since = max(since, d.searchedAt); float64(now-d.searchedAt) < r.luck*float64(spread) {
@@ -114,7 +119,11 @@ func (r *Router) flood(s Search, class core.Class) bool {
 	r.floods++
 	r.env.Log.Debug("flooding a search", "to", s.To, "answer", s.Answer, "bytes", len(s.Payload))
 	s.Serial = r.env.Rand.Uint64()
-	scope := r.atlas().Scope(SetOf([]core.HostID{r.env.Self, s.To}), nil)
+	// A search goes to dead ends too. The hosts there would otherwise see no crowd, and search at full speed.
+	var scope wire.Bits
+	if s.Answer {
+		scope = r.atlas().Scope(SetOf([]core.HostID{r.env.Self, s.To}), nil)
+	}
 	return r.env.Net.Flood(scope, core.PortRoute, class, s.Encode())
 }
 
