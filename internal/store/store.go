@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"time"
 
@@ -97,6 +98,7 @@ func Open(loop Loop, options Options) (*Store, error) {
 	go func() {
 		defer close(s.closed)
 		for job := range s.jobs {
+			runtime.Gosched() // A sync keeps the host's one thread for a moment, so the frames of its batch leave first.
 			job()
 		}
 	}()
