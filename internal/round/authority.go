@@ -113,7 +113,11 @@ func (a *authority) hear(v *tally.Value) (*slot, *tally.Record) {
 	if sl != nil && sl.knows(v) {
 		return sl, nil
 	}
-	if v.VerifySigned(a.env.Chain) != nil || v.Slot.Term > a.termAt(number) {
+	verify := v.VerifySigned
+	if sl != nil && v.Slot == sl.Slot && sl.knows(&tally.Value{Motion: v.Motion}) { // Only the tally is new.
+		verify = func(chain *manifest.Chain) error { return v.Tally.VerifySigned(chain, v.Motion) }
+	}
+	if verify(a.env.Chain) != nil || v.Slot.Term > a.termAt(number) {
 		return nil, nil
 	}
 	if sl == nil {
