@@ -46,9 +46,9 @@ In seeds 1 to 51,000, run on the code of the hour. The last two showed only past
 | A ballot leaves before the lease is synced. After a crash and a clock set back, the host gives a second one | pledge |
 | The electorate shrinks to one host, which loses its disk and then calls an earlier term's saved slot empty | wrong answer |
 
-Three complaints were limits and not bugs. The checker allows only the first ([changed tests](changed-tests.md)). A host that has signed in a slot hours ahead cannot
-stop its term before then. Voters whose own clocks are wrong can call a slot empty. A host with a full disk cannot record
-a higher incarnation, so its neighbours may report a twin. Seed 783 shows that, and the counts below were made with it excused.
+Three complaints were first taken for limits and not bugs. The checker allows only the first ([changed tests](changed-tests.md)): a host that has signed in a slot hours ahead cannot
+stop its term before then. The others have since been fixed: [a false "empty"](empty-slots.md) from wrong clocks, and [a false twin alarm](incarnations.md)
+about a host with a full disk. The counts below were made with that alarm excused.
 
 ## A million schedules
 
@@ -63,13 +63,13 @@ a run aside, so each of the first five causes has a test as well, which fails wi
 | 3 saved slots listed as catching up | 29542, 268361, 609166 | A reader asked each voter for its page only once | ae10460 |
 | 1 host never learned an outcome | 114851 | Its nudges kept to a link that had never come up, and so had never gone down | 9eb6499 |
 | 2 refused messages | 71497, 75933 | The checker's mistake: a paused host got a request from the storm as it resumed | cb03e73 |
-| 1 round overdue | 146633 | **Open.** A 1 s deadline, no voter to spare, and a dropper beside one voter, whose replies came late. The last commitment left 176 ms before the deadline, and the opener had no record in time | none |
+| 1 round overdue | 146633 | A 1 s deadline, no voter to spare, and a dropper beside one voter. A retry reached that voter by an honest path, but it answered along the named route through the dropper, and the next list came too soon to make it resend | 098f5aa |
 
-Seed 146633 passes after 9eb6499, but nothing shows that this is more than a different run.
+Seed 146633 passed after 9eb6499, but that was only a different run. `TestVoterThatOnlyARetryReachesStillCommitsByAShortDeadline` rebuilds it, and at de29cd9 fails
+for three of its nine link delays.
 
-The same seeds at 3c21cdc, whose checker no longer excuses a false "empty", gave four failures. All are open. In 232512, 234653 and 513121 the clocks of
-a whole quorum jumped four hours ahead, a host listed a slot as empty, and the slot saved a tally once the clocks were right. "Empty" rests on clocks, and
-would have to be a signed pledge to survive that. In 345960, three of six voters refused a round with "its electorate is handing over"; it was not traced.
+The same seeds at 3c21cdc, whose checker no longer excuses a false "empty", gave four failures. Seeds 232512, 234653 and 513121 led to
+[pledges](empty-slots.md), and 345960 to [faster handovers](round-handover.md#a-backlog-of-terms).
 
 **The heavy voter cost progress.** "Everyone else" was let stand in for a quorum so that electorates of two or three hosts survive a
 restart. It is safe unless the restarted host and a tolerated set of liars are a quorum, which needs it to hold over a third of the agents.
