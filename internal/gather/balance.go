@@ -48,7 +48,7 @@ func opens(m *manifest.Manifest, host core.HostID) bool {
 
 func (g *Gatherer) rebalanceSoon() {
 	b := &g.balance
-	if !weighted || b.busy || b.timer != nil || !opens(g.env.Manifest(), g.env.Self) {
+	if b.busy || b.timer != nil || !opens(g.env.Manifest(), g.env.Self) {
 		return
 	}
 	delay := rebalanceDelay

@@ -146,7 +146,7 @@ func (c *Call) nameRoutes(atlas *route.Atlas, hosts wire.Bits) (tree topology.Tr
 	if wary {
 		// Voters that are cut off look near in the tree, so the quorum is among the farthest.
 		untried, needed = untriedCost, 90
-	} else if !weighted || tolls == nil && !atlas.AnyConvicted() {
+	} else if tolls == nil && !atlas.AnyConvicted() {
 		return topology.Tree{}, nil
 	}
 	cost := suspicion.Price(tolled(atlas, tolls), untried)
