@@ -19,6 +19,7 @@ const (
 type sender struct {
 	window   window
 	patience patience
+	backlog  backlog
 	unsent   []byte // the rest of the records that End.Fill gave
 	// flight holds the segments from number base on.
 	base   uint64
@@ -192,9 +193,11 @@ func (c *Channel) acknowledged(p *packet, arrival core.Packet, now time.Duration
 			base = out.window.noteShortest(roundTrip, now)
 			c.set.hopTime.note(roundTrip, len(path))
 		}
-		// The router hears of a path's delay without its queues. Those are for the window to deal
-		// with: flows that flee them by longer paths spread the overload to the whole mesh.
-		c.set.env.Routes.Delivered(path, base)
+		// The router hears of a path's delay without its queues. If all flows fled
+		// those by longer paths, they would spread the overload to the whole mesh.
+		if c.set.env.Routes.Delivered(path, base); present && c.outgrowsPath(acked, roundTrip-base, now) {
+			c.set.env.Routes.Crowded(path)
+		}
 		out.window.acknowledged(acked, limited, roundTrip, base, now)
 		out.drift, out.pathless = nil, false
 	}

@@ -40,6 +40,8 @@ type End interface {
 	// OwesAck asks for a call of Channel.Wake within MaxAckDelay. The wait lets the acknowledgement
 	// ride with records, and share a wake-up with those of other channels.
 	OwesAck()
+	// Taken counts the bytes that the End has ever been given to send, roughly as they are in records.
+	Taken() int64
 	// Leads reports whether this host has something at stake. It then picks the path, and tries
 	// hard to find one. Otherwise it answers by the way that the other host's packets came.
 	Leads() bool

@@ -21,6 +21,8 @@ type Routes interface {
 	// Lost reports that a packet sent on path got no answer in time. Path then
 	// climbs to disjoint paths, and to a flooded search.
 	Lost(path Path)
+	// Crowded reports that a path delivers, but less than there is to send. Path may then move to one that shares little with it.
+	Crowded(path Path)
 	// Hint offers the way back of an authentic packet, and reports whether it has become the next path to try.
 	Hint(path Path) bool
 	// Sound returns beginnings of a path that is in doubt. The caller sends along each a packet that relays

@@ -108,6 +108,9 @@ func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 	r.id = m.lastID
 	r.trim(accepted)
 	m.enqueue(s, r)
+	if lane.peer != nil {
+		lane.peer.taken += int64(len(r.payloads.data) + usualRunHeader)
+	}
 	m.unsaved.outRuns = append(m.unsaved.outRuns, r)
 	m.commits.soon(r.payloads.count)
 	return b.Stream, b.First, nil

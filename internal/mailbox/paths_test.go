@@ -139,3 +139,20 @@ func TestFlowKeepsASlowPathWhileTheFastOnesDrop(t *testing.T) {
 		t.Errorf("%d packets went to the relays that drop, long after the flow had found its way", dropped)
 	}
 }
+
+// Four flows have their shortest paths over one link that has room for two. So has a longer way.
+func TestFlowsThatFallBehindMoveToAPathWithRoom(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		w := newWorld(t, "a-x b-x c-x e-x x-y y-d x-p p-q q-r r-d", seed)
+		for _, link := range w.Chain.Latest().Links {
+			w.Link(link.A, link.B).BytesPerSecond = 250_000
+		}
+		for range 400 {
+			for _, from := range []string{"a", "b", "c", "e"} {
+				w.agent(from).send(w.agent("d"), 8500, 10*time.Second)
+			}
+			w.Run(100 * time.Millisecond)
+		}
+		w.await(10*time.Second, mailbox.Consumed, w.all()...)
+	})
+}

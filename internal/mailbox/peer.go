@@ -27,6 +27,7 @@ type peer struct {
 	lanes []*outLane
 	turns []*outLane // those with something to send, next first
 	gaps  []*outStream
+	taken int64
 
 	// As the receiver's host.
 	streams  int
@@ -57,6 +58,9 @@ func (p *peer) Reset() {
 func (p *peer) Leads() bool {
 	return slices.ContainsFunc(p.lanes, func(l *outLane) bool { return l.bytes > 0 })
 }
+
+// Taken implements channel.End.
+func (p *peer) Taken() int64 { return p.taken }
 
 // Pending implements channel.End. Statuses can wait for the commit that is due.
 func (p *peer) Pending() bool {

@@ -31,6 +31,9 @@ const maxMillis = 1 << 40
 // runOverhead is what a run counts for beyond its payloads, so that empty ones are bounded too.
 const runOverhead = 192
 
+// usualRunHeader is about what a run's record holds besides its payloads.
+const usualRunHeader = 24
+
 // run is consecutive messages of a stream that share a deadline: the unit of storage and transfer.
 type run struct {
 	// id orders all of a host's runs by arrival, and is the key on disk.

@@ -12,6 +12,8 @@ const (
 	maxFailed = 96
 	// copies is how many more paths a packet takes while its own keep failing.
 	copies = 3
+	// crowdedCost is the longest detour that one link of a crowded path is worth.
+	crowdedCost = 8 * HopCost
 	// A host that has not been heard in keenTries losses is most likely gone, and worth one path a try.
 	keenTries = 12
 )
@@ -48,6 +50,32 @@ func (r *Router) Lost(path core.Path) {
 				r.search(d, Search{To: to, Port: core.PortRoute}, core.ClassMessage)
 			}
 		})
+	}
+}
+
+// Crowded implements core.Routes. It moves this destination alone and suspects nobody: the
+// host's smaller flows get their fair share of the same links, and would only spread the load by leaving.
+func (r *Router) Crowded(path core.Path) {
+	d, now := r.destinationOf(path), r.env.Now()
+	if d == nil || !slices.Equal(path, d.path) || !r.repairs.Take(now, repairInterval, repairBurst) {
+		return
+	}
+	atlas := r.atlas()
+	cost := r.cost(atlas, 0)
+	// Nothing tells which link is full, so each is avoided by a detour of its own worth.
+	detours := make([]int, len(path))
+	for i := range detours {
+		detours[i] = r.env.Rand.IntN(crowdedCost)
+	}
+	other := Hosts(atlas.CheapestPath(int(path[0]), int(path[len(path)-1]), func(from, to int) int {
+		price := cost(from, to)
+		if i := slices.Index(path, core.HostID(to)); i > 0 && int(path[i-1]) == from && price != topology.Impassable {
+			price += detours[i]
+		}
+		return price
+	}))
+	if other != nil && !slices.Equal(other, path) {
+		d.path, d.left, d.found, d.reviewAt = other, path, false, now+longestHold
 	}
 }
 
