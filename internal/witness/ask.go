@@ -44,9 +44,9 @@ type refusal struct {
 }
 
 // ask sends a question, made for a new ID, and reports whether done will be called.
-func (w *Witness) ask(path core.Path, question func(id uint64) []byte, done func(answer []byte, ok bool)) bool {
+func (w *Witness) ask(path core.Path, class core.Class, question func(id uint64) []byte, done func(answer []byte, ok bool)) bool {
 	id := w.env.Rand.Uint64()
-	if len(w.requests) >= maxRequests || !w.send(path, question(id)) {
+	if len(w.requests) >= maxRequests || !w.sendAs(class, path, question(id)) {
 		return false
 	}
 	w.requests[id] = &request{host: path[len(path)-1], done: done, timeout: w.env.After(answerWait, func() {
@@ -84,7 +84,7 @@ func (w *Witness) challenge(path core.Path, c Challenge, shown func(*Span)) {
 		c.ID = id
 		return c.Encode()
 	}
-	if state.asked < maxAsked && w.ask(path, question, func(answer []byte, ok bool) {
+	if state.asked < maxAsked && w.ask(path, core.ClassAudit, question, func(answer []byte, ok bool) {
 		if !ok {
 			w.cost.Unanswered++
 			w.settle(path, &c, false)
@@ -197,7 +197,8 @@ func (w *Witness) Fetch(host core.HostID, from hostlog.Position, done func(hostl
 		return
 	}
 	path := w.env.Routes.Path(host)
-	if !w.ask(path, func(id uint64) []byte { return EncodeFetch(id, from) }, func(answer []byte, ok bool) {
+	// The question goes as a message, since an audit waits at each hop for a frame to ride in. A full page needs no such help.
+	if !w.ask(path, core.ClassMessage, func(id uint64) []byte { return EncodeFetch(id, from) }, func(answer []byte, ok bool) {
 		if !ok {
 			w.env.Routes.Lost(path)
 			done(hostlog.Page{}, fmt.Errorf("%w within %v", ErrNoAnswer, answerWait))

@@ -168,7 +168,11 @@ func (w *Witness) work(compute, done func()) {
 }
 
 func (w *Witness) send(path core.Path, payload []byte) bool {
-	return len(path) > 1 && w.env.Net.Send(path, core.PortWitness, core.ClassAudit, payload)
+	return w.sendAs(core.ClassAudit, path, payload)
+}
+
+func (w *Witness) sendAs(class core.Class, path core.Path, payload []byte) bool {
+	return len(path) > 1 && w.env.Net.Send(path, core.PortWitness, class, payload)
 }
 
 // genuine checks a header that some other host has shown.
