@@ -3,6 +3,7 @@ package hostlog
 import (
 	"bytes"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/block"
@@ -49,13 +50,23 @@ type Replay struct {
 	Keep int
 
 	last *block.Header
+	// waiting holds the entries that are being checked, oldest first.
+	waiting []*entry
+	checks  sync.WaitGroup
+}
+
+// entry is a record, and the verdict that it can be given without its neighbours in the log.
+type entry struct {
+	Block
+	offence *core.Proof
+	err     error
 }
 
 // Run replays all that the log holds when it begins. Pages come from read, which
 // returns what Dir.Page does. The log may be pruned meanwhile.
 func (p *Replay) Run(read func(from Position) (Page, error)) error {
 	s := scanner{record: p.check, damaged: func(at Position, torn bool) {
-		if torn {
+		if p.settle(); torn {
 			p.Torn++
 		} else {
 			p.note("unreadable from %v", at)
@@ -81,6 +92,7 @@ func (p *Replay) Run(read func(from Position) (Page, error)) error {
 		page.Data = page.Data[:min(Position(len(page.Data)), end-page.At)]
 		p.Bytes, from = p.Bytes+int64(len(page.Data)), page.At+Position(len(page.Data))
 		s.feed(page)
+		p.settle()
 	}
 	s.end()
 	return nil
@@ -92,12 +104,27 @@ func (p *Replay) note(format string, args ...any) {
 	}
 }
 
+// check begins to check a record beside the others of its page.
 func (p *Replay) check(at time.Time, data []byte) {
-	record, err := block.DecodeRecord(bytes.Clone(data))
-	var offence *core.Proof
-	if err == nil {
-		offence, err = record.Replay(p.Chain)
+	e, data := &entry{Block: Block{Logged: at}}, bytes.Clone(data)
+	p.waiting = append(p.waiting, e)
+	p.checks.Go(func() {
+		if e.Record, e.err = block.DecodeRecord(data); e.err == nil {
+			e.offence, e.err = e.Replay(p.Chain)
+		}
+	})
+}
+
+// settle waits for the checks, and takes their verdicts in the order of the log.
+func (p *Replay) settle() {
+	p.checks.Wait()
+	for _, e := range p.waiting {
+		p.take(e.Logged, e.Record, e.offence, e.err)
 	}
+	p.waiting = nil
+}
+
+func (p *Replay) take(at time.Time, record *block.Record, offence *core.Proof, err error) {
 	if err == nil && record.Header.Host != p.Host {
 		err = fmt.Errorf("a block of host number %d", record.Header.Host)
 	}
