@@ -130,6 +130,10 @@ func Check(chain *manifest.Chain, draft *manifest.Draft) error {
 		}
 	}
 	spent := spentKeys(chain)
+	holders := map[keys.SealKey][]int{}
+	for id := range draft.Hosts {
+		holders[draft.Hosts[id].Seal] = append(holders[draft.Hosts[id].Seal], id)
+	}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for id, host := range draft.Hosts {
@@ -137,16 +141,16 @@ func Check(chain *manifest.Chain, draft *manifest.Draft) error {
 			return fmt.Errorf("host %q has a key that was retired, revoked or replaced", host.Name)
 		}
 		if chain == nil || id >= len(chain.Latest().Hosts) || chain.Latest().Hosts[id].Fingerprint() != host.Fingerprint() {
-			group.Go(func() error { return cmp.Or(host.ValidateKeys(), checkOwnSeal(draft.Hosts, id)) })
+			group.Go(func() error { return cmp.Or(host.ValidateKeys(), checkOwnSeal(draft.Hosts, id, holders[host.Seal])) })
 		}
 	}
 	return group.Wait()
 }
 
 // checkOwnSeal refuses a sealing key that another entry has too, since its holder could read the host's messages.
-func checkOwnSeal(hosts []manifest.Host, id int) error {
-	for at := range hosts {
-		if at != id && hosts[at].Seal == hosts[id].Seal {
+func checkOwnSeal(hosts []manifest.Host, id int, holders []int) error {
+	for _, at := range holders {
+		if at != id {
 			return fmt.Errorf("hosts %q and %q have the same sealing key", hosts[min(at, id)].Name, hosts[max(at, id)].Name)
 		}
 	}

@@ -3,11 +3,16 @@
 package enrol
 
 import (
+	"cmp"
 	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/quarantine-mesh/qmesh/internal/keys"
 	"github.com/quarantine-mesh/qmesh/internal/manifest"
@@ -61,26 +66,40 @@ func parse(file []byte) (manifest.Host, error) {
 	return host, nil
 }
 
+func read(path string) (manifest.Host, error) {
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return manifest.Host{}, err
+	}
+	host, err := parse(file)
+	if err != nil {
+		return host, fmt.Errorf("%s: %w", path, err)
+	}
+	return host, nil
+}
+
 // ReadAll returns the enrolments in a folder, by host name.
 func ReadAll(dir string) (map[string]manifest.Host, error) {
 	entries, err := os.ReadDir(dir)
 	if err != nil {
 		return nil, err
 	}
+	entries = slices.DeleteFunc(entries, func(entry os.DirEntry) bool { return filepath.Ext(entry.Name()) != Extension })
+	enrolled, failures := make([]manifest.Host, len(entries)), make([]error, len(entries))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i, entry := range entries {
+		group.Go(func() error {
+			enrolled[i], failures[i] = read(filepath.Join(dir, entry.Name()))
+			return failures[i]
+		})
+	}
+	if group.Wait() != nil {
+		return nil, cmp.Or(failures...) // The first by name, whichever was read first.
+	}
 	hosts, sources := map[string]manifest.Host{}, map[string]string{}
-	for _, entry := range entries {
-		if filepath.Ext(entry.Name()) != Extension {
-			continue
-		}
-		path := filepath.Join(dir, entry.Name())
-		file, err := os.ReadFile(path)
-		if err != nil {
-			return nil, err
-		}
-		host, err := parse(file)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
+	for i, host := range enrolled {
+		path := filepath.Join(dir, entries[i].Name())
 		if other, twice := sources[host.Name]; twice {
 			return nil, fmt.Errorf("%s and %s both enrol host %q: keep the newer one", other, path, host.Name)
 		}
