@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/keys"
 	"github.com/quarantine-mesh/qmesh/internal/tally"
 )
 
@@ -51,13 +53,14 @@ type Outcome struct {
 // Outcome checks the evidence of a result. That takes a few milliseconds.
 func (n *Network) Outcome(evidence []byte) (*Outcome, error) {
 	record, err := tally.DecodeRecord(evidence)
-	if err == nil {
-		err = record.Verify(n.chain)
-	}
 	if err != nil {
 		return nil, verdict("the outcome", err)
 	}
 	a, err := tally.Of(n.chain, record.Slot)
+	if err == nil {
+		n.decodeKeys(a)
+		err = record.Verify(n.chain)
+	}
 	if err != nil {
 		return nil, verdict("the outcome", err)
 	}
@@ -74,6 +77,23 @@ func (n *Network) Outcome(evidence []byte) (*Outcome, error) {
 		o.Reason = record.Tally.Reason
 	}
 	return o, nil
+}
+
+// decodeKeys has the suite decode an electorate's keys on all cores, and remember them. The electorate's first
+// check would do it on one core, as suits a host, and that takes far longer than the check itself.
+func (n *Network) decodeKeys(a tally.Agreement) {
+	once, _ := n.decoded.LoadOrStore(a.Electorate, new(sync.Once))
+	once.(*sync.Once).Do(func() {
+		var members sync.WaitGroup
+		for _, member := range a.Members {
+			seats := make([]keys.SeatKey, len(member.Agents))
+			for i := range seats {
+				seats[i] = a.Manifest.Hosts[member.Host].Seats[i].Key
+			}
+			members.Go(a.Manifest.Suite.NewRoster(seats).Warm)
+		}
+		members.Wait()
+	})
 }
 
 func (o *Outcome) count(a tally.Agreement, count tally.Count) {

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/quarantine-mesh/qmesh/internal/keys"
 	"github.com/quarantine-mesh/qmesh/internal/manifest"
@@ -37,7 +38,11 @@ func verdict(what string, err error) error {
 }
 
 // Network is a network's checked manifests. It is safe for concurrent use.
-type Network struct{ chain *manifest.Chain }
+type Network struct {
+	chain *manifest.Chain
+	// decoded holds a *sync.Once for each *manifest.Electorate that has been met.
+	decoded sync.Map
+}
 
 // Open checks that manifests, given in order from the first, belong to the network with a trusted
 // identity: the 64 hex digits of its first manifest's hash.
@@ -53,7 +58,7 @@ func Open(identity string, manifests ...[]byte) (*Network, error) {
 	if got := chain.Latest().NetworkID(); got != want {
 		return nil, verdict("the chain of manifests", fmt.Errorf("it is of network %v, not the trusted %v", got, want))
 	}
-	return &Network{chain}, nil
+	return &Network{chain: chain}, nil
 }
 
 // OpenTrusting is Open for someone who holds trusted manifest files in place of the identity. The
