@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -78,8 +79,13 @@ type Process struct {
 // Start starts a program, with more environment variables as "NAME=value".
 func Start(t testing.TB, env []string, program string, args ...string) *Process {
 	t.Helper()
+	return start(t, nil, env, program, args)
+}
+
+func start(t testing.TB, input io.Reader, env []string, program string, args []string) *Process {
+	t.Helper()
 	p := &Process{t: t, command: exec.Command(program, args...), ended: make(chan struct{})}
-	p.command.Env = append(os.Environ(), env...)
+	p.command.Stdin, p.command.Env = input, append(os.Environ(), env...)
 	p.command.Stdout, p.command.Stderr = p, p
 	if err := p.command.Start(); err != nil {
 		t.Fatal(err)
@@ -158,5 +164,11 @@ func (p *Process) Want(status int, texts ...string) string {
 // Qmesh starts a qmesh command.
 func Qmesh(t testing.TB, args ...string) *Process {
 	t.Helper()
-	return Start(t, nil, Build(t, "cmd/qmesh"), args...)
+	return QmeshReading(t, nil, args...)
+}
+
+// QmeshReading is Qmesh with a standard input.
+func QmeshReading(t testing.TB, input io.Reader, args ...string) *Process {
+	t.Helper()
+	return start(t, input, nil, Build(t, "cmd/qmesh"), args)
 }
