@@ -13,7 +13,7 @@ func BenchmarkOnset(b *testing.B) {
 			p := newPoll(b, "grid800.csv", append(sized(40, 300, 1), "voting.placement=spread")...)
 			p.run()
 			p.corrupt(p.central(30), attack.conduct(p))
-			for range 3 {
+			for range 4 {
 				before := p.stats()
 				took, after := p.run(), p.stats()
 				fmt.Printf("%s: %d winnable, p50 %d ms, slowest %d ms, %d lists, %d flooded replies\n", attack.name, len(took),

@@ -1,13 +1,29 @@
 package gather
 
 import (
+	"math"
 	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/core"
+	"github.com/quarantine-mesh/qmesh/internal/topology"
 )
 
-// failuresToExplain is how many lost replies, with none passed, make a relay the whole explanation of their loss.
-const failuresToExplain = 8
+// A call's losses are explained by the fewest faulty relays that make them likely. Judging each loss
+// alone would condemn the sound relays around a dropper, and clear one that passes every other reply.
+
+// passRates are the shares of replies that may reach the caller from a place in its tree. The first is that of a sound way.
+var passRates = [...]float64{0.995, 0.75, 0.5, 0.2, 0.02}
+
+const (
+	// faultPrice is the negative logarithm of the chance that a relay is faulty.
+	faultPrice = 4
+	// aliveShare is the chance that a voter that has given no sign did send a reply.
+	aliveShare = 0.95
+	// nearlyAll is how many voters more or less a relay may carry, and still be as likely a cause as the next.
+	nearlyAll = 2
+	// maxCharges is how many of its losses are held against a stretch. That many make it a suspect.
+	maxCharges = 4
+)
 
 // doubt is a stretch of a route on which a reply was lost. Unless endCleared, the host at its end may be the cause.
 type doubt struct {
@@ -15,47 +31,93 @@ type doubt struct {
 	endCleared bool
 }
 
-// takeFailures returns the part of each newly failed route that is in doubt:
-// from the last relay that passed on a good share of its replies in this call.
-// Without that, the trunk of the tree would be blamed for every branch.
+// branch is what a call has shown of the voters whose replies cross one relay.
+type branch struct {
+	voters int
+	// surprise is the negative log-likelihood of their fate, by the pass rate from that relay's input on.
+	surprise [len(passRates)]float64
+}
+
+// explain returns the likeliest pass rate at that relay's input, given the one at its output, and its surprise.
+func (b *branch) explain(above int) (rate int, surprise float64) {
+	rate, surprise = above, b.surprise[above]
+	for lower := above + 1; lower < len(passRates); lower++ {
+		if s := b.surprise[lower] + faultPrice; s < surprise {
+			rate, surprise = lower, s
+		}
+	}
+	return rate, surprise
+}
+
+func (c *Call) branches() []branch {
+	branches := make([]branch, len(c.tree.Parent))
+	for _, v := range slices.Backward(c.tree.Order[1:]) {
+		own, parent := c.named.Has(v) || c.blamed.Has(v), &branches[c.tree.Parent[v]]
+		if own {
+			parent.voters++
+		} else if branches[v].voters == 0 {
+			continue
+		}
+		parent.voters += branches[v].voters
+		for i, rate := range passRates {
+			_, below := branches[v].explain(i)
+			switch parent.surprise[i] += below; {
+			case !own:
+			case !c.blamed.Has(v):
+				parent.surprise[i] -= math.Log(rate)
+			case c.heard.Has(v):
+				parent.surprise[i] -= math.Log(1 - rate)
+			default:
+				parent.surprise[i] -= math.Log(1 - rate*aliveShare)
+			}
+		}
+	}
+	return branches
+}
+
+// takeFailures returns the stretches of the named tree that the newly failed routes put in doubt.
 func (c *Call) takeFailures() (doubts []doubt) {
 	failed := c.failed
 	if c.failed = nil; c.tree.Parent == nil {
 		return nil
 	}
-	lost, passed := c.relayed(c.blamed.Has), c.relayed(func(v int) bool { return c.named.Has(v) && !c.blamed.Has(v) })
+	branches, charges := c.branches(), map[core.HostID]int{}
 	for _, voter := range failed {
-		path := c.namedRoute(voter)
-		if path == nil {
+		if c.tree.Parent[voter] == topology.Unreachable {
 			continue
 		}
-		from := len(path) - 2
-		for from > 0 && 2*passed[path[from]] <= lost[path[from]] {
-			from--
-		}
-		d := doubt{path[from:], c.heard.Has(int(voter))}
-		// Hundreds of losses at one dropper would also condemn the sound relays above and below it, which the detours need.
-		if top := 1 + slices.IndexFunc(d.path[1:], func(relay core.HostID) bool { return !c.detours.Has(int(relay)) }); top > 0 && lost[d.path[top]] >= failuresToExplain {
-			d.path = d.path[top-1:]
-			if end := 1 + slices.IndexFunc(d.path[1:], func(relay core.HostID) bool { return c.detours.Has(int(relay)) }); end > 0 {
-				d = doubt{d.path[:end+1], true}
+		path, rate := c.namedRoute(voter), 0
+		for at := 1; at < len(path)-1; at++ {
+			above := rate
+			if rate, _ = branches[path[at]].explain(above); rate > above && charges[path[at]] < maxCharges {
+				charges[path[at]]++
+				doubts = append(doubts, doubt{c.stretch(path, at, branches), true})
 			}
 		}
-		doubts = append(doubts, d)
+		if rate == 0 {
+			doubts = append(doubts, doubt{path[len(path)-2:], c.heard.Has(int(voter))})
+		}
 	}
 	return doubts
 }
 
-// relayed counts, for each relay, the chosen voters whose named routes cross it.
-func (c *Call) relayed(chosen func(voter int) bool) []int {
-	counts := make([]int, len(c.tree.Parent))
-	for _, voter := range c.voters {
-		if parent := c.tree.Parent[voter]; parent >= 0 && chosen(int(voter)) {
-			counts[parent]++
+// stretch returns the relays of a route that carry nearly the same voters as path[at], with a host before
+// and after. Those at either end that have passed a reply on another route are left out, if that leaves any.
+func (c *Call) stretch(path core.Path, at int, branches []branch) core.Path {
+	first, last, voters := at, at, branches[path[at]].voters
+	for first > 1 && branches[path[first-1]].voters <= voters+min(nearlyAll, voters/4) {
+		first--
+	}
+	for last < len(path)-2 && branches[path[last+1]].voters >= voters-min(nearlyAll, voters/4) {
+		last++
+	}
+	if unproven := func(relay core.HostID) bool { return !c.detours.Has(int(relay)) }; slices.ContainsFunc(path[first:last+1], unproven) {
+		for !unproven(path[first]) {
+			first++
+		}
+		for !unproven(path[last]) {
+			last--
 		}
 	}
-	for _, v := range slices.Backward(c.tree.Order[1:]) {
-		counts[c.tree.Parent[v]] += counts[v]
-	}
-	return counts
+	return path[first-1 : last+2]
 }

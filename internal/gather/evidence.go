@@ -13,7 +13,7 @@ import (
 // bounded by the voters of the open calls, and emptied at every call.
 type evidence struct {
 	suspicion route.Suspicion
-	// passed and trails are the ways by which routed and flooded replies came.
+	// passed holds the named routes by which replies came, and trails the ways of other copies.
 	passed, trails []core.Path
 	// failing holds the calls with named routes that have failed.
 	failing []*Call

@@ -67,7 +67,8 @@ func (c *Call) learn(p core.Packet, reply ReplyMessage) {
 		c.resent.Add(v)
 		if prompt {
 			circuit.unrouted.Remove(v)
-			e.passed = append(e.passed, p.Path.Reversed())
+			// Nobody counts the copies that were lost on such a route, so it clears no suspect.
+			e.trails = append(e.trails, p.Path.Reversed())
 			for _, relay := range p.Path[1:] {
 				c.detours.Add(int(relay))
 			}
