@@ -80,10 +80,16 @@ func (c *Call) startLadder() {
 	}
 }
 
-// hasten brings the first timeout forward once half of the voters have replied by a tree that goes round an attack.
-// The estimate for such a tree is a guess, and those replies show what it really takes.
+// hasten shortens the timeouts once half of the voters have replied by a tree that goes round an attack.
+// The estimate for such a tree is a guess, or dates from the attack's congested start. Those replies show what it really takes.
 func (c *Call) hasten() {
-	if wait := c.age() / 3; c.series.setbacks > 0 && c.message.Attempt == 0 && !c.stopped && len(c.arrivals) == len(c.voters)/2 && c.g.env.Now()+wait < c.dueAt {
+	now := c.g.env.Now()
+	if !c.series.circuit.troubled(now) || c.message.Attempt > 0 || c.stopped || len(c.arrivals) != len(c.voters)/2 {
+		return
+	}
+	c.wire = min(c.wire, slices.Max(c.wireTimes)*5/4)
+	c.gap = min(c.gap, timeoutFor(c.wire))
+	if wait := c.age() / 3; now+wait < c.dueAt {
 		c.retryAfter(wait)
 	}
 }
