@@ -47,7 +47,9 @@ round. `tidewater` without messages, 800 hosts on 50 machines of 8 cores, 160 ro
 | 2 ms, 2 | 284 ms | 361 ms | 0.0589 |
 | 0.5 ms, 16 | 282 ms | 331 ms | 0.0608 |
 
-We took 0.5 ms.
+We took 0.5 ms. Longer gaps do little on one machine either. In `versus-cometbft.toml`, run side by side on 8 cores each, 1 or 2 ms
+with no burst cost 918 and 905 CPU-ms against 927, and raised the median from 74 ms to over 100. A host that waits for a core
+batches by itself.
 
 ## Votes beside a flood
 

@@ -42,6 +42,54 @@ checked together. On `grid30` with 15 authorities of 30 hosts, pinned to 15 core
 
 The price is that agents on voting hosts learn about 30 ms later. A host in one electorate never waits.
 
+## A fixed wait was not enough either
+
+With 15 authorities of 300 hosts on 32 cores, BLS was 48% of all CPU, and the rounds took longer than the tenth of a deadline.
+The wait ran out in the middle of the burst. In `first-rounds.toml` a host is in two electorates on average, so many never waited, and their
+pairings slowed *other hosts'* rounds. Holding every record for 200 ms showed what there was to gain: p99 went from 672, 712 and
+600 ms to 475, 484 and 432. But that makes every voter of a calm network wait for nothing.
+
+| Option | Result |
+| --- | --- |
+| A low priority for the background thread | Not built. It would hold Go's one processor while it waits for a core, and a thread cannot raise its priority again. |
+| The kernel's count of runnable tasks | Not built. A container sees the whole machine's, and would always wait. |
+| Wait while one timer rings late (2b0abc5) | No gain: 216 / 308 ms before, 204 / 354 after. At the burst's peak the median timer was 1 ms late, but a quarter were on time, and one was enough to start. |
+| Each record renews the wait for the host's other rounds, up to a third of the time left (acb284b) | 15 rounds of 300 hosts: 682 / 1,215 ms before, 385 / 474 after. One run each, on a shared machine. |
+| And then wait until four timers in a row ring on time (f6ef350) | In a profile of `first-rounds.toml`, the pairings moved out of the first 200 ms. |
+
+We kept the last two. The timers then needed two limits. With one authority, the voters of `versus-cometbft.toml` waited 50 ms for each
+other, and no round gained. Under a steady load of messages some timer is always late, and voters learned of a 109 ms round after
+735 ms. So a network with one authority does not probe, and nobody probes for longer than the round itself took.
+
+All changes from de29cd9 to 5fc70a0 together, twice in turn on a 32-core machine with nothing else on it. Runs are of 10 s, with no events:
+
+| | p50 / p99 to a tally, ms | p99 until the last agent knows | CPU-ms a round |
+| --- | --- | --- | --- |
+| 15 rounds of 300 hosts, before | 866 / 1,351; 921 / 1,431 | 1,556; 1,534 | 2,848; 2,797 |
+| after | 598 / 743; 586 / 736 | 1,228; 1,232 | 2,155; 2,124 |
+| `first-rounds.toml`, before | 402 / 681; 361 / 746 | 725; 775 | 477; 475 |
+| after, without the last two commits | 323 / 441; 312 / 455 | 815; 734 | 431; 394 |
+
+## What a claim costs
+
+A record has four claims if two options are in use. Their parts, in µs on one quiet core:
+
+| Part | Before | Now |
+| --- | --: | --- |
+| a Miller loop, in a batch of 8 | 135 | the same |
+| adding up the keys of 201 of 300 hosts | 60 | 10 if a recent sum differs by 10 hosts |
+| decoding the sum, and its subgroup check | 39 | the same |
+| the random weight, on the hash | 23 | the same |
+| the same weight, on the sum | 23 | 5 to 14, as one multiplication for the batch |
+
+Much the same hosts make up each quorum, so a roster keeps its last four sums and begins from the nearest. The opener used
+to decode its 201 shares after the last had come: 2.0 ms on the round's path, three times. It now decodes each as it comes, which
+leaves 0.06 ms (`BenchmarkOpener`).
+
+Two savings were left alone. If the opener waited until all its endorsers had committed, the two certificates would share a Miller loop:
+about 3% of a host's CPU, for a second form of each record and a later step 4. And without weights and single subgroup checks a
+record would be about a fifth cheaper, but errors in two sums could cancel, which is the spoiled lock above.
+
 ## The opener's sync
 
 The opener syncs its motion before it sends it, for 25 ms at most. Otherwise a blackout just after an opening leaves agents
