@@ -3,6 +3,7 @@ package mailbox_test
 import (
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -23,6 +24,8 @@ type crossing struct {
 	*world
 	graph *topology.Graph
 	flows []flow
+	// draws gives the flows and the faults, which then stay the same when the hosts' code changes.
+	draws *rand.Rand
 }
 
 func newCrossing(t *testing.T, file string, flows int, seed uint64) *crossing {
@@ -35,13 +38,13 @@ func newCrossing(t *testing.T, file string, flows int, seed uint64) *crossing {
 	for _, link := range topo.Links {
 		fmt.Fprintf(&edges, "h%d-h%d ", link.A, link.B)
 	}
-	c := &crossing{world: newWorld(t, edges.String(), seed)}
+	c := &crossing{world: newWorld(t, edges.String(), seed), draws: rand.New(rand.NewPCG(seed, 0))}
 	c.graph = c.Chain.Latest().Graph()
 	for _, link := range c.Chain.Latest().Links {
 		c.Link(link.A, link.B).Delay = 6 * time.Millisecond // With the wait for a frame on a busy relay.
 	}
 	for len(c.flows) < flows {
-		f := flow{c.agents[c.Rand.IntN(len(c.agents))], c.agents[c.Rand.IntN(len(c.agents))]}
+		f := flow{c.agents[c.draws.IntN(len(c.agents))], c.agents[c.draws.IntN(len(c.agents))]}
 		if f.from != f.to && !slices.Contains(c.flows, f) {
 			c.flows = append(c.flows, f)
 		}
@@ -114,7 +117,7 @@ func (c *crossing) wantDelivered(limit time.Duration, without []core.HostID) {
 }
 
 func (c *crossing) draw(count int) (hosts []core.HostID) {
-	for _, v := range c.Rand.Perm(len(c.Hosts))[:count] {
+	for _, v := range c.draws.Perm(len(c.Hosts))[:count] {
 		hosts = append(hosts, core.HostID(v))
 	}
 	return hosts
