@@ -38,7 +38,7 @@ const (
 )
 
 // Conn is a connection to one host. Any number of agents and goroutines may share it, and their
-// votes and events then travel in common batches.
+// votes and events then travel in common batches. Each Mail opens a connection of its own.
 type Conn struct {
 	url string
 	// transport speaks HTTP/2, and upgrades the HTTP/1.1 that opens a pipe.

@@ -42,3 +42,26 @@ recover in three runs, and some 300 to 500 messages expired beside a healthy pat
 taught the channel to wait 3 s, which it then did on each path that dropped. A path that has not answered yet now gets twice
 the host's median time for that many hops. The next run lost nothing to expiry and recovered in 2.6 s, and the overload
 above still gave 125,000 a second.
+
+**Staying in a queue can break M2.** While checking that probes do not feed an overload, we ran `message-load.toml` on `grid118` with
+slow links and a 10 s expiry. Old and new builds both let thousands of messages expire although the lab saw a path with room: no flow ever
+left a queue within its expiry. Two rules for leaving were built. Each pair of figures is two builds run at the same time, once.
+
+| Links | Rule | Undeliverable | Of those, owed |
+| --- | --- | --: | --: |
+| 4.8 Mbit/s | never leave | 274,764 | 5,961 |
+| | leave after 1.5 to 5.5 s of backlog | 303,974 | 1,287 |
+| 7.5 Mbit/s | never leave | 150,290 | 53,678 |
+| | the same, unless the backlog is shrinking | 40,976 | 7,678 |
+| 7.5 Mbit/s | the same again | 171,985 | 41,858 |
+| | **leave with a chance equal to the share of the load that is not carried** (42438e0) | 235,477 | 39,461 |
+| 9 Mbit/s | never leave | 29,053 | 29,298 |
+| | **by that chance** | 0 | 0 |
+
+One rule gave 41,000 and 172,000 on the same input, so at 7.5 Mbit/s these runs rank nothing. We chose by a trace of four simulated flows on two paths: by
+the timer, all four left together and came back together. By chance, about as many leave as are too many. Only the flow moves, and no relay is suspected,
+since the first table shows what happens when all of a host's flows follow.
+
+It is no cure for a mesh that is full. With each path filled to about 92% of what a relay gives to messages, 23 of 30 seeds of that simulation still lost messages to
+expiry. At 78% none did, against 24 of 30 without the rule. The test in the repository is the second case; the first was its first form. Probes could
+show which link is full, where the detour is now drawn at random.

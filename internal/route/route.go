@@ -1,6 +1,7 @@
 // Package route chooses the paths of a host's own packets, from the manifest's
 // graph, the proofs and the host's own losses, so nothing has to converge. A
-// destination climbs from its best path to disjoint paths to a flooded search.
+// destination climbs from its best path to disjoint paths, and then to probes,
+// copies on guessed paths and a flooded search.
 package route
 
 import (
