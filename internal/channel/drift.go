@@ -20,6 +20,8 @@ const (
 	// A try holds up to smallTry bytes, and so counts as the smallest search. Once the other host is
 	// known to be within reach it holds the backlog, up to what one origin may flood at once.
 	smallTry, largeTry = 900, 7 << 10
+	// An answer counts if it is to one of the last maxQuestions tries and probes, and one of its first maxAnswers.
+	maxQuestions, maxAnswers = 32, 4
 	// A host that stays silent has its paths probed in each of the first tries, and then in one of soundEvery.
 	soundEvery = 16
 )
@@ -107,9 +109,29 @@ func (c *Channel) probe(size int, now time.Duration) {
 	}
 }
 
-// answered takes the news that a path works both ways. The first such path ends a drift.
-func (c *Channel) answered(path core.Path, roundTrip, now time.Duration) {
+// question is a packet whose copies each get an answer.
+type question struct {
+	serial uint64
+	sent   time.Duration
+	// answered holds the paths by which they have.
+	answered []core.Path
+}
+
+// answered takes the news that a path works both ways. The first such path ends a drift. Only what this
+// host has asked for counts, and by its own clock: or any other host could clear or slander relays at will.
+func (c *Channel) answered(serial uint64, path core.Path, now time.Duration) {
 	out := &c.out
+	i := slices.IndexFunc(out.questions, func(q question) bool { return q.serial == serial })
+	if i < 0 {
+		return
+	}
+	q := &out.questions[i]
+	roundTrip := max(now-q.sent, time.Microsecond)
+	if roundTrip > maxPatience || len(q.answered) == maxAnswers ||
+		slices.ContainsFunc(q.answered, func(p core.Path) bool { return slices.Equal(p, path) }) {
+		return
+	}
+	q.answered = append(q.answered, path)
 	c.set.env.Routes.Delivered(path, roundTrip)
 	if out.drift == nil {
 		return

@@ -47,8 +47,8 @@ func (c *Channel) receive(arrival core.Packet) {
 		in.newest, in.newestSent = p.serial, p.sent
 		c.acknowledged(&p, arrival, now)
 	}
-	if p.echoWay == byThisPath && recent && !arrival.Flooded {
-		c.answered(arrival.Path.Reversed(), p.roundTrip(now), now)
+	if p.echoWay == byThisPath && !arrival.Flooded {
+		c.answered(p.echoSerial, arrival.Path.Reversed(), now)
 	} else if newest {
 		c.heard(arrival, now)
 	}
@@ -57,7 +57,7 @@ func (c *Channel) receive(arrival core.Packet) {
 	case in.failed:
 	case p.ask == askEach && !arrival.Flooded:
 		if recent {
-			answer := c.seal(packet{echoSerial: p.serial, echoTime: p.sent, echoWay: byThisPath}, now)
+			answer := c.seal(packet{echoSerial: p.serial, echoWay: byThisPath}, now)
 			c.set.env.Routes.Reply(arrival, core.PortMail, core.ClassMessage, answer)
 		}
 	case news:

@@ -30,8 +30,9 @@ type sender struct {
 	timeoutAt time.Duration
 	excused   bool // timeoutAt has been put off
 	// pathless says that the last packet had no path, so its silence is no path's fault.
-	pathless bool
-	paths    []usedPath
+	pathless  bool
+	paths     []usedPath
+	questions []question
 	// drift is nil while a path is believed to work.
 	drift *drift
 }
@@ -151,6 +152,9 @@ func (c *Channel) seal(p packet, now time.Duration) []byte {
 	if p.echoWay != byThisPath {
 		if p.ask != askEach {
 			in.owesAck, in.hurried = false, false
+		} else {
+			kept := c.out.questions[max(0, len(c.out.questions)-maxQuestions+1):]
+			c.out.questions = append(kept, question{serial: p.serial, sent: now})
 		}
 		if in.echo > 0 {
 			p.echoSerial, p.echoTime, p.echoWay = in.echo, now-in.skew, in.echoWay

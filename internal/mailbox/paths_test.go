@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/core"
 	"github.com/quarantine-mesh/qmesh/internal/mailbox"
+	"github.com/quarantine-mesh/qmesh/internal/node"
 	"github.com/quarantine-mesh/qmesh/internal/sim"
 )
 
@@ -155,4 +156,37 @@ func TestFlowsThatFallBehindMoveToAPathWithRoom(t *testing.T) {
 		}
 		w.await(10*time.Second, mailbox.Consumed, w.all()...)
 	})
+}
+
+// Each repeat would look later than the last.
+func TestRepeatedAnswersSlanderNoRelay(t *testing.T) {
+	w := newWorld(t, "a-b b-c", 1)
+	a, c := w.agent("a"), w.agent("c")
+	w.await(time.Second, mailbox.Consumed, a.send(c, 10, long))
+	w.Run(time.Second)
+	var answers []core.Packet
+	lose := true
+	w.drops = func(at core.HostID, p core.Packet) bool {
+		if at == a.host.ID {
+			answers = append(answers, p)
+		}
+		defer func() { lose = false }()
+		return lose
+	}
+	w.await(2*time.Second, mailbox.Consumed, a.send(c, 10, long))
+	w.drops = nil
+	for range 10 {
+		w.await(time.Second, mailbox.Consumed, a.send(c, 10, long))
+	}
+	for range 10 {
+		w.Run(400 * time.Millisecond)
+		a.host.Do(func(n *node.Node) {
+			for _, p := range answers {
+				n.Env.Ports[core.PortMail](p)
+			}
+		})
+	}
+	if suspects := a.host.Node.Routes.Suspects(); len(suspects) > 0 {
+		t.Errorf("the sender suspects %+v", suspects)
+	}
 }

@@ -104,6 +104,9 @@ func TestCheapestMatchesBruteForce(t *testing.T) {
 		cost := func(a, b int) int { return (5*a + b + int(seed)) % 7 }
 		tree := g.Cheapest(0, cost)
 		for to := 1; to < g.Len(); to++ {
+			if got := g.CheapestPath(0, to, cost); !slices.Equal(got, tree.Path(to)) {
+				t.Fatalf("seed %d: the path to %d alone is %v, and in the tree %v", seed, to, got, tree.Path(to))
+			}
 			want := Unreachable
 			if candidates := allPaths(g, []int{0}, to); len(candidates) > 0 {
 				want = bestByBruteForce(nil, candidates, 1, cost).cost
