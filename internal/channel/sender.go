@@ -153,8 +153,8 @@ func (c *Channel) seal(p packet, now time.Duration) []byte {
 		if p.ask != askEach {
 			in.owesAck, in.hurried = false, false
 		} else {
-			kept := c.out.questions[max(0, len(c.out.questions)-maxQuestions+1):]
-			c.out.questions = append(kept, question{serial: p.serial, sent: now})
+			out := &c.out
+			out.questions = append(out.questions[max(0, len(out.questions)-maxQuestions+1):], question{serial: p.serial, sent: now})
 		}
 		if in.echo > 0 {
 			p.echoSerial, p.echoTime, p.echoWay = in.echo, now-in.skew, in.echoWay
