@@ -190,3 +190,25 @@ func TestRepeatedAnswersSlanderNoRelay(t *testing.T) {
 		t.Errorf("the sender suspects %+v", suspects)
 	}
 }
+
+// The short ways pass a packet that comes after a pause, as a try does, and so seem to work each time that they are tried.
+func TestFlowLeavesRelaysThatPassOnlyItsTries(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		w := newWorld(t, "a-b b-d a-c c-d a-e e-d a-f f-d a-p p-q q-r r-s s-t t-u u-v v-d", seed)
+		a, d := w.agent("a"), w.agent("d")
+		last := map[core.HostID]time.Duration{}
+		w.drops = func(at core.HostID, p core.Packet) bool {
+			if p.Flooded || at != d.host.ID || len(p.Path) > 3 {
+				return false
+			}
+			pause := w.Now() - last[p.Path[1]]
+			last[p.Path[1]] = w.Now()
+			return pause < 200*time.Millisecond
+		}
+		for range 600 {
+			a.send(d, 500, 10*time.Second)
+			w.Run(50 * time.Millisecond)
+		}
+		w.await(10*time.Second, mailbox.Consumed, w.all()...)
+	})
+}

@@ -25,6 +25,9 @@ func (r *Router) Lost(path core.Path) {
 		return
 	}
 	atlas, to := r.atlas(), path[len(path)-1]
+	if d.losses == 0 && now-d.lostAt > relapseWithin {
+		d.failed = nil
+	}
 	if d.lostAt = now; !slices.Equal(path, d.sounded) {
 		r.blame(d, path)
 	}
@@ -119,7 +122,7 @@ func (d *destination) keen() bool { return d.reached || d.losses <= keenTries }
 func (r *Router) nextPath(atlas *Atlas, to core.HostID, d *destination) core.Path {
 	self, cost := int(r.env.Self), r.cost(atlas, untriedCost)
 	if d.losses == 1 && r.flows.Take(r.env.Now(), flowInterval, flowBurst) {
-		if path := disjointFrom(atlas, d.failed[len(d.failed)-1], cost); path != nil {
+		if path := disjointFrom(atlas, d.failed[len(d.failed)-1], cost); path != nil && !d.tried(path) {
 			return path
 		}
 	}
@@ -131,7 +134,7 @@ func (r *Router) nextPath(atlas *Atlas, to core.HostID, d *destination) core.Pat
 	if !d.tried(trusted) || d.losses >= lastResortAfter && d.losses%3 == 0 {
 		return trusted
 	}
-	if d.losses >= searchAfter && d.keen() {
+	if len(d.failed) >= searchAfter && d.keen() {
 		if path := r.guess(d.failed); path != nil {
 			return path
 		}

@@ -24,6 +24,8 @@ const (
 	reviewEvery = 10 * time.Second
 	// longestHold is the longest that it is kept after a path that looked better has failed.
 	longestHold = 8 * reviewEvery
+	// relapseWithin is how long a destination must go without a loss for its failed paths to be forgotten.
+	relapseWithin = 5 * time.Second
 	// lossGap makes the losses of packets that were in flight together count once.
 	lossGap = 100 * time.Millisecond
 	// An answer is late when it takes lateFactor times the usual and lateMargin more.
@@ -81,6 +83,8 @@ type destination struct {
 	lostAt  time.Duration
 	found   bool // Whether path came from a search.
 	answers pace.Allowance
+	// failed holds the paths that have lost packets. It outlasts a delivery, since a relay may pass each try and nothing else.
+	failed []core.Path
 	trouble
 }
 
@@ -88,7 +92,6 @@ type destination struct {
 type trouble struct {
 	losses int
 	began  time.Duration
-	failed []core.Path
 	// reached says that a packet has come from the host, so some way to it is open.
 	reached bool
 	// carries says that a packet has been sent since the last loss, and others holds the paths of its copies.
@@ -244,7 +247,9 @@ func (r *Router) Delivered(path core.Path, roundTrip time.Duration) {
 	if (d.losses > 0 || d.slow && !late) && (intact(atlas, path) || !intact(atlas, d.path)) {
 		d.path, d.reviewAt = path, now+reviewEvery
 	}
-	d.trouble = trouble{}
+	if d.trouble = (trouble{}); now-d.lostAt > relapseWithin {
+		d.failed = nil
+	}
 	if !late {
 		r.suspicion.Passed(path)
 	}
