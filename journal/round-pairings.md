@@ -68,7 +68,7 @@ All changes from de29cd9 to 5fc70a0 together, twice in turn on a 32-core machine
 | 15 rounds of 300 hosts, before | 866 / 1,351; 921 / 1,431 | 1,556; 1,534 | 2,848; 2,797 |
 | after | 598 / 743; 586 / 736 | 1,228; 1,232 | 2,155; 2,124 |
 | `first-rounds.toml`, before | 402 / 681; 361 / 746 | 725; 775 | 477; 475 |
-| after, without the last two commits | 323 / 441; 312 / 455 | 815; 734 | 431; 394 |
+| after, at da0a284 | 323 / 441; 312 / 455 | 815; 734 | 431; 394 |
 
 ## What a claim costs
 
@@ -87,7 +87,7 @@ to decode its 201 shares after the last had come: 2.0 ms on the round's path, th
 leaves 0.06 ms (`BenchmarkOpener`).
 
 Two savings were left alone. If the opener waited until all its endorsers had committed, the two certificates would share a Miller loop:
-about 3% of a host's CPU, for a second form of each record and a later step 4. And without weights and single subgroup checks a
+by arithmetic 3% of a host's CPU, for a second form of each record and a later step 4. And without weights and single subgroup checks a
 record would be about a fifth cheaper, but errors in two sums could cancel, which is the spoiled lock above.
 
 ## The opener's sync

@@ -27,7 +27,7 @@ row also has digests that no longer allocate.
 
 We expected a third, and got 5 to 10%: when frames meet in a turn, each already holds enough floods for a good batch. It stayed for
 that and for rounds on a crowded machine, where frames meet with few floods in them. In profiles of `first-rounds.toml` these signatures
-went from 10.5% of CPU to 7.2%. What is left of a flood is 65% signature, 7% hashing, and nothing else above 4%.
+went from 10.5% of CPU to 7.2%, though only the second run had its two intruders. What is left of a flood is 65% signature, 7% hashing, and nothing else above 4%.
 
 ## What a shared batch must not allow
 
