@@ -79,6 +79,19 @@ now allows that case (117d837), and the manual lists it as a limit.
 
 At cb03e73, seeds 3,000,001 to 3,070,000 gave no failure. The old rate would have given about two, so that is weak evidence. The million was not run again.
 
+## After the pledges
+
+No checker has a new excuse. Each batch took fresh seeds, on the code of the hour.
+
+| Seeds | Commit | Failures |
+| --- | --- | --- |
+| 15,001 to 135,000 | 6cf8d85 | 1: seed 53923, [a host shut out by its own forgotten start](incarnations.md#three-ways-for-a-low-start-to-go-wrong). It passes with fef7739 put on that commit |
+| 135,001 to 335,000 | fef7739 | none |
+| 335,001 to 585,000 | 6a5e6bf | none |
+| 585,001 to 715,000 | 3702c00 | none |
+
+Faults as rare as the last ones, one in a million, could well hide in 580,000 clean runs. Their own tests are the evidence that they are gone.
+
 ## The model
 
 The first model drew a call and then tested it. It did not finish three views in 70 s. One process for each voter and
