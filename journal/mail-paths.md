@@ -19,7 +19,7 @@ routed mail. On `grid118`, 30 hosts are cut off, and the flows to them use up th
 | The last row, without copies | 15 | 8.0 | 4 | 6.7 |
 | **Guessed copies, and probes with verdicts** (b85ba4c) | 7 | 6.0 | 0 | 4.7 |
 
-So there had been no trade. Both old builds were slow after a partition, and f4c4420 did little for rings with eight droppers. Both depended on searches, whose
+So the choice had been between two poor builds. Both were slow after a partition, f4c4420 somewhat more often, and it did little for rings with eight droppers. Both depended on searches, whose
 trails mislead in one case and whose budget is gone in the other. In the partition, one flow made twelve tries in 7 s and got no turn to search.
 
 ## The design
@@ -55,7 +55,7 @@ verdict replaces the blame on its path, an answer clears what it crossed, and co
 
 **Searches carry the backlog.** A search had to wait in proportion to its size, so a backlog that grew waited ever longer. It now pays afterwards. The ceiling is what relays allow one origin, 4 KiB a second with the answers.
 
-## Holes that we found in it afterwards
+## Holes in the first version
 
 | Hole | Mended by |
 | --- | --- |

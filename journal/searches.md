@@ -92,14 +92,14 @@ That cured the corruption: `growth.toml` and `thirty-quarantined.toml` kept ever
 But the outside check failed again, on its other finding. One flow took 6.7 s to get round five cut-off machines, and 8 of 590,544 messages expired.
 Both of its runs on separate machines with the change showed this, and none of the three without it. We suspect the longer waits, and did not trace it.
 
-It looked like a trade between rings under attack and partitions, so 4fa9313 took the change out again. That reading was wrong: [finding paths](mail-paths.md)
-reproduces both faults with and without it, and has the design that replaced it.
+It looked like a trade between rings under attack and partitions, so 4fa9313 took the change out again. The 6.7 s itself was never traced. But [finding paths](mail-paths.md)
+shows both kinds of fault in the simulator, with and without that change, and has the design that replaced it.
 
 ## Hosts on dead ends saw no crowd
 
 Under `silent-relays.toml` the message side's path computations took under 1% of the CPU, and checking floods 7%. A log of searches showed 70 floods
 a second, where the budget meant 40 with the answers. Our first guess was flows that have no path at all and search for ever, so those now wait six times as long in a crowd.
-That changed almost nothing. Counting by host then showed that hosts on dead ends made 88% of the searches, most of them two a second. Floods left out the dead
+That changed almost nothing. Counting by host then showed that hosts on dead ends made 88% of the searches, many of them nearly two a second. Floods left out the dead
 ends that lead to neither host, so those hosts saw nobody else searching. Searches now go everywhere, and only answers are trimmed (5f7da3f).
 
 | One run each | Floods for messages | Core a host | Undeliverable, none owed |
