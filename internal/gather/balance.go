@@ -25,7 +25,7 @@ const (
 	// maxStretch bounds how many more hops balance may add to a round. The longest round sets the p99, so it gets less.
 	maxStretch, maxLongestStretch = 1.3, 1.05
 	// A host that opens a round on an outdated plan makes a new one at once, but only once in replanSpread. Otherwise the first plan
-	// is made soon, and a later one within replanSpread, so that a burst of proofs costs one plan and standbys do not all work at once.
+	// is made soon, and a later one within replanSpread, so that a burst of proofs costs one plan and hosts do not all work at once.
 	rebalanceDelay = 200 * time.Millisecond
 	replanSpread   = 4 * time.Second
 )
@@ -35,10 +35,10 @@ const (
 type balancer struct {
 	// tolls holds each relay's extra price, for each authority that this host may open for.
 	tolls map[manifest.AuthorityID][]int
-	// timer is set while a new plan is due, and busy while it is being made.
-	timer   core.Timer
-	busy    bool
-	hurryAt time.Duration
+	// due is set while a new plan is needed, and busy while it is being made.
+	due, busy bool
+	timer     core.Timer
+	hurryAt   time.Duration
 }
 
 // opens reports whether a host may open rounds for any authority.
@@ -51,6 +51,10 @@ func (g *Gatherer) rebalanceSoon() {
 	if b.busy || b.timer != nil || !opens(g.env.Manifest(), g.env.Self) {
 		return
 	}
+	// A standby makes its first plan when it needs one.
+	if b.due = true; b.tolls == nil && !slices.ContainsFunc(g.env.Manifest().Authorities, func(a manifest.Authority) bool { return slices.Index(a.Openers, g.env.Self) == 0 }) {
+		return
+	}
 	delay := rebalanceDelay
 	if b.tolls != nil {
 		delay += replanSpread/4 + time.Duration(g.env.Rand.Int64N(int64(replanSpread*3/4)))
@@ -60,16 +64,18 @@ func (g *Gatherer) rebalanceSoon() {
 
 // hurryBalance is for a host that is about to name a tree.
 func (g *Gatherer) hurryBalance() {
-	if b, now := &g.balance, g.env.Now(); b.timer != nil && now >= b.hurryAt {
+	if b, now := &g.balance, g.env.Now(); b.due && now >= b.hurryAt {
 		b.hurryAt = now + replanSpread
-		b.timer.Stop()
 		g.rebalance()
 	}
 }
 
 func (g *Gatherer) rebalance() {
 	b, self, atlas := &g.balance, g.env.Self, g.atlases.Current()
-	b.timer, b.busy = nil, true
+	if b.timer != nil {
+		b.timer.Stop()
+	}
+	b.timer, b.due, b.busy = nil, false, true
 	var tolls map[manifest.AuthorityID][]int
 	g.env.Work(core.Lengthy, func() { tolls = planTolls(atlas, self) }, func() {
 		if b.tolls, b.busy = tolls, false; g.atlases.Current() != atlas {
@@ -94,6 +100,9 @@ type demand struct {
 	id     manifest.AuthorityID
 	root   int
 	voters []core.HostID
+	// shortest is its tree until that has met a toll.
+	shortest topology.Tree
+	tolled   bool
 	// maxHops bounds its tree's hops.
 	maxHops int
 	// rate is its rounds a second, and load the replies a second that it puts through each relay.
@@ -162,9 +171,9 @@ func planTolls(atlas *route.Atlas, self core.HostID) map[manifest.AuthorityID][]
 	demands, total := demandsOf(atlas), make([]float64, atlas.Len())
 	longest := 0
 	for _, d := range demands {
-		shortest := atlas.Cheapest(d.root, atlas.Cost)
-		d.maxHops = d.hops(shortest)
-		d.carry(shortest, total)
+		d.shortest = atlas.Cheapest(d.root, atlas.Cost)
+		d.maxHops = d.hops(d.shortest)
+		d.carry(d.shortest, total)
 		longest = max(longest, d.maxHops)
 	}
 	for _, d := range demands {
@@ -176,11 +185,18 @@ func planTolls(atlas *route.Atlas, self core.HostID) map[manifest.AuthorityID][]
 	for range balancePasses {
 		aim := max(leastAim, passShare*slices.Max(total))
 		for _, d := range demands {
+			paid := 0
 			for v := range total {
 				total[v] -= d.load[v]
-				tolls[v] = toll(total[v] / aim)
+				if tolls[v] = toll(total[v] / aim); d.load[v] > 0 {
+					paid += tolls[v]
+				}
 			}
-			d.carry(d.tree(atlas, tolls), total)
+			if d.tolled = d.tolled || paid > 0; d.tolled {
+				d.carry(d.tree(atlas, tolls), total)
+			} else {
+				d.carry(d.shortest, total)
+			}
 			if slices.Contains(atlas.Manifest.Authorities[d.id].Openers, self) {
 				own[d.id] = slices.Clone(tolls)
 			}
@@ -192,7 +208,7 @@ func planTolls(atlas *route.Atlas, self core.HostID) map[manifest.AuthorityID][]
 // toll prices a relay by its load, as a share of the aim. It is capped, so that no load outweighs a suspicion.
 func toll(load float64) int {
 	const maxToll = 20
-	if load < 0.1 {
+	if load < 0.5 {
 		return 0
 	}
 	return int(route.HopCost * min(peakToll*math.Exp(tollSlope*(load-1)), maxToll))
