@@ -69,8 +69,7 @@ Two causes were then found by logging each second step's tree beside the ground 
 
 The whole scenario at e41dc84 still missed 11 of 658 owed rounds, so it still breaks L1. The first period has no slack: a timeout
 and a trial flood take 350 ms, the wave 300 to 850 ms, and each later step 300 to 450 ms over paths of up to 43 hops. A close vote,
-which waits for the voters that are cut off, or one machine that is short of CPU, uses up the rest. Not yet tried: summing
-flooded shares on the way, and skipping the trial when a host has just overheard other authorities' floods.
+which waits for the voters that are cut off, or one machine that is short of CPU, uses up the rest. [Scouts](scouts.md) took the wave away.
 
 ## Finding the guilty relay
 
