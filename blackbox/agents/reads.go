@@ -15,16 +15,52 @@ import (
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
 
-const slotsInListing = 512
+const (
+	slotsInListing = 512
+	// Only one host in this many scans, since a listing may bring a host outcomes that it should get unasked.
+	scanners = 4
+)
+
+func (h *host) anyAuthority(s *site.Site) *site.Authority {
+	if len(h.authorities) > 0 && rand.IntN(4) > 0 {
+		return h.authorities[rand.IntN(len(h.authorities))]
+	}
+	return &s.Authorities[rand.IntN(len(s.Authorities))]
+}
+
+func (h *host) listSlots(ctx context.Context, request *qmeshv1.ListSlotsRequest) ([]*client.Result, error) {
+	request.Evidence = true
+	reply, err := client.Service(h.reads, h.Viewer, qmeshv1connect.NewAgentServiceClient).ListSlots(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, err
+	}
+	return reply.Msg.Slots, nil
+}
+
+// scan keeps listing what a host takes for the latest slots. If its clock is ahead, those are still to come.
+func (l *Load) scan(h *host) {
+	for sleep(l.working, rand.N(4*time.Second)) {
+		called := l.now()
+		ctx, cancel := context.WithTimeout(l.working, callLimit)
+		slots, _ := h.listSlots(ctx, &qmeshv1.ListSlotsRequest{Authority: h.anyAuthority(l.site).Name}) // A host that is down says nothing false.
+		cancel()
+		l.addResults(h, record.Scanned, called, slots)
+	}
+}
+
+func (l *Load) addResults(h *host, source record.Source, called time.Duration, slots []*client.Result) {
+	l.note(func(*record.Record) {
+		for _, slot := range slots {
+			l.addResult(h, source, called, slot)
+		}
+	})
+}
 
 // read keeps asking a host for slots that are known to be saved. A call waits while the host is down,
 // so it is among the first that a restarted host gets.
 func (l *Load) read(h *host) {
 	for sleep(l.working, rand.N(2*time.Second)) {
-		authority := &l.site.Authorities[rand.IntN(len(l.site.Authorities))]
-		if len(h.authorities) > 0 && rand.IntN(4) > 0 {
-			authority = h.authorities[rand.IntN(len(h.authorities))]
-		}
+		authority := h.anyAuthority(l.site)
 		var saved []uint64
 		l.note(func(*record.Record) { saved = l.saved[authority.Name] })
 		if len(saved) == 0 {
@@ -58,11 +94,7 @@ func (l *Load) audit(ctx context.Context, h *host) {
 		if err != nil {
 			l.refused(h, "ListSlots", err)
 		}
-		l.note(func(*record.Record) {
-			for _, slot := range slots {
-				l.addResult(h, record.Listed, called, slot)
-			}
-		})
+		l.addResults(h, record.Listed, called, slots)
 	}
 	call, cancel := context.WithTimeout(l.listening, callLimit)
 	defer cancel()
@@ -81,31 +113,25 @@ func (l *Load) audit(ctx context.Context, h *host) {
 
 func unsettled(r *client.Result) bool { return r.State != client.Empty && len(r.Evidence) == 0 }
 
-// list reads the slots from the first to the last in which any host said that it had opened a round.
+// list reads the slots from the first in which any host said that it had opened a round, to the first idle one after the load.
 func (l *Load) list(h *host, authority *site.Authority) (slots []*client.Result, err error) {
 	var opened []uint64
 	l.note(func(r *record.Record) {
-		opened = slices.Clone(l.saved[authority.Name])
+		opened = append(slices.Clone(l.saved[authority.Name]), authority.SlotAt(r.IdleFrom())+1)
 		for _, p := range r.Proposals {
 			if p.Authority == authority.Name && p.Number != 0 {
 				opened = append(opened, p.Number)
 			}
 		}
 	})
-	if len(opened) == 0 {
-		return nil, nil
-	}
 	ctx, cancel := context.WithTimeout(l.listening, 4*callLimit)
 	defer cancel()
-	service := client.Service(h.reads, h.Viewer, qmeshv1connect.NewAgentServiceClient)
 	for from, last := slices.Min(opened), slices.Max(opened); from <= last; from += slotsInListing {
-		reply, err := service.ListSlots(ctx, connect.NewRequest(&qmeshv1.ListSlotsRequest{
-			Authority: authority.Name, FromSlot: from, Limit: uint32(min(last-from+1, slotsInListing)), Evidence: true,
-		}))
+		page, err := h.listSlots(ctx, &qmeshv1.ListSlotsRequest{Authority: authority.Name, FromSlot: from, Limit: uint32(min(last-from+1, slotsInListing))})
 		if err != nil {
 			return slots, err
 		}
-		slots = append(slots, reply.Msg.Slots...)
+		slots = append(slots, page...)
 	}
 	return slots, nil
 }

@@ -53,6 +53,10 @@ func newStory(t *testing.T) *story {
 	for slot := uint64(1); slot <= rounds; slot++ {
 		st.addRound(slot)
 	}
+	idle := record.Slot{Authority: "a0", Number: s.Authorities[0].SlotAt(st.IdleFrom()) + 1}
+	for _, host := range st.honest {
+		st.Results = append(st.Results, record.Result{Round: record.Round{Slot: idle}, Host: host, Source: record.Listed, State: client.Empty})
+	}
 	st.Streams = []*record.Stream{{
 		From: 0, To: 1, Session: 7, Expiry: 5 * sec,
 		Sent:       []record.Sent{{At: sec, Checksum: 11}, {At: sec, Checksum: 22}},
@@ -75,7 +79,7 @@ func (st *story) addRound(slot uint64) {
 	round := record.Round{Slot: record.Slot{Authority: "a0", Number: slot}, ID: fmt.Sprint("m", slot)}
 	st.Proposals = append(st.Proposals, record.Proposal{Round: round, Called: opened, Answered: opened, Deadline: opened + 2*sec})
 	o := &verify.Outcome{
-		Authority: "a0", Slot: slot, Saved: slot < rounds, ID: round.ID, Opener: "h0",
+		Authority: "a0", Slot: slot, Saved: slot < rounds, ID: round.ID, Opener: "h0", Expires: st.Start.Add(opened + 4*sec),
 		Options: []string{"shed", "hold"}, Winner: "shed", Ballots: map[string]string{},
 	}
 	for _, host := range st.honest {
@@ -93,7 +97,7 @@ func (st *story) addRound(slot uint64) {
 		result.State = client.Failed
 		st.fault(record.Partition, opened, opened+2*sec, 0)
 	}
-	for source, after := range []time.Duration{record.Followed: sec, record.Read: 4 * sec, record.Listed: 60 * sec} {
+	for source, after := range []time.Duration{record.Followed: sec / 2, record.Read: 4 * sec, record.Listed: 60 * sec} {
 		for _, host := range st.honest {
 			result.Host, result.Source, result.Called, result.At = host, record.Source(source), opened+after, opened+after
 			if o.Saved || result.Source != record.Read {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/blackbox/record"
 	"github.com/quarantine-mesh/qmesh/client"
@@ -64,14 +65,27 @@ var doctorings = map[string]func(*story){
 		st.result(1, record.Listed).Evidence = st.keep(record.Evidence{Outcome: &other})
 	},
 	"failed-stays-failed: given up": func(st *story) { st.say(0, record.Followed, client.Failed) },
-	"one-tally-an-id: twice":        func(st *story) { st.tally().ID = "m4" },
-	"never-denied: empty":           func(st *story) { st.say(1, record.Read, client.Empty) },
-	"kept: lost":                    func(st *story) { st.say(1, record.Listed, client.CatchingUp) },
-	"all-rounds-end: overdue":       func(st *story) { st.say(1, record.Listed, client.Overdue) },
-	"all-rounds-end: forgotten":     func(st *story) { st.say(1, record.Listed, client.Empty) },
-	"followed-once: twice":          func(st *story) { st.Results = append(st.Results, *st.result(1, record.Followed)) },
-	"followed-once: never":          func(st *story) { st.say(1, record.Followed, client.Overdue) },
-	"readable: not known":           func(st *story) { st.say(1, record.Read, client.CatchingUp) },
+	"empty-stays-empty: saved later": func(st *story) {
+		st.fault(record.Clock, 0, 5*sec, 0, 1, 2, 3, 4, 5, 6)
+		st.Results = append(st.Results, record.Result{Round: st.result(1, record.Read).Round, Host: 1, Source: record.Scanned, At: sec, State: client.Empty})
+	},
+	"idle-is-empty: waits":    func(st *story) { st.Results[len(st.Results)-1].State = client.CatchingUp },
+	"idle-is-empty: left out": func(st *story) { st.Results = st.Results[:len(st.Results)-1] },
+	"true-expiry: stretched":  func(st *story) { st.tally().Expires = st.tally().Expires.Add(time.Millisecond) },
+	"late-marked: not marked": func(st *story) { st.result(1, record.Followed).At += 3 * sec },
+	"late-marked: in time":    func(st *story) { st.result(1, record.Followed).Late = true },
+	"full-lifetime: cut short by a clock": func(st *story) {
+		st.fault(record.Clock, 0, 5*sec, 0)
+		undeliverable(st)
+	},
+	"one-tally-an-id: twice":    func(st *story) { st.tally().ID = "m4" },
+	"never-denied: empty":       func(st *story) { st.say(1, record.Read, client.Empty) },
+	"kept: lost":                func(st *story) { st.say(1, record.Listed, client.CatchingUp) },
+	"all-rounds-end: overdue":   func(st *story) { st.say(1, record.Listed, client.Overdue) },
+	"all-rounds-end: forgotten": func(st *story) { st.say(1, record.Listed, client.Empty) },
+	"followed-once: twice":      func(st *story) { st.Results = append(st.Results, *st.result(1, record.Followed)) },
+	"followed-once: never":      func(st *story) { st.say(1, record.Followed, client.Overdue) },
+	"readable: not known":       func(st *story) { st.say(1, record.Read, client.CatchingUp) },
 	"told-by-deadline: cut off and silent": func(st *story) {
 		st.fault(record.Partition, 0, 30*sec, 1)
 		st.result(1, record.Followed).At += 3 * sec

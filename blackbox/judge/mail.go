@@ -93,6 +93,15 @@ func (r *run) trueReceipts(v *Verdict) {
 	})
 }
 
+// fullLifetime: a host that keeps running gives no message up before its expiry, whatever its wall clock does.
+func (r *run) fullLifetime(v *Verdict) {
+	r.eachMessage(func(s *record.Stream, name string, f fate) {
+		if f.finals > 0 && r.troubled(f.At, f.last.At, record.Partition, record.OneWay, record.Clock)[r.site.Hosts[s.From].Machine] == 0 {
+			v.want(f.last.State == client.MessageConsumed || f.last.At >= f.At+s.Expiry, "%s #%d, sent at %v for %v, was %v at %v", name, f.number, f.At, s.Expiry, f.last.State, f.last.At)
+		}
+	})
+}
+
 // delivered: a message whose ends are joined by healthy hosts until it would expire is consumed.
 func (r *run) delivered(v *Verdict) {
 	r.eachMessage(func(s *record.Stream, name string, f fate) {

@@ -71,6 +71,28 @@ func (r *run) neverDenied(v *Verdict) {
 	}
 }
 
+// emptyStaysEmpty: a slot that any host calls empty saves no tally, before or after, whatever the clocks do.
+func (r *run) emptyStaysEmpty(v *Verdict) {
+	for _, result := range r.Results {
+		if result.State == client.Empty {
+			at, saved := r.firstSave[result.Slot]
+			v.want(!saved, "%v was saved at %v, but %s said %v", result.Slot, at, r.name(result.Host), what(result))
+		}
+	}
+}
+
+// idleIsEmpty: no earlier blackout or jump of the clocks keeps a voter from calling the slot after the load empty.
+func (r *run) idleIsEmpty(v *Verdict) {
+	idle := r.IdleFrom()
+	for _, a := range r.site.Authorities {
+		slot := record.Slot{Authority: a.Name, Number: a.SlotAt(idle) + 1}
+		for _, voter := range r.honestVoters(a.Name) {
+			result := r.listed[hostSlot{voter, slot}]
+			v.want(result.State == client.Empty, "%v came after the load, but at the end %s says %v", slot, r.name(voter), what(result))
+		}
+	}
+}
+
 // kept: after all faults, every honest voter gives every tally.
 func (r *run) kept(v *Verdict) {
 	for slot := range r.firstSave {

@@ -31,6 +31,18 @@ func (r *run) toldByDeadline(v *Verdict) {
 	}
 }
 
+// lateMarked: a running host marks a tally late if it reports it after the deadline, and not if before.
+func (r *run) lateMarked(v *Verdict) {
+	for _, m := range r.Motions {
+		for _, result := range r.followed[hostSlot{m.Host, m.Slot}] {
+			past := result.At - m.Deadline
+			if result.State == client.Saved && result.ID == m.ID && past.Abs() > reportSlack && r.running(m.Host, m.At, result.At) {
+				v.want(result.Late == (past > 0), "%v was due at %v, and %s said %v; late: %t", m.Round, m.Deadline, r.name(m.Host), what(result), result.Late)
+			}
+		}
+	}
+}
+
 // winnable calls do for each round whose opener was joined to a healthy quorum until the deadline.
 // It leaves out slots that another of the authority's hosts also opened, or that belonged to one.
 func (r *run) winnable(do func(record.Proposal)) {

@@ -154,6 +154,16 @@ func (r *run) trueMotions(v *Verdict) {
 	}
 }
 
+// trueExpiry: the proposers ask for no expiry, so a tally expires one more deadline after its round's.
+func (r *run) trueExpiry(v *Verdict) {
+	for _, p := range r.Proposals {
+		if o := r.tallies[p.Slot]; o != nil && o.ID == p.ID && o.Opener == r.name(p.Host) {
+			after := o.Expires.Sub(r.Start) - p.Deadline
+			v.want(after == r.site.Authority(p.Authority).Deadline, "%v expires %v after its deadline", p.Round, after)
+		}
+	}
+}
+
 // noCulpritCounted: a tally leaves out each host whose proof the opener had reported before the proposal.
 func (r *run) noCulpritCounted(v *Verdict) {
 	byID := r.proposalsByID()

@@ -21,6 +21,9 @@ const (
 	OneWay    = "one-way"
 )
 
+// Clock is the kind of fault that sets a running host's wall clock, and does nothing else.
+const Clock = "clock"
+
 // String gives the fault as ParseFaults reads it.
 func (f Fault) String() string {
 	machines := make([]string, len(f.Machines))

@@ -32,6 +32,15 @@ type Record struct {
 	Errors []string
 }
 
+// IdleFrom is when the last proposal has had time to open, so that no later slot has a round.
+func (r *Record) IdleFrom() time.Time {
+	last := r.LoadEnded
+	for _, p := range r.Proposals {
+		last = max(last, p.Answered)
+	}
+	return r.Start.Add(last + time.Second)
+}
+
 // Slot is one slot of one authority.
 type Slot struct {
 	Authority string
@@ -81,6 +90,7 @@ const (
 	Followed Source = iota
 	Read            // under load, of a slot that some host had already called saved
 	Listed          // after the faults
+	Scanned         // under load, among the latest slots by the host's own clock
 )
 
 // Result is what a host said of a slot. A read that got no answer has no state.

@@ -62,6 +62,9 @@ type Authority struct {
 	WinPercent       int
 }
 
+// SlotAt returns the number of the slot in which a time falls.
+func (a *Authority) SlotAt(t time.Time) uint64 { return uint64(t.UnixNano() / int64(a.Period)) }
+
 // Honest reports whether the host runs the plain daemon.
 func (h *Host) Honest() bool { return h.Attack == "" }
 

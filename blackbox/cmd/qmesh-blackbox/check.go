@@ -38,7 +38,8 @@ func checkCommand() *cobra.Command {
 		Long: `Check a record against each promise.
 
 FAULTS has a line for each fault: a word for its kind, the machines' places with commas, and the Unix
-times before it was made and after it was undone. For "partition" and "one-way", list the smaller side.`,
+times before it was made and after it was undone. For "partition" and "one-way", list the smaller side.
+Use "clock" only for setting the clocks of running hosts.`,
 		Args: cobra.ExactArgs(3),
 	}
 	examples := c.Flags().Uint16("examples", defaultExamples, "how many breaches of each promise to print")
