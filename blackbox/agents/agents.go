@@ -167,7 +167,6 @@ func (l *Load) Finish() *record.Record {
 	l.workers.Wait()
 	ctx, cancel := context.WithTimeout(l.listening, settleLimit)
 	defer cancel()
-	l.awaitIdleSlots(ctx)
 	var audits sync.WaitGroup
 	for _, h := range l.honest() {
 		audits.Go(func() { l.audit(ctx, h) })
@@ -179,15 +178,6 @@ func (l *Load) Finish() *record.Record {
 	l.Close()
 	l.verifyEvidence()
 	return l.record
-}
-
-// awaitIdleSlots returns once each authority's first idle slot has begun, so that a listing has it.
-func (l *Load) awaitIdleSlots(ctx context.Context) {
-	var idle time.Time
-	l.note(func(r *record.Record) { idle = r.IdleFrom() })
-	for _, a := range l.site.Authorities {
-		sleep(ctx, time.Until(idle.Add(a.Period+time.Second)))
-	}
 }
 
 // settled reports whether all messages have final receipts, and all followers have had all tallies.

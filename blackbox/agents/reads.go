@@ -85,11 +85,11 @@ func (l *Load) read(h *host) {
 func (l *Load) audit(ctx context.Context, h *host) {
 	view := record.View{Host: h.index, NotReady: h.awaitReady(ctx)}
 	for _, authority := range h.authorities {
-		called := l.now()
-		slots, err := l.list(h, authority)
-		for (err != nil || slices.ContainsFunc(slots, unsettled)) && sleep(ctx, time.Second) {
-			called = l.now()
-			slots, err = l.list(h, authority)
+		called, owed := l.now(), l.owed(authority)
+		slots, err := l.list(h, authority, owed)
+		for (err != nil || !settles(slots, owed)) && sleep(ctx, time.Second) {
+			called, owed = l.now(), l.owed(authority)
+			slots, err = l.list(h, authority, owed)
 		}
 		if err != nil {
 			l.refused(h, "ListSlots", err)
@@ -111,22 +111,33 @@ func (l *Load) audit(ctx context.Context, h *host) {
 	l.note(func(r *record.Record) { r.Views = append(r.Views, view) })
 }
 
-func unsettled(r *client.Result) bool { return r.State != client.Empty && len(r.Evidence) == 0 }
-
-// list reads the slots from the first in which any host said that it had opened a round, to the first idle one after the load.
-func (l *Load) list(h *host, authority *site.Authority) (slots []*client.Result, err error) {
-	var opened []uint64
+// owed returns the slots that a host must settle: those in which any host said that it had opened a round,
+// and the first idle one after the load. Unused slots near a blackout may take an hour.
+func (l *Load) owed(authority *site.Authority) (slots []uint64) {
 	l.note(func(r *record.Record) {
-		opened = append(slices.Clone(l.saved[authority.Name]), authority.SlotAt(r.IdleFrom())+1)
+		slots = append(slices.Clone(l.saved[authority.Name]), authority.SlotAt(r.IdleFrom())+1)
 		for _, p := range r.Proposals {
 			if p.Authority == authority.Name && p.Number != 0 {
-				opened = append(opened, p.Number)
+				slots = append(slots, p.Number)
 			}
 		}
 	})
+	return slots
+}
+
+func settles(listed []*client.Result, owed []uint64) bool {
+	settled := map[uint64]bool{}
+	for _, r := range listed {
+		settled[r.Slot] = r.State == client.Empty || len(r.Evidence) > 0
+	}
+	return !slices.ContainsFunc(owed, func(slot uint64) bool { return !settled[slot] })
+}
+
+// list reads the slots from the first that is owed to the last.
+func (l *Load) list(h *host, authority *site.Authority, owed []uint64) (slots []*client.Result, err error) {
 	ctx, cancel := context.WithTimeout(l.listening, 4*callLimit)
 	defer cancel()
-	for from, last := slices.Min(opened), slices.Max(opened); from <= last; from += slotsInListing {
+	for from, last := slices.Min(owed), slices.Max(owed); from <= last; from += slotsInListing {
 		page, err := h.listSlots(ctx, &qmeshv1.ListSlotsRequest{Authority: authority.Name, FromSlot: from, Limit: uint32(min(last-from+1, slotsInListing))})
 		if err != nil {
 			return slots, err
