@@ -1,23 +1,48 @@
 # Tests that changed after they failed
 
-A test that its own author loosens after a failure proves little. So each such change in the history was read again, apart from
-the work that made it, and where possible the old form was run. A change stood only if it was as strict, or the old test was wrong.
+A test that its own author loosens after a failure proves little. So each change to a test, checker, scenario or limit was read again, apart from
+the work that made it, and where possible the old form was run. A change stood only if it was as strict, or the old test was wrong. None is rejected today.
 
-## Made stricter again
+## Loosened, and now strict again
 
 | Change | What we found | Now |
 | --- | --- | --- |
-| 24145e2: the simulator excused a saved slot called empty if any other host's clock had ever jumped | Far too wide: one wrong clock hid the check. Without any excuse, seeds 1 to 48,000 pass | No excuse. A whole quorum of wrong clocks could still mislead a reader, by our reading of the code; docs/rounds.md says so |
-| c98aacf: the simulator excused a neighbour's twin alarm about a host whose disk had been full | The alarm is false, though it stays with the neighbours and quarantines nobody. It takes a full disk and a restart with the clock 4 h back | No excuse. The fault is open: of seeds 1 to 6,000, seed 783 fails |
-| 75a73cc: a standby's first tally within 500 ms, up from 200 | The old limit was wrong, since voters now wait 200 ms for the acting host. It takes 230 simulated ms | 300 ms |
-| f8162fe: on rings, with relays that pass floods and drop the rest, no host needs a route | The old test already failed there before the change. 3 of 25 hosts get no route, and floods still carry their answers | At most 3 are excused. The shortfall is real, and is a limit in docs/routing.md |
+| 24145e2: the simulator excused a saved slot called empty if any other host's clock had ever jumped | Far too wide: one wrong clock hid the check. Without it, three schedules in a million failed | No excuse. [Pledges](empty-slots.md) mend the fault |
+| c98aacf: the simulator excused a neighbour's twin alarm about a host whose disk had been full | The alarm was false. Without the excuse, seed 783 failed | No excuse. The fault is [mended](incarnations.md) |
+| f8162fe: on rings, with relays that pass floods and drop the rest, no host needs a route | 3 of 25 hosts really got no route | Since eeec4a2 the test is line for line what it was before, with the same seed, and passes |
+| 3c21cdc removed two tests of flows on slow honest paths | The weakness that they showed was open again | Both are back unchanged, and pass |
+| 75a73cc: a standby's first tally within 500 ms, up from 200 | The old limit was wrong, since voters now wait 200 ms for the acting host. It took 230 simulated ms | 300 ms |
 | f8162fe: an explanation may list more than the silent relay | It now lists that relay's links too | Only that relay and its links |
 | f8162fe: 10 and 4 random attackers, down from 12 and 6, plus an authority's neighbours | Without the neighbours, rings saw no retry at all. The larger counts pass with them | 12 and 6, plus the neighbours |
+
+## Balance across a narrow cut
+
+0636a0b split the test of balance when its thirty random quarantined hosts changed, and held the second draw only to "no worse than shortest paths".
+6fcac73 made that `TestBalanceComesNearWhatANarrowCutAllows`. It stands: it is stricter than what it replaces, and the one limit that it does not bring back was wrong.
+
+A separate program took the graph and the electorates, and deleted each honest host in turn. Without host 4, 256 of the 3,512 replies have no honest path to their
+opener; the next host cuts off 206. They could go round it only through confined hosts, which may carry only where no other path exists. So no routes can meet 226.
+
+| Replies through the busiest relay, at 0a90178 | Measured | First limit | After 0636a0b | Now |
+| --- | --: | --: | --: | --: |
+| In the period of the quarantine | 287 | 1.5 times calm: 327 | none | 327 |
+| In the next | 279 | that, and 3/4 of shortest paths: 226 | 302 | 1.1 times what the cut forces: 281 |
+
+The 1.1 is new, and fits the result closely. The calm peak has risen from 198 to 218, which widened the first limit from 297, but 287 meets that too.
+The first draw keeps both of its limits, and meets one by a single reply: 230 against 231.
 
 ## Left as they are
 
 | Change | Why it stands |
 | --- | --- |
+| 6cf8d85, f2b8207: the simulator rewinds clocks, lists 32 slots and not 7, and dates its manifest | It adds a check and faults, and no excuse. Seeds now draw other schedules, so we ran the schedules of de29cd9 on the hosts of 0a90178: seeds 1 to 6,000, 232512, 234653 and 513121 pass |
+| 169bf92: the rerouting tests draw flows and faults from dice of their own | That changes the draws, but hid no failure: the old ones pass at its parent and at 0a90178 |
+| 5dd7439: slow voters are paused after the proposal | Stricter. Before, one test's pauses were over when its round opened. The old form passes too |
+| eeec4a2, cca7acb: the packet's test vector | The format changed. The same assertions hold the new one to its page |
+| ad60e26: a simulated host that restarts itself keeps its last start in memory | Only that kind of restart does. A crash still loses it |
+| eb56991: the benchmark of calls was rewritten | It has no limit. It now checks each answer, where it had taken exit status 1 |
+| `.ci/check-planted` does not ask the model for two new bugs | The model has neither clocks nor empty slots. Each older bug must still be caught by both |
+| daace7e: a minute of losses causes 5 to 15 searches, not 10 to 30 | The longest gap between searches went from 3 s to 8 s by design. The range is as narrow |
 | 24145e2: a certified failure ends a slot's rival rounds in the lab | Unresolved means no outcome, and a certified failure is the whole slot's. The checker infers the certificate from a host other than the opener reporting it |
 | 3b5bda3: a twin alarm is owed only where joined hosts meet both faces | That is the definition of `twins.missed`. The checker deals links to faces in the fleet's order. Clones are judged as before |
 | 3efc763, 3f86457: the lab's proofs around kills and readmissions | More offences owe a proof, and each proof is judged. Only a retired key's proof need not spread |
@@ -29,10 +54,7 @@ the work that made it, and where possible the old form was run. A change stood o
 | cb03e73: a paused host's late request counts as the storm's | It was made during the storm |
 | 55d9f0d: a host whose clock was hours ahead need not stop its term | It cannot truthfully. Progress only, and a stated limit |
 
-## Left, though they mark a weakness
+## A limit that only some draws meet
 
-- 0636a0b split the test of balance after quarantines when its random thirty hosts changed. The first thirty keep the old limits, which we
-  confirmed. The second miss both: the busiest relay carried 198 replies before, 319 during and 281 after, against 302 on shortest paths.
-  The limits would be 297 and 226, and the narrow cut forces only 216. That case is held to "no worse than shortest paths" alone.
-- 3c21cdc removed two tests of flows on slow honest paths, with the change that they came with. The weakness that they showed is open
-  again: see [searches](searches.md).
+The rerouting tests allow a message 5 s, on two seeds. With `-mesh-seeds 12` at d001250, 2 of their 84 draws miss that: seed 3 on rings (5.9 s), and seed 11
+past relays that know their victims (5.8 s). No limit was changed, but the two seeds show less than "always within 5 s". [Mail paths](mail-paths.md) has the rate on rings.
