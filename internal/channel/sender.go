@@ -28,7 +28,8 @@ type sender struct {
 	flying int
 
 	timeoutAt time.Duration
-	excused   bool // timeoutAt has been put off
+	eased     time.Duration // how far timeoutAt has been put off for the ease
+	excused   bool          // timeoutAt has been put off for this host's own delay
 	// pathless says that the last packet had no path, so its silence is no path's fault.
 	pathless  bool
 	paths     []usedPath
@@ -169,7 +170,7 @@ func (c *Channel) await(now time.Duration) {
 }
 
 func (c *Channel) awaitFor(wait, now time.Duration) {
-	c.out.timeoutAt, c.out.excused = now+wait, false
+	c.out.timeoutAt, c.out.eased, c.out.excused = now+wait, 0, false
 	c.set.watch(c)
 }
 

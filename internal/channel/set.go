@@ -17,7 +17,7 @@ import (
 // MaxRecord is the size of the largest record.
 const MaxRecord = 1<<20 + 64<<10
 
-// MaxAckDelay is the longest that an End may take to answer OwesAck.
+// MaxAckDelay is the longest that an End may take to answer OwesAck, while its host has time to spare.
 const MaxAckDelay = 150 * time.Millisecond
 
 // ownDelay is how late a timeout must be noticed to show that this host was itself held up. The answer
@@ -124,11 +124,15 @@ func (s *Set) watch(c *Channel) {
 	s.alarm.By(c.out.timeoutAt)
 }
 
+// checkTimeouts allows for relays that are as short of time as this host. Their silence is no reason to look for a path.
 func (s *Set) checkTimeouts() {
-	now := s.env.Now()
+	now, eased := s.env.Now(), easesPerRoundTrip*s.env.Ease()
 	s.waiting = slices.DeleteFunc(s.waiting, func(c *Channel) bool {
 		if c.watched = c.open() && c.out.awaitsAnswer(); !c.watched {
 			return true
+		}
+		if c.out.timeoutAt <= now && c.out.eased < eased {
+			c.out.timeoutAt, c.out.eased = c.out.timeoutAt+eased-c.out.eased, eased
 		}
 		if late := now - c.out.timeoutAt; late > ownDelay && !c.out.excused {
 			c.out.timeoutAt, c.out.excused = now+min(late, minPatience), true

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/core"
+	"github.com/quarantine-mesh/qmesh/internal/pace"
 	"github.com/quarantine-mesh/qmesh/internal/socket"
 	"github.com/quarantine-mesh/qmesh/internal/timers"
 )
@@ -27,6 +28,7 @@ type Loop struct {
 	began  time.Time
 	wall   func() time.Time
 	timers timers.Queue
+	ease   pace.Ease
 	ended  error
 
 	wake    chan struct{}
@@ -87,14 +89,7 @@ func (l *Loop) Run(ctx context.Context, settle func()) error {
 		if clear(batch); l.Gathered != nil && l.ended == nil {
 			l.Gathered()
 		}
-		for now := l.Now(); l.ended == nil; {
-			due := l.timers.Pop(now)
-			if due == nil {
-				break
-			}
-			due()
-		}
-		if l.ended != nil {
+		if l.ringTimers(); l.ended != nil {
 			break
 		}
 		settle()
@@ -103,6 +98,20 @@ func (l *Loop) Run(ctx context.Context, settle func()) error {
 		}
 	}
 	return l.ended
+}
+
+func (l *Loop) ringTimers() {
+	now := l.Now()
+	if at, ok := l.timers.Next(); ok && at <= now {
+		l.ease.Note(now, now-at)
+	}
+	for l.ended == nil {
+		due := l.timers.Pop(now)
+		if due == nil {
+			return
+		}
+		due()
+	}
 }
 
 // wakeFor wakes the loop each time that the time in at has come, until the alarm is closed.
@@ -140,6 +149,9 @@ func (l *Loop) Wall() time.Time { return l.wall().Round(0) }
 
 // After implements core.Loop.
 func (l *Loop) After(d time.Duration, f func()) core.Timer { return l.timers.Add(l.Now()+max(d, 0), f) }
+
+// Ease implements core.Loop.
+func (l *Loop) Ease() time.Duration { return l.ease.Wait() }
 
 // Restart implements core.Loop.
 func (l *Loop) Restart(reason string) { l.Halt(fmt.Errorf("%w: %s", ErrRestart, reason)) }

@@ -60,6 +60,20 @@ func TestFlowDoesNotFleeAQueueThatBuildsUp(t *testing.T) {
 	t.Error("the flow never left a path that stayed slow")
 }
 
+func TestFlowKeepsItsPathWhenEveryHostTurnsShortOfTime(t *testing.T) {
+	w, step, _ := flowThroughDiamond(t)
+	before := step()
+	for _, h := range w.Hosts {
+		h.Ease = 500 * time.Millisecond
+	}
+	for range 100 {
+		if step() != before {
+			t.Fatalf("at %v the flow moved", w.Now())
+		}
+	}
+	w.await(5*time.Second, mailbox.Consumed, w.all()...)
+}
+
 // steadyFlow sends eight messages a second for 30 s, each with 10 s to live, and wants all consumed.
 func steadyFlow(w *world, from, to *agent) {
 	var messages []*message

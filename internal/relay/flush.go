@@ -92,6 +92,12 @@ type outbound struct {
 	ticketed         map[*block.Group]bool
 }
 
+// bulkDue returns when messages may next cause a frame. A host that is short of time
+// stretches every wait alike, so that a message with far to go still waits least at each hop.
+func (r *Relay) bulkDue() time.Duration {
+	return r.bulkAt + r.bulkWait + r.env.Ease()*r.bulkWait/max(r.pacing.Bulk, 1)
+}
+
 // dueAt returns when a link should next get a frame, and for which haste.
 func (r *Relay) dueAt(l *link) (at time.Duration, reason haste) {
 	if l.blocked || l.queue.bytes == 0 {
@@ -102,7 +108,7 @@ func (r *Relay) dueAt(l *link) (at time.Duration, reason haste) {
 		at, reason = free, numHastes
 	}
 	urgentDue := time.Duration(r.urgent) - time.Duration(r.pacing.UrgentBurst)*r.pacing.Urgent
-	for h, due := range [numHastes]time.Duration{urgentDue, max(free, r.bulkAt+r.bulkWait), max(free, l.auditDue)} {
+	for h, due := range [numHastes]time.Duration{urgentDue, max(free, r.bulkDue()), max(free, l.auditDue)} {
 		if l.queue.count[h] > 0 && due < at {
 			at, reason = due, haste(h)
 		}
@@ -123,7 +129,7 @@ func (r *Relay) flush() {
 			r.awaitDrain(l, 0)
 			continue
 		}
-		bulkDue := l.queue.count[withBulk] > 0 && r.bulkAt+r.bulkWait <= now
+		bulkDue := l.queue.count[withBulk] > 0 && r.bulkDue() <= now
 		reasons[reason] = true
 		reasons[withBulk] = reasons[withBulk] || bulkDue
 		l.full = r.fill(l, now)

@@ -1,0 +1,35 @@
+package pace
+
+import "time"
+
+const (
+	// lateTimer is a delay that only a queue for the processor explains.
+	lateTimer = 2 * time.Millisecond
+	// The level gains a third of the time in which timers ring late, and loses a twelfth of the rest.
+	// So it settles where a fifth of them do.
+	riseDivisor, fallDivisor = 3, 12
+	// longestSpell is the most time that one late timer speaks for.
+	longestSpell = 100 * time.Millisecond
+	// burstLevel is what a period's burst of rounds may raise the level to, at no cost to messages.
+	burstLevel = 100 * time.Millisecond
+	// maxEase keeps a message's journey well within its default lifetime.
+	maxEase = 500 * time.Millisecond
+)
+
+// Ease works out how much longer a host that is short of processor time should gather messages
+// into batches. A frame costs as much as a hundred packets, so waiting frees time for rounds.
+// The zero value is that of a host with time to spare.
+type Ease struct{ level, at time.Duration }
+
+// Note takes how late a timer rang.
+func (e *Ease) Note(now, late time.Duration) {
+	if late > lateTimer {
+		e.level = min(e.level+min(now-e.at, longestSpell)/riseDivisor, burstLevel+maxEase)
+	} else {
+		e.level = max(e.level-(now-e.at)/fallDivisor, 0)
+	}
+	e.at = now
+}
+
+// Wait returns the time to add between batches.
+func (e *Ease) Wait() time.Duration { return max(0, e.level-burstLevel) }
