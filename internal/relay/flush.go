@@ -95,7 +95,8 @@ type outbound struct {
 // bulkDue returns when messages may next cause a frame. A host that is short of time
 // stretches every wait alike, so that a message with far to go still waits least at each hop.
 func (r *Relay) bulkDue() time.Duration {
-	return r.bulkAt + r.bulkWait + r.env.Ease()*r.bulkWait/max(r.pacing.Bulk, 1)
+	stretch := 1 + float64(r.env.Ease())/float64(max(r.pacing.Bulk, 1))
+	return r.bulkAt + time.Duration(stretch*float64(r.bulkWait))
 }
 
 // dueAt returns when a link should next get a frame, and for which haste.
