@@ -1,12 +1,24 @@
 # The baseline
 
-The tag `baseline` is commit 54ddc33, the first whole system: real hosts close rounds, keep audited logs and quarantine a
+The baseline is commit 54ddc33, the first whole system: real hosts close rounds, keep audited logs and quarantine a
 liar. Later versions are measured against it. [Performance](../docs/performance.md) has the current figures.
 
-All runs were on a quiet 32-core AMD EPYC virtual machine. The baseline and the later commit ran in turn, three times each,
+All runs were on 32-core AMD EPYC virtual machines that did nothing else. Such machines differ in speed by up to 1.7 times, so only rows of one table compare. The baseline and the later commit ran in turn, three times each,
 with no run thrown away. Each used its own lab, whose checker also changed in between. The scenario files did not.
 
-## `versus-cometbft.toml`, on 12 cores
+## Against f55750b
+
+| Scenario | Commit | Exit | Saved in time | p50 ms | p99 ms | CPU-ms a round | MB a round |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `versus-cometbft`, 12 cores | baseline | 3, 3, 3 | all 25 | 85, 90, 85 | 106, 105, 93 | 2,083, 2,072, 2,033 | 2.38, 2.38, 2.41 |
+| | f55750b | 3, 3, 3 | all 25 | 78, 73, 72 | 89, 102, 80 | 1,528, 1,531, 1,457 | 2.87, 2.97, 2.86 |
+| `first-rounds`, 32 cores | baseline | 1, 0, 1 | 184, 600, 596 | missed, 873, 1,039 | missed, 1,453, 1,879 | 1,285, 1,161, 1,205 | 6.60, 2.69, 3.26 |
+| | f55750b | 0, 0, 0 | all 600 | 372, 339, 362 | 637, 460, 535 | 460, 436, 456 | 0.61, 0.57, 0.59 |
+
+Among 118 hosts, CPU fell by 26% and the median by 14%. The p99s overlap, and bytes rose by a fifth. Among 800, CPU fell by 62%, and p99 by about two thirds.
+The machine waited 69 to 151 core-seconds for its physical cores in the baseline's turns, and 5 to 21 in the others.
+
+## Earlier: `versus-cometbft.toml`, on 12 cores
 
 | Commit | Exit | p50 ms | p99 ms | CPU-ms a round | MB a round |
 | --- | --- | --- | --- | --- | --- |
@@ -16,7 +28,7 @@ with no run thrown away. Each used its own lab, whose checker also changed in be
 Every round was saved. CPU fell by 9%, and both commits miss the goal of 1,100 ms. The p99 did not change beyond its spread,
 and the worst run of the six is the newer commit's. Bytes rose by 22%; the cause was not looked for.
 
-## `first-rounds.toml`, on 32 cores
+## Earlier: `first-rounds.toml`, on 32 cores
 
 There were two sittings.
 
