@@ -71,6 +71,7 @@ var checks = []struct {
 	{"told-by-deadline", true, (*run).toldByDeadline},
 	{"late-marked", true, (*run).lateMarked},
 	{"winnable-saved", true, (*run).winnableSaved},
+	{"winner-found", true, (*run).winnerFound},
 	{"voters-reached", true, (*run).votersReached},
 	{"takeover", true, (*run).takeover},
 	{"only-proved", false, (*run).onlyProved},

@@ -93,6 +93,13 @@ var doctorings = map[string]func(*story){
 	"winnable-saved: late":    func(st *story) { st.result(0, record.Followed).Late = true },
 	"winnable-saved: overdue": func(st *story) { st.say(0, record.Followed, client.Overdue) },
 	"voters-reached: slow":    func(st *story) { st.result(1, record.Followed).At += 7 * sec },
+	"winner-found: undecided": func(st *story) { st.tally().Winner = "" },
+	"winner-found: all votes called late": func(st *story) {
+		st.tally().Winner = ""
+		for i := range st.Votes {
+			st.Votes[i].Status = client.Late
+		}
+	},
 	"takeover: a drought": func(st *story) {
 		st.Results = slices.DeleteFunc(st.Results, func(r record.Result) bool { return r.Number > 2 && r.Number < 12 })
 	},

@@ -74,6 +74,29 @@ func (r *run) winnableSaved(v *Verdict) {
 	})
 }
 
+// winnerFound: if the agents of the hosts that are joined to its opener voted for a winner, such a round's tally has it.
+// They vote as soon as they get a motion, so a vote that their host called late counts here too.
+func (r *run) winnerFound(v *Verdict) {
+	cast := r.votesCast()
+	r.winnable(func(p record.Proposal) {
+		a, o := r.site.Authority(p.Authority), r.tallies[p.Slot]
+		healthy, agents, votes := r.partsDuring(p.Answered, p.Answered+a.Deadline), 0, map[string]int{}
+		for _, voter := range a.Voters {
+			for _, agent := range r.site.Hosts[voter].Agents {
+				agents++
+				if calls := cast[agentRound{agent.Name, p.Round}]; len(calls) > 0 && healthy.joined(p.Host, voter) {
+					votes[calls[0].Option]++
+				}
+			}
+		}
+		for option, n := range votes {
+			if o != nil && option != "" && 100*n > a.WinPercent*agents {
+				v.want(o.Winner == option, "%v opened at %v: %d of %d agents voted %s, but its tally has %v for %v", p.Round, p.Answered, n, agents, option, o.Votes, o.Options)
+			}
+		}
+	})
+}
+
 // votersReached: every healthy voter that is joined to the opener of such a round has its tally soon after.
 func (r *run) votersReached(v *Verdict) {
 	r.winnable(func(p record.Proposal) {
