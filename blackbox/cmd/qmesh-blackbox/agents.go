@@ -13,6 +13,8 @@ import (
 	"github.com/quarantine-mesh/qmesh/blackbox/site"
 )
 
+var errRate = errors.New("--rate must be 1 or more")
+
 func open(dir string) (*site.Site, *tls.Config, error) {
 	s, err := site.Load(dir)
 	if err != nil {
@@ -32,7 +34,7 @@ func agentsCommand() *cobra.Command {
 	limit := c.Flags().Duration("for", 10*time.Minute, "end the load after this long at the latest; the record is held in memory")
 	c.RunE = func(c *cobra.Command, args []string) error {
 		if *rate == 0 {
-			return errors.New("--rate must be 1 or more")
+			return errRate
 		}
 		s, config, err := open(args[0])
 		if err != nil {

@@ -17,12 +17,21 @@ const defaultExamples = 5
 
 func localCommand() *cobra.Command {
 	c := &cobra.Command{Use: "local OUT", Short: "Run the whole check on this machine, in a new folder", Args: cobra.ExactArgs(1)}
-	bin := c.Flags().String("bin", "bin", "the folder with qmesh and qmesh-lab")
+	plan, flags := local.Long, c.Flags()
+	bin := flags.String("bin", "bin", "the folder with qmesh and qmesh-lab")
+	flags.IntVar(&plan.Spec.HostsPerMachine, "hosts", plan.Spec.HostsPerMachine, "hosts in each of the 8 groups that stand in for machines")
+	flags.IntVar(&plan.Spec.Authorities, "authorities", plan.Spec.Authorities, "how many authorities")
+	flags.IntVar(&plan.Spec.SeatsPerMachine, "seats", plan.Spec.SeatsPerMachine, "hosts of each group in each electorate")
+	flags.StringSliceVar(&plan.Spec.Attacks, "attacks", plan.Spec.Attacks, "an intruder for each")
+	flags.IntVar(&plan.Rate, "rate", plan.Rate, "messages a second from each host")
 	c.RunE = func(c *cobra.Command, args []string) error {
+		if plan.Rate < 1 {
+			return errRate
+		}
 		if err := os.Mkdir(args[0], 0o755); err != nil {
 			return err
 		}
-		report, err := local.Run(c.Context(), local.Long, *bin, args[0])
+		report, err := local.Run(c.Context(), plan, *bin, args[0])
 		if err != nil {
 			return err
 		}
