@@ -35,6 +35,7 @@ type mesh struct {
 }
 
 // Run carries out a plan with the programs in bin. It leaves the site, the hosts' logs, the record and the faults in dir.
+// If the plan waits in vain for a tally, Run judges the record so far, and returns an error beside the report.
 func Run(ctx context.Context, plan Plan, bin, dir string) (report judge.Report, err error) {
 	m := &mesh{paths: site.Paths{Bin: bin, Site: filepath.Join(dir, "site"), Data: filepath.Join(dir, "data"), Logs: filepath.Join(dir, "logs")}}
 	spec := plan.Spec
@@ -64,7 +65,7 @@ func Run(ctx context.Context, plan Plan, bin, dir string) (report judge.Report, 
 	}
 	defer load.Close()
 	faults, err := m.follow(ctx, plan)
-	if err != nil {
+	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
 		return report, err
 	}
 	rec, lines := load.Finish(), ""
@@ -72,7 +73,7 @@ func Run(ctx context.Context, plan Plan, bin, dir string) (report judge.Report, 
 		lines += fault.String() + "\n"
 	}
 	return judge.Check(m.site, rec, faults),
-		errors.Join(ctx.Err(), rec.Save(filepath.Join(dir, "record")), os.WriteFile(filepath.Join(dir, "faults"), []byte(lines), 0o644))
+		errors.Join(err, ctx.Err(), rec.Save(filepath.Join(dir, "record")), os.WriteFile(filepath.Join(dir, "faults"), []byte(lines), 0o644))
 }
 
 func (m *mesh) follow(ctx context.Context, plan Plan) (faults []record.Fault, err error) {
@@ -82,7 +83,7 @@ func (m *mesh) follow(ctx context.Context, plan Plan) (faults []record.Fault, er
 	for _, step := range plan.Steps {
 		if step.Kind == afterSave {
 			if step.Machines, err = m.awaitSave(ctx); err != nil {
-				return nil, err
+				return faults, err
 			}
 		}
 		from := time.Now()

@@ -33,6 +33,7 @@ func localCommand() *cobra.Command {
 		}
 		report, err := local.Run(c.Context(), plan, *bin, args[0])
 		if err != nil {
+			report.Print(c.OutOrStdout(), defaultExamples)
 			return err
 		}
 		return conclude(c, report, defaultExamples)
