@@ -27,9 +27,8 @@ type sender struct {
 	// flying is the bytes that are neither acknowledged nor taken for lost.
 	flying int
 
-	timeoutAt time.Duration
-	eased     time.Duration // how far timeoutAt has been put off for the ease
-	excused   bool          // timeoutAt has been put off for this host's own delay
+	awaitedFrom, timeoutAt time.Duration
+	excused                bool // timeoutAt has been put off for this host's own delay
 	// pathless says that the last packet had no path, so its silence is no path's fault.
 	pathless  bool
 	paths     []usedPath
@@ -170,7 +169,7 @@ func (c *Channel) await(now time.Duration) {
 }
 
 func (c *Channel) awaitFor(wait, now time.Duration) {
-	c.out.timeoutAt, c.out.eased, c.out.excused = now+wait, 0, false
+	c.out.awaitedFrom, c.out.timeoutAt, c.out.excused = now, now+wait, false
 	c.set.watch(c)
 }
 

@@ -124,15 +124,16 @@ func (s *Set) watch(c *Channel) {
 	s.alarm.By(c.out.timeoutAt)
 }
 
-// checkTimeouts allows for relays that are as short of time as this host. Their silence is no reason to look for a path.
+// checkTimeouts allows for relays that are as short of time as this host. Their silence is no reason to leave a path.
+// Tries keep their pace, since their answers count however late they are.
 func (s *Set) checkTimeouts() {
 	now, eased := s.env.Now(), easesPerRoundTrip*s.env.Ease()
 	s.waiting = slices.DeleteFunc(s.waiting, func(c *Channel) bool {
 		if c.watched = c.open() && c.out.awaitsAnswer(); !c.watched {
 			return true
 		}
-		if c.out.timeoutAt <= now && c.out.eased < eased {
-			c.out.timeoutAt, c.out.eased = c.out.timeoutAt+eased-c.out.eased, eased
+		if c.out.timeoutAt <= now && c.out.drift == nil {
+			c.out.timeoutAt = max(c.out.timeoutAt, c.out.awaitedFrom+eased)
 		}
 		if late := now - c.out.timeoutAt; late > ownDelay && !c.out.excused {
 			c.out.timeoutAt, c.out.excused = now+min(late, minPatience), true

@@ -36,3 +36,19 @@ func TestAnUrgentJobDoesNotWaitForABackgroundJob(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestTimersThatKeepRingingLateRaiseTheEase(t *testing.T) {
+	l, done, left := New(time.Now), errors.New("done"), 25
+	var hold func()
+	hold = func() {
+		if left--; left == 0 {
+			l.Halt(done)
+		}
+		l.After(time.Millisecond, hold)
+		time.Sleep(20 * time.Millisecond)
+	}
+	l.Post(hold)
+	if err := l.Run(t.Context(), func() {}); !errors.Is(err, done) || l.Ease() == 0 {
+		t.Fatalf("ended with %v, and an ease of %v", err, l.Ease())
+	}
+}

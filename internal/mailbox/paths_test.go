@@ -74,6 +74,40 @@ func TestFlowKeepsItsPathWhenEveryHostTurnsShortOfTime(t *testing.T) {
 	w.await(5*time.Second, mailbox.Consumed, w.all()...)
 }
 
+func TestFlowLeavesASilentRelayThoughEveryHostIsShortOfTime(t *testing.T) {
+	w, step, used := flowThroughDiamond(t)
+	for _, h := range w.Hosts {
+		h.Ease = 500 * time.Millisecond
+	}
+	for range 100 {
+		step()
+	}
+	before, began := step(), w.Now()
+	used.Delay = time.Hour
+	for step() == before {
+		if w.Now()-began > 5*time.Second {
+			t.Fatal("after 5 s, nothing has come by the other relay")
+		}
+	}
+}
+
+func TestHostShortOfTimeHandsOverMessagesInFewerBatches(t *testing.T) {
+	batches := func(ease time.Duration) (count int) {
+		w := newWorld(t, "a-b", 1)
+		a, b := w.agent("a"), w.agent("b")
+		b.host.Ease = ease
+		for range 500 {
+			a.send(b, 100, long)
+			w.Run(10 * time.Millisecond)
+		}
+		w.await(5*time.Second, mailbox.Consumed, w.all()...)
+		return b.updates
+	}
+	if calm, eased := batches(0), batches(500*time.Millisecond); 3*eased > calm {
+		t.Errorf("%d batches with time to spare, and %d without", calm, eased)
+	}
+}
+
 // steadyFlow sends eight messages a second for 30 s, each with 10 s to live, and wants all consumed.
 func steadyFlow(w *world, from, to *agent) {
 	var messages []*message

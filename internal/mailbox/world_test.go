@@ -28,11 +28,12 @@ type world struct {
 }
 
 type agent struct {
-	w    *world
-	id   mailbox.AgentID
-	host *sim.Host
-	node *node.Node // the incarnation that port belongs to
-	port *mailbox.Port
+	updates int
+	w       *world
+	id      mailbox.AgentID
+	host    *sim.Host
+	node    *node.Node // the incarnation that port belongs to
+	port    *mailbox.Port
 	// absent agents do not receive, and stuck ones receive but do not confirm.
 	absent, stuck bool
 	// A stuck agent that dawdles confirms all but the last message.
@@ -199,6 +200,7 @@ func (a *agent) offer(stream []*message) {
 }
 
 func (a *agent) update(u mailbox.Update) bool {
+	a.updates++
 	for _, r := range u.Receipts {
 		for _, m := range a.sent[r.To][r.First-1 : r.Last] {
 			if r.State == mailbox.Refused {
