@@ -109,9 +109,18 @@ Scripted mesh, `grid800`, 40 authorities of 300 voters, 2 ms links with 0.5 ms o
 | a = 1, b = 20, aim 0.5 | 1,087 | 7.3 | 110, 152 |
 | **a = 2, b = 12, aim 0.45** | 1,004 | 7.6 | 110, 139 |
 
-Balance costs the median 10% and the slowest round nothing. On real hosts, `thirty-quarantined.toml` gave a pile-up of
-1.14, and 0.48 of the shortest paths' load; first-arrival trees were not run there. They remain for closers with
-nothing to avoid. A tree is one bit for each step of a depth-first walk, so it rides in every call, and voters keep no state.
+Balance costs the median 10% and the slowest round nothing. A tree is one bit for each step of a depth-first walk, so it rides in every call, and voters keep no state.
+
+Commit 6a5e6bf has both for real hosts, with first arrival behind the build tag `qmesh_firstarrival`, and 6ff6deb removed that. Each ran `thirty-quarantined.toml`
+once for 26 s, in turn, on the same 50 machines of 8 cores:
+
+| Trees | p50, p99 ms | Vote bytes a period through the busiest relay: before, after | Against shortest paths | Busiest host, cores |
+| --- | --- | --- | --: | --: |
+| First arrival | 249, 334 | 2.27 MB, 2.67 MB | 0.77 | 0.278 |
+| **Weighted** | 255, 341 | 1.54 MB, 1.64 MB | 0.46 | 0.273 |
+
+On 100 Mbit/s links balance buys no time, and costs 2%. We kept it for the 38% less on the busiest relay, which is what a slower link would run out of first.
+First arrival remains for closers with nothing to avoid.
 
 On `grid118` with 10 ms links, tolls took one authority's rounds from 524 to 806 ms. Hence the bound of 1.3 on how much
 farther a quorum may be. With 100 voters an authority, one random set of 30 quarantines left a narrow cut. The busiest

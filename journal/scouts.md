@@ -88,6 +88,16 @@ unknown dropper. [Performance](../docs/performance.md) has the real runs. On mes
 A change to the balance moved one tree, and `TestNoWinnableRoundIsMissedWhateverRelaysDo` failed on rings. Replies that a relay had held for 700 ms came in after the
 round was over, and counted towards the calm round trip. The next round's timeout was then over a second. Late replies that a call did without no longer count.
 
+## At full size
+
+`thirty-central.toml` ran before and after, on the same 50 machines of 8 cores. They were quiet, as those of the [earlier runs](reply-routes.md) were not, and there
+the wave missed no round either. So the earlier misses probably took both the wave and lost CPU, and what scouts bought is slack.
+
+| Commit | Owed rounds missed | p50, p99 ms | Slowest round that was not close, ms | Most vote bytes a period through one relay | Core a host |
+| --- | --: | --: | --: | --: | --: |
+| de29cd9, the wave | 0 of 650 | 472, 1,167 | 1,478 | 20.0 MB | 0.142 |
+| f55750b, scouts | 0 of 660 | 404, 736 | 759 | 7.5 MB | 0.117 |
+
 ## Undecided too soon
 
 A quorum that came after the opener's patience had run out was closed at once, in the middle of the wave that held the winning ballots. The opener now waits for
