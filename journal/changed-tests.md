@@ -54,6 +54,12 @@ The first draw keeps both of its limits, and meets one by a single reply: 230 ag
 | cb03e73: a paused host's late request counts as the storm's | It was made during the storm |
 | 55d9f0d: a host whose clock was hours ahead need not stop its term | It cannot truthfully. Progress only, and a stated limit |
 
+## The tests of the ease
+
+1e58c19 added five tests and changed none. Each fails when the rule that it covers is taken out. They leave two gaps: with the loop
+never noting a late timer, and the mailbox's batches ignoring the ease, the tests of `loop`, `mailbox`, `channel` and `api` still pass. And the test of an
+eased flow asks only that it keeps a good path, not that it leaves a dead one: see [the outside check](outside-check.md).
+
 ## A limit that only some draws meet
 
 The rerouting tests allow a message 5 s, on two seeds. With `-mesh-seeds 12` at d001250, 2 of their 84 draws miss that: seed 3 on rings (5.9 s), and seed 11
