@@ -56,9 +56,8 @@ The first draw keeps both of its limits, and meets one by a single reply: 230 ag
 
 ## The tests of the ease
 
-1e58c19 added five tests and changed none. Each fails when the rule that it covers is taken out. They leave two gaps: with the loop
-never noting a late timer, and the mailbox's batches ignoring the ease, the tests of `loop`, `mailbox`, `channel` and `api` still pass. And the test of an
-eased flow asks only that it keeps a good path, not that it leaves a dead one: see [the outside check](outside-check.md).
+1e58c19 and 4bad5f2 added eight tests and loosened none. Each fails when the rule that it covers is taken out, and the one for a silent relay fails on
+the timeouts of 1e58c19. It allows 5 s, where a like flow takes 3.2 s, and needs only one try. So it still passes if every try waits for the ease, as it did before 4bad5f2.
 
 ## A limit that only some draws meet
 
