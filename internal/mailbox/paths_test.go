@@ -91,6 +91,24 @@ func TestFlowLeavesASilentRelayThoughEveryHostIsShortOfTime(t *testing.T) {
 	}
 }
 
+func TestTriesKeepTheirPaceThoughTheSenderIsShortOfTime(t *testing.T) {
+	w, step, _ := flowThroughDiamond(t)
+	w.Host("a").Ease = 500 * time.Millisecond
+	began, seconds := w.Now(), map[time.Duration]bool{}
+	w.drops = func(at core.HostID, p core.Packet) bool {
+		if at == w.Host("d").ID && p.Origin == w.Host("a").ID && w.Now() > began+4*time.Second {
+			seconds[w.Now()/time.Second] = true
+		}
+		return true
+	}
+	for range 280 {
+		step()
+	}
+	if len(seconds) < 8 {
+		t.Errorf("tries came in only %d of 10 seconds", len(seconds))
+	}
+}
+
 func TestHostShortOfTimeHandsOverMessagesInFewerBatches(t *testing.T) {
 	batches := func(ease time.Duration) (count int) {
 		w := newWorld(t, "a-b", 1)
