@@ -58,6 +58,7 @@ The first draw keeps both of its limits, and meets one by a single reply: 230 ag
 
 1e58c19 and 4bad5f2 added eight tests and loosened none. Each fails when the rule that it covers is taken out, and the one for a silent relay fails on
 the timeouts of 1e58c19. It allows 5 s, where a like flow takes 3.2 s, and needs only one try. So it still passes if every try waits for the ease, as it did before 4bad5f2.
+01deb7e added a test that fails then. It came after this review.
 
 ## A limit that only some draws meet
 

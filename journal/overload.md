@@ -32,7 +32,7 @@ In the sitting of the last three rows, all three did poorly on 9 cores (60 to 66
 With 16 cores, neither changed the messages' p99 (189 to 205 ms).
 
 **The same wait at every hop was wrong.** On 7 cores, `rings.toml` let 58 messages expire, since 50 hops multiply any wait. Stretching each packet's own wait in
-proportion left 1, and did as well elsewhere. **Timeouts** first got their allowance when they were set. A simulated flow then left its path as the ease rose, so they now get it when they ring. The next form added eight
+proportion left 1, and did as well elsewhere. With no ease, none expired: one run each. **Timeouts** first got their allowance when they were set. A simulated flow then left its path as the ease rose, so they now get it when they ring. The next form added eight
 times the ease to every timeout. The outside check, on one core, then saw 9 messages expire beside a healthy path: a flow took 6 s to leave a dead relay. Now only the first
 timeout has an allowance, and as a floor, since measured round trips hold the ease already.
 
@@ -46,4 +46,6 @@ machine than any host. We took the rule out.
 ## What is left
 
 The cliff has moved, and is still a cliff. In a later sitting, `silent-relays` on 8 cores saved no round in three runs of four, with either form of timeout, and all 70 in the other.
-Its rounds need most of those cores by themselves. `tidewater.toml` on 32 cores still saves nothing: see [performance](../docs/performance.md#too-few-cores).
+We did not profile those runs. `tidewater.toml` on 32 cores still saves nothing: see [performance](../docs/performance.md#too-few-cores).
+
+Closing has its own test for overload, in `internal/round/strain.go`. That one also sees the queue of pairings, which no timer shows. We have not tried the ease in its place.
