@@ -23,7 +23,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/quarantine-mesh/qmesh/internal/endpoint"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/endpoint"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
 

@@ -10,8 +10,8 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/quarantine-mesh/qmesh/internal/pace"
-	"github.com/quarantine-mesh/qmesh/internal/pipe"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/pipe"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/quarantine-mesh/qmesh/internal/pipe"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/pipe"
 )
 
 const (

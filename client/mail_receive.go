@@ -7,7 +7,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
-	"github.com/quarantine-mesh/qmesh/internal/mailbox/mark"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox/mark"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 

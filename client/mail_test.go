@@ -12,8 +12,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/quarantine-mesh/qmesh/client"
-	"github.com/quarantine-mesh/qmesh/internal/host/hosttest"
-	"github.com/quarantine-mesh/qmesh/internal/sim"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
 // mailPatience is far beyond what any step needs.

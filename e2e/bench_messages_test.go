@@ -15,7 +15,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/e2e/harness"
-	"github.com/quarantine-mesh/qmesh/internal/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )

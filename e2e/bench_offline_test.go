@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quarantine-mesh/qmesh/internal/enrol"
-	"github.com/quarantine-mesh/qmesh/internal/keys"
-	"github.com/quarantine-mesh/qmesh/internal/topology"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/operator/enrol"
+	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
 )
 
 // BenchmarkOffline times the commands that need no running host.

@@ -12,9 +12,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarantine-mesh/qmesh/e2e/harness"
-	"github.com/quarantine-mesh/qmesh/internal/config"
-	"github.com/quarantine-mesh/qmesh/internal/host/hosttest"
-	"github.com/quarantine-mesh/qmesh/internal/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 )
 
 // The benchmarks time every call and command on real processes. docs/calls.md has their figures.

@@ -13,7 +13,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/e2e/harness"
-	"github.com/quarantine-mesh/qmesh/internal/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 )
 
 func writeFile(t testing.TB, name, content string) string {

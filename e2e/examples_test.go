@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/quarantine-mesh/qmesh/e2e/harness"
-	"github.com/quarantine-mesh/qmesh/internal/tooltest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestExampleAgentsShedOnlyTheirOwnFeederAndOnlyOnAWinningTally(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/quarantine-mesh/qmesh/e2e/harness"
-	"github.com/quarantine-mesh/qmesh/internal/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 )
 
 // The API's JSON, as a program that knows nothing of our Go types reads it.

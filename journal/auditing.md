@@ -6,7 +6,7 @@ CPU figures are noisy. Bytes and simulated times are exact.
 
 ## Naive auditing beside ours
 
-`BenchmarkAuditCost` in `internal/witness`: 30 simulated hosts on grid30 with real signatures, each logging 5,000 messages of
+`BenchmarkAuditCost` in `internal/protocol/audit/witness`: 30 simulated hosts on grid30 with real signatures, each logging 5,000 messages of
 160 bytes a second, one to a packet. It has no sockets or disks. The naive scheme signs each message for the next hop, and sends
 the whole log to five witnesses, who check every signature again. It runs on top of the same frames.
 

@@ -3,7 +3,7 @@
 **Problem.** A round floods three certificates of a quorum's signatures: the ballots, the endorsements and the commitments.
 A sum is 48 bytes and needs pairings. A list is 64 bytes a signer and needs none.
 
-**The guess.** `BenchmarkCertificate` in `internal/keys` made it look close. For 201 signers of 300, a sum takes 0.95 ms
+**The guess.** `BenchmarkCertificate` in `internal/format/keys` made it look close. For 201 signers of 300, a sum takes 0.95 ms
 to check and a list 2.06 ms, but a share takes 123 µs to sign and a list entry 10 µs, and the collector must decompress every share.
 
 **Both were built.** Commit ef5e44e has the lists, behind the build tag `qmesh_lists`, with the same protocol around them.

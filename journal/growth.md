@@ -1,6 +1,6 @@
 # What grows with the mesh
 
-`go test ./internal/sim -bench Growth -benchtime 5x`, at 55d9f0d. All hosts start at once. From 20 s on, one authority runs
+`go test ./internal/testkit/sim -bench Growth -benchtime 5x`, at 55d9f0d. All hosts start at once. From 20 s on, one authority runs
 five rounds with 300 voters spread over the grid. Links take 2 ms, signatures are stand-ins, and there are no messages, so this
 shows bytes, memory and hops, and says nothing of CPU.
 

@@ -8,7 +8,7 @@ round a partition: see [searches](searches.md). A test of routes on rings had be
 `reroute_test.go` draws flows of four messages a second between random hosts, and times each flow's slowest message. On `rings.csv`, 8 relays pass floods and drop
 routed mail. On `grid118`, 30 hosts are cut off, and the flows to them use up the budget for searches. Each row is the same 32 draws, with 1,114 and 2,047 flows that keep an honest path.
 
-    go test ./internal/mailbox -run 'CrossRings|RoundAPartition' -mesh-seeds 32 -v
+    go test ./internal/protocol/mail/mailbox -run 'CrossRings|RoundAPartition' -mesh-seeds 32 -v
 
 | Design | Rings: flows over 5 s | Slowest, s | Partition: flows over 5 s | Slowest, s |
 | --- | --: | --: | --: | --: |

@@ -48,4 +48,4 @@ machine than any host. We took the rule out.
 The cliff has moved, and is still a cliff. In a later sitting, `silent-relays` on 8 cores saved no round in three runs of four, with either form of timeout, and all 70 in the other.
 We did not profile those runs. `tidewater.toml` on 32 cores still saves nothing: see [performance](../docs/performance.md#too-few-cores).
 
-Closing has its own test for overload, in `internal/round/strain.go`. That one also sees the queue of pairings, which no timer shows. We have not tried the ease in its place.
+Closing has its own test for overload, in `internal/protocol/vote/round/strain.go`. That one also sees the queue of pairings, which no timer shows. We have not tried the ease in its place.

@@ -7,7 +7,7 @@ host a signature check, and routing it lets any relay on the way drop it without
 of `grid800` dropping replies, the honest quorum of one authority moves from about 7 hops away to 36, and needs 201 of
 the 231 voters that can still be reached. So a tree must be almost perfect, and it must be found within one round.
 
-We used three instruments: a scripted mesh (`internal/route/routetest`) with no CPU or bandwidth limits, the
+We used three instruments: a scripted mesh (`internal/protocol/mesh/route/routetest`) with no CPU or bandwidth limits, the
 simulator with real nodes and link rates, and `thirty-central.toml` on 800 real hosts over 50 machines of 8 cores.
 
 ## Two ways of carrying replies, on real hosts

@@ -8,7 +8,7 @@ end. Two of those three checks are on the path to a saved tally, 15 times over, 
 
 ## Options
 
-`BenchmarkVoter` in `internal/tally`: 201 of 300 hosts, two options in use, one core of an AMD EPYC.
+`BenchmarkVoter` in `internal/format/tally`: 201 of 300 hosts, two options in use, one core of an AMD EPYC.
 
 | When | Before the save | In all |
 | --- | --- | --- |

@@ -1,7 +1,7 @@
 # What a flood costs a relay
 
 **Problem.** Under attack some 6,000 flooded replies cross the whole mesh within 300 ms, and every host checks each one's
-signature. `BenchmarkWave` in `internal/relay` plays that with real keys. Signatures were two thirds of it: the floods' in a
+signature. `BenchmarkWave` in `internal/protocol/mesh/relay` plays that with real keys. Signatures were two thirds of it: the floods' in a
 batch for each frame, which held three at that rate, and each frame's own on top.
 
 | Ed25519 signatures in a batch | 1 | 2 | 3 | 4 | 8 | 16 | 64 | 200 |

@@ -11,7 +11,7 @@ Messages are stored and deleted within a second, which is the worst case for a B
    is put and deleted between checkpoints never reaches bbolt.
 3. Pebble. Not built. It is option 2 off the shelf, but treats a failed log write as fatal, and a host must outlive a full disk.
 
-Both 1 and 2 are in the code, since a checkpoint is a bbolt commit. `go test ./internal/store -bench Sync -benchtime 100x
+Both 1 and 2 are in the code, since a checkpoint is a bbolt commit. `go test ./internal/daemon/store -bench Sync -benchtime 100x
 -count 3` saves 600 bytes on each of 1 or 200 stores at once, on one virtual disk, with other work on the machine:
 
 | Stores | Log, p50 | Log, p99 | bbolt, p50 | bbolt, p99 |

@@ -1,5 +1,5 @@
 /*
- * One slot of one authority with four voters, as internal/round runs it: the opener's
+ * One slot of one authority with four voters, as internal/protocol/vote/round runs it: the opener's
  * view, the view change, and recovery after a restart. docs/testing.md says what it leaves out.
  *
  * The fourth voter is Byzantine and signs everything, so it needs no state, and two

@@ -1,8 +1,8 @@
 package verify
 
 import (
-	"github.com/quarantine-mesh/qmesh/internal/presence"
-	"github.com/quarantine-mesh/qmesh/internal/proof"
+	"github.com/quarantine-mesh/qmesh/internal/format/proof"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/presence"
 )
 
 // Alarm is what a proof or a twin alarm shows about a host.

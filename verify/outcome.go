@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/keys"
-	"github.com/quarantine-mesh/qmesh/internal/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 )
 
 // ErrDoNotAct is wrapped by the reasons for which a true outcome is no ground for an action.

@@ -18,8 +18,8 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/quarantine-mesh/qmesh/internal/keys"
-	"github.com/quarantine-mesh/qmesh/internal/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 )
 
 var (

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quarantine-mesh/qmesh/internal/lab/report"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/report"
 )
 
 func newCheckCommand(status *int) *cobra.Command {

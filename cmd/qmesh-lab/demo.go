@@ -7,11 +7,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quarantine-mesh/qmesh/internal/lab/demo"
-	"github.com/quarantine-mesh/qmesh/internal/lab/fleet"
-	"github.com/quarantine-mesh/qmesh/internal/lab/hostproc"
-	"github.com/quarantine-mesh/qmesh/internal/lab/run"
-	"github.com/quarantine-mesh/qmesh/internal/lab/voting"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/demo"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/fleet"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/hostproc"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/run"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/voting"
 )
 
 func newDemoCommand(status *int) *cobra.Command {

@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/lab/hostproc"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/hostproc"
 )
 
 // asProgram makes the test binary act as qmesh-lab, for the tests and for the hosts that a lab starts.

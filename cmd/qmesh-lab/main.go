@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quarantine-mesh/qmesh/internal/lab/hostproc"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/hostproc"
 )
 
 // statusNotMade is the exit status for bad input, or a run that could not be made.

@@ -13,10 +13,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quarantine-mesh/qmesh/internal/lab/history"
-	"github.com/quarantine-mesh/qmesh/internal/lab/report"
-	"github.com/quarantine-mesh/qmesh/internal/lab/run"
-	"github.com/quarantine-mesh/qmesh/internal/lab/scenario"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/report"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/run"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
 )
 
 func newRunCommand(status *int) *cobra.Command {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quarantine-mesh/qmesh/internal/sim/schedule"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim/schedule"
 )
 
 func newSimulateCommand(status *int) *cobra.Command {

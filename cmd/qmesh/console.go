@@ -14,9 +14,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarantine-mesh/qmesh/client"
-	"github.com/quarantine-mesh/qmesh/internal/api"
-	"github.com/quarantine-mesh/qmesh/internal/console"
-	"github.com/quarantine-mesh/qmesh/internal/endpoint"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/api"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/console"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/endpoint"
 )
 
 func newConsoleCommand() *cobra.Command {

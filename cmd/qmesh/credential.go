@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quarantine-mesh/qmesh/internal/api"
-	"github.com/quarantine-mesh/qmesh/internal/config"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/api"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
 )
 
 func newCredentialCommand() *cobra.Command {

@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quarantine-mesh/qmesh/internal/config"
-	"github.com/quarantine-mesh/qmesh/internal/disk"
-	"github.com/quarantine-mesh/qmesh/internal/enrol"
-	"github.com/quarantine-mesh/qmesh/internal/keys"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/operator/enrol"
 )
 
 func newKeygenCommand() *cobra.Command {

@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarantine-mesh/qmesh/client"
-	"github.com/quarantine-mesh/qmesh/internal/disk"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
 )
 
 func newListenCommand() *cobra.Command {

@@ -5,11 +5,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quarantine-mesh/qmesh/internal/block"
-	"github.com/quarantine-mesh/qmesh/internal/core"
-	"github.com/quarantine-mesh/qmesh/internal/hostlog"
-	"github.com/quarantine-mesh/qmesh/internal/manifest"
-	"github.com/quarantine-mesh/qmesh/internal/proof"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/hostlog"
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/proof"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 

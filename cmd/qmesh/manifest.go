@@ -10,11 +10,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quarantine-mesh/qmesh/internal/config"
-	"github.com/quarantine-mesh/qmesh/internal/disk"
-	"github.com/quarantine-mesh/qmesh/internal/enrol"
-	"github.com/quarantine-mesh/qmesh/internal/keys"
-	"github.com/quarantine-mesh/qmesh/internal/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/operator/enrol"
 )
 
 func newManifestCommand() *cobra.Command {

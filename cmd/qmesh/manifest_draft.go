@@ -7,11 +7,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quarantine-mesh/qmesh/internal/disk"
-	"github.com/quarantine-mesh/qmesh/internal/enrol"
-	"github.com/quarantine-mesh/qmesh/internal/inventory"
-	"github.com/quarantine-mesh/qmesh/internal/keys"
-	"github.com/quarantine-mesh/qmesh/internal/topology"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/operator/enrol"
+	"github.com/quarantine-mesh/qmesh/internal/operator/inventory"
+	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
 )
 
 func newManifestDraftCommand() *cobra.Command {

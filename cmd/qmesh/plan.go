@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quarantine-mesh/qmesh/internal/inventory"
-	"github.com/quarantine-mesh/qmesh/internal/manifest"
-	"github.com/quarantine-mesh/qmesh/internal/survey"
-	"github.com/quarantine-mesh/qmesh/internal/topology"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/operator/inventory"
+	"github.com/quarantine-mesh/qmesh/internal/operator/survey"
+	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
 )
 
 // namesShown keeps a survey of 800 hosts on one screen; --json has everything.

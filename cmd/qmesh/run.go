@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quarantine-mesh/qmesh/internal/config"
-	"github.com/quarantine-mesh/qmesh/internal/host"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host"
 )
 
 // folderFlag adds --dir, by which every command that works on one host finds it.

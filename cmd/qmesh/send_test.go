@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/host/hosttest"
-	"github.com/quarantine-mesh/qmesh/internal/sim"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
 // mailCommands returns a function that runs a command as the agent that has its host's name.

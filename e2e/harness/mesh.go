@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"github.com/quarantine-mesh/qmesh/client"
-	"github.com/quarantine-mesh/qmesh/internal/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 )
 
 // Mesh is a network made by `qmesh init`. All agents vote in the authority "main".

@@ -17,7 +17,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 )
 
 var (

@@ -1,0 +1,64 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+)
+
+type agentService struct{ *Server }
+
+func (s agentService) Describe(ctx context.Context, _ *connect.Request[qmeshv1.DescribeRequest]) (*connect.Response[qmeshv1.DescribeResponse], error) {
+	return respond(onLoop(ctx, s.Server, func(n *node.Node) (*qmeshv1.DescribeResponse, error) {
+		who, m := callerOf(ctx), n.Env.Manifest()
+		answer := &qmeshv1.DescribeResponse{Agent: who.name, Host: m.Hosts[n.Env.Self].Name, Network: m.NetworkID().String()}
+		for id := range m.Authorities {
+			a := &m.Authorities[id]
+			if who.votesFor(a) && !a.Retired {
+				answer.VotesFor = append(answer.VotesFor, a.Name)
+			}
+			if who.proposesTo(a) && !a.Retired {
+				answer.ProposesTo = append(answer.ProposesTo, a.Name)
+			}
+		}
+		return answer, nil
+	}))
+}
+
+func (s agentService) Vote(ctx context.Context, r *connect.Request[qmeshv1.VoteRequest]) (*connect.Response[qmeshv1.VoteResponse], error) {
+	who := callerOf(ctx)
+	if err := who.may(agentRole); err != nil {
+		return nil, err
+	}
+	return respond(onLoop(ctx, s.Server, func(n *node.Node) (*qmeshv1.VoteResponse, error) { return s.vote(n, who, r.Msg), nil }))
+}
+
+func (s *Server) vote(n *node.Node, who caller, vote *qmeshv1.VoteRequest) *qmeshv1.VoteResponse {
+	refused := func(format string, args ...any) *qmeshv1.VoteResponse {
+		return &qmeshv1.VoteResponse{Status: qmeshv1.VoteStatus_VOTE_STATUS_REFUSED, Reason: fmt.Sprintf(format, args...)}
+	}
+	id, ok := n.Env.Manifest().AuthorityByName(vote.GetAuthority())
+	if !ok {
+		return refused("there is no authority %.128q", vote.GetAuthority())
+	}
+	if vote.GetAbstain() == (vote.GetOption() != "") {
+		return refused("give either an option or abstain")
+	}
+	choice := tally.Abstain
+	if !vote.GetAbstain() {
+		options := s.feed.options(id, vote.GetSlot())
+		if choice = slices.Index(options, vote.GetOption()); options == nil {
+			choice = tally.MaxOptions // No motion has it, so the core only says why there is no ballot.
+		} else if choice < 0 {
+			return refused("%.64q is not one of the options %q", vote.GetOption(), options)
+		}
+	}
+	verdict, reason := n.Rounds.Vote(who.agent, id, vote.GetSlot(), choice)
+	return &qmeshv1.VoteResponse{Status: verdicts[verdict], Reason: validText(reason)}
+}

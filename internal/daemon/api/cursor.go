@@ -1,0 +1,208 @@
+package api
+
+import (
+	"encoding/base64"
+	"fmt"
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+)
+
+const (
+	cursorVersion = 1
+	// maxSpans bounds the runs of delivered slots that a cursor remembers for one authority.
+	maxSpans = 32
+)
+
+// cursor is all that is known of a follower. It names slots, and nothing on this host's disk, so
+// it means the same after a restart or a lost disk.
+type cursor struct {
+	places []place
+	// Hosts learn of alarms in any order, so their count holds for one incarnation only.
+	incarnation uint64
+	alarms      uint64
+}
+
+// place is a follower's progress with one authority. Outcomes can come out of order, as when an
+// overdue round is closed after the next has been saved, so one number would not do.
+type place struct {
+	authority manifest.AuthorityID
+	// Nothing below first is ever delivered, and nothing below replayFrom is searched for.
+	first, replayFrom uint64
+	// The slots after the latest delivered motion, overdue notice, and failure that has no certificate yet.
+	nextMotion, nextOverdue, nextGivenUp uint64
+	// The slots whose outcomes were delivered, in rising order, with gaps between the spans.
+	done []span
+}
+
+// span is the slots from start up to, and not including, end.
+type span struct {
+	start, end uint64
+	// idle is how many slots just before start were empty, by the word of the motion in start.
+	idle uint64
+}
+
+func (p *place) marks() [5]*uint64 {
+	return [...]*uint64{&p.first, &p.replayFrom, &p.nextMotion, &p.nextOverdue, &p.nextGivenUp}
+}
+
+func placeAt(authority manifest.AuthorityID, slot uint64) place {
+	return place{authority: authority, first: slot, replayFrom: slot}
+}
+
+// delivered reports whether a slot's outcome is behind the cursor, and if so the next slot that is not.
+func (p *place) delivered(slot uint64) (next uint64, done bool) {
+	if slot < p.first {
+		return p.first, true
+	}
+	for _, s := range p.done {
+		if s.start <= slot && slot < s.end {
+			return s.end, true
+		}
+	}
+	return slot, false
+}
+
+// takeOutcome records an outcome as delivered, and returns false if it had been already.
+// previous is the slot of the round before it, as its motion says.
+func (p *place) takeOutcome(slot, previous uint64) bool {
+	if _, done := p.delivered(slot); done {
+		return false
+	}
+	at := 0
+	for at < len(p.done) && p.done[at].start < slot {
+		at++
+	}
+	p.done = slices.Insert(p.done, at, span{slot, slot + 1, slot - min(previous+1, slot)})
+	p.join(at + 1)
+	p.join(at)
+	if len(p.done) > maxSpans {
+		p.shrink()
+	}
+	return true
+}
+
+// join merges a span with the one before it, if they touch.
+func (p *place) join(at int) {
+	if at > 0 && at < len(p.done) && p.done[at-1].end == p.done[at].start {
+		p.merge(at)
+	}
+}
+
+func (p *place) merge(at int) {
+	p.done[at-1].end = p.done[at].end
+	p.done = slices.Delete(p.done, at, at+1)
+}
+
+// shrink closes the oldest gap that held no round. An opener can be wrong about that, so its word
+// is taken only when room runs out.
+func (p *place) shrink() {
+	for at := 1; at < len(p.done); at++ {
+		if p.done[at].idle >= p.done[at].start-p.done[at-1].end {
+			p.merge(at)
+			return
+		}
+	}
+	// An outcome in what is forgotten is still delivered when the host learns it, at the risk of a repeat.
+	p.replayFrom = max(p.replayFrom, p.done[0].end)
+	p.done = slices.Delete(p.done, 0, 1)
+}
+
+// take records a result as delivered, and returns false if it had been already. News is what the
+// host has only just learned, which cannot be a repeat of a notice.
+func (p *place) take(r *round.Result, news bool) bool {
+	if r.Record != nil {
+		return p.takeOutcome(r.Slot, r.Motion.Previous)
+	}
+	next := &p.nextOverdue
+	if r.State == round.Failed {
+		next = &p.nextGivenUp
+	}
+	_, done := p.delivered(r.Slot)
+	return !done && (advance(next, r.Slot) || news)
+}
+
+// advance moves next past slot, and returns false if it was past already.
+func advance(next *uint64, slot uint64) bool {
+	fresh := slot >= *next
+	*next = max(*next, slot+1)
+	return fresh
+}
+
+// rewind undoes progress past horizon, which only a clock that had jumped ahead can have made.
+// The follower would otherwise hear nothing until true time got there.
+func (p *place) rewind(horizon, now uint64) {
+	for _, slot := range p.marks() {
+		if *slot > horizon {
+			*slot = now
+		}
+	}
+}
+
+func (c *cursor) place(authority manifest.AuthorityID) *place {
+	at := slices.IndexFunc(c.places, func(p place) bool { return p.authority == authority })
+	if at < 0 {
+		return nil
+	}
+	return &c.places[at]
+}
+
+func (c *cursor) String() string {
+	w := make(wire.Writer, 0, 64)
+	w.Byte(cursorVersion)
+	w.Uint(c.incarnation)
+	w.Uint(c.alarms)
+	wire.PutList(&w, c.places, func(w *wire.Writer, p place) {
+		wire.PutID(w, p.authority)
+		for _, slot := range p.marks() {
+			w.Uint(*slot)
+		}
+		end := p.first
+		wire.PutList(w, p.done, func(w *wire.Writer, s span) {
+			w.Uint(s.start - end)
+			w.Uint(s.end - s.start)
+			w.Uint(s.idle)
+			end = s.end
+		})
+	})
+	return base64.RawURLEncoding.EncodeToString(w)
+}
+
+func parseCursor(text string) (c cursor, err error) {
+	if text == "" {
+		return c, nil
+	}
+	data, err := base64.RawURLEncoding.DecodeString(text)
+	if err == nil {
+		r := wire.NewReader(data)
+		if version := r.Byte(); version != cursorVersion {
+			r.Fail("unknown version %d", version)
+		}
+		c = cursor{incarnation: r.Uint(), alarms: r.Uint(), places: wire.List(r, manifest.MaxAuthorities, readPlace)}
+		err = r.Finish()
+	}
+	if err != nil {
+		return cursor{}, fmt.Errorf("the cursor did not come from a host: %w", err)
+	}
+	return c, nil
+}
+
+func readPlace(r *wire.Reader) place {
+	p := place{authority: wire.ID[manifest.AuthorityID](r)}
+	for _, slot := range p.marks() {
+		*slot = r.Uint()
+	}
+	end := p.first
+	p.done = wire.List(r, maxSpans, func(r *wire.Reader) (s span) {
+		s.start = end + r.Uint()
+		s.end, s.idle = s.start+r.Uint(), r.Uint()
+		if s.start < end || s.end <= s.start {
+			r.Fail("slots out of order")
+		}
+		end = s.end
+		return s
+	})
+	return p
+}

@@ -1,0 +1,35 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+)
+
+var (
+	// errGone ends a call whose caller has left, or whose incarnation is over.
+	errGone = connect.NewError(connect.CodeUnavailable, errors.New("the host is stopping or restarting"))
+	// errResume ends a follow that is to be made again from its last cursor.
+	errResume = connect.NewError(connect.CodeAborted, errors.New("follow again from the last cursor"))
+)
+
+func refuse(code connect.Code, format string, args ...any) error {
+	return connect.NewError(code, fmt.Errorf(format, args...))
+}
+
+// coded gives the round core's refusal its status code.
+func coded(err error) error {
+	switch {
+	case errors.Is(err, tally.ErrInvalid):
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	case errors.Is(err, round.ErrIDInUse):
+		return connect.NewError(connect.CodeAlreadyExists, err)
+	case errors.Is(err, round.ErrTooManyLookups):
+		return connect.NewError(connect.CodeUnavailable, err)
+	}
+	return connect.NewError(connect.CodeFailedPrecondition, err)
+}

@@ -1,0 +1,70 @@
+package api
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+
+	"golang.org/x/net/netutil"
+
+	"github.com/quarantine-mesh/qmesh/internal/daemon/endpoint"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/socket"
+)
+
+// maxSocketPath is the room for a path in a Unix socket's address, on the strictest system that we run on.
+const maxSocketPath = 103
+
+// maxConnections leaves the host file descriptors for its links and its disk. More connections wait.
+const maxConnections = 2048
+
+// Listen opens a Unix socket or a port. A port is served under TLS if a certificate is given, and
+// must be unless it is on loopback. A socket left behind by an earlier process is replaced, so the
+// caller must hold the lock on the host's folder.
+func Listen(at endpoint.Endpoint, certFile, keyFile string) (listener net.Listener, err error) {
+	var secure *tls.Config
+	switch {
+	case at.Network == "unix":
+		listener, err = listenUnix(at.Address)
+	case certFile != "" || keyFile != "":
+		secure = &tls.Config{Certificates: make([]tls.Certificate, 1), MinVersion: tls.VersionTLS13, NextProtos: []string{"h2", "http/1.1"}}
+		if secure.Certificates[0], err = tls.LoadX509KeyPair(certFile, keyFile); err != nil {
+			return nil, fmt.Errorf("TLS certificate for %v: %w", at, err)
+		}
+		listener, err = net.Listen(at.Network, at.Address)
+	case at.Local():
+		listener, err = net.Listen(at.Network, at.Address)
+	default:
+		err = fmt.Errorf("%v is beyond loopback, so it needs a TLS certificate and key", at)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if listener = netutil.LimitListener(listener, maxConnections); secure != nil {
+		listener = tls.NewListener(listener, secure)
+	}
+	return listener, nil
+}
+
+func listenUnix(path string) (net.Listener, error) {
+	if len(path) > maxSocketPath {
+		return nil, fmt.Errorf("socket path %s has %d bytes, and the limit is %d", path, len(path), maxSocketPath)
+	}
+	if info, err := os.Lstat(path); err == nil && info.Mode().Type() != fs.ModeSocket {
+		return nil, fmt.Errorf("%s exists and is not a socket", path)
+	}
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	listener, err := socket.WrapListener(net.Listen("unix", path))
+	if err != nil {
+		return nil, err
+	}
+	// Agents run as other users. Their credentials admit them, and the folder's mode can narrow it.
+	if err := os.Chmod(path, 0o666); err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	return listener, nil
+}

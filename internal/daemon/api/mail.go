@@ -1,0 +1,139 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+)
+
+const (
+	defaultExpiry      = 30 * time.Second
+	defaultReceiveWait = 30 * time.Second
+	maxReceiveWait     = 5 * time.Minute
+)
+
+// mailService implements MailService, behind a guard for agents.
+type mailService struct{ *Server }
+
+func (s mailService) Send(ctx context.Context, request *connect.Request[qmeshv1.Batch]) (*connect.Response[qmeshv1.Receipts], error) {
+	batch, err := readBatch(callerOf(ctx).agent, request.Msg)
+	if err != nil {
+		return nil, mailError(err)
+	}
+	return respond(await(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.Receipts, error)) {
+		var err error
+		if batch.To, err = findAgent(n.Env.Manifest(), request.Msg.GetTo()); err == nil {
+			batch.Stream, batch.First, err = n.Mailbox.Send(batch)
+		}
+		if err != nil {
+			done(nil, mailError(err))
+			return
+		}
+		answerReceipts(n, batch.Stream, batch.First, batch.First+uint64(batch.Payloads.Count())-1, done)
+	}))
+}
+
+func (s mailService) GetReceipts(ctx context.Context, request *connect.Request[qmeshv1.GetReceiptsRequest]) (*connect.Response[qmeshv1.Receipts], error) {
+	return respond(await(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.Receipts, error)) {
+		to, err := findAgent(n.Env.Manifest(), request.Msg.GetTo())
+		if err != nil {
+			done(nil, mailError(err))
+			return
+		}
+		stream := mailbox.Stream{From: callerOf(ctx).agent, To: to, Session: request.Msg.GetSession()}
+		answerReceipts(n, stream, 1, mailbox.MaxSequence+mailbox.MaxMessages, done)
+	}))
+}
+
+func answerReceipts(n *node.Node, stream mailbox.Stream, first, last uint64, done func(*qmeshv1.Receipts, error)) {
+	n.Mailbox.Receipts(stream, first, last, func(receipts []mailbox.Receipt, err error) {
+		if err != nil {
+			// No refusal: the messages are in memory, and may yet arrive.
+			done(nil, connect.NewError(connect.CodeUnavailable, err))
+			return
+		}
+		done(&qmeshv1.Receipts{Receipts: writeReceipts(n.Env.Manifest(), receipts)}, nil)
+	})
+}
+
+func (s mailService) Confirm(ctx context.Context, request *connect.Request[qmeshv1.ConfirmRequest]) (*connect.Response[qmeshv1.ConfirmResponse], error) {
+	return respond(await(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.ConfirmResponse, error)) {
+		n.Mailbox.Confirm(readCursor(n.Env.Manifest(), callerOf(ctx).agent, request.Msg.GetCursor()))
+		n.Mailbox.Sync(func(err error) {
+			if err != nil {
+				err = connect.NewError(connect.CodeUnavailable, err)
+			}
+			done(&qmeshv1.ConfirmResponse{}, err)
+		})
+	}))
+}
+
+func (s mailService) Receive(ctx context.Context, request *connect.Request[qmeshv1.ReceiveRequest]) (*connect.Response[qmeshv1.ReceiveResponse], error) {
+	wait := defaultReceiveWait
+	if given := request.Msg.GetWait(); given != nil {
+		wait = given.AsDuration()
+	}
+	if wait < 0 || wait > maxReceiveWait {
+		return nil, refuse(connect.CodeInvalidArgument, "wait is %v, and must be from 0 to %v", wait, maxReceiveWait)
+	}
+	var stop func() // set and called on the loop
+	defer s.loop.Do(func(*node.Node) { stop() })
+	return respond(await(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.ReceiveResponse, error)) {
+		stop = poll(n, callerOf(ctx).agent, request.Msg.GetCursor(), wait, done)
+	}))
+}
+
+// poll makes an agent's reader for as long as it takes to get one delivery, or for wait.
+func poll(n *node.Node, agent mailbox.AgentID, cursor []*qmeshv1.Position, wait time.Duration, done func(*qmeshv1.ReceiveResponse, error)) (stop func()) {
+	var port *mailbox.Port
+	answer := func(deliveries []mailbox.Delivery) {
+		m := n.Env.Manifest()
+		response := &qmeshv1.ReceiveResponse{Deliveries: writeDeliveries(m, deliveries), Cursor: writeCursor(m, port.Cursor())}
+		stop()
+		done(response, nil)
+	}
+	timer := n.Env.After(wait, func() { answer(nil) })
+	stop = func() {
+		timer.Stop()
+		port.Close()
+	}
+	port = n.Mailbox.Attach(agent, func(update mailbox.Update) bool {
+		if len(update.Deliveries) > 0 {
+			answer(update.Deliveries)
+		}
+		return true
+	}, func(err error) {
+		stop()
+		done(nil, mailError(err))
+	})
+	n.Mailbox.Confirm(readCursor(n.Env.Manifest(), agent, cursor))
+	port.Receive()
+	port.Tell()
+	return stop
+}
+
+// mailError gives the mailbox's errors their codes. All but UNAVAILABLE mean that nothing was taken.
+func mailError(err error) error {
+	code := connect.CodeUnavailable
+	switch {
+	case errors.Is(err, mailbox.ErrInvalid):
+		code = connect.CodeInvalidArgument
+	case errors.Is(err, mailbox.ErrUnknownAgent):
+		code = connect.CodeNotFound
+	case errors.Is(err, mailbox.ErrQuarantined):
+		code = connect.CodeFailedPrecondition
+	case errors.Is(err, mailbox.ErrOutOfOrder):
+		code = connect.CodeOutOfRange
+	case errors.Is(err, mailbox.ErrFull), errors.Is(err, mailbox.ErrDisk):
+		code = connect.CodeResourceExhausted
+	case errors.Is(err, mailbox.ErrReplaced):
+		code = connect.CodeAborted
+	}
+	return connect.NewError(code, err)
+}

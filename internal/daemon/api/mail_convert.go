@@ -1,0 +1,97 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox/mark"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+)
+
+var messageStates = [...]qmeshv1.MessageState{
+	mailbox.Queued:        qmeshv1.MessageState_MESSAGE_STATE_QUEUED,
+	mailbox.Acknowledged:  qmeshv1.MessageState_MESSAGE_STATE_ACKNOWLEDGED,
+	mailbox.Consumed:      qmeshv1.MessageState_MESSAGE_STATE_CONSUMED,
+	mailbox.Undeliverable: qmeshv1.MessageState_MESSAGE_STATE_UNDELIVERABLE,
+	mailbox.Refused:       qmeshv1.MessageState_MESSAGE_STATE_REFUSED,
+}
+
+func findAgent(m *manifest.Manifest, name string) (mailbox.AgentID, error) {
+	id, ok := m.AgentByName(name)
+	if !ok {
+		return 0, fmt.Errorf("%w: manifest %d has none named %.*q", mailbox.ErrUnknownAgent, m.Number, manifest.MaxName, name)
+	}
+	return id, nil
+}
+
+// readBatch leaves the receiver to the caller, who has a manifest.
+func readBatch(from mailbox.AgentID, b *qmeshv1.Batch) (mailbox.Batch, error) {
+	payloads, err := mailbox.Pack(b.GetPayloads())
+	expiry := defaultExpiry
+	if b.GetExpiry() != nil {
+		expiry = b.GetExpiry().AsDuration()
+	}
+	return mailbox.Batch{
+		Stream: mailbox.Stream{From: from, Session: b.GetSession()},
+		First:  b.GetFirst(), Skip: b.GetSkip(), Payloads: payloads, Expiry: expiry, FirstTry: b.GetFirstTry(),
+	}, err
+}
+
+// readCursor passes over senders that the manifest lacks: a host restored from a backup may be behind.
+func readCursor(m *manifest.Manifest, to mailbox.AgentID, given []*qmeshv1.Position) []mailbox.Position {
+	cursor := make([]mailbox.Position, 0, len(given))
+	for _, p := range given {
+		if from, ok := m.AgentByName(p.GetFrom()); ok {
+			cursor = append(cursor, mailbox.Position{
+				Stream: mailbox.Stream{From: from, To: to, Session: p.GetSession()},
+				Mark:   mark.Of(p),
+			})
+		}
+	}
+	return cursor
+}
+
+func writeCursor(m *manifest.Manifest, cursor []mailbox.Position) []*qmeshv1.Position {
+	positions := make([]*qmeshv1.Position, len(cursor))
+	for i, p := range cursor {
+		positions[i] = p.Position(agentName(m, p.From), p.Session)
+	}
+	return positions
+}
+
+func writeDeliveries(m *manifest.Manifest, deliveries []mailbox.Delivery) []*qmeshv1.Delivery {
+	return writeEach(deliveries, func(d *mailbox.Delivery, out *qmeshv1.Delivery) {
+		out.From, out.Session, out.First, out.Gap = agentName(m, d.From), d.Session, d.First, d.Gap
+		out.Payloads = d.Payloads.Unpack()
+	})
+}
+
+func writeReceipts(m *manifest.Manifest, receipts []mailbox.Receipt) []*qmeshv1.Receipt {
+	return writeEach(receipts, func(r *mailbox.Receipt, out *qmeshv1.Receipt) {
+		out.To, out.Session, out.First, out.Last = agentName(m, r.To), r.Session, r.First, r.Last
+		out.State, out.MayHaveArrived = messageStates[r.State], r.MayHaveArrived
+		if r.Refusal != nil {
+			out.Reason, out.OutOfOrder = r.Refusal.Error(), errors.Is(r.Refusal, mailbox.ErrOutOfOrder)
+		}
+	})
+}
+
+// agentName allows for a disk that is newer than the manifests beside it.
+func agentName(m *manifest.Manifest, id mailbox.AgentID) string {
+	if int(id) >= len(m.Agents) {
+		return fmt.Sprintf("#%d", id)
+	}
+	return m.Agents[id].Name
+}
+
+// writeEach converts a list with two allocations in all.
+func writeEach[In, Out any](items []In, write func(*In, *Out)) []*Out {
+	values, pointers := make([]Out, len(items)), make([]*Out, len(items))
+	for i := range items {
+		pointers[i] = &values[i]
+		write(&items[i], pointers[i])
+	}
+	return pointers
+}

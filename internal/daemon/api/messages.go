@@ -1,0 +1,105 @@
+package api
+
+import (
+	"strings"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/proof"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/presence"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/quarantine"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+)
+
+var states = map[round.State]qmeshv1.State{
+	round.Saved:      qmeshv1.State_STATE_SAVED,
+	round.Failed:     qmeshv1.State_STATE_FAILED,
+	round.Overdue:    qmeshv1.State_STATE_OVERDUE,
+	round.InProgress: qmeshv1.State_STATE_OPEN,
+	round.Empty:      qmeshv1.State_STATE_EMPTY,
+	round.CatchingUp: qmeshv1.State_STATE_CATCHING_UP,
+	round.Archived:   qmeshv1.State_STATE_ARCHIVED,
+}
+
+var verdicts = map[round.Verdict]qmeshv1.VoteStatus{
+	round.Counted: qmeshv1.VoteStatus_VOTE_STATUS_COUNTED,
+	round.Late:    qmeshv1.VoteStatus_VOTE_STATUS_LATE,
+	round.Refused: qmeshv1.VoteStatus_VOTE_STATUS_REFUSED,
+}
+
+func motionMessage(chain *manifest.Chain, motion *tally.Motion) *qmeshv1.Motion {
+	if motion == nil {
+		return nil
+	}
+	m := chain.Latest()
+	return &qmeshv1.Motion{
+		Authority: m.Authorities[motion.Slot.Authority].Name,
+		Slot:      motion.Slot.Number,
+		Id:        motion.ID,
+		Body:      motion.Payload,
+		Options:   motion.Options,
+		Opener:    m.Hosts[motion.Opener()].Name,
+		Opened:    timestamppb.New(motion.Opened),
+		VoteBy:    timestamppb.New(motion.Opened.Add(motion.VoteWithin)),
+		Deadline:  timestamppb.New(motion.Deadline(chain)),
+	}
+}
+
+func resultMessage(chain *manifest.Chain, r *round.Result, evidence bool) *qmeshv1.Result {
+	message := &qmeshv1.Result{
+		Authority: chain.Latest().Authorities[r.Authority].Name,
+		Slot:      r.Slot,
+		State:     states[r.State],
+		Reason:    validText(r.Reason),
+		Motion:    motionMessage(chain, r.Motion),
+		Rival:     motionMessage(chain, r.Rival),
+		Late:      r.Late,
+	}
+	if r.Motion != nil {
+		message.Electorate, message.Expires = uint32(len(r.Electorate.Voters)), timestamppb.New(r.Expires)
+	}
+	if !r.Learned.IsZero() {
+		message.Learned = timestamppb.New(r.Learned)
+	}
+	if r.State == round.Saved {
+		message.Abstained = uint32(r.Count.Abstained)
+		for _, votes := range r.Count.Votes {
+			message.Votes = append(message.Votes, uint32(votes))
+		}
+		if r.Count.Winner != tally.Undecided {
+			message.Winner = r.Motion.Options[r.Count.Winner]
+		}
+	}
+	if evidence && r.Record != nil {
+		message.Evidence = r.Record.Encode()
+	}
+	return message
+}
+
+// validText is for words that another host chose. One bad byte would make the whole reply unsendable.
+func validText(text string) string { return strings.ToValidUTF8(text, "\ufffd") }
+
+func proofMessage(chain *manifest.Chain, record *quarantine.Record) *qmeshv1.Alarm {
+	return &qmeshv1.Alarm{
+		Kind:        qmeshv1.Alarm_KIND_PROOF,
+		Host:        chain.Latest().Hosts[record.Finding.Host].Name,
+		Key:         record.Finding.Key.String(),
+		Offence:     proof.Name(record.Proof.Kind),
+		Explanation: validText(proof.Explain(chain, record.Finding)),
+		Evidence:    proof.Encode(record.Proof),
+	}
+}
+
+func twinMessage(chain *manifest.Chain, twin *presence.Twin) *qmeshv1.Alarm {
+	return &qmeshv1.Alarm{
+		Kind:        qmeshv1.Alarm_KIND_TWIN,
+		Host:        chain.Latest().Hosts[twin.Host].Name,
+		Key:         twin.Key.String(),
+		Offence:     "twin",
+		Explanation: twin.Explain(chain),
+		Evidence:    twin.Evidence,
+	}
+}

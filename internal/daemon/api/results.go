@@ -1,0 +1,102 @@
+package api
+
+import (
+	"cmp"
+	"context"
+
+	"connectrpc.com/connect"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+)
+
+const defaultSlots = 20
+
+// readRound finds a slot's result, through the mesh if need be, and returns what answer makes of
+// it on the loop. Slot 0 is the latest of which this host holds a result.
+func readRound[T any](ctx context.Context, s *Server, authority string, slot uint64, answer func(*node.Node, *round.Result) (T, error)) (T, error) {
+	var none T
+	return await(ctx, s, func(n *node.Node, done func(T, error)) {
+		id, err := findAuthority(n.Env.Manifest(), authority)
+		if err != nil {
+			done(none, err)
+			return
+		}
+		if slot != 0 {
+			if err := n.Rounds.Read(id, slot, func(r round.Result) { done(answer(n, &r)) }); err != nil {
+				done(none, coded(err))
+			}
+			return
+		}
+		if latest := n.Rounds.Latest(id, 1); len(latest) > 0 {
+			done(answer(n, &latest[0]))
+			return
+		}
+		done(none, refuse(connect.CodeFailedPrecondition, "this host holds no result of %q; name a slot to have it ask the mesh", authority))
+	})
+}
+
+func (s agentService) GetResult(ctx context.Context, r *connect.Request[qmeshv1.GetResultRequest]) (*connect.Response[qmeshv1.Result], error) {
+	return respond(readRound(ctx, s.Server, r.Msg.GetAuthority(), r.Msg.GetSlot(), func(n *node.Node, result *round.Result) (*qmeshv1.Result, error) {
+		return resultMessage(n.Env.Chain, result, true), nil
+	}))
+}
+
+func (s agentService) ListSlots(ctx context.Context, r *connect.Request[qmeshv1.ListSlotsRequest]) (*connect.Response[qmeshv1.ListSlotsResponse], error) {
+	count := uint64(cmp.Or(r.Msg.GetLimit(), defaultSlots))
+	if count > round.MaxSpan {
+		return nil, refuse(connect.CodeInvalidArgument, "one call lists at most %d slots, not %d", round.MaxSpan, count)
+	}
+	return respond(await(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.ListSlotsResponse, error)) {
+		id, err := findAuthority(n.Env.Manifest(), r.Msg.GetAuthority())
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		end := n.Env.Manifest().Authorities[id].SlotAt(n.Env.Wall()) + 1
+		from, list := cmp.Or(r.Msg.GetFromSlot(), end-min(end, count)), &qmeshv1.ListSlotsResponse{}
+		if from >= end {
+			done(list, nil)
+			return
+		}
+		err = n.Rounds.Slots(id, from, int(min(count, end-from)), func(results []round.Result) {
+			for i := range results {
+				list.Slots = append(list.Slots, resultMessage(n.Env.Chain, &results[i], r.Msg.GetEvidence()))
+			}
+			done(list, nil)
+		})
+		if err != nil {
+			done(nil, coded(err))
+		}
+	}))
+}
+
+func (s agentService) Export(ctx context.Context, r *connect.Request[qmeshv1.ExportRequest]) (*connect.Response[qmeshv1.Bundle], error) {
+	if wanted := r.Msg.GetRound(); wanted != nil {
+		return respond(readRound(ctx, s.Server, wanted.GetAuthority(), wanted.GetSlot(), func(n *node.Node, result *round.Result) (*qmeshv1.Bundle, error) {
+			if result.Record == nil {
+				return nil, refuse(connect.CodeFailedPrecondition, "slot %d has no certified outcome to export: it is %v (%s)", result.Slot, result.State, validText(result.Reason))
+			}
+			return &qmeshv1.Bundle{Manifests: n.Env.Chain.Files(), Outcomes: [][]byte{result.Record.Encode()}}, nil
+		}))
+	}
+	return respond(onLoop(ctx, s.Server, func(n *node.Node) (*qmeshv1.Bundle, error) {
+		bundle := &qmeshv1.Bundle{Manifests: n.Env.Chain.Files()}
+		if r.Msg.GetWhat() == nil {
+			return bundle, nil
+		}
+		if _, err := findHost(n.Env.Manifest(), r.Msg.GetHost()); err != nil {
+			return nil, err
+		}
+		for _, alarm := range s.feed.alarms {
+			if alarm.GetHost() == r.Msg.GetHost() {
+				bundle.AddAlarm(alarm.Alarm)
+			}
+		}
+		if len(bundle.Proofs)+len(bundle.Twins) == 0 {
+			return nil, refuse(connect.CodeNotFound, "this host holds no proof and no twin alarm against %q", r.Msg.GetHost())
+		}
+		return bundle, nil
+	}))
+}

@@ -1,0 +1,156 @@
+// Package api serves one host to its agents and its operator, as gRPC and as JSON on one socket.
+// Handlers run on their own goroutines, and reach the cores only through the host's loop.
+package api
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/quarantine-mesh/qmesh/internal/daemon/console"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/pipe"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
+)
+
+const (
+	// maxRequest holds the largest message, or a full batch of the largest proposals, as JSON.
+	maxRequest = 4 << 20
+	// maxFrame also sizes the buffer that a Go client keeps for each stream.
+	maxFrame = 64 << 10
+)
+
+// Host is the way into one incarnation of a host.
+type Host interface {
+	// Install checks, stores and adopts a signed manifest. It is called off the loop.
+	Install(file []byte) error
+	// Do queues f on the host's loop and returns at once. f is dropped if the incarnation ends first.
+	Do(f func(*node.Node))
+}
+
+// Server serves one incarnation of a host.
+type Server struct {
+	loop    Host
+	secret  keys.Secret
+	callers atomic.Pointer[callers]
+	// feed belongs to the loop.
+	feed    *feed
+	metrics *metrics
+}
+
+// New returns a server that checks credentials against secret.
+func New(loop Host, secret keys.Secret) *Server {
+	s := &Server{loop: loop, secret: secret}
+	s.metrics = newMetrics(s)
+	loop.Do(func(n *node.Node) {
+		s.admit(n.Env)
+		s.feed = newFeed(n)
+		s.metrics.watch(n)
+		n.Env.ManifestChanged.Watch(func() { s.admit(n.Env) })
+	})
+	return s
+}
+
+// Serve serves everything on listener until ctx ends, which it must when the incarnation does.
+// It then closes the listener and all connections, and the context of every request ends.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	mux := s.watchRoutes()
+	mux.Handle(s.guard(anyRole)(qmeshv1connect.NewAgentServiceHandler(agentService{s}, handlerOptions)))
+	mux.Handle(s.guard(agentRole)(qmeshv1connect.NewMailServiceHandler(mailService{s}, handlerOptions)))
+	mux.Handle(s.guard(agentRole)("GET "+pipe.MailPath, http.HandlerFunc(mailService{s}.servePipe)))
+	mux.Handle(s.guard(operatorRole)(qmeshv1connect.NewAdminServiceHandler(adminService{s}, handlerOptions, connect.WithReadMaxBytes(2*manifest.MaxBytes))))
+	mux.Handle(s.guard(operatorRole)(qmeshv1connect.NewAuditServiceHandler(auditService{s}, handlerOptions)))
+	return s.serve(ctx, listener, mux)
+}
+
+// ServeConsole is Serve for only what watches the host: the console, metrics and readiness.
+func (s *Server) ServeConsole(ctx context.Context, listener net.Listener) error {
+	return s.serve(ctx, listener, s.watchRoutes())
+}
+
+func (s *Server) watchRoutes() *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.Handle(s.guard(viewerRole)(qmeshv1connect.NewOperatorServiceHandler(operatorService{s}, handlerOptions)))
+	mux.Handle(s.guard(viewerRole)("GET /readyz", http.HandlerFunc(s.readyz)))
+	mux.Handle(s.guard(viewerRole)("GET /metrics", s.metrics))
+	mux.Handle("/", console.Handler())
+	return mux
+}
+
+// handlerOptions apply to every service. Compression would cost more than it saves on a local socket.
+var handlerOptions = connect.WithHandlerOptions(
+	connect.WithReadMaxBytes(maxRequest),
+	connect.WithCompression("gzip", nil, nil),
+	connect.WithCodec(strictJSON("json")),
+	connect.WithCodec(strictJSON("json; charset=utf-8")),
+)
+
+func (s *Server) serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	// Credentials are known once the loop has run what New queued.
+	if err := s.do(ctx, func(*node.Node) error { return nil }); err != nil {
+		return listener.Close()
+	}
+	server := &http.Server{
+		Handler:           handler,
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext:       onProbation,
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       time.Minute,
+		MaxHeaderBytes:    16 << 10,
+		Protocols:         new(http.Protocols),
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 1024, MaxReadFrameSize: maxFrame},
+	}
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetHTTP2(true)
+	server.Protocols.SetUnencryptedHTTP2(true)
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// do runs f on the loop and returns its error. If ctx ends first, f may still run afterwards.
+func (s *Server) do(ctx context.Context, f func(*node.Node) error) error {
+	_, err := onLoop(ctx, s, func(n *node.Node) (struct{}, error) { return struct{}{}, f(n) })
+	return err
+}
+
+// onLoop is do for a function with a result.
+func onLoop[T any](ctx context.Context, s *Server, f func(*node.Node) (T, error)) (T, error) {
+	return await(ctx, s, func(n *node.Node, done func(T, error)) { done(f(n)) })
+}
+
+// await starts work on the loop that calls done once, at once or later.
+func await[T any](ctx context.Context, s *Server, start func(n *node.Node, done func(T, error))) (T, error) {
+	type answer struct {
+		value T
+		err   error
+	}
+	answered := make(chan answer, 1)
+	s.loop.Do(func(n *node.Node) {
+		start(n, func(value T, err error) { answered <- answer{value, err} })
+	})
+	select {
+	case a := <-answered:
+		return a.value, a.err
+	case <-ctx.Done():
+		var none T
+		return none, errGone
+	}
+}
+
+// respond wraps a handler's result.
+func respond[T any](message *T, err error) (*connect.Response[T], error) {
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(message), nil
+}

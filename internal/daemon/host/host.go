@@ -1,0 +1,172 @@
+// Package host is the daemon: it wires a node to real sockets, files and clocks.
+package host
+
+import (
+	"cmp"
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/link"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/loop"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/store"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+)
+
+// ErrHalted is wrapped by the error of a host that stopped itself, and should not be started again until someone has looked.
+var ErrHalted = errors.New("halted")
+
+// Options say which host to run. All but Folder are seams for the lab, and default to the real thing.
+type Options struct {
+	Folder config.Folder
+	// Configure may change the settings read from the folder.
+	Configure func(*config.Config)
+	// Dial and Listen make the sockets beneath the links' TLS.
+	Dial   func(ctx context.Context, peer core.HostID, address string) (net.Conn, error)
+	Listen func(address string) (net.Listener, error)
+	Wall   func() time.Time
+	FS     disk.FS
+	Log    *slog.Logger
+	// Build makes each incarnation's cores. post queues a call on that incarnation's loop, from any goroutine.
+	Build func(env *core.Env, post func(func())) *node.Node
+}
+
+func (o *Options) fillDefaults(settings config.Config) {
+	if o.Dial == nil {
+		o.Dial = func(ctx context.Context, _ core.HostID, address string) (net.Conn, error) {
+			return link.Dial(ctx, address)
+		}
+	}
+	if o.Listen == nil {
+		o.Listen = link.Listen
+	}
+	if o.Wall == nil {
+		o.Wall = time.Now
+	}
+	if o.FS == nil {
+		o.FS = disk.OS{}
+	}
+	if o.Log == nil {
+		o.Log = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: settings.LogLevel}))
+	}
+	if o.Build == nil {
+		o.Build = func(env *core.Env, _ func(func())) *node.Node { return node.New(env) }
+	}
+}
+
+// Run runs a host until ctx ends, and then returns nil; or until the host has to stop, and then returns why.
+func Run(ctx context.Context, options Options) error {
+	settings, err := options.Folder.Config()
+	if err != nil {
+		return err
+	}
+	if options.Configure != nil {
+		options.Configure(&settings)
+	}
+	options.fillDefaults(settings)
+	tuneRuntime()
+	chain, err := options.Folder.MendChain(options.Log)
+	if err != nil {
+		return err
+	}
+	var lastStart []byte
+	for {
+		life := &incarnation{Options: options, settings: settings, loop: loop.New(options.Wall), lastStart: lastStart}
+		life.chain.Store(chain)
+		err := life.run(ctx)
+		switch {
+		case ctx.Err() != nil:
+			return nil //nolint:nilerr // The host was asked to stop.
+		case !errors.Is(err, loop.ErrRestart):
+			return err
+		}
+		options.Log.Warn("beginning a new incarnation", "cause", err)
+		chain, lastStart = life.Chain(), life.env.LastStart
+	}
+}
+
+// incarnation is one life of the host, from opening its store to closing it.
+type incarnation struct {
+	Options
+	manifests
+	settings config.Config
+	secret   keys.Secret
+	loop     *loop.Loop
+	env      *core.Env
+	node     *node.Node
+	links    *link.Links
+	// lastStart is the Env.LastStart of the incarnation that this one replaces in the process.
+	lastStart []byte
+}
+
+func (h *incarnation) run(ctx context.Context) (err error) {
+	kept, err := store.Open(h.loop, store.Options{Dir: h.Folder.Data(), FS: h.FS, ReserveBytes: h.settings.ReserveMiB << 20, Log: h.Log})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, kept.Close()) }()
+	h.restoreManifests(kept)
+
+	self, secret, err := h.Folder.Identity(h.Chain().Latest())
+	if errors.Is(err, config.ErrNotEnrolled) {
+		return fmt.Errorf("%w: %w", ErrHalted, err)
+	} else if err != nil {
+		return err
+	}
+	entry := h.Chain().Latest().Hosts[self]
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // It never fails.
+	h.secret, h.env = secret, &core.Env{
+		Self: self, Signer: keys.Standard.NewSigner(secret.Signing), Chain: h.Chain(), Loop: h.loop,
+		Rand: rand.New(rand.NewChaCha8(seed)), Log: h.Log.With("host", entry.Name), LastStart: h.lastStart,
+	}
+
+	listener, err := h.Listen(cmp.Or(h.settings.Listen, entry.Address))
+	if err != nil {
+		return fmt.Errorf("cannot listen for neighbours: %w", err)
+	}
+	links, err := link.New(h.env, link.Options{Seed: secret.Signing, Manifests: h, Listener: listener, Dial: h.Dial, Post: h.loop.Post})
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	defer func() { err = errors.Join(err, links.Close()) }()
+
+	h.env.Disk, h.env.Links, h.links = kept, links, links
+	h.node = h.Build(h.env, h.loop.Post)
+	closeLog, err := h.keepLog()
+	if err != nil {
+		return err
+	}
+	defer closeLog()
+	h.loop.Gathered = h.node.Relay.TakeFrames // Or a timeout could overtake the reply that came with it.
+	h.loop.Post(h.env.Started.Fire)
+
+	stopServing, err := h.serve(ctx)
+	if err != nil {
+		return err
+	}
+	defer stopServing()
+
+	h.env.Log.Info("started", "incarnation", h.env.Incarnation.String(), "manifest", h.env.Manifest().Number, "listen", listener.Addr().String())
+	err = h.loop.Run(ctx, func() {
+		h.node.Settle()
+		kept.Flush()
+	})
+	if errors.Is(err, loop.ErrRestart) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrHalted, err)
+}
+
+// Do queues a call on the node's loop. It is dropped if the incarnation ends first.
+func (h *incarnation) Do(f func(*node.Node)) { h.loop.Post(func() { f(h.node) }) }

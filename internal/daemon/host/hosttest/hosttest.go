@@ -1,0 +1,153 @@
+// Package hosttest runs real hosts inside a test's process, on loopback sockets and temporary folders.
+package hosttest
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/link"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// Mesh is a network of hosts that stop when the test ends.
+type Mesh struct {
+	*setup.Network
+	t     testing.TB
+	dir   string
+	stops map[string]func()
+	// addresses holds where each host listens now. The system picks the ports, so tests never clash.
+	addresses sync.Map
+	// loops holds the function that queues a call on each host's latest incarnation.
+	loops sync.Map
+}
+
+// Start starts every host of body, such as sim.Layout returns.
+func Start(t testing.TB, body manifest.Body) *Mesh {
+	t.Helper()
+	m := New(t, body)
+	for _, entry := range body.Hosts {
+		m.Start(entry.Name)
+	}
+	return m
+}
+
+// New is Start without starting any host.
+func New(t testing.TB, body manifest.Body) *Mesh {
+	t.Helper()
+	// The folder of t.TempDir is named after the test, and may be too long for a socket's path.
+	parent, err := os.MkdirTemp("", "qmesh")
+	if err != nil {
+		t.Fatal(err)
+	}
+	m := &Mesh{t: t, dir: filepath.Join(parent, "net"), stops: map[string]func(){}}
+	t.Cleanup(func() {
+		for name := range m.stops {
+			m.Stop(name)
+		}
+		if err := os.RemoveAll(parent); err != nil {
+			t.Error(err)
+		}
+	})
+	if m.Network, err = setup.Build(keys.Standard, keys.Seed{1}, body); err == nil {
+		err = m.Write(m.dir)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return m
+}
+
+// Folder returns a host's folder.
+func (m *Mesh) Folder(name string) config.Folder { return setup.HostFolder(m.dir, name) }
+
+// Socket returns the path of a host's API.
+func (m *Mesh) Socket(name string) string { return m.Folder(name).Path("api.sock") }
+
+// Start starts a host that is stopped.
+func (m *Mesh) Start(name string) {
+	id, _ := m.Chain.Latest().HostByName(name)
+	options := host.Options{
+		Folder:    m.Folder(name),
+		Configure: func(c *config.Config) { c.ReserveMiB = 0 },
+		Log:       slog.New(slog.DiscardHandler),
+		Build:     m.build,
+		Dial:      m.DialHost,
+		Listen: func(string) (net.Listener, error) {
+			listener, err := link.Listen("127.0.0.1:0")
+			if err == nil {
+				m.addresses.Store(id, listener.Addr().String())
+			}
+			return listener, err
+		},
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := host.Run(ctx, options); err != nil {
+			m.t.Errorf("host %s stopped: %v", name, err)
+		}
+	})
+	m.stops[name] = func() {
+		cancel()
+		running.Wait()
+		m.addresses.Delete(id)
+		m.loops.Delete(id)
+	}
+}
+
+// DialHost is the host.Options.Dial of this mesh.
+func (m *Mesh) DialHost(ctx context.Context, peer core.HostID, _ string) (net.Conn, error) {
+	stored, _ := m.addresses.Load(peer)
+	address, listening := stored.(string)
+	if !listening {
+		return nil, net.ErrClosed
+	}
+	return link.Dial(ctx, address)
+}
+
+// Stop stops a running host.
+func (m *Mesh) Stop(name string) {
+	m.stops[name]()
+	delete(m.stops, name)
+}
+
+// Wipe leaves a stopped host with its key and manifests only.
+func (m *Mesh) Wipe(name string) {
+	if err := os.RemoveAll(m.Folder(name).Data()); err != nil {
+		m.t.Fatal(err)
+	}
+}
+
+// Dial returns a new connection to an agent's host, and the agent's credential.
+func (m *Mesh) Dial(agent string) (*client.Conn, string) {
+	m.t.Helper()
+	latest := m.Chain.Latest()
+	id, ok := latest.AgentByName(agent)
+	if !ok {
+		m.t.Fatalf("no agent %q", agent)
+	}
+	conn, err := client.Dial(m.Socket(latest.Hosts[latest.Agents[id].Host].Name))
+	if err != nil {
+		m.t.Fatal(err)
+	}
+	m.t.Cleanup(conn.Close)
+	return conn, m.Credential(id)
+}
+
+// Agent returns an agent on a connection of its own.
+func (m *Mesh) Agent(name string) *client.Agent {
+	m.t.Helper()
+	conn, credential := m.Dial(name)
+	return conn.Agent(credential)
+}

@@ -1,0 +1,108 @@
+package hosttest
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+)
+
+// Patience is how long a test waits for anything. It is no speed goal.
+const Patience = time.Minute
+
+// Context ends with the test, or when patience runs out.
+func Context(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), Patience)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// Eventually waits until done returns true.
+func Eventually(t testing.TB, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(Patience); !done(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}
+
+// KeepVoting has each agent vote for the first option of every motion, until the test ends.
+func KeepVoting(t testing.TB, agents ...*client.Agent) {
+	for _, agent := range agents {
+		go func() {
+			for motion, err := range agent.Motions(t.Context()) {
+				if err == nil {
+					_, _ = agent.Vote(t.Context(), motion, motion.GetOptions()[0]) // The tally shows what became of it.
+				}
+			}
+		}()
+	}
+}
+
+func (m *Mesh) build(env *core.Env, post func(func())) *node.Node {
+	n := node.New(env)
+	env.Started.Watch(func() {
+		m.loops.Store(env.Self, func(f func(*node.Node)) { post(func() { f(n) }) })
+	})
+	return n
+}
+
+// Do runs f on a running host's loop, and waits for it.
+func (m *Mesh) Do(name string, f func(*node.Node)) {
+	m.t.Helper()
+	id, _ := m.Chain.Latest().HostByName(name)
+	var do any
+	Eventually(m.t, "host "+name+" to start", func() (started bool) {
+		do, started = m.loops.Load(id)
+		return started
+	})
+	done := make(chan struct{})
+	do.(func(func(*node.Node)))(func(n *node.Node) {
+		defer close(done)
+		f(n)
+	})
+	<-done
+}
+
+// AwaitReady waits until each host has caught up, and may vote.
+func (m *Mesh) AwaitReady(names ...string) {
+	m.t.Helper()
+	for _, name := range names {
+		Eventually(m.t, "host "+name+" to be ready", func() (ready bool) {
+			m.Do(name, func(n *node.Node) {
+				ready = n.Env.CatchUp.Complete() && !n.Rounds.SitsOut()
+			})
+			return ready
+		})
+	}
+}
+
+// Convict shows a running host two conflicting ballots signed with the key of a voter of the first authority.
+func (m *Mesh) Convict(culprit, shownTo string) {
+	m.t.Helper()
+	latest := m.Chain.Latest()
+	id, _ := latest.HostByName(culprit)
+	signer := keys.Standard.NewSigner(m.Secrets[id].Signing)
+	a, err := tally.Of(m.Chain, tally.Slot{Term: 1, Number: latest.Authorities[0].SlotAt(time.Now())})
+	if err != nil {
+		m.t.Fatal(err)
+	}
+	member, _ := a.Member(id)
+	var ballots [2]*tally.Ballot
+	for choice := range ballots {
+		ballots[choice] = a.NewBallot(signer, member, keys.Hash{}, []int{choice})
+		ballots[choice].Sign(func(purpose keys.Purpose, body []byte) core.Statement {
+			s := core.Statement{Purpose: purpose, Host: id, Body: body}
+			s.Sign(latest, signer)
+			return s
+		})
+	}
+	proof, _ := tally.Conflict(&ballots[0].Statement, &ballots[1].Statement)
+	m.Do(shownTo, func(n *node.Node) { n.Quarantine.Report(proof) })
+}

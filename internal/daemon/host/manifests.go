@@ -1,0 +1,103 @@
+package host
+
+import (
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// handOnTime lets a manifest that ends this host's key reach its neighbours first.
+const handOnTime = 500 * time.Millisecond
+
+// manifestTable holds a copy of each manifest but the first. The store keeps its writes in order, so
+// whatever becomes of the manifests' files, cores never read a row that rests on a manifest which is lost.
+const manifestTable core.Table = "manifests"
+
+func manifestKey(number uint64) []byte { return binary.BigEndian.AppendUint64(nil, number) }
+
+// manifests is the newest chain, which the loop's copy follows.
+type manifests struct {
+	installing sync.Mutex
+	chain      atomic.Pointer[manifest.Chain]
+}
+
+// Chain implements link.Manifests.
+func (m *manifests) Chain() *manifest.Chain { return m.chain.Load() }
+
+// Install implements link.Manifests. The operator's API uses it too.
+func (h *incarnation) Install(file []byte) error {
+	h.installing.Lock()
+	defer h.installing.Unlock()
+	draft, err := manifest.Decode(file)
+	if err != nil {
+		return err
+	}
+	if h.Chain().Holds(&draft.Body) {
+		return nil
+	}
+	chain, err := h.Chain().Extend(file)
+	if err != nil {
+		return err
+	}
+	h.saveChain(chain)
+	h.loop.Post(func() { h.adopt(chain) })
+	h.chain.Store(chain)
+	return nil
+}
+
+func (h *incarnation) saveChain(chain *manifest.Chain) {
+	if err := h.FS.Commit(func() error { return h.Folder.SaveChain(chain) }); err != nil {
+		h.Log.Error("cannot save a manifest's file; the next start tries again", "error", err)
+	}
+}
+
+// restoreManifests gives the store and the folder each the manifests that only the other has.
+func (h *incarnation) restoreManifests(kept core.Disk) {
+	chain := h.Chain()
+	for number := uint64(2); ; number++ {
+		stored := kept.Get(manifestTable, manifestKey(number))
+		if m, err := chain.At(number); err == nil {
+			if stored == nil {
+				kept.Put(manifestTable, manifestKey(number), m.File())
+			}
+			continue
+		}
+		longer, err := chain.Extend(stored)
+		if err != nil {
+			break
+		}
+		chain = longer
+	}
+	if chain.Latest().Number > 1 {
+		h.chain.Store(chain)
+		h.saveChain(chain)
+	}
+}
+
+func (h *incarnation) adopt(chain *manifest.Chain) {
+	m, address := chain.Latest(), h.env.Manifest().Hosts[h.env.Self].Address
+	h.env.Disk.Put(manifestTable, manifestKey(m.Number), m.File())
+	h.env.Chain = chain
+	h.env.Log.Info("new manifest", "number", m.Number, "note", m.Note)
+	h.env.ManifestChanged.Fire()
+	if !m.Active(h.env.Self) || m.Hosts[h.env.Self].Key != h.env.Signer.Public() {
+		h.env.After(handOnTime, func() { h.loop.Restart("the manifest has ended this host's key") })
+	} else if moved := m.Hosts[h.env.Self].Address; moved != address && h.settings.Listen == "" {
+		h.move(moved)
+	}
+}
+
+// move listens at a new address. A host that cannot is still reached over the links that it dials.
+func (h *incarnation) move(address string) {
+	listener, err := h.Listen(address)
+	if err == nil {
+		err = h.links.Move(listener)
+	}
+	if err != nil {
+		h.env.Log.Error("cannot move to this host's new address; restart it once the machine has that address", "address", address, "error", err)
+	}
+}

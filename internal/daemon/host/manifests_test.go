@@ -1,0 +1,86 @@
+package host_test
+
+import (
+	"bytes"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// amend signs the next manifest, and puts it in the folder of a stopped host.
+func amend(t *testing.T, m *hosttest.Mesh, holder string, change func(*manifest.Draft)) *manifest.Chain {
+	draft := m.Chain.Latest().Next(time.Now(), "a change")
+	change(draft)
+	draft.SetTerms(m.Chain.Latest())
+	draft.Sign(keys.Standard.NewSigner(m.Operator.Signing))
+	chain, err := m.Chain.Extend(draft.Encode())
+	must(t, err)
+	must(t, m.Folder(holder).SaveChain(chain))
+	return chain
+}
+
+func awaitManifest(t *testing.T, m *hosttest.Mesh, name string, number uint64) {
+	hosttest.Eventually(t, "the manifest on "+name, func() (held bool) {
+		m.Do(name, func(n *node.Node) { held = n.Env.Manifest().Number == number })
+		return held
+	})
+}
+
+func TestADamagedManifestFileIsReplacedFromTheStoreOrByANeighbour(t *testing.T) {
+	m := hosttest.New(t, sim.Layout("a-b"))
+	want := amend(t, m, "a", func(d *manifest.Draft) { d.Authorities[0].Deadline *= 2 }).Latest().File()
+	m.Start("a")
+	m.Start("b")
+	awaitManifest(t, m, "b", 2)
+	synced := make(chan error)
+	m.Do("b", func(n *node.Node) { n.Env.Disk.Sync(func(err error) { synced <- err }) })
+	must(t, <-synced)
+	m.Stop("a")
+
+	path := m.Folder("b").ManifestFile(2)
+	for _, source := range []string{"the store", "a neighbour"} {
+		m.Stop("b")
+		must(t, os.WriteFile(path, want[:len(want)/2], 0o600))
+		if source == "a neighbour" {
+			m.Wipe("b")
+			m.Start("a")
+		}
+		m.Start("b")
+		awaitManifest(t, m, "b", 2)
+		if got, err := os.ReadFile(path); !bytes.Equal(got, want) {
+			t.Fatalf("%s has not replaced the file: %v", source, err)
+		}
+	}
+}
+
+func TestACutVertexThatWasDownWhileItsKeyWasReplacedJoinsItsSidesAgain(t *testing.T) {
+	m := hosttest.New(t, sim.Layout("a-b b-c"))
+	next := keys.NewSecret()
+	must(t, next.Save(m.Folder("b").NextKeyFile()))
+	amend(t, m, "a", func(d *manifest.Draft) {
+		d.Hosts[1] = setup.Enrol("b", d.Hosts[1].Address, keys.Standard.NewSigner(next.Signing), len(d.Hosts[1].Seats))
+	})
+	m.Start("a")
+	m.Start("b")
+	hosttest.Eventually(t, "the link to b's new key", func() (up bool) {
+		m.Do("a", func(n *node.Node) { up = n.Relay.Up(1) })
+		return up
+	})
+	m.Start("c")
+	awaitManifest(t, m, "c", 2)
+	m.AwaitReady("a", "b", "c")
+}

@@ -1,0 +1,169 @@
+package hostlog
+
+import (
+	"bytes"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// maxNotes bounds the places of damage that a Report lists.
+const maxNotes = 20
+
+// Report is what a replay of a log has found so far.
+type Report struct {
+	Bytes, Blocks, Incarnations int64
+	// Frames counts those received, and Packets those sent.
+	Frames, Packets int64
+	// Missing counts blocks that are absent between two that are kept.
+	Missing int64
+	// Torn counts segments that end in the middle of an entry, as after a crash.
+	Torn int64
+	// Damaged counts unreadable stretches, and records that their host did not sign. Notes says where the first are.
+	Damaged int64
+	Notes   []string
+	// Proof shows the first offence found, if there is one.
+	Proof *core.Proof
+	// Latest holds the last blocks, oldest first.
+	Latest []Block
+}
+
+// Block is a record that its host signed.
+type Block struct {
+	*block.Record
+	// Logged is by the host's own clock, and is not signed.
+	Logged time.Time
+}
+
+// Replay checks a host's log: each block's signature, that it follows from the
+// last, and that neighbours signed all that it claims to have had from them.
+type Replay struct {
+	Report
+	Chain *manifest.Chain
+	Host  core.HostID
+	// Keep is how many blocks to leave in Latest.
+	Keep int
+
+	last *block.Header
+	// waiting holds the entries that are being checked, oldest first.
+	waiting []*entry
+	checks  sync.WaitGroup
+}
+
+// entry is a record, and the verdict that it can be given without its neighbours in the log.
+type entry struct {
+	Block
+	offence *core.Proof
+	err     error
+}
+
+// Run replays all that the log holds when it begins. Pages come from read, which
+// returns what Dir.Page does. The log may be pruned meanwhile.
+func (p *Replay) Run(read func(from Position) (Page, error)) error {
+	s := scanner{record: p.check, damaged: func(at Position, torn bool) {
+		if p.settle(); torn {
+			p.Torn++
+		} else {
+			p.note("unreadable from %v", at)
+		}
+	}}
+	var from, end Position
+	for first := true; first || from < end; first = false {
+		page, err := read(from)
+		if err != nil && p.Proof != nil {
+			return nil // A culprit cannot take a proof back by falling silent.
+		} else if err != nil {
+			return err
+		}
+		if first {
+			end = page.End
+		}
+		if len(page.Data) == 0 || page.At >= end {
+			break
+		}
+		if page.At < from {
+			return fmt.Errorf("asked for %v, and was given %v", from, page.At)
+		}
+		page.Data = page.Data[:min(Position(len(page.Data)), end-page.At)]
+		p.Bytes, from = p.Bytes+int64(len(page.Data)), page.At+Position(len(page.Data))
+		s.feed(page)
+		p.settle()
+	}
+	s.end()
+	return nil
+}
+
+func (p *Replay) note(format string, args ...any) {
+	if p.Damaged++; len(p.Notes) < maxNotes {
+		p.Notes = append(p.Notes, fmt.Sprintf(format, args...))
+	}
+}
+
+// check begins to check a record beside the others of its page.
+func (p *Replay) check(at time.Time, data []byte) {
+	e, data := &entry{Block: Block{Logged: at}}, bytes.Clone(data)
+	p.waiting = append(p.waiting, e)
+	p.checks.Go(func() {
+		if e.Record, e.err = block.DecodeRecord(data); e.err == nil {
+			e.offence, e.err = e.Replay(p.Chain)
+		}
+	})
+}
+
+// settle waits for the checks, and takes their verdicts in the order of the log.
+func (p *Replay) settle() {
+	p.checks.Wait()
+	for _, e := range p.waiting {
+		p.take(e.Logged, e.Record, e.offence, e.err)
+	}
+	p.waiting = nil
+}
+
+func (p *Replay) take(at time.Time, record *block.Record, offence *core.Proof, err error) {
+	if err == nil && record.Header.Host != p.Host {
+		err = fmt.Errorf("a block of host number %d", record.Header.Host)
+	}
+	if err != nil {
+		p.note("the entry of %s: %v", at.UTC().Format(time.RFC3339), err)
+		return
+	}
+	if fork := p.follow(record.Header); offence == nil {
+		offence = fork
+	}
+	if p.Proof == nil {
+		p.Proof = offence
+	}
+	p.Blocks, p.Frames = p.Blocks+1, p.Frames+int64(len(record.Received))
+	for i := range record.Sent {
+		p.Packets += int64(len(record.Sent[i].Packets()))
+	}
+	p.Latest = append(p.Latest, Block{record, at})
+	p.Latest = p.Latest[max(0, len(p.Latest)-p.Keep):]
+}
+
+// follow returns a proof if a block and the one kept before it cannot lie on one chain.
+func (p *Replay) follow(h block.Header) *core.Proof {
+	last := p.last
+	p.last = &h
+	var fork core.Proof
+	switch {
+	case last == nil || last.Incarnation != h.Incarnation:
+		p.Incarnations++
+		return nil
+	case h.Height == last.Height && h.Head() != last.Head():
+		fork = block.ForkProof(last, &h, h.Head(), nil)
+	case h.Height == last.Height+1 && h.Prev != last.Head():
+		fork = block.ForkProof(last, &h, h.Prev, []keys.Hash{h.Root})
+	default:
+		if h.Height > last.Height {
+			p.Missing += int64(h.Height - last.Height - 1)
+		}
+		return nil
+	}
+	return &fork
+}

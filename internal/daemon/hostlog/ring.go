@@ -1,0 +1,258 @@
+// Package hostlog keeps a host's signed blocks in a ring of files under a byte
+// budget, and reads and checks such a log. Nothing depends on a block being
+// kept: losing or damaging the log costs audits their material, and is never guilt.
+package hostlog
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
+)
+
+const (
+	// Blocks wait for writeAfter, or until writeBytes of them share one write.
+	writeAfter = 2 * time.Second
+	writeBytes = 256 << 10
+	// No promise rests on the log. Syncs only bound what a power cut takes, and what a tally's sync can find ahead of it.
+	syncAfter = 10 * time.Second
+	syncBytes = 1 << 20
+	// maxWaiting bounds what waits for a slow disk. Past it, blocks are left out of the log.
+	maxWaiting = 8 << 20
+	maxSegment = 16 << 20
+	// maxSegments bounds the files of a host that restarts often, since each start begins a new one.
+	maxSegments = 1 << 16
+	// indexed is how many of the latest blocks can be found by height. Audits ask for them within seconds.
+	indexed = 4096
+)
+
+// Ring writes one incarnation's blocks after those of the earlier ones. It is safe for concurrent use.
+type Ring struct {
+	fs     disk.FS
+	dir    Dir
+	budget int64
+	log    *slog.Logger
+
+	mu       sync.Mutex
+	waiting  batch // Append adds to it.
+	writing  batch // The writer has it.
+	spare    []byte
+	index    []place // By height.
+	timer    *time.Timer
+	segments []segment // Only the writer changes it, and file.
+	file     disk.File // The last segment, if this Ring began it.
+	closed   bool
+
+	writer   sync.Mutex
+	unsynced int
+	syncedAt time.Time
+	failing  bool
+}
+
+type batch struct {
+	at   Position
+	data []byte
+}
+
+type place struct {
+	height uint64
+	at     Position
+	size   int
+}
+
+// Open prepares to write to dir. It creates nothing until there is a block to keep.
+// A torn tail needs no repair, because no segment is written to after its Ring has ended.
+func Open(fs disk.FS, dir Dir, budget int64, log *slog.Logger) (*Ring, error) {
+	segments, err := dir.segments()
+	if err != nil {
+		return nil, err
+	}
+	var last uint32
+	if len(segments) > 0 {
+		last = segments[len(segments)-1].number
+	}
+	return &Ring{fs: fs, dir: dir, budget: budget, log: log, segments: segments, syncedAt: time.Now(),
+		waiting: batch{at: positionOf(last+1, 0)}, index: make([]place, indexed)}, nil
+}
+
+// Append copies a block's record. It never waits for the disk.
+func (r *Ring) Append(height uint64, at time.Time, record []byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	before := len(r.waiting.data)
+	if r.closed || int64(before+headSize+len(record)) > min(maxWaiting, r.budget/2) {
+		return
+	}
+	r.waiting.data = appendEntry(r.waiting.data, at, record)
+	r.index[height%indexed] = place{height, r.waiting.at + Position(before), len(r.waiting.data) - before}
+	if before == 0 {
+		r.timer = time.AfterFunc(writeAfter, r.Flush)
+	}
+	if enough := int(min(writeBytes, r.budget/16)); before < enough && len(r.waiting.data) >= enough {
+		r.timer.Reset(0)
+	}
+}
+
+// Record returns the record of one of this incarnation's latest blocks, or nil if it is not kept or is damaged.
+func (r *Ring) Record(height uint64) []byte {
+	r.mu.Lock()
+	p := r.index[height%indexed]
+	var entry []byte
+	for _, b := range []batch{r.waiting, r.writing} {
+		if start := p.at - b.at; p.at >= b.at && start < Position(len(b.data)) {
+			entry = bytes.Clone(b.data[start:][:p.size])
+		}
+	}
+	r.mu.Unlock()
+	if p.height != height || p.size == 0 {
+		return nil
+	}
+	if entry == nil {
+		entry, _ = r.read(p.at, p.size) // Pruned, or never written.
+	}
+	record := recordOf(entry)
+	if record == nil && len(entry) == p.size {
+		r.log.Error("the log is damaged", "block", height, "at", p.at.String())
+	}
+	return record
+}
+
+// Page is Dir.Page. A read from the start first writes out what is waiting.
+func (r *Ring) Page(from Position, size int) (Page, error) {
+	if from == 0 {
+		r.Flush()
+	}
+	r.mu.Lock()
+	segments := slices.Clone(r.segments)
+	r.mu.Unlock()
+	return readPage(segments, from, size, r.read)
+}
+
+// read takes the last segment's bytes from the file that wrote them, since a disk.FS need not show unsynced writes to others.
+func (r *Ring) read(at Position, size int) ([]byte, error) {
+	r.mu.Lock()
+	file := r.file
+	open := file != nil && r.segments[len(r.segments)-1].number == at.segment()
+	r.mu.Unlock()
+	if open {
+		data := make([]byte, size)
+		if n, _ := file.ReadAt(data, at.offset()); n == size {
+			return data, nil
+		}
+	}
+	return r.dir.read(at, size) // The segment is an earlier one, or has just been ended.
+}
+
+// Flush writes what is waiting.
+func (r *Ring) Flush() {
+	r.writer.Lock()
+	defer r.writer.Unlock()
+	r.mu.Lock()
+	b := r.waiting
+	if len(b.data) == 0 {
+		r.mu.Unlock()
+		return
+	}
+	r.timer.Stop()
+	next := b.at + Position(len(b.data))
+	if next.offset() >= min(maxSegment, r.budget/8) || r.failing {
+		next = positionOf(next.segment()+1, 0)
+	}
+	r.writing, r.waiting = b, batch{next, r.spare[:0]}
+	r.mu.Unlock()
+
+	err := r.write(b)
+	if next.offset() == 0 {
+		err = errors.Join(err, r.endSegment())
+	}
+	if err != nil && !r.failing {
+		r.log.Error("cannot write the log; blocks are left out of it until the disk recovers", "cause", err)
+	}
+	r.failing = err != nil
+
+	r.mu.Lock()
+	r.writing, r.spare = batch{}, b.data
+	r.mu.Unlock()
+}
+
+func (r *Ring) write(b batch) error {
+	if err := r.prune(int64(len(b.data))); err != nil {
+		return err
+	}
+	if r.file == nil {
+		if err := os.MkdirAll(string(r.dir), 0o750); err != nil {
+			return err
+		}
+		file, err := r.fs.Open(r.dir.path(b.at.segment()))
+		if err != nil {
+			return err
+		}
+		r.mu.Lock()
+		r.file, r.segments = file, append(r.segments, segment{number: b.at.segment()})
+		r.mu.Unlock()
+	}
+	n, err := r.file.WriteAt(b.data, b.at.offset())
+	if n > 0 {
+		r.mu.Lock()
+		r.segments[len(r.segments)-1].size = b.at.offset() + int64(n)
+		r.mu.Unlock()
+	}
+	if r.unsynced += n; err == nil && (r.unsynced >= syncBytes || time.Since(r.syncedAt) >= syncAfter) {
+		r.unsynced, r.syncedAt, err = 0, time.Now(), r.file.Sync()
+	}
+	return err
+}
+
+// prune deletes the oldest segments until size more bytes fit in the budget.
+func (r *Ring) prune(size int64) error {
+	for _, s := range r.segments {
+		size += s.size
+	}
+	for len(r.segments) > 0 && (size > r.budget || len(r.segments) >= maxSegments) && (r.file == nil || len(r.segments) > 1) {
+		size -= r.segments[0].size
+		if err := r.remove(0); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Ring) remove(i int) error {
+	if err := r.fs.Remove(r.dir.path(r.segments[i].number)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.segments = slices.Delete(r.segments, i, i+1)
+	return nil
+}
+
+func (r *Ring) endSegment() error {
+	if r.file == nil {
+		return nil
+	}
+	err := errors.Join(r.file.Sync(), r.file.Close())
+	r.mu.Lock()
+	r.file = nil
+	r.mu.Unlock()
+	if last := len(r.segments) - 1; r.segments[last].size == 0 {
+		err = errors.Join(err, r.remove(last))
+	}
+	return err
+}
+
+// Close writes and syncs what is waiting.
+func (r *Ring) Close() error {
+	r.mu.Lock()
+	r.closed = true
+	r.mu.Unlock()
+	r.Flush()
+	r.writer.Lock()
+	defer r.writer.Unlock()
+	return r.endSegment()
+}

@@ -1,0 +1,129 @@
+package hostlog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+)
+
+// Position is a place in a log: a segment's number, from 1, and below it 32 bits of offset.
+type Position uint64
+
+func positionOf(segment uint32, offset int64) Position {
+	return Position(segment)<<32 | Position(offset)
+}
+
+func (p Position) segment() uint32 { return uint32(p >> 32) }
+func (p Position) offset() int64   { return int64(uint32(p)) }
+
+func (p Position) String() string {
+	return fmt.Sprintf("byte %d of %s", p.offset(), segmentName(p.segment()))
+}
+
+// Page is a stretch of one segment, as it lies on disk.
+type Page struct {
+	At   Position
+	Data []byte // Empty at the end of the log.
+	// End is where the log ended when the page was read.
+	End Position
+}
+
+// Dir is the folder of a log's segments. It may be read while a host writes to it.
+type Dir string
+
+// In returns where a host keeps its log, given its data folder.
+func In(data string) Dir { return Dir(filepath.Join(data, "log")) }
+
+type segment struct {
+	number uint32
+	size   int64
+}
+
+func segmentName(number uint32) string { return fmt.Sprintf("%010d.log", number) }
+
+func (d Dir) path(number uint32) string { return filepath.Join(string(d), segmentName(number)) }
+
+// segments lists the folder, oldest first. A missing folder is an empty log.
+func (d Dir) segments() ([]segment, error) {
+	files, err := os.ReadDir(string(d))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	var found []segment
+	for _, file := range files {
+		number, err := strconv.ParseUint(strings.TrimSuffix(file.Name(), ".log"), 10, 32)
+		if err != nil || number == 0 || file.Name() != segmentName(uint32(number)) {
+			continue
+		}
+		if info, err := file.Info(); err == nil { // Otherwise it has just been pruned.
+			found = append(found, segment{uint32(number), info.Size()})
+		}
+	}
+	return found, nil
+}
+
+// Page returns up to size bytes from the given position, or from the first one after it that is still kept.
+func (d Dir) Page(from Position, size int) (Page, error) {
+	segments, err := d.segments()
+	if err != nil {
+		return Page{}, err
+	}
+	return readPage(segments, from, size, d.read)
+}
+
+func readPage(segments []segment, from Position, size int, read func(at Position, size int) ([]byte, error)) (page Page, err error) {
+	if n := len(segments); n > 0 {
+		page.End = positionOf(segments[n-1].number, segments[n-1].size)
+	}
+	for _, s := range segments {
+		page.At = max(from, positionOf(s.number, 0))
+		if page.At >= positionOf(s.number, s.size) {
+			continue
+		}
+		page.Data, err = read(page.At, int(min(int64(size), s.size-page.At.offset())))
+		if !errors.Is(err, fs.ErrNotExist) && (err != nil || len(page.Data) > 0) {
+			return page, err
+		}
+	}
+	return Page{At: page.End, End: page.End}, nil
+}
+
+// LastHead returns the chain's head after the last intact block near the end of the log, or zero.
+func (d Dir) LastHead() (head keys.Hash) {
+	const tail = 256 << 10
+	segments, _ := d.segments() // A log that cannot be read has no known head.
+	if len(segments) == 0 {
+		return head
+	}
+	last := segments[len(segments)-1]
+	page, _ := readPage(segments, positionOf(last.number, max(0, last.size-tail)), tail, d.read)
+	var latest []byte
+	s := scanner{record: func(_ time.Time, record []byte) { latest = append(latest[:0], record...) }, damaged: func(Position, bool) {}}
+	s.feed(page)
+	if record, err := block.DecodeRecord(latest); err == nil {
+		head = record.Header.Head()
+	}
+	return head
+}
+
+func (d Dir) read(at Position, size int) ([]byte, error) {
+	file, err := os.Open(d.path(at.segment()))
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, size)
+	n, err := file.ReadAt(data, at.offset())
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return data[:n], errors.Join(err, file.Close())
+}

@@ -1,0 +1,204 @@
+package link
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// kind is the first byte of each message on a connection. Four bytes of length follow.
+type kind byte
+
+const (
+	kindHello kind = iota
+	kindHeartbeat
+	kindFrame
+	kindManifest
+	kindGoodbye
+)
+
+const (
+	headerBytes = 5
+	// A link may have inboxBytes waiting for the loop, a frame counting as at least
+	// inboxUnit. So a neighbour that floods delays the others by 8 frames at most.
+	inboxBytes = core.MaxFrame
+	inboxUnit  = inboxBytes / 8
+	// maxBacklog ends a connection whose peer does not read. The relay keeps far below it.
+	maxBacklog = manifest.MaxBytes
+)
+
+var (
+	errSilent   = errors.New("silent for too long")
+	errReplaced = errors.New("replaced by a new connection")
+	errGoodbye  = errors.New("the neighbour's manifest has ended this link")
+)
+
+type connection struct {
+	net.Conn
+	ctx   context.Context // The connection's lifetime.
+	close func()
+
+	peer           core.HostID
+	peerKey        keys.Public
+	peerNonce      uint64
+	dialledByLower bool
+
+	// The reader's.
+	manifestLimit int64
+	received      uint64 // The last manifest that the peer sent, or that the hello told it we hold.
+
+	// The loop's.
+	adopted time.Duration
+	silence int
+	wrote   bool
+	offered uint64 // The last manifest queued.
+
+	peerHolds       atomic.Uint64 // The newest manifest that the peer has shown that it holds.
+	heard, holding  atomic.Bool   // Bytes came; or the reader chose not to look.
+	throttle, stall atomic.Int64
+
+	wake    chan struct{}
+	mu      sync.Mutex
+	queued  []byte
+	writing int
+	drained func()
+}
+
+func appendMessage(dst []byte, k kind, body []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(append(dst, byte(k)), uint32(len(body))), body...)
+}
+
+// Read notes that the peer is alive, even in the middle of a long message.
+func (c *connection) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.heard.Store(true)
+	return n, err
+}
+
+func (c *connection) readMessage() (kind, []byte, error) {
+	var header [headerBytes]byte
+	if _, err := io.ReadFull(c, header[:]); err != nil {
+		return 0, nil, err
+	}
+	k, length := kind(header[0]), int64(binary.BigEndian.Uint32(header[1:]))
+	switch {
+	case k == kindManifest && length <= c.manifestLimit:
+		body, err := io.ReadAll(io.LimitReader(c, length)) // Memory grows only with what really comes.
+		return k, body, err
+	case length > core.MaxFrame:
+		return 0, nil, fmt.Errorf("a message of %d bytes is over the limit of %d", length, core.MaxFrame)
+	}
+	body := make([]byte, length)
+	_, err := io.ReadFull(c, body)
+	return k, body, err
+}
+
+func (l *Links) readAll(c *connection) error {
+	inbox := semaphore.NewWeighted(inboxBytes)
+	for {
+		k, body, err := c.readMessage()
+		if err != nil {
+			return err
+		}
+		c.holding.Store(true)
+		switch k {
+		case kindFrame:
+			weight := int64(max(len(body), inboxUnit))
+			if err := inbox.Acquire(c.ctx, weight); err != nil {
+				return err
+			}
+			l.Post(func() {
+				inbox.Release(weight)
+				if l.connections[c.peer] == c {
+					l.env.ReceiveFrame(c.peer, body)
+				}
+			})
+		case kindManifest:
+			if err := l.install(c, body); err != nil {
+				return err
+			}
+		case kindGoodbye:
+			return errGoodbye
+		case kindHeartbeat, kindHello:
+		}
+		if wait := time.Duration(c.throttle.Swap(0)); wait > 0 {
+			select {
+			case <-time.After(wait):
+			case <-c.ctx.Done():
+			}
+		}
+		c.holding.Store(false)
+	}
+}
+
+func (c *connection) enqueue(k kind, body []byte) {
+	c.mu.Lock()
+	c.queued = appendMessage(c.queued, k, body)
+	overflow := len(c.queued) > maxBacklog+headerBytes
+	c.mu.Unlock()
+	if overflow {
+		c.close()
+	}
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (c *connection) backlog() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.queued) + c.writing
+}
+
+// whenDrained calls f, which must not block, once the backlog is gone.
+func (c *connection) whenDrained(f func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.drained = f; len(c.queued)+c.writing == 0 {
+		c.drained = nil
+		f()
+	}
+}
+
+func (c *connection) writeAll() {
+	defer c.close()
+	var batch []byte
+	for {
+		if cap(batch) > inboxBytes {
+			batch = nil // Do not keep a manifest's worth of buffer.
+		}
+		c.mu.Lock()
+		batch, c.queued = c.queued, batch[:0]
+		if c.writing = len(batch); c.writing == 0 && c.drained != nil {
+			c.drained()
+			c.drained = nil
+		}
+		c.mu.Unlock()
+		if len(batch) > 0 {
+			began := time.Now()
+			if _, err := c.Write(batch); err != nil {
+				return
+			}
+			c.stall.Store(int64(time.Since(began)))
+			continue
+		}
+		select {
+		case <-c.wake:
+		case <-c.ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,192 @@
+package link
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"math/big"
+	"net"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+const (
+	// A dial into a silent link must fail soon, or healing waits for it.
+	greetingTimeout = 2 * time.Second
+	// manifestTimeout allows for a large manifest on a slow link.
+	manifestTimeout = 5 * time.Minute
+	// maxGreetings bounds the accepted connections that are not yet known to be neighbours.
+	// One more ends the oldest, so idle strangers cannot keep a neighbour out.
+	maxGreetings = 64
+	// strangerManifestBytes bounds each change that a peer which is no neighbour yet may bring to show that it belongs.
+	strangerManifestBytes = 1 << 20
+)
+
+// newTLSConfig presents the host's key in a certificate that it signed itself.
+// No authority or clock judges it: greet compares the peer's key with the manifest.
+func newTLSConfig(seed keys.Seed) (*tls.Config, error) {
+	private := ed25519.PrivateKey(seed.Ed25519())
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
+	if err != nil {
+		return nil, err
+	}
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}},
+		ClientAuth:                  tls.RequireAnyClientCert,
+		InsecureSkipVerify:          true, // See above.
+		NextProtos:                  []string{"qmesh/1"},
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}, nil
+}
+
+func (l *Links) accept(listener net.Listener) {
+	var greetings [maxGreetings]context.CancelFunc
+	for i := 0; ; i = (i + 1) % maxGreetings {
+		raw, err := listener.Accept()
+		if l.ctx.Err() != nil || errors.Is(err, net.ErrClosed) {
+			if raw != nil {
+				_ = raw.Close() // Nothing was written.
+			}
+			return
+		} else if err != nil {
+			l.log.Warn("cannot accept a connection", "error", err)
+			time.Sleep(redialFirst)
+			continue
+		}
+		if greetings[i] != nil {
+			greetings[i]()
+		}
+		greeting, cancel := context.WithCancel(l.ctx)
+		greetings[i] = cancel
+		l.running.Go(func() {
+			defer cancel()
+			if c, err := l.greet(greeting, raw, false); err != nil {
+				l.log.Debug("refused a connection", "from", raw.RemoteAddr(), "error", err)
+			} else {
+				l.Post(func() { l.adopt(c) })
+			}
+		})
+	}
+}
+
+func (l *Links) dial(peer core.HostID, address string) (*connection, error) {
+	ctx, cancel := context.WithTimeout(l.ctx, greetingTimeout)
+	defer cancel()
+	raw, err := l.Dial(ctx, peer, address)
+	if err != nil {
+		return nil, err
+	}
+	return l.greet(l.ctx, raw, true)
+}
+
+// greet turns a socket into a connection to a neighbour, or closes it. It gives up when ctx ends.
+func (l *Links) greet(ctx context.Context, raw net.Conn, dialled bool) (*connection, error) {
+	secure := tls.Server(raw, l.tls)
+	if dialled {
+		secure = tls.Client(raw, l.tls)
+	}
+	c := &connection{Conn: secure, wake: make(chan struct{}, 1)}
+	c.ctx, c.close = context.WithCancel(l.ctx)
+	l.running.Add(1)
+	context.AfterFunc(c.ctx, func() {
+		defer l.running.Done()
+		_ = raw.Close() // Closing the TLS layer would wait to say farewell.
+	})
+	defer context.AfterFunc(ctx, c.close)()
+	timeout := time.AfterFunc(greetingTimeout, c.close)
+	defer timeout.Stop()
+	if err := l.introduce(c, secure, timeout); err != nil {
+		c.close()
+		return nil, err
+	}
+	c.dialledByLower = dialled == (l.self < c.peer)
+	return c, nil
+}
+
+// introduce finds out who the peer is. Whoever has newer manifests hands them
+// over first, since they may be what makes the two hosts neighbours.
+func (l *Links) introduce(c *connection, secure *tls.Conn, timeout *time.Timer) error {
+	if err := secure.HandshakeContext(c.ctx); err != nil {
+		return err
+	}
+	timeout.Reset(greetingTimeout)
+	key, ok := secure.ConnectionState().PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	if !ok {
+		return errors.New("the peer's key is not Ed25519")
+	}
+	c.peerKey, c.manifestLimit = keys.Public(key), strangerManifestBytes
+	m := l.Manifests.Chain().Latest()
+	// One greeting of each neighbour may bring more, or a neighbour could fill memory with many at once.
+	if peer, known := m.HostByKey(c.peerKey); known && m.Linked(l.self, peer) {
+		if _, taken := l.greeted.LoadOrStore(peer, true); !taken {
+			defer l.greeted.Delete(peer)
+			c.manifestLimit = manifest.MaxBytes
+		}
+	}
+	claimed, err := l.exchangeHellos(c)
+	if err != nil {
+		return err
+	}
+	for l.Manifests.Chain().Latest().Number < claimed {
+		timeout.Reset(manifestTimeout)
+		k, body, err := c.readMessage()
+		if err == nil && k != kindManifest {
+			err = errors.New("the peer did not send the manifests that it claims")
+		}
+		if err == nil {
+			err = l.install(c, body)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	m = l.Manifests.Chain().Latest()
+	if c.peer, ok = m.HostByKey(c.peerKey); !ok || !l.admits(m, c) {
+		l.tellWhy(c)
+		return fmt.Errorf("key %v is not a neighbour's in manifest %d", c.peerKey, m.Number)
+	}
+	c.manifestLimit = manifest.MaxBytes
+	return nil
+}
+
+// exchangeHellos returns the number of the peer's newest manifest.
+func (l *Links) exchangeHellos(c *connection) (uint64, error) {
+	m := l.Manifests.Chain().Latest()
+	network := m.NetworkID()
+	var hello wire.Writer
+	hello.Raw(network[:])
+	hello.Uint(m.Number)
+	hello.Fixed64(l.nonce)
+	if _, err := c.Write(appendMessage(nil, kindHello, hello)); err != nil {
+		return 0, err
+	}
+	k, body, err := c.readMessage()
+	if err != nil {
+		return 0, err
+	}
+	var theirs keys.Hash
+	r := wire.NewReader(body) // Later versions may add fields.
+	r.Fill(theirs[:])
+	claimed := r.Uint()
+	c.peerNonce = r.Fixed64()
+	if k != kindHello || r.Err() != nil || claimed == 0 {
+		return 0, errors.New("the peer's greeting is malformed")
+	}
+	if theirs != network {
+		return 0, fmt.Errorf("the peer belongs to network %v", theirs)
+	}
+	c.received = m.Number
+	c.peerHolds.Store(claimed)
+	return claimed, nil
+}

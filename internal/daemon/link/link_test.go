@@ -1,0 +1,211 @@
+package link
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/daemon/loop"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// peer is a host with links and nothing else. It greets each neighbour that connects.
+type peer struct {
+	links  *Links
+	chain  atomic.Pointer[manifest.Chain]
+	mu     sync.Mutex
+	frames chan string
+}
+
+func (p *peer) Chain() *manifest.Chain { return p.chain.Load() }
+
+func (p *peer) Install(file []byte) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	chain, err := p.Chain().Extend(file)
+	if err == nil {
+		p.links.Post(func() {
+			p.links.env.Chain = chain
+			p.links.env.ManifestChanged.Fire()
+		})
+		p.chain.Store(chain)
+	}
+	return err
+}
+
+func (p *peer) await(t *testing.T, want string) {
+	t.Helper()
+	for limit := time.After(time.Minute); ; {
+		select {
+		case got := <-p.frames:
+			if got == want {
+				return
+			}
+		case <-limit:
+			t.Fatalf("never got %q", want)
+		}
+	}
+}
+
+type mesh struct {
+	*setup.Network
+	listeners []net.Listener
+}
+
+func newMesh(t *testing.T, edges string) mesh {
+	body := sim.Layout(edges)
+	var m mesh
+	var err error
+	for id := range body.Hosts {
+		listener, err := Listen("127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = listener.Close() })
+		m.listeners, body.Hosts[id].Address = append(m.listeners, listener), listener.Addr().String()
+	}
+	if m.Network, err = setup.Build(keys.Standard, keys.Seed{1}, body); err != nil {
+		t.Fatal(err)
+	}
+	return m
+}
+
+func (m mesh) start(t *testing.T, id core.HostID, seed keys.Seed, chain *manifest.Chain) *peer {
+	p, l := &peer{frames: make(chan string, 100)}, loop.New(time.Now)
+	p.chain.Store(chain)
+	env := &core.Env{Self: id, Chain: chain, Loop: l, Log: slog.New(slog.DiscardHandler)}
+	env.ReceiveFrame = func(_ core.HostID, frame []byte) { p.frames <- string(frame) }
+	env.LinkUp.Watch(func(to core.HostID) { p.links.Write(to, []byte("from "+chain.Latest().Hosts[id].Name)) })
+	var err error
+	p.links, err = New(env, Options{
+		Seed: seed, Manifests: p, Listener: m.listeners[id], Post: l.Post,
+		Dial: func(ctx context.Context, _ core.HostID, address string) (net.Conn, error) { return Dial(ctx, address) },
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	l.Post(env.Started.Fire)
+	ended := make(chan error)
+	go func() { ended <- l.Run(t.Context(), func() {}) }()
+	t.Cleanup(func() {
+		if err := errors.Join(<-ended, p.links.Close()); !errors.Is(err, context.Canceled) {
+			t.Error(err)
+		}
+	})
+	return p
+}
+
+func (m mesh) withNewKeyForA(t *testing.T, seed keys.Seed) *manifest.Chain {
+	draft := m.Chain.Latest().Next(time.Now(), "a has a new key")
+	draft.Hosts[0] = setup.Enrol("a", draft.Hosts[0].Address, keys.Standard.NewSigner(seed), 1)
+	draft.SetTerms(m.Chain.Latest())
+	draft.Sign(keys.Standard.NewSigner(m.Operator.Signing))
+	longer, err := m.Chain.Extend(draft.Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return longer
+}
+
+func TestAStrangerCannotRepeatAManifestThatIsHeld(t *testing.T) {
+	m := newMesh(t, "a-b")
+	longer := m.withNewKeyForA(t, keys.Seed{7})
+	b, c := m.start(t, 1, m.Secrets[1].Signing, longer), &connection{received: 2}
+	if err := b.links.install(c, manifestMessage(longer, 1)); err == nil || !strings.Contains(err.Error(), "manifest 2 after 2") {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestAHostWithANewKeyBringsTheManifestThatAdmitsIt(t *testing.T) {
+	m := newMesh(t, "a-b b-c")
+	b, c := m.start(t, 1, m.Secrets[1].Signing, m.Chain), m.start(t, 2, m.Secrets[2].Signing, m.Chain)
+	c.await(t, "from b")
+
+	seed := keys.Seed{7}
+	longer := m.withNewKeyForA(t, seed)
+	m.start(t, 0, seed, longer).await(t, "from b")
+	b.await(t, "from a")
+	b.links.Post(func() { b.links.Write(2, []byte("later")) })
+	if c.await(t, "later"); c.Chain().Latest().Hash != longer.Latest().Hash {
+		t.Fatal("a frame overtook the manifest")
+	}
+}
+
+func TestOnlyNeighboursWhoKeepToTheFormatAreHeard(t *testing.T) {
+	m := newMesh(t, "a-b b-c")
+	a := m.start(t, 0, m.Secrets[0].Signing, m.Chain)
+	network := m.Chain.Latest().NetworkID()
+	hello := appendMessage(nil, kindHello, append(network[:], 1, 0, 0, 0, 0, 0, 0, 0, 0))
+	frame := appendMessage(nil, kindFrame, []byte("forbidden"))
+	for name, c := range map[string]struct {
+		seed keys.Seed
+		say  [][]byte
+	}{
+		"a stranger":            {keys.Seed{9}, [][]byte{hello, frame}},
+		"a host two hops away":  {m.Secrets[2].Signing, [][]byte{hello, frame}},
+		"no greeting":           {m.Secrets[1].Signing, [][]byte{frame, frame}},
+		"an oversized frame":    {m.Secrets[1].Signing, [][]byte{hello, {byte(kindFrame), 0xff, 0, 0, 0}, frame}},
+		"a manifest of rubbish": {m.Secrets[1].Signing, [][]byte{hello, appendMessage(nil, kindManifest, []byte{2, 0, 9, 9}), frame}},
+	} {
+		config, _ := newTLSConfig(c.seed)
+		conn, err := tls.Dial("tcp", m.listeners[0].Addr().String(), config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := conn.Write(bytes.Join(c.say, nil)); err != nil {
+			t.Fatal(err)
+		}
+		_, _ = io.Copy(io.Discard, conn) // Until the host hangs up.
+		_ = conn.Close()
+		if len(a.frames) > 0 {
+			t.Fatalf("%s: got %q", name, <-a.frames)
+		}
+	}
+	m.start(t, 1, m.Secrets[1].Signing, m.Chain)
+	a.await(t, "from b")
+}
+
+func TestASmallChangeGivesASmallDelta(t *testing.T) {
+	last := make([]byte, 1<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(last)
+	next := bytes.Join([][]byte{[]byte("head"), last[100:5000], []byte("a new host"), last[5000:900_000], last[900_300:]}, nil)
+	var w wire.Writer
+	delta(&w, last, next)
+	if got, err := applyDelta(wire.NewReader(w), last); err != nil || !bytes.Equal(got, next) || len(w) > 200 {
+		t.Fatalf("a delta of %d bytes: %v", len(w), err)
+	}
+}
+
+func TestASmallDeltaCannotUnfoldIntoALargeManifest(t *testing.T) {
+	last := make([]byte, 1<<10)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(last)
+	var bomb, honest wire.Writer
+	for range 1000 {
+		bomb.Bytes(nil)
+		bomb.Count(0)
+		bomb.Count(len(last))
+	}
+	if got, err := applyDelta(wire.NewReader(bomb), last); err == nil || len(got) > maxCopies*len(last) {
+		t.Errorf("%d bytes became %d: %v", len(bomb), len(got), err)
+	}
+	next := bytes.Repeat(last[:1000], 10)
+	delta(&honest, last, next)
+	if got, err := applyDelta(wire.NewReader(honest), last); err != nil || !bytes.Equal(got, next) {
+		t.Errorf("a manifest that really repeats the last: %v", err)
+	}
+}

@@ -1,0 +1,280 @@
+// Package link keeps one TLS 1.3 connection to each of a host's neighbours, and
+// to nobody else. It carries frames for the relay, and manifests beside them.
+package link
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+const (
+	// heartbeatEvery is the longest that a connection stays quiet; silentBeats without a byte end it.
+	heartbeatEvery = time.Second
+	silentBeats    = 4
+	// Redialling backs off from redialFirst to redialMost. A restarted host dials at once, so these only time healing.
+	redialFirst = 50 * time.Millisecond
+	redialMost  = 800 * time.Millisecond
+	// crossingWindow is how long two dials that crossed are settled in favour of the lower host's.
+	crossingWindow = 2 * time.Second
+)
+
+// Manifests is where links get manifests from, and put those that neighbours bring. It is safe for concurrent use.
+type Manifests interface {
+	Chain() *manifest.Chain
+	// Install checks and adopts a manifest, or ignores one that is held already.
+	// Before it returns, it has posted the change to the loop.
+	Install(file []byte) error
+}
+
+// Options are what links need of the host.
+type Options struct {
+	Seed      keys.Seed
+	Manifests Manifests
+	Listener  net.Listener
+	Dial      func(ctx context.Context, peer core.HostID, address string) (net.Conn, error)
+	Post      func(func())
+}
+
+// Links implements core.Links. Only the loop may call its methods.
+type Links struct {
+	Options
+	env   *core.Env
+	log   *slog.Logger
+	self  core.HostID
+	nonce uint64 // Tells this process from a twin.
+	tls   *tls.Config
+
+	ctx     context.Context // Ends every goroutine.
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+	greeted sync.Map // The neighbours that have a greeting under way.
+
+	connections map[core.HostID]*connection
+	dialling    map[core.HostID]bool
+	failures    map[core.HostID]int
+
+	lastDeltaFrom uint64
+	lastDelta     wire.Writer
+}
+
+// New prepares a host's links. They begin to connect at env.Started.
+func New(env *core.Env, options Options) (*Links, error) {
+	config, err := newTLSConfig(options.Seed)
+	if err != nil {
+		return nil, err
+	}
+	l := &Links{
+		Options: options, env: env, log: env.Log, self: env.Self, nonce: rand.Uint64(), tls: config,
+		connections: map[core.HostID]*connection{}, dialling: map[core.HostID]bool{}, failures: map[core.HostID]int{},
+	}
+	l.ctx, l.cancel = context.WithCancel(context.Background())
+	env.Started.Watch(func() {
+		l.acceptOn(l.Listener)
+		l.dialMissing()
+		l.beat()
+	})
+	env.ManifestChanged.Watch(l.manifestChanged)
+	return l, nil
+}
+
+// Close ends all connections and the listener, and waits for their goroutines. Call it after the loop has ended.
+func (l *Links) Close() error {
+	l.cancel()
+	err := l.Listener.Close()
+	l.running.Wait()
+	return err
+}
+
+// Move accepts neighbours on another listener from now on, and closes the old one. Connections stay.
+func (l *Links) Move(listener net.Listener) error {
+	old := l.Listener
+	l.acceptOn(listener)
+	return old.Close()
+}
+
+func (l *Links) acceptOn(listener net.Listener) {
+	l.Listener = listener
+	l.running.Go(func() { l.accept(listener) })
+}
+
+// Connected reports whether there is a connection to a neighbour.
+func (l *Links) Connected(to core.HostID) bool { return l.connections[to] != nil }
+
+func (l *Links) dialMissing() {
+	for _, peer := range l.env.Manifest().Neighbours(l.self) {
+		l.dialAfter(peer, 0)
+	}
+}
+
+// dialAfter tries once to connect to a neighbour that has no connection by then. Both ends dial.
+func (l *Links) dialAfter(peer core.HostID, wait time.Duration) {
+	if l.dialling[peer] {
+		return
+	}
+	l.dialling[peer] = true
+	l.env.After(wait, func() {
+		m := l.env.Manifest()
+		if l.Connected(peer) || !m.Linked(l.self, peer) {
+			l.dialling[peer] = false
+			return
+		}
+		l.running.Go(func() {
+			c, err := l.dial(peer, m.Hosts[peer].Address)
+			l.Post(func() { l.dialled(peer, c, err) })
+		})
+	})
+}
+
+func (l *Links) dialled(peer core.HostID, c *connection, err error) {
+	l.dialling[peer] = false
+	if err == nil {
+		l.adopt(c)
+	} else if l.failures[peer] == 4 {
+		l.log.Warn("cannot connect to a neighbour", "neighbour", l.name(peer), "error", err)
+	}
+	l.redial(peer)
+}
+
+func (l *Links) redial(peer core.HostID) {
+	if l.Connected(peer) {
+		return
+	}
+	wait := min(redialFirst<<min(l.failures[peer], 8), redialMost)
+	l.failures[peer]++
+	l.dialAfter(peer, wait/2+rand.N(wait/2))
+}
+
+// adopt makes a new connection the one in use. Both ends reach the same verdict on dials that crossed.
+func (l *Links) adopt(c *connection) {
+	old := l.connections[c.peer]
+	crossed := old != nil && old.peerNonce == c.peerNonce && old.dialledByLower && !c.dialledByLower &&
+		l.env.Now()-old.adopted < crossingWindow
+	if crossed || !l.admits(l.env.Manifest(), c) {
+		c.close()
+		return
+	}
+	if old != nil {
+		l.drop(old, errReplaced)
+	}
+	c.adopted = l.env.Now()
+	l.connections[c.peer] = c
+	l.offer(c)
+	l.running.Go(c.writeAll)
+	l.running.Go(func() {
+		err := l.readAll(c)
+		l.Post(func() { l.drop(c, err) })
+	})
+	l.log.Debug("link up", "neighbour", l.name(c.peer))
+	l.env.LinkUp.Fire(c.peer)
+}
+
+func (l *Links) admits(m *manifest.Manifest, c *connection) bool {
+	return m.Linked(l.self, c.peer) && m.Hosts[c.peer].Key == c.peerKey
+}
+
+func (l *Links) drop(c *connection, cause error) {
+	c.close()
+	if l.connections[c.peer] != c {
+		return
+	}
+	delete(l.connections, c.peer)
+	level := slog.LevelDebug
+	if l.env.Now()-c.adopted > crossingWindow {
+		level, l.failures[c.peer] = slog.LevelInfo, 0
+	}
+	l.log.Log(l.ctx, level, "link down", "neighbour", l.name(c.peer), "cause", cause)
+	l.env.LinkDown.Fire(c.peer)
+	l.redial(c.peer)
+}
+
+func (l *Links) name(peer core.HostID) string { return l.env.Manifest().Hosts[peer].Name }
+
+// manifestChanged passes the news on, also to a neighbour that it cuts off, which must learn why.
+func (l *Links) manifestChanged() {
+	for peer, c := range l.connections {
+		l.offer(c)
+		if !l.admits(l.env.Manifest(), c) {
+			delete(l.connections, peer)
+			c.enqueue(kindGoodbye, nil)
+			l.env.After(silentBeats*heartbeatEvery, c.close)
+			l.env.LinkDown.Fire(peer)
+		}
+	}
+	l.dialMissing()
+}
+
+func (l *Links) beat() {
+	for _, c := range l.connections {
+		if c.silence++; c.heard.Swap(false) || c.holding.Load() {
+			c.silence = 0
+		}
+		if c.silence >= silentBeats {
+			l.drop(c, errSilent)
+		} else if !c.wrote {
+			c.enqueue(kindHeartbeat, nil)
+		}
+		c.wrote = false
+	}
+	l.env.After(heartbeatEvery, l.beat)
+}
+
+// Write implements core.Links.
+func (l *Links) Write(to core.HostID, frame []byte) {
+	if c := l.connections[to]; c != nil {
+		c.wrote = true
+		c.enqueue(kindFrame, frame)
+	}
+}
+
+// Backlog implements core.Links.
+func (l *Links) Backlog(to core.HostID) int {
+	if c := l.connections[to]; c != nil {
+		return c.backlog()
+	}
+	return 0
+}
+
+// AwaitDrain implements core.Links.
+func (l *Links) AwaitDrain(to core.HostID) {
+	if c := l.connections[to]; c != nil {
+		c.whenDrained(func() {
+			l.Post(func() {
+				if l.connections[to] == c {
+					l.env.LinkDrained.Fire(to)
+				}
+			})
+		})
+	}
+}
+
+// Stall implements core.Links.
+func (l *Links) Stall(to core.HostID) time.Duration {
+	if c := l.connections[to]; c != nil {
+		return time.Duration(c.stall.Load())
+	}
+	return 0
+}
+
+// Throttle implements core.Links.
+func (l *Links) Throttle(from core.HostID, d time.Duration) {
+	if c := l.connections[from]; c != nil {
+		c.throttle.Store(int64(d))
+	}
+}
+
+// Reset implements core.Links.
+func (l *Links) Reset(to core.HostID) {
+	if c := l.connections[to]; c != nil {
+		c.close()
+	}
+}

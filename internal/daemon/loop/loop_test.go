@@ -1,0 +1,54 @@
+package loop
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+func TestTimersFireInOrderUnlessStopped(t *testing.T) {
+	l, done := New(time.Now), errors.New("done")
+	var fired []int
+	l.Post(func() {
+		l.After(3*time.Millisecond, func() { l.Halt(done) })
+		stopped := l.After(2*time.Millisecond, func() { fired = append(fired, 2) })
+		l.After(0, func() {
+			fired = append(fired, 1)
+			stopped.Stop()
+			l.After(0, func() { fired = append(fired, 3) })
+		})
+	})
+	if err := l.Run(t.Context(), func() {}); !errors.Is(err, done) || fired[0] != 1 || slices.Contains(fired, 2) {
+		t.Fatalf("fired %v, and ended with %v", fired, err)
+	}
+}
+
+func TestAnUrgentJobDoesNotWaitForABackgroundJob(t *testing.T) {
+	l, release := New(time.Now), make(chan struct{})
+	l.Post(func() {
+		l.Work(core.Background, func() { <-release }, func() { l.Restart("both ran") })
+		l.Work(core.Urgent, func() {}, func() { close(release) })
+	})
+	if err := l.Run(t.Context(), func() {}); !errors.Is(err, ErrRestart) {
+		t.Fatal(err)
+	}
+}
+
+func TestTimersThatKeepRingingLateRaiseTheEase(t *testing.T) {
+	l, done, left := New(time.Now), errors.New("done"), 25
+	var hold func()
+	hold = func() {
+		if left--; left == 0 {
+			l.Halt(done)
+		}
+		l.After(time.Millisecond, hold)
+		time.Sleep(20 * time.Millisecond)
+	}
+	l.Post(hold)
+	if err := l.Run(t.Context(), func() {}); !errors.Is(err, done) || l.Ease() == 0 {
+		t.Fatalf("ended with %v, and an ease of %v", err, l.Ease())
+	}
+}

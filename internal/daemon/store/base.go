@@ -1,0 +1,261 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/google/btree"
+	bolt "go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
+
+	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
+)
+
+// ErrInUse marks a store that another process has open.
+var ErrInUse = errors.New("another process is using this folder")
+
+var (
+	errDamaged = errors.New("the store is damaged")
+	// rowsBucket names the layout's version too. Its sequence number is the log's salt.
+	rowsBucket = []byte("rows-v1")
+)
+
+// rowsCheckedAtOpen bounds the search for damage at start. Damage beyond it is found when read.
+const rowsCheckedAtOpen = 100_000
+
+// base holds the checkpointed rows, each with a checksum, which bbolt lacks.
+type base struct {
+	db        *bolt.DB
+	path      string
+	log       *slog.Logger
+	salt      uint32
+	condemned atomic.Bool
+}
+
+// openBase sets a damaged file aside and begins an empty one, which peers refill.
+func openBase(path string, log *slog.Logger) (*base, error) {
+	b := &base{path: path, log: log}
+	err := b.open()
+	if errors.Is(err, errDamaged) {
+		log.Error("starting with an empty store", "error", err)
+		b.condemn()
+		if err = b.close(); err == nil {
+			b = &base{path: path, log: log}
+			err = b.open()
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, b.close())
+	}
+	return b, nil
+}
+
+func (b *base) open() error {
+	err := guard(func() (err error) {
+		b.db, err = bolt.Open(b.path, 0o600, &bolt.Options{Timeout: time.Second, FreelistType: bolt.FreelistMapType})
+		return err
+	})
+	if err != nil {
+		return openingError(err)
+	}
+	fresh := false
+	err = guard(func() error {
+		return b.db.View(func(tx *bolt.Tx) (err error) {
+			fresh, err = b.inspect(tx)
+			return err
+		})
+	})
+	if err != nil || !fresh {
+		return err
+	}
+	return errors.Join(b.save(newRows()), disk.SyncDir(filepath.Dir(b.path)))
+}
+
+// openingError blames the file only if the system has not refused a call, as for a lack of memory or of space.
+func openingError(err error) error {
+	if errors.Is(err, bolterrors.ErrTimeout) {
+		return ErrInUse
+	}
+	if _, refused := errors.AsType[syscall.Errno](err); refused {
+		return err
+	}
+	return fmt.Errorf("%w: %w", errDamaged, err)
+}
+
+func (b *base) inspect(tx *bolt.Tx) (fresh bool, err error) {
+	info, err := os.Stat(b.path)
+	if err != nil {
+		return false, err
+	}
+	if info.Size() < tx.Size() {
+		return false, fmt.Errorf("%w: cut from %d to %d bytes", errDamaged, tx.Size(), info.Size())
+	}
+	bucket := tx.Bucket(rowsBucket)
+	if bucket == nil {
+		name, _ := tx.Cursor().First()
+		if name == nil {
+			return true, nil
+		}
+		// Later layouts write their name twice, as "rows-v2rows-v2", so that no flipped bit makes one.
+		if half := len(name) / 2; bytes.HasPrefix(name, []byte("rows-v")) && bytes.Equal(name[:half], name[half:]) {
+			return false, fmt.Errorf("its layout %.16q is newer than this build", name[:half])
+		}
+		return false, fmt.Errorf("%w: it names no layout", errDamaged)
+	}
+	b.salt = uint32(bucket.Sequence())
+	cursor, last := bucket.Cursor(), []byte(nil)
+	key, _ := cursor.First()
+	for n := 0; key != nil && n < rowsCheckedAtOpen; n++ {
+		if bytes.Compare(key, last) <= 0 {
+			return false, fmt.Errorf("%w: keys out of order", errDamaged)
+		}
+		last = key
+		key, _ = cursor.Next()
+	}
+	return false, nil
+}
+
+// guard turns the panics and faults that a damaged file causes in bbolt into errDamaged.
+func guard(use func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%w: %v", errDamaged, cause)
+		}
+	}()
+	return use()
+}
+
+// condemn has close set the file aside.
+func (b *base) condemn() { b.condemned.Store(true) }
+
+func (b *base) close() (err error) {
+	if b.db != nil {
+		err = b.db.Close()
+	}
+	if !b.condemned.Swap(false) {
+		return err
+	}
+	aside := fmt.Sprintf("%s.damaged-%d", b.path, time.Now().UnixNano())
+	b.log.Error("keeping the damaged store", "file", aside)
+	return os.Rename(b.path, aside)
+}
+
+func checksum(key string, value []byte) uint32 {
+	return crc32.Update(crc32.Checksum([]byte(key), castagnoli), castagnoli, value)
+}
+
+// checked returns a copy of a stored value, or nil if it fails its checksum.
+func (b *base) checked(key string, stored []byte) []byte {
+	n := len(stored) - crc32.Size
+	if n > 0 && checksum(key, stored[:n]) == binary.BigEndian.Uint32(stored[n:]) {
+		return slices.Clone(stored[:n])
+	}
+	if stored != nil {
+		b.log.Error("ignoring a damaged row of the store", "key", fmt.Sprintf("%.64q", key))
+	}
+	return nil
+}
+
+func (b *base) get(key string) (value []byte, err error) {
+	err = guard(func() error {
+		return b.db.View(func(tx *bolt.Tx) error {
+			value = b.checked(key, tx.Bucket(rowsBucket).Get([]byte(key)))
+			return nil
+		})
+	})
+	return value, err
+}
+
+// walk gives use a function that yields the rows with a prefix, from first on.
+// It takes them in small batches, so that no transaction is open while a core runs.
+func (b *base) walk(prefix, first string, dir direction, use func(next func() (row, bool))) (err error) {
+	var batch []row
+	size, skip, more := 2, false, true
+	use(func() (row, bool) {
+		if len(batch) == 0 && more {
+			batch, err = b.read(prefix, first, skip, dir, size)
+			if more = err == nil && len(batch) == size; more {
+				first, skip, size = batch[size-1].key, true, min(4*size, 128)
+			}
+		}
+		if len(batch) == 0 {
+			return row{}, false
+		}
+		next := batch[0]
+		batch = batch[1:]
+		return next, true
+	})
+	return err
+}
+
+func (b *base) read(prefix, first string, skipFirst bool, dir direction, most int) (rows []row, err error) {
+	err = guard(func() error {
+		return b.db.View(func(tx *bolt.Tx) error {
+			cursor := tx.Bucket(rowsBucket).Cursor()
+			step := cursor.Next
+			key, stored := cursor.Seek([]byte(first))
+			if dir == downwards {
+				step = cursor.Prev
+				if key == nil {
+					key, stored = cursor.Last()
+				} else if string(key) != first {
+					key, stored = step()
+				}
+			}
+			if skipFirst && string(key) == first {
+				key, stored = step()
+			}
+			for ; len(rows) < most && strings.HasPrefix(string(key), prefix); key, stored = step() {
+				rows = append(rows, row{key: string(key), value: b.checked(string(key), stored)})
+			}
+			return nil
+		})
+	})
+	return rows, err
+}
+
+// save writes rows and a new salt in one transaction.
+func (b *base) save(rows *btree.BTreeG[row]) error {
+	salt := rand.Uint32()
+	err := guard(func() error {
+		return b.db.Update(func(tx *bolt.Tx) error {
+			bucket, err := tx.CreateBucketIfNotExists(rowsBucket)
+			if err != nil {
+				return err
+			}
+			bucket.FillPercent = 0.9 // Most keys come in rising order.
+			visited := 0
+			rows.Ascend(func(r row) bool {
+				if visited++; visited%128 == 0 {
+					runtime.Gosched() // The loop may share this core.
+				}
+				if r.value == nil {
+					err = bucket.Delete([]byte(r.key))
+				} else {
+					err = bucket.Put([]byte(r.key), binary.BigEndian.AppendUint32(slices.Clip(r.value), checksum(r.key, r.value)))
+				}
+				return err == nil
+			})
+			return errors.Join(err, bucket.SetSequence(uint64(salt)))
+		})
+	})
+	if err == nil {
+		b.salt = salt
+	}
+	return err
+}

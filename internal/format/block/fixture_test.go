@@ -1,0 +1,159 @@
+package block
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// The hosts of a line a-b-c-d, with real keys.
+const (
+	a core.HostID = iota
+	b
+	c
+	d
+)
+
+type line struct {
+	testing.TB
+	chain   *manifest.Chain
+	envs    []*core.Env
+	sealers []*Sealer
+}
+
+func newLine(t testing.TB) *line {
+	body := manifest.Body{Links: []manifest.Link{{A: a, B: b}, {A: b, B: c}, {A: c, B: d}}}
+	for _, name := range []string{"a", "b", "c", "d"} {
+		body.Hosts = append(body.Hosts, manifest.Host{Name: name, Address: "localhost:1"})
+	}
+	network, err := setup.Build(keys.Standard, keys.Seed{}, body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := &line{TB: t, chain: network.Chain}
+	for id, secret := range network.Secrets {
+		env := &core.Env{
+			Self: core.HostID(id), Incarnation: core.Incarnation{Number: 1, Nonce: 2},
+			Signer: keys.Standard.NewSigner(secret.Signing), Chain: network.Chain,
+		}
+		l.envs, l.sealers = append(l.envs, env), append(l.sealers, NewSealer(env, NewStamps(env)))
+	}
+	return l
+}
+
+// hop is one block with one frame, as its receiver has checked it.
+type hop struct {
+	*Frame
+	data, record []byte
+}
+
+func (l *line) send(from, to core.HostID, receipts []*Group, packets ...Packet) hop {
+	l.Helper()
+	sealed := l.sealers[from].Seal(&Draft{Receipts: receipts, Slices: []Slice{{to, packets}}})
+	h := hop{&Frame{}, sealed.Frames[0], slices.Clone(sealed.Record)}
+	if err := h.Decode(h.data, to); err != nil {
+		l.Fatal(err)
+	}
+	if _, err := h.Verify(l.chain); err != nil {
+		l.Fatal(err)
+	}
+	return h
+}
+
+// Verify does what a relay does with a decoded frame.
+func (f *Frame) Verify(chain *manifest.Chain) (core.Statement, error) {
+	signed, err := f.Signed(chain)
+	if err != nil {
+		return core.Statement{}, err
+	}
+	if !chain.Latest().Suite.Verify(signed.Key, signed.Digest, signed.Signature) {
+		return core.Statement{}, core.ErrBadSignature
+	}
+	return f.Accept(), nil
+}
+
+func (h hop) all() (packets []Packet) {
+	for _, run := range h.Runs {
+		packets = append(packets, run.Packets...)
+	}
+	return packets
+}
+
+func routed(n int, path ...core.HostID) (packets []Packet) {
+	for i := range n {
+		packets = append(packets, NewPacket(path, core.PortMail, core.ClassMessage, uint32(i), []byte("open "+strconv.Itoa(i))))
+	}
+	return packets
+}
+
+// relayed returns b's frame to c, with a run of each kind: part of a group, its own packet, and a flood.
+func (l *line) relayed(change func([]Packet)) hop {
+	flood := NewFlood(l.envs[a], 1, nil, core.PortGather, core.ClassRound, []byte("motion"))
+	in := l.send(a, b, nil, append(routed(3, a, b, c, d), flood)...)
+	got := in.all()
+	out := []Packet{got[0], got[2], routed(1, b, c)[0], got[3]}
+	change(out)
+	return l.send(b, c, []*Group{in.Receipt}, out...)
+}
+
+func honest([]Packet) {}
+
+func flip(p *Packet) {
+	raw := slices.Clone(p.Raw)
+	raw[len(raw)-1] ^= 1
+	changed, _ := ParsePacket(raw)
+	if p.Flooded {
+		changed, _ = ParseFlood(raw, p.Trail)
+	}
+	p.Raw, p.Entry = raw, changed.Entry
+}
+
+func (l *line) replay(data []byte) (*core.Proof, error) {
+	record, err := DecodeRecord(data)
+	if err != nil {
+		return nil, err
+	}
+	return record.Replay(l.chain)
+}
+
+var checks = map[core.ProofKind]core.ProofCheck{
+	core.ProofForgedRelay: CheckForgedRelay, core.ProofForkedLog: CheckForkedLog,
+	core.ProofBrokenLog: CheckBrokenLog, core.ProofFalsifiedLog: CheckFalsifiedLog,
+}
+
+// offences has b commit each offence, and returns the proofs by name. All other hosts stay honest.
+func (l *line) offences() map[string]*core.Proof {
+	proofs := map[string]*core.Proof{}
+	tampered := l.relayed(func(out []Packet) { flip(&out[1]) })
+	proofs["tampered"] = tampered.CheckRun(l.chain, 0)
+	proofs["tampered, found by replay"], _ = l.replay(tampered.record)
+	proofs["invented"] = l.relayed(func(out []Packet) { out[2] = routed(1, a, b, c)[0] }).CheckRun(l.chain, 1)
+
+	forged := l.relayed(func(out []Packet) { flip(&out[3]) })
+	flood, _ := ReadFlood(forged.all()[3].Raw)
+	proofs["forged flood"] = forged.ForgedFlood(2, &flood.Envelope)
+
+	in := l.send(a, b, nil, routed(1, a, b, c)...)
+	proofs["sent the wrong way"] = l.send(b, a, nil, in.all()...).CheckRun(l.chain, 0)
+	falsified := l.send(b, c, []*Group{in.Receipt, {Ticket: in.Receipt.Ticket, Entries: make(Entries, entrySize)}})
+	proofs["falsified"], _ = l.replay(falsified.record)
+	record, _ := DecodeRecord(falsified.record)
+	proofs["falsified, found in brief"], _ = l.replay(record.Brief())
+	proofs["logged another's frame"], _ = l.replay(l.send(b, c, []*Group{l.send(d, c, nil).Receipt}).record)
+
+	twin := l.sealers[b].Clone()
+	trunk := l.send(b, a, nil).Header
+	l.sealers[b] = twin
+	branch, later := l.send(b, c, nil).Header, l.send(b, c, nil).Header
+	fork := ForkProof(&trunk, &later, branch.Head(), []keys.Hash{later.Root})
+	proofs["forked"] = &fork
+
+	l.sealers[b].Head[0] ^= 1
+	_, proofs["broken"] = l.send(b, c, nil).Follows(&later)
+	return proofs
+}

@@ -1,0 +1,115 @@
+package block
+
+import (
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// FloodPurpose marks the signature of a flood.
+const FloodPurpose keys.Purpose = "flood"
+
+const maxEnvelope = 160
+
+// Envelope is the signed part of a flood. It holds only the hash of the scope
+// and the payload, so a proof that a flood was forged is small.
+type Envelope struct {
+	label       byte
+	Manifest    uint64
+	Origin      core.HostID
+	Incarnation core.Incarnation
+	// Sequence counts the floods of one class and incarnation.
+	Sequence  uint64
+	signature keys.Signature
+	content   keys.Hash
+}
+
+// Statement returns the envelope as the statement that was signed.
+func (e *Envelope) Statement() core.Statement {
+	body := append(make(wire.Writer, 0, 11+hashSize), e.label)
+	body.Uint(e.Sequence)
+	body.Raw(e.content[:])
+	return core.Statement{
+		Purpose: FloodPurpose, Manifest: e.Manifest, Host: e.Origin,
+		Incarnation: e.Incarnation, Body: body, Signature: e.signature,
+	}
+}
+
+// putFront appends all but the content's hash, which on the wire gives way to the content.
+func (e *Envelope) putFront(w *wire.Writer) {
+	w.Byte(e.label)
+	w.Uint(e.Manifest)
+	wire.PutID(w, e.Origin)
+	e.Incarnation.Put(w)
+	w.Uint(e.Sequence)
+	w.Raw(e.signature[:])
+}
+
+func readFront(r *wire.Reader) Envelope {
+	e := Envelope{label: r.Byte(), Manifest: r.Uint(), Origin: readHost(r), Incarnation: core.ReadIncarnation(r), Sequence: r.Uint()}
+	r.Fill(e.signature[:])
+	return e
+}
+
+func (e *Envelope) put(w *wire.Writer) {
+	e.putFront(w)
+	w.Raw(e.content[:])
+}
+
+func readEnvelope(r *wire.Reader) Envelope {
+	e := readFront(r)
+	r.Fill(e.content[:])
+	return e
+}
+
+func (e *Envelope) entry() Entry {
+	w := wire.Borrow()
+	defer w.Return()
+	e.put(w)
+	return newEntry(e.Origin, e.Origin, e.label, keys.Sum(*w))
+}
+
+// Flood is a flooded packet, decoded.
+type Flood struct {
+	Envelope
+	Scope   wire.Bits // Empty for the whole mesh.
+	Payload []byte
+}
+
+// NewFlood signs a flood of env's host.
+func NewFlood(env *core.Env, sequence uint64, scope wire.Bits, port core.Port, class core.Class, payload []byte) Packet {
+	for len(scope) > 0 && scope[len(scope)-1] == 0 {
+		scope = scope[:len(scope)-1]
+	}
+	content := make(wire.Writer, 0, 2+len(scope)+len(payload))
+	content.Bytes(scope)
+	content.Raw(payload)
+	e := Envelope{
+		label: label(class, port), Manifest: env.Manifest().Number, Origin: env.Self,
+		Incarnation: env.Incarnation, Sequence: sequence, content: keys.Sum(content),
+	}
+	e.signature = env.Sign(FloodPurpose, e.Statement().Body).Signature
+	raw := make(wire.Writer, 0, maxEnvelope+len(content))
+	e.putFront(&raw)
+	raw.Raw(content)
+	return Packet{Entry: e.entry(), Flooded: true, Raw: raw, Trail: Route(nil).Append(env.Self)}
+}
+
+// ReadFlood decodes a flooded packet. It does not check the signature.
+func ReadFlood(raw []byte) (Flood, error) {
+	r := wire.NewReader(raw)
+	f := Flood{Envelope: readFront(r)}
+	f.content = keys.Sum(raw[r.Offset():])
+	f.Scope, f.Payload = r.Bits(manifest.MaxHosts), r.Rest()
+	if len(f.Payload) > core.MaxPayload {
+		r.Fail("a flood of %d bytes", len(f.Payload))
+	}
+	return f, r.Err()
+}
+
+// ParseFlood reads and hashes a flooded packet. It returns false for a malformed one.
+func ParseFlood(raw []byte, trail Route) (Packet, bool) {
+	f, err := ReadFlood(raw)
+	return Packet{Entry: f.entry(), Flooded: true, Raw: raw, Trail: trail}, err == nil
+}

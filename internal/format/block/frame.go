@@ -1,0 +1,228 @@
+package block
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// Frame is a neighbour's slice of a block, decoded. The zero value is ready for
+// Decode, which uses the same buffers each time.
+type Frame struct {
+	Header Header
+	// Skipped holds the roots of the blocks since the connection's last frame. The caller may keep it.
+	Skipped []keys.Hash
+	Runs    []Run
+	// Receipt is what the receiver logs of the frame. Accept sets it.
+	Receipt *Group
+
+	to        core.HostID
+	statement core.Statement
+	packets   []Packet
+	entries   Entries
+	stamps    []byte
+	slice     slice
+	path      path // From the slice to the block's root.
+	scratch   path
+	groups    []*Group
+}
+
+func (r *Run) put(w *wire.Writer) {
+	w.Byte(r.tag)
+	w.Count(r.entries.Len())
+	if r.Forwarded() {
+		w.Raw(r.ticket)
+		w.Raw(r.stamp[:])
+		w.Uint(r.carried)
+	}
+	packets := r.Packets
+	for i := range r.entries.Len() {
+		if r.Forwarded() && r.carried&(1<<i) == 0 {
+			w.Raw(r.entries.At(i)[:])
+			continue
+		}
+		w.Bytes(packets[0].Raw)
+		if r.Flooded() {
+			w.Count(packets[0].Trail.Len())
+			w.Raw(packets[0].Trail)
+		}
+		packets = packets[1:]
+	}
+}
+
+// Decode reads a frame that was sent to the given host, and works out the root
+// that its header must cover. Packets alias data. Nothing is to be believed before Accept.
+func (f *Frame) Decode(data []byte, to core.HostID) error {
+	clear(f.Runs)
+	clear(f.packets)
+	f.to, f.Receipt, f.Runs, f.packets, f.entries = to, nil, f.Runs[:0], f.packets[:0], f.entries[:0]
+	r := wire.NewReader(data)
+	f.Skipped = readHashes(r, MaxGap-1)
+	for n := r.Count(MaxPackets); n > 0 && r.Err() == nil; n-- {
+		f.Runs = append(f.Runs, f.readRun(r))
+	}
+	f.stamps = r.Raw(r.Count(MaxPackets) * len(Stamp{}))
+	f.Header, f.path = readRootless(r), readPath(r, maxSlicePath)
+	if err := r.Finish(); err != nil {
+		return fmt.Errorf("frame: %w", err)
+	}
+	for i := range f.Runs {
+		if !f.Runs[i].Forwarded() {
+			f.Runs[i].From = f.Header.Host
+		}
+	}
+	f.Header.Root = f.path.climb(f.slice.commit(to, f.Skipped, f.Runs))
+	if want := len(f.slice.cuts) - 1; len(f.stamps) != want*len(Stamp{}) {
+		return fmt.Errorf("frame: %w: %d groups need as many stamps", wire.ErrMalformed, want)
+	}
+	return nil
+}
+
+func (f *Frame) readRun(r *wire.Reader) Run {
+	run := Run{tag: r.Byte(), carried: math.MaxUint64}
+	count := r.Count(MaxGroup)
+	switch run.tag {
+	case tagOwn, tagFloods:
+	case tagForwarded:
+		start := r.Offset()
+		header := readTicket(r).header
+		run.From, run.At = header.Host, Position{header.Incarnation, header.Height}
+		run.ticket = r.Since(start)
+		r.Fill(run.stamp[:])
+		if run.carried = r.Uint(); run.carried>>count != 0 {
+			r.Fail("a run carries more than its group")
+		}
+	default:
+		r.Fail("unknown kind of run %d", run.tag)
+	}
+	firstPacket, firstEntry := len(f.packets), len(f.entries)
+	for i := 0; i < count && r.Err() == nil; i++ {
+		if run.carried&(1<<i) == 0 {
+			f.entries = append(f.entries, r.Raw(entrySize)...)
+			continue
+		}
+		packet := readPacket(r, run.Flooded())
+		f.packets, f.entries = append(f.packets, packet), append(f.entries, packet.Entry[:]...)
+	}
+	if len(f.packets) == firstPacket || len(f.packets) > MaxPackets {
+		r.Fail("an empty run, or over %d packets", MaxPackets)
+	}
+	run.Packets, run.entries = slices.Clip(f.packets[firstPacket:]), slices.Clip(f.entries[firstEntry:])
+	return run
+}
+
+func readPacket(r *wire.Reader, flooded bool) (packet Packet) {
+	var ok bool
+	if raw := r.Bytes(maxPacket); flooded {
+		packet, ok = ParseFlood(raw, r.Raw(2*r.Count(MaxRoute)))
+	} else {
+		packet, ok = ParsePacket(raw)
+	}
+	if !ok {
+		r.Fail("bad packet")
+	}
+	return packet
+}
+
+// Signed returns the signature check which shows that a neighbour signed all of the frame, with the key that it has now.
+func (f *Frame) Signed(chain *manifest.Chain) (keys.Signed, error) {
+	if err := f.Header.addresses(chain, f.to); err != nil {
+		return keys.Signed{}, err
+	}
+	f.statement = f.Header.Statement()
+	return f.statement.SignedCurrent(chain)
+}
+
+// Accept issues the tickets: the Receipt, and each packet's Group. It returns the header as a statement.
+// The check from Signed must have passed, or a ticket that this host passes on or logs could convict it.
+func (f *Frame) Accept() core.Statement {
+	f.groups = f.groups[:0]
+	for i := range f.slice.cuts {
+		f.groups = append(f.groups, f.group(i))
+	}
+	f.Receipt = f.groups[0]
+	places := f.slice.places
+	for i := range f.Runs {
+		for j := range f.Runs[i].Packets {
+			if p := &f.Runs[i].Packets[j]; places[0].cut > 0 {
+				p.Group, p.Index = f.groups[places[0].cut], uint8(places[0].index)
+			}
+			places = places[1:]
+		}
+	}
+	return f.statement
+}
+
+// Groups returns the number of groups in the frame.
+func (f *Frame) Groups() int { return len(f.slice.cuts) }
+
+func (f *Frame) group(i int) *Group {
+	f.scratch = append(f.slice.top.appendPath(f.scratch[:0], 1+i), f.path...)
+	t, entries := ticket{f.Header, f.scratch}, f.slice.cuts[i].entries
+	w := make(wire.Writer, 0, len(entries)+128+len(t.path))
+	w.Raw(entries)
+	t.put(&w)
+	group := &Group{Entries: Entries(w[:len(entries):len(entries)]), Ticket: w[len(entries):]}
+	if i > 0 {
+		group.Stamp = Stamp(f.stamps[(i-1)*len(Stamp{}):])
+	}
+	return group
+}
+
+// cite returns leaf i of the frame's sent tree, whose bytes the caller has.
+func (f *Frame) cite(i int, leaf []byte) citation {
+	p := f.slice.top.appendPath(f.slice.sent.appendPath(nil, i), 0)
+	return citation{header: f.Header, leaf: leaf, path: append(p, f.path...)}
+}
+
+func (f *Frame) citeRun(run int) citation {
+	var leaf wire.Writer
+	f.Runs[run].putLeaf(&leaf, f.to)
+	return f.cite(1+run, leaf)
+}
+
+// Follows reports whether the frame is the next on its connection after last.
+// If it claims to be but its chain does not lead on from last, there is a proof too.
+func (f *Frame) Follows(last *Header) (bool, *core.Proof) {
+	h := &f.Header
+	if h.Incarnation != last.Incarnation || h.Height <= last.Height || h.Height-last.Height-1 != uint64(len(f.Skipped)) {
+		return false, nil
+	}
+	if Extend(last.Head(), f.Skipped...) == h.Prev {
+		return true, nil
+	}
+	var leaf, evidence wire.Writer
+	putLinkLeaf(&leaf, f.Skipped)
+	last.Put(&evidence)
+	cited := f.cite(0, leaf)
+	cited.put(&evidence)
+	return true, &core.Proof{Kind: core.ProofBrokenLog, Evidence: evidence}
+}
+
+// CheckRun returns a proof if the sender changed or invented a routed packet of the given run.
+// For a forwarded run it costs a signature check, which Stamps.Vouch mostly saves.
+func (f *Frame) CheckRun(chain *manifest.Chain, run int) *core.Proof {
+	r := &f.Runs[run]
+	sent := sentLeaf{tag: r.tag, to: f.to, entries: r.entries}
+	if r.Forwarded() {
+		sent.ticket = readTicket(wire.NewReader(r.ticket))
+	}
+	if sent.offence(chain, nil, &f.Header) == "" {
+		return nil
+	}
+	cited := f.citeRun(run)
+	return cited.proof(core.ProofForgedRelay)
+}
+
+// ForgedFlood returns the proof that the sender passed on a flood of the given run, whose signature is bad.
+func (f *Frame) ForgedFlood(run int, envelope *Envelope) *core.Proof {
+	cited := f.citeRun(run)
+	proof := cited.proof(core.ProofForgedRelay)
+	envelope.put((*wire.Writer)(&proof.Evidence))
+	return proof
+}

@@ -1,0 +1,109 @@
+package block
+
+import (
+	"cmp"
+	"crypto/hmac"
+	"crypto/sha256"
+	"fmt"
+	"hash"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// MaxGroup is the most packets in a group that is passed on. A relay that
+// forwards part of a group lists the rest, and a proof lists them all.
+const MaxGroup = 16
+
+// Group is the packets of one frame that share a class and the receiver's next
+// hop. Those that end at the receiver, floods included, are one group: the frame's receipt.
+type Group struct {
+	// Ticket shows that the frame's sender signed the group.
+	Ticket  []byte
+	Entries Entries
+	// Stamp lets the next hop skip the ticket's signature.
+	Stamp Stamp
+}
+
+// Size returns the bytes that the group adds to a frame, at most, beside its packets.
+func (g *Group) Size() int { return len(g.Ticket) + len(g.Entries) + len(g.Stamp) + 8 }
+
+// groupLeaf says "I gave host to these packets, to pass to next".
+func groupLeaf(to, next core.HostID, entries keys.Hash) keys.Hash {
+	leaf := Route(append(make([]byte, 0, 5+hashSize), tagGroup)).Append(to, next)
+	return keys.Sum(append(leaf, entries[:]...))
+}
+
+// ticket is a header without its root, and the path to that root from a group's
+// leaf. Any change to the group gives another root, which the signature does not cover.
+type ticket struct {
+	header Header
+	path   path
+}
+
+func (t *ticket) put(w *wire.Writer) {
+	t.header.putRootless(w)
+	t.path.put(w)
+}
+
+func readTicket(r *wire.Reader) ticket { return ticket{readRootless(r), readPath(r, maxGroupPath)} }
+
+// Position says in which block of its host a group was sent.
+type Position struct {
+	Incarnation core.Incarnation
+	Height      uint64
+}
+
+// Compare orders one host's positions from earlier to later.
+func (p Position) Compare(other Position) int {
+	return cmp.Or(p.Incarnation.Compare(other.Incarnation), cmp.Compare(p.Height, other.Height))
+}
+
+// Stamp is a MAC of a group's leaf and position, under a key that the group's maker shares with the host two hops on.
+type Stamp [16]byte
+
+// Stamps makes and checks stamps. It keeps a key for each host that is two hops away.
+type Stamps struct {
+	env      *core.Env
+	manifest uint64
+	keys     map[[2]core.HostID]hash.Hash
+	buffer   wire.Writer
+}
+
+// NewStamps returns the stamps of env's host.
+func NewStamps(env *core.Env) *Stamps { return &Stamps{env: env} }
+
+// stamp returns false unless from, via and to are a path of the manifest. This host is from or to.
+func (s *Stamps) stamp(from, via, to core.HostID, leaf keys.Hash, at Position) (Stamp, bool) {
+	m := s.env.Manifest()
+	if !m.Linked(via, from) || !m.Linked(via, to) {
+		return Stamp{}, false
+	}
+	if s.manifest != m.Number {
+		s.manifest, s.keys = m.Number, map[[2]core.HostID]hash.Hash{}
+	}
+	mac := s.keys[[2]core.HostID{from, to}]
+	if mac == nil {
+		secret, err := s.env.Signer.Shared(m.Hosts[from+to-s.env.Self].Seal)
+		if err != nil {
+			return Stamp{}, false
+		}
+		key := keys.Seed(secret).Derive(fmt.Sprintf("stamp %v %d %d", m.NetworkID(), from, to))
+		mac = hmac.New(sha256.New, key[:])
+		s.keys[[2]core.HostID{from, to}] = mac
+	}
+	s.buffer = append(s.buffer[:0], leaf[:]...)
+	at.Incarnation.Put(&s.buffer)
+	s.buffer.Uint(at.Height)
+	mac.Reset()
+	mac.Write(s.buffer)
+	return Stamp(mac.Sum(s.buffer[:0])), true
+}
+
+// Vouch reports whether a forwarded run's stamp shows that its packets are what the host before the relay sent.
+func (s *Stamps) Vouch(f *Frame, run *Run) bool {
+	leaf := groupLeaf(f.Header.Host, s.env.Self, keys.Sum(run.entries))
+	want, ok := s.stamp(run.From, f.Header.Host, s.env.Self, leaf, run.At)
+	return ok && hmac.Equal(want[:], run.stamp[:])
+}

@@ -1,0 +1,124 @@
+package block
+
+import (
+	"fmt"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// The offence functions here are the one rule for what a leaf may say. Receivers,
+// witnesses and the checks of proofs all use them. Each takes the header over the
+// leaf, whose manifest chain must hold, and returns "" for a leaf that an honest host could sign.
+
+// genuine reports whether a neighbour of signer gave it these entries to pass to next.
+// A host cannot have checked a ticket under a manifest newer than its own, so
+// that is guilt too, and the verdict never waits for another manifest.
+func (t ticket) genuine(chain *manifest.Chain, checked Checked, signer *Header, next core.HostID, entries keys.Hash) bool {
+	if t.header.Manifest > signer.Manifest || t.header.addresses(chain, signer.Host) != nil {
+		return false
+	}
+	return checked.verify(chain, t.headerOver(signer.Host, next, entries)) == nil
+}
+
+// headerOver returns the header that must have been signed if host to was given these entries to pass to next.
+func (t ticket) headerOver(to, next core.HostID, entries keys.Hash) Header {
+	t.header.Root = t.path.climb(groupLeaf(to, next, entries))
+	return t.header
+}
+
+// receiptLeaf says "I received this frame".
+type receiptLeaf struct {
+	ticket  ticket
+	entries keys.Hash
+}
+
+func putReceiptLeaf(w *wire.Writer, ticket []byte, entries keys.Hash) {
+	w.Byte(tagReceipt)
+	w.Raw(ticket)
+	w.Raw(entries[:])
+}
+
+func readReceiptLeaf(r *wire.Reader) (leaf receiptLeaf) {
+	if r.Byte() != tagReceipt {
+		r.Fail("not a receipt")
+	}
+	leaf.ticket = readTicket(r)
+	r.Fill(leaf.entries[:])
+	return leaf
+}
+
+func (l *receiptLeaf) offence(chain *manifest.Chain, checked Checked, signer *Header) string {
+	if l.ticket.genuine(chain, checked, signer, signer.Host, l.entries) {
+		return ""
+	}
+	return fmt.Sprintf("logged a frame from %s, which that host never sent it", name(chain, signer, l.ticket.header.Host))
+}
+
+// sentLeaf is what Run.putLeaf wrote.
+type sentLeaf struct {
+	tag     byte
+	to      core.HostID
+	ticket  ticket
+	carried uint64
+	entries Entries
+}
+
+func readSentLeaf(r *wire.Reader) sentLeaf {
+	leaf := sentLeaf{tag: r.Byte(), to: readHost(r)}
+	switch leaf.tag {
+	case tagOwn, tagFloods:
+	case tagForwarded:
+		leaf.ticket, leaf.carried = readTicket(r), r.Uint()
+	default:
+		r.Fail("not a run of packets")
+	}
+	leaf.entries = readEntries(r, MaxGroup)
+	return leaf
+}
+
+func (l *sentLeaf) offence(chain *manifest.Chain, checked Checked, signer *Header) string {
+	switch l.tag {
+	case tagForwarded:
+		if !l.ticket.genuine(chain, checked, signer, l.to, keys.Sum(l.entries)) {
+			return fmt.Sprintf("passed packets to %s as coming from %s, which that host did not send",
+				name(chain, signer, l.to), name(chain, signer, l.ticket.header.Host))
+		}
+	case tagOwn:
+		for i := range l.entries.Len() {
+			if origin := l.entries.At(i).Origin(); origin != signer.Host {
+				return fmt.Sprintf("gave %s a packet of its own making in the name of %s",
+					name(chain, signer, l.to), name(chain, signer, origin))
+			}
+		}
+	}
+	return ""
+}
+
+// floodOffence judges one of the leaf's floods, whose envelope the leaf does not hold.
+func (l *sentLeaf) floodOffence(chain *manifest.Chain, signer *Header, envelope *Envelope) string {
+	entry, listed := envelope.entry(), false
+	for i := range l.entries.Len() {
+		listed = listed || *l.entries.At(i) == entry
+	}
+	if !listed {
+		return ""
+	}
+	if statement := envelope.Statement(); envelope.Manifest <= signer.Manifest {
+		if _, err := statement.Verify(chain); err == nil {
+			return ""
+		}
+	}
+	return fmt.Sprintf("passed %s a flood in the name of %s, which that host did not sign",
+		name(chain, signer, l.to), name(chain, signer, envelope.Origin))
+}
+
+// name gives a host's name in the signer's manifest.
+func name(chain *manifest.Chain, signer *Header, host core.HostID) string {
+	if m, err := chain.At(signer.Manifest); err == nil && int(host) < len(m.Hosts) {
+		return fmt.Sprintf("host %q", m.Hosts[host].Name)
+	}
+	return fmt.Sprintf("unknown host number %d", host)
+}

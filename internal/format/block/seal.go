@@ -1,0 +1,191 @@
+package block
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// MaxReceipts is the most frames that one block logs as received.
+const MaxReceipts = 256
+
+// trailerSize is enough for a frame's header and path.
+const trailerSize = 160 + maxSlicePath*hashSize
+
+// Draft is what a host has received since its last block, and what it sends with the next. It is not empty.
+type Draft struct {
+	Receipts []*Group
+	Slices   []Slice
+}
+
+// Slice is the packets for one neighbour: at most MaxPackets, which fit in a
+// frame. Packets of one group should be side by side and in order, to share a ticket.
+type Slice struct {
+	To      core.HostID
+	Packets []Packet
+}
+
+// Sealed is a signed block.
+type Sealed struct {
+	Header Header
+	// Frames has a frame for each of the draft's slices. The list is good until the next Seal.
+	Frames [][]byte
+	// Record is the block as the log keeps it, good until the next Seal.
+	Record []byte
+}
+
+// Sealer keeps the chain of one incarnation.
+type Sealer struct {
+	// Height and Head are those of the last block. Before the first, Head may name the last incarnation's.
+	Height uint64
+	Head   keys.Hash
+
+	env    *core.Env
+	stamps *Stamps
+	roots  [MaxGap]keys.Hash
+	told   map[core.HostID]uint64 // The height of the last frame on each connection.
+
+	// Buffers that are used again for each block.
+	slice           slice
+	top, receipts   tree
+	runs            []Run
+	skipped         []keys.Hash
+	frames          [][]byte
+	record, scratch wire.Writer
+	path            path
+}
+
+// NewSealer begins the chain of env's incarnation.
+func NewSealer(env *core.Env, stamps *Stamps) *Sealer {
+	return &Sealer{env: env, stamps: stamps, told: map[core.HostID]uint64{}}
+}
+
+// Clone returns a sealer at the same point of the chain. A host that goes on with both has forked its log.
+func (s *Sealer) Clone() *Sealer {
+	return &Sealer{Height: s.Height, Head: s.Head, env: s.env, stamps: s.stamps, roots: s.roots, told: maps.Clone(s.told)}
+}
+
+// Forget notes that a connection has ended, so that the first frame on the next stands alone.
+func (s *Sealer) Forget(neighbour core.HostID) { delete(s.told, neighbour) }
+
+// Owes reports whether the next block must have a slice for a neighbour, if only an empty one.
+func (s *Sealer) Owes(neighbour core.HostID) bool {
+	last, ok := s.told[neighbour]
+	return ok && s.Height+1-last >= MaxGap
+}
+
+// Seal signs the next block.
+func (s *Sealer) Seal(draft *Draft) Sealed {
+	s.top.reset()
+	s.record, s.frames = s.record[:0], s.frames[:0]
+	s.addReceipts(draft.Receipts)
+	first := len(s.top.nodes)
+	s.record.Count(len(draft.Slices))
+	for i := range draft.Slices {
+		s.addSlice(&draft.Slices[i])
+	}
+
+	header := Header{Host: s.env.Self, Incarnation: s.env.Incarnation, Height: s.Height + 1, Prev: s.Head, Root: s.top.build()}
+	statement := s.env.Sign(Purpose, header.Statement().Body)
+	header.Manifest, header.Signature = statement.Manifest, statement.Signature
+	s.Height, s.Head, s.roots[header.Height%MaxGap] = header.Height, header.Head(), header.Root
+
+	header.putRootless(&s.record)
+	for i := range s.frames {
+		s.path = s.top.appendPath(s.path[:0], first+i)
+		trailer := ticket{header, s.path}
+		trailer.put((*wire.Writer)(&s.frames[i]))
+	}
+	return Sealed{Header: header, Frames: s.frames, Record: s.record}
+}
+
+func (s *Sealer) addReceipts(receipts []*Group) {
+	s.record.Bool(false) // Not brief.
+	s.record.Count(len(receipts))
+	s.receipts.reset()
+	for _, receipt := range receipts {
+		s.scratch = s.scratch[:0]
+		putReceiptLeaf(&s.scratch, receipt.Ticket, keys.Sum(receipt.Entries))
+		s.receipts.add(keys.Sum(s.scratch))
+		s.record.Raw(receipt.Ticket)
+		receipt.Entries.put(&s.record)
+	}
+	if len(receipts) > 0 {
+		s.top.add(s.receipts.build())
+	}
+}
+
+func (s *Sealer) addSlice(out *Slice) {
+	s.skipped = s.skipped[:0]
+	if last, ok := s.told[out.To]; ok && s.Height-last < MaxGap {
+		for height := last + 1; height <= s.Height; height++ {
+			s.skipped = append(s.skipped, s.roots[height%MaxGap])
+		}
+	}
+	s.told[out.To] = s.Height + 1
+	size := s.cutRuns(out.Packets)
+	s.top.add(s.slice.commit(out.To, s.skipped, s.runs))
+	groups := s.slice.top.nodes[1:s.slice.top.leaves]
+
+	frame := make(wire.Writer, 0, size+len(s.skipped)*hashSize+len(groups)*len(Stamp{})+trailerSize)
+	putHashes(&frame, s.skipped)
+	frame.Count(len(s.runs))
+	for i := range s.runs {
+		s.runs[i].put(&frame)
+	}
+	frame.Count(len(groups) - 1)
+	for i := 1; i < len(groups); i++ {
+		stamp, _ := s.stamps.stamp(s.env.Self, out.To, s.slice.cuts[i].next, groups[i], Position{s.env.Incarnation, s.Height + 1})
+		frame.Raw(stamp[:])
+	}
+	s.frames = append(s.frames, frame)
+
+	wire.PutID(&s.record, out.To)
+	s.record.Raw(s.slice.sent.nodes[0][:])
+	s.record.Count(len(s.runs))
+	s.record.Raw(s.slice.leaves[s.slice.linkSize:])
+	putHashes(&s.record, groups)
+	clear(s.runs)
+}
+
+// cutRuns divides packets into runs, and returns a bound on their size in a frame.
+func (s *Sealer) cutRuns(packets []Packet) (size int) {
+	s.runs, s.scratch = s.runs[:0], s.scratch[:0]
+	for len(packets) > 0 {
+		n := 1
+		for n < min(len(packets), MaxGroup) && continues(&packets[n-1], &packets[n]) {
+			n++
+		}
+		run, start := Run{Packets: packets[:n], tag: tagOwn}, len(s.scratch)
+		if group := packets[0].Group; packets[0].Flooded {
+			run.tag = tagFloods
+		} else if group != nil {
+			run.tag, run.ticket, run.stamp = tagForwarded, group.Ticket, group.Stamp
+			s.scratch.Raw(group.Entries)
+			size += group.Size() - n*entrySize
+		}
+		for i := range run.Packets {
+			p := &run.Packets[i]
+			size += len(p.Raw) + len(p.Trail) + 6
+			if run.Forwarded() {
+				run.carried |= 1 << p.Index
+				*Entries(s.scratch[start:]).At(int(p.Index)) = p.Entry
+			} else {
+				s.scratch.Raw(p.Entry[:])
+			}
+		}
+		run.entries = Entries(slices.Clip(s.scratch[start:]))
+		s.runs, packets = append(s.runs, run), packets[n:]
+	}
+	return size
+}
+
+func continues(last, next *Packet) bool {
+	if last.Flooded || next.Flooded {
+		return last.Flooded == next.Flooded
+	}
+	return last.Group == next.Group && (next.Group == nil || last.Index < next.Index)
+}

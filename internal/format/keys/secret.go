@@ -1,0 +1,57 @@
+package keys
+
+import (
+	"crypto/rand"
+	"encoding/base64"
+	"encoding/pem"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
+)
+
+const secretLabel = "QMESH SECRET KEY V1"
+
+// Secret is the content of a host's or an operator's key file.
+type Secret struct {
+	Signing Seed
+	// Credentials is apart from Signing so that agents keep their credentials when the host's key is rotated.
+	Credentials Seed
+}
+
+// NewSecret draws a fresh secret.
+func NewSecret() (s Secret) {
+	_, _ = rand.Read(s.Signing[:]) // It never fails.
+	_, _ = rand.Read(s.Credentials[:])
+	return s
+}
+
+// Credential returns the bearer token of the named agent on this host.
+func (s Secret) Credential(agent string) string { return s.token("agent " + agent) }
+
+// OperatorCredential returns the bearer token of this host's operator API.
+func (s Secret) OperatorCredential() string { return s.token("operator") }
+
+func (s Secret) token(label string) string {
+	derived := s.Credentials.Derive(label)
+	return base64.RawURLEncoding.EncodeToString(derived[:24])
+}
+
+// Save writes the secret to a new file that only its owner can read. It never overwrites one.
+func (s Secret) Save(path string) error {
+	return disk.WriteNew(path, pem.EncodeToMemory(&pem.Block{Type: secretLabel, Bytes: slices.Concat(s.Signing[:], s.Credentials[:])}), 0o600)
+}
+
+// LoadSecret reads a file that Save wrote.
+func LoadSecret(path string) (Secret, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return Secret{}, err
+	}
+	block, _ := pem.Decode(data)
+	if block == nil || block.Type != secretLabel || len(block.Bytes) != 2*len(Seed{}) {
+		return Secret{}, fmt.Errorf("%s: not a key file: want a PEM block %q of 64 bytes", path, secretLabel)
+	}
+	return Secret{Signing: Seed(block.Bytes[:32]), Credentials: Seed(block.Bytes[32:])}, nil
+}

@@ -1,0 +1,226 @@
+// Package manifest describes a network: its hosts, links, agents and
+// authorities, in numbered editions that the operator signs and chains by hash.
+package manifest
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+)
+
+// Identifiers are positions in a manifest's lists. Later manifests retire
+// entries and append new ones, so an identifier means the same for ever.
+type (
+	// HostID indexes Manifest.Hosts.
+	HostID uint32
+	// AgentID indexes Manifest.Agents.
+	AgentID uint32
+	// AuthorityID indexes Manifest.Authorities.
+	AuthorityID uint32
+)
+
+// Limits of the format.
+const (
+	MaxHosts       = 1 << 14
+	MaxDegree      = 64
+	MaxAgents      = 1 << 20
+	MaxAuthorities = 1 << 12
+	MaxElectorate  = 1 << 12 // Agents in one electorate.
+	MaxSeats       = 512     // Agents of one host in one electorate.
+	MaxOpeners     = 8
+	MaxOperators   = 32
+	MaxName        = 128
+	MaxNote        = 1024
+	MaxBytes       = 64 << 20
+)
+
+// Body is what the operator signs.
+type Body struct {
+	Network   keys.Hash // Zero in the first manifest, whose hash is the network's identity.
+	Number    uint64    // From 1.
+	Previous  keys.Hash
+	Issued    time.Time // To the second. A host with an empty disk takes this time to have passed.
+	Note      string
+	Operators []keys.Public
+	Threshold int // How many of Operators must sign this manifest, and the next.
+
+	Settings    Settings
+	Hosts       []Host
+	Links       []Link
+	Agents      []Agent
+	Authorities []Authority
+}
+
+// Settings are the parts of the protocol that all hosts must agree on.
+type Settings struct {
+	// Version is the format version in force. The operator raises it once every host speaks the next.
+	Version byte
+	// Witnesses is how many hosts audit each host.
+	Witnesses int
+	// AuditOneIn says that witnesses replay one block in this many.
+	AuditOneIn int
+}
+
+// DefaultSettings suit most networks.
+var DefaultSettings = Settings{Version: 1, Witnesses: 5, AuditOneIn: 100}
+
+// Host is one machine of the mesh.
+type Host struct {
+	Name    string
+	Address string // Where its neighbours reach it, as host:port.
+	Key     keys.Public
+	Seal    keys.SealKey
+	Seats   []Seat
+	Retired bool // Retired or revoked: no longer part of the mesh.
+}
+
+// Seat is the key for a host's k-th agent in any electorate.
+type Seat struct {
+	Key        keys.SeatKey
+	Possession keys.Share
+}
+
+// Link joins two neighbours. A is less than B.
+type Link struct{ A, B HostID }
+
+// Agent is a program that uses one host's API. Names are unique in a network.
+type Agent struct {
+	Name    string
+	Host    HostID
+	Retired bool
+}
+
+// Authority opens rounds.
+type Authority struct {
+	Name string
+	// Term is the number of the manifest that last changed who opens, who votes,
+	// with which keys or by which rules. That manifest alone judges the term's rounds.
+	Term      uint64
+	Openers   []HostID  // The first host, then its standbys.
+	Proposers []AgentID // Agents, each on one of Openers, that may propose.
+	Voters    []AgentID // The electorate, in rising order.
+	// Slot s begins at Offset + s*Period after the Unix epoch. Neither ever changes.
+	Period, Offset time.Duration
+	// Deadline is how long a round may take from its opening.
+	Deadline time.Duration
+	// WinPermille is the share of all the electorate's agents that an option must exceed: 500 or more.
+	WinPermille int
+	Retired     bool
+	// ForcedFrom, unless 0, is the operator's override: this term begins at that
+	// slot, without the last term's quorum having certified that it stops there.
+	ForcedFrom uint64
+}
+
+// SlotAt returns the slot that t lies in.
+func (a *Authority) SlotAt(t time.Time) uint64 {
+	return uint64(max(0, t.UnixNano()-int64(a.Offset)) / int64(a.Period))
+}
+
+// SlotStart returns when a slot begins.
+func (a *Authority) SlotStart(slot uint64) time.Time {
+	return time.Unix(0, int64(a.Offset)+int64(slot)*int64(a.Period))
+}
+
+// Manifest is a checked edition. It never changes, and is safe for concurrent use.
+type Manifest struct {
+	Body
+	Hash  keys.Hash
+	Suite keys.Suite
+
+	network     keys.Hash
+	file        []byte
+	unsigned    int
+	neighbours  [][]HostID
+	hostByKey   map[keys.Public]HostID
+	hostByName  map[string]HostID
+	agentByName func() map[string]AgentID
+	electorates []func() *Electorate
+}
+
+func (m *Manifest) index() {
+	m.neighbours = make([][]HostID, len(m.Hosts))
+	for _, link := range m.Links { // Links are sorted, so each list comes out sorted too.
+		m.neighbours[link.A] = append(m.neighbours[link.A], link.B)
+		m.neighbours[link.B] = append(m.neighbours[link.B], link.A)
+	}
+	m.hostByKey = make(map[keys.Public]HostID, len(m.Hosts))
+	m.hostByName = make(map[string]HostID, len(m.Hosts))
+	for id, host := range m.Hosts {
+		m.hostByKey[host.Key], m.hostByName[host.Name] = HostID(id), HostID(id)
+	}
+	m.agentByName = sync.OnceValue(func() map[string]AgentID {
+		byName := make(map[string]AgentID, len(m.Agents))
+		for id, agent := range m.Agents {
+			byName[agent.Name] = AgentID(id)
+		}
+		return byName
+	})
+	for id := range m.Authorities {
+		m.electorates = append(m.electorates, sync.OnceValue(func() *Electorate { return newElectorate(m, AuthorityID(id)) }))
+	}
+}
+
+// NetworkID returns the network's identity: the hash of its first manifest.
+func (m *Manifest) NetworkID() keys.Hash { return m.network }
+
+// File returns the signed manifest as it is stored and sent.
+func (m *Manifest) File() []byte { return m.file }
+
+// Digest binds body to this network, the format version in force and a purpose, for signing.
+func (m *Manifest) Digest(purpose keys.Purpose, body []byte) keys.Hash {
+	return keys.Digest(m.network, m.Settings.Version, purpose, body)
+}
+
+// Active reports whether id is a host, and not retired.
+func (b *Body) Active(id HostID) bool { return int(id) < len(b.Hosts) && !b.Hosts[id].Retired }
+
+// Neighbours returns a host's neighbours in rising order, or nil for an unknown or retired host.
+func (m *Manifest) Neighbours(id HostID) []HostID {
+	if int(id) >= len(m.neighbours) {
+		return nil
+	}
+	return m.neighbours[id]
+}
+
+// Linked reports whether two hosts are neighbours.
+func (m *Manifest) Linked(a, b HostID) bool {
+	return slices.Contains(m.Neighbours(a), b)
+}
+
+// HostByKey finds a host, retired or not.
+func (m *Manifest) HostByKey(key keys.Public) (HostID, bool) {
+	id, ok := m.hostByKey[key]
+	return id, ok
+}
+
+// HostByName finds a host, retired or not.
+func (m *Manifest) HostByName(name string) (HostID, bool) {
+	id, ok := m.hostByName[name]
+	return id, ok
+}
+
+// AgentByName finds an agent, retired or not.
+func (m *Manifest) AgentByName(name string) (AgentID, bool) {
+	id, ok := m.agentByName()[name]
+	return id, ok
+}
+
+// AuthorityByName finds an authority, retired or not.
+func (m *Manifest) AuthorityByName(name string) (AuthorityID, bool) {
+	for id := range m.Authorities {
+		if m.Authorities[id].Name == name {
+			return AuthorityID(id), true
+		}
+	}
+	return 0, false
+}
+
+// Electorate returns an authority's electorate, or nil if there is no such authority.
+func (m *Manifest) Electorate(id AuthorityID) *Electorate {
+	if int(id) >= len(m.electorates) {
+		return nil
+	}
+	return m.electorates[id]()
+}

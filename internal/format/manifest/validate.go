@@ -1,0 +1,194 @@
+package manifest
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+)
+
+const (
+	maxAddress = 300
+	// minPeriod and maxPeriod bound an authority's period and its deadline.
+	minPeriod, maxPeriod = 50 * time.Millisecond, 24 * time.Hour
+)
+
+// CompareLinks gives the order in which a manifest lists links.
+func CompareLinks(x, y Link) int { return cmp.Or(cmp.Compare(x.A, y.A), cmp.Compare(x.B, y.B)) }
+
+// Validate checks that the body is consistent in itself. The error names the entry at fault.
+func (b *Body) Validate() error {
+	switch {
+	case b.Threshold < 1 || b.Threshold > len(b.Operators):
+		return fmt.Errorf("threshold %d does not fit %d operator keys", b.Threshold, len(b.Operators))
+	case hasRepeat(b.Operators):
+		return errors.New("an operator key is listed twice")
+	case b.Settings.Witnesses < 5:
+		return fmt.Errorf("each host needs 5 witnesses or more, not %d", b.Settings.Witnesses)
+	case b.Settings.AuditOneIn < 1 || b.Settings.AuditOneIn > 100:
+		return fmt.Errorf("audits must replay between 1 block in 100 and all of them, not 1 in %d", b.Settings.AuditOneIn)
+	case len(b.Hosts) == 0 || len(b.Hosts) > MaxHosts:
+		return fmt.Errorf("%d hosts: a network has 1 to %d", len(b.Hosts), MaxHosts)
+	case len(b.Agents) > MaxAgents || len(b.Authorities) > MaxAuthorities:
+		return fmt.Errorf("%d agents and %d authorities: the limits are %d and %d", len(b.Agents), len(b.Authorities), MaxAgents, MaxAuthorities)
+	}
+	for _, check := range []func() error{b.validateHosts, b.validateLinks, b.validateAgents, b.validateAuthorities} {
+		if err := check(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// names checks the names in one list.
+type names map[string]struct{}
+
+func (seen names) add(kind, name string) error {
+	if name == "" || len(name) > MaxName || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
+		return fmt.Errorf("%s %q: a name is 1 to %d bytes of text without control characters", kind, name, MaxName)
+	}
+	if _, twice := seen[name]; twice {
+		return fmt.Errorf("%s %q is listed twice", kind, name)
+	}
+	seen[name] = struct{}{}
+	return nil
+}
+
+func hasRepeat[T comparable](items []T) bool {
+	seen := make(map[T]bool, len(items))
+	for _, item := range items {
+		seen[item] = true
+	}
+	return len(seen) < len(items)
+}
+
+func (b *Body) validateHosts() error {
+	seen, owners := names{}, map[keys.Public]string{}
+	for _, host := range b.Hosts {
+		if err := seen.add("host", host.Name); err != nil {
+			return err
+		}
+		if other, twice := owners[host.Key]; twice {
+			return fmt.Errorf("hosts %q and %q have the same key", other, host.Name)
+		}
+		owners[host.Key] = host.Name
+		if err := host.validateAddress(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Validate checks a host's name and address.
+func (h *Host) Validate() error { return cmp.Or(names{}.add("host", h.Name), h.validateAddress()) }
+
+func (h *Host) validateAddress() error {
+	if _, _, err := net.SplitHostPort(h.Address); err != nil || len(h.Address) > maxAddress {
+		return fmt.Errorf("host %q: address %q is not host:port", h.Name, h.Address)
+	}
+	return nil
+}
+
+func (b *Body) validateLinks() error {
+	degree := make([]int, len(b.Hosts))
+	for i, link := range b.Links {
+		if link.A >= link.B || !b.Active(link.A) || !b.Active(link.B) || (i > 0 && CompareLinks(b.Links[i-1], link) >= 0) {
+			return fmt.Errorf("link %d (%d to %d) is out of order, or names an unknown or retired host", i+1, link.A, link.B)
+		}
+		for _, end := range []HostID{link.A, link.B} {
+			if degree[end]++; degree[end] > MaxDegree {
+				return fmt.Errorf("host %q has more than %d links", b.Hosts[end].Name, MaxDegree)
+			}
+		}
+	}
+	return nil
+}
+
+func (b *Body) validateAgents() error {
+	seen := make(names, len(b.Agents))
+	for _, agent := range b.Agents {
+		if err := seen.add("agent", agent.Name); err != nil {
+			return err
+		}
+		if int(agent.Host) >= len(b.Hosts) {
+			return fmt.Errorf("agent %q is on an unknown host", agent.Name)
+		}
+	}
+	return nil
+}
+
+func (b *Body) validateAuthorities() error {
+	seen := names{}
+	for i := range b.Authorities {
+		a := &b.Authorities[i]
+		if err := seen.add("authority", a.Name); err != nil {
+			return err
+		}
+		if err := b.validateAuthority(a); err != nil {
+			return fmt.Errorf("authority %q: %w", a.Name, err)
+		}
+	}
+	return nil
+}
+
+func (b *Body) validateAuthority(a *Authority) error {
+	switch {
+	case a.Term < 1 || a.Term > b.Number:
+		return fmt.Errorf("term %d is not a manifest up to this one", a.Term)
+	case a.Period < minPeriod || a.Period > maxPeriod || a.Deadline < minPeriod || a.Deadline > maxPeriod:
+		return fmt.Errorf("period %v and deadline %v must lie between %v and %v", a.Period, a.Deadline, minPeriod, maxPeriod)
+	case a.Offset < 0 || a.Offset >= a.Period:
+		return fmt.Errorf("offset %v must lie within the period", a.Offset)
+	case a.WinPermille < 500 || a.WinPermille > 999:
+		return fmt.Errorf("the winning share must be at least a half and less than all, not %d in 1000", a.WinPermille)
+	case len(a.Openers) == 0 || len(a.Openers) > MaxOpeners || hasRepeat(a.Openers) || int(slices.Max(a.Openers)) >= len(b.Hosts):
+		return fmt.Errorf("it needs 1 to %d different, known hosts", MaxOpeners)
+	case len(a.Proposers) > MaxElectorate:
+		return fmt.Errorf("%d proposers are over the limit of %d", len(a.Proposers), MaxElectorate)
+	case len(a.Voters) == 0 || len(a.Voters) > MaxElectorate:
+		return fmt.Errorf("%d voters: an electorate has 1 to %d", len(a.Voters), MaxElectorate)
+	}
+	for _, id := range a.Proposers {
+		if int(id) >= len(b.Agents) {
+			return errors.New("a proposer is not a known agent")
+		}
+		if !slices.Contains(a.Openers, b.Agents[id].Host) {
+			return fmt.Errorf("proposer %q is not on one of the authority's hosts", b.Agents[id].Name)
+		}
+	}
+	seats := map[HostID]int{}
+	for i, id := range a.Voters {
+		if int(id) >= len(b.Agents) || (i > 0 && id <= a.Voters[i-1]) {
+			return fmt.Errorf("voter %d is unknown, repeated or out of order", i+1)
+		}
+		host := b.Agents[id].Host
+		if seats[host]++; seats[host] > len(b.Hosts[host].Seats) {
+			return fmt.Errorf("host %q has more voters than its %d enrolled seats", b.Hosts[host].Name, len(b.Hosts[host].Seats))
+		}
+	}
+	return nil
+}
+
+// ValidateKeys refuses weak keys and seat keys without a proof of possession.
+// It takes a millisecond a seat, so operators run it before they sign, and hosts trust them.
+func (h *Host) ValidateKeys() error {
+	if err := h.Key.Validate(); err != nil {
+		return fmt.Errorf("host %q: %w", h.Name, err)
+	}
+	if err := h.Seal.Validate(); err != nil {
+		return fmt.Errorf("host %q, sealing key: %w", h.Name, err)
+	}
+	for i, seat := range h.Seats {
+		if err := seat.Key.Validate(seat.Possession); err != nil {
+			return fmt.Errorf("host %q, seat %d: %w", h.Name, i, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,32 @@
+package manifest_test
+
+import (
+	"encoding/hex"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+func TestTheManualsVectorStillHolds(t *testing.T) {
+	network, err := setup.Build(keys.Standard, keys.Seed{}, sim.Layout("a-b"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	m := network.Chain.Latest()
+	statement := core.Statement{Purpose: "example", Incarnation: core.Incarnation{Number: 1, Nonce: 2}, Body: []byte("hello")}
+	statement.Sign(m, keys.Standard.NewSigner(network.Secrets[0].Signing))
+	page, err := os.ReadFile("../../../docs/formats/basics.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []string{m.NetworkID().String(), hex.EncodeToString(statement.Encode())} {
+		if !strings.Contains(string(page), want) {
+			t.Errorf("the page lacks %s", want)
+		}
+	}
+}

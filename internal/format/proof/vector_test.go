@@ -1,0 +1,34 @@
+package proof_test
+
+import (
+	"encoding/hex"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/proof"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/presence"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/quarantine"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+func TestFormatsMatchTheManual(t *testing.T) {
+	page, err := os.ReadFile("../../../docs/formats/proofs.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	lie := core.Proof{Kind: core.ProofForkedLog, Evidence: []byte("lie")}
+	vouch := core.Statement{Purpose: proof.PurposeVouch, Manifest: 1, Host: 2, Incarnation: core.Incarnation{Number: 3, Nonce: 4}, Body: proof.VouchBody(lie, 1)}
+	for name, vector := range map[string][]byte{
+		"vouch body":        vouch.Body,
+		"false vouch":       proof.Encode(proof.Refute(&vouch, 0, lie)),
+		"holding":           quarantine.EncodeHolding([]keys.Public{{0xab}}),
+		"announcement body": presence.AnnouncementBody(sim.Epoch, vouch.Incarnation),
+	} {
+		if want := hex.EncodeToString(vector); !strings.Contains(strings.Join(strings.Fields(string(page)), ""), want) {
+			t.Errorf("the page lacks the %s: %s", name, want)
+		}
+	}
+}

@@ -1,0 +1,191 @@
+package tally
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// Choices that are not options.
+const (
+	// Abstain is the choice of an agent that declined, or was silent for too long.
+	Abstain = -1
+	// Absent marks a seat that a tally does not count.
+	Absent = -2
+)
+
+// Sum is the seats that made one choice, and the sum of their signatures on it.
+type Sum struct {
+	Choice int // An option's index, or Abstain.
+	Seats  wire.Bits
+	Share  keys.Share
+}
+
+func putSums(w *wire.Writer, sums []Sum) {
+	wire.PutList(w, sums, func(w *wire.Writer, s Sum) {
+		w.Count(s.Choice - Abstain)
+		w.Bytes(s.Seats)
+		w.Raw(s.Share[:])
+	})
+}
+
+func readSums(r *wire.Reader, seats int) []Sum {
+	last := Absent
+	return wire.List(r, MaxOptions+1, func(r *wire.Reader) (s Sum) {
+		s.Choice, s.Seats = r.Below(MaxOptions+1)+Abstain, r.Bits(seats)
+		r.Fill(s.Share[:])
+		if s.Choice <= last || len(s.Seats) == 0 {
+			r.Fail("choice %d is out of order, or has no seat", s.Choice)
+		}
+		last = s.Choice
+		return s
+	})
+}
+
+// VoteDigest is what a seat signs to make a choice on a motion.
+func (a Agreement) VoteDigest(motion keys.Hash, choice int) keys.Hash {
+	return a.digest("vote", func(w *wire.Writer) {
+		w.Raw(motion[:])
+		w.Int(int64(choice))
+	})
+}
+
+// SumClaims returns what must be true of sums whose seats are numbered through the electorate.
+func (a Agreement) SumClaims(motion keys.Hash, sums []Sum) []keys.Claim {
+	claims := make([]keys.Claim, len(sums))
+	for i, sum := range sums {
+		claims[i] = keys.Claim{Roster: a.Seats, Seats: sum.Seats, Digest: a.VoteDigest(motion, sum.Choice), Sum: sum.Share}
+	}
+	return claims
+}
+
+// Ballot is one host's votes on one motion, for all of its seats.
+type Ballot struct {
+	Slot   Slot
+	Motion keys.Hash
+	// FirstSeat is the electorate's number for seat 0 in Sums.
+	FirstSeat int
+	Sums      []Sum
+
+	Statement core.Statement
+}
+
+// NewBallot makes an unsigned ballot from the choice of each of a member's seats.
+func (a Agreement) NewBallot(signer keys.Signer, member int, motion keys.Hash, choices []int) *Ballot {
+	b := &Ballot{Slot: a.Slot, Motion: motion, FirstSeat: a.Members[member].FirstSeat}
+	for _, choice := range slices.Compact(slices.Sorted(slices.Values(choices))) {
+		sum := Sum{Choice: choice}
+		for seat, chosen := range choices {
+			if chosen == choice {
+				sum.Seats.Add(seat)
+			}
+		}
+		sum.Share = signer.SignShare(slices.Collect(sum.Seats.All()), a.VoteDigest(motion, choice))
+		b.Sums = append(b.Sums, sum)
+	}
+	return b
+}
+
+// Sign sets Statement.
+func (b *Ballot) Sign(sign Sign) {
+	var w wire.Writer
+	b.Slot.Put(&w)
+	w.Raw(b.Motion[:])
+	w.Count(b.FirstSeat)
+	putSums(&w, b.Sums)
+	b.Statement = sign(PurposeBallot, w)
+}
+
+// Put appends the signed ballot.
+func (b *Ballot) Put(w *wire.Writer) { b.Statement.Put(w) }
+
+// ReadBallot reads what Put wrote.
+func ReadBallot(r *wire.Reader) *Ballot {
+	b := &Ballot{}
+	b.Statement = ReadBody(r, PurposeBallot, func(r *wire.Reader) {
+		b.Slot = ReadSlot(r)
+		r.Fill(b.Motion[:])
+		b.FirstSeat, b.Sums = r.Below(manifest.MaxElectorate), readSums(r, manifest.MaxSeats)
+	})
+	return b
+}
+
+// VoteSlot returns the start of the slot that a ballot votes in, and false for any
+// other statement. Later manifests never change the answer.
+func VoteSlot(chain *manifest.Chain, s *core.Statement) (start time.Time, ok bool) {
+	slot, ok := SlotOf(s)
+	if !ok || s.Purpose != PurposeBallot || slot.Term > s.Manifest {
+		return time.Time{}, false
+	}
+	a, err := Of(chain, slot)
+	if err != nil {
+		return time.Time{}, false
+	}
+	return a.Start(), true
+}
+
+// OwnSeats reports whether the ballot makes one choice for each seat of its signer, and for no other.
+func (a Agreement) OwnSeats(b *Ballot) bool {
+	at, ok := a.Member(b.Statement.Host)
+	if !ok || b.FirstSeat != a.Members[at].FirstSeat {
+		return false
+	}
+	seats := len(a.Members[at].Agents)
+	return !slices.Contains(choices(b.Sums, seats), Absent)
+}
+
+// Placed returns the ballot's sums with their seats numbered through the electorate.
+func (b *Ballot) Placed() []Sum {
+	sums := slices.Clone(b.Sums)
+	for i := range sums {
+		sums[i].Seats = nil
+		for seat := range b.Sums[i].Seats.All() {
+			sums[i].Seats.Add(b.FirstSeat + seat)
+		}
+	}
+	return sums
+}
+
+// choices returns each seat's choice. If sums overlap, or name a seat past the last, all seats are Absent.
+func choices(sums []Sum, seats int) []int {
+	chosen := slices.Repeat([]int{Absent}, seats)
+	for _, sum := range sums {
+		for seat := range sum.Seats.All() {
+			if seat >= seats || chosen[seat] != Absent {
+				return slices.Repeat([]int{Absent}, seats)
+			}
+			chosen[seat] = sum.Choice
+		}
+	}
+	return chosen
+}
+
+// AddBallots adds up ballots that passed OwnSeats, from distinct hosts. It does not check their shares.
+func (a Agreement) AddBallots(ballots []*Ballot) (sums []Sum, err error) {
+	var seats [MaxOptions + 1]wire.Bits
+	var shares [MaxOptions + 1][]keys.Share
+	for _, b := range ballots {
+		for _, sum := range b.Sums {
+			at := sum.Choice - Abstain
+			shares[at] = append(shares[at], sum.Share)
+			for seat := range sum.Seats.All() {
+				seats[at].Add(b.FirstSeat + seat)
+			}
+		}
+	}
+	for at := range shares {
+		if len(shares[at]) == 0 {
+			continue
+		}
+		sum := Sum{Choice: at + Abstain, Seats: seats[at]}
+		if sum.Share, err = a.Manifest.Suite.Add(shares[at]...); err != nil {
+			return nil, err
+		}
+		sums = append(sums, sum)
+	}
+	return sums, nil
+}

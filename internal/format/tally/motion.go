@@ -1,0 +1,170 @@
+package tally
+
+import (
+	"fmt"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// Limits of a motion. They let a whole record travel in one packet.
+const (
+	MinOptions    = 2
+	MaxOptions    = 16
+	MaxOptionName = 64
+	MaxMotionID   = 128
+	MaxPayload    = 8 << 10
+	MaxValidity   = 366 * 24 * time.Hour
+)
+
+// maxPayloadAndSums bounds the parts of a record that can be large. It binds only in electorates of about a thousand agents and more.
+const maxPayloadAndSums = 10 << 10
+
+// Question is what a proposer asks.
+type Question struct {
+	// ID is the proposer's name for the question, the same in every retry.
+	ID      string
+	Options []string
+	Payload []byte
+	// ValidFor is how long after the deadline the result may still be acted on.
+	ValidFor time.Duration
+}
+
+// Validate names the first limit that the question breaks.
+func (q *Question) Validate() error {
+	switch {
+	case q.ID == "" || len(q.ID) > MaxMotionID || !utf8.ValidString(q.ID):
+		return invalid("a motion's id is 1 to %d bytes of text, not %d", MaxMotionID, len(q.ID))
+	case len(q.Options) < MinOptions || len(q.Options) > MaxOptions:
+		return invalid("a motion has %d to %d options, not %d", MinOptions, MaxOptions, len(q.Options))
+	case len(q.Payload) > MaxPayload:
+		return invalid("a motion's payload is at most %d bytes, not %d", MaxPayload, len(q.Payload))
+	case q.ValidFor < 0 || q.ValidFor > MaxValidity:
+		return invalid("a result is valid for at most %v, not %v", MaxValidity, q.ValidFor)
+	}
+	for i, name := range q.Options {
+		if name == "" || len(name) > MaxOptionName || !utf8.ValidString(name) {
+			return invalid("option %d: a name is 1 to %d bytes of text", i+1, MaxOptionName)
+		}
+		if slices.Contains(q.Options[:i], name) {
+			return invalid("option %q is listed twice", name)
+		}
+	}
+	return nil
+}
+
+// Fits is Validate, and also checks that the largest tally of the question would fit in a packet.
+func (q *Question) Fits(authority *manifest.Authority) error {
+	room := maxPayloadAndSums - (len(q.Options)+1)*(len(authority.Voters)/8+len(keys.Share{})+4)
+	if err := q.Validate(); err != nil || len(q.Payload) <= room {
+		return err
+	}
+	return invalid("with %d options and %d voters a motion's payload is at most %d bytes, not %d", len(q.Options), len(authority.Voters), room, len(q.Payload))
+}
+
+// Motion opens a round. Its statement holds only the payload's hash, which keeps proofs small.
+type Motion struct {
+	Slot Slot
+	Question
+	Opened time.Time
+	// VoteWithin is how long after the opening a host waits for its agents. Those still silent abstain.
+	VoteWithin time.Duration
+	// Previous is the last slot before this one that the opener knows to be in use, or 0.
+	// It shows a voter that it has missed something.
+	Previous uint64
+
+	Statement core.Statement
+	// Hash identifies the motion and the incarnation that opened it.
+	Hash keys.Hash
+}
+
+// Sign sets Statement and Hash.
+func (m *Motion) Sign(sign Sign) {
+	var w wire.Writer
+	m.Slot.Put(&w)
+	w.Text(m.ID)
+	wire.PutList(&w, m.Options, (*wire.Writer).Text)
+	payload := keys.Sum(m.Payload)
+	w.Raw(payload[:])
+	w.Int(int64(m.ValidFor))
+	w.Int(m.Opened.UnixNano())
+	w.Int(int64(m.VoteWithin))
+	w.Uint(m.Previous)
+	m.Statement = sign(PurposeMotion, w)
+	m.Hash = identify(&m.Statement)
+}
+
+// Put appends the signed motion and its payload.
+func (m *Motion) Put(w *wire.Writer) {
+	m.Statement.Put(w)
+	w.Bytes(m.Payload)
+}
+
+// ReadMotion reads what Put wrote.
+func ReadMotion(r *wire.Reader) *Motion {
+	m := &Motion{}
+	var payload keys.Hash
+	m.Statement = ReadBody(r, PurposeMotion, func(r *wire.Reader) {
+		m.Slot, m.ID = ReadSlot(r), r.Text(MaxMotionID)
+		m.Options = wire.List(r, MaxOptions, func(r *wire.Reader) string { return r.Text(MaxOptionName) })
+		r.Fill(payload[:])
+		m.ValidFor, m.Opened, m.VoteWithin, m.Previous = time.Duration(r.Int()), time.Unix(0, r.Int()), time.Duration(r.Int()), r.Uint()
+	})
+	if m.Payload = r.Bytes(MaxPayload); keys.Sum(m.Payload) != payload {
+		r.Fail("the payload is not the one that the motion names")
+	}
+	m.Hash = identify(&m.Statement)
+	return m
+}
+
+// Opener returns the host that opened the round.
+func (m *Motion) Opener() core.HostID { return m.Statement.Host }
+
+// Deadline returns when the round must be final. The motion must have passed Verify.
+func (m *Motion) Deadline(chain *manifest.Chain) time.Time {
+	term, err := chain.At(m.Slot.Term)
+	if err != nil {
+		panic(fmt.Sprintf("deadline of an unverified motion: %v", err))
+	}
+	return m.Opened.Add(term.Authorities[m.Slot.Authority].Deadline)
+}
+
+// Expires returns when the round's result must no longer be acted on. The motion must have passed Verify.
+func (m *Motion) Expires(chain *manifest.Chain) time.Time { return m.Deadline(chain).Add(m.ValidFor) }
+
+// Verify checks that one of the authority's hosts opened the motion within its slot.
+func (m *Motion) Verify(chain *manifest.Chain) error {
+	a, err := Of(chain, m.Slot)
+	if err != nil {
+		return err
+	}
+	if err := m.Fits(a.Authority); err != nil {
+		return err
+	}
+	switch {
+	case !slices.Contains(a.Openers, m.Opener()):
+		return invalid("host %d may not open rounds of %q", m.Opener(), a.Name)
+	case m.Opened.Before(a.Start()) || !m.Opened.Before(a.End()):
+		return invalid("the motion was not opened in slot %d", m.Slot.Number)
+	case m.VoteWithin < a.Deadline/2 || m.VoteWithin > a.Deadline:
+		return invalid("the motion gives agents %v to vote, not between half and all of %v", m.VoteWithin, a.Deadline)
+	}
+	return a.signedInTerm(chain, &m.Statement)
+}
+
+// signedInTerm checks a statement's signature, and that it was made with the key that its host has in this term.
+func (a Agreement) signedInTerm(chain *manifest.Chain, s *core.Statement) error {
+	key, err := s.Verify(chain)
+	if err != nil {
+		return fmt.Errorf("the %s: %w", s.Purpose, err)
+	}
+	if !a.Holds(s.Host, key) {
+		return invalid("the %s was signed with a key that host %d does not have in term %d", s.Purpose, s.Host, a.Slot.Term)
+	}
+	return nil
+}

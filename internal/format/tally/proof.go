@@ -1,0 +1,146 @@
+package tally
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// maxConflictBody is more than any motion, ballot or tally needs. It keeps proofs small.
+const maxConflictBody = 3 << 10
+
+var conflictKinds = map[keys.Purpose]core.ProofKind{
+	PurposeBallot: core.ProofConflictingBallots,
+	PurposeMotion: core.ProofConflictingMotions,
+	PurposeTally:  core.ProofConflictingTallies,
+}
+
+// Conflict returns the proof that two ballots, motions or tallies make, if one
+// incarnation signed both for one slot and they differ. It checks no signature.
+func Conflict(a, b *core.Statement) (core.Proof, bool) {
+	kind, once := conflictKinds[a.Purpose]
+	slotA, okA := SlotOf(a)
+	slotB, okB := SlotOf(b)
+	if !once || a.Purpose != b.Purpose || !okA || !okB || slotA != slotB || !SameSigner(a, b) ||
+		bytes.Equal(a.Body, b.Body) || max(len(a.Body), len(b.Body)) > maxConflictBody {
+		return core.Proof{}, false
+	}
+	var w wire.Writer
+	a.Put(&w)
+	b.Put(&w)
+	return core.Proof{Kind: kind, Evidence: w}, true
+}
+
+// CheckConflictingBallots checks a proof that one incarnation signed two ballots in one slot.
+func CheckConflictingBallots(chain *manifest.Chain, evidence []byte) (core.Finding, error) {
+	return checkConflict(chain, evidence, PurposeBallot, "ballots")
+}
+
+// CheckConflictingMotions checks a proof that one incarnation opened two rounds in one slot.
+func CheckConflictingMotions(chain *manifest.Chain, evidence []byte) (core.Finding, error) {
+	return checkConflict(chain, evidence, PurposeMotion, "motions")
+}
+
+// CheckConflictingTallies checks a proof that one incarnation signed two tallies, or a tally and a failure, in one slot.
+func CheckConflictingTallies(chain *manifest.Chain, evidence []byte) (core.Finding, error) {
+	return checkConflict(chain, evidence, PurposeTally, "tallies")
+}
+
+func checkConflict(chain *manifest.Chain, evidence []byte, purpose keys.Purpose, plural string) (core.Finding, error) {
+	r := wire.NewReader(evidence)
+	a, b := core.ReadStatement(r, purpose), core.ReadStatement(r, purpose)
+	if err := r.Finish(); err != nil {
+		return core.Finding{}, err
+	}
+	if _, ok := Conflict(&a, &b); !ok {
+		return core.Finding{}, invalid("these are not different %s of one incarnation in one slot", plural)
+	}
+	culprit, where, err := accused(chain, &a)
+	if err != nil {
+		return core.Finding{}, err
+	}
+	other, _, err := accused(chain, &b)
+	if err != nil {
+		return core.Finding{}, err
+	}
+	if other != culprit {
+		return core.Finding{}, invalid("two keys signed the %s", plural)
+	}
+	return core.Finding{Host: a.Host, Key: culprit, Offence: fmt.Sprintf("signed two different %s %s", plural, where)}, nil
+}
+
+// accused verifies a statement, and says in words which slot it is about. The
+// slot's term must be one that the signer knew, so no later manifest changes the verdict.
+func accused(chain *manifest.Chain, s *core.Statement) (culprit keys.Public, where string, err error) {
+	if culprit, err = s.Verify(chain); err != nil {
+		return culprit, "", fmt.Errorf("the %s: %w", s.Purpose, err)
+	}
+	slot, ok := SlotOf(s)
+	if !ok || slot.Term > s.Manifest {
+		return culprit, "", invalid("the %s names no slot of manifest %d", s.Purpose, s.Manifest)
+	}
+	a, err := Of(chain, slot)
+	if err != nil {
+		return culprit, "", err
+	}
+	return culprit, fmt.Sprintf("for authority %q in slot %d", a.Name, slot.Number), nil
+}
+
+// Forgery returns the proof that a ballot or an assent makes, if it is forged.
+func Forgery(s *core.Statement) core.Proof {
+	return core.Proof{Kind: core.ProofForgedVote, Evidence: s.Encode()}
+}
+
+// CheckForgedVote checks a proof that a host signed a ballot for seats that are
+// not its own, or a ballot or assent with a signature share that is wrong.
+func CheckForgedVote(chain *manifest.Chain, evidence []byte) (core.Finding, error) {
+	s, err := core.DecodeStatement(evidence, "")
+	if err != nil {
+		return core.Finding{}, err
+	}
+	culprit, where, err := accused(chain, &s)
+	if err != nil {
+		return core.Finding{}, err
+	}
+	slot, _ := SlotOf(&s)
+	a, err := Of(chain, slot)
+	if err != nil {
+		return core.Finding{}, err
+	}
+	offence, err := a.forged(s.Purpose, evidence)
+	if err != nil {
+		return core.Finding{}, err
+	}
+	return core.Finding{Host: s.Host, Key: culprit, Offence: fmt.Sprintf("signed %s, %s", offence, where)}, nil
+}
+
+func (a Agreement) forged(purpose keys.Purpose, statement []byte) (offence string, err error) {
+	if purpose == PurposeAssent {
+		assent, err := Decode(statement, ReadAssent)
+		if err != nil {
+			return "", err
+		}
+		var signer wire.Bits // It stays empty for a host without a vote, which makes the claim false.
+		if member, ok := a.Member(assent.Statement.Host); ok {
+			signer.Add(member)
+		}
+		if !a.Manifest.Suite.Check(a.Claim(Certificate{signer, assent.Share}, assent.Digest)) {
+			return "a vote on a certificate with a signature share that is not its own", nil
+		}
+		return "", invalid("the assent is genuine")
+	}
+	ballot, err := Decode(statement, ReadBallot)
+	switch {
+	case err != nil:
+		return "", err
+	case !a.OwnSeats(ballot):
+		return "a ballot that does not hold exactly its own agents' votes", nil
+	case !a.Manifest.Suite.Check(a.SumClaims(ballot.Motion, ballot.Placed())...):
+		return "a ballot with a signature share that its agents' keys did not make", nil
+	}
+	return "", invalid("the ballot is genuine")
+}

@@ -1,0 +1,127 @@
+package enrol
+
+import (
+	"bytes"
+	"encoding/pem"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/operator/inventory"
+	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
+	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
+)
+
+var operator = keys.Standard.NewSigner(keys.Seed{99})
+
+func entry(name string, seed byte) manifest.Host {
+	return setup.Enrol(name, name+":7400", keys.Standard.NewSigner(keys.Seed{seed}), 2)
+}
+
+func triangle(t *testing.T) Wanted {
+	mesh, err := topology.Parse("mesh.csv", strings.NewReader("a,b\nx,y\ny,z\nz,x\n"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	agents := []inventory.Agent{{Name: "ax", Host: "x"}, {Name: "ay", Host: "y"}, {Name: "az", Host: "z"}}
+	return Wanted{
+		Mesh: mesh, Operators: []keys.Public{operator.Public()},
+		Inventory:  &inventory.Inventory{Agents: agents, Authorities: []*inventory.Authority{{Name: "main", Voters: agents, Proposers: agents}}},
+		Enrolments: map[string]manifest.Host{"x": entry("x", 1), "y": entry("y", 2), "z": entry("z", 3)},
+	}
+}
+
+func extend(t *testing.T, chain *manifest.Chain, wanted Wanted) *manifest.Chain {
+	t.Helper()
+	draft, err := Draft(chain, wanted, time.Now())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if complete, err := Approve(chain, draft, operator); err != nil || !complete {
+		t.Fatalf("complete %v: %v", complete, err)
+	}
+	if chain, err = Adopt(chain, draft.Encode()); err != nil {
+		t.Fatal(err)
+	}
+	return chain
+}
+
+func TestARevokedHostStaysOutUntilItEnrolsANewKey(t *testing.T) {
+	wanted := triangle(t)
+	chain := extend(t, nil, wanted)
+	revoking := wanted
+	revoking.Revoke = []string{"z"}
+	chain = extend(t, extend(t, chain, revoking), wanted) // The second draft still finds z in every file.
+	if m := chain.Latest(); m.Active(2) || len(m.Links) != 1 || len(m.Authorities[0].Voters) != 2 || m.Authorities[0].Term != 2 {
+		t.Fatalf("after the revocation: %s", strings.Join(m.Facts(), "\n"))
+	}
+
+	draft := chain.Latest().Next(time.Now(), "")
+	draft.Hosts[2].Retired = false
+	if _, err := Approve(chain, draft, operator); err == nil || !strings.Contains(err.Error(), "revoked") {
+		t.Fatalf("a draft that brings the old key back: %v", err)
+	}
+
+	wanted.Enrolments["z"] = entry("z", 4)
+	if m := extend(t, chain, wanted).Latest(); !m.Active(2) || m.Hosts[2].Key != wanted.Enrolments["z"].Key || len(m.Authorities[0].Voters) != 3 {
+		t.Fatalf("after the readmission: %s", strings.Join(m.Facts(), "\n"))
+	}
+}
+
+func TestASeatKeyThatItsHostDoesNotHoldIsRefused(t *testing.T) {
+	wanted := triangle(t)
+	wanted.Enrolments["z"].Seats[0].Key = wanted.Enrolments["y"].Seats[1].Key
+	if _, err := Draft(nil, wanted, time.Now()); err == nil || !strings.Contains(err.Error(), `host "z", seat 0`) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestABadSealingKeyIsRefused(t *testing.T) {
+	const weak = `host "z", sealing key: weak or malformed key`
+	good := entry("z", 3).Seal
+	unreduced := good
+	unreduced[31] |= 0x80
+	point, err := new(curve.EdwardsPoint).SetMontgomery((*curve.MontgomeryPoint)(&good), 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	mixed := new(curve.MontgomeryPoint).SetEdwards(point.Add(point, curve.EIGHT_TORSION[1]))
+	chain := extend(t, nil, triangle(t))
+	for name, c := range map[string]struct {
+		seal keys.SealKey
+		want string
+	}{
+		"zeros":                      {keys.SealKey{}, weak},
+		"of order four":              {keys.SealKey{1}, weak},
+		"off the curve":              {keys.SealKey{2}, weak},
+		"not canonical":              {unreduced, weak},
+		"with a part of small order": {keys.SealKey(*mixed), weak},
+		"another host's":             {entry("y", 2).Seal, `hosts "y" and "z" have the same sealing key`},
+	} {
+		wanted := triangle(t)
+		host := entry("z", 4)
+		host.Seal = c.seal
+		wanted.Enrolments["z"] = host
+		for _, after := range []*manifest.Chain{nil, chain} {
+			if _, err := Draft(after, wanted, time.Now()); err == nil || err.Error() != c.want {
+				t.Errorf("%s: got %v", name, err)
+			}
+		}
+	}
+}
+
+func TestAnEnrolmentChangedOnItsWayIsRefused(t *testing.T) {
+	host, file, err := Request("x", "x:7400", operator, 1)
+	if got, errParse := parse(file); err != nil || errParse != nil || got.Fingerprint() != host.Fingerprint() {
+		t.Fatal(err, errParse)
+	}
+	block, _ := pem.Decode(file)
+	block.Bytes = bytes.Replace(block.Bytes, []byte("x:7400"), []byte("y:7400"), 1)
+	if _, err := parse(pem.EncodeToMemory(block)); err == nil {
+		t.Fatal("accepted")
+	}
+}

@@ -1,0 +1,70 @@
+package inventory
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
+	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
+)
+
+// Lay makes body describe the mesh and the inventory. Entries that body already
+// has keep their identifiers, and are retired if the files no longer name them.
+// New hosts get only a name.
+func (inv *Inventory) Lay(body *manifest.Body, mesh *topology.Topology) error {
+	hosts := map[string]manifest.HostID{}
+	for id := range body.Hosts {
+		hosts[body.Hosts[id].Name], body.Hosts[id].Retired = manifest.HostID(id), true
+	}
+	for _, name := range mesh.Names {
+		body.Hosts[place(hosts, name, &body.Hosts, manifest.Host{Name: name})].Retired = false
+	}
+	body.Links = nil
+	for _, link := range mesh.Links {
+		body.Links = append(body.Links, manifest.Link{A: hosts[mesh.Names[link.A]], B: hosts[mesh.Names[link.B]]})
+	}
+
+	agents := map[string]manifest.AgentID{}
+	for id := range body.Agents {
+		agents[body.Agents[id].Name], body.Agents[id].Retired = manifest.AgentID(id), true
+	}
+	for _, agent := range inv.Agents {
+		if _, ok := mesh.Index(agent.Host); !ok {
+			return fmt.Errorf("agent %q is on host %q, which the topology does not have", agent.Name, agent.Host)
+		}
+		id := place(agents, agent.Name, &body.Agents, manifest.Agent{})
+		body.Agents[id] = manifest.Agent{Name: agent.Name, Host: hosts[agent.Host]}
+	}
+
+	authorities := map[string]manifest.AuthorityID{}
+	for id := range body.Authorities {
+		a := &body.Authorities[id]
+		authorities[a.Name], a.Retired, a.Proposers = manifest.AuthorityID(id), true, nil
+	}
+	for _, from := range inv.Authorities {
+		id := place(authorities, from.Name, &body.Authorities, manifest.Authority{Name: from.Name})
+		a := &body.Authorities[id]
+		a.Period, a.Deadline, a.WinPermille = from.Period, from.Deadline, from.WinPermille
+		a.Retired, a.Openers, a.Proposers, a.Voters = false, nil, nil, nil
+		for _, agent := range from.Voters {
+			a.Voters = append(a.Voters, agents[agent.Name])
+		}
+		for _, agent := range from.Proposers {
+			a.Proposers = append(a.Proposers, agents[agent.Name])
+			if !slices.Contains(a.Openers, hosts[agent.Host]) {
+				a.Openers = append(a.Openers, hosts[agent.Host])
+			}
+		}
+	}
+	setup.Complete(body)
+	return nil
+}
+
+// place returns the identifier for a name, appending an entry if the name is new.
+func place[ID ~uint32, T any](ids map[string]ID, name string, list *[]T, fresh T) ID {
+	if _, ok := ids[name]; !ok {
+		ids[name], *list = ID(len(*list)), append(*list, fresh)
+	}
+	return ids[name]
+}

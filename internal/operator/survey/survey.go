@@ -1,0 +1,152 @@
+// Package survey finds the weak points of a network before it is built: where
+// one host's loss splits the mesh or stops an authority, and which links would help most.
+package survey
+
+import (
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/graph"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+)
+
+// Report is the survey of one network.
+type Report struct {
+	Hosts       int         `json:"hosts"`
+	Links       int         `json:"links"`
+	Agents      int         `json:"agents"`
+	CutVertices []CutVertex `json:"cut_vertices"`
+	Authorities []Authority `json:"authorities"`
+	NewLinks    []NewLink   `json:"links_worth_adding"`
+	Outage      *Outage     `json:"outage,omitempty"`
+}
+
+// CutVertex is a host whose loss cuts others off from the largest part of the mesh.
+type CutVertex struct {
+	Host    string `json:"host"`
+	CutsOff int    `json:"cuts_off"`
+}
+
+// Authority says how much an authority can take.
+type Authority struct {
+	Name   string `json:"name"`
+	Agents int    `json:"agents"`
+	Hosts  int    `json:"hosts"`
+	// Tolerates is f: a quorum is left, and tallies are safe, whichever f hosts are faulty.
+	Tolerates int `json:"tolerates"`
+	Standbys  int `json:"standbys"`
+	// SinglePoints are the hosts whose loss alone leaves none of the authority's hosts with a quorum.
+	SinglePoints []string `json:"single_points_of_failure"`
+}
+
+// Outage says what breaks if some hosts stop.
+type Outage struct {
+	Stopped     []string  `json:"stopped"`
+	CutOff      []string  `json:"cut_off"`
+	Authorities []Outlook `json:"authorities"`
+}
+
+// Outlook is an authority's best case in an outage.
+type Outlook struct {
+	Name string `json:"name"`
+	// Opener is the first of its hosts that reaches a quorum; none if the authority is down.
+	Opener string `json:"opener,omitempty"`
+	Hosts  int    `json:"hosts_reached"`
+	Agents int    `json:"agents_reached"`
+	// Spare is how many more voting hosts may stop, whichever they are, if they cut nobody else off.
+	Spare int `json:"spare"`
+}
+
+type network struct {
+	*manifest.Body
+	graph *graph.Graph
+	seats []map[int]int // By authority: agents by host.
+}
+
+// New surveys a network, and the loss of the stopped hosts if there are any. Hosts need no keys.
+func New(body *manifest.Body, stopped []int, newLinks int) Report {
+	n := network{Body: body}
+	var edges [][2]int
+	for _, link := range body.Links {
+		edges = append(edges, [2]int{int(link.A), int(link.B)})
+	}
+	n.graph = graph.New(len(body.Hosts), edges)
+	report := Report{Hosts: len(body.Hosts), Links: len(body.Links), Agents: len(body.Agents), CutVertices: []CutVertex{}, Authorities: []Authority{}}
+	for _, a := range body.Authorities {
+		seats := map[int]int{}
+		for _, agent := range a.Voters {
+			seats[int(body.Agents[agent].Host)]++
+		}
+		n.seats = append(n.seats, seats)
+	}
+	for id, outlook := range n.outlooks() {
+		a := body.Authorities[id]
+		report.Authorities = append(report.Authorities, Authority{a.Name, len(a.Voters), len(n.seats[id]), outlook.Spare, len(a.Openers) - 1, nil})
+	}
+	cuts := n.graph.CutVertices()
+	for _, cut := range cuts {
+		report.CutVertices = append(report.CutVertices, CutVertex{body.Hosts[cut.Node].Name, cut.Size})
+	}
+	for id, hosts := range n.singlePoints(cuts) {
+		report.Authorities[id].SinglePoints = n.names(hosts)
+	}
+	report.NewLinks = n.bestLinks(newLinks)
+	if len(stopped) > 0 {
+		report.Outage = &Outage{n.names(stopped), n.names(n.graph.CutOff(stopped...)), n.outlooks(stopped...)}
+	}
+	return report
+}
+
+func (n network) names(hosts []int) []string {
+	names := []string{}
+	for _, host := range hosts {
+		names = append(names, n.Hosts[host].Name)
+	}
+	return names
+}
+
+// parts numbers each host's connected part from 1. A stopped host has 0.
+func (n network) parts(stopped ...int) []int {
+	part := make([]int, len(n.Hosts))
+	for i, component := range n.graph.Without(func(v int) bool { return slices.Contains(stopped, v) }).Components() {
+		for _, host := range component {
+			part[host] = i + 1
+		}
+	}
+	return part
+}
+
+func (n network) outlooks(stopped ...int) []Outlook {
+	part, outlooks := n.parts(stopped...), make([]Outlook, len(n.Authorities))
+	for id := range outlooks {
+		outlooks[id] = n.bestOutlook(id, part)
+	}
+	return outlooks
+}
+
+func (n network) bestOutlook(id int, part []int) Outlook {
+	best := Outlook{Name: n.Authorities[id].Name}
+	for _, opener := range n.Authorities[id].Openers {
+		if part[opener] == 0 || best.Opener != "" {
+			continue
+		}
+		if o := n.outlook(id, int(opener), part); o.Opener != "" || o.Hosts > best.Hosts {
+			best = o
+		}
+	}
+	return best
+}
+
+func (n network) outlook(id, opener int, part []int) Outlook {
+	a := &n.Authorities[id]
+	o := Outlook{Name: a.Name}
+	var reached []int
+	for host, agents := range n.seats[id] {
+		if part[host] == part[opener] {
+			reached, o.Hosts, o.Agents = append(reached, agents), o.Hosts+1, o.Agents+agents
+		}
+	}
+	if spare := manifest.Spare(reached, len(n.seats[id]), len(a.Voters)); spare >= 0 {
+		o.Opener, o.Spare = n.Hosts[opener].Name, spare
+	}
+	return o
+}

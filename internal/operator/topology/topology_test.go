@@ -1,0 +1,97 @@
+package topology
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestPublicTopologiesHaveTheirPublishedShape(t *testing.T) {
+	for file, want := range map[string][3]int{
+		"grid30.csv": {30, 41, 4}, "grid800.csv": {800, 934, 231}, "grid8387.csv": {8387, 12995, 1296},
+		"Geant2012.graphml": {40, 61, 8}, "Renater2010.gml": {43, 56, 4},
+	} {
+		topo, err := Read("../../../topologies/" + file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := [3]int{len(topo.Names), len(topo.Links), len(topo.Graph().CutVertices())}; got != want {
+			t.Errorf("%s: nodes, links and cut vertices are %v, want %v", file, got, want)
+		}
+	}
+}
+
+func TestMessyFilesGiveTheCleanMesh(t *testing.T) {
+	for name, text := range map[string]string{
+		"repeats.csv":    "a,b\n2,10\n10,2\nx,10\nx,x\n2,10\n",
+		"excel.csv":      "\ufeffsep=;\r\nOur mesh;;\r\n;;\r\nNote;To;From\r\n\"p; q\";2;10\r\n;;\r\n; x ;10\r\n",
+		"headerless.csv": "# made on Monday\n2,10\n\n10,x",
+		"two-parts.tsv":  "source\ttarget\r2\t10\rsource\ttarget\r10\tx\r",
+		"utf16.csv":      "\xff\xfe2\x00,\x001\x000\x00\n\x00x\x00,\x001\x000\x00",
+		"labels.gml": `# note
+			graph [ edge [ source 2 target 10 graphics [ id 7 ] ] node [ id 2 label "[A]" ] node [ id 10 label "[A]" ]
+			node [ id "x" ] edge [ source "x" target 10 ] edge [ source 10 target 2 ] ]`,
+		"labels.graphml": `<?xml version="1.0" encoding="ISO-8859-1"?><graphml><key id="k" for="node" attr.name="label"/><graph>
+			<node id="2"><data key="k">A</data></node><node id="10"><data key="k">A</data></node><node id="x"/>
+			<edge source="10" target="2"/><edge source="x" target="10"/></graph></graphml>`,
+	} {
+		topo, err := Parse(name, strings.NewReader(text))
+		if err != nil {
+			t.Error(err)
+		} else if !slices.Equal(topo.Names, []string{"2", "10", "x"}) || !slices.Equal(topo.Links, []Link{{A: 0, B: 1}, {A: 1, B: 2}}) {
+			t.Errorf("%s: got %+v", name, topo)
+		}
+	}
+}
+
+func TestDelayAndRateColumnsSetTheirLinks(t *testing.T) {
+	topo, err := Parse("m.csv", strings.NewReader("a,b,Rate,Delay\n1,2,1.5 Mbit/s,9ms\n2,1,64kbit,2.5 ms\n2,3,,0ms\n3,4\n"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	want := []Link{
+		{A: 0, B: 1, Delay: 2500 * time.Microsecond, HasDelay: true, Rate: 1_500_000},
+		{A: 1, B: 2, HasDelay: true}, {A: 2, B: 3},
+	}
+	if !reflect.DeepEqual(topo.Links, want) {
+		t.Errorf("got %+v, want %+v", topo.Links, want)
+	}
+}
+
+func TestBadFilesAreRefusedByCauseAndPlace(t *testing.T) {
+	for _, c := range []struct{ name, text, want string }{
+		{"m.csv", "", "m.csv: no links"},
+		{"m.csv", "title\na,b\n1,2\n3\n", "line 4: a link needs two ends"},
+		{"m.csv", "a,b,delay\n1,2,5\n", `line 2: delay "5"`},
+		{"m.csv", "a,b,rate\n1,2,100MB\n", `line 2: rate "100MB"`},
+		{"m.csv", "a,b\n1,Z\xfcrich\n", "line 2: node name \"Z\ufffdrich\" is not valid UTF-8"},
+		{"m.csv", "id,x,y\n1,2,3\n", "line 1: no header"},
+		{"m.csv", "a,b\n1,\"2\n", "line 2"},
+		{"m.csv", "a,b\n1,2\n2,3\n8,9\n", `piece 2 (size 2): "8" "9"`},
+		{"m.xlsx", "PK\x03\x04\x00", "not a text file"},
+		{"m.gml", "graph [\nnode [ id 1 ]\nedge [ source 1 target 2 ] ]", `line 3: edge names node "2"`},
+		{"m.gml", "graph [\nnode [ id 1 ", `line 2: the bracket after "node"`},
+		{"m.gml", strings.Repeat("a [ ", 100), "nested"},
+		{"m.graphml", "<graphml>\n<node id='1'/>\n<node id='1'/></graphml>", `line 3: node id "1" is used twice`},
+		{"m.graphml", "<graphml>\n<node id='1'>", "line 2"},
+	} {
+		if _, err := Parse(c.name, strings.NewReader(c.text)); err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%q: got %v, want an error with %q", c.text, err, c.want)
+		}
+	}
+}
+
+func FuzzParseNeverPanics(f *testing.F) {
+	f.Add("a,b\n1,2\n")
+	f.Add(`graph [ node [ id 1 ] node [ id 2 ] edge [ source 1 target 2 ] ]`)
+	f.Add(`<graphml><node id="1"><data>x</data></node><node id="2"/><edge source="1" target="2"/></graphml>`)
+	f.Fuzz(func(t *testing.T, text string) {
+		for _, name := range []string{"m.csv", "m.gml", "m.graphml"} {
+			if topo, err := Parse(name, strings.NewReader(text)); err == nil && len(topo.Graph().Components()) != 1 {
+				t.Errorf("%s: accepted a mesh in pieces", name)
+			}
+		}
+	})
+}

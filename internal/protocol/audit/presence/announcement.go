@@ -1,0 +1,98 @@
+package presence
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// PurposeAnnouncement marks the statement with which an incarnation begins.
+const PurposeAnnouncement keys.Purpose = "start"
+
+// Announcement is an incarnation's first statement, which goes to all hosts.
+type Announcement struct {
+	core.Statement
+	// VotesFrom fixes the first slot of every authority that the incarnation may
+	// vote in: the first to begin at or after it. It is kept to the millisecond.
+	VotesFrom time.Time
+	// Follows is the newest earlier incarnation that this one knew of, or zero.
+	Follows core.Incarnation
+}
+
+// AnnouncementBody returns what an incarnation signs, with PurposeAnnouncement.
+func AnnouncementBody(votesFrom time.Time, follows core.Incarnation) []byte {
+	var w wire.Writer
+	w.Int(votesFrom.UnixMilli())
+	follows.Put(&w)
+	return w
+}
+
+// ParseAnnouncement reads a statement's body. It does not check the signature.
+func ParseAnnouncement(s core.Statement) (Announcement, error) {
+	r := wire.NewReader(s.Body)
+	if s.Purpose != PurposeAnnouncement {
+		r.Fail("want an announcement, got a %s statement", s.Purpose)
+	}
+	a := Announcement{Statement: s, VotesFrom: time.UnixMilli(r.Int()), Follows: core.ReadIncarnation(r)}
+	return a, r.Finish()
+}
+
+func decodeAnnouncement(data []byte) (Announcement, error) {
+	s, err := core.DecodeStatement(data, PurposeAnnouncement)
+	if err != nil {
+		return Announcement{}, err
+	}
+	return ParseAnnouncement(s)
+}
+
+// EarlyVote returns the proof that a ballot makes if it lies below its incarnation's first slot.
+func EarlyVote(announcement, ballot *core.Statement) core.Proof {
+	return core.Proof{Kind: core.ProofEarlyVote, Evidence: encodePair(announcement, ballot)}
+}
+
+// CheckEarlyVote is the core.ProofCheck for EarlyVote. It compares two things
+// that the culprit signed, and reads no clock.
+func CheckEarlyVote(chain *manifest.Chain, evidence []byte) (core.Finding, error) {
+	start, ballot, key, err := verifyPair(chain, wire.NewReader(evidence))
+	if err != nil {
+		return core.Finding{}, err
+	}
+	a, err := ParseAnnouncement(start)
+	if err != nil {
+		return core.Finding{}, err
+	}
+	slotStart, ok := tally.VoteSlot(chain, &ballot)
+	if !ok || ballot.Incarnation != a.Incarnation || !slotStart.Before(a.VotesFrom) {
+		return core.Finding{}, errors.New("this is no ballot of the announced incarnation from before its first slot")
+	}
+	return core.Finding{Host: a.Host, Key: key, Offence: fmt.Sprintf(
+		"signed a ballot in a slot that began at %s, after announcing at its start that it would vote only from %s",
+		slotStart.UTC().Format(time.RFC3339Nano), a.VotesFrom.UTC().Format(time.RFC3339Nano))}, nil
+}
+
+func encodePair(a, b *core.Statement) []byte { return append(a.Encode(), b.Encode()...) }
+
+// verifyPair reads the rest of r as two statements, and checks that one key signed both.
+func verifyPair(chain *manifest.Chain, r *wire.Reader) (a, b core.Statement, key keys.Public, err error) {
+	a, b = core.ReadStatement(r, ""), core.ReadStatement(r, "")
+	if err = r.Finish(); err != nil {
+		return a, b, key, err
+	}
+	if key, err = a.Verify(chain); err != nil {
+		return a, b, key, fmt.Errorf("the first statement: %w", err)
+	}
+	other, err := b.Verify(chain)
+	if err != nil {
+		return a, b, key, fmt.Errorf("the second statement: %w", err)
+	}
+	if other != key || a.Host != b.Host {
+		return a, b, key, errors.New("two keys signed the statements")
+	}
+	return a, b, key, nil
+}

@@ -1,0 +1,217 @@
+// Package presence chooses a host's incarnation at each start, tells all hosts
+// of it, and raises the alarm when two processes use one key.
+package presence
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// Presence implements core.Presence.
+type Presence struct {
+	// Alarmed fires for each new twin alarm.
+	Alarmed core.Event[*Twin]
+
+	env       *core.Env
+	hosts     map[core.HostID]*entry // The manifest bounds it.
+	twins     []*Twin
+	votesFrom time.Time
+	leaving   bool // This incarnation is about to restart or halt.
+	doubting  bool // A neighbour's clock was far behind this one's start.
+	gossip    gossip
+}
+
+// entry is what is known of one host under its present key.
+//
+// When all hosts start at once, checking every announcement everywhere would take
+// the square of their number in signatures. So the first one heard for a host is kept and
+// passed on unchecked. It is checked when it matters: when it would shut a statement
+// out, when another contradicts it, or when a core asks.
+type entry struct {
+	key          keys.Public
+	announcement []byte
+	announced    core.Incarnation
+	checked      bool // The announcement has been checked, and later ones will be at once.
+	// newest is the highest incarnation in any checked statement, or zero.
+	newest core.Incarnation
+	// relic is the statement that showed newest, until an announcement does. awaiting is set while one may still come.
+	relic    []byte
+	awaiting bool
+
+	ballot     []byte // The latest ballot of its newest incarnation to vote.
+	ballotBy   core.Incarnation
+	ballotSlot time.Time
+
+	shutOut  core.Incarnation // An older incarnation that has been heard on its link,
+	heardAt  time.Duration    // when it last was,
+	lingered time.Duration    // and for how long it has kept sending.
+
+	twin      *Twin
+	nextAlarm time.Duration
+}
+
+// New chooses env.Incarnation, and sets env.Presence.
+func New(env *core.Env) *Presence {
+	p := &Presence{env: env, hosts: map[core.HostID]*entry{}}
+	env.Presence = p
+	p.begin()
+	p.loadAlarms()
+	p.gossip.init(p)
+	return p
+}
+
+// entry returns what is known of a host of the manifest. A new key starts afresh.
+func (p *Presence) entry(host core.HostID) *entry {
+	e, key := p.hosts[host], p.env.Manifest().Hosts[host].Key
+	if e == nil {
+		e = &entry{key: key}
+		p.hosts[host] = e
+	} else if e.key != key {
+		*e = entry{key: key, twin: e.twin}
+	}
+	return e
+}
+
+// current reports whether a statement claims its host's present key.
+func (p *Presence) current(s *core.Statement) bool {
+	then, err := p.env.Chain.At(s.Manifest)
+	now := p.env.Manifest()
+	return err == nil && now.Active(s.Host) && then.Active(s.Host) && then.Hosts[s.Host].Key == now.Hosts[s.Host].Key
+}
+
+// settle checks an announcement that was taken on trust, and forgets it if it is forged.
+func (p *Presence) settle(host core.HostID, e *entry) {
+	if e.checked {
+		return
+	}
+	e.checked = true
+	if e.announcement == nil {
+		return
+	}
+	if a, err := decodeAnnouncement(e.announcement); err != nil || a.VerifyCurrent(p.env.Chain) != nil {
+		e.announcement, e.announced = nil, core.Incarnation{}
+		return
+	}
+	p.advance(host, e, e.announced, e.newest != core.Incarnation{})
+}
+
+// advance records a checked incarnation. If it is news, watchers hear of it after the present event.
+func (p *Presence) advance(host core.HostID, e *entry, incarnation core.Incarnation, news bool) {
+	if incarnation.Compare(e.newest) <= 0 || host == p.env.Self {
+		return
+	}
+	e.newest = incarnation
+	if news {
+		p.env.After(0, func() { p.env.HostRestarted.Fire(host) })
+	}
+}
+
+// learn takes an announcement from a neighbour, and reports whether it is now the one held. afford is asked before each check.
+func (p *Presence) learn(a *Announcement, encoded []byte, afford func() bool) bool {
+	e := p.entry(a.Host)
+	if bytes.Equal(encoded, e.announcement) {
+		return true
+	}
+	if e.announcement != nil || e.checked || e.newest != (core.Incarnation{}) && e.newest != a.Incarnation {
+		p.settle(a.Host, e)
+		if e.announcement != nil && a.Incarnation.Compare(e.announced) <= 0 || !afford() || a.VerifyCurrent(p.env.Chain) != nil {
+			return false
+		}
+		if a.Host == p.env.Self {
+			p.superseded(a)
+			return true
+		}
+		p.advance(a.Host, e, a.Incarnation, true)
+	}
+	e.announcement, e.announced = bytes.Clone(encoded), a.Incarnation
+	if e.announced == e.newest {
+		e.relic = nil
+	}
+	p.awaitAnnouncement(a.Host, e)
+	p.gossip.spreadAnnouncement(a.Host)
+	return true
+}
+
+// Newest implements core.Presence.
+func (p *Presence) Newest(host core.HostID) (core.Incarnation, bool) {
+	if !p.env.Manifest().Active(host) {
+		return core.Incarnation{}, false
+	}
+	e := p.entry(host)
+	p.settle(host, e)
+	return e.newest, e.newest != core.Incarnation{}
+}
+
+// Announcement returns the newest announcement held of a host of the manifest, once checked.
+func (p *Presence) Announcement(host core.HostID) (Announcement, bool) {
+	e := p.entry(host)
+	p.settle(host, e)
+	a, err := decodeAnnouncement(e.announcement)
+	return a, err == nil
+}
+
+// Observe implements core.Presence. A statement under a key that has been replaced tells nothing, and passes.
+func (p *Presence) Observe(s *core.Statement) bool {
+	if !p.current(s) {
+		return true
+	}
+	e := p.entry(s.Host)
+	if e.announced.Compare(s.Incarnation) > 0 {
+		p.settle(s.Host, e)
+	}
+	if s.Incarnation.Compare(e.newest) > 0 && s.Incarnation != e.announced && s.Host != p.env.Self {
+		e.relic = s.Encode()
+		p.awaitAnnouncement(s.Host, e)
+	}
+	p.advance(s.Host, e, s.Incarnation, e.checked || e.newest != core.Incarnation{})
+	if slotStart, ok := tally.VoteSlot(p.env.Chain, s); ok {
+		p.observeBallot(e, s, slotStart)
+	}
+	return s.Incarnation.Compare(e.newest) >= 0
+}
+
+func (p *Presence) observeBallot(e *entry, s *core.Statement, slotStart time.Time) {
+	if e.announced == s.Incarnation {
+		if a, err := decodeAnnouncement(e.announcement); err == nil && slotStart.Before(a.VotesFrom) {
+			if p.settle(s.Host, e); e.announcement != nil && !p.env.Standing.Quarantined(s.Host) {
+				p.env.Standing.Report(EarlyVote(&a.Statement, s))
+			}
+		}
+	}
+	order := s.Incarnation.Compare(e.ballotBy)
+	if order != 0 && e.ballot != nil && slotStart.Equal(e.ballotSlot) {
+		held, _ := core.DecodeStatement(e.ballot, "") // Encoded below.
+		older, newer := &held, s
+		if order < 0 {
+			older, newer = s, &held
+		}
+		p.raise(TwinEvidence(TwinVoted, older, newer))
+	}
+	if order > 0 || order == 0 && slotStart.After(e.ballotSlot) {
+		e.ballot, e.ballotBy, e.ballotSlot = s.Encode(), s.Incarnation, slotStart
+	}
+}
+
+// Heard implements core.Presence.
+func (p *Presence) Heard(s *core.Statement) bool {
+	if p.Observe(s) {
+		return true
+	}
+	e, now := p.entry(s.Host), p.env.Now()
+	if e.shutOut != s.Incarnation {
+		e.shutOut, e.heardAt, e.lingered = s.Incarnation, now, 0
+		p.gossip.show(s.Host)
+	}
+	// One long gap shows nothing: either end may have been paused, with a frame on its way.
+	e.lingered, e.heardAt = e.lingered+min(now-e.heardAt, lingering/2), now
+	if e.lingered >= lingering && e.announced == e.newest {
+		if newer, ok := p.Announcement(s.Host); ok {
+			p.raise(TwinEvidence(TwinHeard, s, &newer.Statement))
+		}
+	}
+	return false
+}

@@ -1,0 +1,124 @@
+package presence
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// selfTable holds one value, under lastKey: a statement of this host's newest incarnation that it knows, as a rule the announcement.
+const selfTable core.Table = "incarnation"
+
+var lastKey = []byte("last")
+
+const (
+	// clockJump is the largest step back of the clock that is waited out. After a
+	// larger one the earlier reading is taken to have been wrong, so that it locks nobody out.
+	clockJump  = time.Minute
+	clockWatch = time.Second
+	// lastWords is how long a halting host stays up to pass on its alarm.
+	lastWords = time.Second
+)
+
+// ErrTwin is wrapped by the reason of a host that halts because its key runs elsewhere.
+var ErrTwin = errors.New("a newer process is running with this host's key")
+
+// begin chooses the incarnation. Its number is the clock's, unless the disk knows
+// a higher one, so a start needs no answer from a peer and seldom needs correcting.
+func (p *Presence) begin() {
+	env := p.env
+	now := env.Wall().Add(time.Millisecond - 1).Truncate(time.Millisecond)
+	votesFrom := now
+	last := p.lastStart()
+	if ahead := last.VotesFrom.Sub(now); ahead > 0 && ahead < clockJump {
+		votesFrom = last.VotesFrom
+	}
+	env.Incarnation = core.Incarnation{Number: max(last.Incarnation.Number+1, uint64(max(0, now.UnixMilli()))), Nonce: env.Rand.Uint64()}
+	p.votesFrom = votesFrom
+
+	own := env.Sign(PurposeAnnouncement, AnnouncementBody(votesFrom, last.Incarnation))
+	e := p.entry(env.Self)
+	e.announcement, e.announced, e.checked, e.newest = own.Encode(), env.Incarnation, true, env.Incarnation
+	p.noteStart(e.announcement)
+	env.Idle.Watch(p.checkClock)
+	// Nothing waits for this sync: a start that the disk forgets is learned again from peers.
+	env.Started.Watch(func() { env.Disk.Sync(func(error) {}) })
+}
+
+// lastStart returns this host's newest start that the disk or the process has kept, or a zero one. VotesFrom is zero if only a relic shows it.
+func (p *Presence) lastStart() (last Announcement) {
+	for _, kept := range [][]byte{p.env.Disk.Get(selfTable, lastKey), p.env.LastStart} {
+		if s, err := core.DecodeStatement(kept, ""); err == nil && s.Incarnation.Compare(last.Incarnation) > 0 {
+			if last, err = ParseAnnouncement(s); err != nil {
+				last = Announcement{Statement: s}
+			}
+		}
+	}
+	return last
+}
+
+func (p *Presence) noteStart(statement []byte) {
+	p.env.LastStart = statement
+	p.env.Disk.Put(selfTable, lastKey, statement)
+}
+
+// MayVote implements core.Presence.
+func (p *Presence) MayVote(slotStart time.Time) bool {
+	p.checkClock()
+	return !p.leaving && !slotStart.Before(p.votesFrom)
+}
+
+// doubtClock watches for a correction of the clock while this incarnation's first slot lies far beyond
+// what a neighbour's clock read. Otherwise an idle host would notice only when a round came, and miss it.
+func (p *Presence) doubtClock(neighbours time.Time) {
+	if p.doubting || p.votesFrom.Sub(neighbours) <= clockJump {
+		return
+	}
+	p.doubting = true
+	var watch func()
+	watch = func() {
+		p.checkClock()
+		p.env.After(clockWatch, watch)
+	}
+	watch()
+}
+
+// checkClock begins another incarnation if this one's first slot is far in the future.
+func (p *Presence) checkClock() {
+	if !p.leaving && p.votesFrom.Sub(p.env.Wall()) > clockJump {
+		p.leaving = true
+		p.env.After(0, func() { p.env.Restart("the clock was far ahead at the last start, and has been corrected") })
+	}
+}
+
+// superseded answers a checked announcement of this host's that is newer than the running one.
+//
+// If it names this incarnation, it began later, and so is a twin. If not, it may be
+// an earlier life that the disk has forgotten. Moving past it is right either way:
+// the next incarnation will name it, and if it is alive it will halt.
+func (p *Presence) superseded(newer *Announcement) {
+	if p.leaving || newer.Follows != p.env.Incarnation {
+		p.movePast(&newer.Statement)
+		return
+	}
+	p.leaving = true
+	sighting := p.env.Sign(PurposeSighting, sightingBody(newer.Incarnation))
+	p.raise(TwinEvidence(TwinSighted, &sighting, &newer.Statement))
+	p.env.After(lastWords, func() {
+		p.env.Halt(fmt.Errorf("%w (incarnation %v): stop one of the two, or give the host a new key", ErrTwin, newer.Incarnation))
+	})
+}
+
+// movePast starts again, above the incarnation of a checked statement. It waits
+// for no sync: an old incarnation that lingers looks like a twin.
+func (p *Presence) movePast(higher *core.Statement) {
+	if p.leaving {
+		return
+	}
+	p.leaving = true
+	p.noteStart(higher.Encode())
+	reason := fmt.Sprintf("peers know incarnation %v of this host, which is above this one", higher.Incarnation)
+	p.env.After(0, func() { p.env.Restart(reason) })
+}

@@ -1,0 +1,172 @@
+// Package quarantine keeps a host's set of proofs, one for each culprit. It
+// checks them, passes them on hop by hop, and decides what each culprit may
+// still carry.
+package quarantine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/proof"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// table maps the order of arrival to a proof. Neighbours refill it if it is lost.
+const table core.Table = "proofs"
+
+// longAgo is when a proof that was read from disk counts as having arrived.
+const longAgo = -24 * time.Hour
+
+// Record is a proof that this host holds.
+type Record struct {
+	proof.Verdict
+	// Received is when this host first held it, by its own wall clock.
+	Received time.Time
+
+	since   time.Duration
+	drained bool   // The rounds that were in flight when it arrived are over.
+	offer   []byte // The packet that passes it on, once signed.
+}
+
+// Keeper implements core.Standing.
+type Keeper struct {
+	// Added fires for each new culprit, before the rest of the host acts on it.
+	Added core.Event[*Record]
+
+	env         *core.Env
+	records     []*Record // In order of arrival. The manifests' keys bound it.
+	byTag       map[tag]*Record
+	byHost      map[core.HostID]*Record // Only proofs against a host's present key.
+	nextKey     uint64
+	containment *Containment // Computed when first needed.
+	exchange    exchange
+}
+
+// New reads the proofs on disk, and sets env.Standing.
+func New(env *core.Env) *Keeper {
+	k := &Keeper{env: env, byTag: map[tag]*Record{}, byHost: map[core.HostID]*Record{}}
+	env.Standing = k
+	k.exchange.init(k)
+	k.load()
+	env.ManifestChanged.Watch(k.rematch)
+	return k
+}
+
+// load checks every stored proof again, because this host is about to vouch for it.
+func (k *Keeper) load() {
+	k.env.Disk.Scan(table, nil, func(key, value []byte) bool {
+		k.nextKey = wire.NewReader(key).Fixed64() + 1
+		r := wire.NewReader(value)
+		received := time.UnixMilli(r.Int())
+		p, err := proof.Decode(r.Rest())
+		var verdict proof.Verdict
+		if err == nil {
+			verdict, err = proof.Establish(k.env.Chain, p)
+		}
+		if err != nil {
+			k.env.Log.Error("a stored proof is damaged; neighbours will send it again", "entry", k.nextKey-1, "cause", err)
+		} else if !k.holds(verdict.Finding.Key) {
+			k.index(&Record{Verdict: verdict, Received: received, since: longAgo, drained: true})
+		}
+		return true
+	})
+}
+
+// Report implements core.Standing.
+func (k *Keeper) Report(p core.Proof) { k.exchange.report(p) }
+
+// admit takes a true proof, and returns nil if its culprit is not new.
+func (k *Keeper) admit(verdict proof.Verdict) *Record {
+	if k.holds(verdict.Finding.Key) {
+		return nil
+	}
+	record := &Record{Verdict: verdict, Received: k.env.Wall(), since: k.env.Now()}
+	k.index(record)
+
+	var key, value wire.Writer
+	key.Fixed64(k.nextKey)
+	k.nextKey++
+	value.Int(record.Received.UnixMilli())
+	value.Raw(proof.Encode(verdict.Proof))
+	k.env.Disk.Put(table, key, value)
+	k.env.Disk.Sync(func(error) {}) // Nothing waits for it, and the store tries again if it fails.
+
+	k.env.Log.Warn("host quarantined", "proof", proof.Explain(k.env.Chain, verdict.Finding))
+	k.env.After(k.longestRound(), func() {
+		record.drained = true
+		k.env.StandingChanged.Fire()
+	})
+	k.Added.Fire(record)
+	k.env.StandingChanged.Fire()
+	return record
+}
+
+func (k *Keeper) longestRound() (longest time.Duration) {
+	for _, authority := range k.env.Manifest().Authorities {
+		longest = max(longest, authority.Deadline)
+	}
+	return longest
+}
+
+func (k *Keeper) index(record *Record) {
+	k.records = append(k.records, record)
+	k.byTag[tagOf(record.Finding.Key)] = record
+	k.match(record)
+}
+
+func (k *Keeper) match(record *Record) {
+	if host, ok := k.env.Manifest().HostByKey(record.Finding.Key); ok {
+		k.byHost[host] = record
+	}
+	k.containment = nil
+}
+
+// rematch lets a host that was given a new key start clean.
+func (k *Keeper) rematch() {
+	clear(k.byHost)
+	for _, record := range k.records {
+		k.match(record)
+	}
+	if len(k.records) > 0 {
+		k.env.StandingChanged.Fire()
+	}
+}
+
+func (k *Keeper) holds(key keys.Public) bool { return k.byTag[tagOf(key)] != nil }
+
+// Convicted implements core.Standing.
+func (k *Keeper) Convicted(key keys.Public) (core.Proof, time.Duration, bool) {
+	record := k.byTag[tagOf(key)]
+	if record == nil || record.Finding.Key != key {
+		return core.Proof{}, 0, false
+	}
+	return record.Proof, record.since, true
+}
+
+// Quarantined implements core.Standing.
+func (k *Keeper) Quarantined(host core.HostID) bool { return k.byHost[host] != nil }
+
+// Carriage implements core.Standing.
+func (k *Keeper) Carriage(host core.HostID) core.Carriage {
+	if record := k.byHost[host]; record == nil || !record.drained {
+		return core.Carries
+	}
+	return k.Containment().Carriage(host)
+}
+
+// Containment returns what the proofs held now lead to, drained or not.
+func (k *Keeper) Containment() *Containment {
+	if k.containment == nil {
+		k.containment = Contain(k.env.Manifest().Graph(), func(host int) bool { return k.Quarantined(core.HostID(host)) })
+	}
+	return k.containment
+}
+
+// Against returns the proof against a host's present key, or nil.
+func (k *Keeper) Against(host core.HostID) *Record { return k.byHost[host] }
+
+// Records returns the proofs in the order in which they arrived, which a restart
+// keeps, so that an index into the result is a cursor. The caller must not change them.
+func (k *Keeper) Records() []*Record { return slices.Clip(k.records) }

@@ -1,0 +1,211 @@
+package witness
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/daemon/hostlog"
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+const (
+	answerWait = 3 * time.Second
+	// maxRequests bounds the questions that await an answer or its replay, and maxAsked those to one host.
+	maxRequests = 512
+	maxAsked    = 6
+	// A host is suspect after refusalsToSuspect challenges in a row that it has not met, until suspicionLasts has passed.
+	refusalsToSuspect = 3
+	suspicionLasts    = time.Minute
+)
+
+// ErrNoAnswer marks a fetch that timed out. Silence is never guilt.
+var ErrNoAnswer = errors.New("no answer")
+
+// request is a question whose answer is being put together.
+type request struct {
+	host    core.HostID
+	answer  []byte
+	timeout core.Timer
+	// done gets the answer, or false after answerWait.
+	done func(answer []byte, ok bool)
+}
+
+// refusal is the state of the questions to one host.
+type refusal struct {
+	asked int // Not yet answered and replayed.
+	unmet int
+	at    time.Duration
+}
+
+// ask sends a question, made for a new ID, and reports whether done will be called.
+func (w *Witness) ask(path core.Path, class core.Class, question func(id uint64) []byte, done func(answer []byte, ok bool)) bool {
+	id := w.env.Rand.Uint64()
+	if len(w.requests) >= maxRequests || !w.sendAs(class, path, question(id)) {
+		return false
+	}
+	w.requests[id] = &request{host: path[len(path)-1], done: done, timeout: w.env.After(answerWait, func() {
+		delete(w.requests, id)
+		done(nil, false)
+	})}
+	return true
+}
+
+func (w *Witness) answered(from core.HostID, r *wire.Reader) {
+	p := readPart(r)
+	request := w.requests[p.id]
+	if r.Err() != nil || request == nil || request.host != from || p.offset != len(request.answer) || p.offset+len(p.data) > p.total {
+		return
+	}
+	defer w.charge(w.Stopwatch())
+	if request.answer = append(request.answer, p.data...); len(request.answer) == p.total {
+		delete(w.requests, p.id)
+		request.timeout.Stop()
+		request.done(request.answer, true)
+	}
+}
+
+// challenge asks the host at the end of a path for blocks, and replays them. It calls shown with each one's header.
+func (w *Witness) challenge(path core.Path, c Challenge, shown func(*Span)) {
+	if len(path) < 2 {
+		return
+	}
+	host := path[len(path)-1]
+	if w.refusals[host] == nil {
+		w.refusals[host] = &refusal{}
+	}
+	state := w.refusals[host]
+	question := func(id uint64) []byte {
+		c.ID = id
+		return c.Encode()
+	}
+	if state.asked < maxAsked && w.ask(path, core.ClassAudit, question, func(answer []byte, ok bool) {
+		if !ok {
+			w.cost.Unanswered++
+			w.settle(path, &c, false)
+			return
+		}
+		chain, known := w.env.Chain, w.known(host, &c)
+		var found replayed
+		w.work(func() { found = replay(chain, host, &c, answer, known) }, func() {
+			w.report(found.proof, host)
+			for i := range found.headers {
+				shown(&Span{Header: found.headers[i], Base: found.headers[i].Prev})
+			}
+			if c.Brief {
+				w.cost.Briefs += uint64(len(found.headers))
+			} else {
+				w.cost.Replays += uint64(len(found.headers))
+			}
+			w.settle(path, &c, len(found.headers) == len(c.Heights) || len(answer) > maxAnswer/2)
+		})
+	}) {
+		state.asked++
+	}
+}
+
+type replayed struct {
+	headers []block.Header
+	proof   *core.Proof
+}
+
+// known returns a test, to be used beside the loop, for the headers in an answer that need no
+// check: those of frames that this host took from the one challenged, and its own latest.
+func (w *Witness) known(host core.HostID, c *Challenge) func(*block.Header) bool {
+	var accepted []block.Header
+	if n := w.neighbours[host]; n != nil {
+		for _, height := range c.Heights {
+			if at := n.spans.search(height); at < len(n.spans) {
+				accepted = append(accepted, n.spans[at].Header)
+			}
+		}
+	}
+	self := w.env.Self
+	return func(h *block.Header) bool {
+		if h.Host != self {
+			return slices.Contains(accepted, *h)
+		}
+		own := w.own[h.Height%ownHeaders].Load()
+		return own != nil && *own == *h
+	}
+}
+
+// replay checks the records of an answer, as far as they are the ones asked for. A damaged record is no guilt.
+func replay(chain *manifest.Chain, host core.HostID, c *Challenge, answer []byte, known func(*block.Header) bool) (found replayed) {
+	var records []*block.Record
+	r := wire.NewReader(answer)
+	for _, height := range c.Heights {
+		record, err := block.DecodeRecord(r.Bytes(maxAnswer))
+		if err != nil || record.IsBrief != c.Brief {
+			continue
+		}
+		if h := &record.Header; h.Host == host && h.Incarnation == c.Incarnation && h.Height == height {
+			records = append(records, record)
+		}
+	}
+	checked := block.Check(chain, records, known)
+	for _, record := range records {
+		var err error
+		if found.proof, err = checked.Replay(chain, record); found.proof != nil {
+			break
+		} else if err == nil {
+			found.headers = append(found.headers, record.Header)
+		}
+	}
+	return found
+}
+
+// settle notes whether a challenge was met.
+func (w *Witness) settle(path core.Path, c *Challenge, met bool) {
+	host := path[len(path)-1]
+	state := w.refusals[host]
+	state.asked--
+	if newest, _ := w.env.Presence.Newest(host); met || newest.Compare(c.Incarnation) > 0 {
+		state.unmet = 0
+		return
+	}
+	state.unmet, state.at = state.unmet+1, w.env.Now()
+	if state.unmet%refusalsToSuspect != 0 || w.env.Now() < w.strainedUntil {
+		return
+	}
+	if len(path) > 2 {
+		w.env.Routes.Lost(path) // The fault may lie anywhere on the way.
+	} else {
+		w.env.Routes.Refused(host)
+	}
+}
+
+// Suspects lists, in rising order, the hosts that have lately failed to meet this host's challenges.
+func (w *Witness) Suspects() []core.HostID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(w.refusals)), func(host core.HostID) bool {
+		state := w.refusals[host]
+		return state.unmet < refusalsToSuspect || w.env.Now()-state.at > suspicionLasts
+	})
+}
+
+// Fetch gets a page of any host's log, for an operator's audit. It calls done once, on the loop.
+func (w *Witness) Fetch(host core.HostID, from hostlog.Position, done func(hostlog.Page, error)) {
+	if host == w.env.Self {
+		var page hostlog.Page
+		var err error
+		w.work(func() { page, err = w.Log.Page(from, pageSize) }, func() { done(page, err) })
+		return
+	}
+	path := w.env.Routes.Path(host)
+	// The question goes as a message, since an audit waits at each hop for a frame to ride in. A full page needs no such help.
+	if !w.ask(path, core.ClassMessage, func(id uint64) []byte { return EncodeFetch(id, from) }, func(answer []byte, ok bool) {
+		if !ok {
+			w.env.Routes.Lost(path)
+			done(hostlog.Page{}, fmt.Errorf("%w within %v", ErrNoAnswer, answerWait))
+			return
+		}
+		done(decodePage(answer))
+	}) {
+		w.env.After(answerWait/4, func() { done(hostlog.Page{}, fmt.Errorf("%w: no path to the host is open", ErrNoAnswer)) })
+	}
+}

@@ -1,0 +1,56 @@
+package witness
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// poolFactor is how many nearby hosts there are for each witness to be drawn from.
+// Audits cost a signed frame at every hop, so witnesses are near; the draw keeps a host from choosing them.
+const poolFactor = 3
+
+// Draw returns a host's witnesses. It depends on the manifest alone, and each manifest draws anew.
+func Draw(m *manifest.Manifest, host core.HostID) []core.HostID {
+	pool := candidates(m, host)
+	return pool[:min(len(pool), m.Settings.Witnesses)]
+}
+
+// candidates returns the hosts nearest to one, in the order of the draw. Those
+// after the witnesses stand in for any that are quarantined.
+func candidates(m *manifest.Manifest, host core.HostID) []core.HostID {
+	size := 1 + poolFactor*m.Settings.Witnesses
+	near := []core.HostID{host}
+	for i := 0; i < len(near) && len(near) < size; i++ {
+		for _, next := range m.Neighbours(near[i]) {
+			if len(near) < size && !slices.Contains(near, next) {
+				near = append(near, next)
+			}
+		}
+	}
+	lots := make(map[core.HostID]keys.Hash, len(near))
+	for _, candidate := range near[1:] {
+		w := wire.Writer(bytes.Clone(m.Hash[:]))
+		wire.PutID(&w, host)
+		wire.PutID(&w, candidate)
+		lots[candidate] = m.Digest("witness", w)
+	}
+	slices.SortFunc(near[1:], func(a, b core.HostID) int {
+		first, second := lots[a], lots[b]
+		return bytes.Compare(first[:], second[:])
+	})
+	return near[1:]
+}
+
+// witnesses returns a host's witnesses, with stand-ins for those that this host knows to be quarantined.
+func (w *Witness) witnesses(host core.HostID) []core.HostID {
+	if w.drawn[host] == nil {
+		pool := slices.DeleteFunc(candidates(w.env.Manifest(), host), w.env.Standing.Quarantined)
+		w.drawn[host] = pool[:min(len(pool), w.env.Manifest().Settings.Witnesses)]
+	}
+	return w.drawn[host]
+}

@@ -1,0 +1,202 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/relay"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
+)
+
+// A frame costs far more than a packet in it, so audits follow the traffic: every
+// second where there is plenty to ride along with, seldom where there is little, and
+// hardly ever for a chain that only audits have moved. All hosts act at the same
+// instants of the wall clock, so that their packets share frames.
+const (
+	busyPeriod  = time.Second
+	quietPeriod = 4 * time.Second
+	idlePeriod  = 128 * time.Second
+	// tickPhase keeps audits clear of rounds that open on the second.
+	tickPhase = 700 * time.Millisecond
+	// A neighbour is busy once its frames have kept coming for busyAfter, never more than
+	// busyGap apart. The burst of a round is over by then, and leaves nothing to ride along with.
+	busyAfter = time.Second
+	busyGap   = 300 * time.Millisecond
+
+	// A host whose tick comes lateTick late takes itself to be overloaded for strainLasts.
+	lateTick    = 100 * time.Millisecond
+	strainLasts = 10 * time.Second
+
+	// windowSpans covers some seconds of the busiest link, which is how late another host's header may be.
+	windowSpans = 1024
+
+	// A host's neighbours together check about briefsPerHost of its blocks a second, and
+	// each at least minBriefs. At 6, one that falsifies a fifth lasts 10 s once in 600,000 times.
+	briefsPerHost = 6
+	minBriefs     = 2
+)
+
+// neighbour is what this host has seen of one neighbour's chain.
+type neighbour struct {
+	host  core.HostID
+	spans window
+	// active says that frames with other than audit packets have come since the last
+	// visit. The present run of such frames began at runBegan, and its last came at runLast.
+	active            bool
+	runBegan, runLast time.Duration
+	period            time.Duration // How soon it needs a visit, or 0.
+	// checked is the height up to which blocks have had their chance to be sampled.
+	checked uint64
+	visited time.Duration
+
+	// ahead holds, for each host that has shown one, the lowest genuine header that this
+	// chain has not reached. Keeping the lowest stops a forker from outrunning the window.
+	ahead       map[core.HostID]Span
+	checkpoints pace.Allowance
+	partners    map[core.HostID]*partner
+	around      map[core.HostID]core.Path // Paths that avoid the neighbour.
+}
+
+func (w *Witness) neighbour(host core.HostID) *neighbour {
+	n := w.neighbours[host]
+	if n == nil {
+		n = &neighbour{host: host, ahead: map[core.HostID]Span{}, partners: map[core.HostID]*partner{}}
+		w.neighbours[host] = n
+	}
+	return n
+}
+
+// accepted runs for every frame, so it does little.
+func (w *Witness) accepted(frame *relay.Accepted) {
+	n := w.neighbour(frame.Header.Host)
+	span := Span{Header: frame.Header, Base: frame.Header.Prev}
+	if last := n.spans.latest(); last == nil || last.Header.Incarnation != frame.Header.Incarnation {
+		n.checked = 0
+	} else if !frame.First && len(frame.Skipped) > 0 {
+		span.Base, span.Skipped = last.Header.Head(), frame.Skipped
+	}
+	if span.Header.Height == 0 {
+		return
+	}
+	w.report(n.spans.add(span, windowSpans), n.host)
+	if len(n.ahead) > 0 {
+		w.catchUp(n, &span)
+	}
+	if span.Header.Height/checkpointEvery != span.first()/checkpointEvery {
+		w.sendCheckpoint(n, &span)
+	}
+
+	period := idlePeriod
+	if !frame.AuditOnly {
+		now := w.env.Now()
+		if now-n.runLast > busyGap {
+			n.runBegan = now
+		}
+		n.active, n.runLast, period = true, now, quietPeriod
+		if now-n.runBegan >= busyAfter {
+			period = busyPeriod
+		}
+	}
+	w.visitWithin(n, period)
+}
+
+// catchUp compares the headers that were ahead of the chain, once it has reached them.
+func (w *Witness) catchUp(n *neighbour, latest *Span) {
+	var reached []core.HostID
+	for from, shown := range n.ahead {
+		if order := shown.Header.Incarnation.Compare(latest.Header.Incarnation); order < 0 || order == 0 && shown.Header.Height <= latest.Header.Height {
+			reached = append(reached, from)
+		}
+	}
+	slices.Sort(reached)
+	for _, from := range reached {
+		shown := n.ahead[from]
+		delete(n.ahead, from)
+		w.report(n.spans.fork(&shown), n.host)
+	}
+}
+
+// visitWithin has a neighbour visited at the next instant that is a multiple of period.
+func (w *Witness) visitWithin(n *neighbour, period time.Duration) {
+	if n.period != 0 && n.period <= period {
+		return
+	}
+	n.period = period
+	w.tickWithin(period)
+}
+
+func (w *Witness) tickWithin(period time.Duration) {
+	wait := period - (time.Duration(w.env.Wall().UnixNano())-tickPhase)%period
+	if w.ticking != nil {
+		if w.nextTick <= w.env.Now()+wait+busyPeriod/2 {
+			return
+		}
+		w.ticking.Stop()
+	}
+	w.nextTick = w.env.Now() + wait
+	w.ticking = w.env.After(wait, func() { w.tick(period) })
+}
+
+// tick visits the neighbours that are due. One that has waited its whole period is due whatever the wall clock does.
+func (w *Witness) tick(period time.Duration) {
+	defer w.charge(w.Stopwatch())
+	w.ticking = nil
+	if w.env.Now()-w.nextTick > lateTick {
+		w.strainedUntil = w.env.Now() + strainLasts
+	}
+	instant := (time.Duration(w.env.Wall().UnixNano()) - tickPhase).Round(busyPeriod)
+	for _, host := range w.env.Manifest().Neighbours(w.env.Self) {
+		n := w.neighbours[host]
+		if n == nil || n.period == 0 {
+			continue
+		}
+		if n.period <= period || instant%n.period == 0 || w.env.Now()-n.visited > 2*n.period && n.period < idlePeriod {
+			w.visit(n)
+		}
+		if n.period != 0 {
+			w.tickWithin(n.period)
+		}
+	}
+}
+
+func (w *Witness) visit(n *neighbour) {
+	// Audits move the chain too. If that always counted, they would keep each other going.
+	period, moved := n.period, n.active || n.period == idlePeriod
+	elapsed := min(w.env.Now()-n.visited, quietPeriod)
+	n.period, n.active, n.visited = 0, false, w.env.Now()
+	if w.env.Standing.Quarantined(n.host) || w.env.Standing.Quarantined(w.env.Self) {
+		return
+	}
+	if moved {
+		w.spotCheck(n, elapsed)
+	}
+	if w.compareHeads(n, moved) {
+		n.period = max(period, quietPeriod)
+	}
+}
+
+// spotCheck challenges a neighbour for a few of the blocks that it has committed to since the last time.
+func (w *Witness) spotCheck(n *neighbour, elapsed time.Duration) {
+	latest := &n.spans.latest().Header
+	from := max(n.checked, n.spans[0].first(), latest.Height-min(latest.Height, windowSpans))
+	n.checked = latest.Height
+	if from >= latest.Height {
+		return
+	}
+	degree := len(w.env.Manifest().Neighbours(n.host))
+	count := max(minBriefs, (briefsPerHost+degree-1)/degree) * max(1, int(elapsed.Round(time.Second)/time.Second))
+	challenge := Challenge{Incarnation: latest.Incarnation, Brief: true}
+	if blocks := latest.Height - from; blocks <= uint64(count) {
+		for height := range blocks {
+			challenge.Heights = append(challenge.Heights, from+1+height)
+		}
+	} else {
+		for len(challenge.Heights) < count {
+			if height := from + 1 + w.env.Rand.Uint64N(blocks); !slices.Contains(challenge.Heights, height) {
+				challenge.Heights = append(challenge.Heights, height)
+			}
+		}
+	}
+	w.challenge(core.Path{w.env.Self, n.host}, challenge, func(shown *Span) { w.report(n.spans.fork(shown), n.host) })
+}

@@ -1,0 +1,188 @@
+// Package witness audits the logs of other hosts, and answers audits of this one's.
+//
+// A host is watched from two sides. Its neighbours follow its chain frame by
+// frame: they compare heads with each other around it, and spot-check the frames
+// that it claims to have received. Its witnesses, drawn from the manifest, compare
+// its checkpoints and replay a sample of its blocks in full. Either side alone
+// exposes a fork, so it does not help a forker if all of its witnesses collude.
+package witness
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/daemon/hostlog"
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/format/graph"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/relay"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
+)
+
+const (
+	// One origin may have a packet handled every packetGap, in bursts of packetBurst. Honest hosts stay far below.
+	packetGap   = 25 * time.Millisecond
+	packetBurst = 64
+	// ownHeaders covers the blocks that a neighbour's audited records mostly cite.
+	ownHeaders = 256
+)
+
+// Log keeps this host's blocks. Record and Page are called beside the loop.
+type Log interface {
+	// Append copies a record of this incarnation.
+	Append(height uint64, at time.Time, record []byte)
+	// Record returns a recent record of this incarnation, or nil.
+	Record(height uint64) []byte
+	// Page is hostlog.Dir.Page.
+	Page(from hostlog.Position, size int) (hostlog.Page, error)
+}
+
+// Cost is what audits have cost this host since it started, apart from carrying their packets.
+type Cost struct {
+	// CPU is the time spent in this package, by Stopwatch.
+	CPU time.Duration
+	// Heads and Checkpoints count those sent, Floods the searches for a neighbour's other neighbour.
+	Heads, Checkpoints, Floods uint64
+	// Briefs and Replays count the blocks checked in brief and in full, Unanswered the challenges that timed out.
+	Briefs, Replays, Unanswered uint64
+}
+
+// Witness is a host's part in audits. Only the loop may touch it.
+type Witness struct {
+	// Log holds the latest blocks in memory, unless it is replaced before Started.
+	Log Log
+	// Stopwatch starts timing the calling goroutine's use of the CPU. It feeds only Cost, and stands still unless it is replaced.
+	Stopwatch func() (stop func() time.Duration)
+
+	env     *core.Env
+	cost    Cost
+	origins map[core.HostID]*pace.Allowance
+	// own holds this host's latest headers, by height. Replays read it beside the loop.
+	own [ownHeaders]atomic.Pointer[block.Header]
+
+	// These are worked out when needed, and dropped when the manifest changes; drawn also when the quarantined hosts do.
+	drawn map[core.HostID][]core.HostID
+	graph *graph.Graph
+
+	neighbours map[core.HostID]*neighbour
+	wards      map[core.HostID]*window // The latest checkpoints of the hosts that this one is a witness of.
+	ticking    core.Timer
+	nextTick   time.Duration
+	floods     pace.Allowance
+	// strainedUntil is set by a late tick. Silence then more likely comes from overload, which searches and detours would add to.
+	strainedUntil time.Duration
+
+	requests map[uint64]*request
+	refusals map[core.HostID]*refusal
+	server
+}
+
+// New makes the host a witness, and has it log what r seals.
+func New(env *core.Env, r *relay.Relay) *Witness {
+	w := &Witness{
+		Log: &memoryLog{}, Stopwatch: stoppedWatch, env: env,
+		origins: map[core.HostID]*pace.Allowance{}, drawn: map[core.HostID][]core.HostID{},
+		neighbours: map[core.HostID]*neighbour{}, wards: map[core.HostID]*window{},
+		requests: map[uint64]*request{}, refusals: map[core.HostID]*refusal{}, server: server{askers: map[core.HostID]*asker{}},
+	}
+	r.Sealed.Watch(func(sealed *block.Sealed) {
+		header := sealed.Header
+		w.own[header.Height%ownHeaders].Store(&header)
+		w.Log.Append(header.Height, env.Wall(), sealed.Record)
+	})
+	r.Accepted.Watch(w.accepted)
+	env.Ports[core.PortWitness] = w.receive
+	env.ManifestChanged.Watch(func() {
+		w.graph = nil
+		w.forget()
+	})
+	env.StandingChanged.Watch(w.forget)
+	return w
+}
+
+// Cost returns the totals so far.
+func (w *Witness) Cost() Cost { return w.cost }
+
+func (w *Witness) forget() {
+	clear(w.drawn)
+	for _, n := range w.neighbours {
+		n.around = nil
+	}
+}
+
+func (w *Witness) receive(packet core.Packet) {
+	allowance := w.origins[packet.Origin]
+	if allowance == nil {
+		allowance = new(pace.Allowance)
+		w.origins[packet.Origin] = allowance
+	}
+	r := wire.NewReader(packet.Payload)
+	kind := r.Byte()
+	if kind == PacketAnswer && !packet.Flooded {
+		w.answered(packet.Origin, r) // It needs an ID that we chose, so it needs no allowance.
+		return
+	}
+	if packet.Flooded && kind != PacketHead || !allowance.Take(w.env.Now(), packetGap, packetBurst) {
+		return
+	}
+	defer w.charge(w.Stopwatch())
+	switch kind {
+	case PacketHead, PacketCheckpoint:
+		span := readSpan(r)
+		if r.Finish() != nil || !span.sound() || w.env.Standing.Quarantined(span.Header.Host) {
+			return
+		}
+		if kind == PacketHead {
+			w.shownHead(packet, span)
+		} else {
+			w.shownCheckpoint(packet, span)
+		}
+	case PacketChallenge:
+		if c := readChallenge(r); r.Finish() == nil {
+			w.challenged(packet, c)
+		}
+	case PacketFetch:
+		if id, from := r.Fixed64(), r.Fixed64(); r.Finish() == nil {
+			w.fetched(packet, id, hostlog.Position(from))
+		}
+	}
+}
+
+func stoppedWatch() func() time.Duration { return func() time.Duration { return 0 } }
+
+func (w *Witness) charge(stop func() time.Duration) { w.cost.CPU += stop() }
+
+// work runs a job beside the loop, behind all that rounds and proofs need.
+func (w *Witness) work(compute, done func()) {
+	var took time.Duration
+	w.env.Work(core.Background, func() {
+		stop := w.Stopwatch()
+		compute()
+		took = stop()
+	}, func() {
+		defer w.charge(w.Stopwatch())
+		w.cost.CPU += took
+		done()
+	})
+}
+
+func (w *Witness) send(path core.Path, payload []byte) bool {
+	return w.sendAs(core.ClassAudit, path, payload)
+}
+
+func (w *Witness) sendAs(class core.Class, path core.Path, payload []byte) bool {
+	return len(path) > 1 && w.env.Net.Send(path, core.PortWitness, class, payload)
+}
+
+// genuine checks a header that some other host has shown.
+func (w *Witness) genuine(h *block.Header) bool {
+	statement := h.Statement()
+	return statement.VerifyCurrent(w.env.Chain) == nil
+}
+
+func (w *Witness) report(proof *core.Proof, culprit core.HostID) {
+	if proof != nil && !w.env.Standing.Quarantined(culprit) {
+		w.env.Standing.Report(*proof)
+	}
+}

@@ -1,0 +1,133 @@
+// Package core holds the contracts between a host's protocol cores and the
+// world. A core owns no socket, disk, clock or goroutine: it is given an Env and
+// is called on one event loop, so the daemon and the simulator run the same code.
+package core
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+)
+
+// HostID names a host of the manifest.
+type HostID = manifest.HostID
+
+// Env is all that a core can see and do. Only the loop may touch it, apart from
+// Signer and a Chain taken from it. Cores read its fields at each use and keep no
+// copies, and their constructors only listen and watch: the work begins at Started.
+type Env struct {
+	Self HostID
+	// Incarnation is fixed before Started, and for the life of this Env.
+	Incarnation Incarnation
+	Signer      keys.Signer
+	// LastStart is presence's to set. A Restart hands it to the next Env, since a full disk cannot.
+	LastStart []byte
+	// Chain is replaced by a longer one just before ManifestChanged.
+	Chain *manifest.Chain
+	// Rand is unpredictable on real hosts, and seeded in simulations.
+	Rand *rand.Rand
+	Log  *slog.Logger
+
+	Loop
+	Disk     Disk
+	Links    Links
+	Net      Net
+	Routes   Routes
+	Standing Standing
+	Presence Presence
+
+	// Ports holds the receiver of each port's packets. A core sets its own.
+	Ports [NumPorts]func(Packet)
+	// ReceiveFrame takes each frame that a neighbour wrote, and may keep it. The relay sets it.
+	ReceiveFrame func(from HostID, frame []byte)
+	// CatchUp lists what this host must still learn before it votes or answers.
+	CatchUp CatchUp
+
+	// Started fires once, when all cores exist.
+	Started Signal
+	// Idle fires after each batch of events, before the relay flushes: the moment to send what was gathered.
+	Idle Signal
+	// Flush fires after Idle, for the relay to write its frames.
+	Flush Signal
+	// ManifestChanged fires when Chain has grown.
+	ManifestChanged Signal
+	// StandingChanged fires when a host has lost its vote, or may carry less or more than before.
+	StandingChanged Signal
+	// LinkUp and LinkDown fire for each connection to a neighbour, and alternate.
+	LinkUp, LinkDown Event[HostID]
+	// LinkDrained answers Links.AwaitDrain.
+	LinkDrained Event[HostID]
+	// HostRestarted fires when another host's newest known incarnation changes.
+	HostRestarted Event[HostID]
+}
+
+// Manifest returns the newest manifest.
+func (e *Env) Manifest() *manifest.Manifest { return e.Chain.Latest() }
+
+// Loop is the host's event loop. Every callback runs on it, and never inside the call that asked for it.
+type Loop interface {
+	// Now is the time since this process started. It never jumps.
+	Now() time.Duration
+	// Wall is the wall clock, which may be wrong and may jump.
+	Wall() time.Time
+	// After calls f once d has passed on Now's clock.
+	After(d time.Duration, f func()) Timer
+	// Ease is how much longer messages should wait for their batches. It is 0 unless timers
+	// keep ringing late, which shows that this host is short of processor time.
+	Ease() time.Duration
+	// Work runs compute beside the loop, so that pairings do not hold up relaying,
+	// and then calls done. compute may touch only what nothing else changes meanwhile.
+	// Jobs of one urgency begin in order. Each caller bounds how many it has waiting.
+	Work(urgency Urgency, compute, done func())
+	// Restart ends this incarnation and begins another in the same process, from what was synced.
+	Restart(reason string)
+	// Halt stops the host for good, and says why.
+	Halt(reason error)
+}
+
+// Timer is a pending call.
+type Timer interface {
+	// Stop cancels the call, which will then not happen. It may be called again, or after the call.
+	Stop()
+}
+
+// Urgency orders the jobs that wait for Loop.Work.
+type Urgency int
+
+// Each urgency has its own worker. Lengthy is for Go code that runs for more than some
+// milliseconds: unlike a pairing, it would otherwise take turns with the loop on one thread.
+const (
+	Urgent Urgency = iota
+	Background
+	Lengthy
+	NumUrgencies
+)
+
+// Signal calls its watchers in the order in which they came.
+type Signal struct{ watchers []func() }
+
+// Watch adds a watcher.
+func (s *Signal) Watch(f func()) { s.watchers = append(s.watchers, f) }
+
+// Fire calls every watcher.
+func (s *Signal) Fire() {
+	for _, f := range s.watchers {
+		f()
+	}
+}
+
+// Event is a Signal that carries a value.
+type Event[T any] struct{ watchers []func(T) }
+
+// Watch adds a watcher.
+func (e *Event[T]) Watch(f func(T)) { e.watchers = append(e.watchers, f) }
+
+// Fire calls every watcher.
+func (e *Event[T]) Fire(value T) {
+	for _, f := range e.watchers {
+		f(value)
+	}
+}

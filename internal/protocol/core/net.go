@@ -1,0 +1,91 @@
+package core
+
+import (
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+)
+
+// MaxPayload is the most that one packet carries.
+const MaxPayload = 32 << 10
+
+// MaxFrame is the most that Links carries at once.
+const MaxFrame = 256 << 10
+
+// Port says which core a packet is for.
+type Port uint8
+
+// The ports. Their numbers are part of the wire format.
+const (
+	PortGather Port = iota
+	PortRound
+	PortHistory
+	PortMail
+	PortRoute
+	PortProof
+	PortPresence
+	PortWitness
+	PortRelay
+	NumPorts
+)
+
+// Class is a packet's place in the queues. Links serve classes in this order, each with a guaranteed share.
+type Class uint8
+
+// Proofs and rounds leave at once. Messages wait some milliseconds to fill a frame, and audits longer.
+const (
+	ClassProof Class = iota
+	ClassRound
+	ClassMessage
+	ClassAudit
+	NumClasses
+)
+
+// Path lists hosts from a packet's origin to its destination, both included.
+type Path []HostID
+
+// Packet is what a core receives. It may keep Payload and Path, but not change them.
+type Packet struct {
+	Port  Port
+	Class Class
+	// Origin is certain for a flood, which it signed, and for a packet whose Path
+	// has one hop. Otherwise relays that collude could have forged it, so cores
+	// sign or seal what they send.
+	Origin HostID
+	// Path runs from Origin to this host over links of the manifest, without a
+	// loop. For a flood it is what the relays recorded: a hint, but for its last hop.
+	Path    Path
+	Flooded bool
+	Payload []byte
+}
+
+// Net carries packets across the mesh, at most once and with no promise of
+// arrival. It keeps payloads, which the caller must not change afterwards. Its
+// methods return false, having sent nothing, if the link is down or the queue full.
+type Net interface {
+	// Send sends a packet along path, which begins with this host and has at least one hop.
+	Send(path Path, port Port, class Class, payload []byte) bool
+	// Flood signs a packet and sends it to every other host in scope that can be
+	// reached through hosts in scope. An empty scope is the whole mesh. It also
+	// returns false once the host is over its rate of floods in that class.
+	Flood(scope wire.Bits, port Port, class Class, payload []byte) bool
+}
+
+// Links carries whole frames to neighbours, in order, over authenticated
+// connections. A connection that ends loses the frames in flight. Manifests
+// travel beside the frames: a neighbour is given each one that this host
+// holds before any frame written later.
+type Links interface {
+	// Write queues a frame and keeps it. It drops the frame if the link is down.
+	Write(to HostID, frame []byte)
+	// Backlog returns how many written bytes the connection has not taken yet.
+	Backlog(to HostID) int
+	// AwaitDrain asks for one LinkDrained, once the backlog is gone.
+	AwaitDrain(to HostID)
+	// Stall returns how long the connection took to accept its last write. A busy loop adds nothing to that.
+	Stall(to HostID) time.Duration
+	// Throttle stops reading from a neighbour for a while.
+	Throttle(from HostID, d time.Duration)
+	// Reset ends the connection; LinkDown follows, and another connection is made.
+	Reset(to HostID)
+}

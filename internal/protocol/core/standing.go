@@ -1,0 +1,86 @@
+package core
+
+import (
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+)
+
+// ProofKind names an offence. The numbers are part of the wire format.
+type ProofKind uint8
+
+// The offences that can be proved.
+const (
+	ProofConflictingBallots ProofKind = iota + 1
+	ProofConflictingMotions
+	ProofConflictingTallies
+	ProofForgedVote
+	ProofForgedRelay
+	ProofForkedLog
+	ProofBrokenLog
+	ProofFalsifiedLog
+	ProofFalseVouch
+	ProofEarlyVote
+)
+
+// MaxEvidence is the size of the largest evidence that can be true.
+const MaxEvidence = 16 << 10
+
+// Finding is what a true proof shows.
+type Finding struct {
+	Host HostID
+	// Key is the convicted key. The host may have been given another since.
+	Key keys.Public
+	// Offence says what the host did, as a clause without its subject: "signed two ballots in slot 7".
+	Offence string
+}
+
+// ProofCheck judges one kind of evidence. An error that wraps manifest.ErrCannotJudge
+// blames nobody; any other says that the proof is false. Hosts stake their own standing
+// on a verdict, so later manifests must never change it. It may run beside the loop.
+type ProofCheck func(chain *manifest.Chain, evidence []byte) (Finding, error)
+
+// Proof is evidence of an offence, in the format of the package that checks its kind.
+type Proof struct {
+	Kind     ProofKind
+	Evidence []byte
+}
+
+// Carriage says what a host may still relay.
+type Carriage uint8
+
+// A host carries everything until it is quarantined and the rounds in flight have drained.
+const (
+	Carries Carriage = iota
+	Confined
+	Removed
+)
+
+// Standing knows which hosts are quarantined.
+type Standing interface {
+	// Report verifies a proof and, if its culprit is new, stores it, spreads it and acts on it.
+	Report(proof Proof)
+	// Convicted returns the proof held against a key and since when, on
+	// Loop.Now's clock; a proof that was read from disk has been held since long before 0.
+	Convicted(key keys.Public) (proof Proof, since time.Duration, ok bool)
+	// Quarantined reports whether a proof is held against the host's present key.
+	Quarantined(host HostID) bool
+	// Carriage says what a host may relay.
+	Carriage(host HostID) Carriage
+}
+
+// Presence knows each host's newest incarnation.
+type Presence interface {
+	// Observe takes note of a statement whose signature the caller has checked. It
+	// returns false if the statement comes from an incarnation that is shut out.
+	Observe(statement *Statement) bool
+	// Heard is Observe for a statement that its signer has just sent over its own
+	// link, which shows that the incarnation is still running.
+	Heard(statement *Statement) bool
+	// MayVote reports whether this incarnation may give a ballot, an endorsement or
+	// a commitment in a slot that begins at the given time. Giving one otherwise convicts.
+	MayVote(slotStart time.Time) bool
+	// Newest returns a host's newest known incarnation.
+	Newest(host HostID) (Incarnation, bool)
+}

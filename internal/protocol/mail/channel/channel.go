@@ -1,0 +1,128 @@
+package channel
+
+import (
+	"crypto/cipher"
+	"errors"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
+)
+
+// A new epoch makes both hosts send all their unfinished messages again, so neither can order many.
+const epochBurst, epochInterval = 3, time.Second
+
+// Channel is the stream of records to and from one host.
+type Channel struct {
+	// Host is the other end.
+	Host core.HostID
+
+	set            *Set
+	end            End
+	awake, watched bool
+
+	// The other host as the keys know it. Both keys are nil until it is known, and if its own is unusable.
+	incarnation      core.Incarnation
+	sealKey          keys.SealKey
+	sealing, opening cipher.AEAD
+
+	epoch  uint64
+	epochs pace.Allowance
+
+	in  receiver
+	out sender
+}
+
+// Wake has the channel send, after this batch of events, what its End has and any acknowledgement owed.
+func (c *Channel) Wake() {
+	if !c.awake {
+		c.awake = true
+		c.set.awake = append(c.set.awake, c)
+	}
+}
+
+// Local converts a reading of the other host's Loop.Now to ours. The result is late by the time that
+// the last packet took on its way, and depends on no wall clock.
+func (c *Channel) Local(theirs time.Duration) time.Duration {
+	return theirs + c.in.skew
+}
+
+// open brings the keys up to date with what is known of the other host, and reports whether packets
+// may pass.
+func (c *Channel) open() bool {
+	env := c.set.env
+	incarnation, known := env.Presence.Newest(c.Host)
+	if !known || !env.Manifest().Active(c.Host) || env.Standing.Quarantined(c.Host) {
+		return false
+	}
+	if sealKey := env.Manifest().Hosts[c.Host].Seal; incarnation != c.incarnation || sealKey != c.sealKey {
+		c.incarnation, c.sealKey = incarnation, sealKey
+		if err := c.deriveKeys(); err != nil {
+			c.sealing, c.opening = nil, nil
+			env.Log.Warn("no messages can be sealed for a host", "host", env.Manifest().Hosts[c.Host].Name, "error", err)
+		}
+		c.begin(0)
+	}
+	return c.sealing != nil
+}
+
+// begin starts the stream afresh in both directions.
+func (c *Channel) begin(epoch uint64) {
+	c.epoch, c.in, c.out = epoch, receiver{}, sender{window: newWindow()}
+	c.end.Reset()
+	c.Wake()
+}
+
+// fail ends an epoch whose records make no sense. Nothing more of it is taken, since what follows a
+// lost record would read as a gap. The End then sends again, as it does after a restart.
+func (c *Channel) fail(reason error) {
+	env, epoch := c.set.env, c.epoch
+	c.in.failed, c.in.partial = true, nil
+	env.Log.Warn("starting a channel again after a bad mail record", "host", env.Manifest().Hosts[c.Host].Name, "error", reason)
+	wait := c.epochs.Wait(env.Now(), epochInterval, epochBurst)
+	c.epochs.Spend(env.Now(), epochInterval)
+	env.After(wait, func() {
+		if c.in.failed && c.epoch == epoch {
+			c.begin(epoch + 1)
+			c.out.unsent = []byte{0} // An empty record is repeated until the other host has the news.
+		}
+	})
+}
+
+// follow reports whether a packet belongs to the present epoch, once this host has caught up with the other.
+func (c *Channel) follow(p *packet) bool {
+	if p.epoch > c.epoch && c.epochs.Take(c.set.env.Now(), epochInterval, epochBurst) {
+		c.begin(p.epoch)
+	}
+	return p.epoch == c.epoch && !c.in.failed
+}
+
+func (c *Channel) deriveKeys() error {
+	env := c.set.env
+	secret, err := env.Signer.Shared(c.sealKey)
+	if err != nil {
+		return err
+	}
+	network, us, them := env.Manifest().NetworkID(), identity{env.Self, env.Incarnation}, identity{c.Host, c.incarnation}
+	var sealErr, openErr error
+	c.sealing, sealErr = deriveKey(secret, network, us, them)
+	c.opening, openErr = deriveKey(secret, network, them, us)
+	return errors.Join(sealErr, openErr)
+}
+
+func (c *Channel) flush() {
+	if c.Host != c.set.env.Self {
+		if c.open() {
+			c.transmit(c.set.env.Now())
+		}
+		return
+	}
+	var records wire.Writer
+	c.end.Fill(&records, MaxRecord)
+	if len(records) > 0 {
+		c.consume(segment{data: records})
+		c.Wake()
+	}
+}

@@ -1,0 +1,186 @@
+package mailbox_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// The mesh of newCrowd has two more agents than hosts: here on host c, and there on b.
+const here, there mailbox.AgentID = 3, 4
+
+func newCrowd() *sim.Mesh {
+	body := sim.Layout("a-b b-c")
+	body.Agents = append(body.Agents, manifest.Agent{Name: "here", Host: 2}, manifest.Agent{Name: "there", Host: 1})
+	mesh := sim.New(sim.Options{Body: body})
+	mesh.Run(time.Second)
+	return mesh
+}
+
+func post(h *sim.Host, stream mailbox.Stream, first uint64, text string, expiry time.Duration) error {
+	payloads, err := mailbox.Pack([][]byte{[]byte(text)})
+	if err == nil {
+		h.Do(func(n *node.Node) {
+			_, _, err = n.Mailbox.Send(mailbox.Batch{Stream: stream, First: first, Payloads: payloads, Expiry: expiry})
+		})
+	}
+	return err
+}
+
+// reader confirms all that it gets.
+type reader struct {
+	texts     []string
+	forgotten int
+}
+
+func read(mesh *sim.Mesh, h *sim.Host, agent mailbox.AgentID) *reader {
+	r := &reader{}
+	h.Do(func(n *node.Node) {
+		var port *mailbox.Port
+		port = n.Mailbox.Attach(agent, func(u mailbox.Update) bool {
+			for _, d := range u.Deliveries {
+				for _, payload := range d.Payloads.Unpack() {
+					r.texts = append(r.texts, string(payload))
+				}
+			}
+			r.forgotten += len(u.Forget)
+			cursor := port.Cursor()
+			mesh.After(0, func() { h.Do(func(n *node.Node) { n.Mailbox.Confirm(cursor) }) })
+			return true
+		}, func(error) {})
+		port.Receive()
+	})
+	return r
+}
+
+func TestSessionsKeepTheirOrderAndOldOnesAreForgotten(t *testing.T) {
+	mesh := newCrowd()
+	a, c := mesh.Host("a"), mesh.Host("c")
+	var want []string
+	send := func(session uint64) {
+		want = append(want, fmt.Sprint(session))
+		if err := post(a, mailbox.Stream{To: here, Session: session}, 1, fmt.Sprint(session), time.Minute); err != nil {
+			t.Fatal(err)
+		}
+	}
+	mesh.Partition(a.ID)
+	for session := range uint64(300) {
+		send(1000 - session)
+	}
+	mesh.Run(time.Second)
+	backup := a.Disk.Copy()
+	restart(a, nil)
+	mesh.Heal()
+	r := read(mesh, c, here)
+	mesh.Run(15 * time.Second)
+	restart(a, backup) // It sends all 300 again.
+	mesh.Run(5 * time.Second)
+	send(1)
+	if mesh.Run(time.Second); r.forgotten > 0 {
+		t.Errorf("%d sessions were forgotten while their messages could still come again", r.forgotten)
+	}
+	mesh.Run(3 * time.Minute)
+	send(2)
+	if mesh.Run(time.Second); r.forgotten < 200 {
+		t.Errorf("only %d of 301 finished sessions were forgotten", r.forgotten)
+	}
+	if !slices.Equal(r.texts, want) {
+		t.Errorf("got %v, want %v", r.texts, want)
+	}
+}
+
+func TestAbsentAgentDoesNotHoldUpItsNeighbourOnTheHost(t *testing.T) {
+	mesh := newCrowd()
+	a, b, c := mesh.Host("a"), mesh.Host("b"), mesh.Host("c")
+	large := string(make([]byte, mailbox.MaxBytes))
+	for n := range uint64(12) {
+		if err := errors.Join(
+			post(b, mailbox.Stream{From: 1, To: 2, Session: 1}, n+1, large, long),
+			post(a, mailbox.Stream{To: 2, Session: 1}, n+1, large, long),
+		); err != nil {
+			t.Fatal(err)
+		}
+	}
+	mesh.Run(20 * time.Second)
+	if held := c.Node.Mailbox.Usage().Inbox; held > 17<<20 {
+		t.Errorf("one absent agent holds %d bytes", held)
+	}
+	r := read(mesh, c, here)
+	err := post(a, mailbox.Stream{To: here, Session: 1}, 1, large, long)
+	if mesh.Run(2 * time.Second); err != nil || len(r.texts) != 1 {
+		t.Errorf("the other agent got %d messages, and the send returned %v", len(r.texts), err)
+	}
+}
+
+func TestMessagesFollowAnAgentToItsNewHost(t *testing.T) {
+	mesh := newCrowd()
+	a, c := mesh.Host("a"), mesh.Host("c")
+	if err := post(a, mailbox.Stream{To: there, Session: 1}, 1, "hello", long); err != nil {
+		t.Fatal(err)
+	}
+	mesh.Run(time.Second)
+	draft := mesh.Chain.Latest().Next(sim.Epoch, "move an agent")
+	draft.Agents[there].Host = c.ID
+	draft.Sign(sim.Cheap.NewSigner(mesh.Operator.Signing))
+	chain, err := mesh.Chain.Extend(draft.Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := read(mesh, c, there)
+	a.Install(chain)
+	if mesh.Run(2 * time.Second); !slices.Equal(r.texts, []string{"hello"}) {
+		t.Errorf("at its new host the agent got %q", r.texts)
+	}
+}
+
+// standing convicts one host in the eyes of another.
+type standing struct {
+	core.Standing
+	convicted core.HostID
+}
+
+func (s standing) Quarantined(host core.HostID) bool { return host == s.convicted }
+
+func TestQuarantinedHostHasNoMessagesOfItsOwn(t *testing.T) {
+	mesh := newCrowd()
+	a, c := mesh.Host("a"), mesh.Host("c")
+	c.Node.Env.Standing = standing{c.Node.Env.Standing, a.ID}
+	r := read(mesh, c, here)
+	err := post(a, mailbox.Stream{To: here, Session: 1}, 1, "trust me", long)
+	if mesh.Run(5 * time.Second); err != nil || len(r.texts) > 0 {
+		t.Errorf("the receiver got %q, and the send returned %v", r.texts, err)
+	}
+	if err := post(c, mailbox.Stream{From: here, Session: 1}, 1, "hello", long); !errors.Is(err, mailbox.ErrQuarantined) {
+		t.Errorf("a send to a quarantined host returned %v", err)
+	}
+}
+
+func TestHostCannotSendAsAnotherHostsAgent(t *testing.T) {
+	mesh := newCrowd()
+	a, c := mesh.Host("a"), mesh.Host("c")
+	forged := mailbox.Stream{From: there, To: here, Session: 1}
+	if err := post(a, forged, 1, "forged", long); !errors.Is(err, mailbox.ErrUnknownAgent) {
+		t.Fatalf("an honest host answered %v", err)
+	}
+	// A host that believes otherwise seals the message with its own key, which does not help it.
+	r, entry := read(mesh, c, here), &a.Chain.Latest().Agents[there]
+	entry.Host = a.ID
+	err := post(a, forged, 1, "forged", long)
+	entry.Host = mesh.Host("b").ID
+	if err != nil {
+		t.Fatal(err)
+	}
+	mesh.Run(time.Second)
+	err = post(mesh.Host("b"), forged, 1, "genuine", long)
+	if mesh.Run(5 * time.Second); err != nil || !slices.Equal(r.texts, []string{"genuine"}) {
+		t.Errorf("the receiver got %q, and the genuine send returned %v", r.texts, err)
+	}
+}

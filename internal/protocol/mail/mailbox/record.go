@@ -1,0 +1,168 @@
+package mailbox
+
+import (
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox/mark"
+)
+
+// recordKind is the first byte of a record on a channel. The numbers are part of the wire format.
+type recordKind byte
+
+const (
+	// From the sender's host: messages, or with none, word that all before the first are finished.
+	kindRun recordKind = iota + 1
+	// From the receiver's host: how far a stream is on its disk, and how far it is consumed.
+	kindStatus
+	// From the receiver's host: it has no room, and drops the pair's runs until it is told to resume.
+	kindBusy
+	// From the receiver's host: it has room again.
+	kindReady
+	// From the sender's host: what follows starts again at the first run that was dropped.
+	kindResume
+	// From the sender's host: a run that has an expiry by the wall clock too.
+	kindDatedRun
+)
+
+// maxMillis keeps a peer's or a disk's times from overflowing.
+const maxMillis = 1 << 40
+
+// runOverhead is what a run counts for beyond its payloads, so that empty ones are bounded too.
+const runOverhead = 192
+
+// usualRunHeader is about what a run's record holds besides its payloads.
+const usualRunHeader = 24
+
+// run is consecutive messages of a stream that share a deadline: the unit of storage and transfer.
+type run struct {
+	// id orders all of a host's runs by arrival, and is the key on disk.
+	id       uint64
+	first    uint64
+	payloads Payloads
+	deadline time.Duration // on Loop.Now's clock
+	// size is what the run counts for. It stays the same while the run is confirmed bit by bit,
+	// because the memory does.
+	size         int
+	stored, done bool
+	// expires is the deadline by the wall clock, set only for a run from a disk that seems to come from the future.
+	// The disk may be old and the run long reported as never arriving, so the receiver's clock judges it too.
+	expires time.Time
+}
+
+func (r *run) last() uint64 { return r.first + uint64(r.payloads.count) - 1 }
+
+// trim drops the messages up to a number below last.
+func (r *run) trim(through uint64) {
+	if through >= r.first {
+		r.payloads, r.first = r.payloads.drop(int(through-r.first+1)), through+1
+	}
+}
+
+func (p pair) put(w *wire.Writer) {
+	wire.PutID(w, p.From)
+	wire.PutID(w, p.To)
+}
+
+func readPair(r *wire.Reader) pair { return pair{wire.ID[AgentID](r), wire.ID[AgentID](r)} }
+
+func (s Stream) put(w *wire.Writer) {
+	s.pair().put(w)
+	w.Fixed64(s.Session)
+}
+
+func readStream(r *wire.Reader) Stream {
+	p := readPair(r)
+	return Stream{p.From, p.To, r.Fixed64()}
+}
+
+func putMark(w *wire.Writer, m Mark) {
+	w.Uint(m.Sequence)
+	wire.PutList(w, m.Gaps, func(w *wire.Writer, gap mark.Range) {
+		w.Uint(gap.First)
+		w.Uint(gap.Last)
+	})
+}
+
+func readMark(r *wire.Reader) Mark {
+	sequence := readSequence(r)
+	gaps := wire.List(r, mark.MaxGaps, func(r *wire.Reader) mark.Range { return mark.Range{First: r.Uint(), Last: r.Uint()} })
+	if gaps == nil {
+		return Mark{Sequence: sequence}
+	}
+	return mark.New(sequence, gaps)
+}
+
+func readSequence(r *wire.Reader) uint64 {
+	sequence := r.Uint()
+	if sequence > MaxSequence+MaxMessages {
+		r.Fail("message number %d is too high", sequence)
+	}
+	return sequence
+}
+
+// putMillis rounds up, so that no deadline comes early by being passed on.
+func putMillis(w *wire.Writer, d time.Duration) {
+	w.Uint(uint64((max(d, 0) + time.Millisecond - 1).Milliseconds()))
+}
+
+func readMillis(r *wire.Reader) time.Duration {
+	return time.Duration(min(r.Uint(), maxMillis)) * time.Millisecond
+}
+
+// putMessages must come last: the payloads run to the end.
+func (r *run) putMessages(w *wire.Writer) {
+	w.Uint(r.first)
+	w.Count(r.payloads.count)
+	w.Raw(r.payloads.data)
+}
+
+func readMessages(r *wire.Reader) run {
+	first, count := readSequence(r), r.Count(MaxMessages)
+	if first == 0 {
+		r.Fail("messages are numbered from 1")
+	}
+	start, size := r.Offset(), 0
+	for range count {
+		size += len(r.Bytes(MaxBytes - size))
+	}
+	data := r.Since(start)
+	return run{first: first, payloads: Payloads{count, data}, size: len(data) + runOverhead}
+}
+
+// recorder frames the records of a channel.
+type recorder struct{ scratch wire.Writer }
+
+// put appends a record whose fields are written by body.
+func (c *recorder) put(w *wire.Writer, kind recordKind, body func(*wire.Writer)) {
+	c.scratch = append(c.scratch[:0], byte(kind))
+	body(&c.scratch)
+	w.Bytes(c.scratch)
+	if cap(c.scratch) > 64<<10 {
+		c.scratch = nil
+	}
+}
+
+func (c *recorder) putRun(w *wire.Writer, s Stream, known Mark, r *run) {
+	kind := kindRun
+	if !r.expires.IsZero() {
+		kind = kindDatedRun
+	}
+	c.put(w, kind, func(w *wire.Writer) {
+		s.put(w)
+		putMark(w, known)
+		putMillis(w, r.deadline)
+		if kind == kindDatedRun {
+			w.Int(r.expires.UnixMilli())
+		}
+		r.putMessages(w)
+	})
+}
+
+func (c *recorder) putStatus(w *wire.Writer, s Stream, synced uint64, consumed Mark) {
+	c.put(w, kindStatus, func(w *wire.Writer) {
+		s.put(w)
+		w.Uint(synced)
+		putMark(w, consumed)
+	})
+}

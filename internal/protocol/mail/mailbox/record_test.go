@@ -1,0 +1,43 @@
+package mailbox
+
+import (
+	"encoding/hex"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox/mark"
+)
+
+func TestRecordsMatchTheirPage(t *testing.T) {
+	page, err := os.ReadFile("../../../../docs/formats/mail.md")
+	if err != nil {
+		t.Error(err)
+	}
+	payloads, err := Pack([][]byte{[]byte("open"), nil})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var records recorder
+	var messages, status wire.Writer
+	stream, known := Stream{From: 1, To: 2, Session: 3}, Mark{Sequence: 6, Gaps: []mark.Range{{First: 4, Last: 5}}}
+	records.putRun(&messages, stream, known, &run{first: 7, payloads: payloads, deadline: time.Second})
+	records.putStatus(&status, stream, 8, known)
+	for _, record := range [][]byte{messages, status} {
+		if !strings.Contains(string(page), hex.EncodeToString(record)) {
+			t.Errorf("the page lacks the vector %x", record)
+		}
+	}
+}
+
+// Hear hands the mailbox a record as if the host of an agent had sealed it.
+func (m *Mailbox) Hear(from AgentID, record []byte) { _ = m.peerOf(from).Record(record) }
+
+// Garble puts bytes into the stream to the host of an agent, ahead of the next records.
+func (m *Mailbox) Garble(to AgentID, data []byte) {
+	p := m.peerOf(to)
+	p.early.Raw(data)
+	p.channel.Wake()
+}

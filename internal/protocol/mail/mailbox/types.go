@@ -1,0 +1,171 @@
+package mailbox
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox/mark"
+)
+
+// Limits on a batch.
+const (
+	MaxBytes    = 1 << 20
+	MaxMessages = 4096
+	MaxExpiry   = 24 * time.Hour
+	// MaxSequence leaves room to add to any number without overflow.
+	MaxSequence = 1 << 62
+)
+
+// Reasons for refusing a batch.
+var (
+	ErrInvalid      = errors.New("invalid batch")
+	ErrUnknownAgent = errors.New("no such agent")
+	ErrQuarantined  = errors.New("a quarantined host has no messages")
+	ErrFull         = errors.New("the outbox is full")
+	ErrDisk         = errors.New("the host cannot write to its disk")
+	// ErrOutOfOrder means that earlier messages are missing: send those, or say that they are finished.
+	ErrOutOfOrder = errors.New("out of order")
+)
+
+// Reasons for ending a Port.
+var (
+	ErrReplaced = errors.New("another receiver has attached for this agent")
+	ErrUnread   = errors.New("too many receipts are unread")
+)
+
+// AgentID names an agent of the manifest.
+type AgentID = manifest.AgentID
+
+// pair is a sender and a receiver. All their streams share one queue, so that the order of sending
+// holds across the sender's sessions too.
+type pair struct{ From, To AgentID }
+
+// Stream is the messages of one session of a sender to one receiver, numbered from 1.
+type Stream struct {
+	From, To AgentID
+	Session  uint64
+}
+
+func (s Stream) pair() pair { return pair{s.From, s.To} }
+
+// Payloads is a list of payloads in the form in which it is stored and sent, so that a host's work
+// goes by batches and bytes, and not by messages.
+type Payloads struct {
+	count int
+	data  []byte
+}
+
+// Pack copies payloads into a batch's form, or says which limit they break.
+func Pack(payloads [][]byte) (Payloads, error) {
+	size := 0
+	for _, payload := range payloads {
+		size += len(payload)
+	}
+	if len(payloads) == 0 || len(payloads) > MaxMessages {
+		return Payloads{}, fmt.Errorf("%w: it has %d payloads, and must have from 1 to %d", ErrInvalid, len(payloads), MaxMessages)
+	}
+	if size > MaxBytes {
+		return Payloads{}, fmt.Errorf("%w: it has %d bytes of payload, and the limit is %d (1 MiB)", ErrInvalid, size, MaxBytes)
+	}
+	w := make(wire.Writer, 0, size+3*len(payloads))
+	for _, payload := range payloads {
+		w.Bytes(payload)
+	}
+	return Payloads{len(payloads), w}, nil
+}
+
+// Count returns the number of payloads.
+func (p Payloads) Count() int { return p.count }
+
+// Unpack returns the payloads, which the caller must not change.
+func (p Payloads) Unpack() [][]byte {
+	payloads, r := make([][]byte, p.count), wire.NewReader(p.data)
+	for i := range payloads {
+		payloads[i] = r.Bytes(MaxBytes)
+	}
+	return payloads
+}
+
+func (p Payloads) drop(n int) Payloads {
+	r := wire.NewReader(p.data)
+	for range n {
+		r.Bytes(MaxBytes)
+	}
+	return Payloads{p.count - n, r.Rest()}
+}
+
+// Batch is consecutive messages that an agent sends.
+type Batch struct {
+	// With Session 0, the host chooses the session and First.
+	Stream
+	First uint64
+	// Skip is how many numbers just before First the sender has finished with.
+	Skip     uint64
+	Payloads Payloads
+	Expiry   time.Duration
+	// FirstTry promises that no earlier batch can have carried these messages.
+	FirstTry bool
+}
+
+// State is how far a message has come.
+type State uint8
+
+// The states, in order. The last three are final.
+const (
+	Queued State = iota + 1
+	Acknowledged
+	Consumed
+	Undeliverable
+	Refused
+)
+
+// Receipt gives the state of the messages First to Last of a stream.
+type Receipt struct {
+	Stream
+	First, Last uint64
+	State       State
+	// MayHaveArrived is for undeliverable messages.
+	MayHaveArrived bool
+	// Refusal is the reason for refused ones.
+	Refusal error
+}
+
+// appendReceipt adds r to a list, as part of the last entry if it only continues that.
+func appendReceipt(list []Receipt, r Receipt) []Receipt {
+	if n := len(list) - 1; n >= 0 && r.State != Refused {
+		if last := &list[n]; last.Stream == r.Stream && last.Last+1 == r.First &&
+			last.State == r.State && last.MayHaveArrived == r.MayHaveArrived {
+			last.Last = r.Last
+			return list
+		}
+	}
+	return append(list, r)
+}
+
+// Delivery is consecutive messages for an agent or, if Gap is not 0, that many which will never come.
+type Delivery struct {
+	Stream
+	First    uint64
+	Payloads Payloads
+	Gap      uint64
+}
+
+// Mark is how far a receiver has come in a stream.
+type Mark = mark.Mark
+
+// Position is one entry of a receiver's cursor.
+type Position struct {
+	Stream
+	Mark
+}
+
+// Update is what a Port is told at one time.
+type Update struct {
+	Receipts   []Receipt
+	Deliveries []Delivery
+	// Forget lists streams that can be dropped from the cursor.
+	Forget []Stream
+}

@@ -1,0 +1,116 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
+)
+
+// A flood costs every link in its scope its bytes, and every host a signature
+// check. So each origin has an allowance in each class, of floods or of KiB, whichever runs out first.
+const (
+	allowedPerSecond      = 4
+	allowedRoundPerSecond = 15
+	// An opener may add this much in each slot of each of its authorities: enough for the largest round, with retries.
+	allowedFloodsPerSlot = 8
+	allowedKiBPerSlot    = 64
+	// floodBurst is how much of the allowance may come at once. Past half of it, floods wait like messages.
+	floodBurst = 2 * time.Second
+)
+
+// A routed packet of an urgent class makes every relay flush. An origin that sends far more of them
+// than any vote or proof needs waits for frames like messages, and gets the least share of a full link.
+const (
+	urgentBytesPerSecond = 32 << 10
+	// urgentBytesPerSlot is added for each slot of every authority, in which the origin may have to reply.
+	urgentBytesPerSlot = 1536
+	urgentBurst        = time.Second
+)
+
+// urgentPrice returns the time that a KiB of urgent packets costs its origin.
+func urgentPrice(m *manifest.Manifest) time.Duration {
+	rate := float64(urgentBytesPerSecond)
+	for i := range m.Authorities {
+		rate += urgentBytesPerSlot / m.Authorities[i].Period.Seconds()
+	}
+	return time.Duration(float64(1024*time.Second) / rate)
+}
+
+// hasteFor charges a routed packet from this neighbour to its origin, and says how soon it should go on.
+func (n *neighbour) hasteFor(p *block.Packet, now, perKiB time.Duration) haste {
+	if haste := hasteOf(p.Entry.Class()); haste != atOnce {
+		return haste
+	}
+	spent := &n.urgent[p.Entry.Origin()%maxFlows]
+	if spent.Debt(now) < 2*urgentBurst {
+		spent.Spend(now, perKiB*time.Duration(len(p.Raw)+itemOverhead)/1024)
+	}
+	if spent.Debt(now) > urgentBurst {
+		return withBulk
+	}
+	return atOnce
+}
+
+type sourceKey struct {
+	origin core.HostID
+	class  core.Class
+}
+
+// source is what is known of one origin's floods in one class.
+type source struct {
+	// opens says that the origin may open rounds.
+	opens       bool
+	incarnation core.Incarnation
+	window      window
+	// perFlood and perKiB are the prices, or 0 if the manifest has changed since.
+	perFlood, perKiB time.Duration
+	// spent is by incoming link, so that old floods which one neighbour replays
+	// to a host that has just started cannot use up the origin's allowance on the others.
+	spent map[core.HostID]pace.Allowance
+}
+
+func (r *Relay) source(origin core.HostID, class core.Class) *source {
+	s := r.floods.sources[sourceKey{origin, class}]
+	if s == nil {
+		s = &source{spent: map[core.HostID]pace.Allowance{}}
+		r.floods.sources[sourceKey{origin, class}] = s
+	}
+	if s.perFlood == 0 {
+		base, slots := float64(allowedPerSecond), 0.0
+		if class == core.ClassRound {
+			base, slots = allowedRoundPerSecond, slotsPerSecond(r.env.Manifest(), origin)
+		}
+		s.opens = slots > 0
+		s.perFlood = time.Duration(float64(time.Second) / (base + slots*allowedFloodsPerSlot))
+		s.perKiB = time.Duration(float64(time.Second) / (base + slots*allowedKiBPerSlot))
+	}
+	return s
+}
+
+// slotsPerSecond adds up the slots in which a host may open a round.
+func slotsPerSecond(m *manifest.Manifest, host core.HostID) (slots float64) {
+	for i := range m.Authorities {
+		if a := &m.Authorities[i]; !a.Retired && slices.Contains(a.Openers, host) {
+			slots += 1 / min(a.Period, floodBurst).Seconds() // However rare its rounds, each must fit in a burst.
+		}
+	}
+	return slots
+}
+
+func (s *source) overRate(from core.HostID, now time.Duration) bool {
+	return s.spent[from].Debt(now) >= floodBurst
+}
+
+// charge spends a flood's share of the allowance, and says how soon the flood should go on.
+func (s *source) charge(from core.HostID, now time.Duration, p *block.Packet) haste {
+	spent := s.spent[from]
+	spent.Spend(now, max(s.perFlood, s.perKiB*time.Duration(len(p.Raw))/1024))
+	if s.spent[from] = spent; spent.Debt(now) > floodBurst/2 {
+		return max(withBulk, hasteOf(p.Entry.Class()))
+	}
+	return hasteOf(p.Entry.Class())
+}

@@ -1,0 +1,119 @@
+package relay
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// A batch ends at so many frames or signatures. Larger ones are hardly cheaper a signature.
+const (
+	maxBatchFrames     = 8
+	maxBatchSignatures = 256
+)
+
+// batch holds the frames that came in one turn of the loop, so that their signatures and their
+// floods' are checked together, at less than half the cost. Nothing in a frame is acted on before that.
+type batch struct {
+	waiting []unread
+	frames  [maxBatchFrames]incoming
+	checks  []keys.Signed
+	// floodChecks gives each flood's place in checks, since neighbours often bring the same one at once.
+	floodChecks map[keys.Hash]int
+	verdicts    []bool
+}
+
+type unread struct {
+	from *link
+	data []byte
+}
+
+// incoming is a frame of the batch.
+type incoming struct {
+	unread
+	block.Frame
+	// err says why the frame is refused whatever its signature, whose place in the batch's checks is check.
+	err   error
+	check int
+	// signatures counts the checks that the frame has caused.
+	signatures int
+	arrivals   []arrival
+}
+
+func (r *Relay) receive(from core.HostID, data []byte) {
+	if l := r.link(from); l != nil && !l.closing {
+		r.stats.FramesReceived++
+		r.stats.BytesReceived += uint64(len(data))
+		r.batch.waiting = append(r.batch.waiting, unread{l, data})
+	}
+}
+
+// TakeFrames checks and serves the frames that have come. It runs at Idle, and a loop may call it sooner.
+func (r *Relay) TakeFrames() {
+	b := &r.batch
+	for rest := b.waiting; len(rest) > 0; {
+		now, size := r.env.Now(), 0
+		for len(rest) > 0 && size < maxBatchFrames && len(b.checks) < maxBatchSignatures {
+			next := rest[0]
+			if next.from.spoiler && size > 0 {
+				break
+			}
+			if rest = rest[1:]; !r.shuns(next.from, now) {
+				r.read(&b.frames[size], next, now)
+				if size++; next.from.spoiler {
+					break
+				}
+			}
+		}
+		b.verdicts = r.env.Manifest().Suite.VerifyBatch(b.checks)
+		for i := range size {
+			in := &b.frames[i]
+			r.serve(in, now)
+			clear(in.arrivals)
+			in.unread, in.arrivals = unread{}, in.arrivals[:0]
+		}
+		b.checks = b.checks[:0]
+		clear(b.floodChecks)
+	}
+	clear(b.waiting)
+	b.waiting = b.waiting[:0]
+}
+
+// read decodes a frame, and adds its signature and those of its new floods to the batch.
+func (r *Relay) read(in *incoming, next unread, now time.Duration) {
+	in.unread, in.signatures = next, 0
+	if in.err = in.Decode(in.data, r.env.Self); in.err != nil {
+		return
+	}
+	if in.Header.Host != in.from.peer {
+		in.err = fmt.Errorf("it names host %d as its signer", in.Header.Host)
+		return
+	}
+	var signed keys.Signed
+	if signed, in.err = in.Signed(r.env.Chain); in.err != nil {
+		return
+	}
+	if in.from.spoiler { // Or it could cause a check for each of a frame's floods, and sign for none of them.
+		if in.signatures++; !r.env.Manifest().Suite.Verify(signed.Key, signed.Digest, signed.Signature) {
+			in.err = core.ErrBadSignature
+			return
+		}
+	}
+	in.check = r.batch.add(in, signed)
+	for i := range in.Runs {
+		if run := &in.Runs[i]; run.Flooded() {
+			for j := range run.Packets {
+				r.screen(in, i, &run.Packets[j], now)
+			}
+		}
+	}
+}
+
+func (b *batch) add(in *incoming, signed keys.Signed) (place int) {
+	in.signatures++
+	b.checks = append(b.checks, signed)
+	return len(b.checks) - 1
+}

@@ -1,0 +1,204 @@
+package relay
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/format/graph"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// confinedDelay holds back a flood from a confined host, so that a copy by any other path comes first.
+const confinedDelay = 15 * time.Millisecond
+
+type floods struct {
+	sequence [core.NumClasses]uint64
+	seen     recent
+	sources  map[sourceKey]*source // At most one for each host and class.
+	graph    *graph.Graph          // Of the newest manifest, once needed.
+}
+
+// arrival is a flood that is new, as far as can be told without its signature.
+type arrival struct {
+	block.Flood
+	packet    block.Packet
+	statement core.Statement
+	run       int
+	key       keys.Public
+	// check is the signature's place in the batch, or forged if the flood is false whatever that says.
+	check int
+}
+
+const forged = -1
+
+// Flood implements core.Net.
+func (r *Relay) Flood(scope wire.Bits, port core.Port, class core.Class, payload []byte) bool {
+	s, now := r.source(r.env.Self, class), r.env.Now()
+	if len(payload) > core.MaxPayload || !scope.Within(manifest.MaxHosts) || s.overRate(r.env.Self, now) {
+		return false
+	}
+	packet := r.SignFlood(scope, port, class, payload)
+	return r.spread(&packet, scope, r.env.Self, s.charge(r.env.Self, now, &packet))
+}
+
+// SignFlood makes the host's next flood, without sending it.
+func (r *Relay) SignFlood(scope wire.Bits, port core.Port, class core.Class, payload []byte) block.Packet {
+	r.floods.sequence[class]++
+	packet := block.NewFlood(r.env, r.floods.sequence[class], scope, port, class, payload)
+	r.floods.seen.add(packet.Entry.Hash())
+	return packet
+}
+
+func inScope(scope wire.Bits, host core.HostID) bool { return len(scope) == 0 || scope.Has(int(host)) }
+
+// carriesFloods reports whether floods of a class cross the link to a neighbour.
+func (r *Relay) carriesFloods(neighbour core.HostID, class core.Class) bool {
+	return class == core.ClassProof || r.env.Standing.Carriage(neighbour) != core.Removed
+}
+
+// spread queues a flood on every link but the one that it came by. The trail has no say: a relay could have forged it.
+func (r *Relay) spread(p *block.Packet, scope wire.Bits, from core.HostID, haste haste) (sent bool) {
+	origin := p.Entry.Origin()
+	for _, l := range r.links {
+		if l.peer != from && l.peer != origin && inScope(scope, l.peer) && r.carriesFloods(l.peer, p.Entry.Class()) {
+			r.enqueue(l, p, from, origin, haste)
+			sent = true
+		}
+	}
+	return sent
+}
+
+// takeFloods passes on a frame's new floods, whose signatures have been checked.
+func (r *Relay) takeFloods(in *incoming, now time.Duration) {
+	l := in.from
+	var held []arrival
+	for i := range in.arrivals {
+		a := &in.arrivals[i]
+		if a.check == forged || !r.batch.verdicts[a.check] {
+			l.spoiler = true
+			r.stats.Rejected++
+			r.report(l, in.ForgedFlood(a.run, &a.Envelope))
+			continue
+		}
+		if r.floods.seen.has(a.packet.Entry.Hash()) {
+			continue // An earlier frame of the batch had it too.
+		}
+		// The copy lets go of the frame, which would otherwise stay for as long as any queue or core holds the flood.
+		raw := slices.Clone(a.packet.Raw)
+		a.packet.Raw, a.Payload = raw, raw[len(raw)-len(a.Payload):]
+		if r.env.Standing.Carriage(l.peer) == core.Carries {
+			r.admit(l.peer, a, now)
+		} else {
+			held = append(held, *a)
+		}
+	}
+	if held != nil {
+		r.admitLater(l.peer, held)
+	}
+}
+
+func (r *Relay) admitLater(from core.HostID, held []arrival) {
+	r.env.After(confinedDelay, func() {
+		for i := range held {
+			r.admit(from, &held[i], r.env.Now())
+		}
+	})
+}
+
+// screen adds a flood to the batch, unless there is a cheaper reason to drop it.
+func (r *Relay) screen(in *incoming, run int, p *block.Packet, now time.Duration) {
+	l, b, hash := in.from, &r.batch, p.Entry.Hash()
+	if r.floods.seen.has(hash) {
+		return
+	}
+	if !r.carriesFloods(l.peer, p.Entry.Class()) || r.env.Standing.Quarantined(p.Entry.Origin()) {
+		r.stats.Contained++
+		return
+	}
+	a := arrival{packet: *p, run: run}
+	a.Flood, _ = block.ReadFlood(p.Raw) // The frame's decoder has read it once already.
+	if s := r.floods.sources[sourceKey{a.Origin, p.Entry.Class()}]; s != nil {
+		if s.incarnation == a.Incarnation && s.window.tooOld(a.Sequence) {
+			r.stats.Replayed++
+			return
+		}
+		if s.overRate(l.peer, now) {
+			r.stats.Limited++
+			return
+		}
+	}
+	a.statement = a.Statement()
+	signed, err := a.statement.Signed(r.env.Chain)
+	place, shared := b.floodChecks[*hash]
+	switch a.key = signed.Key; {
+	case a.Manifest > in.Header.Manifest || (err != nil && !errors.Is(err, manifest.ErrCannotJudge)):
+		a.check = forged
+	case err != nil:
+		return
+	case shared:
+		a.check = place
+	default:
+		a.check = b.add(in, signed)
+		b.floodChecks[*hash] = a.check
+	}
+	in.arrivals = append(in.arrivals, a)
+}
+
+// admit delivers and spreads a flood whose signature is good, if it is new.
+func (r *Relay) admit(from core.HostID, a *arrival, now time.Duration) {
+	m, p := r.env.Manifest(), &a.packet
+	if !m.Active(a.Origin) || m.Hosts[a.Origin].Key != a.key || !inScope(a.Scope, r.env.Self) ||
+		!r.env.Presence.Observe(&a.statement) || a.Origin == r.env.Self {
+		r.floods.seen.add(p.Entry.Hash())
+		r.stats.Contained++
+		return
+	}
+	s := r.source(a.Origin, p.Entry.Class())
+	if s.overRate(from, now) {
+		r.stats.Limited++
+		return
+	}
+	path := r.pathOf(p, from)
+	if path == nil {
+		r.stats.Rejected++
+		return
+	}
+	r.floods.seen.add(p.Entry.Hash())
+	if a.Incarnation.Compare(s.incarnation) > 0 {
+		s.incarnation, s.window = a.Incarnation, window{}
+	}
+	if a.Incarnation != s.incarnation || !s.window.add(a.Sequence) {
+		r.stats.Replayed++
+		return
+	}
+	p.Trail = make(block.Route, 0, 2*len(path)).Append(path...)
+	r.spread(p, a.Scope, from, s.charge(from, now, p))
+	r.deliver(p, path, a.Payload)
+}
+
+// pathOf returns a flood's trail, with this host at its end. An honest neighbour may have been
+// given a trail that names this host or is too long, and dropping the flood for that would let
+// a relay stop it for everyone behind. So a shortest path stands in for a trail that cannot be used.
+func (r *Relay) pathOf(p *block.Packet, from core.HostID) core.Path {
+	origin, path := p.Entry.Origin(), append(p.Trail.Path(), r.env.Self)
+	if len(path) > 1 && len(path) <= block.MaxRoute && path[0] == origin && path[len(path)-2] == from && r.walkable(path) {
+		return path
+	}
+	if r.floods.graph == nil {
+		r.floods.graph = r.env.Manifest().Graph()
+	}
+	around := r.floods.graph.Without(func(v int) bool { return v == int(r.env.Self) })
+	path = path[:0]
+	for _, host := range around.BFS(int(origin)).Path(int(from)) {
+		path = append(path, core.HostID(host))
+	}
+	if len(path) == 0 || len(path) >= block.MaxRoute {
+		return nil
+	}
+	return append(path, r.env.Self)
+}

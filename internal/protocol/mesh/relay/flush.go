@@ -1,0 +1,280 @@
+package relay
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
+)
+
+// Pacing trades delay against CPU: a frame costs as much as some hundred packets in it.
+type Pacing struct {
+	// Urgent is the least mean time between flushes for proofs and rounds. UrgentBurst flushes need no pause.
+	Urgent      time.Duration
+	UrgentBurst int
+	// Bulk is the time between flushes for messages. After a quiet spell the first leaves at once.
+	Bulk time.Duration
+	// Journey shortens that for a message with far to go, to its share for each host on the route,
+	// but to no less than a quarter.
+	Journey time.Duration
+	// Audit is the longest that an audit waits for a frame to ride in.
+	Audit time.Duration
+}
+
+// DefaultPacing leaves a message about half of 250 ms for disks and wires, however far it goes.
+var DefaultPacing = Pacing{
+	Urgent: 500 * time.Microsecond, UrgentBurst: 16,
+	Bulk: 50 * time.Millisecond, Journey: 200 * time.Millisecond,
+	Audit: 100 * time.Millisecond,
+}
+
+// floodHosts stands for the length of a flood's route.
+const floodHosts = 8
+
+// wait returns the longest time between flushes that suits a packet of bulk.
+func (p *Pacing) wait(packet *block.Packet) time.Duration {
+	hosts := floodHosts
+	if !packet.Flooded {
+		hosts = packet.Route().Len()
+	}
+	return max(p.Bulk/4, p.Journey/time.Duration(hosts))
+}
+
+// A full frame should hold a link for about frameTime, since a vote may have to wait behind it.
+const (
+	frameTime   = 10 * time.Millisecond
+	minBudget   = 4 << 10
+	startBudget = 16 << 10
+	maxBudget   = 32 << 10
+	// maxRiders is how far other packets may fill a frame with an urgent one, which the next hop reads only when all of it is there.
+	maxRiders = 2 << 10
+	// maxBacklog is how much may be on its way out when another frame is written.
+	maxBacklog = 2 << 10
+)
+
+// A host that only listens seals a block once its receipts are this old, or this large.
+const (
+	receiptDelay    = time.Second
+	maxReceiptBytes = 64 << 10
+)
+
+const never = time.Duration(math.MaxInt64)
+
+// haste says how soon a packet must cause a frame. Every packet may ride in a frame that another caused.
+type haste uint8
+
+const (
+	atOnce haste = iota
+	withBulk
+	afterAuditDelay
+	numHastes
+)
+
+func hasteOf(class core.Class) haste {
+	return [core.NumClasses]haste{atOnce, atOnce, withBulk, afterAuditDelay}[class]
+}
+
+// outbound is the state of the next block.
+type outbound struct {
+	draft            block.Draft
+	sealed           block.Sealed
+	receiptBytes     int
+	receiptsDue      time.Duration
+	bulkAt, bulkWait time.Duration // The last flush for bulk, and the time from it to the next.
+	urgent           pace.Allowance
+	timer            core.Timer
+	timerAt          time.Duration
+	picked           []*item
+	ticketed         map[*block.Group]bool
+}
+
+// bulkDue returns when messages may next cause a frame. A host that is short of time
+// stretches every wait alike, so that a message with far to go still waits least at each hop.
+func (r *Relay) bulkDue() time.Duration {
+	stretch := 1 + float64(r.env.Ease())/float64(max(r.pacing.Bulk, 1))
+	return r.bulkAt + time.Duration(stretch*float64(r.bulkWait))
+}
+
+// dueAt returns when a link should next get a frame, and for which haste.
+func (r *Relay) dueAt(l *link) (at time.Duration, reason haste) {
+	if l.blocked || l.queue.bytes == 0 {
+		return never, numHastes
+	}
+	at, free := never, l.brake.freeAt()
+	if l.eager || l.queue.bytes >= l.budget {
+		at, reason = free, numHastes
+	}
+	urgentDue := time.Duration(r.urgent) - time.Duration(r.pacing.UrgentBurst)*r.pacing.Urgent
+	for h, due := range [numHastes]time.Duration{urgentDue, max(free, r.bulkDue()), max(free, l.auditDue)} {
+		if l.queue.count[h] > 0 && due < at {
+			at, reason = due, haste(h)
+		}
+	}
+	return at, reason
+}
+
+// flush seals one block, if any link is due a frame, and sets the timer for the next.
+func (r *Relay) flush() {
+	now := r.env.Now()
+	var reasons [numHastes + 1]bool
+	for _, l := range r.links {
+		at, reason := r.dueAt(l)
+		if at > now {
+			continue
+		}
+		if r.env.Links.Backlog(l.peer) > maxBacklog {
+			r.awaitDrain(l, 0)
+			continue
+		}
+		bulkDue := l.queue.count[withBulk] > 0 && r.bulkDue() <= now
+		reasons[reason] = true
+		reasons[withBulk] = reasons[withBulk] || bulkDue
+		l.full = r.fill(l, now)
+		l.eager = l.queue.bytes > 0 && (l.eager || l.full || bulkDue)
+	}
+	if reasons[atOnce] {
+		r.urgent.Spend(now, r.pacing.Urgent)
+	}
+	if reasons[withBulk] {
+		r.bulkAt, r.bulkWait = now, r.pacing.Bulk
+	}
+	if len(r.draft.Slices) > 0 || (len(r.draft.Receipts) > 0 && r.receiptsDue <= now) {
+		r.seal(now)
+	}
+	r.setTimer(now)
+}
+
+// fill adds a link's next frame to the draft, and reports whether it was too small for all that waits.
+func (r *Relay) fill(l *link, now time.Duration) (full bool) {
+	urgent, braked := l.queue.count[atOnce] > 0, now < l.brake.freeAt()
+	for size := 0; l.queue.bytes > 0; {
+		full = size >= l.budget || len(r.picked) > block.MaxPackets-block.MaxGroup
+		if full || (urgent && l.queue.count[atOnce] == 0 && (braked || size >= maxRiders)) {
+			break
+		}
+		start := len(r.picked)
+		r.picked = l.queue.pop(r.picked)
+		for _, it := range r.picked[start:] {
+			size += len(it.Raw) + len(it.Trail) + 8
+		}
+		if group := r.picked[start].Group; group != nil && !r.ticketed[group] {
+			r.ticketed[group] = true
+			size += group.Size()
+		}
+	}
+	clear(r.ticketed)
+	// The order of arrival keeps each flow in order, and each group together under one ticket.
+	slices.SortFunc(r.picked, func(a, b *item) int {
+		return cmp.Or(cmp.Compare(a.Entry.Class(), b.Entry.Class()), cmp.Compare(a.serial, b.serial))
+	})
+	for _, it := range r.picked {
+		l.packets = append(l.packets, it.Packet)
+		r.count(&it.Packet)
+		give(&r.spare.items, it)
+	}
+	r.picked = r.picked[:0]
+	r.draft.Slices = append(r.draft.Slices, block.Slice{To: l.peer, Packets: l.packets})
+	return full
+}
+
+func (r *Relay) count(p *block.Packet) {
+	class := p.Entry.Class()
+	r.stats.Sent[class].add(p)
+	if p.Entry.Origin() != r.env.Self {
+		r.stats.Relayed[class].add(p)
+		if !p.Flooded {
+			r.stats.Routed[class].add(p)
+		}
+	}
+}
+
+// seal signs the draft, logs it, and writes its frames.
+func (r *Relay) seal(now time.Duration) {
+	for _, l := range r.links {
+		if len(l.packets) == 0 && r.Sealer.Owes(l.peer) {
+			r.draft.Slices = append(r.draft.Slices, block.Slice{To: l.peer})
+		}
+	}
+	r.sealed = r.Seal(&r.draft)
+	r.stats.Blocks++
+	for i, frame := range r.sealed.Frames {
+		r.stats.FramesSent++
+		r.stats.BytesSent += uint64(len(frame))
+		if l := r.link(r.draft.Slices[i].To); l != nil {
+			l.brake.wrote(now, len(frame))
+			r.env.Links.Write(l.peer, frame)
+		}
+	}
+	for _, l := range r.links {
+		if len(l.packets) > 0 && l.full {
+			r.awaitDrain(l, now)
+		}
+		clear(l.packets)
+		l.packets = l.packets[:0]
+	}
+	clear(r.draft.Receipts)
+	r.draft.Receipts, r.draft.Slices, r.receiptBytes = r.draft.Receipts[:0], r.draft.Slices[:0], 0
+	r.Sealed.Fire(&r.sealed)
+	clear(r.sealed.Frames)
+}
+
+func (r *Relay) logReceipt(receipt *block.Group, now time.Duration) {
+	if len(r.draft.Receipts) == 0 {
+		r.receiptsDue = now + receiptDelay
+	}
+	r.draft.Receipts = append(r.draft.Receipts, receipt)
+	if r.receiptBytes += receipt.Size(); r.receiptBytes >= maxReceiptBytes || len(r.draft.Receipts) == block.MaxReceipts {
+		r.seal(now)
+	}
+}
+
+func (r *Relay) awaitDrain(l *link, filledAt time.Duration) {
+	l.blocked, l.eager, l.filledAt = true, true, filledAt
+	r.env.Links.AwaitDrain(l.peer)
+}
+
+// linkDrained lets a link send again, and fits its frames to the time that the last full one took.
+func (r *Relay) linkDrained(peer core.HostID) {
+	l := r.link(peer)
+	if l == nil || !l.blocked {
+		return
+	}
+	l.blocked = false
+	if l.filledAt == 0 {
+		return
+	}
+	now := r.env.Now()
+	// The time that this host spent on other work must not count, or its frames would shrink just when it is busiest.
+	took := min(now-l.filledAt, r.env.Links.Stall(peer))
+	if l.brake.drained(now, took); now < l.brake.until {
+		l.budget = minBudget
+	} else if took < frameTime/2 {
+		l.budget = min(maxBudget, l.budget*5/4)
+	} else if took > 3*frameTime/2 {
+		l.budget = max(minBudget, l.budget/2)
+	}
+}
+
+// setTimer makes sure of a flush when the next is due. A timer that is early
+// stays, since a spare flush is cheaper than moving it at each event.
+func (r *Relay) setTimer(now time.Duration) {
+	next := never
+	if len(r.draft.Receipts) > 0 {
+		next = r.receiptsDue
+	}
+	for _, l := range r.links {
+		at, _ := r.dueAt(l)
+		next = min(next, at)
+	}
+	if next == never || (r.timer != nil && r.timerAt <= next) {
+		return
+	}
+	if r.timer != nil {
+		r.timer.Stop()
+	}
+	r.timerAt, r.timer = next, r.env.After(max(0, next-now), func() { r.timer = nil })
+}

@@ -1,0 +1,219 @@
+package relay
+
+import (
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+const (
+	// maxQueued bounds a link's queue. Past it, the flow that holds most loses its oldest packets.
+	maxQueued = 2 << 20
+	// maxOwnQueued bounds each flow of the host's own, and maxOwnLane all of one class. Past them, Send refuses.
+	maxOwnQueued = 256 << 10
+	maxOwnLane   = maxQueued / 2
+	// maxFlows bounds the flows of one lane. On larger meshes, some origins share one.
+	maxFlows = 1024
+	// quantum is the bytes that a lane or a flow may send in its turn.
+	quantum = 512
+	// maxOverdraft is how far a flow may go past its turn to finish a group.
+	maxOverdraft = 4 << 10
+	// itemOverhead is about what a queued packet takes in memory, beside its bytes.
+	itemOverhead = 128
+	maxSpares    = 4096
+)
+
+// excess is the class, in queues only, of urgent packets whose origin has sent too many. In their own
+// class they would take half of the share of every honest link that they meet.
+const excess = core.NumClasses
+
+// classTurn is the bytes that each class may send in its turn, and so its sure share of a full link, in 32nds.
+var classTurn = [...]int{
+	core.ClassProof: 7 * quantum, core.ClassRound: 20 * quantum,
+	core.ClassMessage: 3 * quantum, core.ClassAudit: quantum, excess: quantum,
+}
+
+// item is a queued packet.
+type item struct {
+	block.Packet
+	serial uint64
+	haste  haste
+	cost   int
+	next   *item
+}
+
+// share is a node of a link's tree of shares: the link, then classes, then lanes
+// (the link that packets came by), then flows (their origin). The children of a
+// node take turns. One may overdraw its credit by some packets, and pays that off
+// before it sends again or is forgotten, so large packets gain nothing.
+type share struct {
+	key, turn     int
+	credit, bytes int
+
+	children    map[int]*share
+	first, last *share // The children that are taking turns.
+	inTurn      bool
+	sibling     *share
+
+	head, tail *item // For a flow.
+}
+
+func (s *share) join(child *share) {
+	if child.inTurn, child.sibling = true, nil; s.first == nil {
+		s.first = child
+	} else {
+		s.last.sibling = child
+	}
+	s.last = child
+}
+
+// spares keeps items and flows for use again, so that the packet path does not allocate.
+type spares struct {
+	items []*item
+	flows []*share
+}
+
+func take[T any](spare *[]*T) *T {
+	last := len(*spare) - 1
+	if last < 0 {
+		return new(T)
+	}
+	value := (*spare)[last]
+	*spare = (*spare)[:last]
+	return value
+}
+
+func give[T any](spare *[]*T, value *T) {
+	if *value = *new(T); len(*spare) < maxSpares {
+		*spare = append(*spare, value)
+	}
+}
+
+func (s *spares) item() *item { return take(&s.items) }
+
+// queue holds what waits for one link.
+type queue struct {
+	share
+	count [numHastes]int
+	spare *spares
+}
+
+func (q *queue) child(parent *share, key, turn int) *share {
+	child := parent.children[key]
+	if child == nil {
+		if parent.children == nil {
+			parent.children = map[int]*share{}
+		}
+		child = take(&q.spare.flows)
+		child.key, child.turn = key, turn
+		parent.children[key] = child
+	}
+	if !child.inTurn {
+		child.credit = turn
+		parent.join(child)
+	}
+	return child
+}
+
+// hasRoom reports whether a flow of the host's own may take another packet.
+func (q *queue) hasRoom(class core.Class, self, flow core.HostID) bool {
+	if q.bytes < maxOwnQueued {
+		return true
+	}
+	inClass := q.children[int(class)]
+	if inClass == nil || inClass.children[int(self)] == nil {
+		return true
+	}
+	lane := inClass.children[int(self)]
+	own := lane.children[int(flow)%maxFlows]
+	return own == nil || own.bytes == 0 || (own.bytes < maxOwnQueued && lane.bytes < maxOwnLane)
+}
+
+// push adds a packet, and returns how many it dropped to make room.
+func (q *queue) push(it *item, from, origin core.HostID) (dropped uint64) {
+	it.cost = len(it.Raw) + len(it.Trail) + itemOverhead
+	if it.Group != nil {
+		it.cost += it.Group.Size() / it.Group.Entries.Len()
+	}
+	queuedAs := it.Entry.Class()
+	if it.haste != hasteOf(queuedAs) {
+		queuedAs = excess
+	}
+	class := q.child(&q.share, int(queuedAs), classTurn[queuedAs])
+	lane := q.child(class, int(from), quantum)
+	flow := q.child(lane, int(origin)%maxFlows, quantum)
+	if flow.head == nil {
+		flow.head = it
+	} else {
+		flow.tail.next = it
+	}
+	flow.tail = it
+	for _, s := range [...]*share{&q.share, class, lane, flow} {
+		s.bytes += it.cost
+	}
+	q.count[it.haste]++
+	for ; q.bytes > maxQueued; dropped++ {
+		class = q.fullest()
+		lane = class.fullest()
+		give(&q.spare.items, q.remove(class, lane, lane.fullest()))
+	}
+	return dropped
+}
+
+func (s *share) fullest() *share {
+	most := s.first
+	for child := s.first; child != nil; child = child.sibling {
+		if child.bytes > most.bytes {
+			most = child
+		}
+	}
+	return most
+}
+
+// pop appends the packet whose turn it is, and those behind it in its flow that
+// share its group: each frame that a group is split over must carry its ticket
+// and its entries again. The queue must not be empty.
+func (q *queue) pop(picked []*item) []*item {
+	class := q.due(&q.share)
+	lane := q.due(class)
+	flow := q.due(lane)
+	for group, size := flow.head.Group, 0; ; {
+		it := q.remove(class, lane, flow)
+		picked, size = append(picked, it), size+len(it.Raw)
+		class.credit -= it.cost
+		lane.credit -= it.cost
+		flow.credit -= it.cost
+		if group == nil || flow.head == nil || flow.head.Group != group || size >= maxOverdraft {
+			return picked
+		}
+	}
+}
+
+func (q *queue) remove(class, lane, flow *share) *item {
+	it := flow.head
+	if flow.head = it.next; flow.head == nil {
+		flow.tail = nil
+	}
+	for _, s := range [...]*share{&q.share, class, lane, flow} {
+		s.bytes -= it.cost
+	}
+	q.count[it.haste]--
+	return it
+}
+
+// due returns the child whose turn it is. The parent must hold a packet.
+func (q *queue) due(parent *share) *share {
+	for {
+		child := parent.first
+		if child.credit > 0 && child.bytes > 0 {
+			return child
+		}
+		parent.first, child.inTurn = child.sibling, false
+		if child.credit <= 0 {
+			child.credit += child.turn
+			parent.join(child)
+		} else if child.children == nil {
+			delete(parent.children, child.key)
+			give(&q.spare.flows, child)
+		}
+	}
+}

@@ -1,0 +1,197 @@
+package relay
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// Each neighbour may cause one signature check in checkInterval, after a burst.
+// Past that the host stops reading from it, and the neighbour's own fair queues decide what waits.
+// The rate must stay above what an honest neighbour passes on when every voter floods its reply.
+const (
+	checkInterval = 50 * time.Microsecond
+	checkBurst    = time.Second
+	// refusalChecks is the price of a frame that is refused.
+	refusalChecks = 400
+	// A removed host pays this many times as much, and for its bytes too. That leaves it a trickle.
+	removedPrice = 80
+	removedBytes = 1 << 10
+	// groupsPerCheck is how many groups cost as much as a signature.
+	groupsPerCheck = 32
+)
+
+// shuns reports whether a neighbour is sending garbage and is over its share. Others' frames
+// that were read before a throttle took hold are still served.
+func (r *Relay) shuns(l *link, now time.Duration) bool {
+	return l.closing || (l.refused && l.checks.Debt(now) > checkBurst)
+}
+
+// serve handles a frame whose signatures have been checked, and charges its sender for that.
+func (r *Relay) serve(in *incoming, now time.Duration) {
+	l, checks := in.from, refusalChecks
+	if l.closing {
+		return
+	}
+	if err := r.open(in, now); err != nil {
+		r.stats.FramesRefused++
+		r.env.Log.Debug("frame refused", "from", l.peer, "reason", err)
+		l.refused, l.spoiler = true, true
+	} else {
+		l.refused, checks = false, in.Groups()/groupsPerCheck
+	}
+	r.stats.Signatures += uint64(in.signatures)
+	if checks += in.signatures; r.env.Standing.Carriage(l.peer) == core.Removed {
+		checks = (checks + len(in.data)/removedBytes) * removedPrice
+	}
+	l.checks.Spend(now, time.Duration(checks)*checkInterval)
+	if debt := l.checks.Debt(now); debt > checkBurst {
+		r.env.Links.Throttle(l.peer, debt-checkBurst)
+	}
+}
+
+func (r *Relay) open(in *incoming, now time.Duration) error {
+	l, f := in.from, &in.Frame
+	if in.err != nil {
+		return in.err
+	}
+	if !r.batch.verdicts[in.check] {
+		return core.ErrBadSignature
+	}
+	statement := f.Accept()
+	joined, err := r.follow(l, f)
+	if err != nil {
+		return err
+	}
+	r.logReceipt(f.Receipt, now)
+	if !r.env.Presence.Heard(&statement) {
+		r.takePresence(l, f)
+		return nil
+	}
+	r.accepted = Accepted{Header: f.Header, Skipped: f.Skipped, First: !joined, AuditOnly: auditOnly(f)}
+	r.Accepted.Fire(&r.accepted)
+	for i := range f.Runs {
+		if !f.Runs[i].Flooded() {
+			r.takeRun(in, i, now)
+		}
+	}
+	r.takeFloods(in, now)
+	return nil
+}
+
+// follow checks the frame against the connection's last, and reports whether its chain leads on from that one.
+func (r *Relay) follow(l *link, f *block.Frame) (bool, error) {
+	last := l.last
+	if l.last = f.Header; l.last.Height == 0 {
+		l.last = last
+		return false, errors.New("no block has height 0")
+	}
+	if last.Height == 0 {
+		return false, nil
+	}
+	next, proof := f.Follows(&last)
+	if !next {
+		l.closing = true
+		r.env.Links.Reset(l.peer)
+		if l.last.Incarnation == last.Incarnation && l.last.Height == last.Height && l.last.Head() != last.Head() {
+			fork := block.ForkProof(&last, &l.last, l.last.Head(), nil)
+			r.report(l, &fork)
+		}
+		return false, fmt.Errorf("block %d is not the next after block %d", l.last.Height, last.Height)
+	}
+	if proof != nil {
+		r.report(l, proof)
+	}
+	return proof == nil, nil
+}
+
+func (r *Relay) report(l *link, proof *core.Proof) {
+	if !r.env.Standing.Quarantined(l.peer) {
+		r.env.Standing.Report(*proof)
+	}
+}
+
+func auditOnly(f *block.Frame) bool {
+	for i := range f.Runs {
+		for j := range f.Runs[i].Packets {
+			if f.Runs[i].Packets[j].Entry.Class() != core.ClassAudit {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// takePresence delivers all that an incarnation which is shut out may still say: enough to learn of its successor.
+func (r *Relay) takePresence(l *link, f *block.Frame) {
+	for i := range f.Runs {
+		run := &f.Runs[i]
+		for j := range run.Packets {
+			p := &run.Packets[j]
+			if run.Flooded() || p.Entry.Port() != core.PortPresence || p.Route().Len() != 2 || !r.cameBy(l, run, p.Route(), 1) {
+				r.stats.Contained++
+				continue
+			}
+			r.deliver(p, p.Route().Path(), p.Payload())
+		}
+	}
+}
+
+// takeRun passes on or delivers a run of routed packets, unless the neighbour changed or invented one.
+func (r *Relay) takeRun(in *incoming, i int, now time.Duration) {
+	l, f := in.from, &in.Frame
+	run := &f.Runs[i]
+	if !run.Forwarded() || !r.stamps.Vouch(f, run) {
+		if run.Forwarded() {
+			in.signatures++
+		}
+		if proof := f.CheckRun(r.env.Chain, i); proof != nil {
+			r.stats.Rejected += uint64(len(run.Packets))
+			r.report(l, proof)
+			return
+		}
+	}
+	for j := range run.Packets {
+		r.takePacket(l, run, &run.Packets[j], now)
+	}
+}
+
+// cameBy reports whether a route has this host at the given place, after the hosts that the packet really passed.
+func (r *Relay) cameBy(l *link, run *block.Run, route block.Route, at int) bool {
+	if at < 1 || route.At(at) != r.env.Self || route.At(at-1) != l.peer {
+		return false
+	}
+	if run.Forwarded() {
+		return at > 1 && route.At(at-2) == run.From
+	}
+	return at == 1
+}
+
+func (r *Relay) takePacket(l *link, run *block.Run, p *block.Packet, now time.Duration) {
+	route, origin, class := p.Route(), p.Entry.Origin(), p.Entry.Class()
+	at := route.Index(r.env.Self)
+	switch {
+	case !r.cameBy(l, run, route, at):
+		r.stats.Rejected++
+	case r.env.Standing.Quarantined(origin) && (route.Len() > 2 || class != core.ClassProof):
+		r.stats.Contained++
+	case run.Forwarded() && !l.forwarded.fresh(run, p.Entry.Hash()):
+		r.stats.Replayed++
+	case at+1 < route.Len():
+		next := r.link(route.At(at + 1))
+		if next == nil || (at+2 < route.Len() && !r.env.Manifest().Linked(next.peer, route.At(at+2))) {
+			r.stats.Unroutable++
+			return
+		}
+		r.enqueue(next, p, l.peer, origin, l.hasteFor(p, now, r.urgentPrice))
+	default:
+		if path := route.Path(); r.walkable(path) {
+			r.deliver(p, path, p.Payload())
+		} else {
+			r.stats.Rejected++
+		}
+	}
+}

@@ -1,0 +1,266 @@
+// Package relay carries packets across the mesh, and signs and logs all that it
+// sends and receives. It implements core.Net on top of core.Links.
+package relay
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
+)
+
+// Accepted describes a frame whose signature was good. It is valid only during the event, but for Skipped.
+type Accepted struct {
+	Header block.Header
+	// Skipped holds the roots of the blocks between the connection's last frame and this one.
+	Skipped []keys.Hash
+	// First says that nothing joins the frame to an earlier one: the connection is new, or the chain broke.
+	First bool
+	// AuditOnly says that the frame held no packet of another class.
+	AuditOnly bool
+}
+
+// Traffic counts packets and their bytes.
+type Traffic struct{ Packets, Bytes uint64 }
+
+func (t *Traffic) add(p *block.Packet) {
+	t.Packets++
+	t.Bytes += uint64(len(p.Raw))
+}
+
+// Stats are a relay's counts since it started.
+type Stats struct {
+	Blocks, FramesSent, FramesReceived, BytesSent, BytesReceived uint64
+	// FramesRefused were malformed, badly signed or out of order.
+	FramesRefused uint64
+	// Signatures counts those checked: of frames, of floods, and of tickets whose stamp failed.
+	Signatures uint64
+	// Sent counts a packet once for each link that it left by. Relayed is the part of that from other hosts,
+	// and Routed the part of Relayed that was not flooded.
+	Sent, Relayed, Routed, Delivered [core.NumClasses]Traffic
+	// Packets were dropped for a full queue, a link that was down, a bad route or
+	// a forgery, for being replays, for an origin over its flood rate, or by containment.
+	Overflowed, Unroutable, Rejected, Replayed, Limited, Contained uint64
+}
+
+// Relay is a host's link to the mesh. Only the loop may touch it.
+type Relay struct {
+	// Sealed fires for each block of this host. Watchers copy what they keep.
+	Sealed core.Event[*block.Sealed]
+	// Accepted fires for each frame of a neighbour's current incarnation.
+	Accepted core.Event[*Accepted]
+	// Sealer holds the host's chain.
+	Sealer *block.Sealer
+	// Seal turns each draft into a block, and is Sealer.Seal unless wrapped. Frames go to the slices that the draft has afterwards.
+	Seal func(*block.Draft) block.Sealed
+
+	env         *core.Env
+	pacing      Pacing
+	stamps      *block.Stamps
+	links       []*link // Those that are up, by neighbour.
+	spare       spares
+	neighbours  map[core.HostID]*neighbour
+	manifest    *manifest.Manifest // The last one seen.
+	urgentPrice time.Duration
+	floods      floods
+	nonce       uint32
+	serial      uint64 // Counts packets into the queues.
+	stats       Stats
+
+	batch    batch
+	accepted Accepted
+	outbound
+}
+
+// neighbour is what outlasts a connection, so that a reset does not wipe the slate.
+type neighbour struct {
+	checks    pace.Allowance
+	forwarded *forwarded
+	urgent    [maxFlows]pace.Allowance // By origin.
+	// spoiler says that it has sent something false. A false signature triples the cost of its batch, so its frames are checked apart.
+	spoiler bool
+}
+
+// link is one connection to a neighbour.
+type link struct {
+	peer core.HostID
+	*neighbour
+
+	// last is the header of the last frame received; its height is 0 before the first.
+	last    block.Header
+	closing bool // The connection is being reset.
+	refused bool // The last frame was.
+
+	queue queue
+	brake brake
+	// budget is the size of a full frame, which follows the link's speed.
+	budget int
+	// blocked says that a LinkDrained is due. filledAt is when a full frame caused that, or 0.
+	blocked  bool
+	filledAt time.Duration
+	// eager says that what is queued has waited for the link already.
+	eager    bool
+	auditDue time.Duration
+	// packets are those of the frame being sealed; full says that more would not fit.
+	packets []block.Packet
+	full    bool
+}
+
+// New makes env's Net. It comes before the other cores, so that a link is ready when they hear of it.
+func New(env *core.Env, pacing Pacing) *Relay {
+	r := &Relay{env: env, manifest: env.Manifest(), urgentPrice: urgentPrice(env.Manifest()), pacing: pacing, stamps: block.NewStamps(env), nonce: env.Rand.Uint32()}
+	r.floods.sources, r.ticketed, r.neighbours = map[sourceKey]*source{}, map[*block.Group]bool{}, map[core.HostID]*neighbour{}
+	r.batch.floodChecks = map[keys.Hash]int{}
+	r.Sealer = block.NewSealer(env, r.stamps)
+	r.Seal = r.Sealer.Seal
+	env.Net, env.ReceiveFrame = r, r.receive
+	env.Idle.Watch(r.TakeFrames)
+	env.Flush.Watch(r.flush)
+	env.LinkUp.Watch(r.linkUp)
+	env.LinkDown.Watch(r.linkDown)
+	env.LinkDrained.Watch(r.linkDrained)
+	env.ManifestChanged.Watch(r.manifestChanged)
+	return r
+}
+
+// Follow makes the first block name the head of the last incarnation's chain.
+func (r *Relay) Follow(head keys.Hash) { r.Sealer.Head = head }
+
+// Stats returns the counts so far.
+func (r *Relay) Stats() Stats { return r.stats }
+
+// Up reports whether there is a connection to a neighbour.
+func (r *Relay) Up(neighbour core.HostID) bool { return r.link(neighbour) != nil }
+
+// Queued returns about how many bytes wait for a neighbour.
+func (r *Relay) Queued(neighbour core.HostID) int {
+	if l := r.link(neighbour); l != nil {
+		return l.queue.bytes
+	}
+	return 0
+}
+
+func (r *Relay) link(peer core.HostID) *link {
+	for _, l := range r.links {
+		if l.peer == peer {
+			return l
+		}
+	}
+	return nil
+}
+
+func (r *Relay) linkUp(peer core.HostID) {
+	if r.neighbours[peer] == nil {
+		r.neighbours[peer] = &neighbour{forwarded: newForwarded()}
+	}
+	r.links = append(r.links, &link{peer: peer, neighbour: r.neighbours[peer], budget: startBudget, queue: queue{spare: &r.spare}})
+	slices.SortFunc(r.links, func(a, b *link) int { return cmp.Compare(a.peer, b.peer) })
+}
+
+func (r *Relay) linkDown(peer core.HostID) {
+	if r.manifest == r.env.Manifest() {
+		r.TakeFrames() // The cores get a connection's last frames before they hear of its end.
+	} else if l := r.link(peer); l != nil {
+		l.closing = true // A new manifest has ended it, and the cores are not ready for packets until they have seen that.
+	}
+	r.links = slices.DeleteFunc(r.links, func(l *link) bool { return l.peer == peer })
+	r.Sealer.Forget(peer)
+}
+
+// manifestChanged forgets what replaced keys have sent, since their successors may count their incarnations afresh.
+func (r *Relay) manifestChanged() {
+	m := r.env.Manifest()
+	for id := range r.manifest.Hosts {
+		if m.Hosts[id].Key == r.manifest.Hosts[id].Key {
+			continue
+		}
+		for class := range core.NumClasses {
+			delete(r.floods.sources, sourceKey{core.HostID(id), class})
+		}
+		for _, n := range r.neighbours {
+			n.forwarded.forget(core.HostID(id))
+		}
+	}
+	for _, s := range r.floods.sources {
+		s.perFlood = 0
+	}
+	r.manifest, r.urgentPrice, r.floods.graph = m, urgentPrice(m), nil
+}
+
+// Send implements core.Net.
+func (r *Relay) Send(path core.Path, port core.Port, class core.Class, payload []byte) bool {
+	if len(path) < 2 || len(path) > block.MaxRoute || path[0] != r.env.Self || len(payload) > core.MaxPayload {
+		return false
+	}
+	l := r.link(path[1])
+	if l == nil || (len(path) > 2 && !r.env.Manifest().Linked(path[1], path[2])) {
+		return false
+	}
+	// All of a host's own packets have one origin, so they take turns by destination.
+	to := path[len(path)-1]
+	if !l.queue.hasRoom(class, r.env.Self, to) {
+		return false
+	}
+	r.nonce++
+	packet := block.NewPacket(path, port, class, r.nonce, payload)
+	r.enqueue(l, &packet, r.env.Self, to, hasteOf(class))
+	return true
+}
+
+// Enqueue queues a finished packet for a neighbour, in this host's own share and
+// with no check of its content. It returns false if the link is down or that share is full.
+func (r *Relay) Enqueue(to core.HostID, packet block.Packet) bool {
+	l, class, flow := r.link(to), packet.Entry.Class(), packet.Entry.Destination()
+	if l == nil || !l.queue.hasRoom(class, r.env.Self, flow) {
+		return false
+	}
+	r.enqueue(l, &packet, r.env.Self, flow, hasteOf(class))
+	return true
+}
+
+func (r *Relay) enqueue(l *link, packet *block.Packet, from, flow core.HostID, haste haste) {
+	if haste == afterAuditDelay && l.queue.count[haste] == 0 {
+		l.auditDue = r.env.Now() + r.pacing.Audit
+	}
+	if haste == withBulk {
+		r.bulkWait = min(r.bulkWait, r.pacing.wait(packet))
+	}
+	r.serial++
+	it := r.spare.item()
+	*it = item{Packet: *packet, serial: r.serial, haste: haste}
+	if l.blocked && from != r.env.Self && !packet.Flooded {
+		it.Raw = slices.Clone(it.Raw) // Or a small packet that waits would keep its whole frame in memory.
+	}
+	if class := packet.Entry.Class(); packet.Flooded && class == core.ClassRound && !r.source(packet.Entry.Origin(), class).opens {
+		// Hundreds of voters may flood at once. In one lane with them, a call would wait for each in turn at every hop.
+		from += manifest.MaxHosts
+	}
+	r.stats.Overflowed += l.queue.push(it, from, flow)
+}
+
+func (r *Relay) deliver(packet *block.Packet, path core.Path, payload []byte) {
+	entry := &packet.Entry
+	r.stats.Delivered[entry.Class()].add(packet)
+	if port := entry.Port(); port < core.NumPorts && r.env.Ports[port] != nil {
+		r.env.Ports[port](core.Packet{
+			Port: port, Class: entry.Class(), Origin: entry.Origin(),
+			Path: path, Flooded: packet.Flooded, Payload: payload,
+		})
+	}
+}
+
+// walkable reports whether a path runs over links of the manifest, without a loop.
+func (r *Relay) walkable(path core.Path) bool {
+	m := r.env.Manifest()
+	for i := 1; i < len(path); i++ {
+		if !m.Linked(path[i-1], path[i]) || slices.Contains(path[:i], path[i]) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,149 @@
+package route
+
+import (
+	"github.com/quarantine-mesh/qmesh/internal/format/graph"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// Prices, in the unit of all path costs.
+const (
+	// HopCost is the price of one hop over a link and a relay that nothing is known against.
+	HopCost = 100
+	// convictCost sends a path through a quarantined host only if every other
+	// way is absent or has failed again and again: it lies below the highest suspicion.
+	convictCost = 1000 * HopCost
+)
+
+// Atlas is the mesh as one manifest and one set of proofs show it. It never
+// changes, so work beside the loop may use it.
+type Atlas struct {
+	*graph.Graph
+	Manifest           *manifest.Manifest
+	convicted, removed wire.Bits
+}
+
+// NewAtlas returns the atlas of a manifest in which nobody is quarantined.
+func NewAtlas(m *manifest.Manifest) *Atlas {
+	return &Atlas{Graph: m.Graph(), Manifest: m}
+}
+
+func (a *Atlas) withStanding(standing core.Standing) *Atlas {
+	next := &Atlas{Graph: a.Graph, Manifest: a.Manifest}
+	for v := range a.Len() {
+		if standing.Quarantined(core.HostID(v)) {
+			next.convicted.Add(v)
+		}
+		if standing.Carriage(core.HostID(v)) == core.Removed {
+			next.removed.Add(v)
+		}
+	}
+	return next
+}
+
+// Convicted reports whether a host is quarantined.
+func (a *Atlas) Convicted(v int) bool { return a.convicted.Has(v) }
+
+// AnyConvicted reports whether some host is quarantined.
+func (a *Atlas) AnyConvicted() bool { return len(a.convicted) > 0 }
+
+// Removed reports whether a host may no longer carry traffic.
+func (a *Atlas) Removed(v int) bool { return a.removed.Has(v) }
+
+// Cost is a graph.Cost that counts hops and shuns quarantined hosts. It
+// shuns them while they still carry, so that paths have moved before links go.
+func (a *Atlas) Cost(_, to int) int {
+	switch {
+	case a.removed.Has(to):
+		return graph.Impassable
+	case a.convicted.Has(to):
+		return convictCost
+	}
+	return HopCost
+}
+
+// Scope returns the hosts for a flood among the hosts that it is for: those
+// within reach, less the spurs that lead to none of them. A nil reach is the whole mesh.
+func (a *Atlas) Scope(among wire.Bits, reach func(v int) bool) wire.Bits {
+	inside := make([]bool, a.Len())
+	for v := range inside {
+		inside[v] = reach == nil || among.Has(v) || reach(v)
+	}
+	a.TrimDeadEnds(inside, among.Has)
+	var scope wire.Bits
+	for v, in := range inside {
+		if in {
+			scope.Add(v)
+		}
+	}
+	return scope
+}
+
+// Shunning returns cost with a price on each relay and link of the paths, so
+// that the cheapest path shares with them only what it must.
+func Shunning(cost graph.Cost, paths ...core.Path) graph.Cost {
+	const sharingCost = 100 * HopCost
+	uses, links := map[int]int{}, map[[2]int]int{}
+	for _, path := range paths {
+		for i := 1; i < len(path); i++ {
+			uses[int(path[i])]++
+			links[[2]int{int(path[i-1]), int(path[i])}]++
+		}
+	}
+	return func(from, to int) int {
+		price := cost(from, to)
+		if n := uses[to]; n > 0 && price != graph.Impassable {
+			price += sharingCost * (n + links[[2]int{from, to}])
+		}
+		return price
+	}
+}
+
+// Hosts turns a graph's path into a packet's. A path with no hop becomes nil.
+func Hosts(nodes []int) core.Path {
+	if len(nodes) < 2 {
+		return nil
+	}
+	path := make(core.Path, len(nodes))
+	for i, v := range nodes {
+		path[i] = core.HostID(v)
+	}
+	return path
+}
+
+// SetOf returns the set of the hosts in the lists.
+func SetOf(lists ...[]core.HostID) (set wire.Bits) {
+	for _, list := range lists {
+		for _, host := range list {
+			set.Add(int(host))
+		}
+	}
+	return set
+}
+
+// Atlases keeps a host's atlas up to date. It builds one only when asked, so
+// thirty proofs in a row cost one rebuild, and an idle host none.
+type Atlases struct {
+	env   *core.Env
+	atlas *Atlas
+	stale bool
+}
+
+// NewAtlases follows env's manifest and standing.
+func NewAtlases(env *core.Env) *Atlases {
+	a := &Atlases{env: env}
+	env.StandingChanged.Watch(func() { a.stale = true })
+	return a
+}
+
+// Current returns the same atlas until the manifest or a host's standing changes.
+func (a *Atlases) Current() *Atlas {
+	if m := a.env.Manifest(); a.atlas == nil || a.atlas.Manifest != m {
+		a.atlas, a.stale = NewAtlas(m), true
+	}
+	if a.stale {
+		a.atlas, a.stale = a.atlas.withStanding(a.env.Standing), false
+	}
+	return a.atlas
+}

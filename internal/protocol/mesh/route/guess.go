@@ -1,0 +1,83 @@
+package route
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/graph"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// Guesses have a budget, of which a search of the graph takes more the larger that is. They then
+// use about the same share of a core in any mesh, and their copies a bounded share of the links.
+const (
+	guessBurst   = 1500 * time.Millisecond
+	guessPrice   = 30 * time.Millisecond
+	pricePerHost = 10 * time.Microsecond
+	// maxDetours bounds the searches of one guess.
+	maxDetours = 24
+)
+
+// guess returns a path that has not failed, or nil. It draws a few relays that would explain all the failed
+// paths and yet leave one open, and goes round those.
+//
+// Suspicion cannot do this. It judges each relay apart, so it ends by blaming the narrow places that all paths
+// share, and then learns nothing from further losses.
+func (r *Router) guess(failed []core.Path) core.Path {
+	atlas, now := r.atlas(), r.env.Now()
+	if r.guesses.Debt(now) > guessBurst {
+		return nil
+	}
+	from, to := int(failed[0][0]), int(failed[0][len(failed[0])-1])
+	accused, needed := make([]bool, atlas.Len()), make([]bool, atlas.Len())
+	cost := func(a, b int) int {
+		price := atlas.Cost(a, b)
+		if price == graph.Impassable || accused[b] || a == from && r.down.Has(b) {
+			return graph.Impassable
+		}
+		return price + int(10*HopCost*r.suspicion.doubt(a))
+	}
+	open, detours := Hosts(atlas.CheapestPath(from, to, cost)), 1
+	for unexplained := slices.Clone(failed); len(unexplained) > 0 && open != nil && detours < maxDetours; {
+		relay, ok := r.drawCulprit(unexplained, needed)
+		if !ok {
+			break
+		}
+		if accused[relay] = true; slices.Contains(open, relay) {
+			detours++
+			around := Hosts(atlas.CheapestPath(from, to, cost))
+			if around == nil {
+				accused[relay], needed[relay] = false, true
+				continue
+			}
+			open = around
+		}
+		unexplained = slices.DeleteFunc(unexplained, func(p core.Path) bool { return slices.Contains(p, relay) })
+	}
+	r.guesses.Spend(now, guessPrice+time.Duration(detours*atlas.Len())*pricePerHost)
+	if containsPath(failed, open) {
+		return nil
+	}
+	return open
+}
+
+// drawCulprit favours relays that are suspects, and that many of the paths share.
+func (r *Router) drawCulprit(paths []core.Path, needed []bool) (culprit core.HostID, ok bool) {
+	uses := make([]float32, len(needed))
+	for _, path := range paths {
+		for _, relay := range relaysOf(path) {
+			uses[relay]++
+		}
+	}
+	var total float32
+	for relay, n := range uses {
+		if n == 0 || needed[relay] {
+			continue
+		}
+		weight := n * n * r.suspicion.doubt(relay)
+		if total += weight; r.env.Rand.Float32()*total <= weight {
+			culprit, ok = core.HostID(relay), true
+		}
+	}
+	return culprit, ok
+}

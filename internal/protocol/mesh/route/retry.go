@@ -1,0 +1,160 @@
+package route
+
+import (
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/graph"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+const (
+	// maxFailed bounds the failed paths remembered for a destination.
+	maxFailed = 96
+	// copies is how many more paths a packet takes while its own keep failing.
+	copies = 3
+	// crowdedCost is the longest detour that one link of a crowded path is worth.
+	crowdedCost = 8 * HopCost
+	// A host that has not been heard in keenTries losses is most likely gone, and worth one path a try.
+	keenTries = 12
+)
+
+// Lost implements core.Routes.
+func (r *Router) Lost(path core.Path) {
+	d, now := r.destinationOf(path), r.env.Now()
+	if d == nil || d.losses > 0 && now-d.lostAt < lossGap {
+		return
+	}
+	atlas, to := r.atlas(), path[len(path)-1]
+	if d.losses == 0 && now-d.lostAt > relapseWithin {
+		d.failed = nil
+	}
+	if d.lostAt = now; !slices.Equal(path, d.sounded) {
+		r.blame(d, path)
+	}
+	d.failed = append(append(d.failed, d.others...), path)
+	d.failed = d.failed[max(0, len(d.failed)-maxFailed):]
+	if d.losses == 0 {
+		d.began, d.searchedAt = now, now
+	}
+	d.losses, d.carries, d.others, d.sounded = d.losses+1, false, nil, nil
+	switch {
+	case d.path != nil && !slices.Equal(d.path, path):
+	case d.left != nil:
+		d.hold = min(max(4*d.hold, reviewEvery/4), longestHold)
+		d.path, d.left, d.atlas, d.heldUntil = d.left, nil, nil, now+d.hold
+	case r.repairs.Take(now, repairInterval, repairBurst):
+		d.path, d.atlas, d.found = r.nextPath(atlas, to, d), atlas, false
+	}
+	r.env.Log.Debug("a path lost a packet", "path", path, "losses", d.losses, "next", d.path)
+	if d.losses >= searchAfter {
+		// A resend that comes at once rides on the search; otherwise it goes empty.
+		r.env.After(lossGap/4, func() {
+			if !d.carries || !d.fitted && d.searchGap == 0 {
+				r.search(d, Search{To: to, Port: core.PortRoute}, core.ClassMessage)
+			}
+		})
+	}
+}
+
+// Crowded implements core.Routes. It moves this destination alone and suspects nobody: the
+// host's smaller flows get their fair share of the same links, and would only spread the load by leaving.
+func (r *Router) Crowded(path core.Path) {
+	d, now := r.destinationOf(path), r.env.Now()
+	if d == nil || !slices.Equal(path, d.path) || !r.repairs.Take(now, repairInterval, repairBurst) {
+		return
+	}
+	atlas := r.atlas()
+	cost := r.cost(atlas, 0)
+	// Nothing tells which link is full, so each is avoided by a detour of its own worth.
+	detours := make([]int, len(path))
+	for i := range detours {
+		detours[i] = r.env.Rand.IntN(crowdedCost)
+	}
+	other := Hosts(atlas.CheapestPath(int(path[0]), int(path[len(path)-1]), func(from, to int) int {
+		price := cost(from, to)
+		if i := slices.Index(path, core.HostID(to)); i > 0 && int(path[i-1]) == from && price != graph.Impassable {
+			price += detours[i]
+		}
+		return price
+	}))
+	if other != nil && !slices.Equal(other, path) {
+		d.path, d.left, d.found, d.reviewAt = other, path, false, now+longestHold
+	}
+}
+
+// Hint implements core.Routes.
+func (r *Router) Hint(path core.Path) bool {
+	d := r.destinationOf(path)
+	if d == nil {
+		return false
+	}
+	atlas := r.atlas()
+	r.suspicion.Alive(path[len(path)-1])
+	// The host can be reached, so searches are worth their cost.
+	d.searchGap = min(d.searchGap, firstSearchGap)
+	if d.reached = d.losses > 0; !d.reached || d.tried(path) {
+		return false
+	}
+	d.path, d.atlas, d.found = path, atlas, true
+	return true
+}
+
+// otherPaths returns paths for copies of a packet.
+func (r *Router) otherPaths(d *destination) (paths []core.Path) {
+	if d.path == nil || !d.keen() {
+		return nil
+	}
+	tried := append(slices.Clip(d.failed), d.path)
+	for range copies {
+		path := r.guess(tried)
+		if path == nil {
+			break
+		}
+		tried, paths = append(tried, path), append(paths, path)
+	}
+	return paths
+}
+
+func (d *destination) keen() bool { return d.reached || d.losses <= keenTries }
+
+// nextPath returns the path to try after a loss: at first the cheapest untried one of a maximally
+// disjoint set, and then the most trusted, or if that has failed, mostly a guess.
+func (r *Router) nextPath(atlas *Atlas, to core.HostID, d *destination) core.Path {
+	self, cost := int(r.env.Self), r.cost(atlas, untriedCost)
+	if d.losses == 1 && r.flows.Take(r.env.Now(), flowInterval, flowBurst) {
+		if path := disjointFrom(atlas, d.failed[len(d.failed)-1], cost); path != nil && !d.tried(path) {
+			return path
+		}
+	}
+	if d.losses >= lastResortAfter && d.losses%2 == 0 && atlas.AnyConvicted() {
+		recent := d.failed[max(0, len(d.failed)-lastResortAfter):]
+		return Hosts(atlas.CheapestPath(self, int(to), Shunning(ThroughRemoved(cost), recent...)))
+	}
+	trusted := Hosts(atlas.CheapestPath(self, int(to), cost))
+	if !d.tried(trusted) || d.losses >= lastResortAfter && d.losses%3 == 0 {
+		return trusted
+	}
+	if len(d.failed) >= searchAfter && d.keen() {
+		if path := r.guess(d.failed); path != nil {
+			return path
+		}
+	}
+	return Hosts(atlas.CheapestPath(self, int(to), Shunning(cost, d.failed[len(d.failed)-1])))
+}
+
+// disjointFrom returns, of a maximally disjoint set of paths, the one that shares least with the failed one.
+func disjointFrom(atlas *Atlas, failed core.Path, cost graph.Cost) (best core.Path) {
+	shunning := Shunning(cost, failed)
+	for _, path := range disjoint(atlas, failed[0], failed[len(failed)-1], cost) {
+		if !slices.Equal(path, failed) && intact(atlas, path) && (best == nil || priceOf(path, shunning) < priceOf(best, shunning)) {
+			best = path
+		}
+	}
+	return best
+}
+
+func (d *destination) tried(path core.Path) bool { return containsPath(d.failed, path) }
+
+func containsPath(paths []core.Path, path core.Path) bool {
+	return slices.ContainsFunc(paths, func(p core.Path) bool { return slices.Equal(p, path) })
+}

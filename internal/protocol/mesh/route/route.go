@@ -1,0 +1,319 @@
+// Package route chooses the paths of a host's own packets, from the manifest's
+// graph, the proofs and the host's own losses, so nothing has to converge. A
+// destination climbs from its best path to disjoint paths, and then to probes,
+// copies on guessed paths and a flooded search.
+package route
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/graph"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
+)
+
+const (
+	// disjointPaths is how many paths the flow looks for. Few pairs in a sparse mesh have more.
+	disjointPaths = 3
+	// searchAfter and lastResortAfter count losses in a row.
+	searchAfter     = 2
+	lastResortAfter = 6
+	// reviewEvery is how long a working path is kept before a better one is looked for.
+	reviewEvery = 10 * time.Second
+	// longestHold is the longest that it is kept after a path that looked better has failed.
+	longestHold = 8 * reviewEvery
+	// relapseWithin is how long a destination must go without a loss for its failed paths to be forgotten.
+	relapseWithin = 5 * time.Second
+	// lossGap makes the losses of packets that were in flight together count once.
+	lossGap = 100 * time.Millisecond
+	// An answer is late when it takes lateFactor times the usual and lateMargin more.
+	lateFactor = 3
+	lateMargin = 300 * time.Millisecond
+	// An overloaded host loses packets to everyone, and must not spend what is left
+	// of its CPU on new paths. A flow costs as much as some twenty plain searches of the graph.
+	repairBurst    = 60
+	repairInterval = 25 * time.Millisecond
+	flowBurst      = 3
+	flowInterval   = 2 * time.Second
+	// untriedCost leans a retry towards links that other packets have crossed.
+	untriedCost = 2 * HopCost
+	// endHops is what the work at a path's two ends is worth, in hops.
+	endHops = 3
+)
+
+// Router implements core.Routes.
+type Router struct {
+	env       *core.Env
+	atlases   *Atlases
+	suspicion Suspicion
+	// destinations is by host, and nil for those that nothing was sent to.
+	destinations []*destination
+	// down holds the neighbours to which a connection has ended and not come back, or was
+	// needed and has never begun. met holds those to which one has begun.
+	down, met wire.Bits
+	// best holds the cheapest paths under bestFor, as of bestAt.
+	best    graph.Tree
+	bestFor *Atlas
+	bestAt  time.Duration
+	// hopTime follows the median round trip of one hop.
+	hopTime                  time.Duration
+	searches, repairs, flows pace.Allowance
+	probes, guesses          pace.Allowance
+	soundings                []*sounding // bounded by probes
+	crowd                    Crowd
+	// searchedAt is when this host last searched. That search's weight, and luck from 0 to 2, scale its wait for the next turn.
+	searchedAt   time.Duration
+	searchWeight int
+	luck         float64
+	floods       uint64
+}
+
+type destination struct {
+	path     core.Path
+	atlas    *Atlas // The one that path was last checked against.
+	reviewAt time.Duration
+	// left is the working path that a review gave up, until the new one delivers. If that fails
+	// instead, no review is made until heldUntil, and hold grows fourfold.
+	left            core.Path
+	hold, heldUntil time.Duration
+	// slow says that path's last answer was late.
+	slow    bool
+	lostAt  time.Duration
+	found   bool // Whether path came from a search.
+	answers pace.Allowance
+	// failed holds the paths that have lost packets. It outlasts a delivery, since a relay may pass each try and nothing else.
+	failed []core.Path
+	trouble
+}
+
+// trouble is what has happened since a destination's last delivery.
+type trouble struct {
+	losses int
+	began  time.Duration
+	// reached says that a packet has come from the host, so some way to it is open.
+	reached bool
+	// carries says that a packet has been sent since the last loss, and others holds the paths of its copies.
+	carries bool
+	others  []core.Path
+	// fitted says that the last packet was one that a search could carry.
+	fitted bool
+	// sounded is the path that probes are judging, so that its loss adds nothing.
+	sounded core.Path
+	// searchGap is the least wait after the search at searchedAt, which counted as searchWeight searches.
+	// Before any search it is zero, and searchedAt is the time of the first loss.
+	searchedAt, searchGap time.Duration
+	searchWeight          int
+}
+
+// New makes the router, and sets env.Routes.
+func New(env *core.Env) *Router {
+	r := &Router{env: env, atlases: NewAtlases(env), luck: 2 * env.Rand.Float64()}
+	env.Routes, env.Ports[core.PortRoute] = r, r.receive
+	env.LinkUp.Watch(func(peer core.HostID) { r.down.Remove(int(peer)); r.met.Add(int(peer)); r.bestFor = nil })
+	env.LinkDown.Watch(func(peer core.HostID) { r.down.Add(int(peer)); r.bestFor = nil })
+	return r
+}
+
+// atlas returns the current atlas, with suspicion fitted to it.
+func (r *Router) atlas() *Atlas {
+	atlas := r.atlases.Current()
+	r.suspicion.Refresh(atlas.Graph, r.env.Now())
+	return atlas
+}
+
+// destination returns nil for this host, and for one that is not in the mesh.
+func (r *Router) destination(to core.HostID) *destination {
+	if to == r.env.Self || !r.env.Manifest().Active(to) {
+		return nil
+	}
+	if missing := int(to) + 1 - len(r.destinations); missing > 0 {
+		r.destinations = append(r.destinations, make([]*destination, missing)...)
+	}
+	if r.destinations[to] == nil {
+		r.destinations[to] = &destination{}
+	}
+	return r.destinations[to]
+}
+
+// Path keeps a destination's path for as long as it works, so a change to the
+// mesh moves only the paths that it broke.
+func (r *Router) Path(to core.HostID) core.Path {
+	d := r.destination(to)
+	if d == nil {
+		return nil
+	}
+	atlas := r.atlas()
+	if d.path != nil && (r.down.Has(int(d.path[1])) || d.atlas != atlas && !intact(atlas, d.path)) {
+		d.path = nil
+	}
+	d.atlas = atlas
+	if d.path == nil || d.losses == 0 && r.env.Now() >= max(d.reviewAt, d.heldUntil) {
+		r.review(atlas, to, d)
+	}
+	return d.path
+}
+
+// intact reports whether a path's links exist and none of its relays is quarantined.
+func intact(atlas *Atlas, path core.Path) bool {
+	for i := 1; i < len(path); i++ {
+		if !atlas.HasEdge(int(path[i-1]), int(path[i])) || i > 1 && atlas.Convicted(int(path[i-1])) {
+			return false
+		}
+	}
+	return true
+}
+
+// review moves a destination to the best path, if that is clearly cheaper than its own.
+func (r *Router) review(atlas *Atlas, to core.HostID, d *destination) {
+	now, cost := r.env.Now(), r.cost(atlas, 0)
+	if r.bestFor != atlas || now-r.bestAt > reviewEvery/2 {
+		r.best, r.bestFor, r.bestAt = atlas.Cheapest(int(r.env.Self), cost), atlas, now
+	}
+	d.reviewAt = now + reviewEvery
+	best := Hosts(r.best.Path(int(to)))
+	if d.path == nil || best != nil && priceOf(best, cost)+HopCost/2 < priceOf(d.path, cost) {
+		d.path, d.left, d.found = best, d.path, false
+	}
+}
+
+// cost prices hops from this host. Among equally short paths it prefers relays
+// with few links, which carry least, and then its own draw, so that senders spread out.
+func (r *Router) cost(atlas *Atlas, untried int) graph.Cost {
+	self := int(r.env.Self)
+	return r.suspicion.Price(func(from, to int) int {
+		price := atlas.Cost(from, to)
+		switch {
+		case price == graph.Impassable:
+			return price
+		case from == self && r.down.Has(to):
+			return price + 4*convictCost
+		}
+		draw := (uint64(self)<<32 | uint64(to)) * 0x9e3779b97f4a7c15 >> 61
+		return price + min(len(atlas.Neighbours(to)), 10) + int(draw)
+	}, untried)
+}
+
+func priceOf(path core.Path, cost graph.Cost) (total int) {
+	for i := 1; i < len(path); i++ {
+		price := cost(int(path[i-1]), int(path[i]))
+		if price == graph.Impassable {
+			price = 2 * convictCost
+		}
+		total += price
+	}
+	return total
+}
+
+// Send implements core.Routes.
+func (r *Router) Send(to core.HostID, port core.Port, class core.Class, payload []byte) (core.Path, bool) {
+	path := r.Path(to)
+	sent := path != nil && r.env.Net.Send(path, port, class, payload)
+	if !sent && path != nil && !r.met.Has(int(path[1])) && !r.down.Has(int(path[1])) {
+		// No LinkDown comes for a neighbour that was gone before this host started.
+		r.down.Add(int(path[1]))
+		r.bestFor = nil
+	}
+	d := r.destination(to)
+	if d == nil || d.losses < searchAfter {
+		return path, sent
+	}
+	if !d.carries {
+		d.carries, d.others = true, r.otherPaths(d)
+		for _, other := range d.others {
+			sent = r.env.Net.Send(other, port, class, payload) || sent
+		}
+	}
+	if len(payload) <= MaxSearchPayload {
+		sent = r.search(d, Search{To: to, Port: port, Payload: payload}, class) || sent
+		d.fitted = d.reached || len(payload) < searchBytes
+	}
+	return path, sent
+}
+
+// Delivered implements core.Routes. A late answer counts against its path, which
+// is how paths leave relays that are overloaded or that hold packets back.
+func (r *Router) Delivered(path core.Path, roundTrip time.Duration) {
+	d := r.destinationOf(path)
+	if d == nil {
+		return
+	}
+	atlas, now, late := r.atlas(), r.env.Now(), r.late(path, roundTrip)
+	if !late {
+		r.sounded(path)
+	}
+	// A slow path is better than none, and any other is better than a slow one.
+	if (d.losses > 0 || d.slow && !late) && (intact(atlas, path) || !intact(atlas, d.path)) {
+		d.path, d.reviewAt = path, now+reviewEvery
+	}
+	if d.trouble = (trouble{}); now-d.lostAt > relapseWithin {
+		d.failed = nil
+	}
+	if !late {
+		r.suspicion.Passed(path)
+	}
+	if !slices.Equal(path, d.path) {
+		return
+	}
+	if d.left != nil {
+		d.left, d.hold = nil, 0
+	}
+	if d.slow = late; late && now-d.lostAt >= lossGap {
+		r.blame(d, path)
+		d.reviewAt = 0
+	}
+}
+
+// late judges a round trip by those of all this host's paths, so a mesh that is slow everywhere has no suspects.
+func (r *Router) late(path core.Path, roundTrip time.Duration) bool {
+	hops := len(path) - 1 + endHops
+	switch sample := roundTrip / time.Duration(hops); {
+	case r.hopTime == 0:
+		r.hopTime = sample
+	case sample > r.hopTime:
+		r.hopTime += r.hopTime/16 + time.Microsecond
+	default:
+		r.hopTime -= r.hopTime / 16
+	}
+	return roundTrip > time.Duration(lateFactor*hops)*r.hopTime+lateMargin
+}
+
+// Refused implements core.Routes.
+func (r *Router) Refused(host core.HostID) {
+	r.atlas()
+	r.suspicion.Suspect(host)
+	r.bestFor = nil
+}
+
+func (r *Router) destinationOf(path core.Path) *destination {
+	if len(path) < 2 || path[0] != r.env.Self {
+		return nil
+	}
+	return r.destination(path[len(path)-1])
+}
+
+func (r *Router) blame(d *destination, path core.Path) {
+	r.suspicion.Failed(path, false)
+	d.lostAt, r.bestFor = r.env.Now(), nil
+}
+
+// disjoint returns the distinct paths of a maximally disjoint set.
+func disjoint(atlas *Atlas, from, to core.HostID, cost graph.Cost) (paths []core.Path) {
+	for _, nodes := range atlas.Disjoint(int(from), int(to), disjointPaths, cost) {
+		if path := Hosts(nodes); !containsPath(paths, path) {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+// ThroughRemoved lets a path cross removed hosts, for when searches have found no other.
+func ThroughRemoved(cost graph.Cost) graph.Cost {
+	return func(from, to int) int {
+		if price := cost(from, to); price != graph.Impassable {
+			return price
+		}
+		return HopCost
+	}
+}

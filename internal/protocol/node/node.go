@@ -1,0 +1,49 @@
+// Package node puts a host's protocol cores together. The daemon and the
+// simulator each supply the world around it, in a core.Env.
+package node
+
+import (
+	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/presence"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/quarantine"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/witness"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/relay"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+)
+
+// Node is one incarnation of a host. Only its loop may touch it.
+type Node struct {
+	Env        *core.Env
+	Relay      *relay.Relay
+	Presence   *presence.Presence
+	Quarantine *quarantine.Keeper
+	Routes     *route.Router
+	Gather     *gather.Gatherer
+	Rounds     *round.Service
+	Mailbox    *mailbox.Mailbox
+	Witness    *witness.Witness
+}
+
+// New builds the cores on an Env that has its identity, Loop, Disk and Links.
+// They do nothing until Env.Started fires.
+func New(env *core.Env) *Node {
+	n := &Node{Env: env}
+	n.Relay = relay.New(env, relay.DefaultPacing)
+	n.Presence = presence.New(env)
+	n.Quarantine = quarantine.New(env)
+	n.Routes = route.New(env)
+	n.Gather = gather.New(env)
+	n.Rounds = round.New(env, n.Gather)
+	n.Mailbox = mailbox.New(env)
+	n.Witness = witness.New(env, n.Relay)
+	return n
+}
+
+// Settle ends a batch of events: the cores send what they gathered, and the relay writes it.
+func (n *Node) Settle() {
+	n.Env.Idle.Fire()
+	n.Env.Flush.Fire()
+}

@@ -1,0 +1,69 @@
+package gather
+
+import (
+	"bytes"
+	"encoding/hex"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// square is the mesh 0-1, 0-2, 1-3, 2-3 of the published vectors.
+func square(t testing.TB) *manifest.Manifest {
+	t.Helper()
+	body := manifest.Body{Links: []manifest.Link{{A: 0, B: 1}, {A: 0, B: 2}, {A: 1, B: 3}, {A: 2, B: 3}}}
+	for _, name := range []string{"a", "b", "c", "d"} {
+		body.Hosts = append(body.Hosts, manifest.Host{Name: name, Address: "sim:0"})
+	}
+	network, err := setup.Build(keys.Standard, keys.Seed{}, body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return network.Chain.Latest()
+}
+
+func TestMessagesHaveTheirPublishedEncoding(t *testing.T) {
+	m := square(t)
+	viaTwo := m.Graph().Without(func(v int) bool { return v == 1 }).BFS(0)
+	call := CallMessage{
+		Incarnation: core.Incarnation{Number: 2, Nonce: 9}, Number: 5, Attempt: 1,
+		Audience: []byte{8}, Flood: []byte{8}, Patience: 40 * time.Millisecond,
+		Manifest: 1, Tree: encodeTree(m, 0, viaTwo, hostsJoining(viaTwo, []byte{8})), Payload: []byte("hi"),
+	}
+	if got := hex.EncodeToString(call.Encode()); got != "01020000000000000009050101080108280000010106026869" {
+		t.Errorf("call is %s", got)
+	}
+	if got := routeInTree(m, 0, call.Tree, 3); !slices.Equal(got, core.Path{3, 2, 0}) {
+		t.Errorf("named route is %v", got)
+	}
+	reply := ReplyMessage{Nonce: 9, Number: 5, Held: 3 * time.Millisecond, Copy: 1, Payload: []byte("ok")}
+	if got := hex.EncodeToString(EncodeReplies(reply)); got != "020100000000000000000905000301026f6b" {
+		t.Errorf("reply is %s", got)
+	}
+}
+
+func FuzzAnyBytesDecodeSafely(f *testing.F) {
+	m := square(f)
+	f.Add((&CallMessage{Number: 1, Audience: []byte{8}}).Encode())
+	f.Add(EncodeReplies(ReplyMessage{Payload: []byte("ok")}))
+	f.Add([]byte{0xff})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if call, err := DecodeCall(data); err == nil && !bytes.Equal(call.Encode(), data) {
+			t.Error("a call has two encodings")
+		}
+		if replies, err := DecodeReplies(data); err == nil && !bytes.Equal(EncodeReplies(replies...), data) {
+			t.Error("replies have two encodings")
+		}
+		path := routeInTree(m, 0, data, 3)
+		for i := 1; i < len(path); i++ {
+			if !m.Linked(path[i-1], path[i]) {
+				t.Errorf("route %v leaves the mesh's links", path)
+			}
+		}
+	})
+}

@@ -1,0 +1,21 @@
+package round
+
+import (
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+)
+
+// NextTurn returns a member's next turn as closer, the present one included. In a
+// small electorate voters heed it at once. Simulated attackers close slots with it.
+func NextTurn(a tally.Agreement, member int, now time.Time) uint64 {
+	turn := turnAt(a, now)
+	for closerOf(a, turn) != member {
+		turn++
+	}
+	return turn
+}
+
+// Asked returns the Asked of a census that answers these nonces.
+func Asked(nonces []uint64) keys.Hash { return asked(nonces) }

@@ -1,0 +1,228 @@
+package round
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// maxLive bounds an authority's overdue slots in memory. Older ones wait on disk.
+const maxLive = 64
+
+// authority is what this host knows of one authority for which it votes or opens.
+type authority struct {
+	*Service
+	id    manifest.AuthorityID
+	slots map[uint64]*slot // Those without an outcome.
+	// dropped holds the slots that have left memory. Should the store lose one, this host counts as restarted there.
+	dropped spans
+	pruned  uint64
+	offers  map[keys.Hash]bool
+
+	terms   terms
+	pledges pledges
+	rota    rota
+	copier  copier
+	// chaser is set while a slot is overdue.
+	chaser core.Timer
+	// lastOpening is this host's newest round, and lastSteps how long its steps after the tally have lately taken.
+	lastOpening *opening
+	lastSteps   time.Duration
+}
+
+func newAuthority(s *Service, id manifest.AuthorityID) *authority {
+	a := &authority{Service: s, id: id, slots: map[uint64]*slot{}, offers: map[keys.Hash]bool{}}
+	a.pruned, _ = s.getNumber(markTable, numberKey(id, markPruned))
+	a.loadTerms()
+	a.loadPledges()
+	return a
+}
+
+func (a *authority) start() {
+	a.loadRota()
+	a.reload()
+	a.copier.start(a)
+	if a.env.CatchUp.Complete() {
+		a.terms.atStart = a.spec().Term
+	}
+}
+
+// spec returns the authority's entry in the newest manifest.
+func (a *authority) spec() *manifest.Authority { return &a.env.Manifest().Authorities[a.id] }
+
+func (a *authority) currentSlot() uint64 { return a.spec().SlotAt(a.env.Wall()) }
+
+// agreement returns a slot's agreement, in the term that holds it as far as this host knows.
+func (a *authority) agreement(number uint64) (tally.Agreement, error) {
+	return tally.Of(a.env.Chain, tally.Slot{Authority: a.id, Term: a.termAt(number), Number: number})
+}
+
+// live returns the slots in memory, oldest first.
+func (a *authority) live() []*slot {
+	slots := make([]*slot, 0, len(a.slots))
+	for _, number := range slices.Sorted(maps.Keys(a.slots)) {
+		slots = append(slots, a.slots[number])
+	}
+	return slots
+}
+
+// reload takes up the newest slots that wait on disk.
+func (a *authority) reload() {
+	for number := a.last(pendingTable, a.id, knowsNothing); number > 0 && len(a.slots) < maxLive/2; number = a.last(pendingTable, a.id, number) {
+		a.slot(number)
+	}
+}
+
+// slot returns a slot that is known to have a round but no outcome, or nil.
+func (a *authority) slot(number uint64) *slot {
+	if sl := a.slots[number]; sl != nil {
+		return sl
+	}
+	stored := a.pending(a.id, number)
+	if stored == nil {
+		return nil
+	}
+	agreement, err := a.agreement(number)
+	if err != nil {
+		return nil
+	}
+	if stored.cause.Slot.Term < agreement.Slot.Term {
+		stored = stored.under(agreement.Slot)
+	} else if agreement, err = tally.Of(a.env.Chain, stored.cause.Slot); err != nil {
+		return nil
+	}
+	return a.newSlot(agreement, *stored, true)
+}
+
+// hear takes note of a round, however this host came to see it, and returns its slot.
+// If the slot has an outcome it returns that instead. It returns neither for a round to ignore.
+func (a *authority) hear(v *tally.Value) (*slot, *tally.Record) {
+	number := v.Slot.Number
+	sl := a.slot(number)
+	if sl == nil {
+		if o := a.outcome(a.id, number); o != nil {
+			a.compareValues(v, &o.record.Value)
+			return nil, o.record
+		}
+	}
+	if sl != nil && sl.knows(v) {
+		return sl, nil
+	}
+	verify := v.VerifySigned
+	if sl != nil && v.Slot == sl.Slot && sl.knows(&tally.Value{Motion: v.Motion}) { // Only the tally is new.
+		verify = func(chain *manifest.Chain) error { return v.Tally.VerifySigned(chain, v.Motion) }
+	}
+	if verify(a.env.Chain) != nil || v.Slot.Term > a.termAt(number) {
+		return nil, nil
+	}
+	if sl == nil {
+		agreement, err := a.agreement(number)
+		overdue := a.env.Wall().After(v.Motion.Deadline(a.env.Chain))
+		if err != nil || number == 0 || number < a.pruned || (overdue && len(a.slots) >= maxLive) ||
+			v.Motion.Opened.After(a.env.Wall().Add(pace(agreement)/2)) {
+			return nil, nil
+		}
+		a.copier.expect(v.Motion)
+		sl = a.newSlot(agreement, *(&pending{cause: *v}).under(agreement.Slot), false)
+	}
+	sl.note(v)
+	return sl, nil
+}
+
+// compareValues reports an opener whose signatures in v and in a verified value conflict.
+func (a *authority) compareValues(v, verified *tally.Value) {
+	if v.Motion.Hash != verified.Motion.Hash {
+		a.compare(&v.Motion.Statement, &verified.Motion.Statement)
+	}
+	if v.Tally != nil && verified.Tally != nil {
+		a.compare(&v.Tally.Statement, &verified.Tally.Statement)
+	}
+}
+
+func (a *authority) onSlotCall(req request, c *Call) {
+	sl, record := a.hear(c.Value)
+	switch {
+	case record != nil && c.Kind != CallGaveUp && c.View > 0:
+		req.Reply((&Report{Slot: c.Slot, Record: record}).Sign(a.env.Sign))
+	case sl == nil || sl.Slot != c.Slot:
+	case a.env.Wall().Before(sl.Start()):
+		// A restarted host stays out of the slots that have begun on its clock, so it must never sign in any other.
+		if early := sl.Start().Sub(a.env.Wall()); early <= pace(sl.Agreement)/2 {
+			a.env.After(early, func() { a.onSlotCall(req, c) })
+		}
+	case c.View > 0:
+		sl.onCloserCall(req, c)
+	case req.Caller != c.Value.Motion.Opener():
+	case c.Kind == CallMotion:
+		sl.onMotion(req, c.Value.Motion)
+	case c.Kind == CallEndorse:
+		sl.onTally(req, c.Value)
+	case c.Kind == CallCommit:
+		sl.onLock(req, c.Lock())
+	}
+}
+
+func (a *authority) decided(number uint64) bool {
+	return a.slots[number] == nil && a.env.Disk.Get(outcomeTable, numberKey(a.id, number)) != nil
+}
+
+// decide keeps a verified record. It needs no sync: a quorum holds the lock, from which closers would reach it again.
+func (a *authority) decide(record *tally.Record) {
+	number := record.Slot.Number
+	if a.decided(number) {
+		return
+	}
+	o := &outcome{record: record, learned: a.env.Wall()}
+	if sl := a.slot(number); sl != nil {
+		for _, v := range sl.seen {
+			a.compareValues(v, &record.Value)
+		}
+		if sl.cause.Motion.Hash != record.Motion.Hash {
+			o.rival = sl.cause.Motion
+		}
+		sl.drop()
+		a.env.Disk.Delete(pendingTable, numberKey(a.id, number))
+		a.resume(sl)
+	} else {
+		a.copier.expect(record.Motion)
+	}
+	a.env.Disk.Put(outcomeTable, numberKey(a.id, number), tally.Encode(o))
+	a.index(record.Motion, record.Saved())
+	if record.Saved() {
+		a.rota.saved(record.Motion, a.currentSlot())
+	}
+	a.Results.Fire(a.outcomeResult(o))
+}
+
+// resume goes on to the other overdue slots without waiting for a turn, once an overdue one has closed.
+func (a *authority) resume(closed *slot) {
+	if closed.view == 0 {
+		return
+	}
+	a.reload()
+	if len(a.slots) > closingAtOnce {
+		a.chaseSoon()
+	}
+}
+
+// reconsider lets open rounds take account of a new quarantine.
+func (a *authority) reconsider() {
+	for _, sl := range a.live() {
+		if sl.opening != nil {
+			sl.opening.tryToClose()
+		}
+	}
+}
+
+// address adds to a call what a voter needs to accept its term.
+func (a *authority) address(c *Call) *Call {
+	if c.Handover = a.terms.handovers[c.Slot.Term]; a.termFrom(c.Slot.Number) < c.Slot.Term {
+		c.Handover = a.cession(c.Slot.Number)
+	}
+	return c
+}

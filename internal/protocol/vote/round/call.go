@@ -1,0 +1,186 @@
+package round
+
+import (
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+)
+
+// CallKind says what a call asks of voters. The numbers are part of the wire format.
+type CallKind byte
+
+// The calls. The first four are the four steps of a round; closers repeat the last three of them in later views.
+const (
+	CallMotion   CallKind = iota + 1 // Asks for ballots.
+	CallEndorse                      // Asks for endorsements of Value.
+	CallCommit                       // Asks for commitments to a lock.
+	CallOutcome                      // Tells a record.
+	CallGaveUp                       // Tells why the opener signed no tally.
+	CallPoll                         // Asks for view changes, or for answers to Nonces.
+	CallNudge                        // Asks the closer of Turn to close a slot. It goes to that host alone.
+	CallStop                         // Asks a term's voters to stop at Slot.
+	CallHandover                     // Tells Handover.
+	CallSurvey                       // Asks which of Span slots from Slot on are in use.
+	CallRenounce                     // Is a survey that follows one in which no voter claimed the slots in Unclaimed.
+	numCallKinds
+)
+
+// maxNonces is how many restarted hosts one closer helps at a time.
+const maxNonces = 256
+
+// Call is a message from an opener, a closer or an auditor. Each call about a
+// round stands alone, so a voter that missed one step can take part in the next.
+type Call struct {
+	Kind CallKind
+	Slot tally.Slot
+	// Handover shows where the slot's term began, unless it is the authority's first.
+	Handover *tally.Handover
+	// Value is nil only in stops, handovers and surveys.
+	Value *tally.Value
+	// Rank and Endorsed make Value a lock, if Rank is not 0.
+	Rank                uint64
+	Endorsed, Committed tally.Certificate
+
+	// View is 0 in the opener's calls, and Turn gives a closer its right to call.
+	View, Turn uint64
+	// Census is of View in endorse and commit calls, and of the view before it in a poll.
+	Census *tally.Census
+	// Nonces are those of restarted hosts. With Answers, a poll carries both their
+	// sets of answers, the first in Census. Without, it asks for answers.
+	Nonces  []uint64
+	Answers *tally.Census
+
+	Span      uint64
+	Unclaimed wire.Bits // Offsets from Slot.
+}
+
+func (c *Call) aboutRound() bool { return c.Kind <= CallNudge }
+
+// Carry makes the call carry a lock.
+func (c *Call) Carry(lock *tally.Lock) *Call {
+	c.Value, c.Rank, c.Endorsed = &lock.Value, lock.Rank(), lock.Endorsed
+	return c
+}
+
+// Lock returns the lock that the call carries, or nil.
+func (c *Call) Lock() *tally.Lock {
+	if c.Rank == 0 {
+		return nil
+	}
+	return &tally.Lock{Value: *c.Value, View: c.Rank - 1, Endorsed: c.Endorsed}
+}
+
+// Record returns the record of a CallOutcome.
+func (c *Call) Record() *tally.Record { return &tally.Record{Lock: *c.Lock(), Committed: c.Committed} }
+
+// OutcomeCall returns the call that tells a record.
+func OutcomeCall(record *tally.Record) *Call {
+	return (&Call{Kind: CallOutcome, Slot: record.Slot, Committed: record.Committed}).Carry(&record.Lock)
+}
+
+// asked identifies the nonces of a call, and is zero if it has none.
+func asked(nonces []uint64) keys.Hash {
+	if len(nonces) == 0 {
+		return keys.Hash{}
+	}
+	var w wire.Writer
+	wire.PutList(&w, nonces, (*wire.Writer).Fixed64)
+	return keys.Sum(w)
+}
+
+// asks returns what replies to a poll must be bound to: zero for view changes.
+func (c *Call) asks() keys.Hash {
+	if c.Answers != nil {
+		return keys.Hash{}
+	}
+	return asked(c.Nonces)
+}
+
+// Put appends the call.
+func (c *Call) Put(w *wire.Writer) {
+	w.Byte(byte(c.Kind))
+	c.Slot.Put(w)
+	tally.PutOptional(w, c.Handover)
+	if !c.aboutRound() {
+		if w.Uint(c.Span); c.Kind == CallRenounce {
+			w.Bytes(c.Unclaimed)
+		}
+		return
+	}
+	c.Value.Put(w)
+	if w.Uint(c.Rank); c.Rank > 0 {
+		c.Endorsed.Put(w)
+	}
+	if c.Kind == CallOutcome {
+		c.Committed.Put(w)
+	}
+	w.Uint(c.View)
+	w.Uint(c.Turn)
+	tally.PutOptional(w, c.Census)
+	wire.PutList(w, c.Nonces, (*wire.Writer).Fixed64)
+	tally.PutOptional(w, c.Answers)
+}
+
+// Encode returns the call's bytes.
+func (c *Call) Encode() []byte { return tally.Encode(c) }
+
+// DecodeCall reads a call, and checks that its parts fit together. It checks no signature.
+func DecodeCall(data []byte) (*Call, error) { return tally.Decode(data, readCall) }
+
+func readCall(r *wire.Reader) *Call {
+	c := &Call{Kind: CallKind(r.Below(int(numCallKinds))), Slot: tally.ReadSlot(r), Handover: tally.ReadOptional(r, tally.ReadHandover)}
+	if !c.aboutRound() {
+		if c.Span = uint64(r.Below(MaxSpan + 1)); c.Kind == CallRenounce {
+			c.Unclaimed = r.Bits(MaxSpan)
+		}
+		return c
+	}
+	c.Value = tally.ReadValue(r)
+	if c.Rank = tally.ReadView(r); c.Rank > 0 {
+		c.Endorsed = tally.ReadCertificate(r)
+	}
+	if c.Kind == CallOutcome {
+		c.Committed = tally.ReadCertificate(r)
+	}
+	c.View, c.Turn, c.Census = tally.ReadView(r), r.Uint(), tally.ReadOptional(r, tally.ReadCensus)
+	c.Nonces, c.Answers = wire.List(r, maxNonces, (*wire.Reader).Fixed64), tally.ReadOptional(r, tally.ReadCensus)
+	if r.Err() == nil && !c.fits() {
+		r.Fail("the parts of a call of kind %d do not fit together", c.Kind)
+	}
+	return c
+}
+
+// fits holds the rules that need no signature checked. Among them is the heart of
+// the view change: a closer must propose the highest lock that its census shows.
+func (c *Call) fits() bool {
+	if c.Value.Slot != c.Slot || (c.Rank == 1 && !c.Value.Saved()) {
+		return false
+	}
+	switch c.Kind {
+	case CallMotion:
+		return c.View == 0 && c.Value.Motion.Slot == c.Slot
+	case CallEndorse:
+		if c.View == 0 {
+			return c.Value.Saved()
+		}
+		return c.Census != nil && c.Census.View == c.View && c.Census.Asked == keys.Hash{} &&
+			c.Census.Highest() <= c.Rank && c.Rank <= c.View && (c.Rank > 0 || !c.Value.Saved())
+	case CallCommit:
+		return c.Rank == c.View+1 && (c.View == 0 || (c.Census != nil && c.Census.View == c.View))
+	case CallOutcome:
+		return c.Rank > 0
+	case CallPoll:
+		entered := c.View == 1 && c.Census == nil || c.Census != nil && c.Census.View+1 == c.View
+		return entered && c.Rank <= c.View && (c.Answers == nil || c.answersFit())
+	case CallGaveUp, CallNudge:
+		return c.View == 0
+	default:
+		return false
+	}
+}
+
+func (c *Call) answersFit() bool {
+	nonces := asked(c.Nonces)
+	return len(c.Nonces) > 0 && c.Census != nil && c.Census.Asked == nonces &&
+		c.Answers.Asked == nonces && c.Answers.View == c.View && c.Answers.Highest() <= c.Rank
+}

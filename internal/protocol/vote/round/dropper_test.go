@@ -1,0 +1,42 @@
+package round_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// Host 0 relays nothing, endorses, and withholds its commitment. Host 3 is then needed, and only a retry reaches it.
+func TestVoterThatOnlyARetryReachesStillCommitsByAShortDeadline(t *testing.T) {
+	for delay := 2 * time.Millisecond; delay <= 10*time.Millisecond; delay += time.Millisecond {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			body := sim.Layout("h0-h1 h0-h2 h0-h3 h1-h4 h0-h5 h2-h6 h3-h7 h7-h8 h4-h8 h1-h2 h2-h4")
+			body.Links = body.Links[1:] // The first was there only to number the hosts.
+			a := &body.Authorities[0]
+			a.Voters, a.Openers, a.Proposers, a.Deadline = a.Voters[:7], []manifest.HostID{0, 1}, nil, time.Second
+			w := worldOf(t, sim.Options{Body: body})
+			for _, link := range body.Links {
+				w.Link(link.A, link.B).Delay = delay
+			}
+			w.tap = func(host core.HostID, call *round.Call) bool { return host != 0 || call.Kind != round.CallCommit }
+			// Host 5 could decide the result, so the opener waits for it as long as it may.
+			w.choose = func(agent manifest.AgentID) int { return []int{no, yes, yes, no, yes, yes, no}[agent] }
+			w.nextSlot()
+			for _, behind := range []core.HostID{3, 5} {
+				w.Silence(0, behind, true)
+				w.Silence(behind, 0, true)
+			}
+			if _, err := w.try(1, question("shed")); err != nil {
+				t.Fatal(err)
+			}
+			if w.want(round.Saved, w.slot(), time.Second, 1).Late {
+				t.Error("it was saved late")
+			}
+		})
+	}
+}

@@ -1,0 +1,151 @@
+package round_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// twoElectorates has hosts 0 to 3 vote, with 0 and 4 as openers. Hosts 4 to 7 are to take over.
+func twoElectorates(t *testing.T) *world {
+	body := sim.Layout(complete(8))
+	a := &body.Authorities[0]
+	a.Voters, a.Openers, a.Proposers = a.Voters[:4], []manifest.HostID{0, 4}, nil
+	return worldOf(t, sim.Options{Body: body})
+}
+
+// amend gives one host a manifest in which the authority is changed.
+func (w *world) amend(host int, change func(*manifest.Authority)) {
+	w.t.Helper()
+	chain := w.Hosts[host].Chain
+	draft := chain.Latest().Next(sim.Epoch, "")
+	change(&draft.Authorities[0])
+	draft.SetTerms(chain.Latest())
+	draft.Sign(sim.Cheap.NewSigner(w.Operator.Signing))
+	longer, err := chain.Extend(draft.Encode())
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	w.Hosts[host].Install(longer)
+}
+
+func toSecondElectorate(a *manifest.Authority) { a.Voters = []manifest.AgentID{4, 5, 6, 7} }
+
+func TestHandoverLosesNoSlot(t *testing.T) {
+	for offset := time.Duration(0); offset < period; offset += period / 8 {
+		w := twoElectorates(t)
+		first := w.propose(0)
+		w.Run(offset)
+		w.amend(2, toSecondElectorate)
+		w.want(round.Saved, first, period/4, 0)
+		w.want(round.Saved, w.propose(0), period/4, 0)
+		if result := w.want(round.Saved, w.propose(0), period/4, 0, 4, 5, 6, 7); result.Record.Slot.Term != 2 {
+			t.Errorf("two slots after a change at %v, term %d still saves", offset, result.Record.Slot.Term)
+		}
+		w.want(round.Saved, first, period, 7) // The new voters keep the old history too.
+	}
+}
+
+// Voters that start after a term was replaced give it no vote, so no round is saved until the last term has begun.
+func TestBacklogOfHandoversDoesNotWaitForADeadOpenerEachTime(t *testing.T) {
+	w := twoElectorates(t)
+	w.Hosts[0].Crash()
+	w.Partition(4)
+	for range 12 {
+		w.amend(1, func(a *manifest.Authority) { a.WinPermille++ })
+	}
+	w.Run(period)
+	w.restart(1, nil)
+	w.Run(2 * period)
+	w.Heal()
+	w.Run(2 * period)
+	if result := w.want(round.Saved, w.propose(4), period, 4); result.Record.Slot.Term != 13 {
+		t.Errorf("term %d still saves", result.Record.Slot.Term)
+	}
+}
+
+func TestNewElectorateWaitsForTheOldQuorumToStop(t *testing.T) {
+	w := twoElectorates(t)
+	w.Partition(0, 1, 2, 3)
+	w.amend(4, toSecondElectorate)
+	for range 3 {
+		old := w.propose(0)
+		_, _ = w.try(4, question("rival")) // It may open under the old term, which cannot hear it.
+		w.want(round.Saved, old, period/2, 0)
+	}
+	w.Heal()
+	w.Run(10 * time.Second)
+	if result := w.want(round.Saved, w.propose(4), period, 4); result.Record.Slot.Term != 2 {
+		t.Errorf("term %d still saves", result.Record.Slot.Term)
+	}
+}
+
+func TestOldElectorateStillClosesEarlierSlots(t *testing.T) {
+	w := twoElectorates(t)
+	w.swallow(round.CallEndorse)
+	slot := w.propose(0)
+	w.amend(0, toSecondElectorate)
+	if result := w.want(round.Failed, slot, 2*period, 0, 1, 2, 3); result.Record.Slot.Term != 1 {
+		t.Errorf("term %d closed the slot", result.Record.Slot.Term)
+	}
+}
+
+func TestOpenerWithAnEmptyDiskLearnsWhereItsTermBegan(t *testing.T) {
+	w := twoElectorates(t)
+	w.amend(0, toSecondElectorate)
+	w.Run(2 * period)
+	for _, h := range w.Hosts[:4] {
+		h.Crash()
+	}
+	w.restart(4, sim.NewDisk())
+	w.Run(2 * period)
+	w.want(round.Saved, w.propose(4), period)
+}
+
+func TestOperatorCanForceAHandover(t *testing.T) {
+	w := twoElectorates(t)
+	for _, h := range w.Hosts[:4] {
+		h.Crash()
+	}
+	w.amend(4, func(a *manifest.Authority) {
+		toSecondElectorate(a)
+		a.ForcedFrom = w.slot() + 1
+	})
+	w.want(round.Saved, w.propose(4), period)
+}
+
+func TestWhollyNewElectorateCopiesHistoryButCallsNoOlderSlotEmpty(t *testing.T) {
+	body := sim.Layout(complete(8))
+	body.Authorities[0].Voters, body.Authorities[0].Proposers = body.Authorities[0].Voters[:4], nil
+	w := worldOf(t, sim.Options{Body: body})
+	saved := w.propose(0)
+	w.Run(3 * period)
+	w.amend(0, func(a *manifest.Authority) {
+		toSecondElectorate(a)
+		a.Openers = []manifest.HostID{4}
+	})
+	w.Run(5 * period)
+	w.want(round.Saved, saved, 0, 4, 5, 6, 7)
+	results := w.slots(5, saved+1, 6)
+	wantStates(t, results[:1], round.CatchingUp)
+	wantStates(t, results[5:], round.Empty)
+}
+
+// Hosts 2 and 3 start knowing of the handover and of no open slot, so they have no more to do with the authority.
+func TestVotersThatHaveLeftStillHelpToCloseTheirTermsSlots(t *testing.T) {
+	w := twoElectorates(t)
+	w.nextSlot()
+	w.amend(0, toSecondElectorate)
+	w.Run(period / 8)
+	w.restart(2, nil)
+	w.restart(3, nil)
+	w.Run(period / 8)
+	opened, err := w.try(0, question("the old term's last"))
+	if err != nil || opened.Motion.Slot.Term != 1 {
+		t.Fatalf("the old term opens no more: %v", err)
+	}
+	w.want(round.Failed, opened.Motion.Slot.Number, 10*period, 0)
+}

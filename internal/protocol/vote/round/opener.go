@@ -1,0 +1,371 @@
+package round
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+const (
+	// Errors in two ballots can cancel in a sum. They do the tally no harm, so only
+	// one round in this many, chosen in secret, has each ballot checked for itself.
+	scrutinyOneIn = 8
+	// scrutinyBatch keeps each background job short, since a running job cannot be overtaken.
+	scrutinyBatch = 16
+	// absentAfter is how many missed rounds make a member absent. Fewer would take a slow one for absent.
+	absentAfter = 3
+)
+
+// opening is a round that this incarnation opened.
+type opening struct {
+	*slot
+	motion *tally.Motion
+	calls  caller
+
+	ballots  *inquiry
+	byMember map[int]*tally.Ballot
+	// valid holds the members whose ballots are not known to be bad, and counted those in the tally.
+	valid, counted wire.Bits
+	refusals       map[int]string
+	// impatient is set when there is no more time to wait for ballots that could change the result.
+	impatient, summing bool
+	// ballotAt is when the last ballot came.
+	ballotAt time.Duration
+	// absent holds the members that are no longer waited for.
+	absent wire.Bits
+	// missed counts, from the deadline on, how many of this host's rounds in a row each member has not answered.
+	missed []int
+	// signed is set once the round's one tally signature is spent, at signedAt.
+	signed   bool
+	signedAt time.Duration
+	step     *assents
+	// thorough is set if each ballot is to be checked for itself.
+	thorough    bool
+	scrutinised wire.Bits
+}
+
+// openRound signs the one motion that this incarnation opens in a slot.
+func (a *authority) openRound(agreement tally.Agreement, question tally.Question, now time.Time) *tally.Motion {
+	voteWithin, closeWithin := schedule(agreement.Deadline, a.lastSteps)
+	m := &tally.Motion{
+		Slot: agreement.Slot, Question: question, Opened: time.Unix(0, now.UnixNano()),
+		VoteWithin: voteWithin, Previous: a.lastUsed(a.id, agreement.Slot.Number),
+	}
+	m.Sign(a.env.Sign)
+	value := &tally.Value{Slot: m.Slot, Motion: m}
+	sl := a.slots[m.Slot.Number]
+	if sl == nil {
+		sl = a.newSlot(agreement, pending{cause: *value}, false)
+	} else {
+		sl.note(value)
+		sl.cause, sl.gaveUp = *value, false
+		sl.store()
+		a.index(m, false)
+	}
+	o := &opening{slot: sl, motion: m, calls: a.newCaller(agreement, agreement.Deadline), byMember: map[int]*tally.Ballot{}, refusals: map[int]string{}}
+	sl.opening, o.thorough = o, a.env.Rand.IntN(scrutinyOneIn) == 0
+	sl.leaveAt(m.Opened.Add(sl.Deadline))
+	o.ballots = o.calls.newInquiry(o.onBallot, o.tryToClose)
+	a.env.After(closeWithin-lull(sl.Deadline), func() { o.awaitLull(maxLulls) })
+	if wait := absentWithin(agreement.Deadline, a.lastSteps); wait < closeWithin {
+		a.env.After(wait, o.stopAwaitingAbsent)
+	}
+	a.env.After(sl.Deadline, o.settle)
+
+	// Once an agent has heard of the round, someone must remember to close it, even after a blackout.
+	ask := func() {
+		if o.ballots.call == nil && !o.gone {
+			o.trace("synced")
+			o.ballots.ask(a.address(&Call{Kind: CallMotion, Slot: m.Slot, Value: value}))
+		}
+	}
+	slow := a.env.After(motionSyncWait, ask)
+	a.lease.sync(func(error) {
+		slow.Stop()
+		ask()
+	})
+	return m
+}
+
+// awaitLull ends the wait for ballots once none has come for a moment. While they stream in, the mesh or this
+// host is only slow, and a tally without them would say "undecided" of a vote that has a winner.
+func (o *opening) awaitLull(tries int) {
+	began := o.env.Now()
+	o.env.After(lull(o.Deadline), func() {
+		if o.signed || o.gone || !o.inOpenersView(o.motion) {
+			return
+		}
+		if members, _ := o.countable(); !o.IsQuorum(members) {
+			o.awaitLull(tries)
+		} else if tries > 1 && (o.ballotAt > began || o.ballots.checking) {
+			o.awaitLull(tries - 1)
+		} else {
+			o.impatient = true
+			o.tryToClose()
+		}
+	})
+}
+
+func (o *opening) stopAwaitingAbsent() {
+	last := o.auth.lastOpening
+	if last == nil || last.Slot.Term != o.Slot.Term {
+		return
+	}
+	for member, missed := range last.missed {
+		if missed >= absentAfter {
+			o.absent.Add(member)
+		}
+	}
+	o.tryToClose()
+}
+
+func (o *opening) onBallot(member int, reply Reply) {
+	b := reply.Ballot
+	if b == nil {
+		if reply.Report != nil {
+			o.ballots.answer(member)
+			o.onReport(member, reply.Report)
+		}
+		return
+	}
+	first := o.byMember[member]
+	if first != nil {
+		o.auth.compare(&first.Statement, &b.Statement)
+	}
+	switch {
+	case !o.OwnSeats(b):
+		o.env.Standing.Report(tally.Forgery(&b.Statement))
+	case first == nil:
+		o.byMember[member], o.ballotAt = b, o.env.Now()
+		o.ballots.answer(member)
+		if b.Motion == o.motion.Hash && b.Sums[len(b.Sums)-1].Choice < len(o.motion.Options) {
+			o.valid.Add(member)
+		} else {
+			o.refusals[member] = "its ballot is not on this motion"
+		}
+	}
+}
+
+func (o *opening) onReport(member int, report *Report) {
+	if report.Refusal != "" {
+		o.refusals[member] = report.Refusal
+	}
+	if report.Proof != nil {
+		o.env.Standing.Report(*report.Proof)
+	}
+}
+
+// eligible reports whether a member's ballot may be counted now.
+func (o *opening) eligible(member int) bool {
+	host, latest := o.Members[member].Host, o.env.Manifest()
+	return latest.Active(host) && o.Holds(host, latest.Hosts[host].Key) && !o.env.Standing.Quarantined(host)
+}
+
+// countable returns the ballots that a tally would count, and whether those still to come could change its result.
+func (o *opening) countable() (members wire.Bits, undecided bool) {
+	var votes [tally.MaxOptions]int
+	awaited := 0
+	for member := range o.Members {
+		switch {
+		case !o.eligible(member):
+		case o.valid.Has(member):
+			members.Add(member)
+			for _, sum := range o.byMember[member].Sums {
+				if sum.Choice != tally.Abstain {
+					votes[sum.Choice] += sum.Seats.Count()
+				}
+			}
+		case !o.ballots.answered.Has(member) && !o.absent.Has(member):
+			awaited += len(o.Members[member].Agents)
+		}
+	}
+	most := slices.Max(votes[:])
+	return members, !o.Wins(most) && o.Wins(most+awaited)
+}
+
+// tryToClose signs the tally if it is time to.
+func (o *opening) tryToClose() {
+	if o.signed || o.summing || !o.inOpenersView(o.motion) || !o.IsQuorum(o.valid) {
+		return
+	}
+	members, undecided := o.countable()
+	if !o.IsQuorum(members) || (undecided && !o.impatient) {
+		return
+	}
+	o.summing = true
+	o.trace("ballots in")
+	o.checkBallots(core.Urgent, members, o.sumBallots, func(sums []tally.Sum) {
+		o.summing = false
+		for member := range members.All() {
+			if !o.eligible(member) {
+				sums = nil
+			}
+		}
+		if sums == nil || o.signed || !o.inOpenersView(o.motion) {
+			o.tryToClose()
+			return
+		}
+		o.counted = members
+		o.ballots.relax()
+		o.seekEndorsement(o.sign(&tally.Tally{Sums: sums}))
+	})
+}
+
+// sumBallots returns the ballots' sums if they are right. It runs beside the loop.
+func (o *opening) sumBallots(ballots []*tally.Ballot) []tally.Sum {
+	sums, err := o.AddBallots(ballots)
+	if err != nil || !o.Manifest.Suite.Check(o.SumClaims(o.motion.Hash, sums)...) {
+		return nil
+	}
+	return sums
+}
+
+// placeBallots is sumBallots without the adding, so that errors cannot cancel.
+func (o *opening) placeBallots(ballots []*tally.Ballot) (sums []tally.Sum) {
+	for _, b := range ballots {
+		sums = append(sums, b.Placed()...)
+	}
+	if !o.Manifest.Suite.Check(o.SumClaims(o.motion.Hash, sums)...) {
+		return nil
+	}
+	return sums
+}
+
+// checkBallots gives done what check makes of some members' ballots. If that is nil, it has thrown out the forgers.
+func (o *opening) checkBallots(urgency core.Urgency, members wire.Bits, check func([]*tally.Ballot) []tally.Sum, done func([]tally.Sum)) {
+	var ballots, bad []*tally.Ballot
+	for member := range members.All() {
+		ballots = append(ballots, o.byMember[member])
+	}
+	var sums []tally.Sum
+	o.env.Work(urgency, func() {
+		if sums = check(ballots); sums == nil {
+			bad = hunt(ballots, func(some []*tally.Ballot) bool { return check(some) != nil })
+		}
+	}, func() {
+		for _, b := range bad {
+			member, _ := o.Member(b.Statement.Host)
+			o.valid.Remove(member)
+			o.refusals[member] = "its ballot has a forged share"
+			o.env.Standing.Report(tally.Forgery(&b.Statement))
+		}
+		done(sums)
+	})
+}
+
+// sign spends the round's one tally signature.
+func (o *opening) sign(t *tally.Tally) *tally.Value {
+	o.signed, o.signedAt = true, o.env.Now()
+	t.Slot, t.Motion = o.motion.Slot, o.motion.Hash
+	t.Sign(o.env.Sign)
+	value := &tally.Value{Slot: t.Slot, Motion: o.motion, Tally: t}
+	o.note(value)
+	return value
+}
+
+func (o *opening) seekEndorsement(value *tally.Value) {
+	o.trace("tally signed")
+	call := o.auth.address(&Call{Kind: CallEndorse, Slot: o.Slot, Value: value})
+	o.step = o.calls.certify(call, o.EndorseDigest(0, value.Hash()), o.onReport, func(endorsed tally.Certificate) {
+		o.trace("endorsed")
+		lock := &tally.Lock{Value: *value, Endorsed: endorsed}
+		call := o.auth.address((&Call{Kind: CallCommit, Slot: o.Slot}).Carry(lock))
+		o.step = o.calls.certify(call, o.CommitDigest(lock), o.onReport, func(committed tally.Certificate) {
+			o.trace("saved")
+			o.auth.lastSteps = (o.auth.lastSteps + o.env.Now() - o.signedAt) / 2
+			o.publish(o.calls, &tally.Record{Lock: *lock, Committed: committed})
+		})
+	})
+}
+
+// publish is step 4, for the opener and for closers.
+func (sl *slot) publish(from caller, record *tally.Record) {
+	sl.auth.decide(record)
+	from.announce(sl.auth.address(OutcomeCall(record)))
+}
+
+// giveUp runs at the deadline. With no tally signed, none can ever be, so the round has failed.
+func (o *opening) giveUp() {
+	if o.signed {
+		return // Commitments that are on their way can still save the round.
+	}
+	members, _ := o.countable()
+	reason := fmt.Sprintf("no quorum by the deadline: ballots from %d of %d hosts, holding %d of %d agents, where %d hosts and %d agents are needed",
+		members.Count(), len(o.Members), o.Agents(members), len(o.Voters), 2*len(o.Members)/3+1, 2*len(o.Voters)/3+1)
+	if o.IsQuorum(members) {
+		reason = "the opener was held up past the deadline"
+	} else if why, hosts := o.commonestRefusal(); hosts > 0 {
+		reason += fmt.Sprintf("; %d gave none and said %q", hosts, why)
+		reason = strings.ToValidUTF8(reason[:min(len(reason), tally.MaxReason)], "")
+	}
+	o.env.Log.Warn("round failed", "authority", o.Name, "slot", o.Slot.Number, "reason", reason)
+	value := o.sign(&tally.Tally{Reason: reason})
+	o.cause, o.gaveUp = *value, true
+	o.calls.announce(o.auth.address(&Call{Kind: CallGaveUp, Slot: o.Slot, Value: value}))
+}
+
+func (o *opening) commonestRefusal() (why string, hosts int) {
+	counts := map[string]int{}
+	for member := range o.Members {
+		if refusal := o.refusals[member]; refusal != "" {
+			if counts[refusal]++; counts[refusal] > hosts {
+				why, hosts = refusal, counts[refusal]
+			}
+		}
+	}
+	return why, hosts
+}
+
+// trace logs how far into the round a step was reached.
+func (o *opening) trace(step string) {
+	o.env.Log.Debug("round step", "authority", o.Name, "slot", o.Slot.Number, "step", step, "after", o.env.Wall().Sub(o.motion.Opened))
+}
+
+// end runs when the slot has its outcome. Ballots that come later are still looked at, since they may prove an offence.
+func (o *opening) end() {
+	o.step.stop()
+	o.ballots.relax()
+	o.env.After(pace(o.Agreement)/8, o.scrutinise)
+}
+
+func (o *opening) settle() {
+	o.ballots.stop()
+	o.missed = make([]int, len(o.Members))
+	if last := o.auth.lastOpening; last != nil && last.Slot.Term == o.Slot.Term {
+		copy(o.missed, last.missed)
+	}
+	for member := range o.missed {
+		if o.missed[member]++; o.ballots.answered.Has(member) {
+			o.missed[member] = 0
+		}
+	}
+	o.auth.lastOpening = o
+	o.scrutinise()
+}
+
+// scrutinise checks in the background the ballots that nothing has checked yet.
+func (o *opening) scrutinise() {
+	var members []int
+	for member := range o.valid.All() {
+		if !o.scrutinised.Has(member) && (o.thorough || !o.counted.Has(member)) {
+			o.scrutinised.Add(member)
+			members = append(members, member)
+		}
+	}
+	check, size := o.sumBallots, len(o.Members)
+	if o.thorough {
+		check, size = o.placeBallots, scrutinyBatch
+	}
+	for batch := range slices.Chunk(members, size) {
+		var some wire.Bits
+		for _, member := range batch {
+			some.Add(member)
+		}
+		o.checkBallots(core.Background, some, check, func([]tally.Sum) {})
+	}
+}

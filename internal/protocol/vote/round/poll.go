@@ -1,0 +1,151 @@
+package round
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// polling is one of a closer's polls.
+type polling struct {
+	*closer
+	*assents
+	call *Call
+	// askers are the restarted members that an asking poll is for.
+	askers wire.Bits
+	ranks  map[keys.Hash]uint64
+	// restarted holds the nonces of members that cannot give a view change yet.
+	restarted map[int]uint64
+	// stragglers is set once a quorum has replied, and waited once the rest have had their moment.
+	stragglers core.Timer
+	waited     bool
+	// held has the reports that wait for a lock or a census to be checked. A member gets one such check.
+	held      []heldReport
+	verifying bool
+	tried     wire.Bits
+}
+
+type heldReport struct {
+	member int
+	*Report
+}
+
+func (p *polling) onReply(member int, reply Reply) {
+	report := reply.Report
+	if report == nil || p.tried.Has(member) {
+		return
+	}
+	if report.Nonce != 0 {
+		p.answer(member)
+		p.restarted[member] = report.Nonce
+		p.awaitStragglers()
+		return
+	}
+	if report.Record != nil {
+		p.tried.Add(member)
+		p.onReport(member, report)
+		return
+	}
+	// Anything else may be a relay's replay of a reply to another poll, so it must fit before it counts.
+	fits := report.Assent != nil && tally.SameSigner(&report.Assent.Statement, &report.Statement) && report.Lock.Rank() <= p.call.View &&
+		report.Assent.Digest == p.CensusDigest(p.call.View, p.call.asks(), report.Lock.Rank()) && (report.Lock == nil || report.Lock.Slot == p.Slot)
+	if fits || (report.Evidence != nil && report.Evidence.View >= p.call.View) {
+		p.tried.Add(member)
+		p.answer(member)
+		p.held = append(p.held, heldReport{member, report})
+		p.release()
+	}
+}
+
+// release counts the held reports. A report counts only once the closer can show a lock as high as it claims.
+func (p *polling) release() {
+	for len(p.held) > 0 && !p.verifying && !p.stopped {
+		report := p.held[0]
+		p.held = p.held[1:]
+		if report.Evidence == nil && report.Lock.Rank() <= p.best.Rank() {
+			p.count(report)
+			continue
+		}
+		p.verifying = true
+		a := p.Agreement
+		p.check(core.Urgent, func(chain *manifest.Chain) error {
+			if report.Evidence != nil {
+				return report.Evidence.Verify(chain, a)
+			}
+			return report.Lock.Verify(chain)
+		}, func(err error) {
+			switch p.verifying = false; {
+			case err != nil || p.stopped:
+			case report.Evidence != nil:
+				p.evidence = report.Evidence
+				p.changeView()
+			default:
+				p.best = report.Lock
+				p.count(report)
+			}
+			p.release()
+			p.sumUp()
+		})
+	}
+}
+
+func (p *polling) count(report heldReport) {
+	p.ranks[report.Assent.Digest] = report.Lock.Rank()
+	p.add(report.member, report.Assent)
+	p.awaitStragglers()
+}
+
+// suffice says when a poll is complete. Answers must come from a quorum besides each host that asked, if that can be had.
+func (p *polling) suffice(members wire.Bits) bool {
+	if !p.IsQuorum(members) {
+		return false
+	}
+	helped := 0
+	for asker := range p.askers.All() {
+		if othersSuffice(p.Agreement, members, asker) {
+			helped++
+		}
+	}
+	return helped == p.askers.Count() || (helped > 0 && p.waited)
+}
+
+// awaitStragglers gives the rest a moment once a quorum has replied, and then makes do with those.
+func (p *polling) awaitStragglers() {
+	if p.waited {
+		p.helpRestarted()
+	}
+	if p.stragglers != nil || !p.IsQuorum(p.answered) {
+		return
+	}
+	p.stragglers = p.env.After(pace(p.Agreement)/20, func() {
+		p.waited = true
+		p.sumUp()
+		p.helpRestarted()
+	})
+}
+
+// helpRestarted fetches both sets of answers for all restarted hosts at once. Were
+// each to ask for itself, a blackout would cost the square of the electorate in replies.
+func (p *polling) helpRestarted() {
+	if p.stopped || p.summing || len(p.restarted) == 0 || len(p.askers) > 0 {
+		return
+	}
+	var askers wire.Bits
+	var nonces []uint64
+	for _, member := range slices.Sorted(maps.Keys(p.restarted)) {
+		if len(nonces) < maxNonces {
+			askers.Add(member)
+			nonces = append(nonces, p.restarted[member])
+		}
+	}
+	c := p.closer
+	c.poll(askers, nonces, nil, func(first *tally.Census) {
+		c.evidence = first
+		c.poll(askers, nonces, nil, func(second *tally.Census) { c.poll(nil, nonces, second, c.propose) })
+	})
+}

@@ -1,0 +1,114 @@
+package round
+
+import (
+	"math"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// PurposeReport marks the replies that are neither ballots nor assents.
+const PurposeReport keys.Purpose = "report"
+
+// Reply is a voter's reply to a call: one signed statement. Exactly one field is set.
+type Reply struct {
+	Ballot *tally.Ballot
+	Assent *tally.Assent
+	Report *Report
+}
+
+// Statement returns what the voter signed.
+func (r Reply) Statement() *core.Statement {
+	switch {
+	case r.Ballot != nil:
+		return &r.Ballot.Statement
+	case r.Assent != nil:
+		return &r.Assent.Statement
+	default:
+		return &r.Report.Statement
+	}
+}
+
+// DecodeReply reads a reply. It checks no signature.
+func DecodeReply(data []byte) (reply Reply, err error) {
+	s, err := core.DecodeStatement(data, "")
+	switch {
+	case err != nil:
+	case s.Purpose == tally.PurposeBallot:
+		reply.Ballot, err = tally.Decode(data, tally.ReadBallot)
+	case s.Purpose == tally.PurposeAssent:
+		reply.Assent, err = tally.Decode(data, tally.ReadAssent)
+	default:
+		reply.Report, err = tally.Decode(data, readReport)
+	}
+	return reply, err
+}
+
+// Report is what a voter says when it has more to tell than a ballot or an assent, or gives none.
+type Report struct {
+	Slot tally.Slot
+	// Refusal says why the host gives no vote in the opener's view. Proof is that of a quarantined host in the tally.
+	Refusal string
+	Proof   *core.Proof
+	// Record is the slot's outcome, if the host has it.
+	Record *tally.Record
+	// Evidence shows a closer that a quorum has reached the view that it polls, or a later one.
+	Evidence *tally.Census
+	// Assent is a view change or an answer, and Lock the lock whose rank it names.
+	Assent *tally.Assent
+	Lock   *tally.Lock
+	// Nonce is not 0 if the host has restarted, and needs answers before it votes.
+	Nonce uint64
+	// Used and Pledged answer a survey, as offsets from Slot: the slots with a round, and those that
+	// the host has promised will save none. It holds its history from KnownFrom on, and started in slot StartedIn.
+	Used, Pledged        wire.Bits
+	KnownFrom, StartedIn uint64
+	// TermFrom is where the surveyed term begins, and FirstTerm the term that holds Slot.
+	TermFrom, FirstTerm uint64
+
+	Statement core.Statement
+}
+
+// knowsNothing is the KnownFrom of a host that is catching up.
+const knowsNothing = math.MaxUint64
+
+// Sign sets Statement, and returns its bytes.
+func (r *Report) Sign(sign tally.Sign) []byte {
+	var w wire.Writer
+	r.Slot.Put(&w)
+	w.Text(r.Refusal)
+	if w.Bool(r.Proof != nil); r.Proof != nil {
+		w.Byte(byte(r.Proof.Kind))
+		w.Bytes(r.Proof.Evidence)
+	}
+	tally.PutOptional(&w, r.Record)
+	tally.PutOptional(&w, r.Evidence)
+	tally.PutOptional(&w, r.Assent)
+	tally.PutOptional(&w, r.Lock)
+	w.Uint(r.Nonce)
+	w.Bytes(r.Used)
+	w.Uint(r.KnownFrom)
+	w.Uint(r.StartedIn)
+	w.Bytes(r.Pledged)
+	w.Uint(r.TermFrom)
+	w.Uint(r.FirstTerm)
+	r.Statement = sign(PurposeReport, w)
+	return r.Statement.Encode()
+}
+
+func readReport(r *wire.Reader) *Report {
+	report := &Report{}
+	report.Statement = tally.ReadBody(r, PurposeReport, func(r *wire.Reader) {
+		report.Slot, report.Refusal = tally.ReadSlot(r), r.Text(maxRefusal)
+		if r.Bool() {
+			report.Proof = &core.Proof{Kind: core.ProofKind(r.Byte()), Evidence: r.Bytes(core.MaxEvidence)}
+		}
+		report.Record, report.Evidence = tally.ReadOptional(r, tally.ReadRecord), tally.ReadOptional(r, tally.ReadCensus)
+		report.Assent, report.Lock = tally.ReadOptional(r, tally.ReadAssent), tally.ReadOptional(r, tally.ReadLock)
+		report.Nonce, report.Used, report.KnownFrom = r.Uint(), r.Bits(MaxSpan), r.Uint()
+		report.StartedIn, report.Pledged, report.TermFrom, report.FirstTerm = r.Uint(), r.Bits(MaxSpan), r.Uint(), r.Uint()
+	})
+	return report
+}

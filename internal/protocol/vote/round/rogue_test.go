@@ -1,0 +1,275 @@
+package round_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// rogue drives a round by hand, with host 0's keys.
+type rogue struct {
+	*world
+	tally.Agreement
+	env *core.Env
+}
+
+func (w *world) rogue() *rogue {
+	w.guilty[0] = true
+	w.nextSlot()
+	env := w.Hosts[0].Node.Env
+	a, err := tally.Of(env.Chain, tally.Slot{Term: 1, Number: w.slot()})
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	return &rogue{w, a, env}
+}
+
+func (r *rogue) motion(id string) *tally.Motion {
+	m := &tally.Motion{Slot: r.Slot, Question: question(id), Opened: r.env.Wall(), VoteWithin: period / 2}
+	m.Sign(r.env.Sign)
+	return m
+}
+
+// ask sends a call to some hosts, and returns their replies.
+func (r *rogue) ask(call *round.Call, hosts ...core.HostID) (replies []round.Reply) {
+	call.Slot = r.Slot
+	got := map[core.HostID][]byte{}
+	r.world.Hosts[0].Do(func(n *node.Node) {
+		n.Gather.NewSeries(0, r.env.Now()+50*time.Millisecond).Call(gather.Request{
+			Payload: call.Encode(), Voters: hosts, OnReply: func(from core.HostID, _ bool, reply []byte) { got[from] = reply },
+		})
+	})
+	r.Run(60 * time.Millisecond)
+	for _, host := range hosts {
+		if reply, err := round.DecodeReply(got[host]); err == nil {
+			replies = append(replies, reply)
+		}
+	}
+	return replies
+}
+
+func (r *rogue) ballots(m *tally.Motion, hosts ...core.HostID) (ballots []*tally.Ballot) {
+	for _, reply := range r.ask(&round.Call{Kind: round.CallMotion, Value: &tally.Value{Slot: r.Slot, Motion: m}}, hosts...) {
+		ballots = append(ballots, reply.Ballot)
+	}
+	return ballots
+}
+
+func (r *rogue) tally(m *tally.Motion, ballots []*tally.Ballot) *tally.Value {
+	sums, err := r.AddBallots(ballots)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	signed := &tally.Tally{Slot: r.Slot, Motion: m.Hash, Sums: sums}
+	signed.Sign(r.env.Sign)
+	return &tally.Value{Slot: r.Slot, Motion: m, Tally: signed}
+}
+
+func (r *rogue) assents(call *round.Call, hosts ...core.HostID) (assents []*tally.Assent) {
+	for _, reply := range r.ask(call, hosts...) {
+		if reply.Assent != nil {
+			assents = append(assents, reply.Assent)
+		}
+	}
+	return assents
+}
+
+func (r *rogue) endorsements(v *tally.Value, hosts ...core.HostID) []*tally.Assent {
+	return r.assents(&round.Call{Kind: round.CallEndorse, Value: v}, hosts...)
+}
+
+func (w *world) wantQuarantined(culprit core.HostID) {
+	w.t.Helper()
+	for _, h := range w.Hosts {
+		if h.ID != culprit && !w.RunUntil(5*time.Second, func() bool { return h.Node.Env.Standing.Quarantined(culprit) }) {
+			w.t.Fatalf("%s has not quarantined host %d", h.Name, culprit)
+		}
+	}
+}
+
+func TestDifferentMotionsForDifferentVotersConvictTheOpener(t *testing.T) {
+	r := newWorld(t, 4).rogue()
+	r.ballots(r.motion("open"), 1, 2)
+	r.ballots(r.motion("close"), 3)
+	r.wantQuarantined(0)
+	r.want(round.Failed, r.Slot.Number, 5*time.Second)
+	r.want(round.Saved, r.propose(1), period/2)
+}
+
+func TestVoterEndorsesOneTallyASlot(t *testing.T) {
+	r := newWorld(t, 4).rogue()
+	m := r.motion("open")
+	ballots := r.ballots(m, 0, 1, 2, 3)
+	if first, second := r.endorsements(r.tally(m, ballots[:3]), 1, 2), r.endorsements(r.tally(m, ballots[1:]), 1, 2); len(first) != 2 || len(second) != 0 {
+		t.Errorf("got %d endorsements of the first tally and %d of the second", len(first), len(second))
+	}
+	r.wantQuarantined(0)
+}
+
+func TestNothingIsEndorsedAfterTheDeadline(t *testing.T) {
+	r := newWorld(t, 4).rogue()
+	m := r.motion("open")
+	value := r.tally(m, r.ballots(m, 1, 2, 3))
+	r.tap = func(_ core.HostID, call *round.Call) bool { return call.View == 0 }
+	r.Run(m.Opened.Add(period).Sub(r.env.Wall()))
+	if late := r.endorsements(value, 1, 2, 3); len(late) > 0 {
+		t.Errorf("%d voters endorsed after the deadline", len(late))
+	}
+}
+
+// Voters check no sum before they commit, so the false ones must come out later.
+func TestInventedVotesAreNeverSaved(t *testing.T) {
+	r := newWorld(t, 4).rogue()
+	m := r.motion("open")
+	ballots := r.ballots(m, 1, 2, 3)
+	ballots[0].Sums[0].Choice = no
+	lock := &tally.Lock{Value: *r.tally(m, ballots)}
+	lock.Endorsed, _ = r.AddAssents(r.endorsements(&lock.Value, 1, 2, 3))
+	committed, err := r.AddAssents(r.assents((&round.Call{Kind: round.CallCommit}).Carry(lock), 1, 2, 3))
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.ask(round.OutcomeCall(&tally.Record{Lock: *lock, Committed: committed}), 1, 2, 3)
+	r.want(round.Failed, r.Slot.Number, 5*time.Second)
+}
+
+func TestCommitmentsToAFalseCertificateCannotBeUsedWithTheTrueOne(t *testing.T) {
+	r := newWorld(t, 4).rogue()
+	m := r.motion("open")
+	lock := tally.Lock{Value: *r.tally(m, r.ballots(m, 1, 2, 3))}
+	lock.Endorsed, _ = r.AddAssents(r.endorsements(&lock.Value, 1, 2, 3))
+	spoiled := lock
+	spoiled.Endorsed.Sum[0]++
+	committed, err := r.AddAssents(r.assents((&round.Call{Kind: round.CallCommit}).Carry(&spoiled), 1, 2, 3))
+	if err != nil || (&tally.Record{Lock: lock, Committed: committed}).Verify(r.env.Chain) == nil {
+		t.Fatalf("the record verifies although no voter holds its lock (%v)", err)
+	}
+	r.want(round.Failed, r.Slot.Number, 5*time.Second)
+}
+
+func TestCloserCannotProposeFailureOverALock(t *testing.T) {
+	r := newWorld(t, 4).rogue()
+	census := &tally.Census{View: 1, Groups: []tally.Group{{Rank: 0}, {Rank: 1}}}
+	call := &round.Call{Kind: round.CallEndorse, Slot: r.Slot, Value: &tally.Value{Slot: r.Slot, Motion: r.motion("open")}, View: 1, Census: census}
+	if _, err := round.DecodeCall(call.Encode()); err == nil {
+		t.Error("a failure was proposed although the census shows a lock")
+	}
+	census.Groups = census.Groups[:1]
+	if _, err := round.DecodeCall(call.Encode()); err != nil {
+		t.Errorf("with no lock shown: %v", err)
+	}
+	if census.Asked[0] = 1; callIn((&gather.CallMessage{Payload: call.Encode()}).Encode()) != nil {
+		t.Error("answers passed for view changes")
+	}
+}
+
+// badShares signs shares for the wrong digest, from the given one on.
+type badShares struct {
+	keys.Signer
+	good *int
+}
+
+func (s badShares) SignShare(seats []int, digest keys.Hash) keys.Share {
+	if *s.good--; *s.good < 0 {
+		digest[0]++
+	}
+	return s.Signer.SignShare(seats, digest)
+}
+
+func TestBadShareIsFoundAndConvictsWithoutCostingTheRound(t *testing.T) {
+	for step := range 3 {
+		t.Run(fmt.Sprint("step ", step+1), func(t *testing.T) {
+			w := newWorld(t, 7)
+			w.guilty[3] = true
+			env := w.Hosts[3].Node.Env
+			env.Signer = badShares{env.Signer, &step}
+			for _, slow := range []core.HostID{5, 6} { // So that the forger is among the first quorum.
+				w.Hosts[slow].WorkTime = 0
+				for _, other := range w.Hosts {
+					if other.ID != slow {
+						w.Link(slow, other.ID).Delay = 40 * time.Millisecond
+					}
+				}
+			}
+			if w.want(round.Saved, w.propose(0), period).Late {
+				t.Error("the round was late")
+			}
+			w.wantQuarantined(3)
+		})
+	}
+}
+
+func TestOnlyOldProofsStopATally(t *testing.T) {
+	for age, endorsements := range map[time.Duration]int{0: 2, 6 * time.Second: 0} {
+		w := worldOf(t, sim.Options{Body: sim.Layout(complete(4))})
+		w.guilty[3] = true
+		culprit := w.Hosts[3].Node.Env
+		ballot := func(r *rogue, motion keys.Hash) *tally.Ballot {
+			b := r.NewBallot(culprit.Signer, 3, motion, []int{yes})
+			b.Sign(culprit.Sign)
+			return b
+		}
+		r := w.rogue()
+		proof, _ := tally.Conflict(&ballot(r, keys.Hash{1}).Statement, &ballot(r, keys.Hash{2}).Statement)
+		w.Hosts[1].Do(func(n *node.Node) { n.Env.Standing.Report(proof) })
+		w.Run(age)
+		r = w.rogue()
+		m := r.motion("open")
+		if got := r.endorsements(r.tally(m, append(r.ballots(m, 1, 2), ballot(r, m.Hash))), 1, 2); len(got) != endorsements {
+			t.Errorf("with a proof older than %v, got %d endorsements", age, len(got))
+		}
+	}
+}
+
+// countingWork counts a host's background jobs.
+type countingWork struct {
+	core.Loop
+	jobs *int
+}
+
+func (c countingWork) Work(urgency core.Urgency, compute, done func()) {
+	if urgency == core.Background {
+		*c.jobs++
+	}
+	c.Loop.Work(urgency, compute, done)
+}
+
+func TestFalseRecordsCostAVoterLittleAndHideNoTrueOne(t *testing.T) {
+	r := newWorld(t, 4).rogue()
+	m := r.motion("open")
+	record := &tally.Record{Lock: tally.Lock{Value: *r.tally(m, r.ballots(m, 1, 2, 3))}}
+	record.Endorsed, _ = r.AddAssents(r.endorsements(&record.Value, 1, 2, 3))
+	record.Committed, _ = r.AddAssents(r.assents((&round.Call{Kind: round.CallCommit}).Carry(&record.Lock), 1, 2, 3))
+	jobs, victim := 0, r.world.Hosts[1].Node.Env
+	victim.Loop = countingWork{victim.Loop, &jobs}
+	for i := range 200 {
+		spoiled := *record
+		spoiled.Committed.Sum[1] += byte(1 + i)
+		r.world.Hosts[0].Do(func(*node.Node) {
+			r.env.Net.Send(core.Path{0, 1}, core.PortRound, core.ClassRound, round.OutcomeCall(&spoiled).Encode())
+		})
+		r.Run(2 * time.Millisecond)
+	}
+	if jobs > 10 {
+		t.Errorf("200 false records cost %d checks", jobs)
+	}
+	r.ask(round.OutcomeCall(record), 1)
+	r.want(round.Saved, r.Slot.Number, 0, 1)
+}
+
+func TestAgentsStillVoteOnAMotionThatComesLate(t *testing.T) {
+	r := newWorld(t, 4).rogue()
+	m := r.motion("open")
+	r.Run(m.VoteWithin + period/10)
+	if ballots := r.ballots(m, 1); len(ballots) != 1 || ballots[0].Sums[0].Choice != yes {
+		t.Errorf("got %d ballots, or one that abstains", len(ballots))
+	}
+}

@@ -1,0 +1,165 @@
+// Package round runs one agreement for each authority and slot: the opener's four
+// steps, the view change that closes a slot after its deadline, recovery after a
+// restart, and the copying of outcomes to hosts that lack them. docs/rounds.md
+// describes the protocol, and package tally holds what is signed.
+package round
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	pacing "github.com/quarantine-mesh/qmesh/internal/protocol/pace"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+)
+
+// Service is a host's part in all rounds. Only the loop may call it.
+type Service struct {
+	// Motions fires when agents on this host may vote. Results fires for each result
+	// that this host learns, old ones that are copied back to it included.
+	Motions core.Event[Open]
+	Results core.Event[Result]
+
+	env         *core.Env
+	gatherer    *gather.Gatherer
+	lease       lease
+	clock       steadyClock
+	learner     learner
+	authorities map[manifest.AuthorityID]*authority
+	pulls       map[uint64]*pull // By request number. Passes and lookups bound how many there are.
+	allowances  map[inlet]pacing.Allowance
+	strain      strain
+	lookups     int
+	// unheard counts the authorities whose recent outcomes a starting host still waits for.
+	unheard    int
+	historyMet func()
+}
+
+// New returns the service of env's host.
+func New(env *core.Env, gatherer *gather.Gatherer) *Service {
+	s := &Service{
+		env: env, gatherer: gatherer, authorities: map[manifest.AuthorityID]*authority{}, pulls: map[uint64]*pull{},
+		allowances: map[inlet]pacing.Allowance{}, learner: learner{sources: map[source]standing{}},
+		historyMet: env.CatchUp.Need("recent outcomes"),
+	}
+	gatherer.Handle(s.onCall)
+	env.Ports[core.PortRound] = s.onNudge
+	env.Ports[core.PortHistory] = s.onHistory
+	env.Started.Watch(s.start)
+	env.ManifestChanged.Watch(s.join)
+	env.CatchUp.Done.Watch(func() { s.each((*authority).caughtUp) })
+	env.LinkUp.Watch(func(core.HostID) { s.each(func(a *authority) { a.copier.hurry() }) })
+	env.StandingChanged.Watch(func() { s.each((*authority).reconsider) })
+	return s
+}
+
+func (s *Service) start() {
+	s.lease.load(s.env)
+	s.clock.start(s.env)
+	s.join()
+	if s.unheard == 0 {
+		s.historyMet()
+		return
+	}
+	// Safety does not rest on recent outcomes, so a host whose peers are all down does not wait for ever.
+	s.env.After(historyPatience, s.historyMet)
+}
+
+// join takes up each authority for which this host votes or opens, in any term that has not handed over.
+func (s *Service) join() {
+	for i := range s.env.Manifest().Authorities {
+		id := manifest.AuthorityID(i)
+		if s.authorities[id] == nil && s.serves(id) {
+			s.authorities[id] = newAuthority(s, id)
+			s.authorities[id].start()
+		}
+	}
+	s.each((*authority).termsChanged)
+}
+
+// called returns the authority that a call is for, or nil. A host that has left an electorate takes the
+// authority up again when its old term calls: the others may need it to close a slot, or to repeat a lost stop.
+func (s *Service) called(slot tally.Slot) *authority {
+	id := slot.Authority
+	if s.authorities[id] == nil && s.env.CatchUp.Complete() {
+		if old, err := tally.Of(s.env.Chain, slot); err == nil && old.Manifest.VotesIn(s.env.Self, id) {
+			s.authorities[id] = newAuthority(s, id)
+			s.authorities[id].start()
+		}
+	}
+	return s.authorities[id]
+}
+
+func (s *Service) serves(id manifest.AuthorityID) bool {
+	for number := s.env.Manifest().Number; number > 0; number-- {
+		m, _ := s.env.Chain.At(number)
+		if int(id) >= len(m.Authorities) {
+			return false
+		}
+		a := &m.Authorities[id]
+		if !a.Retired && (slices.Contains(a.Openers, s.env.Self) || m.VotesIn(s.env.Self, id)) {
+			return true
+		}
+		if s.env.Disk.Get(handoverTable, numberKey(id, a.Term)) != nil && s.hasNoPending(id) {
+			return false
+		}
+		number = a.Term
+	}
+	return false
+}
+
+func (s *Service) each(f func(*authority)) {
+	for _, id := range slices.Sorted(maps.Keys(s.authorities)) {
+		f(s.authorities[id])
+	}
+}
+
+// request is a call as it reached this host, and the way to reply to it.
+type request = *gather.Incoming
+
+// onCall acts on a call from an opener, a closer or an auditor.
+func (s *Service) onCall(req request) {
+	c, err := DecodeCall(req.Payload)
+	if err != nil {
+		return
+	}
+	a := s.called(c.Slot)
+	if a == nil || !a.takeHandover(c.Handover) {
+		return
+	}
+	switch c.Kind {
+	case CallSurvey, CallRenounce:
+		a.onSurvey(req, c)
+	case CallStop:
+		a.onStop(req, c)
+	case CallOutcome:
+		a.offerFrom(source{req.Caller, true}, c.Record())
+	case CallHandover:
+	default:
+		a.onSlotCall(req, c)
+	}
+}
+
+// check runs a verification beside the loop.
+func (s *Service) check(urgency core.Urgency, verify func(*manifest.Chain) error, done func(error)) {
+	chain := s.env.Chain
+	var err error
+	s.env.Work(urgency, func() { err = verify(chain) }, func() { done(err) })
+}
+
+// compare reports the proof that two statements make, if they conflict.
+func (s *Service) compare(a, b *core.Statement) {
+	if proof, ok := tally.Conflict(a, b); ok {
+		s.env.Standing.Report(proof)
+	}
+}
+
+// signer returns a way to sign as this incarnation that may be used beside the loop.
+func (s *Service) signer() tally.Sign {
+	env := core.Env{Self: s.env.Self, Incarnation: s.env.Incarnation, Signer: s.env.Signer, Chain: s.env.Chain}
+	return env.Sign
+}
+
+func (s *Service) hostName(id core.HostID) string { return s.env.Manifest().Hosts[id].Name }

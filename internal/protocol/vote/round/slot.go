@@ -1,0 +1,217 @@
+package round
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// maxSeen bounds the rounds remembered in a slot: each of the authority's hosts, restarted once.
+const maxSeen = 2 * manifest.MaxOpeners
+
+// slot is one agreement that has no outcome on this host yet.
+type slot struct {
+	tally.Agreement
+	pending
+	auth *authority
+	env  *core.Env
+	// member is this host's position in the electorate, or -1 if it only watches.
+	member int
+	// seen holds the verified rounds, each with its tally if that was seen.
+	seen []*tally.Value
+	// recovering is set while this host may have made promises here that it has forgotten.
+	recovering bool
+	// gone is set when the slot leaves memory. Callbacks that were waiting then do nothing.
+	gone     bool
+	deadline core.Timer
+	// busy counts the slot's jobs beside the loop.
+	busy       int
+	lastAssent *tally.Assent
+
+	voting  voting
+	closing closing
+	opening *opening
+	closer  *closer
+}
+
+// under returns what carries over into a slot's new term. No vote does: the old term can certify nothing there.
+func (p *pending) under(slot tally.Slot) *pending {
+	if p.cause.Slot == slot {
+		return p
+	}
+	moved := &pending{cause: p.cause, gaveUp: p.gaveUp}
+	if moved.cause.Slot = slot; moved.cause.Saved() {
+		moved.cause.Tally = nil
+	}
+	return moved
+}
+
+func (a *authority) newSlot(agreement tally.Agreement, state pending, stored bool) *slot {
+	number, start := agreement.Slot.Number, agreement.Start()
+	sl := &slot{Agreement: agreement, pending: state, auth: a, env: a.env, member: -1}
+	if member, ok := agreement.Member(a.env.Self); ok && agreement.Holds(a.env.Self, a.env.Signer.Public()) {
+		sl.member = member
+	}
+	sl.recovering = stored || a.dropped.has(number) || a.lease.bars(start) || !a.env.Presence.MayVote(start)
+	sl.closing = closing{storedView: state.view, nonce: a.env.Rand.Uint64() | 1}
+	sl.cause.Ceded = false
+	cause := sl.cause
+	sl.seen = append(sl.seen, &cause)
+	if len(a.slots) >= 2*maxLive {
+		a.live()[0].drop()
+	}
+	a.slots[number] = sl
+	if !stored {
+		sl.store()
+		a.index(cause.Motion, false)
+	}
+	// Until this host follows someone, another opener may come for as long as the slot lasts.
+	sl.leaveAt(slices.MaxFunc([]time.Time{cause.Motion.Deadline(a.env.Chain), sl.End()}, time.Time.Compare))
+	return sl
+}
+
+// knows reports whether v holds only signatures that were checked before. It compares
+// the signatures too, since v may be passed on, and one that does not verify would spoil it.
+func (sl *slot) knows(v *tally.Value) bool {
+	return slices.ContainsFunc(sl.seen, func(known *tally.Value) bool {
+		return known.Motion.Hash == v.Motion.Hash && known.Motion.Statement.Signature == v.Motion.Statement.Signature &&
+			(v.Tally == nil || known.Tally != nil && known.Tally.Hash == v.Tally.Hash && known.Tally.Statement.Signature == v.Tally.Statement.Signature)
+	})
+}
+
+// note remembers a verified round, and reports its opener if it conflicts with another.
+func (sl *slot) note(v *tally.Value) {
+	sl.env.Presence.Observe(&v.Motion.Statement)
+	for _, known := range sl.seen {
+		sl.auth.compareValues(v, known)
+	}
+	at := slices.IndexFunc(sl.seen, func(known *tally.Value) bool { return known.Motion.Hash == v.Motion.Hash })
+	switch {
+	case at >= 0 && sl.seen[at].Tally == nil:
+		sl.seen[at] = v
+	case at < 0 && len(sl.seen) < maxSeen:
+		sl.seen = append(sl.seen, v)
+	}
+	if sl.cause.Motion.Hash == v.Motion.Hash && sl.cause.Tally == nil && v.Slot == sl.Slot {
+		sl.cause.Tally = v.Tally
+	}
+}
+
+func (sl *slot) store() {
+	sl.env.Disk.Put(pendingTable, numberKey(sl.auth.id, sl.Slot.Number), tally.Encode(&sl.pending))
+}
+
+func (sl *slot) leaveAt(deadline time.Time) {
+	if sl.deadline != nil {
+		sl.deadline.Stop()
+	}
+	// The wall clock may jump meanwhile, but the slot's time is up all the same.
+	sl.deadline = sl.env.After(min(deadline.Sub(sl.env.Wall()), sl.Period+2*sl.Deadline), sl.leave)
+}
+
+// leave ends the opener's view on this host, for good.
+func (sl *slot) leave() {
+	if sl.gone || sl.closing.left {
+		return
+	}
+	sl.closing.left = true
+	sl.deadline.Stop()
+	sl.voting.stop()
+	sl.view = max(sl.view, 1)
+	if sl.opening != nil {
+		sl.opening.giveUp()
+	}
+	sl.store()
+	sl.auth.Results.Fire(sl.auth.pendingResult(&sl.pending))
+	sl.answerEarlyCalls()
+	sl.auth.chaseSoon()
+}
+
+// inOpenersView looks at the clock too, since after a pause a message may be handled before a timer.
+func (sl *slot) inOpenersView(m *tally.Motion) bool {
+	return !sl.gone && sl.view == 0 && sl.env.Wall().Before(m.Opened.Add(sl.Deadline))
+}
+
+// drop takes the slot out of memory for good.
+func (sl *slot) drop() {
+	sl.release()
+	sl.auth.dropped.add(sl.Slot.Number, 0)
+}
+
+func (sl *slot) release() {
+	sl.gone = true
+	sl.deadline.Stop()
+	sl.voting.stop()
+	if sl.opening != nil {
+		sl.opening.end()
+	}
+	sl.closer.stop()
+	delete(sl.auth.slots, sl.Slot.Number)
+}
+
+// barred says why this host may sign nothing at all in the slot, or returns "".
+func (sl *slot) barred() string {
+	switch {
+	case sl.member < 0:
+		return "it has no vote"
+	case !sl.env.CatchUp.Complete():
+		return "it is catching up"
+	case sl.env.Disk.Err() != nil:
+		return "its disk is full or failing"
+	}
+	return ""
+}
+
+// promise sends this host's assent to digest. If durable, it first syncs the slot's
+// state, and signs meanwhile. wrap is the report around a view change or an answer, and otherwise nil.
+func (sl *slot) promise(req request, digest keys.Hash, durable bool, wrap *Report) {
+	if wrap == nil {
+		sl.auth.signedIn(sl.Slot)
+	}
+	var reply []byte
+	assent := sl.lastAssent
+	waiting, view := 1, sl.view
+	ready := func(err error) {
+		if err != nil {
+			waiting = -1
+		} else if waiting--; waiting == 0 && !sl.gone && sl.view == view {
+			req.Reply(reply)
+		}
+	}
+	if durable {
+		waiting++
+		sl.store()
+		sl.auth.lease.sync(ready)
+	}
+	finish := func() {
+		if reply = tally.Encode(assent); wrap != nil {
+			wrap.Assent = assent
+			reply = wrap.Sign(sl.env.Sign)
+		}
+		ready(nil)
+	}
+	if assent != nil && assent.Digest == digest { // A second closer has asked for the same.
+		finish()
+		return
+	}
+	sl.busy++
+	agreement, signer, sign := sl.Agreement, sl.env.Signer, sl.auth.signer()
+	sl.env.Work(core.Urgent, func() {
+		assent = agreement.NewAssent(signer, digest)
+		assent.Sign(sign)
+	}, func() {
+		sl.lastAssent = assent
+		sl.worked()
+		finish()
+	})
+}
+
+// worked ends a job that busy counted. A closer's time runs from here, since until now it was waiting for this host.
+func (sl *slot) worked() {
+	sl.busy--
+	sl.closing.stirred = sl.env.Now()
+}

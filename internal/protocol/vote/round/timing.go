@@ -1,0 +1,89 @@
+package round
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+)
+
+const (
+	// proofSpread is how long a proof may take to reach an opener. A voter holds only older proofs against a tally.
+	proofSpread = 5 * time.Second
+	// motionSyncWait is how long a slow disk may hold up an opening.
+	motionSyncWait = 25 * time.Millisecond
+	// historyPatience is how long a starting host waits for recent outcomes before it votes without them.
+	historyPatience = 1500 * time.Millisecond
+
+	minPace, maxPace = 500 * time.Millisecond, 4 * time.Second
+	// turnsPerPace closers take a turn in one pace.
+	turnsPerPace = 5
+	// A closer leaves a slot to another that is at work on it, except in one turn
+	// out of this many. Otherwise liars could take turns to look busy for ever.
+	insistOneIn = 32
+	// overloadedOneIn is the share of turns that an overloaded host takes up.
+	overloadedOneIn = 16
+	// maxDoublings bounds the slack that closers get on a slow mesh.
+	maxDoublings = 4
+	// attemptPaces is how long a closer may poll after its turn, and how long it then has for its proposal.
+	attemptPaces = 4
+	// closingAtOnce bounds the slots of one authority that closers work on at a time.
+	closingAtOnce = 3
+)
+
+// pace scales the timeouts of closing. It follows the deadline, which the operator
+// has fitted to the mesh, but a long deadline must not make closing slow.
+func pace(a tally.Agreement) time.Duration {
+	return min(max(a.Deadline, minPace), maxPace)
+}
+
+func turnLength(a tally.Agreement) time.Duration { return pace(a) / turnsPerPace }
+
+func turnAt(a tally.Agreement, t time.Time) uint64 {
+	return uint64(max(0, t.UnixNano()) / int64(turnLength(a)))
+}
+
+// closerOf returns the member that closes in a turn. Members with close numbers
+// often fail together, so the rotation strides through them. The stride is a prime
+// above any electorate's size, and so visits each member once.
+func closerOf(a tally.Agreement, turn uint64) int {
+	const stride = 1_000_003
+	n := uint64(len(a.Members))
+	return int(((turn + uint64(a.Slot.Authority)) % n) * stride % n)
+}
+
+// oneIn picks one of each n turns in a row. Its place among them varies, or it could always fall to the same few members.
+func oneIn(n uint64, authority manifest.AuthorityID, turn uint64) bool {
+	return turn%n == rand.NewPCG(turn/n, uint64(authority)).Uint64()%n
+}
+
+// turnIsNear reports whether a closer may still, or already, act on a turn. The margins allow for clocks and for slow links.
+func (sl *slot) turnIsNear(c *Call) bool {
+	current := turnAt(sl.Agreement, sl.env.Wall())
+	lasting := attemptPaces * turnsPerPace * sl.slack()
+	if c.Kind == CallEndorse || c.Kind == CallCommit {
+		lasting *= 2
+	}
+	return c.Turn <= current+2*turnsPerPace && c.Turn+lasting >= current
+}
+
+// absentWithin returns how long the opener waits for hosts that missed its last few rounds. That is
+// less than for others only if the last two steps have become so slow that waiting would cost the round.
+func absentWithin(deadline, lastSteps time.Duration) time.Duration {
+	return max(deadline*9/10-2*lastSteps, deadline*2/5)
+}
+
+// maxLulls bounds how often late ballots put off a tally, since faulty voters can send theirs one by one.
+const maxLulls = 5
+
+// lull is how long no ballot must have come before the opener closes without some that could change the result.
+func lull(deadline time.Duration) time.Duration { return deadline / 32 }
+
+// schedule splits a round's time, given how long its last two steps took lately. Hosts
+// wait voteWithin for their agents, and the opener waits closeWithin for ballots that could change the result.
+func schedule(deadline, lastSteps time.Duration) (voteWithin, closeWithin time.Duration) {
+	reserve := min(deadline*3/10+lastSteps, deadline*2/5)
+	closeWithin = deadline - reserve
+	return max(closeWithin-deadline/10-lastSteps/2, deadline*21/40), closeWithin
+}

@@ -1,0 +1,209 @@
+package round
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+const maxRefusal = 256
+
+// voting is a voter's state in the opener's view.
+type voting struct {
+	followed *tally.Motion
+	// opened is when that round opened, on the loop's clock.
+	opened time.Duration
+	// choices holds each seat's vote, or tally.Absent, from when the agents are told of the motion.
+	choices []int
+	voteBy  time.Time
+	// asked is the opener's call for the ballot; sealed is set once the agents can add nothing.
+	asked  request
+	sealed bool
+	// leased is set once a restart cannot bring this host back into the slot.
+	leased   bool
+	endorsed keys.Hash
+	// told is set once a record has come, checked or not.
+	told bool
+	// candidate follows the best placed opener so far, should the one whose turn it is not come.
+	candidate func()
+	place     int
+	// wait runs candidate, and later seals the ballot.
+	wait core.Timer
+}
+
+func (v *voting) stop() {
+	if v.sealed = true; v.wait != nil {
+		v.wait.Stop()
+	}
+}
+
+// objection says why this host gives no vote on a motion, or returns "".
+func (sl *slot) objection(m *tally.Motion) string {
+	followed := sl.voting.followed
+	switch {
+	case sl.barred() != "":
+		return sl.barred()
+	case sl.auth.stoppedAt(sl.Slot):
+		return "its electorate is handing over"
+	case sl.recovering || !sl.env.Presence.MayVote(sl.Start()):
+		return "it restarted too near this slot"
+	case sl.auth.pledges.unused.has(sl.Slot.Number):
+		return "it has told a reader that the slot passed unused"
+	case !sl.inOpenersView(m):
+		return "the deadline has passed on its clock"
+	case followed != nil && followed.Hash != m.Hash:
+		return "it follows another round in this slot"
+	case followed != nil:
+		return ""
+	case !sl.auth.mayOpen(m.Opener()) || !sl.Holds(m.Opener(), sl.env.Manifest().Hosts[m.Opener()].Key):
+		return "the opener is quarantined or revoked"
+	case sl.auth.reserved(sl.Slot.Number, m.Opener()):
+		return "another opener saved the last slot"
+	case !sl.env.Presence.Observe(&m.Statement):
+		return "the opener has a newer incarnation"
+	}
+	return ""
+}
+
+// follows makes this host follow a motion if it may, and otherwise tells the opener why not.
+func (sl *slot) follows(req request, m *tally.Motion) bool {
+	if why := sl.objection(m); why != "" {
+		sl.refuse(req, &Report{Refusal: why})
+		return false
+	}
+	if sl.voting.followed != nil {
+		return true
+	}
+	sl.voting.followed, sl.voting.opened = m, sl.env.Now()-sl.env.Wall().Sub(m.Opened)
+	if sl.voting.wait != nil {
+		sl.voting.wait.Stop()
+	}
+	if sl.opening == nil {
+		if sl.cause.Motion.Hash != m.Hash {
+			sl.cause, sl.gaveUp = tally.Value{Slot: sl.Slot, Motion: m}, false
+			sl.store()
+		}
+		sl.leaveAt(m.Opened.Add(sl.Deadline))
+	}
+	// An opener whose clock is far ahead follows only itself, and a lease out there would keep it from handing over.
+	if sl.voting.leased = sl.auth.lease.covers(sl.Start()); sl.opening == nil {
+		sl.takeLease()
+	}
+	return true
+}
+
+// takeLease syncs while the agents think, unless the last slot's lease reaches this one.
+func (sl *slot) takeLease() {
+	sl.voting.leased = sl.auth.lease.covers(sl.Start())
+	if sl.auth.lease.extend(sl.Agreement); !sl.voting.leased {
+		sl.auth.lease.sync(func(err error) { sl.voting.leased = err == nil })
+	}
+}
+
+func (sl *slot) refuse(req request, report *Report) {
+	if sl.member >= 0 {
+		report.Slot = sl.Slot
+		req.Reply(report.Sign(sl.env.Sign))
+	}
+}
+
+// onMotion is step 1.
+func (sl *slot) onMotion(req request, m *tally.Motion) {
+	v := &sl.voting
+	if sl.auth.mayOpen(m.Opener()) {
+		sl.auth.rota.heard(m.Opener(), sl.Slot.Number)
+	}
+	place, expected := sl.auth.place(sl.Slot.Number, m.Opener())
+	if place == 0 || v.followed != nil || sl.objection(m) != "" {
+		sl.askAgents(req, m)
+		return
+	}
+	if v.candidate == nil {
+		grace := min(pace(sl.Agreement), sl.Deadline) / 10
+		if expected {
+			grace *= 3 // Its motion may need a retry to get here.
+		}
+		v.wait = sl.env.After(grace, func() { v.candidate() })
+	}
+	if v.candidate == nil || place < v.place {
+		v.place, v.candidate = place, func() { sl.askAgents(req, m) }
+	}
+}
+
+func (sl *slot) askAgents(req request, m *tally.Motion) {
+	if !sl.follows(req, m) || sl.voting.choices != nil || sl.voting.sealed {
+		return
+	}
+	sl.voting.asked = req
+	sl.voting.choices = slices.Repeat([]int{tally.Absent}, len(sl.Members[sl.member].Agents))
+	// A motion that comes late, after retries, must still reach the agents: a ballot of abstentions could settle the round.
+	wait := min(max(sl.voting.opened+m.VoteWithin-sl.env.Now(), sl.Deadline/20), m.VoteWithin)
+	sl.voting.voteBy, sl.voting.wait = sl.env.Wall().Add(wait), sl.env.After(wait, sl.seal)
+	sl.auth.Motions.Fire(sl.open())
+}
+
+// seal signs the one ballot that this host gives in the slot.
+func (sl *slot) seal() {
+	m := sl.voting.followed
+	if sl.voting.sealed {
+		return
+	}
+	if sl.voting.stop(); sl.objection(m) != "" {
+		return
+	}
+	choices := slices.Clone(sl.voting.choices)
+	for seat, choice := range choices {
+		if choice == tally.Absent {
+			choices[seat] = tally.Abstain
+		}
+	}
+	agreement, member, signer, sign := sl.Agreement, sl.member, sl.env.Signer, sl.auth.signer()
+	var reply []byte
+	sl.env.Work(core.Urgent, func() {
+		ballot := agreement.NewBallot(signer, member, m.Hash, choices)
+		ballot.Sign(sign)
+		reply = tally.Encode(ballot)
+	}, func() {
+		if sl.voting.leased {
+			sl.voting.asked.Reply(reply)
+			return
+		}
+		sl.auth.lease.sync(func(err error) {
+			if err == nil {
+				sl.voting.asked.Reply(reply)
+			}
+		})
+	})
+}
+
+// onTally is step 2. The tally's sums are not checked here: a lock whose sums are
+// wrong is no lock, so a false tally can cost its opener the round and nothing else.
+func (sl *slot) onTally(req request, v *tally.Value) {
+	if !sl.follows(req, v.Motion) || sl.voting.endorsed != (keys.Hash{}) {
+		return
+	}
+	for member := range sl.Count(v.Tally, len(v.Motion.Options)).Members.All() {
+		host := sl.Members[member].Host
+		if proof, since, ok := sl.env.Standing.Convicted(sl.Manifest.Hosts[host].Key); ok && since+proofSpread <= sl.voting.opened {
+			sl.refuse(req, &Report{Refusal: "the tally counts quarantined host " + sl.auth.hostName(host), Proof: &proof})
+			return
+		}
+	}
+	if sl.opening != nil {
+		sl.takeLease()
+	}
+	sl.voting.endorsed = v.Hash()
+	sl.promise(req, sl.EndorseDigest(0, v.Hash()), !sl.voting.leased, nil)
+}
+
+// onLock is step 3. The lock is checked only if the slot needs closing: see tally.Agreement.CommitDigest.
+func (sl *slot) onLock(req request, lock *tally.Lock) {
+	if !sl.follows(req, lock.Motion) || sl.lock != nil {
+		return
+	}
+	sl.lock = lock
+	sl.promise(req, sl.CommitDigest(lock), true, nil)
+}

@@ -1,0 +1,101 @@
+// Package browsertest opens pages in a real, headless Chromium, for tests.
+package browsertest
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/go-rod/rod"
+	"github.com/go-rod/rod/lib/launcher"
+	"github.com/go-rod/rod/lib/proto"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
+
+// Page is an open page. Its Must methods end the test on an error.
+type Page struct {
+	*rod.Page
+	t testing.TB
+}
+
+// Open opens url, and skips the test if there is no Chromium. The test fails if the page's script
+// throws, or if the page asks for anything outside url's folder.
+func Open(t testing.TB, url string) *Page {
+	t.Helper()
+	browser := start(t)
+	page := &Page{browser.MustPage(), t}
+	page.MustSetViewport(1440, 860, 1, false)
+	home := url[:strings.LastIndexByte(strings.Split(url, "#")[0], '/')+1]
+	var mu sync.Mutex
+	var faults []string
+	fault := func(text string) {
+		mu.Lock()
+		defer mu.Unlock()
+		faults = append(faults, text)
+	}
+	go page.EachEvent(
+		func(e *proto.RuntimeExceptionThrown) {
+			fault("the script threw: " + e.ExceptionDetails.Exception.Description)
+		},
+		func(e *proto.LogEntryAdded) {
+			if e.Entry.Source == proto.LogLogEntrySourceSecurity {
+				fault("the page broke its own policy: " + e.Entry.Text)
+			}
+		},
+		func(e *proto.NetworkRequestWillBeSent) {
+			if !strings.HasPrefix(e.Request.URL, home) && !strings.HasPrefix(e.Request.URL, "data:") {
+				fault("the page asked for " + e.Request.URL)
+			}
+		},
+	)()
+	t.Cleanup(func() {
+		mu.Lock()
+		defer mu.Unlock()
+		for _, text := range faults {
+			t.Error(text)
+		}
+	})
+	page.MustNavigate(url).MustWaitLoad()
+	return page
+}
+
+func start(t testing.TB) *rod.Browser {
+	t.Helper()
+	path, found := launcher.LookPath()
+	if !found {
+		tooltest.Missing(t, "Chromium")
+	}
+	chromium := launcher.New().Bin(path).Leakless(false).NoSandbox(os.Geteuid() == 0).
+		Set("disable-gpu").Set("disable-quic").Set("disable-component-update").
+		Set("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.*")
+	control, err := chromium.Launch()
+	if err != nil {
+		t.Fatal(err)
+	}
+	browser := rod.New().ControlURL(control).NoDefaultDevice().WithPanic(func(err any) { t.Fatal(err) }).MustConnect()
+	t.Cleanup(func() {
+		_ = browser.Close() // The browser may hang up before it answers.
+		chromium.Cleanup()
+	})
+	return browser.Timeout(2 * time.Minute)
+}
+
+// Await waits until the element that selector finds shows text.
+func (p *Page) Await(selector, text string) {
+	p.t.Helper()
+	shows := rod.Eval(`(selector, text) => { const e = document.querySelector(selector); return !!e?.checkVisibility() && e.innerText.includes(text) }`, selector, text)
+	if err := p.Timeout(time.Minute).Wait(shows); err != nil {
+		p.t.Fatalf("%s never showed %q: %v. The page says:\n%s", selector, text, err, p.MustEval(`() => document.body.innerText`).Str())
+	}
+}
+
+// Screenshot saves a picture of the page in the folder that $QMESH_SCREENSHOTS names, if it is set.
+func (p *Page) Screenshot(name string) {
+	if dir := os.Getenv("QMESH_SCREENSHOTS"); dir != "" {
+		p.MustScreenshotFullPage(filepath.Join(dir, name+".png"))
+	}
+}

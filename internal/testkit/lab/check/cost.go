@@ -1,0 +1,117 @@
+package check
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
+)
+
+// origin says which process a sample is of, and when it was taken.
+type origin struct {
+	host, process int
+	at            history.Time
+}
+
+func usageOrigin(u history.Usage) origin      { return origin{u.Host, u.Process, u.At} }
+func counterOrigin(c history.Counters) origin { return origin{c.Host, c.Process, c.At} }
+
+// byProcess returns each process's samples in order of time, the process that was sampled first coming first.
+func byProcess[S any](samples []S, of func(S) origin) [][]S {
+	inOrder := func(a, b S) int { return cmp.Compare(of(a).at, of(b).at) }
+	groups := map[[2]int][]S{}
+	for _, s := range slices.SortedStableFunc(slices.Values(samples), inOrder) {
+		key := [2]int{of(s).host, of(s).process}
+		groups[key] = append(groups[key], s)
+	}
+	return slices.SortedFunc(maps.Values(groups), func(a, b []S) int { return inOrder(a[0], b[0]) })
+}
+
+// growth returns by how much a running count rose on each sampled host during the measured run.
+func growth[S any](processes [][]S, of func(S) origin, count func(S) int64, duration time.Duration) map[int]float64 {
+	byHost := map[int]float64{}
+	for _, samples := range processes {
+		// valueAt draws a straight line between the samples on either side.
+		valueAt := func(t history.Time) float64 {
+			next, _ := slices.BinarySearchFunc(samples, t, func(s S, t history.Time) int { return cmp.Compare(of(s).at, t) })
+			a, b := samples[max(0, next-1)], samples[min(next, len(samples)-1)]
+			if of(a).at == of(b).at {
+				return float64(count(a))
+			}
+			return float64(count(a)) + float64(count(b)-count(a))*float64(t-of(a).at)/float64(of(b).at-of(a).at)
+		}
+		first := of(samples[0])
+		start := valueAt(0)
+		if _, restarted := byHost[first.host]; restarted && first.at > 0 {
+			start = 0
+		}
+		byHost[first.host] += valueAt(duration) - start
+	}
+	return byHost
+}
+
+func total(byHost map[int]float64) (sum float64) {
+	for _, value := range byHost {
+		sum += value
+	}
+	return sum
+}
+
+func scaled(byHost map[int]float64, by float64) []float64 {
+	var values []float64
+	for _, value := range byHost {
+		values = append(values, value*by)
+	}
+	return values
+}
+
+func (j *judge) measureCost() {
+	r, duration := j.result, j.plan.Scenario.Duration
+	for _, m := range j.record.Machines {
+		r.count("hosts", len(m.Hosts))
+		r.count("cores", m.Cores)
+	}
+	if j.record.LabCPU > 0 {
+		r.ratio("cost.lab_cpu", float64(j.record.LabCPU), float64(duration))
+	}
+
+	usage := byProcess(j.record.Usage, usageOrigin)
+	if !slices.ContainsFunc(usage, func(samples []history.Usage) bool { return len(samples) > 1 }) {
+		return
+	}
+	used := func(count func(history.Usage) int64) map[int]float64 {
+		return growth(usage, usageOrigin, count, duration)
+	}
+	cpu := used(func(u history.Usage) int64 { return int64(u.CPU) })
+	sent := used(func(u history.Usage) int64 { return u.LinkBytes })
+	written := used(func(u history.Usage) int64 { return u.DiskBytes })
+	rss := map[int]float64{}
+	for _, u := range j.record.Usage {
+		rss[u.Host] = max(rss[u.Host], float64(u.RSS))
+	}
+	r.ratio("cost.cpu_per_host", total(cpu), float64(len(cpu))*float64(duration))
+	r.Figures["cost.cpu_busiest_host"] = slices.Max(scaled(cpu, 1/float64(duration)))
+	r.ratio("cost.cpu_ms_per_round", total(cpu)/float64(time.Millisecond), r.Figures["rounds.due"])
+	r.distribution("cost.rss_mib", scaled(rss, 1.0/(1<<20)))
+	// No host runs without writing or sending, so all zeros mean that the system does not count them.
+	if total(written) > 0 {
+		r.distribution("cost.disk_bytes_per_s", scaled(written, 1/duration.Seconds()))
+	}
+	if total(sent) > 0 {
+		r.distribution("cost.link_bytes_per_s", scaled(sent, 1/duration.Seconds()))
+		r.ratio("cost.bytes_per_round", total(sent), r.Figures["rounds.due"])
+	}
+
+	counters := byProcess(j.record.Counters, counterOrigin)
+	claimed := func(count func(history.Counters) int64) float64 {
+		return total(growth(counters, counterOrigin, count, duration))
+	}
+	if auditCPU := claimed(func(c history.Counters) int64 { return int64(c.AuditCPU) }); auditCPU > 0 {
+		r.ratio("cost.audit_cpu_share", auditCPU, total(cpu))
+	}
+	if auditBytes := claimed(func(c history.Counters) int64 { return c.AuditBytes }); auditBytes > 0 {
+		r.ratio("cost.audit_byte_share", auditBytes, claimed(func(c history.Counters) int64 { return c.LinkBytes }))
+	}
+}

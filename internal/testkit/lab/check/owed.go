@@ -1,0 +1,82 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
+)
+
+// debt is why a round was owed.
+type debt struct {
+	authority, acting int
+	view              *view
+	// hosts and agents count the healthy voters that had time to take part.
+	hosts, agents int
+	// floor is one round trip to the voter that completes the nearest quorum.
+	floor time.Duration
+	// settled says that the healthy, connected voters alone fix the result.
+	settled bool
+}
+
+// member is a voting host in one round.
+type member struct {
+	agents       int
+	think, delay time.Duration
+}
+
+// owed reports whether the mesh had to save the round by its deadline.
+func (j *judge) owed(round plan.Round) (debt, bool) {
+	authority, deadline := j.plan.Authorities[round.Authority], j.plan.Scenario.Voting.Deadline
+	opens := j.plan.Opens(round)
+	d := debt{authority: round.Authority, acting: j.acting(round.Authority, opens), view: j.truth.healthy(opens, opens+deadline)}
+	if !d.view.reachesQuorum(d.acting, round.Authority) {
+		return d, false
+	}
+
+	var planned votes
+	byHost := map[int]member{}
+	for i, vote := range j.plan.Votes(round) {
+		if host := j.plan.Agents[authority.Voters[i]].Host; d.view.joins(d.acting, host) {
+			planned.add(vote.Choice)
+			m := byHost[host]
+			byHost[host] = member{m.agents + 1, max(m.think, vote.Think), d.view.delay(d.acting, host)}
+		}
+	}
+	d.settled = planned.settle(len(authority.Voters))
+	enough := func(hosts, agents int) bool {
+		return overTwoThirds(hosts, len(authority.Electorate)) && overTwoThirds(agents, len(authority.Voters))
+	}
+
+	members := make([]member, 0, len(byHost))
+	for _, m := range byHost {
+		members = append(members, m)
+		if 3*(m.think+3*2*m.delay) <= 2*deadline {
+			d.hosts, d.agents = d.hosts+1, d.agents+m.agents
+		}
+	}
+	slices.SortFunc(members, func(a, b member) int { return cmp.Compare(a.delay, b.delay) })
+	for hosts, agents := 0, 0; !enough(hosts, agents); hosts++ {
+		d.floor, agents = 2*members[hosts].delay, agents+members[hosts].agents
+	}
+	return d, enough(d.hosts, d.agents)
+}
+
+func (j *judge) whyOwed(d debt) string {
+	authority := j.plan.Authorities[d.authority]
+	return fmt.Sprintf("from opening to deadline, healthy paths joined its healthy acting host %s to %d of %d voting hosts with %d of %d agents, and a quorum was a %.0f ms round trip away",
+		j.plan.Hosts[d.acting], d.hosts, len(authority.Electorate), d.agents, len(authority.Voters), ms(d.floor))
+}
+
+// acting returns the host that opened the authority's last saved slot, as far as anyone knew at the time.
+func (j *judge) acting(authority int, at history.Time) int {
+	for _, s := range slices.Backward(j.slots[authority]) {
+		if s.saved != nil && s.saved.known <= at && s.saved.Verdict.Motion.Opener >= 0 {
+			return s.saved.Verdict.Motion.Opener
+		}
+	}
+	return j.plan.Authorities[authority].Hosts[0]
+}

@@ -1,0 +1,100 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
+	"github.com/quarantine-mesh/qmesh/verify"
+)
+
+// offline checks evidence as an outside auditor would, and puts the answers in the plan's numbers.
+type offline struct {
+	plan       *plan.Plan
+	network    *verify.Network
+	agentNamed map[string]int
+	// electorates holds the voters of each authority, by manifest.
+	electorates map[term][]int
+}
+
+type term struct {
+	manifest  uint64
+	authority string
+}
+
+// NewVerifier returns the Verifier for a run with these manifests, oldest first.
+func NewVerifier(p *plan.Plan, manifests [][]byte) (Verifier, error) {
+	chain, err := manifest.NewChain(keys.Standard, manifests...)
+	if err != nil {
+		return nil, err
+	}
+	network, err := verify.Open(chain.Latest().NetworkID().String(), manifests...)
+	if err != nil {
+		return nil, err
+	}
+	v := &offline{plan: p, network: network, agentNamed: map[string]int{}, electorates: map[term][]int{}}
+	for agent, a := range p.Agents {
+		v.agentNamed[a.Name] = agent
+	}
+	for number := range chain.Latest().Number {
+		m, err := chain.At(number + 1)
+		if err != nil {
+			return nil, err
+		}
+		for _, authority := range m.Authorities {
+			key := term{m.Number, authority.Name}
+			for _, id := range authority.Voters {
+				agent, ok := v.agentNamed[m.Agents[id].Name]
+				if !ok {
+					return nil, fmt.Errorf("manifest %d has voter %q, which the scenario has not", m.Number, m.Agents[id].Name)
+				}
+				v.electorates[key] = append(v.electorates[key], agent)
+			}
+		}
+	}
+	return v, nil
+}
+
+func (v *offline) Outcome(evidence []byte) (Outcome, error) {
+	signed, err := v.network.Outcome(evidence)
+	if err != nil {
+		return Outcome{}, err
+	}
+	authority, ok := v.plan.AuthorityNamed(signed.Authority)
+	if !ok {
+		return Outcome{}, fmt.Errorf("the scenario has no authority %q", signed.Authority)
+	}
+	o := Outcome{
+		Slot:       history.SlotID{Authority: authority, Number: signed.Slot},
+		Verdict:    history.Verdict{State: history.Failed, Motion: history.Motion{ID: signed.ID, Opener: -1}},
+		Electorate: v.electorates[term{signed.Manifest, signed.Authority}],
+	}
+	if opener, ok := v.plan.HostNamed(signed.Opener); ok {
+		o.Verdict.Motion.Opener = opener
+	}
+	if !signed.Saved {
+		return o, nil
+	}
+	o.Verdict.State, o.Verdict.Winner, o.Verdict.Abstained = history.Saved, signed.Winner, signed.Abstained
+	copy(o.Verdict.Votes[:], signed.Votes)
+	o.Ballots = make(map[int]plan.Choice, len(signed.Ballots))
+	for name, option := range signed.Ballots {
+		o.Ballots[v.agentNamed[name]] = plan.Choice(slices.Index(plan.Options, option))
+	}
+	return o, nil
+}
+
+func (v *offline) Proof(evidence []byte) (int, error) {
+	alarm, err := v.network.Proof(evidence)
+	if err != nil {
+		return 0, err
+	}
+	culprit, ok := v.plan.HostNamed(alarm.Host)
+	if !ok {
+		return 0, fmt.Errorf("the scenario has no host %q", alarm.Host)
+	}
+	return culprit, nil
+}

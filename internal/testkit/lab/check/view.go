@@ -1,0 +1,106 @@
+package check
+
+import (
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/graph"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
+)
+
+// view is the part of the mesh that was sound for the whole of some stretch of time.
+type view struct {
+	truth *truth
+	graph *graph.Graph
+	// parts holds its connected pieces, and partOf each host's piece, or nowhere.
+	parts  [][]int
+	partOf []int
+
+	delays      map[int]graph.Tree
+	quorumParts map[int]int
+	// roomy is the view without the links that the offered messages overload.
+	roomy *view
+}
+
+const nowhere = -1
+
+type viewKey struct {
+	firstEpoch, lastEpoch int
+	settled               bool
+}
+
+// healthy returns the hosts that were honest, under no fault and recovered from all of them
+// from one time to the other, and the links between them that worked throughout.
+func (t *truth) healthy(from, until history.Time) *view { return t.view(from, until, true) }
+
+// running is healthy, with the hosts that are still recovering.
+func (t *truth) running(from, until history.Time) *view { return t.view(from, until, false) }
+
+func (t *truth) view(from, until history.Time, settled bool) *view {
+	until = max(from, until)
+	key := viewKey{t.epoch(from), t.epoch(until), settled}
+	if t.views[key] == nil {
+		t.views[key] = t.newView(t.plan.Graph.Without(func(host int) bool {
+			return t.compromised[host].touch(from, until) || t.faulty[host].touch(from, until) ||
+				settled && t.recovering[host].touch(from, until)
+		}).WithoutEdges(func(a, b int) bool { return t.linkDown[t.link(a, b)].touch(from, until) }))
+	}
+	return t.views[key]
+}
+
+func (t *truth) newView(g *graph.Graph) *view {
+	v := &view{
+		truth: t, graph: g, parts: g.Components(), partOf: make([]int, g.Len()),
+		delays: map[int]graph.Tree{}, quorumParts: map[int]int{},
+	}
+	for host := range v.partOf {
+		v.partOf[host] = nowhere
+	}
+	for part, hosts := range v.parts {
+		for _, host := range hosts {
+			v.partOf[host] = part
+		}
+	}
+	return v
+}
+
+func (v *view) has(host int) bool { return v.partOf[host] != nowhere }
+
+func (v *view) joins(a, b int) bool { return v.has(a) && v.partOf[a] == v.partOf[b] }
+
+// delay returns the least link delay from one host to another that it is joined to.
+func (v *view) delay(from, to int) time.Duration {
+	tree, ok := v.delays[from]
+	if !ok {
+		tree = v.graph.Cheapest(from, func(a, b int) int { return int(v.truth.plan.Links[v.truth.link(a, b)].Delay) })
+		v.delays[from] = tree
+	}
+	return time.Duration(tree.Distance[to])
+}
+
+// quorumPart returns the piece that holds a quorum of the authority's electorate, or nowhere.
+// Two pieces cannot both hold more than two thirds.
+func (v *view) quorumPart(authority int) int {
+	if part, ok := v.quorumParts[authority]; ok {
+		return part
+	}
+	p := v.truth.plan
+	voters := p.Authorities[authority].Voters
+	byPart := map[int][]int{}
+	for _, agent := range voters {
+		part := v.partOf[p.Agents[agent].Host]
+		byPart[part] = append(byPart[part], agent)
+	}
+	found := nowhere
+	for part, agents := range byPart {
+		if part != nowhere && isQuorum(p, agents, voters) {
+			found = part
+		}
+	}
+	v.quorumParts[authority] = found
+	return found
+}
+
+// reachesQuorum reports whether the host is joined to a quorum of the authority's electorate.
+func (v *view) reachesQuorum(host, authority int) bool {
+	return v.has(host) && v.partOf[host] == v.quorumPart(authority)
+}

@@ -1,0 +1,214 @@
+package emulate
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"math"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quarantine-mesh/qmesh/internal/daemon/socket"
+)
+
+// Each write crosses the socket at once, behind a stamp: its length (4 bytes),
+// when it was written (8, Unix nanoseconds) and how long it travels (4,
+// microseconds). The reader sits on it until it is due. Delaying at the reader
+// needs no queue or goroutine, and a sender that is busy or has been killed
+// cannot hold up what it has already sent.
+const stampBytes = 16
+
+// maxDrift is the inverse of the fastest rate at which two machines' clocks
+// are expected to part: 100 parts in a million.
+const maxDrift = 10_000
+
+// conn is one end of an emulated connection. It allows one reader and one
+// writer at a time, which is how crypto/tls uses it.
+type conn struct {
+	net.Conn
+	links     *Links
+	link      atomic.Pointer[link] // nil until the dialler has named itself
+	alarm     *socket.Alarm
+	closed    chan struct{}
+	closeOnce sync.Once
+	wasReset  atomic.Bool
+
+	// The reader's state.
+	in       *bufio.Reader
+	unread   int       // bytes left of the current write
+	due      time.Time // when they arrive
+	skew     time.Duration
+	skewedAt time.Time
+
+	// The writer's state.
+	shape Shape // that the socket has room for
+	out   []byte
+}
+
+func newConn(links *Links, plain net.Conn) (*conn, error) {
+	alarm, err := socket.NewAlarm()
+	if err != nil {
+		return nil, errors.Join(err, plain.Close())
+	}
+	return &conn{Conn: plain, links: links, alarm: alarm, closed: make(chan struct{}), in: bufio.NewReaderSize(plain, 8<<10)}, nil
+}
+
+func (c *conn) Write(p []byte) (int, error) {
+	k := c.link.Load()
+	if k == nil {
+		return 0, errors.New("write to an emulated link before the neighbour has named itself")
+	}
+	now := time.Now()
+	arrival, stall, shape := k.book(now, len(p))
+	if shape != c.shape {
+		c.makeRoom(shape)
+	}
+	c.out = binary.BigEndian.AppendUint32(c.out[:0], uint32(len(p)))
+	c.out = binary.BigEndian.AppendUint64(c.out, uint64(now.UnixNano()))
+	c.out = binary.BigEndian.AppendUint32(c.out, uint32(min(arrival.Microseconds(), math.MaxUint32)))
+	c.out = append(c.out, p...)
+	if _, err := c.Conn.Write(c.out); err != nil {
+		return 0, c.explain(err)
+	}
+	c.links.sent.Add(int64(len(p)))
+	if stall > 0 {
+		select {
+		case <-time.After(stall):
+		case <-c.closed:
+		}
+	}
+	return len(p), nil
+}
+
+// makeRoom lets the socket hold what is in flight on a link of this shape. A host
+// keeps its sockets' buffers small, and they would cap a long link below its rate.
+func (c *conn) makeRoom(shape Shape) {
+	c.shape = shape
+	room := sendBufferBytes + min((shape.Delay+shape.Jitter).Seconds()*float64(shape.BitsPerSecond)/8, 1<<30)
+	if raw, err := c.tcp().SyscallConn(); err == nil {
+		// Both fail only on a closed socket, which the write reports.
+		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, int(room)) })
+	}
+}
+
+func (c *conn) tcp() *net.TCPConn { return c.Conn.(*socket.Conn).Conn.(*net.TCPConn) }
+
+func (c *conn) Read(p []byte) (int, error) {
+	for c.unread == 0 {
+		if err := c.readStamp(); err != nil {
+			// News of the far end's death cannot cross a silent link either.
+			if !errors.Is(err, os.ErrDeadlineExceeded) && c.link.Load() != nil {
+				_ = c.alarm.Wait(c.timeLeft) // The socket's error is the one to report.
+			}
+			return 0, c.explain(err)
+		}
+	}
+	if c.timeLeft() > 0 {
+		if err := c.alarm.Wait(c.timeLeft); err != nil {
+			return 0, c.explain(err)
+		}
+	}
+	n, err := c.in.Read(p[:min(len(p), c.unread)])
+	c.unread -= n
+	return n, c.explain(err)
+}
+
+func (c *conn) timeLeft() time.Duration {
+	if c.link.Load().silent.Load() {
+		return time.Hour
+	}
+	return time.Until(c.due)
+}
+
+// readStamp consumes nothing unless it has a whole field, so a read that timed out can be repeated.
+func (c *conn) readStamp() error {
+	if c.link.Load() == nil {
+		name, err := c.take(4)
+		if err != nil {
+			return err
+		}
+		if err := c.join(int(binary.BigEndian.Uint32(name))); err != nil {
+			return err
+		}
+	}
+	stamp, err := c.take(stampBytes)
+	if err != nil {
+		return err
+	}
+	now := time.Now()
+	age := time.Duration(now.UnixNano() - int64(binary.BigEndian.Uint64(stamp[4:])))
+	if c.link.Load().remote {
+		age -= c.learnSkew(now, age)
+	}
+	travel := time.Duration(binary.BigEndian.Uint32(stamp[12:])) * time.Microsecond
+	c.unread = int(binary.BigEndian.Uint32(stamp))
+	c.due = now.Add(travel - max(age, 0))
+	return nil
+}
+
+func (c *conn) take(n int) ([]byte, error) {
+	b, err := c.in.Peek(n)
+	if err == nil {
+		_, err = c.in.Discard(n)
+	}
+	return b, err
+}
+
+// learnSkew estimates how far our clock is ahead of the writer's, as the least
+// age that any stamp has had. That includes the real network's delay, which
+// therefore adds to the emulated one: bytes may come late, but never early.
+func (c *conn) learnSkew(now time.Time, age time.Duration) time.Duration {
+	if !c.skewedAt.IsZero() {
+		age = min(age, c.skew+now.Sub(c.skewedAt)/maxDrift)
+	}
+	c.skew, c.skewedAt = age, now
+	return age
+}
+
+// explain makes an error look as it would on a plain socket.
+func (c *conn) explain(err error) error {
+	if err == nil {
+		return nil
+	}
+	if c.wasReset.Load() {
+		return syscall.ECONNRESET
+	}
+	select {
+	case <-c.closed:
+		return net.ErrClosed
+	default:
+		return err
+	}
+}
+
+func (c *conn) SetDeadline(t time.Time) error {
+	return errors.Join(c.SetReadDeadline(t), c.SetWriteDeadline(t))
+}
+
+func (c *conn) SetReadDeadline(t time.Time) error {
+	return errors.Join(c.Conn.SetReadDeadline(t), c.alarm.SetReadDeadline(t))
+}
+
+func (c *conn) Close() (err error) {
+	c.closeOnce.Do(func() {
+		close(c.closed)
+		if k := c.link.Load(); k != nil {
+			k.leave(c)
+		}
+		err = errors.Join(c.alarm.Close(), c.Conn.Close())
+	})
+	return err
+}
+
+func (c *conn) reset() {
+	c.wasReset.Store(true)
+	// Either call fails only on a connection that is already gone.
+	_ = c.tcp().SetLinger(0)
+	_ = c.Close()
+}

@@ -1,0 +1,68 @@
+package emulate
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
+)
+
+func TestOnlySyncedWritesReachTheRealFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "f")
+	f := must(new(Disk).Open(path))
+	must(f.WriteAt([]byte("kept"), 0))
+	if err := f.Sync(); err != nil {
+		t.Fatal(err)
+	}
+	must(f.WriteAt([]byte("lost"), 2))
+	if got := must(os.ReadFile(path)); string(got) != "kept" {
+		t.Errorf("a kill would leave %q", got)
+	}
+}
+
+func TestAFileReadsLikeARealOne(t *testing.T) {
+	dir, random := t.TempDir(), rand.New(rand.NewPCG(1, 1))
+	emulated, plain := must(new(Disk).Open(filepath.Join(dir, "a"))), must(disk.OS{}.Open(filepath.Join(dir, "b")))
+	for step := range 2000 {
+		offset, data := random.Int64N(300), bytes.Repeat([]byte{byte(step)}, 1+random.IntN(40))
+		var err error
+		switch random.IntN(40) {
+		case 0:
+			err = emulated.Sync()
+		case 1:
+			err = errors.Join(emulated.Truncate(offset), plain.Truncate(offset))
+		default:
+			must(emulated.WriteAt(data, offset))
+			must(plain.WriteAt(data, offset))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		got, want, from := bytes.Repeat([]byte{1}, 100), bytes.Repeat([]byte{1}, 100), random.Int64N(350)
+		n, gotErr := emulated.ReadAt(got, from)
+		m, wantErr := plain.ReadAt(want, from)
+		if !bytes.Equal(got[:n], want[:m]) || !errors.Is(gotErr, wantErr) || must(emulated.Size()) != must(plain.Size()) {
+			t.Fatalf("step %d: read %v, %v; want %v, %v", step, got[:n], gotErr, want[:m], wantErr)
+		}
+	}
+}
+
+func TestAFullDiskRefusesWritesUntilItHasRoom(t *testing.T) {
+	d, dir := new(Disk), t.TempDir()
+	f := must(d.Open(filepath.Join(dir, "f")))
+	d.Set(0, true)
+	_, write := f.WriteAt([]byte("x"), 0)
+	_, create := d.Open(filepath.Join(dir, "new"))
+	for _, err := range []error{write, create, f.Sync(), f.Truncate(9), d.Commit(nil)} {
+		if !errors.Is(err, syscall.ENOSPC) {
+			t.Errorf("on a full disk: %v", err)
+		}
+	}
+	d.Set(0, false)
+	must(f.WriteAt([]byte("x"), 0))
+}

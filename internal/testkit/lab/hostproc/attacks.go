@@ -1,0 +1,78 @@
+package hostproc
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
+)
+
+// attacker keeps a host's intruder in step with the lab's State.
+type attacker struct {
+	intruder  *intruder.Intruder
+	running   map[scenario.Action]Attack
+	colluders int
+	// events maps each kind of attack to its latest event. The host's loop reads it.
+	events sync.Map
+}
+
+func newAttacker(report func(Report)) *attacker {
+	a := &attacker{running: map[scenario.Action]Attack{}}
+	a.intruder = intruder.New(func(act intruder.Act) {
+		if event, ok := a.events.Load(act.Do); ok {
+			report(Report{Offence: &Offence{Event: event.(int), At: act.At, Shown: act.Shown}})
+		}
+	})
+	return a
+}
+
+func (a *attacker) arm(options *host.Options, first State) {
+	a.intruder.Arm(options)
+	if build := options.Build; first.TwoFaced() {
+		options.Build = func(env *core.Env, post func(func())) *node.Node {
+			env.Loop = stubborn{env.Loop}
+			return build(env, post)
+		}
+	}
+}
+
+// stubborn is the loop of a two-faced host, which does not give way to its twin.
+type stubborn struct{ core.Loop }
+
+func (stubborn) Restart(string) {}
+func (stubborn) Halt(error)     {}
+
+func (a *attacker) enter(state State) error {
+	wanted := map[scenario.Action]Attack{} // Of two events of one kind, the later holds.
+	for _, attack := range state.Attacks {
+		wanted[attack.Event.Do] = attack
+	}
+	delete(wanted, scenario.TwoFaced) // That takes a second process, which the lab starts.
+	for do := range a.running {
+		if _, ok := wanted[do]; !ok {
+			a.intruder.Stop(string(do))
+		}
+	}
+	for _, attack := range state.Attacks {
+		e := attack.Event
+		was, running := a.running[e.Do]
+		if now, ok := wanted[e.Do]; !ok || now.Index != attack.Index || running && was.Index == now.Index && a.colluders == len(state.Colluders) {
+			continue
+		}
+		a.events.Store(string(e.Do), attack.Index)
+		if err := a.intruder.Start(intruder.Attack{Do: string(e.Do), Share: e.Share, Only: e.Only, By: e.By, Colluders: state.Colluders}); err != nil {
+			return err
+		}
+	}
+	a.running, a.colluders = wanted, len(state.Colluders)
+	return nil
+}
+
+// TwoFaced reports whether the host is to run as two restarts of itself at once.
+func (s State) TwoFaced() bool {
+	return slices.ContainsFunc(s.Attacks, func(a Attack) bool { return a.Event.Do == scenario.TwoFaced })
+}

@@ -1,0 +1,83 @@
+package intruder
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// tamperRelay flips a bit in a share of the packets that it relays, and signs for the result.
+func tamperRelay(c *campaign) {
+	c.leaving = func(to core.HostID, packet *block.Packet) bool {
+		if !c.relays(packet) || !c.touches() {
+			return true
+		}
+		raw := slices.Clone(packet.Raw)
+		raw[len(raw)-1] ^= 1
+		changed, ok := block.ParsePacket(raw)
+		if packet.Flooded {
+			changed, ok = block.ParseFlood(raw, packet.Trail)
+		}
+		// With no payload to change, the bit would spoil the packet's form instead.
+		if !ok || changed.Entry.Destination() != packet.Entry.Destination() {
+			return true
+		}
+		if c.env.Rand.IntN(4) > 0 { // Mostly it keeps the ticket, and sometimes it tries without.
+			changed.Group, changed.Index = packet.Group, packet.Index
+		}
+		*packet = changed
+		c.forged(to, packet)
+		return true
+	}
+}
+
+// forged notes that a forged packet is leaving. Honest hosts drop the floods of a
+// quarantined origin unread, so forging one of those is not sure to be noticed.
+func (c *campaign) forged(to core.HostID, packet *block.Packet) {
+	c.hiding = true
+	origin := packet.Entry.Origin()
+	if !c.colludes(to) && (!packet.Flooded || (!c.colludes(origin) && !c.env.Standing.Quarantined(origin))) {
+		c.offend(to)
+	}
+}
+
+// injectRelay passes on messages that their stated origin never sent: under a
+// genuine ticket for other packets, under none, or as a flood.
+func injectRelay(c *campaign) {
+	var stolen *block.Group
+	var invented block.Entry
+	c.leaving = func(to core.HostID, packet *block.Packet) bool {
+		if packet.Entry == invented {
+			c.forged(to, packet)
+		} else if packet.Group != nil {
+			stolen = packet.Group
+		}
+		return true
+	}
+	c.every(100*time.Millisecond, func() {
+		neighbours := c.neighbours()
+		victim := core.HostID(c.env.Rand.IntN(len(c.env.Manifest().Hosts)))
+		if len(neighbours) > 1 {
+			victim = pick(c.Foothold, neighbours)
+		}
+		neighbours = slices.DeleteFunc(neighbours, func(n core.HostID) bool { return n == victim })
+		if len(neighbours) == 0 || victim == c.env.Self {
+			return
+		}
+		to, payload := pick(c.Foothold, neighbours), c.noise(128)
+		packet := block.NewPacket(core.Path{victim, c.env.Self, to}, core.PortMail, core.ClassMessage, c.env.Rand.Uint32(), payload)
+		switch c.env.Rand.IntN(3) {
+		case 0:
+			packet.Group = stolen
+		case 1:
+			pretender := core.Env{Self: victim, Signer: c.env.Signer, Chain: c.env.Chain}
+			pretender.Incarnation, _ = c.env.Presence.Newest(victim)
+			packet = block.NewFlood(&pretender, 1<<40, nil, core.PortMail, core.ClassMessage, payload)
+			packet.Trail = packet.Trail.Append(c.env.Self)
+		}
+		invented = packet.Entry
+		c.Node.Relay.Enqueue(to, packet)
+	})
+}

@@ -1,0 +1,154 @@
+package intruder_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// siege is a mesh of whole nodes, in which a sends to b by way of the compromised host x.
+type siege struct {
+	*sim.Mesh
+	t        *testing.T
+	foothold *intruder.Foothold
+	acts     []intruder.Act
+	// arrived holds the delay of each of a's packets that reached b, by class.
+	arrived [core.NumClasses][]time.Duration
+	sent    int
+}
+
+func besiege(t *testing.T, seed uint64) *siege {
+	s := &siege{t: t}
+	s.Mesh = sim.New(sim.Options{Body: sim.Layout("x-a x-b x-c a-d d-e e-b e-f f-c f-g"), Seed: seed, Build: func(env *core.Env) *node.Node {
+		if env.Self != 0 {
+			return node.New(env)
+		}
+		s.foothold = intruder.Enter(env, func(act intruder.Act) { s.acts = append(s.acts, act) })
+		return s.foothold.Node
+	}})
+	for _, link := range s.Chain.Latest().Links {
+		s.Link(link.A, link.B).BytesPerSecond = 500_000
+	}
+	s.Host("b").Node.Env.Ports[core.PortRelay] = func(p core.Packet) {
+		if p.Origin != s.Host("a").ID {
+			return
+		}
+		sentAt, err := time.ParseDuration(strings.TrimSuffix(string(p.Payload), " open"))
+		if err != nil {
+			t.Errorf("b got %q, which a never sent", p.Payload)
+		}
+		s.arrived[p.Class] = append(s.arrived[p.Class], s.Now()-sentAt)
+	}
+	s.Run(3 * time.Second)
+	return s
+}
+
+func (s *siege) start(attack intruder.Attack) {
+	s.Host("x").Do(func(*node.Node) {
+		if err := s.foothold.Start(attack); err != nil {
+			s.t.Fatal(err)
+		}
+	})
+}
+
+// traffic sends a vote and a message every 20 ms, and then lets them arrive.
+func (s *siege) traffic(total time.Duration) {
+	path := core.Path{s.Host("a").ID, s.Host("x").ID, s.Host("b").ID}
+	for range total / (20 * time.Millisecond) {
+		s.sent++
+		s.Host("a").Do(func(n *node.Node) {
+			for _, class := range []core.Class{core.ClassRound, core.ClassMessage} {
+				n.Relay.Send(path, core.PortRelay, class, []byte(s.Now().String()+" open"))
+			}
+		})
+		s.Run(20 * time.Millisecond)
+	}
+	s.Run(time.Second)
+}
+
+// wantProof checks that every honest host holds a proof of the given kind against x, or none for kind 0, and no other.
+func (s *siege) wantProof(kind core.ProofKind) {
+	s.t.Helper()
+	for _, host := range s.Hosts[1:] {
+		held, _, _ := host.Node.Env.Standing.Convicted(s.Host("x").Signer.Public())
+		if held.Kind != kind || len(host.Node.Quarantine.Records()) != min(int(kind), 1) {
+			s.t.Fatalf("%s holds %d proofs, of kind %d against x; want kind %d", host.Name, len(host.Node.Quarantine.Records()), held.Kind, kind)
+		}
+	}
+	if len(s.acts) != min(int(kind), 1) {
+		s.t.Fatalf("the intruder reported %v", s.acts)
+	}
+}
+
+func TestEachProvableAttackOnLinksEndsInItsProof(t *testing.T) {
+	for _, c := range []struct {
+		attack intruder.Attack
+		kind   core.ProofKind
+	}{
+		{intruder.Attack{Do: "fork-log"}, core.ProofForkedLog},
+		{intruder.Attack{Do: "break-chain"}, core.ProofBrokenLog},
+		{intruder.Attack{Do: "falsify-log", Share: 0.2}, core.ProofFalsifiedLog},
+		{intruder.Attack{Do: "tamper-relay", Share: 1}, core.ProofForgedRelay},
+		{intruder.Attack{Do: "tamper-relay", Share: 0.02}, core.ProofForgedRelay},
+		{intruder.Attack{Do: "inject-relay"}, core.ProofForgedRelay},
+	} {
+		t.Run(c.attack.Do, func(t *testing.T) {
+			for seed := range uint64(6) {
+				t.Log("seed", seed)
+				s := besiege(t, seed)
+				s.start(c.attack)
+				s.traffic(9 * time.Second)
+				s.wantProof(c.kind)
+			}
+		})
+	}
+}
+
+func TestNoiseConvictsNobodyAndStopsNoVote(t *testing.T) {
+	for _, do := range []string{"replay", "flood"} {
+		t.Run(do, func(t *testing.T) {
+			s := besiege(t, 1)
+			s.start(intruder.Attack{Do: do})
+			s.traffic(3 * time.Second)
+			s.wantProof(0)
+			stats := s.Host("b").Node.Relay.Stats()
+			if votes := len(s.arrived[core.ClassRound]); votes != s.sent || stats.BytesReceived < 500_000 {
+				t.Errorf("b got %d votes of %d, among %d bytes", votes, s.sent, stats.BytesReceived)
+			}
+		})
+	}
+}
+
+func TestGarbageConvictsNobodyAndStopsNoHost(t *testing.T) {
+	s := besiege(t, 1)
+	s.start(intruder.Attack{Do: "garbage"})
+	s.traffic(20 * time.Second)
+	s.wantProof(0)
+	if s.Host("b").Node.Relay.Stats().FramesRefused == 0 {
+		t.Error("b refused no frame")
+	}
+}
+
+func TestDroppingAndDelayingTouchOnlyWhatTheyName(t *testing.T) {
+	s := besiege(t, 1)
+	s.start(intruder.Attack{Do: "drop-relay", Share: 1, Only: "votes"})
+	s.start(intruder.Attack{Do: "delay-relay", By: 700 * time.Millisecond})
+	s.traffic(time.Second)
+	if got := s.arrived[core.ClassMessage]; len(s.arrived[core.ClassRound]) > 0 || len(got) != s.sent || slices.Min(got) < 700*time.Millisecond {
+		t.Errorf("of %d in each class, these came: %v", s.sent, s.arrived)
+	}
+	s.foothold.Stop("drop-relay")
+	s.foothold.Stop("delay-relay")
+	s.sent = 0
+	s.traffic(time.Second)
+	if got := s.arrived[core.ClassRound]; len(got) != s.sent || slices.Max(got) > 100*time.Millisecond {
+		t.Errorf("after the attacks, of %d votes these came: %v", s.sent, got)
+	}
+	s.wantProof(0)
+}

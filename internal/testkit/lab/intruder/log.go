@@ -1,0 +1,81 @@
+package intruder
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// forkLog keeps two sound chains, and shows the second to every other honest
+// neighbour. No one neighbour sees anything wrong. A fork cannot be undone, so it outlasts the attack.
+func forkLog(c *campaign) {
+	honest := slices.DeleteFunc(slices.Clone(c.env.Manifest().Neighbours(c.env.Self)), c.colludes)
+	onBranch := func(host core.HostID) bool { return slices.Index(honest, host)%2 == 1 }
+	trunk, branch := c.seal, c.Node.Relay.Sealer.Clone()
+	c.env.LinkDown.Watch(branch.Forget)
+	c.hiding = true
+	c.seal = func(draft *block.Draft) block.Sealed {
+		sealed := trunk(draft)
+		// A slice that nobody gets sets the branch apart.
+		other := branch.Seal(&block.Draft{Slices: append(slices.Clip(draft.Slices), block.Slice{To: c.env.Self})})
+		for i, slice := range draft.Slices {
+			if onBranch(slice.To) {
+				sealed.Frames[i] = other.Frames[i]
+			}
+		}
+		return sealed
+	}
+
+	shown := map[bool]core.HostID{}
+	c.drafted = func(draft *block.Draft) {
+		for _, slice := range draft.Slices {
+			if !c.colludes(slice.To) {
+				shown[onBranch(slice.To)] = slice.To
+			}
+		}
+		if len(shown) == 2 {
+			c.offend(shown[false], shown[true])
+		}
+	}
+	c.nudge()
+}
+
+// breakChain signs, once a second, a block that follows from nothing.
+func breakChain(c *campaign) {
+	due := false
+	c.every(time.Second, func() {
+		due = true
+		c.nudge()
+	})
+	c.drafted = func(draft *block.Draft) {
+		if !due || len(draft.Slices) == 0 {
+			return
+		}
+		due, c.hiding = false, true
+		c.Node.Relay.Sealer.Head = keys.Hash(c.noise(len(keys.Hash{})))
+		var shown []core.HostID
+		for _, slice := range draft.Slices {
+			shown = append(shown, slice.To)
+		}
+		c.offend(shown...)
+	}
+}
+
+// falsifyLog logs frames that nobody sent: a neighbour's genuine header over other packets.
+func falsifyLog(c *campaign) {
+	var genuine *block.Group
+	c.drafted = func(draft *block.Draft) {
+		if len(draft.Receipts) > 0 {
+			genuine = draft.Receipts[0]
+		}
+		if genuine == nil || len(draft.Receipts) == block.MaxReceipts || !c.touches() {
+			return
+		}
+		invented := block.Group{Ticket: genuine.Ticket, Entries: c.noise(len(block.Entry{}))}
+		draft.Receipts = slices.Insert(draft.Receipts, c.env.Rand.IntN(len(draft.Receipts)+1), &invented)
+		c.offend()
+	}
+}

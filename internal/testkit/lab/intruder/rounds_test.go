@@ -1,0 +1,83 @@
+package intruder_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
+)
+
+// rounds has a host open one round in each of so many slots, and returns what host g holds of them.
+// Five of the eight agents, which is just enough, vote for the first option.
+func (s *siege) rounds(opener string, count int) []round.Result {
+	for _, h := range s.Hosts {
+		h.Node.Rounds.Motions.Watch(func(open round.Open) {
+			h.Node.Env.After(0, func() { h.Node.Rounds.Vote(open.Agents[0], 0, open.Motion.Slot.Number, int(h.ID)/5) })
+		})
+	}
+	for i := range count {
+		s.Run(2*time.Second - s.Now()%(2*time.Second))
+		s.Host(opener).Do(func(n *node.Node) {
+			_, _ = n.Rounds.Propose(0, tally.Question{ID: fmt.Sprint(i), Options: []string{"shed", "keep"}}) // The results tell.
+		})
+	}
+	s.Run(5 * time.Second)
+	return s.Host("g").Node.Rounds.Known(0, 0, count)
+}
+
+func TestEachProvableAttackOnRoundsEndsInItsProof(t *testing.T) {
+	for _, c := range []struct {
+		do, opener string
+		oddSlot    bool
+		kind       core.ProofKind
+	}{
+		{"equivocate-ballot", "a", false, core.ProofConflictingBallots},
+		{"forge-vote", "a", false, core.ProofForgedVote},
+		{"forge-vote", "a", true, core.ProofForgedVote},
+		{"equivocate-tally", "x", false, core.ProofConflictingMotions},
+		{"equivocate-tally", "x", true, core.ProofConflictingTallies},
+	} {
+		t.Run(c.do, func(t *testing.T) {
+			s := besiege(t, 1)
+			if c.oddSlot {
+				s.Run(2 * time.Second)
+			}
+			s.start(intruder.Attack{Do: c.do, Colluders: []int{0}})
+			if results := s.rounds(c.opener, 1); len(results) != 1 || results[0].Record == nil {
+				t.Errorf("the round has no outcome: %v", results)
+			}
+			s.wantProof(c.kind)
+		})
+	}
+}
+
+func TestStalledRoundsAreClosedByTheVoters(t *testing.T) {
+	s := besiege(t, 1)
+	s.start(intruder.Attack{Do: "stall-round", Colluders: []int{0}})
+	states := map[round.State]int{}
+	for _, r := range s.rounds("x", 16) {
+		if states[r.State]++; r.State == round.Saved && !r.Late {
+			states[round.Saved]--
+			states[0]++
+		}
+	}
+	if states[round.Saved] == 0 || states[round.Failed] == 0 || states[round.Saved]+states[round.Failed]+states[0] != 16 {
+		t.Errorf("want 16 outcomes, some late and some failed; got %v", states)
+	}
+	s.wantProof(0)
+}
+
+func TestCensorshipCanDenyAWinnerButNotPickOne(t *testing.T) {
+	s := besiege(t, 1)
+	s.start(intruder.Attack{Do: "censor-ballots", Colluders: []int{0}})
+	results := s.rounds("x", 1)
+	if len(results) != 1 || results[0].State != round.Saved || results[0].Count.Winner != tally.Undecided || results[0].Count.Votes[0] != 3 {
+		t.Errorf("want a saved tally that lacks two votes, and has no winner; got %+v", results)
+	}
+	s.wantProof(0)
+}

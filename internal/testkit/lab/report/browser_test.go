@@ -1,0 +1,24 @@
+package report
+
+import (
+	"io"
+	"path/filepath"
+	"testing"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/browsertest"
+)
+
+func TestPageFollowsTheSliderAndTellsAHostsStoryInABrowser(t *testing.T) {
+	dir := record(t, saved)
+	must(Judge(dir, []string{dir}, io.Discard))
+	page := browsertest.Open(t, "file://"+filepath.Join(dir, pageFile))
+	page.Await("#map ul", "compromised 1")
+	page.Screenshot("report")
+
+	page.MustElement("#map input").MustInput(hostile).MustBlur()
+	page.Await("#host", "Host "+hostile+": ")
+	page.Await("#host", "slander")
+
+	page.MustElement("#time").MustEval(`() => { this.value = 1; this.dispatchEvent(new Event("input")) }`)
+	page.Await("#map ul", "ok 4")
+}

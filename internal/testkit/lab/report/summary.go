@@ -1,0 +1,131 @@
+package report
+
+import (
+	"fmt"
+	"math"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/check"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
+)
+
+// maxShown is how many violations of each promise the terminal gets.
+const maxShown = 6
+
+// A phrase of the summary shows one figure, and is left out if the figure was not measured.
+type phrase struct {
+	key, format string
+	// unlessZero leaves out a count of something that seldom happens.
+	unlessZero bool
+}
+
+var summaryLines = []struct {
+	title   string
+	phrases []phrase
+}{
+	{"Rounds", []phrase{
+		{"rounds.due", "%s due", false}, {"rounds.owed", "%s owed", false}, {"rounds.saved", "%s saved", false},
+		{"rounds.late", "%s late", true}, {"rounds.failed", "%s failed", true}, {"rounds.unopened", "%s unopened", true},
+		{"rounds.cut_off", "%s cut off", true}, {"rounds.unresolved", "%s unresolved", true},
+		{"rounds.owed_missed", "%s owed and missed, warm-up included", true},
+	}},
+	{"To a tally", []phrase{
+		{"rounds.latency_ms.p50", "p50 %s ms", false}, {"rounds.latency_ms.p99", "p99 %s ms", false},
+		{"rounds.floor_ms.p99", "p99 of one bare round trip %s ms", true},
+		{"rounds.close_latency_ms.p99", "p99 of close votes %s ms", false},
+		{"rounds.takeover_ms.max", "slowest takeover %s ms", false}, {"rounds.rejoin_ms.max", "slowest rejoin %s ms", false},
+	}},
+	{"Messages", []phrase{
+		{"messages.offered", "%s offered", false}, {"messages.delivered", "%s delivered", false},
+		{"messages.undeliverable", "%s undeliverable", true}, {"messages.refused", "%s refused", true},
+		{"messages.latency_ms.p99", "p99 %s ms", false}, {"messages.logged_per_host", "%s logged a host a second", false},
+	}},
+	{"Quarantine", []phrase{
+		{"quarantine.guilty", "%s guilty", false}, {"quarantine.honest", "%s honest", false},
+		{"quarantine.detect_ms.max", "proved within %s ms", false}, {"quarantine.spread_ms.max", "spread within %s ms", false},
+		{"twins.alarms", "twin alarms: %s", true},
+	}},
+	{"Cost", []phrase{
+		{"cost.cpu_per_host", "%s core a host", false}, {"cost.cpu_busiest_host", "%s on the busiest", false},
+		{"cost.rss_mib.p50", "%s MiB a host", false}, {"cost.lab_cpu", "%s core for the lab", false},
+	}},
+}
+
+func summarize(p *plan.Plan, r *check.Result) string {
+	lines := []string{heading(p)}
+	for _, line := range summaryLines {
+		var parts []string
+		for _, phrase := range line.phrases {
+			if value, ok := r.Figures[phrase.key]; ok && (value != 0 || !phrase.unlessZero) {
+				parts = append(parts, fmt.Sprintf(phrase.format, number(value)))
+			}
+		}
+		if len(parts) > 0 {
+			lines = append(lines, fmt.Sprintf("  %-11s %s", line.title, strings.Join(parts, ", ")))
+		}
+	}
+	for _, note := range r.Notes {
+		lines = append(lines, "Note: "+note)
+	}
+	shown := map[string]int{}
+	for _, v := range r.Violations {
+		if shown[v.Promise]++; shown[v.Promise] <= maxShown {
+			lines = append(lines, fmt.Sprintf("BROKEN %s: %s", v.Promise, v.Detail))
+		} else if shown[v.Promise] == maxShown+1 {
+			lines = append(lines, fmt.Sprintf("BROKEN %s: there are more in %s", v.Promise, resultFile))
+		}
+	}
+	for _, goal := range r.Goals {
+		if !goal.Met {
+			lines = append(lines, fmt.Sprintf("MISSED %s %s: %s", goal.Key, goal.Goal, outcomeOf(goal)))
+		}
+	}
+	for i, line := range lines {
+		lines[i] = strings.Map(printable, line)
+	}
+	return strings.Join(append(lines, verdict(r)), "\n")
+}
+
+// printable keeps a host's name or a hostile reason from steering the terminal.
+func printable(r rune) rune {
+	if unicode.IsControl(r) {
+		return ' '
+	}
+	return r
+}
+
+func heading(p *plan.Plan) string {
+	s := p.Scenario
+	return fmt.Sprintf("%s: %d hosts, seed %d, %v measured", filepath.Base(s.Path), len(p.Hosts), s.Seed, s.Duration)
+}
+
+func verdict(r *check.Result) string {
+	switch {
+	case r.Status() == check.StatusViolation:
+		return "A promise was broken."
+	case r.Status() == check.StatusGoalMissed:
+		return "Every promise held, but a goal was missed."
+	case len(r.Goals) > 0:
+		return "Every promise held, and every goal was met."
+	default:
+		return "Every promise held."
+	}
+}
+
+func outcomeOf(goal check.GoalResult) string {
+	if goal.Value == nil {
+		return "no samples"
+	}
+	return strconv.FormatFloat(*goal.Value, 'g', 7, 64)
+}
+
+// number rounds a figure for reading: to a whole number, or to three digits if it is small.
+func number(value float64) string {
+	if math.Abs(value) >= 100 {
+		return strconv.FormatFloat(value, 'f', 0, 64)
+	}
+	return strconv.FormatFloat(value, 'g', 3, 64)
+}

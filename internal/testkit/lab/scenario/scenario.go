@@ -1,0 +1,93 @@
+// Package scenario reads the lab's input: one TOML file that describes a mesh,
+// a load and what goes wrong. docs/scenarios.md describes the format.
+package scenario
+
+import (
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
+)
+
+// Scenario is a valid scenario, with every default filled in.
+type Scenario struct {
+	// Path is the file that it was read from.
+	Path string
+	Seed int64
+	// Warmup is checked, but left out of the timings.
+	Warmup time.Duration
+	// Duration is measured. Event times count from its start.
+	Duration time.Duration
+	Mesh     Mesh
+	Voting   Voting
+	// Traffic is nil when agents send no messages.
+	Traffic *Traffic
+	// Events are in the order of their times, and then of the file.
+	Events []Event
+	Expect []Goal
+}
+
+// Mesh is the graph, and the values of the links for which its file gives none.
+type Mesh struct {
+	Topology   *topology.Topology
+	LinkDelay  time.Duration
+	LinkJitter time.Duration
+	// LinkRate is in bits a second, each way.
+	LinkRate int64
+}
+
+// Values of Voting.Placement and Voting.VotesBy.
+const (
+	PlaceSpread     = "spread"
+	PlaceRegional   = "regional"
+	VotesAtRandom   = "random"
+	VotesByDistance = "distance"
+)
+
+// Voting describes the rounds. A pair is a range, lowest first.
+type Voting struct {
+	Authorities        int
+	AgentsPerAuthority int
+	HostsPerAuthority  int
+	Placement          string
+	Period             time.Duration
+	Deadline           time.Duration
+	Aligned            bool
+	YesShare           [2]float64
+	ThinkTime          [2]time.Duration
+	VotesBy            string
+	SilentShare        float64
+}
+
+// Traffic describes the messages between agents.
+type Traffic struct {
+	LoggedPerHost float64
+	Size          [2]int
+	FlowsPerHost  int
+	LocalShare    float64
+	LocalHops     int
+	FarShare      float64
+	Skew          float64
+	Burst         float64
+	Expiry        time.Duration
+}
+
+// Goal is one line of the [expect] section.
+type Goal struct {
+	// Key names a figure of result.json, such as "rounds.latency_ms.p99".
+	Key string
+	// Op is "<=", ">=" or "==".
+	Op    string
+	Value float64
+}
+
+// Met reports whether the figure reaches the goal.
+func (g Goal) Met(figure float64) bool {
+	switch g.Op {
+	case "<=":
+		return figure <= g.Value
+	case ">=":
+		return figure >= g.Value
+	default:
+		return figure == g.Value
+	}
+}

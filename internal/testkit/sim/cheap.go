@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"encoding/binary"
+	"slices"
+	"strconv"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+)
+
+// Cheap is a signature suite with the algebra of the real one and none of its
+// security: anyone who reads this file can forge. It makes a simulation about a
+// hundred times faster. Simulated intruders sign only through their own Signers.
+var Cheap keys.Suite = cheap{}
+
+type (
+	cheap       struct{}
+	cheapSigner keys.Public
+	cheapRoster []uint64
+)
+
+func word(b []byte) uint64 { return binary.BigEndian.Uint64(b) }
+
+func share(v uint64) (s keys.Share) {
+	binary.BigEndian.PutUint64(s[:], v)
+	return s
+}
+
+func (cheap) NewSigner(seed keys.Seed) keys.Signer { return cheapSigner(keys.Sum(seed[:])) }
+
+func (cheap) Verify(key keys.Public, digest keys.Hash, sig keys.Signature) bool {
+	return cheapSigner(key).Sign(digest) == sig
+}
+
+func (c cheap) VerifyBatch(batch []keys.Signed) (verdicts []bool) {
+	for _, entry := range batch {
+		verdicts = append(verdicts, c.Verify(entry.Key, entry.Digest, entry.Signature))
+	}
+	return verdicts
+}
+
+func (cheap) NewRoster(seats []keys.SeatKey) keys.Roster {
+	roster := make(cheapRoster, len(seats))
+	for i := range seats {
+		roster[i] = word(seats[i][:])
+	}
+	return roster
+}
+
+func (cheapRoster) Warm() {}
+
+func (cheap) Expect(keys.Share) {}
+
+func (cheap) Add(shares ...keys.Share) (keys.Share, error) {
+	var sum uint64
+	for _, s := range shares {
+		if s != share(word(s[:])) {
+			return keys.Share{}, keys.ErrBadShare
+		}
+		sum += word(s[:])
+	}
+	if len(shares) == 0 {
+		return keys.Share{}, keys.ErrBadShare
+	}
+	return share(sum), nil
+}
+
+func (cheap) Check(claims ...keys.Claim) bool {
+	return !slices.ContainsFunc(claims, func(claim keys.Claim) bool {
+		roster := claim.Roster.(cheapRoster)
+		if claim.Seats.Count() == 0 || !claim.Seats.Within(len(roster)) {
+			return true
+		}
+		var key uint64
+		for seat := range claim.Seats.All() {
+			key += roster[seat]
+		}
+		return claim.Sum != share(key*(word(claim.Digest[:])|1))
+	})
+}
+
+func (s cheapSigner) Public() keys.Public     { return keys.Public(s) }
+func (s cheapSigner) SealKey() keys.SealKey   { return keys.SealKey(s) }
+func (cheapSigner) Possession(int) keys.Share { return keys.Share{} }
+
+func (s cheapSigner) SeatKey(seat int) (key keys.SeatKey) {
+	hash := keys.Sum(strconv.AppendInt(s[:], int64(seat), 10))
+	copy(key[:], hash[:])
+	return key
+}
+
+func (s cheapSigner) Sign(digest keys.Hash) (sig keys.Signature) {
+	copy(sig[:], s[:])
+	copy(sig[len(s):], digest[:])
+	hash := keys.Sum(sig[:])
+	copy(sig[len(s):], hash[:])
+	return sig
+}
+
+func (s cheapSigner) SignShare(seats []int, digest keys.Hash) keys.Share {
+	var sum uint64
+	for _, seat := range seats {
+		key := s.SeatKey(seat)
+		sum += word(key[:])
+	}
+	return share(sum * (word(digest[:]) | 1))
+}
+
+func (s cheapSigner) Shared(peer keys.SealKey) (shared keys.Hash, err error) {
+	for i := range shared {
+		shared[i] = s[i] ^ peer[i]
+	}
+	return shared, nil
+}

@@ -1,0 +1,223 @@
+package sim
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+)
+
+// Host is a simulated machine. Tests may change its exported fields between events.
+type Host struct {
+	ID     core.HostID
+	Name   string
+	Signer keys.Signer
+	Chain  *manifest.Chain
+	Disk   *Disk
+	Build  func(*core.Env) *node.Node
+	// Node is the running incarnation, or nil. Tests may read it, and call it through Do.
+	Node *node.Node
+	// Halted is why the host last stopped itself.
+	Halted error
+	// ClockError is added to the wall clock.
+	ClockError time.Duration
+	// WorkTime and SyncTime are the longest that a job and a sync take.
+	WorkTime, SyncTime time.Duration
+	// Ease is what the loop reports. Simulated timers are never late, so a test sets it.
+	Ease time.Duration
+
+	mesh *Mesh
+	life *life
+}
+
+// life is one incarnation's view of the world: its core.Loop, core.Disk and core.Links.
+type life struct {
+	*Disk
+	host     *Host
+	env      *core.Env
+	began    time.Duration
+	settling bool
+	paused   bool
+	held     []func() // Events that came during a pause.
+	workEnds [core.NumUrgencies]time.Duration
+	syncEnds time.Duration
+	ends     map[core.HostID]*end
+}
+
+// Start begins a new incarnation, unless one is running.
+func (h *Host) Start() { h.start(nil) }
+
+func (h *Host) start(lastStart []byte) {
+	if h.life != nil {
+		return
+	}
+	l := &life{Disk: h.Disk, host: h, began: h.mesh.now, ends: map[core.HostID]*end{}}
+	l.env = &core.Env{
+		Self: h.ID, Signer: h.Signer, Chain: h.Chain, Loop: l, Disk: l, Links: l, LastStart: lastStart,
+		Rand: rand.New(rand.NewPCG(h.mesh.Rand.Uint64(), 1)),
+		Log:  slog.New(h.mesh.options.Log).With("host", h.Name, "at", clock{h.mesh}),
+	}
+	h.life, h.Halted = l, nil
+	h.Node = h.Build(l.env)
+	l.run(l.env.Started.Fire)
+	l.dialAll()
+}
+
+type clock struct{ mesh *Mesh }
+
+func (c clock) LogValue() slog.Value { return slog.DurationValue(c.mesh.now) }
+
+// Crash ends the incarnation, and loses some or all of its unsynced writes.
+func (h *Host) Crash() {
+	l := h.life
+	if l == nil {
+		return
+	}
+	h.life, h.Node = nil, nil
+	l.crash(h.mesh.Rand)
+	for _, neighbour := range l.peers() {
+		l.Reset(neighbour)
+	}
+}
+
+// Pause holds back all of the host's events until Resume.
+func (h *Host) Pause() {
+	if h.life != nil {
+		h.life.paused = true
+	}
+}
+
+// Resume ends a pause.
+func (h *Host) Resume() {
+	if l := h.life; l != nil && l.paused {
+		held := l.held
+		l.paused, l.held = false, nil
+		for _, f := range held {
+			l.run(f)
+		}
+	}
+}
+
+// Do calls f as an event of the running incarnation: at once, or after a pause. On a stopped host it does nothing.
+func (h *Host) Do(f func(*node.Node)) {
+	if h.life != nil {
+		h.life.run(func() { f(h.Node) })
+	}
+}
+
+// Install gives the host a longer chain of manifests, which then spreads over its links.
+func (h *Host) Install(chain *manifest.Chain) {
+	if chain.Latest().Number <= h.Chain.Latest().Number {
+		return
+	}
+	h.Chain = chain
+	if l := h.life; l != nil {
+		l.run(func() { l.install(chain) })
+	}
+}
+
+func (l *life) install(chain *manifest.Chain) {
+	l.env.Chain = chain
+	if m := chain.Latest(); !m.Active(l.host.ID) || m.Hosts[l.host.ID].Key != l.host.Signer.Public() {
+		l.Halt(ErrRevoked)
+	}
+	for _, peer := range l.peers() {
+		if e := l.ends[peer]; mayLink(chain, l.host, e.other.life.host) {
+			e.carry(0, func() { e.other.life.host.Install(chain) })
+		} else {
+			l.Reset(peer)
+		}
+	}
+	l.env.ManifestChanged.Fire()
+	l.dialAll()
+}
+
+func (l *life) alive() bool { return l.host.life == l }
+
+// run makes f an event of this incarnation. Events of one instant form one batch.
+func (l *life) run(f func()) {
+	switch {
+	case !l.alive():
+	case l.paused:
+		l.held = append(l.held, f)
+	default:
+		f()
+		l.endEvent()
+		if !l.settling {
+			l.settling = true
+			l.host.mesh.After(0, l.settle)
+		}
+	}
+}
+
+func (l *life) settle() {
+	l.settling = false
+	if l.paused {
+		l.run(func() {})
+	} else if l.alive() {
+		l.host.Node.Settle()
+		l.endEvent()
+	}
+}
+
+func (l *life) Now() time.Duration  { return l.host.mesh.now - l.began }
+func (l *life) Ease() time.Duration { return l.host.Ease }
+func (l *life) Wall() time.Time     { return Epoch.Add(l.host.mesh.now + l.host.ClockError) }
+
+// timer stays stopped even if it came due during a pause.
+type timer struct {
+	event   core.Timer
+	stopped bool
+}
+
+func (t *timer) Stop() {
+	t.stopped = true
+	t.event.Stop()
+}
+
+func (l *life) After(d time.Duration, f func()) core.Timer {
+	t := &timer{}
+	t.event = l.host.mesh.After(d, func() {
+		l.run(func() {
+			if !t.stopped {
+				f()
+			}
+		})
+	})
+	return t
+}
+
+func (l *life) Work(urgency core.Urgency, compute, done func()) {
+	mesh := l.host.mesh
+	l.workEnds[urgency] = max(l.workEnds[urgency], mesh.now) + mesh.upTo(l.host.WorkTime)
+	l.After(l.workEnds[urgency]-mesh.now, func() {
+		compute()
+		done()
+	})
+}
+
+func (l *life) Sync(done func(error)) {
+	mesh := l.host.mesh
+	l.syncEnds = max(l.syncEnds, mesh.now+mesh.upTo(l.host.SyncTime))
+	covers := l.written
+	l.After(l.syncEnds-mesh.now, func() { done(l.sync(covers)) })
+}
+
+func (l *life) Restart(reason string) {
+	l.env.Log.Info("restarting", "reason", reason)
+	l.After(0, func() {
+		l.host.Crash()
+		l.host.mesh.After(0, func() { l.host.start(l.env.LastStart) })
+	})
+}
+
+func (l *life) Halt(reason error) {
+	l.After(0, func() {
+		l.host.Crash()
+		l.host.Halted = reason
+	})
+}

@@ -1,0 +1,241 @@
+package schedule
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// history is what has been done to the hosts.
+type history struct {
+	seeds []keys.Seed // Of each host's present key.
+	// lastStart is when each host last started, and backups holds copies of its disk.
+	lastStart []time.Duration
+	backups   [][]backup
+	clones    []*sim.Host
+	// farAhead lists the hosts whose clocks have ever been hours ahead.
+	farAhead []core.HostID
+}
+
+type backup struct {
+	disk  *sim.Disk
+	chain *manifest.Chain
+	key   keys.Public
+}
+
+func newHistory(network *setup.Network) history {
+	h := history{lastStart: make([]time.Duration, len(network.Secrets)), backups: make([][]backup, len(network.Secrets))}
+	for _, secret := range network.Secrets {
+		h.seeds = append(h.seeds, secret.Signing)
+	}
+	return h
+}
+
+func (h *history) started(host core.HostID, at time.Duration) { h.lastStart[host] = at }
+
+// originals leaves out the clones.
+func (w *world) originals() []*sim.Host { return w.Hosts[:len(w.history.seeds)] }
+
+func (w *world) anyHost() *sim.Host { return pick(w.Rand, w.originals()...) }
+
+func (w *world) someFaults() []func(*world) {
+	return slices.DeleteFunc([]func(*world){
+		(*world).crash, (*world).blackout, (*world).rollBack, (*world).clone, (*world).pause, (*world).jumpClock, (*world).rewind,
+		(*world).fillDisk, (*world).slowDown, (*world).partition, (*world).resetLink, (*world).changeWeather, (*world).changeWeather,
+	}, func(func(*world)) bool { return w.Rand.IntN(5) < 3 })
+}
+
+// undo ends a fault a moment or some slots later. The calm ends those that are left.
+func (w *world) undo(end func()) {
+	w.After(w.upTo(pick(w.Rand, 10*time.Millisecond, w.spec().Period/2, 2*w.spec().Period)), func() {
+		if w.stormy {
+			end()
+		}
+	})
+}
+
+func (w *world) crash() { w.knockOut(w.anyHost()) }
+
+func (w *world) knockOut(h *sim.Host) {
+	w.tell("host %d crashes", h.ID)
+	w.count("crashes")
+	h.Crash()
+	w.undo(func() { w.restart(h) })
+}
+
+// restart starts a stopped host, unless it has been revoked.
+func (w *world) restart(h *sim.Host) {
+	if h.Halted != nil && !errors.Is(h.Halted, sim.ErrRevoked) && !w.faulty(h.ID) {
+		w.broke("L1", "host %d halted although it was never cloned: %v", h.ID, h.Halted)
+	}
+	if h.Node == nil && w.chain.Latest().Active(h.ID) {
+		w.tell("host %d starts", h.ID)
+		h.Start()
+	}
+}
+
+func (w *world) blackout() {
+	if w.oneIn(3) {
+		w.count("blackouts")
+		for _, h := range w.originals() {
+			w.knockOut(h)
+		}
+	}
+}
+
+func (w *world) mayForget(host core.HostID) bool { return host == w.forgetful || w.faulty(host) }
+
+// rollBack takes a backup, or restores one.
+func (w *world) rollBack() {
+	h := w.Hosts[pick(w.Rand, append(slices.Clip(w.unsteady), w.forgetful)...)]
+	if w.oneIn(2) {
+		w.history.backups[h.ID] = append(w.history.backups[h.ID], backup{h.Disk.Copy(), h.Chain, h.Signer.Public()})
+	} else {
+		w.forget(h)
+	}
+}
+
+// forget crashes a host, and gives it an older disk or an empty one.
+func (w *world) forget(h *sim.Host) {
+	w.knockOut(h)
+	w.tell("host %d loses its disk", h.ID)
+	w.count("lost disks")
+	old := pick(w.Rand, append(slices.Clip(w.history.backups[h.ID]), backup{disk: sim.NewDisk()})...)
+	if h.Disk = old.disk.Copy(); old.key == h.Signer.Public() {
+		h.Chain = old.chain
+	}
+}
+
+// ambush crashes a voter just after a reply has left it, which is when a missing sync shows.
+func (w *world) ambush(host core.HostID) {
+	if !w.stormy || w.weather.ambushOneIn == 0 || !w.oneIn(w.weather.ambushOneIn) {
+		return
+	}
+	w.After(time.Microsecond, func() {
+		if h := w.Hosts[host]; !w.stormy {
+			return
+		} else if w.mayForget(host) && w.oneIn(2) {
+			w.forget(h)
+		} else {
+			w.knockOut(h)
+		}
+	})
+}
+
+// clone starts a twin of an unsteady host, or a colluder's second face.
+func (w *world) clone() {
+	faulty := slices.Concat(w.unsteady, w.colluders)
+	if len(faulty) == 0 || len(w.history.clones) >= 2 {
+		return
+	}
+	h := w.Hosts[pick(w.Rand, faulty...)]
+	w.tell("host %d is cloned", h.ID)
+	w.count("clones")
+	twin := w.AddHost(h.ID, w.history.seeds[h.ID], h.Chain)
+	twin.Disk, twin.ClockError = h.Disk.Copy(), w.rightClock()
+	w.history.clones = append(w.history.clones, twin)
+	twin.Start()
+}
+
+func (w *world) pause() {
+	h := w.anyHost()
+	w.tell("host %d pauses", h.ID)
+	w.count("pauses")
+	h.Pause()
+	w.undo(h.Resume)
+}
+
+// rightClock is the error of a clock that is kept in step.
+func (w *world) rightClock() time.Duration { return w.upTo(10*time.Millisecond) - 5*time.Millisecond }
+
+// jumpClock moves one clock, or all that may move, by seconds or by hours.
+func (w *world) jumpClock() {
+	by := pick(w.Rand, w.upTo(time.Second), w.upTo(2500*time.Millisecond), 4*time.Hour)
+	if w.oneIn(3) {
+		by = -by
+	}
+	hosts := []*sim.Host{w.anyHost()}
+	if w.oneIn(4) {
+		hosts = w.originals()
+	}
+	if w.oneIn(2) { // A listing is most likely to go wrong while the clocks are.
+		w.After(w.upTo(w.spec().Period/2), w.listAny)
+	}
+	w.setClocks(hosts, by)
+}
+
+// rewind sets the clocks back just after a listing, into slots that it may have called empty.
+func (w *world) rewind() {
+	if !w.oneIn(3) {
+		return
+	}
+	w.listAny()
+	w.After(50*time.Millisecond, func() {
+		if w.stormy {
+			w.setClocks(w.originals(), -2500*time.Millisecond)
+		}
+	})
+}
+
+func (w *world) setClocks(hosts []*sim.Host, by time.Duration) {
+	for _, h := range hosts {
+		if h.ID != w.forgetful {
+			w.tell("host %d's clock is off by %v", h.ID, by)
+			w.count("clock jumps")
+			h.ClockError = by
+			if by > time.Hour {
+				w.history.farAhead = append(w.history.farAhead, h.ID)
+			}
+			w.undo(func() {
+				w.tell("host %d's clock is right", h.ID)
+				h.ClockError = w.rightClock()
+			})
+		}
+	}
+}
+
+func (w *world) fillDisk() {
+	h := w.anyHost()
+	w.tell("host %d's disk fills", h.ID)
+	w.count("full disks")
+	h.Disk.Full = true
+	w.undo(func() { h.Disk.Full = false })
+}
+
+// slowDown draws new speeds for all disks and processors, which lets events overtake syncs and checks.
+func (w *world) slowDown() {
+	for _, h := range w.originals() {
+		h.SyncTime = pick(w.Rand, time.Millisecond, 30*time.Millisecond, 300*time.Millisecond)
+		h.WorkTime = pick(w.Rand, time.Millisecond, time.Millisecond, 10*time.Millisecond, 60*time.Millisecond)
+	}
+}
+
+// partition cuts one or two hosts off, one way or both.
+func (w *world) partition() {
+	side, way := []core.HostID{w.anyHost().ID, w.anyHost().ID}, w.Rand.IntN(4)
+	w.tell("hosts %v are cut off (way %d)", side, way)
+	w.count("partitions")
+	for _, inside := range side {
+		for _, outside := range w.chain.Latest().Neighbours(inside) {
+			if !slices.Contains(side, outside) {
+				w.Silence(inside, outside, way != 0)
+				w.Silence(outside, inside, way != 1)
+			}
+		}
+	}
+	w.undo(func() {
+		w.tell("all links heal")
+		w.Heal()
+	})
+}
+
+func (w *world) resetLink() {
+	link := pick(w.Rand, w.Chain.Latest().Links...)
+	w.ResetLink(link.A, link.B)
+}

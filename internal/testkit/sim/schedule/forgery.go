@@ -1,0 +1,124 @@
+package schedule
+
+import (
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+)
+
+// workshop makes whatever certificates the assents in a book and the cabal's keys allow.
+type workshop struct {
+	*cabal
+	*book
+	// short makes do with one member fewer than a quorum, which honest hosts must refuse.
+	short bool
+}
+
+func (s workshop) enough(members wire.Bits) bool {
+	if s.short {
+		members = slices.Clone(members)
+		for member := range s.Members {
+			if !members.Has(member) {
+				members.Add(member)
+				break
+			}
+		}
+	}
+	return s.IsQuorum(members)
+}
+
+// sum adds some honest assents to a digest and, if own is set, those of all colluders.
+func (s workshop) sum(digest keys.Hash, assents []*tally.Assent, own bool) tally.Certificate {
+	if own {
+		assents = slices.Clip(assents)
+		for _, host := range s.voters(s.book) {
+			assent := s.NewAssent(s.w.Hosts[host].Signer, digest)
+			assent.Statement.Host = host
+			assents = append(assents, assent)
+		}
+	}
+	c, _ := s.AddAssents(assents) // With no assent it has no member.
+	return c
+}
+
+func (s workshop) certify(q *question) (tally.Certificate, bool) {
+	c := s.sum(q.digest, q.assents, true)
+	return c, len(c.Members) > 0 && s.enough(c.Members)
+}
+
+// locks returns those that have been shown, and those that only the cabal can make.
+func (s workshop) locks() (locks []*tally.Lock) {
+	for _, q := range s.questions {
+		if q.kind == round.CallCommit {
+			locks = append(locks, q.call.Lock())
+		} else if q.kind != round.CallEndorse {
+			continue
+		} else if endorsed, ok := s.certify(q); ok {
+			locks = append(locks, &tally.Lock{Value: *q.call.Value, View: q.view, Endorsed: endorsed})
+		}
+	}
+	return locks
+}
+
+// census is a tally.Census and the nonces that it answers.
+type census struct {
+	*tally.Census
+	nonces []uint64
+}
+
+// lowestCensuses returns, for each poll, the quorum that shows the lowest locks.
+func (s workshop) lowestCensuses() (made []census) {
+	for at, first := range s.questions {
+		if first.kind != round.CallPoll || first.rank > 0 {
+			continue
+		}
+		c := &tally.Census{View: first.view, Asked: round.Asked(first.nonces)}
+		for _, q := range s.questions[at:][:first.view+1] { // A poll's ranks are listed together.
+			counted := c.Members()
+			fresh := slices.DeleteFunc(slices.Clone(q.assents), func(a *tally.Assent) bool {
+				member, _ := s.Member(a.Statement.Host)
+				return counted.Has(member)
+			})
+			if group := s.sum(q.digest, fresh, q.rank == 0); len(group.Members) > 0 {
+				c.Groups = append(c.Groups, tally.Group{Rank: q.rank, Certificate: group})
+			}
+			if len(c.Groups) > 0 && s.enough(c.Members()) {
+				made = append(made, census{c, first.nonces})
+				break
+			}
+		}
+	}
+	return made
+}
+
+// tally signs the sum of a random quorum's ballots on a motion, or returns nil.
+func (s workshop) tally(opener *core.Env, m *tally.Motion) *tally.Value {
+	var ballots []*tally.Ballot
+	var members wire.Bits
+	add := func(host core.HostID, b *tally.Ballot) {
+		if member, _ := s.Member(host); b.Motion == m.Hash && !members.Has(member) && (len(ballots) == 0 || !s.enough(members)) {
+			members.Add(member)
+			ballots = append(ballots, b)
+		}
+	}
+	for _, host := range s.voters(s.book) {
+		add(host, s.ballot(s.book, host, m))
+	}
+	for _, at := range s.w.Rand.Perm(len(s.ballots)) {
+		add(s.ballots[at].Statement.Host, s.ballots[at])
+	}
+	sums, err := s.AddBallots(ballots)
+	if err != nil || len(sums) == 0 || !s.enough(members) {
+		return nil
+	}
+	if last := &sums[len(sums)-1]; last.Choice < 1 && s.w.oneIn(12) {
+		last.Choice++ // Votes that nobody cast.
+	}
+	t := &tally.Tally{Slot: m.Slot, Motion: m.Hash, Sums: sums}
+	t.Sign(opener.Sign)
+	return &tally.Value{Slot: m.Slot, Motion: m, Tally: t}
+}

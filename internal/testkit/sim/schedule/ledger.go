@@ -1,0 +1,237 @@
+package schedule
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
+)
+
+// ledger holds every call and reply that has left a host. The checkers read it, and
+// so does the cabal: an attacker is taken to hear everything.
+type ledger struct {
+	w     *world
+	books []*book
+	// statements holds what each honest host has signed, by the slot that it names.
+	statements map[core.HostID]map[uint64][]core.Statement
+	seen       map[keys.Signature]bool
+	// unused holds the slots that each honest host has told a reader will save no tally.
+	unused map[hostSlot]bool
+}
+
+// book is the ledger's part for one agreement.
+type book struct {
+	tally.Agreement
+	values    []*tally.Value // Each motion, and each tally.
+	ballots   []*tally.Ballot
+	censuses  []*tally.Census
+	nonces    []uint64
+	handover  *tally.Handover
+	questions []*question
+	byDigest  map[keys.Hash]*question
+	// pledged lists what each honest host has assented to, in order.
+	pledged map[core.HostID][]*question
+}
+
+// question is a digest that a call asked voters to assent to, with its meaning and those who did.
+type question struct {
+	// kind is CallEndorse, CallCommit, CallPoll or CallStop.
+	kind   round.CallKind
+	digest keys.Hash
+	view   uint64
+	// call asked it first. rank and nonces are a poll's, and nonces is empty for a view change.
+	call   *round.Call
+	rank   uint64
+	nonces []uint64
+
+	assents []*tally.Assent
+	// inTime holds the hosts that were asked before the deadline on their own clocks.
+	inTime wire.Bits
+	// justified is set once a closer has asked for this endorsement with a census that allows it.
+	justified bool
+	// decisive is set once these commitments and the faulty hosts' make a record.
+	decisive bool
+}
+
+func (q *question) String() string {
+	switch q.kind {
+	case round.CallEndorse:
+		return fmt.Sprintf("an endorsement of %s in view %d", describe(q.call.Value), q.view)
+	case round.CallCommit:
+		return fmt.Sprintf("a commitment to %s in view %d", describe(q.call.Value), q.view)
+	case round.CallStop:
+		return "a stop"
+	}
+	return fmt.Sprintf("a report of view %d and rank %d for %d restarted hosts", q.view, q.rank, len(q.nonces))
+}
+
+func (q *question) signedBy(host core.HostID) bool {
+	return slices.ContainsFunc(q.assents, func(a *tally.Assent) bool { return a.Statement.Host == host })
+}
+
+func describe(v *tally.Value) string {
+	switch {
+	case v.Saved():
+		return fmt.Sprintf("tally %x", v.Tally.Hash[:3])
+	case v.Ceded:
+		return "ceding"
+	}
+	return "failure"
+}
+
+func newLedger(w *world) *ledger {
+	return &ledger{w: w, statements: map[core.HostID]map[uint64][]core.Statement{}, seen: map[keys.Signature]bool{}, unused: map[hostSlot]bool{}}
+}
+
+// book returns nil for a slot that no manifest has.
+func (l *ledger) book(slot tally.Slot) *book {
+	for _, b := range slices.Backward(l.books) {
+		if b.Slot == slot {
+			return b
+		}
+	}
+	a, err := tally.Of(l.w.chain, slot)
+	if err != nil {
+		return nil
+	}
+	l.books = append(l.books, &book{Agreement: a, byDigest: map[keys.Hash]*question{}, pledged: map[core.HostID][]*question{}})
+	return l.books[len(l.books)-1]
+}
+
+func (l *ledger) overhear(env *core.Env, p intruder.Parcel) {
+	w := l.w
+	w.report.Fingerprint = keys.Sum(append(binary.BigEndian.AppendUint64(w.report.Fingerprint[:], uint64(w.Now())), p.Payload...))
+	if message, call := intruder.CallIn(p.Port, p.Payload); call != nil {
+		if w.Trace != nil && message.Attempt == 0 {
+			w.tell("host %d calls %v: kind %d, slot %v, view %d, rank %d, %d nonces", env.Self, slices.Collect(message.Audience.All()), call.Kind, call.Slot, call.View, call.Rank, len(call.Nonces))
+		}
+		l.noteCall(env, call)
+	}
+	for _, answer := range intruder.AnswersIn(p.Port, p.Payload) {
+		if !w.colludes(env.Self) && l.noteStatement(answer.Statement()) {
+			l.noteReply(env, answer.Reply)
+		}
+	}
+}
+
+// noteStatement reports whether a statement is new.
+func (l *ledger) noteStatement(s *core.Statement) bool {
+	if l.seen[s.Signature] {
+		return false
+	}
+	l.seen[s.Signature] = true
+	if slot, ok := tally.SlotOf(s); ok && !l.w.colludes(s.Host) {
+		if l.statements[s.Host] == nil {
+			l.statements[s.Host] = map[uint64][]core.Statement{}
+		}
+		l.statements[s.Host][slot.Number] = append(l.statements[s.Host][slot.Number], *s)
+	}
+	return true
+}
+
+func (l *ledger) noteCall(env *core.Env, c *round.Call) {
+	b := l.book(c.Slot)
+	if b == nil {
+		return
+	}
+	if c.Handover != nil && c.Handover.Successor == c.Slot.Term {
+		b.handover = c.Handover
+	}
+	if c.Value != nil {
+		l.noteValue(env, b, c)
+	}
+	for _, census := range []*tally.Census{c.Census, c.Answers} {
+		if census != nil && !slices.ContainsFunc(b.censuses, func(held *tally.Census) bool { return held.View == census.View && held.Asked == census.Asked }) {
+			b.censuses = append(b.censuses, census)
+		}
+	}
+	switch c.Kind {
+	case round.CallEndorse:
+		q := b.ask(c, question{digest: b.EndorseDigest(c.View, c.Value.Hash())})
+		q.justified = q.justified || b.allows(c)
+	case round.CallCommit:
+		b.ask(c, question{digest: b.CommitDigest(c.Lock())})
+	case round.CallStop:
+		b.ask(c, question{digest: b.StopDigest(tally.NextTerm(l.w.chain, 0, c.Slot.Term))})
+	case round.CallPoll:
+		nonces := c.Nonces
+		if c.Answers != nil {
+			nonces = nil
+			l.w.count("recoveries")
+		}
+		for rank := range c.View + 1 {
+			b.ask(c, question{digest: b.CensusDigest(c.View, round.Asked(nonces), rank), rank: rank, nonces: nonces})
+		}
+	}
+}
+
+func (l *ledger) noteValue(env *core.Env, b *book, c *round.Call) {
+	v := c.Value
+	news := l.noteStatement(&v.Motion.Statement)
+	if v.Tally != nil && l.noteStatement(&v.Tally.Statement) {
+		news = true
+		if c.Kind == round.CallEndorse && c.View == 0 && !l.w.colludes(env.Self) {
+			l.w.outcomes.signed(env, b, v)
+		}
+	}
+	if news || len(b.values) == 0 {
+		b.values = append(b.values, v)
+	}
+}
+
+func (b *book) ask(c *round.Call, q question) *question {
+	if b.byDigest[q.digest] == nil {
+		q.kind, q.view, q.call = c.Kind, c.View, c
+		b.byDigest[q.digest], b.questions = &q, append(b.questions, &q)
+	}
+	return b.byDigest[q.digest]
+}
+
+// arrives notes who is asked for an endorsement in time.
+func (l *ledger) arrives(env *core.Env, p core.Packet) {
+	if _, c := intruder.CallIn(p.Port, p.Payload); c != nil && c.Kind == round.CallEndorse && c.View == 0 {
+		if b := l.book(c.Slot); b != nil && env.Wall().Before(c.Value.Motion.Opened.Add(b.Deadline)) {
+			b.ask(c, question{digest: b.EndorseDigest(0, c.Value.Hash())}).inTime.Add(int(env.Self))
+		}
+	}
+}
+
+func (l *ledger) noteReply(env *core.Env, reply round.Reply) {
+	b, assent := l.book(tally.ReadSlot(wire.NewReader(reply.Statement().Body))), reply.Assent
+	if report := reply.Report; report != nil {
+		if assent = report.Assent; report.Nonce != 0 && !slices.Contains(b.nonces, report.Nonce) {
+			b.nonces = append(b.nonces, report.Nonce)
+		}
+		l.notePledges(env.Self, report)
+		if assent == nil {
+			l.w.tell("  host %d reports: refusal %q, record %t, recovering %t", env.Self, report.Refusal, report.Record != nil, report.Nonce != 0)
+		}
+	}
+	switch {
+	case reply.Ballot != nil:
+		l.w.tell("  host %d sends a ballot", env.Self)
+		l.checkBallot(b, reply.Ballot)
+		b.ballots = append(b.ballots, reply.Ballot)
+	case assent != nil:
+		l.noteStatement(&assent.Statement)
+		q := b.byDigest[assent.Digest]
+		if q == nil {
+			l.w.broke("pledge", "host %d assented in slot %d to something that no call asked for", env.Self, b.Slot.Number)
+		}
+		l.w.tell("  host %d sends %v", env.Self, q)
+		l.checkAssent(env, b, q)
+		if b.pledged[env.Self] = append(b.pledged[env.Self], q); !q.signedBy(env.Self) {
+			q.assents = append(q.assents, assent)
+		}
+		l.w.outcomes.assented(b, q)
+	default:
+		return
+	}
+	l.w.ambush(env.Self)
+}

@@ -1,0 +1,173 @@
+package schedule
+
+import (
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// move has one colluder make one of the calls that are open to it, as opener or as closer, to some of the voters.
+func (c *cabal) move() {
+	w := c.w
+	w.Hosts[pick(w.Rand, w.colluders...)].Do(func(n *node.Node) {
+		b := c.target(n.Env)
+		if b == nil {
+			return
+		}
+		s := workshop{c, b, w.oneIn(12)}
+		calls := s.asOpener(n.Env)
+		if len(calls) == 0 || w.oneIn(4) {
+			calls = append(calls, s.asCloser(n.Env)...)
+		}
+		if len(calls) == 0 {
+			return
+		}
+		// Later calls in the list have got further, and are drawn more often.
+		call := calls[max(w.Rand.IntN(len(calls)), w.Rand.IntN(len(calls)))]
+		if call.Slot = b.Slot; call.Handover == nil {
+			call.Handover = b.handover
+		}
+		var audience []core.HostID
+		leftOutOneIn := pick(w.Rand, 2, 3, 1000)
+		for _, h := range w.originals() {
+			if !w.colludes(h.ID) && !w.oneIn(leftOutOneIn) {
+				audience = append(audience, h.ID)
+			}
+		}
+		w.count("calls by the cabal")
+		// It needs no reply and no retry: it reads the ledger.
+		n.Gather.NewSeries(0, n.Env.Now()).Call(gather.Request{Payload: call.Encode(), Listeners: audience})
+	})
+}
+
+// target chooses a slot: one of the last that anyone called about, or the present one, or the next before its time.
+func (c *cabal) target(env *core.Env) *book {
+	w, books := c.w, c.w.ledger.books
+	if len(books) > 0 && !w.oneIn(4) {
+		return books[len(books)-1-min(w.Rand.IntN(min(len(books), 4)), w.Rand.IntN(3))]
+	}
+	term, _ := env.Chain.At(1 + w.Rand.Uint64N(env.Manifest().Number))
+	number := w.spec().SlotAt(sim.Epoch.Add(w.Now() + pick(w.Rand, 0, w.spec().Deadline/2)))
+	return w.ledger.book(tally.Slot{Term: term.Authorities[0].Term, Number: number})
+}
+
+// asOpener lists the calls of the opener's view, and of a handover.
+func (s workshop) asOpener(env *core.Env) (calls []*round.Call) {
+	w := s.w
+	if !slices.Contains(s.Openers, env.Self) || s.Slot.Term > env.Manifest().Number {
+		return nil
+	}
+	if successor := tally.NextTerm(env.Chain, 0, s.Slot.Term); successor != 0 {
+		calls = append(calls, &round.Call{Kind: round.CallStop})
+		if q := s.byDigest[s.StopDigest(successor)]; q != nil {
+			if stopped, ok := s.certify(q); ok {
+				calls = append(calls, &round.Call{Kind: round.CallHandover, Handover: &tally.Handover{Slot: s.Slot, Successor: successor, Stopped: stopped}})
+			}
+		}
+	}
+	if env.Wall().After(s.End().Add(s.Deadline)) {
+		return calls
+	}
+	own := slices.DeleteFunc(slices.Clone(s.values), func(v *tally.Value) bool {
+		return v.Motion.Slot != s.Slot || v.Motion.Opener() != env.Self || v.Motion.Statement.Incarnation != env.Incarnation
+	})
+	if len(own) == 0 || s.reckless && w.oneIn(12) {
+		m := &tally.Motion{Slot: s.Slot, Question: w.question(), Opened: s.Start().Add(pick(w.Rand, 0, w.upTo(s.Period-1))), VoteWithin: s.Deadline / 2}
+		m.Sign(env.Sign)
+		return append(calls, &round.Call{Kind: round.CallMotion, Value: &tally.Value{Slot: s.Slot, Motion: m}})
+	}
+	m := pick(w.Rand, own...).Motion
+	calls = append(calls, &round.Call{Kind: round.CallMotion, Value: &tally.Value{Slot: s.Slot, Motion: m}})
+	if !slices.ContainsFunc(own, func(v *tally.Value) bool { return v.Tally != nil }) || s.reckless && w.oneIn(2) {
+		if v := s.tally(env, m); v != nil {
+			own = append(own, v)
+		}
+	}
+	for _, v := range own {
+		if v.Saved() {
+			calls = append(calls, &round.Call{Kind: round.CallEndorse, Value: v})
+		}
+	}
+	for _, lock := range s.locks() {
+		if lock.View == 0 && lock.Motion.Opener() == env.Self {
+			calls = append(calls, (&round.Call{Kind: round.CallCommit}).Carry(lock))
+		}
+	}
+	return calls
+}
+
+// asCloser lists the calls of later views, and the outcomes that the cabal could reveal.
+func (s workshop) asCloser(env *core.Env) (calls []*round.Call) {
+	w := s.w
+	member, _ := s.Member(env.Self)
+	if !s.votes(s.book, env.Self) || len(s.values) == 0 {
+		return nil
+	}
+	failure := &tally.Value{Slot: s.Slot, Motion: pick(w.Rand, s.values...).Motion, Ceded: w.chain.Latest().Number > s.Slot.Term && w.oneIn(2)}
+	locks, censuses := s.locks(), s.lowestCensuses()
+	for _, shown := range s.censuses {
+		if len(censuses) == 0 || w.oneIn(4) {
+			censuses = append(censuses, census{Census: shown})
+		}
+	}
+	calls = append(calls, s.polls(failure, censuses, locks)...)
+	for _, c := range censuses {
+		// Now and then it tries what the census forbids, or passes answers off as view changes.
+		if len(c.nonces) > 0 && !w.oneIn(10) {
+			continue
+		}
+		if c.Highest() == 0 || w.oneIn(10) {
+			calls = append(calls, &round.Call{Kind: round.CallEndorse, Value: failure, View: c.View, Census: c.Census})
+		}
+		for _, lock := range locks {
+			if lock.View == c.View {
+				calls = append(calls, (&round.Call{Kind: round.CallCommit, View: c.View, Census: c.Census}).Carry(lock))
+			} else if lock.View < c.View && (lock.Rank() >= c.Highest() || w.oneIn(10)) {
+				calls = append(calls, (&round.Call{Kind: round.CallEndorse, View: c.View, Census: c.Census}).Carry(lock))
+			}
+		}
+	}
+	for _, call := range calls {
+		call.Turn = round.NextTurn(s.Agreement, member, env.Wall())
+	}
+	for _, q := range s.questions {
+		if q.kind == round.CallCommit && w.oneIn(8) {
+			if committed, ok := s.certify(q); ok {
+				calls = append(calls, round.OutcomeCall(&tally.Record{Lock: *q.call.Lock(), Committed: committed}))
+			}
+		}
+	}
+	return calls
+}
+
+// polls lists the view changes and the steps of recovery that the censuses allow, for nonces old and new.
+func (s workshop) polls(cause *tally.Value, censuses []census, locks []*tally.Lock) (calls []*round.Call) {
+	for _, first := range append([]census{{}}, censuses...) {
+		poll := round.Call{Kind: round.CallPoll, Value: cause, View: 1, Census: first.Census}
+		if first.Census != nil {
+			poll.View = first.View + 1
+		}
+		asking := poll
+		if asking.Nonces = first.nonces; len(first.nonces) == 0 && s.w.oneIn(2) {
+			asking.Nonces = s.nonces
+		}
+		calls = append(calls, &asking)
+		for _, second := range censuses {
+			if len(first.nonces) == 0 || second.Asked != first.Asked || second.View != poll.View {
+				continue
+			}
+			handing := asking
+			handing.Answers = second.Census
+			if at := slices.IndexFunc(locks, func(l *tally.Lock) bool { return l.Rank() == second.Highest() }); at >= 0 {
+				handing.Carry(locks[at])
+			}
+			calls = append(calls, &handing)
+		}
+	}
+	return calls
+}

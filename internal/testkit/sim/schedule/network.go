@@ -1,0 +1,124 @@
+package schedule
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// agentsEach is how many agents every host has. Not all of them vote.
+const agentsEach = 3
+
+func firstAgent(host core.HostID) manifest.AgentID { return manifest.AgentID(host * agentsEach) }
+
+// drawNetwork draws 4 to 10 voting hosts and up to 2 others, on a tree with some
+// more links, so that meshes with cut vertices and dense ones both occur.
+func drawNetwork(random *rand.Rand) (body manifest.Body) {
+	voters := pick(random, 4, 4, 4, 4, 4, 4, 5, 5, 5, 6, 7, 7, 7, 4+random.IntN(7))
+	hosts := voters + pick(random, 0, 0, 1, 2)
+	period := pick(random, time.Second, 2*time.Second)
+	authority := manifest.Authority{Name: "main", Period: period, Deadline: pick(random, period, period, time.Second, 2*time.Second)}
+	uneven := random.IntN(4) == 0
+	for id := range core.HostID(hosts) {
+		body.Hosts = append(body.Hosts, manifest.Host{Name: fmt.Sprint(id), Address: "sim:0", Seats: make([]manifest.Seat, agentsEach)})
+		for seat := range agentsEach {
+			if int(id) < voters && (seat == 0 || uneven && random.IntN(2) == 0) {
+				authority.Voters = append(authority.Voters, manifest.AgentID(len(body.Agents)))
+			}
+			body.Agents = append(body.Agents, manifest.Agent{Name: fmt.Sprint(id, ".", seat), Host: id})
+		}
+	}
+	for _, id := range random.Perm(hosts)[:pick(random, 1, 2, 3, 3)] {
+		authority.Openers = append(authority.Openers, core.HostID(id))
+	}
+	order := random.Perm(hosts)
+	link := func(a, b int) {
+		if a != b {
+			body.Links = append(body.Links, manifest.Link{A: core.HostID(order[a]), B: core.HostID(order[b])})
+		}
+	}
+	for at := 1; at < hosts; at++ {
+		link(at, max(0, at-1-random.IntN(2)))
+	}
+	link(0, hosts-1)
+	for range random.IntN(hosts + 1) {
+		link(random.IntN(hosts), random.IntN(hosts))
+	}
+	body.Authorities = []manifest.Authority{authority}
+	return body
+}
+
+// cast says which hosts may do what. It is the ground truth that no host knows.
+type cast struct {
+	colluders []core.HostID
+	// unsteady hosts are honest, but count towards f: they are cloned, and their disks and clocks go back together.
+	unsteady []core.HostID
+	// forgetful is the one host that may lose its disk without counting towards f. Its clock stays right.
+	forgetful core.HostID
+	// overrun says that the colluders are not bounded, so that only Q1, Q2 and the messages' promises hold.
+	overrun bool
+}
+
+func drawCast(random *rand.Rand, body *manifest.Body) (c cast) {
+	var order []core.HostID
+	for _, id := range random.Perm(len(body.Hosts)) {
+		order = append(order, core.HostID(id))
+	}
+	if random.IntN(3) > 0 {
+		at := slices.Index(order, body.Authorities[0].Openers[0])
+		order[0], order[at] = order[at], order[0]
+	}
+	c.forgetful, order = order[len(order)-1], order[:len(order)-1]
+	if c.overrun = random.IntN(10) == 0; c.overrun {
+		c.colluders = order[:1+random.IntN(len(order)-1)]
+		c.unsteady = order[len(c.colluders):][:random.IntN(2)]
+		return c
+	}
+	for _, host := range order[:pick(random, 0, 1, len(order), len(order), len(order))] {
+		with := c
+		if random.IntN(6) == 0 {
+			with.unsteady = append(slices.Clip(c.unsteady), host)
+		} else {
+			with.colluders = append(slices.Clip(c.colluders), host)
+		}
+		if with.tolerated(body) {
+			c = with
+		}
+	}
+	return c
+}
+
+func (c *cast) colludes(host core.HostID) bool { return slices.Contains(c.colluders, host) }
+
+func (c *cast) faulty(host core.HostID) bool {
+	return c.colludes(host) || slices.Contains(c.unsteady, host)
+}
+
+// tolerated reports whether the faulty are under a third of the electorate by hosts or by agents, which is enough for safety.
+func (c *cast) tolerated(body *manifest.Body) bool {
+	s := shareOf(body, c.faulty)
+	return 3*s.hosts < s.allHosts || 3*s.agents < s.allAgents
+}
+
+// share is a part of an electorate. The checkers count for themselves, so that a wrong quorum in the hosts' code shows.
+type share struct{ hosts, allHosts, agents, allAgents int }
+
+func shareOf(body *manifest.Body, chosen func(core.HostID) bool) (s share) {
+	var some, all wire.Bits
+	for _, agent := range body.Authorities[0].Voters {
+		host := body.Agents[agent].Host
+		if all.Add(int(host)); chosen(host) {
+			some.Add(int(host))
+			s.agents++
+		}
+	}
+	s.hosts, s.allHosts, s.allAgents = some.Count(), all.Count(), len(body.Authorities[0].Voters)
+	return s
+}
+
+func (s share) quorum() bool { return s.hosts > 2*s.allHosts/3 && s.agents > 2*s.allAgents/3 }

@@ -1,0 +1,212 @@
+package schedule
+
+import (
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/presence"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/quarantine"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+)
+
+// outcomes checks what honest hosts tell their agents against T1, T2 and T3.
+type outcomes struct {
+	w *world
+	// cast holds the votes that hosts said were counted.
+	cast map[vote]int
+	// decided holds each slot's outcome, from when an attacker could first make a record of it.
+	decided map[uint64]*tally.Value
+	// ceded holds the slots that a term has left to the next.
+	ceded map[tally.Slot]bool
+	// failed and empty hold the rounds and slots that some host has called so.
+	failed map[keys.Hash]core.HostID
+	empty  map[uint64]core.HostID
+}
+
+type vote struct {
+	motion keys.Hash
+	agent  manifest.AgentID
+}
+
+func newOutcomes(w *world) *outcomes {
+	return &outcomes{
+		w: w, cast: map[vote]int{}, decided: map[uint64]*tally.Value{}, ceded: map[tally.Slot]bool{},
+		failed: map[keys.Hash]core.HostID{}, empty: map[uint64]core.HostID{},
+	}
+}
+
+// watch puts the checkers on an honest host.
+func (w *world) watch(n *node.Node) {
+	n.Rounds.Results.Watch(func(r round.Result) { w.outcomes.judge(n.Env, r) })
+	n.Quarantine.Added.Watch(func(r *quarantine.Record) {
+		if w.count("proofs held"); !w.colludes(r.Finding.Host) {
+			w.broke("Q1", "host %d quarantined honest host %d, which it says %s", n.Env.Self, r.Finding.Host, r.Finding.Offence)
+		}
+	})
+	n.Presence.Alarmed.Watch(func(twin *presence.Twin) {
+		if w.count("twin alarms"); !w.faulty(twin.Host) && !w.OutcomesOnly {
+			w.broke("pledge", "host %d raised a twin alarm of kind %d about host %d, which was never cloned", n.Env.Self, twin.Kind, twin.Host)
+		}
+	})
+	if own, ok := n.Presence.Announcement(n.Env.Self); ok {
+		w.cabal.announcements = append(w.cabal.announcements, own.Statement)
+	}
+}
+
+// choices reads each agent's vote from a tally.
+func choices(b *book, v *tally.Value, visit func(agent manifest.AgentID, choice int)) {
+	agents := b.SeatAgents()
+	for _, sum := range v.Tally.Sums {
+		for seat := range sum.Seats.All() {
+			visit(agents[seat], sum.Choice)
+		}
+	}
+}
+
+// counted returns the hosts whose agents a tally counts.
+func counted(b *book, v *tally.Value) (hosts []core.HostID) {
+	choices(b, v, func(agent manifest.AgentID, _ int) { hosts = append(hosts, b.Manifest.Agents[agent].Host) })
+	slices.Sort(hosts)
+	return slices.Compact(hosts)
+}
+
+// signed checks a tally as its honest opener signs it.
+func (o *outcomes) signed(opener *core.Env, b *book, v *tally.Value) {
+	for _, host := range counted(b, v) {
+		if _, _, convicted := opener.Standing.Convicted(b.Manifest.Hosts[host].Key); convicted {
+			o.w.broke("T1", "host %d signed a tally that counts host %d, whose proof it holds", opener.Self, host)
+		}
+	}
+}
+
+// assented takes a value as decided once the faulty hosts could complete its
+// record, since they may keep that record to themselves until it does most harm.
+func (o *outcomes) assented(b *book, q *question) {
+	if q.kind == round.CallCommit && shareOf(&b.Manifest.Body, func(h core.HostID) bool { return o.w.faulty(h) || q.signedBy(h) }).quorum() &&
+		!o.w.overrun && q.call.Lock().Verify(o.w.chain) == nil {
+		q.decisive = true
+		o.decide(b, q.call.Value, q.view)
+	}
+}
+
+func (o *outcomes) decide(b *book, v *tally.Value, view uint64) {
+	w, number := o.w, b.Slot.Number
+	first := o.decided[number]
+	switch {
+	case v.Ceded && (first == nil || first.Slot != v.Slot):
+		o.ceded[v.Slot] = true
+		w.count("slots ceded")
+		return
+	case o.ceded[v.Slot] || first != nil && first.Hash() != v.Hash():
+		w.broke("T3", "slot %d has two outcomes: %s in term %d is the second", number, describe(v), v.Slot.Term)
+	case first != nil:
+		return
+	}
+	w.tell("slot %v is decided: %s", b.Slot, describe(v))
+	o.decided[number] = v
+	switch {
+	case !v.Saved():
+		w.count("slots failed")
+		return
+	case view > 0:
+		w.count("tallies saved by closers")
+	case w.colludes(v.Motion.Opener()):
+		w.count("tallies saved by colluders")
+	}
+	if w.count("tallies saved"); b.Slot.Term > 1 {
+		w.count("tallies saved after a handover")
+	}
+	o.checkTally(b, v)
+	o.checkNotDenied(number)
+}
+
+func (o *outcomes) checkTally(b *book, v *tally.Value) {
+	w, hosts := o.w, counted(b, v)
+	if !shareOf(&b.Manifest.Body, func(h core.HostID) bool { return slices.Contains(hosts, h) }).quorum() {
+		w.broke("T1", "slot %d saved a tally of hosts %v, which are no quorum", b.Slot.Number, hosts)
+	}
+	if !slices.Contains(b.Openers, v.Tally.Statement.Host) {
+		w.broke("T1", "slot %d saved a tally by host %d, which may not open", b.Slot.Number, v.Tally.Statement.Host)
+	}
+	choices(b, v, func(agent manifest.AgentID, choice int) {
+		cast, ok := o.cast[vote{v.Motion.Hash, agent}]
+		if !ok {
+			cast = tally.Abstain
+		}
+		if choice != cast && !w.faulty(b.Manifest.Agents[agent].Host) && !w.OutcomesOnly {
+			w.broke("T1", "slot %d counts choice %d for agent %d, who cast %d", b.Slot.Number, choice, agent, cast)
+		}
+	})
+}
+
+// checkNotDenied compares a saved tally with what hosts have said without a certificate.
+func (o *outcomes) checkNotDenied(number uint64) {
+	v := o.decided[number]
+	if v == nil || !v.Saved() {
+		return
+	}
+	if host, ok := o.failed[v.Motion.Hash]; ok {
+		o.w.broke("T3", "host %d said that the round failed which slot %d saved", host, number)
+	}
+	if host, ok := o.empty[number]; ok {
+		o.w.broke("T2", "host %d said that slot %d is empty, which saved a tally", host, number)
+	}
+}
+
+// judge checks one result that an honest host gives.
+func (o *outcomes) judge(env *core.Env, r round.Result) {
+	w := o.w
+	if w.overrun {
+		return
+	}
+	switch r.State {
+	case round.Failed:
+		o.failed[r.Motion.Hash] = env.Self
+	case round.Empty:
+		w.tell("host %d lists slot %d as empty", env.Self, r.Slot)
+		w.count("slots listed as empty")
+		o.empty[r.Slot] = env.Self
+	case round.Saved:
+		o.checkWinner(env, r)
+	}
+	if r.Rival != nil {
+		o.failed[r.Rival.Hash] = env.Self
+	}
+	if r.Record != nil {
+		o.checkRecord(env, r)
+	}
+	o.checkNotDenied(r.Slot)
+}
+
+func (o *outcomes) checkRecord(env *core.Env, r round.Result) {
+	w, record := o.w, r.Record
+	if err := record.Verify(w.chain); err != nil || record.Slot.Number != r.Slot || record.Saved() != (r.State == round.Saved) {
+		w.broke("T1", "host %d says that slot %d is %v, on a record that does not show it (%v)", env.Self, r.Slot, r.State, err)
+	}
+	b := w.ledger.book(record.Slot)
+	for _, c := range []tally.Certificate{record.Endorsed, record.Committed} {
+		if !b.isQuorum(c.Members) {
+			w.broke("T1", "host %d took a certificate of %d hosts for slot %d, which are no quorum", env.Self, c.Members.Count(), r.Slot)
+		}
+	}
+	o.decide(b, &record.Value, record.View)
+}
+
+func (o *outcomes) checkWinner(env *core.Env, r round.Result) {
+	if r.Record == nil {
+		o.w.broke("T1", "host %d says that slot %d is saved, and has no record", env.Self, r.Slot)
+	}
+	b, winner := o.w.ledger.book(r.Record.Slot), tally.Undecided
+	for _, sum := range r.Record.Tally.Sums {
+		if sum.Choice != tally.Abstain && sum.Seats.Count() > len(b.Voters)*b.WinPermille/1000 {
+			winner = sum.Choice
+		}
+	}
+	if r.Count.Winner != winner {
+		o.w.broke("T1", "host %d says that option %d won slot %d, and the votes say %d", env.Self, r.Count.Winner, r.Slot, winner)
+	}
+}

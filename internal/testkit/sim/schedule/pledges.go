@@ -1,0 +1,118 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+)
+
+// proofSpread is the time that Q2 gives a proof to arrive.
+const proofSpread = 5 * time.Second
+
+// bound reports whether a host must keep its pledges, through any restart. A broken
+// pledge seldom leads to two outcomes in the same run, so watching for it finds a bug far sooner.
+func (l *ledger) bound(host core.HostID) bool {
+	return !l.w.OutcomesOnly && !l.w.overrun && !l.w.faulty(host)
+}
+
+type hostSlot struct {
+	host core.HostID
+	slot uint64
+}
+
+func (l *ledger) notePledges(host core.HostID, report *round.Report) {
+	for i := range report.Pledged.All() {
+		l.unused[hostSlot{host, report.Slot.Number + uint64(i)}] = true
+	}
+}
+
+func (l *ledger) checkBallot(b *book, ballot *tally.Ballot) {
+	host := ballot.Statement.Host
+	for _, earlier := range b.ballots {
+		if earlier.Statement.Host == host && l.bound(host) {
+			l.w.broke("pledge", "host %d gave two ballots in slot %d", host, b.Slot.Number)
+		}
+	}
+}
+
+func (l *ledger) checkAssent(env *core.Env, b *book, q *question) {
+	if !l.bound(env.Self) {
+		return
+	}
+	l.checkStops(env.Self, b, q)
+	switch {
+	case q.kind == round.CallStop:
+		return
+	case q.kind != round.CallEndorse:
+	case q.view == 0:
+		l.checkEndorsement(env, b, q)
+	case !q.justified:
+		l.w.broke("pledge", "in slot %d host %d sent %v, which no census allows", b.Slot.Number, env.Self, q)
+	}
+	// A host that lost its disk cannot know better in its answers, nor recover a lock that decided nothing.
+	forgetful := env.Self == l.w.forgetful
+	for _, earlier := range b.pledged[env.Self] {
+		var wrong bool
+		switch {
+		case earlier.kind == round.CallStop:
+		case q.view < earlier.view:
+			wrong = !forgetful || len(q.nonces) == 0
+		case q.view == earlier.view:
+			wrong = q.kind == earlier.kind && q.kind != round.CallPoll && q.call.Value.Hash() != earlier.call.Value.Hash()
+		case q.kind == round.CallPoll && earlier.kind == round.CallCommit && q.rank <= earlier.view:
+			wrong = (!forgetful || len(q.nonces) == 0 && earlier.decisive) && earlier.call.Lock().Verify(l.w.chain) == nil
+		}
+		if wrong {
+			l.w.broke("pledge", "in slot %d host %d sent %v, and later %v", b.Slot.Number, env.Self, earlier, q)
+		}
+	}
+}
+
+// allows reports whether a closer's call has a quorum's view changes, and a lock as high as any of theirs.
+func (b *book) allows(c *round.Call) bool {
+	if c.Census == nil || c.Census.View != c.View || c.Census.Asked != (keys.Hash{}) || !b.isQuorum(c.Census.Members()) {
+		return false
+	}
+	return (c.Rank > 0 || !c.Value.Saved()) && !slices.ContainsFunc(c.Census.Groups, func(g tally.Group) bool { return g.Rank > c.Rank })
+}
+
+func (b *book) isQuorum(members wire.Bits) bool {
+	return shareOf(&b.Manifest.Body, func(h core.HostID) bool {
+		member, _ := b.Member(h)
+		return members.Has(member)
+	}).quorum()
+}
+
+// checkStops sees that a host endorses no opener's tally from the slot at which it stops its term, before the stop or after.
+func (l *ledger) checkStops(host core.HostID, b *book, q *question) {
+	opens := func(q *question) bool { return q.kind == round.CallEndorse && q.view == 0 }
+	for _, other := range l.books {
+		for _, earlier := range other.pledged[host] {
+			if other.Slot.Term == b.Slot.Term && (q.kind == round.CallStop && opens(earlier) && other.Slot.Number >= b.Slot.Number ||
+				earlier.kind == round.CallStop && opens(q) && b.Slot.Number >= other.Slot.Number) {
+				l.w.broke("pledge", "host %d sent %v in slot %d, and later %v in slot %d", host, earlier, other.Slot.Number, q, b.Slot.Number)
+			}
+		}
+	}
+}
+
+// checkEndorsement holds a voter to the rules of the opener's view.
+func (l *ledger) checkEndorsement(env *core.Env, b *book, q *question) {
+	if l.unused[hostSlot{env.Self, b.Slot.Number}] {
+		l.w.broke("pledge", "host %d told a reader that slot %d passed unused, and then endorsed a tally there", env.Self, b.Slot.Number)
+	}
+	if !q.inTime.Has(int(env.Self)) {
+		l.w.broke("T3", "host %d endorsed in slot %d after the deadline", env.Self, b.Slot.Number)
+	}
+	for _, host := range counted(b, q.call.Value) {
+		// The round opened less than a deadline before the call came, and no fault holds a reply for more than three slots.
+		if _, since, ok := env.Standing.Convicted(b.Manifest.Hosts[host].Key); ok && since >= 0 && since+proofSpread+b.Deadline+3*b.Period < env.Now() {
+			l.w.broke("T1", "host %d endorsed a tally that counts host %d, whose proof it had long held", env.Self, host)
+		}
+	}
+}

@@ -1,0 +1,205 @@
+// Package schedule is the random simulator. From one seed it draws a small mesh,
+// accidents and a conspiracy, runs real nodes through them, and checks the promises
+// from outside: safety throughout, and progress once the faults have stopped.
+package schedule
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// stormSlots is for how many slots faults and attacks go on.
+const stormSlots = 5
+
+// listedSlots is how many slots auditors list. They reach past the round that the calm demands, which no pledge may cost.
+const listedSlots = 32
+
+// Violation is a broken promise.
+type Violation struct {
+	Seed uint64
+	// Promise is T1, Q1 and so on; or "pledge" for a rule that each honest voter must keep for T3 to hold.
+	Promise string
+	At      time.Duration
+	Detail  string
+}
+
+func (v *Violation) Error() string {
+	return fmt.Sprintf("seed %d: %s broken at %v: %s", v.Seed, v.Promise, v.At.Round(time.Millisecond), v.Detail)
+}
+
+// Options say how to run a schedule.
+type Options struct {
+	// Trace, if not nil, gets the story of the run and the hosts' logs.
+	Trace io.Writer
+	// OutcomesOnly lets broken pledges pass, to show whether they lead to a wrong outcome.
+	OutcomesOnly bool
+}
+
+// Report is what one schedule showed.
+type Report struct {
+	// Violation is the first, or nil.
+	Violation *Violation
+	// Counts says how often each thing of interest happened, so that a batch can show what it covered.
+	Counts map[string]int
+	// Fingerprint hashes the time and content of every packet that a host sent.
+	Fingerprint keys.Hash
+}
+
+// world is one run.
+type world struct {
+	*sim.Mesh
+	Options
+	cast
+	seed   uint64
+	report Report
+	// chain is the newest that the operator has signed.
+	chain   *manifest.Chain
+	stormy  bool
+	weather weather
+
+	ledger   *ledger
+	outcomes *outcomes
+	cabal    *cabal
+	post     *post
+	history  history
+}
+
+// Run runs the schedule of one seed. The same seed gives the same report.
+func Run(seed uint64, options Options) (report Report) {
+	w := &world{Options: options, seed: seed, report: Report{Counts: map[string]int{}}}
+	defer func() {
+		switch stop := recover().(type) {
+		case nil:
+		case *Violation:
+			w.report.Violation = stop
+		default:
+			w.report.Violation = &Violation{seed, "no panic", w.Now(), fmt.Sprintf("%v\n%s", stop, debug.Stack())}
+		}
+		report = w.report
+	}()
+	w.begin(rand.New(rand.NewPCG(seed, 1)))
+	w.storm()
+	w.calm()
+	w.frameEveryone()
+	return w.report
+}
+
+func (w *world) begin(random *rand.Rand) {
+	body := drawNetwork(random)
+	body.Issued = sim.Epoch
+	w.cast = drawCast(random, &body)
+	w.ledger, w.outcomes, w.cabal, w.post = newLedger(w), newOutcomes(w), newCabal(w), newPost(w)
+	options := sim.Options{Body: body, Seed: w.seed, Stopped: true, Build: w.build}
+	if w.Trace != nil {
+		options.Log = slog.NewTextHandler(w.Trace, &slog.HandlerOptions{ReplaceAttr: withoutWallTime})
+	}
+	w.Mesh = sim.New(options)
+	w.chain = w.Chain
+	w.history = newHistory(w.Network)
+	w.tell("links %v; authority %+v; %+v", w.chain.Latest().Links, *w.spec(), w.cast)
+
+	for _, link := range body.Links {
+		wire := w.Link(link.A, link.B)
+		wire.Delay, wire.Jitter, wire.BytesPerSecond = time.Millisecond+w.upTo(4*time.Millisecond), w.upTo(2*time.Millisecond), 4<<20
+	}
+	for _, h := range w.Hosts {
+		h.ClockError = w.rightClock()
+		h.Start()
+	}
+	w.Run(w.spec().Period - 100*time.Millisecond)
+}
+
+func withoutWallTime(_ []string, a slog.Attr) slog.Attr {
+	if a.Key == slog.TimeKey {
+		return slog.Attr{}
+	}
+	return a
+}
+
+// build makes each incarnation, with the agents, the checkers and the scheduler around it.
+func (w *world) build(env *core.Env) *node.Node {
+	var n *node.Node
+	if w.colludes(env.Self) {
+		n = w.cabal.enter(env)
+	} else {
+		n = node.New(env)
+		w.watch(n)
+		w.post.attach(n)
+	}
+	intruder.Tap(env, func(p intruder.Parcel) bool {
+		w.ledger.overhear(env, p)
+		return p.Send(p.Payload)
+	})
+	w.interfere(env)
+	w.vote(n)
+	w.history.started(env.Self, w.Now())
+	return n
+}
+
+func (w *world) spec() *manifest.Authority { return &w.chain.Latest().Authorities[0] }
+
+func (w *world) slotNow() uint64 { return w.spec().SlotAt(sim.Epoch.Add(w.Now())) }
+
+// broke ends the run. It unwinds through the node that was running, which is not used again.
+func (w *world) broke(promise, format string, args ...any) {
+	panic(&Violation{w.seed, promise, w.Now(), fmt.Sprintf(format, args...)})
+}
+
+func (w *world) count(what string) { w.report.Counts[what]++ }
+
+func (w *world) tell(format string, args ...any) {
+	if w.Trace != nil {
+		fmt.Fprintf(w.Trace, "%9.4f %s\n", w.Now().Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) oneIn(n int) bool { return w.Rand.IntN(n) == 0 }
+
+func (w *world) upTo(d time.Duration) time.Duration {
+	return time.Duration(w.Rand.Int64N(int64(d) + 1))
+}
+
+func pick[T any](random *rand.Rand, from ...T) T { return from[random.IntN(len(from))] }
+
+// during calls act at random times, with the given mean gap, for as long as the storm lasts.
+func (w *world) during(gap time.Duration, act func()) {
+	w.After(w.upTo(2*gap), func() {
+		if w.stormy {
+			act()
+			w.during(gap, act)
+		}
+	})
+}
+
+// storm runs the load among faults and attacks. Each schedule leaves some kinds
+// out and has much of others, which finds more than an even mixture does.
+func (w *world) storm() {
+	w.stormy = true
+	period := w.spec().Period
+	if faults := w.someFaults(); len(faults) > 0 {
+		w.during(pick(w.Rand, period/8, period/3, period), func() { pick(w.Rand, faults...)(w) })
+	}
+	w.weather.ambushOneIn = pick(w.Rand, 0, 0, 4, 12, 40)
+	if w.oneIn(4) {
+		w.during(pick(w.Rand, period, 2*period), w.amend)
+	}
+	if w.oneIn(3) {
+		w.during(period/3, w.post.sendAny)
+	}
+	w.during(2*period, w.listAny)
+	w.during(pick(w.Rand, period/4, period/2, period), w.proposeAny)
+	w.cabal.conspire()
+	w.Run(stormSlots * period)
+	w.stormy = false
+}

@@ -1,0 +1,37 @@
+package schedule_test
+
+import (
+	"testing"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim/schedule"
+)
+
+func TestNoScheduleBreaksAPromise(t *testing.T) {
+	counts := map[string]int{}
+	schedule.RunMany(t.Context(), 1, 300, schedule.Options{}, func(report schedule.Report) {
+		if v := report.Violation; v != nil {
+			t.Errorf("%v\nreplay it: go run ./cmd/qmesh-lab simulate --from %d --count 1 --trace", v, v.Seed)
+		}
+		for what, n := range report.Counts {
+			counts[what] += n
+		}
+	})
+	// A batch in which these never happen proves little.
+	for _, what := range []string{
+		"tallies saved", "tallies saved by closers", "tallies saved by colluders", "tallies saved after a handover", "tallies read back",
+		"slots failed", "slots ceded", "recoveries", "rounds owed", "proofs held", "twin alarms", "lost disks", "messages delivered", "framings tried",
+	} {
+		if counts[what] == 0 {
+			t.Errorf("the batch has no %s", what)
+		}
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	for seed := uint64(1001); seed <= 1040; seed++ {
+		first, again := schedule.Run(seed, schedule.Options{}), schedule.Run(seed, schedule.Options{})
+		if first.Fingerprint != again.Fingerprint || first.Fingerprint == (schedule.Report{}).Fingerprint {
+			t.Errorf("seed %d gave the runs %v and %v", seed, first.Fingerprint, again.Fingerprint)
+		}
+	}
+}
