@@ -147,7 +147,7 @@ func (r *readings) addTraffic(n *node.Node) {
 		r.add("packets_dropped_total", "Packets dropped.", float64(count), "cause", cause)
 	}
 	r.add("round_retries_total", "Times that this host, as an opener, called again for missing replies.", float64(n.Gather.Stats().Retries))
-	r.add("message_ease_seconds", "How much longer messages wait for a batch, because this host is short of CPU.", n.Env.Ease().Seconds())
+	r.add("message_ease_seconds", "How much longer messages wait for a batch, because this host is short of CPU.", n.Env.Overload().Seconds())
 	r.add("route_floods_total", "Searches for a path, and answers to them, that this host flooded.", float64(n.Routes.Floods()))
 	r.add("audit_seconds_total", "Time spent on witness audits.", audits.CPU.Seconds())
 	r.add("audit_unanswered_total", "This host's challenges that got no answer.", float64(audits.Unanswered))

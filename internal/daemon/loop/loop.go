@@ -25,11 +25,11 @@ type Loop struct {
 	// Gathered, if set before Run, follows each batch of posted events. It comes before the timers that are due.
 	Gathered func()
 
-	began  time.Time
-	wall   func() time.Time
-	timers timers.Queue
-	ease   pace.Ease
-	ended  error
+	began    time.Time
+	wall     func() time.Time
+	timers   timers.Queue
+	overload pace.Overload
+	ended    error
 
 	wake    chan struct{}
 	workers [core.NumUrgencies]chan struct{} // Each wakes its worker, or is nil until the first job.
@@ -103,7 +103,7 @@ func (l *Loop) Run(ctx context.Context, settle func()) error {
 func (l *Loop) ringTimers() {
 	now := l.Now()
 	if at, ok := l.timers.Next(); ok && at <= now {
-		l.ease.Note(now, now-at)
+		l.overload.Note(now, now-at)
 	}
 	for l.ended == nil {
 		due := l.timers.Pop(now)
@@ -150,8 +150,8 @@ func (l *Loop) Wall() time.Time { return l.wall().Round(0) }
 // After implements core.Loop.
 func (l *Loop) After(d time.Duration, f func()) core.Timer { return l.timers.Add(l.Now()+max(d, 0), f) }
 
-// Ease implements core.Loop.
-func (l *Loop) Ease() time.Duration { return l.ease.Wait() }
+// Overload implements core.Loop.
+func (l *Loop) Overload() time.Duration { return l.overload.Wait() }
 
 // Restart implements core.Loop.
 func (l *Loop) Restart(reason string) { l.Halt(fmt.Errorf("%w: %s", ErrRestart, reason)) }

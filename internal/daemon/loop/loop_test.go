@@ -37,7 +37,7 @@ func TestAnUrgentJobDoesNotWaitForABackgroundJob(t *testing.T) {
 	}
 }
 
-func TestTimersThatKeepRingingLateRaiseTheEase(t *testing.T) {
+func TestTimersThatKeepRingingLateSignalOverload(t *testing.T) {
 	l, done, left := New(time.Now), errors.New("done"), 25
 	var hold func()
 	hold = func() {
@@ -48,7 +48,7 @@ func TestTimersThatKeepRingingLateRaiseTheEase(t *testing.T) {
 		time.Sleep(20 * time.Millisecond)
 	}
 	l.Post(hold)
-	if err := l.Run(t.Context(), func() {}); !errors.Is(err, done) || l.Ease() == 0 {
-		t.Fatalf("ended with %v, and an ease of %v", err, l.Ease())
+	if err := l.Run(t.Context(), func() {}); !errors.Is(err, done) || l.Overload() == 0 {
+		t.Fatalf("ended with %v, and an overload of %v", err, l.Overload())
 	}
 }

@@ -75,9 +75,9 @@ type Loop interface {
 	Wall() time.Time
 	// After calls f once d has passed on Now's clock.
 	After(d time.Duration, f func()) Timer
-	// Ease is how much longer messages should wait for their batches. It is 0 unless timers
-	// keep ringing late, which shows that this host is short of processor time.
-	Ease() time.Duration
+	// Overload is the one signal that this host is short of processor time. It is 0 unless timers keep
+	// ringing late, and then rises to at most half a second: how much longer all but rounds should wait.
+	Overload() time.Duration
 	// Work runs compute beside the loop, so that pairings do not hold up relaying,
 	// and then calls done. compute may touch only what nothing else changes meanwhile.
 	// Jobs of one urgency begin in order. Each caller bounds how many it has waiting.

@@ -27,8 +27,8 @@ type Host struct {
 	ClockError time.Duration
 	// WorkTime and SyncTime are the longest that a job and a sync take.
 	WorkTime, SyncTime time.Duration
-	// Ease is what the loop reports. Simulated timers are never late, so a test sets it.
-	Ease time.Duration
+	// Overload is what the loop reports. Simulated timers are never late, so a test sets it.
+	Overload time.Duration
 
 	mesh *Mesh
 	life *life
@@ -164,9 +164,9 @@ func (l *life) settle() {
 	}
 }
 
-func (l *life) Now() time.Duration  { return l.host.mesh.now - l.began }
-func (l *life) Ease() time.Duration { return l.host.Ease }
-func (l *life) Wall() time.Time     { return Epoch.Add(l.host.mesh.now + l.host.ClockError) }
+func (l *life) Now() time.Duration      { return l.host.mesh.now - l.began }
+func (l *life) Overload() time.Duration { return l.host.Overload }
+func (l *life) Wall() time.Time         { return Epoch.Add(l.host.mesh.now + l.host.ClockError) }
 
 // timer stays stopped even if it came due during a pause.
 type timer struct {

@@ -127,7 +127,7 @@ func (s *Set) watch(c *Channel) {
 // checkTimeouts allows for relays that are as short of time as this host. Their silence is no reason to leave a path.
 // Tries keep their pace, since their answers count however late they are.
 func (s *Set) checkTimeouts() {
-	now, eased := s.env.Now(), easesPerRoundTrip*s.env.Ease()
+	now, eased := s.env.Now(), easesPerRoundTrip*s.env.Overload()
 	s.waiting = slices.DeleteFunc(s.waiting, func(c *Channel) bool {
 		if c.watched = c.open() && c.out.awaitsAnswer(); !c.watched {
 			return true

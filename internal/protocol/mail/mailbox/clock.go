@@ -33,7 +33,7 @@ func newClock(env *core.Env, longest time.Duration, job func()) *clock {
 }
 
 func (c *clock) run() {
-	now, rest := c.env.Now(), pace.Pause(c.items, c.longest+c.env.Ease())
+	now, rest := c.env.Now(), pace.Pause(c.items, c.longest+c.env.Overload())
 	c.alarm.Stop()
 	c.wanted, c.items, c.ready, c.due = false, 0, now+rest*2/3, now+rest
 	c.job()

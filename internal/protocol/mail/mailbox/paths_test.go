@@ -64,7 +64,7 @@ func TestFlowKeepsItsPathWhenEveryHostTurnsShortOfTime(t *testing.T) {
 	w, step, _ := flowThroughDiamond(t)
 	before := step()
 	for _, h := range w.Hosts {
-		h.Ease = 500 * time.Millisecond
+		h.Overload = 500 * time.Millisecond
 	}
 	for range 100 {
 		if step() != before {
@@ -77,7 +77,7 @@ func TestFlowKeepsItsPathWhenEveryHostTurnsShortOfTime(t *testing.T) {
 func TestFlowLeavesASilentRelayThoughEveryHostIsShortOfTime(t *testing.T) {
 	w, step, used := flowThroughDiamond(t)
 	for _, h := range w.Hosts {
-		h.Ease = 500 * time.Millisecond
+		h.Overload = 500 * time.Millisecond
 	}
 	for range 100 {
 		step()
@@ -93,7 +93,7 @@ func TestFlowLeavesASilentRelayThoughEveryHostIsShortOfTime(t *testing.T) {
 
 func TestTriesKeepTheirPaceThoughTheSenderIsShortOfTime(t *testing.T) {
 	w, step, _ := flowThroughDiamond(t)
-	w.Host("a").Ease = 500 * time.Millisecond
+	w.Host("a").Overload = 500 * time.Millisecond
 	began, seconds := w.Now(), map[time.Duration]bool{}
 	w.drops = func(at core.HostID, p core.Packet) bool {
 		if at == w.Host("d").ID && p.Origin == w.Host("a").ID && w.Now() > began+4*time.Second {
@@ -113,7 +113,7 @@ func TestHostShortOfTimeHandsOverMessagesInFewerBatches(t *testing.T) {
 	batches := func(ease time.Duration) (count int) {
 		w := newWorld(t, "a-b", 1)
 		a, b := w.agent("a"), w.agent("b")
-		b.host.Ease = ease
+		b.host.Overload = ease
 		for range 500 {
 			a.send(b, 100, long)
 			w.Run(10 * time.Millisecond)

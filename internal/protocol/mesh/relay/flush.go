@@ -95,7 +95,7 @@ type outbound struct {
 // bulkDue returns when messages may next cause a frame. A host that is short of time
 // stretches every wait alike, so that a message with far to go still waits least at each hop.
 func (r *Relay) bulkDue() time.Duration {
-	stretch := 1 + float64(r.env.Ease())/float64(max(r.pacing.Bulk, 1))
+	stretch := 1 + float64(r.env.Overload())/float64(max(r.pacing.Bulk, 1))
 	return r.bulkAt + time.Duration(stretch*float64(r.bulkWait))
 }
 

@@ -8,9 +8,9 @@ import (
 )
 
 func TestAHostShortOfTimeBatchesMessagesButNotVotes(t *testing.T) {
-	frames := func(ease time.Duration) uint64 {
+	frames := func(overload time.Duration) uint64 {
 		m := newMesh(t, "a-b b-c")
-		m.Host("b").Ease = ease
+		m.Host("b").Overload = overload
 		m.every(10*time.Millisecond, 5*time.Second, func() { m.send("a b c", core.ClassMessage, "reading") })
 		sent, at := m.relay("b").Stats().FramesSent, m.Now()
 		m.send("a b c", core.ClassRound, "vote")

@@ -12,19 +12,19 @@ const (
 	longestSpell = 100 * time.Millisecond
 	// burstLevel is what a period's burst of rounds may raise the level to, at no cost to messages.
 	burstLevel = 100 * time.Millisecond
-	// maxEase keeps a message's journey well within its default lifetime.
-	maxEase = 500 * time.Millisecond
+	// maxOverload keeps a message's journey well within its default lifetime.
+	maxOverload = 500 * time.Millisecond
 )
 
-// Ease works out how much longer a host that is short of processor time should gather messages
+// Overload works out how much longer a host that is short of processor time should gather messages
 // into batches. A frame costs as much as a hundred packets, so waiting frees time for rounds.
 // The zero value is that of a host with time to spare.
-type Ease struct{ level, at time.Duration }
+type Overload struct{ level, at time.Duration }
 
 // Note takes how late a timer rang.
-func (e *Ease) Note(now, late time.Duration) {
+func (e *Overload) Note(now, late time.Duration) {
 	if late > lateTimer {
-		e.level = min(e.level+min(now-e.at, longestSpell)/riseDivisor, burstLevel+maxEase)
+		e.level = min(e.level+min(now-e.at, longestSpell)/riseDivisor, burstLevel+maxOverload)
 	} else {
 		e.level = max(e.level-(now-e.at)/fallDivisor, 0)
 	}
@@ -32,4 +32,4 @@ func (e *Ease) Note(now, late time.Duration) {
 }
 
 // Wait returns the time to add between batches.
-func (e *Ease) Wait() time.Duration { return max(0, e.level-burstLevel) }
+func (e *Overload) Wait() time.Duration { return max(0, e.level-burstLevel) }

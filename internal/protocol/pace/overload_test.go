@@ -6,7 +6,7 @@ import (
 )
 
 // ring notes a timer every 20 ms from one time to another, and returns the longest wait meanwhile.
-func ring(e *Ease, from, to, late time.Duration) (longest time.Duration) {
+func ring(e *Overload, from, to, late time.Duration) (longest time.Duration) {
 	for now := from; now < to; now += 20 * time.Millisecond {
 		e.Note(now, late)
 		longest = max(longest, e.Wait())
@@ -15,7 +15,7 @@ func ring(e *Ease, from, to, late time.Duration) (longest time.Duration) {
 }
 
 func TestABurstOfRoundsInEachPeriodCostsMessagesNothing(t *testing.T) {
-	var e Ease
+	var e Overload
 	for start := time.Duration(0); start < time.Minute; start += 2 * time.Second {
 		if wait := ring(&e, start, start+250*time.Millisecond, 30*time.Millisecond); wait > 0 {
 			t.Fatalf("messages wait %v more at %v", wait, start)
@@ -25,18 +25,18 @@ func TestABurstOfRoundsInEachPeriodCostsMessagesNothing(t *testing.T) {
 }
 
 func TestAPauseIsNoOverload(t *testing.T) {
-	var e Ease
+	var e Overload
 	if e.Note(time.Minute, time.Minute); e.Wait() > 0 {
 		t.Errorf("messages wait %v more", e.Wait())
 	}
 }
 
 func TestLastingLatenessEasesMessagesUntilItEnds(t *testing.T) {
-	var e Ease
+	var e Overload
 	if ring(&e, 0, time.Second, 5*time.Millisecond) < 200*time.Millisecond {
 		t.Errorf("after a second, messages wait only %v more", e.Wait())
 	}
-	if wait := ring(&e, time.Second, time.Minute, 5*time.Millisecond); wait != maxEase {
+	if wait := ring(&e, time.Second, time.Minute, 5*time.Millisecond); wait != maxOverload {
 		t.Errorf("after a minute, messages wait %v more", wait)
 	}
 	if ring(&e, time.Minute, time.Minute+7*time.Second, 0); e.Wait() > 0 {
