@@ -11,7 +11,6 @@ import (
 
 const (
 	magic                        = "QMESH-MANIFEST\n"
-	layout                       = 1
 	purposeManifest keys.Purpose = "manifest"
 )
 
@@ -33,7 +32,7 @@ type Approval struct {
 func (b *Body) Hash() keys.Hash {
 	var w wire.Writer
 	b.put(&w)
-	return keys.Digest(b.Network, layout, purposeManifest, w)
+	return keys.Digest(b.Network, b.layout(), purposeManifest, w)
 }
 
 // Sign adds an operator's signature, unless it is there already.
@@ -51,7 +50,7 @@ func (d *Draft) Sign(operator keys.Signer) {
 // Encode returns the manifest's file.
 func (d *Draft) Encode() []byte {
 	w := wire.Writer(magic)
-	w.Byte(layout)
+	w.Byte(d.layout())
 	d.put(&w)
 	wire.PutList(&w, d.Signatures, func(w *wire.Writer, a Approval) {
 		w.Raw(a.Operator[:])
@@ -70,10 +69,11 @@ func Decode(file []byte) (*Draft, error) {
 	}
 	r := wire.NewReader(file)
 	r.Raw(len(magic))
-	if got := r.Byte(); r.Err() == nil && got != layout {
+	got := r.Byte()
+	if r.Err() == nil && got != 1 && got != 2 {
 		return nil, fmt.Errorf("%w: manifest layout %d", ErrUnknownVersion, got)
 	}
-	d := &Draft{Body: readBody(r)}
+	d := &Draft{Body: readBody(r, got == 1)}
 	d.unsigned = r.Offset()
 	d.Signatures = wire.List(r, 2*MaxOperators, func(r *wire.Reader) (a Approval) {
 		r.Fill(a.Operator[:])
@@ -108,9 +108,28 @@ func (b *Body) put(w *wire.Writer) {
 		w.Bool(a.Retired)
 	})
 	wire.PutList(w, b.Authorities, putAuthority)
+	if b.FirstLayout {
+		return
+	}
+	wire.PutList(w, b.OperatorNames, (*wire.Writer).Text)
+	wire.PutList(w, b.Archivers, wire.PutID)
+	for _, a := range b.Authorities {
+		caps := a.OrDefault()
+		w.Int(int64(caps.MaxValidity))
+		w.Count(caps.MaxSteps)
+		w.Count(caps.Tolerance)
+	}
 }
 
-func readBody(r *wire.Reader) (b Body) {
+func (b *Body) layout() byte {
+	if b.FirstLayout {
+		return 1
+	}
+	return 2
+}
+
+func readBody(r *wire.Reader, firstLayout bool) (b Body) {
+	b.FirstLayout = firstLayout
 	r.Fill(b.Network[:])
 	b.Number = r.Uint()
 	r.Fill(b.Previous[:])
@@ -130,6 +149,14 @@ func readBody(r *wire.Reader) (b Body) {
 		return Agent{Name: r.Text(MaxName), Host: wire.ID[HostID](r), Retired: r.Bool()}
 	})
 	b.Authorities = wire.List(r, MaxAuthorities, readAuthority)
+	if firstLayout {
+		return b
+	}
+	b.OperatorNames = wire.List(r, MaxOperators, func(r *wire.Reader) string { return r.Text(MaxName) })
+	b.Archivers = wire.List(r, MaxArchivers, wire.ID[HostID])
+	for i := range b.Authorities {
+		b.Authorities[i].Caps = Caps{time.Duration(r.Int()), r.Below(MaxSteps + 1), r.Below(MaxSteps)}
+	}
 	return b
 }
 
@@ -187,6 +214,7 @@ func readAuthority(r *wire.Reader) Authority {
 		WinPermille: r.Below(1000),
 		Retired:     r.Bool(),
 		ForcedFrom:  r.Uint(),
+		Caps:        DefaultCaps,
 	}
 }
 

@@ -3,7 +3,9 @@
 package manifest
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -31,6 +33,8 @@ const (
 	MaxSeats       = 512     // Agents of one host in one electorate.
 	MaxOpeners     = 8
 	MaxOperators   = 32
+	MaxArchivers   = 16
+	MaxSteps       = 256 // Options of an amount.
 	MaxName        = 128
 	MaxNote        = 1024
 	MaxBytes       = 64 << 20
@@ -38,19 +42,27 @@ const (
 
 // Body is what the operator signs.
 type Body struct {
+	// FirstLayout marks a manifest that is written as release 1 wrote them. It can hold no caps
+	// but the defaults, no archivers, no operators' names and only one address for each host.
+	FirstLayout bool
+
 	Network   keys.Hash // Zero in the first manifest, whose hash is the network's identity.
 	Number    uint64    // From 1.
 	Previous  keys.Hash
 	Issued    time.Time // To the second. A host with an empty disk takes this time to have passed.
 	Note      string
 	Operators []keys.Public
-	Threshold int // How many of Operators must sign this manifest, and the next.
+	// OperatorNames says who holds each of Operators. It may be empty.
+	OperatorNames []string
+	Threshold     int // How many of Operators must sign this manifest, and the next.
 
 	Settings    Settings
 	Hosts       []Host
 	Links       []Link
 	Agents      []Agent
 	Authorities []Authority
+	// Archivers are the hosts that keep every authority's outcomes, in rising order.
+	Archivers []HostID
 }
 
 // Settings are the parts of the protocol that all hosts must agree on.
@@ -69,12 +81,15 @@ var DefaultSettings = Settings{Version: 1, Witnesses: 5, AuditOneIn: 100}
 // Host is one machine of the mesh.
 type Host struct {
 	Name    string
-	Address string // Where its neighbours reach it, as host:port.
+	Address string // Where its neighbours reach it, as host:port, with commas between several.
 	Key     keys.Public
 	Seal    keys.SealKey
 	Seats   []Seat
 	Retired bool // Retired or revoked: no longer part of the mesh.
 }
+
+// Addresses returns the host's addresses, the preferred one first.
+func (h *Host) Addresses() []string { return strings.Split(h.Address, ",") }
 
 // Seat is the key for a host's k-th agent in any electorate.
 type Seat struct {
@@ -111,6 +126,27 @@ type Authority struct {
 	// ForcedFrom, unless 0, is the operator's override: this term begins at that
 	// slot, without the last term's quorum having certified that it stops there.
 	ForcedFrom uint64
+	Caps
+}
+
+// Caps bound what an authority's motions may ask for. A change to them begins a new term.
+type Caps struct {
+	// MaxValidity is the longest that a tally may stay in force.
+	MaxValidity time.Duration
+	// MaxSteps is the most options that an amount may have.
+	MaxSteps int
+	// Tolerance is how many steps apart the ends of an amount's range may lie. 0 asks for the exact median.
+	Tolerance int
+}
+
+// DefaultCaps apply where a manifest says nothing.
+var DefaultCaps = Caps{MaxValidity: time.Hour, MaxSteps: 64, Tolerance: 1}
+
+// OrDefault returns DefaultCaps for the zero value, and otherwise fills in a missing validity or number of steps.
+func (c Caps) OrDefault() Caps {
+	c = cmp.Or(c, DefaultCaps)
+	c.MaxValidity, c.MaxSteps = cmp.Or(c.MaxValidity, DefaultCaps.MaxValidity), cmp.Or(c.MaxSteps, DefaultCaps.MaxSteps)
+	return c
 }
 
 // SlotAt returns the slot that t lies in.

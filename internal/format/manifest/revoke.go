@@ -11,6 +11,7 @@ func (b *Body) Drop(hosts ...HostID) {
 		b.Hosts[host].Retired = true
 	}
 	b.Links = slices.DeleteFunc(b.Links, func(l Link) bool { return dropped(l.A) || dropped(l.B) })
+	b.Archivers = slices.DeleteFunc(b.Archivers, dropped)
 	for id := range b.Authorities {
 		a := &b.Authorities[id]
 		openers := slices.DeleteFunc(slices.Clone(a.Openers), dropped)

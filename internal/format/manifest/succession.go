@@ -15,6 +15,7 @@ func (m *Manifest) Next(issued time.Time, note string) *Draft {
 	}
 	draft.Network, draft.Number, draft.Previous = m.network, m.Number+1, m.Hash
 	draft.Issued, draft.Note, draft.Signatures = issued, note, nil
+	draft.FirstLayout = false
 	return draft
 }
 
@@ -35,7 +36,7 @@ func (b *Body) term(id AuthorityID, last *Body) uint64 {
 	}
 	now, was := &b.Authorities[id], &last.Authorities[id]
 	if !slices.Equal(now.Openers, was.Openers) || !slices.Equal(now.Voters, was.Voters) ||
-		now.Deadline != was.Deadline || now.WinPermille != was.WinPermille || now.Retired != was.Retired ||
+		now.Deadline != was.Deadline || now.WinPermille != was.WinPermille || now.Retired != was.Retired || now.OrDefault() != was.Caps ||
 		(now.ForcedFrom != 0 && now.ForcedFrom != was.ForcedFrom) {
 		return b.Number
 	}

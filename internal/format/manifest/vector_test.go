@@ -13,7 +13,9 @@ import (
 )
 
 func TestTheManualsVectorStillHolds(t *testing.T) {
-	network, err := setup.Build(keys.Standard, keys.Seed{}, sim.Layout("a-b"))
+	body := sim.Layout("a-b")
+	body.FirstLayout = true
+	network, err := setup.Build(keys.Standard, keys.Seed{}, body)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -75,6 +75,7 @@ func Complete(body *manifest.Body) {
 		a.Period = cmp.Or(a.Period, 2*time.Second)
 		a.Deadline = cmp.Or(a.Deadline, a.Period)
 		a.WinPermille = cmp.Or(a.WinPermille, 500)
+		a.Caps = a.OrDefault()
 	}
 }
 
