@@ -1,8 +1,8 @@
 package verify
 
 import (
+	"github.com/quarantine-mesh/qmesh/internal/format/incarnation"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/presence"
 )
 
 // Alarm is what a proof or a twin alarm shows about a host.
@@ -37,7 +37,7 @@ func (n *Network) Proof(evidence []byte) (*Alarm, error) {
 
 // Twin checks the evidence of a twin alarm.
 func (n *Network) Twin(evidence []byte) (*Alarm, error) {
-	twin, err := presence.VerifyTwin(n.chain, evidence)
+	twin, err := incarnation.VerifyTwin(n.chain, evidence)
 	if err != nil {
 		return nil, verdict("the twin alarm", err)
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarantine-mesh/qmesh/client"
-	"github.com/quarantine-mesh/qmesh/internal/daemon/hostlog"
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
@@ -52,12 +52,12 @@ func audit(ctx context.Context, service qmeshv1connect.AuditServiceClient, name 
 		return err
 	}
 	host, _ := chain.Latest().HostByName(name) // ReadLog has found it.
-	report, err := view.replay(chain, host, func(from hostlog.Position) (_ hostlog.Page, err error) {
+	report, err := view.replay(chain, host, func(from block.LogPosition) (_ block.Page, err error) {
 		page := first
 		if from != 0 {
 			page, err = readLog(ctx, service, name, from)
 		}
-		return hostlog.Page{At: hostlog.Position(page.GetPosition()), Data: page.GetData(), End: hostlog.Position(page.GetEnd())}, err
+		return block.Page{At: block.LogPosition(page.GetPosition()), Data: page.GetData(), End: block.LogPosition(page.GetEnd())}, err
 	})
 	if err != nil {
 		return err
@@ -72,7 +72,7 @@ func audit(ctx context.Context, service qmeshv1connect.AuditServiceClient, name 
 	return view.print(report)
 }
 
-func readLog(ctx context.Context, service qmeshv1connect.AuditServiceClient, name string, from hostlog.Position) (*qmeshv1.ReadLogResponse, error) {
+func readLog(ctx context.Context, service qmeshv1connect.AuditServiceClient, name string, from block.LogPosition) (*qmeshv1.ReadLogResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	for attempt := 1; ; attempt++ {

@@ -39,9 +39,9 @@ Exit status: 0 the log is sound, 1 it is damaged or shows an offence, 2 it could
 		if err != nil {
 			return err
 		}
-		report, err := view.replay(chain, host, func(from hostlog.Position) (hostlog.Page, error) {
+		report, err := view.replay(chain, host, func(from block.LogPosition) (block.Page, error) {
 			if err := command.Context().Err(); err != nil {
-				return hostlog.Page{}, err
+				return block.Page{}, err
 			}
 			return hostlog.In(folder.Data()).Page(from, 1<<20)
 		})
@@ -67,7 +67,7 @@ func logViewFlags(command *cobra.Command) *logView {
 	return v
 }
 
-func (v *logView) replay(chain *manifest.Chain, host core.HostID, read func(hostlog.Position) (hostlog.Page, error)) (*qmeshv1.LogReport, error) {
+func (v *logView) replay(chain *manifest.Chain, host core.HostID, read func(block.LogPosition) (block.Page, error)) (*qmeshv1.LogReport, error) {
 	if v.last < 0 || v.last > maxLast {
 		return nil, fmt.Errorf("--last must be from 0 to %d", maxLast)
 	}

@@ -5,7 +5,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/quarantine-mesh/qmesh/internal/daemon/hostlog"
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
@@ -20,7 +20,7 @@ func (s auditService) ReadLog(ctx context.Context, r *connect.Request[qmeshv1.Re
 			done(nil, err)
 			return
 		}
-		n.Witness.Fetch(host, hostlog.Position(r.Msg.GetPosition()), func(page hostlog.Page, err error) {
+		n.Witness.Fetch(host, block.LogPosition(r.Msg.GetPosition()), func(page block.Page, err error) {
 			if err != nil {
 				done(nil, refuse(connect.CodeUnavailable, "the log of host %q: %w", r.Msg.GetHost(), err))
 				return

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
 )
 
 // An entry on disk is a head and then a block's record. The head is the mark, the
@@ -51,18 +53,18 @@ type scanner struct {
 	// record is called for each intact entry. Its bytes are good only during the call.
 	record func(at time.Time, record []byte)
 	// damaged is called for each stretch of bad bytes. Torn says that the stretch ends its segment, as a crash leaves it.
-	damaged func(at Position, torn bool)
+	damaged func(at block.LogPosition, torn bool)
 
 	unread []byte
-	next   Position // Where unread ends.
-	bad    Position // Where the present stretch of bad bytes began, or 0.
+	next   block.LogPosition // Where unread ends.
+	bad    block.LogPosition // Where the present stretch of bad bytes began, or 0.
 }
 
-func (s *scanner) feed(page Page) {
+func (s *scanner) feed(page block.Page) {
 	if page.At != s.next {
 		s.end()
 	}
-	s.unread, s.next = append(s.unread, page.Data...), page.At+Position(len(page.Data))
+	s.unread, s.next = append(s.unread, page.Data...), page.At+block.LogPosition(len(page.Data))
 	rest := s.unread
 	for len(rest) >= headSize {
 		size := entrySize(rest)
@@ -73,7 +75,7 @@ func (s *scanner) feed(page Page) {
 			s.mend(false)
 			s.record(time.UnixMilli(int64(binary.BigEndian.Uint64(rest[8:]))), record)
 		} else if s.bad == 0 {
-			s.bad = s.next - Position(len(rest))
+			s.bad = s.next - block.LogPosition(len(rest))
 		}
 		if size == 0 {
 			if size = 1 + bytes.IndexByte(rest[1:], mark[0]); size == 0 {
@@ -88,7 +90,7 @@ func (s *scanner) feed(page Page) {
 // end closes a segment.
 func (s *scanner) end() {
 	if s.bad == 0 && len(s.unread) > 0 {
-		s.bad = s.next - Position(len(s.unread))
+		s.bad = s.next - block.LogPosition(len(s.unread))
 	}
 	s.unread = s.unread[:0]
 	s.mend(true)

@@ -64,15 +64,15 @@ type entry struct {
 
 // Run replays all that the log holds when it begins. Pages come from read, which
 // returns what Dir.Page does. The log may be pruned meanwhile.
-func (p *Replay) Run(read func(from Position) (Page, error)) error {
-	s := scanner{record: p.check, damaged: func(at Position, torn bool) {
+func (p *Replay) Run(read func(from block.LogPosition) (block.Page, error)) error {
+	s := scanner{record: p.check, damaged: func(at block.LogPosition, torn bool) {
 		if p.settle(); torn {
 			p.Torn++
 		} else {
 			p.note("unreadable from %v", at)
 		}
 	}}
-	var from, end Position
+	var from, end block.LogPosition
 	for first := true; first || from < end; first = false {
 		page, err := read(from)
 		if err != nil && p.Proof != nil {
@@ -89,8 +89,8 @@ func (p *Replay) Run(read func(from Position) (Page, error)) error {
 		if page.At < from {
 			return fmt.Errorf("asked for %v, and was given %v", from, page.At)
 		}
-		page.Data = page.Data[:min(Position(len(page.Data)), end-page.At)]
-		p.Bytes, from = p.Bytes+int64(len(page.Data)), page.At+Position(len(page.Data))
+		page.Data = page.Data[:min(block.LogPosition(len(page.Data)), end-page.At)]
+		p.Bytes, from = p.Bytes+int64(len(page.Data)), page.At+block.LogPosition(len(page.Data))
 		s.feed(page)
 		p.settle()
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
 )
 
 const (
@@ -55,13 +56,13 @@ type Ring struct {
 }
 
 type batch struct {
-	at   Position
+	at   block.LogPosition
 	data []byte
 }
 
 type place struct {
 	height uint64
-	at     Position
+	at     block.LogPosition
 	size   int
 }
 
@@ -77,7 +78,7 @@ func Open(fs disk.FS, dir Dir, budget int64, log *slog.Logger) (*Ring, error) {
 		last = segments[len(segments)-1].number
 	}
 	return &Ring{fs: fs, dir: dir, budget: budget, log: log, segments: segments, syncedAt: time.Now(),
-		waiting: batch{at: positionOf(last+1, 0)}, index: make([]place, indexed)}, nil
+		waiting: batch{at: block.LogPositionOf(last+1, 0)}, index: make([]place, indexed)}, nil
 }
 
 // Append copies a block's record. It never waits for the disk.
@@ -89,7 +90,7 @@ func (r *Ring) Append(height uint64, at time.Time, record []byte) {
 		return
 	}
 	r.waiting.data = appendEntry(r.waiting.data, at, record)
-	r.index[height%indexed] = place{height, r.waiting.at + Position(before), len(r.waiting.data) - before}
+	r.index[height%indexed] = place{height, r.waiting.at + block.LogPosition(before), len(r.waiting.data) - before}
 	if before == 0 {
 		r.timer = time.AfterFunc(writeAfter, r.Flush)
 	}
@@ -104,7 +105,7 @@ func (r *Ring) Record(height uint64) []byte {
 	p := r.index[height%indexed]
 	var entry []byte
 	for _, b := range []batch{r.waiting, r.writing} {
-		if start := p.at - b.at; p.at >= b.at && start < Position(len(b.data)) {
+		if start := p.at - b.at; p.at >= b.at && start < block.LogPosition(len(b.data)) {
 			entry = bytes.Clone(b.data[start:][:p.size])
 		}
 	}
@@ -123,7 +124,7 @@ func (r *Ring) Record(height uint64) []byte {
 }
 
 // Page is Dir.Page. A read from the start first writes out what is waiting.
-func (r *Ring) Page(from Position, size int) (Page, error) {
+func (r *Ring) Page(from block.LogPosition, size int) (block.Page, error) {
 	if from == 0 {
 		r.Flush()
 	}
@@ -134,14 +135,14 @@ func (r *Ring) Page(from Position, size int) (Page, error) {
 }
 
 // read takes the last segment's bytes from the file that wrote them, since a disk.FS need not show unsynced writes to others.
-func (r *Ring) read(at Position, size int) ([]byte, error) {
+func (r *Ring) read(at block.LogPosition, size int) ([]byte, error) {
 	r.mu.Lock()
 	file := r.file
-	open := file != nil && r.segments[len(r.segments)-1].number == at.segment()
+	open := file != nil && r.segments[len(r.segments)-1].number == at.Segment()
 	r.mu.Unlock()
 	if open {
 		data := make([]byte, size)
-		if n, _ := file.ReadAt(data, at.offset()); n == size {
+		if n, _ := file.ReadAt(data, at.Offset()); n == size {
 			return data, nil
 		}
 	}
@@ -159,15 +160,15 @@ func (r *Ring) Flush() {
 		return
 	}
 	r.timer.Stop()
-	next := b.at + Position(len(b.data))
-	if next.offset() >= min(maxSegment, r.budget/8) || r.failing {
-		next = positionOf(next.segment()+1, 0)
+	next := b.at + block.LogPosition(len(b.data))
+	if next.Offset() >= min(maxSegment, r.budget/8) || r.failing {
+		next = block.LogPositionOf(next.Segment()+1, 0)
 	}
 	r.writing, r.waiting = b, batch{next, r.spare[:0]}
 	r.mu.Unlock()
 
 	err := r.write(b)
-	if next.offset() == 0 {
+	if next.Offset() == 0 {
 		err = errors.Join(err, r.endSegment())
 	}
 	if err != nil && !r.failing {
@@ -188,18 +189,18 @@ func (r *Ring) write(b batch) error {
 		if err := os.MkdirAll(string(r.dir), 0o750); err != nil {
 			return err
 		}
-		file, err := r.fs.Open(r.dir.path(b.at.segment()))
+		file, err := r.fs.Open(r.dir.path(b.at.Segment()))
 		if err != nil {
 			return err
 		}
 		r.mu.Lock()
-		r.file, r.segments = file, append(r.segments, segment{number: b.at.segment()})
+		r.file, r.segments = file, append(r.segments, segment{number: b.at.Segment()})
 		r.mu.Unlock()
 	}
-	n, err := r.file.WriteAt(b.data, b.at.offset())
+	n, err := r.file.WriteAt(b.data, b.at.Offset())
 	if n > 0 {
 		r.mu.Lock()
-		r.segments[len(r.segments)-1].size = b.at.offset() + int64(n)
+		r.segments[len(r.segments)-1].size = b.at.Offset() + int64(n)
 		r.mu.Unlock()
 	}
 	if r.unsynced += n; err == nil && (r.unsynced >= syncBytes || time.Since(r.syncedAt) >= syncAfter) {

@@ -60,7 +60,7 @@ func (w *writer) seal(blocks int) {
 
 func (w *writer) replay(pageSize int) hostlog.Report {
 	replay := hostlog.Replay{Chain: w.mesh.Chain, Keep: 1}
-	if err := replay.Run(func(from hostlog.Position) (hostlog.Page, error) { return w.dir.Page(from, pageSize) }); err != nil {
+	if err := replay.Run(func(from block.LogPosition) (block.Page, error) { return w.dir.Page(from, pageSize) }); err != nil {
 		w.t.Fatal(err)
 	}
 	return replay.Report
@@ -197,7 +197,7 @@ func TestBlocksReachTheDiskUnasked(t *testing.T) {
 
 func TestAuditedHostCannotKeepAReplayGoingInCircles(t *testing.T) {
 	replay := hostlog.Replay{}
-	err := replay.Run(func(hostlog.Position) (hostlog.Page, error) { return hostlog.Page{At: 1, Data: []byte{1}, End: 9}, nil })
+	err := replay.Run(func(block.LogPosition) (block.Page, error) { return block.Page{At: 1, Data: []byte{1}, End: 9}, nil })
 	if err == nil {
 		t.Errorf("got %v", err)
 	}

@@ -2,7 +2,6 @@ package hostlog
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -15,28 +14,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 )
 
-// Position is a place in a log: a segment's number, from 1, and below it 32 bits of offset.
-type Position uint64
-
-func positionOf(segment uint32, offset int64) Position {
-	return Position(segment)<<32 | Position(offset)
-}
-
-func (p Position) segment() uint32 { return uint32(p >> 32) }
-func (p Position) offset() int64   { return int64(uint32(p)) }
-
-func (p Position) String() string {
-	return fmt.Sprintf("byte %d of %s", p.offset(), segmentName(p.segment()))
-}
-
-// Page is a stretch of one segment, as it lies on disk.
-type Page struct {
-	At   Position
-	Data []byte // Empty at the end of the log.
-	// End is where the log ended when the page was read.
-	End Position
-}
-
 // Dir is the folder of a log's segments. It may be read while a host writes to it.
 type Dir string
 
@@ -48,9 +25,7 @@ type segment struct {
 	size   int64
 }
 
-func segmentName(number uint32) string { return fmt.Sprintf("%010d.log", number) }
-
-func (d Dir) path(number uint32) string { return filepath.Join(string(d), segmentName(number)) }
+func (d Dir) path(number uint32) string { return filepath.Join(string(d), block.SegmentName(number)) }
 
 // segments lists the folder, oldest first. A missing folder is an empty log.
 func (d Dir) segments() ([]segment, error) {
@@ -61,7 +36,7 @@ func (d Dir) segments() ([]segment, error) {
 	var found []segment
 	for _, file := range files {
 		number, err := strconv.ParseUint(strings.TrimSuffix(file.Name(), ".log"), 10, 32)
-		if err != nil || number == 0 || file.Name() != segmentName(uint32(number)) {
+		if err != nil || number == 0 || file.Name() != block.SegmentName(uint32(number)) {
 			continue
 		}
 		if info, err := file.Info(); err == nil { // Otherwise it has just been pruned.
@@ -72,29 +47,29 @@ func (d Dir) segments() ([]segment, error) {
 }
 
 // Page returns up to size bytes from the given position, or from the first one after it that is still kept.
-func (d Dir) Page(from Position, size int) (Page, error) {
+func (d Dir) Page(from block.LogPosition, size int) (block.Page, error) {
 	segments, err := d.segments()
 	if err != nil {
-		return Page{}, err
+		return block.Page{}, err
 	}
 	return readPage(segments, from, size, d.read)
 }
 
-func readPage(segments []segment, from Position, size int, read func(at Position, size int) ([]byte, error)) (page Page, err error) {
+func readPage(segments []segment, from block.LogPosition, size int, read func(at block.LogPosition, size int) ([]byte, error)) (page block.Page, err error) {
 	if n := len(segments); n > 0 {
-		page.End = positionOf(segments[n-1].number, segments[n-1].size)
+		page.End = block.LogPositionOf(segments[n-1].number, segments[n-1].size)
 	}
 	for _, s := range segments {
-		page.At = max(from, positionOf(s.number, 0))
-		if page.At >= positionOf(s.number, s.size) {
+		page.At = max(from, block.LogPositionOf(s.number, 0))
+		if page.At >= block.LogPositionOf(s.number, s.size) {
 			continue
 		}
-		page.Data, err = read(page.At, int(min(int64(size), s.size-page.At.offset())))
+		page.Data, err = read(page.At, int(min(int64(size), s.size-page.At.Offset())))
 		if !errors.Is(err, fs.ErrNotExist) && (err != nil || len(page.Data) > 0) {
 			return page, err
 		}
 	}
-	return Page{At: page.End, End: page.End}, nil
+	return block.Page{At: page.End, End: page.End}, nil
 }
 
 // LastHead returns the chain's head after the last intact block near the end of the log, or zero.
@@ -105,9 +80,9 @@ func (d Dir) LastHead() (head keys.Hash) {
 		return head
 	}
 	last := segments[len(segments)-1]
-	page, _ := readPage(segments, positionOf(last.number, max(0, last.size-tail)), tail, d.read)
+	page, _ := readPage(segments, block.LogPositionOf(last.number, max(0, last.size-tail)), tail, d.read)
 	var latest []byte
-	s := scanner{record: func(_ time.Time, record []byte) { latest = append(latest[:0], record...) }, damaged: func(Position, bool) {}}
+	s := scanner{record: func(_ time.Time, record []byte) { latest = append(latest[:0], record...) }, damaged: func(block.LogPosition, bool) {}}
 	s.feed(page)
 	if record, err := block.DecodeRecord(latest); err == nil {
 		head = record.Header.Head()
@@ -115,13 +90,13 @@ func (d Dir) LastHead() (head keys.Hash) {
 	return head
 }
 
-func (d Dir) read(at Position, size int) ([]byte, error) {
-	file, err := os.Open(d.path(at.segment()))
+func (d Dir) read(at block.LogPosition, size int) ([]byte, error) {
+	file, err := os.Open(d.path(at.Segment()))
 	if err != nil {
 		return nil, err
 	}
 	data := make([]byte, size)
-	n, err := file.ReadAt(data, at.offset())
+	n, err := file.ReadAt(data, at.Offset())
 	if errors.Is(err, io.EOF) {
 		err = nil
 	}

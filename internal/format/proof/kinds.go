@@ -4,8 +4,8 @@ import (
 	"fmt"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/format/incarnation"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/presence"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
@@ -23,7 +23,7 @@ var kinds = map[core.ProofKind]struct {
 	core.ProofForkedLog:          {"forked-log", block.CheckForkedLog},
 	core.ProofBrokenLog:          {"broken-log", block.CheckBrokenLog},
 	core.ProofFalsifiedLog:       {"falsified-log", block.CheckFalsifiedLog},
-	core.ProofEarlyVote:          {"early-vote", presence.CheckEarlyVote},
+	core.ProofEarlyVote:          {"early-vote", incarnation.CheckEarlyVote},
 }
 
 // Name returns a kind's name as operators and the API see it.

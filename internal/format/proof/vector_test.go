@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/incarnation"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/presence"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/quarantine"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
@@ -25,7 +25,7 @@ func TestFormatsMatchTheManual(t *testing.T) {
 		"vouch body":        vouch.Body,
 		"false vouch":       proof.Encode(proof.Refute(&vouch, 0, lie)),
 		"holding":           quarantine.EncodeHolding([]keys.Public{{0xab}}),
-		"announcement body": presence.AnnouncementBody(sim.Epoch, vouch.Incarnation),
+		"announcement body": incarnation.AnnouncementBody(sim.Epoch, vouch.Incarnation),
 	} {
 		if want := hex.EncodeToString(vector); !strings.Contains(strings.Join(strings.Fields(string(page)), ""), want) {
 			t.Errorf("the page lacks the %s: %s", name, want)

@@ -78,6 +78,12 @@ type Presence interface {
 	// Heard is Observe for a statement that its signer has just sent over its own
 	// link, which shows that the incarnation is still running.
 	Heard(statement *Statement) bool
+	// Compare takes two checked statements of one slot. If they conflict it reports the proof
+	// that they make or, if two incarnations of one host signed them, raises a twin alarm.
+	Compare(a, b *Statement)
+	// RepeatedTwin reports whether a host's present key has drawn more than one twin
+	// alarm. Such a host has lost its turns as an opener: it gets only slots that no other claims.
+	RepeatedTwin(host HostID) bool
 	// MayVote reports whether this incarnation may give a ballot, an endorsement or
 	// a commitment in a slot that begins at the given time. Giving one otherwise convicts.
 	MayVote(slotStart time.Time) bool

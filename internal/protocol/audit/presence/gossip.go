@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/incarnation"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -83,7 +84,7 @@ func (g *gossip) peer(host core.HostID) *peer {
 
 // greet opens a connection, at once: a twin may hold the link for only a moment.
 func (g *gossip) greet(host core.HostID, n *peer) {
-	if twin := g.presence.Twin(g.env.Self); twin != nil && twin.Kind != TwinHeard {
+	if twin := g.presence.Twin(g.env.Self); twin != nil && twin.Kind.Conclusive() {
 		g.post(host, EncodeAlarm(twin.Evidence))
 	}
 	n.owed.Add(int(g.env.Self))
@@ -92,7 +93,7 @@ func (g *gossip) greet(host core.HostID, n *peer) {
 	opening.Int(g.env.Wall().UnixMilli())
 	g.sendNews(host, n, opening)
 	for _, twin := range g.presence.twins {
-		if twin.Kind != TwinHeard {
+		if twin.Kind.Conclusive() {
 			n.owedAlarms.Add(int(twin.Host))
 		}
 	}
@@ -151,7 +152,7 @@ func (g *gossip) receive(packet core.Packet) {
 	case packetRelic:
 		g.presence.takeRelic(body, func() bool { return g.afford(n) })
 	case packetAlarm:
-		if g.presence.wantsAlarm(body) && TwinKind(body[0]) != TwinHeard && g.afford(n) {
+		if g.presence.wantsAlarm(body) && incarnation.TwinKind(body[0]).Conclusive() && g.afford(n) {
 			g.presence.raise(body)
 		}
 	}
@@ -160,7 +161,7 @@ func (g *gossip) receive(packet core.Packet) {
 func (g *gossip) readNews(n *peer, r *wire.Reader) {
 	afford := func() bool { return g.afford(n) }
 	for _, encoded := range wire.List(r, maxNews, func(r *wire.Reader) []byte { return r.Bytes(maxAnnouncement) }) {
-		a, err := decodeAnnouncement(encoded)
+		a, err := incarnation.DecodeAnnouncement(encoded)
 		if err != nil || !g.presence.current(&a.Statement) {
 			continue
 		}
@@ -243,7 +244,7 @@ func (g *gossip) sendNews(host core.HostID, n *peer, opening wire.Writer) {
 func (g *gossip) sendAlarms(host core.HostID, n *peer) {
 	owed := slices.Collect(n.owedAlarms.All())
 	for _, id := range owed[:min(len(owed), maxAlarms)] {
-		if twin := g.presence.Twin(core.HostID(id)); twin.Kind == TwinHeard || g.post(host, EncodeAlarm(twin.Evidence)) {
+		if twin := g.presence.Twin(core.HostID(id)); !twin.Kind.Conclusive() || g.post(host, EncodeAlarm(twin.Evidence)) {
 			n.owedAlarms.Remove(id)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/incarnation"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -51,6 +52,7 @@ type entry struct {
 	lingered time.Duration    // and for how long it has kept sending.
 
 	twin      *Twin
+	repeated  bool
 	nextAlarm time.Duration
 }
 
@@ -92,7 +94,7 @@ func (p *Presence) settle(host core.HostID, e *entry) {
 	if e.announcement == nil {
 		return
 	}
-	if a, err := decodeAnnouncement(e.announcement); err != nil || a.VerifyCurrent(p.env.Chain) != nil {
+	if a, err := incarnation.DecodeAnnouncement(e.announcement); err != nil || a.VerifyCurrent(p.env.Chain) != nil {
 		e.announcement, e.announced = nil, core.Incarnation{}
 		return
 	}
@@ -100,18 +102,18 @@ func (p *Presence) settle(host core.HostID, e *entry) {
 }
 
 // advance records a checked incarnation. If it is news, watchers hear of it after the present event.
-func (p *Presence) advance(host core.HostID, e *entry, incarnation core.Incarnation, news bool) {
-	if incarnation.Compare(e.newest) <= 0 || host == p.env.Self {
+func (p *Presence) advance(host core.HostID, e *entry, start core.Incarnation, news bool) {
+	if start.Compare(e.newest) <= 0 || host == p.env.Self {
 		return
 	}
-	e.newest = incarnation
+	e.newest = start
 	if news {
 		p.env.After(0, func() { p.env.HostRestarted.Fire(host) })
 	}
 }
 
 // learn takes an announcement from a neighbour, and reports whether it is now the one held. afford is asked before each check.
-func (p *Presence) learn(a *Announcement, encoded []byte, afford func() bool) bool {
+func (p *Presence) learn(a *incarnation.Announcement, encoded []byte, afford func() bool) bool {
 	e := p.entry(a.Host)
 	if bytes.Equal(encoded, e.announcement) {
 		return true
@@ -147,10 +149,10 @@ func (p *Presence) Newest(host core.HostID) (core.Incarnation, bool) {
 }
 
 // Announcement returns the newest announcement held of a host of the manifest, once checked.
-func (p *Presence) Announcement(host core.HostID) (Announcement, bool) {
+func (p *Presence) Announcement(host core.HostID) (incarnation.Announcement, bool) {
 	e := p.entry(host)
 	p.settle(host, e)
-	a, err := decodeAnnouncement(e.announcement)
+	a, err := incarnation.DecodeAnnouncement(e.announcement)
 	return a, err == nil
 }
 
@@ -176,20 +178,16 @@ func (p *Presence) Observe(s *core.Statement) bool {
 
 func (p *Presence) observeBallot(e *entry, s *core.Statement, slotStart time.Time) {
 	if e.announced == s.Incarnation {
-		if a, err := decodeAnnouncement(e.announcement); err == nil && slotStart.Before(a.VotesFrom) {
+		if a, err := incarnation.DecodeAnnouncement(e.announcement); err == nil && slotStart.Before(a.VotesFrom) {
 			if p.settle(s.Host, e); e.announcement != nil && !p.env.Standing.Quarantined(s.Host) {
-				p.env.Standing.Report(EarlyVote(&a.Statement, s))
+				p.env.Standing.Report(incarnation.EarlyVote(&a.Statement, s))
 			}
 		}
 	}
 	order := s.Incarnation.Compare(e.ballotBy)
-	if order != 0 && e.ballot != nil && slotStart.Equal(e.ballotSlot) {
+	if order != 0 && e.ballot != nil {
 		held, _ := core.DecodeStatement(e.ballot, "") // Encoded below.
-		older, newer := &held, s
-		if order < 0 {
-			older, newer = s, &held
-		}
-		p.raise(TwinEvidence(TwinVoted, older, newer))
+		p.Compare(&held, s)
 	}
 	if order > 0 || order == 0 && slotStart.After(e.ballotSlot) {
 		e.ballot, e.ballotBy, e.ballotSlot = s.Encode(), s.Incarnation, slotStart
@@ -210,7 +208,7 @@ func (p *Presence) Heard(s *core.Statement) bool {
 	e.lingered, e.heardAt = e.lingered+min(now-e.heardAt, lingering/2), now
 	if e.lingered >= lingering && e.announced == e.newest {
 		if newer, ok := p.Announcement(s.Host); ok {
-			p.raise(TwinEvidence(TwinHeard, s, &newer.Statement))
+			p.raise(incarnation.TwinEvidence(incarnation.TwinHeard, s, &newer.Statement))
 		}
 	}
 	return false

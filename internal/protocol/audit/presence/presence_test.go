@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/incarnation"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof/prooftest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
@@ -44,7 +45,7 @@ func wantAlarms(t *testing.T, mesh *sim.Mesh, about ...core.HostID) {
 		}
 		var got []core.HostID
 		for _, twin := range host.Node.Presence.Twins() {
-			if _, err := presence.VerifyTwin(mesh.Chain, twin.Evidence); err != nil {
+			if _, err := incarnation.VerifyTwin(mesh.Chain, twin.Evidence); err != nil {
 				t.Error(err)
 			}
 			got = append(got, twin.Host)
@@ -117,7 +118,7 @@ func TestHostPausedBeforeItHearsOfItsEarlierLifeRaisesNoAlarm(t *testing.T) {
 func TestShutOutIncarnationThatKeepsSendingIsReported(t *testing.T) {
 	mesh := start()
 	a, b := mesh.Host("a"), mesh.Host("b")
-	older := b.Node.Env.Sign(presence.PurposeSighting, nil)
+	older := b.Node.Env.Sign(incarnation.PurposeSighting, nil)
 	b.Crash()
 	b.Start()
 	for sent := range 3 {
@@ -255,23 +256,23 @@ func TestVotingBelowTheAnnouncedFirstSlotConvicts(t *testing.T) {
 func TestForgedAnnouncementsAndAlarmsShutNobodyOut(t *testing.T) {
 	mesh := sim.New(sim.Options{Body: sim.Layout("a-b b-c c-d d-e"), Seed: 1})
 	liar, victim := mesh.Host("a"), mesh.Host("e")
-	before := victim.Node.Env.Sign(presence.PurposeAnnouncement, presence.AnnouncementBody(sim.Epoch, core.Incarnation{}))
+	before := victim.Node.Env.Sign(incarnation.PurposeAnnouncement, incarnation.AnnouncementBody(sim.Epoch, core.Incarnation{}))
 	victim.Crash()
 	send := func(payload []byte) {
 		liar.Do(func(n *node.Node) { n.Env.Net.Send(core.Path{liar.ID, 1}, core.PortPresence, core.ClassProof, payload) })
 		mesh.Run(time.Second)
 	}
 	mesh.Run(time.Second)
-	forged := core.Statement{Purpose: presence.PurposeAnnouncement, Host: victim.ID, Incarnation: core.Incarnation{Number: 1<<64 - 1}, Body: before.Body}
+	forged := core.Statement{Purpose: incarnation.PurposeAnnouncement, Host: victim.ID, Incarnation: core.Incarnation{Number: 1<<64 - 1}, Body: before.Body}
 	forged.Sign(mesh.Chain.Latest(), liar.Signer)
 	send(presence.EncodeNews(forged.Encode()))
 	send(presence.EncodeRelic(forged.Encode()))
 
 	victim.Start()
 	mesh.Run(2 * time.Second)
-	after := victim.Node.Env.Sign(presence.PurposeAnnouncement, presence.AnnouncementBody(sim.Epoch, before.Incarnation))
-	for kind := range presence.TwinHeard + 2 {
-		send(presence.EncodeAlarm(presence.TwinEvidence(kind, &before, &after)))
+	after := victim.Node.Env.Sign(incarnation.PurposeAnnouncement, incarnation.AnnouncementBody(sim.Epoch, before.Incarnation))
+	for kind := range incarnation.TwinHeard + 2 {
+		send(presence.EncodeAlarm(incarnation.TwinEvidence(kind, &before, &after)))
 	}
 	wantKnownEverywhere(t, mesh, victim)
 	wantAlarms(t, mesh)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/incarnation"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
@@ -38,7 +39,7 @@ func (p *Presence) begin() {
 	env.Incarnation = core.Incarnation{Number: max(last.Incarnation.Number+1, uint64(max(0, now.UnixMilli()))), Nonce: env.Rand.Uint64()}
 	p.votesFrom = votesFrom
 
-	own := env.Sign(PurposeAnnouncement, AnnouncementBody(votesFrom, last.Incarnation))
+	own := env.Sign(incarnation.PurposeAnnouncement, incarnation.AnnouncementBody(votesFrom, last.Incarnation))
 	e := p.entry(env.Self)
 	e.announcement, e.announced, e.checked, e.newest = own.Encode(), env.Incarnation, true, env.Incarnation
 	p.noteStart(e.announcement)
@@ -48,11 +49,11 @@ func (p *Presence) begin() {
 }
 
 // lastStart returns this host's newest start that the disk or the process has kept, or a zero one. VotesFrom is zero if only a relic shows it.
-func (p *Presence) lastStart() (last Announcement) {
+func (p *Presence) lastStart() (last incarnation.Announcement) {
 	for _, kept := range [][]byte{p.env.Disk.Get(selfTable, lastKey), p.env.LastStart} {
 		if s, err := core.DecodeStatement(kept, ""); err == nil && s.Incarnation.Compare(last.Incarnation) > 0 {
-			if last, err = ParseAnnouncement(s); err != nil {
-				last = Announcement{Statement: s}
+			if last, err = incarnation.ParseAnnouncement(s); err != nil {
+				last = incarnation.Announcement{Statement: s}
 			}
 		}
 	}
@@ -98,14 +99,14 @@ func (p *Presence) checkClock() {
 // If it names this incarnation, it began later, and so is a twin. If not, it may be
 // an earlier life that the disk has forgotten. Moving past it is right either way:
 // the next incarnation will name it, and if it is alive it will halt.
-func (p *Presence) superseded(newer *Announcement) {
+func (p *Presence) superseded(newer *incarnation.Announcement) {
 	if p.leaving || newer.Follows != p.env.Incarnation {
 		p.movePast(&newer.Statement)
 		return
 	}
 	p.leaving = true
-	sighting := p.env.Sign(PurposeSighting, sightingBody(newer.Incarnation))
-	p.raise(TwinEvidence(TwinSighted, &sighting, &newer.Statement))
+	sighting := p.env.Sign(incarnation.PurposeSighting, incarnation.SightingBody(newer.Incarnation))
+	p.raise(incarnation.TwinEvidence(incarnation.TwinSighted, &sighting, &newer.Statement))
 	p.env.After(lastWords, func() {
 		p.env.Halt(fmt.Errorf("%w (incarnation %v): stop one of the two, or give the host a new key", ErrTwin, newer.Incarnation))
 	})

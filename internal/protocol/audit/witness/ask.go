@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/daemon/hostlog"
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
@@ -16,9 +15,8 @@ import (
 
 const (
 	answerWait = 3 * time.Second
-	// maxRequests bounds the questions that await an answer or its replay, and maxAsked those to one host.
-	maxRequests = 512
-	maxAsked    = 6
+	// maxAsked bounds the challenges to one host that await an answer or its replay.
+	maxAsked = 6
 	// A host is suspect after refusalsToSuspect challenges in a row that it has not met, until suspicionLasts has passed.
 	refusalsToSuspect = 3
 	suspicionLasts    = time.Minute
@@ -26,15 +24,6 @@ const (
 
 // ErrNoAnswer marks a fetch that timed out. Silence is never guilt.
 var ErrNoAnswer = errors.New("no answer")
-
-// request is a question whose answer is being put together.
-type request struct {
-	host    core.HostID
-	answer  []byte
-	timeout core.Timer
-	// done gets the answer, or false after answerWait.
-	done func(answer []byte, ok bool)
-}
 
 // refusal is the state of the questions to one host.
 type refusal struct {
@@ -45,29 +34,7 @@ type refusal struct {
 
 // ask sends a question, made for a new ID, and reports whether done will be called.
 func (w *Witness) ask(path core.Path, class core.Class, question func(id uint64) []byte, done func(answer []byte, ok bool)) bool {
-	id := w.env.Rand.Uint64()
-	if len(w.requests) >= maxRequests || !w.sendAs(class, path, question(id)) {
-		return false
-	}
-	w.requests[id] = &request{host: path[len(path)-1], done: done, timeout: w.env.After(answerWait, func() {
-		delete(w.requests, id)
-		done(nil, false)
-	})}
-	return true
-}
-
-func (w *Witness) answered(from core.HostID, r *wire.Reader) {
-	p := readPart(r)
-	request := w.requests[p.id]
-	if r.Err() != nil || request == nil || request.host != from || p.offset != len(request.answer) || p.offset+len(p.data) > p.total {
-		return
-	}
-	defer w.charge(w.Stopwatch())
-	if request.answer = append(request.answer, p.data...); len(request.answer) == p.total {
-		delete(w.requests, p.id)
-		request.timeout.Stop()
-		request.done(request.answer, true)
-	}
+	return len(path) > 1 && w.requests.Ask(path[len(path)-1], answerWait, func(id uint64) bool { return w.sendAs(class, path, question(id)) }, done)
 }
 
 // challenge asks the host at the end of a path for blocks, and replays them. It calls shown with each one's header.
@@ -189,9 +156,9 @@ func (w *Witness) Suspects() []core.HostID {
 }
 
 // Fetch gets a page of any host's log, for an operator's audit. It calls done once, on the loop.
-func (w *Witness) Fetch(host core.HostID, from hostlog.Position, done func(hostlog.Page, error)) {
+func (w *Witness) Fetch(host core.HostID, from block.LogPosition, done func(block.Page, error)) {
 	if host == w.env.Self {
-		var page hostlog.Page
+		var page block.Page
 		var err error
 		w.work(func() { page, err = w.Log.Page(from, pageSize) }, func() { done(page, err) })
 		return
@@ -201,11 +168,11 @@ func (w *Witness) Fetch(host core.HostID, from hostlog.Position, done func(hostl
 	if !w.ask(path, core.ClassMessage, func(id uint64) []byte { return EncodeFetch(id, from) }, func(answer []byte, ok bool) {
 		if !ok {
 			w.env.Routes.Lost(path)
-			done(hostlog.Page{}, fmt.Errorf("%w within %v", ErrNoAnswer, answerWait))
+			done(block.Page{}, fmt.Errorf("%w within %v", ErrNoAnswer, answerWait))
 			return
 		}
 		done(decodePage(answer))
 	}) {
-		w.env.After(answerWait/4, func() { done(hostlog.Page{}, fmt.Errorf("%w: no path to the host is open", ErrNoAnswer)) })
+		w.env.After(answerWait/4, func() { done(block.Page{}, fmt.Errorf("%w: no path to the host is open", ErrNoAnswer)) })
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/incarnation"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof/prooftest"
@@ -12,6 +13,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/witness"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/request"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
@@ -22,14 +24,14 @@ func FuzzPackets(f *testing.F) {
 	liar := sim.New(sim.Options{Body: sim.Layout(edges)}).Hosts[0]
 	env, lie := liar.Node.Env, prooftest.Fork(liar, 2, 0)
 	vouch := env.Sign(proof.PurposeVouch, proof.VouchBody(lie, 1))
-	start := env.Sign(presence.PurposeAnnouncement, presence.AnnouncementBody(sim.Epoch, env.Incarnation))
+	start := env.Sign(incarnation.PurposeAnnouncement, incarnation.AnnouncementBody(sim.Epoch, env.Incarnation))
 	span := witness.Span{Header: *prooftest.Header(liar, 2, env.Incarnation, 128, "")}
 	for port, payloads := range [][][]byte{
 		{quarantine.EncodeOffer(keys.Public{}, &vouch, lie), quarantine.EncodeHolding([]keys.Public{{1}})},
-		{presence.EncodeNews(start.Encode()), presence.EncodeAlarm(presence.TwinEvidence(presence.TwinSighted, &vouch, &start))},
+		{presence.EncodeNews(start.Encode()), presence.EncodeAlarm(incarnation.TwinEvidence(incarnation.TwinSighted, &vouch, &start))},
 		{
 			witness.EncodeSpan(witness.PacketHead, &span), witness.EncodeSpan(witness.PacketCheckpoint, &span), witness.EncodeFetch(1, 2),
-			(&witness.Challenge{Brief: true, Heights: []uint64{1}}).Encode(), witness.EncodeAnswer(1, []byte{0})[0],
+			(&witness.Challenge{Brief: true, Heights: []uint64{1}}).Encode(), request.Answer(witness.PacketAnswer, 1, []byte{0})[0],
 		},
 	} {
 		for _, payload := range payloads {

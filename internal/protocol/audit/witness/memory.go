@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/daemon/hostlog"
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
 )
 
 // memoryLog is the Log of a host without files. It answers challenges, and has no pages.
@@ -32,4 +32,4 @@ func (l *memoryLog) Record(height uint64) []byte {
 	return l.records[height]
 }
 
-func (*memoryLog) Page(hostlog.Position, int) (hostlog.Page, error) { return hostlog.Page{}, nil }
+func (*memoryLog) Page(block.LogPosition, int) (block.Page, error) { return block.Page{}, nil }

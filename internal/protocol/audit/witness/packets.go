@@ -1,11 +1,11 @@
 package witness
 
 import (
-	"github.com/quarantine-mesh/qmesh/internal/daemon/hostlog"
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/request"
 )
 
 // The first byte of a packet on core.PortWitness. None is signed: all that can
@@ -25,10 +25,9 @@ const (
 
 const (
 	maxHeights = checkpointEvery
-	maxPart    = core.MaxPayload - 64
 	// maxAnswer is the most that a host sends for one challenge. It leaves out the blocks that do not fit.
 	maxAnswer = 1 << 20
-	pageSize  = 4*maxPart - 32
+	pageSize  = 4*request.MaxPart - 32
 )
 
 // EncodeSpan returns a PacketHead or a PacketCheckpoint.
@@ -78,14 +77,14 @@ func readChallenge(r *wire.Reader) Challenge {
 }
 
 // EncodeFetch returns a PacketFetch.
-func EncodeFetch(id uint64, from hostlog.Position) []byte {
+func EncodeFetch(id uint64, from block.LogPosition) []byte {
 	w := wire.Writer{PacketFetch}
 	w.Fixed64(id)
 	w.Fixed64(uint64(from))
 	return w
 }
 
-func encodePage(page hostlog.Page) []byte {
+func encodePage(page block.Page) []byte {
 	var w wire.Writer
 	w.Fixed64(uint64(page.At))
 	w.Fixed64(uint64(page.End))
@@ -93,32 +92,8 @@ func encodePage(page hostlog.Page) []byte {
 	return w
 }
 
-func decodePage(answer []byte) (hostlog.Page, error) {
+func decodePage(answer []byte) (block.Page, error) {
 	r := wire.NewReader(answer)
-	page := hostlog.Page{At: hostlog.Position(r.Fixed64()), End: hostlog.Position(r.Fixed64()), Data: r.Rest()}
+	page := block.Page{At: block.LogPosition(r.Fixed64()), End: block.LogPosition(r.Fixed64()), Data: r.Rest()}
 	return page, r.Finish()
-}
-
-// part is one packet of an answer. The parts take one path, so they arrive in order or not at all.
-type part struct {
-	id            uint64
-	total, offset int
-	data          []byte
-}
-
-// EncodeAnswer cuts an answer into PacketAnswers.
-func EncodeAnswer(id uint64, answer []byte) (packets [][]byte) {
-	for offset := 0; offset == 0 || offset < len(answer); offset += maxPart {
-		w := wire.Writer{PacketAnswer}
-		w.Fixed64(id)
-		w.Count(len(answer))
-		w.Count(offset)
-		w.Raw(answer[offset:min(len(answer), offset+maxPart)])
-		packets = append(packets, w)
-	}
-	return packets
-}
-
-func readPart(r *wire.Reader) part {
-	return part{r.Fixed64(), r.Below(maxAnswer + 1), r.Below(maxAnswer + 1), r.Rest()}
 }

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/daemon/hostlog"
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/request"
 )
 
 const (
@@ -36,7 +36,7 @@ type asker struct {
 type fetch struct {
 	back core.Path
 	id   uint64
-	from hostlog.Position
+	from block.LogPosition
 }
 
 // challenged answers a neighbour or a witness with an entry for each height: its
@@ -86,7 +86,7 @@ func readRecords(log Log, c *Challenge) (answer wire.Writer, read int) {
 }
 
 func (w *Witness) answer(back core.Path, id uint64, answer []byte) {
-	for _, packet := range EncodeAnswer(id, answer) {
+	for _, packet := range request.Answer(PacketAnswer, id, answer) {
 		if !w.send(back, packet) {
 			return
 		}
@@ -94,7 +94,7 @@ func (w *Witness) answer(back core.Path, id uint64, answer []byte) {
 }
 
 // fetched queues an operator's audit. Hosts take turns, one page each.
-func (w *Witness) fetched(packet core.Packet, id uint64, from hostlog.Position) {
+func (w *Witness) fetched(packet core.Packet, id uint64, from block.LogPosition) {
 	if len(w.fetches) < maxFetches && !slices.ContainsFunc(w.fetches, func(f fetch) bool { return f.back[len(f.back)-1] == packet.Origin }) {
 		w.fetches = append(w.fetches, fetch{packet.Path.Reversed(), id, from})
 		w.serveFetch()
@@ -107,7 +107,7 @@ func (w *Witness) serveFetch() {
 	}
 	f := w.fetches[0]
 	w.fetches, w.fetching = slices.Delete(w.fetches, 0, 1), true
-	var page hostlog.Page
+	var page block.Page
 	var err error
 	w.work(func() { page, err = w.Log.Page(f.from, pageSize) }, func() {
 		if err != nil {

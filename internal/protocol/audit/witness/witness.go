@@ -11,13 +11,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/daemon/hostlog"
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/graph"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/relay"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/request"
 )
 
 const (
@@ -34,8 +34,8 @@ type Log interface {
 	Append(height uint64, at time.Time, record []byte)
 	// Record returns a recent record of this incarnation, or nil.
 	Record(height uint64) []byte
-	// Page is hostlog.Dir.Page.
-	Page(from hostlog.Position, size int) (hostlog.Page, error)
+	// Page returns up to size bytes from the given position, or from the first one after it that is still kept.
+	Page(from block.LogPosition, size int) (block.Page, error)
 }
 
 // Cost is what audits have cost this host since it started, apart from carrying their packets.
@@ -73,7 +73,7 @@ type Witness struct {
 	// strainedUntil is set by a late tick. Silence then more likely comes from overload, which searches and detours would add to.
 	strainedUntil time.Duration
 
-	requests map[uint64]*request
+	requests *request.Matcher
 	refusals map[core.HostID]*refusal
 	server
 }
@@ -84,7 +84,7 @@ func New(env *core.Env, r *relay.Relay) *Witness {
 		Log: &memoryLog{}, Stopwatch: stoppedWatch, env: env,
 		origins: map[core.HostID]*pace.Allowance{}, drawn: map[core.HostID][]core.HostID{},
 		neighbours: map[core.HostID]*neighbour{}, wards: map[core.HostID]*window{},
-		requests: map[uint64]*request{}, refusals: map[core.HostID]*refusal{}, server: server{askers: map[core.HostID]*asker{}},
+		requests: request.NewMatcher(env, maxAnswer), refusals: map[core.HostID]*refusal{}, server: server{askers: map[core.HostID]*asker{}},
 	}
 	r.Sealed.Watch(func(sealed *block.Sealed) {
 		header := sealed.Header
@@ -120,7 +120,8 @@ func (w *Witness) receive(packet core.Packet) {
 	r := wire.NewReader(packet.Payload)
 	kind := r.Byte()
 	if kind == PacketAnswer && !packet.Flooded {
-		w.answered(packet.Origin, r) // It needs an ID that we chose, so it needs no allowance.
+		defer w.charge(w.Stopwatch())
+		w.requests.Receive(packet) // It needs an ID that we chose, so it needs no allowance.
 		return
 	}
 	if packet.Flooded && kind != PacketHead || !allowance.Take(w.env.Now(), packetGap, packetBurst) {
@@ -144,7 +145,7 @@ func (w *Witness) receive(packet core.Packet) {
 		}
 	case PacketFetch:
 		if id, from := r.Fixed64(), r.Fixed64(); r.Finish() == nil {
-			w.fetched(packet, id, hostlog.Position(from))
+			w.fetched(packet, id, block.LogPosition(from))
 		}
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/daemon/hostlog"
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof/prooftest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/witness"
@@ -275,8 +275,8 @@ type paged struct {
 	data []byte
 }
 
-func (l paged) Page(from hostlog.Position, size int) (hostlog.Page, error) {
-	return hostlog.Page{At: from, Data: l.data[from:min(len(l.data), int(from)+size)], End: hostlog.Position(len(l.data))}, nil
+func (l paged) Page(from block.LogPosition, size int) (block.Page, error) {
+	return block.Page{At: from, Data: l.data[from:min(len(l.data), int(from)+size)], End: block.LogPosition(len(l.data))}, nil
 }
 
 func TestOperatorFetchesALogAcrossTheMesh(t *testing.T) {
@@ -291,7 +291,7 @@ func TestOperatorFetchesALogAcrossTheMesh(t *testing.T) {
 	var failure error
 	var next func()
 	next = func() {
-		auditor.Node.Witness.Fetch(far.ID, hostlog.Position(len(got)), func(page hostlog.Page, err error) {
+		auditor.Node.Witness.Fetch(far.ID, block.LogPosition(len(got)), func(page block.Page, err error) {
 			if got, failure = append(got, page.Data...), err; len(page.Data) > 0 {
 				next()
 			}

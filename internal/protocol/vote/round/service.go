@@ -150,11 +150,7 @@ func (s *Service) check(urgency core.Urgency, verify func(*manifest.Chain) error
 }
 
 // compare reports the proof that two statements make, if they conflict.
-func (s *Service) compare(a, b *core.Statement) {
-	if proof, ok := tally.Conflict(a, b); ok {
-		s.env.Standing.Report(proof)
-	}
-}
+func (s *Service) compare(a, b *core.Statement) { s.env.Presence.Compare(a, b) }
 
 // signer returns a way to sign as this incarnation that may be used beside the loop.
 func (s *Service) signer() tally.Sign {

@@ -6,11 +6,11 @@ import (
 	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/format/incarnation"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/presence"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/quarantine"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/relay"
@@ -175,7 +175,7 @@ func (c *campaign) frameByVote(d *dossier) (core.Proof, core.HostID) {
 	case 0:
 		return tally.Forgery(&a), a.Host
 	case 1:
-		return presence.EarlyVote(&a, &b), a.Host
+		return incarnation.EarlyVote(&a, &b), a.Host
 	case 2:
 		b.Signature = malleated(b.Signature)
 	case 3:

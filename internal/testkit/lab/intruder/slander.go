@@ -4,8 +4,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/quarantine-mesh/qmesh/internal/daemon/hostlog"
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/format/incarnation"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/presence"
@@ -69,9 +69,9 @@ func (c *campaign) falseHolding(*dossier, core.HostID) lie {
 func (c *campaign) forgedAnnouncement(host core.HostID) core.Statement {
 	follows, _ := c.env.Presence.Newest(host)
 	return core.Statement{
-		Purpose: presence.PurposeAnnouncement, Manifest: c.env.Manifest().Number, Host: host,
+		Purpose: incarnation.PurposeAnnouncement, Manifest: c.env.Manifest().Number, Host: host,
 		Incarnation: core.Incarnation{Number: math.MaxUint64, Nonce: c.env.Rand.Uint64()},
-		Body:        presence.AnnouncementBody(c.env.Wall(), follows), Signature: c.forgedSignature(),
+		Body:        incarnation.AnnouncementBody(c.env.Wall(), follows), Signature: c.forgedSignature(),
 	}
 }
 
@@ -92,8 +92,8 @@ func (c *campaign) falseTwin(d *dossier, _ core.HostID) lie {
 		older = pick(c.Foothold, d.statements)
 	}
 	newer := c.forgedAnnouncement(older.Host)
-	kind := pick(c.Foothold, []presence.TwinKind{presence.TwinSighted, presence.TwinVoted, presence.TwinHeard})
-	return lie{core.PortPresence, core.ClassProof, presence.EncodeAlarm(presence.TwinEvidence(kind, &older, &newer))}
+	kind := pick(c.Foothold, []incarnation.TwinKind{incarnation.TwinSighted, incarnation.TwinSameSlot, incarnation.TwinHeard})
+	return lie{core.PortPresence, core.ClassProof, presence.EncodeAlarm(incarnation.TwinEvidence(kind, &older, &newer))}
 }
 
 // falseHead reports a head that a neighbour never signed, at a height that it has.
@@ -110,7 +110,7 @@ func (c *campaign) falseHead(d *dossier, neighbour core.HostID) lie {
 // falseChallenge asks a neighbour for as much of its log as it can, to make it miss honest challenges.
 func (c *campaign) falseChallenge(d *dossier, neighbour core.HostID) lie {
 	if c.env.Rand.IntN(4) == 0 {
-		return lie{core.PortWitness, core.ClassAudit, witness.EncodeFetch(c.env.Rand.Uint64(), hostlog.Position(c.env.Rand.IntN(2)))}
+		return lie{core.PortWitness, core.ClassAudit, witness.EncodeFetch(c.env.Rand.Uint64(), block.LogPosition(c.env.Rand.IntN(2)))}
 	}
 	incarnation, _ := c.env.Presence.Newest(neighbour)
 	challenge := witness.Challenge{ID: c.env.Rand.Uint64(), Incarnation: incarnation, Brief: c.env.Rand.IntN(2) == 0}

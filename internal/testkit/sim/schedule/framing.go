@@ -4,9 +4,9 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/incarnation"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/presence"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
@@ -37,7 +37,7 @@ func (w *world) frameEveryone() {
 				}
 				if try(tally.Forgery(&s)); s.Purpose == tally.PurposeBallot {
 					for _, start := range starts {
-						try(presence.EarlyVote(&start, &s))
+						try(incarnation.EarlyVote(&start, &s))
 					}
 				}
 			}

@@ -1,4 +1,6 @@
-package presence
+// Package incarnation holds the statements about a host's starts, and the checks of what they show:
+// the announcement with which each start begins, and the evidence that two overlapped.
+package incarnation
 
 import (
 	"errors"
@@ -43,7 +45,8 @@ func ParseAnnouncement(s core.Statement) (Announcement, error) {
 	return a, r.Finish()
 }
 
-func decodeAnnouncement(data []byte) (Announcement, error) {
+// DecodeAnnouncement is ParseAnnouncement for an encoded statement.
+func DecodeAnnouncement(data []byte) (Announcement, error) {
 	s, err := core.DecodeStatement(data, PurposeAnnouncement)
 	if err != nil {
 		return Announcement{}, err
