@@ -123,6 +123,9 @@ func (h *incarnation) run(ctx context.Context) (err error) {
 	} else if err != nil {
 		return err
 	}
+	if err := claimStore(kept, h.Chain(), self); err != nil {
+		return fmt.Errorf("%w: %s: %w", ErrHalted, h.Folder.Data(), err)
+	}
 	entry := h.Chain().Latest().Hosts[self]
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
