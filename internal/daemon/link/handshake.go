@@ -30,6 +30,14 @@ const (
 	strangerManifestBytes = 1 << 20
 )
 
+// protocol names what hosts speak to each other. Hosts that differ in it refuse each other's links, and blame nobody.
+const protocol = "qmesh/2"
+
+// dialledProtocols also names the earlier ones, only so that a dialler can say which its neighbour speaks.
+var dialledProtocols = []string{protocol, "qmesh/1"}
+
+var errOtherProtocol = errors.New("the neighbour runs another release; upgrade all hosts to the same one")
+
 // newTLSConfig presents the host's key in a certificate that it signed itself.
 // No authority or clock judges it: greet compares the peer's key with the manifest.
 func newTLSConfig(seed keys.Seed) (*tls.Config, error) {
@@ -44,7 +52,7 @@ func newTLSConfig(seed keys.Seed) (*tls.Config, error) {
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		InsecureSkipVerify:          true, // See above.
-		NextProtos:                  []string{"qmesh/1"},
+		NextProtos:                  []string{protocol},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 	}, nil
@@ -94,7 +102,9 @@ func (l *Links) dial(peer core.HostID, address string) (*connection, error) {
 func (l *Links) greet(ctx context.Context, raw net.Conn, dialled bool) (*connection, error) {
 	secure := tls.Server(raw, l.tls)
 	if dialled {
-		secure = tls.Client(raw, l.tls)
+		config := l.tls.Clone()
+		config.NextProtos = dialledProtocols
+		secure = tls.Client(raw, config)
 	}
 	c := &connection{Conn: secure, wake: make(chan struct{}, 1)}
 	c.ctx, c.close = context.WithCancel(l.ctx)
@@ -119,6 +129,9 @@ func (l *Links) greet(ctx context.Context, raw net.Conn, dialled bool) (*connect
 func (l *Links) introduce(c *connection, secure *tls.Conn, timeout *time.Timer) error {
 	if err := secure.HandshakeContext(c.ctx); err != nil {
 		return err
+	}
+	if theirs := secure.ConnectionState().NegotiatedProtocol; theirs != protocol {
+		return fmt.Errorf("%w: it speaks %q, and this host %q", errOtherProtocol, theirs, protocol)
 	}
 	timeout.Reset(greetingTimeout)
 	key, ok := secure.ConnectionState().PeerCertificates[0].PublicKey.(ed25519.PublicKey)

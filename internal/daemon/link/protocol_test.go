@@ -1,0 +1,34 @@
+package link
+
+import (
+	"crypto/tls"
+	"errors"
+	"strings"
+	"testing"
+)
+
+func TestHostsOfTwoReleasesRefuseEachOtherAndSayWhy(t *testing.T) {
+	m := newMesh(t, "a-b")
+	a := m.start(t, 0, m.Secrets[0].Signing, m.Chain)
+	old, err := newTLSConfig(m.Secrets[1].Signing)
+	if err != nil {
+		t.Fatal(err)
+	}
+	old.NextProtos = []string{"qmesh/1"}
+	go func() {
+		for {
+			raw, err := m.listeners[1].Accept()
+			if err != nil {
+				return
+			}
+			_ = tls.Server(raw, old).Handshake() // The dialler's verdict is what counts.
+			_ = raw.Close()
+		}
+	}()
+	if _, err := a.links.dial(1, m.listeners[1].Addr().String()); !errors.Is(err, errOtherProtocol) || !strings.Contains(err.Error(), "qmesh/1") {
+		t.Errorf("dialling the older host gave %v", err)
+	}
+	if _, err := tls.Dial("tcp", m.listeners[0].Addr().String(), old); err == nil || !strings.Contains(err.Error(), "no application protocol") {
+		t.Errorf("the older host's dial gave %v", err)
+	}
+}
