@@ -86,6 +86,7 @@ type outbound struct {
 	receiptsDue      time.Duration
 	bulkAt, bulkWait time.Duration // The last flush for bulk, and the time from it to the next.
 	urgent           pace.Allowance
+	pushedBackAt     time.Duration
 	timer            core.Timer
 	timerAt          time.Duration
 	picked           []*item
@@ -104,7 +105,7 @@ func (r *Relay) dueAt(l *link) (at time.Duration, reason haste) {
 	if l.blocked || l.queue.bytes == 0 {
 		return never, numHastes
 	}
-	at, free := never, l.brake.freeAt()
+	at, free := never, l.freeAt()
 	if l.eager || l.queue.bytes >= l.budget {
 		at, reason = free, numHastes
 	}
@@ -120,6 +121,7 @@ func (r *Relay) dueAt(l *link) (at time.Duration, reason haste) {
 // flush seals one block, if any link is due a frame, and sets the timer for the next.
 func (r *Relay) flush() {
 	now := r.env.Now()
+	r.pushBack(now)
 	var reasons [numHastes + 1]bool
 	for _, l := range r.links {
 		at, reason := r.dueAt(l)
@@ -134,6 +136,9 @@ func (r *Relay) flush() {
 		reasons[reason] = true
 		reasons[withBulk] = reasons[withBulk] || bulkDue
 		l.full = r.fill(l, now)
+		if reason != atOnce {
+			l.pushBack.lastBulk = now
+		}
 		l.eager = l.queue.bytes > 0 && (l.eager || l.full || bulkDue)
 	}
 	if reasons[atOnce] {
@@ -150,7 +155,7 @@ func (r *Relay) flush() {
 
 // fill adds a link's next frame to the draft, and reports whether it was too small for all that waits.
 func (r *Relay) fill(l *link, now time.Duration) (full bool) {
-	urgent, braked := l.queue.count[atOnce] > 0, now < l.brake.freeAt()
+	urgent, braked := l.queue.count[atOnce] > 0, now < l.freeAt()
 	for size := 0; l.queue.bytes > 0; {
 		full = size >= l.budget || len(r.picked) > block.MaxPackets-block.MaxGroup
 		if full || (urgent && l.queue.count[atOnce] == 0 && (braked || size >= maxRiders)) {

@@ -53,7 +53,7 @@ func newMeshWith(t testing.TB, edges string, suite keys.Suite, pacing relay.Paci
 		starts++
 		env.Standing, env.Presence, env.Incarnation = m, m, core.Incarnation{Number: starts}
 		n := &node.Node{Env: env, Relay: relay.New(env, pacing)}
-		for port := range env.Ports {
+		for port := range core.PortPushBack {
 			env.Ports[port] = func(p core.Packet) { m.got[env.Self] = append(m.got[env.Self], delivery{p, m.Now()}) }
 		}
 		n.Relay.Sealed.Watch(func(s *block.Sealed) { m.records[env.Self] = append(m.records[env.Self], slices.Clone(s.Record)) })

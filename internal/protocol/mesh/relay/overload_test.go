@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -27,5 +28,30 @@ func TestAHostShortOfTimeBatchesMessagesButNotVotes(t *testing.T) {
 	}
 	if calm, eased := frames(0), frames(450*time.Millisecond); 5*eased > calm {
 		t.Errorf("%d frames with time to spare, and %d without", calm, eased)
+	}
+}
+
+func TestAnOverloadedHubSlowsItsNeighboursMessagesButNotTheirVotes(t *testing.T) {
+	m := newMesh(t, "a-b b-c")
+	received := func(span time.Duration) uint64 {
+		before := m.relay("b").Stats().BytesReceived
+		m.every(2*time.Millisecond, span, func() { m.send("a b", core.ClassMessage, strings.Repeat("x", 4000)) })
+		return (m.relay("b").Stats().BytesReceived - before) / uint64(span/time.Second)
+	}
+	calm := received(2 * time.Second)
+	m.Host("b").Overload = 500 * time.Millisecond
+	if pushed := received(4 * time.Second); 5*pushed > calm {
+		t.Errorf("the hub took %d bytes a second with time to spare, and %d without", calm, pushed)
+	}
+	at := m.Now()
+	m.send("a b c", core.ClassRound, "vote")
+	m.Run(20 * time.Millisecond)
+	if got := m.at("c"); len(got) != 1 || got[0].at-at > 10*time.Millisecond {
+		t.Errorf("the vote was held up: %v", got)
+	}
+	m.Host("b").Overload = 0
+	received(2 * time.Second)
+	if after := received(time.Second); 10*after < 9*calm {
+		t.Errorf("the link still carries only %d bytes a second of %d", after, calm)
 	}
 }

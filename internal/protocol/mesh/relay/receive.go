@@ -173,6 +173,7 @@ func (r *Relay) cameBy(l *link, run *block.Run, route block.Route, at int) bool 
 func (r *Relay) takePacket(l *link, run *block.Run, p *block.Packet, now time.Duration) {
 	route, origin, class := p.Route(), p.Entry.Origin(), p.Entry.Class()
 	at := route.Index(r.env.Self)
+	l.broughtBulk = l.broughtBulk || class == core.ClassMessage
 	switch {
 	case !r.cameBy(l, run, route, at):
 		r.stats.Rejected++

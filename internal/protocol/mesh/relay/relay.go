@@ -95,9 +95,12 @@ type link struct {
 	last    block.Header
 	closing bool // The connection is being reset.
 	refused bool // The last frame was.
+	// broughtBulk says that messages have come since this host last pushed back.
+	broughtBulk bool
 
-	queue queue
-	brake brake
+	queue    queue
+	brake    brake
+	pushBack pushBack
 	// budget is the size of a full frame, which follows the link's speed.
 	budget int
 	// blocked says that a LinkDrained is due. filledAt is when a full frame caused that, or 0.
@@ -111,6 +114,9 @@ type link struct {
 	full    bool
 }
 
+// freeAt returns when bulk may next be written to the link.
+func (l *link) freeAt() time.Duration { return max(l.brake.freeAt(), l.pushBack.freeAt()) }
+
 // New makes env's Net. It comes before the other cores, so that a link is ready when they hear of it.
 func New(env *core.Env, pacing Pacing) *Relay {
 	r := &Relay{env: env, manifest: env.Manifest(), urgentPrice: urgentPrice(env.Manifest()), pacing: pacing, stamps: block.NewStamps(env), nonce: env.Rand.Uint32()}
@@ -119,6 +125,7 @@ func New(env *core.Env, pacing Pacing) *Relay {
 	r.Sealer = block.NewSealer(env, r.stamps)
 	r.Seal = r.Sealer.Seal
 	env.Net, env.ReceiveFrame = r, r.receive
+	env.Ports[core.PortPushBack] = r.pushedBack
 	env.Idle.Watch(r.TakeFrames)
 	env.Flush.Watch(r.flush)
 	env.LinkUp.Watch(r.linkUp)

@@ -1,0 +1,49 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// An overloaded host cannot read less from a link without delaying the votes on it. So it asks its neighbours
+// to space out their frames of bulk, and the backlog forms in their fair queues, where senders feel it.
+const (
+	// A request is repeated every pushBackEvery while the overload lasts, and lapses after pushBackLasts.
+	pushBackEvery = time.Second
+	pushBackLasts = 3 * pushBackEvery / 2
+	// The gap asked for is this part of the overload. maxPushBack bounds what a neighbour may ask.
+	pushBackDivisor = 4
+	maxPushBack     = 125 * time.Millisecond
+)
+
+// pushBack is what a neighbour has asked of its link. It can slow no other.
+type pushBack struct{ gap, until, lastBulk time.Duration }
+
+// freeAt returns when bulk may next be written.
+func (p *pushBack) freeAt() time.Duration { return min(p.lastBulk+p.gap, p.until) }
+
+func (r *Relay) pushBack(now time.Duration) {
+	overload := r.env.Overload()
+	if overload == 0 || now < r.pushedBackAt+pushBackEvery {
+		return
+	}
+	r.pushedBackAt = now
+	var request wire.Writer
+	request.Uint(uint64(overload / pushBackDivisor / time.Millisecond))
+	for _, l := range r.links {
+		if l.broughtBulk {
+			r.Send(core.Path{r.env.Self, l.peer}, core.PortPushBack, core.ClassRound, request)
+		}
+		l.broughtBulk = false
+	}
+}
+
+func (r *Relay) pushedBack(p core.Packet) {
+	request := wire.NewReader(p.Payload)
+	gap := time.Duration(min(request.Uint(), uint64(maxPushBack/time.Millisecond))) * time.Millisecond
+	if l := r.link(p.Origin); l != nil && !p.Flooded && len(p.Path) == 2 && request.Finish() == nil {
+		l.pushBack.gap, l.pushBack.until = gap, r.env.Now()+pushBackLasts
+	}
+}
