@@ -13,9 +13,10 @@ const (
 	// A request is repeated every pushBackEvery while the overload lasts, and lapses after pushBackLasts.
 	pushBackEvery = time.Second
 	pushBackLasts = 3 * pushBackEvery / 2
-	// The gap asked for is this part of the overload. maxPushBack bounds what a neighbour may ask.
-	pushBackDivisor = 4
-	maxPushBack     = 125 * time.Millisecond
+	// Larger batches come first, since they delay messages without holding any back.
+	// The gap asked for is half of the overload beyond pushBackFrom.
+	pushBackFrom = 250 * time.Millisecond
+	maxPushBack  = 125 * time.Millisecond
 )
 
 // pushBack is what a neighbour has asked of its link. It can slow no other.
@@ -25,13 +26,13 @@ type pushBack struct{ gap, until, lastBulk time.Duration }
 func (p *pushBack) freeAt() time.Duration { return min(p.lastBulk+p.gap, p.until) }
 
 func (r *Relay) pushBack(now time.Duration) {
-	overload := r.env.Overload()
-	if overload == 0 || now < r.pushedBackAt+pushBackEvery {
+	gap := (r.env.Overload() - pushBackFrom) / 2
+	if gap <= 0 || now < r.pushedBackAt+pushBackEvery {
 		return
 	}
 	r.pushedBackAt = now
 	var request wire.Writer
-	request.Uint(uint64(overload / pushBackDivisor / time.Millisecond))
+	request.Uint(uint64(gap / time.Millisecond))
 	for _, l := range r.links {
 		if l.broughtBulk {
 			r.Send(core.Path{r.env.Self, l.peer}, core.PortPushBack, core.ClassRound, request)
