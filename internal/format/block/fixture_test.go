@@ -55,7 +55,7 @@ type hop struct {
 func (l *line) send(from, to core.HostID, receipts []*Group, packets ...Packet) hop {
 	l.Helper()
 	sealed := l.sealers[from].Seal(&Draft{Receipts: receipts, Slices: []Slice{{to, packets}}})
-	h := hop{&Frame{}, sealed.Frames[0], slices.Clone(sealed.Record)}
+	h := hop{&Frame{}, slices.Clone(sealed.Frames[0]), slices.Clone(sealed.Record)}
 	if err := h.Decode(h.data, to); err != nil {
 		l.Fatal(err)
 	}

@@ -12,9 +12,6 @@ import (
 // MaxReceipts is the most frames that one block logs as received.
 const MaxReceipts = 256
 
-// trailerSize is enough for a frame's header and path.
-const trailerSize = 160 + maxSlicePath*hashSize
-
 // Draft is what a host has received since its last block, and what it sends with the next. It is not empty.
 type Draft struct {
 	Receipts []*Group
@@ -31,7 +28,7 @@ type Slice struct {
 // Sealed is a signed block.
 type Sealed struct {
 	Header Header
-	// Frames has a frame for each of the draft's slices. The list is good until the next Seal.
+	// Frames has a frame for each of the draft's slices. They are good until the next Seal.
 	Frames [][]byte
 	// Record is the block as the log keeps it, good until the next Seal.
 	Record []byte
@@ -126,11 +123,13 @@ func (s *Sealer) addSlice(out *Slice) {
 		}
 	}
 	s.told[out.To] = s.Height + 1
-	size := s.cutRuns(out.Packets)
+	s.cutRuns(out.Packets)
 	s.top.add(s.slice.commit(out.To, s.skipped, s.runs))
 	groups := s.slice.top.nodes[1:s.slice.top.leaves]
 
-	frame := make(wire.Writer, 0, size+len(s.skipped)*hashSize+len(groups)*len(Stamp{})+trailerSize)
+	at := len(s.frames)
+	s.frames = slices.Grow(s.frames, 1)[:at+1] // This uncovers an earlier block's buffer, if there is one.
+	frame := wire.Writer(s.frames[at][:0])
 	putHashes(&frame, s.skipped)
 	frame.Count(len(s.runs))
 	for i := range s.runs {
@@ -141,7 +140,7 @@ func (s *Sealer) addSlice(out *Slice) {
 		stamp, _ := s.stamps.stamp(s.env.Self, out.To, s.slice.cuts[i].next, groups[i], Position{s.env.Incarnation, s.Height + 1})
 		frame.Raw(stamp[:])
 	}
-	s.frames = append(s.frames, frame)
+	s.frames[at] = frame
 
 	wire.PutID(&s.record, out.To)
 	s.record.Raw(s.slice.sent.nodes[0][:])
@@ -151,8 +150,8 @@ func (s *Sealer) addSlice(out *Slice) {
 	clear(s.runs)
 }
 
-// cutRuns divides packets into runs, and returns a bound on their size in a frame.
-func (s *Sealer) cutRuns(packets []Packet) (size int) {
+// cutRuns divides packets into runs.
+func (s *Sealer) cutRuns(packets []Packet) {
 	s.runs, s.scratch = s.runs[:0], s.scratch[:0]
 	for len(packets) > 0 {
 		n := 1
@@ -165,11 +164,9 @@ func (s *Sealer) cutRuns(packets []Packet) (size int) {
 		} else if group != nil {
 			run.tag, run.ticket, run.stamp = tagForwarded, group.Ticket, group.Stamp
 			s.scratch.Raw(group.Entries)
-			size += group.Size() - n*entrySize
 		}
 		for i := range run.Packets {
 			p := &run.Packets[i]
-			size += len(p.Raw) + len(p.Trail) + 6
 			if run.Forwarded() {
 				run.carried |= 1 << p.Index
 				*Entries(s.scratch[start:]).At(int(p.Index)) = p.Entry
@@ -180,7 +177,6 @@ func (s *Sealer) cutRuns(packets []Packet) (size int) {
 		run.entries = Entries(slices.Clip(s.scratch[start:]))
 		s.runs, packets = append(s.runs, run), packets[n:]
 	}
-	return size
 }
 
 func continues(last, next *Packet) bool {

@@ -77,7 +77,7 @@ type Net interface {
 // travel beside the frames: a neighbour is given each one that this host
 // holds before any frame written later.
 type Links interface {
-	// Write queues a frame and keeps it. It drops the frame if the link is down.
+	// Write queues a copy of a frame. It drops the frame if the link is down.
 	Write(to HostID, frame []byte)
 	// Backlog returns how many written bytes the connection has not taken yet.
 	Backlog(to HostID) int

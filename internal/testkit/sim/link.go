@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"slices"
@@ -185,7 +186,8 @@ func (l *life) Write(to core.HostID, frame []byte) {
 	if len(frame) > core.MaxFrame {
 		l.Reset(to)
 	} else if e := l.ends[to]; e != nil {
-		e.carry(len(frame), func() { e.other.life.env.ReceiveFrame(l.host.ID, frame) })
+		sent := bytes.Clone(frame)
+		e.carry(len(sent), func() { e.other.life.env.ReceiveFrame(l.host.ID, sent) })
 	}
 }
 

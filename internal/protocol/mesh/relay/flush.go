@@ -224,7 +224,6 @@ func (r *Relay) seal(now time.Duration) {
 	clear(r.draft.Receipts)
 	r.draft.Receipts, r.draft.Slices, r.receiptBytes = r.draft.Receipts[:0], r.draft.Slices[:0], 0
 	r.Sealed.Fire(&r.sealed)
-	clear(r.sealed.Frames)
 }
 
 func (r *Relay) logReceipt(receipt *block.Group, now time.Duration) {

@@ -96,7 +96,7 @@ func garbage(c *campaign) {
 	var genuine []byte
 	c.sealed = func(sealed *block.Sealed) {
 		if len(sealed.Frames) > 0 {
-			genuine = sealed.Frames[0]
+			genuine = append(genuine[:0], sealed.Frames[0]...)
 		}
 	}
 	c.every(4*swampTick, func() {
