@@ -71,12 +71,12 @@ func (c *Conn) Agent(credential string) *Agent {
 
 // Vote chooses one of a motion's options.
 func (a *Agent) Vote(ctx context.Context, m *Motion, option string) (*VoteReply, error) {
-	return a.vote(ctx, &qmeshv1.VoteRequest{Authority: m.GetAuthority(), Slot: m.GetSlot(), Option: option})
+	return a.vote(ctx, &qmeshv1.VoteRequest{Authority: m.GetAuthority(), Slot: m.GetSlot(), Digest: m.GetDigest(), Option: option})
 }
 
 // Abstain chooses none of a motion's options, so that the host need not wait for this agent.
 func (a *Agent) Abstain(ctx context.Context, m *Motion) (*VoteReply, error) {
-	return a.vote(ctx, &qmeshv1.VoteRequest{Authority: m.GetAuthority(), Slot: m.GetSlot(), Abstain: true})
+	return a.vote(ctx, &qmeshv1.VoteRequest{Authority: m.GetAuthority(), Slot: m.GetSlot(), Digest: m.GetDigest(), Abstain: true})
 }
 
 func (a *Agent) vote(ctx context.Context, vote *qmeshv1.VoteRequest) (*VoteReply, error) {

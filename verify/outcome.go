@@ -28,7 +28,9 @@ type Outcome struct {
 	ID      string   `json:"id"`
 	Body    []byte   `json:"body"`
 	Options []string `json:"options"`
-	Opener  string   `json:"opener"`
+	// Ordered says that Options are the rising steps of an amount.
+	Ordered bool   `json:"ordered,omitempty"`
+	Opener  string `json:"opener"`
 
 	// Previous is the last slot before this one that the opener knew to be in use, or 0.
 	Previous uint64 `json:"previous"`
@@ -37,8 +39,11 @@ type Outcome struct {
 	Deadline time.Time `json:"deadline"`
 	Expires  time.Time `json:"expires"`
 
-	// Winner is empty if no option has the winning share of the whole electorate.
+	// Winner is empty if no option has the winning share of the whole electorate. In an ordered
+	// motion it is the amount, and is empty if too few voted or the range is wider than the tolerance.
 	Winner string `json:"winner"`
+	// Amount is set in an ordered motion, if over two thirds of all agents cast a vote.
+	Amount *Amount `json:"amount,omitempty"`
 	// Votes counts the agents for each of Options.
 	Votes     []int `json:"votes"`
 	Abstained int   `json:"abstained"`
@@ -48,6 +53,17 @@ type Outcome struct {
 	Agents       int `json:"agents"`
 	Hosts        int `json:"hosts"`
 	HostsCounted int `json:"hostsCounted"`
+}
+
+// Amount is what the votes on an ordered motion show. Act only on Outcome.Winner.
+type Amount struct {
+	// Median is that of the votes cast. Of two middle votes it is the lower.
+	Median string `json:"median"`
+	// The median of all agents lies from Low to High, whatever the missing and the abstaining would say.
+	Low  string `json:"low"`
+	High string `json:"high"`
+	// Tolerance is how many steps apart the manifest lets Low and High be.
+	Tolerance int `json:"tolerance"`
 }
 
 // Outcome checks the evidence of a result. That takes a few milliseconds.
@@ -67,12 +83,12 @@ func (n *Network) Outcome(evidence []byte) (*Outcome, error) {
 	m := record.Motion
 	o := &Outcome{
 		Authority: a.Name, Slot: record.Slot.Number, Manifest: record.Slot.Term, Saved: record.Saved(),
-		ID: m.ID, Body: m.Payload, Options: m.Options, Opener: a.Manifest.Hosts[m.Opener()].Name, Previous: m.Previous,
+		ID: m.ID, Body: m.Payload, Options: m.Options, Ordered: m.Ordered, Opener: a.Manifest.Hosts[m.Opener()].Name, Previous: m.Previous,
 		Opened: m.Opened.UTC(), Deadline: m.Deadline(n.chain).UTC(), Expires: m.Expires(n.chain).UTC(),
 		Agents: len(a.Voters), Hosts: len(a.Members),
 	}
 	if o.Saved {
-		o.count(a, a.Count(record.Tally, len(m.Options)))
+		o.count(a, a.Count(record.Tally, m))
 	} else if record.Tally != nil {
 		o.Reason = record.Tally.Reason
 	}
@@ -100,6 +116,9 @@ func (o *Outcome) count(a tally.Agreement, count tally.Count) {
 	o.Votes, o.Abstained, o.HostsCounted = count.Votes, count.Abstained, count.Members.Count()
 	if count.Winner != tally.Undecided {
 		o.Winner = o.Options[count.Winner]
+	}
+	if amount := count.Amount; amount != nil {
+		o.Amount = &Amount{o.Options[amount.Median], o.Options[amount.Low], o.Options[amount.High], a.Tolerance}
 	}
 	o.Ballots = make(map[string]string, count.Counted())
 	for seat, agent := range a.SeatAgents() {
@@ -146,13 +165,11 @@ func (o *Outcome) Explain(now time.Time) string {
 	}
 	line("Authority %q SAVED a tally in slot %d, on motion %q.", o.Authority, o.Slot, o.ID)
 	line("Host %q opened it at %s, with the body %.200q.", o.Opener, stamp(o.Opened), o.Body)
-	if o.Winner == "" {
-		line("It is UNDECIDED: no option has the winning share of all %d agents.", o.Agents)
-	} else {
-		line("The winner is %q.", o.Winner)
-	}
+	line("%s", o.verdict())
 	for i, option := range o.Options {
-		line("%6d voted %q", o.Votes[i], option)
+		if o.Votes[i] > 0 || !o.Ordered {
+			line("%6d voted %q", o.Votes[i], option)
+		}
 	}
 	line("%6d abstained\n%6d of the %d agents were not counted", o.Abstained, o.Agents-len(o.Ballots), o.Agents)
 	line("It holds the ballots of %d of %d hosts. A quorum endorsed it and had it on disk, so the slot has no other outcome.", o.HostsCounted, o.Hosts)
@@ -162,6 +179,22 @@ func (o *Outcome) Explain(now time.Time) string {
 		line("It is in force until %s.", stamp(o.Expires))
 	}
 	return text.String()
+}
+
+func (o *Outcome) verdict() string {
+	switch {
+	case !o.Ordered && o.Winner == "":
+		return fmt.Sprintf("It is UNDECIDED: no option has the winning share of all %d agents.", o.Agents)
+	case !o.Ordered:
+		return fmt.Sprintf("The winner is %q.", o.Winner)
+	case o.Amount == nil:
+		return fmt.Sprintf("It is UNDECIDED: an amount needs votes from over two thirds of all %d agents.", o.Agents)
+	}
+	span := fmt.Sprintf("the median of all %d agents lies from %q to %q", o.Agents, o.Amount.Low, o.Amount.High)
+	if o.Winner == "" {
+		return fmt.Sprintf("It is UNDECIDED: %s, which is wider than the tolerance of %d steps.", span, o.Amount.Tolerance)
+	}
+	return fmt.Sprintf("The amount is %q, the median of the votes cast. Whatever the others would say, %s.", o.Winner, span)
 }
 
 func stamp(t time.Time) string { return t.UTC().Format("2006-01-02 15:04:05.000 UTC") }

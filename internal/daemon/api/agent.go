@@ -1,12 +1,14 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
 
 	"connectrpc.com/connect"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
@@ -17,7 +19,7 @@ type agentService struct{ *Server }
 func (s agentService) Describe(ctx context.Context, _ *connect.Request[qmeshv1.DescribeRequest]) (*connect.Response[qmeshv1.DescribeResponse], error) {
 	return respond(onLoop(ctx, s.Server, func(n *node.Node) (*qmeshv1.DescribeResponse, error) {
 		who, m := callerOf(ctx), n.Env.Manifest()
-		answer := &qmeshv1.DescribeResponse{Agent: who.name, Host: m.Hosts[n.Env.Self].Name, Network: m.NetworkID().String()}
+		answer := &qmeshv1.DescribeResponse{Agent: who.name, Host: m.Hosts[n.Env.Self].Name, Network: m.NetworkID().String(), PresentSlots: map[string]uint64{}}
 		for id := range m.Authorities {
 			a := &m.Authorities[id]
 			if who.votesFor(a) && !a.Retired {
@@ -25,6 +27,7 @@ func (s agentService) Describe(ctx context.Context, _ *connect.Request[qmeshv1.D
 			}
 			if who.proposesTo(a) && !a.Retired {
 				answer.ProposesTo = append(answer.ProposesTo, a.Name)
+				answer.PresentSlots[a.Name] = a.SlotAt(n.Env.Wall())
 			}
 		}
 		return answer, nil
@@ -50,13 +53,17 @@ func (s *Server) vote(n *node.Node, who caller, vote *qmeshv1.VoteRequest) *qmes
 	if vote.GetAbstain() == (vote.GetOption() != "") {
 		return refused("give either an option or abstain")
 	}
-	choice := tally.Abstain
+	shown, choice := n.Rounds.Shown(id, vote.GetSlot()), tally.Abstain
+	if shown != nil && len(vote.GetDigest()) > 0 && !bytes.Equal(vote.GetDigest(), shown.Hash[:]) {
+		return refused("the vote is on another motion than this host has shown in slot %d", vote.GetSlot())
+	}
 	if !vote.GetAbstain() {
-		options := s.feed.options(id, vote.GetSlot())
-		if choice = slices.Index(options, vote.GetOption()); options == nil {
-			choice = tally.MaxOptions // No motion has it, so the core only says why there is no ballot.
-		} else if choice < 0 {
-			return refused("%.64q is not one of the options %q", vote.GetOption(), options)
+		choice = manifest.MaxSteps // No motion has it, so with none shown the core only says why there is no ballot.
+	}
+	if !vote.GetAbstain() && shown != nil {
+		choice = slices.Index(shown.Options, vote.GetOption())
+		if choice < 0 {
+			return refused("%.64q is not one of the options %s", vote.GetOption(), some(shown.Options))
 		}
 	}
 	verdict, reason := n.Rounds.Vote(who.agent, id, vote.GetSlot(), choice)

@@ -22,8 +22,6 @@ const (
 	replayPage = 32
 	// clockSlack is how far ahead of the clock a cursor may be before it is put down to a jump.
 	clockSlack = time.Minute
-	// maxMotions bounds the motions of one authority that are kept until their deadlines, for their options.
-	maxMotions = 256
 )
 
 // feed hands a host's events to followers. It queues nothing for them: one that is behind reads
@@ -32,7 +30,6 @@ type feed struct {
 	node      *node.Node
 	followers map[*follower]bool
 	follows   map[caller]int
-	motions   map[manifest.AuthorityID][]*qmeshv1.Motion
 	// alarms holds one for each key and kind, in rising order of number.
 	alarms    []numberedAlarm
 	lastAlarm uint64
@@ -55,7 +52,7 @@ type follower struct {
 }
 
 func newFeed(n *node.Node) *feed {
-	f := &feed{node: n, followers: map[*follower]bool{}, follows: map[caller]int{}, motions: map[manifest.AuthorityID][]*qmeshv1.Motion{}}
+	f := &feed{node: n, followers: map[*follower]bool{}, follows: map[caller]int{}}
 	onProof := func(record *quarantine.Record) { f.onAlarm(proofMessage(n.Env.Chain, record)) }
 	onTwin := func(twin *presence.Twin) { f.onAlarm(twinMessage(n.Env.Chain, twin)) }
 	for _, record := range n.Quarantine.Records() {
@@ -102,7 +99,7 @@ func (f *feed) attach(who *follower) {
 	}
 	for i := 0; who.interest.GetResults() && i < len(who.cursor.places); i++ {
 		f.replay(&who.cursor.places[i], func(r *round.Result) bool {
-			events.Results = append(events.Results, resultMessage(f.node.Env.Chain, r, who.interest.GetEvidence()))
+			events.Results = append(events.Results, resultMessage(f.node, r, who.interest.GetEvidence()))
 			return len(events.Results) < replayPage
 		})
 	}
@@ -216,8 +213,6 @@ func (f *feed) detach(who *follower) bool {
 
 func (f *feed) onMotion(open round.Open) {
 	slot, message := open.Motion.Slot, motionMessage(f.node.Env.Chain, open.Motion)
-	running := slices.DeleteFunc(f.motions[slot.Authority], func(m *qmeshv1.Motion) bool { return m.GetDeadline().AsTime().Before(open.Motion.Opened) })
-	f.motions[slot.Authority] = slices.Insert(running[:min(len(running), maxMotions-1)], 0, message)
 	for who := range f.followers {
 		p := who.cursor.place(slot.Authority)
 		if p != nil && who.interest.GetMotions() && who.who.role == agentRole && slices.Contains(open.Agents, who.who.agent) {
@@ -227,22 +222,9 @@ func (f *feed) onMotion(open round.Open) {
 	}
 }
 
-// options returns the options of the motion in a slot, or nil if this host knows of none.
-func (f *feed) options(id manifest.AuthorityID, slot uint64) []string {
-	for _, motion := range f.motions[id] {
-		if motion.GetSlot() == slot {
-			return motion.GetOptions()
-		}
-	}
-	if known := f.node.Rounds.Known(id, slot, 1); len(known) > 0 && known[0].Slot == slot {
-		return known[0].Motion.Options
-	}
-	return nil
-}
-
 func (f *feed) onResult(r round.Result) {
 	message := func(evidence bool) func() *qmeshv1.Result {
-		return sync.OnceValue(func() *qmeshv1.Result { return resultMessage(f.node.Env.Chain, &r, evidence) })
+		return sync.OnceValue(func() *qmeshv1.Result { return resultMessage(f.node, &r, evidence) })
 	}
 	bare, full := message(false), message(true)
 	for who := range f.followers {

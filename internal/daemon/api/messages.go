@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/presence"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/quarantine"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
@@ -45,10 +46,14 @@ func motionMessage(chain *manifest.Chain, motion *tally.Motion) *qmeshv1.Motion 
 		Opened:    timestamppb.New(motion.Opened),
 		VoteBy:    timestamppb.New(motion.Opened.Add(motion.VoteWithin)),
 		Deadline:  timestamppb.New(motion.Deadline(chain)),
+		Expires:   timestamppb.New(motion.Expires(chain)),
+		Digest:    motion.Hash[:],
+		Ordered:   motion.Ordered,
 	}
 }
 
-func resultMessage(chain *manifest.Chain, r *round.Result, evidence bool) *qmeshv1.Result {
+func resultMessage(n *node.Node, r *round.Result, evidence bool) *qmeshv1.Result {
+	chain := n.Env.Chain
 	message := &qmeshv1.Result{
 		Authority: chain.Latest().Authorities[r.Authority].Name,
 		Slot:      r.Slot,
@@ -60,6 +65,15 @@ func resultMessage(chain *manifest.Chain, r *round.Result, evidence bool) *qmesh
 	}
 	if r.Motion != nil {
 		message.Electorate, message.Expires = uint32(len(r.Electorate.Voters)), timestamppb.New(r.Expires)
+		message.InForceFrom = timestamppb.New(r.Motion.InForceFrom())
+	}
+	// A program that checks only the expiry must not act either.
+	if r.State == round.Saved && n.Env.Wall().Before(r.Motion.InForceFrom()) {
+		message.Expires, message.Reason = nil, "not in force, since it was opened under clocks that ran ahead: "+message.GetReason()
+	}
+	// A vote without a digest is taken for the motion shown, so no agent may learn of another while it can vote.
+	if r.State == round.InProgress && r.Motion != nil && !n.Rounds.MayShow(r.Motion) {
+		message.Motion = nil
 	}
 	if !r.Learned.IsZero() {
 		message.Learned = timestamppb.New(r.Learned)
@@ -71,6 +85,9 @@ func resultMessage(chain *manifest.Chain, r *round.Result, evidence bool) *qmesh
 		}
 		if r.Count.Winner != tally.Undecided {
 			message.Winner = r.Motion.Options[r.Count.Winner]
+		}
+		if amount, steps := r.Count.Amount, r.Motion.Options; amount != nil {
+			message.Amount = &qmeshv1.Amount{Median: steps[amount.Median], Low: steps[amount.Low], High: steps[amount.High]}
 		}
 	}
 	if evidence && r.Record != nil {

@@ -78,7 +78,7 @@ func (p *proposal) open(n *node.Node) (*qmeshv1.ProposeResponse, time.Duration, 
 		return nil, a.SlotStart(wanted).Sub(now), nil
 	}
 	opened, err := n.Rounds.Propose(id, tally.Question{
-		ID: r.GetId(), Options: r.GetOptions(), Payload: r.GetBody(), ValidFor: time.Duration(r.GetValidForMs()) * time.Millisecond,
+		ID: r.GetId(), Options: r.GetOptions(), Ordered: r.GetOrdered(), Payload: r.GetBody(), ValidFor: time.Duration(r.GetValidForMs()) * time.Millisecond,
 	})
 	if busy, ok := errors.AsType[*round.BusyError](err); ok && r.GetSlot() == 0 {
 		if n.Env.Now()-p.began > waitSlots*a.Period {
@@ -89,5 +89,5 @@ func (p *proposal) open(n *node.Node) (*qmeshv1.ProposeResponse, time.Duration, 
 	if err != nil {
 		return nil, 0, coded(err)
 	}
-	return &qmeshv1.ProposeResponse{Slot: opened.Motion.Slot.Number, Deadline: timestamppb.New(opened.Deadline)}, 0, nil
+	return &qmeshv1.ProposeResponse{Slot: opened.Motion.Slot.Number, Deadline: timestamppb.New(opened.Deadline), Digest: opened.Motion.Hash[:]}, 0, nil
 }

@@ -39,7 +39,7 @@ func readRound[T any](ctx context.Context, s *Server, authority string, slot uin
 
 func (s agentService) GetResult(ctx context.Context, r *connect.Request[qmeshv1.GetResultRequest]) (*connect.Response[qmeshv1.Result], error) {
 	return respond(readRound(ctx, s.Server, r.Msg.GetAuthority(), r.Msg.GetSlot(), func(n *node.Node, result *round.Result) (*qmeshv1.Result, error) {
-		return resultMessage(n.Env.Chain, result, true), nil
+		return resultMessage(n, result, true), nil
 	}))
 }
 
@@ -62,7 +62,7 @@ func (s agentService) ListSlots(ctx context.Context, r *connect.Request[qmeshv1.
 		}
 		err = n.Rounds.Slots(id, from, int(min(count, end-from)), func(results []round.Result) {
 			for i := range results {
-				list.Slots = append(list.Slots, resultMessage(n.Env.Chain, &results[i], r.Msg.GetEvidence()))
+				list.Slots = append(list.Slots, resultMessage(n, &results[i], r.Msg.GetEvidence()))
 			}
 			done(list, nil)
 		})

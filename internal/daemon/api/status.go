@@ -38,7 +38,7 @@ func latestRounds(n *node.Node, authority string, count int) (messages []*qmeshv
 		return nil, err
 	}
 	for _, result := range slices.Backward(n.Rounds.Latest(id, count)) {
-		message := resultMessage(n.Env.Chain, &result, false)
+		message := resultMessage(n, &result, false)
 		message.Motion.Body, message.Rival = nil, nil
 		messages = append(messages, message)
 	}

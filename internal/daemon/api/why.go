@@ -18,7 +18,7 @@ import (
 
 func (s operatorService) Why(ctx context.Context, r *connect.Request[qmeshv1.WhyRequest]) (*connect.Response[qmeshv1.WhyResponse], error) {
 	return respond(readRound(ctx, s.Server, r.Msg.GetAuthority(), r.Msg.GetSlot(), func(n *node.Node, result *round.Result) (*qmeshv1.WhyResponse, error) {
-		e := explanation{survey: newSurvey(n), round: result, WhyResponse: &qmeshv1.WhyResponse{Result: resultMessage(n.Env.Chain, result, false)}}
+		e := explanation{survey: newSurvey(n), round: result, WhyResponse: &qmeshv1.WhyResponse{Result: resultMessage(n, result, false)}}
 		e.write()
 		return e.WhyResponse, nil
 	}))

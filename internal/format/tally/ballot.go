@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -20,7 +21,7 @@ const (
 
 // Sum is the seats that made one choice, and the sum of their signatures on it.
 type Sum struct {
-	Choice int // An option's index, or Abstain.
+	Choice int // An option's index, Abstain, or one digit of a step.
 	Seats  wire.Bits
 	Share  keys.Share
 }
@@ -35,8 +36,8 @@ func putSums(w *wire.Writer, sums []Sum) {
 
 func readSums(r *wire.Reader, seats int) []Sum {
 	last := Absent
-	return wire.List(r, MaxOptions+1, func(r *wire.Reader) (s Sum) {
-		s.Choice, s.Seats = r.Below(MaxOptions+1)+Abstain, r.Bits(seats)
+	return wire.List(r, numSymbols+1, func(r *wire.Reader) (s Sum) {
+		s.Choice, s.Seats = r.Below(numSymbols+1)+Abstain, r.Bits(seats)
 		r.Fill(s.Share[:])
 		if s.Choice <= last || len(s.Seats) == 0 {
 			r.Fail("choice %d is out of order, or has no seat", s.Choice)
@@ -75,17 +76,19 @@ type Ballot struct {
 }
 
 // NewBallot makes an unsigned ballot from the choice of each of a member's seats.
-func (a Agreement) NewBallot(signer keys.Signer, member int, motion keys.Hash, choices []int) *Ballot {
-	b := &Ballot{Slot: a.Slot, Motion: motion, FirstSeat: a.Members[member].FirstSeat}
-	for _, choice := range slices.Compact(slices.Sorted(slices.Values(choices))) {
-		sum := Sum{Choice: choice}
-		for seat, chosen := range choices {
-			if chosen == choice {
-				sum.Seats.Add(seat)
-			}
+func (a Agreement) NewBallot(signer keys.Signer, member int, m *Motion, choices []int) *Ballot {
+	b := &Ballot{Slot: a.Slot, Motion: m.Hash, FirstSeat: a.Members[member].FirstSeat}
+	seats := map[int]wire.Bits{}
+	for seat, choice := range choices {
+		for _, symbol := range m.symbols(choice) {
+			chose := seats[symbol]
+			chose.Add(seat)
+			seats[symbol] = chose
 		}
-		sum.Share = signer.SignShare(slices.Collect(sum.Seats.All()), a.VoteDigest(motion, choice))
-		b.Sums = append(b.Sums, sum)
+	}
+	for _, symbol := range slices.Sorted(maps.Keys(seats)) {
+		share := signer.SignShare(slices.Collect(seats[symbol].All()), a.VoteDigest(m.Hash, symbol))
+		b.Sums = append(b.Sums, Sum{symbol, seats[symbol], share})
 	}
 	return b
 }
@@ -134,8 +137,8 @@ func (a Agreement) OwnSeats(b *Ballot) bool {
 	if !ok || b.FirstSeat != a.Members[at].FirstSeat {
 		return false
 	}
-	seats := len(a.Members[at].Agents)
-	return !slices.Contains(choices(b.Sums, seats), Absent)
+	low, _, ok := digits(b.Sums, len(a.Members[at].Agents))
+	return ok && !slices.Contains(low, Absent)
 }
 
 // Placed returns the ballot's sums with their seats numbered through the electorate.
@@ -150,24 +153,10 @@ func (b *Ballot) Placed() []Sum {
 	return sums
 }
 
-// choices returns each seat's choice. If sums overlap, or name a seat past the last, all seats are Absent.
-func choices(sums []Sum, seats int) []int {
-	chosen := slices.Repeat([]int{Absent}, seats)
-	for _, sum := range sums {
-		for seat := range sum.Seats.All() {
-			if seat >= seats || chosen[seat] != Absent {
-				return slices.Repeat([]int{Absent}, seats)
-			}
-			chosen[seat] = sum.Choice
-		}
-	}
-	return chosen
-}
-
 // AddBallots adds up ballots that passed OwnSeats, from distinct hosts. It does not check their shares.
 func (a Agreement) AddBallots(ballots []*Ballot) (sums []Sum, err error) {
-	var seats [MaxOptions + 1]wire.Bits
-	var shares [MaxOptions + 1][]keys.Share
+	var seats [numSymbols + 1]wire.Bits
+	var shares [numSymbols + 1][]keys.Share
 	for _, b := range ballots {
 		for _, sum := range b.Sums {
 			at := sum.Choice - Abstain

@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -12,41 +13,54 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
-// Limits of a motion. They let a whole record travel in one packet.
+// Limits of a motion. They let a whole record travel in one packet, and keep proofs small.
 const (
 	MinOptions    = 2
-	MaxOptions    = 16
+	MaxOptions    = 16 // An ordered motion may have more: see Fits.
 	MaxOptionName = 64
-	MaxMotionID   = 128
-	MaxPayload    = 8 << 10
-	MaxValidity   = 366 * 24 * time.Hour
+	// MaxOptionNames bounds the names of all options together.
+	MaxOptionNames = 2 << 10
+	MaxMotionID    = 128
+	MaxPayload     = 8 << 10
+	// MaxValidity bounds any record. New rounds keep to the manifest's cap: see Question.Permitted.
+	MaxValidity = 366 * 24 * time.Hour
+
+	// maxPayloadAndSums bounds the parts of a record that can be large. It binds only in large electorates.
+	maxPayloadAndSums = 10 << 10
 )
 
-// maxPayloadAndSums bounds the parts of a record that can be large. It binds only in electorates of about a thousand agents and more.
-const maxPayloadAndSums = 10 << 10
+// ClockAllowance is how long before its opening a tally already counts as in force, since clocks differ.
+const ClockAllowance = 5 * time.Second
 
 // Question is what a proposer asks.
 type Question struct {
 	// ID is the proposer's name for the question, the same in every retry.
 	ID      string
 	Options []string
+	// Ordered makes the options the rising steps of an amount, which the median of the votes decides.
+	Ordered bool
 	Payload []byte
 	// ValidFor is how long after the deadline the result may still be acted on.
 	ValidFor time.Duration
 }
 
-// Validate names the first limit that the question breaks.
+// Validate names the first limit of the format that the question breaks.
 func (q *Question) Validate() error {
+	most := MaxOptions
+	if q.Ordered {
+		most = manifest.MaxSteps
+	}
 	switch {
 	case q.ID == "" || len(q.ID) > MaxMotionID || !utf8.ValidString(q.ID):
 		return invalid("a motion's id is 1 to %d bytes of text, not %d", MaxMotionID, len(q.ID))
-	case len(q.Options) < MinOptions || len(q.Options) > MaxOptions:
-		return invalid("a motion has %d to %d options, not %d", MinOptions, MaxOptions, len(q.Options))
+	case len(q.Options) < MinOptions || len(q.Options) > most:
+		return invalid("a motion has %d to %d options, not %d", MinOptions, most, len(q.Options))
 	case len(q.Payload) > MaxPayload:
 		return invalid("a motion's payload is at most %d bytes, not %d", MaxPayload, len(q.Payload))
 	case q.ValidFor < 0 || q.ValidFor > MaxValidity:
 		return invalid("a result is valid for at most %v, not %v", MaxValidity, q.ValidFor)
 	}
+	size := 0
 	for i, name := range q.Options {
 		if name == "" || len(name) > MaxOptionName || !utf8.ValidString(name) {
 			return invalid("option %d: a name is 1 to %d bytes of text", i+1, MaxOptionName)
@@ -54,17 +68,41 @@ func (q *Question) Validate() error {
 		if slices.Contains(q.Options[:i], name) {
 			return invalid("option %q is listed twice", name)
 		}
+		size += len(name)
+	}
+	if size > MaxOptionNames {
+		return invalid("the options' names hold at most %d bytes together, not %d", MaxOptionNames, size)
 	}
 	return nil
 }
 
-// Fits is Validate, and also checks that the largest tally of the question would fit in a packet.
+// Fits is Validate, and also checks the authority's cap on steps, and that the largest tally would fit in a packet.
 func (q *Question) Fits(authority *manifest.Authority) error {
-	room := maxPayloadAndSums - (len(q.Options)+1)*(len(authority.Voters)/8+len(keys.Share{})+4)
-	if err := q.Validate(); err != nil || len(q.Payload) <= room {
+	if err := q.Validate(); err != nil {
 		return err
 	}
-	return invalid("with %d options and %d voters a motion's payload is at most %d bytes, not %d", len(q.Options), len(authority.Voters), room, len(q.Payload))
+	if q.Ordered && len(q.Options) > authority.MaxSteps {
+		return invalid("the manifest allows an amount of %q at most %d steps, not %d", authority.Name, authority.MaxSteps, len(q.Options))
+	}
+	room := maxPayloadAndSums - q.maxSums()*(len(authority.Voters)/8+len(keys.Share{})+4)
+	if len(q.Payload) > room {
+		return invalid("with %d options and %d voters a motion's payload is at most %d bytes, not %d", len(q.Options), len(authority.Voters), room, len(q.Payload))
+	}
+	return nil
+}
+
+// Permitted checks the manifest's cap on validity. Openers and voters apply it. A record is not judged by it,
+// since one that was saved before there were caps is still true.
+func (q *Question) Permitted(authority *manifest.Authority) error {
+	if q.ValidFor > authority.MaxValidity {
+		return invalid("the manifest lets a result of %q stay valid for at most %v, not %v", authority.Name, authority.MaxValidity, q.ValidFor)
+	}
+	return nil
+}
+
+// Same reports whether two questions with one id ask the same thing.
+func (q *Question) Same(other *Question) bool {
+	return bytes.Equal(q.Payload, other.Payload) && slices.Equal(q.Options, other.Options) && q.Ordered == other.Ordered
 }
 
 // Motion opens a round. Its statement holds only the payload's hash, which keeps proofs small.
@@ -95,6 +133,9 @@ func (m *Motion) Sign(sign Sign) {
 	w.Int(m.Opened.UnixNano())
 	w.Int(int64(m.VoteWithin))
 	w.Uint(m.Previous)
+	if m.Ordered { // Other motions end before this field.
+		w.Bool(true)
+	}
 	m.Statement = sign(PurposeMotion, w)
 	m.Hash = identify(&m.Statement)
 }
@@ -111,9 +152,13 @@ func ReadMotion(r *wire.Reader) *Motion {
 	var payload keys.Hash
 	m.Statement = ReadBody(r, PurposeMotion, func(r *wire.Reader) {
 		m.Slot, m.ID = ReadSlot(r), r.Text(MaxMotionID)
-		m.Options = wire.List(r, MaxOptions, func(r *wire.Reader) string { return r.Text(MaxOptionName) })
+		m.Options = wire.List(r, manifest.MaxSteps, func(r *wire.Reader) string { return r.Text(MaxOptionName) })
 		r.Fill(payload[:])
 		m.ValidFor, m.Opened, m.VoteWithin, m.Previous = time.Duration(r.Int()), time.Unix(0, r.Int()), time.Duration(r.Int()), r.Uint()
+		m.Ordered = r.Left() > 0
+		if m.Ordered && !r.Bool() {
+			r.Fail("the motion ends in a field that says nothing")
+		}
 	})
 	if m.Payload = r.Bytes(MaxPayload); keys.Sum(m.Payload) != payload {
 		r.Fail("the payload is not the one that the motion names")
@@ -136,6 +181,9 @@ func (m *Motion) Deadline(chain *manifest.Chain) time.Time {
 
 // Expires returns when the round's result must no longer be acted on. The motion must have passed Verify.
 func (m *Motion) Expires(chain *manifest.Chain) time.Time { return m.Deadline(chain).Add(m.ValidFor) }
+
+// InForceFrom returns when the round's result may first be acted on.
+func (m *Motion) InForceFrom() time.Time { return m.Opened.Add(-ClockAllowance) }
 
 // Verify checks that one of the authority's hosts opened the motion within its slot.
 func (m *Motion) Verify(chain *manifest.Chain) error {

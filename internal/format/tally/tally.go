@@ -1,6 +1,8 @@
 package tally
 
 import (
+	"fmt"
+
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
@@ -10,7 +12,7 @@ import (
 // MaxReason is the longest reason that an opener may give for a failure.
 const MaxReason = 512
 
-// Undecided is the Winner of a tally in which no option has the winning share.
+// Undecided is the Winner of a tally in which no option has the winning share, or that fixes no amount.
 const Undecided = -1
 
 // Tally is the one thing that an opener signs about its round's end: the sum of
@@ -79,10 +81,10 @@ func (t *Tally) VerifySigned(chain *manifest.Chain, m *Motion) error {
 		return err
 	}
 	if !t.Failed() {
-		if last := t.Sums[len(t.Sums)-1].Choice; last >= len(m.Options) {
-			return invalid("the tally counts option %d of %d", last+1, len(m.Options))
+		count := a.Count(t, m)
+		if count.Choices == nil {
+			return invalid("the tally gives a seat two votes, or one that is not among the %d options", len(m.Options))
 		}
-		count := a.Count(t, len(m.Options))
 		if seats := count.Counted(); seats != a.Agents(count.Members) {
 			return invalid("the tally counts only some of a host's seats")
 		}
@@ -102,28 +104,28 @@ type Count struct {
 	Abstained int
 	// Members holds the hosts whose ballots count, as positions in the electorate's Members.
 	Members wire.Bits
-	// Winner is an option's index, or Undecided.
+	// Winner is an option's index, or Undecided. In an ordered motion it is the median.
 	Winner int
+	// Amount is set in an ordered motion, if over two thirds of all agents cast a vote.
+	Amount *Amount
 }
 
 // Counted returns the number of agents in the tally.
-func (c *Count) Counted() int {
-	counted := c.Abstained
-	for _, votes := range c.Votes {
-		counted += votes
-	}
-	return counted
-}
+func (c *Count) Counted() int { return c.Abstained + total(c.Votes) }
 
-// Count counts a tally of a motion with so many options.
-func (a Agreement) Count(t *Tally, options int) Count {
-	c := Count{Choices: choices(t.Sums, len(a.Voters)), Votes: make([]int, options), Winner: Undecided}
+// Count counts a tally of a motion. Its Choices are nil if the sums do not fit the motion.
+func (a Agreement) Count(t *Tally, m *Motion) Count {
+	choices, ok := m.Choices(t.Sums, len(a.Voters))
+	c := Count{Choices: choices, Votes: make([]int, len(m.Options)), Winner: Undecided}
+	if !ok {
+		return c
+	}
 	for at, member := range a.Members {
-		for _, choice := range c.Choices[member.FirstSeat:][:len(member.Agents)] {
-			switch {
-			case choice == Absent || choice >= options:
+		for _, choice := range choices[member.FirstSeat:][:len(member.Agents)] {
+			switch choice {
+			case Absent:
 				continue
-			case choice == Abstain:
+			case Abstain:
 				c.Abstained++
 			default:
 				c.Votes[choice]++
@@ -131,12 +133,29 @@ func (a Agreement) Count(t *Tally, options int) Count {
 			c.Members.Add(at)
 		}
 	}
-	for option, votes := range c.Votes {
-		if a.Wins(votes) {
-			c.Winner = option
-		}
+	c.Winner = a.winner(&m.Question, c.Votes)
+	if m.Ordered {
+		c.Amount = a.amount(c.Votes)
 	}
 	return c
+}
+
+// Explain says in plain words why a count gives its winner, or none.
+func (a Agreement) Explain(c *Count, m *Motion) string {
+	all, cast := len(a.Voters), total(c.Votes)
+	switch {
+	case !m.Ordered && c.Winner == Undecided:
+		return fmt.Sprintf("undecided: no option has the winning share of all %d agents", all)
+	case !m.Ordered:
+		return fmt.Sprintf("%q won, with %d of the %d agents counted; the electorate has %d", m.Options[c.Winner], c.Votes[c.Winner], c.Counted(), all)
+	case c.Amount == nil:
+		return fmt.Sprintf("undecided: %d of all %d agents voted for an amount, and over two thirds must", cast, all)
+	}
+	span := fmt.Sprintf("the median of all %d agents lies from %q to %q", all, m.Options[c.Amount.Low], m.Options[c.Amount.High])
+	if c.Winner == Undecided {
+		return fmt.Sprintf("undecided: %s, which are %d steps apart, and the authority tolerates %d", span, c.Amount.High-c.Amount.Low, a.Tolerance)
+	}
+	return fmt.Sprintf("the amount is %q, the median of %d votes; %s", m.Options[c.Winner], cast, span)
 }
 
 // SeatAgents returns the agent in each seat, in the order of Count.Choices.

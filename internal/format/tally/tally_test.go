@@ -60,7 +60,7 @@ func (f *fixture) motion(id string) *tally.Motion {
 }
 
 func (f *fixture) ballot(host int, m *tally.Motion, choices ...int) *tally.Ballot {
-	b := f.NewBallot(f.envs[host].Signer, host, m.Hash, choices)
+	b := f.NewBallot(f.envs[host].Signer, host, m, choices)
 	b.Sign(f.envs[host].Sign)
 	return b
 }
@@ -129,9 +129,9 @@ func TestRecordVerifiesOnlyIfEveryRuleHolds(t *testing.T) {
 		"not opened in slot":             func(r *recipe) { r.motion = func(m *tally.Motion) { m.Opened = f.End() } },
 		"not between half and all":       func(r *recipe) { r.motion = func(m *tally.Motion) { m.VoteWithin = 0 } },
 		"listed twice":                   func(r *recipe) { r.motion = func(m *tally.Motion) { m.Options[1] = "yes" } },
-		"counts option 3 of 2":           func(r *recipe) { r.tally = func(t *tally.Tally) { t.Sums[1].Choice = 2 } },
+		"not among the 2 options":        func(r *recipe) { r.tally = func(t *tally.Tally) { t.Sums[1].Choice = 2 } },
 		"only some of a host's seats":    func(r *recipe) { r.tally = func(t *tally.Tally) { t.Sums = t.Sums[:1] } },
-		"counts 0 of 4 hosts":            func(r *recipe) { r.tally = func(t *tally.Tally) { t.Sums[1].Seats.Add(0) } }, // One seat, two votes.
+		"gives a seat two votes":         func(r *recipe) { r.tally = func(t *tally.Tally) { t.Sums[1].Seats.Add(0) } }, // One seat, two votes.
 		"not that of the voters that it": func(r *recipe) { r.tally = func(t *tally.Tally) { t.Sums[0].Seats[0] |= 0xc0 } },
 		"only closers certify a failure": func(r *recipe) { r.tally = func(t *tally.Tally) { t.Sums = nil } },
 	} {
@@ -170,7 +170,7 @@ func TestWinnerNeedsMoreThanHalfOfAllAgents(t *testing.T) {
 	m := f.motion("shed")
 	for third, winner := range map[int]int{0: 0, 1: tally.Undecided, tally.Abstain: tally.Undecided} {
 		sums := must(f.AddBallots([]*tally.Ballot{f.ballot(0, m, 0, 0), f.ballot(1, m, 0, 0), f.ballot(2, m, third, 1)}))
-		if count := f.Count(&tally.Tally{Sums: sums}, 2); count.Winner != winner || count.Counted() != 6 {
+		if count := f.Count(&tally.Tally{Sums: sums}, &tally.Motion{Question: tally.Question{Options: []string{"yes", "no"}}}); count.Winner != winner || count.Counted() != 6 {
 			t.Errorf("with 4 of 8 for yes and a vote for %d: %+v", third, count)
 		}
 	}

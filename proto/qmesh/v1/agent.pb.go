@@ -123,7 +123,9 @@ type DescribeResponse struct {
 	// The authorities in whose electorates the caller sits.
 	VotesFor []string `protobuf:"bytes,4,rep,name=votes_for,json=votesFor,proto3" json:"votes_for,omitempty"`
 	// The authorities to which the caller may propose on this host.
-	ProposesTo    []string `protobuf:"bytes,5,rep,name=proposes_to,json=proposesTo,proto3" json:"proposes_to,omitempty"`
+	ProposesTo []string `protobuf:"bytes,5,rep,name=proposes_to,json=proposesTo,proto3" json:"proposes_to,omitempty"`
+	// The present slot of each of those, by the host's clock.
+	PresentSlots  map[string]uint64 `protobuf:"bytes,6,rep,name=present_slots,json=presentSlots,proto3" json:"present_slots,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,17 +195,29 @@ func (x *DescribeResponse) GetProposesTo() []string {
 	return nil
 }
 
+func (x *DescribeResponse) GetPresentSlots() map[string]uint64 {
+	if x != nil {
+		return x.PresentSlots
+	}
+	return nil
+}
+
 type ProposeRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Authority string                 `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
 	Id        string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	Body      []byte                 `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
-	// From 2 to 16 different names.
+	// From 2 to 16 different names. An ordered motion may have as many as the manifest allows, 64 by default.
 	Options []string `protobuf:"bytes,4,rep,name=options,proto3" json:"options,omitempty"`
 	// How long after the deadline the result may still be acted on. 0 means as long again as the round may take.
+	// The manifest caps it, at an hour by default.
 	ValidForMs uint32 `protobuf:"varint,5,opt,name=valid_for_ms,json=validForMs,proto3" json:"valid_for_ms,omitempty"`
 	// Open in this slot or be refused. 0 means the first slot in which this host may open.
-	Slot          uint64 `protobuf:"varint,6,opt,name=slot,proto3" json:"slot,omitempty"`
+	Slot uint64 `protobuf:"varint,6,opt,name=slot,proto3" json:"slot,omitempty"`
+	// Ask for an amount: the options are its steps, in rising order.
+	Ordered bool `protobuf:"varint,7,opt,name=ordered,proto3" json:"ordered,omitempty"`
+	// Go ahead of this host's waiting proposals that are not urgent.
+	Urgent        bool `protobuf:"varint,8,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,10 +294,26 @@ func (x *ProposeRequest) GetSlot() uint64 {
 	return 0
 }
 
+func (x *ProposeRequest) GetOrdered() bool {
+	if x != nil {
+		return x.Ordered
+	}
+	return false
+}
+
+func (x *ProposeRequest) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
+	}
+	return false
+}
+
 type ProposeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Slot          uint64                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
-	Deadline      *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Slot     uint64                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	Deadline *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// The digest of the motion that was opened.
+	Digest        []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +362,13 @@ func (x *ProposeResponse) GetDeadline() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *ProposeResponse) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
 type VoteRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Authority string                 `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
@@ -339,7 +376,9 @@ type VoteRequest struct {
 	// One of the motion's options. Leave it out to abstain.
 	Option string `protobuf:"bytes,3,opt,name=option,proto3" json:"option,omitempty"`
 	// Must be set when the option is left out, so that a forgotten field is no vote.
-	Abstain       bool `protobuf:"varint,4,opt,name=abstain,proto3" json:"abstain,omitempty"`
+	Abstain bool `protobuf:"varint,4,opt,name=abstain,proto3" json:"abstain,omitempty"`
+	// The motion's digest. Without it, the vote counts only for the one motion that this host has shown in the slot.
+	Digest        []byte `protobuf:"bytes,5,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -400,6 +439,13 @@ func (x *VoteRequest) GetAbstain() bool {
 		return x.Abstain
 	}
 	return false
+}
+
+func (x *VoteRequest) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
 }
 
 type VoteResponse struct {
@@ -1279,14 +1325,18 @@ var File_qmesh_v1_agent_proto protoreflect.FileDescriptor
 const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x14qmesh/v1/agent.proto\x12\bqmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x14qmesh/v1/round.proto\"\x11\n" +
-	"\x0fDescribeRequest\"\x94\x01\n" +
+	"\x0fDescribeRequest\"\xa8\x02\n" +
 	"\x10DescribeResponse\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\tR\x05agent\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x18\n" +
 	"\anetwork\x18\x03 \x01(\tR\anetwork\x12\x1b\n" +
 	"\tvotes_for\x18\x04 \x03(\tR\bvotesFor\x12\x1f\n" +
 	"\vproposes_to\x18\x05 \x03(\tR\n" +
-	"proposesTo\"\xa2\x01\n" +
+	"proposesTo\x12Q\n" +
+	"\rpresent_slots\x18\x06 \x03(\v2,.qmesh.v1.DescribeResponse.PresentSlotsEntryR\fpresentSlots\x1a?\n" +
+	"\x11PresentSlotsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd4\x01\n" +
 	"\x0eProposeRequest\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
@@ -1294,15 +1344,19 @@ const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"\aoptions\x18\x04 \x03(\tR\aoptions\x12 \n" +
 	"\fvalid_for_ms\x18\x05 \x01(\rR\n" +
 	"validForMs\x12\x12\n" +
-	"\x04slot\x18\x06 \x01(\x04R\x04slot\"]\n" +
+	"\x04slot\x18\x06 \x01(\x04R\x04slot\x12\x18\n" +
+	"\aordered\x18\a \x01(\bR\aordered\x12\x16\n" +
+	"\x06urgent\x18\b \x01(\bR\x06urgent\"u\n" +
 	"\x0fProposeResponse\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\x04R\x04slot\x126\n" +
-	"\bdeadline\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\"q\n" +
+	"\bdeadline\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\"\x89\x01\n" +
 	"\vVoteRequest\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x12\x16\n" +
 	"\x06option\x18\x03 \x01(\tR\x06option\x12\x18\n" +
-	"\aabstain\x18\x04 \x01(\bR\aabstain\"T\n" +
+	"\aabstain\x18\x04 \x01(\bR\aabstain\x12\x16\n" +
+	"\x06digest\x18\x05 \x01(\fR\x06digest\"T\n" +
 	"\fVoteResponse\x12,\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x14.qmesh.v1.VoteStatusR\x06status\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xca\x01\n" +
@@ -1388,7 +1442,7 @@ func file_qmesh_v1_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_qmesh_v1_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qmesh_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_qmesh_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_qmesh_v1_agent_proto_goTypes = []any{
 	(VoteStatus)(0),               // 0: qmesh.v1.VoteStatus
 	(*DescribeRequest)(nil),       // 1: qmesh.v1.DescribeRequest
@@ -1408,52 +1462,54 @@ var file_qmesh_v1_agent_proto_goTypes = []any{
 	(*Replies)(nil),               // 15: qmesh.v1.Replies
 	(*Reply)(nil),                 // 16: qmesh.v1.Reply
 	(*Failure)(nil),               // 17: qmesh.v1.Failure
-	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
-	(*Motion)(nil),                // 19: qmesh.v1.Motion
-	(*Result)(nil),                // 20: qmesh.v1.Result
-	(*Alarm)(nil),                 // 21: qmesh.v1.Alarm
-	(*Bundle)(nil),                // 22: qmesh.v1.Bundle
+	nil,                           // 18: qmesh.v1.DescribeResponse.PresentSlotsEntry
+	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
+	(*Motion)(nil),                // 20: qmesh.v1.Motion
+	(*Result)(nil),                // 21: qmesh.v1.Result
+	(*Alarm)(nil),                 // 22: qmesh.v1.Alarm
+	(*Bundle)(nil),                // 23: qmesh.v1.Bundle
 }
 var file_qmesh_v1_agent_proto_depIdxs = []int32{
-	18, // 0: qmesh.v1.ProposeResponse.deadline:type_name -> google.protobuf.Timestamp
-	0,  // 1: qmesh.v1.VoteResponse.status:type_name -> qmesh.v1.VoteStatus
-	19, // 2: qmesh.v1.Events.motions:type_name -> qmesh.v1.Motion
-	20, // 3: qmesh.v1.Events.results:type_name -> qmesh.v1.Result
-	21, // 4: qmesh.v1.Events.alarms:type_name -> qmesh.v1.Alarm
-	20, // 5: qmesh.v1.ListSlotsResponse.slots:type_name -> qmesh.v1.Result
-	9,  // 6: qmesh.v1.ExportRequest.round:type_name -> qmesh.v1.GetResultRequest
-	14, // 7: qmesh.v1.Calls.calls:type_name -> qmesh.v1.Call
-	7,  // 8: qmesh.v1.Call.follow:type_name -> qmesh.v1.FollowRequest
-	5,  // 9: qmesh.v1.Call.vote:type_name -> qmesh.v1.VoteRequest
-	3,  // 10: qmesh.v1.Call.propose:type_name -> qmesh.v1.ProposeRequest
-	16, // 11: qmesh.v1.Replies.replies:type_name -> qmesh.v1.Reply
-	8,  // 12: qmesh.v1.Reply.events:type_name -> qmesh.v1.Events
-	6,  // 13: qmesh.v1.Reply.vote:type_name -> qmesh.v1.VoteResponse
-	4,  // 14: qmesh.v1.Reply.propose:type_name -> qmesh.v1.ProposeResponse
-	17, // 15: qmesh.v1.Reply.failure:type_name -> qmesh.v1.Failure
-	1,  // 16: qmesh.v1.AgentService.Describe:input_type -> qmesh.v1.DescribeRequest
-	3,  // 17: qmesh.v1.AgentService.Propose:input_type -> qmesh.v1.ProposeRequest
-	5,  // 18: qmesh.v1.AgentService.Vote:input_type -> qmesh.v1.VoteRequest
-	7,  // 19: qmesh.v1.AgentService.Poll:input_type -> qmesh.v1.FollowRequest
-	7,  // 20: qmesh.v1.AgentService.Follow:input_type -> qmesh.v1.FollowRequest
-	9,  // 21: qmesh.v1.AgentService.GetResult:input_type -> qmesh.v1.GetResultRequest
-	10, // 22: qmesh.v1.AgentService.ListSlots:input_type -> qmesh.v1.ListSlotsRequest
-	12, // 23: qmesh.v1.AgentService.Export:input_type -> qmesh.v1.ExportRequest
-	13, // 24: qmesh.v1.AgentService.Session:input_type -> qmesh.v1.Calls
-	2,  // 25: qmesh.v1.AgentService.Describe:output_type -> qmesh.v1.DescribeResponse
-	4,  // 26: qmesh.v1.AgentService.Propose:output_type -> qmesh.v1.ProposeResponse
-	6,  // 27: qmesh.v1.AgentService.Vote:output_type -> qmesh.v1.VoteResponse
-	8,  // 28: qmesh.v1.AgentService.Poll:output_type -> qmesh.v1.Events
-	8,  // 29: qmesh.v1.AgentService.Follow:output_type -> qmesh.v1.Events
-	20, // 30: qmesh.v1.AgentService.GetResult:output_type -> qmesh.v1.Result
-	11, // 31: qmesh.v1.AgentService.ListSlots:output_type -> qmesh.v1.ListSlotsResponse
-	22, // 32: qmesh.v1.AgentService.Export:output_type -> qmesh.v1.Bundle
-	15, // 33: qmesh.v1.AgentService.Session:output_type -> qmesh.v1.Replies
-	25, // [25:34] is the sub-list for method output_type
-	16, // [16:25] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	18, // 0: qmesh.v1.DescribeResponse.present_slots:type_name -> qmesh.v1.DescribeResponse.PresentSlotsEntry
+	19, // 1: qmesh.v1.ProposeResponse.deadline:type_name -> google.protobuf.Timestamp
+	0,  // 2: qmesh.v1.VoteResponse.status:type_name -> qmesh.v1.VoteStatus
+	20, // 3: qmesh.v1.Events.motions:type_name -> qmesh.v1.Motion
+	21, // 4: qmesh.v1.Events.results:type_name -> qmesh.v1.Result
+	22, // 5: qmesh.v1.Events.alarms:type_name -> qmesh.v1.Alarm
+	21, // 6: qmesh.v1.ListSlotsResponse.slots:type_name -> qmesh.v1.Result
+	9,  // 7: qmesh.v1.ExportRequest.round:type_name -> qmesh.v1.GetResultRequest
+	14, // 8: qmesh.v1.Calls.calls:type_name -> qmesh.v1.Call
+	7,  // 9: qmesh.v1.Call.follow:type_name -> qmesh.v1.FollowRequest
+	5,  // 10: qmesh.v1.Call.vote:type_name -> qmesh.v1.VoteRequest
+	3,  // 11: qmesh.v1.Call.propose:type_name -> qmesh.v1.ProposeRequest
+	16, // 12: qmesh.v1.Replies.replies:type_name -> qmesh.v1.Reply
+	8,  // 13: qmesh.v1.Reply.events:type_name -> qmesh.v1.Events
+	6,  // 14: qmesh.v1.Reply.vote:type_name -> qmesh.v1.VoteResponse
+	4,  // 15: qmesh.v1.Reply.propose:type_name -> qmesh.v1.ProposeResponse
+	17, // 16: qmesh.v1.Reply.failure:type_name -> qmesh.v1.Failure
+	1,  // 17: qmesh.v1.AgentService.Describe:input_type -> qmesh.v1.DescribeRequest
+	3,  // 18: qmesh.v1.AgentService.Propose:input_type -> qmesh.v1.ProposeRequest
+	5,  // 19: qmesh.v1.AgentService.Vote:input_type -> qmesh.v1.VoteRequest
+	7,  // 20: qmesh.v1.AgentService.Poll:input_type -> qmesh.v1.FollowRequest
+	7,  // 21: qmesh.v1.AgentService.Follow:input_type -> qmesh.v1.FollowRequest
+	9,  // 22: qmesh.v1.AgentService.GetResult:input_type -> qmesh.v1.GetResultRequest
+	10, // 23: qmesh.v1.AgentService.ListSlots:input_type -> qmesh.v1.ListSlotsRequest
+	12, // 24: qmesh.v1.AgentService.Export:input_type -> qmesh.v1.ExportRequest
+	13, // 25: qmesh.v1.AgentService.Session:input_type -> qmesh.v1.Calls
+	2,  // 26: qmesh.v1.AgentService.Describe:output_type -> qmesh.v1.DescribeResponse
+	4,  // 27: qmesh.v1.AgentService.Propose:output_type -> qmesh.v1.ProposeResponse
+	6,  // 28: qmesh.v1.AgentService.Vote:output_type -> qmesh.v1.VoteResponse
+	8,  // 29: qmesh.v1.AgentService.Poll:output_type -> qmesh.v1.Events
+	8,  // 30: qmesh.v1.AgentService.Follow:output_type -> qmesh.v1.Events
+	21, // 31: qmesh.v1.AgentService.GetResult:output_type -> qmesh.v1.Result
+	11, // 32: qmesh.v1.AgentService.ListSlots:output_type -> qmesh.v1.ListSlotsResponse
+	23, // 33: qmesh.v1.AgentService.Export:output_type -> qmesh.v1.Bundle
+	15, // 34: qmesh.v1.AgentService.Session:output_type -> qmesh.v1.Replies
+	26, // [26:35] is the sub-list for method output_type
+	17, // [17:26] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_qmesh_v1_agent_proto_init() }
@@ -1484,7 +1540,7 @@ func file_qmesh_v1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qmesh_v1_agent_proto_rawDesc), len(file_qmesh_v1_agent_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -143,7 +143,7 @@ func (x Alarm_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Alarm_Kind.Descriptor instead.
 func (Alarm_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_qmesh_v1_round_proto_rawDescGZIP(), []int{2, 0}
+	return file_qmesh_v1_round_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // Motion is a question that an authority has opened in a slot.
@@ -160,7 +160,13 @@ type Motion struct {
 	Opener string                 `protobuf:"bytes,7,opt,name=opener,proto3" json:"opener,omitempty"`
 	Opened *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=opened,proto3" json:"opened,omitempty"`
 	// When agents that are still silent abstain.
-	VoteBy        *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=vote_by,json=voteBy,proto3" json:"vote_by,omitempty"`
+	VoteBy *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=vote_by,json=voteBy,proto3" json:"vote_by,omitempty"`
+	// Identifies this very motion. Give it back in the vote.
+	Digest []byte `protobuf:"bytes,10,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Until when the result could be acted on.
+	Expires *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=expires,proto3" json:"expires,omitempty"`
+	// The options are the rising steps of an amount, and the median of the votes decides.
+	Ordered       bool `protobuf:"varint,12,opt,name=ordered,proto3" json:"ordered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,6 +264,90 @@ func (x *Motion) GetVoteBy() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Motion) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *Motion) GetExpires() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Expires
+	}
+	return nil
+}
+
+func (x *Motion) GetOrdered() bool {
+	if x != nil {
+		return x.Ordered
+	}
+	return false
+}
+
+// Amount is what the votes on an ordered motion show. Each field is one of its options.
+type Amount struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The median of the votes cast. Of two middle votes it is the lower. Act only on the result's winner.
+	Median string `protobuf:"bytes,1,opt,name=median,proto3" json:"median,omitempty"`
+	// The median of all agents lies from low to high, whatever the missing and the abstaining would say.
+	Low           string `protobuf:"bytes,2,opt,name=low,proto3" json:"low,omitempty"`
+	High          string `protobuf:"bytes,3,opt,name=high,proto3" json:"high,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Amount) Reset() {
+	*x = Amount{}
+	mi := &file_qmesh_v1_round_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Amount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Amount) ProtoMessage() {}
+
+func (x *Amount) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_round_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Amount.ProtoReflect.Descriptor instead.
+func (*Amount) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_round_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Amount) GetMedian() string {
+	if x != nil {
+		return x.Median
+	}
+	return ""
+}
+
+func (x *Amount) GetLow() string {
+	if x != nil {
+		return x.Low
+	}
+	return ""
+}
+
+func (x *Amount) GetHigh() string {
+	if x != nil {
+		return x.High
+	}
+	return ""
+}
+
 // Result is the state of one slot of one authority.
 type Result struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -267,6 +357,7 @@ type Result struct {
 	// Absent if the host never saw the motion.
 	Motion *Motion `protobuf:"bytes,4,opt,name=motion,proto3" json:"motion,omitempty"`
 	// The option that won. Empty unless the state is SAVED and an option has the winning share of all the electorate's agents.
+	// In an ordered motion it is the amount, and is empty if too few voted or the range is wider than the authority's tolerance.
 	Winner string `protobuf:"bytes,5,opt,name=winner,proto3" json:"winner,omitempty"`
 	// Agents for each of the motion's options, in its order.
 	Votes []uint32 `protobuf:"varint,6,rep,packed,name=votes,proto3" json:"votes,omitempty"`
@@ -278,21 +369,25 @@ type Result struct {
 	Late bool `protobuf:"varint,9,opt,name=late,proto3" json:"late,omitempty"`
 	// Why the slot is in this state, in plain words.
 	Reason string `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
-	// Do not act on the result after this time.
+	// Do not act on the result after this time. It is left out while the host's clock is before in_force_from.
 	Expires *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=expires,proto3" json:"expires,omitempty"`
 	// The signed outcome, if it was asked for. The Go package verify checks it against a manifest.
 	Evidence []byte `protobuf:"bytes,12,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	// When this host learned the outcome, by its own clock.
 	Learned *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=learned,proto3" json:"learned,omitempty"`
 	// Another round of this slot, which this host opened or followed. It has failed.
-	Rival         *Motion `protobuf:"bytes,14,opt,name=rival,proto3" json:"rival,omitempty"`
+	Rival *Motion `protobuf:"bytes,14,opt,name=rival,proto3" json:"rival,omitempty"`
+	// Set in a saved ordered motion, if over two thirds of all agents cast a vote.
+	Amount *Amount `protobuf:"bytes,15,opt,name=amount,proto3" json:"amount,omitempty"`
+	// Do not act on the result before this time: its opening, less an allowance for clocks.
+	InForceFrom   *timestamppb.Timestamp `protobuf:"bytes,16,opt,name=in_force_from,json=inForceFrom,proto3" json:"in_force_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_qmesh_v1_round_proto_msgTypes[1]
+	mi := &file_qmesh_v1_round_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +399,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_round_proto_msgTypes[1]
+	mi := &file_qmesh_v1_round_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +412,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_round_proto_rawDescGZIP(), []int{1}
+	return file_qmesh_v1_round_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Result) GetAuthority() string {
@@ -418,6 +513,20 @@ func (x *Result) GetRival() *Motion {
 	return nil
 }
 
+func (x *Result) GetAmount() *Amount {
+	if x != nil {
+		return x.Amount
+	}
+	return nil
+}
+
+func (x *Result) GetInForceFrom() *timestamppb.Timestamp {
+	if x != nil {
+		return x.InForceFrom
+	}
+	return nil
+}
+
 // Alarm reports a host that has been proved guilty, or whose key runs twice.
 type Alarm struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -437,7 +546,7 @@ type Alarm struct {
 
 func (x *Alarm) Reset() {
 	*x = Alarm{}
-	mi := &file_qmesh_v1_round_proto_msgTypes[2]
+	mi := &file_qmesh_v1_round_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +558,7 @@ func (x *Alarm) String() string {
 func (*Alarm) ProtoMessage() {}
 
 func (x *Alarm) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_round_proto_msgTypes[2]
+	mi := &file_qmesh_v1_round_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +571,7 @@ func (x *Alarm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Alarm.ProtoReflect.Descriptor instead.
 func (*Alarm) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_round_proto_rawDescGZIP(), []int{2}
+	return file_qmesh_v1_round_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Alarm) GetKind() Alarm_Kind {
@@ -525,7 +634,7 @@ type Bundle struct {
 
 func (x *Bundle) Reset() {
 	*x = Bundle{}
-	mi := &file_qmesh_v1_round_proto_msgTypes[3]
+	mi := &file_qmesh_v1_round_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +646,7 @@ func (x *Bundle) String() string {
 func (*Bundle) ProtoMessage() {}
 
 func (x *Bundle) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_round_proto_msgTypes[3]
+	mi := &file_qmesh_v1_round_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +659,7 @@ func (x *Bundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bundle.ProtoReflect.Descriptor instead.
 func (*Bundle) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_round_proto_rawDescGZIP(), []int{3}
+	return file_qmesh_v1_round_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Bundle) GetManifests() [][]byte {
@@ -600,7 +709,7 @@ type SlotRange struct {
 
 func (x *SlotRange) Reset() {
 	*x = SlotRange{}
-	mi := &file_qmesh_v1_round_proto_msgTypes[4]
+	mi := &file_qmesh_v1_round_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +721,7 @@ func (x *SlotRange) String() string {
 func (*SlotRange) ProtoMessage() {}
 
 func (x *SlotRange) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_round_proto_msgTypes[4]
+	mi := &file_qmesh_v1_round_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +734,7 @@ func (x *SlotRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotRange.ProtoReflect.Descriptor instead.
 func (*SlotRange) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_round_proto_rawDescGZIP(), []int{4}
+	return file_qmesh_v1_round_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SlotRange) GetAuthority() string {
@@ -653,7 +762,7 @@ var File_qmesh_v1_round_proto protoreflect.FileDescriptor
 
 const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\n" +
-	"\x14qmesh/v1/round.proto\x12\bqmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb1\x02\n" +
+	"\x14qmesh/v1/round.proto\x12\bqmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x99\x03\n" +
 	"\x06Motion\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x12\x0e\n" +
@@ -663,7 +772,15 @@ const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\bdeadline\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12\x16\n" +
 	"\x06opener\x18\a \x01(\tR\x06opener\x122\n" +
 	"\x06opened\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\x06opened\x123\n" +
-	"\avote_by\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\x06voteBy\"\xd3\x03\n" +
+	"\avote_by\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\x06voteBy\x12\x16\n" +
+	"\x06digest\x18\n" +
+	" \x01(\fR\x06digest\x124\n" +
+	"\aexpires\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x18\n" +
+	"\aordered\x18\f \x01(\bR\aordered\"F\n" +
+	"\x06Amount\x12\x16\n" +
+	"\x06median\x18\x01 \x01(\tR\x06median\x12\x10\n" +
+	"\x03low\x18\x02 \x01(\tR\x03low\x12\x12\n" +
+	"\x04high\x18\x03 \x01(\tR\x04high\"\xbd\x04\n" +
 	"\x06Result\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x12%\n" +
@@ -681,7 +798,9 @@ const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\aexpires\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x1a\n" +
 	"\bevidence\x18\f \x01(\fR\bevidence\x124\n" +
 	"\alearned\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\alearned\x12&\n" +
-	"\x05rival\x18\x0e \x01(\v2\x10.qmesh.v1.MotionR\x05rival\"\xec\x01\n" +
+	"\x05rival\x18\x0e \x01(\v2\x10.qmesh.v1.MotionR\x05rival\x12(\n" +
+	"\x06amount\x18\x0f \x01(\v2\x10.qmesh.v1.AmountR\x06amount\x12>\n" +
+	"\rin_force_from\x18\x10 \x01(\v2\x1a.google.protobuf.TimestampR\vinForceFrom\"\xec\x01\n" +
 	"\x05Alarm\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.qmesh.v1.Alarm.KindR\x04kind\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x18\n" +
@@ -729,33 +848,37 @@ func file_qmesh_v1_round_proto_rawDescGZIP() []byte {
 }
 
 var file_qmesh_v1_round_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_qmesh_v1_round_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_qmesh_v1_round_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_qmesh_v1_round_proto_goTypes = []any{
 	(State)(0),                    // 0: qmesh.v1.State
 	(Alarm_Kind)(0),               // 1: qmesh.v1.Alarm.Kind
 	(*Motion)(nil),                // 2: qmesh.v1.Motion
-	(*Result)(nil),                // 3: qmesh.v1.Result
-	(*Alarm)(nil),                 // 4: qmesh.v1.Alarm
-	(*Bundle)(nil),                // 5: qmesh.v1.Bundle
-	(*SlotRange)(nil),             // 6: qmesh.v1.SlotRange
-	(*timestamppb.Timestamp)(nil), // 7: google.protobuf.Timestamp
+	(*Amount)(nil),                // 3: qmesh.v1.Amount
+	(*Result)(nil),                // 4: qmesh.v1.Result
+	(*Alarm)(nil),                 // 5: qmesh.v1.Alarm
+	(*Bundle)(nil),                // 6: qmesh.v1.Bundle
+	(*SlotRange)(nil),             // 7: qmesh.v1.SlotRange
+	(*timestamppb.Timestamp)(nil), // 8: google.protobuf.Timestamp
 }
 var file_qmesh_v1_round_proto_depIdxs = []int32{
-	7,  // 0: qmesh.v1.Motion.deadline:type_name -> google.protobuf.Timestamp
-	7,  // 1: qmesh.v1.Motion.opened:type_name -> google.protobuf.Timestamp
-	7,  // 2: qmesh.v1.Motion.vote_by:type_name -> google.protobuf.Timestamp
-	0,  // 3: qmesh.v1.Result.state:type_name -> qmesh.v1.State
-	2,  // 4: qmesh.v1.Result.motion:type_name -> qmesh.v1.Motion
-	7,  // 5: qmesh.v1.Result.expires:type_name -> google.protobuf.Timestamp
-	7,  // 6: qmesh.v1.Result.learned:type_name -> google.protobuf.Timestamp
-	2,  // 7: qmesh.v1.Result.rival:type_name -> qmesh.v1.Motion
-	1,  // 8: qmesh.v1.Alarm.kind:type_name -> qmesh.v1.Alarm.Kind
-	6,  // 9: qmesh.v1.Bundle.covers:type_name -> qmesh.v1.SlotRange
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 0: qmesh.v1.Motion.deadline:type_name -> google.protobuf.Timestamp
+	8,  // 1: qmesh.v1.Motion.opened:type_name -> google.protobuf.Timestamp
+	8,  // 2: qmesh.v1.Motion.vote_by:type_name -> google.protobuf.Timestamp
+	8,  // 3: qmesh.v1.Motion.expires:type_name -> google.protobuf.Timestamp
+	0,  // 4: qmesh.v1.Result.state:type_name -> qmesh.v1.State
+	2,  // 5: qmesh.v1.Result.motion:type_name -> qmesh.v1.Motion
+	8,  // 6: qmesh.v1.Result.expires:type_name -> google.protobuf.Timestamp
+	8,  // 7: qmesh.v1.Result.learned:type_name -> google.protobuf.Timestamp
+	2,  // 8: qmesh.v1.Result.rival:type_name -> qmesh.v1.Motion
+	3,  // 9: qmesh.v1.Result.amount:type_name -> qmesh.v1.Amount
+	8,  // 10: qmesh.v1.Result.in_force_from:type_name -> google.protobuf.Timestamp
+	1,  // 11: qmesh.v1.Alarm.kind:type_name -> qmesh.v1.Alarm.Kind
+	7,  // 12: qmesh.v1.Bundle.covers:type_name -> qmesh.v1.SlotRange
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_qmesh_v1_round_proto_init() }
@@ -769,7 +892,7 @@ func file_qmesh_v1_round_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qmesh_v1_round_proto_rawDesc), len(file_qmesh_v1_round_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

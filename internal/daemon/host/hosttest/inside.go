@@ -96,7 +96,7 @@ func (m *Mesh) Convict(culprit, shownTo string) {
 	member, _ := a.Member(id)
 	var ballots [2]*tally.Ballot
 	for choice := range ballots {
-		ballots[choice] = a.NewBallot(signer, member, keys.Hash{}, []int{choice})
+		ballots[choice] = a.NewBallot(signer, member, &tally.Motion{}, []int{choice})
 		ballots[choice].Sign(func(purpose keys.Purpose, body []byte) core.Statement {
 			s := core.Statement{Purpose: purpose, Host: id, Body: body}
 			s.Sign(latest, signer)

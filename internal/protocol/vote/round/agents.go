@@ -1,7 +1,6 @@
 package round
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -54,7 +53,7 @@ func (s *Service) Propose(id manifest.AuthorityID, question tally.Question) (Ope
 	}
 	m := a.roundOf(question.ID)
 	if m != nil {
-		if !bytes.Equal(m.Payload, question.Payload) || !slices.Equal(m.Options, question.Options) {
+		if !m.Same(&question) {
 			return Opened{}, fmt.Errorf("%w, in slot %d", ErrIDInUse, m.Slot.Number)
 		}
 		return Opened{m, m.Deadline(s.env.Chain), true}, nil
@@ -64,14 +63,14 @@ func (s *Service) Propose(id manifest.AuthorityID, question tally.Question) (Ope
 	if err != nil {
 		return Opened{}, err
 	}
-	if err := question.Fits(agreement.Authority); err != nil {
+	if err := cmp.Or(question.Fits(agreement.Authority), question.Permitted(agreement.Authority)); err != nil {
 		return Opened{}, err
 	}
 	if why, wait := a.busy(agreement, agreement.End().Sub(now)); why != "" {
 		return Opened{}, &BusyError{why, wait, a.acting()}
 	}
 	if question.ValidFor == 0 {
-		question.ValidFor = agreement.Deadline
+		question.ValidFor = min(agreement.Deadline, agreement.MaxValidity)
 	}
 	m = a.openRound(agreement, question, now)
 	return Opened{Motion: m, Deadline: m.Deadline(s.env.Chain)}, nil
@@ -144,6 +143,26 @@ func (s *Service) OpenMotions(agent manifest.AgentID) (open []Open) {
 	return open
 }
 
+// Shown returns the motion that a vote in a slot is about: the one that this host follows, or
+// once the slot has left memory, that of its result. It returns nil if there is none.
+func (s *Service) Shown(id manifest.AuthorityID, number uint64) *tally.Motion {
+	if a := s.authorities[id]; a != nil && a.slots[number] != nil {
+		return a.slots[number].voting.followed
+	}
+	result, _ := s.held(id, number)
+	return cmp.Or(result.Rival, result.Motion)
+}
+
+// MayShow reports whether this host's agents can vote on no other motion in m's slot.
+func (s *Service) MayShow(m *tally.Motion) bool {
+	a := s.authorities[m.Slot.Authority]
+	if a == nil || a.slots[m.Slot.Number] == nil || a.slots[m.Slot.Number].member < 0 {
+		return true
+	}
+	followed := a.slots[m.Slot.Number].voting.followed
+	return followed != nil && followed.Hash == m.Hash
+}
+
 // Verdict is what became of a vote.
 type Verdict int
 
@@ -206,7 +225,7 @@ func (a *authority) voteAfterwards(agent manifest.AgentID, number uint64, choice
 	switch {
 	case seat < 0:
 		return Refused, "the agent is not in the electorate"
-	case result.State != Saved || result.Count.Choices[seat] == tally.Absent:
+	case result.State != Saved || result.Rival != nil || result.Count.Choices[seat] == tally.Absent:
 	case result.Count.Choices[seat] == choice:
 		return Counted, ""
 	case result.Count.Choices[seat] != tally.Abstain:

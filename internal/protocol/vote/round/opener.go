@@ -29,6 +29,7 @@ type opening struct {
 
 	ballots  *inquiry
 	byMember map[int]*tally.Ballot
+	choices  map[int][]int
 	// valid holds the members whose ballots are not known to be bad, and counted those in the tally.
 	valid, counted wire.Bits
 	refusals       map[int]string
@@ -67,7 +68,7 @@ func (a *authority) openRound(agreement tally.Agreement, question tally.Question
 		sl.store()
 		a.index(m, false)
 	}
-	o := &opening{slot: sl, motion: m, calls: a.newCaller(agreement, agreement.Deadline), byMember: map[int]*tally.Ballot{}, refusals: map[int]string{}}
+	o := &opening{slot: sl, motion: m, calls: a.newCaller(agreement, agreement.Deadline), byMember: map[int]*tally.Ballot{}, choices: map[int][]int{}, refusals: map[int]string{}}
 	sl.opening, o.thorough = o, a.env.Rand.IntN(scrutinyOneIn) == 0
 	sl.leaveAt(m.Opened.Add(sl.Deadline))
 	o.ballots = o.calls.newInquiry(o.onBallot, o.tryToClose)
@@ -143,7 +144,9 @@ func (o *opening) onBallot(member int, reply Reply) {
 	case first == nil:
 		o.byMember[member], o.ballotAt = b, o.env.Now()
 		o.ballots.answer(member)
-		if b.Motion == o.motion.Hash && b.Sums[len(b.Sums)-1].Choice < len(o.motion.Options) {
+		choices, fit := o.motion.Choices(b.Sums, len(o.Members[member].Agents))
+		if b.Motion == o.motion.Hash && fit {
+			o.choices[member] = choices
 			o.valid.Add(member)
 		} else {
 			o.refusals[member] = "its ballot is not on this motion"
@@ -168,24 +171,23 @@ func (o *opening) eligible(member int) bool {
 
 // countable returns the ballots that a tally would count, and whether those still to come could change its result.
 func (o *opening) countable() (members wire.Bits, undecided bool) {
-	var votes [tally.MaxOptions]int
+	votes := make([]int, len(o.motion.Options))
 	awaited := 0
 	for member := range o.Members {
 		switch {
 		case !o.eligible(member):
 		case o.valid.Has(member):
 			members.Add(member)
-			for _, sum := range o.byMember[member].Sums {
-				if sum.Choice != tally.Abstain {
-					votes[sum.Choice] += sum.Seats.Count()
+			for _, choice := range o.choices[member] {
+				if choice != tally.Abstain {
+					votes[choice]++
 				}
 			}
 		case !o.ballots.answered.Has(member) && !o.absent.Has(member):
 			awaited += len(o.Members[member].Agents)
 		}
 	}
-	most := slices.Max(votes[:])
-	return members, !o.Wins(most) && o.Wins(most+awaited)
+	return members, o.CouldChange(&o.motion.Question, votes, awaited)
 }
 
 // tryToClose signs the tally if it is time to.

@@ -77,12 +77,9 @@ func (s *Service) outcomeResult(o *outcome) Result {
 		return r
 	}
 	r.State, r.Late = Saved, o.learned.After(r.Deadline)
-	r.Count = tally.Agreement{Electorate: r.Electorate}.Count(record.Tally, len(r.Motion.Options))
-	if winner := r.Count.Winner; winner != tally.Undecided {
-		r.Reason = fmt.Sprintf("%q won, with %d of all %d agents", r.Motion.Options[winner], r.Count.Votes[winner], len(r.Electorate.Voters))
-	} else {
-		r.Reason = fmt.Sprintf("undecided: no option has the winning share of all %d agents", len(r.Electorate.Voters))
-	}
+	agreement := tally.Agreement{Electorate: r.Electorate}
+	r.Count = agreement.Count(record.Tally, r.Motion)
+	r.Reason = agreement.Explain(&r.Count, r.Motion)
 	return r
 }
 

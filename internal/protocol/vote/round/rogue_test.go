@@ -213,7 +213,7 @@ func TestOnlyOldProofsStopATally(t *testing.T) {
 		w.guilty[3] = true
 		culprit := w.Hosts[3].Node.Env
 		ballot := func(r *rogue, motion keys.Hash) *tally.Ballot {
-			b := r.NewBallot(culprit.Signer, 3, motion, []int{yes})
+			b := r.NewBallot(culprit.Signer, 3, &tally.Motion{Hash: motion}, []int{yes})
 			b.Sign(culprit.Sign)
 			return b
 		}

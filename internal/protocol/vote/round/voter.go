@@ -58,6 +58,8 @@ func (sl *slot) objection(m *tally.Motion) string {
 		return "it follows another round in this slot"
 	case followed != nil:
 		return ""
+	case m.Permitted(sl.Authority) != nil:
+		return "the motion asks for more validity than the manifest allows"
 	case !sl.auth.mayOpen(m.Opener()) || !sl.Holds(m.Opener(), sl.env.Manifest().Hosts[m.Opener()].Key):
 		return "the opener is quarantined or revoked"
 	case sl.auth.reserved(sl.Slot.Number, m.Opener()):
@@ -163,7 +165,7 @@ func (sl *slot) seal() {
 	agreement, member, signer, sign := sl.Agreement, sl.member, sl.env.Signer, sl.auth.signer()
 	var reply []byte
 	sl.env.Work(core.Urgent, func() {
-		ballot := agreement.NewBallot(signer, member, m.Hash, choices)
+		ballot := agreement.NewBallot(signer, member, m, choices)
 		ballot.Sign(sign)
 		reply = tally.Encode(ballot)
 	}, func() {
@@ -185,7 +187,7 @@ func (sl *slot) onTally(req request, v *tally.Value) {
 	if !sl.follows(req, v.Motion) || sl.voting.endorsed != (keys.Hash{}) {
 		return
 	}
-	for member := range sl.Count(v.Tally, len(v.Motion.Options)).Members.All() {
+	for member := range sl.Count(v.Tally, v.Motion).Members.All() {
 		host := sl.Members[member].Host
 		if proof, since, ok := sl.env.Standing.Convicted(sl.Manifest.Hosts[host].Key); ok && since+proofSpread <= sl.voting.opened {
 			sl.refuse(req, &Report{Refusal: "the tally counts quarantined host " + sl.auth.hostName(host), Proof: &proof})

@@ -90,7 +90,7 @@ func (c *campaign) otherValue(v *tally.Value, heard map[core.HostID]*tally.Ballo
 			heard[c.env.Self] = own
 		}
 		ballots := slices.DeleteFunc(slices.Collect(maps.Values(heard)), func(b *tally.Ballot) bool { return b.Motion != v.Motion.Hash || !a.OwnSeats(b) })
-		if sums, err := a.AddBallots(ballots); err == nil && a.IsQuorum(a.Count(&tally.Tally{Sums: sums}, len(v.Motion.Options)).Members) {
+		if sums, err := a.AddBallots(ballots); err == nil && a.IsQuorum(a.Count(&tally.Tally{Sums: sums}, v.Motion).Members) {
 			t.Sums = sums
 		}
 	}

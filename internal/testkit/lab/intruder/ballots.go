@@ -16,7 +16,7 @@ func (c *campaign) ownBallot(a tally.Agreement, motion keys.Hash, choice int) *t
 	if !ok {
 		return nil
 	}
-	return a.NewBallot(c.env.Signer, member, motion, slices.Repeat([]int{choice}, len(a.Members[member].Agents)))
+	return a.NewBallot(c.env.Signer, member, &tally.Motion{Hash: motion}, slices.Repeat([]int{choice}, len(a.Members[member].Agents)))
 }
 
 // contrary returns an option that differs from a ballot's first choice.
@@ -68,7 +68,7 @@ func forgeVote(c *campaign) {
 	c.onOwnBallots(func(a tally.Agreement, answer *Answer, path core.Path) {
 		member, _ := a.Member(c.env.Self)
 		victim, genuine := (member+1)%len(a.Members), answer.Ballot
-		stolen := a.NewBallot(c.env.Signer, victim, genuine.Motion, slices.Repeat([]int{contrary(genuine)}, len(a.Members[victim].Agents)))
+		stolen := a.NewBallot(c.env.Signer, victim, &tally.Motion{Hash: genuine.Motion}, slices.Repeat([]int{contrary(genuine)}, len(a.Members[victim].Agents)))
 		forged := *stolen
 		if victim == member || a.Slot.Number%2 == 0 {
 			forged = *c.ownBallot(a, keys.Hash{}, contrary(genuine))

@@ -159,5 +159,5 @@ func (c *cabal) voters(b *book) []core.HostID {
 
 func (c *cabal) ballot(b *book, host core.HostID, m *tally.Motion) *tally.Ballot {
 	member, _ := b.Member(host)
-	return b.NewBallot(c.w.Hosts[host].Signer, member, m.Hash, slices.Repeat([]int{c.w.Rand.IntN(2)}, len(b.Members[member].Agents)))
+	return b.NewBallot(c.w.Hosts[host].Signer, member, m, slices.Repeat([]int{c.w.Rand.IntN(2)}, len(b.Members[member].Agents)))
 }

@@ -58,6 +58,7 @@ type AgentServiceClient interface {
 	// Describe says who the caller is and where it votes.
 	Describe(context.Context, *connect.Request[v1.DescribeRequest]) (*connect.Response[v1.DescribeResponse], error)
 	// Propose puts a motion to an authority that this host may act for, and returns when its round opens.
+	// Proposals wait their turn in the order in which they came.
 	// Repeating the call with the same id returns the same round, unless that round has failed.
 	Propose(context.Context, *connect.Request[v1.ProposeRequest]) (*connect.Response[v1.ProposeResponse], error)
 	// Vote casts the caller's vote. The first vote in a round stands, and repeating it is safe.
@@ -209,6 +210,7 @@ type AgentServiceHandler interface {
 	// Describe says who the caller is and where it votes.
 	Describe(context.Context, *connect.Request[v1.DescribeRequest]) (*connect.Response[v1.DescribeResponse], error)
 	// Propose puts a motion to an authority that this host may act for, and returns when its round opens.
+	// Proposals wait their turn in the order in which they came.
 	// Repeating the call with the same id returns the same round, unless that round has failed.
 	Propose(context.Context, *connect.Request[v1.ProposeRequest]) (*connect.Response[v1.ProposeResponse], error)
 	// Vote casts the caller's vote. The first vote in a round stands, and repeating it is safe.
