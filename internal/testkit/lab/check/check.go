@@ -53,16 +53,21 @@ type judge struct {
 	proved map[int]*conviction
 	// slots holds each authority's slots in order.
 	slots [][]*slot
+	// requests says which hosts of each authority asked for which rounds.
+	requests []requests
+	// rooms holds the links' spare capacity, for the times that have been asked about.
+	rooms map[roomKey]*room
 }
 
 // Run judges a run's merged record.
 func Run(p *plan.Plan, record *history.Record, verifier Verifier) *Result {
-	j := &judge{plan: p, record: record, verifier: verifier, truth: newTruth(p, record), result: newResult()}
+	j := &judge{plan: p, record: record, verifier: verifier, truth: newTruth(p, record), result: newResult(), rooms: map[roomKey]*room{}}
 	if len(record.Machines) > 1 {
 		j.slack = clockError
 	}
 	j.checkProofs()
 	j.checkSlots()
+	j.noteRequests()
 	j.checkRounds()
 	j.measureRecovery()
 	j.checkTwins()

@@ -29,8 +29,8 @@ func byProcess[S any](samples []S, of func(S) origin) [][]S {
 	return slices.SortedFunc(maps.Values(groups), func(a, b []S) int { return inOrder(a[0], b[0]) })
 }
 
-// growth returns by how much a running count rose on each sampled host during the measured run.
-func growth[S any](processes [][]S, of func(S) origin, count func(S) int64, duration time.Duration) map[int]float64 {
+// growth returns by how much a running count rose on each sampled host within a span of time.
+func growth[S any](processes [][]S, of func(S) origin, count func(S) int64, within span) map[int]float64 {
 	byHost := map[int]float64{}
 	for _, samples := range processes {
 		// valueAt draws a straight line between the samples on either side.
@@ -43,11 +43,11 @@ func growth[S any](processes [][]S, of func(S) origin, count func(S) int64, dura
 			return float64(count(a)) + float64(count(b)-count(a))*float64(t-of(a).at)/float64(of(b).at-of(a).at)
 		}
 		first := of(samples[0])
-		start := valueAt(0)
-		if _, restarted := byHost[first.host]; restarted && first.at > 0 {
+		start := valueAt(within.from)
+		if _, restarted := byHost[first.host]; restarted && within.from < first.at && first.at <= within.until {
 			start = 0
 		}
-		byHost[first.host] += valueAt(duration) - start
+		byHost[first.host] += valueAt(within.until) - start
 	}
 	return byHost
 }
@@ -82,9 +82,10 @@ func (j *judge) measureCost() {
 		return
 	}
 	used := func(count func(history.Usage) int64) map[int]float64 {
-		return growth(usage, usageOrigin, count, duration)
+		return growth(usage, usageOrigin, count, span{0, duration})
 	}
-	cpu := used(func(u history.Usage) int64 { return int64(u.CPU) })
+	cpuOf := func(u history.Usage) int64 { return int64(u.CPU) }
+	cpu := used(cpuOf)
 	sent := used(func(u history.Usage) int64 { return u.LinkBytes })
 	written := used(func(u history.Usage) int64 { return u.DiskBytes })
 	rss := map[int]float64{}
@@ -93,6 +94,11 @@ func (j *judge) measureCost() {
 	}
 	r.ratio("cost.cpu_per_host", total(cpu), float64(len(cpu))*float64(duration))
 	r.Figures["cost.cpu_busiest_host"] = slices.Max(scaled(cpu, 1/float64(duration)))
+	period := min(j.plan.Scenario.Voting.Period, duration)
+	for from := time.Duration(0); from+period <= duration; from += period {
+		cores := total(growth(usage, usageOrigin, cpuOf, span{from, from + period})) / float64(len(cpu)) / float64(period)
+		r.Figures["cost.cpu_worst_period"] = max(r.Figures["cost.cpu_worst_period"], cores)
+	}
 	r.ratio("cost.cpu_ms_per_round", total(cpu)/float64(time.Millisecond), r.Figures["rounds.due"])
 	r.distribution("cost.rss_mib", scaled(rss, 1.0/(1<<20)))
 	// No host runs without writing or sending, so all zeros mean that the system does not count them.
@@ -106,7 +112,7 @@ func (j *judge) measureCost() {
 
 	counters := byProcess(j.record.Counters, counterOrigin)
 	claimed := func(count func(history.Counters) int64) float64 {
-		return total(growth(counters, counterOrigin, count, duration))
+		return total(growth(counters, counterOrigin, count, span{0, duration}))
 	}
 	if auditCPU := claimed(func(c history.Counters) int64 { return int64(c.AuditCPU) }); auditCPU > 0 {
 		r.ratio("cost.audit_cpu_share", auditCPU, total(cpu))

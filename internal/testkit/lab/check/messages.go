@@ -5,16 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/format/graph"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
-)
-
-// A link has room for its messages if, with messageOverhead bytes of headers and seals
-// added to each, they take at most roomShare of its rate. Rounds and proofs go first.
-const (
-	messageOverhead = 100
-	roomShare       = 0.5
 )
 
 func (j *judge) checkMessages() {
@@ -96,38 +88,11 @@ func (j *judge) checkFlow(i int, taken, givenUp history.Ranges) {
 
 	var owed history.Ranges
 	for _, report := range f.GivenUp {
-		v := j.truth.healthy(report.At-settleTime, report.At)
-		if v.joins(flow.From, flow.To) && j.withRoom(v).joins(flow.From, flow.To) {
+		if j.hadRoom(i, report.At) {
 			owed.Add(report.Range)
 		}
 	}
-	violate("M2", "messages.owed_missed", owed, "were reported undeliverable after 5 s with a healthy path")
-}
-
-// withRoom returns the view less the links that the scenario's own messages overload, on shortest paths.
-func (j *judge) withRoom(v *view) *view {
-	if v.roomy != nil {
-		return v.roomy
-	}
-	size := j.plan.Scenario.Traffic.Size
-	bitsEach := 8 * (float64(size[0]+size[1])/2 + messageOverhead)
-	load := map[[2]int]float64{}
-	var tree graph.Tree
-	for _, flow := range j.plan.Flows { // They are grouped by sender.
-		if !v.joins(flow.From, flow.To) {
-			continue
-		}
-		if len(tree.Order) == 0 || tree.Order[0] != flow.From {
-			tree = v.graph.BFS(flow.From)
-		}
-		for at := flow.To; at != flow.From; at = tree.Parent[at] {
-			load[[2]int{tree.Parent[at], at}] += flow.Rate * bitsEach
-		}
-	}
-	v.roomy = j.truth.newView(v.graph.WithoutEdges(func(a, b int) bool {
-		return max(load[[2]int{a, b}], load[[2]int{b, a}]) > roomShare*float64(j.plan.Links[j.truth.link(a, b)].Rate)
-	}))
-	return v.roomy
+	violate("M2", "messages.owed_missed", owed, "were reported undeliverable after 5 s with a healthy path that had room")
 }
 
 // measureFlowRecovery finds the longest time, after the first event, in which a flow had

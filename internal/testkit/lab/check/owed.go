@@ -28,11 +28,21 @@ type member struct {
 	think, delay time.Duration
 }
 
+// fits reports whether its think time and three round trips take at most two thirds of the deadline.
+func (m member) fits(deadline time.Duration) bool { return 3*(m.think+3*2*m.delay) <= 2*deadline }
+
 // owed reports whether the mesh had to save the round by its deadline.
 func (j *judge) owed(round plan.Round) (debt, bool) {
+	acting := j.acting(round.Authority, j.plan.Opens(round))
+	d, winnable := j.winnable(round, acting)
+	return d, winnable && j.turnOf(round, acting) == acting
+}
+
+// winnable reports whether the host, had it opened the round, had a healthy quorum in reach and time to hear it.
+func (j *judge) winnable(round plan.Round, opener int) (debt, bool) {
 	authority, deadline := j.plan.Authorities[round.Authority], j.plan.Scenario.Voting.Deadline
 	opens := j.plan.Opens(round)
-	d := debt{authority: round.Authority, acting: j.acting(round.Authority, opens), view: j.truth.healthy(opens, opens+deadline)}
+	d := debt{authority: round.Authority, acting: opener, view: j.truth.healthy(opens, opens+deadline)}
 	if !d.view.reachesQuorum(d.acting, round.Authority) {
 		return d, false
 	}
@@ -54,7 +64,7 @@ func (j *judge) owed(round plan.Round) (debt, bool) {
 	members := make([]member, 0, len(byHost))
 	for _, m := range byHost {
 		members = append(members, m)
-		if 3*(m.think+3*2*m.delay) <= 2*deadline {
+		if m.fits(deadline) {
 			d.hosts, d.agents = d.hosts+1, d.agents+m.agents
 		}
 	}

@@ -199,11 +199,17 @@ func (j *judge) owesProof(o history.Offence, until history.Time) bool {
 }
 
 func (j *judge) checkTwins() {
-	j.result.measured("twins.alarms", "twins.missed")
-	alarmed := map[int]bool{}
+	j.result.measured("twins.alarms", "twins.missed", "twins.false")
+	alarmed, wronged := map[int]bool{}, map[int]bool{}
 	for _, alarm := range j.record.Twins {
-		if j.truth.honest(alarm.Host, alarm.At) {
-			alarmed[alarm.Subject] = true
+		if !j.truth.honest(alarm.Host, alarm.At) {
+			continue
+		}
+		alarmed[alarm.Subject] = true
+		if !wronged[alarm.Subject] && !j.mayHaveRunTwice(alarm.Subject, alarm.At+j.slack) {
+			wronged[alarm.Subject] = true
+			j.result.violate("twins", "twins.false", 1, "host %s is honest and ran once, but host %s raised a twin alarm against it at %s",
+				j.plan.Hosts[alarm.Subject], j.plan.Hosts[alarm.Host], clock(alarm.At))
 		}
 	}
 	j.result.count("twins.alarms", len(alarmed))
@@ -220,6 +226,14 @@ func (j *judge) checkTwins() {
 			}
 		}
 	}
+}
+
+// mayHaveRunTwice reports whether the host had been cloned or compromised by the given time.
+func (j *judge) mayHaveRunTwice(host int, by history.Time) bool {
+	return slices.ContainsFunc(j.truth.effects, func(e history.Effect) bool {
+		do := j.truth.event(e).Do
+		return e.From <= by && (do == scenario.Clone || do.IsAttack()) && slices.Contains(e.Hosts, host)
+	})
 }
 
 // seenTwice reports whether healthy hosts that are joined meet both of a host's processes. Clones share

@@ -165,7 +165,7 @@ func TestTwinMustRaiseAnAlarm(t *testing.T) {
 		s.want(s.judge(), []string{"twins"}, figures{"twins.missed": 1})
 		s = newStory(t, smallMesh+twinned)
 		alarms := func(r *history.Record) {
-			r.Twins = []history.Sighting{{Host: 0, Subject: s.host(c.host)}, {Host: 1, Subject: s.host(c.host)}}
+			r.Twins = []history.Sighting{{Host: 0, Subject: s.host(c.host), At: 5 * second}, {Host: 1, Subject: s.host(c.host), At: 5 * second}}
 		}
 		s.want(s.judge(alarms), nil, figures{"twins.alarms": 1, "twins.missed": 0})
 	}

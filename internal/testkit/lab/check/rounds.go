@@ -32,6 +32,9 @@ type Round struct {
 	Acting int
 	// Took is the time from the opening to the saved tally in the proposer's hands, or zero if it never got one.
 	Took time.Duration
+
+	// savedIn is the slot that holds its tally, or nil.
+	savedIn *slot
 }
 
 // attempt is one slot in which a round's motion was put.
@@ -48,16 +51,19 @@ func (j *judge) checkRounds() {
 		return
 	}
 	r := j.result
-	r.measured("rounds.due", "rounds.owed", "rounds.owed_missed")
+	r.measured("rounds.due", "rounds.owed", "rounds.owed_missed", "rounds.starved", "rounds.voters_ignored")
 	for _, ending := range []Ending{Saved, Late, Failed, Unopened, CutOff, Unresolved} {
 		r.measured("rounds." + string(ending))
 	}
 	var samples roundSamples
 	for authority := range j.plan.Authorities {
 		attempts := j.attempts(authority)
+		first := len(r.Rounds)
 		for number := range j.plan.RoundCount(authority) {
 			r.Rounds = append(r.Rounds, j.checkRound(plan.Round{Authority: authority, Number: number}, attempts[number], &samples))
 		}
+		j.checkStarvation(authority, r.Rounds[first:])
+		j.checkVoters(authority, r.Rounds[first:])
 	}
 	r.ratio("rounds.saved_share", r.Figures["rounds.saved"], r.Figures["rounds.due"])
 	r.ratio("rounds.owed_share", r.Figures["rounds.owed"], r.Figures["rounds.due"])
@@ -100,7 +106,7 @@ func (j *judge) checkRound(round plan.Round, attempts []attempt, samples *roundS
 	ending, decided := j.ending(judged, attempts)
 	judged.Ending = ending
 	if ending == Saved || ending == Late {
-		judged.Took = j.proposerTime(decided.saved, judged.Opens)
+		judged.Took, judged.savedIn = j.proposerTime(decided.saved, judged.Opens), decided
 	}
 	debt, owed := j.owed(round)
 	judged.Owed, judged.Acting = owed, debt.acting

@@ -111,7 +111,7 @@ func TestEveryDoctoredRoundIsCaught(t *testing.T) {
 		"failed":               {func(_ *story, r *told) { r.tally.Verdict.State = history.Failed }, []string{"L1"}, figures{"rounds.failed": 1}},
 		"unopened":             {func(_ *story, r *told) { r.voters, r.learners = nil, nil }, []string{"L1"}, figures{"rounds.unopened": 1}},
 		"unresolved":           {func(_ *story, r *told) { r.learners = nil }, []string{"L1", "T3"}, figures{"rounds.unresolved": 1}},
-		"a voter never learns": {func(_ *story, r *told) { r.learners = r.learners[:30] }, nil, figures{"rounds.learned_ms.max": 26000}},
+		"a voter never learns": {func(_ *story, r *told) { r.learners = r.learners[:30] }, []string{"T3"}, figures{"rounds.learned_ms.max": 26000}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStory(t, smallMesh)

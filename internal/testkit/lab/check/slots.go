@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
 )
@@ -22,6 +23,9 @@ type slot struct {
 	saved *outcome
 	// tallies holds what its valid evidence says. More than one is a violation.
 	tallies []Outcome
+	// counts holds the hosts in its first tally, which was signed no earlier than signedAfter.
+	counts      wire.Bits
+	signedAfter history.Time
 	// wrong keeps a slot from being counted twice in rounds.wrong.
 	wrong bool
 }
@@ -54,6 +58,7 @@ func (j *judge) checkSlots() {
 			j.slots[s.ID.Authority] = append(j.slots[s.ID.Authority], s)
 			j.checkEvidence(s, answers[i])
 			j.checkOneOutcome(s)
+			j.checkOneMotionShown(s)
 			switch {
 			case len(s.tallies) > 0:
 				j.result.count("rounds.verified", 1)
@@ -196,36 +201,50 @@ func (j *judge) checkTally(s *slot, tally Outcome) {
 			}
 		}
 	}
+	s.signedAfter = signedAfter
+	shown := s.shown(tally.Verdict.Motion)
 	for _, agent := range counted {
 		who, choice := j.plan.Agents[agent], tally.Ballots[agent]
+		s.counts.Add(who.Host)
 		switch {
 		case who.Role != plan.Voter || who.Authority != s.ID.Authority:
 			j.wrong(s, "the tally counts %s, which is not in the electorate", who.Name)
-		case cast[agent] || j.truth.unrecorded[who.Host] || !j.truth.honest(who.Host, known):
+		case j.truth.unrecorded[who.Host] || !j.truth.honest(who.Host, known):
+		case cast[agent] && choice != plan.Silent && !shown.Has(who.Host):
+			j.wrong(s, "the tally of %q counts a vote that %s cast on another motion", tally.Verdict.Motion.ID, who.Name)
+		case cast[agent]:
 		case choice != plan.Silent:
 			j.wrong(s, "the tally counts a vote of %q that %s did not cast", plan.Options[choice], who.Name)
 		case slices.Contains(s.Counted, int32(agent)) && j.truth.healthy(known-j.plan.Scenario.Voting.Deadline, known).has(who.Host):
 			j.wrong(s, "the tally says that %s abstained, but it was told that its vote was counted", who.Name)
 		}
 	}
-	j.checkNoCulpritCounted(s, tally, signedAfter, known)
+	j.checkNoCulpritCounted(s, tally, known)
 }
 
-func (j *judge) checkNoCulpritCounted(s *slot, tally Outcome, signedAfter, known history.Time) {
-	opener := tally.Verdict.Motion.Opener
-	if opener < 0 || !j.truth.honest(opener, known) {
-		return
-	}
-	for agent := range tally.Ballots {
-		host := j.plan.Agents[agent].Host
-		c := j.proved[host]
-		if c == nil {
-			continue
+// shown returns the hosts whose agents got the motion.
+func (s *slot) shown(motion history.Motion) (hosts wire.Bits) {
+	for _, h := range s.Heard {
+		if sameMotion(h.Motion, motion) {
+			for _, host := range h.Hosts {
+				hosts.Add(int(host))
+			}
 		}
-		if held := c.heldAt[opener]; held+j.slack < signedAfter && j.truth.nextReadmission(host, c.holders[0].At) > known {
-			j.result.violate("T1", "", 1, "%s: the tally was signed after %s and counts host %s, whose proof the authority had held since %s",
-				j.slotName(s), clock(signedAfter), j.plan.Hosts[host], clock(held))
-			return
+	}
+	return hosts
+}
+
+// checkOneMotionShown catches a host whose agents could not know which motion their votes would count for.
+func (j *judge) checkOneMotionShown(s *slot) {
+	first := map[int32]history.Motion{}
+	for _, h := range s.heard {
+		for _, host := range h.Hosts {
+			other, seen := first[host]
+			if seen && j.truth.honest(int(host), j.record.End) {
+				j.result.violate("T1", "", 1, "%s: host %s showed its agents two motions, %+v and %+v", j.slotName(s), j.plan.Hosts[host], other, h.Motion)
+				return
+			}
+			first[host] = h.Motion
 		}
 	}
 }

@@ -69,7 +69,7 @@ func (v *offline) Outcome(evidence []byte) (Outcome, error) {
 	}
 	o := Outcome{
 		Slot:       history.SlotID{Authority: authority, Number: signed.Slot},
-		Verdict:    history.Verdict{State: history.Failed, Motion: history.Motion{ID: signed.ID, Opener: -1}},
+		Verdict:    history.Verdict{State: history.Failed, Motion: history.Motion{ID: plan.MotionName(signed.ID, signed.Body, signed.Options), Opener: -1}},
 		Electorate: v.electorates[term{signed.Manifest, signed.Authority}],
 	}
 	if opener, ok := v.plan.HostNamed(signed.Opener); ok {

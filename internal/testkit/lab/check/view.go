@@ -17,8 +17,6 @@ type view struct {
 
 	delays      map[int]graph.Tree
 	quorumParts map[int]int
-	// roomy is the view without the links that the offered messages overload.
-	roomy *view
 }
 
 const nowhere = -1

@@ -14,6 +14,7 @@ import (
 // condition sums up what the events in force do to a host. It needs d.mu.
 func (d *Director) condition(m *fleet.Member) fleet.Condition {
 	c := fleet.Condition{Down: slices.Contains(d.lastKill, m.Host)}
+	c.State.SyncDelay = d.plan.Scenario.Hosts.SyncTime
 	for i := range d.effects {
 		e := &d.effects[i]
 		if e.phase != inForce || !slices.Contains(e.hosts, m.Host) {

@@ -156,6 +156,7 @@ func (m *Member) startTwin() (err error) {
 
 func (m *Member) start(c hostproc.Config) (*process, error) {
 	c.Host, c.LogLevel, c.LogBudgetMiB = m.Host, m.fleet.LogLevel, m.fleet.LogBudgetMiB
+	c.CPUSlowdown = m.fleet.Plan.Scenario.Hosts.CPUSlowdown
 	c.Corruptible = slices.ContainsFunc(m.fleet.Plan.Scenario.Events, func(e scenario.Event) bool { return e.Do.IsAttack() })
 	p := &process{number: m.processes, told: c.State, sentBefore: m.fleet.meter.Sent(m.Host), detach: func() {}}
 	var err error

@@ -73,8 +73,10 @@ type Record struct {
 // Proposal is one try by a proposer to open a round.
 type Proposal struct {
 	Round plan.Round
-	Host  int
-	At    Time
+	// Slot is the mesh's number for the round's slot.
+	Slot uint64
+	Host int
+	At   Time
 	// Error is why the host did not open it, or empty.
 	Error string
 }

@@ -28,6 +28,8 @@ type Config struct {
 	LogLevel slog.Level
 	// LogBudgetMiB, unless 0, replaces the default size of each host's ring.
 	LogBudgetMiB int64
+	// CPUSlowdown is how many times as long the host's work is to take.
+	CPUSlowdown float64
 	// Corruptible installs the intruder, which does nothing until State names an attack.
 	Corruptible bool
 	State       State

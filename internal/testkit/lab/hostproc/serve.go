@@ -15,6 +15,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/presence"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/emulate"
 )
 
@@ -53,6 +54,9 @@ func Serve(ctx context.Context) error {
 	if c.Corruptible {
 		s.attacker.arm(&options, c.State)
 	}
+	if c.CPUSlowdown > 1 {
+		slowDown(&options, emulate.NewCPU(c.CPUSlowdown))
+	}
 	if err := s.enter(c.State); err != nil {
 		return err
 	}
@@ -81,7 +85,26 @@ func (s *server) options(c Config) host.Options {
 		Listen: s.links.Listen,
 		Wall:   s.clock.Now,
 		FS:     &s.disk,
+		Build:  func(env *core.Env, _ func(func())) *node.Node { return node.New(env) },
 	}
+}
+
+func slowDown(options *host.Options, cpu *emulate.CPU) {
+	build := options.Build
+	options.Build = func(env *core.Env, post func(func())) *node.Node {
+		env.Loop = slowLoop{env.Loop, cpu}
+		env.Flush.Watch(cpu.Pay) // The first watcher, so that the wait comes before the batch's frames leave.
+		return build(env, post)
+	}
+}
+
+type slowLoop struct {
+	core.Loop
+	cpu *emulate.CPU
+}
+
+func (l slowLoop) Work(urgency core.Urgency, compute, done func()) {
+	l.Loop.Work(urgency, func() { l.cpu.Job(compute) }, done)
 }
 
 func (s *server) obey(input *json.Decoder) error {

@@ -1,7 +1,10 @@
 package plan
 
 import (
+	"fmt"
+	"hash/crc32"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -11,6 +14,18 @@ import (
 
 // Options are the options of every motion that the lab proposes.
 var Options = []string{"yes", "no"}
+
+// MotionBody is the body of every motion that the lab proposes.
+const MotionBody = "shed load"
+
+// MotionName returns a motion's id, with a checksum of its text if that is not the lab's own.
+// Two motions that differ thus never share a name. A motion without options is one whose text was not given.
+func MotionName(id string, body []byte, options []string) string {
+	if len(options) == 0 || string(body) == MotionBody && slices.Equal(options, Options) {
+		return id
+	}
+	return fmt.Sprintf("%s with text %08x", id, crc32.ChecksumIEEE(fmt.Appendf(nil, "%q %q", body, options)))
+}
 
 // A Choice is an index into Options, or Silent.
 type Choice int8

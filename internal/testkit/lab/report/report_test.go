@@ -47,7 +47,9 @@ func record(t *testing.T, change func(*history.Verdict) (evidence []byte), sets 
 		round := plan.Round{Number: number}
 		verdict := history.Verdict{State: history.Saved, Winner: "yes", Motion: history.Motion{ID: round.MotionID(), Opener: authority.Hosts[0]}}
 		evidence := change(&verdict)
-		recorder.Learned(history.SlotID{Number: uint64(number)}, verdict, "\x1b[2J"+hostile, evidence, authority.Proposers[0], p.Opens(round)+50*time.Millisecond)
+		for _, agent := range append(authority.Proposers[:1:1], authority.Voters...) {
+			recorder.Learned(history.SlotID{Number: uint64(number)}, verdict, "\x1b[2J"+hostile, evidence, agent, p.Opens(round)+50*time.Millisecond)
+		}
 	}
 	r := recorder.Finish(s.Duration)
 	r.Effects = []history.Effect{{Targets: p.NewPicker(nil).Pick(0, nil), From: 3 * time.Second, Until: history.Never}}

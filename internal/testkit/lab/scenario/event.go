@@ -1,6 +1,10 @@
 package scenario
 
-import "time"
+import (
+	"maps"
+	"slices"
+	"time"
+)
 
 // Event is a fault or an attack. Exactly one of Count, Hosts and SameAs says whom it befalls.
 type Event struct {
@@ -68,6 +72,9 @@ const (
 	PickNeighbours  Pick = "neighbours"
 )
 
+// Picks lists them all.
+var Picks = []Pick{PickRandom, PickCentral, PickCutVertices, PickAdjacent, PickAuthorities, PickElectorate, PickWitnesses, PickNeighbours}
+
 // Action is what an event does.
 type Action string
 
@@ -107,6 +114,10 @@ const (
 	CensorBallots    Action = "censor-ballots"
 	Garbage          Action = "garbage"
 	RefuseAudit      Action = "refuse-audit"
+	Smother          Action = "smother"
+	Squat            Action = "squat"
+	Exhaust          Action = "exhaust"
+	Ambush           Action = "ambush"
 	TwoFaced         Action = "two-faced"
 )
 
@@ -128,7 +139,14 @@ var natures = map[Action]nature{
 
 	Slander: attack, DropRelay: attack, DelayRelay: attack, Replay: attack, Flood: attack,
 	StallRound: attack, CensorBallots: attack, Garbage: attack, RefuseAudit: attack, TwoFaced: attack,
+	Smother: attack, Squat: attack, Exhaust: attack, Ambush: attack,
 }
+
+// Actions returns every action, in alphabetical order.
+func Actions() []Action { return slices.Sorted(maps.Keys(natures)) }
+
+// FillsLinks reports whether the attack sends packets across the mesh as fast as its links take them.
+func (a Action) FillsLinks() bool { return a == Flood }
 
 // IsAttack reports whether the action makes its hosts compromised.
 func (a Action) IsAttack() bool { return natures[a] != fault }

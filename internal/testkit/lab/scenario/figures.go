@@ -7,17 +7,17 @@ import "strings"
 var Figures = expandFigures(`
 	hosts cores
 	rounds.due rounds.saved rounds.late rounds.failed rounds.unopened rounds.cut_off rounds.unresolved
-	rounds.saved_share rounds.owed_share rounds.wrong rounds.lost rounds.owed rounds.owed_missed
+	rounds.saved_share rounds.owed_share rounds.wrong rounds.lost rounds.owed rounds.owed_missed rounds.starved
 	rounds.latency_ms.* rounds.close_latency_ms.* rounds.floor_ms.* rounds.learned_ms.*
-	rounds.takeover_ms.* rounds.rejoin_ms.* rounds.verified
-	twins.alarms twins.missed
+	rounds.takeover_ms.* rounds.rejoin_ms.* rounds.verified rounds.voters_ignored
+	twins.alarms twins.missed twins.false
 	messages.offered messages.acknowledged messages.delivered messages.undeliverable messages.refused
 	messages.lost messages.duplicated messages.reordered messages.altered messages.owed_missed
 	messages.delivered_share messages.latency_ms.* messages.logged_per_host
 	quarantine.honest quarantine.guilty quarantine.guilty_missed
 	quarantine.detect_ms.* quarantine.spread_ms.* quarantine.stranded
 	routing.busiest_before routing.busiest_after routing.pile_up routing.vs_shortest routing.recover_ms
-	cost.cpu_per_host cost.cpu_busiest_host cost.cpu_ms_per_round cost.bytes_per_round cost.lab_cpu
+	cost.cpu_per_host cost.cpu_busiest_host cost.cpu_worst_period cost.cpu_ms_per_round cost.bytes_per_round cost.lab_cpu
 	cost.rss_mib.* cost.disk_bytes_per_s.* cost.link_bytes_per_s.* cost.audit_cpu_share cost.audit_byte_share
 `)
 

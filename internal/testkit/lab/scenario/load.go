@@ -67,6 +67,7 @@ func readScenario(t *table) *Scenario {
 		Warmup:   get(t, "warmup", 10*time.Second, duration(0, maxTime)),
 		Duration: get(t, "duration", time.Minute, duration(time.Millisecond, maxTime)),
 		Mesh:     readMesh(t.section("mesh")),
+		Hosts:    readHosts(t.section("hosts")),
 	}
 	voting, traffic := t.section("voting"), t.section("traffic")
 	events := get(t, "event", nil, listOf(is[map[string]any]("an [[event]] section")))
@@ -98,6 +99,14 @@ func readMesh(t *table) Mesh {
 		LinkDelay:  get(t, "link_delay", 2*time.Millisecond, duration(0, time.Minute)),
 		LinkJitter: get(t, "link_jitter", 0, duration(0, time.Minute)),
 		LinkRate:   get(t, "link_rate", 100_000_000, rate),
+	}
+}
+
+func readHosts(t *table) Hosts {
+	defer t.refuseOtherKeys()
+	return Hosts{
+		CPUSlowdown: get(t, "cpu_slowdown", 1, number(1, 1000)),
+		SyncTime:    get(t, "sync_time", 0, duration(0, time.Minute)),
 	}
 }
 

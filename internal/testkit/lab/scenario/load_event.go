@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
 	"time"
@@ -31,7 +30,7 @@ func readEvents(src *source, sections []map[string]any, s *Scenario) []Event {
 	for _, t := range inOrder {
 		e := Event{
 			At:   t.at,
-			Do:   need(t.table, "do", oneOf(slices.Sorted(maps.Keys(natures))...)),
+			Do:   need(t.table, "do", oneOf(Actions()...)),
 			Name: get(t.table, "name", "", text),
 			For:  get(t.table, "for", 0, duration(time.Millisecond, maxTime)),
 			On:   get(t.table, "on", "", oneOf(OnOpened, OnSaved, OnProof)),
@@ -57,8 +56,7 @@ func named(events []Event, name string) int {
 }
 
 func (e *Event) readTargets(t *table, earlier []Event, s *Scenario) {
-	e.Pick = get(t, "pick", PickRandom, oneOf(PickRandom, PickCentral, PickCutVertices, PickAdjacent,
-		PickAuthorities, PickElectorate, PickWitnesses, PickNeighbours))
+	e.Pick = get(t, "pick", PickRandom, oneOf(Picks...))
 	e.Count = get(t, "count", 0, whole(1, 1<<24))
 	e.Hosts = get(t, "hosts", nil, listOf(hostIn(s.Mesh.Topology)))
 	slices.Sort(e.Hosts)

@@ -18,6 +18,7 @@ type Scenario struct {
 	// Duration is measured. Event times count from its start.
 	Duration time.Duration
 	Mesh     Mesh
+	Hosts    Hosts
 	Voting   Voting
 	// Traffic is nil when agents send no messages.
 	Traffic *Traffic
@@ -33,6 +34,14 @@ type Mesh struct {
 	LinkJitter time.Duration
 	// LinkRate is in bits a second, each way.
 	LinkRate int64
+}
+
+// Hosts describes the hardware of every host.
+type Hosts struct {
+	// CPUSlowdown is how many times as long each host's work takes as on this machine.
+	CPUSlowdown float64
+	// SyncTime is added to each sync.
+	SyncTime time.Duration
 }
 
 // Values of Voting.Placement and Voting.VotesBy.

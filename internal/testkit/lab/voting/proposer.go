@@ -49,7 +49,7 @@ func (p *proposer) follow(ctx context.Context) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		for _, result := range events.GetResults() {
-			if result.GetState() == client.Saved && result.GetSlot() > p.lastSaved {
+			if result.GetSlot() > p.lastSaved && p.satisfies(result) {
 				p.lastSaved, p.acting = result.GetSlot(), hostNamed(p.Plan, result.GetMotion().GetOpener())
 			}
 		}
@@ -61,8 +61,22 @@ func (p *proposer) follow(ctx context.Context) {
 	})
 }
 
+// satisfies reports whether a result is the tally that the schedule wanted of its slot. Another motion's
+// is not, and nor is one without the winner that the agents' votes give, since its opener may be a censor.
+func (p *proposer) satisfies(result *client.Result) bool {
+	round, scheduled := p.Plan.RoundOf(p.authority, motionOf(p.Plan, result.GetMotion()).ID)
+	if result.GetState() != client.Saved || !scheduled {
+		return false
+	}
+	votes, counts := p.Plan.Votes(round), map[plan.Choice]int{}
+	for _, vote := range votes {
+		counts[vote.Choice]++
+	}
+	return result.GetWinner() != "" || 2*max(counts[plan.Yes], counts[plan.No]) <= len(votes)
+}
+
 // mayPropose holds for the acting host, and for a standby once the acting host
-// is quarantined or the last slot whose deadline has passed went unsaved.
+// is quarantined or the last slot whose deadline has passed gave no tally that satisfies it.
 func (p *proposer) mayPropose(slot uint64) bool {
 	voting := p.Plan.Scenario.Voting
 	slotsInFlight := uint64((voting.Deadline + voting.Period - 1) / voting.Period)
@@ -83,12 +97,12 @@ func (p *proposer) propose(ctx context.Context) {
 func (p *proposer) try(ctx context.Context, round plan.Round) {
 	ctx, cancel := context.WithDeadline(ctx, p.Time.Wall(p.opens(round.Number)+p.Plan.Scenario.Voting.Period*3/4))
 	defer cancel()
-	attempt := history.Proposal{Round: round, Host: p.host, At: p.Time.Now()}
+	attempt := history.Proposal{Round: round, Slot: p.slotOf(round.Number), Host: p.host, At: p.Time.Now()}
 	opening, err := p.agent.Propose(ctx, &client.Proposal{
 		Authority: p.Plan.Authorities[p.authority].Name,
 		Slot:      p.slotOf(round.Number),
 		Id:        round.MotionID(),
-		Body:      []byte("shed load"),
+		Body:      []byte(plan.MotionBody),
 		Options:   plan.Options,
 	})
 	if err != nil {

@@ -202,7 +202,7 @@ func VerdictOf(p *plan.Plan, result *client.Result) history.Verdict {
 }
 
 func motionOf(p *plan.Plan, motion *client.Motion) history.Motion {
-	return history.Motion{ID: motion.GetId(), Opener: hostNamed(p, motion.GetOpener())}
+	return history.Motion{ID: plan.MotionName(motion.GetId(), motion.GetBody(), motion.GetOptions()), Opener: hostNamed(p, motion.GetOpener())}
 }
 
 func hostNamed(p *plan.Plan, name string) int {

@@ -1,0 +1,171 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/graph"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
+)
+
+// A link has room for messages if, with MessageOverhead bytes of headers and seals added
+// to each, they take at most RoomShare of its rate. Rounds, proofs and audits have the rest.
+const (
+	MessageOverhead = 100
+	RoomShare       = 0.5
+)
+
+// room is one way to carry all that the scenario offered in the settleTime before some moment.
+// It comes from the schedule alone, so a mesh that wastes its links cannot excuse itself.
+type room struct {
+	// paths holds each flow's path, and demand its bits a second.
+	paths  [][]int
+	demand []float64
+	// spare holds the bits a second left on each link, each way, by direction. It is negative on an overloaded one.
+	spare []float64
+	whole *graph.Graph
+}
+
+type roomKey struct {
+	view   *view
+	second time.Duration
+}
+
+// hadRoom reports whether, for the settleTime before at, a healthy path had room for a flow beside all the others.
+func (j *judge) hadRoom(flow int, at history.Time) bool {
+	v, f := j.truth.healthy(at-settleTime, at), j.plan.Flows[flow]
+	if !v.joins(f.From, f.To) {
+		return false
+	}
+	key := roomKey{v, at.Round(time.Second)}
+	if j.rooms[key] == nil {
+		j.rooms[key] = j.newRoom(v, key.second)
+	}
+	r := j.rooms[key]
+	r.load(flow, -1)
+	defer r.load(flow, 1)
+	return r.pathWithRoom(v.graph, flow) != nil
+}
+
+// newRoom puts each flow on a shortest path, and then moves those that cross an overloaded link to a detour, if one has room.
+func (j *judge) newRoom(v *view, at history.Time) *room {
+	whole, flows := j.plan.Graph, j.plan.Flows
+	r := &room{whole: whole, paths: make([][]int, len(flows)), demand: make([]float64, len(flows)), spare: make([]float64, 2*whole.EdgeIndexes())}
+	origins := make([]map[int]bool, len(r.spare))
+	var healthy, anyhow graph.Tree
+	for i, f := range flows {
+		if i == 0 || f.From != flows[i-1].From { // They are grouped by sender.
+			healthy, anyhow = v.graph.BFS(f.From), whole.BFS(f.From)
+		}
+		// A flow without a healthy path may still have a slow or hostile one, and loads the healthy links along it.
+		r.paths[i], r.demand[i] = anyhow.Path(f.To), j.demand(i, at)
+		if v.joins(f.From, f.To) {
+			r.paths[i] = healthy.Path(f.To)
+		}
+		r.load(i, 1)
+		for _, edge := range r.edges(r.paths[i]) {
+			if origins[edge] == nil {
+				origins[edge] = map[int]bool{}
+			}
+			origins[edge][f.From] = true
+		}
+	}
+	flooded, flooders := j.floodLoad(at)
+	for _, l := range j.plan.Links {
+		for _, edge := range []int{direction(whole, l.A, l.B), direction(whole, l.B, l.A)} {
+			// Links are fair by origin, so a flooder gets no more of one than an honest sender may.
+			capacity, fairShare := RoomShare*float64(l.Rate), flooders[edge]/(flooders[edge]+max(1, float64(len(origins[edge]))))
+			r.spare[edge] += capacity - min(flooded[edge], fairShare*capacity)
+		}
+	}
+	for i, f := range flows {
+		if !v.joins(f.From, f.To) || !slices.ContainsFunc(r.edges(r.paths[i]), func(edge int) bool { return r.spare[edge] < 0 }) {
+			continue
+		}
+		r.load(i, -1)
+		if detour := r.pathWithRoom(v.graph, i); detour != nil {
+			r.paths[i] = detour
+		}
+		r.load(i, 1)
+	}
+	return r
+}
+
+// direction numbers each way of each link.
+func direction(g *graph.Graph, from, to int) int {
+	if from < to {
+		return 2 * g.EdgeIndex(from, to)
+	}
+	return 2*g.EdgeIndex(from, to) + 1
+}
+
+func (r *room) edges(path []int) (edges []int) {
+	for i := 1; i < len(path); i++ {
+		edges = append(edges, direction(r.whole, path[i-1], path[i]))
+	}
+	return edges
+}
+
+// load puts a flow on its path, or with a sign of -1 takes it off.
+func (r *room) load(flow int, sign float64) {
+	for _, edge := range r.edges(r.paths[flow]) {
+		r.spare[edge] -= sign * r.demand[flow]
+	}
+}
+
+func (r *room) pathWithRoom(g *graph.Graph, flow int) []int {
+	path := r.paths[flow]
+	return g.CheapestPath(path[0], path[len(path)-1], func(a, b int) int {
+		if r.spare[direction(r.whole, a, b)] < r.demand[flow] {
+			return graph.Impassable
+		}
+		return 1
+	})
+}
+
+// demand returns the bits a second that a flow needed in the settleTime before at: those of its busiest such
+// stretch within one expiry, or all its messages that may still have waited, if it lacked a healthy path meanwhile.
+func (j *judge) demand(flow int, at history.Time) float64 {
+	traffic, f := j.plan.Scenario.Traffic, j.plan.Flows[flow]
+	oldest := at - max(traffic.Expiry, settleTime)
+	due := func(from, until history.Time) int {
+		return j.plan.DueBefore(flow, until) - j.plan.DueBefore(flow, from)
+	}
+	count := 0
+	for from := oldest; from+settleTime <= at; from += time.Second {
+		count = max(count, due(from, from+settleTime))
+	}
+	if j.truth.healthy(at-settleTime, at).joins(f.From, f.To) && !j.truth.healthy(oldest, at).joins(f.From, f.To) {
+		count = due(oldest, at)
+	}
+	return float64(count) * 8 * (float64(traffic.Size[0]+traffic.Size[1])/2 + MessageOverhead) / settleTime.Seconds()
+}
+
+// floodLoad returns the bits a second that flooders offered each link in the settleTime before at, and how
+// many of them did. A flooder fills each of its links with packets for all the hosts beyond, on shortest paths.
+func (j *judge) floodLoad(at history.Time) (bits, flooders []float64) {
+	whole := j.plan.Graph
+	bits, flooders = make([]float64, 2*whole.EdgeIndexes()), make([]float64, 2*whole.EdgeIndexes())
+	for _, e := range j.truth.effects {
+		if !j.truth.event(e).Do.FillsLinks() || !(spans{{e.From, e.Until}}).touch(at-settleTime, at) {
+			continue
+		}
+		for _, host := range e.Hosts {
+			beyond, crossed := whole.Without(func(v int) bool { return v == host }), map[int]bool{}
+			for _, neighbour := range whole.Neighbours(host) {
+				tree, behind := beyond.BFS(neighbour), map[int]float64{}
+				each := float64(j.plan.Links[j.truth.link(host, neighbour)].Rate) / float64(len(tree.Order))
+				for _, v := range slices.Backward(tree.Order[1:]) {
+					behind[v] += each
+					behind[tree.Parent[v]] += behind[v]
+					edge := direction(whole, tree.Parent[v], v)
+					bits[edge], crossed[edge] = bits[edge]+behind[v], true
+				}
+			}
+			for edge := range crossed {
+				flooders[edge]++
+			}
+		}
+	}
+	return bits, flooders
+}

@@ -1,0 +1,161 @@
+package check
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
+)
+
+func rogueAuthority(t *testing.T, do, more string) *story {
+	return newStory(t, smallMesh+event("0s", do, "count = 1\npick = \"authorities\"\n")+more)
+}
+
+// propose records that one of the first authority's hosts asked for a round.
+func (s *story) propose(r *told, position int) {
+	s.recorder.Update(func(record *history.Record) {
+		record.Proposals = append(record.Proposals, history.Proposal{Round: r.Round, Slot: r.tally.Slot.Number, Host: s.plan.Authorities[0].Hosts[position], At: r.opens})
+	})
+}
+
+func TestAuthorityHeldHostageStarvesItsStandbys(t *testing.T) {
+	s := rogueAuthority(t, "squat", "")
+	s.doctor = func(r *told) {
+		if r.Number > 0 {
+			r.tally.Verdict.Motion.ID = "the intruder's own"
+		}
+	}
+	s.want(s.judge(), []string{"L1"}, figures{"rounds.starved": 2})
+}
+
+func TestStandbyMustGetASlotWithinTwoTurns(t *testing.T) {
+	// The standby asks from round 1 on, while a censor saves the same motions.
+	for savedRound, starved := range map[int]float64{7: 0, 8: 1} {
+		s := rogueAuthority(t, "censor-ballots", "")
+		s.doctor = func(r *told) {
+			if r.Number > 0 {
+				s.propose(r, 1)
+			}
+			if r.Number == savedRound {
+				r.tally.Verdict.Motion.Opener = s.plan.Authorities[0].Hosts[1]
+			}
+		}
+		if got := s.judge().Figures["rounds.starved"]; got != starved {
+			t.Errorf("with its first tally in round %d, rounds.starved is %v", savedRound, got)
+		}
+	}
+}
+
+func TestOnlyTheTurnsThatAStandbyAskedForAreNotOwed(t *testing.T) {
+	s := newStory(t, smallMesh)
+	s.doctor = func(r *told) {
+		if r.Number == 2 { // Slot 1003 is the first standby's, 1004 goes on to the acting host, and 1005 is its own.
+			s.propose(r, 1)
+		}
+	}
+	s.want(s.judge(), nil, figures{"rounds.owed": 9})
+}
+
+func TestVotesCountedForAnotherMotionAreWrong(t *testing.T) {
+	for _, other := range []string{"test the lamps", plan.MotionName("round-5", []byte("close every breaker"), plan.Options)} {
+		s := rogueAuthority(t, "censor-ballots", "")
+		s.want(s.judge(func(r *history.Record) { r.Slots[5].Heard[0].Motion.ID = other }), []string{"T1"}, figures{"rounds.wrong": 1})
+	}
+}
+
+func TestHostMayShowOnlyOneMotionInASlot(t *testing.T) {
+	s := newStory(t, smallMesh)
+	s.onRound(3, func(r *told) {
+		s.recorder.Heard(r.tally.Slot, history.Motion{ID: "rival", Opener: 3}, r.voters[4], r.opens)
+	})
+	s.want(s.judge(), []string{"T1"}, nil)
+}
+
+func TestRogueOpenerMayNotCountAnOldCulprit(t *testing.T) {
+	for countedUntil, broken := range map[history.Time][]string{6 * second: nil, 18 * second: {"T1"}} {
+		s := rogueAuthority(t, "censor-ballots", event("500ms", "equivocate-ballot", `hosts = ["26"]`))
+		s.prove(s.host("26"), always(second))
+		s.doctor = func(r *told) {
+			if r.opens > countedUntil {
+				delete(r.tally.Ballots, r.voters[slices.Index(s.plan.Authorities[0].Electorate, s.host("26"))])
+			}
+		}
+		s.want(s.judge(), broken, nil)
+	}
+}
+
+func TestTwinAlarmAgainstAHostThatRanOnceIsFalse(t *testing.T) {
+	for _, events := range []string{"", event("0s", "kill", "hosts = [\"26\"]\nfor = \"1s\""), event("19s", "clone", `hosts = ["26"]`)} {
+		s := newStory(t, smallMesh+events)
+		s.want(s.judge(func(r *history.Record) {
+			for host := range s.plan.Hosts {
+				r.Twins = append(r.Twins, history.Sighting{Host: host, Subject: s.host("26"), At: second})
+			}
+		}), []string{"twins"}, figures{"twins.false": 1})
+	}
+}
+
+func TestVoterStrippedOfItsVoteIsCaught(t *testing.T) {
+	s := newStory(t, smallMesh)
+	s.doctor = func(r *told) {
+		last := len(r.voters) - 1
+		delete(r.tally.Ballots, r.voters[last])
+		r.voters = r.voters[:last]
+	}
+	s.want(s.judge(), []string{"L1"}, figures{"rounds.voters_ignored": 1})
+}
+
+func TestVoterThatIsOutrunByTheQuorumIsNotIgnored(t *testing.T) {
+	for counted, broken := range map[bool][]string{true: nil, false: {"L1"}} {
+		s := newStory(t, smallMesh)
+		s.doctor = func(r *told) { delete(r.tally.Ballots, r.voters[29]) }
+		s.want(s.judge(func(r *history.Record) {
+			for _, slot := range r.Slots {
+				if !counted {
+					slot.Counted = slot.Counted[:29]
+				}
+			}
+		}), broken, nil)
+	}
+}
+
+func TestRoomCountsBurstsFloodsAndDetours(t *testing.T) {
+	// Hosts a and x send to b, over a direct link and a detour through c. Each message takes 1,000 bits, so a link has room for 500 a second.
+	mesh := filepath.Join(t.TempDir(), "mesh.csv")
+	if err := os.WriteFile(mesh, []byte("from,to\na,b\na,c\nc,b\nx,a\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	const text = "mesh.link_rate = \"1Mbit\"\nvoting.authorities = 0\ntraffic = {size = [25, 25], expiry = \"8s\"}\n"
+	cut := event("0s", "cut-links", `hosts = ["c"]`)
+	for name, c := range map[string]struct {
+		rates        []float64
+		burst, event string
+		room         bool
+	}{
+		"the direct link is enough":           {[]float64{450}, "1", cut, true},
+		"not in a burst":                      {[]float64{450}, "5", cut, false},
+		"a flooder takes its half":            {[]float64{450}, "1", cut + event("0s", "flood", `hosts = ["x"]`), false},
+		"but no more":                         {[]float64{200}, "1", cut + event("0s", "flood", `hosts = ["x"]`), true},
+		"a compromised host's flow counts":    {[]float64{300, 300}, "1", cut + event("0s", "refuse-audit", `hosts = ["x"]`), false},
+		"the detour has room":                 {[]float64{300, 300}, "1", "", true},
+		"the detour is too thin for the flow": {[]float64{600}, "1", "", false},
+		"others fill both ways":               {[]float64{300, 400, 400}, "1", "", true},
+		"a backlog needs more":                {[]float64{450}, "1", cut + event("0s", "partition", "hosts = [\"b\"]\nfor = \"6s\""), false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t, text+c.event, "mesh.topology="+mesh, "traffic.burst="+c.burst)
+			s.befall()
+			s.plan.Flows = nil
+			for i, rate := range c.rates {
+				s.plan.Flows = append(s.plan.Flows, plan.Flow{From: s.host([]string{"a", "x", "x"}[i]), To: s.host("b"), Rate: rate})
+			}
+			j := &judge{plan: s.plan, truth: newTruth(s.plan, s.recorder.Finish(0)), rooms: map[roomKey]*room{}}
+			if got := j.hadRoom(0, 12*second); got != c.room {
+				t.Errorf("room: %v", got)
+			}
+		})
+	}
+}

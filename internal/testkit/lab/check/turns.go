@@ -1,0 +1,93 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
+)
+
+// requests is what the proposers of one authority asked for.
+type requests struct {
+	// firstSlot is the mesh's number for the slot of round 0.
+	firstSlot uint64
+	proposed  map[proposal]bool
+}
+
+type proposal struct{ host, round int }
+
+func (j *judge) noteRequests() {
+	for range j.plan.Authorities {
+		j.requests = append(j.requests, requests{proposed: map[proposal]bool{}})
+	}
+	for _, p := range j.record.Proposals {
+		r := &j.requests[p.Round.Authority]
+		r.firstSlot, r.proposed[proposal{p.Host, p.Round.Number}] = p.Slot-uint64(p.Round.Number), true
+	}
+}
+
+// turnOf returns the host whose turn a round's slot is. The slot's number names its owner among the
+// authority's hosts. It goes to the first host, from the owner on, that is acting or has asked for it.
+func (j *judge) turnOf(round plan.Round, acting int) int {
+	hosts, slot := j.plan.Authorities[round.Authority].Hosts, j.requests[round.Authority].firstSlot+uint64(round.Number)
+	for i := range uint64(len(hosts)) {
+		if host := hosts[(slot+i)%uint64(len(hosts))]; host == acting || j.asked(host, round) {
+			return host
+		}
+	}
+	return acting
+}
+
+// asked reports whether a host wanted slots in the turn of the rota before this round, and was still entitled to them.
+// The first proposal to be saved is the last that it waits with, but its claims are out by then.
+func (j *judge) asked(host int, round plan.Round) bool {
+	turn, opens := len(j.plan.Authorities[round.Authority].Hosts), j.plan.Opens(round)
+	if c := j.proved[host]; c != nil && c.holders[0].At+settleTime < opens && j.truth.nextReadmission(host, c.holders[0].At) > opens {
+		return false
+	}
+	for number := round.Number - turn; number < round.Number; number++ {
+		if j.requests[round.Authority].proposed[proposal{host, number}] {
+			return true
+		}
+	}
+	since := opens - time.Duration(turn)*j.plan.Scenario.Voting.Period
+	return slices.ContainsFunc(j.truth.effects, func(e history.Effect) bool {
+		return j.truth.event(e).Do == scenario.Squat && slices.Contains(e.Hosts, host) && spans{{e.From, e.Until}}.touch(since, opens)
+	})
+}
+
+// checkStarvation catches a host that was kept from its authority for more than two turns of the rota.
+func (j *judge) checkStarvation(authority int, rounds []Round) {
+	hosts := j.plan.Authorities[authority].Hosts
+	for _, host := range hosts {
+		waited := 0
+		for number, round := range rounds {
+			if !j.waitedInVain(host, rounds, number) {
+				waited = 0
+				continue
+			}
+			if waited++; waited == 2*len(hosts)+1 {
+				j.result.violate("L1", "rounds.starved", 1, "%s: host %s was healthy, joined to a quorum and had a proposal waiting, and saved none in the %d slots from %s to %s",
+					j.plan.Authorities[authority].Name, j.plan.Hosts[host], waited, clock(rounds[number-waited+1].Opens), clock(round.Opens))
+			}
+		}
+	}
+}
+
+// waitedInVain reports whether the host had a round to propose and could have won it, and no honest host saved it.
+// A proposer has one if it tried, and also if the schedule's rounds have gone unsaved for longer than a deadline.
+func (j *judge) waitedInVain(host int, rounds []Round, number int) bool {
+	round, voting := rounds[number], j.plan.Scenario.Voting
+	if s := round.savedIn; s != nil && s.saved.Verdict.Motion.Opener >= 0 && j.truth.honest(s.saved.Verdict.Motion.Opener, s.saved.known) {
+		return false
+	}
+	inFlight := int((voting.Deadline + voting.Period - 1) / voting.Period)
+	neglected := !slices.ContainsFunc(rounds[max(0, number-inFlight):number+1], func(r Round) bool { return r.savedIn != nil })
+	if !neglected && !j.requests[round.Authority].proposed[proposal{host, number}] {
+		return false
+	}
+	_, winnable := j.winnable(round.Round, host)
+	return winnable && !j.truth.unrecorded[host]
+}
