@@ -28,6 +28,7 @@ func execute(ctx context.Context, args []string) (status int) {
 	root.AddCommand(
 		newDemoCommand(&status),
 		newRunCommand(&status),
+		newDrawCommand(),
 		newCheckCommand(&status),
 		newIntruderCommand(),
 		newSimulateCommand(&status),

@@ -135,3 +135,9 @@ func (p *Plan) Header(payload []byte) (flow, n int, ok bool) {
 	flow, n = int(binary.LittleEndian.Uint32(payload)), int(binary.LittleEndian.Uint32(payload[4:]))
 	return flow, n, flow < len(p.Flows)
 }
+
+// BurstFactor returns the rate during a burst, as a multiple of the mean.
+func (p *Plan) BurstFactor() float64 {
+	burst := p.Scenario.Traffic.Burst
+	return burst * burstCycle / (burstCycle - 1 + burst)
+}

@@ -1,0 +1,69 @@
+package draw
+
+import (
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/check"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
+)
+
+const (
+	// leastOwed is a little over half, since witnesses and the times of events that wait are known only in the run.
+	leastOwed = 0.6
+	// witnesses is how many of a host's nearest stand in for its witnesses, whom the manifest draws from among them.
+	witnesses = 5
+)
+
+// fair reports whether the plan is within what the mesh promises to bear, and will owe enough rounds.
+func fair(p *plan.Plan) bool {
+	effects := rehearse(p)
+	farthest := p.Graph.BFS(0).Order[len(p.Hosts)-1]
+	return 2*slices.Max(p.Graph.BFS(farthest).Distance) <= block.MaxRoute &&
+		!slices.ContainsFunc(p.Authorities, func(a plan.Authority) bool { return !underAThird(p, a, effects) }) &&
+		check.OwedShare(p, effects) >= leastOwed
+}
+
+// rehearse returns the effects that the events will have if no standby takes over.
+// One that waits is taken to last from its earliest start until a period past its earliest end.
+func rehearse(p *plan.Plan) (effects []history.Effect) {
+	picker := p.NewPicker(func(host int) []int { return p.Graph.BFS(host).Order[1 : 1+witnesses] })
+	var acting []int
+	for _, a := range p.Authorities {
+		acting = append(acting, a.Hosts[0])
+	}
+	for i, e := range p.Scenario.Events {
+		effect := history.Effect{Event: i, Targets: picker.Pick(i, acting), From: e.At, Until: e.At + e.For}
+		if e.For == 0 {
+			effect.Until = history.Never
+		} else if e.On != "" {
+			effect.Until += p.Scenario.Voting.Period
+		}
+		effects = append(effects, effect)
+	}
+	return effects
+}
+
+// underAThird reports whether all hosts that any event befalls are under a third of an electorate, by hosts and by agents.
+// A pick that only the run can settle is counted as falling on the electorate, on top of what it took in the rehearsal.
+func underAThird(p *plan.Plan, a plan.Authority, effects []history.Effect) bool {
+	struck, unsure := map[int]bool{}, 0
+	for _, effect := range effects {
+		if e := p.Scenario.Events[effect.Event]; e.Pick == scenario.PickWitnesses || e.Pick == scenario.PickAuthorities || e.Pick == scenario.PickNeighbours {
+			unsure += e.Count
+		}
+		for _, host := range effect.Hosts {
+			struck[host] = true
+		}
+	}
+	hosts := unsure
+	for _, host := range a.Electorate {
+		if struck[host] {
+			hosts++
+		}
+	}
+	mostAgents := (len(a.Voters) + len(a.Electorate) - 1) / len(a.Electorate)
+	return 3*hosts*mostAgents < len(a.Voters)
+}
