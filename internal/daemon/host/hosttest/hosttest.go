@@ -6,9 +6,11 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
@@ -23,6 +25,9 @@ import (
 // Mesh is a network of hosts that stop when the test ends.
 type Mesh struct {
 	*setup.Network
+	// Wall, unless nil, is the clock of the hosts that start from now on.
+	Wall func() time.Time
+
 	t     testing.TB
 	dir   string
 	stops map[string]func()
@@ -45,6 +50,34 @@ func Start(t testing.TB, body manifest.Body) *Mesh {
 // New is Start without starting any host.
 func New(t testing.TB, body manifest.Body) *Mesh {
 	t.Helper()
+	m := newMesh(t)
+	var err error
+	if m.Network, err = setup.Build(keys.Standard, keys.Seed{1}, body); err == nil {
+		err = m.Write(m.dir)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return m
+}
+
+// Open is New for a copy of the folders in dir/hosts, which have a host named first. The mesh holds no secrets.
+func Open(t testing.TB, dir, first string) *Mesh {
+	t.Helper()
+	m := newMesh(t)
+	if output, err := exec.Command("cp", "-a", dir, m.dir).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	chain, err := m.Folder(first).Chain()
+	if err != nil {
+		t.Fatal(err)
+	}
+	m.Network = &setup.Network{Chain: chain}
+	return m
+}
+
+func newMesh(t testing.TB) *Mesh {
+	t.Helper()
 	// The folder of t.TempDir is named after the test, and may be too long for a socket's path.
 	parent, err := os.MkdirTemp("", "qmesh")
 	if err != nil {
@@ -59,12 +92,6 @@ func New(t testing.TB, body manifest.Body) *Mesh {
 			t.Error(err)
 		}
 	})
-	if m.Network, err = setup.Build(keys.Standard, keys.Seed{1}, body); err == nil {
-		err = m.Write(m.dir)
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
 	return m
 }
 
@@ -82,6 +109,7 @@ func (m *Mesh) Start(name string) {
 		Configure: func(c *config.Config) { c.ReserveMiB = 0 },
 		Log:       slog.New(slog.DiscardHandler),
 		Build:     m.build,
+		Wall:      m.Wall,
 		Dial:      m.DialHost,
 		Listen: func(string) (net.Listener, error) {
 			listener, err := link.Listen("127.0.0.1:0")

@@ -1,0 +1,222 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/e2e/harness"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+)
+
+// release is a network that the first release left behind: testdata/first-release/write_test.go says how.
+// Host g is quarantined. Authority "main" has a slot whose lock only a, b and c hold, and after it a
+// handover for which only those three have stopped. Agent b has four messages waiting, two on each host.
+type release struct {
+	dir           string
+	Network       string
+	Stopped       time.Time
+	Credentials   map[string]string
+	Pruned, Saved []releasedRound
+	Locked        releasedRound
+}
+
+type releasedRound struct {
+	Authority, ID string
+	Slot          uint64
+	Evidence      []byte
+}
+
+var honestReleasedHosts = strings.Fields("a b c d e f")
+
+func unpackRelease(t *testing.T) *release {
+	t.Helper()
+	r := &release{dir: t.TempDir()}
+	harness.Start(t, nil, "tar", "-xzf", "testdata/first-release/network.tar.gz", "--no-same-owner", "-C", r.dir).Want(0)
+	facts, err := os.ReadFile(filepath.Join(r.dir, "facts.json"))
+	if err == nil {
+		err = json.Unmarshal(facts, r)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func TestFilesOfTheFirstReleaseStillVerify(t *testing.T) {
+	t.Parallel()
+	r := unpackRelease(t)
+	verify := func(name string) *harness.Process {
+		return harness.Qmesh(t, "verify", filepath.Join(r.dir, name), "--network", r.Network)
+	}
+	for _, round := range r.Saved {
+		verify(round.ID+".json").Want(0, "Genuine", fmt.Sprint("slot ", round.Slot), `The winner is "shed"`)
+	}
+	verify("proof.json").Want(0, "PROOF of conflicting-ballots", `"g"`)
+	verify("archive").Want(0, "4 saved", "2 saved", "PROOF")
+	harness.Qmesh(t, "log", "--dir", filepath.Join(r.dir, "hosts", "a")).Want(0)
+}
+
+func TestNetworkOfTheFirstReleaseLosesNothingAndVotesAgain(t *testing.T) {
+	t.Parallel()
+	for name, pause := range map[string]time.Duration{"at once": 3 * time.Second, "after its messages have expired": 400 * 24 * time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := upgrade(t, pause)
+			u.wantHistory()
+			u.wantLockedTallySaved()
+			u.wantRoundsInTheNewTerm()
+			u.wantMessagesOnce(pause < 24*time.Hour)
+			u.wantHistory()
+			if pause < time.Hour {
+				u.wantArchiveToGoOn()
+			}
+		})
+	}
+}
+
+// upgraded is the release on today's hosts.
+type upgraded struct {
+	*release
+	t      *testing.T
+	ctx    context.Context
+	mesh   *hosttest.Mesh
+	agents map[string]*client.Agent
+}
+
+// upgrade starts the hosts with their clocks at a time after they were stopped, so that the test is the same on any date.
+func upgrade(t *testing.T, pause time.Duration) *upgraded {
+	r := unpackRelease(t)
+	u := &upgraded{r, t, hosttest.Context(t), hosttest.Open(t, r.dir, "a"), map[string]*client.Agent{}}
+	shift := time.Until(r.Stopped.Add(pause))
+	u.mesh.Wall = func() time.Time { return time.Now().Add(shift) }
+	for _, name := range honestReleasedHosts {
+		u.mesh.Start(name)
+		conn, err := client.Dial(u.mesh.Socket(name))
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(conn.Close)
+		u.agents[name] = conn.Agent(r.Credentials[name])
+		hosttest.KeepVoting(t, u.agents[name])
+	}
+	u.mesh.AwaitReady(honestReleasedHosts...)
+	return u
+}
+
+func (u *upgraded) qmesh(host string, args ...string) *harness.Process {
+	return harness.Qmesh(u.t, append(args, "--dir", string(u.mesh.Folder(host)))...)
+}
+
+// wantEverywhere waits until each host says more of each round than that it does not know yet, and checks that.
+func (u *upgraded) wantEverywhere(right func(releasedRound, *client.Result) bool, rounds ...releasedRound) {
+	var readers sync.WaitGroup
+	for host, agent := range u.agents {
+		for _, round := range rounds {
+			readers.Go(func() {
+				result, err := agent.Result(u.ctx, round.Authority, round.Slot)
+				for err == nil && (result.GetState() == client.Overdue || result.GetState() == client.CatchingUp) {
+					time.Sleep(200 * time.Millisecond)
+					result, err = agent.Result(u.ctx, round.Authority, round.Slot)
+				}
+				if err != nil || !right(round, result) {
+					u.t.Errorf("host %s says that %q is %v (%s); error: %v", host, round.ID, result.GetState(), result.GetReason(), err)
+				}
+			})
+		}
+	}
+	readers.Wait()
+	if u.t.Failed() {
+		u.t.FailNow()
+	}
+}
+
+func (u *upgraded) wantHistory() {
+	u.wantEverywhere(func(_ releasedRound, result *client.Result) bool { return result.GetState() == client.Archived }, u.Pruned...)
+	u.wantEverywhere(func(round releasedRound, result *client.Result) bool {
+		return result.GetState() == client.Saved && bytes.Equal(result.GetEvidence(), round.Evidence)
+	}, u.Saved...)
+	for _, host := range honestReleasedHosts {
+		u.wantGenuine(u.qmesh(host, "export", "--host", "g").Want(0), "PROOF of conflicting-ballots")
+	}
+	for _, round := range u.Saved {
+		u.wantGenuine(u.qmesh("e", "export", fmt.Sprint(round.Authority, "/", round.Slot)).Want(0), round.ID)
+	}
+}
+
+func (u *upgraded) wantGenuine(export, text string) {
+	u.t.Helper()
+	harness.Qmesh(u.t, "verify", writeFile(u.t, "export.json", export), "--network", u.Network).Want(0, text)
+}
+
+func (u *upgraded) wantLockedTallySaved() {
+	u.wantEverywhere(func(round releasedRound, result *client.Result) bool {
+		return result.GetState() == client.Saved && result.GetMotion().GetId() == round.ID && result.GetWinner() == "shed"
+	}, u.Locked)
+}
+
+func (u *upgraded) wantRoundsInTheNewTerm() {
+	latest := u.mesh.Chain.Latest()
+	for _, authority := range latest.Authorities {
+		// A round may still be saved by the old term while it hands over.
+		for try := 0; ; try++ {
+			result, err := u.agents["a"].Decide(u.ctx, &client.Proposal{Authority: authority.Name, Id: fmt.Sprint("upgraded-", try), Options: []string{"shed", "hold"}})
+			if err != nil {
+				u.t.Fatalf("%s saves no round in term %d: %v", authority.Name, authority.Term, err)
+			}
+			if result.GetWinner() == "shed" && tally.ReadRecord(wire.NewReader(result.GetEvidence())).Slot.Term == authority.Term {
+				break
+			}
+		}
+	}
+}
+
+// wantMessagesOnce reads up to a new message. Those that waited come before it, unless they have expired.
+func (u *upgraded) wantMessagesOnce(unexpired bool) {
+	u.qmesh("a", "send", "b", "new", "--as", "a", "--until", "acknowledged").Want(0)
+	mail, err := u.agents["b"].Mail(client.MailOptions{Receive: true})
+	if err != nil {
+		u.t.Fatal(err)
+	}
+	defer mail.Close()
+	var got []string
+	for !slices.Contains(got, "new") {
+		messages, err := mail.Receive(u.ctx)
+		if err != nil {
+			u.t.Fatalf("after %q: %v", got, err)
+		}
+		for _, m := range messages {
+			if m.Gap == 0 {
+				got = append(got, string(m.Payload))
+			}
+		}
+		mail.Confirm(messages...)
+	}
+	want := []string{"new"}
+	if unexpired {
+		want = []string{"acknowledged 1", "acknowledged 2", "queued 1", "queued 2", "new"}
+	}
+	if !slices.Equal(got, want) {
+		u.t.Errorf("agent b got %q, want %q", got, want)
+	}
+}
+
+// wantArchiveToGoOn adds to the old archive.
+func (u *upgraded) wantArchiveToGoOn() {
+	archive := filepath.Join(u.dir, "archive")
+	hosttest.Eventually(u.t, "the archive to reach the locked round", func() bool {
+		u.qmesh("a", "archive", archive).Wait()
+		return !strings.Contains(harness.Qmesh(u.t, "verify", archive, "--network", u.Network).Want(0), "4 saved")
+	})
+}
