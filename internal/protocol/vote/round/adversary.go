@@ -5,6 +5,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/agreement"
 )
 
 // NextTurn returns a member's next turn as closer, the present one included. In a
@@ -17,5 +18,5 @@ func NextTurn(a tally.Agreement, member int, now time.Time) uint64 {
 	return turn
 }
 
-// Asked returns the Asked of a census that answers these nonces.
-func Asked(nonces []uint64) keys.Hash { return asked(nonces) }
+// Asked returns the Asked of a view-change certificate that answers these nonces.
+func Asked(nonces []uint64) keys.Hash { return agreement.Asked(nonces) }

@@ -88,7 +88,7 @@ func (a *authority) busy(slot tally.Agreement, left time.Duration) (string, time
 		return "the electorate is handing over", min(left, moment)
 	case !a.env.Presence.MayVote(slot.Start()) || a.lease.bars(slot.Start()):
 		return "this host restarted too near the present slot", left
-	case a.decided(number) || a.dropped.has(number) || (sl != nil && (sl.opening != nil || sl.view > 0 || sl.voting.followed != nil || sl.recovering)):
+	case a.decided(number) || a.dropped.has(number) || (sl != nil && (sl.opening != nil || sl.View > 0 || sl.voting.followed != nil || sl.recovering())):
 		return "the present slot has its round already", left
 	case a.reserved(number, self):
 		return fmt.Sprintf("host %s saved the last slot, so this one is its to open", a.hostName(a.acting())), left
@@ -195,7 +195,7 @@ func (s *Service) Vote(agent manifest.AgentID, id manifest.AuthorityID, number u
 	switch {
 	case seat < 0:
 		return Refused, "the agent is not in the electorate"
-	case v.choices == nil && (v.followed != nil || sl.view > 0):
+	case v.choices == nil && (v.followed != nil || sl.View > 0):
 		return Late, "the round has gone on without this host's ballot"
 	case v.choices == nil:
 		return Refused, "this host gives no ballot in the slot: " + cmp.Or(sl.objection(sl.cause.Motion), "it follows no opener yet")

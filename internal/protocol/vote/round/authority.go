@@ -201,7 +201,7 @@ func (a *authority) decide(record *tally.Record) {
 
 // resume goes on to the other overdue slots without waiting for a turn, once an overdue one has closed.
 func (a *authority) resume(closed *slot) {
-	if closed.view == 0 {
+	if closed.View == 0 {
 		return
 	}
 	a.reload()

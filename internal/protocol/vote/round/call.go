@@ -4,6 +4,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/agreement"
 )
 
 // CallKind says what a call asks of voters. The numbers are part of the wire format.
@@ -17,7 +18,7 @@ const (
 	CallOutcome                      // Tells a record.
 	CallGaveUp                       // Tells why the opener signed no tally.
 	CallPoll                         // Asks for view changes, or for answers to Nonces.
-	CallNudge                        // Asks the closer of Turn to close a slot. It goes to that host alone.
+	CallOverdue                      // Asks the closer of Turn to close a slot. It goes to that host alone.
 	CallStop                         // Asks a term's voters to stop at Slot.
 	CallHandover                     // Tells Handover.
 	CallSurvey                       // Asks which of Span slots from Slot on are in use.
@@ -43,18 +44,18 @@ type Call struct {
 
 	// View is 0 in the opener's calls, and Turn gives a closer its right to call.
 	View, Turn uint64
-	// Census is of View in endorse and commit calls, and of the view before it in a poll.
-	Census *tally.Census
+	// ViewChange is of View in endorse and commit calls, and of the view before it in a poll.
+	ViewChange *tally.ViewChange
 	// Nonces are those of restarted hosts. With Answers, a poll carries both their
-	// sets of answers, the first in Census. Without, it asks for answers.
+	// sets of answers, the first in ViewChange. Without, it asks for answers.
 	Nonces  []uint64
-	Answers *tally.Census
+	Answers *tally.ViewChange
 
 	Span      uint64
 	Unclaimed wire.Bits // Offsets from Slot.
 }
 
-func (c *Call) aboutRound() bool { return c.Kind <= CallNudge }
+func (c *Call) aboutRound() bool { return c.Kind <= CallOverdue }
 
 // Carry makes the call carry a lock.
 func (c *Call) Carry(lock *tally.Lock) *Call {
@@ -78,14 +79,12 @@ func OutcomeCall(record *tally.Record) *Call {
 	return (&Call{Kind: CallOutcome, Slot: record.Slot, Committed: record.Committed}).Carry(&record.Lock)
 }
 
-// asked identifies the nonces of a call, and is zero if it has none.
-func asked(nonces []uint64) keys.Hash {
-	if len(nonces) == 0 {
-		return keys.Hash{}
-	}
-	var w wire.Writer
-	wire.PutList(&w, nonces, (*wire.Writer).Fixed64)
-	return keys.Sum(w)
+func (c *Call) proposal() agreement.Proposal {
+	return agreement.Proposal{View: c.View, Value: c.Value, Rank: c.Rank, ViewChange: c.ViewChange}
+}
+
+func (c *Call) answers() agreement.Answers {
+	return agreement.Answers{Nonces: c.Nonces, First: c.ViewChange, Second: c.Answers, Lock: c.Lock()}
 }
 
 // asks returns what replies to a poll must be bound to: zero for view changes.
@@ -93,7 +92,7 @@ func (c *Call) asks() keys.Hash {
 	if c.Answers != nil {
 		return keys.Hash{}
 	}
-	return asked(c.Nonces)
+	return agreement.Asked(c.Nonces)
 }
 
 // Put appends the call.
@@ -116,7 +115,7 @@ func (c *Call) Put(w *wire.Writer) {
 	}
 	w.Uint(c.View)
 	w.Uint(c.Turn)
-	tally.PutOptional(w, c.Census)
+	tally.PutOptional(w, c.ViewChange)
 	wire.PutList(w, c.Nonces, (*wire.Writer).Fixed64)
 	tally.PutOptional(w, c.Answers)
 }
@@ -142,16 +141,15 @@ func readCall(r *wire.Reader) *Call {
 	if c.Kind == CallOutcome {
 		c.Committed = tally.ReadCertificate(r)
 	}
-	c.View, c.Turn, c.Census = tally.ReadView(r), r.Uint(), tally.ReadOptional(r, tally.ReadCensus)
-	c.Nonces, c.Answers = wire.List(r, maxNonces, (*wire.Reader).Fixed64), tally.ReadOptional(r, tally.ReadCensus)
+	c.View, c.Turn, c.ViewChange = tally.ReadView(r), r.Uint(), tally.ReadOptional(r, tally.ReadViewChange)
+	c.Nonces, c.Answers = wire.List(r, maxNonces, (*wire.Reader).Fixed64), tally.ReadOptional(r, tally.ReadViewChange)
 	if r.Err() == nil && !c.fits() {
 		r.Fail("the parts of a call of kind %d do not fit together", c.Kind)
 	}
 	return c
 }
 
-// fits holds the rules that need no signature checked. Among them is the heart of
-// the view change: a closer must propose the highest lock that its census shows.
+// fits holds the rules that need no signature checked.
 func (c *Call) fits() bool {
 	if c.Value.Slot != c.Slot || (c.Rank == 1 && !c.Value.Saved()) {
 		return false
@@ -160,27 +158,16 @@ func (c *Call) fits() bool {
 	case CallMotion:
 		return c.View == 0 && c.Value.Motion.Slot == c.Slot
 	case CallEndorse:
-		if c.View == 0 {
-			return c.Value.Saved()
-		}
-		return c.Census != nil && c.Census.View == c.View && c.Census.Asked == keys.Hash{} &&
-			c.Census.Highest() <= c.Rank && c.Rank <= c.View && (c.Rank > 0 || !c.Value.Saved())
+		return c.proposal().Justified()
 	case CallCommit:
-		return c.Rank == c.View+1 && (c.View == 0 || (c.Census != nil && c.Census.View == c.View))
+		return c.Rank == c.View+1 && agreement.MayCommit(c.View, c.ViewChange)
 	case CallOutcome:
 		return c.Rank > 0
 	case CallPoll:
-		entered := c.View == 1 && c.Census == nil || c.Census != nil && c.Census.View+1 == c.View
-		return entered && c.Rank <= c.View && (c.Answers == nil || c.answersFit())
-	case CallGaveUp, CallNudge:
+		return agreement.MayPoll(c.View, c.ViewChange) && c.Rank <= c.View && (c.Answers == nil || c.answers().Fit())
+	case CallGaveUp, CallOverdue:
 		return c.View == 0
 	default:
 		return false
 	}
-}
-
-func (c *Call) answersFit() bool {
-	nonces := asked(c.Nonces)
-	return len(c.Nonces) > 0 && c.Census != nil && c.Census.Asked == nonces &&
-		c.Answers.Asked == nonces && c.Answers.View == c.View && c.Answers.Highest() <= c.Rank
 }

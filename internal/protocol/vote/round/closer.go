@@ -18,8 +18,8 @@ type closer struct {
 	turn     uint64
 	calls    caller
 	callsEnd time.Duration
-	// evidence is the newest census known, and best the highest lock. Both are verified.
-	evidence *tally.Census
+	// evidence is the newest view-change certificate known, and best the highest lock. Both are verified.
+	evidence *tally.ViewChange
 	best     *tally.Lock
 
 	stage   uint64
@@ -33,7 +33,7 @@ func (sl *slot) close(turn uint64) {
 		return
 	}
 	sl.closer.stop()
-	sl.closer = &closer{sl: sl, turn: turn, evidence: sl.evidence}
+	sl.closer = &closer{sl: sl, turn: turn, evidence: sl.Evidence}
 	sl.closer.allowTime()
 	sl.closer.changeView()
 }
@@ -68,10 +68,10 @@ func (sl *slot) attended(turn uint64) bool {
 // slack multiplies the time that closers get. It doubles while they keep overtaking each other, as on a mesh that
 // is far too slow. That takes time as well as views, since a liar can run through views at once.
 func (sl *slot) slack() uint64 {
-	if sl.view < 3 {
+	if sl.View < 3 {
 		return 1
 	}
-	return 1 << min(sl.view-2, uint64((sl.env.Now()-sl.closing.overtaken)/(attemptPaces*pace(sl.Agreement))), maxDoublings)
+	return 1 << min(sl.View-2, uint64((sl.env.Now()-sl.closing.overtaken)/(attemptPaces*pace(sl.Agreement))), maxDoublings)
 }
 
 // room returns how many more of the authority's slots may be worked on at once. A backlog must not starve new rounds.
@@ -83,7 +83,7 @@ func (a *authority) room(turn uint64) int {
 		room = 1
 	}
 	for _, sl := range a.slots {
-		if sl.view > 0 && (sl.attended(turn) || (sl.closer != nil && sl.closer.turn == turn)) {
+		if sl.View > 0 && (sl.attended(turn) || (sl.closer != nil && sl.closer.turn == turn)) {
 			room--
 		}
 	}
@@ -127,12 +127,12 @@ func (c *closer) next(call *Call) {
 // changeView moves the voters to the view after the evidence, and goes on from their view changes.
 func (c *closer) changeView() { c.poll(nil, nil, nil, c.propose) }
 
-// poll takes a census of the view after the evidence. With askers it asks for answers
+// poll takes a view-change certificate of the view after the evidence. With askers it asks for answers
 // to their nonces. With their second answers instead, it hands both sets over.
-func (c *closer) poll(askers wire.Bits, nonces []uint64, answers *tally.Census, done func(*tally.Census)) {
+func (c *closer) poll(askers wire.Bits, nonces []uint64, answers *tally.ViewChange, done func(*tally.ViewChange)) {
 	sl := c.sl
 	cause := sl.cause
-	call := &Call{Kind: CallPoll, Value: &cause, View: 1, Census: c.evidence, Nonces: nonces, Answers: answers}
+	call := &Call{Kind: CallPoll, Value: &cause, View: 1, ViewChange: c.evidence, Nonces: nonces, Answers: answers}
 	if c.evidence != nil {
 		call.View = c.evidence.View + 1
 	}
@@ -142,12 +142,12 @@ func (c *closer) poll(askers wire.Bits, nonces []uint64, answers *tally.Census, 
 	c.next(call)
 	p := &polling{closer: c, call: call, askers: askers, ranks: map[keys.Hash]uint64{}, restarted: map[int]uint64{}}
 	p.assents = c.calls.newAssents(p.onReply, func(certificates map[keys.Hash]tally.Certificate) {
-		census := &tally.Census{View: call.View, Asked: call.asks()}
+		viewChange := &tally.ViewChange{View: call.View, Asked: call.asks()}
 		for digest, certificate := range certificates {
-			census.Groups = append(census.Groups, tally.Group{Rank: p.ranks[digest], Certificate: certificate})
+			viewChange.Groups = append(viewChange.Groups, tally.Group{Rank: p.ranks[digest], Certificate: certificate})
 		}
-		slices.SortFunc(census.Groups, func(a, b tally.Group) int { return cmp.Compare(a.Rank, b.Rank) })
-		done(census)
+		slices.SortFunc(viewChange.Groups, func(a, b tally.Group) int { return cmp.Compare(a.Rank, b.Rank) })
+		done(viewChange)
 	})
 	p.enough = p.suffice
 	c.step = p.assents
@@ -169,7 +169,7 @@ func (c *closer) onReport(_ int, report *Report) {
 }
 
 // propose has the voters endorse the highest lock that is known, or else a failure, and then commit to it.
-func (c *closer) propose(census *tally.Census) {
+func (c *closer) propose(viewChange *tally.ViewChange) {
 	sl := c.sl
 	c.allowTime()
 	failure := sl.cause
@@ -177,16 +177,16 @@ func (c *closer) propose(census *tally.Census) {
 		failure.Tally = nil
 	}
 	// If a failure has not got through by now, too many others may have stopped.
-	failure.Ceded = sl.auth.stoppedAt(sl.Slot) || (census.View > 2 && tally.NextTerm(sl.env.Chain, sl.Slot.Authority, sl.Slot.Term) != 0)
-	call := &Call{Kind: CallEndorse, Value: &failure, View: census.View, Census: census}
+	failure.Ceded = sl.auth.stoppedAt(sl.Slot) || (viewChange.View > 2 && tally.NextTerm(sl.env.Chain, sl.Slot.Authority, sl.Slot.Term) != 0)
+	call := &Call{Kind: CallEndorse, Value: &failure, View: viewChange.View, ViewChange: viewChange}
 	if c.best != nil {
 		call.Carry(c.best)
 	}
 	digest := sl.EndorseDigest(call.View, call.Value.Hash())
 	c.next(call)
 	c.step = c.calls.certify(call, digest, c.onReport, func(endorsed tally.Certificate) {
-		lock := &tally.Lock{Value: *call.Value, View: census.View, Endorsed: endorsed}
-		call := (&Call{Kind: CallCommit, View: census.View, Census: census}).Carry(lock)
+		lock := &tally.Lock{Value: *call.Value, View: viewChange.View, Endorsed: endorsed}
+		call := (&Call{Kind: CallCommit, View: viewChange.View, ViewChange: viewChange}).Carry(lock)
 		c.next(call)
 		c.step = c.calls.certify(call, sl.CommitDigest(lock), c.onReport, func(committed tally.Certificate) {
 			if lock.Ceded {

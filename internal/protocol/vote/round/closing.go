@@ -5,11 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
-	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/agreement"
 )
 
 const (
@@ -27,11 +26,7 @@ type closing struct {
 	early []func()
 	// lockChecked is false for a lock from the opener or from disk.
 	lockChecked bool
-	// endorsed is the value that this host endorsed in view endorsedIn. It need not
-	// be stored: after a restart the host votes only above the view that it synced.
-	endorsedIn uint64
-	endorsed   keys.Hash
-	raises     map[core.HostID][]time.Duration
+	raises      map[core.HostID][]time.Duration
 	// attempts counts the closers heard, and stirred is when one last called. The one that has got
 	// furthest has turn, reached stage at reached, and took stepTook over the step before.
 	attempts          int
@@ -42,9 +37,6 @@ type closing struct {
 	overtaken time.Duration
 	// told is set once this host, as a closer, has passed on an outcome that a voter had.
 	told bool
-
-	// storedView and nonce are for recovery.
-	storedView, nonce uint64
 }
 
 // stage orders the calls of all closers by how far they have got.
@@ -88,26 +80,26 @@ func (sl *slot) onCloserCall(req request, c *Call) {
 		sl.Members[closerOf(sl.Agreement, c.Turn)].Host != req.Caller || !sl.turnIsNear(c) {
 		return
 	}
-	if !sl.closing.left && c.Census == nil {
+	if !sl.closing.left && c.ViewChange == nil {
 		if len(sl.closing.early) < maxWaitingCalls {
 			sl.closing.early = append(sl.closing.early, func() { sl.onCloserCall(req, c) })
 		}
 		return
 	}
 	sl.closing.hear(c, sl.env.Now())
-	own, ownChecked, a := sl.lock, sl.closing.lockChecked || sl.lock == nil, sl.Agreement
-	census, answers, lock := c.Census, c.Answers, c.Lock()
-	if !sl.recovering {
+	own, ownChecked, a := sl.Lock, sl.closing.lockChecked || sl.Lock == nil, sl.Agreement
+	viewChange, answers, lock := c.ViewChange, c.Answers, c.Lock()
+	if !sl.recovering() {
 		answers = nil
 	}
-	// A census that only shows a quorum in some view is no news to a host that has seen one there.
-	if c.Kind != CallEndorse && answers == nil && census != nil && sl.evidence != nil && census.View <= sl.evidence.View {
-		census = nil
+	// A view-change certificate that only shows a quorum in some view is no news to a host that has seen one there.
+	if c.Kind != CallEndorse && answers == nil && viewChange != nil && sl.Evidence != nil && viewChange.View <= sl.Evidence.View {
+		viewChange = nil
 	}
 	if lock != nil && own != nil && ownChecked && slices.Equal(tally.Encode(lock), tally.Encode(own)) {
 		lock = nil
 	}
-	if ownChecked && census == nil && answers == nil && lock == nil {
+	if ownChecked && viewChange == nil && answers == nil && lock == nil {
 		sl.closing.lockChecked = true
 		sl.obey(req, c)
 		return
@@ -118,8 +110,8 @@ func (sl *slot) onCloserCall(req request, c *Call) {
 		if !ownChecked {
 			ownErr = own.Verify(chain)
 		}
-		if census != nil {
-			err = census.Verify(chain, a)
+		if viewChange != nil {
+			err = viewChange.Verify(chain, a)
 		}
 		if answers != nil {
 			err = errors.Join(err, answers.Verify(chain, a))
@@ -132,11 +124,11 @@ func (sl *slot) onCloserCall(req request, c *Call) {
 		sl.worked()
 		switch {
 		case sl.gone || err != nil || errors.Is(ownErr, manifest.ErrCannotJudge):
-		case sl.lock != own && !sl.closing.lockChecked:
+		case sl.Lock != own && !sl.closing.lockChecked:
 			sl.onCloserCall(req, c) // The opener's lock came meanwhile.
 		default:
-			if sl.lock == own && ownErr != nil {
-				sl.lock = nil
+			if sl.Lock == own && ownErr != nil {
+				sl.DiscardLock()
 			}
 			sl.closing.lockChecked = true
 			sl.obey(req, c)
@@ -146,45 +138,38 @@ func (sl *slot) onCloserCall(req request, c *Call) {
 
 // obey acts on a closer's call, all of which has been verified.
 func (sl *slot) obey(req request, c *Call) {
-	// A census shows that a quorum has left the opener's view, whatever this host's clock says.
-	if sl.leave(); sl.barred() != "" || (c.View > sl.view && !sl.mayRaise(req.Caller)) {
+	// A view-change certificate shows that a quorum has left the opener's view, whatever this host's clock says.
+	if sl.leave(); sl.barred() != "" || (c.View > sl.View && !sl.mayRaise(req.Caller)) {
 		return
 	}
-	if sl.view < 2 {
+	if sl.View < 2 {
 		sl.closing.overtaken = sl.env.Now()
 	}
-	sl.view = max(sl.view, c.View)
-	if c.Census != nil && (sl.evidence == nil || c.Census.View > sl.evidence.View) {
-		sl.evidence = c.Census
+	var out agreement.Output
+	var wrap *Report
+	switch c.Kind {
+	case CallPoll:
+		if c.Answers != nil {
+			sl.Recover(c.answers(), nil)
+		}
+		out, wrap = sl.AnswerPoll(c.View, c.ViewChange, c.asks()), &Report{Slot: sl.Slot, Lock: sl.Lock}
+	case CallEndorse:
+		out = sl.Endorse(c.proposal(), sl.promised())
+	default:
+		out = sl.Commit(c.Lock(), c.ViewChange)
 	}
-	if req.Caller != sl.env.Self && c.View == sl.view {
+	if req.Caller != sl.env.Self && c.View == sl.View {
 		sl.closer.yield(c)
 	}
-	switch {
-	case sl.view > c.View || (c.Kind == CallPoll && sl.evidence != nil && sl.evidence.View >= c.View):
-		sl.refuse(req, &Report{Evidence: sl.evidence})
-	case c.Kind == CallPoll:
-		sl.onPoll(req, c)
-	case sl.recovering:
-		sl.refuse(req, &Report{Nonce: sl.closing.nonce})
-	case c.Kind == CallCommit:
-		sl.lock = c.Lock()
-		sl.promise(req, sl.CommitDigest(sl.lock), true, nil)
-	case c.Rank == 0 && !sl.mayEndorseNew(c.Value):
-	case c.Value.Saved() && sl.auth.pledges.renounced.has(sl.Slot.Number):
-	case sl.closing.endorsedIn < c.View || sl.closing.endorsed == c.Value.Hash():
-		sl.closing.endorsedIn, sl.closing.endorsed = c.View, c.Value.Hash()
-		sl.promise(req, sl.EndorseDigest(c.View, c.Value.Hash()), true, nil)
+	switch out.Refusal {
+	case agreement.Signs:
+		sl.promise(req, out, wrap)
+	case agreement.Overtaken:
+		sl.refuse(req, &Report{Evidence: sl.Evidence})
+	case agreement.Restarted:
+		sl.refuse(req, &Report{Nonce: sl.Nonce()})
+	case agreement.Forbidden:
 	}
-}
-
-// mayEndorseNew judges a value that no lock backs. After a stop only ceding is safe. A lock is another
-// matter: the quorum that first endorsed its value had not stopped, so the slot was never handed over.
-func (sl *slot) mayEndorseNew(v *tally.Value) bool {
-	if v.Ceded {
-		return tally.NextTerm(sl.env.Chain, sl.Slot.Authority, sl.Slot.Term) != 0
-	}
-	return !sl.auth.stoppedAt(sl.Slot)
 }
 
 func (sl *slot) mayRaise(closer core.HostID) bool {
@@ -199,60 +184,4 @@ func (sl *slot) mayRaise(closer core.HostID) bool {
 	}
 	sl.closing.raises[closer] = recent
 	return may
-}
-
-// onPoll sends a view change, or an answer to restarted hosts. A host that is itself recovering gives only answers.
-func (sl *slot) onPoll(req request, c *Call) {
-	if sl.recovering && c.Answers != nil {
-		sl.recoverFrom(c)
-	}
-	if sl.recovering && c.asks() == (keys.Hash{}) {
-		sl.refuse(req, &Report{Nonce: sl.closing.nonce})
-		return
-	}
-	sl.promise(req, sl.CensusDigest(sl.view, c.asks(), sl.lock.Rank()), true, &Report{Slot: sl.Slot, Lock: sl.lock})
-}
-
-// recoverFrom ends recovery, given two sets of answers to this host's nonce. The first
-// shows a view above which this host has never voted, whatever its disk has lost. The
-// second comes from hosts that have left that view, so it shows any lock that this host's
-// lost votes could have helped to decide.
-func (sl *slot) recoverFrom(c *Call) {
-	first, second := c.Census, c.Answers
-	if !slices.Contains(c.Nonces, sl.closing.nonce) || second.View <= max(first.View, sl.closing.storedView) ||
-		!othersSuffice(sl.Agreement, first.Members(), sl.member) || !othersSuffice(sl.Agreement, second.Members(), sl.member) {
-		return
-	}
-	if c.Rank > sl.lock.Rank() {
-		sl.lock = c.Lock()
-	}
-	sl.recovering = false
-}
-
-// othersSuffice reports whether members can speak for one that has restarted: they
-// are a quorum without it, or, where no quorum is without it, they are everyone else.
-func othersSuffice(a tally.Agreement, members wire.Bits, restarted int) bool {
-	others := slices.Clone(members)
-	others.Remove(restarted)
-	return a.IsQuorum(others) || (others.Count() == len(a.Members)-1 && !outweighs(a, restarted))
-}
-
-// outweighs reports whether a member could make a quorum with others that hold under a third of the
-// agents. All of those may be liars, so the whole electorate's answers need not show what it has forgotten.
-func outweighs(a tally.Agreement, member int) bool {
-	if len(a.Members) == 1 || 3*len(a.Members[member].Agents) <= len(a.Voters) {
-		return false
-	}
-	var others []int
-	for at, other := range a.Members {
-		if at != member {
-			others = append(others, len(other.Agents))
-		}
-	}
-	slices.Sort(others)
-	agents := 0
-	for _, held := range others[:2*len(a.Members)/3] {
-		agents += held
-	}
-	return 3*agents < len(a.Voters)
 }

@@ -154,7 +154,9 @@ func (a *authority) moveSlots() {
 			}
 			// The slot stays on this host's books, so it is not marked as dropped.
 			sl.release()
-			a.newSlot(agreement, *sl.under(agreement.Slot), false)
+			moved := a.newSlot(agreement, *sl.under(agreement.Slot), false)
+			// The agents may have been shown a motion, and must see no other under the new term.
+			moved.voting = voting{followed: sl.voting.followed, sealed: sl.voting.followed != nil}
 		}
 	}
 }

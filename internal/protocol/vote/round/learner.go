@@ -102,7 +102,7 @@ func (a *authority) offer(record *tally.Record, done func(wasFalse bool)) {
 	a.offers[id] = true
 	l, sl := &a.learner, a.slots[number]
 	l.offers = append(l.offers, offer{a, id, record, sl != nil && sl.knows(&record.Value), done})
-	if sl == nil || sl.view > 0 {
+	if sl == nil || sl.View > 0 {
 		a.learn()
 		return
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/agreement"
 )
 
 // MaxSpan is the most slots that one call of Slots lists.
@@ -217,7 +218,7 @@ func vouchFor(a tally.Agreement, vouchers map[core.HostID]*Report) bool {
 			}
 		}
 	}
-	return a.IsQuorum(members) && (restarted < 0 || (len(a.Members) > 1 && othersSuffice(a, members, restarted)))
+	return a.IsQuorum(members) && (restarted < 0 || (len(a.Members) > 1 && agreement.OthersSuffice(a, members, nil, restarted)))
 }
 
 func (l *lookup) fetch(member int, from, below uint64) {

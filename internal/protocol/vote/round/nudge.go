@@ -56,7 +56,7 @@ func (sl *slot) nudge(turn uint64) {
 			turn++
 			continue
 		}
-		call := sl.auth.address(&Call{Kind: CallNudge, Slot: sl.Slot, Value: &sl.cause, Turn: turn})
+		call := sl.auth.address(&Call{Kind: CallOverdue, Slot: sl.Slot, Value: &sl.cause, Turn: turn})
 		sl.env.Routes.Send(closer, core.PortRound, core.ClassRound, call.Encode())
 		return
 	}
@@ -78,7 +78,7 @@ func (s *Service) onNudge(p core.Packet) {
 	if c.Kind == CallOutcome {
 		a.offerFrom(source{host: p.Origin}, c.Record())
 	}
-	if c.Kind != CallNudge {
+	if c.Kind != CallOverdue {
 		return
 	}
 	if now := (tally.Slot{Authority: a.id, Term: a.termAt(c.Slot.Number), Number: c.Slot.Number}); now.Term > c.Slot.Term {

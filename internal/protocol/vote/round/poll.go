@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/agreement"
 )
 
 // polling is one of a closer's polls.
@@ -24,7 +25,7 @@ type polling struct {
 	// stragglers is set once a quorum has replied, and waited once the rest have had their moment.
 	stragglers core.Timer
 	waited     bool
-	// held has the reports that wait for a lock or a census to be checked. A member gets one such check.
+	// held has the reports that wait for a lock or a view-change certificate to be checked. A member gets one such check.
 	held      []heldReport
 	verifying bool
 	tried     wire.Bits
@@ -53,7 +54,7 @@ func (p *polling) onReply(member int, reply Reply) {
 	}
 	// Anything else may be a relay's replay of a reply to another poll, so it must fit before it counts.
 	fits := report.Assent != nil && tally.SameSigner(&report.Assent.Statement, &report.Statement) && report.Lock.Rank() <= p.call.View &&
-		report.Assent.Digest == p.CensusDigest(p.call.View, p.call.asks(), report.Lock.Rank()) && (report.Lock == nil || report.Lock.Slot == p.Slot)
+		report.Assent.Digest == p.ViewChangeDigest(p.call.View, p.call.asks(), report.Lock.Rank()) && (report.Lock == nil || report.Lock.Slot == p.Slot)
 	if fits || (report.Evidence != nil && report.Evidence.View >= p.call.View) {
 		p.tried.Add(member)
 		p.answer(member)
@@ -107,7 +108,7 @@ func (p *polling) suffice(members wire.Bits) bool {
 	}
 	helped := 0
 	for asker := range p.askers.All() {
-		if othersSuffice(p.Agreement, members, asker) {
+		if agreement.OthersSuffice(p.Agreement, members, nil, asker) {
 			helped++
 		}
 	}
@@ -144,8 +145,8 @@ func (p *polling) helpRestarted() {
 		}
 	}
 	c := p.closer
-	c.poll(askers, nonces, nil, func(first *tally.Census) {
+	c.poll(askers, nonces, nil, func(first *tally.ViewChange) {
 		c.evidence = first
-		c.poll(askers, nonces, nil, func(second *tally.Census) { c.poll(nil, nonces, second, c.propose) })
+		c.poll(askers, nonces, nil, func(second *tally.ViewChange) { c.poll(nil, nonces, second, c.propose) })
 	})
 }

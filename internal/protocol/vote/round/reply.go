@@ -55,7 +55,7 @@ type Report struct {
 	// Record is the slot's outcome, if the host has it.
 	Record *tally.Record
 	// Evidence shows a closer that a quorum has reached the view that it polls, or a later one.
-	Evidence *tally.Census
+	Evidence *tally.ViewChange
 	// Assent is a view change or an answer, and Lock the lock whose rank it names.
 	Assent *tally.Assent
 	Lock   *tally.Lock
@@ -105,7 +105,7 @@ func readReport(r *wire.Reader) *Report {
 		if r.Bool() {
 			report.Proof = &core.Proof{Kind: core.ProofKind(r.Byte()), Evidence: r.Bytes(core.MaxEvidence)}
 		}
-		report.Record, report.Evidence = tally.ReadOptional(r, tally.ReadRecord), tally.ReadOptional(r, tally.ReadCensus)
+		report.Record, report.Evidence = tally.ReadOptional(r, tally.ReadRecord), tally.ReadOptional(r, tally.ReadViewChange)
 		report.Assent, report.Lock = tally.ReadOptional(r, tally.ReadAssent), tally.ReadOptional(r, tally.ReadLock)
 		report.Nonce, report.Used, report.KnownFrom = r.Uint(), r.Bits(MaxSpan), r.Uint()
 		report.StartedIn, report.Pledged, report.TermFrom, report.FirstTerm = r.Uint(), r.Bits(MaxSpan), r.Uint(), r.Uint()

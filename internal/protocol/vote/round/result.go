@@ -88,7 +88,7 @@ func (s *Service) pendingResult(p *pending) Result {
 	switch {
 	case p.gaveUp:
 		r.State, r.Reason, r.Learned = Failed, p.cause.Tally.Reason, r.Deadline
-	case p.view == 0 && s.env.Wall().Before(r.Deadline):
+	case p.View == 0 && s.env.Wall().Before(r.Deadline):
 		r.State, r.Reason = InProgress, "the deadline has not come"
 	case p.cause.Tally != nil && p.cause.Tally.Failed():
 		r.State, r.Reason = Overdue, "the voters have not yet certified a failure; the opener says: "+p.cause.Tally.Reason

@@ -157,16 +157,16 @@ func TestCommitmentsToAFalseCertificateCannotBeUsedWithTheTrueOne(t *testing.T) 
 
 func TestCloserCannotProposeFailureOverALock(t *testing.T) {
 	r := newWorld(t, 4).rogue()
-	census := &tally.Census{View: 1, Groups: []tally.Group{{Rank: 0}, {Rank: 1}}}
-	call := &round.Call{Kind: round.CallEndorse, Slot: r.Slot, Value: &tally.Value{Slot: r.Slot, Motion: r.motion("open")}, View: 1, Census: census}
+	viewChange := &tally.ViewChange{View: 1, Groups: []tally.Group{{Rank: 0}, {Rank: 1}}}
+	call := &round.Call{Kind: round.CallEndorse, Slot: r.Slot, Value: &tally.Value{Slot: r.Slot, Motion: r.motion("open")}, View: 1, ViewChange: viewChange}
 	if _, err := round.DecodeCall(call.Encode()); err == nil {
-		t.Error("a failure was proposed although the census shows a lock")
+		t.Error("a failure was proposed although the view-change certificate shows a lock")
 	}
-	census.Groups = census.Groups[:1]
+	viewChange.Groups = viewChange.Groups[:1]
 	if _, err := round.DecodeCall(call.Encode()); err != nil {
 		t.Errorf("with no lock shown: %v", err)
 	}
-	if census.Asked[0] = 1; callIn((&gather.CallMessage{Payload: call.Encode()}).Encode()) != nil {
+	if viewChange.Asked[0] = 1; callIn((&gather.CallMessage{Payload: call.Encode()}).Encode()) != nil {
 		t.Error("answers passed for view changes")
 	}
 }

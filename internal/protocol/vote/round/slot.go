@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/agreement"
 )
 
 // maxSeen bounds the rounds remembered in a slot: each of the authority's hosts, restarted once.
@@ -23,8 +23,6 @@ type slot struct {
 	member int
 	// seen holds the verified rounds, each with its tally if that was seen.
 	seen []*tally.Value
-	// recovering is set while this host may have made promises here that it has forgotten.
-	recovering bool
 	// gone is set when the slot leaves memory. Callbacks that were waiting then do nothing.
 	gone     bool
 	deadline core.Timer
@@ -50,14 +48,16 @@ func (p *pending) under(slot tally.Slot) *pending {
 	return moved
 }
 
-func (a *authority) newSlot(agreement tally.Agreement, state pending, stored bool) *slot {
-	number, start := agreement.Slot.Number, agreement.Start()
-	sl := &slot{Agreement: agreement, pending: state, auth: a, env: a.env, member: -1}
-	if member, ok := agreement.Member(a.env.Self); ok && agreement.Holds(a.env.Self, a.env.Signer.Public()) {
+func (a *authority) newSlot(electorate tally.Agreement, state pending, stored bool) *slot {
+	number, start := electorate.Slot.Number, electorate.Start()
+	sl := &slot{Agreement: electorate, pending: state, auth: a, env: a.env, member: -1}
+	if member, ok := electorate.Member(a.env.Self); ok && electorate.Holds(a.env.Self, a.env.Signer.Public()) {
 		sl.member = member
 	}
-	sl.recovering = stored || a.dropped.has(number) || a.lease.bars(start) || !a.env.Presence.MayVote(start)
-	sl.closing = closing{storedView: state.view, nonce: a.env.Rand.Uint64() | 1}
+	sl.Voter = agreement.New(electorate, sl.member)
+	if stored || a.dropped.has(number) || a.lease.bars(start) || !a.env.Presence.MayVote(start) {
+		sl.Voter = agreement.Restart(electorate, sl.member, state.Durable, a.env.Rand.Uint64()|1)
+	}
 	sl.cause.Ceded = false
 	cause := sl.cause
 	sl.seen = append(sl.seen, &cause)
@@ -121,7 +121,7 @@ func (sl *slot) leave() {
 	sl.closing.left = true
 	sl.deadline.Stop()
 	sl.voting.stop()
-	sl.view = max(sl.view, 1)
+	sl.Leave()
 	if sl.opening != nil {
 		sl.opening.giveUp()
 	}
@@ -133,7 +133,7 @@ func (sl *slot) leave() {
 
 // inOpenersView looks at the clock too, since after a pause a message may be handled before a timer.
 func (sl *slot) inOpenersView(m *tally.Motion) bool {
-	return !sl.gone && sl.view == 0 && sl.env.Wall().Before(m.Opened.Add(sl.Deadline))
+	return !sl.gone && sl.View == 0 && sl.env.Wall().Before(m.Opened.Add(sl.Deadline))
 }
 
 // drop takes the slot out of memory for good.
@@ -153,6 +153,17 @@ func (sl *slot) release() {
 	delete(sl.auth.slots, sl.Slot.Number)
 }
 
+// recovering reports whether this host may have made promises in the slot that it has forgotten.
+func (sl *slot) recovering() bool { return sl.Phase() == agreement.Recovering }
+
+// promised returns what this host has said about the slot outside its agreement.
+func (sl *slot) promised() agreement.Promises {
+	return agreement.Promises{
+		Replaced: tally.NextTerm(sl.env.Chain, sl.Slot.Authority, sl.Slot.Term) != 0,
+		Stopped:  sl.auth.stoppedAt(sl.Slot), Renounced: sl.auth.pledges.renounced.has(sl.Slot.Number),
+	}
+}
+
 // barred says why this host may sign nothing at all in the slot, or returns "".
 func (sl *slot) barred() string {
 	switch {
@@ -166,23 +177,23 @@ func (sl *slot) barred() string {
 	return ""
 }
 
-// promise sends this host's assent to digest. If durable, it first syncs the slot's
-// state, and signs meanwhile. wrap is the report around a view change or an answer, and otherwise nil.
-func (sl *slot) promise(req request, digest keys.Hash, durable bool, wrap *Report) {
+// promise sends the signature that the agreement allows. It syncs the slot's state first if that is asked
+// for, and signs meanwhile. wrap is the report around a view change or an answer, and otherwise nil.
+func (sl *slot) promise(req request, out agreement.Output, wrap *Report) {
 	if wrap == nil {
 		sl.auth.signedIn(sl.Slot)
 	}
 	var reply []byte
 	assent := sl.lastAssent
-	waiting, view := 1, sl.view
+	waiting, view := 1, sl.View
 	ready := func(err error) {
 		if err != nil {
 			waiting = -1
-		} else if waiting--; waiting == 0 && !sl.gone && sl.view == view {
+		} else if waiting--; waiting == 0 && !sl.gone && sl.View == view {
 			req.Reply(reply)
 		}
 	}
-	if durable {
+	if out.Sync {
 		waiting++
 		sl.store()
 		sl.auth.lease.sync(ready)
@@ -194,14 +205,14 @@ func (sl *slot) promise(req request, digest keys.Hash, durable bool, wrap *Repor
 		}
 		ready(nil)
 	}
-	if assent != nil && assent.Digest == digest { // A second closer has asked for the same.
+	if assent != nil && assent.Digest == out.Sign { // A second closer has asked for the same.
 		finish()
 		return
 	}
 	sl.busy++
-	agreement, signer, sign := sl.Agreement, sl.env.Signer, sl.auth.signer()
+	electorate, signer, sign := sl.Agreement, sl.env.Signer, sl.auth.signer()
 	sl.env.Work(core.Urgent, func() {
-		assent = agreement.NewAssent(signer, digest)
+		assent = electorate.NewAssent(signer, out.Sign)
 		assent.Sign(sign)
 	}, func() {
 		sl.lastAssent = assent

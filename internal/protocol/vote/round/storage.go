@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/agreement"
 )
 
 // The tables, and what losing each costs. Keys begin with the authority.
@@ -130,25 +131,21 @@ type pending struct {
 	cause tally.Value
 	// gaveUp is set if this host signed the failure in cause, which is then its round's outcome.
 	gaveUp bool
-	// view is 0 until the deadline. evidence shows a quorum in this view or in the one before.
-	view     uint64
-	evidence *tally.Census
-	lock     *tally.Lock
+	agreement.Voter
 }
 
 func (p *pending) Put(w *wire.Writer) {
 	p.cause.Put(w)
 	w.Bool(p.gaveUp)
-	w.Uint(p.view)
-	tally.PutOptional(w, p.evidence)
-	tally.PutOptional(w, p.lock)
+	w.Uint(p.View)
+	tally.PutOptional(w, p.Evidence)
+	tally.PutOptional(w, p.Lock)
 }
 
 func readPending(r *wire.Reader) *pending {
-	return &pending{
-		*tally.ReadValue(r), r.Bool(), tally.ReadView(r),
-		tally.ReadOptional(r, tally.ReadCensus), tally.ReadOptional(r, tally.ReadLock),
-	}
+	p := &pending{cause: *tally.ReadValue(r), gaveUp: r.Bool()}
+	p.View, p.Evidence, p.Lock = tally.ReadView(r), tally.ReadOptional(r, tally.ReadViewChange), tally.ReadOptional(r, tally.ReadLock)
+	return p
 }
 
 func (s *Service) pending(id manifest.AuthorityID, number uint64) *pending {

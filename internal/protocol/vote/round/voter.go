@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/agreement"
 )
 
 const maxRefusal = 256
@@ -23,8 +23,7 @@ type voting struct {
 	asked  request
 	sealed bool
 	// leased is set once a restart cannot bring this host back into the slot.
-	leased   bool
-	endorsed keys.Hash
+	leased bool
 	// told is set once a record has come, checked or not.
 	told bool
 	// candidate follows the best placed opener so far, should the one whose turn it is not come.
@@ -48,7 +47,7 @@ func (sl *slot) objection(m *tally.Motion) string {
 		return sl.barred()
 	case sl.auth.stoppedAt(sl.Slot):
 		return "its electorate is handing over"
-	case sl.recovering || !sl.env.Presence.MayVote(sl.Start()):
+	case sl.recovering() || !sl.env.Presence.MayVote(sl.Start()):
 		return "it restarted too near this slot"
 	case sl.auth.pledges.unused.has(sl.Slot.Number):
 		return "it has told a reader that the slot passed unused"
@@ -97,7 +96,7 @@ func (sl *slot) follows(req request, m *tally.Motion) bool {
 	return true
 }
 
-// takeLease syncs while the agents think, unless the last slot's lease reaches this one.
+// takeLease syncs, unless the last slot's lease reaches this one.
 func (sl *slot) takeLease() {
 	sl.voting.leased = sl.auth.lease.covers(sl.Start())
 	if sl.auth.lease.extend(sl.Agreement); !sl.voting.leased {
@@ -139,6 +138,20 @@ func (sl *slot) askAgents(req request, m *tally.Motion) {
 	if !sl.follows(req, m) || sl.voting.choices != nil || sl.voting.sealed {
 		return
 	}
+	if sl.voting.leased {
+		sl.show(req, m)
+		return
+	}
+	// Were the motion shown before the sync, a restart could show the agents a second one in this slot.
+	sl.auth.lease.sync(func(err error) {
+		if err == nil && sl.voting.choices == nil && !sl.voting.sealed {
+			sl.show(req, m)
+		}
+	})
+}
+
+// show tells the agents of the one motion that they see in this slot.
+func (sl *slot) show(req request, m *tally.Motion) {
 	sl.voting.asked = req
 	sl.voting.choices = slices.Repeat([]int{tally.Absent}, len(sl.Members[sl.member].Agents))
 	// A motion that comes late, after retries, must still reach the agents: a ballot of abstentions could settle the round.
@@ -162,29 +175,19 @@ func (sl *slot) seal() {
 			choices[seat] = tally.Abstain
 		}
 	}
-	agreement, member, signer, sign := sl.Agreement, sl.member, sl.env.Signer, sl.auth.signer()
+	electorate, member, signer, sign := sl.Agreement, sl.member, sl.env.Signer, sl.auth.signer()
 	var reply []byte
 	sl.env.Work(core.Urgent, func() {
-		ballot := agreement.NewBallot(signer, member, m, choices)
+		ballot := electorate.NewBallot(signer, member, m, choices)
 		ballot.Sign(sign)
 		reply = tally.Encode(ballot)
-	}, func() {
-		if sl.voting.leased {
-			sl.voting.asked.Reply(reply)
-			return
-		}
-		sl.auth.lease.sync(func(err error) {
-			if err == nil {
-				sl.voting.asked.Reply(reply)
-			}
-		})
-	})
+	}, func() { sl.voting.asked.Reply(reply) })
 }
 
 // onTally is step 2. The tally's sums are not checked here: a lock whose sums are
 // wrong is no lock, so a false tally can cost its opener the round and nothing else.
 func (sl *slot) onTally(req request, v *tally.Value) {
-	if !sl.follows(req, v.Motion) || sl.voting.endorsed != (keys.Hash{}) {
+	if !sl.follows(req, v.Motion) {
 		return
 	}
 	for member := range sl.Count(v.Tally, v.Motion).Members.All() {
@@ -194,18 +197,23 @@ func (sl *slot) onTally(req request, v *tally.Value) {
 			return
 		}
 	}
+	out := sl.Endorse(agreement.Proposal{Value: v}, sl.promised())
+	if out.Refusal != agreement.Signs {
+		return
+	}
 	if sl.opening != nil {
 		sl.takeLease()
 	}
-	sl.voting.endorsed = v.Hash()
-	sl.promise(req, sl.EndorseDigest(0, v.Hash()), !sl.voting.leased, nil)
+	out.Sync = !sl.voting.leased // Only the lease keeps a restarted host out of this view.
+	sl.promise(req, out, nil)
 }
 
 // onLock is step 3. The lock is checked only if the slot needs closing: see tally.Agreement.CommitDigest.
 func (sl *slot) onLock(req request, lock *tally.Lock) {
-	if !sl.follows(req, lock.Motion) || sl.lock != nil {
+	if !sl.follows(req, lock.Motion) {
 		return
 	}
-	sl.lock = lock
-	sl.promise(req, sl.CommitDigest(lock), true, nil)
+	if out := sl.Commit(lock, nil); out.Refusal == agreement.Signs {
+		sl.promise(req, out, nil)
+	}
 }

@@ -131,7 +131,7 @@ func (c *cabal) answer(env *core.Env, in *gather.Incoming, ballots map[tally.Slo
 		if c.w.oneIn(8) {
 			report.Nonce = c.w.Rand.Uint64() | 1
 		} else {
-			report.Assent = b.NewAssent(env.Signer, b.CensusDigest(call.View, round.Asked(call.Nonces), 0))
+			report.Assent = b.NewAssent(env.Signer, b.ViewChangeDigest(call.View, round.Asked(call.Nonces), 0))
 			report.Assent.Sign(env.Sign)
 		}
 		in.Reply(report.Sign(env.Sign))

@@ -64,19 +64,19 @@ func (s workshop) locks() (locks []*tally.Lock) {
 	return locks
 }
 
-// census is a tally.Census and the nonces that it answers.
-type census struct {
-	*tally.Census
+// view-change certificate is a tally.ViewChange and the nonces that it answers.
+type viewChange struct {
+	*tally.ViewChange
 	nonces []uint64
 }
 
-// lowestCensuses returns, for each poll, the quorum that shows the lowest locks.
-func (s workshop) lowestCensuses() (made []census) {
+// lowestViewChanges returns, for each poll, the quorum that shows the lowest locks.
+func (s workshop) lowestViewChanges() (made []viewChange) {
 	for at, first := range s.questions {
 		if first.kind != round.CallPoll || first.rank > 0 {
 			continue
 		}
-		c := &tally.Census{View: first.view, Asked: round.Asked(first.nonces)}
+		c := &tally.ViewChange{View: first.view, Asked: round.Asked(first.nonces)}
 		for _, q := range s.questions[at:][:first.view+1] { // A poll's ranks are listed together.
 			counted := c.Members()
 			fresh := slices.DeleteFunc(slices.Clone(q.assents), func(a *tally.Assent) bool {
@@ -87,7 +87,7 @@ func (s workshop) lowestCensuses() (made []census) {
 				c.Groups = append(c.Groups, tally.Group{Rank: q.rank, Certificate: group})
 			}
 			if len(c.Groups) > 0 && s.enough(c.Members()) {
-				made = append(made, census{c, first.nonces})
+				made = append(made, viewChange{c, first.nonces})
 				break
 			}
 		}

@@ -28,13 +28,13 @@ type ledger struct {
 // book is the ledger's part for one agreement.
 type book struct {
 	tally.Agreement
-	values    []*tally.Value // Each motion, and each tally.
-	ballots   []*tally.Ballot
-	censuses  []*tally.Census
-	nonces    []uint64
-	handover  *tally.Handover
-	questions []*question
-	byDigest  map[keys.Hash]*question
+	values      []*tally.Value // Each motion, and each tally.
+	ballots     []*tally.Ballot
+	viewChanges []*tally.ViewChange
+	nonces      []uint64
+	handover    *tally.Handover
+	questions   []*question
+	byDigest    map[keys.Hash]*question
 	// pledged lists what each honest host has assented to, in order.
 	pledged map[core.HostID][]*question
 }
@@ -53,7 +53,7 @@ type question struct {
 	assents []*tally.Assent
 	// inTime holds the hosts that were asked before the deadline on their own clocks.
 	inTime wire.Bits
-	// justified is set once a closer has asked for this endorsement with a census that allows it.
+	// justified is set once a closer has asked for this endorsement with a view-change certificate that allows it.
 	justified bool
 	// decisive is set once these commitments and the faulty hosts' make a record.
 	decisive bool
@@ -146,9 +146,11 @@ func (l *ledger) noteCall(env *core.Env, c *round.Call) {
 	if c.Value != nil {
 		l.noteValue(env, b, c)
 	}
-	for _, census := range []*tally.Census{c.Census, c.Answers} {
-		if census != nil && !slices.ContainsFunc(b.censuses, func(held *tally.Census) bool { return held.View == census.View && held.Asked == census.Asked }) {
-			b.censuses = append(b.censuses, census)
+	for _, viewChange := range []*tally.ViewChange{c.ViewChange, c.Answers} {
+		if viewChange != nil && !slices.ContainsFunc(b.viewChanges, func(held *tally.ViewChange) bool {
+			return held.View == viewChange.View && held.Asked == viewChange.Asked
+		}) {
+			b.viewChanges = append(b.viewChanges, viewChange)
 		}
 	}
 	switch c.Kind {
@@ -166,7 +168,7 @@ func (l *ledger) noteCall(env *core.Env, c *round.Call) {
 			l.w.count("recoveries")
 		}
 		for rank := range c.View + 1 {
-			b.ask(c, question{digest: b.CensusDigest(c.View, round.Asked(nonces), rank), rank: rank, nonces: nonces})
+			b.ask(c, question{digest: b.ViewChangeDigest(c.View, round.Asked(nonces), rank), rank: rank, nonces: nonces})
 		}
 	}
 }

@@ -109,26 +109,26 @@ func (s workshop) asCloser(env *core.Env) (calls []*round.Call) {
 		return nil
 	}
 	failure := &tally.Value{Slot: s.Slot, Motion: pick(w.Rand, s.values...).Motion, Ceded: w.chain.Latest().Number > s.Slot.Term && w.oneIn(2)}
-	locks, censuses := s.locks(), s.lowestCensuses()
-	for _, shown := range s.censuses {
-		if len(censuses) == 0 || w.oneIn(4) {
-			censuses = append(censuses, census{Census: shown})
+	locks, viewChanges := s.locks(), s.lowestViewChanges()
+	for _, shown := range s.viewChanges {
+		if len(viewChanges) == 0 || w.oneIn(4) {
+			viewChanges = append(viewChanges, viewChange{ViewChange: shown})
 		}
 	}
-	calls = append(calls, s.polls(failure, censuses, locks)...)
-	for _, c := range censuses {
-		// Now and then it tries what the census forbids, or passes answers off as view changes.
+	calls = append(calls, s.polls(failure, viewChanges, locks)...)
+	for _, c := range viewChanges {
+		// Now and then it tries what the view-change certificate forbids, or passes answers off as view changes.
 		if len(c.nonces) > 0 && !w.oneIn(10) {
 			continue
 		}
 		if c.Highest() == 0 || w.oneIn(10) {
-			calls = append(calls, &round.Call{Kind: round.CallEndorse, Value: failure, View: c.View, Census: c.Census})
+			calls = append(calls, &round.Call{Kind: round.CallEndorse, Value: failure, View: c.View, ViewChange: c.ViewChange})
 		}
 		for _, lock := range locks {
 			if lock.View == c.View {
-				calls = append(calls, (&round.Call{Kind: round.CallCommit, View: c.View, Census: c.Census}).Carry(lock))
+				calls = append(calls, (&round.Call{Kind: round.CallCommit, View: c.View, ViewChange: c.ViewChange}).Carry(lock))
 			} else if lock.View < c.View && (lock.Rank() >= c.Highest() || w.oneIn(10)) {
-				calls = append(calls, (&round.Call{Kind: round.CallEndorse, View: c.View, Census: c.Census}).Carry(lock))
+				calls = append(calls, (&round.Call{Kind: round.CallEndorse, View: c.View, ViewChange: c.ViewChange}).Carry(lock))
 			}
 		}
 	}
@@ -145,11 +145,11 @@ func (s workshop) asCloser(env *core.Env) (calls []*round.Call) {
 	return calls
 }
 
-// polls lists the view changes and the steps of recovery that the censuses allow, for nonces old and new.
-func (s workshop) polls(cause *tally.Value, censuses []census, locks []*tally.Lock) (calls []*round.Call) {
-	for _, first := range append([]census{{}}, censuses...) {
-		poll := round.Call{Kind: round.CallPoll, Value: cause, View: 1, Census: first.Census}
-		if first.Census != nil {
+// polls lists the view changes and the steps of recovery that the viewChanges allow, for nonces old and new.
+func (s workshop) polls(cause *tally.Value, viewChanges []viewChange, locks []*tally.Lock) (calls []*round.Call) {
+	for _, first := range append([]viewChange{{}}, viewChanges...) {
+		poll := round.Call{Kind: round.CallPoll, Value: cause, View: 1, ViewChange: first.ViewChange}
+		if first.ViewChange != nil {
 			poll.View = first.View + 1
 		}
 		asking := poll
@@ -157,12 +157,12 @@ func (s workshop) polls(cause *tally.Value, censuses []census, locks []*tally.Lo
 			asking.Nonces = s.nonces
 		}
 		calls = append(calls, &asking)
-		for _, second := range censuses {
+		for _, second := range viewChanges {
 			if len(first.nonces) == 0 || second.Asked != first.Asked || second.View != poll.View {
 				continue
 			}
 			handing := asking
-			handing.Answers = second.Census
+			handing.Answers = second.ViewChange
 			if at := slices.IndexFunc(locks, func(l *tally.Lock) bool { return l.Rank() == second.Highest() }); at >= 0 {
 				handing.Carry(locks[at])
 			}

@@ -52,7 +52,7 @@ func (l *ledger) checkAssent(env *core.Env, b *book, q *question) {
 	case q.view == 0:
 		l.checkEndorsement(env, b, q)
 	case !q.justified:
-		l.w.broke("pledge", "in slot %d host %d sent %v, which no census allows", b.Slot.Number, env.Self, q)
+		l.w.broke("pledge", "in slot %d host %d sent %v, which no view-change certificate allows", b.Slot.Number, env.Self, q)
 	}
 	// A host that lost its disk cannot know better in its answers, nor recover a lock that decided nothing.
 	forgetful := env.Self == l.w.forgetful
@@ -75,10 +75,10 @@ func (l *ledger) checkAssent(env *core.Env, b *book, q *question) {
 
 // allows reports whether a closer's call has a quorum's view changes, and a lock as high as any of theirs.
 func (b *book) allows(c *round.Call) bool {
-	if c.Census == nil || c.Census.View != c.View || c.Census.Asked != (keys.Hash{}) || !b.isQuorum(c.Census.Members()) {
+	if c.ViewChange == nil || c.ViewChange.View != c.View || c.ViewChange.Asked != (keys.Hash{}) || !b.isQuorum(c.ViewChange.Members()) {
 		return false
 	}
-	return (c.Rank > 0 || !c.Value.Saved()) && !slices.ContainsFunc(c.Census.Groups, func(g tally.Group) bool { return g.Rank > c.Rank })
+	return (c.Rank > 0 || !c.Value.Saved()) && !slices.ContainsFunc(c.ViewChange.Groups, func(g tally.Group) bool { return g.Rank > c.Rank })
 }
 
 func (b *book) isQuorum(members wire.Bits) bool {

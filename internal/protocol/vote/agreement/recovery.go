@@ -1,0 +1,103 @@
+package agreement
+
+import (
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+)
+
+type recovery struct {
+	nonce, storedView uint64
+}
+
+// Restart returns a voter that may have signed in the slot before. What it stored may be
+// from an old disk, or missing. The nonce must be fresh, and not 0.
+func Restart(electorate tally.Agreement, member int, stored Durable, nonce uint64) Voter {
+	return Voter{Durable: stored, electorate: electorate, member: member, recovery: &recovery{nonce, stored.View}}
+}
+
+// Nonce returns what answers to this voter must be bound to, or 0 if it needs none.
+func (v *Voter) Nonce() uint64 {
+	if v.recovery == nil {
+		return 0
+	}
+	return v.recovery.nonce
+}
+
+// Answers are two sets of answers to the nonces of restarted voters, from views in a row.
+type Answers struct {
+	Nonces        []uint64
+	First, Second *tally.ViewChange
+	// Lock is as high as any in Second.
+	Lock *tally.Lock
+}
+
+// Asked returns the hash to which answers to some nonces are bound. It is zero for none.
+func Asked(nonces []uint64) keys.Hash {
+	if len(nonces) == 0 {
+		return keys.Hash{}
+	}
+	var w wire.Writer
+	wire.PutList(&w, nonces, (*wire.Writer).Fixed64)
+	return keys.Sum(w)
+}
+
+// Fit reports whether the parts belong together.
+func (a Answers) Fit() bool {
+	asked := Asked(a.Nonces)
+	return len(a.Nonces) > 0 && a.First != nil && a.First.Asked == asked && a.Second.Asked == asked &&
+		a.Second.View == a.First.View+1 && a.Second.Highest() <= a.Lock.Rank()
+}
+
+// Recover ends recovery, if the answers allow it. The first set shows a view above which this voter
+// has never voted, whatever its disk has lost. The second comes from voters that have left that
+// view, so it shows any lock that the lost votes could have helped to decide.
+//
+// faulty holds the members that count towards the third that may lie. Their answers are not waited for.
+func (v *Voter) Recover(a Answers, faulty wire.Bits) {
+	if v.Phase() != Recovering || !a.Fit() || !slices.Contains(a.Nonces, v.recovery.nonce) || a.Second.View <= v.recovery.storedView {
+		return
+	}
+	if !OthersSuffice(v.electorate, a.First.Members(), faulty, v.member) || !OthersSuffice(v.electorate, a.Second.Members(), faulty, v.member) {
+		return
+	}
+	if a.Lock.Rank() > v.Lock.Rank() {
+		v.Lock = a.Lock
+	}
+	v.enter(a.Second.View, a.First)
+	v.recovery = nil
+}
+
+// OthersSuffice reports whether the members that answered can speak for one that has restarted: they are
+// a quorum without it or, where no quorum is without it, they are everyone else.
+// A faulty member counts as having answered, since it could have given any answer at all.
+func OthersSuffice(a tally.Agreement, answered, faulty wire.Bits, restarted int) bool {
+	others := slices.Clone(answered)
+	for member := range faulty.All() {
+		others.Add(member)
+	}
+	others.Remove(restarted)
+	return a.IsQuorum(others) || (others.Count() == len(a.Members)-1 && !outweighs(a, restarted))
+}
+
+// outweighs reports whether a member could make a quorum with others that hold under a third of the
+// agents. All of those may be liars, so the whole electorate's answers need not show what it has forgotten.
+func outweighs(a tally.Agreement, member int) bool {
+	if len(a.Members) == 1 || 3*len(a.Members[member].Agents) <= len(a.Voters) {
+		return false
+	}
+	var others []int
+	for at, other := range a.Members {
+		if at != member {
+			others = append(others, len(other.Agents))
+		}
+	}
+	slices.Sort(others)
+	agents := 0
+	for _, held := range others[:2*len(a.Members)/3] {
+		agents += held
+	}
+	return 3*agents < len(a.Voters)
+}
