@@ -32,6 +32,11 @@ var attacks = map[scenario.Action]func(*campaign){
 	scenario.EquivocateTally:  equivocateTally,
 	scenario.StallRound:       stallRound,
 	scenario.CensorBallots:    censorBallots,
+
+	scenario.Smother: smother,
+	scenario.Squat:   squat,
+	scenario.Exhaust: exhaust,
+	scenario.Ambush:  ambush,
 }
 
 func known(do string) error {

@@ -2,6 +2,7 @@ package intruder
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -53,25 +54,42 @@ type copyFor struct {
 // maxReleased bounds the marks on packets that a lost link never sent.
 const maxReleased = 1 << 16
 
-// delayRelay holds all that it relays for a while, and then queues it again.
+// holder keeps packets back for a while, and then queues them again.
+type holder struct {
+	*Foothold
+	released map[copyFor]bool
+}
+
+func (f *Foothold) newHolder() holder { return holder{f, map[copyFor]bool{}} }
+
+func (h holder) holds(to core.HostID, packet *block.Packet, wait time.Duration) {
+	held := *packet
+	held.Raw = slices.Clone(held.Raw)
+	h.env.After(wait, func() {
+		if len(h.released) >= maxReleased {
+			clear(h.released)
+		}
+		if h.Node.Relay.Enqueue(to, held) {
+			h.released[copyFor{to, held.Entry}] = true
+		}
+	})
+}
+
+// releases reports whether a packet that is leaving has been held already.
+func (h holder) releases(to core.HostID, packet *block.Packet) bool {
+	key := copyFor{to, packet.Entry}
+	defer delete(h.released, key)
+	return h.released[key]
+}
+
+// delayRelay holds all that it relays for a while.
 func delayRelay(c *campaign) {
-	released := map[copyFor]bool{}
+	hold := c.newHolder()
 	c.leaving = func(to core.HostID, packet *block.Packet) bool {
-		key := copyFor{to, packet.Entry}
-		if !c.relays(packet) || released[key] {
-			delete(released, key)
+		if !c.relays(packet) || hold.releases(to, packet) {
 			return true
 		}
-		held := *packet
-		held.Raw = slices.Clone(held.Raw)
-		c.env.After(c.By, func() {
-			if len(released) >= maxReleased {
-				clear(released)
-			}
-			if c.Node.Relay.Enqueue(to, held) {
-				released[key] = true
-			}
-		})
+		hold.holds(to, packet, c.By)
 		return false
 	}
 }

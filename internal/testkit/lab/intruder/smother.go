@@ -1,0 +1,114 @@
+package intruder
+
+import (
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+)
+
+const (
+	// junkPerVoter is how many false replies each voter's name is put to, for each call.
+	junkPerVoter = 4
+	// packetsPerTicket keeps a smuggled frame within one packet.
+	packetsPerTicket = 32
+)
+
+// smotherer is one of two neighbours. The one farther from the opener signs a frame of replies that it never got,
+// apart from its log, and hands it over as a payload. The nearer one relays them under that ticket, so neither can be proved wrong.
+type smotherer struct {
+	*campaign
+	sealer *block.Sealer
+	// overheard holds the latest genuine reply of each voter that has crossed this host.
+	overheard map[core.HostID][]byte
+}
+
+// smother answers each of an opener's calls in every voter's name, before the voter can. It drops nothing.
+func smother(c *campaign) {
+	env := c.env
+	ReportNobody(env)
+	aside := &core.Env{Self: env.Self, Incarnation: core.Incarnation{Number: 1 << 62}, Signer: env.Signer, Chain: env.Chain}
+	s := &smotherer{campaign: c, sealer: block.NewSealer(aside, block.NewStamps(aside)), overheard: map[core.HostID][]byte{}}
+	c.leaving = func(_ core.HostID, packet *block.Packet) bool {
+		for _, answer := range AnswersIn(packet.Entry.Port(), payloadOf(packet)) {
+			if !c.colludes(packet.Entry.Origin()) && len(s.overheard) < hoardSize {
+				s.overheard[packet.Entry.Origin()] = slices.Clone(answer.Message.Payload)
+			}
+		}
+		return true
+	}
+	env.Ports[core.PortRelay] = s.smuggle
+	receive := env.Ports[core.PortGather]
+	env.Ports[core.PortGather] = func(p core.Packet) {
+		if message, call := CallIn(p.Port, p.Payload); call != nil && call.Kind <= round.CallCommit && !c.stopped && !c.colludes(p.Origin) {
+			s.answerForAll(p.Origin, message, call)
+		}
+		receive(p)
+	}
+}
+
+// smuggle relays the packets in a colluder's frame.
+func (s *smotherer) smuggle(p core.Packet) {
+	var f block.Frame
+	if s.stopped || !s.colludes(p.Origin) || f.Decode(p.Payload, s.env.Self) != nil {
+		return
+	}
+	f.Accept()
+	for _, run := range f.Runs {
+		for _, packet := range run.Packets {
+			s.Node.Relay.Enqueue(packet.Route().After(s.env.Self), packet)
+		}
+	}
+}
+
+func (s *smotherer) answerForAll(opener core.HostID, message gather.CallMessage, call *round.Call) {
+	a, err := tally.Of(s.env.Chain, call.Slot)
+	graph, self := s.env.Manifest().Graph(), int(s.env.Self)
+	toOpener := graph.Without(func(v int) bool { return v == self }).BFS(int(opener))
+	var onward []int // From the colluding neighbour nearest the opener.
+	for _, neighbour := range s.neighbours() {
+		if path := toOpener.Path(int(neighbour)); s.colludes(neighbour) && path != nil && (onward == nil || len(path) < len(onward)) {
+			onward = path
+		}
+	}
+	if err != nil || onward == nil {
+		return
+	}
+	slices.Reverse(onward)
+	behind, partner := graph.Without(func(v int) bool { return slices.Contains(onward, v) }).BFS(self), core.HostID(onward[0])
+	var packets []block.Packet
+	for _, m := range a.Members {
+		inward := behind.Path(int(m.Host))
+		if slices.Reverse(inward); len(inward) < 2 || s.colludes(m.Host) {
+			continue
+		}
+		path := route.Hosts(slices.Concat(inward, onward))
+		packets = append(packets, block.NewPacket(path, core.PortGather, core.ClassRound, s.env.Rand.Uint32(), s.falseReplies(m.Host, opener, message, call)))
+	}
+	for some := range slices.Chunk(packets, packetsPerTicket) {
+		s.sealer.Forget(partner)
+		frame := s.sealer.Seal(&block.Draft{Slices: []block.Slice{{To: partner, Packets: some}}}).Frames[0]
+		s.Node.Relay.Send(core.Path{s.env.Self, partner}, core.PortRelay, core.ClassRound, slices.Clone(frame))
+	}
+}
+
+// falseReplies returns a packet of well-formed replies to a call: the voter's answer to an
+// earlier one if this host has seen any, and reports in its name that it never signed.
+func (s *smotherer) falseReplies(voter, opener core.HostID, message gather.CallMessage, call *round.Call) []byte {
+	pretender := &core.Env{Self: voter, Signer: s.env.Signer, Chain: s.env.Chain}
+	pretender.Incarnation, _ = s.env.Presence.Newest(voter)
+	replies := make([]gather.ReplyMessage, junkPerVoter)
+	for i := range replies {
+		payload := s.overheard[voter]
+		if i > 0 || payload == nil {
+			pretender.Incarnation.Nonce += uint64(i)
+			payload = (&round.Report{Slot: call.Slot}).Sign(pretender.Sign)
+		}
+		replies[i] = gather.ReplyMessage{Caller: opener, Nonce: message.Incarnation.Nonce, Number: message.Number, Payload: payload}
+	}
+	return gather.EncodeReplies(replies...)
+}
