@@ -15,24 +15,25 @@ import (
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
-// MaxBundle is the size of the largest file that ReadBundle takes.
+// MaxBundle is the size of the largest file that ReadBundle takes. A manifest counts only by its difference from an earlier one.
 const MaxBundle = 256 << 20
 
 // ReadBundle reads what `qmesh export` or the API's Export call wrote, with or without the
 // byte order mark or the UTF-16 that a Windows shell gives it. It checks no signature.
 func ReadBundle(r io.Reader) (*qmeshv1.Bundle, error) {
-	data, err := io.ReadAll(io.LimitReader(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), MaxBundle+1))
-	if err != nil {
+	manifests, rest, err := splitBundle(transform.NewReader(r, unicode.BOMOverride(transform.Nop)))
+	if errors.Is(err, errTooLarge) {
 		return nil, err
 	}
-	if len(data) > MaxBundle {
-		return nil, fmt.Errorf("larger than the limit of %d MiB", MaxBundle>>20)
-	}
 	bundle := &qmeshv1.Bundle{}
-	// An unknown field is refused, so that no unchecked claim can ride in a file that verifies.
-	if err := protojson.Unmarshal(data, bundle); err != nil {
+	if err == nil {
+		// An unknown field is refused, so that no unchecked claim can ride in a file that verifies.
+		err = protojson.Unmarshal(rest, bundle)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("not the JSON that `qmesh export` or the Export call gives: %w", err)
 	}
+	bundle.Manifests = manifests
 	if len(bundle.GetManifests()) == 0 {
 		return nil, errors.New("holds no manifest")
 	}

@@ -11,10 +11,8 @@
 package verify
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 
@@ -44,7 +42,7 @@ type Network struct {
 	decoded sync.Map
 }
 
-// Open checks that manifests, given in order from the first, belong to the network with a trusted
+// Open checks that the manifests of a bundle belong to the network with a trusted
 // identity: the 64 hex digits of its first manifest's hash.
 func Open(identity string, manifests ...[]byte) (*Network, error) {
 	var want keys.Hash
@@ -68,46 +66,16 @@ func OpenTrusting(trusted, offered [][]byte) (*Network, error) {
 	if len(trusted) == 0 {
 		return nil, errors.New("no trusted manifest")
 	}
-	drafts := make([]*manifest.Draft, len(trusted))
-	for i, file := range trusted {
-		var err error
-		if drafts[i], err = manifest.Decode(file); err != nil {
+	for _, file := range trusted {
+		if _, err := manifest.NumberOf(file); err != nil {
 			return nil, fmt.Errorf("trusted manifest: %w", err)
 		}
 	}
-	slices.SortFunc(drafts, func(a, b *manifest.Draft) int { return cmp.Compare(a.Number, b.Number) })
-	identity := drafts[0].Network
-	if drafts[0].Number == 1 {
-		identity = drafts[0].Hash()
-	}
-	n, err := Open(identity.String(), offered...)
-	for i := 0; err == nil && i < len(drafts); i++ {
-		err = n.agree(drafts[i])
-	}
+	chain, err := manifest.NewChainTrusting(keys.Standard, trusted, offered)
 	if err != nil {
-		return nil, err
+		return nil, verdict("the chain of manifests", err)
 	}
-	return n, nil
-}
-
-func (n *Network) agree(trusted *manifest.Draft) error {
-	last := n.chain.Latest().Number
-	switch {
-	case trusted.Number <= last:
-		m, err := n.chain.At(trusted.Number)
-		if err != nil || m.Hash != trusted.Hash() {
-			return verdict("the chain of manifests", fmt.Errorf("its manifest %d is not the trusted one", trusted.Number))
-		}
-	case trusted.Number == last+1:
-		longer, err := n.chain.Extend(trusted.Encode())
-		if err != nil {
-			return verdict("the chain of manifests", err)
-		}
-		n.chain = longer
-	case last > 1:
-		return fmt.Errorf("%w: the manifests offered end at %d, so give those between that and the trusted %d", ErrCannotJudge, last, trusted.Number)
-	}
-	return nil
+	return &Network{chain: chain}, nil
 }
 
 // Identity returns the network's identity, in hex.

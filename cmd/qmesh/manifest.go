@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -33,9 +35,24 @@ func chainIfAny(folder config.Folder) (*manifest.Chain, error) {
 	return chain, err
 }
 
+// readWhole returns a manifest's file. If it is a difference in a folder of manifests, those beside it make it whole.
+func readWhole(path string) ([]byte, error) {
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	whole, err := config.ShelfIn(filepath.Dir(path)).Whole(file)
+	if errors.Is(err, fs.ErrNotExist) {
+		return file, nil // The difference may be from a manifest that the caller holds.
+	} else if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return whole, nil
+}
+
 // readManifest checks all that can be checked without the manifests before this one.
 func readManifest(path string) (*manifest.Draft, error) {
-	file, err := os.ReadFile(path)
+	file, err := readWhole(path)
 	if err != nil {
 		return nil, err
 	}

@@ -1,10 +1,13 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/enrol"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
@@ -23,14 +26,14 @@ func newManifestInstallCommand() *cobra.Command {
 			return err
 		}
 		for _, path := range args {
-			draft, err := readManifest(path)
+			file, err := os.ReadFile(path)
 			if err != nil {
 				return err
 			}
-			if chain != nil && chain.Holds(&draft.Body) {
-				continue
-			}
-			if chain, err = enrol.Adopt(chain, draft.Encode()); err != nil {
+			switch longer, err := enrol.Adopt(chain, file); {
+			case err == nil:
+				chain = longer
+			case !errors.Is(err, manifest.ErrHeld):
 				return fmt.Errorf("%s: %w", path, err)
 			}
 		}
@@ -51,15 +54,19 @@ func newManifestPublishCommand() *cobra.Command {
 	}
 	host := targetFlags(command)
 	command.RunE = func(command *cobra.Command, args []string) error {
-		draft, err := readManifest(args[0])
+		file, err := os.ReadFile(args[0])
 		if err != nil {
 			return err
 		}
-		request := &qmeshv1.InstallManifestRequest{File: draft.Encode()}
+		number, err := manifest.NumberOf(file)
+		if err != nil {
+			return fmt.Errorf("%s: %w", args[0], err)
+		}
+		request := &qmeshv1.InstallManifestRequest{File: file}
 		if _, err := ask(command.Context(), host, qmeshv1connect.NewAdminServiceClient, qmeshv1connect.AdminServiceClient.InstallManifest, request); err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "manifest %d is spreading\n", draft.Number)
+		_, err = fmt.Fprintf(command.OutOrStdout(), "manifest %d is spreading\n", number)
 		return err
 	}
 	return command

@@ -143,7 +143,7 @@ func (v *verifier) open(offered [][]byte) (*verify.Network, error) {
 	trusted := make([][]byte, len(v.manifests))
 	for i, path := range v.manifests {
 		var err error
-		if trusted[i], err = os.ReadFile(path); err != nil {
+		if trusted[i], err = readWhole(path); err != nil {
 			return nil, err
 		}
 	}

@@ -6,6 +6,8 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
@@ -72,17 +74,15 @@ func (s agentService) ListSlots(ctx context.Context, r *connect.Request[qmeshv1.
 	}))
 }
 
+// Export reads manifests off the loop, since old ones come from disk.
 func (s agentService) Export(ctx context.Context, r *connect.Request[qmeshv1.ExportRequest]) (*connect.Response[qmeshv1.Bundle], error) {
 	if wanted := r.Msg.GetRound(); wanted != nil {
-		return respond(readRound(ctx, s.Server, wanted.GetAuthority(), wanted.GetSlot(), func(n *node.Node, result *round.Result) (*qmeshv1.Bundle, error) {
-			if result.Record == nil {
-				return nil, refuse(connect.CodeFailedPrecondition, "slot %d has no certified outcome to export: it is %v (%s)", result.Slot, result.State, validText(result.Reason))
-			}
-			return &qmeshv1.Bundle{Manifests: n.Env.Chain.Files(), Outcomes: [][]byte{result.Record.Encode()}}, nil
-		}))
+		return respond(s.exportRound(ctx, wanted))
 	}
-	return respond(onLoop(ctx, s.Server, func(n *node.Node) (*qmeshv1.Bundle, error) {
-		bundle := &qmeshv1.Bundle{Manifests: n.Env.Chain.Files()}
+	var chain *manifest.Chain
+	bundle, err := onLoop(ctx, s.Server, func(n *node.Node) (*qmeshv1.Bundle, error) {
+		bundle := &qmeshv1.Bundle{}
+		chain = n.Env.Chain
 		if r.Msg.GetWhat() == nil {
 			return bundle, nil
 		}
@@ -98,5 +98,25 @@ func (s agentService) Export(ctx context.Context, r *connect.Request[qmeshv1.Exp
 			return nil, refuse(connect.CodeNotFound, "this host holds no proof and no twin alarm against %q", r.Msg.GetHost())
 		}
 		return bundle, nil
-	}))
+	})
+	if err == nil {
+		bundle.Manifests = chain.Files()
+	}
+	return respond(bundle, err)
+}
+
+func (s agentService) exportRound(ctx context.Context, wanted *qmeshv1.GetResultRequest) (*qmeshv1.Bundle, error) {
+	var chain *manifest.Chain
+	var slot tally.Slot
+	bundle, err := readRound(ctx, s.Server, wanted.GetAuthority(), wanted.GetSlot(), func(n *node.Node, result *round.Result) (*qmeshv1.Bundle, error) {
+		if result.Record == nil {
+			return nil, refuse(connect.CodeFailedPrecondition, "slot %d has no certified outcome to export: it is %v (%s)", result.Slot, result.State, validText(result.Reason))
+		}
+		chain, slot = n.Env.Chain, result.Record.Slot
+		return &qmeshv1.Bundle{Outcomes: [][]byte{result.Record.Encode()}}, nil
+	})
+	if err == nil {
+		bundle.Manifests, err = chain.Excerpt(slot.Authority, slot.Term)
+	}
+	return bundle, err
 }

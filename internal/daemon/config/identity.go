@@ -40,12 +40,8 @@ func (f Folder) Owner(chain *manifest.Chain) (manifest.HostID, error) {
 	if err != nil {
 		return 0, err
 	}
-	key := keys.Standard.NewSigner(secret.Signing).Public()
-	for number := chain.Latest().Number; number > 0; number-- {
-		m, _ := chain.At(number) // The number is within the chain.
-		if host, ok := m.HostByKey(key); ok {
-			return host, nil
-		}
+	if host, ok := chain.HolderOf(keys.Standard.NewSigner(secret.Signing).Public()); ok {
+		return host, nil
 	}
 	return 0, fmt.Errorf("%s: no manifest names this key", f.KeyFile())
 }

@@ -16,54 +16,76 @@ import (
 // ErrNoManifest marks a folder that belongs to no network yet.
 var ErrNoManifest = errors.New("holds no manifest")
 
-var errDamaged = errors.New("is damaged")
-
-// Chain reads and checks the folder's manifests.
+// Chain checks the folder's newest manifest. The chain reads older ones from the folder when it needs them.
 func (f Folder) Chain() (*manifest.Chain, error) {
-	chain, err := f.readChain()
+	held, err := f.heldManifests()
 	if err != nil {
 		return nil, err
 	}
-	return chain, nil
-}
-
-// MendChain is Chain for a starting host, which can get any manifest but the first
-// again. It sets a damaged one aside, and returns the chain that ends before it.
-func (f Folder) MendChain(log *slog.Logger) (*manifest.Chain, error) {
-	chain, err := f.readChain()
-	if chain != nil && errors.Is(err, errDamaged) {
-		path := f.ManifestFile(chain.Latest().Number + 1)
-		log.Error("setting a manifest aside; the store or a neighbour will replace it", "error", err)
-		err = os.Rename(path, path+".damaged")
+	newest := uint64(0)
+	for held[f.ManifestFile(newest+1)] {
+		newest++
+	}
+	if newest == 0 {
+		return nil, fmt.Errorf("%s %w: %s is missing", f, ErrNoManifest, f.ManifestFile(1))
+	}
+	chain, err := f.Shelf().Open(keys.Standard, newest)
+	if bad := new(manifest.FileError); errors.As(err, &bad) {
+		if errors.Is(err, manifest.ErrUnknownVersion) {
+			return nil, fmt.Errorf("%s: %w", f.ManifestFile(bad.Number), err)
+		}
+		return nil, fmt.Errorf("%s is damaged: %w", f.ManifestFile(bad.Number), err)
 	}
 	return chain, err
 }
 
-// readChain returns, beside any error, the manifests before the one at fault.
-func (f Folder) readChain() (chain *manifest.Chain, err error) {
-	for number := uint64(1); ; number++ {
-		path := f.ManifestFile(number)
-		file, err := os.ReadFile(path)
-		var longer *manifest.Chain
-		switch missing := errors.Is(err, fs.ErrNotExist); {
-		case missing && chain == nil:
-			return nil, fmt.Errorf("%s %w: %s is missing", f, ErrNoManifest, path)
-		case missing:
-			return chain, nil
-		case err != nil:
-			return chain, err
-		case chain == nil:
-			longer, err = manifest.NewChain(keys.Standard, file)
-		default:
-			longer, err = chain.Extend(file)
-		}
-		if errors.Is(err, manifest.ErrUnknownVersion) {
-			return chain, fmt.Errorf("%s: %w", path, err)
-		} else if err != nil {
-			return chain, fmt.Errorf("%s %w: %w", path, errDamaged, err)
-		}
-		chain = longer
+// Shelf reads the folder's manifests.
+func (f Folder) Shelf() manifest.Shelf { return ShelfIn(filepath.Dir(f.ManifestFile(1))) }
+
+// ShelfIn reads a folder of manifests, or a copy of one under any name.
+func ShelfIn(dir string) manifest.Shelf {
+	return func(number uint64) ([]byte, error) {
+		return os.ReadFile(filepath.Join(dir, filepath.Base(Folder("").ManifestFile(number))))
 	}
+}
+
+// heldManifests returns the paths in the folder of manifests.
+func (f Folder) heldManifests() (map[string]bool, error) {
+	dir := filepath.Dir(f.ManifestFile(1))
+	entries, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	held := make(map[string]bool, len(entries))
+	for _, entry := range entries {
+		held[filepath.Join(dir, entry.Name())] = true
+	}
+	return held, nil
+}
+
+// MendChain is Chain for a starting host, which can get any manifest but the first again. It also reads the
+// manifests that began the present terms. It sets a damaged one aside, and returns the chain that ends before it.
+func (f Folder) MendChain(log *slog.Logger) (*manifest.Chain, error) {
+	for {
+		chain, err := f.Chain()
+		for id := 0; err == nil && id < len(chain.Latest().Authorities); id++ {
+			_, err = chain.At(chain.Latest().Authorities[id].Term)
+		}
+		if !f.SetAside(log, err) {
+			return chain, err
+		}
+	}
+}
+
+// SetAside renames the manifest that err calls damaged, so that a start replaces it. It reports whether it did.
+func (f Folder) SetAside(log *slog.Logger, err error) bool {
+	bad := new(manifest.FileError)
+	if !errors.As(err, &bad) || bad.Number == 1 || errors.Is(err, manifest.ErrUnknownVersion) {
+		return false
+	}
+	log.Error("setting a manifest aside; the store or a neighbour will replace it", "error", err)
+	path := f.ManifestFile(bad.Number)
+	return os.Rename(path, path+".damaged") == nil
 }
 
 // SaveChain writes the manifests that the folder lacks.
@@ -71,14 +93,15 @@ func (f Folder) SaveChain(chain *manifest.Chain) error {
 	if err := os.MkdirAll(filepath.Dir(f.ManifestFile(1)), 0o750); err != nil {
 		return err
 	}
-	for i, file := range chain.Files() {
-		path := f.ManifestFile(uint64(i + 1))
-		if _, err := os.Stat(path); err == nil {
+	held, err := f.heldManifests()
+	for number := uint64(1); number <= chain.Latest().Number && err == nil; number++ {
+		if held[f.ManifestFile(number)] {
 			continue
 		}
-		if err := disk.WriteNew(path, file, 0o640); err != nil {
-			return err
+		var file []byte
+		if file, err = chain.Kept(number); err == nil {
+			err = disk.WriteNew(f.ManifestFile(number), file, 0o640)
 		}
 	}
-	return nil
+	return err
 }

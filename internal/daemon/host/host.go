@@ -91,7 +91,10 @@ func Run(ctx context.Context, options Options) error {
 			return err
 		}
 		options.Log.Warn("beginning a new incarnation", "cause", err)
-		chain, lastStart = life.Chain(), life.env.LastStart
+		lastStart = life.env.LastStart
+		if chain, err = life.nextChain(); err != nil {
+			return err
+		}
 	}
 }
 

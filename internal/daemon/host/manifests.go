@@ -2,6 +2,7 @@ package host
 
 import (
 	"encoding/binary"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,7 @@ func manifestKey(number uint64) []byte { return binary.BigEndian.AppendUint64(ni
 type manifests struct {
 	installing sync.Mutex
 	chain      atomic.Pointer[manifest.Chain]
+	damaged    atomic.Bool // A file has been set aside.
 }
 
 // Chain implements link.Manifests.
@@ -32,15 +34,10 @@ func (m *manifests) Chain() *manifest.Chain { return m.chain.Load() }
 func (h *incarnation) Install(file []byte) error {
 	h.installing.Lock()
 	defer h.installing.Unlock()
-	draft, err := manifest.Decode(file)
-	if err != nil {
-		return err
-	}
-	if h.Chain().Holds(&draft.Body) {
-		return nil
-	}
 	chain, err := h.Chain().Extend(file)
-	if err != nil {
+	if errors.Is(err, manifest.ErrHeld) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	h.saveChain(chain)
@@ -55,18 +52,18 @@ func (h *incarnation) saveChain(chain *manifest.Chain) {
 	}
 }
 
-// restoreManifests gives the store and the folder each the manifests that only the other has.
+// restoreManifests gives the store and the folder each the newest manifests, which only the other has.
 func (h *incarnation) restoreManifests(kept core.Disk) {
 	chain := h.Chain()
-	for number := uint64(2); ; number++ {
-		stored := kept.Get(manifestTable, manifestKey(number))
-		if m, err := chain.At(number); err == nil {
-			if stored == nil {
-				kept.Put(manifestTable, manifestKey(number), m.File())
-			}
-			continue
-		}
-		longer, err := chain.Extend(stored)
+	inStore := chain.Latest().Number
+	for inStore > 1 && kept.Get(manifestTable, manifestKey(inStore)) == nil {
+		inStore--
+	}
+	for number := inStore + 1; number <= chain.Latest().Number; number++ {
+		storeManifest(kept, chain, number)
+	}
+	for {
+		longer, err := chain.Extend(kept.Get(manifestTable, manifestKey(chain.Latest().Number+1)))
 		if err != nil {
 			break
 		}
@@ -76,11 +73,32 @@ func (h *incarnation) restoreManifests(kept core.Disk) {
 		h.chain.Store(chain)
 		h.saveChain(chain)
 	}
+	chain.OnDamage(func(err error) {
+		if h.Folder.SetAside(h.Log, err) {
+			h.damaged.Store(true)
+			h.loop.Post(func() { h.loop.Restart("a manifest's file is damaged") })
+		}
+	})
+}
+
+// nextChain returns the chain that the next incarnation starts with.
+func (h *incarnation) nextChain() (*manifest.Chain, error) {
+	if h.damaged.Load() {
+		return h.Folder.MendChain(h.Log)
+	}
+	return h.Chain(), nil
+}
+
+// storeManifest leaves out a manifest whose file cannot be read. A neighbour has it.
+func storeManifest(kept core.Disk, chain *manifest.Chain, number uint64) {
+	if file, err := chain.Kept(number); err == nil {
+		kept.Put(manifestTable, manifestKey(number), file)
+	}
 }
 
 func (h *incarnation) adopt(chain *manifest.Chain) {
 	m, address := chain.Latest(), h.env.Manifest().Hosts[h.env.Self].Address
-	h.env.Disk.Put(manifestTable, manifestKey(m.Number), m.File())
+	storeManifest(h.env.Disk, chain, m.Number)
 	h.env.Chain = chain
 	h.env.Log.Info("new manifest", "number", m.Number, "note", m.Note)
 	h.env.ManifestChanged.Fire()

@@ -166,11 +166,11 @@ func (l *Links) introduce(c *connection, secure *tls.Conn, timeout *time.Timer) 
 	}
 	m = l.Manifests.Chain().Latest()
 	if c.peer, ok = m.HostByKey(c.peerKey); !ok || !l.admits(m, c) {
-		l.tellWhy(c)
+		l.tellWhy(c, timeout)
 		return fmt.Errorf("key %v is not a neighbour's in manifest %d", c.peerKey, m.Number)
 	}
 	c.manifestLimit = manifest.MaxBytes
-	return nil
+	return l.bringUpToDate(c, timeout, func(uint64) bool { return true })
 }
 
 // exchangeHellos returns the number of the peer's newest manifest.

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"strings"
 	"sync"
@@ -18,7 +17,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/loop"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
-	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
@@ -126,7 +124,7 @@ func TestAStrangerCannotRepeatAManifestThatIsHeld(t *testing.T) {
 	m := newMesh(t, "a-b")
 	longer := m.withNewKeyForA(t, keys.Seed{7})
 	b, c := m.start(t, 1, m.Secrets[1].Signing, longer), &connection{received: 2}
-	if err := b.links.install(c, manifestMessage(longer, 1)); err == nil || !strings.Contains(err.Error(), "manifest 2 after 2") {
+	if err := b.links.install(c, longer.Latest().File()); err == nil || !strings.Contains(err.Error(), "manifest 2 after 2") {
 		t.Fatalf("got %v", err)
 	}
 }
@@ -178,34 +176,4 @@ func TestOnlyNeighboursWhoKeepToTheFormatAreHeard(t *testing.T) {
 	}
 	m.start(t, 1, m.Secrets[1].Signing, m.Chain)
 	a.await(t, "from b")
-}
-
-func TestASmallChangeGivesASmallDelta(t *testing.T) {
-	last := make([]byte, 1<<20)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(last)
-	next := bytes.Join([][]byte{[]byte("head"), last[100:5000], []byte("a new host"), last[5000:900_000], last[900_300:]}, nil)
-	var w wire.Writer
-	delta(&w, last, next)
-	if got, err := applyDelta(wire.NewReader(w), last); err != nil || !bytes.Equal(got, next) || len(w) > 200 {
-		t.Fatalf("a delta of %d bytes: %v", len(w), err)
-	}
-}
-
-func TestASmallDeltaCannotUnfoldIntoALargeManifest(t *testing.T) {
-	last := make([]byte, 1<<10)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(last)
-	var bomb, honest wire.Writer
-	for range 1000 {
-		bomb.Bytes(nil)
-		bomb.Count(0)
-		bomb.Count(len(last))
-	}
-	if got, err := applyDelta(wire.NewReader(bomb), last); err == nil || len(got) > maxCopies*len(last) {
-		t.Errorf("%d bytes became %d: %v", len(bomb), len(got), err)
-	}
-	next := bytes.Repeat(last[:1000], 10)
-	delta(&honest, last, next)
-	if got, err := applyDelta(wire.NewReader(honest), last); err != nil || !bytes.Equal(got, next) {
-		t.Errorf("a manifest that really repeats the last: %v", err)
-	}
 }

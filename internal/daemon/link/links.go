@@ -13,7 +13,6 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
-	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
@@ -63,8 +62,8 @@ type Links struct {
 	dialling    map[core.HostID]bool
 	failures    map[core.HostID]int
 
-	lastDeltaFrom uint64
-	lastDelta     wire.Writer
+	lastChangeFrom uint64
+	lastChange     []byte
 }
 
 // New prepares a host's links. They begin to connect at env.Started.

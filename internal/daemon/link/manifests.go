@@ -3,62 +3,67 @@ package link
 import (
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
-	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
 
-// manifestMessage gives the manifest after last, which chain must hold, as its number and a delta.
-func manifestMessage(chain *manifest.Chain, last uint64) (message wire.Writer) {
-	before, _ := chain.At(last)
-	next, _ := chain.At(last + 1)
-	message.Uint(next.Number)
-	delta(&message, before.Unsigned(), next.File())
-	return message
-}
-
-// offer queues the manifests that the peer lacks.
+// offer queues the manifests that have come since the greeting.
 func (l *Links) offer(c *connection) {
 	for c.offered = max(c.offered, c.peerHolds.Load()); c.offered < l.env.Manifest().Number; c.offered++ {
-		if l.lastDeltaFrom != c.offered {
-			l.lastDeltaFrom, l.lastDelta = c.offered, manifestMessage(l.env.Chain, c.offered)
+		if l.lastChangeFrom != c.offered {
+			change, err := l.env.Chain.Change(c.offered + 1)
+			if err != nil {
+				l.log.Error("cannot pass a manifest on", "error", err)
+				return
+			}
+			l.lastChangeFrom, l.lastChange = c.offered, change
 		}
-		c.enqueue(kindManifest, l.lastDelta)
+		c.enqueue(kindManifest, l.lastChange)
 	}
+}
+
+// bringUpToDate writes the manifests that a peer lacks, for as long as the last one that it holds entitles it to the
+// next. That happens in the greeting, at the pace of the peer's reading, so a long history costs the loop nothing.
+func (l *Links) bringUpToDate(c *connection, timeout *time.Timer, entitled func(holds uint64) bool) error {
+	chain := l.Manifests.Chain()
+	for c.offered = c.peerHolds.Load(); c.offered < chain.Latest().Number && entitled(c.offered); c.offered++ {
+		timeout.Reset(manifestTimeout)
+		change, err := chain.Change(c.offered + 1)
+		if err == nil {
+			_, err = c.Write(appendMessage(nil, kindManifest, change))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // tellWhy gives a former neighbour the manifests up to the one that ended its link or its key. If it was
 // down when that one spread, nobody else can: it would dial with its old key for ever.
-func (l *Links) tellWhy(c *connection) {
-	chain, last := l.Manifests.Chain(), c.peerHolds.Load()
-	for ; last < chain.Latest().Number; last++ {
-		m, _ := chain.At(last) // A hello never claims 0.
-		if peer, ok := m.HostByKey(c.peerKey); !ok || !m.Linked(l.self, peer) {
-			break
-		}
-		if _, err := c.Write(appendMessage(nil, kindManifest, manifestMessage(chain, last))); err != nil {
-			return
-		}
-	}
-	if last > c.peerHolds.Load() {
-		_, _ = io.Copy(io.Discard, c) // Closing with bytes unread could lose those just written. The greeting's timeout ends this.
+func (l *Links) tellWhy(c *connection, timeout *time.Timer) {
+	chain := l.Manifests.Chain()
+	peer, known := chain.HolderOf(c.peerKey)
+	err := l.bringUpToDate(c, timeout, func(holds uint64) bool {
+		key, _, _ := chain.KeyAt(holds, peer) // An error gives no key and no link.
+		linked, _ := chain.LinkedAt(holds, l.self, peer)
+		return known && linked && key == c.peerKey
+	})
+	if err == nil && c.offered > c.peerHolds.Load() {
+		timeout.Reset(greetingTimeout)
+		_, _ = io.Copy(io.Discard, c) // Closing with bytes unread could lose those just written.
 	}
 }
 
 // install adopts a manifest that the peer sent. Each must be newer than the last, so that repeats cost nothing.
-func (l *Links) install(c *connection, message []byte) error {
-	r := wire.NewReader(message)
-	number := r.Uint()
-	if number <= c.received {
+func (l *Links) install(c *connection, file []byte) error {
+	number, err := manifest.NumberOf(file)
+	if err == nil && number <= c.received {
 		return fmt.Errorf("the peer sent manifest %d after %d", number, c.received)
 	}
-	c.received = number
-	last, err := l.Manifests.Chain().At(number - 1)
-	var file []byte
 	if err == nil {
-		file, err = applyDelta(r, last.Unsigned())
-	}
-	if err == nil {
+		c.received = number
 		c.peerHolds.Store(max(c.peerHolds.Load(), number))
 		err = l.Manifests.Install(file)
 	}

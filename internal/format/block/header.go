@@ -78,8 +78,8 @@ var errNotNeighbour = errors.New("the signer is not a neighbour")
 
 // addresses checks that the signer and to were neighbours when the header was signed.
 func (h *Header) addresses(chain *manifest.Chain, to core.HostID) error {
-	m, err := chain.At(h.Manifest)
-	if err == nil && !m.Linked(h.Host, to) {
+	linked, err := chain.LinkedAt(h.Manifest, h.Host, to)
+	if err == nil && !linked {
 		return errNotNeighbour
 	}
 	return err

@@ -17,135 +17,239 @@ var (
 	ErrUnknownVersion = fmt.Errorf("%w: unknown format version", ErrCannotJudge)
 	// ErrTooFewSignatures marks a manifest that more operators must sign.
 	ErrTooFewSignatures = errors.New("too few operator signatures")
+	// ErrHeld marks a manifest that the chain has already.
+	ErrHeld = errors.New("it is held already")
 )
 
-// Chain is a network's manifests from the first to the newest known.
-// It never changes, and is safe for concurrent use.
+// Chain is a network's manifests from the first to the newest known. Only the newest is sure to be in
+// memory: the others are rebuilt when they are asked for. It never changes, and is safe for concurrent use.
 type Chain struct {
-	manifests []*Manifest
+	latest *Manifest
+	shelf  Shelf
+	// opened is the shelf that the chain began with, and added holds the manifests that came later.
+	opened Shelf
+	added  [][]byte
+	sheets map[keys.Hash][]byte
+	recent *recent
+
+	hostKeys, links, returns, terms func() map[uint32]changes
 }
 
-// NewChain checks the files of a network's manifests, given in order from the first.
-// The caller must still compare the NetworkID with one that it trusts.
-func NewChain(suite keys.Suite, files ...[]byte) (*Chain, error) {
-	if len(files) == 0 {
-		return nil, errors.New("no manifest")
-	}
-	chain := &Chain{}
-	for _, file := range files {
-		m, err := chain.check(suite, file)
-		if err != nil {
-			return nil, err
+// endingWith returns a chain with the same sources and another newest manifest.
+func (c Chain) endingWith(m *Manifest, added [][]byte) *Chain {
+	h, opened, firstAdded := m.history.upTo(m.Number), c.opened, m.Number+1-uint64(len(added))
+	c.latest, c.added = m, added
+	c.hostKeys, c.links, c.returns, c.terms = h.hostKeys.bySubject(), h.links.bySubject(), h.returns.bySubject(), h.terms.bySubject()
+	newest := m.Number
+	c.shelf = func(number uint64) ([]byte, error) {
+		switch {
+		case number > newest:
+			return nil, fmt.Errorf("%w %d", ErrUnknownManifest, number)
+		case number >= firstAdded:
+			return added[number-firstAdded], nil
 		}
-		chain.manifests = append(chain.manifests, m)
+		return opened(number)
 	}
-	return chain, nil
+	return &c
 }
 
-// Extend checks the next manifest's file and returns the longer chain.
+// Extend checks the next manifest's file, which may be a difference, and returns the longer chain.
 func (c *Chain) Extend(file []byte) (*Chain, error) {
-	m, err := c.check(c.Latest().Suite, file)
+	number, err := NumberOf(file)
 	if err != nil {
 		return nil, err
 	}
-	return &Chain{append(slices.Clip(c.manifests), m)}, nil
-}
-
-// Latest returns the newest manifest.
-func (c *Chain) Latest() *Manifest { return c.manifests[len(c.manifests)-1] }
-
-// At returns the manifest with the given number. Only a number past the newest gives ErrUnknownManifest.
-func (c *Chain) At(number uint64) (*Manifest, error) {
-	if number == 0 {
-		return nil, errors.New("there is no manifest 0")
+	m, p, err := c.admit(file)
+	if err != nil {
+		return nil, &FileError{number, err}
 	}
-	if number > uint64(len(c.manifests)) {
-		return nil, fmt.Errorf("%w %d", ErrUnknownManifest, number)
+	c.recent.keep(c.latest, m)
+	return c.endingWith(m, append(slices.Clip(c.added), c.shelf.Compact(p.join()))), nil
+}
+
+// admit checks a file that is to come next. Until its signatures hold, it costs about a hash of its bytes.
+func (c *Chain) admit(file []byte) (*Manifest, parts, error) {
+	h, err := c.shelf.header(file)
+	if err != nil {
+		return nil, parts{}, err
 	}
-	return c.manifests[number-1], nil
-}
-
-// Holds reports whether this very manifest is in the chain.
-func (c *Chain) Holds(b *Body) bool {
-	held, err := c.At(b.Number)
-	return err == nil && held.Hash == b.Hash()
-}
-
-// Unsigned returns the part of the file that is the same whoever has signed it.
-func (m *Manifest) Unsigned() []byte { return m.file[:m.unsigned] }
-
-// Files returns every manifest's file, in order.
-func (c *Chain) Files() (files [][]byte) {
-	for _, m := range c.manifests {
-		files = append(files, m.file)
+	if err := c.comesNext(h); err != nil {
+		return nil, parts{}, err
 	}
-	return files
+	p, err := c.shelf.expand(file, 0)
+	if err != nil {
+		return nil, parts{}, err
+	}
+	m, err := h.manifest(c.latest.Suite, p)
+	if err != nil {
+		return nil, parts{}, err
+	}
+	return m, p, m.succeed(c.latest)
 }
 
-func (c *Chain) check(suite keys.Suite, file []byte) (*Manifest, error) {
-	draft, err := Decode(file)
+func (c *Chain) comesNext(h *header) error {
+	last := c.latest
+	switch {
+	case h.Number >= 1 && h.Number <= last.Number && h.hash == c.hashOf(h.Number):
+		return ErrHeld
+	case h.Number >= 1 && h.Number <= last.Number:
+		return errors.New("another manifest with that number is held already")
+	case h.Number != last.Number+1:
+		return fmt.Errorf("manifest %d must come next", last.Number+1)
+	case h.Network != last.network || h.Previous != last.Hash:
+		return fmt.Errorf("it does not follow manifest %d of network %v", last.Number, last.network)
+	case last.partial:
+		return fmt.Errorf("%w: only an excerpt of manifest %d is held", ErrCannotJudge, last.Number)
+	}
+	return h.approved(last.Suite, &last.Body)
+}
+
+// approved checks the signatures of the operators in office, and of the manifest's own.
+// New operators sign too, so that nobody hands the network to keys that no one holds.
+func (h *header) approved(suite keys.Suite, inOffice *Body) error {
+	for _, holders := range []*Body{inOffice, &h.Body} {
+		valid := 0
+		for _, operator := range holders.Operators {
+			at := slices.IndexFunc(h.Signatures, func(a Approval) bool { return a.Operator == operator })
+			if at >= 0 && suite.Verify(operator, h.hash, h.Signatures[at].Signature) {
+				valid++
+			}
+		}
+		if valid < max(1, holders.Threshold) {
+			return fmt.Errorf("%w: %d of the %d that manifest %d asks for", ErrTooFewSignatures, valid, holders.Threshold, holders.Number)
+		}
+	}
+	return nil
+}
+
+// manifest decodes and validates the content of a header that is trusted.
+func (h *header) manifest(suite keys.Suite, p parts) (*Manifest, error) {
+	d, err := h.decode(p.content)
 	if err != nil {
 		return nil, err
 	}
-	m := &Manifest{Body: draft.Body, Hash: draft.Hash(), Suite: suite, file: file, unsigned: draft.unsigned, network: draft.Network}
-	if len(c.manifests) == 0 {
-		m.network = m.Hash
-	}
-	if err := c.admits(m, draft.Signatures); err != nil {
-		return nil, fmt.Errorf("manifest %d: %w", m.Number, err)
+	m := h.wrap(suite, d)
+	m.head, m.size = slices.Clone(p.head), len(p.content)
+	if err := m.Validate(); err != nil {
+		return nil, err
 	}
 	m.index()
 	return m, nil
 }
 
-func (c *Chain) admits(m *Manifest, signatures []Approval) error {
-	if m.Number >= 1 && m.Number <= uint64(len(c.manifests)) {
-		return errors.New("a manifest with that number is held already")
-	}
-	if m.Number != uint64(len(c.manifests))+1 {
-		return fmt.Errorf("manifest %d must come next", len(c.manifests)+1)
-	}
-	if m.Number == 1 && (m.Network != keys.Hash{} || m.Previous != keys.Hash{}) {
-		return errors.New("a first manifest follows nothing")
-	}
-	if m.Settings.Version < 1 || m.Settings.Version > Version {
-		return fmt.Errorf("%w %d: this build speaks up to %d", ErrUnknownVersion, m.Settings.Version, Version)
-	}
-	if err := m.Validate(); err != nil {
-		return err
-	}
-	if len(c.manifests) > 0 {
-		last := c.Latest()
-		if err := m.follows(last); err != nil {
-			return err
-		}
-		if err := m.approvedBy(&last.Body, signatures); err != nil {
-			return err
-		}
-	}
-	// New operators sign too, so that nobody hands the network to keys that no one holds.
-	return m.approvedBy(&m.Body, signatures)
+func (h *header) wrap(suite keys.Suite, d *Draft) *Manifest {
+	return &Manifest{Body: d.Body, Hash: h.hash, Suite: suite, network: h.identity(), signatures: d.Signatures}
 }
 
-func (m *Manifest) approvedBy(holders *Body, signatures []Approval) error {
-	valid := 0
-	for _, operator := range holders.Operators {
-		if slices.ContainsFunc(signatures, func(a Approval) bool {
-			return a.Operator == operator && m.Suite.Verify(operator, m.Hash, a.Signature)
-		}) {
-			valid++
-		}
+func (h *header) identity() keys.Hash {
+	if h.Number == 1 {
+		return h.hash
 	}
-	if valid < holders.Threshold {
-		return fmt.Errorf("%w: %d of the %d that manifest %d asks for", ErrTooFewSignatures, valid, holders.Threshold, holders.Number)
+	return h.Network
+}
+
+// succeed checks a new manifest against the one before it, which is nil for the first.
+func (m *Manifest) succeed(last *Manifest) (err error) {
+	if m.history, err = m.checkHistory(last); err == nil && last != nil {
+		m.share(&last.Body)
+	}
+	return err
+}
+
+// Latest returns the newest manifest.
+func (c *Chain) Latest() *Manifest { return c.latest }
+
+func (c *Chain) knows(number uint64) error {
+	if number == 0 {
+		return errors.New("there is no manifest 0")
+	}
+	if number > c.latest.Number {
+		return fmt.Errorf("%w %d", ErrUnknownManifest, number)
 	}
 	return nil
 }
 
-// UpTo returns the chain as it was when the given manifest was the newest.
-func (c *Chain) UpTo(number uint64) (*Chain, error) {
-	if _, err := c.At(number); err != nil {
+func (c *Chain) hashOf(number uint64) keys.Hash {
+	if number == c.latest.Number {
+		return c.latest.Hash
+	}
+	return c.latest.history.hashes[number-1]
+}
+
+// At returns the manifest with the given number. Only a number past the newest gives ErrUnknownManifest.
+// Rebuilding an old one takes milliseconds, so a number that a peer chose is for KeyAt, LinkedAt or Term.
+func (c *Chain) At(number uint64) (*Manifest, error) {
+	if err := c.knows(number); err != nil {
 		return nil, err
 	}
-	return &Chain{c.manifests[:number:number]}, nil
+	if number == c.latest.Number && !c.latest.partial {
+		return c.latest, nil
+	}
+	return c.recent.get(c.hashOf(number), c.latest, func() (*Manifest, error) {
+		m, err := c.shelf.manifest(c.latest.Suite, number)
+		if err == nil && m.Hash != c.hashOf(number) {
+			err = errors.New("its file holds another manifest")
+		}
+		if err != nil {
+			err = c.shelf.blame(c.latest.Suite, number, err)
+			c.recent.damaged(err)
+			return nil, fmt.Errorf("%w: %w", ErrCannotJudge, err)
+		}
+		m.history = c.latest.history
+		m.share(&c.latest.Body)
+		return m, nil
+	})
+}
+
+// Holds reports whether this very manifest is in the chain.
+func (c *Chain) Holds(b *Body) bool {
+	return c.knows(b.Number) == nil && c.hashOf(b.Number) == b.Hash()
+}
+
+// Kept returns a manifest's file in the form in which it is kept: as a difference, unless it is small or the first.
+func (c *Chain) Kept(number uint64) ([]byte, error) {
+	if err := c.knows(number); err != nil {
+		return nil, err
+	}
+	file, err := c.shelf(number)
+	if err != nil {
+		return nil, err
+	}
+	return c.shelf.Compact(file), nil
+}
+
+// Change returns a manifest's file for someone who holds all those before it.
+func (c *Chain) Change(number uint64) ([]byte, error) {
+	file, err := c.Kept(number)
+	if len(file) <= smallBytes || number == 1 {
+		return file, err
+	}
+	p, err := c.shelf.expand(file, 0)
+	if err != nil {
+		return nil, err
+	}
+	return c.shelf.differ(p, number, number-1), nil
+}
+
+// Files returns every manifest that can be read, in order, as Kept gives it.
+func (c *Chain) Files() (files [][]byte) {
+	for number := range c.latest.Number {
+		if file, err := c.Kept(number + 1); err == nil {
+			files = append(files, file)
+		}
+	}
+	return files
+}
+
+// UpTo returns the chain as it was when the given manifest was the newest.
+func (c *Chain) UpTo(number uint64) (*Chain, error) {
+	if number == c.latest.Number {
+		return c, nil
+	}
+	m, err := c.At(number)
+	if err != nil {
+		return nil, err
+	}
+	dropped := min(c.latest.Number-number, uint64(len(c.added)))
+	return c.endingWith(m, c.added[:uint64(len(c.added))-dropped]), nil
 }

@@ -3,7 +3,7 @@ package manifest
 import (
 	"bytes"
 	"fmt"
-	"time"
+	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
@@ -14,12 +14,19 @@ const (
 	purposeManifest keys.Purpose = "manifest"
 )
 
+// The byte after the magic says what a file holds.
+const (
+	kindFirstLayout = 1 + iota
+	kindWhole
+	kindDifference
+	kindExcerpt
+	kindSheet
+)
+
 // Draft is a manifest that is gathering operators' signatures, or has not been checked yet.
 type Draft struct {
 	Body
 	Signatures []Approval
-
-	unsigned int // Where the signatures began in the file that this was decoded from.
 }
 
 // Approval is one operator's signature on a manifest.
@@ -28,11 +35,41 @@ type Approval struct {
 	Signature keys.Signature
 }
 
+// parts is a manifest's file in three pieces. The content is the same whoever has signed it.
+// The first layout has no head, and its signatures as the tail. The second has them in the head, and no tail.
+type parts struct{ head, content, tail []byte }
+
+func (p parts) join() []byte { return slices.Concat(p.head, p.content, p.tail) }
+
+// header is all that must be read of a manifest to check who has signed it. Its Body has no lists.
+type header struct {
+	Draft
+	hash, contentHash, summaryHash keys.Hash
+}
+
+func start(kind byte) wire.Writer { return append(wire.Writer(magic), kind) }
+
+// open returns a file's kind, and a reader of what follows it.
+func open(file []byte) (byte, *wire.Reader, error) {
+	if len(file) > MaxBytes {
+		return 0, nil, fmt.Errorf("manifest of %d bytes is over the limit of %d", len(file), MaxBytes)
+	}
+	if len(file) <= len(magic) || !bytes.HasPrefix(file, []byte(magic)) {
+		return 0, nil, fmt.Errorf("%w: not a qmesh manifest", wire.ErrMalformed)
+	}
+	r := wire.NewReader(file)
+	r.Raw(len(magic))
+	kind := r.Byte()
+	if kind < kindFirstLayout || kind > kindSheet {
+		return 0, nil, fmt.Errorf("%w: manifest layout %d", ErrUnknownVersion, kind)
+	}
+	return kind, r, nil
+}
+
 // Hash identifies the manifest, whoever has signed it.
 func (b *Body) Hash() keys.Hash {
-	var w wire.Writer
-	b.put(&w)
-	return keys.Digest(b.Network, b.layout(), purposeManifest, w)
+	_, hash := b.encode(nil)
+	return hash
 }
 
 // Sign adds an operator's signature, unless it is there already.
@@ -49,179 +86,129 @@ func (d *Draft) Sign(operator keys.Signer) {
 
 // Encode returns the manifest's file.
 func (d *Draft) Encode() []byte {
-	w := wire.Writer(magic)
-	w.Byte(d.layout())
-	d.put(&w)
-	wire.PutList(&w, d.Signatures, func(w *wire.Writer, a Approval) {
+	p, _ := d.encode(d.Signatures)
+	return p.join()
+}
+
+func (b *Body) encode(signatures []Approval) (parts, keys.Hash) {
+	if b.FirstLayout {
+		content, tail := start(kindFirstLayout), wire.Writer{}
+		b.putPreamble(&content)
+		b.putLists(&content)
+		putApprovals(&tail, signatures)
+		return parts{content: content, tail: tail}, b.digest(kindFirstLayout, content[len(magic)+1:])
+	}
+	var content wire.Writer
+	told := b.told()
+	b.putLists(&content)
+	for i := range b.Authorities {
+		putCaps(&content, b.Authorities[i].Caps)
+	}
+	wire.PutList(&content, b.Archivers, wire.PutID)
+	told.put(&content)
+
+	head, contentHash, summaryHash := start(kindWhole), keys.Sum(content), keys.Sum(b.summary(told))
+	b.putPreamble(&head)
+	wire.PutList(&head, b.OperatorNames, (*wire.Writer).Text)
+	wire.PutList(&head, told.signers, (*wire.Writer).Uint)
+	head.Raw(contentHash[:])
+	head.Raw(summaryHash[:])
+	hash := b.digest(kindWhole, head[len(magic)+1:])
+	putApprovals(&head, signatures)
+	return parts{head: head, content: content}, hash
+}
+
+func (b *Body) digest(layout byte, signed []byte) keys.Hash {
+	return keys.Digest(b.Network, layout, purposeManifest, signed)
+}
+
+func putApprovals(w *wire.Writer, signatures []Approval) {
+	wire.PutList(w, signatures, func(w *wire.Writer, a Approval) {
 		w.Raw(a.Operator[:])
 		w.Raw(a.Signature[:])
 	})
-	return w
 }
 
-// Decode reads a manifest's file. It checks the layout only; Chain.Extend checks the rest.
-func Decode(file []byte) (*Draft, error) {
-	if len(file) > MaxBytes {
-		return nil, fmt.Errorf("manifest of %d bytes is over the limit of %d", len(file), MaxBytes)
-	}
-	if !bytes.HasPrefix(file, []byte(magic)) {
-		return nil, fmt.Errorf("%w: not a qmesh manifest", wire.ErrMalformed)
-	}
-	r := wire.NewReader(file)
-	r.Raw(len(magic))
-	got := r.Byte()
-	if r.Err() == nil && got != 1 && got != 2 {
-		return nil, fmt.Errorf("%w: manifest layout %d", ErrUnknownVersion, got)
-	}
-	d := &Draft{Body: readBody(r, got == 1)}
-	d.unsigned = r.Offset()
-	d.Signatures = wire.List(r, 2*MaxOperators, func(r *wire.Reader) (a Approval) {
+func readApprovals(r *wire.Reader) []Approval {
+	return wire.List(r, 2*MaxOperators, func(r *wire.Reader) (a Approval) {
 		r.Fill(a.Operator[:])
 		r.Fill(a.Signature[:])
 		return a
 	})
+}
+
+// split reads the header of a whole manifest. Of the second layout, the head alone will do.
+func split(file []byte) (*header, parts, error) {
+	kind, r, err := open(file)
+	if err != nil {
+		return nil, parts{}, err
+	}
+	if kind > kindWhole {
+		return nil, parts{}, ErrNotWhole
+	}
+	h, begin := &header{}, r.Offset()
+	h.FirstLayout = kind == kindFirstLayout
+	h.readPreamble(r)
+	if h.FirstLayout {
+		skipLists(r)
+	} else {
+		h.OperatorNames = wire.List(r, MaxOperators, func(r *wire.Reader) string { return r.Text(MaxName) })
+		h.history.signers = wire.List(r, maxSignerChanges, (*wire.Reader).Uint)
+		h.contentHash, h.summaryHash = readHash(r), readHash(r)
+	}
+	signed, end := r.Since(begin), r.Offset()
+	h.Signatures = readApprovals(r)
+	p := parts{content: file[:end], tail: file[end:]}
+	if !h.FirstLayout {
+		p = parts{head: r.Since(0), content: r.Rest()}
+	}
+	if err := r.Finish(); err != nil {
+		return nil, parts{}, fmt.Errorf("manifest: %w", err)
+	}
+	h.hash = h.digest(kind, signed)
+	return h, p, nil
+}
+
+// Decode reads a whole manifest's file. It checks the layout only; Chain.Extend checks the rest.
+func Decode(file []byte) (*Draft, error) {
+	h, p, err := split(file)
+	if err != nil {
+		return nil, err
+	}
+	return h.decode(p.content)
+}
+
+// holds checks that content is what the header stands for.
+func (h *header) holds(content []byte) error {
+	if !h.FirstLayout && keys.Sum(content) != h.contentHash {
+		return fmt.Errorf("%w: the manifest's content is not what its header says", wire.ErrMalformed)
+	}
+	return nil
+}
+
+func (h *header) decode(content []byte) (*Draft, error) {
+	if err := h.holds(content); err != nil {
+		return nil, err
+	}
+	d, r := h.Draft, wire.NewReader(content)
+	if d.FirstLayout {
+		r.Raw(len(magic) + 1)
+		d.readPreamble(r)
+	}
+	d.decoded = true
+	d.readLists(r)
+	if !d.FirstLayout {
+		for i := range d.Authorities {
+			d.Authorities[i].Caps = readCaps(r)
+		}
+		d.Archivers = wire.List(r, MaxArchivers, wire.ID[HostID])
+		d.history.read(r)
+		if uint64(len(d.history.hashes))+1 != d.Number || !d.history.equal(d.told()) || keys.Sum(d.summary(d.history)) != h.summaryHash {
+			r.Fail("the content does not fit the header")
+		}
+	}
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("manifest: %w", err)
 	}
-	return d, nil
-}
-
-func (b *Body) put(w *wire.Writer) {
-	w.Raw(b.Network[:])
-	w.Uint(b.Number)
-	w.Raw(b.Previous[:])
-	w.Int(b.Issued.Unix())
-	w.Text(b.Note)
-	wire.PutList(w, b.Operators, func(w *wire.Writer, key keys.Public) { w.Raw(key[:]) })
-	w.Count(b.Threshold)
-	w.Byte(b.Settings.Version)
-	w.Count(b.Settings.Witnesses)
-	w.Count(b.Settings.AuditOneIn)
-	wire.PutList(w, b.Hosts, PutHost)
-	wire.PutList(w, b.Links, func(w *wire.Writer, l Link) {
-		wire.PutID(w, l.A)
-		wire.PutID(w, l.B)
-	})
-	wire.PutList(w, b.Agents, func(w *wire.Writer, a Agent) {
-		w.Text(a.Name)
-		wire.PutID(w, a.Host)
-		w.Bool(a.Retired)
-	})
-	wire.PutList(w, b.Authorities, putAuthority)
-	if b.FirstLayout {
-		return
-	}
-	wire.PutList(w, b.OperatorNames, (*wire.Writer).Text)
-	wire.PutList(w, b.Archivers, wire.PutID)
-	for _, a := range b.Authorities {
-		caps := a.OrDefault()
-		w.Int(int64(caps.MaxValidity))
-		w.Count(caps.MaxSteps)
-		w.Count(caps.Tolerance)
-	}
-}
-
-func (b *Body) layout() byte {
-	if b.FirstLayout {
-		return 1
-	}
-	return 2
-}
-
-func readBody(r *wire.Reader, firstLayout bool) (b Body) {
-	b.FirstLayout = firstLayout
-	r.Fill(b.Network[:])
-	b.Number = r.Uint()
-	r.Fill(b.Previous[:])
-	b.Issued = time.Unix(r.Int(), 0).UTC()
-	b.Note = r.Text(MaxNote)
-	b.Operators = wire.List(r, MaxOperators, func(r *wire.Reader) (key keys.Public) {
-		r.Fill(key[:])
-		return key
-	})
-	b.Threshold = r.Below(MaxOperators + 1)
-	b.Settings = Settings{Version: r.Byte(), Witnesses: r.Below(MaxHosts), AuditOneIn: r.Below(1 << 16)}
-	b.Hosts = wire.List(r, MaxHosts, ReadHost)
-	b.Links = wire.List(r, MaxHosts*MaxDegree/2, func(r *wire.Reader) Link {
-		return Link{wire.ID[HostID](r), wire.ID[HostID](r)}
-	})
-	b.Agents = wire.List(r, MaxAgents, func(r *wire.Reader) Agent {
-		return Agent{Name: r.Text(MaxName), Host: wire.ID[HostID](r), Retired: r.Bool()}
-	})
-	b.Authorities = wire.List(r, MaxAuthorities, readAuthority)
-	if firstLayout {
-		return b
-	}
-	b.OperatorNames = wire.List(r, MaxOperators, func(r *wire.Reader) string { return r.Text(MaxName) })
-	b.Archivers = wire.List(r, MaxArchivers, wire.ID[HostID])
-	for i := range b.Authorities {
-		b.Authorities[i].Caps = Caps{time.Duration(r.Int()), r.Below(MaxSteps + 1), r.Below(MaxSteps)}
-	}
-	return b
-}
-
-// PutHost appends a host's entry.
-func PutHost(w *wire.Writer, h Host) {
-	w.Text(h.Name)
-	w.Text(h.Address)
-	w.Raw(h.Key[:])
-	w.Raw(h.Seal[:])
-	wire.PutList(w, h.Seats, func(w *wire.Writer, s Seat) {
-		w.Raw(s.Key[:])
-		w.Raw(s.Possession[:])
-	})
-	w.Bool(h.Retired)
-}
-
-// ReadHost reads what PutHost wrote.
-func ReadHost(r *wire.Reader) (h Host) {
-	h.Name, h.Address = r.Text(MaxName), r.Text(maxAddress)
-	r.Fill(h.Key[:])
-	r.Fill(h.Seal[:])
-	h.Seats = wire.List(r, MaxSeats, func(r *wire.Reader) (s Seat) {
-		r.Fill(s.Key[:])
-		r.Fill(s.Possession[:])
-		return s
-	})
-	h.Retired = r.Bool()
-	return h
-}
-
-func putAuthority(w *wire.Writer, a Authority) {
-	w.Text(a.Name)
-	w.Uint(a.Term)
-	wire.PutList(w, a.Openers, wire.PutID)
-	wire.PutList(w, a.Proposers, wire.PutID)
-	wire.PutList(w, a.Voters, wire.PutID)
-	w.Int(int64(a.Period))
-	w.Int(int64(a.Offset))
-	w.Int(int64(a.Deadline))
-	w.Count(a.WinPermille)
-	w.Bool(a.Retired)
-	w.Uint(a.ForcedFrom)
-}
-
-func readAuthority(r *wire.Reader) Authority {
-	return Authority{
-		Name:        r.Text(MaxName),
-		Term:        r.Uint(),
-		Openers:     wire.List(r, MaxOpeners, wire.ID[HostID]),
-		Proposers:   wire.List(r, MaxElectorate, wire.ID[AgentID]),
-		Voters:      wire.List(r, MaxElectorate, wire.ID[AgentID]),
-		Period:      time.Duration(r.Int()),
-		Offset:      time.Duration(r.Int()),
-		Deadline:    time.Duration(r.Int()),
-		WinPermille: r.Below(1000),
-		Retired:     r.Bool(),
-		ForcedFrom:  r.Uint(),
-		Caps:        DefaultCaps,
-	}
-}
-
-// Fingerprint identifies a host's name, address and keys, for people to compare over the telephone.
-func (h Host) Fingerprint() keys.Hash {
-	var w wire.Writer
-	h.Retired = false
-	PutHost(&w, h)
-	return keys.Sum(w)
+	return &d, nil
 }

@@ -38,6 +38,8 @@ const (
 	MaxName        = 128
 	MaxNote        = 1024
 	MaxBytes       = 64 << 20
+
+	maxSignerChanges = 4096
 )
 
 // Body is what the operator signs.
@@ -63,6 +65,10 @@ type Body struct {
 	Authorities []Authority
 	// Archivers are the hosts that keep every authority's outcomes, in rising order.
 	Archivers []HostID
+
+	history history
+	decoded bool      // The history is that of a file.
+	last    *Manifest // In a draft that Next made, the manifest that it follows.
 }
 
 // Settings are the parts of the protocol that all hosts must agree on.
@@ -140,7 +146,7 @@ type Caps struct {
 }
 
 // DefaultCaps apply where a manifest says nothing.
-var DefaultCaps = Caps{MaxValidity: time.Hour, MaxSteps: 64, Tolerance: 1}
+var DefaultCaps = Caps{MaxValidity: time.Hour, MaxSteps: 128, Tolerance: 1}
 
 // OrDefault returns DefaultCaps for the zero value, and otherwise fills in a missing validity or number of steps.
 func (c Caps) OrDefault() Caps {
@@ -165,12 +171,15 @@ type Manifest struct {
 	Hash  keys.Hash
 	Suite keys.Suite
 
-	network     keys.Hash
-	file        []byte
-	unsigned    int
+	network    keys.Hash
+	signatures []Approval
+	head       []byte
+	size       int  // Of its content, in bytes.
+	partial    bool // It came from an excerpt, and has only names and keys.
+
 	neighbours  [][]HostID
-	hostByKey   map[keys.Public]HostID
-	hostByName  map[string]HostID
+	hostByKey   func() map[keys.Public]HostID
+	hostByName  func() map[string]HostID
 	agentByName func() map[string]AgentID
 	electorates []func() *Electorate
 }
@@ -181,28 +190,29 @@ func (m *Manifest) index() {
 		m.neighbours[link.A] = append(m.neighbours[link.A], link.B)
 		m.neighbours[link.B] = append(m.neighbours[link.B], link.A)
 	}
-	m.hostByKey = make(map[keys.Public]HostID, len(m.Hosts))
-	m.hostByName = make(map[string]HostID, len(m.Hosts))
-	for id, host := range m.Hosts {
-		m.hostByKey[host.Key], m.hostByName[host.Name] = HostID(id), HostID(id)
-	}
-	m.agentByName = sync.OnceValue(func() map[string]AgentID {
-		byName := make(map[string]AgentID, len(m.Agents))
-		for id, agent := range m.Agents {
-			byName[agent.Name] = AgentID(id)
-		}
-		return byName
-	})
+	m.hostByKey = lazyIndex[HostID](&m.Hosts, func(h *Host) keys.Public { return h.Key })
+	m.hostByName = lazyIndex[HostID](&m.Hosts, func(h *Host) string { return h.Name })
+	m.agentByName = lazyIndex[AgentID](&m.Agents, func(a *Agent) string { return a.Name })
 	for id := range m.Authorities {
 		m.electorates = append(m.electorates, sync.OnceValue(func() *Electorate { return newElectorate(m, AuthorityID(id)) }))
 	}
 }
 
+func lazyIndex[ID ~uint32, T any, K comparable](list *[]T, key func(*T) K) func() map[K]ID {
+	return sync.OnceValue(func() map[K]ID {
+		index := make(map[K]ID, len(*list))
+		for id := range *list {
+			index[key(&(*list)[id])] = ID(id)
+		}
+		return index
+	})
+}
+
 // NetworkID returns the network's identity: the hash of its first manifest.
 func (m *Manifest) NetworkID() keys.Hash { return m.network }
 
-// File returns the signed manifest as it is stored and sent.
-func (m *Manifest) File() []byte { return m.file }
+// File returns the signed manifest whole.
+func (m *Manifest) File() []byte { return (&Draft{m.Body, m.signatures}).Encode() }
 
 // Digest binds body to this network, the format version in force and a purpose, for signing.
 func (m *Manifest) Digest(purpose keys.Purpose, body []byte) keys.Hash {
@@ -227,13 +237,13 @@ func (m *Manifest) Linked(a, b HostID) bool {
 
 // HostByKey finds a host, retired or not.
 func (m *Manifest) HostByKey(key keys.Public) (HostID, bool) {
-	id, ok := m.hostByKey[key]
+	id, ok := m.hostByKey()[key]
 	return id, ok
 }
 
 // HostByName finds a host, retired or not.
 func (m *Manifest) HostByName(name string) (HostID, bool) {
-	id, ok := m.hostByName[name]
+	id, ok := m.hostByName()[name]
 	return id, ok
 }
 

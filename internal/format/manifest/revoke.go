@@ -16,7 +16,8 @@ func (b *Body) Drop(hosts ...HostID) {
 		a := &b.Authorities[id]
 		openers := slices.DeleteFunc(slices.Clone(a.Openers), dropped)
 		voters := slices.DeleteFunc(slices.Clone(a.Voters), onDropped)
-		if a.Retired = a.Retired || len(openers) == 0 || len(voters) == 0; !a.Retired {
+		a.Retired = a.Retired || len(openers) == 0 || len(voters) == 0
+		if !a.Retired {
 			a.Openers, a.Voters, a.Proposers = openers, voters, slices.DeleteFunc(a.Proposers, onDropped)
 		}
 	}

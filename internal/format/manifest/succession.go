@@ -5,17 +5,19 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 )
 
 // Next returns a copy of the manifest to edit into its successor. Call SetTerms when done.
 func (m *Manifest) Next(issued time.Time, note string) *Draft {
-	draft, err := Decode(m.file)
+	draft, err := Decode(m.File())
 	if err != nil {
 		panic(err) // The file was decoded once already.
 	}
 	draft.Network, draft.Number, draft.Previous = m.network, m.Number+1, m.Hash
 	draft.Issued, draft.Note, draft.Signatures = issued, note, nil
-	draft.FirstLayout = false
+	draft.FirstLayout, draft.last = false, m
 	return draft
 }
 
@@ -56,8 +58,41 @@ func (b *Body) term(id AuthorityID, last *Body) uint64 {
 	return was.Term
 }
 
-// follows checks that identifiers and slot numbers keep their meaning from the last manifest.
+// Check makes the checks that a host will make, but for those of the signatures. last is nil for the first manifest.
+func (b *Body) Check(last *Manifest) error {
+	if err := b.Validate(); err != nil {
+		return err
+	}
+	_, err := b.checkHistory(last)
+	return err
+}
+
+// checkHistory returns the history up to this manifest.
+func (b *Body) checkHistory(last *Manifest) (history, error) {
+	if err := b.follows(last); err != nil {
+		return history{}, err
+	}
+	derived := b.historyAfter(last)
+	if !b.FirstLayout && !derived.equal(b.told()) {
+		return history{}, errors.New("what it says of the earlier manifests is not true")
+	}
+	return derived, nil
+}
+
+// follows checks that identifiers and slot numbers keep their meaning from the last manifest, which is nil for the first.
 func (b *Body) follows(last *Manifest) error {
+	if last == nil {
+		if b.Number != 1 || b.Network != (keys.Hash{}) || b.Previous != (keys.Hash{}) {
+			return errors.New("manifest 1 must come first, and follows nothing")
+		}
+		return nil
+	}
+	if b.Number != last.Number+1 {
+		return fmt.Errorf("manifest %d must come next", last.Number+1)
+	}
+	if b.FirstLayout && !last.FirstLayout {
+		return errors.New("a network cannot go back to the first layout")
+	}
 	if b.Network != last.network || b.Previous != last.Hash {
 		return fmt.Errorf("it does not follow manifest %d of network %v", last.Number, last.network)
 	}

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	maxAddress = 300
+	maxAddress  = 300
+	maxValidity = 366 * 24 * time.Hour
 	// minPeriod and maxPeriod bound an authority's period and its deadline.
 	minPeriod, maxPeriod = 50 * time.Millisecond, 24 * time.Hour
 )
@@ -25,6 +26,9 @@ func CompareLinks(x, y Link) int { return cmp.Or(cmp.Compare(x.A, y.A), cmp.Comp
 
 // Validate checks that the body is consistent in itself. The error names the entry at fault.
 func (b *Body) Validate() error {
+	if err := b.validateVersion(); err != nil {
+		return err
+	}
 	switch {
 	case b.Threshold < 1 || b.Threshold > len(b.Operators):
 		return fmt.Errorf("threshold %d does not fit %d operator keys", b.Threshold, len(b.Operators))
@@ -39,9 +43,41 @@ func (b *Body) Validate() error {
 	case len(b.Agents) > MaxAgents || len(b.Authorities) > MaxAuthorities:
 		return fmt.Errorf("%d agents and %d authorities: the limits are %d and %d", len(b.Agents), len(b.Authorities), MaxAgents, MaxAuthorities)
 	}
-	for _, check := range []func() error{b.validateHosts, b.validateLinks, b.validateAgents, b.validateAuthorities} {
+	for _, check := range []func() error{b.validateHosts, b.validateLinks, b.validateAgents, b.validateAuthorities, b.validateSecondLayout} {
 		if err := check(); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+func (b *Body) validateVersion() error {
+	if b.Settings.Version < 1 || b.Settings.Version > Version {
+		return fmt.Errorf("%w %d: this build speaks up to %d", ErrUnknownVersion, b.Settings.Version, Version)
+	}
+	return nil
+}
+
+// validateSecondLayout checks what only the second layout can hold.
+func (b *Body) validateSecondLayout() error {
+	if len(b.OperatorNames) != 0 && len(b.OperatorNames) != len(b.Operators) {
+		return fmt.Errorf("%d names for %d operators", len(b.OperatorNames), len(b.Operators))
+	}
+	seen := names{}
+	for _, name := range b.OperatorNames {
+		if name == "" {
+			continue
+		}
+		if err := seen.add("operator", name); err != nil {
+			return err
+		}
+	}
+	if len(b.Archivers) > MaxArchivers {
+		return fmt.Errorf("%d archivers are over the limit of %d", len(b.Archivers), MaxArchivers)
+	}
+	for i, host := range b.Archivers {
+		if !b.Active(host) || (i > 0 && host <= b.Archivers[i-1]) {
+			return fmt.Errorf("archiver %d is unknown, retired, repeated or out of order", i+1)
 		}
 	}
 	return nil
@@ -90,8 +126,16 @@ func (b *Body) validateHosts() error {
 func (h *Host) Validate() error { return cmp.Or(names{}.add("host", h.Name), h.validateAddress()) }
 
 func (h *Host) validateAddress() error {
-	if _, _, err := net.SplitHostPort(h.Address); err != nil || len(h.Address) > maxAddress {
-		return fmt.Errorf("host %q: address %q is not host:port", h.Name, h.Address)
+	if len(h.Address) > maxAddress {
+		return fmt.Errorf("host %q: its addresses are over the limit of %d bytes", h.Name, maxAddress)
+	}
+	if _, _, err := net.SplitHostPort(h.Address); err == nil {
+		return nil // The first layout has one address, whatever it holds.
+	}
+	for _, address := range h.Addresses() {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return fmt.Errorf("host %q: address %q is not host:port", h.Name, address)
+		}
 	}
 	return nil
 }
@@ -103,7 +147,8 @@ func (b *Body) validateLinks() error {
 			return fmt.Errorf("link %d (%d to %d) is out of order, or names an unknown or retired host", i+1, link.A, link.B)
 		}
 		for _, end := range []HostID{link.A, link.B} {
-			if degree[end]++; degree[end] > MaxDegree {
+			degree[end]++
+			if degree[end] > MaxDegree {
 				return fmt.Errorf("host %q has more than %d links", b.Hosts[end].Name, MaxDegree)
 			}
 		}
@@ -139,7 +184,13 @@ func (b *Body) validateAuthorities() error {
 }
 
 func (b *Body) validateAuthority(a *Authority) error {
-	switch {
+	switch caps := a.OrDefault(); {
+	case caps.MaxValidity < minPeriod || caps.MaxValidity > maxValidity:
+		return fmt.Errorf("the longest validity must lie between %v and %v, not at %v", minPeriod, maxValidity, caps.MaxValidity)
+	case caps.MaxSteps < 2 || caps.MaxSteps > MaxSteps:
+		return fmt.Errorf("an amount may have 2 to %d steps, not %d", MaxSteps, caps.MaxSteps)
+	case caps.Tolerance < 0 || caps.Tolerance >= caps.MaxSteps:
+		return fmt.Errorf("a tolerance of %d steps does not fit amounts of %d", caps.Tolerance, caps.MaxSteps)
 	case a.Term < 1 || a.Term > b.Number:
 		return fmt.Errorf("term %d is not a manifest up to this one", a.Term)
 	case a.Period < minPeriod || a.Period > maxPeriod || a.Deadline < minPeriod || a.Deadline > maxPeriod:
@@ -169,7 +220,11 @@ func (b *Body) validateAuthority(a *Authority) error {
 			return fmt.Errorf("voter %d is unknown, repeated or out of order", i+1)
 		}
 		host := b.Agents[id].Host
-		if seats[host]++; seats[host] > len(b.Hosts[host].Seats) {
+		if int(host) >= len(b.Hosts) {
+			return fmt.Errorf("voter %q is on an unknown host", b.Agents[id].Name)
+		}
+		seats[host]++
+		if seats[host] > len(b.Hosts[host].Seats) {
 			return fmt.Errorf("host %q has more voters than its %d enrolled seats", b.Hosts[host].Name, len(b.Hosts[host].Seats))
 		}
 	}

@@ -1,6 +1,8 @@
 package tally
 
 import (
+	"errors"
+
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
@@ -119,15 +121,12 @@ func (a Agreement) StopDigest(successor uint64) keys.Hash {
 
 // NextTerm returns the term that follows one of an authority's, or 0 if the chain has none.
 func NextTerm(chain *manifest.Chain, authority manifest.AuthorityID, term uint64) uint64 {
-	for number := term + 1; ; number++ {
-		m, err := chain.At(number)
-		if err != nil {
-			return 0
-		}
-		if int(authority) < len(m.Authorities) && m.Authorities[authority].Term == number && !m.Authorities[authority].Retired {
-			return number
+	for _, next := range chain.Terms(authority) {
+		if next > term {
+			return next
 		}
 	}
+	return 0
 }
 
 // Put appends the handover.
@@ -159,7 +158,7 @@ func (h *Handover) Verify(chain *manifest.Chain) error {
 	if err != nil {
 		return err
 	}
-	if _, err := chain.At(h.Successor); err != nil {
+	if _, err := chain.Term(h.Slot.Authority, h.Successor); errors.Is(err, manifest.ErrCannotJudge) {
 		return err
 	}
 	if h.Successor != NextTerm(chain, h.Slot.Authority, h.Slot.Term) {

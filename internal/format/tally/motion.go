@@ -172,7 +172,7 @@ func (m *Motion) Opener() core.HostID { return m.Statement.Host }
 
 // Deadline returns when the round must be final. The motion must have passed Verify.
 func (m *Motion) Deadline(chain *manifest.Chain) time.Time {
-	term, err := chain.At(m.Slot.Term)
+	term, err := chain.Term(m.Slot.Authority, m.Slot.Term)
 	if err != nil {
 		panic(fmt.Sprintf("deadline of an unverified motion: %v", err))
 	}

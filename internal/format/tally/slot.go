@@ -70,14 +70,13 @@ type Agreement struct {
 
 // Of looks up a slot's electorate.
 func Of(chain *manifest.Chain, slot Slot) (Agreement, error) {
-	m, err := chain.At(slot.Term)
-	if err != nil {
+	m, err := chain.Term(slot.Authority, slot.Term)
+	if errors.Is(err, manifest.ErrNoSuchTerm) {
+		return Agreement{}, invalid("%v", err)
+	} else if err != nil {
 		return Agreement{}, err
 	}
 	e := m.Electorate(slot.Authority)
-	if e == nil || e.Term != slot.Term || e.Retired {
-		return Agreement{}, invalid("manifest %d begins no term of authority %d", slot.Term, slot.Authority)
-	}
 	if slot.Number > uint64(math.MaxInt64/e.Period)-2 {
 		return Agreement{}, invalid("slot %d lies past the end of the calendar", slot.Number)
 	}

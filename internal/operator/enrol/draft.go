@@ -2,7 +2,6 @@ package enrol
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -72,13 +71,14 @@ func Draft(chain *manifest.Chain, wanted Wanted, now time.Time) (*manifest.Draft
 }
 
 func giveKeys(body *manifest.Body, chain *manifest.Chain, wanted Wanted) error {
-	spent := spentKeys(chain)
+	revoked := map[keys.Public]bool{}
+	ended := func(key keys.Public) bool { return revoked[key] || spent(chain, key) }
 	for _, name := range wanted.Revoke {
 		at := slices.IndexFunc(body.Hosts, func(h manifest.Host) bool { return h.Name == name })
 		if at < 0 || body.Hosts[at].Key == (keys.Public{}) {
 			return fmt.Errorf("there is no host %q to revoke", name)
 		}
-		spent[body.Hosts[at].Key] = true
+		revoked[body.Hosts[at].Key] = true
 	}
 	var out []manifest.HostID
 	for id, seats := range setup.SeatsNeeded(body) {
@@ -86,7 +86,7 @@ func giveKeys(body *manifest.Body, chain *manifest.Chain, wanted Wanted) error {
 		enrolled, ok := wanted.Enrolments[host.Name]
 		switch {
 		case host.Retired:
-		case ok && !spent[enrolled.Key]:
+		case ok && !ended(enrolled.Key):
 			// Seat keys are most of a manifest's size, so it holds only those that have been needed.
 			keep := max(seats, 1)
 			if enrolled.Key == host.Key {
@@ -96,7 +96,7 @@ func giveKeys(body *manifest.Body, chain *manifest.Chain, wanted Wanted) error {
 			host.Seats = host.Seats[:min(keep, len(host.Seats))]
 		case host.Key == keys.Public{}:
 			return fmt.Errorf("host %q is in the topology, but no enrolment with a fresh key is there for it", host.Name)
-		case spent[host.Key]:
+		case ended(host.Key):
 			out = append(out, manifest.HostID(id))
 		}
 	}
@@ -104,24 +104,26 @@ func giveKeys(body *manifest.Body, chain *manifest.Chain, wanted Wanted) error {
 	return nil
 }
 
-// spentKeys returns the keys that a manifest has named and the newest no longer trusts.
-func spentKeys(chain *manifest.Chain) map[keys.Public]bool {
-	spent := map[keys.Public]bool{}
-	for number := uint64(1); chain != nil && number <= chain.Latest().Number; number++ {
-		m, _ := chain.At(number)
-		for id, host := range m.Hosts {
-			if now := chain.Latest().Hosts[id]; now.Retired || now.Key != host.Key {
-				spent[host.Key] = true
-			}
-		}
+// spent reports whether a manifest has named a key, and the newest no longer trusts it.
+func spent(chain *manifest.Chain, key keys.Public) bool {
+	if chain == nil {
+		return false
 	}
-	return spent
+	if id, ok := chain.Latest().HostByKey(key); ok {
+		return !chain.Latest().Active(id)
+	}
+	_, named := chain.HolderOf(key)
+	return named
 }
 
 // Check makes every check on a draft but that of its signatures, including those
 // that hosts leave to the operators: weak keys, proofs of possession and spent keys.
 func Check(chain *manifest.Chain, draft *manifest.Draft) error {
-	if _, err := Adopt(chain, draft.Encode()); err != nil && !errors.Is(err, manifest.ErrTooFewSignatures) {
+	var last *manifest.Manifest
+	if chain != nil {
+		last = chain.Latest()
+	}
+	if err := draft.Check(last); err != nil {
 		return err
 	}
 	for _, operator := range draft.Operators {
@@ -129,7 +131,6 @@ func Check(chain *manifest.Chain, draft *manifest.Draft) error {
 			return fmt.Errorf("operator %v: %w", operator, err)
 		}
 	}
-	spent := spentKeys(chain)
 	holders := map[keys.SealKey][]int{}
 	for id := range draft.Hosts {
 		holders[draft.Hosts[id].Seal] = append(holders[draft.Hosts[id].Seal], id)
@@ -137,7 +138,7 @@ func Check(chain *manifest.Chain, draft *manifest.Draft) error {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for id, host := range draft.Hosts {
-		if spent[host.Key] && !host.Retired {
+		if !host.Retired && spent(chain, host.Key) {
 			return fmt.Errorf("host %q has a key that was retired, revoked or replaced", host.Name)
 		}
 		if chain == nil || id >= len(chain.Latest().Hosts) || chain.Latest().Hosts[id].Fingerprint() != host.Fingerprint() {

@@ -73,14 +73,17 @@ func (s *Statement) Digest(m *manifest.Manifest) keys.Hash {
 
 // Signed returns the check that Verify would make, for a batch, and the signer's key in it.
 func (s *Statement) Signed(chain *manifest.Chain) (keys.Signed, error) {
-	m, err := chain.At(s.Manifest)
+	key, active, err := chain.KeyAt(s.Manifest, s.Host)
 	if err != nil {
 		return keys.Signed{}, err
 	}
-	if !m.Active(s.Host) {
+	if !active {
 		return keys.Signed{}, fmt.Errorf("%w: manifest %d has no host %d", ErrBadSignature, s.Manifest, s.Host)
 	}
-	return keys.Signed{Key: m.Hosts[s.Host].Key, Digest: s.Digest(m), Signature: s.Signature}, nil
+	w := wire.Borrow()
+	defer w.Return()
+	s.putSigned(w)
+	return keys.Signed{Key: key, Digest: chain.DigestAt(s.Manifest, s.Purpose, *w), Signature: s.Signature}, nil
 }
 
 // Verify returns the key that signed the statement. It may be one that a later

@@ -80,9 +80,9 @@ func (p *Presence) entry(host core.HostID) *entry {
 
 // current reports whether a statement claims its host's present key.
 func (p *Presence) current(s *core.Statement) bool {
-	then, err := p.env.Chain.At(s.Manifest)
+	key, active, _ := p.env.Chain.KeyAt(s.Manifest, s.Host) // Nobody is active in an unknown manifest.
 	now := p.env.Manifest()
-	return err == nil && now.Active(s.Host) && then.Active(s.Host) && then.Hosts[s.Host].Key == now.Hosts[s.Host].Key
+	return active && now.Active(s.Host) && key == now.Hosts[s.Host].Key
 }
 
 // settle checks an announcement that was taken on trust, and forgets it if it is forged.

@@ -1,0 +1,87 @@
+package manifest
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+)
+
+// These answer from the newest manifest's history, in the same short time for any number.
+
+// ErrNoSuchTerm marks a manifest that begins no term of an authority.
+var ErrNoSuchTerm = errors.New("begins no term")
+
+// KeyAt returns a host's key in a manifest, and whether the host was part of the mesh there.
+func (c *Chain) KeyAt(number uint64, host HostID) (key keys.Public, active bool, err error) {
+	if m := c.latest; number == m.Number && m.Active(host) {
+		return m.Hosts[host].Key, true, nil
+	}
+	if err := c.knows(number); err != nil {
+		return key, false, err
+	}
+	then := c.hostKeys()[uint32(host)].at(number)
+	return keys.Public(then.value), then.active, nil
+}
+
+// LinkedAt reports whether two hosts were neighbours in a manifest.
+func (c *Chain) LinkedAt(number uint64, a, b HostID) (bool, error) {
+	if m := c.latest; number == m.Number && !m.partial {
+		return m.Linked(a, b), nil
+	}
+	if err := c.knows(number); err != nil {
+		return false, err
+	}
+	return max(a, b) < MaxHosts && c.links()[Link{a, b}.subject()].at(number).active, nil
+}
+
+// DigestAt is the Digest of a manifest that the chain holds.
+func (c *Chain) DigestAt(number uint64, purpose keys.Purpose, body []byte) keys.Hash {
+	return keys.Digest(c.latest.network, c.latest.history.versions.at(number).value[0], purpose, body)
+}
+
+// HolderOf returns the last host that a manifest gave a key to, even if the key has been replaced since.
+func (c *Chain) HolderOf(key keys.Public) (HostID, bool) {
+	for _, given := range slices.Backward(c.latest.history.hostKeys.upTo(c.latest.Number)) {
+		if given.value == keys.Hash(key) {
+			return HostID(given.subject), true
+		}
+	}
+	return 0, false
+}
+
+// AgentSince returns the manifest in which an agent last came back from retirement or moved to another host, or 0.
+func (c *Chain) AgentSince(id AgentID) uint64 {
+	return c.returns()[uint32(id)].at(c.latest.Number).from
+}
+
+// Terms returns an authority's terms in rising order, without the manifests that retired it.
+func (c *Chain) Terms(id AuthorityID) (terms []uint64) {
+	for _, term := range c.terms()[uint32(id)] {
+		if term.active {
+			terms = append(terms, term.from)
+		}
+	}
+	return terms
+}
+
+// Term returns the manifest that began one of an authority's terms. In a chain made from an
+// excerpt it has only its number, date and format version, the hosts' keys, and that electorate.
+func (c *Chain) Term(id AuthorityID, term uint64) (*Manifest, error) {
+	if err := c.knows(term); err != nil {
+		return nil, err
+	}
+	terms := c.terms()[uint32(id)]
+	if len(terms) == 0 && int(id) < len(c.latest.Authorities) {
+		return nil, fmt.Errorf("%w: the excerpt is for another authority than %q", ErrCannotJudge, c.latest.Authorities[id].Name)
+	}
+	began := terms.at(term)
+	if began.from != term || !began.active {
+		return nil, fmt.Errorf("manifest %d %w of authority %d", term, ErrNoSuchTerm, id)
+	}
+	if sheet, ok := c.sheets[began.value]; ok {
+		return c.recent.get(began.value, c.latest, func() (*Manifest, error) { return c.fromSheet(term, sheet) })
+	}
+	return c.At(term)
+}
