@@ -31,6 +31,7 @@ func newLine(t testing.TB) *line {
 	for _, name := range []string{"a", "b", "c", "d"} {
 		body.Hosts = append(body.Hosts, manifest.Host{Name: name, Address: "localhost:1"})
 	}
+	body.FirstLayout = true
 	network, err := setup.Build(keys.Standard, keys.Seed{}, body)
 	if err != nil {
 		t.Fatal(err)

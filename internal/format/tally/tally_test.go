@@ -43,6 +43,7 @@ func newFixture(hosts, seats int) *fixture {
 			body.Agents = append(body.Agents, manifest.Agent{Name: fmt.Sprint("a", len(body.Agents)), Host: manifest.HostID(host)})
 		}
 	}
+	body.FirstLayout = true
 	network := must(setup.Build(keys.Standard, keys.Seed{}, body))
 	f := &fixture{Agreement: must(tally.Of(network.Chain, tally.Slot{Term: 1, Number: 1000})), chain: network.Chain}
 	for host, secret := range network.Secrets {
