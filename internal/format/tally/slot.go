@@ -19,7 +19,7 @@ import (
 // The purposes of the statements in a round. The body of each begins with its Slot.
 const (
 	PurposeMotion keys.Purpose = "motion"
-	PurposeBallot keys.Purpose = "ballot"
+	PurposeBallot              = core.PurposeBallot
 	PurposeTally  keys.Purpose = "tally"
 	PurposeAssent keys.Purpose = "assent"
 )

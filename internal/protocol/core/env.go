@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
 
 // HostID names a host of the manifest.
@@ -43,6 +44,9 @@ type Env struct {
 	Ports [NumPorts]func(Packet)
 	// ReceiveFrame takes each frame that a neighbour wrote, and may keep it. The relay sets it.
 	ReceiveFrame func(from HostID, frame []byte)
+	// SteerReplies, which gather sets, tells the relay whether a flood on PortGather holds replies. If
+	// so, onward is the hosts for which they are still of use, among this one and its neighbours.
+	SteerReplies func(payload []byte) (onward wire.Bits, replies bool)
 	// CatchUp lists what this host must still learn before it votes or answers.
 	CatchUp CatchUp
 

@@ -47,7 +47,9 @@ type Statement struct {
 	Host        HostID
 	Incarnation Incarnation
 	Body        []byte
-	Signature   keys.Signature
+	// Batch is nil, unless the statement is a ballot whose signature covers these leaves, its own among them.
+	Batch     []byte
+	Signature keys.Signature
 }
 
 // Sign makes a statement of this incarnation under the newest manifest.
@@ -59,7 +61,7 @@ func (e *Env) Sign(purpose keys.Purpose, body []byte) Statement {
 
 // Sign sets the statement's manifest and signature.
 func (s *Statement) Sign(m *manifest.Manifest, signer keys.Signer) {
-	s.Manifest = m.Number
+	s.Manifest, s.Batch = m.Number, nil
 	s.Signature = signer.Sign(s.Digest(m))
 }
 
@@ -80,10 +82,22 @@ func (s *Statement) Signed(chain *manifest.Chain) (keys.Signed, error) {
 	if !active {
 		return keys.Signed{}, fmt.Errorf("%w: manifest %d has no host %d", ErrBadSignature, s.Manifest, s.Host)
 	}
+	digest := s.digestIn(chain)
+	if s.batched() {
+		if !s.inBatch(digest) {
+			return keys.Signed{}, fmt.Errorf("%w: the ballot is not in its batch", ErrBadSignature)
+		}
+		batch := Statement{Purpose: PurposeBatch, Manifest: s.Manifest, Host: s.Host, Incarnation: s.Incarnation, Body: s.Batch}
+		digest = batch.digestIn(chain)
+	}
+	return keys.Signed{Key: key, Digest: digest, Signature: s.Signature}, nil
+}
+
+func (s *Statement) digestIn(chain *manifest.Chain) keys.Hash {
 	w := wire.Borrow()
 	defer w.Return()
 	s.putSigned(w)
-	return keys.Signed{Key: key, Digest: chain.DigestAt(s.Manifest, s.Purpose, *w), Signature: s.Signature}, nil
+	return chain.DigestAt(s.Manifest, s.Purpose, *w)
 }
 
 // Verify returns the key that signed the statement. It may be one that a later
@@ -126,7 +140,12 @@ func (s *Statement) putSigned(w *wire.Writer) {
 
 // Put appends the statement.
 func (s *Statement) Put(w *wire.Writer) {
-	w.Text(string(s.Purpose))
+	if s.batched() {
+		w.Text(batchedBallot)
+		w.Bytes(s.Batch)
+	} else {
+		w.Text(string(s.Purpose))
+	}
 	s.putSigned(w)
 	w.Raw(s.Signature[:])
 }
@@ -142,7 +161,14 @@ func (s *Statement) Encode() []byte {
 // It does not check the signature.
 func ReadStatement(r *wire.Reader, purpose keys.Purpose) (s Statement) {
 	s.Purpose = purpose
-	if got := r.Bytes(maxPurpose); purpose == "" {
+	got := r.Bytes(maxPurpose)
+	if string(got) == batchedBallot {
+		got, s.Batch = []byte(PurposeBallot), r.Bytes(MaxBatch*LeafSize)
+		if len(s.Batch) == 0 {
+			r.Fail("an empty batch")
+		}
+	}
+	if purpose == "" {
 		s.Purpose = keys.Purpose(got)
 	} else if string(got) != string(purpose) {
 		r.Fail("want a %s statement, got %q", purpose, got)

@@ -18,6 +18,8 @@ const (
 	// An opener may add this much in each slot of each of its authorities: enough for the largest round, with retries.
 	allowedFloodsPerSlot = 8
 	allowedKiBPerSlot    = 64
+	// Any host may add its bundles of replies: core.BundlesPerPeriod, with this much for each slot of each authority.
+	allowedReplyKiBPerSlot = 0.5
 	// floodBurst is how much of the allowance may come at once. Past half of it, floods wait like messages.
 	floodBurst = 2 * time.Second
 )
@@ -80,25 +82,32 @@ func (r *Relay) source(origin core.HostID, class core.Class) *source {
 		r.floods.sources[sourceKey{origin, class}] = s
 	}
 	if s.perFlood == 0 {
-		base, slots := float64(allowedPerSecond), 0.0
-		if class == core.ClassRound {
-			base, slots = allowedRoundPerSecond, slotsPerSecond(r.env.Manifest(), origin)
+		floods, kiB := float64(allowedPerSecond), float64(allowedPerSecond)
+		if m := r.env.Manifest(); class == core.ClassRound {
+			own, all := slotsPerSecond(m, origin)
+			floods = allowedRoundPerSecond + own*allowedFloodsPerSlot + core.BundlesPerPeriod/core.ShortestPeriod(m).Seconds()
+			kiB = allowedRoundPerSecond + own*allowedKiBPerSlot + all*allowedReplyKiBPerSlot
+			s.opens = own > 0
 		}
-		s.opens = slots > 0
-		s.perFlood = time.Duration(float64(time.Second) / (base + slots*allowedFloodsPerSlot))
-		s.perKiB = time.Duration(float64(time.Second) / (base + slots*allowedKiBPerSlot))
+		s.perFlood, s.perKiB = time.Duration(float64(time.Second)/floods), time.Duration(float64(time.Second)/kiB)
 	}
 	return s
 }
 
-// slotsPerSecond adds up the slots in which a host may open a round.
-func slotsPerSecond(m *manifest.Manifest, host core.HostID) (slots float64) {
+// slotsPerSecond adds up the slots in which a host may open a round, and those of all authorities.
+func slotsPerSecond(m *manifest.Manifest, host core.HostID) (own, all float64) {
 	for i := range m.Authorities {
-		if a := &m.Authorities[i]; !a.Retired && slices.Contains(a.Openers, host) {
-			slots += 1 / min(a.Period, floodBurst).Seconds() // However rare its rounds, each must fit in a burst.
+		a := &m.Authorities[i]
+		if a.Retired {
+			continue
+		}
+		slots := 1 / min(a.Period, floodBurst).Seconds() // However rare its rounds, each must fit in a burst.
+		all += slots
+		if slices.Contains(a.Openers, host) {
+			own += slots
 		}
 	}
-	return slots
+	return own, all
 }
 
 func (s *source) overRate(from core.HostID, now time.Duration) bool {

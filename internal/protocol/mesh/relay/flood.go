@@ -30,11 +30,39 @@ type arrival struct {
 	statement core.Statement
 	run       int
 	key       keys.Public
+	course
 	// check is the signature's place in the batch, or forged if the flood is false whatever that says.
 	check int
 }
 
 const forged = -1
+
+// course is where a flood goes from this host, and whether it holds replies.
+type course struct {
+	onward  wire.Bits
+	replies bool
+}
+
+// steer returns a flood's course. That of replies is gather's to say, and is empty once they are of no use.
+func (r *Relay) steer(scope wire.Bits, port core.Port, payload []byte) course {
+	if port == core.PortGather && r.env.SteerReplies != nil {
+		if onward, replies := r.env.SteerReplies(payload); replies {
+			return course{onward, true}
+		}
+	}
+	return course{onward: scope}
+}
+
+func (c course) ended() bool { return c.replies && len(c.onward) == 0 }
+
+// outlived reports whether a queued packet is a flood of replies that has waited until it is of no use.
+func (r *Relay) outlived(it *item, now time.Duration) bool {
+	if now-it.queuedAt < r.pacing.Bulk || !it.Flooded {
+		return false
+	}
+	f, _ := block.ReadFlood(it.Raw) // No malformed flood is queued.
+	return r.steer(f.Scope, it.Entry.Port(), f.Payload).ended()
+}
 
 // Flood implements core.Net.
 func (r *Relay) Flood(scope wire.Bits, port core.Port, class core.Class, payload []byte) bool {
@@ -43,7 +71,7 @@ func (r *Relay) Flood(scope wire.Bits, port core.Port, class core.Class, payload
 		return false
 	}
 	packet := r.SignFlood(scope, port, class, payload)
-	return r.spread(&packet, scope, r.env.Self, s.charge(r.env.Self, now, &packet))
+	return r.spread(&packet, r.steer(scope, port, payload), r.env.Self, s.charge(r.env.Self, now, &packet))
 }
 
 // SignFlood makes the host's next flood, without sending it.
@@ -62,10 +90,16 @@ func (r *Relay) carriesFloods(neighbour core.HostID, class core.Class) bool {
 }
 
 // spread queues a flood on every link but the one that it came by. The trail has no say: a relay could have forged it.
-func (r *Relay) spread(p *block.Packet, scope wire.Bits, from core.HostID, haste haste) (sent bool) {
+func (r *Relay) spread(p *block.Packet, to course, from core.HostID, haste haste) (sent bool) {
+	if to.ended() {
+		return false
+	}
+	if to.replies {
+		haste = max(haste, withReplyFloods)
+	}
 	origin := p.Entry.Origin()
 	for _, l := range r.links {
-		if l.peer != from && l.peer != origin && inScope(scope, l.peer) && r.carriesFloods(l.peer, p.Entry.Class()) {
+		if l.peer != from && l.peer != origin && inScope(to.onward, l.peer) && r.carriesFloods(l.peer, p.Entry.Class()) {
 			r.enqueue(l, p, from, origin, haste)
 			sent = true
 		}
@@ -132,6 +166,11 @@ func (r *Relay) screen(in *incoming, run int, p *block.Packet, now time.Duration
 			return
 		}
 	}
+	a.course = r.steer(a.Scope, p.Entry.Port(), a.Payload)
+	if a.ended() {
+		r.stats.Stale++
+		return
+	}
 	a.statement = a.Statement()
 	signed, err := a.statement.Signed(r.env.Chain)
 	place, shared := b.floodChecks[*hash]
@@ -177,7 +216,7 @@ func (r *Relay) admit(from core.HostID, a *arrival, now time.Duration) {
 		return
 	}
 	p.Trail = make(block.Route, 0, 2*len(path)).Append(path...)
-	r.spread(p, a.Scope, from, s.charge(from, now, p))
+	r.spread(p, a.course, from, s.charge(from, now, p))
 	r.deliver(p, path, a.Payload)
 }
 

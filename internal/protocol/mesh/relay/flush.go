@@ -16,6 +16,9 @@ type Pacing struct {
 	// Urgent is the least mean time between flushes for proofs and rounds. UrgentBurst flushes need no pause.
 	Urgent      time.Duration
 	UrgentBurst int
+	// ReplyFloods is the same for flooded replies, which come in their thousands, and ReplyFloodBurst.
+	ReplyFloods     time.Duration
+	ReplyFloodBurst int
 	// Bulk is the time between flushes for messages. After a quiet spell the first leaves at once.
 	Bulk time.Duration
 	// Journey shortens that for a message with far to go, to its share for each host on the route,
@@ -28,9 +31,13 @@ type Pacing struct {
 // DefaultPacing leaves a message about half of 250 ms for disks and wires, however far it goes.
 var DefaultPacing = Pacing{
 	Urgent: 500 * time.Microsecond, UrgentBurst: 16,
+	ReplyFloods: 3 * time.Millisecond, ReplyFloodBurst: 2,
 	Bulk: 50 * time.Millisecond, Journey: 200 * time.Millisecond,
 	Audit: 100 * time.Millisecond,
 }
+
+// overloadPerFlush turns a host's overload into a longer time between its flushes for flooded replies.
+const overloadPerFlush = 32
 
 // floodHosts stands for the length of a flood's route.
 const floodHosts = 8
@@ -69,6 +76,7 @@ type haste uint8
 
 const (
 	atOnce haste = iota
+	withReplyFloods
 	withBulk
 	afterAuditDelay
 	numHastes
@@ -80,17 +88,17 @@ func hasteOf(class core.Class) haste {
 
 // outbound is the state of the next block.
 type outbound struct {
-	draft            block.Draft
-	sealed           block.Sealed
-	receiptBytes     int
-	receiptsDue      time.Duration
-	bulkAt, bulkWait time.Duration // The last flush for bulk, and the time from it to the next.
-	urgent           pace.Allowance
-	pushedBackAt     time.Duration
-	timer            core.Timer
-	timerAt          time.Duration
-	picked           []*item
-	ticketed         map[*block.Group]bool
+	draft               block.Draft
+	sealed              block.Sealed
+	receiptBytes        int
+	receiptsDue         time.Duration
+	bulkAt, bulkWait    time.Duration // The last flush for bulk, and the time from it to the next.
+	urgent, replyFloods pace.Allowance
+	pushedBackAt        time.Duration
+	timer               core.Timer
+	timerAt             time.Duration
+	picked              []*item
+	ticketed            map[*block.Group]bool
 }
 
 // bulkDue returns when messages may next cause a frame. A host that is short of time
@@ -110,7 +118,8 @@ func (r *Relay) dueAt(l *link) (at time.Duration, reason haste) {
 		at, reason = free, numHastes
 	}
 	urgentDue := time.Duration(r.urgent) - time.Duration(r.pacing.UrgentBurst)*r.pacing.Urgent
-	for h, due := range [numHastes]time.Duration{urgentDue, max(free, r.bulkDue()), max(free, l.auditDue)} {
+	floodsDue := max(l.brake.freeAt(), time.Duration(r.replyFloods)-time.Duration(r.pacing.ReplyFloodBurst)*r.pacing.ReplyFloods)
+	for h, due := range [numHastes]time.Duration{urgentDue, floodsDue, max(free, r.bulkDue()), max(free, l.auditDue)} {
 		if l.queue.count[h] > 0 && due < at {
 			at, reason = due, haste(h)
 		}
@@ -136,13 +145,16 @@ func (r *Relay) flush() {
 		reasons[reason] = true
 		reasons[withBulk] = reasons[withBulk] || bulkDue
 		l.full = r.fill(l, now)
-		if reason != atOnce {
+		if reason > withReplyFloods {
 			l.pushBack.lastBulk = now
 		}
 		l.eager = l.queue.bytes > 0 && (l.eager || l.full || bulkDue)
 	}
 	if reasons[atOnce] {
 		r.urgent.Spend(now, r.pacing.Urgent)
+	}
+	if reasons[withReplyFloods] {
+		r.replyFloods.Spend(now, r.pacing.ReplyFloods+r.env.Overload()/overloadPerFlush)
 	}
 	if reasons[withBulk] {
 		r.bulkAt, r.bulkWait = now, r.pacing.Bulk
@@ -161,8 +173,17 @@ func (r *Relay) fill(l *link, now time.Duration) (full bool) {
 		if full || (urgent && l.queue.count[atOnce] == 0 && (braked || size >= maxRiders)) {
 			break
 		}
+		if size > 0 && braked && l.queue.count[atOnce]+l.queue.count[withReplyFloods] == 0 {
+			break
+		}
 		start := len(r.picked)
 		r.picked = l.queue.pop(r.picked)
+		if r.outlived(r.picked[start], now) {
+			r.stats.Stale++
+			give(&r.spare.items, r.picked[start])
+			r.picked = r.picked[:start]
+			continue
+		}
 		for _, it := range r.picked[start:] {
 			size += len(it.Raw) + len(it.Trail) + 8
 		}
@@ -170,6 +191,9 @@ func (r *Relay) fill(l *link, now time.Duration) (full bool) {
 			r.ticketed[group] = true
 			size += group.Size()
 		}
+	}
+	if len(r.picked) == 0 {
+		return false
 	}
 	clear(r.ticketed)
 	// The order of arrival keeps each flow in order, and each group together under one ticket.

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"time"
+
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
@@ -26,19 +28,23 @@ const (
 // class they would take half of the share of every honest link that they meet.
 const excess = core.NumClasses
 
-// classTurn is the bytes that each class may send in its turn, and so its sure share of a full link, in 32nds.
+// replyFloods is the class, in queues only, of flooded replies. Were the tree's replies to wait behind them, they would never end.
+const replyFloods = excess + 1
+
+// classTurn is the bytes that each class may send in its turn, and so its sure share of a full link, in 44ths.
 var classTurn = [...]int{
 	core.ClassProof: 7 * quantum, core.ClassRound: 20 * quantum,
-	core.ClassMessage: 3 * quantum, core.ClassAudit: quantum, excess: quantum,
+	core.ClassMessage: 3 * quantum, core.ClassAudit: quantum, excess: quantum, replyFloods: 12 * quantum,
 }
 
 // item is a queued packet.
 type item struct {
 	block.Packet
-	serial uint64
-	haste  haste
-	cost   int
-	next   *item
+	serial   uint64
+	haste    haste
+	cost     int
+	queuedAt time.Duration
+	next     *item
 }
 
 // share is a node of a link's tree of shares: the link, then classes, then lanes
@@ -135,7 +141,9 @@ func (q *queue) push(it *item, from, origin core.HostID) (dropped uint64) {
 		it.cost += it.Group.Size() / it.Group.Entries.Len()
 	}
 	queuedAs := it.Entry.Class()
-	if it.haste != hasteOf(queuedAs) {
+	if it.haste == withReplyFloods {
+		queuedAs = replyFloods
+	} else if it.haste != hasteOf(queuedAs) {
 		queuedAs = excess
 	}
 	class := q.child(&q.share, int(queuedAs), classTurn[queuedAs])

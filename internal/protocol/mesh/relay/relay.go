@@ -46,6 +46,8 @@ type Stats struct {
 	// Packets were dropped for a full queue, a link that was down, a bad route or
 	// a forgery, for being replays, for an origin over its flood rate, or by containment.
 	Overflowed, Unroutable, Rejected, Replayed, Limited, Contained uint64
+	// Stale floods held only replies that were of no more use.
+	Stale uint64
 }
 
 // Relay is a host's link to the mesh. Only the loop may touch it.
@@ -239,7 +241,7 @@ func (r *Relay) enqueue(l *link, packet *block.Packet, from, flow core.HostID, h
 	}
 	r.serial++
 	it := r.spare.item()
-	*it = item{Packet: *packet, serial: r.serial, haste: haste}
+	*it = item{Packet: *packet, serial: r.serial, haste: haste, queuedAt: r.env.Now()}
 	if l.blocked && from != r.env.Self && !packet.Flooded {
 		it.Raw = slices.Clone(it.Raw) // Or a small packet that waits would keep its whole frame in memory.
 	}

@@ -24,10 +24,8 @@ const (
 	lightLoad = 50
 	// maxStretch bounds how many more hops balance may add to a round. The longest round sets the p99, so it gets less.
 	maxStretch, maxLongestStretch = 1.3, 1.05
-	// A host that opens a round on an outdated plan makes a new one at once, but only once in replanSpread. Otherwise the first plan
-	// is made soon, and a later one within replanSpread, so that a burst of proofs costs one plan and hosts do not all work at once.
-	rebalanceDelay = 200 * time.Millisecond
-	replanSpread   = 4 * time.Second
+	// After a quarantine the plan is made anew within replanSpread, so that a burst of proofs costs one plan and hosts do not all work at once.
+	replanSpread = 2 * time.Second
 )
 
 // balancer spreads the replies of all authorities over the relays. Every opener
@@ -35,52 +33,53 @@ const (
 type balancer struct {
 	// tolls holds each relay's extra price, for each authority that this host may open for.
 	tolls map[manifest.AuthorityID][]int
-	// due is set while a new plan is needed, and busy while it is being made.
-	due, busy bool
-	timer     core.Timer
-	hurryAt   time.Duration
+	// busy is set while a plan is due or being made. ready tells a starting host that the first is done.
+	busy  bool
+	ready func()
 }
 
-// opens reports whether a host may open rounds for any authority.
-func opens(m *manifest.Manifest, host core.HostID) bool {
-	return slices.ContainsFunc(m.Authorities, func(a manifest.Authority) bool { return !a.Retired && slices.Contains(a.Openers, host) })
+func opensFor(a manifest.Authority, host core.HostID) bool {
+	return !a.Retired && slices.Contains(a.Openers, host)
 }
 
-func (g *Gatherer) rebalanceSoon() {
-	b := &g.balance
-	if b.busy || b.timer != nil || !opens(g.env.Manifest(), g.env.Self) {
+func (g *Gatherer) prepareSoon() {
+	if b := &g.balance; !b.busy && b.tolls != nil {
+		b.busy = true
+		g.env.After(time.Duration(g.env.Rand.Int64N(int64(replanSpread))), func() {
+			b.busy = false
+			g.prepare()
+		})
+	}
+}
+
+// prepare does, beside the loop, all that an opener's first round would otherwise wait for: its plan, and a secret with each voter.
+func (g *Gatherer) prepare() {
+	b, self, signer, m := &g.balance, g.env.Self, g.env.Signer, g.env.Manifest()
+	if b.busy {
 		return
 	}
-	// A standby makes its first plan when it needs one.
-	if b.due = true; b.tolls == nil && !slices.ContainsFunc(g.env.Manifest().Authorities, func(a manifest.Authority) bool { return slices.Index(a.Openers, g.env.Self) == 0 }) {
+	if !slices.ContainsFunc(m.Authorities, func(a manifest.Authority) bool { return opensFor(a, self) }) {
+		b.tolls = nil
+		b.ready()
 		return
 	}
-	delay := rebalanceDelay
-	if b.tolls != nil {
-		delay += replanSpread/4 + time.Duration(g.env.Rand.Int64N(int64(replanSpread*3/4)))
-	}
-	b.timer = g.env.After(delay, g.rebalance)
-}
-
-// hurryBalance is for a host that is about to name a tree.
-func (g *Gatherer) hurryBalance() {
-	if b, now := &g.balance, g.env.Now(); b.due && now >= b.hurryAt {
-		b.hurryAt = now + replanSpread
-		g.rebalance()
-	}
-}
-
-func (g *Gatherer) rebalance() {
-	b, self, atlas := &g.balance, g.env.Self, g.atlases.Current()
-	if b.timer != nil {
-		b.timer.Stop()
-	}
-	b.timer, b.due, b.busy = nil, false, true
+	b.busy = true
+	atlas, strangers := g.atlases.Current(), g.macs.strangers()
+	secrets := make([]secret, len(strangers))
 	var tolls map[manifest.AuthorityID][]int
-	g.env.Work(core.Lengthy, func() { tolls = planTolls(atlas, self) }, func() {
-		if b.tolls, b.busy = tolls, false; g.atlases.Current() != atlas {
-			g.rebalanceSoon()
+	g.env.Work(core.Lengthy, func() {
+		tolls = planTolls(atlas, self)
+		for i, host := range strangers {
+			secrets[i] = agree(signer, m.Hosts[host].Seal)
 		}
+	}, func() {
+		for i, host := range strangers {
+			g.macs.keep(host, secrets[i])
+		}
+		if b.tolls, b.busy = tolls, false; g.atlases.Current() != atlas {
+			g.prepareSoon()
+		}
+		b.ready()
 	})
 }
 

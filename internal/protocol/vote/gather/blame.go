@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/quarantine-mesh/qmesh/internal/format/graph"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
@@ -49,10 +49,11 @@ func (b *branch) explain(above int) (rate int, surprise float64) {
 	return rate, surprise
 }
 
-func (c *Call) branches() []branch {
-	branches := make([]branch, len(c.tree.Parent))
-	for _, v := range slices.Backward(c.tree.Order[1:]) {
-		own, parent := c.named.Has(v) || c.blamed.Has(v), &branches[c.tree.Parent[v]]
+func (c *Call) branches(lost wire.Bits) []branch {
+	tree := c.series.tree
+	branches := make([]branch, len(tree.Parent))
+	for _, v := range slices.Backward(tree.Order[1:]) {
+		own, parent := c.passed.Has(v) || lost.Has(v), &branches[tree.Parent[v]]
 		if own {
 			parent.voters++
 		} else if branches[v].voters == 0 {
@@ -63,7 +64,7 @@ func (c *Call) branches() []branch {
 			_, below := branches[v].explain(i)
 			switch parent.surprise[i] += below; {
 			case !own:
-			case !c.blamed.Has(v):
+			case !lost.Has(v):
 				parent.surprise[i] -= math.Log(rate)
 			case c.heard.Has(v):
 				parent.surprise[i] -= math.Log(1 - rate)
@@ -75,49 +76,39 @@ func (c *Call) branches() []branch {
 	return branches
 }
 
-// takeFailures returns the stretches of the named tree that the newly failed routes put in doubt.
-func (c *Call) takeFailures() (doubts []doubt) {
-	failed := c.failed
-	if c.failed = nil; c.tree.Parent == nil {
+// doubts returns the stretches of the tree that the lost replies put in doubt.
+func (c *Call) doubts(lost wire.Bits) (doubts []doubt) {
+	if len(lost) == 0 {
 		return nil
 	}
-	branches, charges := c.branches(), map[core.HostID]int{}
-	for _, voter := range failed {
-		if c.tree.Parent[voter] == graph.Unreachable {
+	branches, charges := c.branches(lost), map[core.HostID]int{}
+	for voter := range lost.All() {
+		path, rate := c.series.tree.route(voter), 0
+		if path == nil {
 			continue
 		}
-		path, rate := c.namedRoute(voter), 0
 		for at := 1; at < len(path)-1; at++ {
 			above := rate
 			if rate, _ = branches[path[at]].explain(above); rate > above && charges[path[at]] < maxCharges {
 				charges[path[at]]++
-				doubts = append(doubts, doubt{c.stretch(path, at, branches), true})
+				doubts = append(doubts, doubt{stretch(path, at, branches), true})
 			}
 		}
 		if rate == 0 {
-			doubts = append(doubts, doubt{path[len(path)-2:], c.heard.Has(int(voter))})
+			doubts = append(doubts, doubt{path[len(path)-2:], c.heard.Has(voter)})
 		}
 	}
 	return doubts
 }
 
-// stretch returns the relays of a route that carry nearly the same voters as path[at], with a host before
-// and after. Those at either end that have passed a reply on another route are left out, if that leaves any.
-func (c *Call) stretch(path core.Path, at int, branches []branch) core.Path {
+// stretch returns the relays of a route that carry nearly the same voters as path[at], with a host before and after.
+func stretch(path core.Path, at int, branches []branch) core.Path {
 	first, last, voters := at, at, branches[path[at]].voters
 	for first > 1 && branches[path[first-1]].voters <= voters+min(nearlyAll, voters/4) {
 		first--
 	}
 	for last < len(path)-2 && branches[path[last+1]].voters >= voters-min(nearlyAll, voters/4) {
 		last++
-	}
-	if unproven := func(relay core.HostID) bool { return !c.detours.Has(int(relay)) }; slices.ContainsFunc(path[first:last+1], unproven) {
-		for !unproven(path[first]) {
-			first++
-		}
-		for !unproven(path[last]) {
-			last--
-		}
 	}
 	return path[first-1 : last+2]
 }

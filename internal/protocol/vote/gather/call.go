@@ -4,19 +4,23 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/format/graph"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
 )
 
 const (
+	// timeoutMargin covers scheduling noise, which does not shrink with the mesh.
+	timeoutMargin = 25 * time.Millisecond
+	// A timeout takes at most one part in timeoutShare of a series, since relays that hold replies can stretch any estimate.
+	timeoutShare = 5
+	// maxLists is how many lists of the missing a call may send. They are spread over its series' time.
+	maxLists = 8
+	// maxRepliesEach is how many different replies one voter may make a caller handle. Two make a proof.
+	maxRepliesEach = 4
 	// lateRepliesFor is how long after its deadline a call still passes replies on.
 	lateRepliesFor = 2 * time.Second
-	// untriedCost keeps a troubled caller's tree on links that have delivered.
-	untriedCost = 100 * route.HopCost
-	// maxAvoided bounds the suspects that a call names.
-	maxAvoided = 64
 )
 
 // Call is a request in progress.
@@ -25,175 +29,180 @@ type Call struct {
 	series  *Series
 	request Request
 	step    int
-	// voters leaves out this host, and any that is quarantined or not in the mesh.
-	voters  []core.HostID
 	message CallMessage
-	// tree holds the routes named at first; its Parent is nil if there are none.
-	tree graph.Tree
-	hops int
-	// direct holds the routes of a direct first attempt.
-	direct []core.Path
-	reach  reach
+	// voters leaves out this host, and any that is quarantined or not in the mesh.
+	voters []core.HostID
+	// sent holds what each voter has sent, by the hash of its content.
+	sent    map[core.HostID][]keys.Hash
+	began   time.Duration
+	timer   core.Timer
+	stopped bool
 
-	// asked holds the voters. Of those, heard have replied in any way, named by
-	// their named route, resent by another and flooded by flood; blamed have had their route judged.
-	asked, heard, named, resent, flooded, blamed wire.Bits
-	// detours holds the relays of the routes in resent.
-	detours wire.Bits
-	// failed lists the blamed voters whose routes the evidence has yet to weigh.
-	failed []core.HostID
-	// attemptAt holds when each attempt left.
-	attemptAt            []time.Duration
-	wireTimes, workTimes []time.Duration
-	settled, setBack     bool
-
-	ladder
+	arrivals
 }
 
-// Call sends a request, and retries it until no voter is wanted, Stop is called or the deadline passes.
+// Call sends a request. It lists the missing voters until Stop is called or the deadline passes.
 func (s *Series) Call(request Request) *Call {
 	g, env, atlas := s.g, s.g.env, s.g.atlases.Current()
 	g.lastNumber++
 	g.stats.Calls++
-	c := &Call{g: g, series: s, request: request, step: min(s.calls, stepsTimed-1), attemptAt: []time.Duration{env.Now()}}
-	s.calls++
-	c.message = CallMessage{Incarnation: env.Incarnation, Number: g.lastNumber, Payload: request.Payload}
-	for _, host := range slices.Concat(request.Voters, request.Listeners) {
+	c := &Call{g: g, series: s, request: request, step: min(s.calls, stepsTimed-1), began: env.Now()}
+	c.message = CallMessage{
+		Incarnation: env.Incarnation, Number: g.lastNumber, Authority: s.electorate.authority, Expect: request.Expect, Payload: request.Payload,
+	}
+	if s.last != nil && s.last.stopped {
+		c.message.Ends = s.last.message.Number
+	}
+	everyone := slices.Concat(request.Voters, request.Listeners)
+	for _, host := range everyone {
 		if atlas.Manifest.Active(host) && host != env.Self && !atlas.Removed(int(host)) {
 			c.message.Audience.Add(int(host))
 		}
 	}
-	for _, voter := range request.Voters {
-		if v := int(voter); c.message.Audience.Has(v) && !atlas.Convicted(v) && !c.asked.Has(v) {
-			c.voters = append(c.voters, voter)
-			c.asked.Add(v)
-		}
-	}
-	if slices.Contains(request.Voters, env.Self) || slices.Contains(request.Listeners, env.Self) {
+	if slices.Contains(everyone, env.Self) {
 		env.After(0, func() {
 			g.handle(&Incoming{Caller: env.Self, Incarnation: env.Incarnation, Payload: request.Payload, g: g, own: c})
 		})
 	}
-	for v := range slices.Clone(s.circuit.silent).All() {
-		if !atlas.Manifest.Active(core.HostID(v)) || atlas.Convicted(v) {
-			s.circuit.silent.Remove(v)
-		}
-	}
 	if len(c.message.Audience) == 0 || !atlas.Has(int(env.Self)) {
 		return c
 	}
-	if request.Direct {
-		c.sendDirect()
-	} else {
-		c.sendFlooded(atlas)
-		c.sendByBypasses()
-	}
 	if len(request.Voters) > 0 {
-		g.calls[c.message.Number] = c
-		c.startLadder()
-		env.After(max(0, s.deadline-env.Now())+lateRepliesFor, func() {
-			c.Stop()
-			c.settle()
-			delete(g.calls, c.message.Number)
-		})
+		c.awaitReplies(atlas)
 	}
+	c.message.Lasts = s.left()
+	env.Net.Flood(c.scope(atlas), core.PortGather, core.ClassRound, c.message.Encode())
+	c.sendByBypasses()
 	return c
 }
 
-// signed returns the call as a packet to be routed, with no orders: replies go back the way it came.
-func (c *Call) signed() []byte {
-	plain := CallMessage{Incarnation: c.message.Incarnation, Number: c.message.Number, Audience: c.message.Audience, Payload: c.message.Payload}
-	statement := c.g.env.Sign(PurposeDirectCall, plain.Encode())
-	return append([]byte{KindDirectCall}, statement.Encode()...)
-}
+func (c *Call) awaitReplies(atlas *route.Atlas) {
+	g, s, e := c.g, c.series, c.series.electorate
+	c.sent = make(map[core.HostID][]keys.Hash, len(c.request.Voters))
+	for _, voter := range c.request.Voters {
+		if c.message.Audience.Has(int(voter)) && !atlas.Convicted(int(voter)) {
+			c.voters, c.sent[voter] = append(c.voters, voter), nil
+		}
+	}
+	if s.calls == 0 {
+		// A voter that the quorum can do without causes no timeout, but must not lose its vote.
+		s.tree, c.message.Flood = g.nameTree(atlas, e, c.message.Audience), slices.Clone(e.unrouted)
+	}
+	s.last, s.calls = c, s.calls+1
+	c.message.Manifest, c.message.Tree = s.tree.manifest, s.tree.code
+	// In the second half of a series there is no time for a timeout.
+	c.message.FloodAll = e.flooding() || s.left() < s.span()/2
+	c.timer = g.env.After(c.timeout(), c.list)
 
-func (c *Call) sendDirect() {
-	env, payload := c.g.env, c.signed()
-	for host := range c.message.Audience.All() {
-		if path, _ := env.Routes.Send(core.HostID(host), core.PortGather, core.ClassRound, payload); path != nil {
-			c.direct = append(c.direct, path)
-		}
-	}
-}
-
-func (c *Call) sendFlooded(atlas *route.Atlas) {
-	env, circuit, now := c.g.env, c.series.circuit, c.g.env.Now()
-	if len(c.voters) > 0 {
-		c.tree, c.series.inTree = c.nameRoutes(atlas, c.message.Audience)
-		c.message.Flood = c.floodersAtOnce()
-	}
-	c.reach = c.series.leastReach(c.message.Audience)
-	// Voters that a quorum can do without cause no timeout, but must not lose their vote for good.
-	if silent := c.votersIn(circuit.silent); len(silent) > 0 && now >= circuit.probeAt {
-		circuit.probeAt, c.reach = now+probeEvery, reachMesh
-		for _, voter := range c.sample(silent, trialFloods) {
-			c.message.Flood.Add(int(voter))
-		}
-	}
-	env.Net.Flood(c.series.scope(atlas, c.reach, c.message.Audience), core.PortGather, core.ClassRound, c.message.Encode())
-}
-
-// nameRoutes puts a tree for the hosts' replies into the message, and returns
-// it. A caller that has neither a share of the load plan nor anything to avoid
-// names none, and replies follow the flood's trail.
-func (c *Call) nameRoutes(atlas *route.Atlas, hosts wire.Bits) (tree graph.Tree, joining wire.Bits) {
-	g, circuit, self := c.g, c.series.circuit, int(c.g.env.Self)
-	troubled := circuit.troubled(g.env.Now())
-	// A caller with no experience of its own goes by whether others have needed floods.
-	wary := (troubled || circuit.wire == 0) && g.evidence.useOverheard(g.env.Now()) || troubled
-	suspicion := g.evidence.weigh(atlas, g.env.Now())
-	tolls, untried, needed := g.balance.tolls[circuit.authority], 0, quorumPercent
-	if wary {
-		// Voters that are cut off look near in the tree, so the quorum is among the farthest.
-		untried, needed = untriedCost, 90
-	} else if tolls == nil && !atlas.AnyConvicted() {
-		return graph.Tree{}, nil
-	}
-	cost := suspicion.Price(tolled(atlas, tolls), untried)
-	tree = atlas.Cheapest(self, func(from, to int) int {
-		if from == self && g.evidence.down.Has(to) {
-			return graph.Impassable
-		}
-		price := cost(from, to)
-		if price != graph.Impassable && atlas.Convicted(to) {
-			price += 15 * untried // Or a few untried hops would cost more than a convict.
-		}
-		if price != graph.Impassable && g.evidence.overheard.shortcut(from, to) {
-			price += 10 * untried
-		}
-		return price
+	tag := c.message.Tag()
+	g.calls[tag] = c
+	g.env.After(max(0, s.left()), func() {
+		c.Stop()
+		c.review()
+		g.env.After(lateRepliesFor, func() { delete(g.calls, tag) })
 	})
-	joining = hostsJoining(tree, hosts)
-	code := encodeTree(atlas.Manifest, g.env.Self, tree, joining)
-	if len(code) > maxTreeBytes {
-		return graph.Tree{}, nil
-	}
-	c.message.Manifest, c.message.Tree, c.hops = atlas.Manifest.Number, code, hopsToReach(tree, c.voters, needed)
-	if troubled {
-		c.message.Twice, c.message.Avoid = slices.Clone(circuit.lost), nil
-		for _, suspect := range suspicion.Suspects() {
-			if suspect.Host == suspect.Peer && c.message.Avoid.Count() < maxAvoided {
-				c.message.Avoid.Add(int(suspect.Host))
-			}
-		}
-	}
-	return tree, joining
 }
 
-func (c *Call) votersIn(set wire.Bits) []core.HostID {
-	return slices.DeleteFunc(slices.Clone(c.voters), func(voter core.HostID) bool { return !set.Has(int(voter)) })
-}
-
-// namedRoute returns the path from this host to a voter in the named tree, if any.
-func (c *Call) namedRoute(voter core.HostID) core.Path {
-	if c.tree.Parent == nil {
-		return nil
+// scope returns the hosts that carry a call. Each pays a frame and a signature check, so while all is well the tree's hosts do.
+func (c *Call) scope(atlas *route.Atlas) wire.Bits {
+	s, e := c.series, c.series.electorate
+	calm := !e.flooding() && !c.message.FloodAll && len(e.unrouted) == 0 && c.message.Attempt == 0
+	if calm && s.tree != nil && s.tree.holds(c.message.Audience) {
+		return s.tree.hosts
 	}
-	return route.Hosts(c.tree.Path(int(voter)))
+	among := slices.Clone(c.message.Audience)
+	among.Add(int(c.g.env.Self))
+	return atlas.Scope(among, nil)
 }
 
-func (c *Call) takeOwn(payload []byte) {
+// Stop ends the lists. Late replies are still passed on.
+func (c *Call) Stop() {
+	if c.stopped || c.timer == nil {
+		return
+	}
+	c.stopped, c.lasted, c.needed = true, c.age(), c.heard.Count()
+	c.timer.Stop()
+	c.g.env.After(min(c.lasted, c.series.span()/timeoutShare)+reviewMargin, c.review)
+}
+
+func (c *Call) age() time.Duration { return c.g.env.Now() - c.began }
+
+// timeout returns how long the replies may take before the missing are listed.
+func (c *Call) timeout() time.Duration {
+	e, wait := c.series.electorate, c.series.span()/timeoutShare
+	if e.roundTrip > 0 && !c.message.FloodAll {
+		wait = min(wait, e.roundTrip*3/2+e.work[c.step]+timeoutMargin)
+	}
+	// The replies may be waiting in this host's own queues.
+	return max(wait, timeoutMargin) + c.g.env.Overload()
+}
+
+// list floods the list of the missing.
+func (c *Call) list() {
+	env, s, m := c.g.env, c.series, &c.message
+	if s.left() <= 0 || m.Attempt == maxLists {
+		return
+	}
+	c.timer = env.After(max(c.timeout(), s.span()/maxLists), c.list)
+	missing := slices.DeleteFunc(slices.Clone(c.voters), func(voter core.HostID) bool { return !c.wants(voter) })
+	if len(missing) == 0 {
+		return // A reply may yet fail its check.
+	}
+	m.Attempt++
+	m.Audience, m.Flood, m.Lasts, m.Patience = route.SetOf(missing), nil, s.left(), c.timeout()/2
+	// Voters that are still thinking after a third of the time could not afford another list.
+	m.FloodAll = s.electorate.flooding() || s.left() < s.span()*2/3
+	c.g.stats.Retries++
+	env.Log.Debug("replies are missing", "authority", m.Authority, "step", c.step, "list", m.Attempt, "after", c.age(), "missing", len(missing))
+	env.Net.Flood(c.scope(c.g.atlases.Current()), core.PortGather, core.ClassRound, m.Encode())
+}
+
+func (c *Call) wants(voter core.HostID) bool {
+	if c.request.Wanted == nil {
+		return len(c.sent[voter]) == 0
+	}
+	return c.request.Wanted(voter)
+}
+
+func (c *Call) deliver(from core.HostID, payload []byte) {
 	if c.request.OnReply != nil {
-		c.request.OnReply(c.g.env.Self, true, payload)
+		c.request.OnReply(from, payload)
+	}
+}
+
+func (g *Gatherer) takeRouted(p core.Packet) {
+	var b Bundle
+	if b.Decode(g.macs.check(p)) == nil && len(b.Entries) == 1 {
+		g.take(p, &b, &b.Entries[0])
+	}
+}
+
+func (g *Gatherer) takeFlooded(p core.Packet) {
+	var b Bundle
+	if len(g.electorates) == 0 || b.Decode(p.Payload) != nil {
+		return
+	}
+	g.evidence.noteTrail(p.Path)
+	for i := range b.Entries {
+		g.take(p, &b, &b.Entries[i])
+	}
+}
+
+// take counts an entry whose origin is certain.
+func (g *Gatherer) take(p core.Packet, b *Bundle, e *Entry) {
+	c := g.calls[e.Tag]
+	if c == nil || e.Caller != g.env.Self {
+		return
+	}
+	sent, asked := c.sent[p.Origin]
+	if !asked {
+		return
+	}
+	c.noteArrival(p, b.Held)
+	content, _ := e.split()
+	id := keys.Sum(content)
+	if len(sent) < maxRepliesEach && !slices.Contains(sent, id) {
+		c.sent[p.Origin] = append(sent, id)
+		g.Deliver(c, p.Origin, c.request.Expect.restore(p.Origin, b, e))
 	}
 }

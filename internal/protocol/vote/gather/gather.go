@@ -1,47 +1,49 @@
 // Package gather carries a host's calls down to a set of voters, and their
 // replies up, within a deadline and past relays that drop, delay or mislead.
 //
-// A call is flooded, so it reaches every voter that an honest path reaches.
-// Replies come up a tree that the call names. If too few come in time, the
-// caller floods the list of the missing, and those whose reply was lost flood it.
-// The next tree keeps to the links that delivered. If that fails too, its
-// missing voters flood at once for the rest of the series.
+// A call is flooded. In tree mode the replies come up a tree that the call
+// names, and after one timeout the missing voters flood theirs. Once a flood has
+// brought a reply that the tree lost, the caller is in flood mode: every voter
+// floods its reply at once, and sends it up the tree too. Between rounds the
+// caller compares the two, moves the tree, and may go back to tree mode.
+// docs/replies.md has the rules and their costs.
 package gather
 
 import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
-	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
 
-// Gatherer is one host's end of all calls, as caller and as voter.
+// Gatherer is one host's end of all calls, as caller, voter and relay.
 type Gatherer struct {
+	// Reply sends each of this host's replies, and Deliver gives each reply to this host's
+	// Request.OnReply. A test or a simulated intruder may wrap them.
+	Reply   func(in *Incoming, payload []byte)
+	Deliver func(c *Call, from core.HostID, payload []byte)
+
 	env     *core.Env
 	atlases *route.Atlases
+	macs    macs
 	stats   Stats
 
 	// As caller.
-	calls      map[uint64]*Call
+	calls      map[Tag]*Call
 	lastNumber uint64
-	// circuits has at most one entry an authority.
-	circuits map[manifest.AuthorityID]*circuit
-	evidence evidence
-	balance  balancer
+	// electorates has at most one entry an authority.
+	electorates map[manifest.AuthorityID]*electorate
+	evidence    evidence
+	balance     balancer
 
-	// As voter.
+	// As voter and relay.
 	handle func(*Incoming)
 	// callers has at most one entry a host.
 	callers map[core.HostID]*caller
-	// directChecks has at most one entry a neighbour.
-	directChecks map[core.HostID]pace.Allowance
-	sweeper      core.Timer
-	outbox       floodOutbox
-	// lastAnswered is the last call of another host that this one replied to.
-	lastAnswered *Incoming
+	sweeper core.Timer
+	outbox  outbox
+	sides   sides
 }
 
 // Stats counts what a host has done since it started.
@@ -50,23 +52,22 @@ type Stats struct {
 	Calls, Retries uint64
 	// FloodedReplies went out in ReplyFloods packets.
 	FloodedReplies, ReplyFloods uint64
-	// FloodsRefused were ordered by a caller that had spent its budget.
-	FloodsRefused uint64
 }
 
 // New makes a gatherer that receives on env's PortGather.
 func New(env *core.Env) *Gatherer {
 	g := &Gatherer{
-		env: env, atlases: route.NewAtlases(env), handle: func(*Incoming) {},
-		calls: map[uint64]*Call{}, circuits: map[manifest.AuthorityID]*circuit{}, callers: map[core.HostID]*caller{},
-		directChecks: map[core.HostID]pace.Allowance{},
+		Reply: (*Incoming).send, Deliver: (*Call).deliver,
+		env: env, atlases: route.NewAtlases(env), macs: macs{env: env}, handle: func(*Incoming) {},
+		calls: map[Tag]*Call{}, electorates: map[manifest.AuthorityID]*electorate{}, callers: map[core.HostID]*caller{},
 	}
-	env.Ports[core.PortGather] = g.receive
+	g.balance.ready = env.CatchUp.Need("reply trees")
+	env.Ports[core.PortGather], env.SteerReplies = g.receive, g.steer
 	env.LinkUp.Watch(func(peer core.HostID) { g.evidence.down.Remove(int(peer)) })
 	env.LinkDown.Watch(func(peer core.HostID) { g.evidence.down.Add(int(peer)) })
-	for _, signal := range []*core.Signal{&env.Started, &env.ManifestChanged, &env.StandingChanged} {
-		signal.Watch(g.rebalanceSoon)
-	}
+	env.Started.Watch(g.prepare)
+	env.ManifestChanged.Watch(g.prepare)
+	env.StandingChanged.Watch(g.prepareSoon)
 	return g
 }
 
@@ -78,9 +79,7 @@ func (g *Gatherer) Handle(handle func(*Incoming)) { g.handle = handle }
 func (g *Gatherer) Stats() Stats { return g.stats }
 
 // Suspects lists the relays and links that replies to this host avoid when they can.
-func (g *Gatherer) Suspects() []route.Suspect {
-	return g.evidence.weigh(g.atlases.Current(), g.env.Now()).Suspects()
-}
+func (g *Gatherer) Suspects() []route.Suspect { return g.suspicion().Suspects() }
 
 // Request is what a caller asks.
 type Request struct {
@@ -92,63 +91,50 @@ type Request struct {
 	Listeners []core.HostID
 	// Slow says that voters may think for long, so that silence is not held against relays.
 	Slow bool
-	// Direct sends the first attempt to each host by its route, which is cheaper than a flood for a few hosts.
-	Direct bool
-	// OnReply is given every reply, repeats and late ones too. The sender is a
-	// hint: the payload must prove who it is from.
-	// It is certain only if signed is set, as for a flooded copy.
-	OnReply func(from core.HostID, signed bool, payload []byte)
-	// Wanted says whether a voter's reply is still needed. If nil, any reply in the voter's name will do.
+	// Expect describes the usual reply, which then travels without what the caller knows already.
+	Expect Template
+	// OnReply is given each different reply of each voter, late ones too. It is certain
+	// that the voter sent it, for this call.
+	OnReply func(from core.HostID, payload []byte)
+	// Wanted says whether a voter's reply is still needed. If nil, any reply will do.
 	Wanted func(voter core.HostID) bool
 }
 
-// Series is a run of calls under one deadline, such as the steps of a round.
-// What one call learns of failing routes saves the next a timeout.
+// Series is a run of calls under one deadline, such as the steps of a round. They share one tree.
 type Series struct {
-	g        *Gatherer
-	circuit  *circuit
-	deadline time.Duration
-	calls    int
-	// setbacks counts the calls in which named routes failed.
-	setbacks int
-	// inTree holds the hosts of the last named tree.
-	inTree wire.Bits
+	g               *Gatherer
+	electorate      *electorate
+	began, deadline time.Duration
+	tree            *namedTree
+	// last is the newest call that asked for replies, and calls how many have.
+	last  *Call
+	calls int
 }
 
 // NewSeries begins a series of calls about an authority. The deadline is on Loop.Now's clock.
 func (g *Gatherer) NewSeries(authority manifest.AuthorityID, deadline time.Duration) *Series {
-	if g.circuits[authority] == nil {
-		g.circuits[authority] = &circuit{authority: authority}
+	if g.electorates[authority] == nil {
+		g.electorates[authority] = &electorate{authority: authority}
 	}
-	g.hurryBalance()
-	return &Series{g: g, circuit: g.circuits[authority], deadline: deadline}
+	return &Series{g: g, electorate: g.electorates[authority], began: g.env.Now(), deadline: deadline}
 }
 
+func (s *Series) span() time.Duration { return s.deadline - s.began }
+
+func (s *Series) left() time.Duration { return s.deadline - s.g.env.Now() }
+
 func (g *Gatherer) receive(p core.Packet) {
-	if len(p.Payload) == 0 {
+	if len(p.Payload) == 0 || len(p.Path) < 2 || !g.env.Manifest().Active(p.Origin) {
 		return
 	}
-	switch p.Payload[0] {
-	case KindCall:
-		if message, err := DecodeCall(p.Payload); err == nil && p.Flooded {
-			g.hear(p, &message)
-		}
-	case KindDirectCall:
-		g.hearDirect(p)
-	case KindReplies:
-		replies, err := DecodeReplies(p.Payload)
-		if err != nil {
-			return
-		}
-		if p.Flooded {
-			g.outbox.crowd.Add(p.Origin, g.env.Now())
-			g.evidence.overheard.add(p.Path, g.env.Now())
-			g.followScout(p)
-		}
-		for _, reply := range replies {
-			if c := g.calls[reply.Number]; c != nil && reply.Caller == g.env.Self && reply.Nonce == g.env.Incarnation.Nonce {
-				c.take(p, reply)
-			}
-		}
+	switch kind := p.Payload[0]; {
+	case kind == KindCall && p.Flooded:
+		g.hear(p, p.Payload)
+	case kind == KindCall:
+		g.hearRouted(p)
+	case kind == KindReplies && p.Flooded:
+		g.takeFlooded(p)
+	case kind == KindReplies:
+		g.takeRouted(p)
 	}
 }

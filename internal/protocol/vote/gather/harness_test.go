@@ -107,7 +107,7 @@ func (p *poll) call(series *gather.Series, authority, step int, done func()) {
 	call = series.Call(gather.Request{
 		Payload: []byte{byte(step)}, Voters: p.voters[authority], Slow: step == 0,
 		Wanted: func(voter core.HostID) bool { return !replied.Has(int(voter)) },
-		OnReply: func(from core.HostID, _ bool, payload []byte) {
+		OnReply: func(from core.HostID, payload []byte) {
 			p.heard[authority].Add(int(from))
 			// Attackers give no votes.
 			if replied.Has(int(from)) || p.Conduct[from] != nil || int(payload[0]) != step {

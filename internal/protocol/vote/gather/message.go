@@ -1,6 +1,7 @@
 package gather
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
@@ -13,62 +14,63 @@ import (
 // is kept for a call's sets and tree in a mesh of the largest size.
 const MaxPayload = 17 << 10
 
-// The first byte of a PortGather packet.
+// The first byte of a PortGather packet. A packet that is routed, and so has no flood's signature, ends with a MAC.
 const (
-	// KindCall is a flooded CallMessage.
+	// KindCall is a CallMessage.
 	KindCall byte = iota + 1
-	// KindReplies is a list of ReplyMessage: one if routed, and any number if flooded.
+	// KindReplies is a Bundle.
 	KindReplies
-	// KindDirectCall is a routed statement whose body is a KindCall packet.
-	KindDirectCall
 )
-
-// PurposeDirectCall signs a call that no flood's signature covers.
-const PurposeDirectCall keys.Purpose = "direct call"
 
 const (
-	maxTreeBytes = 4 << 10
-	maxAttempts  = 64
+	maxTreeBytes     = 4 << 10
+	maxTemplateBytes = 128
 	// maxSpan bounds the times that a message states.
-	maxSpan           = time.Minute
-	maxRepliesInFlood = 256
+	maxSpan = 10 * time.Minute
 )
 
-// CallMessage is one attempt at a call. Every attempt carries the payload,
-// since a host that is missing may never have had it.
+// CallMessage is a call, or a list of the voters that it still misses. A list
+// carries the payload too, since a host that is missing may never have had it.
 type CallMessage struct {
 	Incarnation core.Incarnation
-	// Number rises from call to call within the incarnation.
-	Number uint64
-	// Attempt is 0 at first. In later ones, Audience is the list of the missing.
+	// Number rises from call to call within the incarnation. Ends is that of an earlier call which needs no more replies, or 0.
+	Number, Ends uint64
+	Authority    manifest.AuthorityID
+	// Lasts is how much longer replies are of use.
+	Lasts time.Duration
+	// Attempt is 0 in the call, and counts its lists.
 	Attempt  int
 	Audience wire.Bits
-	// Flood lists who floods its reply: at once in attempt 0, and later only if
-	// the reply left more than Patience ago, and so is not merely on its way.
+	// The voters in Flood, or all if FloodAll is set, flood their replies as soon as they have them.
+	// Others in a list flood only a reply that left more than Patience ago, and so is not merely on its way.
+	FloodAll bool
 	Flood    wire.Bits
 	Patience time.Duration
-	// Twice lists who also replies by a second route, which stays clear of the first and of Avoid.
-	Twice, Avoid wire.Bits
 	// Tree names the routes of replies, in the graph of manifest number Manifest.
-	// A host that is not in it replies along the flood's trail.
+	// A host that is not in it replies along the way that the call came.
 	Manifest uint64
 	Tree     []byte
+	Expect   Template
 	Payload  []byte
 }
 
 // Encode returns the payload of a PortGather packet.
 func (c *CallMessage) Encode() []byte {
-	w := wire.Writer{KindCall}
+	w := append(make(wire.Writer, 0, len(c.Payload)+len(c.Audience)+len(c.Tree)+128), KindCall)
 	c.Incarnation.Put(&w)
 	w.Uint(c.Number)
+	w.Uint(c.Ends)
+	wire.PutID(&w, c.Authority)
+	putSpan(&w, c.Lasts)
 	w.Count(c.Attempt)
 	w.Bytes(c.Audience)
+	w.Bool(c.FloodAll)
 	w.Bytes(c.Flood)
 	putSpan(&w, c.Patience)
-	w.Bytes(c.Twice)
-	w.Bytes(c.Avoid)
 	w.Uint(c.Manifest)
 	w.Bytes(c.Tree)
+	w.Text(string(c.Expect.Purpose))
+	w.Bytes(c.Expect.Prefix)
 	w.Bytes(c.Payload)
 	return w
 }
@@ -77,57 +79,94 @@ func (c *CallMessage) Encode() []byte {
 func DecodeCall(data []byte) (CallMessage, error) {
 	r := readerOf(data, KindCall)
 	c := CallMessage{
-		Incarnation: core.ReadIncarnation(r), Number: r.Uint(), Attempt: r.Below(maxAttempts),
-		Audience: r.Bits(manifest.MaxHosts), Flood: r.Bits(manifest.MaxHosts), Patience: readSpan(r),
-		Twice: r.Bits(manifest.MaxHosts), Avoid: r.Bits(manifest.MaxHosts),
-		Manifest: r.Uint(), Tree: r.Bytes(maxTreeBytes), Payload: r.Bytes(MaxPayload),
+		Incarnation: core.ReadIncarnation(r), Number: r.Uint(), Ends: r.Uint(), Authority: wire.ID[manifest.AuthorityID](r),
+		Lasts: readSpan(r), Attempt: r.Below(maxLists + 1), Audience: r.Bits(manifest.MaxHosts),
+		FloodAll: r.Bool(), Flood: r.Bits(manifest.MaxHosts), Patience: readSpan(r), Manifest: r.Uint(), Tree: r.Bytes(maxTreeBytes),
+		Expect:  Template{Purpose: keys.Purpose(r.Text(maxTemplateBytes)), Prefix: r.Bytes(maxTemplateBytes)},
+		Payload: r.Bytes(MaxPayload),
 	}
 	return c, r.Finish()
 }
 
-// ReplyMessage is one copy of a reply. Only its payload is authenticated, by the caller's user.
-type ReplyMessage struct {
-	// Caller, the Nonce of its incarnation and Number name the call.
-	Caller core.HostID
-	Nonce  uint64
-	Number uint64
-	// Attempt is the first that the voter heard, and Held how long after that it sent this copy.
-	Attempt int
-	Held    time.Duration
-	// Copy counts the copies sent before, so that relays take none for a replay.
-	// Copy 0 goes by the named route, if there is one.
-	Copy    uint64
-	Payload []byte
+// Tag names a call among all that its caller makes, in any incarnation.
+type Tag [6]byte
+
+// Tag returns what replies to the call carry.
+func (c *CallMessage) Tag() Tag { return tagOf(c.Incarnation, c.Number) }
+
+func tagOf(caller core.Incarnation, number uint64) Tag {
+	var sum [8]byte
+	binary.LittleEndian.PutUint64(sum[:], caller.Nonce+number)
+	return Tag(sum[:])
 }
 
-// replyOverhead is the most that a ReplyMessage adds to its payload.
-const replyOverhead = 48
+// Form says how much of a reply travels.
+type Form byte
 
-// EncodeReplies returns the payload of a PortGather packet.
-func EncodeReplies(replies ...ReplyMessage) []byte {
-	w := wire.Writer{KindReplies}
-	wire.PutList(&w, replies, func(w *wire.Writer, m ReplyMessage) {
-		wire.PutID(w, m.Caller)
-		w.Fixed64(m.Nonce)
-		w.Uint(m.Number)
-		w.Count(m.Attempt)
-		putSpan(w, m.Held)
-		w.Uint(m.Copy)
-		w.Bytes(m.Payload)
+// All forms but Whole are the rest of the body of a statement that fits the call's Template.
+const (
+	// Whole is any payload, as it is.
+	Whole Form = iota
+	// Unsigned leaves the statement's signature out.
+	Unsigned
+	// Signed ends with the statement's signature.
+	Signed
+	// Batched ends with the statement's leaf. The bundle's signature covers all its leaves.
+	Batched
+	numForms
+)
+
+// Entry is one reply in a bundle. A signed share takes 58 bytes.
+type Entry struct {
+	Caller core.HostID
+	Tag    Tag
+	Form   Form
+	Data   []byte
+}
+
+// entryOverhead is the most that an Entry adds to its data.
+const entryOverhead = 12
+
+// Bundle is replies of one voter: one if it is routed, and all that were waiting if it is flooded.
+type Bundle struct {
+	// Manifest and Incarnation are those of the statements that travel in part.
+	Manifest    uint64
+	Incarnation core.Incarnation
+	// Held is how long the voter took over a routed reply.
+	Held    time.Duration
+	Entries []Entry
+	// Signature is empty unless an entry is Batched.
+	Signature []byte
+}
+
+// Encode returns the payload of a PortGather packet, but for a routed one's MAC.
+func (b *Bundle) Encode() []byte {
+	w := append(make(wire.Writer, 0, 128+96*len(b.Entries)), KindReplies)
+	w.Uint(b.Manifest)
+	b.Incarnation.Put(&w)
+	putSpan(&w, b.Held)
+	wire.PutList(&w, b.Entries, func(w *wire.Writer, e Entry) {
+		wire.PutID(w, e.Caller)
+		w.Raw(e.Tag[:])
+		w.Byte(byte(e.Form))
+		w.Bytes(e.Data)
 	})
+	w.Bytes(b.Signature)
 	return w
 }
 
-// DecodeReplies reads what EncodeReplies wrote.
-func DecodeReplies(data []byte) ([]ReplyMessage, error) {
+// Decode reads what Encode wrote. It uses the memory of the last Entries again.
+func (b *Bundle) Decode(data []byte) error {
 	r := readerOf(data, KindReplies)
-	replies := wire.List(r, maxRepliesInFlood, func(r *wire.Reader) ReplyMessage {
-		return ReplyMessage{
-			Caller: wire.ID[core.HostID](r), Nonce: r.Fixed64(), Number: r.Uint(),
-			Attempt: r.Below(maxAttempts), Held: readSpan(r), Copy: r.Uint(), Payload: r.Bytes(MaxPayload),
-		}
-	})
-	return replies, r.Finish()
+	b.Manifest, b.Incarnation, b.Held, b.Entries = r.Uint(), core.ReadIncarnation(r), readSpan(r), b.Entries[:0]
+	for n := r.Count(maxInBundle); n > 0 && r.Err() == nil; n-- {
+		e := Entry{Caller: wire.ID[core.HostID](r)}
+		r.Fill(e.Tag[:])
+		e.Form, e.Data = Form(r.Below(int(numForms))), r.Bytes(MaxPayload)
+		b.Entries = append(b.Entries, e)
+	}
+	b.Signature = r.Bytes(len(keys.Signature{}))
+	return r.Finish()
 }
 
 func readerOf(data []byte, kind byte) *wire.Reader {
@@ -138,7 +177,9 @@ func readerOf(data []byte, kind byte) *wire.Reader {
 	return r
 }
 
-func putSpan(w *wire.Writer, d time.Duration) { w.Uint(uint64(min(d, maxSpan) / time.Millisecond)) }
+func putSpan(w *wire.Writer, d time.Duration) {
+	w.Uint(uint64(min(max(d, 0), maxSpan) / time.Millisecond))
+}
 
 func readSpan(r *wire.Reader) time.Duration {
 	return time.Duration(r.Below(int(maxSpan/time.Millisecond)+1)) * time.Millisecond

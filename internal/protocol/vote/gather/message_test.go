@@ -31,18 +31,18 @@ func TestMessagesHaveTheirPublishedEncoding(t *testing.T) {
 	m := square(t)
 	viaTwo := m.Graph().Without(func(v int) bool { return v == 1 }).BFS(0)
 	call := CallMessage{
-		Incarnation: core.Incarnation{Number: 2, Nonce: 9}, Number: 5, Attempt: 1,
+		Incarnation: core.Incarnation{Number: 2, Nonce: 9}, Number: 5, Ends: 4, Lasts: 100 * time.Millisecond, Attempt: 1,
 		Audience: []byte{8}, Flood: []byte{8}, Patience: 40 * time.Millisecond,
 		Manifest: 1, Tree: encodeTree(m, 0, viaTwo, hostsJoining(viaTwo, []byte{8})), Payload: []byte("hi"),
 	}
-	if got := hex.EncodeToString(call.Encode()); got != "01020000000000000009050101080108280000010106026869" {
+	if got := hex.EncodeToString(call.Encode()); got != "0102000000000000000905040064010108000108280101060000026869" {
 		t.Errorf("call is %s", got)
 	}
 	if got := routeInTree(m, 0, call.Tree, 3); !slices.Equal(got, core.Path{3, 2, 0}) {
 		t.Errorf("named route is %v", got)
 	}
-	reply := ReplyMessage{Nonce: 9, Number: 5, Held: 3 * time.Millisecond, Copy: 1, Payload: []byte("ok")}
-	if got := hex.EncodeToString(EncodeReplies(reply)); got != "020100000000000000000905000301026f6b" {
+	reply := Bundle{Manifest: 1, Incarnation: core.Incarnation{Number: 3, Nonce: 7}, Held: 3 * time.Millisecond, Entries: []Entry{{Tag: call.Tag(), Data: []byte("ok")}}}
+	if got := hex.EncodeToString(reply.Encode()); got != "02010300000000000000070301000e000000000000026f6b00" {
 		t.Errorf("reply is %s", got)
 	}
 }
@@ -50,14 +50,18 @@ func TestMessagesHaveTheirPublishedEncoding(t *testing.T) {
 func FuzzAnyBytesDecodeSafely(f *testing.F) {
 	m := square(f)
 	f.Add((&CallMessage{Number: 1, Audience: []byte{8}}).Encode())
-	f.Add(EncodeReplies(ReplyMessage{Payload: []byte("ok")}))
+	f.Add((&Bundle{Entries: []Entry{{Form: Batched, Data: []byte("ok")}}}).Encode())
 	f.Add([]byte{0xff})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if call, err := DecodeCall(data); err == nil && !bytes.Equal(call.Encode(), data) {
 			t.Error("a call has two encodings")
 		}
-		if replies, err := DecodeReplies(data); err == nil && !bytes.Equal(EncodeReplies(replies...), data) {
+		var replies Bundle
+		if err := replies.Decode(data); err == nil && !bytes.Equal(replies.Encode(), data) {
 			t.Error("replies have two encodings")
+		}
+		for i := range replies.Entries {
+			Template{Purpose: core.PurposeBallot}.restore(1, &replies, &replies.Entries[i])
 		}
 		path := routeInTree(m, 0, data, 3)
 		for i := 1; i < len(path); i++ {

@@ -38,6 +38,7 @@ func (from caller) certify(c *Call, digest keys.Hash, onReport func(int, *Report
 			collected.add(member, reply.Assent)
 		}
 	}, func(certificates map[keys.Hash]tally.Certificate) { done(certificates[digest]) })
+	collected.expect = from.expecting(tally.PurposeAssent, digest)
 	collected.ask(c)
 	return collected
 }
@@ -49,10 +50,10 @@ func (c *assents) stop() {
 }
 
 func (c *assents) add(member int, assent *tally.Assent) {
-	if _, tried := c.byMember[member]; !tried {
+	c.answer(member)
+	if c.byMember[member] == nil && !c.spoilers[c.term()].Has(member) {
 		c.byMember[member] = assent
 		c.members.Add(member)
-		c.answer(member)
 	}
 }
 
@@ -77,7 +78,7 @@ func (c *assents) sumUp() {
 		for _, assent := range bad {
 			member, _ := c.Member(assent.Statement.Host)
 			c.members.Remove(member)
-			c.env.Standing.Report(tally.Forgery(&assent.Statement))
+			c.noteSpoiler(member, assent)
 		}
 		switch {
 		case c.stopped:
@@ -88,6 +89,23 @@ func (c *assents) sumUp() {
 			c.certified(certificates)
 		}
 	})
+}
+
+// term names the electorate, as a slot without a number.
+func (from caller) term() tally.Slot {
+	return tally.Slot{Authority: from.Slot.Authority, Term: from.Slot.Term}
+}
+
+// noteSpoiler does without a member's shares for the rest of the term. A share that came without a signature
+// proves nothing to others, but this host knows who sent it, and hunts for each such member only once.
+func (c *assents) noteSpoiler(member int, assent *tally.Assent) {
+	spoilers := c.spoilers[c.term()]
+	spoilers.Add(member)
+	c.spoilers[c.term()] = spoilers
+	c.env.Log.Warn("a voter sent a false signature share", "authority", c.Name, "host", c.hostName(assent.Statement.Host))
+	if assent.Statement.Signature != (keys.Signature{}) {
+		c.env.Standing.Report(tally.Forgery(&assent.Statement))
+	}
 }
 
 // sumAssents returns a certificate for each digest, or nil if any is wrong.

@@ -12,9 +12,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 )
 
-// maxRepliesEach is how many different replies one voter may make a caller handle. Two make a proof.
-const maxRepliesEach = 4
-
 // caller makes a run of calls to one electorate, such as the steps of a round.
 type caller struct {
 	*Service
@@ -45,35 +42,43 @@ func (from caller) announce(call *Call) {
 	from.series.Call(gather.Request{Payload: call.Encode(), Listeners: listeners})
 }
 
-// inquiry is one call to an electorate, and the checking of its replies' signatures.
+// inquiry is one call to an electorate, and the checking of its replies.
 type inquiry struct {
 	caller
 	call *gather.Call
+	// expect describes the usual reply.
+	expect gather.Template
 	// answered holds the members that need no further retry.
 	answered wire.Bits
-	// onReply gets each distinct reply that a member signed. afterReplies follows each batch of them.
+	// onReply gets each distinct reply of a member. afterReplies follows each batch of them.
 	onReply      func(member int, reply Reply)
 	afterReplies func()
 
-	// queue holds replies that wait to be checked, and unchecked the hosts that they name.
+	// queue holds replies that wait to be checked, and unchecked the hosts that they are from.
 	queue     []Reply
 	unchecked map[core.HostID]int
 	checking  bool
-	seen      map[keys.Hash]bool
-	counts    map[source]int
 	stopped   bool
 }
 
 func (from caller) newInquiry(onReply func(int, Reply), afterReplies func()) *inquiry {
-	return &inquiry{
-		caller: from, onReply: onReply, afterReplies: afterReplies,
-		seen: map[keys.Hash]bool{}, counts: map[source]int{}, unchecked: map[core.HostID]int{},
-	}
+	return &inquiry{caller: from, onReply: onReply, afterReplies: afterReplies, unchecked: map[core.HostID]int{}}
+}
+
+// expecting returns the template of the statements about this slot whose bodies go on with a hash.
+func (from caller) expecting(purpose keys.Purpose, hash keys.Hash) gather.Template {
+	var w wire.Writer
+	from.Slot.Put(&w)
+	w.Raw(hash[:])
+	return gather.Template{Purpose: purpose, Prefix: w}
 }
 
 func (q *inquiry) ask(c *Call) {
+	if c.Kind == CallMotion {
+		q.expect = q.expecting(tally.PurposeBallot, c.Value.Motion.Hash)
+	}
 	q.call = q.series.Call(gather.Request{
-		Payload: c.Encode(), Voters: hostsOf(q.Electorate), Listeners: q.Openers, Slow: c.Kind == CallMotion, OnReply: q.receive,
+		Payload: c.Encode(), Voters: hostsOf(q.Electorate), Listeners: q.Openers, Slow: c.Kind == CallMotion, Expect: q.expect, OnReply: q.receive,
 		Wanted: func(voter core.HostID) bool {
 			member, _ := q.Member(voter)
 			return !q.answered.Has(member) && q.unchecked[voter] == 0
@@ -96,11 +101,9 @@ func (q *inquiry) stop() {
 	}
 }
 
-// receive queues a reply. Each voter has its own share of the queue, and a second for the copies that it floods.
-// Relays that collude can use up the first in its name, but then it is still wanted, and will flood.
-func (q *inquiry) receive(from core.HostID, signed bool, data []byte) {
-	id, sender := keys.Sum(data), source{from, signed}
-	if q.stopped || q.seen[id] || q.counts[sender] >= maxRepliesEach {
+// receive queues a reply. Gather has shown who sent it, and bounds how many each voter sends.
+func (q *inquiry) receive(from core.HostID, data []byte) {
+	if q.stopped {
 		return
 	}
 	reply, err := DecodeReply(data)
@@ -108,13 +111,12 @@ func (q *inquiry) receive(from core.HostID, signed bool, data []byte) {
 		return
 	}
 	statement := reply.Statement()
-	if _, ok := q.Member(statement.Host); !ok || statement.Host != from || tally.ReadSlot(wire.NewReader(statement.Body)) != q.Slot {
+	_, isMember := q.Member(from)
+	if !isMember || statement.Host != from || tally.ReadSlot(wire.NewReader(statement.Body)) != q.Slot {
 		return
 	}
-	q.seen[id] = true
-	q.counts[sender]++
 	q.queue = append(q.queue, reply)
-	q.unchecked[statement.Host]++
+	q.unchecked[from]++
 	q.checkQueue()
 }
 
@@ -125,30 +127,46 @@ func (q *inquiry) checkQueue() {
 	}
 	replies, chain, a := q.queue, q.env.Chain, q.Agreement
 	q.queue, q.checking = nil, true
-	batch, valid := make([]keys.Signed, len(replies)), []bool(nil)
-	q.env.Work(core.Urgent, func() {
-		for i, reply := range replies {
-			batch[i], _ = reply.Statement().Signed(chain) // On an error the key is zero, which no host holds.
-		}
-		valid = a.Manifest.Suite.VerifyBatch(batch)
-		for i, reply := range replies {
-			if valid[i] {
-				expectShares(a.Manifest.Suite, reply)
-			}
-		}
-	}, func() {
+	var genuine []Reply
+	q.env.Work(core.Urgent, func() { genuine = checkReplies(chain, a, replies) }, func() {
 		q.checking = false
-		for i, reply := range replies {
+		for _, reply := range replies {
 			q.unchecked[reply.Statement().Host]--
-			if valid[i] && !q.stopped && q.Holds(reply.Statement().Host, batch[i].Key) {
-				q.accept(reply)
-			}
+		}
+		for _, reply := range genuine {
+			q.accept(reply)
 		}
 		if !q.stopped {
 			q.afterReplies()
 			q.checkQueue()
 		}
 	})
+}
+
+// checkReplies returns the replies that the electorate's keys signed. A bare share needs
+// no signature: its sender is known, and the share is checked as part of a sum.
+func checkReplies(chain *manifest.Chain, a tally.Agreement, replies []Reply) (genuine []Reply) {
+	var signed []Reply
+	var batch []keys.Signed
+	for _, reply := range replies {
+		if reply.Assent != nil {
+			genuine = append(genuine, reply)
+			continue
+		}
+		check, err := reply.Statement().Signed(chain)
+		if err == nil && a.Holds(reply.Statement().Host, check.Key) {
+			signed, batch = append(signed, reply), append(batch, check)
+		}
+	}
+	for i, valid := range a.Manifest.Suite.VerifyBatch(batch) {
+		if valid {
+			genuine = append(genuine, signed[i])
+		}
+	}
+	for _, reply := range genuine {
+		expectShares(a.Manifest.Suite, reply)
+	}
+	return genuine
 }
 
 // expectShares decodes a reply's shares while others are on their way, so that the last one holds up the next step only briefly.
@@ -163,9 +181,20 @@ func expectShares(suite keys.Suite, reply Reply) {
 	}
 }
 
+// accept passes a reply on, unless its incarnation is shut out.
 func (q *inquiry) accept(reply Reply) {
+	if q.stopped {
+		return
+	}
 	statement := reply.Statement()
-	if q.env.Presence.Observe(statement) {
+	var current bool
+	if reply.Assent != nil {
+		newest, _ := q.env.Presence.Newest(statement.Host)
+		current = statement.Incarnation.Compare(newest) >= 0
+	} else {
+		current = q.env.Presence.Observe(statement)
+	}
+	if current {
 		member, _ := q.Member(statement.Host)
 		q.onReply(member, reply)
 	}

@@ -22,14 +22,14 @@ func TestForgedRepliesDoNotCrowdOutGenuineOnes(t *testing.T) {
 		deliver(p)
 		if call := callIn(p.Payload); call != nil && call.Kind <= round.CallCommit && p.Origin == 0 {
 			message, _ := gather.DecodeCall(p.Payload)
-			var replies []gather.ReplyMessage
+			var replies gather.Bundle
 			for i := range 32 {
 				forged := &tally.Assent{Slot: call.Slot}
 				forged.Sign(env.Sign)
 				forged.Statement.Host = core.HostID(1 + i%2)
-				replies = append(replies, gather.ReplyMessage{Nonce: message.Incarnation.Nonce, Number: message.Number, Payload: tally.Encode(forged)})
+				replies.Entries = append(replies.Entries, gather.Entry{Tag: message.Tag(), Data: tally.Encode(forged)})
 			}
-			spam = gather.EncodeReplies(replies...)
+			spam = replies.Encode()
 		}
 	}
 	var send func()

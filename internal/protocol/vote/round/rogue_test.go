@@ -44,7 +44,7 @@ func (r *rogue) ask(call *round.Call, hosts ...core.HostID) (replies []round.Rep
 	got := map[core.HostID][]byte{}
 	r.world.Hosts[0].Do(func(n *node.Node) {
 		n.Gather.NewSeries(0, r.env.Now()+50*time.Millisecond).Call(gather.Request{
-			Payload: call.Encode(), Voters: hosts, OnReply: func(from core.HostID, _ bool, reply []byte) { got[from] = reply },
+			Payload: call.Encode(), Voters: hosts, OnReply: func(from core.HostID, reply []byte) { got[from] = reply },
 		})
 	})
 	r.Run(60 * time.Millisecond)
@@ -184,13 +184,15 @@ func (s badShares) SignShare(seats []int, digest keys.Hash) keys.Share {
 	return s.Signer.SignShare(seats, digest)
 }
 
-func TestBadShareIsFoundAndConvictsWithoutCostingTheRound(t *testing.T) {
+// A false ballot convicts. A false share of a certificate comes without a signature, so the opener only does without its sender.
+func TestBadShareIsFoundWithoutCostingTheRound(t *testing.T) {
 	for step := range 3 {
 		t.Run(fmt.Sprint("step ", step+1), func(t *testing.T) {
 			w := newWorld(t, 7)
 			w.guilty[3] = true
 			env := w.Hosts[3].Node.Env
-			env.Signer = badShares{env.Signer, &step}
+			good := step
+			env.Signer = badShares{env.Signer, &good}
 			for _, slow := range []core.HostID{5, 6} { // So that the forger is among the first quorum.
 				w.Hosts[slow].WorkTime = 0
 				for _, other := range w.Hosts {
@@ -202,7 +204,15 @@ func TestBadShareIsFoundAndConvictsWithoutCostingTheRound(t *testing.T) {
 			if w.want(round.Saved, w.propose(0), period).Late {
 				t.Error("the round was late")
 			}
-			w.wantQuarantined(3)
+			if step == 0 {
+				w.wantQuarantined(3)
+				return
+			}
+			good = 3 // Its shares are right again, and nearer than those of the slow hosts.
+			record := w.want(round.Saved, w.propose(0), period).Record
+			if record.Endorsed.Members.Has(3) || record.Committed.Members.Has(3) {
+				t.Error("the opener still tries the forger's shares")
+			}
 		})
 	}
 }

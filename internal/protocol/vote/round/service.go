@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	pacing "github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
@@ -22,11 +23,13 @@ type Service struct {
 	Motions core.Event[Open]
 	Results core.Event[Result]
 
-	env         *core.Env
-	gatherer    *gather.Gatherer
-	lease       lease
-	clock       steadyClock
-	learner     learner
+	env      *core.Env
+	gatherer *gather.Gatherer
+	lease    lease
+	clock    steadyClock
+	learner  learner
+	// spoilers holds, by term, the members that have sent this host a false share.
+	spoilers    map[tally.Slot]wire.Bits
 	authorities map[manifest.AuthorityID]*authority
 	pulls       map[uint64]*pull // By request number. Passes and lookups bound how many there are.
 	allowances  map[inlet]pacing.Allowance
@@ -40,7 +43,7 @@ type Service struct {
 // New returns the service of env's host.
 func New(env *core.Env, gatherer *gather.Gatherer) *Service {
 	s := &Service{
-		env: env, gatherer: gatherer, authorities: map[manifest.AuthorityID]*authority{}, pulls: map[uint64]*pull{},
+		env: env, gatherer: gatherer, spoilers: map[tally.Slot]wire.Bits{}, authorities: map[manifest.AuthorityID]*authority{}, pulls: map[uint64]*pull{},
 		allowances: map[inlet]pacing.Allowance{}, learner: learner{sources: map[source]standing{}},
 		historyMet: env.CatchUp.Need("recent outcomes"),
 	}

@@ -111,7 +111,7 @@ func stallRound(c *campaign) {
 	ReportNobody(c.env)
 	var stalls bySlot[stall]
 	stalled := func(slot tally.Slot) bool { return stalls.held[slot] != nil }
-	c.onOwnAnswers(func(answer *Answer, _ core.Path) bool { return answer.Report == nil || !stalled(answer.Report.Slot) })
+	c.onOwnAnswers(func(answer *Answer) bool { return answer.Report == nil || !stalled(answer.Report.Slot) })
 	Tap(c.env, func(p Parcel) bool {
 		if p.Port == core.PortRound && !c.stopped {
 			if call, err := round.DecodeCall(p.Payload); err == nil && stalled(call.Slot) {

@@ -7,7 +7,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 )
 
 // ownBallot makes an unsigned ballot in which all of this host's seats make one choice. It returns nil if the host has none.
@@ -28,35 +27,28 @@ func contrary(b *tally.Ballot) int {
 }
 
 // onOwnBallots gives handle each ballot of this host's as it leaves. It may change the answer.
-func (c *campaign) onOwnBallots(handle func(a tally.Agreement, answer *Answer, path core.Path)) {
+func (c *campaign) onOwnBallots(handle func(a tally.Agreement, answer *Answer)) {
 	ReportNobody(c.env)
-	c.onOwnAnswers(func(answer *Answer, path core.Path) bool {
+	c.onOwnAnswers(func(answer *Answer) bool {
 		if answer.Ballot == nil || answer.Ballot.Statement.Host != c.env.Self {
 			return true
 		}
 		if a, err := tally.Of(c.env.Chain, answer.Ballot.Slot); err == nil && a.OwnSeats(answer.Ballot) {
-			handle(a, answer, path)
+			handle(a, answer)
 		}
 		return true
 	})
 }
 
-// beside sends one more reply to an answer's caller, past any hook of the campaigns.
-func (c *campaign) beside(answer *Answer, ballot *tally.Ballot, path core.Path) bool {
-	message := answer.Message
-	message.Payload = tally.Encode(ballot)
-	return path != nil && c.Node.Relay.Send(path, core.PortGather, core.ClassRound, gather.EncodeReplies(message))
-}
-
 // equivocateBallot follows each ballot with a contrary one, which avoids the first one's relays where it can.
 func equivocateBallot(c *campaign) {
 	atlases := route.NewAtlases(c.env)
-	c.onOwnBallots(func(a tally.Agreement, answer *Answer, path core.Path) {
+	c.onOwnBallots(func(a tally.Agreement, answer *Answer) {
 		other := c.ownBallot(a, answer.Ballot.Motion, contrary(answer.Ballot))
 		other.Sign(c.env.Sign)
-		atlas, opener := atlases.Current(), answer.Message.Caller
-		detour := route.Hosts(atlas.Cheapest(int(c.env.Self), route.Shunning(atlas.Cost, path)).Path(int(opener)))
-		if c.beside(answer, other, detour) && !c.colludes(opener) {
+		atlas, opener := atlases.Current(), answer.To.Caller
+		detour := route.Hosts(atlas.Cheapest(int(c.env.Self), route.Shunning(atlas.Cost, answer.To.Route())).Path(int(opener)))
+		if answer.To.SendBy(detour, tally.Encode(other)) && !c.colludes(opener) {
 			c.offend(opener)
 		}
 	})
@@ -65,7 +57,7 @@ func equivocateBallot(c *campaign) {
 // forgeVote sends, in place of each ballot, one for the next member's seats or one
 // with a wrong share, by turns. It also sends one in that member's own name, which proves nothing.
 func forgeVote(c *campaign) {
-	c.onOwnBallots(func(a tally.Agreement, answer *Answer, path core.Path) {
+	c.onOwnBallots(func(a tally.Agreement, answer *Answer) {
 		member, _ := a.Member(c.env.Self)
 		victim, genuine := (member+1)%len(a.Members), answer.Ballot
 		stolen := a.NewBallot(c.env.Signer, victim, &tally.Motion{Hash: genuine.Motion}, slices.Repeat([]int{contrary(genuine)}, len(a.Members[victim].Agents)))
@@ -75,13 +67,13 @@ func forgeVote(c *campaign) {
 			forged.Motion = genuine.Motion
 		}
 		forged.Sign(c.env.Sign)
-		answer.Message.Payload = tally.Encode(&forged)
+		answer.Payload = tally.Encode(&forged)
 
 		pretender := core.Env{Self: a.Members[victim].Host, Signer: c.env.Signer, Chain: c.env.Chain}
 		pretender.Incarnation, _ = c.env.Presence.Newest(pretender.Self)
 		stolen.Sign(pretender.Sign)
-		c.beside(answer, stolen, path)
-		if opener := answer.Message.Caller; !c.colludes(opener) {
+		answer.To.SendBy(answer.To.Route(), tally.Encode(stolen))
+		if opener := answer.To.Caller; !c.colludes(opener) {
 			c.offend(opener)
 		}
 	})

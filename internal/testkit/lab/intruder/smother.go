@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
 )
 
 const (
@@ -34,10 +35,8 @@ func smother(c *campaign) {
 	aside := &core.Env{Self: env.Self, Incarnation: core.Incarnation{Number: 1 << 62}, Signer: env.Signer, Chain: env.Chain}
 	s := &smotherer{campaign: c, sealer: block.NewSealer(aside, block.NewStamps(aside)), overheard: map[core.HostID][]byte{}}
 	c.leaving = func(_ core.HostID, packet *block.Packet) bool {
-		for _, answer := range AnswersIn(packet.Entry.Port(), payloadOf(packet)) {
-			if !c.colludes(packet.Entry.Origin()) && len(s.overheard) < hoardSize {
-				s.overheard[packet.Entry.Origin()] = slices.Clone(answer.Message.Payload)
-			}
+		if isKind(packet, scenario.OnlyReplies) && !packet.Flooded && !c.colludes(packet.Entry.Origin()) && len(s.overheard) < hoardSize {
+			s.overheard[packet.Entry.Origin()] = slices.Clone(packet.Payload())
 		}
 		return true
 	}
@@ -87,7 +86,9 @@ func (s *smotherer) answerForAll(opener core.HostID, message gather.CallMessage,
 			continue
 		}
 		path := route.Hosts(slices.Concat(inward, onward))
-		packets = append(packets, block.NewPacket(path, core.PortGather, core.ClassRound, s.env.Rand.Uint32(), s.falseReplies(m.Host, opener, message, call)))
+		for _, reply := range s.falseReplies(m.Host, opener, message, call) {
+			packets = append(packets, block.NewPacket(path, core.PortGather, core.ClassRound, s.env.Rand.Uint32(), reply))
+		}
 	}
 	for some := range slices.Chunk(packets, packetsPerTicket) {
 		s.sealer.Forget(partner)
@@ -96,19 +97,21 @@ func (s *smotherer) answerForAll(opener core.HostID, message gather.CallMessage,
 	}
 }
 
-// falseReplies returns a packet of well-formed replies to a call: the voter's answer to an
-// earlier one if this host has seen any, and reports in its name that it never signed.
-func (s *smotherer) falseReplies(voter, opener core.HostID, message gather.CallMessage, call *round.Call) []byte {
+// falseReplies returns well-formed replies to a call: the voter's answer to an earlier one if this
+// host has seen any, as it was and under this call's tag, and reports in its name that it never signed.
+func (s *smotherer) falseReplies(voter, opener core.HostID, message gather.CallMessage, call *round.Call) (replies [][]byte) {
+	var earlier gather.Bundle
+	if heard := s.overheard[voter]; len(heard) > gather.MACSize && earlier.Decode(heard[:len(heard)-gather.MACSize]) == nil && len(earlier.Entries) > 0 {
+		earlier.Entries[0].Caller, earlier.Entries[0].Tag = opener, message.Tag()
+		replies = append(replies, heard, append(earlier.Encode(), heard[len(heard)-gather.MACSize:]...))
+	}
 	pretender := &core.Env{Self: voter, Signer: s.env.Signer, Chain: s.env.Chain}
 	pretender.Incarnation, _ = s.env.Presence.Newest(voter)
-	replies := make([]gather.ReplyMessage, junkPerVoter)
-	for i := range replies {
-		payload := s.overheard[voter]
-		if i > 0 || payload == nil {
-			pretender.Incarnation.Nonce += uint64(i)
-			payload = (&round.Report{Slot: call.Slot}).Sign(pretender.Sign)
-		}
-		replies[i] = gather.ReplyMessage{Caller: opener, Nonce: message.Incarnation.Nonce, Number: message.Number, Payload: payload}
+	for len(replies) < junkPerVoter {
+		report := (&round.Report{Slot: call.Slot}).Sign(pretender.Sign)
+		junk := gather.Bundle{Entries: []gather.Entry{{Caller: opener, Tag: message.Tag(), Data: report}}}
+		replies = append(replies, append(junk.Encode(), make([]byte, gather.MACSize)...))
+		pretender.Incarnation.Nonce++
 	}
-	return gather.EncodeReplies(replies...)
+	return replies
 }

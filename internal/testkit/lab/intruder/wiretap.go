@@ -5,6 +5,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 )
@@ -37,14 +38,13 @@ func (w wiretap) Flood(scope wire.Bits, port core.Port, class core.Class, payloa
 
 // CallIn returns the round's call in a packet, with its wrapping, or nil.
 func CallIn(port core.Port, payload []byte) (gather.CallMessage, *round.Call) {
-	if port != core.PortGather || len(payload) == 0 || payload[0] == gather.KindReplies {
+	if port != core.PortGather {
 		return gather.CallMessage{}, nil
 	}
-	if payload[0] == gather.KindDirectCall {
-		statement, _ := core.DecodeStatement(payload[1:], gather.PurposeDirectCall) // A bad one holds no call.
-		payload = statement.Body
-	}
 	message, err := gather.DecodeCall(payload)
+	if err != nil { // A routed call ends with a MAC.
+		message, err = gather.DecodeCall(payload[:max(0, len(payload)-gather.MACSize)])
+	}
 	if err != nil {
 		return message, nil
 	}
@@ -52,60 +52,38 @@ func CallIn(port core.Port, payload []byte) (gather.CallMessage, *round.Call) {
 	return message, call
 }
 
-// Answer is a voter's reply, with its wrapping.
+// Answer is a voter's reply.
 type Answer struct {
 	round.Reply
-	Message gather.ReplyMessage
+	// Payload is what is sent. To is the call that it answers, and nil at the caller.
+	Payload []byte
+	To      *gather.Incoming
 }
 
-// AnswersIn returns the well-formed replies in a packet.
-func AnswersIn(port core.Port, payload []byte) (answers []Answer) {
-	if port != core.PortGather || len(payload) == 0 || payload[0] != gather.KindReplies {
-		return nil
-	}
-	messages, _ := gather.DecodeReplies(payload)
-	for _, message := range messages {
-		if reply, err := round.DecodeReply(message.Payload); err == nil {
-			answers = append(answers, Answer{reply, message})
+// TapAnswers lets edit change or drop each well-formed reply of a node's to another host.
+func TapAnswers(n *node.Node, edit func(*Answer) (keep bool)) {
+	send := n.Gather.Reply
+	n.Gather.Reply = func(in *gather.Incoming, payload []byte) {
+		reply, err := round.DecodeReply(payload)
+		answer := Answer{reply, payload, in}
+		if err != nil || in.Caller == n.Env.Self || edit(&answer) {
+			send(in, answer.Payload)
 		}
 	}
-	return answers
 }
 
-// edited returns a packet of the answers that keep lets through, which it may have changed, or nil if there are none.
-func edited(answers []Answer, keep func(*Answer) bool) []byte {
-	var kept []gather.ReplyMessage
-	for _, answer := range answers {
-		if keep(&answer) {
-			kept = append(kept, answer.Message)
-		}
-	}
-	if len(kept) == 0 {
-		return nil
-	}
-	return gather.EncodeReplies(kept...)
+func (c *campaign) onOwnAnswers(edit func(*Answer) (keep bool)) {
+	TapAnswers(c.Node, func(answer *Answer) bool { return c.stopped || edit(answer) })
 }
 
-// onOwnAnswers lets edit change or drop each reply of this host's, on its way along path or by flood.
-func (c *campaign) onOwnAnswers(edit func(answer *Answer, path core.Path) (keep bool)) {
-	Tap(c.env, func(p Parcel) bool {
-		answers := AnswersIn(p.Port, p.Payload)
-		if c.stopped || len(answers) == 0 {
-			return p.Send(p.Payload)
-		}
-		payload := edited(answers, func(a *Answer) bool { return edit(a, p.Path) })
-		return payload == nil || p.Send(payload)
-	})
-}
-
-// onAnswers lets keep see or drop each reply that comes to this host.
+// onAnswers lets keep see or drop each reply that comes to this host from another.
 func (c *campaign) onAnswers(keep func(*Answer) bool) {
-	receive := c.env.Ports[core.PortGather]
-	c.env.Ports[core.PortGather] = func(packet core.Packet) {
-		if answers := AnswersIn(packet.Port, packet.Payload); !c.stopped && len(answers) > 0 {
-			packet.Payload = edited(answers, keep)
+	deliver := c.Node.Gather.Deliver
+	c.Node.Gather.Deliver = func(call *gather.Call, from core.HostID, payload []byte) {
+		reply, err := round.DecodeReply(payload)
+		if c.stopped || err != nil || from == c.env.Self || keep(&Answer{Reply: reply, Payload: payload}) {
+			deliver(call, from, payload)
 		}
-		receive(packet)
 	}
 }
 

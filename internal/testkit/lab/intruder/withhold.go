@@ -1,6 +1,7 @@
 package intruder
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -27,8 +28,7 @@ func isKind(packet *block.Packet, only string) bool {
 	case scenario.OnlyVotes:
 		return class == core.ClassRound
 	case scenario.OnlyReplies:
-		_, err := gather.DecodeReplies(payloadOf(packet))
-		return packet.Entry.Port() == core.PortGather && err == nil
+		return packet.Entry.Port() == core.PortGather && bytes.HasPrefix(payloadOf(packet), []byte{gather.KindReplies})
 	case scenario.OnlyProofs:
 		return class == core.ClassProof
 	case scenario.OnlyMessages:

@@ -113,10 +113,11 @@ func (l *ledger) overhear(env *core.Env, p intruder.Parcel) {
 		}
 		l.noteCall(env, call)
 	}
-	for _, answer := range intruder.AnswersIn(p.Port, p.Payload) {
-		if !w.colludes(env.Self) && l.noteStatement(answer.Statement()) {
-			l.noteReply(env, answer.Reply)
-		}
+}
+
+func (l *ledger) overhearAnswer(env *core.Env, answer *intruder.Answer) {
+	if !l.w.colludes(env.Self) && l.noteStatement(answer.Statement()) {
+		l.noteReply(env, answer.Reply)
 	}
 }
 

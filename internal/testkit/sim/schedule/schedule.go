@@ -141,6 +141,10 @@ func (w *world) build(env *core.Env) *node.Node {
 		w.ledger.overhear(env, p)
 		return p.Send(p.Payload)
 	})
+	intruder.TapAnswers(n, func(answer *intruder.Answer) bool {
+		w.ledger.overhearAnswer(env, answer)
+		return true
+	})
 	w.interfere(env)
 	w.vote(n)
 	w.history.started(env.Self, w.Now())

@@ -1,0 +1,55 @@
+package core
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+)
+
+// A voter that floods several ballots signs them once. Each is still a statement of its own, which
+// carries the leaves of the whole batch, so every proof about a ballot works on it as on any other.
+const (
+	// PurposeBallot marks the only statements that may be signed in a batch.
+	PurposeBallot keys.Purpose = "ballot"
+	// PurposeBatch marks the signature of a batch, whose body is its leaves.
+	PurposeBatch keys.Purpose = "ballot batch"
+	// batchedBallot stands for PurposeBallot in the encoding of a statement that has a Batch.
+	batchedBallot = "batched ballot"
+
+	// LeafSize is enough against a second preimage. Only the signer could find a collision, since a ballot holds its shares.
+	LeafSize = 16
+	// MaxBatch is the most leaves in a batch.
+	MaxBatch = 128
+)
+
+func (s *Statement) batched() bool { return len(s.Batch) > 0 && s.Purpose == PurposeBallot }
+
+// Leaf returns what stands for the statement in a batch.
+func (s *Statement) Leaf(m *manifest.Manifest) []byte {
+	digest := s.Digest(m)
+	return digest[:LeafSize]
+}
+
+func (s *Statement) inBatch(digest keys.Hash) bool {
+	for leaf := range slices.Chunk(s.Batch, LeafSize) {
+		if bytes.Equal(leaf, digest[:LeafSize]) {
+			return true
+		}
+	}
+	return false
+}
+
+// BundlesPerPeriod is the most floods of replies that a voter sends in ShortestPeriod, after a burst.
+const BundlesPerPeriod = 24
+
+// ShortestPeriod returns the shortest period of any authority, and at most two seconds.
+func ShortestPeriod(m *manifest.Manifest) time.Duration {
+	shortest := 2 * time.Second
+	for i := range m.Authorities {
+		shortest = min(shortest, m.Authorities[i].Period)
+	}
+	return shortest
+}

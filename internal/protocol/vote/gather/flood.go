@@ -1,0 +1,178 @@
+package gather
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
+)
+
+const (
+	// Each bundle costs every host a signature check, so a voter's bundles are spaced by the size of the
+	// mesh: gapPerHost apart at least, and after a burst intervalPerHost apart. The first waits a quarter of a gap.
+	gapPerHost      = 60 * time.Microsecond
+	intervalPerHost = 125 * time.Microsecond
+	bundleBurst     = 8
+	// maxInBundle keeps the proof against a batched ballot small.
+	maxInBundle = core.MaxBatch
+
+	// maxFloodsEach is how often one reply is flooded, since a link that resets loses it.
+	maxFloodsEach = 3
+	// floodsPerSlot is what a voter floods for an opener in each slot: three steps, and a repeat of each.
+	floodsPerSlot = 6
+	// Everything else, closers' replies above all, shares a fixed allowance of bytes in each period.
+	spareBytesPerPeriod = 2 << 10
+	spareBurstPeriods   = 2
+)
+
+// outbox holds the replies that wait to be flooded. Each held call is in it at most once.
+type outbox struct {
+	waiting        []*Incoming
+	timer          core.Timer
+	lastAt         time.Duration
+	bundles, spare pace.Allowance
+}
+
+func (in *Incoming) flood() {
+	g := in.g
+	onItsWay := in.floods > 0 && g.env.Now()-in.floodedAt < in.latest.Lasts/timeoutShare
+	if onItsWay || in.floods == maxFloodsEach || slices.Contains(g.outbox.waiting, in) {
+		return
+	}
+	g.outbox.waiting = append(g.outbox.waiting, in)
+	g.floodSoon()
+}
+
+// bundleInterval returns the least mean time between a voter's bundles.
+func bundleInterval(m *manifest.Manifest) time.Duration {
+	return max(intervalPerHost*time.Duration(len(m.Hosts)), core.ShortestPeriod(m)/core.BundlesPerPeriod)
+}
+
+func (g *Gatherer) floodSoon() {
+	o, m, now := &g.outbox, g.env.Manifest(), g.env.Now()
+	if o.timer != nil || len(o.waiting) == 0 {
+		return
+	}
+	gap := gapPerHost * time.Duration(len(m.Hosts))
+	wait := max(gap/4, o.lastAt+gap+g.env.Overload()-now, o.bundles.Wait(now, bundleInterval(m), bundleBurst))
+	o.timer = g.env.After(wait, g.floodWaiting)
+}
+
+// floodWaiting floods, as one bundle, the waiting replies that are still of use and that an allowance covers.
+func (g *Gatherer) floodWaiting() {
+	env, o, now := g.env, &g.outbox, g.env.Now()
+	b, size := Bundle{Manifest: env.Manifest().Number, Incarnation: env.Incarnation}, 0
+	// Callers take turns at the spare allowance.
+	slices.SortStableFunc(o.waiting, func(a, b *Incoming) int { return cmp.Compare(a.caller.servedAt, b.caller.servedAt) })
+	o.waiting = slices.DeleteFunc(o.waiting, func(in *Incoming) bool {
+		if !in.ofUse() {
+			return true
+		}
+		entry := in.shorten(in.reply, true)
+		bytes := entryOverhead + len(entry.Data)
+		if len(b.Entries) == maxInBundle || size+bytes > MaxPayload+entryOverhead || !in.pay(entry.Form, bytes) {
+			return false
+		}
+		b.Entries, size = append(b.Entries, entry), size+bytes
+		in.floods, in.floodedAt = in.floods+1, now
+		return true
+	})
+	if o.timer, o.lastAt = nil, now; len(b.Entries) > 0 {
+		b.sign(env)
+		o.bundles.Spend(now, bundleInterval(env.Manifest()))
+		env.Net.Flood(nil, core.PortGather, core.ClassRound, b.Encode())
+		g.stats.ReplyFloods++
+		g.stats.FloodedReplies += uint64(len(b.Entries))
+	} else {
+		o.lastAt += bundleInterval(env.Manifest()) // What is left waits for the spare allowance.
+	}
+	g.floodSoon()
+}
+
+// pay charges a flooded reply to its caller's allowance as an opener, or else to the spare one.
+func (in *Incoming) pay(form Form, bytes int) bool {
+	m, id, now := in.g.env.Manifest(), in.latest.Authority, in.g.env.Now()
+	if form != Whole && int(id) < len(m.Authorities) && slices.Contains(m.Authorities[id].Openers, in.Caller) {
+		floods := in.caller.floods[id]
+		if floods.Take(now, m.Authorities[id].Period/floodsPerSlot, 2*floodsPerSlot) {
+			in.caller.floods[id] = floods
+			return true
+		}
+	}
+	period, spare := core.ShortestPeriod(m), &in.g.outbox.spare
+	if spare.Debt(now) >= spareBurstPeriods*period {
+		return false
+	}
+	spare.Spend(now, period*time.Duration(bytes)/spareBytesPerPeriod)
+	in.caller.servedAt = now
+	return true
+}
+
+// sides is how the mesh falls apart without this host.
+type sides struct {
+	atlas *route.Atlas
+	// of gives each host's side, and neighbours this host's neighbours on each.
+	of         []int
+	neighbours []wire.Bits
+	scratch    Bundle
+}
+
+func (s *sides) fit(atlas *route.Atlas, self int) {
+	if s.atlas != nil && s.atlas.Graph == atlas.Graph {
+		return
+	}
+	parts := atlas.Without(func(v int) bool { return v == self }).Components()
+	// Side 0 is this host, and any that is not in the mesh.
+	s.atlas, s.of, s.neighbours = atlas, make([]int, atlas.Len()), make([]wire.Bits, 1+len(parts))
+	for i, part := range parts {
+		for _, v := range part {
+			s.of[v] = 1 + i
+		}
+	}
+	for _, v := range atlas.Neighbours(self) {
+		s.neighbours[s.of[v]].Add(v)
+	}
+}
+
+// steer implements core.Env.SteerReplies. A bundle goes on only towards callers that may still want one of its replies.
+func (g *Gatherer) steer(payload []byte) (onward wire.Bits, replies bool) {
+	if len(payload) == 0 || payload[0] != KindReplies {
+		return nil, false
+	}
+	s, b := &g.sides, &g.sides.scratch
+	if b.Decode(payload) != nil {
+		return nil, true
+	}
+	s.fit(g.atlases.Current(), int(g.env.Self))
+	last := -1
+	for i := range b.Entries {
+		e := &b.Entries[i]
+		if int(e.Caller) >= len(s.of) || s.of[e.Caller] == last || g.isOver(e) {
+			continue
+		}
+		last = s.of[e.Caller]
+		onward.Add(int(g.env.Self))
+		for v := range s.neighbours[last].All() {
+			onward.Add(v)
+		}
+	}
+	return onward, true
+}
+
+// isOver reports whether this host knows, from the caller itself, that a reply is of no more use.
+func (g *Gatherer) isOver(e *Entry) bool {
+	if e.Caller == g.env.Self {
+		return g.calls[e.Tag] == nil
+	}
+	c := g.callers[e.Caller]
+	if c == nil {
+		return false
+	}
+	heard := c.find(e.Tag)
+	return heard != nil && heard.until <= g.env.Now()
+}

@@ -1,0 +1,153 @@
+package gather
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+const (
+	// goodCallsToLeave is how many calls in a row the tree must serve as well as the floods did: those of one round.
+	goodCallsToLeave = 3
+	// stepsTimed is how many places in a series have their own estimate of voters' working time.
+	stepsTimed = 3
+	// reviewMargin is how long the last replies get, beyond as long again as the call took.
+	reviewMargin = 100 * time.Millisecond
+)
+
+// electorate is what a caller remembers about reaching one authority's voters.
+type electorate struct {
+	authority manifest.AuthorityID
+	// goodCallsOwed is 0 in tree mode. In flood mode it counts down the calls that end it.
+	goodCallsOwed int
+	// roundTrip is the time that two thirds of the voters need to hear a call and be
+	// heard by the tree, and work what they add to that at each step. Zero is unknown.
+	roundTrip time.Duration
+	work      [stepsTimed]time.Duration
+	// unrouted holds the voters whose last reply the tree did not bring. Those in silent were not heard at all.
+	unrouted, silent wire.Bits
+}
+
+func (e *electorate) flooding() bool { return e.goodCallsOwed > 0 }
+
+// arrivals is how and when the replies to one call came.
+type arrivals struct {
+	// heard holds the voters that have replied in any way. Those in routed did by the tree,
+	// and those in passed no later than is fair beside their flood.
+	heard, routed, passed wire.Bits
+	// floodedAt holds the call's age at each flood that came before the tree's copy.
+	floodedAt map[core.HostID]time.Duration
+	// took holds the age at each reply by the tree, and held the voter's own part of it.
+	took, held []time.Duration
+	// lasted is the age at which the call had the replies that it needed.
+	lasted   time.Duration
+	needed   int
+	reviewed bool
+}
+
+// fairBeside returns how long the tree may take over what has come in the given time. Its paths are not the shortest.
+func fairBeside(took time.Duration) time.Duration { return took*3/2 + timeoutMargin }
+
+func (c *Call) noteArrival(p core.Packet, held time.Duration) {
+	v, age := int(p.Origin), c.age()
+	if !p.Flooded && c.series.tree.isBypass(p.Path) {
+		return // The voter stays silent by every other way, and so keeps its bypass.
+	}
+	first := !c.heard.Has(v)
+	c.heard.Add(v)
+	switch {
+	case p.Flooded && first:
+		if c.floodedAt == nil {
+			c.floodedAt = map[core.HostID]time.Duration{}
+		}
+		if c.floodedAt[p.Origin] = age; c.message.Attempt > 0 && !c.message.FloodAll && !c.stopped {
+			c.enterFloodMode()
+		}
+	case !p.Flooded && !c.routed.Has(v):
+		c.routed.Add(v)
+		c.took, c.held = append(c.took, age), append(c.held, min(held, age))
+		if len(c.took) == 2*len(c.voters)/3+1 && !c.reviewed {
+			c.timeTree()
+		}
+		flooded, overtaken := c.floodedAt[p.Origin]
+		if c.series.tree.names(p.Path) && (!overtaken || age <= fairBeside(flooded)) {
+			c.passed.Add(v)
+		}
+	}
+}
+
+func (c *Call) enterFloodMode() {
+	if e := c.series.electorate; !e.flooding() {
+		c.g.env.Log.Debug("replies are flooded from now on", "authority", e.authority)
+	}
+	c.series.electorate.goodCallsOwed = goodCallsToLeave
+	c.g.noteTrouble()
+}
+
+// review compares what the tree and the floods brought, once every reply has had time to come.
+func (c *Call) review() {
+	if c.reviewed {
+		return
+	}
+	c.reviewed = true
+	e := c.series.electorate
+	inTime, _ := slices.BinarySearch(c.took, fairBeside(c.lasted))
+	switch {
+	case inTime < c.needed && c.needsFloods():
+		c.enterFloodMode()
+	case e.flooding():
+		e.goodCallsOwed--
+	}
+	// A call that was stopped early has not waited for voters that think.
+	silenceCounts := !c.request.Slow || c.series.left() <= 0
+	var lost wire.Bits
+	for _, voter := range c.voters {
+		switch v := int(voter); {
+		case c.passed.Has(v):
+			e.unrouted.Remove(v)
+			e.silent.Remove(v)
+		case c.heard.Has(v):
+			lost.Add(v)
+			e.unrouted.Add(v)
+			e.silent.Remove(v)
+		case silenceCounts:
+			lost.Add(v)
+			e.unrouted.Add(v)
+			e.silent.Add(v)
+		}
+	}
+	asked := func(v int) bool {
+		_, ok := c.sent[core.HostID(v)]
+		return ok
+	}
+	for v := range slices.Clone(e.unrouted).All() {
+		if !asked(v) {
+			e.unrouted.Remove(v)
+			e.silent.Remove(v)
+		}
+	}
+	c.weigh(lost)
+}
+
+// needsFloods reports whether a call that the tree did not serve would have cost a timeout, or did.
+func (c *Call) needsFloods() bool { return c.message.FloodAll || c.message.Attempt > 0 }
+
+// timeTree moves the estimates to what the tree's replies so far stayed within.
+func (c *Call) timeTree() {
+	var longest time.Duration
+	for i, took := range c.took {
+		longest = max(longest, took-c.held[i])
+	}
+	e := c.series.electorate
+	follow(&e.roundTrip, longest)
+	follow(&e.work[c.step], c.age()-longest)
+}
+
+// follow rises at once and falls slowly: a timeout that is too short adds to
+// the load, and one that is too long costs nothing until an attack.
+func follow(estimate *time.Duration, sample time.Duration) {
+	*estimate = max(sample, *estimate-(*estimate-sample)/8, time.Microsecond)
+}

@@ -1,0 +1,136 @@
+package gather
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/graph"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
+)
+
+const (
+	// untriedCost keeps a troubled caller's tree on links that have delivered.
+	untriedCost = 100 * route.HopCost
+	// troubleLasts is how long after flood mode a caller stays troubled.
+	troubleLasts = 30 * time.Second
+)
+
+// evidence is what replies have shown about the mesh. It is kept apart from the
+// router's, because a relay may drop replies and pass all else.
+type evidence struct {
+	suspicion route.Suspicion
+	// trails holds, by origin, the way by which a flood of replies has come since the last review.
+	trails        map[core.HostID]core.Path
+	troubledUntil time.Duration
+	// down holds the neighbours to which a connection has ended and not come back.
+	down wire.Bits
+}
+
+func (e *evidence) noteTrail(came core.Path) {
+	if e.trails == nil {
+		e.trails = map[core.HostID]core.Path{}
+	}
+	e.trails[came[0]] = came
+}
+
+func (g *Gatherer) suspicion() *route.Suspicion {
+	g.evidence.suspicion.Refresh(g.atlases.Current().Graph, g.env.Now())
+	return &g.evidence.suspicion
+}
+
+// noteTrouble forgets, at the start of an attack, how well relays did before it.
+func (g *Gatherer) noteTrouble() {
+	if g.env.Now() >= g.evidence.troubledUntil {
+		g.suspicion().Distrust()
+	}
+	g.evidence.troubledUntil = g.env.Now() + troubleLasts
+}
+
+// weigh gives suspicion the fate of a call's routes. Deliveries go first, so
+// that each loss falls on those parts of its route that delivered nothing.
+func (c *Call) weigh(lost wire.Bits) {
+	s, tree, trails := c.g.suspicion(), c.series.tree, c.g.evidence.trails
+	for host := range core.HostID(len(c.g.env.Manifest().Hosts)) {
+		if trail := trails[host]; trail != nil {
+			s.Flooded(trail.Reversed())
+		}
+	}
+	clear(trails)
+	if tree.code == nil {
+		return
+	}
+	for voter := range c.passed.All() {
+		s.Passed(tree.route(voter))
+	}
+	for _, d := range c.doubts(lost) {
+		s.Failed(d.path, d.endCleared)
+	}
+}
+
+// namedTree is the routes of a series' replies. Without a code, they go back the way that the call came.
+type namedTree struct {
+	graph.Tree
+	manifest uint64
+	code     []byte
+	hosts    wire.Bits
+	// bypasses lead through removed hosts to voters that nothing else has reached.
+	bypasses []core.Path
+}
+
+// nameTree chooses the routes of a series. Only the authority's own hosts name any: a closer has
+// no share of the load plan and no suspicions, and the way that its call took has just worked.
+func (g *Gatherer) nameTree(atlas *route.Atlas, e *electorate, audience wire.Bits) *namedTree {
+	self, t := int(g.env.Self), &namedTree{manifest: atlas.Manifest.Number}
+	tolls, opens := g.balance.tolls[e.authority]
+	untried := 0
+	if g.env.Now() < g.evidence.troubledUntil {
+		untried = untriedCost
+	}
+	price := g.suspicion().Price(tolled(atlas, tolls), untried)
+	cost := func(from, to int) int {
+		switch base := price(from, to); {
+		case from == self && g.evidence.down.Has(to):
+			return graph.Impassable
+		case base != graph.Impassable && atlas.Convicted(to):
+			return base + 15*untried // Or a few untried hops would cost more than a convict.
+		default:
+			return base
+		}
+	}
+	if opens {
+		t.Tree = atlas.Cheapest(self, cost)
+		hosts := hostsJoining(t.Tree, audience)
+		if code := encodeTree(atlas.Manifest, g.env.Self, t.Tree, hosts); len(code) <= maxTreeBytes {
+			t.code, t.hosts = code, hosts
+		}
+	}
+	t.bypasses = g.findBypasses(atlas, e, t)
+	return t
+}
+
+// route returns the path from the caller to a voter, or nil.
+func (t *namedTree) route(voter int) core.Path {
+	if !t.hosts.Has(voter) {
+		return nil
+	}
+	return route.Hosts(t.Path(voter))
+}
+
+// names reports whether a reply came by its named route, if it has one.
+func (t *namedTree) names(came core.Path) bool {
+	if t.code == nil {
+		return true
+	}
+	for i, host := range came[:len(came)-1] {
+		if !t.hosts.Has(int(host)) || t.Parent[host] != int(came[i+1]) {
+			return false
+		}
+	}
+	return true
+}
+
+func (t *namedTree) holds(hosts wire.Bits) bool {
+	return !slices.ContainsFunc(slices.Collect(hosts.All()), func(v int) bool { return !t.hosts.Has(v) })
+}
