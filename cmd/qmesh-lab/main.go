@@ -32,6 +32,7 @@ func execute(ctx context.Context, args []string) (status int) {
 		newCheckCommand(&status),
 		newIntruderCommand(),
 		newSimulateCommand(&status),
+		newPlayCommand(&status),
 		&cobra.Command{
 			Use: hostproc.Subcommand, Hidden: true,
 			RunE: func(cmd *cobra.Command, _ []string) error { return hostproc.Serve(cmd.Context()) },

@@ -12,12 +12,12 @@ import (
 )
 
 // condition sums up what the events in force do to a host. It needs d.mu.
-func (d *Director) condition(m *fleet.Member) fleet.Condition {
-	c := fleet.Condition{Down: slices.Contains(d.lastKill, m.Host)}
+func (d *Director) condition(host int) fleet.Condition {
+	c := fleet.Condition{Down: slices.Contains(d.lastKill, host)}
 	c.State.SyncDelay = d.plan.Scenario.Hosts.SyncTime
 	for i := range d.effects {
 		e := &d.effects[i]
-		if e.phase != inForce || !slices.Contains(e.hosts, m.Host) {
+		if e.phase != inForce || !slices.Contains(e.hosts, host) {
 			continue
 		}
 		switch e.Do {
@@ -42,12 +42,12 @@ func (d *Director) condition(m *fleet.Member) fleet.Condition {
 		}
 	}
 	for link, l := range d.plan.Links {
-		if l.A == m.Host || l.B == m.Host {
-			c.State.Peers = append(c.State.Peers, d.peer(link, l.A+l.B-m.Host))
+		if l.A == host || l.B == host {
+			c.State.Peers = append(c.State.Peers, d.peer(link, l.A+l.B-host))
 		}
 	}
 	if d.profiling {
-		c.State.Profile = filepath.Join(d.Profiles, m.FileName())
+		c.State.Profile = filepath.Join(d.Profiles, fleet.FileName(d.plan.Hosts[host]))
 	}
 	return c
 }
@@ -56,7 +56,7 @@ func (d *Director) condition(m *fleet.Member) fleet.Condition {
 func (d *Director) peer(link, neighbour int) emulate.Peer {
 	l := d.plan.Links[link]
 	peer := emulate.Peer{
-		Host: neighbour, Remote: d.Fleet.Members[neighbour] == nil,
+		Host: neighbour, Remote: !d.Hosts.Here(neighbour),
 		Shape: emulate.Shape{Delay: l.Delay, Jitter: l.Jitter, BitsPerSecond: l.Rate},
 	}
 	for i := range d.effects {

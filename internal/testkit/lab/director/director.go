@@ -11,7 +11,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/witness"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/fleet"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
@@ -20,9 +22,33 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/voting"
 )
 
+// Hosts are those of one machine, real or simulated.
+type Hosts interface {
+	Here(host int) bool
+	// Up reports whether a host runs here and is not paused.
+	Up(host int) bool
+	// Each calls do for all of them, in any order or at once.
+	Each(do func(host int, h Host) error) error
+	// Install hands a host a longer chain of manifests.
+	Install(ctx context.Context, host int, chain *manifest.Chain) error
+}
+
+// Host is what events can do to one host. fleet.Member describes the methods.
+type Host interface {
+	Become(fleet.Condition) error
+	Spoil(disk string) error
+	Reset(neighbours []int)
+	Clean(keys.Secret, *manifest.Chain) error
+}
+
 // Config is what a director needs.
 type Config struct {
-	Fleet *fleet.Fleet
+	Plan     *plan.Plan
+	Network  *setup.Network
+	Suite    keys.Suite
+	Recorder *history.Recorder
+	Hosts    Hosts
+	Now      func() history.Time
 	// Share tells the other machines of a sighting that sets off an event or shows a new acting host.
 	Share func(voting.Sighting)
 	// Announce is told, in words, of each event's start and end.
@@ -79,8 +105,8 @@ type effect struct {
 
 // New returns a director that has started nothing.
 func New(c Config) *Director {
-	p := c.Fleet.Plan
-	d := &Director{Config: c, plan: p, chain: c.Fleet.Network.Chain, wake: make(chan struct{}, 1)}
+	p := c.Plan
+	d := &Director{Config: c, plan: p, chain: c.Network.Chain, wake: make(chan struct{}, 1)}
 	d.picker = p.NewPicker(func(host int) (witnesses []int) {
 		for _, id := range witness.Draw(d.chain.Latest(), manifest.HostID(host)) {
 			witnesses = append(witnesses, int(id))
@@ -134,12 +160,9 @@ func (d *Director) acting() []int {
 // Run carries out the events until ctx ends.
 func (d *Director) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
-		wait, err := d.step()
+		wait, err := d.Step(ctx)
 		if err != nil {
 			return err
-		}
-		if d.install(ctx) {
-			wait = min(wait, installEvery)
 		}
 		select {
 		case <-time.After(wait):
@@ -148,6 +171,15 @@ func (d *Director) Run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// Step does the next thing that is due, and says how long the director can then wait unless it hears news.
+func (d *Director) Step(ctx context.Context) (wait time.Duration, err error) {
+	wait, err = d.step()
+	if err == nil && d.install(ctx) {
+		wait = min(wait, installEvery)
+	}
+	return wait, err
 }
 
 // step takes the earliest step if it is due, and otherwise says how long that will be.
@@ -160,7 +192,7 @@ func (d *Director) step() (wait time.Duration, err error) {
 			first, due = i, at
 		}
 	}
-	if wait := due - d.Fleet.Time.Now(); wait > 0 {
+	if wait := due - d.Now(); wait > 0 {
 		return wait, nil
 	}
 	switch e := &d.effects[first]; {
@@ -223,9 +255,9 @@ func (d *Director) begin(i int, due history.Time) error {
 	if e.Do.IsAttack() {
 		e.touched = d.colluders()
 	}
-	d.Fleet.Recorder.Update(func(r *history.Record) {
+	d.Recorder.Update(func(r *history.Record) {
 		e.entry = len(r.Effects)
-		r.Effects = append(r.Effects, history.Effect{Event: i, Targets: e.targets, From: d.Fleet.Time.Now(), Until: history.Never})
+		r.Effects = append(r.Effects, history.Effect{Event: i, Targets: e.targets, From: d.Now(), Until: history.Never})
 	})
 	var err error
 	switch e.Do {
@@ -248,23 +280,23 @@ func (d *Director) end(i int) error {
 		err = d.readmit(e.hosts)
 	}
 	err = errors.Join(err, d.apply(e))
-	d.Fleet.Recorder.Update(func(r *history.Record) { r.Effects[e.entry].Until = d.Fleet.Time.Now() })
+	d.Recorder.Update(func(r *history.Record) { r.Effects[e.entry].Until = d.Now() })
 	d.Announce(fmt.Sprintf("%s ends: %s", e.Do, d.describe(e.targets)))
 	return err
 }
 
 // apply brings the hosts that an event touches up to date with it.
 func (d *Director) apply(e *effect) error {
-	return d.Fleet.Each(func(m *fleet.Member) error {
-		if !slices.Contains(e.touched, m.Host) {
+	return d.Hosts.Each(func(host int, m Host) error {
+		if !slices.Contains(e.touched, host) {
 			return nil
 		}
-		err := m.Become(d.condition(m))
+		err := m.Become(d.condition(host))
 		switch {
 		case e.phase == inForce && e.Do == scenario.Kill:
 			err = errors.Join(err, m.Spoil(e.Disk))
 		case e.phase == inForce && e.Do == scenario.ResetLinks:
-			m.Reset(d.farEnds(m.Host, e.targets.Links))
+			m.Reset(d.farEnds(host, e.targets.Links))
 		}
 		return err
 	})
@@ -306,12 +338,12 @@ func (d *Director) LastKill() (killed, survivors []int, err error) {
 			return slices.Contains(d.colluders(), host)
 		})
 	})
-	return killed, slices.DeleteFunc(survivors, func(host int) bool { return !d.Fleet.Up(host) }), err
+	return killed, slices.DeleteFunc(survivors, func(host int) bool { return !d.Hosts.Up(host) }), err
 }
 
 func (d *Director) change(change func()) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	change()
-	return d.Fleet.Each(func(m *fleet.Member) error { return m.Become(d.condition(m)) })
+	return d.Hosts.Each(func(host int, m Host) error { return m.Become(d.condition(host)) })
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
-	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/timeline"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/voting"
 )
 
@@ -42,20 +41,25 @@ func direct(t *testing.T, events string) *Director {
 	for _, name := range p.Hosts {
 		body.Hosts = append(body.Hosts, manifest.Host{Name: name, Address: "127.0.0.1:1"})
 	}
-	f := &fleet.Fleet{Members: make([]*fleet.Member, len(p.Hosts)), Config: fleet.Config{
-		Plan: p, Time: timeline.New(), Recorder: history.NewRecorder(p, history.Machine{Count: 1}),
-		Network: must(setup.Build(keys.Standard, keys.Seed{}, body)),
-	}}
-	return New(Config{Fleet: f, Share: func(voting.Sighting) {}, Announce: func(string) {}})
+	return New(Config{
+		Plan: p, Recorder: history.NewRecorder(p, history.Machine{Count: 1}), Network: must(setup.Build(keys.Standard, keys.Seed{}, body)), Suite: keys.Standard,
+		Hosts: elsewhere{}, Share: func(voting.Sighting) {}, Announce: func(string) {},
+	})
 }
 
-// at takes all steps up to a time in minutes, and returns a host's condition then.
+// elsewhere is a machine without hosts.
+type elsewhere struct{ Hosts }
+
+func (elsewhere) Here(int) bool                    { return false }
+func (elsewhere) Each(func(int, Host) error) error { return nil }
+
+// at takes every step that is due by some time, and returns a host's condition then.
 func (d *Director) at(minutes float64, host int) fleet.Condition {
-	d.Fleet.Time.Fix(time.Now().Add(-time.Duration(minutes * float64(time.Minute))))
+	d.Now = func() history.Time { return time.Duration(minutes * float64(time.Minute)) }
 	for wait := time.Duration(0); wait == 0; {
 		wait = must(d.step())
 	}
-	return d.condition(&fleet.Member{Host: host})
+	return d.condition(host)
 }
 
 func unheard(c fleet.Condition) (hosts []int) {

@@ -9,7 +9,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
-	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/fleet"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
 )
 
@@ -39,15 +38,15 @@ func (d *Director) readmit(hosts []int) error {
 	}
 	secrets := map[int]keys.Secret{}
 	for _, host := range hosts {
-		secret := d.Fleet.Network.Secrets[host] // Its agents keep their credentials.
+		secret := d.Network.Secrets[host] // Its agents keep their credentials.
 		secret.Signing = secret.Signing.Derive(fmt.Sprint("after manifest ", d.chain.Latest().Number))
 		secrets[host] = secret
 	}
 	if err := d.signManifest(secrets); err != nil {
 		return err
 	}
-	return d.Fleet.Each(func(m *fleet.Member) error {
-		if secret, ok := secrets[m.Host]; ok {
+	return d.Hosts.Each(func(host int, m Host) error {
+		if secret, ok := secrets[host]; ok {
 			return m.Clean(secret, d.chain)
 		}
 		return nil
@@ -59,19 +58,19 @@ func (d *Director) readmit(hosts []int) error {
 func (d *Director) signManifest(newKeys map[int]keys.Secret) error {
 	last := d.chain.Latest()
 	draft := last.Next(last.Issued, "Signed by a scenario's event")
-	first := d.Fleet.Network.Chain.Latest().Next(last.Issued, "")
+	first := d.Network.Chain.Latest().Next(last.Issued, "")
 	draft.Links, draft.Authorities = first.Links, first.Authorities
 	for id := range draft.Hosts {
 		host := &draft.Hosts[id]
 		if secret, ok := newKeys[id]; ok {
-			*host = setup.Enrol(host.Name, host.Address, keys.Standard.NewSigner(secret.Signing), len(host.Seats))
+			*host = setup.Enrol(host.Name, host.Address, d.Suite.NewSigner(secret.Signing), len(host.Seats))
 		}
 	}
 	for _, host := range d.revoked() {
 		draft.Drop(manifest.HostID(host))
 	}
 	draft.SetTerms(last)
-	draft.Sign(keys.Standard.NewSigner(d.Fleet.Network.Operator.Signing))
+	draft.Sign(d.Suite.NewSigner(d.Network.Operator.Signing))
 	chain, err := d.chain.Extend(draft.Encode())
 	if err != nil {
 		return fmt.Errorf("sign the next manifest: %w", err)
@@ -86,11 +85,11 @@ func (d *Director) install(ctx context.Context) (waiting bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for host := 0; d.uninstalled && host < len(d.plan.Hosts); host++ {
-		if !d.Fleet.Up(host) || slices.Contains(d.revoked(), host) || slices.Contains(d.colluders(), host) {
+		if !d.Hosts.Up(host) || slices.Contains(d.revoked(), host) || slices.Contains(d.colluders(), host) {
 			continue
 		}
 		trying, cancel := context.WithTimeout(ctx, installEvery)
-		d.uninstalled = d.Fleet.Members[host].Install(trying, d.chain) != nil
+		d.uninstalled = d.Hosts.Install(trying, host, d.chain) != nil
 		cancel()
 	}
 	return d.uninstalled

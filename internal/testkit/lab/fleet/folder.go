@@ -108,11 +108,11 @@ func (m *Member) keepLog(logs string) error {
 	if errors.Is(err, fs.ErrNotExist) { // The host never started.
 		return nil
 	}
-	return errors.Join(err, os.MkdirAll(logs, 0o755), os.WriteFile(filepath.Join(logs, m.FileName()+".log"), log, 0o644))
+	return errors.Join(err, os.MkdirAll(logs, 0o755), os.WriteFile(filepath.Join(logs, FileName(m.fleet.Plan.Hosts[m.Host])+".log"), log, 0o644))
 }
 
-// FileName is the host's name, made safe for use in a file's.
-func (m *Member) FileName() string { return url.PathEscape(m.fleet.Plan.Hosts[m.Host]) }
+// FileName makes a host's name safe for use in a file's.
+func FileName(host string) string { return url.PathEscape(host) }
 
 // Clean ends the host's processes, and leaves its folder with a new key, the given manifests and nothing else.
 // The next Become starts it.

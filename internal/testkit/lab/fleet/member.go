@@ -33,9 +33,9 @@ type Condition struct {
 	State   hostproc.State
 }
 
-// stateOf gives each face of a two-faced host every other neighbour. Left to
+// StateOf gives each face of a two-faced host every other neighbour. Left to
 // share them, the faces would only break each other's connections.
-func (c Condition) stateOf(twin bool) hostproc.State {
+func (c Condition) StateOf(twin bool) hostproc.State {
 	state := c.State
 	if state.TwoFaced() && len(state.Peers) > 1 {
 		state.Peers = slices.Clone(state.Peers)
@@ -109,7 +109,7 @@ func (m *Member) Become(c Condition) error {
 			continue
 		}
 		p.Signal(syscall.SIGCONT)
-		if state := c.stateOf(p == m.twin); !reflect.DeepEqual(p.told, state) {
+		if state := c.StateOf(p == m.twin); !reflect.DeepEqual(p.told, state) {
 			p.told = state
 			_ = p.Send(hostproc.Command{State: &state}) // It fails only on a process that is ending, which watch reports.
 		}
@@ -129,7 +129,7 @@ func (m *Member) revive() (err error) {
 	}
 	m.main, err = m.start(hostproc.Config{
 		Dir: string(m.folder), Listen: m.fleet.Listen[m.Host], Socket: m.socket, Console: m.fleet.Consoles[m.Host],
-		State: m.condition.stateOf(false),
+		State: m.condition.StateOf(false),
 	})
 	return err
 }
@@ -140,7 +140,7 @@ func (m *Member) startTwin() (err error) {
 		return err
 	}
 	m.wasTwinned = true
-	m.twin, err = m.start(hostproc.Config{Dir: folder, Listen: "127.0.0.1:0", Socket: socket, State: m.condition.stateOf(true)})
+	m.twin, err = m.start(hostproc.Config{Dir: folder, Listen: "127.0.0.1:0", Socket: socket, State: m.condition.StateOf(true)})
 	if err != nil || !m.condition.State.TwoFaced() {
 		return err
 	}

@@ -1,6 +1,7 @@
 package hostproc
 
 import (
+	"maps"
 	"slices"
 	"sync"
 
@@ -11,8 +12,8 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
 )
 
-// attacker keeps a host's intruder in step with the lab's State.
-type attacker struct {
+// Attacker keeps a host's intruder in step with the lab's State.
+type Attacker struct {
 	intruder  *intruder.Intruder
 	running   map[scenario.Action]Attack
 	colluders int
@@ -20,8 +21,9 @@ type attacker struct {
 	events sync.Map
 }
 
-func newAttacker(report func(Report)) *attacker {
-	a := &attacker{running: map[scenario.Action]Attack{}}
+// NewAttacker returns one that calls report with each offence.
+func NewAttacker(report func(Report)) *Attacker {
+	a := &Attacker{running: map[scenario.Action]Attack{}}
 	a.intruder = intruder.New(func(act intruder.Act) {
 		if event, ok := a.events.Load(act.Do); ok {
 			report(Report{Offence: &Offence{Event: event.(int), At: act.At, Shown: act.Shown}})
@@ -30,7 +32,8 @@ func newAttacker(report func(Report)) *attacker {
 	return a
 }
 
-func (a *attacker) arm(options *host.Options, first State) {
+// Arm puts the intruder into a host that is about to start in this state.
+func (a *Attacker) Arm(options *host.Options, first State) {
 	a.intruder.Arm(options)
 	if build := options.Build; first.TwoFaced() {
 		options.Build = func(env *core.Env, post func(func())) *node.Node {
@@ -46,13 +49,14 @@ type stubborn struct{ core.Loop }
 func (stubborn) Restart(string) {}
 func (stubborn) Halt(error)     {}
 
-func (a *attacker) enter(state State) error {
+// Enter starts and stops attacks to match a state.
+func (a *Attacker) Enter(state State) error {
 	wanted := map[scenario.Action]Attack{} // Of two events of one kind, the later holds.
 	for _, attack := range state.Attacks {
 		wanted[attack.Event.Do] = attack
 	}
 	delete(wanted, scenario.TwoFaced) // That takes a second process, which the lab starts.
-	for do := range a.running {
+	for _, do := range slices.Sorted(maps.Keys(a.running)) {
 		if _, ok := wanted[do]; !ok {
 			a.intruder.Stop(string(do))
 		}

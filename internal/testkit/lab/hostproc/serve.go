@@ -28,7 +28,7 @@ type server struct {
 	clock    emulate.Clock
 	disk     emulate.Disk
 	profiler Profiler
-	attacker *attacker
+	attacker *Attacker
 
 	reporting sync.Mutex
 }
@@ -49,10 +49,10 @@ func Serve(ctx context.Context) error {
 		return err
 	}
 	s := &server{links: emulate.NewLinks(c.Host, c.State.Peers, meter.counter(c.Host))}
-	s.attacker = newAttacker(s.report)
+	s.attacker = NewAttacker(s.report)
 	options := s.options(c)
 	if c.Corruptible {
-		s.attacker.arm(&options, c.State)
+		s.attacker.Arm(&options, c.State)
 	}
 	if c.CPUSlowdown > 1 {
 		slowDown(&options, emulate.NewCPU(c.CPUSlowdown))
@@ -131,7 +131,7 @@ func (s *server) enter(state State) error {
 	if s.profiler.prefix != "" && state.Profile == "" {
 		defer s.report(Report{Profiled: true})
 	}
-	return errors.Join(s.attacker.enter(state), s.profiler.Set(state.Profile))
+	return errors.Join(s.attacker.Enter(state), s.profiler.Set(state.Profile))
 }
 
 func (s *server) report(r Report) {

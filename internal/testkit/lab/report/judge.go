@@ -27,7 +27,11 @@ func Judge(outDir string, recordDirs []string, summary io.Writer) (status int, e
 	if err != nil {
 		return 0, fmt.Errorf("the record's manifests: %w", err)
 	}
-	result := check.Run(p, record, verifier)
+	return Publish(outDir, p, check.Run(p, record, verifier), summary)
+}
+
+// Publish writes a result's files into outDir, prints its summary, and returns the lab's exit status.
+func Publish(outDir string, p *plan.Plan, result *check.Result, summary io.Writer) (status int, err error) {
 	if err := write(outDir, p, result); err != nil {
 		return 0, err
 	}

@@ -20,6 +20,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/director"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/fleet"
@@ -160,10 +161,23 @@ func (r *run) layOut() (layout, keys.Seed, error) {
 func (r *run) directorConfig() director.Config {
 	return director.Config{
 		Profiles: filepath.Join(r.Out, ProfilesFolder),
-		Fleet:    r.fleet,
+		Plan:     r.plan, Network: r.network, Suite: keys.Standard, Recorder: r.recorder, Hosts: directed{r.fleet}, Now: r.time.Now,
 		Share:    func(s voting.Sighting) { r.labs.share(note{Sighting: &s}) },
 		Announce: func(what string) { r.say("%6.1f s  %s", r.time.Now().Seconds(), what) },
 	}
+}
+
+// directed is the fleet as a director sees it.
+type directed struct{ *fleet.Fleet }
+
+func (d directed) Here(host int) bool { return d.Members[host] != nil }
+
+func (d directed) Each(do func(int, director.Host) error) error {
+	return d.Fleet.Each(func(m *fleet.Member) error { return do(m.Host, m) })
+}
+
+func (d directed) Install(ctx context.Context, host int, chain *manifest.Chain) error {
+	return d.Members[host].Install(ctx, chain)
 }
 
 // start brings up the hosts of all machines, and fixes the run's time.

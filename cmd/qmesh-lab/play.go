@@ -1,0 +1,50 @@
+package main
+
+import (
+	"log/slog"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/play"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/report"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
+)
+
+func newPlayCommand(status *int) *cobra.Command {
+	var (
+		out     string
+		sets    []string
+		showLog bool
+	)
+	cmd := &cobra.Command{
+		Use:   "play SCENARIO.toml --out DIR",
+		Short: "Play a scenario's rounds, faults and attacks in simulated time, on one core",
+		Long: `Play a scenario on simulated hosts, whose links have their rates and whose work has a price.
+It sends no messages. With one build, a scenario always gives the same run. The results and the exit status are as for "run".`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			s, err := scenario.Load(args[0], sets)
+			if err != nil {
+				return err
+			}
+			var log slog.Handler
+			if showLog {
+				log = slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelDebug})
+			}
+			debug.SetGCPercent(200)
+			p, result, err := play.Run(cmd.Context(), s, cmd.ErrOrStderr(), log)
+			if err != nil {
+				return err
+			}
+			*status, err = report.Publish(out, p, result, cmd.OutOrStdout())
+			return err
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&out, "out", "", "the `folder` for the results")
+	flags.StringArrayVar(&sets, "set", nil, "override a key of the scenario, as `[section.]key=value`")
+	flags.BoolVar(&showLog, "log", false, "print the hosts' logs")
+	cobra.CheckErr(cmd.MarkFlagRequired("out"))
+	return cmd
+}

@@ -1,0 +1,191 @@
+package play
+
+import (
+	"errors"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/fleet"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/hostproc"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// What a host's loop is charged, roughly as profiles of real hosts show it on a core of their own.
+const (
+	costFrameIn   = 50 * time.Microsecond
+	costFrameOut  = 40 * time.Microsecond
+	costBlock     = 30 * time.Microsecond
+	costSignature = 25 * time.Microsecond
+	costKiB       = 5 * time.Microsecond
+	// A job beside the loop, such as a pairing, and a sync take up to these.
+	costJob  = time.Millisecond
+	costSync = 4 * time.Millisecond
+	// sharedCore is how much slower hosts are when many share a machine, as they do in the lab.
+	sharedCore = 1.7
+)
+
+// member is one host, through all its starts. It implements director.Host.
+type member struct {
+	*play
+	host      int
+	voters    []int
+	proposers []proposer
+
+	condition fleet.Condition
+	main      *machine
+	// twin is nil until the host is first cloned.
+	twin    *machine
+	backup  *sim.Disk
+	started bool
+}
+
+// machine is one simulated process of a host.
+type machine struct {
+	*sim.Host
+	attacker *hostproc.Attacker
+	// busy is set while it waits out the price of its last batch.
+	busy bool
+}
+
+// Become implements director.Host.
+func (m *member) Become(c fleet.Condition) error {
+	was := m.condition
+	m.condition = c
+	m.shapeLinks()
+	newFaces := c.State.TwoFaced() && !was.State.TwoFaced()
+	if c.Down || newFaces {
+		m.main.Crash()
+	}
+	if m.twin != nil && (c.Down || !c.Twin) {
+		m.twin.Crash()
+	}
+	if c.Down {
+		return nil
+	}
+	if c.Twin && (!was.Twin || was.Down) {
+		m.startTwin()
+	}
+	if m.main.Node == nil && !c.Revoked && (!c.Twin || c.State.TwoFaced()) {
+		if m.started {
+			m.recorder.Update(func(r *history.Record) { r.Restarts = append(r.Restarts, history.Moment{Host: m.host, At: m.now()}) })
+		}
+		m.started = true
+		m.start(m.main)
+	}
+	return errors.Join(m.enter(m.main), m.enter(m.twin))
+}
+
+func (m *member) shapeLinks() {
+	for _, peer := range m.condition.State.Peers {
+		link := m.mesh.Link(m.main.ID, core.HostID(peer.Host))
+		// Real sockets and timers add some jitter of their own.
+		link.Delay, link.Jitter, link.BytesPerSecond = peer.Shape.Delay, peer.Shape.Jitter+peer.Shape.Delay/4, int(peer.Shape.BitsPerSecond/8)
+		m.mesh.Silence(core.HostID(peer.Host), m.main.ID, peer.Silent)
+	}
+}
+
+func (m *member) startTwin() {
+	if m.twin == nil {
+		m.twin = &machine{Host: m.mesh.AddHost(m.main.ID, keys.Seed{}, m.main.Chain)}
+	}
+	m.twin.Signer, m.twin.Chain, m.twin.Disk = m.main.Signer, m.main.Chain, m.main.Disk.Copy()
+	m.start(m.twin)
+}
+
+func (m *member) start(p *machine) {
+	var options host.Options
+	p.busy, p.attacker = false, hostproc.NewAttacker(func(r hostproc.Report) {
+		m.recorder.Update(func(record *history.Record) {
+			record.Offences = append(record.Offences, history.Offence{Event: r.Offence.Event, Host: m.host, At: m.now(), Shown: r.Offence.Shown})
+		})
+	})
+	p.attacker.Arm(&options, m.condition.State)
+	p.Build = func(env *core.Env) *node.Node {
+		n := options.Build(env, func(f func()) { env.After(0, f) })
+		m.charge(p, n)
+		if p == m.main {
+			m.attach(n)
+		}
+		return n
+	}
+	m.setHardware(p)
+	p.Start()
+}
+
+func (m *member) slowdown() float64 { return sharedCore * m.plan.Scenario.Hosts.CPUSlowdown }
+
+func (m *member) setHardware(p *machine) {
+	state := m.condition.State
+	p.ClockError, p.Disk.Full = state.ClockShift, state.DiskFull
+	p.WorkTime, p.SyncTime = time.Duration(m.slowdown()*float64(costJob)), costSync+2*state.SyncDelay // Each takes half of that, on average.
+}
+
+func (m *member) enter(p *machine) error {
+	if p == nil || p.Node == nil {
+		return nil
+	}
+	m.setHardware(p)
+	m.pauseOrResume(p)
+	return p.attacker.Enter(m.condition.State)
+}
+
+func (m *member) pauseOrResume(p *machine) {
+	if m.condition.Paused || p.busy {
+		p.Pause()
+	} else {
+		p.Resume()
+	}
+}
+
+// charge holds a host back, after each batch of events, for as long as that batch would have taken.
+func (m *member) charge(p *machine, n *node.Node) {
+	var paid time.Duration
+	n.Env.Flush.Watch(func() {
+		s := n.Relay.Stats()
+		total := time.Duration(s.FramesReceived)*costFrameIn + time.Duration(s.FramesSent)*costFrameOut + time.Duration(s.Blocks)*costBlock +
+			time.Duration(s.Signatures)*costSignature + time.Duration(s.BytesSent+s.BytesReceived)*costKiB/1024
+		if total == paid {
+			return
+		}
+		p.busy = true
+		p.Pause()
+		m.mesh.After(time.Duration(m.slowdown()*float64(total-paid)), func() {
+			p.busy = false
+			m.pauseOrResume(p)
+		})
+		paid = total
+	})
+}
+
+// Spoil implements director.Host. A torn tail is what any simulated crash leaves.
+func (m *member) Spoil(disk string) error {
+	switch disk {
+	case scenario.DiskEmpty:
+		m.main.Disk = sim.NewDisk()
+	case scenario.DiskOld:
+		m.main.Disk = m.backup.Copy()
+	}
+	return nil
+}
+
+// Reset implements director.Host.
+func (m *member) Reset(neighbours []int) {
+	for _, neighbour := range neighbours {
+		m.mesh.ResetLink(m.main.ID, core.HostID(neighbour))
+	}
+}
+
+// Clean implements director.Host.
+func (m *member) Clean(secret keys.Secret, chain *manifest.Chain) error {
+	if m.main.Crash(); m.twin != nil {
+		m.twin.Crash()
+	}
+	m.main.Signer, m.main.Chain, m.main.Disk = sim.Cheap.NewSigner(secret.Signing), chain, sim.NewDisk()
+	return nil
+}

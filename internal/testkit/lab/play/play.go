@@ -1,0 +1,146 @@
+// Package play runs a scenario's rounds, faults and attacks on simulated hosts, and has the lab's checker judge them.
+// Links have their rates and each host's work has a price, so a mesh of full size needs one core and no network.
+package play
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/check"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/director"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/run"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/voting"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+const (
+	// startTime lets the hosts connect and catch up before the warm-up.
+	startTime = 8 * time.Second
+	// settleTime follows the last deadline, for outcomes and proofs that are still on their way.
+	settleTime = 5500 * time.Millisecond
+)
+
+// play is a run in progress.
+type play struct {
+	mesh     *sim.Mesh
+	plan     *plan.Plan
+	recorder *history.Recorder
+	director *director.Director
+	members  []*member
+	evidence *evidence
+	// zero is the mesh's time at which the measured part begins.
+	zero time.Duration
+	// nextStep is the director's timer.
+	nextStep core.Timer
+	failure  error
+
+	votes   map[plan.Round][]plan.Vote
+	sighted map[voting.Sighting]bool
+}
+
+// Run plays a scenario, less its messages. It tells progress of each event, and gives the hosts' logs to log, unless that is nil.
+func Run(ctx context.Context, s *scenario.Scenario, progress io.Writer, log slog.Handler) (*plan.Plan, *check.Result, error) {
+	quiet := *s
+	quiet.Traffic = nil
+	p := newPlay(plan.New(&quiet), progress, log)
+	if err := p.director.StartHosts(); err != nil {
+		return nil, nil, err
+	}
+	p.at(-s.Warmup-time.Second, p.backUp)
+	p.scheduleRounds()
+	p.step()
+	end := s.Duration + s.Voting.Deadline + settleTime
+	p.mesh.RunUntil(p.zero+end, func() bool { return p.failure != nil || ctx.Err() != nil })
+	if err := errors.Join(p.failure, ctx.Err()); err != nil {
+		return nil, nil, err
+	}
+	result := check.Run(p.plan, p.recorder.Finish(end), p.evidence)
+	result.Notes = append(result.Notes, "The run was simulated: no messages were sent, and no signature or proof was checked offline.")
+	return p.plan, result, nil
+}
+
+func newPlay(planned *plan.Plan, progress io.Writer, log slog.Handler) *play {
+	s := planned.Scenario
+	p := &play{plan: planned, evidence: newEvidence(), votes: map[plan.Round][]plan.Vote{}, sighted: map[voting.Sighting]bool{}}
+	p.zero = startTime + s.Warmup + s.Voting.Period
+	p.zero -= time.Duration(sim.Epoch.Add(p.zero).UnixNano()) % s.Voting.Period
+	p.recorder = history.NewRecorder(planned, history.Machine{Count: 1, Cores: 1, Hosts: planned.Graph.BFS(0).Order})
+	p.mesh = sim.New(sim.Options{
+		Body: run.Body(planned, slices.Repeat([]string{"sim:0"}, len(planned.Hosts))), Seed: uint64(s.Seed), Log: log, Stopped: true,
+	})
+	for host := range planned.Hosts {
+		p.members = append(p.members, &member{play: p, host: host, main: &machine{Host: p.mesh.Hosts[host]}})
+	}
+	for id, agent := range planned.Agents {
+		if m := p.members[agent.Host]; agent.Role == plan.Proposer {
+			m.proposers = append(m.proposers, proposer{id, voting.NewStandby(planned, id, p.slotOf(plan.Round{Authority: agent.Authority}))})
+		} else if agent.Role == plan.Voter {
+			m.voters = append(m.voters, id)
+		}
+	}
+	p.director = director.New(director.Config{
+		Plan: planned, Network: p.mesh.Network, Suite: sim.Cheap, Recorder: p.recorder, Hosts: p, Now: p.now,
+		Share:    func(voting.Sighting) { p.mesh.After(0, p.step) },
+		Announce: func(what string) { _, _ = fmt.Fprintf(progress, "%6.1f s  %s\n", p.now().Seconds(), what) },
+	})
+	return p
+}
+
+func (p *play) now() history.Time { return p.mesh.Now() - p.zero }
+
+func (p *play) at(t history.Time, f func()) { p.mesh.After(t-p.now(), f) }
+
+func (p *play) step() {
+	if p.nextStep != nil {
+		p.nextStep.Stop()
+	}
+	wait, err := p.director.Step(context.Background())
+	p.failure, p.nextStep = errors.Join(p.failure, err), p.mesh.After(wait, p.step)
+}
+
+// saw tells the director of something, the first time that any agent sees it.
+func (p *play) saw(s voting.Sighting) {
+	if !p.sighted[s] {
+		p.sighted[s] = true
+		s.At = p.now()
+		p.director.Saw(s)
+	}
+}
+
+func (p *play) backUp() {
+	for _, m := range p.members {
+		m.backup = m.main.Disk.Copy()
+	}
+}
+
+// Here implements director.Hosts.
+func (p *play) Here(int) bool { return true }
+
+// Up implements director.Hosts.
+func (p *play) Up(host int) bool {
+	return p.members[host].main.Node != nil && !p.members[host].condition.Paused
+}
+
+// Each implements director.Hosts.
+func (p *play) Each(do func(int, director.Host) error) (err error) {
+	for host, m := range p.members {
+		err = errors.Join(err, do(host, m))
+	}
+	return err
+}
+
+// Install implements director.Hosts.
+func (p *play) Install(_ context.Context, host int, chain *manifest.Chain) error {
+	p.members[host].main.Install(chain)
+	return nil
+}

@@ -1,0 +1,52 @@
+package play
+
+import (
+	"io"
+	"reflect"
+	"testing"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/check"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
+)
+
+func playText(t *testing.T, text string) *check.Result {
+	t.Helper()
+	const mesh = `
+warmup = "2s"
+duration = "24s"
+mesh.topology = "../topologies/grid30.csv"
+voting = {authorities = 1, agents_per_authority = 30}
+`
+	s, err := scenario.Parse("../../../../scenarios/played.toml", []byte(mesh+text), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, result, err := Run(t.Context(), s, io.Discard, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return result
+}
+
+func TestFaultsReachTheSimulatedHostsAndReplayAlike(t *testing.T) {
+	const events = `event = [
+		{at = "1s", on = "saved", do = "kill", count = 1, pick = "authorities", disk = "empty", for = "6s"},
+		{at = "3s", do = "equivocate-ballot", hosts = ["26"]},
+		{at = "5s", do = "clone", hosts = ["29"], for = "4s"},
+	]`
+	r := playText(t, events)
+	for _, key := range []string{"rounds.takeover_ms.max", "rounds.rejoin_ms.max", "quarantine.guilty", "twins.alarms", "rounds.verified"} {
+		if r.Figures[key] == 0 {
+			t.Errorf("%s is 0", key)
+		}
+	}
+	if again := playText(t, events); len(r.Violations) > 0 || !reflect.DeepEqual(r.Figures, again.Figures) {
+		t.Errorf("violations %v\nfirst %v\nagain %v", r.Violations, r.Figures, again.Figures)
+	}
+}
+
+func TestWorkHasAPrice(t *testing.T) {
+	if r := playText(t, "hosts.cpu_slowdown = 1000"); r.Figures["rounds.owed_missed"] == 0 {
+		t.Errorf("hosts a thousand times slower missed no round: %v", r.Figures)
+	}
+}
