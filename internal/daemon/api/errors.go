@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 )
 
@@ -28,7 +29,7 @@ func coded(err error) error {
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	case errors.Is(err, round.ErrIDInUse):
 		return connect.NewError(connect.CodeAlreadyExists, err)
-	case errors.Is(err, round.ErrTooManyLookups):
+	case errors.Is(err, history.ErrTooManyLookups):
 		return connect.NewError(connect.CodeUnavailable, err)
 	}
 	return connect.NewError(connect.CodeFailedPrecondition, err)

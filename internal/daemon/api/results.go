@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
@@ -47,8 +48,8 @@ func (s agentService) GetResult(ctx context.Context, r *connect.Request[qmeshv1.
 
 func (s agentService) ListSlots(ctx context.Context, r *connect.Request[qmeshv1.ListSlotsRequest]) (*connect.Response[qmeshv1.ListSlotsResponse], error) {
 	count := uint64(cmp.Or(r.Msg.GetLimit(), defaultSlots))
-	if count > round.MaxSpan {
-		return nil, refuse(connect.CodeInvalidArgument, "one call lists at most %d slots, not %d", round.MaxSpan, count)
+	if count > history.MaxSpan {
+		return nil, refuse(connect.CodeInvalidArgument, "one call lists at most %d slots, not %d", history.MaxSpan, count)
 	}
 	return respond(await(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.ListSlotsResponse, error)) {
 		id, err := findAuthority(n.Env.Manifest(), r.Msg.GetAuthority())

@@ -51,10 +51,11 @@ func (s *Service) Propose(id manifest.AuthorityID, question tally.Question) (Ope
 	if err := question.Validate(); err != nil {
 		return Opened{}, err
 	}
-	m := a.roundOf(question.ID)
-	if m != nil {
-		if !m.Same(&question) {
-			return Opened{}, fmt.Errorf("%w, in slot %d", ErrIDInUse, m.Slot.Number)
+	earlier, taken := a.history.RoundOf(question.ID)
+	m := earlier.Motion
+	if taken {
+		if m == nil || !m.Same(&question) {
+			return Opened{}, fmt.Errorf("%w, in slot %d, which is %v", ErrIDInUse, earlier.Slot, earlier.State)
 		}
 		return Opened{m, m.Deadline(s.env.Chain), true}, nil
 	}
@@ -94,25 +95,6 @@ func (a *authority) busy(slot tally.Agreement, left time.Duration) (string, time
 		return fmt.Sprintf("host %s saved the last slot, so this one is its to open", a.hostName(a.acting())), left
 	}
 	return "", 0
-}
-
-// index notes, on the authority's own hosts, which slot carries a motion id. A saved round keeps it for good.
-func (a *authority) index(m *tally.Motion, saved bool) {
-	if slices.Contains(a.spec().Openers, a.env.Self) && (saved || a.roundOf(m.ID) == nil) {
-		a.putNumber(motionTable, motionKey(a.id, m.ID), m.Slot.Number)
-	}
-}
-
-// roundOf returns the round of a motion id, unless it has none or that has failed.
-func (a *authority) roundOf(motion string) *tally.Motion {
-	number, ok := a.getNumber(motionTable, motionKey(a.id, motion))
-	if !ok {
-		return nil
-	}
-	if result, held := a.held(a.id, number); held && result.State != Failed && result.Motion.ID == motion {
-		return result.Motion
-	}
-	return nil
 }
 
 // Open is a motion on which agents of this host may vote.

@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 )
 
 // maxLive bounds an authority's overdue slots in memory. Older ones wait on disk.
@@ -21,13 +22,11 @@ type authority struct {
 	slots map[uint64]*slot // Those without an outcome.
 	// dropped holds the slots that have left memory. Should the store lose one, this host counts as restarted there.
 	dropped spans
-	pruned  uint64
 	offers  map[keys.Hash]bool
 
 	terms   terms
-	pledges pledges
+	history *history.Log
 	rota    rota
-	copier  copier
 	// chaser is set while a slot is overdue.
 	chaser core.Timer
 	// lastOpening is this host's newest round, and lastSteps how long its steps after the tally have lately taken.
@@ -37,16 +36,15 @@ type authority struct {
 
 func newAuthority(s *Service, id manifest.AuthorityID) *authority {
 	a := &authority{Service: s, id: id, slots: map[uint64]*slot{}, offers: map[keys.Hash]bool{}}
-	a.pruned, _ = s.getNumber(markTable, numberKey(id, markPruned))
+	a.history = s.Log(id)
 	a.loadTerms()
-	a.loadPledges()
 	return a
 }
 
 func (a *authority) start() {
+	a.history.Follow(openSlots{a})
 	a.loadRota()
 	a.reload()
-	a.copier.start(a)
 	if a.env.CatchUp.Complete() {
 		a.terms.atStart = a.spec().Term
 	}
@@ -73,7 +71,7 @@ func (a *authority) live() []*slot {
 
 // reload takes up the newest slots that wait on disk.
 func (a *authority) reload() {
-	for number := a.last(pendingTable, a.id, knowsNothing); number > 0 && len(a.slots) < maxLive/2; number = a.last(pendingTable, a.id, number) {
+	for number := a.last(pendingTable, a.id, endOfTime); number > 0 && len(a.slots) < maxLive/2; number = a.last(pendingTable, a.id, number) {
 		a.slot(number)
 	}
 }
@@ -105,9 +103,9 @@ func (a *authority) hear(v *tally.Value) (*slot, *tally.Record) {
 	number := v.Slot.Number
 	sl := a.slot(number)
 	if sl == nil {
-		if o := a.outcome(a.id, number); o != nil {
-			a.compareValues(v, &o.record.Value)
-			return nil, o.record
+		if record := a.history.Record(number); record != nil {
+			a.compareValues(v, &record.Value)
+			return nil, record
 		}
 	}
 	if sl != nil && sl.knows(v) {
@@ -123,11 +121,11 @@ func (a *authority) hear(v *tally.Value) (*slot, *tally.Record) {
 	if sl == nil {
 		agreement, err := a.agreement(number)
 		overdue := a.env.Wall().After(v.Motion.Deadline(a.env.Chain))
-		if err != nil || number == 0 || number < a.pruned || (overdue && len(a.slots) >= maxLive) ||
+		if err != nil || number == 0 || a.history.Archived(number) || (overdue && len(a.slots) >= maxLive) ||
 			v.Motion.Opened.After(a.env.Wall().Add(pace(agreement)/2)) {
 			return nil, nil
 		}
-		a.copier.expect(v.Motion)
+		a.history.Expect(v.Motion)
 		sl = a.newSlot(agreement, *(&pending{cause: *v}).under(agreement.Slot), false)
 	}
 	sl.note(v)
@@ -168,7 +166,7 @@ func (a *authority) onSlotCall(req request, c *Call) {
 }
 
 func (a *authority) decided(number uint64) bool {
-	return a.slots[number] == nil && a.env.Disk.Get(outcomeTable, numberKey(a.id, number)) != nil
+	return a.slots[number] == nil && a.history.Decided(number)
 }
 
 // decide keeps a verified record. It needs no sync: a quorum holds the lock, from which closers would reach it again.
@@ -177,26 +175,25 @@ func (a *authority) decide(record *tally.Record) {
 	if a.decided(number) {
 		return
 	}
-	o := &outcome{record: record, learned: a.env.Wall()}
+	var rival *tally.Motion
 	if sl := a.slot(number); sl != nil {
 		for _, v := range sl.seen {
 			a.compareValues(v, &record.Value)
 		}
 		if sl.cause.Motion.Hash != record.Motion.Hash {
-			o.rival = sl.cause.Motion
+			rival = sl.cause.Motion
 		}
 		sl.drop()
 		a.env.Disk.Delete(pendingTable, numberKey(a.id, number))
 		a.resume(sl)
 	} else {
-		a.copier.expect(record.Motion)
+		a.history.Expect(record.Motion)
 	}
-	a.env.Disk.Put(outcomeTable, numberKey(a.id, number), tally.Encode(o))
-	a.index(record.Motion, record.Saved())
+	result := a.history.Keep(record, rival)
 	if record.Saved() {
 		a.rota.saved(record.Motion, a.currentSlot())
 	}
-	a.Results.Fire(a.outcomeResult(o))
+	a.Results.Fire(result)
 }
 
 // resume goes on to the other overdue slots without waiting for a turn, once an overdue one has closed.

@@ -21,22 +21,20 @@ const (
 	CallOverdue                      // Asks the closer of Turn to close a slot. It goes to that host alone.
 	CallStop                         // Asks a term's voters to stop at Slot.
 	CallHandover                     // Tells Handover.
-	CallSurvey                       // Asks which of Span slots from Slot on are in use.
-	CallRenounce                     // Is a survey that follows one in which no voter claimed the slots in Unclaimed.
 	numCallKinds
 )
 
 // maxNonces is how many restarted hosts one closer helps at a time.
 const maxNonces = 256
 
-// Call is a message from an opener, a closer or an auditor. Each call about a
+// Call is a message from an opener or a closer. Each call about a
 // round stands alone, so a voter that missed one step can take part in the next.
 type Call struct {
 	Kind CallKind
 	Slot tally.Slot
 	// Handover shows where the slot's term began, unless it is the authority's first.
 	Handover *tally.Handover
-	// Value is nil only in stops, handovers and surveys.
+	// Value is nil only in stops and handovers.
 	Value *tally.Value
 	// Rank and Endorsed make Value a lock, if Rank is not 0.
 	Rank                uint64
@@ -50,9 +48,6 @@ type Call struct {
 	// sets of answers, the first in ViewChange. Without, it asks for answers.
 	Nonces  []uint64
 	Answers *tally.ViewChange
-
-	Span      uint64
-	Unclaimed wire.Bits // Offsets from Slot.
 }
 
 func (c *Call) aboutRound() bool { return c.Kind <= CallOverdue }
@@ -101,9 +96,6 @@ func (c *Call) Put(w *wire.Writer) {
 	c.Slot.Put(w)
 	tally.PutOptional(w, c.Handover)
 	if !c.aboutRound() {
-		if w.Uint(c.Span); c.Kind == CallRenounce {
-			w.Bytes(c.Unclaimed)
-		}
 		return
 	}
 	c.Value.Put(w)
@@ -129,9 +121,6 @@ func DecodeCall(data []byte) (*Call, error) { return tally.Decode(data, readCall
 func readCall(r *wire.Reader) *Call {
 	c := &Call{Kind: CallKind(r.Below(int(numCallKinds))), Slot: tally.ReadSlot(r), Handover: tally.ReadOptional(r, tally.ReadHandover)}
 	if !c.aboutRound() {
-		if c.Span = uint64(r.Below(MaxSpan + 1)); c.Kind == CallRenounce {
-			c.Unclaimed = r.Bits(MaxSpan)
-		}
 		return c
 	}
 	c.Value = tally.ReadValue(r)

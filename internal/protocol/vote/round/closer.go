@@ -161,9 +161,9 @@ func (c *closer) onReport(_ int, report *Report) {
 		return
 	}
 	sl.auth.offer(report.Record, func(bool) {
-		if o := sl.auth.outcome(sl.auth.id, sl.Slot.Number); o != nil && !sl.closing.told {
+		if record := sl.auth.history.Record(sl.Slot.Number); record != nil && !sl.closing.told {
 			sl.closing.told = true
-			sl.publish(c.calls, o.record)
+			sl.publish(c.calls, record)
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -51,7 +52,7 @@ func TestVoterThatStartsAheadOnAnEmptyDiskPledgesNoSlotThatIsStillToCome(t *test
 	w.Hosts[1].ClockError = 4 * time.Hour
 	w.restart(1, sim.NewDisk())
 	w.Run(period)
-	w.slots(1, w.slot(), round.MaxSpan)
+	w.slots(1, w.slot(), history.MaxSpan)
 	w.Hosts[1].ClockError = 0
 	w.Run(2 * period)
 	w.wantVotes(1)

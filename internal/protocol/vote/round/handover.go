@@ -235,7 +235,7 @@ func (a *authority) onStop(req request, c *Call) {
 	successor := tally.NextTerm(a.env.Chain, a.id, c.Slot.Term)
 	stop, stopped := a.terms.stops[c.Slot.Term]
 	stopped = stopped && stop <= c.Slot.Number
-	untouched := c.Slot.Number > a.terms.signed && !a.pledges.unused.hasFrom(c.Slot.Number) &&
+	untouched := c.Slot.Number > a.terms.signed && !a.history.PledgedFrom(c.Slot.Number) &&
 		!a.lease.barsFrom(old.Start()) && a.env.Presence.MayVote(old.Start())
 	if !member || !old.Holds(a.env.Self, a.env.Signer.Public()) || successor == 0 || !a.env.CatchUp.Complete() || c.Slot.Number > a.horizon() ||
 		!slices.Contains(a.spec().Openers, req.Caller) || a.termFrom(c.Slot.Number) < c.Slot.Term || (!stopped && !untouched) {

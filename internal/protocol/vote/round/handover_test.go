@@ -117,7 +117,7 @@ func TestOperatorCanForceAHandover(t *testing.T) {
 	w.want(round.Saved, w.propose(4), period)
 }
 
-func TestWhollyNewElectorateCopiesHistoryButCallsNoOlderSlotEmpty(t *testing.T) {
+func TestWhollyNewElectorateCopiesHistoryButCallsNoOlderSlotEmptyOnItsOwnWord(t *testing.T) {
 	body := sim.Layout(complete(8))
 	body.Authorities[0].Voters, body.Authorities[0].Proposers = body.Authorities[0].Voters[:4], nil
 	w := worldOf(t, sim.Options{Body: body})
@@ -129,9 +129,13 @@ func TestWhollyNewElectorateCopiesHistoryButCallsNoOlderSlotEmpty(t *testing.T) 
 	})
 	w.Run(5 * period)
 	w.want(round.Saved, saved, 0, 4, 5, 6, 7)
+	w.Partition(0, 1)
 	results := w.slots(5, saved+1, 6)
 	wantStates(t, results[:1], round.CatchingUp)
 	wantStates(t, results[5:], round.Empty)
+	w.Heal()
+	w.Run(5 * period)
+	wantStates(t, w.slots(5, saved+1, 1), round.Empty)
 }
 
 // Hosts 2 and 3 start knowing of the handover and of no open slot, so they have no more to do with the authority.

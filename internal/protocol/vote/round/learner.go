@@ -95,7 +95,7 @@ func (s *Service) opensFor(host core.HostID) int {
 // offer checks a record that this host may lack, and keeps it. Then it calls done.
 func (a *authority) offer(record *tally.Record, done func(wasFalse bool)) {
 	number, id := record.Slot.Number, keys.Sum(record.Encode())
-	if record.Slot.Authority != a.id || number < a.pruned || a.offers[id] || len(a.offers) >= maxOffers || a.decided(number) {
+	if record.Slot.Authority != a.id || !a.history.Wants(number) || a.offers[id] || len(a.offers) >= maxOffers {
 		done(false)
 		return
 	}

@@ -43,11 +43,6 @@ func (l *lease) bars(start time.Time) bool {
 	return slices.ContainsFunc(l.inherited, func(s span) bool { return s.has(nanos(start)) })
 }
 
-// mayHaveCovered is bars, but allows for the leases that are too old to be kept.
-func (l *lease) mayHaveCovered(start time.Time) bool {
-	return l.bars(start) || (len(l.inherited) == maxInherited && nanos(start) < l.inherited[0].from)
-}
-
 // barsFrom is bars for any slot from this start on.
 func (l *lease) barsFrom(start time.Time) bool {
 	return slices.ContainsFunc(l.inherited, func(s span) bool { return s.to >= nanos(start) })

@@ -97,3 +97,18 @@ func (s *Service) onNudge(p core.Packet) {
 		sl.closing.early = append(sl.closing.early, func() { sl.close(c.Turn) })
 	}
 }
+
+// inlet is one neighbour's side of the mesh, for one port.
+type inlet struct {
+	neighbour core.HostID
+	port      core.Port
+}
+
+// mayServe rations the work that unsigned packets can ask for.
+func (s *Service) mayServe(p core.Packet, gap time.Duration, burst int) bool {
+	from := inlet{p.Path[max(0, len(p.Path)-2)], p.Port}
+	allowance := s.allowances[from]
+	may := allowance.Take(s.env.Now(), gap, burst)
+	s.allowances[from] = allowance
+	return may
+}

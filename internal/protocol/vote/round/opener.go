@@ -55,7 +55,7 @@ func (a *authority) openRound(agreement tally.Agreement, question tally.Question
 	voteWithin, closeWithin := schedule(agreement.Deadline, a.lastSteps)
 	m := &tally.Motion{
 		Slot: agreement.Slot, Question: question, Opened: time.Unix(0, now.UnixNano()),
-		VoteWithin: voteWithin, Previous: a.lastUsed(a.id, agreement.Slot.Number),
+		VoteWithin: voteWithin, Previous: a.history.LastUsed(agreement.Slot.Number),
 	}
 	m.Sign(a.env.Sign)
 	value := &tally.Value{Slot: m.Slot, Motion: m}
@@ -66,7 +66,7 @@ func (a *authority) openRound(agreement tally.Agreement, question tally.Question
 		sl.note(value)
 		sl.cause, sl.gaveUp = *value, false
 		sl.store()
-		a.index(m, false)
+		a.history.Index(m)
 	}
 	o := &opening{slot: sl, motion: m, calls: a.newCaller(agreement, agreement.Deadline), byMember: map[int]*tally.Ballot{}, choices: map[int][]int{}, refusals: map[int]string{}}
 	sl.opening, o.thorough = o, a.env.Rand.IntN(scrutinyOneIn) == 0

@@ -1,8 +1,6 @@
 package round
 
 import (
-	"math"
-
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
@@ -61,18 +59,9 @@ type Report struct {
 	Lock   *tally.Lock
 	// Nonce is not 0 if the host has restarted, and needs answers before it votes.
 	Nonce uint64
-	// Used and Pledged answer a survey, as offsets from Slot: the slots with a round, and those that
-	// the host has promised will save none. It holds its history from KnownFrom on, and started in slot StartedIn.
-	Used, Pledged        wire.Bits
-	KnownFrom, StartedIn uint64
-	// TermFrom is where the surveyed term begins, and FirstTerm the term that holds Slot.
-	TermFrom, FirstTerm uint64
 
 	Statement core.Statement
 }
-
-// knowsNothing is the KnownFrom of a host that is catching up.
-const knowsNothing = math.MaxUint64
 
 // Sign sets Statement, and returns its bytes.
 func (r *Report) Sign(sign tally.Sign) []byte {
@@ -88,12 +77,6 @@ func (r *Report) Sign(sign tally.Sign) []byte {
 	tally.PutOptional(&w, r.Assent)
 	tally.PutOptional(&w, r.Lock)
 	w.Uint(r.Nonce)
-	w.Bytes(r.Used)
-	w.Uint(r.KnownFrom)
-	w.Uint(r.StartedIn)
-	w.Bytes(r.Pledged)
-	w.Uint(r.TermFrom)
-	w.Uint(r.FirstTerm)
 	r.Statement = sign(PurposeReport, w)
 	return r.Statement.Encode()
 }
@@ -107,8 +90,7 @@ func readReport(r *wire.Reader) *Report {
 		}
 		report.Record, report.Evidence = tally.ReadOptional(r, tally.ReadRecord), tally.ReadOptional(r, tally.ReadViewChange)
 		report.Assent, report.Lock = tally.ReadOptional(r, tally.ReadAssent), tally.ReadOptional(r, tally.ReadLock)
-		report.Nonce, report.Used, report.KnownFrom = r.Uint(), r.Bits(MaxSpan), r.Uint()
-		report.StartedIn, report.Pledged, report.TermFrom, report.FirstTerm = r.Uint(), r.Bits(MaxSpan), r.Uint(), r.Uint()
+		report.Nonce = r.Uint()
 	})
 	return report
 }

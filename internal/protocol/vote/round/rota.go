@@ -23,11 +23,11 @@ func (a *authority) loadRota() {
 	a.rota.opened = map[core.HostID][2]uint64{}
 	number := a.currentSlot() + 1
 	for range lookBack {
-		if number = a.last(outcomeTable, a.id, number); number == 0 {
+		if number = a.history.LastDecided(number); number == 0 {
 			return
 		}
-		if o := a.outcome(a.id, number); o != nil && o.record.Saved() {
-			a.rota.saved(o.record.Motion, number)
+		if record := a.history.Record(number); record != nil && record.Saved() {
+			a.rota.saved(record.Motion, number)
 			return
 		}
 	}

@@ -1,6 +1,6 @@
 // Package round runs one agreement for each authority and slot: the opener's four
-// steps, the view change that closes a slot after its deadline, recovery after a
-// restart, and the copying of outcomes to hosts that lack them. docs/rounds.md
+// steps, the view change that closes a slot after its deadline, and recovery after a
+// restart. Package history keeps the outcomes. docs/rounds.md
 // describes the protocol, and package tally holds what is signed.
 package round
 
@@ -14,10 +14,12 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	pacing "github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 )
 
 // Service is a host's part in all rounds. Only the loop may call it.
 type Service struct {
+	*history.History
 	// Motions fires when agents on this host may vote. Results fires for each result
 	// that this host learns, old ones that are copied back to it included.
 	Motions core.Event[Open]
@@ -26,48 +28,33 @@ type Service struct {
 	env      *core.Env
 	gatherer *gather.Gatherer
 	lease    lease
-	clock    steadyClock
 	learner  learner
 	// spoilers holds, by term, the members that have sent this host a false share.
 	spoilers    map[tally.Slot]wire.Bits
 	authorities map[manifest.AuthorityID]*authority
-	pulls       map[uint64]*pull // By request number. Passes and lookups bound how many there are.
 	allowances  map[inlet]pacing.Allowance
 	strain      strain
-	lookups     int
-	// unheard counts the authorities whose recent outcomes a starting host still waits for.
-	unheard    int
-	historyMet func()
 }
 
 // New returns the service of env's host.
 func New(env *core.Env, gatherer *gather.Gatherer) *Service {
 	s := &Service{
-		env: env, gatherer: gatherer, spoilers: map[tally.Slot]wire.Bits{}, authorities: map[manifest.AuthorityID]*authority{}, pulls: map[uint64]*pull{},
+		env: env, gatherer: gatherer, spoilers: map[tally.Slot]wire.Bits{}, authorities: map[manifest.AuthorityID]*authority{},
 		allowances: map[inlet]pacing.Allowance{}, learner: learner{sources: map[source]standing{}},
-		historyMet: env.CatchUp.Need("recent outcomes"),
 	}
+	s.History = history.New(env, s.leased)
 	gatherer.Handle(s.onCall)
 	env.Ports[core.PortRound] = s.onNudge
-	env.Ports[core.PortHistory] = s.onHistory
 	env.Started.Watch(s.start)
 	env.ManifestChanged.Watch(s.join)
 	env.CatchUp.Done.Watch(func() { s.each((*authority).caughtUp) })
-	env.LinkUp.Watch(func(core.HostID) { s.each(func(a *authority) { a.copier.hurry() }) })
 	env.StandingChanged.Watch(func() { s.each((*authority).reconsider) })
 	return s
 }
 
 func (s *Service) start() {
 	s.lease.load(s.env)
-	s.clock.start(s.env)
 	s.join()
-	if s.unheard == 0 {
-		s.historyMet()
-		return
-	}
-	// Safety does not rest on recent outcomes, so a host whose peers are all down does not wait for ever.
-	s.env.After(historyPatience, s.historyMet)
 }
 
 // join takes up each authority for which this host votes or opens, in any term that has not handed over.
@@ -122,7 +109,7 @@ func (s *Service) each(f func(*authority)) {
 // request is a call as it reached this host, and the way to reply to it.
 type request = *gather.Incoming
 
-// onCall acts on a call from an opener, a closer or an auditor.
+// onCall acts on a call from an opener or a closer.
 func (s *Service) onCall(req request) {
 	c, err := DecodeCall(req.Payload)
 	if err != nil {
@@ -133,8 +120,6 @@ func (s *Service) onCall(req request) {
 		return
 	}
 	switch c.Kind {
-	case CallSurvey, CallRenounce:
-		a.onSurvey(req, c)
 	case CallStop:
 		a.onStop(req, c)
 	case CallOutcome:

@@ -67,7 +67,7 @@ func (a *authority) newSlot(electorate tally.Agreement, state pending, stored bo
 	a.slots[number] = sl
 	if !stored {
 		sl.store()
-		a.index(cause.Motion, false)
+		a.history.Index(cause.Motion)
 	}
 	// Until this host follows someone, another opener may come for as long as the slot lasts.
 	sl.leaveAt(slices.MaxFunc([]time.Time{cause.Motion.Deadline(a.env.Chain), sl.End()}, time.Time.Compare))
@@ -160,7 +160,7 @@ func (sl *slot) recovering() bool { return sl.Phase() == agreement.Recovering }
 func (sl *slot) promised() agreement.Promises {
 	return agreement.Promises{
 		Replaced: tally.NextTerm(sl.env.Chain, sl.Slot.Authority, sl.Slot.Term) != 0,
-		Stopped:  sl.auth.stoppedAt(sl.Slot), Renounced: sl.auth.pledges.renounced.has(sl.Slot.Number),
+		Stopped:  sl.auth.stoppedAt(sl.Slot), Renounced: sl.auth.history.Renounced(sl.Slot.Number),
 	}
 }
 

@@ -52,9 +52,6 @@ func (s *spans) add(n, spared uint64) {
 	*s = all
 }
 
-// hasFrom reports whether the set has n or any higher number.
-func (s spans) hasFrom(n uint64) bool { return len(s) > 0 && s[len(s)-1].to >= n }
-
 func (s spans) Put(w *wire.Writer) {
 	wire.PutList(w, s, func(w *wire.Writer, s span) {
 		w.Uint(s.from)

@@ -43,7 +43,7 @@ func (s *Service) Status() (all []Status) {
 		}
 		status := Status{
 			Authority: a.id, Acting: a.acting(), Term: agreement.Slot.Term, HandingOver: agreement.Slot.Term != a.spec().Term,
-			Opens: a.mayOpen(s.env.Self), CatchingUp: a.copier.knownFrom() == knowsNothing, Hosts: len(agreement.Members),
+			Opens: a.mayOpen(s.env.Self), CatchingUp: a.history.CatchingUp(), Hosts: len(agreement.Members),
 		}
 		_, status.Votes = agreement.Member(s.env.Self)
 		if last := s.Latest(a.id, 1); len(last) > 0 {

@@ -3,7 +3,7 @@ package round
 import (
 	"bytes"
 	"encoding/binary"
-	"time"
+	"math"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
@@ -14,8 +14,6 @@ import (
 
 // The tables, and what losing each costs. Keys begin with the authority.
 const (
-	// outcomeTable holds each slot's record. Peers copy lost ones back.
-	outcomeTable core.Table = "outcomes"
 	// pendingTable holds the promises made in slots without an outcome. Recovery makes up for their loss.
 	pendingTable core.Table = "pending"
 	// handoverTable holds each term's handover, which travels with every call of that term.
@@ -25,20 +23,15 @@ const (
 	// stopTable holds the slot at which this host stopped in each term. A host that starts after a term
 	// was replaced signs nothing new in it, so it does not depend on this.
 	stopTable core.Table = "stops"
-	// motionTable gives openers the last slot of each motion id. It is rebuilt as outcomes come back.
-	motionTable core.Table = "motion-ids"
-	// markTable holds each authority's marks, the lease and the steady clock. Readers allow for one voter's loss of its pledges.
+	// markTable holds each authority's marks and the lease. History has the other rows.
 	markTable core.Table = "round-marks"
 )
 
-// The marks.
-const (
-	markGap    uint64 = iota // History may be incomplete from this slot on.
-	markPruned               // Slots below this one were archived and deleted.
-	markSigned               // No later slot has this host's endorsement or commitment, unless a lease covers it.
-	markUnused               // See pledges.
-	markRenounced
-)
+// markSigned is the row of markTable which says that no later slot has this host's endorsement or commitment, unless a lease covers it.
+const markSigned uint64 = 2
+
+// endOfTime is above every slot.
+const endOfTime = math.MaxUint64
 
 func authorityKey(id manifest.AuthorityID) []byte {
 	return binary.BigEndian.AppendUint32(make([]byte, 0, 12), uint32(id))
@@ -70,27 +63,8 @@ func (s *Service) last(table core.Table, id manifest.AuthorityID, below uint64) 
 	return number
 }
 
-// lastUsed returns the highest slot below the given one in which this host knows of a round, or 0.
-func (s *Service) lastUsed(id manifest.AuthorityID, below uint64) uint64 {
-	return max(s.last(outcomeTable, id, below), s.last(pendingTable, id, below))
-}
-
-// used returns those of count slots in which this host knows of a round, as offsets from the first.
-func (a *authority) used(from, count uint64) (used wire.Bits) {
-	for _, table := range []core.Table{outcomeTable, pendingTable} {
-		a.scan(table, a.id, from, func(number uint64, _ []byte) bool {
-			if number-from >= count {
-				return false
-			}
-			used.Add(int(number - from))
-			return true
-		})
-	}
-	return used
-}
-
 func (s *Service) hasNoPending(id manifest.AuthorityID) bool {
-	return s.last(pendingTable, id, knowsNothing) == 0
+	return s.last(pendingTable, id, endOfTime) == 0
 }
 
 func (s *Service) getNumber(table core.Table, key []byte) (uint64, bool) {
@@ -100,29 +74,6 @@ func (s *Service) getNumber(table core.Table, key []byte) (uint64, bool) {
 
 func (s *Service) putNumber(table core.Table, key []byte, number uint64) {
 	s.env.Disk.Put(table, key, binary.AppendUvarint(nil, number))
-}
-
-// outcome is an entry of outcomeTable.
-type outcome struct {
-	record  *tally.Record
-	learned time.Time
-	// rival is the motion that this host opened or followed, if that is not the record's.
-	rival *tally.Motion
-}
-
-func (o *outcome) Put(w *wire.Writer) {
-	o.record.Put(w)
-	w.Int(o.learned.UnixNano())
-	tally.PutOptional(w, o.rival)
-}
-
-func readOutcome(r *wire.Reader) *outcome {
-	return &outcome{tally.ReadRecord(r), time.Unix(0, r.Int()), tally.ReadOptional(r, tally.ReadMotion)}
-}
-
-// outcome returns a slot's stored outcome, or nil.
-func (s *Service) outcome(id manifest.AuthorityID, number uint64) *outcome {
-	return load(s, outcomeTable, id, number, readOutcome)
 }
 
 // pending is an entry of pendingTable: all of a slot that must outlive the process.
@@ -162,50 +113,4 @@ func load[T any](s *Service, table core.Table, id manifest.AuthorityID, number u
 		s.env.Log.Error("stored slot is damaged, and will be fetched again", "table", table, "authority", id, "slot", number, "error", err)
 	}
 	return value
-}
-
-// Prune deletes what this host holds of an authority's slots below the given one,
-// which the operator must have archived. It does so a little at a time, and then calls done.
-func (s *Service) Prune(id manifest.AuthorityID, below uint64, done func(deleted int)) {
-	if a := s.authorities[id]; a != nil {
-		// A slot that is still open may need this host's lock.
-		for number := range a.slots {
-			below = min(below, number)
-		}
-		if a.pruned = max(a.pruned, below); a.pruned > 0 {
-			s.putNumber(markTable, numberKey(id, markPruned), a.pruned)
-		}
-	}
-	s.pruneSome(id, below, 0, done)
-}
-
-func (s *Service) pruneSome(id manifest.AuthorityID, below uint64, deleted int, done func(int)) {
-	const batch = 256
-	var numbers []uint64
-	s.scan(outcomeTable, id, 0, func(number uint64, _ []byte) bool {
-		if number < below {
-			numbers = append(numbers, number)
-		}
-		return number < below && len(numbers) < batch
-	})
-	for _, number := range numbers {
-		if o := s.outcome(id, number); o != nil {
-			key := motionKey(id, o.record.Motion.ID)
-			if last, ok := s.getNumber(motionTable, key); ok && last == number {
-				s.env.Disk.Delete(motionTable, key)
-			}
-		}
-		s.env.Disk.Delete(outcomeTable, numberKey(id, number))
-	}
-	s.env.Disk.Sync(func(err error) {
-		if deleted += len(numbers); err != nil || len(numbers) < batch {
-			done(deleted)
-			return
-		}
-		s.pruneSome(id, below, deleted, done)
-	})
-}
-
-func motionKey(id manifest.AuthorityID, motion string) []byte {
-	return append(authorityKey(id), motion...)
 }

@@ -13,8 +13,6 @@ const (
 	proofSpread = 5 * time.Second
 	// motionSyncWait is how long a slow disk may hold up an opening.
 	motionSyncWait = 25 * time.Millisecond
-	// historyPatience is how long a starting host waits for recent outcomes before it votes without them.
-	historyPatience = 1500 * time.Millisecond
 
 	minPace, maxPace = 500 * time.Millisecond, 4 * time.Second
 	// turnsPerPace closers take a turn in one pace.

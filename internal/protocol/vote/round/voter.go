@@ -49,7 +49,7 @@ func (sl *slot) objection(m *tally.Motion) string {
 		return "its electorate is handing over"
 	case sl.recovering() || !sl.env.Presence.MayVote(sl.Start()):
 		return "it restarted too near this slot"
-	case sl.auth.pledges.unused.has(sl.Slot.Number):
+	case sl.auth.history.Pledged(sl.Slot.Number):
 		return "it has told a reader that the slot passed unused"
 	case !sl.inOpenersView(m):
 		return "the deadline has passed on its clock"

@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
@@ -34,6 +35,12 @@ func (c *cabal) enter(env *core.Env) *node.Node {
 	if !c.w.oneIn(4) {
 		ballots := map[tally.Slot][]byte{}
 		foothold.Node.Gather.Handle(func(in *gather.Incoming) { c.answer(env, in, ballots) })
+		foothold.Node.Rounds.Reporting.Watch(func(report *history.Report) {
+			report.Used, report.Started = nil, 0
+			for i := range history.MaxSpan {
+				report.Pledged.Add(i)
+			}
+		})
 	}
 	return foothold.Node
 }
@@ -133,11 +140,6 @@ func (c *cabal) answer(env *core.Env, in *gather.Incoming, ballots map[tally.Slo
 		} else {
 			report.Assent = b.NewAssent(env.Signer, b.ViewChangeDigest(call.View, round.Asked(call.Nonces), 0))
 			report.Assent.Sign(env.Sign)
-		}
-		in.Reply(report.Sign(env.Sign))
-	case round.CallSurvey, round.CallRenounce:
-		for i := range int(call.Span) {
-			report.Pledged.Add(i)
 		}
 		in.Reply(report.Sign(env.Sign))
 	}

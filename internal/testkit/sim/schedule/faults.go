@@ -12,8 +12,8 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
-// history is what has been done to the hosts.
-type history struct {
+// past is what has been done to the hosts.
+type past struct {
 	seeds []keys.Seed // Of each host's present key.
 	// lastStart is when each host last started, and backups holds copies of its disk.
 	lastStart []time.Duration
@@ -29,15 +29,15 @@ type backup struct {
 	key   keys.Public
 }
 
-func newHistory(network *setup.Network) history {
-	h := history{lastStart: make([]time.Duration, len(network.Secrets)), backups: make([][]backup, len(network.Secrets))}
+func newHistory(network *setup.Network) past {
+	h := past{lastStart: make([]time.Duration, len(network.Secrets)), backups: make([][]backup, len(network.Secrets))}
 	for _, secret := range network.Secrets {
 		h.seeds = append(h.seeds, secret.Signing)
 	}
 	return h
 }
 
-func (h *history) started(host core.HostID, at time.Duration) { h.lastStart[host] = at }
+func (h *past) started(host core.HostID, at time.Duration) { h.lastStart[host] = at }
 
 // originals leaves out the clones.
 func (w *world) originals() []*sim.Host { return w.Hosts[:len(w.history.seeds)] }

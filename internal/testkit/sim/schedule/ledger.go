@@ -211,7 +211,6 @@ func (l *ledger) noteReply(env *core.Env, reply round.Reply) {
 		if assent = report.Assent; report.Nonce != 0 && !slices.Contains(b.nonces, report.Nonce) {
 			b.nonces = append(b.nonces, report.Nonce)
 		}
-		l.notePledges(env.Self, report)
 		if assent == nil {
 			l.w.tell("  host %d reports: refusal %q, record %t, recovering %t", env.Self, report.Refusal, report.Record != nil, report.Nonce != 0)
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/quarantine"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 )
 
@@ -41,6 +42,7 @@ func newOutcomes(w *world) *outcomes {
 
 // watch puts the checkers on an honest host.
 func (w *world) watch(n *node.Node) {
+	n.Rounds.Reporting.Watch(func(report *history.Report) { w.ledger.notePledges(n.Env.Self, report) })
 	n.Rounds.Results.Watch(func(r round.Result) { w.outcomes.judge(n.Env, r) })
 	n.Quarantine.Added.Watch(func(r *quarantine.Record) {
 		if w.count("proofs held"); !w.colludes(r.Finding.Host) {

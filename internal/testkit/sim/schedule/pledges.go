@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 )
 
@@ -25,9 +26,9 @@ type hostSlot struct {
 	slot uint64
 }
 
-func (l *ledger) notePledges(host core.HostID, report *round.Report) {
+func (l *ledger) notePledges(host core.HostID, report *history.Report) {
 	for i := range report.Pledged.All() {
-		l.unused[hostSlot{host, report.Slot.Number + uint64(i)}] = true
+		l.unused[hostSlot{host, report.From + uint64(i)}] = true
 	}
 }
 

@@ -72,7 +72,7 @@ type world struct {
 	outcomes *outcomes
 	cabal    *cabal
 	post     *post
-	history  history
+	history  past
 }
 
 // Run runs the schedule of one seed. The same seed gives the same report.

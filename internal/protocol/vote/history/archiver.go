@@ -1,0 +1,120 @@
+package history
+
+import (
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+const (
+	// Keep is how long voters keep an outcome after the archivers have it, for agents that are behind.
+	Keep = 24 * time.Hour
+	// followEvery is how often an archiver fetches an authority's new outcomes.
+	followEvery = time.Minute
+	// markEvery is the step by which marks advance. All archivers take the same steps.
+	markEvery = time.Hour
+)
+
+// archiver follows an authority on a host that the manifest names to keep all outcomes.
+type archiver struct {
+	running bool
+}
+
+// ArchivedHere returns the slot below which this host, as an archiver, holds every outcome that no mark covered when it got there.
+func (l *Log) ArchivedHere() uint64 {
+	below, _ := l.getNumber(stateTable, l.key(rowArchived))
+	return below
+}
+
+func (l *Log) archiveSoon() {
+	if l.archives() && !l.archiver.running {
+		l.archiver.running = true
+		l.startCopier()
+		l.copy(Span{0, l.marks.floor}, 0)
+		l.env.After(time.Duration(l.env.Rand.Int64N(int64(followEvery))), l.archive)
+	}
+}
+
+// archive settles the next slots: it keeps their outcomes, or learns from a quorum that they have none.
+func (l *Log) archive() {
+	if !l.archives() { // Another archiver's marks may pass it by from now on.
+		l.archiver.running = false
+		return
+	}
+	from := max(l.ArchivedHere(), l.marks.floor)
+	later := func() { l.env.After(followEvery, l.archive) }
+	end := l.spec().SlotAt(l.env.Wall().Add(-l.spec().Deadline))
+	switch {
+	case l.env.Disk.Err() != nil || from >= end:
+		later()
+	case from == 0:
+		l.findStart(later)
+	default:
+		l.settle(Span{from, min(from+MaxSpan, end)}, later)
+	}
+}
+
+// findStart begins the archive at this host's oldest outcome, once a quorum says that it has none older.
+func (l *Log) findStart(later func()) {
+	oldest := l.oldest()
+	k := l.newLookup(1, 1)
+	if oldest == endOfTime {
+		l.copy(Span{0, endOfTime}, 0)
+		later()
+		return
+	}
+	err := k.start(func() {
+		a := k.electorates[0]
+		if !a.IsQuorum(membersWhere(a, func(host core.HostID) bool { return k.reports[host] != nil && k.reports[host].Oldest >= oldest })) {
+			l.copy(Span{0, oldest}, 0)
+			later()
+			return
+		}
+		l.putNumber(stateTable, l.key(rowArchived), oldest)
+		l.archive()
+	})
+	if err != nil {
+		later()
+	}
+}
+
+func (l *Log) settle(span Span, later func()) {
+	k := l.newLookup(span.From, int(span.Below-span.From))
+	k.forArchive = true
+	finish := func() {
+		below := span.From
+		for _, result := range k.results {
+			if !l.Decided(result.Slot) && result.State != Empty && result.State != Archived {
+				break
+			}
+			below++
+		}
+		l.putNumber(stateTable, l.key(rowArchived), below)
+		if below == span.From+MaxSpan {
+			l.env.After(max(batchPause, time.Duration(len(l.env.Manifest().Authorities))*requestGap), l.archive)
+			return
+		}
+		l.giveReceipt(below)
+		later()
+	}
+	if len(k.unknown) == 0 {
+		finish()
+	} else if k.start(finish) != nil {
+		later()
+	}
+}
+
+// giveReceipt tells the voters how far they may prune by this host's word, once that much is on its disk.
+func (l *Log) giveReceipt(held uint64) {
+	spec := l.spec()
+	until := spec.SlotStart(min(held, spec.SlotAt(l.env.Wall().Add(-Keep))))
+	below := spec.SlotAt(until.Truncate(markEvery))
+	if l.certified(below) || l.LastDecided(below) == 0 {
+		return
+	}
+	l.env.Disk.Sync(func(err error) {
+		if err == nil {
+			l.certify(below, true)
+		}
+	})
+}

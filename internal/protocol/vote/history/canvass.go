@@ -1,0 +1,80 @@
+package history
+
+import (
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+const (
+	// A canvass asks askAtOnce hosts at once, and then one in each gap: readGap if a reader waits, or else backgroundGap.
+	askAtOnce              = 32
+	readGap, backgroundGap = time.Millisecond, 50 * time.Millisecond
+	// A request that fails is repeated after firstRetry, and then after twice as long each time.
+	firstRetry, lastRetry = 50 * time.Millisecond, 10 * time.Second
+	// A request that no reader waits on counts against its path only after so many failures, since its host may still be starting.
+	blameAfter = 4
+)
+
+func backoff(failures int) time.Duration { return min(firstRetry<<min(failures, 8), lastRetry) }
+
+// canvass puts one request to many hosts, and repeats it until each has answered or it is stopped.
+type canvass struct {
+	*History
+	query query
+	gap   time.Duration
+	// onAnswer is given each answer, and returns false if the host must be asked again.
+	onAnswer func(host core.HostID, r *wire.Reader) bool
+	asked    wire.Bits
+	// lenient is set once silence no longer holds anything up.
+	lenient, stopped bool
+}
+
+// add asks those of the hosts that have not been asked yet.
+func (c *canvass) add(hosts []core.HostID) {
+	place := 0
+	for _, i := range c.env.Rand.Perm(len(hosts)) {
+		if host := hosts[i]; !c.asked.Has(int(host)) {
+			c.asked.Add(int(host))
+			place++
+			c.env.After(time.Duration(max(0, place-askAtOnce))*c.gap, func() { c.try(host, 0) })
+		}
+	}
+}
+
+func (c *canvass) try(host core.HostID, failures int) {
+	if c.stopped {
+		return
+	}
+	blame := !c.lenient && (c.gap == readGap || failures >= blameAfter)
+	c.ask(asking{c.query, host, func() bool { return !c.stopped }, blame, func(r *wire.Reader) {
+		if !c.stopped && (r == nil || !c.onAnswer(host, r)) {
+			c.env.After(backoff(failures), func() { c.try(host, failures+1) })
+		}
+	}})
+}
+
+func (c *canvass) stop() {
+	if c != nil {
+		c.stopped = true
+	}
+}
+
+// membersWhere returns the members of an electorate whose hosts pass a test.
+func membersWhere(a tally.Agreement, test func(core.HostID) bool) (members wire.Bits) {
+	for at, member := range a.Members {
+		if test(member.Host) {
+			members.Add(at)
+		}
+	}
+	return members
+}
+
+// includesHonest reports whether members are over a third by both counts, and so cannot all be faulty.
+// Where there are two members or more, it is never one alone.
+func includesHonest(a tally.Agreement, members wire.Bits) bool {
+	return members.Within(len(a.Members)) && members.Count() >= min(2, len(a.Members)) &&
+		3*members.Count() >= len(a.Members) && 3*a.Agents(members) >= len(a.Voters)
+}

@@ -1,0 +1,229 @@
+package history
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+const (
+	// certifyFor is how long a host tries to collect a mark, and certifyEvery how long it then waits before it tries again.
+	certifyFor, certifyEvery = 10 * time.Second, 5 * time.Minute
+	// certifySpread is how long each voter adds to the time over which they spread their tries, so that one does it for all.
+	certifySpread = 250 * time.Millisecond
+)
+
+// certifier collects the two certificates of a mark.
+type certifier struct {
+	canvass *canvass
+	// timer ends the try that is under way, or else begins the next, at nextAt.
+	timer  core.Timer
+	nextAt time.Duration
+	// waiting holds what waits for the try to end.
+	waiting []func()
+}
+
+// claim returns how far this host has reason to say that the slots are archived.
+func (l *Log) claim() uint64 {
+	held := []uint64{0, 0}
+	for _, archiver := range l.env.Manifest().Archivers {
+		if !l.env.Standing.Quarantined(archiver) {
+			held = append(held, l.marks.receipts[archiver])
+		}
+	}
+	slices.Sort(held)
+	return max(l.marks.floor, l.marks.shown, held[len(held)-2])
+}
+
+// certified reports whether the newest term has certified that a quorum has synced a mark.
+func (l *Log) certified(below uint64) bool {
+	a, err := l.newest()
+	return below == 0 || err != nil || !(rank{a.Slot.Term, below}).above(l.marks.best[Synced].rank())
+}
+
+// certifySoon has a voter collect a mark on its own claim, unless another host does so first.
+func (l *Log) certifySoon() {
+	if !l.certified(l.claim()) && l.rounds != nil {
+		spread := certifySpread * time.Duration(len(l.spec().Voters))
+		if a, err := l.newest(); err == nil {
+			spread = certifySpread * time.Duration(len(a.Members))
+		}
+		l.certifyIn(certifySpread + time.Duration(l.env.Rand.Int64N(int64(spread)+1)))
+	}
+}
+
+func (l *Log) certifyIn(wait time.Duration) {
+	c := &l.marks.certifier
+	if c.canvass != nil || (c.timer != nil && c.nextAt <= l.env.Now()+wait) {
+		return
+	}
+	if c.timer != nil {
+		c.timer.Stop()
+	}
+	c.nextAt, c.timer = l.env.Now()+wait, l.env.After(wait, func() { l.certify(l.claim(), false) })
+}
+
+// claimRequest asks a voter to sign a Claimed mark. With receipt set it is also an archiver's word that it holds all below it.
+type claimRequest struct {
+	rank
+	receipt bool
+}
+
+func (q claimRequest) Put(w *wire.Writer) {
+	q.rank.Put(w)
+	w.Bool(q.receipt)
+}
+
+// certify tries to have the voters certify a mark, in place of any try that is under way.
+func (l *Log) certify(below uint64, receipt bool) {
+	c := &l.marks.certifier
+	if c.timer != nil {
+		c.timer.Stop()
+	}
+	c.canvass.stop()
+	a, err := l.newest()
+	if err != nil || l.certified(below) {
+		l.endCertify()
+		return
+	}
+	c.timer = l.env.After(certifyFor+time.Duration(len(a.Members))*2*backgroundGap, l.endCertify)
+	slot := tally.Slot{Authority: l.id, Term: a.Slot.Term, Number: below}
+	l.collect(a, &Mark{Slot: slot}, l.query(kindClaim, claimRequest{rank{slot.Term, below}, receipt}), func(claimed *Mark) {
+		l.collect(a, &Mark{Slot: slot, Stage: Synced}, l.query(kindSync, claimed), func(synced *Mark) {
+			l.keepMark(synced)
+			l.endCertify()
+		})
+	})
+}
+
+func (l *Log) endCertify() {
+	c := &l.marks.certifier
+	if c.timer != nil {
+		c.timer.Stop()
+	}
+	c.canvass.stop()
+	waiting := c.waiting
+	*c = certifier{}
+	if !l.certified(l.claim()) && l.rounds != nil {
+		l.certifyIn(certifyEvery)
+	}
+	for _, done := range waiting {
+		done()
+	}
+}
+
+// collect asks the voters for their shares of a mark, checks each, and passes on the mark once they are enough.
+func (l *Log) collect(a tally.Agreement, mark *Mark, q query, done func(*Mark)) {
+	shares, digest := map[int]keys.Share{}, mark.Digest(a)
+	var answered wire.Bits
+	c := &canvass{History: l.History, query: q, gap: backgroundGap}
+	count := func(member int) {
+		answered.Add(member)
+		switch {
+		case c.stopped:
+		case mark.enough(a, mark.Certificate.Members):
+			c.stop()
+			// Each share was checked, so they add up.
+			mark.Certificate.Sum, _ = a.Manifest.Suite.Add(slices.Collect(maps.Values(shares))...)
+			done(mark)
+		case answered.Count() == len(a.Members):
+			l.endCertify()
+		}
+	}
+	c.onAnswer = func(host core.HostID, r *wire.Reader) bool {
+		member, _ := a.Member(host)
+		var signed tally.Certificate
+		signed.Members.Add(member)
+		r.Fill(signed.Sum[:])
+		if r.Finish() != nil { // It will not sign.
+			count(member)
+			return true
+		}
+		valid := false
+		l.check(func(*manifest.Chain) error {
+			valid = a.Manifest.Suite.Check(a.Claim(signed, digest))
+			return nil
+		}, func(error) {
+			if valid && !c.stopped {
+				shares[member] = signed.Sum
+				mark.Certificate.Members.Add(member)
+			}
+			count(member)
+		})
+		return true
+	}
+	l.marks.certifier.canvass = c
+	c.add(hostsOf(a))
+}
+
+// onClaim signs a Claimed mark, if this host's own claim reaches that far.
+func (l *Log) onClaim(asker core.HostID, r *wire.Reader, answer func([]byte)) {
+	q := claimRequest{readRank(r), r.Bool()}
+	if r.Finish() != nil {
+		return
+	}
+	if q.receipt && slices.Contains(l.env.Manifest().Archivers, asker) && l.hasPassed(q.below) {
+		l.marks.receipts[asker] = max(l.marks.receipts[asker], q.below)
+	}
+	if q.below > l.claim() {
+		// The asker's claim may be what this host's lower one was waiting for.
+		l.certifySoon()
+		answer(nil)
+		return
+	}
+	l.signMark(asker, &Mark{Slot: tally.Slot{Authority: l.id, Term: q.term, Number: q.below}}, answer)
+}
+
+// onSync signs a Synced mark, once the Claimed one is on disk.
+func (l *Log) onSync(asker core.HostID, r *wire.Reader, answer func([]byte)) {
+	claimed := readMark(r)
+	if r.Finish() != nil || claimed.Slot.Authority != l.id {
+		return
+	}
+	l.takeMarks(asker, []*Mark{claimed}, func() {
+		if claimed.rank().above(l.marks.best[Claimed].rank()) || claimed.Slot.Number > l.marks.floor {
+			answer(nil)
+			return
+		}
+		l.env.Disk.Sync(func(err error) {
+			if err == nil {
+				l.signMark(asker, &Mark{Slot: claimed.Slot, Stage: Synced}, answer)
+			}
+		})
+	})
+}
+
+// signMark answers with this host's share, or with nothing if it has no vote in the newest term.
+func (l *Log) signMark(asker core.HostID, mark *Mark, answer func([]byte)) {
+	a, err := l.newest()
+	if err != nil || a.Slot.Term != mark.Slot.Term {
+		answer(nil)
+		return
+	}
+	if _, votes := a.Member(l.env.Self); !votes || !a.Holds(l.env.Self, l.env.Signer.Public()) {
+		answer(nil)
+		return
+	}
+	l.peer(asker).served.Spend(l.env.Now(), 4*requestGap) // A share costs more than any other answer.
+	var share keys.Share
+	signer, digest := l.env.Signer, mark.Digest(a)
+	l.env.Work(core.Background, func() { share = signer.SignShare([]int{0}, digest) }, func() { answer(share[:]) })
+}
+
+// hasPassed reports whether all slots from this host's oldest outcome up to a given one have really
+// passed. A mark over slots that the clocks had only jumped over would bar them for good.
+func (l *Log) hasPassed(below uint64) bool {
+	from := l.marks.floor
+	if from == 0 {
+		from = min(l.oldest(), below-1)
+	}
+	times := l.clock.passed()
+	first, last := millis(l.spec().SlotStart(from+1)), millis(l.spec().SlotStart(below-1))
+	return below > 0 && below <= l.present()+1 && (below <= from || slices.ContainsFunc(times, func(run Span) bool { return run.From <= first && last < run.Below }))
+}

@@ -1,0 +1,252 @@
+package history
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+const (
+	// peersPerPass is how many peers a host compares a gap with. A record that all of
+	// them hide is still fetched when somebody reads it, and by the routine check.
+	peersPerPass = 3
+	// maxMisses is how many silent peers end a pass that has had an answer.
+	maxMisses = 4
+	// overlap is how many slots before its newest a restarted host compares, since they may have closed out of order.
+	overlap = 8
+	// gapPause is how long what seems missing may still be on its way.
+	gapPause = 250 * time.Millisecond
+	// checkEvery is how often a host compares its newest slots, and one page of older ones, with a peer's.
+	checkEvery = time.Minute
+	// recordCost is the pause that each copied record earns. Checking one takes about a quarter of that.
+	recordCost = 4 * time.Millisecond
+)
+
+// copier fetches the outcomes that this host lacks, so that each saved tally regains its safety margin.
+type copier struct {
+	// missing holds the slots in which history may be incomplete. pass is the part that is being compared.
+	missing Spans
+	pass    *pass
+	started bool
+	// awaited is set while this host's start waits for a first page.
+	awaited bool
+	// checked is how far down the routine check has got.
+	checked uint64
+}
+
+// pass compares one span of slots with a few peers.
+type pass struct {
+	Span
+	compared []core.HostID
+	misses   int
+	// timer is set while the pass waits.
+	timer core.Timer
+}
+
+func (l *Log) startCopier() {
+	c := &l.copier
+	if c.started {
+		return
+	}
+	c.started = true
+	if l.rounds != nil && !l.env.CatchUp.Complete() {
+		c.awaited = true
+		l.awaited++
+	}
+	from := max(l.LastUsed(l.present()+1), overlap) - overlap
+	if stored, ok := l.getNumber(stateTable, l.key(rowGap)); ok {
+		from = min(from, stored)
+	}
+	l.copy(Span{from, endOfTime}, 0)
+	l.checkLater()
+}
+
+// Expect looks at a motion that is new to this host, and fetches the round before it if that is unknown too.
+// It asks only for slots of which this host holds nothing, so a false hint costs an empty page.
+func (l *Log) Expect(m *tally.Motion) {
+	if m.Previous == 0 || m.Previous >= m.Slot.Number || m.Previous < l.keepsFrom() || l.copier.missing.Has(m.Previous) {
+		return
+	}
+	if known := l.LastUsed(m.Previous + 1); known != m.Previous {
+		l.copy(Span{known + 1, m.Previous + 1}, gapPause+time.Duration(l.env.Rand.Int64N(int64(gapPause))))
+	}
+}
+
+// copy notes that history may be incomplete in a span, and compares that with peers after a pause.
+func (l *Log) copy(span Span, pause time.Duration) {
+	c := &l.copier
+	c.missing = c.missing.With(span)
+	if len(c.missing) > maxSpans { // To compare too much is harmless.
+		c.missing = c.missing.With(Span{c.missing[0].From, c.missing[1].Below})
+	}
+	l.nextPass(pause)
+}
+
+// nextPass stores where the gaps begin, and takes up the newest unless a pass is under way.
+func (l *Log) nextPass(pause time.Duration) {
+	c := &l.copier
+	if len(c.missing) == 0 {
+		l.env.Disk.Delete(stateTable, l.key(rowGap))
+		return
+	}
+	l.putNumber(stateTable, l.key(rowGap), c.missing[0].From)
+	if c.pass == nil {
+		c.pass = &pass{Span: c.missing[len(c.missing)-1]}
+		c.pass.timer = l.env.After(pause, l.compare)
+	}
+}
+
+// hurry cuts the waits of passes short, when a link has come up.
+func (h *History) hurry() {
+	h.each(func(l *Log) {
+		if p := l.copier.pass; p != nil && p.timer != nil {
+			p.timer.Stop()
+			p.timer = h.env.After(20*time.Millisecond, l.compare)
+		}
+	})
+}
+
+// holders returns the other hosts that should hold the slots from a given one on. With old
+// set they are the voters of the term before, since a new electorate may share no host with it.
+func (l *Log) holders(from uint64, old bool) (hosts []core.HostID) {
+	a, err := l.newest()
+	if err != nil {
+		return nil
+	}
+	hosts = hostsOf(a)
+	if len(hosts) <= peersPerPass {
+		hosts = append(hosts, a.Openers...)
+	}
+	unfit := func(host core.HostID) bool { return host == l.env.Self || !l.heeds(host) }
+	var first []core.HostID
+	if terms := l.terms(); old && len(terms) > 1 && (l.rounds == nil || l.rounds.TermAt(from) < a.Slot.Term) {
+		if last, err := l.term(terms[len(terms)-2]); err == nil {
+			first = hostsOf(last)
+		}
+	}
+	if old && l.archives() && from < l.marks.floor {
+		first = slices.Clone(l.env.Manifest().Archivers)
+	}
+	if first = slices.DeleteFunc(first, unfit); len(first) > 0 {
+		return first
+	}
+	return slices.DeleteFunc(hosts, unfit)
+}
+
+// nearest returns the nearest of a few hosts drawn at random.
+func (l *Log) nearest(hosts []core.HostID) (best core.HostID) {
+	hops := 0
+	for i := range min(len(hosts), 3) {
+		host := hosts[l.env.Rand.IntN(len(hosts))]
+		if length := len(l.env.Routes.Path(host)); i == 0 || (length > 0 && length < hops) {
+			best, hops = host, length
+		}
+	}
+	return best
+}
+
+// compare goes on to the next peer of the pass.
+func (l *Log) compare() {
+	c := &l.copier
+	p := c.pass
+	p.timer = nil
+	peers := slices.DeleteFunc(l.holders(p.From, len(p.compared) == 0 && p.misses%2 == 0), func(host core.HostID) bool { return slices.Contains(p.compared, host) })
+	switch {
+	case len(peers) == 0 || len(p.compared) >= peersPerPass || (len(p.compared) > 0 && p.misses >= maxMisses):
+		l.arrive()
+		c.missing, c.pass = c.missing.without(p.Span), nil
+		l.nextPass(0)
+	case l.env.Disk.Err() != nil:
+		p.timer = l.env.After(time.Second, l.compare)
+	default:
+		l.copyFrom(l.nearest(peers), p.Below)
+	}
+}
+
+// copyFrom fetches a peer's pages, from a slot down to the start of the pass.
+func (l *Log) copyFrom(peer core.HostID, below uint64) {
+	p := l.copier.pass
+	from := min(max(p.From, l.keepsFrom()), below-1)
+	l.copyPage(peer, Span{from, below}, p.misses >= 2*maxMisses, func(reached uint64, ok bool) {
+		switch {
+		case !ok:
+			p.misses++
+			p.timer = l.env.After(backoff(p.misses), l.compare)
+		case reached <= from:
+			l.arrive()
+			p.compared = append(p.compared, peer)
+			l.compare()
+		default:
+			l.arrive()
+			l.env.After(max(0, l.copyAt-l.env.Now()), func() { l.copyFrom(peer, reached) })
+		}
+	})
+}
+
+// copyPage fetches what a peer holds and this host lacks at the top of a span, and says how far down that got.
+func (l *Log) copyPage(peer core.HostID, span Span, blame bool, done func(reached uint64, ok bool)) {
+	q, slot := pageRequest{Span: span}, span.Below
+	for i := 1; i <= pageSlots; i++ {
+		slot = l.LastDecided(slot)
+		if slot < max(span.From, 1) {
+			break
+		}
+		if l.Decided(slot) { // A damaged row has a key and no value.
+			q.have = append(q.have, Span{slot, slot + 1})
+		}
+		if i == pageSlots {
+			q.From = slot
+		}
+	}
+	q.have = q.have.With()
+	l.fetch(peer, q, blame, func() bool { return true }, func(p *page) {
+		if p == nil {
+			done(0, false)
+			return
+		}
+		for _, v := range p.open {
+			if l.rounds != nil {
+				l.rounds.Hear(peer, v)
+			}
+		}
+		l.copyAt = max(l.copyAt, l.env.Now()) + time.Duration(len(p.records))*recordCost
+		// A page must end at a slot that is in use, or a liar could turn pages for ever.
+		done(p.reached, l.env.Disk.Err() == nil && (p.reached == q.From || p.reached < l.keepsFrom() || l.LastUsed(p.reached+1) == p.reached))
+	})
+}
+
+func (l *Log) arrive() {
+	if !l.copier.awaited {
+		return
+	}
+	l.copier.awaited = false
+	l.awaited--
+	if l.awaited == 0 {
+		l.met()
+	}
+}
+
+// checkLater compares two pages with a peer now and then: the newest, in case this host has heard nothing of
+// the last rounds, and the next of the older ones, which refills what the disk has damaged. That costs the same at any age.
+func (l *Log) checkLater() {
+	l.env.After(checkEvery+time.Duration(l.env.Rand.Int64N(int64(checkEvery/2))), func() {
+		l.checkLater()
+		l.deleteSome()
+		c, peers := &l.copier, l.holders(l.keepsFrom(), l.archives() && l.env.Rand.IntN(2) == 0)
+		if len(peers) == 0 || c.pass != nil || l.env.Disk.Err() != nil {
+			return
+		}
+		peer, last := l.nearest(peers), l.LastUsed(l.present()+1)
+		l.copyPage(peer, Span{max(last, l.keepsFrom()), endOfTime}, false, func(uint64, bool) {})
+		if c.checked <= l.keepsFrom() {
+			c.checked = max(last, l.keepsFrom()) + 1
+		}
+		l.copyPage(peer, Span{l.keepsFrom(), c.checked}, false, func(reached uint64, ok bool) {
+			if ok {
+				c.checked = reached
+			}
+		})
+	})
+}

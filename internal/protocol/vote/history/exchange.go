@@ -1,0 +1,262 @@
+package history
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/request"
+)
+
+// The purposes of what hosts sign about history.
+const (
+	PurposeRequest keys.Purpose = "history request"
+	PurposeAnswer  keys.Purpose = "history answer"
+)
+
+// What a packet is, by its first byte.
+const (
+	packetRequest byte = iota
+	packetAnswer
+)
+
+// kind says what a request asks.
+type kind byte
+
+const (
+	kindGreeting kind = iota
+	kindPage
+	kindSurvey
+	kindClaim
+	kindSync
+	numKinds
+)
+
+const (
+	// Each host may ask another once in requestGap, and requestBurst times at once. It keeps to half of that burst itself.
+	requestGap, requestBurst = 25 * time.Millisecond, 80
+	// While all askers together take more than one request in totalGap, only those with an untouched share are served.
+	totalGap = requestGap / 4
+	// shunFor is how long a host is ignored after it has signed false evidence.
+	shunFor = time.Minute
+	// answerWait is how long an answer may take.
+	answerWait = 2 * time.Second
+	maxAnswer  = 2 * request.MaxPart
+)
+
+// exchange carries signed requests and answers between hosts, beside the traffic of rounds and not within it.
+type exchange struct {
+	matcher *request.Matcher
+	// peers has at most one entry a host, and forgers one for each host and neighbour.
+	peers   map[core.HostID]*peer
+	forgers map[[2]core.HostID]pace.Allowance
+	total   pace.Allowance
+	// flooded says how the answer that is being handled came.
+	flooded bool
+}
+
+type peer struct {
+	// served is the peer's share on this host, and asked is this host's share on the peer.
+	served, asked pace.Allowance
+	shunnedUntil  time.Duration
+	// sent numbers this host's requests. Of the peer's, newest is the highest number of its incarnation,
+	// and bit i of seen stands for the one i below that. So a relay cannot spend the peer's share on replays.
+	sent         uint64
+	incarnation  core.Incarnation
+	newest, seen uint64
+}
+
+func (x *exchange) init(h *History) {
+	*x = exchange{matcher: request.NewMatcher(h.env, maxAnswer), peers: map[core.HostID]*peer{}, forgers: map[[2]core.HostID]pace.Allowance{}}
+}
+
+func (h *History) peer(host core.HostID) *peer {
+	if h.exchange.peers[host] == nil {
+		h.exchange.peers[host] = &peer{}
+	}
+	return h.exchange.peers[host]
+}
+
+// heeds reports whether this host has dealings with another.
+func (h *History) heeds(host core.HostID) bool {
+	return h.env.Manifest().Active(host) && !h.env.Standing.Quarantined(host) && h.env.Now() >= h.peer(host).shunnedUntil
+}
+
+func (h *History) shun(host core.HostID) { h.peer(host).shunnedUntil = h.env.Now() + shunFor }
+
+// fresh notes a request's number, and reports whether it is new.
+func (p *peer) fresh(incarnation core.Incarnation, number uint64) bool {
+	switch order := incarnation.Compare(p.incarnation); {
+	case order < 0:
+		return false
+	case order > 0:
+		p.incarnation, p.newest, p.seen = incarnation, number, 0
+	case number > p.newest:
+		p.newest, p.seen = number, p.seen<<(number-p.newest)
+	}
+	bit := uint64(1) << (p.newest - number)
+	isNew := bit != 0 && p.seen&bit == 0
+	p.seen |= bit
+	return isNew
+}
+
+// query is a request without its envelope.
+type query struct {
+	kind      kind
+	authority manifest.AuthorityID
+	body      []byte
+}
+
+// respond sends the answer to a request. Every answer begins with marks that the asker may lack.
+type respond func(marks []*Mark, body []byte)
+
+func (h *History) receive(p core.Packet) {
+	if len(p.Payload) == 0 || !h.heeds(p.Origin) {
+		return
+	}
+	if p.Payload[0] == packetAnswer {
+		h.exchange.flooded = p.Flooded
+		h.exchange.matcher.Receive(p)
+		return
+	}
+	s, err := core.DecodeStatement(p.Payload[1:], PurposeRequest)
+	r := wire.NewReader(s.Body)
+	to, id, number := wire.ID[core.HostID](r), r.Fixed64(), r.Uint()
+	q := query{kind(r.Below(int(numKinds))), wire.ID[manifest.AuthorityID](r), r.Rest()}
+	if err != nil || r.Err() != nil || to != h.env.Self || s.Host != p.Origin || !h.admit(p, &s, number) {
+		return
+	}
+	h.serve(s.Host, q, func(marks []*Mark, body []byte) {
+		var w wire.Writer
+		w.Fixed64(id)
+		putMarks(&w, marks)
+		w.Raw(body)
+		answer := h.env.Sign(PurposeAnswer, w)
+		for _, packet := range request.Answer(packetAnswer, id, answer.Encode()) {
+			h.env.Routes.Reply(p, core.PortHistory, core.ClassMessage, packet)
+		}
+	})
+}
+
+// admit charges a request to its signer. One that the signer did not just send is charged to the way by which it came.
+func (h *History) admit(p core.Packet, s *core.Statement, number uint64) bool {
+	x, now, asker := &h.exchange, h.env.Now(), h.peer(s.Host)
+	way := [2]core.HostID{s.Host, p.Path[max(0, len(p.Path)-2)]}
+	forged := x.forgers[way]
+	crowded := x.total.Wait(now, totalGap, 4*requestBurst) > 0 && asker.served.Debt(now) > 0
+	if crowded || asker.served.Wait(now, requestGap, requestBurst) > 0 || forged.Wait(now, requestGap, requestBurst) > 0 {
+		return false
+	}
+	if s.VerifyCurrent(h.env.Chain) != nil || !asker.fresh(s.Incarnation, number) {
+		forged.Spend(now, requestGap)
+		x.forgers[way] = forged
+		return false
+	}
+	asker.served.Spend(now, requestGap)
+	x.total.Take(now, totalGap, 4*requestBurst)
+	return true
+}
+
+func (h *History) serve(asker core.HostID, q query, answer respond) {
+	r := wire.NewReader(q.body)
+	if q.kind == kindGreeting {
+		h.onGreeting(asker, r, answer)
+		return
+	}
+	if int(q.authority) >= len(h.env.Manifest().Authorities) {
+		return
+	}
+	l := h.Log(q.authority)
+	withMarks := func(body []byte) { answer(l.marks.held(), body) }
+	switch q.kind {
+	case kindPage:
+		l.onPage(r, withMarks)
+	case kindSurvey:
+		l.onSurvey(r, withMarks)
+	case kindClaim:
+		l.onClaim(asker, r, withMarks)
+	default:
+		l.onSync(asker, r, withMarks)
+	}
+}
+
+// asking is one request on its way.
+type asking struct {
+	query
+	to core.HostID
+	// wanted says whether the answer is still of use. blame says whether its absence counts against
+	// the path: that leads to flooded searches, so it is for requests that something waits on.
+	wanted func() bool
+	blame  bool
+	// done is given the answer's body once its marks have been taken, or nil if none came.
+	done func(*wire.Reader)
+}
+
+// ask sends a request as soon as this host's share on the peer allows.
+func (h *History) ask(a asking) {
+	if a.to == h.env.Self {
+		h.env.After(0, func() { h.serve(a.to, a.query, func(_ []*Mark, body []byte) { a.done(wire.NewReader(body)) }) })
+		return
+	}
+	p, now := h.peer(a.to), h.env.Now()
+	wait := p.asked.Wait(now, requestGap, requestBurst/2)
+	p.asked.Spend(now, requestGap)
+	h.env.After(wait, func() {
+		if !a.wanted() || !h.heeds(a.to) || !h.send(a) {
+			a.done(nil)
+		}
+	})
+}
+
+func (h *History) send(a asking) bool {
+	var path core.Path
+	var id uint64
+	sentAt := h.env.Now()
+	return h.exchange.matcher.Ask(a.to, answerWait, func(drawn uint64) (sent bool) {
+		p := h.peer(a.to)
+		p.sent++
+		id = drawn
+		var w wire.Writer
+		wire.PutID(&w, a.to)
+		w.Fixed64(id)
+		w.Uint(p.sent)
+		w.Uint(uint64(a.kind))
+		wire.PutID(&w, a.authority)
+		w.Raw(a.body)
+		s := h.env.Sign(PurposeRequest, w)
+		path, sent = h.env.Routes.Send(a.to, core.PortHistory, core.ClassMessage, slices.Concat([]byte{packetRequest}, s.Encode()))
+		return sent
+	}, func(data []byte, _ bool) {
+		s, err := core.DecodeStatement(data, PurposeAnswer)
+		r := wire.NewReader(s.Body)
+		answered, marks := r.Fixed64(), readMarks(r)
+		if err != nil || r.Err() != nil || answered != id || s.Host != a.to || s.VerifyCurrent(h.env.Chain) != nil {
+			if a.blame && a.wanted() {
+				h.env.Routes.Lost(path)
+			}
+			a.done(nil)
+			return
+		}
+		if a.blame && !h.exchange.flooded {
+			h.env.Routes.Delivered(path, h.env.Now()-sentAt)
+		}
+		h.takeMarks(a.to, marks, func() { a.done(r) })
+	})
+}
+
+// query returns a request about this authority.
+func (l *Log) query(kind kind, body interface{ Put(*wire.Writer) }) query {
+	return query{kind, l.id, tally.Encode(body)}
+}
+
+// check runs a verification beside the loop, behind the work of rounds.
+func (h *History) check(verify func(*manifest.Chain) error, done func(error)) {
+	chain := h.env.Chain
+	var err error
+	h.env.Work(core.Background, func() { err = verify(chain) }, func() { done(err) })
+}

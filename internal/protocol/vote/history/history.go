@@ -1,0 +1,181 @@
+// Package history keeps the outcomes of rounds, copies them to hosts that lack them, answers
+// reads of past slots, and deletes what has been archived. docs/history.md describes the rules.
+package history
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// startWait is how long a starting host waits for recent outcomes before it votes without them.
+// Safety does not rest on them, so a host whose peers are all down does not wait for ever.
+const startWait = 1500 * time.Millisecond
+
+// Rounds is all that history needs from the agreement on one authority's slots.
+type Rounds interface {
+	// LastOpen returns the highest slot below the given one that has a round and no outcome, or 0.
+	LastOpen(below uint64) uint64
+	// Open returns such a slot's round and what to say of it, or nil.
+	Open(slot uint64) (*tally.Value, Result)
+	// Hear is given a round that has no outcome on a peer. Nothing in it has been checked.
+	Hear(from core.HostID, v *tally.Value)
+	// Decide is given a verified record. It ends the slot, and calls Log.Keep.
+	Decide(record *tally.Record)
+	// Forget drops the open slots below the given one, which have been archived.
+	Forget(below uint64)
+	// TermAt returns the newest term that is known to have begun by a slot.
+	TermAt(slot uint64) uint64
+	// Boundaries returns the evidence of where terms begin, and TakeBoundaries checks and keeps a peer's.
+	Boundaries() []byte
+	TakeBoundaries(evidence []byte)
+}
+
+// History is a host's part in keeping all authorities' outcomes. Only the loop may call it.
+type History struct {
+	// Reporting fires for each answer to a survey, just before it is signed.
+	Reporting core.Event[*Report]
+
+	env  *core.Env
+	logs map[manifest.AuthorityID]*Log
+	// leased returns the times, in Unix nanoseconds, at which those slots began in which
+	// an earlier incarnation may have endorsed a tally without a note of it on disk.
+	leased func() Spans
+
+	exchange exchange
+	clock    steadyClock
+	greeting greeting
+	lookups  int
+	// copyAt is when this host may next check a page that no reader waits for.
+	copyAt time.Duration
+	// awaited counts the authorities whose recent outcomes a starting host still waits for.
+	awaited int
+	met     func()
+}
+
+// New returns the history of env's host. See History.leased for the function.
+func New(env *core.Env, leased func() Spans) *History {
+	h := &History{env: env, logs: map[manifest.AuthorityID]*Log{}, leased: leased, met: env.CatchUp.Need("recent outcomes")}
+	h.exchange.init(h)
+	env.Ports[core.PortHistory] = h.receive
+	env.Started.Watch(func() {
+		h.clock.start(env, h.greetVoters)
+		env.After(0, h.start) // By then, Follow has been called for this host's authorities.
+	})
+	env.ManifestChanged.Watch(h.manifestChanged)
+	env.LinkUp.Watch(func(neighbour core.HostID) {
+		h.hurry()
+		h.greetNeighbour(neighbour)
+	})
+	return h
+}
+
+func (h *History) start() {
+	if h.awaited == 0 {
+		h.met()
+	}
+	h.env.After(startWait, h.met)
+	h.manifestChanged()
+}
+
+func (h *History) manifestChanged() {
+	for id := range h.env.Manifest().Authorities {
+		l := h.Log(manifest.AuthorityID(id))
+		l.certifySoon()
+		l.deleteSome()
+		l.archiveSoon()
+	}
+	if h.any(func(l *Log) bool { return !l.informed }) {
+		h.greetVoters()
+	}
+}
+
+// Log is the history of one authority on this host.
+type Log struct {
+	*History
+	id manifest.AuthorityID
+	// rounds is nil unless this host votes or opens for the authority.
+	rounds Rounds
+	// informed is set once a quorum of other voters have shown their marks since this host started.
+	informed bool
+
+	marks    marks
+	pledges  pledges
+	copier   copier
+	archiver archiver
+	// empty holds some of the slots that this host has found to be empty, to spare the voters a second survey.
+	empty Spans
+}
+
+// Log returns the history of an authority of the newest manifest.
+func (h *History) Log(id manifest.AuthorityID) *Log {
+	if h.logs[id] == nil {
+		l := &Log{History: h, id: id}
+		l.loadMarks()
+		l.loadPledges()
+		h.logs[id] = l
+	}
+	return h.logs[id]
+}
+
+// Follow makes this host keep all of the authority's outcomes, as one that votes or opens for it.
+func (l *Log) Follow(rounds Rounds) {
+	l.rounds = rounds
+	l.startCopier()
+	l.indexOld()
+	l.env.After(0, func() {
+		rounds.Forget(l.archivedBelow())
+		l.greetVoters()
+	})
+}
+
+// each visits the authorities that this host follows, in order.
+func (h *History) each(visit func(*Log)) {
+	for _, id := range slices.Sorted(maps.Keys(h.logs)) {
+		if l := h.logs[id]; l.rounds != nil {
+			visit(l)
+		}
+	}
+}
+
+func (h *History) any(test func(*Log) bool) (found bool) {
+	h.each(func(l *Log) { found = found || test(l) })
+	return found
+}
+
+// CatchingUp reports whether this host may still lack outcomes or marks that its peers hold.
+func (l *Log) CatchingUp() bool {
+	return len(l.copier.missing) > 0 || !l.informed || !l.env.CatchUp.Complete()
+}
+
+func (l *Log) spec() *manifest.Authority { return &l.env.Manifest().Authorities[l.id] }
+
+func (l *Log) present() uint64 { return l.spec().SlotAt(l.env.Wall()) }
+
+// terms returns the authority's terms, oldest first.
+func (l *Log) terms() []uint64 { return l.env.Chain.Terms(l.id) }
+
+// term returns the electorate of one of the authority's terms.
+func (l *Log) term(term uint64) (tally.Agreement, error) {
+	return tally.Of(l.env.Chain, tally.Slot{Authority: l.id, Term: term})
+}
+
+// newest returns the electorate of the newest term, or of the last if the authority is retired.
+func (l *Log) newest() (tally.Agreement, error) {
+	if spec := l.spec(); !spec.Retired {
+		return l.term(spec.Term)
+	}
+	return l.term(slices.Max(append(l.terms(), 0)))
+}
+
+func hostsOf(a tally.Agreement) []core.HostID {
+	hosts := make([]core.HostID, len(a.Members))
+	for i, member := range a.Members {
+		hosts[i] = member.Host
+	}
+	return hosts
+}

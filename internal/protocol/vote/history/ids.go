@@ -1,0 +1,94 @@
+package history
+
+import (
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+)
+
+// RememberIDs is how long a saved round's motion id is remembered even if the round is pruned sooner.
+const RememberIDs = 24 * time.Hour
+
+func (l *Log) idKey(id string) []byte { return append(l.prefix(), id...) }
+
+// rememberedFrom returns the oldest slot whose motion id must be remembered.
+func (l *Log) rememberedFrom() uint64 { return l.spec().SlotAt(l.env.Wall().Add(-RememberIDs)) }
+
+// Index notes which slot carries the id of a motion that has no outcome yet.
+func (l *Log) Index(m *tally.Motion) {
+	if _, taken := l.RoundOf(m.ID); !taken {
+		l.putNumber(idTable, l.idKey(m.ID), m.Slot.Number)
+	}
+}
+
+// indexRecord gives an id to its saved round for good, and takes it from one that failed.
+func (l *Log) indexRecord(record *tally.Record) {
+	switch id, slot := record.Motion.ID, record.Slot.Number; {
+	case l.rounds == nil:
+	case record.Saved():
+		l.putNumber(idTable, l.idKey(id), slot)
+	default:
+		l.unindex(id, slot)
+	}
+}
+
+func (l *Log) unindex(id string, slot uint64) {
+	if indexed, _ := l.getNumber(idTable, l.idKey(id)); indexed == slot {
+		l.env.Disk.Delete(idTable, l.idKey(id))
+	}
+}
+
+// RoundOf returns the round of a motion id, unless it has none or that has failed.
+// If the round was saved and has been pruned, the result is Archived and has no motion.
+func (l *Log) RoundOf(id string) (Result, bool) {
+	slot, indexed := l.getNumber(idTable, l.idKey(id))
+	if !indexed {
+		return Result{}, false
+	}
+	if result, held := l.Held(slot); held {
+		return result, result.State != Failed && result.Motion.ID == id
+	}
+	return l.archivedResult(slot), string(l.env.Disk.Get(prunedIDTable, l.key(slot))) == id
+}
+
+// pruneID forgets the id of a round that is being deleted, or else notes that it is to be forgotten later.
+func (l *Log) pruneID(record *tally.Record) {
+	id, slot := record.Motion.ID, record.Slot.Number
+	if record.Saved() && slot >= l.rememberedFrom() {
+		l.env.Disk.Put(prunedIDTable, l.key(slot), []byte(id))
+		return
+	}
+	l.unindex(id, slot)
+}
+
+// forgetIDs forgets a batch of the ids of pruned rounds whose time is up, and reports whether there may be more.
+func (l *Log) forgetIDs() (more bool) {
+	slots := l.numbers(prunedIDTable, Span{0, l.rememberedFrom()}, batch)
+	for _, slot := range slots {
+		l.unindex(string(l.env.Disk.Get(prunedIDTable, l.key(slot))), slot)
+		l.env.Disk.Delete(prunedIDTable, l.key(slot))
+	}
+	return len(slots) == batch
+}
+
+// indexOld indexes, a batch at a time, the recent rounds that were stored with no index: by
+// an archiver before it followed the authority, or by a release in which only openers kept one.
+func (l *Log) indexOld() {
+	below, begun := l.getNumber(stateTable, l.key(rowIndexed))
+	if !begun {
+		below = endOfTime
+	}
+	if below == 0 {
+		return
+	}
+	for i := 0; i < batch && below > 0; i++ {
+		below = l.LastDecided(below)
+		if below < l.rememberedFrom() {
+			below = 0
+		} else if record := l.Record(below); record != nil && record.Saved() {
+			l.Index(record.Motion)
+		}
+	}
+	l.putNumber(stateTable, l.key(rowIndexed), below)
+	l.env.After(batchPause, l.indexOld)
+}

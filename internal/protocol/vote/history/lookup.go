@@ -1,0 +1,322 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/agreement"
+)
+
+// MaxSpan is the most slots that one call of Slots lists.
+const MaxSpan = 512
+
+const (
+	maxLookups = 64
+	// lookupWait is how long a lookup waits for its next find.
+	lookupWait = 6 * time.Second
+	// hedgeAfter is how long one host may take over a page before another is asked too.
+	hedgeAfter = 400 * time.Millisecond
+	// maxFetches is how often one host is asked for what it says that it holds.
+	maxFetches = 2
+)
+
+// ErrTooManyLookups means that the caller should try again in a moment.
+var ErrTooManyLookups = errors.New("too many reads are waiting for the mesh")
+
+// Read finds what became of a slot, through the mesh if this host does not hold it.
+// If it returns nil, it calls done once, later.
+func (h *History) Read(id manifest.AuthorityID, slot uint64, done func(Result)) error {
+	return h.Slots(id, slot, 1, func(results []Result) { done(results[0]) })
+}
+
+// Slots is Read for count slots in a row. A slot is Empty only on the pledges of a quorum.
+func (h *History) Slots(id manifest.AuthorityID, from uint64, count int, done func([]Result)) error {
+	if int(id) >= len(h.env.Manifest().Authorities) {
+		return fmt.Errorf("%w: there is no authority %d", tally.ErrInvalid, id)
+	}
+	if count < 1 || count > MaxSpan || from > endOfTime-MaxSpan {
+		return fmt.Errorf("%w: one listing has 1 to %d slots, not %d", tally.ErrInvalid, MaxSpan, count)
+	}
+	k := h.Log(id).newLookup(from, count)
+	if len(k.unknown) == 0 {
+		h.env.After(0, func() { done(k.results) })
+		return nil
+	}
+	if h.lookups >= maxLookups {
+		return ErrTooManyLookups
+	}
+	err := k.start(func() {
+		h.lookups--
+		done(k.results)
+	})
+	if err == nil {
+		h.lookups++
+	}
+	return err
+}
+
+// lookup asks an electorate which slots are in use, and fetches those from the hosts that say so.
+type lookup struct {
+	*Log
+	from    uint64
+	results []Result
+	unknown wire.Bits // Offsets from from.
+	// forArchive leaves out the terms of which no quorum is left in the mesh: nobody will ever know more of their slots.
+	forArchive bool
+	done       func()
+
+	began  time.Time
+	survey *canvass
+	// electorates holds the terms that are being asked, newest first, and older those that are not, oldest first.
+	electorates []tally.Agreement
+	older       []uint64
+	reports     map[core.HostID]*Report
+	untried     []core.HostID
+	fetches     map[core.HostID]int
+	// fetching counts the fetches under way. At hedgeAt another host is tried beside them.
+	fetching int
+	hedgeAt  time.Duration
+	due      bool
+	timeout  core.Timer
+}
+
+func (l *Log) newLookup(from uint64, count int) *lookup {
+	k := &lookup{Log: l, from: from, results: make([]Result, count), began: l.env.Wall()}
+	for i := range k.results {
+		slot := from + uint64(i)
+		result, held := l.Held(slot)
+		switch {
+		case held:
+		case slot > l.present():
+			result.State, result.Reason = InProgress, "the slot has not begun"
+		case l.empty.Has(slot) && !l.Archived(slot):
+			result = l.emptyResult(slot)
+		default:
+			result.State, result.Reason = CatchingUp, "no quorum that holds this part of the history has answered yet"
+			k.unknown.Add(i)
+		}
+		k.results[i] = result
+	}
+	return k
+}
+
+func (l *Log) emptyResult(slot uint64) Result {
+	return Result{Authority: l.id, Slot: slot, State: Empty, Reason: "a quorum heard of no round in this slot"}
+}
+
+func (k *lookup) start(done func()) error {
+	newest, err := k.newest()
+	if err != nil {
+		return err
+	}
+	k.done, k.reports, k.fetches = done, map[core.HostID]*Report{}, map[core.HostID]int{}
+	k.electorates, k.older = []tally.Agreement{newest}, slices.DeleteFunc(k.terms(), func(term uint64) bool { return term >= newest.Slot.Term })
+	count := 1 + slices.Max(append(slices.Collect(k.unknown.All()), 0))
+	k.survey = &canvass{History: k.History, query: k.query(kindSurvey, survey{newest.Slot.Term, k.from, count}), gap: readGap, onAnswer: k.onReport}
+	k.survey.add(hostsOf(newest))
+	k.timeout = k.env.After(lookupWait, k.finish)
+	return nil
+}
+
+func (k *lookup) onReport(host core.HostID, r *wire.Reader) bool {
+	report := readReport(r)
+	if r.Finish() != nil || report.From != k.from {
+		return false
+	}
+	k.reports[host], k.untried = report, append(k.untried, host)
+	if !k.due { // One look serves the reports that come together.
+		k.due = true
+		k.env.After(time.Duration(len(k.reports))*20*time.Microsecond, func() {
+			k.due = false
+			k.proceed()
+		})
+	}
+	return true
+}
+
+func (k *lookup) running() bool { return !k.survey.stopped }
+
+func (k *lookup) answered(a tally.Agreement) wire.Bits {
+	return membersWhere(a, func(host core.HostID) bool { return k.reports[host] != nil })
+}
+
+func (k *lookup) proceed() {
+	if !k.running() || (k.fetching > 0 && len(k.unknown) > 0 && k.env.Now() < k.hedgeAt) {
+		return
+	}
+	if k.fetchNext() || (k.fetching > 0 && len(k.unknown) > 0) {
+		return
+	}
+	heard := k.electorates[0].IsQuorum(k.answered(k.electorates[0]))
+	if heard && k.Archived(k.from) {
+		k.survey.add(k.env.Manifest().Archivers)
+	}
+	if !slices.ContainsFunc(slices.Collect(k.unknown.All()), func(i int) bool { return k.awaits(i, heard) }) {
+		k.finish()
+		return
+	}
+	if heard {
+		k.askOlderTerms()
+	}
+	if !slices.ContainsFunc(slices.Collect(k.survey.asked.All()), func(host int) bool {
+		return k.reports[core.HostID(host)] == nil && k.heeds(core.HostID(host))
+	}) {
+		k.finish()
+	}
+}
+
+// awaits reports whether more answers could change what is said of a slot that has not been found.
+func (k *lookup) awaits(i int, heardQuorum bool) bool {
+	archivers := k.env.Manifest().Archivers
+	switch {
+	case !heardQuorum:
+		return true
+	case k.Archived(k.from + uint64(i)):
+		return len(archivers) > 0 && !slices.ContainsFunc(archivers, func(host core.HostID) bool { return k.reports[host] != nil })
+	}
+	return k.results[i].Motion == nil && !k.mayBeOpen(i, k.began) && !k.vouched(i)
+}
+
+func (k *lookup) mayBeOpen(i int, now time.Time) bool {
+	return now.Before(k.spec().SlotStart(k.from + uint64(i) + 1).Add(k.spec().Deadline))
+}
+
+// askOlderTerms brings in the earlier electorates that may hold some of the slots.
+func (k *lookup) askOlderTerms() {
+	for len(k.older) > 0 && !k.since(k.electorates[len(k.electorates)-1].Slot.Term, 0) {
+		a, err := k.term(k.older[len(k.older)-1])
+		if err != nil {
+			return
+		}
+		k.electorates, k.older = append(k.electorates, a), k.older[:len(k.older)-1]
+		k.survey.add(hostsOf(a))
+	}
+}
+
+// since reports whether an honest voter says that no term before the given one holds a slot.
+func (k *lookup) since(term uint64, i int) bool {
+	return includesHonest(k.electorates[0], membersWhere(k.electorates[0], func(host core.HostID) bool {
+		report := k.reports[host]
+		return report != nil && (report.FirstTerm >= term || report.Newest.Has(i))
+	}))
+}
+
+// vouched reports whether a slot is over and unused, by the pledges of a quorum of each term that may hold it.
+// The newest term's quorum alone would not do: it need not meet the one that saved an older slot.
+func (k *lookup) vouched(i int) bool {
+	for at, a := range k.electorates {
+		gone := k.forArchive && at > 0 && !a.IsQuorum(membersWhere(a, k.heeds))
+		if !gone && !k.pledgedBy(a, i) {
+			return false
+		}
+		if (at == len(k.electorates)-1 && len(k.older) == 0) || k.since(a.Slot.Term, i) {
+			return true
+		}
+	}
+	return false
+}
+
+// pledgedBy reports whether those who pledged a slot include an honest holder of any lock in it. They
+// must be a quorum even without one that has restarted since, and may have lost its disk.
+func (k *lookup) pledgedBy(a tally.Agreement, i int) bool {
+	members := membersWhere(a, func(host core.HostID) bool { return k.reports[host] != nil && k.reports[host].Pledged.Has(i) })
+	restarted := -1
+	for at := range members.All() {
+		heavier := restarted < 0 || len(a.Members[at].Agents) > len(a.Members[restarted].Agents)
+		if heavier && k.from+uint64(i) <= k.reports[a.Members[at].Host].Started {
+			restarted = at
+		}
+	}
+	return a.IsQuorum(members) && (restarted < 0 || len(a.Members) == 1 || agreement.OthersSuffice(a, members, nil, restarted))
+}
+
+// fetchNext asks the next host that says it holds a slot which has not been found, and reports whether there was one.
+func (k *lookup) fetchNext() bool {
+	for len(k.untried) > 0 {
+		host := k.untried[0]
+		k.untried = k.untried[1:]
+		wanted := slices.DeleteFunc(slices.Collect(k.unknown.All()), func(i int) bool { return !k.reports[host].Used.Has(i) })
+		if len(wanted) == 0 {
+			continue
+		}
+		k.fetching++
+		k.fetches[host]++
+		k.hedgeAt = k.env.Now() + hedgeAfter
+		k.env.After(hedgeAfter, k.proceed)
+		k.fetchFrom(host, Span{k.from + uint64(wanted[0]), k.from + uint64(wanted[len(wanted)-1]) + 1})
+		return true
+	}
+	return false
+}
+
+func (k *lookup) fetchFrom(host core.HostID, span Span) {
+	q := pageRequest{Span: span}
+	for slot := span.From; slot < span.Below; slot++ {
+		if !k.unknown.Has(int(slot - k.from)) {
+			q.have = append(q.have, Span{slot, slot + 1})
+		}
+	}
+	q.have = q.have.With()
+	k.fetch(host, q, true, k.running, func(p *page) {
+		if p != nil && k.take(p) && p.reached > span.From {
+			k.fetchFrom(host, Span{span.From, p.reached})
+			return
+		}
+		if p == nil && k.fetches[host] < maxFetches { // The path was blamed, so the next try takes another.
+			k.untried = append(k.untried, host)
+		}
+		k.fetching--
+		k.proceed()
+	})
+}
+
+// take notes a page's verified entries, and reports whether any was news.
+func (k *lookup) take(p *page) (news bool) {
+	for _, v := range p.open {
+		if result := &k.results[v.Slot.Number-k.from]; result.Motion == nil {
+			*result, news = OpenResult(k.env.Chain, v, false, k.env.Wall()), true
+		}
+	}
+	for _, record := range p.records {
+		if i := int(record.Slot.Number - k.from); k.unknown.Has(i) {
+			k.unknown.Remove(i)
+			k.results[i], news = k.outcomeResult(&outcome{record: record, learned: k.env.Wall()}), true
+		}
+	}
+	if news {
+		k.timeout.Stop()
+		k.timeout = k.env.After(lookupWait, k.finish)
+	}
+	return news
+}
+
+func (k *lookup) finish() {
+	if !k.running() {
+		return
+	}
+	k.survey.stop()
+	k.timeout.Stop()
+	var empty Spans
+	for i := range k.unknown.All() {
+		result := &k.results[i]
+		switch slot := result.Slot; {
+		case k.Archived(slot):
+			*result = k.archivedResult(slot)
+		case !k.mayBeOpen(i, k.began) && k.vouched(i):
+			*result, empty = k.emptyResult(slot), append(empty, Span{slot, slot + 1})
+		case result.Motion == nil && k.mayBeOpen(i, k.env.Wall()):
+			result.State, result.Reason = InProgress, "no round is known yet, but one could still be saved in this slot"
+		}
+	}
+	if !k.forArchive {
+		k.empty = k.empty.With(empty...)
+		k.empty = k.empty[max(0, len(k.empty)-maxSpans):]
+	}
+	k.done()
+}

@@ -1,0 +1,200 @@
+package history
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+)
+
+// pledges is what a host has promised about slots that have passed. A slot is empty once a quorum has pledged
+// it and knows of no round in it, so that answer holds whatever the clocks do afterwards.
+//
+// A host also pledges the slots between two that it is asked about, if they have passed. So it keeps
+// one span for each run of its steady clock, and no reader can fill the sets.
+type pledges struct {
+	promises
+	// synced is the part that may be told to readers.
+	synced promises
+	// allHeardAt is when every voter had answered this host's greeting, or 0.
+	allHeardAt time.Duration
+}
+
+type promises struct {
+	// pledged holds the slots in which this host follows no opener, and which it hands to no later term.
+	pledged Spans
+	// renounced holds those of them in which it may have endorsed a tally and forgotten
+	// it. A lock may exist there, so it endorses no tally for a closer either.
+	renounced Spans
+}
+
+func (p promises) equal(other promises) bool {
+	return slices.Equal(p.pledged, other.pledged) && slices.Equal(p.renounced, other.renounced)
+}
+
+func (l *Log) loadPledges() {
+	l.pledges.pledged, _ = tally.Decode(l.env.Disk.Get(stateTable, l.key(rowPledged)), readSpans)
+	l.pledges.renounced, _ = tally.Decode(l.env.Disk.Get(stateTable, l.key(rowRenounced)), readSpans)
+}
+
+// Pledged reports whether this host has promised to follow no opener in a slot.
+func (l *Log) Pledged(slot uint64) bool { return l.pledges.pledged.Has(slot) || l.Archived(slot) }
+
+// PledgedFrom is Pledged for any slot from the given one on.
+func (l *Log) PledgedFrom(slot uint64) bool {
+	return len(l.pledges.pledged.within(Span{slot, endOfTime})) > 0 || l.Archived(slot)
+}
+
+// Renounced reports whether this host has promised to endorse no tally in a slot, even for a closer.
+func (l *Log) Renounced(slot uint64) bool { return l.pledges.renounced.Has(slot) }
+
+// survey asks a voter what it knows of Count slots. Term is the newest that the reader knows.
+type survey struct {
+	Term, From uint64
+	Count      int
+}
+
+func (s survey) Put(w *wire.Writer) {
+	w.Uint(s.Term)
+	w.Uint(s.From)
+	w.Count(s.Count)
+}
+
+// Report answers a survey. Its sets hold offsets from From.
+type Report struct {
+	Authority manifest.AuthorityID
+	From      uint64
+	// Used holds the slots with a round, and Pledged those that have none and never will with this host's help.
+	Used, Pledged wire.Bits
+	// Started is the slot in which the host started.
+	Started uint64
+	// No term before FirstTerm holds any of the slots, and the newest term holds those in Newest.
+	FirstTerm uint64
+	Newest    wire.Bits
+	// Oldest is the first slot above the host's mark that has an outcome there, or 0 while it is catching up.
+	Oldest uint64
+}
+
+// Put appends the report.
+func (r *Report) Put(w *wire.Writer) {
+	wire.PutID(w, r.Authority)
+	w.Uint(r.From)
+	w.Bytes(r.Used)
+	w.Bytes(r.Pledged)
+	w.Uint(r.Started)
+	w.Uint(r.FirstTerm)
+	w.Bytes(r.Newest)
+	w.Uint(r.Oldest)
+}
+
+func readReport(r *wire.Reader) *Report {
+	return &Report{wire.ID[manifest.AuthorityID](r), r.Uint(), r.Bits(MaxSpan), r.Bits(MaxSpan), r.Uint(), r.Uint(), r.Bits(MaxSpan), r.Uint()}
+}
+
+// onSurvey tells a reader which slots are in use, and pledges those of the others that have passed.
+func (l *Log) onSurvey(r *wire.Reader, answer func([]byte)) {
+	s := survey{r.Uint(), r.Uint(), r.Below(MaxSpan + 1)}
+	a, err := l.newest()
+	if r.Finish() != nil || err != nil || s.From > endOfTime-MaxSpan {
+		return
+	}
+	// A reader that has missed a manifest must not take an old term's word for a slot of the next.
+	if s.Term != a.Slot.Term {
+		return
+	}
+	reply := func() {
+		report := l.report(s)
+		l.Reporting.Fire(report)
+		answer(tally.Encode(report))
+	}
+	p := &l.pledges
+	if l.mayPledge() && l.env.Disk.Err() == nil {
+		l.pledge(Span{s.From, s.From + uint64(s.Count)})
+	}
+	if p.equal(p.synced) || l.env.Disk.Err() != nil {
+		reply()
+		return
+	}
+	written := p.promises
+	l.env.Disk.Sync(func(err error) {
+		if err == nil {
+			p.synced = written
+		}
+		reply()
+	})
+}
+
+// mayPledge reports whether this host would know if a slot had been archived.
+func (l *Log) mayPledge() bool { return l.env.CatchUp.Complete() && (l.informed || l.rounds == nil) }
+
+// doubtful returns the slots in which an earlier incarnation may have endorsed a tally and lost the note of it.
+func (l *Log) doubtful() (slots Spans) {
+	spec := l.spec()
+	for _, span := range l.leased() {
+		slots = append(slots, Span{spec.SlotAt(time.Unix(0, int64(span.From)).Add(spec.Period - 1)), spec.SlotAt(time.Unix(0, int64(span.Below-1))) + 1})
+	}
+	return slots.With()
+}
+
+// pledge writes down, for the next sync, the pledges that this host can give in answer to a survey. Sets that are full take no more.
+func (l *Log) pledge(asked Span) {
+	p, now := &l.pledges, l.env.Now()
+	archived := Span{0, l.marks.floor}
+	next := promises{p.pledged.With(archived), p.renounced.With(archived)}
+	for _, run := range l.slotsOf(l.clock.passed()) {
+		if inRun := next.pledged.With(asked).within(run); len(inRun) > 0 {
+			next.pledged = next.pledged.With(Span{inRun[0].From, inRun[len(inRun)-1].Below})
+		}
+	}
+	// A voter that is up and holds a lock soon has closers call the others about it.
+	if now >= absenteeWait || (p.allHeardAt != 0 && now >= p.allHeardAt+2*l.spec().Deadline) {
+		doubtful := l.doubtful().within(next.pledged...)
+		for _, slot := range l.openSlots(Span{0, endOfTime}) {
+			doubtful = doubtful.without(Span{slot, slot + 1})
+		}
+		next.renounced = next.renounced.With(doubtful...)
+	}
+	if next.equal(p.promises) || max(len(next.pledged), len(next.renounced)) > maxSpans {
+		return
+	}
+	p.promises = next
+	l.env.Disk.Put(stateTable, l.key(rowPledged), tally.Encode(p.pledged))
+	l.env.Disk.Put(stateTable, l.key(rowRenounced), tally.Encode(p.renounced))
+}
+
+func (l *Log) report(s survey) *Report {
+	report := &Report{Authority: l.id, From: s.From, Started: l.spec().SlotAt(l.env.Wall().Add(-l.env.Now()))}
+	span := Span{s.From, s.From + uint64(s.Count)}
+	for _, slot := range slices.Concat(l.numbers(outcomeTable, span, MaxSpan), l.openSlots(span)) {
+		report.Used.Add(int(slot - s.From))
+	}
+	synced, doubtful := l.pledges.synced, l.doubtful()
+	archivedBelow := l.archivedBelow()
+	for i := range s.Count {
+		slot := s.From + uint64(i)
+		known := l.mayPledge() && slot >= archivedBelow && !l.copier.missing.Has(slot)
+		if known && !report.Used.Has(i) && synced.pledged.Has(slot) && (!doubtful.Has(slot) || synced.renounced.Has(slot)) {
+			report.Pledged.Add(i)
+		}
+	}
+	if l.rounds == nil {
+		return report
+	}
+	report.FirstTerm = l.rounds.TermAt(s.From)
+	for i := range s.Count {
+		if report.FirstTerm == s.Term || l.rounds.TermAt(s.From+uint64(i)) == s.Term {
+			report.Newest.Add(i)
+		}
+	}
+	if !l.CatchingUp() {
+		report.Oldest = l.oldest()
+	}
+	return report
+}
+
+// oldest returns the first slot above the mark that has an outcome here, or endOfTime.
+func (l *Log) oldest() uint64 {
+	return append(l.numbers(outcomeTable, Span{l.marks.floor, endOfTime}, 1), endOfTime)[0]
+}

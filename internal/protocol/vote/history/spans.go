@@ -1,0 +1,71 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+)
+
+// maxSpans bounds the spans in a set that is stored or sent.
+const maxSpans = 512
+
+// Span is the numbers from From up to, and not including, Below.
+type Span struct{ From, Below uint64 }
+
+// Spans is an exact set of numbers, as spans in rising order that do not touch. Its methods return new sets.
+type Spans []Span
+
+// Has reports whether n is in the set.
+func (s Spans) Has(n uint64) bool {
+	at, found := slices.BinarySearchFunc(s, n, func(s Span, n uint64) int { return cmp.Compare(s.From, n) })
+	return found || (at > 0 && n < s[at-1].Below)
+}
+
+// With returns the set with more spans, which may be empty or overlap.
+func (s Spans) With(more ...Span) (union Spans) {
+	all := slices.Concat(s, more)
+	slices.SortFunc(all, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
+	for _, span := range all {
+		switch last := len(union) - 1; {
+		case span.Below <= span.From:
+		case last >= 0 && span.From <= union[last].Below:
+			union[last].Below = max(union[last].Below, span.Below)
+		default:
+			union = append(union, span)
+		}
+	}
+	return union
+}
+
+// without returns the set less one span.
+func (s Spans) without(hole Span) (rest Spans) {
+	for _, span := range s {
+		rest = append(rest, Span{span.From, min(span.Below, hole.From)}, Span{max(span.From, hole.Below), span.Below})
+	}
+	return rest.With()
+}
+
+// within returns the part of the set that lies in another.
+func (s Spans) within(other ...Span) (common Spans) {
+	for _, a := range s {
+		for _, b := range other {
+			if both := (Span{max(a.From, b.From), min(a.Below, b.Below)}); both.From < both.Below {
+				common = append(common, both)
+			}
+		}
+	}
+	return common
+}
+
+// Put appends the set. Each span is written as its first and its last number.
+func (s Spans) Put(w *wire.Writer) {
+	wire.PutList(w, s, func(w *wire.Writer, s Span) {
+		w.Uint(s.From)
+		w.Uint(s.Below - 1)
+	})
+}
+
+func readSpans(r *wire.Reader) Spans {
+	return Spans(wire.List(r, maxSpans, func(r *wire.Reader) Span { return Span{r.Uint(), r.Uint() + 1} })).With()
+}

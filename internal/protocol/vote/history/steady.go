@@ -1,0 +1,107 @@
+package history
+
+import (
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+const (
+	// steadyTick is how often the steady clock is stored. A restart looks that much longer than it was.
+	steadyTick = 10 * time.Second
+	// leastJump is the least that the wall clock must gain or lose between two readings to have jumped.
+	leastJump = 100 * time.Millisecond
+	// maxRuns bounds the spans of a steady clock. One that is left out only makes its slots wait.
+	maxRuns = 16
+)
+
+var (
+	passedKey = []byte("passed")
+	// steadyKey holds one time up to which all had passed, on disks of format version 1.
+	steadyKey = []byte("steady")
+)
+
+// steadyClock tells the times that have really passed from those that the wall clock may only have jumped
+// over. A time in which the host was down counts as a jump, since it cannot tell the two apart.
+type steadyClock struct {
+	env    *core.Env
+	jumped func()
+	// runs holds Unix milliseconds. The end of each run gains the time that this host runs, so a jump of an hour
+	// is filled in an hour later. By then it has passed, whichever of the two readings was right.
+	runs Spans
+	// landed is where the last jump ended. A run begins there once a quorum's clocks bear that out.
+	landed uint64
+	// wall is the last reading, taken at readAt.
+	wall   uint64
+	readAt time.Duration
+}
+
+func millis(t time.Time) uint64 { return uint64(max(0, t.UnixMilli())) }
+
+func (c *steadyClock) start(env *core.Env, jumped func()) {
+	now := millis(env.Wall())
+	*c = steadyClock{env: env, jumped: jumped, landed: now, wall: now, readAt: env.Now().Truncate(time.Millisecond)}
+	c.runs, _ = tally.Decode(env.Disk.Get(stateTable, passedKey), readSpans)
+	if steady, err := tally.Decode(env.Disk.Get(stateTable, steadyKey), (*wire.Reader).Int); err == nil {
+		c.adopt(Span{0, millis(time.UnixMilli(steady))})
+	}
+	if len(c.runs) == 0 && env.Manifest().Issued.IsZero() { // An undated manifest leaves nothing to hold the clock against.
+		c.adopt(Span{0, now})
+	}
+	c.tick()
+}
+
+func (c *steadyClock) tick() {
+	c.passed()
+	c.env.Disk.Put(stateTable, passedKey, tally.Encode(c.runs))
+	c.env.After(steadyTick, c.tick)
+}
+
+// passed reads the clock, and returns the times that have passed.
+func (c *steadyClock) passed() Spans {
+	now, wall := c.env.Now().Truncate(time.Millisecond), millis(c.env.Wall())
+	ran, leeway := uint64((now - c.readAt).Milliseconds()), uint64(leastJump.Milliseconds())
+	if wall > c.wall+ran+leeway || wall+leeway < c.wall+ran {
+		c.landed = wall
+		c.jumped()
+	}
+	grown := make(Spans, len(c.runs))
+	for i, run := range c.runs {
+		grown[i] = Span{run.From, max(run.Below, min(run.Below+ran, wall))}
+		if grown[i].Below+leeway >= wall && run.From <= wall {
+			grown[i].Below = max(run.Below, wall)
+		}
+	}
+	c.runs, c.wall, c.readAt = grown, wall, now
+	// The operator's signature on a manifest vouches for its date.
+	c.adopt(Span{0, min(wall, millis(c.env.Manifest().Issued))})
+	return c.runs.within(Span{0, wall})
+}
+
+// confirm notes that a quorum's clocks are not behind this one.
+func (c *steadyClock) confirm() {
+	landed := c.landed
+	c.passed()
+	if c.landed == landed {
+		c.adopt(Span{landed, c.wall + 1})
+	}
+}
+
+func (c *steadyClock) adopt(run Span) {
+	c.runs = c.runs.With(run)
+	if len(c.runs) > maxRuns {
+		c.runs = c.runs.without(c.runs[maxRuns/2])
+	}
+}
+
+// slotsOf returns the slots whose rounds begin and end within spans of Unix milliseconds.
+func (l *Log) slotsOf(times Spans) (slots Spans) {
+	spec := l.spec()
+	for _, span := range times {
+		from, below := spec.SlotAt(time.UnixMilli(int64(span.From)).Add(spec.Period-1)), spec.SlotAt(time.UnixMilli(int64(span.Below)).Add(-spec.Deadline))
+		slots = append(slots, Span{from, below})
+	}
+	return slots.With()
+}

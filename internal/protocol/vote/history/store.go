@@ -1,0 +1,162 @@
+package history
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// The tables, and what losing each costs. Keys begin with the authority.
+const (
+	// outcomeTable holds each slot's record. Peers copy lost ones back.
+	outcomeTable core.Table = "outcomes"
+	// idTable gives the slot of each motion id. It is rebuilt as outcomes come back.
+	idTable core.Table = "motion-ids"
+	// prunedIDTable gives, by slot, the ids that are remembered for longer than their rounds.
+	prunedIDTable core.Table = "pruned-ids"
+	// stateTable holds the rows below, and the steady clock. Peers show lost marks again, and readers allow for one voter's loss of its pledges.
+	stateTable core.Table = "round-marks"
+)
+
+// An authority's rows in stateTable. The agreement has the others.
+const (
+	rowGap       uint64 = 0 // History may be incomplete from this slot on.
+	rowFloor     uint64 = 1
+	rowPledged   uint64 = 3
+	rowRenounced uint64 = 4
+	rowMarks     uint64 = 16
+	rowIndexed   uint64 = 17 // Rounds below this slot may be missing from idTable.
+	rowArchived  uint64 = 18
+)
+
+// endOfTime is above every slot.
+const endOfTime = math.MaxUint64
+
+func (l *Log) prefix() []byte {
+	return binary.BigEndian.AppendUint32(make([]byte, 0, 12), uint32(l.id))
+}
+
+func (l *Log) key(number uint64) []byte { return binary.BigEndian.AppendUint64(l.prefix(), number) }
+
+func (l *Log) numberOf(key []byte) (uint64, bool) {
+	if len(key) != 12 || !bytes.HasPrefix(key, l.prefix()) {
+		return 0, false
+	}
+	return binary.BigEndian.Uint64(key[4:]), true
+}
+
+// numbers returns the lowest numbers of a span that a table has, up to limit.
+func (l *Log) numbers(table core.Table, span Span, limit int) (numbers []uint64) {
+	l.env.Disk.Scan(table, l.key(span.From), func(key, _ []byte) bool {
+		number, ok := l.numberOf(key)
+		if !ok || number >= span.Below || len(numbers) >= limit {
+			return false
+		}
+		numbers = append(numbers, number)
+		return true
+	})
+	return numbers
+}
+
+// LastDecided returns the highest slot below the given one that has an outcome on this host, or 0.
+func (l *Log) LastDecided(below uint64) uint64 {
+	key, _ := l.env.Disk.Last(outcomeTable, l.key(below))
+	number, _ := l.numberOf(key)
+	return number
+}
+
+// LastUsed returns the highest slot below the given one in which this host knows of a round, or 0.
+func (l *Log) LastUsed(below uint64) uint64 { return max(l.LastDecided(below), l.lastOpen(below)) }
+
+func (l *Log) lastOpen(below uint64) uint64 {
+	if l.rounds == nil {
+		return 0
+	}
+	return l.rounds.LastOpen(below)
+}
+
+// openSlots returns the slots of a span that have a round and no outcome, newest first.
+func (l *Log) openSlots(span Span) (slots []uint64) {
+	for slot := l.lastOpen(span.Below); slot >= max(span.From, 1); slot = l.lastOpen(slot) {
+		slots = append(slots, slot)
+	}
+	return slots
+}
+
+func (l *Log) getNumber(table core.Table, key []byte) (uint64, bool) {
+	number, err := tally.Decode(l.env.Disk.Get(table, key), (*wire.Reader).Uint)
+	return number, err == nil
+}
+
+func (l *Log) putNumber(table core.Table, key []byte, number uint64) {
+	l.env.Disk.Put(table, key, binary.AppendUvarint(nil, number))
+}
+
+// outcome is an entry of outcomeTable.
+type outcome struct {
+	record  *tally.Record
+	learned time.Time
+	// rival is the motion that this host opened or followed, if that is not the record's.
+	rival *tally.Motion
+}
+
+func (o *outcome) Put(w *wire.Writer) {
+	o.record.Put(w)
+	w.Int(o.learned.UnixNano())
+	tally.PutOptional(w, o.rival)
+}
+
+func readOutcome(r *wire.Reader) *outcome {
+	return &outcome{tally.ReadRecord(r), time.Unix(0, r.Int()), tally.ReadOptional(r, tally.ReadMotion)}
+}
+
+func (l *Log) outcome(slot uint64) *outcome {
+	data := l.env.Disk.Get(outcomeTable, l.key(slot))
+	if data == nil {
+		return nil
+	}
+	o, err := tally.Decode(data, readOutcome)
+	if err != nil {
+		l.env.Log.Error("stored outcome is damaged, and will be fetched again", "authority", l.id, "slot", slot, "error", err)
+	}
+	return o
+}
+
+// Record returns a slot's stored record, or nil.
+func (l *Log) Record(slot uint64) *tally.Record {
+	if o := l.outcome(slot); o != nil {
+		return o.record
+	}
+	return nil
+}
+
+// Decided reports whether a slot's outcome is stored.
+func (l *Log) Decided(slot uint64) bool { return l.env.Disk.Get(outcomeTable, l.key(slot)) != nil }
+
+// Wants reports whether this host should keep a record of a slot.
+func (l *Log) Wants(slot uint64) bool { return slot >= l.keepsFrom() && !l.Decided(slot) }
+
+// Keep stores a verified record. rival is the other motion that this host opened or followed in the slot, or nil.
+// It needs no sync: a quorum holds the lock, from which closers would reach the record again.
+func (l *Log) Keep(record *tally.Record, rival *tally.Motion) Result {
+	o := &outcome{record, l.env.Wall(), rival}
+	l.env.Disk.Put(outcomeTable, l.key(record.Slot.Number), tally.Encode(o))
+	l.indexRecord(record)
+	return l.outcomeResult(o)
+}
+
+// learn takes a verified record that came from a peer's history.
+func (l *Log) learn(record *tally.Record) {
+	switch {
+	case record.Slot.Authority != l.id || !l.Wants(record.Slot.Number) || l.env.Disk.Err() != nil:
+	case l.rounds != nil:
+		l.rounds.Decide(record)
+	case l.archives():
+		l.Keep(record, nil)
+	}
+}
