@@ -7,9 +7,7 @@ import (
 	"testing"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/incarnation"
-	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/quarantine"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -24,7 +22,6 @@ func TestFormatsMatchTheManual(t *testing.T) {
 	for name, vector := range map[string][]byte{
 		"vouch body":        vouch.Body,
 		"false vouch":       proof.Encode(proof.Refute(&vouch, 0, lie)),
-		"holding":           quarantine.EncodeHolding([]keys.Public{{0xab}}),
 		"announcement body": incarnation.AnnouncementBody(sim.Epoch, vouch.Incarnation),
 	} {
 		if want := hex.EncodeToString(vector); !strings.Contains(strings.Join(strings.Fields(string(page)), ""), want) {

@@ -61,6 +61,8 @@ const (
 type Standing interface {
 	// Report verifies a proof and, if its culprit is new, stores it, spreads it and acts on it.
 	Report(proof Proof)
+	// ReportFrom is Report for a proof that another host sent, which pays for the check if the proof is false.
+	ReportFrom(host HostID, proof Proof)
 	// Convicted returns the proof held against a key and since when, on
 	// Loop.Now's clock; a proof that was read from disk has been held since long before 0.
 	Convicted(key keys.Public) (proof Proof, since time.Duration, ok bool)

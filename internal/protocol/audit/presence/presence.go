@@ -23,7 +23,7 @@ type Presence struct {
 	votesFrom time.Time
 	leaving   bool // This incarnation is about to restart or halt.
 	doubting  bool // A neighbour's clock was far behind this one's start.
-	gossip    gossip
+	exchange  exchange
 }
 
 // entry is what is known of one host under its present key.
@@ -39,8 +39,8 @@ type entry struct {
 	checked      bool // The announcement has been checked, and later ones will be at once.
 	// newest is the highest incarnation in any checked statement, or zero.
 	newest core.Incarnation
-	// relic is the statement that showed newest, until an announcement does. awaiting is set while one may still come.
-	relic    []byte
+	// orphan is the statement that showed newest, until an announcement does. awaiting is set while one may still come.
+	orphan   []byte
 	awaiting bool
 
 	ballot     []byte // The latest ballot of its newest incarnation to vote.
@@ -51,9 +51,9 @@ type entry struct {
 	heardAt  time.Duration    // when it last was,
 	lingered time.Duration    // and for how long it has kept sending.
 
-	twin      *Twin
-	repeated  bool
-	nextAlarm time.Duration
+	// twin is the latest alarm, and first the earliest conclusive one under this key.
+	twin, first *Twin
+	nextAlarm   time.Duration
 }
 
 // New chooses env.Incarnation, and sets env.Presence.
@@ -62,7 +62,7 @@ func New(env *core.Env) *Presence {
 	env.Presence = p
 	p.begin()
 	p.loadAlarms()
-	p.gossip.init(p)
+	p.exchange.init(p)
 	return p
 }
 
@@ -85,8 +85,8 @@ func (p *Presence) current(s *core.Statement) bool {
 	return active && now.Active(s.Host) && key == now.Hosts[s.Host].Key
 }
 
-// settle checks an announcement that was taken on trust, and forgets it if it is forged.
-func (p *Presence) settle(host core.HostID, e *entry) {
+// checkAnnouncement checks an announcement that was taken on trust, and forgets it if it is forged.
+func (p *Presence) checkAnnouncement(host core.HostID, e *entry) {
 	if e.checked {
 		return
 	}
@@ -119,7 +119,7 @@ func (p *Presence) learn(a *incarnation.Announcement, encoded []byte, afford fun
 		return true
 	}
 	if e.announcement != nil || e.checked || e.newest != (core.Incarnation{}) && e.newest != a.Incarnation {
-		p.settle(a.Host, e)
+		p.checkAnnouncement(a.Host, e)
 		if e.announcement != nil && a.Incarnation.Compare(e.announced) <= 0 || !afford() || a.VerifyCurrent(p.env.Chain) != nil {
 			return false
 		}
@@ -131,10 +131,10 @@ func (p *Presence) learn(a *incarnation.Announcement, encoded []byte, afford fun
 	}
 	e.announcement, e.announced = bytes.Clone(encoded), a.Incarnation
 	if e.announced == e.newest {
-		e.relic = nil
+		e.orphan = nil
 	}
 	p.awaitAnnouncement(a.Host, e)
-	p.gossip.spreadAnnouncement(a.Host)
+	p.exchange.spread(a.Host, itemAnnouncement)
 	return true
 }
 
@@ -144,14 +144,14 @@ func (p *Presence) Newest(host core.HostID) (core.Incarnation, bool) {
 		return core.Incarnation{}, false
 	}
 	e := p.entry(host)
-	p.settle(host, e)
+	p.checkAnnouncement(host, e)
 	return e.newest, e.newest != core.Incarnation{}
 }
 
 // Announcement returns the newest announcement held of a host of the manifest, once checked.
 func (p *Presence) Announcement(host core.HostID) (incarnation.Announcement, bool) {
 	e := p.entry(host)
-	p.settle(host, e)
+	p.checkAnnouncement(host, e)
 	a, err := incarnation.DecodeAnnouncement(e.announcement)
 	return a, err == nil
 }
@@ -163,10 +163,10 @@ func (p *Presence) Observe(s *core.Statement) bool {
 	}
 	e := p.entry(s.Host)
 	if e.announced.Compare(s.Incarnation) > 0 {
-		p.settle(s.Host, e)
+		p.checkAnnouncement(s.Host, e)
 	}
 	if s.Incarnation.Compare(e.newest) > 0 && s.Incarnation != e.announced && s.Host != p.env.Self {
-		e.relic = s.Encode()
+		e.orphan = s.Encode()
 		p.awaitAnnouncement(s.Host, e)
 	}
 	p.advance(s.Host, e, s.Incarnation, e.checked || e.newest != core.Incarnation{})
@@ -179,7 +179,8 @@ func (p *Presence) Observe(s *core.Statement) bool {
 func (p *Presence) observeBallot(e *entry, s *core.Statement, slotStart time.Time) {
 	if e.announced == s.Incarnation {
 		if a, err := incarnation.DecodeAnnouncement(e.announcement); err == nil && slotStart.Before(a.VotesFrom) {
-			if p.settle(s.Host, e); e.announcement != nil && !p.env.Standing.Quarantined(s.Host) {
+			p.checkAnnouncement(s.Host, e)
+			if e.announcement != nil && !p.env.Standing.Quarantined(s.Host) {
 				p.env.Standing.Report(incarnation.EarlyVote(&a.Statement, s))
 			}
 		}
@@ -202,7 +203,7 @@ func (p *Presence) Heard(s *core.Statement) bool {
 	e, now := p.entry(s.Host), p.env.Now()
 	if e.shutOut != s.Incarnation {
 		e.shutOut, e.heardAt, e.lingered = s.Incarnation, now, 0
-		p.gossip.show(s.Host)
+		p.exchange.show(s.Host, s.Host)
 	}
 	// One long gap shows nothing: either end may have been paused, with a frame on its way.
 	e.lingered, e.heardAt = e.lingered+min(now-e.heardAt, lingering/2), now

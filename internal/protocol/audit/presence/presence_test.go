@@ -266,12 +266,12 @@ func TestForgedAnnouncementsAndAlarmsShutNobodyOut(t *testing.T) {
 	forged := core.Statement{Purpose: incarnation.PurposeAnnouncement, Host: victim.ID, Incarnation: core.Incarnation{Number: 1<<64 - 1}, Body: before.Body}
 	forged.Sign(mesh.Chain.Latest(), liar.Signer)
 	send(presence.EncodeNews(forged.Encode()))
-	send(presence.EncodeRelic(forged.Encode()))
+	send(presence.EncodeOrphan(forged.Encode()))
 
 	victim.Start()
 	mesh.Run(2 * time.Second)
 	after := victim.Node.Env.Sign(incarnation.PurposeAnnouncement, incarnation.AnnouncementBody(sim.Epoch, before.Incarnation))
-	for kind := range incarnation.TwinHeard + 2 {
+	for kind := range incarnation.TwinSameSlot + 2 {
 		send(presence.EncodeAlarm(incarnation.TwinEvidence(kind, &before, &after)))
 	}
 	wantKnownEverywhere(t, mesh, victim)

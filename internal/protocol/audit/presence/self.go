@@ -48,7 +48,7 @@ func (p *Presence) begin() {
 	env.Started.Watch(func() { env.Disk.Sync(func(error) {}) })
 }
 
-// lastStart returns this host's newest start that the disk or the process has kept, or a zero one. VotesFrom is zero if only a relic shows it.
+// lastStart returns this host's newest start that the disk or the process has kept, or a zero one. VotesFrom is zero if only an orphan shows it.
 func (p *Presence) lastStart() (last incarnation.Announcement) {
 	for _, kept := range [][]byte{p.env.Disk.Get(selfTable, lastKey), p.env.LastStart} {
 		if s, err := core.DecodeStatement(kept, ""); err == nil && s.Incarnation.Compare(last.Incarnation) > 0 {

@@ -1,6 +1,7 @@
 package presence
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
-// alarmTable maps a host to its latest twin alarm.
+// alarmTable maps a host to its latest twin alarm, and the same key with one more byte to its first.
 const alarmTable core.Table = "twins"
 
 const (
@@ -44,7 +45,15 @@ func (p *Presence) Compare(a, b *core.Statement) {
 }
 
 // RepeatedTwin implements core.Presence.
-func (p *Presence) RepeatedTwin(host core.HostID) bool { return p.entry(host).repeated }
+func (p *Presence) RepeatedTwin(host core.HostID) bool {
+	e := p.entry(host)
+	return e.first != nil && repeats(e.first.Newer, e.twin.Older)
+}
+
+// repeats tells two accidents from one, which can raise several alarms that share an incarnation.
+func repeats(firstNewer, latestOlder core.Incarnation) bool {
+	return latestOlder.Compare(firstNewer) > 0
+}
 
 // Twins returns the latest alarm about each host that has one, oldest first.
 func (p *Presence) Twins() []*Twin { return slices.Clone(p.twins) }
@@ -62,23 +71,40 @@ func (p *Presence) loadAlarms() {
 		r := wire.NewReader(value)
 		received := time.UnixMilli(r.Int())
 		if twin, err := incarnation.VerifyTwin(p.env.Chain, r.Rest()); err == nil {
-			held := &Twin{*twin, received}
-			p.entry(twin.Host).twin, p.twins = held, append(p.twins, held)
+			p.hold(&Twin{*twin, received})
 		}
 		return true
 	})
 	slices.SortStableFunc(p.twins, func(a, b *Twin) int { return a.Received.Compare(b.Received) })
 }
 
+// hold keeps an alarm if it is its host's first or latest. A conclusive one replaces any other.
+func (p *Presence) hold(twin *Twin) {
+	e := p.entry(twin.Host)
+	conclusive := twin.Kind.Conclusive() && twin.Key == e.key
+	if e.twin == nil || twin.Key == e.key && (e.first == nil || conclusive && twin.Newer.Compare(e.twin.Newer) > 0) {
+		p.twins = append(slices.DeleteFunc(p.twins, func(t *Twin) bool { return t == e.twin }), twin)
+		e.twin = twin
+	}
+	if conclusive && (e.first == nil || twin.Newer.Compare(e.first.Newer) < 0) {
+		e.first = twin
+	}
+}
+
 // wantsAlarm reports whether evidence would be news. It checks no signature.
 func (p *Presence) wantsAlarm(evidence []byte) bool {
 	r := wire.NewReader(evidence)
-	kind, _, newer := incarnation.TwinKind(r.Byte()), core.ReadStatement(r, ""), core.ReadStatement(r, "")
-	if r.Finish() != nil || len(evidence) > maxTwinEvidence || !p.current(&newer) {
+	kind, older, newer := incarnation.TwinKind(r.Byte()), core.ReadStatement(r, ""), core.ReadStatement(r, "")
+	if r.Finish() != nil || len(evidence) > maxTwinEvidence || !p.current(&newer) || p.env.Standing.Quarantined(newer.Host) {
 		return false
 	}
 	e := p.entry(newer.Host)
-	if e.twin == nil || e.twin.Key != e.key || !e.twin.Kind.Conclusive() && kind.Conclusive() {
+	switch {
+	case e.twin == nil || e.twin.Key != e.key || e.first == nil && kind.Conclusive():
+		return true
+	case e.first != nil && !kind.Conclusive():
+		return false
+	case e.first != nil && !p.RepeatedTwin(newer.Host) && (repeats(e.first.Newer, older.Incarnation) || repeats(newer.Incarnation, e.twin.Older)):
 		return true
 	}
 	return newer.Incarnation.Compare(e.twin.Newer) > 0 && p.env.Now() >= e.nextAlarm
@@ -95,19 +121,23 @@ func (p *Presence) raise(evidence []byte) {
 	}
 	twin := &Twin{*verified, p.env.Wall()}
 	e := p.entry(twin.Host)
-	p.twins = append(slices.DeleteFunc(p.twins, func(t *Twin) bool { return t == e.twin }), twin)
-	e.repeated = e.twin != nil && e.twin.Key == e.key && e.twin.Kind.Conclusive()
-	e.twin, e.nextAlarm = twin, p.env.Now()+alarmGap
+	p.hold(twin)
+	e.nextAlarm = p.env.Now() + alarmGap
 
-	var key, value wire.Writer
-	key.Fixed64(uint64(twin.Host))
+	key := binary.BigEndian.AppendUint64(nil, uint64(twin.Host))
+	p.storeAlarm(key, e.twin)
+	if e.first != nil {
+		p.storeAlarm(append(slices.Clip(key), 0), e.first)
+		p.exchange.spread(twin.Host, itemLatestAlarm)
+		p.exchange.spread(twin.Host, itemFirstAlarm)
+	}
+	p.env.Log.Warn("twin alarm", "alarm", twin.Explain(p.env.Chain))
+	p.Alarmed.Fire(twin)
+}
+
+func (p *Presence) storeAlarm(key []byte, twin *Twin) {
+	var value wire.Writer
 	value.Int(twin.Received.UnixMilli())
 	value.Raw(twin.Evidence)
 	p.env.Disk.Put(alarmTable, key, value)
-
-	p.env.Log.Warn("twin alarm", "alarm", twin.Explain(p.env.Chain))
-	if twin.Kind.Conclusive() {
-		p.gossip.spreadAlarm(twin.Host)
-	}
-	p.Alarmed.Fire(twin)
 }

@@ -18,13 +18,19 @@ const (
 	// wastePause is how long a neighbour waits after a check that convicted nobody
 	// new. An honest one seldom causes such a check, so liars bear the delay.
 	wastePause = 200 * time.Millisecond
+	// reporterPause is the same for a host that sent a proof without a vouch, and so risked nothing by a false one.
+	reporterPause = 10 * time.Second
 	// maxInline is how many checks run on the loop before other events get their turn.
 	maxInline = 16
 )
 
 // lane is one source of unchecked proofs. Lanes take turns, one check each.
 type lane struct {
-	waiting []Offer // This host's own reports have no vouch and name no culprit.
+	// vouched is false for reports, which have no vouch and name no culprit.
+	vouched bool
+	// pause is how long the lane waits after a check that convicted nobody new.
+	pause   time.Duration
+	waiting []Offer
 	bytes   int
 	// busy says that the lane is paused, or that a check of its runs beside the loop.
 	busy    bool
@@ -48,13 +54,30 @@ func (x *exchange) report(p core.Proof) {
 	}
 }
 
+// reportFrom queues a proof that a host anywhere in the mesh has sent without a vouch.
+func (x *exchange) reportFrom(host core.HostID, p core.Proof) {
+	if x.reporters[host] == nil {
+		x.reporters[host] = &lane{pause: reporterPause}
+	}
+	l := x.reporters[host]
+	if len(l.waiting) == 0 && !l.busy {
+		p.Evidence = bytes.Clone(p.Evidence)
+		x.enqueue(l, Offer{Proof: p})
+		x.askForBatch()
+	}
+}
+
 // offered queues a neighbour's proof, unless its culprit is known.
-func (x *exchange) offered(from *peer, packet []byte) {
-	if len(packet) <= len(tag{}) || x.keeper.byTag[tag(packet[1:])] != nil || !from.hasRoom(len(packet)) {
+func (x *exchange) offered(from core.HostID, packet []byte) {
+	if x.neighbours[from] == nil {
+		x.neighbours[from] = &lane{vouched: true, pause: wastePause, missed: func() { x.gossip.Compare(from) }}
+	}
+	l := x.neighbours[from]
+	if len(packet) <= len(tag{}) || x.keeper.byTag[tag(packet[1:])] != nil || !l.hasRoom(len(packet)) {
 		return
 	}
-	if o, err := DecodeOffer(bytes.Clone(packet)); err == nil && o.Vouch.Host == from.host {
-		x.enqueue(&from.lane, o)
+	if o, err := DecodeOffer(bytes.Clone(packet)); err == nil && o.Vouch.Host == from {
+		x.enqueue(l, o)
 	}
 }
 
@@ -86,7 +109,7 @@ func (x *exchange) checkWaiting() {
 		l := x.line[0]
 		o := l.waiting[0]
 		x.line, l.waiting, l.bytes = slices.Delete(x.line, 0, 1), slices.Delete(l.waiting, 0, 1), l.bytes-o.size()
-		if l == &x.own || x.keeper.byTag[o.culprit] == nil {
+		if !l.vouched || x.keeper.byTag[o.culprit] == nil {
 			checks++
 			x.check(l, o)
 		}
@@ -99,7 +122,7 @@ func (x *exchange) askForBatch() { x.env.After(0, func() {}) }
 
 func (x *exchange) check(l *lane, o Offer) {
 	judge := func(chain *manifest.Chain) (proof.Verdict, error) {
-		if l == &x.own {
+		if !l.vouched {
 			return proof.Establish(chain, o.Proof)
 		}
 		return proof.Judge(chain, &o.Vouch, o.Proof)
@@ -123,7 +146,7 @@ func (x *exchange) check(l *lane, o Offer) {
 func (x *exchange) checked(l *lane, o *Offer, verdict proof.Verdict, err error) {
 	if err == nil {
 		if record := x.keeper.admit(verdict); record != nil {
-			x.spread(record, l)
+			x.spread(record, o)
 			return
 		}
 		if tagOf(verdict.Finding.Key) == o.culprit {
@@ -137,7 +160,7 @@ func (x *exchange) checked(l *lane, o *Offer, verdict proof.Verdict, err error) 
 		return
 	}
 	l.busy = true
-	x.env.After(wastePause, func() {
+	x.env.After(l.pause, func() {
 		l.busy = false
 		x.joinLine(l)
 	})

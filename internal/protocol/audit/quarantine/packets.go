@@ -4,20 +4,15 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/gossip"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
-// The first byte of a packet on core.PortProof. Both kinds travel one hop.
-const (
-	packetOffer   = 1
-	packetHolding = 2
-)
-
-// maxTags fills a packet. A host with more culprits is offered the rest again, and drops them unchecked.
-const maxTags = core.MaxPayload/len(tag{}) - 1
+// packetOffer is the first byte of a packet on core.PortProof that holds a proof.
+const packetOffer = 1
 
 // tag is enough of a culprit's key to tell it from all others.
-type tag [16]byte
+type tag = gossip.Key
 
 func tagOf(key keys.Public) tag { return tag(key[:len(tag{})]) }
 
@@ -54,17 +49,11 @@ func DecodeOffer(packet []byte) (o Offer, err error) {
 	return o, err
 }
 
-// EncodeHolding returns the packet that lists the culprits a host knows, and asks for the others.
+// EncodeHolding returns the packet that claims to hold proofs against the culprits, and asks for the others.
 func EncodeHolding(culprits []keys.Public) []byte {
-	w := wire.Writer{packetHolding}
-	wire.PutList(&w, culprits[:min(len(culprits), maxTags)], func(w *wire.Writer, key keys.Public) { w.Raw(key[:len(tag{})]) })
-	return w
-}
-
-func readHolding(r *wire.Reader) ([]tag, error) {
-	tags := wire.List(r, maxTags, func(r *wire.Reader) (t tag) {
-		r.Fill(t[:])
-		return t
+	return gossip.EncodeSummary(func(yield func(tag, []byte) bool) {
+		for _, key := range culprits {
+			yield(tagOf(key), nil) // A summary reads to the end.
+		}
 	})
-	return tags, r.Finish()
 }

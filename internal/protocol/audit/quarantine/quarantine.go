@@ -77,6 +77,9 @@ func (k *Keeper) load() {
 // Report implements core.Standing.
 func (k *Keeper) Report(p core.Proof) { k.exchange.report(p) }
 
+// ReportFrom implements core.Standing.
+func (k *Keeper) ReportFrom(host core.HostID, p core.Proof) { k.exchange.reportFrom(host, p) }
+
 // admit takes a true proof, and returns nil if its culprit is not new.
 func (k *Keeper) admit(verdict proof.Verdict) *Record {
 	if k.holds(verdict.Finding.Key) {

@@ -33,8 +33,8 @@ type refusal struct {
 }
 
 // ask sends a question, made for a new ID, and reports whether done will be called.
-func (w *Witness) ask(path core.Path, class core.Class, question func(id uint64) []byte, done func(answer []byte, ok bool)) bool {
-	return len(path) > 1 && w.requests.Ask(path[len(path)-1], answerWait, func(id uint64) bool { return w.sendAs(class, path, question(id)) }, done)
+func (w *Witness) ask(path core.Path, question func(id uint64) []byte, done func(answer []byte, ok bool)) bool {
+	return len(path) > 1 && w.requests.Ask(path[len(path)-1], answerWait, func(id uint64) bool { return w.send(path, question(id)) }, done)
 }
 
 // challenge asks the host at the end of a path for blocks, and replays them. It calls shown with each one's header.
@@ -49,12 +49,15 @@ func (w *Witness) challenge(path core.Path, c Challenge, shown func(*Span)) {
 	state := w.refusals[host]
 	question := func(id uint64) []byte {
 		c.ID = id
-		return c.Encode()
+		if c.Brief {
+			return c.Encode()
+		}
+		return c.Sign(w.env, host)
 	}
-	if state.asked < maxAsked && w.ask(path, core.ClassAudit, question, func(answer []byte, ok bool) {
+	if state.asked < maxAsked && w.ask(path, question, func(answer []byte, ok bool) {
 		if !ok {
 			w.cost.Unanswered++
-			w.settle(path, &c, false)
+			w.noteAnswer(path, &c, false)
 			return
 		}
 		chain, known := w.env.Chain, w.known(host, &c)
@@ -69,7 +72,7 @@ func (w *Witness) challenge(path core.Path, c Challenge, shown func(*Span)) {
 			} else {
 				w.cost.Replays += uint64(len(found.headers))
 			}
-			w.settle(path, &c, len(found.headers) == len(c.Heights) || len(answer) > maxAnswer/2)
+			w.noteAnswer(path, &c, len(found.headers) == len(c.Heights) || len(answer) > maxAnswer/2)
 		})
 	}) {
 		state.asked++
@@ -127,8 +130,8 @@ func replay(chain *manifest.Chain, host core.HostID, c *Challenge, answer []byte
 	return found
 }
 
-// settle notes whether a challenge was met.
-func (w *Witness) settle(path core.Path, c *Challenge, met bool) {
+// noteAnswer notes whether a challenge was met.
+func (w *Witness) noteAnswer(path core.Path, c *Challenge, met bool) {
 	host := path[len(path)-1]
 	state := w.refusals[host]
 	state.asked--
@@ -137,7 +140,7 @@ func (w *Witness) settle(path core.Path, c *Challenge, met bool) {
 		return
 	}
 	state.unmet, state.at = state.unmet+1, w.env.Now()
-	if state.unmet%refusalsToSuspect != 0 || w.env.Now() < w.strainedUntil {
+	if state.unmet%refusalsToSuspect != 0 || w.env.Overload() > 0 { // Silence then more likely comes from overload, which detours would add to.
 		return
 	}
 	if len(path) > 2 {
@@ -164,8 +167,7 @@ func (w *Witness) Fetch(host core.HostID, from block.LogPosition, done func(bloc
 		return
 	}
 	path := w.env.Routes.Path(host)
-	// The question goes as a message, since an audit waits at each hop for a frame to ride in. A full page needs no such help.
-	if !w.ask(path, core.ClassMessage, func(id uint64) []byte { return EncodeFetch(id, from) }, func(answer []byte, ok bool) {
+	if !w.ask(path, func(id uint64) []byte { return EncodeFetch(id, from) }, func(answer []byte, ok bool) {
 		if !ok {
 			w.env.Routes.Lost(path)
 			done(block.Page{}, fmt.Errorf("%w within %v", ErrNoAnswer, answerWait))

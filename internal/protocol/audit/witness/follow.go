@@ -24,10 +24,6 @@ const (
 	busyAfter = time.Second
 	busyGap   = 300 * time.Millisecond
 
-	// A host whose tick comes lateTick late takes itself to be overloaded for strainLasts.
-	lateTick    = 100 * time.Millisecond
-	strainLasts = 10 * time.Second
-
 	// windowSpans covers some seconds of the busiest link, which is how late another host's header may be.
 	windowSpans = 1024
 
@@ -142,9 +138,6 @@ func (w *Witness) tickWithin(period time.Duration) {
 func (w *Witness) tick(period time.Duration) {
 	defer w.charge(w.Stopwatch())
 	w.ticking = nil
-	if w.env.Now()-w.nextTick > lateTick {
-		w.strainedUntil = w.env.Now() + strainLasts
-	}
 	instant := (time.Duration(w.env.Wall().UnixNano()) - tickPhase).Round(busyPeriod)
 	for _, host := range w.env.Manifest().Neighbours(w.env.Self) {
 		n := w.neighbours[host]

@@ -8,27 +8,35 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/request"
 )
 
-// The first byte of a packet on core.PortWitness. None is signed: all that can
-// convict is a block's own signature, and a forged packet only spends its stated origin's allowance.
+// The first byte of a packet on core.PortWitness. All that can convict is a block's own
+// signature, so a packet is signed only if it must show whose share pays for the answer.
 const (
 	// PacketHead shows a host's header to one of its neighbours.
 	PacketHead byte = iota + 1
 	// PacketCheckpoint shows a witness the span that covers a checkpoint.
 	PacketCheckpoint
-	// PacketChallenge asks a host for blocks of its log.
+	// PacketChallenge asks a neighbour for blocks of its log, in brief.
 	PacketChallenge
 	// PacketFetch asks a host for a page of its log.
 	PacketFetch
 	// PacketAnswer is a part of the answer to a challenge or a fetch.
 	PacketAnswer
+	// PacketSignedChallenge is a witness's statement that asks for whole blocks.
+	PacketSignedChallenge
 )
 
 const (
 	maxHeights = checkpointEvery
 	// maxAnswer is the most that a host sends for one challenge. It leaves out the blocks that do not fit.
 	maxAnswer = 1 << 20
-	pageSize  = 4*request.MaxPart - 32
+	// A page is at most fetchGain times as long as the packet that asked for it, and goes back the way that came.
+	// So whoever fetches loads those links from its own share of them, and a forged origin gains nothing.
+	fetchGain = 4
+	pageSize  = fetchGain*request.MaxPart - 32
 )
+
+// purposeChallenge marks a statement whose body is the host asked, and a PacketChallenge.
+const purposeChallenge keys.Purpose = "challenge"
 
 // EncodeSpan returns a PacketHead or a PacketCheckpoint.
 func EncodeSpan(kind byte, s *Span) []byte {
@@ -72,15 +80,25 @@ func (c *Challenge) Encode() []byte {
 	return w
 }
 
+// Sign returns the PacketSignedChallenge to a host.
+func (c *Challenge) Sign(env *core.Env, to core.HostID) []byte {
+	var body wire.Writer
+	wire.PutID(&body, to)
+	body.Raw(c.Encode())
+	statement := env.Sign(purposeChallenge, body)
+	return append([]byte{PacketSignedChallenge}, statement.Encode()...)
+}
+
 func readChallenge(r *wire.Reader) Challenge {
 	return Challenge{r.Fixed64(), core.ReadIncarnation(r), r.Bool(), wire.List(r, maxHeights, (*wire.Reader).Uint)}
 }
 
-// EncodeFetch returns a PacketFetch.
+// EncodeFetch returns a PacketFetch, padded to pay for a whole page.
 func EncodeFetch(id uint64, from block.LogPosition) []byte {
 	w := wire.Writer{PacketFetch}
 	w.Fixed64(id)
 	w.Fixed64(uint64(from))
+	w.Raw(make([]byte, request.MaxPart-len(w)))
 	return w
 }
 

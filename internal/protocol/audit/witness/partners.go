@@ -11,9 +11,9 @@ import (
 
 const (
 	// A partner is answered unless it has been sent a head within replyGap, and
-	// counts as out of reach if nothing comes from it within patience.
-	replyGap = 2500 * time.Millisecond
-	patience = 3500 * time.Millisecond
+	// counts as out of reach if nothing comes from it within partnerWait.
+	replyGap    = 2500 * time.Millisecond
+	partnerWait = 3500 * time.Millisecond
 	// maxMisses is how often a silent partner is searched for before it is left to its witnesses.
 	// The count is cleared when it is heard from, and its path is tried again with each new head.
 	maxMisses = 3
@@ -58,15 +58,17 @@ func (w *Witness) compareHeads(n *neighbour, moved bool) (again bool) {
 		}
 		p := n.partner(host)
 		if p.awaited != 0 && p.misses < maxMisses {
-			wait := patience << (2 * p.misses)
-			if w.env.Now() < w.strainedUntil {
+			wait := partnerWait << (2 * p.misses)
+			if w.env.Overload() > 0 {
 				wait += time.Minute // Put off, and not given up, or a forker could hide behind a flood.
 			}
-			if again = true; w.env.Now()-p.awaited > wait {
+			again = true
+			if w.env.Now()-p.awaited > wait {
 				w.search(n, host, p)
 			}
 		}
-		if p.behind = p.behind || moved; !p.behind {
+		p.behind = p.behind || moved
+		if !p.behind {
 			continue
 		}
 		again = again || next != nil

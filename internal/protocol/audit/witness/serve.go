@@ -13,8 +13,8 @@ import (
 const (
 	// maxBriefs is the most that a neighbour asks for at once.
 	maxBriefs = briefsPerHost * int(quietPeriod/time.Second)
-	// maxFetches bounds the operators' audits in line, and fetchGap the rate at which they are served: 5 MB a second.
-	maxFetches = 32
+	// maxFetches bounds the operators' audits in line from one neighbour's side, and fetchGap the rate at which they are served: 5 MB a second.
+	maxFetches = 4
 	fetchGap   = 25 * time.Millisecond
 	// byteTime limits what one challenger can have read and sent: 4 MB a second, after a burst of one second.
 	byteTime = 250 * time.Nanosecond
@@ -31,26 +31,51 @@ type asker struct {
 	serving int
 	// paidUntil is when the bytes sent to it will have been earned.
 	paidUntil time.Duration
+	// servedUpTo is the highest block that it has asked for in full.
+	servedUpTo uint64
 }
 
 type fetch struct {
 	back core.Path
 	id   uint64
 	from block.LogPosition
+	size int
+}
+
+func (w *Witness) asker(host core.HostID) *asker {
+	if w.askers[host] == nil {
+		w.askers[host] = &asker{}
+	}
+	return w.askers[host]
+}
+
+// challengedInFull gives each possible witness each block once at most, so that a replayed challenge costs nothing.
+func (w *Witness) challengedInFull(packet core.Packet) {
+	s, err := core.DecodeStatement(packet.Payload[1:], purposeChallenge)
+	r := wire.NewReader(s.Body)
+	to, _, c := wire.ID[core.HostID](r), r.Byte(), readChallenge(r)
+	if err != nil || r.Finish() != nil || to != w.env.Self || s.Host != packet.Origin || c.Incarnation != w.env.Incarnation || len(c.Heights) == 0 ||
+		!slices.Contains(candidates(w.env.Manifest(), to), s.Host) {
+		return
+	}
+	from := w.asker(s.Host)
+	if slices.Min(c.Heights) <= from.servedUpTo || s.VerifyCurrent(w.env.Chain) != nil {
+		return
+	}
+	from.servedUpTo = slices.Max(c.Heights)
+	back := packet.Path.Reversed()
+	if len(back) > maxDetour+1 {
+		back = w.env.Routes.Path(s.Host) // Witnesses are near, and may not have answers sent on a tour.
+	}
+	if len(back) > 1 {
+		w.challenged(back, c)
+	}
 }
 
 // challenged answers a neighbour or a witness with an entry for each height: its
 // record, or nothing if that is not kept. The answer adds no signature, so damage cannot convict.
-func (w *Witness) challenged(packet core.Packet, c Challenge) {
-	entitled := c.Brief && len(packet.Path) == 2 && len(c.Heights) <= maxBriefs ||
-		!c.Brief && slices.Contains(candidates(w.env.Manifest(), w.env.Self), packet.Origin)
-	if !entitled {
-		return
-	}
-	if w.askers[packet.Origin] == nil {
-		w.askers[packet.Origin] = &asker{}
-	}
-	from := w.askers[packet.Origin]
+func (w *Witness) challenged(back core.Path, c Challenge) {
+	from := w.asker(back[len(back)-1])
 	if from.serving >= maxAsked || from.paidUntil > w.env.Now()+time.Second {
 		return
 	}
@@ -63,7 +88,7 @@ func (w *Witness) challenged(packet core.Packet, c Challenge) {
 	w.work(func() { answer, read = readRecords(w.Log, &c) }, func() {
 		from.serving--
 		from.paidUntil = max(from.paidUntil, w.env.Now()) + time.Duration(read)*byteTime
-		w.answer(packet.Path.Reversed(), c.ID, answer)
+		w.answer(back, c.ID, answer)
 	})
 }
 
@@ -73,7 +98,8 @@ func readRecords(log Log, c *Challenge) (answer wire.Writer, read int) {
 		read += len(data)
 		if c.Brief {
 			record, err := block.DecodeRecord(data)
-			if data = nil; err == nil {
+			data = nil
+			if err == nil {
 				data = record.Brief()
 			}
 		}
@@ -93,10 +119,16 @@ func (w *Witness) answer(back core.Path, id uint64, answer []byte) {
 	}
 }
 
-// fetched queues an operator's audit. Hosts take turns, one page each.
-func (w *Witness) fetched(packet core.Packet, id uint64, from block.LogPosition) {
-	if len(w.fetches) < maxFetches && !slices.ContainsFunc(w.fetches, func(f fetch) bool { return f.back[len(f.back)-1] == packet.Origin }) {
-		w.fetches = append(w.fetches, fetch{packet.Path.Reversed(), id, from})
+// fetched queues an operator's audit. Each neighbour's side of the mesh has its own places in the line.
+func (w *Witness) fetched(f fetch) {
+	waiting := 0
+	for _, other := range w.fetches {
+		if other.back[1] == f.back[1] {
+			waiting++
+		}
+	}
+	if waiting < maxFetches {
+		w.fetches = append(w.fetches, f)
 		w.serveFetch()
 	}
 }
@@ -109,7 +141,7 @@ func (w *Witness) serveFetch() {
 	w.fetches, w.fetching = slices.Delete(w.fetches, 0, 1), true
 	var page block.Page
 	var err error
-	w.work(func() { page, err = w.Log.Page(f.from, pageSize) }, func() {
+	w.work(func() { page, err = w.Log.Page(f.from, f.size) }, func() {
 		if err != nil {
 			w.env.Log.Error("cannot read the log for an audit", "cause", err)
 		} else {

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// One origin may have a packet handled every packetGap, in bursts of packetBurst. Honest hosts stay far below.
+	// One source may have a packet handled every packetGap, in bursts of packetBurst. Honest hosts stay far below.
 	packetGap   = 25 * time.Millisecond
 	packetBurst = 64
 	// ownHeaders covers the blocks that a neighbour's audited records mostly cite.
@@ -37,6 +37,10 @@ type Log interface {
 	// Page returns up to size bytes from the given position, or from the first one after it that is still kept.
 	Page(from block.LogPosition, size int) (block.Page, error)
 }
+
+// source is a stated origin and the neighbour that its packet came by. Relays that forge
+// an origin spend nothing of the share that it has behind another neighbour.
+type source struct{ origin, neighbour core.HostID }
 
 // Cost is what audits have cost this host since it started, apart from carrying their packets.
 type Cost struct {
@@ -57,7 +61,7 @@ type Witness struct {
 
 	env     *core.Env
 	cost    Cost
-	origins map[core.HostID]*pace.Allowance
+	origins map[source]pace.Allowance
 	// own holds this host's latest headers, by height. Replays read it beside the loop.
 	own [ownHeaders]atomic.Pointer[block.Header]
 
@@ -70,8 +74,6 @@ type Witness struct {
 	ticking    core.Timer
 	nextTick   time.Duration
 	floods     pace.Allowance
-	// strainedUntil is set by a late tick. Silence then more likely comes from overload, which searches and detours would add to.
-	strainedUntil time.Duration
 
 	requests *request.Matcher
 	refusals map[core.HostID]*refusal
@@ -82,7 +84,7 @@ type Witness struct {
 func New(env *core.Env, r *relay.Relay) *Witness {
 	w := &Witness{
 		Log: &memoryLog{}, Stopwatch: stoppedWatch, env: env,
-		origins: map[core.HostID]*pace.Allowance{}, drawn: map[core.HostID][]core.HostID{},
+		origins: map[source]pace.Allowance{}, drawn: map[core.HostID][]core.HostID{},
 		neighbours: map[core.HostID]*neighbour{}, wards: map[core.HostID]*window{},
 		requests: request.NewMatcher(env, maxAnswer), refusals: map[core.HostID]*refusal{}, server: server{askers: map[core.HostID]*asker{}},
 	}
@@ -112,11 +114,6 @@ func (w *Witness) forget() {
 }
 
 func (w *Witness) receive(packet core.Packet) {
-	allowance := w.origins[packet.Origin]
-	if allowance == nil {
-		allowance = new(pace.Allowance)
-		w.origins[packet.Origin] = allowance
-	}
 	r := wire.NewReader(packet.Payload)
 	kind := r.Byte()
 	if kind == PacketAnswer && !packet.Flooded {
@@ -124,7 +121,7 @@ func (w *Witness) receive(packet core.Packet) {
 		w.requests.Receive(packet) // It needs an ID that we chose, so it needs no allowance.
 		return
 	}
-	if packet.Flooded && kind != PacketHead || !allowance.Take(w.env.Now(), packetGap, packetBurst) {
+	if packet.Flooded && kind != PacketHead || !w.admit(packet) {
 		return
 	}
 	defer w.charge(w.Stopwatch())
@@ -140,14 +137,26 @@ func (w *Witness) receive(packet core.Packet) {
 			w.shownCheckpoint(packet, span)
 		}
 	case PacketChallenge:
-		if c := readChallenge(r); r.Finish() == nil {
-			w.challenged(packet, c)
+		c := readChallenge(r)
+		if r.Finish() == nil && c.Brief && len(packet.Path) == 2 && len(c.Heights) <= maxBriefs {
+			w.challenged(packet.Path.Reversed(), c)
 		}
+	case PacketSignedChallenge:
+		w.challengedInFull(packet)
 	case PacketFetch:
-		if id, from := r.Fixed64(), r.Fixed64(); r.Finish() == nil {
-			w.fetched(packet, id, block.LogPosition(from))
-		}
+		id, from := r.Fixed64(), r.Fixed64()
+		w.fetched(fetch{packet.Path.Reversed(), id, block.LogPosition(from), min(pageSize, fetchGain*len(packet.Payload))})
 	}
+}
+
+func lastHop(path core.Path) core.HostID { return path[max(0, len(path)-2)] }
+
+func (w *Witness) admit(packet core.Packet) bool {
+	from := source{packet.Origin, lastHop(packet.Path)}
+	allowance := w.origins[from]
+	admitted := allowance.Take(w.env.Now(), packetGap, packetBurst)
+	w.origins[from] = allowance
+	return admitted
 }
 
 func stoppedWatch() func() time.Duration { return func() time.Duration { return 0 } }
@@ -169,11 +178,7 @@ func (w *Witness) work(compute, done func()) {
 }
 
 func (w *Witness) send(path core.Path, payload []byte) bool {
-	return w.sendAs(core.ClassAudit, path, payload)
-}
-
-func (w *Witness) sendAs(class core.Class, path core.Path, payload []byte) bool {
-	return len(path) > 1 && w.env.Net.Send(path, core.PortWitness, class, payload)
+	return len(path) > 1 && w.env.Net.Send(path, core.PortWitness, core.ClassAudit, payload)
 }
 
 // genuine checks a header that some other host has shown.

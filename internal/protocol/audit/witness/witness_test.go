@@ -226,21 +226,17 @@ func TestAuditsDieDownOnAnIdleMesh(t *testing.T) {
 }
 
 func TestOverloadedHostPutsOffItsSearches(t *testing.T) {
-	floods := func(stall time.Duration) uint64 {
+	floods := func(overload time.Duration) uint64 {
 		w := newWorld(t, sim.Layout(ring), 1)
 		a := w.Host("a")
 		w.chatter(20*time.Millisecond, 0)
 		w.attack(w.Host("d").ID, "drop-relay", 1)
-		for range 20 {
-			a.Pause()
-			w.Run(stall)
-			a.Resume()
-			w.Run(time.Second - stall)
-		}
+		a.Overload = overload
+		w.Run(20 * time.Second)
 		return a.Node.Witness.Cost().Floods
 	}
-	if calm, stalled := floods(0), floods(900*time.Millisecond); calm == 0 || stalled > 0 {
-		t.Errorf("%d searches when calm, and %d when stalled", calm, stalled)
+	if calm, overloaded := floods(0), floods(100*time.Millisecond); calm == 0 || overloaded > 0 {
+		t.Errorf("%d searches when calm, and %d when overloaded", calm, overloaded)
 	}
 }
 

@@ -27,6 +27,10 @@ const (
 // shuns reports whether a neighbour is sending garbage and is over its share. Others' frames
 // that were read before a throttle took hold are still served.
 func (r *Relay) shuns(l *link, now time.Duration) bool {
+	if !l.closing && l.last.Height == 0 && l.checks.Debt(now) > checkBurst {
+		l.closing = true // A throttle ends with its connection, so a new one is refused until the debt is paid.
+		r.env.Links.Reset(l.peer)
+	}
 	return l.closing || (l.refused && l.checks.Debt(now) > checkBurst)
 }
 
@@ -170,6 +174,12 @@ func (r *Relay) cameBy(l *link, run *block.Run, route block.Route, at int) bool 
 	return at == 1
 }
 
+// trickles reports whether a packet is of the few kinds that a quarantined host may send.
+func trickles(p *block.Packet) bool {
+	port := p.Entry.Port()
+	return p.Route().Len() == 2 && (port == core.PortProof || port == core.PortPresence)
+}
+
 func (r *Relay) takePacket(l *link, run *block.Run, p *block.Packet, now time.Duration) {
 	route, origin, class := p.Route(), p.Entry.Origin(), p.Entry.Class()
 	at := route.Index(r.env.Self)
@@ -177,7 +187,7 @@ func (r *Relay) takePacket(l *link, run *block.Run, p *block.Packet, now time.Du
 	switch {
 	case !r.cameBy(l, run, route, at):
 		r.stats.Rejected++
-	case r.env.Standing.Quarantined(origin) && (route.Len() > 2 || class != core.ClassProof):
+	case r.env.Standing.Quarantined(origin) && !trickles(p):
 		r.stats.Contained++
 	case run.Forwarded() && !l.forwarded.fresh(run, p.Entry.Hash()):
 		r.stats.Replayed++

@@ -151,7 +151,8 @@ func TestQuarantinedHostCarriesButSaysOnlyProofs(t *testing.T) {
 	m.carriage[m.id("b")] = core.Confined
 	m.send("b c", core.ClassRound, "own vote")
 	m.flood("b", core.ClassRound, "own flood")
-	m.send("b c", core.ClassProof, "proof")
+	m.send("b c", core.ClassProof, "own message, as urgent")
+	m.Host("b").Do(func(n *node.Node) { n.Relay.Send(m.path("b c"), core.PortProof, core.ClassProof, []byte("proof")) })
 	m.send("a b c", core.ClassMessage, "carried")
 	m.flood("a", core.ClassRound, "flooded")
 	m.Run(time.Second)

@@ -159,7 +159,7 @@ func (o *opening) onReport(member int, report *Report) {
 		o.refusals[member] = report.Refusal
 	}
 	if report.Proof != nil {
-		o.env.Standing.Report(*report.Proof)
+		o.env.Standing.ReportFrom(o.Members[member].Host, *report.Proof)
 	}
 }
 

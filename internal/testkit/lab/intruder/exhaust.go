@@ -159,7 +159,7 @@ func (e *exhauster) announce() {
 	large := later.Sign("anything", e.noise(core.MaxPayload-1024))
 	announcement := later.Sign(incarnation.PurposeAnnouncement, incarnation.AnnouncementBody(e.env.Wall(), e.env.Incarnation))
 	for _, neighbour := range e.neighbours() {
-		e.sendTo(neighbour, core.PortPresence, core.ClassProof, presence.EncodeRelic(large.Encode()))
+		e.sendTo(neighbour, core.PortPresence, core.ClassProof, presence.EncodeOrphan(large.Encode()))
 		e.sendTo(neighbour, core.PortPresence, core.ClassProof, presence.EncodeNews(announcement.Encode()))
 	}
 }

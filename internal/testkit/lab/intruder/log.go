@@ -23,7 +23,7 @@ func forkLog(c *campaign) {
 		other := branch.Seal(&block.Draft{Slices: append(slices.Clip(draft.Slices), block.Slice{To: c.env.Self})})
 		for i, slice := range draft.Slices {
 			if onBranch(slice.To) {
-				sealed.Frames[i] = other.Frames[i]
+				sealed.Frames[i] = slices.Clone(other.Frames[i]) // Each sealer writes into its buffers again.
 			}
 		}
 		return sealed
