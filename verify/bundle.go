@@ -52,7 +52,10 @@ type Report struct {
 
 // Bundle checks every outcome and alarm in a bundle, on all cores, and stops if one fails.
 func (n *Network) Bundle(bundle *qmeshv1.Bundle) (*Report, error) {
-	outcomes, err := checkAll(bundle.GetOutcomes(), "outcomes", n.Outcome)
+	if err := n.Learn(bundle.GetBoundaries()...); err != nil {
+		return nil, err
+	}
+	outcomes, err := checkAll(bundle.GetOutcomes(), "outcomes", func(evidence []byte) (*Outcome, error) { return n.outcome(evidence, true) })
 	if err != nil {
 		return nil, err
 	}

@@ -20,6 +20,9 @@ type Outcome struct {
 	Slot      uint64 `json:"slot"`
 	// Manifest is the number of the manifest whose electorate decided.
 	Manifest uint64 `json:"manifest"`
+	// Unconfirmed is set if the electorate has been replaced, and nothing shows that it still held this slot. Only Bundle
+	// returns such an outcome, for a file of the first release. It is never a ground to act.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// Saved is false if the slot failed. A quorum then vouches only for the failure: the motion and
 	// Reason are the word of the opener alone.
 	Saved  bool   `json:"saved"`
@@ -67,17 +70,25 @@ type Amount struct {
 }
 
 // Outcome checks the evidence of a result. That takes a few milliseconds.
-func (n *Network) Outcome(evidence []byte) (*Outcome, error) {
-	record, err := tally.DecodeRecord(evidence)
+func (n *Network) Outcome(evidence []byte) (*Outcome, error) { return n.outcome(evidence, false) }
+
+// outcome is Outcome. If lenient, it marks an outcome as unconfirmed where it would not judge its term.
+func (n *Network) outcome(encoded []byte, lenient bool) (*Outcome, error) {
+	evidence, err := tally.DecodeEvidence(encoded)
 	if err != nil {
 		return nil, verdict("the outcome", err)
 	}
+	record := evidence.Record
 	a, err := tally.Of(n.chain, record.Slot)
 	if err == nil {
 		n.decodeKeys(a)
 		err = record.Verify(n.chain)
 	}
-	if err != nil {
+	if err == nil {
+		err = n.judgeTerm(evidence)
+	}
+	unconfirmed := lenient && n.mayPredateBoundaries(evidence) && errors.Is(err, tally.ErrNoBoundary)
+	if err != nil && !unconfirmed {
 		return nil, verdict("the outcome", err)
 	}
 	m := record.Motion
@@ -85,7 +96,12 @@ func (n *Network) Outcome(evidence []byte) (*Outcome, error) {
 		Authority: a.Name, Slot: record.Slot.Number, Manifest: record.Slot.Term, Saved: record.Saved(),
 		ID: m.ID, Body: m.Payload, Options: m.Options, Ordered: m.Ordered, Opener: a.Manifest.Hosts[m.Opener()].Name, Previous: m.Previous,
 		Opened: m.Opened.UTC(), Deadline: m.Deadline(n.chain).UTC(), Expires: m.Expires(n.chain).UTC(),
-		Agents: len(a.Voters), Hosts: len(a.Members),
+		Agents: len(a.Voters), Hosts: len(a.Members), Unconfirmed: unconfirmed,
+	}
+	// Whoever steals an ended term's keys could date a tally within that term, and give it a validity of years.
+	latest := o.Deadline.Add(n.chain.Latest().Authorities[a.ID].MaxValidity)
+	if !tally.InOffice(n.chain, a.ID, record.Slot.Term) && o.Expires.After(latest) {
+		o.Expires = latest
 	}
 	if o.Saved {
 		o.count(a, a.Count(record.Tally, m))
@@ -138,6 +154,8 @@ func (o *Outcome) Allows(authority, option string, now time.Time) error {
 	switch {
 	case o.Authority != authority:
 		return fmt.Errorf("%w: the round is of authority %q, not %q", ErrDoNotAct, o.Authority, authority)
+	case o.Unconfirmed:
+		return fmt.Errorf("%w: %w", ErrDoNotAct, tally.ErrNoBoundary)
 	case !o.Saved:
 		return fmt.Errorf("%w: the round failed", ErrDoNotAct)
 	case o.Winner == "":
@@ -154,6 +172,9 @@ func (o *Outcome) Allows(authority, option string, now time.Time) error {
 func (o *Outcome) Explain(now time.Time) string {
 	var text strings.Builder
 	line := func(format string, args ...any) { fmt.Fprintf(&text, format+"\n", args...) }
+	if o.Unconfirmed {
+		line("UNCONFIRMED: %s", unconfirmedAdvice)
+	}
 	if !o.Saved {
 		line("The round of authority %q in slot %d FAILED. A quorum of its %d hosts agreed that no tally will ever be saved there.", o.Authority, o.Slot, o.Hosts)
 		line("Host %q had opened motion %q at %s.", o.Opener, o.ID, stamp(o.Opened))

@@ -40,6 +40,10 @@ type Network struct {
 	chain *manifest.Chain
 	// decoded holds a *sync.Once for each *manifest.Electorate that has been met.
 	decoded sync.Map
+	// trusted is the number of the newest manifest that the caller trusts by itself, or 0.
+	trusted uint64
+	// boundaries holds the verified *tally.Boundaries of each authority's newest term, once they have been met.
+	boundaries sync.Map
 }
 
 // Open checks that the manifests of a bundle belong to the network with a trusted
@@ -66,16 +70,19 @@ func OpenTrusting(trusted, offered [][]byte) (*Network, error) {
 	if len(trusted) == 0 {
 		return nil, errors.New("no trusted manifest")
 	}
+	var newest uint64
 	for _, file := range trusted {
-		if _, err := manifest.NumberOf(file); err != nil {
+		number, err := manifest.NumberOf(file)
+		if err != nil {
 			return nil, fmt.Errorf("trusted manifest: %w", err)
 		}
+		newest = max(newest, number)
 	}
 	chain, err := manifest.NewChainTrusting(keys.Standard, trusted, offered)
 	if err != nil {
 		return nil, verdict("the chain of manifests", err)
 	}
-	return &Network{chain: chain}, nil
+	return &Network{chain: chain, trusted: newest}, nil
 }
 
 // Identity returns the network's identity, in hex.

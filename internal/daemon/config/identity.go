@@ -1,10 +1,12 @@
 package config
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
@@ -15,7 +17,7 @@ import (
 var ErrNotEnrolled = errors.New("this host's key is not in the newest manifest, or is retired or revoked there")
 
 // Identity returns the host that the folder's key belongs to. If the manifest
-// names the folder's next key instead, that one takes the old key's place.
+// names the folder's next key instead, that one takes the old key's place, and the old one is set aside.
 func (f Folder) Identity(m *manifest.Manifest) (manifest.HostID, keys.Secret, error) {
 	for _, path := range []string{f.KeyFile(), f.NextKeyFile()} {
 		secret, err := keys.LoadSecret(path)
@@ -26,12 +28,60 @@ func (f Folder) Identity(m *manifest.Manifest) (manifest.HostID, keys.Secret, er
 		}
 		if id, ok := m.HostByKey(keys.Standard.NewSigner(secret.Signing).Public()); ok && m.Active(id) {
 			if path == f.NextKeyFile() {
-				err = errors.Join(os.Rename(path, f.KeyFile()), disk.SyncDir(string(f)))
+				err = f.rotate()
 			}
 			return id, secret, err
 		}
 	}
 	return 0, keys.Secret{}, fmt.Errorf("%s, manifest %d: %w", f.KeyFile(), m.Number, ErrNotEnrolled)
+}
+
+// oldKeyFile names a key that has been rotated out. The pattern "*" matches all.
+func (f Folder) oldKeyFile(pattern string) string { return f.Path("old-" + pattern + ".key") }
+
+// rotate can be cut short at any step and run again.
+func (f Folder) rotate() error {
+	old, err := keys.LoadSecret(f.KeyFile())
+	if err != nil {
+		return err
+	}
+	// It is kept for its signatures alone, so it takes no credentials along.
+	public := keys.Standard.NewSigner(old.Signing).Public()
+	err = keys.Secret{Signing: old.Signing}.Save(f.oldKeyFile(hex.EncodeToString(public[:8])))
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return errors.Join(os.Rename(f.NextKeyFile(), f.KeyFile()), disk.SyncDir(string(f)))
+}
+
+func (f Folder) oldKeyFiles() (paths []string, err error) {
+	names, err := fs.Glob(os.DirFS(string(f)), filepath.Base(f.oldKeyFile("*")))
+	for _, name := range names {
+		paths = append(paths, f.Path(name))
+	}
+	return paths, err
+}
+
+// OldSigners returns the keys that have been rotated out, and that terms may still need in order to end.
+func (f Folder) OldSigners() (signers []keys.Signer, err error) {
+	paths, err := f.oldKeyFiles()
+	for _, path := range paths {
+		secret, unreadable := keys.LoadSecret(path)
+		if unreadable == nil {
+			signers = append(signers, keys.Standard.NewSigner(secret.Signing))
+		}
+		err = errors.Join(err, unreadable)
+	}
+	return signers, err
+}
+
+// DeleteOldKeys deletes the keys that OldSigners returns.
+func (f Folder) DeleteOldKeys() error {
+	paths, err := f.oldKeyFiles()
+	for _, path := range paths {
+		err = errors.Join(err, os.Remove(path))
+	}
+	return err
 }
 
 // Owner returns the host whose folder this is, even if it has been revoked. Unlike Identity, it changes nothing.

@@ -137,6 +137,8 @@ func (h *incarnation) run(ctx context.Context) (err error) {
 		Rand: rand.New(rand.NewChaCha8(seed)), Log: h.Log.With("host", entry.Name), LastStart: h.lastStart,
 	}
 
+	h.keepOldKeys()
+
 	listener, err := h.Listen(cmp.Or(h.settings.Listen, entry.Address))
 	if err != nil {
 		return fmt.Errorf("cannot listen for neighbours: %w", err)

@@ -1,8 +1,6 @@
 package tally
 
 import (
-	"errors"
-
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
@@ -100,74 +98,4 @@ func check(chain *manifest.Chain, claims []keys.Claim, err error) error {
 		return invalid("a sum of signatures is not that of the voters that it names")
 	}
 	return err
-}
-
-// Handover is the old quorum's word that it has endorsed nothing from a slot on,
-// and never will, so that the next term may begin there.
-type Handover struct {
-	// Slot names the term that stops, and the first slot that it leaves alone.
-	Slot      Slot
-	Successor uint64 // The next term.
-	Stopped   Certificate
-	// Only is set if the old term gives up this one slot, and says nothing of others. It is
-	// the lock of a ceded Value, of which just View and Endorsed travel; Stopped is then the commitment to it.
-	Only *Lock
-}
-
-// StopDigest is what a host signs to stop at this slot.
-func (a Agreement) StopDigest(successor uint64) keys.Hash {
-	return a.digest("stop", func(w *wire.Writer) { w.Uint(successor) })
-}
-
-// NextTerm returns the term that follows one of an authority's, or 0 if the chain has none.
-func NextTerm(chain *manifest.Chain, authority manifest.AuthorityID, term uint64) uint64 {
-	for _, next := range chain.Terms(authority) {
-		if next > term {
-			return next
-		}
-	}
-	return 0
-}
-
-// Put appends the handover.
-func (h *Handover) Put(w *wire.Writer) {
-	h.Slot.Put(w)
-	w.Uint(h.Successor)
-	h.Stopped.Put(w)
-	if w.Bool(h.Only != nil); h.Only != nil {
-		w.Uint(h.Only.View)
-		h.Only.Endorsed.Put(w)
-	}
-}
-
-// ReadHandover reads what Put wrote.
-func ReadHandover(r *wire.Reader) *Handover {
-	h := &Handover{Slot: ReadSlot(r), Successor: r.Uint(), Stopped: ReadCertificate(r)}
-	if r.Bool() {
-		h.Only = &Lock{Value: Value{Slot: h.Slot, Ceded: true}, View: ReadView(r), Endorsed: ReadCertificate(r)}
-		if h.Only.View == 0 {
-			r.Fail("only closers cede a slot")
-		}
-	}
-	return h
-}
-
-// Verify checks that a quorum of the old term stopped in favour of the term that follows it.
-func (h *Handover) Verify(chain *manifest.Chain) error {
-	a, err := Of(chain, h.Slot)
-	if err != nil {
-		return err
-	}
-	if _, err := chain.Term(h.Slot.Authority, h.Successor); errors.Is(err, manifest.ErrCannotJudge) {
-		return err
-	}
-	if h.Successor != NextTerm(chain, h.Slot.Authority, h.Slot.Term) {
-		return invalid("term %d does not follow term %d", h.Successor, h.Slot.Term)
-	}
-	digest := a.StopDigest(h.Successor)
-	if h.Only != nil {
-		digest = a.CommitDigest(h.Only)
-	}
-	claim, err := a.quorumClaim("stop", h.Stopped, digest)
-	return check(chain, []keys.Claim{claim}, err)
 }

@@ -171,8 +171,11 @@ func ReadRecord(r *wire.Reader) *Record {
 	return &Record{Lock: *ReadLock(r), Committed: ReadCertificate(r)}
 }
 
-// DecodeRecord reads what Encode wrote. It checks no signature.
-func DecodeRecord(data []byte) (*Record, error) { return Decode(data, ReadRecord) }
+// DecodeRecord reads what Encode wrote, or the record in what EvidenceOf wrote. It checks no signature.
+func DecodeRecord(data []byte) (*Record, error) {
+	evidence, err := DecodeEvidence(data)
+	return evidence.Record, err
+}
 
 // Claims returns the sums that must be right in a record that passed VerifySigned.
 func (r *Record) Claims(a Agreement) ([]keys.Claim, error) {
@@ -187,7 +190,7 @@ func (r *Record) Claims(a Agreement) ([]keys.Claim, error) {
 	return append(claims, committed), err
 }
 
-// Verify returns nil only if the record is its slot's one outcome.
+// Verify returns nil only if a quorum of the record's term decided it. Boundaries.Judge says whether that term held the slot.
 func (r *Record) Verify(chain *manifest.Chain) error { return VerifyRecords(chain, []*Record{r})[0] }
 
 // VerifyRecords gives Verify's verdict on each record, faster if they are all true.

@@ -24,6 +24,8 @@ type Env struct {
 	// Incarnation is fixed before Started, and for the life of this Env.
 	Incarnation Incarnation
 	Signer      keys.Signer
+	// OldSigners are this host's keys from before a rotation. They sign only in the terms that name them.
+	OldSigners []keys.Signer
 	// LastStart is presence's to set. A Restart hands it to the next Env, since a full disk cannot.
 	LastStart []byte
 	// Chain is replaced by a longer one just before ManifestChanged.
@@ -60,6 +62,8 @@ type Env struct {
 	ManifestChanged Signal
 	// StandingChanged fires when a host has lost its vote, or may carry less or more than before.
 	StandingChanged Signal
+	// OldKeysDone fires when no term needs OldSigners any more, so that they can be deleted.
+	OldKeysDone Signal
 	// LinkUp and LinkDown fire for each connection to a neighbour, and alternate.
 	LinkUp, LinkDown Event[HostID]
 	// LinkDrained answers Links.AwaitDrain.

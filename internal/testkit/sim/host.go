@@ -16,9 +16,11 @@ type Host struct {
 	ID     core.HostID
 	Name   string
 	Signer keys.Signer
-	Chain  *manifest.Chain
-	Disk   *Disk
-	Build  func(*core.Env) *node.Node
+	// OldSigners are the keys that it has rotated out and kept.
+	OldSigners []keys.Signer
+	Chain      *manifest.Chain
+	Disk       *Disk
+	Build      func(*core.Env) *node.Node
 	// Node is the running incarnation, or nil. Tests may read it, and call it through Do.
 	Node *node.Node
 	// Halted is why the host last stopped itself.
@@ -57,10 +59,11 @@ func (h *Host) start(lastStart []byte) {
 	}
 	l := &life{Disk: h.Disk, host: h, began: h.mesh.now, ends: map[core.HostID]*end{}}
 	l.env = &core.Env{
-		Self: h.ID, Signer: h.Signer, Chain: h.Chain, Loop: l, Disk: l, Links: l, LastStart: lastStart,
+		Self: h.ID, Signer: h.Signer, OldSigners: h.OldSigners, Chain: h.Chain, Loop: l, Disk: l, Links: l, LastStart: lastStart,
 		Rand: rand.New(rand.NewPCG(h.mesh.Rand.Uint64(), 1)),
 		Log:  slog.New(h.mesh.options.Log).With("host", h.Name, "at", clock{h.mesh}),
 	}
+	l.env.OldKeysDone.Watch(func() { h.OldSigners = nil })
 	h.life, h.Halted = l, nil
 	h.Node = h.Build(l.env)
 	l.run(l.env.Started.Fire)

@@ -627,7 +627,10 @@ type Bundle struct {
 	Proofs [][]byte `protobuf:"bytes,3,rep,name=proofs,proto3" json:"proofs,omitempty"`
 	Twins  [][]byte `protobuf:"bytes,4,rep,name=twins,proto3" json:"twins,omitempty"`
 	// Set in a file of an archive, which claims to hold every outcome of these slots.
-	Covers        *SlotRange `protobuf:"bytes,5,opt,name=covers,proto3" json:"covers,omitempty"`
+	Covers *SlotRange `protobuf:"bytes,5,opt,name=covers,proto3" json:"covers,omitempty"`
+	// For each authority whose electorate has changed, the certificate of which slots each electorate held.
+	// It is in an export of the manifests alone. An outcome that needs it carries it.
+	Boundaries    [][]byte `protobuf:"bytes,16,rep,name=boundaries,proto3" json:"boundaries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -693,6 +696,13 @@ func (x *Bundle) GetTwins() [][]byte {
 func (x *Bundle) GetCovers() *SlotRange {
 	if x != nil {
 		return x.Covers
+	}
+	return nil
+}
+
+func (x *Bundle) GetBoundaries() [][]byte {
+	if x != nil {
+		return x.Boundaries
 	}
 	return nil
 }
@@ -812,13 +822,16 @@ const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"KIND_PROOF\x10\x01\x12\r\n" +
-	"\tKIND_TWIN\x10\x02\"\x9d\x01\n" +
+	"\tKIND_TWIN\x10\x02\"\xbd\x01\n" +
 	"\x06Bundle\x12\x1c\n" +
 	"\tmanifests\x18\x01 \x03(\fR\tmanifests\x12\x1a\n" +
 	"\boutcomes\x18\x02 \x03(\fR\boutcomes\x12\x16\n" +
 	"\x06proofs\x18\x03 \x03(\fR\x06proofs\x12\x14\n" +
 	"\x05twins\x18\x04 \x03(\fR\x05twins\x12+\n" +
-	"\x06covers\x18\x05 \x01(\v2\x13.qmesh.v1.SlotRangeR\x06covers\"e\n" +
+	"\x06covers\x18\x05 \x01(\v2\x13.qmesh.v1.SlotRangeR\x06covers\x12\x1e\n" +
+	"\n" +
+	"boundaries\x18\x10 \x03(\fR\n" +
+	"boundaries\"e\n" +
 	"\tSlotRange\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x1b\n" +
 	"\tfrom_slot\x18\x02 \x01(\x04R\bfromSlot\x12\x1d\n" +

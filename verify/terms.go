@@ -1,0 +1,65 @@
+package verify
+
+import (
+	"errors"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+)
+
+const unconfirmedAdvice = "a later manifest replaced the keys that signed this, and the file does not show that they were still in office. " +
+	"To settle that, save `qmesh export` from a running host, and give it to verify with --boundaries."
+
+// Learn checks the Boundaries of a bundle, and judges all later evidence by them. They show which slots
+// each of an authority's electorates held, which evidence from the first release does not say for itself.
+func (n *Network) Learn(boundaries ...[]byte) error {
+	for _, encoded := range boundaries {
+		b, err := tally.Decode(encoded, tally.ReadBoundaries)
+		if err == nil {
+			err = n.learn(b)
+		}
+		// Those of an authority or a manifest that this network was not given can judge nothing here.
+		if err != nil && !errors.Is(err, ErrCannotJudge) {
+			return verdict("the boundaries between electorates", err)
+		}
+	}
+	return nil
+}
+
+func (n *Network) learn(b *tally.Boundaries) error {
+	if err := b.Verify(n.chain); err != nil {
+		return err
+	}
+	if tally.NextTerm(n.chain, b.Authority, b.Last().Term) == 0 {
+		n.boundaries.LoadOrStore(b.Authority, b)
+	}
+	return nil
+}
+
+// judgeTerm returns nil only if the term of a verified record held its slot.
+func (n *Network) judgeTerm(evidence tally.Evidence) error {
+	b := evidence.Boundaries
+	if b != nil {
+		err := n.learn(b)
+		if errors.Is(err, manifest.ErrUnknownManifest) {
+			b = nil
+		} else if err != nil {
+			return err
+		}
+	}
+	if newest, ok := n.boundaries.Load(evidence.Record.Slot.Authority); ok {
+		b = newest.(*tally.Boundaries)
+	}
+	return b.Judge(n.chain, &evidence.Record.Value)
+}
+
+// mayPredateBoundaries reports whether evidence could be the first release's, and its file is the only word that its term
+// was replaced. A thief could as well have left the later manifests out of that file, so to refuse it would protect nobody.
+func (n *Network) mayPredateBoundaries(evidence tally.Evidence) bool {
+	slot := evidence.Record.Slot
+	successor := tally.NextTerm(n.chain, slot.Authority, slot.Term)
+	if successor == 0 {
+		successor = n.chain.Latest().Authorities[slot.Authority].Term
+	}
+	return evidence.Boundaries == nil && n.trusted < successor
+}
