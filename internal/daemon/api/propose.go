@@ -3,30 +3,42 @@ package api
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
-// waitSlots is how many slots a proposal waits for one in which this host may open.
-const waitSlots = 3
+// maxWaiting is how many proposals one agent may have in an authority's queue, and as many urgent ones again.
+const maxWaiting = 64
 
 // proposal is a motion on its way to being opened. It belongs to the loop.
 type proposal struct {
 	who     caller
 	request *qmeshv1.ProposeRequest
 	// done is called once, unless the proposal is cancelled first.
-	done func(*qmeshv1.ProposeResponse, error)
+	done   func(*qmeshv1.ProposeResponse, error)
+	queue  *proposalQueue
+	waited bool
+}
 
-	began time.Duration
-	timer core.Timer
+// proposalQueue holds this host's proposals to one authority: the urgent ones first, and each kind in the order of arrival.
+type proposalQueue struct {
+	node      *node.Node
+	authority manifest.AuthorityID
+	waiting   []*proposal
+	timer     core.Timer
+	// moved is when the queue last opened a round, or began to fill.
+	moved time.Duration
 }
 
 func (s agentService) Propose(ctx context.Context, r *connect.Request[qmeshv1.ProposeRequest]) (*connect.Response[qmeshv1.ProposeResponse], error) {
@@ -35,59 +47,133 @@ func (s agentService) Propose(ctx context.Context, r *connect.Request[qmeshv1.Pr
 	defer s.loop.Do(func(*node.Node) { p.cancel() })
 	return respond(await(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.ProposeResponse, error)) {
 		p.done = done
-		p.start(n)
+		s.submit(n, p)
 	}))
 }
 
-func (p *proposal) start(n *node.Node) {
-	p.began = n.Env.Now()
-	p.attempt(n)
+// submit answers a proposal at once if it needs no slot or could never have one, and otherwise queues it.
+func (s *Server) submit(n *node.Node, p *proposal) {
+	id, err := findAuthority(n.Env.Manifest(), p.request.GetAuthority())
+	if err == nil {
+		err = p.who.mayPropose(n.Env.Manifest(), id)
+	}
+	if err != nil {
+		p.done(nil, err)
+		return
+	}
+	question := p.question()
+	opened, err := n.Rounds.Examine(id, &question)
+	if err != nil || opened.Repeated {
+		p.answer(opened, err)
+		return
+	}
+	if s.proposals[id] == nil {
+		s.proposals[id] = &proposalQueue{node: n, authority: id}
+	}
+	s.proposals[id].add(p)
+}
+
+func (c caller) mayPropose(m *manifest.Manifest, id manifest.AuthorityID) error {
+	if a := &m.Authorities[id]; !c.proposesTo(a) {
+		return refuse(connect.CodePermissionDenied, "manifest %d does not list the caller as a proposer of %q", m.Number, a.Name)
+	}
+	return nil
+}
+
+func (p *proposal) question() tally.Question {
+	r := p.request
+	return tally.Question{
+		ID: r.GetId(), Options: r.GetOptions(), Ordered: r.GetOrdered(), Payload: r.GetBody(), ValidFor: time.Duration(r.GetValidForMs()) * time.Millisecond,
+	}
+}
+
+func (p *proposal) answer(opened round.Opened, err error) {
+	if err != nil {
+		p.done(nil, coded(err))
+		return
+	}
+	p.done(&qmeshv1.ProposeResponse{Slot: opened.Motion.Slot.Number, Deadline: timestamppb.New(opened.Deadline), Digest: opened.Motion.Hash[:]}, nil)
 }
 
 func (p *proposal) cancel() {
-	if p.timer != nil {
-		p.timer.Stop()
-	}
-}
-
-func (p *proposal) attempt(n *node.Node) {
-	opened, wait, err := p.open(n)
-	if opened == nil && err == nil {
-		p.timer = n.Env.After(wait, func() { p.attempt(n) })
+	q := p.queue
+	if q == nil || !slices.Contains(q.waiting, p) {
 		return
 	}
-	p.done(opened, err)
+	q.waiting = slices.DeleteFunc(q.waiting, func(other *proposal) bool { return other == p })
+	if len(q.waiting) == 0 {
+		q.node.Rounds.Release(q.authority)
+	}
 }
 
-// open returns the round, or how long to wait before trying again, or a refusal.
-func (p *proposal) open(n *node.Node) (*qmeshv1.ProposeResponse, time.Duration, error) {
-	m, r, now := n.Env.Manifest(), p.request, n.Env.Wall()
-	id, err := findAuthority(m, r.GetAuthority())
-	if err != nil {
-		return nil, 0, err
-	}
-	a := &m.Authorities[id]
-	if !p.who.proposesTo(a) {
-		return nil, 0, refuse(connect.CodePermissionDenied, "manifest %d does not list the caller as a proposer of %q", m.Number, a.Name)
-	}
-	switch present, wanted := a.SlotAt(now), r.GetSlot(); {
-	case wanted == 0 || wanted == present:
-	case wanted < present || wanted > present+waitSlots:
-		return nil, 0, refuse(connect.CodeFailedPrecondition, "slot %d is not among the next %d: this host is in slot %d", wanted, waitSlots, present)
-	default:
-		return nil, a.SlotStart(wanted).Sub(now), nil
-	}
-	opened, err := n.Rounds.Propose(id, tally.Question{
-		ID: r.GetId(), Options: r.GetOptions(), Ordered: r.GetOrdered(), Payload: r.GetBody(), ValidFor: time.Duration(r.GetValidForMs()) * time.Millisecond,
-	})
-	if busy, ok := errors.AsType[*round.BusyError](err); ok && r.GetSlot() == 0 {
-		if n.Env.Now()-p.began > waitSlots*a.Period {
-			return nil, 0, refuse(connect.CodeUnavailable, "nothing was opened: %w", err)
+func (q *proposalQueue) add(p *proposal) {
+	at, held := 0, 0
+	for i, other := range q.waiting {
+		if other.request.GetUrgent() || !p.request.GetUrgent() {
+			at = i + 1
 		}
-		return nil, busy.RetryAfter, nil
+		if other.who.agent == p.who.agent && other.request.GetUrgent() == p.request.GetUrgent() {
+			held++
+		}
 	}
-	if err != nil {
-		return nil, 0, coded(err)
+	if held >= maxWaiting {
+		p.done(nil, refuse(connect.CodeResourceExhausted, "an agent may have %d proposals waiting for one authority, and as many urgent ones", maxWaiting))
+		return
 	}
-	return &qmeshv1.ProposeResponse{Slot: opened.Motion.Slot.Number, Deadline: timestamppb.New(opened.Deadline), Digest: opened.Motion.Hash[:]}, 0, nil
+	if len(q.waiting) == 0 {
+		q.moved = q.node.Env.Now()
+	}
+	p.queue, q.waiting = q, slices.Insert(q.waiting, at, p)
+	q.run()
+}
+
+// run tries the first proposal that takes any slot, and each that names its own.
+func (q *proposalQueue) run() {
+	if q.timer != nil {
+		q.timer.Stop()
+	}
+	wait, blocked := q.node.Env.Manifest().Authorities[q.authority].Period, false
+	q.waiting = slices.DeleteFunc(q.waiting, func(p *proposal) (answered bool) {
+		anySlot := p.request.GetSlot() == 0
+		if anySlot && blocked {
+			return false
+		}
+		busy := q.try(p)
+		if busy != nil {
+			wait, blocked = min(wait, busy.RetryAfter), blocked || anySlot
+		}
+		return busy == nil
+	})
+	if len(q.waiting) > 0 {
+		q.timer = q.node.Env.After(wait, q.run)
+	}
+}
+
+// try answers a proposal, or returns why it must go on waiting.
+func (q *proposalQueue) try(p *proposal) *round.BusyError {
+	env, slot := q.node.Env, p.request.GetSlot()
+	if err := p.who.mayPropose(env.Manifest(), q.authority); err != nil {
+		p.done(nil, err)
+		return nil
+	}
+	a := &env.Manifest().Authorities[q.authority]
+	ahead := slot > a.SlotAt(env.Wall())
+	opened, err := q.node.Rounds.ProposeIn(q.authority, slot, p.question())
+	busy, isBusy := errors.AsType[*round.BusyError](err)
+	// A host that is able to open has had its turn long before this.
+	stuck := env.Now()-q.moved > time.Duration(2*len(a.Openers)+standby.MaxAhead)*a.Period+a.Deadline
+	switch {
+	case isBusy && slot == 0 && stuck:
+		p.done(nil, refuse(connect.CodeUnavailable, "nothing was opened: %w", err))
+		return nil
+	case isBusy && (slot == 0 || ahead):
+		p.waited = true
+		return busy
+	case errors.Is(err, round.ErrNotItsTurn) && !p.waited:
+		q.node.Rounds.ClaimNext(q.authority)
+	case err == nil:
+		q.moved = env.Now()
+	}
+	p.answer(opened, err)
+	return nil
 }

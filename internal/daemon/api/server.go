@@ -40,14 +40,15 @@ type Server struct {
 	loop    Host
 	secret  keys.Secret
 	callers atomic.Pointer[callers]
-	// feed belongs to the loop.
-	feed    *feed
-	metrics *metrics
+	// feed and proposals belong to the loop.
+	feed      *feed
+	proposals map[manifest.AuthorityID]*proposalQueue
+	metrics   *metrics
 }
 
 // New returns a server that checks credentials against secret.
 func New(loop Host, secret keys.Secret) *Server {
-	s := &Server{loop: loop, secret: secret}
+	s := &Server{loop: loop, secret: secret, proposals: map[manifest.AuthorityID]*proposalQueue{}}
 	s.metrics = newMetrics(s)
 	loop.Do(func(n *node.Node) {
 		s.admit(n.Env)

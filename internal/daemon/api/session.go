@@ -192,5 +192,5 @@ func (s *session) propose(n *node.Node, id uint64, who caller, request *qmeshv1.
 		s.reply(&qmeshv1.Reply{Id: id, Response: &qmeshv1.Reply_Propose{Propose: opened}})
 	}}
 	s.running[id] = p.cancel
-	p.start(n)
+	s.server.submit(n, p)
 }

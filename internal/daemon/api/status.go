@@ -138,6 +138,9 @@ func addOwnView(view *qmeshv1.AuthorityView, m *manifest.Manifest, own *round.St
 	if own.Last != nil && own.Last.State == round.Failed {
 		addConcern(view, "its last round, in slot %d, failed: %s", own.Last.Slot, validText(own.Last.Reason))
 	}
+	for _, left := range own.LeftOut {
+		addConcern(view, "host %s has left this host's ballot out of %d tallies that it could have changed", m.Hosts[left.Opener].Name, left.Rounds)
+	}
 	if own.HandingOver {
 		addConcern(view, "a new electorate waits for the old one to hand over")
 	}

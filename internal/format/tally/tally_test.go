@@ -35,7 +35,7 @@ func must[T any](value T, err error) T {
 }
 
 func newFixture(hosts, seats int) *fixture {
-	body := manifest.Body{Authorities: []manifest.Authority{{Name: "main", Openers: []manifest.HostID{0}}}}
+	body := manifest.Body{FirstLayout: true, Authorities: []manifest.Authority{{Name: "main", Openers: []manifest.HostID{0}}}}
 	for host := range hosts {
 		body.Hosts = append(body.Hosts, manifest.Host{Name: fmt.Sprint("h", host), Address: "localhost:1"})
 		for range seats {

@@ -26,6 +26,7 @@ const (
 	PortPresence
 	PortWitness
 	PortRelay
+	PortClaim
 	PortPushBack
 	NumPorts
 )

@@ -2,100 +2,13 @@ package round
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
-
-var (
-	// ErrNotOpener means that this host may not open the authority's rounds, now or later.
-	ErrNotOpener = errors.New("this host may not open rounds for that authority")
-	// ErrIDInUse means that a motion id names another question, whose round has not failed.
-	ErrIDInUse = errors.New("that motion id was used for another question")
-)
-
-// BusyError means that a proposal cannot open now. Nothing was opened, and it may be made again.
-type BusyError struct {
-	Reason string
-	// RetryAfter is how long until that may succeed. Acting is the host that voters follow.
-	RetryAfter time.Duration
-	Acting     core.HostID
-}
-
-func (e *BusyError) Error() string { return e.Reason }
-
-// Opened tells a proposer which round carries its question.
-type Opened struct {
-	Motion   *tally.Motion
-	Deadline time.Time
-	// Repeated is set if the round was opened by an earlier proposal with the same id.
-	Repeated bool
-}
-
-// Propose opens a round at once, in the present slot. A question whose id has a round
-// that has not failed gets that round back, so a proposer may safely try again.
-// A ValidFor of 0 means as long again as the deadline.
-func (s *Service) Propose(id manifest.AuthorityID, question tally.Question) (Opened, error) {
-	if err := s.knownAuthority(id); err != nil {
-		return Opened{}, err
-	}
-	a := s.authorities[id]
-	if a == nil || !a.mayOpen(s.env.Self) {
-		return Opened{}, ErrNotOpener
-	}
-	if err := question.Validate(); err != nil {
-		return Opened{}, err
-	}
-	earlier, taken := a.history.RoundOf(question.ID)
-	m := earlier.Motion
-	if taken {
-		if m == nil || !m.Same(&question) {
-			return Opened{}, fmt.Errorf("%w, in slot %d, which is %v", ErrIDInUse, earlier.Slot, earlier.State)
-		}
-		return Opened{m, m.Deadline(s.env.Chain), true}, nil
-	}
-	now := s.env.Wall()
-	agreement, err := a.agreement(a.spec().SlotAt(now))
-	if err != nil {
-		return Opened{}, err
-	}
-	if err := cmp.Or(question.Fits(agreement.Authority), question.Permitted(agreement.Authority)); err != nil {
-		return Opened{}, err
-	}
-	if why, wait := a.busy(agreement, agreement.End().Sub(now)); why != "" {
-		return Opened{}, &BusyError{why, wait, a.acting()}
-	}
-	if question.ValidFor == 0 {
-		question.ValidFor = min(agreement.Deadline, agreement.MaxValidity)
-	}
-	m = a.openRound(agreement, question, now)
-	return Opened{Motion: m, Deadline: m.Deadline(s.env.Chain)}, nil
-}
-
-// busy says why this host cannot open a round in the present slot, and for how long.
-func (a *authority) busy(slot tally.Agreement, left time.Duration) (string, time.Duration) {
-	const moment = 50 * time.Millisecond
-	number, self := slot.Slot.Number, a.env.Self
-	sl := a.slot(number)
-	switch {
-	case !a.env.CatchUp.Complete():
-		return "this host is catching up", min(left, moment)
-	case !slices.Contains(slot.Openers, self) || !slot.Holds(self, a.env.Signer.Public()) || a.stoppedAt(slot.Slot):
-		return "the electorate is handing over", min(left, moment)
-	case !a.env.Presence.MayVote(slot.Start()) || a.lease.bars(slot.Start()):
-		return "this host restarted too near the present slot", left
-	case a.decided(number) || a.dropped.has(number) || (sl != nil && (sl.opening != nil || sl.View > 0 || sl.voting.followed != nil || sl.recovering())):
-		return "the present slot has its round already", left
-	case a.reserved(number, self):
-		return fmt.Sprintf("host %s saved the last slot, so this one is its to open", a.hostName(a.acting())), left
-	}
-	return "", 0
-}
 
 // Open is a motion on which agents of this host may vote.
 type Open struct {
@@ -141,8 +54,8 @@ func (s *Service) MayShow(m *tally.Motion) bool {
 	if a == nil || a.slots[m.Slot.Number] == nil || a.slots[m.Slot.Number].member < 0 {
 		return true
 	}
-	followed := a.slots[m.Slot.Number].voting.followed
-	return followed != nil && followed.Hash == m.Hash
+	sl := a.slots[m.Slot.Number]
+	return (sl.voting.followed != nil && sl.voting.followed.Hash == m.Hash) || (sl.opening != nil && sl.opening.motion.Hash == m.Hash)
 }
 
 // Verdict is what became of a vote.

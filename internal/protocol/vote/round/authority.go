@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
 )
 
 // maxLive bounds an authority's overdue slots in memory. Older ones wait on disk.
@@ -24,9 +25,10 @@ type authority struct {
 	dropped spans
 	offers  map[keys.Hash]bool
 
-	terms   terms
-	history *history.Log
-	rota    rota
+	terms     terms
+	history   *history.Log
+	rota      rota
+	omissions omissions
 	// chaser is set while a slot is overdue.
 	chaser core.Timer
 	// lastOpening is this host's newest round, and lastSteps how long its steps after the tally have lately taken.
@@ -37,13 +39,13 @@ type authority struct {
 func newAuthority(s *Service, id manifest.AuthorityID) *authority {
 	a := &authority{Service: s, id: id, slots: map[uint64]*slot{}, offers: map[keys.Hash]bool{}}
 	a.history = s.Log(id)
+	a.rota.claims, a.omissions.byOpener = standby.Claims{}, map[core.HostID]int{}
 	a.loadTerms()
 	return a
 }
 
 func (a *authority) start() {
 	a.history.Follow(openSlots{a})
-	a.loadRota()
 	a.reload()
 	if a.env.CatchUp.Complete() {
 		a.terms.atStart = a.spec().Term
@@ -189,11 +191,7 @@ func (a *authority) decide(record *tally.Record) {
 	} else {
 		a.history.Expect(record.Motion)
 	}
-	result := a.history.Keep(record, rival)
-	if record.Saved() {
-		a.rota.saved(record.Motion, a.currentSlot())
-	}
-	a.Results.Fire(result)
+	a.Results.Fire(a.history.Keep(record, rival))
 }
 
 // resume goes on to the other overdue slots without waiting for a turn, once an overdue one has closed.

@@ -18,7 +18,7 @@ func TestVoterThatOnlyARetryReachesStillCommitsByAShortDeadline(t *testing.T) {
 			body := sim.Layout("h0-h1 h0-h2 h0-h3 h1-h4 h0-h5 h2-h6 h3-h7 h7-h8 h4-h8 h1-h2 h2-h4")
 			body.Links = body.Links[1:] // The first was there only to number the hosts.
 			a := &body.Authorities[0]
-			a.Voters, a.Openers, a.Proposers, a.Deadline = a.Voters[:7], []manifest.HostID{0, 1}, nil, time.Second
+			a.Voters, a.Openers, a.Proposers, a.Deadline = a.Voters[:7], []manifest.HostID{1, 0}, nil, time.Second
 			w := worldOf(t, sim.Options{Body: body})
 			for _, link := range body.Links {
 				w.Link(link.A, link.B).Delay = delay

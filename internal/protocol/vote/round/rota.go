@@ -1,43 +1,46 @@
 package round
 
 import (
+	"fmt"
+	"maps"
 	"slices"
 
-	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
 )
 
-// rivalry is for how many slots an opener counts as a rival after it last opened.
-const rivalry = 3
+// The refusals that tell an opener of a rival.
+const (
+	refusedForClaim = "another host has claimed the slot"
+	refusedForRival = "it follows another round in this slot"
+)
 
-// rota decides which of an authority's hosts a voter follows. Safety does not rest on it.
+// rota is this host's part in the turns of an authority's hosts. Package standby has the rules.
 type rota struct {
-	// acting saved last, in lastSaved. Both mean nothing while lastSaved is 0.
-	acting    core.HostID
-	lastSaved uint64
-	opened    map[core.HostID][2]uint64 // The last two slots in which each opener was heard.
+	claims standby.Claims
+	// claimedIn is the slot in which this host last flooded its claim.
+	claimedIn uint64
+	// actingFrom is the first slot by which the other hosts have heard that this one took over.
+	actingFrom uint64
+	// waiting is set while a proposal here waits for a slot.
+	waiting bool
+	// outrun is set when a rival has cost this host a round. A late or hidden claim can do that in any
+	// slot but this host's own, so that is where it opens next.
+	outrun bool
 }
 
-func (a *authority) loadRota() {
-	const lookBack = 256
-	a.rota.opened = map[core.HostID][2]uint64{}
-	number := a.currentSlot() + 1
-	for range lookBack {
-		if number = a.history.LastDecided(number); number == 0 {
-			return
+func (s *Service) watchTurns() {
+	s.env.Ports[core.PortClaim] = s.onClaim
+	s.Motions.Watch(func(open Open) {
+		s.authorities[open.Motion.Slot.Authority].omissions.noteShown(open.Motion.Slot.Number)
+	})
+	s.Results.Watch(func(r Result) {
+		if a := s.authorities[r.Authority]; a != nil {
+			a.noteOwnResult(&r)
+			a.omissions.noteResult(&r, s.env.Self)
 		}
-		if record := a.history.Record(number); record != nil && record.Saved() {
-			a.rota.saved(record.Motion, number)
-			return
-		}
-	}
-}
-
-// saved notes a saved round. One from the future was saved under a wrong clock, and gives way to any other.
-func (r *rota) saved(m *tally.Motion, current uint64) {
-	if m.Slot.Number > r.lastSaved || r.lastSaved > current+1 {
-		r.acting, r.lastSaved = m.Opener(), m.Slot.Number
-	}
+	})
 }
 
 // mayOpen reports whether a host is one of the authority's, and in good standing.
@@ -46,46 +49,144 @@ func (a *authority) mayOpen(host core.HostID) bool {
 	return !spec.Retired && slices.Contains(spec.Openers, host) && a.env.Manifest().Active(host) && !a.env.Standing.Quarantined(host)
 }
 
-// acting returns the host that saved last, or else the first that may open.
+// hasTurns is mayOpen, except for a host whose key keeps running twice.
+func (a *authority) hasTurns(host core.HostID) bool {
+	return a.mayOpen(host) && !a.env.Presence.RepeatedTwin(host)
+}
+
+// order returns the hosts that may open a slot, those with the better right first.
+func (a *authority) order(number uint64) []core.HostID {
+	var ahead, behind []core.HostID
+	for _, host := range standby.Order(a.spec().Openers, number) {
+		if a.hasTurns(host) {
+			ahead = append(ahead, host)
+		} else if a.mayOpen(host) {
+			behind = append(behind, host)
+		}
+	}
+	return append(ahead, behind...)
+}
+
+// outranked is all that a voter asks about turns.
+func (a *authority) outranked(number uint64, opener core.HostID) bool {
+	return a.rota.claims.Outranked(a.order(number), number, opener)
+}
+
+// acting returns the host that opened the newest round, or else the first in good standing. It needs no claim.
 func (a *authority) acting() core.HostID {
-	if a.rota.lastSaved > 0 && a.mayOpen(a.rota.acting) {
-		return a.rota.acting
+	newest, held := a.held(a.id, a.history.LastUsed(a.currentSlot()+1))
+	if held && newest.Motion != nil && a.hasTurns(newest.Motion.Opener()) {
+		return newest.Motion.Opener()
 	}
 	openers := a.spec().Openers
-	return openers[max(0, slices.IndexFunc(openers, a.mayOpen))]
+	return openers[max(0, slices.IndexFunc(openers, a.hasTurns))]
 }
 
-// reserved reports whether a slot belongs to another host than this one, because that host saved the slot before.
-func (a *authority) reserved(number uint64, opener core.HostID) bool {
-	return a.rota.lastSaved+1 == number && a.rota.acting != opener && a.mayOpen(a.rota.acting)
-}
-
-// heard notes that an opener has opened in a slot.
-func (r *rota) heard(opener core.HostID, number uint64) {
-	if last := r.opened[opener]; last[0] != number {
-		r.opened[opener] = [2]uint64{number, last[0]}
+// notMyTurn says why a slot is not this host's to open, or returns "".
+func (a *authority) notMyTurn(number uint64) string {
+	self, order := a.env.Self, a.order(number)
+	holder, claimed := a.rota.claims.Holder(order, number)
+	switch {
+	case claimed && holder != self:
+		return fmt.Sprintf("host %s has claimed slot %d", a.hostName(holder), number)
+	case a.rota.outrun && (!claimed || standby.NextOwned(a.spec().Openers, number, self) != number):
+		return "another host cost this one its last round, so it waits for a slot that it owns"
+	case !claimed && (a.acting() != self || number < a.rota.actingFrom):
+		return "this host is a standby, and must claim a slot ahead"
 	}
+	return ""
 }
 
-// place returns where an opener stands in the queue for a slot: the one at 0 is followed at once. Hosts
-// that opened lately take turns at that, or else it is the acting host, so that an idle authority need not
-// wait. Only earlier slots count, because voters hear this one's motions in different orders and must not split.
-// expected says that the first in the queue opened in the last slot, and so is likely to come.
-func (a *authority) place(number uint64, opener core.HostID) (place int, expected bool) {
-	openers := a.spec().Openers
-	rivals := slices.DeleteFunc(slices.Clone(openers), func(host core.HostID) bool {
-		last := a.rota.opened[host]
-		return !a.mayOpen(host) || !slices.ContainsFunc(last[:], func(n uint64) bool { return n < number && n+rivalry >= number })
+// awaitTurn claims what a proposal needs that cannot open yet: the one slot that it names, or with 0 the
+// slots up to this host's own. A host that has the authority to itself claims nothing.
+func (a *authority) awaitTurn(wanted uint64) {
+	present, first := a.currentSlot(), standby.FirstClaimable(a.spec(), a.env.Wall())
+	a.rota.waiting = wanted == 0 || wanted > present
+	if a.notMyTurn(present) == "" && a.notMyTurn(max(wanted, present+1)) == "" && len(a.rota.claims[a.env.Self].Slots) == 0 {
+		return
+	}
+	from, last := first, standby.NextOwned(a.spec().Openers, first, a.env.Self)
+	if wanted != 0 {
+		from, last = max(wanted, first), max(wanted, first)
+	}
+	held := a.rota.claims[a.env.Self].Slots
+	slots := slices.DeleteFunc(slices.Clone(held), func(number uint64) bool {
+		return number < present || number > present+standby.MaxAhead+manifest.MaxOpeners
 	})
-	first := a.acting()
-	// The acting host keeps every other turn, however many rivals it has.
-	others := slices.DeleteFunc(slices.Clone(rivals), func(host core.HostID) bool { return host == first })
-	if len(others) > 0 && a.rota.lastSaved+1 != number && (number%2 == 1 || len(others) == len(rivals)) {
-		first = others[number/2%uint64(len(others))]
+	for number := from; number <= last; number++ {
+		slots = append(slots, number)
 	}
-	if opener == first {
-		return 0, true
+	slots = slices.Compact(slices.Sorted(slices.Values(slots)))
+	// A claim is repeated in each slot, for the hosts that were cut off or have restarted.
+	if a.rota.claimedIn != present || !slices.Equal(slots, held) {
+		a.claim(slots)
 	}
-	last := a.rota.opened[first]
-	return 1 + int((uint64(slices.Index(openers, opener))+number)%uint64(len(openers))), slices.Contains(last[:], number-1)
+}
+
+func (a *authority) claim(slots []uint64) {
+	self := a.env.Self
+	c := standby.Claim{Authority: a.id, Incarnation: a.env.Incarnation, Serial: a.rota.claims[self].Serial + 1, Slots: slots}
+	// A claim that the others were not told would start a contest.
+	if a.env.Net.Flood(nil, core.PortClaim, core.ClassRound, c.Encode()) || len(slots) == 0 {
+		a.rota.claims[self], a.rota.claimedIn = c, a.currentSlot()
+	}
+}
+
+// takeTurn notes that this host is about to open the present slot.
+func (a *authority) takeTurn() {
+	if a.acting() != a.env.Self {
+		a.rota.actingFrom = standby.FirstClaimable(a.spec(), a.env.Wall())
+	}
+	a.rota.waiting, a.rota.outrun = false, false
+}
+
+// ClaimNext claims the next slot that can be claimed, for a proposer that was refused the present one and may come again.
+func (s *Service) ClaimNext(id manifest.AuthorityID) {
+	a := s.authorities[id]
+	a.awaitTurn(a.currentSlot())
+}
+
+// Release gives back the slots that this host has claimed ahead. Call it when no proposal waits any longer.
+func (s *Service) Release(id manifest.AuthorityID) {
+	if a := s.authorities[id]; a != nil {
+		a.release()
+	}
+}
+
+func (a *authority) release() {
+	a.rota.waiting = false
+	present, own := a.currentSlot(), a.rota.claims[a.env.Self]
+	switch {
+	case !slices.ContainsFunc(own.Slots, func(number uint64) bool { return number > present }):
+		own.Slots = nil
+		a.rota.claims[a.env.Self] = own
+	case slices.Contains(own.Slots, present):
+		a.claim([]uint64{present})
+	default:
+		a.claim(nil)
+	}
+}
+
+func (s *Service) onClaim(p core.Packet) {
+	c, err := standby.Decode(p.Payload)
+	if a := s.authorities[c.Authority]; err == nil && p.Flooded && a != nil && a.mayOpen(p.Origin) && p.Origin != s.env.Self {
+		a.rota.claims.Note(p.Origin, c)
+	}
+}
+
+// noteOwnResult releases this host's claims once they have served, and notices when a rival has cost it a round.
+func (a *authority) noteOwnResult(r *Result) {
+	self, sl := a.env.Self, a.slots[r.Slot]
+	switch {
+	case r.Slot+standby.MaxAhead < a.spec().SlotAt(a.env.Wall().Add(-a.spec().Deadline)): // It is history.
+	case r.State == Saved && r.Motion.Opener() == self:
+		if !a.rota.waiting {
+			a.release()
+		}
+	case r.State == Saved && r.Rival != nil && r.Rival.Opener() == self:
+		a.rota.outrun = true
+	case sl != nil && sl.opening != nil:
+		refusals := slices.Collect(maps.Values(sl.opening.refusals))
+		a.rota.outrun = a.rota.outrun || slices.Contains(refusals, refusedForClaim) || slices.Contains(refusals, refusedForRival)
+	}
 }

@@ -95,46 +95,6 @@ func TestClosersFinishWhatADeadOpenerLeft(t *testing.T) {
 	}
 }
 
-func TestStandbyTakesOverOnlyAfterAnUnsavedSlot(t *testing.T) {
-	w := newWorld(t, 4)
-	w.want(round.Saved, w.propose(0), period/2)
-	w.Hosts[0].Crash()
-	w.nextSlot()
-	var busy *round.BusyError
-	if _, err := w.try(1, question("early")); !errors.As(err, &busy) || busy.Acting != 0 {
-		t.Fatalf("right after a saved slot the standby got %v", err)
-	}
-	w.want(round.Saved, w.propose(1), period/10+period/20) // Voters first wait a tenth of the deadline for the acting host.
-	w.Run(10 * period)
-	w.want(round.Saved, w.propose(1), period/20) // Idle, and now acting, it does not wait.
-}
-
-func TestStandbysThatOpenAtOnceDoNotSplitTheVoters(t *testing.T) {
-	body := sim.Layout("a-b b-c c-d d-e e-f f-g")
-	body.Authorities[0].Openers, body.Authorities[0].Proposers = []manifest.HostID{3, 0, 6}, nil
-	w := worldOf(t, sim.Options{Body: body})
-	slot := w.propose(0)
-	if _, err := w.try(6, question("rival")); err != nil {
-		t.Fatal(err)
-	}
-	w.want(round.Saved, slot, period/2)
-}
-
-func TestStallingRivalCannotBlockTheOthers(t *testing.T) {
-	w := newWorld(t, 7)
-	w.tap = func(_ core.HostID, call *round.Call) bool {
-		return call.Kind != round.CallEndorse || call.View > 0 || call.Value.Motion.Opener() != 0
-	}
-	for i := range 4 {
-		w.nextSlot()
-		_, _ = w.try(0, question("stall "+string(rune('a'+i)))) // It is refused once the standby has saved.
-		_, _ = w.try(1, question("work "+string(rune('a'+i))))
-	}
-	if result := w.want(round.Saved, w.slot(), period); result.Motion.Opener() != 1 {
-		t.Errorf("host %d saved", result.Motion.Opener())
-	}
-}
-
 func TestMotionIDIsOpenedAgainOnlyAfterItFailed(t *testing.T) {
 	w := newWorld(t, 4)
 	w.swallow(round.CallEndorse)

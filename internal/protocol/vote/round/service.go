@@ -45,6 +45,7 @@ func New(env *core.Env, gatherer *gather.Gatherer) *Service {
 	s.History = history.New(env, s.leased)
 	gatherer.Handle(s.onCall)
 	env.Ports[core.PortRound] = s.onNudge
+	s.watchTurns()
 	env.Started.Watch(s.start)
 	env.ManifestChanged.Watch(s.join)
 	env.CatchUp.Done.Watch(func() { s.each((*authority).caughtUp) })

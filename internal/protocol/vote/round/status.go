@@ -10,7 +10,7 @@ import (
 // Status is this host's view of one authority for which it votes or opens.
 type Status struct {
 	Authority manifest.AuthorityID
-	// Acting is the host that saved last. Term is the one in force, and HandingOver is set while a newer one waits.
+	// Acting is the host that opened last. Term is the one in force, and HandingOver is set while a newer one waits.
 	Acting      core.HostID
 	Term        uint64
 	HandingOver bool
@@ -23,6 +23,8 @@ type Status struct {
 	// other hosts list just the quarantined. MeasuredIn is the slot whose ballots were looked at, or 0.
 	Missing    []MissingVote
 	MeasuredIn uint64
+	// LeftOut lists the openers that keep leaving out this host's ballot.
+	LeftOut []LeftOut
 	// Overdue counts the slots that wait for closers. Last is the newest result, or nil.
 	Overdue int
 	Last    *Result
@@ -43,7 +45,7 @@ func (s *Service) Status() (all []Status) {
 		}
 		status := Status{
 			Authority: a.id, Acting: a.acting(), Term: agreement.Slot.Term, HandingOver: agreement.Slot.Term != a.spec().Term,
-			Opens: a.mayOpen(s.env.Self), CatchingUp: a.history.CatchingUp(), Hosts: len(agreement.Members),
+			Opens: a.mayOpen(s.env.Self), CatchingUp: a.history.CatchingUp(), Hosts: len(agreement.Members), LeftOut: a.leftOut(),
 		}
 		_, status.Votes = agreement.Member(s.env.Self)
 		if last := s.Latest(a.id, 1); len(last) > 0 {
@@ -62,7 +64,7 @@ func (s *Service) Status() (all []Status) {
 
 func (a *authority) countVoters(e *manifest.Electorate, status *Status) {
 	o := a.lastOpening
-	if o != nil && (o.Electorate != e || (status.Acting != a.env.Self && a.rota.lastSaved > o.Slot.Number)) {
+	if o != nil && (o.Electorate != e || status.Acting != a.env.Self) {
 		o = nil
 	}
 	if o != nil {

@@ -26,10 +26,7 @@ type voting struct {
 	leased bool
 	// told is set once a record has come, checked or not.
 	told bool
-	// candidate follows the best placed opener so far, should the one whose turn it is not come.
-	candidate func()
-	place     int
-	// wait runs candidate, and later seals the ballot.
+	// wait seals the ballot.
 	wait core.Timer
 }
 
@@ -53,16 +50,16 @@ func (sl *slot) objection(m *tally.Motion) string {
 		return "it has told a reader that the slot passed unused"
 	case !sl.inOpenersView(m):
 		return "the deadline has passed on its clock"
-	case followed != nil && followed.Hash != m.Hash:
-		return "it follows another round in this slot"
+	case followed != nil && followed.Hash != m.Hash, sl.opening != nil && sl.opening.motion.Hash != m.Hash:
+		return refusedForRival
 	case followed != nil:
 		return ""
 	case m.Permitted(sl.Authority) != nil:
 		return "the motion asks for more validity than the manifest allows"
 	case !sl.auth.mayOpen(m.Opener()) || !sl.Holds(m.Opener(), sl.env.Manifest().Hosts[m.Opener()].Key):
 		return "the opener is quarantined or revoked"
-	case sl.auth.reserved(sl.Slot.Number, m.Opener()):
-		return "another opener saved the last slot"
+	case sl.auth.outranked(sl.Slot.Number, m.Opener()):
+		return refusedForClaim
 	case !sl.env.Presence.Observe(&m.Statement):
 		return "the opener has a newer incarnation"
 	}
@@ -79,9 +76,6 @@ func (sl *slot) follows(req request, m *tally.Motion) bool {
 		return true
 	}
 	sl.voting.followed, sl.voting.opened = m, sl.env.Now()-sl.env.Wall().Sub(m.Opened)
-	if sl.voting.wait != nil {
-		sl.voting.wait.Stop()
-	}
 	if sl.opening == nil {
 		if sl.cause.Motion.Hash != m.Hash {
 			sl.cause, sl.gaveUp = tally.Value{Slot: sl.Slot, Motion: m}, false
@@ -113,28 +107,6 @@ func (sl *slot) refuse(req request, report *Report) {
 
 // onMotion is step 1.
 func (sl *slot) onMotion(req request, m *tally.Motion) {
-	v := &sl.voting
-	if sl.auth.mayOpen(m.Opener()) {
-		sl.auth.rota.heard(m.Opener(), sl.Slot.Number)
-	}
-	place, expected := sl.auth.place(sl.Slot.Number, m.Opener())
-	if place == 0 || v.followed != nil || sl.objection(m) != "" {
-		sl.askAgents(req, m)
-		return
-	}
-	if v.candidate == nil {
-		grace := min(pace(sl.Agreement), sl.Deadline) / 10
-		if expected {
-			grace *= 3 // Its motion may need a retry to get here.
-		}
-		v.wait = sl.env.After(grace, func() { v.candidate() })
-	}
-	if v.candidate == nil || place < v.place {
-		v.place, v.candidate = place, func() { sl.askAgents(req, m) }
-	}
-}
-
-func (sl *slot) askAgents(req request, m *tally.Motion) {
 	if !sl.follows(req, m) || sl.voting.choices != nil || sl.voting.sealed {
 		return
 	}

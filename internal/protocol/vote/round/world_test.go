@@ -130,16 +130,20 @@ func (w *world) try(host int, q tally.Question) (opened round.Opened, err error)
 	return opened, err
 }
 
-// propose opens a round on a host at the start of the next slot, and returns that slot.
+// propose opens a round on a host at the start of the next slot, or for a standby of the first that is its turn.
 func (w *world) propose(host int) uint64 {
 	w.t.Helper()
-	w.nextSlot()
 	w.proposed++
-	opened, err := w.try(host, question(fmt.Sprint("motion ", w.proposed)))
-	if err != nil {
-		w.t.Fatalf("host %d cannot propose: %v", host, err)
+	for left := 2 * len(w.Hosts[host].Chain.Latest().Authorities[0].Openers); ; left-- {
+		w.nextSlot()
+		opened, err := w.try(host, question(fmt.Sprint("motion ", w.proposed)))
+		if err == nil {
+			return opened.Motion.Slot.Number
+		}
+		if left == 1 || !errors.Is(err, round.ErrNotItsTurn) {
+			w.t.Fatalf("host %d cannot propose: %v", host, err)
+		}
 	}
-	return opened.Motion.Slot.Number
 }
 
 // known returns what a host's own store says of a slot. Its State is 0 if that is nothing.

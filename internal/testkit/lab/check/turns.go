@@ -47,7 +47,7 @@ func (j *judge) asked(host int, round plan.Round) bool {
 	if c := j.proved[host]; c != nil && c.holders[0].At+settleTime < opens && j.truth.nextReadmission(host, c.holders[0].At) > opens {
 		return false
 	}
-	for number := round.Number - turn; number < round.Number; number++ {
+	for number := round.Number - turn; number <= round.Number; number++ {
 		if j.requests[round.Authority].proposed[proposal{host, number}] {
 			return true
 		}

@@ -1,6 +1,7 @@
 package intruder_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -20,10 +21,13 @@ func (s *siege) rounds(opener string, count int) []round.Result {
 			h.Node.Env.After(0, func() { h.Node.Rounds.Vote(open.Agents[0], 0, open.Motion.Slot.Number, int(h.ID)/5) })
 		})
 	}
-	for i := range count {
+	for i := 0; i < count; i++ {
 		s.Run(2*time.Second - s.Now()%(2*time.Second))
 		s.Host(opener).Do(func(n *node.Node) {
-			_, _ = n.Rounds.Propose(0, tally.Question{ID: fmt.Sprint(i), Options: []string{"shed", "keep"}}) // The results tell.
+			_, err := n.Rounds.Propose(0, tally.Question{ID: fmt.Sprint(i), Options: []string{"shed", "keep"}}) // The results tell.
+			if errors.Is(err, round.ErrNotItsTurn) && s.Now() < time.Minute {
+				i--
+			}
 		})
 	}
 	s.Run(5 * time.Second)

@@ -36,16 +36,32 @@ func (p *play) scheduleRounds() {
 			authority := p.plan.Agents[who.agent].Authority
 			for number := range p.plan.RoundCount(authority) {
 				r := plan.Round{Authority: authority, Number: number}
-				p.at(p.plan.Opens(r)+apiTime, func() { m.ask(who, r) })
+				p.at(p.plan.Opens(r)+apiTime, func() {
+					if who.Proposes(m.slotOf(r)) {
+						m.ask(r)
+					}
+				})
+				p.at(p.plan.Opens(r)+voting.Review(p.plan), func() { m.review(who, r) })
 			}
 		}
 	}
 }
 
-func (m *member) ask(who proposer, r plan.Round) {
-	if !who.Proposes(m.slotOf(r)) {
-		return
+func (m *member) review(who proposer, r plan.Round) {
+	ahead := who.ProposesAhead(m.slotOf(r), func() (unopened bool) {
+		m.main.Do(func(n *node.Node) {
+			_, held := n.Rounds.Log(manifest.AuthorityID(r.Authority)).Held(m.slotOf(r))
+			unopened = !held
+		})
+		return unopened
+	})
+	r.Number += ahead
+	if ahead > 0 && r.Number < m.plan.RoundCount(r.Authority) {
+		m.ask(r)
 	}
+}
+
+func (m *member) ask(r plan.Round) {
 	entry := 0
 	m.recorder.Update(func(record *history.Record) {
 		entry, record.Proposals = len(record.Proposals), append(record.Proposals, history.Proposal{Round: r, Slot: m.slotOf(r), Host: m.host, At: m.now()})
@@ -59,10 +75,10 @@ func (m *member) ask(who proposer, r plan.Round) {
 func (m *member) propose(r plan.Round, refused func(error)) {
 	m.main.Do(func(n *node.Node) {
 		id := manifest.AuthorityID(r.Authority)
-		if m.now() > m.plan.Opens(r)+voting.Patience(m.plan) || n.Env.Manifest().Authorities[id].SlotAt(n.Env.Wall()) != m.slotOf(r) {
+		if m.now() > m.plan.Opens(r)+voting.Patience(m.plan) || n.Env.Manifest().Authorities[id].SlotAt(n.Env.Wall()) > m.slotOf(r) {
 			return
 		}
-		_, err := n.Rounds.Propose(id, tally.Question{ID: r.MotionID(), Payload: []byte(plan.MotionBody), Options: plan.Options})
+		_, err := n.Rounds.ProposeIn(id, m.slotOf(r), tally.Question{ID: r.MotionID(), Payload: []byte(plan.MotionBody), Options: plan.Options})
 		if err == nil {
 			m.saw(voting.Sighting{Kind: scenario.OnOpened, Slot: history.SlotID{Authority: r.Authority, Number: m.slotOf(r)}, Host: m.host})
 			return

@@ -50,14 +50,33 @@ func (p *proposer) follow(ctx context.Context) {
 }
 
 func (p *proposer) propose(ctx context.Context) {
-	for number := 0; number < p.Plan.RoundCount(p.authority) && p.Time.Reach(ctx, p.opens(number)); number++ {
-		if p.standby.Proposes(p.slotOf(number)) {
-			p.try(ctx, plan.Round{Authority: p.authority, Number: number})
+	rounds := p.Plan.RoundCount(p.authority)
+	start := func(number int) {
+		p.agents.Go(func() { p.try(ctx, plan.Round{Authority: p.authority, Number: number}) })
+	}
+	for number := 0; number < rounds && p.Time.Reach(ctx, p.opens(number)); number++ {
+		slot := p.slotOf(number)
+		if p.standby.Proposes(slot) {
+			start(number)
+		}
+		if !p.Time.Reach(ctx, p.opens(number)+Review(p.Plan)) {
+			return
+		}
+		ahead := p.standby.ProposesAhead(slot, func() bool { return p.unopened(ctx, slot) })
+		if ahead > 0 && number+ahead < rounds {
+			start(number + ahead)
 		}
 	}
 }
 
-// try gives up within the slot, so that the next round is never held up.
+func (p *proposer) unopened(ctx context.Context, slot uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, p.Plan.Scenario.Voting.Period/10)
+	defer cancel()
+	result, err := p.agent.Result(ctx, p.Plan.Authorities[p.authority].Name, slot)
+	return err == nil && result.GetMotion() == nil
+}
+
+// try gives up within the round's slot.
 func (p *proposer) try(ctx context.Context, round plan.Round) {
 	ctx, cancel := context.WithDeadline(ctx, p.Time.Wall(p.opens(round.Number)+Patience(p.Plan)))
 	defer cancel()

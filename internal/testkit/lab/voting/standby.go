@@ -1,9 +1,12 @@
 package voting
 
 import (
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
 )
@@ -18,13 +21,16 @@ type Standby struct {
 	// lastGood is the latest slot with the tally that the schedule wanted, and acting its opener.
 	lastGood uint64
 	acting   int
-	proved   map[int]bool
+	// lastBad is the latest slot with any other tally.
+	lastBad uint64
+	proved  map[int]bool
+	asked   map[uint64]bool
 }
 
 // NewStandby returns the rule for one of the plan's proposers, whose first round falls in firstSlot.
 func NewStandby(p *plan.Plan, agent int, firstSlot uint64) *Standby {
 	who := p.Agents[agent]
-	return &Standby{plan: p, who: who, lastGood: firstSlot - 1, acting: p.Authorities[who.Authority].Hosts[0], proved: map[int]bool{}}
+	return &Standby{plan: p, who: who, lastGood: firstSlot - 1, acting: p.Authorities[who.Authority].Hosts[0], proved: map[int]bool{}, asked: map[uint64]bool{}}
 }
 
 // Patience is how long a proposer tries to open a round. It gives up within the slot, so that the next is never held up.
@@ -36,6 +42,8 @@ func (s *Standby) Learned(slot uint64, verdict history.Verdict) {
 	defer s.mu.Unlock()
 	if slot > s.lastGood && s.satisfies(verdict) {
 		s.lastGood, s.acting = slot, verdict.Motion.Opener
+	} else if slot > s.lastGood && verdict.State == history.Saved {
+		s.lastBad = slot
 	}
 }
 
@@ -60,12 +68,37 @@ func (s *Standby) Proved(host int) {
 	s.proved[host] = true
 }
 
-// Proposes holds on the acting host, and on a standby once the acting host is quarantined,
-// or the last slot whose deadline has passed gave no tally that satisfies it.
+// Proposes reports whether to propose a slot's round at its opening. The host that saved last does, or if that is
+// quarantined, the first that is not; unless it has proposed the round ahead.
 func (s *Standby) Proposes(slot uint64) bool {
-	voting := s.plan.Scenario.Voting
-	slotsInFlight := uint64((voting.Deadline + voting.Period - 1) / voting.Period)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.acting == s.who.Host || s.proved[s.acting] || s.lastGood+slotsInFlight < slot
+	hosts, acting := s.plan.Authorities[s.who.Authority].Hosts, s.acting
+	if first := slices.IndexFunc(hosts, func(host int) bool { return !s.proved[host] }); s.proved[acting] && first >= 0 {
+		acting = hosts[first]
+	}
+	return acting == s.who.Host && !s.asked[slot]
+}
+
+// Review is how far into each slot a proposer calls ProposesAhead.
+func Review(p *plan.Plan) time.Duration { return p.Scenario.Voting.Period / 2 }
+
+// ProposesAhead returns by how many slots to propose a round ahead, so that the host can claim its slot, or 0. A proposer
+// does so when the last slot whose deadline has passed gave no tally that satisfies it, when a slot went to an unwanted
+// tally within a turn of the hosts, and when its host has seen nobody open the present slot.
+func (s *Standby) ProposesAhead(slot uint64, unopened func() bool) int {
+	voting, turn := s.plan.Scenario.Voting, uint64(len(s.plan.Authorities[s.who.Authority].Hosts))
+	slotsInFlight := uint64((voting.Deadline + voting.Period - 1) / voting.Period)
+	s.mu.Lock()
+	lastGood, lastBad := s.lastGood, s.lastBad
+	s.mu.Unlock()
+	if lastGood+slotsInFlight >= slot && lastBad+turn < slot && (lastGood >= slot || !unopened()) {
+		return 0
+	}
+	spec := manifest.Authority{Period: voting.Period, Deadline: voting.Deadline}
+	claimable := standby.FirstClaimable(&spec, spec.SlotStart(slot).Add(Review(s.plan)+voting.Period/10))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.asked[claimable] = true
+	return int(claimable - slot)
 }

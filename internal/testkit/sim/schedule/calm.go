@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -132,7 +133,8 @@ func (w *world) await(done func() bool) bool {
 	return true
 }
 
-// demandRound is L1: a healthy opener with a healthy quorum saves its next round by the deadline.
+// demandRound is L1: a healthy opener with a healthy quorum gets a slot within two for each
+// of the authority's hosts, and saves that round by the deadline.
 func (w *world) demandRound(healthy []core.HostID) {
 	at := slices.IndexFunc(w.spec().Openers, func(h core.HostID) bool { return slices.Contains(healthy, h) })
 	if at < 0 {
@@ -140,12 +142,17 @@ func (w *world) demandRound(healthy []core.HostID) {
 	}
 	w.count("rounds owed")
 	opener, period := w.Hosts[w.spec().Openers[at]], w.spec().Period
-	w.Run(period - w.Now()%period + 20*time.Millisecond)
-	opener.Do(func(n *node.Node) {
-		if _, err := n.Rounds.Propose(0, w.question()); err != nil {
-			w.broke("L1", "healthy host %d cannot open a round: %v", opener.ID, err)
+	var err error
+	for range 2 * len(w.spec().Openers) {
+		w.Run(period - w.Now()%period + 20*time.Millisecond)
+		opener.Do(func(n *node.Node) { _, err = n.Rounds.Propose(0, w.question()) })
+		if !errors.Is(err, round.ErrNotItsTurn) {
+			break
 		}
-	})
+	}
+	if err != nil {
+		w.broke("L1", "healthy host %d cannot open a round: %v", opener.ID, err)
+	}
 	slot := w.slotNow()
 	w.Run(w.spec().Deadline)
 	if known := opener.Node.Rounds.Known(0, slot, 1); len(known) == 0 {

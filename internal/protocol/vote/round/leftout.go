@@ -1,0 +1,56 @@
+package round
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// leftOutAfter is how many omissions in a row are reported. One or two are as likely to be a slow link.
+const leftOutAfter = 3
+
+// omissions counts the tallies that went without this host's ballot, when missing ballots could have
+// changed their result. Censorship cannot be proved, but an operator can be told.
+type omissions struct {
+	// shown is the newest slot whose motion this incarnation gave its agents, and first the oldest.
+	first, shown uint64
+	byOpener     map[core.HostID]int
+}
+
+// LeftOut says that an opener has left this host's ballot out of so many tallies that it could have changed, and counted none since.
+type LeftOut struct {
+	Opener core.HostID
+	Rounds int
+}
+
+func (o *omissions) noteShown(slot uint64) {
+	if o.first == 0 {
+		o.first = slot
+	}
+	o.shown = slot
+}
+
+func (o *omissions) noteResult(r *Result, self core.HostID) {
+	if r.State != Saved || r.Slot < o.first || r.Slot > o.shown {
+		return
+	}
+	member, votes := r.Electorate.Member(self)
+	missing := len(r.Electorate.Voters) - r.Count.Counted()
+	switch {
+	case !votes || r.Count.Members.Has(member):
+		delete(o.byOpener, r.Motion.Opener())
+	case tally.Agreement{Electorate: r.Electorate}.CouldChange(&r.Motion.Question, r.Count.Votes, missing):
+		o.byOpener[r.Motion.Opener()]++
+	}
+}
+
+func (a *authority) leftOut() (all []LeftOut) {
+	for _, opener := range slices.Sorted(maps.Keys(a.omissions.byOpener)) {
+		if rounds := a.omissions.byOpener[opener]; rounds >= leftOutAfter && a.mayOpen(opener) {
+			all = append(all, LeftOut{opener, rounds})
+		}
+	}
+	return all
+}

@@ -1,0 +1,139 @@
+package round
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
+)
+
+// recheckAfter is how soon a proposal is tried again that waits for something other than the next slot.
+const recheckAfter = 50 * time.Millisecond
+
+var (
+	// ErrNotOpener means that this host may not open the authority's rounds, now or later.
+	ErrNotOpener = errors.New("this host may not open rounds for that authority")
+	// ErrIDInUse means that a motion id names another question, whose round has not failed.
+	ErrIDInUse = errors.New("that motion id was used for another question")
+	// ErrNotItsTurn is wrapped by a BusyError when the present slot is for another of the authority's hosts.
+	ErrNotItsTurn = errors.New("it is not this host's turn")
+)
+
+// BusyError means that a proposal cannot open now. Nothing was opened, and the host has claimed slots if it needs to.
+type BusyError struct {
+	Reason error
+	// RetryAfter is how long until the proposal may succeed.
+	RetryAfter time.Duration
+}
+
+func (e *BusyError) Error() string { return e.Reason.Error() }
+func (e *BusyError) Unwrap() error { return e.Reason }
+
+// Opened tells a proposer which round carries its question.
+type Opened struct {
+	Motion   *tally.Motion
+	Deadline time.Time
+	// Repeated is set if the round was opened by an earlier proposal with the same id.
+	Repeated bool
+}
+
+// Examine returns the round of a question's id, if it has one that has not failed, or why this host
+// could never open the question. It opens and claims nothing.
+func (s *Service) Examine(id manifest.AuthorityID, question *tally.Question) (Opened, error) {
+	if err := s.knownAuthority(id); err != nil {
+		return Opened{}, err
+	}
+	a := s.authorities[id]
+	if a == nil || !a.mayOpen(s.env.Self) {
+		return Opened{}, ErrNotOpener
+	}
+	if err := question.Validate(); err != nil {
+		return Opened{}, err
+	}
+	earlier, taken := a.history.RoundOf(question.ID)
+	switch {
+	case taken && (earlier.Motion == nil || !earlier.Motion.Same(question)):
+		return Opened{}, fmt.Errorf("%w, in slot %d, which is %v", ErrIDInUse, earlier.Slot, earlier.State)
+	case taken:
+		return Opened{earlier.Motion, earlier.Deadline, true}, nil
+	}
+	agreement, err := a.agreement(a.currentSlot())
+	if err != nil {
+		return Opened{}, err
+	}
+	return Opened{}, cmp.Or(question.Fits(agreement.Authority), question.Permitted(agreement.Authority))
+}
+
+// Propose opens a round at once, in the present slot. A question whose id has a round that has not failed
+// gets that round back, so a proposer may safely try again. A ValidFor of 0 means as long again as the deadline.
+// A caller that tries again after each BusyError gets a slot within two for each of the authority's hosts.
+func (s *Service) Propose(id manifest.AuthorityID, question tally.Question) (Opened, error) {
+	return s.ProposeIn(id, 0, question)
+}
+
+// ProposeIn is Propose for one slot only, which is the present one or lies a few ahead. Slot 0 means any.
+func (s *Service) ProposeIn(id manifest.AuthorityID, slot uint64, question tally.Question) (Opened, error) {
+	opened, err := s.Examine(id, &question)
+	if err != nil || opened.Repeated {
+		return opened, err
+	}
+	a, now := s.authorities[id], s.env.Wall()
+	present := a.spec().SlotAt(now)
+	if slot != 0 && (slot < present || slot > present+standby.MaxAhead) {
+		return Opened{}, fmt.Errorf("slot %d is not among the next %d: this host is in slot %d", slot, standby.MaxAhead, present)
+	}
+	agreement, err := a.agreement(present)
+	if err != nil {
+		return Opened{}, err
+	}
+	left := agreement.End().Sub(now)
+	if why := a.unready(agreement); why != "" && slot <= present {
+		return Opened{}, &BusyError{errors.New(why), min(left, recheckAfter)}
+	}
+	if why := a.mustWait(agreement, slot); why != nil {
+		if slot != present {
+			a.awaitTurn(slot)
+		}
+		return Opened{}, &BusyError{why, left}
+	}
+	if question.ValidFor == 0 {
+		question.ValidFor = min(agreement.Deadline, agreement.MaxValidity)
+	}
+	a.takeTurn()
+	m := a.openRound(agreement, question, now)
+	return Opened{Motion: m, Deadline: m.Deadline(s.env.Chain)}, nil
+}
+
+// unready says why this host can open no round for now, whoever's turn it is, or returns "".
+func (a *authority) unready(slot tally.Agreement) string {
+	self := a.env.Self
+	switch {
+	case !a.env.CatchUp.Complete():
+		return "this host is catching up"
+	case !slices.Contains(slot.Openers, self) || !slot.Holds(self, a.env.Signer.Public()) || a.stoppedAt(slot.Slot):
+		return "the electorate is handing over"
+	}
+	return ""
+}
+
+// mustWait says why a proposal for the wanted slot cannot open in the present one, or returns nil.
+func (a *authority) mustWait(present tally.Agreement, wanted uint64) error {
+	number := present.Slot.Number
+	sl := a.slot(number)
+	switch {
+	case wanted > number:
+		return fmt.Errorf("slot %d has not begun", wanted)
+	case !a.env.Presence.MayVote(present.Start()) || a.lease.bars(present.Start()):
+		return errors.New("this host restarted too near the present slot")
+	case a.notMyTurn(number) != "":
+		return fmt.Errorf("%w: %s", ErrNotItsTurn, a.notMyTurn(number))
+	case a.decided(number) || a.dropped.has(number) || (sl != nil && (sl.opening != nil || sl.View > 0 || sl.voting.followed != nil || sl.recovering())):
+		return errors.New("the present slot has its round already")
+	}
+	return nil
+}

@@ -1,0 +1,231 @@
+package round_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// tick is how often a waiting proposer tries again.
+const tick = 20 * time.Millisecond
+
+func worldWithOpeners(t *testing.T, openers ...manifest.HostID) *world {
+	body := sim.Layout(complete(7))
+	body.Authorities[0].Openers, body.Authorities[0].Proposers = openers, nil
+	return worldOf(t, sim.Options{Body: body})
+}
+
+// decide proposes one question until it is saved, as the client library does, and returns how many slots it touched.
+func (w *world) decide(host, atMost int) (slots int) {
+	w.t.Helper()
+	w.proposed++
+	q, first := question(fmt.Sprint("motion ", w.proposed)), w.slot()
+	for ; w.slot() < first+uint64(atMost); w.Run(tick) {
+		if opened, err := w.try(host, q); err == nil && w.known(host, opened.Motion.Slot.Number).State == round.Saved {
+			return int(opened.Motion.Slot.Number-first) + 1
+		}
+	}
+	w.t.Fatalf("host %d saved nothing in %d slots", host, atMost)
+	return 0
+}
+
+// eachSlot has the intruder on host 0 act at an offset from the start of every slot.
+func (w *world) eachSlot(offset time.Duration, act func(n *node.Node, slot uint64)) {
+	w.guilty[0] = true
+	w.Hosts[0].Do(func(n *node.Node) {
+		spec := &n.Env.Manifest().Authorities[0]
+		var arm func(slot uint64)
+		arm = func(slot uint64) {
+			n.Env.After(spec.SlotStart(slot).Add(offset).Sub(n.Env.Wall()), func() {
+				act(n, slot)
+				arm(slot + 1)
+			})
+		}
+		arm(w.slot() + 1)
+	})
+}
+
+// claimTo floods a claim among some hosts, or with none named, to all.
+func claimTo(n *node.Node, slot uint64, hosts ...int) {
+	var scope wire.Bits
+	for _, host := range hosts {
+		scope.Add(host)
+	}
+	c := standby.Claim{Incarnation: n.Env.Incarnation, Serial: slot, Slots: []uint64{slot - 1, slot, slot + 1}}
+	n.Env.Net.Flood(scope, core.PortClaim, core.ClassRound, c.Encode())
+}
+
+// sendStep sends a motion, or an invented tally of it, whoever's turn it is.
+func sendStep(n *node.Node, number uint64, kind round.CallKind, q tally.Question) {
+	a, _ := tally.Of(n.Env.Chain, tally.Slot{Term: 1, Number: number})
+	v := &tally.Value{Slot: a.Slot, Motion: &tally.Motion{Slot: a.Slot, Question: q, Opened: a.Start(), VoteWithin: period / 2}}
+	v.Motion.Sign(n.Env.Sign)
+	if kind == round.CallEndorse {
+		v.Tally = &tally.Tally{Slot: a.Slot, Motion: v.Motion.Hash, Sums: []tally.Sum{{Seats: wire.Bits{0x7f}}}}
+		v.Tally.Sign(n.Env.Sign)
+	}
+	call := &round.Call{Kind: kind, Slot: a.Slot, Value: v}
+	n.Gather.NewSeries(0, n.Env.Now()+period/2).Call(gather.Request{Payload: call.Encode(), Listeners: []core.HostID{1, 2, 3, 4, 5, 6}})
+}
+
+func TestHonestHostGetsASlotWithinTwoTurnsWhateverARogueDoes(t *testing.T) {
+	mine := func(slot uint64) tally.Question { return question(fmt.Sprint("mine ", slot)) }
+	claimAll := func(w *world) { w.eachSlot(-period*3/4, func(n *node.Node, slot uint64) { claimTo(n, slot) }) }
+	steps := func(kind round.CallKind) func(*world) {
+		return func(w *world) {
+			w.eachSlot(-10*time.Millisecond, func(n *node.Node, slot uint64) { sendStep(n, slot, kind, mine(slot)) })
+		}
+	}
+	squat := func(w *world) {
+		w.eachSlot(0, func(n *node.Node, slot uint64) { _, _ = n.Rounds.Propose(0, mine(slot)) })
+	}
+	hide := func(w *world) {
+		w.eachSlot(-period/2, func(n *node.Node, slot uint64) { claimTo(n, slot, 0, 3, 4, 5, 6) })
+	}
+	for name, attacks := range map[string][]func(*world){
+		"saves its own motions":           {squat},
+		"claims and never opens":          {claimAll},
+		"opens first without a claim":     {steps(round.CallMotion)},
+		"claims and stalls":               {claimAll, steps(round.CallMotion)},
+		"sends tallies it has not earned": {steps(round.CallEndorse)},
+		"claims and invents tallies":      {claimAll, steps(round.CallEndorse)},
+		"hides its claims from the host":  {hide},
+	} {
+		for _, openers := range [][]manifest.HostID{{1, 0}, {0, 1}, {1, 0, 2}, {0, 2, 1}} {
+			t.Run(fmt.Sprint(name, openers), func(t *testing.T) {
+				w := worldWithOpeners(t, openers...)
+				for _, attack := range attacks {
+					attack(w)
+				}
+				for i := range 8 {
+					w.Run(time.Duration(i) * period * 3 / 8)
+					w.decide(1, 2*len(openers)+1) // The slot in which it asks has begun, and 2k follow.
+				}
+			})
+		}
+	}
+}
+
+func TestLoneProposerOpensAtOnceAndClaimsNothing(t *testing.T) {
+	w := worldWithOpeners(t, 0, 1, 2)
+	w.Hosts[6].Node.Env.Ports[core.PortClaim] = func(core.Packet) { t.Error("a claim was flooded") }
+	for range 6 {
+		w.nextSlot()
+		if slots := w.decide(0, 1); slots != 1 {
+			t.Errorf("it took %d slots", slots)
+		}
+		_, _ = w.try(0, question("a second one, which must wait"))
+	}
+}
+
+func TestStandbyTakesOverInTheNextSlotAndThenNeedsNoClaim(t *testing.T) {
+	for phase := range 3 {
+		w := worldWithOpeners(t, 0, 1, 2)
+		w.Run(time.Duration(phase) * period)
+		w.want(round.Saved, w.propose(0), period/2)
+		w.Hosts[0].Crash()
+		w.decide(1, 2)
+		for range 4 {
+			w.nextSlot()
+			w.decide(1, 1)
+		}
+	}
+}
+
+func TestStandbyNeedsNoClaimOnceTheActingHostIsQuarantined(t *testing.T) {
+	w := worldWithOpeners(t, 0, 1, 2)
+	r := w.rogue()
+	r.ballots(r.motion("one"), 1, 2, 3)
+	r.ballots(r.motion("two"), 3, 4, 5)
+	w.nextSlot()
+	w.decide(1, 1)
+}
+
+func TestHonestOpenersNeverContestASlotEvenWhenRoundsAreSlow(t *testing.T) {
+	body := sim.Layout("h0-h1 h1-h2 h2-h3 h3-h4 h4-h5 h5-h6")
+	body.Authorities[0].Openers, body.Authorities[0].Proposers, body.Authorities[0].Deadline = []manifest.HostID{3, 0, 6}, nil, 2*period
+	w := worldOf(t, sim.Options{Body: body})
+	for _, link := range body.Links {
+		w.Link(link.A, link.B).Delay = 90 * time.Millisecond // A round from either end takes longer than a slot.
+	}
+	openers, waiting := map[uint64]int{}, map[int]uint64{}
+	for end := w.Now() + 60*period; w.Now() < end; w.Run(tick) {
+		for _, host := range []int{0, 3, 6} {
+			if waiting[host] == 0 && w.Rand.IntN(150) > 0 {
+				continue
+			}
+			if waiting[host] == 0 {
+				waiting[host] = w.slot()
+			}
+			if _, err := w.try(host, question(fmt.Sprint(host, w.Now()))); err != nil {
+				continue
+			}
+			if other, taken := openers[w.slot()]; taken || w.slot()-waiting[host] >= 6 {
+				t.Fatalf("host %d opened slot %d, having waited since %d; contested by %d: %v", host, w.slot(), waiting[host], other, taken)
+			}
+			openers[w.slot()], waiting[host] = host, 0
+		}
+	}
+	for slot := range openers {
+		w.want(round.Saved, slot, 2*period)
+	}
+	if len(openers) < 40 {
+		t.Errorf("only %d of 60 slots were used", len(openers))
+	}
+}
+
+func TestVotersRefuseAMotionThatAsksForMoreValidityThanTheManifestAllows(t *testing.T) {
+	w := worldWithOpeners(t, 0, 1, 2)
+	w.choose = func(manifest.AgentID) int {
+		t.Error("an agent was shown the motion")
+		return yes
+	}
+	long := question("for a year")
+	long.ValidFor = time.Hour + time.Millisecond
+	w.nextSlot()
+	if _, err := w.try(0, long); err == nil || !strings.Contains(err.Error(), "at most 1h0m0s") {
+		t.Errorf("the opener's own host said %v", err)
+	}
+	w.guilty[0] = true
+	w.Hosts[0].Do(func(n *node.Node) { sendStep(n, w.slot(), round.CallMotion, long) })
+	w.want(round.Failed, w.slot(), 3*period)
+}
+
+func TestVoterThatAnOpenerKeepsLeavingOutSaysSo(t *testing.T) {
+	w := worldWithOpeners(t, 0, 1, 2)
+	w.choose = func(agent manifest.AgentID) int { return []int{no, no, no, yes, yes, yes, yes}[agent] }
+	leftOut := func(host int) []round.LeftOut { return w.Hosts[host].Node.Rounds.Status()[0].LeftOut }
+	censoring, deliver := true, w.Hosts[0].Node.Env.Ports[core.PortGather]
+	w.Hosts[0].Node.Env.Ports[core.PortGather] = func(p core.Packet) {
+		if !censoring || p.Origin != 6 {
+			deliver(p)
+		}
+	}
+	for rounds := range 3 {
+		if got := leftOut(6); got != nil {
+			t.Errorf("after %d rounds it reports %v", rounds, got)
+		}
+		w.want(round.Saved, w.propose(0), period)
+	}
+	if got := leftOut(6); !slices.Equal(got, []round.LeftOut{{Opener: 0, Rounds: 3}}) || leftOut(5) != nil {
+		t.Errorf("the voter reports %v, and one that was counted %v", got, leftOut(5))
+	}
+	censoring = false
+	w.Run(5 * period)
+	w.want(round.Saved, w.propose(0), period)
+	if got := leftOut(6); got != nil {
+		t.Errorf("once it is counted it still reports %v", got)
+	}
+}
