@@ -20,6 +20,7 @@ func newPruneCommand() *cobra.Command {
 		Short: "Let a host delete the outcomes that an archive holds",
 		Long: `Let a host delete the outcomes that an archive holds. The host compares each with its
 own copy, and stops at the first of its own that the archive lacks. Proofs and manifests stay.
+A quorum of the voters must be up. A mesh whose manifest names two archivers prunes itself.
 
 Exit status: 0 done, 1 the archive lacks something that the host holds, 2 an error.`,
 		Args: cobra.ExactArgs(1),
@@ -37,6 +38,9 @@ Exit status: 0 done, 1 the archive lacks something that the host holds, 2 an err
 		lacking := false
 		for _, name := range slices.Sorted(maps.Keys(totals)) {
 			fmt.Fprintf(command.OutOrStdout(), "%s: deleted %d outcomes\n", printable(name), totals[name].GetDeleted())
+			if totals[name].GetWaiting() {
+				fmt.Fprintf(command.OutOrStdout(), "%s: this host deletes the rest by itself, once a quorum of the voters is up and over a third have been shown the archive\n", printable(name))
+			}
 			if slot := totals[name].GetUnarchivedSlot(); slot != 0 {
 				fmt.Fprintf(command.OutOrStdout(), "%s: kept slot %d and all after it: the archive has no outcome of it\n", printable(name), slot)
 				lacking = true

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -26,10 +27,15 @@ func (s adminService) Prune(ctx context.Context, r *connect.Request[qmeshv1.Prun
 	var held []round.Result
 	err := s.do(ctx, func(n *node.Node) (err error) {
 		chain = n.Env.Chain
-		if id, err = findAuthority(chain.Latest(), r.Msg.GetAuthority()); err == nil {
-			held = n.Rounds.Known(id, 0, len(r.Msg.GetOutcomes())+1)
+		id, err = findAuthority(chain.Latest(), r.Msg.GetAuthority())
+		if err != nil {
+			return err
 		}
-		return err
+		if slices.Contains(chain.Latest().Archivers, n.Env.Self) {
+			return refuse(connect.CodeFailedPrecondition, "this host is an archiver, and keeps every outcome")
+		}
+		held = n.Rounds.Known(id, n.Rounds.Show(id, 0), len(r.Msg.GetOutcomes())+1)
+		return nil
 	})
 	if err != nil {
 		return nil, err
@@ -39,9 +45,18 @@ func (s adminService) Prune(ctx context.Context, r *connect.Request[qmeshv1.Prun
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	return respond(await(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.PruneResponse, error)) {
-		n.Rounds.Prune(id, below, func(deleted int) {
-			done(&qmeshv1.PruneResponse{Deleted: uint64(deleted), UnarchivedSlot: unarchived}, nil)
-		})
+		response := &qmeshv1.PruneResponse{UnarchivedSlot: unarchived, ShownBelow: n.Rounds.Show(id, below)}
+		switch {
+		case response.ShownBelow < below:
+			done(nil, refuse(connect.CodeFailedPrecondition, "this host's clock has jumped, or it was down, and it cannot tell yet that all slots up to %d have passed", below-1))
+		case r.Msg.GetMore():
+			done(response, nil)
+		default:
+			n.Rounds.Prune(id, below, func(deleted int) {
+				response.Deleted, response.Waiting = uint64(deleted), n.Rounds.DeletesBelow(id) < response.ShownBelow
+				done(response, nil)
+			})
+		}
 	}))
 }
 

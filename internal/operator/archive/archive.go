@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strconv"
 	"strings"
 
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
@@ -24,6 +26,32 @@ func Files(dir string) (paths []string, err error) {
 		}
 	}
 	return paths, err
+}
+
+// roundFile is a file of one authority's outcomes, from a slot on.
+type roundFile struct {
+	path string
+	from uint64
+}
+
+var roundFileName = regexp.MustCompile(`^(rounds-.*-)([0-9]{20})\.json$`)
+
+// roundFiles returns the files of each authority that has some, in order of slot.
+func roundFiles(dir string) (series [][]roundFile, err error) {
+	paths, err := Files(dir)
+	last := ""
+	for _, path := range paths {
+		parts := roundFileName.FindStringSubmatch(filepath.Base(path))
+		if parts == nil {
+			continue
+		}
+		if parts[1] != last {
+			series, last = append(series, nil), parts[1]
+		}
+		from, _ := strconv.ParseUint(parts[2], 10, 64)
+		series[len(series)-1] = append(series[len(series)-1], roundFile{path, from})
+	}
+	return series, err
 }
 
 // Read reads one bundle.

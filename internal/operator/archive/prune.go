@@ -17,50 +17,84 @@ import (
 // Prune shows a host the archived outcomes of rounds that were opened before a time. For each
 // authority it returns how many the host deleted, and what it holds that the archive lacks.
 func Prune(ctx context.Context, host qmeshv1connect.AdminServiceClient, dir string, before time.Time) (map[string]*qmeshv1.PruneResponse, error) {
-	paths, err := Files(dir)
+	series, err := roundFiles(dir)
 	if err != nil {
 		return nil, err
 	}
 	totals := map[string]*qmeshv1.PruneResponse{}
-	for _, path := range paths {
-		bundle, err := Read(path)
+	for _, files := range series {
+		newest, err := Read(files[len(files)-1].path)
 		if err != nil {
 			return totals, err
 		}
-		authority := bundle.GetCovers().GetAuthority()
-		if authority == "" {
-			continue
+		p := pruner{host: host, authority: newest.GetCovers().GetAuthority(), before: before}
+		total, err := p.prune(ctx, files)
+		if err != nil {
+			return totals, err
 		}
-		if totals[authority] == nil {
-			totals[authority] = &qmeshv1.PruneResponse{}
-		}
-		if err := pruneFile(ctx, host, bundle, before, totals[authority]); err != nil {
-			return totals, fmt.Errorf("%s: %w", path, err)
-		}
+		totals[p.authority] = total
 	}
 	return totals, nil
 }
 
-func pruneFile(ctx context.Context, host qmeshv1connect.AdminServiceClient, bundle *qmeshv1.Bundle, before time.Time, total *qmeshv1.PruneResponse) error {
-	var old [][]byte
+// pruner shows a host one authority's files.
+type pruner struct {
+	host      qmeshv1connect.AdminServiceClient
+	authority string
+	before    time.Time
+}
+
+func (p pruner) show(ctx context.Context, outcomes [][]byte, more bool) (*qmeshv1.PruneResponse, error) {
+	response, err := p.host.Prune(ctx, connect.NewRequest(&qmeshv1.PruneRequest{Authority: p.authority, Outcomes: outcomes, More: more}))
+	if err != nil {
+		return nil, err
+	}
+	return response.Msg, nil
+}
+
+// prune reads only the files that the host has not been shown before.
+func (p pruner) prune(ctx context.Context, files []roundFile) (*qmeshv1.PruneResponse, error) {
+	last, err := p.show(ctx, nil, true)
+	if err != nil {
+		return nil, err
+	}
+	for len(files) > 1 && files[1].from <= last.GetShownBelow() {
+		files = files[1:]
+	}
+	for all := true; all && len(files) > 0; files = files[1:] {
+		var old [][]byte
+		old, all, err = p.oldOutcomes(files[0].path)
+		for page := range slices.Chunk(old, api.MaxPrune) {
+			if err == nil && last.GetUnarchivedSlot() == 0 {
+				last, err = p.show(ctx, page, true)
+			}
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", files[0].path, err)
+		}
+	}
+	total, err := p.show(ctx, nil, false)
+	if err == nil {
+		total.UnarchivedSlot = last.GetUnarchivedSlot()
+	}
+	return total, err
+}
+
+// oldOutcomes returns those of a file's outcomes that may be pruned, and whether that is all of them.
+func (p pruner) oldOutcomes(path string) (old [][]byte, all bool, err error) {
+	bundle, err := Read(path)
+	if err != nil {
+		return nil, false, err
+	}
 	for i, evidence := range bundle.GetOutcomes() {
 		record, err := tally.DecodeRecord(evidence)
 		if err != nil {
-			return fmt.Errorf("outcomes[%d]: %w", i, err)
+			return nil, false, fmt.Errorf("outcomes[%d]: %w", i, err)
 		}
-		if record.Motion.Opened.Before(before) {
-			old = append(old, evidence)
+		if !record.Motion.Opened.Before(p.before) {
+			return old, false, nil
 		}
+		old = append(old, evidence)
 	}
-	for page := range slices.Chunk(old, api.MaxPrune) {
-		if total.UnarchivedSlot != 0 {
-			break
-		}
-		pruned, err := host.Prune(ctx, connect.NewRequest(&qmeshv1.PruneRequest{Authority: bundle.GetCovers().GetAuthority(), Outcomes: page}))
-		if err != nil {
-			return err
-		}
-		total.Deleted, total.UnarchivedSlot = total.Deleted+pruned.Msg.GetDeleted(), pruned.Msg.GetUnarchivedSlot()
-	}
-	return nil
+	return old, true, nil
 }

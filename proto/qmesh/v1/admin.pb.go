@@ -114,7 +114,9 @@ type PruneRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Authority string                 `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
 	// The evidence of up to 256 of its outcomes.
-	Outcomes      [][]byte `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	Outcomes [][]byte `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// Another call follows, so the host only compares, and deletes nothing yet.
+	More          bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,13 +165,24 @@ func (x *PruneRequest) GetOutcomes() [][]byte {
 	return nil
 }
 
+func (x *PruneRequest) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
 type PruneResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Deleted uint64                 `protobuf:"varint,1,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// A slot below the newest one shown that the host holds and was not shown, or 0.
 	UnarchivedSlot uint64 `protobuf:"varint,2,opt,name=unarchived_slot,json=unarchivedSlot,proto3" json:"unarchived_slot,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The host needs to be shown nothing below this slot again.
+	ShownBelow uint64 `protobuf:"varint,3,opt,name=shown_below,json=shownBelow,proto3" json:"shown_below,omitempty"`
+	// The host still holds outcomes that it was shown. It deletes them by itself once the voters agree.
+	Waiting       bool `protobuf:"varint,4,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PruneResponse) Reset() {
@@ -216,6 +229,20 @@ func (x *PruneResponse) GetUnarchivedSlot() uint64 {
 	return 0
 }
 
+func (x *PruneResponse) GetShownBelow() uint64 {
+	if x != nil {
+		return x.ShownBelow
+	}
+	return 0
+}
+
+func (x *PruneResponse) GetWaiting() bool {
+	if x != nil {
+		return x.Waiting
+	}
+	return false
+}
+
 var File_qmesh_v1_admin_proto protoreflect.FileDescriptor
 
 const file_qmesh_v1_admin_proto_rawDesc = "" +
@@ -224,13 +251,17 @@ const file_qmesh_v1_admin_proto_rawDesc = "" +
 	"\x16InstallManifestRequest\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\"5\n" +
 	"\x17InstallManifestResponse\x12\x1a\n" +
-	"\bmanifest\x18\x01 \x01(\x04R\bmanifest\"H\n" +
+	"\bmanifest\x18\x01 \x01(\x04R\bmanifest\"\\\n" +
 	"\fPruneRequest\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x1a\n" +
-	"\boutcomes\x18\x02 \x03(\fR\boutcomes\"R\n" +
+	"\boutcomes\x18\x02 \x03(\fR\boutcomes\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\x8d\x01\n" +
 	"\rPruneResponse\x12\x18\n" +
 	"\adeleted\x18\x01 \x01(\x04R\adeleted\x12'\n" +
-	"\x0funarchived_slot\x18\x02 \x01(\x04R\x0eunarchivedSlot2\xa0\x01\n" +
+	"\x0funarchived_slot\x18\x02 \x01(\x04R\x0eunarchivedSlot\x12\x1f\n" +
+	"\vshown_below\x18\x03 \x01(\x04R\n" +
+	"shownBelow\x12\x18\n" +
+	"\awaiting\x18\x04 \x01(\bR\awaiting2\xa0\x01\n" +
 	"\fAdminService\x12V\n" +
 	"\x0fInstallManifest\x12 .qmesh.v1.InstallManifestRequest\x1a!.qmesh.v1.InstallManifestResponse\x128\n" +
 	"\x05Prune\x12\x16.qmesh.v1.PruneRequest\x1a\x17.qmesh.v1.PruneResponseB9Z7github.com/quarantine-mesh/qmesh/proto/qmesh/v1;qmeshv1b\x06proto3"

@@ -1,6 +1,8 @@
 package history
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
@@ -77,4 +79,29 @@ func membersWhere(a tally.Agreement, test func(core.HostID) bool) (members wire.
 func includesHonest(a tally.Agreement, members wire.Bits) bool {
 	return members.Within(len(a.Members)) && members.Count() >= min(2, len(a.Members)) &&
 		3*members.Count() >= len(a.Members) && 3*a.Agents(members) >= len(a.Voters)
+}
+
+// vouchedFor returns the highest number that some honest member must have reached, given each member's word.
+func vouchedFor(a tally.Agreement, word func(core.HostID) uint64) uint64 {
+	hosts := hostsOf(a)
+	slices.SortStableFunc(hosts, func(x, y core.HostID) int { return cmp.Compare(word(y), word(x)) })
+	var members wire.Bits
+	for i, host := range hosts {
+		at, _ := a.Member(host)
+		members.Add(at)
+		if 3*(i+1) >= len(hosts) && includesHonest(a, members) {
+			return word(host)
+		}
+	}
+	return 0
+}
+
+// othersSuffice reports whether members, apart from this host, are a quorum or else all the others.
+func (h *History) othersSuffice(a tally.Agreement, members wire.Bits) bool {
+	others := slices.Clone(members)
+	self, votes := a.Member(h.env.Self)
+	if votes {
+		others.Remove(self)
+	}
+	return a.IsQuorum(others) || (votes && others.Count() == len(a.Members)-1)
 }

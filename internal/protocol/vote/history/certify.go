@@ -49,12 +49,11 @@ func (l *Log) certified(below uint64) bool {
 
 // certifySoon has a voter collect a mark on its own claim, unless another host does so first.
 func (l *Log) certifySoon() {
-	if !l.certified(l.claim()) && l.rounds != nil {
-		spread := certifySpread * time.Duration(len(l.spec().Voters))
-		if a, err := l.newest(); err == nil {
-			spread = certifySpread * time.Duration(len(a.Members))
-		}
-		l.certifyIn(certifySpread + time.Duration(l.env.Rand.Int64N(int64(spread)+1)))
+	if l.rounds == nil || l.certified(l.claim()) {
+		return
+	}
+	if a, err := l.newest(); err == nil {
+		l.certifyIn(certifySpread + time.Duration(l.env.Rand.Int64N(int64(certifySpread)*int64(len(a.Members)))))
 	}
 }
 
@@ -82,6 +81,14 @@ func (q claimRequest) Put(w *wire.Writer) {
 
 // certify tries to have the voters certify a mark, in place of any try that is under way.
 func (l *Log) certify(below uint64, receipt bool) {
+	l.tryMark(below, receipt, func(lower uint64) {
+		l.tryMark(lower, false, nil, func() { l.tryMark(below, receipt, nil, l.endCertify) })
+	}, l.endCertify)
+}
+
+// tryMark collects both certificates of a mark, and then calls done. If the voters' claims fall short of it, but would
+// certify a lower one, it calls tryLower instead, unless that is nil.
+func (l *Log) tryMark(below uint64, receipt bool, tryLower func(uint64), done func()) {
 	c := &l.marks.certifier
 	if c.timer != nil {
 		c.timer.Stop()
@@ -89,15 +96,36 @@ func (l *Log) certify(below uint64, receipt bool) {
 	c.canvass.stop()
 	a, err := l.newest()
 	if err != nil || l.certified(below) {
-		l.endCertify()
+		done()
 		return
 	}
 	c.timer = l.env.After(certifyFor+time.Duration(len(a.Members))*2*backgroundGap, l.endCertify)
 	slot := tally.Slot{Authority: l.id, Term: a.Slot.Term, Number: below}
-	l.collect(a, &Mark{Slot: slot}, l.query(kindClaim, claimRequest{rank{slot.Term, below}, receipt}), func(claimed *Mark) {
-		l.collect(a, &Mark{Slot: slot, Stage: Synced}, l.query(kindSync, claimed), func(synced *Mark) {
-			l.keepMark(synced)
+	claims := map[core.HostID]uint64{}
+	var keepers wire.Bits
+	onClaim := func(member int, r *wire.Reader) {
+		claims[a.Members[member].Host] = r.Uint()
+		if r.Bool() {
+			keepers.Add(member)
+		}
+	}
+	short := func() bool {
+		lower := vouchedFor(a, func(host core.HostID) uint64 { return claims[host] })
+		switch {
+		case l.mayDropOwn(a, keepers, below):
+			l.dropOwn(below)
 			l.endCertify()
+		case tryLower != nil && lower < below && !l.certified(lower):
+			tryLower(lower)
+		default:
+			return false
+		}
+		return true
+	}
+	l.collect(a, &Mark{Slot: slot}, l.query(kindClaim, claimRequest{rank{slot.Term, below}, receipt}), onClaim, short, func(claimed *Mark) {
+		l.collect(a, &Mark{Slot: slot, Stage: Synced}, l.query(kindSync, claimed), func(int, *wire.Reader) {}, func() bool { return false }, func(synced *Mark) {
+			l.keepMark(synced)
+			done()
 		})
 	})
 }
@@ -118,8 +146,9 @@ func (l *Log) endCertify() {
 	}
 }
 
-// collect asks the voters for their shares of a mark, checks each, and passes on the mark once they are enough.
-func (l *Log) collect(a tally.Agreement, mark *Mark, q query, done func(*Mark)) {
+// collect asks the voters for their shares of a mark, checks each, and passes on the mark once they are enough. head
+// reads what comes before the share in an answer. short is told when a quorum's answers are not enough, and may end the try.
+func (l *Log) collect(a tally.Agreement, mark *Mark, q query, head func(member int, r *wire.Reader), short func() bool, done func(*Mark)) {
 	shares, digest := map[int]keys.Share{}, mark.Digest(a)
 	var answered wire.Bits
 	c := &canvass{History: l.History, query: q, gap: backgroundGap}
@@ -132,12 +161,14 @@ func (l *Log) collect(a tally.Agreement, mark *Mark, q query, done func(*Mark)) 
 			// Each share was checked, so they add up.
 			mark.Certificate.Sum, _ = a.Manifest.Suite.Add(slices.Collect(maps.Values(shares))...)
 			done(mark)
+		case a.IsQuorum(answered) && short():
 		case answered.Count() == len(a.Members):
 			l.endCertify()
 		}
 	}
 	c.onAnswer = func(host core.HostID, r *wire.Reader) bool {
 		member, _ := a.Member(host)
+		head(member, r)
 		var signed tally.Certificate
 		signed.Members.Add(member)
 		r.Fill(signed.Sum[:])
@@ -162,7 +193,7 @@ func (l *Log) collect(a tally.Agreement, mark *Mark, q query, done func(*Mark)) 
 	c.add(hostsOf(a))
 }
 
-// onClaim signs a Claimed mark, if this host's own claim reaches that far.
+// onClaim tells this host's claim, and whether it keeps all that no mark covers. It signs the mark if its claim reaches that far.
 func (l *Log) onClaim(asker core.HostID, r *wire.Reader, answer func([]byte)) {
 	q := claimRequest{readRank(r), r.Bool()}
 	if r.Finish() != nil {
@@ -171,13 +202,14 @@ func (l *Log) onClaim(asker core.HostID, r *wire.Reader, answer func([]byte)) {
 	if q.receipt && slices.Contains(l.env.Manifest().Archivers, asker) && l.hasPassed(q.below) {
 		l.marks.receipts[asker] = max(l.marks.receipts[asker], q.below)
 	}
+	var head wire.Writer
+	head.Uint(l.claim())
+	head.Bool(l.marks.shown <= l.marks.deletable && !l.CatchingUp())
 	if q.below > l.claim() {
-		// The asker's claim may be what this host's lower one was waiting for.
-		l.certifySoon()
-		answer(nil)
+		answer(head)
 		return
 	}
-	l.signMark(asker, &Mark{Slot: tally.Slot{Authority: l.id, Term: q.term, Number: q.below}}, answer)
+	l.signMark(asker, &Mark{Slot: tally.Slot{Authority: l.id, Term: q.term, Number: q.below}}, func(share []byte) { answer(append(head, share...)) })
 }
 
 // onSync signs a Synced mark, once the Claimed one is on disk.

@@ -66,7 +66,7 @@ func (l *Log) startCopier() {
 // Expect looks at a motion that is new to this host, and fetches the round before it if that is unknown too.
 // It asks only for slots of which this host holds nothing, so a false hint costs an empty page.
 func (l *Log) Expect(m *tally.Motion) {
-	if m.Previous == 0 || m.Previous >= m.Slot.Number || m.Previous < l.keepsFrom() || l.copier.missing.Has(m.Previous) {
+	if m.Previous == 0 || m.Previous >= m.Slot.Number || m.Previous < l.keepsFrom() || (m.Previous <= l.startedIn() && l.copier.missing.Has(m.Previous)) {
 		return
 	}
 	if known := l.LastUsed(m.Previous + 1); known != m.Previous {
@@ -153,16 +153,13 @@ func (l *Log) compare() {
 	p := c.pass
 	p.timer = nil
 	peers := slices.DeleteFunc(l.holders(p.From, len(p.compared) == 0 && p.misses%2 == 0), func(host core.HostID) bool { return slices.Contains(p.compared, host) })
-	switch {
-	case len(peers) == 0 || len(p.compared) >= peersPerPass || (len(p.compared) > 0 && p.misses >= maxMisses):
-		l.arrive()
-		c.missing, c.pass = c.missing.without(p.Span), nil
-		l.nextPass(0)
-	case l.env.Disk.Err() != nil:
-		p.timer = l.env.After(time.Second, l.compare)
-	default:
+	if len(peers) > 0 && len(p.compared) < peersPerPass && (len(p.compared) == 0 || p.misses < maxMisses) {
 		l.copyFrom(l.nearest(peers), p.Below)
+		return
 	}
+	l.arrive()
+	c.missing, c.pass = c.missing.without(p.Span), nil
+	l.nextPass(0)
 }
 
 // copyFrom fetches a peer's pages, from a slot down to the start of the pass.
@@ -171,6 +168,8 @@ func (l *Log) copyFrom(peer core.HostID, below uint64) {
 	from := min(max(p.From, l.keepsFrom()), below-1)
 	l.copyPage(peer, Span{from, below}, p.misses >= 2*maxMisses, func(reached uint64, ok bool) {
 		switch {
+		case !ok && l.env.Disk.Err() != nil: // No peer is to blame, and the pass must not end.
+			p.timer = l.env.After(lastRetry, l.compare)
 		case !ok:
 			p.misses++
 			p.timer = l.env.After(backoff(p.misses), l.compare)
@@ -212,8 +211,9 @@ func (l *Log) copyPage(peer core.HostID, span Span, blame bool, done func(reache
 			}
 		}
 		l.copyAt = max(l.copyAt, l.env.Now()) + time.Duration(len(p.records))*recordCost
+		stored := len(p.records) == 0 || l.env.Disk.Err() == nil
 		// A page must end at a slot that is in use, or a liar could turn pages for ever.
-		done(p.reached, l.env.Disk.Err() == nil && (p.reached == q.From || p.reached < l.keepsFrom() || l.LastUsed(p.reached+1) == p.reached))
+		done(p.reached, stored && (p.reached == q.From || p.reached < l.keepsFrom() || l.LastUsed(p.reached+1) == p.reached))
 	})
 }
 

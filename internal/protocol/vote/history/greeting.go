@@ -1,7 +1,6 @@
 package history
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -152,14 +151,7 @@ func (l *Log) welcomed(a tally.Agreement, host core.HostID) {
 		_, ok := answers[host]
 		return ok
 	})
-	others := slices.Clone(answered)
-	self, votes := a.Member(l.env.Self)
-	if votes {
-		others.Remove(self)
-	}
-	if a.IsQuorum(others) || (votes && others.Count() == len(a.Members)-1) {
-		l.informed = true
-	}
+	l.informed = l.informed || l.othersSuffice(a, answered)
 	if !a.IsQuorum(answered) {
 		return
 	}
@@ -187,15 +179,5 @@ func (l *Log) adoptPassed(a tally.Agreement, from uint64) {
 		}
 		return 0
 	}
-	hosts := hostsOf(a)
-	slices.SortStableFunc(hosts, func(x, y core.HostID) int { return cmp.Compare(reach(y), reach(x)) })
-	var members wire.Bits
-	for _, host := range hosts {
-		at, _ := a.Member(host)
-		members.Add(at)
-		if 3*members.Count() >= len(hosts) && includesHonest(a, members) {
-			l.clock.adopt(Span{from, reach(host)})
-			return
-		}
-	}
+	l.clock.adopt(Span{from, vouchedFor(a, reach)})
 }

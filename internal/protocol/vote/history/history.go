@@ -156,6 +156,9 @@ func (l *Log) spec() *manifest.Authority { return &l.env.Manifest().Authorities[
 
 func (l *Log) present() uint64 { return l.spec().SlotAt(l.env.Wall()) }
 
+// startedIn returns the slot in which this host started.
+func (l *Log) startedIn() uint64 { return l.spec().SlotAt(l.env.Wall().Add(-l.env.Now())) }
+
 // terms returns the authority's terms, oldest first.
 func (l *Log) terms() []uint64 { return l.env.Chain.Terms(l.id) }
 

@@ -100,11 +100,12 @@ func readRank(r *wire.Reader) rank { return rank{r.Uint(), r.Uint()} }
 // marks is what a host knows of how far an authority's slots have been archived. The numbers never fall.
 type marks struct {
 	best [numStages]*Mark
-	// floor is the highest mark that came while its term was the newest. On a disk
-	// that was pruned before there were marks, it begins at the slot to which that went.
-	floor uint64
-	// deletable is the same for Synced marks alone.
+	// deletable is the highest Synced mark that came while its term was the newest.
 	deletable uint64
+	// dropped is how far this host has deleted its own copies with no mark: see mayDropOwn.
+	dropped uint64
+	// floor is the highest of those two and of the Claimed marks. A disk that was pruned before there were marks holds only this.
+	floor uint64
 	// hearsay is how far the mark of an earlier term reaches. Its keys may have been stolen since, so
 	// this host only refuses to close or pledge below it: it deletes nothing, and still copies outcomes.
 	hearsay uint64
@@ -133,12 +134,12 @@ func (l *Log) loadMarks() {
 	m.receipts = map[core.HostID]uint64{}
 	m.floor, _ = l.getNumber(stateTable, l.key(rowFloor))
 	r := wire.NewReader(l.env.Disk.Get(stateTable, l.key(rowMarks)))
-	deletable, hearsay, shown, held := r.Uint(), r.Uint(), r.Uint(), readMarks(r)
+	deletable, dropped, hearsay, shown, held := r.Uint(), r.Uint(), r.Uint(), r.Uint(), readMarks(r)
 	if r.Finish() != nil {
-		m.shown = m.floor
+		m.shown, m.dropped = m.floor, m.floor
 		return
 	}
-	m.deletable, m.hearsay, m.shown = deletable, hearsay, shown
+	m.deletable, m.dropped, m.hearsay, m.shown = deletable, dropped, hearsay, shown
 	for _, mark := range held {
 		m.best[mark.Stage] = mark
 	}
@@ -148,6 +149,7 @@ func (l *Log) storeMarks() {
 	m := &l.marks
 	var w wire.Writer
 	w.Uint(m.deletable)
+	w.Uint(m.dropped)
 	w.Uint(m.hearsay)
 	w.Uint(m.shown)
 	putMarks(&w, m.held())
@@ -209,7 +211,10 @@ func (l *Log) keepMark(mark *Mark) {
 	m.best[mark.Stage] = mark
 	if successor := l.successor(mark.Slot.Term); successor != 0 {
 		m.hearsay = max(m.hearsay, l.endOf(mark.Slot, successor))
-	} else if m.floor = max(m.floor, below); mark.Stage == Synced {
+	} else if mark.Stage == Claimed {
+		m.floor = max(m.floor, below)
+	} else {
+		m.floor = max(m.floor, below)
 		m.deletable = max(m.deletable, below)
 	}
 	l.storeMarks()

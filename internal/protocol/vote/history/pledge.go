@@ -110,10 +110,10 @@ func (l *Log) onSurvey(r *wire.Reader, answer func([]byte)) {
 		answer(tally.Encode(report))
 	}
 	p := &l.pledges
-	if l.mayPledge() && l.env.Disk.Err() == nil {
+	if l.mayPledge() {
 		l.pledge(Span{s.From, s.From + uint64(s.Count)})
 	}
-	if p.equal(p.synced) || l.env.Disk.Err() != nil {
+	if p.equal(p.synced) {
 		reply()
 		return
 	}
@@ -165,7 +165,7 @@ func (l *Log) pledge(asked Span) {
 }
 
 func (l *Log) report(s survey) *Report {
-	report := &Report{Authority: l.id, From: s.From, Started: l.spec().SlotAt(l.env.Wall().Add(-l.env.Now()))}
+	report := &Report{Authority: l.id, From: s.From, Started: l.startedIn()}
 	span := Span{s.From, s.From + uint64(s.Count)}
 	for _, slot := range slices.Concat(l.numbers(outcomeTable, span, MaxSpan), l.openSlots(span)) {
 		report.Used.Add(int(slot - s.From))
@@ -174,7 +174,7 @@ func (l *Log) report(s survey) *Report {
 	archivedBelow := l.archivedBelow()
 	for i := range s.Count {
 		slot := s.From + uint64(i)
-		known := l.mayPledge() && slot >= archivedBelow && !l.copier.missing.Has(slot)
+		known := l.mayPledge() && slot >= archivedBelow && (slot > report.Started || !l.copier.missing.Has(slot))
 		if known && !report.Used.Has(i) && synced.pledged.Has(slot) && (!doubtful.Has(slot) || synced.renounced.Has(slot)) {
 			report.Pledged.Add(i)
 		}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
 
 // Work on many rows is done a batch at a time, so that rounds go on meanwhile.
@@ -12,9 +14,6 @@ const (
 	batch      = 256
 	batchPause = 10 * time.Millisecond
 )
-
-// Shown returns the slot below which this host's operator has shown it an archive.
-func (h *History) Shown(id manifest.AuthorityID) uint64 { return h.Log(id).marks.shown }
 
 // Show notes that the operator's archive holds all that this host does of the slots below the given one, and returns
 // how far it has now been shown. That stops short of a slot that is still open here, or that may not have passed yet.
@@ -52,8 +51,27 @@ func (l *Log) deleteBelow() uint64 {
 	case len(l.env.Manifest().Archivers) >= 2:
 		return l.marks.deletable
 	}
-	return min(l.marks.deletable, l.marks.shown)
+	return min(max(l.marks.deletable, l.marks.dropped), l.marks.shown)
 }
+
+// mayDropOwn reports whether this host may delete its copies below a slot though no mark covers them, as its operator
+// has asked. It may if all the other voters, or a quorum of them, have just said that they keep theirs. That is
+// no worse than one lost disk. Once over a third have been asked to, the rest are no quorum, and it takes a mark.
+func (l *Log) mayDropOwn(a tally.Agreement, keepers wire.Bits, below uint64) bool {
+	return below <= l.marks.shown && len(l.env.Manifest().Archivers) < 2 && l.othersSuffice(a, keepers)
+}
+
+func (l *Log) dropOwn(below uint64) {
+	l.marks.floor, l.marks.dropped = max(l.marks.floor, below), max(l.marks.dropped, below)
+	l.storeMarks()
+	if l.rounds != nil {
+		l.rounds.Forget(below)
+	}
+	l.deleteSome()
+}
+
+// DeletesBelow returns the slot below which this host deletes an authority's outcomes.
+func (h *History) DeletesBelow(id manifest.AuthorityID) uint64 { return h.Log(id).deleteBelow() }
 
 // deleteSome deletes archived outcomes, a batch at a time, until none is left.
 func (l *Log) deleteSome() {

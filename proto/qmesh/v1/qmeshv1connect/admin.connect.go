@@ -47,6 +47,7 @@ type AdminServiceClient interface {
 	InstallManifest(context.Context, *connect.Request[v1.InstallManifestRequest]) (*connect.Response[v1.InstallManifestResponse], error)
 	// Prune shows the host archived outcomes. It deletes its own copies, from its oldest up to the
 	// first that it has not been shown, so nothing that is missing from an archive is ever deleted.
+	// It needs a quorum of the voters to answer: see docs/history.md.
 	Prune(context.Context, *connect.Request[v1.PruneRequest]) (*connect.Response[v1.PruneResponse], error)
 }
 
@@ -99,6 +100,7 @@ type AdminServiceHandler interface {
 	InstallManifest(context.Context, *connect.Request[v1.InstallManifestRequest]) (*connect.Response[v1.InstallManifestResponse], error)
 	// Prune shows the host archived outcomes. It deletes its own copies, from its oldest up to the
 	// first that it has not been shown, so nothing that is missing from an archive is ever deleted.
+	// It needs a quorum of the voters to answer: see docs/history.md.
 	Prune(context.Context, *connect.Request[v1.PruneRequest]) (*connect.Response[v1.PruneResponse], error)
 }
 
