@@ -94,11 +94,7 @@ func (j *judge) measureCost() {
 	}
 	r.ratio("cost.cpu_per_host", total(cpu), float64(len(cpu))*float64(duration))
 	r.Figures["cost.cpu_busiest_host"] = slices.Max(scaled(cpu, 1/float64(duration)))
-	period := min(j.plan.Scenario.Voting.Period, duration)
-	for from := time.Duration(0); from+period <= duration; from += period {
-		cores := total(growth(usage, usageOrigin, cpuOf, span{from, from + period})) / float64(len(cpu)) / float64(period)
-		r.Figures["cost.cpu_worst_period"] = max(r.Figures["cost.cpu_worst_period"], cores)
-	}
+	j.measurePeriods(func(within span) map[int]float64 { return growth(usage, usageOrigin, cpuOf, within) })
 	r.ratio("cost.cpu_ms_per_round", total(cpu)/float64(time.Millisecond), r.Figures["rounds.due"])
 	r.distribution("cost.rss_mib", scaled(rss, 1.0/(1<<20)))
 	// No host runs without writing or sending, so all zeros mean that the system does not count them.
@@ -119,5 +115,34 @@ func (j *judge) measureCost() {
 	}
 	if auditBytes := claimed(func(c history.Counters) int64 { return c.AuditBytes }); auditBytes > 0 {
 		r.ratio("cost.audit_byte_share", auditBytes, claimed(func(c history.Counters) int64 { return c.LinkBytes }))
+	}
+}
+
+// fullMachine is the share of its cores beyond which a machine's processes mostly wait for each other.
+const fullMachine = 0.85
+
+// measurePeriods finds the costliest period, and says so if a machine ran out of CPU.
+func (j *judge) measurePeriods(cpuIn func(span) map[int]float64) {
+	r, duration := j.result, j.plan.Scenario.Duration
+	period, full := min(j.plan.Scenario.Voting.Period, duration), 0
+	labCores := r.Figures["cost.lab_cpu"] / float64(len(j.record.Machines))
+	for from := time.Duration(0); from+period <= duration; from += period {
+		cpu, busiest := cpuIn(span{from, from + period}), 0.0
+		r.Figures["cost.cpu_worst_period"] = max(r.Figures["cost.cpu_worst_period"], total(cpu)/float64(len(cpu))/float64(period))
+		for _, m := range j.record.Machines {
+			cores := labCores
+			for _, host := range m.Hosts {
+				cores += cpu[host] / float64(period)
+			}
+			busiest = max(busiest, cores/float64(m.Cores))
+		}
+		if r.Busy = append(r.Busy, busiest); busiest >= fullMachine {
+			full++
+		}
+	}
+	r.Figures["cost.machine_worst_period"] = slices.Max(r.Busy)
+	if full > 0 {
+		r.note("The CPU was full: hosts and agents used over %.0f%% of a machine's cores in %d of %d periods. Times and missed rounds then tell of the machine as much as of the mesh.",
+			100*fullMachine, full, len(r.Busy))
 	}
 }

@@ -9,6 +9,9 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
 )
 
+// messageSteps is about the most steps in which a report shows what became of the messages.
+const messageSteps = 120
+
 func (j *judge) checkMessages() {
 	r := j.result
 	if !slices.ContainsFunc(j.record.Flows, func(f history.Flow) bool { return len(f.Told[history.Offered]) > 0 }) {
@@ -18,7 +21,10 @@ func (j *judge) checkMessages() {
 		return
 	}
 	r.measured("messages.lost", "messages.duplicated", "messages.reordered", "messages.altered", "messages.owed_missed")
-	logged := 0
+	logged, step := 0, max(time.Second, (j.plan.Scenario.Duration/messageSteps).Truncate(time.Second))
+	for from := time.Duration(0); from < j.plan.Scenario.Duration; from += step {
+		r.Messages = append(r.Messages, MessageStep{From: from, Until: min(from+step, j.plan.Scenario.Duration)})
+	}
 	for i := range j.record.Flows {
 		f, flow := &j.record.Flows[i], j.plan.Flows[i]
 		if j.unrecorded(flow) {
@@ -38,6 +44,7 @@ func (j *judge) checkMessages() {
 		} {
 			r.count(key, numbers.Intersect(measured).Count())
 		}
+		j.countSteps(i, givenUp, f.Told[history.Refused].Minus(taken))
 		logged += f.Delivered.Intersect(measured).Count() * (flow.Hops + 1)
 		r.MessageLatency.Merge(f.Latency, 0)
 		j.checkFlow(i, taken, givenUp)
@@ -54,6 +61,17 @@ func (j *judge) checkMessages() {
 		r.quantiles("messages.latency_ms", func(share float64) float64 { return ms(r.MessageLatency.Quantile(share)) })
 	}
 	j.measureFlowRecovery()
+}
+
+func (j *judge) countSteps(flow int, givenUp, refused history.Ranges) {
+	for i := range j.result.Messages {
+		step := &j.result.Messages[i]
+		due := history.Ranges{{From: j.plan.DueBefore(flow, step.From), To: j.plan.DueBefore(flow, step.Until)}}
+		step.Offered += due.Count()
+		step.Delivered += due.Intersect(j.record.Flows[flow].Delivered).Count()
+		step.Undeliverable += due.Intersect(givenUp).Count()
+		step.Refused += due.Intersect(refused).Count()
+	}
 }
 
 func (j *judge) unrecorded(flow plan.Flow) bool {

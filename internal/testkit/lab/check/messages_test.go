@@ -107,11 +107,14 @@ func TestCostsCoverTheMeasuredRunAcrossRestarts(t *testing.T) {
 			history.Usage{Host: 1, Process: 2, At: 20 * second, CPU: 3 * second, RSS: 50 << 20})
 	})
 	s.want(r, nil, figures{
-		"cost.cpu_per_host": 0.2, "cost.cpu_busiest_host": 0.3, "cost.cpu_worst_period": 0.8, "cost.cpu_ms_per_round": 800, "cost.bytes_per_round": 2000,
+		"cost.cpu_per_host": 0.2, "cost.cpu_busiest_host": 0.3, "cost.cpu_worst_period": 0.8, "cost.machine_worst_period": 1.05, "cost.cpu_ms_per_round": 800, "cost.bytes_per_round": 2000,
 		"cost.rss_mib.p50": 30, "cost.rss_mib.max": 50, "cost.disk_bytes_per_s.max": 50, "cost.lab_cpu": 0.5,
 		"cost.audit_cpu_share": 0.02, "cost.audit_byte_share": 0.05,
 		"routing.busiest_before": 20, "routing.busiest_after": 60, "routing.pile_up": 3,
 	})
+	if !strings.Contains(strings.Join(r.Notes, " "), "The CPU was full") {
+		t.Errorf("notes: %q", r.Notes)
+	}
 	if v := r.Figures["routing.vs_shortest"]; v < 2.0/29 || v > 1 {
 		t.Errorf("2 ballots are %v of what the busiest relay carries on shortest paths", v)
 	}

@@ -37,8 +37,18 @@ type Result struct {
 	Quarantines    []Quarantine
 	Effects        []history.Effect
 	MessageLatency history.Histogram
+	// Messages holds what became of the messages that fell due in each step of the measured part.
+	Messages []MessageStep
+	// Busy holds, for each period, the share of its cores that the busiest machine used.
+	Busy []float64
 
 	violationsOf map[violationKind]int
+}
+
+// MessageStep counts the messages that fell due from one time to another.
+type MessageStep struct {
+	From, Until                                history.Time
+	Offered, Delivered, Undeliverable, Refused int
 }
 
 // Violation is a broken promise.

@@ -2,10 +2,12 @@ package report
 
 import (
 	"bytes"
+	"cmp"
 	_ "embed"
 	"fmt"
 	"html/template"
 	"slices"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/meshmap"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/check"
@@ -22,8 +24,11 @@ var (
 	//go:embed page.css
 	pageStyle string
 
-	pageTemplate = template.Must(template.New(pageFile).Funcs(template.FuncMap{"outcomeOf": outcomeOf}).Parse(pageSource))
+	pageTemplate = template.Must(template.New(pageFile).Funcs(template.FuncMap{"outcomeOf": outcomeOf, "byPromise": byPromise}).Parse(pageSource))
 )
+
+// resetShown is how long the map shows a single reset, which takes no time.
+const resetShown = 300 * time.Millisecond
 
 type figure struct{ Key, Value string }
 
@@ -34,6 +39,7 @@ type meshData struct {
 	Authorities []int       `json:"authorities"`
 	Takeovers   []takeover  `json:"takeovers"`
 	States      []hostState `json:"states"`
+	LinkStates  []linkState `json:"linkStates"`
 }
 
 // takeover says that an authority had another acting host from some time on.
@@ -52,6 +58,37 @@ type hostState struct {
 	Why   string  `json:"why"`
 }
 
+// linkState is a time in which some links were cut, reset or slowed.
+type linkState struct {
+	Links [][2]int `json:"links"`
+	State string   `json:"state"`
+	From  float64  `json:"from"`
+	Until float64  `json:"until"`
+}
+
+// promises says what each name in a violation stands for.
+var promises = map[string]string{
+	"T1":    "A saved tally holds a quorum of true votes, from hosts that are not quarantined.",
+	"T2":    "A saved tally never changes, and survives crashes.",
+	"T3":    "A round is saved or openly fails, and never has two outcomes.",
+	"Q1":    "Only a proof quarantines a host. A provable attack is proved, and no honest host is quarantined.",
+	"Q2":    "A proof reaches every connected honest host within 5 s.",
+	"M1":    "Messages arrive unaltered, once each and in order.",
+	"M2":    "A message is delivered if a path has room, and is never lost in silence.",
+	"L1":    "Honest hosts that are joined by honest paths keep voting.",
+	"twins": "An alarm goes off when a host runs twice, and only then.",
+}
+
+// hostStates says how the map shows the hosts that a fault befalls. A fault that is not here leaves them running, but impaired.
+var hostStates = map[scenario.Action]string{
+	scenario.Kill: "down", scenario.Pause: "down", scenario.Revoke: "down", scenario.Clone: "twin", scenario.Readmit: "ok",
+}
+
+// linkStates says the same of links.
+var linkStates = map[scenario.Action]string{
+	scenario.Partition: "cut", scenario.CutLinks: "cut", scenario.ResetLinks: "cut", scenario.SlowLinks: "slow",
+}
+
 func renderPage(p *plan.Plan, r *check.Result) ([]byte, error) {
 	var figures []figure
 	for _, key := range scenario.Figures {
@@ -62,16 +99,37 @@ func renderPage(p *plan.Plan, r *check.Result) ([]byte, error) {
 	var page bytes.Buffer
 	err := pageTemplate.Execute(&page, map[string]any{
 		"Heading": heading(p), "Verdict": verdict(r), "Result": r, "Figures": figures,
+		"Moment":   firstTrouble(p, r).Seconds(),
 		"Seconds":  p.Scenario.Duration.Seconds(),
 		"Timeline": timeline(p, r), "Rounds": roundPlot(p, r), "Tails": tailPlot(r),
+		"Messages": messagePlot(p, r), "CPU": cpuPlot(p, r), "Promises": promises, "Deadline": p.Scenario.Voting.Deadline,
 		"Mesh":  mesh(p, r),
 		"Style": template.CSS(meshmap.Style + pageStyle), "Script": template.JS(meshmap.Script + pageScript),
 	})
 	return page.Bytes(), err
 }
 
+// firstTrouble is the time that the map opens at: the deadline of the first owed round that was missed, or else the end.
+func firstTrouble(p *plan.Plan, r *check.Result) time.Duration {
+	at := p.Scenario.Duration
+	for _, round := range r.Rounds {
+		if round.Owed && round.Ending != check.Saved {
+			at = min(at, round.Opens+p.Scenario.Voting.Deadline)
+		}
+	}
+	return at
+}
+
+func byPromise(violations []check.Violation) map[string][]string {
+	details := map[string][]string{}
+	for _, v := range violations {
+		details[v.Promise] = append(details[v.Promise], v.Detail)
+	}
+	return details
+}
+
 func mesh(p *plan.Plan, r *check.Result) meshData {
-	data := meshData{Hosts: p.Hosts, Links: append([][2]int{}, p.Graph.Edges()...), Authorities: []int{}, Takeovers: []takeover{}, States: []hostState{}}
+	data := meshData{Hosts: p.Hosts, Links: append([][2]int{}, p.Graph.Edges()...), Authorities: []int{}, Takeovers: []takeover{}, States: []hostState{}, LinkStates: []linkState{}}
 	for _, authority := range p.Authorities {
 		data.Authorities = append(data.Authorities, authority.Hosts[0])
 	}
@@ -82,14 +140,19 @@ func mesh(p *plan.Plan, r *check.Result) meshData {
 	}
 	for _, e := range r.Effects {
 		event := p.Scenario.Events[e.Event]
-		state := hostState{State: "down", From: e.From.Seconds(), Until: e.Until.Seconds(), Why: describe(event, e)}
-		switch {
-		case event.Do.IsAttack():
+		state := hostState{State: cmp.Or(hostStates[event.Do], "impaired"), From: e.From.Seconds(), Until: e.Until.Seconds(), Why: describe(event, e)}
+		if event.Do.IsAttack() {
 			state.State, state.Until = "compromised", history.Never.Seconds()
-		case event.Do == scenario.Clone:
-			state.State = "twin"
-		case event.Do == scenario.Readmit:
-			state.State = "ok"
+		}
+		if len(e.Links) > 0 {
+			links := linkState{State: linkStates[event.Do], From: state.From, Until: state.Until}
+			if event.Do == scenario.ResetLinks && event.Flap == 0 {
+				links.Until = links.From + resetShown.Seconds()
+			}
+			for _, link := range e.Links {
+				links.Links = append(links.Links, [2]int{p.Links[link].A, p.Links[link].B})
+			}
+			data.LinkStates = append(data.LinkStates, links)
 		}
 		for _, state.Host = range e.Hosts {
 			data.States = append(data.States, state)

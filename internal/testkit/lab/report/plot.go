@@ -29,6 +29,8 @@ type plot struct {
 	XTicks, YTicks                   []tick
 	Bars, Dots                       []mark
 	Curves                           []curve
+	// Limits are labelled lines across the plot.
+	Limits []tick
 }
 
 type tick struct {
@@ -119,13 +121,18 @@ func roundPlot(p *plan.Plan, r *check.Result) *plot {
 	if len(r.Rounds) == 0 {
 		return nil
 	}
-	slowest := time.Millisecond
+	slowest, deadline := time.Millisecond, p.Scenario.Voting.Deadline
 	for _, round := range r.Rounds {
-		slowest = max(slowest, round.Took)
+		if slowest = max(slowest, round.Took); round.Ending != check.Saved {
+			slowest = max(slowest, deadline)
+		}
 	}
 	drawing, x := newPlot(plotHeight), runScale(p)
 	y := scale{0, 1.1 * millis(slowest), drawing.Bottom, plotTop}
 	drawing.XTicks, drawing.YTicks = x.ticks(" s"), y.ticks(" ms")
+	if millis(deadline) <= y.high {
+		drawing.Limits = []tick{{y.at(millis(deadline)), "deadline"}}
+	}
 	for i, round := range r.Rounds {
 		dot := mark{X: x.at(round.Opens.Seconds()), Y: plotTop, Class: "excused"}
 		dot.Title = fmt.Sprintf("%s %s: %s", p.Authorities[round.Authority].Name, round.MotionID(), round.Ending)
@@ -145,6 +152,46 @@ func roundPlot(p *plan.Plan, r *check.Result) *plot {
 	}
 	layer := map[string]int{"excused": 1, "missed": 2} // So that no good round hides a bad one.
 	slices.SortStableFunc(drawing.Dots, func(a, b mark) int { return layer[a.Class] - layer[b.Class] })
+	return drawing
+}
+
+// messagePlot shows, by the time when they fell due, how many messages a second met each fate.
+func messagePlot(p *plan.Plan, r *check.Result) *plot {
+	if len(r.Messages) == 0 {
+		return nil
+	}
+	most := 1.0
+	for _, step := range r.Messages {
+		most = max(most, float64(step.Offered)/(step.Until-step.From).Seconds())
+	}
+	drawing, x := newPlot(plotHeight), runScale(p)
+	y := scale{0, 1.1 * most, drawing.Bottom, plotTop}
+	drawing.XTicks, drawing.YTicks = x.ticks(" s"), y.ticks(" a second")
+	for i, class := range []string{"offered", "excused", "missed", "messages"} {
+		var points []string
+		for _, step := range r.Messages {
+			count := []int{step.Offered, step.Refused, step.Undeliverable, step.Delivered}[i]
+			level := y.at(float64(count) / (step.Until - step.From).Seconds())
+			points = append(points, fmt.Sprint(x.at(step.From.Seconds()), ",", level, " ", x.at(step.Until.Seconds()), ",", level))
+		}
+		drawing.Curves = append(drawing.Curves, curve{class, strings.Join(points, " ")})
+	}
+	return drawing
+}
+
+// cpuPlot shows how much of the busiest machine was in use in each period.
+func cpuPlot(p *plan.Plan, r *check.Result) *plot {
+	if len(r.Busy) == 0 {
+		return nil
+	}
+	drawing, x, period := newPlot(plotHeight/1.5), runScale(p), p.Scenario.Voting.Period.Seconds()
+	y := scale{0, 110, drawing.Bottom, plotTop}
+	drawing.XTicks, drawing.YTicks, drawing.Limits = x.ticks(" s"), y.ticks("%"), []tick{{y.at(100), "all cores"}}
+	var points []string
+	for i, share := range r.Busy {
+		points = append(points, fmt.Sprint(x.at(float64(i)*period), ",", y.at(100*share), " ", x.at(float64(i+1)*period), ",", y.at(100*share)))
+	}
+	drawing.Curves = []curve{{"saved", strings.Join(points, " ")}}
 	return drawing
 }
 

@@ -18,6 +18,7 @@ var Figures = expandFigures(`
 	quarantine.detect_ms.* quarantine.spread_ms.* quarantine.stranded
 	routing.busiest_before routing.busiest_after routing.pile_up routing.vs_shortest routing.recover_ms
 	cost.cpu_per_host cost.cpu_busiest_host cost.cpu_worst_period cost.cpu_ms_per_round cost.bytes_per_round cost.lab_cpu
+	cost.machine_worst_period
 	cost.rss_mib.* cost.disk_bytes_per_s.* cost.link_bytes_per_s.* cost.audit_cpu_share cost.audit_byte_share
 `)
 
