@@ -14,48 +14,59 @@ func (w *world) question() tally.Question {
 	return tally.Question{ID: fmt.Sprintf("%x", w.Rand.Uint32()), Options: []string{"yes", "no"}}
 }
 
-// vote gives a host agents that choose afresh each time that they are asked, so a
-// host that asks twice after a restart gets two answers.
+// vote gives a host agents on the plain API: a vote names its slot and not its motion, and may come after
+// its host has restarted. They choose afresh each time that they are asked, so a host that asks twice gets two answers.
 func (w *world) vote(n *node.Node) {
 	n.Rounds.Motions.Watch(func(open round.Open) {
+		host, slot := n.Env.Self, open.Motion.Slot
+		w.ledger.checkShown(host, open.Motion)
 		for _, agent := range open.Agents {
 			if w.stormy && w.oneIn(12) {
 				continue
 			}
-			choice := pick(w.Rand, 0, 0, 0, 1, 1, tally.Abstain)
-			n.Env.After(w.upTo(10*time.Millisecond), func() {
-				if verdict, _ := n.Rounds.Vote(agent, 0, open.Motion.Slot.Number, choice); verdict == round.Counted {
+			choice, thought := pick(w.Rand, 0, 0, 0, 1, 1, tally.Abstain), w.upTo(10*time.Millisecond)
+			if w.stormy && w.oneIn(12) {
+				thought = w.upTo(400 * time.Millisecond)
+			}
+			cast := func(n *node.Node) {
+				if verdict, _ := n.Rounds.Vote(agent, slot.Authority, slot.Number, choice); verdict == round.Counted {
 					w.outcomes.cast[vote{open.Motion.Hash, agent}] = choice
 				}
-			})
+			}
+			if w.faulty(host) { // It may have a twin.
+				n.Env.After(thought, func() { cast(n) })
+			} else {
+				w.After(thought, func() { w.Hosts[host].Do(cast) })
+			}
 		}
 	})
 }
 
 // proposeAny asks any of the authority's hosts to open a round, whoever's turn it is.
-func (w *world) proposeAny() {
-	w.Hosts[pick(w.Rand, w.spec().Openers...)].Do(func(n *node.Node) {
-		_, _ = n.Rounds.Propose(0, w.question()) // Most find the slot taken.
+func (a authority) proposeAny() {
+	a.Hosts[pick(a.Rand, a.spec().Openers...)].Do(func(n *node.Node) {
+		_, _ = n.Rounds.Propose(a.id, a.question()) // Most find the slot taken.
 	})
 }
 
 func (w *world) listAny() {
 	if h := w.anyHost(); !w.colludes(h.ID) {
-		w.list(h, func([]round.Result) {})
+		w.anyAuthority().list(h, func([]round.Result) {})
 	}
 }
 
-// list has an auditor on a host list the run's slots.
-func (w *world) list(h *sim.Host, done func([]round.Result)) {
+// list has an auditor on a host list the run's slots. The operator archives them as far as they have no gap.
+func (a authority) list(h *sim.Host, done func([]round.Result)) {
 	h.Do(func(n *node.Node) {
-		err := n.Rounds.Slots(0, w.spec().SlotAt(sim.Epoch), listedSlots, func(results []round.Result) {
+		err := n.Rounds.Slots(a.id, a.spec().SlotAt(sim.Epoch), listedSlots, func(results []round.Result) {
 			for _, result := range results {
-				w.outcomes.judge(n.Env, result)
+				a.outcomes.judge(n.Env, result)
 			}
+			a.archive(results)
 			done(results)
 		})
 		if err != nil {
-			w.broke("T2", "host %d cannot list slots: %v", h.ID, err)
+			a.broke("T2", "host %d cannot list slots: %v", h.ID, err)
 		}
 	})
 }

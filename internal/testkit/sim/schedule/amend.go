@@ -11,23 +11,20 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
+// rotationKeepsKeys says whether hosts use the keys that they have rotated out.
+const rotationKeepsKeys = false
+
 // amend has the operator sign a manifest that changes one thing about one host, and give it to some host.
 func (w *world) amend() {
 	last, h := w.chain.Latest(), w.anyHost()
-	draft := last.Next(sim.Epoch, "")
-	authority := &draft.Authorities[0]
-	var seed keys.Seed
 	change := pick(w.Rand, "electorate", "electorate", "openers", "rule", "key", "key", "revocation")
 	if at := slices.IndexFunc(last.Hosts, func(h manifest.Host) bool { return h.Retired }); at >= 0 && w.oneIn(2) {
 		change, h = "readmission", w.Hosts[at]
 	} else if !last.Active(h.ID) {
 		return
 	}
-	rekeyed := change == "key" || change == "readmission"
-	if rekeyed {
-		seed = w.history.seeds[h.ID].Derive(fmt.Sprint("manifest ", draft.Number))
-		draft.Hosts[h.ID] = setup.Enrol(h.Name, "sim:0", sim.Cheap.NewSigner(seed), agentsEach)
-	}
+	draft := w.draft()
+	authority := &draft.Authorities[w.anyAuthority().id]
 	switch change {
 	case "electorate":
 		authority.Voters = toggled(authority.Voters, firstAgent(h.ID))
@@ -37,7 +34,10 @@ func (w *world) amend() {
 		authority.Openers = toggled(authority.Openers, h.ID)
 	case "rule":
 		authority.WinPermille += 50
+	case "key":
+		w.enrolAgain(draft, h)
 	case "readmission":
+		w.enrolAgain(draft, h)
 		draft.Links = slices.DeleteFunc(slices.Clone(w.Chain.Latest().Links), func(l manifest.Link) bool {
 			return draft.Hosts[l.A].Retired || draft.Hosts[l.B].Retired
 		})
@@ -45,20 +45,50 @@ func (w *world) amend() {
 	case "revocation":
 		draft.Drop(h.ID)
 	}
+	if w.publish(draft, change) {
+		w.anyHost().Install(w.chain)
+	}
+}
+
+func (w *world) draft() *manifest.Draft { return w.chain.Latest().Next(sim.Epoch.Add(w.Now()), "") }
+
+func (w *world) nextSeed(h *sim.Host, draft *manifest.Draft) keys.Seed {
+	return w.past.seeds[h.ID].Derive(fmt.Sprint("manifest ", draft.Number))
+}
+
+func (w *world) enrolAgain(draft *manifest.Draft, h *sim.Host) {
+	draft.Hosts[h.ID] = setup.Enrol(h.Name, "sim:0", sim.Cheap.NewSigner(w.nextSeed(h, draft)), agentsEach)
+}
+
+// publish signs a draft, unless it is refused, and stops each host that it gives a new key. Such a host
+// keeps its old key if it has rotated it, and not if it was revoked.
+func (w *world) publish(draft *manifest.Draft, change string) bool {
+	last := w.chain.Latest()
 	draft.SetTerms(last)
 	draft.Sign(sim.Cheap.NewSigner(w.Operator.Signing))
 	longer, err := w.chain.Extend(draft.Encode())
-	if err != nil || authority.Retired || !w.overrun && !w.tolerated(&draft.Body) {
-		return // The operator's tools refuse the first, and no promise covers the last.
+	retires := slices.ContainsFunc(draft.Authorities, func(a manifest.Authority) bool { return a.Retired })
+	if err != nil || retires || !w.overrun && !w.tolerated(&draft.Body) {
+		return false // The operator's tools refuse the first, and no promise covers the last.
 	}
-	w.tell("manifest %d changes the %s (host %d): %+v", draft.Number, change, h.ID, *authority)
+	w.tell("manifest %d changes the %s: %+v", draft.Number, change, draft.Authorities)
 	w.count("manifests: " + change)
 	w.chain = longer
-	if rekeyed {
+	for _, h := range w.originals() {
+		if !longer.Latest().Active(h.ID) || longer.Latest().Hosts[h.ID].Key == h.Signer.Public() {
+			continue
+		}
 		w.knockOut(h)
-		w.history.seeds[h.ID], h.Signer, h.Chain = seed, sim.Cheap.NewSigner(seed), longer
+		h.OldSigners = append(h.OldSigners, h.Signer)
+		if !last.Active(h.ID) || !rotationKeepsKeys {
+			h.OldSigners = nil
+			w.past.revokedKeys = append(w.past.revokedKeys, w.past.signers[h.ID]...)
+		}
+		w.past.seeds[h.ID] = w.nextSeed(h, draft)
+		h.Signer, h.Chain = sim.Cheap.NewSigner(w.past.seeds[h.ID]), longer
+		w.past.signers[h.ID] = append(w.past.signers[h.ID], h.Signer)
 	}
-	w.anyHost().Install(longer)
+	return true
 }
 
 func toggled[T core.HostID | manifest.AgentID](list []T, item T) []T {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
@@ -23,9 +24,14 @@ type cabal struct {
 	reckless bool
 	// announcements holds those of honest hosts, to frame them with.
 	announcements []core.Statement
+	// stolen holds the keys that it took after they were replaced, and forged what it made with them.
+	stolen map[keys.Public]bool
+	forged map[keys.Hash]bool
 }
 
-func newCabal(w *world) *cabal { return &cabal{w: w, footholds: map[*node.Node]*intruder.Foothold{}} }
+func newCabal(w *world) *cabal {
+	return &cabal{w: w, footholds: map[*node.Node]*intruder.Foothold{}, stolen: map[keys.Public]bool{}, forged: map[keys.Hash]bool{}}
+}
 
 // enter builds a colluder. In most lives the cabal answers its calls, and in the others its own node does.
 func (c *cabal) enter(env *core.Env) *node.Node {
@@ -52,12 +58,24 @@ func (c *cabal) conspire() {
 	}
 	c.reckless = w.oneIn(2)
 	if w.overrun || w.oneIn(2) {
-		w.during(w.spec().Period, c.attack)
+		w.during(w.period(), c.attack)
+	}
+	if w.oneIn(4) {
+		w.during(w.period()/8, c.survey)
 	}
 	if !w.oneIn(5) {
 		w.weather.hushed = w.oneIn(3)
-		w.during(w.spec().Period/time.Duration(pick(w.Rand, 8, 25)), c.move)
+		w.during(w.period()/time.Duration(pick(w.Rand, 8, 25)), c.move)
 	}
+}
+
+// survey asks about a slot of long ago, to scatter the voters' pledges until no more fit.
+func (c *cabal) survey() {
+	a := c.w.anyAuthority()
+	a.Hosts[pick(a.Rand, a.colluders...)].Do(func(n *node.Node) {
+		back := pick(a.Rand, a.Rand.Uint64N(16), a.Rand.Uint64N(a.slotNow()))
+		_ = n.Rounds.Slots(a.id, a.spec().SlotAt(n.Env.Wall())-min(back, a.slotNow()-1), 1, func([]round.Result) {}) // It may have too many under way.
+	})
 }
 
 // attack starts one of the lab's attacks on one colluder, and stops it later.
@@ -68,13 +86,13 @@ func (c *cabal) attack() {
 		do = pick(w.Rand, scenario.EquivocateBallot, scenario.ForgeVote, scenario.EquivocateTally, scenario.TamperRelay,
 			scenario.InjectRelay, scenario.ForkLog, scenario.BreakChain, scenario.FalsifyLog)
 	}
-	lasting := w.upTo(3 * w.spec().Period)
+	lasting := w.upTo(3 * w.period())
 	if w.overrun && w.oneIn(2) || w.oneIn(30) {
 		// These fill their links, which takes long to simulate.
 		do, lasting = pick(w.Rand, scenario.FalseProof, scenario.Slander, scenario.Replay, scenario.Garbage), w.upTo(30*time.Millisecond)
 	}
 	stop := c.start(pick(w.Rand, w.colluders...), intruder.Attack{
-		Do: string(do), Share: pick(w.Rand, 0.2, 1), By: w.upTo(w.spec().Period),
+		Do: string(do), Share: pick(w.Rand, 0.2, 1), By: w.upTo(w.period()),
 		Only: pick(w.Rand, "", scenario.OnlyVotes, scenario.OnlyReplies, scenario.OnlyMessages),
 	})
 	w.After(lasting, stop)
@@ -126,11 +144,11 @@ func (c *cabal) answer(env *core.Env, in *gather.Incoming, ballots map[tally.Slo
 		}
 		in.Reply(ballots[call.Slot])
 	case round.CallEndorse:
-		assent = b.NewAssent(env.Signer, b.EndorseDigest(call.View, call.Value.Hash()))
+		assent = b.NewAssent(c.w.signerIn(b, env.Self), b.EndorseDigest(call.View, call.Value.Hash()))
 	case round.CallCommit:
-		assent = b.NewAssent(env.Signer, b.CommitDigest(call.Lock()))
+		assent = b.NewAssent(c.w.signerIn(b, env.Self), b.CommitDigest(call.Lock()))
 	case round.CallStop:
-		assent = b.NewAssent(env.Signer, b.StopDigest(tally.NextTerm(c.w.chain, 0, call.Slot.Term)))
+		assent = b.NewAssent(c.w.signerIn(b, env.Self), b.StopDigest(tally.NextTerm(c.w.chain, call.Slot.Authority, call.Slot.Term)))
 	case round.CallPoll:
 		if call.Answers != nil {
 			call.Nonces = nil
@@ -138,7 +156,7 @@ func (c *cabal) answer(env *core.Env, in *gather.Incoming, ballots map[tally.Slo
 		if c.w.oneIn(8) {
 			report.Nonce = c.w.Rand.Uint64() | 1
 		} else {
-			report.Assent = b.NewAssent(env.Signer, b.ViewChangeDigest(call.View, round.Asked(call.Nonces), 0))
+			report.Assent = b.NewAssent(c.w.signerIn(b, env.Self), b.ViewChangeDigest(call.View, round.Asked(call.Nonces), 0))
 			report.Assent.Sign(env.Sign)
 		}
 		in.Reply(report.Sign(env.Sign))
@@ -149,10 +167,10 @@ func (c *cabal) answer(env *core.Env, in *gather.Incoming, ballots map[tally.Slo
 	}
 }
 
-// votes reports whether a host is a colluder that holds a vote in an agreement.
+// votes reports whether a host is a colluder that has a vote in an agreement. Colluders keep the keys that they have had.
 func (c *cabal) votes(b *book, host core.HostID) bool {
 	_, member := b.Member(host)
-	return member && c.w.colludes(host) && b.Holds(host, c.w.Hosts[host].Signer.Public())
+	return member && c.w.colludes(host)
 }
 
 func (c *cabal) voters(b *book) []core.HostID {
@@ -161,5 +179,5 @@ func (c *cabal) voters(b *book) []core.HostID {
 
 func (c *cabal) ballot(b *book, host core.HostID, m *tally.Motion) *tally.Ballot {
 	member, _ := b.Member(host)
-	return b.NewBallot(c.w.Hosts[host].Signer, member, m, slices.Repeat([]int{c.w.Rand.IntN(2)}, len(b.Members[member].Agents)))
+	return b.NewBallot(c.w.signerIn(b, host), member, m, slices.Repeat([]int{c.w.Rand.IntN(2)}, len(b.Members[member].Agents)))
 }

@@ -19,8 +19,11 @@ type past struct {
 	lastStart []time.Duration
 	backups   [][]backup
 	clones    []*sim.Host
-	// farAhead lists the hosts whose clocks have ever been hours ahead.
-	farAhead []core.HostID
+	lostDisks []core.HostID
+	// signers holds every key that each host has had.
+	signers [][]keys.Signer
+	// revokedKeys are those that no host has kept.
+	revokedKeys []keys.Signer
 }
 
 type backup struct {
@@ -29,10 +32,10 @@ type backup struct {
 	key   keys.Public
 }
 
-func newHistory(network *setup.Network) past {
+func newPast(network *setup.Network) past {
 	h := past{lastStart: make([]time.Duration, len(network.Secrets)), backups: make([][]backup, len(network.Secrets))}
 	for _, secret := range network.Secrets {
-		h.seeds = append(h.seeds, secret.Signing)
+		h.seeds, h.signers = append(h.seeds, secret.Signing), append(h.signers, []keys.Signer{sim.Cheap.NewSigner(secret.Signing)})
 	}
 	return h
 }
@@ -40,7 +43,17 @@ func newHistory(network *setup.Network) past {
 func (h *past) started(host core.HostID, at time.Duration) { h.lastStart[host] = at }
 
 // originals leaves out the clones.
-func (w *world) originals() []*sim.Host { return w.Hosts[:len(w.history.seeds)] }
+func (w *world) originals() []*sim.Host { return w.Hosts[:len(w.past.seeds)] }
+
+// signerIn returns the key that a host had in a term, or nil.
+func (w *world) signerIn(b *book, host core.HostID) keys.Signer {
+	for _, signer := range w.past.signers[host] {
+		if b.Holds(host, signer.Public()) {
+			return signer
+		}
+	}
+	return nil
+}
 
 func (w *world) anyHost() *sim.Host { return pick(w.Rand, w.originals()...) }
 
@@ -53,7 +66,7 @@ func (w *world) someFaults() []func(*world) {
 
 // undo ends a fault a moment or some slots later. The calm ends those that are left.
 func (w *world) undo(end func()) {
-	w.After(w.upTo(pick(w.Rand, 10*time.Millisecond, w.spec().Period/2, 2*w.spec().Period)), func() {
+	w.After(w.upTo(pick(w.Rand, 10*time.Millisecond, w.period()/2, 2*w.period())), func() {
 		if w.stormy {
 			end()
 		}
@@ -95,7 +108,7 @@ func (w *world) mayForget(host core.HostID) bool { return host == w.forgetful ||
 func (w *world) rollBack() {
 	h := w.Hosts[pick(w.Rand, append(slices.Clip(w.unsteady), w.forgetful)...)]
 	if w.oneIn(2) {
-		w.history.backups[h.ID] = append(w.history.backups[h.ID], backup{h.Disk.Copy(), h.Chain, h.Signer.Public()})
+		w.past.backups[h.ID] = append(w.past.backups[h.ID], backup{h.Disk.Copy(), h.Chain, h.Signer.Public()})
 	} else {
 		w.forget(h)
 	}
@@ -104,9 +117,14 @@ func (w *world) rollBack() {
 // forget crashes a host, and gives it an older disk or an empty one.
 func (w *world) forget(h *sim.Host) {
 	w.knockOut(h)
+	w.loseDisk(h)
+}
+
+func (w *world) loseDisk(h *sim.Host) {
 	w.tell("host %d loses its disk", h.ID)
 	w.count("lost disks")
-	old := pick(w.Rand, append(slices.Clip(w.history.backups[h.ID]), backup{disk: sim.NewDisk()})...)
+	w.past.lostDisks = append(w.past.lostDisks, h.ID)
+	old := pick(w.Rand, append(slices.Clip(w.past.backups[h.ID]), backup{disk: sim.NewDisk()})...)
 	if h.Disk = old.disk.Copy(); old.key == h.Signer.Public() {
 		h.Chain = old.chain
 	}
@@ -131,15 +149,15 @@ func (w *world) ambush(host core.HostID) {
 // clone starts a twin of an unsteady host, or a colluder's second face.
 func (w *world) clone() {
 	faulty := slices.Concat(w.unsteady, w.colluders)
-	if len(faulty) == 0 || len(w.history.clones) >= 2 {
+	if len(faulty) == 0 || len(w.past.clones) >= 2 {
 		return
 	}
 	h := w.Hosts[pick(w.Rand, faulty...)]
 	w.tell("host %d is cloned", h.ID)
 	w.count("clones")
-	twin := w.AddHost(h.ID, w.history.seeds[h.ID], h.Chain)
+	twin := w.AddHost(h.ID, w.past.seeds[h.ID], h.Chain)
 	twin.Disk, twin.ClockError = h.Disk.Copy(), w.rightClock()
-	w.history.clones = append(w.history.clones, twin)
+	w.past.clones = append(w.past.clones, twin)
 	twin.Start()
 }
 
@@ -165,7 +183,7 @@ func (w *world) jumpClock() {
 		hosts = w.originals()
 	}
 	if w.oneIn(2) { // A listing is most likely to go wrong while the clocks are.
-		w.After(w.upTo(w.spec().Period/2), w.listAny)
+		w.After(w.upTo(w.period()/2), w.listAny)
 	}
 	w.setClocks(hosts, by)
 }
@@ -189,9 +207,6 @@ func (w *world) setClocks(hosts []*sim.Host, by time.Duration) {
 			w.tell("host %d's clock is off by %v", h.ID, by)
 			w.count("clock jumps")
 			h.ClockError = by
-			if by > time.Hour {
-				w.history.farAhead = append(w.history.farAhead, h.ID)
-			}
 			w.undo(func() {
 				w.tell("host %d's clock is right", h.ID)
 				h.ClockError = w.rightClock()

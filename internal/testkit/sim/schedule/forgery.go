@@ -7,7 +7,10 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
 // workshop makes whatever certificates the assents in a book and the cabal's keys allow.
@@ -36,7 +39,7 @@ func (s workshop) sum(digest keys.Hash, assents []*tally.Assent, own bool) tally
 	if own {
 		assents = slices.Clip(assents)
 		for _, host := range s.voters(s.book) {
-			assent := s.NewAssent(s.w.Hosts[host].Signer, digest)
+			assent := s.NewAssent(s.w.signerIn(s.book, host), digest)
 			assent.Statement.Host = host
 			assents = append(assents, assent)
 		}
@@ -121,4 +124,61 @@ func (s workshop) tally(opener *core.Env, m *tally.Motion) *tally.Value {
 	t := &tally.Tally{Slot: m.Slot, Motion: m.Hash, Sums: sums}
 	t.Sign(opener.Sign)
 	return &tally.Value{Slot: m.Slot, Motion: m, Tally: t}
+}
+
+// forgeRecord makes a whole record with the keys that some hosts had in an ended term. Each
+// colluder announces it, at once and again in its slot, and serves it as part of its history.
+func (c *cabal) forgeRecord(b *book, robbed []core.HostID) {
+	w := c.w
+	holders := slices.Concat(robbed, w.colluders)
+	at := slices.IndexFunc(b.Openers, func(h core.HostID) bool { return slices.Contains(holders, h) })
+	if at < 0 {
+		return
+	}
+	sign := func(host core.HostID) tally.Sign {
+		return func(purpose keys.Purpose, body []byte) core.Statement {
+			s := core.Statement{Purpose: purpose, Host: host, Incarnation: core.Incarnation{Number: 1}, Body: body}
+			s.Sign(b.Manifest, w.signerIn(b, host))
+			c.stolen[w.signerIn(b, host).Public()] = true
+			return s
+		}
+	}
+	holders = slices.DeleteFunc(holders, func(h core.HostID) bool {
+		_, member := b.Member(h)
+		return !member
+	})
+	m := &tally.Motion{Slot: b.Slot, Question: w.question(), Opened: b.Start(), VoteWithin: b.Deadline / 2}
+	m.Sign(sign(b.Openers[at]))
+	var ballots []*tally.Ballot
+	for _, host := range holders {
+		ballots = append(ballots, c.ballot(b, host, m))
+	}
+	sums, _ := b.AddBallots(ballots) // They are well formed.
+	record := &tally.Record{Lock: tally.Lock{Value: tally.Value{Slot: b.Slot, Motion: m, Tally: &tally.Tally{Slot: b.Slot, Motion: m.Hash, Sums: sums}}}}
+	record.Tally.Sign(sign(b.Openers[at]))
+	certify := func(digest keys.Hash) tally.Certificate {
+		var assents []*tally.Assent
+		for _, host := range holders {
+			assent := b.NewAssent(w.signerIn(b, host), digest)
+			assent.Statement.Host = host
+			assents = append(assents, assent)
+		}
+		certificate, _ := b.AddAssents(assents)
+		return certificate
+	}
+	record.Endorsed = certify(b.EndorseDigest(0, record.Hash()))
+	record.Committed = certify(b.CommitDigest(&record.Lock))
+	if err := record.Verify(w.chain); err != nil {
+		panic(err)
+	}
+	w.count("records forged with stolen keys")
+	c.forged[record.Hash()] = true
+	for _, colluder := range w.colluders {
+		announce := func(n *node.Node) {
+			n.Rounds.Log(b.Slot.Authority).Keep(record, nil)
+			n.Gather.NewSeries(b.Slot.Authority, n.Env.Now()).Call(gather.Request{Payload: round.OutcomeCall(record).Encode(), Listeners: robbed})
+		}
+		w.Hosts[colluder].Do(announce)
+		w.After(b.Start().Sub(sim.Epoch)-w.Now(), func() { w.Hosts[colluder].Do(announce) })
+	}
 }

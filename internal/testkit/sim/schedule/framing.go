@@ -29,6 +29,7 @@ func (w *world) frameEveryone() {
 		for _, number := range slices.Sorted(maps.Keys(bySlot)) {
 			for at, s := range bySlot[number] {
 				for _, earlier := range bySlot[number][:at] {
+					w.frameAsTwin(&earlier, &s)
 					if s.Purpose == earlier.Purpose && s.Purpose != tally.PurposeAssent {
 						for kind := core.ProofConflictingBallots; kind <= core.ProofConflictingTallies; kind++ {
 							try(core.Proof{Kind: kind, Evidence: append(earlier.Encode(), s.Encode()...)})
@@ -46,6 +47,21 @@ func (w *world) frameEveryone() {
 		for range min(len(all), randomFramings) {
 			a, b := pick(w.Rand, all...), pick(w.Rand, all...)
 			try(core.Proof{Kind: 1 + core.ProofKind(w.Rand.IntN(int(core.ProofEarlyVote))), Evidence: append(a.Encode(), b.Encode()...)})
+		}
+	}
+}
+
+// frameAsTwin passes two statements off as each kind of alarm that hosts would spread.
+func (w *world) frameAsTwin(a, b *core.Statement) {
+	if !w.ledger.bound(a.Host) || a.Incarnation == b.Incarnation {
+		return
+	}
+	if a.Incarnation.Compare(b.Incarnation) > 0 {
+		a, b = b, a
+	}
+	for kind := range incarnation.TwinSameSlot + 1 {
+		if _, err := incarnation.VerifyTwin(w.chain, incarnation.TwinEvidence(kind, a, b)); err == nil && kind.Conclusive() {
+			w.broke("pledge", "a twin alarm can be raised about host %d, which was never cloned, from two %s statements", a.Host, a.Purpose)
 		}
 	}
 }

@@ -23,6 +23,8 @@ type ledger struct {
 	seen       map[keys.Signature]bool
 	// unused holds the slots that each honest host has told a reader will save no tally.
 	unused map[hostSlot]bool
+	// shown holds the motion that each honest host has shown its agents in each slot.
+	shown map[hostSlot]keys.Hash
 }
 
 // book is the ledger's part for one agreement.
@@ -86,7 +88,7 @@ func describe(v *tally.Value) string {
 }
 
 func newLedger(w *world) *ledger {
-	return &ledger{w: w, statements: map[core.HostID]map[uint64][]core.Statement{}, seen: map[keys.Signature]bool{}, unused: map[hostSlot]bool{}}
+	return &ledger{w: w, statements: map[core.HostID]map[uint64][]core.Statement{}, seen: map[keys.Signature]bool{}, unused: map[hostSlot]bool{}, shown: map[hostSlot]keys.Hash{}}
 }
 
 // book returns nil for a slot that no manifest has.
@@ -161,7 +163,7 @@ func (l *ledger) noteCall(env *core.Env, c *round.Call) {
 	case round.CallCommit:
 		b.ask(c, question{digest: b.CommitDigest(c.Lock())})
 	case round.CallStop:
-		b.ask(c, question{digest: b.StopDigest(tally.NextTerm(l.w.chain, 0, c.Slot.Term))})
+		b.ask(c, question{digest: b.StopDigest(tally.NextTerm(l.w.chain, c.Slot.Authority, c.Slot.Term))})
 	case round.CallPoll:
 		nonces := c.Nonces
 		if c.Answers != nil {

@@ -41,7 +41,7 @@ func (c *cabal) move() {
 		}
 		w.count("calls by the cabal")
 		// It needs no reply and no retry: it reads the ledger.
-		n.Gather.NewSeries(0, n.Env.Now()).Call(gather.Request{Payload: call.Encode(), Listeners: audience})
+		n.Gather.NewSeries(b.Slot.Authority, n.Env.Now()).Call(gather.Request{Payload: call.Encode(), Listeners: audience})
 	})
 }
 
@@ -51,9 +51,9 @@ func (c *cabal) target(env *core.Env) *book {
 	if len(books) > 0 && !w.oneIn(4) {
 		return books[len(books)-1-min(w.Rand.IntN(min(len(books), 4)), w.Rand.IntN(3))]
 	}
-	term, _ := env.Chain.At(1 + w.Rand.Uint64N(env.Manifest().Number))
-	number := w.spec().SlotAt(sim.Epoch.Add(w.Now() + pick(w.Rand, 0, w.spec().Deadline/2)))
-	return w.ledger.book(tally.Slot{Term: term.Authorities[0].Term, Number: number})
+	a := w.anyAuthority()
+	number := a.spec().SlotAt(sim.Epoch.Add(w.Now() + pick(w.Rand, 0, a.spec().Deadline/2)))
+	return w.ledger.book(tally.Slot{Authority: a.id, Term: pick(w.Rand, env.Chain.Terms(a.id)...), Number: number})
 }
 
 // asOpener lists the calls of the opener's view, and of a handover.
@@ -62,7 +62,7 @@ func (s workshop) asOpener(env *core.Env) (calls []*round.Call) {
 	if !slices.Contains(s.Openers, env.Self) || s.Slot.Term > env.Manifest().Number {
 		return nil
 	}
-	if successor := tally.NextTerm(env.Chain, 0, s.Slot.Term); successor != 0 {
+	if successor := tally.NextTerm(env.Chain, s.Slot.Authority, s.Slot.Term); successor != 0 {
 		calls = append(calls, &round.Call{Kind: round.CallStop})
 		if q := s.byDigest[s.StopDigest(successor)]; q != nil {
 			if stopped, ok := s.certify(q); ok {
@@ -108,7 +108,7 @@ func (s workshop) asCloser(env *core.Env) (calls []*round.Call) {
 	if !s.votes(s.book, env.Self) || len(s.values) == 0 {
 		return nil
 	}
-	failure := &tally.Value{Slot: s.Slot, Motion: pick(w.Rand, s.values...).Motion, Ceded: w.chain.Latest().Number > s.Slot.Term && w.oneIn(2)}
+	failure := &tally.Value{Slot: s.Slot, Motion: pick(w.Rand, s.values...).Motion, Ceded: tally.NextTerm(w.chain, s.Slot.Authority, s.Slot.Term) != 0 && w.oneIn(2)}
 	locks, viewChanges := s.locks(), s.lowestViewChanges()
 	for _, shown := range s.viewChanges {
 		if len(viewChanges) == 0 || w.oneIn(4) {

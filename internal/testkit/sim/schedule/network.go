@@ -22,19 +22,18 @@ func drawNetwork(random *rand.Rand) (body manifest.Body) {
 	voters := pick(random, 4, 4, 4, 4, 4, 4, 5, 5, 5, 6, 7, 7, 7, 4+random.IntN(7))
 	hosts := voters + pick(random, 0, 0, 1, 2)
 	period := pick(random, time.Second, 2*time.Second)
-	authority := manifest.Authority{Name: "main", Period: period, Deadline: pick(random, period, period, time.Second, 2*time.Second)}
-	uneven := random.IntN(4) == 0
 	for id := range core.HostID(hosts) {
 		body.Hosts = append(body.Hosts, manifest.Host{Name: fmt.Sprint(id), Address: "sim:0", Seats: make([]manifest.Seat, agentsEach)})
 		for seat := range agentsEach {
-			if int(id) < voters && (seat == 0 || uneven && random.IntN(2) == 0) {
-				authority.Voters = append(authority.Voters, manifest.AgentID(len(body.Agents)))
-			}
 			body.Agents = append(body.Agents, manifest.Agent{Name: fmt.Sprint(id, ".", seat), Host: id})
 		}
 	}
-	for _, id := range random.Perm(hosts)[:pick(random, 1, 2, 3, 3)] {
-		authority.Openers = append(authority.Openers, core.HostID(id))
+	body.Authorities = []manifest.Authority{drawAuthority(random, "main", period, 0, voters, hosts)}
+	if random.IntN(5) == 0 {
+		body.Authorities = append(body.Authorities, drawAuthority(random, "second", pick(random, period, period, 2*time.Second), hosts-voters, hosts, hosts))
+	}
+	if random.IntN(8) == 0 {
+		body.Archivers = []core.HostID{0, core.HostID(hosts - 1)}
 	}
 	order := random.Perm(hosts)
 	link := func(a, b int) {
@@ -49,8 +48,24 @@ func drawNetwork(random *rand.Rand) (body manifest.Body) {
 	for range random.IntN(hosts + 1) {
 		link(random.IntN(hosts), random.IntN(hosts))
 	}
-	body.Authorities = []manifest.Authority{authority}
 	return body
+}
+
+// drawAuthority draws one in which the hosts numbered from first up to end vote.
+func drawAuthority(random *rand.Rand, name string, period time.Duration, first, end, hosts int) manifest.Authority {
+	a := manifest.Authority{Name: name, Period: period, Deadline: pick(random, period, period, time.Second, 2*time.Second)}
+	uneven := random.IntN(4) == 0
+	for id := core.HostID(first); int(id) < end; id++ {
+		for seat := range manifest.AgentID(agentsEach) {
+			if seat == 0 || uneven && random.IntN(2) == 0 {
+				a.Voters = append(a.Voters, firstAgent(id)+seat)
+			}
+		}
+	}
+	for _, id := range random.Perm(hosts)[:pick(random, 1, 2, 3, 3)] {
+		a.Openers = append(a.Openers, core.HostID(id))
+	}
+	return a
 }
 
 // cast says which hosts may do what. It is the ground truth that no host knows.
@@ -99,26 +114,34 @@ func (c *cast) faulty(host core.HostID) bool {
 	return c.colludes(host) || slices.Contains(c.unsteady, host)
 }
 
-// tolerated reports whether the faulty are under a third of the electorate by hosts or by agents, which is enough for safety.
+// tolerated reports whether the faulty are under a third of each electorate by hosts or by agents, which is enough for safety.
 func (c *cast) tolerated(body *manifest.Body) bool {
-	s := shareOf(body, c.faulty)
-	return 3*s.hosts < s.allHosts || 3*s.agents < s.allAgents
+	for id := range body.Authorities {
+		if s := shareOf(body, manifest.AuthorityID(id), c.faulty); 3*s.hosts >= s.allHosts && 3*s.agents >= s.allAgents {
+			return false
+		}
+	}
+	return true
 }
 
 // share is a part of an electorate. The checkers count for themselves, so that a wrong quorum in the hosts' code shows.
 type share struct{ hosts, allHosts, agents, allAgents int }
 
-func shareOf(body *manifest.Body, chosen func(core.HostID) bool) (s share) {
+func shareOf(body *manifest.Body, id manifest.AuthorityID, chosen func(core.HostID) bool) (s share) {
 	var some, all wire.Bits
-	for _, agent := range body.Authorities[0].Voters {
+	for _, agent := range body.Authorities[id].Voters {
 		host := body.Agents[agent].Host
 		if all.Add(int(host)); chosen(host) {
 			some.Add(int(host))
 			s.agents++
 		}
 	}
-	s.hosts, s.allHosts, s.allAgents = some.Count(), all.Count(), len(body.Authorities[0].Voters)
+	s.hosts, s.allHosts, s.allAgents = some.Count(), all.Count(), len(body.Authorities[id].Voters)
 	return s
+}
+
+func (b *book) share(chosen func(core.HostID) bool) share {
+	return shareOf(&b.Manifest.Body, b.Slot.Authority, chosen)
 }
 
 func (s share) quorum() bool { return s.hosts > 2*s.allHosts/3 && s.agents > 2*s.allAgents/3 }

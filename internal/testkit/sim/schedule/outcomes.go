@@ -20,12 +20,19 @@ type outcomes struct {
 	// cast holds the votes that hosts said were counted.
 	cast map[vote]int
 	// decided holds each slot's outcome, from when an attacker could first make a record of it.
-	decided map[uint64]*tally.Value
+	decided map[place]*tally.Value
 	// ceded holds the slots that a term has left to the next.
 	ceded map[tally.Slot]bool
+	// toldSaved holds the rounds that each host has called saved.
+	toldSaved map[told]bool
 	// failed and empty hold the rounds and slots that some host has called so.
 	failed map[keys.Hash]core.HostID
-	empty  map[uint64]core.HostID
+	empty  map[place]core.HostID
+}
+
+type told struct {
+	host   core.HostID
+	motion keys.Hash
 }
 
 type vote struct {
@@ -35,8 +42,8 @@ type vote struct {
 
 func newOutcomes(w *world) *outcomes {
 	return &outcomes{
-		w: w, cast: map[vote]int{}, decided: map[uint64]*tally.Value{}, ceded: map[tally.Slot]bool{},
-		failed: map[keys.Hash]core.HostID{}, empty: map[uint64]core.HostID{},
+		w: w, cast: map[vote]int{}, decided: map[place]*tally.Value{}, ceded: map[tally.Slot]bool{},
+		toldSaved: map[told]bool{}, failed: map[keys.Hash]core.HostID{}, empty: map[place]core.HostID{},
 	}
 }
 
@@ -45,7 +52,7 @@ func (w *world) watch(n *node.Node) {
 	n.Rounds.Reporting.Watch(func(report *history.Report) { w.ledger.notePledges(n.Env.Self, report) })
 	n.Rounds.Results.Watch(func(r round.Result) { w.outcomes.judge(n.Env, r) })
 	n.Quarantine.Added.Watch(func(r *quarantine.Record) {
-		if w.count("proofs held"); !w.colludes(r.Finding.Host) {
+		if w.count("proofs held"); !w.colludes(r.Finding.Host) && !w.cabal.stolen[r.Finding.Key] {
 			w.broke("Q1", "host %d quarantined honest host %d, which it says %s", n.Env.Self, r.Finding.Host, r.Finding.Offence)
 		}
 	})
@@ -88,7 +95,7 @@ func (o *outcomes) signed(opener *core.Env, b *book, v *tally.Value) {
 // assented takes a value as decided once the faulty hosts could complete its
 // record, since they may keep that record to themselves until it does most harm.
 func (o *outcomes) assented(b *book, q *question) {
-	if q.kind == round.CallCommit && shareOf(&b.Manifest.Body, func(h core.HostID) bool { return o.w.faulty(h) || q.signedBy(h) }).quorum() &&
+	if q.kind == round.CallCommit && b.share(func(h core.HostID) bool { return o.w.faulty(h) || q.signedBy(h) }).quorum() &&
 		!o.w.overrun && q.call.Lock().Verify(o.w.chain) == nil {
 		q.decisive = true
 		o.decide(b, q.call.Value, q.view)
@@ -96,20 +103,20 @@ func (o *outcomes) assented(b *book, q *question) {
 }
 
 func (o *outcomes) decide(b *book, v *tally.Value, view uint64) {
-	w, number := o.w, b.Slot.Number
-	first := o.decided[number]
+	w, at := o.w, placeOf(b.Slot)
+	first := o.decided[at]
 	switch {
 	case v.Ceded && (first == nil || first.Slot != v.Slot):
 		o.ceded[v.Slot] = true
 		w.count("slots ceded")
 		return
 	case o.ceded[v.Slot] || first != nil && first.Hash() != v.Hash():
-		w.broke("T3", "slot %d has two outcomes: %s in term %d is the second", number, describe(v), v.Slot.Term)
+		w.broke("T3", "slot %v has two outcomes: %s in term %d is the second", at, describe(v), v.Slot.Term)
 	case first != nil:
 		return
 	}
 	w.tell("slot %v is decided: %s", b.Slot, describe(v))
-	o.decided[number] = v
+	o.decided[at] = v
 	switch {
 	case !v.Saved():
 		w.count("slots failed")
@@ -123,12 +130,12 @@ func (o *outcomes) decide(b *book, v *tally.Value, view uint64) {
 		w.count("tallies saved after a handover")
 	}
 	o.checkTally(b, v)
-	o.checkNotDenied(number)
+	o.checkNotDenied(at)
 }
 
 func (o *outcomes) checkTally(b *book, v *tally.Value) {
 	w, hosts := o.w, counted(b, v)
-	if !shareOf(&b.Manifest.Body, func(h core.HostID) bool { return slices.Contains(hosts, h) }).quorum() {
+	if !b.share(func(h core.HostID) bool { return slices.Contains(hosts, h) }).quorum() {
 		w.broke("T1", "slot %d saved a tally of hosts %v, which are no quorum", b.Slot.Number, hosts)
 	}
 	if !slices.Contains(b.Openers, v.Tally.Statement.Host) {
@@ -146,22 +153,22 @@ func (o *outcomes) checkTally(b *book, v *tally.Value) {
 }
 
 // checkNotDenied compares a saved tally with what hosts have said without a certificate.
-func (o *outcomes) checkNotDenied(number uint64) {
-	v := o.decided[number]
+func (o *outcomes) checkNotDenied(at place) {
+	v := o.decided[at]
 	if v == nil || !v.Saved() {
 		return
 	}
 	if host, ok := o.failed[v.Motion.Hash]; ok {
-		o.w.broke("T3", "host %d said that the round failed which slot %d saved", host, number)
+		o.w.broke("T3", "host %d said that the round failed which slot %v saved", host, at)
 	}
-	if host, ok := o.empty[number]; ok {
-		o.w.broke("T2", "host %d said that slot %d is empty, which saved a tally", host, number)
+	if host, ok := o.empty[at]; ok {
+		o.w.broke("T2", "host %d said that slot %v is empty, which saved a tally", host, at)
 	}
 }
 
 // judge checks one result that an honest host gives.
 func (o *outcomes) judge(env *core.Env, r round.Result) {
-	w := o.w
+	w, at := o.w, place{r.Authority, r.Slot}
 	if w.overrun {
 		return
 	}
@@ -171,8 +178,14 @@ func (o *outcomes) judge(env *core.Env, r round.Result) {
 	case round.Empty:
 		w.tell("host %d lists slot %d as empty", env.Self, r.Slot)
 		w.count("slots listed as empty")
-		o.empty[r.Slot] = env.Self
+		o.empty[at] = env.Self
+	case round.Archived:
+		w.count("slots listed as archived")
+		if r.Slot >= w.archives[r.Authority] {
+			w.broke("T2", "host %d says that slot %v is archived, and no archive has it", env.Self, at)
+		}
 	case round.Saved:
+		o.toldSaved[told{env.Self, r.Motion.Hash}] = true
 		o.checkWinner(env, r)
 	}
 	if r.Rival != nil {
@@ -181,13 +194,16 @@ func (o *outcomes) judge(env *core.Env, r round.Result) {
 	if r.Record != nil {
 		o.checkRecord(env, r)
 	}
-	o.checkNotDenied(r.Slot)
+	o.checkNotDenied(at)
 }
 
 func (o *outcomes) checkRecord(env *core.Env, r round.Result) {
 	w, record := o.w, r.Record
 	if err := record.Verify(w.chain); err != nil || record.Slot.Number != r.Slot || record.Saved() != (r.State == round.Saved) {
 		w.broke("T1", "host %d says that slot %d is %v, on a record that does not show it (%v)", env.Self, r.Slot, r.State, err)
+	}
+	if w.cabal.forged[record.Hash()] {
+		w.broke("T3", "host %d took a record of slot %d that was made with the stolen keys of ended term %d", env.Self, r.Slot, record.Slot.Term)
 	}
 	b := w.ledger.book(record.Slot)
 	for _, c := range []tally.Certificate{record.Endorsed, record.Committed} {

@@ -23,13 +23,22 @@ func (l *ledger) bound(host core.HostID) bool {
 
 type hostSlot struct {
 	host core.HostID
-	slot uint64
+	place
 }
 
 func (l *ledger) notePledges(host core.HostID, report *history.Report) {
 	for i := range report.Pledged.All() {
-		l.unused[hostSlot{host, report.From + uint64(i)}] = true
+		l.unused[hostSlot{host, place{report.Authority, report.From + uint64(i)}}] = true
 	}
+}
+
+// checkShown sees that a vote which names only its slot can count for only one motion.
+func (l *ledger) checkShown(host core.HostID, m *tally.Motion) {
+	at := hostSlot{host, placeOf(m.Slot)}
+	if first, ok := l.shown[at]; ok && first != m.Hash && l.bound(host) {
+		l.w.broke("pledge", "host %d showed its agents two motions in slot %v", host, at.place)
+	}
+	l.shown[at] = m.Hash
 }
 
 func (l *ledger) checkBallot(b *book, ballot *tally.Ballot) {
@@ -56,7 +65,7 @@ func (l *ledger) checkAssent(env *core.Env, b *book, q *question) {
 		l.w.broke("pledge", "in slot %d host %d sent %v, which no view-change certificate allows", b.Slot.Number, env.Self, q)
 	}
 	// A host that lost its disk cannot know better in its answers, nor recover a lock that decided nothing.
-	forgetful := env.Self == l.w.forgetful
+	forgetful := slices.Contains(l.w.past.lostDisks, env.Self)
 	for _, earlier := range b.pledged[env.Self] {
 		var wrong bool
 		switch {
@@ -83,7 +92,7 @@ func (b *book) allows(c *round.Call) bool {
 }
 
 func (b *book) isQuorum(members wire.Bits) bool {
-	return shareOf(&b.Manifest.Body, func(h core.HostID) bool {
+	return b.share(func(h core.HostID) bool {
 		member, _ := b.Member(h)
 		return members.Has(member)
 	}).quorum()
@@ -94,7 +103,7 @@ func (l *ledger) checkStops(host core.HostID, b *book, q *question) {
 	opens := func(q *question) bool { return q.kind == round.CallEndorse && q.view == 0 }
 	for _, other := range l.books {
 		for _, earlier := range other.pledged[host] {
-			if other.Slot.Term == b.Slot.Term && (q.kind == round.CallStop && opens(earlier) && other.Slot.Number >= b.Slot.Number ||
+			if other.Slot.Authority == b.Slot.Authority && other.Slot.Term == b.Slot.Term && (q.kind == round.CallStop && opens(earlier) && other.Slot.Number >= b.Slot.Number ||
 				earlier.kind == round.CallStop && opens(q) && b.Slot.Number >= other.Slot.Number) {
 				l.w.broke("pledge", "host %d sent %v in slot %d, and later %v in slot %d", host, earlier, other.Slot.Number, q, b.Slot.Number)
 			}
@@ -104,7 +113,7 @@ func (l *ledger) checkStops(host core.HostID, b *book, q *question) {
 
 // checkEndorsement holds a voter to the rules of the opener's view.
 func (l *ledger) checkEndorsement(env *core.Env, b *book, q *question) {
-	if l.unused[hostSlot{env.Self, b.Slot.Number}] {
+	if l.unused[hostSlot{env.Self, placeOf(b.Slot)}] {
 		l.w.broke("pledge", "host %d told a reader that slot %d passed unused, and then endorsed a tally there", env.Self, b.Slot.Number)
 	}
 	if !q.inTime.Has(int(env.Self)) {

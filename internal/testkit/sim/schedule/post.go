@@ -66,7 +66,7 @@ func (p *post) send(from, to core.HostID) {
 				Stream: mailbox.Stream{From: firstAgent(from), To: firstAgent(to)}, Payloads: payloads, Expiry: 12 * time.Hour,
 			})
 		}
-		if err != nil && calm && w.history.lastStart[from]+settleTime <= w.Now() && w.chain.Latest().Active(to) {
+		if err != nil && calm && w.past.lastStart[from]+settleTime <= w.Now() && w.chain.Latest().Active(to) {
 			w.broke("L1", "healthy host %d refused a message: %v", from, err)
 		} else if err == nil {
 			w.tell("host %d sends message %d to host %d", from, len(p.letters), to)

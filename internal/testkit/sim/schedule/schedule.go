@@ -13,6 +13,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
@@ -23,7 +24,7 @@ import (
 const stormSlots = 5
 
 // listedSlots is how many slots auditors list. They reach past the round that the calm demands, which no pledge may cost.
-const listedSlots = 32
+const listedSlots = 64
 
 // Violation is a broken promise.
 type Violation struct {
@@ -72,7 +73,9 @@ type world struct {
 	outcomes *outcomes
 	cabal    *cabal
 	post     *post
-	history  past
+	past     past
+	// archives holds, for each authority, the slot below which the operator has all outcomes.
+	archives map[manifest.AuthorityID]uint64
 }
 
 // Run runs the schedule of one seed. The same seed gives the same report.
@@ -90,8 +93,9 @@ func Run(seed uint64, options Options) (report Report) {
 	}()
 	w.begin(rand.New(rand.NewPCG(seed, 1)))
 	w.storm()
-	w.calm()
+	healthy := w.calm()
 	w.frameEveryone()
+	w.maintain(healthy)
 	return w.report
 }
 
@@ -105,9 +109,9 @@ func (w *world) begin(random *rand.Rand) {
 		options.Log = slog.NewTextHandler(w.Trace, &slog.HandlerOptions{ReplaceAttr: withoutWallTime})
 	}
 	w.Mesh = sim.New(options)
-	w.chain = w.Chain
-	w.history = newHistory(w.Network)
-	w.tell("links %v; authority %+v; %+v", w.chain.Latest().Links, *w.spec(), w.cast)
+	w.chain, w.archives = w.Chain, map[manifest.AuthorityID]uint64{}
+	w.past = newPast(w.Network)
+	w.tell("links %v; authorities %+v; %+v", w.chain.Latest().Links, w.chain.Latest().Authorities, w.cast)
 
 	for _, link := range body.Links {
 		wire := w.Link(link.A, link.B)
@@ -117,7 +121,7 @@ func (w *world) begin(random *rand.Rand) {
 		h.ClockError = w.rightClock()
 		h.Start()
 	}
-	w.Run(w.spec().Period - 100*time.Millisecond)
+	w.Run(w.period() - 100*time.Millisecond)
 }
 
 func withoutWallTime(_ []string, a slog.Attr) slog.Attr {
@@ -147,13 +151,39 @@ func (w *world) build(env *core.Env) *node.Node {
 	})
 	w.interfere(env)
 	w.vote(n)
-	w.history.started(env.Self, w.Now())
+	w.past.started(env.Self, w.Now())
 	return n
 }
 
-func (w *world) spec() *manifest.Authority { return &w.chain.Latest().Authorities[0] }
+// period is the first authority's, which sets the pace of the storm.
+func (w *world) period() time.Duration { return w.chain.Latest().Authorities[0].Period }
 
-func (w *world) slotNow() uint64 { return w.spec().SlotAt(sim.Epoch.Add(w.Now())) }
+// authority is the run as it bears on one authority.
+type authority struct {
+	*world
+	id manifest.AuthorityID
+}
+
+func (w *world) authorities() (all []authority) {
+	for id := range w.chain.Latest().Authorities {
+		all = append(all, authority{w, manifest.AuthorityID(id)})
+	}
+	return all
+}
+
+func (w *world) anyAuthority() authority { return pick(w.Rand, w.authorities()...) }
+
+func (a authority) spec() *manifest.Authority { return &a.chain.Latest().Authorities[a.id] }
+
+func (a authority) slotNow() uint64 { return a.spec().SlotAt(sim.Epoch.Add(a.Now())) }
+
+// place is a slot of an authority, whichever term holds it.
+type place struct {
+	authority manifest.AuthorityID
+	number    uint64
+}
+
+func placeOf(slot tally.Slot) place { return place{slot.Authority, slot.Number} }
 
 // broke ends the run. It unwinds through the node that was running, which is not used again.
 func (w *world) broke(promise, format string, args ...any) {
@@ -190,7 +220,7 @@ func (w *world) during(gap time.Duration, act func()) {
 // out and has much of others, which finds more than an even mixture does.
 func (w *world) storm() {
 	w.stormy = true
-	period := w.spec().Period
+	period := w.period()
 	if faults := w.someFaults(); len(faults) > 0 {
 		w.during(pick(w.Rand, period/8, period/3, period), func() { pick(w.Rand, faults...)(w) })
 	}
@@ -202,7 +232,12 @@ func (w *world) storm() {
 		w.during(period/3, w.post.sendAny)
 	}
 	w.during(2*period, w.listAny)
-	w.during(pick(w.Rand, period/4, period/2, period), w.proposeAny)
+	if w.oneIn(4) {
+		w.during(period, w.pruneAny)
+	}
+	for _, a := range w.authorities() {
+		w.during(pick(w.Rand, period/4, period/2, period), a.proposeAny)
+	}
 	w.cabal.conspire()
 	w.Run(stormSlots * period)
 	w.stormy = false

@@ -1,0 +1,184 @@
+package schedule
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// maintain ends some schedules with work that takes months in the field. Each step is harmless, and
+// waits for the mesh to recover from the last. Together they replace all that a promise first rested on.
+func (w *world) maintain(healthy []core.HostID) {
+	a := w.anyAuthority()
+	if !a.live(healthy) {
+		return
+	}
+	switch w.Rand.IntN(8) {
+	case 0:
+		a.pruneAndReplaceDisks(healthy)
+	case 1:
+		if rotationKeepsKeys {
+			a.rotateAndLoseKeys(healthy)
+		}
+	}
+}
+
+// archive takes the outcomes of a listing, up to its first gap.
+func (a authority) archive(listing []round.Result) {
+	for _, r := range listing {
+		if r.Record != nil {
+			a.archives[a.id] = max(a.archives[a.id], r.Slot+1)
+		} else if r.State != round.Empty && r.State != round.Archived {
+			return
+		}
+	}
+}
+
+// pruneAny archives at one host, and shows the archive to most.
+func (w *world) pruneAny() {
+	a, reader := w.anyAuthority(), w.anyHost()
+	if w.colludes(reader.ID) {
+		return
+	}
+	a.list(reader, func([]round.Result) {
+		for _, h := range w.originals() {
+			if w.stormy && !w.oneIn(4) {
+				w.After(w.upTo(w.period()/4), func() { a.prune(h) })
+			}
+		}
+	})
+}
+
+// prune does what the API does with an archive: it stops at the host's first slot without an outcome.
+func (a authority) prune(h *sim.Host) {
+	h.Do(func(n *node.Node) {
+		var below uint64
+		for _, held := range n.Rounds.Known(a.id, 0, listedSlots) {
+			if held.Record == nil || held.Slot >= a.archives[a.id] {
+				break
+			}
+			below = held.Slot + 1
+		}
+		a.tell("host %d prunes authority %d below slot %d", h.ID, a.id, below)
+		n.Rounds.Prune(a.id, below, func(deleted int) { a.report.Counts["tallies pruned"] += deleted })
+	})
+}
+
+// pruneAndReplaceDisks prunes a round that one host has seen only the motion of, and then gives each of the others another disk.
+func (a authority) pruneAndReplaceDisks(healthy []core.HostID) {
+	opener, m := a.open(healthy)
+	if m == nil {
+		return
+	}
+	stranded := pick(a.Rand, healthy...)
+	rest := without(healthy, stranded)
+	if stranded != opener.ID && a.live(rest) && a.joined(rest) {
+		a.RunUntil(a.spec().Deadline/4, func() bool { return a.ledger.shown[hostSlot{stranded, placeOf(m.Slot)}] == m.Hash })
+		a.tell("host %d is cut off", stranded)
+		a.Partition(stranded)
+		a.Run(a.spec().Deadline)
+	} else {
+		rest = healthy
+		a.demandSaved(opener, m, healthy)
+	}
+	a.Run(a.spec().Period)
+	a.demandListing(opener.ID)
+	for _, host := range rest {
+		a.prune(a.Hosts[host])
+	}
+	a.Run(time.Second)
+	a.repeatID(m, rest)
+
+	// The stranded host stays away for as long as the others can do without it.
+	for _, at := range a.Rand.Perm(len(rest)) {
+		others := without(rest, rest[at])
+		if !a.live(others) || a.oneIn(8) {
+			a.Heal()
+			others = without(healthy, rest[at])
+		}
+		if !a.replaceDisk(a.Hosts[rest[at]], others) {
+			break
+		}
+	}
+	a.Heal()
+	a.Run(settleTime)
+	a.demandOutcomes(healthy, m.Slot.Number)
+}
+
+// joined reports whether paths among some hosts join them all.
+func (w *world) joined(hosts []core.HostID) bool {
+	return len(w.chain.Latest().Graph().Without(func(h int) bool { return !slices.Contains(hosts, core.HostID(h)) }).Components()) == 1
+}
+
+// repeatID asks another question under the id of a saved round, at each opener that has seen it saved.
+func (a authority) repeatID(m *tally.Motion, hosts []core.HostID) {
+	for _, host := range hosts {
+		if !slices.Contains(a.spec().Openers, host) || !a.outcomes.toldSaved[told{host, m.Hash}] {
+			continue
+		}
+		a.count("motion ids repeated")
+		a.Hosts[host].Do(func(n *node.Node) {
+			_, err := n.Rounds.Propose(a.id, tally.Question{ID: m.ID, Options: []string{"no", "yes"}})
+			if !errors.Is(err, round.ErrIDInUse) {
+				a.broke("T3", "host %d does not refuse the id of a saved round: %v", host, err)
+			}
+		})
+	}
+}
+
+// replaceDisk waits until the host says that it has caught up, as an operator would. It leaves
+// alone a host that the others are not enough to help in some authority, and reports whether it went on.
+func (w *world) replaceDisk(h *sim.Host, others []core.HostID) bool {
+	if slices.ContainsFunc(w.authorities(), func(a authority) bool { return !a.live(others) }) || !w.joined(append(slices.Clip(others), h.ID)) {
+		return false
+	}
+	w.count("disks replaced in turn")
+	h.Crash()
+	w.loseDisk(h)
+	h.Install(w.chain)
+	w.restart(h)
+	if !w.await(func() bool {
+		return h.Node != nil && h.Node.Env.CatchUp.Complete() && !slices.ContainsFunc(h.Node.Rounds.Status(), func(s round.Status) bool { return s.CatchingUp })
+	}) {
+		w.broke("T2", "host %d never catches up on a new disk, although hosts %v are a quorum besides it", h.ID, others)
+	}
+	return true
+}
+
+// rotateAndLoseKeys gives all healthy hosts new keys. Once the new term has saved a round, the cabal gets the old ones.
+func (a authority) rotateAndLoseKeys(healthy []core.HostID) {
+	old, draft := a.spec().Term, a.draft()
+	for _, host := range healthy {
+		a.enrolAgain(draft, a.Hosts[host])
+	}
+	if !a.publish(draft, "keys of all") {
+		return
+	}
+	for _, h := range a.originals() {
+		h.Install(a.chain)
+		if slices.Contains(healthy, h.ID) {
+			a.restart(h)
+		}
+	}
+	a.Run(settleTime)
+	m := a.demandRound(healthy)
+	if m == nil || len(a.colluders) == 0 {
+		return
+	}
+	if m.Slot.Term == old {
+		a.broke("L1", "term %d is still in force, long after all hosts had the manifest that replaced it", old)
+	}
+	for _, number := range []uint64{m.Slot.Number, a.slotNow() + 1, a.slotNow() + 2} {
+		a.cabal.forgeRecord(a.ledger.book(tally.Slot{Authority: a.id, Term: old, Number: number}), healthy)
+	}
+	a.replaceDisk(a.Hosts[healthy[0]], healthy[1:])
+	a.Run(settleTime)
+	a.demandRound(healthy)
+	a.demandListing(pick(a.Rand, healthy...))
+}
