@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -31,7 +32,8 @@ func newKeygenCommand() *cobra.Command {
 }
 
 func newEnrolCommand() *cobra.Command {
-	var address, out string
+	var addresses []string
+	var out string
 	var seats int
 	var rotate bool
 	command := &cobra.Command{
@@ -42,12 +44,16 @@ The private key never leaves the host's folder. Run it again to change the addre
 		Args: cobra.ExactArgs(1),
 	}
 	folder := folderFlag(command)
-	command.Flags().StringVar(&address, "address", "", "where neighbours reach this host")
+	command.Flags().StringSliceVar(&addresses, "address", nil, "where neighbours reach this host; give it again for each other way")
 	command.Flags().StringVar(&out, "out", "", "the file to write; its name ends in "+enrol.Extension)
 	command.Flags().IntVar(&seats, "seats", 32, "the most agents that this host may have in one electorate")
 	command.Flags().BoolVar(&rotate, "rotate", false, "enrol a next key, which the host takes up when a manifest names it")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("address"), command.MarkFlagRequired("out")))
 	command.RunE = func(command *cobra.Command, args []string) error {
+		for i := range addresses {
+			addresses[i] = strings.TrimSpace(addresses[i])
+		}
+		address := strings.Join(addresses, ",")
 		secret, err := secretToEnrol(*folder, rotate)
 		if err != nil {
 			return err

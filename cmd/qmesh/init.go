@@ -8,7 +8,6 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
-	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
 )
 
 func newInitCommand() *cobra.Command {
@@ -24,7 +23,7 @@ All agents vote in one authority, "main". Its three best-connected hosts may ope
 rounds, and the first agent on each of them may propose.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			mesh, err := topology.Read(args[0])
+			mesh, _, err := readNetwork(command.ErrOrStderr(), args[0], "")
 			if err != nil {
 				return err
 			}

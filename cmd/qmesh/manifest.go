@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,11 +18,12 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/enrol"
+	"github.com/quarantine-mesh/qmesh/internal/operator/review"
 )
 
 func newManifestCommand() *cobra.Command {
-	command := &cobra.Command{Use: "manifest", Short: "Draft, sign, install, print, compare and verify manifests"}
-	command.AddCommand(newManifestDraftCommand(), newManifestSignCommand(), newManifestInstallCommand(), newManifestPublishCommand(),
+	command := &cobra.Command{Use: "manifest", Short: "Draft, review, sign, install, print, compare and verify manifests"}
+	command.AddCommand(newManifestDraftCommand(), newManifestReviewCommand(), newManifestSignCommand(), newManifestInstallCommand(), newManifestPublishCommand(),
 		newManifestShowCommand(), newManifestDiffCommand(), newManifestVerifyCommand())
 	return command
 }
@@ -72,12 +74,41 @@ func printManifest(out io.Writer, d *manifest.Draft, facts []string) error {
 	return err
 }
 
-// printNews prints what a draft changes, which for a first manifest is everything.
-func printNews(out io.Writer, chain *manifest.Chain, draft *manifest.Draft) error {
-	if chain == nil {
-		return printManifest(out, draft, draft.Facts())
+// printReview prints what a draft would do, with the risks first.
+func printReview(out io.Writer, chain *manifest.Chain, draft *manifest.Draft, all bool) error {
+	var last *manifest.Manifest
+	if chain != nil {
+		last = chain.Latest()
 	}
-	return printManifest(out, draft, manifest.Changes(&chain.Latest().Body, &draft.Body))
+	return printManifest(out, draft, review.Lines(last, &draft.Body, all))
+}
+
+func allFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("all", false, "list every fact that changes, however many")
+}
+
+func newManifestReviewCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "review FILE",
+		Short: "Check a draft against the folder's manifests, and print what it would do, with the risks first",
+		Args:  cobra.ExactArgs(1),
+	}
+	folder, all := folderFlag(command), allFlag(command)
+	command.RunE = func(command *cobra.Command, args []string) error {
+		chain, err := chainIfAny(*folder)
+		if err != nil {
+			return err
+		}
+		draft, err := readManifest(args[0])
+		if err != nil {
+			return err
+		}
+		if err := enrol.Check(chain, draft); err != nil {
+			return fmt.Errorf("%s: %w", args[0], err)
+		}
+		return printReview(command.OutOrStdout(), chain, draft, *all)
+	}
+	return command
 }
 
 func newManifestSignCommand() *cobra.Command {
@@ -87,7 +118,7 @@ func newManifestSignCommand() *cobra.Command {
 		Short: "Check a draft against the folder's manifests, print what it changes, and add an operator's signature",
 		Args:  cobra.ExactArgs(1),
 	}
-	folder := folderFlag(command)
+	folder, all := folderFlag(command), allFlag(command)
 	command.Flags().StringVar(&keyFile, "key", "", "the operator's key file")
 	cobra.CheckErr(command.MarkFlagRequired("key"))
 	command.RunE = func(command *cobra.Command, args []string) error {
@@ -107,7 +138,7 @@ func newManifestSignCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("%s: %w", args[0], err)
 		}
-		if err := errors.Join(disk.Replace(args[0], draft.Encode(), 0o644), printNews(command.OutOrStdout(), chain, draft)); err != nil {
+		if err := errors.Join(disk.Replace(args[0], draft.Encode(), 0o644), printReview(command.OutOrStdout(), chain, draft, *all)); err != nil {
 			return err
 		}
 		verdict := "more operators must sign"
@@ -136,7 +167,11 @@ func newManifestShowCommand() *cobra.Command {
 				if !keys.Standard.Verify(approval.Operator, draft.Hash(), approval.Signature) {
 					verdict = "BAD SIGNATURE in the name of"
 				}
-				facts = append(facts, fmt.Sprintf("%s %v", verdict, approval.Operator))
+				signer := approval.Operator.String()
+				if at := slices.Index(draft.Operators, approval.Operator); at >= 0 {
+					signer = draft.OperatorAt(at)
+				}
+				facts = append(facts, verdict+" "+signer)
 			}
 			return printManifest(command.OutOrStdout(), draft, facts)
 		},

@@ -3,12 +3,15 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/enrol"
 	"github.com/quarantine-mesh/qmesh/internal/operator/inventory"
 	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
@@ -26,14 +29,16 @@ func newManifestDraftCommand() *cobra.Command {
 Hosts, links, agents and authorities that the files no longer name are retired.`,
 		Args: cobra.ExactArgs(1),
 	}
-	folder := folderFlag(command)
+	folder, all := folderFlag(command), allFlag(command)
 	flags := command.Flags()
 	flags.StringVar(&meshFile, "topology", "topology.csv", "the links, as CSV, GraphML or GML; relative to --dir")
 	flags.StringVar(&inventoryFile, "inventory", "inventory.csv", "the agents and authorities, as CSV; relative to --dir")
 	flags.StringVar(&enrolments, "enrolments", "enrolments", "the folder of hosts' enrolments; relative to --dir")
 	flags.StringVar(&wanted.Note, "note", "", "why, for the record")
-	flags.StringArrayVar(&operators, "operator", nil, "an operator's public key; give all of them to set or change the list")
+	flags.StringArrayVar(&operators, "operator", nil, "an operator's public key, or NAME=KEY; give all of them to set or change the list")
 	flags.IntVar(&wanted.Threshold, "threshold", 0, "how many operators must sign (at first, a majority)")
+	flags.StringArrayVar(&wanted.Archivers, "archiver", nil, "a host that keeps all outcomes; give all of them, two or more, to set or change the list")
+	wanted.Caps = capsFlags(command)
 	flags.StringArrayVar(&wanted.Revoke, "revoke", nil, "a host whose key must never be trusted again")
 	flags.Uint8Var(&wanted.Settings.Version, "format-version", 0, "the format version to switch to, once every host speaks it")
 	flags.IntVar(&wanted.Settings.Witnesses, "witnesses", 0, "how many hosts audit each host (at first, 5)")
@@ -48,16 +53,10 @@ Hosts, links, agents and authorities that the files no longer name are retired.`
 		if chain == nil && len(operators) == 0 {
 			return errors.New("a first manifest needs --operator, with a public key that `qmesh keygen` printed")
 		}
-		wanted.Operators = make([]keys.Public, len(operators))
-		for i, text := range operators {
-			if err := wanted.Operators[i].UnmarshalText([]byte(text)); err != nil {
-				return fmt.Errorf("--operator %q: %w", text, err)
-			}
-		}
-		if wanted.Mesh, err = topology.Read(folder.Path(meshFile)); err != nil {
+		if wanted.Operators, wanted.OperatorNames, err = parseOperators(operators); err != nil {
 			return err
 		}
-		if wanted.Inventory, err = inventory.Read(folder.Path(inventoryFile)); err != nil {
+		if wanted.Mesh, wanted.Inventory, err = readNetwork(command.ErrOrStderr(), folder.Path(meshFile), folder.Path(inventoryFile)); err != nil {
 			return err
 		}
 		if wanted.Enrolments, err = enrol.ReadAll(folder.Path(enrolments)); err != nil {
@@ -71,7 +70,63 @@ Hosts, links, agents and authorities that the files no longer name are retired.`
 		if err := disk.WriteNew(args[0], draft.Encode(), 0o644); err != nil {
 			return err
 		}
-		return printNews(command.OutOrStdout(), chain, draft)
+		return printReview(command.OutOrStdout(), chain, draft, *all)
 	}
 	return command
+}
+
+func parseOperators(texts []string) (operators []keys.Public, names []string, err error) {
+	operators, names = make([]keys.Public, len(texts)), make([]string, len(texts))
+	for i, text := range texts {
+		split := strings.LastIndexByte(text, '=')
+		names[i] = strings.TrimSpace(text[:max(0, split)])
+		if err := operators[i].UnmarshalText([]byte(strings.TrimSpace(text[split+1:]))); err != nil {
+			return nil, nil, fmt.Errorf("--operator %q: %w", text, err)
+		}
+	}
+	return operators, names, nil
+}
+
+// capsFlags returns a function that applies the flags that were given.
+func capsFlags(command *cobra.Command) func(*manifest.Caps) {
+	const scope = ", for authorities whose rows give none; it stays until it is changed"
+	flags, given := command.Flags(), manifest.DefaultCaps
+	flags.DurationVar(&given.MaxValidity, "max-validity", given.MaxValidity, "the longest that a tally may stay in force"+scope)
+	flags.IntVar(&given.MaxSteps, "max-steps", given.MaxSteps, "the most steps that an amount may have"+scope)
+	flags.IntVar(&given.Tolerance, "tolerance", given.Tolerance, "how many steps an amount may be uncertain by"+scope)
+	return func(caps *manifest.Caps) {
+		if flags.Changed("max-validity") {
+			caps.MaxValidity = given.MaxValidity
+		}
+		if flags.Changed("max-steps") {
+			caps.MaxSteps = given.MaxSteps
+		}
+		if flags.Changed("tolerance") {
+			caps.Tolerance = given.Tolerance
+		}
+	}
+}
+
+// readNetwork reads a topology and an inventory, whose path may be empty, and says what in them had no effect.
+func readNetwork(remarks io.Writer, meshFile, inventoryFile string) (*topology.Topology, *inventory.Inventory, error) {
+	mesh, err := topology.Read(meshFile)
+	if err != nil {
+		return nil, nil, err
+	}
+	agents := &inventory.Inventory{}
+	if inventoryFile != "" {
+		if agents, err = inventory.Read(inventoryFile); err != nil {
+			return nil, nil, err
+		}
+	}
+	if mesh, err = mesh.AsDrawn(agents.Hosts()...); err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", meshFile, err)
+	}
+	for _, note := range mesh.Notes {
+		fmt.Fprintf(remarks, "qmesh: %s: %s\n", meshFile, note)
+	}
+	for _, note := range agents.Notes {
+		fmt.Fprintf(remarks, "qmesh: %s: %s\n", inventoryFile, note)
+	}
+	return mesh, agents, nil
 }

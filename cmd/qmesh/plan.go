@@ -11,9 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
-	"github.com/quarantine-mesh/qmesh/internal/operator/inventory"
 	"github.com/quarantine-mesh/qmesh/internal/operator/survey"
-	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
 )
 
 // namesShown keeps a survey of 800 hosts on one screen; --json has everything.
@@ -30,15 +28,9 @@ func newPlanCommand() *cobra.Command {
 of failure and the links most worth adding. With --stop, it exits with 1 if an authority would be down.`,
 		Args: cobra.RangeArgs(1, 2),
 		RunE: func(command *cobra.Command, args []string) error {
-			mesh, err := topology.Read(args[0])
+			mesh, agents, err := readNetwork(command.ErrOrStderr(), args[0], strings.Join(args[1:], ""))
 			if err != nil {
 				return err
-			}
-			agents := &inventory.Inventory{}
-			if len(args) == 2 {
-				if agents, err = inventory.Read(args[1]); err != nil {
-					return err
-				}
 			}
 			var body manifest.Body
 			if err := agents.Lay(&body, mesh); err != nil {
@@ -80,9 +72,15 @@ func printSurvey(out io.Writer, r survey.Report) error {
 		}
 	}
 	if len(r.Authorities) > 0 {
-		fmt.Fprintln(w, "\nAUTHORITY\tAGENTS\tHOSTS\tTOLERATES (f)\tSTANDBYS\tSINGLE POINTS OF FAILURE")
+		fmt.Fprintln(w, "\nAUTHORITY\tAGENTS\tHOSTS\tTOLERATES\tSTANDBYS\tSTOPPED BY THE LOSS OF")
 		for _, a := range r.Authorities {
-			fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%d\t%s\n", a.Name, a.Agents, a.Hosts, a.Tolerates, a.Standbys, someNames(a.SinglePoints))
+			tolerates, stoppedBy := fmt.Sprint(a.Tolerates), strings.Join(a.StoppedBy, " and ")
+			if len(a.SinglePoints) > 1 {
+				stoppedBy = "any one of " + someNames(a.SinglePoints)
+			} else if len(a.StoppedBy) > a.Tolerates+1 {
+				tolerates = fmt.Sprintf("%d, perhaps %d", a.Tolerates, len(a.StoppedBy)-1)
+			}
+			fmt.Fprintf(w, "%s\t%d\t%d\t%s\t%d\t%s\n", a.Name, a.Agents, a.Hosts, tolerates, a.Standbys, stoppedBy)
 		}
 	}
 	if len(r.NewLinks) > 0 {

@@ -3,6 +3,8 @@
 package disk
 
 import (
+	"cmp"
+	"crypto/rand"
 	"errors"
 	"io"
 	"io/fs"
@@ -72,14 +74,24 @@ func (f file) Size() (int64, error) {
 
 // WriteNew makes a file that appears whole or not at all, and survives a power cut. It never replaces one.
 func WriteNew(path string, data []byte, mode fs.FileMode) error {
-	return publish(path, data, mode, func(temporary, path string) error {
-		if err := os.Link(temporary, path); errors.Is(err, fs.ErrExist) {
-			return &fs.PathError{Op: "create", Path: path, Err: fs.ErrExist}
-		} else if err != nil {
-			return err
-		}
-		return nil
-	})
+	return publish(path, data, mode, renameToNew)
+}
+
+// renameToNew locks the folder while it looks and renames. A hard link would do both
+// at once, but the FAT and exFAT of the sticks that hold offline keys have none.
+func renameToNew(temporary, path string) error {
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = dir.Close() }() // That also unlocks it.
+	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX); err != nil {
+		return &fs.PathError{Op: "lock", Path: dir.Name(), Err: err}
+	}
+	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or[error](err, &fs.PathError{Op: "create", Path: path, Err: fs.ErrExist})
+	}
+	return os.Rename(temporary, path)
 }
 
 // Replace is WriteNew for a file that may exist.
@@ -88,13 +100,13 @@ func Replace(path string, data []byte, mode fs.FileMode) error {
 }
 
 func publish(path string, data []byte, mode fs.FileMode, move func(temporary, path string) error) error {
-	f, err := os.CreateTemp(filepath.Dir(path), ".new-*")
+	f, err := os.OpenFile(filepath.Join(filepath.Dir(path), ".new-"+rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = os.Remove(f.Name()) }() // Already gone after a rename.
 	_, err = f.Write(data)
-	if err := errors.Join(err, f.Chmod(mode), f.Sync(), f.Close()); err != nil {
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}
 	if err := move(f.Name(), path); err != nil {

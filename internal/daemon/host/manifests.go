@@ -97,14 +97,14 @@ func storeManifest(kept core.Disk, chain *manifest.Chain, number uint64) {
 }
 
 func (h *incarnation) adopt(chain *manifest.Chain) {
-	m, address := chain.Latest(), h.env.Manifest().Hosts[h.env.Self].Address
+	m, address := chain.Latest(), h.env.Manifest().Hosts[h.env.Self].ListenAddress()
 	storeManifest(h.env.Disk, chain, m.Number)
 	h.env.Chain = chain
 	h.env.Log.Info("new manifest", "number", m.Number, "note", m.Note)
 	h.env.ManifestChanged.Fire()
 	if !m.Active(h.env.Self) || m.Hosts[h.env.Self].Key != h.env.Signer.Public() {
 		h.env.After(handOnTime, func() { h.loop.Restart("the manifest has ended this host's key") })
-	} else if moved := m.Hosts[h.env.Self].Address; moved != address && h.settings.Listen == "" {
+	} else if moved := m.Hosts[h.env.Self].ListenAddress(); moved != address && h.settings.Listen == "" {
 		h.move(moved)
 	}
 }

@@ -61,6 +61,7 @@ type Links struct {
 	connections map[core.HostID]*connection
 	dialling    map[core.HostID]bool
 	failures    map[core.HostID]int
+	dials       map[core.HostID]int // Since the last connection. A neighbour's addresses are tried in turn.
 
 	lastChangeFrom uint64
 	lastChange     []byte
@@ -74,7 +75,7 @@ func New(env *core.Env, options Options) (*Links, error) {
 	}
 	l := &Links{
 		Options: options, env: env, log: env.Log, self: env.Self, nonce: rand.Uint64(), tls: config,
-		connections: map[core.HostID]*connection{}, dialling: map[core.HostID]bool{}, failures: map[core.HostID]int{},
+		connections: map[core.HostID]*connection{}, dialling: map[core.HostID]bool{}, failures: map[core.HostID]int{}, dials: map[core.HostID]int{},
 	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	env.Started.Watch(func() {
@@ -127,8 +128,11 @@ func (l *Links) dialAfter(peer core.HostID, wait time.Duration) {
 			l.dialling[peer] = false
 			return
 		}
+		addresses := m.Hosts[peer].Addresses()
+		address := addresses[l.dials[peer]%len(addresses)]
+		l.dials[peer]++
 		l.running.Go(func() {
-			c, err := l.dial(peer, m.Hosts[peer].Address)
+			c, err := l.dial(peer, address)
 			l.Post(func() { l.dialled(peer, c, err) })
 		})
 	})
@@ -165,7 +169,7 @@ func (l *Links) adopt(c *connection) {
 	if old != nil {
 		l.drop(old, errReplaced)
 	}
-	c.adopted = l.env.Now()
+	c.adopted, l.dials[c.peer] = l.env.Now(), 0
 	l.connections[c.peer] = c
 	l.offer(c)
 	l.running.Go(c.writeAll)

@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,10 +12,13 @@ import (
 func (b *Body) Facts() (lines []string) {
 	say := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }
 	say("operators needed: %d of %d", b.Threshold, len(b.Operators))
-	for _, key := range b.Operators {
-		say("operator %v", key)
+	for at := range b.Operators {
+		say("operator %s", b.OperatorAt(at))
 	}
-	say("settings: format version %d, %d witnesses, audit 1 block in %d", b.Settings.Version, b.Settings.Witnesses, b.Settings.AuditOneIn)
+	say("settings: %v", b.Settings)
+	for _, host := range b.Archivers {
+		say("archiver %q", b.Hosts[host].Name)
+	}
 	for _, h := range b.Hosts {
 		say("host %q%s: address %q, key %v, %d seats, enrolment %.16s", h.Name, retired(h.Retired, " (retired or revoked)"), h.Address, h.Key, len(h.Seats), h.Fingerprint())
 	}
@@ -25,12 +29,8 @@ func (b *Body) Facts() (lines []string) {
 		say("agent %q%s: on %q", a.Name, retired(a.Retired, " (retired)"), b.Hosts[a.Host].Name)
 	}
 	for _, a := range b.Authorities {
-		var openers []string
-		for _, host := range a.Openers {
-			openers = append(openers, fmt.Sprintf("%q", b.Hosts[host].Name))
-		}
-		say("authority %q%s: term %d, hosts %s, period %v, offset %v, deadline %v, wins above %.1f%%",
-			a.Name, retired(a.Retired, " (retired)"), a.Term, strings.Join(openers, " "), a.Period, a.Offset, a.Deadline, float64(a.WinPermille)/10)
+		say("authority %q%s: term %d, hosts %s, period %v, offset %v, %s",
+			a.Name, retired(a.Retired, " (retired)"), a.Term, b.HostNames(a.Openers), a.Period, a.Offset, a.Rules())
 		if a.ForcedFrom != 0 {
 			say("authority %q: HANDOVER FORCED from slot %d, without the old electorate's consent", a.Name, a.ForcedFrom)
 		}
@@ -42,6 +42,33 @@ func (b *Body) Facts() (lines []string) {
 		}
 	}
 	return lines
+}
+
+// OperatorAt returns an operator's key, and the holder's name if the manifest has it.
+func (b *Body) OperatorAt(at int) string {
+	if at < len(b.OperatorNames) && b.OperatorNames[at] != "" {
+		return fmt.Sprintf("%v %q", b.Operators[at], b.OperatorNames[at])
+	}
+	return b.Operators[at].String()
+}
+
+// HostNames returns the hosts' names in quotes, or "none".
+func (b *Body) HostNames(hosts []HostID) string {
+	var names []string
+	for _, host := range hosts {
+		names = append(names, fmt.Sprintf("%q", b.Hosts[host].Name))
+	}
+	return cmp.Or(strings.Join(names, " "), "none")
+}
+
+func (s Settings) String() string {
+	return fmt.Sprintf("format version %d, %d witnesses, audit 1 block in %d", s.Version, s.Witnesses, s.AuditOneIn)
+}
+
+// Rules returns those of an authority's settings that a manifest may change, with commas between.
+func (a *Authority) Rules() string {
+	return fmt.Sprintf("deadline %v, wins above %.1f%%, valid up to %v, amounts of up to %d steps, tolerance %d",
+		a.Deadline, float64(a.WinPermille)/10, a.MaxValidity, a.MaxSteps, a.Tolerance)
 }
 
 func retired(is bool, words string) string {

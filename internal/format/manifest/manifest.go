@@ -97,6 +97,15 @@ type Host struct {
 // Addresses returns the host's addresses, the preferred one first.
 func (h *Host) Addresses() []string { return strings.Split(h.Address, ",") }
 
+// ListenAddress returns where the host listens by default. With several addresses, that is every interface, at the port of the first.
+func (h *Host) ListenAddress() string {
+	first, _, several := strings.Cut(h.Address, ",")
+	if !several {
+		return first
+	}
+	return first[max(0, strings.LastIndexByte(first, ':')):]
+}
+
 // Seat is the key for a host's k-th agent in any electorate.
 type Seat struct {
 	Key        keys.SeatKey

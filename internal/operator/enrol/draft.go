@@ -3,11 +3,8 @@ package enrol
 import (
 	"cmp"
 	"fmt"
-	"runtime"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
@@ -16,14 +13,23 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
 )
 
+// clockAllowance is how far ahead of the signer's clock a draft may be dated.
+const clockAllowance = time.Hour
+
 // Wanted is the network as the operator wants it. A zero field keeps what the last manifest says.
 type Wanted struct {
 	Mesh       *topology.Topology
 	Inventory  *inventory.Inventory
 	Enrolments map[string]manifest.Host
 	Operators  []keys.Public
-	Threshold  int
-	Settings   manifest.Settings
+	// OperatorNames is empty, or has an entry for each of Operators.
+	OperatorNames []string
+	// Archivers names hosts, in place of those that the inventory or the last manifest names.
+	Archivers []string
+	// Caps changes an authority's caps before the inventory's columns apply.
+	Caps      func(*manifest.Caps)
+	Threshold int
+	Settings  manifest.Settings
 	// Revoke names hosts whose present keys must never be used again.
 	Revoke []string
 	// Force names authorities whose new term begins at ForceAt without the old electorate's consent.
@@ -43,7 +49,7 @@ func Draft(chain *manifest.Chain, wanted Wanted, now time.Time) (*manifest.Draft
 		return nil, fmt.Errorf("the note is over the limit of %d bytes", manifest.MaxNote)
 	}
 	if len(wanted.Operators) > 0 {
-		draft.Operators = wanted.Operators
+		draft.Operators, draft.OperatorNames = wanted.Operators, operatorNames(wanted, &draft.Body)
 	}
 	draft.Threshold = cmp.Or(wanted.Threshold, draft.Threshold, len(draft.Operators)/2+1)
 	draft.Settings = manifest.Settings{
@@ -51,7 +57,12 @@ func Draft(chain *manifest.Chain, wanted Wanted, now time.Time) (*manifest.Draft
 		Witnesses:  cmp.Or(wanted.Settings.Witnesses, draft.Settings.Witnesses),
 		AuditOneIn: cmp.Or(wanted.Settings.AuditOneIn, draft.Settings.AuditOneIn),
 	}
-	if err := wanted.Inventory.Lay(&draft.Body, wanted.Mesh); err != nil {
+	agents := *wanted.Inventory
+	agents.Defaults = wanted.Caps
+	if wanted.Archivers != nil {
+		agents.Archivers = wanted.Archivers
+	}
+	if err := agents.Lay(&draft.Body, wanted.Mesh); err != nil {
 		return nil, err
 	}
 	if err := giveKeys(&draft.Body, chain, wanted); err != nil {
@@ -68,6 +79,18 @@ func Draft(chain *manifest.Chain, wanted Wanted, now time.Time) (*manifest.Draft
 		draft.SetTerms(chain.Latest())
 	}
 	return draft, Check(chain, draft)
+}
+
+// operatorNames keeps the name of an operator who is given without one.
+func operatorNames(wanted Wanted, last *manifest.Body) []string {
+	names := make([]string, len(wanted.Operators))
+	copy(names, wanted.OperatorNames)
+	for at, key := range wanted.Operators {
+		if before := slices.Index(last.Operators, key); before >= 0 && before < len(last.OperatorNames) {
+			names[at] = cmp.Or(names[at], last.OperatorNames[before])
+		}
+	}
+	return names
 }
 
 func giveKeys(body *manifest.Body, chain *manifest.Chain, wanted Wanted) error {
@@ -116,48 +139,6 @@ func spent(chain *manifest.Chain, key keys.Public) bool {
 	return named
 }
 
-// Check makes every check on a draft but that of its signatures, including those
-// that hosts leave to the operators: weak keys, proofs of possession and spent keys.
-func Check(chain *manifest.Chain, draft *manifest.Draft) error {
-	var last *manifest.Manifest
-	if chain != nil {
-		last = chain.Latest()
-	}
-	if err := draft.Check(last); err != nil {
-		return err
-	}
-	for _, operator := range draft.Operators {
-		if err := operator.Validate(); err != nil {
-			return fmt.Errorf("operator %v: %w", operator, err)
-		}
-	}
-	holders := map[keys.SealKey][]int{}
-	for id := range draft.Hosts {
-		holders[draft.Hosts[id].Seal] = append(holders[draft.Hosts[id].Seal], id)
-	}
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for id, host := range draft.Hosts {
-		if !host.Retired && spent(chain, host.Key) {
-			return fmt.Errorf("host %q has a key that was retired, revoked or replaced", host.Name)
-		}
-		if chain == nil || id >= len(chain.Latest().Hosts) || chain.Latest().Hosts[id].Fingerprint() != host.Fingerprint() {
-			group.Go(func() error { return cmp.Or(host.ValidateKeys(), checkOwnSeal(draft.Hosts, id, holders[host.Seal])) })
-		}
-	}
-	return group.Wait()
-}
-
-// checkOwnSeal refuses a sealing key that another entry has too, since its holder could read the host's messages.
-func checkOwnSeal(hosts []manifest.Host, id int, holders []int) error {
-	for _, at := range holders {
-		if at != id {
-			return fmt.Errorf("hosts %q and %q have the same sealing key", hosts[min(at, id)].Name, hosts[max(at, id)].Name)
-		}
-	}
-	return nil
-}
-
 // Adopt returns the chain with one more manifest. A nil chain takes a first manifest.
 func Adopt(chain *manifest.Chain, file []byte) (*manifest.Chain, error) {
 	if chain == nil {
@@ -170,6 +151,9 @@ func Adopt(chain *manifest.Chain, file []byte) (*manifest.Chain, error) {
 func Approve(chain *manifest.Chain, draft *manifest.Draft, operator keys.Signer) (complete bool, err error) {
 	if err := Check(chain, draft); err != nil {
 		return false, err
+	}
+	if now := time.Now(); draft.Issued.After(now.Add(clockAllowance)) {
+		return false, fmt.Errorf("it is dated %v, but it is %v here: hosts take a manifest's date to have passed, so correct the wrong clock", draft.Issued, now.UTC().Truncate(time.Second))
 	}
 	key := operator.Public()
 	if !slices.Contains(draft.Operators, key) && (chain == nil || !slices.Contains(chain.Latest().Operators, key)) {

@@ -38,7 +38,7 @@ func Request(name, address string, signer keys.Signer, seats int) (manifest.Host
 		return manifest.Host{}, nil, fmt.Errorf("%d seats: a host has 1 to %d", seats, manifest.MaxSeats)
 	}
 	host := setup.Enrol(name, address, signer, seats)
-	if err := host.Validate(); err != nil {
+	if err := cmp.Or(host.Validate(), CheckAddress(&host)); err != nil {
 		return host, nil, err
 	}
 	var w wire.Writer

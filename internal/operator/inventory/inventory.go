@@ -6,13 +6,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/sheet"
 )
 
@@ -22,6 +21,12 @@ const maxFileBytes = 64 << 20
 type Inventory struct {
 	Agents      []Agent
 	Authorities []*Authority
+	// Archivers are hosts. The list is nil if the file has no such column.
+	Archivers []string
+	// Defaults, unless nil, changes each authority's caps before those that the file gives apply.
+	Defaults func(*manifest.Caps)
+	// Notes say what in the file had no effect.
+	Notes []string
 }
 
 // Agent is a program on a host.
@@ -31,13 +36,23 @@ type Agent struct{ Name, Host string }
 type Authority struct {
 	Name              string
 	Voters, Proposers []Agent
-	// Zero means the default.
-	Period, Deadline time.Duration
-	WinPermille      int
+	// Zero means the default, or for a cap what the last manifest says.
+	Period, Deadline, MaxValidity time.Duration
+	WinPermille, MaxSteps         int
+	// Tolerance is set only if HasTolerance, since zero is a valid one.
+	Tolerance    int
+	HasTolerance bool
 }
 
-// Read reads a CSV file with the columns agent and host, and optionally
-// authority, role, period, deadline and win_share. An agent has a row for each authority that it serves.
+// Hosts returns the host of each agent.
+func (inv *Inventory) Hosts() (hosts []string) {
+	for _, agent := range inv.Agents {
+		hosts = append(hosts, agent.Host)
+	}
+	return hosts
+}
+
+// Read reads a CSV file with a row for each agent and each authority that it serves.
 func Read(path string) (*Inventory, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -45,46 +60,53 @@ func Read(path string) (*Inventory, error) {
 	}
 	defer func() { _ = file.Close() }() // It was only read.
 	text, err := sheet.Text(file, maxFileBytes)
-	if err == nil {
-		var inventory *Inventory
-		if inventory, err = parse(text); err == nil {
-			return inventory, nil
-		}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return nil, fmt.Errorf("%s: %w", path, err)
+	inventory, err := parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return inventory, nil
 }
 
 type reader struct {
 	Inventory
-	table                      sheet.Table
+	columns
 	agentNames, authorityNames sheet.Spellings
 	hostOf                     map[string]string
 	authorities                map[string]*Authority
 	seen                       map[[3]string]bool // Authority, agent and role.
 }
 
-var (
-	agentHeadings = []string{"agent", "agentname", "agentid"}
-	hostHeadings  = []string{"host", "hostname", "hostid", "node"}
-)
-
 func parse(text string) (*Inventory, error) {
-	table, ok := sheet.Find(text, func(headings []string) bool {
-		t := sheet.Table{Headings: headings}
-		return t.Column(agentHeadings...) >= 0 && t.Column(hostHeadings...) >= 0
+	table, ok := sheet.Find(text, func(t sheet.Table) bool {
+		agent, _ := t.First(agentHeadings...) // findColumns reports one that is there twice.
+		host, _ := t.First(hostHeadings...)
+		return agent.At >= 0 && host.At >= 0
 	})
 	if !ok {
 		return nil, errors.New(`no header with the columns "agent" and "host"`)
 	}
+	found, err := findColumns(table)
+	if err != nil {
+		return nil, err
+	}
 	r := reader{
-		table: table, agentNames: sheet.Spellings{}, authorityNames: sheet.Spellings{},
+		columns: found, agentNames: sheet.Spellings{}, authorityNames: sheet.Spellings{},
 		hostOf: map[string]string{}, authorities: map[string]*Authority{}, seen: map[[3]string]bool{},
+	}
+	if r.archiver.At >= 0 {
+		r.Archivers = []string{}
 	}
 	if err := table.Each(r.addRow); err != nil {
 		return nil, err
 	}
 	if len(r.Agents) == 0 {
 		return nil, errors.New("no agents found")
+	}
+	if r.Notes, err = r.judgeOthers(); err != nil {
+		return nil, err
 	}
 	for _, a := range r.Authorities {
 		if len(a.Voters) == 0 || len(a.Proposers) == 0 {
@@ -96,8 +118,34 @@ func parse(text string) (*Inventory, error) {
 }
 
 func (r *reader) addRow(row sheet.Row) error {
-	cell := func(headings ...string) string { return row.Cell(r.table.Column(headings...)) }
-	agent := Agent{cell(agentHeadings...), cell(hostHeadings...)}
+	agent, name := Agent{row.Cell(r.agent), row.Cell(r.host)}, row.Cell(r.authority)
+	if err := cmp.Or(r.addAgent(agent, row), r.agentNames.Add(agent.Name), r.authorityNames.Add(name), r.addArchiver(agent.Host, row)); err != nil {
+		return err
+	}
+	if name == "" {
+		if role := row.Cell(r.role); role != "" {
+			return fmt.Errorf("agent %q has the role %q but no authority", agent.Name, role)
+		}
+		return r.refuseSettings(row)
+	}
+	a := r.authorities[name]
+	if a == nil {
+		a = &Authority{Name: name}
+		r.authorities[name], r.Authorities = a, append(r.Authorities, a)
+	}
+	role := cmp.Or(strings.ToLower(row.Cell(r.role)), "voter")
+	if !slices.Contains([]string{"voter", "proposer", "both"}, role) {
+		return fmt.Errorf(`role %q is not "voter", "proposer" or "both"`, role)
+	}
+	for as, list := range map[string]*[]Agent{"voter": &a.Voters, "proposer": &a.Proposers} {
+		if key := [3]string{name, agent.Name, as}; (role == as || role == "both") && !r.seen[key] {
+			r.seen[key], *list = true, append(*list, agent)
+		}
+	}
+	return r.readSettings(a, row)
+}
+
+func (r *reader) addAgent(agent Agent, row sheet.Row) error {
 	switch host, known := r.hostOf[agent.Name]; {
 	case agent.Name == "" || agent.Host == "":
 		return fmt.Errorf("a row needs an agent and its host, but this one is %.60q", strings.Join(row, ","))
@@ -107,68 +155,18 @@ func (r *reader) addRow(row sheet.Row) error {
 	case host != agent.Host:
 		return fmt.Errorf("agent %q is on host %q here, and on %q above", agent.Name, agent.Host, host)
 	}
-	name, role := cell("authority", "authorityname"), strings.ToLower(cell("role"))
-	if err := cmp.Or(r.agentNames.Add(agent.Name), r.authorityNames.Add(name)); err != nil {
-		return err
-	}
-	if name == "" {
-		if role != "" {
-			return fmt.Errorf("agent %q has the role %q but no authority", agent.Name, role)
-		}
-		return nil
-	}
-	a := r.authorities[name]
-	if a == nil {
-		a = &Authority{Name: name}
-		r.authorities[name], r.Authorities = a, append(r.Authorities, a)
-	}
-	if role = cmp.Or(role, "voter"); !slices.Contains([]string{"voter", "proposer", "both"}, role) {
-		return fmt.Errorf(`role %q is not "voter", "proposer" or "both"`, role)
-	}
-	for as, list := range map[string]*[]Agent{"voter": &a.Voters, "proposer": &a.Proposers} {
-		if key := [3]string{name, agent.Name, as}; (role == as || role == "both") && !r.seen[key] {
-			r.seen[key], *list = true, append(*list, agent)
-		}
-	}
-	return errors.Join(
-		set(&a.Period, "period", cell("period"), parseTime),
-		set(&a.Deadline, "deadline", cell("deadline"), parseTime),
-		set(&a.WinPermille, "win_share", cell("winshare"), parseShare),
-	)
-}
-
-// set reads a setting of an authority, which any of its rows may give.
-func set[T comparable](setting *T, column, text string, parse func(string) (T, error)) error {
-	if text == "" {
-		return nil
-	}
-	value, err := parse(strings.ReplaceAll(strings.ToLower(text), " ", ""))
-	if err != nil {
-		return fmt.Errorf("%s %q %w", column, text, err)
-	}
-	if cmp.Or(*setting, value) != value {
-		return fmt.Errorf("%s %q differs from an earlier row of the same authority", column, text)
-	}
-	*setting = value
 	return nil
 }
 
-func parseTime(text string) (time.Duration, error) {
-	d, err := time.ParseDuration(text)
-	if err != nil || d <= 0 {
-		return 0, errors.New(`is not a time with a unit, such as "2s"`)
+func (r *reader) addArchiver(host string, row sheet.Row) error {
+	switch text := row.Cell(r.archiver); strings.ToLower(text) {
+	case "", "no", "n", "false", "0":
+	case "yes", "y", "true", "1", "x":
+		if !slices.Contains(r.Archivers, host) {
+			r.Archivers = append(r.Archivers, host)
+		}
+	default:
+		return fmt.Errorf(`%s %q is not "yes", "no" or empty`, r.archiver.Text, text)
 	}
-	return d, nil
-}
-
-func parseShare(text string) (int, error) {
-	number, percent := strings.CutSuffix(text, "%")
-	share, err := strconv.ParseFloat(strings.Replace(number, ",", ".", 1), 64) // No share has thousands.
-	if percent {
-		share /= 100
-	}
-	if permille := math.Round(1000 * share); err == nil && permille >= 500 && permille < 1000 {
-		return int(permille), nil
-	}
-	return 0, errors.New(`is not a share from a half to less than all, such as "0.6" or "60%"`)
+	return nil
 }

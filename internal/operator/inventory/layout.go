@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -46,6 +47,14 @@ func (inv *Inventory) Lay(body *manifest.Body, mesh *topology.Topology) error {
 		id := place(authorities, from.Name, &body.Authorities, manifest.Authority{Name: from.Name})
 		a := &body.Authorities[id]
 		a.Period, a.Deadline, a.WinPermille = from.Period, from.Deadline, from.WinPermille
+		a.Caps = a.OrDefault()
+		if inv.Defaults != nil {
+			inv.Defaults(&a.Caps)
+		}
+		a.MaxValidity, a.MaxSteps = cmp.Or(from.MaxValidity, a.MaxValidity), cmp.Or(from.MaxSteps, a.MaxSteps)
+		if from.HasTolerance {
+			a.Tolerance = from.Tolerance
+		}
 		a.Retired, a.Openers, a.Proposers, a.Voters = false, nil, nil, nil
 		for _, agent := range from.Voters {
 			a.Voters = append(a.Voters, agents[agent.Name])
@@ -57,6 +66,16 @@ func (inv *Inventory) Lay(body *manifest.Body, mesh *topology.Topology) error {
 			}
 		}
 	}
+	if inv.Archivers != nil {
+		body.Archivers = nil
+	}
+	for _, name := range inv.Archivers {
+		if _, ok := mesh.Index(name); !ok {
+			return fmt.Errorf("the archiver %q is no host of the topology", name)
+		}
+		body.Archivers = append(body.Archivers, hosts[name])
+	}
+	body.Archivers = slices.DeleteFunc(body.Archivers, func(host manifest.HostID) bool { return !body.Active(host) })
 	setup.Complete(body)
 	return nil
 }

@@ -62,6 +62,7 @@ func Build(suite keys.Suite, seed keys.Seed, body manifest.Body) (*Network, erro
 // Complete puts a body's links and voters in order, and fills in the defaults.
 func Complete(body *manifest.Body) {
 	body.Settings = cmp.Or(body.Settings, manifest.DefaultSettings)
+	body.Archivers = slices.Compact(slices.Sorted(slices.Values(body.Archivers)))
 	body.Links = slices.Clone(body.Links)
 	for i, link := range body.Links {
 		body.Links[i] = manifest.Link{A: min(link.A, link.B), B: max(link.A, link.B)}

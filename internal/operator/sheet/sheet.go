@@ -40,19 +40,19 @@ func Text(r io.Reader, limit int) (string, error) {
 
 // Table is the rows below a header.
 type Table struct {
-	// Headings are in lower case, without spaces, hyphens and underscores. A table without a header has none.
-	Headings  []string
+	// Headings is empty in a table without a header.
+	Headings  []Heading
 	separator rune
 	body      string
 }
 
 // Find returns the table below the first row whose headings isHeader accepts.
-func Find(text string, isHeader func(headings []string) bool) (Table, bool) {
+func Find(text string, isHeader func(Table) bool) (Table, bool) {
 	lines := strings.SplitAfterN(text, "\n", headerSearchLines+1)
 	for i, line := range lines[:min(len(lines), headerSearchLines)] {
 		for _, separator := range separators {
 			row, _ := newReader(line, separator).Read()
-			if headings := normalHeadings(row); isHeader(headings) {
+			if headings := readHeadings(row); isHeader(Table{Headings: headings}) {
 				// Blank lines stand in for the skipped ones, so that errors count lines as an editor does.
 				return Table{headings, separator, strings.Repeat("\n", i+1) + strings.Join(lines[i+1:], "")}, true
 			}
@@ -79,25 +79,15 @@ func Bare(text string, columns int) (table Table, first string, line int, ok boo
 	return Table{}, "", 0, false
 }
 
-// Column returns the position of the first of the given headings that the table has, or -1.
-func (t Table) Column(headings ...string) int {
-	for _, heading := range headings {
-		if at := slices.Index(t.Headings, heading); at >= 0 {
-			return at
-		}
-	}
-	return -1
-}
-
 // Row is the cells of one line.
 type Row []string
 
 // Cell returns a cell without surrounding space, or "" if the row has no such column.
-func (r Row) Cell(column int) string {
-	if column < 0 || column >= len(r) {
+func (r Row) Cell(column Column) string {
+	if column.At < 0 || column.At >= len(r) {
 		return ""
 	}
-	return strings.TrimSpace(r[column])
+	return strings.TrimSpace(r[column.At])
 }
 
 // Each visits the rows, but for blank ones, comments and repeats of the header. It adds the line to an error.
@@ -110,12 +100,17 @@ func (t Table) Each(visit func(Row) error) error {
 		} else if err != nil {
 			return err
 		}
-		row, rest := Row(cells), strings.TrimSpace(strings.Join(cells[1:], ""))
-		comment := strings.HasPrefix(row.Cell(0), "# ") || (strings.HasPrefix(row.Cell(0), "#") && rest == "")
-		if row.Cell(0)+rest == "" || comment || slices.Equal(normalHeadings(cells), t.Headings) {
+		first, rest := strings.TrimSpace(cells[0]), strings.TrimSpace(strings.Join(cells[1:], ""))
+		comment := strings.HasPrefix(first, "# ") || (strings.HasPrefix(first, "#") && rest == "")
+		if first+rest == "" || comment || t.isHeader(cells) {
 			continue
 		}
-		if err := visit(row); err != nil {
+		if t.Headings != nil && strings.TrimSpace(strings.Join(cells[min(len(cells), len(t.Headings)):], "")) != "" {
+			err = fmt.Errorf("%d cells under %d headings: head every column, and put quotes round a cell that holds %q", len(cells), len(t.Headings), t.separator)
+		} else {
+			err = visit(cells)
+		}
+		if err != nil {
 			line, _ := r.FieldPos(0)
 			return fmt.Errorf("line %d: %w", line, err)
 		}
@@ -128,12 +123,14 @@ func newReader(text string, separator rune) *csv.Reader {
 	return r
 }
 
-var headingNoise = strings.NewReplacer(" ", "", "_", "", "-", "", "#", "")
+func (t Table) isHeader(cells []string) bool {
+	return slices.EqualFunc(cells, t.Headings, func(cell string, h Heading) bool { return readHeading(cell).Name == h.Name })
+}
 
-func normalHeadings(row []string) []string {
-	headings := make([]string, len(row))
+func readHeadings(row []string) []Heading {
+	headings := make([]Heading, len(row))
 	for i, cell := range row {
-		headings[i] = headingNoise.Replace(strings.ToLower(strings.TrimSpace(cell)))
+		headings[i] = readHeading(cell)
 	}
 	return headings
 }

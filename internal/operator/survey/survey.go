@@ -3,7 +3,11 @@
 package survey
 
 import (
+	"maps"
+	"runtime"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/graph"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
@@ -31,9 +35,13 @@ type Authority struct {
 	Name   string `json:"name"`
 	Agents int    `json:"agents"`
 	Hosts  int    `json:"hosts"`
-	// Tolerates is f: a quorum is left, and tallies are safe, whichever f hosts are faulty.
+	// SafeWith is f: whichever f voting hosts lie, no slot gets two outcomes.
+	SafeWith int `json:"safe_with"`
+	// Tolerates is how many hosts may stop or lie, whichever they are, relays included, and leave the authority deciding.
 	Tolerates int `json:"tolerates"`
-	Standbys  int `json:"standbys"`
+	// StoppedBy is the fewest hosts found whose loss stops it. If they are more than Tolerates + 1, the search was cut short.
+	StoppedBy []string `json:"stopped_by"`
+	Standbys  int      `json:"standbys"`
 	// SinglePoints are the hosts whose loss alone leaves none of the authority's hosts with a quorum.
 	SinglePoints []string `json:"single_points_of_failure"`
 }
@@ -52,7 +60,7 @@ type Outlook struct {
 	Opener string `json:"opener,omitempty"`
 	Hosts  int    `json:"hosts_reached"`
 	Agents int    `json:"agents_reached"`
-	// Spare is how many more voting hosts may stop, whichever they are, if they cut nobody else off.
+	// Spare is how many more hosts may stop, whichever they are, relays included.
 	Spare int `json:"spare"`
 }
 
@@ -62,15 +70,13 @@ type network struct {
 	seats []map[int]int // By authority: agents by host.
 }
 
-// New surveys a network, and the loss of the stopped hosts if there are any. Hosts need no keys.
-func New(body *manifest.Body, stopped []int, newLinks int) Report {
+func newNetwork(body *manifest.Body) network {
 	n := network{Body: body}
 	var edges [][2]int
 	for _, link := range body.Links {
 		edges = append(edges, [2]int{int(link.A), int(link.B)})
 	}
 	n.graph = graph.New(len(body.Hosts), edges)
-	report := Report{Hosts: len(body.Hosts), Links: len(body.Links), Agents: len(body.Agents), CutVertices: []CutVertex{}, Authorities: []Authority{}}
 	for _, a := range body.Authorities {
 		seats := map[int]int{}
 		for _, agent := range a.Voters {
@@ -78,22 +84,52 @@ func New(body *manifest.Body, stopped []int, newLinks int) Report {
 		}
 		n.seats = append(n.seats, seats)
 	}
-	for id, outlook := range n.outlooks() {
-		a := body.Authorities[id]
-		report.Authorities = append(report.Authorities, Authority{a.Name, len(a.Voters), len(n.seats[id]), outlook.Spare, len(a.Openers) - 1, nil})
-	}
-	cuts := n.graph.CutVertices()
-	for _, cut := range cuts {
+	return n
+}
+
+// New surveys a network, and the loss of the stopped hosts if there are any. Hosts need no keys.
+func New(body *manifest.Body, stopped []int, newLinks int) Report {
+	n := newNetwork(body)
+	report := Report{Hosts: len(body.Hosts), Links: len(body.Links), Agents: len(body.Agents), CutVertices: []CutVertex{}}
+	report.Authorities = make([]Authority, len(body.Authorities))
+	n.eachAuthority(func(id int) { report.Authorities[id] = n.authority(id) })
+	for _, cut := range n.graph.CutVertices() {
 		report.CutVertices = append(report.CutVertices, CutVertex{body.Hosts[cut.Node].Name, cut.Size})
-	}
-	for id, hosts := range n.singlePoints(cuts) {
-		report.Authorities[id].SinglePoints = n.names(hosts)
 	}
 	report.NewLinks = n.bestLinks(newLinks)
 	if len(stopped) > 0 {
 		report.Outage = &Outage{n.names(stopped), n.names(n.graph.CutOff(stopped...)), n.outlooks(stopped...)}
 	}
 	return report
+}
+
+func (n network) eachAuthority(do func(id int)) {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for id := range n.Authorities {
+		group.Go(func() error {
+			do(id)
+			return nil
+		})
+	}
+	_ = group.Wait() // Nothing fails.
+}
+
+func (n network) authority(id int) Authority {
+	a, s := &n.Authorities[id], n.newStopper(id, nil)
+	safeWith := manifest.Spare(slices.Collect(maps.Values(n.seats[id])), len(n.seats[id]), len(a.Voters))
+	stoppedBy, atLeast := s.fewest()
+	slices.Sort(stoppedBy)
+	points, down := s.weakest()
+	if down {
+		for host := range n.Hosts {
+			points = append(points, host)
+		}
+	}
+	return Authority{
+		Name: a.Name, Agents: len(a.Voters), Hosts: len(n.seats[id]), SafeWith: safeWith, Tolerates: max(0, atLeast-1),
+		StoppedBy: n.names(stoppedBy), Standbys: len(a.Openers) - 1, SinglePoints: n.names(points),
+	}
 }
 
 func (n network) names(hosts []int) []string {
@@ -117,9 +153,11 @@ func (n network) parts(stopped ...int) []int {
 
 func (n network) outlooks(stopped ...int) []Outlook {
 	part, outlooks := n.parts(stopped...), make([]Outlook, len(n.Authorities))
-	for id := range outlooks {
+	n.eachAuthority(func(id int) {
+		_, atLeast := n.newStopper(id, stopped).fewest()
 		outlooks[id] = n.bestOutlook(id, part)
-	}
+		outlooks[id].Spare = max(0, atLeast-1)
+	})
 	return outlooks
 }
 
@@ -139,14 +177,13 @@ func (n network) bestOutlook(id int, part []int) Outlook {
 func (n network) outlook(id, opener int, part []int) Outlook {
 	a := &n.Authorities[id]
 	o := Outlook{Name: a.Name}
-	var reached []int
 	for host, agents := range n.seats[id] {
 		if part[host] == part[opener] {
-			reached, o.Hosts, o.Agents = append(reached, agents), o.Hosts+1, o.Agents+agents
+			o.Hosts, o.Agents = o.Hosts+1, o.Agents+agents
 		}
 	}
-	if spare := manifest.Spare(reached, len(n.seats[id]), len(a.Voters)); spare >= 0 {
-		o.Opener, o.Spare = n.Hosts[opener].Name, spare
+	if manifest.Supermajority(o.Hosts, len(n.seats[id])) && manifest.Supermajority(o.Agents, len(a.Voters)) {
+		o.Opener = n.Hosts[opener].Name
 	}
 	return o
 }

@@ -6,46 +6,62 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strconv"
 	"strings"
-	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/operator/sheet"
 )
 
-// endHeadings are the headings that people give to a link's two ends.
-var endHeadings = [][2]string{
-	{"a", "b"}, {"from", "to"}, {"source", "target"}, {"src", "dst"}, {"source", "destination"},
-	{"node1", "node2"}, {"nodea", "nodeb"}, {"host1", "host2"}, {"hosta", "hostb"},
-	{"frombus", "tobus"}, {"fbus", "tbus"}, {"bus0", "bus1"},
-}
+// The headings that people give to a link's two ends, its one-way delay and its rate.
+var (
+	endHeadings = [][2]string{
+		{"a", "b"}, {"from", "to"}, {"source", "target"}, {"src", "dst"}, {"source", "destination"},
+		{"node1", "node2"}, {"nodea", "nodeb"}, {"host1", "host2"}, {"hosta", "hostb"},
+		{"frombus", "tobus"}, {"fbus", "tbus"}, {"bus0", "bus1"},
+	}
+	delayHeadings = []string{"delay", "latency", "onewaydelay"}
+	rateHeadings  = []string{"rate", "bandwidth", "bitrate", "linkrate", "linkspeed"}
+)
 
-// columns says where an edge list keeps what. An absent column is -1.
-type columns struct{ a, b, delay, rate int }
+// columns says where an edge list keeps what.
+type columns struct{ a, b, delay, rate sheet.Column }
+
+func ends(table sheet.Table) (a, b sheet.Column, found bool, err error) {
+	for _, names := range slices.Backward(endHeadings) {
+		first, errA := table.Column(names[0])
+		second, errB := table.Column(names[1])
+		if first.At >= 0 && second.At >= 0 {
+			a, b, found, err = first, second, true, cmp.Or(errA, errB)
+		}
+	}
+	return a, b, found, err
+}
 
 // readCSV looks for the header. A file without one must have two columns,
 // since nothing else would say which of them hold the ends.
 func readCSV(text string, d *draft) error {
-	c := columns{b: 1}
-	table, found := sheet.Find(text, func(headings []string) bool {
-		return slices.ContainsFunc(endHeadings, func(ends [2]string) bool {
-			a, b := slices.Index(headings, ends[0]), slices.Index(headings, ends[1])
-			if a >= 0 && b >= 0 {
-				c.a, c.b = a, b
-			}
-			return a >= 0 && b >= 0
-		})
+	var c columns
+	var errEnds, errDelay, errRate error
+	table, found := sheet.Find(text, func(table sheet.Table) (found bool) {
+		c.a, c.b, found, errEnds = ends(table)
+		return found
 	})
 	if !found {
 		var first string
 		var line int
-		if table, first, line, found = sheet.Bare(text, 2); line == 0 {
+		table, first, line, found = sheet.Bare(text, 2)
+		if line == 0 {
 			return errors.New("no links found")
 		} else if !found {
 			return fmt.Errorf(`line %d: no header names the two ends of a link in %.60q: head those columns "a" and "b"`, line, first)
 		}
+		c.b.At = 1
 	}
-	c.delay, c.rate = table.Column("delay"), table.Column("rate")
+	c.delay, errDelay = table.Column(delayHeadings...)
+	c.rate, errRate = table.Column(rateHeadings...)
+	if err := cmp.Or(errEnds, errDelay, errRate); err != nil {
+		return err
+	}
+	d.notes = sheet.Unread(table.Others(c.a, c.b, c.delay, c.rate))
 	names := sheet.Spellings{}
 	return table.Each(func(row sheet.Row) error {
 		return cmp.Or(c.addRow(row, d), names.Add(row.Cell(c.a)), names.Add(row.Cell(c.b)))
@@ -58,33 +74,45 @@ func (c columns) addRow(row sheet.Row, d *draft) error {
 		return fmt.Errorf("a link needs two ends, but the row is %.60q", strings.Join(row, ","))
 	}
 	var link Link
-	var err error
-	if text := row.Cell(c.delay); text != "" {
-		link.HasDelay = true
-		if link.Delay, err = time.ParseDuration(strings.ReplaceAll(text, " ", "")); err != nil || link.Delay < 0 {
-			return fmt.Errorf(`delay %q is not a time with a unit, such as "2.5ms"`, text)
-		}
-	}
-	if text := row.Cell(c.rate); text != "" {
-		if link.Rate, err = ParseRate(text); err != nil {
-			return err
-		}
+	if err := cmp.Or(link.setDelay(row.Cell(c.delay), c.delay.Unit), link.setRate(row.Cell(c.rate), c.rate.Unit)); err != nil {
+		return err
 	}
 	d.addLink(a, b, link)
 	return errors.Join(d.addNode(a, ""), d.addNode(b, ""))
 }
 
-var rateUnits = map[string]float64{"": 1, "k": 1e3, "m": 1e6, "g": 1e9}
+func (l *Link) setDelay(text, unit string) (err error) {
+	if text == "" {
+		return nil
+	}
+	if l.Delay, err = sheet.ReadTime(text, unit); err != nil {
+		return fmt.Errorf("delay %q %w", text, err)
+	}
+	l.HasDelay = true
+	return nil
+}
+
+func (l *Link) setRate(text, unit string) (err error) {
+	if text != "" {
+		l.Rate, err = parseRate(text, unit)
+	}
+	return err
+}
+
+var ratePrefixes = map[string]float64{"": 1, "k": 1e3, "m": 1e6, "g": 1e9}
 
 // ParseRate reads a link rate such as "100Mbit", "1.5 Gbit/s" or "64kbps", in bits a second.
-func ParseRate(text string) (int64, error) {
-	compact := strings.ReplaceAll(text, " ", "")
-	for _, suffix := range []string{"bit", "bit/s", "bps"} {
-		rest, ok := strings.CutSuffix(compact, suffix)
-		number := strings.TrimRight(rest, "kKmMgG")
-		value, err := strconv.ParseFloat(number, 64)
-		bits := math.Round(value * rateUnits[strings.ToLower(rest[len(number):])])
-		if ok && err == nil && bits >= 1 && bits <= 1e15 {
+func ParseRate(text string) (int64, error) { return parseRate(text, "") }
+
+func parseRate(text, unit string) (int64, error) {
+	q, err := sheet.ReadQuantity(text, unit)
+	if err != nil {
+		return 0, fmt.Errorf("rate %q %w", text, err)
+	}
+	for _, suffix := range []string{"bit", "bit/s", "bps", "b/s"} { // A capital B would be bytes.
+		prefix, ok := strings.CutSuffix(strings.NewReplacer("BIT", "bit", "Bit", "bit", "/S", "/s").Replace(q.Unit), suffix)
+		bits := math.Round(q.Number * ratePrefixes[strings.ToLower(prefix)])
+		if ok && bits >= 1 && bits <= 1e15 {
 			return int64(bits), nil
 		}
 	}

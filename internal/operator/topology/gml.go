@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"fmt"
 	"html"
 	"strings"
@@ -30,11 +31,13 @@ func (s *gmlScanner) next() (string, error) {
 		case '[', ']':
 			length = 1
 		case '"':
-			if length = strings.IndexByte(s.rest[1:], '"') + 2; length == 1 {
+			length = strings.IndexByte(s.rest[1:], '"') + 2
+			if length == 1 {
 				return "", fmt.Errorf("line %d: a quote is never closed", s.line)
 			}
 		default:
-			if length = strings.IndexAny(s.rest, " \t\n[]\""); length < 0 {
+			length = strings.IndexAny(s.rest, " \t\n[]\"")
+			if length < 0 {
 				length = len(s.rest)
 			}
 		}
@@ -58,7 +61,7 @@ type gmlList struct {
 func readGML(text string, d *draft) error {
 	s := gmlScanner{rest: text, line: 1}
 	var open []gmlList
-	found := map[string][]element{}
+	found := map[string][]*element{}
 	for {
 		key, err := s.next()
 		switch {
@@ -71,7 +74,10 @@ func readGML(text string, d *draft) error {
 			return d.addDeclared(found["node"], found["edge"])
 		case key == "]" && len(open) > 0:
 			if len(open) == 2 && open[0].key == "graph" {
-				found[open[1].key] = append(found[open[1].key], open[1].element)
+				closed := open[1].element
+				found[open[1].key] = append(found[open[1].key], &closed)
+			} else if len(open) == 3 && open[2].key == "labelgraphics" {
+				open[1].text = cmp.Or(open[1].text, open[2].text)
 			}
 			open = open[:len(open)-1]
 			continue
@@ -95,15 +101,18 @@ func readGML(text string, d *draft) error {
 }
 
 func (l *gmlList) set(key, value string) {
-	value = strings.TrimSpace(html.UnescapeString(strings.Trim(value, `"`)))
+	value = oneLine(html.UnescapeString(strings.Trim(value, `"`)))
 	switch strings.ToLower(key) {
 	case "id":
 		l.id = value
-	case "label":
-		l.label = value
+	case "isgroup":
+		l.isGroup = value != "0"
 	case "source":
 		l.source = value
 	case "target":
 		l.target = value
+	}
+	if field := l.field(key); field != nil {
+		*field = value
 	}
 }

@@ -11,12 +11,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-
-	"github.com/quarantine-mesh/qmesh/internal/format/graph"
 	"time"
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/graph"
 	"github.com/quarantine-mesh/qmesh/internal/operator/sheet"
 )
 
@@ -31,12 +30,14 @@ const (
 // order of their names, numbers first, so the order of a file's rows is of no
 // consequence.
 type Topology struct {
-	// Names holds each node's unique name: a CSV cell, or a GraphML or GML id.
+	// Names holds each node's unique name: a CSV cell, or a GraphML or GML id. AsDrawn names them by label.
 	Names []string
 	// Labels holds each node's label, which may be empty or repeated.
 	Labels []string
 	// Links is sorted, and has each link once.
 	Links []Link
+	// Notes say what in the file had no effect, or not the plain one.
+	Notes []string
 }
 
 // Link joins nodes A and B, where A < B.
@@ -113,6 +114,7 @@ func parse(extension string, r io.Reader) (*Topology, error) {
 type draft struct {
 	labels map[string]string
 	links  map[[2]string]Link
+	notes  []string
 }
 
 func (d *draft) addNode(name, label string) error {
@@ -148,17 +150,49 @@ func (d *draft) addLink(a, b string, l Link) {
 
 // element is a node or an edge of a format that declares its nodes.
 type element struct {
-	line                      int
-	id, label, source, target string
+	line               int
+	id, source, target string
+	label, text, name  string // What it is called, in order of preference.
+	delay, rate        string
+	isGroup            bool // A box drawn round other nodes.
 }
 
+// field returns where an attribute that matters is kept, or nil.
+func (e *element) field(attribute string) *string {
+	attribute = strings.ToLower(attribute)
+	switch {
+	case attribute == "label":
+		return &e.label
+	case attribute == "text":
+		return &e.text
+	case attribute == "name":
+		return &e.name
+	case slices.Contains(delayHeadings, attribute):
+		return &e.delay
+	case slices.Contains(rateHeadings, attribute):
+		return &e.rate
+	}
+	return nil
+}
+
+func oneLine(text string) string { return strings.Join(strings.Fields(text), " ") }
+
 // addDeclared adds nodes, and then edges, which may only name those nodes.
-func (d *draft) addDeclared(nodes, edges []element) error {
+func (d *draft) addDeclared(nodes, edges []*element) error {
+	linked, unread := map[string]bool{}, 0
+	for _, e := range edges {
+		linked[e.source], linked[e.target] = true, true
+	}
 	for _, n := range nodes {
+		if n.isGroup && linked[n.id] {
+			return fmt.Errorf("line %d: an edge ends at the group %q: draw it to a node inside", n.line, cmp.Or(n.label, n.text, n.name, n.id))
+		} else if n.isGroup {
+			continue
+		}
 		if _, seen := d.labels[n.id]; seen {
 			return fmt.Errorf("line %d: node id %q is used twice", n.line, n.id)
 		}
-		if err := d.addNode(n.id, n.label); err != nil {
+		if err := d.addNode(n.id, cmp.Or(n.label, n.text, n.name)); err != nil {
 			return fmt.Errorf("line %d: %w", n.line, err)
 		}
 	}
@@ -171,7 +205,14 @@ func (d *draft) addDeclared(nodes, edges []element) error {
 				return fmt.Errorf("line %d: edge names node %q, which the file does not declare", e.line, end)
 			}
 		}
-		d.addLink(e.source, e.target, Link{})
+		var link Link
+		if errors.Join(link.setDelay(e.delay, ""), link.setRate(e.rate, "")) != nil {
+			unread++
+		}
+		d.addLink(e.source, e.target, link)
+	}
+	if unread > 0 {
+		d.notes = append(d.notes, fmt.Sprintf(`the delay or rate of %d edges was not read: write them with a unit, such as "2ms" and "100Mbit"`, unread))
 	}
 	return nil
 }
@@ -180,7 +221,7 @@ func (d *draft) finish() (*Topology, error) {
 	if len(d.links) == 0 {
 		return nil, errors.New("no links found")
 	}
-	t := &Topology{Names: slices.SortedFunc(maps.Keys(d.labels), compareNames)}
+	t := &Topology{Names: slices.SortedFunc(maps.Keys(d.labels), compareNames), Notes: d.notes}
 	for _, name := range t.Names {
 		t.Labels = append(t.Labels, d.labels[name])
 	}
@@ -204,7 +245,7 @@ func (t *Topology) piecesError(pieces [][]int) error {
 	for i, piece := range pieces[:min(len(pieces), maxPieces)] {
 		fmt.Fprintf(&b, "\n  piece %d (size %d):", i+1, len(piece))
 		for _, v := range piece[:min(len(piece), maxNames)] {
-			fmt.Fprintf(&b, " %q", t.Names[v])
+			fmt.Fprintf(&b, " %q", cmp.Or(t.Labels[v], t.Names[v]))
 		}
 		if len(piece) > maxNames {
 			fmt.Fprintf(&b, " and %d more", len(piece)-maxNames)
