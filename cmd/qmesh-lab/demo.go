@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/demo"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/fleet"
@@ -36,16 +37,24 @@ func newDemoCommand(status *int) *cobra.Command {
 			}
 			defer func() { err = errors.Join(err, console.Close()) }()
 			cmd.Printf("Starting %d hosts, each a process with its own keys and disk.\n", len(s.Mesh.Topology.Names))
-			*status, err = runAndJudge(cmd, s, run.Options{
+			options := run.Options{
 				Out: out, Progress: cmd.OutOrStdout(), Consoles: map[int]string{0: console.Address},
 				Watch: func(ctx context.Context, f *fleet.Fleet, sightings <-chan voting.Sighting) error {
 					return demo.Narrate(ctx, f, sightings, cmd.OutOrStdout())
 				},
-			}, false)
+			}
+			if _, notTerminal := unix.IoctlGetTermios(unix.Stdout, unix.TCGETS); notTerminal == nil {
+				options.Linger = func() error {
+					cmd.Println("The rounds are over. The hosts and their console stay up until you press Ctrl-C.")
+					<-cmd.Context().Done()
+					return nil
+				}
+			}
+			*status, err = runAndJudge(cmd, s, options, false)
 			return err
 		},
 	}
 	cmd.Flags().StringVar(&out, "out", "", "the `folder` for the results (default: a new temporary one)")
-	cmd.Flags().StringVar(&duration, "duration", "20s", "how long to run: give more to look around the console")
+	cmd.Flags().StringVar(&duration, "duration", "20s", "how long to vote; in a terminal, the console then stays until Ctrl-C")
 	return cmd
 }

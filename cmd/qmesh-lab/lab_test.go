@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -13,6 +14,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/hostproc"
 )
@@ -69,6 +72,44 @@ func TestTheDemoCatchesItsCheat(t *testing.T) {
 		}
 	}
 	wantFigures(t, out, 13, 1)
+}
+
+func TestTheDemoKeepsItsConsoleInATerminal(t *testing.T) {
+	t.Parallel()
+	screen, terminal := openTerminal(t)
+	cmd := lab(t, "demo", "--duration", "2s", "--out", t.TempDir())
+	cmd.Stdout = terminal
+	if err := errors.Join(cmd.Start(), terminal.Close()); err != nil {
+		t.Fatal(err)
+	}
+	var console string
+	for lines := bufio.NewScanner(screen); lines.Scan() && !strings.Contains(lines.Text(), "Ctrl-C"); {
+		if address, ok := strings.CutPrefix(strings.TrimSpace(lines.Text()), "Live console: "); ok {
+			console = address
+		}
+	}
+	if page, err := http.Get(console); err != nil || page.Body.Close() != nil || page.StatusCode != http.StatusOK {
+		t.Errorf("after the run, the console at %q gave %v, %v", console, page, err)
+	}
+	// Two seconds are too few for the cheat, so the run misses its goal.
+	if err := cmd.Process.Signal(os.Interrupt); err != nil || cmd.Wait() == nil || cmd.ProcessState.ExitCode() != 3 {
+		t.Errorf("%v; the demo ended with %v", err, cmd.ProcessState)
+	}
+}
+
+func openTerminal(t *testing.T) (screen, terminal *os.File) {
+	screen, err := os.OpenFile("/dev/ptmx", os.O_RDWR|unix.O_NOCTTY, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = screen.Close() })
+	number, numberErr := unix.IoctlGetInt(int(screen.Fd()), unix.TIOCGPTN)
+	unlockErr := unix.IoctlSetPointerInt(int(screen.Fd()), unix.TIOCSPTLCK, 0)
+	terminal, err = os.OpenFile(fmt.Sprint("/dev/pts/", number), os.O_RDWR|unix.O_NOCTTY, 0)
+	if err := errors.Join(numberErr, unlockErr, err); err != nil {
+		t.Fatal(err)
+	}
+	return screen, terminal
 }
 
 func TestTwoLabsShareOneRunThroughFaults(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -91,18 +92,31 @@ func completeSpread(s *run.Spread, ports, start string) error {
 	return nil
 }
 
-// runAndJudge keeps the hosts' logs if asked to, or if anything went wrong.
+// runAndJudge keeps the hosts' logs if asked to, or if anything went wrong. Hosts that linger do so after the verdict.
 func runAndJudge(cmd *cobra.Command, s *scenario.Scenario, options run.Options, keepLogs bool) (status int, err error) {
 	logs := filepath.Join(options.Out, run.LogsFolder)
 	if err := removeLastRun(options.Out); err != nil {
 		return 0, err
 	}
+	judge := sync.OnceValues(func() (int, error) {
+		if len(options.Spread.Machines) > 1 {
+			cmd.Printf("Wrote this machine's record. Pass all machines' folders to \"qmesh-lab check\".\n")
+			return 0, nil
+		}
+		return report.Judge(options.Out, []string{options.Out}, cmd.OutOrStdout())
+	})
+	if linger := options.Linger; linger != nil {
+		options.Linger = func() error {
+			if _, err := judge(); err != nil {
+				return err
+			}
+			return linger()
+		}
+	}
 	if err := run.Run(cmd.Context(), s, options); err != nil {
 		return 0, err
 	}
-	if len(options.Spread.Machines) > 1 {
-		cmd.Printf("Wrote this machine's record. Pass all machines' folders to \"qmesh-lab check\".\n")
-	} else if status, err = report.Judge(options.Out, []string{options.Out}, cmd.OutOrStdout()); err != nil {
+	if status, err = judge(); err != nil {
 		return 0, err
 	}
 	if keepLogs || status != 0 {

@@ -35,7 +35,13 @@ func (m member) fits(deadline time.Duration) bool { return 3*(m.think+3*2*m.dela
 func (j *judge) owed(round plan.Round) (debt, bool) {
 	acting := j.acting(round.Authority, j.plan.Opens(round))
 	d, winnable := j.winnable(round, acting)
-	return d, winnable && j.turnOf(round, acting) == acting
+	holder := j.turnOf(round, acting)
+	if !winnable || holder == acting {
+		return d, winnable
+	}
+	// A healthy standby that has taken the slot for this very round owes it in the acting host's place.
+	d, winnable = j.winnable(round, holder)
+	return d, winnable && j.requests[round.Authority].proposed[proposal{holder, round.Number}]
 }
 
 // winnable reports whether the host, had it opened the round, had a healthy quorum in reach and time to hear it.

@@ -50,13 +50,16 @@ func TestStandbyMustGetASlotWithinTwoTurns(t *testing.T) {
 }
 
 func TestOnlyTheTurnsThatAStandbyAskedForAreNotOwed(t *testing.T) {
-	s := newStory(t, smallMesh)
-	s.doctor = func(r *told) {
-		if r.Number == 2 { // Slot 1003 is the first standby's, 1004 goes on to the acting host, and 1005 is its own.
-			s.propose(r, 1)
+	// Slot 1003, of round 3, is the first standby's. Slot 1004 goes on to the acting host, and 1005 is its own.
+	for _, proposed := range []int{2, 3} {
+		s := newStory(t, smallMesh)
+		s.onRound(proposed, func(r *told) { s.propose(r, 1) })
+		// Having proposed round 3 itself, the standby owes that, and may have claimed its next turn as well.
+		r := s.judge()
+		if s.want(r, nil, figures{"rounds.owed": 9}); r.Rounds[3].Owed != (proposed == 3) {
+			t.Errorf("the standby proposed round %d; round 3 is owed: %v", proposed, r.Rounds[3].Owed)
 		}
 	}
-	s.want(s.judge(), nil, figures{"rounds.owed": 9})
 }
 
 func TestVotesCountedForAnotherMotionAreWrong(t *testing.T) {

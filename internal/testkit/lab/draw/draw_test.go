@@ -35,7 +35,7 @@ func drawn(t *testing.T, seed int64, size string) (string, *plan.Plan) {
 
 func wantBearable(t *testing.T, p *plan.Plan) {
 	t.Helper()
-	effects := rehearse(p)
+	effects := rehearse(p, 0)
 	if share := check.OwedShare(p, effects); share < 0.5 {
 		t.Errorf("seed %d owes %.2f of its rounds", p.Scenario.Seed, share)
 	}

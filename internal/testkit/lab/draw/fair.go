@@ -13,23 +13,37 @@ import (
 const (
 	// leastOwed is a little over half, since witnesses and the times of events that wait are known only in the run.
 	leastOwed = 0.6
-	// witnesses is how many of a host's nearest stand in for its witnesses, whom the manifest draws from among them.
-	witnesses = 5
+	// The manifest, which only the run makes, draws so many witnesses from a pool of each host's nearest.
+	witnesses, witnessPool = 5, 15
 )
 
 // fair reports whether the plan is within what the mesh promises to bear, and will owe enough rounds.
 func fair(p *plan.Plan) bool {
-	effects := rehearse(p)
 	farthest := p.Graph.BFS(0).Order[len(p.Hosts)-1]
-	return 2*slices.Max(p.Graph.BFS(farthest).Distance) <= block.MaxRoute &&
-		!slices.ContainsFunc(p.Authorities, func(a plan.Authority) bool { return !underAThird(p, a, effects) }) &&
-		check.OwedShare(p, effects) >= leastOwed
+	if 2*slices.Max(p.Graph.BFS(farthest).Distance) > block.MaxRoute {
+		return false
+	}
+	rehearsals := 1
+	if slices.ContainsFunc(p.Scenario.Events, func(e scenario.Event) bool { return e.Pick == scenario.PickWitnesses }) {
+		rehearsals = witnessPool
+	}
+	for turn := range rehearsals {
+		effects := rehearse(p, turn)
+		if slices.ContainsFunc(p.Authorities, func(a plan.Authority) bool { return !underAThird(p, a, effects) }) || check.OwedShare(p, effects) < leastOwed {
+			return false
+		}
+	}
+	return true
 }
 
 // rehearse returns the effects that the events will have if no standby takes over.
 // One that waits is taken to last from its earliest start until a period past its earliest end.
-func rehearse(p *plan.Plan) (effects []history.Effect) {
-	picker := p.NewPicker(func(host int) []int { return p.Graph.BFS(host).Order[1 : 1+witnesses] })
+// Each turn takes other hosts of the pool for witnesses.
+func rehearse(p *plan.Plan, turn int) (effects []history.Effect) {
+	picker := p.NewPicker(func(host int) []int {
+		pool := p.Graph.BFS(host).Order[1 : 1+witnessPool]
+		return slices.Concat(pool, pool)[turn : turn+witnesses]
+	})
 	var acting []int
 	for _, a := range p.Authorities {
 		acting = append(acting, a.Hosts[0])

@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
 )
 
 // headStart is how fast a squatter runs its clock, to open each slot before any honest proposer can, its own host's included.
@@ -28,7 +29,7 @@ func (f fastClock) Wall() time.Time {
 	return f.Loop.Wall().Add(headStart)
 }
 
-// squat wants every slot of its authorities for motions of its own. It runs sound rounds in those that the rota
+// squat claims every slot of its authorities for motions of its own. It runs sound rounds in those that the rota
 // gives it. In the others it calls out of turn: with a motion, or with step 2 of a round that had no step 1.
 func squat(c *campaign) {
 	ReportNobody(c.env)
@@ -41,6 +42,13 @@ func squat(c *campaign) {
 }
 
 func (c *campaign) occupy(a tally.Agreement) {
+	// Its serial is above any that the host's own rota will reach.
+	claim := standby.Claim{Authority: a.ID, Incarnation: c.env.Incarnation, Serial: 1<<62 + a.Slot.Number}
+	for ahead := range uint64(2 * len(a.Openers)) {
+		claim.Slots = append(claim.Slots, a.Slot.Number+ahead)
+	}
+	c.env.Net.Flood(nil, core.PortClaim, core.ClassRound, claim.Encode())
+
 	question := tally.Question{ID: fmt.Sprint("squat ", c.env.Self, " ", a.Slot.Number), Options: []string{"yes", "no"}, ValidFor: a.MaxValidity}
 	_, err := c.Node.Rounds.Propose(a.ID, question)
 	if shown := c.Node.Rounds.Shown(a.ID, a.Slot.Number); err == nil || shown != nil && shown.Opener() == c.env.Self {

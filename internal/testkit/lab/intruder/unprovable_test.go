@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -109,11 +110,17 @@ func TestSquatCallsInEverySlotAndSkipsSteps(t *testing.T) {
 		}
 		seen[call.Slot.Number] = true
 	})
+	claims := 0
+	p.listen("c", core.PortClaim, func(packet core.Packet) {
+		if claim, _ := standby.Decode(packet.Payload); packet.Origin == p.Host("x").ID && len(claim.Slots) == 6 {
+			claims++
+		}
+	})
 	p.propose("a", 1)
 	p.start("squat", "x")
 	p.propose("a", 20)
-	if p.wantNoProof(); len(slots) < 19 || unearned == 0 {
-		t.Errorf("the squatter called in %d of 20 slots, %d times with a step that it had not earned", len(slots), unearned)
+	if p.wantNoProof(); claims < 19 || len(slots) < 19 || unearned == 0 {
+		t.Errorf("the squatter claimed %d times, and called in %d of 20 slots, %d times with a step that it had not earned", claims, len(slots), unearned)
 	}
 }
 

@@ -59,9 +59,13 @@ func (r *run) drive(ctx context.Context) (end history.Time, err error) {
 		// Writing hundreds of profiles any earlier would hold up the last rounds.
 		err = r.endProfiles(ctx)
 		r.recordContainment(ctx)
-		err = errors.Join(err, r.lastKill(ctx, saved))
 	}
-	r.fleet.Stop()
+	if r.Linger == nil {
+		if ctx.Err() == nil {
+			err = errors.Join(err, r.lastKill(ctx, saved))
+		}
+		r.fleet.Stop()
+	}
 	r.voting.Wait()
 	r.traffic.Wait()
 	if manifests := r.director.Manifests(); r.Spread.Index < manifestKeepers {

@@ -63,6 +63,8 @@ type Options struct {
 	Progress io.Writer
 	// Consoles holds the address of each host that is to serve its console.
 	Consoles map[int]string
+	// Linger, if not nil, takes the place of the last kill. It is called once the record is saved, and the hosts run until it returns.
+	Linger func() error
 	// Watch, if not nil, runs beside the agents with what they see, until its context ends.
 	Watch func(context.Context, *fleet.Fleet, <-chan voting.Sighting) error
 }
@@ -141,7 +143,10 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (err error) {
 		return err
 	}
 	r.recordLost(where)
-	return history.Save(o.Out, s, r.recorder.Finish(end))
+	if err := history.Save(o.Out, s, r.recorder.Finish(end)); err != nil || o.Linger == nil {
+		return err
+	}
+	return o.Linger()
 }
 
 // layOut places the hosts, and returns the seed of all keys. On several machines it comes from what the
