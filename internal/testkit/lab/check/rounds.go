@@ -246,7 +246,7 @@ func (j *judge) whatHappened(round Round, decided *slot) string {
 		return fmt.Sprintf("failed (%s)", decided.outcomes[0].Reason)
 	case Unopened:
 		for _, p := range slices.Backward(j.record.Proposals) {
-			if p.Round == round.Round && p.Error != "" {
+			if p.Round == round.Round && p.Host == round.Acting && p.Error != "" {
 				return fmt.Sprintf("reached no voter (host %s said: %s)", j.plan.Hosts[p.Host], p.Error)
 			}
 		}

@@ -3,9 +3,11 @@ package emulate
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -18,10 +20,16 @@ import (
 // file without a sync, as the kernel's own write-back would send them.
 const maxUnsynced = 4 << 20
 
+// blockBytes is the least that a file system writes.
+const blockBytes = 4096
+
 // Disk is a disk.FS over the real one. It keeps an open file's unsynced writes
 // in the process's memory, so that SIGKILL loses them as a power cut would.
 // The zero value is a healthy disk. It is safe for concurrent use.
 type Disk struct {
+	// Written, if not nil, counts the bytes that go to the device: each block once for each sync that finds it changed.
+	Written *atomic.Int64
+
 	inner     disk.OS
 	syncDelay atomic.Int64
 	full      atomic.Bool
@@ -69,7 +77,22 @@ func (d *Disk) Commit(write func() error) error {
 		return err
 	}
 	d.stall()
+	if d.Written == nil {
+		return write()
+	}
+	// The embedded store writes whole blocks, to a file of its own.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	before := writtenByThread()
+	defer func() { d.Written.Add(writtenByThread() - before) }()
 	return write()
+}
+
+// writtenByThread returns the bytes that this thread has passed to write calls, or 0 where the kernel does not say.
+func writtenByThread() (written int64) {
+	counts, _ := os.ReadFile("/proc/thread-self/io")
+	_, _ = fmt.Sscanf(string(counts), "rchar: %d\nwchar: %d", new(int64), &written)
+	return written
 }
 
 type file struct {
@@ -77,10 +100,11 @@ type file struct {
 	path  string
 	inner disk.File
 
-	mu       sync.RWMutex
-	size     int64
-	unsynced int      // the bytes in extents
-	extents  []extent // in the order written
+	mu        sync.RWMutex
+	size      int64
+	unsynced  int      // the bytes in extents
+	extents   []extent // in the order written
+	lastBlock int64    // one past the block of the latest byte written, or 0 after a sync
 }
 
 type extent struct {
@@ -95,6 +119,7 @@ func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.size = max(f.size, offset+int64(len(p)))
+	f.count(offset, int64(len(p)))
 	if f.unsynced+len(p) > maxUnsynced {
 		if err := f.writeBack(); err != nil {
 			return 0, err
@@ -103,6 +128,17 @@ func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 	}
 	f.unsynced, f.extents = f.unsynced+len(p), append(f.extents, extent{offset, bytes.Clone(p)})
 	return len(p), nil
+}
+
+// count needs f.mu. Hosts write their files from start to end, so a write can share a block only with the one before it.
+func (f *file) count(offset, length int64) {
+	first, end := offset/blockBytes, (offset+length+blockBytes-1)/blockBytes
+	if first+1 == f.lastBlock {
+		first++
+	}
+	if f.lastBlock = end; f.disk.Written != nil {
+		f.disk.Written.Add((end - first) * blockBytes)
+	}
 }
 
 func (f *file) ReadAt(p []byte, offset int64) (int, error) {
@@ -139,6 +175,7 @@ func (f *file) writeBack() error {
 func (f *file) flush() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.lastBlock = 0
 	return f.writeBack()
 }
 

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -65,4 +66,24 @@ func TestAFullDiskRefusesWritesUntilItHasRoom(t *testing.T) {
 	}
 	d.Set(0, false)
 	must(f.WriteAt([]byte("x"), 0))
+}
+
+func TestWritesCountInBlocksOnceForEachSync(t *testing.T) {
+	d, dir := &Disk{Written: new(atomic.Int64)}, t.TempDir()
+	f, err := d.Open(filepath.Join(dir, "log"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	write := func(offset int64) error {
+		_, err := f.WriteAt(make([]byte, 3000), offset)
+		return err
+	}
+	commit := func() error { return os.WriteFile(filepath.Join(dir, "store"), make([]byte, 5*blockBytes), 0o600) }
+	// Blocks 0 and 1, then 1 and 2, and the store's five.
+	if err := errors.Join(write(0), write(3000), f.Sync(), write(6000), f.Close(), d.Commit(commit)); err != nil {
+		t.Fatal(err)
+	}
+	if blocks := d.Written.Load() / blockBytes; blocks != 9 {
+		t.Errorf("%d blocks were counted", blocks)
+	}
 }

@@ -70,12 +70,13 @@ type Member struct {
 
 type process struct {
 	*hostproc.Process
-	number     int
-	sentBefore int64          // the host's link bytes when it started
-	told       hostproc.State // the last state sent
-	profiled   atomic.Bool
-	halted     atomic.Bool
-	detach     func() // ends the agents of a second face
+	number        int
+	sentBefore    int64          // the host's link bytes when it started
+	writtenBefore int64          // and its disk bytes
+	told          hostproc.State // the last state sent
+	profiled      atomic.Bool
+	halted        atomic.Bool
+	detach        func() // ends the agents of a second face
 }
 
 // Become starts, stops, signals and tells the host's processes whatever it takes to reach a condition.
@@ -158,7 +159,7 @@ func (m *Member) start(c hostproc.Config) (*process, error) {
 	c.Host, c.LogLevel, c.LogBudgetMiB = m.Host, m.fleet.LogLevel, m.fleet.LogBudgetMiB
 	c.CPUSlowdown = m.fleet.Plan.Scenario.Hosts.CPUSlowdown
 	c.Corruptible = slices.ContainsFunc(m.fleet.Plan.Scenario.Events, func(e scenario.Event) bool { return e.Do.IsAttack() })
-	p := &process{number: m.processes, told: c.State, sentBefore: m.fleet.meter.Sent(m.Host), detach: func() {}}
+	p := &process{number: m.processes, told: c.State, sentBefore: m.fleet.meter.Sent(m.Host), writtenBefore: m.fleet.meter.Written(m.Host), detach: func() {}}
 	var err error
 	if p.Process, err = hostproc.Start(c, m.fleet.meter, m.logPath(), func(r hostproc.Report) { m.reported(p, r) }); err != nil {
 		return nil, err

@@ -46,12 +46,13 @@ func (m *Member) sample(ctx context.Context, lead time.Duration) {
 	})
 }
 
-// sampleUsage needs m.mu. A twin's link bytes count as the main process's, since they share a meter.
+// sampleUsage needs m.mu. A twin's link and disk bytes count as the main process's, since they share a meter.
 func (m *Member) sampleUsage(p *process, lead time.Duration) {
 	used := p.Usage()
-	sample := history.Usage{Host: m.Host, Process: p.number, CPU: used.CPU, RSS: used.PeakRSS, DiskBytes: used.DiskBytes}
+	sample := history.Usage{Host: m.Host, Process: p.number, CPU: used.CPU, RSS: used.PeakRSS}
 	if p == m.main {
 		sample.LinkBytes = m.fleet.meter.Sent(m.Host) - p.sentBefore
+		sample.DiskBytes = m.fleet.meter.Written(m.Host) - p.writtenBefore
 	}
 	m.record(func(r *history.Record, now history.Time) {
 		sample.At = now + lead

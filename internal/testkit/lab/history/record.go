@@ -226,7 +226,7 @@ type Crash struct {
 	Detail string
 }
 
-// Usage is what the operating system, and the link emulator, had counted for a process by some time.
+// Usage is what the operating system, and the emulated links and disk, had counted for a process by some time.
 type Usage struct {
 	Host int
 	// Process tells one process of the host from another: the counts start from zero in each.

@@ -49,6 +49,7 @@ func Serve(ctx context.Context) error {
 		return err
 	}
 	s := &server{links: emulate.NewLinks(c.Host, c.State.Peers, meter.counter(c.Host))}
+	s.disk.Written = meter.diskCounter(c.Host)
 	s.attacker = NewAttacker(s.report)
 	options := s.options(c)
 	if c.Corruptible {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"sync/atomic"
-	"syscall"
 	"time"
 	"unsafe"
 
@@ -15,9 +14,8 @@ import (
 
 // Usage is what the operating system says that a process has used.
 type Usage struct {
-	CPU       time.Duration
-	DiskBytes int64 // written
-	PeakRSS   int64 // bytes; 0 once the process has exited
+	CPU     time.Duration
+	PeakRSS int64 // bytes; 0 once the process has exited
 }
 
 // OwnUsage returns the usage of the lab itself, without its hosts.
@@ -29,9 +27,8 @@ func readUsage(pid int) (Usage, error) {
 	if err := unix.ClockGettime(int32(^pid<<3|2), &cpu); err != nil {
 		return Usage{}, err
 	}
-	written, ioErr := procField(pid, "io", "\nwrite_bytes:")
-	peakKiB, statusErr := procField(pid, "status", "\nVmHWM:")
-	return Usage{CPU: time.Duration(cpu.Nano()), DiskBytes: written, PeakRSS: peakKiB << 10}, errors.Join(ioErr, statusErr)
+	peakKiB, err := procField(pid, "status", "\nVmHWM:")
+	return Usage{CPU: time.Duration(cpu.Nano()), PeakRSS: peakKiB << 10}, err
 }
 
 func procField(pid int, file, label string) (value int64, err error) {
@@ -46,14 +43,13 @@ func procField(pid int, file, label string) (value int64, err error) {
 
 // finalUsage leaves out the peak RSS, which the kernel carries over from the lab across exec.
 func finalUsage(state *os.ProcessState) Usage {
-	const blockBytes = 512
-	return Usage{CPU: state.UserTime() + state.SystemTime(), DiskBytes: state.SysUsage().(*syscall.Rusage).Oublock * blockBytes}
+	return Usage{CPU: state.UserTime() + state.SystemTime()}
 }
 
 // meterStride keeps each host's count on its own cache line.
 const meterStride = 64
 
-// Meter counts the bytes that each host writes to its links, in memory shared
+// Meter counts the bytes that each host writes to its links and its disk, in memory shared
 // with the hosts. Reading it wakes no host, and works on one that is paused or dead.
 type Meter struct {
 	file   *os.File
@@ -81,6 +77,14 @@ func mapMeter(file *os.File, hosts int) (*Meter, error) {
 func (m *Meter) counter(host int) *atomic.Int64 {
 	return (*atomic.Int64)(unsafe.Pointer(&m.counts[host*meterStride]))
 }
+
+func (m *Meter) diskCounter(host int) *atomic.Int64 {
+	return (*atomic.Int64)(unsafe.Pointer(&m.counts[host*meterStride+8]))
+}
+
+// Written returns the bytes that all processes that have run as this host have written to disk.
+// The kernel's own count is no use: it charges each small write with the whole of a cached folio, which may be 64 KiB or more.
+func (m *Meter) Written(host int) int64 { return m.diskCounter(host).Load() }
 
 // Sent returns the bytes sent by all processes that have run as this host.
 func (m *Meter) Sent(host int) int64 { return m.counter(host).Load() }

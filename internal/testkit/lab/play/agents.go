@@ -38,7 +38,7 @@ func (p *play) scheduleRounds() {
 				r := plan.Round{Authority: authority, Number: number}
 				p.at(p.plan.Opens(r)+apiTime, func() {
 					if who.Proposes(m.slotOf(r)) {
-						m.ask(r)
+						m.ask(who, r)
 					}
 				})
 				p.at(p.plan.Opens(r)+voting.Review(p.plan), func() { m.review(who, r) })
@@ -57,22 +57,22 @@ func (m *member) review(who proposer, r plan.Round) {
 	})
 	r.Number += ahead
 	if ahead > 0 && r.Number < m.plan.RoundCount(r.Authority) {
-		m.ask(r)
+		m.ask(who, r)
 	}
 }
 
-func (m *member) ask(r plan.Round) {
+func (m *member) ask(who proposer, r plan.Round) {
 	entry := 0
 	m.recorder.Update(func(record *history.Record) {
 		entry, record.Proposals = len(record.Proposals), append(record.Proposals, history.Proposal{Round: r, Slot: m.slotOf(r), Host: m.host, At: m.now()})
 	})
-	m.propose(r, func(err error) {
+	m.propose(who, r, func(err error) {
 		m.recorder.Update(func(record *history.Record) { record.Proposals[entry].Error = err.Error() })
 	})
 }
 
 // propose tries to open a round in its own slot, for as long as a real proposer would.
-func (m *member) propose(r plan.Round, refused func(error)) {
+func (m *member) propose(who proposer, r plan.Round, refused func(error)) {
 	m.main.Do(func(n *node.Node) {
 		id := manifest.AuthorityID(r.Authority)
 		if m.now() > m.plan.Opens(r)+voting.Patience(m.plan) || n.Env.Manifest().Authorities[id].SlotAt(n.Env.Wall()) > m.slotOf(r) {
@@ -80,12 +80,13 @@ func (m *member) propose(r plan.Round, refused func(error)) {
 		}
 		_, err := n.Rounds.ProposeIn(id, m.slotOf(r), tally.Question{ID: r.MotionID(), Payload: []byte(plan.MotionBody), Options: plan.Options})
 		if err == nil {
+			who.Opened(m.slotOf(r))
 			m.saw(voting.Sighting{Kind: scenario.OnOpened, Slot: history.SlotID{Authority: r.Authority, Number: m.slotOf(r)}, Host: m.host})
 			return
 		}
 		refused(err)
 		if busy, ok := errors.AsType[*round.BusyError](err); ok {
-			m.mesh.After(max(busy.RetryAfter, apiTime), func() { m.propose(r, refused) })
+			m.mesh.After(max(busy.RetryAfter, apiTime), func() { m.propose(who, r, refused) })
 		}
 	})
 }

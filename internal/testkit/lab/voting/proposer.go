@@ -92,6 +92,7 @@ func (p *proposer) try(ctx context.Context, round plan.Round) {
 		attempt.Error = err.Error()
 	} else {
 		slot := history.SlotID{Authority: p.authority, Number: opening.GetSlot()}
+		p.standby.Opened(slot.Number)
 		p.Saw(Sighting{Kind: scenario.OnOpened, At: p.Time.Now(), Slot: slot, Host: p.host})
 	}
 	p.Recorder.Update(func(r *history.Record) { r.Proposals = append(r.Proposals, attempt) })

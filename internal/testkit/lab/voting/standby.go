@@ -23,14 +23,17 @@ type Standby struct {
 	acting   int
 	// lastBad is the latest slot with any other tally.
 	lastBad uint64
-	proved  map[int]bool
-	asked   map[uint64]bool
+	// lastSaved is the latest slot with any tally, and savedBy its opener. lastOpened is the latest that this host opened.
+	lastSaved, lastOpened uint64
+	savedBy               int
+	proved                map[int]bool
+	asked                 map[uint64]bool
 }
 
 // NewStandby returns the rule for one of the plan's proposers, whose first round falls in firstSlot.
 func NewStandby(p *plan.Plan, agent int, firstSlot uint64) *Standby {
 	who := p.Agents[agent]
-	return &Standby{plan: p, who: who, lastGood: firstSlot - 1, acting: p.Authorities[who.Authority].Hosts[0], proved: map[int]bool{}, asked: map[uint64]bool{}}
+	return &Standby{plan: p, who: who, lastGood: firstSlot - 1, acting: p.Authorities[who.Authority].Hosts[0], savedBy: -1, proved: map[int]bool{}, asked: map[uint64]bool{}}
 }
 
 // Patience is how long a proposer tries to open a round. It gives up within the slot, so that the next is never held up.
@@ -40,6 +43,9 @@ func Patience(p *plan.Plan) time.Duration { return p.Scenario.Voting.Period * 3 
 func (s *Standby) Learned(slot uint64, verdict history.Verdict) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if verdict.State == history.Saved && slot > s.lastSaved {
+		s.lastSaved, s.savedBy = slot, verdict.Motion.Opener
+	}
 	if slot > s.lastGood && s.satisfies(verdict) {
 		s.lastGood, s.acting = slot, verdict.Motion.Opener
 	} else if slot > s.lastGood && verdict.State == history.Saved {
@@ -61,6 +67,13 @@ func (s *Standby) satisfies(verdict history.Verdict) bool {
 	return verdict.Winner != "" || 2*max(counts[plan.Yes], counts[plan.No]) <= len(votes)
 }
 
+// Opened says that this proposer's round was opened in a slot.
+func (s *Standby) Opened(slot uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lastOpened = max(s.lastOpened, slot)
+}
+
 // Proved takes a proof against a host.
 func (s *Standby) Proved(host int) {
 	s.mu.Lock()
@@ -68,8 +81,9 @@ func (s *Standby) Proved(host int) {
 	s.proved[host] = true
 }
 
-// Proposes reports whether to propose a slot's round at its opening. The host that saved last does, or if that is
-// quarantined, the first that is not; unless it has proposed the round ahead.
+// Proposes reports whether to propose a slot's round at its opening. Every host that may be acting does,
+// unless it has proposed the round ahead: those that opened the last slot, saved the last tally and saved the
+// last good one, or if that one is quarantined, the first that is not.
 func (s *Standby) Proposes(slot uint64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -77,7 +91,7 @@ func (s *Standby) Proposes(slot uint64) bool {
 	if first := slices.IndexFunc(hosts, func(host int) bool { return !s.proved[host] }); s.proved[acting] && first >= 0 {
 		acting = hosts[first]
 	}
-	return acting == s.who.Host && !s.asked[slot]
+	return (acting == s.who.Host || s.savedBy == s.who.Host || s.lastOpened+1 == slot) && !s.asked[slot]
 }
 
 // Review is how far into each slot a proposer calls ProposesAhead.
