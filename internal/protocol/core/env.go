@@ -46,9 +46,9 @@ type Env struct {
 	Ports [NumPorts]func(Packet)
 	// ReceiveFrame takes each frame that a neighbour wrote, and may keep it. The relay sets it.
 	ReceiveFrame func(from HostID, frame []byte)
-	// SteerReplies, which gather sets, tells the relay whether a flood on PortGather holds replies. If
-	// so, onward is the hosts for which they are still of use, among this one and its neighbours.
-	SteerReplies func(payload []byte) (onward wire.Bits, replies bool)
+	// Steer, which gather sets, narrows a flood on PortGather to the hosts that need it, among this one and its
+	// neighbours. An empty set drops a flood of replies, and leaves any other to its scope.
+	Steer func(origin HostID, payload []byte) (onward wire.Bits, replies bool)
 	// CatchUp lists what this host must still learn before it votes or answers.
 	CatchUp CatchUp
 

@@ -61,7 +61,9 @@ func TestNeighbourThatChallengesWithoutEndGetsOnlyItsOwnShare(t *testing.T) {
 	w := newWorld(t, sim.Layout("a-b b-c"), 1)
 	challenge := witness.Challenge{Incarnation: w.Hosts[1].Node.Env.Incarnation, Brief: true, Heights: []uint64{1}}
 	one, _ := w.answers(core.Path{2, 1}, challenge.Encode())
-	w.Hosts[2].Do(func(n *node.Node) { n.Env.Net.Send(core.Path{2, 1}, core.PortWitness, core.ClassMessage, challenge.Encode()) })
+	w.Hosts[2].Do(func(n *node.Node) {
+		n.Env.Net.Send(core.Path{2, 1}, core.PortWitness, core.ClassMessage, challenge.Encode())
+	})
 	before := w.Link(1, 2).Bytes
 	if size, _ := w.answers(core.Path{0, 1}, slices.Repeat([][]byte{challenge.Encode()}, 1000)...); size == 0 || size > 64*one {
 		t.Errorf("1000 challenges got %d bytes, and one gets %d", size, one)

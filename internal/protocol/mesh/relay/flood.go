@@ -43,11 +43,11 @@ type course struct {
 	replies bool
 }
 
-// steer returns a flood's course. That of replies is gather's to say, and is empty once they are of no use.
-func (r *Relay) steer(scope wire.Bits, port core.Port, payload []byte) course {
-	if port == core.PortGather && r.env.SteerReplies != nil {
-		if onward, replies := r.env.SteerReplies(payload); replies {
-			return course{onward, true}
+// steer returns a flood's course. That of replies is empty once they are of no use.
+func (r *Relay) steer(entry *block.Entry, scope wire.Bits, payload []byte) course {
+	if entry.Port() == core.PortGather && r.env.Steer != nil {
+		if onward, replies := r.env.Steer(entry.Origin(), payload); replies || len(onward) > 0 {
+			return course{onward, replies}
 		}
 	}
 	return course{onward: scope}
@@ -55,13 +55,28 @@ func (r *Relay) steer(scope wire.Bits, port core.Port, payload []byte) course {
 
 func (c course) ended() bool { return c.replies && len(c.onward) == 0 }
 
-// outlived reports whether a queued packet is a flood of replies that has waited until it is of no use.
-func (r *Relay) outlived(it *item, now time.Duration) bool {
-	if now-it.queuedAt < r.pacing.Bulk || !it.Flooded {
+// needless reports whether a queued flood has meanwhile come from that neighbour too, or holds only replies that are of no more use.
+func (r *Relay) needless(l *link, it *item, now time.Duration) bool {
+	if !it.Flooded {
+		return false
+	}
+	if l.crossed.has(it.Entry.Hash()) {
+		return true
+	}
+	if now-it.queuedAt < r.pacing.Bulk {
 		return false
 	}
 	f, _ := block.ReadFlood(it.Raw) // No malformed flood is queued.
-	return r.steer(f.Scope, it.Entry.Port(), f.Payload).ended()
+	return r.steer(&it.Entry, f.Scope, f.Payload).ended()
+}
+
+// repeats reports whether a flood from a neighbour has been seen. If so, a copy that waits for that neighbour can be dropped.
+func (r *Relay) repeats(l *link, hash *keys.Hash) bool {
+	seen := r.floods.seen.has(hash)
+	if seen && l.queue.bytes > 0 {
+		l.crossed.add(hash)
+	}
+	return seen
 }
 
 // Flood implements core.Net.
@@ -71,7 +86,7 @@ func (r *Relay) Flood(scope wire.Bits, port core.Port, class core.Class, payload
 		return false
 	}
 	packet := r.SignFlood(scope, port, class, payload)
-	return r.spread(&packet, r.steer(scope, port, payload), r.env.Self, s.charge(r.env.Self, now, &packet))
+	return r.spread(&packet, r.steer(&packet.Entry, scope, payload), r.env.Self, s.charge(r.env.Self, now, &packet))
 }
 
 // SignFlood makes the host's next flood, without sending it.
@@ -119,7 +134,7 @@ func (r *Relay) takeFloods(in *incoming, now time.Duration) {
 			r.report(l, in.ForgedFlood(a.run, &a.Envelope))
 			continue
 		}
-		if r.floods.seen.has(a.packet.Entry.Hash()) {
+		if r.repeats(l, a.packet.Entry.Hash()) {
 			continue // An earlier frame of the batch had it too.
 		}
 		// The copy lets go of the frame, which would otherwise stay for as long as any queue or core holds the flood.
@@ -147,7 +162,7 @@ func (r *Relay) admitLater(from core.HostID, held []arrival) {
 // screen adds a flood to the batch, unless there is a cheaper reason to drop it.
 func (r *Relay) screen(in *incoming, run int, p *block.Packet, now time.Duration) {
 	l, b, hash := in.from, &r.batch, p.Entry.Hash()
-	if r.floods.seen.has(hash) {
+	if r.repeats(l, hash) {
 		return
 	}
 	if !r.carriesFloods(l.peer, p.Entry.Class()) || r.env.Standing.Quarantined(p.Entry.Origin()) {
@@ -166,7 +181,7 @@ func (r *Relay) screen(in *incoming, run int, p *block.Packet, now time.Duration
 			return
 		}
 	}
-	a.course = r.steer(a.Scope, p.Entry.Port(), a.Payload)
+	a.course = r.steer(&p.Entry, a.Scope, a.Payload)
 	if a.ended() {
 		r.stats.Stale++
 		return

@@ -178,7 +178,7 @@ func (r *Relay) fill(l *link, now time.Duration) (full bool) {
 		}
 		start := len(r.picked)
 		r.picked = l.queue.pop(r.picked)
-		if r.outlived(r.picked[start], now) {
+		if r.needless(l, r.picked[start], now) {
 			r.stats.Stale++
 			give(&r.spare.items, r.picked[start])
 			r.picked = r.picked[:start]
@@ -191,6 +191,9 @@ func (r *Relay) fill(l *link, now time.Duration) (full bool) {
 			r.ticketed[group] = true
 			size += group.Size()
 		}
+	}
+	if l.queue.bytes == 0 {
+		l.crossed.forget()
 	}
 	if len(r.picked) == 0 {
 		return false

@@ -46,7 +46,7 @@ type Stats struct {
 	// Packets were dropped for a full queue, a link that was down, a bad route or
 	// a forgery, for being replays, for an origin over its flood rate, or by containment.
 	Overflowed, Unroutable, Rejected, Replayed, Limited, Contained uint64
-	// Stale floods held only replies that were of no more use.
+	// Stale floods were dropped as needless: their replies were of no more use, or the neighbour had them.
 	Stale uint64
 }
 
@@ -103,6 +103,8 @@ type link struct {
 	queue    queue
 	brake    brake
 	pushBack pushBack
+	// crossed holds the floods that the neighbour has sent too, since the queue was last empty.
+	crossed recent
 	// budget is the size of a full frame, which follows the link's speed.
 	budget int
 	// blocked says that a LinkDrained is due. filledAt is when a full frame caused that, or 0.

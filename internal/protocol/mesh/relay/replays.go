@@ -19,6 +19,11 @@ func mark(hash *keys.Hash) uint64 { return binary.LittleEndian.Uint64(hash[:]) }
 
 func (r *recent) has(hash *keys.Hash) bool { return r.young[mark(hash)] || r.old[mark(hash)] }
 
+func (r *recent) forget() {
+	clear(r.young)
+	clear(r.old)
+}
+
 // add reports whether it had to forget a generation first.
 func (r *recent) add(hash *keys.Hash) (forgot bool) {
 	if forgot = len(r.young) >= generation; forgot {

@@ -70,8 +70,7 @@ func (s *Series) Call(request Request) *Call {
 	if len(request.Voters) > 0 {
 		c.awaitReplies(atlas)
 	}
-	c.message.Lasts = s.left()
-	env.Net.Flood(c.scope(atlas), core.PortGather, core.ClassRound, c.message.Encode())
+	c.flood()
 	c.sendByBypasses()
 	return c
 }
@@ -89,7 +88,6 @@ func (c *Call) awaitReplies(atlas *route.Atlas) {
 		s.tree, c.message.Flood = g.nameTree(atlas, e, c.message.Audience), slices.Clone(e.unrouted)
 	}
 	s.last, s.calls = c, s.calls+1
-	c.message.Manifest, c.message.Tree = s.tree.manifest, s.tree.code
 	// In the second half of a series there is no time for a timeout.
 	c.message.FloodAll = e.flooding() || s.left() < s.span()/2
 	c.timer = g.env.After(c.timeout(), c.list)
@@ -103,16 +101,23 @@ func (c *Call) awaitReplies(atlas *route.Atlas) {
 	})
 }
 
-// scope returns the hosts that carry a call. Each pays a frame and a signature check, so while all is well the tree's hosts do.
-func (c *Call) scope(atlas *route.Atlas) wire.Bits {
-	s, e := c.series, c.series.electorate
-	calm := !e.flooding() && !c.message.FloodAll && len(e.unrouted) == 0 && c.message.Attempt == 0
-	if calm && s.tree != nil && s.tree.holds(c.message.Audience) {
-		return s.tree.hosts
+// flood sends the call or its list. Each host that carries it pays a frame and
+// a signature check, so while all is well it keeps to the tree.
+func (c *Call) flood() {
+	g, s, e, m := c.g, c.series, c.series.electorate, &c.message
+	m.Age, m.Lasts = c.age(), s.left()
+	if s.tree != nil {
+		m.Manifest, m.Tree = s.tree.manifest, s.tree.code
+		calm := !e.flooding() && !m.FloodAll && len(e.unrouted) == 0 && m.Attempt == 0
+		m.DownTree = calm && s.tree.holds(m.Audience)
 	}
-	among := slices.Clone(c.message.Audience)
-	among.Add(int(c.g.env.Self))
-	return atlas.Scope(among, nil)
+	var scope wire.Bits
+	if !m.DownTree {
+		among := slices.Clone(m.Audience)
+		among.Add(int(g.env.Self))
+		scope = g.atlases.Current().Scope(among, nil)
+	}
+	g.env.Net.Flood(scope, core.PortGather, core.ClassRound, m.Encode())
 }
 
 // Stop ends the lists. Late replies are still passed on.
@@ -149,12 +154,12 @@ func (c *Call) list() {
 		return // A reply may yet fail its check.
 	}
 	m.Attempt++
-	m.Audience, m.Flood, m.Lasts, m.Patience = route.SetOf(missing), nil, s.left(), c.timeout()/2
+	m.Audience, m.Flood, m.Patience = route.SetOf(missing), nil, c.timeout()/2
 	// Voters that are still thinking after a third of the time could not afford another list.
 	m.FloodAll = s.electorate.flooding() || s.left() < s.span()*2/3
 	c.g.stats.Retries++
 	env.Log.Debug("replies are missing", "authority", m.Authority, "step", c.step, "list", m.Attempt, "after", c.age(), "missing", len(missing))
-	env.Net.Flood(c.scope(c.g.atlases.Current()), core.PortGather, core.ClassRound, m.Encode())
+	c.flood()
 }
 
 func (c *Call) wants(voter core.HostID) bool {
@@ -198,7 +203,7 @@ func (g *Gatherer) take(p core.Packet, b *Bundle, e *Entry) {
 	if !asked {
 		return
 	}
-	c.noteArrival(p, b.Held)
+	c.noteArrival(p, e.Held)
 	content, _ := e.split()
 	id := keys.Sum(content)
 	if len(sent) < maxRepliesEach && !slices.Contains(sent, id) {

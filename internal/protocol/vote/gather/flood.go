@@ -44,7 +44,7 @@ func (in *Incoming) flood() {
 	if onItsWay || in.floods == maxFloodsEach || slices.Contains(g.outbox.waiting, in) {
 		return
 	}
-	g.outbox.waiting = append(g.outbox.waiting, in)
+	in.held, g.outbox.waiting = g.env.Now()-in.heardAt, append(g.outbox.waiting, in)
 	g.floodSoon()
 }
 
@@ -139,14 +139,22 @@ func (s *sides) fit(atlas *route.Atlas, self int) {
 	}
 }
 
-// steer implements core.Env.SteerReplies. A bundle goes on only towards callers that may still want one of its replies.
-func (g *Gatherer) steer(payload []byte) (onward wire.Bits, replies bool) {
-	if len(payload) == 0 || payload[0] != KindReplies {
-		return nil, false
+// steer implements core.Env.Steer.
+func (g *Gatherer) steer(origin core.HostID, payload []byte) (onward wire.Bits, replies bool) {
+	if len(payload) > 0 && payload[0] == KindReplies {
+		return g.towardsCallers(payload), true
 	}
+	if call, err := DecodeCall(payload); err == nil && call.DownTree {
+		return g.placeIn(origin, &call).family, false
+	}
+	return nil, false
+}
+
+// towardsCallers returns the hosts that a bundle goes on to: those that lead to a caller that may still want one of its replies.
+func (g *Gatherer) towardsCallers(payload []byte) (onward wire.Bits) {
 	s, b := &g.sides, &g.sides.scratch
 	if b.Decode(payload) != nil {
-		return nil, true
+		return nil
 	}
 	s.fit(g.atlases.Current(), int(g.env.Self))
 	last := -1
@@ -161,7 +169,7 @@ func (g *Gatherer) steer(payload []byte) (onward wire.Bits, replies bool) {
 			onward.Add(v)
 		}
 	}
-	return onward, true
+	return onward
 }
 
 // isOver reports whether this host knows, from the caller itself, that a reply is of no more use.

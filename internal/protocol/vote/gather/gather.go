@@ -62,7 +62,7 @@ func New(env *core.Env) *Gatherer {
 		calls: map[Tag]*Call{}, electorates: map[manifest.AuthorityID]*electorate{}, callers: map[core.HostID]*caller{},
 	}
 	g.balance.ready = env.CatchUp.Need("reply trees")
-	env.Ports[core.PortGather], env.SteerReplies = g.receive, g.steer
+	env.Ports[core.PortGather], env.Steer = g.receive, g.steer
 	env.LinkUp.Watch(func(peer core.HostID) { g.evidence.down.Remove(int(peer)) })
 	env.LinkDown.Watch(func(peer core.HostID) { g.evidence.down.Add(int(peer)) })
 	env.Started.Watch(g.prepare)

@@ -36,8 +36,8 @@ type CallMessage struct {
 	// Number rises from call to call within the incarnation. Ends is that of an earlier call which needs no more replies, or 0.
 	Number, Ends uint64
 	Authority    manifest.AuthorityID
-	// Lasts is how much longer replies are of use.
-	Lasts time.Duration
+	// Age is how long ago the call was made, and Lasts how much longer replies are of use.
+	Age, Lasts time.Duration
 	// Attempt is 0 in the call, and counts its lists.
 	Attempt  int
 	Audience wire.Bits
@@ -50,6 +50,8 @@ type CallMessage struct {
 	// A host that is not in it replies along the way that the call came.
 	Manifest uint64
 	Tree     []byte
+	// DownTree keeps the call itself to the links of Tree.
+	DownTree bool
 	Expect   Template
 	Payload  []byte
 }
@@ -61,6 +63,7 @@ func (c *CallMessage) Encode() []byte {
 	w.Uint(c.Number)
 	w.Uint(c.Ends)
 	wire.PutID(&w, c.Authority)
+	putSpan(&w, c.Age)
 	putSpan(&w, c.Lasts)
 	w.Count(c.Attempt)
 	w.Bytes(c.Audience)
@@ -69,6 +72,7 @@ func (c *CallMessage) Encode() []byte {
 	putSpan(&w, c.Patience)
 	w.Uint(c.Manifest)
 	w.Bytes(c.Tree)
+	w.Bool(c.DownTree)
 	w.Text(string(c.Expect.Purpose))
 	w.Bytes(c.Expect.Prefix)
 	w.Bytes(c.Payload)
@@ -80,9 +84,9 @@ func DecodeCall(data []byte) (CallMessage, error) {
 	r := readerOf(data, KindCall)
 	c := CallMessage{
 		Incarnation: core.ReadIncarnation(r), Number: r.Uint(), Ends: r.Uint(), Authority: wire.ID[manifest.AuthorityID](r),
-		Lasts: readSpan(r), Attempt: r.Below(maxLists + 1), Audience: r.Bits(manifest.MaxHosts),
+		Age: readSpan(r), Lasts: readSpan(r), Attempt: r.Below(maxLists + 1), Audience: r.Bits(manifest.MaxHosts),
 		FloodAll: r.Bool(), Flood: r.Bits(manifest.MaxHosts), Patience: readSpan(r), Manifest: r.Uint(), Tree: r.Bytes(maxTreeBytes),
-		Expect:  Template{Purpose: keys.Purpose(r.Text(maxTemplateBytes)), Prefix: r.Bytes(maxTemplateBytes)},
+		DownTree: r.Bool(), Expect: Template{Purpose: keys.Purpose(r.Text(maxTemplateBytes)), Prefix: r.Bytes(maxTemplateBytes)},
 		Payload: r.Bytes(MaxPayload),
 	}
 	return c, r.Finish()
@@ -116,25 +120,25 @@ const (
 	numForms
 )
 
-// Entry is one reply in a bundle. A signed share takes 58 bytes.
+// Entry is one reply in a bundle. A signed share takes about 59 bytes.
 type Entry struct {
 	Caller core.HostID
 	Tag    Tag
-	Form   Form
-	Data   []byte
+	// Held is how long the voter took over the reply.
+	Held time.Duration
+	Form Form
+	Data []byte
 }
 
 // entryOverhead is the most that an Entry adds to its data.
-const entryOverhead = 12
+const entryOverhead = 16
 
 // Bundle is replies of one voter: one if it is routed, and all that were waiting if it is flooded.
 type Bundle struct {
 	// Manifest and Incarnation are those of the statements that travel in part.
 	Manifest    uint64
 	Incarnation core.Incarnation
-	// Held is how long the voter took over a routed reply.
-	Held    time.Duration
-	Entries []Entry
+	Entries     []Entry
 	// Signature is empty unless an entry is Batched.
 	Signature []byte
 }
@@ -144,10 +148,10 @@ func (b *Bundle) Encode() []byte {
 	w := append(make(wire.Writer, 0, 128+96*len(b.Entries)), KindReplies)
 	w.Uint(b.Manifest)
 	b.Incarnation.Put(&w)
-	putSpan(&w, b.Held)
 	wire.PutList(&w, b.Entries, func(w *wire.Writer, e Entry) {
 		wire.PutID(w, e.Caller)
 		w.Raw(e.Tag[:])
+		putSpan(w, e.Held)
 		w.Byte(byte(e.Form))
 		w.Bytes(e.Data)
 	})
@@ -158,11 +162,11 @@ func (b *Bundle) Encode() []byte {
 // Decode reads what Encode wrote. It uses the memory of the last Entries again.
 func (b *Bundle) Decode(data []byte) error {
 	r := readerOf(data, KindReplies)
-	b.Manifest, b.Incarnation, b.Held, b.Entries = r.Uint(), core.ReadIncarnation(r), readSpan(r), b.Entries[:0]
+	b.Manifest, b.Incarnation, b.Entries = r.Uint(), core.ReadIncarnation(r), b.Entries[:0]
 	for n := r.Count(maxInBundle); n > 0 && r.Err() == nil; n-- {
 		e := Entry{Caller: wire.ID[core.HostID](r)}
 		r.Fill(e.Tag[:])
-		e.Form, e.Data = Form(r.Below(int(numForms))), r.Bytes(MaxPayload)
+		e.Held, e.Form, e.Data = readSpan(r), Form(r.Below(int(numForms))), r.Bytes(MaxPayload)
 		b.Entries = append(b.Entries, e)
 	}
 	b.Signature = r.Bytes(len(keys.Signature{}))

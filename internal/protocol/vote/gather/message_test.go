@@ -35,14 +35,14 @@ func TestMessagesHaveTheirPublishedEncoding(t *testing.T) {
 		Audience: []byte{8}, Flood: []byte{8}, Patience: 40 * time.Millisecond,
 		Manifest: 1, Tree: encodeTree(m, 0, viaTwo, hostsJoining(viaTwo, []byte{8})), Payload: []byte("hi"),
 	}
-	if got := hex.EncodeToString(call.Encode()); got != "0102000000000000000905040064010108000108280101060000026869" {
+	if got := hex.EncodeToString(call.Encode()); got != "01020000000000000009050400006401010800010828010106000000026869" {
 		t.Errorf("call is %s", got)
 	}
-	if got := routeInTree(m, 0, call.Tree, 3); !slices.Equal(got, core.Path{3, 2, 0}) {
+	if got := findPlace(m, 0, call.Tree, 3).route; !slices.Equal(got, core.Path{3, 2, 0}) {
 		t.Errorf("named route is %v", got)
 	}
-	reply := Bundle{Manifest: 1, Incarnation: core.Incarnation{Number: 3, Nonce: 7}, Held: 3 * time.Millisecond, Entries: []Entry{{Tag: call.Tag(), Data: []byte("ok")}}}
-	if got := hex.EncodeToString(reply.Encode()); got != "02010300000000000000070301000e000000000000026f6b00" {
+	reply := Bundle{Manifest: 1, Incarnation: core.Incarnation{Number: 3, Nonce: 7}, Entries: []Entry{{Tag: call.Tag(), Held: 3 * time.Millisecond, Data: []byte("ok")}}}
+	if got := hex.EncodeToString(reply.Encode()); got != "020103000000000000000701000e00000000000300026f6b00" {
 		t.Errorf("reply is %s", got)
 	}
 }
@@ -63,7 +63,7 @@ func FuzzAnyBytesDecodeSafely(f *testing.F) {
 		for i := range replies.Entries {
 			Template{Purpose: core.PurposeBallot}.restore(1, &replies, &replies.Entries[i])
 		}
-		path := routeInTree(m, 0, data, 3)
+		path := findPlace(m, 0, data, 3).route
 		for i := 1; i < len(path); i++ {
 			if !m.Linked(path[i-1], path[i]) {
 				t.Errorf("route %v leaves the mesh's links", path)

@@ -42,6 +42,8 @@ type arrivals struct {
 	floodedAt map[core.HostID]time.Duration
 	// took holds the age at each reply by the tree, and held the voter's own part of it.
 	took, held []time.Duration
+	// trips holds the time that each voter's first reply, and the call before it, spent on the way.
+	trips []time.Duration
 	// lasted is the age at which the call had the replies that it needed.
 	lasted   time.Duration
 	needed   int
@@ -57,7 +59,10 @@ func (c *Call) noteArrival(p core.Packet, held time.Duration) {
 		return // The voter stays silent by every other way, and so keeps its bypass.
 	}
 	first := !c.heard.Has(v)
-	c.heard.Add(v)
+	if first {
+		c.heard.Add(v)
+		c.trips = append(c.trips, max(0, age-held))
+	}
 	switch {
 	case p.Flooded && first:
 		if c.floodedAt == nil {
@@ -77,6 +82,15 @@ func (c *Call) noteArrival(p core.Packet, held time.Duration) {
 			c.passed.Add(v)
 		}
 	}
+}
+
+// RoundTrip returns the median time that the replies so far, and the call before them, spent on the way.
+func (c *Call) RoundTrip() time.Duration {
+	if len(c.trips) == 0 {
+		return 0
+	}
+	slices.Sort(c.trips)
+	return c.trips[len(c.trips)/2]
 }
 
 func (c *Call) enterFloodMode() {

@@ -27,7 +27,7 @@ func hostsJoining(t graph.Tree, ends wire.Bits) (hosts wire.Bits) {
 // encodeTree writes the part of t that holds the needed hosts.
 func encodeTree(m *manifest.Manifest, root core.HostID, t graph.Tree, needed wire.Bits) []byte {
 	var code wire.Bits
-	walkTree(m, root, root, func(bit int, parent, host core.HostID) bool {
+	walkTree(m, root, func(bit int, parent, host core.HostID) bool {
 		child := needed.Has(int(host)) && t.Parent[host] == int(parent)
 		if child {
 			code.Add(bit)
@@ -37,37 +37,56 @@ func encodeTree(m *manifest.Manifest, root core.HostID, t graph.Tree, needed wir
 	return code
 }
 
-// routeInTree returns the path from a host up to the root, or nil if the tree leaves the host out.
-func routeInTree(m *manifest.Manifest, root core.HostID, code wire.Bits, from core.HostID) core.Path {
-	return walkTree(m, root, from, func(bit int, _, _ core.HostID) bool { return code.Has(bit) })
+// place is where a host is in one tree. Both route and family are empty if the tree leaves it out.
+type place struct {
+	manifest uint64
+	code     []byte
+	// route leads up to the root. family holds the host and its children.
+	route  core.Path
+	family wire.Bits
 }
 
-// walkTree walks until it enters goal, and returns the path from there to the root.
-func walkTree(m *manifest.Manifest, root, goal core.HostID, isChild func(bit int, parent, host core.HostID) bool) core.Path {
+func findPlace(m *manifest.Manifest, root core.HostID, code wire.Bits, self core.HostID) place {
+	p, parents := place{manifest: m.Number, code: code}, make([]core.HostID, len(m.Hosts))
+	walkTree(m, root, func(bit int, parent, host core.HostID) bool {
+		if !code.Has(bit) {
+			return false
+		}
+		parents[host] = parent
+		if parent == self || host == self {
+			p.family.Add(int(self))
+			p.family.Add(int(host))
+		}
+		return true
+	})
+	if self != root && len(p.family) > 0 {
+		p.route = core.Path{self}
+		for host := self; host != root; host = parents[host] {
+			p.route = append(p.route, parents[host])
+		}
+	}
+	return p
+}
+
+func walkTree(m *manifest.Manifest, root core.HostID, isChild func(bit int, parent, host core.HostID) bool) {
 	if !m.Active(root) {
-		return nil
+		return
 	}
 	entered, bit := make([]bool, len(m.Hosts)), -1
-	var visit func(parent core.HostID) core.Path
-	visit = func(parent core.HostID) core.Path {
+	var visit func(parent core.HostID)
+	visit = func(parent core.HostID) {
 		entered[parent] = true
 		for _, host := range m.Neighbours(parent) {
 			if entered[host] {
 				continue
 			}
-			if bit++; !isChild(bit, parent, host) {
-				continue
-			}
-			if host == goal {
-				return core.Path{host, parent}
-			}
-			if path := visit(host); path != nil {
-				return append(path, parent)
+			bit++
+			if isChild(bit, parent, host) {
+				visit(host)
 			}
 		}
-		return nil
 	}
-	return visit(root)
+	visit(root)
 }
 
 // quorumPercent is the share of the voters that a call needs.

@@ -1,6 +1,7 @@
 package gather
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -27,6 +28,8 @@ type caller struct {
 	// floods is what this host may flood for it as an opener, by authority. servedAt is when it last had a spare turn.
 	floods   map[manifest.AuthorityID]pace.Allowance
 	servedAt time.Duration
+	// place is this host's in the caller's last tree.
+	place place
 }
 
 type heardCall struct {
@@ -69,7 +72,9 @@ type Incoming struct {
 	reply           []byte
 	answered        bool
 	heardAt, sentAt time.Duration
-	floodAtOnce     bool
+	// held is how long after heardAt the last copy was ready to leave.
+	held        time.Duration
+	floodAtOnce bool
 	// floods counts the times that the reply was flooded, the last of them at floodedAt.
 	floods    int
 	floodedAt time.Duration
@@ -102,7 +107,7 @@ func (g *Gatherer) hear(p core.Packet, data []byte) {
 	case heard.in != nil:
 		heard.in.hearAgain(&m)
 	default:
-		in := &Incoming{Caller: p.Origin, Incarnation: m.Incarnation, Payload: m.Payload, g: g, caller: c, latest: m, heardAt: now}
+		in := &Incoming{Caller: p.Origin, Incarnation: m.Incarnation, Payload: m.Payload, g: g, caller: c, latest: m, heardAt: now - m.Age}
 		// If the call itself did not get here, the tree is broken.
 		in.floodAtOnce = m.FloodAll || m.Flood.Has(int(g.env.Self)) || m.Attempt > 0
 		if in.trail = p.Path.Reversed(); !p.Flooded {
@@ -175,7 +180,7 @@ func (in *Incoming) send(payload []byte) {
 		g.env.After(0, func() { g.Deliver(in.own, g.env.Self, payload) })
 		return
 	}
-	in.reply, in.answered, in.sentAt = payload, true, g.env.Now()
+	in.reply, in.answered, in.sentAt, in.held = payload, true, g.env.Now(), g.env.Now()-in.heardAt
 	if in.bypass != nil && in.SendBy(in.bypass, payload) {
 		return
 	}
@@ -188,12 +193,22 @@ func (in *Incoming) send(payload []byte) {
 }
 
 // Route returns this host's path in the call's tree, or nil.
-func (in *Incoming) Route() core.Path {
-	m := in.g.env.Manifest()
-	if m.Number != in.latest.Manifest || len(in.latest.Tree) == 0 {
-		return nil
+func (in *Incoming) Route() core.Path { return in.g.placeIn(in.Caller, &in.latest).route }
+
+// placeIn returns this host's place in a call's tree.
+func (g *Gatherer) placeIn(origin core.HostID, call *CallMessage) place {
+	m, c := g.env.Manifest(), g.callers[origin]
+	if m.Number != call.Manifest || len(call.Tree) == 0 {
+		return place{}
 	}
-	return routeInTree(m, in.Caller, in.latest.Tree, in.g.env.Self)
+	if c != nil && c.place.manifest == m.Number && bytes.Equal(c.place.code, call.Tree) {
+		return c.place
+	}
+	found := findPlace(m, origin, slices.Clone(call.Tree), g.env.Self)
+	if c != nil {
+		c.place = found
+	}
+	return found
 }
 
 // SendBy sends one copy of a reply along a path to the caller, and reports whether it left.
@@ -202,7 +217,7 @@ func (in *Incoming) SendBy(path core.Path, payload []byte) bool {
 		return false
 	}
 	env := in.g.env
-	b := Bundle{Manifest: env.Manifest().Number, Incarnation: env.Incarnation, Held: env.Now() - in.heardAt, Entries: []Entry{in.shorten(payload, false)}}
+	b := Bundle{Manifest: env.Manifest().Number, Incarnation: env.Incarnation, Entries: []Entry{in.shorten(payload, false)}}
 	return env.Net.Send(path, core.PortGather, core.ClassRound, in.g.macs.add(in.Caller, b.Encode()))
 }
 

@@ -17,12 +17,8 @@ const (
 	// maxOffersEach bounds those that one host has sent unasked, and shunFor is how long it is ignored after a false one.
 	maxOffersEach = 8
 	shunFor       = time.Minute
-
-	// A timer that rings crowdedLag late shows that processes are queueing for the cores. About
-	// half ring on time even then, so it takes calmProbes in a row, probeGap apart, to show that none are.
-	crowdedLag = 500 * time.Microsecond
-	calmProbes = 4
-	probeGap   = 250 * time.Microsecond
+	// Records wait at most one part in holdShare of a period for the rounds that opened with them.
+	holdShare = 20
 )
 
 // source is a host that a record or a reply is said to come from. A sender that did not sign is kept
@@ -39,17 +35,13 @@ type standing struct {
 
 // learner checks the records that reach this host. Those pairings are most of what a
 // round costs a voter, and no tally waits for them. So they give way, briefly, to this host's
-// other rounds that are not saved yet and to whatever else is queueing for the machine's cores.
-// They are then done in one batch, which is cheaper too.
+// other rounds that are not saved yet. They are then done in one batch, which is cheaper too.
 type learner struct {
 	offers   []offer
 	sources  map[source]standing
 	checking bool
-	// hold is set while offers wait, which they do until due at most.
+	// hold is set while offers wait.
 	hold core.Timer
-	due  time.Duration
-	// took is how long the first offer's round took, and came when that offer did.
-	took, came time.Duration
 }
 
 type offer struct {
@@ -107,39 +99,13 @@ func (a *authority) offer(record *tally.Record, done func(wasFalse bool)) {
 		return
 	}
 	sl.voting.told = true
-	now, age := a.env.Now(), a.env.Wall().Sub(record.Motion.Opened)
-	due := now + min(pace(sl.Agreement), sl.Period, sl.Deadline-age)/3
-	if len(l.offers) == 1 {
-		l.due, l.took, l.came = due, age, now
-	}
-	switch l.due = min(l.due, due); {
-	case a.roundsInFlight(): // Each record shows that rounds are still ending, and so renews the wait.
-		a.giveWay(pace(sl.Agreement)/10, calmProbes)
-	case len(a.env.Manifest().Authorities) > 1:
-		a.giveWay(probeGap, calmProbes)
-	default:
+	wait := min(pace(sl.Agreement), sl.Period) / holdShare
+	switch {
+	case !a.roundsInFlight(sl.voting.opened, wait):
 		a.learn()
+	case l.hold == nil:
+		l.hold = a.env.After(wait, a.learn)
 	}
-}
-
-// giveWay waits, and then checks the offers once so many timers have rung on time, or the offers are due.
-func (s *Service) giveWay(wait time.Duration, probes int) {
-	l, now := &s.learner, s.env.Now()
-	if l.release(); probes == 0 || now >= l.due {
-		s.learn()
-		return
-	}
-	at := min(now+wait, l.due)
-	l.hold = s.env.After(at-now, func() {
-		switch now := s.env.Now(); {
-		case now-l.came >= l.took: // The rounds that began with this one take about as long, and are over.
-			s.learn()
-		case now-at < crowdedLag:
-			s.giveWay(probeGap, probes-1)
-		default:
-			s.giveWay(l.took/3, calmProbes)
-		}
-	})
 }
 
 func (l *learner) release() {
@@ -149,11 +115,11 @@ func (l *learner) release() {
 	}
 }
 
-// roundsInFlight reports whether this host has lately voted in a round of whose end it has heard nothing.
-func (s *Service) roundsInFlight() bool {
+// roundsInFlight reports whether this host has heard nothing of the end of a round that opened at about the given time.
+func (s *Service) roundsInFlight(opened, about time.Duration) bool {
 	for _, a := range s.authorities {
 		for _, sl := range a.slots {
-			if v := &sl.voting; v.followed != nil && v.sealed && !v.told && s.env.Now()-v.opened < pace(sl.Agreement)/2 {
+			if v := &sl.voting; v.followed != nil && v.sealed && !v.told && (v.opened-opened).Abs() < about/2 {
 				return true
 			}
 		}

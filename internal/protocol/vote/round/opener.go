@@ -17,8 +17,6 @@ const (
 	scrutinyOneIn = 8
 	// scrutinyBatch keeps each background job short, since a running job cannot be overtaken.
 	scrutinyBatch = 16
-	// absentAfter is how many missed rounds make a member absent. Fewer would take a slow one for absent.
-	absentAfter = 3
 )
 
 // opening is a round that this incarnation opened.
@@ -33,14 +31,10 @@ type opening struct {
 	// valid holds the members whose ballots are not known to be bad, and counted those in the tally.
 	valid, counted wire.Bits
 	refusals       map[int]string
-	// impatient is set when there is no more time to wait for ballots that could change the result.
-	impatient, summing bool
-	// ballotAt is when the last ballot came.
-	ballotAt time.Duration
-	// absent holds the members that are no longer waited for.
-	absent wire.Bits
-	// missed counts, from the deadline on, how many of this host's rounds in a row each member has not answered.
-	missed []int
+	// awaiting is set once it waits only for ballots that could change the result, and impatient when there is no more time for that.
+	awaiting, impatient, summing bool
+	// That wait ends by closeWithin after openedAt. ballotAt is when the last ballot came.
+	closeWithin, openedAt, ballotAt time.Duration
 	// signed is set once the round's one tally signature is spent, at signedAt.
 	signed   bool
 	signedAt time.Duration
@@ -70,12 +64,9 @@ func (a *authority) openRound(agreement tally.Agreement, question tally.Question
 	}
 	o := &opening{slot: sl, motion: m, calls: a.newCaller(agreement, agreement.Deadline), byMember: map[int]*tally.Ballot{}, choices: map[int][]int{}, refusals: map[int]string{}}
 	sl.opening, o.thorough = o, a.env.Rand.IntN(scrutinyOneIn) == 0
+	o.closeWithin, o.openedAt = closeWithin, a.env.Now()
 	sl.leaveAt(m.Opened.Add(sl.Deadline))
 	o.ballots = o.calls.newInquiry(o.onBallot, o.tryToClose)
-	a.env.After(closeWithin-lull(sl.Deadline), func() { o.awaitLull(maxLulls) })
-	if wait := absentWithin(agreement.Deadline, a.lastSteps); wait < closeWithin {
-		a.env.After(wait, o.stopAwaitingAbsent)
-	}
 	a.env.After(sl.Deadline, o.settle)
 
 	// Once an agent has heard of the round, someone must remember to close it, even after a blackout.
@@ -93,36 +84,28 @@ func (a *authority) openRound(agreement tally.Agreement, question tally.Question
 	return m
 }
 
+// awaitRest runs once a quorum's ballots leave the result open. It waits for more as long as the last two steps allow.
+func (o *opening) awaitRest() {
+	if o.awaiting {
+		return
+	}
+	o.awaiting = true
+	closeAt := min(o.closeWithin, latestClose(o.Deadline, o.ballots.call.RoundTrip()))
+	o.env.After(closeAt-lull(o.Deadline)-(o.env.Now()-o.openedAt), func() { o.awaitLull(maxLulls) })
+}
+
 // awaitLull ends the wait for ballots once none has come for a moment. While they stream in, the mesh or this
 // host is only slow, and a tally without them would say "undecided" of a vote that has a winner.
 func (o *opening) awaitLull(tries int) {
 	began := o.env.Now()
 	o.env.After(lull(o.Deadline), func() {
-		if o.signed || o.gone || !o.inOpenersView(o.motion) {
+		if tries > 1 && (o.ballotAt > began || o.ballots.checking) {
+			o.awaitLull(tries - 1)
 			return
 		}
-		if members, _ := o.countable(); !o.IsQuorum(members) {
-			o.awaitLull(tries)
-		} else if tries > 1 && (o.ballotAt > began || o.ballots.checking) {
-			o.awaitLull(tries - 1)
-		} else {
-			o.impatient = true
-			o.tryToClose()
-		}
+		o.impatient = true
+		o.tryToClose()
 	})
-}
-
-func (o *opening) stopAwaitingAbsent() {
-	last := o.auth.lastOpening
-	if last == nil || last.Slot.Term != o.Slot.Term {
-		return
-	}
-	for member, missed := range last.missed {
-		if missed >= absentAfter {
-			o.absent.Add(member)
-		}
-	}
-	o.tryToClose()
 }
 
 func (o *opening) onBallot(member int, reply Reply) {
@@ -183,7 +166,7 @@ func (o *opening) countable() (members wire.Bits, undecided bool) {
 					votes[choice]++
 				}
 			}
-		case !o.ballots.answered.Has(member) && !o.absent.Has(member):
+		case !o.ballots.answered.Has(member):
 			awaited += len(o.Members[member].Agents)
 		}
 	}
@@ -196,7 +179,11 @@ func (o *opening) tryToClose() {
 		return
 	}
 	members, undecided := o.countable()
-	if !o.IsQuorum(members) || (undecided && !o.impatient) {
+	if !o.IsQuorum(members) {
+		return
+	}
+	if undecided && !o.impatient {
+		o.awaitRest()
 		return
 	}
 	o.summing = true
@@ -337,15 +324,6 @@ func (o *opening) end() {
 
 func (o *opening) settle() {
 	o.ballots.stop()
-	o.missed = make([]int, len(o.Members))
-	if last := o.auth.lastOpening; last != nil && last.Slot.Term == o.Slot.Term {
-		copy(o.missed, last.missed)
-	}
-	for member := range o.missed {
-		if o.missed[member]++; o.ballots.answered.Has(member) {
-			o.missed[member] = 0
-		}
-	}
 	o.auth.lastOpening = o
 	o.scrutinise()
 }

@@ -66,10 +66,10 @@ func (sl *slot) turnIsNear(c *Call) bool {
 	return c.Turn <= current+2*turnsPerPace && c.Turn+lasting >= current
 }
 
-// absentWithin returns how long the opener waits for hosts that missed its last few rounds. That is
-// less than for others only if the last two steps have become so slow that waiting would cost the round.
-func absentWithin(deadline, lastSteps time.Duration) time.Duration {
-	return max(deadline*9/10-2*lastSteps, deadline*2/5)
+// latestClose returns when the opener must sign for its last two steps to end in time, given the
+// median round trip of its ballots. A quorum's takes up to half as long again.
+func latestClose(deadline, roundTrip time.Duration) time.Duration {
+	return deadline*9/10 - 3*roundTrip
 }
 
 // maxLulls bounds how often late ballots put off a tally, since faulty voters can send theirs one by one.

@@ -72,7 +72,7 @@ func (w *world) build(env *core.Env) *node.Node {
 	n.Rounds.Motions.Watch(func(open round.Open) {
 		for _, agent := range open.Agents {
 			if choice := w.choose(agent); choice != silent {
-				env.After(time.Millisecond, func() { n.Rounds.Vote(agent, 0, open.Motion.Slot.Number, choice) })
+				env.After(time.Millisecond, func() { n.Rounds.Vote(agent, open.Motion.Slot.Authority, open.Motion.Slot.Number, choice) })
 			}
 		}
 	})

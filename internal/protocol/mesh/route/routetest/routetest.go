@@ -178,10 +178,18 @@ type flood struct {
 }
 
 func (m *Mesh) spread(f *flood, p core.Packet, held time.Duration) {
-	from := p.Path[len(p.Path)-1]
+	from, scope := p.Path[len(p.Path)-1], f.scope
+	if p.Port == core.PortGather {
+		onward, replies := m.Hosts[from].Node.Env.Steer(p.Origin, p.Payload)
+		if len(onward) > 0 {
+			scope = onward
+		} else if replies {
+			return
+		}
+	}
 	for _, v := range m.Graph.Neighbours(int(from)) {
 		to := core.HostID(v)
-		if f.seen[v] || len(f.scope) > 0 && !f.scope.Has(v) || m.carriage[to] == core.Removed || slices.Contains(p.Path, to) {
+		if f.seen[v] || len(scope) > 0 && !scope.Has(v) || m.carriage[to] == core.Removed || slices.Contains(p.Path, to) {
 			continue
 		}
 		m.cross(from, to, held, func(n *node.Node) {
