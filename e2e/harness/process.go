@@ -110,6 +110,9 @@ func (p *Process) Write(data []byte) (int, error) {
 	return p.output.Write(data)
 }
 
+// PID returns the process's number.
+func (p *Process) PID() int { return p.command.Process.Pid }
+
 // Output returns all that the program has printed so far, errors included.
 func (p *Process) Output() string {
 	p.mu.Lock()

@@ -47,7 +47,23 @@ func readDifference(file []byte) (*difference, error) {
 	if d.base == 0 || d.base >= d.number || (len(d.head) == 0) == (len(d.tail) == 0) {
 		r.Fail("a difference from manifest %d to %d", d.base, d.number)
 	}
-	return d, r.Err()
+	err = r.Err()
+	if err == nil && len(d.head) > 0 {
+		_, err = readHead(d.head)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return d, nil
+}
+
+// readHead reads the head of a manifest of the second layout, with nothing after it.
+func readHead(head []byte) (*header, error) {
+	h, p, err := split(head)
+	if err == nil && len(p.content) > 0 {
+		return nil, fmt.Errorf("%w: more than a manifest's head", wire.ErrMalformed)
+	}
+	return h, err
 }
 
 // expand returns the parts of a file that is whole, or a difference from a manifest on the shelf.
@@ -161,10 +177,10 @@ func (s Shelf) header(file []byte) (*header, error) {
 		return nil, err
 	}
 	if kind == kindExcerpt {
-		file = r.Bytes(MaxBytes)
+		return readHead(r.Bytes(MaxBytes))
 	}
 	if d, _ := readDifference(file); d != nil && len(d.head) > 0 {
-		file = d.head
+		return readHead(d.head)
 	}
 	if file, err = s.Whole(file); err != nil {
 		return nil, err
@@ -182,7 +198,7 @@ func NumberOf(file []byte) (uint64, error) {
 	case kind == kindSheet:
 		return 0, ErrNotWhole
 	case kind == kindExcerpt:
-		h, _, err := split(r.Bytes(MaxBytes))
+		h, err := readHead(r.Bytes(MaxBytes))
 		if err != nil {
 			return 0, err
 		}

@@ -117,8 +117,8 @@ func (g given) agreeWith(c *Chain) error {
 		if err == nil && h.hash != c.hashOf(number) {
 			err = fmt.Errorf("it is not the one that manifest %d follows", c.latest.Number)
 		}
-		if _, p, notWhole := split(file); err == nil && notWhole == nil {
-			err = h.holds(p.content)
+		if err == nil {
+			err = h.covers(file)
 		}
 		if err != nil {
 			return &FileError{number, err}
@@ -134,6 +134,22 @@ func (g given) agreeWith(c *Chain) error {
 		}
 	}
 	return nil
+}
+
+// covers checks what follows the header in a whole manifest or an excerpt.
+func (h *header) covers(file []byte) error {
+	if _, p, err := split(file); err == nil {
+		return h.holds(p.content)
+	}
+	kind, r, err := open(file)
+	if err != nil || kind != kindExcerpt {
+		return err
+	}
+	r.Bytes(MaxBytes)
+	if r.Left() > 0 {
+		_, err = h.fromExcerpt(file)
+	}
+	return err
 }
 
 // Open checks the manifests on a shelf, up to the newest. If that has the second layout, it reads only

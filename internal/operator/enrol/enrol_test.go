@@ -125,3 +125,53 @@ func TestAnEnrolmentChangedOnItsWayIsRefused(t *testing.T) {
 		t.Fatal("accepted")
 	}
 }
+
+func TestWhatNoHostCouldUseIsRefusedBeforeAnyoneSigns(t *testing.T) {
+	chain := extend(t, nil, triangle(t))
+	address := func(text string) func(*manifest.Draft) { return func(d *manifest.Draft) { d.Hosts[0].Address = text } }
+	agent := func(name string) func(*manifest.Draft) {
+		return func(d *manifest.Draft) { d.Agents = append(d.Agents, manifest.Agent{Name: name}) }
+	}
+	for _, c := range []struct {
+		want   string
+		change func(*manifest.Draft)
+	}{
+		{"", address("10.0.0.1:7400,[2001:db8::1]:7400,x_1.example.:7401")},
+		{"no port", address("x:74000")},
+		{"no port", address("x:7400,x:0")},
+		{"no single machine", address("0.0.0.0:7400")},
+		{"no single machine", address(":7400")},
+		{"neither an IP address nor", address("10.0.0.256:7400")},
+		{"neither an IP address nor", address("sub station:7400")},
+		{"have the same address", address("Y:7400")},
+		{"cannot be seen", agent("ax\u200b")},
+		{"another spelling", agent("AX")},
+		{"another seat has the same key", func(d *manifest.Draft) { d.Hosts[0].Seats = append(d.Hosts[0].Seats, d.Hosts[1].Seats[0]) }},
+		{"kept offline", func(d *manifest.Draft) { d.Operators, d.OperatorNames = append(d.Operators, d.Hosts[0].Key), nil }},
+		{"correct the wrong clock", func(d *manifest.Draft) { d.Issued = d.Issued.Add(48 * time.Hour) }},
+		{"does not fit amounts", func(d *manifest.Draft) { d.Authorities[0].Tolerance = 200 }},
+		{"archiver 1 is unknown", func(d *manifest.Draft) { d.Archivers = []manifest.HostID{9} }},
+	} {
+		draft := chain.Latest().Next(time.Now(), "")
+		c.change(draft)
+		if _, err := Approve(chain, draft, operator); (err == nil) != (c.want == "") || (err != nil && !strings.Contains(err.Error(), c.want)) {
+			t.Errorf("want %q, got %v", c.want, err)
+		}
+	}
+}
+
+func TestCapsArchiversAndNamesStayUntilTheyAreChanged(t *testing.T) {
+	first := triangle(t)
+	first.OperatorNames, first.Archivers = []string{"control"}, []string{"z", "x"}
+	first.Caps = func(caps *manifest.Caps) { caps.MaxValidity, caps.Tolerance = time.Minute, 0 }
+	chain := extend(t, extend(t, nil, first), triangle(t))
+	m, want := chain.Latest(), manifest.Caps{MaxValidity: time.Minute, MaxSteps: manifest.DefaultCaps.MaxSteps}
+	if a := m.Authorities[0]; a.Caps != want || a.Term != 1 || m.HostNames(m.Archivers) != `"x" "z"` || m.OperatorNames[0] != "control" {
+		t.Fatal(strings.Join(m.Facts(), "\n"))
+	}
+	third := triangle(t)
+	third.Inventory.Authorities[0].MaxSteps, third.Revoke = 11, []string{"z"}
+	if m := extend(t, chain, third).Latest(); m.Authorities[0].MaxSteps != 11 || m.HostNames(m.Archivers) != `"x"` {
+		t.Fatal(strings.Join(m.Facts(), "\n"))
+	}
+}

@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"fmt"
 	"reflect"
 	"strings"
 	"testing"
@@ -37,6 +38,46 @@ func TestABadInventoryIsRefusedWithItsLineAndCause(t *testing.T) {
 	} {
 		if _, err := parse(head + rows); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: want %q, got %v", rows, want, err)
+		}
+	}
+}
+
+func TestASettingIsReadUnderTheHeadingsAndUnitsThatPeopleUse(t *testing.T) {
+	a := Agent{"a", "1"}
+	want := &Authority{
+		Name: "north", Voters: []Agent{a}, Proposers: []Agent{a},
+		Period: 5 * time.Second, Deadline: 1500 * time.Millisecond, WinPermille: 750, MaxValidity: 10 * time.Minute, MaxSteps: 21, HasTolerance: true,
+	}
+	for headings, cells := range map[string]string{
+		"Period (s),Deadline (ms),Win share (%),Max validity (min),Max. steps,Tolerance (steps)": "5,1500,75,10,21,0",
+		"period_s,deadline_ms,winning_share,validity,steps,tolerance":                            "5,1500,0.75,10m,21,0",
+		"Period in seconds,Deadline [s],win share %,max-validity,max_steps,TOLERANCE":            `5.0,"1,5",75%,600 seconds,21.0,0`,
+	} {
+		got, err := parse("agent,host,authority,role," + headings + "\na,1,north,both," + cells)
+		if err != nil || !reflect.DeepEqual(got.Authorities[0], want) || got.Notes != nil {
+			t.Errorf("%s: %+v, %v", headings, got, err)
+		}
+	}
+}
+
+func TestNoColumnIsPassedOverInSilence(t *testing.T) {
+	for columns, want := range map[[3]string]string{
+		{"Takt", "5", ""}:                      `"Takt", looks like a setting`,
+		{"majority", "75%", "75%"}:             `"majority", looks like a setting`,
+		{"period,Period (s)", "2s,5", ","}:     `"period" and "Period (s)" mean the same`,
+		{"deadline (ms)", `"1,500"`, ""}:       "decimal comma or a thousands separator",
+		{"period (slots)", "5", ""}:            `period (slots) "5" is not a time`,
+		{"win_share", "0,75", ""}:              "6 cells under 5 headings",
+		{"tolerance (MW)", "5", ""}:            "is not a whole number of steps",
+		{"Feeder,Owner,Note", "7,Ann,1", "8,"}: `were not read: "Feeder", "Owner"`,
+	} {
+		got, err := parse("agent,host,authority,role," + columns[0] + "\na,1,north,both," + columns[1] + "\nb,2,north,voter," + columns[2])
+		said := fmt.Sprint(err)
+		if err == nil {
+			said = strings.Join(got.Notes, "")
+		}
+		if !strings.Contains(said, want) {
+			t.Errorf("%q: want %q, got %q", columns, want, said)
 		}
 	}
 }

@@ -124,9 +124,11 @@ func ReadQuantity(text, unit string) (Quantity, error) {
 }
 
 var timeUnits = map[string]time.Duration{
-	"ns": time.Nanosecond, "us": time.Microsecond, "μs": time.Microsecond, "ms": time.Millisecond, "msec": time.Millisecond, "millisecond": time.Millisecond,
-	"s": time.Second, "sec": time.Second, "second": time.Second, "m": time.Minute, "min": time.Minute, "minute": time.Minute,
-	"h": time.Hour, "hour": time.Hour, "d": 24 * time.Hour, "day": 24 * time.Hour,
+	"ns": time.Nanosecond, "us": time.Microsecond, "μs": time.Microsecond,
+	"ms": time.Millisecond, "msec": time.Millisecond, "milliseconds": time.Millisecond,
+	"s": time.Second, "sec": time.Second, "secs": time.Second, "second": time.Second, "seconds": time.Second,
+	"m": time.Minute, "min": time.Minute, "mins": time.Minute, "minute": time.Minute, "minutes": time.Minute,
+	"h": time.Hour, "hour": time.Hour, "hours": time.Hour, "d": 24 * time.Hour, "day": 24 * time.Hour, "days": 24 * time.Hour,
 }
 
 // ReadTime reads a time such as "2s", "1m30s" or "0,5 seconds". A bare number needs the unit of its heading.
@@ -138,9 +140,9 @@ func ReadTime(text, unit string) (time.Duration, error) {
 	if err != nil && strings.Contains(text, ",") {
 		return 0, err
 	}
-	word := strings.ToLower(q.Unit)
-	nanoseconds := q.Number * float64(max(timeUnits[word], timeUnits[strings.TrimSuffix(word, "s")]))
-	if _, known := timeUnits[word]; err != nil || nanoseconds > 1e18 || (!known && (len(word) < 4 || timeUnits[strings.TrimSuffix(word, "s")] == 0)) {
+	scale, known := timeUnits[strings.ToLower(q.Unit)]
+	nanoseconds := q.Number * float64(scale)
+	if err != nil || !known || nanoseconds > 1e18 {
 		return 0, errors.New(`is not a time with a unit, such as "2s" or "2.5ms"`)
 	}
 	return time.Duration(nanoseconds + 0.5), nil

@@ -95,3 +95,40 @@ func FuzzParseNeverPanics(f *testing.F) {
 		}
 	})
 }
+
+func TestHostsHaveTheNamesThatTheAuthorOfADrawingSees(t *testing.T) {
+	const buses = `graph [ node [ id 0 label "1" ] node [ id 1 label "2" ] node [ id 2 label "3" ] edge [ source 0 target 1 ] edge [ source 1 target 2 ] ]`
+	for _, c := range []struct{ file, text, known, want string }{
+		{"m.gml", buses, "", "1-2 2-3"},
+		{"m.gml", buses, "1 2", "1-2 2-3"},
+		{"m.gml", buses, "0 1", "0-1 1-2"}, // A network that was set up by the ids.
+		{"m.gml", `graph [ node [ id 0 isGroup 1 label "box" ] node [ id 1 gid 0 LabelGraphics [ text "Mill" ] ] node [ id 2 label "Mill" ]
+			edge [ source 1 target 2 ] ]`, "", "Mill (1)-Mill (2)"},
+		{"m.graphml", `<graphml><key id="d" for="all" attr.name="Name"/><graph><node id="box"><graph>
+			<node id="n0"><data key="g"><y:ShapeNode><y:NodeLabel>North
+			yard<y:LabelModel/></y:NodeLabel></y:ShapeNode></data></node><node id="n1"><data key="d">East</data></node>
+			</graph><data key="d">Region</data></node><edge source="n0" target="n1"><data key="d">fibre</data></edge></graph></graphml>`, "", "East-North yard"},
+	} {
+		mesh, err := Parse(c.file, strings.NewReader(c.text))
+		if err == nil {
+			mesh, err = mesh.AsDrawn(strings.Fields(c.known)...)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		var links []string
+		for _, link := range mesh.Links {
+			links = append(links, mesh.Names[link.A]+"-"+mesh.Names[link.B])
+		}
+		if got := strings.Join(links, " "); got != c.want {
+			t.Errorf("%.40s: got %s, want %s", c.text, got, c.want)
+		}
+	}
+}
+
+func TestDelaysAndRatesTakeTheUnitsOfTheirHeadings(t *testing.T) {
+	mesh, err := Parse("m.csv", strings.NewReader("a;b;Latency (ms);Bandwidth [Mbit/s];km\n1;2;2,5;10;7\n"))
+	if want := (Link{A: 0, B: 1, Delay: 2500 * time.Microsecond, HasDelay: true, Rate: 1e7}); err != nil || mesh.Links[0] != want || !strings.Contains(mesh.Notes[0], `"km"`) {
+		t.Fatalf("got %+v, %v", mesh, err)
+	}
+}

@@ -1,0 +1,66 @@
+package review
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+func first(t *testing.T, links string) *manifest.Manifest {
+	network, err := setup.Build(keys.Standard, keys.Seed{1}, sim.Layout(links))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return network.Chain.Latest()
+}
+
+func TestTheRiskOfAChangeComesBeforeTheRest(t *testing.T) {
+	last := first(t, "a-b b-c c-d d-a d-e e-f f-g a-h h-b")
+	for want, change := range map[string]func(*manifest.Draft){
+		`HOSTS STRANDED, with no path to the rest of the mesh: "f", "g"`: func(d *manifest.Draft) { d.Drop(4) },
+		`none of their hosts reaches a quorum: "main"`:                   func(d *manifest.Draft) { d.Drop(3) },
+		`"audit"`: func(d *manifest.Draft) {
+			d.Operators, d.OperatorNames = append(d.Operators, keys.Public{7}), []string{"", "audit"}
+		},
+		`NEW KEY, to confirm with their owners: "b"`:        func(d *manifest.Draft) { d.Hosts[1].Seats[0].Key[0]++ },
+		`"main" (valid up to 24h0m0s, was valid up to 1h0m`: func(d *manifest.Draft) { d.Authorities[0].MaxValidity *= 24 },
+		`a third or more: "main" (+0, -3 of 8)`:             func(d *manifest.Draft) { d.Authorities[0].Voters = d.Authorities[0].Voters[:5] },
+		`HANDOVER FORCED`:                                   func(d *manifest.Draft) { d.Authorities[0].ForcedFrom = 9 },
+		`on whose word hosts delete tallies: "a" "b"`:       func(d *manifest.Draft) { d.Archivers = []manifest.HostID{0, 1} },
+		`No change of a risky kind`:                         func(d *manifest.Draft) { d.Agents = append(d.Agents, manifest.Agent{Name: "new"}) },
+	} {
+		draft := last.Next(time.Now(), "")
+		change(draft)
+		draft.SetTerms(last)
+		text := strings.Join(Lines(last, &draft.Body, false), "\n")
+		if risks, _, _ := strings.Cut(text, "\n\n"); !strings.Contains(risks, want) {
+			t.Errorf("want %s, got%s", want, text)
+		}
+	}
+}
+
+func TestAChangeToEveryHostFitsAPage(t *testing.T) {
+	var links []string
+	for host := range 200 {
+		links = append(links, fmt.Sprintf("h%d-h%d", host, (host+1)%200))
+	}
+	last := first(t, strings.Join(links, " "))
+	draft := last.Next(time.Now(), "")
+	for id := range draft.Hosts {
+		draft.Hosts[id].Key[0]++
+	}
+	for _, lines := range [][]string{Lines(nil, &last.Body, false), Lines(last, &draft.Body, false)} {
+		if text := strings.Join(lines, "\n"); len(text) > 2000 || !strings.Contains(text, "(200)") {
+			t.Error(text)
+		}
+	}
+	if all := Lines(last, &draft.Body, true); len(all) < 400 {
+		t.Errorf("all facts take %d lines", len(all))
+	}
+}
