@@ -32,6 +32,9 @@ type MailOptions struct {
 	// OnReceipt is called, one call at a time, as messages change state. Each message gets exactly
 	// one final receipt, unless the Mail ends first. It may call Send, and must not block for long.
 	OnReceipt func(Receipt)
+	// Prompt is for a sender that waits for MessageQueued or MessageAcknowledged. Without it, a busy host
+	// lets up to 1.5 s pass before it writes a message, since most are consumed by then.
+	Prompt bool
 }
 
 // Mail is an agent's messaging session. It numbers messages, keeps each until it is consumed or
@@ -76,7 +79,7 @@ func (a *Agent) Mail(options MailOptions) (*Mail, error) {
 		options:    options,
 		closing:    make(chan struct{}),
 		arrived:    make(chan struct{}, 1),
-		out:        outbox{session: binary.BigEndian.Uint64(session[:]) | 1, streams: map[string]*outStream{}},
+		out:        outbox{session: binary.BigEndian.Uint64(session[:]) | 1, prompt: options.Prompt, streams: map[string]*outStream{}},
 		in:         in,
 		rested:     time.Now(),
 		write:      time.NewTimer(time.Hour),

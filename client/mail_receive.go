@@ -4,12 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox/mark"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
+
+// fairBatch is how many of one sender's messages a Receive returns, so that a burst keeps nobody else's waiting.
+const fairBatch = 256
 
 // Message is one message from another agent, or a gap where some are missing.
 type Message struct {
@@ -22,9 +27,8 @@ type Message struct {
 	Gap uint64
 }
 
-// Receive waits for messages, and returns all that have arrived. Each comes once, in the order in
-// which its sender sent it. Confirm them once they are dealt with: the host stops delivering while
-// 4 MiB are unconfirmed.
+// Receive waits for messages. Each comes once, in the order in which its sender sent it. Senders take turns: a call
+// returns up to 256 of each one's. Confirm them once they are dealt with, or the host slows their sender's down.
 func (m *Mail) Receive(ctx context.Context) ([]Message, error) {
 	if !m.options.Receive {
 		return nil, errors.New("this Mail was started without MailOptions.Receive")
@@ -34,8 +38,10 @@ func (m *Mail) Receive(ctx context.Context) ([]Message, error) {
 			return nil, err
 		}
 		m.mu.Lock()
-		messages := m.in.unread
-		m.in.unread = nil
+		messages := m.in.take()
+		if len(m.in.turns) > 0 {
+			signal(m.arrived) // For another goroutine that waits here.
+		}
 		m.mu.Unlock()
 		if len(messages) > 0 {
 			return messages, nil
@@ -60,6 +66,9 @@ func (m *Mail) Confirm(messages ...Message) {
 		}
 	}
 	m.in.confirms += len(messages)
+	if m.out.bytes == 0 { // No sends are likely to join them.
+		m.rested = time.Now()
+	}
 	m.writeSoon()
 }
 
@@ -76,10 +85,13 @@ func (m *Mail) Cursor() ([]byte, error) {
 // which to forget.
 type inbox struct {
 	streams  map[inKey]*inStream
-	unread   []Message
+	senders  map[string]*inSender
+	turns    []*inSender // those with unread messages
 	due      []*inStream // those with a confirm to write
 	confirms int
 }
+
+type inSender struct{ unread []Message }
 
 type inKey struct {
 	from    string
@@ -88,12 +100,13 @@ type inKey struct {
 
 type inStream struct {
 	inKey
+	sender              *inSender
 	confirmed, received mark.Mark
 	due                 bool
 }
 
 func newInbox(cursor []byte) (inbox, error) {
-	in := inbox{streams: map[inKey]*inStream{}}
+	in := inbox{streams: map[inKey]*inStream{}, senders: map[string]*inSender{}}
 	if len(cursor) == 0 {
 		return in, nil
 	}
@@ -113,7 +126,10 @@ func (in *inbox) stream(from string, session uint64) *inStream {
 	key := inKey{from, session}
 	s := in.streams[key]
 	if s == nil {
-		s = &inStream{inKey: key}
+		if in.senders[from] == nil {
+			in.senders[from] = &inSender{}
+		}
+		s = &inStream{inKey: key, sender: in.senders[from]}
 		in.streams[key] = s
 	}
 	return s
@@ -135,28 +151,49 @@ func (in *inbox) accept(update *qmeshv1.ExchangeResponse) bool {
 	for _, p := range update.GetForget() {
 		delete(in.streams, inKey{p.GetFrom(), p.GetSession()})
 	}
-	if in.unread == nil {
-		n := 0
-		for _, d := range update.GetDeliveries() {
-			n += len(d.GetPayloads())
-		}
-		in.unread = make([]Message, 0, n)
-	}
 	for _, d := range update.GetDeliveries() {
 		s := in.stream(d.GetFrom(), d.GetSession())
 		if last := d.GetFirst() + d.GetGap() - 1; d.GetGap() > 0 && last > s.received.Sequence {
 			gap := min(d.GetGap(), last-s.received.Sequence)
 			s.received = s.received.Miss(last)
-			in.unread = append(in.unread, Message{From: s.from, Session: s.session, Sequence: last, Gap: gap})
+			in.add(s.sender, Message{From: s.from, Session: s.session, Sequence: last, Gap: gap})
 		}
 		for i, payload := range d.GetPayloads() {
 			if sequence := d.GetFirst() + uint64(i); sequence > s.received.Sequence {
 				s.received.Sequence = sequence
-				in.unread = append(in.unread, Message{From: s.from, Session: s.session, Sequence: sequence, Payload: payload})
+				in.add(s.sender, Message{From: s.from, Session: s.session, Sequence: sequence, Payload: payload})
 			}
 		}
 	}
-	return len(in.unread) > 0
+	return len(in.turns) > 0
+}
+
+func (in *inbox) add(sender *inSender, message Message) {
+	if len(sender.unread) == 0 {
+		in.turns = append(in.turns, sender)
+	}
+	sender.unread = append(sender.unread, message)
+}
+
+// take returns the next messages of every sender.
+func (in *inbox) take() []Message {
+	count := 0
+	for _, sender := range in.turns {
+		count += min(len(sender.unread), fairBatch)
+	}
+	messages := make([]Message, 0, count)
+	in.turns = slices.DeleteFunc(in.turns, func(sender *inSender) bool {
+		next := sender.unread[:min(len(sender.unread), fairBatch)]
+		messages = append(messages, next...)
+		clear(next)
+		if len(next) == len(sender.unread) {
+			sender.unread = next[:0]
+			return true
+		}
+		sender.unread = sender.unread[len(next):]
+		return false
+	})
+	return messages
 }
 
 func (in *inbox) confirm(message Message) {

@@ -28,7 +28,7 @@ const (
 	maxRunSpread = 100 * time.Millisecond
 	// maxRequestBytes is where a request stops taking further runs.
 	maxRequestBytes = 256 << 10
-	// hostGrace lets the host, which knows whether a message has left, be the first to call it expired.
+	// hostGrace lets the host, which may have heard that a message was consumed, be the first to call it expired.
 	hostGrace = time.Second
 	// retryPause is the wait before offering again what the host has turned away.
 	retryPause = 100 * time.Millisecond
@@ -55,7 +55,7 @@ type Receipt struct {
 	To          string
 	First, Last uint64
 	State       MessageState
-	// MayHaveArrived is for undeliverable messages. False means that the receiver never gets them.
+	// MayHaveArrived is for undeliverable messages. False means that no host took them, so the receiver never gets them.
 	MayHaveArrived bool
 	// Reason says why the host refused the messages. The receiver never gets them.
 	Reason string
@@ -77,9 +77,13 @@ func (m *Mail) Send(to string, payload []byte, expiry time.Duration) (uint64, er
 	if err := m.Err(); err != nil {
 		return 0, err
 	}
-	deadline := time.Now().Add(expiry)
+	now := time.Now()
+	deadline := now.Add(expiry)
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.out.bytes == 0 { // There is nothing for it to join.
+		m.rested = now
+	}
 	sequence, err := m.out.add(to, payload, deadline)
 	if err == nil {
 		m.writeSoon()
@@ -91,6 +95,7 @@ func (m *Mail) Send(to string, payload []byte, expiry time.Duration) (uint64, er
 // outbox holds a session's unfinished messages.
 type outbox struct {
 	session  uint64
+	prompt   bool
 	streams  map[string]*outStream
 	due      []*outStream // those with runs to write
 	retryAt  time.Time    // when the first stream that was turned away may try again
@@ -186,12 +191,14 @@ func (o *outbox) takeBatches(now time.Time) (batches []*qmeshv1.Batch, more bool
 				continue
 			}
 			if r.due {
-				if more = bytes >= maxRequestBytes; more {
+				more = bytes >= maxRequestBytes
+				if more {
 					return false
 				}
 				batches = append(batches, &qmeshv1.Batch{
 					To: s.to, Session: o.session, First: r.first, Payloads: r.payloads,
-					Expiry: durationpb.New(r.deadline.Sub(now)), Skip: r.first - 1 - previous, FirstTry: r.offers == 0,
+					Expiry: durationpb.New(r.deadline.Sub(now)), Skip: r.first - 1 - previous,
+					Prompt: o.prompt, NoLateRepeats: true,
 				})
 				r.due, r.sealed = false, true
 				r.offers++

@@ -7,10 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/url"
 	"os"
+	"path/filepath"
 	"strconv"
 	"unicode/utf8"
 
+	"github.com/adrg/xdg"
 	"github.com/spf13/cobra"
 
 	"github.com/quarantine-mesh/qmesh/client"
@@ -33,7 +36,7 @@ is quoted, with escapes.`,
 	}
 	host, flags := targetFlags(command), command.Flags()
 	flags.StringVar(&as, "as", "", "the agent that receives")
-	flags.StringVar(&cursorFile, "cursor", "", "keep the cursor in this file, so that nothing is printed twice even if the host loses its disk between runs")
+	flags.StringVar(&cursorFile, "cursor", "", "the file that keeps the agent's place, so that nothing is printed twice if its host gets an old disk\n(default: one in $XDG_STATE_HOME/qmesh, or ~/.local/state/qmesh)")
 	flags.IntVar(&count, "count", 0, "stop after this many messages; 0 is never")
 	flags.BoolVar(&asJSON, "json", false, "print a JSON object a line, with the payload in base64")
 	flags.BoolVar(&raw, "raw", false, "print only the payloads, byte for byte, and gaps on standard error")
@@ -48,22 +51,38 @@ is quoted, with escapes.`,
 		} else if raw {
 			l.format = l.messageAsIs
 		}
-		cursor, err := l.loadCursor()
-		if err != nil {
-			return err
-		}
 		conn, credential, err := host.agent(command.Context(), as)
 		if err != nil {
 			return err
 		}
 		defer conn.Close()
-		if l.mail, err = conn.Agent(credential).Mail(client.MailOptions{Receive: true, Cursor: cursor}); err != nil {
-			return fmt.Errorf("%s: %w", cursorFile, err)
+		if cursorFile == "" {
+			l.cursorFile, err = defaultCursorFile(command.Context(), conn.Agent(credential))
+		}
+		if err != nil {
+			return fmt.Errorf("no place for the cursor: %w; name a file with --cursor", err)
+		}
+		cursor, err := l.loadCursor()
+		if err != nil {
+			return err
+		}
+		l.mail, err = conn.Agent(credential).Mail(client.MailOptions{Receive: true, Cursor: cursor})
+		if err != nil {
+			return fmt.Errorf("%s: %w", l.cursorFile, err)
 		}
 		defer l.mail.Close()
 		return l.run(count)
 	}
 	return command
+}
+
+// defaultCursorFile is outside the host's folder, or a backup of that would take the cursor back with it.
+func defaultCursorFile(ctx context.Context, agent *client.Agent) (string, error) {
+	who, err := agent.Describe(ctx)
+	if err != nil {
+		return "", err
+	}
+	return xdg.StateFile(filepath.Join("qmesh", who.GetNetwork(), url.PathEscape(who.GetAgent())+".cursor"))
 }
 
 type listener struct {
@@ -87,7 +106,8 @@ func (l *listener) run(count int) error {
 		var text bytes.Buffer
 		taken := 0
 		for ; taken < len(messages) && (count == 0 || printed < count); taken++ {
-			if l.format(&text, messages[taken]); messages[taken].Gap == 0 {
+			l.format(&text, messages[taken])
+			if messages[taken].Gap == 0 {
 				printed++
 			}
 		}
@@ -103,9 +123,6 @@ func (l *listener) run(count int) error {
 }
 
 func (l *listener) loadCursor() ([]byte, error) {
-	if l.cursorFile == "" {
-		return nil, nil
-	}
 	cursor, err := os.ReadFile(l.cursorFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -114,9 +131,6 @@ func (l *listener) loadCursor() ([]byte, error) {
 }
 
 func (l *listener) saveCursor() error {
-	if l.cursorFile == "" {
-		return nil
-	}
 	cursor, err := l.mail.Cursor()
 	if err != nil {
 		return err

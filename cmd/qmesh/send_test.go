@@ -12,13 +12,20 @@ import (
 	"testing"
 	"time"
 
+	"github.com/adrg/xdg"
+
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
 // mailCommands returns a function that runs a command as the agent that has its host's name.
 func mailCommands(t *testing.T) func(agent, input string, args ...string) (string, error) {
-	mesh := hosttest.Start(t, sim.Layout("a-b"))
+	return mailCommandsOn(t, hosttest.Start(t, sim.Layout("a-b")))
+}
+
+func mailCommandsOn(t *testing.T, mesh *hosttest.Mesh) func(agent, input string, args ...string) (string, error) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	xdg.Reload()
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	for _, name := range []string{"a", "b"} {
@@ -80,4 +87,22 @@ func TestSendSaysWhyItFailed(t *testing.T) {
 			t.Errorf("send %v said %q, want %q", c.args, said, c.says)
 		}
 	}
+}
+
+// The sender's host is down, so only the command's own cursor can tell that the disk is old.
+func TestListenRepeatsNothingAfterItsHostGetsAnOldDisk(t *testing.T) {
+	mesh := hosttest.Start(t, sim.Layout("a-b"))
+	run := mailCommandsOn(t, mesh)
+	want := func(wanted, agent string, args ...string) {
+		t.Helper()
+		if got, err := run(agent, "", args...); err != nil || got != wanted {
+			t.Fatalf("%v printed %q and returned %v, want %q", args, got, err, wanted)
+		}
+	}
+	want("2 of 2 acknowledged\n", "a", "send", "b", "open", "close", "--until", "acknowledged")
+	restore := mesh.Backup("b")
+	want("a #1: open\n", "b", "listen", "--count", "1")
+	mesh.Stop("a")
+	restore()
+	want("a #2: close\n", "b", "listen", "--count", "1")
 }

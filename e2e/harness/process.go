@@ -31,6 +31,9 @@ func Main(m *testing.M) {
 	if binaries, err = os.MkdirTemp("", "qmesh"); err != nil {
 		panic(err)
 	}
+	if err := os.Setenv("XDG_STATE_HOME", binaries); err != nil { // Where `qmesh listen` keeps its cursors.
+		panic(err)
+	}
 	m.Run()
 	_ = os.RemoveAll(binaries)
 }

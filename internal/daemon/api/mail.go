@@ -28,14 +28,16 @@ func (s mailService) Send(ctx context.Context, request *connect.Request[qmeshv1.
 	}
 	return respond(await(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.Receipts, error)) {
 		var err error
-		if batch.To, err = findAgent(n.Env.Manifest(), request.Msg.GetTo()); err == nil {
+		batch.Prompt = true
+		batch.To, err = findAgent(n.Env.Manifest(), request.Msg.GetTo())
+		if err == nil {
 			batch.Stream, batch.First, err = n.Mailbox.Send(batch)
 		}
 		if err != nil {
 			done(nil, mailError(err))
 			return
 		}
-		answerReceipts(n, batch.Stream, batch.First, batch.First+uint64(batch.Payloads.Count())-1, done)
+		n.Mailbox.BatchReceipts(batch.Stream, batch.First, batch.First+uint64(batch.Payloads.Count())-1, answerReceipts(n, done))
 	}))
 }
 
@@ -47,25 +49,29 @@ func (s mailService) GetReceipts(ctx context.Context, request *connect.Request[q
 			return
 		}
 		stream := mailbox.Stream{From: callerOf(ctx).agent, To: to, Session: request.Msg.GetSession()}
-		answerReceipts(n, stream, 1, mailbox.MaxSequence+mailbox.MaxMessages, done)
+		n.Mailbox.Receipts(stream, answerReceipts(n, done))
 	}))
 }
 
-func answerReceipts(n *node.Node, stream mailbox.Stream, first, last uint64, done func(*qmeshv1.Receipts, error)) {
-	n.Mailbox.Receipts(stream, first, last, func(receipts []mailbox.Receipt, err error) {
+func answerReceipts(n *node.Node, done func(*qmeshv1.Receipts, error)) func([]mailbox.Receipt, error) {
+	return func(receipts []mailbox.Receipt, err error) {
 		if err != nil {
 			// No refusal: the messages are in memory, and may yet arrive.
 			done(nil, connect.NewError(connect.CodeUnavailable, err))
 			return
 		}
 		done(&qmeshv1.Receipts{Receipts: writeReceipts(n.Env.Manifest(), receipts)}, nil)
-	})
+	}
 }
 
 func (s mailService) Confirm(ctx context.Context, request *connect.Request[qmeshv1.ConfirmRequest]) (*connect.Response[qmeshv1.ConfirmResponse], error) {
 	return respond(await(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.ConfirmResponse, error)) {
-		n.Mailbox.Confirm(readCursor(n.Env.Manifest(), callerOf(ctx).agent, request.Msg.GetCursor()))
-		n.Mailbox.Sync(func(err error) {
+		cursor, _ := readCursor(n.Env.Manifest(), callerOf(ctx).agent, request.Msg.GetCursor())
+		if err := n.Mailbox.Confirm(cursor); err != nil {
+			done(nil, mailError(err))
+			return
+		}
+		n.Mailbox.SyncConfirms(func(err error) {
 			if err != nil {
 				err = connect.NewError(connect.CodeUnavailable, err)
 			}
@@ -82,7 +88,7 @@ func (s mailService) Receive(ctx context.Context, request *connect.Request[qmesh
 	if wait < 0 || wait > maxReceiveWait {
 		return nil, refuse(connect.CodeInvalidArgument, "wait is %v, and must be from 0 to %v", wait, maxReceiveWait)
 	}
-	var stop func() // set and called on the loop
+	stop := func() {} // set and called on the loop
 	defer s.loop.Do(func(*node.Node) { stop() })
 	return respond(await(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.ReceiveResponse, error)) {
 		stop = poll(n, callerOf(ctx).agent, request.Msg.GetCursor(), wait, done)
@@ -91,31 +97,56 @@ func (s mailService) Receive(ctx context.Context, request *connect.Request[qmesh
 
 // poll makes an agent's reader for as long as it takes to get one delivery, or for wait.
 func poll(n *node.Node, agent mailbox.AgentID, cursor []*qmeshv1.Position, wait time.Duration, done func(*qmeshv1.ReceiveResponse, error)) (stop func()) {
-	var port *mailbox.Port
+	r := &mailReader{node: n, agent: agent, pending: cursor}
 	answer := func(deliveries []mailbox.Delivery) {
 		m := n.Env.Manifest()
-		response := &qmeshv1.ReceiveResponse{Deliveries: writeDeliveries(m, deliveries), Cursor: writeCursor(m, port.Cursor())}
+		response := &qmeshv1.ReceiveResponse{Deliveries: writeDeliveries(m, deliveries), Cursor: append(writeCursor(m, r.port.Cursor()), r.pending...)}
 		stop()
 		done(response, nil)
 	}
 	timer := n.Env.After(wait, func() { answer(nil) })
 	stop = func() {
 		timer.Stop()
-		port.Close()
+		r.port.Close()
 	}
-	port = n.Mailbox.Attach(agent, func(update mailbox.Update) bool {
+	r.fail = func(err error) {
+		stop()
+		done(nil, mailError(err))
+	}
+	r.port = n.Mailbox.Attach(agent, func(update mailbox.Update) bool {
 		if len(update.Deliveries) > 0 {
 			answer(update.Deliveries)
 		}
 		return true
-	}, func(err error) {
-		stop()
-		done(nil, mailError(err))
-	})
-	n.Mailbox.Confirm(readCursor(n.Env.Manifest(), agent, cursor))
-	port.Receive()
-	port.Tell()
+	}, r.fail)
+	r.begin()
+	r.port.Tell()
 	return stop
+}
+
+// mailReader makes a port its agent's reader, from a cursor on.
+type mailReader struct {
+	node  *node.Node
+	agent mailbox.AgentID
+	port  *mailbox.Port
+	fail  func(error)
+	// pending is the part of the cursor that waits for a manifest with its senders.
+	pending []*qmeshv1.Position
+}
+
+func (r *mailReader) begin() {
+	r.port.OnManifest = r.confirmPending
+	r.confirmPending()
+	r.port.Receive()
+}
+
+func (r *mailReader) confirmPending() {
+	var cursor []mailbox.Position
+	cursor, r.pending = readCursor(r.node.Env.Manifest(), r.agent, r.pending)
+	if err := r.node.Mailbox.Confirm(cursor); err != nil {
+		r.port.Close()
+		r.fail(err)
+	}
 }
 
 // mailError gives the mailbox's errors their codes. All but UNAVAILABLE mean that nothing was taken.
@@ -130,7 +161,7 @@ func mailError(err error) error {
 		code = connect.CodeFailedPrecondition
 	case errors.Is(err, mailbox.ErrOutOfOrder):
 		code = connect.CodeOutOfRange
-	case errors.Is(err, mailbox.ErrFull), errors.Is(err, mailbox.ErrDisk):
+	case errors.Is(err, mailbox.ErrFull), errors.Is(err, mailbox.ErrDisk), errors.Is(err, mailbox.ErrSessions):
 		code = connect.CodeResourceExhausted
 	case errors.Is(err, mailbox.ErrReplaced):
 		code = connect.CodeAborted

@@ -35,22 +35,23 @@ func readBatch(from mailbox.AgentID, b *qmeshv1.Batch) (mailbox.Batch, error) {
 	}
 	return mailbox.Batch{
 		Stream: mailbox.Stream{From: from, Session: b.GetSession()},
-		First:  b.GetFirst(), Skip: b.GetSkip(), Payloads: payloads, Expiry: expiry, FirstTry: b.GetFirstTry(),
+		First:  b.GetFirst(), Skip: b.GetSkip(), Payloads: payloads, Expiry: expiry,
+		Prompt: b.GetPrompt(), NoLateRepeats: b.GetNoLateRepeats(),
 	}, err
 }
 
-// readCursor passes over senders that the manifest lacks: a host restored from a backup may be behind.
-func readCursor(m *manifest.Manifest, to mailbox.AgentID, given []*qmeshv1.Position) []mailbox.Position {
-	cursor := make([]mailbox.Position, 0, len(given))
+// readCursor also returns the entries for senders that the manifest lacks: a host restored from a backup may be behind.
+func readCursor(m *manifest.Manifest, to mailbox.AgentID, given []*qmeshv1.Position) (cursor []mailbox.Position, unknown []*qmeshv1.Position) {
+	cursor = make([]mailbox.Position, 0, len(given))
 	for _, p := range given {
-		if from, ok := m.AgentByName(p.GetFrom()); ok {
-			cursor = append(cursor, mailbox.Position{
-				Stream: mailbox.Stream{From: from, To: to, Session: p.GetSession()},
-				Mark:   mark.Of(p),
-			})
+		from, ok := m.AgentByName(p.GetFrom())
+		if !ok {
+			unknown = append(unknown, p)
+			continue
 		}
+		cursor = append(cursor, mailbox.Position{Stream: mailbox.Stream{From: from, To: to, Session: p.GetSession()}, Mark: mark.Of(p)})
 	}
-	return cursor
+	return cursor, unknown
 }
 
 func writeCursor(m *manifest.Manifest, cursor []mailbox.Position) []*qmeshv1.Position {

@@ -70,16 +70,18 @@ func (s mailService) exchange(ctx context.Context, stream exchangeStream) error 
 			default:
 				return false
 			}
-		}, func(err error) { e.end(mailError(err)) })
+		}, e.fail)
 		if first.GetReceive() {
-			n.Mailbox.Confirm(readCursor(n.Env.Manifest(), e.agent, first.GetConfirm()))
-			e.port.Receive()
+			reader := &mailReader{node: n, agent: e.agent, port: e.port, fail: e.fail, pending: first.GetConfirm()}
+			reader.begin()
 		}
 	})
 	defer s.loop.Do(func(*node.Node) { e.port.Close() })
 	go func() { e.end(e.read(ctx, stream, first)) }()
 	return e.write(ctx, stream)
 }
+
+func (e *exchange) fail(err error) { e.end(mailError(err)) }
 
 func (e *exchange) end(err error) {
 	select {
@@ -129,7 +131,8 @@ func (e *exchange) read(ctx context.Context, stream exchangeStream, request *qme
 	}
 	_, err = await(ctx, e.Server, func(n *node.Node, done func(struct{}, error)) {
 		n.Mailbox.Sync(func(err error) {
-			if e.port.Tell(); err != nil {
+			e.port.Tell()
+			if err != nil {
 				err = connect.NewError(connect.CodeUnavailable, err)
 			}
 			done(struct{}{}, err)
@@ -172,7 +175,10 @@ func (e *exchange) handle(ctx context.Context, request *qmeshv1.ExchangeRequest)
 	}
 	e.loop.Do(func(n *node.Node) {
 		<-e.requests
-		n.Mailbox.Confirm(readCursor(n.Env.Manifest(), e.agent, request.GetConfirm()))
+		cursor, _ := readCursor(n.Env.Manifest(), e.agent, request.GetConfirm())
+		if err := n.Mailbox.Confirm(cursor); err != nil {
+			e.fail(err)
+		}
 		for _, batch := range batches {
 			e.port.Send(batch)
 		}

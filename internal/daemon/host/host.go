@@ -20,6 +20,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/store"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 )
 
@@ -113,7 +114,9 @@ type incarnation struct {
 }
 
 func (h *incarnation) run(ctx context.Context) (err error) {
-	kept, err := store.Open(h.loop, store.Options{Dir: h.Folder.Data(), FS: h.FS, ReserveBytes: h.settings.ReserveMiB << 20, Log: h.Log})
+	kept, err := store.Open(h.loop, store.Options{
+		Dir: h.Folder.Data(), FS: h.FS, ReserveBytes: h.settings.ReserveMiB << 20, Secret: mailbox.PayloadTables, Log: h.Log,
+	})
 	if err != nil {
 		return err
 	}

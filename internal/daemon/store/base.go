@@ -259,3 +259,26 @@ func (b *base) save(rows *btree.BTreeG[row]) error {
 	}
 	return err
 }
+
+// wipeFreePages overwrites what deleted rows have left in the file. Nothing else may be using it.
+func (b *base) wipeFreePages(fs disk.FS) error {
+	file, err := fs.Open(b.path)
+	if err != nil {
+		return err
+	}
+	zeros := make([]byte, b.db.Info().PageSize)
+	err = guard(func() error {
+		return b.db.View(func(tx *bolt.Tx) error {
+			for id := 0; ; id++ {
+				page, err := tx.Page(id)
+				if page != nil && page.Type == "free" {
+					_, err = file.WriteAt(zeros, int64(id)*int64(len(zeros)))
+				}
+				if page == nil || err != nil {
+					return err
+				}
+			}
+		})
+	})
+	return errors.Join(err, file.Sync(), file.Close())
+}

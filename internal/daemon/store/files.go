@@ -9,6 +9,8 @@ import (
 
 	"github.com/google/btree"
 	"golang.org/x/sys/unix"
+
+	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
 )
 
 var errReserveSpent = fmt.Errorf("the disk's reserve is in use: %w", syscall.ENOSPC)
@@ -18,6 +20,7 @@ type files struct {
 	Options
 	base     *base
 	log      *writeAhead
+	keys     disk.File
 	reserved bool
 }
 
@@ -30,11 +33,15 @@ func openFiles(options Options, replay func(record []byte) error) (*files, error
 	if f.log, err = openWriteAhead(options.FS, filepath.Join(options.Dir, "store.wal"), base.salt, replay); err != nil {
 		return nil, errors.Join(err, base.close())
 	}
+	f.keys, err = options.FS.Open(filepath.Join(options.Dir, "store.keys"))
+	if err != nil {
+		return nil, errors.Join(err, f.log.file.Close(), base.close())
+	}
 	f.reserve()
 	return f, nil
 }
 
-func (f *files) close() error { return errors.Join(f.log.file.Close(), f.base.close()) }
+func (f *files) close() error { return errors.Join(f.keys.Close(), f.log.file.Close(), f.base.close()) }
 
 // checkpoint saves rows under a new salt, which voids every record of the log in the same commit.
 func (f *files) checkpoint(rows *btree.BTreeG[row]) error {

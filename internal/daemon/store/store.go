@@ -44,14 +44,17 @@ type Options struct {
 	FS  disk.FS
 	// ReserveBytes of disk are held back, and let go when the disk fills.
 	ReserveBytes int64
-	Log          *slog.Logger
+	// Secret lists the tables whose rows become unreadable within seconds of being deleted or replaced.
+	Secret []core.Table
+	Log    *slog.Logger
 }
 
 // Store implements core.Disk. Only the loop may call it.
 type Store struct {
-	loop  Loop
-	log   *slog.Logger
-	files *files
+	loop    Loop
+	log     *slog.Logger
+	files   *files
+	keyring *keyring
 
 	recent    *btree.BTreeG[row] // Writes since the last checkpoint; a nil value is a deletion.
 	writes    uint64
@@ -95,6 +98,11 @@ func Open(loop Loop, options Options) (*Store, error) {
 	if s.files, err = openFiles(options, s.replay); err != nil {
 		return nil, fmt.Errorf("store in %s: %w", options.Dir, err)
 	}
+	s.keyring, err = readKeyring(s.files.keys)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("store in %s: %w", options.Dir, err), s.files.close())
+	}
+	s.openSecrets()
 	go func() {
 		defer close(s.closed)
 		for job := range s.jobs {
@@ -127,6 +135,9 @@ func (s *Store) Close() error {
 
 // Get implements core.Disk.
 func (s *Store) Get(table core.Table, key []byte) []byte {
+	if s.secret(table) {
+		return s.unseal(table, key, s.Get(sealedTable(table), key))
+	}
 	full := rowKey(table, key)
 	if found, ok := s.recent.Get(row{key: full}); ok {
 		return found.value
@@ -138,12 +149,12 @@ func (s *Store) Get(table core.Table, key []byte) []byte {
 
 // Scan implements core.Disk.
 func (s *Store) Scan(table core.Table, from []byte, visit func(key, value []byte) bool) {
-	s.walk(table, from, upwards, visit)
+	s.walkOpened(table, from, upwards, visit)
 }
 
 // Last implements core.Disk.
 func (s *Store) Last(table core.Table, below []byte) (key, value []byte) {
-	s.walk(table, below, downwards, func(k, v []byte) bool {
+	s.walkOpened(table, below, downwards, func(k, v []byte) bool {
 		if string(k) != string(below) {
 			key, value = k, v
 		}
@@ -158,6 +169,17 @@ const (
 	upwards   direction = 1
 	downwards direction = -1
 )
+
+func (s *Store) walkOpened(table core.Table, start []byte, dir direction, visit func(key, value []byte) bool) {
+	if !s.secret(table) {
+		s.walk(table, start, dir, visit)
+		return
+	}
+	s.walk(sealedTable(table), start, dir, func(key, sealed []byte) bool {
+		value := s.unseal(table, key, sealed)
+		return value == nil || visit(key, value)
+	})
+}
 
 // walk merges the recent writes with the checkpointed rows, beginning at start itself.
 func (s *Store) walk(table core.Table, start []byte, dir direction, visit func(key, value []byte) bool) {
@@ -196,11 +218,24 @@ func (s *Store) checkRead(err error) {
 
 // Put implements core.Disk.
 func (s *Store) Put(table core.Table, key, value []byte) {
+	if !s.secret(table) {
+		s.put(rowKey(table, key), value)
+		return
+	}
+	full := rowKey(sealedTable(table), key)
+	s.keyring.release(full)
+	if len(value) > 0 {
+		value = s.keyring.seal(full, value)
+	}
+	s.put(full, value)
+}
+
+func (s *Store) put(key string, value []byte) {
 	if len(value) == 0 {
 		value = nil
 	}
 	s.writes++
-	r := row{rowKey(table, key), value, s.writes}
+	r := row{key, value, s.writes}
 	s.recent.ReplaceOrInsert(r)
 	s.unlogged.Text(r.key)
 	s.unlogged.Bytes(value)
@@ -237,7 +272,8 @@ func (s *Store) Flush() {
 	}
 	record, waiters := s.unlogged, s.waiters
 	s.unlogged, s.waiters, s.lazy, s.due, s.busy = s.taken[:0], nil, nil, false, true
-	if s.taken = nil; cap(record) <= maxSpareBytes {
+	s.taken = nil
+	if cap(record) <= maxSpareBytes {
 		s.taken = record
 	}
 	s.logged += len(record)
@@ -248,10 +284,17 @@ func (s *Store) Flush() {
 		snapshot = s.recent.Clone()
 		write = func() error { return s.files.checkpoint(snapshot) }
 	}
+	keys := s.keyring.beginJob()
 	s.jobs <- func() {
-		err := write()
+		err := keys.write(s.files.keys)
+		if err == nil {
+			err = write()
+		}
 		short := s.files.tendReserve(err)
-		s.loop.Post(func() { s.finish(snapshot, waiters, err, short) })
+		s.loop.Post(func() {
+			s.endKeyJob(keys, err)
+			s.finish(snapshot, waiters, err, short)
+		})
 	}
 }
 

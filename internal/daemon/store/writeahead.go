@@ -99,3 +99,11 @@ func (w *writeAhead) append(record []byte) error {
 }
 
 func (w *writeAhead) restart(salt uint32) { w.checksum, w.end = salt, 0 }
+
+// wipe overwrites a log that a checkpoint has just made void.
+func (w *writeAhead) wipe() error {
+	if _, err := w.file.WriteAt(make([]byte, w.size), 0); err != nil {
+		return err
+	}
+	return w.file.Sync()
+}

@@ -21,8 +21,12 @@ type Routes interface {
 	// Lost reports that a packet sent on path got no answer in time. Path then
 	// climbs to disjoint paths, and to a flooded search.
 	Lost(path Path)
-	// Crowded reports that a path delivers, but less than there is to send. Path may then move to one that shares little with it.
-	Crowded(path Path)
+	// Crowded reports that a path delivers less than there is to send, and how long it takes with its queues.
+	// A detour then gets a Trial.
+	Crowded(path Path, roundTrip time.Duration)
+	// Trial returns a path that may be better than the one in use, once, or nil. The caller sends a packet along it and
+	// reports the answer as Delivered. While a caller keeps asking, Path leaves a working path only for one that has answered.
+	Trial(to HostID) Path
 	// Hint offers the way back of an authentic packet, and reports whether it has become the next path to try.
 	Hint(path Path) bool
 	// Sound returns beginnings of a path that is in doubt. The caller sends along each a packet that relays

@@ -101,9 +101,14 @@ type Batch struct {
 	// How many numbers just before `first` the sender has finished with: consumed, undeliverable or
 	// given up. A host that has lost its disk lets a stream go on only if this accounts for the hole.
 	Skip uint64 `protobuf:"varint,6,opt,name=skip,proto3" json:"skip,omitempty"`
-	// Set only if no earlier call can have carried these messages. Without it, a receipt never claims
-	// that they did not arrive.
-	FirstTry      bool `protobuf:"varint,7,opt,name=first_try,json=firstTry,proto3" json:"first_try,omitempty"`
+	// Has no effect. A host never claims that a message which it took did not arrive.
+	FirstTry bool `protobuf:"varint,7,opt,name=first_try,json=firstTry,proto3" json:"first_try,omitempty"`
+	// Has both hosts write the messages at once, as Send always does. Otherwise a busy host waits for up
+	// to 1.5 s, in case they are consumed first and need no `queued` or `acknowledged` receipt.
+	Prompt bool `protobuf:"varint,8,opt,name=prompt,proto3" json:"prompt,omitempty"`
+	// Promises that the sender neither repeats these messages nor asks about them once they have expired.
+	// Without it, both hosts keep room for the session for 24 h longer.
+	NoLateRepeats bool `protobuf:"varint,9,opt,name=no_late_repeats,json=noLateRepeats,proto3" json:"no_late_repeats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +192,20 @@ func (x *Batch) GetFirstTry() bool {
 	return false
 }
 
+func (x *Batch) GetPrompt() bool {
+	if x != nil {
+		return x.Prompt
+	}
+	return false
+}
+
+func (x *Batch) GetNoLateRepeats() bool {
+	if x != nil {
+		return x.NoLateRepeats
+	}
+	return false
+}
+
 // Receipt gives the state of the messages `first` to `last` of a stream. Earlier states may be skipped.
 type Receipt struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -195,7 +214,7 @@ type Receipt struct {
 	First   uint64                 `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
 	Last    uint64                 `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
 	State   MessageState           `protobuf:"varint,5,opt,name=state,proto3,enum=qmesh.v1.MessageState" json:"state,omitempty"`
-	// For undeliverable messages: false means that the receiver never got them and never will.
+	// Set for undeliverable messages: the receiver may have had them without confirming them in time.
 	MayHaveArrived bool `protobuf:"varint,6,opt,name=may_have_arrived,json=mayHaveArrived,proto3" json:"may_have_arrived,omitempty"`
 	// Why the messages were refused.
 	Reason string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -841,7 +860,7 @@ type ExchangeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For the streams that this exchange has sent batches of.
 	Receipts []*Receipt `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
-	// These pause while 4 MiB are unconfirmed.
+	// Senders take turns, and one whose messages are far ahead of the confirms has to wait.
 	Deliveries []*Delivery `protobuf:"bytes,2,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
 	// Streams that are long over, and can be dropped from the cursor.
 	Forget        []*Position `protobuf:"bytes,3,rep,name=forget,proto3" json:"forget,omitempty"`
@@ -904,7 +923,7 @@ var File_qmesh_v1_mail_proto protoreflect.FileDescriptor
 
 const file_qmesh_v1_mail_proto_rawDesc = "" +
 	"\n" +
-	"\x13qmesh/v1/mail.proto\x12\bqmesh.v1\x1a\x1egoogle/protobuf/duration.proto\"\xc7\x01\n" +
+	"\x13qmesh/v1/mail.proto\x12\bqmesh.v1\x1a\x1egoogle/protobuf/duration.proto\"\x87\x02\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +
@@ -912,7 +931,9 @@ const file_qmesh_v1_mail_proto_rawDesc = "" +
 	"\bpayloads\x18\x04 \x03(\fR\bpayloads\x121\n" +
 	"\x06expiry\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x06expiry\x12\x12\n" +
 	"\x04skip\x18\x06 \x01(\x04R\x04skip\x12\x1b\n" +
-	"\tfirst_try\x18\a \x01(\bR\bfirstTry\"\xef\x01\n" +
+	"\tfirst_try\x18\a \x01(\bR\bfirstTry\x12\x16\n" +
+	"\x06prompt\x18\b \x01(\bR\x06prompt\x12&\n" +
+	"\x0fno_late_repeats\x18\t \x01(\bR\rnoLateRepeats\"\xef\x01\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +

@@ -67,7 +67,7 @@ func TestHostsBehindACompromisedCutVertexKeepVotingAndMessaging(t *testing.T) {
 		}
 		stream := mailbox.Stream{From: mailbox.AgentID(z.ID), To: 0, Session: 1}
 		z.Do(func(*node.Node) {
-			sender.Send(mailbox.Batch{Stream: stream, First: number, Payloads: payloads, Expiry: 10 * time.Second, FirstTry: true})
+			sender.Send(mailbox.Batch{Stream: stream, First: number, Payloads: payloads, Expiry: 10 * time.Second})
 		})
 	}
 

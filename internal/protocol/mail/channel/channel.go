@@ -49,6 +49,14 @@ func (c *Channel) Local(theirs time.Duration) time.Duration {
 	return theirs + c.in.skew
 }
 
+// Life returns the number of the incarnation at the other end.
+func (c *Channel) Life() uint64 {
+	if c.Host == c.set.env.Self {
+		return c.set.env.Incarnation.Number
+	}
+	return c.incarnation.Number
+}
+
 // open brings the keys up to date with what is known of the other host, and reports whether packets
 // may pass.
 func (c *Channel) open() bool {

@@ -70,9 +70,18 @@ func (c *Channel) fillWindow(now time.Duration) {
 		if 2*(out.flying+len(out.flight[i].data)) > out.window.size || 2*len(out.flight) > maxFlight {
 			ask = askNow
 		}
-		if c.sendSegments(i, i+1, ask, now); idle {
+		c.sendSegments(i, i+1, ask, now)
+		if idle {
 			c.await(now)
 		}
+		c.sendTrial(min(len(out.flight[i].data), smallTry), now)
+	}
+}
+
+// sendTrial tests a path that the router thinks better, with a packet that looks like the flow's others.
+func (c *Channel) sendTrial(size int, now time.Duration) {
+	if path := c.set.env.Routes.Trial(c.Host); path != nil {
+		c.set.env.Net.Send(path, core.PortMail, core.ClassMessage, c.seal(packet{ask: askEach, padding: size}, now))
 	}
 }
 
@@ -199,8 +208,9 @@ func (c *Channel) acknowledged(p *packet, arrival core.Packet, now time.Duration
 		}
 		// The router hears of a path's delay without its queues. If all flows fled
 		// those by longer paths, they would spread the overload to the whole mesh.
-		if c.set.env.Routes.Delivered(path, base); present && c.outgrowsPath(acked, roundTrip-base, now) {
-			c.set.env.Routes.Crowded(path)
+		c.set.env.Routes.Delivered(path, base)
+		if present && c.outgrowsPath(acked, roundTrip-base, now) {
+			c.set.env.Routes.Crowded(path, roundTrip)
 		}
 		out.window.acknowledged(acked, limited, roundTrip, base, now)
 		out.drift, out.pathless = nil, false

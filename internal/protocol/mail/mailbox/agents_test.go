@@ -53,7 +53,7 @@ func read(mesh *sim.Mesh, h *sim.Host, agent mailbox.AgentID) *reader {
 			}
 			r.forgotten += len(u.Forget)
 			cursor := port.Cursor()
-			mesh.After(0, func() { h.Do(func(n *node.Node) { n.Mailbox.Confirm(cursor) }) })
+			mesh.After(0, func() { h.Do(func(n *node.Node) { _ = n.Mailbox.Confirm(cursor) }) })
 			return true
 		}, func(error) {})
 		port.Receive()

@@ -46,5 +46,8 @@ func (c *clock) soon(items int) {
 	c.alarm.By(c.due)
 }
 
+// now has a run that is wanted happen after this batch of events, rested or not.
+func (c *clock) now() { c.ready = 0 }
+
 // after asks for a run within d, rested or not.
 func (c *clock) after(d time.Duration) { c.alarm.By(c.env.Now() + d) }

@@ -2,10 +2,10 @@ package mailbox
 
 import (
 	"encoding/binary"
-	"fmt"
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
@@ -17,123 +17,32 @@ const (
 	tableOutStreams core.Table = "mail-sent"
 	tableInRuns     core.Table = "mail-in"
 	tableInStreams  core.Table = "mail-read"
+	// tableLife has one row: the host's age, and the number of the incarnation that wrote it.
+	tableLife core.Table = "mail-life"
 )
 
-// blockedPause is how often a pair is looked at that waits for something other than bytes.
-const blockedPause = 5 * time.Second
+// PayloadTables are those whose rows the store must make unreadable once they are deleted.
+var PayloadTables = []core.Table{tableOutRuns, tableInRuns}
+
+var lifeKey = []byte{0}
 
 // clockStep is how far a wall clock may seem to have gone back over a restart, and still be believed.
 const clockStep = time.Second
 
-// unsaved is what the next commit writes. A run that is finished before then is never written.
-type unsaved struct {
-	outRuns               []*outRun
-	inRuns                []*inRun
-	outStreams            []*outStream
-	inStreams             []*inStream
-	outDeletes, inDeletes []uint64
-	waiters               []func(error)
-}
-
-func (m *Mailbox) saveOut(s *outStream) {
-	if !s.unsaved {
-		s.unsaved = true
-		m.unsaved.outStreams = append(m.unsaved.outStreams, s)
-		m.commits.soon(0)
-	}
-}
-
-func (m *Mailbox) saveIn(s *inStream) {
-	if !s.unsaved {
-		s.unsaved = true
-		m.unsaved.inStreams = append(m.unsaved.inStreams, s)
-		m.commits.soon(0)
-	}
-}
-
-func (m *Mailbox) release(r *run, deletes *[]uint64) {
-	if r.done, r.payloads.data = true, nil; r.stored {
-		*deletes = append(*deletes, r.id)
-	}
-	m.commits.soon(0)
-}
-
-// Sync calls done once all that has been sent and confirmed is on disk. It waits for no other work.
-func (m *Mailbox) Sync(done func(error)) {
-	m.unsaved.waiters = append(m.unsaved.waiters, done)
-	m.commits.after(0)
-}
-
-// commit writes what has changed, and sends the statuses and acknowledgements that are owed.
-func (m *Mailbox) commit() {
-	for _, p := range m.duePeers {
-		p.due = false
-		p.channel.Wake()
-	}
-	m.duePeers = m.duePeers[:0]
-	if m.in.blocking = slices.DeleteFunc(m.in.blocking, (*peer).unblock); len(m.in.blocking) > 0 {
-		m.commits.after(blockedPause)
-	}
-
-	u := &m.unsaved
-	u.outRuns = slices.DeleteFunc(u.outRuns, func(r *outRun) bool { return r.done })
-	u.inRuns = slices.DeleteFunc(u.inRuns, func(r *inRun) bool { return r.done })
-	waiters := u.waiters
-	u.waiters = nil
-	if err := m.env.Disk.Err(); err != nil {
-		// Messages still flow from memory, where they are bounded. Only the promises stop.
-		m.commits.after(retryPause)
-		tellAll(waiters, err)
-		return
-	}
-	m.write()
-	outRuns, inRuns, lastID := u.outRuns, u.inRuns, m.lastID
-	u.outRuns, u.inRuns = nil, nil
-	if len(outRuns)+len(inRuns)+len(waiters) == 0 {
-		return // Nothing is promised on the strength of the other writes.
-	}
-	m.env.Disk.Sync(func(err error) {
-		if err == nil {
-			m.synced(outRuns, inRuns, lastID)
-		} else {
-			u.outRuns, u.inRuns = append(outRuns, u.outRuns...), append(inRuns, u.inRuns...)
-			m.commits.after(retryPause)
-		}
-		tellAll(waiters, err)
-	})
-}
-
-func tellAll(waiters []func(error), err error) {
-	if err != nil {
-		err = fmt.Errorf("%w: %w", ErrDisk, err)
-	}
-	for _, done := range waiters {
-		done(err)
-	}
-}
-
-func (m *Mailbox) synced(outRuns []*outRun, inRuns []*inRun, lastID uint64) {
-	m.durable = max(m.durable, lastID)
+func (m *Mailbox) write(outRuns []*outRun, inRuns []*inRun) {
+	u, disk := &m.unsaved, m.env.Disk
 	for _, r := range outRuns {
-		if !r.done {
-			r.stream.tell()
-		}
+		r.stream.lane.awaited = false
+		m.writeRun(tableOutRuns, r.stream.Stream, &r.run, keys.Public{})
+		m.saveOut(r.stream)
 	}
 	for _, r := range inRuns {
-		if s := r.stream; !r.done {
-			s.synced = max(s.synced, r.last())
-			s.statusDue(m.peerOf(s.From))
-		}
+		r.stream.lane.awaited = false
+		m.writeRun(tableInRuns, r.stream.Stream, &r.run, r.key)
+		m.saveIn(r.stream)
 	}
-}
-
-func (m *Mailbox) write() {
-	u, disk := &m.unsaved, m.env.Disk
-	for _, r := range u.outRuns {
-		m.writeRun(tableOutRuns, r.stream.Stream, &r.run)
-	}
-	for _, r := range u.inRuns {
-		m.writeRun(tableInRuns, r.stream.Stream, &r.run)
+	if len(u.outStreams)+len(u.inStreams) > 0 {
+		m.writeLife()
 	}
 	for _, s := range u.outStreams {
 		s.unsaved = false
@@ -148,7 +57,7 @@ func (m *Mailbox) write() {
 		if current := m.in.streams[s.Stream]; current == nil {
 			disk.Delete(tableInStreams, streamKey(s.Stream))
 		} else {
-			disk.Put(tableInStreams, streamKey(s.Stream), current.encode(m.env.Now()))
+			disk.Put(tableInStreams, streamKey(s.Stream), current.encode())
 		}
 	}
 	for _, id := range u.outDeletes {
@@ -168,56 +77,100 @@ func streamKey(s Stream) []byte {
 	return w
 }
 
+func (m *Mailbox) writeLife() {
+	var w wire.Writer
+	putMillis(&w, m.age(m.env.Now()))
+	w.Uint(m.env.Incarnation.Number)
+	m.env.Disk.Put(tableLife, lifeKey, w)
+}
+
 // writeRun stores the deadline by the wall clock, the only one that outlives the process, and the
 // time that was left, which caps what a wrong wall clock can add.
-func (m *Mailbox) writeRun(table core.Table, s Stream, r *run) {
-	if r.stored {
-		return
-	}
+func (m *Mailbox) writeRun(table core.Table, s Stream, r *run, key keys.Public) {
 	r.stored = true
 	left := r.deadline - m.env.Now()
-	w := make(wire.Writer, 0, len(r.payloads.data)+48)
+	w := make(wire.Writer, 0, len(r.payloads.data)+96)
 	s.put(&w)
 	w.Int(m.env.Wall().Add(left).UnixMilli() + 1)
 	putMillis(&w, left)
 	r.putMessages(&w)
+	w.Uint(r.life)
+	w.Raw(key[:])
 	m.env.Disk.Put(table, runKey(r.id), w)
 }
 
+// encode stops before the first run that is not written. After a restart its agent must be able to send that anew.
 func (s *outStream) encode() []byte {
-	w := make(wire.Writer, 0, 32)
-	w.Uint(s.accepted)
+	accepted, outcomes := s.accepted, s.outcomes
+	if i := slices.IndexFunc(s.runs, func(r *outRun) bool { return !r.stored }); i >= 0 {
+		accepted = s.runs[i].first - 1
+		for len(outcomes) > 0 && outcomes[len(outcomes)-1].first > accepted {
+			outcomes = outcomes[:len(outcomes)-1]
+		}
+	}
+	w := make(wire.Writer, 0, 48)
+	w.Uint(accepted)
 	w.Uint(s.acknowledged)
 	putMark(&w, s.consumed)
-	wire.PutList(&w, s.outcomes, func(w *wire.Writer, r Receipt) {
-		w.Uint(r.First)
-		w.Uint(r.Last)
-		w.Bool(r.State == Consumed)
-		w.Bool(r.MayHaveArrived)
+	wire.PutList(&w, outcomes, func(w *wire.Writer, o outcome) {
+		w.Uint(o.first)
+		w.Uint(o.last)
+		w.Bool(o.state == Consumed)
+		w.Bool(o.state != Consumed)
 	})
+	putMillis(&w, s.keepUntil)
+	w.Bool(s.brief)
 	return w
 }
 
-func (s *inStream) encode(now time.Duration) []byte {
-	w := make(wire.Writer, 0, 16)
+func (s *inStream) encode() []byte {
+	w := make(wire.Writer, 0, 72)
 	putMark(&w, s.consumed)
-	putMillis(&w, s.keepUntil-now)
+	putMillis(&w, s.listUntil)
+	putMillis(&w, s.keepUntil)
+	w.Bool(s.listed)
+	w.Uint(max(s.dropped, s.missing))
+	w.Uint(s.passed.life)
+	w.Raw(s.passed.key[:])
 	return w
 }
 
-// restore reads the disk. A record that does not decode is dropped, like one that was lost.
-func (m *Mailbox) restore() {
+// restore reads the disk. A row that does not decode is dropped, like one that was lost.
+// Rows of format version 1 end before the fields that were added since.
+func (m *Mailbox) restore(restarted bool) {
+	m.countAgents()
+	life := wire.NewReader(m.env.Disk.Get(tableLife, lifeKey))
+	m.ageAtStart = readMillis(life)
+	lastLife := life.Uint()
 	m.scan(tableOutStreams, m.restoreOutStream)
 	m.scan(tableInStreams, m.restoreInStream)
 	m.scan(tableOutRuns, m.restoreOutRun)
 	m.scan(tableInRuns, m.restoreInRun)
-	m.durable = m.lastID
+	if restarted && lastLife > 0 {
+		m.inherit(lastLife)
+	}
+	m.writeLife()
 	for _, lane := range m.out.list {
 		lane.restart()
 	}
+	m.withdraw(m.in.list)
+	m.doubtRestored()
 }
 
-// scan deletes the records for which restore returns false.
+// inherit makes the runs of the incarnation that this one replaces its own. That one may have had a lower number
+// than a life which its disk had forgotten, and its runs would seem to have been overtaken.
+func (m *Mailbox) inherit(life uint64) {
+	for _, lane := range m.out.list {
+		for _, r := range lane.unsent {
+			if r.life == life {
+				r.life = m.env.Incarnation.Number
+				m.writeRun(tableOutRuns, r.stream.Stream, &r.run, keys.Public{})
+			}
+		}
+	}
+}
+
+// scan deletes the rows for which restore returns false.
 func (m *Mailbox) scan(table core.Table, restore func(key, value *wire.Reader) bool) {
 	var useless [][]byte
 	m.env.Disk.Scan(table, nil, func(key, value []byte) bool {
@@ -233,81 +186,131 @@ func (m *Mailbox) scan(table core.Table, restore func(key, value *wire.Reader) b
 
 func (m *Mailbox) restoreOutStream(key, r *wire.Reader) bool {
 	stream, accepted, acknowledged, consumed := readStream(key), readSequence(r), readSequence(r), readMark(r)
-	outcomes := wire.List(r, keptOutcomes, func(r *wire.Reader) Receipt {
-		outcome := Receipt{Stream: stream, First: readSequence(r), Last: readSequence(r), State: Undeliverable}
+	outcomes := wire.List(r, r.Left(), func(r *wire.Reader) outcome {
+		o := outcome{first: readSequence(r), last: readSequence(r), state: Undeliverable}
 		if r.Bool() {
-			outcome.State = Consumed
+			o.state = Consumed
 		}
-		outcome.MayHaveArrived = r.Bool()
-		return outcome
+		r.Bool() // "May have arrived", which is never false now.
+		return o
 	})
+	keepUntil, brief := RepeatWithin, false
+	if r.Left() > 0 {
+		keepUntil, brief = readMillis(r), r.Bool()
+	}
 	if key.Finish() != nil || r.Finish() != nil {
 		return false
 	}
+	for i := range outcomes {
+		outcomes[i].keepUntil = keepUntil
+	}
 	s := m.outStream(stream)
-	s.accepted, s.acknowledged, s.consumed, s.outcomes = accepted, acknowledged, consumed, outcomes
+	s.accepted, s.acknowledged, s.consumed, s.outcomes, s.keepUntil, s.brief = accepted, acknowledged, consumed, outcomes, keepUntil, brief
+	s.lane.charged.addSessions(len(outcomes) * outcomeBytes)
 	return true
 }
 
 func (m *Mailbox) restoreInStream(key, r *wire.Reader) bool {
-	stream, consumed, keep := readStream(key), readMark(r), readMillis(r)
+	stream, consumed, listUntil := readStream(key), readMark(r), readMillis(r)
+	keepUntil, listed, missing, passed := listUntil+RepeatWithin, true, uint64(0), place{}
+	if r.Left() > 0 {
+		keepUntil, listed, missing, passed.life = readMillis(r), r.Bool(), readSequence(r), r.Uint()
+		r.Fill(passed.key[:])
+	}
 	if key.Finish() != nil || r.Finish() != nil {
 		return false
 	}
-	s := m.inStream(stream, nil)
-	if s != nil {
-		s.consumed, s.handed, s.have = consumed, consumed, consumed.Sequence
-		s.keepUntil = m.env.Now() + max(keep, markMargin)
+	s := m.addInStream(stream, m.ownerOf(stream))
+	s.consumed, s.handed, s.have, s.passed = consumed, consumed, consumed.Sequence, passed
+	s.listUntil, s.keepUntil = listUntil, max(s.keepUntil, keepUntil)
+	s.setListed(listed)
+	if passed.key == m.keyOf(stream.From) {
+		s.lane.order.note(s, passed)
 	}
-	return s != nil
+	if missing > s.have {
+		m.miss(s, missing, m.env.Now()+startGrace)
+	}
+	return true
 }
 
-func (m *Mailbox) readRun(key, r *wire.Reader) (stream Stream, stored run, ok bool) {
+// ownerOf returns who pays for a stream that was read from the disk.
+func (m *Mailbox) ownerOf(s Stream) *account {
+	if p := m.peerOf(s.From); p != nil {
+		return &p.held
+	}
+	return &account{}
+}
+
+// keyOf returns the present key of an agent's host, or a zero one.
+func (m *Mailbox) keyOf(agent AgentID) (key keys.Public) {
+	if host, ok := m.hostOf(agent); ok {
+		key = m.env.Manifest().Hosts[host].Key
+	}
+	return key
+}
+
+func (m *Mailbox) readStored(key, r *wire.Reader) (stream Stream, stored run, sender keys.Public, ok bool) {
 	id := key.Fixed64()
-	stream, expires, left := readStream(r), time.UnixMilli(r.Int()), readMillis(r)
-	stored = readMessages(r)
-	stored.id, stored.stored, stored.deadline = id, true, m.env.Now()+min(max(expires.Sub(m.env.Wall()), 0), left)
-	if expires.Sub(m.env.Wall()) > left+clockStep {
+	stream, expires, left := readStream(r), r.Int(), readMillis(r)
+	stored, sender = readMessages(r), m.keyOf(stream.From)
+	if r.Left() > 0 {
+		stored.life = r.Uint()
+		r.Fill(sender[:])
+	}
+	leftByWall := time.UnixMilli(expires).Sub(m.env.Wall())
+	stored.id, stored.stored, stored.deadline = id, true, m.env.Now()+min(max(leftByWall, 0), left)
+	if leftByWall > left+clockStep {
 		stored.expires = expires
 	}
 	m.lastID = max(m.lastID, id)
-	return stream, stored, key.Finish() == nil && r.Finish() == nil && stored.payloads.count > 0
+	return stream, stored, sender, key.Finish() == nil && r.Finish() == nil && stored.payloads.count > 0
 }
 
 func (m *Mailbox) restoreOutRun(key, r *wire.Reader) bool {
-	stream, stored, ok := m.readRun(key, r)
+	stream, stored, _, ok := m.readStored(key, r)
 	if !ok {
 		return false
 	}
 	s := m.outStream(stream)
-	for _, outcome := range s.outcomes { // The start of the run may be finished.
-		if outcome.First <= stored.first && stored.last() <= outcome.Last {
+	for _, o := range s.outcomes { // The start of the run may be finished.
+		if o.first <= stored.first && stored.last() <= o.last {
 			return false
 		}
-		if outcome.First <= stored.first {
-			stored.trim(outcome.Last)
+		if o.first <= stored.first {
+			stored.trim(o.last)
 		}
 	}
 	if stored.last() <= s.acknowledged {
-		stored.expires = time.Time{} // It cannot have been reported as never arriving.
+		stored.expires = 0 // The receiver's host has a deadline of its own for it.
 	}
-	m.enqueue(s, &outRun{run: stored, left: true})
+	m.enqueue(s, &outRun{run: stored, synced: true})
 	return true
 }
 
-// restoreInRun leaves no gap for a run that seems expired. The wall clock may be wrong, and if so
+// restoreInRun leaves no gap yet for a run that seems expired. The wall clock may be wrong, and if so
 // the sender's host is about to send the run again.
 func (m *Mailbox) restoreInRun(key, r *wire.Reader) bool {
-	stream, stored, ok := m.readRun(key, r)
-	if !ok || stored.deadline <= m.env.Now() {
+	stream, stored, sender, ok := m.readStored(key, r)
+	if !ok {
 		return false
 	}
-	s := m.inStream(stream, nil)
-	if s == nil || stored.last() <= s.have {
+	s := m.in.streams[stream]
+	if s == nil {
+		s = m.addInStream(stream, m.ownerOf(stream))
+		s.keepUntil = m.age(stored.deadline) + RepeatWithin
+	}
+	if stored.last() <= s.have {
 		return false
+	}
+	s.setListed(true)
+	s.listUntil = max(s.listUntil, m.age(stored.deadline)+markMargin)
+	if stored.deadline <= m.env.Now() {
+		m.miss(s, stored.last(), m.env.Now()+startGrace)
+		m.release(&stored, &m.unsaved.inDeletes) // In one write with the gap that it leaves.
+		return true
 	}
 	stored.trim(s.have)
-	m.hold(s, stored)
-	s.synced, s.keepUntil = s.have, max(s.keepUntil, stored.deadline+markMargin)
+	m.hold(s, &inRun{run: stored, key: sender, owner: m.ownerOf(stream)})
+	s.synced = s.have
 	return true
 }

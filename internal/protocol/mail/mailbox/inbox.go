@@ -2,128 +2,162 @@ package mailbox
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox/mark"
 )
 
-const (
-	// idleSessions is how many of a pair's sessions are remembered without need.
-	idleSessions = 64
-	// A host may have as many streams here as are left of maxStreams, and ownStreams in any case.
-	maxStreams, ownStreams = 1 << 15, 256
-	// readerBytes is what an agent that is reading may hold, whatever absent ones have taken.
-	readerBytes = 1 << 20
-	// markMargin is how long a stream's mark outlasts the last of its messages' deadlines. Until then
-	// an old copy of the sender's disk could bring them back.
-	markMargin = time.Minute
-	// cursorKeep stands in for those deadlines when only an agent's cursor tells of a stream.
-	cursorKeep = 10 * time.Minute
-	// readyBytes is the room that a full box must have again before senders are told.
-	readyBytes = 256 << 10
-)
-
+// inbox has a lane for each pair that has ever been heard of. The manifest bounds those.
 type inbox struct {
 	boxes   map[AgentID]*box
 	lanes   map[pair]*inLane
-	list    []*inLane // the same, in an order that does not vary
 	streams map[Stream]*inStream
-	bytes   int
+	// The boxes and lanes again, in an order that does not vary.
+	boxList []*box
+	list    []*inLane
+	held    account
+	sweepAt time.Duration
 	// blocking lists the peers that wait for room.
 	blocking []*peer
 }
 
-// box is what one agent has to receive.
+// box is what one agent has to receive. It pays for the sessions that only its own cursor tells of.
 type box struct {
 	lanes  []*inLane
-	bytes  int
+	held   account
+	listed int
+	forget []*inStream
 	reader *Port
-}
-
-func (in *inbox) hasRoom(b *box, size int) bool {
-	return b.reader != nil && b.bytes < readerBytes || fits(size, b.bytes, in.bytes)
+	// confirmedAt is when the agent last confirmed a message.
+	confirmedAt time.Duration
 }
 
 type inLane struct {
 	pair
 	box     *box
+	held    account
 	streams []*inStream
+	listed  int
+	order   order
+	// restored holds the lane back after a start, until unsure of its streams have had their sender's word.
+	restored bool
+	unsure   int
+	// awaited has the next save write all of the lane's runs.
+	awaited bool
+	window  window
+	// For the present reader.
+	waiting []*inRun // by id
+	gaps    []*inStream
+	queued  bool // in Port.turns
 }
 
 type inStream struct {
 	Stream
-	box *box
-	// charged is the peer whose allowance of streams this one uses.
-	charged *peer
+	lane    *inLane
+	charged accounts
 	// have is the highest number that has come, and synced the same as of the last sync.
 	// Those above consumed.Sequence that are in none of the runs are gaps.
 	have, synced uint64
 	runs         []*inRun
 	consumed     Mark
 	handed       Mark // to the present reader
-	keepUntil    time.Duration
+	// dropped is the highest number that this host has had and let go unconfirmed. The agent is owed a gap for it, restart or not.
+	dropped uint64
+	// Those up to missing are gone, but their sender's host may send them again. At missingUntil they become a gap.
+	missing      uint64
+	missingUntil time.Duration
+	// The ages until which it stays in the agent's cursor, and on this host.
+	listUntil, keepUntil time.Duration
+	// passed is where the last confirmed run stood in the order of its pair.
+	passed place
 
-	unsaved, gapDue bool
-	statusTo        *peer // is due to get the status
+	listed, unsure, asking     bool
+	unsaved, gapDue, forgetDue bool
+	statusTo                   *peer // is due to get the status
 }
 
 type inRun struct {
 	run
 	stream *inStream
+	// key is that of the host that sent it, and owner pays for it.
+	key    keys.Public
+	owner  *account
 	handed bool
 }
 
 // takeRun takes a run from the sender's host, with what that host knows to be consumed.
 // It reports false if there is no room.
-func (m *Mailbox) takeRun(p *peer, key Stream, known Mark, r run) bool {
-	s := m.inStream(key, p)
+func (m *Mailbox) takeRun(p *peer, h *runHeader, r run) bool {
+	s := m.admit(p, h.stream, r.last())
 	if s == nil {
 		return false
 	}
-	m.confirm(s, known)
-	s.keepUntil = max(s.keepUntil, r.deadline+markMargin)
+	m.confirm(s, h.known)
+	s.keepUntil = max(s.keepUntil, m.age(r.deadline)+retention(h.brief))
 	s.statusDue(p) // Even for a repeat: its sender evidently does not know.
 	if r.last() <= s.have {
 		return true
 	}
-	if r.payloads.count == 0 || r.deadline <= m.env.Now() {
-		s.have = r.last()
-		s.noteGap()
+	s.setListed(true)
+	s.listUntil = max(s.listUntil, m.age(r.deadline)+markMargin)
+	key, now := m.env.Manifest().Hosts[p.channel.Host].Key, m.env.Now()
+	if r.payloads.count == 0 || r.deadline <= now || s.lane.order.overtaken(s, place{key, r.life}) {
+		m.drop(s, r.last())
 		return true
 	}
-	if !m.in.hasRoom(s.box, r.size) {
+	if !s.hasRoom(p, r.size) {
 		return false
 	}
 	r.trim(s.have)
 	m.lastID++
-	r.id, r.payloads.data = m.lastID, bytes.Clone(r.payloads.data)
-	held := m.hold(s, r)
+	r.id, r.takenAt, r.payloads.data = m.lastID, now, bytes.Clone(r.payloads.data)
+	// If this run's mark reached the disk before the runs of an earlier life, a restart would find those overtaken.
+	if r.prompt || s.lane.held.runs > 0 && r.life > s.lane.order.newest.life {
+		s.lane.awaited = true
+		m.savePromptly()
+	}
+	held := m.hold(s, &inRun{run: r, key: key, owner: &p.held})
 	m.unsaved.inRuns = append(m.unsaved.inRuns, held)
-	m.commits.soon(r.payloads.count)
-	if reader := s.box.reader; reader != nil {
-		reader.waiting = append(reader.waiting, held)
-		reader.wake(r.payloads.count)
+	m.saveRunLater()
+	m.answers.soon(r.payloads.count)
+	if reader := s.lane.box.reader; reader != nil {
+		s.lane.waiting = append(s.lane.waiting, held)
+		reader.offerLane(s.lane, r.payloads.count)
+		if r.lone {
+			m.hurry(m.tells)
+		}
 	}
 	return true
 }
 
-func (m *Mailbox) hold(s *inStream, r run) *inRun {
-	held := &inRun{run: r, stream: s}
-	s.have, s.runs = r.last(), append(s.runs, held)
-	s.box.bytes += r.size
-	m.in.bytes += r.size
-	m.expiry.By(r.deadline)
-	return held
+// admit returns the stream for a run that ends at last, or nil if the tables of sessions have no room for it.
+func (m *Mailbox) admit(from *peer, key Stream, last uint64) *inStream {
+	s := m.in.streams[key]
+	if s != nil && (s.listed || last <= s.have) {
+		return s
+	}
+	m.sweepIn()
+	if !m.Limits.mayList(m.inLane(key.pair())) {
+		return nil
+	}
+	return m.inStream(key, &from.held, len(m.env.Manifest().Hosts))
 }
 
-// canTake reports whether a pair whose run of some size was dropped is worth asking for it again.
-func (m *Mailbox) canTake(p *peer, key Stream, size int) bool {
-	if !p.maySend(key.pair()) {
-		return false
-	}
-	s := m.inStream(key, p)
-	return s != nil && m.in.hasRoom(s.box, size+readyBytes)
+func (m *Mailbox) hold(s *inStream, r *inRun) *inRun {
+	r.stream, s.have, s.runs = s, r.last(), append(s.runs, r)
+	s.lane.order.note(s, place{r.key, r.life})
+	r.charge(m, r.size)
+	m.expiry.By(r.deadline)
+	return r
+}
+
+func (r *inRun) charge(m *Mailbox, bytes int) {
+	lane := r.stream.lane
+	accounts{&lane.held, r.owner, &m.in.held}.addRuns(bytes)
+	lane.box.held.runs += bytes
 }
 
 func (m *Mailbox) box(agent AgentID) *box {
@@ -131,70 +165,72 @@ func (m *Mailbox) box(agent AgentID) *box {
 	if b == nil {
 		b = &box{}
 		m.in.boxes[agent] = b
+		m.in.boxList = append(m.in.boxList, b)
 	}
 	return b
 }
 
-// inStream returns a stream, or nil if it is new and its sender has too many.
-func (m *Mailbox) inStream(key Stream, from *peer) *inStream {
-	if s := m.in.streams[key]; s != nil {
-		return s
-	}
-	lane := m.in.lanes[key.pair()]
+func (m *Mailbox) inLane(p pair) *inLane {
+	lane := m.in.lanes[p]
 	if lane == nil {
-		lane = &inLane{pair: key.pair(), box: m.box(key.To)}
-		m.in.lanes[lane.pair] = lane
+		lane = &inLane{pair: p, box: m.box(p.To)}
+		m.in.lanes[p] = lane
 		m.in.list = append(m.in.list, lane)
 		lane.box.lanes = append(lane.box.lanes, lane)
 	}
-	m.forgetIdle(lane)
-	if len(lane.streams) >= maxSessions || from != nil && from.streams >= max(ownStreams, maxStreams-len(m.in.streams)) {
+	return lane
+}
+
+// inStream returns a stream, or nil if it is new and its owner, one of so many, has no room.
+func (m *Mailbox) inStream(key Stream, owner *account, owners int) *inStream {
+	if s := m.in.streams[key]; s != nil {
+		return s
+	}
+	if lane := m.inLane(key.pair()); !m.Limits.fitsSession(accounts{&lane.held, owner, &m.in.held}, sessionBytes, owners) {
 		return nil
 	}
-	s := &inStream{Stream: key, box: lane.box, charged: from, keepUntil: m.env.Now() + markMargin}
-	if from != nil {
-		from.streams++
-	}
+	return m.addInStream(key, owner)
+}
+
+func (m *Mailbox) addInStream(key Stream, owner *account) *inStream {
+	lane := m.inLane(key.pair())
+	s := &inStream{Stream: key, lane: lane, charged: accounts{&lane.held, owner, &m.in.held}, keepUntil: m.age(m.env.Now()) + markMargin}
+	s.charged.addSessions(sessionBytes)
 	m.in.streams[key] = s
 	lane.streams = append(lane.streams, s)
 	return s
 }
 
-// forgetIdle drops marks that can no longer stop a repeat, while a pair has many.
-func (m *Mailbox) forgetIdle(lane *inLane) {
-	now, excess := m.env.Now(), len(lane.streams)-idleSessions
-	lane.streams = slices.DeleteFunc(lane.streams, func(s *inStream) bool {
-		if excess < 0 || len(s.runs) > 0 || s.keepUntil > now {
-			return false
-		}
-		excess--
-		delete(m.in.streams, s.Stream)
-		m.saveIn(s)
-		if s.charged != nil {
-			s.charged.streams--
-		}
-		if reader := s.box.reader; reader != nil {
-			reader.update.Forget = append(reader.update.Forget, s.Stream)
-			reader.wake(0)
-		}
-		return true
-	})
-}
-
 // Confirm marks everything up to the positions as consumed. That is not on disk until a Sync.
-// It passes over positions that it has no room for.
-func (m *Mailbox) Confirm(cursor []Position) {
+// After an error the agent must not receive, since it could get again what its cursor has passed.
+func (m *Mailbox) Confirm(cursor []Position) (err error) {
 	for _, position := range cursor {
 		s := m.in.streams[position.Stream]
 		if s == nil { // Also for a sender whose host is revoked: it may be readmitted with its old disk.
-			if s = m.inStream(position.Stream, m.peerOf(position.From)); s != nil {
-				s.keepUntil = m.env.Now() + cursorKeep
-			}
+			s = m.adopt(position.Stream)
 		}
-		if s != nil {
-			m.confirm(s, position.Through(min(position.Sequence, MaxSequence+MaxMessages)))
+		if s == nil {
+			err = fmt.Errorf("%w: this host has no room for the %d sessions of the cursor", ErrSessions, len(cursor))
+			continue
+		}
+		m.confirm(s, position.Through(min(position.Sequence, MaxSequence+MaxMessages)))
+		if !s.listed {
+			m.dropFromCursor(s)
 		}
 	}
+	return err
+}
+
+// adopt makes a stream that only an agent's cursor tells of, if there is room.
+func (m *Mailbox) adopt(key Stream) *inStream {
+	m.sweepIn()
+	s := m.inStream(key, &m.box(key.To).held, m.agents+len(m.env.Manifest().Hosts))
+	if s != nil {
+		age := m.age(m.env.Now())
+		s.listUntil, s.keepUntil = age+cursorKeep, age+RepeatWithin
+		s.setListed(true)
+	}
+	return s
 }
 
 func (m *Mailbox) confirm(s *inStream, to Mark) {
@@ -216,7 +252,8 @@ func (m *Mailbox) confirm(s *inStream, to Mark) {
 			break
 		}
 		pass(r.first - 1)
-		s.consumed.Sequence = min(r.last(), to.Sequence)
+		s.consumed.Sequence, s.passed = min(r.last(), to.Sequence), place{r.key, r.life}
+		m.noteConfirmed(r, int(s.consumed.Sequence-r.first+1))
 		if r.last() > to.Sequence {
 			r.trim(to.Sequence)
 			break
@@ -234,52 +271,50 @@ func (m *Mailbox) confirm(s *inStream, to Mark) {
 }
 
 func (m *Mailbox) releaseIn(r *inRun) {
-	b := r.stream.box
-	b.bytes -= r.size
-	m.in.bytes -= r.size
-	if r.handed {
-		b.reader.unconfirmed -= r.size
-		if len(b.reader.waiting) > 0 {
-			b.reader.wake(0)
-		}
-	}
+	r.charge(m, -r.size)
 	m.release(&r.run, &m.unsaved.inDeletes)
+	if len(m.in.blocking) > 0 {
+		m.answers.soon(0)
+	}
 }
 
 // expireIn drops what no reader has taken in time. Its sender's host has given up on it by now.
-func (m *Mailbox) expireIn(expired func(*run) bool) {
+func (m *Mailbox) expireIn(passed func(time.Duration) bool) {
 	for _, lane := range m.in.list {
-		if lane.box.bytes == 0 {
-			continue
-		}
-		dropped := false
 		for _, s := range lane.streams {
 			s.runs = slices.DeleteFunc(s.runs, func(r *inRun) bool {
-				if r.handed || !expired(&r.run) {
+				if r.handed || !passed(r.deadline) {
 					return false
 				}
 				m.releaseIn(r)
-				s.noteGap()
-				dropped = true
+				m.drop(s, r.last())
 				return true
 			})
+			if s.missing > s.have && passed(s.missingUntil) {
+				m.drop(s, s.missing)
+			}
 		}
-		if reader := lane.box.reader; dropped && reader != nil {
-			reader.waiting = slices.DeleteFunc(reader.waiting, func(r *inRun) bool { return r.done })
-		}
+		lane.waiting = slices.DeleteFunc(lane.waiting, func(r *inRun) bool { return r.done })
 	}
+}
+
+// drop makes a gap of all that is not held, up to a number.
+func (m *Mailbox) drop(s *inStream, through uint64) {
+	s.have, s.dropped = max(s.have, through), max(s.dropped, through)
+	m.saveIn(s)
+	s.noteGap()
 }
 
 // noteGap has the reader look for a gap at the end of the stream.
 func (s *inStream) noteGap() {
-	if reader := s.box.reader; reader != nil && !s.gapDue {
+	if reader := s.lane.box.reader; reader != nil && !s.gapDue {
 		s.gapDue = true
-		reader.gaps = append(reader.gaps, s)
-		reader.wake(0)
+		s.lane.gaps = append(s.lane.gaps, s)
+		reader.offerLane(s.lane, 0)
 	}
 }
 
-// statusDue has the stream's status go to its sender's host by the next commit.
+// statusDue has the stream's status go to its sender's host with the next answers.
 func (s *inStream) statusDue(p *peer) {
 	if p == nil {
 		return

@@ -3,10 +3,11 @@
 // The sender's host holds a message until the receiving agent has confirmed it or it has expired,
 // and sends it again whenever either host restarts. The receiver's host holds a second copy, and
 // drops repeats by the Mark that it, the agent and the sender's host each keep. So no one disk
-// matters, and neither sending nor delivery waits for a sync: only the receipts do.
+// matters, and neither sending nor delivery waits for a sync: only the receipts do. A message that
+// is consumed before anybody asks for those receipts is never written.
 //
 // Work is gathered for two clocks, each of which runs at once on a quiet host. One tells agents
-// what is new. The other, slower, syncs and tells senders' hosts how far their streams have come.
+// what is new. The other, slower, tells senders' hosts how far their streams have come.
 package mailbox
 
 import (
@@ -23,48 +24,52 @@ const (
 	expiryStep = 100 * time.Millisecond
 	// retryPause is the wait before trying again a disk that failed or an agent that was not reading.
 	retryPause = 100 * time.Millisecond
-
-	// boxBytes is the budget of the outbox, and that of the inbox.
-	boxBytes = 32 << 20
-	// ownBytes is what a queue may hold even when others have used up the budget.
-	ownBytes = 64 << 10
 )
 
 // Mailbox is a host's outbox and inbox.
 type Mailbox struct {
+	// Limits may be changed before the host has started.
+	Limits Limits
+
 	env      *core.Env
 	channels *channel.Set
 	recorder recorder
 	lastID   uint64
+	// agents counts those on this host.
+	agents int
+	// ageAtStart is how long the host had run on this disk before this start.
+	ageAtStart time.Duration
 
-	out outbox
-	in  inbox
-
+	out     outbox
+	in      inbox
 	unsaved unsaved
-	// durable is the highest run id that a sync has covered.
-	durable uint64
+
 	// Peers that are owed a status or an acknowledgement, and ports that have news.
 	duePeers []*peer
 	duePorts []*Port
 
-	commits, tells *clock
-	expiry         *core.Alarm
+	answers, tells *clock
+	expiry, saves  *core.Alarm
 }
 
 // New returns the host's mailbox, which reads its disk when the host has started.
-func New(env *core.Env) *Mailbox {
+// restarted says that this incarnation takes over from another in the same process.
+func New(env *core.Env, restarted bool) *Mailbox {
 	m := &Mailbox{
-		env: env,
-		out: outbox{lanes: map[pair]*outLane{}, streams: map[Stream]*outStream{}},
-		in:  inbox{lanes: map[pair]*inLane{}, streams: map[Stream]*inStream{}, boxes: map[AgentID]*box{}},
+		Limits: DefaultLimits,
+		env:    env,
+		out:    outbox{lanes: map[pair]*outLane{}, streams: map[Stream]*outStream{}, senders: map[AgentID]*sender{}},
+		in:     inbox{lanes: map[pair]*inLane{}, streams: map[Stream]*inStream{}, boxes: map[AgentID]*box{}},
 	}
-	m.commits = newClock(env, channel.MaxAckDelay, m.commit)
+	m.answers = newClock(env, channel.MaxAckDelay, m.answer)
 	m.tells = newClock(env, longestTell, m.tell)
 	// After the clocks, so that what they wake is sent in the same batch of events.
-	m.channels = channel.NewSet(env, func(c *channel.Channel) channel.End { return &peer{m: m, channel: c} })
-	m.expiry = core.NewAlarm(env, m.expire)
-	env.Started.Watch(m.restore)
-	env.ManifestChanged.Watch(m.followAgents)
+	m.channels = channel.NewSet(env, func(c *channel.Channel) channel.End { return newPeer(m, c) })
+	m.expiry, m.saves = core.NewAlarm(env, m.expire), core.NewAlarm(env, m.saveIfDue)
+	env.Started.Watch(func() { m.restore(restarted) })
+	env.ManifestChanged.Watch(m.followManifest)
+	env.StandingChanged.Watch(func() { m.withdraw(m.in.list) })
+	env.CatchUp.Done.Watch(m.offerRestored)
 	return m
 }
 
@@ -72,13 +77,11 @@ func New(env *core.Env) *Mailbox {
 type Usage struct{ Outbox, Inbox int }
 
 // Usage returns how much the mailbox holds.
-func (m *Mailbox) Usage() Usage { return Usage{m.out.bytes, m.in.bytes} }
+func (m *Mailbox) Usage() Usage { return Usage{m.out.held.runs, m.in.held.runs} }
 
-// fits reports whether a queue that holds own of a box's used bytes may take size more. A queue may
-// grow as large as the space that is left, so each stuck one takes half of the rest at most.
-func fits(size, own, used int) bool {
-	return own+size <= boxBytes-used || own < ownBytes && used+size <= 2*boxBytes
-}
+// age converts a time on Loop.Now's clock to one that goes on across restarts. It stands still while
+// the host is down, so no wall clock can make the host forget a session early.
+func (m *Mailbox) age(at time.Duration) time.Duration { return m.ageAtStart + at }
 
 // hostOf returns where an agent is now, if it is part of the network.
 func (m *Mailbox) hostOf(agent AgentID) (core.HostID, bool) {
@@ -100,22 +103,55 @@ func (m *Mailbox) peerOf(agent AgentID) *peer {
 	return p
 }
 
-// followAgents redirects the messages for agents that a new manifest has moved.
-func (m *Mailbox) followAgents() {
+func (m *Mailbox) countAgents() {
+	m.agents = 0
+	for id := range m.env.Manifest().Agents {
+		if host, ok := m.hostOf(AgentID(id)); ok && host == m.env.Self {
+			m.agents++
+		}
+	}
+}
+
+// followManifest redirects the messages for agents that have moved, and withdraws those from keys that are gone.
+func (m *Mailbox) followManifest() {
+	m.countAgents()
 	for _, lane := range m.out.list {
 		lane.moveTo(m.peerOf(lane.To))
 	}
-	m.commits.soon(1)
+	m.withdraw(m.in.list)
+	for _, b := range m.in.boxList {
+		if b.reader != nil && b.reader.OnManifest != nil {
+			b.reader.OnManifest()
+		}
+	}
+	m.answers.soon(1)
+}
+
+// answer sends the statuses and acknowledgements that are owed.
+func (m *Mailbox) answer() {
+	for _, p := range m.duePeers {
+		p.due = false
+		p.channel.Wake()
+	}
+	m.duePeers = m.duePeers[:0]
+	m.unblock()
+}
+
+// hurry has a clock run after this batch of events, for a lone message, unless the host is behind.
+func (m *Mailbox) hurry(c *clock) {
+	if m.env.Overload() == 0 {
+		c.now()
+	}
 }
 
 func (m *Mailbox) expire() {
 	now := m.env.Now()
-	expired := func(r *run) bool {
-		if r.deadline > now {
-			m.expiry.By(max(r.deadline, now+expiryStep))
+	passed := func(deadline time.Duration) bool {
+		if deadline > now {
+			m.expiry.By(max(deadline, now+expiryStep))
 		}
-		return r.deadline <= now
+		return deadline <= now
 	}
-	m.expireOut(expired)
-	m.expireIn(expired)
+	m.expireOut(passed)
+	m.expireIn(passed)
 }

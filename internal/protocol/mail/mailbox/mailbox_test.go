@@ -128,7 +128,7 @@ func TestAcknowledgedMessageOutlivesItsSender(t *testing.T) {
 	a.host.Crash()
 	c.absent = false
 	restart(c.host, nil)
-	if w.Run(time.Second); m.delivered == 0 {
+	if w.Run(mailbox.StartGrace + time.Second); m.delivered == 0 {
 		t.Fatal("the message was not on its receiver's disk")
 	}
 }
@@ -156,8 +156,8 @@ func TestExpiryLeavesAGapAndLaterMessagesFlowOn(t *testing.T) {
 	w.Run(2 * time.Second)
 	before, stayed, after, last := a.send(c, 10, long), a.send(c, 10, time.Second), a.send(c, 10, long), a.send(c, 10, time.Second)
 	w.await(1500*time.Millisecond, mailbox.Undeliverable, left, stayed, last)
-	if !left.mayHave || stayed.mayHave {
-		t.Errorf("may have arrived: %v for the message that left, %v for the one that never did", left.mayHave, stayed.mayHave)
+	if !left.mayHave || !stayed.mayHave {
+		t.Errorf("without the receiver's word, may have arrived is %v and %v", left.mayHave, stayed.mayHave)
 	}
 	w.drops = nil
 	w.await(5*time.Second, mailbox.Consumed, before, after)
@@ -191,13 +191,14 @@ func TestOldDiskAndClockDoNotReviveAnExpiredMessage(t *testing.T) {
 	expired, wanted := a.send(b, 10, 10*time.Second), a.send(b, 10, long)
 	w.await(time.Second, mailbox.Queued, expired, wanted)
 	backup := a.host.Disk.Copy()
-	if w.await(time.Minute, mailbox.Undeliverable, expired); expired.mayHave {
-		t.Fatal("the message was to expire without leaving")
-	}
+	w.await(time.Minute, mailbox.Undeliverable, expired)
 	a.host.ClockError = -time.Hour
 	b.host.Start()
 	restart(a.host, backup)
 	w.await(5*time.Second, mailbox.Consumed, a.sent[b.id][0], wanted)
+	if expired.delivered != 0 {
+		t.Error("a message was delivered long after its expiry")
+	}
 }
 
 func TestAQueuedMessageNeedsNoSecondOfferAfterTheClockWentBack(t *testing.T) {

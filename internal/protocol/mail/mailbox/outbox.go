@@ -4,54 +4,65 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
-const (
-	// keptSessions is how many of a pair's sessions can still be asked for their receipts.
-	keptSessions = 256
-	// maxSessions bounds the sessions of a pair that have messages on their way.
-	maxSessions = 4096
-	// keptOutcomes is how many changes between consumed and undeliverable a stream remembers.
-	keptOutcomes = 256
-)
+// loneAfter is how long an agent's last run may stay unfinished before its next is lone all the same.
+const loneAfter = time.Second
 
 type outbox struct {
 	lanes   map[pair]*outLane
 	list    []*outLane // the same, in an order that does not vary
 	streams map[Stream]*outStream
-	bytes   int
+	senders map[AgentID]*sender
+	held    account
+	sweepAt time.Duration
+}
+
+// sender is one agent's part of the outbox.
+type sender struct {
+	held account
+	last *outRun
 }
 
 // outLane is one pair's queue at the sender's host.
 type outLane struct {
 	pair
 	peer    *peer // nil while the receiver is not in the manifest
+	sender  *sender
+	held    account
+	charged accounts
 	streams []*outStream
 	// session is the one for batches that the host numbers. Each incarnation draws its own,
 	// because it cannot know how far an earlier one counted.
 	session uint64
-	bytes   int
 	// unsent is the runs that the present channel has still to carry, by id.
 	unsent []*outRun
 	// paused waits for the receiver's host to have room, and resume is the answer owed when it has.
 	paused, resume bool
 	queued         bool // in peer.turns
+	// awaited has the next save write all of the lane's runs.
+	awaited bool
 }
 
 type outStream struct {
 	Stream
 	lane *outLane
 	port *Port // hears the receipts
-	// accepted is the highest number taken, and lastRun the id of its run.
-	accepted, lastRun uint64
-	runs              []*outRun // the unfinished, in order
-	outcomes          []Receipt // the finished, in order
-	consumed          Mark
+	// accepted is the highest number taken.
+	accepted uint64
+	runs     []*outRun // the unfinished, in order
+	outcomes []outcome // the finished, in order
+	consumed Mark
 	// acknowledged is the most that any incarnation of the receiver's host has had on disk,
 	// and held is what the present one has.
 	acknowledged, held uint64
+	// keepUntil is the age up to which its sender may ask about it.
+	keepUntil time.Duration
+	// brief says that every batch has had NoLateRepeats.
+	brief bool
 
 	unsaved, untold, gapDue bool
 }
@@ -59,64 +70,83 @@ type outStream struct {
 type outRun struct {
 	run
 	stream *outStream
-	// left is false while the run is sure not to have reached the receiver's host.
-	left bool
-	told State
+	synced bool
+	told   State
 }
 
-// Send takes a batch, or refuses all of it. Messages that it has taken before are passed over.
+// Send takes a batch, or refuses all of it that is new. Messages that it has taken before are passed over.
 // It returns the numbers of the batch, which are not on disk until a Sync.
 func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
-	if err := m.admit(&b); err != nil {
+	if err := m.check(&b); err != nil {
 		return Stream{}, 0, err
+	}
+	if b.Session == 0 || m.out.streams[b.Stream] == nil {
+		m.sweepOut()
 	}
 	lane := m.outLane(b.pair())
 	if b.Session == 0 {
-		if m.out.streams[Stream{b.From, b.To, lane.session}] == nil {
-			lane.session = m.env.Rand.Uint64() | 1
-		}
-		b.Session, b.First, b.Skip, b.FirstTry = lane.session, 1, 0, true
-		if s := m.out.streams[b.Stream]; s != nil {
-			b.First += s.accepted
-		}
+		m.number(lane, &b)
 	}
-	s, accepted := m.out.streams[b.Stream], uint64(0)
+	s, accepted, now := m.out.streams[b.Stream], uint64(0), m.env.Now()
 	if s != nil {
 		accepted = s.accepted
 	}
-	r := &outRun{
-		run:  run{first: b.First, payloads: b.Payloads, deadline: m.env.Now() + b.Expiry, size: len(b.Payloads.data) + runOverhead},
-		left: !b.FirstTry,
-	}
+	r := &outRun{run: run{
+		first: b.First, payloads: b.Payloads, size: len(b.Payloads.data) + runOverhead,
+		takenAt: now, deadline: now + b.Expiry, life: m.env.Incarnation.Number, prompt: b.Prompt,
+	}}
 	if r.last() <= accepted {
 		return b.Stream, b.First, nil
 	}
-	if err := m.room(lane, r.size); err != nil {
+	if err := m.room(lane, r); err != nil {
 		return Stream{}, 0, err
 	}
 	if b.First-1-b.Skip > accepted {
 		return Stream{}, 0, fmt.Errorf("%w: this host has the session up to message %d; send those from %d to %d again, "+
 			"or count them in skip if they are finished", ErrOutOfOrder, accepted, accepted+1, b.First-1-b.Skip)
 	}
-	if s == nil {
-		if !m.makeRoomForSession(lane) {
-			return Stream{}, 0, fmt.Errorf("%w: %d sessions have messages waiting for this receiver", ErrFull, maxSessions)
-		}
-		s = m.outStream(b.Stream)
+	if err := m.roomForReceipts(lane, s, &b); err != nil {
+		return Stream{}, 0, err
 	}
+	if s == nil {
+		s = m.outStream(b.Stream)
+		s.brief = true
+	}
+	s.brief = s.brief && b.NoLateRepeats
+	r.trim(accepted)
+	m.take(s, r)
+	return b.Stream, b.First, nil
+}
+
+// number gives a batch without a session the next numbers of the lane's own.
+func (m *Mailbox) number(lane *outLane, b *Batch) {
+	b.Session, b.First, b.Skip = lane.session, 1, 0
+	if s := m.out.streams[b.Stream]; s != nil && len(s.outcomes) < m.Limits.maxOutcomes() {
+		b.First += s.accepted
+		return
+	}
+	lane.session = m.env.Rand.Uint64() | 1
+	b.Session = lane.session
+}
+
+func (m *Mailbox) take(s *outStream, r *outRun) {
 	m.lastID++
 	r.id = m.lastID
-	r.trim(accepted)
+	lane, before := s.lane, s.lane.sender.last
+	r.lone, lane.sender.last = before == nil || before.done || r.takenAt-before.takenAt > loneAfter, r
 	m.enqueue(s, r)
 	if lane.peer != nil {
 		lane.peer.taken += int64(len(r.payloads.data) + usualRunHeader)
 	}
 	m.unsaved.outRuns = append(m.unsaved.outRuns, r)
-	m.commits.soon(r.payloads.count)
-	return b.Stream, b.First, nil
+	m.saveRunLater()
+	if r.prompt {
+		lane.awaited = true
+		m.savePromptly()
+	}
 }
 
-func (m *Mailbox) admit(b *Batch) error {
+func (m *Mailbox) check(b *Batch) error {
 	manifest := m.env.Manifest()
 	if host, ok := m.hostOf(b.From); !ok || host != m.env.Self {
 		return fmt.Errorf("%w: the sender is not on this host in manifest %d", ErrUnknownAgent, manifest.Number)
@@ -140,9 +170,8 @@ func (m *Mailbox) admit(b *Batch) error {
 
 // room says why new messages cannot be taken. A repeat is not asked, since a refusal must mean that
 // the messages will never arrive.
-func (m *Mailbox) room(lane *outLane, size int) error {
-	receiver, _ := m.hostOf(lane.To)
-	for _, host := range []core.HostID{m.env.Self, receiver} {
+func (m *Mailbox) room(lane *outLane, r *outRun) error {
+	for _, host := range [...]core.HostID{m.env.Self, lane.peer.channel.Host} {
 		if m.env.Standing.Quarantined(host) {
 			return fmt.Errorf("%w, and there is a proof against host %s", ErrQuarantined, m.env.Manifest().Hosts[host].Name)
 		}
@@ -150,41 +179,26 @@ func (m *Mailbox) room(lane *outLane, size int) error {
 	if err := m.env.Disk.Err(); err != nil {
 		return fmt.Errorf("%w: %w", ErrDisk, err)
 	}
-	if !fits(size, lane.bytes, m.out.bytes) {
-		return fmt.Errorf("%w: %d bytes are waiting for this receiver, and %d in all", ErrFull, lane.bytes, m.out.bytes)
+	if !m.Limits.fitsRun(lane.charged, r.size, m.agents) {
+		return fmt.Errorf("%w: %d bytes are waiting for this receiver, %d from this sender, and %d in all",
+			ErrFull, lane.held.runs, lane.sender.held.runs, m.out.held.runs)
 	}
 	return nil
 }
 
-// makeRoomForSession forgets the finished session that has been quiet for longest, if there are many.
-// Only its receipts go: it is the receiver that drops repeats.
-func (m *Mailbox) makeRoomForSession(lane *outLane) bool {
-	if len(lane.streams) < keptSessions {
-		return true
-	}
-	oldest := -1
-	for i, s := range lane.streams {
-		if len(s.runs) == 0 && (oldest < 0 || s.lastRun < lane.streams[oldest].lastRun) {
-			oldest = i
-		}
-	}
-	if oldest >= 0 {
-		s := lane.streams[oldest]
-		lane.streams = slices.Delete(lane.streams, oldest, oldest+1)
-		delete(m.out.streams, s.Stream)
-		m.saveOut(s)
-	}
-	return len(lane.streams) < maxSessions
-}
-
 func (m *Mailbox) outLane(p pair) *outLane {
 	lane := m.out.lanes[p]
-	if lane == nil {
-		lane = &outLane{pair: p}
-		m.out.lanes[p] = lane
-		m.out.list = append(m.out.list, lane)
-		lane.moveTo(m.peerOf(p.To))
+	if lane != nil {
+		return lane
 	}
+	if m.out.senders[p.From] == nil {
+		m.out.senders[p.From] = &sender{}
+	}
+	lane = &outLane{pair: p, sender: m.out.senders[p.From]}
+	lane.charged = accounts{&lane.held, &lane.sender.held, &m.out.held}
+	m.out.lanes[p] = lane
+	m.out.list = append(m.out.list, lane)
+	lane.moveTo(m.peerOf(p.To))
 	return lane
 }
 
@@ -194,15 +208,16 @@ func (m *Mailbox) outStream(key Stream) *outStream {
 		s = &outStream{Stream: key, lane: m.outLane(key.pair())}
 		m.out.streams[key] = s
 		s.lane.streams = append(s.lane.streams, s)
+		s.lane.charged.addSessions(sessionBytes)
 	}
 	return s
 }
 
 func (m *Mailbox) enqueue(s *outStream, r *outRun) {
-	r.stream, s.accepted, s.lastRun = s, max(s.accepted, r.last()), r.id
+	r.stream, s.accepted = s, max(s.accepted, r.last())
+	s.keepUntil = max(s.keepUntil, m.age(r.deadline)+retention(s.brief))
 	s.runs = append(s.runs, r)
-	s.lane.bytes += r.size
-	m.out.bytes += r.size
+	s.lane.charged.addRuns(r.size)
 	s.lane.unsent = append(s.lane.unsent, r)
 	s.lane.askTurn()
 	m.expiry.By(r.deadline)
@@ -223,10 +238,12 @@ func (l *outLane) moveTo(p *peer) {
 	if l.peer == p {
 		return
 	}
-	if old, isThis := l.peer, func(other *outLane) bool { return other == l }; old != nil {
+	if old := l.peer; old != nil {
+		isThis := func(other *outLane) bool { return other == l }
 		old.lanes, old.turns = slices.DeleteFunc(old.lanes, isThis), slices.DeleteFunc(old.turns, isThis)
 	}
-	if l.peer, l.queued = p, false; p != nil {
+	l.peer, l.queued = p, false
+	if p != nil {
 		p.lanes = append(p.lanes, l)
 		l.restart()
 	}
@@ -237,7 +254,6 @@ func (l *outLane) restart() {
 	l.paused, l.resume = false, false
 	for _, s := range l.streams {
 		s.held = 0
-		s.announceGap()
 	}
 	l.rewind()
 }
@@ -246,6 +262,7 @@ func (l *outLane) restart() {
 func (l *outLane) rewind() {
 	l.unsent = nil
 	for _, s := range l.streams {
+		s.announceGap()
 		for _, r := range s.runs {
 			if r.last() > s.held {
 				l.unsent = append(l.unsent, r)
@@ -273,25 +290,30 @@ func (m *Mailbox) applyStatus(s *outStream, synced uint64, consumed Mark) {
 		s.acknowledged = synced
 		s.tell()
 	}
+	// Only a host that makes gaps up can split runs this finely. They are left to expire.
+	if len(consumed.Gaps) > 0 && len(s.outcomes) > 2*m.Limits.maxOutcomes() {
+		return
+	}
 	// An old mark can finish runs too: those that an agent sent again after this host lost its disk.
 	s.consumed = s.consumed.Merge(consumed)
 	for _, gap := range s.consumed.Gaps {
-		m.finishThrough(s, gap.First-1, Receipt{State: Consumed})
-		m.finishThrough(s, gap.Last, Receipt{State: Undeliverable, MayHaveArrived: true})
+		m.finishThrough(s, gap.First-1, Consumed)
+		m.finishThrough(s, gap.Last, Undeliverable)
 	}
-	m.finishThrough(s, s.consumed.Sequence, Receipt{State: Consumed})
+	m.finishThrough(s, s.consumed.Sequence, Consumed)
 	m.saveOut(s)
 }
 
-func (m *Mailbox) finishThrough(s *outStream, through uint64, outcome Receipt) {
+func (m *Mailbox) finishThrough(s *outStream, through uint64, state State) {
 	finished := 0
 	for _, r := range s.runs {
 		if r.first > through {
 			break
 		}
-		outcome.Stream, outcome.First, outcome.Last = s.Stream, r.first, min(r.last(), through)
-		s.record(outcome)
-		s.port.report(outcome)
+		s.finish(r.first, min(r.last(), through), state)
+		if r.lone {
+			m.hurry(m.tells)
+		}
 		if r.last() > through {
 			r.trim(through)
 			break
@@ -299,29 +321,30 @@ func (m *Mailbox) finishThrough(s *outStream, through uint64, outcome Receipt) {
 		m.releaseOut(r)
 		finished++
 	}
-	if s.runs = slices.Delete(s.runs, 0, finished); finished > 0 {
+	if finished > 0 {
+		s.runs = slices.Delete(s.runs, 0, finished)
 		s.announceGap()
 	}
 }
 
 func (m *Mailbox) releaseOut(r *outRun) {
-	r.stream.lane.bytes -= r.size
-	m.out.bytes -= r.size
+	r.stream.lane.charged.addRuns(-r.size)
 	m.release(&r.run, &m.unsaved.outDeletes)
 }
 
-func (m *Mailbox) expireOut(expired func(*run) bool) {
+func (m *Mailbox) expireOut(passed func(time.Duration) bool) {
 	for _, lane := range m.out.list {
-		if lane.bytes == 0 {
+		if lane.held.runs == 0 {
 			continue
 		}
 		for _, s := range lane.streams {
 			held := len(s.runs)
 			s.runs = slices.DeleteFunc(s.runs, func(r *outRun) bool {
-				if !expired(&r.run) {
+				if !passed(r.deadline) {
 					return false
 				}
-				m.giveUp(r)
+				s.finish(r.first, r.last(), Undeliverable)
+				m.releaseOut(r)
 				return true
 			})
 			if len(s.runs) < held {
@@ -331,21 +354,4 @@ func (m *Mailbox) expireOut(expired func(*run) bool) {
 		}
 		lane.unsent = slices.DeleteFunc(lane.unsent, func(r *outRun) bool { return r.done })
 	}
-}
-
-func (m *Mailbox) giveUp(r *outRun) {
-	s := r.stream
-	outcome := Receipt{Stream: s.Stream, First: r.first, Last: r.last(), State: Undeliverable, MayHaveArrived: r.left}
-	s.record(outcome)
-	m.releaseOut(r)
-	if r.left {
-		s.port.report(outcome)
-		return
-	}
-	// "Never arrived" is a promise. Until the run is off the disk, a restart with the clock set back
-	// could still send it.
-	m.unsaved.waiters = append(m.unsaved.waiters, func(err error) {
-		outcome.MayHaveArrived = err != nil
-		s.port.report(outcome)
-	})
 }

@@ -1,6 +1,7 @@
 package mailbox
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -9,19 +10,21 @@ import (
 )
 
 const (
-	// maxEarly bounds the statuses that wait, in order, for a channel that takes none. Without them
-	// a sender may hear "may have arrived" for messages that were consumed between many gaps.
-	maxEarly = 64 << 10
-	// maxBlocked bounds the pairs that one host can have waiting for room. Past it, a pair's dropped
-	// runs are not asked for again, and end as a gap.
-	maxBlocked = 4096
+	// maxEarly bounds the statuses and words that wait, in order, for a channel that takes none. Without a status
+	// a sender may hear "may have arrived" for messages that were consumed between many gaps. A word is asked for again.
+	maxEarly = 256 << 10
+	// maxStrangers bounds the pairs that one host can have waiting for a manifest that allows them.
+	maxStrangers = 4096
 )
+
+var errStrangers = errors.New("it sends for too many pairs of agents that the manifest does not allow")
 
 // peer is the mailbox's end of the channel to one host.
 type peer struct {
 	m       *Mailbox
 	channel *channel.Channel
 	due     bool // in Mailbox.duePeers
+	early   wire.Writer
 
 	// As the sender's host.
 	lanes []*outLane
@@ -30,11 +33,12 @@ type peer struct {
 	taken int64
 
 	// As the receiver's host.
-	streams  int
-	early    wire.Writer
+	held     account
 	statuses []*inStream
-	blocked  []*block
-	blocking bool // in inbox.blocking
+	asked    []*inStream
+	blocked  map[pair]*block
+	waiting  []*block // those that have not been told of room, oldest first
+	owing    []*block // those that are owed a record
 }
 
 // block is a pair whose runs are being dropped for want of room.
@@ -42,30 +46,35 @@ type block struct {
 	stream Stream // of the first run dropped
 	size   int
 	// owed is the record still to send, or 0.
-	owed  recordKind
-	ready bool
+	owed recordKind
 }
+
+func newPeer(m *Mailbox, c *channel.Channel) *peer { return &peer{m: m, channel: c} }
 
 // Reset implements channel.End.
 func (p *peer) Reset() {
-	p.early, p.blocked = nil, nil
+	p.early, p.blocked, p.waiting, p.owing = nil, nil, nil, nil
 	for _, lane := range p.lanes {
 		lane.restart()
+	}
+	for _, s := range p.asked {
+		if s.asking {
+			s.statusDue(p)
+		}
 	}
 }
 
 // Leads implements channel.End.
 func (p *peer) Leads() bool {
-	return slices.ContainsFunc(p.lanes, func(l *outLane) bool { return l.bytes > 0 })
+	return slices.ContainsFunc(p.lanes, func(l *outLane) bool { return l.held.runs > 0 })
 }
 
 // Taken implements channel.End.
 func (p *peer) Taken() int64 { return p.taken }
 
-// Pending implements channel.End. Statuses can wait for the commit that is due.
+// Pending implements channel.End. Statuses can wait for the answers that are due.
 func (p *peer) Pending() bool {
-	return len(p.turns) > 0 || len(p.gaps) > 0 || !p.due && (len(p.statuses) > 0 || len(p.early) > 0 ||
-		slices.ContainsFunc(p.blocked, func(b *block) bool { return b.owed != 0 }))
+	return len(p.turns) > 0 || len(p.gaps) > 0 || !p.due && len(p.statuses)+len(p.early)+len(p.owing) > 0
 }
 
 // OwesAck implements channel.End.
@@ -73,19 +82,19 @@ func (p *peer) OwesAck() {
 	if !p.due {
 		p.due = true
 		p.m.duePeers = append(p.m.duePeers, p)
-		p.m.commits.soon(0)
+		p.m.answers.soon(0)
 	}
 }
 
 // Fill implements channel.End. Lanes take turns by runs, so that a long queue delays no other.
 func (p *peer) Fill(w *wire.Writer, size int) {
 	p.fillAnswers(w, size)
-	recorder, now := &p.m.recorder, p.m.env.Now()
+	recorder, now, life := &p.m.recorder, p.m.env.Now(), p.m.env.Incarnation.Number
 	for len(p.gaps) > 0 && len(*w) < size {
 		s := p.gaps[0]
-		p.gaps, s.gapDue = p.gaps[1:], false
+		p.gaps, s.gapDue = dropFirst(p.gaps), false
 		if len(s.runs) == 0 && s.lane.peer == p {
-			recorder.putRun(w, s.Stream, s.consumed, &run{first: s.accepted + 1, deadline: now})
+			recorder.putRun(w, s.header(), &run{first: s.accepted + 1, deadline: now, life: life}, life)
 		}
 	}
 	for len(p.turns) > 0 && len(*w) < size {
@@ -97,16 +106,20 @@ func (p *peer) Fill(w *wire.Writer, size int) {
 		}
 		if len(lane.unsent) > 0 && !lane.paused {
 			r := lane.unsent[0]
-			lane.unsent[0], lane.unsent = nil, lane.unsent[1:]
+			lane.unsent = dropFirst(lane.unsent)
 			if !r.done && r.deadline > now {
-				r.left = true
-				recorder.putRun(w, r.stream.Stream, r.stream.consumed, &r.run)
+				recorder.putRun(w, r.stream.header(), &r.run, life)
 			}
 		}
-		if lane.queued = len(lane.unsent) > 0 && !lane.paused; lane.queued {
+		lane.queued = len(lane.unsent) > 0 && !lane.paused
+		if lane.queued {
 			p.turns = append(p.turns, lane)
 		}
 	}
+}
+
+func (s *outStream) header() runHeader {
+	return runHeader{stream: s.Stream, known: s.consumed, brief: s.brief}
 }
 
 func (p *peer) fillAnswers(w *wire.Writer, size int) {
@@ -116,22 +129,22 @@ func (p *peer) fillAnswers(w *wire.Writer, size int) {
 	for ; sent < len(p.statuses) && len(*w) < size; sent++ {
 		if s := p.statuses[sent]; s.statusTo == p {
 			s.statusTo = nil
-			p.m.recorder.putStatus(w, s.Stream, s.synced, s.consumed)
+			p.m.recorder.putStatus(w, s.Stream, s.synced, s.consumed, s.asking)
 		}
 	}
 	p.statuses = slices.Delete(p.statuses, 0, sent)
-	for _, b := range p.blocked {
-		if b.owed != 0 {
-			p.m.recorder.put(w, b.owed, b.stream.pair().put)
-			b.owed = 0
-		}
+	p.asked = slices.DeleteFunc(p.asked, func(s *inStream) bool { return !s.asking })
+	for _, b := range p.owing {
+		p.m.recorder.put(w, b.owed, b.stream.pair().put)
+		b.owed = 0
 	}
+	p.owing = nil
 }
 
 // statusNow sends a stream's status as it stands, ahead of any later one.
 func (p *peer) statusNow(s *inStream) {
 	if len(p.early) < maxEarly {
-		p.m.recorder.putStatus(&p.early, s.Stream, s.synced, s.consumed)
+		p.m.recorder.putStatus(&p.early, s.Stream, s.synced, s.consumed, false)
 	}
 }
 
@@ -139,36 +152,48 @@ func (p *peer) statusNow(s *inStream) {
 func (p *peer) Record(record []byte) error {
 	r := wire.NewReader(record)
 	switch kind := recordKind(r.Byte()); kind {
-	case kindRun, kindDatedRun:
-		stream, known, deadline := readStream(r), readMark(r), p.channel.Local(readMillis(r))
-		if kind == kindDatedRun {
-			left := time.UnixMilli(r.Int()).Sub(p.m.env.Wall())
-			deadline = min(deadline, p.m.env.Now()+min(max(left, 0), MaxExpiry))
-		}
-		if messages := readMessages(r); r.Finish() == nil {
-			messages.deadline = min(deadline, p.m.env.Now()+MaxExpiry)
-			p.receiveRun(stream, known, messages)
+	case kindRun:
+		if header, messages := readRun(r, p.channel.Life()); r.Finish() == nil {
+			return p.receiveRun(&header, messages)
 		}
 	case kindStatus:
-		stream, synced, consumed := readStream(r), readSequence(r), readMark(r)
-		if s := p.m.out.streams[stream]; r.Finish() == nil && s != nil && s.lane.peer == p {
-			p.m.applyStatus(s, synced, consumed)
+		stream, synced, consumed, asks := readStream(r), readSequence(r), readMark(r), r.Bool()
+		if r.Finish() == nil {
+			p.receiveStatus(stream, synced, consumed, asks)
+		}
+	case kindWord:
+		stream, known, unfinished := readStream(r), readMark(r), r.Bool()
+		if s := p.m.in.streams[stream]; r.Finish() == nil && s != nil && s.asking && p.maySend(stream.pair()) {
+			p.m.takeWord(s, known, unfinished)
 		}
 	case kindBusy, kindReady:
 		if lane := p.m.out.lanes[readPair(r)]; r.Finish() == nil && lane != nil && lane.peer == p {
-			if lane.paused = kind == kindBusy; !lane.paused {
+			lane.paused = kind == kindBusy
+			if !lane.paused {
 				lane.resume = true
 				lane.rewind()
 			}
 		}
 	case kindResume:
-		if resumed := readPair(r); r.Finish() == nil {
-			p.blocked = slices.DeleteFunc(p.blocked, func(b *block) bool { return b.stream.pair() == resumed })
+		if resumed := readPair(r); r.Finish() == nil && !slices.Contains(p.waiting, p.blocked[resumed]) {
+			delete(p.blocked, resumed)
 		}
 	default:
 		r.Fail("unknown kind %d", kind)
 	}
 	return r.Err()
+}
+
+func (p *peer) receiveStatus(stream Stream, synced uint64, consumed Mark, asks bool) {
+	known, unfinished := Mark{}, false
+	if s := p.m.out.streams[stream]; s != nil && s.lane.peer == p {
+		p.m.applyStatus(s, synced, consumed)
+		known, unfinished = s.consumed, len(s.runs) > 0
+	}
+	if asks && len(p.early) < maxEarly {
+		p.m.recorder.putWord(&p.early, stream, known, unfinished)
+		p.channel.Wake()
+	}
 }
 
 // maySend reports whether the pair runs from the peer's host to this one. It is what makes a message
@@ -179,33 +204,68 @@ func (p *peer) maySend(agents pair) bool {
 	return known && ours && from == p.channel.Host && to == p.m.env.Self
 }
 
-func (p *peer) receiveRun(stream Stream, known Mark, r run) {
-	blocked := slices.ContainsFunc(p.blocked, func(b *block) bool { return b.stream.pair() == stream.pair() })
-	if blocked && r.payloads.count > 0 {
-		return
+func (p *peer) receiveRun(h *runHeader, r run) error {
+	env, agents := p.m.env, h.stream.pair()
+	left := MaxExpiry
+	if r.expires != 0 {
+		left = min(max(time.UnixMilli(r.expires).Sub(env.Wall()), 0), left)
+	}
+	r.deadline = min(p.channel.Local(r.deadline), env.Now()+left)
+	if p.blocked[agents] != nil {
+		return nil
+	}
+	allowed := p.maySend(agents)
+	if allowed && p.m.takeRun(p, h, r) {
+		return nil
 	}
 	// A pair that is not allowed waits like one without room, for the manifest that the peer may have.
-	if p.maySend(stream.pair()) && p.m.takeRun(p, stream, known, r) || blocked || len(p.blocked) >= maxBlocked {
-		return
+	if !allowed && len(p.blocked) >= maxStrangers {
+		return errStrangers
 	}
-	p.blocked = append(p.blocked, &block{stream: stream, size: r.size, owed: kindBusy})
-	if !p.blocking {
-		p.blocking = true
+	p.block(&block{stream: h.stream, size: r.size})
+	return nil
+}
+
+func (p *peer) block(b *block) {
+	if p.blocked == nil {
+		p.blocked = map[pair]*block{}
+	}
+	if !slices.Contains(p.m.in.blocking, p) {
 		p.m.in.blocking = append(p.m.in.blocking, p)
 	}
+	p.blocked[b.stream.pair()], p.waiting = b, append(p.waiting, b)
+	if lane := p.m.in.lanes[b.stream.pair()]; lane != nil { // Or all that is not synced would be sent again.
+		lane.awaited = true
+		p.m.savePromptly()
+	}
+	p.owe(b, kindBusy)
 	p.OwesAck()
+}
+
+func (p *peer) owe(b *block, kind recordKind) {
+	if b.owed == 0 {
+		p.owing = append(p.owing, b)
+	}
+	b.owed = kind
 	p.channel.Wake()
 }
 
-// unblock tells the peer of the pairs that there is room for, and reports whether all are told.
-func (p *peer) unblock() bool {
-	p.blocking = false
-	for _, b := range p.blocked {
-		if !b.ready && p.m.canTake(p, b.stream, b.size) {
-			b.ready, b.owed = true, kindReady
-			p.channel.Wake()
-		}
-		p.blocking = p.blocking || !b.ready
+// unblock tells peers of the pairs that there is room for. Some wait for time to pass, and not for bytes.
+func (m *Mailbox) unblock() {
+	m.in.blocking = slices.DeleteFunc(m.in.blocking, func(p *peer) bool {
+		p.waiting = slices.DeleteFunc(p.waiting, func(b *block) bool {
+			if !p.maySend(b.stream.pair()) {
+				return false
+			}
+			if s := m.admit(p, b.stream, MaxSequence); s == nil || !s.hasRoom(p, b.size+m.Limits.readyBytes()) {
+				return false
+			}
+			p.owe(b, kindReady)
+			return true
+		})
+		return len(p.waiting) == 0
+	})
+	if len(m.in.blocking) > 0 {
+		m.answers.after(sweepEvery)
 	}
-	return !p.blocking
 }

@@ -3,29 +3,65 @@ package mailbox
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
-// Receipts calls done with the state of the messages first to last of a stream, once that is on
-// disk. Numbers that this host never took, or has forgotten, are left out.
-func (m *Mailbox) Receipts(stream Stream, first, last uint64, done func([]Receipt, error)) {
+// outcome is the final state of consecutive messages.
+type outcome struct {
+	first, last uint64
+	state       State
+	// keepUntil is the age up to which their sender may ask about them.
+	keepUntil time.Duration
+}
+
+// Receipts calls done with the state of all of a stream's messages, once that is on disk.
+// Numbers that this host never took, or has forgotten, are left out.
+func (m *Mailbox) Receipts(stream Stream, done func([]Receipt, error)) {
+	m.answerOnDisk(stream, done, func(s *outStream) []Receipt { return s.describe(1, s.accepted) })
+}
+
+// BatchReceipts is Receipts for the numbers of a batch that Send has not refused. It leaves none out.
+func (m *Mailbox) BatchReceipts(stream Stream, first, last uint64, done func([]Receipt, error)) {
+	m.answerOnDisk(stream, done, func(s *outStream) []Receipt { return s.describeAll(first, last) })
+}
+
+func (m *Mailbox) answerOnDisk(stream Stream, done func([]Receipt, error), describe func(*outStream) []Receipt) {
 	var receipts []Receipt
 	if s := m.out.streams[stream]; s != nil {
-		receipts = s.describe(first, last)
+		receipts, s.lane.awaited = describe(s), true
 	}
-	m.Sync(func(err error) { done(receipts, err) })
+	m.SyncConfirms(func(err error) { done(receipts, err) })
 }
 
 func (s *outStream) describe(first, last uint64) []Receipt {
-	all := slices.Clone(s.outcomes)
+	var all []Receipt
+	for _, o := range s.outcomes {
+		all = append(all, s.receipt(o.first, o.last, o.state))
+	}
 	for _, r := range s.overlapping(first, last) {
-		all = append(all, r.receipt(r.state()))
+		all = append(all, s.receipt(r.first, r.last(), r.state()))
 	}
 	slices.SortFunc(all, func(a, b Receipt) int { return cmp.Compare(a.First, b.First) })
 	var receipts []Receipt
 	for _, r := range all {
-		if r.First, r.Last = max(r.First, first), min(r.Last, last); r.First <= r.Last {
+		r.First, r.Last = max(r.First, first), min(r.Last, last)
+		if r.First <= r.Last {
 			receipts = appendReceipt(receipts, r)
 		}
+	}
+	return receipts
+}
+
+// describeAll gives the numbers that their sender has skipped, or is long done with, the one answer that is always true.
+func (s *outStream) describeAll(first, last uint64) (receipts []Receipt) {
+	for _, known := range s.describe(first, last) {
+		if known.First > first {
+			receipts = appendReceipt(receipts, s.receipt(first, known.First-1, Undeliverable))
+		}
+		receipts, first = appendReceipt(receipts, known), known.Last+1
+	}
+	if first <= last {
+		receipts = appendReceipt(receipts, s.receipt(first, last, Undeliverable))
 	}
 	return receipts
 }
@@ -48,24 +84,27 @@ func (r *outRun) state() State {
 	return Queued
 }
 
-func (r *outRun) receipt(state State) Receipt {
-	return Receipt{Stream: r.stream.Stream, First: r.first, Last: r.last(), State: state}
+// receipt never rules out that a message has arrived: a copy of this host's disk may have sent it.
+func (s *outStream) receipt(first, last uint64, state State) Receipt {
+	return Receipt{Stream: s.Stream, First: first, Last: last, State: state, MayHaveArrived: state == Undeliverable}
 }
 
-// record remembers an outcome. They come out of order when a later message has an earlier deadline.
-func (s *outStream) record(outcome Receipt) {
-	at := len(s.outcomes)
-	for at > 0 && s.outcomes[at-1].First > outcome.First {
-		at--
+// finish remembers and reports an outcome. They come out of order when a later message has an earlier deadline.
+func (s *outStream) finish(first, last uint64, state State) {
+	s.port.report(s.receipt(first, last, state))
+	o, before := outcome{first, last, state, s.keepUntil}, len(s.outcomes)
+	from, _ := slices.BinarySearchFunc(s.outcomes, first, func(o outcome, first uint64) int { return cmp.Compare(o.first, first) })
+	to := from
+	if from > 0 && s.outcomes[from-1].state == state && s.outcomes[from-1].last+1 == first {
+		from--
+		o.first = s.outcomes[from].first
 	}
-	if at == len(s.outcomes) {
-		s.outcomes = appendReceipt(s.outcomes, outcome)
-	} else {
-		s.outcomes = slices.Insert(s.outcomes, at, outcome)
+	if to < before && s.outcomes[to].state == state && s.outcomes[to].first == last+1 {
+		o.last = s.outcomes[to].last
+		to++
 	}
-	if len(s.outcomes) > keptOutcomes {
-		s.outcomes = slices.Delete(s.outcomes, 0, 1)
-	}
+	s.outcomes = slices.Replace(s.outcomes, from, to, o)
+	s.lane.charged.addSessions((len(s.outcomes) - before) * outcomeBytes)
 }
 
 // tell has the stream's port hear of runs that have become queued or acknowledged.
@@ -83,23 +122,9 @@ func (s *outStream) repeat(first, last uint64) {
 		r.told = 0
 	}
 	s.tell()
-	// What is forgotten, or not yet safe from a restart, gets the one answer that is always true.
-	unknown := func(first, last uint64) {
-		s.port.report(Receipt{Stream: s.Stream, First: first, Last: last, State: Undeliverable, MayHaveArrived: true})
-	}
-	for _, known := range s.describe(first, last) {
-		if known.First > first {
-			unknown(first, known.First-1)
-		}
-		switch first = known.Last + 1; known.State {
-		case Consumed:
+	for _, known := range s.describeAll(first, last) {
+		if known.State >= Consumed {
 			s.port.report(known)
-		case Undeliverable:
-			unknown(known.First, known.Last)
-		default:
 		}
-	}
-	if first <= last {
-		unknown(first, last)
 	}
 }

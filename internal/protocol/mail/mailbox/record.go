@@ -21,15 +21,21 @@ const (
 	kindReady
 	// From the sender's host: what follows starts again at the first run that was dropped.
 	kindResume
-	// From the sender's host: a run that has an expiry by the wall clock too.
-	kindDatedRun
+	// From the sender's host, when a status asks: how far it knows the stream to be consumed, and whether it has more.
+	kindWord
+)
+
+// The flags of a run's record.
+const (
+	flagBrief = 1 << iota
+	flagPrompt
+	flagLone
+	flagEarlierLife
+	flagDated
 )
 
 // maxMillis keeps a peer's or a disk's times from overflowing.
 const maxMillis = 1 << 40
-
-// runOverhead is what a run counts for beyond its payloads, so that empty ones are bounded too.
-const runOverhead = 192
 
 // usualRunHeader is about what a run's record holds besides its payloads.
 const usualRunHeader = 24
@@ -40,14 +46,19 @@ type run struct {
 	id       uint64
 	first    uint64
 	payloads Payloads
-	deadline time.Duration // on Loop.Now's clock
+	// Both on Loop.Now's clock.
+	takenAt, deadline time.Duration
+	// life is the number of the incarnation in which the sender's host took it.
+	life uint64
 	// size is what the run counts for. It stays the same while the run is confirmed bit by bit,
 	// because the memory does.
 	size         int
 	stored, done bool
-	// expires is the deadline by the wall clock, set only for a run from a disk that seems to come from the future.
-	// The disk may be old and the run long reported as never arriving, so the receiver's clock judges it too.
-	expires time.Time
+	// prompt is Batch.Prompt. lone says that its agent had nothing else on its way, so there is no company to wait for.
+	prompt, lone bool
+	// expires is the deadline in Unix milliseconds, set only for a run from a disk that seems to come from the future.
+	// The disk may be old and the run long expired, so the receiver's clock judges it too.
+	expires int64
 }
 
 func (r *run) last() uint64 { return r.first + uint64(r.payloads.count) - 1 }
@@ -110,7 +121,6 @@ func readMillis(r *wire.Reader) time.Duration {
 	return time.Duration(min(r.Uint(), maxMillis)) * time.Millisecond
 }
 
-// putMessages must come last: the payloads run to the end.
 func (r *run) putMessages(w *wire.Writer) {
 	w.Uint(r.first)
 	w.Count(r.payloads.count)
@@ -143,26 +153,67 @@ func (c *recorder) put(w *wire.Writer, kind recordKind, body func(*wire.Writer))
 	}
 }
 
-func (c *recorder) putRun(w *wire.Writer, s Stream, known Mark, r *run) {
-	kind := kindRun
-	if !r.expires.IsZero() {
-		kind = kindDatedRun
-	}
-	c.put(w, kind, func(w *wire.Writer) {
-		s.put(w)
-		putMark(w, known)
+// runHeader is what a run's record says of its stream.
+type runHeader struct {
+	stream Stream
+	// known is how far the sender's host has heard that the stream is consumed.
+	known Mark
+	brief bool
+}
+
+// putRun takes the number of this host's incarnation, which the channel's keys vouch for.
+func (c *recorder) putRun(w *wire.Writer, h runHeader, r *run, life uint64) {
+	c.put(w, kindRun, func(w *wire.Writer) {
+		h.stream.put(w)
+		putMark(w, h.known)
+		w.Byte(bit(h.brief, flagBrief) | bit(r.prompt, flagPrompt) | bit(r.lone, flagLone) |
+			bit(r.life != life, flagEarlierLife) | bit(r.expires != 0, flagDated))
 		putMillis(w, r.deadline)
-		if kind == kindDatedRun {
-			w.Int(r.expires.UnixMilli())
-		}
 		r.putMessages(w)
+		if r.life != life {
+			w.Uint(r.life)
+		}
+		if r.expires != 0 {
+			w.Int(r.expires)
+		}
 	})
 }
 
-func (c *recorder) putStatus(w *wire.Writer, s Stream, synced uint64, consumed Mark) {
+func bit(set bool, flag byte) byte {
+	if set {
+		return flag
+	}
+	return 0
+}
+
+// readRun takes the number of the other host's incarnation, and leaves the deadline on that host's clock.
+func readRun(r *wire.Reader, life uint64) (runHeader, run) {
+	stream, known, flags, deadline := readStream(r), readMark(r), r.Byte(), readMillis(r)
+	messages := readMessages(r)
+	messages.life, messages.deadline = life, deadline
+	if flags&flagEarlierLife != 0 {
+		messages.life = min(r.Uint(), life)
+	}
+	if flags&flagDated != 0 {
+		messages.expires = r.Int()
+	}
+	messages.prompt, messages.lone = flags&flagPrompt != 0, flags&flagLone != 0
+	return runHeader{stream: stream, known: known, brief: flags&flagBrief != 0}, messages
+}
+
+func (c *recorder) putStatus(w *wire.Writer, s Stream, synced uint64, consumed Mark, asks bool) {
 	c.put(w, kindStatus, func(w *wire.Writer) {
 		s.put(w)
 		w.Uint(synced)
 		putMark(w, consumed)
+		w.Bool(asks)
+	})
+}
+
+func (c *recorder) putWord(w *wire.Writer, s Stream, known Mark, unfinished bool) {
+	c.put(w, kindWord, func(w *wire.Writer) {
+		s.put(w)
+		putMark(w, known)
+		w.Bool(unfinished)
 	})
 }

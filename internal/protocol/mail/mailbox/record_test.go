@@ -23,8 +23,8 @@ func TestRecordsMatchTheirPage(t *testing.T) {
 	var records recorder
 	var messages, status wire.Writer
 	stream, known := Stream{From: 1, To: 2, Session: 3}, Mark{Sequence: 6, Gaps: []mark.Range{{First: 4, Last: 5}}}
-	records.putRun(&messages, stream, known, &run{first: 7, payloads: payloads, deadline: time.Second})
-	records.putStatus(&status, stream, 8, known)
+	records.putRun(&messages, runHeader{stream: stream, known: known, brief: true}, &run{first: 7, payloads: payloads, life: 9, deadline: time.Second}, 9)
+	records.putStatus(&status, stream, 8, known, false)
 	for _, record := range [][]byte{messages, status} {
 		if !strings.Contains(string(page), hex.EncodeToString(record)) {
 			t.Errorf("the page lacks the vector %x", record)
@@ -41,3 +41,6 @@ func (m *Mailbox) Garble(to AgentID, data []byte) {
 	p.early.Raw(data)
 	p.channel.Wake()
 }
+
+// StartGrace is how long a starting host waits for the word of a sender's host.
+const StartGrace = startGrace

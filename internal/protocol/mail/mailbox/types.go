@@ -32,6 +32,7 @@ var (
 
 // Reasons for ending a Port.
 var (
+	ErrSessions = errors.New("too many sessions")
 	ErrReplaced = errors.New("another receiver has attached for this agent")
 	ErrUnread   = errors.New("too many receipts are unread")
 )
@@ -106,8 +107,10 @@ type Batch struct {
 	Skip     uint64
 	Payloads Payloads
 	Expiry   time.Duration
-	// FirstTry promises that no earlier batch can have carried these messages.
-	FirstTry bool
+	// Prompt has both hosts write the batch at once. Otherwise a busy one first waits to see if it is consumed.
+	Prompt bool
+	// NoLateRepeats promises that the sender neither repeats these messages nor asks about them once they have expired.
+	NoLateRepeats bool
 }
 
 // State is how far a message has come.

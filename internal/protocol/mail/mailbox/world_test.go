@@ -127,14 +127,14 @@ func (a *agent) tick() {
 			a.attach(n)
 		}
 		if a.confirm && !a.stuck {
-			n.Mailbox.Confirm(a.cursor)
+			_ = n.Mailbox.Confirm(a.cursor)
 			a.confirm = false
 		}
 		if a.stuck { // It may stop anywhere, also within a run.
 			for _, p := range a.cursor {
 				if sent := a.w.agents[p.From].sent[a.id]; a.dawdles && p.Sequence > 1 && !sent[p.Sequence-1].inGap && !sent[p.Sequence-2].inGap {
 					p.Mark = p.Through(p.Sequence - 1)
-					n.Mailbox.Confirm([]mailbox.Position{p})
+					_ = n.Mailbox.Confirm([]mailbox.Position{p})
 				}
 			}
 		}
@@ -158,7 +158,7 @@ func (a *agent) attach(n *node.Node) {
 	a.node = n
 	a.port = n.Mailbox.Attach(a.id, a.update, func(err error) { a.w.t.Errorf("agent %d was ended: %v", a.id, err) })
 	if !a.absent {
-		n.Mailbox.Confirm(a.cursor)
+		_ = n.Mailbox.Confirm(a.cursor)
 		a.port.Receive()
 	}
 	for _, m := range slices.Concat(a.sent...) {
@@ -187,7 +187,7 @@ func (a *agent) offer(stream []*message) {
 			}
 			a.port.Send(mailbox.Batch{
 				Stream: mailbox.Stream{To: m.to, Session: session}, First: m.sequence, Skip: m.sequence - 1 - previous,
-				Payloads: packed, Expiry: m.deadline - a.w.Now(), FirstTry: m.offers == 0,
+				Payloads: packed, Expiry: m.deadline - a.w.Now(), NoLateRepeats: true,
 			})
 			for _, offered := range stream[i : i+len(payloads)] {
 				offered.due = false

@@ -12,8 +12,6 @@ const (
 	maxFailed = 96
 	// copies is how many more paths a packet takes while its own keep failing.
 	copies = 3
-	// crowdedCost is the longest detour that one link of a crowded path is worth.
-	crowdedCost = 8 * HopCost
 	// A host that has not been heard in keenTries losses is most likely gone, and worth one path a try.
 	keenTries = 12
 )
@@ -28,8 +26,9 @@ func (r *Router) Lost(path core.Path) {
 	if d.losses == 0 && now-d.lostAt > relapseWithin {
 		d.failed = nil
 	}
-	if d.lostAt = now; !slices.Equal(path, d.sounded) {
-		r.blame(d, path)
+	d.lostAt, d.trial = now, nil
+	if !slices.Equal(path, d.sounded) {
+		r.blame(path)
 	}
 	d.failed = append(append(d.failed, d.others...), path)
 	d.failed = d.failed[max(0, len(d.failed)-maxFailed):]
@@ -40,8 +39,8 @@ func (r *Router) Lost(path core.Path) {
 	switch {
 	case d.path != nil && !slices.Equal(d.path, path):
 	case d.left != nil:
-		d.hold = min(max(4*d.hold, reviewEvery/4), longestHold)
-		d.path, d.left, d.atlas, d.heldUntil = d.left, nil, nil, now+d.hold
+		d.holdOn(now)
+		d.path, d.left, d.atlas = d.left, nil, nil
 	case r.repairs.Take(now, repairInterval, repairBurst):
 		d.path, d.atlas, d.found = r.nextPath(atlas, to, d), atlas, false
 	}
@@ -53,32 +52,6 @@ func (r *Router) Lost(path core.Path) {
 				r.search(d, Search{To: to, Port: core.PortRoute}, core.ClassMessage)
 			}
 		})
-	}
-}
-
-// Crowded implements core.Routes. It moves this destination alone and suspects nobody: the
-// host's smaller flows get their fair share of the same links, and would only spread the load by leaving.
-func (r *Router) Crowded(path core.Path) {
-	d, now := r.destinationOf(path), r.env.Now()
-	if d == nil || !slices.Equal(path, d.path) || !r.repairs.Take(now, repairInterval, repairBurst) {
-		return
-	}
-	atlas := r.atlas()
-	cost := r.cost(atlas, 0)
-	// Nothing tells which link is full, so each is avoided by a detour of its own worth.
-	detours := make([]int, len(path))
-	for i := range detours {
-		detours[i] = r.env.Rand.IntN(crowdedCost)
-	}
-	other := Hosts(atlas.CheapestPath(int(path[0]), int(path[len(path)-1]), func(from, to int) int {
-		price := cost(from, to)
-		if i := slices.Index(path, core.HostID(to)); i > 0 && int(path[i-1]) == from && price != graph.Impassable {
-			price += detours[i]
-		}
-		return price
-	}))
-	if other != nil && !slices.Equal(other, path) {
-		d.path, d.left, d.found, d.reviewAt = other, path, false, now+longestHold
 	}
 }
 

@@ -78,6 +78,9 @@ type destination struct {
 	// instead, no review is made until heldUntil, and hold grows fourfold.
 	left            core.Path
 	hold, heldUntil time.Duration
+	// trial is nil unless another path may be better. Until triesUntil, somebody is there to try it.
+	trial      *trial
+	triesUntil time.Duration
 	// slow says that path's last answer was late.
 	slow    bool
 	lostAt  time.Duration
@@ -149,7 +152,7 @@ func (r *Router) Path(to core.HostID) core.Path {
 		d.path = nil
 	}
 	d.atlas = atlas
-	if d.path == nil || d.losses == 0 && r.env.Now() >= max(d.reviewAt, d.heldUntil) {
+	if d.path == nil || d.losses == 0 && d.trial == nil && r.env.Now() >= max(d.reviewAt, d.heldUntil) {
 		r.review(atlas, to, d)
 	}
 	return d.path
@@ -173,8 +176,12 @@ func (r *Router) review(atlas *Atlas, to core.HostID, d *destination) {
 	}
 	d.reviewAt = now + reviewEvery
 	best := Hosts(r.best.Path(int(to)))
-	if d.path == nil || best != nil && priceOf(best, cost)+HopCost/2 < priceOf(d.path, cost) {
-		d.path, d.left, d.found = best, d.path, false
+	switch {
+	case d.path != nil && (best == nil || priceOf(best, cost)+HopCost/2 >= priceOf(d.path, cost)):
+	case d.path != nil && now < d.triesUntil:
+		d.trial = &trial{path: best}
+	default:
+		d.moveTo(best)
 	}
 }
 
@@ -244,24 +251,27 @@ func (r *Router) Delivered(path core.Path, roundTrip time.Duration) {
 		r.sounded(path)
 	}
 	// A slow path is better than none, and any other is better than a slow one.
-	if (d.losses > 0 || d.slow && !late) && (intact(atlas, path) || !intact(atlas, d.path)) {
+	if (d.losses > 0 || d.slow && !late && d.trial == nil) && (intact(atlas, path) || !intact(atlas, d.path)) {
 		d.path, d.reviewAt = path, now+reviewEvery
 	}
-	if d.trouble = (trouble{}); now-d.lostAt > relapseWithin {
+	d.trouble = trouble{}
+	if now-d.lostAt > relapseWithin {
 		d.failed = nil
 	}
 	if !late {
 		r.suspicion.Passed(path)
 	}
 	if !slices.Equal(path, d.path) {
+		r.endTrial(d, path, roundTrip, late)
 		return
 	}
 	if d.left != nil {
 		d.left, d.hold = nil, 0
 	}
-	if d.slow = late; late && now-d.lostAt >= lossGap {
-		r.blame(d, path)
-		d.reviewAt = 0
+	d.slow = late
+	if late && now-d.lostAt >= lossGap {
+		r.blame(path)
+		d.lostAt, d.reviewAt = now, 0
 	}
 }
 
@@ -293,9 +303,9 @@ func (r *Router) destinationOf(path core.Path) *destination {
 	return r.destination(path[len(path)-1])
 }
 
-func (r *Router) blame(d *destination, path core.Path) {
+func (r *Router) blame(path core.Path) {
 	r.suspicion.Failed(path, false)
-	d.lostAt, r.bestFor = r.env.Now(), nil
+	r.bestFor = nil
 }
 
 // disjoint returns the distinct paths of a maximally disjoint set.

@@ -151,6 +151,9 @@ func (r *Router) receive(p core.Packet) {
 		r.crowd.Add(p.Origin, r.env.Now())
 	}
 	if s.To != r.env.Self {
+		// Whoever it is for, it shows which links and relays are up.
+		r.atlas()
+		r.suspicion.Crossed(p.Path)
 		return
 	}
 	r.Hint(p.Path.Reversed())

@@ -120,6 +120,11 @@ func (s *Suspicion) Flooded(trail core.Path) {
 	s.Alive(trail[len(trail)-1])
 }
 
+// Crossed notes the trail of a flood between other hosts. It shows parts to be up, and not to be honest.
+func (s *Suspicion) Crossed(trail core.Path) {
+	s.eachPart(trail, false, func(p *part, _ float32) { p.tried = 1 })
+}
+
 // Alive notes a sign of life from a host, so that losses on the way to it fall on the way.
 func (s *Suspicion) Alive(host core.HostID) {
 	if int(host) < len(s.ends) {

@@ -48,10 +48,10 @@ const (
 // MailServiceClient is a client for the qmesh.v1.MailService service.
 type MailServiceClient interface {
 	// Send returns once the messages are queued. Repeating a numbered batch is safe, and returns its
-	// present state. A refusal is an error, after which nothing of the batch has been taken.
+	// present state. A refusal is an error, after which nothing new of the batch has been taken.
 	Send(context.Context, *connect.Request[v1.Batch]) (*connect.Response[v1.Receipts], error)
 	// GetReceipts gives the state of a stream's messages. A number that is missing from the answer is
-	// one that this host does not know: send it again.
+	// one that this host does not know: send it again, within 24 h of its expiry.
 	GetReceipts(context.Context, *connect.Request[v1.GetReceiptsRequest]) (*connect.Response[v1.Receipts], error)
 	// Receive confirms a cursor and returns the messages after it, waiting for some if there are none.
 	// An agent has one receiver at a time: a later one ends the earlier with ABORTED.
@@ -144,10 +144,10 @@ func (c *mailServiceClient) Exchange(ctx context.Context) *connect.BidiStreamFor
 // MailServiceHandler is an implementation of the qmesh.v1.MailService service.
 type MailServiceHandler interface {
 	// Send returns once the messages are queued. Repeating a numbered batch is safe, and returns its
-	// present state. A refusal is an error, after which nothing of the batch has been taken.
+	// present state. A refusal is an error, after which nothing new of the batch has been taken.
 	Send(context.Context, *connect.Request[v1.Batch]) (*connect.Response[v1.Receipts], error)
 	// GetReceipts gives the state of a stream's messages. A number that is missing from the answer is
-	// one that this host does not know: send it again.
+	// one that this host does not know: send it again, within 24 h of its expiry.
 	GetReceipts(context.Context, *connect.Request[v1.GetReceiptsRequest]) (*connect.Response[v1.Receipts], error)
 	// Receive confirms a cursor and returns the messages after it, waiting for some if there are none.
 	// An agent has one receiver at a time: a later one ends the earlier with ABORTED.

@@ -1,0 +1,186 @@
+package mailbox
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// An agent deals with its messages in the order given. So senders take turns, and each gets only a little ahead of the confirms.
+const (
+	// maxUnconfirmed is how many bytes of one sender's a reader is given ahead of its confirms.
+	maxUnconfirmed = 4 << 20
+	// leastWindow is how many messages. A reader that confirms more than that in a windowPeriod is given as many.
+	// For one that confirms nothing, and may be waiting for more, the number doubles in each.
+	leastWindow  = 1024
+	windowPeriod = 2 * time.Second
+	// maxUpdate is where an update stops taking further runs.
+	maxUpdate = 1 << 20
+)
+
+// window is how far one sender's messages are ahead of the reader's confirms.
+type window struct {
+	bytes, messages int
+	size, confirmed int
+	// since is when the reader last had none of them, and ends the end of the period.
+	since, ends time.Duration
+}
+
+func (w *window) open(now, confirmedAt time.Duration) bool {
+	if now >= w.ends {
+		w.size, w.confirmed, w.ends = w.confirmed, 0, now+windowPeriod
+	}
+	doublings := min((now-max(confirmedAt, w.since))/windowPeriod, 20)
+	return w.bytes < maxUnconfirmed && w.messages < max(leastWindow<<doublings, w.size, w.confirmed)
+}
+
+// noteConfirmed comes before the first count messages of a run are let go.
+func (m *Mailbox) noteConfirmed(r *inRun, count int) {
+	lane := r.stream.lane
+	lane.box.confirmedAt = m.env.Now()
+	if r.lone {
+		m.hurry(m.answers)
+	}
+	if !r.handed {
+		return
+	}
+	lane.window.messages -= count
+	lane.window.confirmed += count
+	if count == r.payloads.count {
+		lane.window.bytes -= r.size
+	}
+	if len(lane.waiting) > 0 {
+		lane.box.reader.offerLane(lane, 0)
+		m.hurry(m.tells)
+	}
+}
+
+// Receive makes the port the agent's reader, in place of any other. It is given everything that has
+// not been confirmed, so a cursor goes to Mailbox.Confirm first.
+func (p *Port) Receive() {
+	b := p.m.box(p.agent)
+	if p.closed || b.reader == p {
+		return
+	}
+	if b.reader != nil {
+		b.reader.end(ErrReplaced)
+	}
+	b.reader, p.box = p, b
+	if len(p.m.in.blocking) > 0 {
+		p.m.answers.soon(0)
+	}
+	if len(b.forget) > 0 {
+		p.wake(0)
+	}
+	for _, lane := range b.lanes {
+		for _, s := range lane.streams {
+			s.handed, s.gapDue = s.consumed, false
+			lane.waiting = append(lane.waiting, s.runs...)
+			if s.have > s.consumed.Sequence {
+				s.noteGap()
+			}
+		}
+		slices.SortFunc(lane.waiting, func(a, b *inRun) int { return cmp.Compare(a.id, b.id) })
+	}
+}
+
+// stopReading leaves what the reader has not confirmed to the next.
+func (p *Port) stopReading() {
+	p.box.reader = nil
+	for _, lane := range p.box.lanes {
+		lane.waiting, lane.gaps, lane.queued, lane.window = nil, nil, false, window{}
+		for _, s := range lane.streams {
+			for _, r := range s.runs {
+				r.handed = false
+				p.m.expiry.By(r.deadline)
+			}
+		}
+	}
+	p.m.withdraw(p.box.lanes)
+}
+
+// Cursor returns the reader's place after the deliveries so far, that of an update on offer included.
+func (p *Port) Cursor() []Position {
+	var cursor []Position
+	for _, lane := range p.m.box(p.agent).lanes {
+		for _, s := range lane.streams {
+			if s.listed && s.handed.Sequence > 0 {
+				cursor = append(cursor, Position{s.Stream, s.handed})
+			}
+		}
+	}
+	return cursor
+}
+
+func (p *Port) offerLane(lane *inLane, messages int) {
+	if !lane.queued {
+		lane.queued = true
+		p.turns = append(p.turns, lane)
+	}
+	p.wake(messages)
+}
+
+// gatherDeliveries takes one run from each lane in turn, and reports whether it stopped only because the update is full.
+func (p *Port) gatherDeliveries() (full bool) {
+	bytes, now, next := 0, p.m.env.Now(), 0
+	var shut []*inLane
+	for ; next < len(p.turns) && bytes < maxUpdate; next++ {
+		switch lane := p.turns[next]; {
+		case lane.restored:
+			lane.queued = false
+		case len(lane.waiting) == 0:
+			p.deliverGaps(lane)
+		case !lane.window.open(now, p.box.confirmedAt):
+			shut = append(shut, lane)
+		default:
+			bytes += p.deliverRun(lane, now)
+			p.turns = append(p.turns, lane)
+		}
+	}
+	full = next < len(p.turns)
+	p.turns = append(slices.Delete(p.turns, 0, next), shut...)
+	return full
+}
+
+func (p *Port) deliverRun(lane *inLane, now time.Duration) (bytes int) {
+	r := lane.waiting[0]
+	lane.waiting = dropFirst(lane.waiting)
+	if r.done || r.deadline <= now {
+		return 0
+	}
+	if lane.window.messages == 0 {
+		lane.window.since = now
+	}
+	s := r.stream
+	p.deliverGap(s, r.first-1)
+	p.update.Deliveries = append(p.update.Deliveries, Delivery{Stream: s.Stream, First: r.first, Payloads: r.payloads})
+	r.handed, s.handed.Sequence = true, r.last()
+	lane.window.bytes += r.size
+	lane.window.messages += r.payloads.count
+	return r.size
+}
+
+// deliverGaps reports the gaps at the ends of a lane's streams, which no later run shows.
+func (p *Port) deliverGaps(lane *inLane) {
+	for _, s := range lane.gaps {
+		s.gapDue = false
+		p.deliverGap(s, s.have)
+	}
+	lane.gaps, lane.queued = nil, false
+}
+
+func (p *Port) deliverGap(s *inStream, through uint64) {
+	if first := s.handed.Sequence + 1; first <= through {
+		p.update.Deliveries = append(p.update.Deliveries, Delivery{Stream: s.Stream, First: first, Gap: through - first + 1})
+		s.handed = s.handed.Miss(through)
+	}
+}
+
+// dropFirst shortens a queue. One that empties keeps its space.
+func dropFirst[T any](queue []*T) []*T {
+	queue[0] = nil
+	if len(queue) == 1 {
+		return queue[:0]
+	}
+	return queue[1:]
+}

@@ -1,0 +1,49 @@
+package mailbox
+
+import "github.com/quarantine-mesh/qmesh/internal/format/keys"
+
+// place says which life of a sender's host took a run: the host's key, and the number of the incarnation.
+// A host sends a pair's runs in the order in which it took them. So only a restored disk can send a run after
+// one of a later life.
+type place struct {
+	key  keys.Public
+	life uint64
+}
+
+// order keeps a pair's sessions in order. Within a session the numbers do that.
+type order struct {
+	// newest is the latest place of any run, which was in the stream first.
+	newest place
+	first  *inStream
+	// runnerUp is the latest life of any other stream, which was second.
+	runnerUp uint64
+	second   *inStream
+}
+
+// overtaken reports whether a run comes too late, because another session's from a later life has come before it.
+func (o *order) overtaken(s *inStream, at place) bool {
+	if at.key != o.newest.key {
+		return false
+	}
+	if s == o.first {
+		return at.life < o.runnerUp
+	}
+	return at.life < o.newest.life
+}
+
+// note takes a run's place. Lives under different keys cannot be compared, so a new key starts afresh.
+func (o *order) note(s *inStream, at place) {
+	switch {
+	case at.key != o.newest.key:
+		*o = order{newest: at, first: s}
+	case s == o.first:
+		o.newest.life = max(o.newest.life, at.life)
+	case at.life >= o.newest.life:
+		*o = order{newest: at, first: s, runnerUp: o.newest.life, second: o.first}
+	case at.life > o.runnerUp:
+		o.runnerUp, o.second = at.life, s
+	}
+}
+
+// restsOn reports whether the order is rebuilt from s after a restart.
+func (o *order) restsOn(s *inStream) bool { return s == o.first || s == o.second }

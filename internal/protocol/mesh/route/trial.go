@@ -1,0 +1,104 @@
+package route
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/graph"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+const (
+	// trialTime is how long a path on trial has to answer.
+	trialTime = time.Second
+	// crowdedCost is the longest detour that one link of a crowded path is worth.
+	crowdedCost = 8 * HopCost
+)
+
+// trial is a path that a working flow moves to only once it has answered.
+type trial struct {
+	path core.Path
+	ends time.Duration
+	sent bool
+	// toBeat is the round trip of the crowded path that it is a detour for, or 0.
+	toBeat time.Duration
+}
+
+// Trial implements core.Routes.
+func (r *Router) Trial(to core.HostID) core.Path {
+	d, now := r.destination(to), r.env.Now()
+	if d == nil {
+		return nil
+	}
+	d.triesUntil = now + trialTime
+	t := d.trial
+	switch {
+	case t == nil:
+	case !t.sent:
+		t.sent, t.ends = true, now+trialTime+t.toBeat
+		return t.path
+	case now >= t.ends:
+		d.trial = nil
+		d.holdOn(now)
+		r.atlas()
+		r.blame(t.path)
+	}
+	return nil
+}
+
+// moveTo takes a working flow to another path, from which it comes straight back after a loss.
+func (d *destination) moveTo(path core.Path) {
+	d.path, d.left, d.atlas, d.found, d.trial = path, d.path, nil, false, nil
+}
+
+// holdOn keeps the present path for longer each time that one which looked better has failed.
+func (d *destination) holdOn(now time.Duration) {
+	d.hold = min(max(4*d.hold, trialTime/2), longestHold)
+	d.heldUntil = now + d.hold
+}
+
+// endTrial takes an answer that may be to the destination's trial.
+func (r *Router) endTrial(d *destination, path core.Path, roundTrip time.Duration, late bool) {
+	t := d.trial
+	if t == nil || !slices.Equal(path, t.path) {
+		return
+	}
+	d.trial = nil
+	switch {
+	case t.toBeat > roundTrip:
+		d.moveTo(path)
+		d.reviewAt = r.env.Now() + longestHold
+	case t.toBeat > 0:
+	case late:
+		d.holdOn(r.env.Now())
+		r.blame(path)
+	default:
+		d.moveTo(path)
+	}
+}
+
+// Crowded implements core.Routes. It moves this destination alone and suspects nobody: the
+// host's smaller flows get their fair share of the same links, and would only spread the load by leaving.
+func (r *Router) Crowded(path core.Path, roundTrip time.Duration) {
+	d, now := r.destinationOf(path), r.env.Now()
+	if d == nil || d.trial != nil || !slices.Equal(path, d.path) || !r.repairs.Take(now, repairInterval, repairBurst) {
+		return
+	}
+	atlas := r.atlas()
+	cost := r.cost(atlas, 0)
+	// Nothing tells which link is full, so each is avoided by a detour of its own worth.
+	detours := make([]int, len(path))
+	for i := range detours {
+		detours[i] = r.env.Rand.IntN(crowdedCost)
+	}
+	other := Hosts(atlas.CheapestPath(int(path[0]), int(path[len(path)-1]), func(from, to int) int {
+		price := cost(from, to)
+		if i := slices.Index(path, core.HostID(to)); i > 0 && int(path[i-1]) == from && price != graph.Impassable {
+			price += detours[i]
+		}
+		return price
+	}))
+	if other != nil && !slices.Equal(other, path) {
+		d.trial = &trial{path: other, toBeat: roundTrip}
+	}
+}
