@@ -48,6 +48,10 @@ type Report struct {
 	Alarms   []*Alarm   `json:"alarms"`
 	// Coverage is set for a file of an archive.
 	Coverage *Coverage `json:"coverage,omitempty"`
+
+	index *qmeshv1.ArchiveIndex
+	// authorities names those that the file's newest manifest has or had.
+	authorities []string
 }
 
 // Bundle checks every outcome and alarm in a bundle, on all cores, and stops if one fails.
@@ -68,6 +72,10 @@ func (n *Network) Bundle(bundle *qmeshv1.Bundle) (*Report, error) {
 		return nil, err
 	}
 	report := &Report{Network: n.Identity(), Manifest: n.Manifest(), Outcomes: outcomes, Alarms: append(proofs, twins...)}
+	report.index = bundle.GetIndex()
+	for _, a := range n.chain.Latest().Authorities {
+		report.authorities = append(report.authorities, a.Name)
+	}
 	if covers := bundle.GetCovers(); covers != nil {
 		if report.Coverage, err = n.cover(covers, outcomes); err != nil {
 			return nil, verdict("the range of slots", err)

@@ -148,8 +148,11 @@ func (o *Outcome) count(a tally.Agreement, count tally.Count) {
 	}
 }
 
-// Allows returns nil only if the named authority saved this tally, option won it, and it has not
-// expired at now. The caller must still see that Body is about the thing that it controls.
+// InForceFrom returns when the outcome may first be acted on: its opening, less five seconds for clocks that differ.
+func (o *Outcome) InForceFrom() time.Time { return o.Opened.Add(-tally.ClockAllowance) }
+
+// Allows returns nil only if the named authority saved this tally, option won it, and it is in
+// force at now. The caller must still see that Body is about the thing that it controls.
 func (o *Outcome) Allows(authority, option string, now time.Time) error {
 	switch {
 	case o.Authority != authority:
@@ -162,6 +165,8 @@ func (o *Outcome) Allows(authority, option string, now time.Time) error {
 		return fmt.Errorf("%w: the round is undecided", ErrDoNotAct)
 	case o.Winner != option:
 		return fmt.Errorf("%w: %q won, not %q", ErrDoNotAct, o.Winner, option)
+	case now.Before(o.InForceFrom()):
+		return fmt.Errorf("%w: the round is dated %s, which is still to come", ErrDoNotAct, stamp(o.Opened))
 	case now.After(o.Expires):
 		return fmt.Errorf("%w: the result expired at %s", ErrDoNotAct, stamp(o.Expires))
 	}
@@ -194,9 +199,12 @@ func (o *Outcome) Explain(now time.Time) string {
 	}
 	line("%6d abstained\n%6d of the %d agents were not counted", o.Abstained, o.Agents-len(o.Ballots), o.Agents)
 	line("It holds the ballots of %d of %d hosts. A quorum endorsed it and had it on disk, so the slot has no other outcome.", o.HostsCounted, o.Hosts)
-	if now.After(o.Expires) {
+	switch {
+	case now.Before(o.InForceFrom()):
+		line("It is NOT IN FORCE: its date is still to come, so the voters' clocks were wrong, or this machine's is.")
+	case now.After(o.Expires):
 		line("It EXPIRED at %s: it is a true record, and no longer a ground to act.", stamp(o.Expires))
-	} else {
+	default:
 		line("It is in force until %s.", stamp(o.Expires))
 	}
 	return text.String()

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +23,7 @@ func newArchiveCommand() *cobra.Command {
 		Short: "Copy outcomes, proofs and manifests into a folder that qmesh verify checks offline",
 		Long: `Copy outcomes, proofs and manifests into a folder that "qmesh verify" checks offline.
 Each run goes on where the folder ends, and changes no file. The first begins with the
-oldest round that this host holds. "qmesh prune" then lets each host delete its copies.
+oldest round that the mesh holds. "qmesh prune" then lets each host delete its copies.
 
 Exit status: 0 the archive is up to date, 1 some authority's is not, 2 an error.`,
 		Args: cobra.ExactArgs(1),
@@ -50,19 +49,20 @@ Exit status: 0 the archive is up to date, 1 some authority's is not, 2 an error.
 			return err
 		}
 		writer.Host = client.Service(conn, credential, agentService)
-		behind := false
+		behind, archived := false, []string{}
 		for _, authority := range authorities {
 			complete, err := archiveRounds(command.Context(), command.OutOrStdout(), &writer, authority, from)
 			if err != nil {
 				return inPlainWords(err)
 			}
-			behind = behind || !complete
+			behind, archived = behind || !complete, append(archived, authority.GetName())
 		}
-		alarms, err := writer.Alarms(command.Context())
+		alarms, err := writer.Finish(command.Context(), archived)
 		if err != nil {
 			return inPlainWords(err)
 		}
-		if fmt.Fprintf(command.OutOrStdout(), "proofs and twin alarms: %d\n", alarms); behind {
+		fmt.Fprintf(command.OutOrStdout(), "proofs and twin alarms: %d\n", alarms)
+		if behind {
 			return needsAttention
 		}
 		return nil
@@ -88,13 +88,13 @@ func authoritiesNamed(ctx context.Context, host *target, names []string) ([]*qme
 
 func archiveRounds(ctx context.Context, out io.Writer, writer *archive.Writer, authority *qmeshv1.AuthorityView, from uint64) (complete bool, err error) {
 	name := authority.GetName()
-	end, err := writer.End(name)
+	from, err = writer.Start(ctx, name, from, authority.GetOldestSlot())
+	if errors.Is(err, archive.ErrNoStart) {
+		fmt.Fprintf(out, "%s: %v\n", name, err)
+		return false, nil
+	}
 	if err != nil {
 		return false, err
-	}
-	if from = cmp.Or(max(from, end), authority.GetOldestSlot()); from == 0 {
-		fmt.Fprintf(out, "%s: this host holds none of its rounds; if it has any, run this on one of its hosts, or give --from\n", name)
-		return authority.GetFollowed(), nil
 	}
 	progress, err := writer.Rounds(ctx, name, from)
 	if err != nil {

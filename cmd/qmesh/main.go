@@ -49,6 +49,7 @@ func newRootCommand() *cobra.Command {
 		newVerifyCommand(),
 		newArchiveCommand(),
 		newPruneCommand(),
+		newDecisionsCommand(),
 	)
 	return root
 }

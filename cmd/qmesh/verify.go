@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -38,17 +37,17 @@ Anyone can make a network of their own, so say which one you trust: by the ident
 that "qmesh init" printed, or by one or more of its manifests.
 
 Exit status: 0 the file is genuine, 1 it is not, 2 it could not be judged,
-3 it is genuine, but has a gap, or does not allow the option given with --allows.`,
+3 it is genuine, but is an archive that lacks something, or does not allow the option given with --allows.`,
 		Args: cobra.ExactArgs(1),
 	}
 	out, flags := outputFlag(command), command.Flags()
-	flags.StringVar(&v.identity, "network", "", "the identity of the network that you trust")
-	flags.StringArrayVar(&v.manifests, "manifest", nil, "a manifest that you trust; may be repeated")
-	flags.StringVar(&v.option, "allows", "", "also demand one saved tally that this option won, and that has not expired")
-	flags.StringVar(&v.authority, "authority", "", "with --allows: the authority that must have saved it")
-	command.MarkFlagsMutuallyExclusive("network", "manifest")
-	command.MarkFlagsRequiredTogether("allows", "authority")
+	v.addTrustFlags(command)
+	flags.StringVar(&v.option, "allows", "", "also demand one saved tally that this option won, and that is in force now")
+	flags.StringVar(&v.authority, "authority", "", "with --allows: the authority that must have saved it; with an archive: the only one that it must hold")
 	command.RunE = func(command *cobra.Command, args []string) error {
+		if command.Flags().Changed("allows") && v.authority == "" {
+			return errors.New("--allows needs --authority")
+		}
 		found, err := v.checkAll(command.InOrStdin(), args[0])
 		var status exitCode
 		switch {
@@ -72,12 +71,20 @@ Exit status: 0 the file is genuine, 1 it is not, 2 it could not be judged,
 	return command
 }
 
+func (v *verifier) addTrustFlags(command *cobra.Command) {
+	command.Flags().StringVar(&v.identity, "network", "", "the identity of the network that you trust")
+	command.Flags().StringArrayVar(&v.manifests, "manifest", nil, "a manifest that you trust; may be repeated")
+	command.MarkFlagsMutuallyExclusive("network", "manifest")
+}
+
 // findings is what a file or an archive shows.
 type findings struct {
 	Genuine bool   `json:"genuine"`
 	Problem string `json:"problem,omitempty"`
 	verify.Report
-	Archive []*verify.Coverage `json:"archive,omitempty"`
+	verify.Inventory
+	// isArchive is set for a folder with files of rounds, or an index.
+	isArchive bool
 }
 
 func (v *verifier) checkAll(stdin io.Reader, path string) (found *findings, err error) {
@@ -90,25 +97,34 @@ func (v *verifier) checkAll(stdin io.Reader, path string) (found *findings, err 
 		}
 	}
 	found = &findings{Genuine: true}
+	var files verify.Archive
 	for i := 0; i < len(paths) && err == nil; i++ {
 		var report *verify.Report
-		if report, err = v.check(stdin, paths[i]); err == nil {
+		report, err = v.check(stdin, paths[i])
+		if err == nil {
+			files.Add(report)
 			found.add(report, folder)
 		}
 	}
+	if err != nil || !found.isArchive {
+		return found, err
+	}
+	inventory, err := files.Inventory(v.authority)
 	if err == nil {
-		found.Archive, err = verify.Join(found.Archive)
+		found.Inventory = *inventory
 	}
 	return found, err
 }
 
 // add keeps only the sum of a whole archive's outcomes, which may be millions.
-func (f *findings) add(report *verify.Report, wholeArchive bool) {
+func (f *findings) add(report *verify.Report, folder bool) {
 	f.Network, f.Manifest, f.Alarms = report.Network, max(f.Manifest, report.Manifest), append(f.Alarms, report.Alarms...)
-	if report.Coverage != nil {
-		f.Archive = append(f.Archive, report.Coverage)
+	// A folder that holds no more than exported tallies is no archive.
+	f.isArchive = f.isArchive || (folder && (report.Coverage != nil || len(report.Outcomes) == 0))
+	if report.Coverage != nil && !folder {
+		f.Rounds = append(f.Rounds, report.Coverage)
 	}
-	if report.Coverage == nil || !wholeArchive {
+	if report.Coverage == nil || !folder {
 		f.Outcomes = append(f.Outcomes, report.Outcomes...)
 	}
 }
@@ -152,10 +168,10 @@ func (v *verifier) open(offered [][]byte) (*verify.Network, error) {
 
 // lacks says why genuine findings are not what was asked for.
 func (v *verifier) lacks(found *findings) error {
-	if slices.ContainsFunc(found.Archive, func(c *verify.Coverage) bool { return len(c.Gaps) > 0 }) {
+	if !found.Whole() {
 		return errors.New("the archive has gaps")
 	}
-	if v.authority == "" && v.option == "" {
+	if v.option == "" && (v.authority == "" || found.isArchive) {
 		return nil
 	}
 	if n := len(found.Outcomes); n != 1 {
@@ -171,14 +187,20 @@ func (f *findings) write(w io.Writer, asJSON bool) error {
 		return encoder.Encode(f)
 	}
 	var parts []string
-	for _, coverage := range f.Archive {
+	for _, coverage := range f.Rounds {
 		parts = append(parts, coverage.Explain())
 	}
-	for i := 0; i < len(f.Outcomes) && len(f.Archive) == 0; i++ {
+	for i := 0; i < len(f.Outcomes) && len(f.Rounds) == 0; i++ {
 		parts = append(parts, f.Outcomes[i].Explain(time.Now()))
 	}
 	for _, alarm := range f.Alarms {
 		parts = append(parts, alarm.Explain())
+	}
+	for _, lack := range f.Lacks {
+		parts = append(parts, "MISSING: "+lack+".\n")
+	}
+	for _, claim := range f.Unvouched {
+		parts = append(parts, "The archive cannot show "+claim+".\n")
 	}
 	heading := "NOT GENUINE. Trust nothing in this file.\n"
 	if f.Genuine {

@@ -65,10 +65,11 @@ func (s adminService) Prune(ctx context.Context, r *connect.Request[qmeshv1.Prun
 func archivedPrefix(chain *manifest.Chain, held []round.Result, shown [][]byte) (below, unarchived uint64, err error) {
 	archived, newest := map[tally.Slot]*tally.Record{}, uint64(0)
 	for _, evidence := range shown {
-		record, err := tally.DecodeRecord(evidence)
+		decoded, err := tally.DecodeEvidence(evidence)
 		if err != nil {
 			return 0, 0, err
 		}
+		record := decoded.Record
 		archived[record.Slot], newest = record, max(newest, record.Slot.Number)
 	}
 	for _, own := range held {

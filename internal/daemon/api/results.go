@@ -57,6 +57,10 @@ func (s agentService) ListSlots(ctx context.Context, r *connect.Request[qmeshv1.
 			done(nil, err)
 			return
 		}
+		if r.Msg.GetExtent() {
+			extent(n, id, done)
+			return
+		}
 		end := n.Env.Manifest().Authorities[id].SlotAt(n.Env.Wall()) + 1
 		from, list := cmp.Or(r.Msg.GetFromSlot(), end-min(end, count)), &qmeshv1.ListSlotsResponse{}
 		if from >= end {
@@ -73,6 +77,19 @@ func (s agentService) ListSlots(ctx context.Context, r *connect.Request[qmeshv1.
 			done(nil, coded(err))
 		}
 	}))
+}
+
+func extent(n *node.Node, id manifest.AuthorityID, done func(*qmeshv1.ListSlotsResponse, error)) {
+	err := n.Rounds.Extent(id, func(e history.Extent) {
+		if e.Oldest == 0 {
+			done(nil, refuse(connect.CodeFailedPrecondition, "no quorum of the voters has said where their history begins"))
+			return
+		}
+		done(&qmeshv1.ListSlotsResponse{OldestSlot: e.Oldest, ArchivedBelow: e.ArchivedBelow}, nil)
+	})
+	if err != nil {
+		done(nil, coded(err))
+	}
 }
 
 // Export reads manifests off the loop, since old ones come from disk.

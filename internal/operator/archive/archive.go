@@ -36,20 +36,15 @@ type roundFile struct {
 
 var roundFileName = regexp.MustCompile(`^(rounds-.*-)([0-9]{20})\.json$`)
 
-// roundFiles returns the files of each authority that has some, in order of slot.
-func roundFiles(dir string) (series [][]roundFile, err error) {
+// roundFiles returns each authority's files in order of slot, by the prefix of their names.
+func roundFiles(dir string) (map[string][]roundFile, error) {
 	paths, err := Files(dir)
-	last := ""
+	series := map[string][]roundFile{}
 	for _, path := range paths {
-		parts := roundFileName.FindStringSubmatch(filepath.Base(path))
-		if parts == nil {
-			continue
+		if parts := roundFileName.FindStringSubmatch(filepath.Base(path)); parts != nil {
+			from, _ := strconv.ParseUint(parts[2], 10, 64)
+			series[parts[1]] = append(series[parts[1]], roundFile{path, from})
 		}
-		if parts[1] != last {
-			series, last = append(series, nil), parts[1]
-		}
-		from, _ := strconv.ParseUint(parts[2], 10, 64)
-		series[len(series)-1] = append(series[len(series)-1], roundFile{path, from})
 	}
 	return series, err
 }

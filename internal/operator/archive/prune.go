@@ -87,11 +87,11 @@ func (p pruner) oldOutcomes(path string) (old [][]byte, all bool, err error) {
 		return nil, false, err
 	}
 	for i, evidence := range bundle.GetOutcomes() {
-		record, err := tally.DecodeRecord(evidence)
+		decoded, err := tally.DecodeEvidence(evidence)
 		if err != nil {
 			return nil, false, fmt.Errorf("outcomes[%d]: %w", i, err)
 		}
-		if !record.Motion.Opened.Before(p.before) {
+		if !decoded.Record.Motion.Opened.Before(p.before) {
 			return old, false, nil
 		}
 		old = append(old, evidence)

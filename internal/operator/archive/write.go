@@ -1,12 +1,14 @@
 package archive
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"net/url"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -15,6 +17,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
@@ -46,37 +49,67 @@ func prefix(authority string) string {
 	return fmt.Sprintf("rounds-%.64s-%.8s-", url.QueryEscape(authority), keys.Sum([]byte(authority)).String())
 }
 
-// End returns the first slot after those that the archive holds of an authority, or 0.
-func (w *Writer) End(authority string) (uint64, error) {
-	paths, err := Files(w.Dir)
+// covered returns the slots from an authority's first file to its last.
+func (w *Writer) covered(authority string) (*qmeshv1.SlotRange, error) {
+	series, err := roundFiles(w.Dir)
+	files := series[prefix(authority)]
+	if err != nil || len(files) == 0 {
+		return nil, err
+	}
+	last, err := Read(files[len(files)-1].path)
+	return &qmeshv1.SlotRange{Authority: authority, FromSlot: files[0].from, BelowSlot: last.GetCovers().GetBelowSlot()}, err
+}
+
+func extentOf(ctx context.Context, host qmeshv1connect.AgentServiceClient, authority string) (*qmeshv1.ListSlotsResponse, error) {
+	extent, err := host.ListSlots(ctx, connect.NewRequest(&qmeshv1.ListSlotsRequest{Authority: authority, Extent: true}))
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	for _, path := range slices.Backward(paths) {
-		if strings.HasPrefix(filepath.Base(path), prefix(authority)) {
-			last, err := Read(path)
-			return last.GetCovers().GetBelowSlot(), err
-		}
+	return extent.Msg, nil
+}
+
+func listSlots(ctx context.Context, host qmeshv1connect.AgentServiceClient, authority string, from, count uint64) ([]*qmeshv1.Result, error) {
+	page, err := host.ListSlots(ctx, connect.NewRequest(&qmeshv1.ListSlotsRequest{Authority: authority, FromSlot: from, Limit: uint32(count), Evidence: true}))
+	if err != nil {
+		return nil, err
 	}
-	return 0, nil
+	return page.Msg.GetSlots(), nil
+}
+
+// ErrNoStart means that the archive holds nothing of an authority, and that nobody can say where it should begin.
+var ErrNoStart = errors.New("this host holds none of its rounds, and no quorum of its voters has answered")
+
+// Start returns the slot at which the archive of an authority goes on: where its files end, or skipTo if that
+// is later. A new one begins with the oldest round that the mesh holds, or else with held, the oldest on this host.
+func (w *Writer) Start(ctx context.Context, authority string, skipTo, held uint64) (uint64, error) {
+	covered, err := w.covered(authority)
+	if err != nil || covered != nil || skipTo != 0 {
+		return max(covered.GetBelowSlot(), skipTo), err
+	}
+	extent, err := extentOf(ctx, w.Host, authority)
+	switch {
+	case connect.CodeOf(err) != connect.CodeFailedPrecondition:
+		return min(extent.GetOldestSlot(), cmp.Or(held, math.MaxUint64)), err
+	case held == 0:
+		return 0, ErrNoStart
+	}
+	return held, nil
 }
 
 // Rounds archives an authority's slots, from the given one to the first that is not settled.
 func (w *Writer) Rounds(ctx context.Context, authority string, from uint64) (Progress, error) {
 	progress := Progress{From: from, Below: from}
+	r := reader{next: from}
 	for more := true; more; {
 		bundle := &qmeshv1.Bundle{Covers: &qmeshv1.SlotRange{Authority: authority, FromSlot: progress.Below, BelowSlot: progress.Below}}
 		for more && proto.Size(bundle) < fileBytes {
-			request := &qmeshv1.ListSlotsRequest{Authority: authority, FromSlot: bundle.Covers.BelowSlot, Limit: pageSlots, Evidence: true}
-			page, err := w.Host.ListSlots(ctx, connect.NewRequest(request))
+			slots, err := listSlots(ctx, w.Host, authority, r.next, pageSlots)
 			if err != nil {
 				return progress, err
 			}
-			unsettled := addSettled(bundle, page.Msg.GetSlots())
-			if more = unsettled == nil && len(page.Msg.GetSlots()) == pageSlots; unsettled.GetState() != client.Open {
-				progress.Stuck = unsettled
-			}
+			more = r.addSettled(bundle, slots) && len(slots) == pageSlots
 		}
+		progress.Stuck = r.stuck
 		if bundle.Covers.BelowSlot == progress.Below {
 			break
 		}
@@ -88,21 +121,47 @@ func (w *Writer) Rounds(ctx context.Context, authority string, from uint64) (Pro
 	return progress, nil
 }
 
-// addSettled extends a bundle over slots that are empty or have a certified outcome, and returns the first that is neither.
-func addSettled(bundle *qmeshv1.Bundle, slots []*qmeshv1.Result) *qmeshv1.Result {
-	for _, slot := range slots {
-		if len(slot.GetEvidence()) > 0 {
-			bundle.Outcomes = append(bundle.Outcomes, slot.GetEvidence())
-		} else if slot.GetState() != client.Empty {
-			return slot
-		}
-		bundle.Covers.BelowSlot = slot.GetSlot() + 1
-	}
-	return nil
+// reader goes through an authority's slots in order.
+type reader struct {
+	next uint64
+	// pruned is the first slot since the last outcome that reads as archived. It may well have been empty.
+	pruned *qmeshv1.Result
+	stuck  *qmeshv1.Result
 }
 
-// Alarms archives the host's proofs and twin alarms that the archive lacks, and returns how many it holds.
-func (w *Writer) Alarms(ctx context.Context) (int, error) {
+// addSettled extends a bundle over slots that are empty or have a certified outcome, and reports whether that was
+// all of them. It passes archived slots only if the next round says that they held none.
+func (r *reader) addSettled(bundle *qmeshv1.Bundle, slots []*qmeshv1.Result) bool {
+	for _, slot := range slots {
+		switch evidence := slot.GetEvidence(); {
+		case len(evidence) > 0:
+			decoded, err := tally.DecodeEvidence(evidence)
+			if r.pruned != nil && (err != nil || decoded.Record.Motion.Previous >= r.pruned.GetSlot()) {
+				r.stuck = r.pruned
+				return false
+			}
+			bundle.Outcomes, r.pruned = append(bundle.Outcomes, evidence), nil
+		case slot.GetState() == client.Archived:
+			r.pruned = cmp.Or(r.pruned, slot)
+		case slot.GetState() == client.Open:
+			r.stuck = r.pruned
+			return false
+		case slot.GetState() != client.Empty:
+			r.stuck = slot
+			return false
+		}
+		r.next = slot.GetSlot() + 1
+		if r.pruned == nil {
+			bundle.Covers.BelowSlot = r.next
+		}
+	}
+	return true
+}
+
+// Finish archives the host's proofs and twin alarms that the archive lacks, and returns how many the host holds. Then it
+// adds an index of them and of the given authorities' files, so that whoever checks the archive can name a file that is lost.
+func (w *Writer) Finish(ctx context.Context, authorities []string) (int, error) {
+	index := &qmeshv1.ArchiveIndex{}
 	events, err := w.Host.Poll(ctx, connect.NewRequest(&qmeshv1.FollowRequest{Alarms: true}))
 	if err != nil {
 		return 0, err
@@ -112,6 +171,11 @@ func (w *Writer) Alarms(ctx context.Context) (int, error) {
 		return 0, err
 	}
 	for _, alarm := range events.Msg.GetAlarms() {
+		if alarm.GetKind() == qmeshv1.Alarm_KIND_TWIN {
+			index.Twins = append(index.Twins, alarm.GetHost())
+		} else {
+			index.Proofs = append(index.Proofs, alarm.GetHost())
+		}
 		name := fmt.Sprintf("alarm-%.64s-%.16s", url.QueryEscape(alarm.GetHost()), keys.Sum([]byte(alarm.GetExplanation())).String())
 		if slices.Contains(paths, filepath.Join(w.Dir, name+suffix)) {
 			continue
@@ -122,7 +186,25 @@ func (w *Writer) Alarms(ctx context.Context) (int, error) {
 			return 0, err
 		}
 	}
-	return len(events.Msg.GetAlarms()), nil
+	return len(events.Msg.GetAlarms()), w.saveIndex(ctx, index, authorities, paths)
+}
+
+func (w *Writer) saveIndex(ctx context.Context, index *qmeshv1.ArchiveIndex, authorities, paths []string) error {
+	for _, authority := range authorities {
+		covered, err := w.covered(authority)
+		if err != nil {
+			return err
+		}
+		if covered != nil {
+			index.Rounds = append(index.Rounds, covered)
+		}
+	}
+	content, err := proto.MarshalOptions{Deterministic: true}.Marshal(index)
+	name := fmt.Sprintf("index-%.16s", keys.Sum(content).String())
+	if err != nil || slices.Contains(paths, filepath.Join(w.Dir, name+suffix)) {
+		return err
+	}
+	return w.save(ctx, name, &qmeshv1.Bundle{Index: index})
 }
 
 // save adds the manifests last, so that they are at least as new as anything in the bundle needs.

@@ -730,7 +730,9 @@ type ListSlotsRequest struct {
 	// Up to 512. 0 means 20.
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Include the evidence of each outcome.
-	Evidence      bool `protobuf:"varint,4,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	Evidence bool `protobuf:"varint,4,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	// List no slot, and ask the voters where the authority's history begins.
+	Extent        bool `protobuf:"varint,5,opt,name=extent,proto3" json:"extent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -793,10 +795,20 @@ func (x *ListSlotsRequest) GetEvidence() bool {
 	return false
 }
 
+func (x *ListSlotsRequest) GetExtent() bool {
+	if x != nil {
+		return x.Extent
+	}
+	return false
+}
+
 type ListSlotsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each slot, in order. Slots that have not begun are left out.
-	Slots         []*Result `protobuf:"bytes,1,rep,name=slots,proto3" json:"slots,omitempty"`
+	Slots []*Result `protobuf:"bytes,1,rep,name=slots,proto3" json:"slots,omitempty"`
+	// If the extent was asked for: no outcome before oldest_slot can be read on this host, and those below archived_below may have been pruned.
+	OldestSlot    uint64 `protobuf:"varint,2,opt,name=oldest_slot,json=oldestSlot,proto3" json:"oldest_slot,omitempty"`
+	ArchivedBelow uint64 `protobuf:"varint,3,opt,name=archived_below,json=archivedBelow,proto3" json:"archived_below,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -836,6 +848,20 @@ func (x *ListSlotsResponse) GetSlots() []*Result {
 		return x.Slots
 	}
 	return nil
+}
+
+func (x *ListSlotsResponse) GetOldestSlot() uint64 {
+	if x != nil {
+		return x.OldestSlot
+	}
+	return 0
+}
+
+func (x *ListSlotsResponse) GetArchivedBelow() uint64 {
+	if x != nil {
+		return x.ArchivedBelow
+	}
+	return 0
 }
 
 type ExportRequest struct {
@@ -1375,14 +1401,18 @@ const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"D\n" +
 	"\x10GetResultRequest\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x12\n" +
-	"\x04slot\x18\x02 \x01(\x04R\x04slot\"\x7f\n" +
+	"\x04slot\x18\x02 \x01(\x04R\x04slot\"\x97\x01\n" +
 	"\x10ListSlotsRequest\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x1b\n" +
 	"\tfrom_slot\x18\x02 \x01(\x04R\bfromSlot\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1a\n" +
-	"\bevidence\x18\x04 \x01(\bR\bevidence\";\n" +
+	"\bevidence\x18\x04 \x01(\bR\bevidence\x12\x16\n" +
+	"\x06extent\x18\x05 \x01(\bR\x06extent\"\x83\x01\n" +
 	"\x11ListSlotsResponse\x12&\n" +
-	"\x05slots\x18\x01 \x03(\v2\x10.qmesh.v1.ResultR\x05slots\"a\n" +
+	"\x05slots\x18\x01 \x03(\v2\x10.qmesh.v1.ResultR\x05slots\x12\x1f\n" +
+	"\voldest_slot\x18\x02 \x01(\x04R\n" +
+	"oldestSlot\x12%\n" +
+	"\x0earchived_below\x18\x03 \x01(\x04R\rarchivedBelow\"a\n" +
 	"\rExportRequest\x122\n" +
 	"\x05round\x18\x01 \x01(\v2\x1a.qmesh.v1.GetResultRequestH\x00R\x05round\x12\x14\n" +
 	"\x04host\x18\x02 \x01(\tH\x00R\x04hostB\x06\n" +

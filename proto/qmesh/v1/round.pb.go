@@ -630,7 +630,9 @@ type Bundle struct {
 	Covers *SlotRange `protobuf:"bytes,5,opt,name=covers,proto3" json:"covers,omitempty"`
 	// For each authority whose electorate has changed, the certificate of which slots each electorate held.
 	// It is in an export of the manifests alone. An outcome that needs it carries it.
-	Boundaries    [][]byte `protobuf:"bytes,16,rep,name=boundaries,proto3" json:"boundaries,omitempty"`
+	Boundaries [][]byte `protobuf:"bytes,16,rep,name=boundaries,proto3" json:"boundaries,omitempty"`
+	// Set in the index of an archive. It is only the word of the program that wrote it.
+	Index         *ArchiveIndex `protobuf:"bytes,17,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -707,6 +709,76 @@ func (x *Bundle) GetBoundaries() [][]byte {
 	return nil
 }
 
+func (x *Bundle) GetIndex() *ArchiveIndex {
+	if x != nil {
+		return x.Index
+	}
+	return nil
+}
+
+// ArchiveIndex says what an archive held when it was last added to.
+type ArchiveIndex struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From the first slot to the last of each authority's files.
+	Rounds []*SlotRange `protobuf:"bytes,1,rep,name=rounds,proto3" json:"rounds,omitempty"`
+	// The hosts against which it held a proof, and those with a twin alarm.
+	Proofs        []string `protobuf:"bytes,2,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	Twins         []string `protobuf:"bytes,3,rep,name=twins,proto3" json:"twins,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveIndex) Reset() {
+	*x = ArchiveIndex{}
+	mi := &file_qmesh_v1_round_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveIndex) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveIndex) ProtoMessage() {}
+
+func (x *ArchiveIndex) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_round_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveIndex.ProtoReflect.Descriptor instead.
+func (*ArchiveIndex) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_round_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ArchiveIndex) GetRounds() []*SlotRange {
+	if x != nil {
+		return x.Rounds
+	}
+	return nil
+}
+
+func (x *ArchiveIndex) GetProofs() []string {
+	if x != nil {
+		return x.Proofs
+	}
+	return nil
+}
+
+func (x *ArchiveIndex) GetTwins() []string {
+	if x != nil {
+		return x.Twins
+	}
+	return nil
+}
+
 type SlotRange struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Authority string                 `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
@@ -719,7 +791,7 @@ type SlotRange struct {
 
 func (x *SlotRange) Reset() {
 	*x = SlotRange{}
-	mi := &file_qmesh_v1_round_proto_msgTypes[5]
+	mi := &file_qmesh_v1_round_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +803,7 @@ func (x *SlotRange) String() string {
 func (*SlotRange) ProtoMessage() {}
 
 func (x *SlotRange) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_round_proto_msgTypes[5]
+	mi := &file_qmesh_v1_round_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +816,7 @@ func (x *SlotRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotRange.ProtoReflect.Descriptor instead.
 func (*SlotRange) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_round_proto_rawDescGZIP(), []int{5}
+	return file_qmesh_v1_round_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SlotRange) GetAuthority() string {
@@ -822,7 +894,7 @@ const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"KIND_PROOF\x10\x01\x12\r\n" +
-	"\tKIND_TWIN\x10\x02\"\xbd\x01\n" +
+	"\tKIND_TWIN\x10\x02\"\xeb\x01\n" +
 	"\x06Bundle\x12\x1c\n" +
 	"\tmanifests\x18\x01 \x03(\fR\tmanifests\x12\x1a\n" +
 	"\boutcomes\x18\x02 \x03(\fR\boutcomes\x12\x16\n" +
@@ -831,7 +903,12 @@ const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\x06covers\x18\x05 \x01(\v2\x13.qmesh.v1.SlotRangeR\x06covers\x12\x1e\n" +
 	"\n" +
 	"boundaries\x18\x10 \x03(\fR\n" +
-	"boundaries\"e\n" +
+	"boundaries\x12,\n" +
+	"\x05index\x18\x11 \x01(\v2\x16.qmesh.v1.ArchiveIndexR\x05index\"i\n" +
+	"\fArchiveIndex\x12+\n" +
+	"\x06rounds\x18\x01 \x03(\v2\x13.qmesh.v1.SlotRangeR\x06rounds\x12\x16\n" +
+	"\x06proofs\x18\x02 \x03(\tR\x06proofs\x12\x14\n" +
+	"\x05twins\x18\x03 \x03(\tR\x05twins\"e\n" +
 	"\tSlotRange\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x1b\n" +
 	"\tfrom_slot\x18\x02 \x01(\x04R\bfromSlot\x12\x1d\n" +
@@ -861,7 +938,7 @@ func file_qmesh_v1_round_proto_rawDescGZIP() []byte {
 }
 
 var file_qmesh_v1_round_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_qmesh_v1_round_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_qmesh_v1_round_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_qmesh_v1_round_proto_goTypes = []any{
 	(State)(0),                    // 0: qmesh.v1.State
 	(Alarm_Kind)(0),               // 1: qmesh.v1.Alarm.Kind
@@ -870,28 +947,31 @@ var file_qmesh_v1_round_proto_goTypes = []any{
 	(*Result)(nil),                // 4: qmesh.v1.Result
 	(*Alarm)(nil),                 // 5: qmesh.v1.Alarm
 	(*Bundle)(nil),                // 6: qmesh.v1.Bundle
-	(*SlotRange)(nil),             // 7: qmesh.v1.SlotRange
-	(*timestamppb.Timestamp)(nil), // 8: google.protobuf.Timestamp
+	(*ArchiveIndex)(nil),          // 7: qmesh.v1.ArchiveIndex
+	(*SlotRange)(nil),             // 8: qmesh.v1.SlotRange
+	(*timestamppb.Timestamp)(nil), // 9: google.protobuf.Timestamp
 }
 var file_qmesh_v1_round_proto_depIdxs = []int32{
-	8,  // 0: qmesh.v1.Motion.deadline:type_name -> google.protobuf.Timestamp
-	8,  // 1: qmesh.v1.Motion.opened:type_name -> google.protobuf.Timestamp
-	8,  // 2: qmesh.v1.Motion.vote_by:type_name -> google.protobuf.Timestamp
-	8,  // 3: qmesh.v1.Motion.expires:type_name -> google.protobuf.Timestamp
+	9,  // 0: qmesh.v1.Motion.deadline:type_name -> google.protobuf.Timestamp
+	9,  // 1: qmesh.v1.Motion.opened:type_name -> google.protobuf.Timestamp
+	9,  // 2: qmesh.v1.Motion.vote_by:type_name -> google.protobuf.Timestamp
+	9,  // 3: qmesh.v1.Motion.expires:type_name -> google.protobuf.Timestamp
 	0,  // 4: qmesh.v1.Result.state:type_name -> qmesh.v1.State
 	2,  // 5: qmesh.v1.Result.motion:type_name -> qmesh.v1.Motion
-	8,  // 6: qmesh.v1.Result.expires:type_name -> google.protobuf.Timestamp
-	8,  // 7: qmesh.v1.Result.learned:type_name -> google.protobuf.Timestamp
+	9,  // 6: qmesh.v1.Result.expires:type_name -> google.protobuf.Timestamp
+	9,  // 7: qmesh.v1.Result.learned:type_name -> google.protobuf.Timestamp
 	2,  // 8: qmesh.v1.Result.rival:type_name -> qmesh.v1.Motion
 	3,  // 9: qmesh.v1.Result.amount:type_name -> qmesh.v1.Amount
-	8,  // 10: qmesh.v1.Result.in_force_from:type_name -> google.protobuf.Timestamp
+	9,  // 10: qmesh.v1.Result.in_force_from:type_name -> google.protobuf.Timestamp
 	1,  // 11: qmesh.v1.Alarm.kind:type_name -> qmesh.v1.Alarm.Kind
-	7,  // 12: qmesh.v1.Bundle.covers:type_name -> qmesh.v1.SlotRange
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	8,  // 12: qmesh.v1.Bundle.covers:type_name -> qmesh.v1.SlotRange
+	7,  // 13: qmesh.v1.Bundle.index:type_name -> qmesh.v1.ArchiveIndex
+	8,  // 14: qmesh.v1.ArchiveIndex.rounds:type_name -> qmesh.v1.SlotRange
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_qmesh_v1_round_proto_init() }
@@ -905,7 +985,7 @@ func file_qmesh_v1_round_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qmesh_v1_round_proto_rawDesc), len(file_qmesh_v1_round_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

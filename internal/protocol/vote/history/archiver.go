@@ -1,10 +1,6 @@
 package history
 
-import (
-	"time"
-
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
-)
+import "time"
 
 const (
 	// Keep is how long voters keep an outcome after the archivers have it, for agents that are behind.
@@ -56,21 +52,16 @@ func (l *Log) archive() {
 
 // findStart begins the archive at this host's oldest outcome, once a quorum says that it has none older.
 func (l *Log) findStart(later func()) {
-	oldest := l.oldest()
-	k := l.newLookup(1, 1)
-	if oldest == endOfTime {
-		l.copy(Span{0, endOfTime}, 0)
-		later()
-		return
-	}
-	err := k.start(func() {
-		a := k.electorates[0]
-		if !a.IsQuorum(membersWhere(a, func(host core.HostID) bool { return k.reports[host] != nil && k.reports[host].Oldest >= oldest })) {
-			l.copy(Span{0, oldest}, 0)
+	err := l.askOldest(func(oldest uint64) {
+		own := l.oldest()
+		if own > oldest {
+			l.copy(Span{0, own}, 0)
+		}
+		if own > oldest || own == endOfTime {
 			later()
 			return
 		}
-		l.putNumber(stateTable, l.key(rowArchived), oldest)
+		l.putNumber(stateTable, l.key(rowArchived), own)
 		l.archive()
 	})
 	if err != nil {
@@ -99,7 +90,7 @@ func (l *Log) settle(span Span, later func()) {
 	}
 	if len(k.unknown) == 0 {
 		finish()
-	} else if k.start(finish) != nil {
+	} else if k.run(finish) != nil {
 		later()
 	}
 }

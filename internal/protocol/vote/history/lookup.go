@@ -48,17 +48,7 @@ func (h *History) Slots(id manifest.AuthorityID, from uint64, count int, done fu
 		h.env.After(0, func() { done(k.results) })
 		return nil
 	}
-	if h.lookups >= maxLookups {
-		return ErrTooManyLookups
-	}
-	err := k.start(func() {
-		h.lookups--
-		done(k.results)
-	})
-	if err == nil {
-		h.lookups++
-	}
-	return err
+	return k.run(func() { done(k.results) })
 }
 
 // lookup asks an electorate which slots are in use, and fetches those from the hosts that say so.
@@ -69,7 +59,9 @@ type lookup struct {
 	unknown wire.Bits // Offsets from from.
 	// forArchive leaves out the terms of which no quorum is left in the mesh: nobody will ever know more of their slots.
 	forArchive bool
-	done       func()
+	// wantsOldest makes the lookup wait for Report.Oldest, and not for the slots.
+	wantsOldest bool
+	done        func()
 
 	began  time.Time
 	survey *canvass
@@ -110,10 +102,17 @@ func (l *Log) emptyResult(slot uint64) Result {
 	return Result{Authority: l.id, Slot: slot, State: Empty, Reason: "a quorum heard of no round in this slot"}
 }
 
-func (k *lookup) start(done func()) error {
+// run begins the lookup. If it returns nil, it calls done once, later.
+func (k *lookup) run(done func()) error {
 	newest, err := k.newest()
 	if err != nil {
 		return err
+	}
+	if !k.forArchive { // An archiver has one lookup an authority, whatever readers do.
+		if k.lookups >= maxLookups {
+			return ErrTooManyLookups
+		}
+		k.lookups++
 	}
 	k.done, k.reports, k.fetches = done, map[core.HostID]*Report{}, map[core.HostID]int{}
 	k.electorates, k.older = []tally.Agreement{newest}, slices.DeleteFunc(k.terms(), func(term uint64) bool { return term >= newest.Slot.Term })
@@ -161,7 +160,7 @@ func (k *lookup) proceed() {
 		k.finish()
 		return
 	}
-	if heard {
+	if heard && !k.wantsOldest {
 		k.askOlderTerms()
 	}
 	if !slices.ContainsFunc(slices.Collect(k.survey.asked.All()), func(host int) bool {
@@ -177,6 +176,8 @@ func (k *lookup) awaits(i int, heardQuorum bool) bool {
 	switch {
 	case !heardQuorum:
 		return true
+	case k.wantsOldest:
+		return k.oldestOfQuorum() == 0
 	case k.Archived(k.from + uint64(i)):
 		return len(archivers) > 0 && !slices.ContainsFunc(archivers, func(host core.HostID) bool { return k.reports[host] != nil })
 	}
@@ -315,6 +316,7 @@ func (k *lookup) finish() {
 		}
 	}
 	if !k.forArchive {
+		k.lookups--
 		k.empty = k.empty.With(empty...)
 		k.empty = k.empty[max(0, len(k.empty)-maxSpans):]
 	}

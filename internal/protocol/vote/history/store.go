@@ -105,14 +105,27 @@ type outcome struct {
 	rival *tally.Motion
 }
 
-func (o *outcome) Put(w *wire.Writer) {
-	o.record.Put(w)
-	w.Int(o.learned.UnixNano())
-	tally.PutOptional(w, o.rival)
+// compactMark begins a row in the compact layout. A row of the first layout begins with a whole record, which never begins so.
+var compactMark = []byte{0x80, 0}
+
+func (l *Log) encode(o *outcome) []byte {
+	w := append(make(wire.Writer, 0, 384), compactMark...)
+	start := l.spec().SlotStart(o.record.Slot.Number)
+	o.record.PutCompact(&w, start)
+	tally.PutDuration(&w, o.learned.Sub(start))
+	tally.PutOptional(&w, o.rival)
+	return w
 }
 
-func readOutcome(r *wire.Reader) *outcome {
-	return &outcome{tally.ReadRecord(r), time.Unix(0, r.Int()), tally.ReadOptional(r, tally.ReadMotion)}
+func (l *Log) decode(slot uint64, data []byte) (*outcome, error) {
+	compact, isCompact := bytes.CutPrefix(data, compactMark)
+	return tally.Decode(compact, func(r *wire.Reader) *outcome {
+		if !isCompact {
+			return &outcome{tally.ReadRecord(r), time.Unix(0, r.Int()), tally.ReadOptional(r, tally.ReadMotion)}
+		}
+		start := l.spec().SlotStart(slot)
+		return &outcome{tally.ReadCompact(r, l.id, slot, start), start.Add(tally.ReadDuration(r)), tally.ReadOptional(r, tally.ReadMotion)}
+	})
 }
 
 func (l *Log) outcome(slot uint64) *outcome {
@@ -120,7 +133,7 @@ func (l *Log) outcome(slot uint64) *outcome {
 	if data == nil {
 		return nil
 	}
-	o, err := tally.Decode(data, readOutcome)
+	o, err := l.decode(slot, data)
 	if err != nil {
 		l.env.Log.Error("stored outcome is damaged, and will be fetched again", "authority", l.id, "slot", slot, "error", err)
 	}
@@ -145,7 +158,7 @@ func (l *Log) Wants(slot uint64) bool { return slot >= l.keepsFrom() && !l.Decid
 // It needs no sync: a quorum holds the lock, from which closers would reach the record again.
 func (l *Log) Keep(record *tally.Record, rival *tally.Motion) Result {
 	o := &outcome{record, l.env.Wall(), rival}
-	l.env.Disk.Put(outcomeTable, l.key(record.Slot.Number), tally.Encode(o))
+	l.env.Disk.Put(outcomeTable, l.key(record.Slot.Number), l.encode(o))
 	l.indexRecord(record)
 	return l.outcomeResult(o)
 }

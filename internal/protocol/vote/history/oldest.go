@@ -1,0 +1,51 @@
+package history
+
+import (
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// Extent says where the history that the mesh holds of an authority begins.
+type Extent struct {
+	// Oldest is a slot before which no outcome can be read, or 0 if no quorum has said where that is.
+	Oldest uint64
+	// ArchivedBelow is the slot below which outcomes may have been pruned.
+	ArchivedBelow uint64
+}
+
+// Extent asks the voters where an authority's history begins. If it returns nil, it calls done once, later.
+func (h *History) Extent(id manifest.AuthorityID, done func(Extent)) error {
+	l := h.Log(id)
+	return l.askOldest(func(oldest uint64) {
+		own := append(l.numbers(outcomeTable, Span{0, endOfTime}, 1), endOfTime)[0]
+		extent := Extent{min(oldest, own, l.present()), l.archivedBelow()}
+		if own < extent.ArchivedBelow && l.startsHistory(own) {
+			extent.ArchivedBelow = 0
+		}
+		done(extent)
+	})
+}
+
+// startsHistory reports whether the round in a slot says that it was the authority's first.
+func (l *Log) startsHistory(slot uint64) bool {
+	record := l.Record(slot)
+	return record != nil && record.Motion.Previous == 0
+}
+
+// askOldest finds a slot before which a quorum holds no outcome above its marks. done is given 0 if no quorum answers.
+func (l *Log) askOldest(done func(oldest uint64)) error {
+	k := l.newLookup(1, 1)
+	k.unknown.Add(0)
+	k.wantsOldest = true
+	return k.run(func() { done(k.oldestOfQuorum()) })
+}
+
+func (k *lookup) oldestOfQuorum() (oldest uint64) {
+	a := k.electorates[0]
+	for _, report := range k.reports {
+		if report.Oldest > oldest && a.IsQuorum(membersWhere(a, func(host core.HostID) bool { return k.reports[host] != nil && k.reports[host].Oldest >= report.Oldest })) {
+			oldest = report.Oldest
+		}
+	}
+	return oldest
+}

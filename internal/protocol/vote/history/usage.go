@@ -1,0 +1,68 @@
+package history
+
+import (
+	"math"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+)
+
+const (
+	// usageSample is how many of an authority's newest outcomes Usage measures.
+	usageSample = 32
+	// rowOverhead is what the store adds to a row: its table's name, its key, a checksum, and its share of a page's header and slack.
+	rowOverhead = 56
+	day         = 24 * time.Hour
+)
+
+// Usage is how fast outcomes take up a host's disk.
+type Usage struct {
+	// BytesPerDay is what the newest rounds add in a day, at their present rate.
+	BytesPerDay float64
+	// GrowthPerDay is the part of that which no pruning takes away again.
+	GrowthPerDay float64
+}
+
+// DaysLeft returns how long so many free bytes last. It is infinite while pruning keeps up.
+func (u Usage) DaysLeft(freeBytes uint64) float64 {
+	if u.GrowthPerDay == 0 {
+		return math.Inf(1)
+	}
+	return float64(freeBytes) / u.GrowthPerDay
+}
+
+// Usage estimates the use of the disk. It costs the same however much the host holds.
+func (h *History) Usage() (u Usage) {
+	for id := range h.env.Manifest().Authorities {
+		l := h.Log(manifest.AuthorityID(id))
+		rate := l.bytesPerDay()
+		u.BytesPerDay += rate
+		if !l.pruningKeepsUp() {
+			u.GrowthPerDay += rate
+		}
+	}
+	return u
+}
+
+func (l *Log) bytesPerDay() float64 {
+	present := l.present()
+	first, bytes := present+1, 0
+	for range usageSample {
+		slot := l.LastDecided(first)
+		if slot == 0 {
+			break
+		}
+		first = slot
+		bytes += len(l.env.Disk.Get(outcomeTable, l.key(slot))) + rowOverhead
+		if record := l.Record(slot); record != nil && l.rounds != nil {
+			bytes += len(record.Motion.ID) + rowOverhead
+		}
+	}
+	return float64(bytes) * float64(day) / (float64(l.spec().Period) * float64(max(1, present+1-first)))
+}
+
+// pruningKeepsUp reports whether this host has deleted all that the archivers should have let it by now.
+func (l *Log) pruningKeepsUp() bool {
+	due := l.spec().SlotAt(l.env.Wall().Add(-Keep - 2*markEvery))
+	return l.deleteBelow() > 0 && len(l.env.Manifest().Archivers) >= 2 && l.LastDecided(due) == 0
+}

@@ -1,0 +1,112 @@
+package verify
+
+import (
+	"fmt"
+	"slices"
+
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+)
+
+// Archive adds up the reports on the files of an archive. The zero value is empty.
+type Archive struct {
+	files       []*Coverage
+	alarms      []*Alarm
+	indexes     []*qmeshv1.ArchiveIndex
+	authorities []string
+}
+
+// Add takes note of one file. It keeps none of its outcomes.
+func (a *Archive) Add(report *Report) {
+	a.alarms = append(a.alarms, report.Alarms...)
+	if report.Coverage != nil {
+		a.files = append(a.files, report.Coverage)
+	}
+	if report.index != nil {
+		a.indexes = append(a.indexes, report.index)
+	}
+	for _, name := range report.authorities {
+		if !slices.Contains(a.authorities, name) {
+			a.authorities = append(a.authorities, name)
+		}
+	}
+}
+
+// Inventory is what an archive holds, and what it lacks.
+type Inventory struct {
+	Rounds []*Coverage `json:"archive,omitempty"`
+	// Lacks names what should be there and is not, besides the gaps in Rounds.
+	Lacks []string `json:"lacks,omitempty"`
+	// Unvouched says what nobody can tell from the archive.
+	Unvouched []string `json:"unvouched,omitempty"`
+}
+
+// Whole reports whether nothing is known to be missing.
+func (i *Inventory) Whole() bool {
+	return len(i.Lacks) == 0 && !slices.ContainsFunc(i.Rounds, func(c *Coverage) bool { return len(c.Gaps) > 0 })
+}
+
+// Inventory holds the files against the manifest, and against the indexes that were written with them.
+// If only is not empty, it leaves out the rounds of all authorities but that one.
+func (a *Archive) Inventory(only string) (*Inventory, error) {
+	rounds, err := Join(slices.DeleteFunc(slices.Clone(a.files), func(c *Coverage) bool { return only != "" && c.Authority != only }))
+	if err != nil {
+		return nil, err
+	}
+	i := &Inventory{Rounds: rounds}
+	authorities := a.authorities
+	if only != "" {
+		authorities = []string{only}
+	}
+	for _, name := range authorities {
+		if at := slices.IndexFunc(rounds, func(c *Coverage) bool { return c.Authority == name }); at >= 0 {
+			a.compareWithIndexes(rounds[at])
+		} else {
+			i.lack("the rounds of authority %q: no file covers any of its slots", name)
+		}
+	}
+	for _, index := range a.indexes {
+		for _, host := range index.GetProofs() {
+			if !a.hasAlarm(host, true) {
+				i.lack("the proof against host %.128q, which an index lists", host)
+			}
+		}
+		for _, host := range index.GetTwins() {
+			if !a.hasAlarm(host, false) {
+				i.lack("the twin alarm of host %.128q, which an index lists", host)
+			}
+		}
+	}
+	i.Unvouched = []string{"that it holds every proof and twin alarm, or that its newest files are all there: it has no index"}
+	if len(a.indexes) > 0 {
+		i.Unvouched = []string{"that it holds every proof and twin alarm, or that its newest files are all there: only its indexes say so, and nobody signs those"}
+	}
+	return i, nil
+}
+
+func (i *Inventory) lack(format string, args ...any) {
+	if text := fmt.Sprintf(format, args...); !slices.Contains(i.Lacks, text) {
+		i.Lacks = append(i.Lacks, text)
+	}
+}
+
+func (a *Archive) hasAlarm(host string, guilty bool) bool {
+	return slices.ContainsFunc(a.alarms, func(alarm *Alarm) bool { return alarm.Host == host && alarm.Guilty == guilty })
+}
+
+// compareWithIndexes adds a gap where an index says that the files once began earlier, or ended later.
+func (a *Archive) compareWithIndexes(c *Coverage) {
+	from, below := c.From, c.Below
+	for _, index := range a.indexes {
+		for _, listed := range index.GetRounds() {
+			if listed.GetAuthority() == c.Authority {
+				from, below = min(from, listed.GetFromSlot()), max(below, listed.GetBelowSlot())
+			}
+		}
+	}
+	if from < c.From {
+		c.Gaps = slices.Insert(c.Gaps, 0, Gap{From: from, Below: c.From})
+	}
+	if below > c.Below {
+		c.Gaps = append(c.Gaps, Gap{From: c.Below, Below: below})
+	}
+}
