@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// absenteeWait is how long after its start a host waits for absent voters, who may hold a lock that it has forgotten.
-	absenteeWait = time.Hour
+	// A host greets sampleSize voters of each of its authorities, and as many more after each widenAfter until so many have
+	// answered. In a large electorate, to greet them all would cost its square after a blackout.
+	sampleSize = 12
+	widenAfter = 2 * time.Second
 	// clockMargin is how far behind this host's a peer's clock may be, and still bear it out.
 	clockMargin = 5 * time.Second
 )
@@ -23,6 +25,8 @@ type greeting struct {
 	canvass *canvass
 	due     bool
 	answers map[core.HostID]welcome
+	// sampled holds the authorities of which enough voters have answered.
+	sampled wire.Bits
 	// spreading holds the neighbours that are being greeted. An entry is true if that must be done once more.
 	spreading map[core.HostID]bool
 }
@@ -108,19 +112,36 @@ func (h *History) greetVoters() {
 		g.canvass.stop()
 		c := &canvass{History: h, query: h.greetingQuery(), gap: backgroundGap, onAnswer: h.onWelcome}
 		g.canvass, g.answers, g.due = c, map[core.HostID]welcome{}, false
-		var voters []core.HostID
-		h.each(func(l *Log) {
-			if a, err := l.newest(); err == nil {
-				voters = append(voters, hostsOf(a)...)
-			}
-		})
-		c.add(voters)
-		h.env.After(absenteeWait, func() {
-			if g.canvass == c && c.lenient {
-				c.stop()
-			}
-		})
+		g.sampled = nil
+		h.widen(c, h.env.Rand.Perm(len(h.env.Manifest().Hosts)), sampleSize)
 	})
+}
+
+// widen greets the first few voters of each authority that has not given enough answers. All
+// authorities draw in the same secret order, so that they share most of their samples.
+func (h *History) widen(c *canvass, order []int, few int) {
+	if c.stopped {
+		return
+	}
+	more := false
+	h.each(func(l *Log) {
+		a, err := l.newest()
+		if err != nil || h.greeting.sampled.Has(int(l.id)) {
+			return
+		}
+		var voters []core.HostID
+		for _, host := range order {
+			if _, votes := a.Member(core.HostID(host)); votes && core.HostID(host) != h.env.Self {
+				voters = append(voters, core.HostID(host))
+			}
+		}
+		c.add(voters[:min(few, len(voters))])
+		more = more || few < len(voters)
+		l.welcomed(a)
+	})
+	if more {
+		h.env.After(widenAfter, func() { h.widen(c, order, few+sampleSize) })
+	}
 }
 
 func (h *History) onWelcome(host core.HostID, r *wire.Reader) bool {
@@ -133,51 +154,57 @@ func (h *History) onWelcome(host core.HostID, r *wire.Reader) bool {
 	behind := wall.Before(h.env.Wall().Add(-clockMargin))
 	g.answers[host] = welcome{passed, behind}
 	h.each(func(l *Log) {
-		if a, err := l.newest(); err == nil {
-			l.welcomed(a, host)
+		if a, err := l.newest(); err == nil && !g.sampled.Has(int(l.id)) {
+			l.welcomed(a)
 		}
 	})
-	g.canvass.lenient = !h.any(func(l *Log) bool { return !l.informed })
+	if !h.any(func(l *Log) bool { return !g.sampled.Has(int(l.id)) }) {
+		g.canvass.stop()
+	}
 	return true
 }
 
-// welcomed draws what follows from the answers of an authority's voters, after one more.
-func (l *Log) welcomed(a tally.Agreement, host core.HostID) {
-	answers := l.greeting.answers
-	if _, votes := a.Member(host); !votes {
-		return
-	}
+// welcomed draws what follows from the answers of an authority's voters, once they are enough.
+func (l *Log) welcomed(a tally.Agreement) {
+	var answers []welcome
 	answered := membersWhere(a, func(host core.HostID) bool {
-		_, ok := answers[host]
+		answer, ok := l.greeting.answers[host]
+		if ok {
+			answers = append(answers, answer)
+		}
 		return ok
 	})
-	l.informed = l.informed || l.othersSuffice(a, answered)
-	if !a.IsQuorum(answered) {
+	if len(answers) >= sampleSize || l.othersSuffice(a, answered) {
+		l.informed = true
+		l.greeting.sampled.Add(int(l.id))
+	} else if self, votes := a.Member(l.env.Self); !votes || !a.IsQuorum(withMember(answered, self)) {
 		return
 	}
-	if a.IsQuorum(membersWhere(a, func(host core.HostID) bool {
-		answer, ok := answers[host]
-		return ok && !answer.behind
-	})) {
+	most := len(answers)/2 + 1
+	if len(answers) == 0 || len(slices.DeleteFunc(slices.Clone(answers), func(w welcome) bool { return w.behind })) >= most {
 		l.clock.confirm()
 	}
-	for _, span := range answers[host].passed {
-		l.adoptPassed(a, span.From)
-	}
-	if answered.Count() == len(a.Members) && l.pledges.allHeardAt == 0 {
-		l.pledges.allHeardAt = l.env.Now()
+	for _, answer := range answers {
+		for _, run := range answer.passed {
+			l.clock.adopt(Span{run.From, reachOfMost(answers, run.From, most)})
+		}
 	}
 }
 
-// adoptPassed believes that the time from a given one on has passed, for as far as some honest voter says so.
-func (l *Log) adoptPassed(a tally.Agreement, from uint64) {
-	reach := func(host core.HostID) uint64 {
-		for _, span := range l.greeting.answers[host].passed {
-			if span.From <= from && from < span.Below {
-				return span.Below
-			}
+func withMember(members wire.Bits, member int) wire.Bits {
+	members = slices.Clone(members)
+	members.Add(member)
+	return members
+}
+
+// reachOfMost returns how far so many of the answers say that the time from a given one on has passed.
+func reachOfMost(answers []welcome, from uint64, most int) uint64 {
+	reaches := make([]uint64, len(answers))
+	for i, answer := range answers {
+		if runs := answer.passed.within(Span{from, endOfTime}); len(runs) > 0 && runs[0].From == from {
+			reaches[i] = runs[0].Below
 		}
-		return 0
 	}
-	l.clock.adopt(Span{from, vouchedFor(a, reach)})
+	slices.Sort(reaches)
+	return reaches[len(reaches)-most]
 }

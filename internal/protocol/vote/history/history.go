@@ -100,7 +100,7 @@ type Log struct {
 	id manifest.AuthorityID
 	// rounds is nil unless this host votes or opens for the authority.
 	rounds Rounds
-	// informed is set once a quorum of other voters have shown their marks since this host started.
+	// informed is set once enough other voters have shown their marks since this host started.
 	informed bool
 
 	marks    marks

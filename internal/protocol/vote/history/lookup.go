@@ -69,8 +69,11 @@ type lookup struct {
 	electorates []tally.Agreement
 	older       []uint64
 	reports     map[core.HostID]*Report
-	untried     []core.HostID
-	fetches     map[core.HostID]int
+	// heard holds the hosts that have answered the last survey, and allUp is that survey's.
+	heard   wire.Bits
+	allUp   bool
+	untried []core.HostID
+	fetches map[core.HostID]int
 	// fetching counts the fetches under way. At hedgeAt another host is tried beside them.
 	fetching int
 	hedgeAt  time.Duration
@@ -116,11 +119,20 @@ func (k *lookup) run(done func()) error {
 	}
 	k.done, k.reports, k.fetches = done, map[core.HostID]*Report{}, map[core.HostID]int{}
 	k.electorates, k.older = []tally.Agreement{newest}, slices.DeleteFunc(k.terms(), func(term uint64) bool { return term >= newest.Slot.Term })
-	count := 1 + slices.Max(append(slices.Collect(k.unknown.All()), 0))
-	k.survey = &canvass{History: k.History, query: k.query(kindSurvey, survey{newest.Slot.Term, k.from, count}), gap: readGap, onAnswer: k.onReport}
-	k.survey.add(hostsOf(newest))
+	k.ask(false)
 	k.timeout = k.env.After(lookupWait, k.finish)
 	return nil
+}
+
+// ask begins a survey, which ends with the last unknown slot.
+func (k *lookup) ask(allUp bool) {
+	count := 1 + slices.Max(append(slices.Collect(k.unknown.All()), 0))
+	k.survey.stop()
+	k.survey = &canvass{History: k.History, query: k.query(kindSurvey, survey{k.electorates[0].Slot.Term, k.from, count, allUp}), gap: readGap, onAnswer: k.onReport}
+	k.allUp, k.heard = allUp, nil
+	for _, a := range k.electorates {
+		k.survey.add(hostsOf(a))
+	}
 }
 
 func (k *lookup) onReport(host core.HostID, r *wire.Reader) bool {
@@ -128,6 +140,7 @@ func (k *lookup) onReport(host core.HostID, r *wire.Reader) bool {
 	if r.Finish() != nil || report.From != k.from {
 		return false
 	}
+	k.heard.Add(int(host))
 	k.reports[host], k.untried = report, append(k.untried, host)
 	if !k.due { // One look serves the reports that come together.
 		k.due = true
@@ -163,12 +176,18 @@ func (k *lookup) proceed() {
 	if heard && !k.wantsOldest {
 		k.askOlderTerms()
 	}
-	if !slices.ContainsFunc(slices.Collect(k.survey.asked.All()), func(host int) bool {
-		return k.reports[core.HostID(host)] == nil && k.heeds(core.HostID(host))
-	}) {
-		k.finish()
+	if slices.ContainsFunc(slices.Collect(k.survey.asked.All()), func(host int) bool { return !k.heard.Has(host) && k.heeds(core.HostID(host)) }) {
+		return
 	}
+	// Restarted voters may have forgotten an endorsement, and wait to be told that nobody has its lock.
+	if heard && !k.allUp && !k.wantsOldest && !slices.ContainsFunc(slices.Collect(k.unknown.All()), k.hasRound) {
+		k.ask(true)
+		return
+	}
+	k.finish()
 }
+
+func (k *lookup) hasRound(i int) bool { return k.results[i].Motion != nil && !k.mayBeOpen(i, k.began) }
 
 // awaits reports whether more answers could change what is said of a slot that has not been found.
 func (k *lookup) awaits(i int, heardQuorum bool) bool {

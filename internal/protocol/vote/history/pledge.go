@@ -9,6 +9,9 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
 
+// absenteeWait is how long after its start a host waits for absent voters, who may hold a lock that it has forgotten.
+const absenteeWait = time.Hour
+
 // pledges is what a host has promised about slots that have passed. A slot is empty once a quorum has pledged
 // it and knows of no round in it, so that answer holds whatever the clocks do afterwards.
 //
@@ -18,8 +21,6 @@ type pledges struct {
 	promises
 	// synced is the part that may be told to readers.
 	synced promises
-	// allHeardAt is when every voter had answered this host's greeting, or 0.
-	allHeardAt time.Duration
 }
 
 type promises struct {
@@ -54,12 +55,15 @@ func (l *Log) Renounced(slot uint64) bool { return l.pledges.renounced.Has(slot)
 type survey struct {
 	Term, From uint64
 	Count      int
+	// AllUp says that every voter has just answered the reader, and that none knew of a round in a slot that too few pledged.
+	AllUp bool
 }
 
 func (s survey) Put(w *wire.Writer) {
 	w.Uint(s.Term)
 	w.Uint(s.From)
 	w.Count(s.Count)
+	w.Bool(s.AllUp)
 }
 
 // Report answers a survey. Its sets hold offsets from From.
@@ -95,7 +99,7 @@ func readReport(r *wire.Reader) *Report {
 
 // onSurvey tells a reader which slots are in use, and pledges those of the others that have passed.
 func (l *Log) onSurvey(r *wire.Reader, answer func([]byte)) {
-	s := survey{r.Uint(), r.Uint(), r.Below(MaxSpan + 1)}
+	s := survey{r.Uint(), r.Uint(), r.Below(MaxSpan + 1), r.Bool()}
 	a, err := l.newest()
 	if r.Finish() != nil || err != nil || s.From > endOfTime-MaxSpan {
 		return
@@ -110,8 +114,8 @@ func (l *Log) onSurvey(r *wire.Reader, answer func([]byte)) {
 		answer(tally.Encode(report))
 	}
 	p := &l.pledges
-	if l.mayPledge() {
-		l.pledge(Span{s.From, s.From + uint64(s.Count)})
+	if l.env.CatchUp.Complete() {
+		l.pledge(Span{s.From, s.From + uint64(s.Count)}, s.AllUp)
 	}
 	if p.equal(p.synced) {
 		reply()
@@ -126,8 +130,10 @@ func (l *Log) onSurvey(r *wire.Reader, answer func([]byte)) {
 	})
 }
 
-// mayPledge reports whether this host would know if a slot had been archived.
-func (l *Log) mayPledge() bool { return l.env.CatchUp.Complete() && (l.informed || l.rounds == nil) }
+// knows reports whether this host would know of a slot's round, or that it has been archived, even if its disk is new.
+func (l *Log) knows(slot uint64) bool {
+	return l.env.CatchUp.Complete() && (slot > l.startedIn() || l.rounds == nil || (l.informed && !l.copier.missing.Has(slot)))
+}
 
 // doubtful returns the slots in which an earlier incarnation may have endorsed a tally and lost the note of it.
 func (l *Log) doubtful() (slots Spans) {
@@ -139,7 +145,7 @@ func (l *Log) doubtful() (slots Spans) {
 }
 
 // pledge writes down, for the next sync, the pledges that this host can give in answer to a survey. Sets that are full take no more.
-func (l *Log) pledge(asked Span) {
+func (l *Log) pledge(asked Span, allUp bool) {
 	p, now := &l.pledges, l.env.Now()
 	archived := Span{0, l.marks.floor}
 	next := promises{p.pledged.With(archived), p.renounced.With(archived)}
@@ -149,7 +155,7 @@ func (l *Log) pledge(asked Span) {
 		}
 	}
 	// A voter that is up and holds a lock soon has closers call the others about it.
-	if now >= absenteeWait || (p.allHeardAt != 0 && now >= p.allHeardAt+2*l.spec().Deadline) {
+	if now >= absenteeWait || (allUp && now >= 2*l.spec().Deadline) {
 		doubtful := l.doubtful().within(next.pledged...)
 		for _, slot := range l.openSlots(Span{0, endOfTime}) {
 			doubtful = doubtful.without(Span{slot, slot + 1})
@@ -174,7 +180,7 @@ func (l *Log) report(s survey) *Report {
 	archivedBelow := l.archivedBelow()
 	for i := range s.Count {
 		slot := s.From + uint64(i)
-		known := l.mayPledge() && slot >= archivedBelow && (slot > report.Started || !l.copier.missing.Has(slot))
+		known := slot >= archivedBelow && l.knows(slot)
 		if known && !report.Used.Has(i) && synced.pledged.Has(slot) && (!doubtful.Has(slot) || synced.renounced.Has(slot)) {
 			report.Pledged.Add(i)
 		}
