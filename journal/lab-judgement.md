@@ -48,3 +48,45 @@ We took the reading that is harder on the mesh, unless it could blame a mesh tha
   motion, so the checker called the other two unresolved. A certified failure now ends them all; an opener's own word ends only its round.
 - At seed 5 a two-faced host was a cut vertex with one face on each side. No two joined honest hosts met both, so no alarm was
   possible, yet the checker demanded one. It now asks who met each face.
+
+## Five broken promises that the checker passed
+
+An outside review handed the checker five doctored records, and it passed them all. Each lay where a rule had been written for honest openers only.
+
+| Record | Why it passed | Rule now |
+| --- | --- | --- |
+| A rogue fills every slot | Nothing is owed while the acting host is compromised | `rounds.starved`: any healthy host of the authority must save within two turns of the rota |
+| Votes counted for another motion | Votes were matched by slot | Each counted vote's host must have shown the tally's motion. A motion's name includes a checksum of its text, since a rogue can keep the id |
+| A culprit counted 17 s after its proof | Only an honest opener's knowledge was asked about | The tally is wrong if the voters that had not held the proof for 5 s are no quorum |
+| A twin alarm against an honest host | Alarms were only counted | `twins.false` |
+| A voter with no say | Absence from a tally is normal | Every connected voter must be told each owed tally, and may not be left out of 5 in a row |
+
+For the last, the obvious rule is that each healthy voter appears in some tally. It is wrong: a round closes at its quorum, so on a calm mesh the farthest
+third never appears. The rule asks instead for what such a voter still gets: the motion, the answer "counted" if it voted before the tally's last vote, and the outcome.
+
+We first excused every slot that was another host's turn. That also excuses two honest hosts that get in each other's way, so a standby that takes a slot for a scheduled
+round now owes it. Of the first 55 played drawings after claims came in, two "missed" a round for which the acting host had no proposal: the lab's
+proposers took the opener of the last good tally for acting, and hosts take the opener of the newest round. Now every host that may be acting proposes.
+
+## Room for messages
+
+The first test put each flow's mean rate on its shortest path, and called a link roomy below half its rate. It erred both ways. It ignored bursts, flooders and the
+flows of compromised hosts, and it called a detour roomy even if that was thinner than the flow.
+
+We considered using the bytes that the emulated links really carried, which would be exact. But a mesh that fills its links with retries would then excuse itself,
+and that is the fault that we look for. So the test builds one feasible placement from the scenario alone. The placement is greedy, so it may
+excuse a flow that a cleverer one would carry; it never owes one that cannot fit. A flooder is given one sender's share and no more, since links are meant to be fair by origin.
+
+## The disk figure was 2.7 times too high
+
+`cost.disk_bytes_per_s` came from `write_bytes` in `/proc/PID/io`. One host of 13 at full message load, traced for 12 s:
+
+| Count | MB |
+| --- | --: |
+| Bytes passed to write calls | 4.78 |
+| The same in 4 KiB blocks, once for each sync | 5.30 |
+| `write_bytes` | 13.03 |
+
+Rounding to blocks, our first guess, explains only 11%. The kernel adds the size of a whole cached folio whenever a clean one is touched, and a file that was written in
+large pieces, as the write-ahead log is when it grows, is cached in large folios. A loop of 300-byte writes and syncs was charged 80 kB each in such a file and 4.4 kB in a
+sparse one, while the whole device, other work included, wrote 36 and 34 kB for each. So the system calls tell the truth, and the lab now counts their blocks.

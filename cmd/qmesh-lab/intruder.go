@@ -1,20 +1,23 @@
 package main
 
 import (
+	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
 )
 
 func newIntruderCommand() *cobra.Command {
 	var (
 		attack         intruder.Attack
-		kinds          []string
+		kinds, with    []string
 		after, lasting time.Duration
 	)
 	cmd := &cobra.Command{
@@ -40,6 +43,10 @@ Most attacks end in a proof, which quarantines the host's key for good.`,
 				return err
 			}
 			options := host.Options{Folder: config.Folder(args[0])}
+			var err error
+			if attack.Colluders, err = colluders(options.Folder, with); err != nil {
+				return err
+			}
 			attacker.Arm(&options)
 			defer time.AfterFunc(after, func() {
 				log.Warn("attacking", "do", kinds)
@@ -56,6 +63,7 @@ Most attacks end in a proof, which quarantines the host's key for good.`,
 	}
 	flags := cmd.Flags()
 	flags.StringSliceVar(&kinds, "do", nil, "the `attacks`, with commas")
+	flags.StringSliceVar(&with, "with", nil, "the other compromised `hosts`, with commas")
 	flags.DurationVar(&after, "after", 5*time.Second, "how long to behave honestly first")
 	flags.DurationVar(&lasting, "for", 0, "how long to attack (default: until stopped)")
 	flags.Float64Var(&attack.Share, "share", 1, "the part of its packets or blocks that an attack touches")
@@ -63,4 +71,25 @@ Most attacks end in a proof, which quarantines the host's key for good.`,
 	flags.DurationVar(&attack.By, "by", time.Second, "how long delay-relay holds a packet")
 	cobra.CheckErr(cmd.MarkFlagRequired("do"))
 	return cmd
+}
+
+// colluders returns the numbers of the named hosts, and of the folder's own.
+func colluders(folder config.Folder, names []string) ([]int, error) {
+	chain, err := folder.Chain()
+	if err != nil {
+		return nil, err
+	}
+	self, err := folder.Owner(chain)
+	if err != nil {
+		return nil, err
+	}
+	numbers := []int{int(self)}
+	for _, name := range names {
+		number := slices.IndexFunc(chain.Latest().Hosts, func(h manifest.Host) bool { return h.Name == name })
+		if number < 0 {
+			return nil, fmt.Errorf("--with: the manifest has no host %q", name)
+		}
+		numbers = append(numbers, number)
+	}
+	return numbers, nil
 }

@@ -94,7 +94,7 @@ func (d *drawing) strength(do scenario.Action, slowestMegabits int) {
 	case scenario.DelayRelay:
 		d.line("by = %q", oneOf(d, d.millis(20, 300), d.millis(300, 2000)))
 	case scenario.ShiftClock:
-		d.line("by = %q", oneOf(d, time.Duration(-1), 1)*oneOf(d, d.millis(100, 3000), d.millis(3000, 60_000), 1000*time.Hour))
+		d.line("by = \"%s%v\"", oneOf(d, "-", ""), oneOf(d, d.millis(100, 3000), d.millis(3000, 60_000), 1000*time.Hour))
 	case scenario.SlowLinks:
 		d.line("link_delay = %q\nlink_rate = \"%dkbit\"", d.millis(10, 200), slowestMegabits*oneOf(d, 250, 500, 1000))
 	case scenario.TamperRelay, scenario.FalsifyLog:

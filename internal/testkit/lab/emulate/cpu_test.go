@@ -1,6 +1,7 @@
 package emulate
 
 import (
+	"runtime"
 	"sync"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 func burn(d time.Duration) {
 	for end := readClock(unix.CLOCK_PROCESS_CPUTIME_ID) + d; readClock(unix.CLOCK_PROCESS_CPUTIME_ID) < end; {
+		runtime.KeepAlive(end)
 	}
 }
 

@@ -29,7 +29,7 @@ type plot struct {
 func newPlot(t *testing.T, edges string) *plot {
 	p := &plot{t: t, footholds: map[string]*intruder.Foothold{}}
 	p.Mesh = sim.New(sim.Options{Body: sim.Layout(edges), Seed: 1, Build: func(env *core.Env) *node.Node {
-		f := intruder.Enter(env, func(act intruder.Act) {})
+		f := intruder.Enter(env, func(intruder.Act) {})
 		p.footholds[env.Manifest().Hosts[env.Self].Name] = f
 		f.Node.Rounds.Motions.Watch(func(open round.Open) {
 			env.After(time.Millisecond, func() { f.Node.Rounds.Vote(open.Agents[0], 0, open.Motion.Slot.Number, 0) })
@@ -64,10 +64,10 @@ func (p *plot) listen(name string, port core.Port, see func(core.Packet)) {
 	}
 }
 
-// propose has a host ask for so many slots in a row.
-func (p *plot) propose(name string, count int) {
+// propose has host a ask for so many slots in a row.
+func (p *plot) propose(count int) {
 	for range count {
-		p.Host(name).Do(func(n *node.Node) {
+		p.Host("a").Do(func(n *node.Node) {
 			_, _ = n.Rounds.Propose(0, tally.Question{ID: fmt.Sprint(p.Now()), Options: []string{"yes", "no"}}) // The packets tell.
 		})
 		p.Run(period)
@@ -91,7 +91,7 @@ func TestSmotherPutsRepliesInTheNamesOfVotersThatSentNone(t *testing.T) {
 		}
 	})
 	p.start("smother", "x", "y")
-	p.propose("a", 8)
+	p.propose(8)
 	if p.wantNoProof(); inItsName < 8 {
 		t.Errorf("the opener got %d packets in the name of a dead voter", inItsName)
 	}
@@ -116,9 +116,9 @@ func TestSquatCallsInEverySlotAndSkipsSteps(t *testing.T) {
 			claims++
 		}
 	})
-	p.propose("a", 1)
+	p.propose(1)
 	p.start("squat", "x")
-	p.propose("a", 20)
+	p.propose(20)
 	if p.wantNoProof(); claims < 19 || len(slots) < 19 || unearned == 0 {
 		t.Errorf("the squatter claimed %d times, and called in %d of 20 slots, %d times with a step that it had not earned", claims, len(slots), unearned)
 	}
@@ -135,7 +135,7 @@ func TestAmbushStrikesAgainEachTimeItIsTrusted(t *testing.T) {
 	})
 	p.start("ambush", "x")
 	first := p.Now() / period
-	p.propose("a", 150)
+	p.propose(150)
 	strikes := 0
 	for number := range flooded {
 		if !flooded[number-1] {
@@ -161,7 +161,7 @@ func TestExhaustAsksOfEveryCore(t *testing.T) {
 		}
 	}
 	p.start("exhaust", "x")
-	p.propose("a", 3)
+	p.propose(3)
 	p.wantNoProof()
 	for _, port := range ports {
 		if asked[port] < 100 {
