@@ -16,8 +16,8 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/credential"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/endpoint"
-	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
@@ -68,18 +68,34 @@ func (t *target) dial() (*client.Conn, error) {
 
 // connect returns a connection and the named agent's credential, or without a name, the operator's.
 func (t *target) connect(agent string) (*client.Conn, string, error) {
-	credential := os.Getenv(credentialVariable)
-	if credential == "" {
-		secret, err := keys.LoadSecret(t.folder.KeyFile())
-		if err != nil {
-			return nil, "", fmt.Errorf("%w: name a host's folder with --dir, or set $%s", err, credentialVariable)
-		}
-		if credential = secret.OperatorCredential(); agent != "" {
-			credential = secret.Credential(agent)
-		}
+	token, err := t.credential(agent)
+	if err != nil {
+		return nil, "", err
 	}
 	conn, err := t.dial()
-	return conn, credential, err
+	return conn, token, err
+}
+
+func (t *target) credential(agent string) (string, error) {
+	if token := os.Getenv(credentialVariable); token != "" {
+		return token, nil
+	}
+	book, err := credential.Open(*t.folder)
+	if err != nil {
+		return "", fmt.Errorf("%w: name a host's folder with --dir, or set $%s", err, credentialVariable)
+	}
+	if agent == "" {
+		return book.Operator(), nil
+	}
+	chain, err := t.folder.Chain()
+	if err != nil {
+		return "", err
+	}
+	id, known := chain.Latest().AgentByName(agent)
+	if !known {
+		return "", fmt.Errorf("this host has no agent %q", agent)
+	}
+	return book.Agent(chain, id), nil
 }
 
 // agent is connect for a command that acts as an agent. The library would wait for a host that is

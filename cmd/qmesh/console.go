@@ -16,6 +16,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/api"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/console"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/credential"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/endpoint"
 )
 
@@ -31,13 +32,17 @@ For a console that is always there, set "console" in the host's config.toml inst
 	host := targetFlags(command)
 	command.Flags().StringVar(&listen, "listen", "127.0.0.1:0", "the loopback address to serve on")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		conn, credential, err := host.connect("")
+		conn, token, err := host.connect("")
 		if err != nil {
 			return err
 		}
 		defer conn.Close()
 		if os.Getenv(credentialVariable) == "" {
-			credential = api.ViewerCredential(credential)
+			book, err := credential.Open(*host.folder)
+			if err != nil {
+				return err
+			}
+			token = book.Viewer()
 		}
 		listener, err := api.Listen(endpoint.Endpoint{Network: "tcp", Address: listen}, "", "")
 		if err != nil {
@@ -46,7 +51,7 @@ For a console that is always there, set "console" in the host's config.toml inst
 		// The proxy adds no credential: other users of this machine can reach its port.
 		server := &http.Server{Handler: client.Service(conn, "", newProxy), ReadHeaderTimeout: 10 * time.Second}
 		defer context.AfterFunc(command.Context(), func() { _ = server.Close() })()
-		if _, err := fmt.Fprintln(command.OutOrStdout(), console.Address(listener.Addr().String(), credential)); err != nil {
+		if _, err := fmt.Fprintln(command.OutOrStdout(), console.Address(listener.Addr().String(), token)); err != nil {
 			return errors.Join(err, listener.Close())
 		}
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

@@ -2,18 +2,26 @@ package api
 
 import (
 	"context"
-	"encoding/base64"
-	"net"
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/quarantine-mesh/qmesh/internal/daemon/credential"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+)
+
+const (
+	// rereadGap is the least time between two readings of the credentials' file.
+	rereadGap = 200 * time.Millisecond
+	// badCredentialGap is the least time between two log lines about bad credentials.
+	badCredentialGap = 10 * time.Second
 )
 
 // role is a set of kinds of caller.
@@ -34,43 +42,112 @@ type caller struct {
 	// agent and name are set for an agent only.
 	agent manifest.AgentID
 	name  string
+	share *share
 }
 
 // callers is keyed by the hash of a credential, so that the time of a lookup gives nothing away.
 type callers map[keys.Hash]caller
 
-// ViewerCredential derives from the operator's credential one that can only watch, for the
-// console, for Prometheus and for auditors.
-func ViewerCredential(operator string) string {
-	derived := keys.Sum([]byte("qmesh viewer " + operator))
-	return base64.RawURLEncoding.EncodeToString(derived[:24])
-}
-
-// admit lists the credentials that the newest manifest allows.
+// admit lists the credentials that the newest manifest allows, and ends all others. It runs on the loop.
 func (s *Server) admit(env *core.Env) {
-	operator := s.secret.OperatorCredential()
 	known := callers{
-		keys.Sum([]byte(operator)):                   {role: operatorRole},
-		keys.Sum([]byte(ViewerCredential(operator))): {role: onlyViewer},
+		keys.Sum([]byte(s.book.Operator())): {role: operatorRole},
+		keys.Sum([]byte(s.book.Viewer())):   {role: onlyViewer},
 	}
+	agents := 0
 	for id, agent := range env.Manifest().Agents {
-		if agent.Host == env.Self && !agent.Retired {
-			known[keys.Sum([]byte(s.secret.Credential(agent.Name)))] = caller{agentRole, manifest.AgentID(id), agent.Name}
+		if id := manifest.AgentID(id); agent.Host == env.Self && !agent.Retired {
+			known[keys.Sum([]byte(s.book.Agent(env.Chain, id)))] = caller{role: agentRole, agent: id, name: agent.Name}
+			agents++
 		}
 	}
+	before := *s.callers.Load()
+	for hash, who := range known {
+		who.share = before[hash].share
+		if who.share == nil {
+			who.share = s.shares.add()
+		}
+		if who.role == agentRole {
+			who.share.divideConnections(agents)
+		}
+		known[hash] = who
+	}
 	s.callers.Store(&known)
+	for hash, who := range before {
+		if known[hash].share == nil {
+			who.share.remove()
+		}
+	}
+	s.feed.dropEnded()
 }
 
 // identify returns the holder of a credential, if it has one of the allowed roles.
-func (s *Server) identify(credential string, allowed role) (caller, error) {
-	who, known := (*s.callers.Load())[keys.Sum([]byte(credential))]
+func (s *Server) identify(token string, allowed role) (caller, error) {
+	who, known := s.holderOf(token)
 	switch {
-	case credential == "":
+	case token == "":
 		return caller{}, refuse(connect.CodeUnauthenticated, "no credential: send \"Authorization: Bearer\" and what `qmesh credential` prints")
 	case !known:
+		s.noteBadCredential(token)
 		return caller{}, refuse(connect.CodeUnauthenticated, "the credential belongs to no agent or operator of this host")
 	}
 	return who, who.may(allowed)
+}
+
+func (s *Server) holderOf(token string) (caller, bool) {
+	who, known := (*s.callers.Load())[keys.Sum([]byte(token))]
+	return who, known
+}
+
+// identifyAfresh is identify for a goroutine that may wait. An unknown credential may be a replacement, so the
+// host then reads the folder's record of those again. That is also what ends the credential that was replaced.
+func (s *Server) identifyAfresh(ctx context.Context, token string, allowed role) (caller, error) {
+	payer := connectionOf(ctx).payer.Load()
+	if _, known := s.holderOf(token); known || token == "" || payer.take(requests, 1) != nil {
+		return s.identify(token, allowed)
+	}
+	defer payer.adjust(requests, -1)
+	asked := time.Now()
+	s.rereading.Lock()
+	defer s.rereading.Unlock()
+	// A reading that had begun already may have missed the replacement.
+	if s.reread.Before(asked) {
+		time.Sleep(time.Until(s.reread.Add(rereadGap)))
+		s.reread = time.Now()
+		s.loadBook(ctx)
+	}
+	return s.identify(token, allowed)
+}
+
+func (s *Server) loadBook(ctx context.Context) {
+	book, err := s.readBook()
+	_ = s.do(ctx, func(n *node.Node) error { // If ctx ends first, this still runs.
+		if err != nil {
+			n.Env.Log.Warn("cannot read which credentials were replaced", "error", err)
+		} else if !book.Equal(s.book) {
+			s.book = book
+			s.admit(n.Env)
+			n.Env.Log.Info("credentials were replaced")
+		}
+		return nil
+	})
+}
+
+// badCredentials counts the calls whose credential belongs to nobody.
+type badCredentials struct {
+	count atomic.Uint64
+	// loggedAt is in nanoseconds since the epoch.
+	loggedAt atomic.Int64
+}
+
+// noteBadCredential names the credential by a short hash, since it may be good on another host.
+func (s *Server) noteBadCredential(token string) {
+	count, last, now := s.bad.count.Add(1), s.bad.loggedAt.Load(), time.Now()
+	if now.Sub(time.Unix(0, last)).Abs() >= badCredentialGap && s.bad.loggedAt.CompareAndSwap(last, now.UnixNano()) {
+		s.loop.Do(func(n *node.Node) {
+			n.Env.Log.Warn("refused an unknown credential", "fingerprint", credential.Fingerprint(token), "refused_since_start", count)
+		})
+	}
 }
 
 func (c caller) may(allowed role) error {
@@ -84,48 +161,11 @@ func (c caller) may(allowed role) error {
 }
 
 func bearer(header http.Header) string {
-	scheme, credential, _ := strings.Cut(header.Get("Authorization"), " ")
+	scheme, token, _ := strings.Cut(header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return ""
 	}
-	return strings.TrimSpace(credential)
-}
-
-type (
-	callerKey    struct{}
-	probationKey struct{}
-)
-
-// probation is how long a connection may stay without showing a credential. Strangers could otherwise hold all of maxConnections.
-const probation = 10 * time.Second
-
-func onProbation(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, probationKey{}, time.AfterFunc(probation, func() { _ = conn.Close() }))
-}
-
-// guard wraps a route, as in mux.Handle(s.guard(agentRole)(NewSomeServiceHandler(...))). It turns
-// strangers away before their request's body is read. Handlers get the caller from callerOf.
-func (s *Server) guard(allowed role) func(string, http.Handler) (string, http.Handler) {
-	refusals := connect.NewErrorWriter()
-	return func(pattern string, next http.Handler) (string, http.Handler) {
-		return pattern, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			who, err := s.identify(bearer(r.Header), allowed)
-			if err != nil {
-				_ = refusals.Write(w, r, err)
-				return
-			}
-			if timer, ok := r.Context().Value(probationKey{}).(*time.Timer); ok {
-				timer.Stop()
-			}
-			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, who)))
-		})
-	}
-}
-
-// callerOf returns who made a guarded call. Without a guard it returns a caller that may do nothing.
-func callerOf(ctx context.Context) caller {
-	who, _ := ctx.Value(callerKey{}).(caller)
-	return who
+	return strings.TrimSpace(token)
 }
 
 func (c caller) votesFor(a *manifest.Authority) bool {

@@ -201,6 +201,15 @@ func (f *feed) drop(who *follower, why error) {
 	}
 }
 
+// dropEnded ends the follows of credentials that no longer work, on whoever's connection they came.
+func (f *feed) dropEnded() {
+	for who := range f.followers {
+		if who.who.share.life.Err() != nil {
+			f.drop(who, errResume)
+		}
+	}
+}
+
 // detach returns false if the follower was not attached.
 func (f *feed) detach(who *follower) bool {
 	if !f.followers[who] {
@@ -208,6 +217,9 @@ func (f *feed) detach(who *follower) bool {
 	}
 	delete(f.followers, who)
 	f.follows[who.who]--
+	if f.follows[who.who] == 0 {
+		delete(f.follows, who.who)
+	}
 	return true
 }
 

@@ -36,7 +36,9 @@ func (s *Server) follow(ctx context.Context, interest *qmeshv1.FollowRequest, vi
 			close(batches)
 		},
 	}
-	s.loop.Do(func(*node.Node) { s.feed.attach(who) })
+	if err := s.post(ctx, func(*node.Node) { s.feed.attach(who) }); err != nil {
+		return err
+	}
 	defer s.loop.Do(func(*node.Node) { s.feed.detach(who) })
 	for {
 		select {

@@ -22,6 +22,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/api"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/credential"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/endpoint"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
@@ -33,7 +34,7 @@ import (
 func TestBadCallsAreRefusedWithTheirCause(t *testing.T) {
 	mesh := startSquare(t)
 	agent, stranger, operator := mesh.Credential(0), mesh.Credential(1), mesh.Secrets[0].OperatorCredential()
-	viewer := api.ViewerCredential(operator)
+	viewer := credential.FirstViewer(mesh.Secrets[0])
 	motion := func(more string) string { return `{"authority": "main", "id": "x", "options": ["y", "n"]` + more + `}` }
 	for _, c := range []struct {
 		credential, method, body string
@@ -52,7 +53,7 @@ func TestBadCallsAreRefusedWithTheirCause(t *testing.T) {
 		{agent, "AgentService/Propose", motion(`, "validFor": 1`), 400, "validFor"},
 		{agent, "AgentService/Propose", `{"authority": "main", "id": "x", "options": ["y"]}`, 400, "2 to 16 options"},
 		{agent, "AgentService/Propose", `{"authority": "north"}`, 404, "no authority"},
-		{agent, "AgentService/Propose", motion(`, "body": "` + base64.StdEncoding.EncodeToString(make([]byte, 1<<20)) + `"`), 400, "payload is at most"},
+		{agent, "AgentService/Propose", motion(`, "body": "` + base64.StdEncoding.EncodeToString(make([]byte, 1<<17)) + `"`), 400, "payload is at most"},
 		{agent, "AgentService/Propose", motion(`, "body": "` + strings.Repeat("A", 5<<20) + `"`), 429, "larger than"},
 		{agent, "AgentService/Vote", `{"slot": `, 400, "unmarshal"},
 		{agent, "AgentService/Poll", `{}`, 400, "ask for motions"},
@@ -185,7 +186,7 @@ func TestMetricsAndReadinessFollowTheHost(t *testing.T) {
 	mesh := startSquare(t)
 	keepQuorumVoting(t, mesh)
 	decide(t, mesh, "round", 2)
-	viewer := api.ViewerCredential(mesh.Secrets[0].OperatorCredential())
+	viewer := credential.FirstViewer(mesh.Secrets[0])
 	await := func(path string, status int, texts ...string) {
 		t.Helper()
 		for _, text := range texts {

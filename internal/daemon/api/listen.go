@@ -8,17 +8,12 @@ import (
 	"net"
 	"os"
 
-	"golang.org/x/net/netutil"
-
 	"github.com/quarantine-mesh/qmesh/internal/daemon/endpoint"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/socket"
 )
 
 // maxSocketPath is the room for a path in a Unix socket's address, on the strictest system that we run on.
 const maxSocketPath = 103
-
-// maxConnections leaves the host file descriptors for its links and its disk. More connections wait.
-const maxConnections = 2048
 
 // Listen opens a Unix socket or a port. A port is served under TLS if a certificate is given, and
 // must be unless it is on loopback. A socket left behind by an earlier process is replaced, so the
@@ -42,7 +37,8 @@ func Listen(at endpoint.Endpoint, certFile, keyFile string) (listener net.Listen
 	if err != nil {
 		return nil, err
 	}
-	if listener = netutil.LimitListener(listener, maxConnections); secure != nil {
+	listener = newDoor(listener)
+	if secure != nil {
 		listener = tls.NewListener(listener, secure)
 	}
 	return listener, nil

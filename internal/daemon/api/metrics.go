@@ -75,6 +75,8 @@ func (m *metrics) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		read.addStatus(status)
 		read.addTraffic(n)
+		read.add("api_bad_credentials_total", "Calls that were refused for a credential that belongs to nobody.", float64(m.server.bad.count.Load()))
+		read.add("api_over_share_total", "Calls, connections and answers that were refused because their caller was past its share.", float64(m.server.shares.refusals()))
 		return read, nil
 	})
 	if err != nil {

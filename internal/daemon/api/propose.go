@@ -74,6 +74,9 @@ func (s *Server) submit(n *node.Node, p *proposal) {
 }
 
 func (c caller) mayPropose(m *manifest.Manifest, id manifest.AuthorityID) error {
+	if c.share.life.Err() != nil {
+		return refuse(connect.CodeUnauthenticated, "the credential has been replaced, or its agent retired")
+	}
 	if a := &m.Authorities[id]; !c.proposesTo(a) {
 		return refuse(connect.CodePermissionDenied, "manifest %d does not list the caller as a proposer of %q", m.Number, a.Name)
 	}

@@ -7,12 +7,16 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/console"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/credential"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/pipe"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
@@ -20,12 +24,34 @@ import (
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
 
+// The largest message of each kind of call.
 const (
-	// maxRequest holds the largest message, or a full batch of the largest proposals, as JSON.
+	// maxRequest holds the largest batch of messages, as JSON.
 	maxRequest = 4 << 20
+	// maxBatch holds the library's largest batch of proposals, and maxAgentRequest the longest cursor.
+	maxBatch        = 2 << 20
+	maxAgentRequest = 256 << 10
+	maxAdminRequest = 2 * manifest.MaxBytes
+)
+
+const (
 	// maxFrame also sizes the buffer that a Go client keeps for each stream.
 	maxFrame = 64 << 10
+	// receiveWindow is how much an HTTP/2 connection may send that no handler has read.
+	receiveWindow = 256 << 10
 )
+
+func requestLimit(path string) int {
+	switch service, _, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/"); {
+	case path == qmeshv1connect.AgentServiceSessionProcedure:
+		return maxBatch
+	case service == qmeshv1connect.AdminServiceName:
+		return maxAdminRequest
+	case service == qmeshv1connect.AgentServiceName, service == qmeshv1connect.OperatorServiceName:
+		return maxAgentRequest
+	}
+	return maxRequest
+}
 
 // Host is the way into one incarnation of a host.
 type Host interface {
@@ -38,35 +64,49 @@ type Host interface {
 // Server serves one incarnation of a host.
 type Server struct {
 	loop    Host
-	secret  keys.Secret
+	metrics *metrics
+
 	callers atomic.Pointer[callers]
-	// feed and proposals belong to the loop.
+	shares  *shares
+	bad     badCredentials
+	// rereading is held while readBook is called, and guards reread, which is when that last began.
+	rereading sync.Mutex
+	reread    time.Time
+	readBook  func() (*credential.Book, error)
+
+	// The rest belongs to the loop.
+	book      *credential.Book
 	feed      *feed
 	proposals map[manifest.AuthorityID]*proposalQueue
-	metrics   *metrics
 }
 
-// New returns a server that checks credentials against secret.
-func New(loop Host, secret keys.Secret) *Server {
-	s := &Server{loop: loop, secret: secret, proposals: map[manifest.AuthorityID]*proposalQueue{}}
-	s.metrics = newMetrics(s)
+// New returns a server that checks credentials against the secret and the replacements of a host's folder.
+func New(loop Host, folder config.Folder, secret keys.Secret) (*Server, error) {
+	s := &Server{loop: loop, shares: newShares(), proposals: map[manifest.AuthorityID]*proposalQueue{}}
+	s.readBook = func() (*credential.Book, error) { return credential.Load(folder, secret) }
+	book, err := s.readBook()
+	if err != nil {
+		return nil, err
+	}
+	s.book, s.metrics = book, newMetrics(s)
+	s.callers.Store(&callers{})
 	loop.Do(func(n *node.Node) {
-		s.admit(n.Env)
 		s.feed = newFeed(n)
+		s.admit(n.Env)
 		s.metrics.watch(n)
 		n.Env.ManifestChanged.Watch(func() { s.admit(n.Env) })
 	})
-	return s
+	return s, nil
 }
 
-// Serve serves everything on listener until ctx ends, which it must when the incarnation does.
+// Serve serves everything, on a listener from Listen, until ctx ends, which it must when the incarnation does.
 // It then closes the listener and all connections, and the context of every request ends.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	mux := s.watchRoutes()
-	mux.Handle(s.guard(anyRole)(qmeshv1connect.NewAgentServiceHandler(agentService{s}, handlerOptions)))
+	mux.Handle(s.guard(anyRole)(qmeshv1connect.NewAgentServiceHandler(agentService{s}, handlerOptions, connect.WithCodec(countedBatches{}))))
 	mux.Handle(s.guard(agentRole)(qmeshv1connect.NewMailServiceHandler(mailService{s}, handlerOptions)))
 	mux.Handle(s.guard(agentRole)("GET "+pipe.MailPath, http.HandlerFunc(mailService{s}.servePipe)))
-	mux.Handle(s.guard(operatorRole)(qmeshv1connect.NewAdminServiceHandler(adminService{s}, handlerOptions, connect.WithReadMaxBytes(2*manifest.MaxBytes))))
+	mux.Handle(s.guard(operatorRole)(qmeshv1connect.NewAdminServiceHandler(adminService{s}, handlerOptions, connect.WithReadMaxBytes(maxAdminRequest))))
 	mux.Handle(s.guard(operatorRole)(qmeshv1connect.NewAuditServiceHandler(auditService{s}, handlerOptions)))
 	return s.serve(ctx, listener, mux)
 }
@@ -101,12 +141,12 @@ func (s *Server) serve(ctx context.Context, listener net.Listener, handler http.
 	server := &http.Server{
 		Handler:           handler,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnContext:       onProbation,
+		ConnContext:       withConnection,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       time.Minute,
 		MaxHeaderBytes:    16 << 10,
 		Protocols:         new(http.Protocols),
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 1024, MaxReadFrameSize: maxFrame},
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 1024, MaxReadFrameSize: maxFrame, MaxReceiveBufferPerConnection: receiveWindow},
 	}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
@@ -129,21 +169,24 @@ func onLoop[T any](ctx context.Context, s *Server, f func(*node.Node) (T, error)
 	return await(ctx, s, func(n *node.Node, done func(T, error)) { done(f(n)) })
 }
 
-// await starts work on the loop that calls done once, at once or later.
+// await starts work on the loop that calls done once, at once or later. If ctx ends first, start may or may not run.
 func await[T any](ctx context.Context, s *Server, start func(n *node.Node, done func(T, error))) (T, error) {
 	type answer struct {
 		value T
 		err   error
 	}
 	answered := make(chan answer, 1)
-	s.loop.Do(func(n *node.Node) {
+	var none T
+	err := s.post(ctx, func(n *node.Node) {
 		start(n, func(value T, err error) { answered <- answer{value, err} })
 	})
+	if err != nil {
+		return none, err
+	}
 	select {
 	case a := <-answered:
 		return a.value, a.err
 	case <-ctx.Done():
-		var none T
 		return none, errGone
 	}
 }

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
@@ -15,31 +18,45 @@ import (
 const (
 	// maxCalls bounds the calls in one batch, and those that a session has running.
 	maxCalls = 4096
-	// maxReplies is how many may wait to be written. Past it follows go back to their cursors, and no more calls are read.
-	maxReplies = 4096
+	// sliceTime is how long one batch holds the loop before other work gets a turn.
+	sliceTime = 500 * time.Microsecond
+
+	// A session is full with maxReplies waiting to be written, or with over ownReplyBytes while all of its opener's
+	// have over maxHeldBytes. Its follows then go back to their cursors, and no more of its calls are handled.
+	maxReplies    = 4096
+	ownReplyBytes = 64 << 10
+	// writeBytes is about the most that one batch of replies holds.
+	writeBytes = 256 << 10
 )
 
-// session is one stream that carries the calls of many agents.
+// session is one stream that carries the calls of many agents. It is charged to the credential that opened it.
 type session struct {
 	server *Server
+	share  *share
 	// running holds the function that cancels each follow and each waiting proposal. It belongs to the loop.
 	running map[uint64]func()
 
 	wake, written chan struct{}
 
 	mu      sync.Mutex
-	replies []*qmeshv1.Reply
+	replies []sizedReply
+	unsent  int // Bytes.
+}
+
+type sizedReply struct {
+	*qmeshv1.Reply
+	size int
 }
 
 type sessionStream = connect.BidiStream[qmeshv1.Calls, qmeshv1.Replies]
 
 func (s agentService) Session(ctx context.Context, stream *sessionStream) error {
-	session := &session{server: s.Server, running: map[uint64]func(){}, wake: make(chan struct{}, 1), written: make(chan struct{}, 1)}
-	defer s.loop.Do(func(*node.Node) {
-		for _, cancel := range session.running {
-			cancel()
-		}
-	})
+	share := callerOf(ctx).share
+	if err := share.take(sessions, 1); err != nil {
+		return err
+	}
+	session := &session{server: s.Server, share: share, running: map[uint64]func(){}, wake: make(chan struct{}, 1), written: make(chan struct{}, 1)}
+	defer s.loop.Do(func(*node.Node) { session.end() })
 	ctx, cancel := context.WithCancel(ctx)
 	var writer sync.WaitGroup
 	writer.Go(func() {
@@ -51,7 +68,16 @@ func (s agentService) Session(ctx context.Context, stream *sessionStream) error 
 	return session.read(ctx, stream)
 }
 
-// read gives the loop one batch at a time, so a session has at most one event waiting there.
+func (s *session) end() {
+	for _, cancel := range s.running {
+		cancel()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.share.adjust(unsentBytes, -s.unsent)
+	s.share.adjust(sessions, -1)
+}
+
 func (s *session) read(ctx context.Context, stream *sessionStream) error {
 	for {
 		batch, err := stream.Receive()
@@ -60,42 +86,53 @@ func (s *session) read(ctx context.Context, stream *sessionStream) error {
 		} else if err != nil {
 			return err
 		}
-		if n := len(batch.GetCalls()); n > maxCalls {
-			return refuse(connect.CodeInvalidArgument, "a batch holds at most %d calls, not %d", maxCalls, n)
+		calls := batch.GetCalls()
+		if len(calls) > maxCalls {
+			return refuse(connect.CodeInvalidArgument, "a batch holds at most %d calls, not %d", maxCalls, len(calls))
 		}
-		err = s.server.do(ctx, func(n *node.Node) error {
-			for _, call := range batch.GetCalls() {
-				s.handle(n, call)
+		s.share.charge(time.Duration(len(calls)) * callPrice)
+		for len(calls) > 0 {
+			calls, err = s.handleSome(ctx, calls)
+			if err != nil {
+				return err
 			}
-			return nil
-		})
-		for err == nil && s.full() {
-			select {
-			case <-s.written:
-			case <-ctx.Done():
-				err = errGone
-			}
-		}
-		if err != nil {
-			return err
 		}
 	}
+}
+
+// handleSome gives the loop one slice of a batch, once there is room for replies, and returns the calls that are left.
+func (s *session) handleSome(ctx context.Context, calls []*qmeshv1.Call) ([]*qmeshv1.Call, error) {
+	for s.full() {
+		select {
+		case <-s.written:
+		case <-ctx.Done():
+			return nil, errGone
+		}
+	}
+	return onLoop(ctx, s.server, func(n *node.Node) ([]*qmeshv1.Call, error) {
+		for began := time.Now(); len(calls) > 0 && time.Since(began) < sliceTime && !s.full(); calls = calls[1:] {
+			s.handle(n, calls[0])
+		}
+		return calls, nil
+	})
 }
 
 // write begins with an empty batch, and ends with what is left when the calls have ended.
 func (s *session) write(ctx context.Context, stream *sessionStream) {
 	var replies []*qmeshv1.Reply
 	for stream.Send(&qmeshv1.Replies{Replies: replies}) == nil {
-		signal(s.written)
-		for replies = nil; replies == nil; {
+		replies = s.take()
+		for len(replies) == 0 && ctx.Err() == nil {
 			select {
 			case <-s.wake:
 			case <-ctx.Done():
 			}
-			if replies = s.take(); replies == nil && ctx.Err() != nil {
-				return
-			}
+			replies = s.take()
 		}
+		if len(replies) == 0 {
+			return
+		}
+		signal(s.written)
 	}
 }
 
@@ -109,19 +146,27 @@ func signal(c chan struct{}) {
 func (s *session) take() (replies []*qmeshv1.Reply) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	replies, s.replies = s.replies, nil
+	size := 0
+	for len(replies) < len(s.replies) && size < writeBytes {
+		next := s.replies[len(replies)]
+		replies, size = append(replies, next.Reply), size+next.size
+	}
+	s.replies, s.unsent = slices.Delete(s.replies, 0, len(replies)), s.unsent-size
+	s.share.adjust(unsentBytes, -size)
 	return replies
 }
 
 func (s *session) full() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.replies) >= maxReplies
+	return len(s.replies) >= maxReplies || (s.unsent > ownReplyBytes && s.share.adjust(unsentBytes, 0) > maxHeldBytes)
 }
 
 func (s *session) reply(reply *qmeshv1.Reply) {
+	size := proto.Size(reply)
 	s.mu.Lock()
-	s.replies = append(s.replies, reply)
+	s.replies, s.unsent = append(s.replies, sizedReply{reply, size}), s.unsent+size
+	s.share.adjust(unsentBytes, size)
 	s.mu.Unlock()
 	signal(s.wake)
 }
@@ -185,7 +230,8 @@ func (s *session) follow(id uint64, who caller, interest *qmeshv1.FollowRequest)
 
 func (s *session) propose(n *node.Node, id uint64, who caller, request *qmeshv1.ProposeRequest) {
 	p := &proposal{who: who, request: request, done: func(opened *qmeshv1.ProposeResponse, err error) {
-		if delete(s.running, id); err != nil {
+		delete(s.running, id)
+		if err != nil {
 			s.fail(id, err)
 			return
 		}

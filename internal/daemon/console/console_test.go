@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
-	"github.com/quarantine-mesh/qmesh/internal/daemon/api"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/console"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/credential"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
@@ -32,7 +32,7 @@ func startWithConsole(t testing.TB, mesh *hosttest.Mesh) (address, credential st
 	if _, err := mesh.Agent(mesh.Chain.Latest().Agents[0].Name).Describe(hosttest.Context(t)); err != nil {
 		t.Fatal(err)
 	}
-	return address, api.ViewerCredential(mesh.Secrets[0].OperatorCredential())
+	return address, credential.FirstViewer(mesh.Secrets[0])
 }
 
 func clickHost(page *browsertest.Page, name string) {

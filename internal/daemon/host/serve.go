@@ -11,13 +11,16 @@ import (
 
 // serve starts the API, and the console's own port if it has one. It returns the function that stops them.
 func (h *incarnation) serve(ctx context.Context) (stop func(), err error) {
+	server, err := api.New(h, h.Folder, h.secret)
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	var serving sync.WaitGroup
 	stop = func() {
 		cancel()
 		serving.Wait()
 	}
-	server := api.New(h, h.secret)
 	certificate, key := h.settings.TLSFiles(h.Folder)
 	for _, port := range []struct {
 		setting, address string

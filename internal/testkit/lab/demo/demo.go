@@ -15,8 +15,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/quarantine-mesh/qmesh/client"
-	"github.com/quarantine-mesh/qmesh/internal/daemon/api"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/console"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/credential"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/fleet"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
@@ -53,7 +53,7 @@ func Narrate(ctx context.Context, f *fleet.Fleet, sightings <-chan voting.Sighti
 	}
 	n := narrator{Fleet: f, network: network, out: out, agent: f.Agent(f.Plan.Authorities[0].Proposers[0])}
 	for host, address := range f.Consoles {
-		viewer := api.ViewerCredential(f.Network.Secrets[host].OperatorCredential())
+		viewer := credential.FirstViewer(f.Network.Secrets[host])
 		_, err = fmt.Fprintln(out, "Live console:", console.Address(address, viewer))
 	}
 	var culprit int

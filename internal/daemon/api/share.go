@@ -1,0 +1,189 @@
+package api
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
+)
+
+// What one credential may hold at a time.
+const (
+	maxRequests = 512
+	maxSessions = 32
+	// maxHeldBytes bounds its large messages that are half read or half written. One may go past it.
+	maxHeldBytes = 8 << 20
+	// smallMessage is not counted there, since maxRequests bounds those. So a vote always gets through.
+	smallMessage = 4 << 10
+	// maxPosted is how many of its calls wait on the loop.
+	maxPosted = 4
+	// The agents divide allConnections among them, within these bounds. The operator and the viewer each get the most.
+	allConnections                     = 2048
+	fewestConnections, mostConnections = 4, 128
+)
+
+// What one credential may spend of the processor.
+const (
+	// dutyFactor leaves the callers that keep the host busy a quarter of one core, in equal parts.
+	dutyFactor = 4
+	// maxDebt lets a caller spend 100 ms before it is slowed.
+	maxDebt = dutyFactor * 100 * time.Millisecond
+	// maxCharge keeps a pause of the whole process from being put down to a caller.
+	maxCharge = 50 * time.Millisecond
+
+	// Work on the loop is timed. The rest has prices, since a goroutine cannot time only itself.
+	requestPrice  = 40 * time.Microsecond
+	callPrice     = 2 * time.Microsecond // Of each call in a batch.
+	readPrice     = 5 * time.Microsecond
+	bytePrice     = time.Nanosecond
+	jsonBytePrice = 30 * time.Nanosecond
+)
+
+// resource is something of which a share holds a bounded amount.
+type resource int
+
+const (
+	requests resource = iota
+	sessions
+	connections
+	heldBytes
+	// unsentBytes counts the replies that wait in its sessions.
+	unsentBytes
+	numResources
+)
+
+var resourceNames = [numResources]string{"calls in progress", "sessions", "connections", "bytes of unfinished calls and unread answers"}
+
+// shares holds the shares that divide one budget of processor time.
+type shares struct {
+	began   time.Time
+	mu      sync.Mutex
+	all     map[*share]bool
+	refused uint64
+}
+
+func newShares() *shares { return &shares{began: time.Now(), all: map[*share]bool{}} }
+
+func (all *shares) refusals() uint64 {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return all.refused
+}
+
+// share is one credential's part of the host. When it is used up, only that credential waits or is refused.
+type share struct {
+	*shares
+	// life ends when the credential does, and with it the credential's connections and calls.
+	life   context.Context
+	end    context.CancelFunc
+	posted chan struct{}
+
+	// The rest is guarded by shares.mu.
+	spent        pace.Allowance
+	held, limits [numResources]int
+}
+
+func (all *shares) add() *share {
+	s := &share{shares: all, posted: make(chan struct{}, maxPosted)}
+	s.limits = [numResources]int{requests: maxRequests, sessions: maxSessions, connections: mostConnections, heldBytes: maxHeldBytes}
+	s.life, s.end = context.WithCancel(context.Background())
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.all[s] = true
+	return s
+}
+
+func (s *share) remove() {
+	s.end()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.all, s)
+}
+
+func (s *share) divideConnections(agents int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.limits[connections] = min(max(allConnections/agents, fewestConnections), mostConnections)
+}
+
+// take refuses if the share's limit is reached. Otherwise the caller must later give the amount back.
+func (s *share) take(what resource, amount int) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.held[what] >= s.limits[what] {
+		s.refused++
+		return refuse(connect.CodeResourceExhausted, "one credential may have %d %s at a time", s.limits[what], resourceNames[what])
+	}
+	s.held[what] += amount
+	return nil
+}
+
+// adjust changes what the share holds, whatever its limit, and returns the new amount.
+func (s *share) adjust(what resource, by int) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.held[what] += by
+	return s.held[what]
+}
+
+// charge notes processor time that was spent on the share's behalf.
+func (s *share) charge(cost time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now, busy := time.Since(s.began), 1
+	if s.spent.Debt(now) > maxDebt/2 {
+		for other := range s.all {
+			if other != s && other.spent.Debt(now) > maxDebt/2 {
+				busy++
+			}
+		}
+	}
+	s.spent.Spend(now, cost*dutyFactor*time.Duration(busy))
+}
+
+// wait returns once the share may spend more, or with errGone when ctx ends.
+func (s *share) wait(ctx context.Context) error {
+	for {
+		s.mu.Lock()
+		excess := s.spent.Debt(time.Since(s.began)) - maxDebt
+		s.mu.Unlock()
+		if excess <= 0 {
+			return nil
+		}
+		select {
+		case <-time.After(excess):
+		case <-ctx.Done():
+			return errGone
+		}
+	}
+}
+
+// post queues f on the loop when it is the caller's turn, and charges the caller for the time that f takes.
+// After an error f never runs.
+func (s *Server) post(ctx context.Context, f func(*node.Node)) error {
+	payer := callerOf(ctx).share
+	if payer == nil { // The server's own work.
+		s.loop.Do(f)
+		return nil
+	}
+	select {
+	case payer.posted <- struct{}{}:
+	case <-ctx.Done():
+		return errGone
+	}
+	if err := payer.wait(ctx); err != nil {
+		<-payer.posted
+		return err
+	}
+	s.loop.Do(func(n *node.Node) {
+		began := time.Now()
+		f(n)
+		payer.charge(min(time.Since(began), maxCharge))
+		<-payer.posted
+	})
+	return nil
+}

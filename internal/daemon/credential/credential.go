@@ -1,0 +1,139 @@
+// Package credential derives the bearer tokens of a host's API from the seed in its key file, and replaces them.
+package credential
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+)
+
+// File lies beside the key file. It records which credentials were replaced, so losing it brings the old ones back.
+const File = "credentials.json"
+
+const tokenBytes = 24
+
+// Holder names whom a credential is for.
+type Holder string
+
+// The holders that are not agents. Replacing Everyone replaces each credential of the host.
+const (
+	Operator Holder = "operator"
+	Viewer   Holder = "viewer"
+	Everyone Holder = "everyone"
+)
+
+// Agent returns the holder that an agent is.
+func Agent(name string) Holder { return Holder("agent " + name) }
+
+// Book derives one host's credentials. Each is a function of the seed, and of a random salt for each replacement.
+// The salts alone give nothing away.
+type Book struct {
+	secret keys.Secret
+	salts  map[Holder]string
+}
+
+// Load returns the book of a host's folder.
+func Load(folder config.Folder, secret keys.Secret) (*Book, error) {
+	b := &Book{secret: secret}
+	data, err := os.ReadFile(folder.Path(File))
+	if errors.Is(err, fs.ErrNotExist) {
+		b.salts = map[Holder]string{}
+		return b, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if json.Unmarshal(data, &b.salts) != nil || b.salts == nil {
+		return nil, fmt.Errorf("%s is damaged: restore it, or delete it and run `qmesh credential --all --replace`", folder.Path(File))
+	}
+	return b, nil
+}
+
+// Open is Load with the secret in the folder's key file.
+func Open(folder config.Folder) (*Book, error) {
+	secret, err := keys.LoadSecret(folder.KeyFile())
+	if err != nil {
+		return nil, err
+	}
+	return Load(folder, secret)
+}
+
+// Replace ends a holder's credential for good.
+func Replace(folder config.Folder, holder Holder) error {
+	// Two replacements at once must not undo each other.
+	lock, err := os.Open(folder.KeyFile())
+	if err != nil {
+		return err
+	}
+	defer func() { _ = lock.Close() }()
+	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX); err != nil {
+		return err
+	}
+	b, err := Open(folder)
+	if err != nil {
+		return err
+	}
+	b.salts[holder] = rand.Text()
+	data, err := json.MarshalIndent(b.salts, "", "  ")
+	if err != nil {
+		return err
+	}
+	// The host may run as another user than this command.
+	return disk.Replace(folder.Path(File), data, 0o644)
+}
+
+// Equal reports whether two books of one host give the same credentials.
+func (b *Book) Equal(other *Book) bool { return maps.Equal(b.salts, other.salts) }
+
+// Fingerprint names a credential in a log: the first 8 hex digits of its SHA-256.
+func Fingerprint(token string) string {
+	sum := sha256.Sum256([]byte(token))
+	return hex.EncodeToString(sum[:4])
+}
+
+// Operator returns the credential that may change the host.
+func (b *Book) Operator() string {
+	return b.derive(b.secret.OperatorCredential(), Operator, b.salts[Operator])
+}
+
+// Viewer returns the credential that can only watch. The operator's holder can work out the first one, so it ends with that.
+func (b *Book) Viewer() string {
+	return b.derive(FirstViewer(b.secret), Viewer, b.salts[Viewer]+b.salts[Operator])
+}
+
+// FirstViewer returns the viewer's credential on a host where none has been replaced.
+func FirstViewer(secret keys.Secret) string {
+	derived := keys.Sum([]byte("qmesh viewer " + secret.OperatorCredential()))
+	return base64.RawURLEncoding.EncodeToString(derived[:tokenBytes])
+}
+
+// Agent returns an agent's credential. An agent that comes back, after it was retired or on another host, has a new one.
+func (b *Book) Agent(chain *manifest.Chain, id manifest.AgentID) string {
+	name := chain.Latest().Agents[id].Name
+	changes := b.salts[Agent(name)]
+	if since := chain.AgentSince(id); since > 0 {
+		changes += fmt.Sprint(" since ", since)
+	}
+	return b.derive(b.secret.Credential(name), Agent(name), changes)
+}
+
+func (b *Book) derive(first string, holder Holder, changes string) string {
+	if changes == "" && b.salts[Everyone] == "" {
+		return first
+	}
+	derived := b.secret.Credentials.Derive(fmt.Sprintf("replaced %q %q %q", holder, changes, b.salts[Everyone]))
+	return base64.RawURLEncoding.EncodeToString(derived[:tokenBytes])
+}
