@@ -84,8 +84,8 @@ func (a *Agent) vote(ctx context.Context, vote *qmeshv1.VoteRequest) (*VoteReply
 	return reply.GetVote(), err
 }
 
-// Propose puts a motion to an authority, and returns when its round has opened. After
-// ErrUncertain, do not propose the same id until its round is seen to fail. Decide does that.
+// Propose puts a motion to an authority, waits for its turn, and returns when its round has opened.
+// After ErrUncertain, do not propose the same id while its round could still be saved. Decide sees to that.
 func (a *Agent) Propose(ctx context.Context, p *Proposal) (*Opening, error) {
 	reply, err := a.once(ctx, &qmeshv1.Call{Request: &qmeshv1.Call_Propose{Propose: p}})
 	return reply.GetPropose(), err

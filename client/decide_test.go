@@ -1,12 +1,14 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -24,6 +26,9 @@ type answer struct {
 	// slot is where it opens. With 0 the host crashes instead of answering.
 	slot    uint64
 	results []*client.Result
+	// present is the host's slot from then on. Slots before it that have no result read as empty, unless unknown is set.
+	present uint64
+	unknown bool
 }
 
 // scriptedHost answers the n-th proposal by the n-th line of its script, and crashes on any vote.
@@ -32,6 +37,30 @@ type scriptedHost struct {
 	script           []answer
 	proposals, votes atomic.Int32
 	results          chan *client.Result
+
+	mu    sync.Mutex
+	last  answer
+	slots map[uint64]*client.Result
+}
+
+func (h *scriptedHost) Describe(context.Context, *connect.Request[qmeshv1.DescribeRequest]) (*connect.Response[client.Identity], error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return connect.NewResponse(&client.Identity{PresentSlots: map[string]uint64{"main": max(h.last.present, 4)}}), nil
+}
+
+func (h *scriptedHost) ListSlots(_ context.Context, r *connect.Request[qmeshv1.ListSlotsRequest]) (*connect.Response[qmeshv1.ListSlotsResponse], error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	list := &qmeshv1.ListSlotsResponse{}
+	for slot := r.Msg.GetFromSlot(); slot < r.Msg.GetFromSlot()+uint64(r.Msg.GetLimit()); slot++ {
+		state := client.Empty
+		if h.last.unknown {
+			state = client.CatchingUp
+		}
+		list.Slots = append(list.Slots, cmp.Or(h.slots[slot], &client.Result{Slot: slot, State: state}))
+	}
+	return connect.NewResponse(list), nil
 }
 
 func (h *scriptedHost) Session(_ context.Context, stream *connect.BidiStream[qmeshv1.Calls, qmeshv1.Replies]) error {
@@ -51,16 +80,17 @@ func (h *scriptedHost) Session(_ context.Context, stream *connect.BidiStream[qme
 				follow = call.GetId()
 			case call.GetPropose() != nil:
 				line := h.script[min(int(h.proposals.Add(1)), len(h.script))-1]
+				h.mu.Lock()
+				h.last = line
 				for _, result := range line.results {
-					if result.GetMotion().GetOpened() == nil {
-						result.Motion.Opened = timestamppb.Now()
-					}
+					h.slots[result.GetSlot()] = result
 					h.results <- result
 				}
+				h.mu.Unlock()
 				if line.slot == 0 {
 					return errors.New("crash")
 				}
-				replies = append(replies, &qmeshv1.Reply{Id: call.GetId(), Response: &qmeshv1.Reply_Propose{Propose: &client.Opening{Slot: line.slot}}})
+				replies = append(replies, &qmeshv1.Reply{Id: call.GetId(), Response: &qmeshv1.Reply_Propose{Propose: &client.Opening{Slot: line.slot, Deadline: timestamppb.Now()}}})
 			}
 		}
 		if events := (&client.Events{}); follow != 0 {
@@ -82,7 +112,7 @@ func startScripted(t *testing.T, script ...answer) (*scriptedHost, *client.Agent
 	if err != nil {
 		t.Fatal(err)
 	}
-	host := &scriptedHost{script: script, results: make(chan *client.Result, 16)}
+	host := &scriptedHost{script: script, results: make(chan *client.Result, 16), slots: map[uint64]*client.Result{}}
 	_, handler := qmeshv1connect.NewAgentServiceHandler(host)
 	server := &http.Server{Handler: handler, Protocols: new(http.Protocols)}
 	server.Protocols.SetUnencryptedHTTP2(true)
@@ -98,14 +128,19 @@ func startScripted(t *testing.T, script ...answer) (*scriptedHost, *client.Agent
 	return host, conn.Agent("credential")
 }
 
-func TestDecideProposesAgainOnlyAfterItsRoundHasFailed(t *testing.T) {
-	in := func(slot uint64, state qmeshv1.State, id string) *client.Result {
-		return &client.Result{Slot: slot, State: state, Motion: &client.Motion{Id: id}}
-	}
-	opens := func(slot uint64, results ...*client.Result) answer { return answer{slot, results} }
-	crashes := func(results ...*client.Result) answer { return answer{0, results} }
-	longAgo := in(3, client.Failed, "m")
-	longAgo.Motion.Opened = timestamppb.New(time.Now().Add(-time.Minute))
+func in(slot uint64, state qmeshv1.State, id string) *client.Result {
+	return &client.Result{Slot: slot, State: state, Motion: &client.Motion{Id: id}, Evidence: []byte{1}, Expires: timestamppb.New(time.Now().Add(time.Hour))}
+}
+
+func opens(slot uint64, results ...*client.Result) answer {
+	return answer{slot: slot, results: results, present: slot}
+}
+
+func TestDecideProposesAgainOnlyWhenItsRoundCanNeverBeSaved(t *testing.T) {
+	crashes := func(results ...*client.Result) answer { return answer{results: results, present: 6} }
+	cutOff := func(results ...*client.Result) answer { return answer{results: results, present: 6, unknown: true} }
+	longAgo, uncertified := in(3, client.Failed, "m"), in(5, client.Failed, "other")
+	uncertified.Evidence = nil
 	for name, c := range map[string]struct {
 		script []answer
 		saved  uint64 // 0 if Decide can never know.
@@ -117,9 +152,14 @@ func TestDecideProposesAgainOnlyAfterItsRoundHasFailed(t *testing.T) {
 		"no answer, and it was saved":    {[]answer{crashes(in(5, client.Saved, "m"))}, 5},
 		"no answer, and it failed":       {[]answer{crashes(in(5, client.Failed, "m")), opens(8, in(8, client.Saved, "m"))}, 8},
 		"overdue for good":               {[]answer{opens(5, in(5, client.Overdue, "m"))}, 0},
-		"no answer, and never any news":  {[]answer{crashes()}, 0},
-		"no answer, and an old failure":  {[]answer{crashes(longAgo)}, 0},
-		"no answer, and another failure": {[]answer{crashes(in(5, client.Failed, "other"))}, 0},
+		"no answer, and nothing opened":  {[]answer{crashes(), opens(8, in(8, client.Saved, "m"))}, 8},
+		"no answer, and another's round": {[]answer{crashes(in(5, client.Saved, "other")), opens(8, in(8, client.Saved, "m"))}, 8},
+		"the motion never left the host": {[]answer{opens(5), opens(8, in(8, client.Saved, "m"))}, 8},
+		"no answer, and a slot overdue":  {[]answer{crashes(in(6, client.Overdue, "other"))}, 0},
+		"no answer, and half a failure":  {[]answer{crashes(uncertified)}, 0},
+		"no answer, and never any news":  {[]answer{cutOff()}, 0},
+		"no answer, and an old failure":  {[]answer{cutOff(longAgo)}, 0},
+		"no answer, and another failure": {[]answer{cutOff(in(5, client.Failed, "other"))}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -131,7 +171,7 @@ func TestDecideProposesAgainOnlyAfterItsRoundHasFailed(t *testing.T) {
 					for host.proposals.Load() == 0 && ctx.Err() == nil {
 						time.Sleep(time.Millisecond)
 					}
-					time.AfterFunc(300*time.Millisecond, cancel) // Time enough to do the wrong thing.
+					time.AfterFunc(time.Second, cancel) // Time enough to do the wrong thing.
 				}()
 			}
 			result, err := agent.Decide(ctx, &client.Proposal{Authority: "main", Id: "m"})
@@ -142,6 +182,19 @@ func TestDecideProposesAgainOnlyAfterItsRoundHasFailed(t *testing.T) {
 				t.Errorf("proposed %d times, want %d", got, len(c.script))
 			}
 		})
+	}
+}
+
+func TestDecideSaysSoWhenItsTallyIsNotInForce(t *testing.T) {
+	expired, early, skewed := in(5, client.Saved, "m"), in(5, client.Saved, "m"), in(5, client.Saved, "m")
+	expired.Expires = timestamppb.New(time.Now().Add(-time.Second))
+	early.InForceFrom, skewed.InForceFrom = timestamppb.New(time.Now().Add(time.Minute)), timestamppb.Now()
+	for result, want := range map[*client.Result]error{expired: client.ErrNotInForce, early: client.ErrNotInForce, skewed: nil} {
+		_, agent := startScripted(t, opens(5, result))
+		got, err := agent.Decide(t.Context(), &client.Proposal{Authority: "main", Id: "m"})
+		if got.GetSlot() != 5 || !errors.Is(err, want) {
+			t.Errorf("%v gave %v, %v", result, got, err)
+		}
 	}
 }
 

@@ -2,10 +2,8 @@ package client
 
 import (
 	"context"
-	"errors"
 	"iter"
 	"slices"
-	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -43,75 +41,6 @@ func (a *Agent) Motions(ctx context.Context) iter.Seq2[*Motion, error] {
 					return
 				}
 			}
-		}
-	}
-}
-
-// Decide proposes a motion and returns its saved result, with evidence. It proposes the motion
-// again each time that its round fails, and at no other time, so one id never saves two tallies.
-// While a round is overdue or its fate is unknown, Decide waits, so give it a context that ends.
-func (a *Agent) Decide(ctx context.Context, p *Proposal) (*Result, error) {
-	f := follower{agent: a, interest: &Interest{Results: true, Evidence: true, Authorities: []string{p.GetAuthority()}}}
-	defer f.detach()
-	// Take a cursor first, so that no result can slip by.
-	if _, err := f.next(ctx); err != nil {
-		return nil, err
-	}
-	var after uint64
-	for {
-		proposed := time.Now()
-		opening, err := a.Propose(ctx, p)
-		if err != nil && !errors.Is(err, ErrUncertain) {
-			return nil, err
-		}
-		result, err := a.outcome(ctx, &f, attempt{p, opening, after, proposed})
-		if err != nil {
-			return nil, errors.Join(ErrUncertain, err)
-		}
-		if result.GetState() == Saved && result.GetMotion().GetId() == p.GetId() {
-			return result, nil
-		}
-		// The slot failed, or it went to a rival's motion, which fails ours just as surely.
-		after = result.GetSlot()
-	}
-}
-
-// attempt is one proposal of a motion.
-type attempt struct {
-	*Proposal
-	opening *Opening // nil if the host's answer was lost
-	// An earlier attempt's failure lies in a slot up to after, or was opened before proposed.
-	after    uint64
-	proposed time.Time
-}
-
-// endedBy reports whether r is the attempt's outcome.
-func (t attempt) endedBy(r *Result) bool {
-	switch {
-	case r.GetState() != Saved && r.GetState() != Failed:
-		return false
-	case t.opening != nil:
-		return r.GetSlot() == t.opening.GetSlot()
-	case r.GetMotion().GetId() != t.GetId():
-		return false
-	}
-	return r.GetState() == Saved || (r.GetSlot() > t.after && !r.GetMotion().GetOpened().AsTime().Before(t.proposed))
-}
-
-func (a *Agent) outcome(ctx context.Context, f *follower, t attempt) (*Result, error) {
-	if t.opening != nil {
-		// A repeated id is answered with its earlier round, which may be over already.
-		if r, err := a.Result(ctx, t.GetAuthority(), t.opening.GetSlot()); err == nil && t.endedBy(r) {
-			return r, nil
-		}
-	}
-	for {
-		events, err := f.next(ctx)
-		if err != nil {
-			return nil, err
-		}
-		if i := slices.IndexFunc(events.GetResults(), t.endedBy); i >= 0 {
-			return events.GetResults()[i], nil
 		}
 	}
 }

@@ -117,6 +117,10 @@ func verdictOf(r *qmeshv1.Result) string {
 		return text
 	case r.GetWinner() == "":
 		return text + ": undecided"
+	case r.GetExpires() == nil:
+		return text + ", not yet in force: " + r.GetWinner()
+	case r.GetAmount() != nil:
+		return fmt.Sprintf("%s: %s (%s to %s)", text, r.GetWinner(), r.GetAmount().GetLow(), r.GetAmount().GetHigh())
 	}
 	return text + ": " + r.GetWinner()
 }

@@ -2,8 +2,11 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,7 +15,8 @@ import (
 )
 
 func newProposeCommand() *cobra.Command {
-	var as, body string
+	var as, body, amounts string
+	var ordered, urgent bool
 	var options []string
 	var validFor, timeout time.Duration
 	command := &cobra.Command{
@@ -21,18 +25,32 @@ func newProposeCommand() *cobra.Command {
 		Long: `Put a motion to the vote, and wait for its tally. A round that fails is opened again
 until the time is up.
 
-Exit status: 0 an option won, 1 the tally is undecided, 2 no tally was seen.`,
+With --amounts or --ordered the options are steps, and the median of the votes decides.
+
+Exit status: 0 an option won and the tally is in force, 1 the tally is undecided or not in force
+(an id that was saved long ago gives its old tally), 2 no tally was seen.`,
 		Args: cobra.ExactArgs(2),
 	}
 	host, out, flags := targetFlags(command), outputFlag(command), command.Flags()
 	flags.StringVar(&as, "as", "", "the agent that proposes")
 	flags.StringVar(&body, "body", "", "the motion's text")
 	flags.StringSliceVar(&options, "options", []string{"yes", "no"}, "the options")
+	flags.BoolVar(&ordered, "ordered", false, "the options are the rising steps of an amount")
+	flags.StringVar(&amounts, "amounts", "", "ask for an amount, as FIRST:LAST:STEP, such as 0:100:5")
+	flags.BoolVar(&urgent, "urgent", false, "go ahead of this host's waiting proposals")
+	command.MarkFlagsMutuallyExclusive("amounts", "options")
 	flags.DurationVar(&validFor, "valid-for", 0, "how long after the deadline the result holds (default: as long again as a round may take)")
 	flags.DurationVar(&timeout, "timeout", 30*time.Second, "how long to keep trying")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		if validFor < 0 || validFor.Milliseconds() > math.MaxUint32 {
-			return fmt.Errorf("--valid-for must be from 0 to 49 days, not %v", validFor)
+			return fmt.Errorf("--valid-for must be from 0 to the manifest's cap, not %v", validFor)
+		}
+		if amounts != "" {
+			steps, err := parseAmounts(amounts)
+			if err != nil {
+				return err
+			}
+			options, ordered = steps, true
 		}
 		conn, credential, err := host.agent(command.Context(), as)
 		if err != nil {
@@ -43,7 +61,14 @@ Exit status: 0 an option won, 1 the tally is undecided, 2 no tally was seen.`,
 		defer cancel()
 		result, err := conn.Agent(credential).Decide(ctx, &client.Proposal{
 			Authority: args[0], Id: args[1], Body: []byte(body), Options: options, ValidForMs: uint32(validFor.Milliseconds()),
+			Ordered: ordered, Urgent: urgent,
 		})
+		if errors.Is(err, client.ErrNotInForce) {
+			return out.show(result, needsAttention, func(p *page) {
+				p.line("%s: %v", roundName(result), err)
+				p.line("An id is saved only once. To ask again, give the motion a new id.")
+			})
+		}
 		if err != nil && ctx.Err() != nil {
 			return fmt.Errorf("no tally was seen in time; run `qmesh why %s` before you propose this again: %s", args[0], printable(err.Error()))
 		} else if err != nil {
@@ -55,4 +80,17 @@ Exit status: 0 an option won, 1 the tally is undecided, 2 no tally was seen.`,
 		})
 	}
 	return command
+}
+
+func parseAmounts(text string) ([]string, error) {
+	parts := strings.Split(text, ":")
+	numbers := make([]float64, 0, 3)
+	for _, part := range parts {
+		number, err := strconv.ParseFloat(strings.TrimSpace(part), 64)
+		if err != nil || len(parts) != cap(numbers) {
+			return nil, fmt.Errorf("--amounts takes three numbers, FIRST:LAST:STEP, such as 0:100:2.5, not %q", text)
+		}
+		numbers = append(numbers, number)
+	}
+	return client.Steps(numbers[0], numbers[1], numbers[2])
 }

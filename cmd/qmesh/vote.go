@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,7 +18,8 @@ func newVoteCommand() *cobra.Command {
 		Use:   "vote MOTION-ID OPTION --as AGENT",
 		Short: "Wait for a motion to open, and vote on it",
 		Long: `Wait for a motion to open, and vote on it. Rounds are short, so start this before the
-motion is proposed.
+motion is proposed. If the motion asks for an amount, OPTION may be any number: the vote goes
+to the nearest step.
 
 Exit status: 0 the vote was counted, 1 it was late or refused, 2 the motion never came.`,
 		Args: cobra.ExactArgs(2),
@@ -42,7 +44,7 @@ Exit status: 0 the vote was counted, 1 it was late or refused, 2 the motion neve
 			if err != nil || motion.GetId() != args[0] || (authority != "" && motion.GetAuthority() != authority) {
 				continue
 			}
-			reply, err := agent.Vote(ctx, motion, args[1])
+			reply, err := agent.Vote(ctx, motion, optionOf(motion, args[1]))
 			if err != nil {
 				return err
 			}
@@ -53,4 +55,17 @@ Exit status: 0 the vote was counted, 1 it was late or refused, 2 the motion neve
 		return fmt.Errorf("no motion %q opened while this waited, for up to %v", args[0], timeout)
 	}
 	return command
+}
+
+// optionOf returns the step nearest to an amount. Anything else is returned as it is, for the host to take or refuse.
+func optionOf(motion *client.Motion, given string) string {
+	amount, err := strconv.ParseFloat(given, 64)
+	if err != nil {
+		return given
+	}
+	step, err := client.Nearest(motion, amount)
+	if err != nil {
+		return given
+	}
+	return step
 }

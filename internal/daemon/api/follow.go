@@ -36,9 +36,7 @@ func (s *Server) follow(ctx context.Context, interest *qmeshv1.FollowRequest, vi
 			close(batches)
 		},
 	}
-	if err := s.post(ctx, func(*node.Node) { s.feed.attach(who) }); err != nil {
-		return err
-	}
+	s.post(ctx, func(*node.Node) { s.feed.attach(who) })
 	defer s.loop.Do(func(*node.Node) { s.feed.detach(who) })
 	for {
 		select {

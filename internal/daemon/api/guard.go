@@ -12,8 +12,12 @@ import (
 	"connectrpc.com/connect"
 )
 
-// envelopeSize is the length of what precedes each message of a stream: a byte of flags, and the size.
-const envelopeSize = 5
+const (
+	// envelopeSize is the length of what precedes each message of a stream: a byte of flags, and the size.
+	envelopeSize = 5
+	// discardFor is how long the body of a refused call is read and thrown away.
+	discardFor = time.Second
+)
 
 type callerKey struct{}
 
@@ -65,6 +69,9 @@ func (s *Server) admitRequest(w http.ResponseWriter, r *http.Request, allowed ro
 			size = body.limit
 		}
 		if err := body.expect(size); err != nil {
+			// Many clients read no answer before they have sent all, and would see only a broken connection.
+			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(discardFor))
+			_, _ = io.Copy(io.Discard, r.Body)
 			return err
 		}
 	}

@@ -47,7 +47,9 @@ func (s agentService) Propose(ctx context.Context, r *connect.Request[qmeshv1.Pr
 	defer s.loop.Do(func(*node.Node) { p.cancel() })
 	return respond(await(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.ProposeResponse, error)) {
 		p.done = done
-		s.submit(n, p)
+		if ctx.Err() == nil {
+			s.submit(n, p)
+		}
 	}))
 }
 
@@ -95,7 +97,7 @@ func (p *proposal) answer(opened round.Opened, err error) {
 		p.done(nil, coded(err))
 		return
 	}
-	p.done(&qmeshv1.ProposeResponse{Slot: opened.Motion.Slot.Number, Deadline: timestamppb.New(opened.Deadline), Digest: opened.Motion.Hash[:]}, nil)
+	p.done(&qmeshv1.ProposeResponse{Slot: opened.Motion.Slot.Number, Deadline: timestamppb.New(opened.Deadline), Digest: opened.Motion.Hash[:], Repeated: opened.Repeated}, nil)
 }
 
 func (p *proposal) cancel() {

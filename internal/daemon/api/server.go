@@ -169,24 +169,21 @@ func onLoop[T any](ctx context.Context, s *Server, f func(*node.Node) (T, error)
 	return await(ctx, s, func(n *node.Node, done func(T, error)) { done(f(n)) })
 }
 
-// await starts work on the loop that calls done once, at once or later. If ctx ends first, start may or may not run.
+// await starts work on the loop that calls done once, at once or later.
 func await[T any](ctx context.Context, s *Server, start func(n *node.Node, done func(T, error))) (T, error) {
 	type answer struct {
 		value T
 		err   error
 	}
 	answered := make(chan answer, 1)
-	var none T
-	err := s.post(ctx, func(n *node.Node) {
+	s.post(ctx, func(n *node.Node) {
 		start(n, func(value T, err error) { answered <- answer{value, err} })
 	})
-	if err != nil {
-		return none, err
-	}
 	select {
 	case a := <-answered:
 		return a.value, a.err
 	case <-ctx.Done():
+		var none T
 		return none, errGone
 	}
 }

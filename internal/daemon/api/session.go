@@ -110,6 +110,9 @@ func (s *session) handleSome(ctx context.Context, calls []*qmeshv1.Call) ([]*qme
 		}
 	}
 	return onLoop(ctx, s.server, func(n *node.Node) ([]*qmeshv1.Call, error) {
+		if ctx.Err() != nil {
+			return nil, errGone
+		}
 		for began := time.Now(); len(calls) > 0 && time.Since(began) < sliceTime && !s.full(); calls = calls[1:] {
 			s.handle(n, calls[0])
 		}

@@ -163,27 +163,26 @@ func (s *share) wait(ctx context.Context) error {
 }
 
 // post queues f on the loop when it is the caller's turn, and charges the caller for the time that f takes.
-// After an error f never runs.
-func (s *Server) post(ctx context.Context, f func(*node.Node)) error {
+// If ctx ends first, f is queued at once: the debt still slows the caller's connections.
+func (s *Server) post(ctx context.Context, f func(*node.Node)) {
 	payer := callerOf(ctx).share
 	if payer == nil { // The server's own work.
 		s.loop.Do(f)
-		return nil
+		return
 	}
+	counted := false
 	select {
 	case payer.posted <- struct{}{}:
+		counted = true
+		_ = payer.wait(ctx)
 	case <-ctx.Done():
-		return errGone
-	}
-	if err := payer.wait(ctx); err != nil {
-		<-payer.posted
-		return err
 	}
 	s.loop.Do(func(n *node.Node) {
 		began := time.Now()
 		f(n)
 		payer.charge(min(time.Since(began), maxCharge))
-		<-payer.posted
+		if counted {
+			<-payer.posted
+		}
 	})
-	return nil
 }

@@ -22,7 +22,7 @@ import (
 const markup = `<img src=x onerror=alert(1)>`
 
 // startWithConsole starts a mesh's first host with a console, and returns its address and credential.
-func startWithConsole(t testing.TB, mesh *hosttest.Mesh) (address, credential string) {
+func startWithConsole(t testing.TB, mesh *hosttest.Mesh) (address, viewer string) {
 	name := mesh.Chain.Latest().Hosts[0].Name
 	address = fmt.Sprintf("127.%d.%d.1:7380", 1+rand.N(250), rand.N(250))
 	if err := os.WriteFile(mesh.Folder(name).ConfigFile(), fmt.Appendf(nil, "console = %q", address), 0o600); err != nil {

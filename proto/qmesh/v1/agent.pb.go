@@ -313,7 +313,9 @@ type ProposeResponse struct {
 	Slot     uint64                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
 	Deadline *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// The digest of the motion that was opened.
-	Digest        []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The round was opened by an earlier proposal with the same id. It may be long over.
+	Repeated      bool `protobuf:"varint,4,opt,name=repeated,proto3" json:"repeated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -367,6 +369,13 @@ func (x *ProposeResponse) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *ProposeResponse) GetRepeated() bool {
+	if x != nil {
+		return x.Repeated
+	}
+	return false
 }
 
 type VoteRequest struct {
@@ -1372,11 +1381,12 @@ const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"validForMs\x12\x12\n" +
 	"\x04slot\x18\x06 \x01(\x04R\x04slot\x12\x18\n" +
 	"\aordered\x18\a \x01(\bR\aordered\x12\x16\n" +
-	"\x06urgent\x18\b \x01(\bR\x06urgent\"u\n" +
+	"\x06urgent\x18\b \x01(\bR\x06urgent\"\x91\x01\n" +
 	"\x0fProposeResponse\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\x04R\x04slot\x126\n" +
 	"\bdeadline\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\"\x89\x01\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x1a\n" +
+	"\brepeated\x18\x04 \x01(\bR\brepeated\"\x89\x01\n" +
 	"\vVoteRequest\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x12\x16\n" +

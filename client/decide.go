@@ -1,0 +1,150 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
+)
+
+const (
+	// rereadAfter is how often Decide reads the slots of a round that is late. An empty slot makes no event.
+	rereadAfter = 250 * time.Millisecond
+	// slotsAtOnce is how many it reads in one call.
+	slotsAtOnce = 64
+)
+
+// ErrNotInForce marks a saved tally that is no ground for acting now: it has expired, or it was opened
+// under clocks that ran ahead, and its time has not come.
+var ErrNotInForce = errors.New("the tally is not in force")
+
+// InForce returns nil only if a result is a saved tally that may be acted on at the given time.
+// It takes the host's word: package verify checks the evidence.
+func InForce(r *Result, now time.Time) error {
+	switch {
+	case r.GetState() != Saved:
+		return fmt.Errorf("%w: slot %d has none", ErrNotInForce, r.GetSlot())
+	case r.GetExpires() == nil || now.Before(r.GetInForceFrom().AsTime()):
+		return fmt.Errorf("%w: it was opened at %s, which is still to come", ErrNotInForce, r.GetMotion().GetOpened().AsTime().Format(time.RFC3339))
+	case now.After(r.GetExpires().AsTime()):
+		return fmt.Errorf("%w: it is old, and expired at %s", ErrNotInForce, r.GetExpires().AsTime().Format(time.RFC3339))
+	}
+	return nil
+}
+
+// Decide proposes a motion and returns its saved result, with evidence. It proposes the motion again only when
+// the last attempt can never be saved, so one id never saves two tallies. While a round is overdue or its fate is
+// unknown, Decide waits, so give it a context that ends. A tally that is not in force, such as that of an id
+// which was saved long ago, comes with ErrNotInForce.
+func (a *Agent) Decide(ctx context.Context, p *Proposal) (*Result, error) {
+	f := follower{agent: a, interest: &Interest{Results: true, Evidence: true, Authorities: []string{p.GetAuthority()}}}
+	defer f.detach()
+	// Take a cursor first, so that no result can slip by.
+	if _, err := f.next(ctx); err != nil {
+		return nil, err
+	}
+	for {
+		t, err := a.attempt(ctx, p)
+		if err != nil {
+			return nil, err
+		}
+		result, err := t.await(ctx, &f)
+		if err != nil {
+			return nil, errors.Join(ErrUncertain, err)
+		}
+		if result != nil {
+			return result, InForce(result, time.Now())
+		}
+	}
+}
+
+// attempt is one proposal of a motion.
+type attempt struct {
+	*Proposal
+	agent *Agent
+	// Its round lies in a slot from first to last, if it has one. first moves up as slots are ruled out.
+	first, last uint64
+	// quietFor is how long to wait for an event before the slots are read.
+	quietFor time.Duration
+}
+
+func (a *Agent) attempt(ctx context.Context, p *Proposal) (*attempt, error) {
+	before, err := a.Describe(ctx)
+	if err != nil {
+		return nil, err
+	}
+	opening, err := a.Propose(ctx, p)
+	if err == nil {
+		t := &attempt{Proposal: p, agent: a, first: opening.GetSlot(), last: opening.GetSlot()}
+		// A repeated id is answered with its earlier round, whose event may be gone.
+		if !opening.GetRepeated() {
+			t.quietFor = min(time.Until(opening.GetDeadline().AsTime()), time.Minute)
+		}
+		return t, nil
+	}
+	if !errors.Is(err, ErrUncertain) {
+		return nil, err
+	}
+	// The proposal ended with its connection, so it cannot open after the slot that the host is in when it next answers.
+	after, err := a.Describe(ctx)
+	if err != nil {
+		return nil, errors.Join(ErrUncertain, err)
+	}
+	from, to := before.GetPresentSlots()[p.GetAuthority()], after.GetPresentSlots()[p.GetAuthority()]
+	if min(from, to) == 0 {
+		return nil, fmt.Errorf("%w, and the agent may no longer propose to %q", ErrUncertain, p.GetAuthority())
+	}
+	return &attempt{Proposal: p, agent: a, first: min(from, to), last: max(from, to)}, nil
+}
+
+// await returns the attempt's saved result, or nil once there can be none.
+func (t *attempt) await(ctx context.Context, f *follower) (*Result, error) {
+	reread := time.Now().Add(t.quietFor)
+	for t.first <= t.last {
+		var results []*Result
+		var err error
+		if time.Now().Before(reread) {
+			results, err = f.resultsUntil(ctx, reread)
+		} else {
+			results, err = t.readSlots(ctx)
+			reread = time.Now().Add(rereadAfter)
+		}
+		if err != nil {
+			return nil, err
+		}
+		for _, r := range results {
+			ours := r.GetMotion().GetId() == t.GetId()
+			switch {
+			case r.GetSlot() != t.first:
+			case r.GetState() == Saved && ours:
+				return r, nil
+			case r.GetState() == Archived:
+				return nil, fmt.Errorf("slot %d has been archived", r.GetSlot())
+			// A failure without evidence is only of the round that this host opened.
+			case r.GetState() == Saved, r.GetState() == Empty, r.GetState() == Failed && (ours || len(r.GetEvidence()) > 0):
+				t.first++
+			}
+		}
+	}
+	return nil, nil
+}
+
+func (t *attempt) readSlots(ctx context.Context) ([]*Result, error) {
+	request := &qmeshv1.ListSlotsRequest{Authority: t.GetAuthority(), FromSlot: t.first, Limit: uint32(min(t.last-t.first+1, slotsAtOnce)), Evidence: true}
+	list, err := read(ctx, t.agent, qmeshv1connect.AgentServiceClient.ListSlots, request)
+	return list.GetSlots(), err
+}
+
+// resultsUntil returns the results of the next batch, or none if it has not come by a given time.
+func (f *follower) resultsUntil(ctx context.Context, until time.Time) ([]*Result, error) {
+	brief, cancel := context.WithDeadline(ctx, until)
+	defer cancel()
+	events, err := f.next(brief)
+	if err != nil && brief.Err() != nil {
+		return nil, ctx.Err()
+	}
+	return events.GetResults(), err
+}

@@ -1,0 +1,104 @@
+package api_test
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/verify"
+)
+
+func TestVoteCountsOnlyForTheMotionThatItNamesAndAgentsSeeItsValidity(t *testing.T) {
+	mesh, ctx := startSquare(t), hosttest.Context(t)
+	a, b, long := mesh.Agent("a"), mesh.Agent("b"), proposal("long")
+	long.ValidForMs = uint32(time.Hour.Milliseconds()) + 1
+	if _, err := a.Propose(ctx, long); connect.CodeOf(err) != connect.CodeInvalidArgument || !strings.Contains(err.Error(), "at most 1h") {
+		t.Errorf("over an hour of validity got %v", err)
+	}
+	long.ValidForMs--
+	opening := checked(a.Propose(ctx, long))(t)
+	motion := pull(t, b.Motions(ctx))()
+	if valid := motion.GetExpires().AsTime().Sub(motion.GetDeadline().AsTime()); valid != time.Hour || !bytes.Equal(motion.GetDigest(), opening.GetDigest()) {
+		t.Errorf("the agent was shown %v", motion)
+	}
+	other := proto.CloneOf(motion)
+	other.Digest[0]++
+	if reply := checked(b.Vote(ctx, other, "shed"))(t); reply.GetStatus() != client.Refused || !strings.Contains(reply.GetReason(), "another motion") {
+		t.Errorf("a vote on another motion got %v", reply)
+	}
+	if reply := checked(b.Abstain(ctx, other))(t); reply.GetStatus() != client.Refused {
+		t.Errorf("abstaining on another motion got %v", reply)
+	}
+	other.Digest = nil
+	if reply := checked(b.Vote(ctx, other, "hold"))(t); reply.GetStatus() != client.Counted {
+		t.Errorf("a vote without a digest got %v", reply)
+	}
+}
+
+func TestAgentsThatWantSimilarAmountsGetTheMedianDespiteALiar(t *testing.T) {
+	mesh, ctx := startSquare(t), hosttest.Context(t)
+	for name, amount := range map[string]float64{"a": 35.2, "b": 41.6, "c": 50, "d": 9000} {
+		agent := mesh.Agent(name)
+		go func() {
+			for motion, err := range agent.Motions(ctx) {
+				if err == nil {
+					_, _ = agent.VoteAmount(ctx, motion, amount) // The tally shows what became of it.
+				}
+			}
+		}()
+	}
+	a, p := mesh.Agent("a"), &client.Proposal{Authority: "main", Id: "how much", Ordered: true, Options: checked(client.Steps(0, 200, 1))(t), ValidForMs: 60_000}
+	if _, err := a.Decide(ctx, p); err == nil || !strings.Contains(err.Error(), fmt.Sprint("at most ", mesh.Chain.Latest().Authorities[0].MaxSteps, " steps")) {
+		t.Errorf("201 steps got %v", err)
+	}
+	p.Options = p.GetOptions()[:101]
+	result := checked(a.Decide(ctx, p))(t)
+	if amount := result.GetAmount(); result.GetWinner() != "42" || amount.GetLow() != "42" || amount.GetHigh() != "42" {
+		t.Errorf("got %q, %v: %s", result.GetWinner(), amount, result.GetReason())
+	}
+	network := checked(verify.Open(mesh.Chain.Latest().NetworkID().String(), checked(a.Manifests(ctx))(t).GetManifests()...))(t)
+	outcome := checked(network.Outcome(result.GetEvidence()))(t)
+	if err := outcome.Allows("main", "42", time.Now()); err != nil || outcome.Ballots["d"] != "100" || !strings.Contains(outcome.Explain(time.Now()), `The amount is "42"`) {
+		t.Errorf("%v: %s", err, outcome.Explain(time.Now()))
+	}
+}
+
+func TestDecideGoesOnWhenItsHostRestartsWhileTheProposalWaits(t *testing.T) {
+	t.Parallel()
+	body := squareBody()
+	body.Authorities[0].Period, body.Authorities[0].Deadline = time.Second, time.Second
+	mesh, ctx := hosttest.Start(t, body), hosttest.Context(t)
+	mesh.AwaitReady(fourHosts...)
+	hosttest.KeepVoting(t, mesh.Agent("a"), mesh.Agent("b"), mesh.Agent("c"), mesh.Agent("d"))
+	a, p := mesh.Agent("a"), proposal("second")
+	p.ValidForMs = 60_000
+	checked(a.Propose(ctx, proposal("first")))(t)
+	checked(a.Propose(ctx, proposal("at the start of a slot")))(t)
+	decided := make(chan error)
+	go func() {
+		_, err := a.Decide(ctx, p)
+		decided <- err
+	}()
+	time.Sleep(200 * time.Millisecond)
+	mesh.Stop("a")
+	mesh.Start("a")
+	if err := <-decided; err != nil {
+		t.Fatal(err)
+	}
+	saved := 0
+	for _, slot := range checked(a.Slots(ctx, "main", 0, 60))(t) {
+		if slot.GetState() == client.Saved && slot.GetMotion().GetId() == "second" {
+			saved++
+		}
+	}
+	if saved != 1 {
+		t.Errorf("it was saved %d times", saved)
+	}
+}

@@ -1,0 +1,224 @@
+package api_test
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
+)
+
+// buggy is an agent on host a, beside the one that proposes and votes there.
+type buggy struct {
+	*testing.T
+	mesh       *hosttest.Mesh
+	conn       *client.Conn
+	credential string
+}
+
+func (b buggy) rpc() qmeshv1connect.AgentServiceClient {
+	return client.Service(b.conn, b.credential, qmeshv1connect.NewAgentServiceClient)
+}
+
+// begin writes the start of an HTTP/1.1 request on a connection of its own.
+func (b buggy) begin(request string) net.Conn {
+	conn := checked(new(net.Dialer).DialContext(b.Context(), "unix", b.mesh.Socket("a")))(b)
+	b.Cleanup(func() { _ = conn.Close() })
+	checked(io.WriteString(conn, strings.ReplaceAll(request, "TOKEN", b.credential)))(b)
+	return conn
+}
+
+func (b buggy) status(conn net.Conn) int {
+	_ = conn.SetDeadline(time.Now().Add(hosttest.Patience))
+	answer, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	if err != nil {
+		b.Fatal(err)
+	}
+	_ = answer.Body.Close()
+	return answer.StatusCode
+}
+
+func (b buggy) wantRefusal(err error, says string) {
+	b.Helper()
+	if connect.CodeOf(err) != connect.CodeResourceExhausted || !strings.Contains(err.Error(), says) {
+		b.Errorf("got %v, want a refusal that says %q", err, says)
+	}
+}
+
+func (b buggy) batch(count int, request func(*qmeshv1.Call)) *qmeshv1.Calls {
+	calls := &qmeshv1.Calls{}
+	for id := range uint64(count) {
+		call := &qmeshv1.Call{Id: id, Credential: b.credential}
+		request(call)
+		calls.Calls = append(calls.Calls, call)
+	}
+	return calls
+}
+
+// Each case leaves its abuse going while the host's other users are tried.
+var abuses = map[string]func(buggy){
+	"stale votes are slowed": func(b buggy) {
+		votes := b.batch(4096, func(c *qmeshv1.Call) {
+			c.Request = &qmeshv1.Call_Vote{Vote: &qmeshv1.VoteRequest{Authority: "main", Slot: 1, Option: "shed"}}
+		})
+		stream, began := b.rpc().Session(b.Context()), time.Now()
+		go func() {
+			for stream.Send(votes) == nil {
+				continue
+			}
+		}()
+		// A call is priced at 2 µs before any is timed, so 25 batches cost 0.2 s or more. Half of that is the burst.
+		for answered := 0; answered < 26*4096; {
+			answered += len(checked(stream.Receive())(b).GetReplies())
+		}
+		if took := time.Since(began); took < 400*time.Millisecond {
+			b.Errorf("they took only %v", took)
+		}
+	},
+	"sessions that are never read": func(b buggy) {
+		follows := b.batch(4096, func(c *qmeshv1.Call) {
+			c.Request = &qmeshv1.Call_Follow{Follow: &client.Interest{Results: true, Evidence: true, Authorities: []string{"main"}}}
+		})
+		for range 32 {
+			stream := b.rpc().Session(b.Context())
+			_ = stream.Send(nil) // Receive gives the cause of any error.
+			checked(stream.Receive())(b)
+			go func() { _ = stream.Send(follows) }()
+		}
+		conn, _ := b.mesh.Dial("a")
+		stream := client.Service(conn, b.credential, qmeshv1connect.NewAgentServiceClient).Session(b.Context())
+		_ = stream.Send(nil)
+		_, err := stream.Receive()
+		b.wantRefusal(err, "32 sessions")
+	},
+	"a batch of empty calls is counted first": func(b buggy) {
+		stream := b.rpc().Session(b.Context())
+		_ = stream.Send(&qmeshv1.Calls{Calls: slices.Repeat([]*qmeshv1.Call{{}}, 500_000)})
+		checked(stream.Receive())(b)
+		if _, err := stream.Receive(); err == nil || !strings.HasSuffix(err.Error(), "at most 4096 calls") {
+			b.Errorf("got %v", err)
+		}
+	},
+	"oversized JSON": func(b buggy) {
+		conn := b.begin("POST /qmesh.v1.AgentService/Propose HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer TOKEN\r\nContent-Type: application/json\r\nContent-Length: 3000000\r\n\r\n")
+		if status := b.status(conn); status != http.StatusTooManyRequests {
+			b.Errorf("with none of the body sent, the status is %d", status)
+		}
+	},
+	"requests that are never finished": func(b buggy) {
+		for range 3 {
+			conn := b.begin("POST /qmesh.v1.MailService/Send HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer TOKEN\r\nContent-Type: application/json\r\nContent-Length: 3000000\r\n\r\n")
+			checked(conn.Write(bytes.Repeat([]byte(" "), 2_900_000)))(b)
+		}
+		_, err := b.rpc().Propose(b.Context(), connect.NewRequest(&client.Proposal{Body: make([]byte, 8000)}))
+		b.wantRefusal(err, "bytes of unfinished calls")
+		checked(b.rpc().Vote(b.Context(), connect.NewRequest(&qmeshv1.VoteRequest{})))(b)
+	},
+	"calls that are never finished": func(b buggy) {
+		refusals := make(chan error, 600)
+		for range cap(refusals) {
+			go func() {
+				stream := client.Service(b.conn, b.credential, qmeshv1connect.NewMailServiceClient).Exchange(b.Context())
+				_ = stream.Send(nil)
+				_, err := stream.Receive()
+				refusals <- err
+			}()
+		}
+		b.wantRefusal(<-refusals, "512 calls in progress")
+	},
+	"connections that are leaked": func(b buggy) {
+		opened := 0
+		for range 150 {
+			conn := b.begin("GET /mail/exchange HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer TOKEN\r\nConnection: Upgrade\r\nUpgrade: qmesh-pipe/1\r\n\r\n")
+			if b.status(conn) == http.StatusSwitchingProtocols {
+				opened++
+			}
+		}
+		if opened != 128 {
+			b.Errorf("it holds %d connections", opened)
+		}
+	},
+	"connections without a credential": func(b buggy) {
+		first := b.begin("GET /")
+		for range 300 {
+			b.begin("GET /")
+		}
+		_ = first.SetDeadline(time.Now().Add(5 * time.Second)) // Sooner than its probation would end it.
+		if _, err := io.ReadAll(first); err != nil {
+			b.Errorf("the oldest is still open: %v", err)
+		}
+	},
+}
+
+func TestOneAgentUsesUpOnlyItsOwnShareAndTheOperatorStillGetsAnAnswer(t *testing.T) {
+	t.Parallel()
+	body := squareBody()
+	for name := range abuses {
+		body.Agents = append(body.Agents, manifest.Agent{Name: name})
+	}
+	mesh := hosttest.Start(t, body)
+	mesh.AwaitReady(fourHosts...)
+	keepQuorumVoting(t, mesh)
+	for name, abuse := range abuses {
+		t.Run(name, func(t *testing.T) {
+			conn, credential := mesh.Dial(name)
+			defer conn.Close()
+			abuse(buggy{t, mesh, conn, credential})
+			decide(t, mesh, name, 2)
+			if status, page := hosttest.HTTP(mesh.Socket("a"), http.MethodGet, "/readyz", mesh.Secrets[0].OperatorCredential(), ""); status != http.StatusOK {
+				t.Errorf("the operator got %d %s", status, page)
+			}
+		})
+	}
+}
+
+func TestProposalsOpenInOrderWithUrgentOnesFirstAndTheQueueIsBounded(t *testing.T) {
+	t.Parallel()
+	body := squareBody()
+	body.Authorities[0].Period = 100 * time.Millisecond
+	mesh := hosttest.Start(t, body)
+	mesh.AwaitReady(fourHosts...)
+	keepQuorumVoting(t, mesh)
+	conn, credential := mesh.Dial("a")
+	ctx, cancel := context.WithCancel(hosttest.Context(t))
+	defer cancel()
+	stream, calls := client.Service(conn, credential, qmeshv1connect.NewAgentServiceClient).Session(ctx), &qmeshv1.Calls{}
+	for id := range uint64(72) {
+		p := proposal(fmt.Sprint("motion ", id))
+		p.Urgent = id >= 70
+		calls.Calls = append(calls.Calls, &qmeshv1.Call{Id: id, Credential: credential, Request: &qmeshv1.Call_Propose{Propose: p}})
+	}
+	_ = stream.Send(calls) // Receive gives the cause of any error.
+	var opened, refused []uint64
+	for len(opened) < 12 {
+		for _, reply := range checked(stream.Receive())(t).GetReplies() {
+			if reply.GetPropose() != nil {
+				opened = append(opened, reply.GetId())
+			} else if reply.GetFailure().GetCode() == uint32(connect.CodeResourceExhausted) {
+				refused = append(refused, reply.GetId())
+			}
+		}
+	}
+	// The first few may open before the urgent ones have come.
+	urgent := slices.Index(opened, 70)
+	if urgent < 0 || urgent > 4 || opened[urgent+1] != 71 || !slices.Equal(slices.Delete(opened, urgent, urgent+2)[:10], []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}) {
+		t.Errorf("they opened in the order %v", opened)
+	}
+	if len(refused) == 0 || refused[0] < 64 {
+		t.Errorf("of 70 proposals, these were refused: %v", refused)
+	}
+}
