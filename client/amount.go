@@ -18,7 +18,7 @@ func Steps(first, last, step float64) ([]string, error) {
 	gaps := (last - first) / step
 	whole := math.Round(gaps)
 	switch {
-	case !(step > 0 && whole >= 1):
+	case step <= 0 || whole < 1 || math.IsNaN(whole):
 		return nil, fmt.Errorf("an amount rises by a positive step, which from %v to %v by %v does not", first, last, step)
 	case whole >= manifest.MaxSteps:
 		return nil, fmt.Errorf("from %v to %v by %v is over %d steps", first, last, step, manifest.MaxSteps)
@@ -46,7 +46,7 @@ func Nearest(m *Motion, amount float64) (option string, err error) {
 	last := math.Inf(-1)
 	for _, name := range m.GetOptions() {
 		value, err := strconv.ParseFloat(name, 64)
-		if err != nil || !(value > last) || math.IsInf(value, 0) {
+		if err != nil || value <= last || math.IsNaN(value) || math.IsInf(value, 0) {
 			return "", fmt.Errorf("the steps of motion %q are not rising numbers: it has %q", m.GetId(), name)
 		}
 		if amount > last/2+value/2 {

@@ -56,7 +56,12 @@ func (a *Agent) Decide(ctx context.Context, p *Proposal) (*Result, error) {
 			return nil, errors.Join(ErrUncertain, err)
 		}
 		if result != nil {
-			return result, InForce(result, time.Now())
+			// A new round is judged by the clock of the host that timed it.
+			now := result.GetLearned().AsTime()
+			if t.repeated {
+				now = time.Now()
+			}
+			return result, InForce(result, now)
 		}
 	}
 }
@@ -69,6 +74,7 @@ type attempt struct {
 	first, last uint64
 	// quietFor is how long to wait for an event before the slots are read.
 	quietFor time.Duration
+	repeated bool
 }
 
 func (a *Agent) attempt(ctx context.Context, p *Proposal) (*attempt, error) {
@@ -78,9 +84,9 @@ func (a *Agent) attempt(ctx context.Context, p *Proposal) (*attempt, error) {
 	}
 	opening, err := a.Propose(ctx, p)
 	if err == nil {
-		t := &attempt{Proposal: p, agent: a, first: opening.GetSlot(), last: opening.GetSlot()}
+		t := &attempt{Proposal: p, agent: a, first: opening.GetSlot(), last: opening.GetSlot(), repeated: opening.GetRepeated()}
 		// A repeated id is answered with its earlier round, whose event may be gone.
-		if !opening.GetRepeated() {
+		if !t.repeated {
 			t.quietFor = min(time.Until(opening.GetDeadline().AsTime()), time.Minute)
 		}
 		return t, nil

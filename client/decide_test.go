@@ -27,8 +27,8 @@ type answer struct {
 	slot    uint64
 	results []*client.Result
 	// present is the host's slot from then on. Slots before it that have no result read as empty, unless unknown is set.
-	present uint64
-	unknown bool
+	present           uint64
+	unknown, repeated bool
 }
 
 // scriptedHost answers the n-th proposal by the n-th line of its script, and crashes on any vote.
@@ -90,7 +90,7 @@ func (h *scriptedHost) Session(_ context.Context, stream *connect.BidiStream[qme
 				if line.slot == 0 {
 					return errors.New("crash")
 				}
-				replies = append(replies, &qmeshv1.Reply{Id: call.GetId(), Response: &qmeshv1.Reply_Propose{Propose: &client.Opening{Slot: line.slot, Deadline: timestamppb.Now()}}})
+				replies = append(replies, &qmeshv1.Reply{Id: call.GetId(), Response: &qmeshv1.Reply_Propose{Propose: &client.Opening{Slot: line.slot, Deadline: timestamppb.Now(), Repeated: line.repeated}}})
 			}
 		}
 		if events := (&client.Events{}); follow != 0 {
@@ -189,8 +189,10 @@ func TestDecideSaysSoWhenItsTallyIsNotInForce(t *testing.T) {
 	expired, early, skewed := in(5, client.Saved, "m"), in(5, client.Saved, "m"), in(5, client.Saved, "m")
 	expired.Expires = timestamppb.New(time.Now().Add(-time.Second))
 	early.InForceFrom, skewed.InForceFrom = timestamppb.New(time.Now().Add(time.Minute)), timestamppb.Now()
-	for result, want := range map[*client.Result]error{expired: client.ErrNotInForce, early: client.ErrNotInForce, skewed: nil} {
-		_, agent := startScripted(t, opens(5, result))
+	late := in(5, client.Saved, "m")
+	late.Learned = timestamppb.New(time.Now().Add(2 * time.Hour))
+	for result, want := range map[*client.Result]error{late: client.ErrNotInForce, expired: client.ErrNotInForce, early: client.ErrNotInForce, skewed: nil} {
+		_, agent := startScripted(t, answer{slot: 5, results: []*client.Result{result}, repeated: result != late})
 		got, err := agent.Decide(t.Context(), &client.Proposal{Authority: "main", Id: "m"})
 		if got.GetSlot() != 5 || !errors.Is(err, want) {
 			t.Errorf("%v gave %v, %v", result, got, err)

@@ -11,7 +11,23 @@ import (
 )
 
 func (w *world) question() tally.Question {
-	return tally.Question{ID: fmt.Sprintf("%x", w.Rand.Uint32()), Options: []string{"yes", "no"}}
+	q := tally.Question{ID: fmt.Sprintf("%x", w.Rand.Uint32()), Options: []string{"yes", "no"}}
+	if w.oneIn(4) {
+		q.Ordered, q.Options = true, nil
+		for step := range pick(w.Rand, 5, 40) {
+			q.Options = append(q.Options, fmt.Sprint(step))
+		}
+	}
+	return q
+}
+
+// choose has agents want much the same amount, around a step at which the high digit changes.
+func (w *world) choose(m *tally.Motion) int {
+	if !m.Ordered {
+		return pick(w.Rand, 0, 0, 0, 1, 1, tally.Abstain)
+	}
+	most := min(tally.MaxOptions, len(m.Options)-2)
+	return pick(w.Rand, most-1, most-1, most, most, most, most+1, 0, tally.Abstain)
 }
 
 // vote gives a host agents on the plain API: a vote names its slot and not its motion, and may come after
@@ -24,7 +40,7 @@ func (w *world) vote(n *node.Node) {
 			if w.stormy && w.oneIn(12) {
 				continue
 			}
-			choice, thought := pick(w.Rand, 0, 0, 0, 1, 1, tally.Abstain), w.upTo(10*time.Millisecond)
+			choice, thought := w.choose(open.Motion), w.upTo(10*time.Millisecond)
 			if w.stormy && w.oneIn(12) {
 				thought = w.upTo(400 * time.Millisecond)
 			}

@@ -68,12 +68,47 @@ func (w *world) watch(n *node.Node) {
 
 // choices reads each agent's vote from a tally.
 func choices(b *book, v *tally.Value, visit func(agent manifest.AgentID, choice int)) {
-	agents := b.SeatAgents()
-	for _, sum := range v.Tally.Sums {
-		for seat := range sum.Seats.All() {
-			visit(agents[seat], sum.Choice)
+	for seat, agent := range b.SeatAgents() {
+		choice, counted := 0, false
+		for _, sum := range v.Tally.Sums {
+			switch {
+			case !sum.Seats.Has(seat):
+			case sum.Choice >= tally.MaxOptions:
+				choice += (sum.Choice - tally.MaxOptions) * tally.MaxOptions
+			default:
+				choice, counted = choice+sum.Choice, true
+			}
+		}
+		if counted {
+			visit(agent, choice)
 		}
 	}
+}
+
+// winnerOf works out a tally's winner the slow way.
+func winnerOf(b *book, v *tally.Value) int {
+	var cast []int
+	votes, all := map[int]int{}, len(b.Voters)
+	choices(b, v, func(_ manifest.AgentID, choice int) {
+		if choice != tally.Abstain {
+			cast = append(cast, choice)
+			votes[choice]++
+		}
+	})
+	// median adds a vote for one step by each agent that cast none, or with count 0 adds nothing.
+	median := func(step, count int) int {
+		sorted := slices.Sorted(slices.Values(slices.Concat(cast, slices.Repeat([]int{step}, count))))
+		return sorted[(len(sorted)-1)/2]
+	}
+	if !v.Motion.Ordered {
+		at := slices.IndexFunc(cast, func(choice int) bool { return votes[choice] > all*b.WinPermille/1000 })
+		if at >= 0 {
+			return cast[at]
+		}
+	} else if 3*len(cast) > 2*all && median(manifest.MaxSteps, all-len(cast))-median(0, all-len(cast)) <= b.Tolerance {
+		return median(0, 0)
+	}
+	return tally.Undecided
 }
 
 // counted returns the hosts whose agents a tally counts.
@@ -218,12 +253,7 @@ func (o *outcomes) checkWinner(env *core.Env, r round.Result) {
 	if r.Record == nil {
 		o.w.broke("T1", "host %d says that slot %d is saved, and has no record", env.Self, r.Slot)
 	}
-	b, winner := o.w.ledger.book(r.Record.Slot), tally.Undecided
-	for _, sum := range r.Record.Tally.Sums {
-		if sum.Choice != tally.Abstain && sum.Seats.Count() > len(b.Voters)*b.WinPermille/1000 {
-			winner = sum.Choice
-		}
-	}
+	winner := winnerOf(o.w.ledger.book(r.Record.Slot), &r.Record.Value)
 	if r.Count.Winner != winner {
 		o.w.broke("T1", "host %d says that option %d won slot %d, and the votes say %d", env.Self, r.Count.Winner, r.Slot, winner)
 	}
