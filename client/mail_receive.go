@@ -102,6 +102,7 @@ type inStream struct {
 	inKey
 	sender              *inSender
 	confirmed, received mark.Mark
+	life                uint64
 	due                 bool
 }
 
@@ -117,7 +118,7 @@ func newInbox(cursor []byte) (inbox, error) {
 	for _, p := range stored.GetCursor() {
 		s := in.stream(p.GetFrom(), p.GetSession())
 		s.confirmed = mark.Of(p)
-		s.received = s.confirmed
+		s.received, s.life = s.confirmed, p.GetLife()
 	}
 	return in, nil
 }
@@ -139,7 +140,7 @@ func (in *inbox) cursor() []*qmeshv1.Position {
 	cursor := make([]*qmeshv1.Position, 0, len(in.streams))
 	for _, s := range in.streams {
 		if s.confirmed.Sequence > 0 {
-			cursor = append(cursor, s.confirmed.Position(s.from, s.session))
+			cursor = append(cursor, s.confirmed.Position(s.from, s.session, s.life))
 		}
 	}
 	return cursor
@@ -153,6 +154,7 @@ func (in *inbox) accept(update *qmeshv1.ExchangeResponse) bool {
 	}
 	for _, d := range update.GetDeliveries() {
 		s := in.stream(d.GetFrom(), d.GetSession())
+		s.life = max(s.life, d.GetLife())
 		if last := d.GetFirst() + d.GetGap() - 1; d.GetGap() > 0 && last > s.received.Sequence {
 			gap := min(d.GetGap(), last-s.received.Sequence)
 			s.received = s.received.Miss(last)
@@ -212,7 +214,7 @@ func (in *inbox) confirm(message Message) {
 func (in *inbox) takeConfirms() (positions []*qmeshv1.Position, messages int) {
 	for _, s := range in.due {
 		s.due = false
-		positions = append(positions, s.confirmed.Position(s.from, s.session))
+		positions = append(positions, s.confirmed.Position(s.from, s.session, s.life))
 	}
 	messages = in.confirms
 	in.due, in.confirms = in.due[:0], 0

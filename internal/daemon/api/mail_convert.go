@@ -49,7 +49,7 @@ func readCursor(m *manifest.Manifest, to mailbox.AgentID, given []*qmeshv1.Posit
 			unknown = append(unknown, p)
 			continue
 		}
-		cursor = append(cursor, mailbox.Position{Stream: mailbox.Stream{From: from, To: to, Session: p.GetSession()}, Mark: mark.Of(p)})
+		cursor = append(cursor, mailbox.Position{Stream: mailbox.Stream{From: from, To: to, Session: p.GetSession()}, Mark: mark.Of(p), Life: p.GetLife()})
 	}
 	return cursor, unknown
 }
@@ -57,7 +57,7 @@ func readCursor(m *manifest.Manifest, to mailbox.AgentID, given []*qmeshv1.Posit
 func writeCursor(m *manifest.Manifest, cursor []mailbox.Position) []*qmeshv1.Position {
 	positions := make([]*qmeshv1.Position, len(cursor))
 	for i, p := range cursor {
-		positions[i] = p.Position(agentName(m, p.From), p.Session)
+		positions[i] = p.Position(agentName(m, p.From), p.Session, p.Life)
 	}
 	return positions
 }
@@ -65,7 +65,7 @@ func writeCursor(m *manifest.Manifest, cursor []mailbox.Position) []*qmeshv1.Pos
 func writeDeliveries(m *manifest.Manifest, deliveries []mailbox.Delivery) []*qmeshv1.Delivery {
 	return writeEach(deliveries, func(d *mailbox.Delivery, out *qmeshv1.Delivery) {
 		out.From, out.Session, out.First, out.Gap = agentName(m, d.From), d.Session, d.First, d.Gap
-		out.Payloads = d.Payloads.Unpack()
+		out.Payloads, out.Life = d.Payloads.Unpack(), d.Life
 	})
 }
 

@@ -89,6 +89,20 @@ func TestRestoredMessageDoesNotFollowALaterOne(t *testing.T) {
 	awaitReceipt(t, a, 1, "UNDELIVERABLE")
 }
 
+func TestRestoredMessageDoesNotFollowALaterOneBetweenAgentsOfOneHost(t *testing.T) {
+	mesh, _, b := startMailPair(t)
+	b("Send", batchForB(1, 1, "open", "600s"))
+	restore := mesh.Backup("b")
+	mesh.Stop("b")
+	mesh.Wipe("b")
+	mesh.Start("b")
+	b("Send", batchForB(2, 1, "close", "600s"))
+	answer := b("Receive", `{}`)
+	wantInAnswer(t, answer, encoded("close"))
+	restore()
+	wantInAnswer(t, b("Receive", "{"+cursorIn(t, answer)+"}"), `"session":"1","first":"1","payloads":[],"gap":"1"`)
+}
+
 func TestReceiverGetsAGapForWhatExpiredWhileItsHostWasDown(t *testing.T) {
 	mesh, a, b := startMailPair(t)
 	mesh.AwaitReady("a", "b")

@@ -414,7 +414,9 @@ type Delivery struct {
 	First    uint64                 `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
 	Payloads [][]byte               `protobuf:"bytes,4,rep,name=payloads,proto3" json:"payloads,omitempty"`
 	// If not 0, there are no payloads: this many messages, from `first` on, will never come.
-	Gap           uint64 `protobuf:"varint,5,opt,name=gap,proto3" json:"gap,omitempty"`
+	Gap uint64 `protobuf:"varint,5,opt,name=gap,proto3" json:"gap,omitempty"`
+	// For the position after these messages.
+	Life          uint64 `protobuf:"varint,6,opt,name=life,proto3" json:"life,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,6 +486,13 @@ func (x *Delivery) GetGap() uint64 {
 	return 0
 }
 
+func (x *Delivery) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
 // Position is a receiver's place in one stream. A cursor is a list of them.
 type Position struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -492,7 +501,10 @@ type Position struct {
 	// The receiver has dealt with everything up to this number.
 	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Ranges that cover every gap up to there. The oldest may be joined, to keep the list short.
-	Gaps          []*Gap `protobuf:"bytes,4,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	Gaps []*Gap `protobuf:"bytes,4,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// The highest `life` of the stream's deliveries. With it, a message from a restored disk cannot
+	// follow one of a later session, even if the receiver's host has lost its disk too.
+	Life          uint64 `protobuf:"varint,5,opt,name=life,proto3" json:"life,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,6 +565,13 @@ func (x *Position) GetGaps() []*Gap {
 		return x.Gaps
 	}
 	return nil
+}
+
+func (x *Position) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
 }
 
 // Gap is the messages `first` to `last`, which the receiver may not have had.
@@ -948,18 +967,20 @@ const file_qmesh_v1_mail_proto_rawDesc = "" +
 	"\breceipts\x18\x01 \x03(\v2\x11.qmesh.v1.ReceiptR\breceipts\">\n" +
 	"\x12GetReceiptsRequest\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x18\n" +
-	"\asession\x18\x02 \x01(\x04R\asession\"|\n" +
+	"\asession\x18\x02 \x01(\x04R\asession\"\x90\x01\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x1a\n" +
 	"\bpayloads\x18\x04 \x03(\fR\bpayloads\x12\x10\n" +
-	"\x03gap\x18\x05 \x01(\x04R\x03gap\"w\n" +
+	"\x03gap\x18\x05 \x01(\x04R\x03gap\x12\x12\n" +
+	"\x04life\x18\x06 \x01(\x04R\x04life\"\x8b\x01\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12!\n" +
-	"\x04gaps\x18\x04 \x03(\v2\r.qmesh.v1.GapR\x04gaps\"/\n" +
+	"\x04gaps\x18\x04 \x03(\v2\r.qmesh.v1.GapR\x04gaps\x12\x12\n" +
+	"\x04life\x18\x05 \x01(\x04R\x04life\"/\n" +
 	"\x03Gap\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"k\n" +

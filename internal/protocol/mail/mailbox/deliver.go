@@ -74,7 +74,7 @@ func (p *Port) Receive() {
 	}
 	for _, lane := range b.lanes {
 		for _, s := range lane.streams {
-			s.handed, s.gapDue = s.consumed, false
+			s.handed, s.handedLife, s.gapDue = s.consumed, 0, false
 			lane.waiting = append(lane.waiting, s.runs...)
 			if s.have > s.consumed.Sequence {
 				s.noteGap()
@@ -105,7 +105,7 @@ func (p *Port) Cursor() []Position {
 	for _, lane := range p.m.box(p.agent).lanes {
 		for _, s := range lane.streams {
 			if s.listed && s.handed.Sequence > 0 {
-				cursor = append(cursor, Position{s.Stream, s.handed})
+				cursor = append(cursor, Position{s.Stream, s.handed, max(s.handedLife, s.passed.life)})
 			}
 		}
 	}
@@ -153,8 +153,8 @@ func (p *Port) deliverRun(lane *inLane, now time.Duration) (bytes int) {
 	}
 	s := r.stream
 	p.deliverGap(s, r.first-1)
-	p.update.Deliveries = append(p.update.Deliveries, Delivery{Stream: s.Stream, First: r.first, Payloads: r.payloads})
-	r.handed, s.handed.Sequence = true, r.last()
+	p.update.Deliveries = append(p.update.Deliveries, Delivery{Stream: s.Stream, First: r.first, Payloads: r.payloads, Life: r.life})
+	r.handed, s.handed.Sequence, s.handedLife = true, r.last(), r.life
 	lane.window.bytes += r.size
 	lane.window.messages += r.payloads.count
 	return r.size

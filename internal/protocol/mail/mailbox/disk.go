@@ -310,7 +310,7 @@ func (m *Mailbox) restoreInRun(key, r *wire.Reader) bool {
 		return true
 	}
 	stored.trim(s.have)
-	m.hold(s, &inRun{run: stored, key: sender, owner: m.ownerOf(stream)})
+	m.hold(s, &inRun{run: stored, key: sender, owner: m.ownerOf(stream), restored: true})
 	s.synced = s.have
 	return true
 }

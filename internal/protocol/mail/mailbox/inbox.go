@@ -64,6 +64,7 @@ type inStream struct {
 	runs         []*inRun
 	consumed     Mark
 	handed       Mark // to the present reader
+	handedLife   uint64
 	// dropped is the highest number that this host has had and let go unconfirmed. The agent is owed a gap for it, restart or not.
 	dropped uint64
 	// Those up to missing are gone, but their sender's host may send them again. At missingUntil they become a gap.
@@ -83,9 +84,10 @@ type inRun struct {
 	run
 	stream *inStream
 	// key is that of the host that sent it, and owner pays for it.
-	key    keys.Public
-	owner  *account
-	handed bool
+	key   keys.Public
+	owner *account
+	// restored says that it was read from the disk.
+	handed, restored bool
 }
 
 // takeRun takes a run from the sender's host, with what that host knows to be consumed.
@@ -104,7 +106,7 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r run) bool {
 	s.setListed(true)
 	s.listUntil = max(s.listUntil, m.age(r.deadline)+markMargin)
 	key, now := m.env.Manifest().Hosts[p.channel.Host].Key, m.env.Now()
-	if r.payloads.count == 0 || r.deadline <= now || s.lane.order.overtaken(s, place{key, r.life}) {
+	if r.payloads.count == 0 || r.deadline <= now || s.lane.order.overtaken(s, place{key, r.life}, p.channel.Life()) {
 		m.drop(s, r.last())
 		return true
 	}
@@ -214,6 +216,9 @@ func (m *Mailbox) Confirm(cursor []Position) (err error) {
 			continue
 		}
 		m.confirm(s, position.Through(min(position.Sequence, MaxSequence+MaxMessages)))
+		if position.Life > s.passed.life {
+			m.learnPlace(s, place{m.keyOf(s.From), position.Life})
+		}
 		if !s.listed {
 			m.dropFromCursor(s)
 		}

@@ -1,6 +1,10 @@
 package mailbox
 
-import "github.com/quarantine-mesh/qmesh/internal/format/keys"
+import (
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+)
 
 // place says which life of a sender's host took a run: the host's key, and the number of the incarnation.
 // A host sends a pair's runs in the order in which it took them. So only a restored disk can send a run after
@@ -21,7 +25,11 @@ type order struct {
 }
 
 // overtaken reports whether a run comes too late, because another session's from a later life has come before it.
-func (o *order) overtaken(s *inStream, at place) bool {
+// A life beyond the present one of the sender's host was not its own: a cursor has kept it from an earlier key.
+func (o *order) overtaken(s *inStream, at place, present uint64) bool {
+	if o.newest.life > present {
+		*o = order{}
+	}
 	if at.key != o.newest.key {
 		return false
 	}
@@ -47,3 +55,23 @@ func (o *order) note(s *inStream, at place) {
 
 // restsOn reports whether the order is rebuilt from s after a restart.
 func (o *order) restsOn(s *inStream) bool { return s == o.first || s == o.second }
+
+// learnPlace takes from an agent's cursor what this host's disk has forgotten, and drops the runs that it shows to be too late.
+func (m *Mailbox) learnPlace(s *inStream, at place) {
+	s.passed = at
+	s.lane.order.note(s, at)
+	m.saveIn(s)
+	if s.lane.held.runs == 0 {
+		return
+	}
+	for _, other := range s.lane.streams {
+		other.runs = slices.DeleteFunc(other.runs, func(r *inRun) bool {
+			if other == s || r.handed || !r.restored || r.life >= at.life {
+				return false
+			}
+			m.releaseIn(r)
+			m.drop(other, r.last())
+			return true
+		})
+	}
+}

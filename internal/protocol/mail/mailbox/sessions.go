@@ -119,6 +119,9 @@ func (s *inStream) finished() bool { return max(s.have, s.missing) <= s.consumed
 // unlistIfOver takes a session out of its receiver's cursor, which from then on the two hosts' marks replace.
 func (m *Mailbox) unlistIfOver(s *inStream, needed bool) {
 	lane := s.lane
+	if lane.order.restsOn(s) {
+		return
+	}
 	crowded := lane.listed > m.Limits.crowdedListed() || !m.Limits.mayList(lane)
 	switch over := s.listUntil <= m.age(m.env.Now()); {
 	case over && (needed || crowded || lane.listed > m.Limits.idleListed()):

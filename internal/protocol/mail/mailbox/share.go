@@ -37,7 +37,7 @@ func (l Limits) cursorEntries() int { return 32 * l.Kept }
 
 // mayList reports whether a pair may have another session listed: as many as the budget has left, and a few in any case.
 func (l Limits) mayList(lane *inLane) bool {
-	return lane.listed <= l.Kept/16 || lane.listed < l.cursorEntries()-lane.box.listed
+	return lane.listed <= 2+l.Kept/16 || lane.listed < l.cursorEntries()-lane.box.listed
 }
 
 const (

@@ -154,6 +154,8 @@ type Delivery struct {
 	First    uint64
 	Payloads Payloads
 	Gap      uint64
+	// Life is for the Position after these messages.
+	Life uint64
 }
 
 // Mark is how far a receiver has come in a stream.
@@ -163,6 +165,8 @@ type Mark = mark.Mark
 type Position struct {
 	Stream
 	Mark
+	// Life is the highest of the stream's deliveries. It keeps the sender's sessions in order if the receiver's host loses its disk.
+	Life uint64
 }
 
 // Update is what a Port is told at one time.

@@ -15,8 +15,8 @@ func Of(p *qmeshv1.Position) Mark {
 }
 
 // Position returns m as one entry of an agent's cursor.
-func (m Mark) Position(from string, session uint64) *qmeshv1.Position {
-	p := &qmeshv1.Position{From: from, Session: session, Sequence: m.Sequence}
+func (m Mark) Position(from string, session, life uint64) *qmeshv1.Position {
+	p := &qmeshv1.Position{From: from, Session: session, Sequence: m.Sequence, Life: life}
 	for _, gap := range m.Gaps {
 		p.Gaps = append(p.Gaps, &qmeshv1.Gap{First: gap.First, Last: gap.Last})
 	}
