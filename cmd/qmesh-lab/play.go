@@ -1,7 +1,7 @@
 package main
 
 import (
-	"log/slog"
+	"io"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
@@ -28,9 +28,9 @@ It sends no messages. With one build, a scenario always gives the same run. The 
 			if err != nil {
 				return err
 			}
-			var log slog.Handler
+			var log io.Writer
 			if showLog {
-				log = slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelDebug})
+				log = cmd.ErrOrStderr()
 			}
 			debug.SetGCPercent(200)
 			p, result, err := play.Run(cmd.Context(), s, cmd.ErrOrStderr(), log)

@@ -14,10 +14,10 @@ func rogueAuthority(t *testing.T, do, more string) *story {
 	return newStory(t, smallMesh+event("0s", do, "count = 1\npick = \"authorities\"\n")+more)
 }
 
-// propose records that one of the first authority's hosts asked for a round.
-func (s *story) propose(r *told, position int) {
+// propose records that one of the first authority's hosts asked for a round ahead of time, and what it was told.
+func (s *story) propose(r *told, position int, refusal string) {
 	s.recorder.Update(func(record *history.Record) {
-		record.Proposals = append(record.Proposals, history.Proposal{Round: r.Round, Slot: r.tally.Slot.Number, Host: s.plan.Authorities[0].Hosts[position], At: r.opens})
+		record.Proposals = append(record.Proposals, history.Proposal{Round: r.Round, Slot: r.tally.Slot.Number, Host: s.plan.Authorities[0].Hosts[position], At: r.opens - second, Error: refusal})
 	})
 }
 
@@ -37,7 +37,7 @@ func TestStandbyMustGetASlotWithinTwoTurns(t *testing.T) {
 		s := rogueAuthority(t, "censor-ballots", "")
 		s.doctor = func(r *told) {
 			if r.Number > 0 {
-				s.propose(r, 1)
+				s.propose(r, 1, "")
 			}
 			if r.Number == savedRound {
 				r.tally.Verdict.Motion.Opener = s.plan.Authorities[0].Hosts[1]
@@ -50,14 +50,20 @@ func TestStandbyMustGetASlotWithinTwoTurns(t *testing.T) {
 }
 
 func TestOnlyTheTurnsThatAStandbyAskedForAreNotOwed(t *testing.T) {
-	// Slot 1003, of round 3, is the first standby's. Slot 1004 goes on to the acting host, and 1005 is its own.
-	for _, proposed := range []int{2, 3} {
-		s := newStory(t, smallMesh)
-		s.onRound(proposed, func(r *told) { s.propose(r, 1) })
-		// Having proposed round 3 itself, the standby owes that, and may have claimed its next turn as well.
-		r := s.judge()
-		if s.want(r, nil, figures{"rounds.owed": 9}); r.Rounds[3].Owed != (proposed == 3) {
-			t.Errorf("the standby proposed round %d; round 3 is owed: %v", proposed, r.Rounds[3].Owed)
+	for name, c := range map[string]struct {
+		refusal, events string
+		notOwed         []int
+	}{
+		"a healthy standby owes the round that it asked for": {"", "", nil},
+		"one that is recovering does not":                    {"", event("0s", "pause", "hosts = [\"10\"]\nfor = \"1s\""), []int{3}},
+		"a refused one may have claimed the next two":        {"busy", "", []int{4, 5}},
+	} {
+		s := newStory(t, smallMesh+c.events)
+		s.onRound(3, func(r *told) { s.propose(r, slices.Index(s.plan.Authorities[0].Hosts, s.host("10")), c.refusal) })
+		for number, round := range s.judge().Rounds {
+			if round.Owed == slices.Contains(c.notOwed, number) {
+				t.Errorf("%s: round %d is owed: %v", name, number, round.Owed)
+			}
 		}
 	}
 }

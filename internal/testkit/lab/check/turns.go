@@ -13,46 +13,57 @@ import (
 type requests struct {
 	// firstSlot is the mesh's number for the slot of round 0.
 	firstSlot uint64
-	proposed  map[proposal]bool
+	proposed  map[proposal]history.Proposal
 }
 
 type proposal struct{ host, round int }
 
 func (j *judge) noteRequests() {
 	for range j.plan.Authorities {
-		j.requests = append(j.requests, requests{proposed: map[proposal]bool{}})
+		j.requests = append(j.requests, requests{proposed: map[proposal]history.Proposal{}})
 	}
 	for _, p := range j.record.Proposals {
 		r := &j.requests[p.Round.Authority]
-		r.firstSlot, r.proposed[proposal{p.Host, p.Round.Number}] = p.Slot-uint64(p.Round.Number), true
+		r.firstSlot, r.proposed[proposal{p.Host, p.Round.Number}] = p.Slot-uint64(p.Round.Number), p
 	}
 }
 
-// turnOf returns the host whose turn a round's slot is. The slot's number names its owner among the
-// authority's hosts. It goes to the first host, from the owner on, that is acting or has asked for it.
+func (j *judge) proposed(host int, round plan.Round) bool {
+	_, ok := j.requests[round.Authority].proposed[proposal{host, round.Number}]
+	return ok
+}
+
+// turnOf returns the host whose turn a round's slot is. The slot's number names its owner among the authority's
+// hosts. It goes to the first host, from the owner on, that has asked for it, or else to the acting host.
 func (j *judge) turnOf(round plan.Round, acting int) int {
 	hosts, slot := j.plan.Authorities[round.Authority].Hosts, j.requests[round.Authority].firstSlot+uint64(round.Number)
 	for i := range uint64(len(hosts)) {
-		if host := hosts[(slot+i)%uint64(len(hosts))]; host == acting || j.asked(host, round) {
+		if host := hosts[(slot+i)%uint64(len(hosts))]; j.asked(host, round, host == acting) {
 			return host
 		}
 	}
 	return acting
 }
 
-// asked reports whether a host wanted slots in the turn of the rota before this round, and was still entitled to them.
-// The first proposal to be saved is the last that it waits with, but its claims are out by then.
-func (j *judge) asked(host int, round plan.Round) bool {
-	turn, opens := len(j.plan.Authorities[round.Authority].Hosts), j.plan.Opens(round)
+// claimLead is how many slots on a host may claim one for a proposer that it has had to refuse.
+const claimLead = 2
+
+// asked reports whether a host that was entitled to a round's slot asked for it: by proposing the round ahead of
+// time, or by squatting. A standby also asks when it has just refused a proposal, whose proposer may come again.
+func (j *judge) asked(host int, round plan.Round, acting bool) bool {
+	opens, proposed := j.plan.Opens(round), j.requests[round.Authority].proposed
 	if c := j.proved[host]; c != nil && c.holders[0].At+settleTime < opens && j.truth.nextReadmission(host, c.holders[0].At) > opens {
 		return false
 	}
-	for number := round.Number - turn; number <= round.Number; number++ {
-		if j.requests[round.Authority].proposed[proposal{host, number}] {
+	if p, ok := proposed[proposal{host, round.Number}]; ok && p.At < opens {
+		return true
+	}
+	for number := round.Number - claimLead; number < round.Number && !acting; number++ {
+		if proposed[proposal{host, number}].Error != "" {
 			return true
 		}
 	}
-	since := opens - time.Duration(turn)*j.plan.Scenario.Voting.Period
+	since := opens - time.Duration(2*len(j.plan.Authorities[round.Authority].Hosts))*j.plan.Scenario.Voting.Period
 	return slices.ContainsFunc(j.truth.effects, func(e history.Effect) bool {
 		return j.truth.event(e).Do == scenario.Squat && slices.Contains(e.Hosts, host) && spans{{e.From, e.Until}}.touch(since, opens)
 	})
@@ -85,7 +96,7 @@ func (j *judge) waitedInVain(host int, rounds []Round, number int) bool {
 	}
 	inFlight := int((voting.Deadline + voting.Period - 1) / voting.Period)
 	neglected := !slices.ContainsFunc(rounds[max(0, number-inFlight):number+1], func(r Round) bool { return r.savedIn != nil })
-	if !neglected && !j.requests[round.Authority].proposed[proposal{host, number}] {
+	if !neglected && !j.proposed(host, round.Round) {
 		return false
 	}
 	_, winnable := j.winnable(round.Round, host)

@@ -48,8 +48,8 @@ type play struct {
 	sighted map[voting.Sighting]bool
 }
 
-// Run plays a scenario, less its messages. It tells progress of each event, and gives the hosts' logs to log, unless that is nil.
-func Run(ctx context.Context, s *scenario.Scenario, progress io.Writer, log slog.Handler) (*plan.Plan, *check.Result, error) {
+// Run plays a scenario, less its messages. It tells progress of each event, and writes the hosts' logs to log, unless that is nil.
+func Run(ctx context.Context, s *scenario.Scenario, progress, log io.Writer) (*plan.Plan, *check.Result, error) {
 	quiet := *s
 	quiet.Traffic = nil
 	p := newPlay(plan.New(&quiet), progress, log)
@@ -69,14 +69,14 @@ func Run(ctx context.Context, s *scenario.Scenario, progress io.Writer, log slog
 	return p.plan, result, nil
 }
 
-func newPlay(planned *plan.Plan, progress io.Writer, log slog.Handler) *play {
+func newPlay(planned *plan.Plan, progress, log io.Writer) *play {
 	s := planned.Scenario
 	p := &play{plan: planned, evidence: newEvidence(), votes: map[plan.Round][]plan.Vote{}, sighted: map[voting.Sighting]bool{}}
 	p.zero = startTime + s.Warmup + s.Voting.Period
 	p.zero -= time.Duration(sim.Epoch.Add(p.zero).UnixNano()) % s.Voting.Period
 	p.recorder = history.NewRecorder(planned, history.Machine{Count: 1, Cores: 1, Hosts: planned.Graph.BFS(0).Order})
 	p.mesh = sim.New(sim.Options{
-		Body: run.Body(planned, slices.Repeat([]string{"sim:0"}, len(planned.Hosts))), Seed: uint64(s.Seed), Log: log, Stopped: true,
+		Body: run.Body(planned, slices.Repeat([]string{"sim:0"}, len(planned.Hosts))), Seed: uint64(s.Seed), Log: p.handler(log), Stopped: true,
 	})
 	for host := range planned.Hosts {
 		p.members = append(p.members, &member{play: p, host: host, main: &machine{Host: p.mesh.Hosts[host]}})
@@ -94,6 +94,19 @@ func newPlay(planned *plan.Plan, progress io.Writer, log slog.Handler) *play {
 		Announce: func(what string) { _, _ = fmt.Fprintf(progress, "%6.1f s  %s\n", p.now().Seconds(), what) },
 	})
 	return p
+}
+
+// handler gives each line of the log the run's time.
+func (p *play) handler(log io.Writer) slog.Handler {
+	if log == nil {
+		return nil
+	}
+	return slog.NewTextHandler(log, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+		if a.Key == slog.TimeKey {
+			a.Value = slog.DurationValue(p.now())
+		}
+		return a
+	}})
 }
 
 func (p *play) now() history.Time { return p.mesh.Now() - p.zero }
