@@ -91,7 +91,7 @@ func resultMessage(n *node.Node, r *round.Result, evidence bool) *qmeshv1.Result
 		}
 	}
 	if evidence && r.Record != nil {
-		message.Evidence = r.Record.Encode()
+		message.Evidence = n.Rounds.Evidence(r.Record)
 	}
 	return message
 }

@@ -102,6 +102,7 @@ func (s agentService) Export(ctx context.Context, r *connect.Request[qmeshv1.Exp
 		bundle := &qmeshv1.Bundle{}
 		chain = n.Env.Chain
 		if r.Msg.GetWhat() == nil {
+			bundle.Boundaries = n.Rounds.Boundaries()
 			return bundle, nil
 		}
 		if _, err := findHost(n.Env.Manifest(), r.Msg.GetHost()); err != nil {
@@ -131,7 +132,7 @@ func (s agentService) exportRound(ctx context.Context, wanted *qmeshv1.GetResult
 			return nil, refuse(connect.CodeFailedPrecondition, "slot %d has no certified outcome to export: it is %v (%s)", result.Slot, result.State, validText(result.Reason))
 		}
 		chain, slot = n.Env.Chain, result.Record.Slot
-		return &qmeshv1.Bundle{Outcomes: [][]byte{result.Record.Encode()}}, nil
+		return &qmeshv1.Bundle{Outcomes: [][]byte{n.Rounds.Evidence(result.Record)}}, nil
 	})
 	if err == nil {
 		bundle.Manifests, err = chain.Excerpt(slot.Authority, slot.Term)

@@ -158,17 +158,17 @@ func (b *Boundaries) Judge(chain *manifest.Chain, v *Value) error {
 	if err != nil {
 		return err
 	}
-	dated := term == NextTerm(chain, id, 0) || own.ForcedFrom != 0 || own.End().After(own.Manifest.Issued)
+	dated := term == NextTerm(chain, id, 0) || own.MayFail()
 	if signers := b.Last().Term; signers > term && unreplaced(chain, Slot{id, signers, number}) {
 		_, hasStart := b.Start(term)
 		_, hasEnd := b.Start(NextTerm(chain, id, term))
 		holder := b.TermAt(number)
 		// A term also fails those earlier slots that the term before has ceded to it.
-		outside := holder > term || (hasStart && holder < term && (v.Saved() || !dated))
+		outside := holder > term || (hasStart && holder < term && v.Saved())
 		switch {
 		case outside && NextTerm(chain, id, signers) == 0:
 			return invalid("term %d had no say in slot %d, as term %d has certified: the record was made with keys that were not in office", term, number, signers)
-		case !outside && hasEnd && (hasStart || dated):
+		case !outside && hasEnd && (holder == term || dated):
 			return nil
 		}
 	}
@@ -176,6 +176,11 @@ func (b *Boundaries) Judge(chain *manifest.Chain, v *Value) error {
 		return nil
 	}
 	return ErrNoBoundary
+}
+
+// MayFail reports whether the slot is late enough to be ceded to this term: it does not end before the term's date.
+func (a Agreement) MayFail() bool {
+	return a.End().After(a.Manifest.Issued) || (a.ForcedFrom != 0 && a.Slot.Number >= a.ForcedFrom)
 }
 
 // InOffice reports whether no manifest has replaced a term, or retired its authority.
@@ -212,7 +217,7 @@ type Evidence struct {
 // EvidenceOf returns the bytes from which a verifier can judge a record. b may be nil.
 func EvidenceOf(chain *manifest.Chain, record *Record, b *Boundaries) []byte {
 	w := wire.Writer(record.Encode())
-	if b.Last().Term > record.Slot.Term && (*Boundaries)(nil).Judge(chain, &record.Value) != nil {
+	if b.Last().Term > record.Slot.Term && (*Boundaries)(nil).Judge(chain, &record.Value) != nil && b.Judge(chain, &record.Value) == nil {
 		b.Put(&w)
 	}
 	return w

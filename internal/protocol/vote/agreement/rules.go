@@ -45,8 +45,8 @@ func (p Proposal) Justified() bool {
 
 // Promises are what a host has said about a slot outside its agreement.
 type Promises struct {
-	// Replaced is set if a later term exists, and Stopped if the host has promised to leave the slot to it.
-	Replaced, Stopped bool
+	// MayCede is set if a later term could take the slot, and Stopped if the host has promised to leave it to that term.
+	MayCede, Stopped bool
 	// Renounced is set if the host has told a reader that no tally will be saved in the slot.
 	Renounced bool
 }
@@ -60,7 +60,7 @@ func (p Promises) allow(proposal Proposal) bool {
 	case proposal.Rank > 0:
 		return true
 	case proposal.Value.Ceded:
-		return p.Replaced
+		return p.MayCede
 	}
 	return !p.Stopped
 }

@@ -156,8 +156,15 @@ func (v *Voter) Commit(lock *tally.Lock, evidence *tally.ViewChange) Output {
 	if lock.View == 0 && v.Lock != nil {
 		return Output{Refusal: Forbidden}
 	}
-	v.Lock = lock
+	if !v.HasLock(lock) {
+		v.Lock = lock
+	}
 	return Output{Sign: v.electorate.CommitDigest(lock), Sync: true}
+}
+
+// HasLock reports whether the voter has a lock on the same value in the same view. It then keeps its own, so the other need not be verified.
+func (v *Voter) HasLock(lock *tally.Lock) bool {
+	return v.Lock.Rank() == lock.Rank() && v.Lock.Hash() == lock.Hash()
 }
 
 // DiscardLock forgets an opener's lock that has proved false. A commitment covers the lock's very bytes, so the one given to it is worthless.

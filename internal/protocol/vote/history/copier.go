@@ -32,6 +32,8 @@ type copier struct {
 	started bool
 	// awaited is set while this host's start waits for a first page.
 	awaited bool
+	// unjudged is set when a page held a record of a term whose end this host does not know yet.
+	unjudged bool
 	// checked is how far down the routine check has got.
 	checked uint64
 }
@@ -170,6 +172,9 @@ func (l *Log) copyFrom(peer core.HostID, below uint64) {
 		switch {
 		case !ok && l.env.Disk.Err() != nil: // No peer is to blame, and the pass must not end.
 			p.timer = l.env.After(lastRetry, l.compare)
+		case !ok && l.copier.unjudged: // Nor here: a handover is under way.
+			l.copier.unjudged = false
+			p.timer = l.env.After(time.Second, l.compare)
 		case !ok:
 			p.misses++
 			p.timer = l.env.After(backoff(p.misses), l.compare)

@@ -30,9 +30,15 @@ type Rounds interface {
 	Forget(below uint64)
 	// TermAt returns the newest term that is known to have begun by a slot.
 	TermAt(slot uint64) uint64
-	// Boundaries returns the evidence of where terms begin, and TakeBoundaries checks and keeps a peer's.
-	Boundaries() []byte
-	TakeBoundaries(evidence []byte)
+}
+
+// Terms knows which slots each of an authority's terms held, on any host.
+type Terms interface {
+	// Boundaries returns the evidence of where terms begin. TakeBoundaries checks and keeps a peer's, and then calls done.
+	Boundaries(id manifest.AuthorityID) []byte
+	TakeBoundaries(id manifest.AuthorityID, from core.HostID, evidence []byte, done func())
+	// Admits returns nil only if the term of a verified record held its slot.
+	Admits(record *tally.Record) error
 }
 
 // History is a host's part in keeping all authorities' outcomes. Only the loop may call it.
@@ -45,6 +51,7 @@ type History struct {
 	// leased returns the times, in Unix nanoseconds, at which those slots began in which
 	// an earlier incarnation may have endorsed a tally without a note of it on disk.
 	leased func() Spans
+	judge  Terms
 
 	exchange exchange
 	clock    steadyClock
@@ -58,8 +65,8 @@ type History struct {
 }
 
 // New returns the history of env's host. See History.leased for the function.
-func New(env *core.Env, leased func() Spans) *History {
-	h := &History{env: env, logs: map[manifest.AuthorityID]*Log{}, leased: leased, met: env.CatchUp.Need("recent outcomes")}
+func New(env *core.Env, leased func() Spans, judge Terms) *History {
+	h := &History{env: env, logs: map[manifest.AuthorityID]*Log{}, leased: leased, judge: judge, met: env.CatchUp.Need("recent outcomes")}
 	h.exchange.init(h)
 	env.Ports[core.PortHistory] = h.receive
 	env.Started.Watch(func() {

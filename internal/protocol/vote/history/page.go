@@ -56,9 +56,7 @@ func (l *Log) onPage(r *wire.Reader, answer func([]byte)) {
 		return
 	}
 	p, size := &page{reached: q.Below}, 0
-	if l.rounds != nil {
-		p.boundaries = l.rounds.Boundaries()
-	}
+	p.boundaries = l.judge.Boundaries(l.id)
 	for i := 0; i < pageSlots && len(p.records)+len(p.open) < pageEntries && size < pageBytes/2; i++ {
 		slot := l.LastUsed(p.reached)
 		if slot < max(q.From, 1) {
@@ -113,10 +111,7 @@ func (l *Log) fetch(peer core.HostID, q pageRequest, blame bool, wanted func() b
 			finish(nil)
 			return
 		}
-		if l.rounds != nil {
-			l.rounds.TakeBoundaries(p.boundaries)
-		}
-		l.takePage(peer, p, finish)
+		l.judge.TakeBoundaries(l.id, peer, p.boundaries, func() { l.takePage(peer, p, finish) })
 	}})
 }
 
@@ -132,7 +127,13 @@ func (l *Log) takePage(peer core.HostID, p *page, done func(*page)) {
 		}
 		return errors.Join(verdicts...)
 	}, func(err error) {
+		for _, record := range p.records {
+			if err == nil {
+				err = l.judge.Admits(record)
+			}
+		}
 		if err != nil {
+			l.copier.unjudged = errors.Is(err, tally.ErrNoBoundary)
 			if !errors.Is(err, manifest.ErrCannotJudge) {
 				l.shun(peer)
 			}

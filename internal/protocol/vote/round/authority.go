@@ -9,12 +9,16 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	pacing "github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
 )
 
 // maxLive bounds an authority's overdue slots in memory. Older ones wait on disk.
 const maxLive = 64
+
+// orphanGap is how often one host may bring a round whose opener has lost its office, after a first maxLive.
+const orphanGap = time.Minute
 
 // authority is what this host knows of one authority for which it votes or opens.
 type authority struct {
@@ -24,8 +28,11 @@ type authority struct {
 	// dropped holds the slots that have left memory. Should the store lose one, this host counts as restarted there.
 	dropped spans
 	offers  map[keys.Hash]bool
+	orphans map[core.HostID]pacing.Allowance
 
-	terms     terms
+	terms     *terms
+	promises  termPromises
+	driver    driver
 	history   *history.Log
 	rota      rota
 	omissions omissions
@@ -37,10 +44,12 @@ type authority struct {
 }
 
 func newAuthority(s *Service, id manifest.AuthorityID) *authority {
-	a := &authority{Service: s, id: id, slots: map[uint64]*slot{}, offers: map[keys.Hash]bool{}}
+	a := &authority{Service: s, id: id, slots: map[uint64]*slot{}, offers: map[keys.Hash]bool{}, orphans: map[core.HostID]pacing.Allowance{}}
 	a.history = s.Log(id)
 	a.rota.claims, a.omissions.byOpener = standby.Claims{}, map[core.HostID]int{}
-	a.loadTerms()
+	a.terms = s.termsOf(id)
+	a.terms.findForced()
+	a.loadPromises()
 	return a
 }
 
@@ -48,7 +57,7 @@ func (a *authority) start() {
 	a.history.Follow(openSlots{a})
 	a.reload()
 	if a.env.CatchUp.Complete() {
-		a.terms.atStart = a.spec().Term
+		a.caughtUp()
 	}
 }
 
@@ -59,7 +68,7 @@ func (a *authority) currentSlot() uint64 { return a.spec().SlotAt(a.env.Wall()) 
 
 // agreement returns a slot's agreement, in the term that holds it as far as this host knows.
 func (a *authority) agreement(number uint64) (tally.Agreement, error) {
-	return tally.Of(a.env.Chain, tally.Slot{Authority: a.id, Term: a.termAt(number), Number: number})
+	return tally.Of(a.env.Chain, tally.Slot{Authority: a.id, Term: a.terms.at(number), Number: number})
 }
 
 // live returns the slots in memory, oldest first.
@@ -99,9 +108,9 @@ func (a *authority) slot(number uint64) *slot {
 	return a.newSlot(agreement, *stored, true)
 }
 
-// hear takes note of a round, however this host came to see it, and returns its slot.
+// hear takes note of a round that some host has shown, and returns its slot.
 // If the slot has an outcome it returns that instead. It returns neither for a round to ignore.
-func (a *authority) hear(v *tally.Value) (*slot, *tally.Record) {
+func (a *authority) hear(from core.HostID, v *tally.Value) (*slot, *tally.Record) {
 	number := v.Slot.Number
 	sl := a.slot(number)
 	if sl == nil {
@@ -117,7 +126,7 @@ func (a *authority) hear(v *tally.Value) (*slot, *tally.Record) {
 	if sl != nil && v.Slot == sl.Slot && sl.knows(&tally.Value{Motion: v.Motion}) { // Only the tally is new.
 		verify = func(chain *manifest.Chain) error { return v.Tally.VerifySigned(chain, v.Motion) }
 	}
-	if verify(a.env.Chain) != nil || v.Slot.Term > a.termAt(number) {
+	if verify(a.env.Chain) != nil || v.Slot.Term > a.terms.at(number) {
 		return nil, nil
 	}
 	if sl == nil {
@@ -127,11 +136,32 @@ func (a *authority) hear(v *tally.Value) (*slot, *tally.Record) {
 			v.Motion.Opened.After(a.env.Wall().Add(pace(agreement)/2)) {
 			return nil, nil
 		}
+		if !a.takesUp(from, v.Motion, agreement) {
+			return nil, nil
+		}
 		a.history.Expect(v.Motion)
 		sl = a.newSlot(agreement, *(&pending{cause: *v}).under(agreement.Slot), false)
 	}
 	sl.note(v)
 	return sl, nil
+}
+
+// takesUp reports whether a round that is new to this host may give its slot a history. If its opener has lost its office
+// or its key, the round may be forged, or invented long afterwards. Only the slot's own hosts may bring such rounds, and only a few.
+func (a *authority) takesUp(from core.HostID, m *tally.Motion, electorate tally.Agreement) bool {
+	if a.mayOpen(m.Opener()) {
+		if key, _, err := a.env.Chain.KeyAt(m.Statement.Manifest, m.Opener()); err == nil && key == a.env.Manifest().Hosts[m.Opener()].Key {
+			return true
+		}
+	}
+	_, votes := electorate.Member(from)
+	if (!votes && from != m.Opener()) || a.env.Standing.Quarantined(from) {
+		return false
+	}
+	allowance := a.orphans[from]
+	taken := allowance.Take(a.env.Now(), orphanGap, maxLive)
+	a.orphans[from] = allowance
+	return taken
 }
 
 // compareValues reports an opener whose signatures in v and in a verified value conflict.
@@ -144,11 +174,29 @@ func (a *authority) compareValues(v, verified *tally.Value) {
 	}
 }
 
+// stale reports whether an opener's call has come after its deadline, and so is not worth a check. A host with time to
+// spare still refuses a late motion in words, which shows the opener a wrong clock.
+func (a *authority) stale(c *Call) bool {
+	if c.View > 0 || c.Kind > CallCommit || (c.Kind == CallMotion && a.env.Overload() == 0) {
+		return false
+	}
+	electorate, err := tally.Of(a.env.Chain, c.Slot)
+	return err == nil && !a.env.Wall().Before(c.Value.Motion.Opened.Add(electorate.Deadline))
+}
+
 func (a *authority) onSlotCall(req request, c *Call) {
-	sl, record := a.hear(c.Value)
+	if a.stale(c) {
+		return
+	}
+	if a.terms.at(c.Slot.Number) != c.Slot.Term && a.charge(req.Caller, signingCost) {
+		a.notify(req.Caller, a.terms.news(CallAskTerms, c.Slot.Number))
+	}
+	sl, record := a.hear(req.Caller, c.Value)
 	switch {
 	case record != nil && c.Kind != CallGaveUp && c.View > 0:
-		req.Reply((&Report{Slot: c.Slot, Record: record}).Sign(a.env.Sign))
+		if electorate, err := tally.Of(a.env.Chain, c.Slot); err == nil && a.charge(req.Caller, signingCost) {
+			req.Reply((&Report{Slot: c.Slot, Record: record}).Sign(a.signerOf(a.seatIn(electorate))))
+		}
 	case sl == nil || sl.Slot != c.Slot:
 	case a.env.Wall().Before(sl.Start()):
 		// A restarted host stays out of the slots that have begun on its clock, so it must never sign in any other.
@@ -200,7 +248,7 @@ func (a *authority) resume(closed *slot) {
 		return
 	}
 	a.reload()
-	if len(a.slots) > closingAtOnce {
+	if a.chaser != nil {
 		a.chaseSoon()
 	}
 }
@@ -214,10 +262,8 @@ func (a *authority) reconsider() {
 	}
 }
 
-// address adds to a call what a voter needs to accept its term.
+// address adds to a call what a voter needs to accept the term of a ceded slot.
 func (a *authority) address(c *Call) *Call {
-	if c.Handover = a.terms.handovers[c.Slot.Term]; a.termFrom(c.Slot.Number) < c.Slot.Term {
-		c.Handover = a.cession(c.Slot.Number)
-	}
+	c.Cession = a.terms.cession(c.Slot.Number)
 	return c
 }

@@ -1,10 +1,13 @@
 package round
 
 import (
+	"fmt"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/agreement"
+	"slices"
 )
 
 // CallKind says what a call asks of voters. The numbers are part of the wire format.
@@ -20,21 +23,30 @@ const (
 	CallPoll                         // Asks for view changes, or for answers to Nonces.
 	CallOverdue                      // Asks the closer of Turn to close a slot. It goes to that host alone.
 	CallStop                         // Asks a term's voters to stop at Slot.
-	CallHandover                     // Tells Handover.
+	CallStart                        // Asks a new term's voters to sign the boundaries that follow from Boundaries and Handovers.
+	CallTerms                        // Tells where terms begin.
+	CallAskTerms                     // Tells the same, and asks for whatever is newer.
+	CallKeyLost                      // Tells that the sender no longer has its key of Slot's term.
 	numCallKinds
 )
 
 // maxNonces is how many restarted hosts one closer helps at a time.
 const maxNonces = 256
 
+// maxHandovers is how many of the first release's handovers fit in a call, at up to 200 bytes each.
+const maxHandovers = 128
+
 // Call is a message from an opener or a closer. Each call about a
 // round stands alone, so a voter that missed one step can take part in the next.
 type Call struct {
 	Kind CallKind
 	Slot tally.Slot
-	// Handover shows where the slot's term began, unless it is the authority's first.
-	Handover *tally.Handover
-	// Value is nil only in stops and handovers.
+	// Cession shows that the term before has left this one slot to Slot's.
+	Cession *tally.Handover
+	// Boundaries is the sender's newest certificate, and Handovers are of later terms. Calls about a round have neither.
+	Boundaries *tally.Boundaries
+	Handovers  []*tally.Handover
+	// Value is set in all calls about a round.
 	Value *tally.Value
 	// Rank and Endorsed make Value a lock, if Rank is not 0.
 	Rank                uint64
@@ -74,6 +86,15 @@ func OutcomeCall(record *tally.Record) *Call {
 	return (&Call{Kind: CallOutcome, Slot: record.Slot, Committed: record.Committed}).Carry(&record.Lock)
 }
 
+// Starts returns the unsigned boundaries that a CallStart asks for.
+func (c *Call) Starts(chain *manifest.Chain) (*tally.Boundaries, error) {
+	b, err := c.Boundaries.Extend(chain, c.Slot.Authority, c.Slot.Term, c.Handovers)
+	if err == nil && b.Slot() != c.Slot {
+		return nil, fmt.Errorf("%w: the call is not for the slot at which its term would begin", tally.ErrInvalid)
+	}
+	return b, err
+}
+
 func (c *Call) proposal() agreement.Proposal {
 	return agreement.Proposal{View: c.View, Value: c.Value, Rank: c.Rank, ViewChange: c.ViewChange}
 }
@@ -94,8 +115,10 @@ func (c *Call) asks() keys.Hash {
 func (c *Call) Put(w *wire.Writer) {
 	w.Byte(byte(c.Kind))
 	c.Slot.Put(w)
-	tally.PutOptional(w, c.Handover)
+	tally.PutOptional(w, c.Cession)
 	if !c.aboutRound() {
+		tally.PutOptional(w, c.Boundaries)
+		wire.PutList(w, c.Handovers, func(w *wire.Writer, h *tally.Handover) { h.Put(w) })
 		return
 	}
 	c.Value.Put(w)
@@ -119,10 +142,19 @@ func (c *Call) Encode() []byte { return tally.Encode(c) }
 func DecodeCall(data []byte) (*Call, error) { return tally.Decode(data, readCall) }
 
 func readCall(r *wire.Reader) *Call {
-	c := &Call{Kind: CallKind(r.Below(int(numCallKinds))), Slot: tally.ReadSlot(r), Handover: tally.ReadOptional(r, tally.ReadHandover)}
-	if !c.aboutRound() {
-		return c
+	c := &Call{Kind: CallKind(r.Below(int(numCallKinds))), Slot: tally.ReadSlot(r), Cession: tally.ReadOptional(r, tally.ReadHandover)}
+	if c.aboutRound() {
+		c.readRound(r)
+	} else {
+		c.Boundaries, c.Handovers = tally.ReadOptional(r, tally.ReadBoundaries), wire.List(r, maxHandovers, tally.ReadHandover)
 	}
+	if r.Err() == nil && !c.fits() {
+		r.Fail("the parts of a call of kind %d do not fit together", c.Kind)
+	}
+	return c
+}
+
+func (c *Call) readRound(r *wire.Reader) {
 	c.Value = tally.ReadValue(r)
 	if c.Rank = tally.ReadView(r); c.Rank > 0 {
 		c.Endorsed = tally.ReadCertificate(r)
@@ -132,14 +164,17 @@ func readCall(r *wire.Reader) *Call {
 	}
 	c.View, c.Turn, c.ViewChange = tally.ReadView(r), r.Uint(), tally.ReadOptional(r, tally.ReadViewChange)
 	c.Nonces, c.Answers = wire.List(r, maxNonces, (*wire.Reader).Fixed64), tally.ReadOptional(r, tally.ReadViewChange)
-	if r.Err() == nil && !c.fits() {
-		r.Fail("the parts of a call of kind %d do not fit together", c.Kind)
-	}
-	return c
 }
 
 // fits holds the rules that need no signature checked.
 func (c *Call) fits() bool {
+	if h := c.Cession; h != nil && (h.Only == nil || h.Slot.Authority != c.Slot.Authority || h.Slot.Number != c.Slot.Number) {
+		return false
+	}
+	if !c.aboutRound() {
+		foreign := func(h *tally.Handover) bool { return h.Only != nil || h.Slot.Authority != c.Slot.Authority }
+		return (c.Boundaries == nil || c.Boundaries.Authority == c.Slot.Authority) && !slices.ContainsFunc(c.Handovers, foreign)
+	}
 	if c.Value.Slot != c.Slot || (c.Rank == 1 && !c.Value.Saved()) {
 		return false
 	}

@@ -2,174 +2,198 @@ package round
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/agreement"
 )
 
-const (
-	// maxWaitingCalls bounds the closers' calls in a slot that wait for the deadline, and those that wait to be checked.
-	maxWaitingCalls = 16
-	// maxRaises is how often one closer may raise a voter's view while its turn is near.
-	// An honest one needs at most three, and a liar must not outrun everyone else for ever.
-	maxRaises = 3
-)
+// maxRaises is how often one closer may raise a voter's view in two paces.
+// An honest one needs at most three, and a liar must not outrun everyone else for ever.
+const maxRaises = 3
 
-// closing is a voter's state in the views after the opener's.
+// closing is what surrounds a voter's agreement in the views after the opener's.
 type closing struct {
-	left bool
-	// early holds polls that came before the deadline on this host's clock.
-	early []func()
+	left   bool
+	leftAt time.Duration
+	// waiting holds each closer's last call that came before the deadline on this host's clock, or during a job for the slot.
+	waiting map[core.HostID]func()
 	// lockChecked is false for a lock from the opener or from disk.
 	lockChecked bool
 	raises      map[core.HostID][]time.Duration
-	// attempts counts the closers heard, and stirred is when one last called. The one that has got
-	// furthest has turn, reached stage at reached, and took stepTook over the step before.
-	attempts          int
-	turn, stage       uint64
-	reached, stepTook time.Duration
-	stirred           time.Duration
-	// overtaken is when this host left view 1.
-	overtaken time.Duration
+	// last is the last call to endorse or commit that this host has obeyed.
+	last *Call
+	// keyless holds the members that have said that they no longer have this term's key.
+	keyless wire.Bits
+
+	attendance attendance
+	// notified is the last turn whose closer was told of the slot.
+	notified uint64
 	// told is set once this host, as a closer, has passed on an outcome that a voter had.
 	told bool
 }
 
-// stage orders the calls of all closers by how far they have got.
-func (c *Call) stage() uint64 {
-	step := uint64(1)
-	switch {
-	case c.Kind == CallCommit:
-		step = 5
-	case c.Kind == CallEndorse:
-		step = 4
-	case c.Answers != nil:
-		step = 3
-	case len(c.Nonces) > 0:
-		step = 2
+func (c *closing) putOff(closer core.HostID, call func()) {
+	if c.waiting == nil {
+		c.waiting = map[core.HostID]func(){}
 	}
-	return 8*c.View + step
+	c.waiting[closer] = call
 }
 
-// hear notes a call before it is verified, since a backlog of checks must not hide the closers from each other.
-func (c *closing) hear(call *Call, now time.Duration) {
-	if c.stirred = now; call.Turn != c.turn {
-		c.attempts++
-	} else if call.stage() > c.stage {
-		c.stepTook = max(c.stepTook, now-c.reached)
+func (sl *slot) answerWaitingCalls() {
+	for _, closer := range slices.Sorted(maps.Keys(sl.closing.waiting)) {
+		sl.env.After(0, sl.closing.waiting[closer])
 	}
-	if call.stage() > c.stage || call.Turn > c.turn+attemptPaces*turnsPerPace {
-		c.turn, c.stage, c.reached = call.Turn, call.stage(), now
-	}
+	sl.closing.waiting = nil
 }
 
-func (sl *slot) answerEarlyCalls() {
-	for _, call := range sl.closing.early {
-		sl.env.After(0, call)
-	}
-	sl.closing.early = nil
+// jobDone ends a job that busy counted.
+func (sl *slot) jobDone() {
+	sl.busy--
+	sl.answerWaitingCalls()
 }
 
-// onCloserCall checks all that a call rests on in one job, so that the state then changes in one step.
+// onCloserCall verifies all that a call rests on, so that the state then changes in one step.
 func (sl *slot) onCloserCall(req request, c *Call) {
-	if sl.gone || sl.barred() != "" || sl.busy >= maxWaitingCalls ||
-		sl.Members[closerOf(sl.Agreement, c.Turn)].Host != req.Caller || !sl.turnIsNear(c) {
+	if sl.gone || sl.Members[closerOf(sl.Agreement, c.Turn)].Host != req.Caller || !sl.turnIsNear(c.Turn) || !sl.auth.charge(req.Caller, signingCost) {
 		return
 	}
-	if !sl.closing.left && c.ViewChange == nil {
-		if len(sl.closing.early) < maxWaitingCalls {
-			sl.closing.early = append(sl.closing.early, func() { sl.onCloserCall(req, c) })
-		}
+	if _, named := sl.Member(sl.env.Self); named && sl.member < 0 && len(c.Nonces) > 0 {
+		sl.auth.newCaller(sl.Agreement, 0).announce(&Call{Kind: CallKeyLost, Slot: sl.Slot})
+	}
+	sl.verifyCall(req, c)
+}
+
+// verifyCall takes one call at a time, so that closers who ask for the same cost one check between them.
+func (sl *slot) verifyCall(req request, c *Call) {
+	if sl.gone || sl.barred() != "" {
 		return
 	}
-	sl.closing.hear(c, sl.env.Now())
-	own, ownChecked, a := sl.Lock, sl.closing.lockChecked || sl.Lock == nil, sl.Agreement
-	viewChange, answers, lock := c.ViewChange, c.Answers, c.Lock()
-	if !sl.recovering() {
-		answers = nil
-	}
-	// A view-change certificate that only shows a quorum in some view is no news to a host that has seen one there.
-	if c.Kind != CallEndorse && answers == nil && viewChange != nil && sl.Evidence != nil && viewChange.View <= sl.Evidence.View {
-		viewChange = nil
-	}
-	if lock != nil && own != nil && ownChecked && slices.Equal(tally.Encode(lock), tally.Encode(own)) {
-		lock = nil
-	}
-	if ownChecked && viewChange == nil && answers == nil && lock == nil {
-		sl.closing.lockChecked = true
-		sl.obey(req, c)
+	if sl.busy > 0 || (!sl.closing.left && c.ViewChange == nil) {
+		sl.closing.putOff(req.Caller, func() { sl.verifyCall(req, c) })
 		return
 	}
-	var ownErr error
+	checks, sums := sl.unverified(c)
+	obey := func() { sl.withCheckedLock(func() { sl.obey(req, c) }) }
+	if len(checks) == 0 {
+		obey()
+		return
+	}
 	sl.busy++
-	sl.auth.check(core.Urgent, func(chain *manifest.Chain) (err error) {
-		if !ownChecked {
-			ownErr = own.Verify(chain)
-		}
-		if viewChange != nil {
-			err = viewChange.Verify(chain, a)
-		}
-		if answers != nil {
-			err = errors.Join(err, answers.Verify(chain, a))
-		}
-		if lock != nil && err == nil {
-			err = lock.Verify(chain)
-		}
-		return err
-	}, func(err error) {
-		sl.worked()
-		switch {
-		case sl.gone || err != nil || errors.Is(ownErr, manifest.ErrCannotJudge):
-		case sl.Lock != own && !sl.closing.lockChecked:
-			sl.onCloserCall(req, c) // The opener's lock came meanwhile.
-		default:
-			if sl.Lock == own && ownErr != nil {
-				sl.DiscardLock()
-			}
-			sl.closing.lockChecked = true
-			sl.obey(req, c)
+	sl.auth.checkFor(req.Caller, checks, sums, func(err error) {
+		sl.jobDone()
+		if err == nil && !sl.gone {
+			obey()
 		}
 	})
 }
 
-// obey acts on a closer's call, all of which has been verified.
-func (sl *slot) obey(req request, c *Call) {
-	// A view-change certificate shows that a quorum has left the opener's view, whatever this host's clock says.
-	if sl.leave(); sl.barred() != "" || (c.View > sl.View && !sl.mayRaise(req.Caller)) {
+// unverified returns the checks that a call needs, and how many sums they hold. It leaves out what this host has checked before.
+func (sl *slot) unverified(c *Call) (checks []func(*manifest.Chain) error, sums int) {
+	if last := sl.closing.last; last != nil && last.Kind == CallEndorse && last.stage() == c.stage() && last.Value.Hash() == c.Value.Hash() {
+		return nil, 0
+	}
+	electorate := sl.Agreement
+	add := func(certificate *tally.ViewChange) {
+		checks = append(checks, func(chain *manifest.Chain) error { return certificate.Verify(chain, electorate) })
+		sums += len(certificate.Groups)
+	}
+	recovers := c.Answers != nil && sl.recovering()
+	if shown, held := c.ViewChange, sl.Evidence; shown != nil {
+		// A certificate that only shows a quorum in some view is no news to a host that has seen one there.
+		old := held != nil && shown.View <= held.View && c.Kind != CallEndorse && !recovers
+		if !old && (held == nil || !slices.Equal(tally.Encode(shown), tally.Encode(held))) {
+			add(shown)
+		}
+	}
+	if recovers {
+		add(c.Answers)
+	}
+	if lock := c.Lock(); lock != nil && !sl.knowsLock(c) {
+		checks, sums = append(checks, lock.Verify), sums+1
+	}
+	return checks, sums
+}
+
+// knowsLock reports whether this host has verified a lock that is as good as the call's.
+func (sl *slot) knowsLock(c *Call) bool { return sl.closing.lockChecked && sl.HasLock(c.Lock()) }
+
+// withCheckedLock calls then once this host's own lock is known to be true, or has been discarded.
+func (sl *slot) withCheckedLock(then func()) {
+	own := sl.Lock
+	if own == nil || sl.closing.lockChecked {
+		then()
 		return
 	}
-	if sl.View < 2 {
-		sl.closing.overtaken = sl.env.Now()
+	sl.busy++
+	sl.auth.check(core.Background, own.Verify, func(err error) {
+		sl.jobDone()
+		if sl.gone || errors.Is(err, manifest.ErrCannotJudge) {
+			return
+		}
+		if sl.Lock == own && err != nil {
+			sl.DiscardLock()
+		}
+		sl.closing.lockChecked = true
+		then()
+	})
+}
+
+// obey puts a closer's verified call to the agreement, and sends what that allows.
+func (sl *slot) obey(req request, c *Call) {
+	// A certificate shows that a quorum has left the opener's view, whatever this host's clock says.
+	sl.leave()
+	sl.closing.lockChecked = true
+	if sl.barred() != "" || (c.View > sl.View && !sl.mayRaise(req.Caller)) {
+		return
 	}
 	var out agreement.Output
 	var wrap *Report
 	switch c.Kind {
 	case CallPoll:
 		if c.Answers != nil {
-			sl.Recover(c.answers(), nil)
+			sl.Recover(c.answers(), sl.faulty())
 		}
-		out, wrap = sl.AnswerPoll(c.View, c.ViewChange, c.asks()), &Report{Slot: sl.Slot, Lock: sl.Lock}
+		out = sl.AnswerPoll(c.View, c.ViewChange, c.asks())
+		wrap = &Report{Slot: sl.Slot, Lock: sl.Lock}
 	case CallEndorse:
 		out = sl.Endorse(c.proposal(), sl.promised())
 	default:
 		out = sl.Commit(c.Lock(), c.ViewChange)
 	}
-	if req.Caller != sl.env.Self && c.View == sl.View {
+	if c.View == sl.View && sl.attend(closerOf(sl.Agreement, c.Turn), c.stage()) && req.Caller != sl.env.Self {
 		sl.closer.yield(c)
 	}
 	switch out.Refusal {
 	case agreement.Signs:
+		sl.remember(c)
 		sl.promise(req, out, wrap)
-	case agreement.Overtaken:
-		sl.refuse(req, &Report{Evidence: sl.Evidence})
 	case agreement.Restarted:
 		sl.refuse(req, &Report{Nonce: sl.Nonce()})
-	case agreement.Forbidden:
+	case agreement.Overtaken, agreement.Forbidden:
+		sl.refuse(req, &Report{Evidence: sl.Evidence})
 	}
+}
+
+// remember keeps a call that a later closer can repeat. It puts in this host's own certificates wherever the call's may be unchecked.
+func (sl *slot) remember(c *Call) {
+	if c.Kind == CallPoll || (sl.closing.last != nil && sl.closing.last.stage() >= c.stage()) {
+		return
+	}
+	kept := *c
+	kept.Answers, kept.Nonces = nil, nil
+	if c.Kind == CallCommit {
+		kept.ViewChange = sl.Evidence
+	}
+	if c.Rank > 0 && sl.HasLock(c.Lock()) {
+		kept.Carry(sl.Lock)
+	}
+	sl.closing.last = &kept
 }
 
 func (sl *slot) mayRaise(closer core.HostID) bool {
@@ -184,4 +208,30 @@ func (sl *slot) mayRaise(closer core.HostID) bool {
 	}
 	sl.closing.raises[closer] = recent
 	return may
+}
+
+// faulty returns the members whose answers a recovery does not wait for: those that are proved to
+// have lied, and those that have lost what they promised for good, by a revocation or with their key.
+func (sl *slot) faulty() wire.Bits {
+	faulty := slices.Clone(sl.closing.keyless)
+	for at, member := range sl.Members {
+		_, _, convicted := sl.env.Standing.Convicted(sl.Manifest.Hosts[member.Host].Key)
+		if convicted || !sl.env.Manifest().Active(member.Host) {
+			faulty.Add(at)
+		}
+	}
+	return faulty
+}
+
+func (a *authority) onKeyLost(from core.HostID, c *Call) {
+	sl := a.slots[c.Slot.Number]
+	if sl == nil || sl.Slot != c.Slot {
+		return
+	}
+	if member, ok := sl.Member(from); ok {
+		sl.closing.keyless.Add(member)
+		if sl.closer != nil {
+			sl.closer.step.sumUp()
+		}
+	}
 }

@@ -1,102 +1,44 @@
 package round
 
 import (
-	"maps"
 	"slices"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
-// terms is what a host knows of where each of an authority's terms begins. Several
-// handovers may name one term. All are true, and the lowest is kept.
-type terms struct {
-	first     uint64
-	handovers map[uint64]*tally.Handover // By the term that they begin.
-	starts    map[uint64]uint64
-	// stops holds the slot at which this host stopped in a term, and signed the last slot that it endorsed or committed in.
-	stops  map[uint64]uint64
+// A voter's part in a change of term. The rules are those of model/terms.pml.
+
+// termPromises is what a host has promised about an authority's terms.
+type termPromises struct {
+	// stops holds the slot from which this host has left each term, and starts the slot below which it saves nothing in one.
+	stops, starts map[uint64]uint64
+	// signed is the last slot in which it has endorsed or committed.
 	signed uint64
 	// atStart is the newest term when this host had caught up, or 0 before that.
 	atStart uint64
-
-	driver   core.Timer
-	stopping *assents
-	failures int
-	// nextCheck limits how often false handovers can make this host do a pairing.
-	nextCheck time.Duration
 }
 
-func (a *authority) loadTerms() {
-	t := &a.terms
-	t.first = tally.NextTerm(a.env.Chain, a.id, 0)
-	t.handovers, t.starts, t.stops = map[uint64]*tally.Handover{}, map[uint64]uint64{}, map[uint64]uint64{}
-	a.scan(handoverTable, a.id, 0, func(term uint64, value []byte) bool {
-		if h, err := tally.Decode(value, tally.ReadHandover); err == nil {
-			t.handovers[term], t.starts[term] = h, h.Slot.Number
-		}
-		return true
-	})
-	a.scan(stopTable, a.id, 0, func(term uint64, value []byte) bool {
-		t.stops[term] = wire.NewReader(value).Uint()
-		return true
-	})
-	t.signed, _ = a.getNumber(markTable, numberKey(a.id, markSigned))
-	a.applyOverrides()
-}
-
-// applyOverrides begins the terms that the operator forced.
-func (a *authority) applyOverrides() {
-	for term := a.terms.first; term != 0; term = tally.NextTerm(a.env.Chain, a.id, term) {
-		m, _ := a.env.Chain.At(term)
-		if from := m.Authorities[a.id].ForcedFrom; from != 0 {
-			a.beginTerm(term, from)
-		}
+func (a *authority) loadPromises() {
+	load := func(table core.Table) map[uint64]uint64 {
+		slots := map[uint64]uint64{}
+		a.scan(table, a.id, 0, func(term uint64, value []byte) bool {
+			slots[term] = wire.NewReader(value).Uint()
+			return true
+		})
+		return slots
 	}
-}
-
-// previousTerm returns the term before one of an authority's, or 0.
-func previousTerm(chain *manifest.Chain, id manifest.AuthorityID, term uint64) (previous uint64) {
-	for next := tally.NextTerm(chain, id, 0); next != 0 && next < term; next = tally.NextTerm(chain, id, next) {
-		previous = next
-	}
-	return previous
-}
-
-// termAt returns the term that decides a slot, as far as this host knows.
-func (a *authority) termAt(number uint64) uint64 {
-	if h := a.cession(number); h != nil {
-		return max(h.Successor, a.termFrom(number))
-	}
-	return a.termFrom(number)
-}
-
-// cession returns the handover of one slot alone, or nil.
-func (a *authority) cession(number uint64) *tally.Handover {
-	if a.terms.first == a.spec().Term {
-		return nil
-	}
-	return load(a.Service, cededTable, a.id, number, tally.ReadHandover)
-}
-
-// termFrom returns the newest term that is known to have begun by a slot.
-func (a *authority) termFrom(number uint64) uint64 {
-	newest := a.terms.first
-	for term, start := range a.terms.starts {
-		if start <= number {
-			newest = max(newest, term)
-		}
-	}
-	return newest
+	a.promises = termPromises{stops: load(stopTable), starts: load(startTable)}
+	a.promises.signed, _ = a.getNumber(markTable, numberKey(a.id, markSigned))
 }
 
 // signedIn notes an endorsement or a commitment. Ballots and view changes decide nothing, so they do not stand in a stop's way.
 func (a *authority) signedIn(slot tally.Slot) {
-	if slot.Number > a.terms.signed {
-		a.terms.signed = slot.Number
+	if slot.Number > a.promises.signed {
+		a.promises.signed = slot.Number
 		a.putNumber(markTable, numberKey(a.id, markSigned), slot.Number)
 	}
 }
@@ -104,157 +46,140 @@ func (a *authority) signedIn(slot tally.Slot) {
 // stoppedAt reports whether this host has promised to help no outcome come about in a slot.
 // One that started after the term was replaced may have forgotten such a promise, and so keeps it in any case.
 func (a *authority) stoppedAt(slot tally.Slot) bool {
-	if stop, ok := a.terms.stops[slot.Term]; ok && stop <= slot.Number {
-		return true
-	}
-	return slot.Term < a.terms.atStart && tally.NextTerm(a.env.Chain, a.id, slot.Term) != 0
-}
-
-// takeHandover keeps a handover that is news. It returns false if that is false, or could not be checked.
-// The check runs on the loop, which is bearable once a term, so that the call that carried it keeps its place.
-func (a *authority) takeHandover(h *tally.Handover) bool {
-	if h == nil {
-		return true
-	}
-	if start, ok := a.terms.starts[h.Successor]; (ok && start <= h.Slot.Number) || (h.Only != nil && a.termAt(h.Slot.Number) >= h.Successor) {
-		return true
-	}
-	if h.Slot.Authority != a.id || a.env.Now() < a.terms.nextCheck {
+	successor := a.terms.next(slot.Term)
+	if successor == 0 {
 		return false
 	}
-	if h.Verify(a.env.Chain) != nil {
-		a.terms.nextCheck = a.env.Now() + 50*time.Millisecond
+	if start, ok := a.terms.certified.Start(successor); ok && slot.Number < start && !a.mayCede(slot) {
 		return false
 	}
-	if h.Only != nil {
-		a.env.Disk.Put(cededTable, numberKey(a.id, h.Slot.Number), tally.Encode(h))
-		a.moveSlots()
-		return true
-	}
-	a.terms.handovers[h.Successor] = h
-	a.env.Disk.Put(handoverTable, numberKey(a.id, h.Successor), tally.Encode(h))
-	a.beginTerm(h.Successor, h.Slot.Number)
-	a.drive(0)
-	return true
+	stop, stopped := a.promises.stops[slot.Term]
+	return (stopped && stop <= slot.Number) || slot.Term < a.promises.atStart
 }
 
-func (a *authority) beginTerm(term, start uint64) {
-	if known, ok := a.terms.starts[term]; !ok || start < known {
-		a.terms.starts[term] = start
-		a.moveSlots()
-	}
+// mayCede reports whether a term may leave a slot to the next. One from before the next term's
+// date stays where it is, since a verifier takes no term's word on those.
+func (a *authority) mayCede(slot tally.Slot) bool {
+	slot.Term = a.terms.next(slot.Term)
+	successor, err := tally.Of(a.env.Chain, slot)
+	return err == nil && successor.MayFail()
+}
+
+// begunAt reports whether this host may help its term to save a tally in a slot.
+func (a *authority) begunAt(slot tally.Slot) bool {
+	return a.terms.from(slot.Number) == slot.Term && slot.Number >= a.promises.starts[slot.Term]
 }
 
 // moveSlots gives open slots to the new terms that will close them.
 func (a *authority) moveSlots() {
 	for _, sl := range a.live() {
-		if agreement, err := a.agreement(sl.Slot.Number); err == nil && agreement.Slot.Term > sl.Slot.Term {
-			if sl.opening != nil {
-				sl.leave()
-			}
-			// The slot stays on this host's books, so it is not marked as dropped.
-			sl.release()
-			moved := a.newSlot(agreement, *sl.under(agreement.Slot), false)
-			// The agents may have been shown a motion, and must see no other under the new term.
-			moved.voting = voting{followed: sl.voting.followed, sealed: sl.voting.followed != nil}
+		electorate, err := a.agreement(sl.Slot.Number)
+		if err != nil || electorate.Slot.Term <= sl.Slot.Term {
+			continue
 		}
+		if sl.opening != nil {
+			sl.leave()
+		}
+		// The slot stays on this host's books, so it is not marked as dropped.
+		sl.release()
+		moved := a.newSlot(electorate, *sl.under(electorate.Slot), false)
+		// The agents may have been shown a motion, and must see no other under the new term.
+		moved.voting = voting{followed: sl.voting.followed, sealed: sl.voting.followed != nil}
 	}
 }
 
-func (a *authority) caughtUp() {
-	a.terms.atStart = a.spec().Term
-	a.drive(0)
-}
-
-func (a *authority) termsChanged() {
-	a.applyOverrides()
-	a.terms.failures = 0
-	a.drive(0)
-	if e := a.env.Manifest().Electorate(a.id); !e.Retired {
-		a.env.Work(core.Background, func() {
-			e.Seats.Warm()
-			e.Hosts.Warm()
-		}, func() {})
-	}
-}
-
-// horizon is the last slot at which a stop is of use. A later one comes of a wrong clock, and would keep the new term waiting.
+// horizon is the last slot at which a term may stop or start. A later one comes of a wrong clock, and would keep the new term waiting.
 func (a *authority) horizon() uint64 { return a.spec().SlotAt(a.env.Wall().Add(2*maxPace)) + 2 }
 
-// drive has the new term's openers ask the old electorate to stop, the first in good standing at once.
-func (a *authority) drive(after time.Duration) {
-	openers := slices.DeleteFunc(slices.Clone(a.spec().Openers), func(host core.HostID) bool { return host != a.env.Self && !a.mayOpen(host) })
-	a.driveAs(slices.Index(openers, a.env.Self), after)
-}
-
-// driveAs is drive for a given place in the openers' queue, which is -1 on other hosts.
-func (a *authority) driveAs(place int, after time.Duration) {
-	t := &a.terms
-	if t.stopping.stop(); t.driver != nil {
-		t.driver.Stop()
+// askedToHandOver returns this host's seat in the term that a stop or a start is for, if it should answer the caller.
+func (a *authority) askedToHandOver(req request, c *Call) (seat, bool) {
+	electorate, err := tally.Of(a.env.Chain, c.Slot)
+	if err != nil || !a.env.CatchUp.Complete() || a.placeOf(req.Caller) < 0 || !a.charge(req.Caller, signingCost) {
+		return seat{}, false
 	}
-	term := a.termFrom(a.horizon())
-	successor := tally.NextTerm(a.env.Chain, a.id, term)
-	old, err := tally.Of(a.env.Chain, tally.Slot{Authority: a.id, Term: term})
-	if successor == 0 || place < 0 || err != nil || !a.env.CatchUp.Complete() {
-		return
+	if a.terms.knowsMore(c) {
+		a.notify(req.Caller, a.terms.news(CallTerms, c.Slot.Number))
 	}
-	t.driver = a.env.After(after+time.Duration(place)*pace(old)/4, func() {
-		// The margin lets the stop be certified before its slot begins, so that no slot is lost.
-		old.Slot.Number = max(old.SlotAt(a.env.Wall().Add(pace(old)/4))+1, t.starts[term])
-		call := a.address(&Call{Kind: CallStop, Slot: old.Slot})
-		calls := a.newCaller(old, pace(old)/2)
-		t.stopping = calls.certify(call, old.StopDigest(successor), func(int, *Report) {}, func(stopped tally.Certificate) {
-			a.handOver(calls, stopped, nil)
-			// More terms may be waiting, and those ahead in the queue have shown that they are not at work.
-			t.failures = 0
-			a.driveAs(0, 0)
-		})
-		t.driver = a.env.After(pace(old)/2, func() {
-			t.failures++
-			a.drive(pace(old) / 4 * time.Duration(min(t.failures-1, 8)))
-		})
-	})
-}
-
-// handOver tells both electorates of a handover that this host has collected.
-func (a *authority) handOver(old caller, stopped tally.Certificate, only *tally.Lock) {
-	h := &tally.Handover{Slot: old.Slot, Successor: tally.NextTerm(a.env.Chain, a.id, old.Slot.Term), Stopped: stopped, Only: only}
-	old.announce(&Call{Kind: CallHandover, Slot: old.Slot, Handover: h})
-	a.terms.nextCheck = 0
-	a.takeHandover(h)
+	own := a.seatIn(electorate)
+	return own, own.member >= 0
 }
 
 // onStop signs a stop, if this host has endorsed, committed and pledged nothing from that slot on and can promise that it never will.
 func (a *authority) onStop(req request, c *Call) {
-	old, err := tally.Of(a.env.Chain, c.Slot)
-	if err != nil {
+	old, ok := a.askedToHandOver(req, c)
+	number, term, successor := c.Slot.Number, c.Slot.Term, a.terms.next(c.Slot.Term)
+	if !ok || successor == 0 || number > a.horizon() || a.terms.from(number) != term || a.terms.starts.Last().Term > term {
 		return
 	}
-	_, member := old.Member(a.env.Self)
-	successor := tally.NextTerm(a.env.Chain, a.id, c.Slot.Term)
-	stop, stopped := a.terms.stops[c.Slot.Term]
-	stopped = stopped && stop <= c.Slot.Number
-	untouched := c.Slot.Number > a.terms.signed && !a.history.PledgedFrom(c.Slot.Number) &&
-		!a.lease.barsFrom(old.Start()) && a.env.Presence.MayVote(old.Start())
-	if !member || !old.Holds(a.env.Self, a.env.Signer.Public()) || successor == 0 || !a.env.CatchUp.Complete() || c.Slot.Number > a.horizon() ||
-		!slices.Contains(a.spec().Openers, req.Caller) || a.termFrom(c.Slot.Number) < c.Slot.Term || (!stopped && !untouched) {
-		return
-	}
-	if !stopped {
-		a.terms.stops[c.Slot.Term] = c.Slot.Number
-		a.putNumber(stopTable, numberKey(a.id, c.Slot.Term), c.Slot.Number)
-	}
-	a.lease.sync(func(err error) {
-		if err == nil {
-			assent := old.NewAssent(a.env.Signer, old.StopDigest(successor))
-			assent.Sign(a.env.Sign)
-			req.Reply(tally.Encode(assent))
+	if stop, stopped := a.promises.stops[term]; !stopped || stop > number {
+		if number <= a.promises.signed || a.history.PledgedFrom(number) || a.lease.barsFrom(old.Start()) || !a.env.Presence.MayVote(old.Start()) {
+			return
 		}
+		a.promises.stops[term] = number
+		a.putNumber(stopTable, numberKey(a.id, term), number)
+	}
+	a.replyOnceSynced(req, old, old.StopDigest(successor))
+}
+
+// onStart signs the boundaries of a new term. All that the call carries has been verified.
+//
+// The old quorum has stopped at the new start, so it has saved nothing from there on. The signer has saved nothing below it, since it
+// knows of no start yet, and now promises that it never will. It signs no lower start afterwards, whatever stolen keys may say.
+func (a *authority) onStart(req request, c *Call) {
+	own, ok := a.askedToHandOver(req, c)
+	asked, err := c.Starts(a.env.Chain)
+	if !ok || err != nil || c.Boundaries.Last().Term < a.terms.certified.Last().Term {
+		return
+	}
+	known, err := c.Boundaries.Extend(a.env.Chain, a.id, c.Slot.Term, append(a.terms.handovers(), c.Handovers...))
+	if err != nil || !slices.Equal(known.Starts, asked.Starts) || slices.ContainsFunc(c.Handovers, a.terms.undoes) {
+		return
+	}
+	if _, begun := a.terms.starts.Start(c.Slot.Term); !begun {
+		if c.Slot.Number < a.promises.starts[c.Slot.Term] || c.Slot.Number > a.horizon() {
+			return
+		}
+		a.promises.starts[c.Slot.Term] = c.Slot.Number
+		a.putNumber(startTable, numberKey(a.id, c.Slot.Term), c.Slot.Number)
+	}
+	a.replyOnceSynced(req, own, own.BoundariesDigest(asked))
+}
+
+// replyOnceSynced signs in the background, and so only after the new term's keys have been decoded there.
+func (a *authority) replyOnceSynced(req request, own seat, digest keys.Hash) {
+	a.lease.sync(func(err error) {
+		if err != nil {
+			return
+		}
+		var share *tally.Assent
+		sign := a.signerOf(own)
+		a.env.Work(core.Background, func() {
+			share = own.NewAssent(own.key, digest)
+			share.Sign(sign)
+		}, func() { req.Reply(tally.Encode(share)) })
 	})
 }
 
-// newestHandover returns the handover of the newest term that has one, or nil.
-func (a *authority) newestHandover() *tally.Handover {
-	return a.terms.handovers[slices.Max(append(slices.Collect(maps.Keys(a.terms.handovers)), 0))]
+// oldKeysKeptFor is how long after the last handover a host keeps its rotated keys. Others may still have slots to close.
+const oldKeysKeptFor = 24 * time.Hour
+
+// retireOldKeys has the rotated keys deleted once no term can need them.
+func (s *Service) retireOldKeys() {
+	if len(s.env.OldSigners) == 0 {
+		return
+	}
+	s.env.After(oldKeysKeptFor/24, func() {
+		needed := false
+		s.each(func(a *authority) {
+			start := a.terms.certified.Last().Start
+			needed = needed || a.terms.uncertified() || a.last(pendingTable, a.id, start) != 0 ||
+				s.env.Wall().Sub(a.spec().SlotStart(start)) < oldKeysKeptFor
+		})
+		if needed {
+			s.retireOldKeys()
+			return
+		}
+		s.env.OldSigners = nil
+		s.env.OldKeysDone.Fire()
+	})
 }

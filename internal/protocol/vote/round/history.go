@@ -21,7 +21,7 @@ func (o openSlots) Open(number uint64) (*tally.Value, Result) {
 	return nil, Result{}
 }
 
-func (o openSlots) Hear(_ core.HostID, v *tally.Value) { o.a.hear(v) }
+func (o openSlots) Hear(from core.HostID, v *tally.Value) { o.a.hear(from, v) }
 
 func (o openSlots) Decide(record *tally.Record) { o.a.decide(record) }
 
@@ -34,20 +34,7 @@ func (o openSlots) Forget(below uint64) {
 	}
 }
 
-func (o openSlots) TermAt(number uint64) uint64 { return o.a.termAt(number) }
-
-func (o openSlots) Boundaries() []byte {
-	if h := o.a.newestHandover(); h != nil {
-		return tally.Encode(h)
-	}
-	return nil
-}
-
-func (o openSlots) TakeBoundaries(evidence []byte) {
-	if h, err := tally.Decode(evidence, tally.ReadHandover); err == nil {
-		o.a.takeHandover(h)
-	}
-}
+func (o openSlots) TermAt(number uint64) uint64 { return o.a.terms.at(number) }
 
 // leased returns the times that earlier incarnations' leases may have covered, those that are too old to be kept included.
 func (s *Service) leased() (times history.Spans) {

@@ -32,13 +32,9 @@ func hostsOf(e *manifest.Electorate) []core.HostID {
 	return hosts
 }
 
-// announce tells the voters and the openers something that needs no reply.
-func (from caller) announce(call *Call) {
-	listeners := slices.Concat(hostsOf(from.Electorate), from.Openers)
-	if call.Kind == CallHandover {
-		newest := from.env.Manifest().Electorate(from.Slot.Authority)
-		listeners = slices.Concat(listeners, hostsOf(newest), newest.Openers)
-	}
+// announce tells the voters, the openers and any others something that needs no reply.
+func (from caller) announce(call *Call, others ...core.HostID) {
+	listeners := slices.Concat(hostsOf(from.Electorate), from.Openers, others)
 	from.series.Call(gather.Request{Payload: call.Encode(), Listeners: listeners})
 }
 

@@ -14,31 +14,18 @@ import (
 const (
 	// maxOffers bounds the records of one authority that wait to be checked. More are dropped, and fetched again.
 	maxOffers = 64
-	// maxOffersEach bounds those that one host has sent unasked, and shunFor is how long it is ignored after a false one.
-	maxOffersEach = 8
-	shunFor       = time.Minute
+	// maxOffersEach bounds those that one host has sent, for each authority that it may open for.
+	maxOffersEach = maxClosing
 	// Records wait at most one part in holdShare of a period for the rounds that opened with them.
 	holdShare = 20
 )
-
-// source is a host that a record or a reply is said to come from. A sender that did not sign is kept
-// apart from one that did, so that nobody can get a host shunned by using its name.
-type source struct {
-	host   core.HostID
-	signed bool
-}
-
-type standing struct {
-	waiting      int
-	shunnedUntil time.Duration
-}
 
 // learner checks the records that reach this host. Those pairings are most of what a
 // round costs a voter, and no tally waits for them. So they give way, briefly, to this host's
 // other rounds that are not saved yet. They are then done in one batch, which is cheaper too.
 type learner struct {
 	offers   []offer
-	sources  map[source]standing
+	waiting  map[core.HostID]int
 	checking bool
 	// hold is set while offers wait.
 	hold core.Timer
@@ -50,27 +37,8 @@ type offer struct {
 	record *tally.Record
 	// signed says that the opener's signatures in the record were checked during the round.
 	signed bool
-	done   func(wasFalse bool)
-}
-
-// offerFrom is offer for a record that nobody asked for. A false one costs pairings, and is free to make.
-func (a *authority) offerFrom(from source, record *tally.Record) {
-	sources := a.learner.sources
-	state := sources[from]
-	if state.waiting >= maxOffersEach*a.opensFor(from.host) || a.env.Now() < state.shunnedUntil {
-		return
-	}
-	state.waiting++
-	sources[from] = state
-	a.offer(record, func(wasFalse bool) {
-		state := sources[from]
-		if state.waiting--; wasFalse {
-			state.shunnedUntil = a.env.Now() + shunFor
-		}
-		if sources[from] = state; state == (standing{}) {
-			delete(sources, from)
-		}
-	})
+	from   core.HostID
+	done   func()
 }
 
 // opensFor returns how many of this host's authorities another host may open for, and at least 1.
@@ -84,16 +52,28 @@ func (s *Service) opensFor(host core.HostID) int {
 	return max(count, 1)
 }
 
-// offer checks a record that this host may lack, and keeps it. Then it calls done.
-func (a *authority) offer(record *tally.Record, done func(wasFalse bool)) {
-	number, id := record.Slot.Number, keys.Sum(record.Encode())
-	if record.Slot.Authority != a.id || !a.history.Wants(number) || a.offers[id] || len(a.offers) >= maxOffers {
-		done(false)
+// offerFrom checks a record that this host may lack, and keeps it. Then it calls done, unless it has dropped the record unchecked.
+func (a *authority) offerFrom(from core.HostID, record *tally.Record, done func()) {
+	l, number := &a.learner, record.Slot.Number
+	if record.Slot.Authority != a.id || !a.history.Wants(number) || a.shunned(from) {
+		return
+	}
+	id := keys.Sum(record.Encode())
+	if a.offers[id] || len(a.offers) >= maxOffers || l.waiting[from] >= maxOffersEach*a.opensFor(from) {
 		return
 	}
 	a.offers[id] = true
-	l, sl := &a.learner, a.slots[number]
-	l.offers = append(l.offers, offer{a, id, record, sl != nil && sl.knows(&record.Value), done})
+	l.waiting[from]++
+	sl := a.slots[number]
+	if sl != nil {
+		sl.offered++
+	}
+	l.offers = append(l.offers, offer{a, id, record, sl != nil && sl.knows(&record.Value), from, func() {
+		if sl != nil {
+			sl.offered--
+		}
+		done()
+	}})
 	if sl == nil || sl.View > 0 {
 		a.learn()
 		return
@@ -141,13 +121,22 @@ func (s *Service) learn() {
 	var verdicts []error
 	s.env.Work(core.Background, func() { verdicts = tally.VerifyKnownRecords(chain, records, signed) }, func() {
 		for i, o := range offers {
-			if delete(o.to.offers, o.id); verdicts[i] == nil {
-				o.to.decide(o.record)
-			}
-			o.done(verdicts[i] != nil && !errors.Is(verdicts[i], manifest.ErrCannotJudge))
+			s.conclude(o, verdicts[i])
 		}
 		if l.checking = false; l.hold == nil {
 			s.learn()
 		}
 	})
+}
+
+func (s *Service) conclude(o offer, verdict error) {
+	delete(o.to.offers, o.id)
+	s.learner.waiting[o.from]--
+	if verdict != nil && !errors.Is(verdict, manifest.ErrCannotJudge) {
+		s.spend(o.from, falsehoodCost)
+	}
+	if verdict == nil && o.to.terms.admits(o.record) == nil {
+		o.to.decide(o.record)
+	}
+	o.done()
 }

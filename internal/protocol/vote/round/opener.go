@@ -73,7 +73,7 @@ func (a *authority) openRound(agreement tally.Agreement, question tally.Question
 	ask := func() {
 		if o.ballots.call == nil && !o.gone {
 			o.trace("synced")
-			o.ballots.ask(a.address(&Call{Kind: CallMotion, Slot: m.Slot, Value: value}))
+			o.ballots.ask(&Call{Kind: CallMotion, Slot: m.Slot, Value: value})
 		}
 	}
 	slow := a.env.After(motionSyncWait, ask)
@@ -259,11 +259,11 @@ func (o *opening) sign(t *tally.Tally) *tally.Value {
 
 func (o *opening) seekEndorsement(value *tally.Value) {
 	o.trace("tally signed")
-	call := o.auth.address(&Call{Kind: CallEndorse, Slot: o.Slot, Value: value})
+	call := &Call{Kind: CallEndorse, Slot: o.Slot, Value: value}
 	o.step = o.calls.certify(call, o.EndorseDigest(0, value.Hash()), o.onReport, func(endorsed tally.Certificate) {
 		o.trace("endorsed")
 		lock := &tally.Lock{Value: *value, Endorsed: endorsed}
-		call := o.auth.address((&Call{Kind: CallCommit, Slot: o.Slot}).Carry(lock))
+		call := (&Call{Kind: CallCommit, Slot: o.Slot}).Carry(lock)
 		o.step = o.calls.certify(call, o.CommitDigest(lock), o.onReport, func(committed tally.Certificate) {
 			o.trace("saved")
 			o.auth.lastSteps = (o.auth.lastSteps + o.env.Now() - o.signedAt) / 2
@@ -275,7 +275,7 @@ func (o *opening) seekEndorsement(value *tally.Value) {
 // publish is step 4, for the opener and for closers.
 func (sl *slot) publish(from caller, record *tally.Record) {
 	sl.auth.decide(record)
-	from.announce(sl.auth.address(OutcomeCall(record)))
+	from.announce(OutcomeCall(record))
 }
 
 // giveUp runs at the deadline. With no tally signed, none can ever be, so the round has failed.
@@ -295,7 +295,7 @@ func (o *opening) giveUp() {
 	o.env.Log.Warn("round failed", "authority", o.Name, "slot", o.Slot.Number, "reason", reason)
 	value := o.sign(&tally.Tally{Reason: reason})
 	o.cause, o.gaveUp = *value, true
-	o.calls.announce(o.auth.address(&Call{Kind: CallGaveUp, Slot: o.Slot, Value: value}))
+	o.calls.announce(&Call{Kind: CallGaveUp, Slot: o.Slot, Value: value})
 }
 
 func (o *opening) commonestRefusal() (why string, hosts int) {

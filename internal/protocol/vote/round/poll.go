@@ -16,7 +16,6 @@ import (
 type polling struct {
 	*closer
 	*assents
-	call *Call
 	// askers are the restarted members that an asking poll is for.
 	askers wire.Bits
 	ranks  map[keys.Hash]uint64
@@ -49,13 +48,13 @@ func (p *polling) onReply(member int, reply Reply) {
 	}
 	if report.Record != nil {
 		p.tried.Add(member)
-		p.onReport(member, report)
+		p.onRecord(member, report.Record)
 		return
 	}
 	// Anything else may be a relay's replay of a reply to another poll, so it must fit before it counts.
-	fits := report.Assent != nil && tally.SameSigner(&report.Assent.Statement, &report.Statement) && report.Lock.Rank() <= p.call.View &&
-		report.Assent.Digest == p.ViewChangeDigest(p.call.View, p.call.asks(), report.Lock.Rank()) && (report.Lock == nil || report.Lock.Slot == p.Slot)
-	if fits || (report.Evidence != nil && report.Evidence.View >= p.call.View) {
+	fits := report.Assent != nil && tally.SameSigner(&report.Assent.Statement, &report.Statement) && report.Lock.Rank() <= p.closer.call.View &&
+		report.Assent.Digest == p.ViewChangeDigest(p.closer.call.View, p.closer.call.asks(), report.Lock.Rank()) && (report.Lock == nil || report.Lock.Slot == p.Slot)
+	if fits || (report.Evidence != nil && report.Evidence.View >= p.closer.call.View) {
 		p.tried.Add(member)
 		p.answer(member)
 		p.held = append(p.held, heldReport{member, report})
@@ -73,18 +72,16 @@ func (p *polling) release() {
 			continue
 		}
 		p.verifying = true
-		a := p.Agreement
-		p.check(core.Urgent, func(chain *manifest.Chain) error {
-			if report.Evidence != nil {
-				return report.Evidence.Verify(chain, a)
-			}
-			return report.Lock.Verify(chain)
-		}, func(err error) {
-			switch p.verifying = false; {
+		check, sums := report.Lock.Verify, 1
+		if a := p.Agreement; report.Evidence != nil {
+			check, sums = func(chain *manifest.Chain) error { return report.Evidence.Verify(chain, a) }, len(report.Evidence.Groups)
+		}
+		p.checkFor(p.Members[report.member].Host, []func(*manifest.Chain) error{check}, sums, func(err error) {
+			p.verifying = false
+			switch {
 			case err != nil || p.stopped:
 			case report.Evidence != nil:
-				p.evidence = report.Evidence
-				p.changeView()
+				p.overtaken(report.Evidence)
 			default:
 				p.best = report.Lock
 				p.count(report)
@@ -93,6 +90,17 @@ func (p *polling) release() {
 			p.sumUp()
 		})
 	}
+}
+
+// overtaken leaves the slot to the closer that has got further, or goes on from there if that one has fallen silent.
+func (p *polling) overtaken(evidence *tally.ViewChange) {
+	c := p.closer
+	if at := &c.sl.closing.attendance; at.member != c.sl.member && p.env.Now() < at.until {
+		c.stop()
+		return
+	}
+	c.evidence = evidence
+	c.resume()
 }
 
 func (p *polling) count(report heldReport) {
@@ -107,8 +115,12 @@ func (p *polling) suffice(members wire.Bits) bool {
 		return false
 	}
 	helped := 0
+	var faulty wire.Bits
+	if len(p.askers) > 0 {
+		faulty = p.sl.faulty()
+	}
 	for asker := range p.askers.All() {
-		if agreement.OthersSuffice(p.Agreement, members, nil, asker) {
+		if agreement.OthersSuffice(p.Agreement, members, faulty, asker) {
 			helped++
 		}
 	}

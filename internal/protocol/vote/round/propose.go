@@ -115,7 +115,7 @@ func (a *authority) unready(slot tally.Agreement) string {
 	switch {
 	case !a.env.CatchUp.Complete():
 		return "this host is catching up"
-	case !slices.Contains(slot.Openers, self) || !slot.Holds(self, a.env.Signer.Public()) || a.stoppedAt(slot.Slot):
+	case !slices.Contains(slot.Openers, self) || !slot.Holds(self, a.env.Signer.Public()) || a.stoppedAt(slot.Slot) || !a.begunAt(slot.Slot):
 		return "the electorate is handing over"
 	}
 	return ""

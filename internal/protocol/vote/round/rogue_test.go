@@ -263,8 +263,8 @@ func TestFalseRecordsCostAVoterLittleAndHideNoTrueOne(t *testing.T) {
 	for i := range 200 {
 		spoiled := *record
 		spoiled.Committed.Sum[1] += byte(1 + i)
-		r.world.Hosts[0].Do(func(*node.Node) {
-			r.env.Net.Send(core.Path{0, 1}, core.PortRound, core.ClassRound, round.OutcomeCall(&spoiled).Encode())
+		r.world.Hosts[3].Do(func(n *node.Node) {
+			n.Env.Net.Send(core.Path{3, 1}, core.PortRound, core.ClassRound, round.Notice(n.Env, round.OutcomeCall(&spoiled)))
 		})
 		r.Run(2 * time.Millisecond)
 	}

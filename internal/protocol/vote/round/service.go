@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
@@ -32,33 +33,39 @@ type Service struct {
 	// spoilers holds, by term, the members that have sent this host a false share.
 	spoilers    map[tally.Slot]wire.Bits
 	authorities map[manifest.AuthorityID]*authority
-	allowances  map[inlet]pacing.Allowance
-	strain      strain
+	known       map[manifest.AuthorityID]*terms
+	// budgets and inlets have an entry for each host of the manifest at most, and for each of those and each neighbour.
+	budgets map[core.HostID]pacing.Allowance
+	inlets  map[inlet]pacing.Allowance
 }
 
 // New returns the service of env's host.
 func New(env *core.Env, gatherer *gather.Gatherer) *Service {
 	s := &Service{
 		env: env, gatherer: gatherer, spoilers: map[tally.Slot]wire.Bits{}, authorities: map[manifest.AuthorityID]*authority{},
-		allowances: map[inlet]pacing.Allowance{}, learner: learner{sources: map[source]standing{}},
+		known: map[manifest.AuthorityID]*terms{}, budgets: map[core.HostID]pacing.Allowance{}, inlets: map[inlet]pacing.Allowance{},
+		learner: learner{waiting: map[core.HostID]int{}},
 	}
-	s.History = history.New(env, s.leased)
+	s.History = history.New(env, s.leased, judgedTerms{s})
 	gatherer.Handle(s.onCall)
-	env.Ports[core.PortRound] = s.onNudge
+	env.Ports[core.PortRound] = s.onNotice
 	s.watchTurns()
-	env.Started.Watch(s.start)
+	prepared := env.CatchUp.Need("electorates' keys")
+	env.Started.Watch(func() { s.start(prepared) })
 	env.ManifestChanged.Watch(s.join)
 	env.CatchUp.Done.Watch(func() { s.each((*authority).caughtUp) })
 	env.StandingChanged.Watch(func() { s.each((*authority).reconsider) })
 	return s
 }
 
-func (s *Service) start() {
+func (s *Service) start(prepared func()) {
 	s.lease.load(s.env)
 	s.join()
+	s.env.Work(core.Background, func() {}, prepared) // It waits behind the decoding of keys that join began.
+	s.retireOldKeys()
 }
 
-// join takes up each authority for which this host votes or opens, in any term that has not handed over.
+// join takes up each authority for which this host votes or opens, or still has a slot to close.
 func (s *Service) join() {
 	for i := range s.env.Manifest().Authorities {
 		id := manifest.AuthorityID(i)
@@ -84,21 +91,9 @@ func (s *Service) called(slot tally.Slot) *authority {
 }
 
 func (s *Service) serves(id manifest.AuthorityID) bool {
-	for number := s.env.Manifest().Number; number > 0; number-- {
-		m, _ := s.env.Chain.At(number)
-		if int(id) >= len(m.Authorities) {
-			return false
-		}
-		a := &m.Authorities[id]
-		if !a.Retired && (slices.Contains(a.Openers, s.env.Self) || m.VotesIn(s.env.Self, id)) {
-			return true
-		}
-		if s.env.Disk.Get(handoverTable, numberKey(id, a.Term)) != nil && s.hasNoPending(id) {
-			return false
-		}
-		number = a.Term
-	}
-	return false
+	m := s.env.Manifest()
+	spec := &m.Authorities[id]
+	return (!spec.Retired && (slices.Contains(spec.Openers, s.env.Self) || m.VotesIn(s.env.Self, id))) || s.last(pendingTable, id, endOfTime) != 0
 }
 
 func (s *Service) each(f func(*authority)) {
@@ -116,19 +111,34 @@ func (s *Service) onCall(req request) {
 	if err != nil {
 		return
 	}
+	s.withTerms(req.Caller, c, func(a *authority) {
+		switch c.Kind {
+		case CallStop:
+			a.onStop(req, c)
+		case CallStart:
+			a.onStart(req, c)
+		case CallKeyLost:
+			a.onKeyLost(req.Caller, c)
+		case CallOutcome:
+			a.offerFrom(req.Caller, c.Record(), func() {})
+		case CallTerms, CallAskTerms:
+		default:
+			a.onSlotCall(req, c)
+		}
+	})
+}
+
+// withTerms takes what a call says about terms, and then gives act the call's authority.
+func (s *Service) withTerms(from core.HostID, c *Call, act func(*authority)) {
 	a := s.called(c.Slot)
-	if a == nil || !a.takeHandover(c.Handover) {
+	if a == nil {
 		return
 	}
-	switch c.Kind {
-	case CallStop:
-		a.onStop(req, c)
-	case CallOutcome:
-		a.offerFrom(source{req.Caller, true}, c.Record())
-	case CallHandover:
-	default:
-		a.onSlotCall(req, c)
-	}
+	a.terms.take(from, c, func(ok bool) {
+		if ok {
+			act(a)
+		}
+	})
 }
 
 // check runs a verification beside the loop.
@@ -141,10 +151,36 @@ func (s *Service) check(urgency core.Urgency, verify func(*manifest.Chain) error
 // compare reports the proof that two statements make, if they conflict.
 func (s *Service) compare(a, b *core.Statement) { s.env.Presence.Compare(a, b) }
 
-// signer returns a way to sign as this incarnation that may be used beside the loop.
-func (s *Service) signer() tally.Sign {
-	env := core.Env{Self: s.env.Self, Incarnation: s.env.Incarnation, Signer: s.env.Signer, Chain: s.env.Chain}
-	return env.Sign
+// seat is this host's place in an electorate.
+type seat struct {
+	tally.Agreement
+	// member is its position, or -1 if it has no vote there or no longer has the key.
+	member int
+	key    keys.Signer
+}
+
+func (s *Service) seatIn(electorate tally.Agreement) seat {
+	if member, ok := electorate.Member(s.env.Self); ok {
+		for _, key := range append([]keys.Signer{s.env.Signer}, s.env.OldSigners...) {
+			if electorate.Holds(s.env.Self, key.Public()) {
+				return seat{electorate, member, key}
+			}
+		}
+	}
+	return seat{electorate, -1, s.env.Signer}
+}
+
+// signerOf returns a way to sign as this incarnation that may be used beside the loop. A rotated key signs under the manifest of its term.
+func (s *Service) signerOf(own seat) tally.Sign {
+	self, incarnation, m := s.env.Self, s.env.Incarnation, s.env.Manifest()
+	if own.key.Public() != m.Hosts[self].Key && own.member >= 0 {
+		m = own.Manifest
+	}
+	return func(purpose keys.Purpose, body []byte) core.Statement {
+		statement := core.Statement{Purpose: purpose, Host: self, Incarnation: incarnation, Body: body}
+		statement.Sign(m, own.key)
+		return statement
+	}
 }
 
 func (s *Service) hostName(id core.HostID) string { return s.env.Manifest().Hosts[id].Name }

@@ -15,20 +15,18 @@ const maxSeen = 2 * manifest.MaxOpeners
 
 // slot is one agreement that has no outcome on this host yet.
 type slot struct {
-	tally.Agreement
+	seat
 	pending
 	auth *authority
 	env  *core.Env
-	// member is this host's position in the electorate, or -1 if it only watches.
-	member int
 	// seen holds the verified rounds, each with its tally if that was seen.
 	seen []*tally.Value
 	// gone is set when the slot leaves memory. Callbacks that were waiting then do nothing.
 	gone     bool
 	deadline core.Timer
-	// busy counts the slot's jobs beside the loop.
-	busy       int
-	lastAssent *tally.Assent
+	// busy counts the slot's jobs beside the loop, and offered the records of it that wait to be checked.
+	busy, offered int
+	lastAssent    *tally.Assent
 
 	voting  voting
 	closing closing
@@ -50,10 +48,7 @@ func (p *pending) under(slot tally.Slot) *pending {
 
 func (a *authority) newSlot(electorate tally.Agreement, state pending, stored bool) *slot {
 	number, start := electorate.Slot.Number, electorate.Start()
-	sl := &slot{Agreement: electorate, pending: state, auth: a, env: a.env, member: -1}
-	if member, ok := electorate.Member(a.env.Self); ok && electorate.Holds(a.env.Self, a.env.Signer.Public()) {
-		sl.member = member
-	}
+	sl := &slot{seat: a.seatIn(electorate), pending: state, auth: a, env: a.env}
 	sl.Voter = agreement.New(electorate, sl.member)
 	if stored || a.dropped.has(number) || a.lease.bars(start) || !a.env.Presence.MayVote(start) {
 		sl.Voter = agreement.Restart(electorate, sl.member, state.Durable, a.env.Rand.Uint64()|1)
@@ -118,7 +113,7 @@ func (sl *slot) leave() {
 	if sl.gone || sl.closing.left {
 		return
 	}
-	sl.closing.left = true
+	sl.closing.left, sl.closing.leftAt = true, sl.env.Now()
 	sl.deadline.Stop()
 	sl.voting.stop()
 	sl.Leave()
@@ -127,7 +122,7 @@ func (sl *slot) leave() {
 	}
 	sl.store()
 	sl.auth.Results.Fire(sl.auth.pendingResult(&sl.pending))
-	sl.answerEarlyCalls()
+	sl.answerWaitingCalls()
 	sl.auth.chaseSoon()
 }
 
@@ -159,9 +154,14 @@ func (sl *slot) recovering() bool { return sl.Phase() == agreement.Recovering }
 // promised returns what this host has said about the slot outside its agreement.
 func (sl *slot) promised() agreement.Promises {
 	return agreement.Promises{
-		Replaced: tally.NextTerm(sl.env.Chain, sl.Slot.Authority, sl.Slot.Term) != 0,
-		Stopped:  sl.auth.stoppedAt(sl.Slot), Renounced: sl.auth.history.Renounced(sl.Slot.Number),
+		MayCede: sl.auth.mayCede(sl.Slot),
+		Stopped: sl.auth.stoppedAt(sl.Slot), Renounced: sl.auth.history.Renounced(sl.Slot.Number),
 	}
+}
+
+// witnessed reports whether this host took part in a round of the slot before its deadline, or holds the record's lock.
+func (sl *slot) witnessed(record *tally.Record) bool {
+	return sl.voting.followed != nil || sl.opening != nil || (sl.Lock != nil && sl.Lock.Hash() == record.Hash())
 }
 
 // barred says why this host may sign nothing at all in the slot, or returns "".
@@ -201,7 +201,7 @@ func (sl *slot) promise(req request, out agreement.Output, wrap *Report) {
 	finish := func() {
 		if reply = tally.Encode(assent); wrap != nil {
 			wrap.Assent = assent
-			reply = wrap.Sign(sl.env.Sign)
+			reply = wrap.Sign(sl.auth.signerOf(sl.seat))
 		}
 		ready(nil)
 	}
@@ -210,19 +210,16 @@ func (sl *slot) promise(req request, out agreement.Output, wrap *Report) {
 		return
 	}
 	sl.busy++
-	electorate, signer, sign := sl.Agreement, sl.env.Signer, sl.auth.signer()
-	sl.env.Work(core.Urgent, func() {
-		assent = electorate.NewAssent(signer, out.Sign)
+	own, sign, urgency := sl.seat, sl.auth.signerOf(sl.seat), core.Urgent
+	if view > 0 {
+		urgency = core.Background // The present slot comes first.
+	}
+	sl.env.Work(urgency, func() {
+		assent = own.NewAssent(own.key, out.Sign)
 		assent.Sign(sign)
 	}, func() {
 		sl.lastAssent = assent
-		sl.worked()
+		sl.jobDone()
 		finish()
 	})
-}
-
-// worked ends a job that busy counted. A closer's time runs from here, since until now it was waiting for this host.
-func (sl *slot) worked() {
-	sl.busy--
-	sl.closing.stirred = sl.env.Now()
 }

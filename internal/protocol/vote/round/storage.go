@@ -16,10 +16,14 @@ import (
 const (
 	// pendingTable holds the promises made in slots without an outcome. Recovery makes up for their loss.
 	pendingTable core.Table = "pending"
-	// handoverTable holds each term's handover, which travels with every call of that term.
+	// boundaryTable holds each authority's newest certificate of where its terms begin. Peers are asked for a lost one.
+	boundaryTable core.Table = "boundaries"
+	// handoverTable holds the handovers with which the first release began terms, until those have a certificate.
 	handoverTable core.Table = "handovers"
-	// cededTable does the same for single slots.
+	// cededTable holds the handovers of single slots, which travel with the calls that close them.
 	cededTable core.Table = "ceded"
+	// startTable holds the highest start that this host has signed for each term. Two starts are no second outcome.
+	startTable core.Table = "starts"
 	// stopTable holds the slot at which this host stopped in each term. A host that starts after a term
 	// was replaced signs nothing new in it, so it does not depend on this.
 	stopTable core.Table = "stops"
@@ -61,10 +65,6 @@ func (s *Service) last(table core.Table, id manifest.AuthorityID, below uint64) 
 	key, _ := s.env.Disk.Last(table, numberKey(id, below))
 	number, _ := numberOf(id, key)
 	return number
-}
-
-func (s *Service) hasNoPending(id manifest.AuthorityID) bool {
-	return s.last(pendingTable, id, endOfTime) == 0
 }
 
 func (s *Service) getNumber(table core.Table, key []byte) (uint64, bool) {

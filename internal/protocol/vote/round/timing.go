@@ -1,10 +1,8 @@
 package round
 
 import (
-	"math/rand/v2"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 )
 
@@ -17,17 +15,10 @@ const (
 	minPace, maxPace = 500 * time.Millisecond, 4 * time.Second
 	// turnsPerPace closers take a turn in one pace.
 	turnsPerPace = 5
-	// A closer leaves a slot to another that is at work on it, except in one turn
-	// out of this many. Otherwise liars could take turns to look busy for ever.
-	insistOneIn = 32
-	// overloadedOneIn is the share of turns that an overloaded host takes up.
-	overloadedOneIn = 16
-	// maxDoublings bounds the slack that closers get on a slow mesh.
-	maxDoublings = 4
-	// attemptPaces is how long a closer may poll after its turn, and how long it then has for its proposal.
-	attemptPaces = 4
-	// closingAtOnce bounds the slots of one authority that closers work on at a time.
-	closingAtOnce = 3
+	// turnsBehind is how long a closer may go on after its turn, and turnsAhead allows for clocks and for closers that are skipped.
+	turnsBehind, turnsAhead = 8 * turnsPerPace, 2 * turnsPerPace
+	// maxDoublings bounds the time that the silent get once some voters have refused a step.
+	maxDoublings = 3
 )
 
 // pace scales the timeouts of closing. It follows the deadline, which the operator
@@ -51,19 +42,10 @@ func closerOf(a tally.Agreement, turn uint64) int {
 	return int(((turn + uint64(a.Slot.Authority)) % n) * stride % n)
 }
 
-// oneIn picks one of each n turns in a row. Its place among them varies, or it could always fall to the same few members.
-func oneIn(n uint64, authority manifest.AuthorityID, turn uint64) bool {
-	return turn%n == rand.NewPCG(turn/n, uint64(authority)).Uint64()%n
-}
-
-// turnIsNear reports whether a closer may still, or already, act on a turn. The margins allow for clocks and for slow links.
-func (sl *slot) turnIsNear(c *Call) bool {
+// turnIsNear reports whether a closer may still, or already, act on a turn.
+func (sl *slot) turnIsNear(turn uint64) bool {
 	current := turnAt(sl.Agreement, sl.env.Wall())
-	lasting := attemptPaces * turnsPerPace * sl.slack()
-	if c.Kind == CallEndorse || c.Kind == CallCommit {
-		lasting *= 2
-	}
-	return c.Turn <= current+2*turnsPerPace && c.Turn+lasting >= current
+	return turn <= current+turnsAhead && turn+turnsBehind >= current
 }
 
 // latestClose returns when the opener must sign for its last two steps to end in time, given the

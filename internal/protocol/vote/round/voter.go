@@ -42,7 +42,7 @@ func (sl *slot) objection(m *tally.Motion) string {
 	switch {
 	case sl.barred() != "":
 		return sl.barred()
-	case sl.auth.stoppedAt(sl.Slot):
+	case sl.auth.stoppedAt(sl.Slot) || !sl.auth.begunAt(sl.Slot):
 		return "its electorate is handing over"
 	case sl.recovering() || !sl.env.Presence.MayVote(sl.Start()):
 		return "it restarted too near this slot"
@@ -101,7 +101,7 @@ func (sl *slot) takeLease() {
 func (sl *slot) refuse(req request, report *Report) {
 	if sl.member >= 0 {
 		report.Slot = sl.Slot
-		req.Reply(report.Sign(sl.env.Sign))
+		req.Reply(report.Sign(sl.auth.signerOf(sl.seat)))
 	}
 }
 
@@ -147,7 +147,7 @@ func (sl *slot) seal() {
 			choices[seat] = tally.Abstain
 		}
 	}
-	electorate, member, signer, sign := sl.Agreement, sl.member, sl.env.Signer, sl.auth.signer()
+	electorate, member, signer, sign := sl.Agreement, sl.member, sl.key, sl.auth.signerOf(sl.seat)
 	var reply []byte
 	sl.env.Work(core.Urgent, func() {
 		ballot := electorate.NewBallot(signer, member, m, choices)

@@ -144,8 +144,9 @@ func (e *exhauster) falseHandover() {
 	if err != nil {
 		return
 	}
-	handover := &tally.Handover{Slot: a.Slot, Successor: e.env.Manifest().Number + e.env.Rand.Uint64N(2)}
-	e.sendTo(pick(e.Foothold, a.Members).Host, core.PortRound, core.ClassRound, (&round.Call{Kind: round.CallHandover, Slot: a.Slot, Handover: handover}).Encode())
+	handover := &tally.Handover{Slot: a.Slot, Successor: e.env.Manifest().Number + e.env.Rand.Uint64N(2), FirstRelease: true}
+	call := &round.Call{Kind: round.CallTerms, Slot: a.Slot, Handovers: []*tally.Handover{handover}}
+	e.sendTo(pick(e.Foothold, a.Members).Host, core.PortRound, core.ClassRound, round.Notice(e.env, call))
 }
 
 // announce sends announcements, and statements of the largest size, from ever later incarnations.

@@ -149,6 +149,10 @@ func (c *cabal) answer(env *core.Env, in *gather.Incoming, ballots map[tally.Slo
 		assent = b.NewAssent(c.w.signerIn(b, env.Self), b.CommitDigest(call.Lock()))
 	case round.CallStop:
 		assent = b.NewAssent(c.w.signerIn(b, env.Self), b.StopDigest(tally.NextTerm(c.w.chain, call.Slot.Authority, call.Slot.Term)))
+	case round.CallStart:
+		if starts, err := call.Starts(c.w.chain); err == nil {
+			assent = b.NewAssent(c.w.signerIn(b, env.Self), b.BoundariesDigest(starts))
+		}
 	case round.CallPoll:
 		if call.Answers != nil {
 			call.Nonces = nil

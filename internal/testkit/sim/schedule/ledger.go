@@ -16,8 +16,10 @@ import (
 // ledger holds every call and reply that has left a host. The checkers read it, and
 // so does the cabal: an attacker is taken to hear everything.
 type ledger struct {
-	w     *world
-	books []*book
+	// boundaries holds the last certificate seen of each term, under that term's slot 0.
+	boundaries map[tally.Slot]*tally.Boundaries
+	w          *world
+	books      []*book
 	// statements holds what each honest host has signed, by the slot that it names.
 	statements map[core.HostID]map[uint64][]core.Statement
 	seen       map[keys.Signature]bool
@@ -34,7 +36,7 @@ type book struct {
 	ballots     []*tally.Ballot
 	viewChanges []*tally.ViewChange
 	nonces      []uint64
-	handover    *tally.Handover
+	cession     *tally.Handover
 	questions   []*question
 	byDigest    map[keys.Hash]*question
 	// pledged lists what each honest host has assented to, in order.
@@ -43,7 +45,7 @@ type book struct {
 
 // question is a digest that a call asked voters to assent to, with its meaning and those who did.
 type question struct {
-	// kind is CallEndorse, CallCommit, CallPoll or CallStop.
+	// kind is CallEndorse, CallCommit, CallPoll, CallStop or CallStart.
 	kind   round.CallKind
 	digest keys.Hash
 	view   uint64
@@ -69,6 +71,8 @@ func (q *question) String() string {
 		return fmt.Sprintf("a commitment to %s in view %d", describe(q.call.Value), q.view)
 	case round.CallStop:
 		return "a stop"
+	case round.CallStart:
+		return "a start"
 	}
 	return fmt.Sprintf("a report of view %d and rank %d for %d restarted hosts", q.view, q.rank, len(q.nonces))
 }
@@ -88,7 +92,8 @@ func describe(v *tally.Value) string {
 }
 
 func newLedger(w *world) *ledger {
-	return &ledger{w: w, statements: map[core.HostID]map[uint64][]core.Statement{}, seen: map[keys.Signature]bool{}, unused: map[hostSlot]bool{}, shown: map[hostSlot]keys.Hash{}}
+	return &ledger{
+		boundaries: map[tally.Slot]*tally.Boundaries{}, w: w, statements: map[core.HostID]map[uint64][]core.Statement{}, seen: map[keys.Signature]bool{}, unused: map[hostSlot]bool{}, shown: map[hostSlot]keys.Hash{}}
 }
 
 // book returns nil for a slot that no manifest has.
@@ -143,8 +148,11 @@ func (l *ledger) noteCall(env *core.Env, c *round.Call) {
 	if b == nil {
 		return
 	}
-	if c.Handover != nil && c.Handover.Successor == c.Slot.Term {
-		b.handover = c.Handover
+	if c.Cession != nil {
+		b.cession = c.Cession
+	}
+	if c.Boundaries != nil {
+		l.boundaries[tally.Slot{Authority: c.Slot.Authority, Term: c.Boundaries.Last().Term}] = c.Boundaries
 	}
 	if c.Value != nil {
 		l.noteValue(env, b, c)
@@ -164,6 +172,10 @@ func (l *ledger) noteCall(env *core.Env, c *round.Call) {
 		b.ask(c, question{digest: b.CommitDigest(c.Lock())})
 	case round.CallStop:
 		b.ask(c, question{digest: b.StopDigest(tally.NextTerm(l.w.chain, c.Slot.Authority, c.Slot.Term))})
+	case round.CallStart:
+		if starts, err := c.Starts(l.w.chain); err == nil {
+			b.ask(c, question{digest: b.BoundariesDigest(starts)})
+		}
 	case round.CallPoll:
 		nonces := c.Nonces
 		if c.Answers != nil {

@@ -29,8 +29,8 @@ func (c *cabal) move() {
 		}
 		// Later calls in the list have got further, and are drawn more often.
 		call := calls[max(w.Rand.IntN(len(calls)), w.Rand.IntN(len(calls)))]
-		if call.Slot = b.Slot; call.Handover == nil {
-			call.Handover = b.handover
+		if call.Slot.Term == 0 {
+			call.Slot, call.Cession = b.Slot, b.cession
 		}
 		var audience []core.HostID
 		leftOutOneIn := pick(w.Rand, 2, 3, 1000)
@@ -62,14 +62,7 @@ func (s workshop) asOpener(env *core.Env) (calls []*round.Call) {
 	if !slices.Contains(s.Openers, env.Self) || s.Slot.Term > env.Manifest().Number {
 		return nil
 	}
-	if successor := tally.NextTerm(env.Chain, s.Slot.Authority, s.Slot.Term); successor != 0 {
-		calls = append(calls, &round.Call{Kind: round.CallStop})
-		if q := s.byDigest[s.StopDigest(successor)]; q != nil {
-			if stopped, ok := s.certify(q); ok {
-				calls = append(calls, &round.Call{Kind: round.CallHandover, Handover: &tally.Handover{Slot: s.Slot, Successor: successor, Stopped: stopped}})
-			}
-		}
-	}
+	calls = s.handovers(env)
 	if env.Wall().After(s.End().Add(s.Deadline)) {
 		return calls
 	}
@@ -96,6 +89,32 @@ func (s workshop) asOpener(env *core.Env) (calls []*round.Call) {
 	for _, lock := range s.locks() {
 		if lock.View == 0 && lock.Motion.Opener() == env.Self {
 			calls = append(calls, (&round.Call{Kind: round.CallCommit}).Carry(lock))
+		}
+	}
+	return calls
+}
+
+// handovers lists the steps by which the slot's term could end there, or begin there.
+func (s workshop) handovers(env *core.Env) (calls []*round.Call) {
+	base := s.w.ledger.boundaries[tally.Slot{Authority: s.Slot.Authority, Term: s.Slot.Term}]
+	if successor := tally.NextTerm(env.Chain, s.Slot.Authority, s.Slot.Term); successor != 0 {
+		calls = append(calls, &round.Call{Kind: round.CallStop, Boundaries: base})
+		if q := s.byDigest[s.StopDigest(successor)]; q != nil {
+			if stopped, ok := s.certify(q); ok {
+				first := tally.Slot{Authority: s.Slot.Authority, Term: successor, Number: s.Slot.Number}
+				handover := &tally.Handover{Slot: s.Slot, Successor: successor, Stopped: stopped}
+				calls = append(calls, &round.Call{Kind: round.CallStart, Slot: first, Boundaries: base, Handovers: []*tally.Handover{handover}})
+			}
+		}
+	}
+	for _, q := range s.questions {
+		if q.kind != round.CallStart {
+			continue
+		}
+		starts, _ := q.call.Starts(s.w.chain) // It was asked, so it fits.
+		if signed, ok := s.certify(q); ok {
+			starts.Signed = signed
+			calls = append(calls, &round.Call{Kind: round.CallTerms, Boundaries: starts})
 		}
 	}
 	return calls

@@ -56,7 +56,7 @@ func (l *ledger) checkAssent(env *core.Env, b *book, q *question) {
 	}
 	l.checkStops(env.Self, b, q)
 	switch {
-	case q.kind == round.CallStop:
+	case q.kind == round.CallStop || q.kind == round.CallStart:
 		return
 	case q.kind != round.CallEndorse:
 	case q.view == 0:
@@ -69,7 +69,7 @@ func (l *ledger) checkAssent(env *core.Env, b *book, q *question) {
 	for _, earlier := range b.pledged[env.Self] {
 		var wrong bool
 		switch {
-		case earlier.kind == round.CallStop:
+		case earlier.kind == round.CallStop || earlier.kind == round.CallStart:
 		case q.view < earlier.view:
 			wrong = !forgetful || len(q.nonces) == 0
 		case q.view == earlier.view:

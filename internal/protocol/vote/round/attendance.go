@@ -1,0 +1,73 @@
+package round
+
+import (
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+)
+
+// attendance says for how long other closers leave a slot to the one that is at work on it.
+// Honest closers therefore do not contest a slot, and one that only looks busy gets a bounded time, once.
+type attendance struct {
+	member int
+	until  time.Duration
+	// stage is the furthest that any closer has got, and reached is when.
+	stage   uint64
+	reached time.Duration
+	// tried holds the closers that have had their time for a first step.
+	tried wire.Bits
+	// leading holds the time at which each closer first got further than all others.
+	leading map[int]time.Duration
+}
+
+// stage orders the calls of all closers by how far they have got. That of a first poll is 0.
+func (c *Call) stage() uint64 {
+	step := uint64(0)
+	switch {
+	case c.Kind == CallCommit:
+		step = 4
+	case c.Kind == CallEndorse:
+		step = 3
+	case c.Answers != nil:
+		step = 2
+	case len(c.Nonces) > 0:
+		step = 1
+	}
+	return 8*(c.View-1) + step
+}
+
+// attend notes a closer's verified call, and reports whether the slot is now that closer's.
+func (sl *slot) attend(member int, stage uint64) bool {
+	t, now, pace := &sl.closing.attendance, sl.env.Now(), pace(sl.Agreement)
+	hold := pace/2 + 2*sl.env.Overload()
+	switch {
+	case stage > t.stage:
+		if t.leading == nil {
+			t.leading = map[int]time.Duration{}
+		}
+		if _, led := t.leading[member]; !led {
+			t.leading[member] = now
+		}
+		// Slow steps earn more time, and so does each closer after the first, so that even a very slow mesh ends a view.
+		limit := t.leading[member] + time.Duration(len(t.leading))*2*hold
+		until := min(now+max(hold, 2*(now-t.reached)), limit)
+		t.stage, t.reached = stage, now
+		if until <= now {
+			return false
+		}
+		t.member, t.until = member, until
+	case now >= t.until && !t.tried.Has(member):
+		// Liars are too few to clear the list by themselves.
+		if 2*t.tried.Count() >= len(sl.Members) {
+			t.tried = nil
+		}
+		t.tried.Add(member)
+		t.member, t.until, t.reached = member, now+hold, now
+	}
+	return t.member == member && now < t.until
+}
+
+// attended reports whether the slot should be left alone: a closer is at work on it, or a call or its record waits to be checked here.
+func (sl *slot) attended() bool {
+	return sl.busy > 0 || sl.offered > 0 || sl.env.Now() < sl.closing.attendance.until
+}

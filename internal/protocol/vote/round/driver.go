@@ -1,0 +1,141 @@
+package round
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// driver collects what begins a new term: the old quorum's stops, and then the new quorum's boundaries.
+// The newest term's openers try in order, and after them its voters. Voters check every step for themselves.
+type driver struct {
+	timer, asker core.Timer
+	step         *assents
+}
+
+func (a *authority) caughtUp() {
+	a.promises.atStart = a.spec().Term
+	a.driveSoon()
+}
+
+func (a *authority) termsChanged() {
+	a.terms.findForced()
+	a.moveSlots()
+	a.driveSoon()
+	if newest, err := a.newest(); err == nil {
+		a.env.Work(core.Background, func() {
+			newest.Seats.Warm()
+			newest.Hosts.Warm()
+		}, func() {})
+	}
+}
+
+// newest returns the electorate of the authority's last term.
+func (a *authority) newest() (tally.Agreement, error) {
+	return tally.Of(a.env.Chain, tally.Slot{Authority: a.id, Term: slices.Max(append(a.env.Chain.Terms(a.id), 0))})
+}
+
+// placeOf returns a host's place in the queue of drivers, or -1.
+func (a *authority) placeOf(host core.HostID) int {
+	newest, err := a.newest()
+	if err != nil {
+		return -1
+	}
+	drivers := slices.DeleteFunc(slices.Concat(newest.Openers, hostsOf(newest.Electorate)), a.env.Standing.Quarantined)
+	return slices.Index(drivers, host)
+}
+
+func (a *authority) driveSoon() {
+	a.driveAfter(0, a.placeOf(a.env.Self))
+	a.askForTerms()
+}
+
+// driveAfter ends any attempt, and begins the next once those ahead of a place have had their time.
+func (a *authority) driveAfter(pause time.Duration, place int) {
+	d := &a.driver
+	d.step.stop()
+	if d.timer != nil {
+		d.timer.Stop()
+	}
+	newest, err := a.newest()
+	if err == nil && place >= 0 && a.terms.uncertified() && a.env.CatchUp.Complete() {
+		d.timer = a.env.After(pause+time.Duration(place)*pace(newest)/2, func() { a.drive(newest) })
+	}
+}
+
+// drive makes one attempt. A term that has begun without a certificate needs no stop.
+func (a *authority) drive(newest tally.Agreement) {
+	d, t := &a.driver, a.terms
+	d.timer = a.env.After(2*pace(newest), func() {
+		// Only openers try again soon, or a mesh without a quorum would be full of attempts.
+		pause := time.Duration(len(newest.Members)) * pace(newest) / 2
+		if slices.Contains(newest.Openers, a.env.Self) {
+			pause = 0
+		}
+		a.driveAfter(pause, a.placeOf(a.env.Self))
+	})
+	begun := t.starts.Last()
+	if begun.Term > t.certified.Last().Term {
+		a.certifyStart(begun.Term, t.handovers())
+		return
+	}
+	// The margin lets both certificates be made before their slot begins, so that no slot is lost.
+	number := max(newest.SlotAt(a.env.Wall().Add(pace(newest)/2))+1, begun.Start)
+	old, err := tally.Of(a.env.Chain, tally.Slot{Authority: a.id, Term: max(begun.Term, t.first()), Number: number})
+	if err != nil {
+		return
+	}
+	successor := t.next(old.Slot.Term)
+	call := &Call{Kind: CallStop, Slot: old.Slot, Boundaries: t.certified}
+	d.step = a.newCaller(old, 2*pace(newest)).certify(call, old.StopDigest(successor), func(int, *Report) {}, func(stopped tally.Certificate) {
+		a.certifyStart(successor, []*tally.Handover{{Slot: old.Slot, Successor: successor, Stopped: stopped}})
+	})
+}
+
+func (a *authority) certifyStart(term uint64, handovers []*tally.Handover) {
+	b, err := a.terms.certified.Extend(a.env.Chain, a.id, term, handovers)
+	if err != nil {
+		return
+	}
+	electorate, err := tally.Of(a.env.Chain, b.Slot())
+	if err != nil {
+		return
+	}
+	calls := a.newCaller(electorate, 2*pace(electorate))
+	call := &Call{Kind: CallStart, Slot: b.Slot(), Boundaries: a.terms.certified, Handovers: handovers}
+	a.driver.step = calls.certify(call, electorate.BoundariesDigest(b), func(int, *Report) {}, func(signed tally.Certificate) {
+		b.Signed = signed
+		listeners := a.concerned(call.Boundaries.Last().Term)
+		a.terms.keep(b)
+		calls.announce(a.terms.news(CallTerms, b.Last().Start), listeners...)
+		// More terms may be waiting, and those ahead in the queue have shown that they are not at work.
+		a.driveAfter(0, 0)
+	})
+}
+
+// concerned returns the hosts of a term, which is the first if it is 0, and of the newest.
+func (a *authority) concerned(term uint64) (hosts []core.HostID) {
+	for _, term := range []uint64{max(term, a.terms.first()), a.spec().Term} {
+		if electorate, err := tally.Of(a.env.Chain, tally.Slot{Authority: a.id, Term: term}); err == nil {
+			hosts = slices.Concat(hosts, hostsOf(electorate.Electorate), electorate.Openers)
+		}
+	}
+	return hosts
+}
+
+// askForTerms asks one of the newest term's voters after another, until this host has that term's certificate.
+func (a *authority) askForTerms() {
+	newest, err := a.newest()
+	if err != nil || a.driver.asker != nil || !a.terms.uncertified() {
+		return
+	}
+	a.driver.asker = a.env.After(pace(newest)/2, func() {
+		a.driver.asker = nil
+		if a.terms.uncertified() {
+			a.notify(newest.Members[a.env.Rand.IntN(len(newest.Members))].Host, a.terms.news(CallAskTerms, 0))
+		}
+		a.askForTerms()
+	})
+}

@@ -1,0 +1,86 @@
+package round
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+const (
+	// closingShare is how many slots are closed at once among all of a host's authorities. Each has from minClosing to maxClosing of them.
+	closingShare           = 48
+	minClosing, maxClosing = 2, 16
+	// overloadStep halves the turns that a host takes up. The present slot comes first, and closing one costs more than its round did.
+	overloadStep = 100 * time.Millisecond
+)
+
+func (a *authority) chaseSoon() {
+	if a.chaser != nil {
+		a.chaser.Stop()
+	}
+	a.chaser = a.env.After(0, a.chase)
+}
+
+// chase runs in each turn while a slot is overdue. The turn's closer takes up all that it has room for
+// at once, so their calls, replies and syncs travel together. Other hosts tell it of those that nobody has taken up.
+func (a *authority) chase() {
+	a.chaser = nil
+	overdue := slices.DeleteFunc(a.live(), func(sl *slot) bool { return !sl.closing.left })
+	if len(overdue) == 0 {
+		return
+	}
+	now, length := a.env.Wall(), turnLength(overdue[len(overdue)-1].Agreement)
+	a.chaser = a.env.After(length-time.Duration(nanos(now)%uint64(length)), a.chase)
+	if overload := a.env.Overload(); overload > 0 && a.env.Rand.Int64N(int64(overload+overloadStep)) >= int64(overloadStep) {
+		return
+	}
+	overdue = slices.DeleteFunc(overdue, func(sl *slot) bool { return now.Before(sl.Start()) || sl.attended() })
+	// Those that were tried longest ago go first, so that one which cannot be closed holds up no other.
+	slices.SortStableFunc(overdue, func(a, b *slot) int { return cmp.Compare(a.closing.attendance.until, b.closing.attendance.until) })
+	for _, sl := range overdue[:min(len(overdue), a.room())] {
+		sl.findCloser(turnAt(sl.Agreement, now))
+	}
+}
+
+// room returns how many more of the authority's slots may be worked on.
+func (a *authority) room() int {
+	room := min(max(closingShare/len(a.authorities), minClosing), maxClosing)
+	for _, sl := range a.slots {
+		if sl.closing.left && sl.attended() {
+			room--
+		}
+	}
+	return max(room, 0)
+}
+
+// findCloser takes the slot up in this host's turn, and otherwise tells the host whose turn it is, which also
+// fetches an outcome that this host merely missed. That waits for one turn, since the closer has usually begun by itself.
+func (sl *slot) findCloser(turn uint64) {
+	for last := turn + turnsPerPace; turn < last; turn++ {
+		closer := sl.Members[closerOf(sl.Agreement, turn)].Host
+		switch {
+		case closer == sl.env.Self:
+			sl.close(turn)
+			return
+		case sl.env.Standing.Quarantined(closer) || !sl.env.Manifest().Active(closer):
+			continue
+		case sl.env.Now()-sl.closing.leftAt >= turnLength(sl.Agreement)/2 && sl.closing.notified != turn:
+			sl.closing.notified = turn
+			sl.auth.notify(closer, sl.auth.address(&Call{Kind: CallOverdue, Slot: sl.Slot, Value: &sl.cause, Turn: turn}))
+		}
+		return
+	}
+}
+
+func (a *authority) onOverdue(from core.HostID, c *Call, reply func(*Call)) {
+	sl, record := a.hear(from, c.Value)
+	switch {
+	case record != nil:
+		reply(OutcomeCall(record))
+	case sl == nil || closerOf(sl.Agreement, c.Turn) != sl.member || !sl.turnIsNear(c.Turn):
+	case sl.closing.left:
+		sl.close(c.Turn)
+	}
+}

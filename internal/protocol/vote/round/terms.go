@@ -1,0 +1,237 @@
+package round
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// terms is what a host knows of which slots each of an authority's terms holds. Any host keeps it, since any may read a slot.
+type terms struct {
+	*Service
+	id manifest.AuthorityID
+	// certified is the certificate of the newest term that has one, or nil.
+	certified *tally.Boundaries
+	// inherited holds the handovers with which the first release began terms that are newer still.
+	inherited map[uint64]*tally.Handover
+	// forced is the newest term that the operator forced, of those up to looked.
+	forced, looked uint64
+	// starts adds those, and the terms that the operator forced, to certified. It is not signed.
+	starts *tally.Boundaries
+}
+
+func (s *Service) termsOf(id manifest.AuthorityID) *terms {
+	if s.known[id] != nil {
+		return s.known[id]
+	}
+	t := &terms{Service: s, id: id, inherited: map[uint64]*tally.Handover{}}
+	t.certified = load(s, boundaryTable, id, 0, tally.ReadBoundaries)
+	s.scan(handoverTable, id, t.certified.Last().Term+1, func(term uint64, value []byte) bool {
+		if h, err := tally.Decode(value, tally.ReadHandover); err == nil {
+			t.inherited[term] = h
+		}
+		return true
+	})
+	t.refresh()
+	s.known[id] = t
+	return t
+}
+
+func (t *terms) refresh() {
+	t.starts = t.certified
+	newest := slices.Max(append(slices.Collect(maps.Keys(t.inherited)), t.forced))
+	if starts, err := t.certified.Extend(t.env.Chain, t.id, newest, t.handovers()); err == nil {
+		t.starts = starts
+	}
+}
+
+// findForced looks for the operator's override in the terms that have no certificate. Each is looked at once, since old manifests are slow to read.
+func (t *terms) findForced() {
+	for term := t.next(max(t.looked, t.first(), t.certified.Last().Term)); term != 0; term = t.next(term) {
+		if electorate, err := tally.Of(t.env.Chain, tally.Slot{Authority: t.id, Term: term}); err == nil && electorate.ForcedFrom != 0 {
+			t.forced = term
+		}
+		t.looked = term
+	}
+	t.refresh()
+}
+
+func (t *terms) handovers() []*tally.Handover {
+	all := slices.SortedFunc(maps.Values(t.inherited), func(a, b *tally.Handover) int { return cmp.Compare(a.Successor, b.Successor) })
+	return all[max(0, len(all)-maxHandovers):]
+}
+
+func (t *terms) first() uint64 { return tally.NextTerm(t.env.Chain, t.id, 0) }
+
+func (t *terms) next(term uint64) uint64 { return tally.NextTerm(t.env.Chain, t.id, term) }
+
+// uncertified reports whether some term has no certificate yet, as far as this host knows.
+func (t *terms) uncertified() bool { return t.next(max(t.first(), t.certified.Last().Term)) != 0 }
+
+// from returns the newest term that is known to have begun by a slot.
+func (t *terms) from(number uint64) uint64 { return max(t.first(), t.starts.TermAt(number)) }
+
+// at returns the term that decides a slot.
+func (t *terms) at(number uint64) uint64 {
+	if h := t.cession(number); h != nil {
+		return max(h.Successor, t.from(number))
+	}
+	return t.from(number)
+}
+
+// cession returns the handover of one slot alone, or nil.
+func (t *terms) cession(number uint64) *tally.Handover {
+	if t.next(t.from(number)) == 0 {
+		return nil
+	}
+	return load(t.Service, cededTable, t.id, number, tally.ReadHandover)
+}
+
+// news returns a call that tells what this host knows of the terms, and of one slot's.
+func (t *terms) news(kind CallKind, number uint64) *Call {
+	slot := tally.Slot{Authority: t.id, Term: t.at(number), Number: number}
+	return &Call{Kind: kind, Slot: slot, Cession: t.cession(number), Boundaries: t.certified, Handovers: t.handovers()}
+}
+
+// knowsMore reports whether this host's news would tell the sender of c something.
+func (t *terms) knowsMore(c *Call) bool {
+	lacks := func(own *tally.Handover) bool {
+		return own.Successor > c.Boundaries.Last().Term &&
+			!slices.ContainsFunc(c.Handovers, func(h *tally.Handover) bool { return h.Successor == own.Successor && h.Slot.Number <= own.Slot.Number })
+	}
+	return t.supersedes(t.certified, c.Boundaries) || slices.ContainsFunc(t.handovers(), lacks) || t.at(c.Slot.Number) > c.Slot.Term
+}
+
+// supersedes orders certificates. A term can certify two starts only if it saves nothing between them, and
+// hosts settle on the lower. Once the term is replaced its keys may be stolen, so its start moves no more.
+func (t *terms) supersedes(b, other *tally.Boundaries) bool {
+	last, known := b.Last(), other.Last()
+	return last.Term > known.Term || (last.Term == known.Term && last.Start < known.Start && t.next(last.Term) == 0)
+}
+
+// inherits reports whether a handover of the first release is news, and undoes no outcome that this host holds.
+func (t *terms) inherits(h *tally.Handover) bool {
+	known := t.inherited[h.Successor]
+	if !h.FirstRelease || h.Successor <= t.certified.Last().Term {
+		return false
+	}
+	if known != nil && (known.Slot.Number <= h.Slot.Number || t.Log(t.id).Archived(h.Slot.Number)) {
+		return false
+	}
+	return !t.undoes(h)
+}
+
+// undoes reports whether the first outcome that this host holds after a handover is still the old term's.
+func (t *terms) undoes(h *tally.Handover) bool {
+	return slices.ContainsFunc(t.Known(t.id, h.Slot.Number, 1), func(r Result) bool { return r.Record != nil && r.Record.Slot.Term < h.Successor })
+}
+
+// take checks what a call says about terms, at its sender's cost, and keeps what is news. Then it
+// calls done, with false if that could not be checked. A call to start is checked whole, since it will be signed.
+func (t *terms) take(from core.HostID, c *Call, done func(ok bool)) {
+	var checks []func(*manifest.Chain) error
+	if c.Boundaries != nil && (c.Kind == CallStart || t.supersedes(c.Boundaries, t.certified)) {
+		checks = append(checks, c.Boundaries.Verify)
+	}
+	handovers := slices.DeleteFunc(slices.Clone(c.Handovers), func(h *tally.Handover) bool { return c.Kind != CallStart && !t.inherits(h) })
+	if c.Cession != nil && t.at(c.Cession.Slot.Number) < c.Cession.Successor {
+		handovers = append(handovers, c.Cession)
+	}
+	for _, h := range handovers {
+		checks = append(checks, h.Verify)
+	}
+	if len(checks) == 0 {
+		done(true)
+		return
+	}
+	t.checkFor(from, checks, len(checks), func(err error) {
+		if err == nil {
+			t.keep(c.Boundaries, handovers...)
+		}
+		done(err == nil)
+	})
+}
+
+// keep acts on verified news.
+func (t *terms) keep(b *tally.Boundaries, handovers ...*tally.Handover) {
+	before := t.starts.Last()
+	certified := t.supersedes(b, t.certified)
+	if certified {
+		t.certified = b
+		t.env.Disk.Put(boundaryTable, numberKey(t.id, 0), tally.Encode(b))
+		maps.DeleteFunc(t.inherited, func(term uint64, _ *tally.Handover) bool { return term <= b.Last().Term })
+	}
+	for _, h := range handovers {
+		switch {
+		case h.Only != nil:
+			t.env.Disk.Put(cededTable, numberKey(t.id, h.Slot.Number), tally.Encode(h))
+		case t.inherits(h):
+			t.inherited[h.Successor] = h
+			t.env.Disk.Put(handoverTable, numberKey(t.id, h.Successor), tally.Encode(h))
+		}
+	}
+	t.refresh()
+	if a := t.authorities[t.id]; a != nil {
+		a.moveSlots()
+		if certified || t.starts.Last() != before {
+			a.driveSoon()
+		}
+	}
+}
+
+// judgedTerms shows history the terms. It implements history.Terms.
+type judgedTerms struct{ *Service }
+
+func (s judgedTerms) Boundaries(id manifest.AuthorityID) []byte {
+	return s.termsOf(id).news(CallTerms, 0).Encode()
+}
+
+func (s judgedTerms) TakeBoundaries(id manifest.AuthorityID, from core.HostID, evidence []byte, done func()) {
+	c, err := DecodeCall(evidence)
+	if err != nil || c.Kind != CallTerms || c.Slot.Authority != id {
+		done()
+		return
+	}
+	s.termsOf(id).take(from, c, func(bool) { done() })
+}
+
+func (s judgedTerms) Admits(record *tally.Record) error {
+	return s.termsOf(record.Slot.Authority).admits(record)
+}
+
+// admits says whether the term of a verified record held its slot. Until a replaced term's
+// successor has certified a start, a host takes that term's word only in rounds that it has witnessed.
+func (t *terms) admits(record *tally.Record) error {
+	number, term := record.Slot.Number, record.Slot.Term
+	err := t.certified.Judge(t.env.Chain, &record.Value)
+	if !errors.Is(err, tally.ErrNoBoundary) || t.at(number) != term {
+		return err
+	}
+	if !t.uncertified() { // The authority is retired, or nobody kept the first release's handover.
+		return nil
+	}
+	if a := t.authorities[t.id]; a != nil && a.slots[number] != nil && a.slots[number].witnessed(record) {
+		return nil
+	}
+	return err
+}
+
+// Evidence returns a record as programs get it: with all that a verifier needs besides the manifests.
+func (s *Service) Evidence(record *tally.Record) []byte {
+	return tally.EvidenceOf(s.env.Chain, record, s.termsOf(record.Slot.Authority).certified)
+}
+
+// Boundaries returns the certificates that this host holds of where terms begin.
+func (s *Service) Boundaries() (all [][]byte) {
+	for id := range s.env.Manifest().Authorities {
+		if b := s.env.Disk.Get(boundaryTable, numberKey(manifest.AuthorityID(id), 0)); b != nil {
+			all = append(all, b)
+		}
+	}
+	return all
+}
