@@ -1,6 +1,7 @@
 package check
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,8 +14,9 @@ import (
 
 // offline checks evidence as an outside auditor would, and puts the answers in the plan's numbers.
 type offline struct {
-	plan       *plan.Plan
-	network    *verify.Network
+	plan *plan.Plan
+	// networks holds what an auditor knew after each manifest, newest first.
+	networks   []*verify.Network
 	agentNamed map[string]int
 	// electorates holds the voters of each authority, by manifest.
 	electorates map[term][]int
@@ -31,11 +33,7 @@ func NewVerifier(p *plan.Plan, manifests [][]byte) (Verifier, error) {
 	if err != nil {
 		return nil, err
 	}
-	network, err := verify.Open(chain.Latest().NetworkID().String(), manifests...)
-	if err != nil {
-		return nil, err
-	}
-	v := &offline{plan: p, network: network, agentNamed: map[string]int{}, electorates: map[term][]int{}}
+	v := &offline{plan: p, agentNamed: map[string]int{}, electorates: map[term][]int{}}
 	for agent, a := range p.Agents {
 		v.agentNamed[a.Name] = agent
 	}
@@ -44,6 +42,11 @@ func NewVerifier(p *plan.Plan, manifests [][]byte) (Verifier, error) {
 		if err != nil {
 			return nil, err
 		}
+		network, err := verify.Open(m.NetworkID().String(), manifests[:number+1]...)
+		if err != nil {
+			return nil, err
+		}
+		v.networks = slices.Insert(v.networks, 0, network)
 		for _, authority := range m.Authorities {
 			key := term{m.Number, authority.Name}
 			for _, id := range authority.Voters {
@@ -58,8 +61,18 @@ func NewVerifier(p *plan.Plan, manifests [][]byte) (Verifier, error) {
 	return v, nil
 }
 
+// check judges evidence by the newest manifests that can. What an agent got before a term ended says nothing of that end.
+func (v *offline) check(evidence []byte) (signed *verify.Outcome, err error) {
+	for _, network := range v.networks {
+		if signed, err = network.Outcome(evidence); !errors.Is(err, verify.ErrCannotJudge) {
+			break
+		}
+	}
+	return signed, err
+}
+
 func (v *offline) Outcome(evidence []byte) (Outcome, error) {
-	signed, err := v.network.Outcome(evidence)
+	signed, err := v.check(evidence)
 	if err != nil {
 		return Outcome{}, err
 	}
@@ -88,7 +101,7 @@ func (v *offline) Outcome(evidence []byte) (Outcome, error) {
 }
 
 func (v *offline) Proof(evidence []byte) (int, error) {
-	alarm, err := v.network.Proof(evidence)
+	alarm, err := v.networks[0].Proof(evidence)
 	if err != nil {
 		return 0, err
 	}
