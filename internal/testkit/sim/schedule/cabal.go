@@ -174,7 +174,7 @@ func (c *cabal) answer(env *core.Env, in *gather.Incoming, ballots map[tally.Slo
 // votes reports whether a host is a colluder that has a vote in an agreement. Colluders keep the keys that they have had.
 func (c *cabal) votes(b *book, host core.HostID) bool {
 	_, member := b.Member(host)
-	return member && c.w.colludes(host)
+	return member && c.w.colludes(host) && c.w.signerIn(b, host) != nil
 }
 
 func (c *cabal) voters(b *book) []core.HostID {

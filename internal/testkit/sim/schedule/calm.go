@@ -26,6 +26,7 @@ const (
 // Colluders go on lying as voters, and in some schedules drop all that they should relay.
 func (w *world) calm() (healthy []core.HostID) {
 	w.repair()
+	w.post.comeBack()
 	healthy = w.healthy()
 	w.tell("calm; healthy hosts %v", healthy)
 	var proofs []*quarantine.Record
@@ -47,16 +48,14 @@ func (w *world) calm() (healthy []core.HostID) {
 	if len(healthy) == 0 {
 		return nil
 	}
-	w.post.send(pick(w.Rand, healthy...), pick(w.Rand, healthy...))
+	w.post.send(pick(w.Rand, healthy...), pick(w.Rand, healthy...), longExpiry)
 	for _, a := range w.authorities() {
 		if a.live(healthy) {
 			a.demandRound(healthy)
 			a.demandOutcomes(healthy, a.spec().SlotAt(stormEnd))
 		}
 	}
-	if !w.await(func() bool { return w.post.owed(healthy) < 0 }) {
-		w.broke("M2", "message %d has not arrived, although a healthy path joins its hosts", w.post.owed(healthy))
-	}
+	w.post.demand(healthy)
 	return healthy
 }
 

@@ -1,33 +1,60 @@
 package schedule
 
 import (
+	"errors"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 )
 
-// post is the agents that send messages, and the check of M1 and M2. Its senders never
-// send twice; package mailbox has schedules of its own for retries, receipts and expiry.
+// longExpiry outlasts every fault and clock jump.
+const longExpiry = 12 * time.Hour
+
+// smallTables overflow within a schedule.
+var smallTables = mailbox.Limits{BoxBytes: 64 << 10, Kept: 2}
+
+// post is the agents that send and receive messages by the plain calls, and the check of M1 and M2.
+// A sender has no session, or a new one for each message, which it sends again if its host has no receipt for it.
 type post struct {
 	w       *world
 	letters []*letter
-	// cursors outlive their hosts, as the receiving agents do.
+	// cursors outlive their hosts, as the receiving agents do. reached is the same, but forgets no stream.
 	cursors map[core.HostID][]mailbox.Position
+	reached map[mailbox.Stream]uint64
+	// away holds, while the storm lasts, the receivers that are yet to attach.
+	away      map[*node.Node]func()
+	awayOneIn int
+	small     bool
 }
 
 type letter struct {
-	from, to        core.HostID
-	stream          mailbox.Stream
-	sequence        uint64
-	queued, arrived bool
-	stormy          bool
+	from, to core.HostID
+	batch    mailbox.Batch
+	numbered bool
+	// state is the furthest that its sender has been told of, and never whether that was "it never arrives".
+	state mailbox.State
+	never bool
+	// arrived and missed say that the receiver was given the message, or a gap in its place.
+	arrived, missed bool
+	repeated        bool
+	// key is the one that its host had. If that is revoked, the message is withheld.
+	key keys.Signer
+	// disks is how many disks had been lost in all when it was sent.
+	disks int
 }
 
-func newPost(w *world) *post { return &post{w: w, cursors: map[core.HostID][]mailbox.Position{}} }
+func newPost(w *world, random *rand.Rand) *post {
+	return &post{
+		w: w, cursors: map[core.HostID][]mailbox.Position{}, reached: map[mailbox.Stream]uint64{}, away: map[*node.Node]func(){},
+		awayOneIn: pick(random, 1, 3, 1000, 1000), small: random.IntN(2) == 0,
+	}
+}
 
 // attach gives an honest host its receiving agent. An agent cannot be on both twins, so hosts that may be cloned have none.
 func (p *post) attach(n *node.Node) {
@@ -35,9 +62,17 @@ func (p *post) attach(n *node.Node) {
 	if p.w.faulty(self) {
 		return
 	}
-	confirm := func() { n.Mailbox.Confirm(p.cursors[self]) }
-	n.Env.Started.Watch(func() {
+	if p.small {
+		n.Mailbox.Limits = smallTables
+	}
+	confirm := func() {
+		if err := n.Mailbox.Confirm(p.cursors[self]); err != nil {
+			p.w.broke("M2", "host %d refused its agent's cursor: %v", self, err)
+		}
+	}
+	connect := func() {
 		port := n.Mailbox.Attach(firstAgent(self), func(u mailbox.Update) bool {
+			p.cursors[self] = slices.DeleteFunc(p.cursors[self], func(at mailbox.Position) bool { return slices.Contains(u.Forget, at.Stream) })
 			for _, d := range u.Deliveries {
 				p.take(self, d)
 			}
@@ -46,12 +81,42 @@ func (p *post) attach(n *node.Node) {
 		}, func(err error) { p.w.broke("M2", "host %d ended its agent's connection: %v", self, err) })
 		confirm()
 		port.Receive()
+	}
+	if p.away != nil && p.w.oneIn(p.awayOneIn) {
+		p.away[n] = connect
+	} else {
+		n.Env.Started.Watch(connect)
+	}
+}
+
+// comeBack attaches the receivers that were away.
+func (p *post) comeBack() {
+	away := p.away
+	p.away = nil
+	for _, h := range p.w.originals() {
+		if connect := away[h.Node]; connect != nil {
+			h.Do(func(*node.Node) { connect() })
+		}
+	}
+}
+
+// keepSending sends in bursts while the storm lasts, often between the same two agents and from the host that loses its disk.
+func (p *post) keepSending() {
+	w := p.w
+	usual := [2]core.HostID{pick(w.Rand, w.forgetful, w.anyHost().ID), pick(w.Rand, w.forgetful, w.anyHost().ID, w.anyHost().ID)}
+	w.during(w.period()/3, func() {
+		pair := pick(w.Rand, usual, usual, [2]core.HostID{w.anyHost().ID, w.anyHost().ID})
+		for range pick(w.Rand, 1, 1, 4) {
+			p.send(pair[0], pair[1], pick(w.Rand, longExpiry, longExpiry, time.Millisecond+w.upTo(3*time.Second)))
+		}
+		if len(p.letters) > 0 {
+			l := pick(w.Rand, p.letters...)
+			w.After(w.upTo(w.period()/4), func() { p.askAbout(l) })
+		}
 	})
 }
 
-func (p *post) sendAny() { p.send(p.w.anyHost().ID, p.w.anyHost().ID) }
-
-func (p *post) send(from, to core.HostID) {
+func (p *post) send(from, to core.HostID, expiry time.Duration) {
 	w := p.w
 	if w.faulty(from) || w.faulty(to) {
 		return
@@ -59,58 +124,133 @@ func (p *post) send(from, to core.HostID) {
 	// A paused host gets the storm's requests as it resumes, before it has the newest manifest.
 	calm := !w.stormy
 	w.Hosts[from].Do(func(n *node.Node) {
-		l := &letter{from: from, to: to, stormy: w.stormy}
-		payloads, err := mailbox.Pack([][]byte{strconv.AppendInt(nil, int64(len(p.letters)), 10)})
-		if err == nil {
-			l.stream, l.sequence, err = n.Mailbox.Send(mailbox.Batch{
-				Stream: mailbox.Stream{From: firstAgent(from), To: firstAgent(to)}, Payloads: payloads, Expiry: 12 * time.Hour,
-			})
+		payloads, _ := mailbox.Pack([][]byte{strconv.AppendInt(nil, int64(len(p.letters)), 10)}) // One short payload is valid.
+		l := &letter{from: from, to: to, numbered: w.stormy && w.oneIn(2), disks: len(w.past.lostDisks), key: n.Env.Signer, batch: mailbox.Batch{
+			Stream: mailbox.Stream{From: firstAgent(from), To: firstAgent(to)}, Payloads: payloads, Expiry: expiry,
+		}}
+		if l.numbered {
+			l.batch.Session, l.batch.First = w.Rand.Uint64()|1, 1
 		}
-		if err != nil && calm && w.past.lastStart[from]+settleTime <= w.Now() && w.chain.Latest().Active(to) {
-			w.broke("L1", "healthy host %d refused a message: %v", from, err)
-		} else if err == nil {
-			w.tell("host %d sends message %d to host %d", from, len(p.letters), to)
+		var err error
+		l.batch.Stream, l.batch.First, err = n.Mailbox.Send(l.batch)
+		switch {
+		case err == nil:
+			w.tell("host %d sends message %d to host %d: %v number %d, for %v", from, len(p.letters), to, l.batch.Stream, l.batch.First, expiry)
 			p.letters = append(p.letters, l)
-			n.Mailbox.Sync(func(err error) { l.queued = err == nil })
+			n.Mailbox.Sync(func(err error) {
+				if err == nil {
+					l.state = max(l.state, mailbox.Queued)
+				}
+			})
+		case p.small && errors.Is(err, mailbox.ErrFull):
+			w.count("messages refused by a full table")
+		case calm && w.past.lastStart[from]+settleTime <= w.Now() && w.chain.Latest().Active(to):
+			w.broke("L1", "healthy host %d refused a message: %v", from, err)
 		}
 	})
+}
+
+// askAbout has a sender ask for a receipt, and send again if it gets none and may.
+func (p *post) askAbout(l *letter) {
+	w := p.w
+	w.Hosts[l.from].Do(func(n *node.Node) {
+		n.Mailbox.Receipts(l.batch.Stream, func(receipts []mailbox.Receipt, err error) {
+			at := slices.IndexFunc(receipts, func(r mailbox.Receipt) bool { return r.First <= l.batch.First && l.batch.First <= r.Last })
+			switch {
+			case err != nil:
+			case at >= 0:
+				p.told(l, receipts[at])
+			case l.numbered && l.state < mailbox.Consumed:
+				w.tell("host %d sends message %d again", l.from, slices.Index(p.letters, l))
+				w.count("messages sent again")
+				l.repeated = true
+				_, _, _ = n.Mailbox.Send(l.batch) // If it is refused, the sender asks again later.
+			}
+		})
+	})
+}
+
+func (p *post) told(l *letter, r mailbox.Receipt) {
+	p.w.tell("host %d says that message %d is in state %d", l.from, slices.Index(p.letters, l), r.State)
+	l.state, l.never = max(l.state, r.State), l.never || r.State == mailbox.Undeliverable && !r.MayHaveArrived
+	if r.State == mailbox.Consumed && !l.arrived || l.never && l.arrived {
+		p.w.broke("M2", "host %d gives message %d the receipt %+v; arrived: %t", l.from, slices.Index(p.letters, l), r, l.arrived)
+	}
 }
 
 func (p *post) take(at core.HostID, d mailbox.Delivery) {
 	w := p.w
+	w.tell("host %d delivers %v from number %d: %d messages, gap %d", at, d.Stream, d.First, d.Payloads.Count(), d.Gap)
+	if d.First != p.reached[d.Stream]+1 {
+		w.broke("M1", "host %d delivered number %d of a stream after number %d", at, d.First, p.reached[d.Stream])
+	}
+	p.reached[d.Stream] += d.Gap + uint64(d.Payloads.Count())
 	i := slices.IndexFunc(p.cursors[at], func(position mailbox.Position) bool { return position.Stream == d.Stream })
 	if i < 0 {
-		i, p.cursors[at] = len(p.cursors[at]), append(p.cursors[at], mailbox.Position{Stream: d.Stream})
+		i, p.cursors[at] = len(p.cursors[at]), append(p.cursors[at], mailbox.Position{Stream: d.Stream, Mark: mailbox.Mark{Sequence: d.First - 1}})
 	}
 	position := &p.cursors[at][i]
-	if d.First != position.Sequence+1 {
-		w.broke("M1", "host %d delivered number %d of a stream after number %d", at, d.First, position.Sequence)
-	}
 	if d.Gap > 0 {
+		w.count("gaps delivered")
 		position.Mark = position.Miss(position.Sequence + d.Gap)
+		for _, l := range p.letters {
+			l.missed = l.missed || l.batch.Stream == d.Stream && d.First <= l.batch.First && l.batch.First <= position.Sequence
+		}
 	}
 	for _, payload := range d.Payloads.Unpack() {
 		position.Sequence++
 		id, err := strconv.Atoi(string(payload))
-		if err != nil || id < 0 || id >= len(p.letters) || p.letters[id].stream != d.Stream || p.letters[id].sequence != position.Sequence || p.letters[id].to != at {
+		if err != nil || id < 0 || id >= len(p.letters) || p.letters[id].batch.Stream != d.Stream || p.letters[id].batch.First != position.Sequence || p.letters[id].to != at {
 			w.broke("M1", "host %d delivered %q, which agent %d did not send there under that number", at, payload, d.From)
 		}
-		l := p.letters[id]
-		// A restored backup may bring back a message of a session that later ones have passed.
-		if overtaken := slices.ContainsFunc(p.letters[id+1:], func(later *letter) bool {
-			return later.arrived && later.from == l.from && later.to == at
-		}); overtaken && l.from != w.forgetful {
-			w.broke("M1", "host %d delivered message %d after a later one from its sender", at, id)
-		}
-		l.arrived = true
-		w.count("messages delivered")
+		p.arrive(id)
 	}
 }
 
-// owed returns a queued message between two healthy hosts that has not arrived, or -1.
-// These senders keep no copy, so what a lost disk took is not owed.
-func (p *post) owed(healthy []core.HostID) int {
-	return slices.IndexFunc(p.letters, func(l *letter) bool {
-		return l.queued && !l.arrived && slices.Contains(healthy, l.from) && slices.Contains(healthy, l.to) && (!l.stormy || l.from != p.w.forgetful)
-	})
+func (p *post) arrive(id int) {
+	l := p.letters[id]
+	// Order holds as the host took the messages, and one that is sent again is taken anew.
+	if !l.repeated && slices.ContainsFunc(p.letters[id+1:], func(later *letter) bool { return later.arrived && later.from == l.from && later.to == l.to }) {
+		p.w.broke("M1", "host %d delivered message %d after a later one from its sender", l.to, id)
+	}
+	if l.never {
+		p.w.broke("M2", "host %d delivered message %d, whose sender was told that it never arrives", l.to, id)
+	}
+	l.arrived = true
+	p.w.count("messages delivered")
+}
+
+// debt says what is still owed for a message between two healthy hosts, or returns "".
+func (p *post) debt(l *letter) string {
+	lost := p.w.past.lostDisks[l.disks:]
+	// Without a session, the sender keeps no copy.
+	kept := l.numbered || !slices.Contains(lost, l.from)
+	withheld := slices.Contains(p.w.past.revokedKeys, l.key)
+	switch {
+	case l.state == 0:
+	case kept && !withheld && l.batch.Expiry == longExpiry && !l.arrived && (!l.missed || !slices.Contains(lost, l.from)):
+		return "has not arrived"
+	case kept && l.state < mailbox.Consumed:
+		return "has no final receipt"
+	case l.state == mailbox.Acknowledged && !l.arrived && !l.missed && !slices.Contains(lost, l.to):
+		return "was acknowledged, and is lost with nobody told"
+	}
+	return ""
+}
+
+// demand is M2: with a healthy path, every message that was queued comes to an end, and somebody is told which.
+func (p *post) demand(healthy []core.HostID) {
+	var owed *letter
+	if !p.w.await(func() bool {
+		owed = nil
+		for _, l := range p.letters {
+			if slices.Contains(healthy, l.from) && slices.Contains(healthy, l.to) && p.debt(l) != "" {
+				p.askAbout(l)
+				owed = l
+			}
+		}
+		return owed == nil
+	}) {
+		p.w.broke("M2", "message %d %s, although a healthy path joins its hosts", slices.Index(p.letters, owed), p.debt(owed))
+	}
 }

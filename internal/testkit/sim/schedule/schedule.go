@@ -11,10 +11,12 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/relay"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
@@ -65,8 +67,10 @@ type world struct {
 	seed   uint64
 	report Report
 	// chain is the newest that the operator has signed.
-	chain   *manifest.Chain
-	stormy  bool
+	chain  *manifest.Chain
+	stormy bool
+	// audited is set in some schedules only, since audits are a third of the work.
+	audited bool
 	weather weather
 
 	ledger   *ledger
@@ -103,7 +107,8 @@ func (w *world) begin(random *rand.Rand) {
 	body := drawNetwork(random)
 	body.Issued = sim.Epoch
 	w.cast = drawCast(random, &body)
-	w.ledger, w.outcomes, w.cabal, w.post = newLedger(w), newOutcomes(w), newCabal(w), newPost(w)
+	w.audited = w.overrun || random.IntN(4) == 0
+	w.ledger, w.outcomes, w.cabal, w.post = newLedger(w), newOutcomes(w), newCabal(w), newPost(w, random)
 	options := sim.Options{Body: body, Seed: w.seed, Stopped: true, Build: w.build}
 	if w.Trace != nil {
 		options.Log = slog.NewTextHandler(w.Trace, &slog.HandlerOptions{ReplaceAttr: withoutWallTime})
@@ -140,6 +145,9 @@ func (w *world) build(env *core.Env) *node.Node {
 		n = node.New(env)
 		w.watch(n)
 		w.post.attach(n)
+	}
+	if !w.audited {
+		n.Relay.Accepted, n.Relay.Sealed = core.Event[*relay.Accepted]{}, core.Event[*block.Sealed]{} // Only the witness watches them.
 	}
 	intruder.Tap(env, func(p intruder.Parcel) bool {
 		w.ledger.overhear(env, p)
@@ -229,7 +237,7 @@ func (w *world) storm() {
 		w.during(pick(w.Rand, period, 2*period), w.amend)
 	}
 	if w.oneIn(3) {
-		w.during(period/3, w.post.sendAny)
+		w.post.keepSending()
 	}
 	w.during(2*period, w.listAny)
 	if w.oneIn(4) {
