@@ -178,7 +178,7 @@ func (o *Outcome) Explain(now time.Time) string {
 	var text strings.Builder
 	line := func(format string, args ...any) { fmt.Fprintf(&text, format+"\n", args...) }
 	if o.Unconfirmed {
-		line("UNCONFIRMED: %s", unconfirmedAdvice)
+		line("UNCONFIRMED: a later manifest replaced the keys that signed this, and the file does not show that they were still in office.")
 	}
 	if !o.Saved {
 		line("The round of authority %q in slot %d FAILED. A quorum of its %d hosts agreed that no tally will ever be saved there.", o.Authority, o.Slot, o.Hosts)

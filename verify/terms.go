@@ -7,8 +7,8 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 )
 
-const unconfirmedAdvice = "a later manifest replaced the keys that signed this, and the file does not show that they were still in office. " +
-	"To settle that, save `qmesh export` from a running host, and give it to verify with --boundaries."
+// ErrNoBoundary marks an outcome whose electorate has been replaced, with nothing to show that it still held the slot. It wraps ErrCannotJudge.
+var ErrNoBoundary = tally.ErrNoBoundary
 
 // Learn checks the Boundaries of a bundle, and judges all later evidence by them. They show which slots
 // each of an authority's electorates held, which evidence from the first release does not say for itself.

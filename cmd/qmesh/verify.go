@@ -18,11 +18,16 @@ import (
 
 const genuineButLacking exitCode = 3
 
+const boundariesAdvice = "To settle that, save `qmesh export` from one of the authority's hosts, and give that file with --boundaries."
+
 // verifier is the flags of `qmesh verify`.
 type verifier struct {
 	identity          string
 	manifests         []string
 	authority, option string
+	// boundaries names an export of the manifests, and present is what it shows.
+	boundaries string
+	present    *verify.Network
 }
 
 func newVerifyCommand() *cobra.Command {
@@ -42,6 +47,7 @@ Exit status: 0 the file is genuine, 1 it is not, 2 it could not be judged,
 	}
 	out, flags := outputFlag(command), command.Flags()
 	v.addTrustFlags(command)
+	flags.StringVar(&v.boundaries, "boundaries", "", "a recent export of the manifests, to settle which slots each replaced electorate held")
 	flags.StringVar(&v.option, "allows", "", "also demand one saved tally that this option won, and that is in force now")
 	flags.StringVar(&v.authority, "authority", "", "with --allows: the authority that must have saved it; with an archive: the only one that it must hold")
 	command.RunE = func(command *cobra.Command, args []string) error {
@@ -53,6 +59,8 @@ Exit status: 0 the file is genuine, 1 it is not, 2 it could not be judged,
 		switch {
 		case errors.Is(err, verify.ErrInvalid):
 			found, status = &findings{}, needsAttention
+		case errors.Is(err, verify.ErrNoBoundary):
+			return errors.New(printable(err.Error()) + ". " + boundariesAdvice)
 		case err != nil:
 			return errors.New(printable(err.Error()))
 		default:
@@ -83,6 +91,8 @@ type findings struct {
 	Problem string `json:"problem,omitempty"`
 	verify.Report
 	verify.Inventory
+	// Unconfirmed counts the outcomes that verify.Outcome marks so.
+	Unconfirmed int `json:"unconfirmed,omitempty"`
 	// isArchive is set for a folder with files of rounds, or an index.
 	isArchive bool
 }
@@ -121,6 +131,11 @@ func (f *findings) add(report *verify.Report, folder bool) {
 	f.Network, f.Manifest, f.Alarms = report.Network, max(f.Manifest, report.Manifest), append(f.Alarms, report.Alarms...)
 	// A folder that holds no more than exported tallies is no archive.
 	f.isArchive = f.isArchive || (folder && (report.Coverage != nil || len(report.Outcomes) == 0))
+	for _, outcome := range report.Outcomes {
+		if outcome.Unconfirmed {
+			f.Unconfirmed++
+		}
+	}
 	if report.Coverage != nil && !folder {
 		f.Rounds = append(f.Rounds, report.Coverage)
 	}
@@ -140,6 +155,9 @@ func (v *verifier) check(stdin io.Reader, path string) (report *verify.Report, e
 		return nil, err
 	}
 	network, err := v.open(bundle.GetManifests())
+	if err == nil && v.boundaries != "" {
+		network, err = v.openBoundaries()
+	}
 	if err == nil {
 		report, err = network.Bundle(bundle)
 	}
@@ -147,6 +165,23 @@ func (v *verifier) check(stdin io.Reader, path string) (report *verify.Report, e
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return report, nil
+}
+
+func (v *verifier) openBoundaries() (*verify.Network, error) {
+	if v.present != nil {
+		return v.present, nil
+	}
+	bundle, err := archive.Read(v.boundaries)
+	if err == nil {
+		v.present, err = v.open(bundle.GetManifests())
+	}
+	if err == nil {
+		err = v.present.Learn(bundle.GetBoundaries()...)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", v.boundaries, err)
+	}
+	return v.present, nil
 }
 
 func (v *verifier) open(offered [][]byte) (*verify.Network, error) {
@@ -201,6 +236,9 @@ func (f *findings) write(w io.Writer, asJSON bool) error {
 	}
 	for _, claim := range f.Unvouched {
 		parts = append(parts, "The archive cannot show "+claim+".\n")
+	}
+	if f.Unconfirmed > 0 {
+		parts = append(parts, fmt.Sprintf("%d of the outcomes are UNCONFIRMED, and no ground to act. %s\n", f.Unconfirmed, boundariesAdvice))
 	}
 	heading := "NOT GENUINE. Trust nothing in this file.\n"
 	if f.Genuine {

@@ -11,9 +11,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
-// rotationKeepsKeys says whether hosts use the keys that they have rotated out.
-const rotationKeepsKeys = false
-
 // amend has the operator sign a manifest that changes one thing about one host, and give it to some host.
 func (w *world) amend() {
 	last, h := w.chain.Latest(), w.anyHost()
@@ -80,7 +77,7 @@ func (w *world) publish(draft *manifest.Draft, change string) bool {
 		}
 		w.knockOut(h)
 		h.OldSigners = append(h.OldSigners, h.Signer)
-		if !last.Active(h.ID) || !rotationKeepsKeys {
+		if !last.Active(h.ID) {
 			h.OldSigners = nil
 			w.past.revokedKeys = append(w.past.revokedKeys, w.past.signers[h.ID]...)
 		}

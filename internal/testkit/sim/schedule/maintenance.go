@@ -23,9 +23,7 @@ func (w *world) maintain(healthy []core.HostID) {
 	case 0:
 		a.pruneAndReplaceDisks(healthy)
 	case 1:
-		if rotationKeepsKeys {
-			a.rotateAndLoseKeys(healthy)
-		}
+		a.rotateAndLoseKeys(healthy)
 	}
 }
 
