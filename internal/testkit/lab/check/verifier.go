@@ -27,8 +27,8 @@ type term struct {
 	authority string
 }
 
-// NewVerifier returns the Verifier for a run with these manifests, oldest first.
-func NewVerifier(p *plan.Plan, manifests [][]byte) (Verifier, error) {
+// NewVerifier returns the Verifier for a run with these manifests, oldest first, and these certificates of their terms.
+func NewVerifier(p *plan.Plan, manifests, boundaries [][]byte) (Verifier, error) {
 	chain, err := manifest.NewChain(keys.Standard, manifests...)
 	if err != nil {
 		return nil, err
@@ -58,10 +58,13 @@ func NewVerifier(p *plan.Plan, manifests [][]byte) (Verifier, error) {
 			}
 		}
 	}
+	for _, certificate := range boundaries {
+		_ = v.networks[0].Learn(certificate) // A compromised host may have given a false one.
+	}
 	return v, nil
 }
 
-// check judges evidence by the newest manifests that can. What an agent got before a term ended says nothing of that end.
+// check judges evidence by the newest manifests that can. The last cannot judge an ended term if the next had not begun when the run ended.
 func (v *offline) check(evidence []byte) (signed *verify.Outcome, err error) {
 	for _, network := range v.networks {
 		if signed, err = network.Outcome(evidence); !errors.Is(err, verify.ErrCannotJudge) {

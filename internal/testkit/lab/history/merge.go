@@ -25,6 +25,7 @@ func Merge(p *plan.Plan, records []*Record) (*Record, error) {
 		if len(r.Manifests) > len(all.Manifests) {
 			all.Manifests = r.Manifests
 		}
+		all.Boundaries = append(all.Boundaries, r.Boundaries...)
 		all.Proposals = append(all.Proposals, r.Proposals...)
 		for _, lost := range r.Lost {
 			// A machine that left a record was only out of touch.

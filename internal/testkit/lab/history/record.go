@@ -44,6 +44,8 @@ type Record struct {
 	End Time
 	// Manifests holds every signed manifest of the run, as encoded, oldest first.
 	Manifests [][]byte
+	// Boundaries holds the certificates of where each electorate's slots begin, as hosts gave them at the end.
+	Boundaries [][]byte
 
 	Proposals []Proposal
 	Slots     []*Slot

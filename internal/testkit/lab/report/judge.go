@@ -23,7 +23,7 @@ func Judge(outDir string, recordDirs []string, summary io.Writer) (status int, e
 	if err != nil {
 		return 0, err
 	}
-	verifier, err := check.NewVerifier(p, record.Manifests)
+	verifier, err := check.NewVerifier(p, record.Manifests, record.Boundaries)
 	if err != nil {
 		return 0, fmt.Errorf("the record's manifests: %w", err)
 	}

@@ -59,6 +59,7 @@ func (r *run) drive(ctx context.Context) (end history.Time, err error) {
 		// Writing hundreds of profiles any earlier would hold up the last rounds.
 		err = r.endProfiles(ctx)
 		r.recordContainment(ctx)
+		r.recordBoundaries(ctx)
 	}
 	if r.Linger == nil {
 		if ctx.Err() == nil {

@@ -89,6 +89,23 @@ func (r *run) recordContainment(ctx context.Context) {
 	})
 }
 
+// recordBoundaries asks the authorities' hosts where each term began, which an auditor needs to judge the tallies of ended ones.
+func (r *run) recordBoundaries(ctx context.Context) {
+	if len(r.director.Manifests()) == 1 {
+		return
+	}
+	_ = r.fleet.Each(func(m *fleet.Member) error { // A host that does not answer is left out.
+		if !r.fleet.Up(m.Host) || !slices.ContainsFunc(r.plan.Authorities, func(a plan.Authority) bool { return slices.Contains(a.Hosts, m.Host) }) {
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(ctx, askLimit)
+		defer cancel()
+		bundle, err := r.fleet.Agent(r.plan.Messengers[m.Host]).Manifests(ctx)
+		r.recorder.Update(func(record *history.Record) { record.Boundaries = append(record.Boundaries, bundle.GetBoundaries()...) })
+		return err
+	})
+}
+
 // lastKill kills f hosts of the first electorate, and asks the survivors for the tallies that it saved.
 func (r *run) lastKill(ctx context.Context, saved []uint64) error {
 	if len(r.plan.Authorities) == 0 {
