@@ -72,11 +72,14 @@ func (l *Log) certifyIn(wait time.Duration) {
 type claimRequest struct {
 	rank
 	receipt bool
+	// deletable is the asker's.
+	deletable uint64
 }
 
 func (q claimRequest) Put(w *wire.Writer) {
 	q.rank.Put(w)
 	w.Bool(q.receipt)
+	w.Uint(q.deletable)
 }
 
 // certify tries to have the voters certify a mark, in place of any try that is under way.
@@ -122,7 +125,7 @@ func (l *Log) tryMark(below uint64, receipt bool, tryLower func(uint64), done fu
 		}
 		return true
 	}
-	l.collect(a, &Mark{Slot: slot}, l.query(kindClaim, claimRequest{rank{slot.Term, below}, receipt}), onClaim, short, func(claimed *Mark) {
+	l.collect(a, &Mark{Slot: slot}, l.query(kindClaim, claimRequest{rank{slot.Term, below}, receipt, l.marks.deletable}), onClaim, short, func(claimed *Mark) {
 		l.collect(a, &Mark{Slot: slot, Stage: Synced}, l.query(kindSync, claimed), func(int, *wire.Reader) {}, func() bool { return false }, func(synced *Mark) {
 			l.keepMark(synced)
 			done()
@@ -195,7 +198,7 @@ func (l *Log) collect(a tally.Agreement, mark *Mark, q query, head func(member i
 
 // onClaim tells this host's claim, and whether it keeps all that no mark covers. It signs the mark if its claim reaches that far.
 func (l *Log) onClaim(asker core.HostID, r *wire.Reader, answer func([]byte)) {
-	q := claimRequest{readRank(r), r.Bool()}
+	q := claimRequest{readRank(r), r.Bool(), r.Uint()}
 	if r.Finish() != nil {
 		return
 	}
@@ -204,7 +207,7 @@ func (l *Log) onClaim(asker core.HostID, r *wire.Reader, answer func([]byte)) {
 	}
 	var head wire.Writer
 	head.Uint(l.claim())
-	head.Bool(l.marks.shown <= l.marks.deletable && !l.CatchingUp())
+	head.Bool(l.marks.shown <= max(l.marks.deletable, q.deletable) && !l.CatchingUp())
 	if q.below > l.claim() {
 		answer(head)
 		return

@@ -56,6 +56,8 @@ func (sl *slot) objection(m *tally.Motion) string {
 		return ""
 	case m.Permitted(sl.Authority) != nil:
 		return "the motion asks for more validity than the manifest allows"
+	case sl.auth.history.Repeats(m):
+		return "the motion's id is that of an earlier round, which has not failed"
 	case !sl.auth.mayOpen(m.Opener()) || !sl.Holds(m.Opener(), sl.env.Manifest().Hosts[m.Opener()].Key):
 		return "the opener is quarantined or revoked"
 	case sl.auth.outranked(sl.Slot.Number, m.Opener()):

@@ -1,0 +1,26 @@
+package history
+
+import (
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// GiveReceipt makes a host tell the voters that it holds all below a slot, whether or not it does.
+func (l *Log) GiveReceipt(below uint64) { l.certify(below, true) }
+
+// ShowMark makes a host spread a mark as if it had verified it.
+func (l *Log) ShowMark(mark *Mark) {
+	l.marks.best[mark.Stage] = mark
+	for _, neighbour := range l.neighbours() {
+		l.greetNeighbour(neighbour)
+	}
+}
+
+// Pester sends a peer a request for a page at once, whatever this host's share there.
+func (l *Log) Pester(peer core.HostID, answered func()) {
+	l.send(asking{l.query(kindPage, pageRequest{Span: Span{0, endOfTime}}), peer, func() bool { return true }, false, func(r *wire.Reader) {
+		if r != nil {
+			answered()
+		}
+	}})
+}

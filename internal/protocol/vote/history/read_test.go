@@ -1,0 +1,247 @@
+package history_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// scatter has a host read more slots that lie far apart than a set of pledges has room for.
+func (w *world) scatter(host int) {
+	for i := range uint64(600) {
+		w.read(host, (i+1)*1_000_000)
+	}
+}
+
+func TestScatteredReadsCostNoVoteAfterAClockJump(t *testing.T) {
+	w := newWorld(t, layout(5, 4))
+	w.scatter(4)
+	w.Run(3 * period)
+	w.want(history.Empty, w.slot()-3, 4)
+	w.setClocks(4 * time.Hour)
+	w.Run(10 * period)
+	w.want(history.Empty, w.slot()-3, 4)
+	w.setClocks(0)
+	for _, wait := range []time.Duration{time.Minute, 10 * time.Minute} {
+		w.Run(wait)
+		w.save()
+	}
+}
+
+func TestVoterWhoseClockAloneIsAheadPledgesNoSlotThatIsStillToCome(t *testing.T) {
+	w := newWorld(t, layout(5, 4))
+	const ahead = 2 * time.Minute
+	w.Hosts[1].ClockError, w.Hosts[4].ClockError = ahead, ahead
+	w.Run(20 * period)
+	lived := w.slot() + uint64(ahead/period) - 5
+	w.read(4, lived)
+	if w.Hosts[1].Node.Rounds.Log(0).Pledged(lived) {
+		t.Error("it pledged a slot that no other voter has reached")
+	}
+}
+
+func TestClocksThatStayAheadForDaysLockNoVoterOut(t *testing.T) {
+	w := newWorld(t, withArchivers(period))
+	w.save()
+	w.setClocks(5 * 365 * 24 * time.Hour)
+	w.save()
+	w.setClocks(5*365*24*time.Hour + 2*history.Keep)
+	w.Run(10 * time.Minute)
+	w.setClocks(0)
+	w.save()
+}
+
+func TestVoterWithANewDiskHelpsToCallOldSlotsEmptyAtOnce(t *testing.T) {
+	w := newWorld(t, layout(4, 4))
+	unused := w.save() + 3
+	w.Run(30 * time.Minute)
+	w.restart(0, nil)
+	w.Run(5 * period)
+	w.replaceDisk(1, sim.NewDisk())
+	w.want(history.Empty, unused, 2)
+}
+
+func TestLoopOfReadsUsesNoCallOfTheRounds(t *testing.T) {
+	w := newWorld(t, layout(4, 4))
+	calls, reads := w.Hosts[0].Node.Gather.Stats().Calls, 0
+	var loop func()
+	loop = func() {
+		reads++
+		_ = w.Hosts[0].Node.Rounds.Read(0, uint64(reads), func(history.Result) { loop() })
+	}
+	w.Hosts[0].Do(func(*node.Node) { loop() })
+	w.Run(5 * period)
+	if made := w.Hosts[0].Node.Gather.Stats().Calls - calls; made > 0 || reads < 100 || reads > 500 {
+		t.Errorf("%d reads in 10 s made %d calls", reads, made)
+	}
+	w.save()
+}
+
+func TestEachAskerHasItsOwnShare(t *testing.T) {
+	w := newWorld(t, layout(7, 4))
+	slot, served := w.save(), 0
+	var pester func()
+	pester = func() {
+		for _, host := range []int{4, 5} {
+			w.Hosts[host].Do(func(n *node.Node) {
+				for voter := range core.HostID(4) {
+					n.Rounds.Log(0).Pester(voter, func() { served++ })
+				}
+			})
+		}
+		w.After(10*time.Millisecond, pester)
+	}
+	pester()
+	w.Run(5 * period)
+	if perPair := served / 8; perPair < 100 || perPair > 500 {
+		t.Errorf("each voter served each of two greedy hosts %d pages in 10 s", perPair)
+	}
+	began := w.Now()
+	w.want(history.Saved, slot, 6)
+	if took := w.Now() - began; took > period/4 {
+		t.Errorf("another host's read took %v", took)
+	}
+}
+
+func TestReplayedRequestsSpendNothingOfTheirSignersShare(t *testing.T) {
+	w := newWorld(t, layout(6, 4))
+	slot := w.save()
+	var requests []core.Packet
+	answers := 0
+	w.tap = func(to core.HostID, p core.Packet) bool {
+		if p.Origin == 4 && len(requests) < 4 {
+			requests = append(requests, p)
+		} else if to == 4 {
+			answers++
+		}
+		return true
+	}
+	w.want(history.Saved, slot, 4)
+	w.Run(period)
+	answers = 0
+	for range 200 {
+		for _, p := range requests {
+			to := p.Path[len(p.Path)-1]
+			p.Path = core.Path{4, 5, to}
+			w.Hosts[to].Do(func(n *node.Node) { n.Env.Ports[core.PortHistory](p) })
+		}
+	}
+	w.Run(period / 20)
+	if answers > 0 {
+		t.Errorf("replays got %d answers", answers)
+	}
+	began := w.Now()
+	w.want(history.Saved, slot, 4)
+	if took := w.Now() - began; took > period/4 {
+		t.Errorf("the victim's read took %v", took)
+	}
+}
+
+// traffic returns the bytes about history that reach a host while f runs.
+func (w *world) traffic(host core.HostID, f func()) (bytes int) {
+	w.tap = func(to core.HostID, p core.Packet) bool {
+		if to == host {
+			bytes += len(p.Payload)
+		}
+		return true
+	}
+	f()
+	w.tap = nil
+	return bytes
+}
+
+func TestFalsePreviousCostsOnlyEmptyPages(t *testing.T) {
+	w := newWorld(t, layout(4, 4))
+	for range 50 {
+		w.save()
+	}
+	bytes := w.traffic(1, func() {
+		w.Hosts[1].Do(func(n *node.Node) { n.Rounds.Log(0).Expect(&tally.Motion{Slot: tally.Slot{Number: w.slot()}, Previous: 1}) })
+		w.Run(period)
+	})
+	if bytes == 0 || bytes > 1000 {
+		t.Errorf("the hint brought %d bytes", bytes)
+	}
+}
+
+func TestRoutineCheckRefillsWhatTheDiskHasLost(t *testing.T) {
+	w := newWorld(t, layout(4, 4))
+	var slots []uint64
+	for range 20 {
+		slots = append(slots, w.save())
+	}
+	w.Hosts[1].Disk.Delete("outcomes", rowKey(slots[2]))
+	w.Run(2 * time.Minute)
+	w.wantHolders(slots[2], 0, 1, 2, 3)
+}
+
+func TestStartInALargeElectorateGreetsOnlyASample(t *testing.T) {
+	w := newWorld(t, layout(30, 30))
+	w.Run(5 * period)
+	w.Hosts[29].Crash()
+	for host := range core.HostID(26) {
+		w.Silence(29, host+2, true)
+	}
+	var greeted wire.Bits
+	w.tap = func(to core.HostID, p core.Packet) bool {
+		if p.Origin == 29 {
+			greeted.Add(int(to))
+		}
+		return true
+	}
+	w.replaceDisk(29, sim.NewDisk())
+	if count := greeted.Count(); count < 12 || count > 24 {
+		t.Errorf("it asked %d of 29 voters", count)
+	}
+}
+
+func TestStoredRoundIsSmallAndReadsBackWhole(t *testing.T) {
+	w := newWorld(t, layout(4, 4))
+	told := map[uint64][]byte{}
+	w.Hosts[1].Node.Rounds.Results.Watch(func(r history.Result) {
+		if r.Record != nil {
+			told[r.Slot] = r.Record.Encode()
+		}
+	})
+	w.save()
+	q := question("amount")
+	q.Ordered, q.ValidFor = true, time.Minute+1
+	if _, err := w.try(0, q); err != nil {
+		t.Fatal(err)
+	}
+	w.Run(period)
+	rows, bytes := w.stored(1, "outcomes")
+	w.Partition(0, 1)
+	w.open()
+	w.Run(2 * period)
+	w.Heal()
+	w.Run(10 * period)
+	for slot, record := range told {
+		if !slices.Equal(w.held(1, slot).Record.Encode(), record) {
+			t.Errorf("slot %d reads back changed", slot)
+		}
+	}
+	if len(told) != 3 || bytes/rows > 380 {
+		t.Errorf("%d outcomes; %d bytes a saved round", len(told), bytes/rows)
+	}
+}
+
+func TestUsageGivesTheBytesOfADay(t *testing.T) {
+	w := newWorld(t, layout(4, 4))
+	for range 40 {
+		w.save()
+	}
+	_, bytes := w.stored(1, "outcomes", "motion-ids")
+	least := float64(bytes) / 40 * 43_200
+	usage := w.Hosts[1].Node.Rounds.Usage()
+	if usage.BytesPerDay < least || usage.BytesPerDay > 1.4*least || usage.DaysLeft(uint64(10*usage.BytesPerDay)+1)-10 > 0.01 {
+		t.Errorf("got %+v, where the rows alone come to %.0f", usage, least)
+	}
+}
