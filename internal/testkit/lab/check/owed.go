@@ -53,16 +53,16 @@ func (j *judge) winnable(round plan.Round, opener int) (debt, bool) {
 		return d, false
 	}
 
-	var planned votes
+	var planned plan.Count
 	byHost := map[int]member{}
 	for i, vote := range j.plan.Votes(round) {
 		if host := j.plan.Agents[authority.Voters[i]].Host; d.view.joins(d.acting, host) {
-			planned.add(vote.Choice)
+			planned.Add(vote.Choice)
 			m := byHost[host]
 			byHost[host] = member{m.agents + 1, max(m.think, vote.Think), d.view.delay(d.acting, host)}
 		}
 	}
-	d.settled = planned.settle(len(authority.Voters))
+	d.settled = j.plan.Settles(&planned, len(authority.Voters))
 	enough := func(hosts, agents int) bool {
 		return overTwoThirds(hosts, len(authority.Electorate)) && overTwoThirds(agents, len(authority.Voters))
 	}

@@ -258,15 +258,15 @@ func (j *judge) whatHappened(round Round, decided *slot) string {
 
 // checkUndecided catches an authority that closed without votes that it had ample time to hear.
 func (j *judge) checkUndecided(s *slot, d debt, opens history.Time) {
-	var early votes
+	var early plan.Count
 	seen := map[int32]bool{}
 	for _, vote := range s.Votes {
 		if vote.At <= opens+j.plan.Scenario.Voting.Deadline/2 && d.view.joins(d.acting, j.hostOf(vote.Agent)) && !seen[vote.Agent] {
 			seen[vote.Agent] = true
-			early.add(vote.Choice)
+			early.Add(vote.Choice)
 		}
 	}
-	if winner := early.winner(len(j.plan.Authorities[s.ID.Authority].Voters)); winner != "" {
+	if winner := j.plan.Winner(&early, len(j.plan.Authorities[s.ID.Authority].Voters)); winner != "" {
 		j.wrong(s, "the tally is undecided, but the honest, connected votes of the round's first half were %v, so %q won", early, winner)
 	}
 }

@@ -20,28 +20,3 @@ func countHosts(p *plan.Plan, agents []int) int {
 	}
 	return count
 }
-
-// votes counts the agents for each of plan.Options.
-type votes [2]int
-
-func (v *votes) add(choice plan.Choice) {
-	if choice != plan.Silent {
-		v[choice]++
-	}
-}
-
-// winner returns the option with more than half of all the electorate's agents, or "".
-func (v votes) winner(electorate int) string {
-	for option, count := range v {
-		if 2*count > electorate {
-			return plan.Options[option]
-		}
-	}
-	return ""
-}
-
-// settle reports whether the result is the same however the rest of the electorate votes.
-func (v votes) settle(electorate int) bool {
-	missing := electorate - v[plan.Yes] - v[plan.No]
-	return v.winner(electorate) != "" || 2*(max(v[plan.Yes], v[plan.No])+missing) <= electorate
-}

@@ -98,7 +98,7 @@ func (v *offline) Outcome(evidence []byte) (Outcome, error) {
 	copy(o.Verdict.Votes[:], signed.Votes)
 	o.Ballots = make(map[int]plan.Choice, len(signed.Ballots))
 	for name, option := range signed.Ballots {
-		o.Ballots[v.agentNamed[name]] = plan.Choice(slices.Index(plan.Options, option))
+		o.Ballots[v.agentNamed[name]] = plan.ChoiceNamed(option)
 	}
 	return o, nil
 }

@@ -111,7 +111,7 @@ type Verdict struct {
 	Motion Motion
 	// Winner is empty for an undecided tally.
 	Winner string
-	// Votes counts the agents for each of plan.Options.
+	// Votes counts the agents for a motion's first two options.
 	Votes     [2]int
 	Abstained int
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
 )
 
-// Options are the options of every motion that the lab proposes.
+// Options are the options of the lab's motions, unless they ask for amounts.
 var Options = []string{"yes", "no"}
 
 // MotionBody is the body of every motion that the lab proposes.
@@ -21,13 +21,13 @@ const MotionBody = "shed load"
 // MotionName returns a motion's id, with a checksum of its text if that is not the lab's own.
 // Two motions that differ thus never share a name. A motion without options is one whose text was not given.
 func MotionName(id string, body []byte, options []string) string {
-	if len(options) == 0 || string(body) == MotionBody && slices.Equal(options, Options) {
+	if len(options) == 0 || string(body) == MotionBody && (slices.Equal(options, Options) || slices.Equal(options, choiceNames[firstStep:])) {
 		return id
 	}
 	return fmt.Sprintf("%s with text %08x", id, crc32.ChecksumIEEE(fmt.Appendf(nil, "%q %q", body, options)))
 }
 
-// A Choice is an index into Options, or Silent.
+// A Choice is an index into Options, a step of an amount, or Silent.
 type Choice int8
 
 // The choices.
@@ -88,6 +88,9 @@ func (p *Plan) Votes(r Round) []Vote {
 	for rank, voter := range order {
 		if rank >= yes {
 			votes[voter].Choice = No
+		}
+		if amounts := voting.Amounts; amounts != nil {
+			votes[voter].Choice = firstStep + Choice(amounts[0]+random.IntN(amounts[1]-amounts[0]+1))
 		}
 		votes[voter].Think = voting.ThinkTime[0] + time.Duration(random.Int64N(int64(voting.ThinkTime[1]-voting.ThinkTime[0])+1))
 	}

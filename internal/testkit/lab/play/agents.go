@@ -78,7 +78,8 @@ func (m *member) propose(who proposer, r plan.Round, refused func(error)) {
 		if m.now() > m.plan.Opens(r)+voting.Patience(m.plan) || n.Env.Manifest().Authorities[id].SlotAt(n.Env.Wall()) > m.slotOf(r) {
 			return
 		}
-		_, err := n.Rounds.ProposeIn(id, m.slotOf(r), tally.Question{ID: r.MotionID(), Payload: []byte(plan.MotionBody), Options: plan.Options})
+		options, ordered := m.plan.MotionOptions()
+		_, err := n.Rounds.ProposeIn(id, m.slotOf(r), tally.Question{ID: r.MotionID(), Payload: []byte(plan.MotionBody), Options: options, Ordered: ordered})
 		if err == nil {
 			who.Opened(m.slotOf(r))
 			m.saw(voting.Sighting{Kind: scenario.OnOpened, Slot: history.SlotID{Authority: r.Authority, Number: m.slotOf(r)}, Host: m.host})

@@ -39,7 +39,7 @@ func (e *evidence) of(slot history.SlotID, verdict history.Verdict, r *round.Res
 			if choice := r.Count.Choices[seat]; choice == tally.Abstain {
 				outcome.Ballots[int(agent)] = plan.Silent
 			} else if choice != tally.Absent {
-				outcome.Ballots[int(agent)] = plan.Choice(slices.Index(plan.Options, r.Motion.Options[choice]))
+				outcome.Ballots[int(agent)] = plan.ChoiceNamed(r.Motion.Options[choice])
 			}
 		}
 		e.known[key], e.outcomes = binary.AppendUvarint(nil, uint64(len(e.outcomes))), append(e.outcomes, outcome)
@@ -60,7 +60,7 @@ func (*evidence) Proof(evidence []byte) (int, error) {
 }
 
 func optionOf(m *tally.Motion, choice plan.Choice) int {
-	return slices.Index(m.Options, plan.Options[choice])
+	return slices.Index(m.Options, choice.Name())
 }
 
 func motionOf(m *tally.Motion) history.Motion {

@@ -45,6 +45,20 @@ func TestFaultsReachTheSimulatedHostsAndReplayAlike(t *testing.T) {
 	}
 }
 
+func TestAmountsAreDecidedAndJudged(t *testing.T) {
+	s, err := scenario.Load("../../../../scenarios/amounts.toml", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, r, err := Run(t.Context(), s, io.Discard, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r.Figures["rounds.verified"] < 25 || r.Figures["rounds.owed"] < 10 || len(r.Violations) > 0 {
+		t.Errorf("the figures are %v, with the violations %v", r.Figures, r.Violations)
+	}
+}
+
 func TestWorkHasAPrice(t *testing.T) {
 	if r := playText(t, "hosts.cpu_slowdown = 1000"); r.Figures["rounds.owed_missed"] == 0 {
 		t.Errorf("hosts a thousand times slower missed no round: %v", r.Figures)

@@ -127,6 +127,7 @@ func Body(p *plan.Plan, addresses []string) manifest.Body {
 			Name: a.Name, Openers: convert[manifest.HostID](a.Hosts),
 			Proposers: convert[manifest.AgentID](a.Proposers), Voters: convert[manifest.AgentID](a.Voters),
 			Period: p.Scenario.Voting.Period, Offset: a.Phase, Deadline: p.Scenario.Voting.Deadline,
+			Caps: manifest.Caps{MaxSteps: manifest.DefaultCaps.MaxSteps, Tolerance: p.Scenario.Voting.Tolerance},
 		})
 	}
 	return body

@@ -125,6 +125,10 @@ func readVoting(t *table, hosts int) Voting {
 		ThinkTime:          get(t, "think_time", [2]time.Duration{}, rangeOf(duration(0, time.Hour))),
 		VotesBy:            get(t, "votes_by", VotesAtRandom, oneOf(VotesAtRandom, VotesByDistance)),
 		SilentShare:        get(t, "silent_share", 0, number(0, 1)),
+		Tolerance:          get(t, "tolerance", 1, whole(0, MaxAmount)),
+	}
+	if t.has("amounts") {
+		v.Amounts = new(need(t, "amounts", rangeOf(whole(0, MaxAmount))))
 	}
 	switch {
 	case v.HostsPerAuthority > hosts:

@@ -65,7 +65,13 @@ type Voting struct {
 	ThinkTime          [2]time.Duration
 	VotesBy            string
 	SilentShare        float64
+	// Amounts is the range from which agents draw their votes, or nil if they vote yes or no.
+	Amounts   *[2]int
+	Tolerance int
 }
+
+// MaxAmount is the last step of the lab's amounts. The first is 0.
+const MaxAmount = 100
 
 // Traffic describes the messages between agents.
 type Traffic struct {

@@ -81,12 +81,14 @@ func (p *proposer) try(ctx context.Context, round plan.Round) {
 	ctx, cancel := context.WithDeadline(ctx, p.Time.Wall(p.opens(round.Number)+Patience(p.Plan)))
 	defer cancel()
 	attempt := history.Proposal{Round: round, Slot: p.slotOf(round.Number), Host: p.host, At: p.Time.Now()}
+	options, ordered := p.Plan.MotionOptions()
 	opening, err := p.agent.Propose(ctx, &client.Proposal{
 		Authority: p.Plan.Authorities[p.authority].Name,
 		Slot:      p.slotOf(round.Number),
 		Id:        round.MotionID(),
 		Body:      []byte(plan.MotionBody),
-		Options:   plan.Options,
+		Options:   options,
+		Ordered:   ordered,
 	})
 	if err != nil {
 		attempt.Error = err.Error()

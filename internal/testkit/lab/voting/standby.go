@@ -60,11 +60,12 @@ func (s *Standby) satisfies(verdict history.Verdict) bool {
 	if verdict.State != history.Saved || !scheduled {
 		return false
 	}
-	votes, counts := s.plan.Votes(round), map[plan.Choice]int{}
+	var count plan.Count
+	votes := s.plan.Votes(round)
 	for _, vote := range votes {
-		counts[vote.Choice]++
+		count.Add(vote.Choice)
 	}
-	return verdict.Winner != "" || 2*max(counts[plan.Yes], counts[plan.No]) <= len(votes)
+	return verdict.Winner != "" || s.plan.Winner(&count, len(votes)) == ""
 }
 
 // Opened says that this proposer's round was opened in a slot.

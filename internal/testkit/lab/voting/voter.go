@@ -73,7 +73,7 @@ func (v voter) cast(ctx context.Context, slot history.SlotID, motion *client.Mot
 		}
 	}
 	v.Recorder.Voted(slot, v.id, vote.Choice, v.Time.Now())
-	if reply, err := v.agent.Vote(ctx, motion, plan.Options[vote.Choice]); err == nil && reply.GetStatus() == client.Counted {
+	if reply, err := v.agent.Vote(ctx, motion, vote.Choice.Name()); err == nil && reply.GetStatus() == client.Counted {
 		v.Recorder.Counted(slot, v.id)
 	}
 }
@@ -91,11 +91,7 @@ func (l *Load) VoteOtherwise(ctx context.Context, host int, agent func(id int) *
 				if err != nil {
 					return
 				}
-				choice := plan.Yes
-				if v.planned(motion).Choice == plan.Yes {
-					choice = plan.No
-				}
-				_, _ = v.agent.Vote(ctx, motion, plan.Options[choice]) // An intruder has nobody to complain to.
+				_, _ = v.agent.Vote(ctx, motion, v.planned(motion).Choice.Contrary().Name()) // An intruder has nobody to complain to.
 			}
 		})
 	}
