@@ -88,7 +88,7 @@ class Agent:
         self.cursor = events["cursor"]
 
     def vote(self, motion: Message) -> None:
-        vote: Message = {"authority": motion["authority"], "slot": motion["slot"]}
+        vote: Message = {key: motion[key] for key in ("authority", "slot", "digest")}
         try:
             vote["option"] = "shed" if float(self.meter.read_text()) < LOW_HERTZ else "hold"
         except (OSError, ValueError):
