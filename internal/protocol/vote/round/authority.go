@@ -155,7 +155,8 @@ func (a *authority) takesUp(from core.HostID, m *tally.Motion, electorate tally.
 		}
 	}
 	_, votes := electorate.Member(from)
-	if (!votes && from != m.Opener()) || a.env.Standing.Quarantined(from) {
+	concerned := votes || from == m.Opener() || slices.Contains(electorate.Openers, from) || a.mayOpen(from)
+	if !concerned || a.env.Standing.Quarantined(from) {
 		return false
 	}
 	allowance := a.orphans[from]
