@@ -145,7 +145,7 @@ func (u *upgraded) wantEverywhere(right func(releasedRound, *client.Result) bool
 func (u *upgraded) wantHistory() {
 	u.wantEverywhere(func(_ releasedRound, result *client.Result) bool { return result.GetState() == client.Archived }, u.Pruned...)
 	u.wantEverywhere(func(round releasedRound, result *client.Result) bool {
-		return result.GetState() == client.Saved && bytes.HasPrefix(result.GetEvidence(), round.Evidence)
+		return result.GetState() == client.Saved && bytes.Equal(result.GetEvidence(), round.Evidence)
 	}, u.Saved...)
 	for _, host := range honestReleasedHosts {
 		u.wantGenuine(u.qmesh(host, "export", "--host", "g").Want(0), "PROOF of conflicting-ballots")

@@ -196,7 +196,7 @@ func unreplaced(chain *manifest.Chain, slot Slot) bool {
 	next := NextTerm(chain, slot.Authority, slot.Term)
 	if next == 0 { // The authority is retired.
 		own, err := Of(chain, slot)
-		return err == nil && own.Start().Before(chain.Latest().Issued)
+		return err == nil && !own.Start().After(chain.Latest().Issued)
 	}
 	successor, err := Of(chain, Slot{slot.Authority, next, slot.Number})
 	switch {
@@ -205,7 +205,7 @@ func unreplaced(chain *manifest.Chain, slot Slot) bool {
 	case successor.ForcedFrom != 0:
 		return slot.Number < successor.ForcedFrom
 	}
-	return successor.Start().Before(successor.Manifest.Issued)
+	return !successor.Start().After(successor.Manifest.Issued)
 }
 
 // Evidence is a record as programs get it. Boundaries follows it only where the manifests' dates do not vouch for its term.

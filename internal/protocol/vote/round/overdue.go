@@ -2,6 +2,7 @@ package round
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -33,15 +34,20 @@ func (a *authority) chase() {
 	}
 	now, length := a.env.Wall(), turnLength(overdue[len(overdue)-1].Agreement)
 	a.chaser = a.env.After(length-time.Duration(nanos(now)%uint64(length)), a.chase)
-	if overload := a.env.Overload(); overload > 0 && a.env.Rand.Int64N(int64(overload+overloadStep)) >= int64(overloadStep) {
-		return
-	}
 	overdue = slices.DeleteFunc(overdue, func(sl *slot) bool { return now.Before(sl.Start()) || sl.attended() })
 	// Those that were tried longest ago go first, so that one which cannot be closed holds up no other.
 	slices.SortStableFunc(overdue, func(a, b *slot) int { return cmp.Compare(a.closing.attendance.until, b.closing.attendance.until) })
 	for _, sl := range overdue[:min(len(overdue), a.room())] {
-		sl.findCloser(turnAt(sl.Agreement, now))
+		if turn := turnAt(sl.Agreement, now); a.hasTimeFor(turn) {
+			sl.findCloser(turn)
+		}
 	}
+}
+
+// hasTimeFor picks the turns that an overloaded host takes up. All hosts draw the same lot, or the many that send notices would fill every turn.
+func (a *authority) hasTimeFor(turn uint64) bool {
+	lot := rand.New(rand.NewPCG(turn, uint64(a.id))).Float64()
+	return lot*float64(a.env.Overload()+overloadStep) < float64(overloadStep)
 }
 
 // room returns how many more of the authority's slots may be worked on.
@@ -80,7 +86,7 @@ func (a *authority) onOverdue(from core.HostID, c *Call, reply func(*Call)) {
 	case record != nil:
 		reply(OutcomeCall(record))
 	case sl == nil || closerOf(sl.Agreement, c.Turn) != sl.member || !sl.turnIsNear(c.Turn):
-	case sl.closing.left:
+	case sl.closing.left && a.hasTimeFor(c.Turn):
 		sl.close(c.Turn)
 	}
 }

@@ -1,0 +1,203 @@
+package round_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// overdueSlot opens a round that gets no further than its ballots, and runs to just before its deadline.
+func (w *world) overdueSlot(watch func(core.HostID, *round.Call) bool) (tally.Agreement, *tally.Value) {
+	var value *tally.Value
+	w.tap = func(host core.HostID, call *round.Call) bool {
+		if call.Kind == round.CallMotion {
+			value = call.Value
+		}
+		if call.View == 0 {
+			return call.Kind != round.CallEndorse
+		}
+		return watch(host, call)
+	}
+	w.propose(0)
+	w.Run(period - 10*time.Millisecond)
+	return sure(tally.Of(w.Chain, value.Slot)), value
+}
+
+func (w *world) delayLinks(delay time.Duration) {
+	for _, link := range w.Chain.Latest().Links {
+		w.Link(link.A, link.B).Delay = delay
+	}
+}
+
+func TestHonestClosersDoNotContestASlot(t *testing.T) {
+	for _, delay := range []time.Duration{2 * time.Millisecond, period / 8} {
+		w := newWorld(t, 7)
+		turns := map[uint64]bool{}
+		a, _ := w.overdueSlot(func(_ core.HostID, call *round.Call) bool {
+			turns[call.Turn] = true
+			return true
+		})
+		w.delayLinks(delay) // Closing then takes several turns.
+		result := w.want(round.Failed, a.Slot.Number, 3*period)
+		if len(turns) != 1 || result.Record.View != 1 {
+			t.Errorf("with links of %v, %d closers took the slot to view %d", delay, len(turns), result.Record.View)
+		}
+	}
+}
+
+func TestNextCloserGoesOnWhereADeadOneLeftOff(t *testing.T) {
+	for _, last := range []round.CallKind{round.CallEndorse, round.CallCommit} {
+		w := newWorld(t, 7)
+		var a tally.Agreement
+		killed := false
+		a, _ = w.overdueSlot(func(_ core.HostID, call *round.Call) bool {
+			for member := range a.Members {
+				if !killed && call.Kind == last && round.NextTurn(a, member, sim.Epoch.Add(w.Now()-period/10)) == call.Turn {
+					killed = true
+					w.After(time.Millisecond, w.Hosts[member].Crash)
+				}
+			}
+			return true
+		})
+		w.Run(period / 4)
+		if result := w.want(round.Failed, a.Slot.Number, period); !killed || result.Record.View != 1 {
+			t.Errorf("closer killed: %v; the slot went to view %d", killed, result.Record.View)
+		}
+	}
+}
+
+func TestCloserThatOnlyLooksBusyHoldsUpNoSlot(t *testing.T) {
+	w := newWorld(t, 4)
+	w.guilty[3] = true
+	a, value := w.overdueSlot(func(core.HostID, *round.Call) bool { return true })
+	var poll func()
+	poll = func() {
+		w.tell(3, &round.Call{Kind: round.CallPoll, Slot: a.Slot, Value: value, View: 1, Turn: round.NextTurn(a, 3, sim.Epoch.Add(w.Now()))}, 0, 1, 2)
+		w.After(20*time.Millisecond, poll)
+	}
+	poll()
+	w.tap = func(_ core.HostID, call *round.Call) bool {
+		return w.Now()%period > period/10 || call.Turn == round.NextTurn(a, 3, sim.Epoch.Add(w.Now()))
+	}
+	w.want(round.Failed, a.Slot.Number, 5*time.Second)
+}
+
+// countingSuite counts the sums that all hosts check.
+type countingSuite struct {
+	keys.Suite
+	sums *int
+}
+
+func (s countingSuite) Check(claims ...keys.Claim) bool {
+	*s.sums += len(claims)
+	return s.Suite.Check(claims...)
+}
+
+// urgentChecks counts the sums that a host checks on the worker that rounds wait for.
+type urgentChecks struct {
+	core.Loop
+	all, urgent *int
+}
+
+func (l urgentChecks) Work(urgency core.Urgency, compute, done func()) {
+	l.Loop.Work(urgency, func() {
+		before := *l.all
+		if compute(); urgency == core.Urgent {
+			*l.urgent += *l.all - before
+		}
+	}, done)
+}
+
+func TestFalseViewChangesCostTheirSenderAndStopNoRound(t *testing.T) {
+	sums, urgent := 0, 0
+	w := worldOf(t, sim.Options{Body: sim.Layout(complete(13)), Suite: countingSuite{sim.Cheap, &sums}})
+	w.guilty[12] = true
+	tenRounds := func() int {
+		sums = 0
+		for range 10 {
+			if w.want(round.Saved, w.propose(0), period/4).Late {
+				t.Fatal("a round was late")
+			}
+		}
+		return sums
+	}
+	calm := tenRounds()
+	victim := w.Hosts[1].Node.Env
+	victim.Loop = urgentChecks{victim.Loop, &sums, &urgent}
+	w.tap = func(_ core.HostID, call *round.Call) bool {
+		if call.Kind != round.CallMotion {
+			return true
+		}
+		a := sure(tally.Of(w.Chain, call.Slot))
+		lie := &tally.ViewChange{View: 40}
+		for member := range a.Members {
+			lie.Groups = append(lie.Groups, tally.Group{Rank: uint64(member)})
+			lie.Groups[member].Members.Add(member)
+		}
+		for i := range 5 {
+			poll := &round.Call{Kind: round.CallPoll, Slot: a.Slot, Value: call.Value, View: 41, ViewChange: lie, Turn: round.NextTurn(a, 12, a.Start())}
+			w.After(time.Duration(i)*time.Millisecond, func() { w.tell(12, poll, 0, 1) })
+		}
+		return true
+	}
+	// Were each checked, the liar's 600 calls would take 7,800 sums at each victim.
+	if attacked := tenRounds(); attacked > calm+200 || urgent > 0 {
+		t.Errorf("%d sums were checked where %d would do, and %d of them ahead of a round", attacked, calm, urgent)
+	}
+}
+
+func TestBacklogIsClosedTogetherAndBesideThePresentRound(t *testing.T) {
+	w := newWorld(t, 7)
+	w.delayLinks(20 * time.Millisecond)
+	w.Partition(0, 1, 2)
+	var slots []uint64
+	for range 100 {
+		slots = append(slots, w.propose(0))
+	}
+	w.Run(period - 300*time.Millisecond)
+	w.Heal()
+	connected := w.Now() + time.Second // Links take that long to come back.
+	w.Run(time.Second)
+	if w.want(round.Saved, w.propose(0), period/4, 0).Late {
+		t.Error("the present round was late")
+	}
+	for _, slot := range slots {
+		w.want(round.Failed, slot, connected+5*time.Second-w.Now())
+	}
+}
+
+func TestOverloadedHostsTakeUpFewTurnsAndStillClose(t *testing.T) {
+	w := newWorld(t, 7)
+	waited := time.Duration(0)
+	for range 10 {
+		a, _ := w.overdueSlot(func(core.HostID, *round.Call) bool { return true })
+		for _, h := range w.Hosts {
+			h.Overload = 500 * time.Millisecond
+		}
+		began := w.Now()
+		w.want(round.Failed, a.Slot.Number, time.Minute)
+		waited += w.Now() - began
+	}
+	if waited < 10*period/5 {
+		t.Errorf("ten slots waited %v in all, which is less than a turn each", waited)
+	}
+}
+
+func TestCallsThatComeAfterTheirDeadlineAreDroppedUnchecked(t *testing.T) {
+	r := newWorld(t, 4).rogue()
+	m := r.motion("open")
+	value := r.tally(m, r.ballots(m, 0, 2, 3))
+	r.tap = func(host core.HostID, call *round.Call) bool { return call.View == 0 }
+	r.world.Hosts[1].Overload = time.Millisecond
+	r.world.Hosts[1].Node.Env.Ports[core.PortRound] = func(core.Packet) {}
+	r.Run(period)
+	replies := append(r.ask(&round.Call{Kind: round.CallMotion, Value: value}, 1), r.ask(&round.Call{Kind: round.CallEndorse, Value: value}, 1)...)
+	if state := r.known(1, r.Slot.Number).State; len(replies) > 0 || state != 0 {
+		t.Errorf("%d replies, and the slot is %v", len(replies), state)
+	}
+}
