@@ -58,6 +58,8 @@ type Env struct {
 	Idle Signal
 	// Flush fires after Idle, for the relay to write its frames.
 	Flush Signal
+	// Hurry has messages leave with this Flush, without waiting to fill a frame. It is for an agent that awaits each answer.
+	Hurry Signal
 	// ManifestChanged fires when Chain has grown.
 	ManifestChanged Signal
 	// StandingChanged fires when a host has lost its vote, or may carry less or more than before.

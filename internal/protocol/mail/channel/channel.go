@@ -43,6 +43,13 @@ func (c *Channel) Wake() {
 	}
 }
 
+// Hurry has the relay pass on at once what the channel sends after this batch of events, unless the host is behind.
+func (c *Channel) Hurry() {
+	if env := c.set.env; env.Overload() == 0 {
+		env.Hurry.Fire()
+	}
+}
+
 // Local converts a reading of the other host's Loop.Now to ours. The result is late by the time that
 // the last packet took on its way, and depends on no wall clock.
 func (c *Channel) Local(theirs time.Duration) time.Duration {

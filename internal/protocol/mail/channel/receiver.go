@@ -61,6 +61,7 @@ func (c *Channel) receive(arrival core.Packet) {
 			c.set.env.Routes.Reply(arrival, core.PortMail, core.ClassMessage, answer)
 		}
 	case news:
+		c.hurryIfNeighbour(p.ask, arrival.Path)
 		c.oweAck(p.ask != askLater || arrival.Flooded || len(in.ahead) > 0)
 	}
 }

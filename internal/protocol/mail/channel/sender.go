@@ -74,7 +74,15 @@ func (c *Channel) fillWindow(now time.Duration) {
 		if idle {
 			c.await(now)
 		}
+		c.hurryIfNeighbour(ask, out.lastPath())
 		c.sendTrial(min(len(out.flight[i].data), smallTry), now)
+	}
+}
+
+// hurryIfNeighbour keeps a full window turning at the speed of one link. Further off, the relays between would wait anyway.
+func (c *Channel) hurryIfNeighbour(ask ask, path core.Path) {
+	if ask == askNow && len(path) == 2 {
+		c.Hurry()
 	}
 }
 

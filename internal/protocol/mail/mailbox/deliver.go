@@ -39,7 +39,7 @@ func (m *Mailbox) noteConfirmed(r *inRun, count int) {
 	lane := r.stream.lane
 	lane.box.confirmedAt = m.env.Now()
 	if r.lone {
-		m.hurry(m.answers)
+		m.hurryAnswer(r.stream)
 	}
 	if !r.handed {
 		return

@@ -144,6 +144,14 @@ func (m *Mailbox) hurry(c *clock) {
 	}
 }
 
+// hurryAnswer is for a stream whose status is about to be due.
+func (m *Mailbox) hurryAnswer(s *inStream) {
+	if p := m.peerOf(s.From); p != nil {
+		m.hurry(m.answers)
+		p.channel.Hurry()
+	}
+}
+
 func (m *Mailbox) expire() {
 	now := m.env.Now()
 	passed := func(deadline time.Duration) bool {

@@ -135,8 +135,9 @@ func (m *Mailbox) take(s *outStream, r *outRun) {
 	lane, before := s.lane, s.lane.sender.last
 	r.lone, lane.sender.last = before == nil || before.done || r.takenAt-before.takenAt > loneAfter, r
 	m.enqueue(s, r)
-	if lane.peer != nil {
-		lane.peer.taken += int64(len(r.payloads.data) + usualRunHeader)
+	lane.peer.taken += int64(len(r.payloads.data) + usualRunHeader)
+	if r.lone {
+		lane.peer.channel.Hurry()
 	}
 	m.unsaved.outRuns = append(m.unsaved.outRuns, r)
 	m.saveRunLater()

@@ -183,8 +183,8 @@ func (m *Mailbox) synced(outRuns []*outRun, inRuns []*inRun) {
 			s.synced = max(s.synced, r.last())
 			s.statusDue(m.peerOf(s.From))
 		}
-		if r.prompt {
-			m.hurry(m.answers)
+		if r.prompt && r.lone {
+			m.hurryAnswer(r.stream)
 		}
 	}
 }

@@ -131,6 +131,7 @@ func New(env *core.Env, pacing Pacing) *Relay {
 	env.Net, env.ReceiveFrame = r, r.receive
 	env.Ports[core.PortPushBack] = r.pushedBack
 	env.Idle.Watch(r.TakeFrames)
+	env.Hurry.Watch(func() { r.bulkWait = 0 })
 	env.Flush.Watch(r.flush)
 	env.LinkUp.Watch(r.linkUp)
 	env.LinkDown.Watch(r.linkDown)
