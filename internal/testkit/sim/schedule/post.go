@@ -190,6 +190,7 @@ func (p *post) take(at core.HostID, d mailbox.Delivery) {
 		i, p.cursors[at] = len(p.cursors[at]), append(p.cursors[at], mailbox.Position{Stream: d.Stream, Mark: mailbox.Mark{Sequence: d.First - 1}})
 	}
 	position := &p.cursors[at][i]
+	position.Life = max(position.Life, d.Life)
 	if d.Gap > 0 {
 		w.count("gaps delivered")
 		position.Mark = position.Miss(position.Sequence + d.Gap)
