@@ -76,8 +76,13 @@ func (a *authority) openRound(agreement tally.Agreement, question tally.Question
 			o.ballots.ask(&Call{Kind: CallMotion, Slot: m.Slot, Value: value})
 		}
 	}
-	slow := a.env.After(motionSyncWait, ask)
-	a.lease.sync(func(error) {
+	// A later incarnation must not open the slot again, or the two would look like twins. A lease rules that out too.
+	slow := a.env.After(motionSyncWait, func() {
+		if a.lease.covers(sl.Start()) {
+			ask()
+		}
+	})
+	a.lease.sync(func(error) { // With a full disk only the clock does, and the authority goes on.
 		slow.Stop()
 		ask()
 	})

@@ -134,45 +134,54 @@ func (w *world) await(done func() bool) bool {
 	return true
 }
 
-// open has the first healthy opener open a round, if there is one. It must get a slot within two for each of the authority's hosts.
-func (a authority) open(healthy []core.HostID) (*sim.Host, *tally.Motion) {
+// firstOpener returns the first of the authority's hosts that is healthy, or nil.
+func (a authority) firstOpener(healthy []core.HostID) *sim.Host {
 	at := slices.IndexFunc(a.spec().Openers, func(h core.HostID) bool { return slices.Contains(healthy, h) })
 	if at < 0 {
-		return nil, nil
+		return nil
 	}
-	opener, period := a.Hosts[a.spec().Openers[at]], a.spec().Period
-	var opened round.Opened
-	var err error
-	for range 2 * len(a.spec().Openers) {
-		a.Run(period - a.Now()%period + 20*time.Millisecond)
-		opener.Do(func(n *node.Node) { opened, err = n.Rounds.Propose(a.id, a.question()) })
-		if !errors.Is(err, round.ErrNotItsTurn) {
-			break
-		}
-	}
-	if err != nil {
-		a.broke("L1", "healthy host %d cannot open a round: %v", opener.ID, err)
-	}
-	return opener, opened.Motion
+	return a.Hosts[a.spec().Openers[at]]
 }
 
-// demandRound is L1: a healthy opener with a healthy quorum saves its round by the deadline. It returns the motion, or nil.
-func (a authority) demandRound(healthy []core.HostID) *tally.Motion {
-	opener, m := a.open(healthy)
-	if m != nil {
-		a.demandSaved(opener, m, healthy)
-	}
+// open has a host propose at the start of the next slot. It returns nil if that is not the host's turn.
+func (a authority) open(opener *sim.Host) (m *tally.Motion) {
+	a.Run(a.spec().Period - a.Now()%a.spec().Period + 20*time.Millisecond)
+	opener.Do(func(n *node.Node) {
+		opened, err := n.Rounds.Propose(a.id, a.question())
+		if err != nil && !errors.Is(err, round.ErrNotItsTurn) {
+			a.broke("L1", "healthy host %d cannot open a round: %v", opener.ID, err)
+		}
+		m = opened.Motion
+	})
 	return m
 }
 
-func (a authority) demandSaved(opener *sim.Host, m *tally.Motion, healthy []core.HostID) {
-	a.count("rounds owed")
-	a.Run(a.spec().Deadline)
-	if known := opener.Node.Rounds.Known(a.id, m.Slot.Number, 1); len(known) == 0 {
-		a.broke("T3", "host %d has no word on its round at the deadline", opener.ID)
-	} else if r := known[0]; r.State != round.Saved || r.Late || r.Motion.Hash != m.Hash {
-		a.broke("L1", "hosts %v are a healthy quorum, but host %d's round in slot %v is %v: %s", healthy, opener.ID, m.Slot, r.State, r.Reason)
+// demandRound is L1: a healthy opener with a healthy quorum gets a slot within two tries for each of the authority's
+// hosts, and saves its round by the deadline in any slot that no other host has claimed. It returns the motion, or nil.
+func (a authority) demandRound(healthy []core.HostID) *tally.Motion {
+	opener := a.firstOpener(healthy)
+	if opener == nil {
+		return nil
 	}
+	a.count("rounds owed")
+	for range 2 * len(a.spec().Openers) {
+		m := a.open(opener)
+		if m == nil {
+			continue
+		}
+		a.Run(a.spec().Deadline)
+		known := opener.Node.Rounds.Known(a.id, m.Slot.Number, 1)
+		switch {
+		case len(known) == 0:
+			a.broke("T3", "host %d has no word on its round at the deadline", opener.ID)
+		case known[0].State == round.Saved && !known[0].Late && known[0].Motion.Hash == m.Hash:
+			return m
+		case len(without(a.ledger.claims[placeOf(m.Slot)], opener.ID)) == 0:
+			a.broke("L1", "hosts %v are a healthy quorum, but host %d's round in slot %v is %v: %s", healthy, opener.ID, m.Slot, known[0].State, known[0].Reason)
+		}
+	}
+	a.broke("L1", "healthy host %d gets no slot", opener.ID)
+	return nil
 }
 
 // closable reports whether healthy hosts can close a slot. Those that have restarted near it each need a quorum of the others.

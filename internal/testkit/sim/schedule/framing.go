@@ -53,11 +53,11 @@ func (w *world) frameEveryone() {
 
 // frameAsTwin passes two statements off as each kind of alarm that hosts would spread.
 func (w *world) frameAsTwin(a, b *core.Statement) {
-	if !w.ledger.bound(a.Host) || a.Incarnation == b.Incarnation {
-		return
-	}
 	if a.Incarnation.Compare(b.Incarnation) > 0 {
 		a, b = b, a
+	}
+	if !w.ledger.bound(a.Host) || a.Incarnation == b.Incarnation || w.ledger.unrecorded[a.Signature] {
+		return
 	}
 	for kind := range incarnation.TwinSameSlot + 1 {
 		if _, err := incarnation.VerifyTwin(w.chain, incarnation.TwinEvidence(kind, a, b)); err == nil && kind.Conclusive() {

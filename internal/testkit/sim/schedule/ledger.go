@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
 )
 
@@ -25,6 +26,10 @@ type ledger struct {
 	seen       map[keys.Signature]bool
 	// unused holds the slots that each honest host has told a reader will save no tally.
 	unused map[hostSlot]bool
+	// unrecorded holds the motions that left a host whose disk was full. If its clock goes back too, it is a twin of itself.
+	unrecorded map[keys.Signature]bool
+	// claims holds the hosts that have claimed each slot.
+	claims map[place][]core.HostID
 	// shown holds the motion that each honest host has shown its agents in each slot.
 	shown map[hostSlot]keys.Hash
 }
@@ -93,7 +98,9 @@ func describe(v *tally.Value) string {
 
 func newLedger(w *world) *ledger {
 	return &ledger{
-		boundaries: map[tally.Slot]*tally.Boundaries{}, w: w, statements: map[core.HostID]map[uint64][]core.Statement{}, seen: map[keys.Signature]bool{}, unused: map[hostSlot]bool{}, shown: map[hostSlot]keys.Hash{}}
+		boundaries: map[tally.Slot]*tally.Boundaries{}, w: w, statements: map[core.HostID]map[uint64][]core.Statement{}, seen: map[keys.Signature]bool{}, unused: map[hostSlot]bool{},
+		shown: map[hostSlot]keys.Hash{}, claims: map[place][]core.HostID{}, unrecorded: map[keys.Signature]bool{},
+	}
 }
 
 // book returns nil for a slot that no manifest has.
@@ -114,6 +121,13 @@ func (l *ledger) book(slot tally.Slot) *book {
 func (l *ledger) overhear(env *core.Env, p intruder.Parcel) {
 	w := l.w
 	w.report.Fingerprint = keys.Sum(append(binary.BigEndian.AppendUint64(w.report.Fingerprint[:], uint64(w.Now())), p.Payload...))
+	if p.Port == core.PortClaim {
+		claim, _ := standby.Decode(p.Payload) // A malformed one claims nothing.
+		for _, number := range claim.Slots {
+			at := place{claim.Authority, number}
+			l.claims[at] = append(l.claims[at], env.Self)
+		}
+	}
 	if message, call := intruder.CallIn(p.Port, p.Payload); call != nil {
 		if w.Trace != nil && message.Attempt == 0 {
 			w.tell("host %d calls %v: kind %d, slot %v, view %d, rank %d, %d nonces", env.Self, slices.Collect(message.Audience.All()), call.Kind, call.Slot, call.View, call.Rank, len(call.Nonces))
@@ -191,6 +205,9 @@ func (l *ledger) noteCall(env *core.Env, c *round.Call) {
 func (l *ledger) noteValue(env *core.Env, b *book, c *round.Call) {
 	v := c.Value
 	news := l.noteStatement(&v.Motion.Statement)
+	if news && env.Disk.Err() != nil {
+		l.unrecorded[v.Motion.Statement.Signature] = true
+	}
 	if v.Tally != nil && l.noteStatement(&v.Tally.Statement) {
 		news = true
 		if c.Kind == round.CallEndorse && c.View == 0 && !l.w.colludes(env.Self) {

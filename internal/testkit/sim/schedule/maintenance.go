@@ -70,7 +70,11 @@ func (a authority) prune(h *sim.Host) {
 
 // pruneAndReplaceDisks prunes a round that one host has seen only the motion of, and then gives each of the others another disk.
 func (a authority) pruneAndReplaceDisks(healthy []core.HostID) {
-	opener, m := a.open(healthy)
+	opener := a.firstOpener(healthy)
+	if opener == nil {
+		return
+	}
+	m := a.open(opener)
 	if m == nil {
 		return
 	}
@@ -80,12 +84,10 @@ func (a authority) pruneAndReplaceDisks(healthy []core.HostID) {
 		a.RunUntil(a.spec().Deadline/4, func() bool { return a.ledger.shown[hostSlot{stranded, placeOf(m.Slot)}] == m.Hash })
 		a.tell("host %d is cut off", stranded)
 		a.Partition(stranded)
-		a.Run(a.spec().Deadline)
 	} else {
 		rest = healthy
-		a.demandSaved(opener, m, healthy)
 	}
-	a.Run(a.spec().Period)
+	a.Run(a.spec().Deadline + a.spec().Period)
 	a.demandListing(opener.ID)
 	for _, host := range rest {
 		a.prune(a.Hosts[host])

@@ -6,6 +6,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/presence"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/quarantine"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -52,12 +53,15 @@ func (w *world) watch(n *node.Node) {
 	n.Rounds.Reporting.Watch(func(report *history.Report) { w.ledger.notePledges(n.Env.Self, report) })
 	n.Rounds.Results.Watch(func(r round.Result) { w.outcomes.judge(n.Env, r) })
 	n.Quarantine.Added.Watch(func(r *quarantine.Record) {
-		if w.count("proofs held"); !w.colludes(r.Finding.Host) && !w.cabal.stolen[r.Finding.Key] {
+		w.count("proofs held")
+		if !w.colludes(r.Finding.Host) && !w.cabal.stolen[r.Finding.Key] {
 			w.broke("Q1", "host %d quarantined honest host %d, which it says %s", n.Env.Self, r.Finding.Host, r.Finding.Offence)
 		}
 	})
 	n.Presence.Alarmed.Watch(func(twin *presence.Twin) {
-		if w.count("twin alarms"); !w.faulty(twin.Host) && !w.OutcomesOnly {
+		w.count("twin alarms")
+		older := core.ReadStatement(wire.NewReader(twin.Evidence[1:]), "")
+		if !w.faulty(twin.Host) && !w.OutcomesOnly && !w.ledger.unrecorded[older.Signature] {
 			w.broke("pledge", "host %d raised a twin alarm of kind %d about host %d, which was never cloned", n.Env.Self, twin.Kind, twin.Host)
 		}
 	})
@@ -161,7 +165,8 @@ func (o *outcomes) decide(b *book, v *tally.Value, view uint64) {
 	case w.colludes(v.Motion.Opener()):
 		w.count("tallies saved by colluders")
 	}
-	if w.count("tallies saved"); b.Slot.Term > 1 {
+	w.count("tallies saved")
+	if b.Slot.Term > 1 {
 		w.count("tallies saved after a handover")
 	}
 	o.checkTally(b, v)
