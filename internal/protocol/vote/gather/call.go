@@ -109,6 +109,9 @@ func (c *Call) flood() {
 	if s.tree != nil {
 		m.Manifest, m.Tree = s.tree.manifest, s.tree.code
 		calm := !e.flooding() && !m.FloodAll && len(e.unrouted) == 0 && m.Attempt == 0
+		if len(c.request.Voters) == 0 { // No list will follow, so the tree must just have reached everyone.
+			calm = calm && s.routed.Count() == len(s.last.voters)
+		}
 		m.DownTree = calm && s.tree.holds(m.Audience)
 	}
 	var scope wire.Bits

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
 )
@@ -109,6 +110,8 @@ type Series struct {
 	// last is the newest call that asked for replies, and calls how many have.
 	last  *Call
 	calls int
+	// routed holds the voters that the tree has brought a reply from.
+	routed wire.Bits
 }
 
 // NewSeries begins a series of calls about an authority. The deadline is on Loop.Now's clock.

@@ -73,6 +73,7 @@ func (c *Call) noteArrival(p core.Packet, held time.Duration) {
 		}
 	case !p.Flooded && !c.routed.Has(v):
 		c.routed.Add(v)
+		c.series.routed.Add(v)
 		c.took, c.held = append(c.took, age), append(c.held, min(held, age))
 		if len(c.took) == 2*len(c.voters)/3+1 && !c.reviewed {
 			c.timeTree()
