@@ -1,6 +1,7 @@
 package gather
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -15,9 +16,9 @@ import (
 const (
 	// Each bundle costs every host a signature check, so a voter's bundles are spaced by the size of the
 	// mesh: gapPerHost apart at least, and after a burst intervalPerHost apart. The first waits a quarter of a gap.
-	gapPerHost      = 60 * time.Microsecond
-	intervalPerHost = 125 * time.Microsecond
-	bundleBurst     = 8
+	gapPerHost      = 100 * time.Microsecond
+	intervalPerHost = 250 * time.Microsecond
+	bundleBurst     = 5
 	// maxInBundle keeps the proof against a batched ballot small.
 	maxInBundle = core.MaxBatch
 
@@ -26,8 +27,9 @@ const (
 	// floodsPerSlot is what a voter floods for an opener in each slot: three steps, and a repeat of each.
 	floodsPerSlot = 6
 	// Everything else, closers' replies above all, shares a fixed allowance of bytes in each period.
-	spareBytesPerPeriod = 2 << 10
-	spareBurstPeriods   = 2
+	spareBytesPerPeriod = 4 << 10
+	// smallReply is more than a signed share takes.
+	smallReply = 256
 )
 
 // outbox holds the replies that wait to be flooded. Each held call is in it at most once.
@@ -40,7 +42,7 @@ type outbox struct {
 
 func (in *Incoming) flood() {
 	g := in.g
-	onItsWay := in.floods > 0 && g.env.Now()-in.floodedAt < in.latest.Lasts/timeoutShare
+	onItsWay := in.floods > 0 && g.env.Now()-in.floodedAt < in.latest.Lasts/maxFloodsEach
 	if onItsWay || in.floods == maxFloodsEach || slices.Contains(g.outbox.waiting, in) {
 		return
 	}
@@ -67,18 +69,21 @@ func (g *Gatherer) floodSoon() {
 func (g *Gatherer) floodWaiting() {
 	env, o, now := g.env, &g.outbox, g.env.Now()
 	b, size := Bundle{Manifest: env.Manifest().Number, Incarnation: env.Incarnation}, 0
-	// Callers take turns at the spare allowance.
-	slices.SortStableFunc(o.waiting, func(a, b *Incoming) int { return cmp.Compare(a.caller.servedAt, b.caller.servedAt) })
+	// Callers take turns at the spare allowance. Small replies go first, and then all voters choose alike, so that some calls get a quorum.
+	slices.SortFunc(o.waiting, func(a, b *Incoming) int {
+		tagA, tagB := a.latest.Tag(), b.latest.Tag()
+		return cmp.Or(cmp.Compare(len(a.reply)/smallReply, len(b.reply)/smallReply), cmp.Compare(a.caller.servedAt, b.caller.servedAt), bytes.Compare(tagA[:], tagB[:]))
+	})
 	o.waiting = slices.DeleteFunc(o.waiting, func(in *Incoming) bool {
 		if !in.ofUse() {
 			return true
 		}
 		entry := in.shorten(in.reply, true)
-		bytes := entryOverhead + len(entry.Data)
-		if len(b.Entries) == maxInBundle || size+bytes > MaxPayload+entryOverhead || !in.pay(entry.Form, bytes) {
+		cost := entryOverhead + len(entry.Data)
+		if len(b.Entries) == maxInBundle || size+cost > MaxPayload+entryOverhead || !in.pay(entry.Form, cost) {
 			return false
 		}
-		b.Entries, size = append(b.Entries, entry), size+bytes
+		b.Entries, size = append(b.Entries, entry), size+cost
 		in.floods, in.floodedAt = in.floods+1, now
 		return true
 	})
@@ -95,7 +100,7 @@ func (g *Gatherer) floodWaiting() {
 }
 
 // pay charges a flooded reply to its caller's allowance as an opener, or else to the spare one.
-func (in *Incoming) pay(form Form, bytes int) bool {
+func (in *Incoming) pay(form Form, cost int) bool {
 	m, id, now := in.g.env.Manifest(), in.latest.Authority, in.g.env.Now()
 	if form != Whole && int(id) < len(m.Authorities) && slices.Contains(m.Authorities[id].Openers, in.Caller) {
 		floods := in.caller.floods[id]
@@ -105,10 +110,10 @@ func (in *Incoming) pay(form Form, bytes int) bool {
 		}
 	}
 	period, spare := core.ShortestPeriod(m), &in.g.outbox.spare
-	if spare.Debt(now) >= spareBurstPeriods*period {
+	if spare.Debt(now) >= period {
 		return false
 	}
-	spare.Spend(now, period*time.Duration(bytes)/spareBytesPerPeriod)
+	spare.Spend(now, period*time.Duration(cost)/spareBytesPerPeriod)
 	in.caller.servedAt = now
 	return true
 }

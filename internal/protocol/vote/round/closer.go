@@ -132,7 +132,7 @@ func (c *closer) poll(askers wire.Bits, nonces []uint64, answers *tally.ViewChan
 		slices.SortFunc(certified.Groups, func(a, b tally.Group) int { return cmp.Compare(a.Rank, b.Rank) })
 		done(certified)
 	})
-	p.enough = p.suffice
+	p.enough, p.expect = p.suffice, c.calls.expecting(tally.PurposeAssent, c.sl.ViewChangeDigest(call.View, call.asks(), 0))
 	c.step = p.assents
 	p.ask(call)
 }

@@ -37,6 +37,9 @@ type heldReport struct {
 
 func (p *polling) onReply(member int, reply Reply) {
 	report := reply.Report
+	if reply.Assent != nil { // The answer of a voter with no lock.
+		report = &Report{Assent: reply.Assent, Statement: reply.Assent.Statement}
+	}
 	if report == nil || p.tried.Has(member) {
 		return
 	}
@@ -51,7 +54,6 @@ func (p *polling) onReply(member int, reply Reply) {
 		p.onRecord(member, report.Record)
 		return
 	}
-	// Anything else may be a relay's replay of a reply to another poll, so it must fit before it counts.
 	fits := report.Assent != nil && tally.SameSigner(&report.Assent.Statement, &report.Statement) && report.Lock.Rank() <= p.closer.call.View &&
 		report.Assent.Digest == p.ViewChangeDigest(p.closer.call.View, p.closer.call.asks(), report.Lock.Rank()) && (report.Lock == nil || report.Lock.Slot == p.Slot)
 	if fits || (report.Evidence != nil && report.Evidence.View >= p.closer.call.View) {

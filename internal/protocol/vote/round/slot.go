@@ -199,7 +199,8 @@ func (sl *slot) promise(req request, out agreement.Output, wrap *Report) {
 		sl.auth.lease.sync(ready)
 	}
 	finish := func() {
-		if reply = tally.Encode(assent); wrap != nil {
+		reply = tally.Encode(assent)
+		if wrap != nil && wrap.Lock != nil { // With no lock to show, the share is the whole answer, and floods in a fifth of the bytes.
 			wrap.Assent = assent
 			reply = wrap.Sign(sl.auth.signerOf(sl.seat))
 		}
