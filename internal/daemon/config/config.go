@@ -28,6 +28,7 @@ type Config struct {
 	TLSKey       string     `toml:"tls_key"`
 	LogBudgetMiB int64      `toml:"log_budget_mib"`
 	ReserveMiB   int64      `toml:"reserve_mib"`
+	ArchiveKeepS uint32     `toml:"archive_keep_s"`
 	LogLevel     slog.Level `toml:"log_level"`
 }
 
@@ -61,7 +62,7 @@ func (f Folder) ManifestFile(number uint64) string {
 
 // Config reads the folder's settings.
 func (f Folder) Config() (Config, error) {
-	c := Config{API: "unix:api.sock", LogBudgetMiB: 2048, ReserveMiB: 16}
+	c := Config{API: "unix:api.sock", LogBudgetMiB: 2048, ReserveMiB: 16, ArchiveKeepS: 24 * 60 * 60}
 	data, err := os.ReadFile(f.ConfigFile())
 	if errors.Is(err, fs.ErrNotExist) {
 		return c, nil
@@ -78,8 +79,8 @@ func (f Folder) Config() (Config, error) {
 	} else if err != nil {
 		return c, fmt.Errorf("%s: %w", f.ConfigFile(), err)
 	}
-	if c.LogBudgetMiB < 1 || c.ReserveMiB < 0 {
-		return c, fmt.Errorf("%s: log_budget_mib must be 1 or more, and reserve_mib 0 or more", f.ConfigFile())
+	if c.LogBudgetMiB < 1 || c.ArchiveKeepS < 1 || c.ReserveMiB < 0 {
+		return c, fmt.Errorf("%s: log_budget_mib and archive_keep_s must be 1 or more, and reserve_mib 0 or more", f.ConfigFile())
 	}
 	return c, nil
 }

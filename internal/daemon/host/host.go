@@ -154,6 +154,7 @@ func (h *incarnation) run(ctx context.Context) (err error) {
 
 	h.env.Disk, h.env.Links, h.links = kept, links, links
 	h.node = h.Build(h.env, h.loop.Post)
+	h.node.Rounds.KeepFor = time.Duration(h.settings.ArchiveKeepS) * time.Second
 	closeLog, err := h.keepLog()
 	if err != nil {
 		return err

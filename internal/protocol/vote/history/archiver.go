@@ -3,12 +3,11 @@ package history
 import "time"
 
 const (
-	// Keep is how long voters keep an outcome after the archivers have it, for agents that are behind.
-	Keep = 24 * time.Hour
-	// followEvery is how often an archiver fetches an authority's new outcomes.
-	followEvery = time.Minute
-	// markEvery is the step by which marks advance. All archivers take the same steps.
-	markEvery = time.Hour
+	// DefaultKeep is the default of History.KeepFor.
+	DefaultKeep = 24 * time.Hour
+	// An archiver fetches an authority's new outcomes every followEvery, and marks advance in steps of markEvery. A short KeepFor shortens both.
+	followEvery, markEvery = time.Minute, time.Hour
+	stepsPerKeep           = 4
 )
 
 // archiver follows an authority on a host that the manifest names to keep all outcomes.
@@ -16,18 +15,21 @@ type archiver struct {
 	running bool
 }
 
-// ArchivedHere returns the slot below which this host, as an archiver, holds every outcome that no mark covered when it got there.
-func (l *Log) ArchivedHere() uint64 {
+// archivedHere returns the slot below which this host, as an archiver, holds every outcome that no mark covered when it got there.
+func (l *Log) archivedHere() uint64 {
 	below, _ := l.getNumber(stateTable, l.key(rowArchived))
 	return below
+}
+
+func (h *History) step(longest time.Duration) time.Duration {
+	return min(longest, h.KeepFor/stepsPerKeep)
 }
 
 func (l *Log) archiveSoon() {
 	if l.archives() && !l.archiver.running {
 		l.archiver.running = true
 		l.startCopier()
-		l.copy(Span{0, l.marks.floor}, 0)
-		l.env.After(time.Duration(l.env.Rand.Int64N(int64(followEvery))), l.archive)
+		l.env.After(time.Duration(l.env.Rand.Int64N(int64(l.step(followEvery)))), l.archive)
 	}
 }
 
@@ -37,8 +39,13 @@ func (l *Log) archive() {
 		l.archiver.running = false
 		return
 	}
-	from := max(l.ArchivedHere(), l.marks.floor)
-	later := func() { l.env.After(followEvery, l.archive) }
+	from := l.archivedHere()
+	if from < l.marks.floor { // Two other archivers have got ahead of this one, or its disk is new.
+		l.copy(Span{from, l.marks.floor}, 0)
+		from = l.marks.floor
+		l.putNumber(stateTable, l.key(rowArchived), from)
+	}
+	later := func() { l.env.After(l.step(followEvery), l.archive) }
 	end := l.spec().SlotAt(l.env.Wall().Add(-l.spec().Deadline))
 	switch {
 	case l.env.Disk.Err() != nil || from >= end:
@@ -75,7 +82,7 @@ func (l *Log) settle(span Span, later func()) {
 	finish := func() {
 		below := span.From
 		for _, result := range k.results {
-			if !l.Decided(result.Slot) && result.State != Empty && result.State != Archived {
+			if !l.Decided(result.Slot) && result.State != Empty {
 				break
 			}
 			below++
@@ -98,8 +105,8 @@ func (l *Log) settle(span Span, later func()) {
 // giveReceipt tells the voters how far they may prune by this host's word, once that much is on its disk.
 func (l *Log) giveReceipt(held uint64) {
 	spec := l.spec()
-	until := spec.SlotStart(min(held, spec.SlotAt(l.env.Wall().Add(-Keep))))
-	below := spec.SlotAt(until.Truncate(markEvery))
+	until := spec.SlotStart(min(held, spec.SlotAt(l.env.Wall().Add(-l.KeepFor))))
+	below := spec.SlotAt(until.Truncate(l.step(markEvery)))
 	if l.certified(below) || l.LastDecided(below) == 0 {
 		return
 	}

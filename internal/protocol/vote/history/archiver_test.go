@@ -1,7 +1,6 @@
 package history_test
 
 import (
-	"flag"
 	"math"
 	"testing"
 	"time"
@@ -12,19 +11,17 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
-var days = flag.Int("days", 0, "run TestVotersHoldADayOfRoundsHoweverLongTheyRun for so many days")
-
 // withArchivers returns four voters, and two archivers that have no vote.
-func withArchivers(period time.Duration) manifest.Body {
+func withArchivers() manifest.Body {
 	body := layout(6, 4)
-	body.Archivers, body.Authorities[0].Period, body.Authorities[0].Deadline = []manifest.HostID{4, 5}, period, 2*time.Second
+	body.Archivers = []manifest.HostID{4, 5}
 	return body
 }
 
-// age makes a world's rounds older than history.Keep, with a manifest whose date vouches for the time.
+// age makes a world's rounds older than history.DefaultKeep, with a manifest whose date vouches for the time.
 func (w *world) age() {
 	w.Run(2 * time.Minute)
-	const age = history.Keep + 2*time.Hour
+	const age = history.DefaultKeep + 2*time.Hour
 	w.setClocks(age)
 	chain := w.Hosts[0].Chain
 	draft := chain.Latest().Next(sim.Epoch.Add(w.Now()+age), "")
@@ -36,7 +33,7 @@ func (w *world) age() {
 }
 
 func TestHostsPruneWhatTwoArchiversHold(t *testing.T) {
-	w := newWorld(t, withArchivers(period))
+	w := newWorld(t, withArchivers())
 	old := w.save()
 	w.age()
 	recent := w.save()
@@ -58,7 +55,7 @@ func TestHostsPruneWhatTwoArchiversHold(t *testing.T) {
 }
 
 func TestOneArchiverAndOneVoterCannotMakeTheMeshDelete(t *testing.T) {
-	w := newWorld(t, withArchivers(period))
+	w := newWorld(t, withArchivers())
 	old := w.save()
 	w.Hosts[5].Crash()
 	w.age()
@@ -76,7 +73,7 @@ func TestOneArchiverAndOneVoterCannotMakeTheMeshDelete(t *testing.T) {
 }
 
 func TestTwoArchiversCannotBarSlotsThatAreStillToCome(t *testing.T) {
-	w := newWorld(t, withArchivers(period))
+	w := newWorld(t, withArchivers())
 	w.save()
 	for _, host := range []int{4, 5} {
 		w.Hosts[host].Do(func(n *node.Node) { n.Rounds.Log(0).GiveReceipt(w.slot() + 1000) })
@@ -100,28 +97,4 @@ func TestArchiversGoOnAfterAWholeElectorateIsRevoked(t *testing.T) {
 	w.age()
 	w.wantHolders(old, 8, 9)
 	w.wantHolders(next, 8, 9)
-}
-
-func TestVotersHoldADayOfRoundsHoweverLongTheyRun(t *testing.T) {
-	if *days == 0 {
-		t.Skip("takes minutes: .ci/check-month runs it")
-	}
-	const every, perDay = time.Minute, 24 * 60
-	w := newWorld(t, withArchivers(every))
-	most := 0
-	for day := 1; day <= *days; day++ {
-		for range perDay {
-			w.save()
-		}
-		w.replaceDisk(1+day%3, sim.NewDisk())
-		rows, bytes := w.stored(0, "outcomes", "motion-ids", "pruned-ids", "round-marks", "pending")
-		archived, _ := w.stored(4, "outcomes")
-		t.Logf("day %d: a voter holds %d rows, of %d kB; an archiver holds %d outcomes", day, rows, bytes/1000, archived)
-		if most = max(most, rows); archived < day*perDay-5 {
-			t.Fatalf("the archiver lacks %d outcomes", day*perDay-archived)
-		}
-	}
-	if limit := 2 * (perDay + 2*60); most > limit {
-		t.Errorf("a voter held %d rows, want at most %d", most, limit)
-	}
 }

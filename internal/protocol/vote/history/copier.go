@@ -191,19 +191,18 @@ func (l *Log) copyFrom(peer core.HostID, below uint64) {
 
 // copyPage fetches what a peer holds and this host lacks at the top of a span, and says how far down that got.
 func (l *Log) copyPage(peer core.HostID, span Span, blame bool, done func(reached uint64, ok bool)) {
-	q, slot := pageRequest{Span: span}, span.Below
-	for i := 1; i <= pageSlots; i++ {
-		slot = l.LastDecided(slot)
-		if slot < max(span.From, 1) {
-			break
-		}
-		if l.Decided(slot) { // A damaged row has a key and no value.
+	q := pageRequest{Span: span}
+	top := l.LastDecided(span.Below)
+	if window := top - min(top, pageSlots-1); window > span.From && l.LastDecided(window) >= max(span.From, 1) {
+		q.From = window
+	}
+	l.env.Disk.Scan(outcomeTable, l.key(q.From), func(key, value []byte) bool {
+		slot, ok := l.numberOf(key)
+		if ok && slot <= top && value != nil { // A damaged row has a key and no value.
 			q.have = append(q.have, Span{slot, slot + 1})
 		}
-		if i == pageSlots {
-			q.From = slot
-		}
-	}
+		return ok && slot < top
+	})
 	q.have = q.have.With()
 	l.fetch(peer, q, blame, func() bool { return true }, func(p *page) {
 		if p == nil {
@@ -239,6 +238,7 @@ func (l *Log) checkLater() {
 	l.env.After(checkEvery+time.Duration(l.env.Rand.Int64N(int64(checkEvery/2))), func() {
 		l.checkLater()
 		l.deleteSome()
+		l.forgetIfEmpty()
 		c, peers := &l.copier, l.holders(l.keepsFrom(), l.archives() && l.env.Rand.IntN(2) == 0)
 		if len(peers) == 0 || c.pass != nil || l.env.Disk.Err() != nil {
 			return

@@ -26,8 +26,8 @@ type Rounds interface {
 	Hear(from core.HostID, v *tally.Value)
 	// Decide is given a verified record. It ends the slot, and calls Log.Keep.
 	Decide(record *tally.Record)
-	// Forget drops the open slots below the given one, which have been archived.
-	Forget(below uint64)
+	// Forget drops the open slots of a span, which are archived or empty.
+	Forget(slots Span)
 	// TermAt returns the newest term that is known to have begun by a slot.
 	TermAt(slot uint64) uint64
 }
@@ -45,6 +45,8 @@ type Terms interface {
 type History struct {
 	// Reporting fires for each answer to a survey, just before it is signed.
 	Reporting core.Event[*Report]
+	// KeepFor is how old a round must be before this host, as an archiver, lets the voters delete it. It may be set until Started.
+	KeepFor time.Duration
 
 	env  *core.Env
 	logs map[manifest.AuthorityID]*Log
@@ -66,7 +68,7 @@ type History struct {
 
 // New returns the history of env's host. See History.leased for the function.
 func New(env *core.Env, leased func() Spans, judge Terms) *History {
-	h := &History{env: env, logs: map[manifest.AuthorityID]*Log{}, leased: leased, judge: judge, met: env.CatchUp.Need("recent outcomes")}
+	h := &History{KeepFor: DefaultKeep, env: env, logs: map[manifest.AuthorityID]*Log{}, leased: leased, judge: judge, met: env.CatchUp.Need("recent outcomes")}
 	h.exchange.init(h)
 	env.Ports[core.PortHistory] = h.receive
 	env.Started.Watch(func() {
@@ -135,7 +137,7 @@ func (l *Log) Follow(rounds Rounds) {
 	l.startCopier()
 	l.indexOld()
 	l.env.After(0, func() {
-		rounds.Forget(l.archivedBelow())
+		rounds.Forget(Span{0, l.archivedBelow()})
 		l.greetVoters()
 	})
 }

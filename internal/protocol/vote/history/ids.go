@@ -6,13 +6,18 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 )
 
-// RememberIDs is how long a saved round's motion id is remembered even if the round is pruned sooner.
-const RememberIDs = 24 * time.Hour
+// A saved round's motion id is remembered for RememberIDs even if the round is pruned sooner, but for no more than rememberSlots.
+const (
+	RememberIDs   = 24 * time.Hour
+	rememberSlots = 43_200
+)
 
 func (l *Log) idKey(id string) []byte { return append(l.prefix(), id...) }
 
 // rememberedFrom returns the oldest slot whose motion id must be remembered.
-func (l *Log) rememberedFrom() uint64 { return l.spec().SlotAt(l.env.Wall().Add(-RememberIDs)) }
+func (l *Log) rememberedFrom() uint64 {
+	return l.spec().SlotAt(l.env.Wall().Add(-min(RememberIDs, rememberSlots*l.spec().Period)))
+}
 
 // Index notes which slot carries the id of a motion that has no outcome yet.
 func (l *Log) Index(m *tally.Motion) {

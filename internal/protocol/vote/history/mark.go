@@ -3,6 +3,7 @@ package history
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
@@ -100,8 +101,9 @@ func readRank(r *wire.Reader) rank { return rank{r.Uint(), r.Uint()} }
 // marks is what a host knows of how far an authority's slots have been archived. The numbers never fall.
 type marks struct {
 	best [numStages]*Mark
-	// deletable is the highest Synced mark that came while its term was the newest.
+	// deletable is the highest Synced mark that came while its term was the newest, and movedAt is when it came.
 	deletable uint64
+	movedAt   time.Duration
 	// dropped is how far this host has deleted its own copies with no mark: see mayDropOwn.
 	dropped uint64
 	// floor is the highest of those two and of the Claimed marks. A disk that was pruned before there were marks holds only this.
@@ -215,11 +217,11 @@ func (l *Log) keepMark(mark *Mark) {
 		m.floor = max(m.floor, below)
 	} else {
 		m.floor = max(m.floor, below)
-		m.deletable = max(m.deletable, below)
+		m.deletable, m.movedAt = max(m.deletable, below), l.env.Now()
 	}
 	l.storeMarks()
 	if l.rounds != nil {
-		l.rounds.Forget(l.archivedBelow())
+		l.rounds.Forget(Span{0, l.archivedBelow()})
 	}
 	if mark.Stage == Synced {
 		l.deleteSome()

@@ -64,7 +64,9 @@ func (l *Log) onPage(r *wire.Reader, answer func([]byte)) {
 			break
 		}
 		p.reached = slot
-		if !q.have.Has(slot) {
+		if at, has := q.have.find(slot); has {
+			p.reached = max(q.have[at].From, q.From)
+		} else {
 			size += l.addToPage(p, slot)
 		}
 	}

@@ -204,3 +204,19 @@ func (l *Log) report(s survey) *Report {
 func (l *Log) oldest() uint64 {
 	return append(l.numbers(outcomeTable, Span{l.marks.floor, endOfTime}, 1), endOfTime)[0]
 }
+
+// forgetIfEmpty drops one of this host's long overdue slots, if a quorum has pledged it. No closer could save a tally there,
+// and if this host holds a lock that the others have renounced, none could fail it either.
+func (l *Log) forgetIfEmpty() {
+	slots := l.openSlots(Span{0, l.spec().SlotAt(l.env.Wall().Add(-checkEvery - l.spec().Deadline))})
+	if len(slots) == 0 {
+		return
+	}
+	k := l.newLookup(slots[l.env.Rand.IntN(len(slots))], 1)
+	k.unknown.Add(0)
+	_ = k.run(func() { // If too many reads are waiting, the next check tries again.
+		if k.results[0].State == Empty {
+			l.rounds.Forget(Span{k.from, k.from + 1})
+		}
+	})
+}

@@ -65,7 +65,7 @@ func (l *Log) dropOwn(below uint64) {
 	l.marks.floor, l.marks.dropped = max(l.marks.floor, below), max(l.marks.dropped, below)
 	l.storeMarks()
 	if l.rounds != nil {
-		l.rounds.Forget(below)
+		l.rounds.Forget(Span{0, below})
 	}
 	l.deleteSome()
 }

@@ -48,11 +48,11 @@ func TestVoterWhoseClockAloneIsAheadPledgesNoSlotThatIsStillToCome(t *testing.T)
 }
 
 func TestClocksThatStayAheadForDaysLockNoVoterOut(t *testing.T) {
-	w := newWorld(t, withArchivers(period))
+	w := newWorld(t, withArchivers())
 	w.save()
 	w.setClocks(5 * 365 * 24 * time.Hour)
 	w.save()
-	w.setClocks(5*365*24*time.Hour + 2*history.Keep)
+	w.setClocks(5*365*24*time.Hour + 2*history.DefaultKeep)
 	w.Run(10 * time.Minute)
 	w.setClocks(0)
 	w.save()
@@ -163,7 +163,9 @@ func TestFalsePreviousCostsOnlyEmptyPages(t *testing.T) {
 		w.save()
 	}
 	bytes := w.traffic(1, func() {
-		w.Hosts[1].Do(func(n *node.Node) { n.Rounds.Log(0).Expect(&tally.Motion{Slot: tally.Slot{Number: w.slot()}, Previous: 1}) })
+		w.Hosts[1].Do(func(n *node.Node) {
+			n.Rounds.Log(0).Expect(&tally.Motion{Slot: tally.Slot{Number: w.slot()}, Previous: 1})
+		})
 		w.Run(period)
 	})
 	if bytes == 0 || bytes > 1000 {

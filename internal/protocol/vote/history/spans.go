@@ -18,8 +18,17 @@ type Spans []Span
 
 // Has reports whether n is in the set.
 func (s Spans) Has(n uint64) bool {
-	at, found := slices.BinarySearchFunc(s, n, func(s Span, n uint64) int { return cmp.Compare(s.From, n) })
-	return found || (at > 0 && n < s[at-1].Below)
+	_, has := s.find(n)
+	return has
+}
+
+// find returns the position of the span that holds n, if one does.
+func (s Spans) find(n uint64) (at int, has bool) {
+	at, has = slices.BinarySearchFunc(s, n, func(s Span, n uint64) int { return cmp.Compare(s.From, n) })
+	if !has && at > 0 && n < s[at-1].Below {
+		return at - 1, true
+	}
+	return at, has
 }
 
 // With returns the set with more spans, which may be empty or overlap.

@@ -61,8 +61,7 @@ func (l *Log) bytesPerDay() float64 {
 	return float64(bytes) * float64(day) / (float64(l.spec().Period) * float64(max(1, present+1-first)))
 }
 
-// pruningKeepsUp reports whether this host has deleted all that the archivers should have let it by now.
+// pruningKeepsUp reports whether archivers have lately moved the mark, or this host has only just started.
 func (l *Log) pruningKeepsUp() bool {
-	due := l.spec().SlotAt(l.env.Wall().Add(-Keep - 2*markEvery))
-	return l.deleteBelow() > 0 && len(l.env.Manifest().Archivers) >= 2 && l.LastDecided(due) == 0
+	return l.deleteBelow() > 0 && len(l.env.Manifest().Archivers) >= 2 && l.env.Now() < l.marks.movedAt+2*markEvery
 }

@@ -26,6 +26,8 @@ type world struct {
 	t        *testing.T
 	saved    map[uint64]bool
 	proposed int
+	// prepare, if set, sees each incarnation before it starts.
+	prepare func(*node.Node)
 	// tap, if set, sees each packet about history before its host does, and may swallow it.
 	tap func(to core.HostID, p core.Packet) (deliver bool)
 }
@@ -44,7 +46,11 @@ func layout(hosts, voters int) manifest.Body {
 }
 
 func newWorld(t *testing.T, body manifest.Body) *world {
-	w := &world{t: t, saved: map[uint64]bool{}}
+	return (&world{t: t}).start(body)
+}
+
+func (w *world) start(body manifest.Body) *world {
+	w.saved = map[uint64]bool{}
 	w.Mesh = sim.New(sim.Options{Body: body, Seed: 1, Build: w.build})
 	w.Run(2 * period)
 	return w
@@ -52,6 +58,9 @@ func newWorld(t *testing.T, body manifest.Body) *world {
 
 func (w *world) build(env *core.Env) *node.Node {
 	n := node.New(env)
+	if w.prepare != nil {
+		w.prepare(n)
+	}
 	n.Rounds.Motions.Watch(func(open round.Open) {
 		for _, agent := range open.Agents {
 			env.After(time.Millisecond, func() { n.Rounds.Vote(agent, 0, open.Motion.Slot.Number, 0) })

@@ -25,8 +25,8 @@ func (o openSlots) Hear(from core.HostID, v *tally.Value) { o.a.hear(from, v) }
 
 func (o openSlots) Decide(record *tally.Record) { o.a.decide(record) }
 
-func (o openSlots) Forget(below uint64) {
-	for number := o.LastOpen(below); number > 0; number = o.LastOpen(number) {
+func (o openSlots) Forget(slots history.Span) {
+	for number := o.LastOpen(slots.Below); number >= max(slots.From, 1); number = o.LastOpen(number) {
 		if sl := o.a.slots[number]; sl != nil {
 			sl.drop()
 		}
