@@ -196,13 +196,9 @@ func (l *Log) copyPage(peer core.HostID, span Span, blame bool, done func(reache
 	if window := top - min(top, pageSlots-1); window > span.From && l.LastDecided(window) >= max(span.From, 1) {
 		q.From = window
 	}
-	l.env.Disk.Scan(outcomeTable, l.key(q.From), func(key, value []byte) bool {
-		slot, ok := l.numberOf(key)
-		if ok && slot <= top && value != nil { // A damaged row has a key and no value.
-			q.have = append(q.have, Span{slot, slot + 1})
-		}
-		return ok && slot < top
-	})
+	for _, slot := range l.decided(Span{q.From, top + 1}, pageSlots) {
+		q.have = append(q.have, Span{slot, slot + 1})
+	}
 	q.have = q.have.With()
 	l.fetch(peer, q, blame, func() bool { return true }, func(p *page) {
 		if p == nil {

@@ -116,6 +116,7 @@ type Log struct {
 	pledges  pledges
 	copier   copier
 	archiver archiver
+	packer   packer
 	// empty holds some of the slots that this host has found to be empty, to spare the voters a second survey.
 	empty Spans
 }
@@ -126,6 +127,7 @@ func (h *History) Log(id manifest.AuthorityID) *Log {
 		l := &Log{History: h, id: id}
 		l.loadMarks()
 		l.loadPledges()
+		l.packer.next, _ = l.getNumber(stateTable, l.key(rowPacked))
 		h.logs[id] = l
 	}
 	return h.logs[id]

@@ -12,6 +12,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/store"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
 var (
@@ -64,7 +65,7 @@ func TestVotersStoreStopsGrowing(t *testing.T) {
 
 	body := withArchivers()
 	body.Authorities[0].Period, body.Authorities[0].Deadline = every, time.Second
-	w := &world{t: t, prepare: func(n *node.Node) {
+	w := &world{t: t, suite: noisy{sim.Cheap}, prepare: func(n *node.Node) {
 		n.Rounds.KeepFor = time.Duration(*perDay) * every
 		if n.Env.Self == 1 {
 			m.Disk, n.Env.Disk = n.Env.Disk, m
@@ -82,15 +83,16 @@ func TestVotersStoreStopsGrowing(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		held, bytes := w.stored(1, "outcomes")
+		held := w.count(1)
+		_, bytes := w.stored(1, "outcomes", "outcome-blocks")
 		t.Logf("day %d: %d rounds so far; the voter holds %d, of %d bytes each, in a file of %d kB", day, w.proposed, held, bytes/held, file.Size()/1000)
-		if held > *perDay*7/4 || file.Size() > 40<<20 {
+		if held > *perDay*7/4 || bytes/held > 345 || file.Size() > 64<<20 {
 			t.Fatal("the voter holds too much")
 		}
 	}
 	w.Run(2 * time.Minute)
 	for _, archiver := range []int{4, 5} {
-		if held, _ := w.stored(archiver, "outcomes"); held != w.proposed {
+		if held := w.count(archiver); held != w.proposed {
 			t.Errorf("an archiver holds %d of %d outcomes", held, w.proposed)
 		}
 	}

@@ -17,7 +17,7 @@ type Extent struct {
 func (h *History) Extent(id manifest.AuthorityID, done func(Extent)) error {
 	l := h.Log(id)
 	return l.askOldest(func(oldest uint64) {
-		own := append(l.numbers(outcomeTable, Span{0, endOfTime}, 1), endOfTime)[0]
+		own := append(l.decided(Span{0, endOfTime}, 1), endOfTime)[0]
 		extent := Extent{min(oldest, own, l.present()), l.archivedBelow()}
 		if own < extent.ArchivedBelow && l.startsHistory(own) {
 			extent.ArchivedBelow = 0

@@ -173,7 +173,7 @@ func (l *Log) pledge(asked Span, allUp bool) {
 func (l *Log) report(s survey) *Report {
 	report := &Report{Authority: l.id, From: s.From, Started: l.startedIn()}
 	span := Span{s.From, s.From + uint64(s.Count)}
-	for _, slot := range slices.Concat(l.numbers(outcomeTable, span, MaxSpan), l.openSlots(span)) {
+	for _, slot := range slices.Concat(l.decided(span, MaxSpan), l.openSlots(span)) {
 		report.Used.Add(int(slot - s.From))
 	}
 	synced, doubtful := l.pledges.synced, l.doubtful()
@@ -202,7 +202,7 @@ func (l *Log) report(s survey) *Report {
 
 // oldest returns the first slot above the mark that has an outcome here, or endOfTime.
 func (l *Log) oldest() uint64 {
-	return append(l.numbers(outcomeTable, Span{l.marks.floor, endOfTime}, 1), endOfTime)[0]
+	return append(l.decided(Span{l.marks.floor, endOfTime}, 1), endOfTime)[0]
 }
 
 // forgetIfEmpty drops one of this host's long overdue slots, if a quorum has pledged it. No closer could save a tally there,

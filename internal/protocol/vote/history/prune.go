@@ -79,12 +79,14 @@ func (l *Log) deleteSome() {
 	if m.deleting {
 		return
 	}
-	slots := l.numbers(outcomeTable, Span{0, l.deleteBelow()}, batch)
+	slots := l.decided(Span{0, l.deleteBelow()}, batch)
 	for _, slot := range slots {
 		if record := l.Record(slot); record != nil {
 			l.pruneID(record)
 		}
-		l.env.Disk.Delete(outcomeTable, l.key(slot))
+	}
+	if len(slots) > 0 {
+		l.removeBelow(slots[len(slots)-1] + 1)
 	}
 	m.deleted += len(slots)
 	if moreIDs := l.forgetIDs(); len(slots) > 0 || moreIDs {

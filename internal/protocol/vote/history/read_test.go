@@ -240,10 +240,10 @@ func TestUsageGivesTheBytesOfADay(t *testing.T) {
 	for range 40 {
 		w.save()
 	}
-	_, bytes := w.stored(1, "outcomes", "motion-ids")
+	_, bytes := w.stored(1, "outcomes", "outcome-blocks", "motion-ids")
 	least := float64(bytes) / 40 * 43_200
 	usage := w.Hosts[1].Node.Rounds.Usage()
-	if usage.BytesPerDay < least || usage.BytesPerDay > 1.4*least || usage.DaysLeft(uint64(10*usage.BytesPerDay)+1)-10 > 0.01 {
+	if usage.BytesPerDay < least || usage.BytesPerDay > 1.6*least || usage.DaysLeft(uint64(10*usage.BytesPerDay)+1)-10 > 0.01 {
 		t.Errorf("got %+v, where the rows alone come to %.0f", usage, least)
 	}
 }

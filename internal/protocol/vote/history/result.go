@@ -115,7 +115,7 @@ func (l *Log) Held(slot uint64) (Result, bool) {
 // host holds as saved, failed or overdue. It does not ask the mesh.
 func (h *History) Known(id manifest.AuthorityID, from uint64, limit int) (results []Result) {
 	l, span := h.Log(id), Span{from, endOfTime}
-	slots := l.numbers(outcomeTable, span, limit)
+	slots := l.decided(span, limit)
 	if limit > 0 && len(slots) == limit {
 		span.Below = slots[limit-1]
 	}

@@ -15,6 +15,8 @@ import (
 const (
 	// outcomeTable holds each slot's record. Peers copy lost ones back.
 	outcomeTable core.Table = "outcomes"
+	// blockTable holds older ones, many to a row.
+	blockTable core.Table = "outcome-blocks"
 	// idTable gives the slot of each motion id. It is rebuilt as outcomes come back.
 	idTable core.Table = "motion-ids"
 	// prunedIDTable gives, by slot, the ids that are remembered for longer than their rounds.
@@ -32,6 +34,7 @@ const (
 	rowMarks     uint64 = 16
 	rowIndexed   uint64 = 17 // Rounds below this slot may be missing from idTable.
 	rowArchived  uint64 = 18
+	rowPacked    uint64 = 19
 )
 
 // endOfTime is above every slot.
@@ -61,13 +64,6 @@ func (l *Log) numbers(table core.Table, span Span, limit int) (numbers []uint64)
 		return true
 	})
 	return numbers
-}
-
-// LastDecided returns the highest slot below the given one that has an outcome on this host, or 0.
-func (l *Log) LastDecided(below uint64) uint64 {
-	key, _ := l.env.Disk.Last(outcomeTable, l.key(below))
-	number, _ := l.numberOf(key)
-	return number
 }
 
 // LastUsed returns the highest slot below the given one in which this host knows of a round, or 0.
@@ -129,7 +125,7 @@ func (l *Log) decode(slot uint64, data []byte) (*outcome, error) {
 }
 
 func (l *Log) outcome(slot uint64) *outcome {
-	data := l.env.Disk.Get(outcomeTable, l.key(slot))
+	data := l.row(slot)
 	if data == nil {
 		return nil
 	}
@@ -149,7 +145,7 @@ func (l *Log) Record(slot uint64) *tally.Record {
 }
 
 // Decided reports whether a slot's outcome is stored.
-func (l *Log) Decided(slot uint64) bool { return l.env.Disk.Get(outcomeTable, l.key(slot)) != nil }
+func (l *Log) Decided(slot uint64) bool { return l.row(slot) != nil }
 
 // Wants reports whether this host should keep a record of a slot.
 func (l *Log) Wants(slot uint64) bool { return slot >= l.keepsFrom() && !l.Decided(slot) }
@@ -159,6 +155,7 @@ func (l *Log) Wants(slot uint64) bool { return slot >= l.keepsFrom() && !l.Decid
 func (l *Log) Keep(record *tally.Record, rival *tally.Motion) Result {
 	o := &outcome{record, l.env.Wall(), rival}
 	l.env.Disk.Put(outcomeTable, l.key(record.Slot.Number), l.encode(o))
+	l.packSoon(record.Slot.Number / blockSlots)
 	l.indexRecord(record)
 	return l.outcomeResult(o)
 }

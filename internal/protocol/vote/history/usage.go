@@ -17,7 +17,7 @@ const (
 
 // Usage is how fast outcomes take up a host's disk.
 type Usage struct {
-	// BytesPerDay is what the newest rounds add in a day, at their present rate.
+	// BytesPerDay is what the newest rounds add in a day, at their present rate. It errs on the high side, since it leaves out compression.
 	BytesPerDay float64
 	// GrowthPerDay is the part of that which no pruning takes away again.
 	GrowthPerDay float64
@@ -48,13 +48,13 @@ func (l *Log) bytesPerDay() float64 {
 	present := l.present()
 	first, bytes := present+1, 0
 	for range usageSample {
-		slot := l.LastDecided(first)
-		if slot == 0 {
+		record := l.Record(l.LastDecided(first))
+		if record == nil {
 			break
 		}
-		first = slot
-		bytes += len(l.env.Disk.Get(outcomeTable, l.key(slot))) + rowOverhead
-		if record := l.Record(slot); record != nil && l.rounds != nil {
+		first = record.Slot.Number
+		bytes += len(l.row(first)) + rowOverhead
+		if l.rounds != nil {
 			bytes += len(record.Motion.ID) + rowOverhead
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -26,6 +27,7 @@ type world struct {
 	t        *testing.T
 	saved    map[uint64]bool
 	proposed int
+	suite    keys.Suite
 	// prepare, if set, sees each incarnation before it starts.
 	prepare func(*node.Node)
 	// tap, if set, sees each packet about history before its host does, and may swallow it.
@@ -51,7 +53,7 @@ func newWorld(t *testing.T, body manifest.Body) *world {
 
 func (w *world) start(body manifest.Body) *world {
 	w.saved = map[uint64]bool{}
-	w.Mesh = sim.New(sim.Options{Body: body, Seed: 1, Build: w.build})
+	w.Mesh = sim.New(sim.Options{Body: body, Seed: 1, Suite: w.suite, Build: w.build})
 	w.Run(2 * period)
 	return w
 }
@@ -244,4 +246,12 @@ func (w *world) stored(host int, tables ...core.Table) (rows, bytes int) {
 		})
 	}
 	return rows, bytes
+}
+
+// count returns how many outcomes a host holds.
+func (w *world) count(host int) (count int) {
+	for page := w.Hosts[host].Node.Rounds.Known(0, 0, 512); len(page) > 0; page = w.Hosts[host].Node.Rounds.Known(0, page[len(page)-1].Slot+1, 512) {
+		count += len(page)
+	}
+	return count
 }

@@ -1,0 +1,200 @@
+package history
+
+import (
+	"bytes"
+	"compress/flate"
+	"encoding/binary"
+	"io"
+	"maps"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+)
+
+// An outcome is first stored in a row of its own. Once its block of slots has passed, the block's rows are compressed
+// into one. That saves the store's overhead for each row, and what one round repeats of the last.
+const (
+	blockSlots = 64
+	// A block with fewer outcomes than minPacked, or more bytes than maxPacked, stays as it is.
+	minPacked, maxPacked = 4, 128 << 10
+	// packAfter is the least time for which outcomes gather before they are packed.
+	packAfter = 5 * time.Second
+)
+
+// packer keeps the blocks of one authority.
+type packer struct {
+	// next is the first block that may have rows to pack.
+	next    uint64
+	running bool
+	// open holds the rows of the block that was read last, by slot.
+	open       map[uint64][]byte
+	openNumber uint64
+}
+
+func blockOf(number uint64) Span { return Span{number * blockSlots, (number + 1) * blockSlots} }
+
+// slotsIn returns the slots of a stored block, which begins with their bitmap.
+func slotsIn(block []byte) uint64 {
+	if len(block) < 8 {
+		return 0
+	}
+	return binary.BigEndian.Uint64(block)
+}
+
+// packed returns a block's rows by slot, which the caller must not change. A block that is damaged has none.
+func (l *Log) packed(number uint64) map[uint64][]byte {
+	p := &l.packer
+	if p.open != nil && p.openNumber == number {
+		return p.open
+	}
+	block := l.env.Disk.Get(blockTable, l.key(number))
+	if slotsIn(block) == 0 {
+		return nil
+	}
+	data, _ := io.ReadAll(flate.NewReader(bytes.NewReader(block[8:]))) // The store's checksum has passed.
+	r := wire.NewReader(data)
+	p.open, p.openNumber = map[uint64][]byte{}, number
+	for left := slotsIn(block); left != 0; left &= left - 1 {
+		p.open[number*blockSlots+uint64(bits.TrailingZeros64(left))] = r.Bytes(maxPacked)
+	}
+	return p.open
+}
+
+func (l *Log) putBlock(number uint64, rows map[uint64][]byte) {
+	l.packer.open = nil
+	if len(rows) == 0 {
+		l.env.Disk.Delete(blockTable, l.key(number))
+		return
+	}
+	var slots uint64
+	var data wire.Writer
+	for _, slot := range slices.Sorted(maps.Keys(rows)) {
+		slots |= 1 << (slot % blockSlots)
+		data.Bytes(rows[slot])
+	}
+	block := bytes.NewBuffer(binary.BigEndian.AppendUint64(nil, slots))
+	// A valid level, and writes to memory, cannot fail.
+	w, _ := flate.NewWriter(block, flate.DefaultCompression)
+	_, _ = w.Write(data)
+	_ = w.Close()
+	l.env.Disk.Put(blockTable, l.key(number), block.Bytes())
+}
+
+// row returns a slot's stored outcome, or nil.
+func (l *Log) row(slot uint64) []byte {
+	if data := l.env.Disk.Get(outcomeTable, l.key(slot)); data != nil {
+		return data
+	}
+	return l.packed(slot / blockSlots)[slot]
+}
+
+// LastDecided returns the highest slot below the given one that has an outcome on this host, or 0.
+func (l *Log) LastDecided(below uint64) uint64 {
+	key, _ := l.env.Disk.Last(outcomeTable, l.key(below))
+	last, _ := l.numberOf(key)
+	if last+1 == below {
+		return last
+	}
+	for end := below/blockSlots + 1; end > last/blockSlots; {
+		key, block := l.env.Disk.Last(blockTable, l.key(end))
+		number, ok := l.numberOf(key)
+		if !ok {
+			break
+		}
+		slots := slotsIn(block)
+		if number == below/blockSlots {
+			slots &= 1<<(below%blockSlots) - 1
+		}
+		if slots != 0 {
+			return max(last, number*blockSlots+uint64(bits.Len64(slots))-1)
+		}
+		end = number
+	}
+	return last
+}
+
+// decided returns the lowest slots of a span that have an outcome on this host, up to limit.
+func (l *Log) decided(span Span, limit int) (slots []uint64) {
+	l.env.Disk.Scan(outcomeTable, l.key(span.From), func(key, value []byte) bool {
+		slot, ok := l.numberOf(key)
+		if ok && slot < span.Below && value != nil { // A damaged row has a key and no value.
+			slots = append(slots, slot)
+		}
+		return ok && slot < span.Below && len(slots) < limit
+	})
+	single := len(slots)
+	l.env.Disk.Scan(blockTable, l.key(span.From/blockSlots), func(key, block []byte) bool {
+		number, ok := l.numberOf(key)
+		for left := slotsIn(block); ok && left != 0; left &= left - 1 {
+			if slot := number*blockSlots + uint64(bits.TrailingZeros64(left)); span.From <= slot && slot < span.Below {
+				slots = append(slots, slot)
+			}
+		}
+		return ok && blockOf(number).Below < span.Below && len(slots)-single < limit
+	})
+	slices.Sort(slots)
+	slots = slices.Compact(slots)
+	return slots[:max(0, min(limit, len(slots)))]
+}
+
+// removeBelow deletes the outcomes below a slot, damaged ones too. The caller sees that they are few.
+func (l *Log) removeBelow(below uint64) {
+	for _, slot := range l.numbers(outcomeTable, Span{0, below}, 2*batch) {
+		l.env.Disk.Delete(outcomeTable, l.key(slot))
+	}
+	for _, number := range l.numbers(blockTable, Span{0, (below + blockSlots - 1) / blockSlots}, 2*batch) {
+		all := l.packed(number)
+		kept := maps.Clone(all)
+		maps.DeleteFunc(kept, func(slot uint64, _ []byte) bool { return slot < below })
+		if len(kept) < len(all) || len(all) == 0 {
+			l.putBlock(number, kept)
+		}
+	}
+}
+
+// packSoon has a block packed once it has passed, and those after it.
+func (l *Log) packSoon(number uint64) {
+	p := &l.packer
+	if number < p.next {
+		p.next = number
+		l.putNumber(stateTable, l.key(rowPacked), number)
+	}
+	if !p.running {
+		p.running = true
+		l.env.After(packAfter+time.Duration(l.env.Rand.Int64N(int64(packAfter))), l.packNext)
+	}
+}
+
+func (l *Log) packNext() {
+	p := &l.packer
+	passed := l.spec().SlotAt(l.env.Wall().Add(-l.spec().Deadline)) / blockSlots
+	first := l.numbers(outcomeTable, Span{blockOf(p.next).From, blockOf(passed).From}, 1)
+	if len(first) == 0 || l.env.Disk.Err() != nil {
+		p.running = false
+		return
+	}
+	l.pack(first[0] / blockSlots)
+	p.next = first[0]/blockSlots + 1
+	l.putNumber(stateTable, l.key(rowPacked), p.next)
+	l.env.After(batchPause, l.packNext)
+}
+
+func (l *Log) pack(number uint64) {
+	singles := l.numbers(outcomeTable, blockOf(number), blockSlots)
+	rows, size := map[uint64][]byte{}, 0
+	for _, slot := range l.decided(blockOf(number), blockSlots) {
+		if o := l.outcome(slot); o != nil {
+			rows[slot] = l.encode(o)
+			size += len(rows[slot])
+		}
+	}
+	if len(rows) < minPacked || size > maxPacked {
+		return
+	}
+	l.putBlock(number, rows)
+	for _, slot := range singles {
+		l.env.Disk.Delete(outcomeTable, l.key(slot))
+	}
+}
