@@ -18,7 +18,8 @@ The first priced simulator had its own small driver, with no faults, standbys or
 The director now drives an interface, and simulated hosts write the same record as real ones. The first 30 small drawings mostly took 1 to 5 s each on one core.
 Two failed: seeds 7 and 9 as they were drawn then. Both failed on real hosts too: 7 starved the same standbys in the same slots, and 9 missed the same two rounds first.
 
-At full size most of the time goes on the hosts' start, when every voter asks its fellows what they hold: 845 hosts with 11 authorities took 177 s to start and play one period.
+At full size the first play showed a cost that small ones hide. At its start every voter asked nearly all its fellows what they held, and 845 hosts with 11
+authorities took 177 s to start and play one period. With a sample asked instead, the start takes 29 s and each period 5 s, in a flat profile of frames and hashes.
 
 ## Slow processors
 

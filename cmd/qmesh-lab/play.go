@@ -2,7 +2,6 @@ package main
 
 import (
 	"io"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -32,7 +31,6 @@ It sends no messages. With one build, a scenario always gives the same run. The 
 			if showLog {
 				log = cmd.ErrOrStderr()
 			}
-			debug.SetGCPercent(200)
 			p, result, err := play.Run(cmd.Context(), s, cmd.ErrOrStderr(), log)
 			if err != nil {
 				return err

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -65,13 +66,16 @@ func NewVerifier(p *plan.Plan, manifests, boundaries [][]byte) (Verifier, error)
 }
 
 // check judges evidence by the newest manifests that can. The last cannot judge an ended term if the next had not begun when the run ended.
-func (v *offline) check(evidence []byte) (signed *verify.Outcome, err error) {
+func (v *offline) check(evidence []byte) (*verify.Outcome, error) {
+	var newest error
 	for _, network := range v.networks {
-		if signed, err = network.Outcome(evidence); !errors.Is(err, verify.ErrCannotJudge) {
-			break
+		signed, err := network.Outcome(evidence)
+		if !errors.Is(err, verify.ErrCannotJudge) {
+			return signed, err
 		}
+		newest = cmp.Or(newest, err)
 	}
-	return signed, err
+	return nil, newest
 }
 
 func (v *offline) Outcome(evidence []byte) (Outcome, error) {
