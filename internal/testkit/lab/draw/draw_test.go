@@ -62,6 +62,7 @@ func wantBearable(t *testing.T, p *plan.Plan) {
 }
 
 func TestEveryKindComesUpAndEveryDrawingIsBearable(t *testing.T) {
+	t.Parallel()
 	var all strings.Builder
 	for seed := range int64(100) {
 		text, p := drawn(t, seed, "small")
@@ -86,6 +87,7 @@ func TestEveryKindComesUpAndEveryDrawingIsBearable(t *testing.T) {
 }
 
 func TestSeedFixesAFullDrawing(t *testing.T) {
+	t.Parallel()
 	first, p := drawn(t, 1, "full")
 	wantBearable(t, p)
 	if again, _ := drawn(t, 1, "full"); again != first || len(p.Hosts) < 700 || len(p.Hosts) > 1000 {

@@ -29,6 +29,10 @@ func fair(p *plan.Plan) bool {
 	}
 	for turn := range rehearsals {
 		effects := rehearse(p, turn)
+		// A pick that finds its hosts taken would find them free after a takeover, and cost rounds that nobody counted.
+		if slices.ContainsFunc(effects, func(e history.Effect) bool { return len(e.Hosts)+len(e.Links) < p.Scenario.Events[e.Event].Count }) {
+			return false
+		}
 		if slices.ContainsFunc(p.Authorities, func(a plan.Authority) bool { return !underAThird(p, a, effects) }) || check.OwedShare(p, effects) < leastOwed {
 			return false
 		}
