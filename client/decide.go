@@ -139,6 +139,10 @@ func (t *attempt) await(ctx context.Context, f *follower) (*Result, error) {
 }
 
 func (t *attempt) readSlots(ctx context.Context) ([]*Result, error) {
+	if t.repeated { // A listing leaves out a slot that lies ahead of the clock.
+		result, err := t.agent.Result(ctx, t.GetAuthority(), t.first)
+		return []*Result{result}, err
+	}
 	request := &qmeshv1.ListSlotsRequest{Authority: t.GetAuthority(), FromSlot: t.first, Limit: uint32(min(t.last-t.first+1, slotsAtOnce)), Evidence: true}
 	list, err := read(ctx, t.agent, qmeshv1connect.AgentServiceClient.ListSlots, request)
 	return list.GetSlots(), err

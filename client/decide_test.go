@@ -49,6 +49,12 @@ func (h *scriptedHost) Describe(context.Context, *connect.Request[qmeshv1.Descri
 	return connect.NewResponse(&client.Identity{PresentSlots: map[string]uint64{"main": max(h.last.present, 4)}}), nil
 }
 
+func (h *scriptedHost) GetResult(_ context.Context, r *connect.Request[qmeshv1.GetResultRequest]) (*connect.Response[client.Result], error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return connect.NewResponse(h.slots[r.Msg.GetSlot()]), nil
+}
+
 func (h *scriptedHost) ListSlots(_ context.Context, r *connect.Request[qmeshv1.ListSlotsRequest]) (*connect.Response[qmeshv1.ListSlotsResponse], error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()

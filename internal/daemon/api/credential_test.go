@@ -67,7 +67,9 @@ func TestReplacedAndRetiredCredentialsStayDead(t *testing.T) {
 	checked(conn.Agent(opener).Vote(ctx, &client.Motion{}, "shed"))(t)
 	next, stop := iter.Pull2(conn.Agent(book().Agent(chain, 4)).Follow(ctx, &client.Interest{Alarms: true}))
 	defer stop()
-	next()
+	if _, err, _ := next(); err != nil {
+		t.Fatal(err)
+	}
 	replace(credential.Agent("auditor"), book().Agent(chain, 4))
 	if _, err, _ := next(); connect.CodeOf(err) != connect.CodeUnauthenticated {
 		t.Errorf("a follow under the replaced credential got %v", err)

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
@@ -100,5 +102,32 @@ func TestDecideGoesOnWhenItsHostRestartsWhileTheProposalWaits(t *testing.T) {
 	}
 	if saved != 1 {
 		t.Errorf("it was saved %d times", saved)
+	}
+}
+
+func TestTallySavedUnderClocksThatRanAheadIsNotInForce(t *testing.T) {
+	t.Parallel()
+	mesh, ctx := hosttest.New(t, squareBody()), hosttest.Context(t)
+	mesh.Wall = func() time.Time { return time.Now().AddDate(5, 0, 0) }
+	for _, name := range fourHosts {
+		mesh.Start(name)
+	}
+	mesh.AwaitReady(fourHosts...)
+	keepQuorumVoting(t, mesh)
+	slot := decide(t, mesh, "early", 1)[0]
+	synced := make(chan error, 1)
+	mesh.Do("a", func(n *node.Node) { n.Env.Disk.Sync(func(err error) { synced <- err }) })
+	if err := <-synced; err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range fourHosts {
+		mesh.Stop(name)
+	}
+	mesh.Wall = nil
+	mesh.Start("a")
+	a := mesh.Agent("a")
+	result, err := a.Decide(ctx, proposal("early0"))
+	if !errors.Is(err, client.ErrNotInForce) || result.GetSlot() != slot || result.GetExpires() != nil || !strings.Contains(result.GetReason(), "not in force") {
+		t.Errorf("got %v, with the expiry %v and the reason %q", err, result.GetExpires(), result.GetReason())
 	}
 }

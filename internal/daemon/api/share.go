@@ -37,7 +37,7 @@ const (
 
 	// Work on the loop is timed. The rest has prices, since a goroutine cannot time only itself.
 	requestPrice  = 40 * time.Microsecond
-	callPrice     = 2 * time.Microsecond // Of each call in a batch.
+	callPrice     = 4 * time.Microsecond // Of each call in a batch.
 	readPrice     = 5 * time.Microsecond
 	bytePrice     = time.Nanosecond
 	jsonBytePrice = 30 * time.Nanosecond

@@ -81,8 +81,8 @@ var abuses = map[string]func(buggy){
 				continue
 			}
 		}()
-		// A call is priced at 2 µs before any is timed, so 25 batches cost 0.2 s or more. Half of that is the burst.
-		for answered := 0; answered < 26*4096; {
+		// A call is priced at 4 µs before any is timed, so 13 batches cost 0.2 s or more. Half of that is the burst.
+		for answered := 0; answered < 14*4096; {
 			answered += len(checked(stream.Receive())(b).GetReplies())
 		}
 		if took := time.Since(began); took < 400*time.Millisecond {

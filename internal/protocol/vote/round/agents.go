@@ -38,14 +38,18 @@ func (s *Service) OpenMotions(agent manifest.AgentID) (open []Open) {
 	return open
 }
 
-// Shown returns the motion that a vote in a slot is about: the one that this host follows, or
+// Shown returns the motion that a vote in a slot is about: the one that this host opened or follows, or
 // once the slot has left memory, that of its result. It returns nil if there is none.
 func (s *Service) Shown(id manifest.AuthorityID, number uint64) *tally.Motion {
-	if a := s.authorities[id]; a != nil && a.slots[number] != nil {
-		return a.slots[number].voting.followed
+	a := s.authorities[id]
+	if a == nil || a.slots[number] == nil {
+		result, _ := s.held(id, number)
+		return cmp.Or(result.Rival, result.Motion)
 	}
-	result, _ := s.held(id, number)
-	return cmp.Or(result.Rival, result.Motion)
+	if own := a.slots[number].opening; own != nil {
+		return own.motion
+	}
+	return a.slots[number].voting.followed
 }
 
 // MayShow reports whether this host's agents can vote on no other motion in m's slot.
@@ -54,8 +58,8 @@ func (s *Service) MayShow(m *tally.Motion) bool {
 	if a == nil || a.slots[m.Slot.Number] == nil || a.slots[m.Slot.Number].member < 0 {
 		return true
 	}
-	sl := a.slots[m.Slot.Number]
-	return (sl.voting.followed != nil && sl.voting.followed.Hash == m.Hash) || (sl.opening != nil && sl.opening.motion.Hash == m.Hash)
+	shown := s.Shown(m.Slot.Authority, m.Slot.Number)
+	return shown != nil && shown.Hash == m.Hash
 }
 
 // Verdict is what became of a vote.

@@ -25,9 +25,9 @@ type rota struct {
 	actingFrom uint64
 	// waiting is set while a proposal here waits for a slot.
 	waiting bool
-	// outrun is set when a rival has cost this host a round. A late or hidden claim can do that in any
-	// slot but this host's own, so that is where it opens next.
-	outrun bool
+	// lostIn, unless 0, is a slot in which a rival cost this host its round. A late or hidden claim can do that in
+	// any slot but this host's own, so that is where it opens next, unless it has saved a later round meanwhile.
+	lostIn, savedIn uint64
 }
 
 func (s *Service) watchTurns() {
@@ -89,7 +89,7 @@ func (a *authority) notMyTurn(number uint64) string {
 	switch {
 	case claimed && holder != self:
 		return fmt.Sprintf("host %s has claimed slot %d", a.hostName(holder), number)
-	case a.rota.outrun && (!claimed || standby.NextOwned(a.spec().Openers, number, self) != number):
+	case a.rota.lostIn > a.rota.savedIn && len(order) > 1 && (!claimed || standby.NextOwned(a.spec().Openers, number, self) != number):
 		return "another host cost this one its last round, so it waits for a slot that it owns"
 	case !claimed && (a.acting() != self || number < a.rota.actingFrom):
 		return "this host is a standby, and must claim a slot ahead"
@@ -137,7 +137,7 @@ func (a *authority) takeTurn() {
 	if a.acting() != a.env.Self {
 		a.rota.actingFrom = standby.FirstClaimable(a.spec(), a.env.Wall())
 	}
-	a.rota.waiting, a.rota.outrun = false, false
+	a.rota.waiting, a.rota.lostIn = false, 0
 }
 
 // ClaimNext claims the next slot that can be claimed, for a proposer that was refused the present one and may come again.
@@ -180,13 +180,16 @@ func (a *authority) noteOwnResult(r *Result) {
 	switch {
 	case r.Slot+standby.MaxAhead < a.spec().SlotAt(a.env.Wall().Add(-a.spec().Deadline)): // It is history.
 	case r.State == Saved && r.Motion.Opener() == self:
+		a.rota.savedIn = r.Slot
 		if !a.rota.waiting {
 			a.release()
 		}
 	case r.State == Saved && r.Rival != nil && r.Rival.Opener() == self:
-		a.rota.outrun = true
+		a.rota.lostIn = r.Slot
 	case sl != nil && sl.opening != nil:
 		refusals := slices.Collect(maps.Values(sl.opening.refusals))
-		a.rota.outrun = a.rota.outrun || slices.Contains(refusals, refusedForClaim) || slices.Contains(refusals, refusedForRival)
+		if slices.Contains(refusals, refusedForClaim) || slices.Contains(refusals, refusedForRival) {
+			a.rota.lostIn = r.Slot
+		}
 	}
 }

@@ -118,6 +118,23 @@ func TestHonestHostGetsASlotWithinTwoTurnsWhateverARogueDoes(t *testing.T) {
 	}
 }
 
+func TestHostThatSavedAfterLosingASlotDoesNotWaitForItsOwn(t *testing.T) {
+	body := sim.Layout(complete(7))
+	body.Authorities[0].Openers, body.Authorities[0].Proposers, body.Authorities[0].Deadline = []manifest.HostID{1, 0, 2}, nil, period*3/2
+	w := worldOf(t, sim.Options{Body: body})
+	for (w.slot()+1)%3 != 1 { // The next slot is the rogue's.
+		w.nextSlot()
+	}
+	w.Hosts[0].Do(func(n *node.Node) { claimTo(n, w.slot(), 0, 3, 4, 5, 6) })
+	lost := w.propose(1)
+	w.want(round.Saved, w.propose(1), period/2)
+	w.want(round.Failed, lost, 2*period, 1)
+	for range 3 {
+		w.nextSlot()
+		w.decide(1, 1)
+	}
+}
+
 func TestLoneProposerOpensAtOnceAndClaimsNothing(t *testing.T) {
 	w := worldWithOpeners(t, 0, 1, 2)
 	w.Hosts[6].Node.Env.Ports[core.PortClaim] = func(core.Packet) { t.Error("a claim was flooded") }

@@ -1,0 +1,53 @@
+package e2e
+
+import (
+	"encoding/json"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/e2e/harness"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/credential"
+)
+
+func TestPersonAtAShellDecidesAnAmountThroughAStandbyAndReplacesCredentials(t *testing.T) {
+	t.Parallel()
+	mesh := harness.New(t, square, "--period", "2s")
+	a, b := mesh.Host("a"), mesh.Host("b")
+	whileStopped := a.Credential("a.1")
+	a.Qmesh("credential", "a.1", "--replace").Want(0)
+	mesh.Start(fourHosts...)
+
+	propose := []string{"propose", "main", "storm", "--as", "b.1", "--amounts", "0:100:5", "--urgent", "--valid-for", "1ms"}
+	for name, amount := range map[string]string{"a": "36", "b": "41.5", "c": "50", "d": "45"} {
+		mesh.Host(name).Qmesh("vote", "storm", amount, "--as", name+".1")
+	}
+	b.Qmesh("propose", "main", "storm", "--as", "b.1", "--amounts", "0:100").Want(2, "FIRST:LAST:STEP")
+	b.Qmesh("propose", "main", "storm", "--as", "b.1", "--valid-for", "61m").Want(2, "at most 1h")
+	saved := b.Qmesh(propose...).Want(0, "saved: 40", `the amount is "40"`)
+	round, _, _ := strings.Cut(saved, ":")
+	file := writeFile(t, "tally.json", a.Qmesh("export", round).Want(0))
+	harness.Qmesh(t, "verify", file, "--network", mesh.Network).Want(0, `The amount is "40"`)
+	time.Sleep(2 * time.Second)
+	if said := b.Qmesh(propose...).Want(1, round, "it is old"); strings.Contains(said, "saved: 40") {
+		t.Errorf("an expired tally reads as an order: %s", said)
+	}
+
+	var before, after struct {
+		Operator, Viewer string
+		Agents           map[string]string
+	}
+	for i, flags := range [][]string{{"--all"}, {"--all", "--replace"}} {
+		if err := json.Unmarshal([]byte(a.Credential(flags...)), []any{&before, &after}[i]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for i, token := range []string{before.Operator, before.Viewer, before.Agents["a.1"], whileStopped, after.Operator, after.Viewer, after.Agents["a.1"]} {
+		if status, _ := a.HTTP(http.MethodPost, "/qmesh.v1.AgentService/Describe", token, "{}"); (status == http.StatusOK) != (i >= 4) {
+			t.Errorf("credential %d gets status %d", i, status)
+		}
+	}
+	a.Await(credential.Fingerprint(before.Operator))
+	a.Qmesh("rounds").Want(0, round)
+}
