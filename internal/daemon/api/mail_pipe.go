@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bufio"
 	"context"
 	"io"
 	"net/http"
@@ -55,7 +56,12 @@ func (s mailService) servePipe(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	early := io.LimitReader(buffered, int64(buffered.Reader.Buffered()))
-	stream := &mailPipe{Pipe: pipe.New(io.MultiReader(early, conn), conn, maxRequest)}
+	frames := &meteredBody{
+		ReadCloser: io.NopCloser(bufio.NewReader(io.MultiReader(early, conn))),
+		ctx:        r.Context(), share: callerOf(r.Context()).share, price: bytePrice, limit: maxRequest, enveloped: true,
+	}
+	defer frames.finish()
+	stream := &mailPipe{Pipe: pipe.New(frames, conn, maxRequest)}
 	reason := s.exchange(r.Context(), stream)
 	if conn.SetDeadline(time.Now().Add(pipeLinger)) != nil || stream.End(reason) != nil {
 		return

@@ -22,6 +22,8 @@ import (
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
 
+const openPipe = "GET /mail/exchange HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer TOKEN\r\nConnection: Upgrade\r\nUpgrade: qmesh-pipe/1\r\n\r\n"
+
 // buggy is an agent on host a, beside the one that proposes and votes there.
 type buggy struct {
 	*testing.T
@@ -128,6 +130,14 @@ var abuses = map[string]func(buggy){
 		b.wantRefusal(err, "bytes of unfinished calls")
 		checked(b.rpc().Vote(b.Context(), connect.NewRequest(&qmeshv1.VoteRequest{})))(b)
 	},
+	"frames that are never finished": func(b buggy) {
+		for range 3 {
+			conn := b.begin(openPipe + "\x00\x00\x30\x00\x00")
+			checked(conn.Write(make([]byte, 2_900_000)))(b)
+		}
+		_, err := b.rpc().Propose(b.Context(), connect.NewRequest(&client.Proposal{Body: make([]byte, 8000)}))
+		b.wantRefusal(err, "bytes of unfinished calls")
+	},
 	"calls that are never finished": func(b buggy) {
 		refusals := make(chan error, 600)
 		for range cap(refusals) {
@@ -143,7 +153,7 @@ var abuses = map[string]func(buggy){
 	"connections that are leaked": func(b buggy) {
 		opened := 0
 		for range 150 {
-			conn := b.begin("GET /mail/exchange HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer TOKEN\r\nConnection: Upgrade\r\nUpgrade: qmesh-pipe/1\r\n\r\n")
+			conn := b.begin(openPipe)
 			if b.status(conn) == http.StatusSwitchingProtocols {
 				opened++
 			}
