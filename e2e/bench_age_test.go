@@ -108,7 +108,7 @@ func age(b *testing.B, firstLayout, newest uint64) {
 	for _, err := os.Stat(folders[3].ManifestFile(newest)); err != nil && time.Since(began) < 3*time.Minute; _, err = os.Stat(folders[3].ManifestFile(newest)) {
 		time.Sleep(50 * time.Millisecond)
 	}
-	b.ReportMetric(time.Since(began).Seconds(), "s-catch-up")
+	catchUp := time.Since(began).Seconds()
 
 	dir, proposer := string(folders[0]), body.Agents[body.Authorities[40].Proposers[0]].Name
 	hosttest.Eventually(b, "a saved round", func() bool {
@@ -124,6 +124,7 @@ func age(b *testing.B, firstLayout, newest uint64) {
 	for b.Loop() {
 		harness.Qmesh(b, append([]string{"verify", path}, trust...)...).Want(0, "Genuine")
 	}
+	b.ReportMetric(catchUp, "s-catch-up")
 	b.ReportMetric(firstStart, "s-first-start")
 	b.ReportMetric(laterStart, "s-start")
 	b.ReportMetric(float64(len(export))/1000, "kB-export")

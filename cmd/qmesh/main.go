@@ -28,6 +28,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newInitCommand(),
 		newPlanCommand(),
+		newMeasureCommand(),
 		newKeygenCommand(),
 		newEnrolCommand(),
 		newManifestCommand(),

@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -11,11 +12,18 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/operator/sizing"
 	"github.com/quarantine-mesh/qmesh/internal/operator/survey"
 )
 
 // namesShown keeps a survey of 800 hosts on one screen; --json has everything.
 const namesShown = 10
+
+// plan is all that `qmesh plan` finds. Without an authority there is no load to size for.
+type plan struct {
+	survey.Report
+	Sizing *sizing.Report `json:"sizing,omitempty"`
+}
 
 func newPlanCommand() *cobra.Command {
 	var stop []string
@@ -23,47 +31,63 @@ func newPlanCommand() *cobra.Command {
 	var asJSON bool
 	command := &cobra.Command{
 		Use:   "plan TOPOLOGY [INVENTORY]",
-		Short: "Find a network's weak points, and say what breaks if some hosts stop",
-		Long: `Report cut vertices, how many faulty hosts each authority tolerates, single points
-of failure and the links most worth adding. With --stop, it exits with 1 if an authority would be down.`,
+		Short: "Find a network's weak points, size its links and hosts, and say what breaks if some hosts stop",
+		Long: `Report cut vertices, the fewest hosts whose loss stops each authority, the links most worth
+adding, and what links and hosts need to carry a period in which an attack forces every reply to be flooded.
+It exits with 1 if a link or host cannot carry that, or if an authority would be down after --stop.`,
 		Args: cobra.RangeArgs(1, 2),
-		RunE: func(command *cobra.Command, args []string) error {
-			mesh, agents, err := readNetwork(command.ErrOrStderr(), args[0], strings.Join(args[1:], ""))
-			if err != nil {
-				return err
-			}
-			var body manifest.Body
-			if err := agents.Lay(&body, mesh); err != nil {
-				return err
-			}
-			var stopped []int
-			for _, name := range stop {
-				host, ok := mesh.Index(strings.TrimSpace(name))
-				if !ok {
-					return fmt.Errorf("--stop: %s has no host %q", args[0], name)
-				}
-				stopped = append(stopped, host)
-			}
-			report := survey.New(&body, stopped, links)
-			if asJSON {
-				err = json.NewEncoder(command.OutOrStdout()).Encode(report)
-			} else {
-				err = printSurvey(command.OutOrStdout(), report)
-			}
-			if err == nil && report.Outage != nil && slices.ContainsFunc(report.Outage.Authorities, func(o survey.Outlook) bool { return o.Opener == "" }) {
-				return exitCode(1)
-			}
-			return err
-		},
 	}
 	command.Flags().StringSliceVar(&stop, "stop", nil, "hosts to suppose stopped, with commas between")
 	command.Flags().IntVar(&links, "links", 5, "how many new links to suggest")
 	command.Flags().BoolVar(&asJSON, "json", false, "print the whole report as JSON")
+	readGiven := sizingFlags(command)
+	command.RunE = func(command *cobra.Command, args []string) error {
+		mesh, agents, err := readNetwork(command.ErrOrStderr(), args[0], strings.Join(args[1:], ""))
+		if err != nil {
+			return err
+		}
+		given, err := readGiven(mesh)
+		if err != nil {
+			return err
+		}
+		var body manifest.Body
+		if err := agents.Lay(&body, mesh); err != nil {
+			return err
+		}
+		var stopped []int
+		for _, name := range stop {
+			host, ok := mesh.Index(strings.TrimSpace(name))
+			if !ok {
+				return fmt.Errorf("--stop: %s has no host %q", args[0], name)
+			}
+			stopped = append(stopped, host)
+		}
+		p := plan{Report: survey.New(&body, stopped, links)}
+		if len(body.Authorities) > 0 {
+			p.Sizing = new(sizing.New(&body, given))
+		} else if given.Rate != 0 || len(given.Machines) > 0 {
+			return errors.New("the load follows from the authorities: give an inventory that has some")
+		}
+		if asJSON {
+			err = json.NewEncoder(command.OutOrStdout()).Encode(p)
+		} else {
+			err = p.print(command.OutOrStdout())
+		}
+		if err == nil && p.fails() {
+			return exitCode(1)
+		}
+		return err
+	}
 	return command
 }
 
-func printSurvey(out io.Writer, r survey.Report) error {
-	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+func (p plan) fails() bool {
+	down := p.Outage != nil && slices.ContainsFunc(p.Outage.Authorities, func(o survey.Outlook) bool { return o.Opener == "" })
+	return down || (p.Sizing != nil && len(p.Sizing.Problems) > 0)
+}
+
+func (p plan) print(out io.Writer) error {
+	r, w := p.Report, tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(w, "%d hosts, %d links, %d agents, %d cut vertices\n", r.Hosts, r.Links, r.Agents, len(r.CutVertices))
 	if len(r.CutVertices) > 0 {
 		fmt.Fprintln(w, "\nCUT VERTEX\tHOSTS CUT OFF BY ITS LOSS")
@@ -88,6 +112,9 @@ func printSurvey(out io.Writer, r survey.Report) error {
 		for _, link := range r.NewLinks {
 			fmt.Fprintf(w, "%s - %s\t%d\t%d\n", link.A, link.B, link.Hops, link.Saves)
 		}
+	}
+	if p.Sizing != nil {
+		printSizing(w, p.Sizing)
 	}
 	if o := r.Outage; o != nil {
 		fmt.Fprintf(w, "\nIf these stop: %s\nCut off: %s\n", someNames(o.Stopped), someNames(o.CutOff))

@@ -63,14 +63,11 @@ func (f Folder) heldManifests() (map[string]bool, error) {
 	return held, nil
 }
 
-// MendChain is Chain for a starting host, which can get any manifest but the first again. It also reads the
-// manifests that began the present terms. It sets a damaged one aside, and returns the chain that ends before it.
+// MendChain is Chain for a starting host, which can get any manifest but the first again.
+// It sets a damaged one aside, and returns the chain that ends before it.
 func (f Folder) MendChain(log *slog.Logger) (*manifest.Chain, error) {
 	for {
 		chain, err := f.Chain()
-		for id := 0; err == nil && id < len(chain.Latest().Authorities); id++ {
-			_, err = chain.At(chain.Latest().Authorities[id].Term)
-		}
 		if !f.SetAside(log, err) {
 			return chain, err
 		}

@@ -24,7 +24,9 @@ func manifestKey(number uint64) []byte { return binary.BigEndian.AppendUint64(ni
 type manifests struct {
 	installing sync.Mutex
 	chain      atomic.Pointer[manifest.Chain]
-	damaged    atomic.Bool // A file has been set aside.
+	// toAdopt is for the loop, which skips to the newest if manifests come faster than it takes them.
+	toAdopt atomic.Pointer[manifest.Chain]
+	damaged atomic.Bool // A file has been set aside.
 }
 
 // Chain implements link.Manifests.
@@ -41,7 +43,8 @@ func (h *incarnation) Install(file []byte) error {
 		return err
 	}
 	h.saveChain(chain)
-	h.loop.Post(func() { h.adopt(chain) })
+	h.toAdopt.Store(chain)
+	h.loop.Post(h.adopt)
 	h.chain.Store(chain)
 	return nil
 }
@@ -59,9 +62,7 @@ func (h *incarnation) restoreManifests(kept core.Disk) {
 	for inStore > 1 && kept.Get(manifestTable, manifestKey(inStore)) == nil {
 		inStore--
 	}
-	for number := inStore + 1; number <= chain.Latest().Number; number++ {
-		storeManifest(kept, chain, number)
-	}
+	storeManifests(kept, chain, inStore)
 	for {
 		longer, err := chain.Extend(kept.Get(manifestTable, manifestKey(chain.Latest().Number+1)))
 		if err != nil {
@@ -89,16 +90,22 @@ func (h *incarnation) nextChain() (*manifest.Chain, error) {
 	return h.Chain(), nil
 }
 
-// storeManifest leaves out a manifest whose file cannot be read. A neighbour has it.
-func storeManifest(kept core.Disk, chain *manifest.Chain, number uint64) {
-	if file, err := chain.Kept(number); err == nil {
-		kept.Put(manifestTable, manifestKey(number), file)
+// storeManifests stores those after a given one. It leaves out one whose file cannot be read, which a neighbour has.
+func storeManifests(kept core.Disk, chain *manifest.Chain, after uint64) {
+	for number := after + 1; number <= chain.Latest().Number; number++ {
+		if file, err := chain.Kept(number); err == nil {
+			kept.Put(manifestTable, manifestKey(number), file)
+		}
 	}
 }
 
-func (h *incarnation) adopt(chain *manifest.Chain) {
+func (h *incarnation) adopt() {
+	chain := h.toAdopt.Swap(nil)
+	if chain == nil {
+		return
+	}
 	m, address := chain.Latest(), h.env.Manifest().Hosts[h.env.Self].ListenAddress()
-	storeManifest(h.env.Disk, chain, m.Number)
+	storeManifests(h.env.Disk, chain, h.env.Manifest().Number)
 	h.env.Chain = chain
 	h.env.Log.Info("new manifest", "number", m.Number, "note", m.Note)
 	h.env.ManifestChanged.Fire()

@@ -3,10 +3,19 @@ package manifest
 import "github.com/quarantine-mesh/qmesh/internal/format/graph"
 
 // Graph builds the mesh's graph, whose nodes are host IDs, without the retired hosts.
-func (m *Manifest) Graph() *graph.Graph {
-	edges := make([][2]int, len(m.Links))
-	for i, link := range m.Links {
+func (b *Body) Graph() *graph.Graph {
+	edges := make([][2]int, len(b.Links))
+	for i, link := range b.Links {
 		edges[i] = [2]int{int(link.A), int(link.B)}
 	}
-	return graph.New(len(m.Hosts), edges).Without(func(host int) bool { return m.Hosts[host].Retired })
+	return graph.New(len(b.Hosts), edges).Without(func(host int) bool { return b.Hosts[host].Retired })
+}
+
+// AgentsByHost returns how many of an authority's voters each host has.
+func (b *Body) AgentsByHost(id AuthorityID) map[int]int {
+	agents := map[int]int{}
+	for _, agent := range b.Authorities[id].Voters {
+		agents[int(b.Agents[agent].Host)]++
+	}
+	return agents
 }

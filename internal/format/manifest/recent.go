@@ -103,9 +103,11 @@ func (b *Body) share(other *Body) {
 			agent.Name = same.Name
 		}
 	})
+	for id := range min(len(b.Authorities), len(other.Authorities)) {
+		b.Authorities[id].Voters = shareList(b.Authorities[id].Voters, other.Authorities[id].Voters, func(_, _ *AgentID) {})
+	}
 	for id := range min(len(b.Hosts), len(other.Hosts)) {
-		host, same := &b.Hosts[id], &other.Hosts[id]
-		host.Seats = shareList(host.Seats, same.Seats, func(*Seat, *Seat) {})
+		b.Hosts[id].Seats = shareList(b.Hosts[id].Seats, other.Hosts[id].Seats, func(_, _ *Seat) {})
 	}
 }
 

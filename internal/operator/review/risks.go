@@ -86,7 +86,7 @@ func (c comparison) authorityRisks() []string {
 		if a.Retired {
 			continue
 		}
-		host, most := heaviest(c.now, &a)
+		host, most := heaviest(c.now, id)
 		f.note(a.Term == c.now.Number && 3*most >= len(a.Voters), "authorities in which one host holds a third of the votes or more", "%q (%q)", a.Name, c.now.Hosts[host].Name)
 		if id >= len(c.was.Authorities) {
 			rule := fmt.Sprintf("period %v, which can never change; %s", a.Period, a.Rules())
@@ -135,13 +135,10 @@ func (c comparison) newcomers(in, notIn []manifest.AgentID) []manifest.AgentID {
 	})
 }
 
-func heaviest(b *manifest.Body, a *manifest.Authority) (host manifest.HostID, most int) {
-	seats := map[manifest.HostID]int{}
-	for _, agent := range a.Voters {
-		at := b.Agents[agent].Host
-		seats[at]++
-		if seats[at] > most {
-			host, most = at, seats[at]
+func heaviest(b *manifest.Body, id int) (host, most int) {
+	for at, agents := range b.AgentsByHost(manifest.AuthorityID(id)) {
+		if agents > most || (agents == most && at < host) {
+			host, most = at, agents
 		}
 	}
 	return host, most

@@ -83,12 +83,9 @@ func Complete(body *manifest.Body) {
 // SeatsNeeded returns, for each host, the most agents that it has in one electorate.
 func SeatsNeeded(body *manifest.Body) []int {
 	needed := make([]int, len(body.Hosts))
-	for _, authority := range body.Authorities {
-		seats := map[manifest.HostID]int{}
-		for _, agent := range authority.Voters {
-			host := body.Agents[agent].Host
-			seats[host]++
-			needed[host] = max(needed[host], seats[host])
+	for id := range body.Authorities {
+		for host, agents := range body.AgentsByHost(manifest.AuthorityID(id)) {
+			needed[host] = max(needed[host], agents)
 		}
 	}
 	return needed

@@ -15,7 +15,7 @@ type State struct {
 func Standing(body *manifest.Body) State {
 	n := newNetwork(body)
 	state := State{Down: make([]bool, len(body.Authorities)), SinglePoints: make([][]int, len(body.Authorities))}
-	state.Stranded = n.graph.Without(func(host int) bool { return body.Hosts[host].Retired }).CutOff()
+	state.Stranded = n.graph.CutOff()
 	n.eachAuthority(func(id int) { state.SinglePoints[id], state.Down[id] = n.newStopper(id, nil).weakest() })
 	return state
 }

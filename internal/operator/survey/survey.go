@@ -71,18 +71,9 @@ type network struct {
 }
 
 func newNetwork(body *manifest.Body) network {
-	n := network{Body: body}
-	var edges [][2]int
-	for _, link := range body.Links {
-		edges = append(edges, [2]int{int(link.A), int(link.B)})
-	}
-	n.graph = graph.New(len(body.Hosts), edges)
-	for _, a := range body.Authorities {
-		seats := map[int]int{}
-		for _, agent := range a.Voters {
-			seats[int(body.Agents[agent].Host)]++
-		}
-		n.seats = append(n.seats, seats)
+	n := network{Body: body, graph: body.Graph()}
+	for id := range body.Authorities {
+		n.seats = append(n.seats, body.AgentsByHost(manifest.AuthorityID(id)))
 	}
 	return n
 }

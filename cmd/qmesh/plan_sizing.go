@@ -1,0 +1,100 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarantine-mesh/qmesh/internal/operator/sizing"
+	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
+)
+
+// sizingFlags returns a function that reads what the flags and a topology say of links, load and machines.
+func sizingFlags(command *cobra.Command) func(*topology.Topology) (sizing.Given, error) {
+	var given sizing.Given
+	var rate string
+	var machines []string
+	flags := command.Flags()
+	flags.StringVar(&rate, "rate", "", "the rate of links for which the topology gives none, such as 10Mbit")
+	flags.DurationVar(&given.Delay, "delay", 0, "the one-way delay of links for which the topology gives none")
+	flags.IntVar(&given.Messages, "messages", 0, "the messages that each host sends, relays or receives in a second")
+	flags.IntVar(&given.PayloadBytes, "message-bytes", 100, "the size of a message")
+	flags.StringArrayVar(&machines, "machine", nil, "a file from \"qmesh measure\" for all hosts, or HOST=FILE for one")
+	return func(mesh *topology.Topology) (_ sizing.Given, err error) {
+		if given.Delay < 0 || given.Messages < 0 || given.PayloadBytes < 0 {
+			return given, errors.New("--delay, --messages and --message-bytes cannot be negative")
+		}
+		if rate != "" {
+			if given.Rate, err = topology.ParseRate(rate); err != nil {
+				return given, fmt.Errorf("--%w", err)
+			}
+		}
+		given.Links, given.Machines = mesh.Links, map[string]*sizing.Machine{}
+		for _, text := range machines {
+			split := strings.LastIndexByte(text, '=')
+			host := text[:max(0, split)]
+			if _, ok := mesh.Index(host); !ok && host != "" {
+				return given, fmt.Errorf("--machine: the topology has no host %q", host)
+			}
+			if given.Machines[host], err = sizing.ReadMachine(text[split+1:]); err != nil {
+				return given, err
+			}
+		}
+		return given, nil
+	}
+}
+
+func printSizing(w io.Writer, r *sizing.Report) {
+	links := slices.SortedFunc(slices.Values(r.Links), func(x, y sizing.Link) int { return cmp.Compare(x.Needs, y.Needs) })
+	hosts := slices.SortedFunc(slices.Values(r.Hosts), func(x, y sizing.Host) int { return cmp.Compare(x.Needs, y.Needs) })
+	fmt.Fprintln(w, "\nTHE LEAST FOR\tA PERIOD OF FLOODS\tWITH THE MESSAGES\tDISK WRITES A YEAR")
+	link := func(title string, l sizing.Link) {
+		fmt.Fprintf(w, "%s\t%s\t%s\t\n", title, sizing.Rate(l.Needs), sizing.Rate(l.NeedsWithMessages))
+	}
+	host := func(title string, h sizing.Host) {
+		fmt.Fprintf(w, "%s\t%.2f server cores\t%.2f server cores\t%.1f TB\n", title, h.Needs, h.NeedsWithMessages, h.WritesAYear/1e12)
+	}
+	busiestLink, busiestHost := links[len(links)-1], hosts[len(hosts)-1]
+	link("the median link", links[len(links)/2])
+	link(fmt.Sprintf("the busiest, %s - %s", busiestLink.A, busiestLink.B), busiestLink)
+	host("the median host", hosts[len(hosts)/2])
+	host(fmt.Sprintf("the busiest, %s, with %d links", busiestHost.Name, busiestHost.Links), busiestHost)
+
+	printSome(w, "CANNOT CARRY A PERIOD OF FLOODS, so an attack could cost rounds:", r.Problems)
+	printSome(w, "Messages would be slowed during floods:", r.Warnings)
+	unknownLinks := len(slices.DeleteFunc(links, func(l sizing.Link) bool { return l.Rate != 0 }))
+	unknownHosts := len(slices.DeleteFunc(hosts, func(h sizing.Host) bool { return h.Has != 0 }))
+	fmt.Fprintln(w)
+	if len(r.Problems) == 0 {
+		fmt.Fprintf(w, "%d links and %d hosts were checked, and can carry a period of floods.\n", len(r.Links)-unknownLinks, len(r.Hosts)-unknownHosts)
+	}
+	if unknownLinks+unknownHosts > 0 {
+		fmt.Fprintf(w, "Not checked: %d links without a rate (--rate), and %d hosts without a --machine.\n", unknownLinks, unknownHosts)
+	}
+}
+
+func printSome(w io.Writer, title string, lines []string) {
+	if len(lines) == 0 {
+		return
+	}
+	fmt.Fprintf(w, "\n%s\n", title)
+	shown := map[string]int{} // By the first word, so that a thousand links hide no host.
+	left := 0
+	for _, line := range lines {
+		kind, _, _ := strings.Cut(line, " ")
+		shown[kind]++
+		if shown[kind] <= namesShown {
+			fmt.Fprintf(w, "  %s\n", line)
+		} else {
+			left++
+		}
+	}
+	if left > 0 {
+		fmt.Fprintf(w, "  and %d more, which --json lists\n", left)
+	}
+}
