@@ -27,6 +27,7 @@ type Member struct {
 }
 
 func newElectorate(m *Manifest, id AuthorityID) *Electorate {
+	m.judges.Store(true)
 	e := &Electorate{Authority: &m.Authorities[id], ID: id}
 	voters := slices.Clone(e.Voters)
 	slices.SortStableFunc(voters, func(a, b AgentID) int { return cmp.Compare(m.Agents[a].Host, m.Agents[b].Host) })

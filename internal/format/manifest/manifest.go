@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
@@ -183,8 +184,9 @@ type Manifest struct {
 	network    keys.Hash
 	signatures []Approval
 	head       []byte
-	size       int  // Of its content, in bytes.
-	partial    bool // It came from an excerpt, and has only names and keys.
+	size       int         // Of its content, in bytes.
+	judges     atomic.Bool // One of its electorates has been asked for.
+	partial    bool        // It came from an excerpt, and has only names and keys.
 
 	neighbours  [][]HostID
 	hostByKey   func() map[keys.Public]HostID

@@ -8,7 +8,7 @@ import (
 )
 
 // recentBytes bounds the old manifests that stay in memory, by the size of their files, beside
-// those that begin a present term. The least recently used one goes, and can be rebuilt.
+// those that judge a present term. The least recently used one goes, and can be rebuilt.
 const recentBytes = 8 << 20
 
 // recent holds rebuilt manifests for a chain and all that are made from it.
@@ -65,7 +65,7 @@ func (r *recent) add(hash keys.Hash, m, latest *Manifest) *Manifest {
 	for {
 		bytes, oldest := 0, hash
 		for key, held := range r.held {
-			if !present[held.Number] {
+			if !present[held.Number] || !held.judges.Load() {
 				bytes += held.size
 				if held.used < r.held[oldest].used {
 					oldest = key

@@ -6,8 +6,8 @@ import "time"
 // nowhere else: the tables in docs/sizing.md are checked against them.
 const (
 	// What Measure finds on the reference core.
-	referenceSignature = 50 * time.Microsecond
-	referencePairing   = 1000 * time.Microsecond
+	referenceSignature = 25 * time.Microsecond
+	referencePairing   = 900 * time.Microsecond
 
 	// CPU time.
 	perRoundVoted  = 5200 * time.Microsecond // A ballot, two shares and the checks of the record.

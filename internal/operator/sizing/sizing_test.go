@@ -1,0 +1,99 @@
+package sizing
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/operator/inventory"
+	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
+)
+
+var server = Machine{Signature: referenceSignature.Seconds() * 1e6, Pairing: referencePairing.Seconds() * 1e6, SlowSync: 1000, WriteBytesS: 1e8}
+
+// lay gives each list of hosts an authority, which the first of them opens.
+func lay(t *testing.T, mesh *topology.Topology, electorates ...[]string) *manifest.Body {
+	agents, body := &inventory.Inventory{}, &manifest.Body{}
+	for id, hosts := range electorates {
+		a := &inventory.Authority{Name: fmt.Sprint("r", id)}
+		for _, host := range hosts {
+			a.Voters = append(a.Voters, inventory.Agent{Name: a.Name + "-" + host, Host: host})
+		}
+		a.Proposers, agents.Agents, agents.Authorities = a.Voters[:1], append(agents.Agents, a.Voters...), append(agents.Authorities, a)
+	}
+	if err := agents.Lay(body, mesh); err != nil {
+		t.Fatal(err)
+	}
+	return body
+}
+
+func TestWhatCannotCarryAPeriodOfFloodsIsNamed(t *testing.T) {
+	slow, flash := server, server
+	slow.Pairing *= 1000
+	flash.SlowSync = 300_000
+	for _, c := range []struct {
+		links    string
+		machines map[string]*Machine
+		want     []string
+	}{
+		{"a,b\nb,c\nc,a\nc,spur,1kbit,2s", map[string]*Machine{"": &server, "spur": &slow}, nil}, // No flood enters a dead end.
+		{"a,b,10kbit\nb,c\nc,a", nil, []string{"link a - b has 10 kbit/s, and floods need 25 kbit/s"}},
+		{"a,b\nb,c\nc,a", map[string]*Machine{"": &server, "b": &slow}, []string{"host b, with 2 links, has 0.00"}},
+		{"a,b\nb,c\nc,a", map[string]*Machine{"c": &flash}, []string{"host c takes 300ms to sync its disk, and its deadline allows 250ms"}},
+		{"a,b\nb,c,,300ms", nil, []string{"authority r0 has a deadline of 2s, and needs 3.386s, since c is 301ms from its host a"}},
+	} {
+		mesh, err := topology.Parse("m.csv", strings.NewReader("a,b,rate,delay\n"+c.links))
+		if err != nil {
+			t.Fatal(err)
+		}
+		r := New(lay(t, mesh, []string{"a", "b", "c"}), Given{Links: mesh.Links, Rate: 1e6, Delay: time.Millisecond, Machines: c.machines})
+		if !slices.EqualFunc(r.Problems, c.want, strings.HasPrefix) || len(r.Warnings) > 0 {
+			t.Errorf("%q: %q, %q", c.links, r.Problems, r.Warnings)
+		}
+	}
+}
+
+func TestAMeasurementLeavesNothingBehind(t *testing.T) {
+	dir := t.TempDir()
+	m, err := Measure(dir, time.Millisecond)
+	if left, _ := os.ReadDir(dir); err != nil || len(left) > 0 || m.Speed() <= 0 || math.IsInf(m.Speed(), 0) || m.SlowSync <= 0 || m.WriteBytesS <= 0 {
+		t.Fatalf("%+v, %v, and %d files", m, err, len(left))
+	}
+}
+
+func TestTheManualsTableFollowsFromThePrices(t *testing.T) {
+	mesh, err := topology.Read("../../../topologies/grid800.csv")
+	if err != nil {
+		t.Fatal(err)
+	}
+	page, err := os.ReadFile("../../../docs/sizing.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var regional, wide [][]string
+	nearest := mesh.Graph().BFS(0).Order
+	for id := range 40 {
+		regional, wide = append(regional, nil), append(wide, nil)
+		for _, host := range nearest[20*id:][:20] {
+			regional[id] = append(regional[id], mesh.Names[host])
+		}
+		for i := range 300 {
+			wide[id] = append(wide[id], mesh.Names[(20*id+i)%800])
+		}
+	}
+	for title, electorates := range map[string][][]string{"20 hosts": regional, "300 hosts": wide} {
+		r := New(lay(t, mesh, electorates...), Given{Links: mesh.Links, Messages: 5000, PayloadBytes: 100})
+		idle := New(lay(t, mesh, electorates...), Given{Links: mesh.Links})
+		ordinary, hub := r.Hosts[len(r.Hosts)/2], r.Hosts[0]
+		row := fmt.Sprintf("| %s | %s | %.2f / %.2f | %.2f / %.2f | %.1f / %.0f TB |", title, Rate(r.Links[0].Needs),
+			ordinary.Needs, ordinary.NeedsWithMessages, hub.Needs, hub.NeedsWithMessages, idle.Hosts[len(r.Hosts)/2].WritesAYear/1e12, ordinary.WritesAYear/1e12)
+		if !strings.Contains(string(page), row) {
+			t.Errorf("docs/sizing.md lacks the row\n%s", row)
+		}
+	}
+}
