@@ -12,7 +12,7 @@ honest neighbour.
 
 **Wrong guess.** The first version sent whole files. A manifest of 800 hosts with 8 seats each is about a megabyte,
 which by arithmetic stops a 3 Mbit/s link for 3 s, longer than a round. Links now send a delta against the last manifest:
-three edits to a megabyte of random bytes come to under 200 bytes (`TestASmallChangeGivesASmallDelta`). The delta also
+three edits to a megabyte of random bytes come to under 200 bytes (`TestASmallChangeGivesASmallDifference`). The delta also
 let the size that a stranger may send fall from 64 MiB to 1 MiB.
 
 **What reading it again found.**

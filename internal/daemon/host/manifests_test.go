@@ -2,6 +2,8 @@ package host_test
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -83,4 +85,47 @@ func TestACutVertexThatWasDownWhileItsKeyWasReplacedJoinsItsSidesAgain(t *testin
 	m.Start("c")
 	awaitManifest(t, m, "c", 2)
 	m.AwaitReady("a", "b", "c")
+}
+
+func TestAnOldManifestThatIsFoundDamagedLaterIsReplacedToo(t *testing.T) {
+	m := hosttest.New(t, sim.Layout("a-b"))
+	for range 3 {
+		m.Chain = amend(t, m, "a", func(*manifest.Draft) {})
+	}
+	m.Start("a")
+	m.Start("b")
+	awaitManifest(t, m, "b", 4)
+	m.Stop("b")
+	path := m.Folder("b").ManifestFile(2)
+	want, err := os.ReadFile(path)
+	must(t, err)
+	must(t, os.WriteFile(path, want[:len(want)-1], 0o600))
+	m.Start("b")
+	m.Do("b", func(n *node.Node) { _, err = n.Env.Chain.At(2) })
+	if !errors.Is(err, manifest.ErrCannotJudge) || errors.Is(err, manifest.ErrUnknownManifest) {
+		t.Fatalf("got %v", err)
+	}
+	hosttest.Eventually(t, "the file to be replaced", func() bool {
+		got, _ := os.ReadFile(path)
+		return bytes.Equal(got, want)
+	})
+}
+
+func TestAHostWithOnlyTheFirstManifestGetsManyLargeOnesAsDifferences(t *testing.T) {
+	body := sim.Layout("a-b")
+	for i := range 1000 {
+		body.Agents = append(body.Agents, manifest.Agent{Name: fmt.Sprint("an agent that only sends messages ", i)})
+	}
+	m := hosttest.New(t, body)
+	for i := range 40 {
+		m.Chain = amend(t, m, "a", func(d *manifest.Draft) { d.Agents = append(d.Agents, manifest.Agent{Name: fmt.Sprint(i)}) })
+	}
+	m.Start("a")
+	m.Start("b")
+	awaitManifest(t, m, "b", 41)
+	chain, err := m.Folder("b").Chain()
+	must(t, err)
+	if first, kept := len(chain.Files()[0]), len(bytes.Join(chain.Files(), nil)); chain.Latest().Hash != m.Chain.Latest().Hash || kept > 2*first {
+		t.Fatalf("41 manifests of %d bytes take %d", first, kept)
+	}
 }

@@ -1,0 +1,54 @@
+package verify_test
+
+import (
+	"bytes"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/verify"
+)
+
+// Release 1 wrote every manifest whole into every export and archive.
+func TestAnOldExportThatIsOverTheLimitWithItsManifestsOpens(t *testing.T) {
+	const manifests = 105
+	body := sim.Layout("a-b")
+	body.FirstLayout = true
+	for i := range 15_000 {
+		body.Agents = append(body.Agents, manifest.Agent{Name: fmt.Sprintf("%0128d", i)})
+	}
+	network := must(setup.Build(keys.Standard, keys.Seed{}, body))
+	file, w := io.Pipe()
+	written := 0
+	go func() {
+		draft := must(manifest.Decode(network.Chain.Latest().File()))
+		for before := `{"manifests": [`; draft.Number <= manifests; before = "," {
+			n, _ := fmt.Fprintf(w, `%s"%s"`, before, base64.StdEncoding.EncodeToString(draft.Encode()))
+			written += n
+			draft.Previous, draft.Network, draft.Number, draft.Issued = draft.Hash(), network.Chain.Latest().Hash, draft.Number+1, time.Now()
+			draft.Sign(keys.Standard.NewSigner(network.Operator.Signing))
+		}
+		fmt.Fprint(w, "]}")
+		w.CloseWithError(nil)
+	}()
+	bundle := must(verify.ReadBundle(file))
+	opened := must(verify.Open(network.Chain.Latest().Hash.String(), bundle.GetManifests()...))
+	if kept := len(bytes.Join(bundle.GetManifests(), nil)); written <= verify.MaxBundle || opened.Manifest() != manifests || kept > 20<<20 {
+		t.Fatalf("of %d bytes, %d were kept, up to manifest %d", written, kept, opened.Manifest())
+	}
+}
+
+func TestABundleHasOneListOfManifestsAndNothingAfterIt(t *testing.T) {
+	for _, text := range []string{`{"manifests": ["AA=="], "manifests": ["AA=="]}`, `{"manifests": ["AA=="]} {}`, `{"manifests": ["AA=="], "winner": "yes"}`} {
+		if _, err := verify.ReadBundle(strings.NewReader(text)); err == nil {
+			t.Errorf("%s was read", text)
+		}
+	}
+}
