@@ -10,10 +10,13 @@ given hosts, and not a share of the votes, so it gives only a bound. When the se
 **An unknown column.** `Period (s)` and `winning_share` were passed over, which left a period that can never be changed. More synonyms only move the
 edge. Refusing every unknown column would refuse real inventories, which have feeders and owners. So the cells decide: a column with one quantity for each
 authority is what a setting looks like, and is refused. Any other is named and passed over. Running spreadsheet variants of a sample found that the
-first version read `(ms)` as minutes, because it took the "s" for a plural.
+first version read `(ms)` as minutes, because it took the "s" for a plural. A test with hosts named a and b found that
+their link was taken for a repeat of the header.
 
 **Labels.** Graph files name hosts by label, since that is what their author sees. Networks that were set up by ids must keep working,
 so the ids stay where the inventory fits only them. Scenarios keep the ids.
 
 **Sizing** is for a period in which every reply is flooded, since an attacker can force that at will. It is arithmetic on a dozen prices, and not a
-simulation, so that it can answer for every link at once. PRICES It has not been compared with a full-size run under attack.
+simulation, so that it can answer for every link at once. The prices of floods come from the size of their packets and from the simulator's charges. The others were held against
+30 real hosts with 15 authorities: 0.040 core and 77 kB/s of writes without messages, and 0.087 core with 5,000 a second, where the prices give 0.040 and 0.096.
+It has not been compared with a full-size run under attack.

@@ -3,6 +3,7 @@ package verify
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 
@@ -60,7 +61,7 @@ func (r *bundleReader) object() ([]byte, error) {
 	if err := r.expect(json.Delim('}')); err != nil {
 		return nil, err
 	}
-	if _, err := r.Token(); err != io.EOF {
+	if _, err := r.Token(); !errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("text follows the bundle, at byte %d", r.InputOffset())
 	}
 	return fmt.Appendf(nil, "{%s}", bytes.Join(fields, []byte(","))), nil

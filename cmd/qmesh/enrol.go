@@ -15,22 +15,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/operator/enrol"
 )
 
-func newKeygenCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "keygen FILE",
-		Short: "Make an operator's key in a new file, and print its public half",
-		Args:  cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, args []string) error {
-			secret := keys.NewSecret()
-			if err := secret.Save(args[0]); err != nil {
-				return err
-			}
-			_, err := fmt.Fprintln(command.OutOrStdout(), keys.Standard.NewSigner(secret.Signing).Public())
-			return err
-		},
-	}
-}
-
 func newEnrolCommand() *cobra.Command {
 	var addresses []string
 	var out string

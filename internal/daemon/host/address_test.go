@@ -17,7 +17,7 @@ import (
 func TestARunningHostMovesToItsNewAddress(t *testing.T) {
 	const moved = "127.0.0.2:7000" // Only a name: Listen lets the system pick the port.
 	m := hosttest.New(t, sim.Layout("a-b"))
-	amend(t, m, "a", func(d *manifest.Draft) { d.Hosts[1].Address = moved })
+	amend(t, m, func(d *manifest.Draft) { d.Hosts[1].Address = moved })
 	m.Start("a")
 	ctx, stop := context.WithCancel(hosttest.Context(t))
 	err := host.Run(ctx, host.Options{

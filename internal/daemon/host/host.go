@@ -142,7 +142,7 @@ func (h *incarnation) run(ctx context.Context) (err error) {
 
 	h.keepOldKeys()
 
-	listener, err := h.Listen(cmp.Or(h.settings.Listen, entry.Address))
+	listener, err := h.Listen(cmp.Or(h.settings.Listen, entry.ListenAddress()))
 	if err != nil {
 		return fmt.Errorf("cannot listen for neighbours: %w", err)
 	}

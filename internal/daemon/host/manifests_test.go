@@ -23,15 +23,15 @@ func must(t *testing.T, err error) {
 	}
 }
 
-// amend signs the next manifest, and puts it in the folder of a stopped host.
-func amend(t *testing.T, m *hosttest.Mesh, holder string, change func(*manifest.Draft)) *manifest.Chain {
+// amend signs the next manifest, and puts it in the folder of host a, which is stopped.
+func amend(t *testing.T, m *hosttest.Mesh, change func(*manifest.Draft)) *manifest.Chain {
 	draft := m.Chain.Latest().Next(time.Now(), "a change")
 	change(draft)
 	draft.SetTerms(m.Chain.Latest())
 	draft.Sign(keys.Standard.NewSigner(m.Operator.Signing))
 	chain, err := m.Chain.Extend(draft.Encode())
 	must(t, err)
-	must(t, m.Folder(holder).SaveChain(chain))
+	must(t, m.Folder("a").SaveChain(chain))
 	return chain
 }
 
@@ -44,7 +44,7 @@ func awaitManifest(t *testing.T, m *hosttest.Mesh, name string, number uint64) {
 
 func TestADamagedManifestFileIsReplacedFromTheStoreOrByANeighbour(t *testing.T) {
 	m := hosttest.New(t, sim.Layout("a-b"))
-	want := amend(t, m, "a", func(d *manifest.Draft) { d.Authorities[0].Deadline *= 2 }).Latest().File()
+	want := amend(t, m, func(d *manifest.Draft) { d.Authorities[0].Deadline *= 2 }).Latest().File()
 	m.Start("a")
 	m.Start("b")
 	awaitManifest(t, m, "b", 2)
@@ -73,7 +73,7 @@ func TestACutVertexThatWasDownWhileItsKeyWasReplacedJoinsItsSidesAgain(t *testin
 	m := hosttest.New(t, sim.Layout("a-b b-c"))
 	next := keys.NewSecret()
 	must(t, next.Save(m.Folder("b").NextKeyFile()))
-	amend(t, m, "a", func(d *manifest.Draft) {
+	amend(t, m, func(d *manifest.Draft) {
 		d.Hosts[1] = setup.Enrol("b", d.Hosts[1].Address, keys.Standard.NewSigner(next.Signing), len(d.Hosts[1].Seats))
 	})
 	m.Start("a")
@@ -90,7 +90,7 @@ func TestACutVertexThatWasDownWhileItsKeyWasReplacedJoinsItsSidesAgain(t *testin
 func TestAnOldManifestThatIsFoundDamagedLaterIsReplacedToo(t *testing.T) {
 	m := hosttest.New(t, sim.Layout("a-b"))
 	for range 3 {
-		m.Chain = amend(t, m, "a", func(*manifest.Draft) {})
+		m.Chain = amend(t, m, func(*manifest.Draft) {})
 	}
 	m.Start("a")
 	m.Start("b")
@@ -118,7 +118,7 @@ func TestAHostWithOnlyTheFirstManifestGetsManyLargeOnesAsDifferences(t *testing.
 	}
 	m := hosttest.New(t, body)
 	for i := range 40 {
-		m.Chain = amend(t, m, "a", func(d *manifest.Draft) { d.Agents = append(d.Agents, manifest.Agent{Name: fmt.Sprint(i)}) })
+		m.Chain = amend(t, m, func(d *manifest.Draft) { d.Agents = append(d.Agents, manifest.Agent{Name: fmt.Sprint(i)}) })
 	}
 	m.Start("a")
 	m.Start("b")

@@ -19,7 +19,6 @@ import (
 // aged is a network whose manifests are too large to be kept whole, and every one of them as it was signed.
 type aged struct {
 	*manifest.Chain
-	t        *testing.T
 	operator keys.Signer
 	whole    [][]byte
 }
@@ -31,7 +30,7 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func newAged(t *testing.T, firstLayout bool, idleAgents int) *aged {
+func newAged(firstLayout bool, idleAgents int) *aged {
 	body := sim.Layout("a-b b-c c-d d-a")
 	body.FirstLayout = firstLayout
 	other := body.Authorities[0]
@@ -41,7 +40,7 @@ func newAged(t *testing.T, firstLayout bool, idleAgents int) *aged {
 		body.Agents = append(body.Agents, manifest.Agent{Name: fmt.Sprintf("an agent that only sends messages %d", i)})
 	}
 	n := must(setup.Build(keys.Standard, keys.Seed{1}, body))
-	return &aged{n.Chain, t, keys.Standard.NewSigner(n.Operator.Signing), n.Chain.Files()}
+	return &aged{n.Chain, keys.Standard.NewSigner(n.Operator.Signing), n.Chain.Files()}
 }
 
 func (a *aged) amend(firstLayout bool, change func(*manifest.Draft), alsoSigning ...keys.Signer) {
@@ -81,7 +80,7 @@ func size(files [][]byte) int { return len(bytes.Join(files, nil)) }
 
 func TestEveryOldManifestIsRebuiltAndToldOfTruly(t *testing.T) {
 	for _, firstLayout := range []int{0, 12, 40} {
-		a := newAged(t, firstLayout > 0, 600)
+		a := newAged(firstLayout > 0, 600)
 		a.grow(max(0, firstLayout-1), true)
 		a.grow(40-len(a.whole), false)
 		if kept := size(a.Files()); kept > 3*len(a.whole[0]) {
@@ -105,7 +104,7 @@ func TestEveryOldManifestIsRebuiltAndToldOfTruly(t *testing.T) {
 }
 
 func TestAStartReadsFewFilesAndAChangeIsSmall(t *testing.T) {
-	a := newAged(t, false, 600)
+	a := newAged(false, 600)
 	for len(a.whole) < 200 {
 		a.amend(false, func(d *manifest.Draft) { d.Agents = append(d.Agents, manifest.Agent{Name: fmt.Sprint(len(a.whole))}) })
 	}
@@ -120,7 +119,7 @@ func TestAStartReadsFewFilesAndAChangeIsSmall(t *testing.T) {
 }
 
 func TestAnExcerptGivesTheElectorateAndSaysWhatItCannotJudge(t *testing.T) {
-	a := newAged(t, false, 3000)
+	a := newAged(false, 3000)
 	a.grow(60, false)
 	files := must(a.Excerpt(0, 3))
 	chain := must(manifest.NewChain(keys.Standard, files...))
@@ -149,7 +148,7 @@ func TestAnExcerptGivesTheElectorateAndSaysWhatItCannotJudge(t *testing.T) {
 }
 
 func TestNoByteOfAnExcerptCanBeChanged(t *testing.T) {
-	a := newAged(t, false, 10)
+	a := newAged(false, 10)
 	a.grow(5, false)
 	files := must(a.Excerpt(0, 1))
 	for i, file := range files {
@@ -168,7 +167,7 @@ func TestNoByteOfAnExcerptCanBeChanged(t *testing.T) {
 }
 
 func TestReplacedOperatorsCannotMisleadWhoeverTrustsALaterManifest(t *testing.T) {
-	a := newAged(t, false, 10)
+	a := newAged(false, 10)
 	a.grow(3, false)
 	thief := *a
 	thief.whole = slices.Clone(a.whole)
@@ -190,7 +189,7 @@ func TestReplacedOperatorsCannotMisleadWhoeverTrustsALaterManifest(t *testing.T)
 
 func TestAnOlderNetworkHasSmallExcerptsForThoseWhoTrustItsNextManifest(t *testing.T) {
 	for _, agents := range []int{10, 12000} {
-		a := newAged(t, true, agents)
+		a := newAged(true, agents)
 		a.grow(1, true)
 		a.amend(false, func(*manifest.Draft) {})
 		a.amend(false, func(*manifest.Draft) {})
@@ -206,7 +205,7 @@ func TestAnOlderNetworkHasSmallExcerptsForThoseWhoTrustItsNextManifest(t *testin
 }
 
 func TestAManifestThatMisstatesTheHistoryIsRefused(t *testing.T) {
-	a, fork := newAged(t, false, 10), newAged(t, false, 10)
+	a, fork := newAged(false, 10), newAged(false, 10)
 	a.amend(false, func(*manifest.Draft) {})
 	fork.amend(false, func(d *manifest.Draft) { d.Links = d.Links[1:] })
 	draft := fork.Latest().Next(time.Now(), "")
@@ -219,7 +218,7 @@ func TestAManifestThatMisstatesTheHistoryIsRefused(t *testing.T) {
 
 func TestAnUnsignedManifestIsRefusedBeforeItIsDecoded(t *testing.T) {
 	for _, firstLayout := range []bool{true, false} {
-		a := newAged(t, true, 0)
+		a := newAged(true, 0)
 		draft := a.Latest().Next(time.Now(), "")
 		draft.FirstLayout = firstLayout
 		for id := range 200_000 {
@@ -237,7 +236,7 @@ func TestAnUnsignedManifestIsRefusedBeforeItIsDecoded(t *testing.T) {
 }
 
 func TestOldManifestsLeaveMemory(t *testing.T) {
-	a := newAged(t, false, 20_000)
+	a := newAged(false, 20_000)
 	a.grow(40, false)
 	a.whole = nil
 	for number := range a.Latest().Number {
@@ -255,7 +254,7 @@ func TestOldManifestsLeaveMemory(t *testing.T) {
 // A host keeps what it was sent, so bytes that no hash covers would damage its folder.
 func TestAChangedDifferenceIsRefusedOrGivesTheSameManifest(t *testing.T) {
 	for _, firstLayout := range []bool{true, false} {
-		a := newAged(t, firstLayout, 600)
+		a := newAged(firstLayout, 600)
 		before := a.Chain
 		a.grow(1, firstLayout)
 		change := must(a.Change(2))
@@ -270,4 +269,29 @@ func TestAChangedDifferenceIsRefusedOrGivesTheSameManifest(t *testing.T) {
 			}
 		}
 	}
+}
+
+// FuzzChain replaces one file of an excerpt, or the newest difference.
+func FuzzChain(f *testing.F) {
+	a := newAged(false, 600)
+	a.grow(3, false)
+	before := a.Chain
+	a.grow(1, false)
+	for _, file := range append(must(a.Excerpt(0, 1)), must(a.Change(5))) {
+		f.Add(file)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if chain, err := before.Extend(data); err == nil && chain.Latest().Hash != a.Latest().Hash {
+			t.Fatal("a manifest that nobody signed was taken")
+		}
+		for i := range must(a.Excerpt(0, 1)) {
+			files := must(a.Excerpt(0, 1))
+			files[i] = data
+			if chain, err := manifest.NewChain(keys.Standard, files...); err == nil {
+				if m, err := chain.Term(0, 1); err == nil && m.Hash != a.Latest().NetworkID() {
+					t.Fatal("another first term")
+				}
+			}
+		}
+	})
 }

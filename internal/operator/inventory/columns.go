@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -148,7 +149,7 @@ func setShare(setting *int, text, unit string) error {
 
 func readSteps(text, unit string, least float64) (int, error) {
 	q, err := sheet.ReadQuantity(text, unit)
-	if err != nil || !strings.HasPrefix("steps", strings.ToLower(q.Unit)) || q.Unit == "s" || q.Number != math.Trunc(q.Number) || q.Number < least || q.Number > 1e6 {
+	if err != nil || !slices.Contains([]string{"", "step", "steps"}, strings.ToLower(q.Unit)) || q.Number != math.Trunc(q.Number) || q.Number < least || q.Number > 1e6 {
 		return 0, fmt.Errorf("is not a whole number of steps, from %v", least)
 	}
 	return int(q.Number), nil

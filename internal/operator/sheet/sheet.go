@@ -91,7 +91,12 @@ func (r Row) Cell(column Column) string {
 }
 
 // Each visits the rows, but for blank ones, comments and repeats of the header. It adds the line to an error.
-func (t Table) Each(visit func(Row) error) error {
+func (t Table) Each(visit func(Row) error) error { return t.each(false, visit) }
+
+// EachRepeat visits the rows that Each takes for repeats of the header.
+func (t Table) EachRepeat(visit func(Row) error) error { return t.each(true, visit) }
+
+func (t Table) each(repeats bool, visit func(Row) error) error {
 	r := newReader(t.body, t.separator)
 	for {
 		cells, err := r.Read()
@@ -102,7 +107,7 @@ func (t Table) Each(visit func(Row) error) error {
 		}
 		first, rest := strings.TrimSpace(cells[0]), strings.TrimSpace(strings.Join(cells[1:], ""))
 		comment := strings.HasPrefix(first, "# ") || (strings.HasPrefix(first, "#") && rest == "")
-		if first+rest == "" || comment || t.isHeader(cells) {
+		if first+rest == "" || comment || t.isHeader(cells) != repeats {
 			continue
 		}
 		if t.Headings != nil && strings.TrimSpace(strings.Join(cells[min(len(cells), len(t.Headings)):], "")) != "" {

@@ -25,8 +25,8 @@ const (
 	messageBytes = 60 // Beside its payload.
 
 	// Bytes written to disk.
-	diskPerRoundVoted = 24 << 10
-	diskPerMessage    = 270
+	diskPerRoundVoted = 10 << 10
+	diskPerMessage    = 30
 )
 
 // What the protocol does in a round.

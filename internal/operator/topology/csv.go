@@ -63,8 +63,20 @@ func readCSV(text string, d *draft) error {
 	}
 	d.notes = sheet.Unread(table.Others(c.a, c.b, c.delay, c.rate))
 	names := sheet.Spellings{}
-	return table.Each(func(row sheet.Row) error {
+	err := table.Each(func(row sheet.Row) error {
 		return cmp.Or(c.addRow(row, d), names.Add(row.Cell(c.a)), names.Add(row.Cell(c.b)))
+	})
+	if err != nil {
+		return err
+	}
+	// Under the header "a,b", the row "a,b" is a link if other rows show that a host has one of those names.
+	return table.EachRepeat(func(row sheet.Row) error {
+		_, hasA := d.labels[row.Cell(c.a)]
+		_, hasB := d.labels[row.Cell(c.b)]
+		if hasA || hasB {
+			return c.addRow(row, d)
+		}
+		return nil
 	})
 }
 

@@ -132,3 +132,9 @@ func TestDelaysAndRatesTakeTheUnitsOfTheirHeadings(t *testing.T) {
 		t.Fatalf("got %+v, %v", mesh, err)
 	}
 }
+
+func TestALinkThatReadsLikeTheHeaderIsKept(t *testing.T) {
+	if mesh, err := Parse("m.csv", strings.NewReader("a,b\nA,B\nB,C\nC,A\n")); err != nil || len(mesh.Links) != 3 {
+		t.Fatalf("got %+v, %v", mesh, err)
+	}
+}
