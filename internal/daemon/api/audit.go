@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
@@ -14,7 +15,8 @@ import (
 type auditService struct{ *Server }
 
 func (s auditService) ReadLog(ctx context.Context, r *connect.Request[qmeshv1.ReadLogRequest]) (*connect.Response[qmeshv1.ReadLogResponse], error) {
-	return respond(await(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.ReadLogResponse, error)) {
+	var chain *manifest.Chain
+	response, err := await(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.ReadLogResponse, error)) {
 		host, err := findHost(n.Env.Manifest(), r.Msg.GetHost())
 		if err != nil {
 			done(nil, err)
@@ -25,13 +27,14 @@ func (s auditService) ReadLog(ctx context.Context, r *connect.Request[qmeshv1.Re
 				done(nil, refuse(connect.CodeUnavailable, "the log of host %q: %w", r.Msg.GetHost(), err))
 				return
 			}
-			response := &qmeshv1.ReadLogResponse{Position: uint64(page.At), Data: page.Data, End: uint64(page.End)}
-			if r.Msg.GetPosition() == 0 {
-				response.Manifests = n.Env.Chain.Files()
-			}
-			done(response, nil)
+			chain = n.Env.Chain
+			done(&qmeshv1.ReadLogResponse{Position: uint64(page.At), Data: page.Data, End: uint64(page.End)}, nil)
 		})
-	}))
+	})
+	if err == nil && r.Msg.GetPosition() == 0 {
+		response.Manifests = chain.Files() // They come from disk, so not on the loop.
+	}
+	return respond(response, err)
 }
 
 func (s auditService) ReportProof(

@@ -38,10 +38,22 @@ func (s Secret) token(label string) string {
 	return base64.RawURLEncoding.EncodeToString(derived[:24])
 }
 
-// Save writes the secret to a new file that only its owner can read. It never overwrites one.
-func (s Secret) Save(path string) error {
-	return disk.WriteNew(path, pem.EncodeToMemory(&pem.Block{Type: secretLabel, Bytes: slices.Concat(s.Signing[:], s.Credentials[:])}), 0o600)
+// Encode returns the content of a key file.
+func (s Secret) Encode() []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: secretLabel, Bytes: slices.Concat(s.Signing[:], s.Credentials[:])})
 }
+
+// DecodeSecret reads what Encode wrote.
+func DecodeSecret(data []byte) (Secret, error) {
+	block, _ := pem.Decode(data)
+	if block == nil || block.Type != secretLabel || len(block.Bytes) != 2*len(Seed{}) {
+		return Secret{}, fmt.Errorf("not a key file: want a PEM block %q of 64 bytes", secretLabel)
+	}
+	return Secret{Signing: Seed(block.Bytes[:32]), Credentials: Seed(block.Bytes[32:])}, nil
+}
+
+// Save writes the secret to a new file that only its owner can read. It never overwrites one.
+func (s Secret) Save(path string) error { return disk.WriteNew(path, s.Encode(), 0o600) }
 
 // LoadSecret reads a file that Save wrote.
 func LoadSecret(path string) (Secret, error) {
@@ -49,9 +61,9 @@ func LoadSecret(path string) (Secret, error) {
 	if err != nil {
 		return Secret{}, err
 	}
-	block, _ := pem.Decode(data)
-	if block == nil || block.Type != secretLabel || len(block.Bytes) != 2*len(Seed{}) {
-		return Secret{}, fmt.Errorf("%s: not a key file: want a PEM block %q of 64 bytes", path, secretLabel)
+	secret, err := DecodeSecret(data)
+	if err != nil {
+		return Secret{}, fmt.Errorf("%s: %w", path, err)
 	}
-	return Secret{Signing: Seed(block.Bytes[:32]), Credentials: Seed(block.Bytes[32:])}, nil
+	return secret, nil
 }
