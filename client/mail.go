@@ -60,7 +60,9 @@ type Mail struct {
 	write    *time.Timer
 	writeDue time.Time // zero while write is not running
 	rested   time.Time // before this, new work waits for company
-	expire   *time.Timer
+	// The host has asked for out.pause between writes, and so for none before slowedUntil.
+	slowedUntil time.Time
+	expire      *time.Timer
 	// expireDue is zero while expire is not running.
 	expireDue time.Time
 }
@@ -108,7 +110,7 @@ func (m *Mail) Err() error {
 }
 
 // Flush writes waiting sends and confirms now. It is never needed: they wait for 40 ms at most,
-// and only when the agent is busy.
+// and only when the agent is busy. A host that is short of processor time can make them wait 500 ms, even so.
 func (m *Mail) Flush() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -124,8 +126,11 @@ func (m *Mail) Close() {
 	m.stopped.Wait()
 }
 
-// writeBy makes sure that the next write starts no later than due. The caller holds mu.
+// writeBy makes sure that the next write starts no later than due, unless the host has asked for a pause. The caller holds mu.
 func (m *Mail) writeBy(due time.Time) {
+	if due.Before(m.slowedUntil) {
+		due = m.slowedUntil
+	}
 	if m.writeDue.IsZero() || due.Before(m.writeDue) {
 		m.writeDue = due
 		m.write.Reset(time.Until(due))
@@ -178,6 +183,7 @@ func (m *Mail) exchange() error {
 			writer.Go(func() { m.writeAll(ctx, stream) })
 		}
 		m.update(func() {
+			m.out.pause = time.Duration(update.GetPauseMs()) * time.Millisecond
 			m.out.apply(update.GetReceipts(), time.Now())
 			if !m.out.retryAt.IsZero() {
 				m.writeBy(m.out.retryAt)
@@ -226,7 +232,7 @@ func (m *Mail) nextRequest() (*qmeshv1.ExchangeRequest, bool) {
 	if len(confirm) == 0 && len(batches) == 0 {
 		return nil, false
 	}
-	m.rested = now.Add(pace.Pause(items, longestLinger))
+	m.rested, m.slowedUntil = now.Add(pace.Pause(items, longestLinger)), now.Add(m.out.pause)
 	return &qmeshv1.ExchangeRequest{Confirm: confirm, Batches: batches}, more
 }
 

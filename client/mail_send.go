@@ -95,6 +95,7 @@ func (m *Mail) Send(to string, payload []byte, expiry time.Duration) (uint64, er
 // outbox holds a session's unfinished messages.
 type outbox struct {
 	session  uint64
+	pause    time.Duration
 	prompt   bool
 	streams  map[string]*outStream
 	due      []*outStream // those with runs to write
@@ -144,7 +145,7 @@ func (o *outbox) add(to string, payload []byte, deadline time.Time) (uint64, err
 		r = s.runs[len(s.runs)-1]
 	}
 	if r == nil || r.sealed || r.last()+1 != s.last || r.bytes+size > maxRunBytes ||
-		deadline.Before(r.earliest) || deadline.Sub(r.earliest) > maxRunSpread {
+		deadline.Before(r.earliest) || deadline.Sub(r.earliest) > maxRunSpread+o.pause {
 		r = &run{first: s.last, earliest: deadline, deadline: deadline, due: true}
 		s.runs = append(s.runs, r)
 		o.markDue(s)

@@ -112,6 +112,7 @@ func (u mailUpdate) response() *qmeshv1.ExchangeResponse {
 	response := &qmeshv1.ExchangeResponse{
 		Receipts:   append(writeReceipts(u.names, u.Receipts), u.refused...),
 		Deliveries: writeDeliveries(u.names, u.Deliveries),
+		PauseMs:    uint32(u.Pause.Milliseconds()),
 	}
 	for _, stream := range u.Forget {
 		response.Forget = append(response.Forget, &qmeshv1.Position{From: agentName(u.names, stream.From), Session: stream.Session})

@@ -5,15 +5,15 @@ import "time"
 const (
 	// lateTimer is a delay that only a queue for the processor explains.
 	lateTimer = 2 * time.Millisecond
-	// The level gains a third of the time in which timers ring late, and loses a twelfth of the rest.
-	// So it settles where a fifth of them do.
-	riseDivisor, fallDivisor = 3, 12
+	// The level gains two thirds of the time in which timers ring late, and loses a sixth of the rest.
+	// So it settles where a fifth of them do, and messages stop waiting 3 s after the last.
+	riseSixths, fallSixths = 4, 1
 	// longestSpell is the most time that one late timer speaks for.
 	longestSpell = 100 * time.Millisecond
 	// burstLevel is what a period's burst of rounds may raise the level to, at no cost to messages.
-	burstLevel = 100 * time.Millisecond
-	// maxOverload keeps a message's journey well within its default lifetime.
-	maxOverload = 500 * time.Millisecond
+	burstLevel = 200 * time.Millisecond
+	// MaxOverload keeps a message's journey well within its default lifetime.
+	MaxOverload = 500 * time.Millisecond
 )
 
 // Overload works out how much longer a host that is short of processor time should gather messages
@@ -24,9 +24,9 @@ type Overload struct{ level, at time.Duration }
 // Note takes how late a timer rang.
 func (e *Overload) Note(now, late time.Duration) {
 	if late > lateTimer {
-		e.level = min(e.level+min(now-e.at, longestSpell)/riseDivisor, burstLevel+maxOverload)
+		e.level = min(e.level+min(now-e.at, longestSpell)*riseSixths/6, burstLevel+MaxOverload)
 	} else {
-		e.level = max(e.level-(now-e.at)/fallDivisor, 0)
+		e.level = max(e.level-(now-e.at)*fallSixths/6, 0)
 	}
 	e.at = now
 }

@@ -31,15 +31,15 @@ func TestAPauseIsNoOverload(t *testing.T) {
 	}
 }
 
-func TestLastingLatenessEasesMessagesUntilItEnds(t *testing.T) {
+func TestLastingLatenessSlowsMessagesUntilItEnds(t *testing.T) {
 	var e Overload
 	if ring(&e, 0, time.Second, 5*time.Millisecond) < 200*time.Millisecond {
 		t.Errorf("after a second, messages wait only %v more", e.Wait())
 	}
-	if wait := ring(&e, time.Second, time.Minute, 5*time.Millisecond); wait != maxOverload {
+	if wait := ring(&e, time.Second, time.Minute, 5*time.Millisecond); wait != MaxOverload {
 		t.Errorf("after a minute, messages wait %v more", wait)
 	}
-	if ring(&e, time.Minute, time.Minute+7*time.Second, 0); e.Wait() > 0 {
-		t.Errorf("7 s after the overload, messages still wait %v more", e.Wait())
+	if ring(&e, time.Minute, time.Minute+3100*time.Millisecond, 0); e.Wait() > 0 {
+		t.Errorf("3 s after the overload, messages still wait %v more", e.Wait())
 	}
 }

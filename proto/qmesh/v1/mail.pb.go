@@ -882,7 +882,10 @@ type ExchangeResponse struct {
 	// Senders take turns, and one whose messages are far ahead of the confirms has to wait.
 	Deliveries []*Delivery `protobuf:"bytes,2,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
 	// Streams that are long over, and can be dropped from the cursor.
-	Forget        []*Position `protobuf:"bytes,3,rep,name=forget,proto3" json:"forget,omitempty"`
+	Forget []*Position `protobuf:"bytes,3,rep,name=forget,proto3" json:"forget,omitempty"`
+	// Above 0 while the host is short of processor time: leave this long between two requests, so that batches
+	// grow. If that is not enough, it refuses some.
+	PauseMs       uint32 `protobuf:"varint,4,opt,name=pause_ms,json=pauseMs,proto3" json:"pause_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -936,6 +939,13 @@ func (x *ExchangeResponse) GetForget() []*Position {
 		return x.Forget
 	}
 	return nil
+}
+
+func (x *ExchangeResponse) GetPauseMs() uint32 {
+	if x != nil {
+		return x.PauseMs
+	}
+	return 0
 }
 
 var File_qmesh_v1_mail_proto protoreflect.FileDescriptor
@@ -998,13 +1008,14 @@ const file_qmesh_v1_mail_proto_rawDesc = "" +
 	"\x0fExchangeRequest\x12\x18\n" +
 	"\areceive\x18\x01 \x01(\bR\areceive\x12,\n" +
 	"\aconfirm\x18\x02 \x03(\v2\x12.qmesh.v1.PositionR\aconfirm\x12)\n" +
-	"\abatches\x18\x03 \x03(\v2\x0f.qmesh.v1.BatchR\abatches\"\xa1\x01\n" +
+	"\abatches\x18\x03 \x03(\v2\x0f.qmesh.v1.BatchR\abatches\"\xbc\x01\n" +
 	"\x10ExchangeResponse\x12-\n" +
 	"\breceipts\x18\x01 \x03(\v2\x11.qmesh.v1.ReceiptR\breceipts\x122\n" +
 	"\n" +
 	"deliveries\x18\x02 \x03(\v2\x12.qmesh.v1.DeliveryR\n" +
 	"deliveries\x12*\n" +
-	"\x06forget\x18\x03 \x03(\v2\x12.qmesh.v1.PositionR\x06forget*\xbf\x01\n" +
+	"\x06forget\x18\x03 \x03(\v2\x12.qmesh.v1.PositionR\x06forget\x12\x19\n" +
+	"\bpause_ms\x18\x04 \x01(\rR\apauseMs*\xbf\x01\n" +
 	"\fMessageState\x12\x1d\n" +
 	"\x19MESSAGE_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14MESSAGE_STATE_QUEUED\x10\x01\x12\x1e\n" +

@@ -11,8 +11,8 @@ const (
 	// maxUnproven is how many paths in a row are left for being slower than this host's others. After
 	// that it seems that all paths to the other host are slow, and the next gets the time that they took.
 	maxUnproven = 6
-	// easesPerRoundTrip covers what eased relays add to most round trips, until patience has learned it.
-	easesPerRoundTrip = 6
+	// overloadsPerRoundTrip covers what overloaded relays add to most round trips, until patience has learned it.
+	overloadsPerRoundTrip = 6
 )
 
 // patience knows how long one channel should wait for an answer.

@@ -124,16 +124,19 @@ func (s *Set) watch(c *Channel) {
 	s.alarm.By(c.out.timeoutAt)
 }
 
+// batching is what relays that are as short of time as this host add to a round trip, by waiting for larger batches.
+func (s *Set) batching() time.Duration { return overloadsPerRoundTrip * s.env.Overload() }
+
 // checkTimeouts allows for relays that are as short of time as this host. Their silence is no reason to leave a path.
 // Tries keep their pace, since their answers count however late they are.
 func (s *Set) checkTimeouts() {
-	now, eased := s.env.Now(), easesPerRoundTrip*s.env.Overload()
+	now, batching := s.env.Now(), s.batching()
 	s.waiting = slices.DeleteFunc(s.waiting, func(c *Channel) bool {
 		if c.watched = c.open() && c.out.awaitsAnswer(); !c.watched {
 			return true
 		}
 		if c.out.timeoutAt <= now && c.out.drift == nil {
-			c.out.timeoutAt = max(c.out.timeoutAt, c.out.awaitedFrom+eased)
+			c.out.timeoutAt = max(c.out.timeoutAt, c.out.awaitedFrom+batching)
 		}
 		if late := now - c.out.timeoutAt; late > ownDelay && !c.out.excused {
 			c.out.timeoutAt, c.out.excused = now+min(late, minPatience), true

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
 
 // loneAfter is how long an agent's last run may stay unfinished before its next is lone all the same.
@@ -23,8 +24,13 @@ type outbox struct {
 
 // sender is one agent's part of the outbox.
 type sender struct {
-	held account
-	last *outRun
+	held  account
+	last  *outRun
+	light pace.Allowance
+}
+
+func (s *sender) idle(now time.Duration) bool {
+	return s.last == nil || s.last.done || now-s.last.takenAt > loneAfter
 }
 
 // outLane is one pair's queue at the sender's host.
@@ -93,7 +99,7 @@ func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 	}
 	r := &outRun{run: run{
 		first: b.First, payloads: b.Payloads, size: len(b.Payloads.data) + runOverhead,
-		takenAt: now, deadline: now + b.Expiry, life: m.env.Incarnation.Number, prompt: b.Prompt,
+		takenAt: now, deadline: now + b.Expiry, life: m.env.Incarnation.Number, prompt: b.Prompt, lone: lane.sender.idle(now),
 	}}
 	if r.last() <= accepted {
 		return b.Stream, b.First, nil
@@ -104,6 +110,9 @@ func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 	if b.First-1-b.Skip > accepted {
 		return Stream{}, 0, fmt.Errorf("%w: this host has the session up to message %d; send those from %d to %d again, "+
 			"or count them in skip if they are finished", ErrOutOfOrder, accepted, accepted+1, b.First-1-b.Skip)
+	}
+	if err := m.shed(lane, r); err != nil {
+		return Stream{}, 0, err
 	}
 	if err := m.roomForReceipts(lane, s, &b); err != nil {
 		return Stream{}, 0, err
@@ -132,8 +141,8 @@ func (m *Mailbox) number(lane *outLane, b *Batch) {
 func (m *Mailbox) take(s *outStream, r *outRun) {
 	m.lastID++
 	r.id = m.lastID
-	lane, before := s.lane, s.lane.sender.last
-	r.lone, lane.sender.last = before == nil || before.done || r.takenAt-before.takenAt > loneAfter, r
+	lane := s.lane
+	lane.sender.last = r
 	m.enqueue(s, r)
 	lane.peer.taken += int64(len(r.payloads.data) + usualRunHeader)
 	if r.lone {

@@ -49,6 +49,7 @@ func (p *Port) Send(b Batch) {
 		}
 		if !repeats || last > accepted {
 			p.report(refused)
+			p.m.tells.now() // Until its agent knows, the stream's next batches are out of order.
 		}
 		if !repeats {
 			return
@@ -118,6 +119,7 @@ func (p *Port) Tell() {
 		more = p.gatherDeliveries()
 	}
 	update := p.update
+	update.Pause = p.m.env.Overload()
 	taken := len(update.Receipts)+len(update.Deliveries)+len(update.Forget) == 0
 	if !taken {
 		taken = p.offer(update)

@@ -216,6 +216,8 @@ func TestFullTableOfSessionsRefusesUntilRepeatsAreOver(t *testing.T) {
 	if err := send(1); err != nil || len(r.texts) != int(session)-1 {
 		t.Errorf("another host's session got %v, and %d have been delivered", err, len(r.texts))
 	}
+	a.Do(func(n *node.Node) { n.Mailbox.Sync(func(error) {}) })
+	mesh.Run(time.Second)
 	a.ClockError = 48 * time.Hour
 	restart(a, nil)
 	if err := send(0); !errors.Is(err, mailbox.ErrFull) {

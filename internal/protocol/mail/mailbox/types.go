@@ -25,6 +25,7 @@ var (
 	ErrUnknownAgent = errors.New("no such agent")
 	ErrQuarantined  = errors.New("a quarantined host has no messages")
 	ErrFull         = errors.New("the outbox is full")
+	ErrOverloaded   = errors.New("the host is short of processor time")
 	ErrDisk         = errors.New("the host cannot write to its disk")
 	// ErrOutOfOrder means that earlier messages are missing: send those, or say that they are finished.
 	ErrOutOfOrder = errors.New("out of order")
@@ -175,4 +176,6 @@ type Update struct {
 	Deliveries []Delivery
 	// Forget lists streams that can be dropped from the cursor.
 	Forget []Stream
+	// Pause is how long the agent should gather its sends and confirms between two writes.
+	Pause time.Duration
 }

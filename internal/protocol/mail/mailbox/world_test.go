@@ -29,6 +29,7 @@ type world struct {
 
 type agent struct {
 	updates int
+	pause   time.Duration
 	w       *world
 	id      mailbox.AgentID
 	host    *sim.Host
@@ -200,7 +201,7 @@ func (a *agent) offer(stream []*message) {
 }
 
 func (a *agent) update(u mailbox.Update) bool {
-	a.updates++
+	a.updates, a.pause = a.updates+1, u.Pause
 	for _, r := range u.Receipts {
 		for _, m := range a.sent[r.To][r.First-1 : r.Last] {
 			if r.State == mailbox.Refused {

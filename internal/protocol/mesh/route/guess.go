@@ -54,7 +54,7 @@ func (r *Router) guess(failed []core.Path) core.Path {
 		}
 		unexplained = slices.DeleteFunc(unexplained, func(p core.Path) bool { return slices.Contains(p, relay) })
 	}
-	r.guesses.Spend(now, guessPrice+time.Duration(detours*atlas.Len())*pricePerHost)
+	r.guesses.Spend(now, r.dear(guessPrice+time.Duration(detours*atlas.Len())*pricePerHost))
 	if containsPath(failed, open) {
 		return nil
 	}

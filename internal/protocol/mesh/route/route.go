@@ -37,6 +37,8 @@ const (
 	repairInterval = 25 * time.Millisecond
 	flowBurst      = 3
 	flowInterval   = 2 * time.Second
+	// overloadPerPrice makes extra work eleven times as dear at the highest overload.
+	overloadPerPrice = 50 * time.Millisecond
 	// untriedCost leans a retry towards links that other packets have crossed.
 	untriedCost = 2 * HopCost
 	// endHops is what the work at a path's two ends is worth, in hops.
@@ -124,6 +126,12 @@ func (r *Router) atlas() *Atlas {
 	atlas := r.atlases.Current()
 	r.suspicion.Refresh(atlas.Graph, r.env.Now())
 	return atlas
+}
+
+// dear is the price of some extra work, such as a search, in time from its budget. A host that is behind loses
+// packets for that reason alone, and so do its neighbours. More searches would only add to the cause.
+func (r *Router) dear(price time.Duration) time.Duration {
+	return price + price*r.env.Overload()/overloadPerPrice
 }
 
 // destination returns nil for this host, and for one that is not in the mesh.

@@ -88,10 +88,10 @@ func (r *Router) search(d *destination, s Search, class core.Class) bool {
 	}
 	price := max(searchInterval, time.Duration(len(s.Payload))*time.Second/searchRate)
 	affordable := r.searches.Debt(now) <= max(0, searchBurst*searchInterval-price)
-	if d.searchGap == 0 && weight > 1 && !d.reached || now < d.searchedAt+wait || !r.hasTurn(d) || !affordable {
+	if d.searchGap == 0 && weight > 1 && !d.reached || now < d.searchedAt+wait+4*r.env.Overload() || !r.hasTurn(d) || !affordable {
 		return false
 	}
-	r.searches.Spend(now, price)
+	r.searches.Spend(now, r.dear(price))
 	r.searchWeight, d.searchWeight = weight, weight
 	r.searchedAt, r.luck = now, 2*r.env.Rand.Float64()
 	d.searchedAt, d.searchGap = now, min(max(2*d.searchGap, firstSearchGap), lastSearchGap)

@@ -45,7 +45,7 @@ func (r *Router) Sound(path core.Path, broken func()) (beginnings []core.Path) {
 	if len(marks) == 0 || r.probes.Wait(now, probeInterval, probeBurst+1-len(marks)) > 0 {
 		return nil
 	}
-	r.probes.Spend(now, time.Duration(len(marks))*probeInterval)
+	r.probes.Spend(now, r.dear(time.Duration(len(marks))*probeInterval))
 	for _, mark := range marks {
 		beginnings = append(beginnings, path[:mark:mark])
 	}

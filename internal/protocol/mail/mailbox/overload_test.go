@@ -1,0 +1,114 @@
+package mailbox_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
+)
+
+// offer sends 250 kB a second from a to b for a while, and returns the share that was refused for overload.
+func offer(w *world, d time.Duration) (refused float64) {
+	var messages []*message
+	for range d / (20 * time.Millisecond) {
+		messages = append(messages, w.agent("a").send(w.agent("b"), 5000, long))
+		w.Run(20 * time.Millisecond)
+	}
+	w.Run(time.Second)
+	for _, m := range messages {
+		if errors.Is(m.refusal, mailbox.ErrOverloaded) {
+			refused++
+		}
+	}
+	return refused / float64(len(messages))
+}
+
+func TestOverloadedHostSlowsThenRefusesOpenlyAndDeliversTheRest(t *testing.T) {
+	w := newWorld(t, "a-b", 1)
+	for _, step := range []struct {
+		overload    time.Duration
+		least, most float64
+	}{{pace.MaxOverload / 2, 0, 0}, {pace.MaxOverload, 0.3, 0.5}, {0, 0, 0}} {
+		w.Host("a").Overload = step.overload
+		if refused := offer(w, 10*time.Second); refused < step.least || refused > step.most {
+			t.Errorf("at an overload of %v, %.2f was refused", step.overload, refused)
+		}
+		if w.agent("a").pause != step.overload {
+			t.Errorf("at an overload of %v, the agent was asked to pause for %v", step.overload, w.agent("a").pause)
+		}
+	}
+	w.Run(2 * time.Second)
+	w.checkReceipts()
+	for _, m := range w.all() {
+		if m.state != mailbox.Consumed && (m.state != mailbox.Refused || !m.inGap) {
+			t.Fatalf("message %d is in state %d, and in a gap: %v", m.sequence, m.state, m.inGap)
+		}
+	}
+}
+
+func TestOverloadedHostAddsLittleToABacklog(t *testing.T) {
+	w := newWorld(t, "a-b", 1)
+	w.Host("a").Overload = pace.MaxOverload * 3 / 5
+	w.drops = func(core.HostID, core.Packet) bool { return true }
+	offer(w, 4*time.Second)
+	if refused := offer(w, 10*time.Second); refused < 0.8 {
+		t.Errorf("only %.2f was refused", refused)
+	}
+}
+
+// countingDisk adds up what is written.
+type countingDisk struct {
+	core.Disk
+	bytes int
+}
+
+func (d *countingDisk) Put(table core.Table, key, value []byte) {
+	d.bytes += len(value)
+	d.Disk.Put(table, key, value)
+}
+
+func TestBusyHostsWriteNoMessageThatIsSoonConsumed(t *testing.T) {
+	for _, overload := range []time.Duration{0, pace.MaxOverload / 2} {
+		w := newWorld(t, "a-b", 1)
+		var disks []*countingDisk
+		for _, h := range w.Hosts {
+			disk := &countingDisk{Disk: h.Node.Env.Disk}
+			disks, h.Node.Env.Disk, h.Overload = append(disks, disk), disk, overload
+		}
+		offer(w, 20*time.Second)
+		for i, disk := range disks {
+			if disk.bytes > 500_000 {
+				t.Errorf("at an overload of %v, host %d wrote %d bytes for 5 MB of messages", overload, i, disk.bytes)
+			}
+		}
+	}
+}
+
+func TestLoneMessagesBetweenNeighboursWaitForNothing(t *testing.T) {
+	w, a, b := newTinyPair(1)
+	r, limit := read(w, b, 1), 2*w.Link(a.ID, b.ID).Delay+2*time.Millisecond
+	for n := range uint64(200) {
+		if err := post(a, mailbox.Stream{To: 1, Session: 1}, n+1, "x", long); err != nil {
+			t.Fatal(err)
+		}
+		if !w.RunUntil(limit, func() bool { return a.Node.Mailbox.Usage().Outbox == 0 }) {
+			t.Fatalf("message %d was not consumed within %v; %d have arrived", n+1, limit, len(r.texts))
+		}
+	}
+}
+
+func TestStreamFillsAFastLinkBetweenNeighbours(t *testing.T) {
+	w := newWorld(t, "a-b", 1)
+	a, b := w.agent("a"), w.agent("b")
+	link := w.Link(a.host.ID, b.host.ID)
+	link.BytesPerSecond, link.Delay = 100_000_000/8, 2*time.Millisecond
+	began := w.Now()
+	messages := a.sendMany(b, 240, 64<<10, long)
+	w.await(time.Minute, mailbox.Consumed, messages...)
+	if rate := 240 * (64 << 10) / (messages[239].delivered - began).Seconds(); rate < 10e6 {
+		t.Errorf("%.1f MB a second", rate/1e6)
+	}
+}
