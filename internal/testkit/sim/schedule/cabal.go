@@ -27,10 +27,12 @@ type cabal struct {
 	// stolen holds the keys that it took after they were replaced, and forged what it made with them.
 	stolen map[keys.Public]bool
 	forged map[keys.Hash]bool
+	// belated holds the motions that it signed for past slots, once its opener was quarantined.
+	belated map[keys.Hash]bool
 }
 
 func newCabal(w *world) *cabal {
-	return &cabal{w: w, footholds: map[*node.Node]*intruder.Foothold{}, stolen: map[keys.Public]bool{}, forged: map[keys.Hash]bool{}}
+	return &cabal{w: w, footholds: map[*node.Node]*intruder.Foothold{}, stolen: map[keys.Public]bool{}, forged: map[keys.Hash]bool{}, belated: map[keys.Hash]bool{}}
 }
 
 // enter builds a colluder. In most lives the cabal answers its calls, and in the others its own node does.

@@ -24,6 +24,8 @@ func (w *world) maintain(healthy []core.HostID) {
 		a.pruneAndReplaceDisks(healthy)
 	case 1:
 		a.rotateAndLoseKeys(healthy)
+	case 2, 3:
+		a.backfill(healthy)
 	}
 }
 
@@ -181,4 +183,28 @@ func (a authority) rotateAndLoseKeys(healthy []core.HostID) {
 	a.Run(settleTime)
 	a.demandRound(healthy)
 	a.demandListing(pick(a.Rand, healthy...))
+}
+
+// backfill has an opener that all have quarantined hand its neighbours motions for past slots.
+func (a authority) backfill(healthy []core.HostID) {
+	at := slices.IndexFunc(a.spec().Openers, func(opener core.HostID) bool {
+		return !slices.ContainsFunc(healthy, func(h core.HostID) bool { return !a.Hosts[h].Node.Env.Standing.Quarantined(opener) })
+	})
+	if at < 0 {
+		return
+	}
+	a.Hosts[a.spec().Openers[at]].Do(func(n *node.Node) {
+		for back := range uint64(4) {
+			b := a.ledger.book(tally.Slot{Authority: a.id, Term: a.spec().Term, Number: a.slotNow() - 2 - back})
+			m := &tally.Motion{Slot: b.Slot, Question: a.question(), Opened: b.Start(), VoteWithin: b.Deadline / 2}
+			m.Sign(n.Env.Sign)
+			a.count("motions signed in quarantine")
+			a.cabal.belated[m.Hash] = true
+			notice := round.Notice(n.Env, &round.Call{Kind: round.CallOverdue, Slot: b.Slot, Value: &tally.Value{Slot: b.Slot, Motion: m}})
+			for _, neighbour := range healthy {
+				n.Env.Net.Send(core.Path{n.Env.Self, neighbour}, core.PortRound, core.ClassProof, notice)
+			}
+		}
+	})
+	a.Run(2 * a.spec().Period)
 }

@@ -212,6 +212,9 @@ func (o *outcomes) judge(env *core.Env, r round.Result) {
 	if w.overrun {
 		return
 	}
+	if r.Motion != nil && w.cabal.belated[r.Motion.Hash] {
+		w.broke("T2", "host %d took up a motion for past slot %d that its opener signed after its quarantine", env.Self, r.Slot)
+	}
 	switch r.State {
 	case round.Failed:
 		o.failed[r.Motion.Hash] = env.Self
