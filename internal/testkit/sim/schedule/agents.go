@@ -36,6 +36,7 @@ func (w *world) vote(n *node.Node) {
 	n.Rounds.Motions.Watch(func(open round.Open) {
 		host, slot := n.Env.Self, open.Motion.Slot
 		w.ledger.checkShown(host, open.Motion)
+		w.ambush(host)
 		for _, agent := range open.Agents {
 			if w.stormy && w.oneIn(12) {
 				continue

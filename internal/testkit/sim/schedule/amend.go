@@ -21,7 +21,8 @@ func (w *world) amend() {
 		return
 	}
 	draft := w.draft()
-	authority := &draft.Authorities[w.anyAuthority().id]
+	a := w.anyAuthority()
+	authority := &draft.Authorities[a.id]
 	switch change {
 	case "electorate":
 		authority.Voters = toggled(authority.Voters, firstAgent(h.ID))
@@ -44,6 +45,9 @@ func (w *world) amend() {
 	}
 	if w.publish(draft, change) {
 		w.anyHost().Install(w.chain)
+		if w.oneIn(2) {
+			w.cabal.straddle(a, last.Authorities[a.id].Term)
+		}
 	}
 }
 

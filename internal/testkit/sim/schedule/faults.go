@@ -130,17 +130,22 @@ func (w *world) loseDisk(h *sim.Host) {
 	}
 }
 
-// ambush crashes a voter just after a reply has left it, which is when a missing sync shows.
+// ambush crashes a voter just after a reply has left it or its agents have seen a motion, which is when a missing sync shows.
 func (w *world) ambush(host core.HostID) {
 	if !w.stormy || w.weather.ambushOneIn == 0 || !w.oneIn(w.weather.ambushOneIn) {
 		return
 	}
 	w.After(time.Microsecond, func() {
-		if h := w.Hosts[host]; !w.stormy {
-			return
-		} else if w.mayForget(host) && w.oneIn(2) {
+		h := w.Hosts[host]
+		switch {
+		case !w.stormy:
+		case w.mayForget(host) && w.oneIn(2):
 			w.forget(h)
-		} else {
+		case w.oneIn(3): // It comes back at once, and takes the slot to be still to come.
+			w.setClocks([]*sim.Host{h}, -w.Now()%w.period()-20*time.Millisecond)
+			w.knockOut(h)
+			w.restart(h)
+		default:
 			w.knockOut(h)
 		}
 	})

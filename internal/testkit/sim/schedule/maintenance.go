@@ -26,6 +26,10 @@ func (w *world) maintain(healthy []core.HostID) {
 		a.rotateAndLoseKeys(healthy)
 	case 2, 3:
 		a.backfill(healthy)
+	case 4:
+		a.readAhead(healthy)
+	case 5, 6, 7:
+		a.reliveSlot(healthy)
 	}
 }
 
@@ -207,4 +211,53 @@ func (a authority) backfill(healthy []core.HostID) {
 		}
 	})
 	a.Run(2 * a.spec().Period)
+}
+
+// readAhead has all clocks stand hours ahead for long enough that a slot there can be read. The slots that they skipped must still save.
+func (a authority) readAhead(healthy []core.HostID) {
+	setClocks := func(by time.Duration) {
+		for _, host := range healthy {
+			a.Hosts[host].ClockError = by + a.rightClock()
+		}
+	}
+	reader := a.Hosts[pick(a.Rand, healthy...)]
+	setClocks(4 * time.Hour)
+	for range 3 {
+		a.Run(a.spec().Deadline + a.spec().Period)
+		reader.Do(func(n *node.Node) {
+			_ = n.Rounds.Slots(a.id, a.spec().SlotAt(n.Env.Wall())-8, 8, func([]round.Result) {}) // Only the pledges matter.
+		})
+	}
+	a.Run(time.Second)
+	a.count("reads with all clocks ahead")
+	setClocks(0)
+	a.Run(settleTime)
+	a.demandRound(healthy)
+}
+
+// reliveSlot sets the clocks back to a slot that this authority used long enough ago for no lease
+// to recall it. A voter restarts, and the other authority opens a round at the same instant.
+func (a authority) reliveSlot(healthy []core.HostID) {
+	other := a.authorities()[len(a.authorities())-1-int(a.id)]
+	opener := other.firstOpener(healthy)
+	if other.id == a.id || opener == nil {
+		return
+	}
+	m := a.demandRound(healthy)
+	if m == nil {
+		return
+	}
+	a.Run(12 * time.Second)
+	a.demandRound(healthy)
+	a.count("slots lived through twice")
+	back := a.spec().SlotStart(m.Slot.Number).Sub(sim.Epoch) - a.Now() - time.Second
+	for _, host := range healthy {
+		a.Hosts[host].ClockError = back
+	}
+	voter := a.Hosts[pick(a.Rand, healthy...)]
+	voter.Crash()
+	voter.Start()
+	a.Run(time.Second + 20*time.Millisecond)
+	opener.Do(func(n *node.Node) { _, _ = n.Rounds.Propose(other.id, a.question()) }) // It need not succeed.
+	a.Run(other.spec().Deadline)
 }

@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -29,20 +30,50 @@ func (c *cabal) move() {
 		}
 		// Later calls in the list have got further, and are drawn more often.
 		call := calls[max(w.Rand.IntN(len(calls)), w.Rand.IntN(len(calls)))]
-		if call.Slot.Term == 0 {
-			call.Slot, call.Cession = b.Slot, b.cession
-		}
-		var audience []core.HostID
-		leftOutOneIn := pick(w.Rand, 2, 3, 1000)
-		for _, h := range w.originals() {
-			if !w.colludes(h.ID) && !w.oneIn(leftOutOneIn) {
-				audience = append(audience, h.ID)
-			}
-		}
-		w.count("calls by the cabal")
-		// It needs no reply and no retry: it reads the ledger.
-		n.Gather.NewSeries(b.Slot.Authority, n.Env.Now()).Call(gather.Request{Payload: call.Encode(), Listeners: audience})
+		s.send(n, call, pick(w.Rand, 2, 3, 1000))
 	})
+}
+
+func (s workshop) send(n *node.Node, call *round.Call, leftOutOneIn int) {
+	w := s.w
+	if call.Slot.Term == 0 {
+		call.Slot, call.Cession = s.Slot, s.cession
+	}
+	var audience []core.HostID
+	for _, h := range w.originals() {
+		if !w.colludes(h.ID) && !w.oneIn(leftOutOneIn) {
+			audience = append(audience, h.ID)
+		}
+	}
+	w.count("calls by the cabal")
+	// It needs no reply and no retry: it reads the ledger.
+	n.Gather.NewSeries(s.Slot.Authority, n.Env.Now()).Call(gather.Request{Payload: call.Encode(), Listeners: audience})
+}
+
+// straddle has a colluding opener, just given a manifest, open the present slot, hand it over, and open it again in the new term.
+func (c *cabal) straddle(a authority, oldTerm uint64) {
+	w, number, newTerm := c.w, a.slotNow(), a.spec().Term
+	at := slices.IndexFunc(a.spec().Openers, w.colludes)
+	if at < 0 || newTerm == oldTerm {
+		return
+	}
+	rogue := w.Hosts[a.spec().Openers[at]]
+	rogue.Install(w.chain)
+	for i, step := range []struct {
+		term uint64
+		kind round.CallKind
+	}{{oldTerm, round.CallMotion}, {oldTerm, round.CallStop}, {oldTerm, round.CallStart}, {newTerm, round.CallTerms}, {newTerm, round.CallMotion}} {
+		w.After(time.Duration(i)*25*time.Millisecond, func() {
+			rogue.Do(func(n *node.Node) {
+				s := workshop{c, w.ledger.book(tally.Slot{Authority: a.id, Term: step.term, Number: number}), false}
+				for _, call := range s.asOpener(n.Env) {
+					if call.Kind == step.kind && w.stormy {
+						s.send(n, call, 1000)
+					}
+				}
+			})
+		})
+	}
 }
 
 // target chooses a slot: one of the last that anyone called about, or the present one, or the next before its time.

@@ -104,6 +104,11 @@ func (p *post) comeBack() {
 func (p *post) keepSending() {
 	w := p.w
 	usual := [2]core.HostID{pick(w.Rand, w.forgetful, w.anyHost().ID), pick(w.Rand, w.forgetful, w.anyHost().ID, w.anyHost().ID)}
+	if w.oneIn(2) {
+		// A backup is restored over a newer disk, or the receiver's host is down when a message expires.
+		w.during(w.period()/3, w.rollBack)
+		w.during(w.period(), func() { w.knockOut(w.Hosts[usual[1]]) })
+	}
 	w.during(w.period()/3, func() {
 		pair := pick(w.Rand, usual, usual, [2]core.HostID{w.anyHost().ID, w.anyHost().ID})
 		for range pick(w.Rand, 1, 1, 4) {

@@ -98,8 +98,8 @@ func Run(seed uint64, options Options) (report Report) {
 	w.begin(rand.New(rand.NewPCG(seed, 1)))
 	w.storm()
 	healthy := w.calm()
-	w.frameEveryone()
 	w.maintain(healthy)
+	w.frameEveryone()
 	return w.report
 }
 
