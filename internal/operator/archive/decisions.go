@@ -291,13 +291,17 @@ func (d *Decisions) addSlots(ctx context.Context, host qmeshv1connect.AgentServi
 		unsure = nil
 	}
 	defer noteUnsure()
-	for ; from < below; from += pageSlots {
-		slots, err := listSlots(ctx, host, a.Name, from, min(pageSlots, below-from))
+	// Archived slots are followed to the next round, which may show that they were empty.
+	for ; from < below || (len(unsure) > 0 && unsure[0].GetState() == client.Archived); from += pageSlots {
+		slots, err := listSlots(ctx, host, a.Name, from)
 		if err != nil || len(slots) == 0 {
 			return err
 		}
 		page := &qmeshv1.Bundle{}
 		for _, slot := range slots {
+			if len(unsure) > 0 && unsure[0].GetState() == client.Archived && noRoundSince(unsure[0], slot) {
+				unsure = nil
+			}
 			if len(unsure) > 0 && (slot.GetState() != unsure[0].GetState() || len(slot.GetEvidence()) > 0) {
 				noteUnsure()
 			}

@@ -68,8 +68,8 @@ func extentOf(ctx context.Context, host qmeshv1connect.AgentServiceClient, autho
 	return extent.Msg, nil
 }
 
-func listSlots(ctx context.Context, host qmeshv1connect.AgentServiceClient, authority string, from, count uint64) ([]*qmeshv1.Result, error) {
-	page, err := host.ListSlots(ctx, connect.NewRequest(&qmeshv1.ListSlotsRequest{Authority: authority, FromSlot: from, Limit: uint32(count), Evidence: true}))
+func listSlots(ctx context.Context, host qmeshv1connect.AgentServiceClient, authority string, from uint64) ([]*qmeshv1.Result, error) {
+	page, err := host.ListSlots(ctx, connect.NewRequest(&qmeshv1.ListSlotsRequest{Authority: authority, FromSlot: from, Limit: pageSlots, Evidence: true}))
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +103,7 @@ func (w *Writer) Rounds(ctx context.Context, authority string, from uint64) (Pro
 	for more := true; more; {
 		bundle := &qmeshv1.Bundle{Covers: &qmeshv1.SlotRange{Authority: authority, FromSlot: progress.Below, BelowSlot: progress.Below}}
 		for more && proto.Size(bundle) < fileBytes {
-			slots, err := listSlots(ctx, w.Host, authority, r.next, pageSlots)
+			slots, err := listSlots(ctx, w.Host, authority, r.next)
 			if err != nil {
 				return progress, err
 			}
@@ -121,6 +121,12 @@ func (w *Writer) Rounds(ctx context.Context, authority string, from uint64) (Pro
 	return progress, nil
 }
 
+// noRoundSince reports whether an outcome's motion says that there was no round from an earlier slot up to its own.
+func noRoundSince(earlier, outcome *qmeshv1.Result) bool {
+	decoded, err := tally.DecodeEvidence(outcome.GetEvidence())
+	return err == nil && decoded.Record.Motion.Previous < earlier.GetSlot()
+}
+
 // reader goes through an authority's slots in order.
 type reader struct {
 	next uint64
@@ -135,8 +141,7 @@ func (r *reader) addSettled(bundle *qmeshv1.Bundle, slots []*qmeshv1.Result) boo
 	for _, slot := range slots {
 		switch evidence := slot.GetEvidence(); {
 		case len(evidence) > 0:
-			decoded, err := tally.DecodeEvidence(evidence)
-			if r.pruned != nil && (err != nil || decoded.Record.Motion.Previous >= r.pruned.GetSlot()) {
+			if r.pruned != nil && !noRoundSince(r.pruned, slot) {
 				r.stuck = r.pruned
 				return false
 			}

@@ -106,8 +106,8 @@ func (l *Log) settle(span Span, later func()) {
 func (l *Log) giveReceipt(held uint64) {
 	spec := l.spec()
 	until := spec.SlotStart(min(held, spec.SlotAt(l.env.Wall().Add(-l.KeepFor))))
-	below := spec.SlotAt(until.Truncate(l.step(markEvery)))
-	if l.certified(below) || l.LastDecided(below) == 0 {
+	below := l.LastDecided(spec.SlotAt(until.Truncate(l.step(markEvery)))) + 1
+	if below == 1 || l.certified(below) {
 		return
 	}
 	l.env.Disk.Sync(func(err error) {

@@ -22,6 +22,8 @@ const (
 	lookupWait = 6 * time.Second
 	// hedgeAfter is how long one host may take over a page before another is asked too.
 	hedgeAfter = 400 * time.Millisecond
+	// justEnded is how long a slot that no quorum has pledged still reads as in progress, since it may be on the voters' clocks.
+	justEnded = time.Second
 	// maxFetches is how often one host is asked for what it says that it holds.
 	maxFetches = 2
 )
@@ -330,7 +332,7 @@ func (k *lookup) finish() {
 			*result = k.archivedResult(slot)
 		case !k.mayBeOpen(i, k.began) && k.vouched(i):
 			*result, empty = k.emptyResult(slot), append(empty, Span{slot, slot + 1})
-		case result.Motion == nil && k.mayBeOpen(i, k.env.Wall()):
+		case result.Motion == nil && k.mayBeOpen(i, k.env.Wall().Add(-justEnded)):
 			result.State, result.Reason = InProgress, "no round is known yet, but one could still be saved in this slot"
 		}
 	}

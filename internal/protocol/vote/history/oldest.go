@@ -18,7 +18,8 @@ func (h *History) Extent(id manifest.AuthorityID, done func(Extent)) error {
 	l := h.Log(id)
 	return l.askOldest(func(oldest uint64) {
 		own := append(l.decided(Span{0, endOfTime}, 1), endOfTime)[0]
-		extent := Extent{min(oldest, own, l.present()), l.archivedBelow()}
+		ended := l.spec().SlotAt(h.env.Wall().Add(-l.spec().Period - l.spec().Deadline - justEnded))
+		extent := Extent{min(oldest, own, ended), l.archivedBelow()}
 		if own < extent.ArchivedBelow && l.startsHistory(own) {
 			extent.ArchivedBelow = 0
 		}

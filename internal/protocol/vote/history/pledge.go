@@ -77,7 +77,7 @@ type Report struct {
 	// No term before FirstTerm holds any of the slots, and the newest term holds those in Newest.
 	FirstTerm uint64
 	Newest    wire.Bits
-	// Oldest is the first slot above the host's mark that has an outcome there, or 0 while it is catching up.
+	// Oldest is the first slot above the host's mark in which it knows of a round, or 0 while it is catching up.
 	Oldest uint64
 }
 
@@ -195,7 +195,7 @@ func (l *Log) report(s survey) *Report {
 		}
 	}
 	if !l.CatchingUp() {
-		report.Oldest = l.oldest()
+		report.Oldest = slices.Min(append(l.openSlots(Span{0, endOfTime}), l.oldest()))
 	}
 	return report
 }

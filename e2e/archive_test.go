@@ -1,0 +1,155 @@
+package e2e
+
+import (
+	"encoding/csv"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/e2e/harness"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// archived is a mesh of four voters and two archivers, e and f, which has saved and pruned some rounds of
+// "main" and "east". The authority "idle" has had none. folder is an archive that was written on e.
+type archived struct {
+	*hosttest.Mesh
+	folder  string
+	results []*client.Result
+}
+
+func (a *archived) qmesh(t *testing.T, host string, args ...string) *harness.Process {
+	return harness.Qmesh(t, append(args, "--dir", string(a.Folder(host)))...)
+}
+
+func (a *archived) offline(t *testing.T, args ...string) *harness.Process {
+	return harness.Qmesh(t, append(args, "--network", a.Chain.Latest().NetworkID().String())...)
+}
+
+func startArchived(t *testing.T) *archived {
+	body := sim.Layout("a-b b-c c-d d-a e-a e-c f-b f-d")
+	main := &body.Authorities[0]
+	main.Voters, main.Period, main.Deadline = main.Voters[:4], 100*time.Millisecond, time.Second
+	east, idle := *main, *main
+	east.Name, idle.Name = "east", "idle"
+	body.Authorities, body.Archivers = append(body.Authorities, east, idle), []manifest.HostID{4, 5}
+	a := &archived{Mesh: hosttest.New(t, body), folder: filepath.Join(t.TempDir(), "archive")}
+	hosts := []string{"a", "b", "c", "d", "e", "f"}
+	for _, host := range hosts {
+		if err := os.WriteFile(a.Folder(host).ConfigFile(), []byte("archive_keep_s = 1\n"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		a.Start(host)
+	}
+	a.AwaitReady(hosts...)
+	hosttest.KeepVoting(t, a.Agent("a"), a.Agent("b"), a.Agent("c"))
+	a.Convict("d", "a")
+	return a
+}
+
+func (a *archived) decide(t *testing.T, authority, id string) {
+	result, err := a.Agent("a").Decide(hosttest.Context(t), &client.Proposal{Authority: authority, Id: id, Body: []byte("feeder 7, \"east\""), Options: []string{"shed", "hold"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	a.results = append(a.results, result)
+}
+
+// archive runs qmesh archive until the folder holds so many of main's rounds, and one of east's.
+func (a *archived) archive(t *testing.T, rounds int) {
+	hosttest.Eventually(t, "the archive to catch up", func() bool {
+		a.qmesh(t, "e", "archive", a.folder).Wait()
+		run := a.offline(t, "verify", a.folder)
+		return run.Wait() == 0 && strings.Contains(run.Output(), fmt.Sprint(": ", rounds, " saved")) && strings.Contains(run.Output(), ": 1 saved")
+	})
+}
+
+func TestArchiversKeepWhatTheVotersPruneByThemselves(t *testing.T) {
+	t.Parallel()
+	a := startArchived(t)
+	a.decide(t, "main", "=first()")
+	a.decide(t, "main", "second")
+	a.decide(t, "east", "third")
+	for _, host := range []string{"a", "b", "c"} {
+		hosttest.Eventually(t, host+" to prune", func() (empty bool) {
+			a.Do(host, func(n *node.Node) { empty = len(n.Rounds.Known(0, 0, 1))+len(n.Rounds.Known(1, 0, 1)) == 0 })
+			return empty
+		})
+	}
+	if result, err := a.Agent("b").Result(hosttest.Context(t), "main", a.results[0].GetSlot()); result.GetState() != client.Saved {
+		t.Fatalf("a voter that has pruned the round reads %v, %v", result, err)
+	}
+	a.archive(t, 2)
+	a.decide(t, "main", "fourth")
+	a.archive(t, 3)
+	a.qmesh(t, "e", "prune", a.folder).Want(2, "keeps every outcome")
+	t.Run("decisions are listed between two dates", a.testDecisions)
+	t.Run("verify names what an archive lacks", a.testLacks)
+}
+
+func motionsIn(t *testing.T, output string) (ids []string) {
+	rows, err := csv.NewReader(strings.NewReader(output)).ReadAll()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, row := range rows[1:] {
+		if row[4] != "decided" || row[5] != "shed" || row[13] != `feeder 7, "east"` {
+			t.Errorf("a row reads %q", row)
+		}
+		ids = append(ids, row[3])
+	}
+	return ids
+}
+
+func (a *archived) testDecisions(t *testing.T) {
+	opened := func(i int) string { return a.results[i].GetMotion().GetOpened().AsTime().Format(time.RFC3339Nano) }
+	for want, args := range map[string][]string{
+		"'=first() second fourth third": {},
+		"third":                         {"east"},
+		"second":                        {"main", "--from", opened(1), "--to", opened(3)},
+	} {
+		args = append([]string{"decisions"}, args...)
+		for _, run := range []*harness.Process{a.qmesh(t, "e", args...), a.offline(t, slices.Concat(args, []string{"--archive", a.folder})...)} {
+			if got := strings.Join(motionsIn(t, run.Want(0)), " "); got != want {
+				t.Errorf("%v lists %q, want %q", args, got, want)
+			}
+		}
+	}
+	a.qmesh(t, "b", "decisions", "main").Want(1, "list them from an archive")
+	a.qmesh(t, "e", "decisions", "--from", "03/01/2027").Want(2, "write the year first")
+	a.qmesh(t, "e", "decisions", "north").Want(2, "no authority")
+}
+
+func (a *archived) testLacks(t *testing.T) {
+	a.offline(t, "verify", a.folder).Want(0, "PROOF", `"idle"`, "cannot show that it holds every proof")
+	without := func(pattern string, at ...int) string {
+		folder := t.TempDir()
+		if err := os.CopyFS(folder, os.DirFS(a.folder)); err != nil {
+			t.Fatal(err)
+		}
+		paths, _ := filepath.Glob(filepath.Join(folder, pattern))
+		for i, path := range paths {
+			if len(at) == 0 || slices.Contains(at, i) || slices.Contains(at, i-len(paths)) {
+				_ = os.Remove(path)
+			}
+		}
+		return folder
+	}
+	a.offline(t, "verify", without("alarm-*")).Want(3, `MISSING: the proof against host "d"`)
+	noEast := without("rounds-east-*")
+	a.offline(t, "verify", noEast).Want(3, `MISSING: the rounds of authority "east"`)
+	a.offline(t, "verify", noEast, "--authority", "main").Want(0)
+	a.offline(t, "decisions", "--archive", noEast).Want(1, "east", "holds none of its rounds")
+	for _, at := range []int{0, -1} {
+		a.offline(t, "verify", without("rounds-main-*", at)).Want(3, "GAP: no file covers")
+	}
+	a.offline(t, "verify", without("index-*")).Want(0, "it has no index")
+}
