@@ -184,7 +184,7 @@ func (l *Log) copyFrom(peer core.HostID, below uint64) {
 			l.compare()
 		default:
 			l.arrive()
-			l.env.After(max(0, l.copyAt-l.env.Now()), func() { l.copyFrom(peer, reached) })
+			l.env.After(max(0, l.copyAt-l.env.Now())+l.env.Overload(), func() { l.copyFrom(peer, reached) })
 		}
 	})
 }
@@ -234,6 +234,9 @@ func (l *Log) checkLater() {
 	l.env.After(checkEvery+time.Duration(l.env.Rand.Int64N(int64(checkEvery/2))), func() {
 		l.checkLater()
 		l.deleteSome()
+		if l.env.Overload() > 0 {
+			return
+		}
 		l.forgetIfEmpty()
 		c, peers := &l.copier, l.holders(l.keepsFrom(), l.archives() && l.env.Rand.IntN(2) == 0)
 		if len(peers) == 0 || c.pass != nil || l.env.Disk.Err() != nil {

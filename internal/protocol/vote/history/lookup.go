@@ -61,9 +61,9 @@ type lookup struct {
 	unknown wire.Bits // Offsets from from.
 	// forArchive leaves out the terms of which no quorum is left in the mesh: nobody will ever know more of their slots.
 	forArchive bool
-	// wantsOldest makes the lookup wait for Report.Oldest, and not for the slots.
-	wantsOldest bool
-	done        func()
+	// enough, if set, says when the reports are all that is wanted. Then no outcome is fetched.
+	enough func() bool
+	done   func()
 
 	began  time.Time
 	survey *canvass
@@ -175,14 +175,14 @@ func (k *lookup) proceed() {
 		k.finish()
 		return
 	}
-	if heard && !k.wantsOldest {
+	if heard {
 		k.askOlderTerms()
 	}
 	if slices.ContainsFunc(slices.Collect(k.survey.asked.All()), func(host int) bool { return !k.heard.Has(host) && k.heeds(core.HostID(host)) }) {
 		return
 	}
 	// Restarted voters may have forgotten an endorsement, and wait to be told that nobody has its lock.
-	if heard && !k.allUp && !k.wantsOldest && !slices.ContainsFunc(slices.Collect(k.unknown.All()), k.hasRound) {
+	if heard && !k.allUp && k.enough == nil && !slices.ContainsFunc(slices.Collect(k.unknown.All()), k.hasRound) {
 		k.ask(true)
 		return
 	}
@@ -197,8 +197,8 @@ func (k *lookup) awaits(i int, heardQuorum bool) bool {
 	switch {
 	case !heardQuorum:
 		return true
-	case k.wantsOldest:
-		return k.oldestOfQuorum() == 0
+	case k.enough != nil:
+		return !k.enough()
 	case k.Archived(k.from + uint64(i)):
 		return len(archivers) > 0 && !slices.ContainsFunc(archivers, func(host core.HostID) bool { return k.reports[host] != nil })
 	}
@@ -260,7 +260,7 @@ func (k *lookup) pledgedBy(a tally.Agreement, i int) bool {
 
 // fetchNext asks the next host that says it holds a slot which has not been found, and reports whether there was one.
 func (k *lookup) fetchNext() bool {
-	for len(k.untried) > 0 {
+	for len(k.untried) > 0 && k.enough == nil {
 		host := k.untried[0]
 		k.untried = k.untried[1:]
 		wanted := slices.DeleteFunc(slices.Collect(k.unknown.All()), func(i int) bool { return !k.reports[host].Used.Has(i) })

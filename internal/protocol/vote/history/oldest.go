@@ -35,9 +35,9 @@ func (l *Log) startsHistory(slot uint64) bool {
 
 // askOldest finds a slot before which a quorum holds no outcome above its marks. done is given 0 if no quorum answers.
 func (l *Log) askOldest(done func(oldest uint64)) error {
-	k := l.newLookup(1, 1)
+	k := l.newLookup(l.present(), 1)
 	k.unknown.Add(0)
-	k.wantsOldest = true
+	k.enough = func() bool { return k.oldestOfQuorum() != 0 }
 	return k.run(func() { done(k.oldestOfQuorum()) })
 }
 

@@ -214,6 +214,7 @@ func (l *Log) forgetIfEmpty() {
 	}
 	k := l.newLookup(slots[l.env.Rand.IntN(len(slots))], 1)
 	k.unknown.Add(0)
+	k.enough = func() bool { return k.vouched(0) }
 	_ = k.run(func() { // If too many reads are waiting, the next check tries again.
 		if k.results[0].State == Empty {
 			l.rounds.Forget(Span{k.from, k.from + 1})

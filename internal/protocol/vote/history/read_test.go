@@ -247,3 +247,19 @@ func TestUsageGivesTheBytesOfADay(t *testing.T) {
 		t.Errorf("got %+v, where the rows alone come to %.0f", usage, least)
 	}
 }
+
+func TestOverdueSlotThatTheOthersHavePledgedIsDropped(t *testing.T) {
+	w := newWorld(t, layout(4, 4))
+	w.Partition(0)
+	slot := w.open()
+	w.Run(5 * period)
+	w.want(history.Empty, slot, 1)
+	// The opener's notices and pages reach nobody, so only its reads can end the slot.
+	for _, h := range w.Hosts {
+		h.Node.Env.Ports[core.PortRound], h.Node.Env.Ports[core.PortGather] = func(core.Packet) {}, func(core.Packet) {}
+	}
+	w.tap = func(to core.HostID, p core.Packet) bool { return to == 0 || p.Payload[0] == 0 }
+	w.Heal()
+	w.Run(3 * time.Minute)
+	w.want(history.Empty, slot, 0)
+}
