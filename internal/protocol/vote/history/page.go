@@ -118,6 +118,8 @@ func (l *Log) fetch(peer core.HostID, q pageRequest, blame bool, wanted func() b
 }
 
 func (l *Log) takePage(peer core.HostID, p *page, done func(*page)) {
+	// A round that this host knows of already is not worth a check, least of all while a backlog is being closed.
+	p.open = slices.DeleteFunc(p.open, func(v *tally.Value) bool { return l.LastUsed(v.Slot.Number+1) == v.Slot.Number })
 	if len(p.records)+len(p.open) == 0 {
 		done(p)
 		return
