@@ -8,9 +8,12 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
@@ -26,11 +29,15 @@ const (
 	// maxWaiting bounds what waits for a slow disk. Past it, blocks are left out of the log.
 	maxWaiting = 8 << 20
 	maxSegment = 16 << 20
+	// Whatever its budget, the log leaves this much of its disk free, or a quarter of a smaller one.
+	keptFree = 256 << 20
 	// maxSegments bounds the files of a host that restarts often, since each start begins a new one.
 	maxSegments = 1 << 16
 	// indexed is how many of the latest blocks can be found by height. Audits ask for them within seconds.
 	indexed = 4096
 )
+
+var errNoRoom = errors.New("what is left of the disk is kept for tallies and messages")
 
 // Ring writes one incarnation's blocks after those of the earlier ones. It is safe for concurrent use.
 type Ring struct {
@@ -153,6 +160,7 @@ func (r *Ring) read(at block.LogPosition, size int) ([]byte, error) {
 func (r *Ring) Flush() {
 	r.writer.Lock()
 	defer r.writer.Unlock()
+	room := r.room()
 	r.mu.Lock()
 	b := r.waiting
 	if len(b.data) == 0 {
@@ -161,13 +169,13 @@ func (r *Ring) Flush() {
 	}
 	r.timer.Stop()
 	next := b.at + block.LogPosition(len(b.data))
-	if next.Offset() >= min(maxSegment, r.budget/8) || r.failing {
+	if next.Offset() >= min(maxSegment, room/8) || r.failing {
 		next = block.LogPositionOf(next.Segment()+1, 0)
 	}
 	r.writing, r.waiting = b, batch{next, r.spare[:0]}
 	r.mu.Unlock()
 
-	err := r.write(b)
+	err := r.write(b, room)
 	if next.Offset() == 0 {
 		err = errors.Join(err, r.endSegment())
 	}
@@ -181,9 +189,25 @@ func (r *Ring) Flush() {
 	r.mu.Unlock()
 }
 
-func (r *Ring) write(b batch) error {
-	if err := r.prune(int64(len(b.data))); err != nil {
+// room returns how much the log may take now: its budget, unless the disk has less to spare.
+func (r *Ring) room() int64 {
+	var space unix.Statfs_t
+	if unix.Statfs(filepath.Dir(string(r.dir)), &space) != nil || space.Blocks == 0 {
+		return r.budget // The write will tell.
+	}
+	spare := int64(space.Bavail)*space.Frsize - min(keptFree, int64(space.Blocks)*space.Frsize/4)
+	for _, s := range r.segments {
+		spare += s.size
+	}
+	return min(r.budget, spare)
+}
+
+func (r *Ring) write(b batch, room int64) error {
+	if err := r.prune(int64(len(b.data)), room); err != nil {
 		return err
+	}
+	if int64(len(b.data)) > room {
+		return errNoRoom
 	}
 	if r.file == nil {
 		if err := os.MkdirAll(string(r.dir), 0o750); err != nil {
@@ -209,12 +233,12 @@ func (r *Ring) write(b batch) error {
 	return err
 }
 
-// prune deletes the oldest segments until size more bytes fit in the budget.
-func (r *Ring) prune(size int64) error {
+// prune deletes the oldest segments until size more bytes fit in the room.
+func (r *Ring) prune(size, room int64) error {
 	for _, s := range r.segments {
 		size += s.size
 	}
-	for len(r.segments) > 0 && (size > r.budget || len(r.segments) >= maxSegments) && (r.file == nil || len(r.segments) > 1) {
+	for len(r.segments) > 0 && (size > room || len(r.segments) >= maxSegments) && (r.file == nil || len(r.segments) > 1) {
 		size -= r.segments[0].size
 		if err := r.remove(0); err != nil {
 			return err

@@ -18,7 +18,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/google/btree"
+	"github.com/tidwall/btree"
 	bolt "go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
 
@@ -44,6 +44,8 @@ type base struct {
 	log       *slog.Logger
 	salt      uint32
 	condemned atomic.Bool
+	// released is the least free space in the file since that was last given back.
+	released int
 }
 
 // openBase sets a damaged file aside and begins an empty one, which peers refill.
@@ -51,7 +53,7 @@ func openBase(path string, log *slog.Logger) (*base, error) {
 	b := &base{path: path, log: log}
 	err := b.open()
 	if errors.Is(err, errDamaged) {
-		log.Error("starting with an empty store", "error", err)
+		log.Error("cannot read the store", "error", err)
 		b.condemn()
 		if err = b.close(); err == nil {
 			b = &base{path: path, log: log}
@@ -104,6 +106,9 @@ func (b *base) inspect(tx *bolt.Tx) (fresh bool, err error) {
 	if info.Size() < tx.Size() {
 		return false, fmt.Errorf("%w: cut from %d to %d bytes", errDamaged, tx.Size(), info.Size())
 	}
+	if err := checkTree(tx, uint64(tx.Cursor().Bucket().Root())); err != nil {
+		return false, err
+	}
 	bucket := tx.Bucket(rowsBucket)
 	if bucket == nil {
 		name, _ := tx.Cursor().First()
@@ -115,6 +120,11 @@ func (b *base) inspect(tx *bolt.Tx) (fresh bool, err error) {
 			return false, fmt.Errorf("its layout %.16q is newer than this build", name[:half])
 		}
 		return false, fmt.Errorf("%w: it names no layout", errDamaged)
+	}
+	if root := uint64(bucket.Root()); root != 0 { // A small bucket has no page of its own.
+		if err := checkTree(tx, root); err != nil {
+			return false, err
+		}
 	}
 	b.salt = uint32(bucket.Sequence())
 	cursor, last := bucket.Cursor(), []byte(nil)
@@ -150,6 +160,10 @@ func (b *base) close() (err error) {
 	if !b.condemned.Swap(false) {
 		return err
 	}
+	// A file system that has just failed makes a sound file unreadable too.
+	if err := probe(filepath.Dir(b.path)); diskFault(err) && !errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
 	aside := fmt.Sprintf("%s.damaged-%d", b.path, time.Now().UnixNano())
 	b.log.Error("keeping the damaged store", "file", aside)
 	return os.Rename(b.path, aside)
@@ -172,6 +186,9 @@ func (b *base) checked(key string, stored []byte) []byte {
 }
 
 func (b *base) get(key string) (value []byte, err error) {
+	if b.db == nil {
+		return nil, nil
+	}
 	err = guard(func() error {
 		return b.db.View(func(tx *bolt.Tx) error {
 			value = b.checked(key, tx.Bucket(rowsBucket).Get([]byte(key)))
@@ -185,7 +202,7 @@ func (b *base) get(key string) (value []byte, err error) {
 // It takes them in small batches, so that no transaction is open while a core runs.
 func (b *base) walk(prefix, first string, dir direction, use func(next func() (row, bool))) (err error) {
 	var batch []row
-	size, skip, more := 2, false, true
+	size, skip, more := 2, false, b.db != nil
 	use(func() (row, bool) {
 		if len(batch) == 0 && more {
 			batch, err = b.read(prefix, first, skip, dir, size)
@@ -240,7 +257,7 @@ func (b *base) save(rows *btree.BTreeG[row]) error {
 			}
 			bucket.FillPercent = 0.9 // Most keys come in rising order.
 			visited := 0
-			rows.Ascend(func(r row) bool {
+			rows.Scan(func(r row) bool {
 				if visited++; visited%128 == 0 {
 					runtime.Gosched() // The loop may share this core.
 				}
@@ -260,25 +277,15 @@ func (b *base) save(rows *btree.BTreeG[row]) error {
 	return err
 }
 
-// wipeFreePages overwrites what deleted rows have left in the file. Nothing else may be using it.
-func (b *base) wipeFreePages(fs disk.FS) error {
-	file, err := fs.Open(b.path)
-	if err != nil {
-		return err
+// shrink releases the free pages, once there are many more than after the last time.
+func (b *base) shrink() {
+	free := b.db.Stats().FreeAlloc
+	b.released = min(b.released, free)
+	if free-b.released < releaseBytes {
+		return
 	}
-	zeros := make([]byte, b.db.Info().PageSize)
-	err = guard(func() error {
-		return b.db.View(func(tx *bolt.Tx) error {
-			for id := 0; ; id++ {
-				page, err := tx.Page(id)
-				if page != nil && page.Type == "free" {
-					_, err = file.WriteAt(zeros, int64(id)*int64(len(zeros)))
-				}
-				if page == nil || err != nil {
-					return err
-				}
-			}
-		})
-	})
-	return errors.Join(err, file.Sync(), file.Close())
+	b.released = free
+	if err := guard(b.releaseFreePages); err != nil {
+		b.log.Warn("cannot give the store's free space back; it will be used again", "error", err)
+	}
 }

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"github.com/google/btree"
+	"github.com/tidwall/btree"
 	"golang.org/x/sys/unix"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
@@ -22,6 +22,8 @@ type files struct {
 	log      *writeAhead
 	keys     disk.File
 	reserved bool
+	// absent says why there are no files, if so.
+	absent error
 }
 
 func openFiles(options Options, replay func(record []byte) error) (*files, error) {
@@ -41,7 +43,12 @@ func openFiles(options Options, replay func(record []byte) error) (*files, error
 	return f, nil
 }
 
-func (f *files) close() error { return errors.Join(f.keys.Close(), f.log.file.Close(), f.base.close()) }
+func (f *files) close() error {
+	if f.log == nil {
+		return nil
+	}
+	return errors.Join(f.keys.Close(), f.log.file.Close(), f.base.close())
+}
 
 // checkpoint saves rows under a new salt, which voids every record of the log in the same commit.
 func (f *files) checkpoint(rows *btree.BTreeG[row]) error {
@@ -49,16 +56,18 @@ func (f *files) checkpoint(rows *btree.BTreeG[row]) error {
 		return err
 	}
 	f.log.restart(f.base.salt)
+	f.base.shrink()
 	return nil
 }
 
-// tendReserve gives up the reserve if a write met a full disk, so that the next
-// can save tallies, and takes it back when it can. Until then it returns an error.
-func (f *files) tendReserve(written error) error {
+// tendReserve gives up half of the reserve if a write met a full disk, so that the next can save tallies, and
+// takes it back when it can. Until then it returns an error. The other half is for deleting, which needs room too.
+func (f *files) tendReserve(written error, deleting bool) error {
 	switch {
+	case errors.Is(written, syscall.ENOSPC) && deleting:
+		f.shrinkReserve(0)
 	case errors.Is(written, syscall.ENOSPC):
-		f.reserved = false
-		_ = os.Remove(f.reservePath()) // It may be gone already.
+		f.shrinkReserve(f.ReserveBytes / 2)
 	case written == nil && !f.reserved:
 		f.reserve()
 	}
@@ -70,22 +79,33 @@ func (f *files) tendReserve(written error) error {
 
 func (f *files) reservePath() string { return filepath.Join(f.Dir, "reserve") }
 
-// reserve takes the reserve, unless that would leave less than as much again.
+func (f *files) reserveSize() int64 {
+	info, err := os.Stat(f.reservePath())
+	if err != nil {
+		return 0
+	}
+	return info.Size()
+}
+
+func (f *files) shrinkReserve(size int64) {
+	f.reserved = false
+	_ = os.Truncate(f.reservePath(), min(size, f.reserveSize())) // It may not have been made.
+}
+
+// reserve takes the reserve, unless that would leave no room for a checkpoint.
 // A file system that cannot reserve space counts as having it.
 func (f *files) reserve() {
 	f.reserved = true
-	if info, err := os.Stat(f.reservePath()); f.ReserveBytes == 0 || (err == nil && info.Size() == f.ReserveBytes) {
+	before := f.reserveSize()
+	if before == f.ReserveBytes {
 		return
 	}
-	file, err := os.Create(f.reservePath())
+	file, err := os.OpenFile(f.reservePath(), os.O_CREATE|os.O_WRONLY, 0o600)
 	if err == nil {
-		if err = unix.Fallocate(int(file.Fd()), 0, 0, 2*f.ReserveBytes); err == nil {
-			err = file.Truncate(f.ReserveBytes)
-		}
-		err = errors.Join(err, file.Close())
+		err = unix.Fallocate(int(file.Fd()), 0, 0, f.ReserveBytes+min(f.ReserveBytes, checkpointBytes))
+		err = errors.Join(err, file.Truncate(f.ReserveBytes), file.Close())
 	}
 	if errors.Is(err, syscall.ENOSPC) {
-		f.reserved = false
-		_ = os.Remove(f.reservePath()) // It may not have been made.
+		f.shrinkReserve(before)
 	}
 }

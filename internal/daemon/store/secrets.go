@@ -205,7 +205,7 @@ func (s *Store) sealPlainRows() {
 		return
 	}
 	s.recent, s.unlogged, s.logged = newRows(), nil, 0
-	if err := errors.Join(s.files.log.wipe(), s.files.base.wipeFreePages(s.files.FS)); err != nil {
+	if err := errors.Join(s.files.log.wipe(), guard(s.files.base.releaseFreePages)); err != nil {
 		s.log.Warn("old messages may still be readable in the store's files", "error", err)
 		return
 	}

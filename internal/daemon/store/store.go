@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/btree"
+	"github.com/tidwall/btree"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
@@ -29,7 +29,17 @@ const (
 	lazySync = 2 * time.Second
 	// retryEvery paces attempts on a failing disk.
 	retryEvery = 250 * time.Millisecond
+	// stuckAfter is how long a write may take before the disk counts as failing.
+	stuckAfter = 10 * time.Second
+	// maxUnwritten bounds what piles up in memory on a failing disk. Past it, the host starts again from what was synced.
+	maxUnwritten = 4 * checkpointBytes
+	// deletedBytes is what a deletion counts towards the next checkpoint, which frees its space.
+	deletedBytes = 512
+	// manyDeleted rows show pruning, which a full disk must not hold up.
+	manyDeleted = 8
 )
+
+var errStuck = fmt.Errorf("a write has not finished in %v", stuckAfter)
 
 // Loop is what the store needs of the host's event loop.
 type Loop interface {
@@ -61,11 +71,13 @@ type Store struct {
 	unlogged  wire.Writer // Writes that no job has taken.
 	taken     wire.Writer // The last job's, whose buffer is used again once that has finished.
 	logged    int         // Bytes given to the log since the last checkpoint.
+	deleted   int         // Checkpointed rows deleted since then, as far as is known.
 	waiters   []func(error)
 	lazy      core.Timer
 	due, busy bool
-	failure   error // Of the last job; only a checkpoint can mend it.
-	short     error // Set while the reserve is spent.
+	began     time.Time // The last job.
+	failure   error     // Of the last job; only a checkpoint can mend it.
+	short     error     // Set while the reserve is spent.
 	jobs      chan func()
 	closed    chan struct{}
 }
@@ -77,32 +89,23 @@ type row struct {
 }
 
 func newRows() *btree.BTreeG[row] {
-	return btree.NewG(16, func(a, b row) bool { return a.key < b.key })
+	return btree.NewBTreeGOptions(func(a, b row) bool { return a.key < b.key }, btree.Options{Degree: 16, NoLocks: true})
 }
 
 func rowKey(table core.Table, key []byte) string { return string(table) + "\x00" + string(key) }
 
 // Open opens or creates the store in a folder, which no other process may be using.
 func Open(loop Loop, options Options) (*Store, error) {
-	if err := os.MkdirAll(options.Dir, 0o750); err != nil {
-		return nil, err
-	}
-	if err := disk.SyncDir(filepath.Dir(options.Dir)); err != nil {
-		return nil, err
-	}
 	s := &Store{
 		loop: loop, log: options.Log, jobs: make(chan func(), 1), closed: make(chan struct{}),
 		recent: newRows(),
 	}
-	var err error
-	if s.files, err = openFiles(options, s.replay); err != nil {
+	switch err := s.open(options); {
+	case diskFault(err):
+		s.goWithoutFiles(options, err)
+	case err != nil:
 		return nil, fmt.Errorf("store in %s: %w", options.Dir, err)
 	}
-	s.keyring, err = readKeyring(s.files.keys)
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("store in %s: %w", options.Dir, err), s.files.close())
-	}
-	s.openSecrets()
 	go func() {
 		defer close(s.closed)
 		for job := range s.jobs {
@@ -113,6 +116,25 @@ func Open(loop Loop, options Options) (*Store, error) {
 	return s, nil
 }
 
+func (s *Store) open(options Options) (err error) {
+	if err := os.MkdirAll(options.Dir, 0o750); err != nil {
+		return err
+	}
+	if err := disk.SyncDir(filepath.Dir(options.Dir)); err != nil {
+		return err
+	}
+	s.files, err = openFiles(options, s.replay)
+	if err != nil {
+		return err
+	}
+	s.keyring, err = readKeyring(s.files.keys)
+	if err != nil {
+		return errors.Join(err, s.files.close())
+	}
+	s.openSecrets()
+	return nil
+}
+
 func (s *Store) replay(record []byte) error {
 	s.logged += len(record)
 	r := wire.NewReader(record)
@@ -121,7 +143,7 @@ func (s *Store) replay(record []byte) error {
 		if len(value) == 0 {
 			value = nil
 		}
-		s.recent.ReplaceOrInsert(row{key: key, value: value})
+		s.recent.Set(row{key: key, value: value})
 	}
 	return r.Finish()
 }
@@ -185,9 +207,9 @@ func (s *Store) walkOpened(table core.Table, start []byte, dir direction, visit 
 func (s *Store) walk(table core.Table, start []byte, dir direction, visit func(key, value []byte) bool) {
 	prefix, first := rowKey(table, nil), rowKey(table, start)
 	emit := func(r row) bool { return r.value == nil || visit([]byte(r.key[len(prefix):]), r.value) }
-	recent := s.recent.AscendGreaterOrEqual
+	recent := s.recent.Ascend
 	if dir == downwards {
-		recent = s.recent.DescendLessOrEqual
+		recent = s.recent.Descend
 	}
 	s.checkRead(s.files.base.walk(prefix, first, dir, func(next func() (row, bool)) {
 		old, haveOld := next()
@@ -236,7 +258,10 @@ func (s *Store) put(key string, value []byte) {
 	}
 	s.writes++
 	r := row{key, value, s.writes}
-	s.recent.ReplaceOrInsert(r)
+	_, replaced := s.recent.Set(r)
+	if value == nil && !replaced {
+		s.deleted++
+	}
 	s.unlogged.Text(r.key)
 	s.unlogged.Bytes(value)
 	s.flushWithin(lazySync)
@@ -250,8 +275,11 @@ func (s *Store) Sync(done func(error)) { s.waiters = append(s.waiters, done) }
 
 // Err implements core.Disk.
 func (s *Store) Err() error {
-	if s.failure != nil {
+	switch {
+	case s.failure != nil:
 		return s.failure
+	case s.busy && time.Since(s.began) > stuckAfter:
+		return errStuck
 	}
 	return s.short
 }
@@ -276,21 +304,25 @@ func (s *Store) Flush() {
 	if cap(record) <= maxSpareBytes {
 		s.taken = record
 	}
-	s.logged += len(record)
+	s.logged, s.began = s.logged+len(record), time.Now()
+	deleting := s.deleted >= manyDeleted
 	var snapshot *btree.BTreeG[row]
 	write := func() error { return s.files.log.append(record) }
 	// After a failure nobody knows what the log holds, so only a checkpoint, which writes everything, will do.
-	if s.failure != nil || s.logged > checkpointBytes {
-		snapshot = s.recent.Clone()
+	if s.failure != nil || s.logged > checkpointBytes || (s.short != nil && deleting) || s.deleted*deletedBytes > checkpointBytes {
+		snapshot = s.recent.Copy()
 		write = func() error { return s.files.checkpoint(snapshot) }
 	}
 	keys := s.keyring.beginJob()
 	s.jobs <- func() {
-		err := keys.write(s.files.keys)
+		err := s.files.absent
+		if err == nil {
+			err = keys.write(s.files.keys)
+		}
 		if err == nil {
 			err = write()
 		}
-		short := s.files.tendReserve(err)
+		short := s.files.tendReserve(err, deleting)
 		s.loop.Post(func() {
 			s.endKeyJob(keys, err)
 			s.finish(snapshot, waiters, err, short)
@@ -303,6 +335,9 @@ func (s *Store) finish(snapshot *btree.BTreeG[row], waiters []func(error), err, 
 	s.busy, s.failure, s.short = false, err, short
 	if errors.Is(err, errDamaged) {
 		s.checkRead(err)
+	}
+	if err != nil && s.logged > maxUnwritten {
+		s.loop.Restart("too much waits for a disk that takes no writes")
 	}
 	if s.Err() != nil {
 		if was == nil {
@@ -317,8 +352,8 @@ func (s *Store) finish(snapshot *btree.BTreeG[row], waiters []func(error), err, 
 		s.log.Info("the disk works again")
 	}
 	if err == nil && snapshot != nil {
-		s.logged = 0
-		snapshot.Ascend(func(saved row) bool {
+		s.logged, s.deleted = 0, 0
+		snapshot.Scan(func(saved row) bool {
 			if now, _ := s.recent.Get(saved); now.write == saved.write {
 				s.recent.Delete(saved)
 			}

@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"syscall"
 
-	"github.com/google/btree"
+	"github.com/tidwall/btree"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
@@ -33,11 +33,11 @@ type undo struct {
 
 // NewDisk returns an empty disk.
 func NewDisk() *Disk {
-	return &Disk{rows: btree.NewG(8, func(a, b row) bool { return a.table < b.table || (a.table == b.table && a.key < b.key) })}
+	return &Disk{rows: btree.NewBTreeGOptions(func(a, b row) bool { return a.table < b.table || (a.table == b.table && a.key < b.key) }, btree.Options{Degree: 8, NoLocks: true})}
 }
 
 // Copy returns a backup of the disk, to give to a stopped host later.
-func (d *Disk) Copy() *Disk { return &Disk{rows: d.rows.Clone()} }
+func (d *Disk) Copy() *Disk { return &Disk{rows: d.rows.Copy()} }
 
 // Get implements core.Disk.
 func (d *Disk) Get(table core.Table, key []byte) []byte {
@@ -47,14 +47,14 @@ func (d *Disk) Get(table core.Table, key []byte) []byte {
 
 // Scan implements core.Disk.
 func (d *Disk) Scan(table core.Table, from []byte, visit func(key, value []byte) bool) {
-	d.rows.AscendGreaterOrEqual(row{table: table, key: string(from)}, func(r row) bool {
+	d.rows.Ascend(row{table: table, key: string(from)}, func(r row) bool {
 		return r.table == table && visit([]byte(r.key), r.value)
 	})
 }
 
 // Last implements core.Disk.
 func (d *Disk) Last(table core.Table, below []byte) (key, value []byte) {
-	d.rows.DescendLessOrEqual(row{table: table, key: string(below)}, func(r row) bool {
+	d.rows.Descend(row{table: table, key: string(below)}, func(r row) bool {
 		if r.table == table && r.key != string(below) {
 			key, value = []byte(r.key), r.value
 		}
@@ -86,7 +86,7 @@ func (d *Disk) set(r row) {
 	if r.value == nil {
 		d.rows.Delete(r)
 	} else {
-		d.rows.ReplaceOrInsert(r)
+		d.rows.Set(r)
 	}
 }
 

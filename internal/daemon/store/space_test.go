@@ -1,0 +1,116 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+
+	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
+)
+
+const manyRows = 8000
+
+func numbered(i int) []byte { return fmt.Appendf(nil, "%06d", i) }
+
+func (b *bench) fillWithRows() {
+	for i := range manyRows {
+		b.Put("t", numbered(i), bytes.Repeat(numbered(i), 100))
+	}
+	b.checkpoint()
+}
+
+func TestDeletingGivesSpaceBackAndKeepsTheRest(t *testing.T) {
+	b := newBench(t)
+	used := func() int64 {
+		var info syscall.Stat_t
+		if err := syscall.Stat(filepath.Join(b.dir, "store.db"), &info); err != nil {
+			t.Fatal(err)
+		}
+		return info.Blocks * 512
+	}
+	for range 2 { // The second time, it writes into the holes.
+		b.fillWithRows()
+		full := used()
+		for i := range manyRows * 9 / 10 {
+			b.Delete("t", numbered(i))
+		}
+		b.mustSync()
+		if left := used(); left > full/4 {
+			t.Errorf("with nine rows in ten deleted, the file takes %d bytes of %d", left, full)
+		}
+		b.reopen("", nil)
+		if rows := b.rows("t", ""); len(rows) != manyRows/10 || !bytes.Equal(b.Get("t", numbered(manyRows-1)), bytes.Repeat(numbered(manyRows-1), 100)) {
+			t.Fatalf("%d rows are left", len(rows))
+		}
+	}
+}
+
+func TestALoopOfPagesIsSetAside(t *testing.T) {
+	for entry := range 3 {
+		b := newBench(t)
+		b.fillWithRows()
+		var root int
+		_ = b.files.base.db.View(func(tx *bolt.Tx) error { root = int(tx.Bucket(rowsBucket).Root()); return nil })
+		at := root*b.files.base.db.Info().PageSize + pageHeader + entry*branchEntry + 8
+		b.reopen("store.db", func(data []byte) []byte {
+			native.PutUint64(data[at:], uint64(root))
+			return data
+		})
+		if aside, _ := filepath.Glob(filepath.Join(b.dir, "store.db.damaged-*")); len(aside) != 1 || len(b.rows("t", "")) > 0 {
+			t.Errorf("with entry %d of the root naming the root, %v were set aside", entry, aside)
+		}
+	}
+}
+
+type readOnly struct{ disk.OS }
+
+func (readOnly) Open(string) (disk.File, error) { return nil, syscall.EROFS }
+
+func TestAStoreThatItsDiskWillNotOpenPromisesNothingAndLosesNothing(t *testing.T) {
+	b := newBench(t)
+	b.Put("t", []byte("k"), []byte("kept"))
+	b.mustSync()
+	options := b.files.Options
+	b.close()
+	options.FS = readOnly{}
+	var err error
+	b.Store, err = Open(b, options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	b.Put("t", []byte("k"), []byte("new"))
+	if err := b.sync(); !errors.Is(err, syscall.EROFS) || b.Err() == nil || b.restarted {
+		t.Fatalf("a sync with no disk gave %v", err)
+	}
+	b.Put("t", []byte("large"), make([]byte, maxUnwritten))
+	if b.sync() == nil || !b.restarted {
+		t.Error("writes pile up without bound")
+	}
+	b.reopen("", nil)
+	if got := b.Get("t", []byte("k")); string(got) != "kept" {
+		t.Errorf("with the disk back, the row reads %q", got)
+	}
+}
+
+func TestAWriteThatHangsCountsAsAFailingDisk(t *testing.T) {
+	b := newBench(t)
+	b.Sync(func(error) {})
+	b.Flush()
+	if b.Err() != nil {
+		t.Fatal(b.Err())
+	}
+	b.began = b.began.Add(-stuckAfter - time.Second)
+	if !errors.Is(b.Err(), errStuck) {
+		t.Errorf("a hanging write gives %v", b.Err())
+	}
+	(<-b.posted)()
+	if b.Err() != nil {
+		t.Errorf("once it has finished: %v", b.Err())
+	}
+}

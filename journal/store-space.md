@@ -1,0 +1,29 @@
+# Giving disk space back, and living without a disk
+
+## Problem
+
+Three faults showed with real file systems. Pruning a full disk freed nothing, because bbolt keeps its free pages, so the reserve could not be
+taken back and the host never voted again. A file system that turned read-only made the mapped file fault, which the store took for damage, and the
+host then died trying to rename it. And a branch page that named itself sent bbolt's cursor into a loop until memory ran out, which Go cannot recover from.
+
+## Options for space
+
+| Option | Why not, or why |
+| --- | --- |
+| Copy the live rows to a new file (`bolt.Compact`) | Needs room for the copy, on a disk that is full. Not built. |
+| A log-structured store such as Pebble | Its compactions need room too, and every stored folder would have to be converted. Not built. |
+| Ask bbolt for each page's type, and punch holes in the free ones | It touches every page through the map. On tmpfs that allocates the very pages that were freed. Not built. |
+| Read bbolt's list of free pages, and punch holes | Needs no room, and reads one list. Built. |
+
+With nine rows in ten deleted, the test's file takes under a quarter of its blocks. The price is 150 lines that know bbolt's file format. The same lines walk
+the branch pages at each start, and find a page that is named twice. They never read a leaf, so that is about a hundredth of the file.
+
+**A trap that we saw only on paper.** bbolt writes a deletion to new pages. The old reserve went wholly to new tallies, so a disk that was full to the
+last block could never have been pruned. Half of the reserve is now kept until a failing write holds deletions. `pruning_frees_a_full_disk` in `.ci/check-field` fills the disk that far.
+
+## No disk
+
+A store that cannot be opened for a fault of the disk becomes an empty one whose every sync fails. The protocol already had to be safe with an empty disk
+and with failing syncs, so this adds no rule to it. A file is set aside as damaged only if its folder takes a probe's write.
+
+We could have opened a read-only file system read-only, and served its history. We did not: other hosts serve the same history, and it would be a third mode to test.
