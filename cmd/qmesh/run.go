@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -18,9 +20,11 @@ func folderFlag(command *cobra.Command) *config.Folder {
 }
 
 func newRunCommand() *cobra.Command {
-	command := &cobra.Command{Use: "run", Short: "Run a host; exit with 3 if it met its twin or its key is revoked", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "run", Short: "Run a host; exit with 3 if it met its twin, its key is revoked or its data is another's", Args: cobra.NoArgs}
 	folder := folderFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		// A log's reader may go away, and certificates are read again without being asked.
+		signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP)
 		err := host.Run(command.Context(), host.Options{Folder: *folder})
 		if errors.Is(err, host.ErrHalted) {
 			fmt.Fprintln(command.ErrOrStderr(), "qmesh:", err)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -15,6 +16,9 @@ import (
 // maxSocketPath is the room for a path in a Unix socket's address, on the strictest system that we run on.
 const maxSocketPath = 103
 
+// ErrBadAddress marks an address that can never be served as it is set.
+var ErrBadAddress = errors.New("bad address")
+
 // Listen opens a Unix socket or a port. A port is served under TLS if a certificate is given, and
 // must be unless it is on loopback. A socket left behind by an earlier process is replaced, so the
 // caller must hold the lock on the host's folder.
@@ -24,15 +28,17 @@ func Listen(at endpoint.Endpoint, certFile, keyFile string) (listener net.Listen
 	case at.Network == "unix":
 		listener, err = listenUnix(at.Address)
 	case certFile != "" || keyFile != "":
-		secure = &tls.Config{Certificates: make([]tls.Certificate, 1), MinVersion: tls.VersionTLS13, NextProtos: []string{"h2", "http/1.1"}}
-		if secure.Certificates[0], err = tls.LoadX509KeyPair(certFile, keyFile); err != nil {
+		certificate := &renewable{certFile: certFile, keyFile: keyFile}
+		if err := certificate.refresh(); err != nil {
 			return nil, fmt.Errorf("TLS certificate for %v: %w", at, err)
 		}
-		listener, err = net.Listen(at.Network, at.Address)
+		secure = &tls.Config{GetCertificate: certificate.get, MinVersion: tls.VersionTLS13, NextProtos: []string{"h2", "http/1.1"}}
+		early := net.ListenConfig{Control: socket.BindEarly}
+		listener, err = early.Listen(context.Background(), at.Network, at.Address)
 	case at.Local():
 		listener, err = net.Listen(at.Network, at.Address)
 	default:
-		err = fmt.Errorf("%v is beyond loopback, so it needs a TLS certificate and key", at)
+		err = fmt.Errorf("%w: %v is beyond loopback, so it needs a TLS certificate and key", ErrBadAddress, at)
 	}
 	if err != nil {
 		return nil, err
@@ -46,10 +52,10 @@ func Listen(at endpoint.Endpoint, certFile, keyFile string) (listener net.Listen
 
 func listenUnix(path string) (net.Listener, error) {
 	if len(path) > maxSocketPath {
-		return nil, fmt.Errorf("socket path %s has %d bytes, and the limit is %d", path, len(path), maxSocketPath)
+		return nil, fmt.Errorf("%w: socket path %s has %d bytes, and the limit is %d", ErrBadAddress, path, len(path), maxSocketPath)
 	}
 	if info, err := os.Lstat(path); err == nil && info.Mode().Type() != fs.ModeSocket {
-		return nil, fmt.Errorf("%s exists and is not a socket", path)
+		return nil, fmt.Errorf("%w: %s exists and is not a socket", ErrBadAddress, path)
 	}
 	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err

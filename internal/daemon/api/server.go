@@ -77,12 +77,13 @@ type Server struct {
 	// The rest belongs to the loop.
 	book      *credential.Book
 	feed      *feed
+	troubles  map[string]string // By setting.
 	proposals map[manifest.AuthorityID]*proposalQueue
 }
 
 // New returns a server that checks credentials against the secret and the replacements of a host's folder.
 func New(loop Host, folder config.Folder, secret keys.Secret) (*Server, error) {
-	s := &Server{loop: loop, shares: newShares(), proposals: map[manifest.AuthorityID]*proposalQueue{}}
+	s := &Server{loop: loop, shares: newShares(), troubles: map[string]string{}, proposals: map[manifest.AuthorityID]*proposalQueue{}}
 	s.readBook = func() (*credential.Book, error) { return credential.Load(folder, secret) }
 	book, err := s.readBook()
 	if err != nil {
@@ -122,6 +123,7 @@ func (s *Server) watchRoutes() *http.ServeMux {
 	mux.Handle(s.guard(viewerRole)("GET /readyz", http.HandlerFunc(s.readyz)))
 	mux.Handle(s.guard(viewerRole)("GET /metrics", s.metrics))
 	mux.Handle("/", console.Handler())
+	s.addStandardServices(mux)
 	return mux
 }
 

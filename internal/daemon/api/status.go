@@ -22,7 +22,11 @@ func (s operatorService) Status(ctx context.Context, r *connect.Request[qmeshv1.
 	if rounds > maxRounds {
 		return nil, refuse(connect.CodeInvalidArgument, "a status holds at most %d rounds of each authority, not %d", maxRounds, rounds)
 	}
-	status, err := onLoop(ctx, s.Server, func(n *node.Node) (*qmeshv1.StatusResponse, error) { return statusOf(n), nil })
+	status, err := onLoop(ctx, s.Server, func(n *node.Node) (*qmeshv1.StatusResponse, error) {
+		status := statusOf(n)
+		status.Concerns = s.withTroubles(status.GetConcerns())
+		return status, nil
+	})
 	// One event for each authority, so that a watcher never holds up a round for long.
 	for _, view := range status.GetAuthorities() {
 		if err == nil {

@@ -2,7 +2,6 @@
 package host
 
 import (
-	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
@@ -35,6 +34,7 @@ type Options struct {
 	// Dial and Listen make the sockets beneath the links' TLS.
 	Dial   func(ctx context.Context, peer core.HostID, address string) (net.Conn, error)
 	Listen func(address string) (net.Listener, error)
+	LookUp func(ctx context.Context, name string) ([]string, error)
 	Wall   func() time.Time
 	FS     disk.FS
 	Log    *slog.Logger
@@ -42,7 +42,7 @@ type Options struct {
 	Build func(env *core.Env, post func(func())) *node.Node
 }
 
-func (o *Options) fillDefaults(settings config.Config) {
+func (o *Options) fillDefaults() {
 	if o.Dial == nil {
 		o.Dial = func(ctx context.Context, _ core.HostID, address string) (net.Conn, error) {
 			return link.Dial(ctx, address)
@@ -56,9 +56,6 @@ func (o *Options) fillDefaults(settings config.Config) {
 	}
 	if o.FS == nil {
 		o.FS = disk.OS{}
-	}
-	if o.Log == nil {
-		o.Log = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: settings.LogLevel}))
 	}
 	if o.Build == nil {
 		o.Build = func(env *core.Env, _ func(func())) *node.Node { return node.New(env) }
@@ -74,7 +71,12 @@ func Run(ctx context.Context, options Options) error {
 	if options.Configure != nil {
 		options.Configure(&settings)
 	}
-	options.fillDefaults(settings)
+	options.fillDefaults()
+	if options.Log == nil {
+		lines := newLogWriter(os.Stderr)
+		defer lines.end()
+		options.Log = slog.New(slog.NewJSONHandler(lines, &slog.HandlerOptions{Level: settings.LogLevel}))
+	}
 	tuneRuntime()
 	chain, err := options.Folder.MendChain(options.Log)
 	if err != nil {
@@ -142,11 +144,11 @@ func (h *incarnation) run(ctx context.Context) (err error) {
 
 	h.keepOldKeys()
 
-	listener, err := h.Listen(cmp.Or(h.settings.Listen, entry.ListenAddress()))
+	listener, err := h.listenForNeighbours()
 	if err != nil {
 		return fmt.Errorf("cannot listen for neighbours: %w", err)
 	}
-	links, err := link.New(h.env, link.Options{Seed: secret.Signing, Manifests: h, Listener: listener, Dial: h.Dial, Post: h.loop.Post})
+	links, err := link.New(h.env, link.Options{Seed: secret.Signing, Manifests: h, Listener: listener, Dial: h.Dial, LookUp: h.LookUp, Post: h.loop.Post})
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}

@@ -118,7 +118,7 @@ func (h *incarnation) adopt() {
 
 // move listens at a new address. A host that cannot is still reached over the links that it dials.
 func (h *incarnation) move(address string) {
-	listener, err := h.Listen(address)
+	listener, err := h.listenAt(address)
 	if err == nil {
 		err = h.links.Move(listener)
 	}

@@ -2,43 +2,76 @@ package host
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/api"
 )
 
-// serve starts the API, and the console's own port if it has one. It returns the function that stops them.
+// reopenEvery paces attempts on a port that cannot be served.
+const reopenEvery = 2 * time.Second
+
+// port is the API's or the console's.
+type port struct {
+	setting, address string
+	serve            func(context.Context, net.Listener) error
+}
+
+// serve starts the API, the console's own port if it has one, and the reports to systemd. It returns the function that stops them.
 func (h *incarnation) serve(ctx context.Context) (stop func(), err error) {
 	server, err := api.New(h, h.Folder, h.secret)
 	if err != nil {
 		return nil, err
 	}
+	agents := port{"api", h.settings.API, server.Serve}
+	listener, err := h.open(agents)
+	if errors.Is(err, api.ErrBadAddress) {
+		return nil, fmt.Errorf("api: cannot listen: %w", err)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	var serving sync.WaitGroup
-	stop = func() {
+	serving.Go(func() { h.keepServing(ctx, server, agents, listener) })
+	serving.Go(func() { h.keepServing(ctx, server, port{"console", h.settings.Console, server.ServeConsole}, nil) })
+	serving.Go(func() { h.notifySystemd(ctx) })
+	return func() {
 		cancel()
 		serving.Wait()
+	}, nil
+}
+
+func (h *incarnation) open(p port) (net.Listener, error) {
+	if p.address == "" {
+		return nil, nil
 	}
 	certificate, key := h.settings.TLSFiles(h.Folder)
-	for _, port := range []struct {
-		setting, address string
-		serve            func(context.Context, net.Listener) error
-	}{{"api", h.settings.API, server.Serve}, {"console", h.settings.Console, server.ServeConsole}} {
-		if port.address == "" {
-			continue
+	return api.Listen(h.Folder.Endpoint(p.address), certificate, key)
+}
+
+// keepServing serves a port until ctx ends, beginning with listener if that is not nil.
+// While it cannot, the host relays and votes without it, and its status says so.
+func (h *incarnation) keepServing(ctx context.Context, server *api.Server, p port, listener net.Listener) {
+	for told := ""; p.address != ""; listener = nil {
+		var err error
+		if listener == nil {
+			listener, err = h.open(p)
 		}
-		listener, err := api.Listen(h.Folder.Endpoint(port.address), certificate, key)
-		if err != nil {
-			stop()
-			return nil, fmt.Errorf("%s: cannot listen: %w", port.setting, err)
+		if err == nil {
+			told = ""
+			server.SetTrouble(p.setting, "")
+			err = p.serve(ctx, listener)
 		}
-		serving.Go(func() {
-			if err := port.serve(ctx, listener); err != nil {
-				h.loop.Post(func() { h.loop.Halt(fmt.Errorf("%s: %w", port.setting, err)) })
-			}
-		})
+		if err != nil && err.Error() != told {
+			told = err.Error()
+			h.env.Log.Error("cannot serve; trying again", "setting", p.setting, "error", err)
+			server.SetTrouble(p.setting, fmt.Sprintf("the %s is not being served: %v", p.setting, err))
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(reopenEvery):
+		}
 	}
-	return stop, nil
 }

@@ -47,8 +47,11 @@ var (
 
 type connection struct {
 	net.Conn
-	ctx   context.Context // The connection's lifetime.
-	close func()
+	ctx    context.Context // The connection's lifetime.
+	close  func()
+	socket net.Conn
+	// began is when the greeting did, on the loop's clock.
+	began time.Duration
 
 	peer           core.HostID
 	peerKey        keys.Public
@@ -80,10 +83,15 @@ func appendMessage(dst []byte, k kind, body []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(append(dst, byte(k)), uint32(len(body))), body...)
 }
 
-// Read notes that the peer is alive, even in the middle of a long message.
-func (c *connection) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
-	c.heard.Store(true)
+// watchedConn lies beneath TLS and notes that the peer is alive, even in the middle of a record that takes seconds.
+type watchedConn struct {
+	net.Conn
+	heard *atomic.Bool
+}
+
+func (w watchedConn) Read(p []byte) (int, error) {
+	n, err := w.Conn.Read(p)
+	w.heard.Store(true)
 	return n, err
 }
 

@@ -15,12 +15,11 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 const (
-	// A dial into a silent link must fail soon, or healing waits for it.
-	greetingTimeout = 2 * time.Second
+	// greetingTimeout allows for a link with a round trip of several seconds.
+	greetingTimeout = 30 * time.Second
 	// manifestTimeout allows for a large manifest on a slow link.
 	manifestTimeout = 5 * time.Minute
 	// maxGreetings bounds the accepted connections that are not yet known to be neighbours.
@@ -88,25 +87,17 @@ func (l *Links) accept(listener net.Listener) {
 	}
 }
 
-func (l *Links) dial(peer core.HostID, address string) (*connection, error) {
-	ctx, cancel := context.WithTimeout(l.ctx, greetingTimeout)
-	defer cancel()
-	raw, err := l.Dial(ctx, peer, address)
-	if err != nil {
-		return nil, err
-	}
-	return l.greet(l.ctx, raw, true)
-}
-
 // greet turns a socket into a connection to a neighbour, or closes it. It gives up when ctx ends.
 func (l *Links) greet(ctx context.Context, raw net.Conn, dialled bool) (*connection, error) {
-	secure := tls.Server(raw, l.tls)
+	c := &connection{wake: make(chan struct{}, 1), began: l.env.Now()}
+	watched := watchedConn{raw, &c.heard}
+	secure := tls.Server(watched, l.tls)
 	if dialled {
 		config := l.tls.Clone()
 		config.NextProtos = dialledProtocols
-		secure = tls.Client(raw, config)
+		secure = tls.Client(watched, config)
 	}
-	c := &connection{Conn: secure, wake: make(chan struct{}, 1)}
+	c.Conn, c.socket = secure, raw
 	c.ctx, c.close = context.WithCancel(l.ctx)
 	l.running.Add(1)
 	context.AfterFunc(c.ctx, func() {

@@ -17,12 +17,10 @@ import (
 )
 
 const (
-	// heartbeatEvery is the longest that a connection stays quiet; silentBeats without a byte end it.
+	// heartbeatEvery is the longest that a connection stays quiet; silentBeats without a byte end it, or more on a slow link.
 	heartbeatEvery = time.Second
 	silentBeats    = 4
-	// Redialling backs off from redialFirst to redialMost. A restarted host dials at once, so these only time healing.
-	redialFirst = 50 * time.Millisecond
-	redialMost  = 800 * time.Millisecond
+	silentTrips    = 4
 	// crossingWindow is how long two dials that crossed are settled in favour of the lower host's.
 	crossingWindow = 2 * time.Second
 )
@@ -42,6 +40,8 @@ type Options struct {
 	Listener  net.Listener
 	Dial      func(ctx context.Context, peer core.HostID, address string) (net.Conn, error)
 	Post      func(func())
+	// LookUp gives a name's addresses. It defaults to the system's resolver.
+	LookUp func(ctx context.Context, name string) ([]string, error)
 }
 
 // Links implements core.Links. Only the loop may call its methods.
@@ -59,9 +59,7 @@ type Links struct {
 	greeted sync.Map // The neighbours that have a greeting under way.
 
 	connections map[core.HostID]*connection
-	dialling    map[core.HostID]bool
-	failures    map[core.HostID]int
-	dials       map[core.HostID]int // Since the last connection. A neighbour's addresses are tried in turn.
+	dialers     map[core.HostID]*dialer
 
 	lastChangeFrom uint64
 	lastChange     []byte
@@ -73,9 +71,12 @@ func New(env *core.Env, options Options) (*Links, error) {
 	if err != nil {
 		return nil, err
 	}
+	if options.LookUp == nil {
+		options.LookUp = net.DefaultResolver.LookupHost
+	}
 	l := &Links{
 		Options: options, env: env, log: env.Log, self: env.Self, nonce: rand.Uint64(), tls: config,
-		connections: map[core.HostID]*connection{}, dialling: map[core.HostID]bool{}, failures: map[core.HostID]int{}, dials: map[core.HostID]int{},
+		connections: map[core.HostID]*connection{}, dialers: map[core.HostID]*dialer{},
 	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	env.Started.Watch(func() {
@@ -110,58 +111,11 @@ func (l *Links) acceptOn(listener net.Listener) {
 // Connected reports whether there is a connection to a neighbour.
 func (l *Links) Connected(to core.HostID) bool { return l.connections[to] != nil }
 
-func (l *Links) dialMissing() {
-	for _, peer := range l.env.Manifest().Neighbours(l.self) {
-		l.dialAfter(peer, 0)
-	}
-}
-
-// dialAfter tries once to connect to a neighbour that has no connection by then. Both ends dial.
-func (l *Links) dialAfter(peer core.HostID, wait time.Duration) {
-	if l.dialling[peer] {
-		return
-	}
-	l.dialling[peer] = true
-	l.env.After(wait, func() {
-		m := l.env.Manifest()
-		if l.Connected(peer) || !m.Linked(l.self, peer) {
-			l.dialling[peer] = false
-			return
-		}
-		addresses := m.Hosts[peer].Addresses()
-		address := addresses[l.dials[peer]%len(addresses)]
-		l.dials[peer]++
-		l.running.Go(func() {
-			c, err := l.dial(peer, address)
-			l.Post(func() { l.dialled(peer, c, err) })
-		})
-	})
-}
-
-func (l *Links) dialled(peer core.HostID, c *connection, err error) {
-	l.dialling[peer] = false
-	if err == nil {
-		l.adopt(c)
-	} else if l.failures[peer] == 4 {
-		l.log.Warn("cannot connect to a neighbour", "neighbour", l.name(peer), "error", err)
-	}
-	l.redial(peer)
-}
-
-func (l *Links) redial(peer core.HostID) {
-	if l.Connected(peer) {
-		return
-	}
-	wait := min(redialFirst<<min(l.failures[peer], 8), redialMost)
-	l.failures[peer]++
-	l.dialAfter(peer, wait/2+rand.N(wait/2))
-}
-
 // adopt makes a new connection the one in use. Both ends reach the same verdict on dials that crossed.
 func (l *Links) adopt(c *connection) {
 	old := l.connections[c.peer]
 	crossed := old != nil && old.peerNonce == c.peerNonce && old.dialledByLower && !c.dialledByLower &&
-		l.env.Now()-old.adopted < crossingWindow
+		c.began-old.adopted < crossingWindow
 	if crossed || !l.admits(l.env.Manifest(), c) {
 		c.close()
 		return
@@ -169,7 +123,10 @@ func (l *Links) adopt(c *connection) {
 	if old != nil {
 		l.drop(old, errReplaced)
 	}
-	c.adopted, l.dials[c.peer] = l.env.Now(), 0
+	c.adopted = l.env.Now()
+	if c.dialledByLower {
+		l.dialer(c.peer).cancel()
+	}
 	l.connections[c.peer] = c
 	l.offer(c)
 	l.running.Go(c.writeAll)
@@ -193,11 +150,11 @@ func (l *Links) drop(c *connection, cause error) {
 	delete(l.connections, c.peer)
 	level := slog.LevelDebug
 	if l.env.Now()-c.adopted > crossingWindow {
-		level, l.failures[c.peer] = slog.LevelInfo, 0
+		level, l.dialer(c.peer).failures = slog.LevelInfo, 0
 	}
 	l.log.Log(l.ctx, level, "link down", "neighbour", l.name(c.peer), "cause", cause)
 	l.env.LinkDown.Fire(c.peer)
-	l.redial(c.peer)
+	l.dialer(c.peer).retry()
 }
 
 func (l *Links) name(peer core.HostID) string { return l.env.Manifest().Hosts[peer].Name }
@@ -218,10 +175,12 @@ func (l *Links) manifestChanged() {
 
 func (l *Links) beat() {
 	for _, c := range l.connections {
-		if c.silence++; c.heard.Swap(false) || c.holding.Load() {
+		c.silence++
+		if c.heard.Swap(false) || c.holding.Load() {
 			c.silence = 0
 		}
-		if c.silence >= silentBeats {
+		// A peer's heartbeats wait for acknowledgements, which may be queueing behind all that this host has sent.
+		if c.silence >= silentBeats && c.silence >= silentBeats+int(silentTrips*roundTrip(c.socket)/heartbeatEvery) {
 			l.drop(c, errSilent)
 		} else if !c.wrote {
 			c.enqueue(kindHeartbeat, nil)

@@ -2,8 +2,10 @@ package link
 
 import (
 	"context"
+	"errors"
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -32,8 +34,22 @@ func Dial(ctx context.Context, address string) (net.Conn, error) {
 	return socket.Wrap(dialer.DialContext(ctx, "tcp", address))
 }
 
-// Listen accepts the sockets for links.
+// Listen accepts the sockets for links. The machine need not have the address yet.
 func Listen(address string) (net.Listener, error) {
-	config := net.ListenConfig{Control: limitBuffers, KeepAlive: -1}
+	config := net.ListenConfig{KeepAlive: -1, Control: func(network, address string, raw syscall.RawConn) error {
+		return errors.Join(limitBuffers(network, address, raw), socket.BindEarly(network, address, raw))
+	}}
 	return socket.WrapListener(config.Listen(context.Background(), "tcp", address))
+}
+
+// roundTrip returns the kernel's estimate for a socket from Dial or Listen, and 0 for any other.
+func roundTrip(conn net.Conn) (trip time.Duration) {
+	if plain, ok := conn.(*socket.Conn); ok {
+		plain.Control(func(fd uintptr) {
+			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				trip = time.Duration(info.Rtt) * time.Microsecond
+			}
+		})
+	}
+	return trip
 }

@@ -92,6 +92,15 @@ func (c *Conn) Write(p []byte) (written int, err error) {
 	return written, err
 }
 
+// Control calls f with the socket's descriptor, unless it is closed.
+func (c *Conn) Control(f func(fd uintptr)) { _ = c.raw.Control(f) }
+
+// BindEarly is a net.ListenConfig's Control. It lets a listener have an address that the machine will get later.
+func BindEarly(_, _ string, raw syscall.RawConn) error {
+	// A kernel without the option refuses only addresses that it lacks, and says so.
+	return raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_IP, syscall.IP_FREEBIND, 1) })
+}
+
 type listener struct{ net.Listener }
 
 // WrapListener takes the result of a Listen, and wraps every connection that it accepts.

@@ -111,6 +111,7 @@ func (m *Mesh) Start(name string) {
 		Build:     m.build,
 		Wall:      m.Wall,
 		Dial:      m.DialHost,
+		LookUp:    LookUp,
 		Listen: func(string) (net.Listener, error) {
 			listener, err := link.Listen("127.0.0.1:0")
 			if err == nil {
@@ -143,6 +144,9 @@ func (m *Mesh) DialHost(ctx context.Context, peer core.HostID, _ string) (net.Co
 	}
 	return link.Dial(ctx, address)
 }
+
+// LookUp is the host.Options.LookUp of every mesh. DialHost needs no address.
+func LookUp(context.Context, string) ([]string, error) { return []string{"127.0.0.1"}, nil }
 
 // Stop stops a running host.
 func (m *Mesh) Stop(name string) {

@@ -1,0 +1,68 @@
+package host
+
+import (
+	"bufio"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/daemon/loop"
+)
+
+func TestALogThatNobodyReadsHoldsUpNothingAndSaysWhatItDropped(t *testing.T) {
+	reader, writer := io.Pipe()
+	log := newLogWriter(writer)
+	for range 3 * maxLogLines {
+		_, _ = log.Write([]byte("link down\n"))
+	}
+	lines := bufio.NewScanner(reader)
+	kept := 0
+	for lines.Scan() && lines.Text() == "link down" {
+		kept++
+	}
+	if want := `"lines_dropped":` + strconv.Itoa(3*maxLogLines-kept); !strings.Contains(lines.Text(), want) {
+		t.Errorf("after %d lines came %q, want %s", kept, lines.Text(), want)
+	}
+	log.end()
+}
+
+func TestTheWatchdogIsFedOnlyWhileTheLoopRuns(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "n")
+	systemd, err := net.ListenPacket("unixgram", path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = systemd.Close() }()
+	t.Setenv("NOTIFY_SOCKET", path)
+	t.Setenv("WATCHDOG_USEC", "40000")
+	next := func(wait time.Duration) string {
+		_ = systemd.SetReadDeadline(time.Now().Add(wait))
+		state := make([]byte, 64)
+		n, _, err := systemd.ReadFrom(state)
+		if os.IsTimeout(err) {
+			return ""
+		}
+		return string(state[:n])
+	}
+	h := &incarnation{Options: Options{Log: slog.New(slog.DiscardHandler)}, loop: loop.New(time.Now)}
+	go h.notifySystemd(t.Context())
+	if got := next(100 * time.Millisecond); got != "" {
+		t.Fatalf("before the loop ran, systemd got %q", got)
+	}
+	go func() { _ = h.loop.Run(t.Context(), func() {}) }()
+	if first, second := next(time.Minute), next(time.Minute); first != "READY=1" || second != "WATCHDOG=1" {
+		t.Fatalf("systemd got %q and %q", first, second)
+	}
+	h.loop.Post(func() { <-t.Context().Done() })
+	for fed := 0; next(200*time.Millisecond) != ""; fed++ {
+		if fed > 50 {
+			t.Fatal("the watchdog is still fed while the loop hangs")
+		}
+	}
+}
