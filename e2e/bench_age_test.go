@@ -111,10 +111,10 @@ func age(b *testing.B, firstLayout, newest uint64) {
 	catchUp := time.Since(began).Seconds()
 
 	dir, proposer := string(folders[0]), body.Agents[body.Authorities[40].Proposers[0]].Name
-	hosttest.Eventually(b, "a saved round", func() bool {
-		_ = harness.Qmesh(b, "propose", "T", fmt.Sprint(time.Now().UnixNano()), "--as", proposer, "--dir", dir).Wait()
-		return regexp.MustCompile("saved|undecided").MatchString(harness.Qmesh(b, "rounds", "T", "--dir", dir).Want(0))
-	})
+	for _, folder := range folders {
+		hosttest.Eventually(b, "a host that can vote", func() bool { return harness.Qmesh(b, "status", "--ready", "--dir", string(folder)).Wait() == 0 })
+	}
+	harness.Qmesh(b, "propose", "T", "a motion", "--as", proposer, "--dir", dir).Await("saved")
 	export, path := harness.Qmesh(b, "export", "T", "--dir", dir).Want(0), filepath.Join(b.TempDir(), "tally.json")
 	must(b, os.WriteFile(path, []byte(export), 0o600))
 	trust := []string{"--network", chain.Latest().NetworkID().String()}

@@ -64,7 +64,7 @@ func (c *Chain) Extend(file []byte) (*Chain, error) {
 		return nil, &FileError{number, err}
 	}
 	c.recent.keep(c.latest, m)
-	return c.endingWith(m, append(slices.Clip(c.added), c.shelf.Compact(p.join()))), nil
+	return c.endingWith(m, append(slices.Clip(c.added), c.shelf.compact(p, m.Number))), nil
 }
 
 // admit checks a file that is to come next. Until its signatures hold, it costs about a hash of its bytes.

@@ -113,7 +113,14 @@ func (s Shelf) Compact(file []byte) []byte {
 	if err != nil || h.Number < 2 {
 		return file
 	}
-	return s.differ(p, h.Number, baseOf(h.Number))
+	return s.compact(p, h.Number)
+}
+
+func (s Shelf) compact(p parts, number uint64) []byte {
+	if len(p.head)+len(p.content)+len(p.tail) <= smallBytes {
+		return p.join()
+	}
+	return s.differ(p, number, baseOf(number))
 }
 
 // differ returns p as a difference from a base, or whole if that base cannot be read.

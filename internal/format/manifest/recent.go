@@ -9,7 +9,7 @@ import (
 
 // recentBytes bounds the old manifests that stay in memory, by the size of their files, beside
 // those that judge a present term. The least recently used one goes, and can be rebuilt.
-const recentBytes = 8 << 20
+const recentBytes = 5 << 20
 
 // recent holds rebuilt manifests for a chain and all that are made from it.
 type recent struct {
