@@ -64,3 +64,19 @@ func TestPlanHoldsAMeasuredMachineAndTheLinksAgainstTheFloods(t *testing.T) {
 	plan("1Mbit").Want(0, "5 links and 1 hosts were checked", "4 hosts without a --machine")
 	plan("2kbit").Want(1, "CANNOT CARRY", "link a - b has 2 kbit/s")
 }
+
+func TestAKeyWithAPassphraseSignsOnlyWithIt(t *testing.T) {
+	t.Parallel()
+	o := smallOffice(t)
+	o.write("typed", "correct horse\n")
+	o.write("saved on Windows", "\ufeffcorrect horse\r\n")
+	o.write("wrong", "battery staple\n")
+	operator := strings.TrimSpace(harness.Qmesh(t, "keygen", o.path("key"), "--passphrase-file", o.path("typed")).Want(0))
+	if file, _ := os.ReadFile(o.path("key")); !strings.HasPrefix(string(file), "-----BEGIN AGE") {
+		t.Fatalf("the key file holds %q", file)
+	}
+	o.manifest("draft", "1", "--operator", operator).Want(0)
+	o.manifest("sign", "1", "--key", o.path("key")).Want(2, "give --passphrase-file")
+	o.manifest("sign", "1", "--key", o.path("key"), "--passphrase-file", o.path("wrong")).Want(2, "the passphrase is wrong")
+	o.manifest("sign", "1", "--key", o.path("key"), "--passphrase-file", o.path("saved on Windows")).Want(0, "it can be installed")
+}

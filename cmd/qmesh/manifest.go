@@ -119,6 +119,7 @@ func newManifestSignCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	folder, all := folderFlag(command), allFlag(command)
+	source := passphraseFlag(command)
 	command.Flags().StringVar(&keyFile, "key", "", "the operator's key file")
 	cobra.CheckErr(command.MarkFlagRequired("key"))
 	command.RunE = func(command *cobra.Command, args []string) error {
@@ -130,7 +131,7 @@ func newManifestSignCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		secret, err := keys.LoadSecret(keyFile)
+		secret, err := source.load(keyFile)
 		if err != nil {
 			return err
 		}
