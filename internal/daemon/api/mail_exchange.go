@@ -174,7 +174,7 @@ func (e *exchange) handle(ctx context.Context, request *qmeshv1.ExchangeRequest)
 	case <-ctx.Done():
 		return errGone
 	}
-	e.loop.Do(func(n *node.Node) {
+	e.post(ctx, func(n *node.Node) {
 		<-e.requests
 		cursor, _ := readCursor(n.Env.Manifest(), e.agent, request.GetConfirm())
 		if err := n.Mailbox.Confirm(cursor); err != nil {

@@ -25,6 +25,9 @@ type Announcement struct {
 	VotesFrom time.Time
 	// Follows is the newest earlier incarnation that this one knew of, or zero.
 	Follows core.Incarnation
+	// Seal is the key under which messages are sealed for this incarnation. Its private half is never stored.
+	// It follows the AnnouncementBody, except in format version 1.
+	Seal keys.SealKey
 }
 
 // AnnouncementBody returns what an incarnation signs, with PurposeAnnouncement.
@@ -42,6 +45,9 @@ func ParseAnnouncement(s core.Statement) (Announcement, error) {
 		r.Fail("want an announcement, got a %s statement", s.Purpose)
 	}
 	a := Announcement{Statement: s, VotesFrom: time.UnixMilli(r.Int()), Follows: core.ReadIncarnation(r)}
+	if r.Left() > 0 {
+		r.Fill(a.Seal[:])
+	}
 	return a, r.Finish()
 }
 

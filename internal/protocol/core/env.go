@@ -72,6 +72,8 @@ type Env struct {
 	LinkDrained Event[HostID]
 	// HostRestarted fires when another host's newest known incarnation changes.
 	HostRestarted Event[HostID]
+	// HostAnnounced fires for the announcement of a host that Presence has been asked about.
+	HostAnnounced Event[HostID]
 }
 
 // Manifest returns the newest manifest.

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
@@ -72,6 +73,9 @@ type Standing interface {
 	Carriage(host HostID) Carriage
 }
 
+// ErrUnannounced means that a host's newest announcement has yet to come. HostAnnounced fires when it does.
+var ErrUnannounced = errors.New("the host's announcement has not come")
+
 // Presence knows each host's newest incarnation.
 type Presence interface {
 	// Observe takes note of a statement whose signature the caller has checked. It
@@ -91,4 +95,7 @@ type Presence interface {
 	MayVote(slotStart time.Time) bool
 	// Newest returns a host's newest known incarnation.
 	Newest(host HostID) (Incarnation, bool)
+	// Shared returns a secret that only this incarnation and the host's newest can work out. Neither stores
+	// what it takes, so a stolen disk opens nothing that was sealed with it. It costs about as much as a Verify.
+	Shared(host HostID) (keys.Hash, error)
 }

@@ -21,8 +21,9 @@ type Presence struct {
 	hosts     map[core.HostID]*entry // The manifest bounds it.
 	twins     []*Twin
 	votesFrom time.Time
-	leaving   bool // This incarnation is about to restart or halt.
-	doubting  bool // A neighbour's clock was far behind this one's start.
+	ephemeral keys.Signer // Holds the private half of this incarnation's Seal.
+	leaving   bool        // This incarnation is about to restart or halt.
+	doubting  bool        // A neighbour's clock was far behind this one's start.
 	exchange  exchange
 }
 
@@ -135,6 +136,9 @@ func (p *Presence) learn(a *incarnation.Announcement, encoded []byte, afford fun
 	}
 	p.awaitAnnouncement(a.Host, e)
 	p.exchange.spread(a.Host, itemAnnouncement)
+	if e.checked {
+		p.env.HostAnnounced.Fire(a.Host)
+	}
 	return true
 }
 
@@ -146,6 +150,15 @@ func (p *Presence) Newest(host core.HostID) (core.Incarnation, bool) {
 	e := p.entry(host)
 	p.checkAnnouncement(host, e)
 	return e.newest, e.newest != core.Incarnation{}
+}
+
+// Shared implements core.Presence.
+func (p *Presence) Shared(host core.HostID) (keys.Hash, error) {
+	a, held := p.Announcement(host)
+	if !held || a.Incarnation != p.entry(host).newest {
+		return keys.Hash{}, core.ErrUnannounced
+	}
+	return p.ephemeral.Shared(a.Seal)
 }
 
 // Announcement returns the newest announcement held of a host of the manifest, once checked.

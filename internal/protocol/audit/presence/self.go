@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/incarnation"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
@@ -39,7 +41,13 @@ func (p *Presence) begin() {
 	env.Incarnation = core.Incarnation{Number: max(last.Incarnation.Number+1, uint64(max(0, now.UnixMilli()))), Nonce: env.Rand.Uint64()}
 	p.votesFrom = votesFrom
 
-	own := env.Sign(incarnation.PurposeAnnouncement, incarnation.AnnouncementBody(votesFrom, last.Incarnation))
+	var seed wire.Writer
+	for len(seed) < len(keys.Seed{}) {
+		seed.Fixed64(env.Rand.Uint64())
+	}
+	p.ephemeral = env.Manifest().Suite.NewSigner(keys.Seed(seed))
+	seal := p.ephemeral.SealKey()
+	own := env.Sign(incarnation.PurposeAnnouncement, append(incarnation.AnnouncementBody(votesFrom, last.Incarnation), seal[:]...))
 	e := p.entry(env.Self)
 	e.announcement, e.announced, e.checked, e.newest = own.Encode(), env.Incarnation, true, env.Incarnation
 	p.noteStart(e.announcement)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
@@ -25,7 +24,6 @@ type Channel struct {
 
 	// The other host as the keys know it. Both keys are nil until it is known, and if its own is unusable.
 	incarnation      core.Incarnation
-	sealKey          keys.SealKey
 	sealing, opening cipher.AEAD
 
 	epoch  uint64
@@ -72,15 +70,20 @@ func (c *Channel) open() bool {
 	if !known || !env.Manifest().Active(c.Host) || env.Standing.Quarantined(c.Host) {
 		return false
 	}
-	if sealKey := env.Manifest().Hosts[c.Host].Seal; incarnation != c.incarnation || sealKey != c.sealKey {
-		c.incarnation, c.sealKey = incarnation, sealKey
-		if err := c.deriveKeys(); err != nil {
-			c.sealing, c.opening = nil, nil
-			env.Log.Warn("no messages can be sealed for a host", "host", env.Manifest().Hosts[c.Host].Name, "error", err)
-		}
-		c.begin(0)
+	if incarnation == c.incarnation {
+		return c.sealing != nil
 	}
-	return c.sealing != nil
+	err := c.deriveKeys(incarnation)
+	if errors.Is(err, core.ErrUnannounced) {
+		return false
+	}
+	if err != nil {
+		c.sealing, c.opening = nil, nil
+		env.Log.Warn("no messages can be sealed for a host", "host", env.Manifest().Hosts[c.Host].Name, "error", err)
+	}
+	c.incarnation = incarnation
+	c.begin(0)
+	return err == nil
 }
 
 // begin starts the stream afresh in both directions.
@@ -114,13 +117,13 @@ func (c *Channel) follow(p *packet) bool {
 	return p.epoch == c.epoch && !c.in.failed
 }
 
-func (c *Channel) deriveKeys() error {
+func (c *Channel) deriveKeys(theirs core.Incarnation) error {
 	env := c.set.env
-	secret, err := env.Signer.Shared(c.sealKey)
+	secret, err := env.Presence.Shared(c.Host)
 	if err != nil {
 		return err
 	}
-	network, us, them := env.Manifest().NetworkID(), identity{env.Self, env.Incarnation}, identity{c.Host, c.incarnation}
+	network, us, them := env.Manifest().NetworkID(), identity{env.Self, env.Incarnation}, identity{c.Host, theirs}
 	var sealErr, openErr error
 	c.sealing, sealErr = deriveKey(secret, network, us, them)
 	c.opening, openErr = deriveKey(secret, network, them, us)

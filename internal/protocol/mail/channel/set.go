@@ -70,7 +70,7 @@ func NewSet(env *core.Env, newEnd func(*Channel) End) *Set {
 	s.alarm = core.NewAlarm(env, s.checkTimeouts)
 	env.Ports[core.PortMail] = s.receive
 	env.Idle.Watch(s.flush)
-	env.HostRestarted.Watch(func(host core.HostID) {
+	env.HostAnnounced.Watch(func(host core.HostID) {
 		if c := s.channels[host]; c != nil {
 			c.Wake()
 		}

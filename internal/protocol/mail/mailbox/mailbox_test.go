@@ -91,6 +91,20 @@ func TestPacketsAreSealedAndGoodOnlyOnce(t *testing.T) {
 	}
 }
 
+// A thief has both hosts' long-term keys, and can make any statement with them but the ephemeral keys.
+func TestStolenHostKeysDoNotGiveTheChannelsSecret(t *testing.T) {
+	w := newWorld(t, "a-b", 1)
+	a, b := w.Host("a"), w.Host("b")
+	secret, err := a.Node.Presence.Shared(b.ID)
+	longTerm, _ := a.Node.Env.Signer.Shared(b.Node.Env.Signer.SealKey())
+	restart(a, nil)
+	w.Run(time.Second)
+	next, _ := a.Node.Presence.Shared(b.ID)
+	if err != nil || secret == longTerm || secret == next {
+		t.Errorf("the secret is %x, and %x after a restart; the hosts' keys give %x; error %v", secret, next, longTerm, err)
+	}
+}
+
 func TestLosingEitherDiskLosesAndRepeatsNothing(t *testing.T) {
 	for _, lost := range [][]string{{"a"}, {"c"}, {"a", "c"}} {
 		for _, empty := range []bool{false, true} {
