@@ -13,6 +13,10 @@ import (
 // A new epoch makes both hosts send all their unfinished messages again, so neither can order many.
 const epochBurst, epochInterval = 3, time.Second
 
+// maxTransit is the most of a packet's lateness that is put down to its way. More may mean that its
+// sender's clock stood still, as it does in a suspended machine, and its messages must not expire for that.
+const maxTransit = time.Second
+
 // Channel is the stream of records to and from one host.
 type Channel struct {
 	// Host is the other end.
@@ -48,10 +52,13 @@ func (c *Channel) Hurry() {
 	}
 }
 
-// Local converts a reading of the other host's Loop.Now to ours. The result is late by the time that
-// the last packet took on its way, and depends on no wall clock.
+// Local converts a reading of the other host's Loop.Now to ours, and depends on no wall clock. The result is late
+// only by the time that the last packet took on its way beyond maxTransit, or before any of ours has been echoed.
 func (c *Channel) Local(theirs time.Duration) time.Duration {
-	return theirs + c.in.skew
+	if !c.in.echoed {
+		return theirs + c.in.skew
+	}
+	return theirs + min(max(c.in.leastSkew, c.in.skew-maxTransit), c.in.skew)
 }
 
 // Life returns the number of the incarnation at the other end.

@@ -27,6 +27,9 @@ type receiver struct {
 	echoWay way
 	// skew is our clock less the other host's, as of the packet echo, plus its time on the way.
 	skew time.Duration
+	// leastSkew is a bound on the same without the time on the way, once a packet of ours has been echoed.
+	leastSkew time.Duration
+	echoed    bool
 	// came is how that packet arrived, and back its path in reverse, or nil if that is no way to follow.
 	came core.Packet
 	back core.Path
@@ -46,6 +49,7 @@ func (c *Channel) receive(arrival core.Packet) {
 	if newest {
 		in.newest, in.newestSent = p.serial, p.sent
 		c.acknowledged(&p, arrival, now)
+		in.noteEcho(&p)
 	}
 	if p.echoWay == byThisPath && !arrival.Flooded {
 		c.answered(p.echoSerial, arrival.Path.Reversed(), now)
@@ -164,4 +168,11 @@ func (r *receiver) aheadBits() (bits uint64) {
 		bits |= 1 << (number - r.next - 1)
 	}
 	return bits
+}
+
+// noteEcho uses the fact that a packet was sent no earlier than its echo time, by our clock.
+func (r *receiver) noteEcho(p *packet) {
+	if bound := p.echoTime - p.sent; p.echoTime > 0 && (!r.echoed || bound > r.leastSkew) {
+		r.leastSkew, r.echoed = bound, true
+	}
 }

@@ -18,7 +18,7 @@ import (
 const MaxRecord = 1<<20 + 64<<10
 
 // MaxAckDelay is the longest that an End may take to answer OwesAck, while its host has time to spare.
-const MaxAckDelay = 150 * time.Millisecond
+const MaxAckDelay = 250 * time.Millisecond
 
 // ownDelay is how late a timeout must be noticed to show that this host was itself held up. The answer
 // may then be waiting in a socket, and a new path would only add to the load, so it gets more time once.

@@ -46,6 +46,12 @@ func (c *clock) soon(items int) {
 	c.alarm.By(c.due)
 }
 
+// notBefore asks for a run once the clock has rested and a time has come.
+func (c *clock) notBefore(at time.Duration) {
+	c.ready, c.due = max(c.ready, at), max(c.due, at)
+	c.soon(0)
+}
+
 // now has a run that is wanted happen after this batch of events, rested or not.
 func (c *clock) now() { c.ready = 0 }
 

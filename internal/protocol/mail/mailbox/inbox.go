@@ -99,8 +99,8 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r run) bool {
 	}
 	m.confirm(s, h.known)
 	s.keepUntil = max(s.keepUntil, m.age(r.deadline)+retention(h.brief))
-	s.statusDue(p) // Even for a repeat: its sender evidently does not know.
 	if r.last() <= s.have {
+		s.statusDue(p) // Its sender evidently does not know.
 		return true
 	}
 	s.setListed(true)

@@ -11,6 +11,7 @@
 package mailbox
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -20,6 +21,8 @@ import (
 const (
 	// longestTell is how long a busy host gathers deliveries for one write to an agent.
 	longestTell = 40 * time.Millisecond
+	// confirmTime is how long an acknowledgement waits at least, to share a packet with the agent's confirm.
+	confirmTime = 100 * time.Millisecond
 	// expiryStep spaces the searches for expired runs, each of which visits all that are held.
 	expiryStep = 100 * time.Millisecond
 	// retryPause is the wait before trying again a disk that failed or an agent that was not reading.
@@ -61,7 +64,7 @@ func New(env *core.Env, restarted bool) *Mailbox {
 		out:    outbox{lanes: map[pair]*outLane{}, streams: map[Stream]*outStream{}, senders: map[AgentID]*sender{}},
 		in:     inbox{lanes: map[pair]*inLane{}, streams: map[Stream]*inStream{}, boxes: map[AgentID]*box{}},
 	}
-	m.answers = newClock(env, channel.MaxAckDelay, m.answer)
+	m.answers = newClock(env, channel.MaxAckDelay-confirmTime, m.answer)
 	m.tells = newClock(env, longestTell, m.tell)
 	// After the clocks, so that what they wake is sent in the same batch of events.
 	m.channels = channel.NewSet(env, func(c *channel.Channel) channel.End { return newPeer(m, c) })
@@ -129,11 +132,18 @@ func (m *Mailbox) followManifest() {
 
 // answer sends the statuses and acknowledgements that are owed.
 func (m *Mailbox) answer() {
-	for _, p := range m.duePeers {
-		p.due = false
+	owedBy := m.env.Now() - confirmTime
+	m.duePeers = slices.DeleteFunc(m.duePeers, func(p *peer) bool {
+		if p.dueSince > owedBy && !p.hurried {
+			return false
+		}
+		p.due, p.hurried = false, false
 		p.channel.Wake()
+		return true
+	})
+	if len(m.duePeers) > 0 {
+		m.answers.notBefore(m.duePeers[0].dueSince + confirmTime)
 	}
-	m.duePeers = m.duePeers[:0]
 	m.unblock()
 }
 
@@ -147,6 +157,7 @@ func (m *Mailbox) hurry(c *clock) {
 // hurryAnswer is for a stream whose status is about to be due.
 func (m *Mailbox) hurryAnswer(s *inStream) {
 	if p := m.peerOf(s.From); p != nil {
+		p.hurried = true
 		m.hurry(m.answers)
 		p.channel.Hurry()
 	}

@@ -183,6 +183,17 @@ func TestExpiryLeavesAGapAndLaterMessagesFlowOn(t *testing.T) {
 	}
 }
 
+func TestMessageThatARelayHoldsPastItsExpiryIsNotDelivered(t *testing.T) {
+	w := newWorld(t, "a-b b-c", 1)
+	a, c := w.agent("a"), w.agent("c")
+	w.await(time.Second, mailbox.Consumed, a.send(c, 10, long))
+	w.Link(w.Host("b").ID, c.host.ID).Delay = 900 * time.Millisecond
+	held := a.send(c, 10, 500*time.Millisecond)
+	if w.Run(5 * time.Second); held.delivered != 0 || !held.inGap {
+		t.Errorf("delivered at %v, in a gap %v", held.delivered, held.inGap)
+	}
+}
+
 func TestWrongClocksExpireNothing(t *testing.T) {
 	w := newWorld(t, "a-b b-c", 1)
 	a, c := w.agent("a"), w.agent("c")

@@ -23,8 +23,10 @@ var errStrangers = errors.New("it sends for too many pairs of agents that the ma
 type peer struct {
 	m       *Mailbox
 	channel *channel.Channel
-	due     bool // in Mailbox.duePeers
-	early   wire.Writer
+	// due says that it is in Mailbox.duePeers, and hurried that it need not wait there for a confirm.
+	due, hurried bool
+	dueSince     time.Duration
+	early        wire.Writer
 
 	// As the sender's host.
 	lanes []*outLane
@@ -80,7 +82,7 @@ func (p *peer) Pending() bool {
 // OwesAck implements channel.End.
 func (p *peer) OwesAck() {
 	if !p.due {
-		p.due = true
+		p.due, p.dueSince = true, p.m.env.Now()
 		p.m.duePeers = append(p.m.duePeers, p)
 		p.m.answers.soon(0)
 	}
