@@ -1,5 +1,5 @@
 /*
- * One slot of one authority with four voters, as internal/protocol/vote/round runs it: the opener's
+ * One slot of one authority with four voters, as internal/protocol/vote/agreement runs it: the opener's
  * view, the view change, and recovery after a restart. docs/testing.md says what it leaves out.
  *
  * The fourth voter is Byzantine and signs everything, so it needs no state, and two
@@ -56,7 +56,7 @@ byte endorsed[VIEWS * VALUES];
 byte committed[VALUES];
 byte entered[VIEWS]; /* Those who sent a view change or an answer. */
 /* The lowest rank that a quorum's view changes can show, and the single view changes that are lower still. */
-byte census[VIEWS];
+byte lowest[VIEWS];
 byte changed[VIEWS * HONEST];
 
 byte restarts;
@@ -79,16 +79,16 @@ hidden byte i;
 #define VOTING (v == 0 || v == decisive || v == contested)
 
 #define WANTS_ENTRY (v < contested && !(entered[v] & 1 << me))
-#define WANTS_CHANGE (VOTING && !ME.recovering && LOWER(ME.rank + 1, CHANGED(me)) && LOWER(ME.rank + 1, census[v]))
+#define WANTS_CHANGE (VOTING && !ME.recovering && LOWER(ME.rank + 1, CHANGED(me)) && LOWER(ME.rank + 1, lowest[v]))
 #define WANTS_FIRST(h) (h != me && voter[h].recoversIn == v + 1 && !(voter[h].firstAnswers & 1 << me))
 #define WANTS_SECOND(h) (h != me && voter[h].recoversIn == v && LOWER(ME.rank + 1, voter[h].secondAnswer[me]))
 #define WANTS_ANSWER(h) (WANTS_FIRST(h) || WANTS_SECOND(h))
 #define MAY_POLL (OPEN && v > 0 && (v == 1 || QUORUM(entered[v - 1])) && \
 	(WANTS_ENTRY || WANTS_CHANGE || WANTS_ANSWER(0) || WANTS_ANSWER(1) || WANTS_ANSWER(2)))
 
-/* A closer must propose a lock as high as its census shows. Only if that shows none may it propose failure. */
-#define BACKED(w, x) (w < v && census[v] <= w + 2 && LOCK(w, x))
-#define PROPOSABLE(x) (census[v] != 0 && (x == FAILURE && census[v] == 1 || BACKED(0, x) || BACKED(1, x) || BACKED(2, x)))
+/* A closer must propose a lock as high as its view changes show. Only if that shows none may it propose failure. */
+#define BACKED(w, x) (w < v && lowest[v] <= w + 2 && LOCK(w, x))
+#define PROPOSABLE(x) (lowest[v] != 0 && (x == FAILURE && lowest[v] == 1 || BACKED(0, x) || BACKED(1, x) || BACKED(2, x)))
 /* The two tallies are alike, so the first to be endorsed is called 1. */
 #define SIGNED_TALLY(x) (x == 1 || x == 2 && ENDORSED(0, 1) != 0)
 #define MAY_ENDORSE(x) (OPEN && VOTING && !ME.recovering && !(ME.hasEndorsed && ME.view == v) && !LOCK(v, x) && \
@@ -121,13 +121,13 @@ inline sendViewChange() {
 	CHANGED(me) = ME.rank + 1;
 	for (i : 0 .. HONEST - 1) {
 		if
-		:: CHANGED(i) != 0 && QUORUM(1 << i | 1 << me) && LOWER(MAX(CHANGED(i), CHANGED(me)), census[v]) ->
-			census[v] = MAX(CHANGED(i), CHANGED(me))
+		:: CHANGED(i) != 0 && QUORUM(1 << i | 1 << me) && LOWER(MAX(CHANGED(i), CHANGED(me)), lowest[v]) ->
+			lowest[v] = MAX(CHANGED(i), CHANGED(me))
 		:: else
 		fi
 	}
 	for (i : 0 .. HONEST - 1) {
-		CHANGED(i) = (LOWER(CHANGED(i), census[v]) -> CHANGED(i) : 0)
+		CHANGED(i) = (LOWER(CHANGED(i), lowest[v]) -> CHANGED(i) : 0)
 	}
 }
 

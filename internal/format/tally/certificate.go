@@ -92,10 +92,13 @@ func (a Agreement) quorumClaim(name string, c Certificate, digest keys.Hash) (ke
 	return a.Claim(c, digest), nil
 }
 
+// ErrFalseSum is the verdict on a claim that is not true.
+var ErrFalseSum = invalid("a sum of signatures is not that of the voters that it names")
+
 // check finishes a verification: it takes the results of a Claims method, and does the pairings.
 func check(chain *manifest.Chain, claims []keys.Claim, err error) error {
 	if err == nil && !chain.Latest().Suite.Check(claims...) {
-		return invalid("a sum of signatures is not that of the voters that it names")
+		return ErrFalseSum
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
@@ -91,6 +92,9 @@ func (h *Handover) Verify(chain *manifest.Chain) error {
 	}
 	if h.Successor != NextTerm(chain, h.Slot.Authority, h.Slot.Term) {
 		return invalid("term %d does not follow term %d", h.Successor, h.Slot.Term)
+	}
+	if successor, err := chain.Term(h.Slot.Authority, h.Successor); h.FirstRelease && (err != nil || !successor.FirstLayout) {
+		return cmp.Or(err, invalid("the first release cannot have begun term %d", h.Successor))
 	}
 	digest := a.StopDigest(h.Successor)
 	if h.Only != nil {

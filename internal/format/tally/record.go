@@ -195,16 +195,9 @@ func (r *Record) Verify(chain *manifest.Chain) error { return VerifyRecords(chai
 
 // VerifyRecords gives Verify's verdict on each record, faster if they are all true.
 func VerifyRecords(chain *manifest.Chain, records []*Record) []error {
-	return VerifyKnownRecords(chain, records, make([]bool, len(records)))
-}
-
-// VerifyKnownRecords is VerifyRecords, and takes the caller's word for which records have passed VerifySigned.
-func VerifyKnownRecords(chain *manifest.Chain, records []*Record, signed []bool) []error {
 	verdicts, claims := make([]error, len(records)), make([][]keys.Claim, len(records))
 	for i, r := range records {
-		if !signed[i] {
-			verdicts[i] = r.VerifySigned(chain)
-		}
+		verdicts[i] = r.VerifySigned(chain)
 		if verdicts[i] == nil {
 			claims[i], verdicts[i] = r.prepare(chain, r.Claims)
 		}

@@ -2,7 +2,6 @@ package tally
 
 import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
-	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
 
@@ -78,14 +77,14 @@ func (c *ViewChange) Members() (members wire.Bits) {
 // Highest returns the highest rank that anyone in the view-change certificate holds.
 func (c *ViewChange) Highest() uint64 { return c.Groups[len(c.Groups)-1].Rank }
 
-// Verify checks that a quorum signed the view-change certificate.
-func (c *ViewChange) Verify(chain *manifest.Chain, a Agreement) error {
+// Claims returns the sums that must be right, if the certificate names a quorum.
+func (c *ViewChange) Claims(a Agreement) ([]keys.Claim, error) {
 	if !a.IsQuorum(c.Members()) {
-		return invalid("view %d has no quorum", c.View)
+		return nil, invalid("view %d has no quorum", c.View)
 	}
 	claims := make([]keys.Claim, len(c.Groups))
 	for i, g := range c.Groups {
 		claims[i] = a.Claim(g.Certificate, a.ViewChangeDigest(c.View, c.Asked, g.Rank))
 	}
-	return check(chain, claims, nil)
+	return claims, nil
 }

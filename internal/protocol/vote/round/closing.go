@@ -94,13 +94,12 @@ func (sl *slot) verifyCall(req request, c *Call) {
 }
 
 // unverified returns the checks that a call needs, and how many sums they hold. It leaves out what this host has checked before.
-func (sl *slot) unverified(c *Call) (checks []func(*manifest.Chain) error, sums int) {
+func (sl *slot) unverified(c *Call) (checks []claimer, sums int) {
 	if last := sl.closing.last; last != nil && last.Kind == CallEndorse && last.stage() == c.stage() && last.Value.Hash() == c.Value.Hash() {
 		return nil, 0
 	}
-	electorate := sl.Agreement
 	add := func(certificate *tally.ViewChange) {
-		checks = append(checks, func(chain *manifest.Chain) error { return certificate.Verify(chain, electorate) })
+		checks = append(checks, viewChangeClaims(sl.Agreement, certificate))
 		sums += len(certificate.Groups)
 	}
 	recovers := c.Answers != nil && sl.recovering()
@@ -115,9 +114,13 @@ func (sl *slot) unverified(c *Call) (checks []func(*manifest.Chain) error, sums 
 		add(c.Answers)
 	}
 	if lock := c.Lock(); lock != nil && !sl.knowsLock(c) {
-		checks, sums = append(checks, lock.Verify), sums+1
+		checks, sums = append(checks, sl.lockClaims(lock)), sums+1
 	}
 	return checks, sums
+}
+
+func (sl *slot) lockClaims(lock *tally.Lock) claimer {
+	return valueClaims(&lock.Value, sl.knows(&lock.Value), lock.Claims)
 }
 
 // knowsLock reports whether this host has verified a lock that is as good as the call's.
@@ -131,7 +134,7 @@ func (sl *slot) withCheckedLock(then func()) {
 		return
 	}
 	sl.busy++
-	sl.auth.check(core.Background, own.Verify, func(err error) {
+	sl.auth.checkFor(sl.env.Self, []claimer{sl.lockClaims(own)}, 0, func(err error) {
 		sl.jobDone()
 		if sl.gone || errors.Is(err, manifest.ErrCannotJudge) {
 			return

@@ -20,6 +20,8 @@ type termPromises struct {
 	signed uint64
 	// atStart is the newest term when this host had caught up, or 0 before that.
 	atStart uint64
+	// knownAtStart is the newest term whose start was on this host's disk.
+	knownAtStart uint64
 }
 
 func (a *authority) loadPromises() {
@@ -32,6 +34,7 @@ func (a *authority) loadPromises() {
 		return slots
 	}
 	a.promises = termPromises{stops: load(stopTable), starts: load(startTable)}
+	a.promises.knownAtStart = max(a.terms.first(), a.terms.starts.Last().Term)
 	a.promises.signed, _ = a.getNumber(markTable, numberKey(a.id, markSigned))
 }
 
@@ -67,7 +70,12 @@ func (a *authority) mayCede(slot tally.Slot) bool {
 
 // begunAt reports whether this host may help its term to save a tally in a slot.
 func (a *authority) begunAt(slot tally.Slot) bool {
-	return a.terms.from(slot.Number) == slot.Term && slot.Number >= a.promises.starts[slot.Term]
+	return a.terms.from(slot.Number) == slot.Term && slot.Number >= a.promises.starts[slot.Term] && !a.doubts(slot)
+}
+
+// doubts reports whether an earlier incarnation may have signed a later start for a slot's term.
+func (a *authority) doubts(slot tally.Slot) bool {
+	return slot.Term > a.promises.knownAtStart && slot.Term <= a.promises.atStart && slot.Number < a.horizon(a.env.Wall().Add(-a.env.Now()))
 }
 
 // moveSlots gives open slots to the new terms that will close them.
@@ -88,8 +96,10 @@ func (a *authority) moveSlots() {
 	}
 }
 
-// horizon is the last slot at which a term may stop or start. A later one comes of a wrong clock, and would keep the new term waiting.
-func (a *authority) horizon() uint64 { return a.spec().SlotAt(a.env.Wall().Add(2*maxPace)) + 2 }
+// horizon is the last slot at which a term may stop or start, as of some time. A later one comes of a wrong clock, and would keep the new term waiting.
+func (a *authority) horizon(now time.Time) uint64 {
+	return a.spec().SlotAt(now.Add(min(max(a.spec().Deadline, minPace), maxPace))) + 1
+}
 
 // askedToHandOver returns this host's seat in the term that a stop or a start is for, if it should answer the caller.
 func (a *authority) askedToHandOver(req request, c *Call) (seat, bool) {
@@ -108,7 +118,7 @@ func (a *authority) askedToHandOver(req request, c *Call) (seat, bool) {
 func (a *authority) onStop(req request, c *Call) {
 	old, ok := a.askedToHandOver(req, c)
 	number, term, successor := c.Slot.Number, c.Slot.Term, a.terms.next(c.Slot.Term)
-	if !ok || successor == 0 || number > a.horizon() || a.terms.from(number) != term || a.terms.starts.Last().Term > term {
+	if !ok || successor == 0 || number > a.horizon(a.env.Wall()) || a.terms.from(number) != term || a.terms.starts.Last().Term > term {
 		return
 	}
 	if stop, stopped := a.promises.stops[term]; !stopped || stop > number {
@@ -136,7 +146,8 @@ func (a *authority) onStart(req request, c *Call) {
 		return
 	}
 	if _, begun := a.terms.starts.Start(c.Slot.Term); !begun {
-		if c.Slot.Number < a.promises.starts[c.Slot.Term] || c.Slot.Number > a.horizon() {
+		past := own.End().Before(a.env.Wall().Add(-2 * pace(own.Agreement)))
+		if past || c.Slot.Number < a.promises.starts[c.Slot.Term] || c.Slot.Number > a.horizon(a.env.Wall()) {
 			return
 		}
 		a.promises.starts[c.Slot.Term] = c.Slot.Number

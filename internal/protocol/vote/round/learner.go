@@ -1,12 +1,10 @@
 package round
 
 import (
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
-	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
@@ -24,21 +22,10 @@ const (
 // round costs a voter, and no tally waits for them. So they give way, briefly, to this host's
 // other rounds that are not saved yet. They are then done in one batch, which is cheaper too.
 type learner struct {
-	offers   []offer
-	waiting  map[core.HostID]int
-	checking bool
+	// waiting counts the records that each host has sent, and that are not checked yet.
+	waiting map[core.HostID]int
 	// hold is set while offers wait.
 	hold core.Timer
-}
-
-type offer struct {
-	to     *authority
-	id     keys.Hash
-	record *tally.Record
-	// signed says that the opener's signatures in the record were checked during the round.
-	signed bool
-	from   core.HostID
-	done   func()
 }
 
 // opensFor returns how many of this host's authorities another host may open for, and at least 1.
@@ -68,9 +55,15 @@ func (a *authority) offerFrom(from core.HostID, record *tally.Record, done func(
 	if sl != nil {
 		sl.offered++
 	}
-	l.offers = append(l.offers, offer{a, id, record, sl != nil && sl.knows(&record.Value), from, func() {
+	claims := valueClaims(&record.Value, sl != nil && sl.knows(&record.Value), record.Claims)
+	a.checker.waiting = append(a.checker.waiting, check{from, []claimer{claims}, func(err error) {
+		delete(a.offers, id)
+		l.waiting[from]--
 		if sl != nil {
 			sl.offered--
+		}
+		if err == nil && a.terms.admits(record) == nil {
+			a.decide(record)
 		}
 		done()
 	}})
@@ -88,13 +81,6 @@ func (a *authority) offerFrom(from core.HostID, record *tally.Record, done func(
 	}
 }
 
-func (l *learner) release() {
-	if l.hold != nil {
-		l.hold.Stop()
-		l.hold = nil
-	}
-}
-
 // roundsInFlight reports whether this host has heard nothing of the end of a round that opened at about the given time.
 func (s *Service) roundsInFlight(opened, about time.Duration) bool {
 	for _, a := range s.authorities {
@@ -107,36 +93,11 @@ func (s *Service) roundsInFlight(opened, about time.Duration) bool {
 	return false
 }
 
+// learn ends any wait, and checks all that has come.
 func (s *Service) learn() {
-	l := &s.learner
-	if l.release(); l.checking || len(l.offers) == 0 {
-		return
+	if l := &s.learner; l.hold != nil {
+		l.hold.Stop()
+		l.hold = nil
 	}
-	offers, chain := l.offers, s.env.Chain
-	l.offers, l.checking = nil, true
-	records, signed := make([]*tally.Record, len(offers)), make([]bool, len(offers))
-	for i, o := range offers {
-		records[i], signed[i] = o.record, o.signed
-	}
-	var verdicts []error
-	s.env.Work(core.Background, func() { verdicts = tally.VerifyKnownRecords(chain, records, signed) }, func() {
-		for i, o := range offers {
-			s.conclude(o, verdicts[i])
-		}
-		if l.checking = false; l.hold == nil {
-			s.learn()
-		}
-	})
-}
-
-func (s *Service) conclude(o offer, verdict error) {
-	delete(o.to.offers, o.id)
-	s.learner.waiting[o.from]--
-	if verdict != nil && !errors.Is(verdict, manifest.ErrCannotJudge) {
-		s.spend(o.from, falsehoodCost)
-	}
-	if verdict == nil && o.to.terms.admits(o.record) == nil {
-		o.to.decide(o.record)
-	}
-	o.done()
+	s.runChecks()
 }

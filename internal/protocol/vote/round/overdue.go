@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
@@ -13,6 +14,8 @@ const (
 	// closingShare is how many slots are closed at once among all of a host's authorities. Each has from minClosing to maxClosing of them.
 	closingShare           = 48
 	minClosing, maxClosing = 2, 16
+	// longestYield is how long an overdue slot waits for other rounds. It leaves time to close within 5 s, even past a dead closer.
+	longestYield = 3 * time.Second
 	// overloadStep halves the turns that a host takes up. The present slot comes first, and closing one costs more than its round did.
 	overloadStep = 100 * time.Millisecond
 )
@@ -38,16 +41,36 @@ func (a *authority) chase() {
 	// Those that were tried longest ago go first, so that one which cannot be closed holds up no other.
 	slices.SortStableFunc(overdue, func(a, b *slot) int { return cmp.Compare(a.closing.attendance.until, b.closing.attendance.until) })
 	for _, sl := range overdue[:min(len(overdue), a.room())] {
-		if turn := turnAt(sl.Agreement, now); a.hasTimeFor(turn) {
+		if turn := turnAt(sl.Agreement, now); sl.hasTimeFor(turn) {
 			sl.findCloser(turn)
 		}
 	}
 }
 
-// hasTimeFor picks the turns that an overloaded host takes up. All hosts draw the same lot, or the many that send notices would fill every turn.
-func (a *authority) hasTimeFor(turn uint64) bool {
-	lot := rand.New(rand.NewPCG(turn, uint64(a.id))).Float64()
-	return lot*float64(a.env.Overload()+overloadStep) < float64(overloadStep)
+// hasTimeFor puts the present slot first. A slot that has only just become overdue waits for the rounds in flight, and
+// an overloaded host takes up few turns. All hosts draw the same lot for those, or the many that send notices would fill every turn.
+func (sl *slot) hasTimeFor(turn uint64) bool {
+	if sl.env.Now()-sl.closing.leftAt < min(pace(sl.Agreement)*3/2, longestYield) && sl.auth.votingNow(sl.Agreement) {
+		return false
+	}
+	lot := rand.New(rand.NewPCG(turn, uint64(sl.Slot.Authority))).Float64()
+	return lot*float64(sl.env.Overload()+overloadStep) < float64(overloadStep)
+}
+
+// votingNow reports whether this host is in the middle of any round, or is likely to hear of one at any moment.
+func (a *authority) votingNow(of tally.Agreement) bool {
+	present := a.currentSlot()
+	if a.env.Wall().Sub(of.SlotStart(present)) < min(turnLength(of), of.Period/turnsPerPace) && !a.decided(present) {
+		return true
+	}
+	for _, other := range a.authorities {
+		for _, sl := range other.slots {
+			if sl.voting.followed != nil && !sl.closing.left {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // room returns how many more of the authority's slots may be worked on.
@@ -86,7 +109,7 @@ func (a *authority) onOverdue(from core.HostID, c *Call, reply func(*Call)) {
 	case record != nil:
 		reply(OutcomeCall(record))
 	case sl == nil || closerOf(sl.Agreement, c.Turn) != sl.member || !sl.turnIsNear(c.Turn):
-	case sl.closing.left && a.hasTimeFor(c.Turn):
+	case sl.closing.left && sl.hasTimeFor(c.Turn):
 		sl.close(c.Turn)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
@@ -42,23 +41,12 @@ func (s *Service) spend(host core.HostID, cost time.Duration) {
 	s.budgets[host] = budget
 }
 
-// checkFor runs checks of so many sums in the background, where they hold up no round, at the cost of the host that sent them.
-func (s *Service) checkFor(host core.HostID, checks []func(*manifest.Chain) error, sums int, done func(error)) {
+// checkFor checks so many sums at the cost of the host that sent them.
+func (s *Service) checkFor(host core.HostID, claimers []claimer, sums int, done func(error)) {
 	if !s.charge(host, time.Duration(sums)*pairingCost) {
 		done(errOverBudget)
 		return
 	}
-	s.check(core.Background, func(chain *manifest.Chain) error {
-		for _, check := range checks {
-			if err := check(chain); err != nil {
-				return err
-			}
-		}
-		return nil
-	}, func(err error) {
-		if err != nil && !errors.Is(err, manifest.ErrCannotJudge) {
-			s.spend(host, falsehoodCost)
-		}
-		done(err)
-	})
+	s.checker.waiting = append(s.checker.waiting, check{host, claimers, done})
+	s.learn()
 }

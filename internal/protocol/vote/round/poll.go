@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
-	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -74,11 +73,14 @@ func (p *polling) release() {
 			continue
 		}
 		p.verifying = true
-		check, sums := report.Lock.Verify, 1
-		if a := p.Agreement; report.Evidence != nil {
-			check, sums = func(chain *manifest.Chain) error { return report.Evidence.Verify(chain, a) }, len(report.Evidence.Groups)
+		var claims claimer
+		sums := 1
+		if report.Evidence != nil {
+			claims, sums = viewChangeClaims(p.Agreement, report.Evidence), len(report.Evidence.Groups)
+		} else {
+			claims = p.sl.lockClaims(report.Lock)
 		}
-		p.checkFor(p.Members[report.member].Host, []func(*manifest.Chain) error{check}, sums, func(err error) {
+		p.checkFor(p.Members[report.member].Host, []claimer{claims}, sums, func(err error) {
 			p.verifying = false
 			switch {
 			case err != nil || p.stopped:

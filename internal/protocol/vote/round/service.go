@@ -30,6 +30,7 @@ type Service struct {
 	gatherer *gather.Gatherer
 	lease    lease
 	learner  learner
+	checker  checker
 	// spoilers holds, by term, the members that have sent this host a false share.
 	spoilers    map[tally.Slot]wire.Bits
 	authorities map[manifest.AuthorityID]*authority
@@ -139,13 +140,6 @@ func (s *Service) withTerms(from core.HostID, c *Call, act func(*authority)) {
 			act(a)
 		}
 	})
-}
-
-// check runs a verification beside the loop.
-func (s *Service) check(urgency core.Urgency, verify func(*manifest.Chain) error, done func(error)) {
-	chain := s.env.Chain
-	var err error
-	s.env.Work(urgency, func() { err = verify(chain) }, func() { done(err) })
 }
 
 // compare reports the proof that two statements make, if they conflict.

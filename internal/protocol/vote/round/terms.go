@@ -134,16 +134,16 @@ func (t *terms) undoes(h *tally.Handover) bool {
 // take checks what a call says about terms, at its sender's cost, and keeps what is news. Then it
 // calls done, with false if that could not be checked. A call to start is checked whole, since it will be signed.
 func (t *terms) take(from core.HostID, c *Call, done func(ok bool)) {
-	var checks []func(*manifest.Chain) error
+	var checks []claimer
 	if c.Boundaries != nil && (c.Kind == CallStart || t.supersedes(c.Boundaries, t.certified)) {
-		checks = append(checks, c.Boundaries.Verify)
+		checks = append(checks, whole(c.Boundaries.Verify))
 	}
 	handovers := slices.DeleteFunc(slices.Clone(c.Handovers), func(h *tally.Handover) bool { return c.Kind != CallStart && !t.inherits(h) })
 	if c.Cession != nil && t.at(c.Cession.Slot.Number) < c.Cession.Successor {
 		handovers = append(handovers, c.Cession)
 	}
 	for _, h := range handovers {
-		checks = append(checks, h.Verify)
+		checks = append(checks, whole(h.Verify))
 	}
 	if len(checks) == 0 {
 		done(true)

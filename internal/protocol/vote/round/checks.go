@@ -1,0 +1,127 @@
+package round
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// maxProven is how many true sums are remembered, and then as many again. A forgotten one is checked once more.
+const maxProven = 512
+
+// claimer does the cheap part of a check, and returns the sums that need pairings. It runs beside the loop.
+type claimer func(*manifest.Chain) ([]keys.Claim, error)
+
+// checker verifies all certificates that reach this host, in the background, where they hold up no round. Those
+// that wait share one batch, and a sum that a lock has shown is not checked again in the next lock or the record.
+type checker struct {
+	waiting []check
+	running bool
+	// Only the running batch touches proven and older.
+	proven, older map[keys.Hash]bool
+}
+
+type check struct {
+	// from pays if it is false.
+	from     core.HostID
+	claimers []claimer
+	done     func(error)
+}
+
+func viewChangeClaims(a tally.Agreement, certificate *tally.ViewChange) claimer {
+	return func(*manifest.Chain) ([]keys.Claim, error) { return certificate.Claims(a) }
+}
+
+// valueClaims checks the opener's signatures, unless they are known, and lists the sums of a lock or a record.
+func valueClaims(v *tally.Value, known bool, list func(tally.Agreement) ([]keys.Claim, error)) claimer {
+	return func(chain *manifest.Chain) ([]keys.Claim, error) {
+		a, err := tally.Of(chain, v.Slot)
+		if err == nil && !known {
+			err = v.VerifySigned(chain)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return list(a)
+	}
+}
+
+// whole makes a claimer of a check that is too rare to be worth a batch.
+func whole(verify func(*manifest.Chain) error) claimer {
+	return func(chain *manifest.Chain) ([]keys.Claim, error) { return nil, verify(chain) }
+}
+
+// runChecks begins a batch, unless one is running. That one is followed at once by the next.
+func (s *Service) runChecks() {
+	c := &s.checker
+	if c.running || len(c.waiting) == 0 {
+		return
+	}
+	batch, chain := c.waiting, s.env.Chain
+	c.waiting, c.running = nil, true
+	var verdicts []error
+	s.env.Work(core.Background, func() { verdicts = c.verify(chain, batch) }, func() {
+		for i, check := range batch {
+			if verdicts[i] != nil && !errors.Is(verdicts[i], manifest.ErrCannotJudge) && check.from != s.env.Self {
+				s.spend(check.from, falsehoodCost)
+			}
+			check.done(verdicts[i])
+		}
+		c.running = false
+		if s.learner.hold == nil {
+			s.runChecks()
+		}
+	})
+}
+
+func (c *checker) verify(chain *manifest.Chain, batch []check) []error {
+	verdicts, claims := make([]error, len(batch)), make([][]keys.Claim, len(batch))
+	for i, check := range batch {
+		claims[i], verdicts[i] = check.claims(chain)
+	}
+	if len(batch) > 1 && c.prove(chain, slices.Concat(claims...)) {
+		return verdicts
+	}
+	for i := range batch {
+		if !c.prove(chain, claims[i]) {
+			verdicts[i] = tally.ErrFalseSum
+		}
+	}
+	return verdicts
+}
+
+func (c check) claims(chain *manifest.Chain) (all []keys.Claim, err error) {
+	for _, claimer := range c.claimers {
+		claims, err := claimer(chain)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, claims...)
+	}
+	return all, nil
+}
+
+// prove reports whether all claims are true. A digest names its slot and its purpose, and so the keys that it is checked against.
+func (c *checker) prove(chain *manifest.Chain, claims []keys.Claim) bool {
+	var unknown []keys.Claim
+	ids := map[keys.Hash]bool{}
+	for _, claim := range claims {
+		id := keys.Sum(slices.Concat(claim.Digest[:], claim.Sum[:], claim.Seats))
+		if !c.proven[id] && !c.older[id] && !ids[id] {
+			unknown, ids[id] = append(unknown, claim), true
+		}
+	}
+	if len(unknown) > 0 && !chain.Latest().Suite.Check(unknown...) {
+		return false
+	}
+	if c.proven == nil || len(c.proven) >= maxProven {
+		c.older, c.proven = c.proven, map[keys.Hash]bool{}
+	}
+	maps.Copy(c.proven, ids)
+	return true
+}
