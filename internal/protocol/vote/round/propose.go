@@ -130,6 +130,8 @@ func (a *authority) mustWait(present tally.Agreement, wanted uint64) error {
 		return fmt.Errorf("slot %d has not begun", wanted)
 	case !a.env.Presence.MayVote(present.Start()) || a.lease.bars(present.Start()):
 		return errors.New("this host restarted too near the present slot")
+	case a.history.Archived(number):
+		return errors.New("the present slot has been archived, so this host's clock must be behind")
 	case a.notMyTurn(number) != "":
 		return fmt.Errorf("%w: %s", ErrNotItsTurn, a.notMyTurn(number))
 	case a.decided(number) || a.dropped.has(number) || (sl != nil && (sl.opening != nil || sl.View > 0 || sl.voting.followed != nil || sl.recovering())):

@@ -142,6 +142,9 @@ func (p *post) send(from, to core.HostID, expiry time.Duration) {
 		case err == nil:
 			w.tell("host %d sends message %d to host %d: %v number %d, for %v", from, len(p.letters), to, l.batch.Stream, l.batch.First, expiry)
 			p.letters = append(p.letters, l)
+			if w.oneIn(2) {
+				w.After(w.upTo(300*time.Millisecond), func() { p.askAbout(l) })
+			}
 			n.Mailbox.Sync(func(err error) {
 				if err == nil {
 					l.state = max(l.state, mailbox.Queued)

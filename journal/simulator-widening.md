@@ -1,0 +1,61 @@
+# Taking the simulator to where the wrong answers were
+
+**Problem.** 6679ffd passed 580,000 schedules, and checks from outside then found two outcomes for one slot in two ways, votes counted
+for another motion, and lost messages. None needed luck. Each needed something that no schedule ever did: prune, steal an old key, run a
+second authority, vote late by slot alone, send without a session, or fill a table.
+
+**The test of a widening** is that it finds the old fault when the fix is taken out. `.ci/check-planted` does that for each.
+
+## More kinds of random fault were not enough
+
+The first attempt added the new things as random events in the storm, with two endings for what needs the mesh to recover in between
+(replacing each disk in turn, and stealing keys after a handover). Eight of the 19 planted bugs that applied went unnoticed in 1,200 schedules.
+Each needs four or five steps in order, and each step has a chance of perhaps one in five.
+
+| Planted bug | Why it was missed | Change | First seed after it |
+| --- | --- | --- | --: |
+| a motion in each of two terms | an honest driver hands over before the cabal's random calls get there | the cabal makes the five calls in a row, 25 ms apart | 445 |
+| showing a motion before the sync | the crash must follow at once, and the clock must go back into the slot | crashes also follow a motion, and a third come back with the clock set back | 65 |
+| a twin alarm across authorities | a lease covers the last 10 s, and a storm lasts 10 s at most | an ending that goes back 15 s | 323 |
+| voting in a pledged slot | voters now pledge only what their steady clock has passed | the same ending | 571 |
+| joining pledges when full | the far slots are pledged only once a quorum has confirmed the wrong time | an ending with all clocks ahead | 22 |
+| hearing a removed opener | nothing: three checks stand in its way, and two were taken out | the third too | 17 |
+| delivering an overtaken message | a backup, an empty disk and a restore, in that order, on the sender | more of those when messages flow | 983 |
+| losing a message without a gap | the sender seldom learned of the acknowledgement before it lost its disk | senders ask soon after sending | 1,821 |
+
+The seeds are those of 42a1b99, and of the next commit for the last. Scripts find only what their author thought of. These run on whatever the storm
+has left behind, with the cabal still at work, and that is how the ending with new keys found the stop that far slots block.
+
+## Small tables
+
+The mailbox takes its limits as a value, and half of the schedules set them to two sessions. The other tables on which a promise rested
+were changed so that they cannot fill: pledges are one span for each run of the steady clock. A build with smaller constants
+was the other option. It would have been a second program, which nobody ships and whose seeds nobody can replay.
+
+## Cost
+
+With the widening a schedule took 78 ms of CPU, against 64 before. A profile put 16% in audits, before their frames, and audits touch no promise but Q1.
+They now run in a third of the schedules, among them all in which any number collude. That gave 59 ms, and the endings brought it back to 71.
+The figures are from 8 cores of a shared machine, 3,000 to 4,000 schedules each.
+
+## Excuses
+
+| Excuse | Fate |
+| --- | --- |
+| A restored sender may deliver out of order | removed |
+| A host that has rotated its key is lost to its old term | removed |
+| A host that has signed in a slot hours ahead cannot stop its term | removed |
+| Proofs against keys that have been replaced need not spread | removed |
+| A round may fail in a slot that another host has claimed | new: an opener is owed a slot within two for each host, not the next one. The checker sees the claims for itself |
+| A revoked sender's message may be withheld | new: it must be |
+| Two motions in a slot may raise a twin alarm, if the first left a host whose disk was full | new, with the alarm on motions. Such a host opens twice only if its clock goes back too. Refusing to open on a full disk was tried, and stops an authority that has one host |
+
+## What it found
+
+| Found | Kind |
+| --- | --- |
+| Sender and receiver on one host: a restored backup delivers a message after later ones | order |
+| A receiver restarts, takes a stored message for expired, and gets it again from a sender whose clock jumped, after later ones | order |
+| An opener starts with its clock 4 h behind, the clock is corrected, and it opens the slot that it had opened before the crash | false twin alarm |
+| An opener whose clock is behind opens a round in an archived slot, which nobody may close | progress |
+| Voters endorse with their clocks 4 h ahead. Any later manifest then stops the authority | progress |
