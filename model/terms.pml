@@ -7,7 +7,8 @@
  * that, so the result holds for electorates that share no host as well.
  *
  * round.pml shows that one term gives a slot one outcome, so here a quorum's endorsements save a tally at once.
- * Any host may crash, and host 0 may lose its disk.
+ * Host 0 may crash, and may lose its disk. The search leaves out what only ties the attacker's hands: votes in any slot
+ * but the contested one, which it guesses first; signatures that a certificate does not need; and crashes of the others.
  *
  * The claims:
  *   - no slot has a tally of the new term and one that is accepted from the old, genuine or forged;
@@ -29,7 +30,7 @@ typedef Host {
 	/* In the old term: the slot after its last endorsement, and the slot at which it has stopped. */
 	unsigned signedBelow : 2;
 	unsigned stop : 2 = NONE;
-	/* A host that has restarted may have forgotten a stop, and so keeps one for every slot. */
+	/* A host that has restarted may have forgotten its stop, and so votes in no slot of the old term. */
 	bit restarted;
 	/* In the new term: the highest start that it has signed, and the certified start that it knows. */
 	unsigned floor : 2;
@@ -40,19 +41,22 @@ typedef Host {
 Host host[HONEST];
 
 /* Sets of honest hosts, one bit each. */
-byte oldEndorsed[SLOTS], stopped[SLOTS], signedStart[SLOTS], newEndorsed[SLOTS];
-byte passedBelow;
+byte oldEndorsed[SLOTS], signedStart[SLOTS], newEndorsed[SLOTS];
+byte passedBelow, contested = NONE;
 bit stolen, diskLost, exposed; /* exposed: the disk was lost while another voter knew no start. */
 
-/* Whether host 0 has shown a motion of the last slot: in truth, in its memory and on its disk. */
+/* Whether host 0 has shown a motion of the contested slot: in truth, in its memory and on its disk. */
 bit shown, remembered, leased;
+/* The search guesses too which claim it attacks: that on motions, or the others. */
+bit motions;
 
 #define me (_pid / SLOTS)
 #define s (_pid % SLOTS)
 #define ME host[me]
 #define JOIN(set) set = (QUORUM(set | 1 << me) -> EVERYONE : set | 1 << me)
 
-#define HANDOVER(x) (stolen || QUORUM(stopped[x]))
+/* A host that has stopped at a slot signs a stop at any later one too. */
+#define HANDOVER(x) (stolen || (host[0].stop <= x) + (host[1].stop <= x) + (host[2].stop <= x) >= 2)
 #define CERTIFIED(x) QUORUM(signedStart[x])
 #define CERTIFIED_AFTER(x) (x < 1 && CERTIFIED(1) || x < 2 && CERTIFIED(2))
 #define CERTIFIED_BY(x) (CERTIFIED(0) || x >= 1 && CERTIFIED(1) || x >= 2 && CERTIFIED(2))
@@ -83,7 +87,7 @@ bit shown, remembered, leased;
 #endif
 
 /* onStop. A host that has lost its disk knows by its clock which slots it may have voted in. */
-#define MAY_STOP (ME.stop <= s || ME.signedBelow <= s)
+#define MAY_STOP (s < ME.stop && ME.signedBelow <= s)
 
 /* onStart. */
 #ifdef SIGN_LOWER_START
@@ -96,7 +100,7 @@ bit shown, remembered, leased;
 #define MAY_LEARN (CERTIFIED(s) && s < ME.start)
 
 #define OTHERS_KNOW (host[1].start != NONE && host[2].start != NONE)
-#define MAY_SHOW (me == 0 && s == SLOTS - 1 && !remembered && (MAY_ENDORSE_OLD || MAY_ENDORSE_NEW))
+#define MAY_SHOW (motions && me == 0 && s == contested && !remembered && (MAY_ENDORSE_OLD || MAY_ENDORSE_NEW))
 
 inline learn() {
 	ME.start = s;
@@ -116,14 +120,13 @@ inline showMotion() {
 
 inline restart() {
 	ME.restarted = true;
-	remembered = (me == 0 -> leased : remembered)
+	remembered = leased
 }
 
 inline loseDisk() {
 	diskLost = true;
 	exposed = !OTHERS_KNOW;
 	ME.restarted = true;
-	ME.stop = NONE;
 #ifndef FORGET_OWN_START
 	ME.doubtful = ME.floor;
 #endif
@@ -135,14 +138,15 @@ inline loseDisk() {
 active [HONEST * SLOTS] proctype calls() {
 end:
 	do
-	:: d_step { MAY_ENDORSE_OLD -> JOIN(oldEndorsed[s]); ME.signedBelow = (s < ME.signedBelow -> ME.signedBelow : s + 1); assert(CLAIM) }
-	:: d_step { MAY_STOP -> JOIN(stopped[s]); ME.stop = (s < ME.stop -> s : ME.stop); assert(CLAIM) }
-	:: d_step { MAY_SIGN_START -> JOIN(signedStart[s]); ME.floor = s; assert(CLAIM) }
+	:: d_step { contested == NONE && me < 2 -> contested = s; motions = me }
+	:: d_step { !motions && s == contested && MAY_ENDORSE_OLD && !OLD_SAVED(s) -> JOIN(oldEndorsed[s]); ME.signedBelow = (s < ME.signedBelow -> ME.signedBelow : s + 1); assert(CLAIM) }
+	:: d_step { contested != NONE && MAY_STOP && !HANDOVER(s) -> ME.stop = s; assert(CLAIM) }
+	:: d_step { contested != NONE && MAY_SIGN_START && !CERTIFIED(s) -> JOIN(signedStart[s]); ME.floor = s; assert(CLAIM) }
 	:: d_step { MAY_LEARN -> learn() }
-	:: d_step { MAY_ENDORSE_NEW -> JOIN(newEndorsed[s]); assert(CLAIM) }
+	:: d_step { !motions && s == contested && MAY_ENDORSE_NEW -> JOIN(newEndorsed[s]); assert(CLAIM) }
 	:: d_step { MAY_SHOW -> showMotion() }
-	:: d_step { s == 0 -> restart() }
-	:: d_step { _pid == 0 && !diskLost && (!stolen || OTHERS_KNOW) -> loseDisk() }
-	:: d_step { _pid == 0 && CERTIFIED_BY(2) && !exposed -> stolen = true; assert(CLAIM) }
+	:: d_step { motions && _pid == 0 -> restart() }
+	:: d_step { contested != NONE && _pid == 0 && !diskLost && (!stolen || OTHERS_KNOW) -> loseDisk() }
+	:: d_step { contested != NONE && !motions && _pid == 0 && CERTIFIED_BY(2) && !exposed -> stolen = true; assert(CLAIM) }
 	od
 }

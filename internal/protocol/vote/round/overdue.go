@@ -17,7 +17,7 @@ const (
 	// longestYield is how long an overdue slot waits for other rounds. It leaves time to close within 5 s, even past a dead closer.
 	longestYield = 3 * time.Second
 	// overloadStep halves the turns that a host takes up. The present slot comes first, and closing one costs more than its round did.
-	overloadStep = 100 * time.Millisecond
+	overloadStep = 50 * time.Millisecond
 )
 
 func (a *authority) chaseSoon() {
@@ -76,6 +76,9 @@ func (a *authority) votingNow(of tally.Agreement) bool {
 // room returns how many more of the authority's slots may be worked on.
 func (a *authority) room() int {
 	room := min(max(closingShare/len(a.authorities), minClosing), maxClosing)
+	if a.env.Overload() > 0 {
+		room = 1
+	}
 	for _, sl := range a.slots {
 		if sl.closing.left && sl.attended() {
 			room--
