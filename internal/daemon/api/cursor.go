@@ -12,8 +12,9 @@ import (
 
 const (
 	cursorVersion = 1
-	// maxSpans bounds the runs of delivered slots that a cursor remembers for one authority.
-	maxSpans = 32
+	// A cursor keeps to fewSpans runs of delivered slots for one authority, unless the gaps between them hold rounds
+	// whose outcomes are still to be delivered. At maxSpans it takes no outcome that needs another, until a gap has been filled.
+	fewSpans, maxSpans = 32, 1024
 )
 
 // cursor is all that is known of a follower. It names slots, and nothing on this host's disk, so
@@ -65,10 +66,16 @@ func (p *place) delivered(slot uint64) (next uint64, done bool) {
 	return slot, false
 }
 
-// takeOutcome records an outcome as delivered, and returns false if it had been already.
+// lastUsed returns the highest slot below the given one in which the host knows of a round, or 0.
+type lastUsed func(below uint64) uint64
+
+// takeOutcome records an outcome as delivered, and returns false if it had been already, or must wait.
 // previous is the slot of the round before it, as its motion says.
-func (p *place) takeOutcome(slot, previous uint64) bool {
+func (p *place) takeOutcome(slot, previous uint64, known lastUsed) bool {
 	if _, done := p.delivered(slot); done {
+		return false
+	}
+	if len(p.done) >= maxSpans && !slices.ContainsFunc(p.done, func(s span) bool { return s.end == slot || s.start == slot+1 }) && !p.closeGap(known, false) {
 		return false
 	}
 	at := 0
@@ -78,8 +85,8 @@ func (p *place) takeOutcome(slot, previous uint64) bool {
 	p.done = slices.Insert(p.done, at, span{slot, slot + 1, slot - min(previous+1, slot)})
 	p.join(at + 1)
 	p.join(at)
-	if len(p.done) > maxSpans {
-		p.shrink()
+	for more := true; more && len(p.done) > fewSpans; {
+		more = p.closeGap(known, true) || p.forgetOldest(known)
 	}
 	return true
 }
@@ -96,25 +103,38 @@ func (p *place) merge(at int) {
 	p.done = slices.Delete(p.done, at, at+1)
 }
 
-// shrink closes the oldest gap that held no round. An opener can be wrong about that, so its word
-// is taken only when room runs out.
-func (p *place) shrink() {
+// closeGap closes the oldest gap in which the host knows of no round. If named is set, the next motion must say so too.
+// Both can be wrong, so their word is taken only when room runs out.
+func (p *place) closeGap(known lastUsed, named bool) bool {
 	for at := 1; at < len(p.done); at++ {
-		if p.done[at].idle >= p.done[at].start-p.done[at-1].end {
+		from, next := p.done[at-1].end, p.done[at]
+		if (!named || next.idle >= next.start-from) && known(next.start) < from {
 			p.merge(at)
-			return
+			return true
 		}
 	}
-	// An outcome in what is forgotten is still delivered when the host learns it, at the risk of a repeat.
+	return false
+}
+
+// forgetOldest stops looking before the first span's end, unless the host knows of a round there that has not been
+// delivered. An outcome in what is forgotten is still delivered when the host learns it, at the risk of a repeat.
+func (p *place) forgetOldest(known lastUsed) bool {
+	if known(p.done[0].start) >= max(p.replayFrom, 1) {
+		return false
+	}
+	if p.done[0].start == p.first { // There is no gap to forget.
+		p.first = p.done[0].end
+	}
 	p.replayFrom = max(p.replayFrom, p.done[0].end)
 	p.done = slices.Delete(p.done, 0, 1)
+	return true
 }
 
 // take records a result as delivered, and returns false if it had been already. News is what the
 // host has only just learned, which cannot be a repeat of a notice.
-func (p *place) take(r *round.Result, news bool) bool {
+func (p *place) take(r *round.Result, news bool, known lastUsed) bool {
 	if r.Record != nil {
-		return p.takeOutcome(r.Slot, r.Motion.Previous)
+		return p.takeOutcome(r.Slot, r.Motion.Previous, known)
 	}
 	next := &p.nextOverdue
 	if r.State == round.Failed {

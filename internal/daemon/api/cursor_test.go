@@ -6,14 +6,16 @@ import (
 	"testing"
 )
 
+func noRounds(uint64) uint64 { return 0 }
+
 func TestCursorGivesEachOutcomeOnceInAnyOrder(t *testing.T) {
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		c, given := cursor{places: []place{placeAt(3, 1000)}}, map[uint64]bool{}
 		for range 300 {
-			// No more slots than make maxSpans runs, and a few from before the start.
-			slot := 995 + random.Uint64N(2*maxSpans)
-			if got, want := c.places[0].takeOutcome(slot, slot-1), slot >= 1000 && !given[slot]; got != want {
+			// No more slots than make fewSpans runs, and a few from before the start.
+			slot := 995 + random.Uint64N(2*fewSpans)
+			if got, want := c.places[0].takeOutcome(slot, slot-1, noRounds), slot >= 1000 && !given[slot]; got != want {
 				t.Fatalf("seed %d: slot %d taken: %v, want %v", seed, slot, got, want)
 			}
 			given[slot] = true
@@ -28,12 +30,12 @@ func TestCursorGivesEachOutcomeOnceInAnyOrder(t *testing.T) {
 func TestCursorStaysSmallAndStillTakesAnOutcomeThatIsLongOverdue(t *testing.T) {
 	p := placeAt(0, 1000)
 	for slot := uint64(1002); slot < 100_000; slot += 2 {
-		p.takeOutcome(slot, slot-1)
+		p.takeOutcome(slot, slot-1, noRounds)
 	}
 	if c := (cursor{places: []place{p}}); len(c.String()) > 200 {
 		t.Errorf("the cursor has grown to %d bytes", len(c.String()))
 	}
-	if !p.takeOutcome(1001, 1000) {
+	if !p.takeOutcome(1001, 1000, noRounds) {
 		t.Error("the late outcome of slot 1001 was lost")
 	}
 }
@@ -43,27 +45,54 @@ func TestCursorKeepsLookingForMissedRoundsOfAnAuthorityThatLeavesSlotsEmpty(t *t
 	p := placeAt(0, 1000)
 	// A host that was away gets its history back newest first.
 	for slot := uint64(1000 + every*rounds); slot > 1000; slot -= every {
-		if next, _ := p.delivered(p.replayFrom); next > slot || !p.takeOutcome(slot, slot-every) {
+		if next, _ := p.delivered(p.replayFrom); next > slot || !p.takeOutcome(slot, slot-every, noRounds) {
 			t.Fatalf("a follower that resumes now would miss slot %d", slot)
 		}
 	}
 	for slot := uint64(1000 + every); slot <= 1000+every*rounds; slot += every {
-		if p.takeOutcome(slot, slot-every) {
+		if p.takeOutcome(slot, slot-every, noRounds) {
 			t.Fatalf("slot %d came twice", slot)
+		}
+	}
+}
+
+// Every other slot is overdue, and the openers deny that it had a round.
+func TestCursorNeverGivesUpARoundThatItsHostKnows(t *testing.T) {
+	everySlot := func(below uint64) uint64 { return below - 1 }
+	p, delivered := placeAt(0, 1000), map[uint64]int{}
+	const end = 1000 + 3*maxSpans
+	for slot := uint64(1001); slot < end; slot += 2 {
+		if p.takeOutcome(slot, slot-2, everySlot) {
+			delivered[slot]++
+		}
+	}
+	c, err := parseCursor((&cursor{places: []place{p}}).String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	p = c.places[0]
+	for slot := p.replayFrom; slot < end; slot++ {
+		if p.takeOutcome(slot, slot-1, everySlot) {
+			delivered[slot]++
+		}
+	}
+	for slot := uint64(1000); slot < end; slot++ {
+		if delivered[slot] != 1 {
+			t.Fatalf("slot %d was delivered %d times", slot, delivered[slot])
 		}
 	}
 }
 
 func TestCursorMadeUnderAClockThatHadJumpedAheadHearsAgain(t *testing.T) {
 	p := placeAt(0, 9000)
-	if p.rewind(1030, 1000); !p.takeOutcome(1000, 0) {
+	if p.rewind(1030, 1000); !p.takeOutcome(1000, 0, noRounds) {
 		t.Error("the present slot is still behind the cursor")
 	}
 }
 
 func FuzzCursor(f *testing.F) {
 	p := placeAt(1, 7)
-	p.takeOutcome(9, 8)
+	p.takeOutcome(9, 8, noRounds)
 	f.Add((&cursor{places: []place{p}, incarnation: 5, alarms: 2}).String())
 	f.Fuzz(func(t *testing.T, text string) {
 		c, err := parseCursor(text)

@@ -182,7 +182,7 @@ func (f *feed) replay(p *place, visit func(*round.Result) bool) {
 	for slot := p.replayFrom; ; slot++ {
 		slot, _ = p.delivered(slot)
 		known := f.node.Rounds.Known(p.authority, slot, 1)
-		if len(known) == 0 || (p.take(&known[0], false) && !visit(&known[0])) {
+		if len(known) == 0 || (p.take(&known[0], false, f.node.Rounds.Log(p.authority).LastUsed) && !visit(&known[0])) {
 			return
 		}
 		slot = known[0].Slot
@@ -244,7 +244,7 @@ func (f *feed) onResult(r round.Result) {
 		if p == nil || !who.interest.GetResults() {
 			continue
 		}
-		if f.rewind(p); !p.take(&r, true) {
+		if f.rewind(p); !p.take(&r, true, f.node.Rounds.Log(p.authority).LastUsed) {
 			continue
 		}
 		wanted := bare

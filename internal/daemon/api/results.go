@@ -3,6 +3,8 @@ package api
 import (
 	"cmp"
 	"context"
+	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 
@@ -16,11 +18,35 @@ import (
 
 const defaultSlots = 20
 
+// awaitRead is await for a read that may ask the mesh. A caller's reads take turns, even those that it has given up.
+func awaitRead[T any](ctx context.Context, s *Server, start func(*node.Node, func(T, error))) (T, error) {
+	turns := callerOf(ctx).share.reading
+	select {
+	case turns <- struct{}{}:
+	case <-ctx.Done():
+		var none T
+		return none, errGone
+	}
+	var begun atomic.Bool
+	release := sync.OnceFunc(func() { <-turns })
+	value, err := await(ctx, s, func(n *node.Node, done func(T, error)) {
+		begun.Store(true)
+		start(n, func(value T, err error) {
+			release()
+			done(value, err)
+		})
+	})
+	if !begun.Load() {
+		release()
+	}
+	return value, err
+}
+
 // readRound finds a slot's result, through the mesh if need be, and returns what answer makes of
 // it on the loop. Slot 0 is the latest of which this host holds a result.
 func readRound[T any](ctx context.Context, s *Server, authority string, slot uint64, answer func(*node.Node, *round.Result) (T, error)) (T, error) {
 	var none T
-	return await(ctx, s, func(n *node.Node, done func(T, error)) {
+	return awaitRead(ctx, s, func(n *node.Node, done func(T, error)) {
 		id, err := findAuthority(n.Env.Manifest(), authority)
 		if err != nil {
 			done(none, err)
@@ -51,7 +77,7 @@ func (s agentService) ListSlots(ctx context.Context, r *connect.Request[qmeshv1.
 	if count > history.MaxSpan {
 		return nil, refuse(connect.CodeInvalidArgument, "one call lists at most %d slots, not %d", history.MaxSpan, count)
 	}
-	return respond(await(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.ListSlotsResponse, error)) {
+	return respond(awaitRead(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.ListSlotsResponse, error)) {
 		id, err := findAuthority(n.Env.Manifest(), r.Msg.GetAuthority())
 		if err != nil {
 			done(nil, err)

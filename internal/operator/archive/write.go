@@ -17,6 +17,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
@@ -219,9 +220,33 @@ func (w *Writer) save(ctx context.Context, name string, bundle *qmeshv1.Bundle) 
 		return err
 	}
 	bundle.Manifests = exported.Msg.GetManifests()
+	if bundle.GetCovers() != nil {
+		if err := cutManifests(bundle); err != nil {
+			return err
+		}
+	}
 	data, err := protojson.MarshalOptions{Multiline: true}.Marshal(bundle)
 	if err != nil {
 		return err
 	}
 	return disk.WriteNew(filepath.Join(w.Dir, name+suffix), data, 0o640)
+}
+
+// cutManifests leaves a file of rounds with only the part of the manifests that its outcomes need.
+func cutManifests(bundle *qmeshv1.Bundle) error {
+	chain, err := manifest.NewChain(keys.Standard, bundle.GetManifests()...)
+	if err != nil {
+		return err
+	}
+	var terms []uint64
+	for _, evidence := range bundle.GetOutcomes() {
+		decoded, err := tally.DecodeEvidence(evidence)
+		if err != nil {
+			return err
+		}
+		terms = slices.Compact(append(terms, decoded.Record.Motion.Slot.Term, decoded.Record.Slot.Term))
+	}
+	id, _ := chain.Latest().AuthorityByName(bundle.GetCovers().GetAuthority())
+	bundle.Manifests, err = chain.Excerpt(id, terms...)
+	return err
 }

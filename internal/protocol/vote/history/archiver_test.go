@@ -98,3 +98,19 @@ func TestArchiversGoOnAfterAWholeElectorateIsRevoked(t *testing.T) {
 	w.wantHolders(old, 8, 9)
 	w.wantHolders(next, 8, 9)
 }
+
+func TestArchivingGoesOnWithAVoterThatNeverComes(t *testing.T) {
+	w := (&world{t: t, prepare: func(n *node.Node) { n.Rounds.KeepFor = time.Minute }}).start(withArchivers())
+	for _, h := range w.Hosts {
+		h.Crash()
+	}
+	for _, host := range []int{0, 1, 2, 4, 5} {
+		w.restart(host, sim.NewDisk())
+	}
+	w.Run(10 * period)
+	w.save()
+	w.Run(10 * period)
+	old := w.save()
+	w.Run(3 * time.Minute)
+	w.wantHolders(old, 4, 5)
+}

@@ -30,7 +30,8 @@ type canvass struct {
 	// onAnswer is given each answer, and returns false if the host must be asked again.
 	onAnswer func(host core.HostID, r *wire.Reader) bool
 	asked    wire.Bits
-	stopped  bool
+	// lenient is set once silence no longer holds anything up.
+	lenient, stopped bool
 }
 
 // add asks those of the hosts that have not been asked yet.
@@ -49,7 +50,7 @@ func (c *canvass) try(host core.HostID, failures int) {
 	if c.stopped {
 		return
 	}
-	blame := c.gap == readGap || failures >= blameAfter
+	blame := c.gap == readGap || (failures >= blameAfter && !c.lenient)
 	c.ask(asking{c.query, host, func() bool { return !c.stopped }, blame, func(r *wire.Reader) {
 		if !c.stopped && (r == nil || !c.onAnswer(host, r)) {
 			c.env.After(backoff(failures), func() { c.try(host, failures+1) })

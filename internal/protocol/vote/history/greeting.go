@@ -158,6 +158,7 @@ func (h *History) onWelcome(host core.HostID, r *wire.Reader) bool {
 			l.welcomed(a)
 		}
 	})
+	g.canvass.lenient = !h.any(func(l *Log) bool { return !l.informed })
 	if !h.any(func(l *Log) bool { return !g.sampled.Has(int(l.id)) }) {
 		g.canvass.stop()
 	}
@@ -174,12 +175,13 @@ func (l *Log) welcomed(a tally.Agreement) {
 		}
 		return ok
 	})
+	// Where a quorum needs this host, it makes do with the rest of that quorum, and goes on greeting the absent.
 	if len(answers) >= sampleSize || l.othersSuffice(a, answered) {
-		l.informed = true
 		l.greeting.sampled.Add(int(l.id))
 	} else if self, votes := a.Member(l.env.Self); !votes || !a.IsQuorum(withMember(answered, self)) {
 		return
 	}
+	l.informed = true
 	most := len(answers)/2 + 1
 	if len(answers) == 0 || len(slices.DeleteFunc(slices.Clone(answers), func(w welcome) bool { return w.behind })) >= most {
 		l.clock.confirm()

@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
 
 // startWait is how long a starting host waits for recent outcomes before it votes without them.
@@ -59,6 +60,7 @@ type History struct {
 	clock    steadyClock
 	greeting greeting
 	lookups  int
+	surveys  pace.Allowance
 	// copyAt is when this host may next check a page that no reader waits for.
 	copyAt time.Duration
 	// awaited counts the authorities whose recent outcomes a starting host still waits for.

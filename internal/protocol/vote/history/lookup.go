@@ -17,7 +17,8 @@ import (
 const MaxSpan = 512
 
 const (
-	maxLookups = 64
+	// Readers' surveys begin in turn, at one request in each readGap after the first surveyBurst. maxLookups may wait or run.
+	maxLookups, surveyBurst = 64, 256
 	// lookupWait is how long a lookup waits for its next find.
 	lookupWait = 6 * time.Second
 	// hedgeAfter is how long one host may take over a page before another is asked too.
@@ -113,16 +114,21 @@ func (k *lookup) run(done func()) error {
 	if err != nil {
 		return err
 	}
+	wait := time.Duration(0)
 	if !k.forArchive { // An archiver has one lookup an authority, whatever readers do.
 		if k.lookups >= maxLookups {
 			return ErrTooManyLookups
 		}
 		k.lookups++
+		wait = k.surveys.Wait(k.env.Now(), readGap, surveyBurst)
+		k.surveys.Spend(k.env.Now(), time.Duration(len(newest.Members))*readGap)
 	}
 	k.done, k.reports, k.fetches = done, map[core.HostID]*Report{}, map[core.HostID]int{}
 	k.electorates, k.older = []tally.Agreement{newest}, slices.DeleteFunc(k.terms(), func(term uint64) bool { return term >= newest.Slot.Term })
-	k.ask(false)
-	k.timeout = k.env.After(lookupWait, k.finish)
+	k.env.After(wait, func() {
+		k.ask(false)
+		k.timeout = k.env.After(lookupWait, k.finish)
+	})
 	return nil
 }
 

@@ -263,3 +263,29 @@ func TestOverdueSlotThatTheOthersHavePledgedIsDropped(t *testing.T) {
 	w.Run(3 * time.Minute)
 	w.want(history.Empty, slot, 0)
 }
+
+func TestReadsOfALargeElectorateKeepToAFixedRate(t *testing.T) {
+	w := newWorld(t, layout(41, 40))
+	w.Run(5 * period)
+	requests, reads := 0, 0
+	w.tap = func(_ core.HostID, p core.Packet) bool {
+		if p.Origin == 40 {
+			requests++
+		}
+		return true
+	}
+	var loop func()
+	loop = func() {
+		reads++
+		_ = w.Hosts[40].Node.Rounds.Read(0, uint64(reads), func(history.Result) { loop() })
+	}
+	w.Hosts[40].Do(func(*node.Node) {
+		for range 100 {
+			loop()
+		}
+	})
+	w.Run(period)
+	if requests < 1000 || requests > 2400 {
+		t.Errorf("%d requests in 2 s", requests)
+	}
+}
