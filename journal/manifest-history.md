@@ -29,7 +29,7 @@ so that a small network's files can each be copied and shown alone.
 | One tally's export, kB | 97 | 140 | 103 |
 | `verify`, ms | 38 | 38 | 50 |
 | A host that has only the first manifest catches up, s | | 41 | 7 |
-| Its peak memory, MiB, in two runs | | 66 and 81 | 62 and 65 |
+| Its peak memory, MiB | | 56 | 62, before the collection below |
 
 **Wrong guesses.**
 
@@ -37,6 +37,7 @@ so that a small network's files can each be copied and shown alone.
   Damage is now found on use: the file is set aside, and a new incarnation gets it from the store or a neighbour.
 - A host that caught up on 1,000 manifests peaked at 1,691 MiB. The link installed them faster than the loop took them, and each waiting call held a
   decoded manifest. The loop now skips to the newest. That left 136 MiB, mostly manifests that began a term of an authority which the host never judges.
+  Dropping those left 66 to 81 MiB, which was garbage. A collection after each new manifest made it 56, at about the same speed.
 - Flipping every byte of an excerpt showed that bytes after a head were not checked. In a difference, a neighbour could have used that to make a host store a file that it could not read again.
 
 **Signatures first.** The second layout has them in front. For the first, a pass that allocates nothing finds them behind the lists.

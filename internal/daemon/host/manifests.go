@@ -3,6 +3,7 @@ package host
 import (
 	"encoding/binary"
 	"errors"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,6 +47,7 @@ func (h *incarnation) Install(file []byte) error {
 	h.toAdopt.Store(chain)
 	h.loop.Post(h.adopt)
 	h.chain.Store(chain)
+	runtime.GC() // Rebuilding leaves many times a manifest's size behind, and the next may follow at once.
 	return nil
 }
 
