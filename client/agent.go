@@ -102,7 +102,8 @@ func (a *Agent) once(ctx context.Context, request *qmeshv1.Call) (*qmeshv1.Reply
 			return err
 		}
 		defer c.close()
-		if reply, err = c.next(ctx); err != nil && !connect.IsWireError(err) {
+		reply, err = c.next(ctx)
+		if err != nil && !connect.IsWireError(err) {
 			unanswered = err
 			return nil
 		}

@@ -76,7 +76,8 @@ func DialTLS(address string, config *tls.Config) *Conn {
 func newConn(url string, transport *http.Transport) *Conn {
 	life, end := context.WithCancel(context.Background())
 	upgrades := &http.Transport{DialContext: transport.DialContext, TLSClientConfig: transport.TLSClientConfig.Clone(), Protocols: new(http.Protocols)}
-	if upgrades.Protocols.SetHTTP1(true); upgrades.TLSClientConfig != nil {
+	upgrades.Protocols.SetHTTP1(true)
+	if upgrades.TLSClientConfig != nil {
 		upgrades.TLSClientConfig.NextProtos = nil
 	}
 	return &Conn{url: url, transport: transport, upgrades: upgrades, life: life, end: end}

@@ -65,7 +65,8 @@ func (f *follower) next(ctx context.Context) (*Events, error) {
 	var events *Events
 	err := f.agent.conn.retry(ctx, func() (err error) {
 		for {
-			if events, err = f.receive(ctx); err == nil {
+			events, err = f.receive(ctx)
+			if err == nil {
 				return nil
 			}
 			f.detach()

@@ -134,3 +134,15 @@ func slackOf(r *qmeshv1.Result) string {
 }
 
 func roundName(r *qmeshv1.Result) string { return fmt.Sprintf("%s/%d", r.GetAuthority(), r.GetSlot()) }
+
+// votesOf gives the votes for each option, or of an amount, how many were cast.
+func votesOf(r *qmeshv1.Result) string {
+	if !r.GetMotion().GetOrdered() {
+		return fmt.Sprintf("%v of %d", r.GetVotes(), r.GetElectorate())
+	}
+	var cast uint32
+	for _, votes := range r.GetVotes() {
+		cast += votes
+	}
+	return fmt.Sprintf("%d of %d", cast, r.GetElectorate())
+}

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -65,7 +64,7 @@ func writeRounds(p *page, rounds []*qmeshv1.Result) {
 			opened, motion = m.GetOpened().AsTime().Format("2006-01-02 15:04:05.000"), m.GetId()
 		}
 		if r.GetState() == client.Saved {
-			votes = fmt.Sprintf("%v of %d", r.GetVotes(), r.GetElectorate())
+			votes = votesOf(r)
 		}
 		p.row(roundName(r), opened, motion, verdictOf(r), votes, slackOf(r))
 	}

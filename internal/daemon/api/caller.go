@@ -103,7 +103,10 @@ func (s *Server) holderOf(token string) (caller, bool) {
 // host then reads the folder's record of those again. That is also what ends the credential that was replaced.
 func (s *Server) identifyAfresh(ctx context.Context, token string, allowed role) (caller, error) {
 	payer := connectionOf(ctx).payer.Load()
-	if _, known := s.holderOf(token); known || token == "" || payer.take(requests, 1) != nil {
+	if _, known := s.holderOf(token); known || token == "" {
+		return s.identify(token, allowed)
+	}
+	if err := payer.take(requests, 1); err != nil {
 		return s.identify(token, allowed)
 	}
 	defer payer.adjust(requests, -1)

@@ -85,7 +85,9 @@ func (f *feed) attach(who *follower) {
 	events := &qmeshv1.Events{}
 	if who.interest.GetMotions() && who.who.role == agentRole {
 		for _, open := range f.node.Rounds.OpenMotions(who.who.agent) {
-			if p := who.cursor.place(open.Motion.Slot.Authority); p != nil && advance(&p.nextMotion, open.Motion.Slot.Number) {
+			p := who.cursor.place(open.Motion.Slot.Authority)
+			fresh := p != nil && advance(&p.nextMotion, open.Motion.Slot.Number)
+			if fresh {
 				events.Motions = append(events.Motions, motionMessage(f.node.Env.Chain, open.Motion))
 			}
 		}
@@ -103,7 +105,8 @@ func (f *feed) attach(who *follower) {
 			return len(events.Results) < replayPage
 		})
 	}
-	if f.send(who, events); len(events.Results) >= replayPage {
+	f.send(who, events)
+	if len(events.Results) >= replayPage {
 		f.drop(who, errResume)
 	}
 }
@@ -124,7 +127,8 @@ func (f *feed) position(who *follower) error {
 	if err != nil {
 		return err
 	}
-	if who.cursor.incarnation = f.node.Env.Incarnation.Nonce; given.incarnation == who.cursor.incarnation {
+	who.cursor.incarnation = f.node.Env.Incarnation.Nonce
+	if given.incarnation == who.cursor.incarnation {
 		who.cursor.alarms = given.alarms
 	}
 	for _, id := range authorities {
@@ -190,7 +194,9 @@ func (f *feed) replay(p *place, visit func(*round.Result) bool) {
 }
 
 func (f *feed) send(who *follower, events *qmeshv1.Events) {
-	if events.Cursor = who.cursor.String(); !who.deliver(events) {
+	events.Cursor = who.cursor.String()
+	taken := who.deliver(events)
+	if !taken {
 		f.drop(who, errResume)
 	}
 }

@@ -28,7 +28,8 @@ func (strictJSON) Unmarshal(data []byte, value any) error {
 	if !ok {
 		return fmt.Errorf("%T is not a message", value)
 	}
-	if data = bytes.TrimPrefix(data, []byte("\ufeff")); len(data) == 0 {
+	data = bytes.TrimPrefix(data, []byte("\ufeff"))
+	if len(data) == 0 {
 		return nil
 	}
 	return protojson.Unmarshal(data, message)

@@ -63,7 +63,8 @@ func statusOf(n *node.Node) *qmeshv1.StatusResponse {
 		}
 	}
 	for _, neighbour := range m.Neighbours(n.Env.Self) {
-		if status.Links++; n.Relay.Up(neighbour) {
+		status.Links++
+		if n.Relay.Up(neighbour) {
 			status.LinksUp++
 		}
 	}

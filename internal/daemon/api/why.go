@@ -64,9 +64,16 @@ func (e *explanation) write() {
 
 func (e *explanation) writeSaved() {
 	r := e.round
+	var votes []int
+	var options []string
+	for option, count := range r.Count.Votes {
+		if count > 0 || !r.Motion.Ordered {
+			votes, options = append(votes, count), append(options, r.Motion.Options[option])
+		}
+	}
 	e.verified("The tally is saved: %s.", r.Reason)
 	e.verified("It holds the ballots of %d of %d hosts, with votes %v for %q; %d abstained.",
-		r.Count.Members.Count(), len(r.Electorate.Members), r.Count.Votes, r.Motion.Options, r.Count.Abstained)
+		r.Count.Members.Count(), len(r.Electorate.Members), votes, options, r.Count.Abstained)
 	if r.Record.View > 0 {
 		e.verified("The opener did not finish the round. The voters closed it, in view %d.", r.Record.View)
 	}

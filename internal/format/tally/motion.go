@@ -160,7 +160,8 @@ func ReadMotion(r *wire.Reader) *Motion {
 			r.Fail("the motion ends in a field that says nothing")
 		}
 	})
-	if m.Payload = r.Bytes(MaxPayload); keys.Sum(m.Payload) != payload {
+	m.Payload = r.Bytes(MaxPayload)
+	if keys.Sum(m.Payload) != payload {
 		r.Fail("the payload is not the one that the motion names")
 	}
 	m.Hash = identify(&m.Statement)

@@ -62,7 +62,8 @@ func ReadTally(r *wire.Reader) *Tally {
 		t.Reason = r.Text(MaxReason)
 	})
 	start := r.Offset()
-	if t.Sums = readSums(r, manifest.MaxElectorate); keys.Sum(r.Since(start)) != hash {
+	t.Sums = readSums(r, manifest.MaxElectorate)
+	if keys.Sum(r.Since(start)) != hash {
 		r.Fail("the sums are not those that the tally names")
 	}
 	t.Hash = identify(&t.Statement)

@@ -109,7 +109,8 @@ func (s *Service) Vote(agent manifest.AgentID, id manifest.AuthorityID, number u
 	case sl.objection(v.followed) != "":
 		return Refused, "this host gives no ballot in the slot: " + sl.objection(v.followed)
 	}
-	if v.choices[seat] = choice; !slices.Contains(v.choices, tally.Absent) {
+	v.choices[seat] = choice
+	if !slices.Contains(v.choices, tally.Absent) {
 		sl.seal()
 	}
 	return Counted, ""

@@ -33,7 +33,8 @@ func (o *omissions) noteShown(slot uint64) {
 }
 
 func (o *omissions) noteResult(r *Result, self core.HostID) {
-	if r.State != Saved || r.Slot < o.first || r.Slot > o.shown {
+	// A tally that came late, of a round that this host never saw, shows only that it was cut off.
+	if r.State != Saved || (r.Late && (r.Slot < o.first || r.Slot > o.shown)) {
 		return
 	}
 	member, votes := r.Electorate.Member(self)

@@ -19,8 +19,6 @@ const (
 // rota is this host's part in the turns of an authority's hosts. Package standby has the rules.
 type rota struct {
 	claims standby.Claims
-	// claimedIn is the slot in which this host last flooded its claim.
-	claimedIn uint64
 	// actingFrom is the first slot by which the other hosts have heard that this one took over.
 	actingFrom uint64
 	// waiting is set while a proposal here waits for a slot.
@@ -117,8 +115,7 @@ func (a *authority) awaitTurn(wanted uint64) {
 		slots = append(slots, number)
 	}
 	slots = slices.Compact(slices.Sorted(slices.Values(slots)))
-	// A claim is repeated in each slot, for the hosts that were cut off or have restarted.
-	if a.rota.claimedIn != present || !slices.Equal(slots, held) {
+	if !slices.Equal(slots, held) {
 		a.claim(slots)
 	}
 }
@@ -127,8 +124,9 @@ func (a *authority) claim(slots []uint64) {
 	self := a.env.Self
 	c := standby.Claim{Authority: a.id, Incarnation: a.env.Incarnation, Serial: a.rota.claims[self].Serial + 1, Slots: slots}
 	// A claim that the others were not told would start a contest.
-	if a.env.Net.Flood(nil, core.PortClaim, core.ClassRound, c.Encode()) || len(slots) == 0 {
-		a.rota.claims[self], a.rota.claimedIn = c, a.currentSlot()
+	sent := a.env.Net.Flood(nil, core.PortClaim, core.ClassRound, c.Encode())
+	if sent || len(slots) == 0 {
+		a.rota.claims[self] = c
 	}
 }
 

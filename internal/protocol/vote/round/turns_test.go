@@ -135,6 +135,48 @@ func TestHostThatSavedAfterLosingASlotDoesNotWaitForItsOwn(t *testing.T) {
 	}
 }
 
+func TestHiddenClaimsCannotSpoilEveryRetry(t *testing.T) {
+	body := sim.Layout(complete(7))
+	body.Authorities[0].Openers, body.Authorities[0].Proposers, body.Authorities[0].Deadline = []manifest.HostID{1, 0}, nil, 2*period
+	w := worldOf(t, sim.Options{Body: body})
+	w.eachSlot(-period/2, func(n *node.Node, slot uint64) { claimTo(n, slot, 0, 3, 4, 5, 6) })
+	for w.slot()%2 != 1 || w.Now() < 4*period { // Each failure becomes known in another of the rogue's slots.
+		w.nextSlot()
+	}
+	w.decide(1, 2+4)
+}
+
+func TestHostThatTakesOverAtASlotsLastMomentLeavesTheNextAlone(t *testing.T) {
+	w := worldWithOpeners(t, 0, 1, 2)
+	for _, link := range w.Chain.Latest().Links {
+		w.Link(link.A, link.B).Delay = 100 * time.Millisecond
+	}
+	for w.nextSlot(); w.slot()%3 != 0; {
+		w.nextSlot()
+	}
+	_, _ = w.try(1, question("late")) // It claims the next slot, which it owns.
+	w.Run(2*period - 20*time.Millisecond)
+	if _, err := w.try(1, question("late")); err != nil {
+		t.Fatal(err)
+	}
+	w.nextSlot()
+	_, acting := w.try(0, question("next"))
+	_, standby := w.try(1, question("later"))
+	if acting != nil || standby == nil {
+		t.Errorf("the host that has not heard of the takeover got %v, and the other %v", acting, standby)
+	}
+}
+
+func TestHostGivesBackTheSlotsThatItNoLongerNeeds(t *testing.T) {
+	w := worldWithOpeners(t, 0, 1, 2)
+	for w.nextSlot(); w.slot()%3 != 1; {
+		w.nextSlot()
+	}
+	w.decide(1, 2) // It claims three slots, up to its own, and uses the first.
+	w.nextSlot()
+	w.decide(2, 2)
+}
+
 func TestLoneProposerOpensAtOnceAndClaimsNothing(t *testing.T) {
 	w := worldWithOpeners(t, 0, 1, 2)
 	w.Hosts[6].Node.Env.Ports[core.PortClaim] = func(core.Packet) { t.Error("a claim was flooded") }
