@@ -15,8 +15,9 @@ import (
 const (
 	// envelopeSize is the length of what precedes each message of a stream: a byte of flags, and the size.
 	envelopeSize = 5
-	// discardFor is how long the body of a refused call is read and thrown away.
-	discardFor = time.Second
+	// The body of a refused call is thrown away for as long as discardStep more bytes come within discardWait.
+	discardStep = 64 << 10
+	discardWait = 2 * time.Second
 )
 
 type callerKey struct{}
@@ -70,8 +71,7 @@ func (s *Server) admitRequest(w http.ResponseWriter, r *http.Request, allowed ro
 		}
 		if err := body.expect(size); err != nil {
 			// Many clients read no answer before they have sent all, and would see only a broken connection.
-			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(discardFor))
-			_, _ = io.Copy(io.Discard, r.Body)
+			discardBody(w, r)
 			return err
 		}
 	}
@@ -79,6 +79,13 @@ func (s *Server) admitRequest(w http.ResponseWriter, r *http.Request, allowed ro
 	r.Body = body
 	next.ServeHTTP(meteredWriter{w, who.share, price}, r)
 	return nil
+}
+
+func discardBody(w http.ResponseWriter, r *http.Request) {
+	for err := error(nil); err == nil; {
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(discardWait))
+		_, err = io.CopyN(io.Discard, r.Body, discardStep)
+	}
 }
 
 // callerOf returns who made a guarded call. Without a guard it returns a caller that may do nothing.

@@ -106,6 +106,7 @@ func (s *Service) ProposeIn(id manifest.AuthorityID, slot uint64, question tally
 	}
 	a.takeTurn()
 	m := a.openRound(agreement, question, now)
+	a.rota.opened = m
 	return Opened{Motion: m, Deadline: m.Deadline(s.env.Chain)}, nil
 }
 

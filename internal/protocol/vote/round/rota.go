@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
 )
@@ -23,8 +24,9 @@ type rota struct {
 	actingFrom uint64
 	// waiting is set while a proposal here waits for a slot.
 	waiting bool
-	// lostIn, unless 0, is a slot in which a rival cost this host its round. A late or hidden claim can do that in
-	// any slot but this host's own, so that is where it opens next, unless it has saved a later round meanwhile.
+	// opened is this host's newest round, and saved the newest that any host has saved. Each may be nil.
+	opened, saved *tally.Motion
+	// lostIn, unless 0, is a slot in which a rival cost this host its round, and savedIn the last in which it saved one.
 	lostIn, savedIn uint64
 }
 
@@ -35,7 +37,7 @@ func (s *Service) watchTurns() {
 	})
 	s.Results.Watch(func(r Result) {
 		if a := s.authorities[r.Authority]; a != nil {
-			a.noteOwnResult(&r)
+			a.noteResult(&r)
 			a.omissions.noteResult(&r, s.env.Self)
 		}
 	})
@@ -80,6 +82,16 @@ func (a *authority) acting() core.HostID {
 	return openers[max(0, slices.IndexFunc(openers, a.hasTurns))]
 }
 
+// needsOwnSlot reports whether this host's view of the claims is in doubt, so that it may open a slot only if it owns it.
+// A rival has cost it a round, as a late or hidden claim can. Or it is a standby whose round got nowhere: it may be cut
+// off from a host with a better claim, and would open against that when the mesh is whole again.
+func (a *authority) needsOwnSlot(number uint64) bool {
+	r := &a.rota
+	stranded := r.opened != nil && r.saved != nil && r.saved.Opener() != a.env.Self && r.opened.Slot.Number > r.saved.Slot.Number &&
+		a.spec().SlotStart(number).Sub(r.opened.Opened) > a.spec().Deadline*3/4
+	return len(a.spec().Openers) > 1 && (r.lostIn > r.savedIn || stranded)
+}
+
 // notMyTurn says why a slot is not this host's to open, or returns "".
 func (a *authority) notMyTurn(number uint64) string {
 	self, order := a.env.Self, a.order(number)
@@ -87,8 +99,8 @@ func (a *authority) notMyTurn(number uint64) string {
 	switch {
 	case claimed && holder != self:
 		return fmt.Sprintf("host %s has claimed slot %d", a.hostName(holder), number)
-	case a.rota.lostIn > a.rota.savedIn && len(order) > 1 && (!claimed || standby.NextOwned(a.spec().Openers, number, self) != number):
-		return "another host cost this one its last round, so it waits for a slot that it owns"
+	case a.needsOwnSlot(number) && (!claimed || standby.NextOwned(a.spec().Openers, number, self) != number):
+		return "this host's last round was not saved, so it waits for a slot that it owns"
 	case !claimed && (a.acting() != self || number < a.rota.actingFrom):
 		return "this host is a standby, and must claim a slot ahead"
 	}
@@ -96,16 +108,21 @@ func (a *authority) notMyTurn(number uint64) string {
 }
 
 // awaitTurn claims what a proposal needs that cannot open yet: the one slot that it names, or with 0 the
-// slots up to this host's own. A host that has the authority to itself claims nothing.
+// slots up to this host's own. The latter needs no claim while this host has the authority to itself.
 func (a *authority) awaitTurn(wanted uint64) {
 	present, first := a.currentSlot(), standby.FirstClaimable(a.spec(), a.env.Wall())
-	a.rota.waiting = wanted == 0 || wanted > present
-	if a.notMyTurn(present) == "" && a.notMyTurn(max(wanted, present+1)) == "" && len(a.rota.claims[a.env.Self].Slots) == 0 {
+	a.rota.waiting = true
+	if wanted == 0 && a.notMyTurn(present) == "" && a.notMyTurn(present+1) == "" && len(a.rota.claims[a.env.Self].Slots) == 0 {
 		return
 	}
-	from, last := first, standby.NextOwned(a.spec().Openers, first, a.env.Self)
+	from := max(wanted, first)
+	own := standby.NextOwned(a.spec().Openers, from, a.env.Self)
+	last := own
 	if wanted != 0 {
-		from, last = max(wanted, first), max(wanted, first)
+		last = wanted
+	}
+	if a.needsOwnSlot(from) {
+		from = own
 	}
 	held := a.rota.claims[a.env.Self].Slots
 	slots := slices.DeleteFunc(slices.Clone(held), func(number uint64) bool {
@@ -141,7 +158,8 @@ func (a *authority) takeTurn() {
 // ClaimNext claims the next slot that can be claimed, for a proposer that was refused the present one and may come again.
 func (s *Service) ClaimNext(id manifest.AuthorityID) {
 	a := s.authorities[id]
-	a.awaitTurn(a.currentSlot())
+	a.awaitTurn(standby.FirstClaimable(a.spec(), s.env.Wall()))
+	a.rota.waiting = false
 }
 
 // Release gives back the slots that this host has claimed ahead. Call it when no proposal waits any longer.
@@ -172,9 +190,12 @@ func (s *Service) onClaim(p core.Packet) {
 	}
 }
 
-// noteOwnResult releases this host's claims once they have served, and notices when a rival has cost it a round.
-func (a *authority) noteOwnResult(r *Result) {
+// noteResult releases this host's claims once they have served, and notices when a rival has cost it a round.
+func (a *authority) noteResult(r *Result) {
 	self, sl := a.env.Self, a.slots[r.Slot]
+	if r.State == Saved && r.Slot <= a.currentSlot()+1 && (a.rota.saved == nil || r.Slot > a.rota.saved.Slot.Number) {
+		a.rota.saved = r.Motion
+	}
 	switch {
 	case r.Slot+standby.MaxAhead < a.spec().SlotAt(a.env.Wall().Add(-a.spec().Deadline)): // It is history.
 	case r.State == Saved && r.Motion.Opener() == self:

@@ -177,6 +177,39 @@ func TestHostGivesBackTheSlotsThatItNoLongerNeeds(t *testing.T) {
 	w.decide(2, 2)
 }
 
+func TestStandbyThatWasCutOffDoesNotOpenAgainstTheActingHostWhenTheMeshHeals(t *testing.T) {
+	w := worldWithOpeners(t, 0, 1, 2)
+	w.want(round.Saved, w.propose(0), period/2)
+	w.Partition(1, 4, 5)
+	for opened := false; !opened || w.slot()%3 != 2; {
+		w.nextSlot()
+		_, err := w.try(1, question(fmt.Sprint("in vain ", w.slot())))
+		opened = opened || err == nil
+		_, _ = w.try(1, question("waiting"+fmt.Sprint(w.slot())))
+	}
+	w.Run(period - 100*time.Millisecond)
+	w.Heal()
+	w.nextSlot()
+	if _, err := w.try(1, question("rival")); err == nil {
+		t.Error("the standby opened in a slot that the acting host owns")
+	}
+	w.decide(1, 3)
+}
+
+func TestProposalForALaterSlotKeepsItAgainstALaterClaim(t *testing.T) {
+	w := worldWithOpeners(t, 0, 1, 2)
+	for w.nextSlot(); w.slot()%3 != 2; {
+		w.nextSlot()
+	}
+	wanted := w.slot() + 1
+	w.Hosts[0].Do(func(n *node.Node) { _, _ = n.Rounds.ProposeIn(0, wanted, question("ahead")) })
+	w.Run(50 * time.Millisecond)
+	_, _ = w.try(1, question("rival"))
+	if slot := w.propose(0); slot != wanted {
+		t.Errorf("it got slot %d, not %d", slot, wanted)
+	}
+}
+
 func TestLoneProposerOpensAtOnceAndClaimsNothing(t *testing.T) {
 	w := worldWithOpeners(t, 0, 1, 2)
 	w.Hosts[6].Node.Env.Ports[core.PortClaim] = func(core.Packet) { t.Error("a claim was flooded") }
