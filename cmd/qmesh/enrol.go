@@ -68,7 +68,7 @@ func secretToEnrol(folder config.Folder, rotate bool) (keys.Secret, error) {
 	if err := os.MkdirAll(string(folder), 0o750); err != nil {
 		return keys.Secret{}, err
 	}
-	for _, err := range []error{fresh.Save(path), disk.WriteNew(folder.ConfigFile(), config.Example, 0o640)} {
+	for _, err := range []error{config.SaveKey(path, fresh), disk.WriteNew(folder.ConfigFile(), config.Example, 0o640)} {
 		if err != nil && !errors.Is(err, fs.ErrExist) {
 			return keys.Secret{}, err
 		}

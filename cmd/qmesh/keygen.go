@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/operator/passphrase"
 	"github.com/quarantine-mesh/qmesh/internal/operator/sheet"
@@ -27,7 +28,7 @@ func newKeygenCommand() *cobra.Command {
 	source := passphraseFlag(command)
 	command.RunE = func(command *cobra.Command, args []string) error {
 		secret := keys.NewSecret()
-		save := secret.Save
+		save := func(path string) error { return config.SaveKey(path, secret) }
 		if protect || *source != "" {
 			save = func(path string) error { return source.save(secret, path) }
 		}

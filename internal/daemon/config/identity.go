@@ -47,7 +47,7 @@ func (f Folder) rotate() error {
 	}
 	// It is kept for its signatures alone, so it takes no credentials along.
 	public := keys.Standard.NewSigner(old.Signing).Public()
-	err = keys.Secret{Signing: old.Signing}.Save(f.oldKeyFile(hex.EncodeToString(public[:8])))
+	err = SaveKey(f.oldKeyFile(hex.EncodeToString(public[:8])), keys.Secret{Signing: old.Signing})
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
@@ -94,4 +94,9 @@ func (f Folder) Owner(chain *manifest.Chain) (manifest.HostID, error) {
 		return host, nil
 	}
 	return 0, fmt.Errorf("%s: no manifest names this key", f.KeyFile())
+}
+
+// SaveKey writes a secret to a new file that only its owner can read. It never overwrites one.
+func SaveKey(path string, secret keys.Secret) error {
+	return disk.WriteNew(path, secret.Encode(), 0o600)
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
@@ -72,7 +73,7 @@ func TestADamagedManifestFileIsReplacedFromTheStoreOrByANeighbour(t *testing.T) 
 func TestACutVertexThatWasDownWhileItsKeyWasReplacedJoinsItsSidesAgain(t *testing.T) {
 	m := hosttest.New(t, sim.Layout("a-b b-c"))
 	next := keys.NewSecret()
-	must(t, next.Save(m.Folder("b").NextKeyFile()))
+	must(t, config.SaveKey(m.Folder("b").NextKeyFile(), next))
 	amend(t, m, func(d *manifest.Draft) {
 		d.Hosts[1] = setup.Enrol("b", d.Hosts[1].Address, keys.Standard.NewSigner(next.Signing), len(d.Hosts[1].Seats))
 	})

@@ -1,32 +1,34 @@
+//go:build cgo
+
 package keys
 
 import (
 	"crypto/rand"
-	"errors"
 	"slices"
-	"strconv"
 
 	blst "github.com/supranational/blst/bindings/go"
-)
-
-// The ciphersuite of the IETF BLS draft with small signatures and proofs of possession.
-var (
-	shareDomain      = []byte("BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_")
-	possessionDomain = []byte("BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_")
 )
 
 // weightBytes is the size of the random factors that keep errors in two claims from cancelling.
 const weightBytes = 8
 
-// ErrBadShare marks bytes that are not a point of the curve.
-var ErrBadShare = errors.New("signature share is not a curve point")
+// These bound the caches of hashed digests and decoded shares.
+const (
+	maxCachedHashes = 1 << 10
+	maxCachedShares = 1 << 12
+)
+
+type blsCaches struct {
+	seats  cache[SeatKey, *blst.P2Affine]
+	hashes cache[Hash, *blst.P1]
+	shares cache[Share, *blst.P1Affine]
+}
+
+type seatSecret = blst.SecretKey
 
 var negatedGenerator = new(blst.P2).Sub(blst.P2Generator()).ToAffine()
 
-func (s Seed) seat(seat int) *blst.SecretKey {
-	derived := s.Derive("seat " + strconv.Itoa(seat))
-	return blst.KeyGen(derived[:])
-}
+func (s Seed) seat(seat int) *seatSecret { return blst.KeyGen(s.seatMaterial(seat)) }
 
 func (s *signer) Possession(seat int) Share {
 	key := s.SeatKey(seat)

@@ -2,10 +2,8 @@ package keys
 
 import (
 	"errors"
-	"io/fs"
 	"math/big"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -171,19 +169,6 @@ func TestTwoHostsShareASecretThatAThirdDoesNot(t *testing.T) {
 	}
 	if _, err := a.Shared(SealKey{}); err == nil {
 		t.Fatal("a low-order key gives a secret")
-	}
-}
-
-func TestAKeyFileIsNeverOverwritten(t *testing.T) {
-	path, first := filepath.Join(t.TempDir(), "host.key"), NewSecret()
-	if err := first.Save(path); err != nil {
-		t.Fatal(err)
-	}
-	if err := NewSecret().Save(path); !errors.Is(err, fs.ErrExist) {
-		t.Fatalf("second save: %v", err)
-	}
-	if got, err := LoadSecret(path); err != nil || got != first {
-		t.Fatalf("the file changed: %v", err)
 	}
 }
 

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-
-	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
 )
 
 const secretLabel = "QMESH SECRET KEY V1"
@@ -52,10 +50,7 @@ func DecodeSecret(data []byte) (Secret, error) {
 	return Secret{Signing: Seed(block.Bytes[:32]), Credentials: Seed(block.Bytes[32:])}, nil
 }
 
-// Save writes the secret to a new file that only its owner can read. It never overwrites one.
-func (s Secret) Save(path string) error { return disk.WriteNew(path, s.Encode(), 0o600) }
-
-// LoadSecret reads a file that Save wrote.
+// LoadSecret reads a key file.
 func LoadSecret(path string) (Secret, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {

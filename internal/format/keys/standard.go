@@ -6,11 +6,11 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
+	"strconv"
 	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-	blst "github.com/supranational/blst/bindings/go"
 )
 
 // Standard is the suite of real networks. Its Ed25519 rule is the cofactored
@@ -21,18 +21,21 @@ var Standard Suite = &standard{}
 // ErrWeakKey marks a key under which others than its holder could sign or read.
 var ErrWeakKey = errors.New("weak or malformed key")
 
-// These bound the caches of decoded keys, hashed digests and decoded shares. A full cache starts again.
-const (
-	maxCachedKeys   = 1 << 13
-	maxCachedHashes = 1 << 10
-	maxCachedShares = 1 << 12
+// ErrBadShare marks bytes that are not a point of the curve.
+var ErrBadShare = errors.New("signature share is not a curve point")
+
+// The ciphersuite of the IETF BLS draft with small signatures and proofs of possession.
+var (
+	shareDomain      = []byte("BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_")
+	possessionDomain = []byte("BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_")
 )
 
+// maxCachedKeys bounds each cache of decoded keys. A full cache starts again.
+const maxCachedKeys = 1 << 13
+
 type standard struct {
-	hosts  cache[Public, *ed25519.ExpandedPublicKey]
-	seats  cache[SeatKey, *blst.P2Affine]
-	hashes cache[Hash, *blst.P1]
-	shares cache[Share, *blst.P1Affine]
+	hosts cache[Public, *ed25519.ExpandedPublicKey]
+	blsCaches
 }
 
 type cache[K comparable, V any] struct {
@@ -126,6 +129,11 @@ func (s Seed) Derive(label string) Seed {
 	return Seed(mac.Sum(nil))
 }
 
+func (s Seed) seatMaterial(seat int) []byte {
+	derived := s.Derive("seat " + strconv.Itoa(seat))
+	return derived[:]
+}
+
 // Ed25519 returns the private key that Standard derives from the seed, in the
 // layout of crypto/ed25519. Links use it for TLS.
 func (s Seed) Ed25519() []byte {
@@ -138,7 +146,7 @@ type signer struct {
 	seed    Seed
 	private ed25519.PrivateKey
 	seal    *ecdh.PrivateKey
-	seats   cache[int, *blst.SecretKey]
+	seats   cache[int, *seatSecret]
 }
 
 func (s *standard) NewSigner(seed Seed) Signer {

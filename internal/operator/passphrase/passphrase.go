@@ -15,7 +15,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 )
 
-// Save is keys.Secret.Save for a file that only the passphrase opens.
+// Save is config.SaveKey for a file that only the passphrase opens.
 func Save(secret keys.Secret, path, passphrase string) error {
 	recipient, err := age.NewScryptRecipient(passphrase)
 	if err != nil {

@@ -112,7 +112,7 @@ func (n *Network) WriteHost(folder config.Folder, id manifest.HostID, manifestPa
 	if err := os.MkdirAll(filepath.Dir(folder.ManifestFile(1)), 0o750); err != nil {
 		return err
 	}
-	if err := n.Secrets[id].Save(folder.KeyFile()); err != nil {
+	if err := config.SaveKey(folder.KeyFile(), n.Secrets[id]); err != nil {
 		return err
 	}
 	if err := os.Link(manifestPath, folder.ManifestFile(1)); err != nil {

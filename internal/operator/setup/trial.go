@@ -83,7 +83,7 @@ func (n *Network) Write(dir string) error {
 	if err := operator.SaveChain(n.Chain); err != nil {
 		return err
 	}
-	if err := n.Operator.Save(operator.Path("operator.key")); err != nil {
+	if err := config.SaveKey(operator.Path("operator.key"), n.Operator); err != nil {
 		return err
 	}
 	var group errgroup.Group

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
@@ -122,5 +123,5 @@ func (m *Member) Clean(secret keys.Secret, chain *manifest.Chain) error {
 	m.kill(&m.main)
 	m.kill(&m.twin)
 	m.crashed = false
-	return errors.Join(os.RemoveAll(m.folder.Data()), os.Remove(m.folder.KeyFile()), secret.Save(m.folder.KeyFile()), m.folder.SaveChain(chain))
+	return errors.Join(os.RemoveAll(m.folder.Data()), os.Remove(m.folder.KeyFile()), config.SaveKey(m.folder.KeyFile(), secret), m.folder.SaveChain(chain))
 }
