@@ -30,7 +30,8 @@ is safe. Old alarms still verify, and say so.
 
 The same rule on motions reports an opener that takes a new incarnation for each. That made a promise that openers had not been keeping: they sent
 the motion after 25 ms whether or not it was on disk. They now wait, unless the last round's lease covers the slot, which it does from the second round on.
-The simulator then found the other half, a clock that is behind at the start and right afterwards. A host now also dates its start by its present clock.
+Dating a host's start by its present clock as well was tried (117fa0b), and was wrong. A clock that jumps ahead then makes every true slot look as if it began
+before the start, so the host needs a quorum besides itself to close it. That left 5 of 20,000 schedules with a slot overdue for good.
 
 "Repeats" could not mean two alarms, since one clone can raise two that share an incarnation. It means two with none in common.
 

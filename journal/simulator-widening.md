@@ -44,7 +44,7 @@ The figures are from 8 cores of a shared machine, 3,000 to 4,000 schedules each.
 | --- | --- |
 | A restored sender may deliver out of order | removed |
 | A host that has rotated its key is lost to its old term | removed |
-| A host that has signed in a slot hours ahead cannot stop its term | removed |
+| A host whose clock has been hours ahead cannot stop its term | narrowed to one that was asked to vote or pledge out there: see below |
 | Proofs against keys that have been replaced need not spread | removed |
 | A round may fail in a slot that another host has claimed | new: an opener is owed a slot within two for each host, not the next one. The checker sees the claims for itself |
 | A revoked sender's message may be withheld | new: it must be |
@@ -56,6 +56,22 @@ The figures are from 8 cores of a shared machine, 3,000 to 4,000 schedules each.
 | --- | --- |
 | Sender and receiver on one host: a restored backup delivers a message after later ones | order |
 | A receiver restarts, takes a stored message for expired, and gets it again from a sender whose clock jumped, after later ones | order |
-| An opener starts with its clock 4 h behind, the clock is corrected, and it opens the slot that it had opened before the crash | false twin alarm |
+| An opener sends its motion before the sync, crashes, starts with its clock behind, and opens the slot again | false twin alarm |
 | An opener whose clock is behind opens a round in an archived slot, which nobody may close | progress |
 | Voters endorse with their clocks 4 h ahead. Any later manifest then stops the authority | progress |
+
+## A term cannot stop below a slot that it has used
+
+Without the excuse for far slots, 1 schedule in 3,000 failed. All clocks are 4 h ahead, a quorum endorses in slot F, the clocks are put right, and a
+manifest then replaces the term. Three rules meet here: a saved tally never changes; a new term may not undo it; and an ended term has no say in any
+slot after its end, since its keys will be stolen. If the term ends before F, either F goes to the new term, which can decide it again, or
+F stays with the old one, whose stolen keys can then forge there. So with one boundary for each term it cannot end before F. The same holds for a pledge that F is empty.
+
+A way round would be for the new term to adopt each far outcome by its hash. The old term must first close those slots, ahead of their time, and
+each boundary grows by a list. It was not built.
+
+What was wrong is that voting stopped meanwhile. A host that starts after its term was replaced presumes that it has stopped, in case its disk is old. One whose disk shows
+an endorsement in F cannot have, and now votes on. So when all clocks were wrong together, the old term keeps saving rounds, and hands over at F or when the operator forces it.
+
+**Still open.** If between a third and two thirds of the voters are stuck, the rest stop, and neither side is a quorum. Rounds then wait for F or for the override.
+Asking whether a quorum could stop before asking anyone to would close most of that. Voters that only pledged or leased a far slot, and then restart, are in the same position.

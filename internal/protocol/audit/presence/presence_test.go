@@ -300,17 +300,3 @@ func TestStartingAllHostsAtOnceCostsFarLessThanACheckForEachPair(t *testing.T) {
 	wantKnownEverywhere(t, mesh, mesh.Hosts[0])
 	wantKnownEverywhere(t, mesh, mesh.Hosts[hosts-1])
 }
-
-func TestHostWhoseClockWasBehindAtItsStartStaysOutOfTheSlotInWhichItStarted(t *testing.T) {
-	mesh := start()
-	b := mesh.Host("b")
-	b.Crash()
-	b.ClockError = -4 * time.Hour
-	b.Start()
-	started := sim.Epoch.Add(mesh.Now())
-	mesh.Run(time.Second)
-	b.ClockError = 0
-	if p := b.Node.Presence; p.MayVote(started.Add(-time.Millisecond)) || !p.MayVote(started.Add(time.Second)) {
-		t.Error("it must vote in the slots that began after it really started, and in no others")
-	}
-}

@@ -76,8 +76,7 @@ func (p *Presence) noteStart(statement []byte) {
 // MayVote implements core.Presence.
 func (p *Presence) MayVote(slotStart time.Time) bool {
 	p.checkClock()
-	started := p.env.Wall().Add(-p.env.Now()) // This is later than votesFrom if the clock was behind then.
-	return !p.leaving && !slotStart.Before(p.votesFrom) && !slotStart.Before(started)
+	return !p.leaving && !slotStart.Before(p.votesFrom)
 }
 
 // doubtClock watches for a correction of the clock while this incarnation's first slot lies far beyond

@@ -57,7 +57,9 @@ func (a *authority) stoppedAt(slot tally.Slot) bool {
 		return false
 	}
 	stop, stopped := a.promises.stops[slot.Term]
-	return (stopped && stop <= slot.Number) || slot.Term < a.promises.atStart
+	// A host that has signed in a later slot of the term has not stopped before that, whatever it has forgotten since.
+	signedLater := slot.Number <= a.promises.signed && a.terms.from(a.promises.signed) == slot.Term
+	return (stopped && stop <= slot.Number) || (slot.Term < a.promises.atStart && !signedLater)
 }
 
 // mayCede reports whether a term may leave a slot to the next. One from before the next term's

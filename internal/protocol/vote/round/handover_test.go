@@ -153,3 +153,19 @@ func TestVotersThatHaveLeftStillHelpToCloseTheirTermsSlots(t *testing.T) {
 	}
 	w.want(round.Failed, opened.Motion.Slot.Number, 10*period, 0)
 }
+
+func TestTermThatSavedUnderClocksThatWereAheadVotesOnUntilItCanStop(t *testing.T) {
+	const ahead = 5 * time.Minute
+	w := newWorld(t, 4)
+	w.setClocks(ahead)
+	far := w.propose(0)
+	w.want(round.Saved, far, period)
+	w.setClocks(0)
+	w.amend(0, func(a *manifest.Authority) { a.WinPermille++ })
+	w.Run(period)
+	w.restartAll()
+	w.wantTerm(1, 0)
+	w.Run(ahead)
+	w.wantTerm(2, 0)
+	w.want(round.Saved, far, period)
+}

@@ -111,12 +111,14 @@ func (a authority) live(hosts []core.HostID) bool {
 	return !a.overrun && a.everyTerm(hosts, share.quorum)
 }
 
-// everyTerm reports whether some hosts make a share that is enough in each term. One whose key in a term was revoked has no part in it.
+// everyTerm reports whether some hosts make a share that is enough in each term. One whose key in a term was revoked has no
+// part in it. Nor can one stop a replaced term before a slot in which it has already taken part: that could undo a tally.
 func (a authority) everyTerm(hosts []core.HostID, enough func(share) bool) bool {
 	return !slices.ContainsFunc(a.chain.Terms(a.id), func(term uint64) bool {
 		b := a.ledger.book(tally.Slot{Authority: a.id, Term: term})
 		return !enough(b.share(func(h core.HostID) bool {
-			return slices.Contains(hosts, h) && !slices.Contains(a.past.revokedKeys, a.signerIn(b, h))
+			cannotStop := term != a.spec().Term && slices.Contains(a.ledger.spentFar[a.id], h)
+			return slices.Contains(hosts, h) && !cannotStop && !slices.Contains(a.past.revokedKeys, a.signerIn(b, h))
 		}))
 	})
 }

@@ -4,14 +4,17 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
 // ledger holds every call and reply that has left a host. The checkers read it, and
@@ -28,6 +31,8 @@ type ledger struct {
 	unused map[hostSlot]bool
 	// unrecorded holds the motions that left a host whose disk was full. If its clock goes back too, it is a twin of itself.
 	unrecorded map[keys.Signature]bool
+	// spentFar holds, for each authority, the hosts that took part in a slot that is really hours away.
+	spentFar map[manifest.AuthorityID][]core.HostID
 	// claims holds the hosts that have claimed each slot.
 	claims map[place][]core.HostID
 	// shown holds the motion that each honest host has shown its agents in each slot.
@@ -99,7 +104,7 @@ func describe(v *tally.Value) string {
 func newLedger(w *world) *ledger {
 	return &ledger{
 		boundaries: map[tally.Slot]*tally.Boundaries{}, w: w, statements: map[core.HostID]map[uint64][]core.Statement{}, seen: map[keys.Signature]bool{}, unused: map[hostSlot]bool{},
-		shown: map[hostSlot]keys.Hash{}, claims: map[place][]core.HostID{}, unrecorded: map[keys.Signature]bool{},
+		shown: map[hostSlot]keys.Hash{}, claims: map[place][]core.HostID{}, spentFar: map[manifest.AuthorityID][]core.HostID{}, unrecorded: map[keys.Signature]bool{},
 	}
 }
 
@@ -229,7 +234,11 @@ func (b *book) ask(c *round.Call, q question) *question {
 
 // arrives notes who is asked for an endorsement in time.
 func (l *ledger) arrives(env *core.Env, p core.Packet) {
-	if _, c := intruder.CallIn(p.Port, p.Payload); c != nil && c.Kind == round.CallEndorse && c.View == 0 {
+	_, c := intruder.CallIn(p.Port, p.Payload)
+	if c != nil && c.Value != nil {
+		l.noteIfFar(env, placeOf(c.Slot))
+	}
+	if c != nil && c.Kind == round.CallEndorse && c.View == 0 {
 		if b := l.book(c.Slot); b != nil && env.Wall().Before(c.Value.Motion.Opened.Add(b.Deadline)) {
 			b.ask(c, question{digest: b.EndorseDigest(0, c.Value.Hash())}).inTime.Add(int(env.Self))
 		}
@@ -267,4 +276,15 @@ func (l *ledger) noteReply(env *core.Env, reply round.Reply) {
 		return
 	}
 	l.w.ambush(env.Self)
+}
+
+// noteIfFar notes a host that is asked to vote in, or to pledge, a slot that only its wrong clock has reached.
+func (l *ledger) noteIfFar(env *core.Env, at place) {
+	if int(at.authority) >= len(l.w.chain.Latest().Authorities) {
+		return
+	}
+	a, far := authority{l.w, at.authority}, sim.Epoch.Add(l.w.Now()+time.Hour)
+	if at.number > a.spec().SlotAt(far) && env.Wall().After(far) {
+		l.spentFar[a.id] = append(l.spentFar[a.id], env.Self)
+	}
 }

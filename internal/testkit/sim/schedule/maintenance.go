@@ -163,7 +163,7 @@ func (a authority) rotateAndLoseKeys(healthy []core.HostID) {
 	for _, host := range healthy {
 		a.enrolAgain(draft, a.Hosts[host])
 	}
-	if !a.publish(draft, "keys of all") {
+	if !a.publish(draft, "keys of all") || !a.live(healthy) {
 		return
 	}
 	for _, h := range a.originals() {

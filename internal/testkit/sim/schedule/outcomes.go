@@ -50,7 +50,10 @@ func newOutcomes(w *world) *outcomes {
 
 // watch puts the checkers on an honest host.
 func (w *world) watch(n *node.Node) {
-	n.Rounds.Reporting.Watch(func(report *history.Report) { w.ledger.notePledges(n.Env.Self, report) })
+	n.Rounds.Reporting.Watch(func(report *history.Report) {
+		w.ledger.notePledges(n.Env.Self, report)
+		w.ledger.noteIfFar(n.Env, place{report.Authority, report.From + history.MaxSpan})
+	})
 	n.Rounds.Results.Watch(func(r round.Result) { w.outcomes.judge(n.Env, r) })
 	n.Quarantine.Added.Watch(func(r *quarantine.Record) {
 		w.count("proofs held")
