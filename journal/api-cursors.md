@@ -38,3 +38,8 @@ A proposal whose answer is lost may have opened. A host that has lost its disk c
 again on a guess. `Decide` takes a cursor before it proposes, and waits for a result with its motion's id. If no voter ever
 heard of the round there is none, and `Decide` ends with `ErrUncertain`. That costs a retry by a person, and never saves two
 tallies for one id.
+
+## A full cursor gave up rounds
+
+Closing a gap on the next opener's word, or forgetting the oldest run, could drop a round that the follower's own host held as overdue. The cursor now asks its host first, and keeps such gaps, up to 1,024.
+Past that it holds outcomes back. A cursor of bounded size must still close the gaps of an authority that leaves slots empty, so it can miss a round that neither its host nor the next opener heard of for 32 rounds.

@@ -24,3 +24,9 @@ checked already, and verifies only a copy that differs, as when two closers cert
 The first export was an opaque binary file inside the API's answer, so a user of curl had to unwrap it. Now the answer
 itself, as JSON, is the file. It refuses unknown fields, because a `"winner"` added by hand would otherwise sit unchecked in
 a file that verifies.
+
+## Naming what is not there
+
+An archive with a proof and a whole authority deleted still verified as "No gap". The manifest names the authorities, so a missing one now shows. Nothing signed lists the proofs, or says where an archive ends.
+Having hosts sign such a list would be one host's word again. So each run adds an unsigned index, which catches accidents and careless tampering, and the report says that this is all it does.
+An authority without rounds gets a file that covers its empty slots, or it would read as missing for ever.

@@ -49,3 +49,35 @@ What is left needs a blackout within that window, and then a lock holder that li
 
 With the pledge planted out, 20,000 schedules passed: a slot pledged under the second clock is seldom opened afterwards. A fault that
 lists slots and then sets the clocks back 2.5 s shows it at seed 334 (f2b8207). Listings now also cover the round that the calm demands, which is what catches a lockout.
+
+## Pledges that a reader could blur
+
+Pledges were 256 spans that merged their narrowest gap when full. One host's 256 scattered reads made a voter report slots as pledged that it had never judged, so that
+a slot read empty and was then saved. After a clock's jump the same merge bridged four hours of slots that were still to come.
+
+| Option | Verdict |
+| --- | --- |
+| Exact spans that refuse when full | The same reader would stop all archiving. Not built |
+| A row for each block of slots that is read | A reader could add 175 MB an authority, by reading back to 1970 (calculated). Not built |
+| Pledge all that has passed, up to the slot asked about | Built. After clocks ran ahead, one read spent every slot lived under them, and `TestSlotListedAsEmptyNeverSavesATally` lost a round |
+| Pledge from the first slot ever asked about to the last, within each unbroken run of the clock | Chosen. There is one span a run, so readers cannot add any |
+
+Whether a slot is in use, or lies under a lease, is now judged at each answer, and not once when it is pledged.
+
+## A jump is never believed for standing long
+
+With archivers, every slot is read. Believing a jump after a day would then pledge and archive five years of slots, and lock the network out for five years. So that rule went.
+A gap is now filled by running for as long, by most of a sample of voters who lived through it, or by a manifest's date. The second of those also lets a voter with a new disk pledge at once; it used to wait for a day.
+A voter whose clock alone is ahead no longer pledges the slots that it lives through.
+
+## What cannot be had
+
+- **Slots spent under a quorum's wrong clocks.** A run in which all clocks are 4 h ahead, and one that really happens 4 h later, look the same to every host. In the second, a round must be saved and a passed slot
+  must read empty, for good. So in the first those slots have their answers too, and a second would break T2 or T3.
+- **Empty slots of an electorate that is gone.** A slot in which the lost voters saved a tally that nobody else heard of looks like one in which they did not. It reads `catching up`. Archivers pass it, since nobody will know more.
+- **A lock that comes to light after some voters have renounced its slot.** With a quorum renounced, the slot is empty, and the lock's holder now drops it. With fewer, closers fail it once a quorum without the holder answers.
+  Until then it is overdue, as is any slot of restarted voters without a quorum besides them. Syncing before each endorsement would remove renouncing, for a second sync in every round. We did not measure that.
+
+## Reads left the rounds' calls
+
+Surveys went out as calls, and spent the opener's floods and trees: a loop of reads at the acting host lost up to half of the rounds. They now go from host to host, signed, in the class of messages, and each asker has its own share.

@@ -116,3 +116,26 @@ func (l *Log) giveReceipt(held uint64) {
 		}
 	})
 }
+
+// Archiving is how an archiver is getting on with the authority that it is furthest behind with.
+type Archiving struct {
+	// Behind is the age of the oldest slot that it has not settled. Nobody prunes from there on by its word.
+	Behind time.Duration
+	// Refilling is set while it may lack outcomes that only other archivers hold. None of their disks should be replaced meanwhile.
+	Refilling bool
+}
+
+// Archiving returns this host's progress as an archiver, and false if it is none.
+func (h *History) Archiving() (a Archiving, isArchiver bool) {
+	if !h.archives() {
+		return a, false
+	}
+	for _, l := range h.logs {
+		here := l.archivedHere()
+		if here != 0 {
+			a.Behind = max(a.Behind, h.env.Wall().Sub(l.spec().SlotStart(here)))
+		}
+		a.Refilling = a.Refilling || here < l.marks.floor || len(l.copier.missing.within(Span{0, l.marks.floor})) > 0
+	}
+	return a, true
+}

@@ -2,10 +2,12 @@ package history_test
 
 import (
 	"math"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
@@ -113,4 +115,60 @@ func TestArchivingGoesOnWithAVoterThatNeverComes(t *testing.T) {
 	old := w.save()
 	w.Run(3 * time.Minute)
 	w.wantHolders(old, 4, 5)
+}
+
+func TestArchiverWithANewDiskWaitsForTheOtherToRefillIt(t *testing.T) {
+	w := newWorld(t, withArchivers())
+	var slots []uint64
+	for range 100 {
+		slots = append(slots, w.save())
+	}
+	w.age()
+	w.Hosts[5].Crash()
+	w.restart(4, sim.NewDisk())
+	w.Run(5 * time.Minute)
+	if a, _ := w.Hosts[4].Node.Rounds.Archiving(); !a.Refilling || a.Behind > 2*time.Minute {
+		t.Errorf("alone, it says %+v", a)
+	}
+	w.Hosts[5].Start()
+	w.Run(20 * time.Second)
+	if a, _ := w.Hosts[4].Node.Rounds.Archiving(); a.Refilling || w.count(4) != len(slots) {
+		t.Errorf("it says %+v, and holds %d outcomes", a, w.count(4))
+	}
+}
+
+// inReserve is a disk that is full, and takes small writes into its reserve.
+type inReserve struct {
+	core.Disk
+	full *bool
+}
+
+func (d inReserve) Err() error {
+	if *d.full {
+		return syscall.ENOSPC
+	}
+	return nil
+}
+
+func TestArchivingAndPruningWorkWhenEveryVotersDiskIsFull(t *testing.T) {
+	full := false
+	w := (&world{t: t, prepare: func(n *node.Node) {
+		n.Rounds.KeepFor = 2 * time.Minute
+		if n.Env.Self < 4 {
+			n.Env.Disk = inReserve{n.Env.Disk, &full}
+		}
+	}}).start(withArchivers())
+	w.Hosts[4].Crash()
+	w.Hosts[5].Crash()
+	unused := w.save() + 3
+	w.Run(10 * period)
+	last := w.save()
+	full = true
+	w.restart(1, nil)
+	w.Run(10 * period)
+	w.want(history.Empty, unused, 0)
+	w.Hosts[4].Start()
+	w.Hosts[5].Start()
+	w.Run(5 * time.Minute)
+	w.wantHolders(last, 4, 5)
 }

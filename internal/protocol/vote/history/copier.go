@@ -41,6 +41,8 @@ type copier struct {
 // pass compares one span of slots with a few peers.
 type pass struct {
 	Span
+	// pruned is set if the span lies under the mark, so that only archivers hold it.
+	pruned   bool
 	compared []core.HostID
 	misses   int
 	// timer is set while the pass waits.
@@ -95,7 +97,8 @@ func (l *Log) nextPass(pause time.Duration) {
 	}
 	l.putNumber(stateTable, l.key(rowGap), c.missing[0].From)
 	if c.pass == nil {
-		c.pass = &pass{Span: c.missing[len(c.missing)-1]}
+		span := c.missing[len(c.missing)-1]
+		c.pass = &pass{Span: span, pruned: l.archives() && span.Below <= l.marks.floor}
 		c.pass.timer = l.env.After(pause, l.compare)
 	}
 }
@@ -121,20 +124,22 @@ func (l *Log) holders(from uint64, old bool) (hosts []core.HostID) {
 	if len(hosts) <= peersPerPass {
 		hosts = append(hosts, a.Openers...)
 	}
-	unfit := func(host core.HostID) bool { return host == l.env.Self || !l.heeds(host) }
 	var first []core.HostID
 	if terms := l.terms(); old && len(terms) > 1 && (l.rounds == nil || l.rounds.TermAt(from) < a.Slot.Term) {
 		if last, err := l.term(terms[len(terms)-2]); err == nil {
 			first = hostsOf(last)
 		}
 	}
-	if old && l.archives() && from < l.marks.floor {
-		first = slices.Clone(l.env.Manifest().Archivers)
-	}
-	if first = slices.DeleteFunc(first, unfit); len(first) > 0 {
+	if first = slices.DeleteFunc(first, l.unfit); len(first) > 0 {
 		return first
 	}
-	return slices.DeleteFunc(hosts, unfit)
+	return slices.DeleteFunc(hosts, l.unfit)
+}
+
+func (h *History) unfit(host core.HostID) bool { return host == h.env.Self || !h.heeds(host) }
+
+func (h *History) otherArchivers() []core.HostID {
+	return slices.DeleteFunc(slices.Clone(h.env.Manifest().Archivers), h.unfit)
 }
 
 // nearest returns the nearest of a few hosts drawn at random.
@@ -154,12 +159,24 @@ func (l *Log) compare() {
 	c := &l.copier
 	p := c.pass
 	p.timer = nil
-	peers := slices.DeleteFunc(l.holders(p.From, len(p.compared) == 0 && p.misses%2 == 0), func(host core.HostID) bool { return slices.Contains(p.compared, host) })
+	if p.pruned && c.missing[len(c.missing)-1].From >= p.Below { // An absent archiver must not hold up newer gaps.
+		c.pass = nil
+		l.nextPass(0)
+		return
+	}
+	peers := l.holders(p.From, len(p.compared) == 0 && p.misses%2 == 0)
+	if p.pruned {
+		peers = l.otherArchivers()
+	}
+	peers = slices.DeleteFunc(peers, func(host core.HostID) bool { return slices.Contains(p.compared, host) })
 	if len(peers) > 0 && len(p.compared) < peersPerPass && (len(p.compared) == 0 || p.misses < maxMisses) {
 		l.copyFrom(l.nearest(peers), p.Below)
 		return
 	}
 	l.arrive()
+	if l.archives() && !p.pruned { // The voters could show nothing under the mark.
+		p.From = min(max(p.From, l.marks.floor), p.Below)
+	}
 	c.missing, c.pass = c.missing.without(p.Span), nil
 	l.nextPass(0)
 }
@@ -238,8 +255,11 @@ func (l *Log) checkLater() {
 			return
 		}
 		l.forgetIfEmpty()
-		c, peers := &l.copier, l.holders(l.keepsFrom(), l.archives() && l.env.Rand.IntN(2) == 0)
-		if len(peers) == 0 || c.pass != nil || l.env.Disk.Err() != nil {
+		c, peers := &l.copier, l.holders(l.keepsFrom(), false)
+		if others := l.otherArchivers(); l.archives() && len(others) > 0 {
+			peers = others
+		}
+		if len(peers) == 0 || (c.pass != nil && !c.pass.pruned) || l.env.Disk.Err() != nil {
 			return
 		}
 		peer, last := l.nearest(peers), l.LastUsed(l.present()+1)

@@ -162,7 +162,7 @@ func (h *History) any(test func(*Log) bool) (found bool) {
 
 // CatchingUp reports whether this host may still lack outcomes or marks that its peers hold.
 func (l *Log) CatchingUp() bool {
-	return len(l.copier.missing) > 0 || !l.informed || !l.env.CatchUp.Complete()
+	return len(l.copier.missing.within(Span{l.marks.floor, endOfTime})) > 0 || !l.informed || !l.env.CatchUp.Complete()
 }
 
 func (l *Log) spec() *manifest.Authority { return &l.env.Manifest().Authorities[l.id] }

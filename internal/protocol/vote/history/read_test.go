@@ -289,3 +289,59 @@ func TestReadsOfALargeElectorateKeepToAFixedRate(t *testing.T) {
 		t.Errorf("%d requests in 2 s", requests)
 	}
 }
+
+func TestCatchingUpKeepsToItsShare(t *testing.T) {
+	body := layout(4, 4)
+	body.Authorities[0].Period, body.Authorities[0].Deadline = 50*time.Millisecond, time.Second
+	w := newWorld(t, body)
+	const rounds = 600
+	for range rounds {
+		w.open()
+	}
+	w.Run(period)
+	w.restart(1, sim.NewDisk())
+	w.Run(time.Second)
+	if copied := w.count(1); copied < 100 || copied > 320 {
+		t.Errorf("%d outcomes were copied in a second", copied)
+	}
+	w.Run(3 * time.Second)
+	if copied := w.count(1); copied != rounds {
+		t.Errorf("%d of %d outcomes were copied in the end", copied, rounds)
+	}
+}
+
+func TestFalseMarkGetsItsSenderIgnored(t *testing.T) {
+	w := newWorld(t, layout(5, 4))
+	slot, served := w.save(), 0
+	mark := w.markBy(history.Synced, slot)
+	mark.Slot.Number += 1000
+	w.Hosts[4].Do(func(n *node.Node) { n.Rounds.Log(0).ShowMark(mark) })
+	w.Run(period)
+	w.Hosts[4].Do(func(n *node.Node) { n.Rounds.Log(0).Pester(1, func() { served++ }) })
+	w.save()
+	if served > 0 {
+		t.Error("the forger was served")
+	}
+}
+
+// After a blackout the voters come back without their notes of the last round, and the opener stays away.
+func TestEmptyStaysEmptyUnderScatteredReads(t *testing.T) {
+	w := newWorld(t, layout(7, 7))
+	w.scatter(6)
+	w.save()
+	var synced []*sim.Disk
+	for _, h := range w.Hosts {
+		synced = append(synced, h.Disk.Copy())
+	}
+	slot := w.save()
+	for _, h := range w.Hosts {
+		h.Crash()
+	}
+	for host := 1; host < len(w.Hosts); host++ {
+		w.restart(host, synced[host])
+	}
+	w.Run(10 * period)
+	w.read(6, slot-20)
+	w.read(6, slot+5)
+	w.want(history.CatchingUp, slot, 2)
+}
