@@ -68,7 +68,7 @@ func statusOf(n *node.Node) *qmeshv1.StatusResponse {
 			status.LinksUp++
 		}
 	}
-	status.Concerns = hostConcerns(status.GetTroubled())
+	status.Concerns = append(hostConcerns(status.GetTroubled()), archiverConcerns(n)...)
 	followed := n.Rounds.Status()
 	for i := range m.Authorities {
 		if id := manifest.AuthorityID(i); !m.Authorities[id].Retired {
