@@ -38,6 +38,8 @@ type authority struct {
 	omissions omissions
 	// chaser is set while a slot is overdue.
 	chaser core.Timer
+	// closedQuickly counts the overdue slots in a row whose last step was quick.
+	closedQuickly int
 	// lastOpening is this host's newest round, and lastSteps how long its steps after the tally have lately taken.
 	lastOpening *opening
 	lastSteps   time.Duration
@@ -247,6 +249,11 @@ func (a *authority) decide(record *tally.Record) {
 func (a *authority) resume(closed *slot) {
 	if closed.View == 0 {
 		return
+	}
+	a.env.Log.Debug("overdue slot closed", "authority", closed.Name, "slot", closed.Slot.Number, "view", closed.View, "after", a.env.Now()-closed.closing.leftAt)
+	a.closedQuickly++
+	if at := closed.closing.attendance; at.stage > 0 && a.env.Now()-at.reached > pace(closed.Agreement)/2 {
+		a.closedQuickly = 0
 	}
 	a.reload()
 	if a.chaser != nil {

@@ -90,7 +90,9 @@ func (c *closer) next(call *Call) {
 
 func (c *closer) address(call *Call) {
 	sl := c.sl
-	if lasting := 2 * pace(sl.Agreement); c.callsEnd-sl.env.Now() < lasting*3/4 {
+	// Replies that come after the retries have ended are lost, so the retries last longer as the slot grows older.
+	lasting := min(max(2*pace(sl.Agreement), 2*(sl.env.Now()-sl.closing.leftAt)), turnsBehind*turnLength(sl.Agreement))
+	if c.callsEnd-sl.env.Now() < lasting*3/4 {
 		c.calls, c.callsEnd = sl.auth.newCaller(sl.Agreement, lasting), sl.env.Now()+lasting
 	}
 	call.Slot, call.Turn = sl.Slot, c.turn

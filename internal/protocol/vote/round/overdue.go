@@ -33,6 +33,7 @@ func (a *authority) chase() {
 	a.chaser = nil
 	overdue := slices.DeleteFunc(a.live(), func(sl *slot) bool { return !sl.closing.left })
 	if len(overdue) == 0 {
+		a.closedQuickly = 0
 		return
 	}
 	now, length := a.env.Wall(), turnLength(overdue[len(overdue)-1].Agreement)
@@ -73,9 +74,10 @@ func (a *authority) votingNow(of tally.Agreement) bool {
 	return false
 }
 
-// room returns how many more of the authority's slots may be worked on.
+// room returns how many more of the authority's slots may be worked on. The share is earned by
+// slots that close quickly, so a mesh that is slow or has no quorum is asked for little.
 func (a *authority) room() int {
-	room := min(max(closingShare/len(a.authorities), minClosing), maxClosing)
+	room := minClosing + min(a.closedQuickly, max(closingShare/len(a.authorities)-minClosing, 0), maxClosing-minClosing)
 	if a.env.Overload() > 0 {
 		room = 1
 	}

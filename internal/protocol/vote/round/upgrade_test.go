@@ -1,0 +1,67 @@
+package round_test
+
+import (
+	"encoding/binary"
+	"testing"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// storeOldHandover writes on some hosts' disks what the first release kept of a handover.
+func (w *world) storeOldHandover(chain *manifest.Chain, term, number uint64, hosts ...int) {
+	old := sure(tally.Of(chain, tally.Slot{Term: term, Number: number}))
+	var body wire.Writer
+	old.Slot.Put(&body)
+	body.Uint(term + 1)
+	stopped := w.thief().certify(old, old.Manifest.Digest("stop", body))
+	stopped.Put(&body)
+	body.Bool(false)
+	for _, host := range hosts {
+		w.Hosts[host].Disk.Put("handovers", binary.BigEndian.AppendUint64(make([]byte, 4), term+1), body)
+	}
+}
+
+func TestHandoversOfTheFirstReleaseGetTheirCertificateWithNoNewManifest(t *testing.T) {
+	body := sim.Layout(complete(4))
+	body.FirstLayout = true
+	w := worldOf(t, sim.Options{Body: body})
+	saved := w.propose(0)
+	w.Run(period)
+	for _, h := range w.Hosts {
+		h.Crash()
+	}
+	var chain *manifest.Chain
+	for range 2 {
+		chain = w.publish(0, func(b *manifest.Body) {
+			b.FirstLayout = true
+			b.Authorities[0].WinPermille++
+		})
+	}
+	second, third := w.slot()+1, w.slot()+3
+	w.storeOldHandover(chain, 1, second, 1, 2)   // The opener came later, and never saw this one.
+	w.storeOldHandover(chain, 2, third, 1, 2, 3) // Two handovers named this term,
+	w.storeOldHandover(chain, 2, third+1, 0)     // and it holds the later.
+	w.Run(6 * period)
+	for host, h := range w.Hosts {
+		h.Chain = chain
+		w.restart(host, nil)
+	}
+	w.wantTerm(3, 0)
+
+	for _, h := range w.Hosts {
+		b := sure(tally.Decode(h.Node.Rounds.Boundaries()[0], tally.ReadBoundaries))
+		if len(b.Starts) != 2 || b.Starts[0] != (tally.Boundary{Term: 2, Start: second}) || b.Last().Start != third {
+			t.Errorf("%s holds %+v, want terms from slots %d and %d", h.Name, b.Starts, second, third)
+		}
+	}
+	w.restart(3, sim.NewDisk())
+	w.tell(0, round.OutcomeCall(w.thief().record(second)), 3)
+	w.want(round.Saved, saved, 3*period, 3)
+	if state := w.known(3, second).State; state != 0 {
+		t.Errorf("a slot of the second term is %v by the first term's keys", state)
+	}
+}
