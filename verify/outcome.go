@@ -56,6 +56,9 @@ type Outcome struct {
 	Agents       int `json:"agents"`
 	Hosts        int `json:"hosts"`
 	HostsCounted int `json:"hostsCounted"`
+
+	// replaced is the date of the manifest that replaced the electorate, if only that date shows that it held the slot.
+	replaced time.Time
 }
 
 // Amount is what the votes on an ordered motion show. Act only on Outcome.Winner.
@@ -98,6 +101,7 @@ func (n *Network) outcome(encoded []byte, lenient bool) (*Outcome, error) {
 		Opened: m.Opened.UTC(), Deadline: m.Deadline(n.chain).UTC(), Expires: m.Expires(n.chain).UTC(),
 		Agents: len(a.Voters), Hosts: len(a.Members), Unconfirmed: unconfirmed,
 	}
+	o.replaced = n.dateRelied(record.Slot)
 	// Whoever steals an ended term's keys could date a tally within that term, and give it a validity of years.
 	latest := o.Deadline.Add(n.chain.Latest().Authorities[a.ID].MaxValidity)
 	if !tally.InOffice(n.chain, a.ID, record.Slot.Term) && o.Expires.After(latest) {
@@ -157,7 +161,7 @@ func (o *Outcome) Allows(authority, option string, now time.Time) error {
 	switch {
 	case o.Authority != authority:
 		return fmt.Errorf("%w: the round is of authority %q, not %q", ErrDoNotAct, o.Authority, authority)
-	case o.Unconfirmed:
+	case o.Unconfirmed || now.Before(o.replaced): // A date that is still to come is wrong, and the term may have ended long before it.
 		return fmt.Errorf("%w: %w", ErrDoNotAct, tally.ErrNoBoundary)
 	case !o.Saved:
 		return fmt.Errorf("%w: the round failed", ErrDoNotAct)

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"errors"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
@@ -62,4 +63,15 @@ func (n *Network) mayPredateBoundaries(evidence tally.Evidence) bool {
 		successor = n.chain.Latest().Authorities[slot.Authority].Term
 	}
 	return evidence.Boundaries == nil && n.trusted < successor
+}
+
+// dateRelied returns the date of the manifest that replaced a slot's term, unless there is none or boundaries are known.
+func (n *Network) dateRelied(slot tally.Slot) time.Time {
+	_, bounded := n.boundaries.Load(slot.Authority)
+	slot.Term = tally.NextTerm(n.chain, slot.Authority, slot.Term)
+	successor, err := tally.Of(n.chain, slot)
+	if bounded || err != nil || successor.ForcedFrom != 0 {
+		return time.Time{}
+	}
+	return successor.Manifest.Issued
 }

@@ -84,7 +84,7 @@ func (a *authority) live() []*slot {
 
 // reload takes up the newest slots that wait on disk.
 func (a *authority) reload() {
-	for number := a.last(pendingTable, a.id, endOfTime); number > 0 && len(a.slots) < maxLive/2; number = a.last(pendingTable, a.id, number) {
+	for number := a.lastPending(a.id, endOfTime); number > 0 && len(a.slots) < maxLive/2; number = a.lastPending(a.id, number) {
 		a.slot(number)
 	}
 }

@@ -192,7 +192,7 @@ func TestCallsThatComeAfterTheirDeadlineAreDroppedUnchecked(t *testing.T) {
 	r := newWorld(t, 4).rogue()
 	m := r.motion("open")
 	value := r.tally(m, r.ballots(m, 0, 2, 3))
-	r.tap = func(host core.HostID, call *round.Call) bool { return call.View == 0 }
+	r.tap = func(_ core.HostID, call *round.Call) bool { return call.View == 0 }
 	r.world.Hosts[1].Overload = time.Millisecond
 	r.world.Hosts[1].Node.Env.Ports[core.PortRound] = func(core.Packet) {}
 	r.Run(period)

@@ -185,7 +185,7 @@ func (s *Service) retireOldKeys() {
 		needed := false
 		s.each(func(a *authority) {
 			start := a.terms.certified.Last().Start
-			needed = needed || a.terms.uncertified() || a.last(pendingTable, a.id, start) != 0 ||
+			needed = needed || a.terms.uncertified() || a.lastPending(a.id, start) != 0 ||
 				s.env.Wall().Sub(a.spec().SlotStart(start)) < oldKeysKeptFor
 		})
 		if needed {

@@ -9,7 +9,7 @@ import (
 // openSlots shows history an authority's slots that have no outcome. It implements history.Rounds.
 type openSlots struct{ a *authority }
 
-func (o openSlots) LastOpen(below uint64) uint64 { return o.a.last(pendingTable, o.a.id, below) }
+func (o openSlots) LastOpen(below uint64) uint64 { return o.a.lastPending(o.a.id, below) }
 
 func (o openSlots) Open(number uint64) (*tally.Value, Result) {
 	if sl := o.a.slots[number]; sl != nil {

@@ -53,9 +53,9 @@ func (p *polling) onReply(member int, reply Reply) {
 		p.onRecord(member, report.Record)
 		return
 	}
-	fits := report.Assent != nil && tally.SameSigner(&report.Assent.Statement, &report.Statement) && report.Lock.Rank() <= p.closer.call.View &&
-		report.Assent.Digest == p.ViewChangeDigest(p.closer.call.View, p.closer.call.asks(), report.Lock.Rank()) && (report.Lock == nil || report.Lock.Slot == p.Slot)
-	if fits || (report.Evidence != nil && report.Evidence.View >= p.closer.call.View) {
+	fits := report.Assent != nil && tally.SameSigner(&report.Assent.Statement, &report.Statement) && report.Lock.Rank() <= p.call.View &&
+		report.Assent.Digest == p.ViewChangeDigest(p.call.View, p.call.asks(), report.Lock.Rank()) && (report.Lock == nil || report.Lock.Slot == p.Slot)
+	if fits || (report.Evidence != nil && report.Evidence.View >= p.call.View) {
 		p.tried.Add(member)
 		p.answer(member)
 		p.held = append(p.held, heldReport{member, report})

@@ -94,7 +94,7 @@ func (s *Service) called(slot tally.Slot) *authority {
 func (s *Service) serves(id manifest.AuthorityID) bool {
 	m := s.env.Manifest()
 	spec := &m.Authorities[id]
-	return (!spec.Retired && (slices.Contains(spec.Openers, s.env.Self) || m.VotesIn(s.env.Self, id))) || s.last(pendingTable, id, endOfTime) != 0
+	return (!spec.Retired && (slices.Contains(spec.Openers, s.env.Self) || m.VotesIn(s.env.Self, id))) || s.lastPending(id, endOfTime) != 0
 }
 
 func (s *Service) each(f func(*authority)) {

@@ -60,9 +60,9 @@ func (s *Service) scan(table core.Table, id manifest.AuthorityID, from uint64, v
 	})
 }
 
-// last returns an authority's highest number below the given one in a table, or 0.
-func (s *Service) last(table core.Table, id manifest.AuthorityID, below uint64) uint64 {
-	key, _ := s.env.Disk.Last(table, numberKey(id, below))
+// lastPending returns an authority's highest slot below the given one that has a round and no outcome, or 0.
+func (s *Service) lastPending(id manifest.AuthorityID, below uint64) uint64 {
+	key, _ := s.env.Disk.Last(pendingTable, numberKey(id, below))
 	number, _ := numberOf(id, key)
 	return number
 }

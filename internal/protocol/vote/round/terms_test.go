@@ -302,10 +302,10 @@ func TestHostShowsNoMotionThatARestartCouldMakeItForget(t *testing.T) {
 	}
 }
 
-func (w *world) wantTerm(term uint64, opener int) {
+func (w *world) wantTerm(term uint64) {
 	w.t.Helper()
 	w.Run(3 * period)
-	if result := w.want(round.Saved, w.propose(opener), period, opener); result.Record.Slot.Term != term {
+	if result := w.want(round.Saved, w.propose(0), period, 0); result.Record.Slot.Term != term {
 		w.t.Errorf("term %d still saves", result.Record.Slot.Term)
 	}
 }
@@ -315,7 +315,7 @@ func TestRotationCostsTheOldQuorumNothing(t *testing.T) {
 		w := newWorld(t, 4)
 		w.Hosts[3].Crash()
 		w.rekey(0, true, 1)
-		w.wantTerm(2, 0)
+		w.wantTerm(2)
 	})
 	t.Run("three of seven rotate while the openers are down", func(t *testing.T) {
 		body := sim.Layout(complete(7))
@@ -327,7 +327,7 @@ func TestRotationCostsTheOldQuorumNothing(t *testing.T) {
 		}
 		w.Run(time.Minute)
 		w.restart(0, nil)
-		w.wantTerm(4, 0)
+		w.wantTerm(4)
 	})
 }
 
@@ -345,7 +345,7 @@ func TestRotatedKeyIsDeletedOnlyAfterItsTermHasEnded(t *testing.T) {
 		t.Fatal("the key is gone, and the old term has not stopped")
 	}
 	w.restart(2, nil)
-	w.wantTerm(2, 0)
+	w.wantTerm(2)
 	if later(48 * time.Hour); len(w.Hosts[1].OldSigners) > 0 {
 		t.Error("the key is still there, two days after its term")
 	}
@@ -411,7 +411,7 @@ func TestFalseHandoversHoldUpNoTerm(t *testing.T) {
 			t.Fatal("a round was late")
 		}
 	}
-	if w.wantTerm(2, 0); sums > 400 {
+	if w.wantTerm(2); sums > 400 {
 		t.Errorf("six rounds and 25,000 false handovers cost %d sums", sums)
 	}
 }
@@ -430,5 +430,29 @@ func TestOustedOpenerFailsFewEmptySlots(t *testing.T) {
 	w.Run(5 * period)
 	if written := len(w.Hosts[2].Node.Rounds.Latest(0, 200)); written > 65 {
 		t.Errorf("one voter with a stolen key gave %d slots a history", written)
+	}
+}
+
+func TestManifestThatIsDatedAheadGivesReplacedKeysNoSay(t *testing.T) {
+	w := worldOf(t, sim.Options{Body: sim.Layout(complete(4)), Suite: keys.Standard})
+	last := w.Chain.Latest()
+	draft := last.Next(sim.Epoch.AddDate(1, 0, 0), "")
+	draft.Authorities[0].WinPermille++
+	draft.SetTerms(last)
+	draft.Sign(last.Suite.NewSigner(w.Operator.Signing))
+	chain := sure(w.Chain.Extend(draft.Encode()))
+	w.Hosts[0].Install(chain)
+	w.wantTerm(2)
+
+	w.nextSlot()
+	forged := w.thief().record(w.slot())
+	w.tell(0, round.OutcomeCall(forged), 3)
+	w.Run(period / 4)
+	if state := w.known(3, forged.Slot.Number).State; state != 0 {
+		t.Errorf("a host says that the slot is %v", state)
+	}
+	outcome, err := sure(verify.Open(last.NetworkID().String(), chain.Files()...)).Outcome(forged.Encode())
+	if err == nil && outcome.Allows("main", "yes", sim.Epoch.Add(w.Now())) == nil {
+		t.Error("a verifier allows the action")
 	}
 }

@@ -50,7 +50,7 @@ func TestHandoversOfTheFirstReleaseGetTheirCertificateWithNoNewManifest(t *testi
 		h.Chain = chain
 		w.restart(host, nil)
 	}
-	w.wantTerm(3, 0)
+	w.wantTerm(3)
 
 	for _, h := range w.Hosts {
 		b := sure(tally.Decode(h.Node.Rounds.Boundaries()[0], tally.ReadBoundaries))
