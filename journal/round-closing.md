@@ -38,3 +38,30 @@ What was wrong, in the order found:
 
 The cost of one in 32 is that colluding closers who only look busy can put off an outcome by 13 s, where it was 3 s. Silent or dead closers
 still cost one turn each.
+
+## Closing without contest
+
+That version still collapsed after a 3 s stall of all hosts (`small-stall.toml`: 32 of 160 rounds), and one voter's false view-change certificates, at 11 ms each on the worker
+that rounds wait for, made 7 to 9 of 10 rounds late. It had three multipliers of patience, an override, and a probe of its own for overload.
+
+Two honest closers fought because the second was told "this view has a quorum" and answered by raising the view, which killed the first. Now a closer repeats the last step that it voted in, and
+raises the view only on refusals. A second closer then costs some replies and no progress, so the rule that keeps closers apart can be short and simple. All checks moved to the background, and are charged to their sender.
+
+`small-stall.toml` on 8 cores of a busy machine, where calm rounds took 400 to 900 ms and about two thirds of the CPU. One run each, so only the large steps mean anything.
+
+| Version | Run | Saved | Owed and missed | After the stall |
+| --- | --- | --- | --- | --- |
+| 731044c: no contest, 6 slots at once, hosts skip turns at random when overloaded | 40 s | 102 of 160 | 14 | CPU full for 6 periods |
+| closing switched off, as a bound | 20 s | 60 of 80 | 0 | the second period is whole |
+| 7953655: all hosts skip the same turns | 20 s | 38 of 80 | 3 | not back by the end |
+| 935f4e0: shared batches of checks, no sum checked twice, rounds in flight first | 20 s | 41 of 80 | 1 | not back by the end |
+| 1fe4fb6: one slot at a time, and half the turns, when overloaded; senders of messages refused under overload | 40 s | 141 of 160 | 0 | the second period is whole |
+
+The last row changed two things at once, and they were not measured apart. Wrong guesses on the way:
+
+1. That each host may throw its own dice. With 100 voters, somebody's notice woke the closer in every turn.
+2. That the cost of a slot was the trouble. Its checks were a quarter of the overloaded profile, and making them cheaper did not end the overload. One turn in six sounded small, but each such turn took the whole backlog.
+3. That a large batch is always better. On a mesh where every job takes 330 ms, ten slots at once kept each reply waiting past the end of its call, and the first slot closed after 49 to 107 s over six seeds.
+   With a share that starts at two and is earned by quick closings, and calls that last longer as a slot ages, it took 41 to 62 s.
+
+One call for many slots was not built. Calls made in one event already share frames, syncs, reply bundles and now pairings, and a slot's motion can fill a quarter of a packet.

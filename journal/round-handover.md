@@ -39,3 +39,5 @@ term 7 of 9, and three voters that had restarted since rightly refused it.
 
 One stop that skips to the newest term would be fastest, but a stop names one successor so that hosts with different manifests agree. Instead the queue
 leaves out quarantined openers, and whoever collects a handover asks for the next at once. That took about 17 ms a term in this seed's mesh.
+
+A stop no longer begins the next term by itself: see [term-boundaries.md](term-boundaries.md).

@@ -1,12 +1,15 @@
 package round_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -171,20 +174,28 @@ func TestBacklogIsClosedTogetherAndBesideThePresentRound(t *testing.T) {
 	}
 }
 
-func TestOverloadedHostsTakeUpFewTurnsAndStillClose(t *testing.T) {
+func TestOverloadedHostsCloseLittleBesideRoundsAndAtOnceBetweenThem(t *testing.T) {
 	w := newWorld(t, 7)
-	waited := time.Duration(0)
-	for range 10 {
-		a, _ := w.overdueSlot(func(core.HostID, *round.Call) bool { return true })
-		for _, h := range w.Hosts {
-			h.Overload = 500 * time.Millisecond
-		}
-		began := w.Now()
-		w.want(round.Failed, a.Slot.Number, time.Minute)
-		waited += w.Now() - began
+	for _, h := range w.Hosts {
+		h.Overload = 500 * time.Millisecond
 	}
-	if waited < 10*period/5 {
-		t.Errorf("ten slots waited %v in all, which is less than a turn each", waited)
+	turns := map[uint64]bool{}
+	w.tap = func(_ core.HostID, call *round.Call) bool {
+		if call.View > 0 {
+			turns[call.Turn] = true
+		}
+		return call.View > 0 || call.Kind != round.CallEndorse // So a round is always in flight.
+	}
+	var slots []uint64
+	for range 60 {
+		slots = append(slots, w.propose(0))
+	}
+	if len(turns) == 0 || len(turns) > 40 {
+		t.Errorf("closers took up %d of 300 turns", len(turns))
+	}
+	end := w.Now() + period + 5*time.Second
+	for _, slot := range slots {
+		w.want(round.Failed, slot, end-w.Now())
 	}
 }
 
@@ -199,5 +210,47 @@ func TestCallsThatComeAfterTheirDeadlineAreDroppedUnchecked(t *testing.T) {
 	replies := append(r.ask(&round.Call{Kind: round.CallMotion, Value: value}, 1), r.ask(&round.Call{Kind: round.CallEndorse, Value: value}, 1)...)
 	if state := r.known(1, r.Slot.Number).State; len(replies) > 0 || state != 0 {
 		t.Errorf("%d replies, and the slot is %v", len(replies), state)
+	}
+}
+
+func TestOneHostsNoticesUseUpOnlyItsOwnAllowance(t *testing.T) {
+	w := worldOf(t, sim.Options{Body: sim.Layout("victim-relay relay-noisy relay-quiet")})
+	value := &w.want(round.Saved, w.propose(0), period).Record.Value
+	answers := map[core.HostID]int{}
+	ask := func(name string, times int) {
+		w.Host(name).Do(func(n *node.Node) {
+			n.Env.Ports[core.PortRound] = func(core.Packet) { answers[n.Env.Self]++ }
+			for turn := range uint64(times) {
+				notice := round.Notice(n.Env, &round.Call{Kind: round.CallOverdue, Slot: value.Slot, Value: value, Turn: turn})
+				n.Env.Net.Send(core.Path{n.Env.Self, 1, 0}, core.PortRound, core.ClassRound, notice)
+			}
+		})
+		w.Run(20 * time.Millisecond)
+	}
+	for range 15 {
+		ask("noisy", 100)
+	}
+	ask("quiet", 10)
+	w.Run(period / 4)
+	if noisy, quiet := answers[w.Host("noisy").ID], answers[w.Host("quiet").ID]; noisy > 500 || quiet != 10 {
+		t.Errorf("%d of 1,500 notices were answered, and %d of another host's 10", noisy, quiet)
+	}
+}
+
+func TestOverdueSlotWaitsForTheRoundInFlightButNotForEver(t *testing.T) {
+	w := newWorld(t, 4)
+	var began time.Duration
+	a, _ := w.overdueSlot(func(core.HostID, *round.Call) bool {
+		began = cmp.Or(began, w.Now())
+		return true
+	})
+	overdue := w.Now()
+	w.choose = func(manifest.AgentID) int { return silent }
+	for range 3 { // These get no further than their ballots either, so one is always in flight.
+		w.propose(0)
+	}
+	w.want(round.Failed, a.Slot.Number, 0)
+	if waited := began - overdue; waited < period {
+		t.Errorf("closing began after %v, in the middle of the next round", waited)
 	}
 }

@@ -164,8 +164,8 @@ func TestTermThatSavedUnderClocksThatWereAheadVotesOnUntilItCanStop(t *testing.T
 	w.amend(0, func(a *manifest.Authority) { a.WinPermille++ })
 	w.Run(period)
 	w.restartAll()
-	w.wantTerm(1, 0)
+	w.wantTerm(1)
 	w.Run(ahead)
-	w.wantTerm(2, 0)
+	w.wantTerm(2)
 	w.want(round.Saved, far, period)
 }

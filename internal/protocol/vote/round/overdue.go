@@ -48,10 +48,13 @@ func (a *authority) chase() {
 	}
 }
 
-// hasTimeFor puts the present slot first. A slot that has only just become overdue waits for the rounds in flight, and
-// an overloaded host takes up few turns. All hosts draw the same lot for those, or the many that send notices would fill every turn.
+// hasTimeFor puts the present slot first. While rounds are in flight, a slot that has only just become overdue waits, and an
+// overloaded host takes up few turns. All hosts draw the same lot for those, or the many that send notices would fill every turn.
 func (sl *slot) hasTimeFor(turn uint64) bool {
-	if sl.env.Now()-sl.closing.leftAt < min(pace(sl.Agreement)*3/2, longestYield) && sl.auth.votingNow(sl.Agreement) {
+	if !sl.auth.votingNow(sl.Agreement) {
+		return true
+	}
+	if sl.env.Now()-sl.closing.leftAt < min(pace(sl.Agreement)*3/2, longestYield) {
 		return false
 	}
 	lot := rand.New(rand.NewPCG(turn, uint64(sl.Slot.Authority))).Float64()

@@ -1,0 +1,73 @@
+# Where a term ends
+
+## Problem
+
+In the first release a term ended by its own quorum's stop, and nothing checked a record against that. Three old keys of a pilot
+electorate of four could sign a present slot of an electorate of 13: honest hosts then held "yes" and "no" for one slot, and `verify` allowed a tally by
+keys that had been replaced ten months before. Checking records against the stop is no cure. The same thief can sign an earlier stop, and so void a genuine tally. The manifest's date
+is no cure either: the old term rightly goes on for the hours between drafting and installing.
+
+So the end must be signed by keys that are in office: the successor's, and after the next change the next successor's again.
+
+## Options
+
+These were reasoned out. Only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| The successor runs a full agreement on its start, with views and recovery | One start, and stopped voters could be released, which would delete ceding. But a restarted voter then needs a quorum besides itself *before any round is saved again*. A rotation is a restart. With one of four dead or silent, rotating another stops the authority for good, which is the very fault that keeping old keys was to fix |
+| The same, but give recovery up after a while | Safety then rests on a timer, and with two starts and released stops the old term can fail a slot that the new one saved |
+| Each voter signs one start only | A rogue opener gets two true stops, shows half the voters each, and the term never begins |
+| Any start may be certified, and the lowest holds | A thief's earlier stop is a lower start |
+| **A voter signs only rising starts, saves nothing below the highest that it signed, and signs none once it knows a certificate** | Chosen |
+
+The chosen rule needs one round trip and no recovery. Two certificates can exist, say for slots 10 and 12. But a quorum of the old term stopped at 10, and
+a quorum of the new one promised to save nothing below 12, so no tally lies between. Every certificate separates the same tallies. A retry at a later
+slot always gets through, since all promises are lower.
+
+My first guess was that the certificate would let ceding go: a voter that stopped at 10 could close slot 11 once 12 is certified. That is wrong where a lost disk
+lets a second start be certified, since the old term could then fail what the new one saved. Ceding hands such a slot to the new term, whose recovery covers it. Slots from before the
+successor's date are released and never ceded, so that no term signs anything from before its own date.
+
+## What the model found
+
+`model/terms.pml` failed twice against the first version of the code.
+
+1. A voter signs start 12, loses its disk, learns of start 10, and saves a tally in 11. The certificate for 12 then gives that slot to stolen keys. Now a host that starts
+   without the certificate saves nothing in the slots that it could have signed a start for. That horizon was cut from 10 s to one deadline and a slot, to make this cheap.
+2. One voter signs a thief's earlier start before it hears of the true one, and a second signs it after losing its disk. Now a start that has passed is refused, and a handover in the first release's form is believed only for a manifest of that release's layout.
+
+## What is left
+
+A second, later start can still be certified by a liar, a voter that has lost its disk, and a voter that has never heard that the term began, while all three are cut off from the
+rest. With the old quorum's keys stolen as well, records for the slots between the two starts would verify. There is also a window of a few seconds in which a disk is lost and back before
+a start that another voter signed has passed. The model assumes both away, in its header.
+
+The first cannot be closed without giving up progress. Those three see exactly what they would see if the fourth voter were dead and the term had not begun, and then
+they must begin it, or one dead host and one restart stop the authority. We chose progress, because the harm needs four faults at once.
+
+The same argument is behind the rule that a voter which starts after its term was replaced gives that term no vote: it cannot know that it has not stopped.
+
+## Files of the first release
+
+A genuine record from between a manifest's date and its handover is, byte for byte, what a thief would make. No verifier can accept the one and refuse the other without more evidence. The next
+record's `Previous` does not help, since it names the forged slot just as well. So such a record is "cannot judge" for whoever trusts a later manifest, until `--boundaries` gives
+the certificate. Whoever trusts only the identity gains nothing by refusing, as a thief would leave the later manifests out. There the file verifies, the record is marked unconfirmed, and it allows no action.
+
+After an upgrade the newest term that has begun certifies all the stored handovers at once, so no old key is needed.
+
+A thief can still date a record within the term's own slots, and the first release allowed a year of validity. So an ended term's tally is in force for no longer than the newest manifest's cap.
+
+## Size
+
+A certificate is about 100 bytes and 4 for each term, up to 1,024 terms. Calls no longer carry anything about terms: a host that knows a manifest and lacks its certificate asks a voter each second. Evidence carries
+it only for slots that the dates do not vouch for.
+
+## Recovery after a voter is replaced
+
+With one of four dead and another restarted, a slot cannot close, and replacing the dead host did not help. The dead host may hold the only honest lock, so no safe rule can do without it while it may
+come back. Once it is revoked, its promises are gone like a second lost disk's, which counts towards f. So it is treated as having answered, as a liar could have. The manifest cannot tell
+a replacement from a rotation, and a rotated voter still has its locks. Waiting some seconds for it would have put safety on a timer. Instead a host that lacks a term's key says so itself.
+
+A voter with over a third of the agents is a different case, and has no cure. With 3, 2, 1 and 1 agents, the first makes a quorum with the last two, which hold under a third of the agents and
+so may both lie. All the others' answers together then need not show what it has forgotten.
