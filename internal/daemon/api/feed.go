@@ -250,7 +250,9 @@ func (f *feed) onResult(r round.Result) {
 		if p == nil || !who.interest.GetResults() {
 			continue
 		}
-		if f.rewind(p); !p.take(&r, true, f.node.Rounds.Log(p.authority).LastUsed) {
+		f.rewind(p)
+		fresh := p.take(&r, true, f.node.Rounds.Log(p.authority).LastUsed)
+		if !fresh {
 			continue
 		}
 		wanted := bare
