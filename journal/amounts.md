@@ -2,7 +2,7 @@
 
 ## The problem
 
-A tally holds one sum of signatures for each choice, and checking a sum costs a pairing: about 0.45 ms with its hashing and key sums. Every voter checks every record.
+A tally holds one sum of signatures for each choice, and checking a sum costs a pairing: about 0.5 ms with its hashing and key sums. Every voter checks every record.
 With 128 steps, a third of 300 agents can use all of them, which by that price would be near 60 ms for each voter and round, and 11 kB.
 
 ## Options

@@ -83,13 +83,18 @@ func (a *authority) acting() core.HostID {
 }
 
 // needsOwnSlot reports whether this host's view of the claims is in doubt, so that it may open a slot only if it owns it.
-// A rival has cost it a round, as a late or hidden claim can. Or it is a standby whose round got nowhere: it may be cut
+// A rival has cost it a round, as a late or hidden claim can. Or it is a standby whose round found no quorum: it may be cut
 // off from a host with a better claim, and would open against that when the mesh is whole again.
 func (a *authority) needsOwnSlot(number uint64) bool {
 	r := &a.rota
 	stranded := r.opened != nil && r.saved != nil && r.saved.Opener() != a.env.Self && r.opened.Slot.Number > r.saved.Slot.Number &&
-		a.spec().SlotStart(number).Sub(r.opened.Opened) > a.spec().Deadline*3/4
+		a.spec().SlotStart(number).Sub(r.opened.Opened) > a.spec().Deadline*3/4 && !a.hasTally(r.opened.Slot.Number)
 	return len(a.spec().Openers) > 1 && (r.lostIn > r.savedIn || stranded)
+}
+
+// hasTally reports whether an open slot's round has a quorum's ballots, and so is only slow.
+func (a *authority) hasTally(number uint64) bool {
+	return a.slots[number] != nil && a.slots[number].cause.Saved()
 }
 
 // notMyTurn says why a slot is not this host's to open, or returns "".

@@ -196,6 +196,18 @@ func TestStandbyThatWasCutOffDoesNotOpenAgainstTheActingHostWhenTheMeshHeals(t *
 	w.decide(1, 3)
 }
 
+func TestStandbyWhoseFirstRoundIsOnlySlowOpensTheNextSlot(t *testing.T) {
+	w := worldWithOpeners(t, 0, 1, 2)
+	w.want(round.Saved, w.propose(0), period/2)
+	for w.nextSlot(); w.slot()%3 != 0; {
+		w.nextSlot()
+	}
+	w.swallow(round.CallCommit)
+	if slow := w.propose(1); w.propose(1) != slow+1 {
+		t.Errorf("after slot %d it opened slot %d", slow, w.slot())
+	}
+}
+
 func TestProposalForALaterSlotKeepsItAgainstALaterClaim(t *testing.T) {
 	w := worldWithOpeners(t, 0, 1, 2)
 	for w.nextSlot(); w.slot()%3 != 2; {
