@@ -2,6 +2,7 @@ package round_test
 
 import (
 	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -74,19 +76,87 @@ func TestNextCloserGoesOnWhereADeadOneLeftOff(t *testing.T) {
 	}
 }
 
-func TestCloserThatOnlyLooksBusyHoldsUpNoSlot(t *testing.T) {
+// lyingCloser returns an overdue slot, and a way for host 3 to poll in it. That host's own closer gets no further than a poll.
+func lyingCloser(t *testing.T) (*world, tally.Agreement, func(previous *tally.ViewChange, onReply func(round.Reply))) {
 	w := newWorld(t, 4)
 	w.guilty[3] = true
-	a, value := w.overdueSlot(func(core.HostID, *round.Call) bool { return true })
-	var poll func()
-	poll = func() {
-		w.tell(3, &round.Call{Kind: round.CallPoll, Slot: a.Slot, Value: value, View: 1, Turn: round.NextTurn(a, 3, sim.Epoch.Add(w.Now()))}, 0, 1, 2)
-		w.After(20*time.Millisecond, poll)
+	var a tally.Agreement
+	a, value := w.overdueSlot(func(_ core.HostID, call *round.Call) bool {
+		return call.Kind == round.CallPoll || call.Turn%4 != round.NextTurn(a, 3, sim.Epoch)%4
+	})
+	return w, a, func(previous *tally.ViewChange, onReply func(round.Reply)) {
+		poll := &round.Call{Kind: round.CallPoll, Slot: a.Slot, Value: value, View: 1, ViewChange: previous, Turn: round.NextTurn(a, 3, sim.Epoch.Add(w.Now()))}
+		if previous != nil {
+			poll.View = previous.View + 1
+		}
+		w.Hosts[3].Do(func(n *node.Node) {
+			n.Gather.NewSeries(0, n.Env.Now()+period/20).Call(gather.Request{Payload: poll.Encode(), Voters: span(0, 3), OnReply: func(_ core.HostID, data []byte) {
+				onReply(sure(round.DecodeReply(data)))
+			}})
+		})
 	}
-	poll()
-	w.tap = func(_ core.HostID, call *round.Call) bool {
-		return w.Now()%period > period/10 || call.Turn == round.NextTurn(a, 3, sim.Epoch.Add(w.Now()))
+}
+
+func TestCloserThatOnlyLooksBusyHoldsUpNoSlot(t *testing.T) {
+	w, a, poll := lyingCloser(t)
+	for at := time.Duration(0); at < 10*time.Second; at += 5 * time.Millisecond {
+		w.After(at, func() { poll(nil, func(round.Reply) {}) })
 	}
+	w.want(round.Failed, a.Slot.Number, 5*time.Second)
+}
+
+func viewOf(certificate *tally.ViewChange) uint64 {
+	if certificate == nil {
+		return 0
+	}
+	return certificate.View
+}
+
+func TestCloserThatRunsThroughViewsHoldsUpNoSlot(t *testing.T) {
+	w, a, poll := lyingCloser(t)
+	var reached *tally.ViewChange
+	var raise func()
+	raise = func() {
+		var shares []*tally.Assent
+		previous := reached
+		poll(previous, func(reply round.Reply) {
+			if reply.Report != nil && viewOf(reply.Report.Evidence) > viewOf(reached) {
+				reached = reply.Report.Evidence
+			}
+			if reply.Assent != nil {
+				shares = append(shares, reply.Assent)
+			}
+			if len(shares) == 3 && reached == previous {
+				reached = &tally.ViewChange{View: viewOf(previous) + 1, Groups: []tally.Group{{Certificate: sure(a.AddAssents(shares))}}}
+			}
+		})
+		w.After(10*time.Millisecond, raise)
+	}
+	raise()
+	if view := w.want(round.Failed, a.Slot.Number, 5*time.Second).Record.View; view < 3 || view > 10 {
+		t.Errorf("the slot closed in view %d", view)
+	}
+}
+
+// The two that refuse would leave a quorum, but two more are dead.
+func TestStepThatSomeRefuseAndTheRestCannotFinishIsGivenUp(t *testing.T) {
+	w := newWorld(t, 10)
+	struck := false
+	a, _ := w.overdueSlot(func(_ core.HostID, call *round.Call) bool {
+		if call.Kind == round.CallEndorse && !struck {
+			struck = true
+			w.After(0, func() {
+				closer := slices.IndexFunc(span(0, 10), func(host core.HostID) bool {
+					return round.NextTurn(sure(tally.Of(w.Chain, call.Slot)), int(host), sim.Epoch)%10 == call.Turn%10
+				})
+				w.Hosts[closer].Crash()
+				w.Hosts[(closer+1)%10].Crash()
+				w.restart((closer+2)%10, nil)
+				w.restart((closer+3)%10, nil)
+			})
+		}
+		return true
+	})
 	w.want(round.Failed, a.Slot.Number, 5*time.Second)
 }
 
@@ -253,4 +323,11 @@ func TestOverdueSlotWaitsForTheRoundInFlightButNotForEver(t *testing.T) {
 	if waited := began - overdue; waited < period {
 		t.Errorf("closing began after %v, in the middle of the next round", waited)
 	}
+}
+
+func TestSlotClosesThoughEachStepOutlastsATurnOfEveryCloser(t *testing.T) {
+	w := newWorld(t, 4)
+	a, _ := w.overdueSlot(func(core.HostID, *round.Call) bool { return true })
+	w.delayLinks(3 * time.Second)
+	w.want(round.Failed, a.Slot.Number, time.Minute)
 }
