@@ -157,6 +157,10 @@ func TestStepThatSomeRefuseAndTheRestCannotFinishIsGivenUp(t *testing.T) {
 		}
 		return true
 	})
+	if !w.RunUntil(period, func() bool { return struck }) {
+		t.Fatal("no closer proposed")
+	}
+	w.Run(time.Millisecond)
 	w.want(round.Failed, a.Slot.Number, 5*time.Second)
 }
 
