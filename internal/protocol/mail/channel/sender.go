@@ -182,7 +182,7 @@ func (c *Channel) seal(p packet, now time.Duration) []byte {
 
 // await starts the wait for the next acknowledgement.
 func (c *Channel) await(now time.Duration) {
-	c.awaitFor(c.out.patience.limit(len(c.out.lastPath()), c.set.hopTime)+MaxAckDelay, now)
+	c.awaitFor(c.out.patience.limit(len(c.out.lastPath()), c.set.hopTime)+MaxAckDelay+c.set.env.Overload(), now)
 }
 
 func (c *Channel) awaitFor(wait, now time.Duration) {
