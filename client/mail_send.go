@@ -199,7 +199,7 @@ func (o *outbox) takeBatches(now time.Time) (batches []*qmeshv1.Batch, more bool
 				batches = append(batches, &qmeshv1.Batch{
 					To: s.to, Session: o.session, First: r.first, Payloads: r.payloads,
 					Expiry: durationpb.New(r.deadline.Sub(now)), Skip: r.first - 1 - previous,
-					Prompt: o.prompt, NoLateRepeats: true,
+					FirstTry: r.offers == 0, Prompt: o.prompt, NoLateRepeats: true,
 				})
 				r.due, r.sealed = false, true
 				r.offers++

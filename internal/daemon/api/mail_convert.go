@@ -36,7 +36,7 @@ func readBatch(from mailbox.AgentID, b *qmeshv1.Batch) (mailbox.Batch, error) {
 	return mailbox.Batch{
 		Stream: mailbox.Stream{From: from, Session: b.GetSession()},
 		First:  b.GetFirst(), Skip: b.GetSkip(), Payloads: payloads, Expiry: expiry,
-		Prompt: b.GetPrompt(), NoLateRepeats: b.GetNoLateRepeats(),
+		FirstTry: b.GetFirstTry(), Prompt: b.GetPrompt(), NoLateRepeats: b.GetNoLateRepeats(),
 	}, err
 }
 

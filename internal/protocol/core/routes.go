@@ -29,9 +29,9 @@ type Routes interface {
 	Trial(to HostID) Path
 	// Hint offers the way back of an authentic packet, and reports whether it has become the next path to try.
 	Hint(path Path) bool
-	// Sound returns beginnings of a path that is in doubt. The caller sends along each a packet that relays
+	// Probe returns beginnings of a path that is in doubt. The caller sends along each a packet that relays
 	// cannot tell from its others, and reports the answers as Delivered. If a relay's is overdue, broken is called.
-	Sound(path Path, broken func()) []Path
+	Probe(path Path, broken func()) []Path
 	// Refused reports that a host left its audits unanswered. Paths avoid it for a while, when they can.
 	Refused(host HostID)
 }

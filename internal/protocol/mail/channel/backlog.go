@@ -25,7 +25,8 @@ func (c *Channel) outgrowsPath(acked int, queued, now time.Duration) bool {
 		b.judgeAt = 0
 		return false
 	}
-	if b.acked += int64(acked); now < b.judgeAt {
+	b.acked += int64(acked)
+	if now < b.judgeAt {
 		return false
 	}
 	last := *b

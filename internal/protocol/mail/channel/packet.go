@@ -91,7 +91,7 @@ type segment struct {
 
 // roundTrip is that of the packet which p echoes.
 func (p *packet) roundTrip(now time.Duration) time.Duration {
-	return min(max(now-p.echoTime, time.Microsecond), maxPatience)
+	return min(max(now-p.echoTime, time.Microsecond), maxTimeout)
 }
 
 // identity is one end of a channel.

@@ -45,7 +45,7 @@ func (c *Channel) receive(arrival core.Packet) {
 	}
 	now, in := c.set.env.Now(), &c.in
 	// A replayed packet moves no path and no clock. Copies that took slow paths look the same for a while.
-	newest, recent := p.serial > in.newest, p.sent+maxPatience > in.newestSent
+	newest, recent := p.serial > in.newest, p.sent+maxTimeout > in.newestSent
 	if newest {
 		in.newest, in.newestSent = p.serial, p.sent
 		c.acknowledged(&p, arrival, now)
@@ -92,7 +92,8 @@ func (c *Channel) takeAll(p *packet, arrival core.Packet, now time.Duration) (ne
 		in.back = arrival.Path.Reversed()
 	}
 	// A packet that comes by flood as well is answered again: the way back may fail where the way here works.
-	if news = first || p.serial == in.echo && arrival.Flooded && !in.came.Flooded; news {
+	news = first || p.serial == in.echo && arrival.Flooded && !in.came.Flooded
+	if news {
 		in.echo, in.echoWay, in.skew = p.serial, byItsPath, now-p.sent
 		if arrival.Flooded || p.ask == askEach {
 			in.echoWay = byAnyWay

@@ -18,7 +18,7 @@ const (
 // sender repeats segments until they are acknowledged.
 type sender struct {
 	window   window
-	patience patience
+	estimate estimate
 	backlog  backlog
 	unsent   []byte // the rest of the records that End.Fill gave
 	// flight holds the segments from number base on.
@@ -33,8 +33,8 @@ type sender struct {
 	pathless  bool
 	paths     []usedPath
 	questions []question
-	// drift is nil while a path is believed to work.
-	drift *drift
+	// outage is nil while a path is believed to work.
+	outage *outage
 }
 
 // usedPath is the path of the packets from serial on.
@@ -48,7 +48,7 @@ func (c *Channel) transmit(now time.Duration) {
 	if c.in.hurried {
 		c.sendAck(now)
 	}
-	if d := c.out.drift; d == nil {
+	if d := c.out.outage; d == nil {
 		c.fillWindow(now)
 	} else if !d.trying || d.idling && c.end.Leads() {
 		c.try(now)
@@ -62,7 +62,8 @@ func (c *Channel) fillWindow(now time.Duration) {
 	for out := &c.out; out.flying < out.window.size; {
 		i := slices.IndexFunc(out.flight, segment.lost)
 		if i < 0 {
-			if i = len(out.flight); !c.cutSegment(maxSegment) {
+			i = len(out.flight)
+			if !c.cutSegment(maxSegment) {
 				break
 			}
 		}
@@ -114,7 +115,8 @@ func (c *Channel) cutSegment(size int) bool {
 		n = min(n, leadSegment)
 	}
 	out.flight = append(out.flight, segment{data: out.unsent[:n], open: n < len(out.unsent)})
-	if out.unsent = out.unsent[n:]; len(out.unsent) == 0 {
+	out.unsent = out.unsent[n:]
+	if len(out.unsent) == 0 {
 		out.unsent = nil
 	}
 	return true
@@ -131,7 +133,8 @@ func (c *Channel) sendSegments(from, to int, ask ask, now time.Duration) {
 		}
 		segments[i].serial = c.set.serial
 	}
-	if out.pathless = path == nil; !out.pathless {
+	out.pathless = path == nil
+	if !out.pathless {
 		out.usePath(path, c.set.serial)
 	}
 }
@@ -141,7 +144,7 @@ func (s *sender) usePath(path core.Path, serial uint64) {
 	if !slices.Equal(path, s.lastPath()) {
 		s.paths = append(s.paths[max(0, len(s.paths)-pathsKept+1):], usedPath{serial, path})
 		s.window.pathChanged()
-		s.patience.unproven++
+		s.estimate.unproven++
 	}
 }
 
@@ -182,7 +185,7 @@ func (c *Channel) seal(p packet, now time.Duration) []byte {
 
 // await starts the wait for the next acknowledgement.
 func (c *Channel) await(now time.Duration) {
-	c.awaitFor(c.out.patience.limit(len(c.out.lastPath()), c.set.hopTime)+MaxAckDelay+c.set.env.Overload(), now)
+	c.awaitFor(c.out.estimate.limit(len(c.out.lastPath()), c.set.hopTime)+MaxAckDelay+c.set.env.Overload(), now)
 }
 
 func (c *Channel) awaitFor(wait, now time.Duration) {
@@ -191,8 +194,8 @@ func (c *Channel) awaitFor(wait, now time.Duration) {
 }
 
 func (s *sender) awaitsAnswer() bool {
-	if s.drift != nil {
-		return s.drift.trying
+	if s.outage != nil {
+		return s.outage.trying
 	}
 	return len(s.flight) > 0
 }
@@ -207,10 +210,11 @@ func (c *Channel) acknowledged(p *packet, arrival core.Packet, now time.Duration
 	acked, lost := out.land(p)
 	// After a timeout, an echo may be of a packet that crossed before its path failed.
 	if path := out.pathOf(p.echoSerial); acked > 0 && p.echoWay == byItsPath && !arrival.Flooded &&
-		(out.drift == nil || slices.Equal(path, arrival.Path.Reversed())) {
+		(out.outage == nil || slices.Equal(path, arrival.Path.Reversed())) {
 		roundTrip := p.roundTrip(now)
 		base, present := roundTrip, out.onLastPath(p.echoSerial)
-		if out.patience.note(roundTrip, present); present {
+		out.estimate.note(roundTrip, present)
+		if present {
 			base = out.window.noteShortest(roundTrip, now)
 			c.set.hopTime.note(roundTrip, len(path))
 		}
@@ -222,9 +226,9 @@ func (c *Channel) acknowledged(p *packet, arrival core.Packet, now time.Duration
 			c.set.env.Routes.Crowded(path, roundTrip)
 		}
 		out.window.acknowledged(acked, limited, roundTrip, base, now)
-		out.drift, out.pathless = nil, false
+		out.outage, out.pathless = nil, false
 	}
-	if acked > 0 && out.drift == nil {
+	if acked > 0 && out.outage == nil {
 		c.await(now)
 	}
 	if lost && out.window.congested(now) {
@@ -255,7 +259,7 @@ func (s *sender) land(p *packet) (acked int, lost bool) {
 			each.data = nil
 			continue
 		}
-		lost = lost || s.drift == nil && s.onLastPath(each.serial)
+		lost = lost || s.outage == nil && s.onLastPath(each.serial)
 		each.serial = 0
 	}
 	s.flight, s.base = slices.Delete(s.flight, 0, int(p.next-s.base)), p.next

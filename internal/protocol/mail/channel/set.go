@@ -132,14 +132,15 @@ func (s *Set) batching() time.Duration { return overloadsPerRoundTrip * s.env.Ov
 func (s *Set) checkTimeouts() {
 	now, batching := s.env.Now(), s.batching()
 	s.waiting = slices.DeleteFunc(s.waiting, func(c *Channel) bool {
-		if c.watched = c.open() && c.out.awaitsAnswer(); !c.watched {
+		c.watched = c.open() && c.out.awaitsAnswer()
+		if !c.watched {
 			return true
 		}
-		if c.out.timeoutAt <= now && c.out.drift == nil {
+		if c.out.timeoutAt <= now && c.out.outage == nil {
 			c.out.timeoutAt = max(c.out.timeoutAt, c.out.awaitedFrom+batching)
 		}
 		if late := now - c.out.timeoutAt; late > ownDelay && !c.out.excused {
-			c.out.timeoutAt, c.out.excused = now+min(late, minPatience), true
+			c.out.timeoutAt, c.out.excused = now+min(late, minTimeout), true
 		} else if late >= 0 {
 			c.timeout(now)
 		}

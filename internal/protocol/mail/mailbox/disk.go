@@ -129,7 +129,8 @@ func (s *inStream) encode() []byte {
 	putMillis(&w, s.listUntil)
 	putMillis(&w, s.keepUntil)
 	w.Bool(s.listed)
-	w.Uint(max(s.dropped, s.missing))
+	w.Uint(s.dropped)
+	w.Uint(s.missing)
 	w.Uint(s.passed.life)
 	w.Raw(s.passed.key[:])
 	return w
@@ -153,8 +154,22 @@ func (m *Mailbox) restore(restarted bool) {
 	for _, lane := range m.out.list {
 		lane.restart()
 	}
+	m.closeGaps()
 	m.withdraw(m.in.list)
 	m.doubtRestored()
+}
+
+// closeGaps makes final the gaps that were, and those that a held message of another session may follow.
+// If what is missing there were sent again, it would come out of order.
+func (m *Mailbox) closeGaps() {
+	for _, lane := range m.in.list {
+		for _, s := range lane.streams {
+			s.have = max(s.have, s.dropped)
+			if s.missing > s.have && lane.held.runs > 0 {
+				m.drop(s, s.missing)
+			}
+		}
+	}
 }
 
 // inherit makes the runs of the incarnation that this one replaces its own. That one may have had a lower number
@@ -212,9 +227,9 @@ func (m *Mailbox) restoreOutStream(key, r *wire.Reader) bool {
 
 func (m *Mailbox) restoreInStream(key, r *wire.Reader) bool {
 	stream, consumed, listUntil := readStream(key), readMark(r), readMillis(r)
-	keepUntil, listed, missing, passed := listUntil+RepeatWithin, true, uint64(0), place{}
+	keepUntil, listed, dropped, missing, passed := listUntil+RepeatWithin, true, uint64(0), uint64(0), place{}
 	if r.Left() > 0 {
-		keepUntil, listed, missing, passed.life = readMillis(r), r.Bool(), readSequence(r), r.Uint()
+		keepUntil, listed, dropped, missing, passed.life = readMillis(r), r.Bool(), readSequence(r), readSequence(r), r.Uint()
 		r.Fill(passed.key[:])
 	}
 	if key.Finish() != nil || r.Finish() != nil {
@@ -223,6 +238,7 @@ func (m *Mailbox) restoreInStream(key, r *wire.Reader) bool {
 	s := m.addInStream(stream, m.ownerOf(stream))
 	s.consumed, s.handed, s.have, s.passed = consumed, consumed, consumed.Sequence, passed
 	s.listUntil, s.keepUntil = listUntil, max(s.keepUntil, keepUntil)
+	s.dropped = dropped
 	s.setListed(listed)
 	if passed.key == m.keyOf(stream.From) {
 		s.lane.order.note(s, passed)

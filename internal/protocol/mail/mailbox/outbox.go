@@ -59,6 +59,8 @@ type outStream struct {
 	port *Port // hears the receipts
 	// accepted is the highest number taken.
 	accepted uint64
+	// givenUp is the highest that was refused for good, and that later batches need not skip.
+	givenUp  uint64
 	runs     []*outRun // the unfinished, in order
 	outcomes []outcome // the finished, in order
 	consumed Mark
@@ -107,11 +109,14 @@ func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 	if err := m.room(lane, r); err != nil {
 		return Stream{}, 0, err
 	}
-	if b.First-1-b.Skip > accepted {
+	if b.First-1-b.Skip > accepted && (s == nil || b.First-1-b.Skip > s.givenUp) {
 		return Stream{}, 0, fmt.Errorf("%w: this host has the session up to message %d; send those from %d to %d again, "+
 			"or count them in skip if they are finished", ErrOutOfOrder, accepted, accepted+1, b.First-1-b.Skip)
 	}
 	if err := m.shed(lane, r); err != nil {
+		if s != nil && b.FirstTry {
+			s.givenUp = r.last()
+		}
 		return Stream{}, 0, err
 	}
 	if err := m.roomForReceipts(lane, s, &b); err != nil {

@@ -49,6 +49,21 @@ func TestOverloadedHostSlowsThenRefusesOpenlyAndDeliversTheRest(t *testing.T) {
 	}
 }
 
+func TestRefusalForOverloadHoldsUpNoLaterBatch(t *testing.T) {
+	w := newWorld(t, "a-b", 1)
+	a, b := w.agent("a"), w.agent("b")
+	a.host.Overload = pace.MaxOverload
+	for i := range 200 { // Their deadlines differ, so each is a batch.
+		a.send(b, 1000, long+time.Duration(i))
+	}
+	w.Run(30 * time.Millisecond)
+	for _, m := range w.all() {
+		if m.due {
+			t.Fatalf("message %d has to be sent again", m.sequence)
+		}
+	}
+}
+
 func TestOverloadedHostAddsLittleToABacklog(t *testing.T) {
 	w := newWorld(t, "a-b", 1)
 	w.Host("a").Overload = pace.MaxOverload * 3 / 5

@@ -308,3 +308,18 @@ func TestWaitingMessageOfARevokedHostIsWithheld(t *testing.T) {
 		}
 	}
 }
+
+func TestClockThatIsAheadAtARestartReordersNoSessions(t *testing.T) {
+	mesh, a, b := newTinyPair(1)
+	err := errors.Join(
+		post(a, mailbox.Stream{To: 1, Session: 1}, 1, "open", time.Minute),
+		post(a, mailbox.Stream{To: 1, Session: 2}, 1, "close", long),
+	)
+	mesh.Run(time.Second)
+	b.ClockError = 10 * time.Minute
+	restart(b, nil)
+	r := read(mesh, b, 1)
+	if mesh.Run(5 * time.Second); err != nil || len(r.texts) == 0 || r.texts[len(r.texts)-1] != "close" {
+		t.Errorf("the receiver got %q, and the sends returned %v", r.texts, err)
+	}
+}

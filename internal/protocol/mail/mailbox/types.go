@@ -108,6 +108,8 @@ type Batch struct {
 	Skip     uint64
 	Payloads Payloads
 	Expiry   time.Duration
+	// FirstTry says that no earlier batch can have carried these messages, and that its sender gives them up if they are refused for overload.
+	FirstTry bool
 	// Prompt has both hosts write the batch at once. Otherwise a busy one first waits to see if it is consumed.
 	Prompt bool
 	// NoLateRepeats promises that the sender neither repeats these messages nor asks about them once they have expired.

@@ -188,7 +188,7 @@ func (a *agent) offer(stream []*message) {
 			}
 			a.port.Send(mailbox.Batch{
 				Stream: mailbox.Stream{To: m.to, Session: session}, First: m.sequence, Skip: m.sequence - 1 - previous,
-				Payloads: packed, Expiry: m.deadline - a.w.Now(), NoLateRepeats: true,
+				Payloads: packed, Expiry: m.deadline - a.w.Now(), FirstTry: m.offers == 0, NoLateRepeats: true,
 			})
 			for _, offered := range stream[i : i+len(payloads)] {
 				offered.due = false

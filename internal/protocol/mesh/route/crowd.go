@@ -23,7 +23,8 @@ type Crowd struct {
 // Size returns the count in this window or the last, whichever is more.
 func (c *Crowd) Size(now time.Duration) int {
 	if now >= c.ends {
-		if c.last = c.this; now >= c.ends+crowdWindow {
+		c.last = c.this
+		if now >= c.ends+crowdWindow {
 			c.last = 0
 		}
 		c.each, c.this, c.ends = map[core.HostID]int{}, 0, now+crowdWindow
@@ -33,7 +34,8 @@ func (c *Crowd) Size(now time.Duration) int {
 
 // Add counts a flood.
 func (c *Crowd) Add(origin core.HostID, now time.Duration) {
-	if c.Size(now); c.each[origin] < maxCrowdEach {
+	c.Size(now)
+	if c.each[origin] < maxCrowdEach {
 		c.each[origin]++
 		c.this++
 	}

@@ -43,7 +43,8 @@ func (r *Router) guess(failed []core.Path) core.Path {
 		if !ok {
 			break
 		}
-		if accused[relay] = true; slices.Contains(open, relay) {
+		accused[relay] = true
+		if slices.Contains(open, relay) {
 			detours++
 			around := Hosts(atlas.CheapestPath(from, to, cost))
 			if around == nil {
@@ -75,7 +76,8 @@ func (r *Router) drawCulprit(paths []core.Path, needed []bool) (culprit core.Hos
 			continue
 		}
 		weight := n * n * r.suspicion.doubt(relay)
-		if total += weight; r.env.Rand.Float32()*total <= weight {
+		total += weight
+		if r.env.Rand.Float32()*total <= weight {
 			culprit, ok = core.HostID(relay), true
 		}
 	}

@@ -27,15 +27,15 @@ func (r *Router) Lost(path core.Path) {
 		d.failed = nil
 	}
 	d.lostAt, d.trial = now, nil
-	if !slices.Equal(path, d.sounded) {
+	if !slices.Equal(path, d.probed) {
 		r.blame(path)
 	}
 	d.failed = append(append(d.failed, d.others...), path)
 	d.failed = d.failed[max(0, len(d.failed)-maxFailed):]
 	if d.losses == 0 {
-		d.began, d.searchedAt = now, now
+		d.searchedAt = now
 	}
-	d.losses, d.carries, d.others, d.sounded = d.losses+1, false, nil, nil
+	d.losses, d.carries, d.others, d.probed = d.losses+1, false, nil, nil
 	switch {
 	case d.path != nil && !slices.Equal(d.path, path):
 	case d.left != nil:
@@ -65,7 +65,8 @@ func (r *Router) Hint(path core.Path) bool {
 	r.suspicion.Alive(path[len(path)-1])
 	// The host can be reached, so searches are worth their cost.
 	d.searchGap = min(d.searchGap, firstSearchGap)
-	if d.reached = d.losses > 0; !d.reached || d.tried(path) {
+	d.reached = d.losses > 0
+	if !d.reached || d.tried(path) {
 		return false
 	}
 	d.path, d.atlas, d.found = path, atlas, true
@@ -91,7 +92,7 @@ func (r *Router) otherPaths(d *destination) (paths []core.Path) {
 func (d *destination) keen() bool { return d.reached || d.losses <= keenTries }
 
 // nextPath returns the path to try after a loss: at first the cheapest untried one of a maximally
-// disjoint set, and then the most trusted, or if that has failed, mostly a guess.
+// disjoint set, and then the most trusted, or if that has failed, a guess.
 func (r *Router) nextPath(atlas *Atlas, to core.HostID, d *destination) core.Path {
 	self, cost := int(r.env.Self), r.cost(atlas, untriedCost)
 	if d.losses == 1 && r.flows.Take(r.env.Now(), flowInterval, flowBurst) {
@@ -104,7 +105,7 @@ func (r *Router) nextPath(atlas *Atlas, to core.HostID, d *destination) core.Pat
 		return Hosts(atlas.CheapestPath(self, int(to), Shunning(ThroughRemoved(cost), recent...)))
 	}
 	trusted := Hosts(atlas.CheapestPath(self, int(to), cost))
-	if !d.tried(trusted) || d.losses >= lastResortAfter && d.losses%3 == 0 {
+	if !d.tried(trusted) {
 		return trusted
 	}
 	if len(d.failed) >= searchAfter && d.keen() {

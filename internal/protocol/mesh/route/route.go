@@ -63,7 +63,7 @@ type Router struct {
 	hopTime                  time.Duration
 	searches, repairs, flows pace.Allowance
 	probes, guesses          pace.Allowance
-	soundings                []*sounding // bounded by probes
+	probings                 []*probing // bounded by probes
 	crowd                    Crowd
 	// searchedAt is when this host last searched. That search's weight, and luck from 0 to 2, scale its wait for the next turn.
 	searchedAt   time.Duration
@@ -96,7 +96,6 @@ type destination struct {
 // trouble is what has happened since a destination's last delivery.
 type trouble struct {
 	losses int
-	began  time.Duration
 	// reached says that a packet has come from the host, so some way to it is open.
 	reached bool
 	// carries says that a packet has been sent since the last loss, and others holds the paths of its copies.
@@ -104,8 +103,8 @@ type trouble struct {
 	others  []core.Path
 	// fitted says that the last packet was one that a search could carry.
 	fitted bool
-	// sounded is the path that probes are judging, so that its loss adds nothing.
-	sounded core.Path
+	// probed is the path that probes are judging, so that its loss adds nothing.
+	probed core.Path
 	// searchGap is the least wait after the search at searchedAt, which counted as searchWeight searches.
 	// Before any search it is zero, and searchedAt is the time of the first loss.
 	searchedAt, searchGap time.Duration
@@ -131,7 +130,7 @@ func (r *Router) atlas() *Atlas {
 // dear is the price of some extra work, such as a search, in time from its budget. A host that is behind loses
 // packets for that reason alone, and so do its neighbours. More searches would only add to the cause.
 func (r *Router) dear(price time.Duration) time.Duration {
-	return price + price*r.env.Overload()/overloadPerPrice
+	return time.Duration(float64(price) * (1 + float64(r.env.Overload())/float64(overloadPerPrice)))
 }
 
 // destination returns nil for this host, and for one that is not in the mesh.
@@ -256,7 +255,7 @@ func (r *Router) Delivered(path core.Path, roundTrip time.Duration) {
 	}
 	atlas, now, late := r.atlas(), r.env.Now(), r.late(path, roundTrip)
 	if !late {
-		r.sounded(path)
+		r.probeAnswered(path)
 	}
 	// A slow path is better than none, and any other is better than a slow one.
 	if (d.losses > 0 || d.slow && !late && d.trial == nil) && (intact(atlas, path) || !intact(atlas, d.path)) {

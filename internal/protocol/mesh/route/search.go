@@ -22,14 +22,10 @@ const (
 	searchRate = 3 << 10
 	// searchBytes is the payload that counts as one more search.
 	searchBytes = 2 << 10
-	// answeredGap caps the wait for the second search, and after one that was answered. Those reach their host.
-	answeredGap = time.Second
 	// crowdGap is the wait that each other search adds, for about 20 a second in the whole mesh.
 	crowdGap = 50 * time.Millisecond
 	// Past smallCrowd, that wait also lies between a host's searches for different destinations.
 	smallCrowd = 16
-	// A destination that has had no path for longTrouble most likely has none. In a crowd, it waits longTroubleWait times as long.
-	longTrouble, longTroubleWait = 5 * time.Second, 6
 	// spreadPerHost spreads first searches out, so that in a large mesh the crowd is seen before it is complete.
 	spreadPerHost = 500 * time.Microsecond
 	// Answers have a budget for each asker, so that one cannot spend another's.
@@ -79,13 +75,7 @@ func (r *Router) search(d *destination, s Search, class core.Class) bool {
 	}
 	now, weight := r.env.Now(), 1+len(s.Payload)/searchBytes
 	gap := min(time.Duration(r.crowd.Size(now))*crowdGap, lastSearchGap)
-	if d.searchGap == firstSearchGap {
-		gap = min(gap, answeredGap)
-	}
 	wait := max(d.searchGap, time.Duration(max(d.searchWeight, 1))*gap)
-	if d.searchGap == 0 {
-		wait /= 4
-	}
 	price := max(searchInterval, time.Duration(len(s.Payload))*time.Second/searchRate)
 	affordable := r.searches.Debt(now) <= max(0, searchBurst*searchInterval-price)
 	if d.searchGap == 0 && weight > 1 && !d.reached || now < d.searchedAt+wait+4*r.env.Overload() || !r.hasTurn(d) || !affordable {
@@ -103,12 +93,10 @@ func (r *Router) search(d *destination, s Search, class core.Class) bool {
 func (r *Router) hasTurn(d *destination) bool {
 	now := r.env.Now()
 	gap, since := time.Duration(max(r.searchWeight, 1)*max(r.crowd.Size(now)-smallCrowd, 0))*crowdGap, r.searchedAt
-	if d.searchGap > 0 && now-d.began > longTrouble {
-		gap *= longTroubleWait
-	}
 	if d.searchGap == 0 {
 		spread := time.Duration(len(r.env.Manifest().Hosts)) * spreadPerHost
-		if since = max(since, d.searchedAt); float64(now-d.searchedAt) < r.luck*float64(spread) {
+		since = max(since, d.searchedAt)
+		if float64(now-d.searchedAt) < r.luck*float64(spread) {
 			return false
 		}
 	}

@@ -113,7 +113,8 @@ func (s *Suspicion) cleared(path core.Path) {
 // a trail, or pass floods to lure traffic, so it clears no suspect on the way.
 func (s *Suspicion) Flooded(trail core.Path) {
 	s.eachPart(trail, false, func(p *part, prior float32) {
-		if p.tried = 1; p.odds < suspectOdds {
+		p.tried = 1
+		if p.odds < suspectOdds {
 			trust(p, prior)
 		}
 	})

@@ -22,14 +22,14 @@ const (
 	smallTry, largeTry = 900, 7 << 10
 	// An answer counts if it is to one of the last maxQuestions tries and probes, and one of its first maxAnswers.
 	maxQuestions, maxAnswers = 32, 4
-	// A host that stays silent has its paths probed in each of the first tries, and then in one of soundEvery.
-	soundEvery = 16
+	// A host that stays silent has its paths probed in each of the first tries, and then in one of probeEvery.
+	probeEvery = 16
 )
 
-// drift is the state of a sender that knows no working path. It has no window then, but makes one try at a
+// outage is the state of a sender that knows no working path. It has no window then, but makes one try at a
 // time: a packet with the start of its backlog, which the router may copy to other paths and flood. The wait
 // for a try only sets the pace. An answer counts however late it is, so a slow path need not be waited for.
-type drift struct {
+type outage struct {
 	since time.Duration
 	tries int
 	// serial is the last try's.
@@ -42,11 +42,11 @@ type drift struct {
 // timeout gives up on the present path, and tries the next.
 func (c *Channel) timeout(now time.Duration) {
 	out := &c.out
-	if out.drift == nil {
-		out.drift = &drift{since: now}
+	if out.outage == nil {
+		out.outage = &outage{since: now}
 		out.window.stalled()
 	}
-	out.drift.tries++
+	out.outage.tries++
 	if path := out.lastPath(); !out.pathless {
 		c.set.env.Routes.Lost(path)
 		if slices.Equal(path, c.in.back) {
@@ -57,7 +57,7 @@ func (c *Channel) timeout(now time.Duration) {
 }
 
 func (c *Channel) try(now time.Duration) {
-	out, d := &c.out, c.out.drift
+	out, d := &c.out, c.out.outage
 	alive, room := now < d.aliveUntil, smallTry
 	if alive {
 		room = largeTry
@@ -74,17 +74,19 @@ func (c *Channel) try(now time.Duration) {
 		}
 		size = next
 	}
-	if d.trying = count > 0; !d.trying {
+	d.trying = count > 0
+	if !d.trying {
 		return
 	}
 	c.sendSegments(0, count, askEach, now)
 	d.serial = c.set.serial
 	leads := c.end.Leads()
-	if leads && !out.pathless && (alive || d.tries <= soundEvery || d.tries%soundEvery == 0) {
+	if leads && !out.pathless && (alive || d.tries <= probeEvery || d.tries%probeEvery == 0) {
 		c.probe(min(size, smallTry), now)
 	}
-	wait := out.patience.limit(len(out.lastPath()), c.set.hopTime)
-	switch d.idling = d.tries > quickTries && !leads && !alive; {
+	wait := out.estimate.limit(len(out.lastPath()), c.set.hopTime)
+	d.idling = d.tries > quickTries && !leads && !alive
+	switch {
 	case d.idling:
 		wait = max(wait, min(max((now-d.since)/16, leaderPause), idlePause))
 	case d.tries > quickTries:
@@ -96,13 +98,13 @@ func (c *Channel) try(now time.Duration) {
 // probe asks relays on the last try's path for an answer, each in its own channel. To the relays
 // before it, that is mail like any other. If one stays silent, the try need not be waited for.
 func (c *Channel) probe(size int, now time.Duration) {
-	set, serial := c.set, c.out.drift.serial
+	set, serial := c.set, c.out.outage.serial
 	broken := func() {
-		if c.open() && c.out.drift != nil && c.out.drift.serial == serial {
+		if c.open() && c.out.outage != nil && c.out.outage.serial == serial {
 			c.timeout(set.env.Now())
 		}
 	}
-	for _, beginning := range set.env.Routes.Sound(c.out.lastPath(), broken) {
+	for _, beginning := range set.env.Routes.Probe(c.out.lastPath(), broken) {
 		if relay := set.channel(beginning[len(beginning)-1]); relay.open() {
 			set.env.Net.Send(beginning, core.PortMail, core.ClassMessage, relay.seal(packet{ask: askEach, padding: size}, now))
 		}
@@ -117,7 +119,7 @@ type question struct {
 	answered []core.Path
 }
 
-// answered takes the news that a path works both ways. The first such path ends a drift. Only what this
+// answered takes the news that a path works both ways. The first such path ends an outage. Only what this
 // host has asked for counts, and by its own clock: or any other host could clear or slander relays at will.
 func (c *Channel) answered(serial uint64, path core.Path, now time.Duration) {
 	out := &c.out
@@ -127,28 +129,28 @@ func (c *Channel) answered(serial uint64, path core.Path, now time.Duration) {
 	}
 	q := &out.questions[i]
 	roundTrip := max(now-q.sent, time.Microsecond)
-	if roundTrip > maxPatience || len(q.answered) == maxAnswers ||
+	if roundTrip > maxTimeout || len(q.answered) == maxAnswers ||
 		slices.ContainsFunc(q.answered, func(p core.Path) bool { return slices.Equal(p, path) }) {
 		return
 	}
 	q.answered = append(q.answered, path)
 	c.set.env.Routes.Delivered(path, roundTrip)
-	if out.drift == nil {
+	if out.outage == nil {
 		return
 	}
-	out.drift, out.pathless, out.flying = nil, false, 0
+	out.outage, out.pathless, out.flying = nil, false, 0
 	for i := range out.flight {
 		out.flight[i].serial = 0
 	}
 	out.usePath(path, c.set.serial+1)
-	out.patience.note(roundTrip, true)
+	out.estimate.note(roundTrip, true)
 	c.await(now)
 	c.Wake()
 }
 
 // heard takes any other packet from the other host. Its path works one way, and is worth a try at once.
 func (c *Channel) heard(arrival core.Packet, now time.Duration) {
-	d := c.out.drift
+	d := c.out.outage
 	if d == nil {
 		return
 	}

@@ -23,9 +23,9 @@ const (
 	unknownHopTime = 20 * time.Millisecond
 )
 
-// sounding locates the first fault on a path: it lies between the last relay that answers and the next.
+// probing locates the first fault on a path: it lies between the last relay that answers and the next.
 // A loss on a long path says little about any one relay, and this says much about a few.
-type sounding struct {
+type probing struct {
 	path core.Path
 	// marks holds the lengths of the beginnings that have not answered yet, rising. The last is the whole path.
 	marks []int
@@ -35,8 +35,8 @@ type sounding struct {
 	broken  func()
 }
 
-// Sound implements core.Routes.
-func (r *Router) Sound(path core.Path, broken func()) (beginnings []core.Path) {
+// Probe implements core.Routes.
+func (r *Router) Probe(path core.Path, broken func()) (beginnings []core.Path) {
 	d, now := r.destinationOf(path), r.env.Now()
 	if d == nil || d.losses < searchAfter && len(path) < longPath {
 		return nil
@@ -49,9 +49,9 @@ func (r *Router) Sound(path core.Path, broken func()) (beginnings []core.Path) {
 	for _, mark := range marks {
 		beginnings = append(beginnings, path[:mark:mark])
 	}
-	s := &sounding{path: path, marks: append(marks, len(path)), began: now, broken: broken}
-	d.sounded = path
-	r.soundings = append(r.soundings, s)
+	s := &probing{path: path, marks: append(marks, len(path)), began: now, broken: broken}
+	d.probed = path
+	r.probings = append(r.probings, s)
 	r.judge(s)
 	return beginnings
 }
@@ -73,9 +73,9 @@ func (r *Router) marksOn(path core.Path) (marks []int) {
 	return marks
 }
 
-// sounded takes an answer by a path, which may be the beginning of one in doubt.
-func (r *Router) sounded(answered core.Path) {
-	for _, s := range r.soundings {
+// probeAnswered takes an answer by a path, which may be the beginning of one in doubt.
+func (r *Router) probeAnswered(answered core.Path) {
+	for _, s := range r.probings {
 		if n := len(answered); n <= len(s.path) && slices.Equal(answered, s.path[:n]) {
 			s.marks = slices.DeleteFunc(s.marks, func(mark int) bool { return mark <= n })
 			s.reached = max(s.reached, n)
@@ -85,7 +85,7 @@ func (r *Router) sounded(answered core.Path) {
 }
 
 // judge blames the first beginning whose answer is overdue, or waits for it. The silence of the rest adds nothing.
-func (r *Router) judge(s *sounding) {
+func (r *Router) judge(s *probing) {
 	if len(s.marks) > 0 {
 		mark := s.marks[0]
 		due := s.began + 2*time.Duration(mark-1+endHops)*cmp.Or(r.hopTime, unknownHopTime) + probeMargin
@@ -99,9 +99,10 @@ func (r *Router) judge(s *sounding) {
 		for range verdictWeight {
 			r.suspicion.Failed(stretch, mark < len(s.path))
 		}
-		if r.bestFor = nil; mark < len(s.path) {
+		r.bestFor = nil
+		if mark < len(s.path) {
 			defer s.broken()
 		}
 	}
-	r.soundings = slices.DeleteFunc(r.soundings, func(other *sounding) bool { return other == s })
+	r.probings = slices.DeleteFunc(r.probings, func(other *probing) bool { return other == s })
 }

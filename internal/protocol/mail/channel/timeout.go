@@ -3,41 +3,41 @@ package channel
 import "time"
 
 const (
-	// minPatience keeps a scheduling hiccup from being taken for a dead path.
-	minPatience = 250 * time.Millisecond
-	maxPatience = 10 * time.Second
-	// Patience before any round trip is known.
-	firstPatience, patiencePerHop = 400 * time.Millisecond, 50 * time.Millisecond
+	// minTimeout keeps a scheduling hiccup from being taken for a dead path.
+	minTimeout = 250 * time.Millisecond
+	maxTimeout = 10 * time.Second
+	// The timeout before any round trip is known.
+	firstTimeout, timeoutPerHop = 400 * time.Millisecond, 50 * time.Millisecond
 	// maxUnproven is how many paths in a row are left for being slower than this host's others. After
 	// that it seems that all paths to the other host are slow, and the next gets the time that they took.
 	maxUnproven = 6
-	// overloadsPerRoundTrip covers what overloaded relays add to most round trips, until patience has learned it.
+	// overloadsPerRoundTrip covers what overloaded relays add to most round trips, until the estimate has learned it.
 	overloadsPerRoundTrip = 6
 )
 
-// patience knows how long one channel should wait for an answer.
-type patience struct {
+// estimate knows how long one channel should wait for an answer.
+type estimate struct {
 	smooth, spread time.Duration // of the round trip; 0 until one is known
 	// unproven counts the paths taken since the last that answered while it was in use.
 	unproven int
 }
 
 // limit returns the wait for an answer that is sent at once, over a path of some hosts.
-func (p *patience) limit(hosts int, usual hopTime) time.Duration {
+func (p *estimate) limit(hosts int, usual hopTime) time.Duration {
 	wait := p.smooth + max(4*p.spread, p.smooth/2)
 	expected := 2 * time.Duration(usual) * time.Duration(hosts)
 	switch {
 	case p.smooth == 0:
-		wait = max(firstPatience+time.Duration(hosts)*patiencePerHop, expected)
+		wait = max(firstTimeout+time.Duration(hosts)*timeoutPerHop, expected)
 	case p.unproven > 0 && p.unproven <= maxUnproven && usual > 0:
 		// One relay that delays must not buy time for the next, which drops.
 		wait = min(wait, expected)
 	}
-	return min(max(wait, minPatience), maxPatience)
+	return min(max(wait, minTimeout), maxTimeout)
 }
 
 // note takes a round trip, and whether it was over the path in use.
-func (p *patience) note(roundTrip time.Duration, present bool) {
+func (p *estimate) note(roundTrip time.Duration, present bool) {
 	switch {
 	case p.smooth == 0, present && p.unproven > 0:
 		p.smooth, p.spread = roundTrip, roundTrip/4
