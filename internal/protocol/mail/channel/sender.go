@@ -221,7 +221,7 @@ func (c *Channel) acknowledged(p *packet, arrival core.Packet, now time.Duration
 		// The router hears of a path's delay without its queues. If all flows fled
 		// those by longer paths, they would spread the overload to the whole mesh.
 		c.set.env.Routes.Delivered(path, base)
-		base = min(base+c.set.batching(), roundTrip)
+		base = min(base+c.set.batching()/2, roundTrip)
 		if present && c.outgrowsPath(acked, roundTrip-base, now) {
 			c.set.env.Routes.Crowded(path, roundTrip)
 		}

@@ -15,23 +15,23 @@ const (
 	lightRate, lightBurst = 32 << 10, 2 * time.Second
 	// mostRefused is the share at the highest overload. By then batches are so large that more would save little.
 	mostRefused = 0.5
-	// Behind messages that have waited for longestBacklog to leave, all are refused.
-	longestBacklog = 2 * time.Second
+	// Behind messages that have waited for longestBacklog to leave, all are refused at any overload.
+	longestBacklog = 750 * time.Millisecond
 )
 
 // shed says why a run is refused for the sake of rounds.
 func (m *Mailbox) shed(lane *outLane, r *outRun) error {
 	excess, light := m.env.Overload()-refuseFrom, &lane.sender.light
+	// Hubs that are behind hold messages back, so this is how their load reaches its senders.
+	if m.env.Overload() > 0 && lane.held.runs > m.Limits.smallBytes()/2 && lane.oldestWait(r.takenAt) > longestBacklog {
+		return fmt.Errorf("%w, and earlier messages for this receiver have yet to leave", ErrOverloaded)
+	}
 	if excess <= 0 {
 		return nil
 	}
-	if cost := time.Duration(r.size) * time.Second / lightRate; light.Debt(r.takenAt) < lightBurst {
-		light.Spend(r.takenAt, cost)
+	if light.Debt(r.takenAt) < lightBurst {
+		light.Spend(r.takenAt, time.Duration(r.size)*time.Second/lightRate)
 		return nil
-	}
-	// Hubs that are behind hold messages back, so this is how their load reaches its senders.
-	if waited := lane.oldestWait(r.takenAt); waited > longestBacklog {
-		return fmt.Errorf("%w, and messages for this receiver have waited for %v", ErrOverloaded, waited.Round(time.Second))
 	}
 	if share := mostRefused * float64(excess) / float64(pace.MaxOverload-refuseFrom); m.env.Rand.Float64() < share {
 		return fmt.Errorf("%w, and refuses %.0f%% of new messages so that rounds go on", ErrOverloaded, 100*share)

@@ -13,6 +13,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
 
 var meshSeeds = flag.Int("mesh-seeds", 2, "how many draws of flows and faults to run on each topology")
@@ -197,4 +198,15 @@ func TestFlowsGetRoundAPartitionWhileMostSearchInVain(t *testing.T) {
 		c.Run(time.Second)
 		c.wantDelivered(5*time.Second, cut)
 	})
+}
+
+// Every relay stretches its waits at once, which must not look like lost paths.
+func TestFlowsKeepMovingWhenTheWholeMeshIsOverloaded(t *testing.T) {
+	c := newCrossing(t, "grid118.csv", 100, 1)
+	for _, h := range c.Hosts {
+		h.Overload = pace.MaxOverload
+	}
+	c.load(15 * time.Second)
+	c.Run(5 * time.Second)
+	c.wantDelivered(5*time.Second, nil)
 }
