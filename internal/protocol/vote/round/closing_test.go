@@ -150,9 +150,9 @@ func TestStepThatSomeRefuseAndTheRestCannotFinishIsGivenUp(t *testing.T) {
 					return round.NextTurn(sure(tally.Of(w.Chain, call.Slot)), int(host), sim.Epoch)%10 == call.Turn%10
 				})
 				w.Hosts[closer].Crash()
-				w.Hosts[(closer+1)%10].Crash()
-				w.restart((closer+2)%10, nil)
-				w.restart((closer+3)%10, nil)
+				w.Hosts[(closer+2)%10].Crash()
+				w.restart((closer+1)%10, nil)
+				w.restart((closer+4)%10, nil)
 			})
 		}
 		return true
