@@ -107,6 +107,17 @@ var abuses = map[string]func(buggy){
 		_, err := stream.Receive()
 		b.wantRefusal(err, "32 sessions")
 	},
+	"follows that are leaked": func(b buggy) {
+		stream := b.rpc().Session(b.Context())
+		_ = stream.Send(b.batch(257, func(c *qmeshv1.Call) { c.Request = &qmeshv1.Call_Follow{Follow: &client.Interest{Alarms: true}} }))
+		var replies []*qmeshv1.Reply
+		for len(replies) < 257 {
+			replies = append(replies, checked(stream.Receive())(b).GetReplies()...)
+		}
+		if replies[255].GetEvents() == nil || !strings.Contains(replies[256].GetFailure().GetMessage(), "256 follows") {
+			b.Errorf("the last two got %v", replies[255:])
+		}
+	},
 	"a batch of empty calls is counted first": func(b buggy) {
 		stream := b.rpc().Session(b.Context())
 		_ = stream.Send(&qmeshv1.Calls{Calls: slices.Repeat([]*qmeshv1.Call{{}}, 500_000)})
