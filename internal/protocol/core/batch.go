@@ -42,8 +42,8 @@ func (s *Statement) inBatch(digest keys.Hash) bool {
 	return false
 }
 
-// BundlesPerPeriod is the most floods of replies that a voter sends in ShortestPeriod, after a burst.
-const BundlesPerPeriod = 24
+// BundlesPerPeriod is the most floods of replies that a voter sends in ShortestPeriod.
+const BundlesPerPeriod = 64
 
 // ShortestPeriod returns the shortest period of any authority, and at most two seconds.
 func ShortestPeriod(m *manifest.Manifest) time.Duration {

@@ -187,7 +187,7 @@ func (g *Gatherer) takeRouted(p core.Packet) {
 
 func (g *Gatherer) takeFlooded(p core.Packet) {
 	var b Bundle
-	if len(g.electorates) == 0 || b.Decode(p.Payload) != nil {
+	if len(g.calls) == 0 && g.balance.tolls == nil || b.Decode(p.Payload) != nil {
 		return
 	}
 	g.evidence.noteTrail(p.Path)

@@ -14,11 +14,12 @@ import (
 )
 
 const (
-	// Each bundle costs every host a signature check, so a voter's bundles are spaced by the size of the
-	// mesh: gapPerHost apart at least, and after a burst intervalPerHost apart. The first waits a quarter of a gap.
-	gapPerHost      = 100 * time.Microsecond
-	intervalPerHost = 250 * time.Microsecond
-	bundleBurst     = 5
+	// Each bundle costs every host a signature check, so a voter's bundles are gapPerHost apart
+	// for each host of the mesh, but close enough for a round's steps: leastBundles a period.
+	gapPerHost   = 190 * time.Microsecond
+	leastBundles = 6
+	// The first bundle after a pause waits one part in lingerShare of that gap.
+	lingerShare = 4
 	// maxInBundle keeps the proof against a batched ballot small.
 	maxInBundle = core.MaxBatch
 
@@ -34,10 +35,10 @@ const (
 
 // outbox holds the replies that wait to be flooded. Each held call is in it at most once.
 type outbox struct {
-	waiting        []*Incoming
-	timer          core.Timer
-	lastAt         time.Duration
-	bundles, spare pace.Allowance
+	waiting []*Incoming
+	timer   core.Timer
+	lastAt  time.Duration
+	spare   pace.Allowance
 }
 
 func (in *Incoming) flood() {
@@ -50,19 +51,17 @@ func (in *Incoming) flood() {
 	g.floodSoon()
 }
 
-// bundleInterval returns the least mean time between a voter's bundles.
-func bundleInterval(m *manifest.Manifest) time.Duration {
-	return max(intervalPerHost*time.Duration(len(m.Hosts)), core.ShortestPeriod(m)/core.BundlesPerPeriod)
+// bundleGap returns the least time between a voter's bundles.
+func bundleGap(m *manifest.Manifest) time.Duration {
+	period := core.ShortestPeriod(m)
+	return min(max(gapPerHost*time.Duration(len(m.Hosts)), period/core.BundlesPerPeriod), period/leastBundles)
 }
 
 func (g *Gatherer) floodSoon() {
-	o, m, now := &g.outbox, g.env.Manifest(), g.env.Now()
-	if o.timer != nil || len(o.waiting) == 0 {
-		return
+	o, gap := &g.outbox, bundleGap(g.env.Manifest())
+	if o.timer == nil && len(o.waiting) > 0 {
+		o.timer = g.env.After(max(gap/lingerShare, o.lastAt+gap-g.env.Now()), g.floodWaiting)
 	}
-	gap := gapPerHost * time.Duration(len(m.Hosts))
-	wait := max(gap/4, o.lastAt+gap+g.env.Overload()-now, o.bundles.Wait(now, bundleInterval(m), bundleBurst))
-	o.timer = g.env.After(wait, g.floodWaiting)
 }
 
 // floodWaiting floods, as one bundle, the waiting replies that are still of use and that an allowance covers.
@@ -87,14 +86,13 @@ func (g *Gatherer) floodWaiting() {
 		in.floods, in.floodedAt = in.floods+1, now
 		return true
 	})
-	if o.timer, o.lastAt = nil, now; len(b.Entries) > 0 {
+	o.timer = nil
+	if len(b.Entries) > 0 {
+		o.lastAt = now
 		b.sign(env)
-		o.bundles.Spend(now, bundleInterval(env.Manifest()))
 		env.Net.Flood(nil, core.PortGather, core.ClassRound, b.Encode())
 		g.stats.ReplyFloods++
 		g.stats.FloodedReplies += uint64(len(b.Entries))
-	} else {
-		o.lastAt += bundleInterval(env.Manifest()) // What is left waits for the spare allowance.
 	}
 	g.floodSoon()
 }

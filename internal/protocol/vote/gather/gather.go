@@ -116,10 +116,20 @@ type Series struct {
 
 // NewSeries begins a series of calls about an authority. The deadline is on Loop.Now's clock.
 func (g *Gatherer) NewSeries(authority manifest.AuthorityID, deadline time.Duration) *Series {
+	s := &Series{g: g, electorate: g.electorate(authority), began: g.env.Now(), deadline: deadline}
+	// A standby or a closer has no recent rounds to go by, and begins in the mode of the last caller.
+	if e := s.electorate; s.began >= e.ownUntil && e.othersFlood {
+		e.goodCallsOwed = goodCallsToLeave
+	}
+	s.electorate.ownUntil = deadline + s.span()/2
+	return s
+}
+
+func (g *Gatherer) electorate(authority manifest.AuthorityID) *electorate {
 	if g.electorates[authority] == nil {
 		g.electorates[authority] = &electorate{authority: authority}
 	}
-	return &Series{g: g, electorate: g.electorates[authority], began: g.env.Now(), deadline: deadline}
+	return g.electorates[authority]
 }
 
 func (s *Series) span() time.Duration { return s.deadline - s.began }

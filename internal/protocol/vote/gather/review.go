@@ -23,6 +23,9 @@ type electorate struct {
 	authority manifest.AuthorityID
 	// goodCallsOwed is 0 in tree mode. In flood mode it counts down the calls that end it.
 	goodCallsOwed int
+	// othersFlood says that the last call for replies from another host was in flood mode. Until ownUntil this host goes by its own calls.
+	othersFlood bool
+	ownUntil    time.Duration
 	// roundTrip is the time that two thirds of the voters need to hear a call and be
 	// heard by the tree, and work what they add to that at each step. Zero is unknown.
 	roundTrip time.Duration
@@ -85,13 +88,18 @@ func (c *Call) noteArrival(p core.Packet, held time.Duration) {
 	}
 }
 
-// RoundTrip returns the median time that the replies so far, and the call before them, spent on the way.
-func (c *Call) RoundTrip() time.Duration {
+// NextStep returns how long another call of the series may take to gather a quorum. It rests on
+// the median time that the replies so far spent on the way, which a third of the voters cannot move far.
+func (c *Call) NextStep() time.Duration {
 	if len(c.trips) == 0 {
 		return 0
 	}
 	slices.Sort(c.trips)
-	return c.trips[len(c.trips)/2]
+	step := fairBeside(c.trips[len(c.trips)/2])
+	if c.series.electorate.flooding() {
+		step += bundleGap(c.g.env.Manifest())
+	}
+	return step
 }
 
 func (c *Call) enterFloodMode() {

@@ -113,6 +113,9 @@ func (g *Gatherer) hear(p core.Packet, data []byte) {
 		if in.trail = p.Path.Reversed(); !p.Flooded {
 			in.bypass = in.trail
 		}
+		if m.Expect.Purpose != "" && int(m.Authority) < len(g.env.Manifest().Authorities) {
+			g.electorate(m.Authority).othersFlood = m.FloodAll
+		}
 		heard.in = in
 		g.handle(in)
 	}

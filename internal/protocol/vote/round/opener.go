@@ -95,17 +95,18 @@ func (o *opening) awaitRest() {
 		return
 	}
 	o.awaiting = true
-	closeAt := min(o.closeWithin, latestClose(o.Deadline, o.ballots.call.RoundTrip()))
-	o.env.After(closeAt-lull(o.Deadline)-(o.env.Now()-o.openedAt), func() { o.awaitLull(maxLulls) })
+	latest := latestClose(o.Deadline, o.ballots.call.NextStep())
+	limit := o.openedAt + min(max(latest, firstHalfIn(o.Deadline)), o.closeWithin+maxLulls*lull(o.Deadline))
+	o.env.After(o.openedAt+min(o.closeWithin, latest)-lull(o.Deadline)-o.env.Now(), func() { o.awaitLull(limit) })
 }
 
-// awaitLull ends the wait for ballots once none has come for a moment. While they stream in, the mesh or this
+// awaitLull ends the wait for ballots once none has come for a moment, or at limit. While they stream in, the mesh or this
 // host is only slow, and a tally without them would say "undecided" of a vote that has a winner.
-func (o *opening) awaitLull(tries int) {
+func (o *opening) awaitLull(limit time.Duration) {
 	began := o.env.Now()
-	o.env.After(lull(o.Deadline), func() {
-		if tries > 1 && (o.ballotAt > began || o.ballots.checking) {
-			o.awaitLull(tries - 1)
+	o.env.After(min(lull(o.Deadline), limit-began), func() {
+		if o.env.Now() < limit && (o.ballotAt > began || o.ballots.checking) {
+			o.awaitLull(limit)
 			return
 		}
 		o.impatient = true

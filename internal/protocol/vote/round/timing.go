@@ -48,14 +48,14 @@ func (sl *slot) turnIsNear(turn uint64) bool {
 	return turn <= current+turnsAhead && turn+turnsBehind >= current
 }
 
-// latestClose returns when the opener must sign for its last two steps to end in time, given the
-// median round trip of its ballots. A quorum's takes up to half as long again.
-func latestClose(deadline, roundTrip time.Duration) time.Duration {
-	return deadline*9/10 - 3*roundTrip
-}
+// latestClose returns when the opener must sign, for two more steps to end in time.
+func latestClose(deadline, step time.Duration) time.Duration { return deadline*19/20 - 2*step }
+
+// firstHalfIn returns when the ballots that were cast in the first half of a round have had time to come.
+func firstHalfIn(deadline time.Duration) time.Duration { return deadline * 5 / 8 }
 
 // maxLulls bounds how often late ballots put off a tally, since faulty voters can send theirs one by one.
-const maxLulls = 5
+const maxLulls = 4
 
 // lull is how long no ballot must have come before the opener closes without some that could change the result.
 func lull(deadline time.Duration) time.Duration { return deadline / 32 }
