@@ -31,7 +31,7 @@ type Pacing struct {
 // DefaultPacing leaves a message about half of 250 ms for disks and wires, however far it goes.
 var DefaultPacing = Pacing{
 	Urgent: 500 * time.Microsecond, UrgentBurst: 16,
-	ReplyFloods: 3 * time.Millisecond, ReplyFloodBurst: 2,
+	ReplyFloods: 5 * time.Millisecond, ReplyFloodBurst: 2,
 	Bulk: 50 * time.Millisecond, Journey: 200 * time.Millisecond,
 	Audit: 100 * time.Millisecond,
 }

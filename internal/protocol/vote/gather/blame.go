@@ -50,7 +50,7 @@ func (b *branch) explain(above int) (rate int, surprise float64) {
 }
 
 func (c *Call) branches(lost wire.Bits) []branch {
-	tree := c.series.tree
+	tree := c.tree
 	branches := make([]branch, len(tree.Parent))
 	for _, v := range slices.Backward(tree.Order[1:]) {
 		own, parent := c.passed.Has(v) || lost.Has(v), &branches[tree.Parent[v]]
@@ -83,7 +83,7 @@ func (c *Call) doubts(lost wire.Bits) (doubts []doubt) {
 	}
 	branches, charges := c.branches(lost), map[core.HostID]int{}
 	for voter := range lost.All() {
-		path, rate := c.series.tree.route(voter), 0
+		path, rate := c.tree.route(voter), 0
 		if path == nil {
 			continue
 		}

@@ -34,10 +34,10 @@ func (g *Gatherer) findBypasses(atlas *route.Atlas, e *electorate, tree *namedTr
 }
 
 func (c *Call) sendByBypasses() {
-	if c.series.tree == nil {
+	if c.tree == nil {
 		return
 	}
-	for _, path := range c.series.tree.bypasses {
+	for _, path := range c.tree.bypasses {
 		if voter := path[len(path)-1]; c.message.Audience.Has(int(voter)) {
 			c.g.env.Net.Send(path, core.PortGather, core.ClassRound, c.g.macs.add(voter, c.message.Encode()))
 		}

@@ -30,6 +30,7 @@ type Call struct {
 	request Request
 	step    int
 	message CallMessage
+	tree    *namedTree
 	// voters leaves out this host, and any that is quarantined or not in the mesh.
 	voters []core.HostID
 	// sent holds what each voter has sent, by the hash of its content.
@@ -49,6 +50,9 @@ func (s *Series) Call(request Request) *Call {
 	c := &Call{g: g, series: s, request: request, step: min(s.calls, stepsTimed-1), began: env.Now()}
 	c.message = CallMessage{
 		Incarnation: env.Incarnation, Number: g.lastNumber, Authority: s.electorate.authority, Expect: request.Expect, Payload: request.Payload,
+	}
+	if s.last != nil {
+		c.tree = s.last.tree
 	}
 	if s.last != nil && s.last.stopped {
 		c.message.Ends = s.last.message.Number
@@ -83,9 +87,14 @@ func (c *Call) awaitReplies(atlas *route.Atlas) {
 			c.voters, c.sent[voter] = append(c.voters, voter), nil
 		}
 	}
-	if s.calls == 0 {
+	switch {
+	case s.calls == 0:
 		// A voter that the quorum can do without causes no timeout, but must not lose its vote.
-		s.tree, c.message.Flood = g.nameTree(atlas, e, c.message.Audience), slices.Clone(e.unrouted)
+		c.tree, c.message.Flood = g.nameTree(atlas, e, c.message.Audience), slices.Clone(e.unrouted)
+	case e.flooding():
+		// The floods go on, so a better tree can only gain time.
+		s.last.weigh(false)
+		c.tree = g.nameTree(atlas, e, c.message.Audience)
 	}
 	s.last, s.calls = c, s.calls+1
 	// In the second half of a series there is no time for a timeout.
@@ -106,13 +115,13 @@ func (c *Call) awaitReplies(atlas *route.Atlas) {
 func (c *Call) flood() {
 	g, s, e, m := c.g, c.series, c.series.electorate, &c.message
 	m.Age, m.Lasts = c.age(), s.left()
-	if s.tree != nil {
-		m.Manifest, m.Tree = s.tree.manifest, s.tree.code
+	if c.tree != nil {
+		m.Manifest, m.Tree = c.tree.manifest, c.tree.code
 		calm := !e.flooding() && !m.FloodAll && len(e.unrouted) == 0 && m.Attempt == 0
 		if len(c.request.Voters) == 0 { // No list will follow, so the tree must just have reached everyone.
 			calm = calm && s.routed.Count() == len(s.last.voters)
 		}
-		m.DownTree = calm && s.tree.holds(m.Audience)
+		m.DownTree = calm && c.tree.holds(m.Audience)
 	}
 	var scope wire.Bits
 	if !m.DownTree {

@@ -19,7 +19,7 @@ const (
 	gapPerHost   = 190 * time.Microsecond
 	leastBundles = 6
 	// The first bundle after a pause waits one part in lingerShare of that gap.
-	lingerShare = 4
+	lingerShare = 2
 	// maxInBundle keeps the proof against a batched ballot small.
 	maxInBundle = core.MaxBatch
 

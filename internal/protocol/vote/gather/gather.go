@@ -101,12 +101,11 @@ type Request struct {
 	Wanted func(voter core.HostID) bool
 }
 
-// Series is a run of calls under one deadline, such as the steps of a round. They share one tree.
+// Series is a run of calls under one deadline, such as the steps of a round.
 type Series struct {
 	g               *Gatherer
 	electorate      *electorate
 	began, deadline time.Duration
-	tree            *namedTree
 	// last is the newest call that asked for replies, and calls how many have.
 	last  *Call
 	calls int
@@ -117,9 +116,9 @@ type Series struct {
 // NewSeries begins a series of calls about an authority. The deadline is on Loop.Now's clock.
 func (g *Gatherer) NewSeries(authority manifest.AuthorityID, deadline time.Duration) *Series {
 	s := &Series{g: g, electorate: g.electorate(authority), began: g.env.Now(), deadline: deadline}
-	// A standby or a closer has no recent rounds to go by, and begins in the mode of the last caller.
-	if e := s.electorate; s.began >= e.ownUntil && e.othersFlood {
-		e.goodCallsOwed = goodCallsToLeave
+	// A standby or a closer has no recent rounds to go by. If the last caller had any trouble, a first tree would cost it a timeout.
+	if e := s.electorate; s.began >= e.ownUntil && e.othersTroubled {
+		g.enterFloodMode(e)
 	}
 	s.electorate.ownUntil = deadline + s.span()/2
 	return s

@@ -23,9 +23,9 @@ type electorate struct {
 	authority manifest.AuthorityID
 	// goodCallsOwed is 0 in tree mode. In flood mode it counts down the calls that end it.
 	goodCallsOwed int
-	// othersFlood says that the last call for replies from another host was in flood mode. Until ownUntil this host goes by its own calls.
-	othersFlood bool
-	ownUntil    time.Duration
+	// othersTroubled says that the last call from another host asked for floods. Until ownUntil this host goes by its own calls.
+	othersTroubled bool
+	ownUntil       time.Duration
 	// roundTrip is the time that two thirds of the voters need to hear a call and be
 	// heard by the tree, and work what they add to that at each step. Zero is unknown.
 	roundTrip time.Duration
@@ -39,7 +39,7 @@ func (e *electorate) flooding() bool { return e.goodCallsOwed > 0 }
 // arrivals is how and when the replies to one call came.
 type arrivals struct {
 	// heard holds the voters that have replied in any way. Those in routed did by the tree,
-	// and those in passed no later than is fair beside their flood.
+	// and those in passed no later than their flood.
 	heard, routed, passed wire.Bits
 	// floodedAt holds the call's age at each flood that came before the tree's copy.
 	floodedAt map[core.HostID]time.Duration
@@ -48,9 +48,9 @@ type arrivals struct {
 	// trips holds the time that each voter's first reply, and the call before it, spent on the way.
 	trips []time.Duration
 	// lasted is the age at which the call had the replies that it needed.
-	lasted   time.Duration
-	needed   int
-	reviewed bool
+	lasted            time.Duration
+	needed            int
+	weighed, reviewed bool
 }
 
 // fairBeside returns how long the tree may take over what has come in the given time. Its paths are not the shortest.
@@ -58,7 +58,7 @@ func fairBeside(took time.Duration) time.Duration { return took*3/2 + timeoutMar
 
 func (c *Call) noteArrival(p core.Packet, held time.Duration) {
 	v, age := int(p.Origin), c.age()
-	if !p.Flooded && c.series.tree.isBypass(p.Path) {
+	if !p.Flooded && c.tree.isBypass(p.Path) {
 		return // The voter stays silent by every other way, and so keeps its bypass.
 	}
 	first := !c.heard.Has(v)
@@ -71,8 +71,9 @@ func (c *Call) noteArrival(p core.Packet, held time.Duration) {
 		if c.floodedAt == nil {
 			c.floodedAt = map[core.HostID]time.Duration{}
 		}
-		if c.floodedAt[p.Origin] = age; c.message.Attempt > 0 && !c.message.FloodAll && !c.stopped {
-			c.enterFloodMode()
+		c.floodedAt[p.Origin] = age
+		if c.message.Attempt > 0 && !c.message.FloodAll && !c.stopped {
+			c.g.enterFloodMode(c.series.electorate)
 		}
 	case !p.Flooded && !c.routed.Has(v):
 		c.routed.Add(v)
@@ -82,7 +83,7 @@ func (c *Call) noteArrival(p core.Packet, held time.Duration) {
 			c.timeTree()
 		}
 		flooded, overtaken := c.floodedAt[p.Origin]
-		if c.series.tree.names(p.Path) && (!overtaken || age <= fairBeside(flooded)) {
+		if c.tree.names(p.Path) && (!overtaken || age <= flooded+timeoutMargin) {
 			c.passed.Add(v)
 		}
 	}
@@ -102,12 +103,12 @@ func (c *Call) NextStep() time.Duration {
 	return step
 }
 
-func (c *Call) enterFloodMode() {
-	if e := c.series.electorate; !e.flooding() {
-		c.g.env.Log.Debug("replies are flooded from now on", "authority", e.authority)
+func (g *Gatherer) enterFloodMode(e *electorate) {
+	if !e.flooding() {
+		g.env.Log.Debug("replies are flooded from now on", "authority", e.authority)
 	}
-	c.series.electorate.goodCallsOwed = goodCallsToLeave
-	c.g.noteTrouble()
+	e.goodCallsOwed = goodCallsToLeave
+	g.noteTrouble()
 }
 
 // review compares what the tree and the floods brought, once every reply has had time to come.
@@ -118,26 +119,25 @@ func (c *Call) review() {
 	c.reviewed = true
 	e := c.series.electorate
 	inTime, _ := slices.BinarySearch(c.took, fairBeside(c.lasted))
+	c.g.env.Log.Debug("replies are reviewed", "authority", e.authority, "step", c.step, "flooded", c.message.FloodAll,
+		"after", c.lasted, "needed", c.needed, "in_time", inTime, "routed", len(c.took), "heard", c.heard.Count())
 	switch {
 	case inTime < c.needed && c.needsFloods():
-		c.enterFloodMode()
+		c.g.enterFloodMode(e)
 	case e.flooding():
 		e.goodCallsOwed--
 	}
 	// A call that was stopped early has not waited for voters that think.
 	silenceCounts := !c.request.Slow || c.series.left() <= 0
-	var lost wire.Bits
 	for _, voter := range c.voters {
 		switch v := int(voter); {
 		case c.passed.Has(v):
 			e.unrouted.Remove(v)
 			e.silent.Remove(v)
 		case c.heard.Has(v):
-			lost.Add(v)
 			e.unrouted.Add(v)
 			e.silent.Remove(v)
 		case silenceCounts:
-			lost.Add(v)
 			e.unrouted.Add(v)
 			e.silent.Add(v)
 		}
@@ -152,7 +152,7 @@ func (c *Call) review() {
 			e.silent.Remove(v)
 		}
 	}
-	c.weigh(lost)
+	c.weigh(silenceCounts)
 }
 
 // needsFloods reports whether a call that the tree did not serve would have cost a timeout, or did.

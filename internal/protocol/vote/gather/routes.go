@@ -1,6 +1,7 @@
 package gather
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -21,9 +22,9 @@ const (
 // router's, because a relay may drop replies and pass all else.
 type evidence struct {
 	suspicion route.Suspicion
-	// trails holds, by origin, the way by which a flood of replies has come since the last review.
-	trails        map[core.HostID]core.Path
-	troubledUntil time.Duration
+	// trails holds, by origin, the way by which a flood of replies has come since the last tree was named.
+	trails                       map[core.HostID]core.Path
+	troubledSince, troubledUntil time.Duration
 	// down holds the neighbours to which a connection has ended and not come back.
 	down wire.Bits
 }
@@ -44,25 +45,42 @@ func (g *Gatherer) suspicion() *route.Suspicion {
 func (g *Gatherer) noteTrouble() {
 	if g.env.Now() >= g.evidence.troubledUntil {
 		g.suspicion().Distrust()
+		g.evidence.troubledSince = g.env.Now()
 	}
 	g.evidence.troubledUntil = g.env.Now() + troubleLasts
 }
 
-// weigh gives suspicion the fate of a call's routes. Deliveries go first, so
-// that each loss falls on those parts of its route that delivered nothing.
-func (c *Call) weigh(lost wire.Bits) {
-	s, tree, trails := c.g.suspicion(), c.series.tree, c.g.evidence.trails
-	for host := range core.HostID(len(c.g.env.Manifest().Hosts)) {
-		if trail := trails[host]; trail != nil {
-			s.Flooded(trail.Reversed())
-		}
+// weighTrails gives suspicion the ways that floods have taken, whoever they were for.
+func (g *Gatherer) weighTrails() {
+	s := g.suspicion()
+	for _, origin := range slices.Sorted(maps.Keys(g.evidence.trails)) {
+		s.Flooded(g.evidence.trails[origin].Reversed())
 	}
-	clear(trails)
-	if tree.code == nil {
+	clear(g.evidence.trails)
+}
+
+// weigh gives suspicion the fate of a call's routes, once. Deliveries go first, so
+// that each loss falls on those parts of its route that delivered nothing.
+func (c *Call) weigh(silenceCounts bool) {
+	if c.weighed {
 		return
 	}
-	for voter := range c.passed.All() {
-		s.Passed(tree.route(voter))
+	c.weighed = true
+	var lost wire.Bits
+	for _, voter := range c.voters {
+		if v := int(voter); !c.passed.Has(v) && (silenceCounts || c.heard.Has(v)) {
+			lost.Add(v)
+		}
+	}
+	s := c.g.suspicion()
+	if c.tree.code == nil {
+		return
+	}
+	// A reply to the call in which an attack began may have passed a relay a moment before it turned.
+	if c.began >= c.g.evidence.troubledSince {
+		for voter := range c.passed.All() {
+			s.Passed(c.tree.route(voter))
+		}
 	}
 	for _, d := range c.doubts(lost) {
 		s.Failed(d.path, d.endCleared)
@@ -84,6 +102,7 @@ type namedTree struct {
 func (g *Gatherer) nameTree(atlas *route.Atlas, e *electorate, audience wire.Bits) *namedTree {
 	self, t := int(g.env.Self), &namedTree{manifest: atlas.Manifest.Number}
 	tolls, opens := g.balance.tolls[e.authority]
+	g.weighTrails()
 	untried := 0
 	if g.env.Now() < g.evidence.troubledUntil {
 		untried = untriedCost
