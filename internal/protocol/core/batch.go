@@ -43,7 +43,7 @@ func (s *Statement) inBatch(digest keys.Hash) bool {
 }
 
 // BundlesPerPeriod is the most floods of replies that a voter sends in ShortestPeriod.
-const BundlesPerPeriod = 64
+const BundlesPerPeriod = 32
 
 // ShortestPeriod returns the shortest period of any authority, and at most two seconds.
 func ShortestPeriod(m *manifest.Manifest) time.Duration {

@@ -15,8 +15,8 @@ const (
 	timeoutMargin = 25 * time.Millisecond
 	// A timeout takes at most one part in timeoutShare of a series, since relays that hold replies can stretch any estimate.
 	timeoutShare = 5
-	// maxLists is how many lists of the missing a call may send. They are spread over its series' time.
-	maxLists = 8
+	// maxLists is how many lists of the missing a call may send. The waits between them double.
+	maxLists = 4
 	// maxRepliesEach is how many different replies one voter may make a caller handle. Two make a proof.
 	maxRepliesEach = 4
 	// lateRepliesFor is how long after its deadline a call still passes replies on.
@@ -98,7 +98,7 @@ func (c *Call) awaitReplies(atlas *route.Atlas) {
 	}
 	s.last, s.calls = c, s.calls+1
 	// In the second half of a series there is no time for a timeout.
-	c.message.FloodAll = e.flooding() || s.left() < s.span()/2
+	c.message.FloodAll = e.flooding() || (s.left() < s.span()/2 && g.env.Overload() == 0)
 	c.timer = g.env.After(c.timeout(), c.list)
 
 	tag := c.message.Tag()
@@ -154,13 +154,26 @@ func (c *Call) timeout() time.Duration {
 	return max(wait, timeoutMargin) + c.g.env.Overload()
 }
 
+// streaming reports whether the tree has brought more than a few replies in the last third of the call's age.
+func (c *Call) streaming() bool {
+	earlier, _ := slices.BinarySearch(c.took, c.age()*2/3)
+	return len(c.took)-earlier > len(c.voters)/20
+}
+
 // list floods the list of the missing.
 func (c *Call) list() {
 	env, s, m := c.g.env, c.series, &c.message
 	if s.left() <= 0 || m.Attempt == maxLists {
 		return
 	}
-	c.timer = env.After(max(c.timeout(), s.span()/maxLists), c.list)
+	// Floods would only slow a tree that is still delivering. It gets as long again as the cap,
+	// which says nothing of how fast the mesh is, and on an overloaded host all the time that it needs.
+	age, limit := c.age(), s.span()/timeoutShare
+	if slow := env.Overload() > 0 || (m.Attempt == 0 && age >= limit && age < 2*limit); slow && c.streaming() {
+		c.timer = env.After(limit/4, c.list)
+		return
+	}
+	c.timer = env.After(max(c.timeout(), s.span()/8)<<m.Attempt, c.list)
 	missing := slices.DeleteFunc(slices.Clone(c.voters), func(voter core.HostID) bool { return !c.wants(voter) })
 	if len(missing) == 0 {
 		return // A reply may yet fail its check.
@@ -195,11 +208,11 @@ func (g *Gatherer) takeRouted(p core.Packet) {
 }
 
 func (g *Gatherer) takeFlooded(p core.Packet) {
+	g.evidence.noteTrail(p.Path, g.env.Now())
 	var b Bundle
-	if len(g.calls) == 0 && g.balance.tolls == nil || b.Decode(p.Payload) != nil {
+	if len(g.calls) == 0 || b.Decode(p.Payload) != nil {
 		return
 	}
-	g.evidence.noteTrail(p.Path)
 	for i := range b.Entries {
 		g.take(p, &b, &b.Entries[i])
 	}

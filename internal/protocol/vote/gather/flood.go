@@ -60,7 +60,7 @@ func bundleGap(m *manifest.Manifest) time.Duration {
 func (g *Gatherer) floodSoon() {
 	o, gap := &g.outbox, bundleGap(g.env.Manifest())
 	if o.timer == nil && len(o.waiting) > 0 {
-		o.timer = g.env.After(max(gap/lingerShare, o.lastAt+gap-g.env.Now()), g.floodWaiting)
+		o.timer = g.env.After(max(gap/lingerShare, o.lastAt+gap+min(gap, g.env.Overload())-g.env.Now()), g.floodWaiting)
 	}
 }
 

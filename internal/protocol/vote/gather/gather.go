@@ -116,9 +116,15 @@ type Series struct {
 // NewSeries begins a series of calls about an authority. The deadline is on Loop.Now's clock.
 func (g *Gatherer) NewSeries(authority manifest.AuthorityID, deadline time.Duration) *Series {
 	s := &Series{g: g, electorate: g.electorate(authority), began: g.env.Now(), deadline: deadline}
-	// A standby or a closer has no recent rounds to go by. If the last caller had any trouble, a first tree would cost it a timeout.
-	if e := s.electorate; s.began >= e.ownUntil && e.othersTroubled {
-		g.enterFloodMode(e)
+	// A standby or a closer has no recent rounds to go by. It builds on the floods that it has overheard, and a
+	// standby, which cannot afford a timeout for that guess, begins in the mode of the last caller.
+	if e := s.electorate; s.began >= e.ownUntil {
+		if g.env.Now() < g.evidence.trailsUntil {
+			g.noteTrouble()
+		}
+		if _, opens := g.balance.tolls[authority]; opens && e.othersFlood {
+			g.enterFloodMode(e)
+		}
 	}
 	s.electorate.ownUntil = deadline + s.span()/2
 	return s

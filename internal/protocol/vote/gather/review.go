@@ -23,9 +23,9 @@ type electorate struct {
 	authority manifest.AuthorityID
 	// goodCallsOwed is 0 in tree mode. In flood mode it counts down the calls that end it.
 	goodCallsOwed int
-	// othersTroubled says that the last call from another host asked for floods. Until ownUntil this host goes by its own calls.
-	othersTroubled bool
-	ownUntil       time.Duration
+	// othersFlood says that the last call from another host was in flood mode. Until ownUntil this host goes by its own calls.
+	othersFlood bool
+	ownUntil    time.Duration
 	// roundTrip is the time that two thirds of the voters need to hear a call and be
 	// heard by the tree, and work what they add to that at each step. Zero is unknown.
 	roundTrip time.Duration

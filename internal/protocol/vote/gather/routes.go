@@ -22,18 +22,19 @@ const (
 // router's, because a relay may drop replies and pass all else.
 type evidence struct {
 	suspicion route.Suspicion
-	// trails holds, by origin, the way by which a flood of replies has come since the last tree was named.
+	// trails holds, by origin, the way by which a flood of replies has come since the last tree was named. They are of use until trailsUntil.
+	trailsUntil                  time.Duration
 	trails                       map[core.HostID]core.Path
 	troubledSince, troubledUntil time.Duration
 	// down holds the neighbours to which a connection has ended and not come back.
 	down wire.Bits
 }
 
-func (e *evidence) noteTrail(came core.Path) {
-	if e.trails == nil {
+func (e *evidence) noteTrail(came core.Path, now time.Duration) {
+	if now >= e.trailsUntil {
 		e.trails = map[core.HostID]core.Path{}
 	}
-	e.trails[came[0]] = came
+	e.trails[came[0]], e.trailsUntil = came, now+troubleLasts
 }
 
 func (g *Gatherer) suspicion() *route.Suspicion {
@@ -87,7 +88,7 @@ func (c *Call) weigh(silenceCounts bool) {
 	}
 }
 
-// namedTree is the routes of a series' replies. Without a code, they go back the way that the call came.
+// namedTree is the routes of a call's replies. Without a code, they go back the way that the call came.
 type namedTree struct {
 	graph.Tree
 	manifest uint64
@@ -97,8 +98,8 @@ type namedTree struct {
 	bypasses []core.Path
 }
 
-// nameTree chooses the routes of a series. Only the authority's own hosts name any: a closer has
-// no share of the load plan and no suspicions, and the way that its call took has just worked.
+// nameTree chooses the routes of replies. In a calm mesh a closer names none:
+// it has no share of the load plan, and the way that its call took has just worked.
 func (g *Gatherer) nameTree(atlas *route.Atlas, e *electorate, audience wire.Bits) *namedTree {
 	self, t := int(g.env.Self), &namedTree{manifest: atlas.Manifest.Number}
 	tolls, opens := g.balance.tolls[e.authority]
@@ -118,7 +119,7 @@ func (g *Gatherer) nameTree(atlas *route.Atlas, e *electorate, audience wire.Bit
 			return base
 		}
 	}
-	if opens {
+	if opens || untried > 0 {
 		t.Tree = atlas.Cheapest(self, cost)
 		hosts := hostsJoining(t.Tree, audience)
 		if code := encodeTree(atlas.Manifest, g.env.Self, t.Tree, hosts); len(code) <= maxTreeBytes {

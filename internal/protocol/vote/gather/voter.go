@@ -114,7 +114,7 @@ func (g *Gatherer) hear(p core.Packet, data []byte) {
 			in.bypass = in.trail
 		}
 		if m.Expect.Purpose != "" && int(m.Authority) < len(g.env.Manifest().Authorities) {
-			g.electorate(m.Authority).othersTroubled = m.FloodAll || len(m.Flood) > 0
+			g.electorate(m.Authority).othersFlood = m.FloodAll
 		}
 		heard.in = in
 		g.handle(in)
