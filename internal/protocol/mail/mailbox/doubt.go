@@ -27,7 +27,7 @@ func (m *Mailbox) takeWord(s *inStream, known Mark, unfinished bool) {
 	if !unfinished && s.missing > s.have {
 		m.drop(s, s.missing)
 	}
-	if !unfinished && s.finished() {
+	if !unfinished && s.finished() && !m.local(s.From) {
 		s.listUntil = min(s.listUntil, m.age(m.env.Now())+listMargin)
 	}
 	if s.unsure {

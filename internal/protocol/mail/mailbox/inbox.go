@@ -104,7 +104,7 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r run) bool {
 		return true
 	}
 	s.setListed(true)
-	s.listUntil = max(s.listUntil, m.age(r.deadline)+markMargin)
+	s.listUntil = max(s.listUntil, m.age(r.deadline)+retention(h.brief || !m.local(s.From)))
 	key, now := m.env.Manifest().Hosts[p.channel.Host].Key, m.env.Now()
 	if r.payloads.count == 0 || r.deadline <= now || s.lane.order.overtaken(s, place{key, r.life}, p.channel.Life()) {
 		m.drop(s, r.last())
@@ -233,6 +233,9 @@ func (m *Mailbox) adopt(key Stream) *inStream {
 	if s != nil {
 		age := m.age(m.env.Now())
 		s.listUntil, s.keepUntil = age+cursorKeep, age+RepeatWithin
+		if m.local(key.From) {
+			s.listUntil = s.keepUntil
+		}
 		s.setListed(true)
 	}
 	return s

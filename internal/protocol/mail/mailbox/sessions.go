@@ -31,7 +31,7 @@ func retention(brief bool) time.Duration {
 // roomForReceipts says why the outcomes of a batch could not be remembered. s is nil for a new session.
 func (m *Mailbox) roomForReceipts(lane *outLane, s *outStream, b *Batch) error {
 	if s == nil {
-		if !m.Limits.fitsSession(lane.charged, sessionBytes, m.agents) {
+		if !m.Limits.fitsSession(lane.charged, sessionBytes, m.agents) || m.local(lane.To) && !m.mayListLocal(lane.pair) {
 			return fmt.Errorf("%w: it must remember %d sessions with this receiver; go on in one of them", ErrFull, len(lane.streams))
 		}
 		return nil
@@ -49,6 +49,18 @@ func (m *Mailbox) roomForReceipts(lane *outLane, s *outStream, b *Batch) error {
 			ErrFull, len(s.outcomes))
 	}
 	return nil
+}
+
+// local reports whether an agent is on this host. A pair that is all here has one disk, so only the
+// receiver's cursor is left to stop a repeat when that is lost. Its sessions stay listed for as long as one can come.
+func (m *Mailbox) local(agent AgentID) bool {
+	host, ok := m.hostOf(agent)
+	return ok && host == m.env.Self
+}
+
+func (m *Mailbox) mayListLocal(p pair) bool {
+	m.sweepIn()
+	return m.Limits.mayList(m.inLane(p))
 }
 
 // spare returns how many of a pair's sessions are worth forgetting.
@@ -128,7 +140,7 @@ func (m *Mailbox) unlistIfOver(s *inStream, needed bool) {
 		s.setListed(false)
 		m.dropFromCursor(s)
 		m.saveIn(s)
-	case crowded && s.listUntil > m.age(m.env.Now())+listMargin:
+	case crowded && !m.local(s.From) && s.listUntil > m.age(m.env.Now())+listMargin:
 		s.ask(m.peerOf(s.From))
 	}
 }

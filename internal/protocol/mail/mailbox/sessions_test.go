@@ -323,3 +323,26 @@ func TestClockThatIsAheadAtARestartReordersNoSessions(t *testing.T) {
 		t.Errorf("the receiver got %q, and the sends returned %v", r.texts, err)
 	}
 }
+
+func TestCursorStopsALateRepeatBetweenAgentsOfOneHost(t *testing.T) {
+	mesh, _, b := newTinyPair(1)
+	p := &plainPair{Mesh: mesh, t: t, b: b}
+	send := func(id int) {
+		if err := post(b, mailbox.Stream{From: 1, To: 1, Session: uint64(id + 1)}, 1, strconv.Itoa(id), time.Second); err != nil {
+			t.Fatal(err)
+		}
+		for range 3 {
+			mesh.Run(300 * time.Millisecond)
+			p.poll()
+		}
+		mesh.Run(2 * time.Minute)
+	}
+	for id := range 10 {
+		p.letters = append(p.letters, &letter{})
+		send(id)
+	}
+	restart(b, sim.NewDisk())
+	if send(0); p.letters[0].arrivals != 1 {
+		t.Errorf("the first message arrived %d times", p.letters[0].arrivals)
+	}
+}
