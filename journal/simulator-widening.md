@@ -58,6 +58,7 @@ The figures are from 8 cores of a shared machine, 3,000 to 4,000 schedules each.
 | A receiver restarts, takes a stored message for expired, and gets it again from a sender whose clock jumped, after later ones | order |
 | An opener sends its motion before the sync, crashes, starts with its clock behind, and opens the slot again | false twin alarm |
 | An opener whose clock is behind opens a round in an archived slot, which nobody may close | progress |
+| An overdue host sends its notices through a relay that drops them, for ever: nothing blamed the path | progress |
 | Voters endorse with their clocks 4 h ahead. Any later manifest then stops the authority | progress |
 
 ## A term cannot stop below a slot that it has used
@@ -74,4 +75,4 @@ What was wrong is that voting stopped meanwhile. A host that starts after its te
 an endorsement in F cannot have, and now votes on. So when all clocks were wrong together, the old term keeps saving rounds, and hands over at F or when the operator forces it.
 
 **Still open.** If between a third and two thirds of the voters are stuck, the rest stop, and neither side is a quorum. Rounds then wait for F or for the override.
-Asking whether a quorum could stop before asking anyone to would close most of that. Voters that only pledged or leased a far slot, and then restart, are in the same position.
+Asking whether a quorum could stop before asking anyone to would close most of that. Voters that only pledged or leased a far slot, or signed a stop or a start out there, and then restart, are in the same position.

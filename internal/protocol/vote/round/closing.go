@@ -34,6 +34,8 @@ type closing struct {
 	attendance attendance
 	// notified is the last turn whose closer was told of the slot.
 	notified uint64
+	// blamedAt is when a path was last blamed for the silence that followed.
+	blamedAt time.Duration
 	// told is set once this host, as a closer, has passed on an outcome that a voter had.
 	told bool
 }

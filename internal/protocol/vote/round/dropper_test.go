@@ -2,9 +2,11 @@ package round_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
@@ -39,4 +41,23 @@ func TestVoterThatOnlyARetryReachesStillCommitsByAShortDeadline(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Standby h2 misses an outcome, and its shortest paths to all voters run through a relay that drops its notices.
+func TestHostThatMissedAnOutcomeGetsItAroundARelayThatDropsItsNotices(t *testing.T) {
+	body := sim.Layout("h0-h1 h2-h3 h3-h0 h3-h1 h2-h4 h4-h5 h5-h0")
+	a := &body.Authorities[0]
+	a.Voters, a.Openers, a.Proposers = a.Voters[:2], []manifest.HostID{0, 2}, nil
+	w := worldOf(t, sim.Options{Body: body})
+	w.Run(10 * period) // Its questions at the start are over, whose loss would move its paths too.
+	w.swallow(round.CallOutcome, 2)
+	relay := w.Hosts[3].Node.Relay
+	seal := relay.Seal
+	relay.Seal = func(draft *block.Draft) block.Sealed {
+		for i := range draft.Slices {
+			draft.Slices[i].Packets = slices.DeleteFunc(draft.Slices[i].Packets, func(p block.Packet) bool { return p.Entry.Origin() == 2 })
+		}
+		return seal(draft)
+	}
+	w.want(round.Saved, w.propose(0), 5*period, 2)
 }

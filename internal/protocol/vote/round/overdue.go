@@ -105,9 +105,19 @@ func (sl *slot) findCloser(turn uint64) {
 			continue
 		case sl.env.Now()-sl.closing.leftAt >= turnLength(sl.Agreement)/2 && sl.closing.notified != turn:
 			sl.closing.notified = turn
+			sl.blameSilence(closer)
 			sl.auth.notify(closer, sl.auth.address(&Call{Kind: CallOverdue, Slot: sl.Slot, Value: &sl.cause, Turn: turn}))
 		}
 		return
+	}
+}
+
+// blameSilence moves the notices to other paths once a whole deadline's have brought no closer's call and no outcome. A relay may be dropping them.
+func (sl *slot) blameSilence(closer core.HostID) {
+	c, now, path := &sl.closing, sl.env.Now(), sl.env.Routes.Path(closer)
+	if path != nil && sl.env.Overload() == 0 && now-max(c.leftAt, c.attendance.until, c.blamedAt) >= pace(sl.Agreement) {
+		c.blamedAt = now
+		sl.env.Routes.Lost(path)
 	}
 }
 

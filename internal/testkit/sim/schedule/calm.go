@@ -118,7 +118,8 @@ func (a authority) everyTerm(hosts []core.HostID, enough func(share) bool) bool 
 		b := a.ledger.book(tally.Slot{Authority: a.id, Term: term})
 		return !enough(b.share(func(h core.HostID) bool {
 			cannotStop := term != a.spec().Term && slices.Contains(a.ledger.spentFar[a.id], h)
-			return slices.Contains(hosts, h) && !cannotStop && !slices.Contains(a.past.revokedKeys, a.signerIn(b, h))
+			key := a.signerIn(b, h)
+			return slices.Contains(hosts, h) && !cannotStop && key != nil && !slices.Contains(a.past.revokedKeys, key)
 		}))
 	})
 }

@@ -235,7 +235,7 @@ func (b *book) ask(c *round.Call, q question) *question {
 // arrives notes who is asked for an endorsement in time.
 func (l *ledger) arrives(env *core.Env, p core.Packet) {
 	_, c := intruder.CallIn(p.Port, p.Payload)
-	if c != nil && c.Value != nil {
+	if c != nil {
 		l.noteIfFar(env, placeOf(c.Slot))
 	}
 	if c != nil && c.Kind == round.CallEndorse && c.View == 0 {
@@ -278,7 +278,7 @@ func (l *ledger) noteReply(env *core.Env, reply round.Reply) {
 	l.w.ambush(env.Self)
 }
 
-// noteIfFar notes a host that is asked to vote in, or to pledge, a slot that only its wrong clock has reached.
+// noteIfFar notes a host that is asked to vote in, stop at or pledge a slot that only its wrong clock has reached.
 func (l *ledger) noteIfFar(env *core.Env, at place) {
 	if int(at.authority) >= len(l.w.chain.Latest().Authorities) {
 		return
