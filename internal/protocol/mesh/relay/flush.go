@@ -144,9 +144,10 @@ func (r *Relay) flush() {
 		bulkDue := l.queue.count[withBulk] > 0 && r.bulkDue() <= now
 		reasons[reason] = true
 		reasons[withBulk] = reasons[withBulk] || bulkDue
+		queued := l.queue.bytes
 		l.full = r.fill(l, now)
 		if reason > withReplyFloods {
-			l.pushBack.lastBulk = now
+			l.pushBack.wrote(now, queued-l.queue.bytes, l.full)
 		}
 		l.eager = l.queue.bytes > 0 && (l.eager || l.full || bulkDue)
 	}

@@ -35,7 +35,7 @@ func TestAnOverloadedHubSlowsItsNeighboursMessagesButNotTheirVotes(t *testing.T)
 	m := newMesh(t, "a-b b-c")
 	received := func(span time.Duration) uint64 {
 		before := m.relay("b").Stats().BytesReceived
-		m.every(2*time.Millisecond, span, func() { m.send("a b", core.ClassMessage, strings.Repeat("x", 4000)) })
+		m.every(2*time.Millisecond, span, func() { m.send("a b", core.ClassMessage, strings.Repeat("x", 16000)) })
 		return (m.relay("b").Stats().BytesReceived - before) / uint64(span/time.Second)
 	}
 	calm := received(2 * time.Second)

@@ -16,11 +16,24 @@ const (
 	// Larger batches come first, since they delay messages without holding any back.
 	// The gap asked for is half of the overload beyond pushBackFrom.
 	pushBackFrom = 250 * time.Millisecond
-	maxPushBack  = 125 * time.Millisecond
+	// pushBackBurst may follow each gap. Frames that come together cost the hub one wake-up.
+	pushBackBurst = 128 << 10
+	maxPushBack   = 125 * time.Millisecond
 )
 
 // pushBack is what a neighbour has asked of its link. It can slow no other.
-type pushBack struct{ gap, until, lastBulk time.Duration }
+type pushBack struct {
+	gap, until, lastBulk time.Duration
+	burst                int // Bytes since the last gap.
+}
+
+// wrote notes a frame of bulk. A gap follows, unless more waits and the burst has room for it.
+func (p *pushBack) wrote(now time.Duration, bytes int, more bool) {
+	p.burst += bytes
+	if !more || p.burst >= pushBackBurst {
+		p.lastBulk, p.burst = now, 0
+	}
+}
 
 // freeAt returns when bulk may next be written.
 func (p *pushBack) freeAt() time.Duration { return min(p.lastBulk+p.gap, p.until) }
