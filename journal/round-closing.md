@@ -56,12 +56,16 @@ raises the view only on refusals. A second closer then costs some replies and no
 | 7953655: all hosts skip the same turns | 20 s | 38 of 80 | 3 | not back by the end |
 | 935f4e0: shared batches of checks, no sum checked twice, rounds in flight first | 20 s | 41 of 80 | 1 | not back by the end |
 | 1fe4fb6: one slot at a time, and half the turns, when overloaded; senders of messages refused under overload | 40 s | 141 of 160 | 0 | the second period is whole |
+| the same, again | 40 s | 143 of 160 | 0 | but slots stayed overdue for up to 15.6 s |
+| 2360202: turns are skipped only while rounds are in flight | 40 s | 136 of 160 | 0 | overdue for 4.5 s at most; half of the second period late |
+| a slot also waits two turns for the present round to arrive | 40 s | 144 of 160 | 0 | the first period is whole; overdue for 4.9 s at most |
 
-The last row changed two things at once, and they were not measured apart. Wrong guesses on the way:
+The row of 1fe4fb6 changed two things at once, and they were not measured apart. Wrong guesses on the way:
 
 1. That each host may throw its own dice. With 100 voters, somebody's notice woke the closer in every turn.
 2. That the cost of a slot was the trouble. Its checks were a quarter of the overloaded profile, and making them cheaper did not end the overload. One turn in six sounded small, but each such turn took the whole backlog.
 3. That a large batch is always better. On a mesh where every job takes 330 ms, ten slots at once kept each reply waiting past the end of its call, and the first slot closed after 49 to 107 s over six seeds.
    With a share that starts at two and is earned by quick closings, and calls that last longer as a slot ages, it took 41 to 62 s.
+4. That "no round in flight" means idle. Hosts wake from a stall with nothing in flight, and closers began in the 200 ms before the next motions arrived.
 
 One call for many slots was not built. Calls made in one event already share frames, syncs, reply bundles and now pairings, and a slot's motion can fill a quarter of a packet.

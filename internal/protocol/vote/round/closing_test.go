@@ -69,7 +69,8 @@ func TestNextCloserGoesOnWhereADeadOneLeftOff(t *testing.T) {
 			}
 			return true
 		})
-		w.Run(period / 4)
+		w.RunUntil(period, func() bool { return killed })
+		w.Run(time.Millisecond)
 		if result := w.want(round.Failed, a.Slot.Number, period); !killed || result.Record.View != 1 {
 			t.Errorf("closer killed: %v; the slot went to view %d", killed, result.Record.View)
 		}
@@ -334,4 +335,24 @@ func TestSlotClosesThoughEachStepOutlastsATurnOfEveryCloser(t *testing.T) {
 	a, _ := w.overdueSlot(func(core.HostID, *round.Call) bool { return true })
 	w.delayLinks(3 * time.Second)
 	w.want(round.Failed, a.Slot.Number, time.Minute)
+}
+
+func TestHostsThatWakeFromAStallGiveTheNextRoundTimeToArrive(t *testing.T) {
+	w := newWorld(t, 7)
+	var began time.Duration
+	a, _ := w.overdueSlot(func(core.HostID, *round.Call) bool {
+		began = cmp.Or(began, w.Now())
+		return true
+	})
+	for _, h := range w.Hosts {
+		h.Pause()
+	}
+	w.Run(period * 3 / 2)
+	for _, h := range w.Hosts {
+		h.Resume()
+	}
+	woke := w.Now()
+	if w.want(round.Failed, a.Slot.Number, 5*time.Second); began-woke < period/4 {
+		t.Errorf("closing began %v after the stall", began-woke)
+	}
 }

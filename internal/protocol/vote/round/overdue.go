@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
@@ -51,7 +50,7 @@ func (a *authority) chase() {
 // hasTimeFor puts the present slot first. While rounds are in flight, a slot that has only just become overdue waits, and an
 // overloaded host takes up few turns. All hosts draw the same lot for those, or the many that send notices would fill every turn.
 func (sl *slot) hasTimeFor(turn uint64) bool {
-	if !sl.auth.votingNow(sl.Agreement) {
+	if !sl.votingNow() {
 		return true
 	}
 	if sl.env.Now()-sl.closing.leftAt < min(pace(sl.Agreement)*3/2, longestYield) {
@@ -62,14 +61,17 @@ func (sl *slot) hasTimeFor(turn uint64) bool {
 }
 
 // votingNow reports whether this host is in the middle of any round, or is likely to hear of one at any moment.
-func (a *authority) votingNow(of tally.Agreement) bool {
-	present := a.currentSlot()
-	if a.env.Wall().Sub(of.SlotStart(present)) < min(turnLength(of), of.Period/turnsPerPace) && !a.decided(present) {
+// That is so when the present slot has just begun, and when this host has just woken from a stall in it.
+func (sl *slot) votingNow() bool {
+	a, present := sl.auth, sl.auth.currentSlot()
+	moment := min(turnLength(sl.Agreement), sl.Period/turnsPerPace)
+	fresh := a.env.Wall().Sub(sl.SlotStart(present)) < moment || (sl.Slot.Number < present && a.env.Now()-sl.closing.leftAt < 2*moment)
+	if fresh && !a.decided(present) {
 		return true
 	}
 	for _, other := range a.authorities {
-		for _, sl := range other.slots {
-			if sl.voting.followed != nil && !sl.closing.left {
+		for _, open := range other.slots {
+			if open.voting.followed != nil && !open.closing.left {
 				return true
 			}
 		}
