@@ -102,8 +102,9 @@ type inStream struct {
 	inKey
 	sender              *inSender
 	confirmed, received mark.Mark
-	life                uint64
-	due                 bool
+	// life goes with confirmed, and becomes nextLife once that has reached nextLifeFrom.
+	life, nextLife, nextLifeFrom uint64
+	due                          bool
 }
 
 func newInbox(cursor []byte) (inbox, error) {
@@ -154,7 +155,9 @@ func (in *inbox) accept(update *qmeshv1.ExchangeResponse) bool {
 	}
 	for _, d := range update.GetDeliveries() {
 		s := in.stream(d.GetFrom(), d.GetSession())
-		s.life = max(s.life, d.GetLife())
+		if d.GetLife() > s.nextLife {
+			s.nextLife, s.nextLifeFrom = d.GetLife(), d.GetFirst()
+		}
 		if last := d.GetFirst() + d.GetGap() - 1; d.GetGap() > 0 && last > s.received.Sequence {
 			gap := min(d.GetGap(), last-s.received.Sequence)
 			s.received = s.received.Miss(last)
@@ -204,6 +207,9 @@ func (in *inbox) confirm(message Message) {
 		return
 	}
 	s.confirmed = s.received.Through(min(message.Sequence, s.received.Sequence))
+	if s.confirmed.Sequence >= s.nextLifeFrom {
+		s.life = max(s.life, s.nextLife)
+	}
 	if !s.due {
 		s.due = true
 		in.due = append(in.due, s)

@@ -503,7 +503,7 @@ type Position struct {
 	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Ranges that cover every gap up to there. The oldest may be joined, to keep the list short.
 	Gaps []*Gap `protobuf:"bytes,4,rep,name=gaps,proto3" json:"gaps,omitempty"`
-	// The highest `life` of the stream's deliveries. With it, a message from a restored disk cannot
+	// The highest `life` of the deliveries up to there. With it, a message from a restored disk cannot
 	// follow one of a later session, even if the receiver's host has lost its disk too.
 	Life          uint64 `protobuf:"varint,5,opt,name=life,proto3" json:"life,omitempty"`
 	unknownFields protoimpl.UnknownFields

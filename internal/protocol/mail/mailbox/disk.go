@@ -326,7 +326,7 @@ func (m *Mailbox) restoreInRun(key, r *wire.Reader) bool {
 		return true
 	}
 	stored.trim(s.have)
-	m.hold(s, &inRun{run: stored, key: sender, owner: m.ownerOf(stream), restored: true})
+	m.hold(s, &inRun{run: stored, key: sender, owner: m.ownerOf(stream)})
 	s.synced = s.have
 	return true
 }

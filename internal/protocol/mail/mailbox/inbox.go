@@ -84,10 +84,9 @@ type inRun struct {
 	run
 	stream *inStream
 	// key is that of the host that sent it, and owner pays for it.
-	key   keys.Public
-	owner *account
-	// restored says that it was read from the disk.
-	handed, restored bool
+	key    keys.Public
+	owner  *account
+	handed bool
 }
 
 // takeRun takes a run from the sender's host, with what that host knows to be consumed.

@@ -66,7 +66,7 @@ func (m *Mailbox) learnPlace(s *inStream, at place) {
 	}
 	for _, other := range s.lane.streams {
 		other.runs = slices.DeleteFunc(other.runs, func(r *inRun) bool {
-			if other == s || r.handed || !r.restored || r.life >= at.life {
+			if other == s || r.handed || r.life >= at.life {
 				return false
 			}
 			m.releaseIn(r)
