@@ -137,7 +137,8 @@ func (d *Decisions) slots(a *manifest.Authority) (from, below uint64) {
 // lack notes that the list cannot vouch for some of an authority's slots.
 func (d *Decisions) lack(a *manifest.Authority, from, below uint64, why string) {
 	first, end := d.slots(a)
-	if from, below := max(from, first), min(below, end); from < below {
+	from, below = max(from, first), min(below, end)
+	if from < below {
 		d.Lacks = append(d.Lacks, fmt.Sprintf("%s, from %s to %s UTC: %s", a.Name, a.SlotStart(from).UTC().Format(timeLayout), a.SlotStart(below).UTC().Format(timeLayout), why))
 	}
 }

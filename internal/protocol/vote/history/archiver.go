@@ -97,7 +97,9 @@ func (l *Log) settle(span Span, later func()) {
 	}
 	if len(k.unknown) == 0 {
 		finish()
-	} else if k.run(finish) != nil {
+		return
+	}
+	if err := k.run(finish); err != nil {
 		later()
 	}
 }

@@ -52,7 +52,8 @@ func (c *canvass) try(host core.HostID, failures int) {
 	}
 	blame := c.gap == readGap || (failures >= blameAfter && !c.lenient)
 	c.ask(asking{c.query, host, func() bool { return !c.stopped }, blame, func(r *wire.Reader) {
-		if !c.stopped && (r == nil || !c.onAnswer(host, r)) {
+		settled := c.stopped || (r != nil && c.onAnswer(host, r))
+		if !settled {
 			c.env.After(backoff(failures), func() { c.try(host, failures+1) })
 		}
 	}})

@@ -108,7 +108,7 @@ func (h *History) hurry() {
 	h.each(func(l *Log) {
 		if p := l.copier.pass; p != nil && p.timer != nil {
 			p.timer.Stop()
-			p.timer = h.env.After(20*time.Millisecond, l.compare)
+			p.timer = h.env.After(firstRetry, l.compare)
 		}
 	})
 }
@@ -130,7 +130,8 @@ func (l *Log) holders(from uint64, old bool) (hosts []core.HostID) {
 			first = hostsOf(last)
 		}
 	}
-	if first = slices.DeleteFunc(first, l.unfit); len(first) > 0 {
+	first = slices.DeleteFunc(first, l.unfit)
+	if len(first) > 0 {
 		return first
 	}
 	return slices.DeleteFunc(hosts, l.unfit)

@@ -128,7 +128,11 @@ func (h *History) receive(p core.Packet) {
 	r := wire.NewReader(s.Body)
 	to, id, number := wire.ID[core.HostID](r), r.Fixed64(), r.Uint()
 	q := query{kind(r.Below(int(numKinds))), wire.ID[manifest.AuthorityID](r), r.Rest()}
-	if err != nil || r.Err() != nil || to != h.env.Self || s.Host != p.Origin || !h.admit(p, &s, number) {
+	if err != nil || r.Err() != nil || to != h.env.Self || s.Host != p.Origin {
+		return
+	}
+	admitted := h.admit(p, &s, number)
+	if !admitted {
 		return
 	}
 	h.serve(s.Host, q, func(marks []*Mark, body []byte) {
@@ -152,7 +156,8 @@ func (h *History) admit(p core.Packet, s *core.Statement, number uint64) bool {
 	if crowded || asker.served.Wait(now, requestGap, requestBurst) > 0 || forged.Wait(now, requestGap, requestBurst) > 0 {
 		return false
 	}
-	if s.VerifyCurrent(h.env.Chain) != nil || !asker.fresh(s.Incarnation, number) {
+	genuine := s.VerifyCurrent(h.env.Chain) == nil && asker.fresh(s.Incarnation, number)
+	if !genuine {
 		forged.Spend(now, requestGap)
 		x.forgers[way] = forged
 		return false
@@ -207,7 +212,8 @@ func (h *History) ask(a asking) {
 	wait := p.asked.Wait(now, requestGap, requestBurst/2)
 	p.asked.Spend(now, requestGap)
 	h.env.After(wait, func() {
-		if !a.wanted() || !h.heeds(a.to) || !h.send(a) {
+		sent := a.wanted() && h.heeds(a.to) && h.send(a)
+		if !sent {
 			a.done(nil)
 		}
 	})

@@ -15,6 +15,8 @@ const (
 	// answered. In a large electorate, to greet them all would cost its square after a blackout.
 	sampleSize = 12
 	widenAfter = 2 * time.Second
+	// greetAgain is the least time between two greetings of a neighbour while marks keep coming.
+	greetAgain = time.Second
 	// clockMargin is how far behind this host's a peer's clock may be, and still bear it out.
 	clockMargin = 5 * time.Second
 )
@@ -95,7 +97,7 @@ func (h *History) greetNeighbour(neighbour core.HostID) {
 			again := g.spreading[neighbour]
 			delete(g.spreading, neighbour)
 			if again || (r != nil && r.Bool()) {
-				h.env.After(time.Second, func() { h.greetNeighbour(neighbour) })
+				h.env.After(greetAgain, func() { h.greetNeighbour(neighbour) })
 			}
 		}})
 	})

@@ -25,6 +25,8 @@ const (
 	hedgeAfter = 400 * time.Millisecond
 	// justEnded is how long a slot that no quorum has pledged still reads as in progress, since it may be on the voters' clocks.
 	justEnded = time.Second
+	// lookPause, for each report so far, is how long more may gather before they are looked at together.
+	lookPause = 20 * time.Microsecond
 	// maxFetches is how often one host is asked for what it says that it holds.
 	maxFetches = 2
 )
@@ -150,9 +152,9 @@ func (k *lookup) onReport(host core.HostID, r *wire.Reader) bool {
 	}
 	k.heard.Add(int(host))
 	k.reports[host], k.untried = report, append(k.untried, host)
-	if !k.due { // One look serves the reports that come together.
+	if !k.due {
 		k.due = true
-		k.env.After(time.Duration(len(k.reports))*20*time.Microsecond, func() {
+		k.env.After(time.Duration(len(k.reports))*lookPause, func() {
 			k.due = false
 			k.proceed()
 		})
@@ -170,7 +172,8 @@ func (k *lookup) proceed() {
 	if !k.running() || (k.fetching > 0 && len(k.unknown) > 0 && k.env.Now() < k.hedgeAt) {
 		return
 	}
-	if k.fetchNext() || (k.fetching > 0 && len(k.unknown) > 0) {
+	k.fetchNext()
+	if k.fetching > 0 && len(k.unknown) > 0 {
 		return
 	}
 	heard := k.electorates[0].IsQuorum(k.answered(k.electorates[0]))
@@ -264,8 +267,8 @@ func (k *lookup) pledgedBy(a tally.Agreement, i int) bool {
 	return a.IsQuorum(members) && (restarted < 0 || len(a.Members) == 1 || agreement.OthersSuffice(a, members, nil, restarted))
 }
 
-// fetchNext asks the next host that says it holds a slot which has not been found, and reports whether there was one.
-func (k *lookup) fetchNext() bool {
+// fetchNext asks the next host that says it holds a slot which has not been found.
+func (k *lookup) fetchNext() {
 	for len(k.untried) > 0 && k.enough == nil {
 		host := k.untried[0]
 		k.untried = k.untried[1:]
@@ -278,9 +281,8 @@ func (k *lookup) fetchNext() bool {
 		k.hedgeAt = k.env.Now() + hedgeAfter
 		k.env.After(hedgeAfter, k.proceed)
 		k.fetchFrom(host, Span{k.from + uint64(wanted[0]), k.from + uint64(wanted[len(wanted)-1]) + 1})
-		return true
+		return
 	}
-	return false
 }
 
 func (k *lookup) fetchFrom(host core.HostID, span Span) {
@@ -292,7 +294,8 @@ func (k *lookup) fetchFrom(host core.HostID, span Span) {
 	}
 	q.have = q.have.With()
 	k.fetch(host, q, true, k.running, func(p *page) {
-		if p != nil && k.take(p) && p.reached > span.From {
+		news := p != nil && k.take(p)
+		if news && p.reached > span.From {
 			k.fetchFrom(host, Span{span.From, p.reached})
 			return
 		}

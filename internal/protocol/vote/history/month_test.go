@@ -42,7 +42,8 @@ func (m *mirror) Restart(reason string)                  { panic(reason) }
 func (m *mirror) flush(t *testing.T) {
 	done := false
 	m.real.Sync(func(err error) {
-		if done = true; err != nil {
+		done = true
+		if err != nil {
 			t.Fatal(err)
 		}
 	})

@@ -89,7 +89,8 @@ func (l *Log) deleteSome() {
 		l.removeBelow(slots[len(slots)-1] + 1)
 	}
 	m.deleted += len(slots)
-	if moreIDs := l.forgetIDs(); len(slots) > 0 || moreIDs {
+	moreIDs := l.forgetIDs()
+	if len(slots) > 0 || moreIDs {
 		m.deleting = true
 		l.env.Disk.Sync(func(error) {
 			l.env.After(batchPause, func() {
