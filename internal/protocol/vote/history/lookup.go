@@ -63,6 +63,7 @@ type lookup struct {
 	results []Result
 	unknown wire.Bits // Offsets from from.
 	// forArchive leaves out the terms of which no quorum is left in the mesh: nobody will ever know more of their slots.
+	// It also waits for the pledges of a slot in which some host shows a round, which a rogue opener can make up.
 	forArchive bool
 	// enough, if set, says when the reports are all that is wanted. Then no outcome is fetched.
 	enough func() bool
@@ -211,7 +212,7 @@ func (k *lookup) awaits(i int, heardQuorum bool) bool {
 	case k.Archived(k.from + uint64(i)):
 		return len(archivers) > 0 && !slices.ContainsFunc(archivers, func(host core.HostID) bool { return k.reports[host] != nil })
 	}
-	return k.results[i].Motion == nil && !k.mayBeOpen(i, k.began) && !k.vouched(i)
+	return (k.results[i].Motion == nil || k.forArchive) && !k.mayBeOpen(i, k.began) && !k.vouched(i)
 }
 
 func (k *lookup) mayBeOpen(i int, now time.Time) bool {
@@ -270,8 +271,9 @@ func (k *lookup) pledgedBy(a tally.Agreement, i int) bool {
 // fetchNext asks the next host that says it holds a slot which has not been found.
 func (k *lookup) fetchNext() {
 	for len(k.untried) > 0 && k.enough == nil {
-		host := k.untried[0]
-		k.untried = k.untried[1:]
+		at := k.env.Rand.IntN(len(k.untried)) // Liars could always be the first to answer.
+		host := k.untried[at]
+		k.untried = slices.Delete(k.untried, at, at+1)
 		wanted := slices.DeleteFunc(slices.Collect(k.unknown.All()), func(i int) bool { return !k.reports[host].Used.Has(i) })
 		if len(wanted) == 0 {
 			continue

@@ -345,3 +345,24 @@ func TestEmptyStaysEmptyUnderScatteredReads(t *testing.T) {
 	w.read(6, slot+5)
 	w.want(history.CatchingUp, slot, 2)
 }
+
+func TestLiarsThatAnswerFirstHideNoRecordFromAReader(t *testing.T) {
+	const voters, liars = 55, 18
+	w := newWorld(t, layout(voters+1, voters))
+	w.Run(2 * period)
+	slot := w.save()
+	w.Run(2 * period)
+	asked := map[core.HostID]bool{}
+	w.tap = func(to core.HostID, p core.Packet) bool {
+		if p.Origin != voters || to >= liars {
+			return true
+		}
+		first := !asked[to]
+		asked[to] = true
+		return first
+	}
+	for honest := core.HostID(liars); honest < voters; honest++ {
+		w.Link(honest, voters).Delay = 50 * time.Millisecond
+	}
+	w.want(history.Saved, slot, voters)
+}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -169,7 +170,7 @@ func (w *world) read(host int, slot uint64) (result history.Result) {
 func (w *world) want(state history.State, slot uint64, hosts ...int) {
 	w.t.Helper()
 	for host, h := range w.Hosts {
-		if h.Node == nil || (len(hosts) > 0 && !strings.Contains(fmt.Sprint(hosts), fmt.Sprint(host))) {
+		if h.Node == nil || (len(hosts) > 0 && !slices.Contains(hosts, host)) {
 			continue
 		}
 		if got := w.read(host, slot); got.State != state {
