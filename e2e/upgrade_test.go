@@ -77,6 +77,7 @@ func TestNetworkOfTheFirstReleaseLosesNothingAndVotesAgain(t *testing.T) {
 			u.wantHistory()
 			u.wantLockedTallySaved()
 			u.wantRoundsInTheNewTerm()
+			u.wantOldFilesConfirmed()
 			u.wantMessagesOnce(pause < 24*time.Hour)
 			u.wantHistory()
 			if pause < time.Hour {
@@ -179,6 +180,19 @@ func (u *upgraded) wantRoundsInTheNewTerm() {
 				break
 			}
 		}
+	}
+}
+
+// wantOldFilesConfirmed checks the release's archive as someone would who trusts the newest manifest.
+func (u *upgraded) wantOldFilesConfirmed() {
+	export := u.qmesh("a", "export").Want(0)
+	if !strings.Contains(export, `"boundaries"`) {
+		u.t.Error("the hosts hold no certificate of where the terms begin")
+	}
+	newest := u.mesh.Folder("a").ManifestFile(u.mesh.Chain.Latest().Number)
+	said := harness.Qmesh(u.t, "verify", filepath.Join(u.dir, "archive"), "--manifest", newest, "--boundaries", writeFile(u.t, "boundaries.json", export)).Want(0, "4 saved", "2 saved")
+	if strings.Contains(said, "UNCONFIRMED") {
+		u.t.Error(said)
 	}
 }
 

@@ -58,7 +58,7 @@ raises the view only on refusals. A second closer then costs some replies and no
 | 1fe4fb6: one slot at a time, and half the turns, when overloaded; senders of messages refused under overload | 40 s | 141 of 160 | 0 | the second period is whole |
 | the same, again | 40 s | 143 of 160 | 0 | but slots stayed overdue for up to 15.6 s |
 | 2360202: turns are skipped only while rounds are in flight | 40 s | 136 of 160 | 0 | overdue for 4.5 s at most; half of the second period late |
-| a slot also waits two turns for the present round to arrive | 40 s | 144 of 160 | 0 | the first period is whole; overdue for 4.9 s at most |
+| a slot also waits two turns for the present round to arrive | 40 s, twice | 144 of 160 | 0 | one round of the first period late in one run; overdue for 4.9 and 5.2 s at most |
 
 The row of 1fe4fb6 changed two things at once, and they were not measured apart. Wrong guesses on the way:
 

@@ -155,7 +155,8 @@ func (v *verifier) check(stdin io.Reader, path string) (report *verify.Report, e
 		return nil, err
 	}
 	network, err := v.open(bundle.GetManifests())
-	if err == nil && v.boundaries != "" {
+	// The export has every manifest, so it does not matter if an old file's do not reach the trusted one.
+	if v.boundaries != "" && (err == nil || errors.Is(err, verify.ErrCannotJudge)) {
 		network, err = v.openBoundaries()
 	}
 	if err == nil {
