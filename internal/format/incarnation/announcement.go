@@ -90,10 +90,12 @@ func encodePair(a, b *core.Statement) []byte { return append(a.Encode(), b.Encod
 // verifyPair reads the rest of r as two statements, and checks that one key signed both.
 func verifyPair(chain *manifest.Chain, r *wire.Reader) (a, b core.Statement, key keys.Public, err error) {
 	a, b = core.ReadStatement(r, ""), core.ReadStatement(r, "")
-	if err = r.Finish(); err != nil {
+	err = r.Finish()
+	if err != nil {
 		return a, b, key, err
 	}
-	if key, err = a.Verify(chain); err != nil {
+	key, err = a.Verify(chain)
+	if err != nil {
 		return a, b, key, fmt.Errorf("the first statement: %w", err)
 	}
 	other, err := b.Verify(chain)

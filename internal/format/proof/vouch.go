@@ -48,7 +48,8 @@ func readClaims(vouch *core.Statement) ([]claim, error) {
 	r := wire.NewReader(vouch.Body)
 	claims := wire.List(r, maxClaims, func(r *wire.Reader) (c claim) {
 		r.Fill(c.fact[:])
-		if c.asOf, c.holds = r.Uint(), r.Bool(); c.asOf == 0 || c.asOf > vouch.Manifest {
+		c.asOf, c.holds = r.Uint(), r.Bool()
+		if c.asOf == 0 || c.asOf > vouch.Manifest {
 			r.Fail("a vouch under manifest %d speaks for manifest %d", vouch.Manifest, c.asOf)
 		}
 		return c
@@ -72,7 +73,8 @@ func holds(chain *manifest.Chain, fact core.Proof, asOf uint64) (core.Finding, b
 		return finding, false, nil
 	case factSigned:
 		var vouch core.Statement
-		if vouch, err = core.DecodeStatement(fact.Evidence, PurposeVouch); err == nil {
+		vouch, err = core.DecodeStatement(fact.Evidence, PurposeVouch)
+		if err == nil {
 			_, err = vouch.Verify(then)
 		}
 	default:
@@ -107,7 +109,8 @@ func readRefutation(evidence []byte) (f refutation, err error) {
 	if err := r.Finish(); err != nil {
 		return f, err
 	}
-	if f.vouch, err = core.DecodeStatement(vouch, PurposeVouch); err != nil {
+	f.vouch, err = core.DecodeStatement(vouch, PurposeVouch)
+	if err != nil {
 		return f, err
 	}
 	claims, err := readClaims(&f.vouch)
@@ -197,7 +200,8 @@ func Judge(chain *manifest.Chain, vouch *core.Statement, p core.Proof) (Verdict,
 	var finding core.Finding
 	for i, c := range claims {
 		var verdict bool
-		if finding, verdict, err = holds(chain, facts[i], c.asOf); err != nil {
+		finding, verdict, err = holds(chain, facts[i], c.asOf)
+		if err != nil {
 			return Verdict{}, err
 		}
 		if verdict != c.holds {

@@ -203,7 +203,8 @@ func TestIdleHostNoticesItsClockWasCorrectedBeforeARoundComes(t *testing.T) {
 	mesh.Run(100 * time.Second)
 	ahead := b.Node.Env.Incarnation
 	b.ClockError = 0
-	if mesh.Run(2 * time.Second); b.Node.Env.Incarnation == ahead {
+	mesh.Run(2 * time.Second)
+	if b.Node.Env.Incarnation == ahead {
 		t.Error("it is still bound by the first slot that it announced")
 	}
 }

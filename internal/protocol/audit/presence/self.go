@@ -60,7 +60,8 @@ func (p *Presence) begin() {
 func (p *Presence) lastStart() (last incarnation.Announcement) {
 	for _, kept := range [][]byte{p.env.Disk.Get(selfTable, lastKey), p.env.LastStart} {
 		if s, err := core.DecodeStatement(kept, ""); err == nil && s.Incarnation.Compare(last.Incarnation) > 0 {
-			if last, err = incarnation.ParseAnnouncement(s); err != nil {
+			last, err = incarnation.ParseAnnouncement(s)
+			if err != nil {
 				last = incarnation.Announcement{Statement: s}
 			}
 		}

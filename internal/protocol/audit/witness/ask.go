@@ -121,7 +121,8 @@ func replay(chain *manifest.Chain, host core.HostID, c *Challenge, answer []byte
 	checked := block.Check(chain, records, known)
 	for _, record := range records {
 		var err error
-		if found.proof, err = checked.Replay(chain, record); found.proof != nil {
+		found.proof, err = checked.Replay(chain, record)
+		if found.proof != nil {
 			break
 		} else if err == nil {
 			found.headers = append(found.headers, record.Header)

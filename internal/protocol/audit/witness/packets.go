@@ -55,7 +55,8 @@ func readSpan(r *wire.Reader) (s Span) {
 		r.Fill(root[:])
 		return root
 	})
-	if s.Base = s.Header.Prev; len(s.Skipped) > 0 {
+	s.Base = s.Header.Prev
+	if len(s.Skipped) > 0 {
 		r.Fill(s.Base[:])
 	}
 	return s

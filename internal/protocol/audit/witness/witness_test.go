@@ -220,7 +220,8 @@ func TestAuditsDieDownOnAnIdleMesh(t *testing.T) {
 	const seconds = 512
 	w.Run(seconds * time.Second)
 	rate := float64(frames()-before) / seconds / float64(len(w.Hosts))
-	if t.Logf("%.2f frames a host a second", rate); rate > 0.25 {
+	t.Logf("%.2f frames a host a second", rate)
+	if rate > 0.25 {
 		t.Error("audits keep each other going")
 	}
 }
@@ -288,7 +289,8 @@ func TestOperatorFetchesALogAcrossTheMesh(t *testing.T) {
 	var next func()
 	next = func() {
 		auditor.Node.Witness.Fetch(far.ID, block.LogPosition(len(got)), func(page block.Page, err error) {
-			if got, failure = append(got, page.Data...), err; len(page.Data) > 0 {
+			got, failure = append(got, page.Data...), err
+			if len(page.Data) > 0 {
 				next()
 			}
 		})
@@ -300,7 +302,8 @@ func TestOperatorFetchesALogAcrossTheMesh(t *testing.T) {
 	}
 	far.Pause()
 	auditor.Do(func(*node.Node) { next() })
-	if w.Run(5 * time.Second); failure == nil {
+	w.Run(5 * time.Second)
+	if failure == nil {
 		t.Error("a host that does not answer gave no error")
 	}
 }

@@ -119,7 +119,8 @@ func (c *cabal) start(host core.HostID, attack intruder.Attack) (stop func()) {
 		}
 	})
 	return func() {
-		if stopped = true; foothold != nil {
+		stopped = true
+		if foothold != nil {
 			foothold.Stop(attack.Do)
 		}
 	}

@@ -125,7 +125,8 @@ func (w *world) loseDisk(h *sim.Host) {
 	w.count("lost disks")
 	w.past.lostDisks = append(w.past.lostDisks, h.ID)
 	old := pick(w.Rand, append(slices.Clip(w.past.backups[h.ID]), backup{disk: sim.NewDisk()})...)
-	if h.Disk = old.disk.Copy(); old.key == h.Signer.Public() {
+	h.Disk = old.disk.Copy()
+	if old.key == h.Signer.Public() {
 		h.Chain = old.chain
 	}
 }

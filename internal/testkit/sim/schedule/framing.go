@@ -36,7 +36,8 @@ func (w *world) frameEveryone() {
 						}
 					}
 				}
-				if try(tally.Forgery(&s)); s.Purpose == tally.PurposeBallot {
+				try(tally.Forgery(&s))
+				if s.Purpose == tally.PurposeBallot {
 					for _, start := range starts {
 						try(incarnation.EarlyVote(&start, &s))
 					}

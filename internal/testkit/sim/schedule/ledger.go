@@ -248,7 +248,8 @@ func (l *ledger) arrives(env *core.Env, p core.Packet) {
 func (l *ledger) noteReply(env *core.Env, reply round.Reply) {
 	b, assent := l.book(tally.ReadSlot(wire.NewReader(reply.Statement().Body))), reply.Assent
 	if report := reply.Report; report != nil {
-		if assent = report.Assent; report.Nonce != 0 && !slices.Contains(b.nonces, report.Nonce) {
+		assent = report.Assent
+		if report.Nonce != 0 && !slices.Contains(b.nonces, report.Nonce) {
 			b.nonces = append(b.nonces, report.Nonce)
 		}
 		if assent == nil {
@@ -268,7 +269,8 @@ func (l *ledger) noteReply(env *core.Env, reply round.Reply) {
 		}
 		l.w.tell("  host %d sends %v", env.Self, q)
 		l.checkAssent(env, b, q)
-		if b.pledged[env.Self] = append(b.pledged[env.Self], q); !q.signedBy(env.Self) {
+		b.pledged[env.Self] = append(b.pledged[env.Self], q)
+		if !q.signedBy(env.Self) {
 			q.assents = append(q.assents, assent)
 		}
 		l.w.outcomes.assented(b, q)

@@ -203,7 +203,8 @@ func (s workshop) polls(cause *tally.Value, viewChanges []viewChange, locks []*t
 			poll.View = first.View + 1
 		}
 		asking := poll
-		if asking.Nonces = first.nonces; len(first.nonces) == 0 && s.w.oneIn(2) {
+		asking.Nonces = first.nonces
+		if len(first.nonces) == 0 && s.w.oneIn(2) {
 			asking.Nonces = s.nonces
 		}
 		calls = append(calls, &asking)

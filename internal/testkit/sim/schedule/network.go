@@ -89,7 +89,8 @@ func drawCast(random *rand.Rand, body *manifest.Body) (c cast) {
 		order[0], order[at] = order[at], order[0]
 	}
 	c.forgetful, order = order[len(order)-1], order[:len(order)-1]
-	if c.overrun = random.IntN(10) == 0; c.overrun {
+	c.overrun = random.IntN(10) == 0
+	if c.overrun {
 		c.colluders = order[:1+random.IntN(len(order)-1)]
 		c.unsteady = order[len(c.colluders):][:random.IntN(2)]
 		return c
@@ -131,7 +132,8 @@ func shareOf(body *manifest.Body, id manifest.AuthorityID, chosen func(core.Host
 	var some, all wire.Bits
 	for _, agent := range body.Authorities[id].Voters {
 		host := body.Agents[agent].Host
-		if all.Add(int(host)); chosen(host) {
+		all.Add(int(host))
+		if chosen(host) {
 			some.Add(int(host))
 			s.agents++
 		}
