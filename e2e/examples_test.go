@@ -25,7 +25,7 @@ func TestExampleAgentsShedOnlyTheirOwnFeederAndOnlyOnAWinningTally(t *testing.T)
 	}
 	common := func(feeder string) []string { return []string{"--network", mesh.Network, "--feeder", feeder} }
 	inGo := func(host, feeder string) *harness.Process {
-		return harness.Start(t, as(host), harness.Build(t, "examples/shed-agent"), append(common(feeder), "--meter", meter, "--api", mesh.Host(host).API())...)
+		return harness.Start(t, as(host), harness.Build(t, "examples/shed-agent"), append(common(feeder), "--meter", meter, "--state", filepath.Join(t.TempDir(), "orders"), "--api", mesh.Host(host).API())...)
 	}
 	inPython := func(host, feeder string) *harness.Process {
 		script := []string{filepath.Join(harness.Root(), "examples/python/agent.py"), "--qmesh", harness.Build(t, "cmd/qmesh")}
@@ -44,16 +44,18 @@ func TestExampleAgentsShedOnlyTheirOwnFeederAndOnlyOnAWinningTally(t *testing.T)
 	for _, agent := range ours {
 		agent.Await("OPENING the breaker of feeder 7")
 	}
-	for _, agent := range others {
-		agent.Await("the breaker stays as it is: the order")
-	}
+	others[1].Await("the breaker stays as it is: the order")
 
 	if err := os.WriteFile(meter, []byte("50.0\n"), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	ask("calm").Want(1, `"hold" won`)
 	for i, agent := range all {
-		agent.Await(`do not act: "hold" won`)
+		if agent == others[0] { // Its actuator passes over another feeder's orders in silence.
+			agent.Await(`vote on "calm/7"`)
+		} else {
+			agent.Await(`"hold" won`)
+		}
 		if got, want := strings.Count(agent.Output(), "OPENING"), 1-i/2; got != want {
 			t.Errorf("agent %d opened its breaker %d times, want %d", i, got, want)
 		}

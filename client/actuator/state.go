@@ -1,0 +1,175 @@
+package actuator
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"github.com/quarantine-mesh/qmesh/internal/durable"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/verify"
+)
+
+const (
+	// header is the first line of a state file, with the SHA-256 of the rest, which is JSON.
+	header = "qmesh actuator state 1 %x"
+	// keptWhole is how many expired orders are remembered one by one. As many ranges stand for all before them.
+	keptWhole = 128
+)
+
+// Reasons for which Open refuses a state file.
+var (
+	ErrInUse   = errors.New("another actuator is using it")
+	ErrForeign = errors.New("it belongs to another network or authority")
+	ErrDamaged = errors.New("it is damaged, or is no state file of this release")
+)
+
+// state is an actuator's place. It holds only what was verified, so no host can spoil it.
+type state struct {
+	Network   string `json:"network"`
+	Authority string `json:"authority"`
+	// Manifest is the number of the newest manifest that has been seen.
+	Manifest     uint64 `json:"manifest"`
+	ManifestHash string `json:"manifestHash"`
+	// Orders is sorted by slot.
+	Orders []*record `json:"orders"`
+
+	path string
+	lock *flock.Flock
+}
+
+// record is one order, or a range of expired ones from Slot to Through.
+type record struct {
+	Slot    uint64 `json:"slot"`
+	Through uint64 `json:"through"`
+	// Subject is a digest, since a body may be long and need not be text.
+	Subject string    `json:"subject,omitempty"`
+	ID      string    `json:"id,omitempty"`
+	From    time.Time `json:"from"`
+	Expires time.Time `json:"expires"`
+	// Begun holds the order from before its action starts until it is closed, so that it can be handed back without a host.
+	Begun *verify.Outcome `json:"begun,omitempty"`
+	// A Closed order is never handed over again.
+	Closed     bool `json:"closed,omitempty"`
+	CarriedOut bool `json:"carriedOut,omitempty"`
+}
+
+func openState(path, network, authority string) (*state, error) {
+	var identity keys.Hash
+	if err := identity.UnmarshalText([]byte(strings.TrimSpace(network))); err != nil {
+		return nil, fmt.Errorf("network identity %q: %w", network, err)
+	}
+	// Two names for one file must lead to one lock.
+	target, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		target = path
+	}
+	s := &state{Network: identity.String(), Authority: authority, path: target, lock: flock.New(target + ".lock")}
+	locked, err := s.lock.TryLock()
+	if locked {
+		err = s.load()
+	}
+	if err != nil || !locked {
+		return nil, errors.Join(fmt.Errorf("state file %s: %w", path, cmp.Or(err, ErrInUse)), s.lock.Unlock())
+	}
+	return s, nil
+}
+
+func (s *state) load() error {
+	data, err := os.ReadFile(s.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return s.save()
+	} else if err != nil {
+		return err
+	}
+	network, authority := s.Network, s.Authority
+	first, body, _ := bytes.Cut(data, []byte("\n"))
+	if string(first) != fmt.Sprintf(header, sha256.Sum256(body)) || json.Unmarshal(body, s) != nil {
+		return fmt.Errorf("%w. Check the equipment and remove the file: the orders still in force will then come again", ErrDamaged)
+	}
+	if s.Network != network || s.Authority != authority {
+		return fmt.Errorf("%w: authority %q of network %s", ErrForeign, s.Authority, s.Network)
+	}
+	return nil
+}
+
+// save returns nil only once the state would survive a power cut.
+func (s *state) save() error {
+	body, err := json.Marshal(s)
+	if err != nil {
+		return err
+	}
+	return durable.Replace(s.path, fmt.Appendf(nil, header+"\n%s", sha256.Sum256(body), body))
+}
+
+func digest(subject string) string { return fmt.Sprintf("%.12x", sha256.Sum256([]byte(subject))) }
+
+// closed reports whether an order has been dealt with. It asks no clock, so setting one back repeats nothing.
+// An order within a range that outlives all of the range's own cannot be one of them.
+func (s *state) closed(o *verify.Outcome) bool {
+	return slices.ContainsFunc(s.Orders, func(r *record) bool {
+		return r.Closed && r.Slot <= o.Slot && o.Slot <= r.Through && (r.Slot == r.Through || !o.Expires.After(r.Expires))
+	})
+}
+
+// note returns an order's own record, which it adds if there is none.
+func (s *state) note(o *verify.Outcome, subject string) *record {
+	wanted := &record{Slot: o.Slot, Through: o.Slot, Subject: digest(subject), ID: o.ID, From: o.InForceFrom(), Expires: o.Expires}
+	at := slices.IndexFunc(s.Orders, func(r *record) bool { return r.Slot == o.Slot && r.Through == o.Slot })
+	if at < 0 {
+		at, _ = slices.BinarySearchFunc(s.Orders, o.Slot, func(r *record, slot uint64) int { return cmp.Compare(r.Slot, slot) })
+		s.Orders = slices.Insert(s.Orders, at, wanted)
+	}
+	return s.Orders[at]
+}
+
+// describe marks an order. One that is dated ahead of the clock supersedes nothing, or a
+// single round under wrong clocks would outrank every true order until its date.
+func (s *state) describe(o *verify.Outcome, subject string, now time.Time) Order {
+	order, same := Order{Outcome: o, Subject: subject}, digest(subject)
+	for _, r := range s.Orders {
+		switch {
+		case r.Slot == o.Slot && r.Begun != nil:
+			order.Interrupted = true
+		case r.Subject != same:
+		case r.Slot > o.Slot && !now.Before(r.From):
+			order.Superseded = true
+		case r.Slot < o.Slot && r.CarriedOut:
+			order.Last = Finished{r.Slot, r.ID, r.Expires}
+		}
+	}
+	return order
+}
+
+// compact bounds the records without forgetting an order: it joins old neighbours into a range. It joins
+// the closest, so that no range spans the gap which a clock leaves when it jumps ahead and comes back.
+// It stops at the first order that is open, since the later ones may supersede that.
+func (s *state) compact(now time.Time) {
+	old := slices.IndexFunc(s.Orders, func(r *record) bool { return r.Begun != nil || !r.Expires.Before(now) })
+	if old < 0 {
+		old = len(s.Orders)
+	}
+	for ; old > 2*keptWhole; old-- {
+		gap := func(at int) uint64 { return s.Orders[at].Slot - min(s.Orders[at].Slot, s.Orders[at-1].Through) }
+		closest := 1
+		for at := 2; at <= old-keptWhole; at++ {
+			if gap(at) < gap(closest) {
+				closest = at
+			}
+		}
+		a, b := s.Orders[closest-1], s.Orders[closest]
+		expires := slices.MaxFunc([]time.Time{a.Expires, b.Expires}, time.Time.Compare)
+		s.Orders = slices.Replace(s.Orders, closest-1, closest+1, &record{Slot: a.Slot, Through: max(a.Through, b.Through), Expires: expires, Closed: true})
+	}
+}

@@ -1,0 +1,15 @@
+package client
+
+import (
+	"context"
+
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
+)
+
+// SlotsWithEvidence is Slots with the evidence of each outcome.
+func (a *Agent) SlotsWithEvidence(ctx context.Context, authority string, from uint64, limit uint32) ([]*Result, error) {
+	request := &qmeshv1.ListSlotsRequest{Authority: authority, FromSlot: from, Limit: limit, Evidence: true}
+	list, err := read(ctx, a, qmeshv1connect.AgentServiceClient.ListSlots, request)
+	return list.GetSlots(), err
+}
