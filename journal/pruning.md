@@ -29,6 +29,7 @@ failed), and a single full disk could not be freed as the runbook says.
 We considered letting one host's word certify a mark that only that host would act on. But archivers pass over what a mark covers, so a stolen host could have made
 them skip rounds which the voters would then delete. Instead, a host may delete its own copies with no mark if a quorum of the other voters, or all of them, have just said that they keep
 theirs. It notes its own claim before it asks, so hosts that prune at once count against each other, and at most a third can do this before it takes a mark.
+A voter with an open slot there does not count: simulated seed 902970 at 3189253 had the only host with a record delete it, and the rest could not close the slot.
 That equals as many lost disks, which refill. The rule is off where the manifest names two archivers. `model/prune.pml` does not cover it.
 
 ## Learning the mark after a start
@@ -64,3 +65,8 @@ Four voters, a 13-byte body, and signatures that do not compress (`TestVotersSto
 
 Of the 299 bytes, 272 are two signatures and three sums, which evidence needs. A table of repeated headers would have given about 410 before ids (calculated), and nothing for repeated bodies.
 Our first reading of the blocks was 127 bytes, because the simulator's signatures are mostly zeros. The test now masks them with noise.
+
+## A month
+
+`.ci/check-month 30` at 8a8c1a5: 1,296,000 rounds on four simulated voters and two archivers, with slots of 50 ms and one voter's writes mirrored into a real store.
+At the end of each day's 43,200 rounds from the second on, that voter held 54,080 rounds in a file of 33.6 MB. Both archivers held every round. It took 28 minutes of one core.

@@ -196,7 +196,7 @@ func (l *Log) collect(a tally.Agreement, mark *Mark, q query, head func(member i
 	c.add(hostsOf(a))
 }
 
-// onClaim tells this host's claim, and whether it keeps all that no mark covers. It signs the mark if its claim reaches that far.
+// onClaim tells this host's claim, and whether it keeps every outcome below the slot that no mark covers. It signs the mark if its claim reaches that far.
 func (l *Log) onClaim(asker core.HostID, r *wire.Reader, answer func([]byte)) {
 	q := claimRequest{readRank(r), r.Bool(), r.Uint()}
 	if r.Finish() != nil {
@@ -207,7 +207,7 @@ func (l *Log) onClaim(asker core.HostID, r *wire.Reader, answer func([]byte)) {
 	}
 	var head wire.Writer
 	head.Uint(l.claim())
-	head.Bool(l.marks.shown <= max(l.marks.deletable, q.deletable) && !l.CatchingUp())
+	head.Bool(l.marks.shown <= max(l.marks.deletable, q.deletable) && l.lastOpen(q.below) == 0 && !l.CatchingUp())
 	if q.below > l.claim() {
 		answer(head)
 		return

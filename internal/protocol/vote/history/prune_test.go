@@ -244,3 +244,15 @@ func TestVotersSaveNoIDTwiceForAnOpenerThatHasLostIt(t *testing.T) {
 		t.Error("the id was saved twice")
 	}
 }
+
+func TestHostKeepsARecordThatTheOthersStillLack(t *testing.T) {
+	w := newWorld(t, layout(4, 4))
+	slot := w.open()
+	w.RunUntil(period, func() bool { return w.saved[slot] })
+	for _, h := range w.Hosts {
+		h.Node.Env.Ports[core.PortRound], h.Node.Env.Ports[core.PortGather] = func(core.Packet) {}, func(core.Packet) {}
+	}
+	w.Run(2 * period)
+	w.prune(slot+1, 0)
+	w.wantHolders(slot, 0)
+}
