@@ -13,7 +13,7 @@ import (
 const (
 	// timeoutMargin covers scheduling noise, which does not shrink with the mesh.
 	timeoutMargin = 25 * time.Millisecond
-	// A timeout takes at most one part in timeoutShare of a series, since relays that hold replies can stretch any estimate.
+	// A timeout takes at most one part in timeoutShare of a round, since relays that hold replies can stretch any estimate.
 	timeoutShare = 5
 	// maxLists is how many lists of the missing a call may send. The waits between them double.
 	maxLists = 4
@@ -117,7 +117,7 @@ func (c *Call) flood() {
 	m.Age, m.Lasts = c.age(), s.left()
 	if c.tree != nil {
 		m.Manifest, m.Tree = c.tree.manifest, c.tree.code
-		calm := !e.flooding() && !m.FloodAll && len(e.unrouted) == 0 && m.Attempt == 0
+		calm := g.env.Now() >= g.evidence.troubledUntil && !m.FloodAll && len(e.unrouted) == 0 && m.Attempt == 0
 		if len(c.request.Voters) == 0 { // No list will follow, so the tree must just have reached everyone.
 			calm = calm && s.routed.Count() == len(s.last.voters)
 		}
@@ -139,14 +139,14 @@ func (c *Call) Stop() {
 	}
 	c.stopped, c.lasted, c.needed = true, c.age(), c.heard.Count()
 	c.timer.Stop()
-	c.g.env.After(min(c.lasted, c.series.span()/timeoutShare)+reviewMargin, c.review)
+	c.g.env.After(min(c.lasted, c.series.longestTimeout())+reviewMargin, c.review)
 }
 
 func (c *Call) age() time.Duration { return c.g.env.Now() - c.began }
 
 // timeout returns how long the replies may take before the missing are listed.
 func (c *Call) timeout() time.Duration {
-	e, wait := c.series.electorate, c.series.span()/timeoutShare
+	e, wait := c.series.electorate, c.series.longestTimeout()
 	if e.roundTrip > 0 && !c.message.FloodAll {
 		wait = min(wait, e.roundTrip*3/2+e.work[c.step]+timeoutMargin)
 	}
@@ -168,7 +168,7 @@ func (c *Call) list() {
 	}
 	// Floods would only slow a tree that is still delivering. It gets as long again as the cap,
 	// which says nothing of how fast the mesh is, and on an overloaded host all the time that it needs.
-	age, limit := c.age(), s.span()/timeoutShare
+	age, limit := c.age(), s.longestTimeout()
 	if slow := env.Overload() > 0 || (m.Attempt == 0 && age >= limit && age < 2*limit); slow && c.streaming() {
 		c.timer = env.After(limit/4, c.list)
 		return

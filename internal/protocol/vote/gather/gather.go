@@ -139,6 +139,15 @@ func (g *Gatherer) electorate(authority manifest.AuthorityID) *electorate {
 
 func (s *Series) span() time.Duration { return s.deadline - s.began }
 
+// longestTimeout is a fifth of a round, however long the series lasts.
+func (s *Series) longestTimeout() time.Duration {
+	span := s.span()
+	if m, id := s.g.env.Manifest(), s.electorate.authority; int(id) < len(m.Authorities) {
+		span = min(span, m.Authorities[id].Deadline)
+	}
+	return span / timeoutShare
+}
+
 func (s *Series) left() time.Duration { return s.deadline - s.g.env.Now() }
 
 func (g *Gatherer) receive(p core.Packet) {

@@ -251,3 +251,17 @@ func TestVoterThatOnlyARemovedHostReachesKeepsItsVote(t *testing.T) {
 		}
 	}
 }
+
+// Each step takes longer than the timeout's cap here, and nothing is lost.
+func TestTreeThatIsStillDeliveringIsLeftAlone(t *testing.T) {
+	for overload, slowdown := range map[time.Duration]time.Duration{0: 20, 10 * time.Millisecond: 45} {
+		p := newPoll(t, "grid300.csv", sized(1, 150, 1)...)
+		for _, edge := range p.Graph.Edges() {
+			p.Link(core.HostID(edge[0]), core.HostID(edge[1])).Delay *= slowdown
+		}
+		p.Hosts[p.openers[0]].Overload = overload
+		if took := p.run(); took[0] < 3*period/5 || p.stats().Retries > 0 {
+			t.Errorf("with an overload of %v, a round of %v made %+v", overload, took[0], p.stats())
+		}
+	}
+}

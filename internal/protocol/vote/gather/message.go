@@ -42,7 +42,7 @@ type CallMessage struct {
 	Attempt  int
 	Audience wire.Bits
 	// The voters in Flood, or all if FloodAll is set, flood their replies as soon as they have them.
-	// Others in a list flood only a reply that left more than Patience ago, and so is not merely on its way.
+	// Others in a list flood only a reply that was ready Patience before Age, and so is not merely on its way.
 	FloodAll bool
 	Flood    wire.Bits
 	Patience time.Duration

@@ -69,9 +69,10 @@ type Incoming struct {
 	// trail is the way back by which the call came, and bypass that by which a routed copy did.
 	trail, bypass core.Path
 
-	reply           []byte
-	answered        bool
-	heardAt, sentAt time.Duration
+	reply    []byte
+	answered bool
+	// heardAt is when the call came, and took how long after that the reply was ready.
+	heardAt, took time.Duration
 	// held is how long after heardAt the last copy was ready to leave.
 	held        time.Duration
 	floodAtOnce bool
@@ -138,8 +139,8 @@ func (in *Incoming) hearAgain(m *CallMessage) {
 	if m.Attempt <= in.latest.Attempt {
 		return
 	}
-	in.latest.Attempt, in.latest.Patience, in.floodAtOnce = m.Attempt, m.Patience, in.floodAtOnce || m.FloodAll
-	if in.answered && (m.FloodAll || in.g.env.Now()-in.sentAt >= m.Patience) {
+	in.latest.Attempt, in.floodAtOnce = m.Attempt, in.floodAtOnce || m.FloodAll
+	if in.answered && (m.FloodAll || in.took+m.Patience <= m.Age) {
 		in.flood()
 	}
 }
@@ -183,7 +184,8 @@ func (in *Incoming) send(payload []byte) {
 		g.env.After(0, func() { g.Deliver(in.own, g.env.Self, payload) })
 		return
 	}
-	in.reply, in.answered, in.sentAt, in.held = payload, true, g.env.Now(), g.env.Now()-in.heardAt
+	in.reply, in.answered, in.took = payload, true, g.env.Now()-in.heardAt
+	in.held = in.took
 	if in.bypass != nil && in.SendBy(in.bypass, payload) {
 		return
 	}

@@ -6,6 +6,8 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 )
 
@@ -35,6 +37,40 @@ func TestBallotsThatAreStillStreamingInAreWaitedFor(t *testing.T) {
 
 func TestBallotsThatHaveStoppedComingDoNotCostTheRound(t *testing.T) {
 	if result := closeVote(t, 1370*time.Millisecond, 2*period, 2*period); result.Count.Winner != tally.Undecided || result.Late {
+		t.Errorf("winner %d, late %v", result.Count.Winner, result.Late)
+	}
+}
+
+// Two steps take 0.9 s here, so the usual wait for the voter that is gone would cost the round.
+func TestCloseVoteOnLongPathsClosesInTime(t *testing.T) {
+	w := newWorld(t, 10)
+	w.Hosts[9].Crash()
+	w.choose = func(agent manifest.AgentID) int { return []int{no, yes}[min(1, agent/4)] }
+	for _, other := range w.Hosts[1:] {
+		for _, h := range w.Hosts[:other.ID] {
+			w.Link(h.ID, other.ID).Delay = 220 * time.Millisecond
+		}
+	}
+	if result := w.want(round.Saved, w.propose(0), period, 0); result.Count.Winner != tally.Undecided || result.Late {
+		t.Errorf("winner %d, late %v", result.Count.Winner, result.Late)
+	}
+}
+
+// The deciding vote is cast just before half time, and only a flood can bring it.
+func TestLateVoteThatTheTreeLosesStillDecides(t *testing.T) {
+	w := newWorld(t, 10)
+	w.choose = func(agent manifest.AgentID) int { return []int{no, no, no, no, yes, yes, yes, yes, yes, silent}[agent] }
+	env := w.Hosts[0].Node.Env
+	deliver := env.Ports[core.PortGather]
+	env.Ports[core.PortGather] = func(p core.Packet) {
+		if p.Flooded || p.Origin != 9 {
+			deliver(p)
+		}
+	}
+	slot := w.propose(0)
+	w.Run(period * 49 / 100)
+	w.Hosts[9].Do(func(n *node.Node) { n.Rounds.Vote(9, 0, slot, yes) })
+	if result := w.want(round.Saved, slot, period/2, 0); result.Count.Winner != yes || result.Late {
 		t.Errorf("winner %d, late %v", result.Count.Winner, result.Late)
 	}
 }

@@ -95,7 +95,7 @@ func (o *opening) awaitRest() {
 		return
 	}
 	o.awaiting = true
-	latest := latestClose(o.Deadline, o.ballots.call.NextStep())
+	latest := latestClose(o.Deadline, max(o.ballots.call.NextStep(), o.auth.lastSteps/2))
 	limit := o.openedAt + min(max(latest, firstHalfIn(o.Deadline)), o.closeWithin+maxLulls*lull(o.Deadline))
 	o.env.After(o.openedAt+min(o.closeWithin, latest)-lull(o.Deadline)-o.env.Now(), func() { o.awaitLull(limit) })
 }

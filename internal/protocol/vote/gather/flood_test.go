@@ -1,0 +1,310 @@
+package gather_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/proof"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route/routetest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// detour is a mesh in which a, b and c open, and voter v's short way to a crosses x. Host spur is a dead end.
+type detour struct {
+	*routetest.Mesh
+	t *testing.T
+	// bundles holds the floods of replies that have crossed p, on the long way.
+	bundles []gather.Bundle
+}
+
+func newDetour(t *testing.T) *detour {
+	d := &detour{Mesh: routetest.New(sim.Layout("a-b b-c a-x x-v v-p p-q q-r r-a p-spur"), 1), t: t}
+	d.Conduct[d.Host("p").ID] = func(_ core.HostID, p *core.Packet) time.Duration {
+		var b gather.Bundle
+		if p.Flooded && b.Decode(p.Payload) == nil {
+			d.bundles = append(d.bundles, b)
+		}
+		return 0
+	}
+	d.answer(func(in *gather.Incoming) { in.Reply(in.Payload) })
+	return d
+}
+
+func (d *detour) answer(handle func(*gather.Incoming)) { d.Host("v").Node.Gather.Handle(handle) }
+
+// dropRouted makes these hosts drop every reply but a flooded one.
+func (d *detour) dropRouted(names ...string) {
+	for _, host := range d.IDs(names...) {
+		d.Conduct[host] = func(_ core.HostID, p *core.Packet) time.Duration {
+			if isReply(p) && (!p.Flooded || host == d.Host("x").ID) {
+				return routetest.Drop
+			}
+			return 0
+		}
+	}
+}
+
+func (d *detour) series(caller string) (s *gather.Series) {
+	d.Host(caller).Do(func(n *node.Node) { s = n.Gather.NewSeries(0, n.Env.Now()+period) })
+	return s
+}
+
+// call asks v, and returns how long its reply took, or a period.
+func (d *detour) call(s *gather.Series, request gather.Request) (took time.Duration) {
+	began, answered := d.Now(), false
+	var call *gather.Call
+	request.Voters, request.Listeners = d.IDs("v"), d.IDs("a", "b", "c")
+	request.OnReply = func(core.HostID, []byte) {
+		answered = true
+		call.Stop()
+	}
+	call = s.Call(request)
+	d.RunUntil(period, func() bool { return answered })
+	return d.Now() - began
+}
+
+// round makes three calls, and lets the rest of the period pass. It returns how many lists they needed.
+func (d *detour) round(caller string) (lists uint64) {
+	end, s, before := d.Now()+period, d.series(caller), d.Host(caller).Node.Gather.Stats().Retries
+	for range steps {
+		if d.call(s, gather.Request{}) >= period {
+			d.t.Fatal("a call got no reply")
+		}
+	}
+	d.Run(end - d.Now())
+	return d.Host(caller).Node.Gather.Stats().Retries - before
+}
+
+// order floods a call from a that asks v to flood its reply.
+func (d *detour) order(m gather.CallMessage) {
+	env := d.Host("a").Node.Env
+	m.Incarnation, m.Lasts, m.FloodAll = env.Incarnation, period, true
+	m.Audience.Add(int(d.Host("v").ID))
+	env.Net.Flood(nil, core.PortGather, core.ClassRound, m.Encode())
+}
+
+func (d *detour) flooded() (replies int) {
+	for _, b := range d.bundles {
+		replies += len(b.Entries)
+	}
+	return replies
+}
+
+func TestRelaysThatLoseEveryTreeCostOneTimeoutInAll(t *testing.T) {
+	d := newDetour(t)
+	d.round("a")
+	d.dropRouted("x", "q")
+	if lists := []uint64{d.round("a"), d.round("a"), d.round("a")}; !slices.Equal(lists, []uint64{1, 0, 0}) {
+		t.Errorf("three rounds needed %v lists", lists)
+	}
+}
+
+func TestStandbyBeginsInTheModeOfTheLastOpener(t *testing.T) {
+	d := newDetour(t)
+	d.dropRouted("x", "q")
+	d.round("a")
+	request := gather.Request{Expect: gather.Template{Purpose: tally.PurposeAssent}}
+	d.call(d.series("a"), request)
+	if took := d.call(d.series("b"), request); took > period/10 {
+		t.Errorf("the standby's first call took %v", took)
+	}
+}
+
+func TestCallInTheSecondHalfOfARoundWaitsForNoTimeout(t *testing.T) {
+	d := newDetour(t)
+	d.dropRouted("x", "q")
+	s := d.series("a")
+	d.Run(period * 6 / 10)
+	if took := d.call(s, gather.Request{}); took > period/10 {
+		t.Errorf("it took %v", took)
+	}
+}
+
+func TestRelaysThatHoldRepliesCannotStretchTheTimeoutPastItsCap(t *testing.T) {
+	d := newDetour(t)
+	for hold := 5 * time.Millisecond; hold < period; hold += hold / 4 {
+		d.Conduct[d.Host("x").ID] = func(core.HostID, *core.Packet) time.Duration { return hold }
+		if took := d.call(d.series("a"), gather.Request{}); took > period*3/10 {
+			t.Fatalf("with packets held for %v, a call took %v", hold, took)
+		}
+		d.Run(period)
+	}
+}
+
+func TestWaitingRepliesShareABundleAndBundlesAreSpaced(t *testing.T) {
+	d := newDetour(t)
+	for number := range uint64(100) {
+		d.order(gather.CallMessage{Number: number + 1})
+		d.Run(5 * time.Millisecond)
+	}
+	d.Run(period / 10)
+	if most := core.BundlesPerPeriod/4 + 2; d.flooded() != 100 || len(d.bundles) > most {
+		t.Errorf("in half a second, %d replies left in %d bundles; want 100 in at most %d", d.flooded(), len(d.bundles), most)
+	}
+}
+
+func TestFloodedShareTakesUnder64Bytes(t *testing.T) {
+	d, digest := newDetour(t), keys.Hash{7}
+	voter := d.Host("v").Node.Env
+	share := &tally.Assent{Digest: digest}
+	share.Sign(voter.Sign)
+	d.answer(func(in *gather.Incoming) { in.Reply(tally.Encode(share)) })
+	prefix := share.Statement.Body[:len(share.Statement.Body)-len(share.Share)]
+	d.order(gather.CallMessage{Number: 1, Expect: gather.Template{Purpose: tally.PurposeAssent, Prefix: prefix}})
+	d.Run(period / 10)
+	empty := gather.Bundle{Manifest: d.bundles[0].Manifest, Incarnation: d.bundles[0].Incarnation}
+	if size := len(d.bundles[0].Encode()) - len(empty.Encode()); size >= 64 {
+		t.Errorf("it takes %d bytes", size)
+	}
+}
+
+func TestFloodSkipsDeadEndsAndFinishedSteps(t *testing.T) {
+	d := newDetour(t)
+	spur := d.Host("spur").Node.Env
+	spur.Ports[core.PortGather] = func(p core.Packet) {
+		if isReply(&p) {
+			t.Error("a reply entered a dead end")
+		}
+	}
+	d.order(gather.CallMessage{Number: 1})
+	d.Run(time.Millisecond)
+	d.order(gather.CallMessage{Number: 2, Ends: 1})
+	d.Run(period / 10)
+	if d.flooded() != 1 {
+		t.Fatalf("%d replies were flooded, of which one was still of use", d.flooded())
+	}
+	relay, bundle := d.Host("q").Node.Env, d.bundles[0].Encode()
+	if onward, _ := relay.Steer(d.Host("v").ID, bundle); !onward.Has(int(d.Host("r").ID)) {
+		t.Error("a relay drops a reply that is of use")
+	}
+	d.Run(period)
+	if onward, _ := relay.Steer(d.Host("v").ID, bundle); len(onward) > 0 {
+		t.Error("a relay passes on a reply after its deadline")
+	}
+}
+
+func TestListsMakeAVoterRepeatItsFloodOnlyAFewTimes(t *testing.T) {
+	d := newDetour(t)
+	for _, wait := range []time.Duration{period / 10, period / 10, period / 4, period / 10, period / 10} {
+		d.order(gather.CallMessage{Number: 1, Attempt: int(d.Host("a").Node.Env.Now()-time.Second) / int(period/8)})
+		d.Run(wait)
+	}
+	if d.flooded() != 2 {
+		t.Errorf("in two thirds of a period the reply was flooded %d times, want 2", d.flooded())
+	}
+}
+
+func TestOpenersRepliesAreNotHeldUpByAnotherCallersOrders(t *testing.T) {
+	d := newDetour(t)
+	voter, rogue := d.Host("v").Node.Env, d.Host("q").Node.Env
+	short := voter.Sign(tally.PurposeAssent, make([]byte, 48))
+	d.answer(func(in *gather.Incoming) {
+		if in.Caller == rogue.Self {
+			in.Reply(make([]byte, 200))
+		} else {
+			in.Reply(short.Encode())
+		}
+	})
+	for number := range uint64(200) {
+		order := gather.CallMessage{Number: number + 1, Lasts: period, FloodAll: true, Audience: wire.Bits{1 << voter.Self}}
+		rogue.Net.Flood(nil, core.PortGather, core.ClassRound, order.Encode())
+	}
+	d.Run(period / 10)
+	d.bundles = nil
+	for number := range uint64(50) {
+		d.order(gather.CallMessage{Number: number + 1, Expect: gather.Template{Purpose: tally.PurposeAssent}})
+	}
+	d.Run(period / 40)
+	if n := d.flooded(); n < 2*steps || n > 16 {
+		t.Errorf("of 50 replies to an opener, %d were flooded at once; want those of two rounds with repeats", n)
+	}
+}
+
+func TestOnlyAVotersOwnRepliesToThatCallCount(t *testing.T) {
+	d := newDetour(t)
+	var earlier []byte
+	d.Conduct[d.Host("x").ID] = func(_ core.HostID, p *core.Packet) time.Duration {
+		if isReply(p) {
+			earlier = p.Payload
+		}
+		return 0
+	}
+	d.call(d.series("a"), gather.Request{Payload: []byte("first")})
+
+	var got []string
+	d.answer(func(in *gather.Incoming) {
+		var b gather.Bundle
+		body, mac := earlier[:len(earlier)-gather.MACSize], earlier[len(earlier)-gather.MACSize:]
+		if err := b.Decode(body); err != nil {
+			t.Fatal(err)
+		}
+		b.Entries[0].Tag = (&gather.CallMessage{Incarnation: in.Incarnation, Number: 2}).Tag()
+		for i := range byte(10) {
+			b.Entries[0].Data = []byte{i}
+			for _, junk := range [][]byte{earlier, append(b.Encode(), mac...)} {
+				d.Host("v").Node.Env.Net.Send(in.Route(), core.PortGather, core.ClassRound, junk)
+			}
+		}
+		d.After(10*time.Millisecond, func() {
+			for _, payload := range []string{"1", "1", "2", "3", "4", "5"} {
+				in.Reply([]byte(payload))
+				d.Run(time.Millisecond)
+			}
+		})
+	})
+	d.series("a").Call(gather.Request{Voters: d.IDs("v"), OnReply: func(_ core.HostID, payload []byte) { got = append(got, string(payload)) }})
+	d.Run(period)
+	if want := []string{"1", "2", "3", "4"}; !slices.Equal(got, want) {
+		t.Errorf("the caller was given %q, want %q", got, want)
+	}
+}
+
+func TestBallotsThatShareASignatureStillConvict(t *testing.T) {
+	d := newDetour(t)
+	d.dropRouted("x", "q")
+	voter := d.Host("v").Node.Env
+	agreement, err := tally.Of(voter.Chain, tally.Slot{Term: 1, Number: 5})
+	if err != nil {
+		t.Fatal(err)
+	}
+	member, _ := agreement.Member(voter.Self)
+	d.answer(func(in *gather.Incoming) {
+		ballot := agreement.NewBallot(voter.Signer, member, &tally.Motion{}, []int{int(in.Payload[0])})
+		ballot.Sums[0].Share[7] += in.Payload[0] // The second is forged too.
+		ballot.Sign(voter.Sign)
+		in.Reply(tally.Encode(ballot))
+	})
+	ballots := make([]*tally.Ballot, 2)
+	for choice := range ballots {
+		d.series("a").Call(gather.Request{
+			Payload: []byte{byte(choice)}, Voters: d.IDs("v"), Expect: gather.Template{Purpose: tally.PurposeBallot},
+			OnReply: func(_ core.HostID, payload []byte) { ballots[choice], _ = tally.Decode(payload, tally.ReadBallot) },
+		})
+	}
+	d.Run(period)
+	genuine, forged := &ballots[0].Statement, &ballots[1].Statement
+	if genuine.Signature != forged.Signature {
+		t.Fatal("the ballots came under two signatures")
+	}
+	conflict, _ := tally.Conflict(genuine, forged)
+	for name, p := range map[string]core.Proof{"two ballots": conflict, "a forged vote": tally.Forgery(forged)} {
+		if finding, err := proof.Verify(voter.Chain, p); err != nil || finding.Host != voter.Self || len(p.Evidence) > 512 {
+			t.Errorf("%s: a proof of %d bytes gives %+v, %v", name, len(p.Evidence), finding, err)
+		}
+	}
+	framed := *genuine
+	framed.Body = slices.Clone(genuine.Body)
+	framed.Body[len(framed.Body)-1]++
+	for name, s := range map[string]*core.Statement{"a genuine ballot": genuine, "one that is not in the batch": &framed} {
+		if _, err := proof.Verify(voter.Chain, tally.Forgery(s)); err == nil {
+			t.Errorf("%s convicts", name)
+		}
+	}
+}
