@@ -87,6 +87,9 @@ func (c *Call) awaitReplies(atlas *route.Atlas) {
 			c.voters, c.sent[voter] = append(c.voters, voter), nil
 		}
 	}
+	if s.calls > 0 && !e.flooding() && s.last.leanedOnFloods() {
+		g.enterFloodMode(e)
+	}
 	switch {
 	case s.calls == 0:
 		// A voter that the quorum can do without causes no timeout, but must not lose its vote.
@@ -151,7 +154,7 @@ func (c *Call) timeout() time.Duration {
 		wait = min(wait, e.roundTrip*3/2+e.work[c.step]+timeoutMargin)
 	}
 	// The replies may be waiting in this host's own queues.
-	return max(wait, timeoutMargin) + c.g.env.Overload()
+	return max(wait, timeoutMargin) + min(c.g.env.Overload(), c.series.longestTimeout()/2)
 }
 
 // streaming reports whether the tree has brought more than a few replies in the last third of the call's age.

@@ -70,16 +70,16 @@ func (d *detour) call(s *gather.Series, request gather.Request) (took time.Durat
 	return d.Now() - began
 }
 
-// round makes three calls, and lets the rest of the period pass. It returns how many lists they needed.
-func (d *detour) round(caller string) (lists uint64) {
-	end, s, before := d.Now()+period, d.series(caller), d.Host(caller).Node.Gather.Stats().Retries
+// round has a make three calls, and lets the rest of the period pass. It returns how many lists they needed.
+func (d *detour) round() (lists uint64) {
+	end, s, before := d.Now()+period, d.series("a"), d.Host("a").Node.Gather.Stats().Retries
 	for range steps {
 		if d.call(s, gather.Request{}) >= period {
 			d.t.Fatal("a call got no reply")
 		}
 	}
 	d.Run(end - d.Now())
-	return d.Host(caller).Node.Gather.Stats().Retries - before
+	return d.Host("a").Node.Gather.Stats().Retries - before
 }
 
 // order floods a call from a that asks v to flood its reply.
@@ -99,9 +99,9 @@ func (d *detour) flooded() (replies int) {
 
 func TestRelaysThatLoseEveryTreeCostOneTimeoutInAll(t *testing.T) {
 	d := newDetour(t)
-	d.round("a")
+	d.round()
 	d.dropRouted("x", "q")
-	if lists := []uint64{d.round("a"), d.round("a"), d.round("a")}; !slices.Equal(lists, []uint64{1, 0, 0}) {
+	if lists := []uint64{d.round(), d.round(), d.round()}; !slices.Equal(lists, []uint64{1, 0, 0}) {
 		t.Errorf("three rounds needed %v lists", lists)
 	}
 }
@@ -109,7 +109,7 @@ func TestRelaysThatLoseEveryTreeCostOneTimeoutInAll(t *testing.T) {
 func TestStandbyBeginsInTheModeOfTheLastOpener(t *testing.T) {
 	d := newDetour(t)
 	d.dropRouted("x", "q")
-	d.round("a")
+	d.round()
 	request := gather.Request{Expect: gather.Template{Purpose: tally.PurposeAssent}}
 	d.call(d.series("a"), request)
 	if took := d.call(d.series("b"), request); took > period/10 {
@@ -305,6 +305,29 @@ func TestBallotsThatShareASignatureStillConvict(t *testing.T) {
 	for name, s := range map[string]*core.Statement{"a genuine ballot": genuine, "one that is not in the batch": &framed} {
 		if _, err := proof.Verify(voter.Chain, tally.Forgery(s)); err == nil {
 			t.Errorf("%s convicts", name)
+		}
+	}
+}
+
+func TestRoundPaysOneTimeoutHoweverItsFirstReplyWasRescued(t *testing.T) {
+	for name, think := range map[string]time.Duration{"by a late list": period * 4 / 10, "by flooding for a tree that lost it before": 0} {
+		d := newDetour(t)
+		d.round()
+		d.dropRouted("x", "q")
+		if think == 0 {
+			// A quorum does without v, so the loss of its reply leaves the caller in tree mode.
+			s := d.series("a")
+			s.Call(gather.Request{Voters: d.IDs("v")}).Stop()
+			d.Run(period)
+		}
+		d.answer(func(in *gather.Incoming) { d.After(think, func() { in.Reply(nil) }) })
+		d.Host("a").Overload = time.Millisecond // It turns off the flooding of late steps.
+		s := d.series("a")
+		d.call(s, gather.Request{})
+		think = 0
+		lists := d.Host("a").Node.Gather.Stats().Retries
+		if d.call(s, gather.Request{}); d.Host("a").Node.Gather.Stats().Retries != lists {
+			t.Errorf("after a rescue %s, the next step timed out", name)
 		}
 	}
 }

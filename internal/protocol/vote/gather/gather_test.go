@@ -254,14 +254,22 @@ func TestVoterThatOnlyARemovedHostReachesKeepsItsVote(t *testing.T) {
 
 // Each step takes longer than the timeout's cap here, and nothing is lost.
 func TestTreeThatIsStillDeliveringIsLeftAlone(t *testing.T) {
-	for overload, slowdown := range map[time.Duration]time.Duration{0: 20, 10 * time.Millisecond: 45} {
+	p := newPoll(t, "grid300.csv", sized(1, 150, 1)...)
+	for _, edge := range p.Graph.Edges() {
+		p.Link(core.HostID(edge[0]), core.HostID(edge[1])).Delay *= 20
+	}
+	if took := p.run(); took[0] < 3*period/5 || p.stats().Retries > 0 {
+		t.Errorf("a round of %v made %+v", took[0], p.stats())
+	}
+}
+
+func TestOverloadedCallerListsNobodyWhileRepliesStreamIn(t *testing.T) {
+	for _, overload := range []time.Duration{0, 10 * time.Millisecond} {
 		p := newPoll(t, "grid300.csv", sized(1, 150, 1)...)
-		for _, edge := range p.Graph.Edges() {
-			p.Link(core.HostID(edge[0]), core.HostID(edge[1])).Delay *= slowdown
-		}
+		p.think = func(core.HostID) time.Duration { return time.Duration(p.Rand.IntN(1500)) * time.Millisecond }
 		p.Hosts[p.openers[0]].Overload = overload
-		if took := p.run(); took[0] < 3*period/5 || p.stats().Retries > 0 {
-			t.Errorf("with an overload of %v, a round of %v made %+v", overload, took[0], p.stats())
+		if p.run(); (p.stats().FloodedReplies == 0) != (overload > 0) {
+			t.Errorf("an overload of %v gave %+v", overload, p.stats())
 		}
 	}
 }

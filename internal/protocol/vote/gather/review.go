@@ -72,7 +72,7 @@ func (c *Call) noteArrival(p core.Packet, held time.Duration) {
 			c.floodedAt = map[core.HostID]time.Duration{}
 		}
 		c.floodedAt[p.Origin] = age
-		if c.message.Attempt > 0 && !c.message.FloodAll && !c.stopped {
+		if c.message.Attempt > 0 && !c.stopped && !c.series.electorate.flooding() {
 			c.g.enterFloodMode(c.series.electorate)
 		}
 	case !p.Flooded && !c.routed.Has(v):
@@ -153,6 +153,11 @@ func (c *Call) review() {
 		}
 	}
 	c.weigh(silenceCounts)
+}
+
+// leanedOnFloods reports whether the call has had a quorum's replies, and the tree alone has not brought as many. The caller counts as one.
+func (c *Call) leanedOnFloods() bool {
+	return manifest.Supermajority(c.heard.Count()+1, len(c.voters)+1) && !manifest.Supermajority(c.routed.Count()+1, len(c.voters)+1)
 }
 
 // needsFloods reports whether a call that the tree did not serve would have cost a timeout, or did.
