@@ -78,6 +78,9 @@ func (l *Log) Expect(m *tally.Motion) {
 	}
 }
 
+// Fetch asks a few peers for a slot's outcome.
+func (l *Log) Fetch(slot uint64) { l.copy(Span{slot, slot + 1}, gapPause) }
+
 // copy notes that history may be incomplete in a span, and compares that with peers after a pause.
 func (l *Log) copy(span Span, pause time.Duration) {
 	c := &l.copier

@@ -366,3 +366,16 @@ func TestLiarsThatAnswerFirstHideNoRecordFromAReader(t *testing.T) {
 	}
 	w.want(history.Saved, slot, voters)
 }
+
+func TestHostFetchesAMissedOutcomeThatNoCloserBrings(t *testing.T) {
+	w := newWorld(t, layout(5, 5))
+	slot := w.saveWithout(4)
+	env := w.Hosts[4].Node.Env
+	env.Ports[core.PortRound], env.Ports[core.PortGather] = func(core.Packet) {}, func(core.Packet) {}
+	for _, h := range w.Hosts[:4] {
+		h.Node.Env.Ports[core.PortGather] = func(core.Packet) {}
+	}
+	w.Heal()
+	w.Run(30 * time.Second)
+	w.wantHolders(slot, 0, 1, 2, 3, 4)
+}

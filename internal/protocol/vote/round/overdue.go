@@ -15,6 +15,8 @@ const (
 	minClosing, maxClosing = 2, 16
 	// longestYield is how long an overdue slot waits for other rounds. It leaves time to close within 5 s, even past a dead closer.
 	longestYield = 3 * time.Second
+	// fetchAfter is how long a slot may go without a closer before this host looks for its outcome in its peers' histories.
+	fetchAfter = 10 * time.Second
 	// overloadStep halves the turns that a host takes up. The present slot comes first, and closing one costs more than its round did.
 	overloadStep = 50 * time.Millisecond
 )
@@ -43,6 +45,13 @@ func (a *authority) chase() {
 	for _, sl := range overdue[:min(len(overdue), a.room())] {
 		if turn := turnAt(sl.Agreement, now); sl.hasTimeFor(turn) {
 			sl.findCloser(turn)
+		}
+	}
+	// Slots that cannot be closed may keep all the room. One whose outcome this host merely missed need not wait for them.
+	for _, sl := range overdue {
+		if !sl.closing.fetched && a.env.Now()-max(sl.closing.leftAt, sl.closing.attendance.until) > fetchAfter && a.env.Overload() == 0 {
+			sl.closing.fetched = true
+			a.history.Fetch(sl.Slot.Number)
 		}
 	}
 }
