@@ -70,3 +70,22 @@ We also tried holding back the searches of a host that has only statuses to send
 
 The 7 flows over 5 s have paths with round trips of about a second, and the ones that we traced met several droppers in turn. None took 10 s. Of 971 flows past relays that know their victims, one took 5.8 s; dropping one way, half, or all but small packets, or forging
 trails, held none up for 5 s.
+
+## Trials, and what could go
+
+A flow used to leave a working path for one that only looked better, and a dropper there cost it a timeout and two slow round trips. Now it sends a trial packet first, and moves when that is answered (6632853).
+The same trial tells whether a detour from a queue has room.
+
+We wanted a single way to locate faults, and switched the others off in turn. `CrossRings`, 12 draws; differences of two or three flows are noise.
+
+| Without | Flows over 5 s | Mean of each draw's slowest, s | |
+| --- | --: | --: | --- |
+| nothing | 1 | 2.6 | |
+| probes | 5 | 3.0 | kept; the first table on this page agrees |
+| probes, with six copies | 5 | 2.9 | |
+| early probes, and moving on at their verdict | 4 | 3.1 | kept |
+| guesses | 8 | 3.0 | kept; the test of routes fails |
+| a guess as the main path, and going back to the most trusted every third try | 2 | 2.8 | the first is kept, for relays that pass only tries; the second is removed |
+| four special waits between searches | 3 | 2.7 | three removed. The first search's random wait stays, for meshes larger than these |
+
+So suspicion is the one record, but it still has two helpers. Removing either would let more messages expire beside an honest path.

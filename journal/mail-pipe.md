@@ -20,3 +20,12 @@ Two builds at the same time on `grid118`, 12 s, one run each, both with the prof
 The price is a second way into `Exchange`, which shares all but its framing with the first, and a connection for each `Mail`.
 
 What is left of the message path is flat: taking packets 7% of a host, sending them 6%, and writing runs 4%. The largest allocation was the store's log buffer, which grew from nothing after each sync.
+
+**Weighed again,** once writes and receipts had gone from the message path. `message-load.toml` on `grid30`, 8 s, alternating on one set of 8 cores, two runs each:
+
+| | Core a host | Agents' cores | Message p99 |
+| --- | --: | --: | --: |
+| gRPC | 0.062, 0.065 | 0.82, 0.77 | 166 ms |
+| pipe | 0.052, 0.050 | 0.54, 0.50 | 163, 173 ms |
+
+It saves a fifth of a host and a third of the agents, so it stays. The host would have to serve it in any case, since the released library speaks nothing else.

@@ -21,8 +21,8 @@ type Routes interface {
 	// Lost reports that a packet sent on path got no answer in time. Path then
 	// climbs to disjoint paths, and to a flooded search.
 	Lost(path Path)
-	// Crowded reports that a path delivers less than there is to send, and how long it takes with its queues.
-	// A detour then gets a Trial.
+	// Crowded reports that a path delivers less than there is to send, or too late.
+	// A detour then gets a Trial, and is taken if it answers within roundTrip.
 	Crowded(path Path, roundTrip time.Duration)
 	// Trial returns a path that may be better than the one in use, once, or nil. The caller sends a packet along it and
 	// reports the answer as Delivered. While a caller keeps asking, Path leaves a working path only for one that has answered.

@@ -7,6 +7,9 @@ const (
 	judgeEvery = time.Second
 	// leastQueue is the delay that shows the path, and not the window, to be the limit.
 	leastQueue = 100 * time.Millisecond
+	// longQueue is the delay that is worth a detour even for a flow whose backlog all fits in the relays' queues.
+	// So is one that takes a lifetimeShare of its messages' time to live.
+	longQueue, lifetimeShare = 2 * time.Second, 8
 )
 
 // backlog compares what an End is given with what its path delivers, while the End has to wait.
@@ -14,6 +17,22 @@ type backlog struct {
 	judgeAt time.Duration // 0 while there is no backlog
 	// taken is End.Taken at the start of the period, and acked the bytes delivered since.
 	taken, acked int64
+	// detourAt is when a long queue may next lead to a trial.
+	detourAt time.Duration
+}
+
+// lookForRoom takes an acknowledgement by the path in use, and what its round trip would be without queues.
+func (c *Channel) lookForRoom(acked int, roundTrip, base, now time.Duration) {
+	b, path := &c.out.backlog, c.out.lastPath()
+	tolerable := max(leastQueue, min(longQueue, c.end.Lifetime()/lifetimeShare))
+	switch {
+	case c.outgrowsPath(acked, roundTrip-base, now):
+		c.set.env.Routes.Crowded(path, roundTrip)
+	case !c.backlogged() && roundTrip-base > tolerable && now >= b.detourAt:
+		// The detour must be much better, or flows would only trade queues.
+		b.detourAt = now + judgeEvery
+		c.set.env.Routes.Crowded(path, roundTrip/2)
+	}
 }
 
 // outgrowsPath takes an acknowledgement, and reports whether the flow should look for a path with more room. The
@@ -21,7 +40,7 @@ type backlog struct {
 // too many for it, and a backlog that is shrinking stays, however long it is.
 func (c *Channel) outgrowsPath(acked int, queued, now time.Duration) bool {
 	b := &c.out.backlog
-	if len(c.out.unsent) == 0 && !c.end.Pending() {
+	if !c.backlogged() {
 		b.judgeAt = 0
 		return false
 	}
@@ -30,7 +49,7 @@ func (c *Channel) outgrowsPath(acked int, queued, now time.Duration) bool {
 		return false
 	}
 	last := *b
-	*b = backlog{judgeAt: now + judgeEvery, taken: c.end.Taken()}
+	b.judgeAt, b.taken, b.acked = now+judgeEvery, c.end.Taken(), 0
 	load := b.taken - last.taken
 	if last.judgeAt == 0 || queued < leastQueue || load <= last.acked || c.set.env.Rand.Int64N(load) < last.acked {
 		return false
@@ -38,3 +57,5 @@ func (c *Channel) outgrowsPath(acked int, queued, now time.Duration) bool {
 	b.judgeAt = 0
 	return true
 }
+
+func (c *Channel) backlogged() bool { return len(c.out.unsent) > 0 || c.end.Pending() }

@@ -222,8 +222,8 @@ func (c *Channel) acknowledged(p *packet, arrival core.Packet, now time.Duration
 		// those by longer paths, they would spread the overload to the whole mesh.
 		c.set.env.Routes.Delivered(path, base)
 		base = min(base+c.set.batching()/2, roundTrip)
-		if present && c.outgrowsPath(acked, roundTrip-base, now) {
-			c.set.env.Routes.Crowded(path, roundTrip)
+		if present {
+			c.lookForRoom(acked, roundTrip, base, now)
 		}
 		out.window.acknowledged(acked, limited, roundTrip, base, now)
 		out.outage, out.pathless = nil, false

@@ -42,6 +42,8 @@ type End interface {
 	OwesAck()
 	// Taken counts the bytes that the End has ever been given to send, roughly as they are in records.
 	Taken() int64
+	// Lifetime is how long the last message that the End was given had to live.
+	Lifetime() time.Duration
 	// Leads reports whether this host has something at stake. It then picks the path, and tries
 	// hard to find one. Otherwise it answers by the way that the other host's packets came.
 	Leads() bool

@@ -149,6 +149,7 @@ func (m *Mailbox) take(s *outStream, r *outRun) {
 	lane := s.lane
 	lane.sender.last = r
 	m.enqueue(s, r)
+	lane.peer.lifetime = r.deadline - r.takenAt
 	lane.peer.taken += int64(len(r.payloads.data) + usualRunHeader)
 	if r.lone {
 		lane.peer.channel.Hurry()

@@ -60,6 +60,19 @@ func TestFlowDoesNotFleeAQueueThatBuildsUp(t *testing.T) {
 	t.Error("the flow never left a path that stayed slow")
 }
 
+// The flow is too small to fill its window, and the queue grows too slowly for a timeout.
+func TestSmallFlowLeavesAQueueOfSeconds(t *testing.T) {
+	w, step, used := flowThroughDiamond(t)
+	before, a, d := step(), w.agent("a"), w.agent("d")
+	for a.host.Node.Routes.Path(d.host.ID)[1] == before {
+		a.send(d, 100, 8*time.Second)
+		w.Run(50 * time.Millisecond)
+		if used.Delay += 9 * time.Millisecond; used.Delay > 900*time.Millisecond {
+			t.Fatalf("at %v the flow is still on the slow path", w.Now())
+		}
+	}
+}
+
 func TestFlowKeepsItsPathWhenEveryHostTurnsShortOfTime(t *testing.T) {
 	w, step, _ := flowThroughDiamond(t)
 	before := step()

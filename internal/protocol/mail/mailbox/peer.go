@@ -29,10 +29,11 @@ type peer struct {
 	early        wire.Writer
 
 	// As the sender's host.
-	lanes []*outLane
-	turns []*outLane // those with something to send, next first
-	gaps  []*outStream
-	taken int64
+	lanes    []*outLane
+	turns    []*outLane // those with something to send, next first
+	gaps     []*outStream
+	taken    int64
+	lifetime time.Duration
 
 	// As the receiver's host.
 	held     account
@@ -51,7 +52,9 @@ type block struct {
 	owed recordKind
 }
 
-func newPeer(m *Mailbox, c *channel.Channel) *peer { return &peer{m: m, channel: c} }
+func newPeer(m *Mailbox, c *channel.Channel) *peer {
+	return &peer{m: m, channel: c, lifetime: MaxExpiry}
+}
 
 // Reset implements channel.End.
 func (p *peer) Reset() {
@@ -73,6 +76,9 @@ func (p *peer) Leads() bool {
 
 // Taken implements channel.End.
 func (p *peer) Taken() int64 { return p.taken }
+
+// Lifetime implements channel.End.
+func (p *peer) Lifetime() time.Duration { return p.lifetime }
 
 // Pending implements channel.End. Statuses can wait for the answers that are due.
 func (p *peer) Pending() bool {

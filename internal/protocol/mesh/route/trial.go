@@ -20,7 +20,7 @@ type trial struct {
 	path core.Path
 	ends time.Duration
 	sent bool
-	// toBeat is the round trip of the crowded path that it is a detour for, or 0.
+	// toBeat is the longest round trip that will do for a detour from a crowded path, or 0.
 	toBeat time.Duration
 }
 
