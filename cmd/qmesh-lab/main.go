@@ -27,6 +27,7 @@ func execute(ctx context.Context, args []string) (status int) {
 	}
 	root.AddCommand(
 		newDemoCommand(&status),
+		newGridCommand(),
 		newRunCommand(&status),
 		newDrawCommand(),
 		newCheckCommand(&status),

@@ -1,0 +1,166 @@
+package gateway
+
+import (
+	"bytes"
+	_ "embed"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+	"github.com/quarantine-mesh/qmesh/internal/gateway/field/modbus"
+	"github.com/quarantine-mesh/qmesh/internal/gateway/field/mqtt"
+)
+
+// Example is a configuration that explains every key.
+//
+//go:embed gateway.toml
+var Example []byte
+
+// protocols makes a device from its settings, without touching the network.
+var protocols = map[string]func(field.Settings) (field.Device, error){
+	"modbus":        modbus.NewClient,
+	"modbus-server": modbus.NewServer,
+	"mqtt":          mqtt.New,
+}
+
+// config is the file as it is written.
+type config struct {
+	Mesh      meshConfig                `toml:"mesh"`
+	Devices   map[string]field.Settings `toml:"device"`
+	Points    map[string]pointConfig    `toml:"point"`
+	Questions map[string]questionConfig `toml:"question"`
+	Health    map[string]place          `toml:"health"`
+}
+
+type meshConfig struct {
+	API                  string `toml:"api"`
+	CredentialFile       string `toml:"credential_file"`
+	ViewerCredentialFile string `toml:"viewer_credential_file"`
+	Network              string `toml:"network"`
+	Authority            string `toml:"authority"`
+	State                string `toml:"state"`
+}
+
+// place is a point on a device.
+type place struct {
+	Device string `toml:"device"`
+	field.Address
+}
+
+type pointConfig struct {
+	place
+	Scale  *float64       `toml:"scale"`
+	Valid  []float64      `toml:"valid"`
+	MaxAge field.Duration `toml:"max_age"`
+}
+
+type questionConfig struct {
+	Point     string         `toml:"point"`
+	Options   []string       `toml:"options"`
+	Amounts   []float64      `toml:"amounts"`
+	Vote      []voteConfig   `toml:"vote"`
+	Otherwise any            `toml:"otherwise"`
+	ValidFor  field.Duration `toml:"valid_for"`
+	Propose   *proposeConfig `toml:"propose"`
+	Write     []writeConfig  `toml:"write"`
+}
+
+type voteConfig struct {
+	condition
+	Choose any `toml:"choose"`
+}
+
+type proposeConfig struct {
+	condition
+	For         field.Duration `toml:"for"`
+	Retry       field.Duration `toml:"retry"`
+	ClearFor    field.Duration `toml:"clear_for"`
+	RepeatAfter field.Duration `toml:"repeat_after"`
+	Urgent      bool           `toml:"urgent"`
+}
+
+type writeConfig struct {
+	place
+	When    any      `toml:"when"`
+	AtLeast *float64 `toml:"at_least"`
+	Value   *float64 `toml:"value"`
+	Scale   *float64 `toml:"scale"`
+}
+
+// readText takes UTF-8, or the UTF-16 of a Windows editor or shell.
+func readText(path string) ([]byte, error) {
+	data, err := os.ReadFile(path)
+	if err == nil {
+		data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	}
+	return data, err
+}
+
+// readConfig also makes the file's paths start at its folder.
+func readConfig(path string) (c config, err error) {
+	data, err := readText(path)
+	if err != nil {
+		return c, err
+	}
+	err = toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(&c)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return c, fmt.Errorf("%s:%d: unknown key %s", path, line, strings.Join(unknown.Errors[0].Key(), "."))
+	} else if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := bad.Position()
+		return c, fmt.Errorf("%s:%d: %w", path, line, err)
+	} else if err != nil {
+		return c, fmt.Errorf("%s: %w", path, err)
+	}
+	resolve := func(names ...*string) {
+		for _, name := range names {
+			if *name != "" && !filepath.IsAbs(*name) {
+				*name = filepath.Join(filepath.Dir(path), *name)
+			}
+		}
+	}
+	resolve(&c.Mesh.CredentialFile, &c.Mesh.ViewerCredentialFile, &c.Mesh.State)
+	if socket, ok := strings.CutPrefix(c.Mesh.API, "unix:"); ok {
+		resolve(&socket)
+		c.Mesh.API = "unix:" + socket
+	}
+	for name, device := range c.Devices {
+		resolve(&device.PasswordFile, &device.CAFile)
+		c.Devices[name] = device
+	}
+	return c, nil
+}
+
+// each builds the tables of one kind in the order of their names, and puts its key before every error.
+func each[T any](kind string, tables map[string]T, build func(name string, table T) error) (err error) {
+	for _, name := range slices.Sorted(maps.Keys(tables)) {
+		err = errors.Join(err, under(kind+"."+name+".", build(name, tables[name])))
+	}
+	return err
+}
+
+// under puts a prefix before each line of an error.
+func under(prefix string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return errors.New(prefix + strings.ReplaceAll(err.Error(), "\n", "\n"+prefix))
+}
+
+// lookUp returns what a key refers to by name.
+func lookUp[T any](key, name string, in map[string]T) (T, error) {
+	found, ok := in[name]
+	if !ok {
+		return found, fmt.Errorf("%s: %q is not one of %q", key, name, slices.Sorted(maps.Keys(in)))
+	}
+	return found, nil
+}

@@ -1,0 +1,125 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
+)
+
+const (
+	healthEvery = time.Second
+	// heartbeats is where the heartbeat starts again, so that it fits any register.
+	heartbeats = 1 << 15
+)
+
+// The names of the health points. The second kind comes from the host's status, which needs the viewer's credential.
+var (
+	ownHealth    = []string{"heartbeat", "host_up", "bad_points", "bad_outputs"}
+	viewerHealth = []string{"ready", "quorum", "links_up", "spare_hosts", "quarantined", "suspect"}
+)
+
+func (g *Gateway) addHealth(name string, p place) (err error) {
+	switch {
+	case !slices.Contains(ownHealth, name) && !slices.Contains(viewerHealth, name):
+		return fmt.Errorf("at: the health points are %q", slices.Concat(ownHealth, viewerHealth))
+	case slices.Contains(viewerHealth, name) && g.viewer == nil:
+		return errors.New("at: this point needs mesh.viewer_credential_file")
+	}
+	g.health[name], err = g.output("health."+name, p)
+	return err
+}
+
+// showHealth gives each point a writer of its own, so that a dead device holds up no other.
+func (g *Gateway) showHealth(ctx context.Context) {
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	updates := map[string]chan float64{}
+	for name, out := range g.health {
+		values := make(chan float64)
+		defer close(values)
+		updates[name] = values
+		writers.Go(func() {
+			var last error
+			for value := range values {
+				err := out.Write(ctx, value)
+				if last == nil {
+					g.complain(ctx, "health point "+name+" cannot be written", err)
+				}
+				last = err
+			}
+		})
+	}
+	for beat := 1; field.Sleep(ctx, healthEvery); beat++ {
+		values := g.hostHealth(ctx)
+		maps.Copy(values, map[string]float64{"heartbeat": float64(beat % heartbeats), "bad_points": 0, "bad_outputs": 0})
+		for _, p := range g.points {
+			values["bad_points"] += flag(p.review(g.log))
+		}
+		for _, q := range g.questions {
+			for _, o := range q.outputs {
+				values["bad_outputs"] += flag(o.failing.Load())
+			}
+		}
+		for name, value := range values {
+			select {
+			case updates[name] <- value:
+			default:
+			}
+		}
+	}
+}
+
+func (g *Gateway) hostHealth(ctx context.Context) map[string]float64 {
+	brief, cancel := context.WithTimeout(ctx, healthEvery)
+	defer cancel()
+	if g.viewer == nil {
+		_, err := g.agent.Describe(brief)
+		return map[string]float64{"host_up": flag(g.reached(ctx, err))}
+	}
+	answer, err := g.viewer.Status(brief, connect.NewRequest(&qmeshv1.StatusRequest{Rounds: 1}))
+	if !g.reached(ctx, err) {
+		return map[string]float64{"host_up": 0, "ready": 0, "quorum": 0, "links_up": 0}
+	}
+	status := answer.Msg
+	values := map[string]float64{"host_up": 1, "ready": flag(status.GetReadiness().GetReady()), "quorum": 0, "links_up": float64(status.GetLinksUp())}
+	for _, a := range status.GetAuthorities() {
+		if a.GetName() == g.mesh.Authority {
+			values["quorum"], values["spare_hosts"] = flag(a.GetSpare() >= 0), float64(max(a.GetSpare(), 0))
+			values["quarantined"], values["suspect"] = float64(a.GetQuarantined()), float64(a.GetSuspect())
+		}
+	}
+	return values
+}
+
+// reached reports whether a call to the host succeeded, and logs a change.
+func (g *Gateway) reached(ctx context.Context, err error) bool {
+	if !g.hostLost {
+		g.complain(ctx, "the host gives no status", err)
+	} else if err == nil {
+		g.log.Info("the host is back")
+	}
+	g.hostLost = err != nil
+	return err == nil
+}
+
+func newViewer(conn *client.Conn, credential string) qmeshv1connect.OperatorServiceClient {
+	return client.Service(conn, credential, qmeshv1connect.NewOperatorServiceClient)
+}
+
+func flag(set bool) float64 {
+	if set {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,140 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+)
+
+const defaultValidFor = 30 * time.Second
+
+// question is a kind of motion that the gateway votes on, proposes and obeys.
+type question struct {
+	name     string
+	options  []string
+	ordered  bool
+	validFor time.Duration
+	// point is nil if the gateway only obeys.
+	point *point
+	rows  []row
+	// otherwise is the option that asks for nothing.
+	otherwise string
+	propose   *proposeConfig
+	outputs   []*output
+}
+
+type row struct {
+	condition
+	option string
+}
+
+func (g *Gateway) addQuestion(name string, c questionConfig) (err error) {
+	q := &question{name: name, options: c.Options, ordered: c.Amounts != nil, validFor: c.ValidFor.Or(defaultValidFor), propose: c.Propose}
+	switch {
+	case q.validFor < time.Millisecond || q.validFor.Milliseconds() > math.MaxUint32:
+		return errors.New("valid_for: it must lie between 1ms and 1193h")
+	case q.ordered == (c.Options != nil):
+		return errors.New("options: give either options or amounts")
+	case q.ordered && len(c.Amounts) != 3:
+		return errors.New("amounts: give from, to and step, such as [0, 100, 5]")
+	case q.ordered:
+		q.options, err = client.Steps(c.Amounts[0], c.Amounts[1], c.Amounts[2])
+		if err != nil {
+			return under("amounts: ", err)
+		}
+	}
+	motion := tally.Question{ID: q.newID(), Options: q.options, Ordered: q.ordered, Payload: []byte(name), ValidFor: q.validFor}
+	if err := motion.Validate(); err != nil {
+		return under("options: with this name they make no motion: ", err)
+	}
+	g.questions[name] = q
+	err = g.addVotes(q, c)
+	for i, write := range c.Write {
+		err = errors.Join(err, under(fmt.Sprintf("write[%d].", i+1), g.addOutput(q, write)))
+	}
+	return err
+}
+
+func (g *Gateway) addVotes(q *question, c questionConfig) (err error) {
+	if c.Otherwise == nil && q.ordered {
+		c.Otherwise = q.options[0]
+	}
+	if q.otherwise, err = q.option("otherwise", c.Otherwise); err != nil {
+		return err
+	}
+	if c.Point == "" && c.Vote == nil && c.Propose == nil {
+		return nil
+	}
+	if q.point, err = lookUp("point", c.Point, g.points); err != nil {
+		return err
+	}
+	if len(c.Vote) == 0 && !q.ordered {
+		return errors.New("vote: give the rows that choose an option")
+	}
+	for i, v := range c.Vote {
+		option, rowErr := q.option("choose", v.Choose)
+		if slices.ContainsFunc(q.rows, func(earlier row) bool { return earlier.covers(v.condition) }) {
+			rowErr = errors.New("choose: an earlier row holds wherever this one does, so put this one first")
+		}
+		err = errors.Join(err, under(fmt.Sprintf("vote[%d].", i+1), errors.Join(v.check(), rowErr)))
+		q.rows = append(q.rows, row{v.condition, option})
+	}
+	if c.Propose != nil {
+		err = errors.Join(err, under("propose.", c.Propose.check()))
+	}
+	return err
+}
+
+// option returns the option that a key names, as a word or a number.
+func (q *question) option(key string, value any) (string, error) {
+	name := fmt.Sprint(value)
+	if number, ok := value.(float64); ok {
+		name = strconv.FormatFloat(number, 'f', -1, 64)
+	}
+	switch {
+	case value == nil:
+		return "", fmt.Errorf("%s: it is missing", key)
+	case !slices.Contains(q.options, name):
+		return "", fmt.Errorf("%s: %q is not one of %q", key, name, q.options)
+	}
+	return name, nil
+}
+
+// asks reports whether a motion has the question's options. With others, a proposer could turn honest readings into any answer.
+func (q *question) asks(options []string, ordered bool) bool {
+	return ordered == q.ordered && slices.Equal(options, q.options)
+}
+
+// choose returns the gateway's vote, or why it abstains.
+func (g *Gateway) choose(m *client.Motion) (string, error) {
+	q := g.questions[string(m.GetBody())]
+	switch validFor := m.GetExpires().AsTime().Sub(m.GetDeadline().AsTime()); {
+	case q == nil || q.point == nil || m.GetAuthority() != g.mesh.Authority:
+		return "", fmt.Errorf("no point answers the question %.80q of %q", m.GetBody(), m.GetAuthority())
+	case !q.asks(m.GetOptions(), m.GetOrdered()):
+		return "", errors.New("the motion's options are not the question's")
+	case validFor > q.validFor:
+		return "", fmt.Errorf("the motion asks for %v in force, and valid_for is %v", validFor, q.validFor)
+	case automatic(m.GetId()) && g.events.open(q):
+		return "", errors.New("this event has had its order")
+	}
+	value, err := q.point.read()
+	if err != nil {
+		return "", err
+	}
+	if len(q.rows) == 0 {
+		return client.Nearest(m, value)
+	}
+	for _, r := range q.rows {
+		if r.holds(value) {
+			return r.option, nil
+		}
+	}
+	return q.otherwise, nil
+}
