@@ -123,14 +123,19 @@ func (s *outStream) encode() []byte {
 	return w
 }
 
+// encode leaves out the gaps behind a run that is not written, or after a restart that run would seem part of them.
 func (s *inStream) encode() []byte {
+	dropped, missing := s.dropped, s.missing
+	if i := slices.IndexFunc(s.runs, func(r *inRun) bool { return !r.stored }); i >= 0 {
+		dropped, missing = min(dropped, s.runs[i].first-1), min(missing, s.runs[i].first-1)
+	}
 	w := make(wire.Writer, 0, 72)
 	putMark(&w, s.consumed)
 	putMillis(&w, s.listUntil)
 	putMillis(&w, s.keepUntil)
 	w.Bool(s.listed)
-	w.Uint(s.dropped)
-	w.Uint(s.missing)
+	w.Uint(dropped)
+	w.Uint(missing)
 	w.Uint(s.passed.life)
 	w.Raw(s.passed.key[:])
 	return w

@@ -85,7 +85,8 @@ func (c *crossing) load(d time.Duration) {
 }
 
 // wantDelivered checks the flows that a path joins without the given hosts: no message may take longer than the limit.
-func (c *crossing) wantDelivered(limit time.Duration, without []core.HostID) {
+func (c *crossing) wantDelivered(without []core.HostID) {
+	const limit = 5 * time.Second
 	c.t.Helper()
 	graph := c.graph.Without(func(v int) bool { return slices.Contains(without, core.HostID(v)) })
 	var slowest []time.Duration
@@ -143,7 +144,7 @@ func TestFlowsCrossRingsPastRelaysThatPassOnlyFloods(t *testing.T) {
 		c.corrupt(droppers, dropAll)
 		c.load(10 * time.Second)
 		c.Run(2 * time.Second)
-		c.wantDelivered(5*time.Second, droppers)
+		c.wantDelivered(droppers)
 	})
 }
 
@@ -170,7 +171,7 @@ func TestFlowsGetPastRelaysThatMeanToLookHealthy(t *testing.T) {
 				}
 				c.load(10 * time.Second)
 				c.Run(2 * time.Second)
-				c.wantDelivered(5*time.Second, droppers)
+				c.wantDelivered(droppers)
 			})
 		})
 	}
@@ -196,7 +197,7 @@ func TestFlowsGetRoundAPartitionWhileMostSearchInVain(t *testing.T) {
 		c.Partition(cut...)
 		c.load(7 * time.Second)
 		c.Run(time.Second)
-		c.wantDelivered(5*time.Second, cut)
+		c.wantDelivered(cut)
 	})
 }
 
@@ -208,5 +209,5 @@ func TestFlowsKeepMovingWhenTheWholeMeshIsOverloaded(t *testing.T) {
 	}
 	c.load(15 * time.Second)
 	c.Run(5 * time.Second)
-	c.wantDelivered(5*time.Second, nil)
+	c.wantDelivered(nil)
 }

@@ -346,3 +346,19 @@ func TestCursorStopsALateRepeatBetweenAgentsOfOneHost(t *testing.T) {
 		t.Errorf("the first message arrived %d times", p.letters[0].arrivals)
 	}
 }
+
+// An overloaded host puts off writing the first message, and meanwhile saves the gap that the second leaves.
+func TestUnwrittenMessageIsNotTakenForPartOfALaterGap(t *testing.T) {
+	mesh, a, b := newTinyPair(1)
+	b.Overload = 200 * time.Millisecond
+	stream := mailbox.Stream{To: 1, Session: 1}
+	err := errors.Join(post(a, stream, 1, "open", long), post(a, stream, 2, "stale", 200*time.Millisecond))
+	mesh.Run(time.Second)
+	b.Do(func(n *node.Node) { n.Mailbox.SyncConfirms(func(error) {}) })
+	mesh.Run(200 * time.Millisecond)
+	restart(b, nil)
+	r := read(mesh, b, 1)
+	if mesh.Run(5 * time.Second); err != nil || !slices.Equal(r.texts, []string{"open"}) {
+		t.Errorf("the receiver got %q, and the sends returned %v", r.texts, err)
+	}
+}
