@@ -1,9 +1,11 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
@@ -122,7 +124,7 @@ func (t *attempt) await(ctx context.Context, f *follower) (*Result, error) {
 			return nil, err
 		}
 		for _, r := range results {
-			ours := r.GetMotion().GetId() == t.GetId()
+			ours := t.asks(r.GetMotion())
 			switch {
 			case r.GetSlot() != t.first:
 			case r.GetState() == Saved && ours:
@@ -136,6 +138,11 @@ func (t *attempt) await(ctx context.Context, f *follower) (*Result, error) {
 		}
 	}
 	return nil, nil
+}
+
+// asks reports whether a motion is this proposal's. The id alone does not show that: another of the authority's hosts can put it on any text.
+func (t *attempt) asks(m *Motion) bool {
+	return m.GetId() == t.GetId() && bytes.Equal(m.GetBody(), t.GetBody()) && slices.Equal(m.GetOptions(), t.GetOptions()) && m.GetOrdered() == t.GetOrdered()
 }
 
 func (t *attempt) readSlots(ctx context.Context) ([]*Result, error) {

@@ -147,6 +147,8 @@ func TestDecideProposesAgainOnlyWhenItsRoundCanNeverBeSaved(t *testing.T) {
 	cutOff := func(results ...*client.Result) answer { return answer{results: results, present: 6, unknown: true} }
 	longAgo, uncertified := in(3, client.Failed, "m"), in(5, client.Failed, "other")
 	uncertified.Evidence = nil
+	otherBody, otherOptions, otherKind := in(5, client.Saved, "m"), in(5, client.Saved, "m"), in(5, client.Saved, "m")
+	otherBody.Motion.Body, otherOptions.Motion.Options, otherKind.Motion.Ordered = []byte("open every breaker"), []string{"no", "yes"}, true
 	for name, c := range map[string]struct {
 		script []answer
 		saved  uint64 // 0 if Decide can never know.
@@ -154,6 +156,9 @@ func TestDecideProposesAgainOnlyWhenItsRoundCanNeverBeSaved(t *testing.T) {
 		"failed, then saved":             {[]answer{opens(5, in(5, client.Failed, "m")), opens(6, in(5, client.Failed, "m"), in(6, client.Saved, "m"))}, 6},
 		"overdue, then saved":            {[]answer{opens(5, in(5, client.Overdue, "m"), in(5, client.Saved, "m"))}, 5},
 		"a rival takes the slot":         {[]answer{opens(5, in(5, client.Saved, "other")), opens(7, in(7, client.Saved, "m"))}, 7},
+		"a rival's body under the id":    {[]answer{opens(5, otherBody), opens(7, in(7, client.Saved, "m"))}, 7},
+		"a rival's options under the id": {[]answer{crashes(otherOptions), opens(7, in(7, client.Saved, "m"))}, 7},
+		"a rival's amount under the id":  {[]answer{opens(5, otherKind), opens(7, in(7, client.Saved, "m"))}, 7},
 		"another round fails":            {[]answer{opens(5, in(4, client.Failed, "other"), in(5, client.Saved, "m"))}, 5},
 		"no answer, and it was saved":    {[]answer{crashes(in(5, client.Saved, "m"))}, 5},
 		"no answer, and it failed":       {[]answer{crashes(in(5, client.Failed, "m")), opens(8, in(8, client.Saved, "m"))}, 8},
