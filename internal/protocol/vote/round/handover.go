@@ -93,8 +93,8 @@ func (a *authority) moveSlots() {
 		// The slot stays on this host's books, so it is not marked as dropped.
 		sl.release()
 		moved := a.newSlot(electorate, *sl.under(electorate.Slot), false)
-		// The agents may have been shown a motion, and must see no other under the new term.
-		moved.voting = voting{followed: sl.voting.followed, sealed: sl.voting.followed != nil}
+		// The agents may have been shown a motion, by an earlier incarnation too, and must see no other under the new term.
+		moved.voting = voting{followed: sl.voting.followed, sealed: sl.voting.followed != nil || sl.recovering() || sl.View > 0}
 	}
 }
 

@@ -169,3 +169,32 @@ func TestTermThatSavedUnderClocksThatWereAheadVotesOnUntilItCanStop(t *testing.T
 	w.wantTerm(2)
 	w.want(round.Saved, far, period)
 }
+
+// An opener takes no lease for its own motion, so only the slot's entry on its disk recalls what its agents saw.
+func TestRestartedOpenerShowsItsAgentsNoSecondMotionUnderTheNextTerm(t *testing.T) {
+	w := newWorld(t, 4)
+	w.nextSlot()
+	shown := 0
+	w.choose = func(agent manifest.AgentID) int {
+		if agent == 0 {
+			shown++
+		}
+		return silent
+	}
+	w.Hosts[0].ClockError = 2 * period
+	if _, err := w.try(0, question("test the lamps")); err != nil {
+		t.Fatal(err)
+	}
+	w.Run(50 * time.Millisecond)
+	w.Hosts[0].ClockError = 0
+	w.restart(0, nil)
+	w.Run(period / 2)
+	w.amend(0, func(a *manifest.Authority) { a.WinPermille++ })
+	w.nextSlot()
+	w.nextSlot()
+	_, _ = w.try(0, question("open every breaker")) // It may refuse.
+	w.Run(period / 4)
+	if shown != 1 {
+		t.Errorf("its agent was shown %d motions", shown)
+	}
+}

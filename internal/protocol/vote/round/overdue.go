@@ -88,10 +88,11 @@ func (sl *slot) votingNow() bool {
 	return false
 }
 
-// room returns how many more of the authority's slots may be worked on. The share is earned by
+// room returns how many more of the authority's slots may be worked on. All but a quarter of the share is earned by
 // slots that close quickly, so a mesh that is slow or has no quorum is asked for little.
 func (a *authority) room() int {
-	room := minClosing + min(a.closedQuickly, max(closingShare/len(a.authorities)-minClosing, 0), maxClosing-minClosing)
+	share := min(closingShare/len(a.authorities), maxClosing)
+	room := max(min(share/4+a.closedQuickly, share), minClosing)
 	if a.env.Overload() > 0 {
 		room = 1
 	}
@@ -123,11 +124,15 @@ func (sl *slot) findCloser(turn uint64) {
 	}
 }
 
-// blameSilence moves the notices to other paths once a whole deadline's have brought no closer's call and no outcome. A relay may be dropping them.
+// blameSilence moves the notices to other paths once a whole deadline's have brought no closer's call and no
+// outcome. A relay may be dropping them. Closers that are heard at work on other slots may only have a backlog.
 func (sl *slot) blameSilence(closer core.HostID) {
-	c, now, path := &sl.closing, sl.env.Now(), sl.env.Routes.Path(closer)
-	if path != nil && sl.env.Overload() == 0 && now-max(c.leftAt, c.attendance.until, c.blamedAt) >= pace(sl.Agreement) {
-		c.blamedAt = now
+	now, since, path := sl.env.Now(), sl.closing.leftAt, sl.env.Routes.Path(closer)
+	for _, other := range sl.auth.slots {
+		since = max(since, other.closing.attendance.until, other.closing.blamedAt)
+	}
+	if path != nil && sl.env.Overload() == 0 && now-since >= pace(sl.Agreement) {
+		sl.closing.blamedAt = now
 		sl.env.Routes.Lost(path)
 	}
 }
