@@ -110,7 +110,7 @@ func (n *Network) outcome(encoded []byte, lenient bool) (*Outcome, error) {
 	if o.Saved {
 		o.count(a, a.Count(record.Tally, m))
 	} else if record.Tally != nil {
-		o.Reason = record.Tally.Reason
+		o.Reason, _ = record.Tally.Failure()
 	}
 	return o, nil
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -16,9 +17,9 @@ func newHostsCommand() *cobra.Command {
 		Long: `Show each host's state, the reason, and who depends on a confined host.
 
 "verified" follows from signatures that "qmesh export" and "qmesh verify" can check.
-"claimed" is only what the answering host says that it saw.
+"claimed" is only the word of the answering host, or of the hosts that report to it.
 
-Exit status: 0 all is well, 1 a listed host is suspect, a twin or quarantined, 2 no answer.`,
+Exit status: 0 all is well, 1 a listed host is neither ok nor retired, 2 no answer.`,
 	}
 	host, out := targetFlags(command), outputFlag(command)
 	command.RunE = func(command *cobra.Command, names []string) error {
@@ -58,7 +59,7 @@ func writeHosts(p *page, hosts []*qmeshv1.HostView) {
 		p.row("HOST", "STATE", "BASIS", "REASON")
 	}
 	for _, h := range troubled {
-		p.row(h.GetName(), word(h.GetState(), "STATE_"), word(h.GetBasis(), "BASIS_"), h.GetReason())
+		p.row(h.GetName(), strings.ReplaceAll(word(h.GetState(), "STATE_"), "_", " "), word(h.GetBasis(), "BASIS_"), h.GetReason())
 	}
 	for _, h := range troubled {
 		if n := len(h.GetDependents()); n > 0 {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"strings"
 	"time"
 
@@ -17,8 +18,9 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show whether a host can vote, each authority's margin, and what needs attention",
 		Long: `Show whether a host can vote, each authority's margin, and what needs attention.
 
-SPARE is how many more voting hosts an authority can lose. SLACK is how long before
-the deadline this host knew the last outcome.
+SPARE is how many more voting hosts an authority can lose, or "?" if this host cannot tell.
+SLACK is how long before the deadline this host knew the last outcome. A result is "claimed"
+if this host takes no part in the authority, and has only the word of the authority's hosts.
 
 Exit status: 0 all is well, 1 something needs attention, 2 no answer, 3 the host cannot vote.`,
 		Args: cobra.NoArgs,
@@ -50,21 +52,30 @@ func writeStatus(p *page, s *qmeshv1.StatusResponse) {
 	p.row()
 	p.row("AUTHORITY", "ACTING", "HOSTS", "SPARE", "QUARANTINED", "SUSPECT", "LAST ROUND", "AGE", "RESULT", "SLACK")
 	for _, a := range s.GetAuthorities() {
-		last, age, result, slack := "-", "-", "none yet", "-"
-		if n := len(a.GetRounds()); n > 0 {
-			r := a.GetRounds()[n-1]
-			last, result, slack = roundName(r), verdictOf(r), slackOf(r)
-			age = s.GetTaken().AsTime().Sub(r.GetMotion().GetOpened().AsTime()).Round(time.Second).String()
-		} else if !a.GetFollowed() {
-			result = "no voter here"
+		spare, last, age, result, slack := fmt.Sprint(a.GetSpare()), "-", "-", "none yet", "-"
+		if a.GetSpareUnknown() {
+			spare = "?"
 		}
-		p.row(a.GetName(), a.GetActing(), a.GetHosts(), a.GetSpare(), a.GetQuarantined(), a.GetSuspect(), last, age, result, slack)
+		for _, mark := range a.GetMarks() {
+			last, result = fmt.Sprintf("%s/%d", a.GetName(), mark.GetSlot()), word(mark.GetState(), "STATE_")
+			age = s.GetTaken().AsTime().Sub(mark.GetOpened().AsTime()).Round(time.Second).String()
+			if mark.GetUndecided() {
+				result += ": undecided"
+			}
+			result += " (claimed)"
+		}
+		for _, r := range a.GetRounds() {
+			if roundName(r) == last {
+				result, slack = verdictOf(r), slackOf(r)
+			}
+		}
+		p.row(a.GetName(), a.GetActing(), a.GetHosts(), spare, a.GetQuarantined(), a.GetSuspect(), last, age, result, slack)
 	}
 	p.row()
 	for _, concern := range s.GetConcerns() {
 		p.line("! %s", concern)
 	}
-	if len(s.GetConcerns()) == 0 {
-		p.line("No proof, twin or suspect is known here.")
+	if len(s.GetConcerns()) == 0 && s.GetReadiness().GetReady() {
+		p.line("No proof, twin or suspect is known here, and no host reports a fault.")
 	}
 }

@@ -1,41 +1,56 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
-// survey is what one host holds against each host of the mesh, at one moment.
+// faults gives each of a host's faults its words, and its label in the metrics.
+var faults = []struct {
+	fault        watch.Faults
+	label, words string
+}{
+	{watch.WrongClock, "clock", "its clock is wrong"},
+	{watch.DiskFailing, "disk", "its disk takes no writes"},
+	{watch.NotCounted, "not_counted", "its ballots are not being counted"},
+	{watch.CatchingUp, "catching_up", "it is still catching up"},
+	{watch.DiskLow, "disk_space", "its disk will be full within a week"},
+}
+
+// survey is what one host knows of each host of the mesh, at one moment.
 type survey struct {
-	node *node.Node
+	node  *node.Node
+	watch *watch.Watch
 	// suspects holds the reason for each suspicion.
 	suspects map[core.HostID]string
 }
 
-func newSurvey(n *node.Node) survey {
-	s := survey{n, map[core.HostID]string{}}
+func (s *Server) survey(n *node.Node) survey {
+	s.watch.Refresh()
+	v := survey{n, s.watch, map[core.HostID]string{}}
+	if s.watch.ExplainsLosses() {
+		return v
+	}
 	for _, suspect := range slices.Concat(n.Routes.Suspects(), n.Gather.Suspects()) {
 		if suspect.Host == suspect.Peer {
-			s.suspects[suspect.Host] = strings.TrimPrefix(suspect.String(), "suspect: ")
+			v.suspects[suspect.Host] = strings.TrimPrefix(suspect.String(), "suspect: ")
 		}
 	}
 	for _, host := range n.Witness.Suspects() {
-		s.suspects[host] = "it has not met this host's audit challenges"
+		v.suspects[host] = "it has not met this host's audit challenges"
 	}
-	for _, neighbour := range n.Env.Manifest().Neighbours(n.Env.Self) {
-		if !n.Relay.Up(neighbour) {
-			s.suspects[neighbour] = "a neighbour with no connection: it is down, or the link is"
-		}
-	}
-	return s
+	return v
 }
 
 // state gives the gravest state that applies.
@@ -51,10 +66,38 @@ func (s survey) state(host core.HostID) qmeshv1.HostView_State {
 		return qmeshv1.HostView_STATE_REMOVED
 	case twin != nil && twin.Key == entry.Key:
 		return qmeshv1.HostView_STATE_TWIN
+	case s.watch.Reach(host) == watch.Down:
+		return qmeshv1.HostView_STATE_DOWN
+	case s.watch.Reach(host) == watch.CutOff:
+		return qmeshv1.HostView_STATE_CUT_OFF
+	case s.watch.Report(host).Faults.StopVoting():
+		return qmeshv1.HostView_STATE_CANNOT_VOTE
 	case s.suspects[host] != "":
 		return qmeshv1.HostView_STATE_SUSPECT
 	}
 	return qmeshv1.HostView_STATE_OK
+}
+
+// running reports whether a host is in the mesh, in good standing and within reach.
+func (s survey) running(host core.HostID) bool {
+	return s.node.Env.Manifest().Active(host) && !s.node.Quarantine.Quarantined(host) && s.watch.Reach(host) == watch.Reached
+}
+
+// handicap says what stops a host from voting now, or returns "".
+func (s survey) handicap(host core.HostID) string {
+	switch outage := s.watch.Outage(host); {
+	case outage.Reach == watch.Down:
+		return "its neighbours have lost it (" + some(hostNames(s.node.Env.Manifest(), outage.LostBy)) + "): it is stopped or paused, or those links are down"
+	case outage.Reach == watch.CutOff:
+		return "no working link leads to it from this host; it may be running"
+	}
+	var words []string
+	for _, kind := range faults {
+		if fault := s.watch.Report(host).Faults & kind.fault; fault.StopVoting() {
+			words = append(words, kind.words)
+		}
+	}
+	return strings.Join(words, ", and ")
 }
 
 func (s survey) view(host core.HostID) *qmeshv1.HostView {
@@ -70,8 +113,13 @@ func (s survey) view(host core.HostID) *qmeshv1.HostView {
 	case qmeshv1.HostView_STATE_TWIN:
 		twin := n.Presence.Twin(host)
 		view.Reason, view.Since = twin.Explain(n.Env.Chain), timestamppb.New(twin.Received)
+		if handicap := s.handicap(host); handicap != "" {
+			view.Reason += " Now " + handicap + "."
+		}
+	case qmeshv1.HostView_STATE_DOWN, qmeshv1.HostView_STATE_CUT_OFF:
+		view.Reason, view.Basis, view.Since = s.handicap(host), qmeshv1.Basis_BASIS_CLAIMED, timestamppb.New(s.watch.Outage(host).Since)
 	default:
-		view.Reason, view.Basis = s.suspects[host], qmeshv1.Basis_BASIS_CLAIMED
+		view.Reason, view.Basis = cmp.Or(s.handicap(host), s.suspects[host]), qmeshv1.Basis_BASIS_CLAIMED
 	}
 	return view
 }
@@ -83,4 +131,55 @@ func (s survey) views(troubledOnly bool) (views []*qmeshv1.HostView) {
 		}
 	}
 	return views
+}
+
+// concerns lists what needs attention among the hosts and their links.
+func (s survey) concerns(troubled []*qmeshv1.HostView) (concerns []string) {
+	list := func(words string, names []string) {
+		if len(names) > 0 {
+			concerns = append(concerns, fmt.Sprintf("%d %s: %s", len(names), words, some(names)))
+		}
+	}
+	for _, kind := range []struct {
+		state qmeshv1.HostView_State
+		words string
+	}{
+		{qmeshv1.HostView_STATE_REMOVED, "quarantined and removed"},
+		{qmeshv1.HostView_STATE_CONFINED, "quarantined, and still carrying for others"},
+		{qmeshv1.HostView_STATE_TWIN, "with a twin alarm"},
+		{qmeshv1.HostView_STATE_DOWN, "down"},
+		{qmeshv1.HostView_STATE_CUT_OFF, "cut off from this host"},
+		{qmeshv1.HostView_STATE_SUSPECT, "suspect"},
+	} {
+		var names []string
+		for _, host := range troubled {
+			if host.GetState() == kind.state {
+				names = append(names, host.GetName())
+			}
+		}
+		list(kind.words, names)
+	}
+	for _, kind := range faults {
+		list(fmt.Sprintf("reporting %q", kind.words), s.withFault(kind.fault))
+	}
+	list("pairs of running hosts whose link is down", s.pairNames(s.watch.LinksDown()))
+	list("pairs of neighbours whose clocks differ", s.pairNames(s.watch.ClocksApart()))
+	return concerns
+}
+
+func (s survey) withFault(fault watch.Faults) (names []string) {
+	for id, host := range s.node.Env.Manifest().Hosts {
+		if s.watch.Report(core.HostID(id)).Faults&fault != 0 {
+			names = append(names, host.Name)
+		}
+	}
+	return names
+}
+
+func (s survey) pairNames(links []manifest.Link) (names []string) {
+	m := s.node.Env.Manifest()
+	for _, link := range links {
+		names = append(names, m.Hosts[link.A].Name+" and "+m.Hosts[link.B].Name)
+	}
+	return names
 }

@@ -1,9 +1,12 @@
 package api
 
 import (
+	"context"
+	"math"
 	"net/http"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -12,6 +15,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
@@ -19,9 +23,10 @@ var classNames = [core.NumClasses]string{"proof", "round", "message", "audit"}
 
 // metrics serves Prometheus. Only rounds are counted as they happen; the rest is read at each scrape.
 type metrics struct {
-	server  *Server
-	rounds  *prometheus.CounterVec
-	latency *prometheus.HistogramVec
+	server    *Server
+	rounds    *prometheus.CounterVec
+	undecided *prometheus.CounterVec
+	latency   *prometheus.HistogramVec
 	// lasting is made at the first scrape, so that a host which nobody scrapes pays nothing for it.
 	lasting func() *prometheus.Registry
 }
@@ -32,6 +37,9 @@ func newMetrics(s *Server) *metrics {
 		rounds: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "qmesh_rounds_total", Help: "Rounds by result: saved, late, failed or overdue. An overdue round counts again when it ends.",
 		}, []string{"authority", "result"}),
+		undecided: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "qmesh_rounds_undecided_total", Help: "Rounds that were saved with no winner.",
+		}, []string{"authority"}),
 		latency: prometheus.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "qmesh_round_deadline_share", Help: "Time from a saved round's opening until this host knew it, over the time to its deadline.",
 			Buckets: []float64{0.025, 0.05, 0.1, 0.2, 0.4, 0.6, 0.8, 1},
@@ -39,46 +47,34 @@ func newMetrics(s *Server) *metrics {
 	}
 	m.lasting = sync.OnceValue(func() *prometheus.Registry {
 		registry := prometheus.NewRegistry()
-		registry.MustRegister(m.rounds, m.latency, collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
+		registry.MustRegister(m.rounds, m.undecided, m.latency, collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
 		return registry
 	})
 	return m
 }
 
-func (m *metrics) watch(n *node.Node) {
-	n.Rounds.Results.Watch(func(r round.Result) {
-		// Left out: history that is copied back, and a failure that will be reported again with its certificate.
-		if n.Env.Wall().Sub(r.Motion.Opened) > n.Env.Now() || (r.State == round.Failed && r.Record == nil) {
+// count counts the rounds of every authority, but for those from before this host started.
+func (m *metrics) count(n *node.Node) {
+	m.server.watch.Marked.Watch(func(r watch.Marked) {
+		if n.Env.Wall().Sub(r.Opened) > n.Env.Now() {
 			return
 		}
-		result := r.State.String()
+		spec, result := &n.Env.Manifest().Authorities[r.Authority], r.State.String()
 		if r.Late {
 			result = "late"
 		}
-		m.rounds.WithLabelValues(r.Electorate.Name, result).Inc()
+		m.rounds.WithLabelValues(spec.Name, result).Inc()
+		if r.Undecided {
+			m.undecided.WithLabelValues(spec.Name).Inc()
+		}
 		if r.State == round.Saved {
-			m.latency.WithLabelValues(r.Electorate.Name).Observe(r.Learned.Sub(r.Motion.Opened).Seconds() / r.Electorate.Deadline.Seconds())
+			m.latency.WithLabelValues(spec.Name).Observe(r.Took.Seconds() / spec.Deadline.Seconds())
 		}
 	})
 }
 
 func (m *metrics) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	read, err := onLoop(r.Context(), m.server, func(n *node.Node) (read readings, _ error) {
-		status := statusOf(n)
-		for _, authority := range status.GetAuthorities() {
-			// A series that first appears at 1 would hide the first failure from increase().
-			for _, result := range []string{"saved", "late", "failed", "overdue"} {
-				if authority.GetFollowed() {
-					m.rounds.WithLabelValues(authority.GetName(), result)
-				}
-			}
-		}
-		read.addStatus(status)
-		read.addTraffic(n)
-		read.add("api_bad_credentials_total", "Calls that were refused for a credential that belongs to nobody.", float64(m.server.bad.count.Load()))
-		read.add("api_over_share_total", "Calls, connections and answers that were refused because their caller was past its share.", float64(m.server.shares.refusals()))
-		return read, nil
-	})
+	read, err := m.read(r.Context())
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
@@ -86,6 +82,31 @@ func (m *metrics) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	now := prometheus.NewRegistry()
 	now.MustRegister(read)
 	promhttp.HandlerFor(prometheus.Gatherers{m.lasting(), now}, promhttp.HandlerOpts{}).ServeHTTP(w, r)
+}
+
+func (m *metrics) read(ctx context.Context) (readings, error) {
+	s := m.server
+	status, err := s.status(ctx, 1)
+	if err != nil {
+		return nil, err
+	}
+	read, err := onLoop(ctx, s, func(n *node.Node) (read readings, _ error) {
+		read.addFaults(survey{node: n, watch: s.watch})
+		read.addTraffic(n)
+		return read, nil
+	})
+	read.add("api_bad_credentials_total", "Calls that were refused for a credential that belongs to nobody.", float64(s.bad.count.Load()))
+	read.add("api_over_share_total", "Calls, connections and answers that were refused because their caller was past its share.", float64(s.shares.refusals()))
+	read.addStatus(status)
+	for _, a := range status.GetAuthorities() {
+		read.addAuthority(a, status.GetTaken().AsTime())
+		// A series that first appears at 1 would hide the first failure from increase().
+		m.undecided.WithLabelValues(a.GetName())
+		for _, result := range []string{"saved", "late", "failed", "overdue"} {
+			m.rounds.WithLabelValues(a.GetName(), result)
+		}
+	}
+	return read, err
 }
 
 // readings is one scrape's values.
@@ -109,26 +130,53 @@ func (r *readings) add(name, help string, value float64, label ...string) {
 	*r = append(*r, prometheus.MustNewConstMetric(prometheus.NewDesc("qmesh_"+name, help, names, nil), kind, value, values...))
 }
 
-func (r *readings) addStatus(s *qmeshv1.StatusResponse) {
-	ready := 0.0
-	if s.GetReadiness().GetReady() {
-		ready = 1
+func oneIf(so bool) float64 {
+	if so {
+		return 1
 	}
-	r.add("ready", "1 if this host is able to vote.", ready)
+	return 0
+}
+
+func (r *readings) addStatus(s *qmeshv1.StatusResponse) {
+	r.add("ready", "1 if this host is able to vote.", oneIf(s.GetReadiness().GetReady()))
+	r.add("concerns", "The things that this host's status says need attention.", float64(len(s.GetConcerns())))
 	r.add("manifest", "The number of the newest manifest held.", float64(s.GetManifest()))
 	r.add("links", "This host's links in the manifest.", float64(s.GetLinks()))
 	r.add("links_up", "This host's links that are connected.", float64(s.GetLinksUp()))
+	r.add("mesh_links_down", "Links anywhere that are down between running hosts.", float64(len(s.GetLinksDown())))
+	days := math.Inf(1)
+	if s.DiskDaysLeft != nil {
+		days = s.GetDiskDaysLeft()
+	}
+	r.add("disk_days_left", "How long this host's disk lasts at the present rate. Infinite while what it holds is not growing.", days)
 	hosts := map[qmeshv1.HostView_State]int{}
 	for _, host := range s.GetTroubled() {
 		hosts[host.GetState()]++
 	}
-	for state := qmeshv1.HostView_STATE_SUSPECT; state <= qmeshv1.HostView_STATE_RETIRED; state++ {
+	for state := qmeshv1.HostView_STATE_SUSPECT; state <= qmeshv1.HostView_STATE_CANNOT_VOTE; state++ {
 		r.add("hosts", "Hosts in each state other than ok, as this host sees them.", float64(hosts[state]), "state", strings.ToLower(strings.TrimPrefix(state.String(), "STATE_")))
 	}
-	for _, a := range s.GetAuthorities() {
-		if a.GetFollowed() {
-			r.add("authority_spare_hosts", "How many more voting hosts the authority can lose; negative without a quorum.", float64(a.GetSpare()), "authority", a.GetName())
-		}
+}
+
+func (r *readings) addFaults(hosts survey) {
+	for _, kind := range faults {
+		r.add("hosts_with_fault", "Hosts anywhere that report a fault of their own.", float64(len(hosts.withFault(kind.fault))), "fault", kind.label)
+	}
+	r.add("mesh_clocks_apart", "Pairs of neighbours whose clocks differ, with neither outvoted.", float64(len(hosts.watch.ClocksApart())))
+}
+
+func (r *readings) addAuthority(a *qmeshv1.AuthorityView, now time.Time) {
+	add := func(name, help string, value float64) {
+		r.add("authority_"+name, help, value, "authority", a.GetName())
+	}
+	if !a.GetSpareUnknown() {
+		add("spare_hosts", "How many more voting hosts the authority can lose; negative without a quorum. Absent while this host cannot tell.", float64(a.GetSpare()))
+	}
+	add("quiet", "1 if the authority's rounds came regularly, and have stopped.", oneIf(a.GetQuiet()))
+	add("silent_agents", "Agents that have not voted on the last four motions that their hosts showed them.", float64(len(a.GetSilentAgents())))
+	for _, last := range a.GetMarks() {
+		add("last_round_age_seconds", "Time since the authority's last round opened.", now.Sub(last.GetOpened().AsTime()).Seconds())
+		add("last_round_saved", "1 if that round was saved.", oneIf(last.GetState() == qmeshv1.State_STATE_SAVED))
 	}
 }
 
@@ -149,7 +197,8 @@ func (r *readings) addTraffic(n *node.Node) {
 		r.add("packets_dropped_total", "Packets dropped.", float64(count), "cause", cause)
 	}
 	r.add("round_retries_total", "Times that this host, as an opener, called again for missing replies.", float64(n.Gather.Stats().Retries))
-	r.add("message_ease_seconds", "How much longer messages wait for a batch, because this host is short of CPU.", n.Env.Overload().Seconds())
+	r.add("overload_seconds", "How much longer all but rounds wait, because this host is short of CPU.", n.Env.Overload().Seconds())
+	r.add("message_ease_seconds", "The earlier name of qmesh_overload_seconds.", n.Env.Overload().Seconds())
 	r.add("route_floods_total", "Searches for a path, and answers to them, that this host flooded.", float64(n.Routes.Floods()))
 	r.add("audit_seconds_total", "Time spent on witness audits.", audits.CPU.Seconds())
 	r.add("audit_unanswered_total", "This host's challenges that got no answer.", float64(audits.Unanswered))

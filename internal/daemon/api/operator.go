@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -21,7 +22,7 @@ const repliesPerRound = 3
 type operatorService struct{ *Server }
 
 func (s operatorService) Ready(ctx context.Context, _ *connect.Request[qmeshv1.ReadyRequest]) (*connect.Response[qmeshv1.ReadyResponse], error) {
-	return respond(onLoop(ctx, s.Server, func(n *node.Node) (*qmeshv1.ReadyResponse, error) { return readiness(n), nil }))
+	return respond(onLoop(ctx, s.Server, func(n *node.Node) (*qmeshv1.ReadyResponse, error) { return s.readiness(n), nil }))
 }
 
 // readyz is Ready for a prober that reads only the status code.
@@ -37,7 +38,7 @@ func (s *Server) readyz(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func readiness(n *node.Node) *qmeshv1.ReadyResponse {
+func (s *Server) readiness(n *node.Node) *qmeshv1.ReadyResponse {
 	var reasons []string
 	for _, need := range n.Env.CatchUp.Pending() {
 		reasons = append(reasons, "catching up on "+need)
@@ -45,14 +46,26 @@ func readiness(n *node.Node) *qmeshv1.ReadyResponse {
 	if len(reasons) == 0 && n.Rounds.SitsOut() {
 		reasons = append(reasons, "it has just started, and waits for a slot that no earlier start can have voted in")
 	}
-	if neighbours := n.Env.Manifest().Neighbours(n.Env.Self); len(neighbours) > 0 && !slices.ContainsFunc(neighbours, n.Relay.Up) {
+	if neighbours := n.Env.Manifest().Neighbours(n.Env.Self); len(neighbours) > 0 && !slices.ContainsFunc(neighbours, s.watch.Hears) {
 		reasons = append(reasons, "no neighbour is connected")
+	}
+	if behind := s.watch.ClockError().Round(10 * time.Millisecond); behind > 0 {
+		reasons = append(reasons, fmt.Sprintf("its clock is %v behind its neighbours' clocks", behind))
+	} else if behind < 0 {
+		reasons = append(reasons, fmt.Sprintf("its clock is %v ahead of its neighbours' clocks", -behind))
 	}
 	if err := n.Env.Disk.Err(); err != nil {
 		reasons = append(reasons, fmt.Sprintf("the disk takes no writes: %v", err))
 	}
 	if n.Quarantine.Quarantined(n.Env.Self) {
 		reasons = append(reasons, "this host is quarantined")
+	}
+	for _, omission := range s.watch.Uncounted() {
+		reason := fmt.Sprintf("the last rounds of %s have not counted its ballots", n.Env.Manifest().Authorities[omission.Authority].Name)
+		if omission.Refusal != "" {
+			reason += fmt.Sprintf(" (the opener was told %q)", omission.Refusal)
+		}
+		reasons = append(reasons, reason)
 	}
 	return &qmeshv1.ReadyResponse{Ready: len(reasons) == 0, Reasons: reasons}
 }
@@ -73,7 +86,7 @@ func (s operatorService) Counters(ctx context.Context, _ *connect.Request[qmeshv
 func (s operatorService) Hosts(ctx context.Context, r *connect.Request[qmeshv1.HostsRequest]) (*connect.Response[qmeshv1.HostsResponse], error) {
 	return respond(onLoop(ctx, s.Server, func(n *node.Node) (*qmeshv1.HostsResponse, error) {
 		m := n.Env.Manifest()
-		answer := &qmeshv1.HostsResponse{Hosts: newSurvey(n).views(r.Msg.GetTroubledOnly()), Manifest: m.Number}
+		answer := &qmeshv1.HostsResponse{Hosts: s.survey(n).views(r.Msg.GetTroubledOnly()), Manifest: m.Number}
 		if r.Msg.GetLinks() {
 			for _, link := range m.Links {
 				answer.Links = append(answer.Links, &qmeshv1.Link{A: m.Hosts[link.A].Name, B: m.Hosts[link.B].Name})

@@ -21,6 +21,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
 
@@ -77,6 +78,8 @@ type Server struct {
 	// The rest belongs to the loop.
 	book      *credential.Book
 	feed      *feed
+	watch     *watch.Watch
+	diskDays  *float64          // How long the disk lasts, if that is known and finite.
 	troubles  map[string]string // By setting.
 	proposals map[manifest.AuthorityID]*proposalQueue
 }
@@ -92,9 +95,9 @@ func New(loop Host, folder config.Folder, secret keys.Secret) (*Server, error) {
 	s.book, s.metrics = book, newMetrics(s)
 	s.callers.Store(&callers{})
 	loop.Do(func(n *node.Node) {
-		s.feed = newFeed(n)
+		s.feed, s.watch = newFeed(n), watch.New(n)
 		s.admit(n.Env)
-		s.metrics.watch(n)
+		s.metrics.count(n)
 		n.Env.ManifestChanged.Watch(func() { s.admit(n.Env) })
 	})
 	return s, nil
@@ -112,9 +115,16 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	return s.serve(ctx, listener, mux)
 }
 
-// ServeConsole is Serve for only what watches the host: the console, metrics and readiness.
+// ServeConsole is Serve for only what watches the host: the console, metrics, readiness, and reads of results and proofs.
 func (s *Server) ServeConsole(ctx context.Context, listener net.Listener) error {
-	return s.serve(ctx, listener, s.watchRoutes())
+	mux := s.watchRoutes()
+	_, reads := qmeshv1connect.NewAgentServiceHandler(agentService{s}, handlerOptions)
+	for _, procedure := range []string{
+		qmeshv1connect.AgentServiceGetResultProcedure, qmeshv1connect.AgentServiceListSlotsProcedure, qmeshv1connect.AgentServiceExportProcedure,
+	} {
+		mux.Handle(s.guard(viewerRole)(procedure, reads))
+	}
+	return s.serve(ctx, listener, mux)
 }
 
 func (s *Server) watchRoutes() *http.ServeMux {

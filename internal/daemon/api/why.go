@@ -5,20 +5,21 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
 func (s operatorService) Why(ctx context.Context, r *connect.Request[qmeshv1.WhyRequest]) (*connect.Response[qmeshv1.WhyResponse], error) {
 	return respond(readRound(ctx, s.Server, r.Msg.GetAuthority(), r.Msg.GetSlot(), func(n *node.Node, result *round.Result) (*qmeshv1.WhyResponse, error) {
-		e := explanation{survey: newSurvey(n), round: result, WhyResponse: &qmeshv1.WhyResponse{Result: resultMessage(n, result, false)}}
+		e := explanation{node: n, watch: s.watch, round: result, WhyResponse: &qmeshv1.WhyResponse{Result: resultMessage(n, result, false)}}
 		e.write()
 		return e.WhyResponse, nil
 	}))
@@ -26,7 +27,8 @@ func (s operatorService) Why(ctx context.Context, r *connect.Request[qmeshv1.Why
 
 // explanation is the answer to Why, as it is being written.
 type explanation struct {
-	survey
+	node  *node.Node
+	watch *watch.Watch
 	*qmeshv1.WhyResponse
 	round *round.Result
 }
@@ -74,6 +76,9 @@ func (e *explanation) writeSaved() {
 	e.verified("The tally is saved: %s.", r.Reason)
 	e.verified("It holds the ballots of %d of %d hosts, with votes %v for %q; %d abstained.",
 		r.Count.Members.Count(), len(r.Electorate.Members), votes, options, r.Count.Abstained)
+	if r.Count.Winner == tally.Undecided {
+		e.writeAbstainers()
+	}
 	if r.Record.View > 0 {
 		e.verified("The opener did not finish the round. The voters closed it, in view %d.", r.Record.View)
 	}
@@ -85,21 +90,38 @@ func (e *explanation) writeSaved() {
 	}
 }
 
-// writeAbsent goes through the voters that have no ballot in a saved tally. Without a tally, it
-// lists those that something is known against.
+func (e *explanation) writeAbstainers() {
+	var names []string
+	for seat, agent := range (tally.Agreement{Electorate: e.round.Electorate}).SeatAgents() {
+		if e.round.Count.Choices[seat] == tally.Abstain {
+			names = append(names, e.node.Env.Manifest().Agents[agent].Name)
+		}
+	}
+	if len(names) > 0 {
+		e.verified("These agents abstained, or were silent: %s.", some(names))
+	}
+}
+
+// writeAbsent says who was missing. It reads only what was kept of the round, and nothing
+// that is known of the hosts now, so the answer is the same on every host and at any time.
 func (e *explanation) writeAbsent() {
-	r, m, notes := e.round, e.node.Env.Manifest(), e.openersNotes()
+	r, m := e.round, e.node.Env.Manifest()
+	roll, refusal := r.Roll, ""
+	if run := e.watch.RunOf(r.Motion); roll == nil && run != nil {
+		roll, refusal = run.Roll, run.Refusal
+	}
+	e.MissingKnown = roll != nil
 	absent := map[string][]string{} // Hosts, by the note on them.
 	for at, member := range r.Electorate.Members {
-		counted, note := r.State == round.Saved && r.Count.Members.Has(at), ""
+		name, counted, note := m.Hosts[member.Host].Name, r.State == round.Saved && r.Count.Members.Has(at), ""
 		if !counted {
-			note = e.noteOn(member.Host, notes)
+			note = e.noteOn(at, roll, refusal)
 		}
-		if note != "" {
-			absent[note] = append(absent[note], m.Hosts[member.Host].Name)
+		if !counted && roll != nil && roll.Lacks(at) {
+			e.Missing, absent[note] = append(e.Missing, name), append(absent[note], name)
 		}
 		for seat := 0; r.State == round.Saved && seat < len(member.Agents); seat++ {
-			view := &qmeshv1.SeatView{Agent: m.Agents[member.Agents[seat]].Name, Host: m.Hosts[member.Host].Name, Counted: counted, Note: note}
+			view := &qmeshv1.SeatView{Agent: m.Agents[member.Agents[seat]].Name, Host: name, Counted: counted, Note: note}
 			if choice := r.Count.Choices[member.FirstSeat+seat]; choice != tally.Absent && choice != tally.Abstain {
 				view.Option = r.Motion.Options[choice]
 			}
@@ -107,33 +129,35 @@ func (e *explanation) writeAbsent() {
 		}
 	}
 	for _, note := range slices.Sorted(maps.Keys(absent)) {
-		e.claimed("%d of the voting hosts (%s): %s.", len(absent[note]), some(absent[note]), note)
+		e.claimed("%d of the voting hosts (%s): %s.", len(absent[note]), strings.Join(absent[note], ", "), note)
 	}
+	e.writeRest(roll)
 }
 
-// openersNotes says why ballots were missing, if this host opened the round and has opened none since.
-func (e *explanation) openersNotes() map[core.HostID]string {
-	notes := map[core.HostID]string{}
-	for _, status := range e.node.Rounds.Status() {
-		if status.Authority == e.round.Authority && status.MeasuredIn == e.round.Slot {
-			for _, missing := range status.Missing {
-				notes[missing.Host] = validText(missing.Why)
-			}
-		}
-	}
-	return notes
-}
-
-func (e *explanation) noteOn(host core.HostID, openers map[core.HostID]string) string {
+// writeRest accounts for the hosts that are neither in the tally nor known to have been missing.
+func (e *explanation) writeRest(roll *tally.Roll) {
+	r := e.round
+	rest := len(r.Electorate.Members) - r.Count.Members.Count() - len(e.Missing)
 	switch {
-	case e.node.Quarantine.Quarantined(host):
-		return "quarantined by now"
-	case openers[host] != "":
-		return openers[host]
-	case e.suspects[host] != "":
-		return "suspect now, so it may be down or cut off"
-	case e.round.State != round.Saved:
-		return ""
+	case rest == 0 || r.State == round.InProgress:
+	case roll == nil:
+		e.claimed("This host does not know who was missing: it holds no word on that from the opener, which follows the deadline by a few seconds.")
+	case r.State == round.Saved:
+		e.claimed("%d more took part, and the tally was signed without their ballots.", rest)
+	case len(e.Missing) == 0:
+		e.claimed("Every voting host answered the opener at some step.")
+	}
+}
+
+// noteOn says why a member has no ballot in the round.
+func (e *explanation) noteOn(member int, roll *tally.Roll, refusal string) string {
+	switch {
+	case roll != nil && roll.Silent.Has(member):
+		return "no answer reached the opener"
+	case roll != nil && roll.Refused.Has(member) && refusal != "":
+		return fmt.Sprintf("gave no ballot that could be counted; the commonest reason was %q", refusal)
+	case roll != nil && roll.Refused.Has(member):
+		return "gave no ballot that could be counted"
 	case e.round.Count.Winner != tally.Undecided:
 		return "not in the tally; a round closes as soon as missing ballots cannot change its result"
 	}

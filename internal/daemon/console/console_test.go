@@ -77,7 +77,7 @@ func TestConsoleShowsRoundsProofsAndDependantsAndNeverPassesAnOldViewForLive(t *
 	page.Await("#detail", "signed two different ballots")
 	page.Await("#detail", "depend on it (1, shaded on the map): e")
 	mesh.Stop("b")
-	page.Await("#attention", "claimed 1 suspect: b")
+	page.Await("#attention", "claimed 1 down: b")
 	page.Screenshot("console-small")
 
 	mesh.Stop("a")

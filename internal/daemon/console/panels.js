@@ -77,7 +77,7 @@ function roundPanel(why) {
 /** @param {StatusView} status @param {Openers} open */
 function attentionPanel(status, open) {
   const parts = [make("h2", "", "Needs attention")];
-  for (const state of ["removed", "confined", "twin", "suspect"]) {
+  for (const state of ["removed", "confined", "twin", "down", "suspect"]) {
     const hosts = status.troubled.filter((host) => word(host.state) === state);
     if (hosts.length) parts.push(make("p", "", badge(hosts[0].basis), ` ${hosts.length} ${state}: `, ...hostLinks(hosts.map((h) => h.name), open)));
   }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/api"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/hostlog"
 )
 
 // reopenEvery paces attempts on a port that cannot be served.
@@ -36,6 +37,7 @@ func (h *incarnation) serve(ctx context.Context) (stop func(), err error) {
 	serving.Go(func() { h.keepServing(ctx, server, agents, listener) })
 	serving.Go(func() { h.keepServing(ctx, server, port{"console", h.settings.Console, server.ServeConsole}, nil) })
 	serving.Go(func() { h.notifySystemd(ctx) })
+	serving.Go(func() { server.WatchDisk(ctx, hostlog.In(h.Folder.Data()).Available) })
 	return func() {
 		cancel()
 		serving.Wait()

@@ -28,6 +28,7 @@ const (
 	PortRelay
 	PortClaim
 	PortPushBack
+	PortWatch
 	NumPorts
 )
 

@@ -74,11 +74,63 @@ func (Basis) EnumDescriptor() ([]byte, []int) {
 	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{0}
 }
 
+type Incident_Kind int32
+
+const (
+	Incident_KIND_UNSPECIFIED Incident_Kind = 0
+	Incident_KIND_NOT_SAVED   Incident_Kind = 1
+	Incident_KIND_UNDECIDED   Incident_Kind = 2
+	Incident_KIND_QUIET       Incident_Kind = 3
+)
+
+// Enum value maps for Incident_Kind.
+var (
+	Incident_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_NOT_SAVED",
+		2: "KIND_UNDECIDED",
+		3: "KIND_QUIET",
+	}
+	Incident_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"KIND_NOT_SAVED":   1,
+		"KIND_UNDECIDED":   2,
+		"KIND_QUIET":       3,
+	}
+)
+
+func (x Incident_Kind) Enum() *Incident_Kind {
+	p := new(Incident_Kind)
+	*p = x
+	return p
+}
+
+func (x Incident_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Incident_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_qmesh_v1_operator_proto_enumTypes[1].Descriptor()
+}
+
+func (Incident_Kind) Type() protoreflect.EnumType {
+	return &file_qmesh_v1_operator_proto_enumTypes[1]
+}
+
+func (x Incident_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Incident_Kind.Descriptor instead.
+func (Incident_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{8, 0}
+}
+
 type HostView_State int32
 
 const (
 	HostView_STATE_UNSPECIFIED HostView_State = 0
-	// Nothing is known against the host. That does not show that it is running.
+	// Nothing is known against the host, and its neighbours have not reported it lost.
 	HostView_STATE_OK HostView_State = 1
 	// Paths avoid it when they can. It keeps its vote.
 	HostView_STATE_SUSPECT HostView_State = 2
@@ -90,6 +142,12 @@ const (
 	HostView_STATE_REMOVED HostView_State = 5
 	// Retired or revoked by the operator. That is no quarantine.
 	HostView_STATE_RETIRED HostView_State = 6
+	// Every neighbour that can be reached has lost it: it is stopped or paused, or those links are.
+	HostView_STATE_DOWN HostView_State = 7
+	// It lies behind hosts that are down, so nothing is known of it.
+	HostView_STATE_CUT_OFF HostView_State = 8
+	// It is running, and says that it cannot vote.
+	HostView_STATE_CANNOT_VOTE HostView_State = 9
 )
 
 // Enum value maps for HostView_State.
@@ -102,6 +160,9 @@ var (
 		4: "STATE_CONFINED",
 		5: "STATE_REMOVED",
 		6: "STATE_RETIRED",
+		7: "STATE_DOWN",
+		8: "STATE_CUT_OFF",
+		9: "STATE_CANNOT_VOTE",
 	}
 	HostView_State_value = map[string]int32{
 		"STATE_UNSPECIFIED": 0,
@@ -111,6 +172,9 @@ var (
 		"STATE_CONFINED":    4,
 		"STATE_REMOVED":     5,
 		"STATE_RETIRED":     6,
+		"STATE_DOWN":        7,
+		"STATE_CUT_OFF":     8,
+		"STATE_CANNOT_VOTE": 9,
 	}
 )
 
@@ -125,11 +189,11 @@ func (x HostView_State) String() string {
 }
 
 func (HostView_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_qmesh_v1_operator_proto_enumTypes[1].Descriptor()
+	return file_qmesh_v1_operator_proto_enumTypes[2].Descriptor()
 }
 
 func (HostView_State) Type() protoreflect.EnumType {
-	return &file_qmesh_v1_operator_proto_enumTypes[1]
+	return &file_qmesh_v1_operator_proto_enumTypes[2]
 }
 
 func (x HostView_State) Number() protoreflect.EnumNumber {
@@ -138,7 +202,7 @@ func (x HostView_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HostView_State.Descriptor instead.
 func (HostView_State) EnumDescriptor() ([]byte, []int) {
-	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{10, 0}
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type ReadyRequest struct {
@@ -407,11 +471,15 @@ type StatusResponse struct {
 	Links     uint32                 `protobuf:"varint,8,opt,name=links,proto3" json:"links,omitempty"`
 	LinksUp   uint32                 `protobuf:"varint,9,opt,name=links_up,json=linksUp,proto3" json:"links_up,omitempty"`
 	Hosts     uint32                 `protobuf:"varint,10,opt,name=hosts,proto3" json:"hosts,omitempty"`
-	// The hosts that are suspect, quarantined or twins, without their reasons.
+	// The hosts whose state is not OK.
 	Troubled    []*HostView      `protobuf:"bytes,11,rep,name=troubled,proto3" json:"troubled,omitempty"`
 	Authorities []*AuthorityView `protobuf:"bytes,12,rep,name=authorities,proto3" json:"authorities,omitempty"`
 	// What an operator should look into, in plain words.
-	Concerns      []string `protobuf:"bytes,13,rep,name=concerns,proto3" json:"concerns,omitempty"`
+	Concerns []string `protobuf:"bytes,13,rep,name=concerns,proto3" json:"concerns,omitempty"`
+	// The links that an end reports as lost, between hosts that are both running.
+	LinksDown []*Link `protobuf:"bytes,14,rep,name=links_down,json=linksDown,proto3" json:"links_down,omitempty"`
+	// How long this host's disk lasts at the present rate. Absent while what it holds is not growing.
+	DiskDaysLeft  *float64 `protobuf:"fixed64,15,opt,name=disk_days_left,json=diskDaysLeft,proto3,oneof" json:"disk_days_left,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -537,6 +605,20 @@ func (x *StatusResponse) GetConcerns() []string {
 	return nil
 }
 
+func (x *StatusResponse) GetLinksDown() []*Link {
+	if x != nil {
+		return x.LinksDown
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetDiskDaysLeft() float64 {
+	if x != nil && x.DiskDaysLeft != nil {
+		return *x.DiskDaysLeft
+	}
+	return 0
+}
+
 type AuthorityView struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -544,21 +626,35 @@ type AuthorityView struct {
 	Acting string `protobuf:"bytes,2,opt,name=acting,proto3" json:"acting,omitempty"`
 	// The hosts in the electorate.
 	Hosts uint32 `protobuf:"varint,3,opt,name=hosts,proto3" json:"hosts,omitempty"`
-	// How many more of them can be lost with a quorum sure to remain; negative if there is none. The
-	// opener takes off those whose ballots it lacked in its last round, and other hosts only the quarantined.
+	// How many more of them can be lost with a quorum sure to remain; negative if there is none. Those in missing are taken off.
 	Spare       int32  `protobuf:"varint,4,opt,name=spare,proto3" json:"spare,omitempty"`
 	Quarantined uint32 `protobuf:"varint,5,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
 	// Voting hosts that this host suspects. They keep their votes.
 	Suspect    uint32 `protobuf:"varint,6,opt,name=suspect,proto3" json:"suspect,omitempty"`
 	DeadlineMs uint32 `protobuf:"varint,7,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
-	// This host votes or opens for the authority. It hears of others' rounds only by chance.
+	// This host votes or opens for the authority. Of any other it has only what the authority's hosts report.
 	Followed bool `protobuf:"varint,8,opt,name=followed,proto3" json:"followed,omitempty"`
 	// The latest results known here, oldest first, without motions' bodies.
 	Rounds []*Result `protobuf:"bytes,9,rep,name=rounds,proto3" json:"rounds,omitempty"`
 	// This authority's part of the status's concerns.
 	Concerns []string `protobuf:"bytes,10,rep,name=concerns,proto3" json:"concerns,omitempty"`
 	// The oldest slot of which this host holds a result, or 0.
-	OldestSlot    uint64 `protobuf:"varint,11,opt,name=oldest_slot,json=oldestSlot,proto3" json:"oldest_slot,omitempty"`
+	OldestSlot uint64 `protobuf:"varint,11,opt,name=oldest_slot,json=oldestSlot,proto3" json:"oldest_slot,omitempty"`
+	// The latest rounds in brief, oldest first. Unless followed is set they are claims of the authority's hosts: never act on them.
+	Marks []*RoundMark `protobuf:"bytes,12,rep,name=marks,proto3" json:"marks,omitempty"`
+	// Slot s begins offset_ns + s * period_ns after the Unix epoch.
+	PeriodNs uint64 `protobuf:"varint,13,opt,name=period_ns,json=periodNs,proto3" json:"period_ns,omitempty"`
+	OffsetNs uint64 `protobuf:"varint,14,opt,name=offset_ns,json=offsetNs,proto3" json:"offset_ns,omitempty"`
+	// Its rounds came regularly, and have stopped.
+	Quiet bool `protobuf:"varint,15,opt,name=quiet,proto3" json:"quiet,omitempty"`
+	// This host has no grounds for spare: it has just started, or the last round was not saved and it cannot tell why.
+	SpareUnknown bool `protobuf:"varint,16,opt,name=spare_unknown,json=spareUnknown,proto3" json:"spare_unknown,omitempty"`
+	// The voting hosts that are down, cut off, quarantined or unable to vote, or that the last rounds went without.
+	Missing []string `protobuf:"bytes,17,rep,name=missing,proto3" json:"missing,omitempty"`
+	// The agents that have not voted on the last four motions that their hosts showed them.
+	SilentAgents []string `protobuf:"bytes,18,rep,name=silent_agents,json=silentAgents,proto3" json:"silent_agents,omitempty"`
+	// The latest stretches of time without a decision since this host started, oldest first.
+	Incidents     []*Incident `protobuf:"bytes,19,rep,name=incidents,proto3" json:"incidents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -670,6 +766,228 @@ func (x *AuthorityView) GetOldestSlot() uint64 {
 	return 0
 }
 
+func (x *AuthorityView) GetMarks() []*RoundMark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+func (x *AuthorityView) GetPeriodNs() uint64 {
+	if x != nil {
+		return x.PeriodNs
+	}
+	return 0
+}
+
+func (x *AuthorityView) GetOffsetNs() uint64 {
+	if x != nil {
+		return x.OffsetNs
+	}
+	return 0
+}
+
+func (x *AuthorityView) GetQuiet() bool {
+	if x != nil {
+		return x.Quiet
+	}
+	return false
+}
+
+func (x *AuthorityView) GetSpareUnknown() bool {
+	if x != nil {
+		return x.SpareUnknown
+	}
+	return false
+}
+
+func (x *AuthorityView) GetMissing() []string {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
+}
+
+func (x *AuthorityView) GetSilentAgents() []string {
+	if x != nil {
+		return x.SilentAgents
+	}
+	return nil
+}
+
+func (x *AuthorityView) GetIncidents() []*Incident {
+	if x != nil {
+		return x.Incidents
+	}
+	return nil
+}
+
+// RoundMark is a round in brief.
+type RoundMark struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Slot  uint64                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	// SAVED, FAILED or OVERDUE.
+	State State `protobuf:"varint,2,opt,name=state,proto3,enum=qmesh.v1.State" json:"state,omitempty"`
+	Late  bool  `protobuf:"varint,3,opt,name=late,proto3" json:"late,omitempty"`
+	// It was saved with no winner.
+	Undecided bool                   `protobuf:"varint,4,opt,name=undecided,proto3" json:"undecided,omitempty"`
+	Opener    string                 `protobuf:"bytes,5,opt,name=opener,proto3" json:"opener,omitempty"`
+	Opened    *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=opened,proto3" json:"opened,omitempty"`
+	// From the opening of a saved round until its tally was known.
+	TookMs        uint32 `protobuf:"varint,7,opt,name=took_ms,json=tookMs,proto3" json:"took_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoundMark) Reset() {
+	*x = RoundMark{}
+	mi := &file_qmesh_v1_operator_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoundMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoundMark) ProtoMessage() {}
+
+func (x *RoundMark) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_operator_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoundMark.ProtoReflect.Descriptor instead.
+func (*RoundMark) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RoundMark) GetSlot() uint64 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *RoundMark) GetState() State {
+	if x != nil {
+		return x.State
+	}
+	return State_STATE_UNSPECIFIED
+}
+
+func (x *RoundMark) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
+}
+
+func (x *RoundMark) GetUndecided() bool {
+	if x != nil {
+		return x.Undecided
+	}
+	return false
+}
+
+func (x *RoundMark) GetOpener() string {
+	if x != nil {
+		return x.Opener
+	}
+	return ""
+}
+
+func (x *RoundMark) GetOpened() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Opened
+	}
+	return nil
+}
+
+func (x *RoundMark) GetTookMs() uint32 {
+	if x != nil {
+		return x.TookMs
+	}
+	return 0
+}
+
+// Incident is a run of rounds that decided nothing, or a time in which an authority was quiet.
+type Incident struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  Incident_Kind          `protobuf:"varint,1,opt,name=kind,proto3,enum=qmesh.v1.Incident_Kind" json:"kind,omitempty"`
+	// The first and last slot.
+	FromSlot      uint64 `protobuf:"varint,2,opt,name=from_slot,json=fromSlot,proto3" json:"from_slot,omitempty"`
+	ToSlot        uint64 `protobuf:"varint,3,opt,name=to_slot,json=toSlot,proto3" json:"to_slot,omitempty"`
+	Rounds        uint32 `protobuf:"varint,4,opt,name=rounds,proto3" json:"rounds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Incident) Reset() {
+	*x = Incident{}
+	mi := &file_qmesh_v1_operator_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Incident) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Incident) ProtoMessage() {}
+
+func (x *Incident) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_operator_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Incident.ProtoReflect.Descriptor instead.
+func (*Incident) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Incident) GetKind() Incident_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Incident_KIND_UNSPECIFIED
+}
+
+func (x *Incident) GetFromSlot() uint64 {
+	if x != nil {
+		return x.FromSlot
+	}
+	return 0
+}
+
+func (x *Incident) GetToSlot() uint64 {
+	if x != nil {
+		return x.ToSlot
+	}
+	return 0
+}
+
+func (x *Incident) GetRounds() uint32 {
+	if x != nil {
+		return x.Rounds
+	}
+	return 0
+}
+
 type HostsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Include the links.
@@ -682,7 +1000,7 @@ type HostsRequest struct {
 
 func (x *HostsRequest) Reset() {
 	*x = HostsRequest{}
-	mi := &file_qmesh_v1_operator_proto_msgTypes[7]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +1012,7 @@ func (x *HostsRequest) String() string {
 func (*HostsRequest) ProtoMessage() {}
 
 func (x *HostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_operator_proto_msgTypes[7]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +1025,7 @@ func (x *HostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostsRequest.ProtoReflect.Descriptor instead.
 func (*HostsRequest) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{7}
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HostsRequest) GetLinks() bool {
@@ -735,7 +1053,7 @@ type HostsResponse struct {
 
 func (x *HostsResponse) Reset() {
 	*x = HostsResponse{}
-	mi := &file_qmesh_v1_operator_proto_msgTypes[8]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +1065,7 @@ func (x *HostsResponse) String() string {
 func (*HostsResponse) ProtoMessage() {}
 
 func (x *HostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_operator_proto_msgTypes[8]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +1078,7 @@ func (x *HostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostsResponse.ProtoReflect.Descriptor instead.
 func (*HostsResponse) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{8}
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HostsResponse) GetHosts() []*HostView {
@@ -794,7 +1112,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_qmesh_v1_operator_proto_msgTypes[9]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +1124,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_operator_proto_msgTypes[9]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +1137,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{9}
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Link) GetA() string {
@@ -844,7 +1162,7 @@ type HostView struct {
 	Basis  Basis                  `protobuf:"varint,4,opt,name=basis,proto3,enum=qmesh.v1.Basis" json:"basis,omitempty"`
 	// The hosts that reach the largest part of the mesh only through quarantined hosts, this one among them.
 	Dependents []string `protobuf:"bytes,5,rep,name=dependents,proto3" json:"dependents,omitempty"`
-	// When the answering host first held the proof.
+	// When the answering host first held the proof, or first found the host down or cut off.
 	Since         *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -852,7 +1170,7 @@ type HostView struct {
 
 func (x *HostView) Reset() {
 	*x = HostView{}
-	mi := &file_qmesh_v1_operator_proto_msgTypes[10]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +1182,7 @@ func (x *HostView) String() string {
 func (*HostView) ProtoMessage() {}
 
 func (x *HostView) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_operator_proto_msgTypes[10]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +1195,7 @@ func (x *HostView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostView.ProtoReflect.Descriptor instead.
 func (*HostView) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{10}
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HostView) GetName() string {
@@ -933,7 +1251,7 @@ type WhyRequest struct {
 
 func (x *WhyRequest) Reset() {
 	*x = WhyRequest{}
-	mi := &file_qmesh_v1_operator_proto_msgTypes[11]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1263,7 @@ func (x *WhyRequest) String() string {
 func (*WhyRequest) ProtoMessage() {}
 
 func (x *WhyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_operator_proto_msgTypes[11]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1276,7 @@ func (x *WhyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhyRequest.ProtoReflect.Descriptor instead.
 func (*WhyRequest) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{11}
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WhyRequest) GetAuthority() string {
@@ -980,14 +1298,17 @@ type WhyResponse struct {
 	Result   *Result                `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
 	Findings []*Finding             `protobuf:"bytes,2,rep,name=findings,proto3" json:"findings,omitempty"`
 	// Every agent of the electorate, if a tally was saved.
-	Seats         []*SeatView `protobuf:"bytes,3,rep,name=seats,proto3" json:"seats,omitempty"`
+	Seats []*SeatView `protobuf:"bytes,3,rep,name=seats,proto3" json:"seats,omitempty"`
+	// The voting hosts that gave the opener no answer or refused, by the opener's word. Empty also if missing_known is not set.
+	Missing       []string `protobuf:"bytes,4,rep,name=missing,proto3" json:"missing,omitempty"`
+	MissingKnown  bool     `protobuf:"varint,5,opt,name=missing_known,json=missingKnown,proto3" json:"missing_known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WhyResponse) Reset() {
 	*x = WhyResponse{}
-	mi := &file_qmesh_v1_operator_proto_msgTypes[12]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1320,7 @@ func (x *WhyResponse) String() string {
 func (*WhyResponse) ProtoMessage() {}
 
 func (x *WhyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_operator_proto_msgTypes[12]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1333,7 @@ func (x *WhyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhyResponse.ProtoReflect.Descriptor instead.
 func (*WhyResponse) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{12}
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WhyResponse) GetResult() *Result {
@@ -1036,6 +1357,20 @@ func (x *WhyResponse) GetSeats() []*SeatView {
 	return nil
 }
 
+func (x *WhyResponse) GetMissing() []string {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
+}
+
+func (x *WhyResponse) GetMissingKnown() bool {
+	if x != nil {
+		return x.MissingKnown
+	}
+	return false
+}
+
 type Finding struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Text          string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
@@ -1046,7 +1381,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_qmesh_v1_operator_proto_msgTypes[13]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1393,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_operator_proto_msgTypes[13]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1406,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{13}
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Finding) GetText() string {
@@ -1104,7 +1439,7 @@ type SeatView struct {
 
 func (x *SeatView) Reset() {
 	*x = SeatView{}
-	mi := &file_qmesh_v1_operator_proto_msgTypes[14]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1451,7 @@ func (x *SeatView) String() string {
 func (*SeatView) ProtoMessage() {}
 
 func (x *SeatView) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_operator_proto_msgTypes[14]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1464,7 @@ func (x *SeatView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatView.ProtoReflect.Descriptor instead.
 func (*SeatView) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{14}
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SeatView) GetAgent() string {
@@ -1177,7 +1512,7 @@ type RouteRequest struct {
 
 func (x *RouteRequest) Reset() {
 	*x = RouteRequest{}
-	mi := &file_qmesh_v1_operator_proto_msgTypes[15]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1524,7 @@ func (x *RouteRequest) String() string {
 func (*RouteRequest) ProtoMessage() {}
 
 func (x *RouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_operator_proto_msgTypes[15]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1537,7 @@ func (x *RouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteRequest.ProtoReflect.Descriptor instead.
 func (*RouteRequest) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{15}
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RouteRequest) GetFrom() string {
@@ -1237,7 +1572,7 @@ type RouteResponse struct {
 
 func (x *RouteResponse) Reset() {
 	*x = RouteResponse{}
-	mi := &file_qmesh_v1_operator_proto_msgTypes[16]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1584,7 @@ func (x *RouteResponse) String() string {
 func (*RouteResponse) ProtoMessage() {}
 
 func (x *RouteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_operator_proto_msgTypes[16]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1597,7 @@ func (x *RouteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteResponse.ProtoReflect.Descriptor instead.
 func (*RouteResponse) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{16}
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RouteResponse) GetPath() []string {
@@ -1309,7 +1644,7 @@ type RoutePath struct {
 
 func (x *RoutePath) Reset() {
 	*x = RoutePath{}
-	mi := &file_qmesh_v1_operator_proto_msgTypes[17]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1656,7 @@ func (x *RoutePath) String() string {
 func (*RoutePath) ProtoMessage() {}
 
 func (x *RoutePath) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_operator_proto_msgTypes[17]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1669,7 @@ func (x *RoutePath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutePath.ProtoReflect.Descriptor instead.
 func (*RoutePath) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{17}
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RoutePath) GetHosts() []string {
@@ -1357,7 +1692,7 @@ type Avoided struct {
 
 func (x *Avoided) Reset() {
 	*x = Avoided{}
-	mi := &file_qmesh_v1_operator_proto_msgTypes[18]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1704,7 @@ func (x *Avoided) String() string {
 func (*Avoided) ProtoMessage() {}
 
 func (x *Avoided) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_operator_proto_msgTypes[18]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1717,7 @@ func (x *Avoided) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Avoided.ProtoReflect.Descriptor instead.
 func (*Avoided) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{18}
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Avoided) GetHost() string {
@@ -1426,7 +1761,7 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\faudit_cpu_ns\x18\x05 \x01(\x04R\n" +
 	"auditCpuNs\"'\n" +
 	"\rStatusRequest\x12\x16\n" +
-	"\x06rounds\x18\x01 \x01(\rR\x06rounds\"\xce\x03\n" +
+	"\x06rounds\x18\x01 \x01(\rR\x06rounds\"\xbb\x04\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\tR\anetwork\x12\x1a\n" +
@@ -1441,7 +1776,11 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	" \x01(\rR\x05hosts\x12.\n" +
 	"\btroubled\x18\v \x03(\v2\x12.qmesh.v1.HostViewR\btroubled\x129\n" +
 	"\vauthorities\x18\f \x03(\v2\x17.qmesh.v1.AuthorityViewR\vauthorities\x12\x1a\n" +
-	"\bconcerns\x18\r \x03(\tR\bconcerns\"\xc7\x02\n" +
+	"\bconcerns\x18\r \x03(\tR\bconcerns\x12-\n" +
+	"\n" +
+	"links_down\x18\x0e \x03(\v2\x0e.qmesh.v1.LinkR\tlinksDown\x12)\n" +
+	"\x0edisk_days_left\x18\x0f \x01(\x01H\x00R\fdiskDaysLeft\x88\x01\x01B\x11\n" +
+	"\x0f_disk_days_left\"\xd8\x04\n" +
 	"\rAuthorityView\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06acting\x18\x02 \x01(\tR\x06acting\x12\x14\n" +
@@ -1456,7 +1795,34 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\bconcerns\x18\n" +
 	" \x03(\tR\bconcerns\x12\x1f\n" +
 	"\voldest_slot\x18\v \x01(\x04R\n" +
-	"oldestSlot\"I\n" +
+	"oldestSlot\x12)\n" +
+	"\x05marks\x18\f \x03(\v2\x13.qmesh.v1.RoundMarkR\x05marks\x12\x1b\n" +
+	"\tperiod_ns\x18\r \x01(\x04R\bperiodNs\x12\x1b\n" +
+	"\toffset_ns\x18\x0e \x01(\x04R\boffsetNs\x12\x14\n" +
+	"\x05quiet\x18\x0f \x01(\bR\x05quiet\x12#\n" +
+	"\rspare_unknown\x18\x10 \x01(\bR\fspareUnknown\x12\x18\n" +
+	"\amissing\x18\x11 \x03(\tR\amissing\x12#\n" +
+	"\rsilent_agents\x18\x12 \x03(\tR\fsilentAgents\x120\n" +
+	"\tincidents\x18\x13 \x03(\v2\x12.qmesh.v1.IncidentR\tincidents\"\xdd\x01\n" +
+	"\tRoundMark\x12\x12\n" +
+	"\x04slot\x18\x01 \x01(\x04R\x04slot\x12%\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x0f.qmesh.v1.StateR\x05state\x12\x12\n" +
+	"\x04late\x18\x03 \x01(\bR\x04late\x12\x1c\n" +
+	"\tundecided\x18\x04 \x01(\bR\tundecided\x12\x16\n" +
+	"\x06opener\x18\x05 \x01(\tR\x06opener\x122\n" +
+	"\x06opened\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x06opened\x12\x17\n" +
+	"\atook_ms\x18\a \x01(\rR\x06tookMs\"\xdb\x01\n" +
+	"\bIncident\x12+\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x17.qmesh.v1.Incident.KindR\x04kind\x12\x1b\n" +
+	"\tfrom_slot\x18\x02 \x01(\x04R\bfromSlot\x12\x17\n" +
+	"\ato_slot\x18\x03 \x01(\x04R\x06toSlot\x12\x16\n" +
+	"\x06rounds\x18\x04 \x01(\rR\x06rounds\"T\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eKIND_NOT_SAVED\x10\x01\x12\x12\n" +
+	"\x0eKIND_UNDECIDED\x10\x02\x12\x0e\n" +
+	"\n" +
+	"KIND_QUIET\x10\x03\"I\n" +
 	"\fHostsRequest\x12\x14\n" +
 	"\x05links\x18\x01 \x01(\bR\x05links\x12#\n" +
 	"\rtroubled_only\x18\x02 \x01(\bR\ftroubledOnly\"{\n" +
@@ -1466,7 +1832,7 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\bmanifest\x18\x03 \x01(\x04R\bmanifest\"\"\n" +
 	"\x04Link\x12\f\n" +
 	"\x01a\x18\x01 \x01(\tR\x01a\x12\f\n" +
-	"\x01b\x18\x02 \x01(\tR\x01b\"\xeb\x02\n" +
+	"\x01b\x18\x02 \x01(\tR\x01b\"\xa5\x03\n" +
 	"\bHostView\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.qmesh.v1.HostView.StateR\x05state\x12\x16\n" +
@@ -1475,7 +1841,7 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"dependents\x18\x05 \x03(\tR\n" +
 	"dependents\x120\n" +
-	"\x05since\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\x89\x01\n" +
+	"\x05since\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\xc3\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bSTATE_OK\x10\x01\x12\x11\n" +
@@ -1484,15 +1850,21 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"STATE_TWIN\x10\x03\x12\x12\n" +
 	"\x0eSTATE_CONFINED\x10\x04\x12\x11\n" +
 	"\rSTATE_REMOVED\x10\x05\x12\x11\n" +
-	"\rSTATE_RETIRED\x10\x06\">\n" +
+	"\rSTATE_RETIRED\x10\x06\x12\x0e\n" +
+	"\n" +
+	"STATE_DOWN\x10\a\x12\x11\n" +
+	"\rSTATE_CUT_OFF\x10\b\x12\x15\n" +
+	"\x11STATE_CANNOT_VOTE\x10\t\">\n" +
 	"\n" +
 	"WhyRequest\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x12\n" +
-	"\x04slot\x18\x02 \x01(\x04R\x04slot\"\x90\x01\n" +
+	"\x04slot\x18\x02 \x01(\x04R\x04slot\"\xcf\x01\n" +
 	"\vWhyResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.qmesh.v1.ResultR\x06result\x12-\n" +
 	"\bfindings\x18\x02 \x03(\v2\x11.qmesh.v1.FindingR\bfindings\x12(\n" +
-	"\x05seats\x18\x03 \x03(\v2\x12.qmesh.v1.SeatViewR\x05seats\"D\n" +
+	"\x05seats\x18\x03 \x03(\v2\x12.qmesh.v1.SeatViewR\x05seats\x12\x18\n" +
+	"\amissing\x18\x04 \x03(\tR\amissing\x12#\n" +
+	"\rmissing_known\x18\x05 \x01(\bR\fmissingKnown\"D\n" +
 	"\aFinding\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12%\n" +
 	"\x05basis\x18\x02 \x01(\x0e2\x0f.qmesh.v1.BasisR\x05basis\"z\n" +
@@ -1541,67 +1913,77 @@ func file_qmesh_v1_operator_proto_rawDescGZIP() []byte {
 	return file_qmesh_v1_operator_proto_rawDescData
 }
 
-var file_qmesh_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_qmesh_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_qmesh_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_qmesh_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_qmesh_v1_operator_proto_goTypes = []any{
 	(Basis)(0),                    // 0: qmesh.v1.Basis
-	(HostView_State)(0),           // 1: qmesh.v1.HostView.State
-	(*ReadyRequest)(nil),          // 2: qmesh.v1.ReadyRequest
-	(*ReadyResponse)(nil),         // 3: qmesh.v1.ReadyResponse
-	(*CountersRequest)(nil),       // 4: qmesh.v1.CountersRequest
-	(*CountersResponse)(nil),      // 5: qmesh.v1.CountersResponse
-	(*StatusRequest)(nil),         // 6: qmesh.v1.StatusRequest
-	(*StatusResponse)(nil),        // 7: qmesh.v1.StatusResponse
-	(*AuthorityView)(nil),         // 8: qmesh.v1.AuthorityView
-	(*HostsRequest)(nil),          // 9: qmesh.v1.HostsRequest
-	(*HostsResponse)(nil),         // 10: qmesh.v1.HostsResponse
-	(*Link)(nil),                  // 11: qmesh.v1.Link
-	(*HostView)(nil),              // 12: qmesh.v1.HostView
-	(*WhyRequest)(nil),            // 13: qmesh.v1.WhyRequest
-	(*WhyResponse)(nil),           // 14: qmesh.v1.WhyResponse
-	(*Finding)(nil),               // 15: qmesh.v1.Finding
-	(*SeatView)(nil),              // 16: qmesh.v1.SeatView
-	(*RouteRequest)(nil),          // 17: qmesh.v1.RouteRequest
-	(*RouteResponse)(nil),         // 18: qmesh.v1.RouteResponse
-	(*RoutePath)(nil),             // 19: qmesh.v1.RoutePath
-	(*Avoided)(nil),               // 20: qmesh.v1.Avoided
-	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
-	(*Result)(nil),                // 22: qmesh.v1.Result
+	(Incident_Kind)(0),            // 1: qmesh.v1.Incident.Kind
+	(HostView_State)(0),           // 2: qmesh.v1.HostView.State
+	(*ReadyRequest)(nil),          // 3: qmesh.v1.ReadyRequest
+	(*ReadyResponse)(nil),         // 4: qmesh.v1.ReadyResponse
+	(*CountersRequest)(nil),       // 5: qmesh.v1.CountersRequest
+	(*CountersResponse)(nil),      // 6: qmesh.v1.CountersResponse
+	(*StatusRequest)(nil),         // 7: qmesh.v1.StatusRequest
+	(*StatusResponse)(nil),        // 8: qmesh.v1.StatusResponse
+	(*AuthorityView)(nil),         // 9: qmesh.v1.AuthorityView
+	(*RoundMark)(nil),             // 10: qmesh.v1.RoundMark
+	(*Incident)(nil),              // 11: qmesh.v1.Incident
+	(*HostsRequest)(nil),          // 12: qmesh.v1.HostsRequest
+	(*HostsResponse)(nil),         // 13: qmesh.v1.HostsResponse
+	(*Link)(nil),                  // 14: qmesh.v1.Link
+	(*HostView)(nil),              // 15: qmesh.v1.HostView
+	(*WhyRequest)(nil),            // 16: qmesh.v1.WhyRequest
+	(*WhyResponse)(nil),           // 17: qmesh.v1.WhyResponse
+	(*Finding)(nil),               // 18: qmesh.v1.Finding
+	(*SeatView)(nil),              // 19: qmesh.v1.SeatView
+	(*RouteRequest)(nil),          // 20: qmesh.v1.RouteRequest
+	(*RouteResponse)(nil),         // 21: qmesh.v1.RouteResponse
+	(*RoutePath)(nil),             // 22: qmesh.v1.RoutePath
+	(*Avoided)(nil),               // 23: qmesh.v1.Avoided
+	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
+	(*Result)(nil),                // 25: qmesh.v1.Result
+	(State)(0),                    // 26: qmesh.v1.State
 }
 var file_qmesh_v1_operator_proto_depIdxs = []int32{
-	21, // 0: qmesh.v1.StatusResponse.taken:type_name -> google.protobuf.Timestamp
-	3,  // 1: qmesh.v1.StatusResponse.readiness:type_name -> qmesh.v1.ReadyResponse
-	12, // 2: qmesh.v1.StatusResponse.troubled:type_name -> qmesh.v1.HostView
-	8,  // 3: qmesh.v1.StatusResponse.authorities:type_name -> qmesh.v1.AuthorityView
-	22, // 4: qmesh.v1.AuthorityView.rounds:type_name -> qmesh.v1.Result
-	12, // 5: qmesh.v1.HostsResponse.hosts:type_name -> qmesh.v1.HostView
-	11, // 6: qmesh.v1.HostsResponse.links:type_name -> qmesh.v1.Link
-	1,  // 7: qmesh.v1.HostView.state:type_name -> qmesh.v1.HostView.State
-	0,  // 8: qmesh.v1.HostView.basis:type_name -> qmesh.v1.Basis
-	21, // 9: qmesh.v1.HostView.since:type_name -> google.protobuf.Timestamp
-	22, // 10: qmesh.v1.WhyResponse.result:type_name -> qmesh.v1.Result
-	15, // 11: qmesh.v1.WhyResponse.findings:type_name -> qmesh.v1.Finding
-	16, // 12: qmesh.v1.WhyResponse.seats:type_name -> qmesh.v1.SeatView
-	0,  // 13: qmesh.v1.Finding.basis:type_name -> qmesh.v1.Basis
-	19, // 14: qmesh.v1.RouteResponse.disjoint:type_name -> qmesh.v1.RoutePath
-	20, // 15: qmesh.v1.RouteResponse.avoided:type_name -> qmesh.v1.Avoided
-	2,  // 16: qmesh.v1.OperatorService.Ready:input_type -> qmesh.v1.ReadyRequest
-	4,  // 17: qmesh.v1.OperatorService.Counters:input_type -> qmesh.v1.CountersRequest
-	6,  // 18: qmesh.v1.OperatorService.Status:input_type -> qmesh.v1.StatusRequest
-	9,  // 19: qmesh.v1.OperatorService.Hosts:input_type -> qmesh.v1.HostsRequest
-	13, // 20: qmesh.v1.OperatorService.Why:input_type -> qmesh.v1.WhyRequest
-	17, // 21: qmesh.v1.OperatorService.Route:input_type -> qmesh.v1.RouteRequest
-	3,  // 22: qmesh.v1.OperatorService.Ready:output_type -> qmesh.v1.ReadyResponse
-	5,  // 23: qmesh.v1.OperatorService.Counters:output_type -> qmesh.v1.CountersResponse
-	7,  // 24: qmesh.v1.OperatorService.Status:output_type -> qmesh.v1.StatusResponse
-	10, // 25: qmesh.v1.OperatorService.Hosts:output_type -> qmesh.v1.HostsResponse
-	14, // 26: qmesh.v1.OperatorService.Why:output_type -> qmesh.v1.WhyResponse
-	18, // 27: qmesh.v1.OperatorService.Route:output_type -> qmesh.v1.RouteResponse
-	22, // [22:28] is the sub-list for method output_type
-	16, // [16:22] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	24, // 0: qmesh.v1.StatusResponse.taken:type_name -> google.protobuf.Timestamp
+	4,  // 1: qmesh.v1.StatusResponse.readiness:type_name -> qmesh.v1.ReadyResponse
+	15, // 2: qmesh.v1.StatusResponse.troubled:type_name -> qmesh.v1.HostView
+	9,  // 3: qmesh.v1.StatusResponse.authorities:type_name -> qmesh.v1.AuthorityView
+	14, // 4: qmesh.v1.StatusResponse.links_down:type_name -> qmesh.v1.Link
+	25, // 5: qmesh.v1.AuthorityView.rounds:type_name -> qmesh.v1.Result
+	10, // 6: qmesh.v1.AuthorityView.marks:type_name -> qmesh.v1.RoundMark
+	11, // 7: qmesh.v1.AuthorityView.incidents:type_name -> qmesh.v1.Incident
+	26, // 8: qmesh.v1.RoundMark.state:type_name -> qmesh.v1.State
+	24, // 9: qmesh.v1.RoundMark.opened:type_name -> google.protobuf.Timestamp
+	1,  // 10: qmesh.v1.Incident.kind:type_name -> qmesh.v1.Incident.Kind
+	15, // 11: qmesh.v1.HostsResponse.hosts:type_name -> qmesh.v1.HostView
+	14, // 12: qmesh.v1.HostsResponse.links:type_name -> qmesh.v1.Link
+	2,  // 13: qmesh.v1.HostView.state:type_name -> qmesh.v1.HostView.State
+	0,  // 14: qmesh.v1.HostView.basis:type_name -> qmesh.v1.Basis
+	24, // 15: qmesh.v1.HostView.since:type_name -> google.protobuf.Timestamp
+	25, // 16: qmesh.v1.WhyResponse.result:type_name -> qmesh.v1.Result
+	18, // 17: qmesh.v1.WhyResponse.findings:type_name -> qmesh.v1.Finding
+	19, // 18: qmesh.v1.WhyResponse.seats:type_name -> qmesh.v1.SeatView
+	0,  // 19: qmesh.v1.Finding.basis:type_name -> qmesh.v1.Basis
+	22, // 20: qmesh.v1.RouteResponse.disjoint:type_name -> qmesh.v1.RoutePath
+	23, // 21: qmesh.v1.RouteResponse.avoided:type_name -> qmesh.v1.Avoided
+	3,  // 22: qmesh.v1.OperatorService.Ready:input_type -> qmesh.v1.ReadyRequest
+	5,  // 23: qmesh.v1.OperatorService.Counters:input_type -> qmesh.v1.CountersRequest
+	7,  // 24: qmesh.v1.OperatorService.Status:input_type -> qmesh.v1.StatusRequest
+	12, // 25: qmesh.v1.OperatorService.Hosts:input_type -> qmesh.v1.HostsRequest
+	16, // 26: qmesh.v1.OperatorService.Why:input_type -> qmesh.v1.WhyRequest
+	20, // 27: qmesh.v1.OperatorService.Route:input_type -> qmesh.v1.RouteRequest
+	4,  // 28: qmesh.v1.OperatorService.Ready:output_type -> qmesh.v1.ReadyResponse
+	6,  // 29: qmesh.v1.OperatorService.Counters:output_type -> qmesh.v1.CountersResponse
+	8,  // 30: qmesh.v1.OperatorService.Status:output_type -> qmesh.v1.StatusResponse
+	13, // 31: qmesh.v1.OperatorService.Hosts:output_type -> qmesh.v1.HostsResponse
+	17, // 32: qmesh.v1.OperatorService.Why:output_type -> qmesh.v1.WhyResponse
+	21, // 33: qmesh.v1.OperatorService.Route:output_type -> qmesh.v1.RouteResponse
+	28, // [28:34] is the sub-list for method output_type
+	22, // [22:28] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_qmesh_v1_operator_proto_init() }
@@ -1610,13 +1992,14 @@ func file_qmesh_v1_operator_proto_init() {
 		return
 	}
 	file_qmesh_v1_round_proto_init()
+	file_qmesh_v1_operator_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qmesh_v1_operator_proto_rawDesc), len(file_qmesh_v1_operator_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   19,
+			NumEnums:      3,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

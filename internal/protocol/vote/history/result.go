@@ -51,6 +51,14 @@ type Result struct {
 	// Count is what a saved tally says. Its seats and members are those of Electorate.
 	Count      tally.Count
 	Electorate *manifest.Electorate
+	// Roll is the opener's word on who was missing from a round that it gave up, or nil.
+	Roll *tally.Roll
+}
+
+// quote gives the opener's reason for giving up.
+func (r *Result) quote(before string, t *tally.Tally) {
+	reason, roll := t.Failure()
+	r.Reason, r.Roll = before+"the opener says: "+reason, roll
 }
 
 // RoundResult returns the result of a verified round, without its state.
@@ -69,7 +77,8 @@ func OpenResult(chain *manifest.Chain, v *tally.Value, left bool, now time.Time)
 	case !left && now.Before(r.Deadline):
 		r.State, r.Reason = InProgress, "the deadline has not come"
 	case v.Tally != nil && v.Tally.Failed():
-		r.State, r.Reason = Overdue, "the voters have not yet certified a failure; the opener says: "+v.Tally.Reason
+		r.State = Overdue
+		r.quote("the voters have not yet certified a failure; ", v.Tally)
 	default:
 		r.State, r.Reason = Overdue, "the deadline has passed, and no quorum has certified an outcome to this host"
 	}
@@ -83,7 +92,7 @@ func (l *Log) outcomeResult(o *outcome) Result {
 	if !record.Saved() {
 		r.State, r.Reason = Failed, "no quorum held an endorsed tally at the deadline, and the opener gave no reason"
 		if record.Tally != nil {
-			r.Reason = "the opener says: " + record.Tally.Reason
+			r.quote("", record.Tally)
 		}
 		return r
 	}

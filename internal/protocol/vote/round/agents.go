@@ -62,6 +62,12 @@ func (s *Service) MayShow(m *tally.Motion) bool {
 	return shown != nil && shown.Hash == m.Hash
 }
 
+// Voter is an agent in one authority's electorate.
+type Voter struct {
+	Authority manifest.AuthorityID
+	Agent     manifest.AgentID
+}
+
 // Verdict is what became of a vote.
 type Verdict int
 
@@ -82,6 +88,7 @@ func (s *Service) Vote(agent manifest.AgentID, id manifest.AuthorityID, number u
 	if a == nil {
 		return Refused, "no agent of this host votes for that authority"
 	}
+	s.Voted.Fire(Voter{id, agent})
 	sl := a.slots[number]
 	if sl == nil {
 		return a.voteAfterwards(agent, number, choice)

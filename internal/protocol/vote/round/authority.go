@@ -40,9 +40,8 @@ type authority struct {
 	chaser core.Timer
 	// closedQuickly counts the overdue slots in a row whose last step was quick.
 	closedQuickly int
-	// lastOpening is this host's newest round, and lastSteps how long its steps after the tally have lately taken.
-	lastOpening *opening
-	lastSteps   time.Duration
+	// lastSteps is how long this host's steps after the tally have lately taken.
+	lastSteps time.Duration
 }
 
 func newAuthority(s *Service, id manifest.AuthorityID) *authority {
@@ -235,6 +234,10 @@ func (a *authority) decide(record *tally.Record) {
 		}
 		if sl.cause.Motion.Hash != record.Motion.Hash {
 			rival = sl.cause.Motion
+		} else if record.Tally == nil && sl.cause.Tally != nil && sl.cause.Tally.Failed() {
+			explained := *record // The closer never heard the opener's reason. The certificates do not cover it.
+			explained.Tally = sl.cause.Tally
+			record = &explained
 		}
 		sl.drop()
 		a.env.Disk.Delete(pendingTable, numberKey(a.id, number))

@@ -17,11 +17,13 @@ type caller struct {
 	*Service
 	tally.Agreement
 	series *gather.Series
+	// heard holds the hosts that have replied to any of the calls, in time or not.
+	heard *wire.Bits
 }
 
 // newCaller returns a caller whose calls are retried for at most the given time.
 func (s *Service) newCaller(a tally.Agreement, lasting time.Duration) caller {
-	return caller{s, a, s.gatherer.NewSeries(a.Slot.Authority, s.env.Now()+lasting)}
+	return caller{s, a, s.gatherer.NewSeries(a.Slot.Authority, s.env.Now()+lasting), new(wire.Bits)}
 }
 
 func hostsOf(e *manifest.Electorate) []core.HostID {
@@ -99,6 +101,7 @@ func (q *inquiry) stop() {
 
 // receive queues a reply. Gather has shown who sent it, and bounds how many each voter sends.
 func (q *inquiry) receive(from core.HostID, data []byte) {
+	q.heard.Add(int(from))
 	if q.stopped {
 		return
 	}

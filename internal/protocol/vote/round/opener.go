@@ -3,7 +3,6 @@ package round
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
@@ -296,10 +295,9 @@ func (o *opening) giveUp() {
 		reason = "the opener was held up past the deadline"
 	} else if why, hosts := o.commonestRefusal(); hosts > 0 {
 		reason += fmt.Sprintf("; %d gave none and said %q", hosts, why)
-		reason = strings.ToValidUTF8(reason[:min(len(reason), tally.MaxReason)], "")
 	}
 	o.env.Log.Warn("round failed", "authority", o.Name, "slot", o.Slot.Number, "reason", reason)
-	value := o.sign(&tally.Tally{Reason: reason})
+	value := o.sign(tally.GiveUp(reason, o.roll()))
 	o.cause, o.gaveUp = *value, true
 	o.calls.announce(&Call{Kind: CallGaveUp, Slot: o.Slot, Value: value})
 }
@@ -330,7 +328,7 @@ func (o *opening) end() {
 
 func (o *opening) settle() {
 	o.ballots.stop()
-	o.auth.lastOpening = o
+	o.callRoll()
 	o.scrutinise()
 }
 

@@ -29,7 +29,8 @@ const (
 func (s *Service) pendingResult(p *pending) Result {
 	r := history.OpenResult(s.env.Chain, &p.cause, p.View > 0, s.env.Wall())
 	if p.gaveUp {
-		r.State, r.Reason, r.Learned = Failed, p.cause.Tally.Reason, r.Deadline
+		r.State, r.Learned = Failed, r.Deadline
+		r.Reason, _ = p.cause.Tally.Failure()
 	}
 	return r
 }

@@ -147,16 +147,18 @@ func TestVoteTellsCountedLateAndRefusedApart(t *testing.T) {
 	want(2, 2, slot, yes, round.Late)
 }
 
-func TestStatusSaysWhoseVoteIsMissingAndWhy(t *testing.T) {
+func TestRollSaysWhoseVoteIsMissingAndWhy(t *testing.T) {
 	w := newWorld(t, 10)
+	var last round.RoundRoll
+	w.Hosts[0].Node.Rounds.Rolls.Watch(func(r round.RoundRoll) { last = r })
 	w.Hosts[8].Crash()
 	w.want(round.Saved, w.propose(0), period)
 	w.Hosts[9].Disk.Full = true
 	w.want(round.Saved, w.propose(0), period)
 	w.want(round.Saved, w.propose(0), period)
 	w.Run(period)
-	status := w.Hosts[0].Node.Rounds.Status()[0]
-	if status.Spare != 1 || len(status.Missing) != 2 || !strings.Contains(status.Missing[1].Why, "disk") {
-		t.Errorf("got %d to spare, missing %v", status.Spare, status.Missing)
+	silent, refused := slices.Collect(last.Roll.Silent.All()), slices.Collect(last.Roll.Refused.All())
+	if !slices.Equal(silent, []int{8}) || !slices.Equal(refused, []int{9}) || !strings.Contains(last.Refusal, "disk") {
+		t.Errorf("silent %v, refused %v saying %q", silent, refused, last.Refusal)
 	}
 }

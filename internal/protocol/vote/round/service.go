@@ -25,6 +25,9 @@ type Service struct {
 	// that this host learns, old ones that are copied back to it included.
 	Motions core.Event[Open]
 	Results core.Event[Result]
+	// Voted fires for each vote that an agent offers, late ones too. Rolls fires at the deadline of each round that this host opened.
+	Voted core.Event[Voter]
+	Rolls core.Event[RoundRoll]
 
 	env      *core.Env
 	gatherer *gather.Gatherer

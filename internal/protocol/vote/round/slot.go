@@ -93,6 +93,9 @@ func (sl *slot) note(v *tally.Value) {
 	}
 	if sl.cause.Motion.Hash == v.Motion.Hash && sl.cause.Tally == nil && v.Slot == sl.Slot {
 		sl.cause.Tally = v.Tally
+		if v.Tally != nil && sl.closing.left { // The opener's reason comes after the deadline, and so after the slot was stored.
+			sl.store()
+		}
 	}
 }
 

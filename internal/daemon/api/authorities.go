@@ -1,0 +1,159 @@
+package api
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+)
+
+// undecidedAfter is how many undecided rounds in a row need attention. One or two may be a split vote.
+const undecidedAfter = 3
+
+// authorityView is an AuthorityView as it is being written.
+type authorityView struct {
+	survey
+	*qmeshv1.AuthorityView
+	id     manifest.AuthorityID
+	ledger *watch.Ledger
+}
+
+// authority returns this host's view of any authority, with so many of its rounds.
+func (s survey) authority(id manifest.AuthorityID, rounds int) *qmeshv1.AuthorityView {
+	n, e := s.node, s.node.Env.Manifest().Electorate(id)
+	v := authorityView{s, &qmeshv1.AuthorityView{
+		Name: e.Name, Hosts: uint32(len(e.Members)), DeadlineMs: uint32(e.Deadline.Milliseconds()), PeriodNs: uint64(e.Period), OffsetNs: uint64(e.Offset),
+	}, id, s.watch.Ledger(id)}
+	for _, result := range slices.Backward(n.Rounds.Latest(id, rounds)) {
+		message := resultMessage(n, &result, false)
+		message.Motion.Body, message.Rival = nil, nil
+		v.Rounds = append(v.Rounds, message)
+	}
+	if oldest := n.Rounds.Known(id, 0, 1); len(oldest) > 0 {
+		v.OldestSlot = oldest[0].Slot
+	}
+	v.addOpeners(e)
+	v.addLedger(rounds)
+	v.addOwnPart()
+	v.addVoters(e)
+	return v.AuthorityView
+}
+
+func (v authorityView) concern(format string, args ...any) {
+	v.Concerns = append(v.Concerns, fmt.Sprintf("%s: %s", v.GetName(), fmt.Sprintf(format, args...)))
+}
+
+func (v authorityView) addOpeners(e *manifest.Electorate) {
+	m := v.node.Env.Manifest()
+	standing := slices.DeleteFunc(slices.Clone(e.Openers), v.node.Quarantine.Quarantined)
+	if len(standing) == 0 {
+		v.concern("all of its hosts are quarantined, so no round can open")
+		return
+	}
+	acting := standing[0]
+	if last, used := v.ledger.Last(); used && slices.Contains(standing, last.Opener) {
+		acting = last.Opener
+	}
+	v.Acting = m.Hosts[acting].Name
+	switch {
+	case !slices.ContainsFunc(standing, v.running):
+		v.concern("none of its hosts can be reached, so no round can open")
+	case !v.running(acting):
+		v.concern("its acting host, %s, cannot be reached, and no standby has opened a round since", v.GetActing())
+	}
+}
+
+func (v authorityView) addLedger(rounds int) {
+	m := v.node.Env.Manifest()
+	for _, mark := range v.ledger.Newest(rounds) {
+		v.Marks = append(v.Marks, &qmeshv1.RoundMark{
+			Slot: mark.Slot, State: states[mark.State], Late: mark.Late, Undecided: mark.Undecided,
+			Opener: m.Hosts[mark.Opener].Name, Opened: timestamppb.New(mark.Opened), TookMs: uint32(mark.Took.Milliseconds()),
+		})
+	}
+	for _, incident := range v.ledger.Incidents {
+		v.Incidents = append(v.Incidents, &qmeshv1.Incident{
+			Kind: qmeshv1.Incident_Kind(incident.Kind), FromSlot: incident.From, ToSlot: incident.To, Rounds: uint32(incident.Rounds),
+		})
+	}
+	last, used := v.ledger.Last()
+	v.Quiet = v.ledger.Quiet()
+	if v.GetQuiet() {
+		v.concern("it has gone quiet: no round for %v, where one came every %v", v.node.Env.Wall().Sub(last.Opened).Round(time.Second), v.ledger.UsualGap())
+	}
+	if run := v.ledger.UndecidedRun(); run >= undecidedAfter {
+		v.concern("its last %d rounds were undecided", run)
+	}
+	if used && last.State != round.Saved && !v.ledger.Followed() {
+		v.concern("its hosts say that its last round, in slot %d, is %v", last.Slot, last.State)
+	}
+}
+
+// addOwnPart adds what a host knows from taking part in an authority's rounds.
+func (v authorityView) addOwnPart() {
+	own, followed := v.node.Rounds.StatusOf(v.id)
+	v.Followed = followed
+	if own.Overdue > 0 {
+		v.concern("overdue rounds that wait for a quorum: %d", own.Overdue)
+	}
+	if own.Last != nil && own.Last.State == round.Failed {
+		v.concern("its last round, in slot %d, failed: %s", own.Last.Slot, validText(own.Last.Reason))
+	}
+	for _, left := range own.LeftOut {
+		v.concern("host %s has left this host's ballot out of %d tallies that it could have changed", v.node.Env.Manifest().Hosts[left.Opener].Name, left.Rounds)
+	}
+	if own.HandingOver {
+		v.concern("a new electorate waits for the old one to hand over")
+	}
+}
+
+// addVoters counts the hosts to spare. A host counts only while its neighbours hear it, it reports no fault, and rounds do not go without it.
+func (v authorityView) addVoters(e *manifest.Electorate) {
+	m := v.node.Env.Manifest()
+	var unexplained []string
+	v.Spare = int32(e.Spare(func(at int) bool {
+		host := e.Members[at].Host
+		report, name := v.watch.Report(host), m.Hosts[host].Name
+		for _, voter := range report.Silent {
+			if voter.Authority == v.id {
+				v.SilentAgents = append(v.SilentAgents, m.Agents[voter.Agent].Name)
+			}
+		}
+		if v.node.Quarantine.Quarantined(host) {
+			v.Quarantined++
+		} else if v.suspects[host] != "" {
+			v.Suspect++
+		}
+		able := v.running(host) && !report.Faults.StopVoting()
+		if able && v.ledger.Absent(at, host) != nil {
+			able, unexplained = false, append(unexplained, name)
+		}
+		if !able {
+			v.Missing = append(v.Missing, name)
+		}
+		return able
+	}))
+	if len(unexplained) > 0 {
+		v.concern("its last rounds went without %s", some(unexplained))
+	}
+	if silent := v.GetSilentAgents(); len(silent) > 0 {
+		v.concern("%d of its %d agents have stopped voting: %s", len(silent), len(e.Voters), some(silent))
+	}
+	last, used := v.ledger.Last()
+	switch {
+	case v.GetSpare() < 0:
+		v.concern("too few of its %d voting hosts are left for a quorum", v.GetHosts())
+	case v.GetSpare() == 0:
+		v.concern("the loss of one more voting host can stop its rounds")
+	case used && last.State != round.Saved:
+		v.Spare, v.SpareUnknown = 0, true
+	default:
+		v.SpareUnknown = !v.watch.Settled()
+	}
+}

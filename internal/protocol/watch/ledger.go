@@ -1,0 +1,210 @@
+package watch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+)
+
+const (
+	// A ledger keeps so many marks and incidents, and drops the oldest.
+	maxMarks, maxIncidents = 100, 16
+
+	// An authority is regular once it has had regularAfter rounds. The newest paceSample give its usual gap.
+	regularAfter, paceSample = 4, 8
+	// It is quiet after quietGaps of those without a round, and minQuiet.
+	quietGaps = 5
+	minQuiet  = 20 * time.Second
+)
+
+// Mark is a round in brief.
+type Mark struct {
+	Slot uint64
+	// State is Saved, Failed or Overdue.
+	State           round.State
+	Late, Undecided bool
+	Opener          core.HostID
+	Opened          time.Time
+	// Took is how long after its opening a saved round's tally was known.
+	Took time.Duration
+}
+
+// Marked is a mark that has just been made or changed.
+type Marked struct {
+	Authority manifest.AuthorityID
+	Mark
+}
+
+// IncidentKind says why nothing was decided.
+type IncidentKind int
+
+// The kinds of incident.
+const (
+	NotSaved IncidentKind = iota + 1
+	Undecided
+	Quiet
+)
+
+// Incident is a run of slots in which an authority decided nothing.
+type Incident struct {
+	Kind     IncidentKind
+	From, To uint64
+	Rounds   int
+}
+
+// Ledger holds an authority's last rounds: this host's own results if it takes part, and otherwise what the authority's hosts report.
+type Ledger struct {
+	// Marks and Incidents are oldest first. Callers must not change them.
+	Marks     []Mark
+	Incidents []Incident
+
+	w  *Watch
+	id manifest.AuthorityID
+	// runs has an entry for each of the authority's hosts at most.
+	runs map[core.HostID]*runs
+	// news is set while this host has something to flood about the authority, and unsent is the oldest slot of that.
+	news   bool
+	unsent uint64
+}
+
+// Ledger returns that of an authority of the newest manifest.
+func (w *Watch) Ledger(id manifest.AuthorityID) *Ledger {
+	if w.ledgers[id] == nil {
+		l := &Ledger{w: w, id: id, runs: map[core.HostID]*runs{}}
+		w.ledgers[id] = l
+		if l.Followed() {
+			for _, result := range slices.Backward(w.node.Rounds.Latest(id, paceSample)) {
+				l.add(markOf(&result))
+			}
+		}
+	}
+	return w.ledgers[id]
+}
+
+func (l *Ledger) spec() *manifest.Authority { return &l.w.env.Manifest().Authorities[l.id] }
+
+// Followed reports whether this host takes part in the authority's rounds.
+func (l *Ledger) Followed() bool { return l.w.node.Rounds.Serves(l.id) }
+
+func markOf(r *round.Result) Mark {
+	mark := Mark{Slot: r.Slot, State: r.State, Late: r.Late, Opener: r.Motion.Opener(), Opened: r.Motion.Opened}
+	if r.State == round.Saved {
+		mark.Undecided, mark.Took = r.Count.Winner == tally.Undecided, max(0, r.Learned.Sub(r.Motion.Opened))
+	}
+	return mark
+}
+
+func (w *Watch) onResult(r round.Result) {
+	mark, isNew := markOf(&r), w.ledgers[r.Authority] == nil // A new ledger finds the result in the store.
+	l := w.Ledger(r.Authority)
+	changed := l.add(mark)
+	if !changed && !isNew {
+		return
+	}
+	w.Marked.Fire(Marked{r.Authority, mark})
+	if mark.Opener == w.env.Self || mark.State != round.Saved {
+		l.noteNews(mark.Slot)
+	}
+}
+
+func (l *Ledger) noteNews(slot uint64) {
+	if !l.news || slot < l.unsent {
+		l.news, l.unsent = true, slot
+	}
+}
+
+// add reports whether a mark is news. One from a slot that is still to come was made under a wrong clock, and is not kept.
+func (l *Ledger) add(mark Mark) bool {
+	horizon := l.spec().SlotAt(l.w.env.Wall().Add(tally.ClockAllowance))
+	l.Marks = slices.DeleteFunc(l.Marks, func(m Mark) bool { return m.Slot > horizon })
+	if mark.Slot > horizon {
+		return false
+	}
+	at, found := slices.BinarySearchFunc(l.Marks, mark.Slot, func(m Mark, slot uint64) int { return cmp.Compare(m.Slot, slot) })
+	if found {
+		if was := l.Marks[at].State; was == mark.State || was == round.Saved || mark.State == round.Overdue {
+			return false
+		}
+		l.Marks[at] = mark
+		return true
+	}
+	if at == len(l.Marks) {
+		l.noteIncidents(mark)
+	}
+	l.Marks = slices.Insert(l.Marks, at, mark)
+	if len(l.Marks) > maxMarks {
+		l.Marks = slices.Delete(l.Marks, 0, 1)
+	}
+	return true
+}
+
+// noteIncidents is given each mark that is about to become the newest.
+func (l *Ledger) noteIncidents(mark Mark) {
+	last, _ := l.Last()
+	if l.quietAt(mark.Opened) {
+		l.Incidents = append(l.Incidents, Incident{Kind: Quiet, From: last.Slot + 1, To: mark.Slot - 1})
+	}
+	kind := Undecided
+	if mark.State != round.Saved {
+		kind = NotSaved
+	}
+	switch n := len(l.Incidents); {
+	case mark.State == round.Saved && !mark.Undecided:
+	case n > 0 && l.Incidents[n-1].Kind == kind && l.Incidents[n-1].To == last.Slot:
+		l.Incidents[n-1].To = mark.Slot
+		l.Incidents[n-1].Rounds++
+	default:
+		l.Incidents = append(l.Incidents, Incident{kind, mark.Slot, mark.Slot, 1})
+	}
+	l.Incidents = newest(l.Incidents, maxIncidents)
+}
+
+func newest[T any](all []T, count int) []T { return all[max(0, len(all)-count):] }
+
+// Newest returns up to so many of the newest marks.
+func (l *Ledger) Newest(count int) []Mark { return newest(l.Marks, count) }
+
+// Last returns the newest mark.
+func (l *Ledger) Last() (Mark, bool) {
+	if len(l.Marks) == 0 {
+		return Mark{}, false
+	}
+	return l.Marks[len(l.Marks)-1], true
+}
+
+// UsualGap returns the median time between the last rounds, or 0 if they are too few to show a habit.
+func (l *Ledger) UsualGap() time.Duration {
+	marks := l.Newest(paceSample)
+	if len(marks) < regularAfter {
+		return 0
+	}
+	var gaps []uint64
+	for i, mark := range marks[1:] {
+		gaps = append(gaps, mark.Slot-marks[i].Slot)
+	}
+	slices.Sort(gaps)
+	return time.Duration(gaps[len(gaps)/2]) * l.spec().Period
+}
+
+// Quiet reports whether rounds came regularly, and have stopped.
+func (l *Ledger) Quiet() bool { return l.quietAt(l.w.env.Wall()) }
+
+func (l *Ledger) quietAt(now time.Time) bool {
+	last, _ := l.Last()
+	gap := l.UsualGap()
+	return gap > 0 && now.Sub(last.Opened) > max(minQuiet, quietGaps*gap, l.w.summaryGap()*quietGaps)+l.spec().Deadline
+}
+
+// UndecidedRun counts the rounds in a row, up to the newest, that were saved with no winner.
+func (l *Ledger) UndecidedRun() int {
+	last, _ := l.Last()
+	if n := len(l.Incidents); n > 0 && l.Incidents[n-1].Kind == Undecided && l.Incidents[n-1].To == last.Slot {
+		return l.Incidents[n-1].Rounds
+	}
+	return 0
+}

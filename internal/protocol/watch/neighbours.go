@@ -1,0 +1,165 @@
+package watch
+
+import (
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// Silence is counted in ticks, and not in time, so a host that was itself paused blames nobody for it.
+const (
+	ticksPerHeartbeat = 2
+	// A neighbour is lost after so many ticks without a heartbeat, or without a connection.
+	lostAfterSilence      = 7
+	lostAfterUnconnected  = 2
+	lostAfterNeverMeeting = 3
+
+	// Voters ignore a motion from further ahead than half its deadline, within these limits.
+	minTolerance, maxTolerance = 250 * time.Millisecond, 2 * time.Second
+	// maxLead keeps sums of leads from overflowing.
+	maxLead = 100 * 365 * 24 * time.Hour
+)
+
+// neighbour is what this host has lately heard over one link.
+type neighbour struct {
+	silent, unconnected int
+	met                 bool
+	// lead is this host's clock when the last heartbeat came, less the time in it. theirLead is the same at the other end.
+	// A delay only adds to each, so one that is negative proves that its host's clock is behind by at least that much.
+	lead, theirLead time.Duration
+	heard           bool
+	// confirmed says that another of its neighbours agrees with its clock.
+	confirmed bool
+}
+
+// behind returns by how much, at the least, this host's clock is behind the neighbour's. It is negative if it is ahead.
+func (n *neighbour) behind() time.Duration { return max(-n.lead, 0) - max(-n.theirLead, 0) }
+
+func (w *Watch) neighbour(host core.HostID) *neighbour {
+	if w.neighbours[host] == nil {
+		w.neighbours[host] = &neighbour{}
+	}
+	return w.neighbours[host]
+}
+
+func (w *Watch) linkUp(host core.HostID) {
+	*w.neighbour(host) = neighbour{met: true}
+	w.repeatSoon()
+}
+
+// beats reports whether heartbeats cross a link. Nothing but proofs passes to or from a quarantined host.
+func (w *Watch) beats(host core.HostID) bool {
+	return w.node.Relay.Up(host) && !w.env.Standing.Quarantined(host) && !w.env.Standing.Quarantined(w.env.Self)
+}
+
+func (w *Watch) beat() {
+	hosts := w.env.Manifest().Neighbours(w.env.Self)
+	agreeing := w.agreeing(0)
+	for _, host := range hosts {
+		n := w.neighbour(host)
+		if !w.node.Relay.Up(host) {
+			n.unconnected++
+		}
+		if !w.beats(host) {
+			n.silent, n.heard = 0, false
+			continue
+		}
+		n.silent++
+		if w.ticks%ticksPerHeartbeat != 0 {
+			continue
+		}
+		packet := wire.Writer{kindHeartbeat}
+		packet.Int(w.env.Wall().UnixMilli())
+		packet.Int(n.lead.Milliseconds())
+		packet.Bool(len(agreeing) > 1 || (len(agreeing) == 1 && agreeing[0] != n))
+		w.env.Net.Send(core.Path{w.env.Self, host}, core.PortWatch, core.ClassAudit, packet)
+	}
+}
+
+func (w *Watch) takeHeartbeat(from core.HostID, r *wire.Reader) {
+	sent, theirLead, confirmed := r.Int(), r.Int(), r.Bool()
+	if r.Finish() != nil {
+		return
+	}
+	*w.neighbour(from) = neighbour{
+		met: true, heard: true, confirmed: confirmed,
+		lead:      min(max(w.env.Wall().Sub(time.UnixMilli(sent)), -maxLead), maxLead),
+		theirLead: time.Duration(min(max(theirLead, -maxLead.Milliseconds()), maxLead.Milliseconds())) * time.Millisecond,
+	}
+}
+
+// lost reports whether a link has been dead for long enough to tell others.
+func (w *Watch) lost(host core.HostID) bool {
+	n := w.neighbour(host)
+	return n.silent >= lostAfterSilence || n.unconnected >= lostAfterNeverMeeting || (n.met && n.unconnected >= lostAfterUnconnected)
+}
+
+// Hears reports whether a neighbour is connected, and has not fallen silent.
+func (w *Watch) Hears(host core.HostID) bool { return w.node.Relay.Up(host) && !w.lost(host) }
+
+// tolerance is how far clocks may differ before some authority's rounds suffer.
+func (w *Watch) tolerance() time.Duration {
+	least := maxTolerance
+	for i := range w.env.Manifest().Authorities {
+		if a := &w.env.Manifest().Authorities[i]; !a.Retired {
+			least = min(least, a.Deadline/2)
+		}
+	}
+	return max(least, minTolerance)
+}
+
+// compared returns the neighbours whose clocks are known.
+func (w *Watch) compared() (hosts []core.HostID) {
+	for _, host := range w.env.Manifest().Neighbours(w.env.Self) {
+		if w.neighbour(host).heard && w.Hears(host) {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
+}
+
+// agreeing returns the neighbours whose clocks are so far ahead of this host's, within the tolerance.
+func (w *Watch) agreeing(behind time.Duration) (agreeing []*neighbour) {
+	tolerance := w.tolerance()
+	for _, host := range w.compared() {
+		if n := w.neighbours[host]; (n.behind() - behind).Abs() <= tolerance {
+			agreeing = append(agreeing, n)
+		}
+	}
+	return agreeing
+}
+
+// support counts the neighbours that back a time, and one more if a host beyond them does.
+func support(agreeing []*neighbour) int {
+	for _, n := range agreeing {
+		if n.confirmed {
+			return len(agreeing) + 1
+		}
+	}
+	return len(agreeing)
+}
+
+// ClockError returns how far this host's clock is behind a time that more hosts back than back its own, or 0.
+// It is negative for a clock that is ahead. One lying neighbour cannot outvote a host that has another.
+func (w *Watch) ClockError() (behind time.Duration) {
+	most := 1 + support(w.agreeing(0))
+	for _, host := range w.skewed() {
+		other := w.neighbours[host].behind()
+		if backers := support(w.agreeing(other)); backers > most {
+			most, behind = backers, other
+		}
+	}
+	return behind
+}
+
+// skewed returns the neighbours whose clocks differ from this host's.
+func (w *Watch) skewed() (hosts []core.HostID) {
+	tolerance := w.tolerance()
+	for _, host := range w.compared() {
+		if w.neighbours[host].behind().Abs() > tolerance {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
+}

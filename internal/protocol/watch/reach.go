@@ -1,0 +1,132 @@
+package watch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// aftermath is how long a relay may stay under suspicion for packets that an outage lost.
+const aftermath = 2 * time.Minute
+
+// Reach says whether a host can be reached from this one.
+type Reach int
+
+const (
+	// Reached means that no report says otherwise.
+	Reached Reach = iota
+	// Down means that the host has neighbours within reach, and that all of them have lost it.
+	Down
+	// CutOff means that all its neighbours are out of reach, so it may well be running.
+	CutOff
+)
+
+// Outage is a host that is out of reach.
+type Outage struct {
+	Reach Reach
+	Since time.Time
+	// LostBy lists its neighbours that are within reach.
+	LostBy []core.HostID
+}
+
+// reach is what follows from all reports together.
+type reach struct {
+	outages map[core.HostID]Outage
+	// links holds the lost links whose ends are both within reach.
+	links []manifest.Link
+	// explainsUntil is when the last outage no longer explains lost packets.
+	explainsUntil time.Duration
+}
+
+func linkOf(a, b core.HostID) manifest.Link { return manifest.Link{A: min(a, b), B: max(a, b)} }
+
+// Refresh works out who is within reach. That happens each second, and a caller may ask for it sooner.
+func (w *Watch) Refresh() {
+	lost, before := w.lostLinks(), w.reach
+	w.reach.outages, w.reach.links = map[core.HostID]Outage{}, nil
+	if len(lost) == 0 {
+		return
+	}
+	m, reached := w.env.Manifest(), w.flood(lost)
+	for i := range m.Hosts {
+		host := core.HostID(i)
+		if reached.Has(i) || !m.Active(host) {
+			continue
+		}
+		outage := Outage{Reach: CutOff, Since: cmp.Or(before.outages[host].Since, w.env.Wall())}
+		for _, neighbour := range m.Neighbours(host) {
+			// A host that has lost all its links is the likelier cause.
+			if reached.Has(int(neighbour)) && reached.Count() > 1 && lost[linkOf(host, neighbour)] {
+				outage.Reach, outage.LostBy = Down, append(outage.LostBy, neighbour)
+			}
+		}
+		w.reach.outages[host], w.troubledAt[host] = outage, w.env.Wall()
+	}
+	for _, link := range m.Links {
+		if lost[linkOf(link.A, link.B)] && reached.Has(int(link.A)) && reached.Has(int(link.B)) {
+			w.reach.links = append(w.reach.links, link)
+		}
+	}
+	if w.Settled() && (len(w.reach.outages) > 0 || !slices.Equal(w.reach.links, before.links)) {
+		w.reach.explainsUntil = w.env.Now() + aftermath
+	}
+}
+
+// lostLinks returns the links that an end reports as lost. It forgets the reports that were not repeated.
+func (w *Watch) lostLinks() map[manifest.Link]bool {
+	lost, self := map[manifest.Link]bool{}, w.env.Self
+	for _, host := range w.env.Manifest().Neighbours(self) {
+		if !w.Hears(host) {
+			lost[linkOf(self, host)] = true
+		}
+	}
+	for host, held := range w.reports {
+		if host != self && w.env.Now()-held.heardAt > repeatsKept*w.repeatGap() {
+			delete(w.reports, host)
+			continue
+		}
+		for _, other := range held.Lost {
+			if host != self && other != self && !w.env.Standing.Quarantined(host) {
+				lost[linkOf(host, other)] = true
+			}
+		}
+	}
+	return lost
+}
+
+// flood returns the hosts that the other links join to this one.
+func (w *Watch) flood(lost map[manifest.Link]bool) (reached wire.Bits) {
+	m := w.env.Manifest()
+	reached.Add(int(w.env.Self))
+	for queue := []core.HostID{w.env.Self}; len(queue) > 0; queue = queue[1:] {
+		from := queue[0]
+		if from != w.env.Self && w.env.Standing.Carriage(from) == core.Removed {
+			continue
+		}
+		for _, to := range m.Neighbours(from) {
+			if !reached.Has(int(to)) && m.Active(to) && !lost[linkOf(from, to)] {
+				reached.Add(int(to))
+				queue = append(queue, to)
+			}
+		}
+	}
+	return reached
+}
+
+// Reach says whether a host can be reached.
+func (w *Watch) Reach(host core.HostID) Reach { return w.reach.outages[host].Reach }
+
+// Outage describes a host that cannot.
+func (w *Watch) Outage(host core.HostID) Outage { return w.reach.outages[host] }
+
+// LinksDown returns the lost links whose ends are both within reach.
+func (w *Watch) LinksDown() []manifest.Link { return w.reach.links }
+
+// ExplainsLosses reports whether a host is down, or a host or link went down lately. Lost packets then say little against the relays on their way.
+func (w *Watch) ExplainsLosses() bool {
+	return len(w.reach.outages) > 0 || w.env.Now() < w.reach.explainsUntil
+}

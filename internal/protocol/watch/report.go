@@ -1,0 +1,163 @@
+package watch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+)
+
+const (
+	// silentAfter is how many motions in a row an agent must leave unanswered. The last may still be open.
+	silentAfter = 4
+	// maxListed bounds each list of a report. What does not fit is left out.
+	maxListed = 256
+	// slowStart is how long a host may catch up before it reports that.
+	slowStart = 10 * time.Second
+)
+
+// Faults is a set of things that are wrong with a host. The bits are part of the wire format.
+type Faults uint8
+
+// All but DiskLow stop a host from voting.
+const (
+	WrongClock Faults = 1 << iota
+	DiskFailing
+	NotCounted
+	CatchingUp
+	DiskLow
+)
+
+// StopVoting reports whether a host with these faults cannot vote.
+func (f Faults) StopVoting() bool { return f&^DiskLow != 0 }
+
+// Report is a host's word on itself, its own agents and its own links. So a liar can slander nothing else.
+type Report struct {
+	Faults Faults
+	// Lost and Skewed list neighbours: those that it does not hear, and those whose clocks differ from its own.
+	Lost, Skewed []core.HostID
+	Silent       []round.Voter
+}
+
+type heldReport struct {
+	*Report
+	sequence uint64
+	heardAt  time.Duration
+}
+
+func (r *Report) empty() bool {
+	return r.Faults == 0 && len(r.Lost)+len(r.Skewed)+len(r.Silent) == 0
+}
+
+// Put appends the report.
+func (r *Report) Put(w *wire.Writer) {
+	w.Byte(byte(r.Faults))
+	wire.PutList(w, r.Lost[:min(len(r.Lost), maxListed)], wire.PutID)
+	wire.PutList(w, r.Skewed[:min(len(r.Skewed), maxListed)], wire.PutID)
+	wire.PutList(w, r.Silent[:min(len(r.Silent), maxListed)], func(w *wire.Writer, v round.Voter) {
+		wire.PutID(w, v.Authority)
+		wire.PutID(w, v.Agent)
+	})
+}
+
+func readReport(r *wire.Reader) *Report {
+	return &Report{
+		Faults: Faults(r.Below(2 * int(DiskLow))), Lost: wire.List(r, maxListed, wire.ID[core.HostID]), Skewed: wire.List(r, maxListed, wire.ID[core.HostID]),
+		Silent: wire.List(r, maxListed, func(r *wire.Reader) round.Voter {
+			return round.Voter{Authority: wire.ID[manifest.AuthorityID](r), Agent: wire.ID[manifest.AgentID](r)}
+		}),
+	}
+}
+
+func byVoter(a, b round.Voter) int {
+	return cmp.Or(cmp.Compare(a.Authority, b.Authority), cmp.Compare(a.Agent, b.Agent))
+}
+
+// Own returns what is wrong with this host now.
+func (w *Watch) Own() *Report {
+	own := &Report{Skewed: w.skewed()}
+	for _, host := range w.env.Manifest().Neighbours(w.env.Self) {
+		if w.lost(host) {
+			own.Lost = append(own.Lost, host)
+		}
+	}
+	for voter, motions := range w.unanswered {
+		if motions >= silentAfter {
+			own.Silent = append(own.Silent, voter)
+		}
+	}
+	slices.SortFunc(own.Silent, byVoter)
+	note := func(fault Faults, present bool) {
+		if present {
+			own.Faults |= fault
+		}
+	}
+	note(WrongClock, w.ClockError() != 0)
+	note(DiskFailing, w.env.Disk.Err() != nil)
+	note(NotCounted, len(w.Uncounted()) > 0)
+	note(CatchingUp, w.env.Now() > slowStart && !w.env.CatchUp.Complete())
+	note(DiskLow, w.DiskLow)
+	return own
+}
+
+func (w *Watch) takeReport(from core.HostID, r *wire.Reader) {
+	sequence, report, held, m := r.Uint(), readReport(r), w.reports[from], w.env.Manifest()
+	if r.Finish() != nil || (held != nil && sequence <= held.sequence) {
+		return
+	}
+	stranger := func(host core.HostID) bool { return !m.Active(host) || !m.Linked(from, host) }
+	report.Lost, report.Skewed = slices.DeleteFunc(report.Lost, stranger), slices.DeleteFunc(report.Skewed, stranger)
+	slices.SortFunc(report.Silent, byVoter)
+	report.Silent = slices.DeleteFunc(slices.Compact(report.Silent), func(v round.Voter) bool {
+		if int(v.Authority) >= len(m.Authorities) {
+			return true
+		}
+		_, votes := slices.BinarySearch(m.Authorities[v.Authority].Voters, v.Agent)
+		return !votes || m.Agents[v.Agent].Host != from
+	})
+	if held != nil && len(report.Lost) < len(held.Lost) { // A part of the mesh may have come back.
+		w.repeatSoon()
+	}
+	w.reports[from] = &heldReport{report, sequence, w.env.Now()}
+}
+
+// hostRestarted drops what was said of a host's last incarnation, and by it.
+func (w *Watch) hostRestarted(host core.HostID) {
+	if host == w.env.Self {
+		return
+	}
+	delete(w.reports, host)
+	for _, neighbour := range w.env.Manifest().Neighbours(host) {
+		if held := w.reports[neighbour]; held != nil {
+			held.Lost = slices.DeleteFunc(held.Lost, func(lost core.HostID) bool { return lost == host })
+		}
+	}
+	w.troubledAt[host] = w.env.Wall()
+	w.repeatSoon()
+}
+
+// Report returns a host's last report. It is empty for one that is out of reach or quarantined.
+func (w *Watch) Report(host core.HostID) *Report {
+	held := w.reports[host]
+	if held == nil || w.Reach(host) != Reached || w.env.Standing.Quarantined(host) || !w.env.Manifest().Active(host) {
+		return &noReport
+	}
+	return held.Report
+}
+
+var noReport Report
+
+// ClocksApart returns the links whose ends disagree about the time, while neither is outvoted by its neighbours.
+func (w *Watch) ClocksApart() (links []manifest.Link) {
+	for _, link := range w.env.Manifest().Links {
+		a, b := w.Report(link.A), w.Report(link.B)
+		if (a.Faults|b.Faults)&WrongClock == 0 && slices.Contains(a.Skewed, link.B) && slices.Contains(b.Skewed, link.A) {
+			links = append(links, link)
+		}
+	}
+	return links
+}

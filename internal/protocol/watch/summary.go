@@ -1,0 +1,135 @@
+package watch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+)
+
+const (
+	// maxSummarised bounds the marks of one summary. Those that are older are not reported.
+	maxSummarised = 32
+	// summaryBytes is where a host stops adding summaries to a flood, since its allowance is 4 KiB a second.
+	summaryBytes = 2 << 10
+	// maxMillis bounds the times in a mark.
+	maxMillis = 1 << 30
+)
+
+func (w *Watch) summaryGap() time.Duration {
+	return max(tick, gapPerAuthority*time.Duration(len(w.env.Manifest().Authorities)))
+}
+
+// summarise floods the last rounds of the authorities that this host may open for: soon if it has news, and otherwise now and then.
+func (w *Watch) summarise() {
+	m, now := w.env.Manifest(), w.env.Now()
+	repeat := now >= w.repeatedAt+w.repeatGap()
+	if repeat {
+		w.repeatedAt = now
+	}
+	var due []*Ledger
+	for id := range m.Authorities {
+		l := w.Ledger(manifest.AuthorityID(id))
+		if w.ticks%ticksPerStore == 0 {
+			l.storeRuns()
+		}
+		last, used := l.Last()
+		if !used || l.spec().Retired || !slices.Contains(l.spec().Openers, w.env.Self) {
+			continue
+		}
+		if repeat {
+			l.noteNews(last.Slot)
+		}
+		if l.news {
+			due = append(due, l)
+		}
+	}
+	if len(due) == 0 || now < w.summarisedAt+w.summaryGap()-tick/2 {
+		return
+	}
+	// Those that have waited longest go first, and the rest in the next tick.
+	slices.SortStableFunc(due, func(a, b *Ledger) int { return a.spec().SlotStart(a.unsent).Compare(b.spec().SlotStart(b.unsent)) })
+	packet, count := wire.Writer{kindSummaries}, 0
+	for ; count < len(due) && len(packet) < summaryBytes; count++ {
+		due[count].putSummary(&packet)
+	}
+	sent := w.env.Net.Flood(nil, core.PortWatch, core.ClassAudit, packet)
+	if !sent {
+		return
+	}
+	for _, l := range due[:count] {
+		l.news = false
+	}
+	if count == len(due) {
+		w.summarisedAt = now
+	}
+}
+
+// putSummary appends the marks that are news, enough others to show the authority's pace, and this host's last rolls.
+func (l *Ledger) putSummary(w *wire.Writer) {
+	marks := l.Newest(maxSummarised)
+	for len(marks) > paceSample && marks[0].Slot < l.unsent {
+		marks = marks[1:]
+	}
+	wire.PutID(w, l.id)
+	var slot uint64
+	wire.PutList(w, marks, func(w *wire.Writer, mark Mark) {
+		w.Uint(mark.Slot - slot)
+		slot = mark.Slot
+		w.Byte(byte(mark.State))
+		w.Bool(mark.Late)
+		w.Bool(mark.Undecided)
+		wire.PutID(w, mark.Opener)
+		for _, d := range []time.Duration{mark.Opened.Sub(l.spec().SlotStart(slot)), mark.Took} {
+			w.Uint(uint64(min(max(0, d.Milliseconds()), maxMillis-1)))
+		}
+	})
+	wire.PutList(w, l.runsOf(l.w.env.Self).recent, func(w *wire.Writer, r *Run) { r.Put(w) })
+}
+
+func (w *Watch) takeSummaries(from core.HostID, r *wire.Reader) {
+	m := w.env.Manifest()
+	for r.Left() > 0 {
+		id := manifest.AuthorityID(r.Below(len(m.Authorities)))
+		if r.Err() != nil || !slices.Contains(m.Authorities[id].Openers, from) {
+			return
+		}
+		l := w.Ledger(id)
+		marks, runs := l.readMarks(r), wire.List(r, maxRecentRuns, readRun)
+		if r.Err() != nil {
+			return
+		}
+		for _, run := range runs {
+			l.runsOf(from).take(run)
+		}
+		for i := 0; i < len(marks) && !l.Followed(); i++ {
+			l.takeMark(marks[i])
+		}
+	}
+}
+
+func (l *Ledger) takeMark(mark Mark) {
+	if mark.State == 0 || (len(l.Marks) == maxMarks && mark.Slot < l.Marks[0].Slot) {
+		return
+	}
+	changed := l.add(mark)
+	if changed {
+		l.w.Marked.Fire(Marked{l.id, mark})
+	}
+}
+
+func (l *Ledger) readMarks(r *wire.Reader) []Mark {
+	var slot uint64
+	millis := func() time.Duration { return time.Duration(r.Below(maxMillis)) * time.Millisecond }
+	return wire.List(r, maxSummarised, func(r *wire.Reader) Mark {
+		slot += r.Uint()
+		mark := Mark{Slot: slot, State: round.State(r.Below(int(round.Overdue) + 1)), Late: r.Bool(), Undecided: r.Bool()}
+		mark.Opener = core.HostID(r.Below(len(l.w.env.Manifest().Hosts)))
+		mark.Opened = l.spec().SlotStart(slot).Add(min(millis(), l.spec().Period))
+		mark.Took = millis()
+		return mark
+	})
+}

@@ -1,0 +1,190 @@
+// Package watch lets any host tell how the whole mesh is doing. Neighbours exchange heartbeats, which show a
+// paused host and a wrong clock. A host that has something wrong floods a report on itself and its own links, and
+// an authority's hosts flood its last rounds in brief. All of it goes in the lowest class, and no round reads any of it.
+// docs/watching.md describes the rules.
+package watch
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+)
+
+const (
+	tick = time.Second
+	// settling is how long a starting host needs to hear the reports of others.
+	settling = 3 * time.Second
+
+	// A host reports once in gapPerHost times the number of hosts, after a first reportBurst. So
+	// the whole mesh floods at most 40 reports a second, whatever is wrong and however large it is.
+	gapPerHost  = 25 * time.Millisecond
+	reportBurst = 4
+	// The same for summaries: acting hosts flood at most ten a second between them.
+	gapPerAuthority = 100 * time.Millisecond
+	// What is still so is repeated after three gaps, or minRepeat, and is believed for repeatsKept repeats.
+	minRepeat   = 10 * time.Second
+	repeatsKept = 4
+)
+
+// The kinds of packet. Their numbers are part of the wire format.
+const (
+	kindHeartbeat byte = iota + 1
+	kindReport
+	kindSummaries
+)
+
+// Watch is what one host knows of the health of the mesh. Only the loop may call it.
+type Watch struct {
+	// Marked fires when a round of any authority reaches a new state.
+	Marked core.Event[Marked]
+	// DiskLow is for the daemon to set, which alone knows the size of the disk.
+	DiskLow bool
+
+	env   *core.Env
+	node  *node.Node
+	ticks int
+
+	neighbours map[core.HostID]*neighbour
+	// unanswered counts the motions that each of this host's agents has been shown since its last vote.
+	unanswered map[round.Voter]int
+	// reports has at most one entry for each host, this one included.
+	reports map[core.HostID]*heldReport
+	sent    sentReport
+	reach   reach
+	// troubledAt is when each host was last known to be down, starting or unable to vote, on the wall clock.
+	troubledAt map[core.HostID]time.Time
+
+	ledgers      map[manifest.AuthorityID]*Ledger
+	summarisedAt time.Duration
+	repeatedAt   time.Duration
+}
+
+// sentReport is the last report that this host flooded.
+type sentReport struct {
+	body     []byte
+	sequence uint64
+	// repeatAt is when to send it again, unless that is past repeatUntil: no host then still believes an older one.
+	repeatAt, repeatUntil time.Duration
+	allowance             pace.Allowance
+}
+
+// New starts watching from a node that has started.
+func New(n *node.Node) *Watch {
+	w := &Watch{
+		env: n.Env, node: n, neighbours: map[core.HostID]*neighbour{}, unanswered: map[round.Voter]int{}, reports: map[core.HostID]*heldReport{},
+		troubledAt: map[core.HostID]time.Time{n.Env.Self: n.Env.Wall()}, ledgers: map[manifest.AuthorityID]*Ledger{},
+	}
+	w.sent.body = tally.Encode(&Report{})
+	w.reports[w.env.Self] = &heldReport{Report: &Report{}}
+	w.env.Ports[core.PortWatch] = w.receive
+	w.env.LinkUp.Watch(w.linkUp)
+	w.env.HostRestarted.Watch(w.hostRestarted)
+	w.env.ManifestChanged.Watch(func() { clear(w.unanswered) })
+	n.Rounds.Motions.Watch(func(open round.Open) {
+		for _, agent := range open.Agents {
+			w.unanswered[round.Voter{Authority: open.Motion.Slot.Authority, Agent: agent}]++
+		}
+	})
+	n.Rounds.Voted.Watch(func(voter round.Voter) { delete(w.unanswered, voter) })
+	n.Rounds.Results.Watch(w.onResult)
+	n.Rounds.Rolls.Watch(func(r round.RoundRoll) { w.Ledger(r.Slot.Authority).onRoll(r) })
+	// Hosts that start together must not all report together.
+	w.env.After(time.Duration(w.env.Rand.Int64N(int64(tick))), w.onTick)
+	return w
+}
+
+// Settled reports whether this host has run for long enough to have heard what is wrong elsewhere.
+func (w *Watch) Settled() bool { return w.env.Now() >= settling && w.env.CatchUp.Complete() }
+
+func (w *Watch) onTick() {
+	w.env.After(tick, w.onTick)
+	w.ticks++
+	w.noteTroubles()
+	w.beat()
+	w.report()
+	w.Refresh()
+	w.summarise()
+}
+
+// noteTroubles keeps troubledAt up to date, across a clock that is set back too.
+func (w *Watch) noteTroubles() {
+	now := w.env.Wall()
+	for host, at := range w.troubledAt {
+		if at.After(now) {
+			w.troubledAt[host] = now
+		}
+	}
+	for host, held := range w.reports {
+		if (held.Faults &^ NotCounted).StopVoting() {
+			w.troubledAt[host] = now
+		}
+	}
+	if !w.env.CatchUp.Complete() || w.node.Rounds.SitsOut() {
+		w.troubledAt[w.env.Self] = now
+	}
+}
+
+func (w *Watch) reportGap() time.Duration {
+	return max(tick, gapPerHost*time.Duration(len(w.env.Manifest().Hosts)))
+}
+
+func (w *Watch) repeatGap() time.Duration { return max(minRepeat, 3*w.reportGap()) }
+
+// report floods this host's report if it has changed or is due again. A host that has never had anything to report floods nothing.
+func (w *Watch) report() {
+	own, s, now := w.Own(), &w.sent, w.env.Now()
+	held := w.reports[w.env.Self]
+	if own.Faults&^held.Faults&WrongClock != 0 {
+		w.env.Log.Warn("this host's clock is wrong, so it cannot vote", "behind its neighbours by", w.ClockError().String())
+	}
+	held.Report = own
+	if !own.empty() {
+		s.repeatUntil = now + repeatsKept*w.repeatGap()
+	}
+	body := tally.Encode(own)
+	if bytes.Equal(body, s.body) && (now < s.repeatAt || now >= s.repeatUntil) {
+		return
+	}
+	if s.allowance.Wait(now, w.reportGap(), reportBurst) > 0 {
+		return
+	}
+	s.sequence++
+	packet := wire.Writer{kindReport}
+	packet.Uint(s.sequence)
+	packet.Raw(body)
+	sent := w.env.Net.Flood(nil, core.PortWatch, core.ClassAudit, packet)
+	if sent {
+		s.allowance.Spend(now, w.reportGap())
+		s.body, s.repeatAt = body, now+w.repeatGap()
+	}
+}
+
+// repeatSoon is for when some host may have missed what this one has flooded.
+func (w *Watch) repeatSoon() {
+	if w.sent.allowance.Debt(w.env.Now()) < 2*w.reportGap() { // The rest is for news.
+		w.sent.repeatAt = 0
+	}
+	w.repeatedAt = min(w.repeatedAt, w.summarisedAt+w.reportGap()-w.repeatGap())
+}
+
+func (w *Watch) receive(p core.Packet) {
+	if len(p.Payload) == 0 || !w.env.Manifest().Active(p.Origin) {
+		return
+	}
+	r := wire.NewReader(p.Payload[1:])
+	switch kind := p.Payload[0]; {
+	case kind == kindHeartbeat && !p.Flooded && len(p.Path) == 2:
+		w.takeHeartbeat(p.Origin, r)
+	case kind == kindReport && p.Flooded:
+		w.takeReport(p.Origin, r)
+	case kind == kindSummaries && p.Flooded:
+		w.takeSummaries(p.Origin, r)
+	}
+}

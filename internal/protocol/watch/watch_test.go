@@ -1,0 +1,244 @@
+package watch_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+type faults = map[core.HostID]watch.Faults
+
+func TestIdleHealthyMeshFloodsNothingAndBlamesNobodyOnSlowLinks(t *testing.T) {
+	w := newWorld(t, sim.Layout(ring(8, 0)))
+	w.Link(2, 3).Delay = 1500 * time.Millisecond
+	w.Run(2 * time.Minute)
+	w.wantReach(0, nil, nil)
+	w.wantFaults(0, nil)
+	if w.floods > 0 || len(w.watches[0].ClocksApart()) > 0 {
+		t.Errorf("%d floods, and clocks apart on %v", w.floods, w.watches[0].ClocksApart())
+	}
+}
+
+func TestDeadAndPausedHostsAreDownOnEveryHostAndThoseBehindThemAreNotBlamed(t *testing.T) {
+	w := newWorld(t, sim.Layout(ring(12, 0)))
+	w.Hosts[4].Crash()
+	w.Hosts[8].Pause()
+	w.Run(10 * time.Second)
+	w.wantReach(0, []int{4, 8}, []int{5, 6, 7})
+	w.wantReach(6, []int{4, 8}, []int{0, 1, 2, 3, 9, 10, 11})
+
+	w.Hosts[1].Crash()
+	w.Hosts[1].Start()
+	w.Run(4 * time.Second)
+	w.wantReach(1, []int{4, 8}, []int{5, 6, 7})
+
+	w.Hosts[8].Resume()
+	w.Run(6 * time.Second)
+	for _, viewer := range []core.HostID{0, 6, 8} {
+		w.wantReach(viewer, []int{4}, nil)
+	}
+}
+
+func TestLiarCanSlanderOnlyItsOwnLinksAndAgents(t *testing.T) {
+	w := newWorld(t, sim.Layout(ring(6, 0)))
+	lie := wire.Writer{2, 99}
+	(&watch.Report{Lost: []core.HostID{1, 2, 5, 900}, Silent: []round.Voter{{Agent: 1}, {Agent: 900}, {Authority: 9, Agent: 3}}}).Put(&lie)
+	summary := wire.Writer{3, 0, 0, 1}
+	(&watch.Run{From: 5, To: 5, Term: 1, Roll: &tally.Roll{}}).Put(&summary)
+	w.Hosts[3].Do(func(n *node.Node) {
+		n.Env.Net.Flood(nil, core.PortWatch, core.ClassAudit, lie)
+		n.Env.Net.Flood(nil, core.PortWatch, core.ClassAudit, summary)
+	})
+	w.Run(3 * time.Second)
+	w.wantReach(0, nil, nil)
+	if links := w.watches[0].LinksDown(); !slices.Equal(links, []manifest.Link{{A: 2, B: 3}}) {
+		t.Errorf("links %v are down", links)
+	}
+	motion := &tally.Motion{Slot: tally.Slot{Term: 1, Number: 5}, Statement: core.Statement{Host: 3}}
+	if silent := w.watches[0].Report(3).Silent; len(silent) > 0 || w.watches[0].RunOf(motion) != nil {
+		t.Errorf("the liar was believed about %v, or about a round", silent)
+	}
+	w.Run(time.Minute)
+	if links := w.watches[0].LinksDown(); len(links) > 0 {
+		t.Errorf("a report that was not repeated still holds %v down", links)
+	}
+}
+
+func TestWrongClockIsJudgedAgainstNeighbours(t *testing.T) {
+	for _, shift := range []time.Duration{-50 * 365 * 24 * time.Hour, -3 * time.Second, 3 * time.Second, 24 * time.Hour} {
+		w := newWorld(t, sim.Layout("a-b b-c c-d d-a d-leaf"))
+		w.Hosts[3].ClockError = shift
+		w.Run(10 * time.Second)
+		w.wantFaults(1, faults{3: watch.WrongClock})
+		if got := w.watches[3].ClockError(); (got + shift).Abs() > time.Second {
+			t.Errorf("a clock set on by %v is found %v behind", shift, got)
+		}
+		w.Hosts[3].ClockError, w.Hosts[4].ClockError = 0, shift
+		w.Run(12 * time.Second)
+		w.wantFaults(1, faults{4: watch.WrongClock})
+	}
+}
+
+func TestClocksThatNobodyOutvotesAreReportedAsApart(t *testing.T) {
+	w := newWorld(t, sim.Layout(ring(4, 0)))
+	w.Hosts[2].ClockError, w.Hosts[3].ClockError = time.Hour, time.Hour
+	w.Run(12 * time.Second)
+	w.wantFaults(0, nil)
+	if apart := w.watches[0].ClocksApart(); len(apart) != 2 {
+		t.Errorf("clocks are apart on %v", apart)
+	}
+}
+
+func TestFailingDiskAndSilentAgentsAreKnownEverywhereAndSlowAgentsAreNeither(t *testing.T) {
+	w := newWorld(t, sim.Layout(ring(13, 5)))
+	w.thinks[6], w.thinks[7] = time.Hour, 500*time.Millisecond
+	w.rounds(1)
+	w.Hosts[9].Disk.Full = true
+	w.rounds(8)
+	w.wantFaults(3, faults{9: watch.DiskFailing})
+	for _, h := range w.Hosts {
+		if silent := w.watches[3].Report(h.ID).Silent; (len(silent) > 0) != (h.ID == 6) {
+			t.Errorf("host %d has silent agents %v", h.ID, silent)
+		}
+		if absent := w.watches[3].Ledger(0).Absent(int(h.ID), h.ID); absent != nil {
+			t.Errorf("host %d is held absent for no known cause", h.ID)
+		}
+	}
+}
+
+func TestHostWhoseRepliesNeverArriveKnowsThatItIsNotCounted(t *testing.T) {
+	w := newWorld(t, sim.Layout(ring(7, 3)))
+	gatherer := w.Hosts[5].Node.Gather
+	reply := gatherer.Reply
+	gatherer.Reply = func(*gather.Incoming, []byte) {}
+	w.rounds(2)
+	w.wantFaults(3, nil)
+	w.rounds(3)
+	w.wantFaults(3, faults{5: watch.NotCounted})
+	gatherer.Reply = reply
+	w.rounds(2)
+	w.wantFaults(3, nil)
+}
+
+// outsider returns a mesh whose last host takes no part in its authority.
+func outsider(hosts, chord int) manifest.Body {
+	body := sim.Layout(ring(hosts, chord))
+	body.Authorities[0].Voters = body.Authorities[0].Voters[:hosts-1]
+	return body
+}
+
+func TestHostThatTakesNoPartSeesEachRoundOnceAndSeesTheAuthorityGoQuiet(t *testing.T) {
+	w := newWorld(t, outsider(8, 3))
+	marked := 0
+	w.watches[7].Marked.Watch(func(watch.Marked) { marked++ })
+	w.rounds(2)
+	w.Run(10 * time.Minute)
+	if ledger := w.watches[7].Ledger(0); ledger.Followed() || ledger.Quiet() {
+		t.Error("an authority that is seldom used is quiet")
+	}
+	w.rounds(10)
+	if w.watches[7].Ledger(0).Quiet() || marked != 12 {
+		t.Errorf("%d of 12 rounds were marked, or the authority is quiet already", marked)
+	}
+	w.Run(20 * time.Second)
+	w.Hosts[7].Crash()
+	w.Hosts[7].Start()
+	w.Run(4 * time.Second)
+	if !w.watches[7].Ledger(0).Quiet() || !w.watches[4].Ledger(0).Quiet() {
+		t.Error("the authority is not quiet")
+	}
+
+	for host := range core.HostID(4) {
+		w.thinks[host] = time.Hour
+	}
+	w.rounds(3)
+	var kinds []watch.IncidentKind
+	for _, incident := range w.watches[7].Ledger(0).Incidents {
+		kinds = append(kinds, incident.Kind)
+	}
+	if run := w.watches[7].Ledger(0).UndecidedRun(); run != 3 || !slices.Equal(kinds, []watch.IncidentKind{watch.Quiet, watch.Undecided}) {
+		t.Errorf("%d undecided rounds, in incidents %v", run, kinds)
+	}
+}
+
+func TestWhoWasMissingIsTheSameOnEveryVoterAndLater(t *testing.T) {
+	w := newWorld(t, sim.Layout(ring(13, 5)))
+	w.Hosts[4].Crash()
+	w.Hosts[11].Crash()
+	w.rounds(3)
+	saved := w.rounds(1)
+	dead := []int{4, 6, 8, 9, 11}
+	for _, host := range dead {
+		w.Hosts[host].Crash()
+	}
+	failed := w.rounds(1)
+	check := func(when string) {
+		for _, h := range w.Hosts {
+			if h.Node == nil {
+				continue
+			}
+			result, _ := h.Node.Rounds.Log(0).Held(failed.Slot.Number)
+			if result.Roll == nil || !slices.Equal(slices.Collect(result.Roll.Silent.All()), dead) || result.Roll.Refused.Count() > 0 {
+				t.Errorf("%s, host %d has the roll %v of the failed round: %s", when, h.ID, result.Roll, result.Reason)
+			}
+			run := w.watches[h.ID].RunOf(saved)
+			if run == nil || !slices.Equal(slices.Collect(run.Silent.All()), []int{4, 11}) {
+				t.Errorf("%s, host %d has the run %v of the saved round", when, h.ID, run)
+			}
+		}
+	}
+	check("while overdue")
+	for _, host := range dead {
+		w.Hosts[host].Start()
+	}
+	w.Run(30 * time.Second)
+	w.rounds(5)
+	for _, h := range w.Hosts {
+		h.Crash()
+		h.Start()
+	}
+	w.Run(10 * time.Second)
+	check("after a blackout")
+}
+
+func TestStoredRollsAreBoundedForEachOpener(t *testing.T) {
+	w := newWorld(t, sim.Layout(ring(4, 0)))
+	honest := w.rounds(1)
+	for slot := uint64(0); slot < 1200; slot += 6 {
+		packet := wire.Writer{3, 0, 0, 6}
+		for i := range uint64(6) {
+			(&watch.Run{From: slot + i, To: slot + i, Term: 1, Roll: &tally.Roll{}}).Put(&packet)
+		}
+		w.Hosts[1].Do(func(n *node.Node) { n.Env.Net.Flood(nil, core.PortWatch, core.ClassAudit, packet) })
+		w.Run(4 * time.Second)
+	}
+	rows := 0
+	w.Hosts[3].Disk.Scan("rolls", nil, func(_, _ []byte) bool { rows++; return true })
+	if rows != 1024+1 || w.watches[3].RunOf(honest) == nil {
+		t.Errorf("%d rows are stored, or another opener's roll is gone", rows)
+	}
+}
+
+func TestReportsOfAMeshInTurmoilStayWithinTheirRate(t *testing.T) {
+	const hosts, seconds = 120, 30
+	w := newWorld(t, sim.Layout(ring(hosts, 11)))
+	for range seconds {
+		for _, watcher := range w.watches {
+			watcher.DiskLow = !watcher.DiskLow
+		}
+		w.Run(time.Second)
+	}
+	if most := 40*seconds + 4*hosts; w.floods > most || w.floods < most/2 {
+		t.Errorf("%d floods, want about %d at most", w.floods, most)
+	}
+}
