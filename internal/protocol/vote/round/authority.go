@@ -148,15 +148,15 @@ func (a *authority) hear(from core.HostID, v *tally.Value) (*slot, *tally.Record
 }
 
 // takesUp reports whether a round that is new to this host may give its slot a history. If its opener has lost its office
-// or its key, the round may be forged, or invented long afterwards. Only the slot's own hosts may bring such rounds, and only a few.
+// or its key, the round may be forged, or invented long afterwards. Only the authority's own hosts may bring such rounds, and only a few.
 func (a *authority) takesUp(from core.HostID, m *tally.Motion, electorate tally.Agreement) bool {
 	if a.mayOpen(m.Opener()) {
 		if key, _, err := a.env.Chain.KeyAt(m.Statement.Manifest, m.Opener()); err == nil && key == a.env.Manifest().Hosts[m.Opener()].Key {
 			return true
 		}
 	}
-	_, votes := electorate.Member(from)
-	concerned := votes || from == m.Opener() || slices.Contains(electorate.Openers, from) || a.mayOpen(from)
+	// A host that has just left or joined may have heard the round, and needs it closed too.
+	concerned := slices.Contains(a.concerned(m.Slot.Term), from) || slices.Contains(a.concerned(electorate.Slot.Term), from)
 	if !concerned || a.env.Standing.Quarantined(from) {
 		return false
 	}

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -197,4 +200,26 @@ func TestRestartedOpenerShowsItsAgentsNoSecondMotionUnderTheNextTerm(t *testing.
 	if shown != 1 {
 		t.Errorf("its agent was shown %d motions", shown)
 	}
+}
+
+// Host 0 has lost its office. Only host 3, which has just left the electorate, hears its motion for a slot of the next term.
+func TestVoterThatHasLeftStillGetsAnOutcomeForARoundThatOnlyItHeard(t *testing.T) {
+	w := newWorld(t, 5)
+	w.nextSlot()
+	w.Partition(3)
+	w.publish(1, func(b *manifest.Body) {
+		a := &b.Authorities[0]
+		a.Voters, a.Openers, a.Proposers = []manifest.AgentID{0, 1, 2, 4}, []manifest.HostID{1}, nil
+	})
+	w.Run(2 * period)
+	r := w.rogue()
+	m := r.motion("open")
+	w.Hosts[3].Do(func(n *node.Node) {
+		sender := &core.Env{Self: 0, Incarnation: r.env.Incarnation, Signer: r.env.Signer, Chain: n.Env.Chain}
+		m.Sign(sender.Sign)
+		call := &round.Call{Kind: round.CallOverdue, Slot: m.Slot, Value: &tally.Value{Slot: m.Slot, Motion: m}}
+		n.Env.Ports[core.PortRound](core.Packet{Origin: 0, Path: core.Path{0, 3}, Payload: round.Notice(sender, call)})
+	})
+	w.Heal()
+	w.want(round.Failed, m.Slot.Number, 10*period, 3)
 }
