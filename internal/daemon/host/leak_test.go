@@ -1,0 +1,24 @@
+package host_test
+
+import (
+	"testing"
+
+	"go.uber.org/goleak"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+func TestHostsThatHaveVotedAndRestartedLeaveNoGoroutine(t *testing.T) {
+	defer goleak.VerifyNone(t, goleak.IgnoreCurrent())
+	t.Run("mesh", func(t *testing.T) {
+		m := hosttest.Start(t, sim.Layout("a-b b-c c-d d-a"))
+		m.Stop("d")
+		m.Start("d")
+		m.AwaitReady("a", "b", "c", "d")
+		hosttest.KeepVoting(t, m.Agent("a"), m.Agent("b"), m.Agent("c"))
+		_, err := m.Agent("a").Decide(hosttest.Context(t), &client.Proposal{Authority: "main", Id: "shed", Options: []string{"shed", "hold"}})
+		must(t, err)
+	})
+}

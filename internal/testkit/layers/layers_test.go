@@ -1,0 +1,66 @@
+// Package layers holds the test that keeps the tree's layers apart.
+package layers
+
+import (
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
+
+const module = "github.com/quarantine-mesh/qmesh/"
+
+// Each rule names some packages, and what they may not import, directly or through others of this module.
+var rules = []struct{ packages, forbidden, why string }{
+	{`^internal/format/`, `^internal/(protocol/(node|pace|vote|mail|mesh|audit)|daemon|operator|testkit)`, "formats are bytes and pure checks"},
+	{`^internal/protocol/`, `^internal/(daemon|operator|testkit)`, "cores run in the simulator too"},
+	{`^internal/protocol/vote/agreement$`, `^internal/protocol/(node|vote|mail|mesh|audit)`, "the safety rules stand alone"},
+	{`^internal/daemon/`, `^internal/(operator|testkit)`, "a host needs no planning tool"},
+	{`^internal/operator/`, `^internal/testkit`, "operators' tools ship"},
+	{`^verify`, `^internal/(protocol/(node|vote|mail|mesh|audit)|daemon|operator|testkit)`, "checks are offline"},
+	{`^client`, `^internal/(protocol/(node|vote|mesh|audit)|operator|testkit)`, "agents link no host"},
+	{`^cmd/qmesh$`, `^internal/(testkit|gateway)`, "the daemon links no attack, emulator or field protocol"},
+	{`^blackbox/`, `^internal/(protocol/(node|vote|mesh|audit)|operator|testkit)`, "the outside check stays outside"},
+}
+
+// ownIO is what a core would need to reach a socket, a disk or another process by itself.
+var ownIO = regexp.MustCompile(`^(os|net|syscall|golang.org/x/sys)(/|$)`)
+
+func TestNoPackageReachesOutOfItsLayer(t *testing.T) {
+	list := exec.Command("go", "list", "-f", `{{.ImportPath}};{{join .Imports " "}};{{join .Deps " "}}`, "./...")
+	list.Dir = tooltest.InRepository(t, "")
+	out, err := list.Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	applied := map[string]bool{}
+	for line := range strings.Lines(strings.ReplaceAll(string(out), module, "")) {
+		parts := strings.Split(line, ";")
+		name, imports, dependencies := parts[0], strings.Fields(parts[1]), strings.Fields(parts[2])
+		if strings.HasSuffix(name, "test") { // Helpers of one package's tests, such as hosttest.
+			continue
+		}
+		for _, imported := range imports {
+			if strings.HasPrefix(name, "internal/protocol/") && ownIO.MatchString(imported) {
+				t.Errorf("%s imports %s, but a core does no I/O", name, imported)
+			}
+		}
+		for _, rule := range rules {
+			if !regexp.MustCompile(rule.packages).MatchString(name) {
+				continue
+			}
+			applied[rule.packages] = true
+			forbidden := regexp.MustCompile(rule.forbidden)
+			for _, dependency := range dependencies {
+				if forbidden.MatchString(dependency) {
+					t.Errorf("%s depends on %s, but %s", name, dependency, rule.why)
+				}
+			}
+		}
+	}
+	if len(applied) < len(rules) {
+		t.Errorf("only these rules matched a package: %v", applied)
+	}
+}
