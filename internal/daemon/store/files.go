@@ -61,11 +61,14 @@ func (f *files) checkpoint(rows *btree.BTreeG[row]) error {
 }
 
 // tendReserve gives up half of the reserve if a write met a full disk, so that the next can save tallies, and
-// takes it back when it can. Until then it returns an error. The other half is for deleting, which needs room too.
-func (f *files) tendReserve(written error, deleting bool) error {
+// takes it back when it can. Until then it returns an error. The other half is for pruning, which needs
+// room too: a quarter for the certificate, whose sync is awaited, and a quarter for deleting.
+func (f *files) tendReserve(written error, awaited, deleting bool) error {
 	switch {
 	case errors.Is(written, syscall.ENOSPC) && deleting:
 		f.shrinkReserve(0)
+	case errors.Is(written, syscall.ENOSPC) && awaited && !f.reserved:
+		f.shrinkReserve(f.ReserveBytes / 4)
 	case errors.Is(written, syscall.ENOSPC):
 		f.shrinkReserve(f.ReserveBytes / 2)
 	case written == nil && !f.reserved:

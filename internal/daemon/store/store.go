@@ -322,7 +322,7 @@ func (s *Store) Flush() {
 		if err == nil {
 			err = write()
 		}
-		short := s.files.tendReserve(err, deleting)
+		short := s.files.tendReserve(err, len(waiters) > 0, deleting)
 		s.loop.Post(func() {
 			s.endKeyJob(keys, err)
 			s.finish(snapshot, waiters, err, short)
