@@ -21,9 +21,9 @@ Each needs four or five steps in order, and each step has a chance of perhaps on
 | joining pledges when full | the far slots are pledged only once a quorum has confirmed the wrong time | an ending with all clocks ahead | 22 |
 | hearing a removed opener | nothing: three checks stand in its way, and two were taken out | the third too | 17 |
 | delivering an overtaken message | a backup, an empty disk and a restore, in that order, on the sender | more of those when messages flow | 983 |
-| losing a message without a gap | the sender seldom learned of the acknowledgement before it lost its disk | senders ask soon after sending | 1,821 |
+| losing a message without a gap | the sender seldom learned of the acknowledgement before it lost its disk | senders ask soon after sending, and an acknowledgement sometimes costs the sender its disk | 549 |
 
-The seeds are those of 42a1b99, and of the next commit for the last. Scripts find only what their author thought of. These run on whatever the storm
+The seeds are those of 42a1b99, and of a later commit for the last. Scripts find only what their author thought of. These run on whatever the storm
 has left behind, with the cabal still at work, and that is how the ending with new keys found the stop that far slots block.
 
 ## Small tables
@@ -59,7 +59,19 @@ The figures are from 8 cores of a shared machine, 3,000 to 4,000 schedules each.
 | An opener sends its motion before the sync, crashes, starts with its clock behind, and opens the slot again | false twin alarm |
 | An opener whose clock is behind opens a round in an archived slot, which nobody may close | progress |
 | An overdue host sends its notices through a relay that drops them, for ever: nothing blamed the path | progress |
+| An opener restarts, the slot moves to the next term, and its own agents are shown a second motion | a vote for the wrong motion |
+| A voter that has just left or joined stays overdue, since no closer takes an ousted opener's round from it | progress |
+| A rolled-back receiver gives an unexpired message as part of a later one's gap | loss, reported |
+| An overtaken message is taken before the agent presents its cursor | order |
+| A voter misses the start of a term, and asks for it only through a relay that drops its questions (34ffb34, seed 223298). Not fixed | progress |
 | Voters endorse with their clocks 4 h ahead. Any later manifest then stops the authority | progress |
+
+| Seeds | Commit | Failures |
+| --- | --- | --: |
+| 10,001 to 30,000 | 9c4f7c7 | 11 |
+| 30,001 to 55,000 | 13736bb | 7 |
+| 100,001 to 128,000 | 962afda | 4 |
+| 200,001 to 228,000 | 34ffb34 | 4 |
 
 ## A term cannot stop below a slot that it has used
 

@@ -181,6 +181,14 @@ func (p *post) askAbout(l *letter) {
 func (p *post) told(l *letter, r mailbox.Receipt) {
 	p.w.tell("host %d says that message %d is in state %d", l.from, slices.Index(p.letters, l), r.State)
 	l.state, l.never = max(l.state, r.State), l.never || r.State == mailbox.Undeliverable && !r.MayHaveArrived
+	if w := p.w; r.State == mailbox.Acknowledged && l.from == w.forgetful && w.oneIn(4) {
+		w.After(0, func() { // The receiver's host is left with the only copy, and goes down.
+			if w.stormy {
+				w.forget(w.Hosts[l.from])
+				w.knockOut(w.Hosts[l.to])
+			}
+		})
+	}
 	if r.State == mailbox.Consumed && !l.arrived || l.never && l.arrived {
 		p.w.broke("M2", "host %d gives message %d the receipt %+v; arrived: %t", l.from, slices.Index(p.letters, l), r, l.arrived)
 	}
