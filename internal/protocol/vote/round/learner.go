@@ -15,7 +15,7 @@ const (
 	// maxOffersEach bounds those that one host has sent, for each authority that it may open for.
 	maxOffersEach = maxClosing
 	// Records wait at most one part in holdShare of a period for the rounds that opened with them.
-	holdShare = 20
+	holdShare = 8
 )
 
 // learner checks the records that reach this host. Those pairings are most of what a
@@ -85,7 +85,7 @@ func (a *authority) offerFrom(from core.HostID, record *tally.Record, done func(
 func (s *Service) roundsInFlight(opened, about time.Duration) bool {
 	for _, a := range s.authorities {
 		for _, sl := range a.slots {
-			if v := &sl.voting; v.followed != nil && v.sealed && !v.told && (v.opened-opened).Abs() < about/2 {
+			if v := &sl.voting; v.followed != nil && v.sealed && !v.told && (v.opened-opened).Abs() < about/4 {
 				return true
 			}
 		}

@@ -43,7 +43,7 @@ func TestARecordWaitsOnlyForRoundsThatOpenedWithItAndNotForLong(t *testing.T) {
 	if waited := timeToLearn(t, false); waited > prompt {
 		t.Errorf("with no other round the record waited %v", waited)
 	}
-	if waited := timeToLearn(t, true); waited < period/20 || waited > period/20+prompt {
+	if waited := timeToLearn(t, true); waited < period/8 || waited > period/8+prompt {
 		t.Errorf("beside a round that never ends the record waited %v", waited)
 	}
 }
