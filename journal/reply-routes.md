@@ -1,5 +1,7 @@
 # Carrying replies past silent relays
 
+[Two modes for replies](tree-and-flood.md) has since replaced the ladder and the scouts, and `qmesh-lab play` the attack benchmark.
+
 ## The problem
 
 A flooded call reaches every voter that an honest path reaches. Replies are the hard part. Flooding one costs every

@@ -1,5 +1,7 @@
 # One flood in place of eight thousand
 
+[Two modes for replies](tree-and-flood.md) has since replaced the ladder and the scouts, and `qmesh-lab play` the attack benchmark.
+
 ## The problem
 
 `thirty-central.toml` broke L1 in every run. [Reply routes](reply-routes.md) ends with a first period that had no slack: after a timeout,

@@ -182,7 +182,7 @@ func (c *Call) list() {
 		return // A reply may yet fail its check.
 	}
 	m.Attempt++
-	m.Audience, m.Flood, m.Patience = route.SetOf(missing), nil, c.timeout()/2
+	m.Audience, m.Flood, m.Transit = route.SetOf(missing), nil, c.timeout()/2
 	// Voters that are still thinking after a third of the time could not afford another list.
 	m.FloodAll = s.electorate.flooding() || s.left() < s.span()*2/3
 	c.g.stats.Retries++

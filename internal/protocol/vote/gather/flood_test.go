@@ -331,3 +331,19 @@ func TestRoundPaysOneTimeoutHoweverItsFirstReplyWasRescued(t *testing.T) {
 		}
 	}
 }
+
+func TestCallsThatHaveBeenForgottenCountAsReplays(t *testing.T) {
+	const calls = 300 // More than a voter keeps.
+	d, given := newDetour(t), 0
+	d.answer(func(*gather.Incoming) { given++ })
+	for _, wait := range []time.Duration{period / 10, time.Minute, period / 10} {
+		for number := range uint64(calls) {
+			d.order(gather.CallMessage{Number: number + 1})
+			d.Run(10 * time.Microsecond)
+		}
+		d.Run(wait)
+	}
+	if given != calls {
+		t.Errorf("%d calls, each sent three times, were given %d times", calls, given)
+	}
+}

@@ -42,10 +42,10 @@ type CallMessage struct {
 	Attempt  int
 	Audience wire.Bits
 	// The voters in Flood, or all if FloodAll is set, flood their replies as soon as they have them.
-	// Others in a list flood only a reply that was ready Patience before Age, and so is not merely on its way.
+	// Others in a list flood only a reply that was ready Transit before Age, and so is not merely on its way.
 	FloodAll bool
 	Flood    wire.Bits
-	Patience time.Duration
+	Transit  time.Duration
 	// Tree names the routes of replies, in the graph of manifest number Manifest.
 	// A host that is not in it replies along the way that the call came.
 	Manifest uint64
@@ -69,7 +69,7 @@ func (c *CallMessage) Encode() []byte {
 	w.Bytes(c.Audience)
 	w.Bool(c.FloodAll)
 	w.Bytes(c.Flood)
-	putSpan(&w, c.Patience)
+	putSpan(&w, c.Transit)
 	w.Uint(c.Manifest)
 	w.Bytes(c.Tree)
 	w.Bool(c.DownTree)
@@ -85,7 +85,7 @@ func DecodeCall(data []byte) (CallMessage, error) {
 	c := CallMessage{
 		Incarnation: core.ReadIncarnation(r), Number: r.Uint(), Ends: r.Uint(), Authority: wire.ID[manifest.AuthorityID](r),
 		Age: readSpan(r), Lasts: readSpan(r), Attempt: r.Below(maxLists + 1), Audience: r.Bits(manifest.MaxHosts),
-		FloodAll: r.Bool(), Flood: r.Bits(manifest.MaxHosts), Patience: readSpan(r), Manifest: r.Uint(), Tree: r.Bytes(maxTreeBytes),
+		FloodAll: r.Bool(), Flood: r.Bits(manifest.MaxHosts), Transit: readSpan(r), Manifest: r.Uint(), Tree: r.Bytes(maxTreeBytes),
 		DownTree: r.Bool(), Expect: Template{Purpose: keys.Purpose(r.Text(maxTemplateBytes)), Prefix: r.Bytes(maxTemplateBytes)},
 		Payload: r.Bytes(MaxPayload),
 	}

@@ -32,7 +32,7 @@ func TestMessagesHaveTheirPublishedEncoding(t *testing.T) {
 	viaTwo := m.Graph().Without(func(v int) bool { return v == 1 }).BFS(0)
 	call := CallMessage{
 		Incarnation: core.Incarnation{Number: 2, Nonce: 9}, Number: 5, Ends: 4, Lasts: 100 * time.Millisecond, Attempt: 1,
-		Audience: []byte{8}, Flood: []byte{8}, Patience: 40 * time.Millisecond,
+		Audience: []byte{8}, Flood: []byte{8}, Transit: 40 * time.Millisecond,
 		Manifest: 1, Tree: encodeTree(m, 0, viaTwo, hostsJoining(viaTwo, []byte{8})), Payload: []byte("hi"),
 	}
 	if got := hex.EncodeToString(call.Encode()); got != "01020000000000000009050400006401010800010828010106000000026869" {

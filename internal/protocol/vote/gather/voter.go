@@ -140,7 +140,7 @@ func (in *Incoming) hearAgain(m *CallMessage) {
 		return
 	}
 	in.latest.Attempt, in.floodAtOnce = m.Attempt, in.floodAtOnce || m.FloodAll
-	if in.answered && (m.FloodAll || in.took+m.Patience <= m.Age) {
+	if in.answered && (m.FloodAll || in.took+m.Transit <= m.Age) {
 		in.flood()
 	}
 }
