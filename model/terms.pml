@@ -32,7 +32,8 @@ typedef Host {
 	unsigned stop : 2 = NONE;
 	/* A host that has restarted may have forgotten its stop, and so votes in no slot of the old term. */
 	bit restarted;
-	/* In the new term: the highest start that it has signed, and the certified start that it knows. */
+	/* In the new term: the first and the highest start that it has signed, and the certified start that it knows. */
+	unsigned first : 2 = NONE;
 	unsigned floor : 2;
 	unsigned start : 2 = NONE;
 	/* After a lost disk it knows by its clock how high its floor may have been, and saves nothing below that. */
@@ -93,7 +94,7 @@ bit motions;
 #ifdef SIGN_LOWER_START
 #define MAY_SIGN_START (HANDOVER(s) && ME.start == NONE)
 #else
-#define MAY_SIGN_START (HANDOVER(s) && ME.start == NONE && ME.floor <= s && (me != 0 || passedBelow <= s))
+#define MAY_SIGN_START (HANDOVER(s) && ME.start == NONE && (ME.first == NONE || ME.first <= s) && (me != 0 || passedBelow <= s))
 #endif
 
 /* supersedes. */
@@ -107,6 +108,12 @@ inline learn() {
 #ifdef SHOW_AGAIN_IN_NEW_TERM
 	remembered = (remembered && me != 0)
 #endif
+}
+
+inline signStart() {
+	JOIN(signedStart[s]);
+	ME.first = (ME.first == NONE -> s : ME.first);
+	ME.floor = (s < ME.floor -> ME.floor : s)
 }
 
 inline showMotion() {
@@ -131,6 +138,7 @@ inline loseDisk() {
 	ME.doubtful = ME.floor;
 #endif
 	ME.floor = 0;
+	ME.first = NONE;
 	passedBelow = (signedStart[2] != 0 -> 3 : (signedStart[1] != 0 -> 2 : (signedStart[0] != 0 -> 1 : 0)));
 	ME.start = NONE
 }
@@ -141,7 +149,7 @@ end:
 	:: d_step { contested == NONE && me < 2 -> contested = s; motions = me }
 	:: d_step { !motions && s == contested && MAY_ENDORSE_OLD && !OLD_SAVED(s) -> JOIN(oldEndorsed[s]); ME.signedBelow = (s < ME.signedBelow -> ME.signedBelow : s + 1); assert(CLAIM) }
 	:: d_step { contested != NONE && MAY_STOP && !HANDOVER(s) -> ME.stop = s; assert(CLAIM) }
-	:: d_step { contested != NONE && MAY_SIGN_START && !CERTIFIED(s) -> JOIN(signedStart[s]); ME.floor = s; assert(CLAIM) }
+	:: d_step { contested != NONE && MAY_SIGN_START && !CERTIFIED(s) -> signStart(); assert(CLAIM) }
 	:: d_step { MAY_LEARN -> learn() }
 	:: d_step { !motions && s == contested && MAY_ENDORSE_NEW -> JOIN(newEndorsed[s]); assert(CLAIM) }
 	:: d_step { MAY_SHOW -> showMotion() }

@@ -201,6 +201,11 @@ func (c *Chain) At(number uint64) (*Manifest, error) {
 	})
 }
 
+// MustRebuild reports whether the chain has a manifest of that number, but not in memory.
+func (c *Chain) MustRebuild(number uint64) bool {
+	return number > 0 && number < c.latest.Number && c.recent.find(c.hashOf(number)) == nil
+}
+
 // Holds reports whether this very manifest is in the chain.
 func (c *Chain) Holds(b *Body) bool {
 	return c.knows(b.Number) == nil && c.hashOf(b.Number) == b.Hash()

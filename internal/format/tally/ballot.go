@@ -121,7 +121,7 @@ func ReadBallot(r *wire.Reader) *Ballot {
 // other statement. Later manifests never change the answer.
 func VoteSlot(chain *manifest.Chain, s *core.Statement) (start time.Time, ok bool) {
 	slot, ok := SlotOf(s)
-	if !ok || s.Purpose != PurposeBallot || slot.Term > s.Manifest {
+	if !ok || s.Purpose != PurposeBallot || !slot.Binds(s) {
 		return time.Time{}, false
 	}
 	a, err := Of(chain, slot)

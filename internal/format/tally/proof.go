@@ -73,6 +73,10 @@ func checkConflict(chain *manifest.Chain, evidence []byte, purpose keys.Purpose,
 	return core.Finding{Host: a.Host, Key: culprit, Offence: fmt.Sprintf("signed two different %s %s", plural, where)}, nil
 }
 
+// Binds reports whether a statement about the slot could convict its signer. One that names a manifest from
+// before the slot's term could not, so hosts count no such ballot, and vote on no such motion or tally.
+func (s Slot) Binds(statement *core.Statement) bool { return s.Term <= statement.Manifest }
+
 // accused verifies a statement, and says in words which slot it is about. The
 // slot's term must be one that the signer knew, so no later manifest changes the verdict.
 func accused(chain *manifest.Chain, s *core.Statement) (culprit keys.Public, where string, err error) {
@@ -80,7 +84,7 @@ func accused(chain *manifest.Chain, s *core.Statement) (culprit keys.Public, whe
 		return culprit, "", fmt.Errorf("the %s: %w", s.Purpose, err)
 	}
 	slot, ok := SlotOf(s)
-	if !ok || slot.Term > s.Manifest {
+	if !ok || !slot.Binds(s) {
 		return culprit, "", invalid("the %s names no slot of manifest %d", s.Purpose, s.Manifest)
 	}
 	a, err := Of(chain, slot)

@@ -56,15 +56,14 @@ func (l *Log) RoundOf(id string) (Result, bool) {
 	return l.archivedResult(slot), string(l.env.Disk.Get(prunedIDTable, l.key(slot))) == id
 }
 
-// Repeats reports whether a motion has the id of a recent round in another slot that was saved, or has a tally and may yet be.
-// Voters refuse it, so that no id is saved twice for an opener that has not heard of the first round, or has lost it.
-func (l *Log) Repeats(m *tally.Motion) bool {
+// Repeats returns another recent slot with a round of the motion's id that was saved, or has a tally and may yet be.
+func (l *Log) Repeats(m *tally.Motion) (uint64, bool) {
 	first, taken := l.RoundOf(m.ID)
 	if !taken || first.Slot == m.Slot.Number || first.Slot < l.rememberedFrom() {
-		return false
+		return 0, false
 	}
 	open, _ := l.rounds.Open(first.Slot)
-	return open == nil || open.Saved()
+	return first.Slot, open == nil || open.Saved()
 }
 
 // pruneID forgets the id of a round that is being deleted, or else notes that it is to be forgotten later.

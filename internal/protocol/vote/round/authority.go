@@ -20,6 +20,9 @@ const maxLive = 64
 // orphanGap is how often one host may bring a round whose opener has lost its office, after a first maxLive.
 const orphanGap = time.Minute
 
+// dateMargin allows for a first manifest that is dated by a wrong clock, or in the wrong time zone.
+const dateMargin = 24 * time.Hour
+
 // authority is what this host knows of one authority for which it votes or opens.
 type authority struct {
 	*Service
@@ -116,7 +119,9 @@ func (a *authority) hear(from core.HostID, v *tally.Value) (*slot, *tally.Record
 	sl := a.slot(number)
 	if sl == nil {
 		if record := a.history.Record(number); record != nil {
-			a.compareValues(v, &record.Value)
+			if rivals(v, &record.Value) && a.charge(from, signingCost) && v.VerifySigned(a.env.Chain) == nil {
+				a.compareValues(v, &record.Value)
+			}
 			return nil, record
 		}
 	}
@@ -137,7 +142,7 @@ func (a *authority) hear(from core.HostID, v *tally.Value) (*slot, *tally.Record
 			v.Motion.Opened.After(a.env.Wall().Add(pace(agreement)/2)) {
 			return nil, nil
 		}
-		if !a.takesUp(from, v.Motion, agreement) {
+		if a.predatesNetwork(agreement) || !a.takesUp(from, v.Motion, agreement) {
 			return nil, nil
 		}
 		a.history.Expect(v.Motion)
@@ -166,7 +171,19 @@ func (a *authority) takesUp(from core.HostID, m *tally.Motion, electorate tally.
 	return taken
 }
 
-// compareValues reports an opener whose signatures in v and in a verified value conflict.
+// predatesNetwork reports whether a slot ended long before the authority's first manifest, which this host's clock has passed.
+// Archives begin at the oldest outcome, so one in 1970, made up or from a clock that was never set, would hold up pruning for weeks.
+func (a *authority) predatesNetwork(electorate tally.Agreement) bool {
+	founded := electorate.Manifest.Issued
+	return electorate.Slot.Term == a.terms.first() && a.env.Wall().After(founded) && electorate.End().Before(founded.Add(-dateMargin))
+}
+
+// rivals reports whether two values have different motions, or different tallies.
+func rivals(v, other *tally.Value) bool {
+	return v.Motion.Hash != other.Motion.Hash || (v.Tally != nil && other.Tally != nil && v.Tally.Hash != other.Tally.Hash)
+}
+
+// compareValues reports an opener whose signatures in two verified values conflict.
 func (a *authority) compareValues(v, verified *tally.Value) {
 	if v.Motion.Hash != verified.Motion.Hash {
 		a.compare(&v.Motion.Statement, &verified.Motion.Statement)

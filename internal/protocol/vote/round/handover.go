@@ -1,6 +1,7 @@
 package round
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,8 +15,10 @@ import (
 
 // termPromises is what a host has promised about an authority's terms.
 type termPromises struct {
-	// stops holds the slot from which this host has left each term, and starts the slot below which it saves nothing in one.
-	stops, starts map[uint64]uint64
+	// stops holds the slot from which this host has left each term.
+	stops map[uint64]uint64
+	// starts holds the first and the highest start that it has signed for each. It saves nothing below the highest.
+	starts map[uint64]span
 	// signed is the last slot in which it has endorsed or committed.
 	signed uint64
 	// atStart is the newest term when this host had caught up, or 0 before that.
@@ -25,15 +28,15 @@ type termPromises struct {
 }
 
 func (a *authority) loadPromises() {
-	load := func(table core.Table) map[uint64]uint64 {
-		slots := map[uint64]uint64{}
-		a.scan(table, a.id, 0, func(term uint64, value []byte) bool {
-			slots[term] = wire.NewReader(value).Uint()
-			return true
-		})
-		return slots
-	}
-	a.promises = termPromises{stops: load(stopTable), starts: load(startTable)}
+	a.promises = termPromises{stops: map[uint64]uint64{}, starts: map[uint64]span{}}
+	a.scan(stopTable, a.id, 0, func(term uint64, value []byte) bool {
+		a.promises.stops[term] = wire.NewReader(value).Uint()
+		return true
+	})
+	a.scan(startTable, a.id, 0, func(term uint64, value []byte) bool {
+		a.promises.starts[term] = readSpan(wire.NewReader(value))
+		return true
+	})
 	a.promises.knownAtStart = max(a.terms.first(), a.terms.starts.Last().Term)
 	a.promises.signed, _ = a.getNumber(markTable, numberKey(a.id, markSigned))
 }
@@ -64,15 +67,15 @@ func (a *authority) stoppedAt(slot tally.Slot) bool {
 
 // mayCede reports whether a term may leave a slot to the next. One from before the next term's
 // date stays where it is, since a verifier takes no term's word on those.
-func (a *authority) mayCede(slot tally.Slot) bool {
-	slot.Term = a.terms.next(slot.Term)
-	successor, err := tally.Of(a.env.Chain, slot)
+func (s *Service) mayCede(slot tally.Slot) bool {
+	slot.Term = tally.NextTerm(s.env.Chain, slot.Authority, slot.Term)
+	successor, err := tally.Of(s.env.Chain, slot)
 	return err == nil && successor.MayFail()
 }
 
 // begunAt reports whether this host may help its term to save a tally in a slot.
 func (a *authority) begunAt(slot tally.Slot) bool {
-	return a.terms.from(slot.Number) == slot.Term && slot.Number >= a.promises.starts[slot.Term] && !a.doubts(slot)
+	return a.terms.from(slot.Number) == slot.Term && slot.Number >= a.promises.starts[slot.Term].to && !a.doubts(slot)
 }
 
 // doubts reports whether an earlier incarnation may have signed a later start for a slot's term.
@@ -136,11 +139,15 @@ func (a *authority) onStop(req request, c *Call) {
 // onStart signs the boundaries of a new term. All that the call carries has been verified.
 //
 // The old quorum has stopped at the new start, so it has saved nothing from there on. The signer has saved nothing below it, since it
-// knows of no start yet, and now promises that it never will. It signs no lower start afterwards, whatever stolen keys may say.
+// knows of no start yet, and now promises that it never will. It signs none below its first, whatever stolen keys may say.
+// It does sign one below its highest, or a faulty driver could stay one slot ahead of the others for ever.
 func (a *authority) onStart(req request, c *Call) {
 	own, ok := a.askedToHandOver(req, c)
+	if !ok || c.Boundaries.Last().Term < a.terms.certified.Last().Term || a.terms.movesPastTally(c.Boundaries) {
+		return
+	}
 	asked, err := c.Starts(a.env.Chain)
-	if !ok || err != nil || c.Boundaries.Last().Term < a.terms.certified.Last().Term {
+	if err != nil {
 		return
 	}
 	known, err := c.Boundaries.Extend(a.env.Chain, a.id, c.Slot.Term, append(a.terms.handovers(), c.Handovers...))
@@ -149,11 +156,13 @@ func (a *authority) onStart(req request, c *Call) {
 	}
 	if _, begun := a.terms.starts.Start(c.Slot.Term); !begun {
 		past := own.End().Before(a.env.Wall().Add(-2 * pace(own.Agreement)))
-		if past || c.Slot.Number < a.promises.starts[c.Slot.Term] || c.Slot.Number > a.horizon(a.env.Wall()) {
+		signed := a.promises.starts[c.Slot.Term]
+		if past || c.Slot.Number < signed.from || c.Slot.Number > a.horizon(a.env.Wall()) {
 			return
 		}
-		a.promises.starts[c.Slot.Term] = c.Slot.Number
-		a.putNumber(startTable, numberKey(a.id, c.Slot.Term), c.Slot.Number)
+		signed = span{cmp.Or(signed.from, c.Slot.Number), max(signed.to, c.Slot.Number)}
+		a.promises.starts[c.Slot.Term] = signed
+		a.env.Disk.Put(startTable, numberKey(a.id, c.Slot.Term), tally.Encode(signed))
 	}
 	a.replyOnceSynced(req, own, own.BoundariesDigest(asked))
 }

@@ -153,7 +153,7 @@ func checkReplies(chain *manifest.Chain, a tally.Agreement, replies []Reply) (ge
 			continue
 		}
 		check, err := reply.Statement().Signed(chain)
-		if err == nil && a.Holds(reply.Statement().Host, check.Key) {
+		if err == nil && a.Holds(reply.Statement().Host, check.Key) && a.Slot.Binds(reply.Statement()) {
 			signed, batch = append(signed, reply), append(batch, check)
 		}
 	}

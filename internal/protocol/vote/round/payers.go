@@ -2,6 +2,7 @@ package round
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -14,6 +15,9 @@ const (
 	// pairingCost is for each sum that is checked, and signingCost for each reply that needs a sync and a signature.
 	pairingCost = 20 * time.Millisecond
 	signingCost = 5 * time.Millisecond
+	// readingCost is for each search of the store, and rebuildingCost for each old manifest that must be put together again.
+	readingCost    = 5 * time.Millisecond
+	rebuildingCost = 200 * time.Millisecond
 	// falsehoodCost is added when a check fails, which none of an honest host's does.
 	falsehoodCost = time.Minute
 )
@@ -28,6 +32,28 @@ func (s *Service) charge(host core.HostID, cost time.Duration) bool {
 	}
 	s.spend(host, cost)
 	return true
+}
+
+// affords charges a call, before anything is looked up for it, for the old manifests and the old slot that it names.
+func (s *Service) affords(from core.HostID, c *Call) bool {
+	var cost time.Duration
+	terms := []uint64{c.Slot.Term}
+	if c.aboutRound() {
+		terms = append(terms, c.Value.Motion.Slot.Term)
+		a := s.authorities[c.Slot.Authority]
+		if a != nil && a.slots[c.Slot.Number] == nil && c.Slot.Number < a.spec().SlotAt(s.env.Wall().Add(-a.spec().Deadline)) {
+			cost += readingCost
+		}
+	}
+	if c.Cession != nil {
+		terms = append(terms, c.Cession.Successor)
+	}
+	for _, term := range slices.Compact(terms) {
+		if s.env.Chain.MustRebuild(term) {
+			cost += rebuildingCost
+		}
+	}
+	return cost == 0 || s.charge(from, cost)
 }
 
 // shunned reports whether a host has lately sent something false. Nothing else takes a budget so far below empty.

@@ -134,6 +134,9 @@ func (s *Service) onCall(req request) {
 
 // withTerms takes what a call says about terms, and then gives act the call's authority.
 func (s *Service) withTerms(from core.HostID, c *Call, act func(*authority)) {
+	if !s.affords(from, c) {
+		return
+	}
 	a := s.called(c.Slot)
 	if a == nil {
 		return

@@ -22,7 +22,9 @@ type slot struct {
 	// seen holds the verified rounds, each with its tally if that was seen.
 	seen []*tally.Value
 	// gone is set when the slot leaves memory. Callbacks that were waiting then do nothing.
-	gone     bool
+	gone bool
+	// reloaded is set if the slot came from disk, so that this host may have voted in it before.
+	reloaded bool
 	deadline core.Timer
 	// busy counts the slot's jobs beside the loop, and offered the records of it that wait to be checked.
 	busy, offered int
@@ -48,7 +50,7 @@ func (p *pending) under(slot tally.Slot) *pending {
 
 func (a *authority) newSlot(electorate tally.Agreement, state pending, stored bool) *slot {
 	number, start := electorate.Slot.Number, electorate.Start()
-	sl := &slot{seat: a.seatIn(electorate), pending: state, auth: a, env: a.env}
+	sl := &slot{seat: a.seatIn(electorate), pending: state, auth: a, env: a.env, reloaded: stored}
 	sl.Voter = agreement.New(electorate, sl.member)
 	if stored || a.dropped.has(number) || a.lease.bars(start) || !a.env.Presence.MayVote(start) {
 		sl.Voter = agreement.Restart(electorate, sl.member, state.Durable, a.env.Rand.Uint64()|1)

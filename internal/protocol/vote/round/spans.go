@@ -52,13 +52,15 @@ func (s *spans) add(n, spared uint64) {
 	*s = all
 }
 
-func (s spans) Put(w *wire.Writer) {
-	wire.PutList(w, s, func(w *wire.Writer, s span) {
-		w.Uint(s.from)
-		w.Uint(s.to)
-	})
+func (s span) Put(w *wire.Writer) {
+	w.Uint(s.from)
+	w.Uint(s.to)
 }
 
-func readSpans(r *wire.Reader) spans {
-	return wire.List(r, maxSpans, func(r *wire.Reader) span { return span{r.Uint(), r.Uint()} })
+func readSpan(r *wire.Reader) span { return span{r.Uint(), r.Uint()} }
+
+func (s spans) Put(w *wire.Writer) {
+	wire.PutList(w, s, func(w *wire.Writer, s span) { s.Put(w) })
 }
+
+func readSpans(r *wire.Reader) spans { return wire.List(r, maxSpans, readSpan) }

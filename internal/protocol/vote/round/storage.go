@@ -22,7 +22,7 @@ const (
 	handoverTable core.Table = "handovers"
 	// cededTable holds the handovers of single slots, which travel with the calls that close them.
 	cededTable core.Table = "ceded"
-	// startTable holds the highest start that this host has signed for each term. Two starts are no second outcome.
+	// startTable holds the first and the highest start that this host has signed for each term. Two starts are no second outcome.
 	startTable core.Table = "starts"
 	// stopTable holds the slot at which this host stopped in each term. A host that starts after a term
 	// was replaced signs nothing new in it, so it does not depend on this.

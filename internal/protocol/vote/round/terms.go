@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
@@ -131,15 +132,32 @@ func (t *terms) undoes(h *tally.Handover) bool {
 	return slices.ContainsFunc(t.Known(t.id, h.Slot.Number, 1), func(r Result) bool { return r.Record != nil && r.Record.Slot.Term < h.Successor })
 }
 
+// movesPastTally reports whether b puts a term's start on the other side of a tally than this host's certificate
+// does. No tally lies between two starts of one term, unless a lost disk has helped to certify the second.
+func (t *terms) movesPastTally(b *tally.Boundaries) bool {
+	return b != nil && slices.ContainsFunc(b.Starts, func(other tally.Boundary) bool {
+		own, listed := t.certified.Start(other.Term)
+		if !listed || own == other.Start {
+			return false
+		}
+		between := func(r Result) bool { return r.State == Saved && r.Slot < max(own, other.Start) }
+		return slices.ContainsFunc(t.Known(t.id, min(own, other.Start), maxLive), between)
+	})
+}
+
 // take checks what a call says about terms, at its sender's cost, and keeps what is news. Then it
 // calls done, with false if that could not be checked. A call to start is checked whole, since it will be signed.
 func (t *terms) take(from core.HostID, c *Call, done func(ok bool)) {
+	if len(c.Handovers) > 0 && !t.charge(from, time.Duration(len(c.Handovers))*readingCost) {
+		done(false)
+		return
+	}
 	var checks []claimer
 	if c.Boundaries != nil && (c.Kind == CallStart || t.supersedes(c.Boundaries, t.certified)) {
 		checks = append(checks, whole(c.Boundaries.Verify))
 	}
 	handovers := slices.DeleteFunc(slices.Clone(c.Handovers), func(h *tally.Handover) bool { return c.Kind != CallStart && !t.inherits(h) })
-	if c.Cession != nil && t.at(c.Cession.Slot.Number) < c.Cession.Successor {
+	if c.Cession != nil && t.at(c.Cession.Slot.Number) < c.Cession.Successor && t.mayCede(c.Cession.Slot) {
 		handovers = append(handovers, c.Cession)
 	}
 	for _, h := range handovers {

@@ -54,9 +54,11 @@ func (sl *slot) objection(m *tally.Motion) string {
 		return refusedForRival
 	case followed != nil:
 		return ""
+	case !sl.Slot.Binds(&m.Statement):
+		return "the motion names a manifest from before its term"
 	case m.Permitted(sl.Authority) != nil:
 		return "the motion asks for more validity than the manifest allows"
-	case sl.auth.history.Repeats(m):
+	case sl.auth.repeats(m):
 		return "the motion's id is that of an earlier round, which has not failed"
 	case !sl.auth.mayOpen(m.Opener()) || !sl.Holds(m.Opener(), sl.env.Manifest().Hosts[m.Opener()].Key):
 		return "the opener is quarantined or revoked"
@@ -66,6 +68,19 @@ func (sl *slot) objection(m *tally.Motion) string {
 		return "the opener has a newer incarnation"
 	}
 	return ""
+}
+
+// repeats reports whether a motion has the id of a round that was saved, or of a tally that this host may have endorsed. So no id is
+// saved twice for an opener that has not heard of the first round, or has lost it. A tally that this host has
+// only been told of does not count: an opener can make one up for any id, and a true one has a quorum of endorsers.
+func (a *authority) repeats(m *tally.Motion) bool {
+	for number, sl := range a.slots {
+		if number != m.Slot.Number && sl.cause.Motion.ID == m.ID && sl.cause.Saved() && (sl.voting.followed != nil || sl.reloaded) {
+			return true
+		}
+	}
+	first, repeated := a.history.Repeats(m)
+	return repeated && a.slots[first] == nil
 }
 
 // follows makes this host follow a motion if it may, and otherwise tells the opener why not.
@@ -161,7 +176,7 @@ func (sl *slot) seal() {
 // onTally is step 2. The tally's sums are not checked here: a lock whose sums are
 // wrong is no lock, so a false tally can cost its opener the round and nothing else.
 func (sl *slot) onTally(req request, v *tally.Value) {
-	if !sl.follows(req, v.Motion) {
+	if !sl.Slot.Binds(&v.Tally.Statement) || !sl.follows(req, v.Motion) {
 		return
 	}
 	for member := range sl.Count(v.Tally, v.Motion).Members.All() {
