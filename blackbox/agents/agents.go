@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -18,21 +19,23 @@ import (
 	"github.com/quarantine-mesh/qmesh/client"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
-	"github.com/quarantine-mesh/qmesh/verify"
 )
 
 const (
 	startLimit = time.Minute
-	callLimit  = 5 * time.Second
+	// plainAgent is the place of the agent that uses the plain API, on each host of a wide site that has one.
+	plainAgent       = 1
+	plainConnections = 8
+	callLimit        = 5 * time.Second
 	// settleLimit is how long the mesh gets after the load to finish all rounds and messages.
 	settleLimit = longExpiry + 15*time.Second
 )
 
 // Load is the agents of a site at work.
 type Load struct {
-	site    *site.Site
-	hosts   []*host
-	network *verify.Network
+	site   *site.Site
+	office site.Office
+	hosts  []*host
 
 	// Proposing, sending and reading end first. Voting, following and receiving go on until all has settled.
 	working, listening         context.Context
@@ -43,6 +46,7 @@ type Load struct {
 	record     *record.Record
 	evidence   map[string]int
 	saved      map[string][]uint64 // by authority, in the order first seen
+	savedIDs   map[string][]string
 	seen       map[record.Slot]bool
 	streams    map[[2]int]*record.Stream
 	unfinished int // messages without a final receipt
@@ -56,6 +60,7 @@ type host struct {
 	authorities         []*site.Authority
 	rounds, mail, reads *client.Conn
 	proposers           map[string]*proposer
+	plain               *http.Client // for the plain API
 }
 
 func (h *host) first(conn *client.Conn) *client.Agent { return conn.Agent(h.Agents[0].Credential) }
@@ -65,10 +70,10 @@ func (h *host) operator() qmeshv1connect.OperatorServiceClient {
 }
 
 // Start waits until all hosts can vote, and sets the agents to work. Each honest host sends rate messages a second.
-func Start(ctx context.Context, s *site.Site, config *tls.Config, rate int) (*Load, error) {
+func Start(ctx context.Context, s *site.Site, office site.Office, config *tls.Config, rate int) (*Load, error) {
 	l := &Load{
-		site: s, record: &record.Record{Start: time.Now()}, evidence: map[string]int{},
-		saved: map[string][]uint64{}, seen: map[record.Slot]bool{}, streams: map[[2]int]*record.Stream{},
+		site: s, office: office, record: &record.Record{Start: time.Now()}, evidence: map[string]int{},
+		saved: map[string][]uint64{}, savedIDs: map[string][]string{}, seen: map[record.Slot]bool{}, streams: map[[2]int]*record.Stream{},
 	}
 	l.listening, l.stopListening = context.WithCancel(ctx)
 	l.working, l.stopWorking = context.WithCancel(l.listening)
@@ -85,9 +90,10 @@ func Start(ctx context.Context, s *site.Site, config *tls.Config, rate int) (*Lo
 func dial(s *site.Site, i int, config *tls.Config) *host {
 	h := &host{Host: &s.Hosts[i], index: i, proposers: map[string]*proposer{}}
 	h.rounds, h.mail, h.reads = client.DialTLS(h.API, config.Clone()), client.DialTLS(h.API, config.Clone()), client.DialTLS(h.API, config.Clone())
+	h.plain = &http.Client{Transport: &http.Transport{TLSClientConfig: config.Clone(), MaxIdleConnsPerHost: plainConnections}}
 	for a := range s.Authorities {
 		authority := &s.Authorities[a]
-		if slices.Contains(authority.Voters, i) {
+		if s.EverVotes(authority, i) {
 			h.authorities = append(h.authorities, authority)
 		}
 		if rank := slices.Index(authority.Proposers, i); rank >= 0 {
@@ -105,18 +111,15 @@ func (l *Load) start(rate int) error {
 			return fmt.Errorf("%s cannot vote: %s", h.Name, why)
 		}
 	}
-	bundle, err := l.hosts[0].first(l.hosts[0].reads).Manifests(ctx)
-	if err != nil {
-		return err
-	}
-	if l.network, err = verify.Open(l.site.Identity, bundle.Manifests...); err != nil {
-		return err
-	}
 	var following sync.WaitGroup
 	for _, h := range l.hosts {
 		if len(h.authorities) > 0 {
 			for n := range h.Agents {
-				l.listeners.Go(func() { l.vote(h, n) })
+				if l.site.Wide() && n == plainAgent {
+					l.listeners.Go(func() { l.poll(h) })
+				} else {
+					l.listeners.Go(func() { l.vote(h, n) })
+				}
 			}
 		}
 		if h.Honest() {
@@ -127,14 +130,32 @@ func (l *Load) start(rate int) error {
 	following.Wait() // Results start from now, so no round may open before all follow.
 	for _, h := range l.honest() {
 		for _, p := range h.proposers {
-			l.workers.Go(func() { l.propose(h, p) })
+			if !eager(p.authority) {
+				l.workers.Go(func() { l.propose(h, p) })
+			}
 		}
 		l.workers.Go(func() { l.read(h) })
 		if h.index%scanners == 0 {
 			l.workers.Go(func() { l.scan(h) })
 		}
 	}
+	if l.site.Wide() {
+		l.startWide()
+	}
 	return l.startMail(rate)
+}
+
+// AwaitReady returns once a machine's honest hosts can vote, or with the reason of one that cannot when ctx ends.
+func (l *Load) AwaitReady(ctx context.Context, machine int) error {
+	for _, h := range l.honest() {
+		if h.Machine != machine {
+			continue
+		}
+		if why := h.awaitReady(ctx); why != "" {
+			return fmt.Errorf("%s cannot vote: %s", h.Name, why)
+		}
+	}
+	return nil
 }
 
 // awaitReady returns "" once the host can vote, or its last reason when ctx ends. An intruder is asked once.
@@ -175,8 +196,11 @@ func (l *Load) Finish() *record.Record {
 	for !l.settled() && ctx.Err() == nil {
 		sleep(ctx, 200*time.Millisecond)
 	}
+	network := l.openNetwork()
 	l.Close()
-	l.verifyEvidence()
+	if network != nil {
+		l.verifyEvidence(network)
+	}
 	return l.record
 }
 
@@ -184,18 +208,28 @@ func (l *Load) Finish() *record.Record {
 func (l *Load) settled() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	missing := 0
+	followed := map[string]int{}
+	for _, r := range l.record.Results {
+		if r.Source == record.Followed && r.State == client.Saved && l.owesEveryTally(l.hosts[r.Host], r.Authority) {
+			followed[r.Authority]++
+		}
+	}
 	for _, h := range l.honest() {
 		for _, a := range h.authorities {
-			missing += len(l.saved[a.Name])
+			if l.owesEveryTally(h, a.Name) {
+				followed[a.Name] -= len(l.saved[a.Name])
+			}
 		}
 	}
-	for _, r := range l.record.Results {
-		if r.Source == record.Followed && r.State == client.Saved {
-			missing--
-		}
+	return l.unfinished <= 0 && !slices.ContainsFunc(l.site.Authorities, func(a site.Authority) bool { return followed[a.Name] < 0 })
+}
+
+// owesEveryTally reports whether a host votes under all manifests for an authority that the operator does not prune.
+func (l *Load) owesEveryTally(h *host, authority string) bool {
+	if authority != site.Changing {
+		return authority != site.Pruned
 	}
-	return l.unfinished <= 0 && missing <= 0
+	return !slices.Contains(l.site.Changes[0].Join, h.index) && !slices.Contains(l.site.Changes[0].Leave, h.index)
 }
 
 // Close stops all agents.
@@ -208,6 +242,7 @@ func (l *Load) Close() {
 		h.rounds.Close()
 		h.mail.Close()
 		h.reads.Close()
+		h.plain.CloseIdleConnections()
 	}
 }
 

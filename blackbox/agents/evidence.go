@@ -1,6 +1,7 @@
 package agents
 
 import (
+	"context"
 	"runtime"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/blackbox/record"
 	"github.com/quarantine-mesh/qmesh/client"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+	"github.com/quarantine-mesh/qmesh/verify"
 )
 
 func roundOf(r *client.Result) record.Round {
@@ -25,6 +27,7 @@ func (l *Load) addResult(h *host, source record.Source, called time.Duration, r 
 	if r.State == client.Saved && !l.seen[round.Slot] {
 		l.seen[round.Slot] = true
 		l.saved[r.Authority] = append(l.saved[r.Authority], r.Slot)
+		l.savedIDs[r.Authority] = append(l.savedIDs[r.Authority], round.ID)
 	}
 }
 
@@ -44,8 +47,31 @@ func (l *Load) keep(evidence []byte) int {
 	return l.evidence[string(evidence)]
 }
 
+// openNetwork takes the newest manifests from the hosts, and the boundaries of each authority's terms from one of its own.
+// If that fails, it returns nil and the record says why.
+func (l *Load) openNetwork() (network *verify.Network) {
+	for _, h := range l.honest() {
+		if len(h.proposers) == 0 {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(l.listening, callLimit)
+		bundle, err := h.first(h.reads).Manifests(ctx)
+		cancel()
+		if err == nil && network == nil {
+			network, err = verify.Open(l.site.Identity, bundle.Manifests...)
+		}
+		if err == nil {
+			err = network.Learn(bundle.Boundaries...)
+		}
+		if err != nil {
+			l.refused(h, "Export", err)
+		}
+	}
+	return network
+}
+
 // verifyEvidence checks all signatures offline, after the run, so that it takes no time from the agents.
-func (l *Load) verifyEvidence() {
+func (l *Load) verifyEvidence(network *verify.Network) {
 	alarms := map[int]record.Alarm{}
 	for _, alarm := range l.record.Alarms {
 		alarms[alarm.Evidence] = alarm
@@ -58,11 +84,11 @@ func (l *Load) verifyEvidence() {
 			e := &l.record.Evidence[i]
 			switch alarm, ok := alarms[i+1]; {
 			case !ok:
-				e.Outcome, err = l.network.Outcome(e.Bytes)
+				e.Outcome, err = network.Outcome(e.Bytes)
 			case alarm.Twin:
-				e.Alarm, err = l.network.Twin(e.Bytes)
+				e.Alarm, err = network.Twin(e.Bytes)
 			default:
-				e.Alarm, err = l.network.Proof(e.Bytes)
+				e.Alarm, err = network.Proof(e.Bytes)
 			}
 			if err != nil {
 				e.Error = err.Error()

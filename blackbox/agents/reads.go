@@ -103,7 +103,11 @@ func (l *Load) audit(ctx context.Context, h *host) {
 		l.refused(h, "Hosts", err)
 		return
 	}
+	view.Manifest = hosts.Msg.Manifest
 	for _, other := range hosts.Msg.Hosts {
+		if other.State == qmeshv1.HostView_STATE_RETIRED {
+			view.Retired = append(view.Retired, other.Name)
+		}
 		if other.State == qmeshv1.HostView_STATE_CONFINED || other.State == qmeshv1.HostView_STATE_REMOVED {
 			view.Quarantined = append(view.Quarantined, other.Name)
 		}
@@ -128,7 +132,7 @@ func (l *Load) owed(authority *site.Authority) (slots []uint64) {
 func settles(listed []*client.Result, owed []uint64) bool {
 	settled := map[uint64]bool{}
 	for _, r := range listed {
-		settled[r.Slot] = r.State == client.Empty || len(r.Evidence) > 0
+		settled[r.Slot] = r.State == client.Empty || r.State == client.Archived && r.Authority == site.Pruned || len(r.Evidence) > 0
 	}
 	return !slices.ContainsFunc(owed, func(slot uint64) bool { return !settled[slot] })
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/blackbox/record"
@@ -13,7 +14,10 @@ import (
 	"github.com/quarantine-mesh/qmesh/client"
 )
 
-var options = []string{"shed", "hold", "switch"}
+var (
+	options = []string{"shed", "hold", "switch"}
+	steps   = strings.Fields("0 5 10 15 20 25 30 35 40 45 50 55 60 65 70 75 80 85 90 95 100")
+)
 
 // proposer knows only what its own host tells it, so both sides of a partition propose, and rivals meet in one slot.
 // Load.mu guards its fields.
@@ -53,22 +57,39 @@ func (l *Load) propose(h *host, p *proposer) {
 		if !due {
 			continue
 		}
-		call := record.Proposal{Host: h.index, Body: "about " + id, Called: l.now()}
-		call.Authority, call.ID = p.authority.Name, id
+		call := l.newProposal(h, p.authority, id)
 		// The call outlasts the load, so that the record has the last round's slot.
-		ctx, cancel := context.WithTimeout(l.listening, 4*p.authority.Period)
-		opening, err := h.first(h.rounds).Propose(ctx, &client.Proposal{Authority: call.Authority, Id: id, Body: []byte(call.Body), Options: options})
-		cancel()
-		if call.Answered = l.now(); err != nil {
-			call.Error = err.Error()
-		} else {
-			call.Number, call.Deadline = opening.Slot, opening.Deadline.AsTime().Sub(l.record.Start)
-		}
+		l.open(h, &call, 4*p.authority.Period)
 		l.note(func(r *record.Record) {
 			r.Proposals = append(r.Proposals, call)
 			p.opened[call.Round] = true
 		})
 	}
+}
+
+// newProposal asks for an amount under one id in four, if the site is wide.
+func (l *Load) newProposal(h *host, a *site.Authority, id string) record.Proposal {
+	call := record.Proposal{Host: h.index, Body: "about " + id, Ordered: l.site.Wide() && crc32.ChecksumIEEE([]byte(id))>>8%4 == 0}
+	call.Authority, call.ID = a.Name, id
+	return call
+}
+
+// open makes a call of Propose, and fills in its times and its answer.
+func (l *Load) open(h *host, call *record.Proposal, limit time.Duration) {
+	ctx, cancel := context.WithTimeout(l.listening, limit)
+	defer cancel()
+	request := &client.Proposal{Authority: call.Authority, Id: call.ID, Body: []byte(call.Body), Options: options, Ordered: call.Ordered, Urgent: call.Urgent}
+	if call.Ordered {
+		request.Options = steps
+	}
+	call.Called = l.now()
+	opening, err := h.first(h.rounds).Propose(ctx, request)
+	call.Answered = l.now()
+	if err != nil {
+		call.Error = err.Error()
+		return
+	}
+	call.Number, call.Deadline, call.Repeated = opening.Slot, opening.Deadline.AsTime().Sub(l.record.Start), opening.Repeated
 }
 
 // vote plays the host's nth agent.
@@ -79,23 +100,31 @@ func (l *Load) vote(h *host, n int) {
 			l.refused(h, "Motions", err)
 			return
 		}
-		round := record.Round{Slot: record.Slot{Authority: motion.Authority, Number: motion.Slot}, ID: motion.Id}
 		if n == 0 && h.Honest() {
+			l.note(func(r *record.Record) { r.Motions = append(r.Motions, l.shown(h, motion)) })
+		}
+		l.answer(h, n, motion, func(option string) (*client.VoteReply, error) { return l.cast(agent, motion, option) })
+	}
+}
+
+func (l *Load) shown(h *host, m *client.Motion) record.Motion {
+	return record.Motion{
+		Round: record.Round{Slot: record.Slot{Authority: m.Authority, Number: m.Slot}, ID: m.Id}, Host: h.index,
+		Body: string(m.Body), Opener: m.Opener, Options: m.Options, At: l.now(), Deadline: m.Deadline.AsTime().Sub(l.record.Start),
+	}
+}
+
+// answer has the host's nth agent choose and cast its votes, in the background.
+func (l *Load) answer(h *host, n int, motion *client.Motion, cast func(option string) (*client.VoteReply, error)) {
+	round := l.shown(h, motion).Round
+	l.listeners.Go(func() {
+		for _, option := range choose(motion) {
+			reply, _ := cast(option) // Without a reply the vote is recorded as uncertain.
 			l.note(func(r *record.Record) {
-				r.Motions = append(r.Motions, record.Motion{
-					Round: round, Host: h.index, Body: string(motion.Body), At: l.now(), Deadline: motion.Deadline.AsTime().Sub(r.Start),
-				})
+				r.Votes = append(r.Votes, record.Vote{Round: round, Agent: h.Agents[n].Name, Option: option, Status: reply.GetStatus()})
 			})
 		}
-		l.listeners.Go(func() {
-			for _, option := range choose(motion.Id) {
-				reply, _ := l.cast(agent, motion, option) // Without a reply the vote is recorded as uncertain.
-				l.note(func(r *record.Record) {
-					r.Votes = append(r.Votes, record.Vote{Round: round, Agent: h.Agents[n].Name, Option: option, Status: reply.GetStatus()})
-				})
-			}
-		})
-	}
+	})
 }
 
 func (l *Load) cast(agent *client.Agent, motion *client.Motion, option string) (*client.VoteReply, error) {
@@ -109,11 +138,16 @@ func (l *Load) cast(agent *client.Agent, motion *client.Motion, option string) (
 
 // choose returns an agent's calls on a motion: mostly one vote, and sometimes none, an abstention or two
 // different votes. Some motions are lopsided, and some end near either winning share.
-func choose(id string) []string {
+// Votes on an amount spread over one step or many.
+func choose(m *client.Motion) []string {
+	options, mood := m.Options, int(crc32.ChecksumIEEE([]byte(m.Id)))
 	leanings := []float64{0.95, 0.63, 0.52, 0.1}
 	option := options[1]
-	if rand.Float64() < leanings[crc32.ChecksumIEEE([]byte(id))%uint32(len(leanings))] {
+	if rand.Float64() < leanings[mood%len(leanings)] {
 		option = options[0]
+	}
+	if m.Ordered {
+		option = options[(mood>>12%len(options)+rand.IntN(1+mood%12))%len(options)]
 	}
 	switch habit := rand.IntN(200); {
 	case habit < 1:
@@ -121,7 +155,7 @@ func choose(id string) []string {
 	case habit < 7:
 		return []string{""}
 	case habit < 17:
-		return []string{option, options[2]}
+		return []string{option, options[len(options)-1]}
 	}
 	return []string{option}
 }
@@ -129,7 +163,13 @@ func choose(id string) []string {
 // follow records a host's results and alarms, and calls started once it is sure to miss none.
 func (l *Load) follow(h *host, started func()) {
 	defer started()
-	for events, err := range h.first(h.rounds).Follow(l.listening, &client.Interest{Results: len(h.authorities) > 0, Alarms: true, Evidence: true}) {
+	interest := &client.Interest{Results: len(h.authorities) > 0, Alarms: true, Evidence: true}
+	if l.site.Wide() { // The default would depend on the manifest.
+		for _, a := range h.authorities {
+			interest.Authorities = append(interest.Authorities, a.Name)
+		}
+	}
+	for events, err := range h.first(h.rounds).Follow(l.listening, interest) {
 		if err != nil {
 			l.refused(h, "Follow", err)
 			return

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/blackbox/record"
 	"github.com/quarantine-mesh/qmesh/blackbox/site"
+	"github.com/quarantine-mesh/qmesh/verify"
 )
 
 // troubled marks the machines that had a fault, or were recovering from one, at any time from from to to.
@@ -68,10 +69,45 @@ func (r *run) isQuorum(a *site.Authority, chosen func(voter int) bool) bool {
 	return 3*hosts > 2*len(a.Voters) && 3*agents > 2*allAgents
 }
 
+// reachesQuorum reports whether a host is joined to a quorum under every manifest, since an outsider cannot know which is in force.
 func (r *run) reachesQuorum(p parts, host int, a *site.Authority) bool {
-	return r.isQuorum(a, func(voter int) bool { return p.joined(host, voter) })
+	return r.isQuorumAlways(a, func(voter int) bool { return p.joined(host, voter) })
 }
 
-func (r *run) honestVoters(authority string) []int {
-	return slices.DeleteFunc(slices.Clone(r.site.Authority(authority).Voters), func(v int) bool { return !r.site.Hosts[v].Honest() })
+func (r *run) isQuorumAlways(a *site.Authority, chosen func(voter int) bool) bool {
+	for manifest := range r.site.Newest() {
+		if !r.isQuorum(r.site.Under(a, manifest+1), chosen) {
+			return false
+		}
+	}
+	return true
+}
+
+// electorate returns the authority as it was when it decided.
+func (r *run) electorate(o *verify.Outcome) *site.Authority {
+	return r.site.Under(r.site.Authority(o.Authority), o.Manifest)
+}
+
+// lostDisk reports whether a host started from an old or empty disk at any time from from to to.
+func (r *run) lostDisk(host int, from, to time.Duration) bool {
+	return slices.ContainsFunc(r.faults, func(f record.Fault) bool {
+		return f.LosesDisk() && slices.Contains(f.Machines, r.site.Hosts[host].Machine) && f.From.Sub(r.Start) <= to && from <= f.To.Sub(r.Start)
+	})
+}
+
+// byIntruder reports whether an opener is an intruder in one of the authority's own hosts, which may ask what it likes.
+func (r *run) byIntruder(authority, opener string) bool {
+	host := r.site.Index(opener)
+	return slices.Contains(r.site.Authority(authority).Proposers, host) && !r.site.Hosts[host].Honest()
+}
+
+// honestVoters returns those that any manifest seats.
+func (r *run) honestVoters(authority string) (voters []int) {
+	a := r.site.Authority(authority)
+	for _, voter := range slices.Concat(a.Voters, r.site.Under(a, r.site.Newest()).Voters) {
+		if r.site.Hosts[voter].Honest() && !slices.Contains(voters, voter) {
+			voters = append(voters, voter)
+		}
+	}
+	return voters
 }

@@ -45,11 +45,13 @@ func (v *Verdict) want(ok bool, format string, args ...any) {
 // Kept is false for a check that the run never put to the test.
 func (v *Verdict) Kept() bool { return v.Cases > 0 && len(v.Breaches) == 0 }
 
-var checks = []struct {
+type check struct {
 	name  string
 	timed bool
 	run   func(*run, *Verdict)
-}{
+}
+
+var checks = []check{
 	{"signed", false, (*run).signed},
 	{"quorum", false, (*run).quorum},
 	{"winner", false, (*run).winner},
@@ -87,6 +89,31 @@ var checks = []struct {
 	{"recovers", false, (*run).recovers},
 }
 
+// wideChecks need what only a wide site has.
+var wideChecks = []check{
+	{"one-motion-a-slot", false, (*run).oneMotionASlot},
+	{"same-motion", false, (*run).sameMotion},
+	{"amount", false, (*run).amount},
+	{"repeat-returns", false, (*run).repeatReturns},
+	{"gets-slot", true, (*run).getsSlot},
+	{"standby-saves", true, (*run).standbySaves},
+	{"uncontested", true, (*run).uncontested},
+	{"queue-order", true, (*run).queueOrder},
+	{"abandoned", true, (*run).abandoned},
+	{"terms-in-order", false, (*run).termsInOrder},
+	{"change-in-force", true, (*run).changeInForce},
+	{"manifest-spread", false, (*run).manifestSpread},
+	{"archive-whole", false, (*run).archiveWhole},
+	{"archived-is-true", false, (*run).archivedIsTrue},
+	{"plain-authentic", false, (*run).plainAuthentic},
+	{"plain-once", false, (*run).plainOnce},
+	{"plain-order", false, (*run).plainOrder},
+	{"plain-receipts", false, (*run).plainReceipts},
+	{"plain-remembered", false, (*run).plainRemembered},
+	{"plain-delivered", true, (*run).plainDelivered},
+	{"revoked-withheld", false, (*run).revokedWithheld},
+}
+
 // run is a record with its ground truth, and the indexes that several checks share.
 type run struct {
 	*record.Record
@@ -121,7 +148,11 @@ func Check(s *site.Site, rec *record.Record, faults []record.Fault) Report {
 		r.index(result)
 	}
 	report := Report{Counts: r.counts()}
-	for _, check := range checks {
+	due := checks
+	if s.Wide() {
+		due = slices.Concat(checks, wideChecks)
+	}
+	for _, check := range due {
 		verdict := Verdict{Name: check.name, Timed: check.timed}
 		check.run(r, &verdict)
 		slices.Sort(verdict.Breaches)
@@ -170,6 +201,13 @@ func (w what) String() string {
 	return fmt.Sprintf("%v at %v (%s)", w.State, w.At.Round(time.Millisecond), w.Reason)
 }
 
+func words(results []record.Result) (said []what) {
+	for _, result := range results {
+		said = append(said, what(result))
+	}
+	return said
+}
+
 func (r *run) counts() []string {
 	opened, failed, kinds := 0, map[record.Slot]bool{}, map[string]int{}
 	for _, p := range r.Proposals {
@@ -196,12 +234,20 @@ func (r *run) counts() []string {
 	for _, kind := range slices.Sorted(maps.Keys(kinds)) {
 		faults += fmt.Sprintf(" %s=%d", kind, kinds[kind])
 	}
-	return []string{
+	counts := []string{
 		fmt.Sprintf("%d hosts on %d machines, %d authorities, %v of load", len(r.site.Hosts), r.site.Machines, len(r.site.Authorities), r.LoadEnded.Round(time.Second)),
 		fmt.Sprintf("%d rounds opened, %d slots saved, %d failed; %d votes, %d results", opened, len(r.tallies), len(failed), len(r.Votes), len(r.Results)),
 		fmt.Sprintf("%d messages: %d consumed, %d undeliverable, %d refused", sent, final[client.MessageConsumed], final[client.MessageUndeliverable], final[client.MessageRefused]),
 		faults,
 	}
+	if r.site.Wide() {
+		letters := 0
+		for _, pair := range r.Pairs {
+			letters += len(pair.Letters)
+		}
+		counts = append(counts, fmt.Sprintf("%d plain messages, %d ids repeated, %d outcomes archived, %d archivers", letters, len(r.Repeats), len(r.Archive.Outcomes), len(r.site.Archivers)))
+	}
+	return counts
 }
 
 // Kept reports whether every promise was put to the test, and kept.

@@ -54,7 +54,7 @@ func (r *run) oneTallyAnID(v *Verdict) {
 		slots[o.ID] = append(slots[o.ID], slot)
 	}
 	for id, saved := range slots {
-		v.want(len(saved) == 1, "%s is saved in %v", id, saved)
+		v.want(len(saved) == 1 || r.mayForget(saved), "%s is saved in %v", id, saved)
 	}
 }
 
@@ -66,7 +66,7 @@ func (r *run) neverDenied(v *Verdict) {
 			continue
 		}
 		lostRival := result.State == client.Failed && result.Evidence == 0 // failedStaysFailed judges that.
-		denied := result.State == client.Empty || result.State == client.Archived || result.State == client.Failed && !lostRival
+		denied := result.State == client.Empty || result.State == client.Archived && !r.mayBePruned(result.Slot, result.At) || result.State == client.Failed && !lostRival
 		v.want(!denied, "%v was saved at %v, but %s said %v", result.Slot, saved, r.name(result.Host), what(result))
 	}
 }
@@ -98,7 +98,7 @@ func (r *run) kept(v *Verdict) {
 	for slot := range r.firstSave {
 		for _, voter := range r.honestVoters(slot.Authority) {
 			result := r.listed[hostSlot{voter, slot}]
-			v.want(result.State == client.Saved, "%v was saved, but at the end %s says %v", slot, r.name(voter), what(result))
+			v.want(result.State == client.Saved || r.archivedForGood(result), "%v was saved, but at the end %s says %v", slot, r.name(voter), what(result))
 		}
 	}
 }
@@ -108,14 +108,14 @@ func (r *run) kept(v *Verdict) {
 func (r *run) allRoundsEnd(v *Verdict) {
 	opened, heard := map[record.Slot]bool{}, r.heard()
 	for _, p := range r.Proposals {
-		if p.Number != 0 {
-			opened[p.Slot] = opened[p.Slot] || r.isQuorum(r.site.Authority(p.Authority), func(voter int) bool { return heard[hostRound{voter, p.Round}] })
+		if p.Number != 0 && r.site.Hosts[p.Host].Honest() {
+			opened[p.Slot] = opened[p.Slot] || r.isQuorumAlways(r.site.Authority(p.Authority), func(voter int) bool { return heard[hostRound{voter, p.Round}] })
 		}
 	}
 	for slot, widelyHeard := range opened {
 		for _, voter := range r.honestVoters(slot.Authority) {
 			result := r.listed[hostSlot{voter, slot}]
-			v.want(result.Evidence != 0 || result.State == client.Empty && !widelyHeard, "%v had a round, but at the end %s says %v", slot, r.name(voter), what(result))
+			v.want(result.Evidence != 0 || r.archivedForGood(result) || result.State == client.Empty && !widelyHeard, "%v had a round, but at the end %s says %v", slot, r.name(voter), what(result))
 		}
 	}
 }
@@ -146,7 +146,7 @@ func (r *run) followedOnce(v *Verdict) {
 	for slot, at := range r.firstSave {
 		for _, voter := range r.honestVoters(slot.Authority) {
 			n := outcomes(hostSlot{voter, slot})
-			v.want(n == 1, "%v, saved at %v: the follower on %s got it %d times", slot, at, r.name(voter), n)
+			v.want(n == 1 || n == 0 && r.mayMiss(voter, slot), "%v, saved at %v: the follower on %s got it %d times", slot, at, r.name(voter), n)
 		}
 	}
 	for key := range r.followed {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/blackbox/record"
+	"github.com/quarantine-mesh/qmesh/blackbox/site"
 	"github.com/quarantine-mesh/qmesh/client"
 )
 
@@ -16,7 +17,7 @@ func (r *run) readable(v *Verdict) {
 		}
 		a, saved := r.site.Authority(result.Authority), r.firstSave[result.Slot]
 		if result.Called > saved+a.Deadline && r.reachesQuorum(r.partsDuring(result.Called, result.At), result.Host, a) {
-			v.want(result.State == client.Saved, "%v was saved at %v, but %s said %v", result.Slot, saved, r.name(result.Host), what(result))
+			v.want(result.State == client.Saved || r.archivedForNow(result), "%v was saved at %v, but %s said %v", result.Slot, saved, r.name(result.Host), what(result))
 		}
 	}
 }
@@ -56,6 +57,9 @@ func (r *run) winnable(do func(record.Proposal)) {
 		if p.Number == 0 || openers[p.Slot] > 1 || before != nil && before.Opener != r.name(p.Host) || saved != nil && saved.Opener != r.name(p.Host) {
 			continue
 		}
+		if p.Again || p.Authority == site.Rogue { // Voters refuse the first, and a hidden claim can cost the second: see standbySaves.
+			continue
+		}
 		a := r.site.Authority(p.Authority)
 		if r.reachesQuorum(r.partsDuring(p.Answered, p.Answered+a.Deadline), p.Host, a) {
 			do(p)
@@ -66,10 +70,7 @@ func (r *run) winnable(do func(record.Proposal)) {
 // winnableSaved: such a round is saved, and its opener knows that by the deadline.
 func (r *run) winnableSaved(v *Verdict) {
 	r.winnable(func(p record.Proposal) {
-		var said []what
-		for _, result := range r.followed[hostSlot{p.Host, p.Slot}] {
-			said = append(said, what(result))
-		}
+		said := words(r.followed[hostSlot{p.Host, p.Slot}])
 		v.want(len(said) > 0 && said[0].State == client.Saved && !said[0].Late, "%v opened at %v, and %s said %v", p.Round, p.Answered, r.name(p.Host), said)
 	})
 }
@@ -79,7 +80,11 @@ func (r *run) winnableSaved(v *Verdict) {
 func (r *run) winnerFound(v *Verdict) {
 	cast := r.votesCast()
 	r.winnable(func(p record.Proposal) {
-		a, o := r.site.Authority(p.Authority), r.tallies[p.Slot]
+		o := r.tallies[p.Slot]
+		if o == nil || o.Ordered {
+			return
+		}
+		a := r.electorate(o)
 		healthy, agents, votes := r.partsDuring(p.Answered, p.Answered+a.Deadline), 0, map[string]int{}
 		for _, voter := range a.Voters {
 			for _, agent := range r.site.Hosts[voter].Agents {
@@ -90,7 +95,7 @@ func (r *run) winnerFound(v *Verdict) {
 			}
 		}
 		for option, n := range votes {
-			if o != nil && option != "" && 100*n > a.WinPercent*agents {
+			if option != "" && 100*n > a.WinPercent*agents {
 				v.want(o.Winner == option, "%v opened at %v: %d of %d agents voted %s, but its tally has %v for %v", p.Round, p.Answered, n, agents, option, o.Votes, o.Options)
 			}
 		}
@@ -106,7 +111,7 @@ func (r *run) votersReached(v *Verdict) {
 			return
 		}
 		healthy := r.partsDuring(p.Answered, due)
-		for _, voter := range r.site.Authority(p.Authority).Voters {
+		for _, voter := range r.votersOf(p.Slot) {
 			if healthy.joined(p.Host, voter) {
 				told := slices.ContainsFunc(r.followed[hostSlot{voter, p.Slot}], func(result record.Result) bool {
 					return result.State == client.Saved && result.At <= due

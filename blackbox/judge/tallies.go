@@ -35,7 +35,7 @@ func (r *run) counted(o *verify.Outcome, host int) bool {
 // quorum: one of the authority's hosts opened the tally, and it holds whole ballots of a quorum and nothing else.
 func (r *run) quorum(v *Verdict) {
 	for slot, o := range r.tallies {
-		a := r.site.Authority(slot.Authority)
+		a := r.electorate(o)
 		seats, whole := 0, true
 		for _, voter := range a.Voters {
 			for _, agent := range r.site.Hosts[voter].Agents {
@@ -55,7 +55,10 @@ func (r *run) quorum(v *Verdict) {
 // winner: the counts follow from the ballots, and an option wins with more than its share of all agents.
 func (r *run) winner(v *Verdict) {
 	for slot, o := range r.tallies {
-		a := r.site.Authority(slot.Authority)
+		if o.Ordered {
+			continue // See amount.
+		}
+		a := r.electorate(o)
 		agents, winner, votes := 0, "", make([]int, len(o.Options))
 		for _, voter := range a.Voters {
 			agents += len(r.site.Hosts[voter].Agents)
@@ -146,18 +149,18 @@ func (r *run) trueMotions(v *Verdict) {
 			return p.Authority == round.Authority && p.Body == body && (p.Number == round.Number || p.Number == 0)
 		})
 	}
-	for _, m := range r.Motions {
-		v.want(proposed(m.Round, m.Body), "%v: %s shows a motion that nobody proposed", m.Round, r.name(m.Host))
+	for _, m := range slices.Concat(r.Motions, r.Polled) {
+		v.want(proposed(m.Round, m.Body) || r.byIntruder(m.Authority, m.Opener), "%v: %s shows a motion that nobody proposed", m.Round, r.name(m.Host))
 	}
 	for slot, o := range r.tallies {
-		v.want(proposed(record.Round{Slot: slot, ID: o.ID}, string(o.Body)), "%v: saves %s, which nobody proposed", slot, o.ID)
+		v.want(proposed(record.Round{Slot: slot, ID: o.ID}, string(o.Body)) || r.byIntruder(o.Authority, o.Opener), "%v: saves %s, which nobody proposed", slot, o.ID)
 	}
 }
 
 // trueExpiry: the proposers ask for no expiry, so a tally expires one more deadline after its round's.
 func (r *run) trueExpiry(v *Verdict) {
 	for _, p := range r.Proposals {
-		if o := r.tallies[p.Slot]; o != nil && o.ID == p.ID && o.Opener == r.name(p.Host) {
+		if o := r.tallies[p.Slot]; o != nil && o.ID == p.ID && o.Opener == r.name(p.Host) && r.site.Hosts[p.Host].Honest() {
 			after := o.Expires.Sub(r.Start) - p.Deadline
 			v.want(after == r.site.Authority(p.Authority).Deadline, "%v expires %v after its deadline", p.Round, after)
 		}

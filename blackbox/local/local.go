@@ -16,6 +16,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/quarantine-mesh/qmesh/blackbox/agents"
 	"github.com/quarantine-mesh/qmesh/blackbox/judge"
 	"github.com/quarantine-mesh/qmesh/blackbox/record"
@@ -29,6 +31,9 @@ type mesh struct {
 	paths   site.Paths
 	tls     *tls.Config
 	network *network
+	load    *agents.Load
+	// A fault of a machine's processes waits for the last one to be undone.
+	busy [machines]sync.Mutex
 
 	mu        sync.Mutex
 	processes []*exec.Cmd
@@ -59,16 +64,19 @@ func Run(ctx context.Context, plan Plan, bin, dir string) (report judge.Report, 
 	if err := m.start(all, site.Empty); err != nil {
 		return report, err
 	}
-	load, err := agents.Start(ctx, m.site, m.tls, plan.Rate)
+	office, err := site.NewOffice(bin, m.paths.Site)
 	if err != nil {
 		return report, err
 	}
-	defer load.Close()
+	if m.load, err = agents.Start(ctx, m.site, office, m.tls, plan.Rate); err != nil {
+		return report, err
+	}
+	defer m.load.Close()
 	faults, err := m.follow(ctx, plan)
 	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
 		return report, err
 	}
-	rec, lines := load.Finish(), ""
+	rec, lines := m.load.Finish(), ""
 	for _, fault := range faults {
 		lines += fault.String() + "\n"
 	}
@@ -76,30 +84,64 @@ func Run(ctx context.Context, plan Plan, bin, dir string) (report judge.Report, 
 		errors.Join(err, ctx.Err(), rec.Save(filepath.Join(dir, "record")), os.WriteFile(filepath.Join(dir, "faults"), []byte(lines), 0o644))
 }
 
-func (m *mesh) follow(ctx context.Context, plan Plan) (faults []record.Fault, err error) {
+// follow makes the plan's tracks of faults side by side, and then its steps.
+func (m *mesh) follow(ctx context.Context, plan Plan) ([]record.Fault, error) {
 	if err := wait(ctx, plan.WarmUp); err != nil {
 		return nil, err
 	}
-	for _, step := range plan.Steps {
+	var group errgroup.Group
+	made := make([][]record.Fault, len(plan.Tracks)+1)
+	for n, track := range plan.Tracks {
+		group.Go(func() (err error) {
+			made[n], err = m.followSteps(ctx, track)
+			return err
+		})
+	}
+	err := group.Wait()
+	if err == nil {
+		made[len(plan.Tracks)], err = m.followSteps(ctx, plan.Steps)
+	}
+	return slices.Concat(made...), err
+}
+
+func (m *mesh) followSteps(ctx context.Context, steps []Step) (faults []record.Fault, err error) {
+	for _, step := range steps {
 		if step.Kind == afterSave {
 			if step.Machines, err = m.awaitSave(ctx); err != nil {
 				return faults, err
 			}
 		}
-		from := time.Now()
-		undo, err := m.inflict(step)
-		if err == nil {
-			err = wait(ctx, step.For)
+		fault, err := m.make(ctx, step)
+		faults = append(faults, fault)
+		if err == nil && m.site.Wide() && fault.LosesDisk() { // The manual wants one disk replaced at a time.
+			ready, cancel := context.WithTimeout(ctx, time.Minute)
+			err = errors.Join(m.load.AwaitReady(ready, step.Machines[0]), ready.Err())
+			cancel()
 		}
-		if err == nil {
-			err = undo()
-		}
-		faults = append(faults, record.Fault{Kind: step.Kind, Machines: step.Machines, From: from, To: time.Now()})
 		if err := errors.Join(err, wait(ctx, step.Then)); err != nil {
-			return nil, fmt.Errorf("%s of machines %v: %w", step.Kind, step.Machines, err)
+			return faults, fmt.Errorf("%s of machines %v: %w", step.Kind, step.Machines, err)
 		}
 	}
 	return faults, nil
+}
+
+// make makes a fault, and undoes it when its time is up.
+func (m *mesh) make(ctx context.Context, step Step) (record.Fault, error) {
+	if step.Kind != record.Partition && step.Kind != record.OneWay {
+		for _, machine := range step.Machines {
+			m.busy[machine].Lock()
+			defer m.busy[machine].Unlock()
+		}
+	}
+	from := time.Now()
+	undo, err := m.inflict(step)
+	if err == nil {
+		err = wait(ctx, step.For)
+	}
+	if err == nil {
+		err = undo()
+	}
+	return record.Fault{Kind: step.Kind, Machines: step.Machines, From: from, To: time.Now()}, err
 }
 
 func (m *mesh) inflict(step Step) (undo func() error, err error) {

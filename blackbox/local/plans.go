@@ -7,11 +7,13 @@ import (
 	"github.com/quarantine-mesh/qmesh/blackbox/site"
 )
 
-// Plan is a network, its load, and its faults one after the other.
+// Plan is a network, its load, and its faults.
 type Plan struct {
 	Spec   site.Spec
 	Rate   int // messages a second from each host
 	WarmUp time.Duration
+	// Tracks are made side by side, before Steps. Only one may cut links, and only one may replace disks.
+	Tracks [][]Step
 	Steps  []Step
 }
 
@@ -25,6 +27,7 @@ type Step struct {
 const (
 	pause     = "pause"
 	kill      = "kill" // It also takes the backup that oldDisk restores.
+	crash     = "crash"
 	oldDisk   = "old-disk"
 	emptyDisk = "empty-disk"
 	afterSave = "kill-after-save" // It hits the first authority's acting host, wherever that is.
@@ -32,7 +35,7 @@ const (
 )
 
 var (
-	disks = map[string]site.Disk{kill: site.Backup, oldDisk: site.Old, emptyDisk: site.Empty, afterSave: site.Intact, blackout: site.Intact}
+	disks = map[string]site.Disk{kill: site.Backup, crash: site.Intact, oldDisk: site.Old, emptyDisk: site.Empty, afterSave: site.Intact, blackout: site.Intact}
 	all   = []int{0, 1, 2, 3, 4, 5, 6, 7}
 )
 

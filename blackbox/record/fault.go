@@ -24,6 +24,9 @@ const (
 // Clock is the kind of fault that sets a running host's wall clock, and does nothing else.
 const Clock = "clock"
 
+// LosesDisk reports whether hosts came back with an old or empty disk. The kinds of such faults end in "-disk".
+func (f Fault) LosesDisk() bool { return strings.HasSuffix(f.Kind, "-disk") }
+
 // String gives the fault as ParseFaults reads it.
 func (f Fault) String() string {
 	machines := make([]string, len(f.Machines))

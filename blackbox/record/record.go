@@ -28,6 +28,15 @@ type Record struct {
 	Evidence  []Evidence
 	Streams   []*Stream
 	Views     []View
+
+	// The rest is only in the record of a wide site.
+	Polled    []Motion   // as hosts gave them to agents on the plain API
+	Repeats   []Proposal // of ids that were known to be saved
+	Published []Publication
+	Prunes    []Interval // each is one round of the hosts by the operator
+	Archive   Archive
+	Pairs     []*Pair
+
 	// Errors are refusals of calls that the manual says are served.
 	Errors []string
 }
@@ -65,13 +74,18 @@ type Proposal struct {
 	Called, Answered time.Duration
 	Deadline         time.Duration // by the host's clock
 	Error            string
+	Ordered, Urgent  bool
+	Abandoned        bool // its caller gave up at once
+	Again            bool // its id was known to be saved
+	Repeated         bool // the host said so
 }
 
 // Motion is a motion as a host gave it to its first agent.
 type Motion struct {
 	Round
 	Host         int
-	Body         string
+	Body, Opener string
+	Options      []string
 	At, Deadline time.Duration
 }
 
@@ -158,6 +172,8 @@ type View struct {
 	Host        int
 	NotReady    string // empty if it can vote
 	Quarantined []string
+	Retired     []string
+	Manifest    uint64
 }
 
 // Save writes the record to a file.

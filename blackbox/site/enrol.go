@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"runtime"
@@ -16,24 +15,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 )
-
-// office runs the operator's commands in the site's folder.
-type office struct{ qmesh, dir string }
-
-func (o office) run(args ...string) (string, error) {
-	var complaint strings.Builder
-	command := exec.Command(o.qmesh, args...)
-	command.Dir, command.Stderr = o.dir, &complaint
-	out, err := command.Output()
-	if err != nil {
-		return "", fmt.Errorf("qmesh %s: %w: %s", strings.Join(args, " "), err, complaint.String())
-	}
-	return strings.TrimSpace(string(out)), nil
-}
-
-func (o office) write(name, text string) error {
-	return os.WriteFile(filepath.Join(o.dir, name), []byte(text), 0o600)
-}
 
 const firstManifest = "office/manifests/000001.manifest"
 
@@ -44,12 +25,11 @@ func Enrol(spec Spec, bin, dir string) (*Site, error) {
 	if err != nil {
 		return nil, err
 	}
-	qmesh, err := filepath.Abs(filepath.Join(bin, "qmesh"))
+	o, err := NewOffice(bin, dir)
 	if err != nil {
 		return nil, err
 	}
-	o := office{qmesh, dir}
-	if err := os.MkdirAll(filepath.Join(dir, "office", "enrolments"), 0o700); err != nil {
+	if err := errors.Join(os.MkdirAll(filepath.Join(dir, "office", "enrolments"), 0o700), os.MkdirAll(filepath.Join(dir, nextEnrolments), 0o700)); err != nil {
 		return nil, err
 	}
 	err = s.eachHost(func(h *Host) error {
@@ -62,10 +42,10 @@ func Enrol(spec Spec, bin, dir string) (*Site, error) {
 	if s.Identity, err = o.signManifest(s); err != nil {
 		return nil, err
 	}
-	if err := o.writeCertificate(); err != nil {
+	if err := o.writeCertificate(spec.Machines); err != nil {
 		return nil, err
 	}
-	if err := s.eachHost(func(h *Host) error { return o.equip(h, spec.Bind) }); err != nil {
+	if err := s.eachHost(func(h *Host) error { return o.equip(s, h, spec.Bind) }); err != nil {
 		return nil, err
 	}
 	text, err := json.Marshal(s)
@@ -87,23 +67,23 @@ func (s *Site) eachHost(do func(*Host) error) error {
 }
 
 // signManifest returns the network's identity.
-func (o office) signManifest(s *Site) (string, error) {
-	if err := errors.Join(o.write("office/topology.csv", s.topology()), o.write("office/inventory.csv", s.inventory())); err != nil {
+func (o Office) signManifest(s *Site) (string, error) {
+	if err := errors.Join(o.write("office/topology.csv", s.topology()), o.write("office/inventory.csv", s.inventory(1))); err != nil {
 		return "", err
 	}
 	out, err := o.run("keygen", "operator.key")
 	if err != nil {
 		return "", err
 	}
-	for _, args := range [][]string{
-		{"manifest", "draft", "1.manifest", "--dir", "office", "--note", "outside check", "--operator", out},
-		{"manifest", "sign", "1.manifest", "--dir", "office", "--key", "operator.key"},
-		{"manifest", "install", "1.manifest", "--dir", "office"},
-		{"manifest", "verify", firstManifest},
-	} {
-		if out, err = o.run(args...); err != nil {
-			return "", err
-		}
+	flags := []string{"--note", "outside check", "--operator", out}
+	for _, host := range s.Archivers {
+		flags = append(flags, "--archiver", s.Hosts[host].Name)
+	}
+	if err := o.approve(1, flags...); err != nil {
+		return "", err
+	}
+	if out, err = o.run("manifest", "verify", firstManifest); err != nil {
+		return "", err
 	}
 	identity := regexp.MustCompile(`[0-9a-f]{64}`).FindString(out)
 	if identity == "" {
@@ -113,7 +93,7 @@ func (o office) signManifest(s *Site) (string, error) {
 }
 
 // equip gives a host its manifest and settings, and collects its credentials.
-func (o office) equip(h *Host, bind string) (err error) {
+func (o Office) equip(s *Site, h *Host, bind string) (err error) {
 	if _, err := o.run("manifest", "install", firstManifest, "--dir", h.folder()); err != nil {
 		return err
 	}
@@ -123,6 +103,9 @@ func (o office) equip(h *Host, bind string) (err error) {
 	}
 	config := fmt.Sprintf("listen = %q\napi = %q\ntls_cert = %q\ntls_key = %q\nlog_budget_mib = 64\n",
 		bound(h.Listen), bound(h.API), certificateFile, certificateKeyFile)
+	if slices.Contains(s.Archivers, s.Index(h.Name)) {
+		config += fmt.Sprintf("archive_keep_s = %d\n", int(ArchiverKeep.Seconds()))
+	}
 	if err := o.write(filepath.Join(h.folder(), "config.toml"), config); err != nil {
 		return err
 	}
@@ -135,6 +118,14 @@ func (o office) equip(h *Host, bind string) (err error) {
 		if h.Agents[i].Credential, err = o.run("credential", h.Agents[i].Name, "--dir", h.folder()); err != nil {
 			return err
 		}
+	}
+	if h.Rotates {
+		if _, err := o.run("enrol", h.Name, "--rotate", "--dir", h.folder(), "--address", h.Address, "--out", filepath.Join(nextEnrolments, h.Name+".enrolment")); err != nil {
+			return err
+		}
+	}
+	if h.Operator, err = o.run("credential", "--dir", h.folder()); err != nil {
+		return err
 	}
 	h.Viewer, err = o.run("credential", "--viewer", "--dir", h.folder())
 	return err
@@ -153,12 +144,12 @@ func (s *Site) topology() string {
 	return csv.String()
 }
 
-func (s *Site) inventory() string {
+func (s *Site) inventory(manifest uint64) string {
 	var csv strings.Builder
 	csv.WriteString("agent,host,authority,role,period,deadline,win_share\n")
 	seated := map[int]bool{}
 	for _, a := range s.Authorities {
-		for _, v := range a.Voters {
+		for _, v := range s.Under(&a, manifest).Voters {
 			seated[v] = true
 			for n, agent := range s.Hosts[v].Agents {
 				role := "voter"

@@ -31,6 +31,9 @@ type Paths struct {
 // Prepare makes the disk of a stopped host.
 func (p Paths) Prepare(h *Host, disk Disk) error {
 	live, backup := filepath.Join(p.Data, h.Name), filepath.Join(p.Data, h.Name+".old")
+	if _, err := os.Stat(live); err == nil && h.Rotates && (disk == Old || disk == Empty) {
+		return swapData(live, backup, disk)
+	}
 	switch disk {
 	case Intact:
 		return nil
@@ -42,6 +45,14 @@ func (p Paths) Prepare(h *Host, disk Disk) error {
 		return replace(live, filepath.Join(p.Site, h.folder()))
 	}
 	return fmt.Errorf("the disk %q is not intact, backup, old or empty", disk)
+}
+
+// swapData leaves the keys and manifests alone, since the manual wants them backed up again after a rotation.
+func swapData(live, backup string, disk Disk) error {
+	if disk == Empty {
+		return os.RemoveAll(filepath.Join(live, "data"))
+	}
+	return replace(filepath.Join(live, "data"), filepath.Join(backup, "data"))
 }
 
 func replace(folder, with string) error {
@@ -60,6 +71,9 @@ func (p Paths) Start(h *Host) (*exec.Cmd, error) {
 	command := exec.Command(filepath.Join(p.Bin, "qmesh"), "run", "--dir", folder)
 	if !h.Honest() {
 		command = exec.Command(filepath.Join(p.Bin, "qmesh-lab"), "intruder", folder, "--do", h.Attack, "--after", h.After.String())
+	}
+	if h.With != "" {
+		command.Args = append(command.Args, "--with", h.With)
 	}
 	if err := os.MkdirAll(p.Logs, 0o755); err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ package site
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -26,6 +27,11 @@ type Spec struct {
 	Bind            string // where hosts listen, if not on their machine's address
 	Proxied         bool   // hosts leave their manifest address to a proxy
 	Seed            uint64
+
+	// Span, if set, makes the site wide: the operator changes the manifest and prunes for this long.
+	Span      time.Duration
+	Rogue     string // the attack of the rogue authority's intruder
+	Archivers bool   // the mesh prunes itself too
 }
 
 // Site is the ground truth about a network. Hosts are referred to by their place in Hosts.
@@ -34,6 +40,9 @@ type Site struct {
 	Machines    int
 	Hosts       []Host
 	Authorities []Authority
+	Span        time.Duration
+	Changes     []Change // the first is manifest 2
+	Archivers   []int
 }
 
 // Host is one process, with its agents.
@@ -46,6 +55,9 @@ type Host struct {
 	Neighbours []int
 	Agents     []Agent // the first one also proposes and sends messages
 	Viewer     string  // a credential
+	Operator   string  // another
+	Rotates    bool    // it holds a next key
+	With       string  // the intruder that it colludes with
 	Attack     string  // empty for an honest host
 	After      time.Duration
 }
@@ -94,7 +106,7 @@ func LayOut(spec Spec) (*Site, error) {
 		return nil, fmt.Errorf("need 4 machines or more, an authority, and from 1 to %d seats a machine", spec.HostsPerMachine)
 	}
 	random := rand.New(rand.NewPCG(spec.Seed, 0))
-	s := &Site{Machines: machines}
+	s := &Site{Machines: machines, Span: spec.Span}
 	for i := range machines * spec.HostsPerMachine {
 		s.Hosts = append(s.Hosts, layOutHost(spec, i))
 	}
@@ -102,10 +114,20 @@ func LayOut(spec Spec) (*Site, error) {
 		s.link(i, (i+1)%len(s.Hosts))
 		s.link(i, random.IntN(len(s.Hosts)))
 	}
+	var names []string
 	for a := range spec.Authorities {
-		authority := Authority{Name: fmt.Sprint("a", a), Period: 2 * time.Second, Deadline: 2 * time.Second, WinPercent: 50}
+		names = append(names, fmt.Sprint("a", a))
+	}
+	if s.Wide() {
+		names = append(names, wideAuthorities...)
+	}
+	for a, name := range names {
+		authority := Authority{Name: name, Period: 2 * time.Second, Deadline: 2 * time.Second, WinPercent: 50}
 		if a%2 == 1 { // Rounds that overlap, and a higher bar.
 			authority.Period, authority.WinPercent = time.Second, 60
+		}
+		if name == Shared || name == Rogue { // A turn comes round often enough to be timed between faults.
+			authority.Period = time.Second
 		}
 		for seat := range seats {
 			place := (a*spec.SeatsPerMachine + seat/machines) % spec.HostsPerMachine
@@ -114,7 +136,10 @@ func LayOut(spec Spec) (*Site, error) {
 		authority.Proposers = authority.Voters[:proposers]
 		s.Authorities = append(s.Authorities, authority)
 	}
-	return s, s.placeIntruders(spec)
+	if !s.Wide() {
+		return s, s.placeIntruders(spec)
+	}
+	return s, errors.Join(s.placeRogue(spec), s.placeIntruders(spec), s.drawChanges(spec, random))
 }
 
 func layOutHost(spec Spec, i int) Host {
@@ -138,22 +163,28 @@ func (s *Site) link(a, b int) {
 	}
 }
 
-// placeIntruders picks voters that propose nothing. It keeps them apart, since a forged relay is
-// sure to be proved only among honest neighbours.
+// fits reports whether a host may become an intruder: it proposes nothing, and has none but its partner for a neighbour.
+// A forged relay is sure to be proved only among honest neighbours.
+func (s *Site) fits(i, partner int) bool {
+	return s.Hosts[i].Honest() &&
+		!slices.ContainsFunc(s.Hosts[i].Neighbours, func(n int) bool { return n != partner && !s.Hosts[n].Honest() }) &&
+		!slices.ContainsFunc(s.Authorities, func(a Authority) bool { return slices.Contains(a.Proposers, i) })
+}
+
 func (s *Site) placeIntruders(spec Spec) error {
-	fits := func(i int) bool {
-		return s.Hosts[i].Honest() &&
-			!slices.ContainsFunc(s.Hosts[i].Neighbours, func(n int) bool { return !s.Hosts[n].Honest() }) &&
-			!slices.ContainsFunc(s.Authorities, func(a Authority) bool { return slices.Contains(a.Proposers, i) })
-	}
 	for n, attack := range spec.Attacks {
 		voters := slices.Clone(s.Authorities[n%len(s.Authorities)].Voters)
 		slices.Reverse(voters)
-		at := slices.IndexFunc(voters, fits)
+		at := slices.IndexFunc(voters, func(v int) bool { return s.fits(v, -1) })
 		if at < 0 {
 			return fmt.Errorf("no voter is left for the attack %s", attack)
 		}
 		s.Hosts[voters[at]].Attack, s.Hosts[voters[at]].After = attack, time.Duration(n+1)*spec.AttackEvery
+		if attack == smother {
+			if err := s.pairUp(voters[at]); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"time"
@@ -20,13 +21,20 @@ const (
 	certificateName    = "blackbox.invalid"
 )
 
-func (o office) writeCertificate() error {
+func (o Office) writeCertificate(machines []string) error {
 	public, private, err := ed25519.GenerateKey(rand.Reader)
 	if err != nil {
 		return err
 	}
 	now := time.Now()
 	template := &x509.Certificate{DNSNames: []string{certificateName}, NotBefore: now.AddDate(0, 0, -1), NotAfter: now.AddDate(0, 1, 0)}
+	for _, machine := range machines { // The operator's commands check the address that they dial.
+		if ip := net.ParseIP(machine); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else {
+			template.DNSNames = append(template.DNSNames, machine)
+		}
+	}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
 	if err != nil {
 		return err

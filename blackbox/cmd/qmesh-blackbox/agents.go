@@ -31,6 +31,7 @@ func agentsCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(2),
 	}
 	rate := c.Flags().Uint16("rate", 20, "messages a second from each host")
+	bin := c.Flags().String("bin", "bin", "the folder with qmesh, for the operator's commands")
 	limit := c.Flags().Duration("for", 10*time.Minute, "end the load after this long at the latest; the record is held in memory")
 	c.RunE = func(c *cobra.Command, args []string) error {
 		if *rate == 0 {
@@ -40,7 +41,11 @@ func agentsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		load, err := agents.Start(context.WithoutCancel(c.Context()), s, config, int(*rate))
+		office, err := site.NewOffice(*bin, args[0])
+		if err != nil {
+			return err
+		}
+		load, err := agents.Start(context.WithoutCancel(c.Context()), s, office, config, int(*rate))
 		if err != nil {
 			return err
 		}

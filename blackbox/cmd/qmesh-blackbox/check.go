@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
@@ -25,20 +26,43 @@ func localCommand() *cobra.Command {
 	flags.StringSliceVar(&plan.Spec.Attacks, "attacks", plan.Spec.Attacks, "an intruder for each")
 	flags.IntVar(&plan.Rate, "rate", plan.Rate, "messages a second from each host")
 	c.RunE = func(c *cobra.Command, args []string) error {
-		if plan.Rate < 1 {
-			return errRate
-		}
-		if err := os.Mkdir(args[0], 0o755); err != nil {
-			return err
-		}
-		report, err := local.Run(c.Context(), plan, *bin, args[0])
-		if err != nil {
-			report.Print(c.OutOrStdout(), defaultExamples)
-			return err
-		}
-		return conclude(c, report, defaultExamples)
+		return runPlan(c, plan, *bin, args[0])
 	}
 	return c
+}
+
+func drawnCommand() *cobra.Command {
+	c := &cobra.Command{Use: "drawn OUT", Short: "Run the wide check on this machine, with intruders and overlapping faults drawn from a seed", Args: cobra.ExactArgs(1)}
+	flags := c.Flags()
+	bin := flags.String("bin", "bin", "the folder with qmesh and qmesh-lab")
+	seed := flags.Uint64("seed", 1, "draws the links, intruders, manifests and faults; even seeds name archivers")
+	attacks := flags.StringSlice("attacks", nil, "an intruder for each, in place of those drawn")
+	rogue := flags.String("rogue", "", "the attack of the intruder in an authority's host, in place of the one drawn")
+	c.RunE = func(c *cobra.Command, args []string) error {
+		plan := local.Draw(*seed)
+		if flags.Changed("attacks") {
+			plan.Spec.Attacks = *attacks
+		}
+		plan.Spec.Rogue = cmp.Or(*rogue, plan.Spec.Rogue)
+		fmt.Fprintf(c.OutOrStdout(), "seed %d: intruders do %v, and the one in an authority %s\n", *seed, plan.Spec.Attacks, plan.Spec.Rogue)
+		return runPlan(c, plan, *bin, args[0])
+	}
+	return c
+}
+
+func runPlan(c *cobra.Command, plan local.Plan, bin, dir string) error {
+	if plan.Rate < 1 {
+		return errRate
+	}
+	if err := os.Mkdir(dir, 0o755); err != nil {
+		return err
+	}
+	report, err := local.Run(c.Context(), plan, bin, dir)
+	if err != nil {
+		report.Print(c.OutOrStdout(), defaultExamples)
+		return err
+	}
+	return conclude(c, report, defaultExamples)
 }
 
 func checkCommand() *cobra.Command {
@@ -49,7 +73,8 @@ func checkCommand() *cobra.Command {
 
 FAULTS has a line for each fault: a word for its kind, the machines' places with commas, and the Unix
 times before it was made and after it was undone. For "partition" and "one-way", list the smaller side.
-Use "clock" only for setting the clocks of running hosts.`,
+Use "clock" only for setting the clocks of running hosts, and a word that ends in "-disk"
+only for a start from an old or empty disk. Faults may overlap.`,
 		Args: cobra.ExactArgs(3),
 	}
 	examples := c.Flags().Uint16("examples", defaultExamples, "how many breaches of each promise to print")

@@ -23,11 +23,17 @@ func enrolCommand() *cobra.Command {
 	flags.DurationVar(&spec.AttackEvery, "attack-every", 10*time.Second, "intruder n attacks n times this long after it starts")
 	flags.IntVar(&spec.FirstPort, "first-port", 11400, "a machine uses three ports for each of its hosts, from this one")
 	flags.StringVar(&spec.Bind, "bind", "", "the address that hosts listen on, if not their machine's own")
+	flags.DurationVar(&spec.Span, "wide", 0, "make the wide check, whose operator changes manifests and prunes for this long; the site then serves one run")
+	flags.StringVar(&spec.Rogue, "rogue", "squat", "with --wide: the attack of the intruder in an authority's host")
+	flags.BoolVar(&spec.Archivers, "archivers", false, "with --wide: name two archivers, so that the mesh prunes itself")
 	flags.Uint64Var(&spec.Seed, "seed", 1, "draws the links")
 	c.RunE = func(c *cobra.Command, args []string) error {
 		s, err := site.Enrol(spec, *bin, args[0])
 		if err != nil {
 			return err
+		}
+		for _, host := range s.Archivers {
+			fmt.Fprintf(c.OutOrStdout(), "%s on machine %d is an archiver\n", s.Hosts[host].Name, s.Hosts[host].Machine)
 		}
 		for _, h := range s.Hosts {
 			if !h.Honest() {

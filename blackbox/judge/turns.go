@@ -1,0 +1,112 @@
+package judge
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/blackbox/record"
+	"github.com/quarantine-mesh/qmesh/blackbox/site"
+	"github.com/quarantine-mesh/qmesh/client"
+)
+
+// arrival is how long a call may take to reach a healthy host.
+const arrival = 100 * time.Millisecond
+
+// twoTurns is the manual's 2k slots.
+func twoTurns(a *site.Authority) time.Duration { return 2 * time.Duration(len(a.Proposers)) * a.Period }
+
+// eachQueue calls do with the proposals of each honest host of the authorities whose hosts all propose.
+func (r *run) eachQueue(do func(a *site.Authority, host int, calls []record.Proposal)) {
+	for _, name := range []string{site.Shared, site.Rogue} {
+		a := r.site.Authority(name)
+		for _, host := range a.Proposers {
+			if r.site.Hosts[host].Honest() {
+				do(a, host, slices.DeleteFunc(slices.Clone(r.Proposals), func(p record.Proposal) bool { return p.Authority != name || p.Host != host }))
+			}
+		}
+	}
+}
+
+// getsSlot: the first proposal in a healthy host's queue opens within 2k slots, whatever the other hosts do.
+// If the host's last round failed, they count from that round's deadline.
+func (r *run) getsSlot(v *Verdict) {
+	r.eachQueue(func(a *site.Authority, host int, calls []record.Proposal) {
+		for _, p := range calls {
+			since := p.Called
+			for _, other := range calls {
+				if other.Number == 0 || other.Answered >= p.Answered {
+					continue
+				}
+				since = max(since, other.Answered)
+				if o := r.tallies[other.Slot]; o == nil || o.ID != other.ID {
+					since = max(since, other.Deadline)
+				}
+			}
+			due := since + twoTurns(a) + reportSlack
+			if !p.Abandoned && r.reachesQuorum(r.partsDuring(p.Called, min(due, p.Answered)), host, a) {
+				v.want(p.Number != 0 && p.Answered <= due, "%s was first in the queue of %s from %v, and at %v got slot %d. %s", p.ID, r.name(host), since, p.Answered, p.Number, p.Error)
+			}
+		}
+	})
+}
+
+// standbySaves: each healthy host keeps saving its own motions. A hidden claim may cost it one round, but not the next.
+func (r *run) standbySaves(v *Verdict) {
+	r.eachQueue(func(a *site.Authority, host int, calls []record.Proposal) {
+		limit := 2*(twoTurns(a)+a.Deadline) + reportSlack
+		for _, p := range calls {
+			if p.Called+limit < r.LoadEnded && r.reachesQuorum(r.partsDuring(p.Called, p.Called+limit), host, a) {
+				saved := slices.ContainsFunc(calls, func(q record.Proposal) bool {
+					o, at := r.tallies[q.Slot], r.firstSave[q.Slot]
+					return o != nil && o.ID == q.ID && p.Called <= at && at <= p.Called+limit
+				})
+				v.want(saved, "%s: %s saved none of its motions for %v from %v", a.Name, r.name(host), limit, p.Called)
+			}
+		}
+	})
+}
+
+// uncontested: while all hosts of an honest authority are joined to a quorum, each round that one opens is saved in time.
+func (r *run) uncontested(v *Verdict) {
+	a := r.site.Authority(site.Shared)
+	for _, p := range r.Proposals {
+		if p.Authority != a.Name || p.Number == 0 {
+			continue
+		}
+		healthy := r.partsDuring(p.Answered-a.Deadline, p.Answered+a.Deadline)
+		if !slices.ContainsFunc(a.Proposers, func(host int) bool { return !r.reachesQuorum(healthy, host, a) }) {
+			said := r.followed[hostSlot{p.Host, p.Slot}]
+			v.want(len(said) > 0 && said[0].State == client.Saved && said[0].ID == p.ID && !said[0].Late, "%v opened at %v, and %s said %v", p.Round, p.Answered, r.name(p.Host), words(said))
+		}
+	}
+}
+
+// queueOrder: of two proposals that wait on a running host, the urgent one opens first, or else the earlier.
+func (r *run) queueOrder(v *Verdict) {
+	r.eachQueue(func(_ *site.Authority, host int, calls []record.Proposal) {
+		for _, p := range calls {
+			for _, q := range calls {
+				together := p.Called+arrival < q.Called && q.Called+arrival < p.Answered
+				if together && p.Number != 0 && q.Number != 0 && r.running(host, p.Called, max(p.Answered, q.Answered)) {
+					v.want((q.Number < p.Number) == (q.Urgent && !p.Urgent), "%v (urgent: %t) came at %v, and %v (urgent: %t) at %v", p.Round, p.Urgent, p.Called, q.Round, q.Urgent, q.Called)
+				}
+			}
+		}
+	})
+}
+
+// abandoned: a proposal whose caller gave up while another was still ahead of it is never shown to any agent.
+func (r *run) abandoned(v *Verdict) {
+	shown := map[string]bool{}
+	for _, m := range r.Motions {
+		shown[m.ID] = true
+	}
+	r.eachQueue(func(_ *site.Authority, host int, calls []record.Proposal) {
+		for _, p := range calls {
+			behind := slices.ContainsFunc(calls, func(q record.Proposal) bool { return q.Called+arrival < p.Called && p.Answered+arrival < q.Answered })
+			if p.Abandoned && behind && r.running(host, p.Called, p.Answered) {
+				v.want(!shown[p.ID], "%s was given up at %v, and opened all the same", p.ID, p.Answered)
+			}
+		}
+	})
+}
