@@ -8,16 +8,12 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/quarantine-mesh/qmesh/blackbox/record"
 	"github.com/quarantine-mesh/qmesh/blackbox/site"
 	"github.com/quarantine-mesh/qmesh/client"
-	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
 
@@ -145,37 +141,6 @@ func (l *Load) start(rate int) error {
 	return l.startMail(rate)
 }
 
-// AwaitReady returns once a machine's honest hosts can vote, or with the reason of one that cannot when ctx ends.
-func (l *Load) AwaitReady(ctx context.Context, machine int) error {
-	for _, h := range l.honest() {
-		if h.Machine != machine {
-			continue
-		}
-		if why := h.awaitReady(ctx); why != "" {
-			return fmt.Errorf("%s cannot vote: %s", h.Name, why)
-		}
-	}
-	return nil
-}
-
-// awaitReady returns "" once the host can vote, or its last reason when ctx ends. An intruder is asked once.
-func (h *host) awaitReady(ctx context.Context) (why string) {
-	for {
-		reply, err := h.operator().Ready(ctx, connect.NewRequest(&qmeshv1.ReadyRequest{}))
-		switch {
-		case err == nil && reply.Msg.Ready:
-			return ""
-		case err == nil:
-			why = "not ready: " + strings.Join(reply.Msg.Reasons, "; ")
-		case why == "" || ctx.Err() == nil:
-			why = err.Error()
-		}
-		if !h.Honest() || !sleep(ctx, 200*time.Millisecond) {
-			return why
-		}
-	}
-}
-
 func (l *Load) honest() []*host {
 	return slices.DeleteFunc(slices.Clone(l.hosts), func(h *host) bool { return !h.Honest() })
 }
@@ -224,10 +189,10 @@ func (l *Load) settled() bool {
 	return l.unfinished <= 0 && !slices.ContainsFunc(l.site.Authorities, func(a site.Authority) bool { return followed[a.Name] < 0 })
 }
 
-// owesEveryTally reports whether a host votes under all manifests for an authority that the operator does not prune.
+// owesEveryTally reports whether a host votes under all manifests for an authority that is not pruned, and whose rounds end with the load.
 func (l *Load) owesEveryTally(h *host, authority string) bool {
 	if authority != site.Changing {
-		return authority != site.Pruned
+		return authority != site.Pruned && authority != site.Rogue
 	}
 	return !slices.Contains(l.site.Changes[0].Join, h.index) && !slices.Contains(l.site.Changes[0].Leave, h.index)
 }
@@ -239,11 +204,15 @@ func (l *Load) Close() {
 	l.workers.Wait()
 	l.listeners.Wait()
 	for _, h := range l.hosts {
-		h.rounds.Close()
-		h.mail.Close()
-		h.reads.Close()
-		h.plain.CloseIdleConnections()
+		h.close()
 	}
+}
+
+func (h *host) close() {
+	h.rounds.Close()
+	h.mail.Close()
+	h.reads.Close()
+	h.plain.CloseIdleConnections()
 }
 
 func (l *Load) now() time.Duration { return time.Since(l.record.Start) }

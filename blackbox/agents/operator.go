@@ -78,7 +78,7 @@ func (l *Load) archiveAndPrune() {
 		_ = group.Wait()
 		l.note(func(r *record.Record) { r.Prunes = append(r.Prunes, record.Interval{From: began, To: l.now()}) })
 	}
-	if err := filepath.WalkDir(l.office.ArchiveFolder(), l.addArchiveFile); err != nil {
+	if err := filepath.WalkDir(l.office.Path(site.ArchiveFolder), l.addArchiveFile); err != nil {
 		l.failed(err)
 	}
 }

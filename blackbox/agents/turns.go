@@ -32,6 +32,11 @@ func (l *Load) startWide() {
 			}
 		}
 	}
+	for _, a := range l.site.Authorities {
+		for _, host := range l.site.Actuators(&a) {
+			l.listeners.Go(func() { l.actuate(l.hosts[host], &a) })
+		}
+	}
 	l.workers.Go(l.changeManifests)
 	l.workers.Go(l.archiveAndPrune)
 	l.startLetters()

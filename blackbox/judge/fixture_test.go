@@ -131,8 +131,8 @@ func (st *story) leaveOut(hosts ...int) {
 }
 
 func (st *story) verdict(name string) Verdict {
-	verdicts := Check(st.site, st.Record, st.faults).Verdicts
-	return verdicts[slices.IndexFunc(verdicts, func(v Verdict) bool { return v.Name == name })]
+	all := slices.Concat(checks, wideChecks)
+	return newRun(st.site, st.Record, st.faults).judge(all[slices.IndexFunc(all, func(c check) bool { return c.name == name })])
 }
 
 // say has a host give a state for slot 5 without evidence.

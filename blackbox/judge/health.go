@@ -22,26 +22,40 @@ func (r *run) troubled(from, to time.Duration, ignored ...string) []byte {
 	return marks
 }
 
+// rekeying reports whether the hosts that rotate their keys were doing so at any time from from to to. Each restarts to take up its key.
+func (r *run) rekeying(from, to time.Duration) bool {
+	return slices.ContainsFunc(r.Published, func(p record.Publication) bool {
+		return len(r.site.Changes[p.Manifest-2].Rotate) > 0 && p.Signed <= to && from <= p.Answered+recovery
+	})
+}
+
 // running reports whether a host's process, disk and clock were left alone. It may have been cut off.
 func (r *run) running(host int, from, to time.Duration) bool {
-	return r.troubled(from, to, record.Partition, record.OneWay)[r.site.Hosts[host].Machine] == 0
+	return r.troubled(from, to, record.Partition, record.OneWay)[r.site.Hosts[host].Machine] == 0 && (!r.site.Hosts[host].Rotates || !r.rekeying(from, to))
 }
 
 // parts labels each host with the part of the mesh that it was in throughout some time, or with 0 if it was
 // not honest and healthy. A path of honest, healthy hosts joins any two with the same label.
 type parts []int
 
+// troubles is all that parts depend on.
+type troubles struct {
+	machines string
+	rekeying bool
+}
+
 func (p parts) joined(a, b int) bool { return p[a] != 0 && p[a] == p[b] }
 
 func (r *run) partsDuring(from, to time.Duration) parts {
-	troubled := r.troubled(from, to)
-	if known, ok := r.parts[string(troubled)]; ok {
+	troubled, rekeying := r.troubled(from, to), r.rekeying(from, to)
+	key := troubles{string(troubled), rekeying}
+	if known, ok := r.parts[key]; ok {
 		return known
 	}
 	labels := make(parts, len(r.site.Hosts))
 	var spread func(host, label int)
 	spread = func(host, label int) {
-		if h := &r.site.Hosts[host]; labels[host] == 0 && h.Honest() && troubled[h.Machine] == 0 {
+		if h := &r.site.Hosts[host]; labels[host] == 0 && h.Honest() && troubled[h.Machine] == 0 && (!h.Rotates || !rekeying) {
 			labels[host] = label
 			for _, next := range h.Neighbours {
 				spread(next, label)
@@ -51,7 +65,7 @@ func (r *run) partsDuring(from, to time.Duration) parts {
 	for host := range labels {
 		spread(host, host+1)
 	}
-	r.parts[string(troubled)] = labels
+	r.parts[key] = labels
 	return labels
 }
 

@@ -105,6 +105,9 @@ var wideChecks = []check{
 	{"manifest-spread", false, (*run).manifestSpread},
 	{"archive-whole", false, (*run).archiveWhole},
 	{"archived-is-true", false, (*run).archivedIsTrue},
+	{"orders-true", false, (*run).ordersTrue},
+	{"orders-once", false, (*run).ordersOnce},
+	{"orders-arrive", true, (*run).ordersArrive},
 	{"plain-authentic", false, (*run).plainAuthentic},
 	{"plain-once", false, (*run).plainOnce},
 	{"plain-order", false, (*run).plainOrder},
@@ -120,11 +123,12 @@ type run struct {
 	site   *site.Site
 	faults []record.Fault
 
+	idleFrom  time.Time
 	tallies   map[record.Slot]*verify.Outcome // the first that verified
 	firstSave map[record.Slot]time.Duration   // when any host first said so
 	followed  map[hostSlot][]record.Result
 	listed    map[hostSlot]record.Result
-	parts     map[string]parts // by the machines that are troubled
+	parts     map[troubles]parts
 }
 
 type hostSlot struct {
@@ -138,27 +142,35 @@ type Report struct {
 	Counts   []string
 }
 
-// Check runs every check.
+// Check runs every check that the site is made for.
 func Check(s *site.Site, rec *record.Record, faults []record.Fault) Report {
+	r, due := newRun(s, rec, faults), checks
+	if s.Wide() {
+		due = slices.Concat(checks, wideChecks)
+	}
+	report := Report{Counts: r.counts()}
+	for _, check := range due {
+		report.Verdicts = append(report.Verdicts, r.judge(check))
+	}
+	return report
+}
+
+func newRun(s *site.Site, rec *record.Record, faults []record.Fault) *run {
 	r := &run{
-		Record: rec, site: s, faults: faults, tallies: map[record.Slot]*verify.Outcome{}, firstSave: map[record.Slot]time.Duration{},
-		followed: map[hostSlot][]record.Result{}, listed: map[hostSlot]record.Result{}, parts: map[string]parts{},
+		Record: rec, site: s, idleFrom: rec.IdleFrom(), faults: faults, tallies: map[record.Slot]*verify.Outcome{}, firstSave: map[record.Slot]time.Duration{},
+		followed: map[hostSlot][]record.Result{}, listed: map[hostSlot]record.Result{}, parts: map[troubles]parts{},
 	}
 	for _, result := range rec.Results {
 		r.index(result)
 	}
-	report := Report{Counts: r.counts()}
-	due := checks
-	if s.Wide() {
-		due = slices.Concat(checks, wideChecks)
-	}
-	for _, check := range due {
-		verdict := Verdict{Name: check.name, Timed: check.timed}
-		check.run(r, &verdict)
-		slices.Sort(verdict.Breaches)
-		report.Verdicts = append(report.Verdicts, verdict)
-	}
-	return report
+	return r
+}
+
+func (r *run) judge(c check) Verdict {
+	verdict := Verdict{Name: c.name, Timed: c.timed}
+	c.run(r, &verdict)
+	slices.Sort(verdict.Breaches)
+	return verdict
 }
 
 func (r *run) index(result record.Result) {
@@ -178,6 +190,11 @@ func (r *run) index(result record.Result) {
 	if o := r.evidence(result.Evidence).Outcome; o != nil && o.Saved && r.tallies[result.Slot] == nil {
 		r.tallies[result.Slot] = o
 	}
+}
+
+// afterTheLoad reports whether a slot of Rogue is past the last that hosts are asked for at the end. Its intruder may never stop.
+func (r *run) afterTheLoad(slot record.Slot) bool {
+	return slot.Authority == site.Rogue && slot.Number > r.site.Authority(site.Rogue).SlotAt(r.idleFrom)
 }
 
 func (r *run) evidence(place int) record.Evidence {

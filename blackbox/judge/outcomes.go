@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/quarantine-mesh/qmesh/blackbox/record"
+	"github.com/quarantine-mesh/qmesh/blackbox/site"
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
@@ -83,12 +84,12 @@ func (r *run) emptyStaysEmpty(v *Verdict) {
 
 // idleIsEmpty: no earlier blackout or jump of the clocks keeps a voter from calling the slot after the load empty.
 func (r *run) idleIsEmpty(v *Verdict) {
-	idle := r.IdleFrom()
 	for _, a := range r.site.Authorities {
-		slot := record.Slot{Authority: a.Name, Number: a.SlotAt(idle) + 1}
+		slot := record.Slot{Authority: a.Name, Number: a.SlotAt(r.idleFrom) + 1}
 		for _, voter := range r.honestVoters(a.Name) {
 			result := r.listed[hostSlot{voter, slot}]
-			v.want(result.State == client.Empty, "%v came after the load, but at the end %s says %v", slot, r.name(voter), what(result))
+			squatted := a.Name == site.Rogue && result.Evidence != 0
+			v.want(result.State == client.Empty || squatted, "%v came after the load, but at the end %s says %v", slot, r.name(voter), what(result))
 		}
 	}
 }
@@ -96,6 +97,9 @@ func (r *run) idleIsEmpty(v *Verdict) {
 // kept: after all faults, every honest voter gives every tally.
 func (r *run) kept(v *Verdict) {
 	for slot := range r.firstSave {
+		if r.afterTheLoad(slot) {
+			continue
+		}
 		for _, voter := range r.honestVoters(slot.Authority) {
 			result := r.listed[hostSlot{voter, slot}]
 			v.want(result.State == client.Saved || r.archivedForGood(result), "%v was saved, but at the end %s says %v", slot, r.name(voter), what(result))
@@ -146,7 +150,7 @@ func (r *run) followedOnce(v *Verdict) {
 	for slot, at := range r.firstSave {
 		for _, voter := range r.honestVoters(slot.Authority) {
 			n := outcomes(hostSlot{voter, slot})
-			v.want(n == 1 || n == 0 && r.mayMiss(voter, slot), "%v, saved at %v: the follower on %s got it %d times", slot, at, r.name(voter), n)
+			v.want(n == 1 || n == 0 && (r.mayMiss(voter, slot) || r.afterTheLoad(slot)), "%v, saved at %v: the follower on %s got it %d times", slot, at, r.name(voter), n)
 		}
 	}
 	for key := range r.followed {

@@ -31,7 +31,6 @@ type mesh struct {
 	paths   site.Paths
 	tls     *tls.Config
 	network *network
-	load    *agents.Load
 	// A fault of a machine's processes waits for the last one to be undone.
 	busy [machines]sync.Mutex
 
@@ -68,15 +67,16 @@ func Run(ctx context.Context, plan Plan, bin, dir string) (report judge.Report, 
 	if err != nil {
 		return report, err
 	}
-	if m.load, err = agents.Start(ctx, m.site, office, m.tls, plan.Rate); err != nil {
+	load, err := agents.Start(ctx, m.site, office, m.tls, plan.Rate)
+	if err != nil {
 		return report, err
 	}
-	defer m.load.Close()
+	defer load.Close()
 	faults, err := m.follow(ctx, plan)
 	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
 		return report, err
 	}
-	rec, lines := m.load.Finish(), ""
+	rec, lines := load.Finish(), ""
 	for _, fault := range faults {
 		lines += fault.String() + "\n"
 	}
@@ -115,7 +115,7 @@ func (m *mesh) followSteps(ctx context.Context, steps []Step) (faults []record.F
 		faults = append(faults, fault)
 		if err == nil && m.site.Wide() && fault.LosesDisk() { // The manual wants one disk replaced at a time.
 			ready, cancel := context.WithTimeout(ctx, time.Minute)
-			err = errors.Join(m.load.AwaitReady(ready, step.Machines[0]), ready.Err())
+			err = agents.AwaitReady(ready, m.site, m.tls, step.Machines[0])
 			cancel()
 		}
 		if err := errors.Join(err, wait(ctx, step.Then)); err != nil {

@@ -35,6 +35,7 @@ type Record struct {
 	Published []Publication
 	Prunes    []Interval // each is one round of the hosts by the operator
 	Archive   Archive
+	Orders    []Order
 	Pairs     []*Pair
 
 	// Errors are refusals of calls that the manual says are served.

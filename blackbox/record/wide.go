@@ -19,6 +19,15 @@ type Archive struct {
 	Below    uint64 // the first slot that it does not cover
 }
 
+// Order is what the package actuator handed to a program.
+type Order struct {
+	Round
+	Host                    int
+	At                      time.Duration
+	Subject, Winner         string
+	Superseded, Interrupted bool
+}
+
 // Habit is how a sender on the plain API numbers its messages.
 type Habit uint8
 

@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	archiveFolder = "archive"
+	// ArchiveFolder holds the archive of Pruned.
+	ArchiveFolder = "archive"
 	// nextEnrolments holds the enrolments of hosts' next keys until a manifest is to name them.
 	nextEnrolments = "office/next"
 )
@@ -93,13 +94,13 @@ func (o Office) Publish(ctx context.Context, h *Host, manifest uint64) error {
 
 // Archive adds to the archive of Pruned, through a host.
 func (o Office) Archive(ctx context.Context, h *Host) error {
-	return o.runAt(ctx, h, "archive", archiveFolder, "--authority", Pruned)
+	return o.runAt(ctx, h, "archive", ArchiveFolder, "--authority", Pruned)
 }
 
 // Prune shows a host the archive.
 func (o Office) Prune(ctx context.Context, h *Host) error {
-	return o.runAt(ctx, h, "prune", archiveFolder, "--keep", Keep.String())
+	return o.runAt(ctx, h, "prune", ArchiveFolder, "--keep", Keep.String())
 }
 
-// ArchiveFolder returns where the archive is.
-func (o Office) ArchiveFolder() string { return filepath.Join(o.dir, archiveFolder) }
+// Path returns where a file or folder of the office is.
+func (o Office) Path(name string) string { return filepath.Join(o.dir, name) }

@@ -25,6 +25,7 @@ const (
 	// Tolerance is the manifest's default for amounts, in steps.
 	Tolerance = 1
 
+	actuators    = 3              // for each authority
 	stolenAttack = "refuse-audit" // It leaves no proof, so only the operator can put this host out.
 	smother      = "smother"      // It takes two neighbours.
 )
@@ -72,6 +73,12 @@ func (s *Site) Touches(a *Authority, manifest uint64) bool {
 
 // Stolen returns the host that the last manifest revokes.
 func (s *Site) Stolen() int { return s.Changes[len(s.Changes)-1].Revoke[0] }
+
+// Actuators returns the honest voters on which a program obeys an authority.
+func (s *Site) Actuators(a *Authority) []int {
+	hosts := slices.DeleteFunc(slices.Clone(a.Voters[proposers:]), func(v int) bool { return !s.Hosts[v].Honest() })
+	return hosts[:min(actuators, len(hosts))]
+}
 
 // placeRogue gives the intruder a host that opens for Rogue and for no other authority.
 func (s *Site) placeRogue(spec Spec) error {

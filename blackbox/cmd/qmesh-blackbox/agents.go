@@ -76,3 +76,16 @@ func awaitSaveCommand() *cobra.Command {
 		},
 	}
 }
+
+func awaitReadyCommand() *cobra.Command {
+	c := &cobra.Command{Use: "await-ready SITE --machine N", Short: "Exit once a machine's hosts have caught up, so that the next disk can be replaced", Args: cobra.ExactArgs(1)}
+	machine := c.Flags().Int("machine", 0, "the machine's place in the list, from 0")
+	c.RunE = func(c *cobra.Command, args []string) error {
+		s, config, err := open(args[0])
+		if err != nil {
+			return err
+		}
+		return agents.AwaitReady(c.Context(), s, config, *machine)
+	}
+	return c
+}

@@ -21,7 +21,7 @@ func main() {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(localCommand(), drawnCommand(), enrolCommand(), hostsCommand(), awaitSaveCommand(), agentsCommand(), checkCommand())
+	root.AddCommand(localCommand(), drawnCommand(), enrolCommand(), hostsCommand(), awaitSaveCommand(), awaitReadyCommand(), agentsCommand(), checkCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stop()

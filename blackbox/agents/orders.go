@@ -1,0 +1,49 @@
+package agents
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"log/slog"
+	"math/rand/v2"
+
+	"github.com/quarantine-mesh/qmesh/blackbox/record"
+	"github.com/quarantine-mesh/qmesh/blackbox/site"
+	"github.com/quarantine-mesh/qmesh/client/actuator"
+	"github.com/quarantine-mesh/qmesh/verify"
+)
+
+// subjects is how many things an authority's orders are about, so that one often supersedes another.
+const subjects = 3
+
+// actuate plays a program that obeys an authority, and starts again from its state file now and then.
+func (l *Load) actuate(h *host, a *site.Authority) {
+	config := actuator.Config{
+		Host: h.first(h.reads), Network: l.site.Identity, Authority: a.Name, State: l.office.Path(h.Name + "-" + a.Name + ".state"),
+		Subject: func(o *verify.Outcome) (string, bool) { return fmt.Sprint(crc32.ChecksumIEEE(o.Body) % subjects), true },
+		Log:     slog.New(slog.DiscardHandler),
+	}
+	act := func(_ context.Context, o actuator.Order) error {
+		l.note(func(r *record.Record) {
+			r.Orders = append(r.Orders, record.Order{
+				Round: record.Round{Slot: record.Slot{Authority: o.Authority, Number: o.Slot}, ID: o.ID}, Host: h.index, At: l.now(),
+				Subject: o.Subject, Winner: o.Winner, Superseded: o.Superseded, Interrupted: o.Interrupted,
+			})
+		})
+		return nil
+	}
+	for l.listening.Err() == nil {
+		ctx, cancel := context.WithTimeout(l.listening, receiverLife/2+rand.N(receiverLife))
+		program, err := actuator.Open(config)
+		if err == nil {
+			err = errors.Join(program.Run(ctx, act), program.Close())
+		}
+		early := ctx.Err() == nil
+		cancel()
+		if early {
+			l.refused(h, "the actuator", err)
+			return
+		}
+	}
+}

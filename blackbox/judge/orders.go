@@ -1,0 +1,49 @@
+package judge
+
+import (
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/blackbox/record"
+)
+
+// ordersTrue: an actuator is handed only saved tallies with their winners, before they expire.
+func (r *run) ordersTrue(v *Verdict) {
+	for _, order := range r.Orders {
+		o := r.tallies[order.Slot]
+		v.want(o != nil && o.ID == order.ID && o.Winner != "" && o.Winner == order.Winner && order.At < o.Expires.Sub(r.Start)+arrival,
+			"%v: at %v the actuator on %s was told %q, which no tally in force says", order.Round, order.At, r.name(order.Host), order.Winner)
+	}
+}
+
+// ordersOnce: across its own restarts and its host's, an actuator is told if it has had an order before, or a newer one on the subject.
+func (r *run) ordersOnce(v *Verdict) {
+	type topic struct {
+		host               int
+		authority, subject string
+	}
+	had, newest := map[hostSlot]bool{}, map[topic]uint64{}
+	for _, order := range r.Orders {
+		key, about := hostSlot{order.Host, order.Slot}, topic{order.Host, order.Authority, order.Subject}
+		v.want((!had[key] || order.Interrupted) && (order.Number >= newest[about] || order.Superseded),
+			"%v: at %v the actuator on %s got it as new; had it: %t; its newest on the subject: %d", order.Round, order.At, r.name(order.Host), had[key], newest[about])
+		had[key], newest[about] = true, max(newest[about], order.Number)
+	}
+}
+
+// ordersArrive: an actuator gets each tally with a winner that its healthy host reported in good time before it expired.
+func (r *run) ordersArrive(v *Verdict) {
+	had := map[hostSlot]bool{}
+	for _, order := range r.Orders {
+		had[hostSlot{order.Host, order.Slot}] = true
+	}
+	for slot, o := range r.tallies {
+		expires := o.Expires.Sub(r.Start)
+		for _, host := range r.site.Actuators(r.site.Authority(slot.Authority)) {
+			key := hostSlot{host, slot}
+			reported := slices.ContainsFunc(r.followed[key], func(result record.Result) bool { return result.Evidence != 0 && result.At+reportSlack < expires })
+			if o.Winner != "" && reported && expires < r.LoadEnded && r.running(host, o.Opened.Sub(r.Start), expires) {
+				v.want(had[key], "%v was saved at %v, and never reached the actuator on %s", slot, r.firstSave[slot], r.name(host))
+			}
+		}
+	}
+}

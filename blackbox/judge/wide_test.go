@@ -1,0 +1,142 @@
+package judge
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/blackbox/record"
+	"github.com/quarantine-mesh/qmesh/blackbox/site"
+	"github.com/quarantine-mesh/qmesh/client"
+)
+
+func TestASoundWideRecordKeepsEveryWidePromise(t *testing.T) {
+	st := newWideStory(t)
+	for _, v := range Check(st.site, st.Record, st.faults).Verdicts[len(checks):] {
+		if !v.Kept() {
+			t.Errorf("%s: %d cases, %v", v.Name, v.Cases, v.Breaches)
+		}
+	}
+}
+
+func silentLoss(st *story) {
+	pair := st.Pairs[record.Sessionless]
+	pair.Letters[1].Final, pair.Arrivals = 0, pair.Arrivals[:1]
+	st.loseDisk(pair.From, 3*sec)
+}
+
+func savedAgain(st *story) { st.outcome(site.Pruned, 60*sec).ID = st.outcome(site.Pruned, 4*sec).ID }
+
+func expired(st *story) { st.Pairs[record.OneSession].Letters[0].Final = client.MessageUndeliverable }
+
+var wideDoctorings = map[string]func(*story){
+	"one-motion-a-slot: another body": func(st *story) { st.Polled[3].Body = "other" },
+	"same-motion: the same id":        func(st *story) { st.outcome(site.Rogue, 8*sec).Body = []byte("other") },
+	"amount: another winner":          func(st *story) { st.outcome("a0", amountSecond*sec).Winner = "10" },
+	"amount: a wrong range":           func(st *story) { st.outcome("a0", amountSecond*sec).Amount.High = "10" },
+	"amount: counted as a plain vote": func(st *story) { st.outcome("a0", amountSecond*sec).Ordered = false },
+	"repeat-returns: a new round":     func(st *story) { st.Repeats[0].Number += 18 },
+	"repeat-returns: not marked":      func(st *story) { st.Repeats[0].Repeated = false },
+	"gets-slot: refused":              func(st *story) { st.proposal(site.Rogue, 20*sec).Number = 0 },
+	"gets-slot: late":                 func(st *story) { st.proposal(site.Rogue, (wideSeconds-1)*sec).Answered += 6 * sec },
+	"standby-saves: held hostage": func(st *story) {
+		st.Results = slices.DeleteFunc(st.Results, func(r record.Result) bool { return r.Authority == site.Rogue && r.Number > 50 })
+	},
+	"uncontested: lost to a rival": func(st *story) { st.proposal(site.Shared, 20*sec).ID = "other" },
+	"queue-order: overtaken": func(st *story) {
+		first, second := st.proposal(site.Shared, 20*sec), st.proposal(site.Shared, 22*sec)
+		first.Called, second.Called = second.Called, first.Called
+	},
+	"queue-order: urgency ignored":  func(st *story) { st.proposal(site.Shared, 22*sec).Urgent = true },
+	"abandoned: opened":             func(st *story) { st.Motions[0].ID = "given up" },
+	"terms-in-order: an ended term": func(st *story) { st.outcome(site.Changing, 70*sec).Manifest = 1 },
+	"terms-in-order: too soon":      func(st *story) { st.Published[0].Signed += 5 * sec },
+	"change-in-force: never":        func(st *story) { st.outcome(site.Changing, 70*sec).Manifest = 3 },
+	"manifest-spread: behind":       func(st *story) { st.Views[2].Manifest-- },
+	"manifest-spread: not put out":  func(st *story) { st.Views[2].Retired = nil },
+	"manifest-spread: handing over for good": func(st *story) {
+		st.Results = slices.DeleteFunc(st.Results, func(r record.Result) bool { return r.Authority == site.Changing && r.At > st.Published[2].Signed })
+	},
+	"archive-whole: a hole": func(st *story) { st.Archive.Outcomes = st.Archive.Outcomes[1:] },
+	"archive-whole: forged": func(st *story) {
+		st.Archive.Outcomes = append(st.Archive.Outcomes, st.keep(record.Evidence{Error: "forged"}))
+	},
+	"archived-is-true: before any prune": func(st *story) { st.lastResult().At = prunedAt - sec },
+	"archived-is-true: to be kept":       func(st *story) { st.lastResult().Round = st.proposal(site.Pruned, 26*sec).Round },
+	"archived-is-true: never archived":   func(st *story) { st.lastResult().Authority = "a0" },
+	"orders-true: another winner":        func(st *story) { st.Orders[0].Winner = "10" },
+	"orders-true: expired":               func(st *story) { st.Orders[0].At += 5 * sec },
+	"orders-once: twice":                 func(st *story) { st.Orders = append(st.Orders, st.Orders[len(st.Orders)-1]) },
+	"orders-once: undoes a newer one":    func(st *story) { slices.Reverse(st.Orders) },
+	"orders-arrive: missed":              func(st *story) { st.Orders = st.Orders[1:] },
+	"plain-authentic: altered":           func(st *story) { st.Pairs[0].Arrivals[0].Checksum++ },
+	"plain-authentic: a stranger's":      func(st *story) { st.Pairs[0].Arrivals[0].Letter = -1 },
+	"plain-once: twice":                  func(st *story) { st.Pairs[1].Arrivals = append(st.Pairs[1].Arrivals, st.Pairs[1].Arrivals[0]) },
+	"plain-once: skipped":                func(st *story) { st.Pairs[2].Arrivals = st.Pairs[2].Arrivals[1:] },
+	"plain-order: sessions swapped":      func(st *story) { slices.Reverse(st.Pairs[record.ManySessions].Arrivals) },
+	"plain-receipts: none":               func(st *story) { st.Pairs[0].Letters[0].Final = 0 },
+	"plain-receipts: not had":            func(st *story) { st.Pairs[0].Arrivals = nil },
+	"plain-receipts: had":                expired,
+	"plain-receipts: nobody is told":     silentLoss,
+	"plain-remembered: forgotten":        func(st *story) { st.Pairs[1].Letters[0].Forgotten = []time.Duration{70 * sec} },
+	"plain-delivered: expired":           expired,
+	"plain-delivered: after an absence": func(st *story) {
+		expired(st)
+		st.Pairs[record.OneSession].Absences = []record.Interval{{To: 15 * sec}}
+	},
+	"revoked-withheld: delivered": func(st *story) { st.Pairs[3].Arrivals = []record.Arrival{{}} },
+
+	// The other checks are no less strict where manifests change, hosts prune, and an authority has an intruder.
+	"quorum: a voter that has left":  func(st *story) { st.outcome(site.Changing, 70*sec).Ballots = st.outcome(site.Changing, 4*sec).Ballots },
+	"never-denied: pruned and empty": func(st *story) { st.lastResult().State = client.Empty },
+	"never-denied: archived unasked": func(st *story) { st.lastResult().Round = st.proposal("a0", 4*sec).Round },
+	"readable: archivers are up": func(st *story) {
+		st.site.Archivers, st.lastResult().Round = st.honest[:2], st.proposal("a0", 4*sec).Round
+	},
+	"one-tally-an-id: after a prune":        savedAgain,
+	"true-motions: by an honest rogue host": func(st *story) { st.outcome(site.Rogue, 8*sec).ID = "other" },
+	"followed-once: pruned later": func(st *story) {
+		st.Results = slices.DeleteFunc(st.Results, func(r record.Result) bool {
+			return r.Round == st.proposal(site.Pruned, 4*sec).Round && r.Host == st.site.Authority(site.Pruned).Proposers[1]
+		})
+	},
+}
+
+func TestEachWideCheckFailsOnADoctoredRecord(t *testing.T) {
+	sound, tried := newWideStory(t), map[string]bool{}
+	for name, doctor := range wideDoctorings {
+		check, _, _ := strings.Cut(name, ":")
+		tried[check] = true
+		st := newWideStory(t)
+		doctor(st)
+		if before := sound.verdict(check).Breaches; len(before) > 0 || len(st.verdict(check).Breaches) == 0 {
+			t.Errorf("%s went unnoticed, or the sound record fails too: %v", name, before)
+		}
+	}
+	for _, check := range wideChecks {
+		if !tried[check.name] {
+			t.Errorf("no record is doctored for %s", check.name)
+		}
+	}
+}
+
+func TestOnlyALostDiskExcusesWhatTheManualSaysItDoes(t *testing.T) {
+	st := newWideStory(t)
+	silentLoss(st)
+	savedAgain(st)
+	st.loseDisk(st.Pairs[0].To, 3*sec)
+	st.loseDisk(st.proposal(site.Pruned, 60*sec).Host, 40*sec)
+	for _, check := range []string{"plain-receipts", "one-tally-an-id"} {
+		if v := st.verdict(check); !v.Kept() {
+			t.Errorf("%+v", v)
+		}
+	}
+}
+
+func TestTheMedianIsThatOfTheManualsExample(t *testing.T) {
+	steps := []string{"0", "35", "40", "45", "100"}
+	if amount, winner := median(steps, []int{1, 2, 2, 2, 3, 3, 4}, 9); winner != "40" || amount.Low != "40" || amount.High != "45" {
+		t.Errorf("got %q and %+v", winner, amount)
+	}
+}
