@@ -21,3 +21,6 @@ That was real, and gained little. Logging each timeout and expiry showed flows w
 
 **What is left.** The first round, which opens as the full load starts on cold hosts, was late or failed for up to three authorities in most runs. With 12 s of expiry some messages that were taken expire behind a hub.
 On 3 cores the last design was not measured.
+
+`small-stall.toml` on 8 cores, once: every promise held, and 142 of 160 rounds were saved. But 9% of the messages were refused against a goal of 1%, with the machine about 60% busy and the median message at 614 ms.
+Our guess is that each period's burst of rounds keeps the signal up. Refusing only from four fifths of its range, and beyond 64 KiB a second, is the next thing to measure.
