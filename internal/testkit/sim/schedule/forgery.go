@@ -131,7 +131,7 @@ func (s workshop) tally(opener *core.Env, m *tally.Motion) *tally.Value {
 func (c *cabal) forgeRecord(b *book, robbed []core.HostID) {
 	w := c.w
 	holders := slices.Concat(robbed, w.colluders)
-	at := slices.IndexFunc(b.Openers, func(h core.HostID) bool { return slices.Contains(holders, h) })
+	at := slices.IndexFunc(b.Openers, func(h core.HostID) bool { return slices.Contains(holders, h) && w.signerIn(b, h) != nil })
 	if at < 0 {
 		return
 	}
@@ -145,7 +145,7 @@ func (c *cabal) forgeRecord(b *book, robbed []core.HostID) {
 	}
 	holders = slices.DeleteFunc(holders, func(h core.HostID) bool {
 		_, member := b.Member(h)
-		return !member
+		return !member || w.signerIn(b, h) == nil
 	})
 	m := &tally.Motion{Slot: b.Slot, Question: w.question(), Opened: b.Start(), VoteWithin: b.Deadline / 2}
 	m.Sign(sign(b.Openers[at]))
