@@ -55,6 +55,7 @@ forger could spend a victim's allowance.
 - **Closers kept the flood on.** Eight cut-off authorities fail each period, and closing them flooded as much as the rounds. Closers now try a tree built on overheard trails: from 0.21 to 0.18 core in `thirty-central`. Slots close later for it under half-droppers.
 - **The tree moves between steps** in flood mode, not only between rounds. It costs one search of the graph, and is no guess, since the floods go on. In the first round of `thirty-central` the tree then served about 50 steps instead of 30, once replies from just before the attack had stopped vouching for relays. The median round fell from 1,269 to about 1,100 ms, and the p99 did not move.
 - **Two ways to a second timeout.** A rescue by a late list, or by voters that flood their ballots anyway, did not start flood mode. Each cost a round of `half-droppers` at 7a8e184, and 5afd575 fixed both.
+- **Lost outcomes.** A closer with a backlog ran through its allowance of floods, and an outcome that the relay refused was never sent. In the simulator, 100 overdue slots closed in 4 to 62 s over 16 seeds. With such outcomes sent again and 31 floods a second instead of 20, they took 2.3 to 3.9 s over 32.
 - **Close votes** used to stop waiting for voters that had missed three rounds, which did nothing for the first three. The opener now times this round's ballots, less what each voter says that it took, and uses the median, which a third of liars cannot move far.
 
 ## Where it stands

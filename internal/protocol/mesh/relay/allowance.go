@@ -85,7 +85,7 @@ func (r *Relay) source(origin core.HostID, class core.Class) *source {
 		floods, kiB := float64(allowedPerSecond), float64(allowedPerSecond)
 		if m := r.env.Manifest(); class == core.ClassRound {
 			own, all := slotsPerSecond(m, origin)
-			floods = allowedPerSecond + own*allowedFloodsPerSlot + core.BundlesPerPeriod/core.ShortestPeriod(m).Seconds()
+			floods = allowedRoundPerSecond + own*allowedFloodsPerSlot + core.BundlesPerPeriod/core.ShortestPeriod(m).Seconds()
 			kiB = allowedRoundPerSecond + own*allowedKiBPerSlot + all*allowedReplyKiBPerSlot
 			s.opens = own > 0
 		}

@@ -132,7 +132,11 @@ func (c *Call) flood() {
 		among.Add(int(g.env.Self))
 		scope = g.atlases.Current().Scope(among, nil)
 	}
-	g.env.Net.Flood(scope, core.PortGather, core.ClassRound, m.Encode())
+	sent := g.env.Net.Flood(scope, core.PortGather, core.ClassRound, m.Encode())
+	// A closer with a backlog can use up its allowance of floods. A list repeats any other call, but nothing would repeat an outcome.
+	if !sent && len(c.request.Voters) == 0 && s.left() > 0 {
+		g.env.After(max(s.longestTimeout()/2, timeoutMargin), c.flood)
+	}
 }
 
 // Stop ends the lists. Late replies are still passed on.

@@ -347,3 +347,25 @@ func TestCallsThatHaveBeenForgottenCountAsReplays(t *testing.T) {
 		t.Errorf("%d calls, each sent three times, were given %d times", calls, given)
 	}
 }
+
+// overAllowance refuses floods for a while.
+type overAllowance struct {
+	core.Net
+	refuses func() bool
+}
+
+func (n overAllowance) Flood(scope wire.Bits, port core.Port, class core.Class, payload []byte) bool {
+	return !n.refuses() && n.Net.Flood(scope, port, class, payload)
+}
+
+func TestOutcomeThatTheAllowanceRefusedIsSentLater(t *testing.T) {
+	d, given := newDetour(t), 0
+	d.answer(func(*gather.Incoming) { given++ })
+	env, until := d.Host("a").Node.Env, d.Now()+period/4
+	env.Net = overAllowance{env.Net, func() bool { return d.Now() < until }}
+	d.series("a").Call(gather.Request{Listeners: d.IDs("v")})
+	d.Run(period / 2)
+	if given != 1 {
+		t.Errorf("the listener was told %d times", given)
+	}
+}
