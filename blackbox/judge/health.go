@@ -104,8 +104,13 @@ func (r *run) electorate(o *verify.Outcome) *site.Authority {
 
 // lostDisk reports whether a host started from an old or empty disk at any time from from to to.
 func (r *run) lostDisk(host int, from, to time.Duration) bool {
+	return r.hit(host, from, to, record.Fault.LosesDisk)
+}
+
+// hit reports whether a host's machine had a fault of some kind at any time from from to to.
+func (r *run) hit(host int, from, to time.Duration, kind func(record.Fault) bool) bool {
 	return slices.ContainsFunc(r.faults, func(f record.Fault) bool {
-		return f.LosesDisk() && slices.Contains(f.Machines, r.site.Hosts[host].Machine) && f.From.Sub(r.Start) <= to && from <= f.To.Sub(r.Start)
+		return kind(f) && slices.Contains(f.Machines, r.site.Hosts[host].Machine) && f.From.Sub(r.Start) <= to && from <= f.To.Sub(r.Start)
 	})
 }
 

@@ -112,6 +112,7 @@ var wideChecks = []check{
 	{"plain-once", false, (*run).plainOnce},
 	{"plain-order", false, (*run).plainOrder},
 	{"plain-receipts", false, (*run).plainReceipts},
+	{"plain-lifetime", false, (*run).plainLifetime},
 	{"plain-remembered", false, (*run).plainRemembered},
 	{"plain-delivered", true, (*run).plainDelivered},
 	{"revoked-withheld", false, (*run).revokedWithheld},

@@ -79,6 +79,7 @@ var wideDoctorings = map[string]func(*story){
 	"plain-receipts: not had":            func(st *story) { st.Pairs[0].Arrivals = nil },
 	"plain-receipts: had":                expired,
 	"plain-receipts: nobody is told":     silentLoss,
+	"plain-lifetime: cut short":          expired,
 	"plain-remembered: forgotten":        func(st *story) { st.Pairs[1].Letters[0].Forgotten = []time.Duration{70 * sec} },
 	"plain-delivered: expired":           expired,
 	"plain-delivered: after an absence": func(st *story) {
