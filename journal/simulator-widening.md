@@ -72,6 +72,16 @@ The figures are from 8 cores of a shared machine, 3,000 to 4,000 schedules each.
 | 30,001 to 55,000 | 13736bb | 7 |
 | 100,001 to 128,000 | 962afda | 4 |
 | 200,001 to 228,000 | 34ffb34 | 4 |
+| 300,001 to 328,000 | c8ce500 | 4 |
+| 400,001 to 428,000 | 6e41130 | 2 |
+
+No batch of that size has been clean yet. Two of the last six failures were the simulator's own panic, since fixed. These four are open:
+
+| Seed | Commit | What is known |
+| --- | --- | --- |
+| 414884 | 6e41130 | Four voters: one colludes, one lost its disk after committing, and a third is then revoked. Recovery does not wait for a revoked voter, so a lock that the colluder could have completed is denied. That is the step before two outcomes |
+| 311537, 325894 | c8ce500 | The healthy voters are exactly a quorum, and two or three relays drop everything. No driver has collected all their stops after 6 s. The cause was not found |
+| 313874 | c8ce500 | A slot of a replaced term stays in recovery, with three restarted voters. The cause was not found |
 
 ## A term cannot stop below a slot that it has used
 
