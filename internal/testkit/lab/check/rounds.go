@@ -211,7 +211,11 @@ func (j *judge) withoutOutcome(s *slot) Ending {
 	for _, h := range s.heard {
 		for _, from := range j.truth.changesIn(h.First+j.plan.Scenario.Voting.Deadline, j.record.End-settleTime) {
 			v := j.truth.healthy(from, from+settleTime)
-			if i := slices.IndexFunc(h.Hosts, func(host int32) bool { return v.reachesQuorum(int(host), s.ID.Authority) }); i >= 0 {
+			// A readmitted host is a new voter, with a new key and an empty disk, and has heard of nothing.
+			asks := func(host int32) bool {
+				return v.reachesQuorum(int(host), s.ID.Authority) && j.truth.nextReadmission(int(host), h.First) > from
+			}
+			if i := slices.IndexFunc(h.Hosts, asks); i >= 0 {
 				j.result.violate("T3", "rounds.unresolved", 1,
 					"%s (%s) has no outcome, although host %s heard of it and was joined to a healthy quorum from %s to %s",
 					j.slotName(s), h.Motion.ID, j.plan.Hosts[h.Hosts[i]], clock(from), clock(from+settleTime))

@@ -56,14 +56,47 @@ func TestOnlyTheTurnsThatAStandbyAskedForAreNotOwed(t *testing.T) {
 	}{
 		"a healthy standby owes the round that it asked for": {"", "", nil},
 		"one that is recovering does not":                    {"", event("0s", "pause", "hosts = [\"10\"]\nfor = \"1s\""), []int{3}},
-		"a refused one may have claimed the next two":        {"busy", "", []int{4, 5}},
+		"one that was refused at once has claimed the next":  {"busy", "", []int{4}},
 	} {
 		s := newStory(t, smallMesh+c.events)
 		s.onRound(3, func(r *told) { s.propose(r, slices.Index(s.plan.Authorities[0].Hosts, s.host("10")), c.refusal) })
-		for number, round := range s.judge().Rounds {
+		refuseAtOnce := func(r *history.Record) {
+			if c.refusal != "" {
+				r.Proposals[0].At += second
+			}
+		}
+		for number, round := range s.judge(refuseAtOnce).Rounds {
 			if round.Owed == slices.Contains(c.notOwed, number) {
 				t.Errorf("%s: round %d is owed: %v", name, number, round.Owed)
 			}
+		}
+	}
+}
+
+func TestRevokedHostHasNoPlaceInTheTurns(t *testing.T) {
+	for position := range 2 {
+		s := newStory(t, smallMesh)
+		hosts := s.plan.Authorities[0].Hosts
+		s = newStory(t, smallMesh+event("0s", "revoke", "hosts = [\""+s.plan.Hosts[hosts[2]]+"\"]"))
+		s.onRound(4+position, func(r *told) {
+			s.propose(r, 0, "")
+			s.propose(r, 1, "")
+		})
+		// Slots 1004 and 1005 belong to the first and the second of two hosts, and would to the third and the first of three.
+		if got := s.judge().Rounds[4+position].Acting; got != hosts[position] {
+			t.Errorf("round %d is host %d's turn, want host %d's", 4+position, got, hosts[position])
+		}
+	}
+}
+
+func TestRoundThatOnlyARevokedHostHeardOfNeedsNoOutcome(t *testing.T) {
+	for do, unresolved := range map[string]float64{"revoke": 0, "pause": 1} {
+		s := newStory(t, smallMesh+event("0s", do, "hosts = [\"26\"]\nfor = \"5s\""))
+		s.onRound(3, func(r *told) {
+			r.voters, r.learners = []int{r.voters[slices.Index(s.plan.Authorities[0].Electorate, s.host("26"))]}, nil
+		})
+		if got := s.judge().Figures["rounds.unresolved"]; got != unresolved {
+			t.Errorf("after %s, rounds.unresolved is %v", do, got)
 		}
 	}
 }

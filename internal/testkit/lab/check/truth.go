@@ -26,8 +26,8 @@ type truth struct {
 	// effects has one entry for each event that happened, in order of time.
 	effects []history.Effect
 
-	compromised, faulty, recovering []spans
-	readmitted                      [][]history.Time
+	compromised, faulty, recovering, revoked []spans
+	readmitted                               [][]history.Time
 	// unrecorded marks the hosts of lost machines: nobody knows what their agents sent and got.
 	unrecorded []bool
 	linkIndex  map[[2]int]int
@@ -42,7 +42,7 @@ func newTruth(p *plan.Plan, record *history.Record) *truth {
 	hosts := len(p.Hosts)
 	t := &truth{
 		plan: p, effects: mergeEffects(record.Effects),
-		compromised: make([]spans, hosts), faulty: make([]spans, hosts), recovering: make([]spans, hosts),
+		compromised: make([]spans, hosts), faulty: make([]spans, hosts), recovering: make([]spans, hosts), revoked: make([]spans, hosts),
 		readmitted: make([][]history.Time, hosts), unrecorded: make([]bool, hosts),
 		linkIndex: map[[2]int]int{}, linkDown: make([]spans, len(p.Links)), views: map[viewKey]*view{},
 	}
@@ -116,6 +116,7 @@ func (t *truth) apply(e history.Effect) {
 			continue // These befall the links. Either side of a partition may still owe its rounds.
 		case event.Do == scenario.Revoke:
 			until = t.nextReadmission(host, e.From)
+			t.add(&t.revoked[host], e.From, until)
 		case event.Do == scenario.Readmit:
 			until = e.From
 		}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
@@ -34,9 +36,11 @@ func (j *judge) proposed(host int, round plan.Round) bool {
 }
 
 // turnOf returns the host whose turn a round's slot is. The slot's number names its owner among the authority's
-// hosts. It goes to the first host, from the owner on, that has asked for it, or else to the acting host.
+// hosts that are not revoked. It goes to the first host, from the owner on, that has asked for it, or else to the acting host.
 func (j *judge) turnOf(round plan.Round, acting int) int {
+	opens := j.plan.Opens(round)
 	hosts, slot := j.plan.Authorities[round.Authority].Hosts, j.requests[round.Authority].firstSlot+uint64(round.Number)
+	hosts = slices.DeleteFunc(slices.Clone(hosts), func(host int) bool { return j.truth.revoked[host].touch(opens, opens) })
 	for i := range uint64(len(hosts)) {
 		if host := hosts[(slot+i)%uint64(len(hosts))]; j.asked(host, round, host == acting) {
 			return host
@@ -45,11 +49,9 @@ func (j *judge) turnOf(round plan.Round, acting int) int {
 	return acting
 }
 
-// claimLead is how many slots on a host may claim one for a proposer that it has had to refuse.
-const claimLead = 2
-
 // asked reports whether a host that was entitled to a round's slot asked for it: by proposing the round ahead of
-// time, or by squatting. A standby also asks when it has just refused a proposal, whose proposer may come again.
+// time, or by squatting. A standby also asks for the first slot that it can claim when it refuses a proposal at once,
+// since the proposer may come again.
 func (j *judge) asked(host int, round plan.Round, acting bool) bool {
 	opens, proposed := j.plan.Opens(round), j.requests[round.Authority].proposed
 	if c := j.proved[host]; c != nil && c.holders[0].At+settleTime < opens && j.truth.nextReadmission(host, c.holders[0].At) > opens {
@@ -58,10 +60,10 @@ func (j *judge) asked(host int, round plan.Round, acting bool) bool {
 	if p, ok := proposed[proposal{host, round.Number}]; ok && p.At < opens {
 		return true
 	}
-	for number := round.Number - claimLead; number < round.Number && !acting; number++ {
-		if proposed[proposal{host, number}].Error != "" {
-			return true
-		}
+	spec := manifest.Authority{Period: j.plan.Scenario.Voting.Period, Deadline: j.plan.Scenario.Voting.Deadline}
+	earlier := plan.Round{Authority: round.Authority, Number: round.Number - int(standby.FirstClaimable(&spec, spec.SlotStart(0)))}
+	if p := proposed[proposal{host, earlier.Number}]; !acting && p.Error != "" && p.At >= j.plan.Opens(earlier) {
+		return true
 	}
 	since := opens - time.Duration(2*len(j.plan.Authorities[round.Authority].Hosts))*j.plan.Scenario.Voting.Period
 	return slices.ContainsFunc(j.truth.effects, func(e history.Effect) bool {

@@ -66,13 +66,13 @@ func (m *member) ask(who proposer, r plan.Round) {
 	m.recorder.Update(func(record *history.Record) {
 		entry, record.Proposals = len(record.Proposals), append(record.Proposals, history.Proposal{Round: r, Slot: m.slotOf(r), Host: m.host, At: m.now()})
 	})
-	m.propose(who, r, func(err error) {
+	m.propose(who, r, false, func(err error) {
 		m.recorder.Update(func(record *history.Record) { record.Proposals[entry].Error = err.Error() })
 	})
 }
 
-// propose tries to open a round in its own slot, for as long as a real proposer would.
-func (m *member) propose(who proposer, r plan.Round, refused func(error)) {
+// propose tries to open a round in its own slot, as the API does for a real proposer.
+func (m *member) propose(who proposer, r plan.Round, waited bool, refused func(error)) {
 	m.main.Do(func(n *node.Node) {
 		id := manifest.AuthorityID(r.Authority)
 		if m.now() > m.plan.Opens(r)+voting.Patience(m.plan) || n.Env.Manifest().Authorities[id].SlotAt(n.Env.Wall()) > m.slotOf(r) {
@@ -85,10 +85,15 @@ func (m *member) propose(who proposer, r plan.Round, refused func(error)) {
 			m.saw(voting.Sighting{Kind: scenario.OnOpened, Slot: history.SlotID{Authority: r.Authority, Number: m.slotOf(r)}, Host: m.host})
 			return
 		}
-		refused(err)
-		if busy, ok := errors.AsType[*round.BusyError](err); ok {
-			m.mesh.After(max(busy.RetryAfter, apiTime), func() { m.propose(who, r, refused) })
+		busy, isBusy := errors.AsType[*round.BusyError](err)
+		if isBusy && m.slotOf(r) >= n.Env.Manifest().Authorities[id].SlotAt(n.Env.Wall().Add(busy.RetryAfter)) {
+			m.mesh.After(max(busy.RetryAfter, apiTime), func() { m.propose(who, r, true, refused) })
+			return
 		}
+		if errors.Is(err, round.ErrNotItsTurn) && !waited {
+			n.Rounds.ClaimNext(id)
+		}
+		refused(err)
 	})
 }
 

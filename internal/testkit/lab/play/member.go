@@ -58,6 +58,7 @@ func (m *member) Become(c fleet.Condition) error {
 	was := m.condition
 	m.condition = c
 	m.shapeLinks()
+	m.mendLinks(was)
 	newFaces := c.State.TwoFaced() && !was.State.TwoFaced()
 	if c.Down || newFaces {
 		m.main.Crash()
@@ -87,6 +88,15 @@ func (m *member) shapeLinks() {
 		// Real sockets and timers add some jitter of their own.
 		link.Delay, link.Jitter, link.BytesPerSecond = peer.Shape.Delay, peer.Shape.Jitter+peer.Shape.Delay/4, int(peer.Shape.BitsPerSecond/8)
 		m.mesh.Silence(core.HostID(peer.Host), m.main.ID, peer.Silent)
+	}
+}
+
+// mendLinks has a link that is no longer silent connect again at once. A real one would go on where it had stopped.
+func (m *member) mendLinks(was fleet.Condition) {
+	for i, peer := range was.State.Peers {
+		if peer.Silent && !m.condition.State.Peers[i].Silent {
+			m.mesh.ResetLink(m.main.ID, core.HostID(peer.Host))
+		}
 	}
 }
 
