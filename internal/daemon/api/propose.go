@@ -162,7 +162,7 @@ func (q *proposalQueue) try(p *proposal) *round.BusyError {
 		return nil
 	}
 	a := &env.Manifest().Authorities[q.authority]
-	ahead := slot > a.SlotAt(env.Wall())
+	now := env.Wall()
 	opened, err := q.node.Rounds.ProposeIn(q.authority, slot, p.question())
 	busy, isBusy := errors.AsType[*round.BusyError](err)
 	// A host that is able to open has had its turn long before this.
@@ -171,7 +171,7 @@ func (q *proposalQueue) try(p *proposal) *round.BusyError {
 	case isBusy && slot == 0 && stuck:
 		p.done(nil, refuse(connect.CodeUnavailable, "nothing was opened: %w", err))
 		return nil
-	case isBusy && (slot == 0 || ahead):
+	case isBusy && (slot == 0 || slot >= a.SlotAt(now.Add(busy.RetryAfter))):
 		p.waited = true
 		return busy
 	case errors.Is(err, round.ErrNotItsTurn) && !p.waited:

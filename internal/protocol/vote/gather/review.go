@@ -90,13 +90,13 @@ func (c *Call) noteArrival(p core.Packet, held time.Duration) {
 }
 
 // NextStep returns how long another call of the series may take to gather a quorum. It rests on
-// the median time that the replies so far spent on the way, which a third of the voters cannot move far.
+// the time that the last reply of the quickest quorum so far spent on the way.
 func (c *Call) NextStep() time.Duration {
 	if len(c.trips) == 0 {
 		return 0
 	}
 	slices.Sort(c.trips)
-	step := fairBeside(c.trips[len(c.trips)/2])
+	step := c.trips[min(len(c.trips)-1, 2*len(c.voters)/3)]*9/8 + timeoutMargin/2
 	if c.series.electorate.flooding() {
 		step += bundleGap(c.g.env.Manifest())
 	}

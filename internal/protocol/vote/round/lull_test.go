@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
 // closeVote has three of the six "yes" voters of ten held up until the given times.
@@ -71,6 +72,24 @@ func TestLateVoteThatTheTreeLosesStillDecides(t *testing.T) {
 	w.Run(period * 49 / 100)
 	w.Hosts[9].Do(func(n *node.Node) { n.Rounds.Vote(9, 0, slot, yes) })
 	if result := w.want(round.Saved, slot, period/2, 0); result.Count.Winner != yes || result.Late {
+		t.Errorf("winner %d, late %v", result.Count.Winner, result.Late)
+	}
+}
+
+// The last ballot's host waits for a silent agent, and a stall at the opening has made the paths look long.
+func TestVotesThatAHostHoldsForASilentAgentAreWaitedFor(t *testing.T) {
+	body := sim.Layout(complete(10))
+	body.Authorities[0].Voters = append(body.Authorities[0].Voters, manifest.AgentID(len(body.Agents)))
+	body.Agents = append(body.Agents, manifest.Agent{Name: "silent", Host: 9})
+	w := worldOf(t, sim.Options{Body: body})
+	w.choose = func(agent manifest.AgentID) int {
+		return []int{no, no, no, no, yes, yes, yes, yes, yes, yes, silent}[min(10, agent)]
+	}
+	w.propose(0)
+	slot := w.propose(0)
+	w.Hosts[0].Pause()
+	w.After(600*time.Millisecond, w.Hosts[0].Resume)
+	if result := w.want(round.Saved, slot, period, 0); result.Count.Winner != yes || result.Late {
 		t.Errorf("winner %d, late %v", result.Count.Winner, result.Late)
 	}
 }

@@ -95,8 +95,21 @@ func (o *opening) awaitRest() {
 	}
 	o.awaiting = true
 	latest := latestClose(o.Deadline, max(o.ballots.call.NextStep(), o.auth.lastSteps/2))
+	if o.auth.sawAbstention {
+		// A host holds its agents' votes while it waits for a silent one, and a right answer matters more than a punctual one.
+		latest = max(latest, firstHalfIn(o.Deadline))
+	}
 	limit := o.openedAt + min(max(latest, firstHalfIn(o.Deadline)), o.closeWithin+maxLulls*lull(o.Deadline))
 	o.env.After(o.openedAt+min(o.closeWithin, latest)-lull(o.Deadline)-o.env.Now(), func() { o.awaitLull(limit) })
+}
+
+func (o *opening) hasAbstention() bool {
+	for _, choices := range o.choices {
+		if slices.Contains(choices, tally.Abstain) {
+			return true
+		}
+	}
+	return false
 }
 
 // awaitLull ends the wait for ballots once none has come for a moment, or at limit. While they stream in, the mesh or this
@@ -327,6 +340,7 @@ func (o *opening) end() {
 }
 
 func (o *opening) settle() {
+	o.auth.sawAbstention = o.hasAbstention()
 	o.ballots.stop()
 	o.callRoll()
 	o.scrutinise()

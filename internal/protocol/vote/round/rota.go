@@ -17,13 +17,21 @@ const (
 	refusedForRival = "it follows another round in this slot"
 )
 
+const waitsForOwnSlot = "this host's last round was not saved, so it waits for a slot that it owns"
+
+// claimsPerDeadline is how often a claim on the next slot is sent.
+const claimsPerDeadline = 8
+
 // rota is this host's part in the turns of an authority's hosts. Package standby has the rules.
 type rota struct {
 	claims standby.Claims
 	// actingFrom is the first slot by which the other hosts have heard that this one took over.
 	actingFrom uint64
+	repeater   core.Timer
 	// waiting is set while a proposal here waits for a slot.
 	waiting bool
+	// named is the last slot for which a proposal here has waited by name.
+	named uint64
 	// opened is this host's newest round, and saved the newest that any host has saved. Each may be nil.
 	opened, saved *tally.Motion
 	// lostIn, unless 0, is a slot in which a rival cost this host its round, and savedIn the last in which it saved one.
@@ -72,11 +80,16 @@ func (a *authority) outranked(number uint64, opener core.HostID) bool {
 	return a.rota.claims.Outranked(a.order(number), number, opener)
 }
 
-// acting returns the host that opened the newest round, or else the first in good standing. It needs no claim.
-func (a *authority) acting() core.HostID {
-	newest, held := a.held(a.id, a.history.LastUsed(a.currentSlot()+1))
-	if held && newest.Motion != nil && a.hasTurns(newest.Motion.Opener()) {
-		return newest.Motion.Opener()
+// acting returns the host that needs no claim for a slot: the one that opened the newest round, unless that found no quorum,
+// and then the one that saved last. Failing those, it is the first in good standing.
+func (a *authority) acting(number uint64) core.HostID {
+	newest, _ := a.held(a.id, a.history.LastUsed(a.currentSlot()+1))
+	motion := newest.Motion
+	if a.foundNoQuorum(motion, number) {
+		motion = a.rota.saved
+	}
+	if motion != nil && a.hasTurns(motion.Opener()) {
+		return motion.Opener()
 	}
 	openers := a.spec().Openers
 	return openers[max(0, slices.IndexFunc(openers, a.hasTurns))]
@@ -87,14 +100,18 @@ func (a *authority) acting() core.HostID {
 // off from a host with a better claim, and would open against that when the mesh is whole again.
 func (a *authority) needsOwnSlot(number uint64) bool {
 	r := &a.rota
-	stranded := r.opened != nil && r.saved != nil && r.saved.Opener() != a.env.Self && r.opened.Slot.Number > r.saved.Slot.Number &&
-		a.spec().SlotStart(number).Sub(r.opened.Opened) > a.spec().Deadline*3/4 && !a.hasTally(r.opened.Slot.Number)
+	stranded := a.foundNoQuorum(r.opened, number) && r.saved.Opener() != a.env.Self
 	return len(a.spec().Openers) > 1 && (r.lostIn > r.savedIn || stranded)
 }
 
-// hasTally reports whether an open slot's round has a quorum's ballots, and so is only slow.
-func (a *authority) hasTally(number uint64) bool {
-	return a.slots[number] != nil && a.slots[number].cause.Saved()
+// foundNoQuorum reports whether a round, which may be nil, is newer than the last saved one and will have had its time to gather
+// ballots when a given slot begins, and has no tally. One with a tally is only slow.
+func (a *authority) foundNoQuorum(m *tally.Motion, number uint64) bool {
+	if m == nil || a.rota.saved == nil || m.Slot.Number <= a.rota.saved.Slot.Number {
+		return false
+	}
+	sl := a.slots[m.Slot.Number]
+	return a.spec().SlotStart(number).Sub(m.Opened) > a.spec().Deadline*3/4 && (sl == nil || !sl.cause.Saved())
 }
 
 // notMyTurn says why a slot is not this host's to open, or returns "".
@@ -105,8 +122,8 @@ func (a *authority) notMyTurn(number uint64) string {
 	case claimed && holder != self:
 		return fmt.Sprintf("host %s has claimed slot %d", a.hostName(holder), number)
 	case a.needsOwnSlot(number) && (!claimed || standby.NextOwned(a.spec().Openers, number, self) != number):
-		return "this host's last round was not saved, so it waits for a slot that it owns"
-	case !claimed && (a.acting() != self || number < a.rota.actingFrom):
+		return waitsForOwnSlot
+	case !claimed && (a.acting(number) != self || number < a.rota.actingFrom):
 		return "this host is a standby, and must claim a slot ahead"
 	}
 	return ""
@@ -116,7 +133,7 @@ func (a *authority) notMyTurn(number uint64) string {
 // slots up to this host's own. The latter needs no claim while this host has the authority to itself.
 func (a *authority) awaitTurn(wanted uint64) {
 	present, first := a.currentSlot(), standby.FirstClaimable(a.spec(), a.env.Wall())
-	a.rota.waiting = true
+	a.rota.waiting, a.rota.named = true, max(a.rota.named, wanted)
 	if wanted == 0 && a.notMyTurn(present) == "" && a.notMyTurn(present+1) == "" && len(a.rota.claims[a.env.Self].Slots) == 0 {
 		return
 	}
@@ -150,11 +167,38 @@ func (a *authority) claim(slots []uint64) {
 	if sent || len(slots) == 0 {
 		a.rota.claims[self] = c
 	}
+	a.repeatClaimSoon()
+}
+
+// repeatClaim sends this host's claim again in the period before each slot that it names, since a partition
+// may have kept it from a rival. At the last moment for that, it gives back a slot that it will not open.
+func (a *authority) repeatClaim() {
+	a.rota.repeater = nil
+	slots, next := a.rota.claims[a.env.Self].Slots, a.currentSlot()+1
+	switch {
+	case !slices.Contains(slots, next):
+		a.repeatClaimSoon()
+	case standby.FirstClaimable(a.spec(), a.env.Wall()) > next && a.notMyTurn(next) == waitsForOwnSlot:
+		a.claim(slices.DeleteFunc(slices.Clone(slots), func(number uint64) bool { return number == next }))
+	default:
+		a.claim(slots)
+	}
+}
+
+func (a *authority) repeatClaimSoon() {
+	if a.rota.repeater == nil && a.claimsAhead() {
+		a.rota.repeater = a.env.After(a.spec().Deadline/claimsPerDeadline, a.repeatClaim)
+	}
+}
+
+func (a *authority) claimsAhead() bool {
+	present := a.currentSlot()
+	return slices.ContainsFunc(a.rota.claims[a.env.Self].Slots, func(number uint64) bool { return number > present })
 }
 
 // takeTurn notes that this host is about to open the present slot.
 func (a *authority) takeTurn() {
-	if a.acting() != a.env.Self {
+	if a.acting(a.currentSlot()) != a.env.Self {
 		a.rota.actingFrom = standby.FirstClaimable(a.spec(), a.env.Wall())
 	}
 	a.rota.waiting, a.rota.lostIn = false, 0
@@ -175,10 +219,10 @@ func (s *Service) Release(id manifest.AuthorityID) {
 }
 
 func (a *authority) release() {
-	a.rota.waiting = false
+	a.rota.waiting, a.rota.named = false, 0
 	present, own := a.currentSlot(), a.rota.claims[a.env.Self]
 	switch {
-	case !slices.ContainsFunc(own.Slots, func(number uint64) bool { return number > present }):
+	case !a.claimsAhead():
 		own.Slots = nil
 		a.rota.claims[a.env.Self] = own
 	case slices.Contains(own.Slots, present):
@@ -205,7 +249,7 @@ func (a *authority) noteResult(r *Result) {
 	case r.Slot+standby.MaxAhead < a.spec().SlotAt(a.env.Wall().Add(-a.spec().Deadline)): // It is history.
 	case r.State == Saved && r.Motion.Opener() == self:
 		a.rota.savedIn = r.Slot
-		if !a.rota.waiting {
+		if !a.rota.waiting && a.rota.named <= a.currentSlot() {
 			a.release()
 		}
 	case r.State == Saved && r.Rival != nil && r.Rival.Opener() == self:

@@ -42,7 +42,7 @@ func (s *Service) StatusOf(id manifest.AuthorityID) (Status, bool) {
 		return Status{}, false
 	}
 	status := Status{
-		Authority: a.id, Acting: a.acting(), Term: agreement.Slot.Term, HandingOver: agreement.Slot.Term != a.spec().Term,
+		Authority: a.id, Acting: a.acting(a.currentSlot()), Term: agreement.Slot.Term, HandingOver: agreement.Slot.Term != a.spec().Term,
 		Opens: a.mayOpen(s.env.Self), CatchingUp: a.history.CatchingUp(), LeftOut: a.leftOut(),
 	}
 	_, status.Votes = agreement.Member(s.env.Self)

@@ -1,6 +1,7 @@
 package round
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
@@ -49,7 +50,7 @@ func (sl *slot) turnIsNear(turn uint64) bool {
 }
 
 // latestClose returns when the opener must sign, for two more steps to end in time.
-func latestClose(deadline, step time.Duration) time.Duration { return deadline*19/20 - 2*step }
+func latestClose(deadline, step time.Duration) time.Duration { return deadline*39/40 - 2*step }
 
 // firstHalfIn returns when the ballots that were cast in the first half of a round have had time to come.
 func firstHalfIn(deadline time.Duration) time.Duration { return deadline * 5 / 8 }
@@ -60,10 +61,9 @@ const maxLulls = 4
 // lull is how long no ballot must have come before the opener closes without some that could change the result.
 func lull(deadline time.Duration) time.Duration { return deadline / 32 }
 
-// schedule splits a round's time, given how long its last two steps took lately. Hosts
+// schedule splits a round's time, given how long its last two steps took lately, or 0 if that is unknown. Hosts
 // wait voteWithin for their agents, and the opener waits closeWithin for ballots that could change the result.
 func schedule(deadline, lastSteps time.Duration) (voteWithin, closeWithin time.Duration) {
-	reserve := min(deadline*3/10+lastSteps, deadline*2/5)
-	closeWithin = deadline - reserve
-	return max(closeWithin-deadline/10-lastSteps/2, deadline*21/40), closeWithin
+	closeWithin = max(deadline*7/10-lastSteps, deadline*13/20)
+	return max(closeWithin-deadline/10-cmp.Or(lastSteps, deadline)/2, deadline*21/40), closeWithin
 }

@@ -196,6 +196,50 @@ func TestStandbyThatWasCutOffDoesNotOpenAgainstTheActingHostWhenTheMeshHeals(t *
 	w.decide(1, 3)
 }
 
+func TestActingHostGoesOnAfterAStandbysRoundFindsNoQuorum(t *testing.T) {
+	w := worldWithOpeners(t, 0, 1, 2)
+	w.want(round.Saved, w.propose(0), period/2)
+	w.Hosts[1].Node.Env.Ports[core.PortGather] = func(core.Packet) {}
+	for w.nextSlot(); w.slot()%3 != 0; {
+		w.nextSlot()
+	}
+	if failed := w.propose(1); w.propose(0) != failed+1 {
+		t.Errorf("after slot %d it opened slot %d", failed, w.slot())
+	}
+}
+
+func TestClaimMadeInAPartitionArrivesWhenItHeals(t *testing.T) {
+	w := worldWithOpeners(t, 0, 1, 2)
+	w.nextSlot()
+	lost, deliver := true, w.Hosts[0].Node.Env.Ports[core.PortClaim]
+	w.Hosts[0].Node.Env.Ports[core.PortClaim] = func(p core.Packet) {
+		if !lost {
+			deliver(p)
+		}
+	}
+	_, _ = w.try(1, question("claimed"))
+	w.Run(period * 3 / 4)
+	lost = false
+	w.nextSlot()
+	if _, err := w.try(0, question("rival")); err == nil {
+		t.Error("the acting host opened a slot that a standby had claimed")
+	}
+}
+
+func TestSavedRoundDoesNotReleaseASlotThatAnotherProposalNames(t *testing.T) {
+	w := worldWithOpeners(t, 0, 1, 2)
+	for w.nextSlot(); w.slot()%3 != 2; {
+		w.nextSlot()
+	}
+	wanted := w.slot() + 1
+	w.Hosts[0].Do(func(n *node.Node) { _, _ = n.Rounds.ProposeIn(0, wanted, question("ahead")) })
+	w.decide(0, 1)
+	_, _ = w.try(1, question("rival"))
+	if slot := w.propose(0); slot != wanted {
+		t.Errorf("it got slot %d, not %d", slot, wanted)
+	}
+}
+
 func TestStandbyWhoseFirstRoundIsOnlySlowOpensTheNextSlot(t *testing.T) {
 	w := worldWithOpeners(t, 0, 1, 2)
 	w.want(round.Saved, w.propose(0), period/2)
