@@ -98,6 +98,28 @@ func TestSlowThinkersFloodNothing(t *testing.T) {
 	}
 }
 
+// A voter that is listed after a third of the round floods its reply once it has it. That must not begin flood mode.
+func TestOnlyTheSlowestThinkersFloodAndEachOnlyOnce(t *testing.T) {
+	p := newPoll(t, "grid118.csv", sized(2, 60, 1)...)
+	p.run()
+	slowest := uint64(0)
+	p.think = func(core.HostID) time.Duration {
+		think := time.Duration(p.Rand.IntN(1200)) * time.Millisecond
+		if think > 600*time.Millisecond {
+			slowest++
+		}
+		return think
+	}
+	for range 3 {
+		if took := p.run(); slices.Contains(took, period) {
+			t.Errorf("rounds took %v", took)
+		}
+	}
+	if s := p.stats(); s.FloodedReplies > slowest || s.Retries > 3*2*8 {
+		t.Errorf("got %+v with %d replies that took over 600 ms", s, slowest)
+	}
+}
+
 func TestDeadVotersCostOnlyAFewListsARound(t *testing.T) {
 	p := newPoll(t, "grid118.csv", sized(1, 30, 1)...)
 	p.run()

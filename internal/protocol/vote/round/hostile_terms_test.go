@@ -85,7 +85,7 @@ func TestSecondStartUndoesNoTallyAtTheNextHandover(t *testing.T) {
 }
 
 func TestStolenKeysCedeNoSlotFromBeforeTheNextTermsDate(t *testing.T) {
-	w, grow := pilot(t, nil)
+	w, grow := pilot(t)
 	old := w.slot()
 	w.Run(period)
 	w.publish(4, grow)

@@ -125,7 +125,7 @@ func TestForgedRivalOfADecidedRoundIsNoFindingOfTheVoters(t *testing.T) {
 	victim.Standing = countingReports{victim.Standing, &reports}
 	forged := *saved.Motion
 	forged.ID = "another"
-	forged.Sign(func(purpose keys.Purpose, body []byte) core.Statement {
+	forged.Sign(func(_ keys.Purpose, body []byte) core.Statement {
 		s := saved.Motion.Statement
 		s.Body = body
 		return s

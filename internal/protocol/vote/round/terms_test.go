@@ -121,12 +121,12 @@ func (w *world) tell(from int, call *round.Call, hosts ...core.HostID) {
 }
 
 // pilot is an electorate of 4, on 13 hosts that are all to vote in the next term.
-func pilot(t *testing.T, suite keys.Suite) (w *world, grow func(*manifest.Body)) {
+func pilot(t *testing.T) (w *world, grow func(*manifest.Body)) {
 	body := sim.Layout(complete(13))
 	a := &body.Authorities[0]
 	all := a.Voters
 	a.Voters, a.Openers, a.Proposers = all[:4], []manifest.HostID{4, 0}, nil
-	w = worldOf(t, sim.Options{Body: body, Suite: suite})
+	w = worldOf(t, sim.Options{Body: body})
 	w.choose = func(manifest.AgentID) int { return no }
 	return w, func(b *manifest.Body) { b.Authorities[0].Voters = all }
 }
@@ -157,7 +157,7 @@ func TestEndedTermGivesNoSecondOutcome(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w, grow := pilot(t, nil)
+			w, grow := pilot(t)
 			victim(w, func() {
 				w.publish(4, grow)
 				w.Run(3 * period)
@@ -178,7 +178,7 @@ func TestEndedTermGivesNoSecondOutcome(t *testing.T) {
 }
 
 func TestEndedTermUndoesNoTally(t *testing.T) {
-	w, grow := pilot(t, nil)
+	w, grow := pilot(t)
 	saved := w.propose(4)
 	genuine := w.want(round.Saved, saved, period, 4).Record
 	w.publish(4, grow)
@@ -417,7 +417,7 @@ func TestFalseHandoversHoldUpNoTerm(t *testing.T) {
 }
 
 func TestOustedOpenerFailsFewEmptySlots(t *testing.T) {
-	w, grow := pilot(t, nil)
+	w, grow := pilot(t)
 	w.rekey(4, true, 0)
 	w.publish(4, grow)
 	w.Run(3 * period)

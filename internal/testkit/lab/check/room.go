@@ -52,13 +52,14 @@ func (j *judge) newRoom(v *view, at history.Time) *room {
 	whole, flows := j.plan.Graph, j.plan.Flows
 	r := &room{whole: whole, paths: make([][]int, len(flows)), demand: make([]float64, len(flows)), spare: make([]float64, 2*whole.EdgeIndexes())}
 	origins := make([]map[int]bool, len(r.spare))
+	busiest := j.busiest(at)
 	var healthy, anyhow graph.Tree
 	for i, f := range flows {
 		if i == 0 || f.From != flows[i-1].From { // They are grouped by sender.
 			healthy, anyhow = v.graph.BFS(f.From), whole.BFS(f.From)
 		}
 		// A flow without a healthy path may still have a slow or hostile one, and loads the healthy links along it.
-		r.paths[i], r.demand[i] = anyhow.Path(f.To), j.demand(i, at)
+		r.paths[i], r.demand[i] = anyhow.Path(f.To), j.demand(i, busiest, at)
 		if v.joins(f.From, f.To) {
 			r.paths[i] = healthy.Path(f.To)
 		}
@@ -123,22 +124,44 @@ func (r *room) pathWithRoom(g *graph.Graph, flow int) []int {
 	})
 }
 
-// demand returns the bits a second that a flow needed in the settleTime before at: those of its busiest such
-// stretch within one expiry, or all its messages that may still have waited, if it lacked a healthy path meanwhile.
-func (j *judge) demand(flow int, at history.Time) float64 {
-	traffic, f := j.plan.Scenario.Traffic, j.plan.Flows[flow]
-	oldest := at - max(traffic.Expiry, settleTime)
-	due := func(from, until history.Time) int {
-		return j.plan.DueBefore(flow, until) - j.plan.DueBefore(flow, from)
+// oldestAlive returns when the oldest message fell due that may still have waited at some time.
+func (j *judge) oldestAlive(at history.Time) history.Time {
+	return at - max(j.plan.Scenario.Traffic.Expiry, settleTime)
+}
+
+func (j *judge) due(flow int, from, until history.Time) float64 {
+	return float64(j.plan.DueBefore(flow, until) - j.plan.DueBefore(flow, from))
+}
+
+// busiest returns the start of the settleTime, within one expiry before at, in which all flows together offered most.
+// Were each flow to choose its own, the slow ones would add up to several times a load that never was.
+func (j *judge) busiest(at history.Time) (start history.Time) {
+	most := -1.0
+	for from := j.oldestAlive(at); from+settleTime <= at; from += time.Second {
+		offered := 0.0
+		for flow := range j.plan.Flows {
+			offered += j.due(flow, from, from+settleTime)
+		}
+		if offered > most {
+			start, most = from, offered
+		}
 	}
-	count := 0
-	for from := oldest; from+settleTime <= at; from += time.Second {
-		count = max(count, due(from, from+settleTime))
+	return start
+}
+
+// demand returns the bits a second that a flow offered in the busiest stretch. If it lacked a healthy path since its oldest
+// message, it needs enough to carry all that may still have waited, in the time for which it has had one again.
+func (j *judge) demand(flow int, busiest, at history.Time) float64 {
+	f, oldest, size := j.plan.Flows[flow], j.oldestAlive(at), j.plan.Scenario.Traffic.Size
+	rate := j.due(flow, busiest, busiest+settleTime) / settleTime.Seconds()
+	joinedSince := func(from history.Time) bool { return j.truth.healthy(from, at).joins(f.From, f.To) }
+	if since := at - settleTime; joinedSince(since) && !joinedSince(oldest) {
+		for joinedSince(since - time.Second) {
+			since -= time.Second
+		}
+		rate = max(rate, j.due(flow, oldest, at)/(at-since).Seconds())
 	}
-	if j.truth.healthy(at-settleTime, at).joins(f.From, f.To) && !j.truth.healthy(oldest, at).joins(f.From, f.To) {
-		count = due(oldest, at)
-	}
-	return float64(count) * 8 * (float64(traffic.Size[0]+traffic.Size[1])/2 + MessageOverhead) / settleTime.Seconds()
+	return rate * 8 * (float64(size[0]+size[1])/2 + MessageOverhead)
 }
 
 // floodLoad returns the bits a second that flooders offered each link in the settleTime before at, and how

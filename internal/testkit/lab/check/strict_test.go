@@ -201,3 +201,30 @@ func TestRoomCountsBurstsFloodsAndDetours(t *testing.T) {
 		})
 	}
 }
+
+func TestRoomIsNotExcusedByLoadsThatNeverWere(t *testing.T) {
+	// As above, but with one link, and messages that live for 30 s.
+	mesh := filepath.Join(t.TempDir(), "mesh.csv")
+	if err := os.WriteFile(mesh, []byte("from,to\na,b\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	const text = "mesh.link_rate = \"1Mbit\"\nvoting.authorities = 0\ntraffic = {size = [25, 25], expiry = \"30s\"}\n"
+	for name, c := range map[string]struct {
+		flows int
+		rate  float64
+		event string
+	}{
+		"many slow flows, each with its own peak": {1000, 0.4, ""},
+		"a short outage, long ago":                {1, 400, event("10s", "partition", "hosts = [\"b\"]\nfor = \"1s\"")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t, text+c.event, "mesh.topology="+mesh, "duration=40s")
+			s.befall()
+			s.plan.Flows = slices.Repeat([]plan.Flow{{From: s.host("a"), To: s.host("b"), Rate: c.rate}}, c.flows)
+			j := &judge{plan: s.plan, truth: newTruth(s.plan, s.recorder.Finish(0)), rooms: map[roomKey]*room{}}
+			if !j.hadRoom(0, 39*second) {
+				t.Error("400 messages a second have no room on a link for 500")
+			}
+		})
+	}
+}

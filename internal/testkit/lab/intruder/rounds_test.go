@@ -21,12 +21,16 @@ func (s *siege) rounds(opener string, count int) []round.Result {
 			h.Node.Env.After(0, func() { h.Node.Rounds.Vote(open.Agents[0], 0, open.Motion.Slot.Number, int(h.ID)/5) })
 		})
 	}
-	for i := 0; i < count; i++ {
+	tries := 2 * len(s.Chain.Latest().Authorities[0].Openers)
+	for i, refused := 0, 0; i < count; i++ {
 		s.Run(2*time.Second - s.Now()%(2*time.Second))
 		s.Host(opener).Do(func(n *node.Node) {
 			_, err := n.Rounds.Propose(0, tally.Question{ID: fmt.Sprint(i), Options: []string{"shed", "keep"}}) // The results tell.
-			if errors.Is(err, round.ErrNotItsTurn) && s.Now() < time.Minute {
+			refused++
+			if errors.Is(err, round.ErrNotItsTurn) && refused < tries {
 				i--
+			} else {
+				refused = 0
 			}
 		})
 	}

@@ -179,12 +179,23 @@ func (a authority) demandRound(healthy []core.HostID) *tally.Motion {
 			a.broke("T3", "host %d has no word on its round at the deadline", opener.ID)
 		case known[0].State == round.Saved && !known[0].Late && known[0].Motion.Hash == m.Hash:
 			return m
-		case len(without(a.ledger.claims[placeOf(m.Slot)], opener.ID)) == 0:
+		case !a.contested(m):
 			a.broke("L1", "hosts %v are a healthy quorum, but host %d's round in slot %v is %v: %s", healthy, opener.ID, m.Slot, known[0].State, known[0].Reason)
 		}
 	}
 	a.broke("L1", "healthy host %d gets no slot", opener.ID)
 	return nil
+}
+
+// contested reports whether another host has claimed a motion's slot, and the opener has no better claim.
+func (a authority) contested(m *tally.Motion) bool {
+	claimants, openers := a.ledger.claims[placeOf(m.Slot)], a.spec().Openers
+	for i := range uint64(len(openers)) {
+		if host := openers[(m.Slot.Number+i)%uint64(len(openers))]; slices.Contains(claimants, host) {
+			return host != m.Opener()
+		}
+	}
+	return false
 }
 
 // closable reports whether healthy hosts can close a slot. Those that have restarted near it each need a quorum of the others.

@@ -64,7 +64,8 @@ func (w *world) watch(n *node.Node) {
 	n.Presence.Alarmed.Watch(func(twin *presence.Twin) {
 		w.count("twin alarms")
 		older := core.ReadStatement(wire.NewReader(twin.Evidence[1:]), "")
-		if !w.faulty(twin.Host) && !w.OutcomesOnly && !w.ledger.unrecorded[older.Signature] {
+		wentBack := w.ledger.unrecorded[older.Signature] && slices.Contains(w.past.wrongClocks, twin.Host)
+		if !w.faulty(twin.Host) && !w.OutcomesOnly && !wentBack {
 			w.broke("pledge", "host %d raised a twin alarm of kind %d about host %d, which was never cloned", n.Env.Self, twin.Kind, twin.Host)
 		}
 	})
