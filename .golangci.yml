@@ -14,6 +14,8 @@ linters:
     - unparam
     - wastedassign
   settings:
+    misspell:
+      ignore-rules: [mosquitto]
     errcheck:
       exclude-functions: # Reports to a terminal have nowhere to send their own errors.
         - fmt.Fprint

@@ -85,9 +85,10 @@ func (a *Actuator) unsettled() (slots []uint64) {
 	oldest, present := a.window()
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	now := a.config.Now()
 	maps.DeleteFunc(a.settled, func(slot uint64, _ time.Time) bool { return slot < oldest })
 	for slot := present; slot >= max(oldest, 1); slot-- {
-		if !a.isSettled(slot) {
+		if from, known := a.settled[slot]; !known || !now.After(from) {
 			slots = append(slots, slot)
 		}
 	}
@@ -104,7 +105,7 @@ func (a *Actuator) read(ctx context.Context, owed uint64) bool {
 		for n < len(slots) && slots[0]-slots[n] < slotsAtOnce {
 			n++
 		}
-		from, last := slots[n-1], slots[0]
+		wanted, from, last := slots[:n], slots[n-1], slots[0]
 		slots = slots[n:]
 		results, err := a.config.Host.SlotsWithEvidence(ctx, a.config.Authority, from, uint32(last-from+1))
 		if err != nil {
@@ -114,7 +115,7 @@ func (a *Actuator) read(ctx context.Context, owed uint64) bool {
 		var check []*client.Result
 		for _, r := range slices.Backward(results) {
 			switch {
-			case r.GetSlot() < from || r.GetSlot() > last:
+			case !slices.Contains(wanted, r.GetSlot()):
 			case r.GetState() == client.Saved && r.GetExpires() != nil && r.GetExpires().AsTime().Before(a.config.Now()) && !a.awaitsBefore(r.GetSlot()):
 				expired = append(expired, r)
 			case r.GetState() == client.Saved:
@@ -153,21 +154,12 @@ func (a *Actuator) settle(slot uint64, from time.Time) {
 	a.settled[slot] = from
 }
 
-// isSettled needs a.mu.
-func (a *Actuator) isSettled(slot uint64) bool {
-	from, known := a.settled[slot]
-	return known && a.config.Now().After(from)
-}
-
 // take verifies the saved results, and queues the orders among them together. It reports whether all could be judged.
 func (a *Actuator) take(ctx context.Context, results []*client.Result) bool {
 	var outcomes []*verify.Outcome
 	var failure error
 	for _, r := range results {
-		a.mu.Lock()
-		known := a.isSettled(r.GetSlot())
-		a.mu.Unlock()
-		if known || r.GetState() != client.Saved {
+		if r.GetState() != client.Saved {
 			continue
 		}
 		outcome, err := a.judge(ctx, r.GetEvidence())

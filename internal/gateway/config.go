@@ -119,7 +119,7 @@ func readConfig(path string) (c config, err error) {
 		line, _ := bad.Position()
 		return c, fmt.Errorf("%s:%d: %w", path, line, err)
 	} else if err != nil {
-		return c, fmt.Errorf("%s: %w", path, err)
+		return c, fmt.Errorf("%s:%d: %w", path, lineOf(data, err), err)
 	}
 	resolve := func(names ...*string) {
 		for _, name := range names {
@@ -138,6 +138,18 @@ func readConfig(path string) (c config, err error) {
 		c.Devices[name] = device
 	}
 	return c, nil
+}
+
+// lineOf finds the line of an error that the decoder gave no place, as it does for a number where a time belongs.
+func lineOf(data []byte, cause error) (number int) {
+	var read []byte
+	for line := range bytes.Lines(data) {
+		number, read = number+1, append(read, line...)
+		if err := toml.Unmarshal(read, new(config)); err != nil && err.Error() == cause.Error() {
+			break
+		}
+	}
+	return number
 }
 
 // each builds the tables of one kind in the order of their names, and puts its key before every error.

@@ -83,15 +83,16 @@ func (e *events) ordered(q *question, o *verify.Outcome) error {
 	return e.set(q, event{Slot: o.Slot, From: o.InForceFrom(), Expires: o.Expires})
 }
 
-func (e *events) clear(q *question) error {
+// clear reports whether it has ended an event.
+func (e *events) clear(q *question) (bool, error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	last, known := e.last[q.name]
 	if !known || last.Cleared {
-		return nil
+		return false, nil
 	}
 	last.Cleared = true
-	return e.set(q, last)
+	return true, e.set(q, last)
 }
 
 // open reports whether an event that has had its order is still going on.
@@ -121,7 +122,7 @@ func (g *Gateway) watch(ctx context.Context, q *question) {
 			failsSince = time.Now()
 		}
 		if time.Since(failsSince) >= q.propose.ClearFor.Or(defaultClearFor) {
-			g.complain(ctx, "the end of the event cannot be recorded", g.events.clear(q))
+			g.endEvent(ctx, q)
 		}
 		wanted := err == nil && q.propose.holds(value) && time.Since(holdsSince) >= q.propose.For.Or(defaultFor) && !g.events.open(q)
 		if wanted && stop == nil {
@@ -143,6 +144,14 @@ func (g *Gateway) watch(ctx context.Context, q *question) {
 		stop()
 	}
 	asking.Wait()
+}
+
+func (g *Gateway) endEvent(ctx context.Context, q *question) {
+	ended, err := g.events.clear(q)
+	g.complain(ctx, "the end of the event cannot be recorded", err)
+	if ended {
+		g.log.Info("the event is over", "question", q.name)
+	}
 }
 
 // ask has one motion decided. Its result is the host's word, so it is left to the actuator.

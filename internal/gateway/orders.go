@@ -17,7 +17,7 @@ import (
 // output is a point that a question's orders set.
 type output struct {
 	field.Output
-	place place
+	device string
 	// values holds what to write for each winner that writes anything.
 	values map[string]float64
 	// confirmed is the slot of the last order that it took, so that another output's failure does not repeat this one's write.
@@ -31,16 +31,20 @@ func (g *Gateway) output(owner string, p place) (field.Output, error) {
 	if err != nil {
 		return field.Output{}, err
 	}
-	at := [2]string{p.Device, p.At}
+	out, err := device.Output(p.Address)
+	if err != nil {
+		return out, err
+	}
+	at := [2]string{p.Device, out.At}
 	if other, taken := g.owners[at]; taken && other != owner {
 		return field.Output{}, fmt.Errorf("at: %s writes to %q too", other, p.At)
 	}
 	g.owners[at] = owner
-	return device.Output(p.Address)
+	return out, nil
 }
 
 func (g *Gateway) addOutput(q *question, c writeConfig) (err error) {
-	o := &output{place: c.place, values: map[string]float64{}}
+	o := &output{device: c.Device, values: map[string]float64{}}
 	if o.Output, err = g.output("question."+q.name, c.place); err != nil {
 		return err
 	}
@@ -87,7 +91,7 @@ func (q *question) add(o *output) error {
 		if err := o.Check(value); err != nil {
 			return under("value: ", err)
 		}
-		if slices.ContainsFunc(q.outputs, func(other *output) bool { return other.place == o.place && other.writes(winner) }) {
+		if slices.ContainsFunc(q.outputs, func(other *output) bool { return other.device == o.device && other.At == o.At && other.writes(winner) }) {
 			return fmt.Errorf("at: an earlier row writes there too when %q wins", winner)
 		}
 	}
@@ -143,9 +147,9 @@ func (g *Gateway) write(ctx context.Context, o *output, order actuator.Order) er
 	err := o.Write(ctx, o.values[order.Winner])
 	o.failing.Store(err != nil)
 	if err != nil {
-		return fmt.Errorf("%s of %s: %w", o.place.At, o.place.Device, err)
+		return fmt.Errorf("%s of %s: %w", o.At, o.device, err)
 	}
 	o.confirmed = order.Slot
-	g.log.Info("output written", "slot", order.Slot, "device", o.place.Device, "at", o.place.At, "value", o.values[order.Winner])
+	g.log.Info("output written", "slot", order.Slot, "device", o.device, "at", o.At, "value", o.values[order.Winner])
 	return nil
 }

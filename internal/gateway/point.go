@@ -26,8 +26,9 @@ type point struct {
 
 	mu     sync.Mutex
 	latest field.Sample
-	// bad is whether it was last reported as unusable.
-	bad bool
+
+	// reviewed is what was last logged of it: nothing, good or bad.
+	reviewed string
 }
 
 func (g *Gateway) addPoint(name string, c pointConfig) error {
@@ -90,13 +91,14 @@ func (p *point) read() (float64, error) {
 // review reports whether the point is unusable, and logs a change. It is for one goroutine.
 func (p *point) review(log *slog.Logger) bool {
 	value, err := p.read()
-	if err != nil && !p.bad {
+	if err != nil && p.reviewed != "bad" {
+		p.reviewed = "bad"
 		log.Warn("point is bad", "error", err)
-	} else if err == nil && p.bad {
+	} else if err == nil && p.reviewed != "good" {
+		p.reviewed = "good"
 		log.Info("point is good", "point", p.name, "value", value)
 	}
-	p.bad = err != nil
-	return p.bad
+	return err != nil
 }
 
 // condition is a range of values, without its ends.

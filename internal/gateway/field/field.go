@@ -23,6 +23,8 @@ type Device interface {
 
 // Output is a point that can be set. It is safe for concurrent use.
 type Output struct {
+	// At is the point's address in one spelling, by which two tables that mean the same point are found.
+	At string
 	// Write returns nil only once the other end has confirmed the value. It starts nothing after ctx
 	// has ended, and keeps nothing to be sent later: the order behind it may have expired by then.
 	Write func(ctx context.Context, value float64) error

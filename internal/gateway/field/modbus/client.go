@@ -34,6 +34,9 @@ type client struct {
 	mu   sync.Mutex
 	conn *modbus.ModbusClient
 	open bool
+	// broken is why the connection last broke. Requests that were waiting then share it, and do not each wait for a timeout of their own.
+	broken   error
+	brokenAt time.Time
 }
 
 type polled struct {
@@ -65,7 +68,7 @@ func (c *client) Output(at field.Address) (field.Output, error) {
 	if err == nil && r.table != coil && r.table != holding {
 		err = fmt.Errorf("at: only a coil or a holding register can be written, and not %q", at.At)
 	}
-	return field.Output{Check: r.check, Write: func(ctx context.Context, value float64) error { return c.write(ctx, r, value) }}, err
+	return field.Output{At: r.String(), Check: r.check, Write: func(ctx context.Context, value float64) error { return c.write(ctx, r, value) }}, err
 }
 
 func (c *client) write(ctx context.Context, r register, value float64) error {
@@ -124,21 +127,25 @@ func (c *client) read(r register) (float64, error) {
 	return r.decode(words), nil
 }
 
-func (c *client) request(ctx context.Context, send func() error) error {
+func (c *client) request(ctx context.Context, send func() error) (err error) {
+	asked := time.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.brokenAt.After(asked) {
+		return c.broken
+	}
 	if !c.open && ctx.Err() == nil {
-		if err := c.conn.Open(); err != nil {
-			return err
-		}
-		c.open = true
+		err = c.conn.Open()
+		c.open = err == nil
 	}
-	if err := ctx.Err(); err != nil {
-		return err
+	if ctx.Err() != nil {
+		return ctx.Err()
 	}
-	err := send()
+	if err == nil {
+		err = send()
+	}
 	if err != nil && !slices.Contains(exceptions, err) {
-		c.open = false
+		c.open, c.broken, c.brokenAt = false, err, time.Now()
 		_ = c.conn.Close() // The request's error says more.
 	}
 	return err

@@ -67,6 +67,8 @@ func parseRegister(at field.Address, lowWordFirst bool) (register, error) {
 	return r, field.Only(at, "at", "type")
 }
 
+func (r register) String() string { return fmt.Sprint(r.table, " ", r.address) }
+
 func (r register) isBit() bool { return r.table == coil || r.table == discrete }
 
 func (r register) decode(words []uint16) float64 {
@@ -96,7 +98,7 @@ func (r register) encode(value float64) ([]uint16, error) {
 		bits = uint32(int64(value))
 	}
 	if math.IsNaN(value) || value < r.least || value > r.most {
-		return nil, fmt.Errorf("%s %d holds %g to %g, and not %g", r.table, r.address, r.least, r.most, value)
+		return nil, fmt.Errorf("%v holds %g to %g, and not %g", r, r.least, r.most, value)
 	}
 	words := []uint16{uint16(bits >> 16), uint16(bits)}[2-r.words:]
 	if r.lowWordFirst {

@@ -52,7 +52,7 @@ func (s *server) Output(at field.Address) (field.Output, error) {
 		}
 		s.taken[cell{r.table, r.address + i}] = true
 	}
-	return field.Output{Volatile: true, Check: r.check, Write: func(_ context.Context, value float64) error {
+	return field.Output{At: r.String(), Volatile: true, Check: r.check, Write: func(_ context.Context, value float64) error {
 		words, err := r.encode(value)
 		s.mu.Lock()
 		defer s.mu.Unlock()

@@ -2,6 +2,7 @@
 package mqtt
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -39,6 +40,8 @@ type broker struct {
 	timeout time.Duration
 	inputs  map[string][]subscriber
 	client  atomic.Pointer[paho.Client]
+	// lost is why there is no client.
+	lost atomic.Pointer[error]
 }
 
 type subscriber struct {
@@ -56,6 +59,7 @@ func New(s field.Settings) (field.Device, error) {
 		return nil, fmt.Errorf(`address: %q is not like "mqtt://192.0.2.20:1883" or "mqtts://broker:8883"`, s.Address)
 	}
 	b := &broker{timeout: s.Timeout.Or(defaultTimeout), inputs: map[string][]subscriber{}}
+	b.lost.Store(&errNoBroker)
 	b.options = paho.NewClientOptions().AddBroker(address.String()).SetProtocolVersion(4).SetAutoReconnect(false).SetUsername(s.Username).
 		SetConnectTimeout(b.timeout).SetWriteTimeout(b.timeout).SetPingTimeout(b.timeout).SetKeepAlive(keepAlive)
 	if s.PasswordFile != "" {
@@ -100,12 +104,12 @@ func (b *broker) Output(at field.Address) (field.Output, error) {
 	write := func(ctx context.Context, value float64) error {
 		client := b.client.Load()
 		if client == nil || ctx.Err() != nil {
-			return errors.Join(errNoBroker, ctx.Err())
+			return cmp.Or(ctx.Err(), *b.lost.Load())
 		}
 		// It is not retained, so that a device which subscribes later gets no expired order.
 		return b.await(ctx, (*client).Publish(at.At, atLeastOnce, false, strconv.FormatFloat(value, 'f', -1, 64)))
 	}
-	return field.Output{Write: write, Check: func(float64) error { return nil }}, errors.Join(checkTopic(at.At), field.Only(at, "at"))
+	return field.Output{At: at.At, Write: write, Check: func(float64) error { return nil }}, errors.Join(checkTopic(at.At), field.Only(at, "at"))
 }
 
 func (b *broker) await(ctx context.Context, token paho.Token) error {
@@ -121,10 +125,11 @@ func (b *broker) await(ctx context.Context, token paho.Token) error {
 
 func (b *broker) Run(ctx context.Context) error {
 	for alive := true; alive; alive = field.Sleep(ctx, redialAfter) {
-		err := b.session(ctx)
+		err := fmt.Errorf("%w: %w", errNoBroker, b.session(ctx))
+		b.lost.Store(&err)
 		for _, subscribers := range b.inputs {
 			for _, s := range subscribers {
-				s.report(field.Sample{Err: fmt.Errorf("%w: %w", errNoBroker, err)})
+				s.report(field.Sample{Err: err})
 			}
 		}
 	}

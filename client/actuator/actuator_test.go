@@ -1,0 +1,260 @@
+package actuator_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/client/actuator"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+)
+
+// history is real evidence, oldest first. All of it is about feeder 7 but for elsewhere and last. The
+// last is sent to show that nothing came before it. renewed is of the term that the second manifest began.
+type history struct {
+	first, second                                        *manifest.Chain
+	fork                                                 *manifest.Chain
+	older, elsewhere, newer, brief, last, other, renewed *client.Result
+	now                                                  time.Time
+}
+
+func makeHistory(t *testing.T) *history {
+	m := startMesh(t)
+	h := &history{first: m.Chain}
+	h.older = decide(t, m, "main", "older", "feeder 7", time.Minute)
+	h.elsewhere = decide(t, m, "main", "elsewhere", "feeder 8", time.Minute)
+	h.newer = decide(t, m, "main", "newer", "feeder 7", time.Minute)
+	h.brief = decide(t, m, "main", "brief", "feeder 7", time.Millisecond)
+	h.other = decide(t, m, "other", "other", "feeder 7", time.Minute)
+	h.last = decide(t, m, "main", "last", "feeder 9", 5*time.Minute)
+	h.second, h.fork = amend(m, "the true one"), amend(m, "a fork")
+	m.Stop("d")
+	must(0, m.Folder("d").SaveChain(h.second))
+	m.Start("d")
+	hosttest.Eventually(t, "the new term", func() (begun bool) {
+		m.Do("a", func(n *node.Node) { begun = n.Env.Manifest().Number == 2 })
+		return begun
+	})
+	h.renewed = decide(t, m, "main", "renewed", "feeder 10", time.Minute)
+	h.now = h.renewed.GetMotion().GetOpened().AsTime().Add(3 * time.Second)
+	return h
+}
+
+// disguised is a result in which the host lies about all but the evidence.
+func disguised(evidence []byte) *client.Result {
+	return &client.Result{Authority: "main", Slot: 1, State: client.Saved, Winner: "shed", Evidence: evidence}
+}
+
+func TestPromisesHoldAgainstAHostThatLies(t *testing.T) {
+	t.Parallel()
+	h := makeHistory(t)
+	for name, test := range map[string]func(*testing.T, *script){
+		"only its authority's verified tallies in force are orders": func(t *testing.T, s *script) {
+			forged := bytes.Replace(h.older.GetEvidence(), []byte("feeder 7"), []byte("feeder 1"), 1)
+			r := run(t, s.config())
+			s.send(disguised(nil), disguised(forged), disguised(h.other.GetEvidence()), disguised(h.brief.GetEvidence()), h.last)
+			r.finish(h.last)
+		},
+		"a first start finds the orders in force, and knows which are superseded": func(t *testing.T, s *script) {
+			s.listed = []*client.Result{h.older, h.elsewhere, h.newer}
+			r := run(t, s.config())
+			r.finish(h.older, "superseded")
+			r.finish(h.elsewhere)
+			r.finish(h.newer)
+		},
+		"an order that has expired unseen still supersedes": func(t *testing.T, s *script) {
+			s.listed = []*client.Result{h.older, h.brief}
+			run(t, s.config()).finish(h.older, "superseded")
+		},
+		"an overdue slot holds up nothing, and its late order is superseded even after a restart": func(t *testing.T, s *script) {
+			s.listed = []*client.Result{{Slot: h.older.GetSlot(), State: client.Overdue}, h.newer}
+			r := run(t, s.config())
+			r.finish(h.newer)
+			r.stop()
+			s.listed, s.listings = s.listed[:1], 0
+			r = run(t, s.config())
+			s.await("a reading", func() bool { return s.listings > 3 })
+			s.with(func() { s.listed[0] = h.older })
+			r.finish(h.older, "superseded")
+		},
+		"a replay repeats nothing, whatever the clock says": func(t *testing.T, s *script) {
+			r := run(t, s.config())
+			s.send(h.older)
+			r.finish(h.older)
+			s.send(h.older, disguised(h.older.GetEvidence()), h.elsewhere)
+			r.finish(h.elsewhere)
+			s.with(func() { s.now = h.now.Add(3 * time.Minute) })
+			s.send(h.last)
+			r.finish(h.last)
+			r.stop()
+			s.now, s.listed = h.now, []*client.Result{h.older, h.elsewhere}
+			r = run(t, s.config())
+			s.send(disguised(h.older.GetEvidence()), h.newer)
+			if last := r.finish(h.newer).Last; last.Slot != h.older.GetSlot() {
+				t.Errorf("the order before it was %+v", last)
+			}
+		},
+		"a crash in mid-action hands the order back, without the host": func(t *testing.T, s *script) {
+			r := run(t, s.config())
+			s.send(h.older)
+			r.begin(h.older)
+			r.stop()
+			s.manifests = nil
+			if order := run(t, s.config()).finish(h.older, "interrupted"); order.Winner != "shed" || string(order.Body) != "feeder 7" {
+				t.Errorf("it came back as %+v", order.Outcome)
+			}
+		},
+		"an interrupted order that has expired is reported once, and not acted on": func(t *testing.T, s *script) {
+			r := run(t, s.config())
+			s.send(h.older)
+			r.begin(h.older)
+			for _, want := range []int{1, 0} {
+				r.stop()
+				s.now = h.now.Add(2 * time.Minute)
+				r = run(t, s.config())
+				s.send(h.last)
+				if want == 1 {
+					r.begin(h.last)
+				} else {
+					r.finish(h.last, "interrupted")
+				}
+				if len(r.lapsed) != want {
+					t.Errorf("%d reports, want %d", len(r.lapsed), want)
+				}
+			}
+		},
+		"a failing action is tried again, and blocks no other": func(t *testing.T, s *script) {
+			r := run(t, s.config())
+			s.send(h.older)
+			r.begin(h.older)
+			s.send(h.elsewhere, h.elsewhere)
+			r.answer <- errors.New("the breaker is stuck")
+			r.finish(h.elsewhere)
+			r.finish(h.older, "interrupted")
+		},
+		"an order waits for its time, and supersedes nothing until then": func(t *testing.T, s *script) {
+			s.now = h.newer.GetInForceFrom().AsTime().Add(-time.Millisecond)
+			r := run(t, s.config())
+			s.send(h.newer, h.older)
+			r.finish(h.older)
+			s.send(h.elsewhere)
+			r.finish(h.elsewhere)
+			s.with(func() { s.now = h.now })
+			r.finish(h.newer)
+		},
+		"an order that a fast clock took for expired comes when the clock is right": func(t *testing.T, s *script) {
+			s.host, s.now, s.listed = "e", h.now.Add(2*time.Minute), []*client.Result{h.older, h.last}
+			r := run(t, s.config())
+			r.finish(h.last)
+			s.with(func() { s.now = h.now })
+			r.finish(h.older)
+		},
+		"a new term's order loads the manifests, and no older chain or fork is taken after it": func(t *testing.T, s *script) {
+			s.listed = []*client.Result{h.renewed}
+			r := run(t, s.config())
+			s.await("a second look at the manifests", func() bool { return s.loads > 1 })
+			s.with(func() { s.manifests = h.second.Files() })
+			r.finish(h.renewed)
+			for _, chain := range []*manifest.Chain{h.first, h.fork} {
+				r.stop()
+				s.manifests, s.logged = chain.Files(), nil
+				r = run(t, s.config())
+				s.await("the refusal", func() bool { return bytes.Contains(s.logged, []byte("lacks manifest 2")) })
+			}
+		},
+		"unjudgeable evidence cannot make it load manifests without pause": func(t *testing.T, s *script) {
+			run(t, s.config())
+			began := time.Now()
+			for range 50 {
+				s.send(h.renewed)
+			}
+			s.with(func() {
+				if most := 2 + int(time.Since(began)/(500*time.Millisecond)); s.loads > most {
+					t.Errorf("%d loads, want at most %d", s.loads, most)
+				}
+			})
+		},
+		"an order that the host never reports is found by reading, which is rare": func(t *testing.T, _ *script) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newScript(t, h.first, h.older.GetMotion().GetOpened().AsTime().Add(-time.Second))
+				r := run(t, s.config())
+				time.Sleep(20 * time.Second)
+				s.with(func() {
+					if s.listings > 4 {
+						t.Errorf("%d listings of an idle authority's 1,500 slots", s.listings)
+					}
+					s.now, s.listed = h.now, []*client.Result{h.older}
+				})
+				r.finish(h.older)
+			})
+		},
+		"a first start says what is wrong with its settings": func(t *testing.T, s *script) {
+			for want, change := range map[string]func(*actuator.Config){
+				"not the trusted":          func(c *actuator.Config) { c.Network = strings.Repeat("ab", 32) },
+				`has no authority "north"`: func(c *actuator.Config) { c.Authority = "north" },
+			} {
+				config := s.config()
+				config.State = filepath.Join(t.TempDir(), "orders")
+				change(&config)
+				a := must(actuator.Open(config))
+				if err := errors.Join(a.Run(hosttest.Context(t), nil), a.Close()); err == nil || !strings.Contains(err.Error(), want) {
+					t.Errorf("got %v, want %q", err, want)
+				}
+			}
+		},
+		"no order is handed over that cannot be recorded": func(t *testing.T, s *script) {
+			r := run(t, s.config())
+			s.send(h.older)
+			r.finish(h.older)
+			r.stop()
+			s.listed = []*client.Result{h.last}
+			a := must(actuator.Open(s.config()))
+			must(0, os.Mkdir(s.state+".new", 0o700))
+			err := a.Run(hosttest.Context(t), func(context.Context, actuator.Order) error {
+				t.Error("it acted")
+				return nil
+			})
+			if _, ok := errors.AsType[*os.PathError](errors.Join(err, a.Close())); !ok {
+				t.Errorf("got %v", err)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, newScript(t, h.first, h.now))
+		})
+	}
+}
+
+func TestNoOrderIsMissedWhenTheHostComesBackWithAnyDisk(t *testing.T) {
+	t.Parallel()
+	m := startMesh(t)
+	start := func(agent string) *running {
+		return run(t, actuator.Config{
+			Host: m.Agent(agent), Network: m.Chain.Latest().NetworkID().String(), Authority: "main",
+			State: filepath.Join(t.TempDir(), "orders"), Log: slog.New(slog.DiscardHandler),
+		})
+	}
+	restore := m.Backup("d")
+	before := decide(t, m, "main", "before", "before", 5*time.Minute)
+	voter, outsider := start("d"), start("e")
+	voter.finish(before)
+	outsider.finish(before)
+	for disk, comeBack := range map[string]func(){"intact": func() { m.Start("d") }, "old": restore, "empty": func() { m.Wipe("d"); m.Start("d") }} {
+		m.Stop("d")
+		missed := decide(t, m, "main", disk, disk, 5*time.Minute)
+		comeBack()
+		voter.finish(missed)
+		outsider.finish(missed)
+	}
+}

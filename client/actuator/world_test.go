@@ -1,0 +1,221 @@
+package actuator_test
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/client/actuator"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// startMesh starts four voting hosts and e, which does not vote. They have the authorities "main" and "other".
+func startMesh(t *testing.T) *hosttest.Mesh {
+	body := sim.Layout("a-b b-c c-d d-a a-c d-e")
+	main := &body.Authorities[0]
+	main.Voters, main.Period, main.Deadline = main.Voters[:4], 200*time.Millisecond, 2*time.Second
+	main.MaxValidity = 5 * time.Minute
+	other := *main
+	other.Name = "other"
+	body.Authorities = append(body.Authorities, other)
+	m := hosttest.Start(t, body)
+	m.AwaitReady("a", "b", "c", "d", "e")
+	hosttest.KeepVoting(t, m.Agent("a"), m.Agent("b"), m.Agent("c"), m.Agent("d"))
+	return m
+}
+
+// decide returns a tally that "shed" has won.
+func decide(t *testing.T, m *hosttest.Mesh, authority, id, body string, validFor time.Duration) *client.Result {
+	for try := 0; ; try++ {
+		result, err := m.Agent("a").Decide(hosttest.Context(t), &client.Proposal{
+			Authority: authority, Id: fmt.Sprint(id, "/", try), Body: []byte(body), Options: []string{"shed", "hold"}, ValidForMs: uint32(validFor.Milliseconds()),
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if result.GetWinner() != "" {
+			return result
+		}
+	}
+}
+
+// amend returns a chain with one more manifest, in which the authorities have a new term.
+func amend(m *hosttest.Mesh, note string) *manifest.Chain {
+	draft := m.Chain.Latest().Next(time.Now(), note)
+	draft.Authorities[0].Deadline += time.Second
+	draft.SetTerms(m.Chain.Latest())
+	draft.Sign(keys.Standard.NewSigner(m.Operator.Signing))
+	return must(m.Chain.Extend(draft.Encode()))
+}
+
+// script is a host that says what a test tells it to, with a clock for its actuator.
+type script struct {
+	t       *testing.T
+	network string
+	state   string
+	// host is "a", which votes, or "e", whose actuator keeps reading.
+	host   string
+	stream chan *client.Result
+
+	mu        sync.Mutex
+	manifests [][]byte
+	loads     int
+	listed    []*client.Result
+	listings  int
+	now       time.Time
+	logged    []byte
+}
+
+func newScript(t *testing.T, chain *manifest.Chain, now time.Time) *script {
+	return &script{
+		t: t, host: "a", network: chain.Latest().NetworkID().String(), state: filepath.Join(t.TempDir(), "orders"),
+		stream: make(chan *client.Result), manifests: chain.Files(), now: now,
+	}
+}
+
+func (s *script) with(change func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	change()
+}
+
+func (s *script) await(what string, done func() bool) {
+	s.t.Helper()
+	hosttest.Eventually(s.t, what, func() (ok bool) {
+		s.with(func() { ok = done() })
+		return ok
+	})
+}
+
+func (s *script) Write(line []byte) (int, error) {
+	s.with(func() { s.logged = append(s.logged, line...) })
+	return len(line), nil
+}
+
+func (s *script) Describe(context.Context) (*client.Identity, error) {
+	return &client.Identity{Host: s.host}, nil
+}
+
+func (s *script) Manifests(context.Context) (bundle *client.Bundle, err error) {
+	s.with(func() { bundle, s.loads = &client.Bundle{Manifests: s.manifests}, s.loads+1 })
+	return bundle, nil
+}
+
+func (s *script) Follow(ctx context.Context, _ *client.Interest) iter.Seq2[*client.Events, error] {
+	return func(yield func(*client.Events, error) bool) {
+		for events := new(client.Events); yield(events, nil); {
+			select {
+			case r := <-s.stream:
+				events = &client.Events{Results: []*client.Result{r}}
+			case <-ctx.Done():
+				return
+			}
+		}
+	}
+}
+
+func (s *script) SlotsWithEvidence(_ context.Context, _ string, from uint64, limit uint32) (results []*client.Result, err error) {
+	s.with(func() {
+		s.listings++
+		for slot := from; slot < from+uint64(limit); slot++ {
+			result := &client.Result{Slot: slot, State: client.Empty}
+			if at := slices.IndexFunc(s.listed, func(r *client.Result) bool { return r.GetSlot() == slot }); at >= 0 {
+				result = s.listed[at]
+			}
+			results = append(results, result)
+		}
+	})
+	return results, nil
+}
+
+// send streams results. Each has been judged before the next is taken.
+func (s *script) send(results ...*client.Result) {
+	for _, r := range results {
+		s.stream <- r
+	}
+}
+
+func (s *script) config() actuator.Config {
+	return actuator.Config{Host: s, Network: s.network, Authority: "main", State: s.state, Log: slog.New(slog.NewTextHandler(s, nil)), Now: func() (now time.Time) {
+		s.with(func() { now = s.now })
+		return now
+	}}
+}
+
+// running is an actuator, whose orders a test takes one by one.
+type running struct {
+	t      *testing.T
+	orders chan actuator.Order
+	lapsed chan actuator.Order
+	answer chan error
+	// stop ends it without a word to its state file, as a crash would.
+	stop func()
+}
+
+func run(t *testing.T, config actuator.Config) *running {
+	r := &running{t: t, orders: make(chan actuator.Order), lapsed: make(chan actuator.Order, 8), answer: make(chan error)}
+	config.Lapsed = func(order actuator.Order) { r.lapsed <- order }
+	a := must(actuator.Open(config))
+	ctx, cancel := context.WithCancel(t.Context())
+	var ended sync.WaitGroup
+	ended.Go(func() {
+		_ = a.Run(ctx, func(_ context.Context, order actuator.Order) error {
+			select {
+			case r.orders <- order:
+			case <-ctx.Done():
+			}
+			select {
+			case err := <-r.answer:
+				return err
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		})
+	})
+	r.stop = sync.OnceFunc(func() {
+		cancel()
+		ended.Wait()
+		must(0, a.Close())
+	})
+	t.Cleanup(r.stop)
+	return r
+}
+
+// begin takes the next order, which must be the given one with the given marks.
+func (r *running) begin(want *client.Result, marks ...string) actuator.Order {
+	r.t.Helper()
+	select {
+	case order := <-r.orders:
+		if order.Slot != want.GetSlot() || order.Superseded != slices.Contains(marks, "superseded") || order.Interrupted != slices.Contains(marks, "interrupted") {
+			r.t.Fatalf("got order %s, superseded %v, interrupted %v; want %s %v", order.ID, order.Superseded, order.Interrupted, want.GetMotion().GetId(), marks)
+		}
+		return order
+	case <-time.After(hosttest.Patience / 3):
+		r.t.Fatalf("order %s was missed", want.GetMotion().GetId())
+		return actuator.Order{}
+	}
+}
+
+func (r *running) finish(want *client.Result, marks ...string) actuator.Order {
+	r.t.Helper()
+	order := r.begin(want, marks...)
+	r.answer <- nil
+	return order
+}

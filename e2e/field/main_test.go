@@ -1,0 +1,116 @@
+// Package field tests the gateway and the actuator from outside, as processes beside real hosts and field programs.
+package field
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/client/actuator"
+	"github.com/quarantine-mesh/qmesh/e2e/harness"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/rtu"
+)
+
+// asActuator makes the test's program an actuator.
+const asActuator = "QMESH_TEST_ACTUATOR"
+
+// actionTime is the longest that a test's equipment takes. It is long, so that many kills land in mid-action.
+const actionTime = 300 * time.Millisecond
+
+func TestMain(m *testing.M) {
+	if os.Getenv(asActuator) != "" {
+		log.Fatal(actuate(os.Args[1], os.Args[2], os.Args[3], os.Args[4]))
+	}
+	harness.Main(m)
+}
+
+func actuate(api, credential, network, state string) error {
+	a, err := actuator.Open(actuator.Config{Host: must(client.Dial(api)).Agent(credential), Network: network, Authority: "main", State: state})
+	if err != nil {
+		return err
+	}
+	return a.Run(context.Background(), func(_ context.Context, order actuator.Order) error {
+		time.Sleep(rand.N(actionTime / 2))
+		fmt.Printf("moved slot=%d\n", order.Slot)
+		time.Sleep(rand.N(actionTime / 2))
+		return nil
+	})
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// configure writes a gateway's files for a host's first agent, and returns the function that starts it.
+func configure(t *testing.T, mesh *harness.Mesh, host, tables string) (start func() *harness.Process) {
+	dir, h := t.TempDir(), mesh.Host(host)
+	head := fmt.Sprintf("[mesh]\napi = %q\nnetwork = %q\nauthority = 'main'\nstate = 'state'\ncredential_file = 'agent'\nviewer_credential_file = 'viewer'\n", h.API(), mesh.Network)
+	for name, text := range map[string]string{"agent": h.Credential(host + ".1"), "viewer": h.Credential("--viewer"), "gateway.toml": tables + "\n" + head} {
+		must(0, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
+	}
+	program := harness.Build(t, "cmd/qmesh-gateway")
+	return func() *harness.Process {
+		return harness.Start(t, nil, program, "run", filepath.Join(dir, "gateway.toml"))
+	}
+}
+
+// station is an RTU with a frequency in mHz, which counts the commands to its coils.
+type station struct {
+	address    string
+	millihertz atomic.Uint32
+
+	mu       sync.Mutex
+	commands map[uint16]int
+}
+
+func newStation(t *testing.T, mesh *harness.Mesh, millihertz uint32, slow time.Duration) *station {
+	s := &station{address: must(rtu.FreeAddress(mesh.IP)), commands: map[uint16]int{}}
+	s.millihertz.Store(millihertz)
+	stop := must(rtu.RTU{
+		Input: func(uint16) uint16 { return uint16(s.millihertz.Load()) },
+		SetCoil: func(coil uint16, _ bool) {
+			s.mu.Lock()
+			s.commands[coil]++
+			s.mu.Unlock()
+			time.Sleep(rand.N(slow + 1))
+		},
+	}.Serve(s.address))
+	t.Cleanup(func() { _ = stop() })
+	return s
+}
+
+func (s *station) commandsTo(coil uint16) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.commands[coil]
+}
+
+// tables describes the station as the device rtu, with the point frequency.
+func (s *station) tables() string {
+	return fmt.Sprintf(`
+		device.rtu = { protocol = "modbus", address = %q, poll = "50ms", timeout = "20s" }
+		point.frequency = { device = "rtu", at = "input 0", type = "uint16", scale = 0.001 }
+	`, s.address)
+}
+
+// since returns a function that waits until a process prints a text after this moment.
+func since(t *testing.T, p *harness.Process) func(text string) {
+	from := len(p.Output())
+	return func(text string) {
+		t.Helper()
+		hosttest.Eventually(t, text, func() bool { return strings.Contains(p.Output()[from:], text) })
+	}
+}

@@ -1,0 +1,60 @@
+package field
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"net"
+	"os"
+	"os/user"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/e2e/harness"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/rtu"
+)
+
+func TestMQTTUnderTLSNeedsTheRightAuthorityAndPassword(t *testing.T) {
+	t.Parallel()
+	need(t, "/usr/sbin/mosquitto", "mosquitto_passwd")
+	mesh, dir := harness.New(t, "a-b b-c c-d d-a"), t.TempDir()
+	file := func(name string, data []byte) string {
+		must(0, os.WriteFile(filepath.Join(dir, name), data, 0o600))
+		return filepath.Join(dir, name)
+	}
+	key := must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
+	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.ParseIP(mesh.IP)}}
+	cert := file("cert", pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))}))
+	keyFile := file("key", pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(key))}))
+	passwords := file("passwords", nil)
+	harness.Start(t, nil, "mosquitto_passwd", "-b", passwords, "gateway", "right").Want(0)
+	address := must(rtu.FreeAddress(mesh.IP))
+	ip, port, _ := net.SplitHostPort(address)
+	settings := fmt.Sprintf("user %s\nlistener %s %s\ncertfile %s\nkeyfile %s\npassword_file %s\n", must(user.Current()).Username, port, ip, cert, keyFile, passwords)
+	harness.Start(t, nil, "/usr/sbin/mosquitto", "-c", file("settings", []byte(settings)))
+	awaitPort(t, address)
+
+	for want, keys := range map[string]string{
+		"x509: ":             fmt.Sprintf("password_file = %q", file("right", []byte("right\n"))),
+		"not Authorized":     fmt.Sprintf("ca_file = %q\npassword_file = %q", cert, file("wrong", []byte("wrong\n"))),
+		`msg="point is good`: fmt.Sprintf("ca_file = %q\npassword_file = %q", cert, filepath.Join(dir, "right")),
+	} {
+		// The gateway hears its own heartbeat, so it has both published and subscribed.
+		gateway := configure(t, mesh, "a", fmt.Sprintf(`
+			point.echo = { device = "broker", at = "beat" }
+			health.heartbeat = { device = "broker", at = "beat" }
+			[device.broker]
+			protocol = "mqtt"
+			address = "mqtts://%s"
+			username = "gateway"
+			%s`, address, keys))()
+		gateway.Await(want)
+		gateway.Signal(syscall.SIGTERM)
+		gateway.Want(0)
+	}
+}

@@ -1,0 +1,129 @@
+package gateway
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/quarantine-mesh/qmesh/client/actuator"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
+
+func load(t *testing.T, text string) (*Gateway, error) {
+	dir := t.TempDir()
+	for name, text := range map[string]string{"g.toml": text, "agent.credential": "one\r\n", "viewer.credential": "two", "mqtt.password": "secret"} {
+		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return Load(filepath.Join(dir, "g.toml"), slog.New(slog.DiscardHandler))
+}
+
+func example(t *testing.T) *Gateway {
+	g, err := load(t, string(Example))
+	if err != nil {
+		t.Fatal(err)
+	}
+	g.events.path = filepath.Join(t.TempDir(), "events.json")
+	if err := g.events.load(); err != nil {
+		t.Fatal(err)
+	}
+	return g
+}
+
+func TestExampleLoadsHoweverItWasSaved(t *testing.T) {
+	text := string(Example)
+	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
+	for how, text := range map[string]string{
+		"on Windows":         "\ufeff" + strings.ReplaceAll(text, "\n", "\r\n"),
+		"as UTF-16":          utf16,
+		"with capitals":      strings.NewReplacer(`"modbus"`, `"Modbus"`, `"input 0"`, `"Input  0"`, `"uint16"`, `"UINT16"`, "scale =", "Scale =", `"30s"`, `"30 S"`).Replace(text),
+		"with every default": regexp.MustCompile(`(?m)^# (\w+ = [^\n]*)$`).ReplaceAllString(strings.Replace(text, "# ca_file", "## ca_file", 1), "$1"),
+	} {
+		g, err := load(t, text)
+		if err != nil || g.Summary() != example(t).Summary() {
+			t.Errorf("%s: %v", how, err)
+		}
+	}
+}
+
+func TestEachMistakeIsRefusedWithItsLineOrKey(t *testing.T) {
+	for _, c := range []struct{ old, mistake, want string }{
+		{"scale = 0.001", "scael = 0.001", "LINE: unknown key point.frequency.scael"},
+		{"scale = 0.001", "scale = 0,001", "LINE: "},
+		{"scale = 0.001", `scale = "small"`, "LINE: "},
+		{`max_age = "30s"`, `max_age = "30"`, `LINE: toml: "30" is not a positive time`},
+		{`max_age = "30s"`, `max_age = 30`, "LINE: "},
+		{"{ below = 49.0,", "{ under = 49.0,", "LINE: unknown key"},
+		{`authority = "main"`, "", "mesh.authority: it is missing"},
+		{`network = "0`, `network = "`, "mesh.network: the identity is 64 hex digits"},
+		{`"agent.credential"`, `"lost"`, "mesh.credential_file: open"},
+		{`"agent.credential"`, `"g.toml"`, "must hold one credential"},
+		{`viewer_credential_file = "viewer.credential"`, "", "health.ready.at: this point needs mesh.viewer_credential_file"},
+		{`protocol = "modbus"`, `protocol = "dnp3"`, `device.rtu.protocol: "dnp3" is not one of ["modbus" "modbus-server" "mqtt"]`},
+		{`"127.0.0.1:502"`, `"127.0.0.1"`, "device.rtu.address: "},
+		{"# unit = 1", "unit = 300", "LINE: "},
+		{"# unit = 1", `username = "me"`, "device.rtu.username: this protocol has no such setting"},
+		{"mqtt://127", "http://127", "device.broker.address: "},
+		{"# ca_file = \"broker-ca.pem\"", `ca_file = "g.toml"`, "device.broker.ca_file: it holds no certificate"},
+		{`at = "input 0"   `, `at = "30001"`, "point.frequency.at: "},
+		{`type = "uint16"  `, "", "point.frequency.type: "},
+		{"scale = 0.001", "scale = 0", "point.frequency.scale: "},
+		{"[45, 55]", "[55, 45]", "point.frequency.valid: "},
+		{"t1/oil", "+/oil", "point.oil.at: "},
+		{`point = "oil"`, `point = "Oil"`, `question.cooling.point: "Oil" is not one of ["frequency" "oil"]`},
+		{"[0, 100, 5]", "[0, 100, 7]", "question.shed.amounts: steps of 7"},
+		{`["start", "stop", "hold"]`, `["start"]`, "question.cooling.options: "},
+		{"choose = 60", "choose = 62", `question.shed.vote[1].choose: "62" is not one of`},
+		{"below = 49.0", "below = 49.7", "question.shed.vote[2].choose: an earlier row holds"},
+		{"below = 49.0", "below = nan", "question.shed.vote[1].below: "},
+		{"below = 49.5\n", "\n", "question.shed.propose.below: give below, above or both"},
+		{`otherwise = "hold"`, "", "question.cooling.otherwise: it is missing"},
+		{`"coil 0"`, `"discrete 0"`, "question.shed.write[1].at: only a coil or a holding register"},
+		{"value = 1    ", "value = 2", "question.shed.write[1].value: coil 0 holds 0 to 1"},
+		{"at_least = 30", "at_least = 300", "question.shed.write[1].at_least: no amount reaches it"},
+		{"at_least = 30", "", "question.shed.write[1].at_least: say from which amount"},
+		{`"coil 0"`, `"Coil  08"`, `question.cooling writes to "Coil  08" too`},
+		{`when = "stop"`, `when = "start"`, "question.cooling.write[2].at: an earlier row writes there too"},
+		{"device = \"rtu\"\nat = \"coil 0\"", "device = \"scada\"\nat = \"coil 0\"", "cannot carry orders"},
+		{`"input 8", type = "uint16"`, `"input 8", type = "float32"`, "another point lies at input 9"},
+		{"suspect =", "suspects =", "health.suspects.at: the health points are"},
+	} {
+		before, after, found := strings.Cut(string(Example), c.old)
+		want := strings.Replace(c.want, "LINE", "g.toml:"+strconv.Itoa(1+strings.Count(before, "\n")), 1)
+		if _, err := load(t, before+c.mistake+after); !found || err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q for %q: got %v, want %q", c.mistake, c.old, err, want)
+		}
+	}
+}
+
+func TestSecondGatewayOnOneStateFolderIsRefused(t *testing.T) {
+	g := example(t)
+	if err := os.MkdirAll(g.mesh.State, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	first, err := actuator.Open(actuator.Config{Host: g.agent, Network: g.mesh.Network, Authority: "main", State: filepath.Join(g.mesh.State, "orders.state")})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(g.Run(t.Context()), first.Close()); !errors.Is(err, actuator.ErrInUse) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestHostLinksNoFieldProtocol(t *testing.T) {
+	for program, want := range map[string]bool{"cmd/qmesh": false, "cmd/qmesh-gateway": true} {
+		linked, err := exec.Command("go", "list", "-deps", tooltest.InRepository(t, program)).Output()
+		if err != nil || regexp.MustCompile("modbus|mqtt|internal/gateway").Match(linked) != want {
+			t.Errorf("%s: %v, and it links:\n%s", program, err, linked)
+		}
+	}
+}

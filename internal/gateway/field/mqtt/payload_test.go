@@ -1,0 +1,41 @@
+package mqtt
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+)
+
+func TestPayloadGivesAValueWithItsAgeOrAnError(t *testing.T) {
+	now := time.Unix(1_800_000_000, 0)
+	plain, keyed, dated := field.Address{}, field.Address{Key: "v"}, field.Address{Key: "v", TimeKey: "t"}
+	const refused = -1
+	for _, c := range []struct {
+		at       field.Address
+		payload  string
+		retained bool
+		age      time.Duration
+	}{
+		{plain, " 1\r\n", false, 0},
+		{plain, "TRUE", false, 0},
+		{plain, "1", true, refused},
+		{plain, "", false, refused},
+		{plain, "1 Hz", false, refused},
+		{keyed, `{"v": "1.0"}`, false, 0},
+		{keyed, `{"v": 1}`, true, refused},
+		{keyed, `{"v": null}`, false, refused},
+		{keyed, `{"w": 1}`, false, refused},
+		{keyed, `1`, false, refused},
+		{dated, `{"v": 1, "t": 1799999998.5}`, true, 1500 * time.Millisecond},
+		{dated, `{"v": 1, "t": 1799999000000}`, false, 1000 * time.Second},
+		{dated, `{"v": 1, "t": "2027-01-15T08:59:00+01:00"}`, true, time.Minute},
+		{dated, `{"v": 1, "t": "2027-01-15 07:59:00"}`, true, refused},
+		{dated, `{"v": 1}`, false, refused},
+	} {
+		s := parse(c.at, []byte(c.payload), c.retained, now)
+		if (s.Err != nil) != (c.age == refused) || (s.Err == nil && (s.Value != 1 || now.Sub(s.Taken) != c.age)) {
+			t.Errorf("%+v: got %+v", c, s)
+		}
+	}
+}
