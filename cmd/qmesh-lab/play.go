@@ -12,20 +12,24 @@ import (
 
 func newPlayCommand(status *int) *cobra.Command {
 	var (
-		out     string
-		sets    []string
-		showLog bool
+		out      string
+		sets     []string
+		showLog  bool
+		messages bool
 	)
 	cmd := &cobra.Command{
 		Use:   "play SCENARIO.toml --out DIR",
 		Short: "Play a scenario's rounds, faults and attacks in simulated time, on one core",
 		Long: `Play a scenario on simulated hosts, whose links have their rates and whose work has a price.
-It sends no messages. With one build, a scenario always gives the same run. The results and the exit status are as for "run".`,
+With one build, a scenario always gives the same run. The results and the exit status are as for "run".`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			s, err := scenario.Load(args[0], sets)
 			if err != nil {
 				return err
+			}
+			if !messages {
+				s.Traffic = nil
 			}
 			var log io.Writer
 			if showLog {
@@ -43,6 +47,7 @@ It sends no messages. With one build, a scenario always gives the same run. The 
 	flags.StringVar(&out, "out", "", "the `folder` for the results")
 	flags.StringArrayVar(&sets, "set", nil, "override a key of the scenario, as `[section.]key=value`")
 	flags.BoolVar(&showLog, "log", false, "print the hosts' logs")
+	flags.BoolVar(&messages, "messages", false, "send the scenario's messages too, which takes several times as long")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	return cmd
 }

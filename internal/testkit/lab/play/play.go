@@ -48,24 +48,26 @@ type play struct {
 	sighted map[voting.Sighting]bool
 }
 
-// Run plays a scenario, less its messages. It tells progress of each event, and writes the hosts' logs to log, unless that is nil.
+// Run plays a scenario. It tells progress of each event, and writes the hosts' logs to log, unless that is nil.
 func Run(ctx context.Context, s *scenario.Scenario, progress, log io.Writer) (*plan.Plan, *check.Result, error) {
-	quiet := *s
-	quiet.Traffic = nil
-	p := newPlay(plan.New(&quiet), progress, log)
+	p := newPlay(plan.New(s), progress, log)
 	if err := p.director.StartHosts(); err != nil {
 		return nil, nil, err
 	}
 	p.at(-s.Warmup-time.Second, p.backUp)
 	p.scheduleRounds()
+	p.startMessengers()
 	p.step()
 	end := s.Duration + s.Voting.Deadline + settleTime
+	if s.Traffic != nil {
+		end = max(end, s.Duration+s.Traffic.Expiry+2*hostGrace)
+	}
 	p.mesh.RunUntil(p.zero+end, func() bool { return p.failure != nil || ctx.Err() != nil })
 	if err := errors.Join(p.failure, ctx.Err()); err != nil {
 		return nil, nil, err
 	}
 	result := check.Run(p.plan, p.recorder.Finish(end), p.evidence)
-	result.Notes = append(result.Notes, "The run was simulated: no messages were sent, and no signature or proof was checked offline.")
+	result.Notes = append(result.Notes, "The run was simulated: no signature or proof was checked offline.")
 	return p.plan, result, nil
 }
 

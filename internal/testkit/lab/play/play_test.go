@@ -64,3 +64,11 @@ func TestWorkHasAPrice(t *testing.T) {
 		t.Errorf("hosts a thousand times slower missed no round: %v", r.Figures)
 	}
 }
+
+func TestMessagesOutliveTheirHostsAndExpireOnlyWithoutOne(t *testing.T) {
+	r := playText(t, `traffic = {logged_per_host = 10, flows_per_host = 2, local_share = 1.0, expiry = "4s"}
+	event = [{at = "3s", do = "kill", count = 4, pick = "random", disk = "empty", for = "8s"}]`)
+	if share := r.Figures["messages.delivered_share"]; share < 0.7 || r.Figures["messages.undeliverable"] == 0 || len(r.Violations) > 0 {
+		t.Errorf("the figures are %v, with the violations %v", r.Figures, r.Violations)
+	}
+}
