@@ -1,10 +1,11 @@
-# Prometheus alert rules for a job named "qmesh". Every host sees the same proof, and hundreds see
-# the same round fail, so these rules aggregate over hosts: one cause pages once.
+# Prometheus alert rules for a job named "qmesh". Any one host reports on all authorities and all hosts.
+# The rules aggregate over the hosts that are scraped, so one cause pages once. Where they take the
+# median, a job with three hosts is not misled by one that lies or is cut off.
 groups:
   - name: qmesh
     rules:
       - alert: QmeshRoundsNotSaved
-        # A rare failure is retried by its proposer. This fires on more than one round in twenty, for most voters.
+        # A rare failure is retried by its proposer. This fires on more than one round in twenty, on most hosts.
         expr: |
           quantile by (authority) (0.5,
             sum by (authority, instance) (increase(qmesh_rounds_total{result=~"failed|overdue"}[5m]))
@@ -15,8 +16,42 @@ groups:
           summary: "Rounds of authority {{ $labels.authority }} are failing or overdue"
           runbook: docs/runbook.md#rounds-are-not-saved
 
+      - alert: QmeshAuthorityQuiet
+        expr: quantile by (authority) (0.5, qmesh_authority_quiet) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Authority {{ $labels.authority }} had regular rounds, and they have stopped"
+          runbook: docs/runbook.md#an-authority-has-gone-quiet
+
+      - alert: QmeshRoundsUndecided
+        expr: |
+          quantile by (authority) (0.5,
+            sum by (authority, instance) (increase(qmesh_rounds_undecided_total[2m]))
+            / (sum by (authority, instance) (increase(qmesh_rounds_total{result=~"saved|late"}[2m])) > 0)
+          ) > 0.5
+        labels: {severity: page}
+        annotations:
+          summary: "Most tallies of authority {{ $labels.authority }} have no winner"
+          runbook: docs/runbook.md#rounds-are-undecided-or-agents-are-silent
+
+      - alert: QmeshAgentsSilent
+        expr: max by (authority) (qmesh_authority_silent_agents) > 0
+        for: 30s
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} agents of authority {{ $labels.authority }} have stopped voting"
+          runbook: docs/runbook.md#rounds-are-undecided-or-agents-are-silent
+
+      - alert: QmeshNoQuorum
+        expr: quantile by (authority) (0.5, qmesh_authority_spare_hosts) < 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "Authority {{ $labels.authority }} has too few voting hosts left to save a round"
+          runbook: docs/runbook.md#rounds-are-not-saved
+
       - alert: QmeshNoVotesToSpare
-        expr: min by (authority) (qmesh_authority_spare_hosts) <= 0
+        expr: quantile by (authority) (0.5, qmesh_authority_spare_hosts) <= 0
         for: 1m
         labels: {severity: page}
         annotations:
@@ -43,8 +78,40 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $value }} hosts are down or cannot vote"
+          summary: "{{ $value }} of the scraped hosts do not answer, or cannot vote"
           runbook: docs/runbook.md#a-host-cannot-vote
+
+      - alert: QmeshMeshDamaged
+        expr: max(sum by (instance) (qmesh_hosts{state=~"down|cut_off|cannot_vote"})) > 0 or max(qmesh_mesh_links_down) > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Hosts or links are down, or hosts cannot vote"
+          runbook: docs/runbook.md#hosts-or-links-are-down
+
+      - alert: QmeshClockWrong
+        expr: max(qmesh_hosts_with_fault{fault="clock"}) > 0 or max(qmesh_mesh_clocks_apart) > 0
+        for: 30s
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clocks of some hosts disagree with their neighbours' clocks"
+          runbook: docs/runbook.md#a-host-cannot-vote
+
+      - alert: QmeshDiskStuck
+        expr: max(qmesh_hosts_with_fault{fault="disk"}) > 0
+        for: 30s
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disks of {{ $value }} hosts are stuck, full or failing"
+          runbook: docs/runbook.md#a-host-cannot-vote
+
+      - alert: QmeshDiskFilling
+        expr: max(qmesh_hosts_with_fault{fault="disk_space"}) > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disks of {{ $value }} hosts will be full within a week"
+          runbook: docs/runbook.md#a-disk-is-filling
 
       - alert: QmeshRoundsNearDeadline
         expr: histogram_quantile(0.9, sum by (authority, le) (rate(qmesh_round_deadline_share_bucket[10m]))) > 0.9

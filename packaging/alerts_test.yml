@@ -46,6 +46,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="QmeshRoundsNotSaved"}', value: 1}
           - {labels: '{alertname="QmeshNoVotesToSpare"}', value: 1}
+          - {labels: '{alertname="QmeshNoQuorum"}', value: 1}
           - {labels: '{alertname="QmeshHostQuarantined"}', value: 1}
           - {labels: '{alertname="QmeshTwin"}', value: 1}
           - {labels: '{alertname="QmeshHostsCannotVote"}', value: 1}

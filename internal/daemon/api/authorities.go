@@ -40,8 +40,11 @@ func (s survey) authority(id manifest.AuthorityID, rounds int) *qmeshv1.Authorit
 	}
 	v.addOpeners(e)
 	v.addLedger(rounds)
-	v.addOwnPart()
+	own, followed := n.Rounds.StatusOf(id)
+	v.Followed = followed
+	v.addOwnPart(own)
 	v.addVoters(e)
+	v.judgeMargin(own)
 	return v.AuthorityView
 }
 
@@ -91,14 +94,12 @@ func (v authorityView) addLedger(rounds int) {
 		v.concern("its last %d rounds were undecided", run)
 	}
 	if used && last.State != round.Saved && !v.ledger.Followed() {
-		v.concern("its hosts say that its last round, in slot %d, is %v", last.Slot, last.State)
+		v.concern("its hosts say that its last round, in slot %d, was not saved", last.Slot)
 	}
 }
 
 // addOwnPart adds what a host knows from taking part in an authority's rounds.
-func (v authorityView) addOwnPart() {
-	own, followed := v.node.Rounds.StatusOf(v.id)
-	v.Followed = followed
+func (v authorityView) addOwnPart(own round.Status) {
 	if own.Overdue > 0 {
 		v.concern("overdue rounds that wait for a quorum: %d", own.Overdue)
 	}
@@ -145,13 +146,17 @@ func (v authorityView) addVoters(e *manifest.Electorate) {
 	if silent := v.GetSilentAgents(); len(silent) > 0 {
 		v.concern("%d of its %d agents have stopped voting: %s", len(silent), len(e.Voters), some(silent))
 	}
+}
+
+// judgeMargin withdraws a spare that the rounds do not bear out. A failure that has been certified shows a quorum.
+func (v authorityView) judgeMargin(own round.Status) {
 	last, used := v.ledger.Last()
 	switch {
 	case v.GetSpare() < 0:
 		v.concern("too few of its %d voting hosts are left for a quorum", v.GetHosts())
 	case v.GetSpare() == 0:
 		v.concern("the loss of one more voting host can stop its rounds")
-	case used && last.State != round.Saved:
+	case used && last.State != round.Saved && (own.Overdue > 0 || !v.GetFollowed()):
 		v.Spare, v.SpareUnknown = 0, true
 	default:
 		v.SpareUnknown = !v.watch.Settled()

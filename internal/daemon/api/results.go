@@ -43,7 +43,7 @@ func awaitRead[T any](ctx context.Context, s *Server, start func(*node.Node, fun
 }
 
 // readRound finds a slot's result, through the mesh if need be, and returns what answer makes of
-// it on the loop. Slot 0 is the latest of which this host holds a result.
+// it on the loop. Slot 0 is the latest of which this host holds a result, or has been told if it takes no part.
 func readRound[T any](ctx context.Context, s *Server, authority string, slot uint64, answer func(*node.Node, *round.Result) (T, error)) (T, error) {
 	var none T
 	return awaitRead(ctx, s, func(n *node.Node, done func(T, error)) {
@@ -51,6 +51,9 @@ func readRound[T any](ctx context.Context, s *Server, authority string, slot uin
 		if err != nil {
 			done(none, err)
 			return
+		}
+		if last, used := s.watch.Ledger(id).Last(); slot == 0 && used && !n.Rounds.Serves(id) {
+			slot = last.Slot
 		}
 		if slot != 0 {
 			if err := n.Rounds.Read(id, slot, func(r round.Result) { done(answer(n, &r)) }); err != nil {

@@ -7,14 +7,22 @@ class MeshConsole {
   constructor() {
     /** @type {{manifest: string, map: MeshMap, index: Map<string, number>} | undefined} */
     this.mesh = undefined;
-    /** @type {Map<string, HostView>} */
-    this.troubled = new Map();
-    /** What each element shows, so that one that has not changed keeps its focus. @type {Map<string, string>} */
-    this.shown = new Map();
-    this.selected = "";
+    /** @type {StatusView | undefined} */
+    this.status = undefined;
+    /** @type {Map<string, HTMLElement>} */
+    this.rows = new Map();
+    /** What the detail panel is about: a host, a round, or nothing. A round that is settled is not read again. */
+    this.host = "";
+    /** @type {{authority: string, slot: string, reading?: boolean, settled?: boolean} | undefined} */
+    this.round = undefined;
     this.updated = 0;
     /** @type {Openers} */
-    this.open = { host: (name) => this.showHost(name), round: (round) => void this.showRound(round) };
+    this.open = {
+      host: (name) => this.select(name, undefined),
+      round: (authority, slot) => this.select("", { authority, slot }),
+      authority: (name) => this.history.show(this.status?.authorities.find((a) => a.name === name), Date.parse(this.status?.taken ?? "")),
+    };
+    this.history = new HistoryPanel(this.open);
 
     const takeLink = () => {
       if (location.hash) sessionStorage.setItem("credential", location.hash.slice(1));
@@ -22,118 +30,127 @@ class MeshConsole {
     };
     takeLink();
     addEventListener("hashchange", takeLink);
-    MeshConsole.element("login").onsubmit = (event) => {
+    element("#login").onsubmit = (event) => {
       event.preventDefault();
-      sessionStorage.setItem("credential", /** @type {HTMLInputElement} */ (MeshConsole.element("credential")).value.trim());
+      sessionStorage.setItem("credential", /** @type {HTMLInputElement} */ (element("#credential")).value.trim());
     };
-  }
-
-  /** @param {string} id */
-  static element(id) {
-    return /** @type {HTMLElement} */ (document.getElementById(id));
-  }
-
-  /** @template T @param {string} method @param {object} request @returns {Promise<T>} */
-  static async call(method, request) {
-    const response = await fetch(`qmesh.v1.OperatorService/${method}`, {
-      method: "POST",
-      headers: { "Content-Type": "application/json", Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem("credential") ?? "")}` },
-      body: JSON.stringify(request),
-      signal: AbortSignal.timeout(5000),
-    });
-    if (response.ok) return response.json();
-    if (response.status === 401 || response.status === 403) sessionStorage.removeItem("credential");
-    const failure = await response.json().catch(() => ({ message: "The host does not answer" }));
-    throw new Error(failure.message);
   }
 
   async run() {
     for (;;) {
-      const admitted = sessionStorage.getItem("credential") !== null;
-      MeshConsole.element("login").hidden = admitted;
-      MeshConsole.element("view").hidden = !admitted;
-      if (admitted && !document.hidden) await this.refresh().then(() => this.report(""), (error) => this.report(error.message));
+      const admitted = () => sessionStorage.getItem("credential") !== null;
+      if (admitted() && !document.hidden) await this.refresh().then(() => this.report(""), (error) => this.report(explain(error)));
+      element("#login").hidden = admitted();
+      element("#view").hidden = !admitted() || !this.mesh;
       await new Promise((resolve) => setTimeout(resolve, MeshConsole.REFRESH_MS));
     }
   }
 
   /** An old view must never pass for a live one. @param {string} trouble */
   report(trouble) {
-    const age = Math.round((Date.now() - this.updated) / 1000);
-    Object.assign(MeshConsole.element("trouble"), { hidden: !trouble, textContent: `No update: ${trouble}.` });
-    MeshConsole.element("view").classList.toggle("stale", trouble !== "");
-    MeshConsole.element("ready").hidden = trouble !== "";
-    MeshConsole.element("age").textContent = trouble ? (this.updated ? `${age} s old` : "") : "live";
+    Object.assign(element("#trouble"), { hidden: !trouble, textContent: (this.updated ? "No update. " : "") + trouble });
+    element("#view").classList.toggle("stale", trouble !== "");
+    element("#ready").hidden = element("#health").hidden = trouble !== "";
+    element("#age").textContent = trouble ? (this.updated ? `${duration(Date.now() - this.updated)} old` : "") : `updated ${timeOfDay(this.updated)}`;
+    if (trouble) document.title = "(no update) Quarantine Mesh";
   }
 
   async refresh() {
     /** @type {StatusView} */
-    const status = await MeshConsole.call("Status", { rounds: 20 });
+    const status = await call("OperatorService/Status", { rounds: 20 });
     if (this.mesh?.manifest !== status.manifest) this.mesh = await this.loadMesh();
-    const { map, index } = this.mesh;
+    this.status = status;
     this.updated = Date.now();
-    this.troubled = new Map(status.troubled.map((host) => [host.name, host]));
-    map.paint(map.graph.hosts.map((name) => word(this.troubled.get(name)?.state ?? "STATE_OK")), status.authorities.flatMap((a) => index.get(a.acting) ?? []));
+    const { map, index } = this.mesh, states = new Map(status.troubled.map((host) => [host.name, word(host.state)]));
+    map.paint(map.graph.hosts.map((name) => states.get(name) ?? "ok"), status.authorities.flatMap((a) => index.get(a.acting) ?? []),
+      status.linksDown.map(({ a, b }) => ({ a: index.get(a) ?? 0, b: index.get(b) ?? 0, state: "down" })));
+    this.showHeader(status);
+    fill(element("#concerns"), [status.troubled, status.concerns], () => attentionLines(status, this.open));
+    this.showAuthorities(status);
+    const inHistory = status.authorities.find((a) => a.name === this.history.authority?.name);
+    if (inHistory) this.history.update(inHistory, Date.parse(status.taken));
+    this.showDetail();
+  }
 
-    const { ready, reasons } = status.readiness;
-    MeshConsole.element("source").textContent = `as host ${status.host} sees it · network ${status.network.slice(0, 12)} · manifest ${status.manifest} · ${status.hosts} hosts`;
-    Object.assign(MeshConsole.element("ready"), { className: ready ? "good" : "bad", textContent: ready ? "able to vote" : `cannot vote: ${reasons.join("; ")}` });
-    this.fill("attention", [status.troubled, status.concerns], () => attentionPanel(status, this.open));
-    const followedFirst = status.authorities.toSorted((a, b) => Number(b.followed) - Number(a.followed));
-    this.fill("authorities", followedFirst, () => followedFirst.map((authority) => authorityRow(authority, this.open)));
-    if (this.selected) this.showHost(this.selected);
+  /** @param {StatusView} status */
+  showHeader({ host, network, manifest, hosts, readiness: { ready, reasons }, concerns: { length } }) {
+    element("#source").textContent = `as host ${host} sees it · network ${network.slice(0, 12)} · manifest ${manifest} · ${hosts} hosts`;
+    Object.assign(element("#ready"), { className: ready ? "good" : "bad", textContent: ready ? "this host is able to vote" : `this host cannot vote: ${reasons.join("; ")}` });
+    Object.assign(element("#health"), { className: length ? "bad" : "good", textContent: `${length || "nothing"} ${length > 1 ? "need" : "needs"} attention` });
+    document.title = `${length ? `(${length}) ` : ""}Quarantine Mesh`;
+  }
+
+  /** Those that need attention come first. @param {StatusView} status */
+  showAuthorities({ authorities, taken }) {
+    const ordered = authorities.toSorted((a, b) => Number(b.concerns.length > 0) - Number(a.concerns.length > 0));
+    const rows = ordered.map((authority) => {
+      const row = this.rows.get(authority.name) ?? make("tr", ""), last = authority.marks.at(-1);
+      this.rows.set(authority.name, row);
+      fill(row, authority, () => authorityCells(authority, this.open));
+      row.lastElementChild?.replaceChildren(last ? duration(Date.parse(taken) - Date.parse(last.opened)) : "");
+      return row;
+    });
+    fill(element("#authorities"), ordered.map((authority) => authority.name), () => rows);
   }
 
   async loadMesh() {
-    /** @type {{manifest: string, hosts: HostView[], links: {a: string, b: string}[]}} */
-    const { manifest, hosts, links } = await MeshConsole.call("Hosts", { links: true });
+    /** @type {{manifest: string, hosts: HostView[], links: LinkView[]}} */
+    const { manifest, hosts, links } = await call("OperatorService/Hosts", { links: true });
     const names = hosts.filter((host) => host.state !== "STATE_RETIRED").map((host) => host.name);
     const index = new Map(names.map((name, at) => [name, at]));
     /** @type {MeshGraph} */
     const graph = { hosts: names, links: links.map(({ a, b }) => [index.get(a) ?? 0, index.get(b) ?? 0]) };
-    return { manifest, index, map: new MeshMap(MeshConsole.element("map"), graph, (host) => this.showHost(names[host] ?? "")) };
+    element("#view").hidden = false; // The map takes its size from the page.
+    return { manifest, index, map: new MeshMap(element("#map"), graph, (host) => this.open.host(names[host] ?? "")) };
   }
 
-  /** @param {string} id @param {unknown} data @param {() => HTMLElement[]} render */
-  fill(id, data, render) {
-    const key = JSON.stringify(data);
-    if (this.shown.get(id) === key) return;
-    this.shown.set(id, key);
-    MeshConsole.element(id).replaceChildren(...render());
+  /** @param {string} host @param {MeshConsole["round"]} round */
+  select(host, round) {
+    Object.assign(this, { host, round });
+    element("#detail").hidden = !host && !round;
+    this.shade(host, []);
+    if (round) this.fillDetail("reading", () => [make("h2", "", `${round.authority}/${round.slot}`), make("p", "hint", "Reading. The host may have to ask the voters.")]);
+    this.showDetail();
+    element("#detail").scrollIntoView({ block: "nearest" });
+  }
+
+  /** @param {string} host @param {string[]} related */
+  shade(host, related) {
+    const { map, index } = this.mesh ?? {};
+    map?.select(index?.get(host) ?? -1, related.flatMap((name) => index?.get(name) ?? []));
   }
 
   /** @param {unknown} data @param {() => HTMLElement[]} render */
-  showDetail(data, render) {
-    const detail = MeshConsole.element("detail");
-    detail.hidden = false;
-    this.fill("detail", data, () => {
-      detail.scrollIntoView({ block: "nearest" });
-      return [...render(), Object.assign(make("button", "link close", "close"), { onclick: () => this.showHost("") })];
-    });
+  fillDetail(data, render) {
+    fill(element("#detail"), [this.host, this.round?.authority, this.round?.slot, data], () =>
+      [...render(), Object.assign(make("button", "link close", "close"), { onclick: () => this.select("", undefined) })]);
   }
 
-  /** @param {string} name empty to show none */
-  showHost(name) {
-    if (!this.mesh) return;
-    const { map, index } = this.mesh, at = index.get(name) ?? -1;
-    const host = this.troubled.get(name) ?? { name, state: "STATE_OK", reason: "", basis: "", dependents: [] };
-    this.selected = name;
-    map.select(at, host.dependents.flatMap((dependent) => index.get(dependent) ?? []));
-    MeshConsole.element("detail").hidden = !name;
+  showDetail() {
+    if (!this.mesh || !this.status) return;
+    const { network, troubled } = this.status, { map, index } = this.mesh, at = index.get(this.host) ?? -1;
+    if (this.round) void this.showRound(this.round, network);
+    if (!this.host) return;
+    const host = troubled.find(({ name }) => name === this.host) ?? { name: this.host, state: "STATE_OK", reason: "", basis: "", dependents: [] };
     const neighbours = map.graph.links.flatMap(([a, b]) => (a === at || b === at ? map.graph.hosts[a + b - at] : []));
-    if (name) this.showDetail(host, () => hostPanel(host, neighbours, this.open));
+    this.shade(host.name, host.dependents);
+    this.fillDetail([host, neighbours], () => hostPanel(host, neighbours, network, this.open));
   }
 
-  /** @param {RoundView} round */
-  async showRound({ authority, slot }) {
-    this.showHost("");
-    try {
-      /** @type {WhyView} */
-      const why = await MeshConsole.call("Why", { authority, slot });
-      this.showDetail(why.findings, () => roundPanel(why));
-    } catch (error) {
-      this.showDetail(String(error), () => [make("p", "", String(error))]);
-    }
+  /** @param {NonNullable<MeshConsole["round"]>} round @param {string} network */
+  async showRound(round, network) {
+    if (round.reading || round.settled) return;
+    round.reading = true;
+    /** @type {WhyView | string} */
+    const why = await call("OperatorService/Why", { authority: round.authority, slot: round.slot }).catch(explain);
+    round.reading = false;
+    if (this.round !== round) return;
+    if (typeof why === "string") return this.fillDetail(why, () => [make("h2", "", `${round.authority}/${round.slot}`), make("p", "bad", why)]);
+    // The opener's word on who was missing follows a round by some seconds, and a failure's certificate whenever a quorum is back.
+    const { state, motion } = why.result, old = Date.parse(this.status?.taken ?? "") - Date.parse(motion?.deadline ?? "") > 60000;
+    round.settled = state === "STATE_EMPTY" || state === "STATE_ARCHIVED" || (state === "STATE_SAVED" && (why.missingKnown || old));
+    this.shade("", why.missing);
+    this.fillDetail(why.findings, () => roundPanel(why, network, this.open));
   }
 }
 

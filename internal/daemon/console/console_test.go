@@ -53,7 +53,7 @@ func TestConsoleShowsRoundsProofsAndDependantsAndNeverPassesAnOldViewForLive(t *
 		mesh.Start(name)
 	}
 	page := browsertest.Open(t, console.Address(address, "wrong"))
-	page.Await("#trouble", "belongs to no agent or operator")
+	page.Await("#trouble", "does not accept that credential")
 	page.Await("#login", "Credential")
 	page.MustElement("#credential").MustInput(credential)
 	page.MustElement("#login button").MustClick()
@@ -76,7 +76,13 @@ func TestConsoleShowsRoundsProofsAndDependantsAndNeverPassesAnOldViewForLive(t *
 	clickHost(page, "d")
 	page.Await("#detail", "signed two different ballots")
 	page.Await("#detail", "depend on it (1, shaded on the map): e")
+	if proof := downloaded(t, page, mesh); len(proof.GetProofs()) != 1 {
+		t.Errorf("the download holds %d proofs", len(proof.GetProofs()))
+	}
+	clickHost(page, "b")
+	page.Await("#detail", "Host b: ok")
 	mesh.Stop("b")
+	page.Await("#detail", "Host b: down")
 	page.Await("#attention", "claimed 1 down: b")
 	page.Screenshot("console-small")
 
@@ -84,7 +90,7 @@ func TestConsoleShowsRoundsProofsAndDependantsAndNeverPassesAnOldViewForLive(t *
 	page.Await("#trouble", "No update")
 	page.Await("#age", "s old")
 	mesh.Start("a")
-	page.Await("#age", "live")
+	page.Await("#age", "updated")
 }
 
 // openGrid shows the console of the one running host of a mesh laid out on a topology file.

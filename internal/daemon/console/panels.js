@@ -1,25 +1,15 @@
 "use strict";
 
-/**
- * The parts of the operator's API that the console reads.
- * @typedef {{id: string, opened: string, deadline: string}} MotionView
- * @typedef {{authority: string, slot: string, state: string, late: boolean, winner: string, learned?: string, motion?: MotionView}} RoundView
- * @typedef {{name: string, state: string, reason: string, basis: string, dependents: string[], since?: string}} HostView
- * @typedef {{name: string, acting: string, hosts: number, spare: number, followed: boolean, rounds: RoundView[], concerns: string[]}} AuthorityView
- * @typedef {{host: string, network: string, manifest: string, hosts: number, readiness: {ready: boolean, reasons: string[]},
- *   troubled: HostView[], authorities: AuthorityView[], concerns: string[]}} StatusView
- * @typedef {{result: RoundView, findings: {text: string, basis: string}[]}} WhyView
- * @typedef {{host: (name: string) => void, round: (round: RoundView) => void}} Openers
- */
+/** @typedef {{host: (name: string) => void, round: (authority: string, slot: string) => void, authority: (name: string) => void}} Openers */
 
 /**
  * Makes an element. Strings become text and never markup, since many come from other hosts.
  * @param {string} tag @param {string} className @param {...(Node | string)} children
  */
 function make(tag, className, ...children) {
-  const element = Object.assign(document.createElement(tag), { className });
-  element.append(...children);
-  return element;
+  const made = Object.assign(document.createElement(tag), { className });
+  made.append(...children);
+  return made;
 }
 
 /** Turns an enum's value, such as STATE_CATCHING_UP, into "catching up". @param {string} value */
@@ -28,19 +18,45 @@ const word = (value) => value.replace(/^[A-Z]+_/, "").replaceAll("_", " ").toLow
 /** @param {string} basis */
 const badge = (basis) => make("span", `basis ${word(basis)}`, word(basis));
 
-/** @param {string} name @param {Openers} open */
-const hostLink = (name, open) => Object.assign(make("button", "link", name), { onclick: () => open.host(name) });
+/** @param {string} text @param {() => void} onclick */
+const link = (text, onclick) => Object.assign(make("button", "link", text), { onclick });
 
 /** @param {string[]} names @param {Openers} open */
 function hostLinks(names, open) {
   const MOST = 40;
-  const links = names.slice(0, MOST).flatMap((name) => [hostLink(name, open), " "]);
+  const links = names.slice(0, MOST).flatMap((name) => [link(name, () => open.host(name)), " "]);
   return names.length > MOST ? [...links, `and ${names.length - MOST} more`] : links;
+}
+
+/** Writes a time in the browser's zone, as 2027-01-05 14:03:22. @param {number} ms */
+const dateAndTime = (ms) => new Date(ms).toLocaleString("sv-SE");
+
+/** @param {number} ms */
+const timeOfDay = (ms) => dateAndTime(ms).slice(-8);
+
+/** @param {number} ms */
+function duration(ms) {
+  const s = Math.max(0, Math.round(ms / 1000));
+  if (s < 100) return `${s} s`;
+  if (s < 6000) return `${Math.round(s / 60)} min`;
+  return s < 172800 ? `${Math.round(s / 3600)} h` : `${Math.round(s / 86400)} d`;
+}
+
+/** Offers an export as a file, with the command that checks it. @param {string} what @param {string} name @param {object} request @param {string} network */
+function downloadOffer(what, name, request, network) {
+  const file = `${what}-${name}.json`.normalize("NFKD").replace(/\p{M}/gu, "").replace(/[^\w.-]+/g, "-"), failure = make("p", "bad");
+  const button = make("button", "download", `Download the ${what}`);
+  button.onclick = () => download(file, request).then(() => failure.replaceChildren(), (error) => failure.replaceChildren(explain(error)));
+  return [make("p", "", button), failure, make("p", "hint", "Check it on a machine that you trust, and compare the identity with your own record of it: ",
+    make("code", "", `qmesh verify ${file} --network ${network}`))];
 }
 
 /** @type {Record<string, string>} */
 const MEANINGS = {
-  ok: "Nothing is known against it. That does not show that it is running.",
+  ok: "Nothing is known against it, and its neighbours have not reported it lost.",
+  down: "Rounds and messages go round it. It catches up by itself when it is back.",
+  "cut off": "Look for hosts or links that are down between it and this host.",
+  "cannot vote": "It is running and relaying. Its own status says more.",
   suspect: "Paths avoid it when they can. It keeps its vote, and the suspicion fades.",
   twin: "It counts once, and the older process is shut out. It is not quarantined.",
   confined: "Quarantined: it has no vote. It still carries signed traffic, because cutting it would strand honest hosts.",
@@ -48,69 +64,80 @@ const MEANINGS = {
   retired: "It is no longer part of the mesh. That is no quarantine.",
 };
 
-/** @param {HostView} host @param {string[]} neighbours @param {Openers} open */
-function hostPanel(host, neighbours, open) {
+/** @param {HostView} host @param {string[]} neighbours @param {string} network @param {Openers} open */
+function hostPanel(host, neighbours, network, open) {
   const state = word(host.state);
   const parts = [make("h2", "", `Host ${host.name}: ${state}`)];
   if (host.reason) parts.push(make("p", "", badge(host.basis), " ", host.reason));
   parts.push(make("p", "", MEANINGS[state]));
   if (host.dependents.length) parts.push(make("p", "", `Hosts that depend on it (${host.dependents.length}, shaded on the map): `, ...hostLinks(host.dependents, open)));
   parts.push(make("p", "", "Neighbours: ", ...hostLinks(neighbours, open)));
-  if (host.since) {
-    const since = new Date(host.since).toISOString().replace("T", " ").slice(0, 19);
-    parts.push(make("p", "hint", `Held since ${since} UTC. Get the evidence with `, make("code", "", `qmesh export --host ${host.name}`)));
-  }
+  if (host.since) parts.push(make("p", "hint", `Known here since ${dateAndTime(Date.parse(host.since))}.`));
+  if (["twin", "confined", "removed"].includes(state)) parts.push(...downloadOffer("proof", host.name, { host: host.name }, network));
   return parts;
 }
 
-/** @param {RoundView} round */
-function verdict(round) {
-  const state = word(round.state) + (round.late ? " late" : "");
-  return `${round.authority}/${round.slot}: ${state}` + (round.state === "STATE_SAVED" ? `, ${round.winner || "undecided"}` : "");
+/** @param {WhyView} why @param {string} network @param {Openers} open */
+function roundPanel({ result, findings, missing }, network, open) {
+  const { authority, slot, amount } = result, saved = result.state === "STATE_SAVED";
+  const parts = [make("h2", "", `${authority}/${slot}: ${word(result.state)}${result.late ? " late" : ""}${saved ? `, ${result.winner || "undecided"}` : ""}`)];
+  if (result.motion) parts.push(make("p", "hint", `Opened at ${dateAndTime(Date.parse(result.motion.opened))}, in this browser's time zone.`));
+  if (amount) {
+    parts.push(make("p", "", badge("BASIS_VERIFIED"), ` Amount: the median vote is ${amount.median}. Whatever the missing agents would say, it lies from ${amount.low} to ${amount.high}.`));
+  }
+  parts.push(...findings.map((f) => make("p", "", badge(f.basis), " ", f.text)));
+  if (missing.length) parts.push(make("p", "", "Missing, shaded on the map: ", ...hostLinks(missing, open)));
+  if (saved || result.state === "STATE_FAILED") parts.push(...downloadOffer(saved ? "tally" : "outcome", `${authority}-${slot}`, { round: { authority, slot } }, network));
+  return parts;
 }
 
-/** @param {WhyView} why */
-function roundPanel(why) {
-  return [make("h2", "", verdict(why.result)), ...why.findings.map((f) => make("p", "", badge(f.basis), " ", f.text))];
-}
+/** The concerns that only list the hosts in one state. The panel lists those itself, as links. */
+const STATE_CONCERN = /^\d+ (quarantined and removed|quarantined, and still carrying for others|with a twin alarm|down|cut off from this host|suspect): /;
 
 /** @param {StatusView} status @param {Openers} open */
-function attentionPanel(status, open) {
-  const parts = [make("h2", "", "Needs attention")];
-  for (const state of ["removed", "confined", "twin", "down", "suspect"]) {
+function attentionLines(status, open) {
+  const lines = [];
+  for (const state of ["removed", "confined", "twin", "down", "cut off", "suspect"]) {
     const hosts = status.troubled.filter((host) => word(host.state) === state);
-    if (hosts.length) parts.push(make("p", "", badge(hosts[0].basis), ` ${hosts.length} ${state}: `, ...hostLinks(hosts.map((h) => h.name), open)));
+    if (hosts.length) lines.push(make("p", "", badge(hosts[0].basis), ` ${hosts.length} ${state}: `, ...hostLinks(hosts.map((h) => h.name), open)));
   }
-  parts.push(...status.authorities.flatMap((authority) => authority.concerns).map((text) => make("p", "", text)));
-  if (parts.length === 1) parts.push(make("p", "hint", "No proof, twin or suspect is known here."));
-  return parts;
+  lines.push(...status.concerns.filter((text) => !STATE_CONCERN.test(text)).map((text) => make("p", "", text)));
+  return lines.length ? lines : [make("p", "hint", "No proof, twin or suspect is known here, and no host reports a fault.")];
 }
 
-/** How long this host took to know an outcome, and how long it had, in ms. @param {RoundView} round */
-function timing({ motion, learned }) {
-  if (!motion || !learned) return undefined;
-  const opened = Date.parse(motion.opened);
-  return { took: Date.parse(learned) - opened, allowed: Date.parse(motion.deadline) - opened };
-}
-
-/** @param {RoundView} round @param {Openers} open */
-function roundBar(round, open) {
-  const time = timing(round);
-  const bar = make("button", round.late && round.state === "STATE_SAVED" ? "late" : word(round.state));
-  bar.title = bar.ariaLabel = verdict(round) + (time ? `, known after ${time.took} ms` : "");
-  bar.style.setProperty("--share", `${time ? Math.max(10, (100 * time.took) / time.allowed) : 100}%`);
-  bar.onclick = () => open.round(round);
+/** @param {AuthorityView} authority @param {MarkView} mark @param {Openers} open */
+function roundBar(authority, mark, open) {
+  const saved = mark.state === "STATE_SAVED", kind = (saved && mark.late && "late") || (mark.undecided && "undecided") || word(mark.state);
+  const bar = make("button", kind);
+  bar.title = bar.ariaLabel = `${timeOfDay(Date.parse(mark.opened))} ${authority.name}/${mark.slot}: ${kind}` + (saved && mark.tookMs >= 0 ? `, known after ${mark.tookMs} ms` : "");
+  bar.style.setProperty("--share", `${Math.max(15, (100 * mark.tookMs) / authority.deadlineMs) || 100}%`);
+  bar.onclick = () => open.round(authority.name, mark.slot);
   return bar;
 }
 
-/** @param {AuthorityView} authority @param {Openers} open */
-function authorityRow(authority, open) {
-  const last = authority.rounds.at(-1), time = last && timing(last);
-  const bars = last ? make("div", "bars", ...authority.rounds.map((round) => roundBar(round, open))) : make("span", "hint", authority.followed ? "none yet" : "no voter on this host");
-  return make("tr", "",
-    Object.assign(make("td", "", authority.name), { title: authority.name }),
-    make("td", "", authority.acting ? hostLink(authority.acting, open) : "none"),
-    make("td", authority.spare > 0 ? "" : "bad", `${authority.spare} of ${authority.hosts}`),
-    make("td", "rounds", bars),
-    make("td", time && time.took > time.allowed ? "bad" : "", time ? `${time.allowed - time.took} ms` : ""));
+/** The last cell is left for the age, which changes each second. @param {AuthorityView} authority @param {Openers} open */
+function authorityCells(authority, open) {
+  const { name, acting, marks, spare } = authority;
+  const bars = marks.length ? make("div", authority.quiet ? "bars old" : "bars", ...marks.map((mark) => roundBar(authority, mark, open))) : make("span", "hint", "none yet");
+  return [
+    Object.assign(make("td", `${authority.concerns.length ? "bad" : ""} ${authority.followed ? "" : "reported"}`, link(name, () => open.authority(name))), { title: name }),
+    make("td", "wide", acting ? link(acting, () => open.host(acting)) : "none"),
+    make("td", spare > 0 || authority.spareUnknown ? "" : "bad", (authority.spareUnknown && "?") || (spare < 0 ? "no quorum" : `${spare} of ${authority.hosts}`)),
+    make("td", "", bars),
+    make("td", authority.quiet ? "bad" : ""),
+  ];
 }
+
+/** What each element shows, so that one that has not changed keeps its focus. @type {WeakMap<Element, string>} */
+const shown = new WeakMap();
+
+/** @param {Element} target @param {unknown} data @param {() => HTMLElement[]} render */
+function fill(target, data, render) {
+  const key = JSON.stringify(data);
+  if (shown.get(target) === key) return;
+  shown.set(target, key);
+  target.replaceChildren(...render());
+}
+
+/** @param {string} selector */
+const element = (selector) => /** @type {HTMLElement} */ (document.querySelector(selector));

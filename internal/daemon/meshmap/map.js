@@ -1,6 +1,8 @@
 /** @typedef {{hosts: string[], links: [number, number][]}} MeshGraph */
 /** @typedef {{colour: string, corners: number, size: number}} MeshMark */
 
+/** @typedef {{a: number, b: number, state: string}} MeshLink */
+
 /** A map that can be dragged, zoomed and searched. It draws only when something has changed. */
 class MeshMap {
   /**
@@ -10,12 +12,23 @@ class MeshMap {
    */
   static marks = {
     ok: { colour: "#6f8ba4", corners: 0, size: 1 },
+    "cut off": { colour: "#c9ced4", corners: 0, size: 1.3 },
     down: { colour: "#2b2f36", corners: 0, size: 1.4 },
+    "cannot vote": { colour: "#d55e00", corners: 8, size: 1.6 },
     suspect: { colour: "#e69f00", corners: 3, size: 2 },
     compromised: { colour: "#8a5a2b", corners: 5, size: 1.8 },
     twin: { colour: "#009e73", corners: 6, size: 1.8 },
     confined: { colour: "#9b3fbf", corners: 4, size: 2.1 },
     removed: { colour: "#d62f2f", corners: 4, size: 2.1 },
+  };
+
+  /**
+   * How each state of a link is drawn.
+   * @type {Record<string, {colour: string, dashes: number[]}>}
+   */
+  static linkMarks = {
+    slow: { colour: "#e69f00", dashes: [] },
+    down: { colour: "#d62f2f", dashes: [5, 4] },
   };
 
   /**
@@ -33,6 +46,8 @@ class MeshMap {
     this.authorities = new Set();
     /** @type {Set<number>} */
     this.related = new Set();
+    /** @type {MeshLink[]} */
+    this.troubledLinks = [];
     this.selected = this.hovered = -1;
     this.scale = this.fitScale = this.stretch = 1;
     this.left = this.top = 0;
@@ -52,14 +67,20 @@ class MeshMap {
   /**
    * @param {string[]} states a key of MeshMap.marks for each host
    * @param {number[]} authorities the hosts that act for an authority
+   * @param {MeshLink[]} links those that are in one of the states of MeshMap.linkMarks
    */
-  paint(states, authorities = []) {
+  paint(states, authorities = [], links = []) {
     this.states = states;
+    this.troubledLinks = links;
     this.authorities = new Set(authorities);
     const items = Object.entries(MeshMap.marks).flatMap(([state, mark]) => {
       const count = states.filter((s) => s === state).length;
       return count ? [MeshMap.legendItem(`${state} ${count}`, (pen) => MeshMap.mark(pen, state, mark, 8, 8, mark.corners ? 7 : 5))] : [];
     });
+    for (const state of Object.keys(MeshMap.linkMarks)) {
+      const count = links.filter((link) => link.state === state).length;
+      if (count) items.push(MeshMap.legendItem(`link ${state} ${count}`, (pen) => MeshMap.troubledLink(pen, state, [1, 8], [15, 8])));
+    }
     if (authorities.length) items.push(MeshMap.legendItem("acts for an authority", (pen) => MeshMap.ring(pen, 8, 8, 6, "#0b5cad")));
     this.legend.replaceChildren(...items);
     this.redraw();
@@ -103,12 +124,28 @@ class MeshMap {
     this.redraw();
   }
 
+  /** Returns the hosts with some text in their names, whatever its case, accents and punctuation, the closest first. @param {string} text */
+  search(text) {
+    /** @param {string} name */
+    const fold = (name) => name.normalize("NFKD").toLowerCase().replaceAll("ß", "ss").replace(/[^\p{L}\p{N}]/gu, "");
+    const wanted = fold(text), names = this.graph.hosts.map(fold);
+    /** @param {number} host */
+    const distance = (host) => (this.graph.hosts[host] === text.trim() ? -1 : 1000 * names[host].indexOf(wanted) + names[host].length);
+    return [...names.keys()].filter((host) => wanted && names[host].includes(wanted)).sort((a, b) => distance(a) - distance(b));
+  }
+
   makeTools() {
     const tools = document.createElement("div");
     const find = Object.assign(document.createElement("input"), { type: "search", placeholder: "Find a host", ariaLabel: "Find a host" });
+    const suggestions = Object.assign(document.createElement("datalist"), { id: "meshmap-hosts" });
+    find.setAttribute("list", suggestions.id);
+    find.oninput = () => {
+      find.setCustomValidity("");
+      suggestions.replaceChildren(...this.search(find.value).slice(0, 12).map((host) => new Option(find.value, this.graph.hosts[host])));
+    };
     find.onchange = () => {
-      const host = this.graph.hosts.indexOf(find.value.trim());
-      find.setCustomValidity(host < 0 && find.value ? "No host has this name." : "");
+      const [host = -1] = this.search(find.value);
+      find.setCustomValidity(host < 0 && find.value ? "No host has this in its name." : "");
       if (!find.reportValidity() || host < 0) return;
       this.scale = Math.max(this.scale, 50);
       this.left = this.canvas.clientWidth / 2 - this.place.x[host] * this.scale * this.stretch;
@@ -117,21 +154,32 @@ class MeshMap {
     };
     /** @param {string} textContent @param {string} ariaLabel @param {() => void} onclick */
     const button = (textContent, ariaLabel, onclick) => Object.assign(document.createElement("button"), { textContent, ariaLabel, onclick });
-    tools.append(find, button("+", "Zoom in", () => this.zoom(1.5)), button("−", "Zoom out", () => this.zoom(1 / 1.5)), button("Fit", "Fit", () => this.fit()));
+    tools.append(find, suggestions, button("+", "Zoom in", () => this.zoom(1.5)), button("−", "Zoom out", () => this.zoom(1 / 1.5)), button("Fit", "Fit", () => this.fit()));
     return tools;
   }
 
   listen() {
     let dragged = 0;
+    /** Where each finger or button that is down was last. @type {Map<number, [number, number]>} */
+    const pointers = new Map();
     this.canvas.onpointerdown = (event) => {
-      dragged = 0;
+      dragged = pointers.size ? Infinity : 0;
+      pointers.set(event.pointerId, [event.offsetX, event.offsetY]);
       this.canvas.setPointerCapture(event.pointerId);
     };
+    this.canvas.onpointerup = this.canvas.onpointercancel = (event) => pointers.delete(event.pointerId);
     this.canvas.onpointermove = (event) => {
-      if (event.buttons) {
-        dragged += Math.abs(event.movementX) + Math.abs(event.movementY);
-        this.left += event.movementX;
-        this.top += event.movementY;
+      const was = pointers.get(event.pointerId), { offsetX: x, offsetY: y } = event;
+      if (was) {
+        const other = [...pointers.values()].find((at) => at !== was);
+        pointers.set(event.pointerId, [x, y]);
+        dragged += Math.hypot(x - was[0], y - was[1]);
+        if (other) {
+          this.zoom(Math.hypot(x - other[0], y - other[1]) / (Math.hypot(was[0] - other[0], was[1] - other[1]) || 1), ...other);
+        } else {
+          this.left += x - was[0];
+          this.top += y - was[1];
+        }
       }
       this.hovered = this.hostAt(event);
       this.canvas.style.cursor = this.hovered < 0 ? "grab" : "pointer";
@@ -171,17 +219,18 @@ class MeshMap {
     const radius = Math.min(Math.max(this.scale * 0.12, 1.5), 8);
     pen.setTransform(devicePixelRatio, 0, 0, devicePixelRatio, 0, 0);
     pen.clearRect(0, 0, this.canvas.clientWidth, this.canvas.clientHeight);
-    for (const host of this.related) MeshMap.mark(pen, "", { colour: "#ffe08a", corners: 0, size: 1 }, ...this.position(host), radius + 5);
+    for (const host of this.related) MeshMap.mark(pen, "", { colour: "#ffe08a", corners: 0, size: 1 }, ...this.position(host), MeshMap.markSize(this.states[host], radius) + 5);
     this.drawLinks(pen, "#c3ccd6", 1, (a, b) => this.states[a] !== "removed" && this.states[b] !== "removed");
     this.drawLinks(pen, "#f3c9c9", 1, (a, b) => this.states[a] === "removed" || this.states[b] === "removed");
     this.drawLinks(pen, "#1c2733", 2, (a, b) => a === this.selected || b === this.selected);
+    for (const { a, b, state } of this.troubledLinks) MeshMap.troubledLink(pen, state, this.position(a), this.position(b));
     for (const [state, mark] of Object.entries(MeshMap.marks)) {
-      const size = state === "ok" ? radius : Math.min(Math.max(radius, 3.2) * mark.size, 12);
+      const size = MeshMap.markSize(state, radius);
       this.states.forEach((s, host) => s === state && MeshMap.mark(pen, state, mark, ...this.position(host), size));
     }
     for (const host of this.authorities) MeshMap.ring(pen, ...this.position(host), radius + 3.5, "#0b5cad");
     if (this.selected >= 0) MeshMap.ring(pen, ...this.position(this.selected), radius + 8, "#1c2733");
-    this.drawNames(pen, radius + 7);
+    this.drawNames(pen, radius);
   }
 
   /**
@@ -201,25 +250,51 @@ class MeshMap {
   }
 
   /**
-   * Names the hosts that matter most first, and leaves out a name that would cover another.
-   * @param {CanvasRenderingContext2D} pen @param {number} gap
+   * Names the hosts that matter most first. A name goes on whichever side it covers no other name and no troubled host, or is left out.
+   * @param {CanvasRenderingContext2D} pen @param {number} radius
    */
-  drawNames(pen, gap) {
-    const all = [...this.graph.hosts.keys()];
-    const order = new Set([this.hovered, this.selected, ...all.filter((host) => this.states[host] !== "ok"), ...(this.scale > 45 ? all : [])]);
+  drawNames(pen, radius) {
+    const all = [...this.graph.hosts.keys()], HEIGHT = 13, { clientWidth, clientHeight } = this.canvas;
+    const troubled = all.filter((host) => this.states[host] !== "ok" && this.states[host] !== "cut off");
+    const order = new Set([this.hovered, this.selected, ...troubled, ...(this.scale > 45 ? all : [])]);
     order.delete(-1);
-    /** @type {{x: number, y: number, width: number}[]} */
-    const taken = [];
-    Object.assign(pen, { font: "12px system-ui, sans-serif", textBaseline: "middle", fillStyle: "#1c2733", strokeStyle: "#fff", lineWidth: 3, lineJoin: "round" });
+    const taken = troubled.map((host) => {
+      const [x, y] = this.position(host), size = MeshMap.markSize(this.states[host], radius);
+      return { x: x - size, y: y - size, width: 2 * size, height: 2 * size };
+    });
+    Object.assign(pen, { font: "12px system-ui, sans-serif", textBaseline: "top", fillStyle: "#1c2733", strokeStyle: "#fff", lineWidth: 3, lineJoin: "round" });
+    /** Where the names were drawn. @type {typeof taken} */
+    this.labels = [];
     for (const host of order) {
-      const name = this.graph.hosts[host], [centre, y] = this.position(host), x = centre + gap;
-      if (x < 0 || y < 0 || x > this.canvas.clientWidth || y > this.canvas.clientHeight) continue;
+      const name = this.graph.hosts[host], [cx, cy] = this.position(host), gap = MeshMap.markSize(this.states[host], radius) + 5;
+      if (cx < 0 || cy < 0 || cx > clientWidth || cy > clientHeight) continue;
       const { width } = pen.measureText(name);
-      if (taken.some((t) => Math.abs(t.y - y) < 13 && x < t.x + t.width + 4 && t.x < x + width + 4)) continue;
-      taken.push({ x, y, width });
-      pen.strokeText(name, x, y);
-      pen.fillText(name, x, y);
+      const label = [[cx + gap, cy - HEIGHT / 2], [cx - gap - width, cy - HEIGHT / 2], [cx - width / 2, cy - gap - HEIGHT], [cx - width / 2, cy + gap]]
+        .map(([x, y]) => ({ x, y, width, height: HEIGHT }))
+        .find(({ x, y }) => x >= 0 && x + width <= clientWidth && !taken.some((t) => y < t.y + t.height && t.y < y + HEIGHT && x < t.x + t.width + 3 && t.x < x + width + 3));
+      if (!label) continue;
+      taken.push(label);
+      this.labels.push(label);
+      pen.strokeText(name, label.x, label.y);
+      pen.fillText(name, label.x, label.y);
     }
+  }
+
+  /** @param {string} state @param {number} radius that of a host that is ok */
+  static markSize(state, radius) {
+    return state === "ok" ? radius : Math.min(Math.max(radius, 3.2) * (MeshMap.marks[state]?.size ?? 1), 12);
+  }
+
+  /** @param {CanvasRenderingContext2D} pen @param {string} state @param {[number, number]} from @param {[number, number]} to */
+  static troubledLink(pen, state, from, to) {
+    const { colour, dashes } = MeshMap.linkMarks[state];
+    pen.save();
+    Object.assign(pen, { strokeStyle: colour, lineWidth: 2.5 }).setLineDash(dashes);
+    pen.beginPath();
+    pen.moveTo(...from);
+    pen.lineTo(...to);
+    pen.stroke();
+    pen.restore();
   }
 
   /**

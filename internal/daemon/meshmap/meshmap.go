@@ -3,7 +3,7 @@
 // A page includes Style and Script, and then:
 //
 //	const map = new MeshMap(element, {hosts: ["a", "b"], links: [[0, 1]]}, (host) => show(host));
-//	map.paint(["ok", "removed"], [0]); // each host's state, and the hosts that act for an authority
+//	map.paint(["ok", "removed"], [0], [{a: 0, b: 1, state: "slow"}]); // the hosts' states, the acting hosts, and troubled links
 //
 // The browser lays the graph out, so that no host spends its CPU on it.
 package meshmap

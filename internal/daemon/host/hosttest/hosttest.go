@@ -101,10 +101,10 @@ func (m *Mesh) Folder(name string) config.Folder { return setup.HostFolder(m.dir
 // Socket returns the path of a host's API.
 func (m *Mesh) Socket(name string) string { return m.Folder(name).Path("api.sock") }
 
-// Start starts a host that is stopped.
-func (m *Mesh) Start(name string) {
+// Options returns those with which Start runs a host.
+func (m *Mesh) Options(name string) host.Options {
 	id, _ := m.Chain.Latest().HostByName(name)
-	options := host.Options{
+	return host.Options{
 		Folder:    m.Folder(name),
 		Configure: func(c *config.Config) { c.ReserveMiB = 0 },
 		Log:       slog.New(slog.DiscardHandler),
@@ -120,6 +120,12 @@ func (m *Mesh) Start(name string) {
 			return listener, err
 		},
 	}
+}
+
+// Start starts a host that is stopped.
+func (m *Mesh) Start(name string) {
+	id, _ := m.Chain.Latest().HostByName(name)
+	options := m.Options(name)
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() {

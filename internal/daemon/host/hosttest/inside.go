@@ -33,12 +33,15 @@ func Eventually(t testing.TB, what string, done func() bool) {
 }
 
 // KeepVoting has each agent vote for the first option of every motion, until the test ends.
-func KeepVoting(t testing.TB, agents ...*client.Agent) {
+func KeepVoting(t testing.TB, agents ...*client.Agent) { VoteUntil(t.Context(), agents...) }
+
+// VoteUntil is KeepVoting until ctx ends.
+func VoteUntil(ctx context.Context, agents ...*client.Agent) {
 	for _, agent := range agents {
 		go func() {
-			for motion, err := range agent.Motions(t.Context()) {
+			for motion, err := range agent.Motions(ctx) {
 				if err == nil {
-					_, _ = agent.Vote(t.Context(), motion, motion.GetOptions()[0]) // The tally shows what became of it.
+					_, _ = agent.Vote(ctx, motion, motion.GetOptions()[0]) // The tally shows what became of it.
 				}
 			}
 		}()

@@ -1,0 +1,229 @@
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/credential"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
+)
+
+// The test has a network namespace to itself, so its ports are fixed.
+const prometheusAddress = "127.0.0.1:9090"
+
+// slowDisk adds a delay to each sync.
+type slowDisk struct {
+	disk.OS
+	delay *atomic.Int64
+}
+
+type slowFile struct {
+	disk.File
+	delay *atomic.Int64
+}
+
+func (d slowDisk) Open(path string) (disk.File, error) {
+	file, err := d.OS.Open(path)
+	return slowFile{file, d.delay}, err
+}
+
+func (f slowFile) Sync() error {
+	for began := time.Now(); time.Since(began) < time.Duration(f.delay.Load()); {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return f.File.Sync()
+}
+
+// runUntilEnd runs a host that may halt.
+func runUntilEnd(t *testing.T, options host.Options) {
+	stopped := make(chan error)
+	go func() { stopped <- host.Run(t.Context(), options) }()
+	t.Cleanup(func() {
+		if err := <-stopped; err != nil && !errors.Is(err, host.ErrHalted) {
+			t.Error(err)
+		}
+	})
+}
+
+// startPrometheus runs the packaged rules with their waits shortened, and returns their names.
+func startPrometheus(t *testing.T, targets map[string]string) (alerts []string) {
+	rules, err := os.ReadFile("../packaging/alerts.yml")
+	must(t, err)
+	for _, match := range regexp.MustCompile(`alert: (\w+)`).FindAllSubmatch(rules, -1) {
+		alerts = append(alerts, string(match[1]))
+	}
+	rules = regexp.MustCompile(`for: \w+`).ReplaceAll(rules, []byte("for: 3s"))
+	rules = regexp.MustCompile(`\[\d+m\]`).ReplaceAll(rules, []byte("[20s]"))
+	settings := fmt.Sprintf("global: {scrape_interval: 2s, evaluation_interval: 1s}\nrule_files: [%q]\nscrape_configs:\n", writeFile(t, "alerts.yml", string(rules)))
+	for address, viewer := range targets {
+		settings += fmt.Sprintf("  - {job_name: %q, authorization: {credentials: %q}, static_configs: [{targets: [%[1]q], labels: {job: qmesh}}]}\n", address, viewer)
+	}
+	prometheus := exec.CommandContext(t.Context(), os.Getenv("QMESH_PROMETHEUS"), "--config.file", writeFile(t, "prometheus.yml", settings),
+		"--storage.tsdb.path", t.TempDir(), "--web.listen-address", prometheusAddress, "--log.level", "warn")
+	prometheus.Stderr = os.Stderr
+	must(t, prometheus.Start())
+	t.Cleanup(func() { _ = prometheus.Wait() }) // The end of the test kills it.
+	return alerts
+}
+
+// query returns one label of each series that an expression gives.
+func query(expression, label string) (values []string) {
+	response, err := http.Get("http://" + prometheusAddress + "/api/v1/query?query=" + url.QueryEscape(expression))
+	if err != nil {
+		return nil
+	}
+	defer func() { _ = response.Body.Close() }()
+	var answer struct {
+		Data struct {
+			Result []struct{ Metric map[string]string }
+		}
+	}
+	if json.NewDecoder(response.Body).Decode(&answer) != nil {
+		return nil
+	}
+	for _, series := range answer.Data.Result {
+		values = append(values, series.Metric[label])
+	}
+	return values
+}
+
+// keepProposing opens a round in each slot, whatever became of the last.
+func keepProposing(ctx context.Context, proposer *client.Agent, authority string) {
+	for n := 0; ctx.Err() == nil; n++ {
+		_, err := proposer.Propose(ctx, &client.Proposal{Authority: authority, Id: fmt.Sprint(n), Options: []string{"shed", "hold"}})
+		if err != nil {
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+}
+
+// alertMesh has three authorities. The hosts office and far, which Prometheus scrapes, take part in none.
+func alertMesh() manifest.Body {
+	body := sim.Layout("a-b b-c c-d d-e e-f f-g g-h h-i i-j j-k k-a a-c a-e a-f a-g a-h a-i b-e " +
+		"office-a office-b far-k clock-a clock-b stuck-a stuck-b twin-a twin-b")
+	authority := func(name string, period time.Duration, voters ...manifest.AgentID) manifest.Authority {
+		return manifest.Authority{
+			Name: name, Period: period, Deadline: 4 * time.Second, Voters: voters, Proposers: voters[:1], Openers: []manifest.HostID{manifest.HostID(voters[0])},
+		}
+	}
+	body.Authorities = []manifest.Authority{
+		authority("quiet", time.Second, 0, 1, 2, 3), authority("silent", 4*time.Second, 4, 5, 6, 7), authority("broken", time.Second, 0, 8, 9, 10),
+	}
+	return body
+}
+
+func TestEachAlertFiresInARealPrometheusThatScrapesHostsWithNoVote(t *testing.T) {
+	if os.Getenv("QMESH_PROMETHEUS") == "" {
+		t.Skip(".ci/check-alerts runs this")
+	}
+	body := alertMesh()
+	mesh, targets := hosttest.New(t, body), map[string]string{}
+	var slow, stuck, skew atomic.Int64
+	defer stuck.Store(0)
+	for id, entry := range body.Hosts {
+		options := mesh.Options(entry.Name)
+		switch entry.Name {
+		case "office", "far":
+			address := fmt.Sprint("127.0.0.1:", 7380+id)
+			targets[address] = credential.FirstViewer(mesh.Secrets[id])
+			must(t, os.WriteFile(options.Folder.ConfigFile(), fmt.Appendf(nil, "console = %q", address), 0o600))
+		case "e", "f", "g", "h":
+			options.FS = slowDisk{delay: &slow}
+		case "stuck":
+			options.FS = slowDisk{delay: &stuck}
+		case "clock":
+			options.Wall = func() time.Time { return time.Now().Add(time.Duration(skew.Load())) }
+		case "c", "j", "k":
+			mesh.Start(entry.Name)
+			continue
+		}
+		runUntilEnd(t, options)
+	}
+	alerts := startPrometheus(t, targets)
+	fired := map[string]bool{}
+	firing := func() []string { return query(`ALERTS{alertstate="firing"}`, "alertname") }
+	await := func(names ...string) {
+		t.Helper()
+		hosttest.Eventually(t, fmt.Sprint(names), func() bool {
+			time.Sleep(500 * time.Millisecond)
+			for _, name := range firing() {
+				if !fired[name] {
+					t.Log("fired:", name, query(fmt.Sprintf("ALERTS{alertname=%q}", name), "authority"))
+				}
+				fired[name] = true
+			}
+			return !slices.ContainsFunc(names, func(name string) bool { return !fired[name] })
+		})
+	}
+
+	calm, endCalm := context.WithCancel(t.Context())
+	defer endCalm()
+	for id, entry := range body.Hosts[:11] {
+		mesh.AwaitReady(entry.Name)
+		if agent := mesh.Agent(entry.Name); id >= 4 && id < 7 {
+			hosttest.VoteUntil(calm, agent)
+		} else {
+			hosttest.KeepVoting(t, agent)
+		}
+	}
+	go keepProposing(calm, mesh.Agent("a"), "quiet")
+	go keepProposing(t.Context(), mesh.Agent("e"), "silent")
+	go keepProposing(t.Context(), mesh.Agent("a"), "broken")
+	hosttest.Eventually(t, "both hosts to count rounds of all authorities", func() bool {
+		return len(query(`qmesh_rounds_total{result="saved"} >= 4`, "authority")) == 2*len(body.Authorities)
+	})
+	if early := firing(); len(early) > 0 || len(query(`qmesh_concerns == 0`, "instance")) != 2 {
+		t.Fatalf("a healthy mesh has concerns, or fires %v", early)
+	}
+
+	endCalm()
+	slow.Store(int64(1200 * time.Millisecond))
+	stuck.Store(int64(time.Hour))
+	skew.Store(int64(time.Minute))
+	mesh.Stop("c")
+	mesh.Wipe("c")
+	must(t, os.Symlink(os.Getenv("QMESH_SMALL_DISK"), mesh.Folder("c").Data()))
+	mesh.Start("c")
+	clone := mesh.Options("twin")
+	clone.Folder = config.Folder(filepath.Join(string(clone.Folder), "..", "clone"))
+	must(t, exec.Command("cp", "-a", string(mesh.Folder("twin")), string(clone.Folder)).Run())
+	runUntilEnd(t, clone)
+	await("QmeshAuthorityQuiet", "QmeshAgentsSilent", "QmeshRoundsUndecided", "QmeshRoundsNearDeadline", "QmeshClockWrong", "QmeshDiskStuck", "QmeshDiskFilling", "QmeshTwin")
+
+	mesh.Stop("j")
+	mesh.Stop("k")
+	mesh.Convict("d", "a")
+	draft := mesh.Chain.Latest().Next(time.Now(), "one that the far host never gets")
+	draft.Sign(keys.Standard.NewSigner(mesh.Operator.Signing))
+	conn, _ := mesh.Dial("a")
+	admin := client.Service(conn, mesh.Secrets[0].OperatorCredential(), qmeshv1connect.NewAdminServiceClient)
+	_, err := admin.InstallManifest(t.Context(), connect.NewRequest(&qmeshv1.InstallManifestRequest{File: draft.Encode()}))
+	must(t, err)
+	await(alerts...)
+	if without := query(`ALERTS{alertname="QmeshNoQuorum"}`, "authority"); !slices.Contains(without, "broken") {
+		t.Errorf("the authorities without a quorum are %v", without)
+	}
+}

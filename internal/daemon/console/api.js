@@ -1,0 +1,54 @@
+"use strict";
+
+/**
+ * The parts of the host's API that the console reads.
+ * @typedef {{id: string, opened: string, deadline: string}} MotionView
+ * @typedef {{authority: string, slot: string, state: string, late: boolean, winner: string, learned?: string, motion?: MotionView,
+ *   amount?: {median: string, low: string, high: string}}} RoundView
+ * @typedef {{slot: string, state: string, late: boolean, undecided: boolean, opened: string, tookMs: number}} MarkView
+ * @typedef {{kind: string, fromSlot: string, toSlot: string, rounds: number}} IncidentView
+ * @typedef {{name: string, state: string, reason: string, basis: string, dependents: string[], since?: string}} HostView
+ * @typedef {{name: string, acting: string, hosts: number, spare: number, spareUnknown: boolean, followed: boolean, quiet: boolean, deadlineMs: number,
+ *   periodNs: string, offsetNs: string, marks: MarkView[], incidents: IncidentView[], missing: string[], concerns: string[]}} AuthorityView
+ * @typedef {{a: string, b: string}} LinkView
+ * @typedef {{host: string, network: string, manifest: string, hosts: number, taken: string, readiness: {ready: boolean, reasons: string[]},
+ *   troubled: HostView[], linksDown: LinkView[], authorities: AuthorityView[], concerns: string[]}} StatusView
+ * @typedef {{result: RoundView, findings: {text: string, basis: string}[], missing: string[], missingKnown: boolean}} WhyView
+ */
+
+/** Calls the host. An error's message is fit to show. @param {string} method @param {object} request @returns {Promise<Response>} */
+async function post(method, request) {
+  const response = await fetch(`qmesh.v1.${method}`, {
+    method: "POST",
+    headers: { "Content-Type": "application/json", Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem("credential") ?? "")}` },
+    body: JSON.stringify(request),
+    // Anything but a status may have to ask the mesh.
+    signal: AbortSignal.timeout(method.endsWith("/Status") ? 5000 : 30000),
+  }).catch(() => undefined);
+  if (response?.ok) return response;
+  if (response?.status === 401 || response?.status === 403) {
+    sessionStorage.removeItem("credential");
+    throw new Error("This host does not accept that credential. Each host has its own");
+  }
+  const failure = await response?.json().catch(() => undefined);
+  throw new Error(failure?.message ? `The host says: ${failure.message}` : "The host does not answer");
+}
+
+/** @template T @param {string} method @param {object} request @returns {Promise<T>} */
+const call = async (method, request) => (await post(method, request)).json();
+
+/** Saves an export as a file. @param {string} file @param {object} request */
+async function download(file, request) {
+  const href = URL.createObjectURL(await (await post("AgentService/Export", request)).blob());
+  Object.assign(document.createElement("a"), { href, download: file }).click();
+  setTimeout(() => URL.revokeObjectURL(href), 60000);
+}
+
+/** @param {unknown} error */
+const explain = (error) => `${error instanceof Error ? error.message : error}.`;
+
+/** When a slot begins, in ms since 1970. @param {AuthorityView} authority @param {string | number} slot */
+const slotStart = (authority, slot) => Number((BigInt(slot) * BigInt(authority.periodNs) + BigInt(authority.offsetNs)) / 1000000n);
+
+/** @param {AuthorityView} authority @param {number} ms */
+const slotAt = (authority, ms) => Number((BigInt(Math.round(ms)) * 1000000n - BigInt(authority.offsetNs)) / BigInt(authority.periodNs));
