@@ -223,7 +223,8 @@ func TestEachAlertFiresInARealPrometheusThatScrapesHostsWithNoVote(t *testing.T)
 	_, err := admin.InstallManifest(t.Context(), connect.NewRequest(&qmeshv1.InstallManifestRequest{File: draft.Encode()}))
 	must(t, err)
 	await(alerts...)
-	if without := query(`ALERTS{alertname="QmeshNoQuorum"}`, "authority"); !slices.Contains(without, "broken") {
-		t.Errorf("the authorities without a quorum are %v", without)
-	}
+	hosttest.Eventually(t, "the authority that lost two of four hosts, and not one that lost one, to lack a quorum", func() bool {
+		without := query(`ALERTS{alertname="QmeshNoQuorum",alertstate="firing"}`, "authority")
+		return slices.Contains(without, "broken") && !slices.Contains(without, "quiet")
+	})
 }

@@ -151,6 +151,7 @@ func (v authorityView) addVoters(e *manifest.Electorate) {
 // judgeMargin withdraws a spare that the rounds do not bear out. A failure that has been certified shows a quorum.
 func (v authorityView) judgeMargin(own round.Status) {
 	last, used := v.ledger.Last()
+	v.SpareUnknown = !v.watch.Informed()
 	switch {
 	case v.GetSpare() < 0:
 		v.concern("too few of its %d voting hosts are left for a quorum", v.GetHosts())
@@ -158,7 +159,5 @@ func (v authorityView) judgeMargin(own round.Status) {
 		v.concern("the loss of one more voting host can stop its rounds")
 	case used && last.State != round.Saved && (own.Overdue > 0 || !v.GetFollowed()):
 		v.Spare, v.SpareUnknown = 0, true
-	default:
-		v.SpareUnknown = !v.watch.Settled()
 	}
 }

@@ -85,10 +85,10 @@ func (s survey) running(host core.HostID) bool {
 
 // handicap says what stops a host from voting now, or returns "".
 func (s survey) handicap(host core.HostID) string {
-	switch outage := s.watch.Outage(host); {
-	case outage.Reach == watch.Down:
+	switch outage := s.watch.Outage(host); outage.Reach {
+	case watch.Down:
 		return "its neighbours have lost it (" + some(hostNames(s.node.Env.Manifest(), outage.LostBy)) + "): it is stopped or paused, or those links are down"
-	case outage.Reach == watch.CutOff:
+	case watch.CutOff:
 		return "no working link leads to it from this host; it may be running"
 	}
 	var words []string

@@ -10,10 +10,8 @@ import (
 // Silence is counted in ticks, and not in time, so a host that was itself paused blames nobody for it.
 const (
 	ticksPerHeartbeat = 2
-	// A neighbour is lost after so many ticks without a heartbeat, or without a connection.
-	lostAfterSilence      = 7
-	lostAfterUnconnected  = 2
-	lostAfterNeverMeeting = 3
+	// A neighbour is lost after so many ticks without a frame, or without a connection.
+	lostAfterSilence, lostAfterUnconnected = 7, 2
 
 	// Voters ignore a motion from further ahead than half its deadline, within these limits.
 	minTolerance, maxTolerance = 250 * time.Millisecond, 2 * time.Second
@@ -92,7 +90,7 @@ func (w *Watch) takeHeartbeat(from core.HostID, r *wire.Reader) {
 // lost reports whether a link has been dead for long enough to tell others.
 func (w *Watch) lost(host core.HostID) bool {
 	n := w.neighbour(host)
-	return n.silent >= lostAfterSilence || n.unconnected >= lostAfterNeverMeeting || (n.met && n.unconnected >= lostAfterUnconnected)
+	return n.silent >= lostAfterSilence || (n.unconnected >= lostAfterUnconnected && (n.met || w.settled()))
 }
 
 // Hears reports whether a neighbour is connected, and has not fallen silent.

@@ -77,7 +77,7 @@ func (rs *runs) take(run *Run) {
 	}
 }
 
-func (l *Ledger) onRoll(r round.RoundRoll) {
+func (l *Ledger) onRoll(r round.RollCall) {
 	own := l.runsOf(l.w.env.Self)
 	run := &Run{From: r.Slot.Number, To: r.Slot.Number, Term: r.Slot.Term, Roll: r.Roll, Refusal: r.Refusal[:min(len(r.Refusal), maxRefusal)]}
 	if n := len(own.recent); n > 0 {

@@ -6,12 +6,14 @@ package watch
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/relay"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
@@ -85,6 +87,8 @@ func New(n *node.Node) *Watch {
 	w.reports[w.env.Self] = &heldReport{Report: &Report{}}
 	w.env.Ports[core.PortWatch] = w.receive
 	w.env.LinkUp.Watch(w.linkUp)
+	// Any frame shows life, since a full link may hold heartbeats back.
+	n.Relay.Accepted.Watch(func(frame *relay.Accepted) { w.neighbour(frame.Header.Host).silent = 0 })
 	w.env.HostRestarted.Watch(w.hostRestarted)
 	w.env.ManifestChanged.Watch(func() { clear(w.unanswered) })
 	n.Rounds.Motions.Watch(func(open round.Open) {
@@ -94,14 +98,19 @@ func New(n *node.Node) *Watch {
 	})
 	n.Rounds.Voted.Watch(func(voter round.Voter) { delete(w.unanswered, voter) })
 	n.Rounds.Results.Watch(w.onResult)
-	n.Rounds.Rolls.Watch(func(r round.RoundRoll) { w.Ledger(r.Slot.Authority).onRoll(r) })
+	n.Rounds.Rolls.Watch(func(r round.RollCall) { w.Ledger(r.Slot.Authority).onRoll(r) })
 	// Hosts that start together must not all report together.
 	w.env.After(time.Duration(w.env.Rand.Int64N(int64(tick))), w.onTick)
 	return w
 }
 
-// Settled reports whether this host has run for long enough to have heard what is wrong elsewhere.
-func (w *Watch) Settled() bool { return w.env.Now() >= settling && w.env.CatchUp.Complete() }
+// Informed reports whether this host hears a neighbour, and has run for long enough to know what is wrong elsewhere.
+func (w *Watch) Informed() bool {
+	return w.settled() && w.env.CatchUp.Complete() && (len(w.neighbours) == 0 || slices.ContainsFunc(w.env.Manifest().Neighbours(w.env.Self), w.Hears))
+}
+
+// settled is false while a neighbour that has not connected may simply be starting too.
+func (w *Watch) settled() bool { return w.env.Now() >= max(settling, w.reportGap()) }
 
 func (w *Watch) onTick() {
 	w.env.After(tick, w.onTick)

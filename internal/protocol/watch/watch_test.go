@@ -1,6 +1,7 @@
 package watch_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -240,5 +241,42 @@ func TestReportsOfAMeshInTurmoilStayWithinTheirRate(t *testing.T) {
 	}
 	if most := 40*seconds + 4*hosts; w.floods > most || w.floods < most/2 {
 		t.Errorf("%d floods, want about %d at most", w.floods, most)
+	}
+}
+
+func TestNeighbourWhoseHeartbeatsAreCrowdedOutIsNotLostWhileItsFramesCome(t *testing.T) {
+	w := newWorld(t, sim.Layout(ring(4, 0)))
+	w.Hosts[2].Node.Env.Ports[core.PortWatch] = func(core.Packet) {}
+	w.Run(20 * time.Second)
+	w.wantReach(2, nil, nil)
+}
+
+func TestSummariesOfFortyAuthoritiesStayWithinTheirRateAndMissNoRound(t *testing.T) {
+	const hosts, authorities, rounds = 44, 40, 15
+	body := sim.Layout(ring(hosts, 7))
+	body.Authorities = nil
+	for i := range manifest.AgentID(authorities) {
+		body.Authorities = append(body.Authorities, manifest.Authority{
+			Name: fmt.Sprint("a", i), Openers: []core.HostID{core.HostID(i + 1), core.HostID(i + 2)},
+			Proposers: []manifest.AgentID{i + 1}, Voters: []manifest.AgentID{i + 1, i + 2, i + 3, i + 4},
+		})
+	}
+	w, marked := newWorld(t, body), 0
+	w.watches[0].Marked.Watch(func(watch.Marked) { marked++ })
+	for n := range rounds {
+		for id := range manifest.AuthorityID(authorities) {
+			w.Hosts[id+1].Do(func(host *node.Node) {
+				if _, err := host.Rounds.Propose(id, tally.Question{ID: fmt.Sprint(n), Options: []string{"yes", "no"}}); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		w.Run(period)
+	}
+	floods, bytes, seconds := w.floods, w.floodBytes, int(rounds*period.Seconds())
+	w.Run(3 * period)
+	t.Logf("%d floods and %d bytes of summaries a second", floods/seconds, bytes/seconds)
+	if marked != authorities*rounds || floods > 11*seconds {
+		t.Errorf("%d of %d rounds were marked, by %d floods in %d s", marked, authorities*rounds, floods, seconds)
 	}
 }

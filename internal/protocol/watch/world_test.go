@@ -26,7 +26,7 @@ type world struct {
 	// thinks is how long a host's agents take to vote yes. Those that take an hour are dead.
 	thinks map[core.HostID]time.Duration
 	// floods counts the watchers' floods that have reached the first host.
-	floods, proposed int
+	floods, floodBytes, proposed int
 }
 
 // ring returns the links of so many hosts, each joined to the next and to the one so many further on.
@@ -56,6 +56,7 @@ func (w *world) build(env *core.Env) *node.Node {
 		env.Ports[core.PortWatch] = func(p core.Packet) {
 			if p.Flooded && env.Self == 0 {
 				w.floods++
+				w.floodBytes += len(p.Payload)
 			}
 			receive(p)
 		}

@@ -647,7 +647,7 @@ type AuthorityView struct {
 	OffsetNs uint64 `protobuf:"varint,14,opt,name=offset_ns,json=offsetNs,proto3" json:"offset_ns,omitempty"`
 	// Its rounds came regularly, and have stopped.
 	Quiet bool `protobuf:"varint,15,opt,name=quiet,proto3" json:"quiet,omitempty"`
-	// This host has no grounds for spare: it has just started, or the last round was not saved and it cannot tell why.
+	// This host has no grounds for spare: it has just started, it hears no neighbour, or the last round was not saved and it cannot tell why.
 	SpareUnknown bool `protobuf:"varint,16,opt,name=spare_unknown,json=spareUnknown,proto3" json:"spare_unknown,omitempty"`
 	// The voting hosts that are down, cut off, quarantined or unable to vote, or that the last rounds went without.
 	Missing []string `protobuf:"bytes,17,rep,name=missing,proto3" json:"missing,omitempty"`

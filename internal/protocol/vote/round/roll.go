@@ -2,8 +2,8 @@ package round
 
 import "github.com/quarantine-mesh/qmesh/internal/format/tally"
 
-// RoundRoll says who was missing from a round that this host opened.
-type RoundRoll struct {
+// RollCall says who was missing from a round that this host opened.
+type RollCall struct {
 	Slot tally.Slot
 	Roll *tally.Roll
 	// Refusal is the commonest reason of those that refused.
@@ -28,5 +28,5 @@ func (o *opening) roll() *tally.Roll {
 
 func (o *opening) callRoll() {
 	refusal, _ := o.commonestRefusal()
-	o.auth.Rolls.Fire(RoundRoll{o.motion.Slot, o.roll(), refusal})
+	o.auth.Rolls.Fire(RollCall{o.motion.Slot, o.roll(), refusal})
 }

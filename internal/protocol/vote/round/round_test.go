@@ -149,8 +149,8 @@ func TestVoteTellsCountedLateAndRefusedApart(t *testing.T) {
 
 func TestRollSaysWhoseVoteIsMissingAndWhy(t *testing.T) {
 	w := newWorld(t, 10)
-	var last round.RoundRoll
-	w.Hosts[0].Node.Rounds.Rolls.Watch(func(r round.RoundRoll) { last = r })
+	var last round.RollCall
+	w.Hosts[0].Node.Rounds.Rolls.Watch(func(r round.RollCall) { last = r })
 	w.Hosts[8].Crash()
 	w.want(round.Saved, w.propose(0), period)
 	w.Hosts[9].Disk.Full = true

@@ -27,7 +27,7 @@ type Service struct {
 	Results core.Event[Result]
 	// Voted fires for each vote that an agent offers, late ones too. Rolls fires at the deadline of each round that this host opened.
 	Voted core.Event[Voter]
-	Rolls core.Event[RoundRoll]
+	Rolls core.Event[RollCall]
 
 	env      *core.Env
 	gatherer *gather.Gatherer
