@@ -228,7 +228,7 @@ class MeshMap {
       const size = MeshMap.markSize(state, radius);
       this.states.forEach((s, host) => s === state && MeshMap.mark(pen, state, mark, ...this.position(host), size));
     }
-    for (const host of this.authorities) MeshMap.ring(pen, ...this.position(host), radius + 3.5, "#0b5cad");
+    for (const host of this.authorities) MeshMap.ring(pen, ...this.position(host), MeshMap.markSize(this.states[host], radius) + 3.5, "#0b5cad");
     if (this.selected >= 0) MeshMap.ring(pen, ...this.position(this.selected), radius + 8, "#1c2733");
     this.drawNames(pen, radius);
   }
