@@ -27,7 +27,7 @@ func (m *Mailbox) takeWord(s *inStream, known Mark, unfinished bool) {
 	if !unfinished && s.missing > s.have {
 		m.drop(s, s.missing)
 	}
-	if !unfinished && s.finished() && !m.local(s.From) {
+	if !unfinished && s.finished() && !m.local(s.From) && m.Limits.crowded(s.lane) {
 		s.listUntil = min(s.listUntil, m.age(m.env.Now())+listMargin)
 	}
 	if s.unsure {
@@ -86,6 +86,7 @@ func (m *Mailbox) miss(s *inStream, through uint64, until time.Duration) {
 
 // withdraw takes back the waiting messages of hosts that are quarantined or revoked, and leaves gaps.
 // A key that has only been replaced may have been stolen too, so its host must send them again under the new one.
+// This host needs no key to know what it took from its own agents.
 func (m *Mailbox) withdraw(lanes []*inLane) {
 	for _, lane := range lanes {
 		if lane.held.runs == 0 {
@@ -102,7 +103,9 @@ func (m *Mailbox) withdrawFrom(s *inStream) {
 	s.runs = slices.DeleteFunc(s.runs, func(r *inRun) bool {
 		host, current := manifest.HostByKey(r.key)
 		_, _, convicted := m.env.Standing.Convicted(r.key)
-		if r.handed || current && manifest.Active(host) && !convicted {
+		holder, known := m.env.Chain.HolderOf(r.key)
+		own := known && holder == m.env.Self
+		if r.handed || (own || current && manifest.Active(host)) && !convicted {
 			return false
 		}
 		if convicted || m.peerOf(s.From) == nil {

@@ -134,7 +134,7 @@ func (m *Mailbox) unlistIfOver(s *inStream, needed bool) {
 	if lane.order.restsOn(s) {
 		return
 	}
-	crowded := lane.listed > m.Limits.crowdedListed() || !m.Limits.mayList(lane)
+	crowded := m.Limits.crowded(lane)
 	switch over := s.listUntil <= m.age(m.env.Now()); {
 	case over && (needed || crowded || lane.listed > m.Limits.idleListed()):
 		s.setListed(false)
@@ -143,6 +143,10 @@ func (m *Mailbox) unlistIfOver(s *inStream, needed bool) {
 	case crowded && !m.local(s.From) && s.listUntil > m.age(m.env.Now())+listMargin:
 		s.ask(m.peerOf(s.From))
 	}
+}
+
+func (l Limits) crowded(lane *inLane) bool {
+	return lane.listed > l.crowdedListed() || !l.mayList(lane)
 }
 
 func (s *inStream) setListed(listed bool) {
