@@ -210,7 +210,8 @@ func (k *lookup) awaits(i int, heardQuorum bool) bool {
 	case k.enough != nil:
 		return !k.enough()
 	case k.Archived(k.from + uint64(i)):
-		return len(archivers) > 0 && !slices.ContainsFunc(archivers, func(host core.HostID) bool { return k.reports[host] != nil })
+		// One archiver may have a new disk, so each is waited for.
+		return slices.ContainsFunc(archivers, func(host core.HostID) bool { return k.reports[host] == nil })
 	}
 	return (k.results[i].Motion == nil || k.forArchive) && !k.mayBeOpen(i, k.began) && !k.vouched(i)
 }
