@@ -37,13 +37,15 @@ func TestPersonAtAShellVotesExportsAndVerifies(t *testing.T) {
 
 	var voters []*harness.Process
 	for _, name := range []string{"a", "b", "c"} {
-		voters = append(voters, mesh.Host(name).Qmesh("vote", "shed-7", "yes", "--as", name+".1"))
+		voters = append(voters, mesh.Host(name).Qmesh("vote", "shed-7", "yes", "--as", name+".1", "--body", "feeder 7"))
 	}
+	otherText := mesh.Host("d").Qmesh("vote", "shed-7", "yes", "--as", "d.1", "--body", "feeder 8", "--timeout", "5s")
 	saved := a.Qmesh("propose", "main", "shed-7", "--as", "a.1", "--body", "feeder 7", "--valid-for", "1h").Want(0, "saved: yes")
 	round, _, _ := strings.Cut(saved, ":")
 	for _, voter := range voters {
 		voter.Want(0, round+": counted")
 	}
+	otherText.Want(2, `no motion "shed-7"`)
 
 	a.Qmesh("why", round, "--votes").Want(0, `verified  The tally is saved: "yes" won`, "d.1", "not counted")
 	a.Qmesh("why", "main", "--agent", "nobody").Want(2, "not in the electorate")

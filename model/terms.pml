@@ -15,8 +15,8 @@
  *   - no genuine tally of the old term is ever refused;
  *   - no host shows its agents two motions in one slot.
  *
- * The search makes two assumptions about a lost disk, which journal/term-boundaries.md explains. The starts that were on offer
- * before the loss have passed when the host is back, so that its clock refuses them. And the old keys are not stolen if,
+ * A host that has lost its disk knows by its clock which starts were on offer before, and refuses them.
+ * The search makes one assumption, which journal/term-boundaries.md explains. The old keys are not stolen if,
  * at the loss, another voter has never heard of the new term's start: those two and the liar could certify a second one.
  */
 

@@ -21,12 +21,16 @@ func newVoteCommand() *cobra.Command {
 motion is proposed. If the motion asks for an amount, OPTION may be any number: the vote goes
 to the nearest step.
 
+Any of the authority's hosts can open a motion under any id. Give --body, so that the vote
+goes only to the text that you mean.
+
 Exit status: 0 the vote was counted, 1 it was late or refused, 2 the motion never came.`,
 		Args: cobra.ExactArgs(2),
 	}
 	host, out, flags := targetFlags(command), outputFlag(command), command.Flags()
 	flags.StringVar(&as, "as", "", "the agent that votes")
 	flags.StringVar(&authority, "authority", "", "take the motion from this authority only")
+	body := flags.String("body", "", "take only a motion with exactly this body")
 	flags.DurationVar(&timeout, "timeout", 5*time.Minute, "how long to wait for the motion")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		conn, credential, err := host.agent(command.Context(), as)
@@ -42,6 +46,9 @@ Exit status: 0 the vote was counted, 1 it was late or refused, 2 the motion neve
 				return inPlainWords(err)
 			}
 			if err != nil || motion.GetId() != args[0] || (authority != "" && motion.GetAuthority() != authority) {
+				continue
+			}
+			if flags.Changed("body") && string(motion.GetBody()) != *body {
 				continue
 			}
 			reply, err := agent.Vote(ctx, motion, optionOf(motion, args[1]))

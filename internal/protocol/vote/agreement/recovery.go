@@ -54,13 +54,11 @@ func (a Answers) Fit() bool {
 // Recover ends recovery, if the answers allow it. The first set shows a view above which this voter
 // has never voted, whatever its disk has lost. The second comes from voters that have left that
 // view, so it shows any lock that the lost votes could have helped to decide.
-//
-// faulty holds the members that count towards the third that may lie. Their answers are not waited for.
-func (v *Voter) Recover(a Answers, faulty wire.Bits) {
+func (v *Voter) Recover(a Answers, absent Absent) {
 	if v.Phase() != Recovering || !a.Fit() || !slices.Contains(a.Nonces, v.recovery.nonce) || a.Second.View <= v.recovery.storedView {
 		return
 	}
-	if !OthersSuffice(v.electorate, a.First.Members(), faulty, v.member) || !OthersSuffice(v.electorate, a.Second.Members(), faulty, v.member) {
+	if !OthersSuffice(v.electorate, a.First.Members(), absent, v.member) || !OthersSuffice(v.electorate, a.Second.Members(), absent, v.member) {
 		return
 	}
 	if a.Lock.Rank() > v.Lock.Rank() {
@@ -70,12 +68,37 @@ func (v *Voter) Recover(a Answers, faulty wire.Bits) {
 	v.recovery = nil
 }
 
+// Absent holds the members from which no answer can come.
+type Absent struct {
+	// Liars have been proved so. They count as having answered, since they could have given any answer at all.
+	Liars wire.Bits
+	// Gone have been revoked or have lost their keys. They may have held the only honest lock, so
+	// they count as liars only where the rest could never make a quorum.
+	Gone wire.Bits
+}
+
+// excused returns the members that count as having answered a restarted one.
+func (x Absent) excused(a tally.Agreement, restarted int) wire.Bits {
+	var rest wire.Bits
+	for member := range a.Members {
+		if member != restarted && !x.Gone.Has(member) {
+			rest.Add(member)
+		}
+	}
+	excused := slices.Clone(x.Liars)
+	if !a.IsQuorum(rest) {
+		for member := range x.Gone.All() {
+			excused.Add(member)
+		}
+	}
+	return excused
+}
+
 // OthersSuffice reports whether the members that answered can speak for one that has restarted: they are
 // a quorum without it or, where no quorum is without it, they are everyone else.
-// A faulty member counts as having answered, since it could have given any answer at all.
-func OthersSuffice(a tally.Agreement, answered, faulty wire.Bits, restarted int) bool {
+func OthersSuffice(a tally.Agreement, answered wire.Bits, absent Absent, restarted int) bool {
 	others := slices.Clone(answered)
-	for member := range faulty.All() {
+	for member := range absent.excused(a, restarted).All() {
 		others.Add(member)
 	}
 	others.Remove(restarted)

@@ -266,7 +266,7 @@ func (k *lookup) pledgedBy(a tally.Agreement, i int) bool {
 			restarted = at
 		}
 	}
-	return a.IsQuorum(members) && (restarted < 0 || len(a.Members) == 1 || agreement.OthersSuffice(a, members, nil, restarted))
+	return a.IsQuorum(members) && (restarted < 0 || len(a.Members) == 1 || agreement.OthersSuffice(a, members, agreement.Absent{}, restarted))
 }
 
 // fetchNext asks the next host that says it holds a slot which has not been found.

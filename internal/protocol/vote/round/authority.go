@@ -210,7 +210,7 @@ func (a *authority) onSlotCall(req request, c *Call) {
 		return
 	}
 	if a.terms.at(c.Slot.Number) != c.Slot.Term && a.charge(req.Caller, signingCost) {
-		a.notify(req.Caller, a.terms.news(CallAskTerms, c.Slot.Number))
+		a.compareTerms(req.Caller, c.Slot)
 	}
 	sl, record := a.hear(req.Caller, c.Value)
 	switch {

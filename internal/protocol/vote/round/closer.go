@@ -26,6 +26,9 @@ type closer struct {
 	evidence *tally.ViewChange
 	best     *tally.Lock
 
+	// recovered is set once it has fetched answers for restarted voters.
+	recovered bool
+
 	call *Call
 	step *assents
 	// repeats counts the later turns in which the call was made again.

@@ -164,7 +164,7 @@ func (sl *slot) obey(req request, c *Call) {
 	switch c.Kind {
 	case CallPoll:
 		if c.Answers != nil {
-			sl.Recover(c.answers(), sl.faulty())
+			sl.Recover(c.answers(), sl.absent())
 		}
 		out = sl.AnswerPoll(c.View, c.ViewChange, c.asks())
 		wrap = &Report{Slot: sl.Slot, Lock: sl.Lock}
@@ -217,17 +217,18 @@ func (sl *slot) mayRaise(closer core.HostID) bool {
 	return may
 }
 
-// faulty returns the members whose answers a recovery does not wait for: those that are proved to
-// have lied, and those that have lost what they promised for good, by a revocation or with their key.
-func (sl *slot) faulty() wire.Bits {
-	faulty := slices.Clone(sl.closing.keyless)
+// absent returns the members that will give a recovery no answer.
+func (sl *slot) absent() agreement.Absent {
+	absent := agreement.Absent{Gone: slices.Clone(sl.closing.keyless)}
 	for at, member := range sl.Members {
 		_, _, convicted := sl.env.Standing.Convicted(sl.Manifest.Hosts[member.Host].Key)
-		if convicted || !sl.env.Manifest().Active(member.Host) {
-			faulty.Add(at)
+		if convicted {
+			absent.Liars.Add(at)
+		} else if !sl.env.Manifest().Active(member.Host) {
+			absent.Gone.Add(at)
 		}
 	}
-	return faulty
+	return absent
 }
 
 func (a *authority) onKeyLost(from core.HostID, c *Call) {

@@ -13,6 +13,9 @@ import (
 type driver struct {
 	timer, asker core.Timer
 	step         *assents
+	// askedAt is when this host last asked a caller that was ahead of it, and knownThen the newest term that it knew to have begun.
+	askedAt   time.Duration
+	knownThen tally.Boundary
 }
 
 func (a *authority) caughtUp() {
@@ -123,6 +126,19 @@ func (a *authority) concerned(term uint64) (hosts []core.HostID) {
 		}
 	}
 	return hosts
+}
+
+// compareTerms exchanges certificates with a caller that gives a slot to another term than this host does. If a
+// question to a caller that is ahead has brought nothing, a relay may have dropped it, so the next takes another path.
+func (a *authority) compareTerms(caller core.HostID, slot tally.Slot) {
+	d, now, known := &a.driver, a.env.Now(), a.terms.starts.Last()
+	if slot.Term > a.terms.at(slot.Number) && now-d.askedAt >= minPace {
+		if path := a.env.Routes.Path(caller); path != nil && d.askedAt > 0 && d.knownThen == known {
+			a.env.Routes.Lost(path)
+		}
+		d.askedAt, d.knownThen = now, known
+	}
+	a.notify(caller, a.terms.news(CallAskTerms, slot.Number))
 }
 
 // askForTerms asks one of the newest term's voters after another, until this host has that term's certificate.

@@ -61,3 +61,30 @@ func TestHostThatMissedAnOutcomeGetsItAroundARelayThatDropsItsNotices(t *testing
 	}
 	w.want(round.Saved, w.propose(0), 5*period, 2)
 }
+
+// Voter h2 misses the start of a term, and its shortest paths to all the others run through a relay that drops its questions.
+func TestVoterThatMissedAStartGetsItAroundARelayThatDropsItsQuestions(t *testing.T) {
+	body := sim.Layout("h0-h1 h2-h3 h3-h0 h3-h1 h2-h4 h4-h5 h5-h0 h6-h0 h6-h3")
+	a := &body.Authorities[0]
+	a.Voters, a.Openers, a.Proposers = []manifest.AgentID{0, 1, 2, 6}, []manifest.HostID{0}, nil
+	w := worldOf(t, sim.Options{Body: body})
+	w.Run(10 * period)
+	w.tap = func(host core.HostID, call *round.Call) bool { return host != 2 || call.Kind != round.CallTerms }
+	w.Hosts[2].Node.Env.Ports[core.PortHistory] = func(core.Packet) {}
+	relay := w.Hosts[3].Node.Relay
+	seal := relay.Seal
+	relay.Seal = func(draft *block.Draft) block.Sealed {
+		for i := range draft.Slices {
+			draft.Slices[i].Packets = slices.DeleteFunc(draft.Slices[i].Packets, func(p block.Packet) bool { return p.Entry.Origin() == 2 })
+		}
+		return seal(draft)
+	}
+	w.publish(0, changeRules)
+	w.Run(period)
+	for range 3 {
+		w.want(round.Saved, w.propose(0), period, 0)
+	}
+	if term := w.Hosts[2].Node.Rounds.Status()[0].Term; term != 2 {
+		t.Errorf("it is still in term %d", term)
+	}
+}

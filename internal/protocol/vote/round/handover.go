@@ -75,12 +75,16 @@ func (s *Service) mayCede(slot tally.Slot) bool {
 
 // begunAt reports whether this host may help its term to save a tally in a slot.
 func (a *authority) begunAt(slot tally.Slot) bool {
-	return a.terms.from(slot.Number) == slot.Term && slot.Number >= a.promises.starts[slot.Term].to && !a.doubts(slot)
+	return a.terms.from(slot.Number) == slot.Term && slot.Number >= max(a.promises.starts[slot.Term].to, a.forgottenStarts(slot.Term))
 }
 
-// doubts reports whether an earlier incarnation may have signed a later start for a slot's term.
-func (a *authority) doubts(slot tally.Slot) bool {
-	return slot.Term > a.promises.knownAtStart && slot.Term <= a.promises.atStart && slot.Number < a.horizon(a.env.Wall().Add(-a.env.Now()))
+// forgottenStarts returns the highest start of a term that could have been signed, here or
+// elsewhere, before this host started. It is 0 if the term is newer, or its start was on disk.
+func (a *authority) forgottenStarts(term uint64) uint64 {
+	if term <= a.promises.knownAtStart || term > a.promises.atStart {
+		return 0
+	}
+	return a.horizon(a.env.Wall().Add(-a.env.Now()))
 }
 
 // moveSlots gives open slots to the new terms that will close them.
@@ -141,6 +145,7 @@ func (a *authority) onStop(req request, c *Call) {
 // The old quorum has stopped at the new start, so it has saved nothing from there on. The signer has saved nothing below it, since it
 // knows of no start yet, and now promises that it never will. It signs none below its first, whatever stolen keys may say.
 // It does sign one below its highest, or a faulty driver could stay one slot ahead of the others for ever.
+// After a restart it signs none that was on offer before: it may have lost the certificate of another, with its disk.
 func (a *authority) onStart(req request, c *Call) {
 	own, ok := a.askedToHandOver(req, c)
 	if !ok || c.Boundaries.Last().Term < a.terms.certified.Last().Term || a.terms.movesPastTally(c.Boundaries) {
@@ -157,7 +162,7 @@ func (a *authority) onStart(req request, c *Call) {
 	if _, begun := a.terms.starts.Start(c.Slot.Term); !begun {
 		past := own.End().Before(a.env.Wall().Add(-2 * pace(own.Agreement)))
 		signed := a.promises.starts[c.Slot.Term]
-		if past || c.Slot.Number < signed.from || c.Slot.Number > a.horizon(a.env.Wall()) {
+		if past || c.Slot.Number <= a.forgottenStarts(c.Slot.Term) || c.Slot.Number < signed.from || c.Slot.Number > a.horizon(a.env.Wall()) {
 			return
 		}
 		signed = span{cmp.Or(signed.from, c.Slot.Number), max(signed.to, c.Slot.Number)}

@@ -223,3 +223,26 @@ func TestOldManifestsAreRebuiltAtTheCostOfWhoeverNamesThem(t *testing.T) {
 	}
 	w.wantVotes(1)
 }
+
+// The old keys are stolen as the new term begins, and a voter that signed its start is back at once with an empty disk.
+func TestVoterThatHasLostItsDiskSignsNoStartThatWasOnOfferBefore(t *testing.T) {
+	w := newWorld(t, 4)
+	r := w.rogue()
+	late := w.slot() + 2
+	w.tap = func(_ core.HostID, call *round.Call) bool { return call.Slot.Number != late-1 || call.Handovers != nil } // No honest driver gets a stop.
+	w.publish(1, changeRules)
+	w.Run(20 * time.Millisecond)
+	start := &round.Call{Kind: round.CallStart, Handovers: r.at(1, late).stop(span(0, 4)...)}
+	if len(r.at(2, late).assents(start, 1)) != 1 {
+		t.Fatal("the voter did not sign the true start")
+	}
+	w.restart(1, sim.NewDisk())
+	w.RunUntil(period, w.Hosts[1].Node.Env.CatchUp.Complete)
+	for number := late - 2; number <= late; number++ {
+		old := r.at(1, number)
+		start.Handovers = []*tally.Handover{{Slot: old.Slot, Successor: 2, Stopped: w.thief().certify(old.Agreement, old.StopDigest(2))}}
+		if len(r.at(2, number).assents(start, 1)) > 0 {
+			t.Errorf("it signed a start %d slots before the last that was on offer", late-number)
+		}
+	}
+}

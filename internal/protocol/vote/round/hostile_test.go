@@ -177,3 +177,19 @@ func TestFalseProofsInRefusalsCostTheirSenderAndHideNoTrueOne(t *testing.T) {
 	w.propose(0)
 	w.wantQuarantined(6)
 }
+
+// Whoever closes, one honest voter answers later than the other, and the rogue at once says that it has restarted.
+func TestVoterThatAlwaysSaysThatItRestartedHoldsUpNoSlot(t *testing.T) {
+	w := worldOf(t, sim.Options{Body: sim.Layout("h0-h1 h1-h2 h0-h3 h1-h3 h2-h3")})
+	w.guilty[3] = true
+	w.Link(0, 1).Delay, w.Link(1, 2).Delay = 70*time.Millisecond, 140*time.Millisecond
+	w.Link(1, 3).Delay, w.Link(2, 3).Delay, w.Link(0, 3).Delay = 70*time.Millisecond, 140*time.Millisecond, 70*time.Millisecond
+	liar := w.Hosts[3].Node
+	liar.Gather.Handle(func(in *gather.Incoming) {
+		if call := sure(round.DecodeCall(in.Payload)); call.Kind == round.CallPoll {
+			in.Reply((&round.Report{Slot: call.Slot, Nonce: liar.Env.Rand.Uint64() | 1}).Sign(liar.Env.Sign))
+		}
+	})
+	w.swallow(round.CallEndorse)
+	w.want(round.Failed, w.propose(0), 10*period)
+}

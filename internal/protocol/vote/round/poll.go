@@ -119,12 +119,12 @@ func (p *polling) suffice(members wire.Bits) bool {
 		return false
 	}
 	helped := 0
-	var faulty wire.Bits
+	var absent agreement.Absent
 	if len(p.askers) > 0 {
-		faulty = p.sl.faulty()
+		absent = p.sl.absent()
 	}
 	for asker := range p.askers.All() {
-		if agreement.OthersSuffice(p.Agreement, members, faulty, asker) {
+		if agreement.OthersSuffice(p.Agreement, members, absent, asker) {
 			helped++
 		}
 	}
@@ -148,10 +148,21 @@ func (p *polling) awaitStragglers() {
 
 // helpRestarted fetches both sets of answers for all restarted hosts at once. Were
 // each to ask for itself, a blackout would cost the square of the electorate in replies.
+// A closer does so again only if no quorum can do without them, since a liar can say for ever that it has restarted.
 func (p *polling) helpRestarted() {
 	if p.stopped || p.summing || len(p.restarted) == 0 || len(p.askers) > 0 {
 		return
 	}
+	var steady wire.Bits
+	for member := range p.Members {
+		if p.restarted[member] == 0 {
+			steady.Add(member)
+		}
+	}
+	if p.recovered && p.IsQuorum(steady) {
+		return
+	}
+	p.recovered = true
 	var askers wire.Bits
 	var nonces []uint64
 	for _, member := range slices.Sorted(maps.Keys(p.restarted)) {
