@@ -36,10 +36,16 @@ The file is JSON under a checksum, replaced whole. The hosts' embedded store wou
 
 Handing it to the same function with one more flag would make the simplest program act on an expired order. Dropping it would hide equipment that is half way. So it goes to a second function.
 
+## An interrupted order that has been overtaken
+
+At first it was handed back the moment the file was read. But "restore" may have been saved during the crash, and "shed" then came back unmarked. It now waits for the first
+reading of the slots, and at most 2 s, since the host may be down.
+
 ## The kill test
 
 Five hosts, five gateways and five bare actuators, with 2,500 messages a second. One run: 29 orders, 225 kills of gateways and actuators, 9 of hosts (intact, old and empty disks),
-95 hand-backs, nothing missed or finished twice. `.ci/check-actuator` takes three safeguards out:
+95 hand-backs, nothing missed or finished twice. Four longer runs, seeds 2 to 5, had 193 orders, 3,295 kills of agents and 141 of hosts, with the same result.
+`.ci/check-actuator` takes three safeguards out:
 
 | Without | The test says |
 | --- | --- |

@@ -35,6 +35,8 @@ const (
 	// rereadAfter is how often the slots are read on a host that reports outcomes by itself.
 	// Reading an idle slot asks every voter, so it is only the safeguard against a lost report.
 	rereadAfter = 30 * time.Second
+	// catchUpWait is the longest that an interrupted order waits, after a start, for news of an order that has superseded it.
+	catchUpWait = 2 * time.Second
 	// slotsAtOnce is the most that a host lists in one call.
 	slotsAtOnce = 512
 )
@@ -104,6 +106,8 @@ type Actuator struct {
 	network *verify.Network
 	// schedule is of network.
 	schedule verify.Schedule
+	// catchUpBy is when interrupted orders are handed back. The first reading of the slots ends the wait.
+	catchUpBy time.Time
 	// waiting holds the orders that are not finished, by slot.
 	waiting map[uint64]*waiting
 	// settled holds the slots, of those that may be in force, which need not be read again. Each has the time
@@ -115,6 +119,8 @@ type waiting struct {
 	*verify.Outcome
 	// tried is when its action last failed, by the monotonic clock.
 	tried time.Time
+	// restored is set if it was begun before this start.
+	restored bool
 }
 
 // Open reads the state file, or makes it. It does not call the host.
@@ -141,7 +147,7 @@ func Open(config Config) (*Actuator, error) {
 	a := &Actuator{config: config, state: s, found: make(chan struct{}, 1), waiting: map[uint64]*waiting{}, settled: map[uint64]time.Time{}}
 	for _, r := range s.Orders {
 		if r.Begun != nil {
-			a.waiting[r.Slot] = &waiting{Outcome: r.Begun}
+			a.waiting[r.Slot] = &waiting{Outcome: r.Begun, restored: true}
 		}
 	}
 	return a, nil
@@ -153,6 +159,7 @@ func (a *Actuator) Close() error { return a.state.lock.Unlock() }
 // Run hands each order to act, one at a time. It outlasts anything that the host does, and returns when ctx ends or the
 // state file cannot be written. On a first start it also returns if the host refuses it, or is not of the network or the authority.
 func (a *Actuator) Run(ctx context.Context, act Action) error {
+	a.catchUpBy = time.Now().Add(catchUpWait)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return a.watch(ctx) })
 	group.Go(func() error {
@@ -178,8 +185,9 @@ func (a *Actuator) next() *waiting {
 	var next *waiting
 	for _, slot := range slices.Sorted(maps.Keys(a.waiting)) {
 		w := a.waiting[slot]
-		due := !a.config.Now().Before(w.InForceFrom()) && time.Since(w.tried) >= retryAfter
-		if due && (next == nil || w.tried.Before(next.tried)) {
+		switch {
+		case a.config.Now().Before(w.InForceFrom()), time.Since(w.tried) < retryAfter, w.restored && time.Now().Before(a.catchUpBy):
+		case next == nil || w.tried.Before(next.tried):
 			next = w
 		}
 	}

@@ -114,6 +114,17 @@ func TestPromisesHoldAgainstAHostThatLies(t *testing.T) {
 				t.Errorf("it came back as %+v", order.Outcome)
 			}
 		},
+		"an interrupted order is known to be superseded by one that came during the crash": func(t *testing.T, _ *script) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newScript(t, h.first, h.now)
+				r := run(t, s.config())
+				s.send(h.older)
+				r.begin(h.older)
+				r.stop()
+				s.listed = []*client.Result{h.older, h.brief}
+				run(t, s.config()).finish(h.older, "interrupted", "superseded")
+			})
+		},
 		"an interrupted order that has expired is reported once, and not acted on": func(t *testing.T, s *script) {
 			r := run(t, s.config())
 			s.send(h.older)

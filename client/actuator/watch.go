@@ -38,6 +38,10 @@ func (a *Actuator) watch(ctx context.Context) error {
 		if a.read(ctx, owed) && a.hostReports(ctx) {
 			wait = rereadAfter
 		}
+		a.mu.Lock()
+		a.catchUpBy = time.Time{}
+		a.mu.Unlock()
+		signal(a.found)
 	}
 	return ctx.Err()
 }

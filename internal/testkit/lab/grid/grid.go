@@ -55,7 +55,7 @@ func Run(ctx context.Context, dir string, out io.Writer) (err error) {
 			err = errors.Join(err, undo())
 		}
 	}()
-	fmt.Fprintf(out, "%d substations, each with a Modbus RTU, a gateway and a host. An intruder holds %s.\n", len(substations), substations[liar].name)
+	fmt.Fprintf(out, "%d substations, each with a Modbus RTU, a gateway and a host.\nAn intruder holds %s: its meter will ask for 100 MW, and its host will sign two ballots.\n", len(substations), substations[liar].name)
 	if err := d.build(ctx, dir); err != nil {
 		return err
 	}
