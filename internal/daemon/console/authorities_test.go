@@ -28,7 +28,7 @@ func downloaded(t *testing.T, page *browsertest.Page, mesh *hosttest.Mesh) *qmes
 	t.Helper()
 	dir := t.TempDir()
 	wait := page.Browser().WaitDownload(dir)
-	page.MustElement("#detail .download").MustClick()
+	page.Click("#detail .download")
 	file := wait()
 	command := strings.Fields(page.MustElement("#detail code").MustText())
 	if len(command) != 5 || command[2] != file.SuggestedFilename || command[4] != mesh.Chain.Latest().NetworkID().String() {
@@ -104,7 +104,7 @@ func TestOneConsoleCoversAllAuthoritiesTheirHistoryAndAPhone(t *testing.T) {
 	page.MustWait(`() => document.querySelectorAll("#authorities .bars:has(.saved, .late)").length === 40`)
 	page.Await("#authorities", " s")
 
-	page.MustElementR("#authorities tr", `^feeder 7\s`).MustElement(".saved, .late").MustClick()
+	page.Click(`tr:has([title="feeder 7"]) :is(.saved, .late)`)
 	page.Await("#detail", "the median vote is 40")
 	if tally := downloaded(t, page, mesh); len(tally.GetOutcomes()) != 1 {
 		t.Errorf("the download holds %d outcomes", len(tally.GetOutcomes()))
@@ -118,9 +118,9 @@ func TestOneConsoleCoversAllAuthoritiesTheirHistoryAndAPhone(t *testing.T) {
 	}
 	page.Await("#attention", "2 down: f g")
 	page.Await("#authorities", "no quorum")
-	page.MustElementR("#authorities button", `^feeder 4$`).MustClick()
+	page.Click(`[title="feeder 4"] button`)
 	page.Await("#history", "1 round not saved")
-	page.MustElement("#history .overdue, #history .failed").MustClick()
+	page.Click("#history :is(.overdue, .failed)")
 	page.Await("#detail", "2 of the voting hosts (f, g): no answer")
 	page.Screenshot("console-outage")
 	mesh.Start("f")
@@ -135,7 +135,7 @@ func TestOneConsoleCoversAllAuthoritiesTheirHistoryAndAPhone(t *testing.T) {
 
 func checkOnPhone(t *testing.T, page *browsertest.Page) {
 	page.MustSetViewport(360, 740, 2, true)
-	page.MustElement("#history .now").MustClick()
+	page.Click("#history .now")
 	page.MustElement(".meshmap input").MustInput("zurich").MustType(input.Enter)
 	page.Await("#detail", "Host Zürich Nord")
 	hidden := page.MustEval(`() => [...document.querySelectorAll("#authorities .bars > :last-child, #authorities td:last-child, .pager > *")]

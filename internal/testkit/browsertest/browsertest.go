@@ -4,6 +4,7 @@ package browsertest
 import (
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"testing"
@@ -76,7 +77,7 @@ func start(t testing.TB) *rod.Browser {
 	if err != nil {
 		t.Fatal(err)
 	}
-	browser := rod.New().ControlURL(control).NoDefaultDevice().WithPanic(func(err any) { t.Fatal(err) }).MustConnect()
+	browser := rod.New().ControlURL(control).NoDefaultDevice().WithPanic(func(err any) { t.Fatalf("%v\n%s", err, debug.Stack()) }).MustConnect()
 	t.Cleanup(func() {
 		_ = browser.Close() // The browser may hang up before it answers.
 		chromium.Cleanup()
@@ -90,6 +91,15 @@ func (p *Page) Await(selector, text string) {
 	shows := rod.Eval(`(selector, text) => { const e = document.querySelector(selector); return !!e?.checkVisibility() && e.innerText.includes(text) }`, selector, text)
 	if err := p.Timeout(time.Minute).Wait(shows); err != nil {
 		p.t.Fatalf("%s never showed %q: %v. The page says:\n%s", selector, text, err, p.MustEval(`() => document.body.innerText`).Str())
+	}
+}
+
+// Click waits for a visible element that selector finds, and clicks it in the same step, since a live page may replace it at any time.
+func (p *Page) Click(selector string) {
+	p.t.Helper()
+	clicked := rod.Eval(`(selector) => { const e = document.querySelector(selector); return !!e?.checkVisibility() && (e.click(), true) }`, selector)
+	if err := p.Timeout(time.Minute).Wait(clicked); err != nil {
+		p.t.Fatalf("%s never came: %v. The page says:\n%s", selector, err, p.MustEval(`() => document.body.innerText`).Str())
 	}
 }
 
