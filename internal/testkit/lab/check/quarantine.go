@@ -107,6 +107,14 @@ func (j *judge) gatherProofs() {
 			c.heldAt[m.Host] = min(c.heldAt[m.Host], m.At)
 		}
 	}
+	// An agent is told of a proof once. If its host was compromised then, it is not told again when that host comes back clean.
+	for _, proof := range j.record.Proofs {
+		for _, m := range proof.Holders {
+			if c := j.proved[proof.Culprit]; c != nil && !j.truth.honest(m.Host, m.At) {
+				c.heldAt[m.Host] = min(c.heldAt[m.Host], max(j.truth.nextReadmission(m.Host, m.At), slices.MinFunc(c.debuts, earlier).At))
+			}
+		}
+	}
 	for _, c := range j.proved {
 		for host, at := range c.heldAt {
 			if at != history.Never {

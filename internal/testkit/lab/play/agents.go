@@ -82,7 +82,8 @@ func (m *member) propose(who proposer, r plan.Round, waited bool, refused func(e
 		_, err := n.Rounds.ProposeIn(id, m.slotOf(r), tally.Question{ID: r.MotionID(), Payload: []byte(plan.MotionBody), Options: options, Ordered: ordered})
 		if err == nil {
 			who.Opened(m.slotOf(r))
-			m.saw(voting.Sighting{Kind: scenario.OnOpened, Slot: history.SlotID{Authority: r.Authority, Number: m.slotOf(r)}, Host: m.host})
+			opened := voting.Sighting{Kind: scenario.OnOpened, Slot: history.SlotID{Authority: r.Authority, Number: m.slotOf(r)}, Host: m.host}
+			m.mesh.After(apiTime, func() { m.saw(opened) })
 			return
 		}
 		busy, isBusy := errors.AsType[*round.BusyError](err)

@@ -30,6 +30,9 @@ const (
 	sharedCore = 1.7
 )
 
+// haltTime is how long a host that has met its twin may go on, to spread the alarm. The twin may end meanwhile.
+const haltTime = time.Second
+
 // member is one host, through all its starts. It implements director.Host.
 type member struct {
 	*play
@@ -71,6 +74,9 @@ func (m *member) Become(c fleet.Condition) error {
 	}
 	if c.Twin && (!was.Twin || was.Down) {
 		m.startTwin()
+	}
+	if was.Twin && !c.Twin {
+		m.mesh.After(haltTime, func() { m.failure = errors.Join(m.failure, m.Become(m.condition)) })
 	}
 	if m.main.Node == nil && !c.Revoked && (!c.Twin || c.State.TwoFaced()) {
 		if m.started {
