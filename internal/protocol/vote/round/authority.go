@@ -45,7 +45,7 @@ type authority struct {
 	closedQuickly int
 	// lastSteps is how long this host's steps after the tally have lately taken.
 	lastSteps time.Duration
-	// sawAbstention is set if an agent abstained in the last round that this host opened.
+	// sawAbstention is set if an agent abstained in the last round that this host opened, or in a tally since.
 	sawAbstention bool
 }
 

@@ -356,3 +356,15 @@ func TestHostsThatWakeFromAStallGiveTheNextRoundTimeToArrive(t *testing.T) {
 		t.Errorf("closing began %v after the stall", began-woke)
 	}
 }
+
+func TestOneOpenersOverdueSlotDoesNotWaitLongWhileOtherAuthoritiesKeepUp(t *testing.T) {
+	body := sim.Layout(complete(4))
+	other := body.Authorities[0]
+	other.Name = "other"
+	body.Authorities = append(body.Authorities, other)
+	w := worldOf(t, sim.Options{Body: body})
+	a, _ := w.overdueSlot(func(core.HostID, *round.Call) bool { return true })
+	w.choose = func(manifest.AgentID) int { return silent }
+	w.propose(0)
+	w.want(round.Failed, a.Slot.Number, period/2)
+}

@@ -62,11 +62,26 @@ func (sl *slot) hasTimeFor(turn uint64) bool {
 	if !sl.votingNow() {
 		return true
 	}
-	if sl.env.Now()-sl.closing.leftAt < min(pace(sl.Agreement)*3/2, longestYield) {
+	if sl.env.Now()-sl.closing.leftAt < sl.yield() {
 		return false
 	}
 	lot := rand.New(rand.NewPCG(turn, uint64(sl.Slot.Authority))).Float64()
 	return lot*float64(sl.env.Overload()+overloadStep) < float64(overloadStep)
+}
+
+// yield returns how long an overdue slot waits for the rounds in flight. If most authorities are behind, or this host
+// is, the mesh has no time to spare. Otherwise the fault lies with a few openers, and their voters should soon know.
+func (sl *slot) yield() time.Duration {
+	behind := 0
+	for _, a := range sl.auth.authorities {
+		if slices.ContainsFunc(a.live(), func(other *slot) bool { return other.closing.left }) {
+			behind++
+		}
+	}
+	if 2*behind > len(sl.auth.authorities) || sl.env.Overload() > 0 {
+		return min(pace(sl.Agreement)*3/2, longestYield)
+	}
+	return pace(sl.Agreement) / 6
 }
 
 // votingNow reports whether this host is in the middle of any round, or is likely to hear of one at any moment.

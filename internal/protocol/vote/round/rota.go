@@ -47,6 +47,7 @@ func (s *Service) watchTurns() {
 		if a := s.authorities[r.Authority]; a != nil {
 			a.noteResult(&r)
 			a.omissions.noteResult(&r, s.env.Self)
+			a.sawAbstention = a.sawAbstention || r.State == Saved && r.Count.Abstained > 0
 		}
 	})
 }
@@ -99,9 +100,18 @@ func (a *authority) acting(number uint64) core.HostID {
 // A rival has cost it a round, as a late or hidden claim can. Or it is a standby whose round found no quorum: it may be cut
 // off from a host with a better claim, and would open against that when the mesh is whole again.
 func (a *authority) needsOwnSlot(number uint64) bool {
-	r := &a.rota
-	stranded := a.foundNoQuorum(r.opened, number) && r.saved.Opener() != a.env.Self
-	return len(a.spec().Openers) > 1 && (r.lostIn > r.savedIn || stranded)
+	return len(a.spec().Openers) > 1 && (a.rota.lostIn > a.rota.savedIn || a.stranded(number))
+}
+
+func (a *authority) stranded(number uint64) bool {
+	return a.foundNoQuorum(a.rota.opened, number) && a.rota.saved.Opener() != a.env.Self
+}
+
+// sitsOut reports whether a stranded host must let even its own slot go by. It does for one turn, unless the closing of its round shows
+// that it has a quorum in reach. Its claim may have reached nobody, and a mesh that heals as the slot begins would hear two motions.
+func (a *authority) sitsOut(number uint64) bool {
+	hosts := uint64(len(a.spec().Openers))
+	return hosts > 1 && a.stranded(number) && number <= a.rota.opened.Slot.Number+hosts && !a.decided(a.rota.opened.Slot.Number)
 }
 
 // foundNoQuorum reports whether a round, which may be nil, is newer than the last saved one and will have had its time to gather
@@ -121,7 +131,7 @@ func (a *authority) notMyTurn(number uint64) string {
 	switch {
 	case claimed && holder != self:
 		return fmt.Sprintf("host %s has claimed slot %d", a.hostName(holder), number)
-	case a.needsOwnSlot(number) && (!claimed || standby.NextOwned(a.spec().Openers, number, self) != number):
+	case a.needsOwnSlot(number) && (!claimed || a.sitsOut(number) || standby.NextOwned(a.spec().Openers, number, self) != number):
 		return waitsForOwnSlot
 	case !claimed && (a.acting(number) != self || number < a.rota.actingFrom):
 		return "this host is a standby, and must claim a slot ahead"

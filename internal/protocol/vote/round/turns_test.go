@@ -196,6 +196,19 @@ func TestStandbyThatWasCutOffDoesNotOpenAgainstTheActingHostWhenTheMeshHeals(t *
 	w.decide(1, 3)
 }
 
+func TestStandbyThatWasCutOffSitsOutItsOwnNextSlot(t *testing.T) {
+	w := worldWithOpeners(t, 0, 1, 2)
+	w.want(round.Saved, w.propose(0), period/2)
+	for w.nextSlot(); w.slot()%3 != 1; {
+		w.nextSlot()
+	}
+	w.Partition(1, 4, 5)
+	failed := w.propose(1)
+	if again := w.propose(1); again != failed+4 { // It owns the first and the fourth.
+		t.Errorf("it opened again %d slots after its round found no quorum", again-failed)
+	}
+}
+
 func TestActingHostGoesOnAfterAStandbysRoundFindsNoQuorum(t *testing.T) {
 	w := worldWithOpeners(t, 0, 1, 2)
 	w.want(round.Saved, w.propose(0), period/2)
