@@ -1,9 +1,53 @@
 # Tests that changed after they failed
 
 A test that its own author loosens after a failure proves little. So each change to a test, checker, scenario or limit was read again, apart from
-the work that made it, and where possible the old form was run. A change stood only if it was as strict, or the old test was wrong. None is rejected today.
+the work that made it, and where possible the old form was run. A change stood only if it was as strict, or the old test was wrong.
 
-## Loosened, and now strict again
+## Since the first release
+
+Every hunk since 6679ffd that takes a line out of a test was read, with the changes to the lab's checker and to the simulator's checks of outcomes, pledges, progress and messages.
+The old forms were mostly not run, since the protocol under them is gone. The scenarios' goals only became harder.
+
+### Strict again (50eee86)
+
+| Change | What we found | Now |
+| --- | --- | --- |
+| The lab's test for room took each flow's own busiest 5 s | Slow flows peak at different times. A thousand of them, at 80% of a link's room, were excused | All flows are taken in the one stretch in which they offered most |
+| The same, for a flow that had lacked a path | Its messages of a whole expiry were due in 5 s, even if the path had been back for 25 | They are spread over the time for which it has been back |
+| The simulator excused a failed round if any other host had claimed the slot | That included claims behind the opener's own | Only where a rival's claim is the best |
+| It excused a twin alarm if the first motion left a full disk | The argument needs the clock to go back too, and the excuse did not ask | Only for a host whose clock was set wrong |
+| The intruder's tests let an opener wait for its turn | For a minute, and not for two turns | Two turns |
+| `TestSlowThinkersFloodNothing` cut the think time from 1,200 ms to 600 | The old claim is no longer the design: a listed voter floods its reply once it has it. But nothing bounded that | A second test has the old time, and allows one flood for each reply over 600 ms |
+
+The system passes all six, the simulator's two on 6,000 schedules. The stricter test for room has not been run on real hosts here.
+
+The test for room is still not exact. It places flows greedily, and it counts the flows of hosts that are down as load. Both can only excuse, so what it calls owed does fit in half of each link.
+A flooder is allowed one origin's share and no more, which is right.
+
+### Left as they are
+
+| Change | Why it stands |
+| --- | --- |
+| A false share of a certificate no longer convicts | A real loss of a proof, but a bare share convicts nobody by design, and small replies need that. A false ballot still convicts, the round is still on time, and the sender is left out afterwards |
+| Overload may flood 600 replies, not 150 | Each voter once, and none in the next period. The old limit measured trial floods, which are gone |
+| The tests of scouts, direct calls, the old rota and the learner's timer probes | They went with their mechanisms. The old rota's tests demanded what let one host keep an authority. A record may now wait an eighth of a period beside a round that never ends, which is longer than before |
+| A caller's floods are tested with replies of 400 bytes | The allowance is in bytes. The limit is the same |
+| False records come from a voter, not the opener | Their sender is now ignored, and an opener can withhold the true record anyway |
+| A new electorate calls an old slot empty after a heal | On the old voters' pledges. Without them it still does not |
+| A restored message may take 4 s, not 1 | The host first waits up to 3 s for its sender's word. One second beyond that is the old limit |
+| "Never arrived" without the receiver's word; `Tolerates` equal to f; a proof sent to the mail port | The old tests asserted the faults |
+| The witness is given the overload signal, not pauses | The detector has tests of its own in `pace` and `loop` |
+| `Decide` goes on after a lost answer | It does so only past slots that are certified or empty. The cases in which it cannot know remain |
+| A smaller oversized body, a stranger with no credential, a sync before a crash, the dropper's order of openers | Each still reaches the rule that it tests |
+| The lab owes no slot that is another host's turn | That is the definition. A refusal excuses only the one slot that it claims, and `rounds.starved` bounds the rest |
+| The lab falls back on earlier manifests for "cannot judge" | Never for "invalid". It matters only if a term had no certificate when the run ended |
+| A readmitted host owes no outcome for what it heard before | Its key and disk are new. Any other hearer still owes it |
+| The simulator takes "archived" for a tally read back | A new check holds that against its own archive |
+| It lets a revoked sender's message be withheld, and a repeated one come late | The first is required. The second is narrower than the excuse that it replaced |
+| The status test no longer reads the spare count; one example agent is silent about another feeder's order | The first reads the roll that status is made from. The second still counts every opened breaker |
+| The outside check: a host that rotates its key is unhealthy for a while; a squatter's slots after the load; the words that it waits for between two disks | Judged from their descriptions only. A rotation is a restart, and a new check without that excuse covers the messages. The other two were mistakes of the check |
+
+## Before the first release: loosened, and strict again
 
 | Change | What we found | Now |
 | --- | --- | --- |
@@ -31,7 +75,7 @@ opener; the next host cuts off 206. They could go round it only through confined
 The 1.1 is new, and fits the result closely. The calm peak has risen from 198 to 218, which widened the first limit from 297, but 287 meets that too.
 The first draw keeps both of its limits, and meets one by a single reply: 230 against 231.
 
-## Left as they are
+## Before the first release: left as they are
 
 | Change | Why it stands |
 | --- | --- |

@@ -11,7 +11,7 @@ So the end must be signed by keys that are in office: the successor's, and after
 
 ## Options
 
-These were reasoned out. Only the last was built.
+These were reasoned out. Only the last two were built.
 
 | Option | Verdict |
 | --- | --- |
@@ -19,11 +19,12 @@ These were reasoned out. Only the last was built.
 | The same, but give recovery up after a while | Safety then rests on a timer, and with two starts and released stops the old term can fail a slot that the new one saved |
 | Each voter signs one start only | A rogue opener gets two true stops, shows half the voters each, and the term never begins |
 | Any start may be certified, and the lowest holds | A thief's earlier stop is a lower start |
-| **A voter signs only rising starts, saves nothing below the highest that it signed, and signs none once it knows a certificate** | Chosen |
+| A voter signs only rising starts | Built first. A rogue driver asked for the latest start allowed in every slot, and hid the certificates. With a deadline of two periods every honest start was lower, and the term never began |
+| **A voter signs no start below its first, saves nothing below its highest, and signs none once it knows a certificate** | Chosen |
 
 The chosen rule needs one round trip and no recovery. Two certificates can exist, say for slots 10 and 12. But a quorum of the old term stopped at 10, and
 a quorum of the new one promised to save nothing below 12, so no tally lies between. Every certificate separates the same tallies. A retry at a later
-slot always gets through, since all promises are lower.
+slot always gets through, since each voter has only one first start.
 
 My first guess was that the certificate would let ceding go: a voter that stopped at 10 could close slot 11 once 12 is certified. That is wrong where a lost disk
 lets a second start be certified, since the old term could then fail what the new one saved. Ceding hands such a slot to the new term, whose recovery covers it. Slots from before the
@@ -35,18 +36,32 @@ successor's date are released and never ceded, so that no term signs anything fr
 
 1. A voter signs start 12, loses its disk, learns of start 10, and saves a tally in 11. The certificate for 12 then gives that slot to stolen keys. Now a host that starts
    without the certificate saves nothing in the slots that it could have signed a start for. That horizon was cut from 10 s to one deadline and a slot, to make this cheap.
-2. One voter signs a thief's earlier start before it hears of the true one, and a second signs it after losing its disk. Now a start that has passed is refused, and a handover in the first release's form is believed only for a manifest of that release's layout.
+2. One voter signs a thief's earlier start before it hears of the true one, and a second signs it after losing its disk. Now a restarted voter refuses every start that could have been on offer before it started, and a handover in the first release's form is believed only for a manifest of that release's layout.
 
 ## What is left
 
 A second, later start can still be certified by a liar, a voter that has lost its disk, and a voter that has never heard that the term began, while all three are cut off from the
-rest. With the old quorum's keys stolen as well, records for the slots between the two starts would verify. There is also a window of a few seconds in which a disk is lost and back before
-a start that another voter signed has passed. The model assumes both away, in its header.
+rest. With the old quorum's keys stolen as well, records for the slots between the two starts would verify. The model assumes that away, in its header.
 
-The first cannot be closed without giving up progress. Those three see exactly what they would see if the fourth voter were dead and the term had not begun, and then
+A second start could once do harm with no stolen key: shown to the next term's voters, it was copied into their boundaries, and voided the tallies between the two. They now refuse
+boundaries that move a start past a tally which they hold.
+
+The model also used to assume that the starts on offer had passed when a lost disk was back. The code now enforces that by the clock. Refusing only starts *below* the horizon was not enough: the model
+joined an old share for the horizon's own slot with a new one. The rule holds as far as the voters' clocks agree on which slot that is. It delays a term by up to two slots if its quorum needs a host that has just started.
+
+The second start cannot be ruled out without giving up progress. Those three see exactly what they would see if the fourth voter were dead and the term had not begun, and then
 they must begin it, or one dead host and one restart stop the authority. We chose progress, because the harm needs four faults at once.
 
 The same argument is behind the rule that a voter which starts after its term was replaced gives that term no vote: it cannot know that it has not stopped.
+
+## A term in the middle that has no quorum
+
+Say that term 2 cannot be reached, and manifest 3 puts the old voters back. Term 1 has signed its stop in favour of term 2. The voters of term 2 may be dead, or they may be
+cut off with that stop in hand, not knowing of manifest 3, and saving tallies. The others see the same in both cases, so a term 3 that begins by itself can give a slot two outcomes.
+Only the operator knows, and the override is how it says so. `TestOverrideEndsTheWaitForATermThatHasNoQuorum` shows both the wait and its end.
+
+Asking term 2 whether it is ready before term 1 stops would spare the wait where term 2 never had a quorum. It is not built. Term 1 could then only be skipped to term 3 if a stop
+could name either successor, and a voter that had lost its disk could name both.
 
 ## Files of the first release
 
@@ -66,8 +81,10 @@ it only for slots that the dates do not vouch for.
 ## Recovery after a voter is replaced
 
 With one of four dead and another restarted, a slot cannot close, and replacing the dead host did not help. The dead host may hold the only honest lock, so no safe rule can do without it while it may
-come back. Once it is revoked, its promises are gone like a second lost disk's, which counts towards f. So it is treated as having answered, as a liar could have. The manifest cannot tell
+come back. Once it is revoked, its promises are gone like a second lost disk's, which counts towards f. So it is treated as having answered, as a liar could have. At first that held in any electorate, so one revocation
+cost a large one part of its margin for nothing. Now it holds only where the rest could never make a quorum. There a liar, a lost disk and a revocation together can still undo a lock, and the
+simulator has drawn that with four voters. The two that remain see what they would see with no liar and no lock, when the slot must close. The manifest cannot tell
 a replacement from a rotation, and a rotated voter still has its locks. Waiting some seconds for it would have put safety on a timer. Instead a host that lacks a term's key says so itself.
 
-A voter with over a third of the agents is a different case, and has no cure. With 3, 2, 1 and 1 agents, the first makes a quorum with the last two, which hold under a third of the agents and
+A voter with over a third of the agents is a different case, and has no cure. It is the limit that a recovering host needs a quorum besides itself, since no quorum is without it. With 3, 2, 1 and 1 agents, the first makes a quorum with the last two, which hold under a third of the agents and
 so may both lie. All the others' answers together then need not show what it has forgotten.
