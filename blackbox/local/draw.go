@@ -12,6 +12,8 @@ const (
 	drawnWarmUp = 20 * sec
 	// drawnFor is about how long each track of faults lasts.
 	drawnFor = 95 * sec
+	// drawnCalm follows the last fault. It is long enough to give each timed check a case, however the others fell.
+	drawnCalm = 32 * sec
 )
 
 var (
@@ -62,6 +64,6 @@ func Draw(seed uint64) Plan {
 	for _, machine := range random.Perm(machines) {
 		plan.Steps = append(plan.Steps, Step{emptyDisk, []int{machine}, 0, sec})
 	}
-	plan.Steps = append(plan.Steps, Step{blackout, all, sec, 12 * sec})
+	plan.Steps = append(plan.Steps, Step{blackout, all, sec, drawnCalm})
 	return plan
 }
