@@ -14,4 +14,4 @@ were caught at once: proposing again after `overdue`, opening a proposal whose c
 that the archive lacks.
 
 Readiness does not prove a path to a quorum. That would need probes from 800 idle hosts. `qmesh status` shows the age of
-each authority's last round instead.
+each authority's last round instead, and [neighbours' reports](watching.md) say who is down.

@@ -13,8 +13,12 @@ import (
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
-// undecidedAfter is how many undecided rounds in a row need attention. One or two may be a split vote.
-const undecidedAfter = 3
+const (
+	// undecidedAfter is how many undecided tallies in a row need attention. One or two may be a split vote.
+	undecidedAfter = 3
+	// Rounds that have begun to fail more than once in the last relapseRounds need attention, even if the newest was saved.
+	relapseRounds = 10
+)
 
 // authorityView is an AuthorityView as it is being written.
 type authorityView struct {
@@ -91,7 +95,10 @@ func (v authorityView) addLedger(rounds int) {
 		v.concern("it has gone quiet: no round for %v, where one came every %v", v.node.Env.Wall().Sub(last.Opened).Round(time.Second), v.ledger.UsualGap())
 	}
 	if run := v.ledger.UndecidedRun(); run >= undecidedAfter {
-		v.concern("its last %d rounds were undecided", run)
+		v.concern("its last %d tallies were undecided", run)
+	}
+	if times := v.ledger.Relapses(relapseRounds); times > 1 {
+		v.concern("its rounds have begun to fail %d times in the last %d", times, relapseRounds)
 	}
 	if used && last.State != round.Saved && !v.ledger.Followed() {
 		v.concern("its hosts say that its last round, in slot %d, was not saved", last.Slot)

@@ -49,7 +49,7 @@ class HistoryPanel {
   /** @param {AuthorityView} authority @param {IncidentView} incident */
   incidentLine(authority, { kind, fromSlot, toSlot, rounds }) {
     const from = slotStart(authority, fromSlot), to = slotStart(authority, Number(toSlot) + 1);
-    const what = kind === "KIND_QUIET" ? "no rounds" : `${rounds} ${rounds === 1 ? "round" : "rounds"} ${word(kind)}`;
+    const what = kind === "KIND_QUIET" ? "no rounds" : `${rounds} ${rounds === 1 ? "round" : "rounds"} ${kind === "KIND_NOT_SAVED" ? "not saved by the deadline" : "undecided"}`;
     return make("p", "", link(dateAndTime(from), () => this.centre(Number(fromSlot))), ` for ${duration(to - from)}: ${what}`);
   }
 

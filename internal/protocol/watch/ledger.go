@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 )
@@ -32,6 +33,8 @@ type Mark struct {
 	Opened          time.Time
 	// Took is how long after its opening a saved round's tally was known.
 	Took time.Duration
+	// counted holds the members in the tally, if this host has checked it.
+	counted wire.Bits
 }
 
 // Marked is a mark that has just been made or changed.
@@ -95,6 +98,7 @@ func markOf(r *round.Result) Mark {
 	mark := Mark{Slot: r.Slot, State: r.State, Late: r.Late, Opener: r.Motion.Opener(), Opened: r.Motion.Opened}
 	if r.State == round.Saved {
 		mark.Undecided, mark.Took = r.Count.Winner == tally.Undecided, max(0, r.Learned.Sub(r.Motion.Opened))
+		mark.counted = r.Count.Members
 	}
 	return mark
 }
@@ -200,11 +204,25 @@ func (l *Ledger) quietAt(now time.Time) bool {
 	return gap > 0 && now.Sub(last.Opened) > max(minQuiet, quietGaps*gap, l.w.summaryGap()*quietGaps)+l.spec().Deadline
 }
 
-// UndecidedRun counts the rounds in a row, up to the newest, that were saved with no winner.
-func (l *Ledger) UndecidedRun() int {
-	last, _ := l.Last()
-	if n := len(l.Incidents); n > 0 && l.Incidents[n-1].Kind == Undecided && l.Incidents[n-1].To == last.Slot {
-		return l.Incidents[n-1].Rounds
+// UndecidedRun counts the newest tallies in a row that have no winner.
+func (l *Ledger) UndecidedRun() (tallies int) {
+	for _, mark := range slices.Backward(l.Marks) {
+		if mark.Undecided {
+			tallies++
+		} else if mark.State == round.Saved {
+			break
+		}
 	}
-	return 0
+	return tallies
+}
+
+// Relapses counts the times, in the last so many rounds, that one was not saved although the one before was.
+func (l *Ledger) Relapses(rounds int) (times int) {
+	marks := l.Newest(rounds + 1)
+	for i := 1; i < len(marks); i++ {
+		if marks[i-1].State == round.Saved && marks[i].State != round.Saved {
+			times++
+		}
+	}
+	return times
 }

@@ -178,7 +178,7 @@ func (l *Ledger) absent(member int, host core.HostID, failures int) (last *Run) 
 		if mark.State == round.Saved {
 			since = since.Add(settling) // A host that comes back sits out a slot or two.
 		}
-		if run == nil || run.Term != l.spec().Term || !run.Lacks(member) || !mark.Opened.After(since) {
+		if run == nil || run.Term != l.spec().Term || !run.Lacks(member) || mark.counted.Has(member) || !mark.Opened.After(since) {
 			return nil
 		}
 		if last == nil && l.w.env.Wall().Sub(mark.Opened) > max(rollLife, 2*l.UsualGap()) {

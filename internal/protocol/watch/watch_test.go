@@ -280,3 +280,33 @@ func TestSummariesOfFortyAuthoritiesStayWithinTheirRateAndMissNoRound(t *testing
 		t.Errorf("%d of %d rounds were marked, by %d floods in %d s", marked, authorities*rounds, floods, seconds)
 	}
 }
+
+func TestOpenerCannotCallAHostAbsentFromTalliesThatCountIt(t *testing.T) {
+	w := newWorld(t, sim.Layout(ring(4, 0)))
+	w.Hosts[2].Crash() // So every tally needs host 3.
+	w.Hosts[0].Node.Rounds.Rolls = core.Event[round.RollCall]{}
+	lie := wire.Writer{3, 0, 0, 1}
+	(&watch.Run{From: 1, To: 1 << 40, Term: 1, Roll: &tally.Roll{Silent: wire.Bits{1 << 3}}}).Put(&lie)
+	w.Hosts[0].Do(func(n *node.Node) { n.Env.Net.Flood(nil, core.PortWatch, core.ClassAudit, lie) })
+	if w.watches[3].RunOf(w.rounds(5)) == nil {
+		t.Fatal("the lie did not arrive")
+	}
+	w.wantFaults(3, nil)
+}
+
+func TestRoundsThatFailNowAndThenAreNoticedAndOneOutageIsNot(t *testing.T) {
+	w := newWorld(t, sim.Layout(ring(4, 0)))
+	for outages := 1; outages <= 2; outages++ {
+		w.rounds(1)
+		w.Hosts[2].Crash()
+		w.Hosts[3].Crash()
+		w.rounds(2)
+		w.Hosts[2].Start()
+		w.Hosts[3].Start()
+		w.Run(10 * time.Second)
+		w.rounds(1)
+		if got := w.watches[1].Ledger(0).Relapses(10); got != outages {
+			t.Errorf("%d relapses after %d outages", got, outages)
+		}
+	}
+}
