@@ -1,0 +1,22 @@
+---
+# On the control machine: the operator's folder, and either a Debian package or a binary.
+qmesh_office: office
+qmesh_package: ""
+qmesh_binary: ""
+
+# A host's name in the mesh is its name in Ansible's inventory. Neighbours reach it at these addresses.
+qmesh_addresses:
+  - "{{ ansible_host | default(inventory_hostname) }}:7400"
+qmesh_seats: 32
+
+# The package and its unit expect these. Change them only with qmesh_binary.
+qmesh_command: /usr/bin/qmesh
+qmesh_dir: /var/lib/qmesh
+qmesh_user: qmesh
+
+# Where a host's credentials are written, for whoever sets up its agents. Only root can read it.
+qmesh_credentials_file: /root/qmesh-credentials.json
+
+# With a binary there is no unit, and the host is started once, behind this command, such as [ip, netns, exec, NAME].
+qmesh_start_prefix: []
+qmesh_ready_within_s: 120

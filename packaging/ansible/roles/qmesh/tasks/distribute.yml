@@ -1,0 +1,77 @@
+---
+- name: Ask whether the host is running
+  ansible.builtin.command:
+    argv: "{{ qmesh_run + ['status', '--json'] }}"
+  register: qmesh_status
+  changed_when: false
+  failed_when: false
+
+- name: List the signed manifests
+  ansible.builtin.set_fact:
+    qmesh_running: "{{ qmesh_status.rc != 2 }}"
+    qmesh_manifests: "{{ query('ansible.builtin.fileglob', qmesh_office_path + '/manifests/*.manifest') | sort }}"
+
+- name: Require a signed manifest
+  ansible.builtin.assert:
+    that: qmesh_manifests | length > 0
+    fail_msg: "{{ qmesh_office_path }}/manifests is empty: draft, sign and install a manifest there first"
+    quiet: true
+
+- name: Give the host the manifests that it lacks
+  vars:
+    qmesh_held: "{{ (qmesh_status.stdout | from_json).manifest if qmesh_running else 0 }}"
+    qmesh_new: "{{ qmesh_manifests[qmesh_held | int :] }}"
+    qmesh_copies: "{{ qmesh_new | map('basename') | map('regex_replace', '^', qmesh_dir + '/incoming/') | list }}"
+  when: qmesh_new | length > 0
+  block:
+    - name: Copy them
+      ansible.builtin.copy:
+        src: "{{ item }}"
+        dest: "{{ qmesh_dir }}/incoming/"
+        mode: "0644"
+        directory_mode: "0755"
+      loop: "{{ qmesh_new }}"
+    - name: Install them on a stopped host
+      ansible.builtin.command:
+        argv: "{{ qmesh_run + ['manifest', 'install'] + qmesh_copies }}"
+      when: not qmesh_running
+      changed_when: true
+    - name: Publish them to a running host
+      ansible.builtin.command:
+        argv: "{{ qmesh_run + ['manifest', 'publish', item] }}"
+      loop: "{{ qmesh_copies if qmesh_running else [] }}"
+      changed_when: true
+    - name: Remove the copies
+      ansible.builtin.file:
+        path: "{{ qmesh_dir }}/incoming"
+        state: absent
+
+- name: Start the service
+  ansible.builtin.systemd:
+    name: qmesh
+    enabled: true
+    state: started
+  when: qmesh_package | length > 0
+
+- name: Start the binary
+  ansible.builtin.command:
+    argv: "{{ qmesh_start_prefix + ['start-stop-daemon', '--start', '--background', '--chuid', qmesh_user] + qmesh_files + qmesh_program }}"
+  vars:
+    qmesh_files: [--make-pidfile, --pidfile, "{{ qmesh_dir }}/qmesh.pid", --output, "{{ qmesh_dir }}/qmesh.log"]
+    qmesh_program: [--startas, "{{ qmesh_command }}", --, run, --dir, "{{ qmesh_dir }}"]
+  when: qmesh_package | length == 0 and not qmesh_running
+  changed_when: true
+
+- name: Read all of the host's credentials
+  ansible.builtin.command:
+    argv: "{{ qmesh_run + ['credential', '--all'] }}"
+  register: qmesh_credentials
+  changed_when: false
+  no_log: true
+
+- name: Write them for the agents' installer
+  ansible.builtin.copy:
+    content: "{{ qmesh_credentials.stdout }}\n"
+    dest: "{{ qmesh_credentials_file }}"
+    mode: "0600"
+  no_log: true
