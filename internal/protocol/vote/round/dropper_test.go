@@ -80,6 +80,11 @@ func TestVoterThatMissedAStartGetsItAroundARelayThatDropsItsQuestions(t *testing
 		return seal(draft)
 	}
 	w.publish(0, changeRules)
+	w.Run(period / 4)
+	// In a large electorate, its own turn to collect stops would be minutes away.
+	w.tap = func(_ core.HostID, call *round.Call) bool {
+		return call.Kind != round.CallStop && call.Kind != round.CallTerms
+	}
 	w.Run(period)
 	for range 3 {
 		w.want(round.Saved, w.propose(0), period, 0)
