@@ -15,6 +15,7 @@ opener, voter or stolen key gains where one part trusts another. Every row was f
 | Put false proofs in the queue of a voter's own findings | A rival of a decided round was compared before it was verified | It is verified first, at the sender's cost |
 | Cause 53,504 searches of the store in 2 s | Handovers that proved to be no news were free | They are charged before they are looked up, as are old slots and old manifests |
 | With an ended term's keys, store a cession for any slot | Only voters asked whether a slot may be ceded | Whoever keeps a cession asks too |
+| With those keys, keep closers off a slot | Closers wait while a record is checked, and one with true signatures cost its sender nothing | A record that is not kept is charged |
 
 One guess was wrong. A stream of made-up rounds should have starved a true overdue slot, since closers take the lowest slots first. At 33 to 330 a second, the true one still closed
 about 3 s after its deadline. The test stays, and nothing was changed.
@@ -29,3 +30,5 @@ the first way and not the second, and would let one id stand for two decisions. 
 
 A reader's word that all voters are up makes a restarted voter renounce the slots that it may have forgotten. A false word, just after over a third of the voters lost power within a round, might leave a slot
 that can neither be saved nor failed. It would give no wrong answer. We have no test that shows it.
+
+A false signature on a round of the present slot costs a voter one Ed25519 check, and is charged to no budget. Only the sender's share of its links bounds that.

@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
@@ -245,4 +246,38 @@ func TestVoterThatHasLostItsDiskSignsNoStartThatWasOnOfferBefore(t *testing.T) {
 			t.Errorf("it signed a start %d slots before the last that was on offer", late-number)
 		}
 	}
+}
+
+// Their signatures are true, so their sender is never caught in a lie.
+func TestRecordsOfAnEndedTermCostTheirSenderAndHoldUpNoCloser(t *testing.T) {
+	w, grow := pilot(t)
+	w.publish(4, grow)
+	w.Run(3 * period)
+	w.swallow(round.CallEndorse)
+	slot := w.propose(4)
+	w.tap = func(_ core.HostID, call *round.Call) bool { return call.View > 0 || call.Kind != round.CallEndorse }
+	w.Run(period / 4)
+	forged := w.thief().record(slot)
+	forged.Tally = nil
+	term := sure(tally.Of(w.Chain, forged.Slot))
+	for _, h := range w.Hosts {
+		h.WorkTime = 100 * time.Millisecond
+	}
+	var send func()
+	send = func() {
+		forged.View++
+		forged.Endorsed = w.thief().certify(term, term.EndorseDigest(forged.View, forged.Hash()))
+		forged.Committed = w.thief().certify(term, term.CommitDigest(&forged.Lock))
+		w.Hosts[0].Do(func(n *node.Node) {
+			for _, host := range span(1, 13) {
+				n.Env.Net.Send(core.Path{0, host}, core.PortRound, core.ClassRound, round.Notice(n.Env, round.OutcomeCall(forged)))
+			}
+		})
+		w.After(11*time.Millisecond, send)
+	}
+	w.guilty[0] = true
+	w.Hosts[0].Node.Gather.Handle(func(*gather.Incoming) {})
+	w.Hosts[0].WorkTime = time.Hour // It closes nothing itself.
+	send()
+	w.want(round.Failed, slot, 5*period)
 }

@@ -64,6 +64,8 @@ func (a *authority) offerFrom(from core.HostID, record *tally.Record, done func(
 		}
 		if err == nil && a.terms.admits(record) == nil {
 			a.decide(record)
+		} else {
+			a.spend(from, wasteCost)
 		}
 		done()
 	}})

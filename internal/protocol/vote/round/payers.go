@@ -18,6 +18,8 @@ const (
 	// readingCost is for each search of the store, and rebuildingCost for each old manifest that must be put together again.
 	readingCost    = 5 * time.Millisecond
 	rebuildingCost = 200 * time.Millisecond
+	// wasteCost is for a record that was checked and not kept, such as one by an ended term's keys. Closers wait while it is checked.
+	wasteCost = 250 * time.Millisecond
 	// falsehoodCost is added when a check fails, which none of an honest host's does.
 	falsehoodCost = time.Minute
 )
@@ -56,7 +58,7 @@ func (s *Service) affords(from core.HostID, c *Call) bool {
 	return cost == 0 || s.charge(from, cost)
 }
 
-// shunned reports whether a host has lately sent something false. Nothing else takes a budget so far below empty.
+// shunned reports whether a host has lately sent something false, or many records of no use. Nothing else takes a budget so far below empty.
 func (s *Service) shunned(host core.HostID) bool {
 	return s.budgets[host].Debt(s.env.Now()) > 2*budgetDepth
 }
