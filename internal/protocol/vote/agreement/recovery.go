@@ -72,8 +72,8 @@ func (v *Voter) Recover(a Answers, absent Absent) {
 type Absent struct {
 	// Liars have been proved so. They count as having answered, since they could have given any answer at all.
 	Liars wire.Bits
-	// Gone have been revoked or have lost their keys. They may have held the only honest lock, so
-	// they count as liars only where the rest could never make a quorum.
+	// Gone have been replaced, and answer as an empty disk does. They may have held the only honest lock, so
+	// that counts only where the rest could never make a quorum.
 	Gone wire.Bits
 }
 

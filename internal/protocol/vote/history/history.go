@@ -51,9 +51,9 @@ type History struct {
 
 	env  *core.Env
 	logs map[manifest.AuthorityID]*Log
-	// leased returns the times, in Unix nanoseconds, at which those slots began in which
+	// leased returns the times, in Unix nanoseconds, at which an authority's slots began in which
 	// an earlier incarnation may have endorsed a tally without a note of it on disk.
-	leased func() Spans
+	leased func(manifest.AuthorityID) Spans
 	judge  Terms
 
 	exchange exchange
@@ -69,7 +69,7 @@ type History struct {
 }
 
 // New returns the history of env's host. See History.leased for the function.
-func New(env *core.Env, leased func() Spans, judge Terms) *History {
+func New(env *core.Env, leased func(manifest.AuthorityID) Spans, judge Terms) *History {
 	h := &History{KeepFor: DefaultKeep, env: env, logs: map[manifest.AuthorityID]*Log{}, leased: leased, judge: judge, met: env.CatchUp.Need("recent outcomes")}
 	h.exchange.init(h)
 	env.Ports[core.PortHistory] = h.receive

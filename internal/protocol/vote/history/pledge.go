@@ -138,7 +138,7 @@ func (l *Log) knows(slot uint64) bool {
 // doubtful returns the slots in which an earlier incarnation may have endorsed a tally and lost the note of it.
 func (l *Log) doubtful() (slots Spans) {
 	spec := l.spec()
-	for _, span := range l.leased() {
+	for _, span := range l.leased(l.id) {
 		slots = append(slots, Span{spec.SlotAt(time.Unix(0, int64(span.From)).Add(spec.Period - 1)), spec.SlotAt(time.Unix(0, int64(span.Below-1))) + 1})
 	}
 	return slots.With()

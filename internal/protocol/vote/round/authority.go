@@ -34,6 +34,7 @@ type authority struct {
 	orphans map[core.HostID]pacing.Allowance
 
 	terms     *terms
+	lease     *lease
 	promises  termPromises
 	driver    driver
 	history   *history.Log
@@ -53,7 +54,7 @@ func newAuthority(s *Service, id manifest.AuthorityID) *authority {
 	a := &authority{Service: s, id: id, slots: map[uint64]*slot{}, offers: map[keys.Hash]bool{}, orphans: map[core.HostID]pacing.Allowance{}}
 	a.history = s.Log(id)
 	a.rota.claims, a.omissions.byOpener = standby.Claims{}, map[core.HostID]int{}
-	a.terms = s.termsOf(id)
+	a.terms, a.lease = s.termsOf(id), s.leaseOf(id)
 	a.terms.findForced()
 	a.loadPromises()
 	return a
@@ -210,7 +211,7 @@ func (a *authority) onSlotCall(req request, c *Call) {
 		return
 	}
 	if a.terms.at(c.Slot.Number) != c.Slot.Term && a.charge(req.Caller, signingCost) {
-		a.compareTerms(req.Caller, c.Slot)
+		a.notify(req.Caller, a.terms.news(CallAskTerms, c.Slot.Number))
 	}
 	sl, record := a.hear(req.Caller, c.Value)
 	switch {

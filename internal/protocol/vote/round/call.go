@@ -2,12 +2,13 @@ package round
 
 import (
 	"fmt"
+	"slices"
+
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/agreement"
-	"slices"
 )
 
 // CallKind says what a call asks of voters. The numbers are part of the wire format.
@@ -26,7 +27,7 @@ const (
 	CallStart                        // Asks a new term's voters to sign the boundaries that follow from Boundaries and Handovers.
 	CallTerms                        // Tells where terms begin.
 	CallAskTerms                     // Tells the same, and asks for whatever is newer.
-	CallKeyLost                      // Tells that the sender no longer has its key of Slot's term.
+	CallKeyLost                      // Tells that the sender no longer has its key of Slot's term, and has nothing to report of Slot.
 	numCallKinds
 )
 

@@ -30,7 +30,7 @@ type closing struct {
 	raises      map[core.HostID][]time.Duration
 	// last is the last call to endorse or commit that this host has obeyed.
 	last *Call
-	// keyless holds the members that have said that they no longer have this term's key.
+	// keyless holds the members that have said that they no longer have this term's key, and have nothing to report.
 	keyless wire.Bits
 
 	attendance attendance
@@ -67,7 +67,8 @@ func (sl *slot) onCloserCall(req request, c *Call) {
 	if sl.gone || sl.Members[closerOf(sl.Agreement, c.Turn)].Host != req.Caller || !sl.turnIsNear(c.Turn) || !sl.auth.charge(req.Caller, signingCost) {
 		return
 	}
-	if _, named := sl.Member(sl.env.Self); named && sl.member < 0 && len(c.Nonces) > 0 {
+	// Without its key a member can only say that it has nothing to report, so it does so only where that is true.
+	if _, named := sl.Member(sl.env.Self); named && sl.member < 0 && len(c.Nonces) > 0 && sl.Lock == nil && sl.Evidence == nil {
 		sl.auth.newCaller(sl.Agreement, 0).announce(&Call{Kind: CallKeyLost, Slot: sl.Slot})
 	}
 	sl.verifyCall(req, c)
@@ -217,18 +218,36 @@ func (sl *slot) mayRaise(closer core.HostID) bool {
 	return may
 }
 
-// absent returns the members that will give a recovery no answer.
+// absent returns the members whose answers a recovery can do without. A revoked one may hold the only honest
+// lock, so it is among them only once the operator has given its seat to a new machine, and so to an empty disk.
 func (sl *slot) absent() agreement.Absent {
 	absent := agreement.Absent{Gone: slices.Clone(sl.closing.keyless)}
+	var revoked []int
 	for at, member := range sl.Members {
 		_, _, convicted := sl.env.Standing.Convicted(sl.Manifest.Hosts[member.Host].Key)
 		if convicted {
 			absent.Liars.Add(at)
 		} else if !sl.env.Manifest().Active(member.Host) {
+			revoked = append(revoked, at)
+		}
+	}
+	if len(revoked) <= sl.newMachines() {
+		for _, at := range revoked {
 			absent.Gone.Add(at)
 		}
 	}
 	return absent
+}
+
+// newMachines counts the authority's voting hosts that have been enrolled since the slot's term was drawn up.
+func (sl *slot) newMachines() (count int) {
+	newest := sl.env.Manifest()
+	for host := len(sl.Manifest.Hosts); host < len(newest.Hosts); host++ {
+		if newest.VotesIn(core.HostID(host), sl.Slot.Authority) {
+			count++
+		}
+	}
+	return count
 }
 
 func (a *authority) onKeyLost(from core.HostID, c *Call) {

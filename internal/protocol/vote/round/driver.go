@@ -13,9 +13,8 @@ import (
 type driver struct {
 	timer, asker core.Timer
 	step         *assents
-	// askedAt is when this host last asked a caller that was ahead of it, and knownThen the newest term that it knew to have begun.
-	askedAt   time.Duration
-	knownThen tally.Boundary
+	// asked is the path of the last question about terms, until its answer comes.
+	asked core.Path
 }
 
 func (a *authority) caughtUp() {
@@ -128,19 +127,6 @@ func (a *authority) concerned(term uint64) (hosts []core.HostID) {
 	return hosts
 }
 
-// compareTerms exchanges certificates with a caller that gives a slot to another term than this host does. If a
-// question to a caller that is ahead has brought nothing, a relay may have dropped it, so the next takes another path.
-func (a *authority) compareTerms(caller core.HostID, slot tally.Slot) {
-	d, now, known := &a.driver, a.env.Now(), a.terms.starts.Last()
-	if slot.Term > a.terms.at(slot.Number) && now-d.askedAt >= minPace {
-		if path := a.env.Routes.Path(caller); path != nil && d.askedAt > 0 && d.knownThen == known {
-			a.env.Routes.Lost(path)
-		}
-		d.askedAt, d.knownThen = now, known
-	}
-	a.notify(caller, a.terms.news(CallAskTerms, slot.Number))
-}
-
 // askForTerms asks one of the newest term's voters after another, until this host has that term's certificate.
 func (a *authority) askForTerms() {
 	newest, err := a.newest()
@@ -149,9 +135,21 @@ func (a *authority) askForTerms() {
 	}
 	a.driver.asker = a.env.After(pace(newest)/2, func() {
 		a.driver.asker = nil
+		unanswered := a.driver.asked
+		a.driver.asked = nil
 		if a.terms.uncertified() {
-			a.notify(newest.Members[a.env.Rand.IntN(len(newest.Members))].Host, a.terms.news(CallAskTerms, 0))
+			if unanswered != nil && a.env.Overload() == 0 {
+				a.env.Routes.Lost(unanswered) // A relay may be dropping the questions.
+			}
+			a.driver.asked = a.notify(newest.Members[a.env.Rand.IntN(len(newest.Members))].Host, a.terms.news(CallAskTerms, 0))
 		}
 		a.askForTerms()
 	})
+}
+
+// answeredBy notes that a host has told this one what it knows of the terms.
+func (d *driver) answeredBy(host core.HostID) {
+	if len(d.asked) > 0 && d.asked[len(d.asked)-1] == host {
+		d.asked = nil
+	}
 }

@@ -148,7 +148,7 @@ func (a *authority) onStop(req request, c *Call) {
 // After a restart it signs none that was on offer before: it may have lost the certificate of another, with its disk.
 func (a *authority) onStart(req request, c *Call) {
 	own, ok := a.askedToHandOver(req, c)
-	if !ok || c.Boundaries.Last().Term < a.terms.certified.Last().Term || a.terms.movesPastTally(c.Boundaries) {
+	if !ok || c.Boundaries.Last().Term < a.terms.certified.Last().Term || a.terms.movesPastRound(c.Boundaries) {
 		return
 	}
 	asked, err := c.Starts(a.env.Chain)

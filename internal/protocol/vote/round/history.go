@@ -1,6 +1,7 @@
 package round
 
 import (
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
@@ -37,8 +38,8 @@ func (o openSlots) Forget(slots history.Span) {
 func (o openSlots) TermAt(number uint64) uint64 { return o.a.terms.at(number) }
 
 // leased returns the times that earlier incarnations' leases may have covered, those that are too old to be kept included.
-func (s *Service) leased() (times history.Spans) {
-	inherited := s.lease.inherited
+func (s *Service) leased(id manifest.AuthorityID) (times history.Spans) {
+	inherited := s.leaseOf(id).inherited
 	for _, lease := range inherited {
 		times = append(times, history.Span{From: lease.from, Below: lease.to + 1})
 	}

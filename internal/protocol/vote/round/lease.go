@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
@@ -11,29 +12,39 @@ import (
 const (
 	// leaseAhead is the most that a lease reaches past a slot's start. A restart costs votes for that long.
 	leaseAhead = 2500 * time.Millisecond
-	// leaseBehind is how far back it keeps reaching, for authorities whose slots began earlier.
+	// leaseBehind is how far back it keeps reaching, so that a clock which steps back a little costs no sync.
 	leaseBehind = 10 * time.Second
 	// maxInherited is how many earlier incarnations' leases are kept.
 	maxInherited = 16
 )
 
-var leaseKey = []byte("lease")
+// leaseRow begins the key of each authority's lease. Alone, it is the key of the one lease that the first release kept for all.
+const leaseRow = "lease"
 
 // lease lets a host endorse without a sync. It syncs, ahead of use, a range of
 // times in which the slots that it may vote in begin, and later incarnations stay
 // out of that range whatever their clocks say. Older slots need no lease, because
 // the same sync covered their entries in pendingTable. It is a range and not a
 // high-water mark, so that a clock which once jumped ahead does not lock the host out.
+// Each authority has its own, or a vote in one would keep the host from stopping another's term.
 type lease struct {
 	env             *core.Env
+	key             []byte
 	inherited       spans // In the order of their incarnations.
 	written, synced span
 }
 
-func (l *lease) load(env *core.Env) {
-	l.env = env
-	stored, _ := tally.Decode(env.Disk.Get(markTable, leaseKey), readSpans)
-	l.inherited = stored[max(0, len(stored)-maxInherited):]
+func (s *Service) leaseOf(id manifest.AuthorityID) *lease {
+	if s.leases[id] == nil {
+		key := append([]byte(leaseRow), authorityKey(id)...)
+		row := s.env.Disk.Get(markTable, key)
+		if row == nil {
+			row = s.env.Disk.Get(markTable, []byte(leaseRow))
+		}
+		stored, _ := tally.Decode(row, readSpans)
+		s.leases[id] = &lease{env: s.env, key: key, inherited: stored[max(0, len(stored)-maxInherited):]}
+	}
+	return s.leases[id]
 }
 
 func nanos(t time.Time) uint64 { return uint64(max(0, t.UnixNano())) }
@@ -59,7 +70,7 @@ func (l *lease) extend(a tally.Agreement) {
 		want.from = min(want.from, max(l.written.from, want.to-behind))
 	}
 	l.written = want
-	l.env.Disk.Put(markTable, leaseKey, tally.Encode(append(slices.Clip(l.inherited), want)))
+	l.env.Disk.Put(markTable, l.key, tally.Encode(append(slices.Clip(l.inherited), want)))
 }
 
 // covers reports whether a crash now would keep the next incarnation out of a slot with this start.

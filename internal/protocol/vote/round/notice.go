@@ -23,10 +23,12 @@ func Notice(env *core.Env, c *Call) []byte {
 	return notice.Encode()
 }
 
-func (s *Service) notify(to core.HostID, c *Call) {
+// notify sends a call to one other host, and returns the path that it took, or nil.
+func (s *Service) notify(to core.HostID, c *Call) (path core.Path) {
 	if to != s.env.Self {
-		s.env.Routes.Send(to, core.PortRound, core.ClassRound, Notice(s.env, c))
+		path, _ = s.env.Routes.Send(to, core.PortRound, core.ClassRound, Notice(s.env, c))
 	}
+	return path
 }
 
 func (s *Service) onNotice(p core.Packet) {
@@ -46,7 +48,11 @@ func (s *Service) onNotice(p core.Packet) {
 	}
 	reply := func(c *Call) { s.env.Routes.Reply(p, core.PortRound, core.ClassRound, Notice(s.env, c)) }
 	s.withTerms(p.Origin, c, func(a *authority) {
-		if (c.Kind == CallAskTerms && a.terms.knowsMore(c)) || (c.Kind == CallOverdue && a.terms.at(c.Slot.Number) > c.Slot.Term) {
+		if c.Kind == CallTerms {
+			a.driver.answeredBy(p.Origin)
+		}
+		// A question is answered even with no news, so that silence means a lost packet.
+		if c.Kind == CallAskTerms || (c.Kind == CallOverdue && a.terms.at(c.Slot.Number) > c.Slot.Term) {
 			reply(a.terms.news(CallTerms, c.Slot.Number))
 		}
 		if c.Kind == CallOutcome {

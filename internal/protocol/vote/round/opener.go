@@ -66,7 +66,7 @@ func (a *authority) openRound(agreement tally.Agreement, question tally.Question
 	o.closeWithin, o.openedAt = closeWithin, a.env.Now()
 	sl.leaveAt(m.Opened.Add(sl.Deadline))
 	o.ballots = o.calls.newInquiry(o.onBallot, o.tryToClose)
-	a.env.After(sl.Deadline, o.settle)
+	settling := a.env.After(sl.Deadline, o.settle)
 
 	// Once an agent has heard of the round, someone must remember to close it, even after a blackout.
 	ask := func() {
@@ -81,11 +81,24 @@ func (a *authority) openRound(agreement tally.Agreement, question tally.Question
 			ask()
 		}
 	})
-	a.lease.sync(func(error) { // With a full disk only the clock does, and the authority goes on.
+	a.lease.sync(func(err error) {
 		slow.Stop()
-		ask()
+		if err == nil || a.lease.covers(sl.Start()) {
+			ask()
+		} else if o.ballots.call == nil && !o.gone && !o.closing.left {
+			settling.Stop()
+			o.withdraw()
+		}
 	})
 	return m
+}
+
+// withdraw fails a round that could not be written down, before any other host has heard of it.
+func (o *opening) withdraw() {
+	o.cause, o.gaveUp = *o.sign(tally.GiveUp("the opener's disk is full or failing", o.roll())), true
+	o.drop()
+	o.env.Disk.Delete(pendingTable, numberKey(o.auth.id, o.Slot.Number))
+	o.auth.Results.Fire(o.auth.pendingResult(&o.pending))
 }
 
 // awaitRest runs once a quorum's ballots leave the result open. It waits for more as long as the last two steps allow.

@@ -116,6 +116,8 @@ func (a *authority) unready(slot tally.Agreement) string {
 	switch {
 	case !a.env.CatchUp.Complete():
 		return "this host is catching up"
+	case a.env.Disk.Err() != nil:
+		return "this host's disk is full or failing"
 	case !slices.Contains(slot.Openers, self) || !slot.Holds(self, a.env.Signer.Public()) || a.stoppedAt(slot.Slot) || !a.begunAt(slot.Slot):
 		return "the electorate is handing over"
 	}

@@ -147,13 +147,56 @@ func TestFullDiskCostsOnlyThatHostsVote(t *testing.T) {
 	w := newWorld(t, 4)
 	w.Hosts[0].Disk.Full = true
 	for range 2 {
-		if result := w.want(round.Saved, w.propose(0), period); result.Record.Committed.Members.Has(0) {
+		if result := w.want(round.Saved, w.propose(1), period); result.Record.Committed.Members.Has(0) {
 			t.Error("a host committed without a sync")
 		}
 	}
 	w.Hosts[0].Disk.Full = false
 	w.Run(period)
 	w.wantVotes(0)
+}
+
+// A motion that the opener could forget might be followed by a second in the same slot, which is what a twin sends.
+func TestNoMotionLeavesAHostThatCannotWriteItDown(t *testing.T) {
+	w := newWorld(t, 4)
+	w.tap = func(host core.HostID, call *round.Call) bool {
+		t.Errorf("host %d got a call of kind %d", host, call.Kind)
+		return true
+	}
+	w.nextSlot()
+	opened := sure(w.try(0, question("shed")))
+	w.Hosts[0].Disk.Full = true // Before the sync.
+	w.Run(3 * period)
+	if !w.failed[opened.Motion.Hash] {
+		t.Error("the proposer was not told that its round has failed")
+	}
+	if _, err := w.try(0, question("shed")); err == nil || !strings.Contains(err.Error(), "disk") {
+		t.Errorf("a proposal on a full disk gave %v", err)
+	}
+	w.tap, w.Hosts[0].Disk.Full = nil, false
+	w.nextSlot()
+	w.want(round.Saved, sure(w.try(0, question("shed"))).Motion.Slot.Number, period)
+}
+
+func TestVoteWithAClockFarAheadHoldsUpNoOtherAuthoritysHandover(t *testing.T) {
+	body := sim.Layout(complete(4))
+	body.Authorities = append(body.Authorities, body.Authorities[0])
+	body.Authorities[1].Name = "second"
+	w := worldOf(t, sim.Options{Body: body})
+	for _, h := range w.Hosts {
+		h.ClockError = 4 * time.Hour
+	}
+	w.nextSlot()
+	w.Hosts[0].Do(func(n *node.Node) { sure(n.Rounds.Propose(1, question("shed"))) })
+	w.Run(period)
+	for i, h := range w.Hosts {
+		h.ClockError = 0
+		w.restart(i, nil)
+	}
+	w.Run(3 * period)
+	w.publish(0, changeRules)
+	w.Run(2 * period)
+	w.wantTerm(2)
 }
 
 func TestTalliesAreCopiedBackToHostsThatLackThem(t *testing.T) {

@@ -31,13 +31,13 @@ type Service struct {
 
 	env      *core.Env
 	gatherer *gather.Gatherer
-	lease    lease
 	learner  learner
 	checker  checker
 	// spoilers holds, by term, the members that have sent this host a false share.
 	spoilers    map[tally.Slot]wire.Bits
 	authorities map[manifest.AuthorityID]*authority
 	known       map[manifest.AuthorityID]*terms
+	leases      map[manifest.AuthorityID]*lease
 	// budgets and inlets have an entry for each host of the manifest at most, and for each of those and each neighbour.
 	budgets map[core.HostID]pacing.Allowance
 	inlets  map[inlet]pacing.Allowance
@@ -48,7 +48,7 @@ func New(env *core.Env, gatherer *gather.Gatherer) *Service {
 	s := &Service{
 		env: env, gatherer: gatherer, spoilers: map[tally.Slot]wire.Bits{}, authorities: map[manifest.AuthorityID]*authority{},
 		known: map[manifest.AuthorityID]*terms{}, budgets: map[core.HostID]pacing.Allowance{}, inlets: map[inlet]pacing.Allowance{},
-		learner: learner{waiting: map[core.HostID]int{}},
+		leases: map[manifest.AuthorityID]*lease{}, learner: learner{waiting: map[core.HostID]int{}},
 	}
 	s.History = history.New(env, s.leased, judgedTerms{s})
 	gatherer.Handle(s.onCall)
@@ -63,7 +63,6 @@ func New(env *core.Env, gatherer *gather.Gatherer) *Service {
 }
 
 func (s *Service) start(prepared func()) {
-	s.lease.load(s.env)
 	s.join()
 	s.env.Work(core.Background, func() {}, prepared) // It waits behind the decoding of keys that join began.
 	s.retireOldKeys()

@@ -27,7 +27,7 @@ const (
 	// stopTable holds the slot at which this host stopped in each term. A host that starts after a term
 	// was replaced signs nothing new in it, so it does not depend on this.
 	stopTable core.Table = "stops"
-	// markTable holds each authority's marks and the lease. History has the other rows.
+	// markTable holds each authority's marks and lease. History has the other rows.
 	markTable core.Table = "round-marks"
 )
 

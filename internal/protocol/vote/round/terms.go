@@ -132,15 +132,19 @@ func (t *terms) undoes(h *tally.Handover) bool {
 	return slices.ContainsFunc(t.Known(t.id, h.Slot.Number, 1), func(r Result) bool { return r.Record != nil && r.Record.Slot.Term < h.Successor })
 }
 
-// movesPastTally reports whether b puts a term's start on the other side of a tally than this host's certificate
+// movesPastRound reports whether b puts a term's start on the other side of a tally than this host's certificate
 // does. No tally lies between two starts of one term, unless a lost disk has helped to certify the second.
-func (t *terms) movesPastTally(b *tally.Boundaries) bool {
+// Nor may b take from a term a slot that it has yet to close: voters that had not heard of the round would leave it to the term before.
+func (t *terms) movesPastRound(b *tally.Boundaries) bool {
 	return b != nil && slices.ContainsFunc(b.Starts, func(other tally.Boundary) bool {
 		own, listed := t.certified.Start(other.Term)
 		if !listed || own == other.Start {
 			return false
 		}
-		between := func(r Result) bool { return r.State == Saved && r.Slot < max(own, other.Start) }
+		between := func(r Result) bool {
+			open := r.Record == nil && r.Motion != nil
+			return r.Slot < max(own, other.Start) && (r.State == Saved || (open && own < other.Start))
+		}
 		return slices.ContainsFunc(t.Known(t.id, min(own, other.Start), maxLive), between)
 	})
 }

@@ -353,8 +353,16 @@ func TestRotatedKeyIsDeletedOnlyAfterItsTermHasEnded(t *testing.T) {
 
 func TestSlotClosesOnceTheDeadVoterThatARecoveryWaitsForIsReplaced(t *testing.T) {
 	for name, replace := range map[string]func(*world){
-		"revoked":          func(w *world) { w.publish(0, func(b *manifest.Body) { b.Drop(3) }) },
-		"by a new machine": func(w *world) { w.rekey(0, false, 3) },
+		"under a new name": func(w *world) {
+			w.publish(0, func(b *manifest.Body) {
+				b.Drop(3)
+				b.Hosts = append(b.Hosts, setup.Enrol("spare", "sim:0", sim.Cheap.NewSigner(keys.Seed{9}), 1))
+				b.Links = append(b.Links, manifest.Link{A: 2, B: 4})
+				b.Agents = append(b.Agents, manifest.Agent{Name: "spare", Host: 4})
+				b.Authorities[0].Voters = append(b.Authorities[0].Voters, 4)
+			})
+		},
+		"under its own name": func(w *world) { w.rekey(0, false, 3) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 4)
@@ -369,6 +377,34 @@ func TestSlotClosesOnceTheDeadVoterThatARecoveryWaitsForIsReplaced(t *testing.T)
 			}
 			replace(w)
 			w.want(round.Failed, slot, 5*time.Second, 0, 1, 2)
+		})
+	}
+}
+
+// Host 2 has the only lock that an honest host remembers. Host 0 denies its own, as a liar would.
+func TestRecoveryWaitsForAVoterThatIsRevokedButStillHasItsDisk(t *testing.T) {
+	for name, lose := range map[string]func(*world){
+		"revoked": func(w *world) { w.publish(3, func(b *manifest.Body) { b.Drop(2) }) },
+		"with a new key alone": func(w *world) {
+			w.rekey(3, true, 2)
+			w.Hosts[2].OldSigners = nil
+			w.restart(2, nil)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 4)
+			backup := w.Hosts[1].Disk.Copy()
+			w.tap = func(host core.HostID, call *round.Call) bool {
+				return call.Kind != round.CallOutcome && (host != 3 || call.Kind == round.CallMotion)
+			}
+			slot := w.propose(0)
+			w.want(round.Saved, slot, period/2, 0)
+			w.Run(period / 20)
+			w.restart(0, sim.NewDisk())
+			w.restart(1, backup)
+			lose(w)
+			w.tap = nil
+			w.Run(10 * period) // The world fails the test at a second outcome.
 		})
 	}
 }

@@ -20,8 +20,6 @@ type past struct {
 	backups   [][]backup
 	clones    []*sim.Host
 	lostDisks []core.HostID
-	// wrongClocks holds the hosts whose clocks have been set wrong.
-	wrongClocks []core.HostID
 	// signers holds every key that each host has had.
 	signers [][]keys.Signer
 	// revokedKeys are those that no host has kept.
@@ -214,7 +212,7 @@ func (w *world) setClocks(hosts []*sim.Host, by time.Duration) {
 		if h.ID != w.forgetful {
 			w.tell("host %d's clock is off by %v", h.ID, by)
 			w.count("clock jumps")
-			h.ClockError, w.past.wrongClocks = by, append(w.past.wrongClocks, h.ID)
+			h.ClockError = by
 			w.undo(func() {
 				w.tell("host %d's clock is right", h.ID)
 				h.ClockError = w.rightClock()

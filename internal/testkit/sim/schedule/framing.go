@@ -57,7 +57,7 @@ func (w *world) frameAsTwin(a, b *core.Statement) {
 	if a.Incarnation.Compare(b.Incarnation) > 0 {
 		a, b = b, a
 	}
-	if !w.ledger.bound(a.Host) || a.Incarnation == b.Incarnation || w.ledger.unrecorded[a.Signature] {
+	if !w.ledger.bound(a.Host) || a.Incarnation == b.Incarnation {
 		return
 	}
 	for kind := range incarnation.TwinSameSlot + 1 {

@@ -29,8 +29,6 @@ type ledger struct {
 	seen       map[keys.Signature]bool
 	// unused holds the slots that each honest host has told a reader will save no tally.
 	unused map[hostSlot]bool
-	// unrecorded holds the motions that left a host whose disk was full. If its clock goes back too, it is a twin of itself.
-	unrecorded map[keys.Signature]bool
 	// spentFar holds, for each authority, the hosts that took part in a slot that is really hours away.
 	spentFar map[manifest.AuthorityID][]core.HostID
 	// claims holds the hosts that have claimed each slot.
@@ -104,7 +102,7 @@ func describe(v *tally.Value) string {
 func newLedger(w *world) *ledger {
 	return &ledger{
 		boundaries: map[tally.Slot]*tally.Boundaries{}, w: w, statements: map[core.HostID]map[uint64][]core.Statement{}, seen: map[keys.Signature]bool{}, unused: map[hostSlot]bool{},
-		shown: map[hostSlot]keys.Hash{}, claims: map[place][]core.HostID{}, spentFar: map[manifest.AuthorityID][]core.HostID{}, unrecorded: map[keys.Signature]bool{},
+		shown: map[hostSlot]keys.Hash{}, claims: map[place][]core.HostID{}, spentFar: map[manifest.AuthorityID][]core.HostID{},
 	}
 }
 
@@ -210,9 +208,6 @@ func (l *ledger) noteCall(env *core.Env, c *round.Call) {
 func (l *ledger) noteValue(env *core.Env, b *book, c *round.Call) {
 	v := c.Value
 	news := l.noteStatement(&v.Motion.Statement)
-	if news && env.Disk.Err() != nil {
-		l.unrecorded[v.Motion.Statement.Signature] = true
-	}
 	if v.Tally != nil && l.noteStatement(&v.Tally.Statement) {
 		news = true
 		if c.Kind == round.CallEndorse && c.View == 0 && !l.w.colludes(env.Self) {

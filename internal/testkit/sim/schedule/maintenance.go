@@ -217,7 +217,7 @@ func (a authority) backfill(healthy []core.HostID) {
 func (a authority) readAhead(healthy []core.HostID) {
 	setClocks := func(by time.Duration) {
 		for _, host := range healthy {
-			a.Hosts[host].ClockError, a.past.wrongClocks = by+a.rightClock(), append(a.past.wrongClocks, host)
+			a.Hosts[host].ClockError = by + a.rightClock()
 		}
 	}
 	reader := a.Hosts[pick(a.Rand, healthy...)]
@@ -252,7 +252,7 @@ func (a authority) reliveSlot(healthy []core.HostID) {
 	a.count("slots lived through twice")
 	back := a.spec().SlotStart(m.Slot.Number).Sub(sim.Epoch) - a.Now() - time.Second
 	for _, host := range healthy {
-		a.Hosts[host].ClockError, a.past.wrongClocks = back, append(a.past.wrongClocks, host)
+		a.Hosts[host].ClockError = back
 	}
 	voter := a.Hosts[pick(a.Rand, healthy...)]
 	voter.Crash()

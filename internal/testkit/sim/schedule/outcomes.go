@@ -6,7 +6,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
-	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/presence"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/quarantine"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -63,9 +62,7 @@ func (w *world) watch(n *node.Node) {
 	})
 	n.Presence.Alarmed.Watch(func(twin *presence.Twin) {
 		w.count("twin alarms")
-		older := core.ReadStatement(wire.NewReader(twin.Evidence[1:]), "")
-		wentBack := w.ledger.unrecorded[older.Signature] && slices.Contains(w.past.wrongClocks, twin.Host)
-		if !w.faulty(twin.Host) && !w.OutcomesOnly && !wentBack {
+		if !w.faulty(twin.Host) && !w.OutcomesOnly {
 			w.broke("pledge", "host %d raised a twin alarm of kind %d about host %d, which was never cloned", n.Env.Self, twin.Kind, twin.Host)
 		}
 	})
