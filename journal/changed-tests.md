@@ -45,7 +45,11 @@ A flooder is allowed one origin's share and no more, which is right.
 | The simulator takes "archived" for a tally read back | A new check holds that against its own archive |
 | It lets a revoked sender's message be withheld, and a repeated one come late | The first is required. The second is narrower than the excuse that it replaced |
 | The status test no longer reads the spare count; one example agent is silent about another feeder's order | The first reads the roll that status is made from. The second still counts every opened breaker |
-| The outside check: a host that rotates its key is unhealthy for a while; a squatter's slots after the load; the words that it waits for between two disks | Judged from their descriptions only. A rotation is a restart, and a new check without that excuse covers the messages. The other two were mistakes of the check |
+| The lab credits a readmitted host with the proofs that its agent was told before | The library yields a proof once, so the old verdict was wrong. How fast that clean host gets the proof is now not seen |
+| The outside check: a host that rotates its key is unhealthy for a while; a squatter's slots after the load; "archived" after pruning | A rotation is a restart. Each applies only where the plan rotates, squats or prunes, and "archived" is refused while an archiver is in reach |
+
+One excuse of the outside check is wider than the manual. It lets an id be saved twice if the first round was pruned and the second opener has lost a disk. The voters must still refuse
+that unless most of them have lost their disks too. The simulator's `TestVotersSaveNoIDTwiceForAnOpenerThatHasLostIt` holds them to it.
 
 ## Before the first release: loosened, and strict again
 
