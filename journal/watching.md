@@ -30,8 +30,8 @@ The first idea was "whoever gave no ballot". That is wrong on a healthy mesh: a 
 and a host whose agents are still thinking then never sends one. The slowest third would always be missing. The roll
 therefore counts an answer to any step, late ones too.
 
-For a failed round the roll rides in the opener's signed reason, as text. A new field would have been neater, but released
-verifiers must read new records. The certificates do not cover the reason, so a closer that never heard it used to drop it;
+For a failed round the roll rides in the opener's signed reason, as text. A new field would have been neater, but it would
+have changed the released format of a record. The certificates do not cover the reason, so a closer that never heard it used to drop it;
 a voter now keeps the one it has. A saved tally is signed before the roll is known, so those rolls travel in summaries, as
 runs of slots. A run is cumulative, so a lost summary costs nothing, and a steady mesh needs one row.
 

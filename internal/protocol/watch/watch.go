@@ -96,7 +96,7 @@ func New(n *node.Node) *Watch {
 			w.unanswered[round.Voter{Authority: open.Motion.Slot.Authority, Agent: agent}]++
 		}
 	})
-	n.Rounds.Voted.Watch(func(voter round.Voter) { delete(w.unanswered, voter) })
+	n.Rounds.Voted.Watch(w.onVote)
 	n.Rounds.Results.Watch(w.onResult)
 	n.Rounds.Rolls.Watch(func(r round.RollCall) { w.Ledger(r.Slot.Authority).onRoll(r) })
 	// Hosts that start together must not all report together.
@@ -111,6 +111,14 @@ func (w *Watch) Informed() bool {
 
 // settled is false while a neighbour that has not connected may simply be starting too.
 func (w *Watch) settled() bool { return w.env.Now() >= max(settling, w.reportGap()) }
+
+// onVote withdraws a report of a silent agent at once, since whoever has just restarted it will look.
+func (w *Watch) onVote(voter round.Voter) {
+	if w.unanswered[voter] >= silentAfter {
+		w.env.After(0, w.report)
+	}
+	delete(w.unanswered, voter)
+}
 
 func (w *Watch) onTick() {
 	w.env.After(tick, w.onTick)

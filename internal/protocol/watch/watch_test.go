@@ -115,6 +115,11 @@ func TestFailingDiskAndSilentAgentsAreKnownEverywhereAndSlowAgentsAreNeither(t *
 			t.Errorf("host %d is held absent for no known cause", h.ID)
 		}
 	}
+	w.Hosts[6].Do(func(n *node.Node) { n.Rounds.Vote(6, 0, 1, 0) })
+	w.Run(time.Millisecond)
+	if silent := w.watches[6].Report(6).Silent; len(silent) > 0 {
+		t.Errorf("agents %v have voted, and are still silent", silent)
+	}
 }
 
 func TestHostWhoseRepliesNeverArriveKnowsThatItIsNotCounted(t *testing.T) {
