@@ -162,7 +162,7 @@ func (s survey) concerns(troubled []*qmeshv1.HostView) (concerns []string) {
 	for _, kind := range faults {
 		list(fmt.Sprintf("reporting %q", kind.words), s.withFault(kind.fault))
 	}
-	list("pairs of running hosts whose link is down", s.pairNames(s.watch.LinksDown()))
+	list("pairs of neighbours whose link is down", s.pairNames(s.watch.LinksDown()))
 	list("pairs of neighbours whose clocks differ", s.pairNames(s.watch.ClocksApart()))
 	return concerns
 }

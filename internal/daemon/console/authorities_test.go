@@ -94,17 +94,25 @@ func TestOneConsoleCoversAllAuthoritiesTheirHistoryAndAPhone(t *testing.T) {
 	for _, authority := range body.Authorities {
 		proposer := mesh.Agent(body.Agents[authority.Proposers[0]].Name)
 		deciding.Go(func() {
-			if _, err := proposer.Decide(ctx, &client.Proposal{Authority: authority.Name, Id: "shed", Options: steps, Ordered: true}); err != nil {
-				t.Error(err)
+			for try := 0; ; try++ { // On a busy machine the agents may be too late, and the round undecided.
+				result, err := proposer.Decide(ctx, &client.Proposal{Authority: authority.Name, Id: fmt.Sprint("shed ", try), Options: steps, Ordered: true})
+				if err != nil {
+					t.Error(err)
+				}
+				if err != nil || (result.GetWinner() != "" && !result.GetLate()) {
+					return
+				}
+				t.Logf("%s: %s", authority.Name, result.GetReason())
 			}
 		})
 	}
 	deciding.Wait()
 	page := browsertest.Open(t, console.Address(address, credential))
-	page.MustWait(`() => document.querySelectorAll("#authorities .bars:has(.saved, .late)").length === 40`)
-	page.Await("#authorities", " s")
+	for _, authority := range body.Authorities {
+		page.Await(fmt.Sprintf(`tr:has([title=%q]):has(.saved) td:last-child`, authority.Name), " s")
+	}
 
-	page.Click(`tr:has([title="feeder 7"]) :is(.saved, .late)`)
+	page.Click(`tr:has([title="feeder 7"]) .saved`)
 	page.Await("#detail", "the median vote is 40")
 	if tally := downloaded(t, page, mesh); len(tally.GetOutcomes()) != 1 {
 		t.Errorf("the download holds %d outcomes", len(tally.GetOutcomes()))

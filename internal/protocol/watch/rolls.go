@@ -174,7 +174,7 @@ func (l *Ledger) absent(member int, host core.HostID, failures int) (last *Run) 
 		if run == nil && last == nil {
 			continue // A roll follows its round by a deadline.
 		}
-		since := l.w.troubledAt[host]
+		since := slices.MaxFunc([]time.Time{l.w.troubledAt[host], l.w.troubledAt[mark.Opener]}, time.Time.Compare)
 		if mark.State == round.Saved {
 			since = since.Add(settling) // A host that comes back sits out a slot or two.
 		}

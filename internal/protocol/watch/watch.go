@@ -49,9 +49,10 @@ type Watch struct {
 	// DiskLow is for the daemon to set, which alone knows the size of the disk.
 	DiskLow bool
 
-	env   *core.Env
-	node  *node.Node
-	ticks int
+	env      *core.Env
+	node     *node.Node
+	ticks    int
+	tickedAt time.Duration
 
 	neighbours map[core.HostID]*neighbour
 	// unanswered counts the motions that each of this host's agents has been shown since its last vote.
@@ -143,7 +144,9 @@ func (w *Watch) noteTroubles() {
 			w.troubledAt[host] = now
 		}
 	}
-	if !w.env.CatchUp.Complete() || w.node.Rounds.SitsOut() {
+	paused := w.env.Now()-w.tickedAt > settling
+	w.tickedAt = w.env.Now()
+	if paused || !w.env.CatchUp.Complete() || w.node.Rounds.SitsOut() {
 		w.troubledAt[w.env.Self] = now
 	}
 }

@@ -315,3 +315,25 @@ func TestRoundsThatFailNowAndThenAreNoticedAndOneOutageIsNot(t *testing.T) {
 		}
 	}
 }
+
+func TestHostThatWasPausedOrCutOffBlamesNobodyForTheRoundsThatItMissed(t *testing.T) {
+	w := newWorld(t, sim.Layout(ring(7, 3)+" h6-leaf"))
+	w.rounds(1)
+	w.thinks[3], w.thinks[4] = time.Hour, time.Hour // So the missing ballots could have changed each tally.
+	w.Hosts[6].Pause()
+	w.rounds(8)
+	clear(w.thinks)
+	w.Link(6, 7).Delay = 100 * time.Millisecond // So no later tally waits for the leaf.
+	w.Hosts[6].Resume()
+	var watchBoth func()
+	watchBoth = func() {
+		for _, host := range []core.HostID{6, 7} {
+			if w.watches[host].Report(host).Faults != 0 || len(w.Hosts[host].Node.Rounds.Status()[0].LeftOut) > 0 {
+				t.Fatalf("host %d says that it is not counted", host)
+			}
+		}
+		w.After(100*time.Millisecond, watchBoth)
+	}
+	watchBoth()
+	w.rounds(8)
+}

@@ -14,9 +14,9 @@ const leftOutAfter = 3
 // omissions counts the tallies that went without this host's ballot, when missing ballots could have
 // changed their result. Censorship cannot be proved, but an operator can be told.
 type omissions struct {
-	// shown is the newest slot whose motion this incarnation gave its agents, and first the oldest.
-	first, shown uint64
-	byOpener     map[core.HostID]int
+	// shown holds the last maxLive slots whose motions this incarnation gave its agents.
+	shown    []uint64
+	byOpener map[core.HostID]int
 }
 
 // LeftOut says that an opener has left this host's ballot out of so many tallies that it could have changed, and counted none since.
@@ -26,15 +26,12 @@ type LeftOut struct {
 }
 
 func (o *omissions) noteShown(slot uint64) {
-	if o.first == 0 {
-		o.first = slot
-	}
-	o.shown = slot
+	o.shown = append(o.shown[max(0, len(o.shown)+1-maxLive):], slot)
 }
 
 func (o *omissions) noteResult(r *Result, self core.HostID) {
 	// A tally that came late, of a round that this host never saw, shows only that it was cut off.
-	if r.State != Saved || (r.Late && (r.Slot < o.first || r.Slot > o.shown)) {
+	if r.State != Saved || (r.Late && !slices.Contains(o.shown, r.Slot)) {
 		return
 	}
 	member, votes := r.Electorate.Member(self)
