@@ -87,12 +87,23 @@ func (j *judge) whyOwed(d debt) string {
 		j.plan.Hosts[d.acting], d.hosts, len(authority.Electorate), d.agents, len(authority.Voters), ms(d.floor))
 }
 
-// acting returns the host that opened the authority's last saved slot, as far as anyone knew at the time.
+// acting returns the host that opened the authority's newest round, among those that were saved or might yet be.
 func (j *judge) acting(authority int, at history.Time) int {
 	for _, s := range slices.Backward(j.slots[authority]) {
-		if s.saved != nil && s.saved.known <= at && s.saved.Verdict.Motion.Opener >= 0 {
+		begun := len(s.heard) > 0 && s.heard[0].First+j.plan.Scenario.Voting.Period/2 <= at
+		switch {
+		case s.saved != nil && (begun || s.saved.known <= at) && s.saved.Verdict.Motion.Opener >= 0:
 			return s.saved.Verdict.Motion.Opener
+		case begun && len(s.heard) == 1 && j.mightBeSaved(s.heard[0].Motion.Opener, s.heard[0].First, at):
+			return s.heard[0].Motion.Opener
 		}
 	}
 	return j.plan.Authorities[authority].Hosts[0]
+}
+
+// mightBeSaved reports whether the hosts could not yet tell that a round would fail. An honest opener's has
+// three quarters of its deadline to find a quorum. A compromised one may show a tally, and keep them waiting to the end.
+func (j *judge) mightBeSaved(opener int, heard, at history.Time) bool {
+	deadline := j.plan.Scenario.Voting.Deadline
+	return opener >= 0 && (at-heard <= deadline*3/4 || at-heard <= deadline && !j.truth.honest(opener, at))
 }

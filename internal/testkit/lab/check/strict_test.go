@@ -228,3 +228,12 @@ func TestRoomIsNotExcusedByLoadsThatNeverWere(t *testing.T) {
 		})
 	}
 }
+
+func TestOpenerOfARoundThatIsStillUnderWayIsActing(t *testing.T) {
+	s := newStory(t, smallMesh, "voting.period=1s")
+	standby := s.plan.Authorities[0].Hosts[1]
+	s.onRound(3, func(r *told) { r.tally.Verdict.Motion.Opener, r.took = standby, 1500*milli })
+	if rounds := s.judge().Rounds; rounds[3].Acting == standby || rounds[4].Acting != standby {
+		t.Errorf("hosts %d and %d were acting, and host %d opened the first of those rounds", rounds[3].Acting, rounds[4].Acting, standby)
+	}
+}
