@@ -219,8 +219,9 @@ func (p *Presence) Heard(s *core.Statement) bool {
 		p.exchange.show(s.Host, s.Host)
 	}
 	// One long gap shows nothing: either end may have been paused, with a frame on its way.
-	e.lingered, e.heardAt = e.lingered+min(now-e.heardAt, lingering/2), now
-	if e.lingered >= lingering && e.announced == e.newest {
+	limit := mayLinger(s.Incarnation, e.newest)
+	e.lingered, e.heardAt = e.lingered+min(now-e.heardAt, limit/2), now
+	if e.lingered >= limit && e.announced == e.newest {
 		if newer, ok := p.Announcement(s.Host); ok {
 			p.raise(incarnation.TwinEvidence(incarnation.TwinHeard, s, &newer.Statement))
 		}

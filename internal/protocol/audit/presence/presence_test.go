@@ -301,3 +301,21 @@ func TestStartingAllHostsAtOnceCostsFarLessThanACheckForEachPair(t *testing.T) {
 	wantKnownEverywhere(t, mesh, mesh.Hosts[0])
 	wantKnownEverywhere(t, mesh, mesh.Hosts[hosts-1])
 }
+
+func TestIncarnationThatBeganJustBeforeTheNextIsReportedSooner(t *testing.T) {
+	mesh := start()
+	a, b := mesh.Host("a"), mesh.Host("b")
+	b.Crash()
+	b.Start()
+	mesh.Run(100 * time.Millisecond)
+	older := b.Node.Env.Sign(incarnation.PurposeSighting, nil)
+	b.Crash()
+	b.Start()
+	for sent := range 4 {
+		mesh.Run(200 * time.Millisecond)
+		a.Do(func(n *node.Node) { n.Presence.Heard(&older) })
+		if twin := a.Node.Presence.Twin(b.ID); (twin != nil) != (sent == 3) {
+			t.Errorf("after %d ms of sending, the alarm is %v", 200*sent, twin)
+		}
+	}
+}

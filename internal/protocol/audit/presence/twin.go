@@ -22,7 +22,19 @@ const (
 	// lingering is how long a shut-out incarnation must go on sending before its
 	// neighbour reports it. Frames that were in flight at a restart arrive sooner.
 	lingering = 2 * time.Second
+	// straggling is how much longer frames may take to arrive than they took to send.
+	straggling = 400 * time.Millisecond
 )
+
+// mayLinger is lingering, or less for an incarnation that began just before the next, since it had no longer than that to send.
+// The numbers are the clock's milliseconds, except that one above the last says nothing of time.
+func mayLinger(older, newer core.Incarnation) time.Duration {
+	apart := newer.Number - older.Number
+	if apart == 1 || apart > uint64(lingering.Milliseconds()) {
+		return lingering
+	}
+	return min(lingering, time.Duration(apart)*time.Millisecond+straggling)
+}
 
 // Twin is an alarm that this host holds.
 type Twin struct {

@@ -81,12 +81,12 @@ func (a *authority) outranked(number uint64, opener core.HostID) bool {
 	return a.rota.claims.Outranked(a.order(number), number, opener)
 }
 
-// acting returns the host that needs no claim for a slot: the one that opened the newest round, unless that found no quorum,
-// and then the one that saved last. Failing those, it is the first in good standing.
+// acting returns the host that needs no claim for a slot: the one that opened the newest round, unless that found no quorum
+// or has a rival, and then the one that saved last. Failing those, it is the first in good standing.
 func (a *authority) acting(number uint64) core.HostID {
 	newest, _ := a.held(a.id, a.history.LastUsed(a.currentSlot()+1))
 	motion := newest.Motion
-	if a.foundNoQuorum(motion, number) {
+	if a.foundNoQuorum(motion, number) || a.contested(motion) {
 		motion = a.rota.saved
 	}
 	if motion != nil && a.hasTurns(motion.Opener()) {
@@ -122,6 +122,15 @@ func (a *authority) foundNoQuorum(m *tally.Motion, number uint64) bool {
 	}
 	sl := a.slots[m.Slot.Number]
 	return a.spec().SlotStart(number).Sub(m.Opened) > a.spec().Deadline*3/4 && (sl == nil || !sl.cause.Saved())
+}
+
+// contested reports whether an unfinished round, which may be nil, has a rival and no tally. Each opener would take itself for the acting host.
+func (a *authority) contested(m *tally.Motion) bool {
+	if m == nil || a.rota.saved == nil {
+		return false
+	}
+	sl := a.slots[m.Slot.Number]
+	return sl != nil && len(sl.seen) > 1 && !sl.cause.Saved()
 }
 
 // notMyTurn says why a slot is not this host's to open, or returns "".

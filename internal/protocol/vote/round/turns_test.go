@@ -70,7 +70,7 @@ func claimTo(n *node.Node, slot uint64, hosts ...int) {
 // sendStep sends a motion, or an invented tally of it, whoever's turn it is.
 func sendStep(n *node.Node, number uint64, kind round.CallKind, q tally.Question) {
 	a, _ := tally.Of(n.Env.Chain, tally.Slot{Term: 1, Number: number})
-	v := &tally.Value{Slot: a.Slot, Motion: &tally.Motion{Slot: a.Slot, Question: q, Opened: a.Start(), VoteWithin: period / 2}}
+	v := &tally.Value{Slot: a.Slot, Motion: &tally.Motion{Slot: a.Slot, Question: q, Opened: a.Start(), VoteWithin: a.Deadline / 2}}
 	v.Motion.Sign(n.Env.Sign)
 	if kind == round.CallEndorse {
 		v.Tally = &tally.Tally{Slot: a.Slot, Motion: v.Motion.Hash, Sums: []tally.Sum{{Seats: wire.Bits{0x7f}}}}
@@ -206,6 +206,22 @@ func TestStandbyThatWasCutOffSitsOutItsOwnNextSlot(t *testing.T) {
 	failed := w.propose(1)
 	if again := w.propose(1); again != failed+4 { // It owns the first and the fourth.
 		t.Errorf("it opened again %d slots after its round found no quorum", again-failed)
+	}
+}
+
+func TestContestForASlotDoesNotCarryOverToTheNext(t *testing.T) {
+	body := sim.Layout(complete(7))
+	body.Authorities[0].Openers, body.Authorities[0].Proposers, body.Authorities[0].Deadline = []manifest.HostID{1, 2, 0}, nil, 2*period
+	w := worldOf(t, sim.Options{Body: body})
+	w.want(round.Saved, w.propose(1), period/2)
+	w.choose = func(manifest.AgentID) int { return silent }
+	slot := w.propose(2)
+	w.guilty[0] = true
+	w.Hosts[0].Do(func(n *node.Node) { sendStep(n, slot, round.CallMotion, question("rival")) })
+	w.Hosts[2].Do(func(n *node.Node) { n.Rounds.Release(0) })
+	w.nextSlot()
+	if _, err := w.try(1, question("next")); err != nil {
+		t.Errorf("the host that saved last was told: %v", err)
 	}
 }
 
