@@ -49,11 +49,16 @@ func (r *run) mayMiss(voter int, slot record.Slot) bool {
 	return !slices.Contains(r.site.Under(a, r.site.Newest()).Voters, voter) || r.mayBePruned(slot, r.LoadEnded)
 }
 
-// mayForget reports whether an id's later tallies have the manual's excuse: the first was pruned, and their openers had lost disks since.
+// mayForget reports whether an id's later tallies have the manual's excuse: the one before was pruned, and neither their
+// openers nor a quorum of their voters could remember it, having lost disks or never heard of it.
 func (r *run) mayForget(saved []record.Slot) bool {
 	slices.SortFunc(saved, func(a, b record.Slot) int { return cmp.Compare(a.Number, b.Number) })
 	for n, slot := range saved[1:] {
-		if at := r.firstSave[slot]; !r.mayBePruned(saved[n], at) || !r.lostDisk(r.site.Index(r.tallies[slot].Opener), 0, at) {
+		o, at := r.tallies[slot], r.firstSave[slot]
+		forgot := func(host int) bool {
+			return r.lostDisk(host, r.firstSave[saved[n]], at) || len(r.followed[hostSlot{host, saved[n]}]) == 0
+		}
+		if !r.mayBePruned(saved[n], at) || !forgot(r.site.Index(o.Opener)) || !r.isQuorum(r.electorate(o), forgot) {
 			return false
 		}
 	}

@@ -95,6 +95,10 @@ var wideDoctorings = map[string]func(*story){
 	"readable: archivers are up": func(st *story) {
 		st.site.Archivers, st.lastResult().Round = st.honest[:2], st.proposal("a0", 4*sec).Round
 	},
+	"one-tally-an-id: only the opener forgot": func(st *story) {
+		savedAgain(st)
+		st.loseDisk(st.proposal(site.Pruned, 60*sec).Host, 40*sec)
+	},
 	"one-tally-an-id: after a prune":        savedAgain,
 	"true-motions: by an honest rogue host": func(st *story) { st.outcome(site.Rogue, 8*sec).ID = "other" },
 	"followed-once: pruned later": func(st *story) {
@@ -127,7 +131,9 @@ func TestOnlyALostDiskExcusesWhatTheManualSaysItDoes(t *testing.T) {
 	silentLoss(st)
 	savedAgain(st)
 	st.loseDisk(st.Pairs[0].To, 3*sec)
-	st.loseDisk(st.proposal(site.Pruned, 60*sec).Host, 40*sec)
+	for _, host := range st.honest {
+		st.loseDisk(host, 40*sec)
+	}
 	for _, check := range []string{"plain-receipts", "one-tally-an-id"} {
 		if v := st.verdict(check); !v.Kept() {
 			t.Errorf("%+v", v)
