@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/graph"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // flow is what passes a host, or a link in one direction, in a second.
@@ -39,15 +40,13 @@ func newLoad(body *manifest.Body) *load {
 	// A voter's replies share a bundle, which goes wherever any of them must.
 	bundles, voters := map[string]float64{}, map[string][]int{}
 	var groups []string
+	gap := core.BundleGap(&manifest.Manifest{Body: *body})
 	for _, host := range l.hosts {
-		shortest, group := time.Duration(1<<62), fmt.Sprint(host.authorities)
-		for _, id := range host.authorities {
-			shortest = min(shortest, body.Authorities[id].Period)
-		}
+		group := fmt.Sprint(host.authorities)
 		if _, known := voters[group]; !known {
 			groups, voters[group] = append(groups, group), host.authorities
 		}
-		bundles[group] += min(repliesPerRound*host.voted, bundlesPerPeriod/shortest.Seconds())
+		bundles[group] += min(repliesPerRound*host.voted, 1/gap.Seconds())
 	}
 	for _, group := range groups {
 		scope := make([]bool, len(body.Hosts))

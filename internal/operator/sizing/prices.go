@@ -33,10 +33,8 @@ const (
 const (
 	repliesPerRound = 3
 	callsPerRound   = 4
-	// bundlesPerPeriod is how many floods carry a voter's replies in the shortest period of its authorities.
-	bundlesPerPeriod = 10
 	// floodFlushes is how often in a second a busy relay sends its waiting floods on.
-	floodFlushes = 250
+	floodFlushes = 200
 	// roundTrips is what an attacked round takes: three steps, and one timeout of one and a half.
 	roundTrips = 4.5
 	// syncsPerRound is how many syncs a round may wait for, one after the other.

@@ -24,7 +24,7 @@ const (
 	// cannot save up good conduct to hide behind.
 	maxTrust = 20
 	maxOdds  = 20
-	// suspectOdds is where a part counts as suspect, and hearsay stops clearing it.
+	// suspectOdds is where a part counts as suspect.
 	suspectOdds = 0.25
 	// halfLife brings the worst suspect back into use in under two minutes.
 	halfLife = 10 * time.Second
@@ -109,19 +109,7 @@ func (s *Suspicion) cleared(path core.Path) {
 	s.eachPart(path, true, func(p *part, prior float32) { p.odds = min(p.odds, prior) })
 }
 
-// Flooded notes the trail of a flood from the path's far end. Relays may forge
-// a trail, or pass floods to lure traffic, so it clears no suspect on the way.
-func (s *Suspicion) Flooded(trail core.Path) {
-	s.eachPart(trail, false, func(p *part, prior float32) {
-		p.tried = 1
-		if p.odds < suspectOdds {
-			trust(p, prior)
-		}
-	})
-	s.Alive(trail[len(trail)-1])
-}
-
-// Crossed notes the trail of a flood between other hosts. It shows parts to be up, and not to be honest.
+// Crossed notes the trail of a flood. It shows parts to be up, and not to be honest.
 func (s *Suspicion) Crossed(trail core.Path) {
 	s.eachPart(trail, false, func(p *part, _ float32) { p.tried = 1 })
 }

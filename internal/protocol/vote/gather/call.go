@@ -80,28 +80,15 @@ func (s *Series) Call(request Request) *Call {
 }
 
 func (c *Call) awaitReplies(atlas *route.Atlas) {
-	g, s, e := c.g, c.series, c.series.electorate
+	g, s := c.g, c.series
 	c.sent = make(map[core.HostID][]keys.Hash, len(c.request.Voters))
 	for _, voter := range c.request.Voters {
 		if c.message.Audience.Has(int(voter)) && !atlas.Convicted(int(voter)) {
 			c.voters, c.sent[voter] = append(c.voters, voter), nil
 		}
 	}
-	if s.calls > 0 && !e.flooding() && s.last.leanedOnFloods() {
-		g.enterFloodMode(e)
-	}
-	switch {
-	case s.calls == 0:
-		// A voter that the quorum can do without causes no timeout, but must not lose its vote.
-		c.tree, c.message.Flood = g.nameTree(atlas, e, c.message.Audience), slices.Clone(e.unrouted)
-	case e.flooding():
-		// The floods go on, so a better tree can only gain time.
-		s.last.weigh(false)
-		c.tree = g.nameTree(atlas, e, c.message.Audience)
-	}
+	c.chooseWays(atlas)
 	s.last, s.calls = c, s.calls+1
-	// In the second half of a series there is no time for a timeout.
-	c.message.FloodAll = e.flooding() || (s.left() < s.span()/2 && g.env.Overload() == 0)
 	c.timer = g.env.After(c.timeout(), c.list)
 
 	tag := c.message.Tag()
@@ -111,6 +98,31 @@ func (c *Call) awaitReplies(atlas *route.Atlas) {
 		c.review()
 		g.env.After(lateRepliesFor, func() { delete(g.calls, tag) })
 	})
+}
+
+// chooseWays names the call's tree, and says which voters flood their replies, and when.
+func (c *Call) chooseWays(atlas *route.Atlas) {
+	g, s, e, m := c.g, c.series, c.series.electorate, &c.message
+	late := s.left() < s.span()/2 && g.env.Overload() == 0
+	if s.calls == 0 {
+		// A voter that the quorum can do without causes no timeout, but must not lose its vote.
+		c.tree, m.Flood, m.FloodAll = g.nameTree(atlas, e, m.Audience), slices.Clone(e.unrouted), e.treeFails() || late
+		return
+	}
+	if !s.last.message.floodsAtOnce() && s.last.leanedOnFloods() {
+		g.enterFloodMode(e)
+	}
+	// There is no time for a second timeout, nor for one in the second half of a series.
+	m.FloodAll = e.flooding() || late
+	switch served := s.last.isQuorum(s.last.routed.Count()); {
+	case e.treeFails() && !served:
+		// The floods go on, so a better tree can only gain time.
+		s.last.weigh(false)
+		c.tree = g.nameTree(atlas, e, m.Audience)
+	case m.FloodAll && (served || e.flooding()):
+		// If the tree serves again, the next call comes before any flood has left.
+		m.Hold = min(e.roundTrip+e.work[c.step]+timeoutMargin, s.longestTimeout(), s.left()/timeoutShare)
+	}
 }
 
 // flood sends the call or its list. Each host that carries it pays a frame and
@@ -158,7 +170,7 @@ func (c *Call) timeout() time.Duration {
 		wait = min(wait, e.roundTrip*3/2+e.work[c.step]+timeoutMargin)
 	}
 	// The replies may be waiting in this host's own queues.
-	return max(wait, timeoutMargin) + min(c.g.env.Overload(), c.series.longestTimeout()/2)
+	return max(wait, timeoutMargin) + c.message.Hold + min(c.g.env.Overload(), c.series.longestTimeout()/2)
 }
 
 // streaming reports whether the tree has brought more than a few replies in the last third of the call's age.
@@ -186,7 +198,8 @@ func (c *Call) list() {
 		return // A reply may yet fail its check.
 	}
 	m.Attempt++
-	m.Audience, m.Flood, m.Transit = route.SetOf(missing), nil, c.timeout()/2
+	m.Audience, m.Flood, m.Hold = route.SetOf(missing), nil, 0
+	m.Transit = c.timeout() / 2
 	// Voters that are still thinking after a third of the time could not afford another list.
 	m.FloodAll = s.electorate.flooding() || s.left() < s.span()*2/3
 	c.g.stats.Retries++

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
@@ -14,11 +13,7 @@ import (
 )
 
 const (
-	// Each bundle costs every host a signature check, so a voter's bundles are gapPerHost apart
-	// for each host of the mesh, but close enough for a round's steps: leastBundles a period.
-	gapPerHost   = 190 * time.Microsecond
-	leastBundles = 6
-	// The first bundle after a pause waits one part in lingerShare of that gap.
+	// The first bundle after a pause waits one part in lingerShare of core.BundleGap.
 	lingerShare = 2
 	// maxInBundle keeps the proof against a batched ballot small.
 	maxInBundle = core.MaxBatch
@@ -44,21 +39,15 @@ type outbox struct {
 func (in *Incoming) flood() {
 	g := in.g
 	onItsWay := in.floods > 0 && g.env.Now()-in.floodedAt < in.latest.Lasts/maxFloodsEach
-	if onItsWay || in.floods == maxFloodsEach || slices.Contains(g.outbox.waiting, in) {
+	if onItsWay || !in.ofUse() || in.floods == maxFloodsEach || slices.Contains(g.outbox.waiting, in) {
 		return
 	}
 	in.held, g.outbox.waiting = g.env.Now()-in.heardAt, append(g.outbox.waiting, in)
 	g.floodSoon()
 }
 
-// bundleGap returns the least time between a voter's bundles.
-func bundleGap(m *manifest.Manifest) time.Duration {
-	period := core.ShortestPeriod(m)
-	return min(max(gapPerHost*time.Duration(len(m.Hosts)), period/core.BundlesPerPeriod), period/leastBundles)
-}
-
 func (g *Gatherer) floodSoon() {
-	o, gap := &g.outbox, bundleGap(g.env.Manifest())
+	o, gap := &g.outbox, core.BundleGap(g.env.Manifest())
 	if o.timer == nil && len(o.waiting) > 0 {
 		o.timer = g.env.After(max(gap/lingerShare, o.lastAt+gap+min(gap, g.env.Overload())-g.env.Now()), g.floodWaiting)
 	}

@@ -369,3 +369,39 @@ func TestOutcomeThatTheAllowanceRefusedIsSentLater(t *testing.T) {
 		t.Errorf("the listener was told %d times", given)
 	}
 }
+
+// afterServedCall returns a series in its second half, whose first call the tree has served.
+func (d *detour) afterServedCall() *gather.Series {
+	d.round()
+	s := d.series("a")
+	d.call(s, gather.Request{})
+	d.Run(period * 6 / 10)
+	return s
+}
+
+func TestLateStepsFloodNothingWhileTheTreeServes(t *testing.T) {
+	d := newDetour(t)
+	for _, edge := range [][2]string{{"a", "x"}, {"x", "v"}} {
+		d.Link(d.Host(edge[0]).ID, d.Host(edge[1]).ID).Delay = 15 * time.Millisecond // A step outlasts the wait for a bundle.
+	}
+	for _, edge := range [][2]string{{"a", "r"}, {"p", "v"}} {
+		d.Link(d.Host(edge[0]).ID, d.Host(edge[1]).ID).Delay = 20 * time.Millisecond
+	}
+	s := d.afterServedCall()
+	d.call(s, gather.Request{})
+	d.call(s, gather.Request{})
+	s.Call(gather.Request{Listeners: d.IDs("v")})
+	if d.Run(period); d.flooded() > 0 {
+		t.Errorf("%d replies were flooded", d.flooded())
+	}
+}
+
+func TestTreeThatTurnsInALateStepCostsOneShortHold(t *testing.T) {
+	d := newDetour(t)
+	s := d.afterServedCall()
+	d.dropRouted("x", "q")
+	first, second := d.call(s, gather.Request{}), d.call(s, gather.Request{})
+	if lists := d.Host("a").Node.Gather.Stats().Retries; lists > 0 || first > period/15 || second >= first {
+		t.Errorf("the steps took %v and %v, with %d lists", first, second, lists)
+	}
+}

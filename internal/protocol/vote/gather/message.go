@@ -41,10 +41,11 @@ type CallMessage struct {
 	// Attempt is 0 in the call, and counts its lists.
 	Attempt  int
 	Audience wire.Bits
-	// The voters in Flood, or all if FloodAll is set, flood their replies as soon as they have them.
+	// The voters in Flood, or all if FloodAll is set, flood their replies once they have them and the call has been there for Hold.
 	// Others in a list flood only a reply that was ready Transit before Age, and so is not merely on its way.
 	FloodAll bool
 	Flood    wire.Bits
+	Hold     time.Duration
 	Transit  time.Duration
 	// Tree names the routes of replies, in the graph of manifest number Manifest.
 	// A host that is not in it replies along the way that the call came.
@@ -69,6 +70,7 @@ func (c *CallMessage) Encode() []byte {
 	w.Bytes(c.Audience)
 	w.Bool(c.FloodAll)
 	w.Bytes(c.Flood)
+	putSpan(&w, c.Hold)
 	putSpan(&w, c.Transit)
 	w.Uint(c.Manifest)
 	w.Bytes(c.Tree)
@@ -85,12 +87,15 @@ func DecodeCall(data []byte) (CallMessage, error) {
 	c := CallMessage{
 		Incarnation: core.ReadIncarnation(r), Number: r.Uint(), Ends: r.Uint(), Authority: wire.ID[manifest.AuthorityID](r),
 		Age: readSpan(r), Lasts: readSpan(r), Attempt: r.Below(maxLists + 1), Audience: r.Bits(manifest.MaxHosts),
-		FloodAll: r.Bool(), Flood: r.Bits(manifest.MaxHosts), Transit: readSpan(r), Manifest: r.Uint(), Tree: r.Bytes(maxTreeBytes),
+		FloodAll: r.Bool(), Flood: r.Bits(manifest.MaxHosts), Hold: readSpan(r), Transit: readSpan(r),
+		Manifest: r.Uint(), Tree: r.Bytes(maxTreeBytes),
 		DownTree: r.Bool(), Expect: Template{Purpose: keys.Purpose(r.Text(maxTemplateBytes)), Prefix: r.Bytes(maxTemplateBytes)},
 		Payload: r.Bytes(MaxPayload),
 	}
 	return c, r.Finish()
 }
+
+func (c *CallMessage) floodsAtOnce() bool { return c.FloodAll && c.Hold == 0 }
 
 // Tag names a call among all that its caller makes, in any incarnation.
 type Tag [6]byte

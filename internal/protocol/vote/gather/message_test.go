@@ -32,10 +32,10 @@ func TestMessagesHaveTheirPublishedEncoding(t *testing.T) {
 	viaTwo := m.Graph().Without(func(v int) bool { return v == 1 }).BFS(0)
 	call := CallMessage{
 		Incarnation: core.Incarnation{Number: 2, Nonce: 9}, Number: 5, Ends: 4, Lasts: 100 * time.Millisecond, Attempt: 1,
-		Audience: []byte{8}, Flood: []byte{8}, Transit: 40 * time.Millisecond,
+		Audience: []byte{8}, Flood: []byte{8}, Hold: 7 * time.Millisecond, Transit: 40 * time.Millisecond,
 		Manifest: 1, Tree: encodeTree(m, 0, viaTwo, hostsJoining(viaTwo, []byte{8})), Payload: []byte("hi"),
 	}
-	if got := hex.EncodeToString(call.Encode()); got != "01020000000000000009050400006401010800010828010106000000026869" {
+	if got := hex.EncodeToString(call.Encode()); got != "0102000000000000000905040000640101080001080728010106000000026869" {
 		t.Errorf("call is %s", got)
 	}
 	if got := findPlace(m, 0, call.Tree, 3).route; !slices.Equal(got, core.Path{3, 2, 0}) {

@@ -36,10 +36,13 @@ type electorate struct {
 
 func (e *electorate) flooding() bool { return e.goodCallsOwed > 0 }
 
+// treeFails reports whether the tree has served no call since floods were last needed.
+func (e *electorate) treeFails() bool { return e.goodCallsOwed == goodCallsToLeave }
+
 // arrivals is how and when the replies to one call came.
 type arrivals struct {
 	// heard holds the voters that have replied in any way. Those in routed did by the tree,
-	// and those in passed no later than their flood.
+	// and those in passed before their flood had overtaken them.
 	heard, routed, passed wire.Bits
 	// floodedAt holds the call's age at each flood that came before the tree's copy.
 	floodedAt map[core.HostID]time.Duration
@@ -48,9 +51,9 @@ type arrivals struct {
 	// trips holds the time that each voter's first reply, and the call before it, spent on the way.
 	trips []time.Duration
 	// lasted is the age at which the call had the replies that it needed.
-	lasted            time.Duration
-	needed            int
-	weighed, reviewed bool
+	lasted   time.Duration
+	needed   int
+	reviewed bool
 }
 
 // fairBeside returns how long the tree may take over what has come in the given time. Its paths are not the shortest.
@@ -72,7 +75,7 @@ func (c *Call) noteArrival(p core.Packet, held time.Duration) {
 			c.floodedAt = map[core.HostID]time.Duration{}
 		}
 		c.floodedAt[p.Origin] = age
-		if c.message.Attempt > 0 && !c.stopped && !c.series.electorate.flooding() {
+		if c.message.Attempt > 0 && !c.stopped {
 			c.g.enterFloodMode(c.series.electorate)
 		}
 	case !p.Flooded && !c.routed.Has(v):
@@ -82,11 +85,17 @@ func (c *Call) noteArrival(p core.Packet, held time.Duration) {
 		if len(c.took) == 2*len(c.voters)/3+1 && !c.reviewed {
 			c.timeTree()
 		}
-		flooded, overtaken := c.floodedAt[p.Origin]
-		if c.tree.names(p.Path) && (!overtaken || age <= flooded+timeoutMargin) {
+		if c.tree.names(p.Path) && !c.overtaken(p.Origin) {
 			c.passed.Add(v)
 		}
 	}
+}
+
+// overtaken reports whether a voter's flood came so long ago that its reply by the tree is late. A flood
+// takes short cuts through relays that drop only some, so a sound detour may well come a little after it.
+func (c *Call) overtaken(voter core.HostID) bool {
+	flooded, ok := c.floodedAt[voter]
+	return ok && c.age() > flooded+max(flooded/4, timeoutMargin)
 }
 
 // NextStep returns how long another call of the series may take to gather a quorum. It rests on
@@ -98,7 +107,7 @@ func (c *Call) NextStep() time.Duration {
 	slices.Sort(c.trips)
 	step := c.trips[min(len(c.trips)-1, 2*len(c.voters)/3)]*9/8 + timeoutMargin/2
 	if c.series.electorate.flooding() {
-		step += bundleGap(c.g.env.Manifest())
+		step += core.BundleGap(c.g.env.Manifest())
 	}
 	return step
 }
@@ -120,9 +129,10 @@ func (c *Call) review() {
 	e := c.series.electorate
 	inTime, _ := slices.BinarySearch(c.took, fairBeside(c.lasted))
 	c.g.env.Log.Debug("replies are reviewed", "authority", e.authority, "step", c.step, "flooded", c.message.FloodAll,
-		"after", c.lasted, "needed", c.needed, "in_time", inTime, "routed", len(c.took), "heard", c.heard.Count())
+		"after", c.lasted, "needed", c.needed, "in_time", inTime, "routed", len(c.took), "passed", c.passed.Count(), "heard", c.heard.Count())
 	switch {
-	case inTime < c.needed && c.needsFloods():
+	// A close vote needs more than a quorum, but those that the tree loses flood their ballots in any mode.
+	case inTime < c.needed && !c.isQuorum(inTime) && c.needsFloods():
 		c.g.enterFloodMode(e)
 	case e.flooding():
 		e.goodCallsOwed--
@@ -155,10 +165,13 @@ func (c *Call) review() {
 	c.weigh(silenceCounts)
 }
 
-// leanedOnFloods reports whether the call has had a quorum's replies, and the tree alone has not brought as many. The caller counts as one.
+// leanedOnFloods reports whether the call has had a quorum's replies, and the tree alone has not brought as many.
 func (c *Call) leanedOnFloods() bool {
-	return manifest.Supermajority(c.heard.Count()+1, len(c.voters)+1) && !manifest.Supermajority(c.routed.Count()+1, len(c.voters)+1)
+	return c.isQuorum(c.heard.Count()) && !c.isQuorum(c.routed.Count())
 }
+
+// isQuorum counts the caller too.
+func (c *Call) isQuorum(replies int) bool { return manifest.Supermajority(replies+1, len(c.voters)+1) }
 
 // needsFloods reports whether a call that the tree did not serve would have cost a timeout, or did.
 func (c *Call) needsFloods() bool { return c.message.FloodAll || c.message.Attempt > 0 }

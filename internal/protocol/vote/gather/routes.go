@@ -55,37 +55,29 @@ func (g *Gatherer) noteTrouble() {
 func (g *Gatherer) weighTrails() {
 	s := g.suspicion()
 	for _, origin := range slices.Sorted(maps.Keys(g.evidence.trails)) {
-		s.Flooded(g.evidence.trails[origin].Reversed())
+		s.Crossed(g.evidence.trails[origin].Reversed())
 	}
 	clear(g.evidence.trails)
 }
 
-// weigh gives suspicion the fate of a call's routes, once. Deliveries go first, so
-// that each loss falls on those parts of its route that delivered nothing.
+// weigh gives suspicion the fate of a call's routes so far.
 func (c *Call) weigh(silenceCounts bool) {
-	if c.weighed {
-		return
-	}
-	c.weighed = true
-	var lost wire.Bits
-	for _, voter := range c.voters {
-		if v := int(voter); !c.passed.Has(v) && (silenceCounts || c.heard.Has(v)) {
-			lost.Add(v)
-		}
-	}
-	s := c.g.suspicion()
 	if c.tree.code == nil {
 		return
 	}
-	// A reply to the call in which an attack began may have passed a relay a moment before it turned.
-	if c.began >= c.g.evidence.troubledSince {
-		for voter := range c.passed.All() {
-			s.Passed(c.tree.route(voter))
+	c.g.suspicion().Gathered(c.tree.Tree, func(v int) route.Fate {
+		_, asked := c.sent[core.HostID(v)]
+		switch {
+		case c.passed.Has(v):
+			return route.Arrived
+		case c.routed.Has(v) || c.overtaken(core.HostID(v)):
+			return route.Lost
+		case asked && silenceCounts:
+			return route.Silent
+		default:
+			return route.Unknown
 		}
-	}
-	for _, d := range c.doubts(lost) {
-		s.Failed(d.path, d.endCleared)
-	}
+	})
 }
 
 // namedTree is the routes of a call's replies. Without a code, they go back the way that the call came.

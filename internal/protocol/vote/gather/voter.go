@@ -74,8 +74,8 @@ type Incoming struct {
 	// heardAt is when the call came, and took how long after that the reply was ready.
 	heardAt, took time.Duration
 	// held is how long after heardAt the last copy was ready to leave.
-	held        time.Duration
-	floodAtOnce bool
+	held      time.Duration
+	mustFlood bool
 	// floods counts the times that the reply was flooded, the last of them at floodedAt.
 	floods    int
 	floodedAt time.Duration
@@ -110,12 +110,12 @@ func (g *Gatherer) hear(p core.Packet, data []byte) {
 	default:
 		in := &Incoming{Caller: p.Origin, Incarnation: m.Incarnation, Payload: m.Payload, g: g, caller: c, latest: m, heardAt: now - m.Age}
 		// If the call itself did not get here, the tree is broken.
-		in.floodAtOnce = m.FloodAll || m.Flood.Has(int(g.env.Self)) || m.Attempt > 0
+		in.mustFlood = m.FloodAll || m.Flood.Has(int(g.env.Self)) || m.Attempt > 0
 		if in.trail = p.Path.Reversed(); !p.Flooded {
 			in.bypass = in.trail
 		}
 		if m.Expect.Purpose != "" && int(m.Authority) < len(g.env.Manifest().Authorities) {
-			g.electorate(m.Authority).othersFlood = m.FloodAll
+			g.electorate(m.Authority).othersFlood = m.floodsAtOnce()
 		}
 		heard.in = in
 		g.handle(in)
@@ -139,7 +139,7 @@ func (in *Incoming) hearAgain(m *CallMessage) {
 	if m.Attempt <= in.latest.Attempt {
 		return
 	}
-	in.latest.Attempt, in.floodAtOnce = m.Attempt, in.floodAtOnce || m.FloodAll
+	in.latest.Attempt, in.latest.Hold, in.mustFlood = m.Attempt, m.Hold, in.mustFlood || m.FloodAll
 	if in.answered && (m.FloodAll || in.took+m.Transit <= m.Age) {
 		in.flood()
 	}
@@ -192,7 +192,11 @@ func (in *Incoming) send(payload []byte) {
 	if !in.SendBy(in.Route(), payload) {
 		in.SendBy(in.trail, payload)
 	}
-	if in.floodAtOnce {
+	switch hold := in.latest.Hold - in.took; {
+	case !in.mustFlood:
+	case hold > 0:
+		g.env.After(hold, in.flood)
+	default:
 		in.flood()
 	}
 }
