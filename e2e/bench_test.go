@@ -17,7 +17,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 )
 
-// The benchmarks time every call and command on real processes. docs/calls.md has their figures.
+// The benchmarks time every call and command on real processes.
 //
 //	go test ./e2e -run none -bench . -benchtime 5x
 

@@ -88,4 +88,4 @@ We wanted a single way to locate faults, and switched the others off in turn. `C
 | a guess as the main path, and going back to the most trusted every third try | 2 | 2.8 | the first is kept, for relays that pass only tries; the second is removed |
 | four special waits between searches | 3 | 2.7 | three removed. The first search's random wait stays, for meshes larger than these |
 
-So suspicion is the one record, but it still has two helpers. Removing either would let more messages expire beside an honest path.
+So suspicion is the one record, but it still has two aids. Removing either would let more messages expire beside an honest path.

@@ -37,7 +37,7 @@ cannot be told from real traffic.
 
 On real hosts, `rings.toml` shows the cost. No owed round was missed in three runs, but one flow took up to 9.6 s, and in two
 of the runs 1 and 12 of its messages were reported undeliverable at their 10 s expiry, with an honest path there. Repeating an
-answered search within a second (629379d) did not cure it. The lab's droppers pass searches, so every trail to that host misleads.
+answered search within a second (ca21054) did not cure it. The lab's droppers pass searches, so every trail to that host misleads.
 
 ## The honest path was found, and thrown away
 

@@ -1,6 +1,7 @@
-# Calls and commands
+# The time of each call and command at d387fec
 
-The time of every API call and every command, on real processes. The benchmarks check each answer, take about five minutes, and need 20 GiB of memory:
+These are timings of the first release, on real processes. They are kept for comparison, and do not describe later commits.
+The benchmarks checked each answer, took about five minutes, and needed 20 GiB of memory:
 
 ```sh
 go test ./e2e -run none -bench . -benchtime 5x -timeout 20m   # or -bench Calls/small, Messages, Offline/large/plan, ...
@@ -73,7 +74,7 @@ Between two hosts five hops apart, on an otherwise idle `grid30`. A call takes a
 | `qmesh send`, until consumed | 167 | 630 | 736 |
 | `qmesh listen --count`, with the messages waiting | 8.8 | 44 | 24 |
 
-Most of the time until a message is consumed is [pacing](relay.md#when-frames-leave): a packet that does not fill a frame, such as an acknowledgement,
+Most of the time until a message is consumed is [pacing](../docs/relay.md#when-frames-leave): a packet that does not fill a frame, such as an acknowledgement,
 can wait 33 ms at each of these hops. A channel has at most 256 KiB on its way, so 1 MiB waits for several round trips.
 
 | Logs | A few seconds old | 16 MiB |
