@@ -7,7 +7,7 @@
 `thirty-central.toml` broke L1 in every run. [Reply routes](reply-routes.md) ends with a first period that had no slack: after a timeout,
 40 authorities each ordered some 200 voters to flood. Each try took fifty machines, so we first built a better instrument.
 
-`BenchmarkAttack` in `internal/testkit/sim` plays a scenario on real nodes with the links' rates, and holds each host back for what its frames and
+`BenchmarkAttack` in `internal/testkit/sim` (added in 2134dde, and replaced by `qmesh-lab play` in 7a8e184) plays a scenario on real nodes with the links' rates, and holds each host back for what its frames and
 signatures would have cost. It has no messages and no standbys. A period of 800 hosts takes 10 to 60 s on one core.
 
 ```sh
