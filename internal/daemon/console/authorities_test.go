@@ -77,7 +77,7 @@ func fortyAuthorities() manifest.Body {
 func TestOneConsoleCoversAllAuthoritiesTheirHistoryAndAPhone(t *testing.T) {
 	t.Parallel()
 	body := fortyAuthorities()
-	mesh, ctx := hosttest.New(t, body), hosttest.Context(t)
+	mesh := hosttest.New(t, body)
 	address, credential := startWithConsole(t, mesh)
 	for _, host := range body.Hosts[1:] {
 		mesh.Start(host.Name)
@@ -91,9 +91,13 @@ func TestOneConsoleCoversAllAuthoritiesTheirHistoryAndAPhone(t *testing.T) {
 		t.Fatal(err)
 	}
 	var deciding sync.WaitGroup
-	for _, authority := range body.Authorities {
+	for i, authority := range body.Authorities {
+		if i%10 == 0 {
+			deciding.Wait()
+		}
 		proposer := mesh.Agent(body.Agents[authority.Proposers[0]].Name)
 		deciding.Go(func() {
+			ctx := hosttest.Context(t)
 			for try := 0; ; try++ { // On a busy machine the agents may be too late, and the round undecided.
 				result, err := proposer.Decide(ctx, &client.Proposal{Authority: authority.Name, Id: fmt.Sprint("shed ", try), Options: steps, Ordered: true})
 				if err != nil {
@@ -120,7 +124,7 @@ func TestOneConsoleCoversAllAuthoritiesTheirHistoryAndAPhone(t *testing.T) {
 
 	mesh.Stop("f")
 	mesh.Stop("g")
-	failed, err := mesh.Agent("d").Propose(ctx, &client.Proposal{Authority: "feeder 4", Id: "lost", Options: steps})
+	failed, err := mesh.Agent("d").Propose(hosttest.Context(t), &client.Proposal{Authority: "feeder 4", Id: "lost", Options: steps})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -128,7 +132,7 @@ func TestOneConsoleCoversAllAuthoritiesTheirHistoryAndAPhone(t *testing.T) {
 	page.Await("#authorities", "no quorum")
 	page.Click(`[title="feeder 4"] button`)
 	page.Await("#history", "1 round not saved")
-	page.Click("#history :is(.overdue, .failed)")
+	page.Click(fmt.Sprintf(`#history :is(.overdue, .failed)[title*="/%d:"]`, failed.GetSlot()))
 	page.Await("#detail", "2 of the voting hosts (f, g): no answer")
 	page.Screenshot("console-outage")
 	mesh.Start("f")

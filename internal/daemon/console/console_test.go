@@ -64,7 +64,7 @@ func TestConsoleShowsRoundsProofsAndDependantsAndNeverPassesAnOldViewForLive(t *
 	if _, err := mesh.Agent("a").Decide(hosttest.Context(t), &client.Proposal{Authority: "main", Id: markup, Options: []string{"shed", "hold"}}); err != nil {
 		t.Fatal(err)
 	}
-	page.Click(".bars .saved")
+	page.Click(".bars :is(.saved, .late, .undecided)")
 	page.Await("#detail", `verified Host a opened motion "`+markup+`"`)
 	page.Await("#detail", "claimed This host learned of it")
 	if page.MustHas("img") {
