@@ -2,6 +2,7 @@ package round
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
@@ -67,10 +68,10 @@ func (a *authority) driveAfter(pause time.Duration, place int) {
 	}
 }
 
-// drive makes one attempt. A term that has begun without a certificate needs no stop.
-func (a *authority) drive(newest tally.Agreement) {
-	d, t := &a.driver, a.terms
-	d.timer = a.env.After(2*pace(newest), func() {
+// giveUpAfter sets how much longer the present attempt may take.
+func (a *authority) giveUpAfter(wait time.Duration, newest tally.Agreement) {
+	a.driver.timer.Stop()
+	a.driver.timer = a.env.After(wait, func() {
 		// Only openers try again soon, or a mesh without a quorum would be full of attempts.
 		pause := time.Duration(len(newest.Members)) * pace(newest) / 2
 		if slices.Contains(newest.Openers, a.env.Self) {
@@ -78,9 +79,15 @@ func (a *authority) drive(newest tally.Agreement) {
 		}
 		a.driveAfter(pause, a.placeOf(a.env.Self))
 	})
+}
+
+// drive makes one attempt. A term that has begun without a certificate needs no stop.
+func (a *authority) drive(newest tally.Agreement) {
+	d, t := &a.driver, a.terms
+	a.giveUpAfter(2*pace(newest), newest)
 	begun := t.starts.Last()
 	if begun.Term > t.certified.Last().Term {
-		a.certifyStart(begun.Term, t.handovers())
+		a.certifyStart(newest, begun.Term, t.handovers())
 		return
 	}
 	// The margin lets both certificates be made before their slot begins, so that no slot is lost.
@@ -92,11 +99,11 @@ func (a *authority) drive(newest tally.Agreement) {
 	successor := t.next(old.Slot.Term)
 	call := &Call{Kind: CallStop, Slot: old.Slot, Boundaries: t.certified}
 	d.step = a.newCaller(old, 2*pace(newest)).certify(call, old.StopDigest(successor), func(int, *Report) {}, func(stopped tally.Certificate) {
-		a.certifyStart(successor, []*tally.Handover{{Slot: old.Slot, Successor: successor, Stopped: stopped}})
+		a.certifyStart(newest, successor, []*tally.Handover{{Slot: old.Slot, Successor: successor, Stopped: stopped}})
 	})
 }
 
-func (a *authority) certifyStart(term uint64, handovers []*tally.Handover) {
+func (a *authority) certifyStart(newest tally.Agreement, term uint64, handovers []*tally.Handover) {
 	b, err := a.terms.certified.Extend(a.env.Chain, a.id, term, handovers)
 	if err != nil {
 		return
@@ -107,7 +114,9 @@ func (a *authority) certifyStart(term uint64, handovers []*tally.Handover) {
 	}
 	calls := a.newCaller(electorate, 2*pace(electorate))
 	call := &Call{Kind: CallStart, Slot: b.Slot(), Boundaries: a.terms.certified, Handovers: handovers}
-	a.driver.step = calls.certify(call, electorate.BoundariesDigest(b), func(int, *Report) {}, func(signed tally.Certificate) {
+	// A voter that has just restarted refuses this start, and will sign the next slot's.
+	hurry := sync.OnceFunc(func() { a.giveUpAfter(pace(newest), newest) })
+	a.driver.step = calls.certify(call, electorate.BoundariesDigest(b), func(int, *Report) { hurry() }, func(signed tally.Certificate) {
 		b.Signed = signed
 		listeners := a.concerned(call.Boundaries.Last().Term)
 		a.terms.keep(b)

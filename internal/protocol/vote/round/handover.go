@@ -162,7 +162,11 @@ func (a *authority) onStart(req request, c *Call) {
 	if _, begun := a.terms.starts.Start(c.Slot.Term); !begun {
 		past := own.End().Before(a.env.Wall().Add(-2 * pace(own.Agreement)))
 		signed := a.promises.starts[c.Slot.Term]
-		if past || c.Slot.Number <= a.forgottenStarts(c.Slot.Term) || c.Slot.Number < signed.from || c.Slot.Number > a.horizon(a.env.Wall()) {
+		if c.Slot.Number <= a.forgottenStarts(c.Slot.Term) {
+			req.Reply((&Report{Slot: c.Slot, Refusal: "it restarted too near this slot"}).Sign(a.signerOf(own)))
+			return
+		}
+		if past || c.Slot.Number < signed.from || c.Slot.Number > a.horizon(a.env.Wall()) {
 			return
 		}
 		signed = span{cmp.Or(signed.from, c.Slot.Number), max(signed.to, c.Slot.Number)}

@@ -223,3 +223,19 @@ func TestVoterThatHasLeftStillGetsAnOutcomeForARoundThatOnlyItHeard(t *testing.T
 	w.Heal()
 	w.want(round.Failed, m.Slot.Number, 10*period, 3)
 }
+
+// The quorum needs host 9, which starts too near the first start that is offered. The drivers behind the opener are dead.
+func TestStartThatARestartedVoterRefusesIsSoonFollowedByTheNext(t *testing.T) {
+	w := newWorld(t, 10)
+	for _, host := range []int{1, 2, 3, 9} {
+		w.Hosts[host].Crash()
+	}
+	w.nextSlot()
+	w.Run(period * 9 / 10)
+	w.publish(0, changeRules)
+	w.restart(9, nil)
+	w.Run(2*period + period/5)
+	if term := w.Hosts[0].Node.Rounds.Status()[0].Term; term != 2 {
+		t.Errorf("the opener is still in term %d", term)
+	}
+}
