@@ -26,6 +26,9 @@ host's messages delivered; and honest hosts of an authority that open against ea
 | While one archiver refilled, pruned slots read `archived`, though the other held them | `readable` |
 | One message of 100 KiB had a host refuse up to half of an agent's small ones, with most cores idle | `full-lifetime`, `delivered` |
 
+The runs after the first three were fixed (75be98f, 27af246) showed two rarer ones, each at a rotation: three waiting messages from another host became a gap
+(`full-lifetime`), and one actuator missed an order that the old term had just saved (`orders-arrive`).
+
 **Wrong guesses.** We took a rotation for invisible to agents, but the host restarts. Excusing that restart would have hidden the first fault above, so `plain-lifetime`
 excuses no restart. We also expected a squatter to stop with the load, and waited for the wrong words in an archiver's status, which lost history by emptying both archivers.
 Runs on cores that are full break timed checks for no fault of the hosts, though one such run was the first to show the repeat.
