@@ -80,11 +80,34 @@ it only for slots that the dates do not vouch for.
 
 ## Recovery after a voter is replaced
 
-With one of four dead and another restarted, a slot cannot close, and replacing the dead host did not help. The dead host may hold the only honest lock, so no safe rule can do without it while it may
-come back. Once it is revoked, its promises are gone like a second lost disk's, which counts towards f. So it is treated as having answered, as a liar could have. At first that held in any electorate, so one revocation
-cost a large one part of its margin for nothing. Now it holds only where the rest could never make a quorum. There a liar, a lost disk and a revocation together can still undo a lock, and the
-simulator has drawn that with four voters. The two that remain see what they would see with no liar and no lock, when the slot must close. The manifest cannot tell
-a replacement from a rotation, and a rotated voter still has its locks. Waiting some seconds for it would have put safety on a timer. Instead a host that lacks a term's key says so itself.
+With one of four dead and another restarted, a slot cannot close, and in the first release replacing the dead host did not help. Call the voters A, B, C and D. B has restarted and D is silent.
+
+| | B | C | D | What must happen |
+| --- | --- | --- | --- | --- |
+| First world | restarted on its own disk | honest | dead | No tally has a lock. The slot should fail |
+| Second world | committed, and was then restored from a backup made at the instant of the first world's crash | committed, keeps the record to itself, and denies its lock | committed, and then died | A record exists. The slot must never fail |
+
+C opened the round, and A never saw its tally. So A and B hold the same bytes in both worlds, and get the same answers from C, and the manifests are the same. Any rule that fails the slot
+in the first world fails it in the second. **No rule can close the slot without D and also bear a liar and an old disk.** It does not help that B can recognise an empty disk, since any backup looks like a crash.
+
+So the question is only who decides to do without D's memory, and when.
+
+| Rule | Verdict |
+| --- | --- |
+| Never | Safe. But the slot stays overdue for good, and archives and pruning stop there |
+| After some seconds | Safety on a timer. A rotated voter that is away still has its locks |
+| Once D is revoked | Built first. Operators revoke on suspicion, and D's disk may be sound. The simulator drew the second world (6e41130, seed 414884): one liar and one lost disk, which the promises cover |
+| Once D is revoked, and the rest could never make a quorum | e260cd3. It spares large electorates, and changes nothing for four |
+| **Once a new machine has D's seat**, and the rest could never make a quorum | Chosen, in 6b17b6d |
+
+Starting D again on an empty disk has always closed the slot: D answers that it has no lock. It is then a rolled-back voter, and in the second world B is another, which counts towards f beside C. A replacement is that
+same event with a new key, so it adds no limit. A revocation alone loses no disk, and the slot waits.
+
+A manifest cannot tell a replacement under the same name from a rotation, so a host that lacks a term's key says so itself. It says so only if its disk holds no lock and no view-change certificate for the slot. That is
+exactly when it would answer any poll with "no lock". The first version said it regardless, so a readmitted host that had kept its disk denied a lock which it held. A replacement under a new name is read from the manifests: the authority
+has as many newly enrolled voting hosts as the term has revoked ones.
+
+The price is that an operator who only revokes is left with an overdue slot. The runbook says what to do. The risk that is left is the second world with a replacement, which needs a liar and two lost disks among four hosts.
 
 A voter with over a third of the agents is a different case, and has no cure. It is the limit that a recovering host needs a quorum besides itself, since no quorum is without it. With 3, 2, 1 and 1 agents, the first makes a quorum with the last two, which hold under a third of the agents and
 so may both lie. All the others' answers together then need not show what it has forgotten.
