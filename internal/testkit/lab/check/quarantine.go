@@ -185,6 +185,10 @@ func (j *judge) owesProof(o history.Offence, until history.Time) bool {
 	if !do.OwesProof() || j.truth.faulty[o.Host].touch(o.At, until) {
 		return false
 	}
+	// A ballot goes to the opener alone, which listens only for that round.
+	if do == scenario.EquivocateBallot && len(o.Shown) == 1 && !j.truth.carries(o.Host, o.Shown[0], o.At, o.At+j.plan.Scenario.Voting.Deadline/4) {
+		return false
+	}
 	v, neighbours := j.truth.healthy(o.At, until), j.plan.Graph.Neighbours(o.Host)
 	shown := o.Shown
 	if len(shown) == 0 {

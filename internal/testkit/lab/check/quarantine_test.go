@@ -106,6 +106,8 @@ func TestOffenceMustBeProvedWhenItCanBe(t *testing.T) {
 		"relay beside an accomplice":    {"tamper-relay", accomplice, "", 0},
 		"fork shown to connected hosts": {"fork-log", "", "24 27", 1},
 		"fork shown to parted hosts":    {"fork-log", "", "24 26", 0},
+		"ballots sent to the opener":    {"equivocate-ballot", "", "1", 1},
+		"ballots that cannot leave":     {"equivocate-ballot", event("3s", "partition", "hosts = [\"25\"]\nfor = \"3s\""), "1", 0},
 		"silence":                       {"drop-relay", "", "", 0},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -61,9 +61,13 @@ func (j *judge) asked(host int, round plan.Round, acting bool) bool {
 		return true
 	}
 	spec := manifest.Authority{Period: j.plan.Scenario.Voting.Period, Deadline: j.plan.Scenario.Voting.Deadline}
-	earlier := plan.Round{Authority: round.Authority, Number: round.Number - int(standby.FirstClaimable(&spec, spec.SlotStart(0)))}
-	if p := proposed[proposal{host, earlier.Number}]; !acting && p.Error != "" && p.At >= j.plan.Opens(earlier) {
-		return true
+	lead := int(standby.FirstClaimable(&spec, spec.SlotStart(0)))
+	for _, ago := range []int{lead, lead + 1} {
+		p, began := proposed[proposal{host, round.Number - ago}], opens-time.Duration(ago)*spec.Period
+		// A host that was paused gets a proposal at any time in its slot, however early it was sent.
+		if !acting && p.Error != "" && (ago == lead && p.At >= began || j.truth.faulty[host].touch(began, began)) {
+			return true
+		}
 	}
 	since := opens - time.Duration(2*len(j.plan.Authorities[round.Authority].Hosts))*j.plan.Scenario.Voting.Period
 	return slices.ContainsFunc(j.truth.effects, func(e history.Effect) bool {

@@ -45,6 +45,12 @@ func (t *truth) view(from, until history.Time, settled bool) *view {
 	return t.views[key]
 }
 
+// carries reports whether any path between two hosts was free of faults from one time to the other, whoever held its hosts.
+func (t *truth) carries(a, b int, from, until history.Time) bool {
+	working := t.plan.Graph.Without(func(host int) bool { return t.faulty[host].touch(from, until) })
+	return t.newView(working.WithoutEdges(func(a, b int) bool { return t.linkDown[t.link(a, b)].touch(from, until) })).joins(a, b)
+}
+
 func (t *truth) newView(g *graph.Graph) *view {
 	v := &view{
 		truth: t, graph: g, parts: g.Components(), partOf: make([]int, g.Len()),
