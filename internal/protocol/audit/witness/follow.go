@@ -95,6 +95,14 @@ func (w *Witness) accepted(frame *relay.Accepted) {
 		}
 	}
 	w.visitWithin(n, period)
+	if frame.Reports { // The mesh is at work, so even a neighbour that carries nothing is not left for long.
+		for _, other := range w.neighbours {
+			if other.period == idlePeriod {
+				other.active = true
+				w.visitWithin(other, quietPeriod)
+			}
+		}
+	}
 }
 
 // catchUp compares the headers that were ahead of the chain, once it has reached them.

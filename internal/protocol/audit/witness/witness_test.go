@@ -155,6 +155,20 @@ func TestFalsifiedLogIsProvedBusyOrQuiet(t *testing.T) {
 	}
 }
 
+func TestFalsifiedLogIsProvedWhereOnlyReportsPass(t *testing.T) {
+	w := newWorld(t, sim.Layout(ring), 1)
+	w.Run(time.Minute)
+	w.attack(0, "falsify-log", 0.5)
+	for second := range 10 {
+		w.After(time.Duration(second)*time.Second, func() {
+			w.Hosts[4].Do(func(n *node.Node) { n.Env.Net.Flood(nil, core.PortWatch, core.ClassAudit, []byte{byte(second)}) })
+		})
+	}
+	if !w.RunUntil(10*time.Second, w.proved(0)) {
+		t.Error("not proved")
+	}
+}
+
 func TestSampledShareIsTheManifestsSetting(t *testing.T) {
 	for _, oneIn := range []int{1, 10, 100} {
 		body := sim.Layout(ring)

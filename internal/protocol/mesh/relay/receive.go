@@ -76,6 +76,7 @@ func (r *Relay) open(in *incoming, now time.Duration) error {
 		return nil
 	}
 	r.accepted = Accepted{Header: f.Header, Skipped: f.Skipped, First: !joined, AuditOnly: auditOnly(f)}
+	r.accepted.Reports = r.accepted.AuditOnly && floodsReport(f)
 	r.Accepted.Fire(&r.accepted)
 	for i := range f.Runs {
 		if !f.Runs[i].Flooded() {
@@ -127,6 +128,17 @@ func auditOnly(f *block.Frame) bool {
 		}
 	}
 	return true
+}
+
+func floodsReport(f *block.Frame) bool {
+	for i := range f.Runs {
+		for j := range f.Runs[i].Packets {
+			if p := &f.Runs[i].Packets[j]; p.Flooded && p.Entry.Port() == core.PortWatch {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // takePresence delivers all that an incarnation which is shut out may still say: enough to learn of its successor.

@@ -23,6 +23,8 @@ type Accepted struct {
 	First bool
 	// AuditOnly says that the frame held no packet of another class.
 	AuditOnly bool
+	// Reports says that such a frame held a flooded report on hosts or rounds, which no audit causes.
+	Reports bool
 }
 
 // Traffic counts packets and their bytes.
