@@ -14,6 +14,8 @@ import (
 type driver struct {
 	timer, asker core.Timer
 	step         *assents
+	// retried is the last stop of an earlier attempt that this host has tried to complete.
+	retried uint64
 	// asked is the path of the last question about terms, until its answer comes.
 	asked core.Path
 }
@@ -92,7 +94,15 @@ func (a *authority) drive(newest tally.Agreement) {
 	}
 	// The margin lets both certificates be made before their slot begins, so that no slot is lost.
 	number := max(newest.SlotAt(a.env.Wall().Add(pace(newest)/2))+1, begun.Start)
-	old, err := tally.Of(a.env.Chain, tally.Slot{Authority: a.id, Term: max(begun.Term, t.first()), Number: number})
+	term := max(begun.Term, t.first())
+	// Voters that an earlier attempt has stopped are lost to the old term from there on, so a later stop
+	// would waste those slots. The others may have used them by now, so that stop gets one short try.
+	if stop := a.promises.stops[term]; stop < number && stop >= max(a.currentSlot(), begun.Start) && stop != d.retried {
+		number, d.retried = stop, stop
+		d.timer.Stop()
+		d.timer = a.env.After(pace(newest)/2, func() { a.driveAfter(0, 0) })
+	}
+	old, err := tally.Of(a.env.Chain, tally.Slot{Authority: a.id, Term: term, Number: number})
 	if err != nil {
 		return
 	}
