@@ -14,6 +14,10 @@ type Routes interface {
 	// packet left. While paths to the host keep being Lost, it also sends some packets by other
 	// paths, and floods some, which arrive marked Flooded if any honest path exists.
 	Send(to HostID, port Port, class Class, payload []byte) (Path, bool)
+	// Searches reports whether Send would now flood a packet for a host, if it is not too large.
+	Searches(to HostID) bool
+	// TryWait returns how long the next packet for a host whose paths are being Lost should wait, so that such packets fill no link.
+	TryWait() time.Duration
 	// Reply answers a packet along the way it came, and by flood too if it came by one.
 	Reply(to Packet, port Port, class Class, payload []byte) bool
 	// Delivered reports an authentic answer, not a flooded one, to a packet sent on path.
@@ -31,7 +35,7 @@ type Routes interface {
 	Hint(path Path) bool
 	// Probe returns beginnings of a path that is in doubt. The caller sends along each a packet that relays
 	// cannot tell from its others, and reports the answers as Delivered. If a relay's is overdue, broken is called.
-	Probe(path Path, broken func()) []Path
+	Probe(path Path, size int, broken func()) []Path
 	// Refused reports that a host left its audits unanswered. Paths avoid it for a while, when they can.
 	Refused(host HostID)
 }

@@ -5,6 +5,8 @@ import "time"
 const (
 	// judgeEvery is the time over which a backlog's growth is measured.
 	judgeEvery = time.Second
+	// detourEvery spaces the trials that a long queue leads to.
+	detourEvery = 500 * time.Millisecond
 	// leastQueue is the delay that shows the path, and not the window, to be the limit.
 	leastQueue = 100 * time.Millisecond
 	// longQueue is the delay that is worth a detour even for a flow whose backlog all fits in the relays' queues.
@@ -15,8 +17,8 @@ const (
 // backlog compares what an End is given with what its path delivers, while the End has to wait.
 type backlog struct {
 	judgeAt time.Duration // 0 while there is no backlog
-	// taken is End.Taken at the start of the period, and acked the bytes delivered since.
-	taken, acked int64
+	// offered is End.Offered at the start of the period, and acked the bytes delivered since.
+	offered, acked int64
 	// detourAt is when a long queue may next lead to a trial.
 	detourAt time.Duration
 }
@@ -28,10 +30,11 @@ func (c *Channel) lookForRoom(acked int, roundTrip, base, now time.Duration) {
 	switch {
 	case c.outgrowsPath(acked, roundTrip-base, now):
 		c.set.env.Routes.Crowded(path, roundTrip)
-	case !c.backlogged() && roundTrip-base > tolerable && now >= b.detourAt:
+	case c.end.Leads() && roundTrip-min(base, 2*tolerable) > tolerable && now >= b.detourAt:
 		// The detour must be much better, or flows would only trade queues.
-		b.detourAt = now + judgeEvery
+		b.detourAt = now + detourEvery
 		c.set.env.Routes.Crowded(path, roundTrip/2)
+		c.sendTrial(0, now) // No segment may follow, since new messages are refused behind such a queue.
 	}
 }
 
@@ -49,8 +52,8 @@ func (c *Channel) outgrowsPath(acked int, queued, now time.Duration) bool {
 		return false
 	}
 	last := *b
-	b.judgeAt, b.taken, b.acked = now+judgeEvery, c.end.Taken(), 0
-	load := b.taken - last.taken
+	b.judgeAt, b.offered, b.acked = now+judgeEvery, c.end.Offered(), 0
+	load := b.offered - last.offered
 	if last.judgeAt == 0 || queued < leastQueue || load <= last.acked || c.set.env.Rand.Int64N(load) < last.acked {
 		return false
 	}

@@ -35,6 +35,8 @@ type Channel struct {
 
 	in  receiver
 	out sender
+	// gathered ends a wait for more records. It is nil until the first.
+	gathered *core.Alarm
 }
 
 // Wake has the channel send, after this batch of events, what its End has and any acknowledgement owed.

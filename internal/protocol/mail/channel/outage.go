@@ -1,6 +1,7 @@
 package channel
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -47,6 +48,7 @@ func (c *Channel) timeout(now time.Duration) {
 		out.window.stalled()
 	}
 	out.outage.tries++
+	c.forgetRate(0, now)
 	if path := out.lastPath(); !out.pathless {
 		c.set.env.Routes.Lost(path)
 		if slices.Equal(path, c.in.back) {
@@ -59,7 +61,7 @@ func (c *Channel) timeout(now time.Duration) {
 func (c *Channel) try(now time.Duration) {
 	out, d := &c.out, c.out.outage
 	alive, room := now < d.aliveUntil, smallTry
-	if alive {
+	if alive && c.set.env.Routes.Searches(c.Host) {
 		room = largeTry
 	}
 	count, size := 0, 0
@@ -84,7 +86,7 @@ func (c *Channel) try(now time.Duration) {
 	if leads && !out.pathless && (alive || d.tries <= probeEvery || d.tries%probeEvery == 0) {
 		c.probe(min(size, smallTry), now)
 	}
-	wait := out.estimate.limit(len(out.lastPath()), c.set.hopTime)
+	wait := c.timeLimit()
 	d.idling = d.tries > quickTries && !leads && !alive
 	switch {
 	case d.idling:
@@ -92,7 +94,7 @@ func (c *Channel) try(now time.Duration) {
 	case d.tries > quickTries:
 		wait = max(wait, min((now-d.since)/4, leaderPause))
 	}
-	c.awaitFor(wait, now)
+	c.awaitFor(max(wait, c.set.env.Routes.TryWait()), now)
 }
 
 // probe asks relays on the last try's path for an answer, each in its own channel. To the relays
@@ -104,7 +106,7 @@ func (c *Channel) probe(size int, now time.Duration) {
 			c.timeout(set.env.Now())
 		}
 	}
-	for _, beginning := range set.env.Routes.Probe(c.out.lastPath(), broken) {
+	for _, beginning := range set.env.Routes.Probe(c.out.lastPath(), size, broken) {
 		if relay := set.channel(beginning[len(beginning)-1]); relay.open() {
 			set.env.Net.Send(beginning, core.PortMail, core.ClassMessage, relay.seal(packet{ask: askEach, padding: size}, now))
 		}
@@ -135,7 +137,9 @@ func (c *Channel) answered(serial uint64, path core.Path, now time.Duration) {
 	}
 	q.answered = append(q.answered, path)
 	c.set.env.Routes.Delivered(path, roundTrip)
-	if out.outage == nil {
+	// What waits in the queues of a path that the flow has left goes again by the new one.
+	moved := len(out.flight) > 0 && c.end.Leads() && !slices.Equal(path, out.lastPath()) && slices.Equal(path, c.set.env.Routes.Path(c.Host))
+	if out.outage == nil && !moved {
 		return
 	}
 	out.outage, out.pathless, out.flying = nil, false, 0
@@ -144,6 +148,10 @@ func (c *Channel) answered(serial uint64, path core.Path, now time.Duration) {
 	}
 	out.usePath(path, c.set.serial+1)
 	out.estimate.note(roundTrip, true)
+	c.set.hopTime.note(roundTrip, len(path))
+	out.unqueued = min(cmp.Or(out.unqueued, roundTrip), roundTrip)
+	out.queued = roundTrip - out.unqueued
+	out.throughput.note(0, now)
 	c.await(now)
 	c.Wake()
 }
@@ -155,7 +163,7 @@ func (c *Channel) heard(arrival core.Packet, now time.Duration) {
 		return
 	}
 	d.aliveUntil = now + aliveFor
-	if back := arrival.Path.Reversed(); d.idling || !arrival.Flooded && c.set.env.Routes.Hint(back) && !slices.Equal(back, c.out.lastPath()) {
+	if back := arrival.Path.Reversed(); d.idling || !arrival.Flooded && c.set.env.Routes.Hint(back) && !slices.Equal(back, c.out.lastPath()) && c.set.env.Routes.TryWait() == 0 {
 		d.trying = false
 		c.Wake()
 	}

@@ -17,10 +17,13 @@ const (
 
 // sender repeats segments until they are acknowledged.
 type sender struct {
-	window   window
-	estimate estimate
-	backlog  backlog
-	unsent   []byte // the rest of the records that End.Fill gave
+	window     window
+	estimate   estimate
+	backlog    backlog
+	throughput throughput
+	// The last round trip on the path in use: what it would be without queues, and what those added.
+	unqueued, queued time.Duration
+	unsent           []byte // the rest of the records that End.Fill gave
 	// flight holds the segments from number base on.
 	base   uint64
 	flight []segment
@@ -63,21 +66,31 @@ func (c *Channel) fillWindow(now time.Duration) {
 		i := slices.IndexFunc(out.flight, segment.lost)
 		if i < 0 {
 			i = len(out.flight)
-			if !c.cutSegment(maxSegment) {
+			if c.gathers(now) || !c.cutSegment(maxSegment) {
 				break
 			}
 		}
+		end, size := out.lostStretch(i)
 		ask, idle := askLater, out.flying == 0
-		if 2*(out.flying+len(out.flight[i].data)) > out.window.size || 2*len(out.flight) > maxFlight {
+		if 2*(out.flying+size) > out.window.size || 2*len(out.flight) > maxFlight {
 			ask = askNow
 		}
-		c.sendSegments(i, i+1, ask, now)
+		c.sendSegments(i, end, ask, now)
 		if idle {
 			c.await(now)
 		}
 		c.hurryIfNeighbour(ask, out.lastPath())
 		c.sendTrial(min(len(out.flight[i].data), smallTry), now)
 	}
+}
+
+// lostStretch returns the end and the size of the segments from first on that wait to be sent, and fit in one packet.
+func (s *sender) lostStretch(first int) (end, size int) {
+	end, size = first+1, len(s.flight[first].data)
+	for ; end < len(s.flight) && s.flight[end].lost() && size+len(s.flight[end].data) <= maxSegment; end++ {
+		size += len(s.flight[end].data)
+	}
+	return end, size
 }
 
 // hurryIfNeighbour keeps a full window turning at the speed of one link. Further off, the relays between would wait anyway.
@@ -114,7 +127,7 @@ func (c *Channel) cutSegment(size int) bool {
 	if len(out.flight) == 0 && len(out.unsent) >= maxSegment {
 		n = min(n, leadSegment)
 	}
-	out.flight = append(out.flight, segment{data: out.unsent[:n], open: n < len(out.unsent)})
+	out.flight = append(out.flight, segment{data: out.unsent[:n], open: n < len(out.unsent), cutAt: c.set.env.Now()})
 	out.unsent = out.unsent[n:]
 	if len(out.unsent) == 0 {
 		out.unsent = nil
@@ -185,7 +198,12 @@ func (c *Channel) seal(p packet, now time.Duration) []byte {
 
 // await starts the wait for the next acknowledgement.
 func (c *Channel) await(now time.Duration) {
-	c.awaitFor(c.out.estimate.limit(len(c.out.lastPath()), c.set.hopTime)+MaxAckDelay+c.set.env.Overload(), now)
+	c.awaitFor(c.timeLimit()+MaxAckDelay+c.set.env.Overload(), now)
+}
+
+// timeLimit is the wait for an answer. However slow a path has been, there must be time to try others before messages expire.
+func (c *Channel) timeLimit() time.Duration {
+	return min(c.out.estimate.limit(len(c.out.lastPath()), c.set.hopTime), max(c.end.Lifetime()/backlogShare, leaderPause))
 }
 
 func (c *Channel) awaitFor(wait, now time.Duration) {
@@ -208,6 +226,10 @@ func (c *Channel) acknowledged(p *packet, arrival core.Packet, now time.Duration
 	}
 	limited := 2*out.flying > out.window.size
 	acked, lost := out.land(p)
+	if acked > 0 {
+		c.forgetRate(rateMemory, now)
+		out.throughput.note(acked, now)
+	}
 	// After a timeout, an echo may be of a packet that crossed before its path failed.
 	if path := out.pathOf(p.echoSerial); acked > 0 && p.echoWay == byItsPath && !arrival.Flooded &&
 		(out.outage == nil || slices.Equal(path, arrival.Path.Reversed())) {
@@ -223,6 +245,7 @@ func (c *Channel) acknowledged(p *packet, arrival core.Packet, now time.Duration
 		c.set.env.Routes.Delivered(path, base)
 		base = min(base+c.set.batching()/2, roundTrip)
 		if present {
+			out.unqueued, out.queued = base, roundTrip-base
 			c.lookForRoom(acked, roundTrip, base, now)
 		}
 		out.window.acknowledged(acked, limited, roundTrip, base, now)

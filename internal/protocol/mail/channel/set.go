@@ -40,8 +40,8 @@ type End interface {
 	// OwesAck asks for a call of Channel.Wake within MaxAckDelay. The wait lets the acknowledgement
 	// ride with records, and share a wake-up with those of other channels.
 	OwesAck()
-	// Taken counts the bytes that the End has ever been given to send, roughly as they are in records.
-	Taken() int64
+	// Offered counts the bytes that the End has ever been asked to send, roughly as they are in records.
+	Offered() int64
 	// Lifetime is how long the last message that the End was given had to live.
 	Lifetime() time.Duration
 	// Leads reports whether this host has something at stake. It then picks the path, and tries

@@ -113,7 +113,8 @@ func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 		return Stream{}, 0, fmt.Errorf("%w: this host has the session up to message %d; send those from %d to %d again, "+
 			"or count them in skip if they are finished", ErrOutOfOrder, accepted, accepted+1, b.First-1-b.Skip)
 	}
-	if err := m.shed(lane, r); err != nil {
+	lane.peer.offered += int64(r.onWire())
+	if err := cmp.Or(lane.congested(r), m.shed(lane, r)); err != nil {
 		if s != nil && b.FirstTry {
 			s.givenUp = r.last()
 		}
@@ -150,7 +151,6 @@ func (m *Mailbox) take(s *outStream, r *outRun) {
 	lane.sender.last = r
 	m.enqueue(s, r)
 	lane.peer.lifetime = r.deadline - r.takenAt
-	lane.peer.taken += int64(len(r.payloads.data) + usualRunHeader)
 	if r.lone {
 		lane.peer.channel.Hurry()
 	}

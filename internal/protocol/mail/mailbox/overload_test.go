@@ -10,11 +10,11 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
 
-// offer sends 250 kB a second from a to b for a while, and returns the share that was refused for overload.
+// offer sends 500 kB a second from a to b for a while, and returns the share that was refused for overload.
 func offer(w *world, d time.Duration) (refused float64) {
 	var messages []*message
 	for range d / (20 * time.Millisecond) {
-		messages = append(messages, w.agent("a").send(w.agent("b"), 5000, long))
+		messages = append(messages, w.agent("a").send(w.agent("b"), 10_000, long))
 		w.Run(20 * time.Millisecond)
 	}
 	w.Run(time.Second)
@@ -31,7 +31,7 @@ func TestOverloadedHostSlowsThenRefusesOpenlyAndDeliversTheRest(t *testing.T) {
 	for _, step := range []struct {
 		overload    time.Duration
 		least, most float64
-	}{{pace.MaxOverload / 2, 0, 0}, {pace.MaxOverload, 0.3, 0.5}, {0, 0, 0}} {
+	}{{pace.MaxOverload * 3 / 4, 0, 0}, {pace.MaxOverload, 0.3, 0.5}, {0, 0, 0}} {
 		w.Host("a").Overload = step.overload
 		if refused := offer(w, 10*time.Second); refused < step.least || refused > step.most {
 			t.Errorf("at an overload of %v, %.2f was refused", step.overload, refused)
@@ -64,14 +64,20 @@ func TestRefusalForOverloadHoldsUpNoLaterBatch(t *testing.T) {
 	}
 }
 
-func TestOverloadedHostAddsLittleToABacklog(t *testing.T) {
+// A large message now and then costs little, and so do messages that wait for a receiver which is down.
+func TestOverloadedHostRefusesNothingOfALightSender(t *testing.T) {
 	w := newWorld(t, "a-b", 1)
-	w.Host("a").Overload = pace.MaxOverload * 3 / 5
-	w.drops = func(core.HostID, core.Packet) bool { return true }
-	offer(w, 4*time.Second)
-	if refused := offer(w, 10*time.Second); refused < 0.8 {
-		t.Errorf("only %.2f was refused", refused)
+	a, b := w.agent("a"), w.agent("b")
+	a.host.Overload = pace.MaxOverload
+	b.host.Crash()
+	for i := range 200 {
+		if a.send(b, 200, long); i%100 == 0 {
+			a.send(b, 500<<10, long)
+		}
+		w.Run(50 * time.Millisecond)
 	}
+	b.host.Start()
+	w.await(20*time.Second, mailbox.Consumed, w.all()...)
 }
 
 // countingDisk adds up what is written.
@@ -96,7 +102,7 @@ func TestBusyHostsWriteNoMessageThatIsSoonConsumed(t *testing.T) {
 		offer(w, 20*time.Second)
 		for i, disk := range disks {
 			if disk.bytes > 500_000 {
-				t.Errorf("at an overload of %v, host %d wrote %d bytes for 5 MB of messages", overload, i, disk.bytes)
+				t.Errorf("at an overload of %v, host %d wrote %d bytes for 10 MB of messages", overload, i, disk.bytes)
 			}
 		}
 	}

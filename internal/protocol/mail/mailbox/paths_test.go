@@ -220,20 +220,35 @@ func TestFlowKeepsASlowPathWhileTheFastOnesDrop(t *testing.T) {
 	}
 }
 
-// Four flows have their shortest paths over one link that has room for two. So has a longer way.
+// fourFlows have their shortest paths over one link that has room for two. So has a longer way.
+func fourFlows(t *testing.T, seed uint64, expiry time.Duration) *world {
+	w := newWorld(t, "a-x b-x c-x e-x x-y y-d x-p p-q q-r r-d", seed)
+	for _, link := range w.Chain.Latest().Links {
+		w.Link(link.A, link.B).BytesPerSecond = 250_000
+	}
+	for range 400 {
+		for _, from := range []string{"a", "b", "c", "e"} {
+			w.agent(from).send(w.agent("d"), 8500, expiry)
+		}
+		w.Run(100 * time.Millisecond)
+	}
+	return w
+}
+
 func TestFlowsThatFallBehindMoveToAPathWithRoom(t *testing.T) {
+	const limit = 10 * time.Second
 	eachSeed(t, func(t *testing.T, seed uint64) {
-		w := newWorld(t, "a-x b-x c-x e-x x-y y-d x-p p-q q-r r-d", seed)
-		for _, link := range w.Chain.Latest().Links {
-			w.Link(link.A, link.B).BytesPerSecond = 250_000
-		}
-		for range 400 {
-			for _, from := range []string{"a", "b", "c", "e"} {
-				w.agent(from).send(w.agent("d"), 8500, 10*time.Second)
+		w := fourFlows(t, seed, long)
+		w.await(limit, mailbox.Consumed, w.all()...)
+		for _, m := range w.all() {
+			if took := m.delivered - (m.deadline - long); took > limit {
+				t.Fatalf("message %d took %v", m.sequence, took)
 			}
-			w.Run(100 * time.Millisecond)
 		}
-		w.await(10*time.Second, mailbox.Consumed, w.all()...)
+		// With no more time than that, some are refused while the flows look for room.
+		if consumed := wantNoneExpired(fourFlows(t, seed, limit), limit); consumed < 0.8 {
+			t.Errorf("only %.2f was consumed", consumed)
+		}
 	})
 }
 

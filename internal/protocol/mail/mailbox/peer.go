@@ -32,7 +32,7 @@ type peer struct {
 	lanes    []*outLane
 	turns    []*outLane // those with something to send, next first
 	gaps     []*outStream
-	taken    int64
+	offered  int64
 	lifetime time.Duration
 
 	// As the receiver's host.
@@ -74,8 +74,8 @@ func (p *peer) Leads() bool {
 	return slices.ContainsFunc(p.lanes, func(l *outLane) bool { return l.held.runs > 0 })
 }
 
-// Taken implements channel.End.
-func (p *peer) Taken() int64 { return p.taken }
+// Offered implements channel.End.
+func (p *peer) Offered() int64 { return p.offered }
 
 // Lifetime implements channel.End.
 func (p *peer) Lifetime() time.Duration { return p.lifetime }

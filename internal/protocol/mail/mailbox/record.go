@@ -63,6 +63,9 @@ type run struct {
 
 func (r *run) last() uint64 { return r.first + uint64(r.payloads.count) - 1 }
 
+// onWire is about the size of the run's record.
+func (r *run) onWire() int { return len(r.payloads.data) + usualRunHeader }
+
 // trim drops the messages up to a number below last.
 func (r *run) trim(through uint64) {
 	if through >= r.first {

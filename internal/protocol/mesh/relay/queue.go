@@ -31,10 +31,10 @@ const excess = core.NumClasses
 // replyFloods is the class, in queues only, of flooded replies. Were the tree's replies to wait behind them, they would never end.
 const replyFloods = excess + 1
 
-// classTurn is the bytes that each class may send in its turn, and so its sure share of a full link, in 44ths.
+// classTurn is the bytes that each class may send in its turn, and so its sure share of a full link, in 43rds.
 var classTurn = [...]int{
 	core.ClassProof: 7 * quantum, core.ClassRound: 20 * quantum,
-	core.ClassMessage: 3 * quantum, core.ClassAudit: quantum, excess: quantum, replyFloods: 12 * quantum,
+	core.ClassMessage: 3 * quantum, core.ClassAudit: quantum / 2, excess: quantum / 2, replyFloods: 12 * quantum,
 }
 
 // item is a queued packet.

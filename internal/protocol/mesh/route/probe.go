@@ -36,15 +36,16 @@ type probing struct {
 }
 
 // Probe implements core.Routes.
-func (r *Router) Probe(path core.Path, broken func()) (beginnings []core.Path) {
+func (r *Router) Probe(path core.Path, size int, broken func()) (beginnings []core.Path) {
 	d, now := r.destinationOf(path), r.env.Now()
 	if d == nil || d.losses < searchAfter && len(path) < longPath {
 		return nil
 	}
 	marks := r.marksOn(path)
-	if len(marks) == 0 || r.probes.Wait(now, probeInterval, probeBurst+1-len(marks)) > 0 {
+	if len(marks) == 0 || r.probes.Wait(now, probeInterval, probeBurst+1-len(marks)) > 0 || !r.budget.spares(len(marks), size, now) {
 		return nil
 	}
+	r.budget.spend(len(marks), size, now)
 	r.probes.Spend(now, r.dear(time.Duration(len(marks))*probeInterval))
 	for _, mark := range marks {
 		beginnings = append(beginnings, path[:mark:mark])

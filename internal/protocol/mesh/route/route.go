@@ -63,6 +63,7 @@ type Router struct {
 	hopTime                  time.Duration
 	searches, repairs, flows pace.Allowance
 	probes, guesses          pace.Allowance
+	budget                   budget
 	probings                 []*probing // bounded by probes
 	crowd                    Crowd
 	// searchedAt is when this host last searched. That search's weight, and luck from 0 to 2, scale its wait for the next turn.
@@ -230,11 +231,24 @@ func (r *Router) Send(to core.HostID, port core.Port, class core.Class, payload 
 		r.bestFor = nil
 	}
 	d := r.destination(to)
-	if d == nil || d.losses < searchAfter {
+	if d == nil {
+		return path, sent
+	}
+	now := r.env.Now()
+	if d.losses == 0 {
+		r.budget.earn(len(payload), now)
+		return path, sent
+	}
+	r.budget.spend(1, min(len(payload), searchBytes), now)
+	if d.losses < searchAfter {
 		return path, sent
 	}
 	if !d.carries {
-		d.carries, d.others = true, r.otherPaths(d)
+		d.carries = true
+		if r.budget.spares(copies, len(payload), now) {
+			d.others = r.otherPaths(d)
+			r.budget.spend(len(d.others), len(payload), now)
+		}
 		for _, other := range d.others {
 			sent = r.env.Net.Send(other, port, class, payload) || sent
 		}

@@ -70,15 +70,10 @@ func DecodeSearch(data []byte) (Search, error) {
 // allow. Until the host has been heard, the first is small. A large one is paid for by the wait after it:
 // a backlog that had to wait in proportion to its size would only grow.
 func (r *Router) search(d *destination, s Search, class core.Class) bool {
-	if d.losses < searchAfter {
-		return false
-	}
 	now, weight := r.env.Now(), 1+len(s.Payload)/searchBytes
-	gap := min(time.Duration(r.crowd.Size(now))*crowdGap, lastSearchGap)
-	wait := max(d.searchGap, time.Duration(max(d.searchWeight, 1))*gap)
 	price := max(searchInterval, time.Duration(len(s.Payload))*time.Second/searchRate)
 	affordable := r.searches.Debt(now) <= max(0, searchBurst*searchInterval-price)
-	if d.searchGap == 0 && weight > 1 && !d.reached || now < d.searchedAt+wait+4*r.env.Overload() || !r.hasTurn(d) || !affordable {
+	if !r.searchDue(d) || d.searchGap == 0 && weight > 1 && !d.reached || !affordable {
 		return false
 	}
 	r.searches.Spend(now, r.dear(price))
@@ -86,6 +81,19 @@ func (r *Router) search(d *destination, s Search, class core.Class) bool {
 	r.searchedAt, r.luck = now, 2*r.env.Rand.Float64()
 	d.searchedAt, d.searchGap = now, min(max(2*d.searchGap, firstSearchGap), lastSearchGap)
 	return r.flood(s, class)
+}
+
+// Searches implements core.Routes.
+func (r *Router) Searches(to core.HostID) bool {
+	d := r.destination(to)
+	return d != nil && r.searchDue(d) && r.searches.Debt(r.env.Now()) < searchBurst*searchInterval
+}
+
+func (r *Router) searchDue(d *destination) bool {
+	now := r.env.Now()
+	gap := min(time.Duration(r.crowd.Size(now))*crowdGap, lastSearchGap)
+	wait := max(d.searchGap, time.Duration(max(d.searchWeight, 1))*gap)
+	return d.losses >= searchAfter && now >= d.searchedAt+wait+4*r.env.Overload() && r.hasTurn(d)
 }
 
 // hasTurn holds a host's searches together to its share of the mesh's budget. When a thousand

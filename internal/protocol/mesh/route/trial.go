@@ -11,6 +11,8 @@ import (
 const (
 	// trialTime is how long a path on trial has to answer.
 	trialTime = time.Second
+	// trialBytes is what a trial is charged. Most are smaller, but they go where links are known to be full.
+	trialBytes = 1 << 10
 	// crowdedCost is the longest detour that one link of a crowded path is worth.
 	crowdedCost = 8 * HopCost
 )
@@ -60,7 +62,8 @@ func (d *destination) holdOn(now time.Duration) {
 // endTrial takes an answer that may be to the destination's trial.
 func (r *Router) endTrial(d *destination, path core.Path, roundTrip time.Duration, late bool) {
 	t := d.trial
-	if t == nil || !slices.Equal(path, t.path) {
+	// An earlier detour will do as well as the latest.
+	if t == nil || !slices.Equal(path, t.path) && t.toBeat <= roundTrip {
 		return
 	}
 	d.trial = nil
@@ -81,9 +84,11 @@ func (r *Router) endTrial(d *destination, path core.Path, roundTrip time.Duratio
 // host's smaller flows get their fair share of the same links, and would only spread the load by leaving.
 func (r *Router) Crowded(path core.Path, roundTrip time.Duration) {
 	d, now := r.destinationOf(path), r.env.Now()
-	if d == nil || d.trial != nil || !slices.Equal(path, d.path) || !r.repairs.Take(now, repairInterval, repairBurst) {
+	if d == nil || d.trial != nil && d.trial.toBeat == 0 || !slices.Equal(path, d.path) || !r.budget.spares(1, trialBytes, now) ||
+		!r.repairs.Take(now, repairInterval, repairBurst) {
 		return
 	}
+	r.budget.spend(1, trialBytes, now)
 	atlas := r.atlas()
 	cost := r.cost(atlas, 0)
 	// Nothing tells which link is full, so each is avoided by a detour of its own worth.

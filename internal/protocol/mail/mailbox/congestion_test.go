@@ -1,0 +1,111 @@
+package mailbox_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
+)
+
+// wantNoneExpired waits for every final receipt, and returns the share of the messages that was consumed. The rest must have been refused.
+func wantNoneExpired(w *world, expiry time.Duration) (consumed float64) {
+	w.t.Helper()
+	w.Run(expiry + 2*time.Second)
+	w.checkReceipts()
+	for _, m := range w.all() {
+		if m.state == mailbox.Consumed {
+			consumed++
+		} else if !errors.Is(m.refusal, mailbox.ErrCongested) {
+			w.t.Fatalf("message %d to agent %d, due by %v, is in state %d", m.sequence, m.to, m.deadline, m.state)
+		}
+	}
+	return consumed / float64(len(w.all()))
+}
+
+// The link carries a third of what is offered.
+func TestFullPathRefusesWhatWouldExpireAndStaysFull(t *testing.T) {
+	const expiry = 6 * time.Second
+	w := newWorld(t, "a-b b-c", 1)
+	w.Link(w.Host("b").ID, w.Host("c").ID).BytesPerSecond = 20_000
+	for range 600 {
+		w.agent("a").send(w.agent("c"), 3000, expiry)
+		w.Run(50 * time.Millisecond)
+	}
+	if consumed := wantNoneExpired(w, expiry); consumed < 0.2 {
+		t.Errorf("only %.2f was consumed", consumed)
+	}
+}
+
+// The payloads fit in the link. A packet for each, with its headers and its answer, does not.
+func TestSmallMessagesShareAPacketOnAFullLink(t *testing.T) {
+	const expiry = 6 * time.Second
+	w := newWorld(t, "a-x b-x c-x e-x x-y y-d", 1)
+	w.Link(w.Host("x").ID, w.Host("y").ID).BytesPerSecond = 25_000
+	for range 600 {
+		for _, from := range []string{"a", "b", "c", "e"} {
+			w.agent(from).send(w.agent("d"), 40, expiry)
+		}
+		w.Run(40 * time.Millisecond)
+	}
+	if consumed := wantNoneExpired(w, expiry); consumed < 0.9 {
+		t.Errorf("only %.2f was consumed", consumed)
+	}
+}
+
+// Answers keep coming, so there is no timeout, and no later packet shows the earlier ones to be overtaken.
+func TestBurstInATricklingPathGoesAgainByAnother(t *testing.T) {
+	const expiry = 8 * time.Second
+	w, _, used := flowThroughDiamond(t)
+	for rate := 4000; rate > 1000; rate -= 50 {
+		used.BytesPerSecond = rate
+		w.agent("a").send(w.agent("d"), 300, expiry)
+		w.Run(40 * time.Millisecond)
+	}
+	wantNoneExpired(w, expiry)
+}
+
+// Sixty flows lose their path at once. The other has room for them, but not for tries, copies and probes without end.
+func TestLookingForPathsDoesNotFillTheOneThatIsLeft(t *testing.T) {
+	const expiry, side = 8 * time.Second, 8
+	edges := "west-dropper dropper-east west-p p-q q-east"
+	for i := range side {
+		edges += fmt.Sprintf(" w%[1]d-west w%[1]d-w%[2]d e%[1]d-east e%[1]d-e%[2]d", i, (i+1)%side)
+	}
+	w := newWorld(t, edges, 1)
+	w.Link(w.Host("p").ID, w.Host("q").ID).BytesPerSecond = 160_000
+	dropper := w.Host("dropper").ID
+	for step := range 40 {
+		if step == 8 {
+			w.drops = func(_ core.HostID, p core.Packet) bool { return !p.Flooded && slices.Contains(p.Path, dropper) }
+		}
+		for i := range side * side {
+			w.agent(fmt.Sprint("w", i%side)).send(w.agent(fmt.Sprint("e", i/side)), 500, expiry)
+			w.Run(500 * time.Millisecond / (side * side))
+		}
+	}
+	if consumed := wantNoneExpired(w, expiry); consumed < 0.75 {
+		t.Errorf("only %.2f was consumed", consumed)
+	}
+}
+
+func TestStallOfEveryHostLeadsToNoRefusal(t *testing.T) {
+	const expiry = 20 * time.Second
+	w := newWorld(t, "a-b b-c", 1)
+	for step := range 400 {
+		for _, h := range w.Hosts {
+			switch step {
+			case 100:
+				h.Pause()
+			case 250:
+				h.Resume()
+			}
+		}
+		w.agent("a").send(w.agent("c"), 2000, expiry)
+		w.Run(20 * time.Millisecond)
+	}
+	w.await(expiry, mailbox.Consumed, w.all()...)
+}
