@@ -68,4 +68,4 @@ show which link is full, where the detour is now drawn at random.
 
 **A backlog can hide in the relays.** On `radio-bursts.toml`, moved to `grid118` with two authorities and run for 21 s, 29,497 of 113,000 messages expired. Logs showed flows with no timeout and nothing waiting at their sender:
 a small flow's whole backlog fits in its window, so it never seemed to fall behind. Now a queue of an eighth of the expiry, or 2 s, leads to a trial, and the flow moves if that halves its round trip. Then 9,044 expired, 5,035 of them owed.
-One run each, on a full CPU, and the first from a slightly earlier build. Applying the rule to flows with a backlog too made heavy flows trade queues in the simulator. So M2 is still broken in that scenario.
+One run each, on a full CPU, and the first from a slightly earlier build. Applying the rule to flows with a backlog too made heavy flows trade queues in the simulator. [Refusal](mail-admission.md) came next.

@@ -1,0 +1,41 @@
+# Refusing instead of expiring
+
+**Problem.** M2 allows a refusal at any time, and never an expiry beside a healthy path with room. On `radio-bursts.toml` tens of thousands of such messages expired,
+and drawn scenarios on thin links lost some hundreds. Real runs never repeat, so we first taught `qmesh-lab play` to send messages (ffeb53a), and traced single flows in it.
+
+## What the traces showed
+
+| Seen | Cause | Rule |
+| --- | --- | --- |
+| Round trips that grew to 5 s before any event, with 48 statuses of 18 bytes on their way | The window counts bytes, but a small packet on a full link costs several times its size, most of all once fair queueing splits its group | Behind a queue, a channel waits half of that queue between small packets |
+| The same flows took messages for ever | Nothing asked whether the path could carry them | Refuse when the backlog needs over a quarter of the expiry, at the rate lately shown |
+| Drawn seed 2013: a relay delays, and the one other link has a 9 s queue for 20 s. The messages would fill a fifth of it | Each flow sent four tries a second, of up to 7 KiB, with three copies and ten probes. The queue caused timeouts, and those the queue | One budget for all of these, equal to the host's own traffic plus 4 KiB a second. A try is large only when a search will carry it |
+| A flow found a detour, and its messages expired in the old path | Acknowledgements trickled, so there was no timeout. Only a later packet showed earlier ones to be lost, and later ones were now refused | A move sends everything unacknowledged again. Trials no longer need a packet to follow |
+| 5 s of waiting for one answer, with 8 s to live | The timeout had learned a slow path | It is at most a quarter of the expiry |
+
+## Figures
+
+Messages owed and missed, one played run each. The small variant is `grid118` with two authorities, for 21 s. The checker's test for room became stricter after the fourth row.
+
+| Build | Seed 2013 | Small variant | Its share delivered | `radio-bursts.toml` |
+| --- | --: | --: | --: | --: |
+| As it was | 568 | 3,817 | 96% | 19,043 |
+| Refusal and fewer packets | 133 | 53 | 86% | |
+| The budget for tries | 0 | | | |
+| Sending again after a move | 0 | 0 | 86% | 862 |
+| Refusal only at half of the expiry | 0 | 222 | 90% | |
+| A quarter again; audits and excess get half their share of a full link | 0 | 19 | 90% | 335 |
+
+The first row's 96% counts messages that arrived and were confirmed too late. Refusal costs deliveries: it is the price of a receipt that can be trusted.
+
+## Wrong turns
+
+- **A rate alone.** The first version refused after every partition and every dropper, since a path that has been silent shows a low rate. Silence now counts against the rate only behind a measured queue.
+  The same mistake refused 5% of `small-stall.toml`: the hosts' own pause looked like a slow path.
+- **Half of the expiry,** to let heavy flows build a backlog while they look for room. It let ten times as many expire. So one test that wanted no refusal with 10 s to live now wants that of a long expiry, and no expiry of a short one.
+- **Refusing behind any backlog while short of CPU** (c2fb14b) refused for receivers that were only down. It is gone: hubs that push back look like any other full path.
+
+## What is left
+
+Messages that are taken at the start of a burst, just before their path loses most of its rate, are beyond the reach of refusal. They need a detour with room, and a trial is a poor test of room:
+fair queueing lets one small packet through a full link quickly. Relays that dropped stale packets, or marked the link that is full, are the next things to try.
