@@ -25,7 +25,7 @@ and a slow round made honest standbys open against the acting host.
   So an opener whose round failed with a refusal that names a rival opens next only in a slot that it owns. One lying voter can cause that too, but only after a round that failed anyway.
 - **Claims do not cross a partition.** In `honest-accidents`, a partition healed at a slot's start, an honest host on each side believed that the slot was its own, and an owed round
   failed 33 to 42. There is no time to exchange claims then. A standby whose round found no quorum now keeps to its own slots. The host that saved last does not, or each lost quorum would cost a lone proposer up to k more slots.
-- **Repeating a claim in every slot** was built and removed: no test failed without it.
+- **Repeating a claim in every slot** was built and removed: no test failed without it. Drawn scenarios then did, and it came back ([drawn-scenarios.md](drawn-scenarios.md)).
 - **A claim that is not used wastes a slot.** The lab's standbys proposed at each slot's start and gave up within it. Traced by hand under claims, a refused standby claims the next
   slot, sees the other's tally, and never comes back, so every second slot stays empty for good. Now a claim is given back when nothing waits, and the lab's standbys
   propose one slot ahead and wait, as a real proposer does.

@@ -26,3 +26,56 @@ authorities took 177 s to start and play one period. With a sample asked instead
 `cpu_slowdown` must not burn the machine's CPU, or 800 slow hosts would need five times the cores. Stopping and continuing the process from outside would cover all of its
 threads, but needs a timer in the lab for each host, and stops an idle host as long as a busy one. We did not build that. Each host instead reads its own CPU clock
 and sleeps in proportion: before a batch's frames leave, and after each job. A sleep often overruns by a millisecond, more than most batches take, so the overrun is credited to the next.
+
+## Making drawings keep every promise
+
+We played blocks of fresh small seeds, fixed the most frequent kind, and judged the next build on a new block.
+
+| Build | Played seeds | Failed | Seeds on real hosts | Failed |
+| --- | --- | --- | --- | --- |
+| 48784e0, before | 1001-1260 | 14 of 260 | 1001-1017 | 1 of 17 |
+| 7341264 | 2001-2200 | 3 of 200 | 3001-3012 | 2 of 12 |
+| 5fcdc85 | 4001-4150 | 6 of 150 | | |
+| c3e619c | 6001-6200 | 4 of 200 | 5001-5012, 7001-7012 | 2 of 24 |
+| fe27152 | 8001-8250 | 1 of 250 | | |
+
+The checker changed between these builds too, in the ways listed below. Played runs sent no messages.
+
+We expected attacks to cause most failures. Partitions and revocations did, and about half of all failures were the checker's.
+
+### Faults of the mesh
+
+| Seen as | Cause | Rule now |
+| --- | --- | --- |
+| Two honest hosts open one slot after a partition or a link reset (seeds 1006, 1126, 1167) | A claim was sent once, and lost | It is repeated every eighth of a deadline in the period before its slot |
+| The healthy acting host is refused after a standby's round found no quorum (at full size, under droppers) | "Acting" meant "opened last". The standby kept out of the next slot, and so did everyone else | A round with no tally after 3/4 of its deadline makes nobody acting. Nor does one with a rival (4134) |
+| A contest when a partition heals at the start of a standby's own slot | No message can cross in time | A standby that found no quorum lets one own slot go by, unless its round has been closed |
+| A close vote is saved 10 to 90 ms late (7, 1175) | The next step was guessed from the median trip. The quorum's last voter can be three times as far | The guess is the quorum's slowest trip, plus an eighth |
+| `undecided` although first-half votes had a winner (1049, 1205) | A host holds its agents' votes until 52% of the deadline while one of them is silent, and the opener closed at 55%, or at 34% after one slow step | Where agents have lately abstained, the opener waits until 62% |
+| A claim is given back while a proposal still names its slot (1207) | One flag stood for all waiting proposals | The last named slot is kept |
+| A slot is lost to a handover that a partition interrupted (232, 6072) | Voters had stopped at one slot, and the next driver certified a later one | The earlier stop gets one short try |
+| Voters of a stalling opener learn the outcome after 5.6 s | Closing gave way for 3 s to rounds in flight, and that opener always has one | It gives way for long only if the host is overloaded, or most of its authorities are behind |
+| A twin of 1.4 to 1.9 s raises no alarm (320, 4061, 4110) | An old incarnation had to go on sending for 2 s | One that began t before the next had only t to send, so t + 0.4 s is enough |
+| An idle host falsifies its log for minutes (204) | Chains that only audits move are checked every 128 s | The flooded reports on rounds bring the check forward to 4 s |
+
+### What we tried and dropped
+
+- **Checking idle chains every 8 s.** It proved seed 204, and audits then kept each other going at 1.6 frames a host a second, against a limit of 0.25.
+- **Always giving way for 0.8 s.** The slowest voter learned after 3.6 s, and a lone authority's closing ran into its next round.
+- **Always completing the earlier stop.** One schedule in 300 then waited 4 s for a stop that restarted voters could not sign. Completing it only once its slot had begun did not fix seed 232.
+- **Smaller frames on thin links**, to shorten a round's wait at each hop. On seed 7001 without its events, frames of 1 KiB took the median round from 869 to 785 ms, and 18% of the messages expired.
+
+### Faults of the checker
+
+It took a slot's owner from the first manifest's list after a revocation. It took the last saver for the acting host while a newer round was under way. It demanded
+an outcome from a host that had heard of a round while revoked and had since come back clean, and a proof from ballots that no working path could carry.
+It held a standby to a slot that it had left to another claimant (8127). On real hosts it missed the proofs of a readmitted host, because the client library tells an agent of each proof once. That failed 3 of the first 30 real runs, and no played one.
+
+### What still fails
+
+- **Thin links that messages nearly fill.** On real hosts, seed 7001 (2 Mbit/s, long chains) took 400 to 700 ms a step over a 50 ms path, and missed 13 owed rounds.
+  Its hosts sent about five times the bytes that `draw` allows for. A first burst of `exhaust` on such links can also cost one round (played seed 2068).
+- **The longest owed paths.** A round is owed up to a bare round trip of 444 ms. With jitter of half a link's delay or more, three real trips take 1.8 to 2.1 s (338, 1175).
+- **A partition that heals within about half a second of a slot's start**, with an opener on each side (2099), and a manifest that changes the number of an authority's hosts just as a claimed slot begins (1215).
+- **An equivocation whose second ballot meets a paused relay** is never seen, and the checker cannot know that (6019).
+- `play` leaves out the reports on rounds, so there an idle host's false log goes unproved unless `--messages` is given.

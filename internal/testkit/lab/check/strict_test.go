@@ -237,3 +237,18 @@ func TestOpenerOfARoundThatIsStillUnderWayIsActing(t *testing.T) {
 		t.Errorf("hosts %d and %d were acting, and host %d opened the first of those rounds", rounds[3].Acting, rounds[4].Acting, standby)
 	}
 }
+
+func TestStandbyThatGaveWayToAnotherClaimOwesNothing(t *testing.T) {
+	for _, rivalAsks := range []bool{false, true} {
+		s := newStory(t, smallMesh)
+		s.onRound(3, func(r *told) {
+			s.propose(r, 1, "it is not this host's turn")
+			if rivalAsks {
+				s.propose(r, 2, "")
+			}
+		})
+		if owed := s.judge().Rounds[3].Owed; owed == rivalAsks {
+			t.Errorf("with a rival that asks %v, the round is owed: %v", rivalAsks, owed)
+		}
+	}
+}

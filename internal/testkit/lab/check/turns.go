@@ -35,6 +35,14 @@ func (j *judge) proposed(host int, round plan.Round) bool {
 	return ok
 }
 
+// gaveWay reports whether a standby was refused a slot that another host had asked for too. One whose
+// last round found no quorum leaves its turn to the next that has asked.
+func (j *judge) gaveWay(holder int, round plan.Round, acting int) bool {
+	rival := func(host int) bool { return host != holder && j.asked(host, round, host == acting) }
+	return j.requests[round.Authority].proposed[proposal{holder, round.Number}].Error != "" &&
+		slices.ContainsFunc(j.plan.Authorities[round.Authority].Hosts, rival)
+}
+
 // turnOf returns the host whose turn a round's slot is. The slot's number names its owner among the authority's
 // hosts that are not revoked. It goes to the first host, from the owner on, that has asked for it, or else to the acting host.
 func (j *judge) turnOf(round plan.Round, acting int) int {
