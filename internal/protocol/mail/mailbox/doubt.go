@@ -128,5 +128,6 @@ func (m *Mailbox) withdrawFrom(s *inStream) {
 		s.have = max(s.have, s.runs[n-1].last())
 	}
 	s.synced, s.missing = min(s.synced, s.have), max(s.missing, s.dropped)
+	s.dropped = min(s.dropped, s.have) // Or after a restart a gap behind these messages would cover them too.
 	s.ask(m.peerOf(s.From))
 }

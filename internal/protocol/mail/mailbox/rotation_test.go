@@ -68,3 +68,33 @@ func TestSessionsThatFinishJustAfterARestartStayInTheCursor(t *testing.T) {
 		t.Errorf("the agent got %q, and was told to forget %d sessions that have not expired", r.texts, r.forgotten)
 	}
 }
+
+func TestGapBehindMessagesThatAwaitANewKeyDoesNotCoverThemAfterARestart(t *testing.T) {
+	mesh := newCrowd()
+	a, c, stream := mesh.Host("a"), mesh.Host("c"), mailbox.Stream{To: here, Session: 1}
+	for i, expiry := range []time.Duration{long, time.Second} {
+		if err := post(a, stream, uint64(1+i), fmt.Sprint("message ", 1+i), expiry); err != nil {
+			t.Fatal(err)
+		}
+	}
+	mesh.Run(3 * time.Second)
+	draft, signer := mesh.Chain.Latest().Next(sim.Epoch, "a new key"), sim.Cheap.NewSigner(keys.Seed{9})
+	draft.Hosts[a.ID] = setup.Enrol("a", draft.Hosts[a.ID].Address, signer, len(draft.Hosts[a.ID].Seats))
+	draft.SetTerms(mesh.Chain.Latest())
+	draft.Sign(sim.Cheap.NewSigner(mesh.Operator.Signing))
+	chain, err := mesh.Chain.Extend(draft.Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	a.Crash()
+	c.Install(chain)
+	mesh.Run(2 * time.Second)
+	restart(c, nil)
+	a.OldSigners, a.Signer, a.Chain = append(a.OldSigners, a.Signer), signer, chain
+	a.Start()
+	r := read(mesh, c, here)
+	mesh.Run(10 * time.Second)
+	if !slices.Contains(r.texts, "message 1") {
+		t.Errorf("the agent got %q", r.texts)
+	}
+}

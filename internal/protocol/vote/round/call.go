@@ -169,7 +169,7 @@ func (c *Call) readRound(r *wire.Reader) {
 
 // fits holds the rules that need no signature checked.
 func (c *Call) fits() bool {
-	if h := c.Cession; h != nil && (h.Only == nil || h.Slot.Authority != c.Slot.Authority || h.Slot.Number != c.Slot.Number) {
+	if h := c.Cession; h != nil && (h.FirstRelease || h.Slot.Authority != c.Slot.Authority || (h.Only != nil && h.Slot.Number != c.Slot.Number)) {
 		return false
 	}
 	if !c.aboutRound() {

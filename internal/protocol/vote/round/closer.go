@@ -182,7 +182,7 @@ func (c *closer) finish(lock *tally.Lock, committed tally.Certificate) {
 		sl.publish(c.calls, &tally.Record{Lock: *lock, Committed: committed})
 		return
 	}
-	t.keep(nil, &tally.Handover{Slot: sl.Slot, Successor: t.next(sl.Slot.Term), Stopped: committed, Only: lock})
+	t.cede(&tally.Handover{Slot: sl.Slot, Successor: t.next(sl.Slot.Term), Stopped: committed, Only: lock}, sl.Slot.Number)
 	c.calls.announce(t.news(CallTerms, sl.Slot.Number), sl.auth.concerned(t.next(sl.Slot.Term))...)
 }
 

@@ -1,8 +1,8 @@
 package round
 
 import (
+	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
@@ -14,14 +14,20 @@ import (
 type driver struct {
 	timer, asker core.Timer
 	step         *assents
-	// retried is the last stop of an earlier attempt that this host has tried to complete.
+	// retried is the last stop of an earlier attempt that this host has tried to complete, or whose start was refused.
 	retried uint64
 	// asked is the path of the last question about terms, until its answer comes.
 	asked core.Path
+	// putOff holds the last call of each other driver that came while this host was catching up.
+	putOff map[core.HostID]func()
 }
 
 func (a *authority) caughtUp() {
 	a.promises.atStart = a.spec().Term
+	for _, caller := range slices.Sorted(maps.Keys(a.driver.putOff)) {
+		a.env.After(0, a.driver.putOff[caller])
+	}
+	clear(a.driver.putOff)
 	a.driveSoon()
 }
 
@@ -125,8 +131,13 @@ func (a *authority) certifyStart(newest tally.Agreement, term uint64, handovers 
 	calls := a.newCaller(electorate, 2*pace(electorate))
 	call := &Call{Kind: CallStart, Slot: b.Slot(), Boundaries: a.terms.certified, Handovers: handovers}
 	// A voter that has just restarted refuses this start, and will sign the next slot's.
-	hurry := sync.OnceFunc(func() { a.giveUpAfter(pace(newest), newest) })
-	a.driver.step = calls.certify(call, electorate.BoundariesDigest(b), func(int, *Report) { hurry() }, func(signed tally.Certificate) {
+	refused := func(int, *Report) {
+		if start := b.Last().Start; a.driver.retried != start {
+			a.driver.retried = start
+			a.giveUpAfter(pace(newest), newest)
+		}
+	}
+	a.driver.step = calls.certify(call, electorate.BoundariesDigest(b), refused, func(signed tally.Certificate) {
 		b.Signed = signed
 		listeners := a.concerned(call.Boundaries.Last().Term)
 		a.terms.keep(b)

@@ -105,15 +105,34 @@ func (a *authority) moveSlots() {
 	}
 }
 
+// cedeStoppedSlots moves the overdue slots that lie between a term's stop and a later start of the next.
+func (a *authority) cedeStoppedSlots() {
+	for _, sl := range a.live() {
+		number := sl.Slot.Number
+		if stop := a.terms.firstStop(a.terms.next(a.terms.at(number))); sl.closing.left && a.terms.cedes(stop, number) {
+			a.terms.cede(stop, number)
+		}
+	}
+}
+
 // horizon is the last slot at which a term may stop or start, as of some time. A later one comes of a wrong clock, and would keep the new term waiting.
 func (a *authority) horizon(now time.Time) uint64 {
 	return a.spec().SlotAt(now.Add(min(max(a.spec().Deadline, minPace), maxPace))) + 1
 }
 
+// onceCaughtUp answers a driver's call when this host may. A call is handed over only once, so each driver's last one is kept until then.
+func (a *authority) onceCaughtUp(req request, answer func()) {
+	if a.env.CatchUp.Complete() {
+		answer()
+		return
+	}
+	a.driver.putOff[req.Caller] = answer
+}
+
 // askedToHandOver returns this host's seat in the term that a stop or a start is for, if it should answer the caller.
 func (a *authority) askedToHandOver(req request, c *Call) (seat, bool) {
 	electorate, err := tally.Of(a.env.Chain, c.Slot)
-	if err != nil || !a.env.CatchUp.Complete() || a.placeOf(req.Caller) < 0 || !a.charge(req.Caller, signingCost) {
+	if err != nil || a.placeOf(req.Caller) < 0 || !a.charge(req.Caller, signingCost) {
 		return seat{}, false
 	}
 	if a.terms.knowsMore(c) {
@@ -148,7 +167,7 @@ func (a *authority) onStop(req request, c *Call) {
 // After a restart it signs none that was on offer before: it may have lost the certificate of another, with its disk.
 func (a *authority) onStart(req request, c *Call) {
 	own, ok := a.askedToHandOver(req, c)
-	if !ok || c.Boundaries.Last().Term < a.terms.certified.Last().Term || a.terms.movesPastRound(c.Boundaries) {
+	if !ok || c.Boundaries.Last().Term < a.terms.certified.Last().Term || a.terms.movesPastTally(c.Boundaries) {
 		return
 	}
 	asked, err := c.Starts(a.env.Chain)

@@ -239,3 +239,25 @@ func TestStartThatARestartedVoterRefusesIsSoonFollowedByTheNext(t *testing.T) {
 		t.Errorf("the opener is still in term %d", term)
 	}
 }
+
+func TestVoterThatIsCatchingUpAnswersADriverOnceItMay(t *testing.T) {
+	w := newWorld(t, 10)
+	for _, host := range []int{1, 2, 3} {
+		w.Hosts[host].Crash()
+	}
+	w.nextSlot()
+	var caughtUp func()
+	w.Hosts[9].Build = func(env *core.Env) *node.Node {
+		caughtUp = env.CatchUp.Need("the test")
+		return w.build(env)
+	}
+	w.restart(9, nil)
+	w.Run(2*period + period/4)
+	w.publish(0, changeRules)
+	w.Run(period / 10)
+	w.Hosts[9].Do(func(*node.Node) { caughtUp() })
+	w.Run(period)
+	if term := w.Hosts[0].Node.Rounds.Status()[0].Term; term != 2 {
+		t.Errorf("the opener is still in term %d", term)
+	}
+}

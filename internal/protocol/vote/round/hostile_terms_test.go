@@ -281,3 +281,29 @@ func TestRecordsOfAnEndedTermCostTheirSenderAndHoldUpNoCloser(t *testing.T) {
 	send()
 	w.want(round.Failed, slot, 5*period)
 }
+
+// Two starts are certified for term 2, which is replaced before the voters have compared them. A round lies between the two.
+func TestSlotBetweenTwoStartsClosesAlthoughTheVotersDisagreeOnItsTerm(t *testing.T) {
+	w := newWorld(t, 4)
+	r := w.rogue()
+	between := w.slot() + 2
+	w.tap = func(_ core.HostID, call *round.Call) bool { return call.Slot.Number == between } // No honest driver gets through.
+	w.publish(1, changeRules)
+	w.Run(20 * time.Millisecond)
+	r.at(2, between).ask(&round.Call{Kind: round.CallStart, Handovers: r.at(1, between).stop(span(0, 4)...)}, span(1, 4)...)
+	w.tap = func(_ core.HostID, call *round.Call) bool { return call.Kind != round.CallStop }
+	w.publish(1, changeRules)
+	w.Run(20 * time.Millisecond)
+	for host, start := range []uint64{between, between + 1, between + 1} {
+		b := &tally.Boundaries{Starts: []tally.Boundary{{Term: 2, Start: start}}}
+		term := sure(tally.Of(w.Hosts[0].Chain, b.Slot()))
+		b.Signed = w.thief().certify(term, term.BoundariesDigest(b))
+		w.tell(0, &round.Call{Kind: round.CallTerms, Slot: b.Slot(), Boundaries: b}, core.HostID(1+host))
+	}
+	w.nextSlot()
+	w.nextSlot()
+	r = r.at(1, between)
+	r.ballots(r.motion("m"), span(1, 4)...)
+	w.Hosts[0].Crash()
+	w.want(round.Failed, between, 5*period)
+}

@@ -32,6 +32,7 @@ func (a *authority) chaseSoon() {
 // at once, so their calls, replies and syncs travel together. Other hosts tell it of those that nobody has taken up.
 func (a *authority) chase() {
 	a.chaser = nil
+	a.cedeStoppedSlots()
 	overdue := slices.DeleteFunc(a.live(), func(sl *slot) bool { return !sl.closing.left })
 	if len(overdue) == 0 {
 		a.closedQuickly = 0

@@ -117,9 +117,9 @@ func (s *Service) onCall(req request) {
 	s.withTerms(req.Caller, c, func(a *authority) {
 		switch c.Kind {
 		case CallStop:
-			a.onStop(req, c)
+			a.onceCaughtUp(req, func() { a.onStop(req, c) })
 		case CallStart:
-			a.onStart(req, c)
+			a.onceCaughtUp(req, func() { a.onStart(req, c) })
 		case CallKeyLost:
 			a.onKeyLost(req.Caller, c)
 		case CallOutcome:

@@ -22,6 +22,8 @@ const (
 	handoverTable core.Table = "handovers"
 	// cededTable holds the handovers of single slots, which travel with the calls that close them.
 	cededTable core.Table = "ceded"
+	// firstStopTable holds, for each term, the earliest stop that a call to start it has shown. Closers cede a slot without it.
+	firstStopTable core.Table = "first-stops"
 	// startTable holds the first and the highest start that this host has signed for each term. Two starts are no second outcome.
 	startTable core.Table = "starts"
 	// stopTable holds the slot at which this host stopped in each term. A host that starts after a term

@@ -85,12 +85,33 @@ func (t *terms) at(number uint64) uint64 {
 	return t.from(number)
 }
 
-// cession returns the handover of one slot alone, or nil.
+// cession returns the handover that leaves a slot to a term which starts later, or nil.
 func (t *terms) cession(number uint64) *tally.Handover {
 	if t.next(t.from(number)) == 0 {
 		return nil
 	}
 	return load(t.Service, cededTable, t.id, number, tally.ReadHandover)
+}
+
+// cedes reports whether a handover leaves a slot to the next term, and this host has yet to act on that. A term that has stopped
+// can only cede, so its stop does as well for the slots up to a later start. Hosts that saw the earlier start have moved those already.
+func (t *terms) cedes(h *tally.Handover, number uint64) bool {
+	if h == nil || t.at(number) >= h.Successor {
+		return false
+	}
+	_, begun := t.starts.Start(h.Successor)
+	return (h.Only != nil || (begun && h.Slot.Number <= number)) && t.mayCede(tally.Slot{Authority: t.id, Term: h.Slot.Term, Number: number})
+}
+
+// cede acts on a verified handover that cedes a slot.
+func (t *terms) cede(h *tally.Handover, number uint64) {
+	t.env.Disk.Put(cededTable, numberKey(t.id, number), tally.Encode(h))
+	t.keep(nil)
+}
+
+// firstStop returns the earliest certified stop in favour of a term that this host has been shown, or nil.
+func (t *terms) firstStop(successor uint64) *tally.Handover {
+	return load(t.Service, firstStopTable, t.id, successor, tally.ReadHandover)
 }
 
 // news returns a call that tells what this host knows of the terms, and of one slot's.
@@ -132,19 +153,15 @@ func (t *terms) undoes(h *tally.Handover) bool {
 	return slices.ContainsFunc(t.Known(t.id, h.Slot.Number, 1), func(r Result) bool { return r.Record != nil && r.Record.Slot.Term < h.Successor })
 }
 
-// movesPastRound reports whether b puts a term's start on the other side of a tally than this host's certificate
+// movesPastTally reports whether b puts a term's start on the other side of a tally than this host's certificate
 // does. No tally lies between two starts of one term, unless a lost disk has helped to certify the second.
-// Nor may b take from a term a slot that it has yet to close: voters that had not heard of the round would leave it to the term before.
-func (t *terms) movesPastRound(b *tally.Boundaries) bool {
+func (t *terms) movesPastTally(b *tally.Boundaries) bool {
 	return b != nil && slices.ContainsFunc(b.Starts, func(other tally.Boundary) bool {
 		own, listed := t.certified.Start(other.Term)
 		if !listed || own == other.Start {
 			return false
 		}
-		between := func(r Result) bool {
-			open := r.Record == nil && r.Motion != nil
-			return r.Slot < max(own, other.Start) && (r.State == Saved || (open && own < other.Start))
-		}
+		between := func(r Result) bool { return r.State == Saved && r.Slot < max(own, other.Start) }
 		return slices.ContainsFunc(t.Known(t.id, min(own, other.Start), maxLive), between)
 	})
 }
@@ -161,8 +178,9 @@ func (t *terms) take(from core.HostID, c *Call, done func(ok bool)) {
 		checks = append(checks, whole(c.Boundaries.Verify))
 	}
 	handovers := slices.DeleteFunc(slices.Clone(c.Handovers), func(h *tally.Handover) bool { return c.Kind != CallStart && !t.inherits(h) })
-	if c.Cession != nil && t.at(c.Cession.Slot.Number) < c.Cession.Successor && t.mayCede(c.Cession.Slot) {
-		handovers = append(handovers, c.Cession)
+	ceded := t.cedes(c.Cession, c.Slot.Number)
+	if ceded {
+		checks = append(checks, whole(c.Cession.Verify))
 	}
 	for _, h := range handovers {
 		checks = append(checks, whole(h.Verify))
@@ -174,6 +192,9 @@ func (t *terms) take(from core.HostID, c *Call, done func(ok bool)) {
 	t.checkFor(from, checks, len(checks), func(err error) {
 		if err == nil {
 			t.keep(c.Boundaries, handovers...)
+		}
+		if err == nil && ceded {
+			t.cede(c.Cession, c.Slot.Number)
 		}
 		done(err == nil)
 	})
@@ -190,8 +211,10 @@ func (t *terms) keep(b *tally.Boundaries, handovers ...*tally.Handover) {
 	}
 	for _, h := range handovers {
 		switch {
-		case h.Only != nil:
-			t.env.Disk.Put(cededTable, numberKey(t.id, h.Slot.Number), tally.Encode(h))
+		case !h.FirstRelease:
+			if first := t.firstStop(h.Successor); (first == nil || h.Slot.Number < first.Slot.Number) && !t.undoes(h) {
+				t.env.Disk.Put(firstStopTable, numberKey(t.id, h.Successor), tally.Encode(h))
+			}
 		case t.inherits(h):
 			t.inherited[h.Successor] = h
 			t.env.Disk.Put(handoverTable, numberKey(t.id, h.Successor), tally.Encode(h))
