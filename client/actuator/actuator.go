@@ -39,6 +39,8 @@ const (
 	catchUpWait = 2 * time.Second
 	// slotsAtOnce is the most that a host lists in one call.
 	slotsAtOnce = 512
+	// maxUnjudged bounds the results that wait for a manifest or a boundary. Any more are left to the reading of the slots.
+	maxUnjudged = 64
 )
 
 // Host is what an actuator needs of a *client.Agent. None of its answers is trusted.
@@ -113,6 +115,8 @@ type Actuator struct {
 	// settled holds the slots, of those that may be in force, which need not be read again. Each has the time
 	// from which that is so: a tally that seemed expired is read again if the clock is put back.
 	settled map[uint64]time.Time
+	// unjudged holds the results that may be true, but cannot be verified yet, by the slot that the host gave.
+	unjudged map[uint64]*client.Result
 }
 
 type waiting struct {
@@ -144,7 +148,10 @@ func Open(config Config) (*Actuator, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &Actuator{config: config, state: s, found: make(chan struct{}, 1), waiting: map[uint64]*waiting{}, settled: map[uint64]time.Time{}}
+	a := &Actuator{
+		config: config, state: s, found: make(chan struct{}, 1),
+		waiting: map[uint64]*waiting{}, settled: map[uint64]time.Time{}, unjudged: map[uint64]*client.Result{},
+	}
 	for _, r := range s.Orders {
 		if r.Begun != nil {
 			a.waiting[r.Slot] = &waiting{Outcome: r.Begun, restored: true}

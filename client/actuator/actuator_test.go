@@ -65,6 +65,14 @@ func TestPromisesHoldAgainstAHostThatLies(t *testing.T) {
 			s.send(disguised(nil), disguised(forged), disguised(h.other.GetEvidence()), disguised(h.brief.GetEvidence()), h.last)
 			r.finish(h.last)
 		},
+		"an order that cannot be judged yet does not wait for a listing": func(t *testing.T, s *script) {
+			s.stalls = true
+			r := run(t, s.config())
+			s.send(h.renewed, h.last)
+			r.finish(h.last)
+			s.with(func() { s.manifests = h.second.Files() })
+			r.finish(h.renewed)
+		},
 		"a first start finds the orders in force, and knows which are superseded": func(t *testing.T, s *script) {
 			s.listed = []*client.Result{h.older, h.elsewhere, h.newer}
 			r := run(t, s.config())

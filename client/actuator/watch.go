@@ -29,6 +29,7 @@ func (a *Actuator) watch(ctx context.Context) error {
 	defer following.Wait()
 	attached := make(chan struct{}, 1)
 	following.Go(func() { a.follow(ctx, attached) })
+	following.Go(func() { a.judgeAgain(ctx) })
 	// The slots up to the one in which the stream was attached are owed to the reading, which goes on until all are settled.
 	for owed, wait := uint64(0), retryAfter; ctx.Err() == nil; {
 		if pause(ctx, wait, attached) {
@@ -69,6 +70,29 @@ func (a *Actuator) follow(ctx context.Context, attached chan<- struct{}) {
 			}
 			first = false
 		}
+	}
+}
+
+// judgeAgain retries the results that lacked a manifest or a boundary. It does not leave them to the reading of the slots,
+// since a listing waits for slots that are still open, and during a handover that can outlast an order.
+func (a *Actuator) judgeAgain(ctx context.Context) {
+	for ; ctx.Err() == nil; pause(ctx, retryAfter, nil) {
+		a.mu.Lock()
+		results := slices.Collect(maps.Values(a.unjudged))
+		clear(a.unjudged)
+		a.mu.Unlock()
+		if len(results) > 0 {
+			a.take(ctx, results)
+		}
+	}
+}
+
+// keepUnjudged takes the host's word for the expiry. By lying it could only withhold an order.
+func (a *Actuator) keepUnjudged(r *client.Result) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(a.unjudged) < maxUnjudged && r.GetExpires().AsTime().After(a.config.Now()) {
+		a.unjudged[r.GetSlot()] = r
 	}
 }
 
@@ -168,6 +192,9 @@ func (a *Actuator) take(ctx context.Context, results []*client.Result) bool {
 		}
 		outcome, err := a.judge(ctx, r.GetEvidence())
 		if err != nil {
+			if !errors.Is(err, verify.ErrInvalid) {
+				a.keepUnjudged(r)
+			}
 			failure = fmt.Errorf("slot %d: %w", r.GetSlot(), err)
 			continue
 		}
@@ -247,6 +274,9 @@ func (a *Actuator) loadManifests(ctx context.Context) error {
 	}
 	schedule, err := network.Schedule(a.config.Authority)
 	newest, hashErr := network.ManifestHash(network.Manifest())
+	if a.network != nil && newest == a.state.ManifestHash {
+		network = a.network // It may have learned a boundary from evidence, which the bundle lacks.
+	}
 	if err := errors.Join(err, hashErr, network.Learn(bundle.GetBoundaries()...)); err != nil {
 		return err
 	}

@@ -73,6 +73,8 @@ type script struct {
 	// host is "a", which votes, or "e", whose actuator keeps reading.
 	host   string
 	stream chan *client.Result
+	// stalls makes a listing wait, as one does for a slot that is still open.
+	stalls bool
 
 	mu        sync.Mutex
 	manifests [][]byte
@@ -131,7 +133,11 @@ func (s *script) Follow(ctx context.Context, _ *client.Interest) iter.Seq2[*clie
 	}
 }
 
-func (s *script) SlotsWithEvidence(_ context.Context, _ string, from uint64, limit uint32) (results []*client.Result, err error) {
+func (s *script) SlotsWithEvidence(ctx context.Context, _ string, from uint64, limit uint32) (results []*client.Result, err error) {
+	if s.stalls {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	s.with(func() {
 		s.listings++
 		for slot := from; slot < from+uint64(limit); slot++ {
