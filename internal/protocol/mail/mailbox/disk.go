@@ -249,7 +249,11 @@ func (m *Mailbox) restoreInStream(key, r *wire.Reader) bool {
 		s.lane.order.note(s, passed)
 	}
 	if missing > s.have {
-		m.miss(s, missing, m.env.Now()+startGrace)
+		until := m.env.Now() + startGrace
+		if !m.local(stream.From) { // It is listed until markMargin after its last message expires.
+			until = max(until, listUntil-markMargin-m.ageAtStart)
+		}
+		m.miss(s, missing, until)
 	}
 	return true
 }

@@ -1,11 +1,15 @@
 package mailbox
 
 import (
+	"bytes"
 	"slices"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
-// startGrace is how long a starting host waits for the word of senders' hosts, before it trusts its own disk and clock.
+// startGrace is the least that a starting host waits for the word of senders' hosts, before it trusts its own disk and clock.
 const startGrace = 3 * time.Second
 
 // ask has the sender's host say how far it knows a stream to be consumed, and whether it has more of it.
@@ -20,13 +24,11 @@ func (s *inStream) ask(p *peer) {
 	s.statusDue(p)
 }
 
-// takeWord takes the answer to ask.
+// takeWord takes the answer to ask. A host that has nothing unfinished makes no gap of what is missing:
+// it may have restarted, and be about to get those messages from its agent again.
 func (m *Mailbox) takeWord(s *inStream, known Mark, unfinished bool) {
 	s.asking = false
 	m.confirm(s, known)
-	if !unfinished && s.missing > s.have {
-		m.drop(s, s.missing)
-	}
 	if !unfinished && s.finished() && !m.local(s.From) && m.Limits.crowded(s.lane) {
 		s.listUntil = min(s.listUntil, m.age(m.env.Now())+listMargin)
 	}
@@ -40,6 +42,7 @@ func (m *Mailbox) takeWord(s *inStream, known Mark, unfinished bool) {
 // doubtRestored holds back what was read from the disk. The disk may be old and the messages long
 // consumed, or their sender's host may have been quarantined meanwhile.
 func (m *Mailbox) doubtRestored() {
+	m.startedAt = m.env.Now()
 	for _, lane := range m.in.list {
 		for _, s := range lane.streams {
 			if !s.finished() {
@@ -50,11 +53,8 @@ func (m *Mailbox) doubtRestored() {
 		}
 	}
 	if slices.ContainsFunc(m.in.list, func(l *inLane) bool { return l.restored }) {
-		m.env.After(startGrace, func() {
-			for _, lane := range m.in.list {
-				lane.trustDisk()
-			}
-		})
+		m.doubtEnds = core.NewAlarm(m.env, m.offerRestored)
+		m.doubtEnds.By(m.startedAt + startGrace)
 	}
 }
 
@@ -65,9 +65,32 @@ func (m *Mailbox) offerRestored() {
 }
 
 func (m *Mailbox) offerIfSure(lane *inLane) {
-	if lane.unsure == 0 && m.env.CatchUp.Complete() {
-		lane.trustDisk()
+	if !lane.restored {
+		return
 	}
+	if until := m.doubtUntil(lane); m.env.Now() < until && (lane.unsure > 0 || !m.env.CatchUp.Complete()) {
+		m.doubtEnds.By(until)
+		return
+	}
+	lane.trustDisk()
+}
+
+// doubtUntil is when a lane is served without its sender's word. A message that no cursor guards against a repeat
+// waits for half of the time that it had left, which leaves its receiver the other half to take it.
+func (m *Mailbox) doubtUntil(lane *inLane) time.Duration {
+	if m.env.Now() < m.startedAt+startGrace { // Most words come by then, and none need visit all the runs.
+		return m.startedAt + startGrace
+	}
+	left, unguarded := MaxExpiry, false
+	for _, s := range lane.streams {
+		for _, r := range s.runs {
+			left, unguarded = min(left, r.deadline-m.startedAt), unguarded || s.unsure && !s.inCursor
+		}
+	}
+	if !unguarded {
+		return m.startedAt + startGrace
+	}
+	return m.startedAt + max(startGrace, left/2)
 }
 
 func (l *inLane) trustDisk() {
@@ -94,6 +117,32 @@ func (m *Mailbox) withdraw(lanes []*inLane) {
 		}
 		for _, s := range lane.streams {
 			m.withdrawFrom(s)
+		}
+	}
+}
+
+// vouch moves held runs to their host's present key, once it has sent the same messages again. They escaped withdrawal
+// because a reader had them. If they were withdrawn when that reader went, nobody would send them a third time.
+func (m *Mailbox) vouch(s *inStream, again *run, key keys.Public) {
+	for _, r := range s.runs {
+		first, last := max(r.first, r.vouched+1), min(r.last(), again.last())
+		if r.first > again.last() {
+			return
+		}
+		if r.key == key || first < again.first || first > last {
+			continue
+		}
+		part := func(of *run) [][]byte { return of.payloads.Unpack()[first-of.first : last-of.first+1] }
+		if !slices.EqualFunc(part(&r.run), part(again), bytes.Equal) {
+			continue
+		}
+		r.vouched = last
+		if last < r.last() {
+			continue
+		}
+		r.key, r.life, r.vouched = key, again.life, 0
+		if r.stored {
+			m.writeRun(tableInRuns, s.Stream, &r.run, key)
 		}
 	}
 }

@@ -75,6 +75,9 @@ type inStream struct {
 	// passed is where the last confirmed run stood in the order of its pair.
 	passed place
 
+	// inCursor says that its agent has presented a place in it since this host started.
+	inCursor bool
+
 	listed, unsure, asking     bool
 	unsaved, gapDue, forgetDue bool
 	statusTo                   *peer // is due to get the status
@@ -87,6 +90,8 @@ type inRun struct {
 	key    keys.Public
 	owner  *account
 	handed bool
+	// vouched is the last number that has come again, unchanged, under a later key.
+	vouched uint64
 }
 
 // takeRun takes a run from the sender's host, with what that host knows to be consumed.
@@ -98,13 +103,16 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r run) bool {
 	}
 	m.confirm(s, h.known)
 	s.keepUntil = max(s.keepUntil, m.age(r.deadline)+retention(h.brief))
+	key, now := m.env.Manifest().Hosts[p.channel.Host].Key, m.env.Now()
+	if r.first <= s.have {
+		m.vouch(s, &r, key)
+	}
 	if r.last() <= s.have {
 		s.statusDue(p) // Its sender evidently does not know.
 		return true
 	}
 	s.setListed(true)
 	s.listUntil = max(s.listUntil, m.age(r.deadline)+retention(h.brief || !m.local(s.From)))
-	key, now := m.env.Manifest().Hosts[p.channel.Host].Key, m.env.Now()
 	if r.payloads.count == 0 || r.deadline <= now || s.lane.order.overtaken(s, place{key, r.life}, p.channel.Life()) {
 		m.drop(s, r.last())
 		return true
@@ -221,6 +229,8 @@ func (m *Mailbox) Confirm(cursor []Position) (err error) {
 		if !s.listed {
 			m.dropFromCursor(s)
 		}
+		s.inCursor = true
+		m.offerIfSure(s.lane)
 	}
 	return err
 }

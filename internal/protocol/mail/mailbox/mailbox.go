@@ -42,6 +42,9 @@ type Mailbox struct {
 	agents int
 	// ageAtStart is how long the host had run on this disk before this start.
 	ageAtStart time.Duration
+	// startedAt is when the disk was read, and doubtEnds runs when a lane has waited long enough since.
+	startedAt time.Duration
+	doubtEnds *core.Alarm
 
 	out     outbox
 	in      inbox

@@ -142,7 +142,7 @@ func TestAcknowledgedMessageOutlivesItsSender(t *testing.T) {
 	a.host.Crash()
 	c.absent = false
 	restart(c.host, nil)
-	if w.Run(mailbox.StartGrace + time.Second); m.delivered == 0 {
+	if w.Run(long/2 + time.Second); m.delivered == 0 {
 		t.Fatal("the message was not on its receiver's disk")
 	}
 }

@@ -1,0 +1,145 @@
+package mailbox_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+func TestOldDiskRepeatsNothingWhileTheSendersHostIsOutOfReach(t *testing.T) {
+	mesh := newCrowd()
+	a, c, stream := mesh.Host("a"), mesh.Host("c"), mailbox.Stream{To: here, Session: 1}
+	mustPost(t, a, stream, 1, "open")
+	mesh.Run(3 * time.Second)
+	backup := c.Disk.Copy()
+	read(mesh, c, here)
+	mesh.Run(time.Second)
+	mesh.Partition(a.ID)
+	restart(c, backup)
+	r := read(mesh, c, here)
+	mesh.Run(long / 4)
+	mesh.Heal()
+	mustPost(t, a, stream, 2, "close")
+	if mesh.Run(long / 8); !slices.Equal(r.texts, []string{"close"}) {
+		t.Errorf("an agent without a cursor got %q", r.texts)
+	}
+}
+
+func TestAgentWithACursorIsServedSoonWithoutTheSendersHost(t *testing.T) {
+	w := newWorld(t, "a-b b-c", 1)
+	a, c := w.agent("a"), w.agent("c")
+	w.await(time.Second, mailbox.Consumed, a.send(c, 100, long))
+	c.absent = true
+	c.reconnect()
+	m := a.send(c, 100, long)
+	w.await(time.Second, mailbox.Acknowledged, m)
+	a.host.Crash()
+	c.absent = false
+	restart(c.host, nil)
+	if w.Run(mailbox.StartGrace + time.Second); m.delivered == 0 {
+		t.Fatal("the message was not delivered")
+	}
+}
+
+func mustPost(t *testing.T, h *sim.Host, stream mailbox.Stream, first uint64, text string) {
+	t.Helper()
+	if err := post(h, stream, first, text, long); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// rotate stops a host and has the others take a new key for it.
+func rotate(t *testing.T, mesh *sim.Mesh, h *sim.Host) {
+	t.Helper()
+	h.Crash()
+	h.Signer = sim.Cheap.NewSigner(keys.Seed{9})
+	draft := mesh.Chain.Latest().Next(sim.Epoch, "a new key")
+	draft.Hosts[h.ID] = setup.Enrol(h.Name, draft.Hosts[h.ID].Address, h.Signer, len(draft.Hosts[h.ID].Seats))
+	draft.SetTerms(mesh.Chain.Latest())
+	draft.Sign(sim.Cheap.NewSigner(mesh.Operator.Signing))
+	chain, err := mesh.Chain.Extend(draft.Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, host := range mesh.Hosts {
+		host.Install(chain)
+	}
+}
+
+func TestMessagesOutliveTheKeyOfTheirSendersHost(t *testing.T) {
+	stream := mailbox.Stream{To: here, Session: 1}
+	for name, between := range map[string]func(*testing.T, *sim.Mesh, *sim.Host, *sim.Host){
+		"only the agent has them, and is slow to attach": func(t *testing.T, mesh *sim.Mesh, a, _ *sim.Host) {
+			rotate(t, mesh, a)
+			a.Disk = sim.NewDisk()
+			a.Start()
+			mesh.Run(10 * time.Second)
+			mustPost(t, a, stream, 1, "open")
+			mustPost(t, a, stream, 2, "close")
+		},
+		"the receiver's host restarts while the sender's is down": func(t *testing.T, mesh *sim.Mesh, a, c *sim.Host) {
+			rotate(t, mesh, a)
+			mesh.Run(time.Second)
+			c.Do(func(n *node.Node) { n.Mailbox.Sync(func(error) {}) })
+			mesh.Run(time.Second)
+			restart(c, nil)
+			mesh.Run(10 * time.Second)
+			a.Start()
+			mustPost(t, a, stream, 2, "close")
+		},
+		"a reader has them, and goes without confirming": func(t *testing.T, mesh *sim.Mesh, a, c *sim.Host) {
+			port := holdUnconfirmed(mesh, c)
+			rotate(t, mesh, a)
+			a.Start()
+			mesh.Run(10 * time.Second)
+			c.Do(func(*node.Node) { port.Close() })
+			mustPost(t, a, stream, 2, "close")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			mesh := newCrowd()
+			a, c := mesh.Host("a"), mesh.Host("c")
+			mustPost(t, a, stream, 1, "open")
+			mesh.Run(3 * time.Second)
+			between(t, mesh, a, c)
+			mesh.Run(10 * time.Second)
+			r := read(mesh, c, here)
+			if mesh.Run(5 * time.Second); !slices.Equal(r.texts, []string{"open", "close"}) {
+				t.Errorf("the agent got %q", r.texts)
+			}
+		})
+	}
+}
+
+func TestNewKeyVouchesOnlyForWhatItSendsAgain(t *testing.T) {
+	mesh := newCrowd()
+	a, c, stream := mesh.Host("a"), mesh.Host("c"), mailbox.Stream{To: here, Session: 1}
+	mustPost(t, a, stream, 1, "from a thief")
+	port := holdUnconfirmed(mesh, c)
+	rotate(t, mesh, a)
+	a.Disk = sim.NewDisk()
+	a.Start()
+	mustPost(t, a, stream, 1, "open")
+	mustPost(t, a, stream, 2, "close")
+	mesh.Run(10 * time.Second)
+	c.Do(func(*node.Node) { port.Close() })
+	r := read(mesh, c, here)
+	if mesh.Run(time.Second); !slices.Contains(r.texts, "close") || slices.Contains(r.texts, "from a thief") {
+		t.Errorf("the agent got %q", r.texts)
+	}
+}
+
+func holdUnconfirmed(mesh *sim.Mesh, h *sim.Host) (port *mailbox.Port) {
+	h.Do(func(n *node.Node) {
+		port = n.Mailbox.Attach(here, func(mailbox.Update) bool { return true }, func(error) {})
+		port.Receive()
+	})
+	mesh.Run(time.Second)
+	return port
+}
