@@ -405,3 +405,14 @@ func TestTreeThatTurnsInALateStepCostsOneShortHold(t *testing.T) {
 		t.Errorf("the steps took %v and %v, with %d lists", first, second, lists)
 	}
 }
+
+func TestVoterThatIsShortOfTimeHoldsItsFloodLonger(t *testing.T) {
+	for _, overload := range []time.Duration{0, period / 10} {
+		d := newDetour(t)
+		d.Host("v").Overload = overload
+		d.order(gather.CallMessage{Number: 1, Hold: period / 20})
+		if d.Run(period / 8); (d.flooded() == 0) != (overload > 0) {
+			t.Errorf("with an overload of %v, %d replies were flooded", overload, d.flooded())
+		}
+	}
+}

@@ -192,10 +192,11 @@ func (in *Incoming) send(payload []byte) {
 	if !in.SendBy(in.Route(), payload) {
 		in.SendBy(in.trail, payload)
 	}
-	switch hold := in.latest.Hold - in.took; {
+	switch {
 	case !in.mustFlood:
-	case hold > 0:
-		g.env.After(hold, in.flood)
+	case in.latest.Hold > 0:
+		// On a host that is short of time the next call is late too, and floods would make it later.
+		g.env.After(max(0, in.latest.Hold+g.env.Overload()-in.took), in.flood)
 	default:
 		in.flood()
 	}
