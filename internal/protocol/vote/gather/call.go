@@ -117,7 +117,9 @@ func (c *Call) chooseWays(atlas *route.Atlas) {
 	switch served := s.last.isQuorum(s.last.routed.Count()); {
 	case e.treeFails() && !served:
 		// The floods go on, so a better tree can only gain time.
-		s.last.weigh(false)
+		if 2*s.last.routed.Count() < s.last.heard.Count() { // Otherwise the rest may only be on a long detour.
+			s.last.weigh(false)
+		}
 		c.tree = g.nameTree(atlas, e, m.Audience)
 	case m.FloodAll && (served || e.flooding()):
 		// If the tree serves again, the next call comes before any flood has left.

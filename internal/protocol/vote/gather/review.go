@@ -50,10 +50,10 @@ type arrivals struct {
 	took, held []time.Duration
 	// trips holds the time that each voter's first reply, and the call before it, spent on the way.
 	trips []time.Duration
-	// lasted is the age at which the call had the replies that it needed.
-	lasted   time.Duration
-	needed   int
-	reviewed bool
+	// quorumAt is the age at which the call had a quorum's replies, and lasted that at which it had all that it needed.
+	quorumAt, lasted time.Duration
+	needed           int
+	reviewed         bool
 }
 
 // fairBeside returns how long the tree may take over what has come in the given time. Its paths are not the shortest.
@@ -68,6 +68,9 @@ func (c *Call) noteArrival(p core.Packet, held time.Duration) {
 	if first {
 		c.heard.Add(v)
 		c.trips = append(c.trips, max(0, age-held))
+		if c.quorumAt == 0 && c.isQuorum(len(c.trips)) {
+			c.quorumAt = age
+		}
 	}
 	switch {
 	case p.Flooded && first:
@@ -85,7 +88,8 @@ func (c *Call) noteArrival(p core.Packet, held time.Duration) {
 		if len(c.took) == 2*len(c.voters)/3+1 && !c.reviewed {
 			c.timeTree()
 		}
-		if c.tree.names(p.Path) && !c.overtaken(p.Origin) {
+		// A reply that is as quick as the quorum holds nothing up, however soon its flood came.
+		if c.tree.names(p.Path) && (!c.overtaken(p.Origin) || c.quorumAt == 0 || !c.wellAfter(c.quorumAt)) {
 			c.passed.Add(v)
 		}
 	}
@@ -95,8 +99,10 @@ func (c *Call) noteArrival(p core.Packet, held time.Duration) {
 // takes short cuts through relays that drop only some, so a sound detour may well come a little after it.
 func (c *Call) overtaken(voter core.HostID) bool {
 	flooded, ok := c.floodedAt[voter]
-	return ok && c.age() > flooded+max(flooded/4, timeoutMargin)
+	return ok && c.wellAfter(flooded)
 }
+
+func (c *Call) wellAfter(age time.Duration) bool { return c.age() > age+max(age/4, timeoutMargin) }
 
 // NextStep returns how long another call of the series may take to gather a quorum. It rests on
 // the time that the last reply of the quickest quorum so far spent on the way.
