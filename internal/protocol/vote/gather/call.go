@@ -15,6 +15,8 @@ const (
 	timeoutMargin = 25 * time.Millisecond
 	// A timeout takes at most one part in timeoutShare of a round, since relays that hold replies can stretch any estimate.
 	timeoutShare = 5
+	// Floods are not held for a tree that takes over one part in slowestHeldStep of the time left: they may be quicker.
+	slowestHeldStep = 3
 	// maxLists is how many lists of the missing a call may send. The waits between them double.
 	maxLists = 4
 	// maxRepliesEach is how many different replies one voter may make a caller handle. Two make a proof.
@@ -114,6 +116,7 @@ func (c *Call) chooseWays(atlas *route.Atlas) {
 	}
 	// There is no time for a second timeout, nor for one in the second half of a series.
 	m.FloodAll = e.flooding() || late
+	step := e.roundTrip + e.work[c.step] + timeoutMargin
 	switch served := s.last.isQuorum(s.last.routed.Count()); {
 	case e.treeFails() && !served:
 		// The floods go on, so a better tree can only gain time.
@@ -121,9 +124,9 @@ func (c *Call) chooseWays(atlas *route.Atlas) {
 			s.last.weigh(false)
 		}
 		c.tree = g.nameTree(atlas, e, m.Audience)
-	case m.FloodAll && (served || e.flooding()):
+	case m.FloodAll && (served || e.flooding()) && step < min(s.longestTimeout(), s.left()/slowestHeldStep):
 		// If the tree serves again, the next call comes before any flood has left.
-		m.Hold = min(e.roundTrip+e.work[c.step]+timeoutMargin, s.longestTimeout(), s.left()/timeoutShare)
+		m.Hold = min(step, s.left()/timeoutShare)
 	}
 }
 

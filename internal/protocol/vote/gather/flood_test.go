@@ -416,3 +416,15 @@ func TestVoterThatIsShortOfTimeHoldsItsFloodLonger(t *testing.T) {
 		}
 	}
 }
+
+func TestFloodsAreNotHeldForASlowTree(t *testing.T) {
+	d := newDetour(t)
+	for _, host := range d.IDs("x", "q") {
+		d.Conduct[host] = func(core.HostID, *core.Packet) time.Duration { return period / 14 }
+	}
+	s := d.afterServedCall()
+	d.Conduct[d.Host("q").ID] = nil
+	if took := d.call(s, gather.Request{}); took > period/40 {
+		t.Errorf("a late step took %v", took)
+	}
+}

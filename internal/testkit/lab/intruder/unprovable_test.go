@@ -125,8 +125,9 @@ func TestSquatCallsInEverySlotAndSkipsSteps(t *testing.T) {
 }
 
 func TestAmbushStrikesAgainEachTimeItIsTrusted(t *testing.T) {
-	// The quorum needs the hosts behind x, whose other way to the opener is long.
-	p := newPlot(t, "a-b a-x x-c x-d x-e c-d d-e e-f f-g g-b")
+	// The quorum needs the hosts behind x, whose other way to the opener is long. They share
+	// one way, or the first to be routed through x again would expose it, and the quorum would never depend on it.
+	p := newPlot(t, "a-b a-x x-c c-d c-e c-f f-g g-b")
 	flooded := map[time.Duration]bool{}
 	p.listen("a", core.PortGather, func(packet core.Packet) {
 		if _, call := intruder.CallIn(packet.Port, packet.Payload); packet.Flooded && call == nil {
