@@ -18,6 +18,8 @@ const (
 	backlogShare = 4
 	// silenceFactor is how many times its last queue a full path may stay silent, before it counts as broken instead.
 	silenceFactor = 8
+	// leastBacklog is too little to judge a rate by. A light flow is refused only once its messages have grown old.
+	leastBacklog = 4 << 10
 	// longestDrain keeps the time for a backlog from overflowing.
 	longestDrain = 24 * time.Hour
 )
@@ -69,6 +71,9 @@ func (c *Channel) Full(expiry time.Duration, more func() int, since time.Duratio
 	bytes := more() + len(out.unsent)
 	for _, s := range out.flight {
 		bytes += len(s.data)
+	}
+	if bytes < leastBacklog {
+		return 0, false
 	}
 	lately := out.throughput
 	if queues { // Behind a queue, silence lowers the rate. Without one it is a loss.

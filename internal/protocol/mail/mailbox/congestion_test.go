@@ -109,3 +109,16 @@ func TestStallOfEveryHostLeadsToNoRefusal(t *testing.T) {
 	}
 	w.await(expiry, mailbox.Consumed, w.all()...)
 }
+
+func TestLargeMessageAmongSmallOnesLeadsToNoRefusal(t *testing.T) {
+	const expiry = 6 * time.Second
+	w := newWorld(t, "a-b b-c", 1)
+	w.Link(w.Host("b").ID, w.Host("c").ID).BytesPerSecond = 150_000
+	for step := range 100 {
+		if w.agent("a").send(w.agent("c"), 200, expiry); step%50 == 20 {
+			w.agent("a").send(w.agent("c"), 100<<10, expiry)
+		}
+		w.Run(100 * time.Millisecond)
+	}
+	w.await(expiry, mailbox.Consumed, w.all()...)
+}

@@ -48,11 +48,20 @@ func (l *outLane) congested(r *outRun) error {
 }
 
 // bytesAhead is about what the channel takes before a new run of the lane, with the other lanes' turns.
+// It leaves out the largest run: one large message among small ones is no sign of overload, and no rate for it has been seen yet.
 func (l *outLane) bytesAhead() (bytes int) {
 	for _, ahead := range l.unsent {
 		bytes += ahead.onWire()
 	}
-	return bytes * len(l.peer.turns)
+	largest := 0
+	for _, lane := range l.peer.lanes {
+		for _, s := range lane.streams {
+			for _, r := range s.runs {
+				largest = max(largest, r.onWire())
+			}
+		}
+	}
+	return bytes*len(l.peer.turns) - largest
 }
 
 // writeAfter is how old a run must be for a busy host to write it. Overload makes every journey longer.
