@@ -28,10 +28,25 @@ Messages owed and missed, one played run each. The small variant is `grid118` wi
 
 The first row's 96% counts messages that arrived and were confirmed too late. Refusal costs deliveries: it is the price of a receipt that can be trusted.
 
+On real hosts, one run each on 8 cores (4ca827e, or a build just before it):
+
+| Scenario | Result |
+| --- | --- |
+| `small-stall.toml` | Every goal met: 99.5% delivered, against 91% before |
+| `message-load.toml` on `grid30`, 10 s | All delivered, p99 166 ms |
+| The same on `grid118` with 6 authorities and 12 s of expiry, on 4 cores | 48 of 48 rounds; 95% delivered, 5% refused, none expired |
+| The small variant, with the CPU full | 896 expired, against 9,044. Hundreds of them were owed |
+| `radio-bursts.toml`, with the CPU far too short for 300 hosts | Rounds and M2 both broken; it says little about links |
+| Drawn seeds 5011 and 7001, which had broken M2 | None owed and missed in the first. 11 in the second, and 16 rounds missed on its full 2 Mbit/s links |
+
 ## Wrong turns
 
 - **A rate alone.** The first version refused after every partition and every dropper, since a path that has been silent shows a low rate. Silence now counts against the rate only behind a measured queue.
   The same mistake refused 5% of `small-stall.toml`: the hosts' own pause looked like a slow path.
+- **Trusting the rate too soon.** The outside check saw small messages refused behind one of 100 KiB, and one refused as a partition ended. A rate only shows what a path was given, and a packet
+  held by a partition looks like a queue. So the largest run is left out, and a path must have answered for a quarter of the expiry.
+- **Remembering crowded links,** so that a flow's detours do not go round in circles. On three seeds of the small variant, 3, 16 and 10 were owed and missed, against 5, 124 and 1. But it kept a heavy flow
+  behind for over 10 s in a test, and three runs do not rank the two. Not kept. Nor was refusing at an eighth of the expiry as well (0, 6 and 33), which refused a quarter of a load that fitted.
 - **Half of the expiry,** to let heavy flows build a backlog while they look for room. It let ten times as many expire. So one test that wanted no refusal with 10 s to live now wants that of a long expiry, and no expiry of a short one.
 - **Refusing behind any backlog while short of CPU** (c2fb14b) refused for receivers that were only down. It is gone: hubs that push back look like any other full path.
 

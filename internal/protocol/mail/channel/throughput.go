@@ -54,7 +54,8 @@ func (c *Channel) forgetRate(least, now time.Duration) {
 func (c *Channel) Full(expiry time.Duration, more func() int, since time.Duration) (needs time.Duration, full bool) {
 	out, now, allowed := &c.out, c.set.env.Now(), expiry/backlogShare
 	c.forgetRate(rateMemory, now)
-	if len(out.flight) == 0 || out.throughput.since == 0 {
+	// A path that has just come back gets time to clear what waited for it.
+	if len(out.flight) == 0 || out.throughput.since == 0 || now-out.throughput.since < allowed {
 		return 0, false
 	}
 	// A queue that was there before the flow came looks like a part of its path, so only so much of that is believed.
@@ -65,7 +66,7 @@ func (c *Channel) Full(expiry time.Duration, more func() int, since time.Duratio
 	if min(waited, out.unqueued+out.queued) > way+allowed || queues && waited > way+allowed*3/2 {
 		return waited, true
 	}
-	if out.throughput.bytes == 0 || min(waited, now-out.throughput.since) <= way+expiry/evidenceShare {
+	if out.throughput.bytes == 0 || waited <= way+expiry/evidenceShare {
 		return 0, false
 	}
 	bytes := more() + len(out.unsent)

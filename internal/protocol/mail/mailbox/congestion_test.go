@@ -3,7 +3,6 @@ package mailbox_test
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -57,38 +56,44 @@ func TestSmallMessagesShareAPacketOnAFullLink(t *testing.T) {
 }
 
 // Answers keep coming, so there is no timeout, and no later packet shows the earlier ones to be overtaken.
-func TestBurstInATricklingPathGoesAgainByAnother(t *testing.T) {
-	const expiry = 8 * time.Second
-	w, _, used := flowThroughDiamond(t)
-	for rate := 4000; rate > 1000; rate -= 50 {
-		used.BytesPerSecond = rate
-		w.agent("a").send(w.agent("d"), 300, expiry)
-		w.Run(40 * time.Millisecond)
+func TestFlowThatLeavesAQueueTakesItsMessagesAlong(t *testing.T) {
+	w, step, used := flowThroughDiamond(t)
+	before, a, d := step(), w.agent("a"), w.agent("d")
+	var last *message
+	for a.host.Node.Routes.Path(d.host.ID)[1] == before && used.Delay < time.Second {
+		last = a.send(d, 100, 8*time.Second)
+		w.Run(50 * time.Millisecond)
+		used.Delay += 9 * time.Millisecond
 	}
-	wantNoneExpired(w, expiry)
+	if w.Run(used.Delay / 3); last.delivered == 0 {
+		t.Errorf("the last message still waits in a queue of %v", used.Delay)
+	}
 }
 
-// Sixty flows lose their path at once. The other has room for them, but not for tries, copies and probes without end.
-func TestLookingForPathsDoesNotFillTheOneThatIsLeft(t *testing.T) {
-	const expiry, side = 8 * time.Second, 8
-	edges := "west-dropper dropper-east west-p p-q q-east"
-	for i := range side {
-		edges += fmt.Sprintf(" w%[1]d-west w%[1]d-w%[2]d e%[1]d-east e%[1]d-e%[2]d", i, (i+1)%side)
+// If the cause of the silence is a full link, more than this would keep it full.
+func TestLookingForPathsCostsAboutAsMuchAsTheTrafficDid(t *testing.T) {
+	const receivers, size, seconds = 12, 800, 10
+	edges := "a-p a-q a-r a-s p-x q-x r-y s-y p-y r-x"
+	for i := range receivers {
+		edges += fmt.Sprintf(" x-e%[1]d y-e%[1]d", i)
 	}
-	w := newWorld(t, edges, 1)
-	w.Link(w.Host("p").ID, w.Host("q").ID).BytesPerSecond = 160_000
-	dropper := w.Host("dropper").ID
-	for step := range 40 {
-		if step == 8 {
-			w.drops = func(_ core.HostID, p core.Packet) bool { return !p.Flooded && slices.Contains(p.Path, dropper) }
+	w, lost := newWorld(t, edges, 1), 0
+	for second := range 2 * seconds {
+		if second == seconds {
+			w.drops = func(_ core.HostID, p core.Packet) bool {
+				if p.Origin == w.Host("a").ID && !p.Flooded {
+					lost += len(p.Payload)
+				}
+				return true
+			}
 		}
-		for i := range side * side {
-			w.agent(fmt.Sprint("w", i%side)).send(w.agent(fmt.Sprint("e", i/side)), 500, expiry)
-			w.Run(500 * time.Millisecond / (side * side))
+		for i := range receivers {
+			w.agent("a").send(w.agent(fmt.Sprint("e", i)), size, long)
+			w.Run(time.Second / receivers)
 		}
 	}
-	if consumed := wantNoneExpired(w, expiry); consumed < 0.75 {
-		t.Errorf("only %.2f was consumed", consumed)
+	if usual := receivers * size * seconds; lost > 5*usual/2 {
+		t.Errorf("%d bytes went on finding paths for %d", lost, usual)
 	}
 }
 
