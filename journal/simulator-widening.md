@@ -46,9 +46,9 @@ The figures are from 8 cores of a shared machine, 3,000 to 4,000 schedules each.
 | A host that has rotated its key is lost to its old term | removed |
 | A host whose clock has been hours ahead cannot stop its term | narrowed to one that was asked to vote or pledge out there: see below |
 | Proofs against keys that have been replaced need not spread | removed |
-| A round may fail in a slot that another host has claimed | new: an opener is owed a slot within two for each host, not the next one. The checker sees the claims for itself |
-| A revoked sender's message may be withheld | new: it must be |
-| Two motions in a slot may raise a twin alarm, if the first left a host whose disk was full | new, with the alarm on motions. Such a host opens twice only if its clock goes back too. Refusing to open on a full disk was tried, and stops an authority that has one host |
+| A round may fail in a slot that another host has claimed | new, and kept: the design gives a slot to its first claimant. The checker sees the claims for itself, and only a better claim excuses |
+| A revoked sender's message may be withheld | new, and kept: it must be. Its sender is still owed a final receipt |
+| Two motions in a slot may raise a twin alarm, if the first left a host whose disk was full | added, and removed in 6b17b6d. A host with a full disk is honest, and the runbook answers a twin alarm with a revocation. It now opens nothing, which stops an authority that has no standby |
 
 ## What it found
 
@@ -63,7 +63,7 @@ The figures are from 8 cores of a shared machine, 3,000 to 4,000 schedules each.
 | A voter that has just left or joined stays overdue, since no closer takes an ousted opener's round from it | progress |
 | A rolled-back receiver gives an unexpired message as part of a later one's gap | loss, reported |
 | An overtaken message is taken before the agent presents its cursor | order |
-| A voter misses the start of a term, and asks for it only through a relay that drops its questions (34ffb34, seed 223298). Not fixed | progress |
+| A voter misses the start of a term, and asks for it only through a relay that drops its questions (34ffb34, seed 223298) | progress |
 | Voters endorse with their clocks 4 h ahead. Any later manifest then stops the authority | progress |
 
 | Seeds | Commit | Failures |
@@ -74,14 +74,28 @@ The figures are from 8 cores of a shared machine, 3,000 to 4,000 schedules each.
 | 200,001 to 228,000 | 34ffb34 | 4 |
 | 300,001 to 328,000 | c8ce500 | 4 |
 | 400,001 to 428,000 | 6e41130 | 2 |
+| 500,001 to 520,000 | ffeb53a | 0 |
+| 520,001 to 535,000 | 6b17b6d, before its rebase | 1 |
+| 540,001 to 570,000 | 92992b8, before its rebase | 3 |
+| 570,001 to 600,000 | e02a7db | 0 |
+| 602,501 to 619,616 | fe27152, with part of e7af957 | 5 |
 
-No batch of that size has been clean yet. Two of the last six failures were the simulator's own panic, since fixed. These four are open:
+A clean batch says little: ffeb53a had every one of the first four faults below. 200,000 schedules have not passed on one commit.
 
-| Seed | Commit | What is known |
+## The last causes
+
+| Seeds | Cause | Cure |
 | --- | --- | --- |
-| 414884 | 6e41130 | Four voters: one colludes, one lost its disk after committing, and a third is then revoked. Recovery does not wait for a revoked voter, so a lock that the colluder could have completed is denied. That is the step before two outcomes |
-| 311537, 325894 | c8ce500 | The healthy voters are exactly a quorum, and two or three relays drop everything. No driver has collected all their stops after 6 s. The cause was not found |
-| 313874 | c8ce500 | A slot of a replaced term stays in recovery, with three restarted voters. The cause was not found |
+| 6e41130: 414884 | Recovery did without a revoked voter that held the only honest lock | See [Where a term ends](term-boundaries.md#recovery-after-a-voter-is-replaced) |
+| c8ce500: 311537, 325894. 34ffb34: 913316 | All authorities shared one lease. A ballot given 4 h ahead in one kept the restarted host from stopping another's term. The first guess was the dropping relays, but 913316 has none | A lease for each authority |
+| 34ffb34: 223298 | Nothing blamed the path of a question about terms. Blaming it once a round showed the voter to be behind was built first, and costs that round | Every question is answered, and silence blames the path |
+| c8ce500: 313874. 92992b8: 556540, with no liar | Two starts were certified for a term that was replaced before the voters compared them. They then gave a slot between the two to different terms, for good | The old term's stop cedes every slot up to the later start |
+| 6b17b6d: 531228. 92992b8: 557601 | A voter that had just restarted gave a driver no answer, and the driver waited two deadlines | A refusal halves the wait. A voter that is catching up answers afterwards |
+| fe27152: 611861, 613370, 615035, 615908 | A driver went back to the stop whose start had just been refused | It remembers the refusal |
+| 92992b8: 563631 | A sender's key changed, and the receiver restarted. An expired message's gap then covered the two before it | The gap is no longer stored as final |
+
+For the two starts, three other cures were weighed. Voters that refuse boundaries which take an open slot from its term went into 6b17b6d, and 556540 got past them: that helps only if a quorum has heard of the round.
+Moving the slot back makes every voter recover, and cannot carry a motion of the later term. Believing the lower certificate would let stolen keys move a start. The stop was already at hand, since every signer of a start is shown it.
 
 ## A term cannot stop below a slot that it has used
 
