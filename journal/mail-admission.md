@@ -52,5 +52,9 @@ On real hosts, one run each on 8 cores (4ca827e, or a build just before it):
 
 ## What is left
 
+On the last build (24497d0), 16 fresh small seeds with traffic (2021 to 2039) were played, and 15 kept M2. Seed 2038 lost 34 owed messages, and is kept in `scenarios/drawn/unsolved/messages-expire-in-play`.
+The first six also ran on real hosts. All kept M2, and seed 2025 missed 5 owed rounds. The small variant of `radio-bursts.toml` lost 162, against 5 before a path that comes back was given time.
+That is one run each, so it may be the price of that rule or chance. **M2 is still broken on that scenario.**
+
 Messages that are taken at the start of a burst, just before their path loses most of its rate, are beyond the reach of refusal. They need a detour with room, and a trial is a poor test of room:
 fair queueing lets one small packet through a full link quickly. Relays that dropped stale packets, or marked the link that is full, are the next things to try.
