@@ -37,7 +37,7 @@ We played blocks of fresh small seeds, fixed the most frequent kind, and judged 
 | 7341264 | 2001-2200 | 3 of 200 | 3001-3012 | 2 of 12 |
 | 5fcdc85 | 4001-4150 | 6 of 150 | | |
 | c3e619c | 6001-6200 | 4 of 200 | 5001-5012, 7001-7012 | 2 of 24 |
-| fe27152 | 8001-8250 | 1 of 250 | | |
+| fe27152 | 8001-8250 | 1 of 250 | 9001-9010, a few commits later | 0 of 10 |
 
 The checker changed between these builds too, in the ways listed below. Played runs sent no messages.
 
@@ -74,8 +74,11 @@ It held a standby to a slot that it had left to another claimant (8127). On real
 ### What still fails
 
 - **Thin links that messages nearly fill.** On real hosts, seed 7001 (2 Mbit/s, long chains) took 400 to 700 ms a step over a 50 ms path, and missed 13 owed rounds.
-  Its hosts sent about five times the bytes that `draw` allows for. A first burst of `exhaust` on such links can also cost one round (played seed 2068).
+  Its hosts sent about five times the bytes that `draw` allows for. A first burst of `exhaust` on such links can cost one round, or make the paths look so long that the opener
+  closes early and says `undecided` of a vote with a winner (played seeds 248, 2068). Always waiting until 62% trades that for missed rounds.
 - **The longest owed paths.** A round is owed up to a bare round trip of 444 ms. With jitter of half a link's delay or more, three real trips take 1.8 to 2.1 s (338, 1175).
-- **A partition that heals within about half a second of a slot's start**, with an opener on each side (2099), and a manifest that changes the number of an authority's hosts just as a claimed slot begins (1215).
+- **A partition that heals within about half a second of a slot's start**, with an opener on each side (1207, 2099), and a manifest that changes the number of an authority's hosts just as a claimed slot begins (1215, on some builds).
 - **An equivocation whose second ballot meets a paused relay** is never seen, and the checker cannot know that (6019).
+- **`rogue-authorities` on real hosts** kept every promise, but its slowest voter learned after 7.2 s against a goal of 3.5 s, with the CPU full for one period. Played, it meets the goal.
+  We suspect that any overload at all brings back the 3 s wait, and have not measured a higher threshold.
 - `play` leaves out the reports on rounds, so there an idle host's false log goes unproved unless `--messages` is given.
