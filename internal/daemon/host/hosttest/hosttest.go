@@ -8,6 +8,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -50,6 +52,11 @@ func Start(t testing.TB, body manifest.Body) *Mesh {
 // New is Start without starting any host.
 func New(t testing.TB, body manifest.Body) *Mesh {
 	t.Helper()
+	body.Hosts = slices.Clone(body.Hosts)
+	for i := range body.Hosts {
+		// A layout's addresses are a name that nobody should look up. DialHost knows the ports.
+		body.Hosts[i].Address = strings.Replace(body.Hosts[i].Address, "sim:", "127.0.0.1:", 1)
+	}
 	m := newMesh(t)
 	var err error
 	if m.Network, err = setup.Build(keys.Standard, keys.Seed{1}, body); err == nil {
@@ -111,7 +118,6 @@ func (m *Mesh) Options(name string) host.Options {
 		Build:     m.build,
 		Wall:      m.Wall,
 		Dial:      m.DialHost,
-		LookUp:    LookUp,
 		Listen: func(string) (net.Listener, error) {
 			listener, err := link.Listen("127.0.0.1:0")
 			if err == nil {
@@ -150,9 +156,6 @@ func (m *Mesh) DialHost(ctx context.Context, peer core.HostID, _ string) (net.Co
 	}
 	return link.Dial(ctx, address)
 }
-
-// LookUp is the host.Options.LookUp of every mesh. DialHost needs no address.
-func LookUp(context.Context, string) ([]string, error) { return []string{"127.0.0.1"}, nil }
 
 // Stop stops a running host.
 func (m *Mesh) Stop(name string) {
