@@ -79,6 +79,7 @@ The figures are from 8 cores of a shared machine, 3,000 to 4,000 schedules each.
 | 540,001 to 570,000 | 92992b8, before its rebase | 3 |
 | 570,001 to 600,000 | e02a7db | 0 |
 | 602,501 to 619,616 | fe27152, with part of e7af957 | 5 |
+| 602,501 to 636,764 | e7af957 | 0 |
 
 A clean batch says little: ffeb53a had every one of the first four faults below. 200,000 schedules have not passed on one commit.
 
