@@ -43,6 +43,19 @@ The first form failed a round on rings whose missing voters really were cut off.
 The ballots were there, full of abstentions, mostly of a whole host's agents: the votes had not reached their hosts in time. The lab's agents share one process, which gets no more of a full
 machine than any host. We took the rule out.
 
+## Pushing back at a hub
+
+A hub cannot read less from a link without delaying the votes on it, so it asks its neighbours to leave gaps between frames of messages. We got the size wrong twice.
+
+| Rule | On 118 hosts with too few cores, one run each |
+| --- | --- |
+| none | message p99 282 ms on 8 cores |
+| from any overload, a gap of a quarter of it, one frame a gap (f41f919) | p99 4,096 ms, with the profiler on. Hosts that only share a machine capped each other's links |
+| only past 250 ms of overload (ab989d6) | on 4 cores, queues of 3 to 10 s at hubs while a fifth of the CPU was idle |
+| the same, with 128 KiB after each gap (4f140e9) | kept. It was not measured apart from the senders' refusals, which came with it |
+
+We also tried `GOGC=300` on version 1, three runs each in turn on `message-load`: 0.056 to 0.061 core against 0.058 to 0.063, for 12 MiB more a host. We left it.
+
 ## What is left
 
 The cliff has moved, and is still a cliff. In a later sitting, `silent-relays` on 8 cores saved no round in three runs of four, with either form of timeout, and all 70 in the other.
