@@ -51,6 +51,38 @@ A flooder is allowed one origin's share and no more, which is right.
 One excuse of the outside check is wider than the manual. It lets an id be saved twice if the first round was pruned and the second opener has lost a disk. The voters must still refuse
 that unless most of them have lost their disks too. The simulator's `TestVotersSaveNoIDTwiceForAnOpenerThatHasLostIt` holds them to it.
 
+## From b891328 to 9a22030
+
+Every change to a test, checker, kept scenario or CI script was read, and the older ones that had no verdict. Five old tests were run on the hosts of 9a22030. The rest were judged by reading.
+
+### Loosened, and not yet strict again
+
+| Change | What we found | What would mend it |
+| --- | --- | --- |
+| 752dc42 moves `attacks-on-thin-links` and `heal-at-a-slots-start` out of CI, into `unsolved` | Both had passed, and neither is wrong. The first says `undecided` of a vote with a winner, and in the second two honest hosts open one slot. Neither is a hard limit. CI passes without them, which does not mean that the promises hold | Fix the hosts, and move both back |
+| 4ca827e: `TestFlowsThatFallBehindMoveToAPathWithRoom` needs 80% consumed, not all | The old test was right, and fails on both seeds. A sender is refused with under 3 s of backlog and 10 s to spare, though the test's other half shows that every message would arrive in time. A refusal breaks no promise, but this is a real loss | Refuse later, and demand all again |
+| 4f140e9: the test of an overloaded hub offers four times the load | Its limit is a fifth of the load, so the hub may now take 1.6 MB/s, not 0.4. With the old load it fails: 1.12 of 2.02 MB/s. The old push-back was measured to be too hard, but the new test is not as strict | Bound the bytes at the old load too |
+| 24497d0 removes `TestLookingForPathsDoesNotFillTheOneThatIsLeft` and `TestBurstInATricklingPathGoesAgainByAnother` | Both still pass. They did not isolate their rules, and the new tests are meant to. But they demanded that no message expires, and the new ones do not | Keep them beside the new ones |
+| ff5d81b: in the lab, a compromised opener is acting until its round's deadline | That is so only if it showed a tally, and the checker does not ask. So the slot after its lone failed round is never owed. `rounds.starved` still bounds the wait | Ask whether voters saw a tally |
+
+### These stand
+
+| Change | Why it stands |
+| --- | --- |
+| The rest of ff5d81b: the opener of a round that is under way is acting | The design leaves the term open, and this is the manual's rule. The debt moves to that host |
+| The lab owes no round for a standby that gave way, or for a slot that a paused standby claimed | The definition owes no slot that is another host's turn and that it asked for. The second excuse takes any fault for a pause, but is narrower than the one that it once had |
+| Two ballots owe no proof if no working path led to the opener | A proof is owed once honest hosts have seen the offence. Even a short fault in that quarter of the deadline excuses |
+| c2f596a: an id may be saved twice only if its opener and a quorum forgot it | Stricter, and it closes the gap noted above. A host whose agents never got the first result counts as having forgotten, which is a little wider than the manual |
+| The outside check ends with 32 s of calm, not 12 | The timed checks keep their limits, and get more cases |
+| `TestAcknowledgedMessageOutlivesItsSender` waits 30 minutes, not 4 s | Much looser, on good ground. Delivery after 3 s let an old disk repeat a message, which the design forbids, while it allows delay. A new test keeps 4 s for an agent with a cursor. An agent without one now waits half of the message's life if the sender's host is down, even on an intact disk |
+| `TestAmbushStrikesAgainEachTimeItIsTrusted` has another mesh | It tests the intruder and no promise, and its assertions are the same. On the old mesh the intruder forces floods once in 150 rounds. Why was not traced, so the lab's ambush may be weak where voters have several ways |
+| `TestOverloadedHostAddsLittleToABacklog` is gone | It demanded refusals where the receiver was only out of reach. The design asks for delay there. Refusal on a full path and under overload each have a test |
+| The sender's overload test offers twice the bytes | The free rate doubled. The refused share is still bounded on both sides, and none is allowed up to a higher overload |
+| The console's test proposes ten at a time, tries again after an undecided or late round, and takes such a bar to click | It tests the page, and had depended on the machine's speed. All 40 rows must now show a saved round. It can no longer notice a wrongly undecided one; the lab does |
+| A stopped neighbour reads "down"; the call's vector has a new field; a test's motion takes its time from the deadline; `.ci/check-planted` has other batches | The assertions and limits are as exact as before |
+| 6b17b6d: the simulator excuses no twin alarm after a full disk | Stricter. A host with a full disk now opens nothing, so a standby proposes in that test. No round is owed by such a host |
+| 6b17b6d: revoking a dead voter no longer closes a slot by itself | The old test demanded a rule that can give two outcomes. A replacement must still close it in the same 5 s |
+
 ## Before the first release: loosened, and strict again
 
 | Change | What we found | Now |
