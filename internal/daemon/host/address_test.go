@@ -21,7 +21,7 @@ func TestARunningHostMovesToItsNewAddress(t *testing.T) {
 	m.Start("a")
 	ctx, stop := context.WithCancel(hosttest.Context(t))
 	err := host.Run(ctx, host.Options{
-		Folder: m.Folder("b"), Log: slog.New(slog.DiscardHandler), Dial: m.DialHost,
+		Folder: m.Folder("b"), Log: slog.New(slog.DiscardHandler), Dial: m.DialHost, LookUp: hosttest.LookUp,
 		Listen: func(address string) (net.Listener, error) {
 			if address == moved {
 				stop()

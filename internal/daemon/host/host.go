@@ -34,6 +34,7 @@ type Options struct {
 	// Dial and Listen make the sockets beneath the links' TLS.
 	Dial   func(ctx context.Context, peer core.HostID, address string) (net.Conn, error)
 	Listen func(address string) (net.Listener, error)
+	LookUp func(ctx context.Context, name string) ([]string, error)
 	Wall   func() time.Time
 	FS     disk.FS
 	Log    *slog.Logger
@@ -147,7 +148,7 @@ func (h *incarnation) run(ctx context.Context) (err error) {
 	if err != nil {
 		return fmt.Errorf("cannot listen for neighbours: %w", err)
 	}
-	links, err := link.New(h.env, link.Options{Seed: secret.Signing, Manifests: h, Listener: listener, Dial: h.Dial, Post: h.loop.Post})
+	links, err := link.New(h.env, link.Options{Seed: secret.Signing, Manifests: h, Listener: listener, Dial: h.Dial, LookUp: h.LookUp, Post: h.loop.Post})
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}

@@ -160,7 +160,7 @@ func (d *dialer) lookUp(name string) {
 	}
 	d.lookingUp[name] = true
 	d.running.Go(func() {
-		ips, err := net.DefaultResolver.LookupHost(d.ctx, name)
+		ips, err := d.LookUp(d.ctx, name)
 		slices.Sort(ips) // Servers rotate their answers, and each address must get its turn.
 		d.Post(func() {
 			d.env.After(lookUpEvery, func() { delete(d.lookingUp, name) })

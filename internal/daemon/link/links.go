@@ -40,6 +40,8 @@ type Options struct {
 	Listener  net.Listener
 	Dial      func(ctx context.Context, peer core.HostID, address string) (net.Conn, error)
 	Post      func(func())
+	// LookUp gives a name's addresses. It defaults to the system's resolver.
+	LookUp func(ctx context.Context, name string) ([]string, error)
 }
 
 // Links implements core.Links. Only the loop may call its methods.
@@ -68,6 +70,9 @@ func New(env *core.Env, options Options) (*Links, error) {
 	config, err := newTLSConfig(options.Seed)
 	if err != nil {
 		return nil, err
+	}
+	if options.LookUp == nil {
+		options.LookUp = net.DefaultResolver.LookupHost
 	}
 	l := &Links{
 		Options: options, env: env, log: env.Log, self: env.Self, nonce: rand.Uint64(), tls: config,

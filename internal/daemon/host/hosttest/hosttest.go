@@ -53,8 +53,7 @@ func Start(t testing.TB, body manifest.Body) *Mesh {
 func New(t testing.TB, body manifest.Body) *Mesh {
 	t.Helper()
 	body.Hosts = slices.Clone(body.Hosts)
-	for i := range body.Hosts {
-		// A layout's addresses are a name that nobody should look up. DialHost knows the ports.
+	for i := range body.Hosts { // A layout's address is a name, whose look-up would put off the first dial.
 		body.Hosts[i].Address = strings.Replace(body.Hosts[i].Address, "sim:", "127.0.0.1:", 1)
 	}
 	m := newMesh(t)
@@ -118,6 +117,7 @@ func (m *Mesh) Options(name string) host.Options {
 		Build:     m.build,
 		Wall:      m.Wall,
 		Dial:      m.DialHost,
+		LookUp:    LookUp,
 		Listen: func(string) (net.Listener, error) {
 			listener, err := link.Listen("127.0.0.1:0")
 			if err == nil {
@@ -156,6 +156,9 @@ func (m *Mesh) DialHost(ctx context.Context, peer core.HostID, _ string) (net.Co
 	}
 	return link.Dial(ctx, address)
 }
+
+// LookUp is the host.Options.LookUp of every mesh. DialHost needs no address.
+func LookUp(context.Context, string) ([]string, error) { return []string{"127.0.0.1"}, nil }
 
 // Stop stops a running host.
 func (m *Mesh) Stop(name string) {
