@@ -344,7 +344,7 @@ func (k *lookup) finish() {
 			*result = k.archivedResult(slot)
 		case !k.mayBeOpen(i, k.began) && k.vouched(i):
 			*result, empty = k.emptyResult(slot), append(empty, Span{slot, slot + 1})
-		case result.Motion == nil && k.mayBeOpen(i, k.env.Wall().Add(-justEnded)):
+		case result.Motion == nil && k.mayBeOpen(i, k.began.Add(-justEnded)): // The answers are no newer than the question.
 			result.State, result.Reason = InProgress, "no round is known yet, but one could still be saved in this slot"
 		}
 	}
