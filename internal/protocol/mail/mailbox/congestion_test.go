@@ -3,6 +3,7 @@ package mailbox_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -126,4 +127,40 @@ func TestLargeMessageAmongSmallOnesLeadsToNoRefusal(t *testing.T) {
 		w.Run(100 * time.Millisecond)
 	}
 	w.await(expiry, mailbox.Consumed, w.all()...)
+}
+
+// Answers keep coming, so there is no timeout, and no later packet shows the earlier ones to be overtaken.
+func TestBurstInATricklingPathGoesAgainByAnother(t *testing.T) {
+	const expiry = 8 * time.Second
+	w, _, used := flowThroughDiamond(t)
+	for rate := 4000; rate > 1000; rate -= 50 {
+		used.BytesPerSecond = rate
+		w.agent("a").send(w.agent("d"), 300, expiry)
+		w.Run(40 * time.Millisecond)
+	}
+	wantNoneExpired(w, expiry)
+}
+
+// Sixty flows lose their path at once. The other has room for them, but not for tries, copies and probes without end.
+func TestLookingForPathsDoesNotFillTheOneThatIsLeft(t *testing.T) {
+	const expiry, side = 8 * time.Second, 8
+	edges := "west-dropper dropper-east west-p p-q q-east"
+	for i := range side {
+		edges += fmt.Sprintf(" w%[1]d-west w%[1]d-w%[2]d e%[1]d-east e%[1]d-e%[2]d", i, (i+1)%side)
+	}
+	w := newWorld(t, edges, 1)
+	w.Link(w.Host("p").ID, w.Host("q").ID).BytesPerSecond = 160_000
+	dropper := w.Host("dropper").ID
+	for step := range 40 {
+		if step == 8 {
+			w.drops = func(_ core.HostID, p core.Packet) bool { return !p.Flooded && slices.Contains(p.Path, dropper) }
+		}
+		for i := range side * side {
+			w.agent(fmt.Sprint("w", i%side)).send(w.agent(fmt.Sprint("e", i/side)), 500, expiry)
+			w.Run(500 * time.Millisecond / (side * side))
+		}
+	}
+	if consumed := wantNoneExpired(w, expiry); consumed < 0.75 {
+		t.Errorf("only %.2f was consumed", consumed)
+	}
 }

@@ -40,7 +40,7 @@ func TestAnOverloadedHubSlowsItsNeighboursMessagesButNotTheirVotes(t *testing.T)
 	}
 	calm := received(2 * time.Second)
 	m.Host("b").Overload = 500 * time.Millisecond
-	if pushed := received(4 * time.Second); 5*pushed > calm {
+	if pushed := received(4 * time.Second); 5*pushed > calm || pushed > 1200<<10 { // The manual says 1 MiB a second.
 		t.Errorf("the hub took %d bytes a second with time to spare, and %d without", calm, pushed)
 	}
 	at := m.Now()
