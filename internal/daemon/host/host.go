@@ -29,6 +29,8 @@ var ErrHalted = errors.New("halted")
 // Options say which host to run. All but Folder are seams for the lab, and default to the real thing.
 type Options struct {
 	Folder config.Folder
+	// SharesProcess leaves the Go runtime as it is, for a host that runs inside a test.
+	SharesProcess bool
 	// Configure may change the settings read from the folder.
 	Configure func(*config.Config)
 	// Dial and Listen make the sockets beneath the links' TLS.
@@ -77,7 +79,9 @@ func Run(ctx context.Context, options Options) error {
 		defer lines.end()
 		options.Log = slog.New(slog.NewJSONHandler(lines, &slog.HandlerOptions{Level: settings.LogLevel}))
 	}
-	tuneRuntime()
+	if !options.SharesProcess {
+		tuneRuntime()
+	}
 	chain, err := options.Folder.MendChain(options.Log)
 	if err != nil {
 		return err

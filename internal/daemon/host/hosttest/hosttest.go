@@ -53,7 +53,7 @@ func Start(t testing.TB, body manifest.Body) *Mesh {
 func New(t testing.TB, body manifest.Body) *Mesh {
 	t.Helper()
 	body.Hosts = slices.Clone(body.Hosts)
-	for i := range body.Hosts { // A layout's address is a name, whose look-up would put off the first dial.
+	for i := range body.Hosts { // A layout's address is a name, which needs no look-up here.
 		body.Hosts[i].Address = strings.Replace(body.Hosts[i].Address, "sim:", "127.0.0.1:", 1)
 	}
 	m := newMesh(t)
@@ -111,13 +111,14 @@ func (m *Mesh) Socket(name string) string { return m.Folder(name).Path("api.sock
 func (m *Mesh) Options(name string) host.Options {
 	id, _ := m.Chain.Latest().HostByName(name)
 	return host.Options{
-		Folder:    m.Folder(name),
-		Configure: func(c *config.Config) { c.ReserveMiB = 0 },
-		Log:       slog.New(slog.DiscardHandler),
-		Build:     m.build,
-		Wall:      m.Wall,
-		Dial:      m.DialHost,
-		LookUp:    LookUp,
+		Folder:        m.Folder(name),
+		SharesProcess: true,
+		Configure:     func(c *config.Config) { c.ReserveMiB = 0 },
+		Log:           slog.New(slog.DiscardHandler),
+		Build:         m.build,
+		Wall:          m.Wall,
+		Dial:          m.DialHost,
+		LookUp:        LookUp,
 		Listen: func(string) (net.Listener, error) {
 			listener, err := link.Listen("127.0.0.1:0")
 			if err == nil {
