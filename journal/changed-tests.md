@@ -144,3 +144,12 @@ the timeouts of 1e58c19. It allows 5 s, where a like flow takes 3.2 s, and needs
 
 The rerouting tests allow a message 5 s, on two seeds. With `-mesh-seeds 12` at d001250, 2 of their 84 draws miss that: seed 3 on rings (5.9 s), and seed 11
 past relays that know their victims (5.8 s). No limit was changed, but the two seeds show less than "always within 5 s". [Mail paths](mail-paths.md) has the rate on rings.
+
+## What followed that check
+
+The two removed tests of expiring messages are back, and the test of push-back also holds it to the rate in the manual. Three things are still looser than they were:
+
+- `TestFlowsThatFallBehindMoveToAPathWithRoom` allows refusals at a 10 s expiry. Letting a backlog take a third or a half of the expiry, in place of a quarter, consumed 99% or nearly all.
+  But messages then expired in `TestFullPathRefusesWhatWouldExpireAndStaysFull`, and an expiry breaks a promise where a refusal does not.
+- The two scenarios are still in `scenarios/drawn/unsolved`, and fail.
+- The lab's `mightBeSaved` is unchanged.
