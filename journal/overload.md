@@ -59,6 +59,6 @@ We also tried `GOGC=300` on version 1, three runs each in turn on `message-load`
 ## What is left
 
 The cliff has moved, and is still a cliff. In a later sitting, `silent-relays` on 8 cores saved no round in three runs of four, with either form of timeout, and all 70 in the other.
-We did not profile those runs. `tidewater.toml` on 32 cores still saves nothing: see [performance](../docs/performance.md#too-few-cores).
+We did not profile those runs. `tidewater.toml` on 32 cores still saves nothing: see [the figures of version 1](version-1-figures.md#too-few-cores).
 
 Closing has its own test for overload, in `internal/protocol/vote/round/strain.go`. That one also sees the queue of pairings, which no timer shows. We have not tried the ease in its place.

@@ -83,7 +83,7 @@ a fifth of the rest: the slowest round of the second and third periods went from
 instead, but that spreads the blame along a branch, which was the fault to be cured.
 
 This is not solved. In the second period of the last kept row, 1 of 87 and 4 of 87 rounds were missed. They are close votes whose step 2, at 1.2 s or later, meets one more
-unknown dropper. [Performance](../docs/performance.md) has the real runs. On meshes of 40 to 300 hosts, 128 simulated runs of eight such attacks missed none of 2,336 rounds.
+unknown dropper. [The figures of version 1](version-1-figures.md) have the real runs. On meshes of 40 to 300 hosts, 128 simulated runs of eight such attacks missed none of 2,336 rounds.
 
 ## A delayer taught the caller to wait
 

@@ -1,0 +1,46 @@
+# Against version 1
+
+Version 1 (6679ffd) and 9a22030 took turns on one machine, three runs each, with the same scenario files. [Performance](../docs/performance.md#method) has the commands.
+Each commit ran under its own lab. A cell has the median and, in brackets, the range. Every run kept every promise and saved every round.
+
+**There is no general gain in speed.** One decision among 118 voters is a little quicker. With 800 hosts, rounds are slower and cost half as much CPU again. The cost of messages has not moved.
+
+| Scenario | Figure | 6679ffd | 9a22030 | Change |
+| --- | --- | --: | --: | --: |
+| `versus-cometbft` | Tally p50, ms | 65 (63-69) | 59 (58-60) | -10% |
+| | Tally p99, ms | 77 (72-82) | 66 (65-67) | -15% |
+| | Last voter, p99 ms | 113 (108-118) | 105 (104-106) | -6% |
+| | CPU-ms a decision | 1,403 (1,319-1,488) | 1,472 (1,450-1,524) | ranges overlap |
+| | MB a decision | 2.90 (2.90-2.94) | 2.38 (2.37-2.39) | -18% |
+| | MiB a host | 30 | 35 | **+18%** |
+| `message-load` | Tally p50, ms | 213 (180-241) | 231 (206-302) | ranges overlap |
+| | Tally p99, ms | 378 (371-437) | 492 (466-578) | **+30%** |
+| | Last voter, p99 ms | 676 (627-796) | 680 (578-761) | ranges overlap |
+| | Message p99, ms | 230 (218-275) | 262 (211-403) | ranges overlap |
+| | Core a host | 0.0590 (0.0589-0.0600) | 0.0597 (0.0597-0.0604) | ranges overlap |
+| | MB a round, with messages | 32.4 (32.3-32.5) | 32.7 (32.3-33.2) | ranges overlap |
+| | MiB a host | 41 (41-42) | 44 | **+7%** |
+| `first-rounds` | Tally p50, ms | 339 (334-372) | 394 (392-461) | **+16%** |
+| | Tally p99, ms | 517 (434-576) | 979 (664-1,033) | **+89%** |
+| | Last voter, p99 ms | 959 (824-1,041) | 1,126 (775-1,139) | ranges overlap |
+| | Core a host | 0.0109 (0.0106-0.0119) | 0.0163 (0.0155-0.0164) | **+50%** |
+| | MB a round | 0.60 (0.57-0.61) | 1.12 (1.06-1.20) | **+87%** |
+| | MiB a host | 38 (37-38) | 42 | **+12%** |
+
+We have not profiled the loss in `first-rounds`. Its 16 s include two attacks, so these runs do not separate the cost of calm rounds from that of a quarantine.
+
+## How far to trust this
+
+The machine's cores waited for physical ones: 28, 32 and 13 s in all during the runs of version 1, and 66, 9 and 138 s during the others. That probably widens the new commit's p99.
+It does not explain the loss. In its run with the least waiting of all six, the tally's p99 was 466 ms in `message-load` and 664 ms in `first-rounds`, both above every run of version 1.
+
+## Disk
+
+The two labs [count writes differently](lab-judgement.md), so these figures are no measure of a gain. The old count is `write_bytes` in `/proc`, which includes cached memory that was touched.
+The new one is whole blocks of 4 KiB, once for each sync.
+
+| The median host, kB/s | 6679ffd, old count | 9a22030, new count |
+| --- | --: | --: |
+| `versus-cometbft` | 37 to 38 | 7 |
+| `message-load` | 1,043 to 1,054 | 123 to 129 |
+| `first-rounds` | 75 to 77 | 18 to 19 |
