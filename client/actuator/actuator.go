@@ -192,8 +192,10 @@ func (a *Actuator) next() *waiting {
 	var next *waiting
 	for _, slot := range slices.Sorted(maps.Keys(a.waiting)) {
 		w := a.waiting[slot]
+		// An interrupted order waits for news of later ones, unless it has expired and is only to be reported.
+		awaitsNews := w.restored && time.Now().Before(a.catchUpBy) && !a.config.Now().After(w.Expires)
 		switch {
-		case a.config.Now().Before(w.InForceFrom()), time.Since(w.tried) < retryAfter, w.restored && time.Now().Before(a.catchUpBy):
+		case a.config.Now().Before(w.InForceFrom()), time.Since(w.tried) < retryAfter, awaitsNews:
 		case next == nil || w.tried.Before(next.tried):
 			next = w
 		}
