@@ -58,3 +58,9 @@ That is one run each, so it may be the price of that rule or chance. **M2 is sti
 
 Messages that are taken at the start of a burst, just before their path loses most of its rate, are beyond the reach of refusal. They need a detour with room, and a trial is a poor test of room:
 fair queueing lets one small packet through a full link quickly. Relays that dropped stale packets, or marked the link that is full, are the next things to try.
+
+## A floor under refusals
+
+The outside check still saw 14 refusals in 129,000 on flows of 4 kB a second, around a restart and a pause. What those leave waiting looks like a queue, and the rule that refused a flow
+"whose messages have grown old" had no floor. Now nothing is refused behind less than 64 KiB. Seeds 2013 and 5011 still keep M2 when played. `radio-bursts.toml` was not run again, and light flows
+behind one shared queue may expire more often than the table above says.

@@ -18,8 +18,9 @@ const (
 	backlogShare = 4
 	// silenceFactor is how many times its last queue a full path may stay silent, before it counts as broken instead.
 	silenceFactor = 8
-	// leastBacklog is too little to judge a rate by. A light flow is refused only once its messages have grown old.
-	leastBacklog = 4 << 10
+	// No message is refused behind less than leastBacklog. What a pause or a restart leaves waiting on a
+	// light flow looks like a queue, and is gone in a moment.
+	leastBacklog = 64 << 10
 	// longestDrain keeps the time for a backlog from overflowing.
 	longestDrain = 24 * time.Hour
 )
@@ -63,10 +64,8 @@ func (c *Channel) Full(expiry time.Duration, more func() int, since time.Duratio
 	waited := now - min(since, out.flight[0].cutAt)
 	// A flow that goes from queue to queue shows no rate, but its messages grow old.
 	queues := out.queued > expiry/evidenceShare
-	if min(waited, out.unqueued+out.queued) > way+allowed || queues && waited > way+allowed*3/2 {
-		return waited, true
-	}
-	if out.throughput.bytes == 0 || waited <= way+expiry/evidenceShare {
+	old := min(waited, out.unqueued+out.queued) > way+allowed || queues && waited > way+allowed*3/2
+	if !old && (out.throughput.bytes == 0 || waited <= way+expiry/evidenceShare) {
 		return 0, false
 	}
 	bytes := more() + len(out.unsent)
@@ -75,6 +74,9 @@ func (c *Channel) Full(expiry time.Duration, more func() int, since time.Duratio
 	}
 	if bytes < leastBacklog {
 		return 0, false
+	}
+	if old {
+		return waited, true
 	}
 	lately := out.throughput
 	if queues { // Behind a queue, silence lowers the rate. Without one it is a loss.
