@@ -48,6 +48,7 @@ type Host interface {
 	Describe(ctx context.Context) (*client.Identity, error)
 	Manifests(ctx context.Context) (*client.Bundle, error)
 	Follow(ctx context.Context, interest *client.Interest) iter.Seq2[*client.Events, error]
+	Result(ctx context.Context, authority string, slot uint64) (*client.Result, error)
 	SlotsWithEvidence(ctx context.Context, authority string, from uint64, limit uint32) ([]*client.Result, error)
 }
 
@@ -102,6 +103,8 @@ type Actuator struct {
 	// judging lets one goroutine at a time verify, and guards loaded.
 	judging sync.Mutex
 	loaded  time.Time
+	// wasAway says that the stream of results has been attached anew since the last reading. It is watch's own.
+	wasAway bool
 
 	mu      sync.Mutex
 	state   *state

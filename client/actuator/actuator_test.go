@@ -65,6 +65,11 @@ func TestPromisesHoldAgainstAHostThatLies(t *testing.T) {
 			s.send(disguised(nil), disguised(forged), disguised(h.other.GetEvidence()), disguised(h.brief.GetEvidence()), h.last)
 			r.finish(h.last)
 		},
+		"an order saved just before the start does not wait for a listing": func(t *testing.T, s *script) {
+			s.stalls, s.latest = true, h.last
+			r := run(t, s.config())
+			r.finish(h.last)
+		},
 		"an order that cannot be judged yet does not wait for a listing": func(t *testing.T, s *script) {
 			s.stalls = true
 			r := run(t, s.config())

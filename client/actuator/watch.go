@@ -34,6 +34,7 @@ func (a *Actuator) watch(ctx context.Context) error {
 	for owed, wait := uint64(0), retryAfter; ctx.Err() == nil; {
 		if pause(ctx, wait, attached) {
 			_, owed = a.window()
+			a.wasAway = true
 		}
 		wait = retryAfter
 		if a.read(ctx, owed) && a.hostReports(ctx) {
@@ -45,6 +46,29 @@ func (a *Actuator) watch(ctx context.Context) error {
 		signal(a.found)
 	}
 	return ctx.Err()
+}
+
+// readLatest takes the newest rounds that the host holds, back to the first that has expired. A listing
+// waits for the mesh, for seconds if voters are down, and an order saved just before a start may not last so long.
+func (a *Actuator) readLatest(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, retryAfter)
+	defer cancel()
+	var outcomes []*verify.Outcome
+	for slot := uint64(0); len(outcomes) < slotsAtOnce; {
+		result, err := a.config.Host.Result(ctx, a.config.Authority, slot)
+		if err != nil {
+			break // The listing will tell.
+		}
+		outcome, err := a.judge(ctx, result.GetEvidence())
+		if err != nil || a.config.Now().After(outcome.Expires) {
+			break
+		}
+		outcomes, slot = append(outcomes, outcome), outcome.Previous
+		if slot == 0 {
+			break
+		}
+	}
+	a.queue(outcomes)
 }
 
 // hostReports is false for a host outside the electorate, which hears of the authority's rounds only if it asks.
@@ -126,6 +150,10 @@ func (a *Actuator) unsettled() (slots []uint64) {
 // read lists the unsettled slots, and reports whether all up to owed are settled now. It goes from the newest
 // to the oldest, so that an order is known to be superseded before it is handed over.
 func (a *Actuator) read(ctx context.Context, owed uint64) bool {
+	if a.wasAway {
+		a.wasAway = false
+		a.readLatest(ctx)
+	}
 	// Most tallies have expired, and matter only if they supersede an older one that has not. So they are checked only then.
 	var expired []*client.Result
 	for slots := a.unsettled(); len(slots) > 0; {

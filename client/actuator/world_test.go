@@ -2,6 +2,7 @@ package actuator_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"log/slog"
@@ -75,6 +76,8 @@ type script struct {
 	stream chan *client.Result
 	// stalls makes a listing wait, as one does for a slot that is still open.
 	stalls bool
+	// latest is the newest result that the host holds, if any.
+	latest *client.Result
 
 	mu        sync.Mutex
 	manifests [][]byte
@@ -131,6 +134,13 @@ func (s *script) Follow(ctx context.Context, _ *client.Interest) iter.Seq2[*clie
 			}
 		}
 	}
+}
+
+func (s *script) Result(_ context.Context, _ string, slot uint64) (*client.Result, error) {
+	if s.latest == nil || slot != 0 {
+		return nil, errors.New("no such result")
+	}
+	return s.latest, nil
 }
 
 func (s *script) SlotsWithEvidence(ctx context.Context, _ string, from uint64, limit uint32) (results []*client.Result, err error) {
