@@ -1,9 +1,10 @@
 # Against version 1
 
 Version 1 (6679ffd) and 9a22030 took turns on one machine, three runs each, with the same scenario files. [Performance](../docs/performance.md#method) has the commands.
-Each commit ran under its own lab. A cell has the median and, in brackets, the range. Every run kept every promise and saved every round.
+Each commit ran under its own lab. A cell has the median and, in brackets, the range. In the first table, every run kept every promise and saved every round.
 
 **There is no general gain in speed.** One decision among 118 voters is a little quicker. With 800 hosts, rounds are slower and cost half as much CPU again. The cost of messages has not moved.
+The clear gain is [after a stall](#after-a-stall).
 
 | Scenario | Figure | 6679ffd | 9a22030 | Change |
 | --- | --- | --: | --: | --: |
@@ -34,9 +35,24 @@ We have not profiled the loss in `first-rounds`. Its 16 s include two attacks, s
 The machine's cores waited for physical ones: 28, 32 and 13 s in all during the runs of version 1, and 66, 9 and 138 s during the others. That probably widens the new commit's p99.
 It does not explain the loss. In its run with the least waiting of all six, the tally's p99 was 466 ms in `message-load` and 664 ms in `first-rounds`, both above every run of version 1.
 
+## After a stall
+
+`small-stall` ran whole, on 8 cores of a second machine that hardly waited. The cells list the three runs.
+
+| Figure | 6679ffd | 9a22030 |
+| --- | --: | --: |
+| Exit status | **1, 1, 1** | 0, 0, 0 |
+| Rounds saved, of 160 | **37, 55, 101** | 144, 143, 144 |
+| Owed rounds missed, of 117 to 120 | **84, 65, 19** | 0, 0, 0 |
+| Tally p99, ms | the deadline | 581, 562, 594 |
+| Last voter, p99 ms | 19,431, 9,950, 6,108 | 943, 892, 908 |
+| Core a host | 0.054, 0.055, 0.046 | 0.037, 0.036, 0.036 |
+| Message p99, ms | 8,397, 3,994, 3,584 | 3,789, 3,891, 3,686 |
+| Messages refused, of 1,233,333 | 0, 0, 0 | 4,736, 5,883, 3,986 |
+
 ## Disk
 
-The two labs [count writes differently](lab-judgement.md), so these figures are no measure of a gain. The old count is `write_bytes` in `/proc`, which includes cached memory that was touched.
+The two labs [count writes differently](lab-judgement.md#the-disk-figure-was-27-times-too-high), so these figures are no measure of a gain. The old count is `write_bytes` in `/proc`, which includes cached memory that was touched.
 The new one is whole blocks of 4 KiB, once for each sync.
 
 | The median host, kB/s | 6679ffd, old count | 9a22030, new count |
@@ -44,3 +60,4 @@ The new one is whole blocks of 4 KiB, once for each sync.
 | `versus-cometbft` | 37 to 38 | 7 |
 | `message-load` | 1,043 to 1,054 | 123 to 129 |
 | `first-rounds` | 75 to 77 | 18 to 19 |
+| `small-stall` | 706 to 837 | 83 to 89 |
