@@ -12,6 +12,9 @@ import (
 // startGrace is the least that a starting host waits for the word of senders' hosts, before it trusts its own disk and clock.
 const startGrace = 3 * time.Second
 
+// resendGrace is how long an agent gets to send again what its host has lost.
+const resendGrace = 10 * time.Second
+
 // ask has the sender's host say how far it knows a stream to be consumed, and whether it has more of it.
 func (s *inStream) ask(p *peer) {
 	if p == nil {
@@ -24,11 +27,15 @@ func (s *inStream) ask(p *peer) {
 	s.statusDue(p)
 }
 
-// takeWord takes the answer to ask. A host that has nothing unfinished makes no gap of what is missing:
-// it may have restarted, and be about to get those messages from its agent again.
+// takeWord takes the answer to ask. A host that has nothing unfinished may have restarted, and be about to get the
+// missing messages from its agent again. If they do not come within resendGrace, they become a gap.
 func (m *Mailbox) takeWord(s *inStream, known Mark, unfinished bool) {
 	s.asking = false
 	m.confirm(s, known)
+	if !unfinished && s.missing > s.have {
+		s.missingUntil = min(s.missingUntil, m.env.Now()+resendGrace)
+		m.expiry.By(s.missingUntil)
+	}
 	if !unfinished && s.finished() && !m.local(s.From) && m.Limits.crowded(s.lane) {
 		s.listUntil = min(s.listUntil, m.age(m.env.Now())+listMargin)
 	}
