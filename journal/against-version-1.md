@@ -61,3 +61,8 @@ The new one is whole blocks of 4 KiB, once for each sync.
 | `message-load` | 1,043 to 1,054 | 123 to 129 |
 | `first-rounds` | 75 to 77 | 18 to 19 |
 | `small-stall` | 706 to 837 | 83 to 89 |
+
+## A wrong guess at the loss in `first-rounds`
+
+We suspected the summaries that openers flood for `status`, ten a second through all 800 hosts. A quarter as many gave 0.0159 core and a p99 of 910 ms, against 0.0164 and 872, in one run each.
+So they stay, and the cause is still unknown. Audits and reports take a third of the bytes there.

@@ -32,3 +32,14 @@ The runs after the first three were fixed (75be98f, 27af246) showed two rarer on
 **Wrong guesses.** We took a rotation for invisible to agents, but the host restarts. Excusing that restart would have hidden the first fault above, so `plain-lifetime`
 excuses no restart. We also expected a squatter to stop with the load, and waited for the wrong words in an archiver's status, which lost history by emptying both archivers.
 Runs on cores that are full break timed checks for no fault of the hosts, though one such run was the first to show the repeat.
+
+## The wide runs on the last commits
+
+| Commit | Seed 1 | Seed 2 |
+| --- | --- | --- |
+| 88e0c4d | 14 needless refusals, since [fixed](mail-admission.md#a-floor-under-refusals) | not run |
+| 3e8d756 | one order missed by an actuator, and one letter with a 2 s expiry late | all 60 checks kept |
+| 2d36c65, disturbed by another run | no order missed; nine messages and one letter expired between healthy hosts | SEED2 |
+
+The missed order's cause is inferred: a restarted actuator waited for a listing. It now reads its host's latest rounds first. The expiries are not traced.
+The wide runs left CI for that reason, with their limits unchanged. The check has not been run on separate machines since it was widened.
