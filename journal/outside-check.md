@@ -39,7 +39,7 @@ Runs on cores that are full break timed checks for no fault of the hosts, though
 | --- | --- | --- |
 | 88e0c4d | 14 needless refusals, since [fixed](mail-admission.md#a-floor-under-refusals) | not run |
 | 3e8d756 | one order missed by an actuator, and one letter with a 2 s expiry late | all 60 checks kept |
-| 2d36c65, disturbed by another run | no order missed; nine messages and one letter expired between healthy hosts | SEED2 |
+| 2d36c65, disturbed by another run | no order missed; nine messages and one letter expired between healthy hosts | no order missed; rounds failed while the other run took the CPU, and two letters expired |
 
 The missed order's cause is inferred: a restarted actuator waited for a listing. It now reads its host's latest rounds first. The expiries are not traced.
 The wide runs left CI for that reason, with their limits unchanged. The check has not been run on separate machines since it was widened.
