@@ -1,0 +1,40 @@
+package link
+
+import (
+	"net"
+	"testing"
+	"time"
+)
+
+// distant holds back the first answers on each connection that it accepts for longer than a quick dial lasts.
+type distant struct{ net.Listener }
+
+type distantConn struct {
+	net.Conn
+	writes int
+}
+
+func (d distant) Accept() (net.Conn, error) {
+	conn, err := d.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &distantConn{Conn: conn}, nil
+}
+
+func (c *distantConn) Write(p []byte) (int, error) {
+	c.writes++
+	if c.writes <= 2 {
+		time.Sleep(quickDial * 5 / 4)
+	}
+	return c.Conn.Write(p)
+}
+
+func TestALinkWithARoundTripOfSecondsComesUp(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, "a-b")
+	m.listeners[0], m.listeners[1] = distant{m.listeners[0]}, distant{m.listeners[1]}
+	a, b := m.start(t, 0, m.Secrets[0].Signing, m.Chain), m.start(t, 1, m.Secrets[1].Signing, m.Chain)
+	a.await(t, "from b")
+	b.await(t, "from a")
+}
