@@ -137,7 +137,10 @@ func TestFailedRoundIsExplainedArchivedAndOnlyThenPruned(t *testing.T) {
 		return run.Wait() == 0 && strings.Contains(run.Output(), "main: 1 outcomes")
 	})
 	harness.Qmesh(t, "verify", whole, "--network", mesh.Network).Want(0, "2 saved", "No gap")
-	a.Qmesh("rounds", "main", "--from", fmt.Sprint(opened.GetSlot()-20), "--limit", "40").Want(1, "empty", "failed", "saved: shed")
+	list := []string{"rounds", "main", "--from", fmt.Sprint(opened.GetSlot() - 20), "--limit", "40"}
+	hosttest.Eventually(t, "the voters that were paused to vouch for the slots before their start", func() bool {
+		return strings.Contains(a.Qmesh(list...).Want(1, "failed", "saved: shed"), "empty")
+	})
 	a.Qmesh("prune", whole).Want(0, "deleted 0 outcomes")
 	a.Qmesh("prune", whole, "--keep", "0s").Want(0, "deleted 3 outcomes")
 }
