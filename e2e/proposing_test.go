@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/e2e/harness"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/credential"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 )
 
 func TestPersonAtAShellDecidesAnAmountThroughAStandbyAndReplacesCredentials(t *testing.T) {
@@ -27,7 +28,8 @@ func TestPersonAtAShellDecidesAnAmountThroughAStandbyAndReplacesCredentials(t *t
 	b.Qmesh("propose", "main", "storm", "--as", "b.1", "--valid-for", "61m").Want(2, "at most 1h")
 	saved := b.Qmesh(propose...).Want(0, "saved: 40", `the amount is "40"`)
 	round, _, _ := strings.Cut(saved, ":")
-	file := writeFile(t, "tally.json", b.Qmesh("export", round).Want(0)) // Only the opener is sure to have it yet.
+	hosttest.Eventually(t, "a voter to learn the outcome", func() bool { return a.Qmesh("export", round).Wait() == 0 })
+	file := writeFile(t, "tally.json", a.Qmesh("export", round).Want(0))
 	harness.Qmesh(t, "verify", file, "--network", mesh.Network).Want(0, `The amount is "40"`)
 	time.Sleep(2 * time.Second)
 	if said := b.Qmesh(propose...).Want(1, round, "it is old"); strings.Contains(said, "saved: 40") {

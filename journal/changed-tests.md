@@ -154,5 +154,6 @@ The two removed tests of expiring messages are back, and the test of push-back a
 - The two scenarios are still in `scenarios/drawn/unsolved`, and fail.
 - The lab's `mightBeSaved` is unchanged.
 
-Two tests of the commands each failed once in a full run, and were changed. One exported a round from a voter the instant that its opener had it, and now asks the opener. The other wanted the slots
+Two tests of the commands each failed once in a full run, and were changed. One exported a round from a voter the instant that its opener had it, and now waits for that voter. The other wanted the slots
 before the network's start to read `empty` at one instant, just after two voters were paused. It now waits for that, since `catching up` is a true answer meanwhile. We did not trace why it lasted.
+An independent reading found those two as strict as before. It did not accept that the outside check's wide runs left CI: they find real faults, and belong there once those are fixed.

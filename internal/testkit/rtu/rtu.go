@@ -4,7 +4,9 @@ package rtu
 import (
 	"io"
 	"log"
+	"math/rand/v2"
 	"net"
+	"strconv"
 
 	"github.com/simonvetter/modbus"
 )
@@ -15,13 +17,18 @@ type RTU struct {
 	SetCoil func(address uint16, on bool)
 }
 
-// FreeAddress returns an address on which nothing listens, at a loopback IP that the caller has to itself.
-func FreeAddress(ip string) (string, error) {
-	listener, err := net.Listen("tcp", net.JoinHostPort(ip, "0"))
-	if err != nil {
-		return "", err
+// FreeAddress returns an address on ip that nothing listens on. Its port lies below those that
+// the system hands out by itself, so no other socket takes it before the caller does.
+func FreeAddress(ip string) (address string, err error) {
+	const firstPort, ports, tries = 16384, 16384, 20
+	for range tries {
+		var listener net.Listener
+		listener, err = net.Listen("tcp", net.JoinHostPort(ip, strconv.Itoa(firstPort+rand.IntN(ports))))
+		if err == nil {
+			return listener.Addr().String(), listener.Close()
+		}
 	}
-	return listener.Addr().String(), listener.Close()
+	return "", err
 }
 
 // Serve listens at an address until stop is called.
