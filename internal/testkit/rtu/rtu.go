@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"syscall"
 
 	"github.com/simonvetter/modbus"
 )
@@ -20,6 +21,8 @@ type RTU struct {
 // FreeAddress returns an address on ip that nothing listens on. Its port lies below those that
 // the system hands out by itself, so no other socket takes it before the caller does.
 func FreeAddress(ip string) (address string, err error) {
+	syscall.ForkLock.RLock() // A child process that started now would keep the port for a moment.
+	defer syscall.ForkLock.RUnlock()
 	const firstPort, ports, tries = 16384, 16384, 20
 	for range tries {
 		var listener net.Listener
