@@ -113,3 +113,12 @@ an endorsement in F cannot have, and now votes on. So when all clocks were wrong
 
 **Still open.** If between a third and two thirds of the voters are stuck, the rest stop, and neither side is a quorum. Rounds then wait for F or for the override.
 Asking whether a quorum could stop before asking anyone to would close most of that. Voters that only pledged or leased a far slot, or signed a stop or a start out there, and then restart, are in the same position.
+
+## The last batch
+
+60,000 schedules from seed 7200001, on d2200cd, had two failures. Neither is traced.
+
+| Seed | What the checker saw |
+| --- | --- |
+| 7257173 | A voter committed to a tally, and later reported no lock in that slot. No second outcome came of it, but safety rests on that rule |
+| 7252569, and 6141916 of an earlier batch | A message had no final receipt 20 s after the faults had stopped |
