@@ -123,8 +123,8 @@ type run struct {
 	state              MessageState
 	due                bool
 	// offers counts the writes that the host has not refused. Each may have led to a delivery.
-	offers int
-	sealed bool // written at least once, so it takes no more messages
+	offers  int
+	written bool // written at least once, so it takes no more messages
 }
 
 func (r *run) last() uint64 { return r.first + uint64(len(r.payloads)) - 1 }
@@ -144,7 +144,7 @@ func (o *outbox) add(to string, payload []byte, deadline time.Time) (uint64, err
 	if len(s.runs) > 0 {
 		r = s.runs[len(s.runs)-1]
 	}
-	if r == nil || r.sealed || r.last()+1 != s.last || r.bytes+size > maxRunBytes ||
+	if r == nil || r.written || r.last()+1 != s.last || r.bytes+size > maxRunBytes ||
 		deadline.Before(r.earliest) || deadline.Sub(r.earliest) > maxRunSpread+o.pause {
 		r = &run{first: s.last, earliest: deadline, deadline: deadline, due: true}
 		s.runs = append(s.runs, r)
@@ -201,7 +201,7 @@ func (o *outbox) takeBatches(now time.Time) (batches []*qmeshv1.Batch, more bool
 					Expiry: durationpb.New(r.deadline.Sub(now)), Skip: r.first - 1 - previous,
 					FirstTry: r.offers == 0, Prompt: o.prompt, NoLateRepeats: true,
 				})
-				r.due, r.sealed = false, true
+				r.due, r.written = false, true
 				r.offers++
 				bytes += r.bytes
 			}

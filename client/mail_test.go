@@ -16,8 +16,8 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
-// mailPatience is far beyond what any step needs.
-const mailPatience = time.Minute
+// mailWaitLimit is far beyond what any step needs.
+const mailWaitLimit = time.Minute
 
 func startMail(t *testing.T, agent *client.Agent, options client.MailOptions) *client.Mail {
 	t.Helper()
@@ -55,7 +55,7 @@ func (s *sender) send(to string, payload []byte, expiry time.Duration) uint64 {
 // await waits for the messages first to last to reach a state, and returns the last one's receipt.
 func (s *sender) await(state client.MessageState, first, last uint64) client.Receipt {
 	s.t.Helper()
-	timeout := time.After(mailPatience)
+	timeout := time.After(mailWaitLimit)
 	for n := first; n <= last; n++ {
 		for s.latest[n].State < state {
 			select {
@@ -79,7 +79,7 @@ func (s *sender) await(state client.MessageState, first, last uint64) client.Rec
 
 func receive(t *testing.T, mail *client.Mail, count int) (all []client.Message) {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), mailPatience)
+	ctx, cancel := context.WithTimeout(t.Context(), mailWaitLimit)
 	defer cancel()
 	for len(all) < count {
 		messages, err := mail.Receive(ctx)

@@ -68,7 +68,7 @@ func (timed stopwatch) call(b *testing.B, host *harness.Host, credential, method
 // promptly is hosttest.Eventually for a wait that is timed, so it looks every millisecond.
 func promptly(b *testing.B, what string, done func() bool) {
 	b.Helper()
-	for deadline := time.Now().Add(hosttest.Patience); !done(); time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(hosttest.WaitLimit); !done(); time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			b.Fatalf("gave up waiting for %s", what)
 		}

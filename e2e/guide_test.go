@@ -111,7 +111,7 @@ func (r rehearsal) shell() func(block string) string {
 	return func(block string) string {
 		from := len(read())
 		fmt.Fprintf(input, "trap 'echo BLOCK FAILED' ERR\n{\n%s} < /dev/null\necho BLOCK DONE\n", block)
-		for limit := time.Now().Add(3 * hosttest.Patience); !strings.Contains(read()[from:], "BLOCK DONE"); time.Sleep(50 * time.Millisecond) {
+		for limit := time.Now().Add(3 * hosttest.WaitLimit); !strings.Contains(read()[from:], "BLOCK DONE"); time.Sleep(50 * time.Millisecond) {
 			if time.Now().After(limit) || strings.Contains(read()[from:], "BLOCK FAILED") {
 				r.t.Fatalf("this block failed or hung:\n%s", block)
 			}

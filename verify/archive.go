@@ -104,7 +104,7 @@ func Join(files []*Coverage) (joined []*Coverage, err error) {
 func (c *Coverage) Explain() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "Authority %q, slots %d to %d (%s to %s): %d saved, %d failed.\n",
-		c.Authority, c.From, c.Below-1, stamp(c.Start), stamp(c.End), c.Saved, c.Failed)
+		c.Authority, c.From, c.Below-1, formatTime(c.Start), formatTime(c.End), c.Saved, c.Failed)
 	for _, gap := range c.Gaps {
 		if gap.Witnessed {
 			fmt.Fprintf(&text, "GAP: a later motion shows that slot %d had a round, and its outcome is missing.\n", gap.From)

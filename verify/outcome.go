@@ -170,9 +170,9 @@ func (o *Outcome) Allows(authority, option string, now time.Time) error {
 	case o.Winner != option:
 		return fmt.Errorf("%w: %q won, not %q", ErrDoNotAct, o.Winner, option)
 	case now.Before(o.InForceFrom()):
-		return fmt.Errorf("%w: the round is dated %s, which is still to come", ErrDoNotAct, stamp(o.Opened))
+		return fmt.Errorf("%w: the round is dated %s, which is still to come", ErrDoNotAct, formatTime(o.Opened))
 	case now.After(o.Expires):
-		return fmt.Errorf("%w: the result expired at %s", ErrDoNotAct, stamp(o.Expires))
+		return fmt.Errorf("%w: the result expired at %s", ErrDoNotAct, formatTime(o.Expires))
 	}
 	return nil
 }
@@ -186,7 +186,7 @@ func (o *Outcome) Explain(now time.Time) string {
 	}
 	if !o.Saved {
 		line("The round of authority %q in slot %d FAILED. A quorum of its %d hosts agreed that no tally will ever be saved there.", o.Authority, o.Slot, o.Hosts)
-		line("Host %q had opened motion %q at %s.", o.Opener, o.ID, stamp(o.Opened))
+		line("Host %q had opened motion %q at %s.", o.Opener, o.ID, formatTime(o.Opened))
 		if o.Reason != "" {
 			line("The reason that it gave, which is only its word: %q.", o.Reason)
 		}
@@ -194,7 +194,7 @@ func (o *Outcome) Explain(now time.Time) string {
 		return text.String()
 	}
 	line("Authority %q SAVED a tally in slot %d, on motion %q.", o.Authority, o.Slot, o.ID)
-	line("Host %q opened it at %s, with the body %.200q.", o.Opener, stamp(o.Opened), o.Body)
+	line("Host %q opened it at %s, with the body %.200q.", o.Opener, formatTime(o.Opened), o.Body)
 	line("%s", o.verdict())
 	for i, option := range o.Options {
 		if o.Votes[i] > 0 || !o.Ordered {
@@ -207,9 +207,9 @@ func (o *Outcome) Explain(now time.Time) string {
 	case now.Before(o.InForceFrom()):
 		line("It is NOT IN FORCE: its date is still to come, so the voters' clocks were wrong, or this machine's is.")
 	case now.After(o.Expires):
-		line("It EXPIRED at %s: it is a true record, and no longer a ground to act.", stamp(o.Expires))
+		line("It EXPIRED at %s: it is a true record, and no longer a ground to act.", formatTime(o.Expires))
 	default:
-		line("It is in force until %s.", stamp(o.Expires))
+		line("It is in force until %s.", formatTime(o.Expires))
 	}
 	return text.String()
 }
@@ -230,4 +230,4 @@ func (o *Outcome) verdict() string {
 	return fmt.Sprintf("The amount is %q, the median of the votes cast. Whatever the others would say, %s.", o.Winner, span)
 }
 
-func stamp(t time.Time) string { return t.UTC().Format("2006-01-02 15:04:05.000 UTC") }
+func formatTime(t time.Time) string { return t.UTC().Format("2006-01-02 15:04:05.000 UTC") }

@@ -223,7 +223,7 @@ func (r *running) begin(want *client.Result, marks ...string) actuator.Order {
 			r.t.Fatalf("got order %s, superseded %v, interrupted %v; want %s %v", order.ID, order.Superseded, order.Interrupted, want.GetMotion().GetId(), marks)
 		}
 		return order
-	case <-time.After(hosttest.Patience / 3):
+	case <-time.After(hosttest.WaitLimit / 3):
 		r.t.Fatalf("order %s was missed", want.GetMotion().GetId())
 		return actuator.Order{}
 	}

@@ -193,7 +193,7 @@ func TestKillsAtRandomMissNoOrderAndFinishNoneTwice(t *testing.T) {
 	work.Go(func() {
 		defer stop()
 		for coil := range uint16(*killOrders) {
-			patient, cancel := context.WithTimeout(ctx, hosttest.Patience)
+			patient, cancel := context.WithTimeout(ctx, hosttest.WaitLimit)
 			name := fmt.Sprint(coil)
 			result, err := proposer.Decide(patient, &client.Proposal{Authority: "main", Id: name, Body: []byte(name), Options: []string{"shed", "hold"}, ValidForMs: 3_600_000})
 			cancel()

@@ -147,7 +147,7 @@ func (p *Process) Wait() int {
 	p.t.Helper()
 	select {
 	case <-p.ended:
-	case <-time.After(hosttest.Patience):
+	case <-time.After(hosttest.WaitLimit):
 		p.t.Fatalf("%v did not end", p.command.Args)
 	}
 	return p.command.ProcessState.ExitCode()

@@ -45,7 +45,7 @@ func (b buggy) begin(request string) net.Conn {
 }
 
 func (b buggy) status(conn net.Conn) int {
-	_ = conn.SetDeadline(time.Now().Add(hosttest.Patience))
+	_ = conn.SetDeadline(time.Now().Add(hosttest.WaitLimit))
 	answer, err := http.ReadResponse(bufio.NewReader(conn), nil)
 	if err != nil {
 		b.Fatal(err)

@@ -25,7 +25,7 @@ func TestOnlyAConnectionThatShowedACredentialMayIdle(t *testing.T) {
 	dial := func(path, credential string) net.Conn {
 		conn := checked(new(net.Dialer).DialContext(t.Context(), "unix", mesh.Socket("a")))(t)
 		t.Cleanup(func() { _ = conn.Close() })
-		if err := conn.SetDeadline(time.Now().Add(hosttest.Patience)); err != nil {
+		if err := conn.SetDeadline(time.Now().Add(hosttest.WaitLimit)); err != nil {
 			t.Fatal(err)
 		}
 		ask(conn, path, credential)

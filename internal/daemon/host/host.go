@@ -177,7 +177,7 @@ func (h *incarnation) run(ctx context.Context) (err error) {
 
 	h.env.Log.Info("started", "incarnation", h.env.Incarnation.String(), "manifest", h.env.Manifest().Number, "listen", listener.Addr().String())
 	err = h.loop.Run(ctx, func() {
-		h.node.Settle()
+		h.node.EndBatch()
 		kept.Flush()
 	})
 	if errors.Is(err, loop.ErrRestart) {

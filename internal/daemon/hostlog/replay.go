@@ -66,7 +66,7 @@ type entry struct {
 // returns what Dir.Page does. The log may be pruned meanwhile.
 func (p *Replay) Run(read func(from block.LogPosition) (block.Page, error)) error {
 	s := scanner{record: p.check, damaged: func(at block.LogPosition, torn bool) {
-		if p.settle(); torn {
+		if p.awaitChecks(); torn {
 			p.Torn++
 		} else {
 			p.note("unreadable from %v", at)
@@ -92,7 +92,7 @@ func (p *Replay) Run(read func(from block.LogPosition) (block.Page, error)) erro
 		page.Data = page.Data[:min(block.LogPosition(len(page.Data)), end-page.At)]
 		p.Bytes, from = p.Bytes+int64(len(page.Data)), page.At+block.LogPosition(len(page.Data))
 		s.feed(page)
-		p.settle()
+		p.awaitChecks()
 	}
 	s.end()
 	return nil
@@ -115,8 +115,8 @@ func (p *Replay) check(at time.Time, data []byte) {
 	})
 }
 
-// settle waits for the checks, and takes their verdicts in the order of the log.
-func (p *Replay) settle() {
+// awaitChecks waits for the checks, and takes their verdicts in the order of the log.
+func (p *Replay) awaitChecks() {
 	p.checks.Wait()
 	for _, e := range p.waiting {
 		p.take(e.Logged, e.Record, e.offence, e.err)

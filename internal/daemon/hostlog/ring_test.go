@@ -20,14 +20,14 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
-// writer seals real blocks of host 0 into a ring.
+// writer builds real blocks of host 0 into a ring.
 type writer struct {
 	*hostlog.Ring
-	t      *testing.T
-	mesh   *sim.Mesh
-	dir    hostlog.Dir
-	sealer *block.Sealer
-	last   []byte
+	t       *testing.T
+	mesh    *sim.Mesh
+	dir     hostlog.Dir
+	builder *block.Builder
+	last    []byte
 }
 
 func newWriter(t *testing.T, fs disk.FS, budget int64) *writer {
@@ -45,16 +45,16 @@ func (w *writer) start(fs disk.FS, budget int64) {
 	if err != nil {
 		w.t.Fatal(err)
 	}
-	w.Ring, w.sealer = ring, block.NewSealer(host.Node.Env, block.NewStamps(host.Node.Env))
+	w.Ring, w.builder = ring, block.NewBuilder(host.Node.Env, block.NewGroupMACs(host.Node.Env))
 	w.t.Cleanup(func() { _ = ring.Close() })
 }
 
-func (w *writer) seal(blocks int) {
+func (w *writer) build(blocks int) {
 	for i := range blocks {
 		packet := block.NewPacket(core.Path{0, 1}, core.PortMail, core.ClassMessage, uint32(i), nil)
-		sealed := w.sealer.Seal(&block.Draft{Slices: []block.Slice{{To: 1, Packets: []block.Packet{packet}}}})
-		w.Append(sealed.Header.Height, sim.Epoch, sealed.Record)
-		w.last = slices.Clone(sealed.Record)
+		built := w.builder.Build(&block.Draft{Slices: []block.Slice{{To: 1, Packets: []block.Packet{packet}}}})
+		w.Append(built.Header.Height, sim.Epoch, built.Record)
+		w.last = slices.Clone(built.Record)
 	}
 }
 
@@ -81,11 +81,11 @@ func TestRingKeepsTheLatestBlocksWithinItsBudget(t *testing.T) {
 		if i == 95 {
 			w.start(disk.OS{}, budget)
 		}
-		w.seal(50)
-		if !bytes.Equal(w.Record(w.sealer.Height), w.last) {
+		w.build(50)
+		if !bytes.Equal(w.Record(w.builder.Height), w.last) {
 			t.Fatal("a block that waits for the disk cannot be read")
 		}
-		if w.Flush(); !bytes.Equal(w.Record(w.sealer.Height), w.last) {
+		if w.Flush(); !bytes.Equal(w.Record(w.builder.Height), w.last) {
 			t.Fatal("a block cannot be read back")
 		}
 	}
@@ -93,14 +93,14 @@ func TestRingKeepsTheLatestBlocksWithinItsBudget(t *testing.T) {
 	if r.Bytes > budget || r.Bytes < budget*3/4 || r.Incarnations != 2 || r.Missing+r.Torn+r.Damaged > 0 || r.Proof != nil {
 		t.Errorf("%+v", r)
 	}
-	if got := r.Latest[0].Header.Height; got != w.sealer.Height || w.dir.LastHead() != w.sealer.Head {
+	if got := r.Latest[0].Header.Height; got != w.builder.Height || w.dir.LastHead() != w.builder.Head {
 		t.Errorf("the log ends at block %d", got)
 	}
 }
 
 func TestUnsyncedBlocksCanBeAudited(t *testing.T) {
 	w := newWriter(t, &emulate.Disk{}, 1<<20)
-	w.seal(3)
+	w.build(3)
 	page, err := w.Page(0, 1<<10)
 	if err != nil || !bytes.HasSuffix(page.Data, w.last) || !bytes.Equal(w.Record(3), w.last) {
 		t.Errorf("a page of %d bytes, %v", len(page.Data), err)
@@ -109,7 +109,7 @@ func TestUnsyncedBlocksCanBeAudited(t *testing.T) {
 
 func TestDamageAnywhereCostsOneBlockAndIsNeverGuilt(t *testing.T) {
 	w := newWriter(t, disk.OS{}, 1<<20)
-	w.seal(3)
+	w.build(3)
 	w.Flush()
 	path := w.files()[0]
 	sound, err := os.ReadFile(path)
@@ -137,9 +137,9 @@ func TestDamageAnywhereCostsOneBlockAndIsNeverGuilt(t *testing.T) {
 
 func TestReplayProvesAForkWithinTheLog(t *testing.T) {
 	w := newWriter(t, disk.OS{}, 1<<20)
-	w.seal(3)
-	w.sealer.Head[0]++
-	w.seal(3)
+	w.build(3)
+	w.builder.Head[0]++
+	w.build(3)
 	w.Flush()
 	r := w.replay(1 << 10)
 	if r.Proof == nil {
@@ -177,7 +177,7 @@ func TestLogGoesOnByItselfAfterAFullDisk(t *testing.T) {
 	w := newWriter(t, fs, 1<<20)
 	for i := range 20 {
 		fs.full.Store(i >= 5 && i < 15)
-		w.seal(10)
+		w.build(10)
 		w.Flush()
 	}
 	if r := w.replay(1 << 10); r.Blocks != 100 || r.Missing != 100 || r.Damaged > 0 || r.Proof != nil || len(w.files()) > 3 {
@@ -187,7 +187,7 @@ func TestLogGoesOnByItselfAfterAFullDisk(t *testing.T) {
 
 func TestBlocksReachTheDiskUnasked(t *testing.T) {
 	w := newWriter(t, disk.OS{}, 1<<20)
-	w.seal(1)
+	w.build(1)
 	for deadline := time.Now().Add(time.Minute); w.replay(1<<10).Blocks == 0; time.Sleep(50 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("nothing was written")

@@ -54,18 +54,18 @@ func (l *Loop) Post(f func()) {
 		l.posted = append(l.posted, f)
 	}
 	l.mu.Unlock()
-	nudge(l.wake)
+	wakeUp(l.wake)
 }
 
-func nudge(wake chan<- struct{}) {
+func wakeUp(wake chan<- struct{}) {
 	select {
 	case wake <- struct{}{}:
 	default:
 	}
 }
 
-// Run runs events, and settle after each batch of them, until ctx ends or a core stops the host.
-func (l *Loop) Run(ctx context.Context, settle func()) error {
+// Run runs events, and endBatch after each batch of them, until ctx ends or a core stops the host.
+func (l *Loop) Run(ctx context.Context, endBatch func()) error {
 	defer l.stop()
 	defer context.AfterFunc(ctx, func() { l.Post(func() { l.Halt(context.Cause(ctx)) }) })()
 	alarm, err := socket.NewAlarm()
@@ -92,7 +92,7 @@ func (l *Loop) Run(ctx context.Context, settle func()) error {
 		if l.ringTimers(); l.ended != nil {
 			break
 		}
-		settle()
+		endBatch()
 		if at, ok := l.timers.Next(); ok && alarmAt.Swap(int64(at)) != int64(at) {
 			alarm.Ring(at - l.Now())
 		}
@@ -180,7 +180,7 @@ func (l *Loop) Work(urgency core.Urgency, compute, done func()) {
 			}
 		}()
 	}
-	nudge(l.workers[urgency])
+	wakeUp(l.workers[urgency])
 }
 
 func (l *Loop) work(urgency core.Urgency) {

@@ -60,7 +60,7 @@ func (record *Record) headers() []Header {
 	for i := range record.Sent {
 		for _, leaf := range record.Sent[i].leaves {
 			if leaf.tag == tagForwarded {
-				headers = append(headers, leaf.ticket.headerOver(record.Header.Host, leaf.to, keys.Sum(leaf.entries)))
+				headers = append(headers, leaf.inclusionProof.headerOver(record.Header.Host, leaf.to, keys.Sum(leaf.entries)))
 			}
 		}
 	}

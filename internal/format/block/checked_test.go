@@ -8,7 +8,7 @@ import (
 func TestBatchPassesHonestRecordsAndStillProvesAFalseOne(t *testing.T) {
 	l := newLine(t)
 	in := l.send(a, b, nil, routed(1, a, b, c)...)
-	falsified := l.send(b, c, []*Group{in.Receipt, {Ticket: in.Receipt.Ticket, Entries: make(Entries, entrySize)}})
+	falsified := l.send(b, c, []*Group{in.Receipt, {InclusionProof: in.Receipt.InclusionProof, Entries: make(Entries, entrySize)}})
 	var records []*Record
 	for _, h := range []hop{l.relayed(honest), falsified, l.relayed(honest)} {
 		record, err := DecodeRecord(h.record)

@@ -21,9 +21,9 @@ const (
 
 type line struct {
 	testing.TB
-	chain   *manifest.Chain
-	envs    []*core.Env
-	sealers []*Sealer
+	chain    *manifest.Chain
+	envs     []*core.Env
+	builders []*Builder
 }
 
 func newLine(t testing.TB) *line {
@@ -42,7 +42,7 @@ func newLine(t testing.TB) *line {
 			Self: core.HostID(id), Incarnation: core.Incarnation{Number: 1, Nonce: 2},
 			Signer: keys.Standard.NewSigner(secret.Signing), Chain: network.Chain,
 		}
-		l.envs, l.sealers = append(l.envs, env), append(l.sealers, NewSealer(env, NewStamps(env)))
+		l.envs, l.builders = append(l.envs, env), append(l.builders, NewBuilder(env, NewGroupMACs(env)))
 	}
 	return l
 }
@@ -55,8 +55,8 @@ type hop struct {
 
 func (l *line) send(from, to core.HostID, receipts []*Group, packets ...Packet) hop {
 	l.Helper()
-	sealed := l.sealers[from].Seal(&Draft{Receipts: receipts, Slices: []Slice{{to, packets}}})
-	h := hop{&Frame{}, slices.Clone(sealed.Frames[0]), slices.Clone(sealed.Record)}
+	built := l.builders[from].Build(&Draft{Receipts: receipts, Slices: []Slice{{to, packets}}})
+	h := hop{&Frame{}, slices.Clone(built.Frames[0]), slices.Clone(built.Record)}
 	if err := h.Decode(h.data, to); err != nil {
 		l.Fatal(err)
 	}
@@ -141,20 +141,20 @@ func (l *line) offences() map[string]*core.Proof {
 
 	in := l.send(a, b, nil, routed(1, a, b, c)...)
 	proofs["sent the wrong way"] = l.send(b, a, nil, in.all()...).CheckRun(l.chain, 0)
-	falsified := l.send(b, c, []*Group{in.Receipt, {Ticket: in.Receipt.Ticket, Entries: make(Entries, entrySize)}})
+	falsified := l.send(b, c, []*Group{in.Receipt, {InclusionProof: in.Receipt.InclusionProof, Entries: make(Entries, entrySize)}})
 	proofs["falsified"], _ = l.replay(falsified.record)
 	record, _ := DecodeRecord(falsified.record)
 	proofs["falsified, found in brief"], _ = l.replay(record.Brief())
 	proofs["logged another's frame"], _ = l.replay(l.send(b, c, []*Group{l.send(d, c, nil).Receipt}).record)
 
-	twin := l.sealers[b].Clone()
+	twin := l.builders[b].Clone()
 	trunk := l.send(b, a, nil).Header
-	l.sealers[b] = twin
+	l.builders[b] = twin
 	branch, later := l.send(b, c, nil).Header, l.send(b, c, nil).Header
 	fork := ForkProof(&trunk, &later, branch.Head(), []keys.Hash{later.Root})
 	proofs["forked"] = &fork
 
-	l.sealers[b].Head[0] ^= 1
+	l.builders[b].Head[0] ^= 1
 	_, proofs["broken"] = l.send(b, c, nil).Follows(&later)
 	return proofs
 }

@@ -25,7 +25,7 @@ type Frame struct {
 	statement core.Statement
 	packets   []Packet
 	entries   Entries
-	stamps    []byte
+	groupMACs []byte
 	slice     slice
 	path      path // From the slice to the block's root.
 	scratch   path
@@ -36,8 +36,8 @@ func (r *Run) put(w *wire.Writer) {
 	w.Byte(r.tag)
 	w.Count(r.entries.Len())
 	if r.Forwarded() {
-		w.Raw(r.ticket)
-		w.Raw(r.stamp[:])
+		w.Raw(r.inclusionProof)
+		w.Raw(r.groupMAC[:])
 		w.Uint(r.carried)
 	}
 	packets := r.Packets
@@ -66,7 +66,7 @@ func (f *Frame) Decode(data []byte, to core.HostID) error {
 	for n := r.Count(MaxPackets); n > 0 && r.Err() == nil; n-- {
 		f.Runs = append(f.Runs, f.readRun(r))
 	}
-	f.stamps = r.Raw(r.Count(MaxPackets) * len(Stamp{}))
+	f.groupMACs = r.Raw(r.Count(MaxPackets) * len(GroupMAC{}))
 	f.Header, f.path = readRootless(r), readPath(r, maxSlicePath)
 	if err := r.Finish(); err != nil {
 		return fmt.Errorf("frame: %w", err)
@@ -77,8 +77,8 @@ func (f *Frame) Decode(data []byte, to core.HostID) error {
 		}
 	}
 	f.Header.Root = f.path.climb(f.slice.commit(to, f.Skipped, f.Runs))
-	if want := len(f.slice.cuts) - 1; len(f.stamps) != want*len(Stamp{}) {
-		return fmt.Errorf("frame: %w: %d groups need as many stamps", wire.ErrMalformed, want)
+	if want := len(f.slice.cuts) - 1; len(f.groupMACs) != want*len(GroupMAC{}) {
+		return fmt.Errorf("frame: %w: %d groups need as many MACs", wire.ErrMalformed, want)
 	}
 	return nil
 }
@@ -90,10 +90,10 @@ func (f *Frame) readRun(r *wire.Reader) Run {
 	case tagOwn, tagFloods:
 	case tagForwarded:
 		start := r.Offset()
-		header := readTicket(r).header
+		header := readInclusionProof(r).header
 		run.From, run.At = header.Host, Position{header.Incarnation, header.Height}
-		run.ticket = r.Since(start)
-		r.Fill(run.stamp[:])
+		run.inclusionProof = r.Since(start)
+		r.Fill(run.groupMAC[:])
 		if run.carried = r.Uint(); run.carried>>count != 0 {
 			r.Fail("a run carries more than its group")
 		}
@@ -138,8 +138,8 @@ func (f *Frame) Signed(chain *manifest.Chain) (keys.Signed, error) {
 	return f.statement.SignedCurrent(chain)
 }
 
-// Accept issues the tickets: the Receipt, and each packet's Group. It returns the header as a statement.
-// The check from Signed must have passed, or a ticket that this host passes on or logs could convict it.
+// Accept issues the inclusion proofs: the Receipt, and each packet's Group. It returns the header as a statement.
+// The check from Signed must have passed, or an inclusion proof that this host passes on or logs could convict it.
 func (f *Frame) Accept() core.Statement {
 	f.groups = f.groups[:0]
 	for i := range f.slice.cuts {
@@ -163,13 +163,13 @@ func (f *Frame) Groups() int { return len(f.slice.cuts) }
 
 func (f *Frame) group(i int) *Group {
 	f.scratch = append(f.slice.top.appendPath(f.scratch[:0], 1+i), f.path...)
-	t, entries := ticket{f.Header, f.scratch}, f.slice.cuts[i].entries
+	t, entries := inclusionProof{f.Header, f.scratch}, f.slice.cuts[i].entries
 	w := make(wire.Writer, 0, len(entries)+128+len(t.path))
 	w.Raw(entries)
 	t.put(&w)
-	group := &Group{Entries: Entries(w[:len(entries):len(entries)]), Ticket: w[len(entries):]}
+	group := &Group{Entries: Entries(w[:len(entries):len(entries)]), InclusionProof: w[len(entries):]}
 	if i > 0 {
-		group.Stamp = Stamp(f.stamps[(i-1)*len(Stamp{}):])
+		group.GroupMAC = GroupMAC(f.groupMACs[(i-1)*len(GroupMAC{}):])
 	}
 	return group
 }
@@ -205,12 +205,12 @@ func (f *Frame) Follows(last *Header) (bool, *core.Proof) {
 }
 
 // CheckRun returns a proof if the sender changed or invented a routed packet of the given run.
-// For a forwarded run it costs a signature check, which Stamps.Vouch mostly saves.
+// For a forwarded run it costs a signature check, which GroupMACs.Vouch mostly saves.
 func (f *Frame) CheckRun(chain *manifest.Chain, run int) *core.Proof {
 	r := &f.Runs[run]
 	sent := sentLeaf{tag: r.tag, to: f.to, entries: r.entries}
 	if r.Forwarded() {
-		sent.ticket = readTicket(wire.NewReader(r.ticket))
+		sent.inclusionProof = readInclusionProof(wire.NewReader(r.inclusionProof))
 	}
 	if sent.offence(chain, nil, &f.Header) == "" {
 		return nil

@@ -26,7 +26,7 @@ func (l *line) accepted(f *Frame, data []byte) (raws [][]byte, ok bool) {
 	return raws, true
 }
 
-func TestEveryByteOfAFrameIsSignedButStampsAndTrails(t *testing.T) {
+func TestEveryByteOfAFrameIsSignedButGroupMACsAndTrails(t *testing.T) {
 	l := newLine(t)
 	h := l.relayed(honest)
 	var f Frame
@@ -44,7 +44,7 @@ func TestEveryByteOfAFrameIsSignedButStampsAndTrails(t *testing.T) {
 			t.Errorf("the first %d bytes pass for a frame", at)
 		}
 	}
-	if want := 2*len(Stamp{}) + len(h.all()[3].Trail); unsigned != want {
+	if want := 2*len(GroupMAC{}) + len(h.all()[3].Trail); unsigned != want {
 		t.Errorf("%d bytes are unsigned, want %d", unsigned, want)
 	}
 	if f.Decode(h.data, a) == nil {
@@ -54,19 +54,19 @@ func TestEveryByteOfAFrameIsSignedButStampsAndTrails(t *testing.T) {
 	}
 }
 
-func TestStampVouchesOnlyForWhatWasSent(t *testing.T) {
+func TestGroupMACVouchesOnlyForWhatWasSent(t *testing.T) {
 	l := newLine(t)
-	stamps := NewStamps(l.envs[c])
-	if h := l.relayed(honest); !stamps.Vouch(h.Frame, &h.Runs[0]) {
+	groupMACs := NewGroupMACs(l.envs[c])
+	if h := l.relayed(honest); !groupMACs.Vouch(h.Frame, &h.Runs[0]) {
 		t.Error("no vouching for an honest run")
 	}
-	if h := l.relayed(func(out []Packet) { flip(&out[0]) }); stamps.Vouch(h.Frame, &h.Runs[0]) {
+	if h := l.relayed(func(out []Packet) { flip(&out[0]) }); groupMACs.Vouch(h.Frame, &h.Runs[0]) {
 		t.Error("vouched for a changed packet")
 	}
-	// b hands c a group of c's own, with its stamp, as if it came from a.
+	// b hands c a group of c's own, with its group MAC, as if it came from a.
 	back := l.send(c, b, nil, routed(1, c, b, a)...).all()
-	back[0].Group.Ticket[1] = byte(a)
-	if h := l.send(b, c, nil, back...); stamps.Vouch(h.Frame, &h.Runs[0]) {
+	back[0].Group.InclusionProof[1] = byte(a)
+	if h := l.send(b, c, nil, back...); groupMACs.Vouch(h.Frame, &h.Runs[0]) {
 		t.Error("vouched for a reflected group")
 	}
 }

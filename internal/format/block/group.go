@@ -19,15 +19,15 @@ const MaxGroup = 16
 // Group is the packets of one frame that share a class and the receiver's next
 // hop. Those that end at the receiver, floods included, are one group: the frame's receipt.
 type Group struct {
-	// Ticket shows that the frame's sender signed the group.
-	Ticket  []byte
-	Entries Entries
-	// Stamp lets the next hop skip the ticket's signature.
-	Stamp Stamp
+	// InclusionProof shows that the frame's sender signed the group.
+	InclusionProof []byte
+	Entries        Entries
+	// GroupMAC lets the next hop skip the inclusion proof's signature.
+	GroupMAC GroupMAC
 }
 
 // Size returns the bytes that the group adds to a frame, at most, beside its packets.
-func (g *Group) Size() int { return len(g.Ticket) + len(g.Entries) + len(g.Stamp) + 8 }
+func (g *Group) Size() int { return len(g.InclusionProof) + len(g.Entries) + len(g.GroupMAC) + 8 }
 
 // groupLeaf says "I gave host to these packets, to pass to next".
 func groupLeaf(to, next core.HostID, entries keys.Hash) keys.Hash {
@@ -35,19 +35,21 @@ func groupLeaf(to, next core.HostID, entries keys.Hash) keys.Hash {
 	return keys.Sum(append(leaf, entries[:]...))
 }
 
-// ticket is a header without its root, and the path to that root from a group's
+// inclusionProof is a header without its root, and the path to that root from a group's
 // leaf. Any change to the group gives another root, which the signature does not cover.
-type ticket struct {
+type inclusionProof struct {
 	header Header
 	path   path
 }
 
-func (t *ticket) put(w *wire.Writer) {
+func (t *inclusionProof) put(w *wire.Writer) {
 	t.header.putRootless(w)
 	t.path.put(w)
 }
 
-func readTicket(r *wire.Reader) ticket { return ticket{readRootless(r), readPath(r, maxGroupPath)} }
+func readInclusionProof(r *wire.Reader) inclusionProof {
+	return inclusionProof{readRootless(r), readPath(r, maxGroupPath)}
+}
 
 // Position says in which block of its host a group was sent.
 type Position struct {
@@ -60,25 +62,25 @@ func (p Position) Compare(other Position) int {
 	return cmp.Or(p.Incarnation.Compare(other.Incarnation), cmp.Compare(p.Height, other.Height))
 }
 
-// Stamp is a MAC of a group's leaf and position, under a key that the group's maker shares with the host two hops on.
-type Stamp [16]byte
+// GroupMAC is a MAC of a group's leaf and position, under a key that the group's maker shares with the host two hops on.
+type GroupMAC [16]byte
 
-// Stamps makes and checks stamps. It keeps a key for each host that is two hops away.
-type Stamps struct {
+// GroupMACs makes and checks group MACs. It keeps a key for each host that is two hops away.
+type GroupMACs struct {
 	env      *core.Env
 	manifest uint64
 	keys     map[[2]core.HostID]hash.Hash
 	buffer   wire.Writer
 }
 
-// NewStamps returns the stamps of env's host.
-func NewStamps(env *core.Env) *Stamps { return &Stamps{env: env} }
+// NewGroupMACs returns the group MACs of env's host.
+func NewGroupMACs(env *core.Env) *GroupMACs { return &GroupMACs{env: env} }
 
-// stamp returns false unless from, via and to are a path of the manifest. This host is from or to.
-func (s *Stamps) stamp(from, via, to core.HostID, leaf keys.Hash, at Position) (Stamp, bool) {
+// groupMAC returns false unless from, via and to are a path of the manifest. This host is from or to.
+func (s *GroupMACs) groupMAC(from, via, to core.HostID, leaf keys.Hash, at Position) (GroupMAC, bool) {
 	m := s.env.Manifest()
 	if !m.Linked(via, from) || !m.Linked(via, to) {
-		return Stamp{}, false
+		return GroupMAC{}, false
 	}
 	if s.manifest != m.Number {
 		s.manifest, s.keys = m.Number, map[[2]core.HostID]hash.Hash{}
@@ -87,7 +89,7 @@ func (s *Stamps) stamp(from, via, to core.HostID, leaf keys.Hash, at Position) (
 	if mac == nil {
 		secret, err := s.env.Signer.Shared(m.Hosts[from+to-s.env.Self].Seal)
 		if err != nil {
-			return Stamp{}, false
+			return GroupMAC{}, false
 		}
 		key := keys.Seed(secret).Derive(fmt.Sprintf("stamp %v %d %d", m.NetworkID(), from, to))
 		mac = hmac.New(sha256.New, key[:])
@@ -98,12 +100,12 @@ func (s *Stamps) stamp(from, via, to core.HostID, leaf keys.Hash, at Position) (
 	s.buffer.Uint(at.Height)
 	mac.Reset()
 	mac.Write(s.buffer)
-	return Stamp(mac.Sum(s.buffer[:0])), true
+	return GroupMAC(mac.Sum(s.buffer[:0])), true
 }
 
-// Vouch reports whether a forwarded run's stamp shows that its packets are what the host before the relay sent.
-func (s *Stamps) Vouch(f *Frame, run *Run) bool {
+// Vouch reports whether a forwarded run's group MAC shows that its packets are what the host before the relay sent.
+func (s *GroupMACs) Vouch(f *Frame, run *Run) bool {
 	leaf := groupLeaf(f.Header.Host, s.env.Self, keys.Sum(run.entries))
-	want, ok := s.stamp(run.From, f.Header.Host, s.env.Self, leaf, run.At)
-	return ok && hmac.Equal(want[:], run.stamp[:])
+	want, ok := s.groupMAC(run.From, f.Header.Host, s.env.Self, leaf, run.At)
+	return ok && hmac.Equal(want[:], run.groupMAC[:])
 }

@@ -2,7 +2,7 @@
 // hash-chained blocks, the frames that are their slices, and the packets in those.
 //
 // A block is a Merkle tree whose leaves each say one thing in full, such as "I
-// gave host 7 these packets, which came under this ticket". So one signature
+// gave host 7 these packets, which came under this inclusion proof". So one signature
 // covers a whole flush, and any leaf can be held against its signer on its own.
 package block
 

@@ -14,9 +14,9 @@ import (
 // leaf, whose manifest chain must hold, and returns "" for a leaf that an honest host could sign.
 
 // genuine reports whether a neighbour of signer gave it these entries to pass to next.
-// A host cannot have checked a ticket under a manifest newer than its own, so
+// A host cannot have checked an inclusion proof under a manifest newer than its own, so
 // that is guilt too, and the verdict never waits for another manifest.
-func (t ticket) genuine(chain *manifest.Chain, checked Checked, signer *Header, next core.HostID, entries keys.Hash) bool {
+func (t inclusionProof) genuine(chain *manifest.Chain, checked Checked, signer *Header, next core.HostID, entries keys.Hash) bool {
 	if t.header.Manifest > signer.Manifest || t.header.addresses(chain, signer.Host) != nil {
 		return false
 	}
@@ -24,20 +24,20 @@ func (t ticket) genuine(chain *manifest.Chain, checked Checked, signer *Header, 
 }
 
 // headerOver returns the header that must have been signed if host to was given these entries to pass to next.
-func (t ticket) headerOver(to, next core.HostID, entries keys.Hash) Header {
+func (t inclusionProof) headerOver(to, next core.HostID, entries keys.Hash) Header {
 	t.header.Root = t.path.climb(groupLeaf(to, next, entries))
 	return t.header
 }
 
 // receiptLeaf says "I received this frame".
 type receiptLeaf struct {
-	ticket  ticket
-	entries keys.Hash
+	inclusionProof inclusionProof
+	entries        keys.Hash
 }
 
-func putReceiptLeaf(w *wire.Writer, ticket []byte, entries keys.Hash) {
+func putReceiptLeaf(w *wire.Writer, inclusionProof []byte, entries keys.Hash) {
 	w.Byte(tagReceipt)
-	w.Raw(ticket)
+	w.Raw(inclusionProof)
 	w.Raw(entries[:])
 }
 
@@ -45,25 +45,25 @@ func readReceiptLeaf(r *wire.Reader) (leaf receiptLeaf) {
 	if r.Byte() != tagReceipt {
 		r.Fail("not a receipt")
 	}
-	leaf.ticket = readTicket(r)
+	leaf.inclusionProof = readInclusionProof(r)
 	r.Fill(leaf.entries[:])
 	return leaf
 }
 
 func (l *receiptLeaf) offence(chain *manifest.Chain, checked Checked, signer *Header) string {
-	if l.ticket.genuine(chain, checked, signer, signer.Host, l.entries) {
+	if l.inclusionProof.genuine(chain, checked, signer, signer.Host, l.entries) {
 		return ""
 	}
-	return fmt.Sprintf("logged a frame from %s, which that host never sent it", name(chain, signer, l.ticket.header.Host))
+	return fmt.Sprintf("logged a frame from %s, which that host never sent it", name(chain, signer, l.inclusionProof.header.Host))
 }
 
 // sentLeaf is what Run.putLeaf wrote.
 type sentLeaf struct {
-	tag     byte
-	to      core.HostID
-	ticket  ticket
-	carried uint64
-	entries Entries
+	tag            byte
+	to             core.HostID
+	inclusionProof inclusionProof
+	carried        uint64
+	entries        Entries
 }
 
 func readSentLeaf(r *wire.Reader) sentLeaf {
@@ -71,7 +71,7 @@ func readSentLeaf(r *wire.Reader) sentLeaf {
 	switch leaf.tag {
 	case tagOwn, tagFloods:
 	case tagForwarded:
-		leaf.ticket, leaf.carried = readTicket(r), r.Uint()
+		leaf.inclusionProof, leaf.carried = readInclusionProof(r), r.Uint()
 	default:
 		r.Fail("not a run of packets")
 	}
@@ -82,9 +82,9 @@ func readSentLeaf(r *wire.Reader) sentLeaf {
 func (l *sentLeaf) offence(chain *manifest.Chain, checked Checked, signer *Header) string {
 	switch l.tag {
 	case tagForwarded:
-		if !l.ticket.genuine(chain, checked, signer, l.to, keys.Sum(l.entries)) {
+		if !l.inclusionProof.genuine(chain, checked, signer, l.to, keys.Sum(l.entries)) {
 			return fmt.Sprintf("passed packets to %s as coming from %s, which that host did not send",
-				name(chain, signer, l.to), name(chain, signer, l.ticket.header.Host))
+				name(chain, signer, l.to), name(chain, signer, l.inclusionProof.header.Host))
 		}
 	case tagOwn:
 		for i := range l.entries.Len() {

@@ -13,7 +13,7 @@ import (
 // ErrNoOffence marks evidence that shows nothing which an honest host could not have signed.
 var ErrNoOffence = errors.New("the evidence shows no offence")
 
-// maxLeaf is enough for the largest leaf: a link's skipped roots, or a full group and its ticket.
+// maxLeaf is enough for the largest leaf: a link's skipped roots, or a full group and its inclusion proof.
 const maxLeaf = 2304
 
 // citation shows that a block has a leaf.

@@ -69,7 +69,7 @@ func TestNoTwoHonestBlocksMakeAForkOrABreak(t *testing.T) {
 			hops = append(hops, l.send(b, to, nil))
 		}
 		l.envs[b].Incarnation.Nonce++
-		l.sealers[b] = NewSealer(l.envs[b], NewStamps(l.envs[b]))
+		l.builders[b] = NewBuilder(l.envs[b], NewGroupMACs(l.envs[b]))
 	}
 	hops = append(hops, l.send(c, b, nil))
 	for _, x := range hops {
@@ -93,9 +93,9 @@ func TestNewerManifestCannotBeJudgedButIsNoEscape(t *testing.T) {
 	if _, err := CheckForgedRelay(l.chain, evidence); !errors.Is(err, manifest.ErrCannotJudge) {
 		t.Errorf("got %v", err)
 	}
-	proof := l.relayed(func(out []Packet) { out[0].Group.Ticket[0] = 2 }).CheckRun(l.chain, 0)
+	proof := l.relayed(func(out []Packet) { out[0].Group.InclusionProof[0] = 2 }).CheckRun(l.chain, 0)
 	if proof == nil {
-		t.Fatal("a ticket under a manifest that the relay did not hold was taken")
+		t.Fatal("an inclusion proof under a manifest that the relay did not hold was taken")
 	}
 	if finding, err := CheckForgedRelay(l.chain, proof.Evidence); err != nil || finding.Host != b {
 		t.Errorf("got %+v, %v", finding, err)

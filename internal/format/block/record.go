@@ -10,7 +10,7 @@ import (
 )
 
 // Record is a block as the log keeps it, decoded. It stands alone: it holds its
-// own signed header, and the tickets of all that it lists. It aliases its bytes.
+// own signed header, and the inclusion proofs of all that it lists. It aliases its bytes.
 type Record struct {
 	// Header has the root that the record's content gives.
 	Header Header
@@ -57,7 +57,7 @@ func (s *Sent) Packets() (packets []SentPacket) {
 	for _, leaf := range s.leaves {
 		for i := range leaf.entries.Len() {
 			if forwarded := leaf.tag == tagForwarded; !forwarded || leaf.carried&(1<<i) != 0 {
-				packets = append(packets, SentPacket{leaf.entries.At(i), leaf.tag == tagFloods, forwarded, leaf.ticket.header.Host})
+				packets = append(packets, SentPacket{leaf.entries.At(i), leaf.tag == tagFloods, forwarded, leaf.inclusionProof.header.Host})
 			}
 		}
 	}
@@ -88,22 +88,22 @@ func DecodeRecord(data []byte) (*Record, error) {
 	record.Header.Root = record.top.build()
 	for i := range record.Received {
 		in, self := &record.Received[i], record.Header.Host
-		in.Header = in.leaf.ticket.headerOver(self, self, in.leaf.entries)
+		in.Header = in.leaf.inclusionProof.headerOver(self, self, in.leaf.entries)
 	}
 	return record, nil
 }
 
 func (record *Record) readReceived(r *wire.Reader) (in Received) {
 	start := r.Offset()
-	in.leaf.ticket = readTicket(r)
-	ticket := r.Since(start)
+	in.leaf.inclusionProof = readInclusionProof(r)
+	inclusionProof := r.Since(start)
 	if record.IsBrief {
 		r.Fill(in.leaf.entries[:])
 	} else {
 		in.Entries = readEntries(r, MaxPackets)
 		in.leaf.entries = keys.Sum(in.Entries)
 	}
-	putReceiptLeaf((*wire.Writer)(&in.raw), ticket, in.leaf.entries)
+	putReceiptLeaf((*wire.Writer)(&in.raw), inclusionProof, in.leaf.entries)
 	record.receipts.add(keys.Sum(in.raw))
 	return in
 }

@@ -20,14 +20,14 @@ type Run struct {
 	// At is where From sent a forwarded run.
 	At Position
 
-	tag     byte
-	ticket  []byte
-	stamp   Stamp
-	carried uint64  // Which of entries are in Packets.
-	entries Entries // For a forwarded run, the whole group.
+	tag            byte
+	inclusionProof []byte
+	groupMAC       GroupMAC
+	carried        uint64  // Which of entries are in Packets.
+	entries        Entries // For a forwarded run, the whole group.
 }
 
-// Forwarded reports whether the run came to its sender under a ticket.
+// Forwarded reports whether the run came to its sender under an inclusion proof.
 func (r *Run) Forwarded() bool { return r.tag == tagForwarded }
 
 // Flooded reports whether the run holds floods.
@@ -38,7 +38,7 @@ func (r *Run) putLeaf(w *wire.Writer, to core.HostID) {
 	w.Byte(r.tag)
 	wire.PutID(w, to)
 	if r.Forwarded() {
-		w.Raw(r.ticket)
+		w.Raw(r.inclusionProof)
 		w.Uint(r.carried)
 	}
 	r.entries.put(w)

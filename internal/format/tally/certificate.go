@@ -7,9 +7,9 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
-// Assent is one host's share of a certificate: an endorsement, a commitment, a
+// SignedShare is one host's share of a certificate: an endorsement, a commitment, a
 // view change, an answer to a recovering host, or a stop. The digest says which.
-type Assent struct {
+type SignedShare struct {
 	Slot   Slot
 	Digest keys.Hash
 	Share  keys.Share
@@ -17,27 +17,27 @@ type Assent struct {
 	Statement core.Statement
 }
 
-// NewAssent makes an unsigned assent. A host speaks as a whole with the key of its seat 0.
-func (a Agreement) NewAssent(signer keys.Signer, digest keys.Hash) *Assent {
-	return &Assent{Slot: a.Slot, Digest: digest, Share: signer.SignShare([]int{0}, digest)}
+// NewSignedShare makes one whose statement is not signed yet. A host speaks as a whole with the key of its seat 0.
+func (a Agreement) NewSignedShare(signer keys.Signer, digest keys.Hash) *SignedShare {
+	return &SignedShare{Slot: a.Slot, Digest: digest, Share: signer.SignShare([]int{0}, digest)}
 }
 
 // Sign sets Statement.
-func (s *Assent) Sign(sign Sign) {
+func (s *SignedShare) Sign(sign Sign) {
 	var w wire.Writer
 	s.Slot.Put(&w)
 	w.Raw(s.Digest[:])
 	w.Raw(s.Share[:])
-	s.Statement = sign(PurposeAssent, w)
+	s.Statement = sign(PurposeSignedShare, w)
 }
 
-// Put appends the signed assent.
-func (s *Assent) Put(w *wire.Writer) { s.Statement.Put(w) }
+// Put appends the signed share.
+func (s *SignedShare) Put(w *wire.Writer) { s.Statement.Put(w) }
 
-// ReadAssent reads what Put wrote.
-func ReadAssent(r *wire.Reader) *Assent {
-	s := &Assent{}
-	s.Statement = ReadBody(r, PurposeAssent, func(r *wire.Reader) {
+// ReadSignedShare reads what Put wrote.
+func ReadSignedShare(r *wire.Reader) *SignedShare {
+	s := &SignedShare{}
+	s.Statement = ReadBody(r, PurposeSignedShare, func(r *wire.Reader) {
 		s.Slot = ReadSlot(r)
 		r.Fill(s.Digest[:])
 		r.Fill(s.Share[:])
@@ -45,7 +45,7 @@ func ReadAssent(r *wire.Reader) *Assent {
 	return s
 }
 
-// Certificate is the sum of some members' assents to one digest.
+// Certificate is the sum of some members' signed shares to one digest.
 type Certificate struct {
 	Members wire.Bits // Positions in the electorate's Members.
 	Sum     keys.Share
@@ -64,16 +64,16 @@ func ReadCertificate(r *wire.Reader) (c Certificate) {
 	return c
 }
 
-// AddAssents adds up assents to one digest by distinct members. It does not check their shares.
-func (a Agreement) AddAssents(assents []*Assent) (c Certificate, err error) {
-	shares := make([]keys.Share, len(assents))
-	for i, assent := range assents {
-		member, ok := a.Member(assent.Statement.Host)
+// AddSignedShares adds up signed shares to one digest by distinct members. It does not check their shares.
+func (a Agreement) AddSignedShares(signedShares []*SignedShare) (c Certificate, err error) {
+	shares := make([]keys.Share, len(signedShares))
+	for i, signedShare := range signedShares {
+		member, ok := a.Member(signedShare.Statement.Host)
 		if !ok {
-			return c, invalid("host %d has no vote", assent.Statement.Host)
+			return c, invalid("host %d has no vote", signedShare.Statement.Host)
 		}
 		c.Members.Add(member)
-		shares[i] = assent.Share
+		shares[i] = signedShare.Share
 	}
 	c.Sum, err = a.Manifest.Suite.Add(shares...)
 	return c, err

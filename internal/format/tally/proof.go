@@ -94,13 +94,13 @@ func accused(chain *manifest.Chain, s *core.Statement) (culprit keys.Public, whe
 	return culprit, fmt.Sprintf("for authority %q in slot %d", a.Name, slot.Number), nil
 }
 
-// Forgery returns the proof that a ballot or an assent makes, if it is forged.
+// Forgery returns the proof that a ballot or a signed share makes, if it is forged.
 func Forgery(s *core.Statement) core.Proof {
 	return core.Proof{Kind: core.ProofForgedVote, Evidence: s.Encode()}
 }
 
 // CheckForgedVote checks a proof that a host signed a ballot for seats that are
-// not its own, or a ballot or assent with a signature share that is wrong.
+// not its own, or a ballot or signed share with a signature share that is wrong.
 func CheckForgedVote(chain *manifest.Chain, evidence []byte) (core.Finding, error) {
 	s, err := core.DecodeStatement(evidence, "")
 	if err != nil {
@@ -123,19 +123,19 @@ func CheckForgedVote(chain *manifest.Chain, evidence []byte) (core.Finding, erro
 }
 
 func (a Agreement) forged(purpose keys.Purpose, statement []byte) (offence string, err error) {
-	if purpose == PurposeAssent {
-		assent, err := Decode(statement, ReadAssent)
+	if purpose == PurposeSignedShare {
+		signedShare, err := Decode(statement, ReadSignedShare)
 		if err != nil {
 			return "", err
 		}
 		var signer wire.Bits // It stays empty for a host without a vote, which makes the claim false.
-		if member, ok := a.Member(assent.Statement.Host); ok {
+		if member, ok := a.Member(signedShare.Statement.Host); ok {
 			signer.Add(member)
 		}
-		if !a.Manifest.Suite.Check(a.Claim(Certificate{signer, assent.Share}, assent.Digest)) {
+		if !a.Manifest.Suite.Check(a.Claim(Certificate{signer, signedShare.Share}, signedShare.Digest)) {
 			return "a vote on a certificate with a signature share that is not its own", nil
 		}
-		return "", invalid("the assent is genuine")
+		return "", invalid("the signed share is genuine")
 	}
 	ballot, err := Decode(statement, ReadBallot)
 	switch {

@@ -18,10 +18,10 @@ import (
 
 // The purposes of the statements in a round. The body of each begins with its Slot.
 const (
-	PurposeMotion keys.Purpose = "motion"
-	PurposeBallot              = core.PurposeBallot
-	PurposeTally  keys.Purpose = "tally"
-	PurposeAssent keys.Purpose = "assent"
+	PurposeMotion      keys.Purpose = "motion"
+	PurposeBallot                   = core.PurposeBallot
+	PurposeTally       keys.Purpose = "tally"
+	PurposeSignedShare keys.Purpose = "assent"
 )
 
 // ErrInvalid is wrapped by every verdict of "false". Verdicts of "cannot judge" wrap manifest.ErrCannotJudge.
@@ -50,9 +50,9 @@ func ReadSlot(r *wire.Reader) Slot {
 	return Slot{Authority: wire.ID[manifest.AuthorityID](r), Term: r.Uint(), Number: r.Uint()}
 }
 
-// SlotOf returns the slot of a motion, ballot, tally or assent, and false for any other statement.
+// SlotOf returns the slot of a motion, ballot, tally or signed share, and false for any other statement.
 func SlotOf(s *core.Statement) (Slot, bool) {
-	if !slices.Contains([]keys.Purpose{PurposeMotion, PurposeBallot, PurposeTally, PurposeAssent}, s.Purpose) {
+	if !slices.Contains([]keys.Purpose{PurposeMotion, PurposeBallot, PurposeTally, PurposeSignedShare}, s.Purpose) {
 		return Slot{}, false
 	}
 	r := wire.NewReader(s.Body)

@@ -67,13 +67,13 @@ func (f *fixture) ballot(host int, m *tally.Motion, choices ...int) *tally.Ballo
 }
 
 func (f *fixture) certificate(digest keys.Hash, hosts int) tally.Certificate {
-	var assents []*tally.Assent
+	var signedShares []*tally.SignedShare
 	for _, env := range f.envs[:hosts] {
-		assent := f.NewAssent(env.Signer, digest)
-		assent.Sign(env.Sign)
-		assents = append(assents, assent)
+		signedShare := f.NewSignedShare(env.Signer, digest)
+		signedShare.Sign(env.Sign)
+		signedShares = append(signedShares, signedShare)
 	}
-	return must(f.AddAssents(assents))
+	return must(f.AddSignedShares(signedShares))
 }
 
 // recipe makes a record in which everything is signed as it stands, so that only the rule under test can refuse it.
@@ -204,9 +204,9 @@ func TestOnlyOneIncarnationsOwnSignaturesConvict(t *testing.T) {
 	framed.Host = 1
 	gaveUp := &tally.Tally{Slot: f.Slot, Motion: m.Hash, Reason: "no quorum"}
 	gaveUp.Sign(f.envs[0].Sign)
-	assent, badAssent := f.NewAssent(f.envs[1].Signer, keys.Hash{}), f.NewAssent(f.envs[2].Signer, keys.Hash{})
-	assent.Sign(f.envs[1].Sign)
-	badAssent.Sign(f.envs[1].Sign)
+	signedShare, badSignedShare := f.NewSignedShare(f.envs[1].Signer, keys.Hash{}), f.NewSignedShare(f.envs[2].Signer, keys.Hash{})
+	signedShare.Sign(f.envs[1].Sign)
+	badSignedShare.Sign(f.envs[1].Sign)
 	forged := func(s core.Statement) []byte { return s.Encode() }
 
 	const nobody = -1
@@ -215,23 +215,23 @@ func TestOnlyOneIncarnationsOwnSignaturesConvict(t *testing.T) {
 		evidence []byte
 		culprit  int
 	}{
-		"two ballots":         {tally.CheckConflictingBallots, pair(honest.Statement, other.Statement), 1},
-		"one ballot twice":    {tally.CheckConflictingBallots, pair(honest.Statement, honest.Statement), nobody},
-		"across a restart":    {tally.CheckConflictingBallots, pair(honest.Statement, resigned(other, func(_ *tally.Ballot, e *core.Env) { e.Incarnation.Nonce++ })), nobody},
-		"in two slots":        {tally.CheckConflictingBallots, pair(honest.Statement, resigned(other, func(b *tally.Ballot, _ *core.Env) { b.Slot.Number++ })), nobody},
-		"by two hosts":        {tally.CheckConflictingBallots, pair(honest.Statement, f.ballot(2, m, 0, 1).Statement), nobody},
-		"a broken signature":  {tally.CheckConflictingBallots, pair(honest.Statement, altered), nobody},
-		"in another's name":   {tally.CheckConflictingBallots, pair(honest.Statement, framed), nobody},
-		"two motions":         {tally.CheckConflictingMotions, pair(m.Statement, f.motion("restore").Statement), 0},
-		"motions as ballots":  {tally.CheckConflictingBallots, pair(m.Statement, f.motion("restore").Statement), nobody},
-		"tally and failure":   {tally.CheckConflictingTallies, pair(f.record(f.recipe()).Tally.Statement, gaveUp.Statement), 0},
-		"a genuine ballot":    {tally.CheckForgedVote, forged(other.Statement), nobody},
-		"a genuine assent":    {tally.CheckForgedVote, forged(assent.Statement), nobody},
-		"a motion as forgery": {tally.CheckForgedVote, forged(m.Statement), nobody},
-		"a relay's forgery":   {tally.CheckForgedVote, forged(framed), nobody},
-		"another's seats":     {tally.CheckForgedVote, forged(resigned(f.ballot(2, m, 0, 0), func(*tally.Ballot, *core.Env) {})), 1},
-		"a bad share":         {tally.CheckForgedVote, forged(resigned(honest, func(b *tally.Ballot, _ *core.Env) { b.Motion[0]++ })), 1},
-		"a bad assent":        {tally.CheckForgedVote, forged(badAssent.Statement), 1},
+		"two ballots":            {tally.CheckConflictingBallots, pair(honest.Statement, other.Statement), 1},
+		"one ballot twice":       {tally.CheckConflictingBallots, pair(honest.Statement, honest.Statement), nobody},
+		"across a restart":       {tally.CheckConflictingBallots, pair(honest.Statement, resigned(other, func(_ *tally.Ballot, e *core.Env) { e.Incarnation.Nonce++ })), nobody},
+		"in two slots":           {tally.CheckConflictingBallots, pair(honest.Statement, resigned(other, func(b *tally.Ballot, _ *core.Env) { b.Slot.Number++ })), nobody},
+		"by two hosts":           {tally.CheckConflictingBallots, pair(honest.Statement, f.ballot(2, m, 0, 1).Statement), nobody},
+		"a broken signature":     {tally.CheckConflictingBallots, pair(honest.Statement, altered), nobody},
+		"in another's name":      {tally.CheckConflictingBallots, pair(honest.Statement, framed), nobody},
+		"two motions":            {tally.CheckConflictingMotions, pair(m.Statement, f.motion("restore").Statement), 0},
+		"motions as ballots":     {tally.CheckConflictingBallots, pair(m.Statement, f.motion("restore").Statement), nobody},
+		"tally and failure":      {tally.CheckConflictingTallies, pair(f.record(f.recipe()).Tally.Statement, gaveUp.Statement), 0},
+		"a genuine ballot":       {tally.CheckForgedVote, forged(other.Statement), nobody},
+		"a genuine signed share": {tally.CheckForgedVote, forged(signedShare.Statement), nobody},
+		"a motion as forgery":    {tally.CheckForgedVote, forged(m.Statement), nobody},
+		"a relay's forgery":      {tally.CheckForgedVote, forged(framed), nobody},
+		"another's seats":        {tally.CheckForgedVote, forged(resigned(f.ballot(2, m, 0, 0), func(*tally.Ballot, *core.Env) {})), 1},
+		"a bad share":            {tally.CheckForgedVote, forged(resigned(honest, func(b *tally.Ballot, _ *core.Env) { b.Motion[0]++ })), 1},
+		"a bad signed share":     {tally.CheckForgedVote, forged(badSignedShare.Statement), 1},
 	} {
 		finding, err := c.check(f.chain, c.evidence)
 		if (err == nil) != (c.culprit != nobody) || (err == nil && finding.Key != f.envs[c.culprit].Signer.Public()) {

@@ -42,8 +42,8 @@ func New(env *core.Env) *Node {
 	return n
 }
 
-// Settle ends a batch of events: the cores send what they gathered, and the relay writes it.
-func (n *Node) Settle() {
+// EndBatch ends a batch of events: the cores send what they gathered, and the relay writes it.
+func (n *Node) EndBatch() {
 	n.Env.Idle.Fire()
 	n.Env.Flush.Fire()
 }

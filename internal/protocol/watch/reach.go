@@ -71,7 +71,7 @@ func (w *Watch) Refresh() {
 			w.reach.links = append(w.reach.links, link)
 		}
 	}
-	if w.settled() && (len(w.reach.outages) > 0 || !slices.Equal(w.reach.links, before.links)) {
+	if w.pastStartup() && (len(w.reach.outages) > 0 || !slices.Equal(w.reach.links, before.links)) {
 		w.reach.explainsUntil = w.env.Now() + aftermath
 	}
 }

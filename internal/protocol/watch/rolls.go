@@ -176,7 +176,7 @@ func (l *Ledger) absent(member int, host core.HostID, failures int) (last *Run) 
 		}
 		since := slices.MaxFunc([]time.Time{l.w.troubledAt[host], l.w.troubledAt[mark.Opener]}, time.Time.Compare)
 		if mark.State == round.Saved {
-			since = since.Add(settling) // A host that comes back sits out a slot or two.
+			since = since.Add(startupGrace) // A host that comes back sits out a slot or two.
 		}
 		if run == nil || run.Term != l.spec().Term || !run.Lacks(member) || mark.counted.Has(member) || !mark.Opened.After(since) {
 			return nil

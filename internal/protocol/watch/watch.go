@@ -21,8 +21,8 @@ import (
 
 const (
 	tick = time.Second
-	// settling is how long a starting host needs to hear the reports of others.
-	settling = 3 * time.Second
+	// startupGrace is how long a starting host needs to hear the reports of others.
+	startupGrace = 3 * time.Second
 
 	// A host reports once in gapPerHost times the number of hosts, after a first reportBurst. So
 	// the whole mesh floods at most 40 reports a second, whatever is wrong and however large it is.
@@ -107,11 +107,11 @@ func New(n *node.Node) *Watch {
 
 // Informed reports whether this host hears a neighbour, and has run for long enough to know what is wrong elsewhere.
 func (w *Watch) Informed() bool {
-	return w.settled() && w.env.CatchUp.Complete() && (len(w.neighbours) == 0 || slices.ContainsFunc(w.env.Manifest().Neighbours(w.env.Self), w.Hears))
+	return w.pastStartup() && w.env.CatchUp.Complete() && (len(w.neighbours) == 0 || slices.ContainsFunc(w.env.Manifest().Neighbours(w.env.Self), w.Hears))
 }
 
-// settled is false while a neighbour that has not connected may simply be starting too.
-func (w *Watch) settled() bool { return w.env.Now() >= max(settling, w.reportGap()) }
+// pastStartup is false while a neighbour that has not connected may simply be starting too.
+func (w *Watch) pastStartup() bool { return w.env.Now() >= max(startupGrace, w.reportGap()) }
 
 // onVote withdraws a report of a silent agent at once, since whoever has just restarted it will look.
 func (w *Watch) onVote(voter round.Voter) {
@@ -144,7 +144,7 @@ func (w *Watch) noteTroubles() {
 			w.troubledAt[host] = now
 		}
 	}
-	paused := w.env.Now()-w.tickedAt > settling
+	paused := w.env.Now()-w.tickedAt > startupGrace
 	w.tickedAt = w.env.Now()
 	if paused || !w.env.CatchUp.Complete() || w.node.Rounds.SitsOut() {
 		w.troubledAt[w.env.Self] = now

@@ -152,17 +152,17 @@ func (l *life) run(f func()) {
 		l.endEvent()
 		if !l.settling {
 			l.settling = true
-			l.host.mesh.After(0, l.settle)
+			l.host.mesh.After(0, l.endBatch)
 		}
 	}
 }
 
-func (l *life) settle() {
+func (l *life) endBatch() {
 	l.settling = false
 	if l.paused {
 		l.run(func() {})
 	} else if l.alive() {
-		l.host.Node.Settle()
+		l.host.Node.EndBatch()
 		l.endEvent()
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 // HTTP makes one request on a Unix socket as curl would, with a JSON body. Without an answer, the status is 0.
 func HTTP(socket, method, path, credential, body string) (status int, answer []byte) {
-	web := http.Client{Timeout: Patience, Transport: &http.Transport{
+	web := http.Client{Timeout: WaitLimit, Transport: &http.Transport{
 		DisableKeepAlives: true,
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "unix", socket)

@@ -12,12 +12,12 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 )
 
-// Patience is how long a test waits for anything. It is no speed goal.
-const Patience = time.Minute
+// WaitLimit is how long a test waits for anything. It is no speed goal.
+const WaitLimit = time.Minute
 
-// Context ends with the test, or when patience runs out.
+// Context ends with the test, or after WaitLimit.
 func Context(t testing.TB) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), Patience)
+	ctx, cancel := context.WithTimeout(t.Context(), WaitLimit)
 	t.Cleanup(cancel)
 	return ctx
 }
@@ -25,7 +25,7 @@ func Context(t testing.TB) context.Context {
 // Eventually waits until done returns true.
 func Eventually(t testing.TB, what string, done func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(Patience); !done(); time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(WaitLimit); !done(); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("gave up waiting for %s", what)
 		}

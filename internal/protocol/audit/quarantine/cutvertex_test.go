@@ -105,12 +105,12 @@ func TestHostsBehindACompromisedCutVertexKeepVotingAndMessaging(t *testing.T) {
 	}
 
 	// Now x keeps its links up and drops everything, even the searches that a drop-relay attack lets through.
-	seal := cut.Node.Relay.Seal
-	cut.Node.Relay.Seal = func(draft *block.Draft) block.Sealed {
+	build := cut.Node.Relay.Build
+	cut.Node.Relay.Build = func(draft *block.Draft) block.Built {
 		for i := range draft.Slices {
 			draft.Slices[i].Packets = nil
 		}
-		return seal(draft)
+		return build(draft)
 	}
 	send(2)
 	mesh.Run(20 * time.Second)

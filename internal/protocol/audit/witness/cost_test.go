@@ -106,8 +106,8 @@ func auditNaively(n *node.Node) {
 			env.Net.Send(n.Routes.Path(to), core.PortWitness, core.ClassAudit, append([]byte{byte(signer), isLog}, chunk...))
 		}
 	}
-	n.Relay.Sealed.Watch(func(sealed *block.Sealed) {
-		record, _ := block.DecodeRecord(slices.Clone(sealed.Record))
+	n.Relay.Built.Watch(func(built *block.Built) {
+		record, _ := block.DecodeRecord(slices.Clone(built.Record))
 		for _, out := range record.Sent {
 			var entries []byte
 			for _, packet := range out.Packets() {

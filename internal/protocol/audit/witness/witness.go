@@ -80,7 +80,7 @@ type Witness struct {
 	server
 }
 
-// New makes the host a witness, and has it log what r seals.
+// New makes the host a witness, and has it log what r builds.
 func New(env *core.Env, r *relay.Relay) *Witness {
 	w := &Witness{
 		Log: &memoryLog{}, Stopwatch: stoppedWatch, env: env,
@@ -88,10 +88,10 @@ func New(env *core.Env, r *relay.Relay) *Witness {
 		neighbours: map[core.HostID]*neighbour{}, wards: map[core.HostID]*window{},
 		requests: request.NewMatcher(env, maxAnswer), refusals: map[core.HostID]*refusal{}, server: server{askers: map[core.HostID]*asker{}},
 	}
-	r.Sealed.Watch(func(sealed *block.Sealed) {
-		header := sealed.Header
+	r.Built.Watch(func(built *block.Built) {
+		header := built.Header
 		w.own[header.Height%ownHeaders].Store(&header)
-		w.Log.Append(header.Height, env.Wall(), sealed.Record)
+		w.Log.Append(header.Height, env.Wall(), built.Record)
 	})
 	r.Accepted.Watch(w.accepted)
 	env.Ports[core.PortWitness] = w.receive

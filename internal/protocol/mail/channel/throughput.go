@@ -87,7 +87,7 @@ func (c *Channel) Full(expiry time.Duration, more func() int, since time.Duratio
 }
 
 // gathers reports whether new records should wait for more, and if so has the channel woken in time. On a full
-// link a small packet costs several times its size in headers and tickets, so a channel that meets a queue sends fewer.
+// link a small packet costs several times its size in headers and inclusion proofs, so a channel that meets a queue sends fewer.
 func (c *Channel) gathers(now time.Duration) bool {
 	out := &c.out
 	if len(out.flight) == 0 || len(out.unsent) > 0 || out.estimate.smooth == 0 {

@@ -123,10 +123,10 @@ func TestTriesKeepTheirPaceThoughTheSenderIsShortOfTime(t *testing.T) {
 }
 
 func TestHostShortOfTimeHandsOverMessagesInFewerBatches(t *testing.T) {
-	batches := func(ease time.Duration) (count int) {
+	batches := func(overload time.Duration) (count int) {
 		w := newWorld(t, "a-b", 1)
 		a, b := w.agent("a"), w.agent("b")
-		b.host.Overload = ease
+		b.host.Overload = overload
 		for range 500 {
 			a.send(b, 100, long)
 			w.Run(10 * time.Millisecond)
@@ -134,8 +134,8 @@ func TestHostShortOfTimeHandsOverMessagesInFewerBatches(t *testing.T) {
 		w.await(5*time.Second, mailbox.Consumed, w.all()...)
 		return b.updates
 	}
-	if calm, eased := batches(0), batches(500*time.Millisecond); 3*eased > calm {
-		t.Errorf("%d batches with time to spare, and %d without", calm, eased)
+	if calm, overloaded := batches(0), batches(500*time.Millisecond); 3*overloaded > calm {
+		t.Errorf("%d batches with time to spare, and %d without", calm, overloaded)
 	}
 }
 

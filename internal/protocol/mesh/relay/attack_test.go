@@ -17,7 +17,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 )
 
-// rewrite replaces text in a packet, and keeps its ticket.
+// rewrite replaces text in a packet, and keeps its inclusion proof.
 func rewrite(p *block.Packet, from, to string) {
 	raw := bytes.Replace(p.Raw, []byte(from), []byte(to), 1)
 	changed, _ := block.ParsePacket(raw)
@@ -78,15 +78,15 @@ func TestBadPacketsCannotFrameTheRelayThatGetsThem(t *testing.T) {
 	}
 }
 
-func TestBadStampCostsASignatureAndConvictsNobody(t *testing.T) {
+func TestBadGroupMACCostsASignatureAndConvictsNobody(t *testing.T) {
 	m := newMesh(t, "a-b b-c")
-	m.alter(func(p *block.Packet) { p.Group.Stamp = block.Stamp{} }) // To c, the same as if a had spoilt it.
+	m.alter(func(p *block.Packet) { p.Group.GroupMAC = block.GroupMAC{} }) // To c, the same as if a had spoilt it.
 	m.send("a b c", core.ClassRound, "vote")
 	m.Run(time.Second)
 	m.wantNoProof()
 	m.wantPayloads("c", "vote")
 	if checked := m.relay("c").Stats().Signatures; checked != 2 {
-		t.Errorf("c checked %d signatures, want the frame's and the ticket's", checked)
+		t.Errorf("c checked %d signatures, want the frame's and the inclusion proof's", checked)
 	}
 }
 
@@ -277,7 +277,7 @@ func TestBrokenChainConvicts(t *testing.T) {
 	m := newMesh(t, "a-b a-c")
 	m.send("a b", core.ClassRound, "1")
 	m.Run(time.Second)
-	m.relay("a").Sealer.Head[0] ^= 1
+	m.relay("a").Builder.Head[0] ^= 1
 	m.send("a c", core.ClassRound, "the block that breaks it")
 	m.Run(time.Second)
 	m.send("a b", core.ClassRound, "2")
@@ -289,7 +289,7 @@ func TestGapInTheChainEndsTheConnection(t *testing.T) {
 	m := newMesh(t, "a-b")
 	m.send("a b", core.ClassRound, "1")
 	m.Run(time.Second)
-	m.relay("a").Sealer.Seal(&block.Draft{Slices: []block.Slice{{To: m.id("b")}}})
+	m.relay("a").Builder.Build(&block.Draft{Slices: []block.Slice{{To: m.id("b")}}})
 	for _, payload := range []string{"after the gap", "reconnected"} {
 		m.send("a b", core.ClassRound, payload)
 		m.Run(time.Second)
@@ -326,12 +326,12 @@ func TestAForgedFloodHarmsNothingElseInItsBatch(t *testing.T) {
 func TestABadlySignedFrameHarmsNothingElseInItsBatch(t *testing.T) {
 	m := newMeshWith(t, "a-d b-d c-d", keys.Standard, relay.DefaultPacing)
 	b := m.relay("b")
-	b.Seal = func(draft *block.Draft) block.Sealed {
-		sealed := b.Sealer.Seal(draft)
-		for _, frame := range sealed.Frames {
-			frame[bytes.Index(frame, sealed.Header.Signature[:])+40] ^= 1
+	b.Build = func(draft *block.Draft) block.Built {
+		built := b.Builder.Build(draft)
+		for _, frame := range built.Frames {
+			frame[bytes.Index(frame, built.Header.Signature[:])+40] ^= 1
 		}
-		return sealed
+		return built
 	}
 	m.atOnce(func() {
 		for _, name := range []string{"a", "b", "c"} {

@@ -63,7 +63,7 @@ const (
 	maxBacklog = 2 << 10
 )
 
-// A host that only listens seals a block once its receipts are this old, or this large.
+// A host that only listens builds a block once its receipts are this old, or this large.
 const (
 	receiptDelay    = time.Second
 	maxReceiptBytes = 64 << 10
@@ -89,7 +89,7 @@ func hasteOf(class core.Class) haste {
 // outbound is the state of the next block.
 type outbound struct {
 	draft               block.Draft
-	sealed              block.Sealed
+	built               block.Built
 	receiptBytes        int
 	receiptsDue         time.Duration
 	bulkAt, bulkWait    time.Duration // The last flush for bulk, and the time from it to the next.
@@ -98,7 +98,7 @@ type outbound struct {
 	timer               core.Timer
 	timerAt             time.Duration
 	picked              []*item
-	ticketed            map[*block.Group]bool
+	included            map[*block.Group]bool
 }
 
 // bulkDue returns when messages may next cause a frame. A host that is short of time
@@ -127,7 +127,7 @@ func (r *Relay) dueAt(l *link) (at time.Duration, reason haste) {
 	return at, reason
 }
 
-// flush seals one block, if any link is due a frame, and sets the timer for the next.
+// flush builds one block, if any link is due a frame, and sets the timer for the next.
 func (r *Relay) flush() {
 	now := r.env.Now()
 	r.pushBack(now)
@@ -161,7 +161,7 @@ func (r *Relay) flush() {
 		r.bulkAt, r.bulkWait = now, r.pacing.Bulk
 	}
 	if len(r.draft.Slices) > 0 || (len(r.draft.Receipts) > 0 && r.receiptsDue <= now) {
-		r.seal(now)
+		r.build(now)
 	}
 	r.setTimer(now)
 }
@@ -188,8 +188,8 @@ func (r *Relay) fill(l *link, now time.Duration) (full bool) {
 		for _, it := range r.picked[start:] {
 			size += len(it.Raw) + len(it.Trail) + 8
 		}
-		if group := r.picked[start].Group; group != nil && !r.ticketed[group] {
-			r.ticketed[group] = true
+		if group := r.picked[start].Group; group != nil && !r.included[group] {
+			r.included[group] = true
 			size += group.Size()
 		}
 	}
@@ -199,8 +199,8 @@ func (r *Relay) fill(l *link, now time.Duration) (full bool) {
 	if len(r.picked) == 0 {
 		return false
 	}
-	clear(r.ticketed)
-	// The order of arrival keeps each flow in order, and each group together under one ticket.
+	clear(r.included)
+	// The order of arrival keeps each flow in order, and each group together under one inclusion proof.
 	slices.SortFunc(r.picked, func(a, b *item) int {
 		return cmp.Or(cmp.Compare(a.Entry.Class(), b.Entry.Class()), cmp.Compare(a.serial, b.serial))
 	})
@@ -225,16 +225,16 @@ func (r *Relay) count(p *block.Packet) {
 	}
 }
 
-// seal signs the draft, logs it, and writes its frames.
-func (r *Relay) seal(now time.Duration) {
+// build signs the draft, logs it, and writes its frames.
+func (r *Relay) build(now time.Duration) {
 	for _, l := range r.links {
-		if len(l.packets) == 0 && r.Sealer.Owes(l.peer) {
+		if len(l.packets) == 0 && r.Builder.Owes(l.peer) {
 			r.draft.Slices = append(r.draft.Slices, block.Slice{To: l.peer})
 		}
 	}
-	r.sealed = r.Seal(&r.draft)
+	r.built = r.Build(&r.draft)
 	r.stats.Blocks++
-	for i, frame := range r.sealed.Frames {
+	for i, frame := range r.built.Frames {
 		r.stats.FramesSent++
 		r.stats.BytesSent += uint64(len(frame))
 		if l := r.link(r.draft.Slices[i].To); l != nil {
@@ -251,7 +251,7 @@ func (r *Relay) seal(now time.Duration) {
 	}
 	clear(r.draft.Receipts)
 	r.draft.Receipts, r.draft.Slices, r.receiptBytes = r.draft.Receipts[:0], r.draft.Slices[:0], 0
-	r.Sealed.Fire(&r.sealed)
+	r.Built.Fire(&r.built)
 }
 
 func (r *Relay) logReceipt(receipt *block.Group, now time.Duration) {
@@ -260,7 +260,7 @@ func (r *Relay) logReceipt(receipt *block.Group, now time.Duration) {
 	}
 	r.draft.Receipts = append(r.draft.Receipts, receipt)
 	if r.receiptBytes += receipt.Size(); r.receiptBytes >= maxReceiptBytes || len(r.draft.Receipts) == block.MaxReceipts {
-		r.seal(now)
+		r.build(now)
 	}
 }
 

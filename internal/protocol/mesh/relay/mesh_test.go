@@ -56,7 +56,7 @@ func newMeshWith(t testing.TB, edges string, suite keys.Suite, pacing relay.Paci
 		for port := range core.PortPushBack {
 			env.Ports[port] = func(p core.Packet) { m.got[env.Self] = append(m.got[env.Self], delivery{p, m.Now()}) }
 		}
-		n.Relay.Sealed.Watch(func(s *block.Sealed) { m.records[env.Self] = append(m.records[env.Self], slices.Clone(s.Record)) })
+		n.Relay.Built.Watch(func(s *block.Built) { m.records[env.Self] = append(m.records[env.Self], slices.Clone(s.Record)) })
 		return n
 	}})
 	m.Run(time.Second)
@@ -93,13 +93,13 @@ func (m *mesh) enqueue(from, to string, packet block.Packet) {
 // alter lets host b change each packet just before it signs for it.
 func (m *mesh) alter(change func(*block.Packet)) {
 	r := m.relay("b")
-	r.Seal = func(draft *block.Draft) block.Sealed {
+	r.Build = func(draft *block.Draft) block.Built {
 		for _, slice := range draft.Slices {
 			for i := range slice.Packets {
 				change(&slice.Packets[i])
 			}
 		}
-		return r.Sealer.Seal(draft)
+		return r.Builder.Build(draft)
 	}
 }
 

@@ -26,8 +26,8 @@ func TestAHostShortOfTimeBatchesMessagesButNotVotes(t *testing.T) {
 		}
 		return sent
 	}
-	if calm, eased := frames(0), frames(450*time.Millisecond); 5*eased > calm {
-		t.Errorf("%d frames with time to spare, and %d without", calm, eased)
+	if calm, overloaded := frames(0), frames(450*time.Millisecond); 5*overloaded > calm {
+		t.Errorf("%d frames with time to spare, and %d without", calm, overloaded)
 	}
 }
 

@@ -178,7 +178,7 @@ func (s *share) fullest() *share {
 }
 
 // pop appends the packet whose turn it is, and those behind it in its flow that
-// share its group: each frame that a group is split over must carry its ticket
+// share its group: each frame that a group is split over must carry its inclusion proof
 // and its entries again. The queue must not be empty.
 func (q *queue) pop(picked []*item) []*item {
 	class := q.due(&q.share)

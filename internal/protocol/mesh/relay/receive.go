@@ -160,7 +160,7 @@ func (r *Relay) takePresence(l *link, f *block.Frame) {
 func (r *Relay) takeRun(in *incoming, i int, now time.Duration) {
 	l, f := in.from, &in.Frame
 	run := &f.Runs[i]
-	if !run.Forwarded() || !r.stamps.Vouch(f, run) {
+	if !run.Forwarded() || !r.groupMACs.Vouch(f, run) {
 		if run.Forwarded() {
 			in.signatures++
 		}

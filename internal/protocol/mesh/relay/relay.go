@@ -40,7 +40,7 @@ type Stats struct {
 	Blocks, FramesSent, FramesReceived, BytesSent, BytesReceived uint64
 	// FramesRefused were malformed, badly signed or out of order.
 	FramesRefused uint64
-	// Signatures counts those checked: of frames, of floods, and of tickets whose stamp failed.
+	// Signatures counts those checked: of frames, of floods, and of inclusion proofs whose group MAC failed.
 	Signatures uint64
 	// Sent counts a packet once for each link that it left by. Relayed is the part of that from other hosts,
 	// and Routed the part of Relayed that was not flooded.
@@ -54,18 +54,18 @@ type Stats struct {
 
 // Relay is a host's link to the mesh. Only the loop may touch it.
 type Relay struct {
-	// Sealed fires for each block of this host. Watchers copy what they keep.
-	Sealed core.Event[*block.Sealed]
+	// Built fires for each block of this host. Watchers copy what they keep.
+	Built core.Event[*block.Built]
 	// Accepted fires for each frame of a neighbour's current incarnation.
 	Accepted core.Event[*Accepted]
-	// Sealer holds the host's chain.
-	Sealer *block.Sealer
-	// Seal turns each draft into a block, and is Sealer.Seal unless wrapped. Frames go to the slices that the draft has afterwards.
-	Seal func(*block.Draft) block.Sealed
+	// Builder holds the host's chain.
+	Builder *block.Builder
+	// Build turns each draft into a block, and is Builder.Build unless wrapped. Frames go to the slices that the draft has afterwards.
+	Build func(*block.Draft) block.Built
 
 	env         *core.Env
 	pacing      Pacing
-	stamps      *block.Stamps
+	groupMACs   *block.GroupMACs
 	links       []*link // Those that are up, by neighbour.
 	spare       spares
 	neighbours  map[core.HostID]*neighbour
@@ -115,7 +115,7 @@ type link struct {
 	// eager says that what is queued has waited for the link already.
 	eager    bool
 	auditDue time.Duration
-	// packets are those of the frame being sealed; full says that more would not fit.
+	// packets are those of the frame being built; full says that more would not fit.
 	packets []block.Packet
 	full    bool
 }
@@ -125,11 +125,11 @@ func (l *link) freeAt() time.Duration { return max(l.brake.freeAt(), l.pushBack.
 
 // New makes env's Net. It comes before the other cores, so that a link is ready when they hear of it.
 func New(env *core.Env, pacing Pacing) *Relay {
-	r := &Relay{env: env, manifest: env.Manifest(), urgentPrice: urgentPrice(env.Manifest()), pacing: pacing, stamps: block.NewStamps(env), nonce: env.Rand.Uint32()}
-	r.floods.sources, r.ticketed, r.neighbours = map[sourceKey]*source{}, map[*block.Group]bool{}, map[core.HostID]*neighbour{}
+	r := &Relay{env: env, manifest: env.Manifest(), urgentPrice: urgentPrice(env.Manifest()), pacing: pacing, groupMACs: block.NewGroupMACs(env), nonce: env.Rand.Uint32()}
+	r.floods.sources, r.included, r.neighbours = map[sourceKey]*source{}, map[*block.Group]bool{}, map[core.HostID]*neighbour{}
 	r.batch.floodChecks = map[keys.Hash]int{}
-	r.Sealer = block.NewSealer(env, r.stamps)
-	r.Seal = r.Sealer.Seal
+	r.Builder = block.NewBuilder(env, r.groupMACs)
+	r.Build = r.Builder.Build
 	env.Net, env.ReceiveFrame = r, r.receive
 	env.Ports[core.PortPushBack] = r.pushedBack
 	env.Idle.Watch(r.TakeFrames)
@@ -143,7 +143,7 @@ func New(env *core.Env, pacing Pacing) *Relay {
 }
 
 // Follow makes the first block name the head of the last incarnation's chain.
-func (r *Relay) Follow(head keys.Hash) { r.Sealer.Head = head }
+func (r *Relay) Follow(head keys.Hash) { r.Builder.Head = head }
 
 // Stats returns the counts so far.
 func (r *Relay) Stats() Stats { return r.stats }
@@ -183,7 +183,7 @@ func (r *Relay) linkDown(peer core.HostID) {
 		l.closing = true // A new manifest has ended it, and the cores are not ready for packets until they have seen that.
 	}
 	r.links = slices.DeleteFunc(r.links, func(l *link) bool { return l.peer == peer })
-	r.Sealer.Forget(peer)
+	r.Builder.Forget(peer)
 }
 
 // manifestChanged forgets what replaced keys have sent, since their successors may count their incarnations afresh.

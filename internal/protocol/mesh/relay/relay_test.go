@@ -30,7 +30,7 @@ func TestPacketsArriveOnceAndInOrder(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 	if s := m.relay("c").Stats(); s.Signatures != s.FramesReceived {
-		t.Errorf("%d signatures checked for %d frames: stamps should cover every ticket", s.Signatures, s.FramesReceived)
+		t.Errorf("%d signatures checked for %d frames: group MACs should cover every inclusion proof", s.Signatures, s.FramesReceived)
 	}
 }
 

@@ -39,7 +39,7 @@ func (r *recent) add(hash *keys.Hash) (forgot bool) {
 
 // forwarded lets one neighbour pass on each routed packet once. The route is
 // under a packet's hash, so a replay must come from the same neighbour. Recent
-// packets are known by hash, and all others by the age of their tickets.
+// packets are known by hash, and all others by the age of their inclusion proofs.
 type forwarded struct {
 	recent
 	// For each host behind the neighbour: its newest block among all packets, among

@@ -16,7 +16,7 @@ import (
 
 const (
 	question, answer = 0, 1
-	patience         = 400 * time.Millisecond
+	waitLimit        = 400 * time.Millisecond
 )
 
 // echoes is a mesh in which every host answers every question.
@@ -48,7 +48,7 @@ func (e *echoes) try(from, to core.HostID) *core.Packet {
 	start, sender := e.Now(), e.Hosts[from]
 	e.answered = nil
 	sender.Do(func(n *node.Node) { path, _ = n.Routes.Send(to, core.PortMail, core.ClassMessage, []byte{question}) })
-	routed := e.RunUntil(patience, func() bool { return e.answered != nil && !e.answered.Flooded })
+	routed := e.RunUntil(waitLimit, func() bool { return e.answered != nil && !e.answered.Flooded })
 	sender.Do(func(n *node.Node) {
 		if routed {
 			n.Routes.Delivered(e.answered.Path.Reversed(), e.Now()-start)
@@ -230,14 +230,14 @@ func TestHostsOnDeadEndsShareTheBudgetForSearches(t *testing.T) {
 	e := layout(edges)
 	d := e.Host("d").ID
 	e.Conduct[e.Host("x").ID] = conducts["pass floods and probes"]
-	for range seconds * time.Second / patience {
+	for range seconds * time.Second / waitLimit {
 		for _, h := range e.Hosts[3:] {
 			h.Do(func(n *node.Node) {
 				n.Routes.Lost(n.Routes.Path(d))
 				n.Routes.Send(d, core.PortMail, core.ClassMessage, []byte{question})
 			})
 		}
-		e.Run(patience)
+		e.Run(waitLimit)
 	}
 	var searches uint64
 	for _, h := range e.Hosts[3:] {

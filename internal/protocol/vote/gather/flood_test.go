@@ -110,7 +110,7 @@ func TestStandbyBeginsInTheModeOfTheLastOpener(t *testing.T) {
 	d := newDetour(t)
 	d.dropRouted("x", "q")
 	d.round()
-	request := gather.Request{Expect: gather.Template{Purpose: tally.PurposeAssent}}
+	request := gather.Request{Expect: gather.Template{Purpose: tally.PurposeSignedShare}}
 	d.call(d.series("a"), request)
 	if took := d.call(d.series("b"), request); took > period/10 {
 		t.Errorf("the standby's first call took %v", took)
@@ -153,11 +153,11 @@ func TestWaitingRepliesShareABundleAndBundlesAreSpaced(t *testing.T) {
 func TestFloodedShareTakesUnder64Bytes(t *testing.T) {
 	d, digest := newDetour(t), keys.Hash{7}
 	voter := d.Host("v").Node.Env
-	share := &tally.Assent{Digest: digest}
+	share := &tally.SignedShare{Digest: digest}
 	share.Sign(voter.Sign)
 	d.answer(func(in *gather.Incoming) { in.Reply(tally.Encode(share)) })
 	prefix := share.Statement.Body[:len(share.Statement.Body)-len(share.Share)]
-	d.order(gather.CallMessage{Number: 1, Expect: gather.Template{Purpose: tally.PurposeAssent, Prefix: prefix}})
+	d.order(gather.CallMessage{Number: 1, Expect: gather.Template{Purpose: tally.PurposeSignedShare, Prefix: prefix}})
 	d.Run(period / 10)
 	empty := gather.Bundle{Manifest: d.bundles[0].Manifest, Incarnation: d.bundles[0].Incarnation}
 	if size := len(d.bundles[0].Encode()) - len(empty.Encode()); size >= 64 {
@@ -204,7 +204,7 @@ func TestListsMakeAVoterRepeatItsFloodOnlyAFewTimes(t *testing.T) {
 func TestOpenersRepliesAreNotHeldUpByAnotherCallersOrders(t *testing.T) {
 	d := newDetour(t)
 	voter, rogue := d.Host("v").Node.Env, d.Host("q").Node.Env
-	short := voter.Sign(tally.PurposeAssent, make([]byte, 48))
+	short := voter.Sign(tally.PurposeSignedShare, make([]byte, 48))
 	d.answer(func(in *gather.Incoming) {
 		if in.Caller == rogue.Self {
 			in.Reply(make([]byte, 200))
@@ -219,7 +219,7 @@ func TestOpenersRepliesAreNotHeldUpByAnotherCallersOrders(t *testing.T) {
 	d.Run(period / 10)
 	d.bundles = nil
 	for number := range uint64(50) {
-		d.order(gather.CallMessage{Number: number + 1, Expect: gather.Template{Purpose: tally.PurposeAssent}})
+		d.order(gather.CallMessage{Number: number + 1, Expect: gather.Template{Purpose: tally.PurposeSignedShare}})
 	}
 	d.Run(period / 40)
 	if n := d.flooded(); n < 2*steps || n > 16 {

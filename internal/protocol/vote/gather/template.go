@@ -36,7 +36,7 @@ func (in *Incoming) shorten(payload []byte, batch bool) Entry {
 }
 
 // split returns an entry's content, and the signature or leaf that follows it.
-func (e *Entry) split() (content, seal []byte) {
+func (e *Entry) split() (content, signature []byte) {
 	size := [numForms]int{Signed: len(keys.Signature{}), Batched: core.LeafSize}[e.Form]
 	at := max(0, len(e.Data)-size)
 	return e.Data[:at], e.Data[at:]

@@ -27,7 +27,7 @@ func (sl *slot) open() Open {
 func (s *Service) OpenMotions(agent manifest.AgentID) (open []Open) {
 	s.each(func(a *authority) {
 		for _, sl := range a.live() {
-			if sl.voting.choices == nil || sl.voting.sealed {
+			if sl.voting.choices == nil || sl.voting.ballotCast {
 				continue
 			}
 			if seat := slices.Index(sl.Members[sl.member].Agents, agent); seat >= 0 && sl.voting.choices[seat] == tally.Absent {
@@ -111,14 +111,14 @@ func (s *Service) Vote(agent manifest.AgentID, id manifest.AuthorityID, number u
 		return Counted, ""
 	case v.choices[seat] != tally.Absent:
 		return Refused, "the agent has already voted otherwise"
-	case v.sealed || !sl.inOpenersView(v.followed):
+	case v.ballotCast || !sl.inOpenersView(v.followed):
 		return Late, "the time to vote was over"
 	case sl.objection(v.followed) != "":
 		return Refused, "this host gives no ballot in the slot: " + sl.objection(v.followed)
 	}
 	v.choices[seat] = choice
 	if !slices.Contains(v.choices, tally.Absent) {
-		sl.seal()
+		sl.castBallot()
 	}
 	return Counted, ""
 }

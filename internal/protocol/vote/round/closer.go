@@ -30,7 +30,7 @@ type closer struct {
 	recovered bool
 
 	call *Call
-	step *assents
+	step *signedShares
 	// repeats counts the later turns in which the call was made again.
 	repeats int
 	// refusers holds the members that will not sign this step, and doubt the timer that gives the step up for that.
@@ -129,7 +129,7 @@ func (c *closer) poll(askers wire.Bits, nonces []uint64, answers *tally.ViewChan
 	}
 	c.next(call)
 	p := &polling{closer: c, askers: askers, ranks: map[keys.Hash]uint64{}, restarted: map[int]uint64{}}
-	p.assents = c.calls.newAssents(p.onReply, func(certificates map[keys.Hash]tally.Certificate) {
+	p.signedShares = c.calls.newSignedShares(p.onReply, func(certificates map[keys.Hash]tally.Certificate) {
 		certified := &tally.ViewChange{View: call.View, Asked: call.asks()}
 		for digest, certificate := range certificates {
 			certified.Groups = append(certified.Groups, tally.Group{Rank: p.ranks[digest], Certificate: certificate})
@@ -137,8 +137,8 @@ func (c *closer) poll(askers wire.Bits, nonces []uint64, answers *tally.ViewChan
 		slices.SortFunc(certified.Groups, func(a, b tally.Group) int { return cmp.Compare(a.Rank, b.Rank) })
 		done(certified)
 	})
-	p.enough, p.expect = p.suffice, c.calls.expecting(tally.PurposeAssent, c.sl.ViewChangeDigest(call.View, call.asks(), 0))
-	c.step = p.assents
+	p.enough, p.expect = p.suffice, c.calls.expecting(tally.PurposeSignedShare, c.sl.ViewChangeDigest(call.View, call.asks(), 0))
+	c.step = p.signedShares
 	p.ask(call)
 }
 

@@ -118,17 +118,17 @@ func TestCloserThatRunsThroughViewsHoldsUpNoSlot(t *testing.T) {
 	var reached *tally.ViewChange
 	var raise func()
 	raise = func() {
-		var shares []*tally.Assent
+		var shares []*tally.SignedShare
 		previous := reached
 		poll(previous, func(reply round.Reply) {
 			if reply.Report != nil && viewOf(reply.Report.Evidence) > viewOf(reached) {
 				reached = reply.Report.Evidence
 			}
-			if reply.Assent != nil {
-				shares = append(shares, reply.Assent)
+			if reply.SignedShare != nil {
+				shares = append(shares, reply.SignedShare)
 			}
 			if len(shares) == 3 && reached == previous {
-				reached = &tally.ViewChange{View: viewOf(previous) + 1, Groups: []tally.Group{{Certificate: sure(a.AddAssents(shares))}}}
+				reached = &tally.ViewChange{View: viewOf(previous) + 1, Groups: []tally.Group{{Certificate: sure(a.AddSignedShares(shares))}}}
 			}
 		})
 		w.After(10*time.Millisecond, raise)

@@ -13,7 +13,7 @@ import (
 // The newest term's openers try in order, and after them its voters. Voters check every step for themselves.
 type driver struct {
 	timer, asker core.Timer
-	step         *assents
+	step         *signedShares
 	// retried is the last stop of an earlier attempt that this host has tried to complete, or whose start was refused.
 	retried uint64
 	// asked is the path of the last question about terms, until its answer comes.

@@ -52,12 +52,12 @@ func TestHostThatMissedAnOutcomeGetsItAroundARelayThatDropsItsNotices(t *testing
 	w.Run(10 * period) // Its questions at the start are over, whose loss would move its paths too.
 	w.swallow(round.CallOutcome, 2)
 	relay := w.Hosts[3].Node.Relay
-	seal := relay.Seal
-	relay.Seal = func(draft *block.Draft) block.Sealed {
+	castBallot := relay.Build
+	relay.Build = func(draft *block.Draft) block.Built {
 		for i := range draft.Slices {
 			draft.Slices[i].Packets = slices.DeleteFunc(draft.Slices[i].Packets, func(p block.Packet) bool { return p.Entry.Origin() == 2 })
 		}
-		return seal(draft)
+		return castBallot(draft)
 	}
 	w.want(round.Saved, w.propose(0), 5*period, 2)
 }
@@ -72,12 +72,12 @@ func TestVoterThatMissedAStartGetsItAroundARelayThatDropsItsQuestions(t *testing
 	w.tap = func(host core.HostID, call *round.Call) bool { return host != 2 || call.Kind != round.CallTerms }
 	w.Hosts[2].Node.Env.Ports[core.PortHistory] = func(core.Packet) {}
 	relay := w.Hosts[3].Node.Relay
-	seal := relay.Seal
-	relay.Seal = func(draft *block.Draft) block.Sealed {
+	castBallot := relay.Build
+	relay.Build = func(draft *block.Draft) block.Built {
 		for i := range draft.Slices {
 			draft.Slices[i].Packets = slices.DeleteFunc(draft.Slices[i].Packets, func(p block.Packet) bool { return p.Entry.Origin() == 2 })
 		}
-		return seal(draft)
+		return castBallot(draft)
 	}
 	w.publish(0, changeRules)
 	w.Run(period / 4)

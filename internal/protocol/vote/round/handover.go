@@ -101,7 +101,7 @@ func (a *authority) moveSlots() {
 		sl.release()
 		moved := a.newSlot(electorate, *sl.under(electorate.Slot), false)
 		// The agents may have been shown a motion, by an earlier incarnation too, and must see no other under the new term.
-		moved.voting = voting{followed: sl.voting.followed, sealed: sl.voting.followed != nil || sl.recovering() || sl.View > 0}
+		moved.voting = voting{followed: sl.voting.followed, ballotCast: sl.voting.followed != nil || sl.recovering() || sl.View > 0}
 	}
 }
 
@@ -201,10 +201,10 @@ func (a *authority) replyOnceSynced(req request, own seat, digest keys.Hash) {
 		if err != nil {
 			return
 		}
-		var share *tally.Assent
+		var share *tally.SignedShare
 		sign := a.signerOf(own)
 		a.env.Work(core.Background, func() {
-			share = own.NewAssent(own.key, digest)
+			share = own.NewSignedShare(own.key, digest)
 			share.Sign(sign)
 		}, func() { req.Reply(tally.Encode(share)) })
 	})

@@ -25,7 +25,7 @@ func (r *rogue) at(term, number uint64) *rogue {
 
 // stop has some hosts stop the rogue's term at its slot.
 func (r *rogue) stop(hosts ...core.HostID) []*tally.Handover {
-	stopped, _ := r.AddAssents(r.assents(&round.Call{Kind: round.CallStop}, hosts...))
+	stopped, _ := r.AddSignedShares(r.signedShares(&round.Call{Kind: round.CallStop}, hosts...))
 	return []*tally.Handover{{Slot: r.Slot, Successor: r.Slot.Term + 1, Stopped: stopped}}
 }
 
@@ -76,11 +76,11 @@ func TestSecondStartUndoesNoTallyAtTheNextHandover(t *testing.T) {
 	w.publish(1, changeRules)
 	w.Run(20 * time.Millisecond)
 	start := &round.Call{Kind: round.CallStart, Boundaries: second, Handovers: r.at(2, next+1).stop(span(0, 4)...)}
-	if shares := r.at(3, next+1).assents(start, span(1, 4)...); len(shares) > 0 {
+	if shares := r.at(3, next+1).signedShares(start, span(1, 4)...); len(shares) > 0 {
 		t.Errorf("%d voters signed that term 2 began after a tally of its own", len(shares))
 	}
 	start.Boundaries = sure(tally.Decode(w.Hosts[1].Node.Rounds.Boundaries()[0], tally.ReadBoundaries))
-	if shares := r.at(3, next+1).assents(start, span(1, 4)...); len(shares) != 3 {
+	if shares := r.at(3, next+1).signedShares(start, span(1, 4)...); len(shares) != 3 {
 		t.Errorf("%d voters signed the true boundaries", len(shares))
 	}
 }
@@ -234,7 +234,7 @@ func TestVoterThatHasLostItsDiskSignsNoStartThatWasOnOfferBefore(t *testing.T) {
 	w.publish(1, changeRules)
 	w.Run(20 * time.Millisecond)
 	start := &round.Call{Kind: round.CallStart, Handovers: r.at(1, late).stop(span(0, 4)...)}
-	if len(r.at(2, late).assents(start, 1)) != 1 {
+	if len(r.at(2, late).signedShares(start, 1)) != 1 {
 		t.Fatal("the voter did not sign the true start")
 	}
 	w.restart(1, sim.NewDisk())
@@ -242,7 +242,7 @@ func TestVoterThatHasLostItsDiskSignsNoStartThatWasOnOfferBefore(t *testing.T) {
 	for number := late - 2; number <= late; number++ {
 		old := r.at(1, number)
 		start.Handovers = []*tally.Handover{{Slot: old.Slot, Successor: 2, Stopped: w.thief().certify(old.Agreement, old.StopDigest(2))}}
-		if len(r.at(2, number).assents(start, 1)) > 0 {
+		if len(r.at(2, number).signedShares(start, 1)) > 0 {
 			t.Errorf("it signed a start %d slots before the last that was on offer", late-number)
 		}
 	}

@@ -148,7 +148,7 @@ func checkReplies(chain *manifest.Chain, a tally.Agreement, replies []Reply) (ge
 	var signed []Reply
 	var batch []keys.Signed
 	for _, reply := range replies {
-		if reply.Assent != nil {
+		if reply.SignedShare != nil {
 			genuine = append(genuine, reply)
 			continue
 		}
@@ -171,8 +171,8 @@ func checkReplies(chain *manifest.Chain, a tally.Agreement, replies []Reply) (ge
 // expectShares decodes a reply's shares while others are on their way, so that the last one holds up the next step only briefly.
 func expectShares(suite keys.Suite, reply Reply) {
 	switch {
-	case reply.Assent != nil:
-		suite.Expect(reply.Assent.Share)
+	case reply.SignedShare != nil:
+		suite.Expect(reply.SignedShare.Share)
 	case reply.Ballot != nil:
 		for _, sum := range reply.Ballot.Sums {
 			suite.Expect(sum.Share)
@@ -187,7 +187,7 @@ func (q *inquiry) accept(reply Reply) {
 	}
 	statement := reply.Statement()
 	var current bool
-	if reply.Assent != nil {
+	if reply.SignedShare != nil {
 		newest, _ := q.env.Presence.Newest(statement.Host)
 		current = statement.Incarnation.Compare(newest) >= 0
 	} else {

@@ -24,7 +24,7 @@ func TestForgedRepliesDoNotCrowdOutGenuineOnes(t *testing.T) {
 			message, _ := gather.DecodeCall(p.Payload)
 			var replies gather.Bundle
 			for i := range 32 {
-				forged := &tally.Assent{Slot: call.Slot}
+				forged := &tally.SignedShare{Slot: call.Slot}
 				forged.Sign(env.Sign)
 				forged.Statement.Host = core.HostID(1 + i%2)
 				replies.Entries = append(replies.Entries, gather.Entry{Tag: message.Tag(), Data: tally.Encode(forged)})

@@ -87,7 +87,7 @@ func (a *authority) offerFrom(from core.HostID, record *tally.Record, done func(
 func (s *Service) roundsInFlight(opened, about time.Duration) bool {
 	for _, a := range s.authorities {
 		for _, sl := range a.slots {
-			if v := &sl.voting; v.followed != nil && v.sealed && !v.told && (v.opened-opened).Abs() < about/4 {
+			if v := &sl.voting; v.followed != nil && v.ballotCast && !v.told && (v.opened-opened).Abs() < about/4 {
 				return true
 			}
 		}

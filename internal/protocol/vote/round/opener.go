@@ -37,7 +37,7 @@ type opening struct {
 	// signed is set once the round's one tally signature is spent, at signedAt.
 	signed   bool
 	signedAt time.Duration
-	step     *assents
+	step     *signedShares
 	// thorough is set if each ballot is to be checked for itself.
 	thorough    bool
 	scrutinised wire.Bits
@@ -66,7 +66,7 @@ func (a *authority) openRound(agreement tally.Agreement, question tally.Question
 	o.closeWithin, o.openedAt = closeWithin, a.env.Now()
 	sl.leaveAt(m.Opened.Add(sl.Deadline))
 	o.ballots = o.calls.newInquiry(o.onBallot, o.tryToClose)
-	settling := a.env.After(sl.Deadline, o.settle)
+	deadline := a.env.After(sl.Deadline, o.atDeadline)
 
 	// Once an agent has heard of the round, someone must remember to close it, even after a blackout.
 	ask := func() {
@@ -86,7 +86,7 @@ func (a *authority) openRound(agreement tally.Agreement, question tally.Question
 		if err == nil || a.lease.covers(sl.Start()) {
 			ask()
 		} else if o.ballots.call == nil && !o.gone && !o.closing.left {
-			settling.Stop()
+			deadline.Stop()
 			o.withdraw()
 		}
 	})
@@ -352,7 +352,7 @@ func (o *opening) end() {
 	o.env.After(pace(o.Agreement)/8, o.scrutinise)
 }
 
-func (o *opening) settle() {
+func (o *opening) atDeadline() {
 	o.auth.sawAbstention = o.hasAbstention()
 	o.ballots.stop()
 	o.callRoll()

@@ -14,14 +14,14 @@ import (
 // An opener pads a certificate to make up a quorum, or to put words in an honest host's mouth.
 // The world fails the test if such a record is ever reported, or an honest host quarantined.
 func TestPaddedCertificatesSaveNothingAndFrameNobody(t *testing.T) {
-	for name, pad := range map[string]func(r *rogue, signed []*tally.Assent) tally.Certificate{
-		"a host that did not sign": func(r *rogue, signed []*tally.Assent) tally.Certificate { return r.naming(signed, 3) },
-		"a host that is no member": func(r *rogue, signed []*tally.Assent) tally.Certificate { return r.naming(signed, 4) },
-		"one share twice": func(r *rogue, signed []*tally.Assent) tally.Certificate {
+	for name, pad := range map[string]func(r *rogue, signed []*tally.SignedShare) tally.Certificate{
+		"a host that did not sign": func(r *rogue, signed []*tally.SignedShare) tally.Certificate { return r.naming(signed, 3) },
+		"a host that is no member": func(r *rogue, signed []*tally.SignedShare) tally.Certificate { return r.naming(signed, 4) },
+		"one share twice": func(r *rogue, signed []*tally.SignedShare) tally.Certificate {
 			return r.naming(append(signed, signed[0]), 3)
 		},
-		"its own share for another's": func(r *rogue, signed []*tally.Assent) tally.Certificate {
-			stolen := r.NewAssent(r.env.Signer, signed[0].Digest)
+		"its own share for another's": func(r *rogue, signed []*tally.SignedShare) tally.Certificate {
+			stolen := r.NewSignedShare(r.env.Signer, signed[0].Digest)
 			stolen.Sign(r.env.Sign)
 			stolen.Statement.Host = 3
 			r.wantNoProof(tally.Forgery(&stolen.Statement))
@@ -32,13 +32,13 @@ func TestPaddedCertificatesSaveNothingAndFrameNobody(t *testing.T) {
 			r, lock := paddingRogue(t)
 			lock.Endorsed = pad(r, r.endorsements(&lock.Value, 1, 2))
 			record := &tally.Record{Lock: *lock}
-			record.Committed, _ = r.AddAssents(r.commitments(lock, 1, 2, 3))
+			record.Committed, _ = r.AddSignedShares(r.commitments(lock, 1, 2, 3))
 			r.wantRefused(record)
 			r.want(round.Failed, r.Slot.Number, 5*time.Second)
 		})
 		t.Run("commitments with "+name, func(t *testing.T) {
 			r, lock := paddingRogue(t)
-			lock.Endorsed, _ = r.AddAssents(r.endorsements(&lock.Value, 1, 2, 3))
+			lock.Endorsed, _ = r.AddSignedShares(r.endorsements(&lock.Value, 1, 2, 3))
 			r.wantRefused(&tally.Record{Lock: *lock, Committed: pad(r, r.commitments(lock, 1, 2))})
 			r.want(round.Saved, r.Slot.Number, 5*time.Second) // By closers, from the true lock that two voters hold.
 		})
@@ -52,16 +52,16 @@ func paddingRogue(t *testing.T) (*rogue, *tally.Lock) {
 }
 
 // commitments also tries to turn each one into a proof against the honest host that gave it.
-func (r *rogue) commitments(lock *tally.Lock, hosts ...core.HostID) []*tally.Assent {
-	assents := r.assents((&round.Call{Kind: round.CallCommit}).Carry(lock), hosts...)
-	for _, assent := range assents {
-		r.wantNoProof(tally.Forgery(&assent.Statement))
+func (r *rogue) commitments(lock *tally.Lock, hosts ...core.HostID) []*tally.SignedShare {
+	signedShares := r.signedShares((&round.Call{Kind: round.CallCommit}).Carry(lock), hosts...)
+	for _, signedShare := range signedShares {
+		r.wantNoProof(tally.Forgery(&signedShare.Statement))
 	}
-	return assents
+	return signedShares
 }
 
-func (r *rogue) naming(signed []*tally.Assent, member int) tally.Certificate {
-	c, err := r.AddAssents(signed)
+func (r *rogue) naming(signed []*tally.SignedShare, member int) tally.Certificate {
+	c, err := r.AddSignedShares(signed)
 	if err != nil {
 		r.t.Fatal(err)
 	}

@@ -14,7 +14,7 @@ import (
 // polling is one of a closer's polls.
 type polling struct {
 	*closer
-	*assents
+	*signedShares
 	// askers are the restarted members that an asking poll is for.
 	askers wire.Bits
 	ranks  map[keys.Hash]uint64
@@ -36,8 +36,8 @@ type heldReport struct {
 
 func (p *polling) onReply(member int, reply Reply) {
 	report := reply.Report
-	if reply.Assent != nil { // The answer of a voter with no lock.
-		report = &Report{Assent: reply.Assent, Statement: reply.Assent.Statement}
+	if reply.SignedShare != nil { // The answer of a voter with no lock.
+		report = &Report{SignedShare: reply.SignedShare, Statement: reply.SignedShare.Statement}
 	}
 	if report == nil || p.tried.Has(member) {
 		return
@@ -53,8 +53,8 @@ func (p *polling) onReply(member int, reply Reply) {
 		p.onRecord(member, report.Record)
 		return
 	}
-	fits := report.Assent != nil && tally.SameSigner(&report.Assent.Statement, &report.Statement) && report.Lock.Rank() <= p.call.View &&
-		report.Assent.Digest == p.ViewChangeDigest(p.call.View, p.call.asks(), report.Lock.Rank()) && (report.Lock == nil || report.Lock.Slot == p.Slot)
+	fits := report.SignedShare != nil && tally.SameSigner(&report.SignedShare.Statement, &report.Statement) && report.Lock.Rank() <= p.call.View &&
+		report.SignedShare.Digest == p.ViewChangeDigest(p.call.View, p.call.asks(), report.Lock.Rank()) && (report.Lock == nil || report.Lock.Slot == p.Slot)
 	if fits || (report.Evidence != nil && report.Evidence.View >= p.call.View) {
 		p.tried.Add(member)
 		p.answer(member)
@@ -108,8 +108,8 @@ func (p *polling) overtaken(evidence *tally.ViewChange) {
 }
 
 func (p *polling) count(report heldReport) {
-	p.ranks[report.Assent.Digest] = report.Lock.Rank()
-	p.add(report.member, report.Assent)
+	p.ranks[report.SignedShare.Digest] = report.Lock.Rank()
+	p.add(report.member, report.SignedShare)
 	p.awaitStragglers()
 }
 

@@ -7,14 +7,14 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
-// PurposeReport marks the replies that are neither ballots nor assents.
+// PurposeReport marks the replies that are neither ballots nor signed shares.
 const PurposeReport keys.Purpose = "report"
 
 // Reply is a voter's reply to a call: one signed statement. Exactly one field is set.
 type Reply struct {
-	Ballot *tally.Ballot
-	Assent *tally.Assent
-	Report *Report
+	Ballot      *tally.Ballot
+	SignedShare *tally.SignedShare
+	Report      *Report
 }
 
 // Statement returns what the voter signed.
@@ -22,8 +22,8 @@ func (r Reply) Statement() *core.Statement {
 	switch {
 	case r.Ballot != nil:
 		return &r.Ballot.Statement
-	case r.Assent != nil:
-		return &r.Assent.Statement
+	case r.SignedShare != nil:
+		return &r.SignedShare.Statement
 	default:
 		return &r.Report.Statement
 	}
@@ -36,15 +36,15 @@ func DecodeReply(data []byte) (reply Reply, err error) {
 	case err != nil:
 	case s.Purpose == tally.PurposeBallot:
 		reply.Ballot, err = tally.Decode(data, tally.ReadBallot)
-	case s.Purpose == tally.PurposeAssent:
-		reply.Assent, err = tally.Decode(data, tally.ReadAssent)
+	case s.Purpose == tally.PurposeSignedShare:
+		reply.SignedShare, err = tally.Decode(data, tally.ReadSignedShare)
 	default:
 		reply.Report, err = tally.Decode(data, readReport)
 	}
 	return reply, err
 }
 
-// Report is what a voter says when it has more to tell than a ballot or an assent, or gives none.
+// Report is what a voter says when it has more to tell than a ballot or a signed share, or gives none.
 type Report struct {
 	Slot tally.Slot
 	// Refusal says why the host gives no vote in the opener's view. Proof is that of a quarantined host in the tally.
@@ -54,9 +54,9 @@ type Report struct {
 	Record *tally.Record
 	// Evidence shows a closer that a quorum has reached the view that it polls, or a later one.
 	Evidence *tally.ViewChange
-	// Assent is a view change or an answer, and Lock the lock whose rank it names.
-	Assent *tally.Assent
-	Lock   *tally.Lock
+	// SignedShare is a view change or an answer, and Lock the lock whose rank it names.
+	SignedShare *tally.SignedShare
+	Lock        *tally.Lock
 	// Nonce is not 0 if the host has restarted, and needs answers before it votes.
 	Nonce uint64
 
@@ -74,7 +74,7 @@ func (r *Report) Sign(sign tally.Sign) []byte {
 	}
 	tally.PutOptional(&w, r.Record)
 	tally.PutOptional(&w, r.Evidence)
-	tally.PutOptional(&w, r.Assent)
+	tally.PutOptional(&w, r.SignedShare)
 	tally.PutOptional(&w, r.Lock)
 	w.Uint(r.Nonce)
 	r.Statement = sign(PurposeReport, w)
@@ -89,7 +89,7 @@ func readReport(r *wire.Reader) *Report {
 			report.Proof = &core.Proof{Kind: core.ProofKind(r.Byte()), Evidence: r.Bytes(core.MaxEvidence)}
 		}
 		report.Record, report.Evidence = tally.ReadOptional(r, tally.ReadRecord), tally.ReadOptional(r, tally.ReadViewChange)
-		report.Assent, report.Lock = tally.ReadOptional(r, tally.ReadAssent), tally.ReadOptional(r, tally.ReadLock)
+		report.SignedShare, report.Lock = tally.ReadOptional(r, tally.ReadSignedShare), tally.ReadOptional(r, tally.ReadLock)
 		report.Nonce = r.Uint()
 	})
 	return report

@@ -73,17 +73,17 @@ func (r *rogue) tally(m *tally.Motion, ballots []*tally.Ballot) *tally.Value {
 	return &tally.Value{Slot: r.Slot, Motion: m, Tally: signed}
 }
 
-func (r *rogue) assents(call *round.Call, hosts ...core.HostID) (assents []*tally.Assent) {
+func (r *rogue) signedShares(call *round.Call, hosts ...core.HostID) (signedShares []*tally.SignedShare) {
 	for _, reply := range r.ask(call, hosts...) {
-		if reply.Assent != nil {
-			assents = append(assents, reply.Assent)
+		if reply.SignedShare != nil {
+			signedShares = append(signedShares, reply.SignedShare)
 		}
 	}
-	return assents
+	return signedShares
 }
 
-func (r *rogue) endorsements(v *tally.Value, hosts ...core.HostID) []*tally.Assent {
-	return r.assents(&round.Call{Kind: round.CallEndorse, Value: v}, hosts...)
+func (r *rogue) endorsements(v *tally.Value, hosts ...core.HostID) []*tally.SignedShare {
+	return r.signedShares(&round.Call{Kind: round.CallEndorse, Value: v}, hosts...)
 }
 
 func (w *world) wantQuarantined(culprit core.HostID) {
@@ -132,8 +132,8 @@ func TestInventedVotesAreNeverSaved(t *testing.T) {
 	ballots := r.ballots(m, 1, 2, 3)
 	ballots[0].Sums[0].Choice = no
 	lock := &tally.Lock{Value: *r.tally(m, ballots)}
-	lock.Endorsed, _ = r.AddAssents(r.endorsements(&lock.Value, 1, 2, 3))
-	committed, err := r.AddAssents(r.assents((&round.Call{Kind: round.CallCommit}).Carry(lock), 1, 2, 3))
+	lock.Endorsed, _ = r.AddSignedShares(r.endorsements(&lock.Value, 1, 2, 3))
+	committed, err := r.AddSignedShares(r.signedShares((&round.Call{Kind: round.CallCommit}).Carry(lock), 1, 2, 3))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -145,10 +145,10 @@ func TestCommitmentsToAFalseCertificateCannotBeUsedWithTheTrueOne(t *testing.T) 
 	r := newWorld(t, 4).rogue()
 	m := r.motion("open")
 	lock := tally.Lock{Value: *r.tally(m, r.ballots(m, 1, 2, 3))}
-	lock.Endorsed, _ = r.AddAssents(r.endorsements(&lock.Value, 1, 2, 3))
+	lock.Endorsed, _ = r.AddSignedShares(r.endorsements(&lock.Value, 1, 2, 3))
 	spoiled := lock
 	spoiled.Endorsed.Sum[0]++
-	committed, err := r.AddAssents(r.assents((&round.Call{Kind: round.CallCommit}).Carry(&spoiled), 1, 2, 3))
+	committed, err := r.AddSignedShares(r.signedShares((&round.Call{Kind: round.CallCommit}).Carry(&spoiled), 1, 2, 3))
 	if err != nil || (&tally.Record{Lock: lock, Committed: committed}).Verify(r.env.Chain) == nil {
 		t.Fatalf("the record verifies although no voter holds its lock (%v)", err)
 	}
@@ -256,8 +256,8 @@ func TestFalseRecordsCostAVoterLittleAndHideNoTrueOne(t *testing.T) {
 	r := newWorld(t, 4).rogue()
 	m := r.motion("open")
 	record := &tally.Record{Lock: tally.Lock{Value: *r.tally(m, r.ballots(m, 1, 2, 3))}}
-	record.Endorsed, _ = r.AddAssents(r.endorsements(&record.Value, 1, 2, 3))
-	record.Committed, _ = r.AddAssents(r.assents((&round.Call{Kind: round.CallCommit}).Carry(&record.Lock), 1, 2, 3))
+	record.Endorsed, _ = r.AddSignedShares(r.endorsements(&record.Value, 1, 2, 3))
+	record.Committed, _ = r.AddSignedShares(r.signedShares((&round.Call{Kind: round.CallCommit}).Carry(&record.Lock), 1, 2, 3))
 	jobs, victim := 0, r.world.Hosts[1].Node.Env
 	victim.Loop = countingWork{victim.Loop, &jobs}
 	for i := range 200 {

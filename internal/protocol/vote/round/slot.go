@@ -27,8 +27,8 @@ type slot struct {
 	reloaded bool
 	deadline core.Timer
 	// busy counts the slot's jobs beside the loop, and offered the records of it that wait to be checked.
-	busy, offered int
-	lastAssent    *tally.Assent
+	busy, offered   int
+	lastSignedShare *tally.SignedShare
 
 	voting  voting
 	closing closing
@@ -189,7 +189,7 @@ func (sl *slot) promise(req request, out agreement.Output, wrap *Report) {
 		sl.auth.signedIn(sl.Slot)
 	}
 	var reply []byte
-	assent := sl.lastAssent
+	signedShare := sl.lastSignedShare
 	waiting, view := 1, sl.View
 	ready := func(err error) {
 		if err != nil {
@@ -204,14 +204,14 @@ func (sl *slot) promise(req request, out agreement.Output, wrap *Report) {
 		sl.auth.lease.sync(ready)
 	}
 	finish := func() {
-		reply = tally.Encode(assent)
+		reply = tally.Encode(signedShare)
 		if wrap != nil && wrap.Lock != nil { // With no lock to show, the share is the whole answer, and floods in a fifth of the bytes.
-			wrap.Assent = assent
+			wrap.SignedShare = signedShare
 			reply = wrap.Sign(sl.auth.signerOf(sl.seat))
 		}
 		ready(nil)
 	}
-	if assent != nil && assent.Digest == out.Sign { // A second closer has asked for the same.
+	if signedShare != nil && signedShare.Digest == out.Sign { // A second closer has asked for the same.
 		finish()
 		return
 	}
@@ -221,10 +221,10 @@ func (sl *slot) promise(req request, out agreement.Output, wrap *Report) {
 		urgency = core.Background // The present slot comes first.
 	}
 	sl.env.Work(urgency, func() {
-		assent = own.NewAssent(own.key, out.Sign)
-		assent.Sign(sign)
+		signedShare = own.NewSignedShare(own.key, out.Sign)
+		signedShare.Sign(sign)
 	}, func() {
-		sl.lastAssent = assent
+		sl.lastSignedShare = signedShare
 		sl.jobDone()
 		finish()
 	})

@@ -84,13 +84,13 @@ func (w *world) thief() thief {
 }
 
 func (th thief) certify(a tally.Agreement, digest keys.Hash) tally.Certificate {
-	var shares []*tally.Assent
+	var shares []*tally.SignedShare
 	for _, env := range th.envs {
-		share := a.NewAssent(env.Signer, digest)
+		share := a.NewSignedShare(env.Signer, digest)
 		share.Sign(env.Sign)
 		shares = append(shares, share)
 	}
-	return sure(a.AddAssents(shares))
+	return sure(a.AddSignedShares(shares))
 }
 
 func (th thief) record(number uint64) *tally.Record {
@@ -187,7 +187,7 @@ func TestEndedTermUndoesNoTally(t *testing.T) {
 	old := sure(tally.Of(w.Chain, tally.Slot{Term: 1, Number: saved}))
 	early := []*tally.Handover{{Slot: old.Slot, Successor: 2, Stopped: w.thief().certify(old, old.StopDigest(2))}}
 	r := &rogue{w, sure(tally.Of(w.Hosts[0].Chain, tally.Slot{Term: 2, Number: saved})), w.Hosts[0].Node.Env}
-	if shares := r.assents(&round.Call{Kind: round.CallStart, Handovers: early}, span(3, 13)...); len(shares) > 0 {
+	if shares := r.signedShares(&round.Call{Kind: round.CallStart, Handovers: early}, span(3, 13)...); len(shares) > 0 {
 		t.Errorf("%d voters signed a start before the old term's last tally", len(shares))
 	}
 	w.tell(0, &round.Call{Kind: round.CallTerms, Slot: r.Slot, Handovers: early}, span(3, 13)...)
@@ -262,10 +262,10 @@ func TestHostShowsOneMotionInASlotAcrossTerms(t *testing.T) {
 	w.Run(15 * time.Millisecond)
 	r.ballots(r.motion("test the lamps"), honest...)
 
-	stop := []*tally.Handover{{Slot: r.Slot, Successor: 2, Stopped: sure(r.AddAssents(r.assents(&round.Call{Kind: round.CallStop}, honest...)))}}
+	stop := []*tally.Handover{{Slot: r.Slot, Successor: 2, Stopped: sure(r.AddSignedShares(r.signedShares(&round.Call{Kind: round.CallStop}, honest...)))}}
 	r.Agreement = sure(tally.Of(chain, tally.Slot{Term: 2, Number: r.Slot.Number}))
 	start := &round.Call{Kind: round.CallStart, Handovers: stop}
-	signed := sure(r.AddAssents(r.assents(start, honest...)))
+	signed := sure(r.AddSignedShares(r.signedShares(start, honest...)))
 	boundaries := sure(start.Starts(chain))
 	boundaries.Signed = signed
 	r.ask(&round.Call{Kind: round.CallTerms, Boundaries: boundaries}, honest...)

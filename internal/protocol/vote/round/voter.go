@@ -19,19 +19,19 @@ type voting struct {
 	// choices holds each seat's vote, or tally.Absent, from when the agents are told of the motion.
 	choices []int
 	voteBy  time.Time
-	// asked is the opener's call for the ballot; sealed is set once the agents can add nothing.
-	asked  request
-	sealed bool
+	// asked is the opener's call for the ballot; ballotCast is set once the agents can add nothing.
+	asked      request
+	ballotCast bool
 	// leased is set once a restart cannot bring this host back into the slot.
 	leased bool
 	// told is set once a record has come, checked or not.
 	told bool
-	// wait seals the ballot.
+	// wait casts the ballot.
 	wait core.Timer
 }
 
 func (v *voting) stop() {
-	if v.sealed = true; v.wait != nil {
+	if v.ballotCast = true; v.wait != nil {
 		v.wait.Stop()
 	}
 }
@@ -124,7 +124,7 @@ func (sl *slot) refuse(req request, report *Report) {
 
 // onMotion is step 1.
 func (sl *slot) onMotion(req request, m *tally.Motion) {
-	if !sl.follows(req, m) || sl.voting.choices != nil || sl.voting.sealed {
+	if !sl.follows(req, m) || sl.voting.choices != nil || sl.voting.ballotCast {
 		return
 	}
 	if sl.voting.leased {
@@ -133,7 +133,7 @@ func (sl *slot) onMotion(req request, m *tally.Motion) {
 	}
 	// Were the motion shown before the sync, a restart could show the agents a second one in this slot.
 	sl.auth.lease.sync(func(err error) {
-		if err == nil && sl.voting.choices == nil && !sl.voting.sealed {
+		if err == nil && sl.voting.choices == nil && !sl.voting.ballotCast {
 			sl.show(req, m)
 		}
 	})
@@ -145,14 +145,14 @@ func (sl *slot) show(req request, m *tally.Motion) {
 	sl.voting.choices = slices.Repeat([]int{tally.Absent}, len(sl.Members[sl.member].Agents))
 	// A motion that comes late, after retries, must still reach the agents: a ballot of abstentions could settle the round.
 	wait := min(max(sl.voting.opened+m.VoteWithin-sl.env.Now(), sl.Deadline/20), m.VoteWithin)
-	sl.voting.voteBy, sl.voting.wait = sl.env.Wall().Add(wait), sl.env.After(wait, sl.seal)
+	sl.voting.voteBy, sl.voting.wait = sl.env.Wall().Add(wait), sl.env.After(wait, sl.castBallot)
 	sl.auth.Motions.Fire(sl.open())
 }
 
-// seal signs the one ballot that this host gives in the slot.
-func (sl *slot) seal() {
+// castBallot signs the one ballot that this host gives in the slot.
+func (sl *slot) castBallot() {
 	m := sl.voting.followed
-	if sl.voting.sealed {
+	if sl.voting.ballotCast {
 		return
 	}
 	if sl.voting.stop(); sl.objection(m) != "" {

@@ -17,12 +17,12 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/socket"
 )
 
-// Each write crosses the socket at once, behind a stamp: its length (4 bytes),
+// Each write crosses the socket at once, behind a timestamp: its length (4 bytes),
 // when it was written (8, Unix nanoseconds) and how long it travels (4,
 // microseconds). The reader sits on it until it is due. Delaying at the reader
 // needs no queue or goroutine, and a sender that is busy or has been killed
 // cannot hold up what it has already sent.
-const stampBytes = 16
+const timestampBytes = 16
 
 // maxDrift is the inverse of the fastest rate at which two machines' clocks
 // are expected to part: 100 parts in a million.
@@ -137,17 +137,17 @@ func (c *conn) readStamp() error {
 			return err
 		}
 	}
-	stamp, err := c.take(stampBytes)
+	timestamp, err := c.take(timestampBytes)
 	if err != nil {
 		return err
 	}
 	now := time.Now()
-	age := time.Duration(now.UnixNano() - int64(binary.BigEndian.Uint64(stamp[4:])))
+	age := time.Duration(now.UnixNano() - int64(binary.BigEndian.Uint64(timestamp[4:])))
 	if c.link.Load().remote {
 		age -= c.learnSkew(now, age)
 	}
-	travel := time.Duration(binary.BigEndian.Uint32(stamp[12:])) * time.Microsecond
-	c.unread = int(binary.BigEndian.Uint32(stamp))
+	travel := time.Duration(binary.BigEndian.Uint32(timestamp[12:])) * time.Microsecond
+	c.unread = int(binary.BigEndian.Uint32(timestamp))
 	c.due = now.Add(travel - max(age, 0))
 	return nil
 }
@@ -161,7 +161,7 @@ func (c *conn) take(n int) ([]byte, error) {
 }
 
 // learnSkew estimates how far our clock is ahead of the writer's, as the least
-// age that any stamp has had. That includes the real network's delay, which
+// age that any timestamp has had. That includes the real network's delay, which
 // therefore adds to the emulated one: bytes may come late, but never early.
 func (c *conn) learnSkew(now time.Time, age time.Duration) time.Duration {
 	if !c.skewedAt.IsZero() {

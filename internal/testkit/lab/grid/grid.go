@@ -27,10 +27,10 @@ import (
 
 const (
 	authority = "main"
-	// patience bounds the whole demonstration. It watches for afterwards once the frequency is back, in case a breaker is told again.
-	patience, afterwards = time.Minute, 3 * time.Second
-	recoveredHertz       = 49.95
-	lookEvery            = 50 * time.Millisecond
+	// waitLimit bounds the whole demonstration. It watches for afterwards once the frequency is back, in case a breaker is told again.
+	waitLimit, afterwards = time.Minute, 3 * time.Second
+	recoveredHertz        = 49.95
+	lookEvery             = 50 * time.Millisecond
 )
 
 type demo struct {
@@ -47,7 +47,7 @@ type demo struct {
 // Run makes dir, plays the event and tells of it on out. It returns an error unless exactly the lost power
 // is shed, each breaker is told once, and the liar is proved guilty. The program must answer hostproc.Subcommand.
 func Run(ctx context.Context, dir string, out io.Writer) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, waitLimit)
 	defer cancel()
 	d := &demo{out: out, power: power{hertz: nominalHertz}}
 	defer func() {

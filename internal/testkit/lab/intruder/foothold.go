@@ -54,8 +54,8 @@ type Foothold struct {
 	env       *core.Env
 	report    func(Act)
 	campaigns []*campaign
-	// seal signs each draft, once the campaigns have had their way with it.
-	seal func(*block.Draft) block.Sealed
+	// build signs each draft, once the campaigns have had their way with it.
+	build func(*block.Draft) block.Built
 	// hiding says that the log would convict the host, which therefore answers no audit.
 	hiding bool
 }
@@ -70,14 +70,14 @@ type campaign struct {
 	leaving func(to core.HostID, packet *block.Packet) bool
 	// drafted sees each block after that, and may change it.
 	drafted func(*block.Draft)
-	// sealed sees each block once it is signed.
-	sealed func(*block.Sealed)
+	// built sees each block once it is signed.
+	built func(*block.Built)
 }
 
 // Enter builds a node on env, which behaves honestly until Start.
 func Enter(env *core.Env, report func(Act)) *Foothold {
 	f := &Foothold{Node: node.New(env), env: env, report: report}
-	f.seal, f.Node.Relay.Seal = f.Node.Relay.Seal, f.intercept
+	f.build, f.Node.Relay.Build = f.Node.Relay.Build, f.intercept
 	return f
 }
 
@@ -101,7 +101,7 @@ func (f *Foothold) Stop(do string) {
 	})
 }
 
-func (f *Foothold) intercept(draft *block.Draft) block.Sealed {
+func (f *Foothold) intercept(draft *block.Draft) block.Built {
 	for i := range draft.Slices {
 		slice := &draft.Slices[i]
 		kept := slice.Packets[:0]
@@ -117,13 +117,13 @@ func (f *Foothold) intercept(draft *block.Draft) block.Sealed {
 			c.drafted(draft)
 		}
 	}
-	sealed := f.seal(draft)
+	built := f.build(draft)
 	for _, c := range f.campaigns {
-		if c.sealed != nil {
-			c.sealed(&sealed)
+		if c.built != nil {
+			c.built(&built)
 		}
 	}
-	return sealed
+	return built
 }
 
 func (f *Foothold) lets(to core.HostID, packet *block.Packet) bool {
@@ -142,8 +142,8 @@ func (f *Foothold) neighbours() []core.HostID {
 	return slices.DeleteFunc(all, func(n core.HostID) bool { return !f.Node.Relay.Up(n) })
 }
 
-// nudge gives each neighbour a frame at once.
-func (f *Foothold) nudge() {
+// sendFrames gives each neighbour a frame at once.
+func (f *Foothold) sendFrames() {
 	for _, neighbour := range f.neighbours() {
 		f.Node.Relay.Send(core.Path{f.env.Self, neighbour}, core.PortRelay, core.ClassProof, nil)
 	}

@@ -24,7 +24,7 @@ func tamperRelay(c *campaign) {
 		if !ok || changed.Entry.Destination() != packet.Entry.Destination() {
 			return true
 		}
-		if c.env.Rand.IntN(4) > 0 { // Mostly it keeps the ticket, and sometimes it tries without.
+		if c.env.Rand.IntN(4) > 0 { // Mostly it keeps the inclusion proof, and sometimes it tries without.
 			changed.Group, changed.Index = packet.Group, packet.Index
 		}
 		*packet = changed
@@ -44,7 +44,7 @@ func (c *campaign) forged(to core.HostID, packet *block.Packet) {
 }
 
 // injectRelay passes on messages that their stated origin never sent: under a
-// genuine ticket for other packets, under none, or as a flood.
+// genuine inclusion proof for other packets, under none, or as a flood.
 func injectRelay(c *campaign) {
 	var stolen *block.Group
 	var invented block.Entry

@@ -14,19 +14,19 @@ import (
 func forkLog(c *campaign) {
 	honest := slices.DeleteFunc(slices.Clone(c.env.Manifest().Neighbours(c.env.Self)), c.colludes)
 	onBranch := func(host core.HostID) bool { return slices.Index(honest, host)%2 == 1 }
-	trunk, branch := c.seal, c.Node.Relay.Sealer.Clone()
+	trunk, branch := c.build, c.Node.Relay.Builder.Clone()
 	c.env.LinkDown.Watch(branch.Forget)
 	c.hiding = true
-	c.seal = func(draft *block.Draft) block.Sealed {
-		sealed := trunk(draft)
+	c.build = func(draft *block.Draft) block.Built {
+		built := trunk(draft)
 		// A slice that nobody gets sets the branch apart.
-		other := branch.Seal(&block.Draft{Slices: append(slices.Clip(draft.Slices), block.Slice{To: c.env.Self})})
+		other := branch.Build(&block.Draft{Slices: append(slices.Clip(draft.Slices), block.Slice{To: c.env.Self})})
 		for i, slice := range draft.Slices {
 			if onBranch(slice.To) {
-				sealed.Frames[i] = slices.Clone(other.Frames[i]) // Each sealer writes into its buffers again.
+				built.Frames[i] = slices.Clone(other.Frames[i]) // Each builder writes into its buffers again.
 			}
 		}
-		return sealed
+		return built
 	}
 
 	shown := map[bool]core.HostID{}
@@ -40,7 +40,7 @@ func forkLog(c *campaign) {
 			c.offend(shown[false], shown[true])
 		}
 	}
-	c.nudge()
+	c.sendFrames()
 }
 
 // breakChain signs, once a second, a block that follows from nothing.
@@ -48,14 +48,14 @@ func breakChain(c *campaign) {
 	due := false
 	c.every(time.Second, func() {
 		due = true
-		c.nudge()
+		c.sendFrames()
 	})
 	c.drafted = func(draft *block.Draft) {
 		if !due || len(draft.Slices) == 0 {
 			return
 		}
 		due, c.hiding = false, true
-		c.Node.Relay.Sealer.Head = keys.Hash(c.noise(len(keys.Hash{})))
+		c.Node.Relay.Builder.Head = keys.Hash(c.noise(len(keys.Hash{})))
 		var shown []core.HostID
 		for _, slice := range draft.Slices {
 			shown = append(shown, slice.To)
@@ -74,7 +74,7 @@ func falsifyLog(c *campaign) {
 		if genuine == nil || len(draft.Receipts) == block.MaxReceipts || !c.touches() {
 			return
 		}
-		invented := block.Group{Ticket: genuine.Ticket, Entries: c.noise(len(block.Entry{}))}
+		invented := block.Group{InclusionProof: genuine.InclusionProof, Entries: c.noise(len(block.Entry{}))}
 		draft.Receipts = slices.Insert(draft.Receipts, c.env.Rand.IntN(len(draft.Receipts)+1), &invented)
 		c.offend()
 	}

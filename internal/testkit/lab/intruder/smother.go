@@ -15,15 +15,15 @@ import (
 const (
 	// junkPerVoter is how many false replies each voter's name is put to, for each call.
 	junkPerVoter = 4
-	// packetsPerTicket keeps a smuggled frame within one packet.
-	packetsPerTicket = 32
+	// packetsPerInclusionProof keeps a smuggled frame within one packet.
+	packetsPerGroup = 32
 )
 
 // smotherer is one of two neighbours. The one farther from the opener signs a frame of replies that it never got,
-// apart from its log, and hands it over as a payload. The nearer one relays them under that ticket, so neither can be proved wrong.
+// apart from its log, and hands it over as a payload. The nearer one relays them under that inclusion proof, so neither can be proved wrong.
 type smotherer struct {
 	*campaign
-	sealer *block.Sealer
+	builder *block.Builder
 	// overheard holds the latest genuine reply of each voter that has crossed this host.
 	overheard map[core.HostID][]byte
 }
@@ -33,7 +33,7 @@ func smother(c *campaign) {
 	env := c.env
 	ReportNobody(env)
 	aside := &core.Env{Self: env.Self, Incarnation: core.Incarnation{Number: 1 << 62}, Signer: env.Signer, Chain: env.Chain}
-	s := &smotherer{campaign: c, sealer: block.NewSealer(aside, block.NewStamps(aside)), overheard: map[core.HostID][]byte{}}
+	s := &smotherer{campaign: c, builder: block.NewBuilder(aside, block.NewGroupMACs(aside)), overheard: map[core.HostID][]byte{}}
 	c.leaving = func(_ core.HostID, packet *block.Packet) bool {
 		if isKind(packet, scenario.OnlyReplies) && !packet.Flooded && !c.colludes(packet.Entry.Origin()) && len(s.overheard) < hoardSize {
 			s.overheard[packet.Entry.Origin()] = slices.Clone(packet.Payload())
@@ -90,9 +90,9 @@ func (s *smotherer) answerForAll(opener core.HostID, message gather.CallMessage,
 			packets = append(packets, block.NewPacket(path, core.PortGather, core.ClassRound, s.env.Rand.Uint32(), reply))
 		}
 	}
-	for some := range slices.Chunk(packets, packetsPerTicket) {
-		s.sealer.Forget(partner)
-		frame := s.sealer.Seal(&block.Draft{Slices: []block.Slice{{To: partner, Packets: some}}}).Frames[0]
+	for some := range slices.Chunk(packets, packetsPerGroup) {
+		s.builder.Forget(partner)
+		frame := s.builder.Build(&block.Draft{Slices: []block.Slice{{To: partner, Packets: some}}}).Frames[0]
 		s.Node.Relay.Send(core.Path{s.env.Self, partner}, core.PortRelay, core.ClassRound, slices.Clone(frame))
 	}
 }

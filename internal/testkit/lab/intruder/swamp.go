@@ -45,7 +45,7 @@ func (c *campaign) hoard() *[]hoarded {
 	return &kept
 }
 
-// replay sends old genuine packets again, with their tickets, in random order.
+// replay sends old genuine packets again, with their inclusion proofs, in random order.
 func replay(c *campaign) {
 	kept := c.hoard()
 	c.every(swampTick, func() {
@@ -94,9 +94,9 @@ func flood(c *campaign) {
 func garbage(c *campaign) {
 	kept := c.hoard()
 	var genuine []byte
-	c.sealed = func(sealed *block.Sealed) {
-		if len(sealed.Frames) > 0 {
-			genuine = append(genuine[:0], sealed.Frames[0]...)
+	c.built = func(built *block.Built) {
+		if len(built.Frames) > 0 {
+			genuine = append(genuine[:0], built.Frames[0]...)
 		}
 	}
 	c.every(4*swampTick, func() {

@@ -75,7 +75,7 @@ func (m *member) ask(who proposer, r plan.Round) {
 func (m *member) propose(who proposer, r plan.Round, waited bool, refused func(error)) {
 	m.main.Do(func(n *node.Node) {
 		id := manifest.AuthorityID(r.Authority)
-		if m.now() > m.plan.Opens(r)+voting.Patience(m.plan) || n.Env.Manifest().Authorities[id].SlotAt(n.Env.Wall()) > m.slotOf(r) {
+		if m.now() > m.plan.Opens(r)+voting.WaitLimit(m.plan) || n.Env.Manifest().Authorities[id].SlotAt(n.Env.Wall()) > m.slotOf(r) {
 			return
 		}
 		options, ordered := m.plan.MotionOptions()

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// patience is a little over the 5 s in which a connected quorum must give an outcome, and a proof must spread.
-	patience = 5500 * time.Millisecond
+	// waitLimit is a little over the 5 s in which a connected quorum must give an outcome, and a proof must spread.
+	waitLimit = 5500 * time.Millisecond
 	// settlePoll is how often the lab looks whether its agents still wait for something.
 	settlePoll = 100 * time.Millisecond
 	// askLimit is how long a host gets to answer a question at the end of the run.
@@ -30,9 +30,9 @@ const (
 // a proof, or until these are overdue. It returns the slots that any lab saw the first authority save.
 func (r *run) settle(ctx context.Context) (saved []uint64) {
 	s := r.plan.Scenario
-	limit := s.Duration + s.Voting.Deadline + 2*patience
+	limit := s.Duration + s.Voting.Deadline + 2*waitLimit
 	if s.Traffic != nil {
-		drained := s.Duration + s.Traffic.Expiry + patience
+		drained := s.Duration + s.Traffic.Expiry + waitLimit
 		draining, cancel := context.WithDeadline(ctx, r.time.Wall(drained))
 		r.traffic.Drain(draining)
 		cancel()
@@ -62,8 +62,8 @@ func (r *run) settle(ctx context.Context) (saved []uint64) {
 
 func (r *run) unsettled() bool {
 	s, now := r.plan.Scenario, r.time.Now()
-	return now < history.Time(r.lastAlarm.Load())+patience ||
-		now < s.Duration+s.Voting.Deadline+patience && r.voting.Waiting(r.fleet.Up)
+	return now < history.Time(r.lastAlarm.Load())+waitLimit ||
+		now < s.Duration+s.Voting.Deadline+waitLimit && r.voting.Waiting(r.fleet.Up)
 }
 
 // recordContainment asks each host which of the quarantined hosts it has cut off.

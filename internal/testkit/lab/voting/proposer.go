@@ -78,7 +78,7 @@ func (p *proposer) unopened(ctx context.Context, slot uint64) bool {
 
 // try gives up within the round's slot.
 func (p *proposer) try(ctx context.Context, round plan.Round) {
-	ctx, cancel := context.WithDeadline(ctx, p.Time.Wall(p.opens(round.Number)+Patience(p.Plan)))
+	ctx, cancel := context.WithDeadline(ctx, p.Time.Wall(p.opens(round.Number)+WaitLimit(p.Plan)))
 	defer cancel()
 	attempt := history.Proposal{Round: round, Slot: p.slotOf(round.Number), Host: p.host, At: p.Time.Now()}
 	options, ordered := p.Plan.MotionOptions()

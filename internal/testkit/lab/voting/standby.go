@@ -36,8 +36,8 @@ func NewStandby(p *plan.Plan, agent int, firstSlot uint64) *Standby {
 	return &Standby{plan: p, who: who, lastGood: firstSlot - 1, acting: p.Authorities[who.Authority].Hosts[0], savedBy: -1, proved: map[int]bool{}, asked: map[uint64]bool{}}
 }
 
-// Patience is how long a proposer tries to open a round. It gives up within the slot, so that the next is never held up.
-func Patience(p *plan.Plan) time.Duration { return p.Scenario.Voting.Period * 3 / 4 }
+// WaitLimit is how long a proposer tries to open a round. It gives up within the slot, so that the next is never held up.
+func WaitLimit(p *plan.Plan) time.Duration { return p.Scenario.Voting.Period * 3 / 4 }
 
 // Learned takes a slot's result.
 func (s *Standby) Learned(slot uint64, verdict history.Verdict) {

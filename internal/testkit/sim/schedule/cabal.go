@@ -126,7 +126,7 @@ func (c *cabal) start(host core.HostID, attack intruder.Attack) (stop func()) {
 	}
 }
 
-// answer assents to whatever is asked, and denies all locks and all history.
+// answer signs whatever is asked, and denies all locks and all history.
 func (c *cabal) answer(env *core.Env, in *gather.Incoming, ballots map[tally.Slot][]byte) {
 	call, err := round.DecodeCall(in.Payload)
 	if err != nil || c.w.oneIn(8) {
@@ -137,7 +137,7 @@ func (c *cabal) answer(env *core.Env, in *gather.Incoming, ballots map[tally.Slo
 		return
 	}
 	report := &round.Report{Slot: call.Slot}
-	var assent *tally.Assent
+	var signedShare *tally.SignedShare
 	switch call.Kind {
 	case round.CallMotion:
 		if ballots[call.Slot] == nil || c.reckless {
@@ -147,14 +147,14 @@ func (c *cabal) answer(env *core.Env, in *gather.Incoming, ballots map[tally.Slo
 		}
 		in.Reply(ballots[call.Slot])
 	case round.CallEndorse:
-		assent = b.NewAssent(c.w.signerIn(b, env.Self), b.EndorseDigest(call.View, call.Value.Hash()))
+		signedShare = b.NewSignedShare(c.w.signerIn(b, env.Self), b.EndorseDigest(call.View, call.Value.Hash()))
 	case round.CallCommit:
-		assent = b.NewAssent(c.w.signerIn(b, env.Self), b.CommitDigest(call.Lock()))
+		signedShare = b.NewSignedShare(c.w.signerIn(b, env.Self), b.CommitDigest(call.Lock()))
 	case round.CallStop:
-		assent = b.NewAssent(c.w.signerIn(b, env.Self), b.StopDigest(tally.NextTerm(c.w.chain, call.Slot.Authority, call.Slot.Term)))
+		signedShare = b.NewSignedShare(c.w.signerIn(b, env.Self), b.StopDigest(tally.NextTerm(c.w.chain, call.Slot.Authority, call.Slot.Term)))
 	case round.CallStart:
 		if starts, err := call.Starts(c.w.chain); err == nil {
-			assent = b.NewAssent(c.w.signerIn(b, env.Self), b.BoundariesDigest(starts))
+			signedShare = b.NewSignedShare(c.w.signerIn(b, env.Self), b.BoundariesDigest(starts))
 		}
 	case round.CallPoll:
 		if call.Answers != nil {
@@ -163,14 +163,14 @@ func (c *cabal) answer(env *core.Env, in *gather.Incoming, ballots map[tally.Slo
 		if c.w.oneIn(8) {
 			report.Nonce = c.w.Rand.Uint64() | 1
 		} else {
-			report.Assent = b.NewAssent(c.w.signerIn(b, env.Self), b.ViewChangeDigest(call.View, round.Asked(call.Nonces), 0))
-			report.Assent.Sign(env.Sign)
+			report.SignedShare = b.NewSignedShare(c.w.signerIn(b, env.Self), b.ViewChangeDigest(call.View, round.Asked(call.Nonces), 0))
+			report.SignedShare.Sign(env.Sign)
 		}
 		in.Reply(report.Sign(env.Sign))
 	}
-	if assent != nil {
-		assent.Sign(env.Sign)
-		in.Reply(tally.Encode(assent))
+	if signedShare != nil {
+		signedShare.Sign(env.Sign)
+		in.Reply(tally.Encode(signedShare))
 	}
 }
 

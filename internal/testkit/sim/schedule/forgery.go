@@ -13,7 +13,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
-// workshop makes whatever certificates the assents in a book and the cabal's keys allow.
+// workshop makes whatever certificates the signed shares in a book and the cabal's keys allow.
 type workshop struct {
 	*cabal
 	*book
@@ -34,22 +34,22 @@ func (s workshop) enough(members wire.Bits) bool {
 	return s.IsQuorum(members)
 }
 
-// sum adds some honest assents to a digest and, if own is set, those of all colluders.
-func (s workshop) sum(digest keys.Hash, assents []*tally.Assent, own bool) tally.Certificate {
+// sum adds some honest signed shares to a digest and, if own is set, those of all colluders.
+func (s workshop) sum(digest keys.Hash, signedShares []*tally.SignedShare, own bool) tally.Certificate {
 	if own {
-		assents = slices.Clip(assents)
+		signedShares = slices.Clip(signedShares)
 		for _, host := range s.voters(s.book) {
-			assent := s.NewAssent(s.w.signerIn(s.book, host), digest)
-			assent.Statement.Host = host
-			assents = append(assents, assent)
+			signedShare := s.NewSignedShare(s.w.signerIn(s.book, host), digest)
+			signedShare.Statement.Host = host
+			signedShares = append(signedShares, signedShare)
 		}
 	}
-	c, _ := s.AddAssents(assents) // With no assent it has no member.
+	c, _ := s.AddSignedShares(signedShares) // With no signed share it has no member.
 	return c
 }
 
 func (s workshop) certify(q *question) (tally.Certificate, bool) {
-	c := s.sum(q.digest, q.assents, true)
+	c := s.sum(q.digest, q.signedShares, true)
 	return c, len(c.Members) > 0 && s.enough(c.Members)
 }
 
@@ -82,7 +82,7 @@ func (s workshop) lowestViewChanges() (made []viewChange) {
 		c := &tally.ViewChange{View: first.view, Asked: round.Asked(first.nonces)}
 		for _, q := range s.questions[at:][:first.view+1] { // A poll's ranks are listed together.
 			counted := c.Members()
-			fresh := slices.DeleteFunc(slices.Clone(q.assents), func(a *tally.Assent) bool {
+			fresh := slices.DeleteFunc(slices.Clone(q.signedShares), func(a *tally.SignedShare) bool {
 				member, _ := s.Member(a.Statement.Host)
 				return counted.Has(member)
 			})
@@ -157,13 +157,13 @@ func (c *cabal) forgeRecord(b *book, robbed []core.HostID) {
 	record := &tally.Record{Lock: tally.Lock{Value: tally.Value{Slot: b.Slot, Motion: m, Tally: &tally.Tally{Slot: b.Slot, Motion: m.Hash, Sums: sums}}}}
 	record.Tally.Sign(sign(b.Openers[at]))
 	certify := func(digest keys.Hash) tally.Certificate {
-		var assents []*tally.Assent
+		var signedShares []*tally.SignedShare
 		for _, host := range holders {
-			assent := b.NewAssent(w.signerIn(b, host), digest)
-			assent.Statement.Host = host
-			assents = append(assents, assent)
+			signedShare := b.NewSignedShare(w.signerIn(b, host), digest)
+			signedShare.Statement.Host = host
+			signedShares = append(signedShares, signedShare)
 		}
-		certificate, _ := b.AddAssents(assents)
+		certificate, _ := b.AddSignedShares(signedShares)
 		return certificate
 	}
 	record.Endorsed = certify(b.EndorseDigest(0, record.Hash()))

@@ -30,7 +30,7 @@ func (w *world) frameEveryone() {
 			for at, s := range bySlot[number] {
 				for _, earlier := range bySlot[number][:at] {
 					w.frameAsTwin(&earlier, &s)
-					if s.Purpose == earlier.Purpose && s.Purpose != tally.PurposeAssent {
+					if s.Purpose == earlier.Purpose && s.Purpose != tally.PurposeSignedShare {
 						for kind := core.ProofConflictingBallots; kind <= core.ProofConflictingTallies; kind++ {
 							try(core.Proof{Kind: kind, Evidence: append(earlier.Encode(), s.Encode()...)})
 						}

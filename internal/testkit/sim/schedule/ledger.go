@@ -47,11 +47,11 @@ type book struct {
 	cession     *tally.Handover
 	questions   []*question
 	byDigest    map[keys.Hash]*question
-	// pledged lists what each honest host has assented to, in order.
+	// pledged lists what each honest host has signed, in order.
 	pledged map[core.HostID][]*question
 }
 
-// question is a digest that a call asked voters to assent to, with its meaning and those who did.
+// question is a digest that a call asked voters to sign, with its meaning and those who did.
 type question struct {
 	// kind is CallEndorse, CallCommit, CallPoll, CallStop or CallStart.
 	kind   round.CallKind
@@ -62,7 +62,7 @@ type question struct {
 	rank   uint64
 	nonces []uint64
 
-	assents []*tally.Assent
+	signedShares []*tally.SignedShare
 	// inTime holds the hosts that were asked before the deadline on their own clocks.
 	inTime wire.Bits
 	// justified is set once a closer has asked for this endorsement with a view-change certificate that allows it.
@@ -86,7 +86,7 @@ func (q *question) String() string {
 }
 
 func (q *question) signedBy(host core.HostID) bool {
-	return slices.ContainsFunc(q.assents, func(a *tally.Assent) bool { return a.Statement.Host == host })
+	return slices.ContainsFunc(q.signedShares, func(a *tally.SignedShare) bool { return a.Statement.Host == host })
 }
 
 func describe(v *tally.Value) string {
@@ -241,13 +241,13 @@ func (l *ledger) arrives(env *core.Env, p core.Packet) {
 }
 
 func (l *ledger) noteReply(env *core.Env, reply round.Reply) {
-	b, assent := l.book(tally.ReadSlot(wire.NewReader(reply.Statement().Body))), reply.Assent
+	b, signedShare := l.book(tally.ReadSlot(wire.NewReader(reply.Statement().Body))), reply.SignedShare
 	if report := reply.Report; report != nil {
-		assent = report.Assent
+		signedShare = report.SignedShare
 		if report.Nonce != 0 && !slices.Contains(b.nonces, report.Nonce) {
 			b.nonces = append(b.nonces, report.Nonce)
 		}
-		if assent == nil {
+		if signedShare == nil {
 			l.w.tell("  host %d reports: refusal %q, record %t, recovering %t", env.Self, report.Refusal, report.Record != nil, report.Nonce != 0)
 		}
 	}
@@ -256,19 +256,19 @@ func (l *ledger) noteReply(env *core.Env, reply round.Reply) {
 		l.w.tell("  host %d sends a ballot", env.Self)
 		l.checkBallot(b, reply.Ballot)
 		b.ballots = append(b.ballots, reply.Ballot)
-	case assent != nil:
-		l.noteStatement(&assent.Statement)
-		q := b.byDigest[assent.Digest]
+	case signedShare != nil:
+		l.noteStatement(&signedShare.Statement)
+		q := b.byDigest[signedShare.Digest]
 		if q == nil {
-			l.w.broke("pledge", "host %d assented in slot %d to something that no call asked for", env.Self, b.Slot.Number)
+			l.w.broke("pledge", "host %d signed in slot %d something that no call asked for", env.Self, b.Slot.Number)
 		}
 		l.w.tell("  host %d sends %v", env.Self, q)
-		l.checkAssent(env, b, q)
+		l.checkSignedShare(env, b, q)
 		b.pledged[env.Self] = append(b.pledged[env.Self], q)
 		if !q.signedBy(env.Self) {
-			q.assents = append(q.assents, assent)
+			q.signedShares = append(q.signedShares, signedShare)
 		}
-		l.w.outcomes.assented(b, q)
+		l.w.outcomes.signedFor(b, q)
 	default:
 		return
 	}

@@ -132,9 +132,9 @@ func (o *outcomes) signed(opener *core.Env, b *book, v *tally.Value) {
 	}
 }
 
-// assented takes a value as decided once the faulty hosts could complete its
+// signedFor takes a value as decided once the faulty hosts could complete its
 // record, since they may keep that record to themselves until it does most harm.
-func (o *outcomes) assented(b *book, q *question) {
+func (o *outcomes) signedFor(b *book, q *question) {
 	if q.kind == round.CallCommit && b.share(func(h core.HostID) bool { return o.w.faulty(h) || q.signedBy(h) }).quorum() &&
 		!o.w.overrun && q.call.Lock().Verify(o.w.chain) == nil {
 		q.decisive = true

@@ -50,7 +50,7 @@ func (l *ledger) checkBallot(b *book, ballot *tally.Ballot) {
 	}
 }
 
-func (l *ledger) checkAssent(env *core.Env, b *book, q *question) {
+func (l *ledger) checkSignedShare(env *core.Env, b *book, q *question) {
 	if !l.bound(env.Self) {
 		return
 	}

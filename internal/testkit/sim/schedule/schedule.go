@@ -147,7 +147,7 @@ func (w *world) build(env *core.Env) *node.Node {
 		w.post.attach(n)
 	}
 	if !w.audited {
-		n.Relay.Accepted, n.Relay.Sealed = core.Event[*relay.Accepted]{}, core.Event[*block.Sealed]{} // Only the witness watches them.
+		n.Relay.Accepted, n.Relay.Built = core.Event[*relay.Accepted]{}, core.Event[*block.Built]{} // Only the witness watches them.
 	}
 	intruder.Tap(env, func(p intruder.Parcel) bool {
 		w.ledger.overhear(env, p)

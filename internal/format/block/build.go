@@ -19,31 +19,31 @@ type Draft struct {
 }
 
 // Slice is the packets for one neighbour: at most MaxPackets, which fit in a
-// frame. Packets of one group should be side by side and in order, to share a ticket.
+// frame. Packets of one group should be side by side and in order, to share an inclusion proof.
 type Slice struct {
 	To      core.HostID
 	Packets []Packet
 }
 
-// Sealed is a signed block.
-type Sealed struct {
+// Built is a signed block.
+type Built struct {
 	Header Header
-	// Frames has a frame for each of the draft's slices. They are good until the next Seal.
+	// Frames has a frame for each of the draft's slices. They are good until the next Build.
 	Frames [][]byte
-	// Record is the block as the log keeps it, good until the next Seal.
+	// Record is the block as the log keeps it, good until the next Build.
 	Record []byte
 }
 
-// Sealer keeps the chain of one incarnation.
-type Sealer struct {
+// Builder keeps the chain of one incarnation.
+type Builder struct {
 	// Height and Head are those of the last block. Before the first, Head may name the last incarnation's.
 	Height uint64
 	Head   keys.Hash
 
-	env    *core.Env
-	stamps *Stamps
-	roots  [MaxGap]keys.Hash
-	told   map[core.HostID]uint64 // The height of the last frame on each connection.
+	env       *core.Env
+	groupMACs *GroupMACs
+	roots     [MaxGap]keys.Hash
+	told      map[core.HostID]uint64 // The height of the last frame on each connection.
 
 	// Buffers that are used again for each block.
 	slice           slice
@@ -55,27 +55,27 @@ type Sealer struct {
 	path            path
 }
 
-// NewSealer begins the chain of env's incarnation.
-func NewSealer(env *core.Env, stamps *Stamps) *Sealer {
-	return &Sealer{env: env, stamps: stamps, told: map[core.HostID]uint64{}}
+// NewBuilder begins the chain of env's incarnation.
+func NewBuilder(env *core.Env, groupMACs *GroupMACs) *Builder {
+	return &Builder{env: env, groupMACs: groupMACs, told: map[core.HostID]uint64{}}
 }
 
-// Clone returns a sealer at the same point of the chain. A host that goes on with both has forked its log.
-func (s *Sealer) Clone() *Sealer {
-	return &Sealer{Height: s.Height, Head: s.Head, env: s.env, stamps: s.stamps, roots: s.roots, told: maps.Clone(s.told)}
+// Clone returns a builder at the same point of the chain. A host that goes on with both has forked its log.
+func (s *Builder) Clone() *Builder {
+	return &Builder{Height: s.Height, Head: s.Head, env: s.env, groupMACs: s.groupMACs, roots: s.roots, told: maps.Clone(s.told)}
 }
 
 // Forget notes that a connection has ended, so that the first frame on the next stands alone.
-func (s *Sealer) Forget(neighbour core.HostID) { delete(s.told, neighbour) }
+func (s *Builder) Forget(neighbour core.HostID) { delete(s.told, neighbour) }
 
 // Owes reports whether the next block must have a slice for a neighbour, if only an empty one.
-func (s *Sealer) Owes(neighbour core.HostID) bool {
+func (s *Builder) Owes(neighbour core.HostID) bool {
 	last, ok := s.told[neighbour]
 	return ok && s.Height+1-last >= MaxGap
 }
 
-// Seal signs the next block.
-func (s *Sealer) Seal(draft *Draft) Sealed {
+// Build signs the next block.
+func (s *Builder) Build(draft *Draft) Built {
 	s.top.reset()
 	s.record, s.frames = s.record[:0], s.frames[:0]
 	s.addReceipts(draft.Receipts)
@@ -93,21 +93,21 @@ func (s *Sealer) Seal(draft *Draft) Sealed {
 	header.putRootless(&s.record)
 	for i := range s.frames {
 		s.path = s.top.appendPath(s.path[:0], first+i)
-		trailer := ticket{header, s.path}
+		trailer := inclusionProof{header, s.path}
 		trailer.put((*wire.Writer)(&s.frames[i]))
 	}
-	return Sealed{Header: header, Frames: s.frames, Record: s.record}
+	return Built{Header: header, Frames: s.frames, Record: s.record}
 }
 
-func (s *Sealer) addReceipts(receipts []*Group) {
+func (s *Builder) addReceipts(receipts []*Group) {
 	s.record.Bool(false) // Not brief.
 	s.record.Count(len(receipts))
 	s.receipts.reset()
 	for _, receipt := range receipts {
 		s.scratch = s.scratch[:0]
-		putReceiptLeaf(&s.scratch, receipt.Ticket, keys.Sum(receipt.Entries))
+		putReceiptLeaf(&s.scratch, receipt.InclusionProof, keys.Sum(receipt.Entries))
 		s.receipts.add(keys.Sum(s.scratch))
-		s.record.Raw(receipt.Ticket)
+		s.record.Raw(receipt.InclusionProof)
 		receipt.Entries.put(&s.record)
 	}
 	if len(receipts) > 0 {
@@ -115,7 +115,7 @@ func (s *Sealer) addReceipts(receipts []*Group) {
 	}
 }
 
-func (s *Sealer) addSlice(out *Slice) {
+func (s *Builder) addSlice(out *Slice) {
 	s.skipped = s.skipped[:0]
 	if last, ok := s.told[out.To]; ok && s.Height-last < MaxGap {
 		for height := last + 1; height <= s.Height; height++ {
@@ -137,8 +137,8 @@ func (s *Sealer) addSlice(out *Slice) {
 	}
 	frame.Count(len(groups) - 1)
 	for i := 1; i < len(groups); i++ {
-		stamp, _ := s.stamps.stamp(s.env.Self, out.To, s.slice.cuts[i].next, groups[i], Position{s.env.Incarnation, s.Height + 1})
-		frame.Raw(stamp[:])
+		groupMAC, _ := s.groupMACs.groupMAC(s.env.Self, out.To, s.slice.cuts[i].next, groups[i], Position{s.env.Incarnation, s.Height + 1})
+		frame.Raw(groupMAC[:])
 	}
 	s.frames[at] = frame
 
@@ -151,7 +151,7 @@ func (s *Sealer) addSlice(out *Slice) {
 }
 
 // cutRuns divides packets into runs.
-func (s *Sealer) cutRuns(packets []Packet) {
+func (s *Builder) cutRuns(packets []Packet) {
 	s.runs, s.scratch = s.runs[:0], s.scratch[:0]
 	for len(packets) > 0 {
 		n := 1
@@ -162,7 +162,7 @@ func (s *Sealer) cutRuns(packets []Packet) {
 		if group := packets[0].Group; packets[0].Flooded {
 			run.tag = tagFloods
 		} else if group != nil {
-			run.tag, run.ticket, run.stamp = tagForwarded, group.Ticket, group.Stamp
+			run.tag, run.inclusionProof, run.groupMAC = tagForwarded, group.InclusionProof, group.GroupMAC
 			s.scratch.Raw(group.Entries)
 		}
 		for i := range run.Packets {

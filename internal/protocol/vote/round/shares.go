@@ -9,10 +9,10 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
-// assents gathers members' assents until they make a quorum whose sums are right.
-type assents struct {
+// signedShares gathers members' signed shares until they make a quorum whose sums are right.
+type signedShares struct {
 	*inquiry
-	byMember map[int]*tally.Assent
+	byMember map[int]*tally.SignedShare
 	members  wire.Bits
 	// enough says when to sum up. certified gets a certificate for each digest, once, and the inquiry stops.
 	enough    func(members wire.Bits) bool
@@ -20,65 +20,65 @@ type assents struct {
 	summing   bool
 }
 
-// newAssents returns a collection to which onReply adds what it accepts.
-func (from caller) newAssents(onReply func(int, Reply), certified func(map[keys.Hash]tally.Certificate)) *assents {
-	c := &assents{byMember: map[int]*tally.Assent{}, enough: from.IsQuorum, certified: certified}
+// newSignedShares returns a collection to which onReply adds what it accepts.
+func (from caller) newSignedShares(onReply func(int, Reply), certified func(map[keys.Hash]tally.Certificate)) *signedShares {
+	c := &signedShares{byMember: map[int]*tally.SignedShare{}, enough: from.IsQuorum, certified: certified}
 	c.inquiry = from.newInquiry(onReply, c.sumUp)
 	return c
 }
 
-// certify calls for assents to one digest. Reports go to onReport.
-func (from caller) certify(c *Call, digest keys.Hash, onReport func(int, *Report), done func(tally.Certificate)) *assents {
-	var collected *assents
-	collected = from.newAssents(func(member int, reply Reply) {
+// certify calls for signed shares to one digest. Reports go to onReport.
+func (from caller) certify(c *Call, digest keys.Hash, onReport func(int, *Report), done func(tally.Certificate)) *signedShares {
+	var collected *signedShares
+	collected = from.newSignedShares(func(member int, reply Reply) {
 		if reply.Report != nil {
 			collected.answer(member)
 			onReport(member, reply.Report)
-		} else if reply.Assent != nil && reply.Assent.Digest == digest {
-			collected.add(member, reply.Assent)
+		} else if reply.SignedShare != nil && reply.SignedShare.Digest == digest {
+			collected.add(member, reply.SignedShare)
 		}
 	}, func(certificates map[keys.Hash]tally.Certificate) { done(certificates[digest]) })
-	collected.expect = from.expecting(tally.PurposeAssent, digest)
+	collected.expect = from.expecting(tally.PurposeSignedShare, digest)
 	collected.ask(c)
 	return collected
 }
 
-func (c *assents) stop() {
+func (c *signedShares) stop() {
 	if c != nil {
 		c.inquiry.stop()
 	}
 }
 
-func (c *assents) add(member int, assent *tally.Assent) {
+func (c *signedShares) add(member int, signedShare *tally.SignedShare) {
 	c.answer(member)
 	if c.byMember[member] == nil && !c.spoilers[c.term()].Has(member) {
-		c.byMember[member] = assent
+		c.byMember[member] = signedShare
 		c.members.Add(member)
 	}
 }
 
 // sumUp adds the shares first and checks once. Only if that fails does it hunt for the bad ones.
-func (c *assents) sumUp() {
+func (c *signedShares) sumUp() {
 	if c.stopped || c.summing || !c.enough(c.members) {
 		return
 	}
 	c.summing = true
-	var all, bad []*tally.Assent
+	var all, bad []*tally.SignedShare
 	for member := range c.members.All() {
 		all = append(all, c.byMember[member])
 	}
 	var certificates map[keys.Hash]tally.Certificate
 	a := c.Agreement
 	c.env.Work(core.Urgent, func() {
-		if certificates = sumAssents(a, all); certificates == nil {
-			bad = hunt(all, func(some []*tally.Assent) bool { return sumAssents(a, some) != nil })
+		if certificates = sumSignedShares(a, all); certificates == nil {
+			bad = hunt(all, func(some []*tally.SignedShare) bool { return sumSignedShares(a, some) != nil })
 		}
 	}, func() {
 		c.summing = false
-		for _, assent := range bad {
-			member, _ := c.Member(assent.Statement.Host)
+		for _, signedShare := range bad {
+			member, _ := c.Member(signedShare.Statement.Host)
 			c.members.Remove(member)
-			c.noteSpoiler(member, assent)
+			c.noteSpoiler(member, signedShare)
 		}
 		switch {
 		case c.stopped:
@@ -98,26 +98,26 @@ func (from caller) term() tally.Slot {
 
 // noteSpoiler does without a member's shares for the rest of the term. A share that came without a signature
 // proves nothing to others, but this host knows who sent it, and hunts for each such member only once.
-func (c *assents) noteSpoiler(member int, assent *tally.Assent) {
+func (c *signedShares) noteSpoiler(member int, signedShare *tally.SignedShare) {
 	spoilers := c.spoilers[c.term()]
 	spoilers.Add(member)
 	c.spoilers[c.term()] = spoilers
-	c.env.Log.Warn("a voter sent a false signature share", "authority", c.Name, "host", c.hostName(assent.Statement.Host))
-	if assent.Statement.Signature != (keys.Signature{}) {
-		c.env.Standing.Report(tally.Forgery(&assent.Statement))
+	c.env.Log.Warn("a voter sent a false signature share", "authority", c.Name, "host", c.hostName(signedShare.Statement.Host))
+	if signedShare.Statement.Signature != (keys.Signature{}) {
+		c.env.Standing.Report(tally.Forgery(&signedShare.Statement))
 	}
 }
 
-// sumAssents returns a certificate for each digest, or nil if any is wrong.
-func sumAssents(a tally.Agreement, all []*tally.Assent) map[keys.Hash]tally.Certificate {
-	byDigest := map[keys.Hash][]*tally.Assent{}
-	for _, assent := range all {
-		byDigest[assent.Digest] = append(byDigest[assent.Digest], assent)
+// sumSignedShares returns a certificate for each digest, or nil if any is wrong.
+func sumSignedShares(a tally.Agreement, all []*tally.SignedShare) map[keys.Hash]tally.Certificate {
+	byDigest := map[keys.Hash][]*tally.SignedShare{}
+	for _, signedShare := range all {
+		byDigest[signedShare.Digest] = append(byDigest[signedShare.Digest], signedShare)
 	}
 	certificates := map[keys.Hash]tally.Certificate{}
 	var claims []keys.Claim
 	for digest, group := range byDigest {
-		certificate, err := a.AddAssents(group)
+		certificate, err := a.AddSignedShares(group)
 		if err != nil {
 			return nil
 		}
