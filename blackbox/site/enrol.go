@@ -45,7 +45,7 @@ func Enrol(spec Spec, bin, dir string) (*Site, error) {
 	if err := o.writeCertificate(spec.Machines); err != nil {
 		return nil, err
 	}
-	if err := s.eachHost(func(h *Host) error { return o.equip(s, h, spec.Bind) }); err != nil {
+	if err := s.eachHost(func(h *Host) error { return o.equip(s, h, spec) }); err != nil {
 		return nil, err
 	}
 	text, err := json.Marshal(s)
@@ -93,16 +93,19 @@ func (o Office) signManifest(s *Site) (string, error) {
 }
 
 // equip gives a host its manifest and settings, and collects its credentials.
-func (o Office) equip(s *Site, h *Host, bind string) (err error) {
+func (o Office) equip(s *Site, h *Host, spec Spec) (err error) {
 	if _, err := o.run("manifest", "install", firstManifest, "--dir", h.folder()); err != nil {
 		return err
 	}
 	bound := func(address string) string {
 		machine, port, _ := net.SplitHostPort(address) // LayOut joined them.
-		return net.JoinHostPort(cmp.Or(bind, machine), port)
+		return net.JoinHostPort(cmp.Or(spec.Bind, machine), port)
 	}
 	config := fmt.Sprintf("listen = %q\napi = %q\ntls_cert = %q\ntls_key = %q\nlog_budget_mib = 64\n",
 		bound(h.Listen), bound(h.API), certificateFile, certificateKeyFile)
+	if spec.LogLevel != "" {
+		config += fmt.Sprintf("log_level = %q\n", spec.LogLevel)
+	}
 	if slices.Contains(s.Archivers, s.Index(h.Name)) {
 		config += fmt.Sprintf("archive_keep_s = %d\n", int(ArchiverKeep.Seconds()))
 	}

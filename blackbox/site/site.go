@@ -26,6 +26,7 @@ type Spec struct {
 	FirstPort       int    // a machine uses three ports for each of its hosts
 	Bind            string // where hosts listen, if not on their machine's address
 	Proxied         bool   // hosts leave their manifest address to a proxy
+	LogLevel        string // of the hosts, if not their default
 	Seed            uint64
 
 	// Span, if set, makes the site wide: the operator changes the manifest and prunes for this long.

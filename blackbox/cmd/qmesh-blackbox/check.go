@@ -38,12 +38,13 @@ func drawnCommand() *cobra.Command {
 	seed := flags.Uint64("seed", 1, "draws the links, intruders, manifests and faults; even seeds name archivers")
 	attacks := flags.StringSlice("attacks", nil, "an intruder for each, in place of those drawn")
 	rogue := flags.String("rogue", "", "the attack of the intruder in an authority's host, in place of the one drawn")
+	logLevel := flags.String("log-level", "", "how much the hosts log")
 	c.RunE = func(c *cobra.Command, args []string) error {
 		plan := local.Draw(*seed)
 		if flags.Changed("attacks") {
 			plan.Spec.Attacks = *attacks
 		}
-		plan.Spec.Rogue = cmp.Or(*rogue, plan.Spec.Rogue)
+		plan.Spec.Rogue, plan.Spec.LogLevel = cmp.Or(*rogue, plan.Spec.Rogue), *logLevel
 		fmt.Fprintf(c.OutOrStdout(), "seed %d: intruders do %v, and the one in an authority %s\n", *seed, plan.Spec.Attacks, plan.Spec.Rogue)
 		return runPlan(c, plan, *bin, args[0])
 	}

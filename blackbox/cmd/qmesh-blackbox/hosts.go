@@ -26,6 +26,7 @@ func enrolCommand() *cobra.Command {
 	flags.DurationVar(&spec.Span, "wide", 0, "make the wide check, whose operator changes manifests and prunes for this long; the site then serves one run")
 	flags.StringVar(&spec.Rogue, "rogue", "squat", "with --wide: the attack of the intruder in an authority's host")
 	flags.BoolVar(&spec.Archivers, "archivers", false, "with --wide: name two archivers, so that the mesh prunes itself")
+	flags.StringVar(&spec.LogLevel, "log-level", "", "how much the hosts log")
 	flags.Uint64Var(&spec.Seed, "seed", 1, "draws the links")
 	c.RunE = func(c *cobra.Command, args []string) error {
 		s, err := site.Enrol(spec, *bin, args[0])
