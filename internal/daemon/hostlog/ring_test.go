@@ -45,7 +45,7 @@ func (w *writer) start(fs disk.FS, budget int64) {
 	if err != nil {
 		w.t.Fatal(err)
 	}
-	w.Ring, w.builder = ring, block.NewBuilder(host.Node.Env, block.NewGroupMACs(host.Node.Env))
+	w.Ring, w.builder = ring, block.NewBuilder(host.Node.Env.Author, block.NewGroupMACs(host.Node.Env.Author))
 	w.t.Cleanup(func() { _ = ring.Close() })
 }
 

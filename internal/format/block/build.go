@@ -5,8 +5,9 @@ import (
 	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/signing"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // MaxReceipts is the most frames that one block logs as received.
@@ -21,7 +22,7 @@ type Draft struct {
 // Slice is the packets for one neighbour: at most MaxPackets, which fit in a
 // frame. Packets of one group should be side by side and in order, to share an inclusion proof.
 type Slice struct {
-	To      core.HostID
+	To      manifest.HostID
 	Packets []Packet
 }
 
@@ -40,10 +41,10 @@ type Builder struct {
 	Height uint64
 	Head   keys.Hash
 
-	env       *core.Env
+	author    func() signing.Author
 	groupMACs *GroupMACs
 	roots     [MaxGap]keys.Hash
-	told      map[core.HostID]uint64 // The height of the last frame on each connection.
+	told      map[manifest.HostID]uint64 // The height of the last frame on each connection.
 
 	// Buffers that are used again for each block.
 	slice           slice
@@ -55,21 +56,21 @@ type Builder struct {
 	path            path
 }
 
-// NewBuilder begins the chain of env's incarnation.
-func NewBuilder(env *core.Env, groupMACs *GroupMACs) *Builder {
-	return &Builder{env: env, groupMACs: groupMACs, told: map[core.HostID]uint64{}}
+// NewBuilder begins the chain of an incarnation.
+func NewBuilder(author func() signing.Author, groupMACs *GroupMACs) *Builder {
+	return &Builder{author: author, groupMACs: groupMACs, told: map[manifest.HostID]uint64{}}
 }
 
 // Clone returns a builder at the same point of the chain. A host that goes on with both has forked its log.
 func (s *Builder) Clone() *Builder {
-	return &Builder{Height: s.Height, Head: s.Head, env: s.env, groupMACs: s.groupMACs, roots: s.roots, told: maps.Clone(s.told)}
+	return &Builder{Height: s.Height, Head: s.Head, author: s.author, groupMACs: s.groupMACs, roots: s.roots, told: maps.Clone(s.told)}
 }
 
 // Forget notes that a connection has ended, so that the first frame on the next stands alone.
-func (s *Builder) Forget(neighbour core.HostID) { delete(s.told, neighbour) }
+func (s *Builder) Forget(neighbour manifest.HostID) { delete(s.told, neighbour) }
 
 // Owes reports whether the next block must have a slice for a neighbour, if only an empty one.
-func (s *Builder) Owes(neighbour core.HostID) bool {
+func (s *Builder) Owes(neighbour manifest.HostID) bool {
 	last, ok := s.told[neighbour]
 	return ok && s.Height+1-last >= MaxGap
 }
@@ -85,8 +86,9 @@ func (s *Builder) Build(draft *Draft) Built {
 		s.addSlice(&draft.Slices[i])
 	}
 
-	header := Header{Host: s.env.Self, Incarnation: s.env.Incarnation, Height: s.Height + 1, Prev: s.Head, Root: s.top.build()}
-	statement := s.env.Sign(Purpose, header.Statement().Body)
+	author := s.author()
+	header := Header{Host: author.Host, Incarnation: author.Incarnation, Height: s.Height + 1, Prev: s.Head, Root: s.top.build()}
+	statement := author.Sign(Purpose, header.Statement().Body)
 	header.Manifest, header.Signature = statement.Manifest, statement.Signature
 	s.Height, s.Head, s.roots[header.Height%MaxGap] = header.Height, header.Head(), header.Root
 
@@ -136,8 +138,9 @@ func (s *Builder) addSlice(out *Slice) {
 		s.runs[i].put(&frame)
 	}
 	frame.Count(len(groups) - 1)
+	author := s.author()
 	for i := 1; i < len(groups); i++ {
-		groupMAC, _ := s.groupMACs.groupMAC(s.env.Self, out.To, s.slice.cuts[i].next, groups[i], Position{s.env.Incarnation, s.Height + 1})
+		groupMAC, _ := s.groupMACs.groupMAC(author.Host, out.To, s.slice.cuts[i].next, groups[i], Position{author.Incarnation, s.Height + 1})
 		frame.Raw(groupMAC[:])
 	}
 	s.frames[at] = frame

@@ -42,7 +42,7 @@ func newLine(t testing.TB) *line {
 			Self: core.HostID(id), Incarnation: core.Incarnation{Number: 1, Nonce: 2},
 			Signer: keys.Standard.NewSigner(secret.Signing), Chain: network.Chain,
 		}
-		l.envs, l.builders = append(l.envs, env), append(l.builders, NewBuilder(env, NewGroupMACs(env)))
+		l.envs, l.builders = append(l.envs, env), append(l.builders, NewBuilder(env.Author, NewGroupMACs(env.Author)))
 	}
 	return l
 }
@@ -94,7 +94,7 @@ func routed(n int, path ...core.HostID) (packets []Packet) {
 
 // relayed returns b's frame to c, with a run of each kind: part of a group, its own packet, and a flood.
 func (l *line) relayed(change func([]Packet)) hop {
-	flood := NewFlood(l.envs[a], 1, nil, core.PortGather, core.ClassRound, []byte("motion"))
+	flood := NewFlood(l.envs[a].Author(), 1, nil, core.PortGather, core.ClassRound, []byte("motion"))
 	in := l.send(a, b, nil, append(routed(3, a, b, c, d), flood)...)
 	got := in.all()
 	out := []Packet{got[0], got[2], routed(1, b, c)[0], got[3]}

@@ -3,8 +3,8 @@ package block
 import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/signing"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // FloodPurpose marks the signature of a flood.
@@ -17,8 +17,8 @@ const maxEnvelope = 160
 type Envelope struct {
 	label       byte
 	Manifest    uint64
-	Origin      core.HostID
-	Incarnation core.Incarnation
+	Origin      manifest.HostID
+	Incarnation signing.Incarnation
 	// Sequence counts the floods of one class and incarnation.
 	Sequence  uint64
 	signature keys.Signature
@@ -26,11 +26,11 @@ type Envelope struct {
 }
 
 // Statement returns the envelope as the statement that was signed.
-func (e *Envelope) Statement() core.Statement {
+func (e *Envelope) Statement() signing.Statement {
 	body := append(make(wire.Writer, 0, 11+hashSize), e.label)
 	body.Uint(e.Sequence)
 	body.Raw(e.content[:])
-	return core.Statement{
+	return signing.Statement{
 		Purpose: FloodPurpose, Manifest: e.Manifest, Host: e.Origin,
 		Incarnation: e.Incarnation, Body: body, Signature: e.signature,
 	}
@@ -47,7 +47,7 @@ func (e *Envelope) putFront(w *wire.Writer) {
 }
 
 func readFront(r *wire.Reader) Envelope {
-	e := Envelope{label: r.Byte(), Manifest: r.Uint(), Origin: readHost(r), Incarnation: core.ReadIncarnation(r), Sequence: r.Uint()}
+	e := Envelope{label: r.Byte(), Manifest: r.Uint(), Origin: readHost(r), Incarnation: signing.ReadIncarnation(r), Sequence: r.Uint()}
 	r.Fill(e.signature[:])
 	return e
 }
@@ -77,8 +77,8 @@ type Flood struct {
 	Payload []byte
 }
 
-// NewFlood signs a flood of env's host.
-func NewFlood(env *core.Env, sequence uint64, scope wire.Bits, port core.Port, class core.Class, payload []byte) Packet {
+// NewFlood signs a flood of the author.
+func NewFlood(author signing.Author, sequence uint64, scope wire.Bits, port wire.Port, class wire.Class, payload []byte) Packet {
 	for len(scope) > 0 && scope[len(scope)-1] == 0 {
 		scope = scope[:len(scope)-1]
 	}
@@ -86,14 +86,14 @@ func NewFlood(env *core.Env, sequence uint64, scope wire.Bits, port core.Port, c
 	content.Bytes(scope)
 	content.Raw(payload)
 	e := Envelope{
-		label: label(class, port), Manifest: env.Manifest().Number, Origin: env.Self,
-		Incarnation: env.Incarnation, Sequence: sequence, content: keys.Sum(content),
+		label: label(class, port), Manifest: author.Manifest.Number, Origin: author.Host,
+		Incarnation: author.Incarnation, Sequence: sequence, content: keys.Sum(content),
 	}
-	e.signature = env.Sign(FloodPurpose, e.Statement().Body).Signature
+	e.signature = author.Sign(FloodPurpose, e.Statement().Body).Signature
 	raw := make(wire.Writer, 0, maxEnvelope+len(content))
 	e.putFront(&raw)
 	raw.Raw(content)
-	return Packet{Entry: e.entry(), Flooded: true, Raw: raw, Trail: Route(nil).Append(env.Self)}
+	return Packet{Entry: e.entry(), Flooded: true, Raw: raw, Trail: Route(nil).Append(author.Host)}
 }
 
 // ReadFlood decodes a flooded packet. It does not check the signature.
@@ -102,7 +102,7 @@ func ReadFlood(raw []byte) (Flood, error) {
 	f := Flood{Envelope: readFront(r)}
 	f.content = keys.Sum(raw[r.Offset():])
 	f.Scope, f.Payload = r.Bits(manifest.MaxHosts), r.Rest()
-	if len(f.Payload) > core.MaxPayload {
+	if len(f.Payload) > wire.MaxPayload {
 		r.Fail("a flood of %d bytes", len(f.Payload))
 	}
 	return f, r.Err()

@@ -5,10 +5,11 @@ import (
 	"math"
 	"slices"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/blame"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/signing"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // Frame is a neighbour's slice of a block, decoded. The zero value is ready for
@@ -21,8 +22,8 @@ type Frame struct {
 	// Receipt is what the receiver logs of the frame. Accept sets it.
 	Receipt *Group
 
-	to        core.HostID
-	statement core.Statement
+	to        manifest.HostID
+	statement signing.Statement
 	packets   []Packet
 	entries   Entries
 	groupMACs []byte
@@ -57,7 +58,7 @@ func (r *Run) put(w *wire.Writer) {
 
 // Decode reads a frame that was sent to the given host, and works out the root
 // that its header must cover. Packets alias data. Nothing is to be believed before Accept.
-func (f *Frame) Decode(data []byte, to core.HostID) error {
+func (f *Frame) Decode(data []byte, to manifest.HostID) error {
 	clear(f.Runs)
 	clear(f.packets)
 	f.to, f.Receipt, f.Runs, f.packets, f.entries = to, nil, f.Runs[:0], f.packets[:0], f.entries[:0]
@@ -140,7 +141,7 @@ func (f *Frame) Signed(chain *manifest.Chain) (keys.Signed, error) {
 
 // Accept issues the inclusion proofs: the Receipt, and each packet's Group. It returns the header as a statement.
 // The check from Signed must have passed, or an inclusion proof that this host passes on or logs could convict it.
-func (f *Frame) Accept() core.Statement {
+func (f *Frame) Accept() signing.Statement {
 	f.groups = f.groups[:0]
 	for i := range f.slice.cuts {
 		f.groups = append(f.groups, f.group(i))
@@ -188,7 +189,7 @@ func (f *Frame) citeRun(run int) citation {
 
 // Follows reports whether the frame is the next on its connection after last.
 // If it claims to be but its chain does not lead on from last, there is a proof too.
-func (f *Frame) Follows(last *Header) (bool, *core.Proof) {
+func (f *Frame) Follows(last *Header) (bool, *blame.Proof) {
 	h := &f.Header
 	if h.Incarnation != last.Incarnation || h.Height <= last.Height || h.Height-last.Height-1 != uint64(len(f.Skipped)) {
 		return false, nil
@@ -201,12 +202,12 @@ func (f *Frame) Follows(last *Header) (bool, *core.Proof) {
 	last.Put(&evidence)
 	cited := f.cite(0, leaf)
 	cited.put(&evidence)
-	return true, &core.Proof{Kind: core.ProofBrokenLog, Evidence: evidence}
+	return true, &blame.Proof{Kind: blame.ProofBrokenLog, Evidence: evidence}
 }
 
 // CheckRun returns a proof if the sender changed or invented a routed packet of the given run.
 // For a forwarded run it costs a signature check, which GroupMACs.Vouch mostly saves.
-func (f *Frame) CheckRun(chain *manifest.Chain, run int) *core.Proof {
+func (f *Frame) CheckRun(chain *manifest.Chain, run int) *blame.Proof {
 	r := &f.Runs[run]
 	sent := sentLeaf{tag: r.tag, to: f.to, entries: r.entries}
 	if r.Forwarded() {
@@ -216,13 +217,13 @@ func (f *Frame) CheckRun(chain *manifest.Chain, run int) *core.Proof {
 		return nil
 	}
 	cited := f.citeRun(run)
-	return cited.proof(core.ProofForgedRelay)
+	return cited.proof(blame.ProofForgedRelay)
 }
 
 // ForgedFlood returns the proof that the sender passed on a flood of the given run, whose signature is bad.
-func (f *Frame) ForgedFlood(run int, envelope *Envelope) *core.Proof {
+func (f *Frame) ForgedFlood(run int, envelope *Envelope) *blame.Proof {
 	cited := f.citeRun(run)
-	proof := cited.proof(core.ProofForgedRelay)
+	proof := cited.proof(blame.ProofForgedRelay)
 	envelope.put((*wire.Writer)(&proof.Evidence))
 	return proof
 }

@@ -56,7 +56,7 @@ func TestEveryByteOfAFrameIsSignedButGroupMACsAndTrails(t *testing.T) {
 
 func TestGroupMACVouchesOnlyForWhatWasSent(t *testing.T) {
 	l := newLine(t)
-	groupMACs := NewGroupMACs(l.envs[c])
+	groupMACs := NewGroupMACs(l.envs[c].Author)
 	if h := l.relayed(honest); !groupMACs.Vouch(h.Frame, &h.Runs[0]) {
 		t.Error("no vouching for an honest run")
 	}

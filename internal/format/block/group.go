@@ -8,8 +8,9 @@ import (
 	"hash"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/signing"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // MaxGroup is the most packets in a group that is passed on. A relay that
@@ -30,7 +31,7 @@ type Group struct {
 func (g *Group) Size() int { return len(g.InclusionProof) + len(g.Entries) + len(g.GroupMAC) + 8 }
 
 // groupLeaf says "I gave host to these packets, to pass to next".
-func groupLeaf(to, next core.HostID, entries keys.Hash) keys.Hash {
+func groupLeaf(to, next manifest.HostID, entries keys.Hash) keys.Hash {
 	leaf := Route(append(make([]byte, 0, 5+hashSize), tagGroup)).Append(to, next)
 	return keys.Sum(append(leaf, entries[:]...))
 }
@@ -53,7 +54,7 @@ func readInclusionProof(r *wire.Reader) inclusionProof {
 
 // Position says in which block of its host a group was sent.
 type Position struct {
-	Incarnation core.Incarnation
+	Incarnation signing.Incarnation
 	Height      uint64
 }
 
@@ -67,33 +68,34 @@ type GroupMAC [16]byte
 
 // GroupMACs makes and checks group MACs. It keeps a key for each host that is two hops away.
 type GroupMACs struct {
-	env      *core.Env
+	author   func() signing.Author
 	manifest uint64
-	keys     map[[2]core.HostID]hash.Hash
+	keys     map[[2]manifest.HostID]hash.Hash
 	buffer   wire.Writer
 }
 
-// NewGroupMACs returns the group MACs of env's host.
-func NewGroupMACs(env *core.Env) *GroupMACs { return &GroupMACs{env: env} }
+// NewGroupMACs returns the group MACs of the author.
+func NewGroupMACs(author func() signing.Author) *GroupMACs { return &GroupMACs{author: author} }
 
 // groupMAC returns false unless from, via and to are a path of the manifest. This host is from or to.
-func (s *GroupMACs) groupMAC(from, via, to core.HostID, leaf keys.Hash, at Position) (GroupMAC, bool) {
-	m := s.env.Manifest()
+func (s *GroupMACs) groupMAC(from, via, to manifest.HostID, leaf keys.Hash, at Position) (GroupMAC, bool) {
+	author := s.author()
+	m := author.Manifest
 	if !m.Linked(via, from) || !m.Linked(via, to) {
 		return GroupMAC{}, false
 	}
 	if s.manifest != m.Number {
-		s.manifest, s.keys = m.Number, map[[2]core.HostID]hash.Hash{}
+		s.manifest, s.keys = m.Number, map[[2]manifest.HostID]hash.Hash{}
 	}
-	mac := s.keys[[2]core.HostID{from, to}]
+	mac := s.keys[[2]manifest.HostID{from, to}]
 	if mac == nil {
-		secret, err := s.env.Signer.Shared(m.Hosts[from+to-s.env.Self].Seal)
+		secret, err := author.Signer.Shared(m.Hosts[from+to-author.Host].Seal)
 		if err != nil {
 			return GroupMAC{}, false
 		}
 		key := keys.Seed(secret).Derive(fmt.Sprintf("stamp %v %d %d", m.NetworkID(), from, to))
 		mac = hmac.New(sha256.New, key[:])
-		s.keys[[2]core.HostID{from, to}] = mac
+		s.keys[[2]manifest.HostID{from, to}] = mac
 	}
 	s.buffer = append(s.buffer[:0], leaf[:]...)
 	at.Incarnation.Put(&s.buffer)
@@ -105,7 +107,8 @@ func (s *GroupMACs) groupMAC(from, via, to core.HostID, leaf keys.Hash, at Posit
 
 // Vouch reports whether a forwarded run's group MAC shows that its packets are what the host before the relay sent.
 func (s *GroupMACs) Vouch(f *Frame, run *Run) bool {
-	leaf := groupLeaf(f.Header.Host, s.env.Self, keys.Sum(run.entries))
-	want, ok := s.groupMAC(run.From, f.Header.Host, s.env.Self, leaf, run.At)
+	self := s.author().Host
+	leaf := groupLeaf(f.Header.Host, self, keys.Sum(run.entries))
+	want, ok := s.groupMAC(run.From, f.Header.Host, self, leaf, run.At)
 	return ok && hmac.Equal(want[:], run.groupMAC[:])
 }

@@ -11,8 +11,8 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/signing"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // Purpose marks the signature of a block.
@@ -36,8 +36,8 @@ const (
 // Header is the signed summary of a block.
 type Header struct {
 	Manifest    uint64
-	Host        core.HostID
-	Incarnation core.Incarnation
+	Host        manifest.HostID
+	Incarnation signing.Incarnation
 	Height      uint64    // From 1 in each incarnation.
 	Prev        keys.Hash // The chain's head before this block.
 	Root        keys.Hash // The root of the block's tree.
@@ -56,18 +56,18 @@ func Extend(head keys.Hash, roots ...keys.Hash) keys.Hash {
 func (h *Header) Head() keys.Hash { return Extend(h.Prev, h.Root) }
 
 // Statement returns the header as the statement that was signed.
-func (h *Header) Statement() core.Statement {
+func (h *Header) Statement() signing.Statement {
 	body := make(wire.Writer, 0, 10+2*hashSize)
 	body.Uint(h.Height)
 	body.Raw(h.Prev[:])
 	body.Raw(h.Root[:])
-	return core.Statement{
+	return signing.Statement{
 		Purpose: Purpose, Manifest: h.Manifest, Host: h.Host,
 		Incarnation: h.Incarnation, Body: body, Signature: h.Signature,
 	}
 }
 
-// Verify returns the key that signed the header, as core.Statement.Verify does.
+// Verify returns the key that signed the header, as signing.Statement.Verify does.
 func (h *Header) Verify(chain *manifest.Chain) (keys.Public, error) {
 	statement := h.Statement()
 	return statement.Verify(chain)
@@ -77,7 +77,7 @@ func (h *Header) Verify(chain *manifest.Chain) (keys.Public, error) {
 var errNotNeighbour = errors.New("the signer is not a neighbour")
 
 // addresses checks that the signer and to were neighbours when the header was signed.
-func (h *Header) addresses(chain *manifest.Chain, to core.HostID) error {
+func (h *Header) addresses(chain *manifest.Chain, to manifest.HostID) error {
 	linked, err := chain.LinkedAt(h.Manifest, h.Host, to)
 	if err == nil && !linked {
 		return errNotNeighbour
@@ -109,13 +109,13 @@ func (h *Header) putRootless(w *wire.Writer) {
 }
 
 func readRootless(r *wire.Reader) Header {
-	h := Header{Manifest: r.Uint(), Host: readHost(r), Incarnation: core.ReadIncarnation(r), Height: r.Uint()}
+	h := Header{Manifest: r.Uint(), Host: readHost(r), Incarnation: signing.ReadIncarnation(r), Height: r.Uint()}
 	r.Fill(h.Prev[:])
 	r.Fill(h.Signature[:])
 	return h
 }
 
-func readHost(r *wire.Reader) core.HostID { return core.HostID(r.Below(manifest.MaxHosts)) }
+func readHost(r *wire.Reader) manifest.HostID { return manifest.HostID(r.Below(manifest.MaxHosts)) }
 
 func putHashes(w *wire.Writer, hashes []keys.Hash) {
 	w.Count(len(hashes))

@@ -6,7 +6,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // The offence functions here are the one rule for what a leaf may say. Receivers,
@@ -16,7 +15,7 @@ import (
 // genuine reports whether a neighbour of signer gave it these entries to pass to next.
 // A host cannot have checked an inclusion proof under a manifest newer than its own, so
 // that is guilt too, and the verdict never waits for another manifest.
-func (t inclusionProof) genuine(chain *manifest.Chain, checked Checked, signer *Header, next core.HostID, entries keys.Hash) bool {
+func (t inclusionProof) genuine(chain *manifest.Chain, checked Checked, signer *Header, next manifest.HostID, entries keys.Hash) bool {
 	if t.header.Manifest > signer.Manifest || t.header.addresses(chain, signer.Host) != nil {
 		return false
 	}
@@ -24,7 +23,7 @@ func (t inclusionProof) genuine(chain *manifest.Chain, checked Checked, signer *
 }
 
 // headerOver returns the header that must have been signed if host to was given these entries to pass to next.
-func (t inclusionProof) headerOver(to, next core.HostID, entries keys.Hash) Header {
+func (t inclusionProof) headerOver(to, next manifest.HostID, entries keys.Hash) Header {
 	t.header.Root = t.path.climb(groupLeaf(to, next, entries))
 	return t.header
 }
@@ -60,7 +59,7 @@ func (l *receiptLeaf) offence(chain *manifest.Chain, checked Checked, signer *He
 // sentLeaf is what Run.putLeaf wrote.
 type sentLeaf struct {
 	tag            byte
-	to             core.HostID
+	to             manifest.HostID
 	inclusionProof inclusionProof
 	carried        uint64
 	entries        Entries
@@ -116,7 +115,7 @@ func (l *sentLeaf) floodOffence(chain *manifest.Chain, signer *Header, envelope 
 }
 
 // name gives a host's name in the signer's manifest.
-func name(chain *manifest.Chain, signer *Header, host core.HostID) string {
+func name(chain *manifest.Chain, signer *Header, host manifest.HostID) string {
 	if m, err := chain.At(signer.Manifest); err == nil && int(host) < len(m.Hosts) {
 		return fmt.Sprintf("host %q", m.Hosts[host].Name)
 	}

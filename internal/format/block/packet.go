@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // MaxRoute is the most hosts in a route or a trail.
@@ -15,16 +15,16 @@ const (
 	entrySize   = 5 + hashSize
 	routeOffset = 6 // The label, a nonce of four bytes, and the route's length.
 	// maxPacket leaves room for the longest route, or for a flood's envelope and the widest scope.
-	maxPacket = core.MaxPayload + 2304
+	maxPacket = wire.MaxPayload + 2304
 )
 
 // label holds a packet's class and port in one byte.
-func label(class core.Class, port core.Port) byte { return byte(class)<<6 | byte(port) }
+func label(class wire.Class, port wire.Port) byte { return byte(class)<<6 | byte(port) }
 
 // Entry is what blocks and logs keep of a packet. A flood's destination is its origin.
 type Entry [entrySize]byte
 
-func newEntry(origin, destination core.HostID, label byte, hash keys.Hash) (e Entry) {
+func newEntry(origin, destination manifest.HostID, label byte, hash keys.Hash) (e Entry) {
 	binary.BigEndian.PutUint16(e[0:], uint16(origin))
 	binary.BigEndian.PutUint16(e[2:], uint16(destination))
 	e[4] = label
@@ -33,16 +33,16 @@ func newEntry(origin, destination core.HostID, label byte, hash keys.Hash) (e En
 }
 
 // Origin returns the host that the packet claims to come from.
-func (e *Entry) Origin() core.HostID { return Route(e[:]).At(0) }
+func (e *Entry) Origin() manifest.HostID { return Route(e[:]).At(0) }
 
 // Destination returns the host that the packet is for.
-func (e *Entry) Destination() core.HostID { return Route(e[:]).At(1) }
+func (e *Entry) Destination() manifest.HostID { return Route(e[:]).At(1) }
 
 // Class returns the packet's class.
-func (e *Entry) Class() core.Class { return core.Class(e[4] >> 6) }
+func (e *Entry) Class() wire.Class { return wire.Class(e[4] >> 6) }
 
 // Port returns the packet's port, which may be one that this build does not know.
-func (e *Entry) Port() core.Port { return core.Port(e[4] & 63) }
+func (e *Entry) Port() wire.Port { return wire.Port(e[4] & 63) }
 
 // Hash covers the whole packet, but not a flood's trail.
 func (e *Entry) Hash() *keys.Hash { return (*keys.Hash)(e[5:]) }
@@ -70,10 +70,10 @@ type Route []byte
 func (r Route) Len() int { return len(r) / 2 }
 
 // At returns host i.
-func (r Route) At(i int) core.HostID { return core.HostID(binary.BigEndian.Uint16(r[2*i:])) }
+func (r Route) At(i int) manifest.HostID { return manifest.HostID(binary.BigEndian.Uint16(r[2*i:])) }
 
 // Index returns the first place of a host, or -1.
-func (r Route) Index(host core.HostID) int {
+func (r Route) Index(host manifest.HostID) int {
 	for i := range r.Len() {
 		if r.At(i) == host {
 			return i
@@ -83,7 +83,7 @@ func (r Route) Index(host core.HostID) int {
 }
 
 // After returns the host that follows the given one, or that host itself if none does.
-func (r Route) After(host core.HostID) core.HostID {
+func (r Route) After(host manifest.HostID) manifest.HostID {
 	if at := r.Index(host); at >= 0 && at+1 < r.Len() {
 		return r.At(at + 1)
 	}
@@ -91,7 +91,7 @@ func (r Route) After(host core.HostID) core.HostID {
 }
 
 // Append adds hosts at the end.
-func (r Route) Append(hosts ...core.HostID) Route {
+func (r Route) Append(hosts ...manifest.HostID) Route {
 	for _, host := range hosts {
 		r = binary.BigEndian.AppendUint16(r, uint16(host))
 	}
@@ -99,8 +99,8 @@ func (r Route) Append(hosts ...core.HostID) Route {
 }
 
 // Path decodes the route, with room for one more host.
-func (r Route) Path() core.Path {
-	hosts := make(core.Path, r.Len(), r.Len()+1)
+func (r Route) Path() manifest.Path {
+	hosts := make(manifest.Path, r.Len(), r.Len()+1)
 	for i := range hosts {
 		hosts[i] = r.At(i)
 	}
@@ -123,7 +123,7 @@ type Packet struct {
 
 // NewPacket makes a routed packet. The path has 2 to MaxRoute hosts. The nonce
 // sets it apart from earlier packets with the same content, which relays would take it to replay.
-func NewPacket(hosts core.Path, port core.Port, class core.Class, nonce uint32, payload []byte) Packet {
+func NewPacket(hosts manifest.Path, port wire.Port, class wire.Class, nonce uint32, payload []byte) Packet {
 	raw := make([]byte, 0, routeOffset+2*len(hosts)+len(payload))
 	raw = binary.BigEndian.AppendUint32(append(raw, label(class, port)), nonce)
 	raw = Route(append(raw, byte(len(hosts)))).Append(hosts...)
@@ -137,7 +137,7 @@ func ParsePacket(raw []byte) (Packet, bool) {
 		return Packet{}, false
 	}
 	hosts := int(raw[routeOffset-1])
-	if size := len(raw) - routeOffset - 2*hosts; hosts < 2 || size < 0 || size > core.MaxPayload {
+	if size := len(raw) - routeOffset - 2*hosts; hosts < 2 || size < 0 || size > wire.MaxPayload {
 		return Packet{}, false
 	}
 	route := Route(raw[routeOffset:])

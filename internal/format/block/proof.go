@@ -4,10 +4,10 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/blame"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // ErrNoOffence marks evidence that shows nothing which an honest host could not have signed.
@@ -35,46 +35,46 @@ func readCitation(r *wire.Reader) citation {
 	return c
 }
 
-func (c *citation) proof(kind core.ProofKind) *core.Proof {
+func (c *citation) proof(kind blame.ProofKind) *blame.Proof {
 	var evidence wire.Writer
 	c.put(&evidence)
-	return &core.Proof{Kind: kind, Evidence: evidence}
+	return &blame.Proof{Kind: kind, Evidence: evidence}
 }
 
 // convict checks the header's signature, and only then asks for the offence.
-func convict(chain *manifest.Chain, h *Header, offence func() string) (core.Finding, error) {
+func convict(chain *manifest.Chain, h *Header, offence func() string) (blame.Finding, error) {
 	key, err := h.Verify(chain)
 	if err != nil {
-		return core.Finding{}, fmt.Errorf("block %d of host %d: %w", h.Height, h.Host, err)
+		return blame.Finding{}, fmt.Errorf("block %d of host %d: %w", h.Height, h.Host, err)
 	}
 	deed := offence()
 	if deed == "" {
-		return core.Finding{}, ErrNoOffence
+		return blame.Finding{}, ErrNoOffence
 	}
-	return core.Finding{Host: h.Host, Key: key, Offence: fmt.Sprintf("%s, in block %d of its incarnation %v", deed, h.Height, h.Incarnation)}, nil
+	return blame.Finding{Host: h.Host, Key: key, Offence: fmt.Sprintf("%s, in block %d of its incarnation %v", deed, h.Height, h.Incarnation)}, nil
 }
 
 // convictPair is convict for an offence that takes an earlier header of the same key and incarnation.
-func convictPair(chain *manifest.Chain, earlier, later *Header, deed string) (core.Finding, error) {
+func convictPair(chain *manifest.Chain, earlier, later *Header, deed string) (blame.Finding, error) {
 	if earlier.Host != later.Host || earlier.Incarnation != later.Incarnation {
-		return core.Finding{}, fmt.Errorf("%w: the blocks are not of one incarnation", ErrNoOffence)
+		return blame.Finding{}, fmt.Errorf("%w: the blocks are not of one incarnation", ErrNoOffence)
 	}
 	finding, err := convict(chain, later, func() string { return deed })
 	if err != nil {
-		return core.Finding{}, err
+		return blame.Finding{}, err
 	}
 	key, err := earlier.Verify(chain)
 	if err != nil {
-		return core.Finding{}, fmt.Errorf("block %d of host %d: %w", earlier.Height, earlier.Host, err)
+		return blame.Finding{}, fmt.Errorf("block %d of host %d: %w", earlier.Height, earlier.Host, err)
 	}
 	if key != finding.Key {
-		return core.Finding{}, fmt.Errorf("%w: two keys signed the blocks", ErrNoOffence)
+		return blame.Finding{}, fmt.Errorf("%w: two keys signed the blocks", ErrNoOffence)
 	}
 	return finding, nil
 }
 
 // CheckForgedRelay checks that a host signed for packets that it had changed or invented.
-func CheckForgedRelay(chain *manifest.Chain, evidence []byte) (core.Finding, error) {
+func CheckForgedRelay(chain *manifest.Chain, evidence []byte) (blame.Finding, error) {
 	r := wire.NewReader(evidence)
 	cited := readCitation(r)
 	inner := wire.NewReader(cited.leaf)
@@ -85,25 +85,25 @@ func CheckForgedRelay(chain *manifest.Chain, evidence []byte) (core.Finding, err
 		offence = func() string { return leaf.floodOffence(chain, &cited.header, &envelope) }
 	}
 	if err := errors.Join(r.Finish(), inner.Finish()); err != nil {
-		return core.Finding{}, err
+		return blame.Finding{}, err
 	}
 	return convict(chain, &cited.header, offence)
 }
 
 // CheckFalsifiedLog checks that a host logged a frame which no neighbour sent it.
-func CheckFalsifiedLog(chain *manifest.Chain, evidence []byte) (core.Finding, error) {
+func CheckFalsifiedLog(chain *manifest.Chain, evidence []byte) (blame.Finding, error) {
 	r := wire.NewReader(evidence)
 	cited := readCitation(r)
 	inner := wire.NewReader(cited.leaf)
 	leaf := readReceiptLeaf(inner)
 	if err := errors.Join(r.Finish(), inner.Finish()); err != nil {
-		return core.Finding{}, err
+		return blame.Finding{}, err
 	}
 	return convict(chain, &cited.header, func() string { return leaf.offence(chain, nil, &cited.header) })
 }
 
 // CheckBrokenLog checks that a block does not follow from an earlier one by the steps that it lists itself.
-func CheckBrokenLog(chain *manifest.Chain, evidence []byte) (core.Finding, error) {
+func CheckBrokenLog(chain *manifest.Chain, evidence []byte) (blame.Finding, error) {
 	r := wire.NewReader(evidence)
 	earlier, cited := ReadHeader(r), readCitation(r)
 	inner := wire.NewReader(cited.leaf)
@@ -112,11 +112,11 @@ func CheckBrokenLog(chain *manifest.Chain, evidence []byte) (core.Finding, error
 	}
 	skipped := readHashes(inner, MaxGap-1)
 	if err := errors.Join(r.Finish(), inner.Finish()); err != nil {
-		return core.Finding{}, err
+		return blame.Finding{}, err
 	}
 	later := &cited.header
 	if !spans(&earlier, later, len(skipped)+1) || Extend(earlier.Head(), skipped...) == later.Prev {
-		return core.Finding{}, ErrNoOffence
+		return blame.Finding{}, ErrNoOffence
 	}
 	return convictPair(chain, &earlier, later, fmt.Sprintf("broke its log, with a chain that does not lead on from block %d", earlier.Height))
 }
@@ -127,27 +127,27 @@ func spans(earlier, later *Header, blocks int) bool {
 
 // ForkProof shows that the chain under later had another head at the height of earlier.
 // That head is given, with the at most MaxGap roots that lead from it to later's, whose own root is the last.
-func ForkProof(earlier, later *Header, head keys.Hash, roots []keys.Hash) core.Proof {
+func ForkProof(earlier, later *Header, head keys.Hash, roots []keys.Hash) blame.Proof {
 	var w wire.Writer
 	earlier.Put(&w)
 	later.Put(&w)
 	w.Raw(head[:])
 	putHashes(&w, roots)
-	return core.Proof{Kind: core.ProofForkedLog, Evidence: w}
+	return blame.Proof{Kind: blame.ProofForkedLog, Evidence: w}
 }
 
 // CheckForkedLog checks that one incarnation signed two histories.
-func CheckForkedLog(chain *manifest.Chain, evidence []byte) (core.Finding, error) {
+func CheckForkedLog(chain *manifest.Chain, evidence []byte) (blame.Finding, error) {
 	r := wire.NewReader(evidence)
 	earlier, later := ReadHeader(r), ReadHeader(r)
 	var head keys.Hash
 	r.Fill(head[:])
 	roots := readHashes(r, MaxGap)
 	if err := r.Finish(); err != nil {
-		return core.Finding{}, err
+		return blame.Finding{}, err
 	}
 	if !spans(&earlier, &later, len(roots)) || head == earlier.Head() || Extend(head, roots...) != later.Head() {
-		return core.Finding{}, ErrNoOffence
+		return blame.Finding{}, ErrNoOffence
 	}
 	return convictPair(chain, &earlier, &later, fmt.Sprintf("forked its log, with a history other than the one that it signed at block %d", earlier.Height))
 }

@@ -69,7 +69,7 @@ func TestNoTwoHonestBlocksMakeAForkOrABreak(t *testing.T) {
 			hops = append(hops, l.send(b, to, nil))
 		}
 		l.envs[b].Incarnation.Nonce++
-		l.builders[b] = NewBuilder(l.envs[b], NewGroupMACs(l.envs[b]))
+		l.builders[b] = NewBuilder(l.envs[b].Author, NewGroupMACs(l.envs[b].Author))
 	}
 	hops = append(hops, l.send(c, b, nil))
 	for _, x := range hops {

@@ -3,10 +3,10 @@ package block
 import (
 	"fmt"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/blame"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // Record is a block as the log keeps it, decoded. It stands alone: it holds its
@@ -36,7 +36,7 @@ type Received struct {
 
 // Sent is a frame that a block sent.
 type Sent struct {
-	To core.HostID
+	To manifest.HostID
 
 	leaves    []sentLeaf
 	raw       [][]byte // The leaves' bytes.
@@ -49,7 +49,7 @@ type SentPacket struct {
 	Flooded bool
 	// Forwarded says that the packet came from the neighbour From.
 	Forwarded bool
-	From      core.HostID
+	From      manifest.HostID
 }
 
 // Packets lists the frame's packets.
@@ -146,12 +146,12 @@ func (record *Record) Brief() []byte {
 // Replay checks a record against its own signature, and then that a neighbour
 // signed each frame which it logs as received and each packet which it passed on.
 // It returns a proof if not. An error means that the record is damaged or cannot be judged, which is no guilt.
-func (record *Record) Replay(chain *manifest.Chain) (*core.Proof, error) {
+func (record *Record) Replay(chain *manifest.Chain) (*blame.Proof, error) {
 	return Check(chain, []*Record{record}, nil).Replay(chain, record)
 }
 
 // Replay is Record.Replay, without checking again the signatures that are known to be good.
-func (checked Checked) Replay(chain *manifest.Chain, record *Record) (*core.Proof, error) {
+func (checked Checked) Replay(chain *manifest.Chain, record *Record) (*blame.Proof, error) {
 	header := &record.Header
 	if err := checked.verify(chain, *header); err != nil {
 		return nil, fmt.Errorf("record of block %d: %w", header.Height, err)
@@ -159,7 +159,7 @@ func (checked Checked) Replay(chain *manifest.Chain, record *Record) (*core.Proo
 	for i := range record.Received {
 		if in := &record.Received[i]; in.leaf.offence(chain, checked, header) != "" {
 			cited := citation{*header, in.raw, record.top.appendPath(record.receipts.appendPath(nil, i), 0)}
-			return cited.proof(core.ProofFalsifiedLog), nil
+			return cited.proof(blame.ProofFalsifiedLog), nil
 		}
 	}
 	for i := range record.Sent {
@@ -168,7 +168,7 @@ func (checked Checked) Replay(chain *manifest.Chain, record *Record) (*core.Proo
 			if out.leaves[j].offence(chain, checked, header) != "" {
 				p := out.top.appendPath(out.sent.appendPath(nil, 1+j), 0)
 				cited := citation{*header, out.raw[j], record.top.appendPath(p, record.top.leaves-len(record.Sent)+i)}
-				return cited.proof(core.ProofForgedRelay), nil
+				return cited.proof(blame.ProofForgedRelay), nil
 			}
 		}
 	}

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // MaxPackets is the most packets in one frame.
@@ -16,7 +16,7 @@ const MaxPackets = 1024
 type Run struct {
 	Packets []Packet
 	// From is the host before the sender for a forwarded run, and otherwise the sender.
-	From core.HostID
+	From manifest.HostID
 	// At is where From sent a forwarded run.
 	At Position
 
@@ -34,7 +34,7 @@ func (r *Run) Forwarded() bool { return r.tag == tagForwarded }
 func (r *Run) Flooded() bool { return r.tag == tagFloods }
 
 // putLeaf says "I gave host to these packets, and this is where they came from".
-func (r *Run) putLeaf(w *wire.Writer, to core.HostID) {
+func (r *Run) putLeaf(w *wire.Writer, to manifest.HostID) {
 	w.Byte(r.tag)
 	wire.PutID(w, to)
 	if r.Forwarded() {
@@ -52,8 +52,8 @@ func putLinkLeaf(w *wire.Writer, skipped []keys.Hash) {
 
 // cut is a group in the making.
 type cut struct {
-	next    core.HostID
-	class   core.Class
+	next    manifest.HostID
+	class   wire.Class
 	entries Entries
 	digest  keys.Hash
 }
@@ -75,7 +75,7 @@ type slice struct {
 
 type place struct{ cut, index int }
 
-func (s *slice) commit(to core.HostID, skipped []keys.Hash, runs []Run) keys.Hash {
+func (s *slice) commit(to manifest.HostID, skipped []keys.Hash, runs []Run) keys.Hash {
 	s.sent.reset()
 	s.leaves, s.places, s.cuts = s.leaves[:0], s.places[:0], s.cuts[:0]
 	s.open(to, 0)
@@ -100,7 +100,7 @@ func (s *slice) commit(to core.HostID, skipped []keys.Hash, runs []Run) keys.Has
 	return s.top.build()
 }
 
-func (s *slice) place(to core.HostID, p *Packet) {
+func (s *slice) place(to manifest.HostID, p *Packet) {
 	at := 0
 	if !p.Flooded {
 		if next := p.Route().After(to); next != to {
@@ -112,7 +112,7 @@ func (s *slice) place(to core.HostID, p *Packet) {
 	c.entries = append(c.entries, p.Entry[:]...)
 }
 
-func (s *slice) cutFor(next core.HostID, class core.Class) int {
+func (s *slice) cutFor(next manifest.HostID, class wire.Class) int {
 	for at := len(s.cuts) - 1; at > 0; at-- {
 		if c := &s.cuts[at]; c.next == next && c.class == class {
 			if c.entries.Len() < MaxGroup {
@@ -125,7 +125,7 @@ func (s *slice) cutFor(next core.HostID, class core.Class) int {
 }
 
 // open adds a cut, on the buffer of an earlier one if it can.
-func (s *slice) open(next core.HostID, class core.Class) int {
+func (s *slice) open(next manifest.HostID, class wire.Class) int {
 	at := len(s.cuts)
 	s.cuts = slices.Grow(s.cuts, 1)[:at+1]
 	s.cuts[at] = cut{next: next, class: class, entries: s.cuts[at].entries[:0]}

@@ -7,11 +7,12 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/blame"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/signing"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // PurposeAnnouncement marks the statement with which an incarnation begins.
@@ -19,19 +20,19 @@ const PurposeAnnouncement keys.Purpose = "start"
 
 // Announcement is an incarnation's first statement, which goes to all hosts.
 type Announcement struct {
-	core.Statement
+	signing.Statement
 	// VotesFrom fixes the first slot of every authority that the incarnation may
 	// vote in: the first to begin at or after it. It is kept to the millisecond.
 	VotesFrom time.Time
 	// Follows is the newest earlier incarnation that this one knew of, or zero.
-	Follows core.Incarnation
+	Follows signing.Incarnation
 	// Seal is the key under which messages are sealed for this incarnation. Its private half is never stored.
 	// It follows the AnnouncementBody, except in format version 1.
 	Seal keys.SealKey
 }
 
 // AnnouncementBody returns what an incarnation signs, with PurposeAnnouncement.
-func AnnouncementBody(votesFrom time.Time, follows core.Incarnation) []byte {
+func AnnouncementBody(votesFrom time.Time, follows signing.Incarnation) []byte {
 	var w wire.Writer
 	w.Int(votesFrom.UnixMilli())
 	follows.Put(&w)
@@ -39,12 +40,12 @@ func AnnouncementBody(votesFrom time.Time, follows core.Incarnation) []byte {
 }
 
 // ParseAnnouncement reads a statement's body. It does not check the signature.
-func ParseAnnouncement(s core.Statement) (Announcement, error) {
+func ParseAnnouncement(s signing.Statement) (Announcement, error) {
 	r := wire.NewReader(s.Body)
 	if s.Purpose != PurposeAnnouncement {
 		r.Fail("want an announcement, got a %s statement", s.Purpose)
 	}
-	a := Announcement{Statement: s, VotesFrom: time.UnixMilli(r.Int()), Follows: core.ReadIncarnation(r)}
+	a := Announcement{Statement: s, VotesFrom: time.UnixMilli(r.Int()), Follows: signing.ReadIncarnation(r)}
 	if r.Left() > 0 {
 		r.Fill(a.Seal[:])
 	}
@@ -53,7 +54,7 @@ func ParseAnnouncement(s core.Statement) (Announcement, error) {
 
 // DecodeAnnouncement is ParseAnnouncement for an encoded statement.
 func DecodeAnnouncement(data []byte) (Announcement, error) {
-	s, err := core.DecodeStatement(data, PurposeAnnouncement)
+	s, err := signing.DecodeStatement(data, PurposeAnnouncement)
 	if err != nil {
 		return Announcement{}, err
 	}
@@ -61,35 +62,35 @@ func DecodeAnnouncement(data []byte) (Announcement, error) {
 }
 
 // EarlyVote returns the proof that a ballot makes if it lies below its incarnation's first slot.
-func EarlyVote(announcement, ballot *core.Statement) core.Proof {
-	return core.Proof{Kind: core.ProofEarlyVote, Evidence: encodePair(announcement, ballot)}
+func EarlyVote(announcement, ballot *signing.Statement) blame.Proof {
+	return blame.Proof{Kind: blame.ProofEarlyVote, Evidence: encodePair(announcement, ballot)}
 }
 
-// CheckEarlyVote is the core.ProofCheck for EarlyVote. It compares two things
+// CheckEarlyVote is the blame.ProofCheck for EarlyVote. It compares two things
 // that the culprit signed, and reads no clock.
-func CheckEarlyVote(chain *manifest.Chain, evidence []byte) (core.Finding, error) {
+func CheckEarlyVote(chain *manifest.Chain, evidence []byte) (blame.Finding, error) {
 	start, ballot, key, err := verifyPair(chain, wire.NewReader(evidence))
 	if err != nil {
-		return core.Finding{}, err
+		return blame.Finding{}, err
 	}
 	a, err := ParseAnnouncement(start)
 	if err != nil {
-		return core.Finding{}, err
+		return blame.Finding{}, err
 	}
 	slotStart, ok := tally.VoteSlot(chain, &ballot)
 	if !ok || ballot.Incarnation != a.Incarnation || !slotStart.Before(a.VotesFrom) {
-		return core.Finding{}, errors.New("this is no ballot of the announced incarnation from before its first slot")
+		return blame.Finding{}, errors.New("this is no ballot of the announced incarnation from before its first slot")
 	}
-	return core.Finding{Host: a.Host, Key: key, Offence: fmt.Sprintf(
+	return blame.Finding{Host: a.Host, Key: key, Offence: fmt.Sprintf(
 		"signed a ballot in a slot that began at %s, after announcing at its start that it would vote only from %s",
 		slotStart.UTC().Format(time.RFC3339Nano), a.VotesFrom.UTC().Format(time.RFC3339Nano))}, nil
 }
 
-func encodePair(a, b *core.Statement) []byte { return append(a.Encode(), b.Encode()...) }
+func encodePair(a, b *signing.Statement) []byte { return append(a.Encode(), b.Encode()...) }
 
 // verifyPair reads the rest of r as two statements, and checks that one key signed both.
-func verifyPair(chain *manifest.Chain, r *wire.Reader) (a, b core.Statement, key keys.Public, err error) {
-	a, b = core.ReadStatement(r, ""), core.ReadStatement(r, "")
+func verifyPair(chain *manifest.Chain, r *wire.Reader) (a, b signing.Statement, key keys.Public, err error) {
+	a, b = signing.ReadStatement(r, ""), signing.ReadStatement(r, "")
 	err = r.Finish()
 	if err != nil {
 		return a, b, key, err

@@ -7,9 +7,9 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/signing"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // PurposeSighting marks a running incarnation's word that it has seen a newer one, whose incarnation is the body.
@@ -37,19 +37,19 @@ func (k TwinKind) Conclusive() bool { return k == TwinSighted || k == TwinSameSl
 // Twin is an alarm: two processes have used one key at once. It convicts nobody.
 type Twin struct {
 	Kind         TwinKind
-	Host         core.HostID
+	Host         manifest.HostID
 	Key          keys.Public
-	Older, Newer core.Incarnation
+	Older, Newer signing.Incarnation
 	Evidence     []byte
 }
 
 // TwinEvidence encodes an alarm.
-func TwinEvidence(kind TwinKind, older, newer *core.Statement) []byte {
+func TwinEvidence(kind TwinKind, older, newer *signing.Statement) []byte {
 	return append([]byte{byte(kind)}, encodePair(older, newer)...)
 }
 
 // SameSlot reports whether two statements are ballots, or motions, of one slot. It checks no signature.
-func SameSlot(a, b *core.Statement) bool {
+func SameSlot(a, b *signing.Statement) bool {
 	first, okFirst := tally.SlotOf(a)
 	second, okSecond := tally.SlotOf(b)
 	return okFirst && okSecond && first == second && a.Purpose == b.Purpose && (a.Purpose == tally.PurposeBallot || a.Purpose == tally.PurposeMotion)
@@ -69,7 +69,7 @@ func VerifyTwin(chain *manifest.Chain, evidence []byte) (*Twin, error) {
 	return &Twin{Kind: kind, Host: older.Host, Key: key, Older: older.Incarnation, Newer: newer.Incarnation, Evidence: bytes.Clone(evidence)}, nil
 }
 
-func overlap(chain *manifest.Chain, kind TwinKind, older, newer *core.Statement) error {
+func overlap(chain *manifest.Chain, kind TwinKind, older, newer *signing.Statement) error {
 	if older.Incarnation.Compare(newer.Incarnation) >= 0 {
 		return errors.New("the statements are not of an older and a newer incarnation")
 	}
@@ -97,7 +97,7 @@ func overlap(chain *manifest.Chain, kind TwinKind, older, newer *core.Statement)
 }
 
 // SightingBody returns what an incarnation signs, with PurposeSighting.
-func SightingBody(newer core.Incarnation) []byte {
+func SightingBody(newer signing.Incarnation) []byte {
 	var w wire.Writer
 	newer.Put(&w)
 	return w

@@ -1,6 +1,20 @@
 package manifest
 
-import "github.com/quarantine-mesh/qmesh/internal/format/graph"
+import (
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/graph"
+)
+
+// Path lists hosts from a packet's origin to its destination, both included.
+type Path []HostID
+
+// Reversed returns a new path that runs the other way.
+func (p Path) Reversed() Path {
+	back := slices.Clone(p)
+	slices.Reverse(back)
+	return back
+}
 
 // Graph builds the mesh's graph, whose nodes are host IDs, without the retired hosts.
 func (b *Body) Graph() *graph.Graph {

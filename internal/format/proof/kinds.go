@@ -3,32 +3,32 @@ package proof
 import (
 	"fmt"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/blame"
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/incarnation"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // kinds lists the offences that rest on the culprit's own statements. Each
 // check lives beside the format that it reads.
-var kinds = map[core.ProofKind]struct {
+var kinds = map[blame.ProofKind]struct {
 	name  string
-	check core.ProofCheck
+	check blame.ProofCheck
 }{
-	core.ProofConflictingBallots: {"conflicting-ballots", tally.CheckConflictingBallots},
-	core.ProofConflictingMotions: {"conflicting-motions", tally.CheckConflictingMotions},
-	core.ProofConflictingTallies: {"conflicting-tallies", tally.CheckConflictingTallies},
-	core.ProofForgedVote:         {"forged-vote", tally.CheckForgedVote},
-	core.ProofForgedRelay:        {"forged-relay", block.CheckForgedRelay},
-	core.ProofForkedLog:          {"forked-log", block.CheckForkedLog},
-	core.ProofBrokenLog:          {"broken-log", block.CheckBrokenLog},
-	core.ProofFalsifiedLog:       {"falsified-log", block.CheckFalsifiedLog},
-	core.ProofEarlyVote:          {"early-vote", incarnation.CheckEarlyVote},
+	blame.ProofConflictingBallots: {"conflicting-ballots", tally.CheckConflictingBallots},
+	blame.ProofConflictingMotions: {"conflicting-motions", tally.CheckConflictingMotions},
+	blame.ProofConflictingTallies: {"conflicting-tallies", tally.CheckConflictingTallies},
+	blame.ProofForgedVote:         {"forged-vote", tally.CheckForgedVote},
+	blame.ProofForgedRelay:        {"forged-relay", block.CheckForgedRelay},
+	blame.ProofForkedLog:          {"forked-log", block.CheckForkedLog},
+	blame.ProofBrokenLog:          {"broken-log", block.CheckBrokenLog},
+	blame.ProofFalsifiedLog:       {"falsified-log", block.CheckFalsifiedLog},
+	blame.ProofEarlyVote:          {"early-vote", incarnation.CheckEarlyVote},
 }
 
 // Name returns a kind's name as operators and the API see it.
-func Name(kind core.ProofKind) string {
-	if kind == core.ProofFalseVouch {
+func Name(kind blame.ProofKind) string {
+	if kind == blame.ProofFalseVouch {
 		return "false-vouch"
 	}
 	if known, ok := kinds[kind]; ok {

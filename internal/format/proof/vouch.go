@@ -6,10 +6,11 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/blame"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/signing"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // A host that passes a proof on signs a vouch for it, and a wrong vouch is itself
@@ -25,7 +26,7 @@ const (
 	maxVouch  = 256
 	maxClaims = 2
 	// factSigned is the kind of the fact "this vouch's signature is valid". It is no offence.
-	factSigned core.ProofKind = 0
+	factSigned blame.ProofKind = 0
 )
 
 // ErrNotVouched marks a proof that came without a valid vouch for it.
@@ -44,7 +45,7 @@ func putClaim(w *wire.Writer, c claim) {
 	w.Bool(c.holds)
 }
 
-func readClaims(vouch *core.Statement) ([]claim, error) {
+func readClaims(vouch *signing.Statement) ([]claim, error) {
 	r := wire.NewReader(vouch.Body)
 	claims := wire.List(r, maxClaims, func(r *wire.Reader) (c claim) {
 		r.Fill(c.fact[:])
@@ -62,18 +63,18 @@ func readClaims(vouch *core.Statement) ([]claim, error) {
 
 // holds gives the verdict on a fact. Evidence that needs a manifest after asOf
 // does not hold, so naming one that nobody has is no escape for a liar.
-func holds(chain *manifest.Chain, fact core.Proof, asOf uint64) (core.Finding, bool, error) {
+func holds(chain *manifest.Chain, fact blame.Proof, asOf uint64) (blame.Finding, bool, error) {
 	then, err := chain.UpTo(asOf)
 	if err != nil {
-		return core.Finding{}, false, err
+		return blame.Finding{}, false, err
 	}
-	var finding core.Finding
+	var finding blame.Finding
 	switch fact.Kind {
-	case core.ProofFalseVouch: // A well-formed one is claimed by its parts.
+	case blame.ProofFalseVouch: // A well-formed one is claimed by its parts.
 		return finding, false, nil
 	case factSigned:
-		var vouch core.Statement
-		vouch, err = core.DecodeStatement(fact.Evidence, PurposeVouch)
+		var vouch signing.Statement
+		vouch, err = signing.DecodeStatement(fact.Evidence, PurposeVouch)
 		if err == nil {
 			_, err = vouch.Verify(then)
 		}
@@ -88,28 +89,28 @@ func holds(chain *manifest.Chain, fact core.Proof, asOf uint64) (core.Finding, b
 
 // refutation is the evidence of a false vouch: one of its claims, and the fact that the claim is wrong about.
 type refutation struct {
-	vouch core.Statement
+	vouch signing.Statement
 	claim claim
-	fact  core.Proof
+	fact  blame.Proof
 }
 
 // Refute returns the proof that a vouch's claim with the given index is wrong about fact. It checks nothing.
-func Refute(vouch *core.Statement, index int, fact core.Proof) core.Proof {
+func Refute(vouch *signing.Statement, index int, fact blame.Proof) blame.Proof {
 	var w wire.Writer
 	w.Bytes(vouch.Encode())
 	w.Count(index)
 	put(&w, fact)
-	return core.Proof{Kind: core.ProofFalseVouch, Evidence: w}
+	return blame.Proof{Kind: blame.ProofFalseVouch, Evidence: w}
 }
 
 func readRefutation(evidence []byte) (f refutation, err error) {
 	r := wire.NewReader(evidence)
 	vouch, index := r.Bytes(maxVouch), r.Below(maxClaims)
-	f.fact = read(r, core.MaxEvidence)
+	f.fact = read(r, blame.MaxEvidence)
 	if err := r.Finish(); err != nil {
 		return f, err
 	}
-	f.vouch, err = core.DecodeStatement(vouch, PurposeVouch)
+	f.vouch, err = signing.DecodeStatement(vouch, PurposeVouch)
 	if err != nil {
 		return f, err
 	}
@@ -124,50 +125,50 @@ func readRefutation(evidence []byte) (f refutation, err error) {
 	return f, nil
 }
 
-func checkFalseVouch(chain *manifest.Chain, p core.Proof) (core.Finding, error) {
+func checkFalseVouch(chain *manifest.Chain, p blame.Proof) (blame.Finding, error) {
 	f, err := readRefutation(p.Evidence)
 	if err != nil {
-		return core.Finding{}, err
+		return blame.Finding{}, err
 	}
 	key, err := f.vouch.Verify(chain)
 	if err != nil {
-		return core.Finding{}, err
+		return blame.Finding{}, err
 	}
 	_, verdict, err := holds(chain, f.fact, f.claim.asOf)
 	if err != nil {
-		return core.Finding{}, err
+		return blame.Finding{}, err
 	}
 	if verdict == f.claim.holds {
-		return core.Finding{}, errors.New("the vouch is right")
+		return blame.Finding{}, errors.New("the vouch is right")
 	}
 	return f.finding(key), nil
 }
 
-func (f *refutation) finding(key keys.Public) core.Finding {
+func (f *refutation) finding(key keys.Public) blame.Finding {
 	offence := fmt.Sprintf("vouched for a false proof (%s)", Name(f.fact.Kind))
 	if f.fact.Kind == factSigned && f.claim.holds {
 		offence = "accused a host of a false vouch that the host never signed"
 	} else if !f.claim.holds {
 		offence = "accused a host of a false vouch, when what that host vouched for is true"
 	}
-	return core.Finding{Host: f.vouch.Host, Key: key, Offence: offence}
+	return blame.Finding{Host: f.vouch.Host, Key: key, Offence: offence}
 }
 
 // grounds returns the facts that a proof rests on, and the verdicts that make it true.
-func grounds(p core.Proof, asOf uint64) ([]core.Proof, []claim) {
-	if p.Kind == core.ProofFalseVouch {
+func grounds(p blame.Proof, asOf uint64) ([]blame.Proof, []claim) {
+	if p.Kind == blame.ProofFalseVouch {
 		if f, err := readRefutation(p.Evidence); err == nil {
-			signed := core.Proof{Kind: factSigned, Evidence: f.vouch.Encode()}
-			return []core.Proof{signed, f.fact},
+			signed := blame.Proof{Kind: factSigned, Evidence: f.vouch.Encode()}
+			return []blame.Proof{signed, f.fact},
 				[]claim{{keys.Sum(Encode(signed)), asOf, true}, {f.claim.fact, f.claim.asOf, !f.claim.holds}}
 		}
 	}
-	return []core.Proof{p}, []claim{{keys.Sum(Encode(p)), asOf, true}}
+	return []blame.Proof{p}, []claim{{keys.Sum(Encode(p)), asOf, true}}
 }
 
 // VouchBody returns what a host signs, with PurposeVouch, to say that it found
 // a proof true with the manifests up to asOf.
-func VouchBody(p core.Proof, asOf uint64) []byte {
+func VouchBody(p blame.Proof, asOf uint64) []byte {
 	_, claims := grounds(p, asOf)
 	var w wire.Writer
 	wire.PutList(&w, claims, putClaim)
@@ -176,28 +177,28 @@ func VouchBody(p core.Proof, asOf uint64) []byte {
 
 // Verdict is a true proof, what it shows, and the manifest as of which it was found true.
 type Verdict struct {
-	Proof   core.Proof
-	Finding core.Finding
+	Proof   blame.Proof
+	Finding blame.Finding
 	AsOf    uint64
 }
 
 // Judge checks a proof that came with a vouch. If the proof is false, the verdict
 // is a new proof, against the host that vouched. An error convicts nobody.
-func Judge(chain *manifest.Chain, vouch *core.Statement, p core.Proof) (Verdict, error) {
+func Judge(chain *manifest.Chain, vouch *signing.Statement, p blame.Proof) (Verdict, error) {
 	stated, err := readClaims(vouch)
 	if err != nil {
 		return Verdict{}, err
 	}
 	asOf := stated[0].asOf
 	facts, claims := grounds(p, asOf)
-	if !slices.Equal(stated, claims) || len(facts[0].Evidence) > core.MaxEvidence || p.Kind == factSigned {
+	if !slices.Equal(stated, claims) || len(facts[0].Evidence) > blame.MaxEvidence || p.Kind == factSigned {
 		return Verdict{}, ErrNotVouched
 	}
 	// The signature comes first, so that nobody can cause a dear check without answering for it.
 	if _, err := vouch.Verify(chain); err != nil {
 		return Verdict{}, err
 	}
-	var finding core.Finding
+	var finding blame.Finding
 	for i, c := range claims {
 		var verdict bool
 		finding, verdict, err = holds(chain, facts[i], c.asOf)
@@ -208,7 +209,7 @@ func Judge(chain *manifest.Chain, vouch *core.Statement, p core.Proof) (Verdict,
 			return Establish(chain, Refute(vouch, i, facts[i]))
 		}
 	}
-	if p.Kind == core.ProofFalseVouch {
+	if p.Kind == blame.ProofFalseVouch {
 		f, _ := readRefutation(p.Evidence) // It has grounds that hold, so it is well formed and its signer known.
 		signed, _ := f.vouch.Signed(chain)
 		finding = f.finding(signed.Key)
@@ -217,10 +218,12 @@ func Judge(chain *manifest.Chain, vouch *core.Statement, p core.Proof) (Verdict,
 }
 
 // Establish is Verify for a proof that this host will vouch for.
-func Establish(chain *manifest.Chain, p core.Proof) (Verdict, error) {
+func Establish(chain *manifest.Chain, p blame.Proof) (Verdict, error) {
 	finding, err := Verify(chain, p)
 	return Verdict{Proof: own(p), Finding: finding, AsOf: chain.Latest().Number}, err
 }
 
 // own copies a proof, so that keeping it does not keep the frame that it came in.
-func own(p core.Proof) core.Proof { return core.Proof{Kind: p.Kind, Evidence: bytes.Clone(p.Evidence)} }
+func own(p blame.Proof) blame.Proof {
+	return blame.Proof{Kind: p.Kind, Evidence: bytes.Clone(p.Evidence)}
+}

@@ -7,8 +7,8 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/signing"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // Choices that are not options.
@@ -72,7 +72,7 @@ type Ballot struct {
 	FirstSeat int
 	Sums      []Sum
 
-	Statement core.Statement
+	Statement signing.Statement
 }
 
 // NewBallot makes an unsigned ballot from the choice of each of a member's seats.
@@ -119,7 +119,7 @@ func ReadBallot(r *wire.Reader) *Ballot {
 
 // VoteSlot returns the start of the slot that a ballot votes in, and false for any
 // other statement. Later manifests never change the answer.
-func VoteSlot(chain *manifest.Chain, s *core.Statement) (start time.Time, ok bool) {
+func VoteSlot(chain *manifest.Chain, s *signing.Statement) (start time.Time, ok bool) {
 	slot, ok := SlotOf(s)
 	if !ok || s.Purpose != PurposeBallot || !slot.Binds(s) {
 		return time.Time{}, false

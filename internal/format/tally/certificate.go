@@ -3,8 +3,8 @@ package tally
 import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/signing"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // SignedShare is one host's share of a certificate: an endorsement, a commitment, a
@@ -14,7 +14,7 @@ type SignedShare struct {
 	Digest keys.Hash
 	Share  keys.Share
 
-	Statement core.Statement
+	Statement signing.Statement
 }
 
 // NewSignedShare makes one whose statement is not signed yet. A host speaks as a whole with the key of its seat 0.

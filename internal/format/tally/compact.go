@@ -5,8 +5,8 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/signing"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // PutCompact appends a verified record as a host stores it: without its authority and slot, which the store's key
@@ -45,9 +45,9 @@ func ReadCompact(r *wire.Reader, authority manifest.AuthorityID, number uint64, 
 	m.ID, m.Options = r.Text(MaxMotionID), wire.List(r, r.Left(), func(r *wire.Reader) string { return r.Text(MaxOptionName) })
 	m.Ordered, m.Payload, m.ValidFor = r.Bool(), r.Bytes(MaxPayload), ReadDuration(r)
 	m.Opened, m.VoteWithin, m.Previous = time.Unix(0, start.Add(ReadDuration(r)).UnixNano()), ReadDuration(r), number-r.Uint()
-	host, incarnation := wire.ID[core.HostID](r), core.ReadIncarnation(r)
-	signed := func(purpose keys.Purpose, body []byte) core.Statement {
-		s := core.Statement{Purpose: purpose, Manifest: r.Uint(), Host: host, Incarnation: incarnation, Body: body}
+	host, incarnation := wire.ID[manifest.HostID](r), signing.ReadIncarnation(r)
+	signed := func(purpose keys.Purpose, body []byte) signing.Statement {
+		s := signing.Statement{Purpose: purpose, Manifest: r.Uint(), Host: host, Incarnation: incarnation, Body: body}
 		r.Fill(s.Signature[:])
 		return s
 	}
@@ -61,7 +61,7 @@ func ReadCompact(r *wire.Reader, authority manifest.AuthorityID, number uint64, 
 	return record
 }
 
-func putSignature(w *wire.Writer, s *core.Statement) {
+func putSignature(w *wire.Writer, s *signing.Statement) {
 	w.Uint(s.Manifest)
 	w.Raw(s.Signature[:])
 }

@@ -9,8 +9,8 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/signing"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // Limits of a motion. They let a whole record travel in one packet, and keep proofs small.
@@ -116,7 +116,7 @@ type Motion struct {
 	// It shows a voter that it has missed something.
 	Previous uint64
 
-	Statement core.Statement
+	Statement signing.Statement
 	// Hash identifies the motion and the incarnation that opened it.
 	Hash keys.Hash
 }
@@ -169,7 +169,7 @@ func ReadMotion(r *wire.Reader) *Motion {
 }
 
 // Opener returns the host that opened the round.
-func (m *Motion) Opener() core.HostID { return m.Statement.Host }
+func (m *Motion) Opener() manifest.HostID { return m.Statement.Host }
 
 // Deadline returns when the round must be final. The motion must have passed Verify.
 func (m *Motion) Deadline(chain *manifest.Chain) time.Time {
@@ -207,7 +207,7 @@ func (m *Motion) Verify(chain *manifest.Chain) error {
 }
 
 // signedInTerm checks a statement's signature, and that it was made with the key that its host has in this term.
-func (a Agreement) signedInTerm(chain *manifest.Chain, s *core.Statement) error {
+func (a Agreement) signedInTerm(chain *manifest.Chain, s *signing.Statement) error {
 	key, err := s.Verify(chain)
 	if err != nil {
 		return fmt.Errorf("the %s: %w", s.Purpose, err)

@@ -4,82 +4,83 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/blame"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/signing"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // maxConflictBody is more than any motion, ballot or tally needs. It keeps proofs small.
 const maxConflictBody = 3 << 10
 
-var conflictKinds = map[keys.Purpose]core.ProofKind{
-	PurposeBallot: core.ProofConflictingBallots,
-	PurposeMotion: core.ProofConflictingMotions,
-	PurposeTally:  core.ProofConflictingTallies,
+var conflictKinds = map[keys.Purpose]blame.ProofKind{
+	PurposeBallot: blame.ProofConflictingBallots,
+	PurposeMotion: blame.ProofConflictingMotions,
+	PurposeTally:  blame.ProofConflictingTallies,
 }
 
 // Conflict returns the proof that two ballots, motions or tallies make, if one
 // incarnation signed both for one slot and they differ. It checks no signature.
-func Conflict(a, b *core.Statement) (core.Proof, bool) {
+func Conflict(a, b *signing.Statement) (blame.Proof, bool) {
 	kind, once := conflictKinds[a.Purpose]
 	slotA, okA := SlotOf(a)
 	slotB, okB := SlotOf(b)
 	if !once || a.Purpose != b.Purpose || !okA || !okB || slotA != slotB || !SameSigner(a, b) ||
 		bytes.Equal(a.Body, b.Body) || max(len(a.Body), len(b.Body)) > maxConflictBody {
-		return core.Proof{}, false
+		return blame.Proof{}, false
 	}
 	var w wire.Writer
 	a.Put(&w)
 	b.Put(&w)
-	return core.Proof{Kind: kind, Evidence: w}, true
+	return blame.Proof{Kind: kind, Evidence: w}, true
 }
 
 // CheckConflictingBallots checks a proof that one incarnation signed two ballots in one slot.
-func CheckConflictingBallots(chain *manifest.Chain, evidence []byte) (core.Finding, error) {
+func CheckConflictingBallots(chain *manifest.Chain, evidence []byte) (blame.Finding, error) {
 	return checkConflict(chain, evidence, PurposeBallot, "ballots")
 }
 
 // CheckConflictingMotions checks a proof that one incarnation opened two rounds in one slot.
-func CheckConflictingMotions(chain *manifest.Chain, evidence []byte) (core.Finding, error) {
+func CheckConflictingMotions(chain *manifest.Chain, evidence []byte) (blame.Finding, error) {
 	return checkConflict(chain, evidence, PurposeMotion, "motions")
 }
 
 // CheckConflictingTallies checks a proof that one incarnation signed two tallies, or a tally and a failure, in one slot.
-func CheckConflictingTallies(chain *manifest.Chain, evidence []byte) (core.Finding, error) {
+func CheckConflictingTallies(chain *manifest.Chain, evidence []byte) (blame.Finding, error) {
 	return checkConflict(chain, evidence, PurposeTally, "tallies")
 }
 
-func checkConflict(chain *manifest.Chain, evidence []byte, purpose keys.Purpose, plural string) (core.Finding, error) {
+func checkConflict(chain *manifest.Chain, evidence []byte, purpose keys.Purpose, plural string) (blame.Finding, error) {
 	r := wire.NewReader(evidence)
-	a, b := core.ReadStatement(r, purpose), core.ReadStatement(r, purpose)
+	a, b := signing.ReadStatement(r, purpose), signing.ReadStatement(r, purpose)
 	if err := r.Finish(); err != nil {
-		return core.Finding{}, err
+		return blame.Finding{}, err
 	}
 	if _, ok := Conflict(&a, &b); !ok {
-		return core.Finding{}, invalid("these are not different %s of one incarnation in one slot", plural)
+		return blame.Finding{}, invalid("these are not different %s of one incarnation in one slot", plural)
 	}
 	culprit, where, err := accused(chain, &a)
 	if err != nil {
-		return core.Finding{}, err
+		return blame.Finding{}, err
 	}
 	other, _, err := accused(chain, &b)
 	if err != nil {
-		return core.Finding{}, err
+		return blame.Finding{}, err
 	}
 	if other != culprit {
-		return core.Finding{}, invalid("two keys signed the %s", plural)
+		return blame.Finding{}, invalid("two keys signed the %s", plural)
 	}
-	return core.Finding{Host: a.Host, Key: culprit, Offence: fmt.Sprintf("signed two different %s %s", plural, where)}, nil
+	return blame.Finding{Host: a.Host, Key: culprit, Offence: fmt.Sprintf("signed two different %s %s", plural, where)}, nil
 }
 
 // Binds reports whether a statement about the slot could convict its signer. One that names a manifest from
 // before the slot's term could not, so hosts count no such ballot, and vote on no such motion or tally.
-func (s Slot) Binds(statement *core.Statement) bool { return s.Term <= statement.Manifest }
+func (s Slot) Binds(statement *signing.Statement) bool { return s.Term <= statement.Manifest }
 
 // accused verifies a statement, and says in words which slot it is about. The
 // slot's term must be one that the signer knew, so no later manifest changes the verdict.
-func accused(chain *manifest.Chain, s *core.Statement) (culprit keys.Public, where string, err error) {
+func accused(chain *manifest.Chain, s *signing.Statement) (culprit keys.Public, where string, err error) {
 	if culprit, err = s.Verify(chain); err != nil {
 		return culprit, "", fmt.Errorf("the %s: %w", s.Purpose, err)
 	}
@@ -95,31 +96,31 @@ func accused(chain *manifest.Chain, s *core.Statement) (culprit keys.Public, whe
 }
 
 // Forgery returns the proof that a ballot or a signed share makes, if it is forged.
-func Forgery(s *core.Statement) core.Proof {
-	return core.Proof{Kind: core.ProofForgedVote, Evidence: s.Encode()}
+func Forgery(s *signing.Statement) blame.Proof {
+	return blame.Proof{Kind: blame.ProofForgedVote, Evidence: s.Encode()}
 }
 
 // CheckForgedVote checks a proof that a host signed a ballot for seats that are
 // not its own, or a ballot or signed share with a signature share that is wrong.
-func CheckForgedVote(chain *manifest.Chain, evidence []byte) (core.Finding, error) {
-	s, err := core.DecodeStatement(evidence, "")
+func CheckForgedVote(chain *manifest.Chain, evidence []byte) (blame.Finding, error) {
+	s, err := signing.DecodeStatement(evidence, "")
 	if err != nil {
-		return core.Finding{}, err
+		return blame.Finding{}, err
 	}
 	culprit, where, err := accused(chain, &s)
 	if err != nil {
-		return core.Finding{}, err
+		return blame.Finding{}, err
 	}
 	slot, _ := SlotOf(&s)
 	a, err := Of(chain, slot)
 	if err != nil {
-		return core.Finding{}, err
+		return blame.Finding{}, err
 	}
 	offence, err := a.forged(s.Purpose, evidence)
 	if err != nil {
-		return core.Finding{}, err
+		return blame.Finding{}, err
 	}
-	return core.Finding{Host: s.Host, Key: culprit, Offence: fmt.Sprintf("signed %s, %s", offence, where)}, nil
+	return blame.Finding{Host: s.Host, Key: culprit, Offence: fmt.Sprintf("signed %s, %s", offence, where)}, nil
 }
 
 func (a Agreement) forged(purpose keys.Purpose, statement []byte) (offence string, err error) {

@@ -12,14 +12,14 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/signing"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // The purposes of the statements in a round. The body of each begins with its Slot.
 const (
 	PurposeMotion      keys.Purpose = "motion"
-	PurposeBallot                   = core.PurposeBallot
+	PurposeBallot                   = signing.PurposeBallot
 	PurposeTally       keys.Purpose = "tally"
 	PurposeSignedShare keys.Purpose = "assent"
 )
@@ -51,7 +51,7 @@ func ReadSlot(r *wire.Reader) Slot {
 }
 
 // SlotOf returns the slot of a motion, ballot, tally or signed share, and false for any other statement.
-func SlotOf(s *core.Statement) (Slot, bool) {
+func SlotOf(s *signing.Statement) (Slot, bool) {
 	if !slices.Contains([]keys.Purpose{PurposeMotion, PurposeBallot, PurposeTally, PurposeSignedShare}, s.Purpose) {
 		return Slot{}, false
 	}
@@ -103,7 +103,7 @@ func (a Agreement) IsQuorum(members wire.Bits) bool {
 }
 
 // Holds reports whether key is the one that host has in this term.
-func (a Agreement) Holds(host core.HostID, key keys.Public) bool {
+func (a Agreement) Holds(host manifest.HostID, key keys.Public) bool {
 	return a.Manifest.Active(host) && a.Manifest.Hosts[host].Key == key
 }
 
@@ -116,17 +116,19 @@ func (a Agreement) digest(purpose keys.Purpose, rest func(*wire.Writer)) keys.Ha
 }
 
 // identify hashes all of a statement but its signature, since two signatures on one content are one statement.
-func identify(s *core.Statement) keys.Hash {
+func identify(s *signing.Statement) keys.Hash {
 	encoded := s.Encode()
 	return keys.Sum(encoded[:len(encoded)-len(s.Signature)])
 }
 
 // SameSigner reports whether two statements name one incarnation of one host.
-func SameSigner(a, b *core.Statement) bool { return a.Host == b.Host && a.Incarnation == b.Incarnation }
+func SameSigner(a, b *signing.Statement) bool {
+	return a.Host == b.Host && a.Incarnation == b.Incarnation
+}
 
 // ReadBody reads a statement, and its body with read. Errors go to r.
-func ReadBody(r *wire.Reader, purpose keys.Purpose, read func(*wire.Reader)) core.Statement {
-	s := core.ReadStatement(r, purpose)
+func ReadBody(r *wire.Reader, purpose keys.Purpose, read func(*wire.Reader)) signing.Statement {
+	s := signing.ReadStatement(r, purpose)
 	if r.Err() == nil {
 		body := wire.NewReader(s.Body)
 		read(body)
@@ -174,4 +176,4 @@ func ReadOptional[T any](r *wire.Reader, read func(*wire.Reader) *T) *T {
 }
 
 // Sign signs a body as one incarnation. It is core.Env.Sign.
-type Sign func(purpose keys.Purpose, body []byte) core.Statement
+type Sign func(purpose keys.Purpose, body []byte) signing.Statement

@@ -5,8 +5,8 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/signing"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // MaxReason is the longest reason that an opener may give for a failure.
@@ -25,7 +25,7 @@ type Tally struct {
 	Sums   []Sum
 	Reason string
 
-	Statement core.Statement
+	Statement signing.Statement
 	Hash      keys.Hash
 }
 

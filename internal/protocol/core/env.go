@@ -10,11 +10,9 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/signing"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
-
-// HostID names a host of the manifest.
-type HostID = manifest.HostID
 
 // Env is all that a core can see and do. Only the loop may touch it, apart from
 // Signer and a Chain taken from it. Cores read its fields at each use and keep no
@@ -78,6 +76,16 @@ type Env struct {
 
 // Manifest returns the newest manifest.
 func (e *Env) Manifest() *manifest.Manifest { return e.Chain.Latest() }
+
+// Author returns who signs for this host at present.
+func (e *Env) Author() signing.Author {
+	return signing.Author{Host: e.Self, Incarnation: e.Incarnation, Signer: e.Signer, Manifest: e.Manifest()}
+}
+
+// Sign makes a statement of this incarnation under the newest manifest.
+func (e *Env) Sign(purpose keys.Purpose, body []byte) Statement {
+	return e.Author().Sign(purpose, body)
+}
 
 // Loop is the host's event loop. Every callback runs on it, and never inside the call that asked for it.
 type Loop interface {

@@ -6,47 +6,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
 
-// MaxPayload is the most that one packet carries.
-const MaxPayload = 32 << 10
-
-// MaxFrame is the most that Links carries at once.
-const MaxFrame = 256 << 10
-
-// Port says which core a packet is for.
-type Port uint8
-
-// The ports. Their numbers are part of the wire format.
-const (
-	PortGather Port = iota
-	PortRound
-	PortHistory
-	PortMail
-	PortRoute
-	PortProof
-	PortPresence
-	PortWitness
-	PortRelay
-	PortClaim
-	PortPushBack
-	PortWatch
-	NumPorts
-)
-
-// Class is a packet's place in the queues. Links serve classes in this order, each with a guaranteed share.
-type Class uint8
-
-// Proofs and rounds leave at once. Messages wait some milliseconds to fill a frame, and audits longer.
-const (
-	ClassProof Class = iota
-	ClassRound
-	ClassMessage
-	ClassAudit
-	NumClasses
-)
-
-// Path lists hosts from a packet's origin to its destination, both included.
-type Path []HostID
-
 // Packet is what a core receives. It may keep Payload and Path, but not change them.
 type Packet struct {
 	Port  Port

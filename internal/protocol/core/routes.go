@@ -1,7 +1,6 @@
 package core
 
 import (
-	"slices"
 	"time"
 )
 
@@ -38,11 +37,4 @@ type Routes interface {
 	Probe(path Path, size int, broken func()) []Path
 	// Refused reports that a host left its audits unanswered. Paths avoid it for a while, when they can.
 	Refused(host HostID)
-}
-
-// Reversed returns a new path that runs the other way.
-func (p Path) Reversed() Path {
-	back := slices.Clone(p)
-	slices.Reverse(back)
-	return back
 }

@@ -5,48 +5,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
-	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 )
-
-// ProofKind names an offence. The numbers are part of the wire format.
-type ProofKind uint8
-
-// The offences that can be proved.
-const (
-	ProofConflictingBallots ProofKind = iota + 1
-	ProofConflictingMotions
-	ProofConflictingTallies
-	ProofForgedVote
-	ProofForgedRelay
-	ProofForkedLog
-	ProofBrokenLog
-	ProofFalsifiedLog
-	ProofFalseVouch
-	ProofEarlyVote
-)
-
-// MaxEvidence is the size of the largest evidence that can be true.
-const MaxEvidence = 16 << 10
-
-// Finding is what a true proof shows.
-type Finding struct {
-	Host HostID
-	// Key is the convicted key. The host may have been given another since.
-	Key keys.Public
-	// Offence says what the host did, as a clause without its subject: "signed two ballots in slot 7".
-	Offence string
-}
-
-// ProofCheck judges one kind of evidence. An error that wraps manifest.ErrCannotJudge
-// blames nobody; any other says that the proof is false. Hosts stake their own standing
-// on a verdict, so later manifests must never change it. It may run beside the loop.
-type ProofCheck func(chain *manifest.Chain, evidence []byte) (Finding, error)
-
-// Proof is evidence of an offence, in the format of the package that checks its kind.
-type Proof struct {
-	Kind     ProofKind
-	Evidence []byte
-}
 
 // Carriage says what a host may still relay.
 type Carriage uint8

@@ -14,7 +14,7 @@ const module = "github.com/quarantine-mesh/qmesh/"
 
 // Each rule names some packages, and what they may not import, directly or through others of this module.
 var rules = []struct{ packages, forbidden, why string }{
-	{`^internal/format/`, `^internal/(protocol/(node|pace|vote|mail|mesh|audit)|daemon|operator|testkit)`, "formats are bytes and pure checks"},
+	{`^internal/format/`, `^internal/(protocol|daemon|operator|testkit)`, "formats are bytes and pure checks"},
 	{`^internal/protocol/`, `^internal/(daemon|operator|testkit)`, "cores run in the simulator too"},
 	{`^internal/protocol/vote/agreement$`, `^internal/protocol/(node|vote|mail|mesh|audit)`, "the safety rules stand alone"},
 	{`^internal/daemon/`, `^internal/(operator|testkit)`, "a host needs no planning tool"},

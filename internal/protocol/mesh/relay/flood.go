@@ -92,7 +92,7 @@ func (r *Relay) Flood(scope wire.Bits, port core.Port, class core.Class, payload
 // SignFlood makes the host's next flood, without sending it.
 func (r *Relay) SignFlood(scope wire.Bits, port core.Port, class core.Class, payload []byte) block.Packet {
 	r.floods.sequence[class]++
-	packet := block.NewFlood(r.env, r.floods.sequence[class], scope, port, class, payload)
+	packet := block.NewFlood(r.env.Author(), r.floods.sequence[class], scope, port, class, payload)
 	r.floods.seen.add(packet.Entry.Hash())
 	return packet
 }

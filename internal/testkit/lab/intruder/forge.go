@@ -74,7 +74,7 @@ func injectRelay(c *campaign) {
 		case 1:
 			pretender := core.Env{Self: victim, Signer: c.env.Signer, Chain: c.env.Chain}
 			pretender.Incarnation, _ = c.env.Presence.Newest(victim)
-			packet = block.NewFlood(&pretender, 1<<40, nil, core.PortMail, core.ClassMessage, payload)
+			packet = block.NewFlood(pretender.Author(), 1<<40, nil, core.PortMail, core.ClassMessage, payload)
 			packet.Trail = packet.Trail.Append(c.env.Self)
 		}
 		invented = packet.Entry

@@ -33,7 +33,7 @@ func smother(c *campaign) {
 	env := c.env
 	ReportNobody(env)
 	aside := &core.Env{Self: env.Self, Incarnation: core.Incarnation{Number: 1 << 62}, Signer: env.Signer, Chain: env.Chain}
-	s := &smotherer{campaign: c, builder: block.NewBuilder(aside, block.NewGroupMACs(aside)), overheard: map[core.HostID][]byte{}}
+	s := &smotherer{campaign: c, builder: block.NewBuilder(aside.Author, block.NewGroupMACs(aside.Author)), overheard: map[core.HostID][]byte{}}
 	c.leaving = func(_ core.HostID, packet *block.Packet) bool {
 		if isKind(packet, scenario.OnlyReplies) && !packet.Flooded && !c.colludes(packet.Entry.Origin()) && len(s.overheard) < hoardSize {
 			s.overheard[packet.Entry.Origin()] = slices.Clone(packet.Payload())

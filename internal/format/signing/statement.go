@@ -1,4 +1,5 @@
-package core
+// Package signing holds the statement: the envelope of all that a host signs.
+package signing
 
 import (
 	"cmp"
@@ -44,7 +45,7 @@ func ReadIncarnation(r *wire.Reader) Incarnation {
 type Statement struct {
 	Purpose     keys.Purpose
 	Manifest    uint64
-	Host        HostID
+	Host        manifest.HostID
 	Incarnation Incarnation
 	Body        []byte
 	// Batch is nil, unless the statement is a ballot whose signature covers these leaves, its own among them.
@@ -52,10 +53,18 @@ type Statement struct {
 	Signature keys.Signature
 }
 
-// Sign makes a statement of this incarnation under the newest manifest.
-func (e *Env) Sign(purpose keys.Purpose, body []byte) Statement {
-	s := Statement{Purpose: purpose, Host: e.Self, Incarnation: e.Incarnation, Body: body}
-	s.Sign(e.Manifest(), e.Signer)
+// Author is one incarnation of a host, with the key and the manifest under which it signs at present.
+type Author struct {
+	Host        manifest.HostID
+	Incarnation Incarnation
+	Signer      keys.Signer
+	Manifest    *manifest.Manifest
+}
+
+// Sign makes a statement.
+func (a Author) Sign(purpose keys.Purpose, body []byte) Statement {
+	s := Statement{Purpose: purpose, Host: a.Host, Incarnation: a.Incarnation, Body: body}
+	s.Sign(a.Manifest, a.Signer)
 	return s
 }
 
@@ -173,8 +182,8 @@ func ReadStatement(r *wire.Reader, purpose keys.Purpose) (s Statement) {
 	} else if string(got) != string(purpose) {
 		r.Fail("want a %s statement, got %q", purpose, got)
 	}
-	s.Manifest, s.Host, s.Incarnation = r.Uint(), wire.ID[HostID](r), ReadIncarnation(r)
-	s.Body = r.Bytes(MaxFrame)
+	s.Manifest, s.Host, s.Incarnation = r.Uint(), wire.ID[manifest.HostID](r), ReadIncarnation(r)
+	s.Body = r.Bytes(wire.MaxFrame)
 	r.Fill(s.Signature[:])
 	return s
 }

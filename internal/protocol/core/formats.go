@@ -1,0 +1,69 @@
+package core
+
+import (
+	"github.com/quarantine-mesh/qmesh/internal/format/blame"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/signing"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+)
+
+// The types of the formats that every core uses.
+type (
+	HostID      = manifest.HostID
+	Path        = manifest.Path
+	Statement   = signing.Statement
+	Incarnation = signing.Incarnation
+	Port        = wire.Port
+	Class       = wire.Class
+	Proof       = blame.Proof
+	ProofKind   = blame.ProofKind
+	ProofCheck  = blame.ProofCheck
+	Finding     = blame.Finding
+)
+
+// Defined by the formats.
+const (
+	PurposeBallot           = signing.PurposeBallot
+	PurposeBatch            = signing.PurposeBatch
+	LeafSize                = signing.LeafSize
+	MaxBatch                = signing.MaxBatch
+	MaxPayload              = wire.MaxPayload
+	MaxFrame                = wire.MaxFrame
+	PortGather              = wire.PortGather
+	PortRound               = wire.PortRound
+	PortHistory             = wire.PortHistory
+	PortMail                = wire.PortMail
+	PortRoute               = wire.PortRoute
+	PortProof               = wire.PortProof
+	PortPresence            = wire.PortPresence
+	PortWitness             = wire.PortWitness
+	PortRelay               = wire.PortRelay
+	PortClaim               = wire.PortClaim
+	PortPushBack            = wire.PortPushBack
+	PortWatch               = wire.PortWatch
+	NumPorts                = wire.NumPorts
+	ClassProof              = wire.ClassProof
+	ClassRound              = wire.ClassRound
+	ClassMessage            = wire.ClassMessage
+	ClassAudit              = wire.ClassAudit
+	NumClasses              = wire.NumClasses
+	MaxEvidence             = blame.MaxEvidence
+	ProofConflictingBallots = blame.ProofConflictingBallots
+	ProofConflictingMotions = blame.ProofConflictingMotions
+	ProofConflictingTallies = blame.ProofConflictingTallies
+	ProofForgedVote         = blame.ProofForgedVote
+	ProofForgedRelay        = blame.ProofForgedRelay
+	ProofForkedLog          = blame.ProofForkedLog
+	ProofBrokenLog          = blame.ProofBrokenLog
+	ProofFalsifiedLog       = blame.ProofFalsifiedLog
+	ProofFalseVouch         = blame.ProofFalseVouch
+	ProofEarlyVote          = blame.ProofEarlyVote
+)
+
+// Defined by the formats.
+var (
+	ErrBadSignature = signing.ErrBadSignature
+	ReadIncarnation = signing.ReadIncarnation
+	ReadStatement   = signing.ReadStatement
+	DecodeStatement = signing.DecodeStatement
+)
