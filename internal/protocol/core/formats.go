@@ -7,7 +7,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
 
-// The types of the formats that every core uses.
+//revive:disable:exported Each is described where it is defined.
 type (
 	HostID      = manifest.HostID
 	Path        = manifest.Path

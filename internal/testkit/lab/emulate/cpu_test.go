@@ -9,8 +9,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// burn works for d by its own thread's clock. The process's clock would count other threads' work too.
 func burn(d time.Duration) {
-	for end := readClock(unix.CLOCK_PROCESS_CPUTIME_ID) + d; readClock(unix.CLOCK_PROCESS_CPUTIME_ID) < end; {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	for end := readClock(unix.CLOCK_THREAD_CPUTIME_ID) + d; readClock(unix.CLOCK_THREAD_CPUTIME_ID) < end; {
 		runtime.KeepAlive(end)
 	}
 }
