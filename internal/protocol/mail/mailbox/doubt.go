@@ -17,14 +17,17 @@ const resendGrace = 10 * time.Second
 
 // ask has the sender's host say how far it knows a stream to be consumed, and whether it has more of it.
 func (s *inStream) ask(p *peer) {
-	if p == nil {
-		return
-	}
-	if !s.asking {
-		s.asking = true
-		p.asked = append(p.asked, s)
-	}
+	s.asking = true
 	s.statusDue(p)
+}
+
+// askAgain repeats a lane's open questions, for a sender's host that has had none of them or has forgotten them.
+func (m *Mailbox) askAgain(lane *inLane) {
+	for _, s := range lane.streams {
+		if s.asking {
+			s.statusDue(m.peerOf(s.From))
+		}
+	}
 }
 
 // takeWord takes the answer to ask. A host that has nothing unfinished may have restarted, and be about to get the

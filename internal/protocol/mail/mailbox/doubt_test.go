@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
@@ -59,14 +60,23 @@ func rotate(t *testing.T, mesh *sim.Mesh, h *sim.Host) {
 	t.Helper()
 	h.Crash()
 	h.Signer = sim.Cheap.NewSigner(keys.Seed{9})
-	draft := mesh.Chain.Latest().Next(sim.Epoch, "a new key")
-	draft.Hosts[h.ID] = setup.Enrol(h.Name, draft.Hosts[h.ID].Address, h.Signer, len(draft.Hosts[h.ID].Seats))
+	amend(t, mesh, func(draft *manifest.Draft) {
+		draft.Hosts[h.ID] = setup.Enrol(h.Name, draft.Hosts[h.ID].Address, h.Signer, len(draft.Hosts[h.ID].Seats))
+	})
+}
+
+// amend gives every host the next manifest.
+func amend(t *testing.T, mesh *sim.Mesh, change func(*manifest.Draft)) {
+	t.Helper()
+	draft := mesh.Chain.Latest().Next(sim.Epoch, "a change")
+	change(draft)
 	draft.SetTerms(mesh.Chain.Latest())
 	draft.Sign(sim.Cheap.NewSigner(mesh.Operator.Signing))
 	chain, err := mesh.Chain.Extend(draft.Encode())
 	if err != nil {
 		t.Fatal(err)
 	}
+	mesh.Chain = chain
 	for _, host := range mesh.Hosts {
 		host.Install(chain)
 	}
@@ -142,4 +152,35 @@ func holdUnconfirmed(mesh *sim.Mesh, h *sim.Host) (port *mailbox.Port) {
 	})
 	mesh.Run(time.Second)
 	return port
+}
+
+// The receiver's host starts while the sender's is revoked, and so has nobody to ask whether its disk is old.
+func TestReadmittedHostIsAskedAboutRestoredSessions(t *testing.T) {
+	body := sim.Layout("a-b b-c")
+	body.Authorities = nil
+	mesh := sim.New(sim.Options{Body: body})
+	mesh.Run(time.Second)
+	a, c, stream, first := mesh.Host("a"), mesh.Host("c"), mailbox.Stream{To: 2, Session: 1}, mesh.Chain.Latest()
+	mustPost(t, a, stream, 1, "open")
+	mesh.Run(3 * time.Second)
+	a.Crash()
+	amend(t, mesh, func(draft *manifest.Draft) {
+		draft.Hosts[a.ID].Retired, draft.Agents[0].Retired = true, true
+		draft.Links = slices.DeleteFunc(draft.Links, func(l manifest.Link) bool { return l.A == a.ID })
+	})
+	mesh.Run(time.Second)
+	restart(c, nil)
+	a.Signer = sim.Cheap.NewSigner(keys.Seed{9})
+	amend(t, mesh, func(draft *manifest.Draft) {
+		draft.Hosts[a.ID] = setup.Enrol(a.Name, first.Hosts[a.ID].Address, a.Signer, len(first.Hosts[a.ID].Seats))
+		draft.Agents[0].Retired, draft.Links = false, first.Links
+	})
+	a.Start()
+	mustPost(t, a, stream, 2, "close")
+	mesh.Run(time.Second)
+	r := read(mesh, c, stream.To)
+	mesh.Run(5 * time.Second)
+	if !slices.Contains(r.texts, "close") {
+		t.Errorf("the agent got %q", r.texts)
+	}
 }

@@ -125,6 +125,9 @@ func (m *Mailbox) followManifest() {
 		lane.moveTo(m.peerOf(lane.To))
 	}
 	m.withdraw(m.in.list)
+	for _, lane := range m.in.list {
+		m.askAgain(lane)
+	}
 	for _, b := range m.in.boxList {
 		if b.reader != nil && b.reader.OnManifest != nil {
 			b.reader.OnManifest()

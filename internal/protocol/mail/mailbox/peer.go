@@ -38,7 +38,6 @@ type peer struct {
 	// As the receiver's host.
 	held     account
 	statuses []*inStream
-	asked    []*inStream
 	blocked  map[pair]*block
 	waiting  []*block // those that have not been told of room, oldest first
 	owing    []*block // those that are owed a record
@@ -62,9 +61,9 @@ func (p *peer) Reset() {
 	for _, lane := range p.lanes {
 		lane.restart()
 	}
-	for _, s := range p.asked {
-		if s.asking {
-			s.statusDue(p)
+	for _, lane := range p.m.in.list {
+		if host, ok := p.m.hostOf(lane.From); ok && host == p.channel.Host {
+			p.m.askAgain(lane)
 		}
 	}
 }
@@ -141,7 +140,6 @@ func (p *peer) fillAnswers(w *wire.Writer, size int) {
 		}
 	}
 	p.statuses = slices.Delete(p.statuses, 0, sent)
-	p.asked = slices.DeleteFunc(p.asked, func(s *inStream) bool { return !s.asking })
 	for _, b := range p.owing {
 		p.m.recorder.put(w, b.owed, b.stream.pair().put)
 		b.owed = 0
