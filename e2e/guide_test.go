@@ -18,6 +18,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/e2e/harness"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // rehearsal runs the shell blocks of the operator's guide in one shell, while agents keep rounds going.
@@ -27,7 +28,7 @@ type rehearsal struct {
 }
 
 func TestTheOperatorsGuideWorksAsWrittenAndMissesNoRound(t *testing.T) {
-	t.Parallel()
+	tooltest.Alone(t)
 	dir, err := os.MkdirTemp("", "qm")
 	if err != nil {
 		t.Fatal(err)

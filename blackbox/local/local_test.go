@@ -5,13 +5,12 @@ import (
 	"testing"
 
 	"github.com/quarantine-mesh/qmesh/blackbox/local"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
-// The timed promises are left to .ci/check-blackbox, since other packages' tests take this one's CPU.
+// The timed promises are left to .ci/check-blackbox.
 func TestPromisesHoldThroughEachFaultOfOneMachine(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it takes about a minute")
-	}
+	tooltest.Alone(t)
 	bin := t.TempDir()
 	if out, err := exec.Command("go", "build", "-o", bin, "../../cmd/qmesh", "../../cmd/qmesh-lab").CombinedOutput(); err != nil {
 		t.Fatalf("go build: %v\n%s", err, out)

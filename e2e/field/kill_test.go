@@ -21,6 +21,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/e2e/harness"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 var (
@@ -167,7 +168,7 @@ func (k *hostKiller) toggle(random *rand.Rand) {
 }
 
 func TestKillsAtRandomMissNoOrderAndFinishNoneTwice(t *testing.T) {
-	t.Parallel()
+	tooltest.Alone(t)
 	mesh := harness.New(t, "a-b b-c c-d d-e e-a a-c b-d", "--period", "500ms", "--agents-per-host", "2")
 	for _, name := range fiveHosts {
 		mesh.Host(name).Configure("log_budget_mib = 16\nreserve_mib = 0\n")

@@ -57,7 +57,7 @@ func Build(t testing.TB, folder string) string {
 	t.Helper()
 	build, _ := builds.LoadOrStore(folder, sync.OnceValues(func() (string, error) {
 		path := filepath.Join(binaries, filepath.Base(folder))
-		if output, err := exec.Command("go", "build", "-C", Root(), "-o", path, "./"+folder).CombinedOutput(); err != nil {
+		if output, err := exec.Command("go", "build", "-C", Root(), "-ldflags=-s -w", "-o", path, "./"+folder).CombinedOutput(); err != nil {
 			return "", fmt.Errorf("building %s: %w\n%s", folder, err, output)
 		}
 		return path, nil

@@ -13,6 +13,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // world is a simulated mesh in which any host can be made to attack.
@@ -100,7 +101,7 @@ func TestWitnessesAreDrawnFromTheManifest(t *testing.T) {
 func TestForkComesOutOnAQuietMeshThoughAllWitnessesCollude(t *testing.T) {
 	body := prooftest.Grid(t, "grid118")
 	tried := 0
-	for seed := uint64(0); tried < 4; seed++ {
+	for seed := uint64(0); tried < tooltest.Sweep(1, 4); seed++ {
 		w := newWorld(t, body, seed)
 		m := w.Chain.Latest()
 		forker := core.HostID(w.Rand.IntN(len(w.Hosts)))

@@ -3,6 +3,7 @@ package mailbox_test
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -14,9 +15,10 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
-var meshSeeds = flag.Int("mesh-seeds", 2, "how many draws of flows and faults to run on each topology")
+var meshSeeds = flag.Int("mesh-seeds", tooltest.Sweep(1, 2), "how many draws of flows and faults to run on each topology")
 
 // flow is a steady stream of small messages, each with 10 s to live.
 type flow struct{ from, to *agent }
@@ -160,7 +162,8 @@ var conducts = map[string]conduct{
 }
 
 func TestFlowsGetPastRelaysThatMeanToLookHealthy(t *testing.T) {
-	for name, conduct := range conducts {
+	for _, name := range slices.Sorted(maps.Keys(conducts))[:tooltest.Sweep(2, len(conducts))] {
+		conduct := conducts[name]
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			eachSeed(t, func(t *testing.T, seed uint64) {

@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func sized(authorities, voters, seed int) []string {
@@ -24,7 +25,7 @@ func TestNoWinnableRoundIsMissedWhateverRelaysDo(t *testing.T) {
 	for _, mesh := range []struct {
 		topology  string
 		attackers int
-	}{{"grid118.csv", 12}, {"rings.csv", 6}} {
+	}{{"grid118.csv", 12}, {"rings.csv", 6}}[:tooltest.Sweep(1, 2)] {
 		for _, attack := range attacks {
 			t.Run(mesh.topology+"/"+attack.name, func(t *testing.T) {
 				t.Parallel()

@@ -10,9 +10,10 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
-var accidents = flag.Int("accidents", 40, "how many random schedules of honest accidents to run")
+var accidents = flag.Int("accidents", tooltest.Sweep(8, 40), "how many random schedules of honest accidents to run")
 
 // Safety is checked throughout by the world. Once the accidents stop, every round that anyone heard of must close.
 func TestEveryRoundGetsOneOutcomeThroughRandomAccidents(t *testing.T) {

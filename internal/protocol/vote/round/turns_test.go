@@ -16,6 +16,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // tick is how often a waiting proposer tries again.
@@ -103,7 +104,7 @@ func TestHonestHostGetsASlotWithinTwoTurnsWhateverARogueDoes(t *testing.T) {
 		"claims and invents tallies":      {claimAll, steps(round.CallEndorse)},
 		"hides its claims from the host":  {hide},
 	} {
-		for _, openers := range [][]manifest.HostID{{1, 0}, {0, 1}, {1, 0, 2}, {0, 2, 1}} {
+		for _, openers := range [][]manifest.HostID{{1, 0}, {0, 1}, {1, 0, 2}, {0, 2, 1}}[:tooltest.Sweep(1, 4)] {
 			t.Run(fmt.Sprint(name, openers), func(t *testing.T) {
 				w := worldWithOpeners(t, openers...)
 				for _, attack := range attacks {

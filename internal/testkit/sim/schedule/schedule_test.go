@@ -4,11 +4,12 @@ import (
 	"testing"
 
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim/schedule"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestNoScheduleBreaksAPromise(t *testing.T) {
 	counts := map[string]int{}
-	schedule.RunMany(t.Context(), 1, 300, schedule.Options{}, func(report schedule.Report) {
+	schedule.RunMany(t.Context(), 1, uint64(tooltest.Sweep(100, 300)), schedule.Options{}, func(report schedule.Report) {
 		if v := report.Violation; v != nil {
 			t.Errorf("%v\nreplay it: go run ./cmd/qmesh-lab simulate --from %d --count 1 --trace", v, v.Seed)
 		}
@@ -30,7 +31,8 @@ func TestNoScheduleBreaksAPromise(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
-	for seed := uint64(1001); seed <= 1040; seed++ {
+	for n := range tooltest.Sweep(10, 40) {
+		seed := uint64(1001 + n)
 		first, again := schedule.Run(seed, schedule.Options{}), schedule.Run(seed, schedule.Options{})
 		if first.Fingerprint != again.Fingerprint || first.Fingerprint == (schedule.Report{}).Fingerprint {
 			t.Errorf("seed %d gave the runs %v and %v", seed, first.Fingerprint, again.Fingerprint)

@@ -1,0 +1,25 @@
+package tooltest
+
+import (
+	"os"
+	"testing"
+)
+
+// long is set by .ci/check-long, which runs whole what `go test ./...` samples or leaves out.
+var long = os.Getenv("QMESH_LONG") != ""
+
+// Sweep returns how many cases a sweep tries: a sample, or all of them under .ci/check-long.
+func Sweep(sample, all int) int {
+	if long {
+		return all
+	}
+	return sample
+}
+
+// Alone leaves a test to .ci/check-long, which runs it with no other beside it.
+// It is for a test that keeps real hosts under load for half a minute or more.
+func Alone(t *testing.T) {
+	if !long {
+		t.Skip(".ci/check-long runs it")
+	}
+}
