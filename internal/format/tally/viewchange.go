@@ -2,6 +2,7 @@ package tally
 
 import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
 
@@ -87,4 +88,14 @@ func (c *ViewChange) Claims(a Agreement) ([]keys.Claim, error) {
 		claims[i] = a.Claim(g.Certificate, a.ViewChangeDigest(c.View, c.Asked, g.Rank))
 	}
 	return claims, nil
+}
+
+// Verify checks that a quorum of a slot's electorate signed the certificate.
+func (c *ViewChange) Verify(chain *manifest.Chain, slot Slot) error {
+	a, err := Of(chain, slot)
+	if err != nil {
+		return err
+	}
+	claims, err := c.Claims(a)
+	return check(chain, claims, err)
 }

@@ -68,6 +68,23 @@ func (v *Voter) Recover(a Answers, absent Absent) {
 	v.recovery = nil
 }
 
+// Keep takes a lock that another voter holds, with that voter's evidence. Recovery may take long, and without
+// this the lock would be lost for good if its holders' disks were replaced meanwhile, one after another.
+func (v *Voter) Keep(lock *tally.Lock, evidence *tally.ViewChange) {
+	if !v.Wants(lock) || (lock.View > 0 && (evidence == nil || evidence.View < lock.View)) {
+		return
+	}
+	v.Lock = lock
+	if evidence != nil {
+		v.enter(evidence.View, evidence)
+	}
+}
+
+// Wants reports whether this voter may have forgotten a lock.
+func (v *Voter) Wants(lock *tally.Lock) bool {
+	return v.Phase() == Recovering && lock.Rank() > v.Lock.Rank()
+}
+
 // Absent holds the members from which no answer can come.
 type Absent struct {
 	// Liars have been proved so. They count as having answered, since they could have given any answer at all.

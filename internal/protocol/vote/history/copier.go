@@ -63,6 +63,9 @@ func (l *Log) startCopier() {
 	if stored, ok := l.getNumber(stateTable, l.key(rowGap)); ok {
 		from = min(from, stored)
 	}
+	if open := l.openSlots(Span{0, from}); len(open) > 0 { // An old disk may lack their locks.
+		from = open[len(open)-1]
+	}
 	l.copy(Span{from, endOfTime}, 0)
 	l.checkLater()
 }

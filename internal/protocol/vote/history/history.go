@@ -23,8 +23,12 @@ type Rounds interface {
 	LastOpen(below uint64) uint64
 	// Open returns such a slot's round and what to say of it, or nil.
 	Open(slot uint64) (*tally.Value, Result)
-	// Hear is given a round that has no outcome on a peer. Nothing in it has been checked.
-	Hear(from core.HostID, v *tally.Value)
+	// Share returns what other hosts may copy of such a slot, or nil.
+	Share(slot uint64) *OpenRound
+	// Wants reports whether a peer's round, or its lock, may be news.
+	Wants(round *OpenRound) bool
+	// Hear is given a verified round that has no outcome on a peer.
+	Hear(from core.HostID, round *OpenRound)
 	// Decide is given a verified record. It ends the slot, and calls Log.Keep.
 	Decide(record *tally.Record)
 	// Forget drops the open slots of a span, which are archived or empty.

@@ -314,7 +314,7 @@ func (k *lookup) fetchFrom(host core.HostID, span Span) {
 func (k *lookup) take(p *page) (news bool) {
 	for _, v := range p.open {
 		if result := &k.results[v.Slot.Number-k.from]; result.Motion == nil {
-			*result, news = OpenResult(k.env.Chain, v, false, k.env.Wall()), true
+			*result, news = OpenResult(k.env.Chain, v.Value, false, k.env.Wall()), true
 		}
 	}
 	for _, record := range p.records {

@@ -36,18 +36,53 @@ type page struct {
 	boundaries []byte
 	records    []*tally.Record
 	// open holds rounds that have no outcome on the peer.
-	open []*tally.Value
+	open []*OpenRound
+}
+
+// OpenRound is a round with no outcome. If the host that shows it has a lock in the slot, Value is the lock's.
+type OpenRound struct {
+	*tally.Value
+	Lock *tally.Lock
+	// Evidence shows a quorum in the lock's view or a later one, unless that is the opener's.
+	Evidence *tally.ViewChange
+}
+
+// Put appends the round.
+func (o *OpenRound) Put(w *wire.Writer) {
+	tally.PutOptional(w, o.Lock)
+	if o.Lock == nil {
+		o.Value.Put(w)
+		return
+	}
+	tally.PutOptional(w, o.Evidence)
+}
+
+func readOpenRound(r *wire.Reader) *OpenRound {
+	lock := tally.ReadOptional(r, tally.ReadLock)
+	if lock == nil {
+		return &OpenRound{Value: tally.ReadValue(r)}
+	}
+	return &OpenRound{&lock.Value, lock, tally.ReadOptional(r, tally.ReadViewChange)}
+}
+
+// verify checks the round, and drops its lock if that is false. An honest host may show such a lock, since voters take the opener's unchecked.
+func (o *OpenRound) verify(chain *manifest.Chain) error {
+	if o.Lock != nil && o.Lock.Verify(chain) == nil && (o.Evidence == nil || o.Evidence.Verify(chain, o.Slot) == nil) {
+		return nil
+	}
+	o.Lock, o.Evidence = nil, nil
+	return o.VerifySigned(chain)
 }
 
 func (p *page) Put(w *wire.Writer) {
 	w.Uint(p.reached)
 	w.Bytes(p.boundaries)
 	wire.PutList(w, p.records, func(w *wire.Writer, record *tally.Record) { record.Put(w) })
-	wire.PutList(w, p.open, func(w *wire.Writer, v *tally.Value) { v.Put(w) })
+	wire.PutList(w, p.open, func(w *wire.Writer, o *OpenRound) { o.Put(w) })
 }
 
 func readPage(r *wire.Reader) *page {
-	return &page{r.Uint(), r.Bytes(core.MaxPayload), wire.List(r, pageEntries, tally.ReadRecord), wire.List(r, pageEntries, tally.ReadValue)}
+	return &page{r.Uint(), r.Bytes(core.MaxPayload), wire.List(r, pageEntries, tally.ReadRecord), wire.List(r, pageEntries, readOpenRound)}
 }
 
 func (l *Log) onPage(r *wire.Reader, answer func([]byte)) {
@@ -82,12 +117,12 @@ func (l *Log) addToPage(p *page, slot uint64) int {
 	if l.rounds == nil {
 		return 0
 	}
-	v, _ := l.rounds.Open(slot)
-	if v == nil {
+	round := l.rounds.Share(slot)
+	if round == nil {
 		return 0
 	}
-	p.open = append(p.open, v)
-	return len(tally.Encode(v))
+	p.open = append(p.open, round)
+	return len(tally.Encode(round))
 }
 
 // fetch asks a peer for one page, verifies it, and keeps the records that this host wants. done
@@ -109,7 +144,7 @@ func (l *Log) fetch(peer core.HostID, q pageRequest, blame bool, wanted func() b
 		}
 		if r.Finish() != nil || p.reached >= q.Below || p.reached < q.From ||
 			slices.ContainsFunc(p.records, func(record *tally.Record) bool { return outside(record.Slot) }) ||
-			slices.ContainsFunc(p.open, func(v *tally.Value) bool { return outside(v.Slot) }) {
+			slices.ContainsFunc(p.open, func(o *OpenRound) bool { return outside(o.Slot) }) {
 			finish(nil)
 			return
 		}
@@ -119,15 +154,15 @@ func (l *Log) fetch(peer core.HostID, q pageRequest, blame bool, wanted func() b
 
 func (l *Log) takePage(peer core.HostID, p *page, done func(*page)) {
 	// A round that this host knows of already is not worth a check, least of all while a backlog is being closed.
-	p.open = slices.DeleteFunc(p.open, func(v *tally.Value) bool { return l.LastUsed(v.Slot.Number+1) == v.Slot.Number })
+	p.open = slices.DeleteFunc(p.open, func(o *OpenRound) bool { return l.Decided(o.Slot.Number) || (l.rounds != nil && !l.rounds.Wants(o)) })
 	if len(p.records)+len(p.open) == 0 {
 		done(p)
 		return
 	}
 	l.check(func(chain *manifest.Chain) error {
 		verdicts := tally.VerifyRecords(chain, p.records)
-		for _, v := range p.open {
-			verdicts = append(verdicts, v.VerifySigned(chain))
+		for _, round := range p.open {
+			verdicts = append(verdicts, round.verify(chain))
 		}
 		return errors.Join(verdicts...)
 	}, func(err error) {

@@ -97,6 +97,9 @@ func (a *authority) moveSlots() {
 		if sl.opening != nil {
 			sl.leave()
 		}
+		if sl.gone {
+			continue
+		}
 		// The slot stays on this host's books, so it is not marked as dropped.
 		sl.release()
 		moved := a.newSlot(electorate, *sl.under(electorate.Slot), false)

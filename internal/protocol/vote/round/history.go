@@ -12,17 +12,47 @@ type openSlots struct{ a *authority }
 
 func (o openSlots) LastOpen(below uint64) uint64 { return o.a.lastPending(o.a.id, below) }
 
-func (o openSlots) Open(number uint64) (*tally.Value, Result) {
+// state returns a slot's state from memory or from disk, or nil.
+func (o openSlots) state(number uint64) *pending {
 	if sl := o.a.slots[number]; sl != nil {
-		return &sl.cause, o.a.pendingResult(&sl.pending)
+		return &sl.pending
 	}
-	if stored := o.a.pending(o.a.id, number); stored != nil {
-		return &stored.cause, o.a.pendingResult(stored)
+	return o.a.pending(o.a.id, number)
+}
+
+func (o openSlots) Open(number uint64) (*tally.Value, Result) {
+	if state := o.state(number); state != nil {
+		return &state.cause, o.a.pendingResult(state)
 	}
 	return nil, Result{}
 }
 
-func (o openSlots) Hear(from core.HostID, v *tally.Value) { o.a.hear(from, v) }
+func (o openSlots) Share(number uint64) *history.OpenRound {
+	state := o.state(number)
+	switch sl := o.a.slots[number]; {
+	case state == nil || (sl != nil && sl.opening.unannounced()):
+		return nil
+	case state.Lock == nil:
+		return &history.OpenRound{Value: &state.cause}
+	}
+	return &history.OpenRound{Value: &state.Lock.Value, Lock: state.Lock, Evidence: state.Evidence}
+}
+
+func (o openSlots) Wants(round *history.OpenRound) bool {
+	if sl := o.a.slots[round.Slot.Number]; sl != nil {
+		return sl.Wants(round.Lock)
+	}
+	stored := o.state(round.Slot.Number)
+	return stored == nil || round.Lock.Rank() > stored.Lock.Rank()
+}
+
+func (o openSlots) Hear(from core.HostID, round *history.OpenRound) {
+	sl, _ := o.a.hear(from, round.Value)
+	if sl != nil && sl.Slot == round.Slot && sl.Wants(round.Lock) {
+		sl.Keep(round.Lock, round.Evidence)
+		sl.store()
+	}
+}
 
 func (o openSlots) Decide(record *tally.Record) { o.a.decide(record) }
 

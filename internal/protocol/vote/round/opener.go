@@ -41,6 +41,7 @@ type opening struct {
 	// thorough is set if each ballot is to be checked for itself.
 	thorough    bool
 	scrutinised wire.Bits
+	rollCall    core.Timer
 }
 
 // openRound signs the one motion that this incarnation opens in a slot.
@@ -66,11 +67,11 @@ func (a *authority) openRound(agreement tally.Agreement, question tally.Question
 	o.closeWithin, o.openedAt = closeWithin, a.env.Now()
 	sl.leaveAt(m.Opened.Add(sl.Deadline))
 	o.ballots = o.calls.newInquiry(o.onBallot, o.tryToClose)
-	deadline := a.env.After(sl.Deadline, o.atDeadline)
+	o.rollCall = a.env.After(sl.Deadline, o.atDeadline)
 
 	// Once an agent has heard of the round, someone must remember to close it, even after a blackout.
 	ask := func() {
-		if o.ballots.call == nil && !o.gone {
+		if o.unannounced() {
 			o.trace("synced")
 			o.ballots.ask(&Call{Kind: CallMotion, Slot: m.Slot, Value: value})
 		}
@@ -85,20 +86,11 @@ func (a *authority) openRound(agreement tally.Agreement, question tally.Question
 		slow.Stop()
 		if err == nil || a.lease.covers(sl.Start()) {
 			ask()
-		} else if o.ballots.call == nil && !o.gone && !o.closing.left {
-			deadline.Stop()
-			o.withdraw()
+		} else if o.unannounced() {
+			o.withdraw("the opener's disk is full or failing")
 		}
 	})
 	return m
-}
-
-// withdraw fails a round that could not be written down, before any other host has heard of it.
-func (o *opening) withdraw() {
-	o.cause, o.gaveUp = *o.sign(tally.GiveUp("the opener's disk is full or failing", o.roll())), true
-	o.drop()
-	o.env.Disk.Delete(pendingTable, numberKey(o.auth.id, o.Slot.Number))
-	o.auth.Results.Fire(o.auth.pendingResult(&o.pending))
 }
 
 // awaitRest runs once a quorum's ballots leave the result open. It waits for more as long as the last two steps allow.

@@ -378,3 +378,47 @@ func TestRestartedHostSendsAroundANeighbourThatWasAlreadyGone(t *testing.T) {
 		}
 	})
 }
+
+func TestNoMotionLeavesAHostWhoseSyncOutlastsTheDeadline(t *testing.T) {
+	w := newWorld(t, 4)
+	w.nextSlot()
+	w.Hosts[0].SyncTime = 10 * period
+	opened := sure(w.try(0, question("shed")))
+	slot := opened.Motion.Slot.Number
+	w.restart(1, nil) // It copies what host 0 holds.
+	w.Run(4 * period)
+	if !w.failed[opened.Motion.Hash] {
+		t.Error("the proposer was not told that its round has failed")
+	}
+	for host := range w.Hosts {
+		if state := w.known(host, slot).State; state != 0 {
+			t.Errorf("host %d holds the round as %v", host, state)
+		}
+	}
+}
+
+// The opener keeps the record to itself, and no closer gets through while the disks of the three that committed are replaced.
+func TestLockOutlivesItsHoldersDisksWhenTheyAreReplacedInTurn(t *testing.T) {
+	for _, old := range []bool{false, true} {
+		w := newWorld(t, 4)
+		w.tap = func(host core.HostID, call *round.Call) bool {
+			return call.View == 0 && call.Kind != round.CallOutcome && (host != 3 || call.Kind == round.CallMotion)
+		}
+		disks := []*sim.Disk{sim.NewDisk(), sim.NewDisk(), sim.NewDisk()}
+		for host := 0; old && host < 3; host++ {
+			disks[host] = w.Hosts[host].Disk.Copy()
+		}
+		slot := w.propose(0)
+		w.want(round.Saved, slot, period/2, 0)
+		w.Run(period / 20)
+		for host, disk := range disks {
+			w.restart(host, disk)
+			w.Run(period / 20)
+			if !w.RunUntil(time.Minute, func() bool { return !w.Hosts[host].Node.Rounds.Status()[0].CatchingUp }) {
+				t.Fatalf("host %d never caught up", host)
+			}
+		}
+		w.tap = nil
+		w.want(round.Saved, slot, 10*period)
+	}
+}

@@ -115,6 +115,9 @@ func (sl *slot) leaveAt(deadline time.Time) {
 
 // leave ends the opener's view on this host, for good.
 func (sl *slot) leave() {
+	if sl.opening.unannounced() {
+		sl.opening.withdraw("the opener's disk was too slow")
+	}
 	if sl.gone || sl.closing.left {
 		return
 	}
