@@ -16,7 +16,10 @@ import (
 )
 
 // PurposeAnnouncement marks the statement with which an incarnation begins.
-const PurposeAnnouncement keys.Purpose = "start"
+const PurposeAnnouncement keys.Purpose = "start with key"
+
+// purposeFirstAnnouncement marks one of format version 1, which has no Seal. Disks, proofs and twin alarms still hold such.
+const purposeFirstAnnouncement keys.Purpose = "start"
 
 // Announcement is an incarnation's first statement, which goes to all hosts.
 type Announcement struct {
@@ -27,26 +30,26 @@ type Announcement struct {
 	// Follows is the newest earlier incarnation that this one knew of, or zero.
 	Follows signing.Incarnation
 	// Seal is the key under which messages are sealed for this incarnation. Its private half is never stored.
-	// It follows the AnnouncementBody, except in format version 1.
 	Seal keys.SealKey
 }
 
 // AnnouncementBody returns what an incarnation signs, with PurposeAnnouncement.
-func AnnouncementBody(votesFrom time.Time, follows signing.Incarnation) []byte {
+func AnnouncementBody(votesFrom time.Time, follows signing.Incarnation, seal keys.SealKey) []byte {
 	var w wire.Writer
 	w.Int(votesFrom.UnixMilli())
 	follows.Put(&w)
+	w.Raw(seal[:])
 	return w
 }
 
 // ParseAnnouncement reads a statement's body. It does not check the signature.
 func ParseAnnouncement(s signing.Statement) (Announcement, error) {
 	r := wire.NewReader(s.Body)
-	if s.Purpose != PurposeAnnouncement {
+	if s.Purpose != PurposeAnnouncement && s.Purpose != purposeFirstAnnouncement {
 		r.Fail("want an announcement, got a %s statement", s.Purpose)
 	}
 	a := Announcement{Statement: s, VotesFrom: time.UnixMilli(r.Int()), Follows: signing.ReadIncarnation(r)}
-	if r.Left() > 0 {
+	if s.Purpose == PurposeAnnouncement {
 		r.Fill(a.Seal[:])
 	}
 	return a, r.Finish()
@@ -54,7 +57,7 @@ func ParseAnnouncement(s signing.Statement) (Announcement, error) {
 
 // DecodeAnnouncement is ParseAnnouncement for an encoded statement.
 func DecodeAnnouncement(data []byte) (Announcement, error) {
-	s, err := signing.DecodeStatement(data, PurposeAnnouncement)
+	s, err := signing.DecodeStatement(data, "")
 	if err != nil {
 		return Announcement{}, err
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/incarnation"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
@@ -22,7 +23,7 @@ func TestFormatsMatchTheManual(t *testing.T) {
 	for name, vector := range map[string][]byte{
 		"vouch body":        vouch.Body,
 		"false vouch":       proof.Encode(proof.Refute(&vouch, 0, lie)),
-		"announcement body": incarnation.AnnouncementBody(sim.Epoch, vouch.Incarnation),
+		"announcement body": incarnation.AnnouncementBody(sim.Epoch, vouch.Incarnation, keys.SealKey{}),
 	} {
 		if want := hex.EncodeToString(vector); !strings.Contains(strings.Join(strings.Fields(string(page)), ""), want) {
 			t.Errorf("the page lacks the %s: %s", name, want)

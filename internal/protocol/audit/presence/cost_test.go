@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/incarnation"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof/prooftest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/presence"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -52,7 +53,7 @@ func TestEverHigherIncarnationsLoadNoFarLink(t *testing.T) {
 			return presence.EncodeOrphan(s.Encode())
 		},
 		"announcements": func(later *core.Env) []byte {
-			s := later.Sign(incarnation.PurposeAnnouncement, incarnation.AnnouncementBody(sim.Epoch, core.Incarnation{}))
+			s := later.Sign(incarnation.PurposeAnnouncement, incarnation.AnnouncementBody(sim.Epoch, core.Incarnation{}, keys.SealKey{}))
 			return presence.EncodeNews(s.Encode())
 		},
 	} {
@@ -93,7 +94,7 @@ func TestForgedAnnouncementsSpendOnlyTheirSendersChecks(t *testing.T) {
 	liar.Do(func(n *node.Node) {
 		for number := range uint64(1000) {
 			forged := core.Statement{Purpose: incarnation.PurposeAnnouncement, Manifest: 1, Host: c.ID, Incarnation: core.Incarnation{Number: 1<<63 + number},
-				Body: incarnation.AnnouncementBody(sim.Epoch, core.Incarnation{})}
+				Body: incarnation.AnnouncementBody(sim.Epoch, core.Incarnation{}, keys.SealKey{})}
 			n.Env.Net.Send(core.Path{liar.ID, 1}, core.PortPresence, core.ClassProof, presence.EncodeNews(forged.Encode()))
 		}
 	})

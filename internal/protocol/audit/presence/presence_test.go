@@ -257,7 +257,7 @@ func TestVotingBelowTheAnnouncedFirstSlotConvicts(t *testing.T) {
 func TestForgedAnnouncementsAndAlarmsShutNobodyOut(t *testing.T) {
 	mesh := sim.New(sim.Options{Body: sim.Layout("a-b b-c c-d d-e"), Seed: 1})
 	liar, victim := mesh.Host("a"), mesh.Host("e")
-	before := victim.Node.Env.Sign(incarnation.PurposeAnnouncement, incarnation.AnnouncementBody(sim.Epoch, core.Incarnation{}))
+	before := victim.Node.Env.Sign(incarnation.PurposeAnnouncement, incarnation.AnnouncementBody(sim.Epoch, core.Incarnation{}, keys.SealKey{}))
 	victim.Crash()
 	send := func(payload []byte) {
 		liar.Do(func(n *node.Node) { n.Env.Net.Send(core.Path{liar.ID, 1}, core.PortPresence, core.ClassProof, payload) })
@@ -271,7 +271,7 @@ func TestForgedAnnouncementsAndAlarmsShutNobodyOut(t *testing.T) {
 
 	victim.Start()
 	mesh.Run(2 * time.Second)
-	after := victim.Node.Env.Sign(incarnation.PurposeAnnouncement, incarnation.AnnouncementBody(sim.Epoch, before.Incarnation))
+	after := victim.Node.Env.Sign(incarnation.PurposeAnnouncement, incarnation.AnnouncementBody(sim.Epoch, before.Incarnation, keys.SealKey{}))
 	for kind := range incarnation.TwinSameSlot + 2 {
 		send(presence.EncodeAlarm(incarnation.TwinEvidence(kind, &before, &after)))
 	}

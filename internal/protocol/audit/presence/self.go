@@ -46,8 +46,7 @@ func (p *Presence) begin() {
 		seed.Fixed64(env.Rand.Uint64())
 	}
 	p.ephemeral = env.Manifest().Suite.NewSigner(keys.Seed(seed))
-	seal := p.ephemeral.SealKey()
-	own := env.Sign(incarnation.PurposeAnnouncement, append(incarnation.AnnouncementBody(votesFrom, last.Incarnation), seal[:]...))
+	own := env.Sign(incarnation.PurposeAnnouncement, incarnation.AnnouncementBody(votesFrom, last.Incarnation, p.ephemeral.SealKey()))
 	e := p.entry(env.Self)
 	e.announcement, e.announced, e.checked, e.newest = own.Encode(), env.Incarnation, true, env.Incarnation
 	p.noteStart(e.announcement)

@@ -24,7 +24,7 @@ func FuzzPackets(f *testing.F) {
 	liar := sim.New(sim.Options{Body: sim.Layout(edges)}).Hosts[0]
 	env, lie := liar.Node.Env, prooftest.Fork(liar, 2, 0)
 	vouch := env.Sign(proof.PurposeVouch, proof.VouchBody(lie, 1))
-	start := env.Sign(incarnation.PurposeAnnouncement, incarnation.AnnouncementBody(sim.Epoch, env.Incarnation))
+	start := env.Sign(incarnation.PurposeAnnouncement, incarnation.AnnouncementBody(sim.Epoch, env.Incarnation, keys.SealKey{}))
 	span := witness.Span{Header: *prooftest.Header(liar, 2, env.Incarnation, 128, "")}
 	for port, payloads := range [][][]byte{
 		{quarantine.EncodeOffer(keys.Public{}, &vouch, lie), quarantine.EncodeHolding([]keys.Public{{1}})},

@@ -158,7 +158,7 @@ func (e *exhauster) announce() {
 	e.restarts++
 	later := &core.Env{Self: e.env.Self, Incarnation: core.Incarnation{Number: e.env.Incarnation.Number + e.restarts}, Signer: e.env.Signer, Chain: e.env.Chain}
 	large := later.Sign("anything", e.noise(core.MaxPayload-1024))
-	announcement := later.Sign(incarnation.PurposeAnnouncement, incarnation.AnnouncementBody(e.env.Wall(), e.env.Incarnation))
+	announcement := later.Sign(incarnation.PurposeAnnouncement, incarnation.AnnouncementBody(e.env.Wall(), e.env.Incarnation, keys.SealKey{}))
 	for _, neighbour := range e.neighbours() {
 		e.sendTo(neighbour, core.PortPresence, core.ClassProof, presence.EncodeOrphan(large.Encode()))
 		e.sendTo(neighbour, core.PortPresence, core.ClassProof, presence.EncodeNews(announcement.Encode()))

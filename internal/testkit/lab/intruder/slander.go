@@ -71,7 +71,7 @@ func (c *campaign) forgedAnnouncement(host core.HostID) core.Statement {
 	return core.Statement{
 		Purpose: incarnation.PurposeAnnouncement, Manifest: c.env.Manifest().Number, Host: host,
 		Incarnation: core.Incarnation{Number: math.MaxUint64, Nonce: c.env.Rand.Uint64()},
-		Body:        incarnation.AnnouncementBody(c.env.Wall(), follows), Signature: c.forgedSignature(),
+		Body:        incarnation.AnnouncementBody(c.env.Wall(), follows, keys.SealKey{}), Signature: c.forgedSignature(),
 	}
 }
 
