@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -72,6 +73,9 @@ func writeStatus(p *page, s *qmeshv1.StatusResponse) {
 		p.row(a.GetName(), a.GetActing(), a.GetHosts(), spare, a.GetQuarantined(), a.GetSuspect(), last, age, result, slack)
 	}
 	p.row()
+	if slices.ContainsFunc(s.GetAuthorities(), (*qmeshv1.AuthorityView).GetCatchingUp) {
+		p.line("This host is still copying history. Replace no other voter's disk yet.")
+	}
 	for _, concern := range s.GetConcerns() {
 		p.line("! %s", concern)
 	}

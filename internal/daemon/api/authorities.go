@@ -107,6 +107,7 @@ func (v authorityView) addLedger(rounds int) {
 
 // addOwnPart adds what a host knows from taking part in an authority's rounds.
 func (v authorityView) addOwnPart(own round.Status) {
+	v.CatchingUp = own.CatchingUp
 	if own.Overdue > 0 {
 		v.concern("overdue rounds that wait for a quorum: %d", own.Overdue)
 	}

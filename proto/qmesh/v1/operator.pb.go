@@ -654,7 +654,9 @@ type AuthorityView struct {
 	// The agents that have not voted on the last four motions that their hosts showed them.
 	SilentAgents []string `protobuf:"bytes,18,rep,name=silent_agents,json=silentAgents,proto3" json:"silent_agents,omitempty"`
 	// The latest stretches of time without a decision since this host started, oldest first.
-	Incidents     []*Incident `protobuf:"bytes,19,rep,name=incidents,proto3" json:"incidents,omitempty"`
+	Incidents []*Incident `protobuf:"bytes,19,rep,name=incidents,proto3" json:"incidents,omitempty"`
+	// This host may still lack history that the other voters hold. Replace no other voter's disk meanwhile.
+	CatchingUp    bool `protobuf:"varint,20,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -820,6 +822,13 @@ func (x *AuthorityView) GetIncidents() []*Incident {
 		return x.Incidents
 	}
 	return nil
+}
+
+func (x *AuthorityView) GetCatchingUp() bool {
+	if x != nil {
+		return x.CatchingUp
+	}
+	return false
 }
 
 // RoundMark is a round in brief.
@@ -1780,7 +1789,7 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"links_down\x18\x0e \x03(\v2\x0e.qmesh.v1.LinkR\tlinksDown\x12)\n" +
 	"\x0edisk_days_left\x18\x0f \x01(\x01H\x00R\fdiskDaysLeft\x88\x01\x01B\x11\n" +
-	"\x0f_disk_days_left\"\xd8\x04\n" +
+	"\x0f_disk_days_left\"\xf9\x04\n" +
 	"\rAuthorityView\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06acting\x18\x02 \x01(\tR\x06acting\x12\x14\n" +
@@ -1803,7 +1812,9 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\rspare_unknown\x18\x10 \x01(\bR\fspareUnknown\x12\x18\n" +
 	"\amissing\x18\x11 \x03(\tR\amissing\x12#\n" +
 	"\rsilent_agents\x18\x12 \x03(\tR\fsilentAgents\x120\n" +
-	"\tincidents\x18\x13 \x03(\v2\x12.qmesh.v1.IncidentR\tincidents\"\xdd\x01\n" +
+	"\tincidents\x18\x13 \x03(\v2\x12.qmesh.v1.IncidentR\tincidents\x12\x1f\n" +
+	"\vcatching_up\x18\x14 \x01(\bR\n" +
+	"catchingUp\"\xdd\x01\n" +
 	"\tRoundMark\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\x04R\x04slot\x12%\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x0f.qmesh.v1.StateR\x05state\x12\x12\n" +
