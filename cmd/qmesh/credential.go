@@ -33,7 +33,7 @@ func newCredentialCommand() *cobra.Command {
 		Long: `Print or replace the API credential of one of a host's agents, or without a name, of its operator.
 
 A credential that is replaced stops working at once, and its connections are closed. Replacing the
-operator's replaces the viewer's too. Back up ` + credential.File + ` with the host's key afterwards.`,
+operator's replaces the viewer's too. The key file records it, so back that up again afterwards.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	folder, flags := folderFlag(command), command.Flags()

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"errors"
 	"iter"
 	"net/http"
 	"os"
@@ -12,10 +13,12 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/api"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/credential"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
@@ -88,7 +91,21 @@ func TestReplacedAndRetiredCredentialsStayDead(t *testing.T) {
 	mesh.AwaitReady("a")
 	want("losing the host's data")
 
-	if err := os.WriteFile(folder.Path(credential.File), []byte("{"), 0o600); err != nil {
+	// The key file alone gives the present credentials, and so does the next key's.
+	bare, nextKey := config.Folder(t.TempDir()), keys.Secret{Signing: keys.Seed{1}, Credentials: mesh.Secrets[0].Credentials}
+	rotated := chain.Latest().Next(time.Now(), "")
+	rotated.Hosts[0] = setup.Enrol("a", rotated.Hosts[0].Address, keys.Standard.NewSigner(nextKey.Signing), 8)
+	rotated.SetTerms(chain.Latest())
+	rotated.Sign(keys.Standard.NewSigner(mesh.Operator.Signing))
+	if err := errors.Join(os.WriteFile(bare.KeyFile(), checked(os.ReadFile(folder.KeyFile()))(t), 0o600), config.SaveKey(bare.NextKeyFile(), nextKey)); err != nil {
+		t.Fatal(err)
+	}
+	_, secret, err := bare.Identity(checked(chain.Extend(rotated.Encode()))(t).Latest())
+	if err != nil || secret != nextKey || !checked(credential.Open(bare))(t).Equal(book()) {
+		t.Errorf("a rotation in a folder that has only the key file changes the credentials, or fails: %v", err)
+	}
+
+	if err := folder.AddKeyNote("replac"); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := api.New(nil, folder, mesh.Secrets[0]); err == nil || !strings.Contains(err.Error(), "damaged") {

@@ -51,7 +51,7 @@ func (f Folder) rotate() error {
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return errors.Join(os.Rename(f.NextKeyFile(), f.KeyFile()), disk.SyncDir(string(f)))
+	return errors.Join(f.promoteNextKey(), disk.SyncDir(string(f)))
 }
 
 func (f Folder) oldKeyFiles() (paths []string, err error) {

@@ -6,25 +6,20 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
-	"os"
-
-	"golang.org/x/sys/unix"
+	"strings"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
-	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 )
 
-// File lies beside the key file. It records which credentials were replaced, so losing it brings the old ones back.
-const File = "credentials.json"
-
-const tokenBytes = 24
+const (
+	tokenBytes = 24
+	// replacement is the form of a line after the key in the key file. They share a file so that neither can be lost alone.
+	replacement = "replaced %q %s\n"
+)
 
 // Holder names whom a credential is for.
 type Holder string
@@ -48,16 +43,18 @@ type Book struct {
 
 // Load returns the book of a host's folder.
 func Load(folder config.Folder, secret keys.Secret) (*Book, error) {
-	b := &Book{secret: secret}
-	data, err := os.ReadFile(folder.Path(File))
-	if errors.Is(err, fs.ErrNotExist) {
-		b.salts = map[Holder]string{}
-		return b, nil
-	} else if err != nil {
+	notes, err := folder.KeyNotes()
+	if err != nil {
 		return nil, err
 	}
-	if json.Unmarshal(data, &b.salts) != nil || b.salts == nil {
-		return nil, fmt.Errorf("%s is damaged: restore it, or delete it and run `qmesh credential --all --replace`", folder.Path(File))
+	b := &Book{secret: secret, salts: map[Holder]string{}}
+	for line := range strings.Lines(notes) {
+		var holder Holder
+		var salt string
+		if _, err := fmt.Sscanf(line, replacement, &holder, &salt); err != nil && strings.TrimSpace(line) != "" {
+			return nil, fmt.Errorf("a line after the key in %s is damaged: restore the file, or delete the line and run `qmesh credential --all --replace`", folder.KeyFile())
+		}
+		b.salts[holder] = salt
 	}
 	return b, nil
 }
@@ -73,26 +70,7 @@ func Open(folder config.Folder) (*Book, error) {
 
 // Replace ends a holder's credential for good.
 func Replace(folder config.Folder, holder Holder) error {
-	// Two replacements at once must not undo each other.
-	lock, err := os.Open(folder.KeyFile())
-	if err != nil {
-		return err
-	}
-	defer func() { _ = lock.Close() }()
-	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX); err != nil {
-		return err
-	}
-	b, err := Open(folder)
-	if err != nil {
-		return err
-	}
-	b.salts[holder] = rand.Text()
-	data, err := json.MarshalIndent(b.salts, "", "  ")
-	if err != nil {
-		return err
-	}
-	// The host may run as another user than this command.
-	return disk.Replace(folder.Path(File), data, 0o644)
+	return folder.AddKeyNote(fmt.Sprintf(replacement, holder, rand.Text()))
 }
 
 // Equal reports whether two books of one host give the same credentials.

@@ -80,7 +80,17 @@ func WriteNew(path string, data []byte, mode fs.FileMode) error {
 // renameToNew locks the folder while it looks and renames. A hard link would do both
 // at once, but the FAT and exFAT of the sticks that hold offline keys have none.
 func renameToNew(temporary, path string) error {
-	dir, err := os.Open(filepath.Dir(path))
+	return Locked(filepath.Dir(path), func() error {
+		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+			return cmp.Or[error](err, &fs.PathError{Op: "create", Path: path, Err: fs.ErrExist})
+		}
+		return os.Rename(temporary, path)
+	})
+}
+
+// Locked runs change while no other process that asks for the folder's lock can.
+func Locked(folder string, change func() error) error {
+	dir, err := os.Open(folder)
 	if err != nil {
 		return err
 	}
@@ -88,10 +98,7 @@ func renameToNew(temporary, path string) error {
 	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX); err != nil {
 		return &fs.PathError{Op: "lock", Path: dir.Name(), Err: err}
 	}
-	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
-		return cmp.Or[error](err, &fs.PathError{Op: "create", Path: path, Err: fs.ErrExist})
-	}
-	return os.Rename(temporary, path)
+	return change()
 }
 
 // Replace is WriteNew for a file that may exist.

@@ -1,0 +1,44 @@
+package config
+
+import (
+	"encoding/pem"
+	"errors"
+	"os"
+
+	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
+)
+
+// KeyNotes returns the text that follows the key in the key file. It passes on to the next key.
+func (f Folder) KeyNotes() (string, error) {
+	data, err := os.ReadFile(f.KeyFile())
+	_, notes := pem.Decode(data)
+	return string(notes), err
+}
+
+// AddKeyNote appends to the key file in place, which keeps its owner and cannot harm the key.
+func (f Folder) AddKeyNote(note string) error {
+	return disk.Locked(string(f), func() error { return appendSynced(f.KeyFile(), note) })
+}
+
+// promoteNextKey puts the next key in the present one's place. If that is cut short and run again, the notes are there twice.
+func (f Folder) promoteNextKey() error {
+	return disk.Locked(string(f), func() error {
+		notes, err := f.KeyNotes()
+		if err == nil && notes != "" {
+			err = appendSynced(f.NextKeyFile(), notes)
+		}
+		if err != nil {
+			return err
+		}
+		return os.Rename(f.NextKeyFile(), f.KeyFile())
+	})
+}
+
+func appendSynced(path, text string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString(text)
+	return errors.Join(err, file.Sync(), file.Close())
+}
