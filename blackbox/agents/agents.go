@@ -123,6 +123,12 @@ func (l *Load) start(rate int) error {
 			l.listeners.Go(func() { l.follow(h, sync.OnceFunc(following.Done)) })
 		}
 	}
+	for _, a := range l.site.Authorities {
+		if l.site.Wide() && a.Ordinary() {
+			following.Add(1)
+			l.listeners.Go(func() { l.roam(&a, sync.OnceFunc(following.Done)) })
+		}
+	}
 	following.Wait() // Results start from now, so no round may open before all follow.
 	for _, h := range l.honest() {
 		for _, p := range h.proposers {

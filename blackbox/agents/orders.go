@@ -14,8 +14,14 @@ import (
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
-// subjects is how many things an authority's orders are about, so that one often supersedes another.
-const subjects = 3
+const (
+	// subjects is how many things an authority's orders are about, so that one often supersedes another.
+	subjects = 3
+	// One action in jamOdds fails.
+	jamOdds = 10
+)
+
+var errJammed = errors.New("the equipment is jammed")
 
 // actuate plays a program that obeys an authority, and starts again from its state file now and then.
 func (l *Load) actuate(h *host, a *site.Authority) {
@@ -25,12 +31,16 @@ func (l *Load) actuate(h *host, a *site.Authority) {
 		Log:     slog.New(slog.DiscardHandler),
 	}
 	act := func(_ context.Context, o actuator.Order) error {
+		jammed := rand.IntN(jamOdds) == 0
 		l.note(func(r *record.Record) {
 			r.Orders = append(r.Orders, record.Order{
 				Round: record.Round{Slot: record.Slot{Authority: o.Authority, Number: o.Slot}, ID: o.ID}, Host: h.index, At: l.now(),
-				Subject: o.Subject, Winner: o.Winner, Superseded: o.Superseded, Interrupted: o.Interrupted,
+				Subject: o.Subject, Winner: o.Winner, Superseded: o.Superseded, Interrupted: o.Interrupted, Failed: jammed,
 			})
 		})
+		if jammed {
+			return errJammed
+		}
 		return nil
 	}
 	for l.listening.Err() == nil {

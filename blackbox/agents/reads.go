@@ -108,6 +108,9 @@ func (l *Load) audit(ctx context.Context, h *host) {
 		if other.State == qmeshv1.HostView_STATE_RETIRED {
 			view.Retired = append(view.Retired, other.Name)
 		}
+		if other.State == qmeshv1.HostView_STATE_CONFINED {
+			view.Confined = append(view.Confined, other.Name)
+		}
 		if other.State == qmeshv1.HostView_STATE_CONFINED || other.State == qmeshv1.HostView_STATE_REMOVED {
 			view.Quarantined = append(view.Quarantined, other.Name)
 		}

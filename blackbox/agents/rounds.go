@@ -14,6 +14,12 @@ import (
 	"github.com/quarantine-mesh/qmesh/client"
 )
 
+const (
+	// In a wide site, one proposal in specialOdds asks for an amount, one for a validity, and one for a slot.
+	specialOdds   = 4
+	askedValidity = 9 * time.Second
+)
+
 var (
 	options = []string{"shed", "hold", "switch"}
 	steps   = strings.Fields("0 5 10 15 20 25 30 35 40 45 50 55 60 65 70 75 80 85 90 95 100")
@@ -47,6 +53,7 @@ func (p *proposer) due(now time.Duration) bool {
 
 func (l *Load) propose(h *host, p *proposer) {
 	l.note(func(*record.Record) { p.lastSave = l.now() })
+	var last record.Proposal
 	for n := 0; sleep(l.working, 100*time.Millisecond); n++ {
 		id, due := fmt.Sprintf("%s-%s-%d", p.authority.Name, h.Name, n), false
 		l.note(func(*record.Record) {
@@ -58,8 +65,12 @@ func (l *Load) propose(h *host, p *proposer) {
 			continue
 		}
 		call := l.newProposal(h, p.authority, id)
+		if l.site.Wide() && n%specialOdds == 0 && last.Number == p.authority.SlotAt(time.Now()) {
+			call.Chosen = last.Number + 1
+		}
 		// The call outlasts the load, so that the record has the last round's slot.
 		l.open(h, &call, 4*p.authority.Period)
+		last = call
 		l.note(func(r *record.Record) {
 			r.Proposals = append(r.Proposals, call)
 			p.opened[call.Round] = true
@@ -67,9 +78,13 @@ func (l *Load) propose(h *host, p *proposer) {
 	}
 }
 
-// newProposal asks for an amount under one id in four, if the site is wide.
+// newProposal gives the same motion whenever it gets the same id.
 func (l *Load) newProposal(h *host, a *site.Authority, id string) record.Proposal {
-	call := record.Proposal{Host: h.index, Body: "about " + id, Ordered: l.site.Wide() && crc32.ChecksumIEEE([]byte(id))>>8%4 == 0}
+	mood := crc32.ChecksumIEEE([]byte(id))
+	call := record.Proposal{Host: h.index, Body: "about " + id, Ordered: l.site.Wide() && mood>>8%specialOdds == 0}
+	if l.site.Wide() && mood>>24%specialOdds == 0 {
+		call.ValidFor = askedValidity
+	}
 	call.Authority, call.ID = a.Name, id
 	return call
 }
@@ -78,7 +93,10 @@ func (l *Load) newProposal(h *host, a *site.Authority, id string) record.Proposa
 func (l *Load) open(h *host, call *record.Proposal, limit time.Duration) {
 	ctx, cancel := context.WithTimeout(l.listening, limit)
 	defer cancel()
-	request := &client.Proposal{Authority: call.Authority, Id: call.ID, Body: []byte(call.Body), Options: options, Ordered: call.Ordered, Urgent: call.Urgent}
+	request := &client.Proposal{
+		Authority: call.Authority, Id: call.ID, Body: []byte(call.Body), Options: options,
+		Ordered: call.Ordered, Urgent: call.Urgent, ValidForMs: uint32(call.ValidFor.Milliseconds()), Slot: call.Chosen,
+	}
 	if call.Ordered {
 		request.Options = steps
 	}
@@ -102,6 +120,9 @@ func (l *Load) vote(h *host, n int) {
 		}
 		if n == 0 && h.Honest() {
 			l.note(func(r *record.Record) { r.Motions = append(r.Motions, l.shown(h, motion)) })
+		}
+		if l.site.Wide() && h.Honest() && rand.IntN(wrongDigestOdds) == 0 {
+			l.listeners.Go(func() { l.voteOnAnother(h, agent, motion) })
 		}
 		l.answer(h, n, motion, func(option string) (*client.VoteReply, error) { return l.cast(agent, motion, option) })
 	}

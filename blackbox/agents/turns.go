@@ -29,6 +29,7 @@ func (l *Load) startWide() {
 				l.workers.Go(func() { l.queue(h, p.authority) })
 			} else {
 				l.workers.Go(func() { l.repeat(h, p.authority) })
+				l.workers.Go(func() { l.misuse(h, p.authority) })
 			}
 		}
 	}

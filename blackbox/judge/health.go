@@ -52,12 +52,21 @@ func (r *run) partsDuring(from, to time.Duration) parts {
 	if known, ok := r.parts[key]; ok {
 		return known
 	}
+	r.parts[key] = r.label(func(host int) bool {
+		h := &r.site.Hosts[host]
+		return h.Honest() && troubled[h.Machine] == 0 && (!h.Rotates || !rekeying)
+	})
+	return r.parts[key]
+}
+
+// label finds the parts of the mesh that the chosen hosts make up by themselves.
+func (r *run) label(chosen func(host int) bool) parts {
 	labels := make(parts, len(r.site.Hosts))
 	var spread func(host, label int)
 	spread = func(host, label int) {
-		if h := &r.site.Hosts[host]; labels[host] == 0 && h.Honest() && troubled[h.Machine] == 0 && (!h.Rotates || !rekeying) {
+		if labels[host] == 0 && chosen(host) {
 			labels[host] = label
-			for _, next := range h.Neighbours {
+			for _, next := range r.site.Hosts[host].Neighbours {
 				spread(next, label)
 			}
 		}
@@ -65,7 +74,6 @@ func (r *run) partsDuring(from, to time.Duration) parts {
 	for host := range labels {
 		spread(host, host+1)
 	}
-	r.parts[key] = labels
 	return labels
 }
 

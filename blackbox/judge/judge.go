@@ -23,6 +23,7 @@ const (
 	recovery    = 10 * time.Second // after a fault is undone, until its hosts count as healthy
 	takeover    = 15 * time.Second // the longest that a healthy quorum may go without a tally
 	reportSlack = time.Second      // from a deadline until an agent must have been told something
+	retryLimit  = 4 * time.Second  // from a failed action until an actuator tries again, if it restarts meanwhile
 )
 
 // Verdict is the result of one check.
@@ -60,6 +61,7 @@ var checks = []check{
 	{"true-motions", false, (*run).trueMotions},
 	{"true-expiry", false, (*run).trueExpiry},
 	{"no-culprit-counted", false, (*run).noCulpritCounted},
+	{"culprit-opens-nothing", true, (*run).culpritOpensNothing},
 	{"one-outcome", false, (*run).oneOutcome},
 	{"failed-stays-failed", false, (*run).failedStaysFailed},
 	{"one-tally-an-id", false, (*run).oneTallyAnID},
@@ -79,6 +81,7 @@ var checks = []check{
 	{"only-proved", false, (*run).onlyProved},
 	{"honest-free", false, (*run).honestFree},
 	{"caught", false, (*run).caught},
+	{"confined-if-needed", false, (*run).confinedIfNeeded},
 	{"proof-spread", true, (*run).proofSpread},
 	{"authentic", false, (*run).authentic},
 	{"in-order-once", false, (*run).inOrderOnce},
@@ -95,6 +98,9 @@ var wideChecks = []check{
 	{"same-motion", false, (*run).sameMotion},
 	{"amount", false, (*run).amount},
 	{"repeat-returns", false, (*run).repeatReturns},
+	{"chosen-slot", false, (*run).chosenSlot},
+	{"forbidden", false, (*run).forbidden},
+	{"cursor-roams", false, (*run).cursorRoams},
 	{"gets-slot", true, (*run).getsSlot},
 	{"standby-saves", true, (*run).standbySaves},
 	{"uncontested", true, (*run).uncontested},
@@ -108,6 +114,7 @@ var wideChecks = []check{
 	{"orders-true", false, (*run).ordersTrue},
 	{"orders-once", false, (*run).ordersOnce},
 	{"orders-arrive", true, (*run).ordersArrive},
+	{"orders-retried", true, (*run).ordersRetried},
 	{"plain-authentic", false, (*run).plainAuthentic},
 	{"plain-once", false, (*run).plainOnce},
 	{"plain-order", false, (*run).plainOrder},
@@ -285,7 +292,7 @@ func (r Report) Print(w io.Writer, examples int) {
 		} else if !v.Kept() {
 			word = "BROKEN"
 		}
-		fmt.Fprintf(w, "%-8s %-20s %d of %d\n", word, v.Name, v.Cases-len(v.Breaches), v.Cases)
+		fmt.Fprintf(w, "%-8s %-21s %d of %d\n", word, v.Name, v.Cases-len(v.Breaches), v.Cases)
 		for _, breach := range v.Breaches[:min(examples, len(v.Breaches))] {
 			fmt.Fprintln(w, "          ", breach)
 		}

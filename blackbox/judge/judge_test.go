@@ -103,25 +103,33 @@ var doctorings = map[string]func(*story){
 	"takeover: a drought": func(st *story) {
 		st.Results = slices.DeleteFunc(st.Results, func(r record.Result) bool { return r.Number > 2 && r.Number < 12 })
 	},
-	"only-proved: a false proof": func(st *story) { st.Alarms[0].Evidence = st.keep(record.Evidence{Error: "forged"}) },
-	"only-proved: no proof":      func(st *story) { st.Alarms = st.Alarms[1:] },
-	"honest-free: accused":       func(st *story) { st.Alarms[0].Accused = "h1" },
-	"honest-free: quarantined":   func(st *story) { st.Views[0].Quarantined = []string{"h1"} },
-	"caught: forgotten":          func(st *story) { st.Views[1].Quarantined = nil },
-	"proof-spread: slow":         func(st *story) { st.Alarms[1].At += 6 * sec },
-	"proof-spread: never":        func(st *story) { st.Alarms = st.Alarms[1:] },
-	"authentic: altered":         func(st *story) { st.Streams[0].Deliveries[0].Checksum++ },
-	"authentic: invented":        func(st *story) { st.Streams[0].Sent = st.Streams[0].Sent[:1] },
-	"in-order-once: swapped":     func(st *story) { slices.Reverse(st.Streams[0].Deliveries) },
-	"in-order-once: twice":       func(st *story) { st.Streams[0].Deliveries[1] = st.Streams[0].Deliveries[0] },
-	"in-order-once: skipped":     func(st *story) { st.Streams[0].Deliveries = st.Streams[0].Deliveries[1:] },
-	"one-final-receipt: silence": func(st *story) { st.Streams[0].Receipts[1].Last = 1 },
-	"one-final-receipt: back":    func(st *story) { slices.Reverse(st.Streams[0].Receipts) },
-	"true-receipts: not had":     func(st *story) { st.Streams[0].Deliveries[1].Gap = 1 },
-	"true-receipts: had":         undeliverable,
-	"delivered: expired":         undeliverable,
-	"recovers: not ready":        func(st *story) { st.Views[1].NotReady = "catching up" },
-	"recovers: a refusal":        func(st *story) { st.Errors = []string{"Follow: internal"} },
+	"only-proved: a false proof":     func(st *story) { st.Alarms[0].Evidence = st.keep(record.Evidence{Error: "forged"}) },
+	"only-proved: no proof":          func(st *story) { st.Alarms = st.Alarms[1:] },
+	"honest-free: accused":           func(st *story) { st.Alarms[0].Accused = "h1" },
+	"honest-free: quarantined":       func(st *story) { st.Views[0].Quarantined = []string{"h1"} },
+	"caught: forgotten":              func(st *story) { st.Views[1].Quarantined = nil },
+	"confined-if-needed: needlessly": func(st *story) { st.Views[1].Confined = st.Views[1].Quarantined },
+	"confined-if-needed: strands a host": func(st *story) {
+		st.Views[1].Quarantined = nil
+		for _, next := range st.site.Hosts[3].Neighbours {
+			st.Views[1].Quarantined = append(st.Views[1].Quarantined, st.site.Hosts[next].Name)
+		}
+	},
+	"culprit-opens-nothing: shown": func(st *story) { st.Motions[len(st.Motions)-1].Opener = st.culprit.Name },
+	"proof-spread: slow":           func(st *story) { st.Alarms[1].At += 6 * sec },
+	"proof-spread: never":          func(st *story) { st.Alarms = st.Alarms[1:] },
+	"authentic: altered":           func(st *story) { st.Streams[0].Deliveries[0].Checksum++ },
+	"authentic: invented":          func(st *story) { st.Streams[0].Sent = st.Streams[0].Sent[:1] },
+	"in-order-once: swapped":       func(st *story) { slices.Reverse(st.Streams[0].Deliveries) },
+	"in-order-once: twice":         func(st *story) { st.Streams[0].Deliveries[1] = st.Streams[0].Deliveries[0] },
+	"in-order-once: skipped":       func(st *story) { st.Streams[0].Deliveries = st.Streams[0].Deliveries[1:] },
+	"one-final-receipt: silence":   func(st *story) { st.Streams[0].Receipts[1].Last = 1 },
+	"one-final-receipt: back":      func(st *story) { slices.Reverse(st.Streams[0].Receipts) },
+	"true-receipts: not had":       func(st *story) { st.Streams[0].Deliveries[1].Gap = 1 },
+	"true-receipts: had":           undeliverable,
+	"delivered: expired":           undeliverable,
+	"recovers: not ready":          func(st *story) { st.Views[1].NotReady = "catching up" },
+	"recovers: a refusal":          func(st *story) { st.Errors = []string{"Follow: internal"} },
 }
 
 func TestEachCheckFailsOnADoctoredRecord(t *testing.T) {

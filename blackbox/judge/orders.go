@@ -47,3 +47,14 @@ func (r *run) ordersArrive(v *Verdict) {
 		}
 	}
 }
+
+// ordersRetried: an order whose action failed comes again, if it has time left and its host keeps running.
+func (r *run) ordersRetried(v *Verdict) {
+	for n, order := range r.Orders {
+		o, due := r.tallies[order.Slot], order.At+retryLimit
+		if order.Failed && o != nil && due < min(o.Expires.Sub(r.Start), r.LoadEnded) && r.running(order.Host, order.At, due) {
+			again := slices.ContainsFunc(r.Orders[n+1:], func(next record.Order) bool { return next.Host == order.Host && next.Slot == order.Slot })
+			v.want(again, "%v failed at %v on %s, and never came again", order.Round, order.At, r.name(order.Host))
+		}
+	}
+}

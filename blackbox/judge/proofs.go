@@ -93,3 +93,35 @@ func (r *run) proofSpread(v *Verdict) {
 		}
 	}
 }
+
+// culpritOpensNothing: a host that holds a proof shows no later motion of the culprit's.
+func (r *run) culpritOpensNothing(v *Verdict) {
+	times := r.proofTimes()
+	for _, m := range r.Motions {
+		at, proved := times[m.Opener][m.Host]
+		v.want(!proved || m.At < at+reportSlack || r.lostDisk(m.Host, at-reportSlack, m.At),
+			"%v: at %v %s showed a motion by %s, whose proof it held at %v", m.Round, m.At, r.name(m.Host), m.Opener, at)
+	}
+}
+
+// confinedIfNeeded: a quarantined host is confined if its cluster of quarantined hosts touches two parts of the rest, and else removed.
+func (r *run) confinedIfNeeded(v *Verdict) {
+	for _, view := range r.Views {
+		among := func(names []string) func(int) bool {
+			return func(host int) bool { return slices.Contains(names, r.name(host)) }
+		}
+		quarantined, retired := among(view.Quarantined), among(view.Retired)
+		clusters, rest := r.label(quarantined), r.label(func(host int) bool { return !quarantined(host) && !retired(host) })
+		for _, name := range view.Quarantined {
+			touched := map[int]bool{}
+			for host, h := range r.site.Hosts {
+				for _, next := range h.Neighbours {
+					if clusters.joined(r.site.Index(name), host) && rest[next] != 0 {
+						touched[rest[next]] = true
+					}
+				}
+			}
+			v.want(slices.Contains(view.Confined, name) == (len(touched) > 1), "%s touches %d parts of the mesh, and %s calls %v confined", name, len(touched), r.name(view.Host), view.Confined)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -157,12 +158,12 @@ func (r *run) trueMotions(v *Verdict) {
 	}
 }
 
-// trueExpiry: the proposers ask for no expiry, so a tally expires one more deadline after its round's.
+// trueExpiry: a tally expires as long after its deadline as its proposer asked, or else one more deadline.
 func (r *run) trueExpiry(v *Verdict) {
 	for _, p := range r.Proposals {
 		if o := r.tallies[p.Slot]; o != nil && o.ID == p.ID && o.Opener == r.name(p.Host) && r.site.Hosts[p.Host].Honest() {
 			after := o.Expires.Sub(r.Start) - p.Deadline
-			v.want(after == r.site.Authority(p.Authority).Deadline, "%v expires %v after its deadline", p.Round, after)
+			v.want(after == cmp.Or(p.ValidFor, r.site.Authority(p.Authority).Deadline), "%v expires %v after its deadline", p.Round, after)
 		}
 	}
 }

@@ -45,6 +45,11 @@ func newWideStory(t *testing.T) *story {
 			st.addWideRound(a, at)
 		}
 	}
+	st.Proposals[0].Chosen, st.Proposals[0].ValidFor = st.Proposals[0].Number, 9*sec
+	st.Evidence[0].Outcome.Expires = st.Start.Add(st.Proposals[0].Deadline + 9*sec)
+	jammed := st.Orders[0]
+	jammed.Failed, st.Orders[0].Interrupted = true, true
+	st.Orders, st.Misuses = slices.Insert(st.Orders, 0, jammed), []record.Misuse{{What: "a proposal by the viewer"}}
 	first := st.Proposals[0]
 	st.Repeats = []record.Proposal{{Round: first.Round, Host: first.Host, Called: 40 * sec, Answered: 40 * sec, Again: true, Repeated: true}}
 	waiting := st.proposal(site.Shared, 10*sec)
@@ -74,6 +79,11 @@ func (st *story) addWideRound(a *site.Authority, at time.Duration) {
 		}
 	}
 	result := record.Result{Round: round, At: at + sec/2, State: client.Saved, Evidence: st.keep(record.Evidence{Outcome: o})}
+	if a.Ordinary() {
+		roamed := result
+		roamed.Source = record.Roamed
+		st.Results = append(st.Results, roamed)
+	}
 	for _, voter := range st.site.Under(a, o.Manifest).Voters {
 		for _, agent := range st.site.Hosts[voter].Agents {
 			o.Ballots[agent.Name] = "5"

@@ -37,6 +37,7 @@ type Record struct {
 	Archive   Archive
 	Orders    []Order
 	Pairs     []*Pair
+	Misuses   []Misuse
 
 	// Errors are refusals of calls that the manual says are served.
 	Errors []string
@@ -74,6 +75,8 @@ type Proposal struct {
 	Body             string
 	Called, Answered time.Duration
 	Deadline         time.Duration // by the host's clock
+	ValidFor         time.Duration // 0 for the default
+	Chosen           uint64        // the slot that it asked for, if any
 	Error            string
 	Ordered, Urgent  bool
 	Abandoned        bool // its caller gave up at once
@@ -106,6 +109,7 @@ const (
 	Read            // under load, of a slot that some host had already called saved
 	Listed          // after the faults
 	Scanned         // under load, among the latest slots by the host's own clock
+	Roamed          // by a follower that moves from host to host
 )
 
 // Result is what a host said of a slot. A read that got no answer has no state.
@@ -173,6 +177,7 @@ type View struct {
 	Host        int
 	NotReady    string // empty if it can vote
 	Quarantined []string
+	Confined    []string // some of those
 	Retired     []string
 	Manifest    uint64
 }

@@ -26,6 +26,15 @@ type Order struct {
 	At                      time.Duration
 	Subject, Winner         string
 	Superseded, Interrupted bool
+	Failed                  bool // the program returned an error
+}
+
+// Misuse is a call that the manual forbids, and that a host answered.
+type Misuse struct {
+	Host     int
+	At       time.Duration
+	What     string
+	Accepted bool
 }
 
 // Habit is how a sender on the plain API numbers its messages.

@@ -42,6 +42,9 @@ type Change struct {
 // Wide reports whether the site has the authorities, changes and agents of the wide check.
 func (s *Site) Wide() bool { return s.Span > 0 }
 
+// Ordinary is false for the authorities that only a wide site has.
+func (a *Authority) Ordinary() bool { return !slices.Contains(wideAuthorities, a.Name) }
+
 // Newest returns the number of the last manifest.
 func (s *Site) Newest() uint64 { return uint64(len(s.Changes) + 1) }
 
