@@ -174,7 +174,8 @@ func TestLargestPayloadsArriveAndLargerAreRefused(t *testing.T) {
 	}
 	for got := 0; got < count; {
 		for _, message := range receive(t, to, 1) {
-			if got++; !bytes.Equal(message.Payload, payload) {
+			got++
+			if !bytes.Equal(message.Payload, payload) {
 				t.Fatalf("message %d was altered", message.Sequence)
 			}
 			to.Confirm(message)

@@ -118,7 +118,8 @@ func (v *voting) inOpenRound(b *testing.B, f func(slot uint64)) {
 	opened, err := v.proposer.Propose(b.Context(), v.next(ignored))
 	must(b, err)
 	for motion, err := range v.proposer.Motions(hosttest.Context(b)) { // A host takes votes once it has offered the motion.
-		if must(b, err); motion.GetSlot() == opened.GetSlot() {
+		must(b, err)
+		if motion.GetSlot() == opened.GetSlot() {
 			break
 		}
 	}
@@ -255,7 +256,8 @@ func wantAllCounted(b *testing.B, stream *connect.BidiStreamForClient[qmeshv1.Ca
 		replies, err := stream.Receive()
 		must(b, err)
 		for _, reply := range replies.GetReplies() {
-			if counted++; reply.GetVote().GetStatus() != client.Counted {
+			counted++
+			if reply.GetVote().GetStatus() != client.Counted {
 				b.Fatal(reply)
 			}
 		}

@@ -77,7 +77,8 @@ func (n *Network) Bundle(bundle *qmeshv1.Bundle) (*Report, error) {
 		report.authorities = append(report.authorities, a.Name)
 	}
 	if covers := bundle.GetCovers(); covers != nil {
-		if report.Coverage, err = n.cover(covers, outcomes); err != nil {
+		report.Coverage, err = n.cover(covers, outcomes)
+		if err != nil {
 			return nil, verdict("the range of slots", err)
 		}
 	}
@@ -90,7 +91,8 @@ func checkAll[T any](list [][]byte, field string, check func([]byte) (T, error))
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i := 0; i < len(list) && failed.Err() == nil; i++ {
 		group.Go(func() (err error) {
-			if checked[i], err = check(list[i]); err != nil {
+			checked[i], err = check(list[i])
+			if err != nil {
 				return fmt.Errorf("%s[%d]: %w", field, i, err)
 			}
 			return nil

@@ -48,14 +48,17 @@ func Run(ctx context.Context, plan Plan, bin, dir string) (report judge.Report, 
 	for machine := range machines {
 		spec.Machines = append(spec.Machines, fmt.Sprint(subnet, machine+1))
 	}
-	if m.site, err = site.Enrol(spec, bin, m.paths.Site); err != nil {
+	m.site, err = site.Enrol(spec, bin, m.paths.Site)
+	if err != nil {
 		return report, err
 	}
-	if m.tls, err = site.ClientTLS(m.paths.Site); err != nil {
+	m.tls, err = site.ClientTLS(m.paths.Site)
+	if err != nil {
 		return report, err
 	}
 	m.processes = make([]*exec.Cmd, len(m.site.Hosts))
-	if m.network, err = newNetwork(m.site, m.pid); err != nil {
+	m.network, err = newNetwork(m.site, m.pid)
+	if err != nil {
 		return report, err
 	}
 	defer m.network.close()
@@ -107,7 +110,8 @@ func (m *mesh) follow(ctx context.Context, plan Plan) ([]record.Fault, error) {
 func (m *mesh) followSteps(ctx context.Context, steps []Step) (faults []record.Fault, err error) {
 	for _, step := range steps {
 		if step.Kind == afterSave {
-			if step.Machines, err = m.awaitSave(ctx); err != nil {
+			step.Machines, err = m.awaitSave(ctx)
+			if err != nil {
 				return faults, err
 			}
 		}

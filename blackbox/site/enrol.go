@@ -39,7 +39,8 @@ func Enrol(spec Spec, bin, dir string) (*Site, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.Identity, err = o.signManifest(s); err != nil {
+	s.Identity, err = o.signManifest(s)
+	if err != nil {
 		return nil, err
 	}
 	if err := o.writeCertificate(spec.Machines); err != nil {
@@ -82,7 +83,8 @@ func (o Office) signManifest(s *Site) (string, error) {
 	if err := o.approve(1, flags...); err != nil {
 		return "", err
 	}
-	if out, err = o.run("manifest", "verify", firstManifest); err != nil {
+	out, err = o.run("manifest", "verify", firstManifest)
+	if err != nil {
 		return "", err
 	}
 	identity := regexp.MustCompile(`[0-9a-f]{64}`).FindString(out)
@@ -118,7 +120,8 @@ func (o Office) equip(s *Site, h *Host, spec Spec) (err error) {
 		}
 	}
 	for i := range h.Agents {
-		if h.Agents[i].Credential, err = o.run("credential", h.Agents[i].Name, "--dir", h.folder()); err != nil {
+		h.Agents[i].Credential, err = o.run("credential", h.Agents[i].Name, "--dir", h.folder())
+		if err != nil {
 			return err
 		}
 	}
@@ -127,7 +130,8 @@ func (o Office) equip(s *Site, h *Host, spec Spec) (err error) {
 			return err
 		}
 	}
-	if h.Operator, err = o.run("credential", "--dir", h.folder()); err != nil {
+	h.Operator, err = o.run("credential", "--dir", h.folder())
+	if err != nil {
 		return err
 	}
 	h.Viewer, err = o.run("credential", "--viewer", "--dir", h.folder())

@@ -27,7 +27,8 @@ func newDemoCommand(status *int) *cobra.Command {
 				return err
 			}
 			if out == "" {
-				if out, err = os.MkdirTemp("", "qmesh-demo-"); err != nil {
+				out, err = os.MkdirTemp("", "qmesh-demo-")
+				if err != nil {
 					return err
 				}
 			}

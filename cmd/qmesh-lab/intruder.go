@@ -44,7 +44,8 @@ Most attacks end in a proof, which quarantines the host's key for good.`,
 			}
 			options := host.Options{Folder: config.Folder(args[0])}
 			var err error
-			if attack.Colluders, err = colluders(options.Folder, with); err != nil {
+			attack.Colluders, err = colluders(options.Folder, with)
+			if err != nil {
 				return err
 			}
 			attacker.Arm(&options)

@@ -116,7 +116,8 @@ func runAndJudge(cmd *cobra.Command, s *scenario.Scenario, options run.Options, 
 	if err := run.Run(cmd.Context(), s, options); err != nil {
 		return 0, err
 	}
-	if status, err = judge(); err != nil {
+	status, err = judge()
+	if err != nil {
 		return 0, err
 	}
 	if keepLogs || status != 0 {

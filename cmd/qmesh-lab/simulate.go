@@ -45,7 +45,8 @@ Exit status: 0 if every promise held, 1 if one was broken, 2 for bad input or an
 				}
 				if report.Violation != nil {
 					fmt.Fprintln(out, report.Violation)
-					if broken, *status = broken+1, 1; failFast {
+					broken, *status = broken+1, 1
+					if failFast {
 						stop()
 					}
 				}

@@ -212,7 +212,8 @@ func newManifestVerifyCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				if err = enrol.Check(chain, draft); err == nil {
+				err = enrol.Check(chain, draft)
+				if err == nil {
 					chain, err = enrol.Adopt(chain, draft.Encode())
 				}
 				if err == nil && network != "" && !strings.EqualFold(network, chain.Latest().NetworkID().String()) {

@@ -53,13 +53,16 @@ Hosts, links, agents and authorities that the files no longer name are retired.`
 		if chain == nil && len(operators) == 0 {
 			return errors.New("a first manifest needs --operator, with a public key that `qmesh keygen` printed")
 		}
-		if wanted.Operators, wanted.OperatorNames, err = parseOperators(operators); err != nil {
+		wanted.Operators, wanted.OperatorNames, err = parseOperators(operators)
+		if err != nil {
 			return err
 		}
-		if wanted.Mesh, wanted.Inventory, err = readNetwork(command.ErrOrStderr(), folder.Path(meshFile), folder.Path(inventoryFile)); err != nil {
+		wanted.Mesh, wanted.Inventory, err = readNetwork(command.ErrOrStderr(), folder.Path(meshFile), folder.Path(inventoryFile))
+		if err != nil {
 			return err
 		}
-		if wanted.Enrolments, err = enrol.ReadAll(folder.Path(enrolments)); err != nil {
+		wanted.Enrolments, err = enrol.ReadAll(folder.Path(enrolments))
+		if err != nil {
 			return err
 		}
 		wanted.ForceAt = time.Now().Add(forceIn)
@@ -115,11 +118,13 @@ func readNetwork(remarks io.Writer, meshFile, inventoryFile string) (*topology.T
 	}
 	agents := &inventory.Inventory{}
 	if inventoryFile != "" {
-		if agents, err = inventory.Read(inventoryFile); err != nil {
+		agents, err = inventory.Read(inventoryFile)
+		if err != nil {
 			return nil, nil, err
 		}
 	}
-	if mesh, err = mesh.AsDrawn(agents.Hosts()...); err != nil {
+	mesh, err = mesh.AsDrawn(agents.Hosts()...)
+	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", meshFile, err)
 	}
 	for _, note := range mesh.Notes {

@@ -30,7 +30,8 @@ func sizingFlags(command *cobra.Command) func(*topology.Topology) (sizing.Given,
 			return given, errors.New("--delay, --messages and --message-bytes cannot be negative")
 		}
 		if rate != "" {
-			if given.Rate, err = topology.ParseRate(rate); err != nil {
+			given.Rate, err = topology.ParseRate(rate)
+			if err != nil {
 				return given, fmt.Errorf("--%w", err)
 			}
 		}
@@ -41,7 +42,8 @@ func sizingFlags(command *cobra.Command) func(*topology.Topology) (sizing.Given,
 			if _, ok := mesh.Index(host); !ok && host != "" {
 				return given, fmt.Errorf("--machine: the topology has no host %q", host)
 			}
-			if given.Machines[host], err = sizing.ReadMachine(text[split+1:]); err != nil {
+			given.Machines[host], err = sizing.ReadMachine(text[split+1:])
+			if err != nil {
 				return given, err
 			}
 		}

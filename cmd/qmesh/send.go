@@ -58,7 +58,8 @@ Exit status: 0 all messages got as far as --until, 1 some were refused or undeli
 		}
 		defer conn.Close()
 		d := &dispatch{to: args[0], expiry: expiry, goal: goal, report: command.OutOrStdout(), sizes: map[uint64]int{}, moved: make(chan struct{}, 1)}
-		if d.mail, err = conn.Agent(credential).Mail(client.MailOptions{OnReceipt: d.note, Prompt: goal < client.MessageConsumed}); err != nil {
+		d.mail, err = conn.Agent(credential).Mail(client.MailOptions{OnReceipt: d.note, Prompt: goal < client.MessageConsumed})
+		if err != nil {
 			return err
 		}
 		defer d.mail.Close()

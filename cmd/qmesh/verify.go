@@ -102,7 +102,8 @@ func (v *verifier) checkAll(stdin io.Reader, path string) (found *findings, err 
 	info, statErr := os.Stat(path)
 	folder := statErr == nil && info.IsDir()
 	if folder {
-		if paths, err = archive.Files(path); err == nil && len(paths) == 0 {
+		paths, err = archive.Files(path)
+		if err == nil && len(paths) == 0 {
 			err = fmt.Errorf("%s holds no .json file", path)
 		}
 	}
@@ -195,7 +196,8 @@ func (v *verifier) open(offered [][]byte) (*verify.Network, error) {
 	trusted := make([][]byte, len(v.manifests))
 	for i, path := range v.manifests {
 		var err error
-		if trusted[i], err = readWhole(path); err != nil {
+		trusted[i], err = readWhole(path)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -28,7 +28,8 @@ var (
 // Main is the body of TestMain in a package that uses the harness.
 func Main(m *testing.M) {
 	var err error
-	if binaries, err = os.MkdirTemp("", "qmesh"); err != nil {
+	binaries, err = os.MkdirTemp("", "qmesh")
+	if err != nil {
 		panic(err)
 	}
 	if err := os.Setenv("XDG_STATE_HOME", binaries); err != nil { // Where `qmesh listen` keeps its cursors.
@@ -98,7 +99,8 @@ func start(t testing.TB, input io.Reader, env []string, program string, args []s
 		close(p.ended)
 	}()
 	t.Cleanup(func() {
-		if p.Kill(); t.Failed() && !p.command.ProcessState.Success() {
+		p.Kill()
+		if t.Failed() && !p.command.ProcessState.Success() {
 			output := p.Output()
 			t.Logf("%s %s:\n%s", filepath.Base(program), strings.Join(args, " "), output[max(0, len(output)-3000):])
 		}

@@ -79,7 +79,8 @@ func (g *Gateway) connect() (err error) {
 	if err := new(keys.Hash).UnmarshalText([]byte(strings.TrimSpace(g.mesh.Network))); err != nil {
 		return under("network: the identity is 64 hex digits: ", err)
 	}
-	if g.conn, err = client.Dial(g.mesh.API); err != nil {
+	g.conn, err = client.Dial(g.mesh.API)
+	if err != nil {
 		return under("api: ", err)
 	}
 	credential, err := readCredential(g.mesh.CredentialFile)

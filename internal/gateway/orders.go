@@ -45,7 +45,8 @@ func (g *Gateway) output(owner string, p place) (field.Output, error) {
 
 func (g *Gateway) addOutput(q *question, c writeConfig) (err error) {
 	o := &output{device: c.Device, values: map[string]float64{}}
-	if o.Output, err = g.output("question."+q.name, c.place); err != nil {
+	o.Output, err = g.output("question."+q.name, c.place)
+	if err != nil {
 		return err
 	}
 	scale, err := scaleOf(c.Scale)

@@ -65,13 +65,15 @@ func (g *Gateway) addVotes(q *question, c questionConfig) (err error) {
 	if c.Otherwise == nil && q.ordered {
 		c.Otherwise = q.options[0]
 	}
-	if q.otherwise, err = q.option("otherwise", c.Otherwise); err != nil {
+	q.otherwise, err = q.option("otherwise", c.Otherwise)
+	if err != nil {
 		return err
 	}
 	if c.Point == "" && c.Vote == nil && c.Propose == nil {
 		return nil
 	}
-	if q.point, err = lookUp("point", c.Point, g.points); err != nil {
+	q.point, err = lookUp("point", c.Point, g.points)
+	if err != nil {
 		return err
 	}
 	if len(c.Vote) == 0 && !q.ordered {

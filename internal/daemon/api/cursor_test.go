@@ -20,7 +20,8 @@ func TestCursorGivesEachOutcomeOnceInAnyOrder(t *testing.T) {
 			}
 			given[slot] = true
 			var err error
-			if c, err = parseCursor(c.String()); err != nil {
+			c, err = parseCursor(c.String())
+			if err != nil {
 				t.Fatalf("seed %d: %v", seed, err)
 			}
 		}
@@ -85,7 +86,8 @@ func TestCursorNeverGivesUpARoundThatItsHostKnows(t *testing.T) {
 
 func TestCursorMadeUnderAClockThatHadJumpedAheadHearsAgain(t *testing.T) {
 	p := placeAt(0, 9000)
-	if p.rewind(1030, 1000); !p.takeOutcome(1000, 0, noRounds) {
+	p.rewind(1030, 1000)
+	if !p.takeOutcome(1000, 0, noRounds) {
 		t.Error("the present slot is still behind the cursor")
 	}
 }

@@ -81,7 +81,8 @@ func (s agentService) Poll(ctx context.Context, r *connect.Request[qmeshv1.Follo
 	var answer *qmeshv1.Events
 	var timer *time.Timer
 	err := s.follow(ctx, r.Msg, func(events *qmeshv1.Events) error {
-		if answer = events; wait == 0 || len(events.GetMotions())+len(events.GetResults())+len(events.GetAlarms()) > 0 {
+		answer = events
+		if wait == 0 || len(events.GetMotions())+len(events.GetResults())+len(events.GetAlarms()) > 0 {
 			return errResume
 		}
 		timer = time.AfterFunc(wait, cancel) // Only the first batch can be empty.

@@ -96,7 +96,8 @@ func (f Folder) SaveChain(chain *manifest.Chain) error {
 			continue
 		}
 		var file []byte
-		if file, err = chain.Kept(number); err == nil {
+		file, err = chain.Kept(number)
+		if err == nil {
 			err = disk.WriteNew(f.ManifestFile(number), file, 0o640)
 		}
 	}

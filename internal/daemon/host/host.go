@@ -99,7 +99,8 @@ func Run(ctx context.Context, options Options) error {
 		}
 		options.Log.Warn("beginning a new incarnation", "cause", err)
 		lastStart = life.env.LastStart
-		if chain, err = life.nextChain(); err != nil {
+		chain, err = life.nextChain()
+		if err != nil {
 			return err
 		}
 	}

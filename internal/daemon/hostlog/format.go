@@ -78,7 +78,8 @@ func (s *scanner) feed(page block.Page) {
 			s.bad = s.next - block.LogPosition(len(rest))
 		}
 		if size == 0 {
-			if size = 1 + bytes.IndexByte(rest[1:], mark[0]); size == 0 {
+			size = 1 + bytes.IndexByte(rest[1:], mark[0])
+			if size == 0 {
 				size = len(rest)
 			}
 		}

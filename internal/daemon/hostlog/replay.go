@@ -66,7 +66,8 @@ type entry struct {
 // returns what Dir.Page does. The log may be pruned meanwhile.
 func (p *Replay) Run(read func(from block.LogPosition) (block.Page, error)) error {
 	s := scanner{record: p.check, damaged: func(at block.LogPosition, torn bool) {
-		if p.awaitChecks(); torn {
+		p.awaitChecks()
+		if torn {
 			p.Torn++
 		} else {
 			p.note("unreadable from %v", at)
@@ -99,7 +100,8 @@ func (p *Replay) Run(read func(from block.LogPosition) (block.Page, error)) erro
 }
 
 func (p *Replay) note(format string, args ...any) {
-	if p.Damaged++; len(p.Notes) < maxNotes {
+	p.Damaged++
+	if len(p.Notes) < maxNotes {
 		p.Notes = append(p.Notes, fmt.Sprintf(format, args...))
 	}
 }
@@ -109,7 +111,8 @@ func (p *Replay) check(at time.Time, data []byte) {
 	e, data := &entry{Block: Block{Logged: at}}, bytes.Clone(data)
 	p.waiting = append(p.waiting, e)
 	p.checks.Go(func() {
-		if e.Record, e.err = block.DecodeRecord(data); e.err == nil {
+		e.Record, e.err = block.DecodeRecord(data)
+		if e.err == nil {
 			e.offence, e.err = e.Replay(p.Chain)
 		}
 	})

@@ -227,7 +227,8 @@ func (r *Ring) write(b batch, room int64) error {
 		r.segments[len(r.segments)-1].size = b.at.Offset() + int64(n)
 		r.mu.Unlock()
 	}
-	if r.unsynced += n; err == nil && (r.unsynced >= syncBytes || time.Since(r.syncedAt) >= syncAfter) {
+	r.unsynced += n
+	if err == nil && (r.unsynced >= syncBytes || time.Since(r.syncedAt) >= syncAfter) {
 		r.unsynced, r.syncedAt, err = 0, time.Now(), r.file.Sync()
 	}
 	return err

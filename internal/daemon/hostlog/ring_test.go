@@ -85,7 +85,8 @@ func TestRingKeepsTheLatestBlocksWithinItsBudget(t *testing.T) {
 		if !bytes.Equal(w.Record(w.builder.Height), w.last) {
 			t.Fatal("a block that waits for the disk cannot be read")
 		}
-		if w.Flush(); !bytes.Equal(w.Record(w.builder.Height), w.last) {
+		w.Flush()
+		if !bytes.Equal(w.Record(w.builder.Height), w.last) {
 			t.Fatal("a block cannot be read back")
 		}
 	}

@@ -175,7 +175,8 @@ func (c *connection) backlog() int {
 func (c *connection) whenDrained(f func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.drained = f; len(c.queued)+c.writing == 0 {
+	c.drained = f
+	if len(c.queued)+c.writing == 0 {
 		c.drained = nil
 		f()
 	}
@@ -190,7 +191,8 @@ func (c *connection) writeAll() {
 		}
 		c.mu.Lock()
 		batch, c.queued = c.queued, batch[:0]
-		if c.writing = len(batch); c.writing == 0 && c.drained != nil {
+		c.writing = len(batch)
+		if c.writing == 0 && c.drained != nil {
 			c.drained()
 			c.drained = nil
 		}

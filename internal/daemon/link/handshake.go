@@ -156,7 +156,8 @@ func (l *Links) introduce(c *connection, secure *tls.Conn, timeout *time.Timer) 
 		}
 	}
 	m = l.Manifests.Chain().Latest()
-	if c.peer, ok = m.HostByKey(c.peerKey); !ok || !l.admits(m, c) {
+	c.peer, ok = m.HostByKey(c.peerKey)
+	if !ok || !l.admits(m, c) {
 		l.tellWhy(c, timeout)
 		return fmt.Errorf("key %v is not a neighbour's in manifest %d", c.peerKey, m.Number)
 	}

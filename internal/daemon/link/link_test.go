@@ -77,7 +77,8 @@ func newMesh(t *testing.T, edges string) mesh {
 		t.Cleanup(func() { _ = listener.Close() })
 		m.listeners, body.Hosts[id].Address = append(m.listeners, listener), listener.Addr().String()
 	}
-	if m.Network, err = setup.Build(keys.Standard, keys.Seed{1}, body); err != nil {
+	m.Network, err = setup.Build(keys.Standard, keys.Seed{1}, body)
+	if err != nil {
 		t.Fatal(err)
 	}
 	return m
@@ -139,7 +140,8 @@ func TestAHostWithANewKeyBringsTheManifestThatAdmitsIt(t *testing.T) {
 	m.start(t, 0, seed, longer).await(t, "from b")
 	b.await(t, "from a")
 	b.links.Post(func() { b.links.Write(2, []byte("later")) })
-	if c.await(t, "later"); c.Chain().Latest().Hash != longer.Latest().Hash {
+	c.await(t, "later")
+	if c.Chain().Latest().Hash != longer.Latest().Hash {
 		t.Fatal("a frame overtook the manifest")
 	}
 }

@@ -41,7 +41,8 @@ func TestTimersThatKeepRingingLateSignalOverload(t *testing.T) {
 	l, done, left := New(time.Now), errors.New("done"), 25
 	var hold func()
 	hold = func() {
-		if left--; left == 0 {
+		left--
+		if left == 0 {
 			l.Halt(done)
 		}
 		l.After(time.Millisecond, hold)

@@ -116,7 +116,8 @@ func (p *Pipe) Receive(message proto.Message) error {
 func (p *Pipe) read(size int) ([]byte, error) {
 	data := p.in
 	if cap(data) < size {
-		if data = make([]byte, size, max(size, min(2*size, keptBytes))); size <= keptBytes {
+		data = make([]byte, size, max(size, min(2*size, keptBytes)))
+		if size <= keptBytes {
 			p.in = data
 		}
 	}

@@ -37,7 +37,8 @@ func (a *Alarm) Wait(left func() time.Duration) error {
 			arm(fd, d)
 			// Arming may have cancelled a Ring that came after the question.
 			asked := d
-			if d = left(); d > asked-time.Millisecond && d > 0 {
+			d = left()
+			if d > asked-time.Millisecond && d > 0 {
 				return false
 			}
 		}

@@ -55,7 +55,8 @@ func openBase(path string, log *slog.Logger) (*base, error) {
 	if errors.Is(err, errDamaged) {
 		log.Error("cannot read the store", "error", err)
 		b.condemn()
-		if err = b.close(); err == nil {
+		err = b.close()
+		if err == nil {
 			b = &base{path: path, log: log}
 			err = b.open()
 		}
@@ -206,7 +207,8 @@ func (b *base) walk(prefix, first string, dir direction, use func(next func() (r
 	use(func() (row, bool) {
 		if len(batch) == 0 && more {
 			batch, err = b.read(prefix, first, skip, dir, size)
-			if more = err == nil && len(batch) == size; more {
+			more = err == nil && len(batch) == size
+			if more {
 				first, skip, size = batch[size-1].key, true, min(4*size, 128)
 			}
 		}
@@ -258,7 +260,8 @@ func (b *base) save(rows *btree.BTreeG[row]) error {
 			bucket.FillPercent = 0.9 // Most keys come in rising order.
 			visited := 0
 			rows.Scan(func(r row) bool {
-				if visited++; visited%128 == 0 {
+				visited++
+				if visited%128 == 0 {
 					runtime.Gosched() // The loop may share this core.
 				}
 				if r.value == nil {

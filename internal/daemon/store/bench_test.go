@@ -21,7 +21,8 @@ func BenchmarkSync(b *testing.B) {
 				for i := range stores {
 					s := &bench{posted: make(chan func(), 1)}
 					var err error
-					if s.Store, err = Open(s, Options{Dir: b.TempDir(), FS: disk.OS{}, Log: slog.Default()}); err != nil {
+					s.Store, err = Open(s, Options{Dir: b.TempDir(), FS: disk.OS{}, Log: slog.Default()})
+					if err != nil {
 						b.Fatal(err)
 					}
 					b.Cleanup(func() { _ = s.Close() })
@@ -34,7 +35,8 @@ func BenchmarkSync(b *testing.B) {
 					for i, s := range stores {
 						group.Go(func() {
 							began := time.Now()
-							if s.Put("t", fmt.Appendf(nil, "%08d", slot), make([]byte, 600)); way == "bbolt" {
+							s.Put("t", fmt.Appendf(nil, "%08d", slot), make([]byte, 600))
+							if way == "bbolt" {
 								s.logged = checkpointBytes
 							}
 							if err := s.sync(); err != nil {

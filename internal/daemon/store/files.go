@@ -32,7 +32,8 @@ func openFiles(options Options, replay func(record []byte) error) (*files, error
 		return nil, err
 	}
 	f := &files{Options: options, base: base}
-	if f.log, err = openWriteAhead(options.FS, filepath.Join(options.Dir, "store.wal"), base.salt, replay); err != nil {
+	f.log, err = openWriteAhead(options.FS, filepath.Join(options.Dir, "store.wal"), base.salt, replay)
+	if err != nil {
 		return nil, errors.Join(err, base.close())
 	}
 	f.keys, err = options.FS.Open(filepath.Join(options.Dir, "store.keys"))

@@ -123,7 +123,8 @@ func checkTree(tx *bolt.Tx, root uint64) error {
 			if err != nil {
 				return err
 			}
-			if next = append(next, below...); len(next) == 0 {
+			next = append(next, below...)
+			if len(next) == 0 {
 				break
 			}
 		}

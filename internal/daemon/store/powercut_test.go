@@ -81,20 +81,23 @@ func TestAPowerCutAfterAnySyncKeepsAllThatWasConfirmed(t *testing.T) {
 		b, calls := newBench(t), 0
 		b.close()
 		p := &platter{bench: b, durable: map[string][]byte{}, step: func() error {
-			if calls++; calls == failing {
+			calls++
+			if calls == failing {
 				return syscall.EIO
 			}
 			return nil
 		}}
 		var err error
-		if b.Store, err = Open(b, Options{Dir: b.dir, FS: p, Log: slog.New(slog.DiscardHandler)}); err != nil || p.keep("store.db") != nil {
+		b.Store, err = Open(b, Options{Dir: b.dir, FS: p, Log: slog.New(slog.DiscardHandler)})
+		if err != nil || p.keep("store.db") != nil {
 			t.Fatal(err)
 		}
 		var written []string
 		confirmed := 0
 		for i := range 6 {
 			b.Put("t", fmt.Append(nil, i), []byte("x"))
-			if written = append(written, fmt.Sprint(i, "=x")); i == 3 {
+			written = append(written, fmt.Sprint(i, "=x"))
+			if i == 3 {
 				b.logged = checkpointBytes + 1
 			}
 			if b.sync() == nil {

@@ -66,7 +66,8 @@ func newBench(t *testing.T) *bench {
 
 func (b *bench) open() {
 	var err error
-	if b.Store, err = Open(b, Options{Dir: b.dir, FS: b, ReserveBytes: 4096, Log: slog.New(slog.DiscardHandler)}); err != nil {
+	b.Store, err = Open(b, Options{Dir: b.dir, FS: b, ReserveBytes: 4096, Log: slog.New(slog.DiscardHandler)})
+	if err != nil {
 		b.t.Fatal(err)
 	}
 }
@@ -173,7 +174,8 @@ func TestFailingEachWriteInTurnLosesNothingThatWasConfirmed(t *testing.T) {
 	for failing := range 14 {
 		b, calls, failed := newBench(t), 0, 0
 		b.fail = func() error {
-			if calls++; calls == failing+1 || calls == failing+2 {
+			calls++
+			if calls == failing+1 || calls == failing+2 {
 				return syscall.ENOSPC
 			}
 			return nil
@@ -194,7 +196,8 @@ func TestFailingEachWriteInTurnLosesNothingThatWasConfirmed(t *testing.T) {
 		if failed == 0 || b.Err() != nil {
 			t.Errorf("call %d: %d syncs failed, and the store ends with %v", failing, failed, b.Err())
 		}
-		if b.reopen("", nil); !slices.Equal(b.rows("t", ""), confirmed) {
+		b.reopen("", nil)
+		if !slices.Equal(b.rows("t", ""), confirmed) {
 			t.Errorf("call %d: got %v, want %v", failing, b.rows("t", ""), confirmed)
 		}
 	}

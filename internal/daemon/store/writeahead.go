@@ -43,7 +43,8 @@ func openWriteAhead(fs disk.FS, path string, salt uint32, replay func([]byte) er
 }
 
 func (w *writeAhead) recover(replay func([]byte) error) (err error) {
-	if w.size, err = w.file.Size(); err != nil {
+	w.size, err = w.file.Size()
+	if err != nil {
 		return err
 	}
 	data, err := io.ReadAll(io.NewSectionReader(w.file, 0, w.size))

@@ -35,7 +35,8 @@ func Check(chain *manifest.Chain, records []*Record, known func(*Header) bool) C
 	}
 	for start := 0; start < len(batch); start += maxBatch {
 		for i, good := range chain.Latest().Suite.VerifyBatch(batch[start:min(start+maxBatch, len(batch))]) {
-			if checked[headers[start+i]] = good; !good {
+			checked[headers[start+i]] = good
+			if !good {
 				return checked // A replay stops at the first bad one, and a liar must not cost more.
 			}
 		}

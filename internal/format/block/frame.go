@@ -95,7 +95,8 @@ func (f *Frame) readRun(r *wire.Reader) Run {
 		run.From, run.At = header.Host, Position{header.Incarnation, header.Height}
 		run.inclusionProof = r.Since(start)
 		r.Fill(run.groupMAC[:])
-		if run.carried = r.Uint(); run.carried>>count != 0 {
+		run.carried = r.Uint()
+		if run.carried>>count != 0 {
 			r.Fail("a run carries more than its group")
 		}
 	default:

@@ -36,7 +36,8 @@ func TestEveryByteOfAFrameIsSignedButGroupMACsAndTrails(t *testing.T) {
 		changed := slices.Clone(h.data)
 		changed[at] ^= 1
 		if got, ok := l.accepted(&f, changed); ok {
-			if unsigned++; !slices.EqualFunc(got, want, bytes.Equal) {
+			unsigned++
+			if !slices.EqualFunc(got, want, bytes.Equal) {
 				t.Errorf("byte %d changes a packet unnoticed", at)
 			}
 		}

@@ -113,7 +113,8 @@ func (n *flowNetwork) takePath(from, to int) []int {
 		used := slices.IndexFunc(n.leaving[v], func(i int) bool { return i%2 == 0 && n.arcs[i^1].room > 0 })
 		i := n.leaving[v][used]
 		n.arcs[i^1].room--
-		if v = n.arcs[i].head; v%2 == 0 {
+		v = n.arcs[i].head
+		if v%2 == 0 {
 			path = append(path, v/2)
 		}
 	}

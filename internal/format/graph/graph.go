@@ -147,7 +147,8 @@ func (g *Graph) Components() [][]int {
 	var pieces [][]int
 	for v := range g.Len() {
 		before := len(t.Order)
-		if g.explore(&t, v); len(t.Order) > before {
+		g.explore(&t, v)
+		if len(t.Order) > before {
 			pieces = append(pieces, slices.Sorted(slices.Values(t.Order[before:])))
 		}
 	}
@@ -158,7 +159,8 @@ func (g *Graph) Components() [][]int {
 // EdgeIndex returns a number below EdgeIndexes that is the edge's own, whichever
 // end comes first, or Unreachable if there is no such edge. It accepts any numbers.
 func (g *Graph) EdgeIndex(a, b int) int {
-	if a, b = min(a, b), max(a, b); g.Has(a) {
+	a, b = min(a, b), max(a, b)
+	if g.Has(a) {
 		if i := slices.Index(g.Neighbours(a), b); i >= 0 {
 			return g.starts[a] + i
 		}

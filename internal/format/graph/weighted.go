@@ -28,7 +28,8 @@ func (g *Graph) cheapestUntil(root, goal int, cost Cost) Tree {
 		if nearest.distance > t.Distance[v] {
 			continue
 		}
-		if t.Order = append(t.Order, v); v == goal {
+		t.Order = append(t.Order, v)
+		if v == goal {
 			break
 		}
 		for _, w := range g.Neighbours(v) {
@@ -56,7 +57,8 @@ func (f *frontier) add(c candidate) {
 func (f *frontier) take() candidate {
 	first, last := (*f)[0], len(*f)-1
 	(*f)[0] = (*f)[last]
-	if *f = (*f)[:last]; last > 0 {
+	*f = (*f)[:last]
+	if last > 0 {
 		heap.Fix(f, 0)
 	}
 	return first

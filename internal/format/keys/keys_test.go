@@ -49,7 +49,8 @@ func TestASumNamesExactlyItsSigners(t *testing.T) {
 			t.Errorf("the sum of %v is refused", members)
 		}
 		for _, wrong := range []wire.Bits{nil, seats(2), seats(0, 1, 2, 3), seats(append(members, 5)...)} {
-			if good.Seats = wrong; Standard.Check(good) {
+			good.Seats = wrong
+			if Standard.Check(good) {
 				t.Errorf("the sum of %v passes for %v", members, slices.Collect(wrong.All()))
 			}
 		}
@@ -86,7 +87,8 @@ func TestOneFalseClaimSpoilsABatchWhereverItIs(t *testing.T) {
 		}
 		for _, at := range []int{0, 1, size - 1} {
 			spoiled := slices.Clone(claims)
-			if spoiled[at].Sum = claims[(at+1)%size].Sum; Standard.Check(spoiled...) {
+			spoiled[at].Sum = claims[(at+1)%size].Sum
+			if Standard.Check(spoiled...) {
 				t.Errorf("false claim %d of %d passes", at, size)
 			}
 		}
@@ -100,7 +102,8 @@ func TestErrorsInTwoClaimsDoNotCancel(t *testing.T) {
 		if !Standard.Check(a, b) {
 			t.Error("two true claims are refused")
 		}
-		if a.Sum, b.Sum = b.Sum, a.Sum; Standard.Check(a, b) {
+		a.Sum, b.Sum = b.Sum, a.Sum
+		if Standard.Check(a, b) {
 			t.Error("swapped sums pass")
 		}
 	}

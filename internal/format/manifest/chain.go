@@ -150,7 +150,8 @@ func (h *header) identity() keys.Hash {
 
 // succeed checks a new manifest against the one before it, which is nil for the first.
 func (m *Manifest) succeed(last *Manifest) (err error) {
-	if m.history, err = m.checkHistory(last); err == nil && last != nil {
+	m.history, err = m.checkHistory(last)
+	if err == nil && last != nil {
 		m.share(&last.Body)
 	}
 	return err

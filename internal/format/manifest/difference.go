@@ -189,7 +189,8 @@ func (s Shelf) header(file []byte) (*header, error) {
 	if d, _ := readDifference(file); d != nil && len(d.head) > 0 {
 		return readHead(d.head)
 	}
-	if file, err = s.Whole(file); err != nil {
+	file, err = s.Whole(file)
+	if err != nil {
 		return nil, err
 	}
 	h, _, err := split(file)

@@ -40,7 +40,8 @@ func (c changes) upTo(number uint64) changes {
 
 // at returns the last change up to a manifest, or the zero value.
 func (c changes) at(number uint64) change {
-	if c = c.upTo(number); len(c) > 0 {
+	c = c.upTo(number)
+	if len(c) > 0 {
 		return c[len(c)-1]
 	}
 	return change{}

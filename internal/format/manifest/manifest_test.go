@@ -66,11 +66,13 @@ func TestANewKeyForAVoterBeginsANewTermButANewLinkDoesNot(t *testing.T) {
 	chain, _ := network(t)
 	draft := chain.Latest().Next(time.Now(), "")
 	draft.Links = append(draft.Links, manifest.Link{A: 0, B: 2})
-	if draft.SetTerms(chain.Latest()); draft.Authorities[0].Term != 1 {
+	draft.SetTerms(chain.Latest())
+	if draft.Authorities[0].Term != 1 {
 		t.Error("a link began a term")
 	}
 	draft.Hosts[3] = setup.Enrol("d", "sim:0", keys.Standard.NewSigner(keys.Seed{9}), 1)
-	if draft.SetTerms(chain.Latest()); draft.Authorities[0].Term != 2 {
+	draft.SetTerms(chain.Latest())
+	if draft.Authorities[0].Term != 2 {
 		t.Error("a new key began no term")
 	}
 }

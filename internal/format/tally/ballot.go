@@ -171,7 +171,8 @@ func (a Agreement) AddBallots(ballots []*Ballot) (sums []Sum, err error) {
 			continue
 		}
 		sum := Sum{Choice: at + Abstain, Seats: seats[at]}
-		if sum.Share, err = a.Manifest.Suite.Add(shares[at]...); err != nil {
+		sum.Share, err = a.Manifest.Suite.Add(shares[at]...)
+		if err != nil {
 			return nil, err
 		}
 		sums = append(sums, sum)

@@ -226,7 +226,8 @@ func EvidenceOf(chain *manifest.Chain, record *Record, b *Boundaries) []byte {
 // DecodeEvidence reads what EvidenceOf wrote. It checks no signature.
 func DecodeEvidence(data []byte) (Evidence, error) {
 	return Decode(data, func(r *wire.Reader) (e Evidence) {
-		if e.Record = ReadRecord(r); r.Left() > 0 {
+		e.Record = ReadRecord(r)
+		if r.Left() > 0 {
 			e.Boundaries = ReadBoundaries(r)
 			if e.Boundaries.Authority != e.Record.Slot.Authority {
 				r.Fail("the boundaries are those of another authority")

@@ -81,7 +81,8 @@ func (s Slot) Binds(statement *signing.Statement) bool { return s.Term <= statem
 // accused verifies a statement, and says in words which slot it is about. The
 // slot's term must be one that the signer knew, so no later manifest changes the verdict.
 func accused(chain *manifest.Chain, s *signing.Statement) (culprit keys.Public, where string, err error) {
-	if culprit, err = s.Verify(chain); err != nil {
+	culprit, err = s.Verify(chain)
+	if err != nil {
 		return culprit, "", fmt.Errorf("the %s: %w", s.Purpose, err)
 	}
 	slot, ok := SlotOf(s)

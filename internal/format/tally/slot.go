@@ -162,7 +162,8 @@ func PutOptional[T any, P interface {
 	*T
 	Put(*wire.Writer)
 }](w *wire.Writer, value P) {
-	if w.Bool(value != nil); value != nil {
+	w.Bool(value != nil)
+	if value != nil {
 		value.Put(w)
 	}
 }

@@ -67,7 +67,8 @@ func FuzzEachValueHasOneEncoding(f *testing.F) {
 		for i := range s.set.All() {
 			rebuilt.Add(i)
 		}
-		if s.set = rebuilt; !bytes.Equal(s.encode(), data) {
+		s.set = rebuilt
+		if !bytes.Equal(s.encode(), data) {
 			t.Fatalf("%x decodes, but encodes as %x", data, s.encode())
 		}
 	})

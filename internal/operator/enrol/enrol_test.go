@@ -44,7 +44,8 @@ func extend(t *testing.T, chain *manifest.Chain, wanted Wanted) *manifest.Chain 
 	if complete, err := Approve(chain, draft, operator); err != nil || !complete {
 		t.Fatalf("complete %v: %v", complete, err)
 	}
-	if chain, err = Adopt(chain, draft.Encode()); err != nil {
+	chain, err = Adopt(chain, draft.Encode())
+	if err != nil {
 		t.Fatal(err)
 	}
 	return chain

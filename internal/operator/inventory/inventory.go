@@ -105,7 +105,8 @@ func parse(text string) (*Inventory, error) {
 	if len(r.Agents) == 0 {
 		return nil, errors.New("no agents found")
 	}
-	if r.Notes, err = r.judgeOthers(); err != nil {
+	r.Notes, err = r.judgeOthers()
+	if err != nil {
 		return nil, err
 	}
 	for _, a := range r.Authorities {

@@ -66,7 +66,8 @@ func Find(text string, isHeader func(Table) bool) (Table, bool) {
 func Bare(text string, columns int) (table Table, first string, line int, ok bool) {
 	for first := range strings.Lines(text) {
 		line++
-		if first = strings.TrimSpace(first); strings.Trim(first, separators) == "" || first[0] == '#' {
+		first = strings.TrimSpace(first)
+		if strings.Trim(first, separators) == "" || first[0] == '#' {
 			continue
 		}
 		for _, separator := range separators {

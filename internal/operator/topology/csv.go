@@ -97,7 +97,8 @@ func (l *Link) setDelay(text, unit string) (err error) {
 	if text == "" {
 		return nil
 	}
-	if l.Delay, err = sheet.ReadTime(text, unit); err != nil {
+	l.Delay, err = sheet.ReadTime(text, unit)
+	if err != nil {
 		return fmt.Errorf("delay %q %w", text, err)
 	}
 	l.HasDelay = true

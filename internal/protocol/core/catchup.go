@@ -18,7 +18,8 @@ func (c *CatchUp) Need(what string) (met func()) {
 		if at < 0 {
 			return
 		}
-		if c.pending = slices.Delete(c.pending, at, at+1); len(c.pending) == 0 {
+		c.pending = slices.Delete(c.pending, at, at+1)
+		if len(c.pending) == 0 {
 			c.Done.Fire()
 		}
 	}

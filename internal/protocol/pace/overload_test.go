@@ -26,7 +26,8 @@ func TestABurstOfRoundsInEachPeriodCostsMessagesNothing(t *testing.T) {
 
 func TestAPauseIsNoOverload(t *testing.T) {
 	var e Overload
-	if e.Note(time.Minute, time.Minute); e.Wait() > 0 {
+	e.Note(time.Minute, time.Minute)
+	if e.Wait() > 0 {
 		t.Errorf("messages wait %v more", e.Wait())
 	}
 }
@@ -39,7 +40,8 @@ func TestLastingLatenessSlowsMessagesUntilItEnds(t *testing.T) {
 	if wait := ring(&e, time.Second, time.Minute, 5*time.Millisecond); wait != MaxOverload {
 		t.Errorf("after a minute, messages wait %v more", wait)
 	}
-	if ring(&e, time.Minute, time.Minute+3100*time.Millisecond, 0); e.Wait() > 0 {
+	ring(&e, time.Minute, time.Minute+3100*time.Millisecond, 0)
+	if e.Wait() > 0 {
 		t.Errorf("3 s after the overload, messages still wait %v more", e.Wait())
 	}
 }

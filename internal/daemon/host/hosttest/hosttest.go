@@ -58,7 +58,8 @@ func New(t testing.TB, body manifest.Body) *Mesh {
 	}
 	m := newMesh(t)
 	var err error
-	if m.Network, err = setup.Build(keys.Standard, keys.Seed{1}, body); err == nil {
+	m.Network, err = setup.Build(keys.Standard, keys.Seed{1}, body)
+	if err == nil {
 		err = m.Write(m.dir)
 	}
 	if err != nil {

@@ -27,7 +27,8 @@ func HTTP(socket, method, path, credential, body string) (status int, answer []b
 		return 0, []byte(err.Error())
 	}
 	defer func() { _ = response.Body.Close() }()
-	if answer, err = io.ReadAll(response.Body); err != nil {
+	answer, err = io.ReadAll(response.Body)
+	if err != nil {
 		return 0, []byte(err.Error())
 	}
 	return response.StatusCode, answer

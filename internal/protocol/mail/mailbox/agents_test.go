@@ -84,12 +84,14 @@ func TestSessionsKeepTheirOrderAndOldOnesAreForgotten(t *testing.T) {
 	restart(a, backup) // It sends all 300 again.
 	mesh.Run(5 * time.Second)
 	send(1)
-	if mesh.Run(time.Second); r.forgotten > 0 {
+	mesh.Run(time.Second)
+	if r.forgotten > 0 {
 		t.Errorf("%d sessions were forgotten while their messages could still come again", r.forgotten)
 	}
 	mesh.Run(3 * time.Minute)
 	send(2)
-	if mesh.Run(time.Second); r.forgotten < 200 {
+	mesh.Run(time.Second)
+	if r.forgotten < 200 {
 		t.Errorf("only %d of 301 finished sessions were forgotten", r.forgotten)
 	}
 	if !slices.Equal(r.texts, want) {
@@ -115,7 +117,8 @@ func TestAbsentAgentDoesNotHoldUpItsNeighbourOnTheHost(t *testing.T) {
 	}
 	r := read(mesh, c, here)
 	err := post(a, mailbox.Stream{To: here, Session: 1}, 1, large, long)
-	if mesh.Run(2 * time.Second); err != nil || len(r.texts) != 1 {
+	mesh.Run(2 * time.Second)
+	if err != nil || len(r.texts) != 1 {
 		t.Errorf("the other agent got %d messages, and the send returned %v", len(r.texts), err)
 	}
 }
@@ -136,7 +139,8 @@ func TestMessagesFollowAnAgentToItsNewHost(t *testing.T) {
 	}
 	r := read(mesh, c, there)
 	a.Install(chain)
-	if mesh.Run(2 * time.Second); !slices.Equal(r.texts, []string{"hello"}) {
+	mesh.Run(2 * time.Second)
+	if !slices.Equal(r.texts, []string{"hello"}) {
 		t.Errorf("at its new host the agent got %q", r.texts)
 	}
 }
@@ -155,7 +159,8 @@ func TestQuarantinedHostHasNoMessagesOfItsOwn(t *testing.T) {
 	c.Node.Env.Standing = standing{c.Node.Env.Standing, a.ID}
 	r := read(mesh, c, here)
 	err := post(a, mailbox.Stream{To: here, Session: 1}, 1, "trust me", long)
-	if mesh.Run(5 * time.Second); err != nil || len(r.texts) > 0 {
+	mesh.Run(5 * time.Second)
+	if err != nil || len(r.texts) > 0 {
 		t.Errorf("the receiver got %q, and the send returned %v", r.texts, err)
 	}
 	if err := post(c, mailbox.Stream{From: here, Session: 1}, 1, "hello", long); !errors.Is(err, mailbox.ErrQuarantined) {
@@ -180,7 +185,8 @@ func TestHostCannotSendAsAnotherHostsAgent(t *testing.T) {
 	}
 	mesh.Run(time.Second)
 	err = post(mesh.Host("b"), forged, 1, "genuine", long)
-	if mesh.Run(5 * time.Second); err != nil || !slices.Equal(r.texts, []string{"genuine"}) {
+	mesh.Run(5 * time.Second)
+	if err != nil || !slices.Equal(r.texts, []string{"genuine"}) {
 		t.Errorf("the receiver got %q, and the genuine send returned %v", r.texts, err)
 	}
 }

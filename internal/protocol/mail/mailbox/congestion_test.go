@@ -66,7 +66,8 @@ func TestFlowThatLeavesAQueueTakesItsMessagesAlong(t *testing.T) {
 		w.Run(50 * time.Millisecond)
 		used.Delay += 9 * time.Millisecond
 	}
-	if w.Run(used.Delay / 3); last.delivered == 0 {
+	w.Run(used.Delay / 3)
+	if last.delivered == 0 {
 		t.Errorf("the last message still waits in a queue of %v", used.Delay)
 	}
 }
@@ -121,7 +122,8 @@ func TestLargeMessageAmongSmallOnesLeadsToNoRefusal(t *testing.T) {
 	w := newWorld(t, "a-b b-c", 1)
 	w.Link(w.Host("b").ID, w.Host("c").ID).BytesPerSecond = 150_000
 	for step := range 100 {
-		if w.agent("a").send(w.agent("c"), 200, expiry); step%50 == 20 {
+		w.agent("a").send(w.agent("c"), 200, expiry)
+		if step%50 == 20 {
 			w.agent("a").send(w.agent("c"), 100<<10, expiry)
 		}
 		w.Run(100 * time.Millisecond)

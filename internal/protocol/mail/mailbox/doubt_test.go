@@ -27,7 +27,8 @@ func TestOldDiskRepeatsNothingWhileTheSendersHostIsOutOfReach(t *testing.T) {
 	mesh.Run(long / 4)
 	mesh.Heal()
 	mustPost(t, a, stream, 2, "close")
-	if mesh.Run(long / 8); !slices.Equal(r.texts, []string{"close"}) {
+	mesh.Run(long / 8)
+	if !slices.Equal(r.texts, []string{"close"}) {
 		t.Errorf("an agent without a cursor got %q", r.texts)
 	}
 }
@@ -43,7 +44,8 @@ func TestAgentWithACursorIsServedSoonWithoutTheSendersHost(t *testing.T) {
 	a.host.Crash()
 	c.absent = false
 	restart(c.host, nil)
-	if w.Run(mailbox.StartGrace + time.Second); m.delivered == 0 {
+	w.Run(mailbox.StartGrace + time.Second)
+	if m.delivered == 0 {
 		t.Fatal("the message was not delivered")
 	}
 }
@@ -120,7 +122,8 @@ func TestMessagesOutliveTheKeyOfTheirSendersHost(t *testing.T) {
 			between(t, mesh, a, c)
 			mesh.Run(10 * time.Second)
 			r := read(mesh, c, here)
-			if mesh.Run(5 * time.Second); !slices.Equal(r.texts, []string{"open", "close"}) {
+			mesh.Run(5 * time.Second)
+			if !slices.Equal(r.texts, []string{"open", "close"}) {
 				t.Errorf("the agent got %q", r.texts)
 			}
 		})
@@ -140,7 +143,8 @@ func TestNewKeyVouchesOnlyForWhatItSendsAgain(t *testing.T) {
 	mesh.Run(10 * time.Second)
 	c.Do(func(*node.Node) { port.Close() })
 	r := read(mesh, c, here)
-	if mesh.Run(time.Second); !slices.Contains(r.texts, "close") || slices.Contains(r.texts, "from a thief") {
+	mesh.Run(time.Second)
+	if !slices.Contains(r.texts, "close") || slices.Contains(r.texts, "from a thief") {
 		t.Errorf("the agent got %q", r.texts)
 	}
 }

@@ -59,7 +59,8 @@ func TestReaderThatConfirmsOnlyAtTheEndGetsEverything(t *testing.T) {
 	w := newWorld(t, "a-b", 1)
 	w.agent("b").stuck = true
 	messages := w.agent("a").sendMany(w.agent("b"), 10_000, 20, long)
-	if w.Run(15 * time.Second); messages[len(messages)-1].delivered == 0 {
+	w.Run(15 * time.Second)
+	if messages[len(messages)-1].delivered == 0 {
 		t.Error("delivery has stopped short of 4 MiB")
 	}
 }

@@ -30,7 +30,8 @@ func FuzzRecordsFromOneHostHarmNoOther(f *testing.F) {
 		restart(c, nil)
 		r := read(mesh, c, here)
 		err := post(a, mailbox.Stream{To: here, Session: 1}, 1, "from a", long)
-		if mesh.Run(3 * time.Second); err != nil || !slices.Contains(r.texts, "from a") {
+		mesh.Run(3 * time.Second)
+		if err != nil || !slices.Contains(r.texts, "from a") {
 			t.Errorf("the receiver got %q, and the send returned %v", r.texts, err)
 		}
 	})

@@ -86,7 +86,8 @@ func TestPacketsAreSealedAndGoodOnlyOnce(t *testing.T) {
 	c.absent = true
 	restart(c.host, sim.NewDisk())
 	w.Run(3 * time.Second)
-	if replay(); c.host.Node.Mailbox.Usage().Inbox != 0 {
+	replay()
+	if c.host.Node.Mailbox.Usage().Inbox != 0 {
 		t.Fatal("a new incarnation took packets that were sealed for the last")
 	}
 }
@@ -142,7 +143,8 @@ func TestAcknowledgedMessageOutlivesItsSender(t *testing.T) {
 	a.host.Crash()
 	c.absent = false
 	restart(c.host, nil)
-	if w.Run(long/2 + time.Second); m.delivered == 0 {
+	w.Run(long/2 + time.Second)
+	if m.delivered == 0 {
 		t.Fatal("the message was not on its receiver's disk")
 	}
 }
@@ -156,7 +158,8 @@ func TestQueuedMessageOutlivesItsAgent(t *testing.T) {
 	m.state, m.mayHave = mailbox.Undeliverable, true // The agent will not send it again.
 	restart(a.host, nil)
 	c.host.Start()
-	if w.Run(5 * time.Second); m.delivered == 0 {
+	w.Run(5 * time.Second)
+	if m.delivered == 0 {
 		t.Fatal("the message was not on its sender's disk")
 	}
 }
@@ -189,7 +192,8 @@ func TestMessageThatARelayHoldsPastItsExpiryIsNotDelivered(t *testing.T) {
 	w.await(time.Second, mailbox.Consumed, a.send(c, 10, long))
 	w.Link(w.Host("b").ID, c.host.ID).Delay = 900 * time.Millisecond
 	held := a.send(c, 10, 500*time.Millisecond)
-	if w.Run(5 * time.Second); held.delivered != 0 || !held.inGap {
+	w.Run(5 * time.Second)
+	if held.delivered != 0 || !held.inGap {
 		t.Errorf("delivered at %v, in a gap %v", held.delivered, held.inGap)
 	}
 }
@@ -281,7 +285,8 @@ func TestFullDiskRefusesSendsAndPromisesNothing(t *testing.T) {
 		t.Fatalf("sent is in state %d; received is in state %d, delivered at %v", sent.state, received.state, received.delivered)
 	}
 	refused := a.send(b, 10, long)
-	if w.await(time.Second, mailbox.Refused, refused); !errors.Is(refused.refusal, mailbox.ErrDisk) {
+	w.await(time.Second, mailbox.Refused, refused)
+	if !errors.Is(refused.refusal, mailbox.ErrDisk) {
 		t.Fatalf("refused with %v", refused.refusal)
 	}
 	a.host.Disk.Full = false
@@ -347,7 +352,8 @@ func TestSteadyFlowKeepsUpOnALongUnevenPath(t *testing.T) {
 		last = from.send(to, 4000, long)
 		w.Run(40 * time.Millisecond)
 	}
-	if w.Run(time.Second); last.delivered == 0 {
+	w.Run(time.Second)
+	if last.delivered == 0 {
 		t.Error("a flow of 100 kB a second fell over a second behind")
 	}
 }
@@ -368,7 +374,8 @@ func TestReceiptsWaitForTheDiskAndDeliveryDoesNot(t *testing.T) {
 		disk := &stuckDisk{Disk: env.Disk}
 		env.Disk = disk
 		m := w.agent("a").send(w.agent("b"), 10, long)
-		if w.Run(2 * time.Second); m.state != before || m.delivered == 0 {
+		w.Run(2 * time.Second)
+		if m.state != before || m.delivered == 0 {
 			t.Errorf("with no sync on %s, the message is in state %d, and was delivered at %v", name, m.state, m.delivered)
 		}
 		w.Host(name).Do(func(*node.Node) {

@@ -71,7 +71,8 @@ func TestOverloadedHostRefusesNothingOfALightSender(t *testing.T) {
 	a.host.Overload = pace.MaxOverload
 	b.host.Crash()
 	for i := range 200 {
-		if a.send(b, 200, long); i%100 == 0 {
+		a.send(b, 200, long)
+		if i%100 == 0 {
 			a.send(b, 500<<10, long)
 		}
 		w.Run(50 * time.Millisecond)

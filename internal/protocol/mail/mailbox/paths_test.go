@@ -48,7 +48,8 @@ func TestFlowDoesNotFleeAQueueThatBuildsUp(t *testing.T) {
 	w, step, used := flowThroughDiamond(t)
 	before := step()
 	for range 100 {
-		if used.Delay += 9 * time.Millisecond; step() != before {
+		used.Delay += 9 * time.Millisecond
+		if step() != before {
 			t.Fatalf("at %v the flow moved, with %v of delay", w.Now(), used.Delay)
 		}
 	}
@@ -67,7 +68,8 @@ func TestSmallFlowLeavesAQueueOfSeconds(t *testing.T) {
 	for a.host.Node.Routes.Path(d.host.ID)[1] == before {
 		a.send(d, 100, 8*time.Second)
 		w.Run(50 * time.Millisecond)
-		if used.Delay += 9 * time.Millisecond; used.Delay > 900*time.Millisecond {
+		used.Delay += 9 * time.Millisecond
+		if used.Delay > 900*time.Millisecond {
 			t.Fatalf("at %v the flow is still on the slow path", w.Now())
 		}
 	}
@@ -174,7 +176,8 @@ func TestFlowSettlesOnALongPathThatSearchesOvertake(t *testing.T) {
 		}
 		return !p.Flooded && len(p.Path) == 3
 	}
-	if steadyFlow(w, a, d); lastSearch-start > 10*time.Second {
+	steadyFlow(w, a, d)
+	if lastSearch-start > 10*time.Second {
 		t.Errorf("the flow still needed a search after %v", lastSearch-start)
 	}
 }
@@ -215,7 +218,8 @@ func TestFlowKeepsASlowPathWhileTheFastOnesDrop(t *testing.T) {
 		a.send(w.agent("b"), 100, long)
 		w.Run(120 * time.Millisecond)
 	}
-	if w.await(5*time.Second, mailbox.Consumed, w.all()...); dropped > count/20 {
+	w.await(5*time.Second, mailbox.Consumed, w.all()...)
+	if dropped > count/20 {
 		t.Errorf("%d packets went to the relays that drop, long after the flow had found its way", dropped)
 	}
 }

@@ -104,7 +104,8 @@ func (c *crossing) wantDelivered(without []core.HostID) {
 			}
 			worst = max(worst, arrived-(m.deadline-10*time.Second))
 		}
-		if slowest = append(slowest, worst); worst > limit {
+		slowest = append(slowest, worst)
+		if worst > limit {
 			c.t.Errorf("a message from host %d to host %d took %v", f.from.id, f.to.id, worst)
 		}
 	}
@@ -169,7 +170,8 @@ func TestFlowsGetPastRelaysThatMeanToLookHealthy(t *testing.T) {
 			eachSeed(t, func(t *testing.T, seed uint64) {
 				c := newCrossing(t, "grid118.csv", 40, seed)
 				droppers := c.draw(10)
-				if c.corrupt(droppers, conduct); name == "forge trails" {
+				c.corrupt(droppers, conduct)
+				if name == "forge trails" {
 					c.trail = func(trail core.Path) core.Path { return c.forge(trail, droppers) }
 				}
 				c.load(10 * time.Second)

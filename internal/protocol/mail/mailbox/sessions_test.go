@@ -176,7 +176,8 @@ func (p *plainPair) play(random *rand.Rand, forgetful *sim.Host) {
 		}
 	}
 	for id, l := range p.letters {
-		if p.follow(id, forgetful); l.final == 0 && forgetful != p.a {
+		p.follow(id, forgetful)
+		if l.final == 0 && forgetful != p.a {
 			p.t.Errorf("letter %d has no final receipt", id)
 		}
 	}
@@ -237,7 +238,8 @@ func TestSessionWithTooManyDifferentReceiptsRefusesAndForgetsNone(t *testing.T) 
 		p.letters = append(p.letters, &letter{session: 1, number: n, expiry: time.Second})
 		p.send(len(p.letters) - 1)
 		for range 4 {
-			if mesh.Run(300 * time.Millisecond); n%2 == 0 {
+			mesh.Run(300 * time.Millisecond)
+			if n%2 == 0 {
 				p.poll()
 			}
 		}
@@ -273,7 +275,8 @@ func TestMessageIsNotOvertakenThoughItsHostStartedEmptyWithItsClockBehind(t *tes
 	err = errors.Join(err, post(a, mailbox.Stream{To: 1}, 0, "close", long))
 	mesh.Run(time.Second)
 	mesh.Heal()
-	if mesh.Run(10 * time.Second); err != nil || !slices.Equal(r.texts, []string{"open", "close"}) {
+	mesh.Run(10 * time.Second)
+	if err != nil || !slices.Equal(r.texts, []string{"open", "close"}) {
 		t.Errorf("the receiver got %q, and the sends returned %v", r.texts, err)
 	}
 }
@@ -288,7 +291,8 @@ func TestWaitingMessageOfARevokedHostIsWithheld(t *testing.T) {
 		if err := post(a, mailbox.Stream{To: 1}, 0, "open", long); err != nil {
 			t.Fatal(err)
 		}
-		if mesh.Run(time.Second); down {
+		mesh.Run(time.Second)
+		if down {
 			b.Crash()
 		}
 		draft := mesh.Chain.Latest().Next(sim.Epoch, "revoke a")
@@ -303,7 +307,8 @@ func TestWaitingMessageOfARevokedHostIsWithheld(t *testing.T) {
 		mesh.Run(time.Second)
 		b.Start()
 		r := read(mesh, b, 1)
-		if mesh.Run(5 * time.Second); len(r.texts) > 0 || b.Node.Mailbox.Usage().Inbox > 0 {
+		mesh.Run(5 * time.Second)
+		if len(r.texts) > 0 || b.Node.Mailbox.Usage().Inbox > 0 {
 			t.Errorf("with its host down %v, the receiver got %q", down, r.texts)
 		}
 	}
@@ -319,7 +324,8 @@ func TestClockThatIsAheadAtARestartReordersNoSessions(t *testing.T) {
 	b.ClockError = 10 * time.Minute
 	restart(b, nil)
 	r := read(mesh, b, 1)
-	if mesh.Run(5 * time.Second); err != nil || len(r.texts) == 0 || r.texts[len(r.texts)-1] != "close" {
+	mesh.Run(5 * time.Second)
+	if err != nil || len(r.texts) == 0 || r.texts[len(r.texts)-1] != "close" {
 		t.Errorf("the receiver got %q, and the sends returned %v", r.texts, err)
 	}
 }
@@ -342,7 +348,8 @@ func TestCursorStopsALateRepeatBetweenAgentsOfOneHost(t *testing.T) {
 		send(id)
 	}
 	restart(b, sim.NewDisk())
-	if send(0); p.letters[0].arrivals != 1 {
+	send(0)
+	if p.letters[0].arrivals != 1 {
 		t.Errorf("the first message arrived %d times", p.letters[0].arrivals)
 	}
 }
@@ -358,7 +365,8 @@ func TestUnwrittenMessageIsNotTakenForPartOfALaterGap(t *testing.T) {
 	mesh.Run(200 * time.Millisecond)
 	restart(b, nil)
 	r := read(mesh, b, 1)
-	if mesh.Run(5 * time.Second); err != nil || !slices.Equal(r.texts, []string{"open"}) {
+	mesh.Run(5 * time.Second)
+	if err != nil || !slices.Equal(r.texts, []string{"open"}) {
 		t.Errorf("the receiver got %q, and the sends returned %v", r.texts, err)
 	}
 }

@@ -177,7 +177,8 @@ func (a *agent) offer(stream []*message) {
 		if m.due {
 			payloads, size := [][]byte{m.payload}, len(m.payload)
 			for _, next := range stream[i+1:] {
-				if size += len(next.payload); next.final() || !next.due || next.deadline != m.deadline || next.offers != m.offers || size > 32<<10 {
+				size += len(next.payload)
+				if next.final() || !next.due || next.deadline != m.deadline || next.offers != m.offers || size > 32<<10 {
 					break
 				}
 				payloads = append(payloads, next.payload)
@@ -205,7 +206,8 @@ func (a *agent) update(u mailbox.Update) bool {
 	for _, r := range u.Receipts {
 		for _, m := range a.sent[r.To][r.First-1 : r.Last] {
 			if r.State == mailbox.Refused {
-				if m.offers--; m.offers > 0 || errors.Is(r.Refusal, mailbox.ErrOutOfOrder) {
+				m.offers--
+				if m.offers > 0 || errors.Is(r.Refusal, mailbox.ErrOutOfOrder) {
 					m.due = true
 					continue
 				}

@@ -118,7 +118,8 @@ func (s *source) overRate(from core.HostID, now time.Duration) bool {
 func (s *source) charge(from core.HostID, now time.Duration, p *block.Packet) haste {
 	spent := s.spent[from]
 	spent.Spend(now, max(s.perFlood, s.perKiB*time.Duration(len(p.Raw))/1024))
-	if s.spent[from] = spent; spent.Debt(now) > floodBurst/2 {
+	s.spent[from] = spent
+	if spent.Debt(now) > floodBurst/2 {
 		return max(withBulk, hasteOf(p.Entry.Class()))
 	}
 	return hasteOf(p.Entry.Class())

@@ -245,7 +245,8 @@ func TestNoFloodOfTrafficStarvesVotes(t *testing.T) {
 			var worst time.Duration
 			var bytes [core.NumClasses]int
 			for _, d := range m.at("d") {
-				if bytes[d.Class] += len(d.Payload); d.Origin == m.id("a") {
+				bytes[d.Class] += len(d.Payload)
+				if d.Origin == m.id("a") {
 					worst, sentAt = max(worst, d.at-sentAt[0]), sentAt[1:]
 				}
 			}
@@ -343,7 +344,8 @@ func TestABadlySignedFrameHarmsNothingElseInItsBatch(t *testing.T) {
 
 	before := m.relay("d").Stats().Signatures
 	m.flood("b", core.ClassRound, "again")
-	if m.Run(time.Second); m.relay("d").Stats().Signatures != before+1 {
+	m.Run(time.Second)
+	if m.relay("d").Stats().Signatures != before+1 {
 		t.Error("d checked the flood in another of b's badly signed frames")
 	}
 }

@@ -61,7 +61,8 @@ func (r *Relay) TakeFrames() {
 			if next.from.spoiler && size > 0 {
 				break
 			}
-			if rest = rest[1:]; !r.shuns(next.from, now) {
+			rest = rest[1:]
+			if !r.shuns(next.from, now) {
 				r.read(&b.frames[size], next, now)
 				if size++; next.from.spoiler {
 					break
@@ -85,7 +86,8 @@ func (r *Relay) TakeFrames() {
 // read decodes a frame, and adds its signature and those of its new floods to the batch.
 func (r *Relay) read(in *incoming, next unread, now time.Duration) {
 	in.unread, in.signatures = next, 0
-	if in.err = in.Decode(in.data, r.env.Self); in.err != nil {
+	in.err = in.Decode(in.data, r.env.Self)
+	if in.err != nil {
 		return
 	}
 	if in.Header.Host != in.from.peer {
@@ -93,11 +95,13 @@ func (r *Relay) read(in *incoming, next unread, now time.Duration) {
 		return
 	}
 	var signed keys.Signed
-	if signed, in.err = in.Signed(r.env.Chain); in.err != nil {
+	signed, in.err = in.Signed(r.env.Chain)
+	if in.err != nil {
 		return
 	}
 	if in.from.spoiler { // Or it could cause a check for each of a frame's floods, and sign for none of them.
-		if in.signatures++; !r.env.Manifest().Suite.Verify(signed.Key, signed.Digest, signed.Signature) {
+		in.signatures++
+		if !r.env.Manifest().Suite.Verify(signed.Key, signed.Digest, signed.Signature) {
 			in.err = core.ErrBadSignature
 			return
 		}

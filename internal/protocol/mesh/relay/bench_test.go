@@ -33,12 +33,14 @@ func BenchmarkHop(b *testing.B) {
 			for b.Loop() {
 				path := paths[m.Rand.IntN(len(paths))]
 				m.Hosts[path[0]].Do(func(n *node.Node) { n.Relay.Send(path, core.PortMail, core.ClassMessage, payload) })
-				if sent++; sent%(perSecond/200) == 0 {
+				sent++
+				if sent%(perSecond/200) == 0 {
 					m.Run(5 * time.Millisecond)
 					clear(m.records)
 				}
 			}
-			if m.Run(time.Second); delivered != sent {
+			m.Run(time.Second)
+			if delivered != sent {
 				b.Fatalf("%d of %d arrived", delivered, sent)
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(5*sent), "ns/logged")
@@ -171,7 +173,8 @@ func BenchmarkVoteBesideAFlood(b *testing.B) {
 				junk, sent := strings.Repeat("x", 625), 0
 				m.every(time.Millisecond/time.Duration(mbit/5), 4*time.Second, func() {
 					m.send("x b c d e f g", core.Class(m.Rand.IntN(int(core.NumClasses))), junk)
-					if sent++; sent%(10*mbit+1) == 0 {
+					sent++
+					if sent%(10*mbit+1) == 0 {
 						m.send("a b c d e f g", core.ClassRound, m.Now().String())
 						clear(m.records)
 					}

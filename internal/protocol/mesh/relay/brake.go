@@ -31,7 +31,8 @@ type brake struct {
 }
 
 func (b *brake) wrote(now time.Duration, bytes int) {
-	if b.written += bytes; now < b.until {
+	b.written += bytes
+	if now < b.until {
 		b.wire.Spend(now, b.perKiB*time.Duration(bytes)/1024*9/8)
 	}
 }

@@ -189,7 +189,8 @@ func (r *Relay) screen(in *incoming, run int, p *block.Packet, now time.Duration
 	a.statement = a.Statement()
 	signed, err := a.statement.Signed(r.env.Chain)
 	place, shared := b.floodChecks[*hash]
-	switch a.key = signed.Key; {
+	a.key = signed.Key
+	switch {
 	case a.Manifest > in.Header.Manifest || (err != nil && !errors.Is(err, manifest.ErrCannotJudge)):
 		a.check = forged
 	case err != nil:

@@ -259,7 +259,8 @@ func (r *Relay) logReceipt(receipt *block.Group, now time.Duration) {
 		r.receiptsDue = now + receiptDelay
 	}
 	r.draft.Receipts = append(r.draft.Receipts, receipt)
-	if r.receiptBytes += receipt.Size(); r.receiptBytes >= maxReceiptBytes || len(r.draft.Receipts) == block.MaxReceipts {
+	r.receiptBytes += receipt.Size()
+	if r.receiptBytes >= maxReceiptBytes || len(r.draft.Receipts) == block.MaxReceipts {
 		r.build(now)
 	}
 }
@@ -282,7 +283,8 @@ func (r *Relay) linkDrained(peer core.HostID) {
 	now := r.env.Now()
 	// The time that this host spent on other work must not count, or its frames would shrink just when it is busiest.
 	took := min(now-l.filledAt, r.env.Links.Stall(peer))
-	if l.brake.drained(now, took); now < l.brake.until {
+	l.brake.drained(now, took)
+	if now < l.brake.until {
 		l.budget = minBudget
 	} else if took < frameTime/2 {
 		l.budget = min(maxBudget, l.budget*5/4)

@@ -64,7 +64,8 @@ type share struct {
 }
 
 func (s *share) join(child *share) {
-	if child.inTurn, child.sibling = true, nil; s.first == nil {
+	child.inTurn, child.sibling = true, nil
+	if s.first == nil {
 		s.first = child
 	} else {
 		s.last.sibling = child
@@ -89,7 +90,8 @@ func take[T any](spare *[]*T) *T {
 }
 
 func give[T any](spare *[]*T, value *T) {
-	if *value = *new(T); len(*spare) < maxSpares {
+	*value = *new(T)
+	if len(*spare) < maxSpares {
 		*spare = append(*spare, value)
 	}
 }
@@ -198,7 +200,8 @@ func (q *queue) pop(picked []*item) []*item {
 
 func (q *queue) remove(class, lane, flow *share) *item {
 	it := flow.head
-	if flow.head = it.next; flow.head == nil {
+	flow.head = it.next
+	if flow.head == nil {
 		flow.tail = nil
 	}
 	for _, s := range [...]*share{&q.share, class, lane, flow} {

@@ -48,7 +48,8 @@ func (r *Relay) serve(in *incoming, now time.Duration) {
 		l.refused, checks = false, in.Groups()/groupsPerCheck
 	}
 	r.stats.Signatures += uint64(in.signatures)
-	if checks += in.signatures; r.env.Standing.Carriage(l.peer) == core.Removed {
+	checks += in.signatures
+	if r.env.Standing.Carriage(l.peer) == core.Removed {
 		checks = (checks + len(in.data)/removedBytes) * removedPrice
 	}
 	l.checks.Spend(now, time.Duration(checks)*checkInterval)
@@ -90,7 +91,8 @@ func (r *Relay) open(in *incoming, now time.Duration) error {
 // follow checks the frame against the connection's last, and reports whether its chain leads on from that one.
 func (r *Relay) follow(l *link, f *block.Frame) (bool, error) {
 	last := l.last
-	if l.last = f.Header; l.last.Height == 0 {
+	l.last = f.Header
+	if l.last.Height == 0 {
 		l.last = last
 		return false, errors.New("no block has height 0")
 	}

@@ -26,7 +26,8 @@ func (r *recent) forget() {
 
 // add reports whether it had to forget a generation first.
 func (r *recent) add(hash *keys.Hash) (forgot bool) {
-	if forgot = len(r.young) >= generation; forgot {
+	forgot = len(r.young) >= generation
+	if forgot {
 		r.young, r.old = r.old, r.young
 		clear(r.young)
 	}

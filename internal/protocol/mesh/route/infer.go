@@ -100,7 +100,8 @@ func (s *Suspicion) Gathered(tree graph.Tree, fate func(host int) Fate) {
 	for _, v := range slices.Backward(tree.Order[1:]) {
 		b, parent, own := &branches[v], &branches[tree.Parent[v]], fate(v)
 		// A link that is gone was in another manifest.
-		if b.used = (b.relays || own != Unknown) && link(v) != graph.Unreachable; !b.used {
+		b.used = (b.relays || own != Unknown) && link(v) != graph.Unreachable
+		if !b.used {
 			continue
 		}
 		for rate, share := range passRates {

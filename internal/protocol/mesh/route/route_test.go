@@ -204,7 +204,8 @@ func TestAnyHonestPathIsFoundAndRemembered(t *testing.T) {
 					t.Errorf("%s, %s: no answer from host %d, which an honest path reaches", file, name, to)
 				}
 				for left := 30; e.answered == nil || e.answered.Flooded; left-- {
-					if e.try(0, to); left == 0 {
+					e.try(0, to)
+					if left == 0 {
 						t.Fatalf("%s, %s: no route to host %d, which an honest path reaches", file, name, to)
 					}
 				}
@@ -241,7 +242,8 @@ func TestHostsOnDeadEndsShareTheBudgetForSearches(t *testing.T) {
 	}
 	var searches uint64
 	for _, h := range e.Hosts[3:] {
-		if searches += h.Node.Routes.Floods(); h.Node.Routes.Floods() < 2 {
+		searches += h.Node.Routes.Floods()
+		if h.Node.Routes.Floods() < 2 {
 			t.Errorf("host %s got %d turns", h.Name, h.Node.Routes.Floods())
 		}
 	}

@@ -76,7 +76,8 @@ func (g *Gatherer) prepare() {
 		for i, host := range strangers {
 			g.macs.keep(host, secrets[i])
 		}
-		if b.tolls, b.busy = tolls, false; g.atlases.Current() != atlas {
+		b.tolls, b.busy = tolls, false
+		if g.atlases.Current() != atlas {
 			g.prepareSoon()
 		}
 		b.ready()
@@ -187,11 +188,13 @@ func planTolls(atlas *route.Atlas, self core.HostID) map[manifest.AuthorityID][]
 			paid := 0
 			for v := range total {
 				total[v] -= d.load[v]
-				if tolls[v] = toll(total[v] / aim); d.load[v] > 0 {
+				tolls[v] = toll(total[v] / aim)
+				if d.load[v] > 0 {
 					paid += tolls[v]
 				}
 			}
-			if d.tolled = d.tolled || paid > 0; d.tolled {
+			d.tolled = d.tolled || paid > 0
+			if d.tolled {
 				d.carry(d.tree(atlas, tolls), total)
 			} else {
 				d.carry(d.shortest, total)

@@ -326,7 +326,8 @@ func TestRoundPaysOneTimeoutHoweverItsFirstReplyWasRescued(t *testing.T) {
 		d.call(s, gather.Request{})
 		think = 0
 		lists := d.Host("a").Node.Gather.Stats().Retries
-		if d.call(s, gather.Request{}); d.Host("a").Node.Gather.Stats().Retries != lists {
+		d.call(s, gather.Request{})
+		if d.Host("a").Node.Gather.Stats().Retries != lists {
 			t.Errorf("after a rescue %s, the next step timed out", name)
 		}
 	}
@@ -391,7 +392,8 @@ func TestLateStepsFloodNothingWhileTheTreeServes(t *testing.T) {
 	d.call(s, gather.Request{})
 	d.call(s, gather.Request{})
 	s.Call(gather.Request{Listeners: d.IDs("v")})
-	if d.Run(period); d.flooded() > 0 {
+	d.Run(period)
+	if d.flooded() > 0 {
 		t.Errorf("%d replies were flooded", d.flooded())
 	}
 }
@@ -411,7 +413,8 @@ func TestVoterThatIsShortOfTimeHoldsItsFloodLonger(t *testing.T) {
 		d := newDetour(t)
 		d.Host("v").Overload = overload
 		d.order(gather.CallMessage{Number: 1, Hold: period / 20})
-		if d.Run(period / 8); (d.flooded() == 0) != (overload > 0) {
+		d.Run(period / 8)
+		if (d.flooded() == 0) != (overload > 0) {
 			t.Errorf("with an overload of %v, %d replies were flooded", overload, d.flooded())
 		}
 	}

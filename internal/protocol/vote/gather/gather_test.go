@@ -39,7 +39,8 @@ func TestNoWinnableRoundIsMissedWhateverRelaysDo(t *testing.T) {
 					})
 					for i := range 3 {
 						took := p.run()
-						if winnable += len(took); slices.Contains(took, period) {
+						winnable += len(took)
+						if slices.Contains(took, period) {
 							t.Errorf("seed %d, period %d: winnable rounds took %v", seed, i, took)
 						}
 					}
@@ -269,7 +270,8 @@ func TestVoterThatOnlyARemovedHostReachesKeepsItsVote(t *testing.T) {
 	p.Quarantine(core.Removed, around[0])
 	p.corrupt(around[1:], attacks[0].conduct(p))
 	for i := range 15 {
-		if p.run(); i >= 3 && !p.heard[0].Has(int(victim)) {
+		p.run()
+		if i >= 3 && !p.heard[0].Has(int(victim)) {
 			t.Fatalf("period %d: voter %d is not heard", i, victim)
 		}
 	}
@@ -291,7 +293,8 @@ func TestOverloadedCallerListsNobodyWhileRepliesStreamIn(t *testing.T) {
 		p := newPoll(t, "grid300.csv", sized(1, 150, 1)...)
 		p.think = func(core.HostID) time.Duration { return time.Duration(p.Rand.IntN(1500)) * time.Millisecond }
 		p.Hosts[p.openers[0]].Overload = overload
-		if p.run(); (p.stats().FloodedReplies == 0) != (overload > 0) {
+		p.run()
+		if (p.stats().FloodedReplies == 0) != (overload > 0) {
 			t.Errorf("an overload of %v gave %+v", overload, p.stats())
 		}
 	}

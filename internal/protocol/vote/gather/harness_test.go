@@ -114,7 +114,8 @@ func (p *poll) call(series *gather.Series, authority, step int, done func()) {
 				return
 			}
 			replied.Add(int(from))
-			if count++; count == p.quorum(authority) {
+			count++
+			if count == p.quorum(authority) {
 				call.Stop()
 				p.call(series, authority, step+1, done)
 			}

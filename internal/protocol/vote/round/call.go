@@ -123,7 +123,8 @@ func (c *Call) Put(w *wire.Writer) {
 		return
 	}
 	c.Value.Put(w)
-	if w.Uint(c.Rank); c.Rank > 0 {
+	w.Uint(c.Rank)
+	if c.Rank > 0 {
 		c.Endorsed.Put(w)
 	}
 	if c.Kind == CallOutcome {
@@ -157,7 +158,8 @@ func readCall(r *wire.Reader) *Call {
 
 func (c *Call) readRound(r *wire.Reader) {
 	c.Value = tally.ReadValue(r)
-	if c.Rank = tally.ReadView(r); c.Rank > 0 {
+	c.Rank = tally.ReadView(r)
+	if c.Rank > 0 {
 		c.Endorsed = tally.ReadCertificate(r)
 	}
 	if c.Kind == CallOutcome {

@@ -185,7 +185,8 @@ type urgentChecks struct {
 func (l urgentChecks) Work(urgency core.Urgency, compute, done func()) {
 	l.Loop.Work(urgency, func() {
 		before := *l.all
-		if compute(); urgency == core.Urgent {
+		compute()
+		if urgency == core.Urgent {
 			*l.urgent += *l.all - before
 		}
 	}, done)
@@ -352,7 +353,8 @@ func TestHostsThatWakeFromAStallGiveTheNextRoundTimeToArrive(t *testing.T) {
 		h.Resume()
 	}
 	woke := w.Now()
-	if w.want(round.Failed, a.Slot.Number, 5*time.Second); began-woke < period/4 {
+	w.want(round.Failed, a.Slot.Number, 5*time.Second)
+	if began-woke < period/4 {
 		t.Errorf("closing began %v after the stall", began-woke)
 	}
 }

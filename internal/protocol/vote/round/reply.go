@@ -68,7 +68,8 @@ func (r *Report) Sign(sign tally.Sign) []byte {
 	var w wire.Writer
 	r.Slot.Put(&w)
 	w.Text(r.Refusal)
-	if w.Bool(r.Proof != nil); r.Proof != nil {
+	w.Bool(r.Proof != nil)
+	if r.Proof != nil {
 		w.Byte(byte(r.Proof.Kind))
 		w.Bytes(r.Proof.Evidence)
 	}

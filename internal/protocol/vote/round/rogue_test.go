@@ -166,7 +166,8 @@ func TestCloserCannotProposeFailureOverALock(t *testing.T) {
 	if _, err := round.DecodeCall(call.Encode()); err != nil {
 		t.Errorf("with no lock shown: %v", err)
 	}
-	if viewChange.Asked[0] = 1; callIn((&gather.CallMessage{Payload: call.Encode()}).Encode()) != nil {
+	viewChange.Asked[0] = 1
+	if callIn((&gather.CallMessage{Payload: call.Encode()}).Encode()) != nil {
 		t.Error("answers passed for view changes")
 	}
 }
@@ -178,7 +179,8 @@ type badShares struct {
 }
 
 func (s badShares) SignShare(seats []int, digest keys.Hash) keys.Share {
-	if *s.good--; *s.good < 0 {
+	*s.good--
+	if *s.good < 0 {
 		digest[0]++
 	}
 	return s.Signer.SignShare(seats, digest)

@@ -70,7 +70,8 @@ func (c *signedShares) sumUp() {
 	var certificates map[keys.Hash]tally.Certificate
 	a := c.Agreement
 	c.env.Work(core.Urgent, func() {
-		if certificates = sumSignedShares(a, all); certificates == nil {
+		certificates = sumSignedShares(a, all)
+		if certificates == nil {
 			bad = hunt(all, func(some []*tally.SignedShare) bool { return sumSignedShares(a, some) != nil })
 		}
 	}, func() {

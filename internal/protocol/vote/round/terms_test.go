@@ -341,12 +341,14 @@ func TestRotatedKeyIsDeletedOnlyAfterItsTermHasEnded(t *testing.T) {
 		w.Run(61 * time.Minute)
 		w.Hosts[1].ClockError = 0
 	}
-	if later(48 * time.Hour); len(w.Hosts[1].OldSigners) == 0 {
+	later(48 * time.Hour)
+	if len(w.Hosts[1].OldSigners) == 0 {
 		t.Fatal("the key is gone, and the old term has not stopped")
 	}
 	w.restart(2, nil)
 	w.wantTerm(2)
-	if later(48 * time.Hour); len(w.Hosts[1].OldSigners) > 0 {
+	later(48 * time.Hour)
+	if len(w.Hosts[1].OldSigners) > 0 {
 		t.Error("the key is still there, two days after its term")
 	}
 }
@@ -447,7 +449,8 @@ func TestFalseHandoversHoldUpNoTerm(t *testing.T) {
 			t.Fatal("a round was late")
 		}
 	}
-	if w.wantTerm(2); sums > 400 {
+	w.wantTerm(2)
+	if sums > 400 {
 		t.Errorf("six rounds and 25,000 false handovers cost %d sums", sums)
 	}
 }

@@ -31,7 +31,8 @@ type voting struct {
 }
 
 func (v *voting) stop() {
-	if v.ballotCast = true; v.wait != nil {
+	v.ballotCast = true
+	if v.wait != nil {
 		v.wait.Stop()
 	}
 }
@@ -101,7 +102,8 @@ func (sl *slot) follows(req request, m *tally.Motion) bool {
 		sl.leaveAt(m.Opened.Add(sl.Deadline))
 	}
 	// An opener whose clock is far ahead follows only itself, and a lease out there would keep it from handing over.
-	if sl.voting.leased = sl.auth.lease.covers(sl.Start()); sl.opening == nil {
+	sl.voting.leased = sl.auth.lease.covers(sl.Start())
+	if sl.opening == nil {
 		sl.takeLease()
 	}
 	return true
@@ -110,7 +112,8 @@ func (sl *slot) follows(req request, m *tally.Motion) bool {
 // takeLease syncs, unless the last slot's lease reaches this one.
 func (sl *slot) takeLease() {
 	sl.voting.leased = sl.auth.lease.covers(sl.Start())
-	if sl.auth.lease.extend(sl.Agreement); !sl.voting.leased {
+	sl.auth.lease.extend(sl.Agreement)
+	if !sl.voting.leased {
 		sl.auth.lease.sync(func(err error) { sl.voting.leased = err == nil })
 	}
 }
@@ -155,7 +158,8 @@ func (sl *slot) castBallot() {
 	if sl.voting.ballotCast {
 		return
 	}
-	if sl.voting.stop(); sl.objection(m) != "" {
+	sl.voting.stop()
+	if sl.objection(m) != "" {
 		return
 	}
 	choices := slices.Clone(sl.voting.choices)

@@ -136,7 +136,8 @@ func (j *judge) measurePeriods(cpuIn func(span) map[int]float64) {
 			}
 			busiest = max(busiest, cores/float64(m.Cores))
 		}
-		if r.Busy = append(r.Busy, busiest); busiest >= fullMachine {
+		r.Busy = append(r.Busy, busiest)
+		if busiest >= fullMachine {
 			full++
 		}
 	}

@@ -94,7 +94,8 @@ func (j *judge) checkFlow(i int, taken, givenUp history.Ranges) {
 		promised[0].To = j.plan.DueBefore(i, firstAttack-j.plan.Scenario.Traffic.Expiry-settleTime)
 	}
 	violate := func(promise, figure string, numbers history.Ranges, what string) {
-		if numbers = numbers.Intersect(promised); len(numbers) > 0 {
+		numbers = numbers.Intersect(promised)
+		if len(numbers) > 0 {
 			r.violate(promise, figure, numbers.Count(), "%d messages %s %s; the first is number %d, due at %s",
 				numbers.Count(), name, what, numbers[0].From, clock(j.plan.Due(i, numbers[0].From)))
 		}

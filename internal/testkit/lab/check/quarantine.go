@@ -132,7 +132,8 @@ func (j *judge) spread(c *conviction) time.Duration {
 	first := c.holders[0]
 	last := first.At
 	for host, at := range c.heldAt {
-		if at = min(at, j.record.End); at > last && !j.truth.unrecorded[host] && j.truth.healthy(first.At, at).joins(first.Host, host) {
+		at = min(at, j.record.End)
+		if at > last && !j.truth.unrecorded[host] && j.truth.healthy(first.At, at).joins(first.Host, host) {
 			last = at
 		}
 	}

@@ -120,7 +120,8 @@ func (r *Result) violate(promise, figure string, count int, format string, args 
 		detail = figure + ": " + detail
 	}
 	kind := violationKind{promise, figure}
-	if r.violationsOf[kind]++; r.violationsOf[kind] <= maxDetails {
+	r.violationsOf[kind]++
+	if r.violationsOf[kind] <= maxDetails {
 		r.Violations = append(r.Violations, Violation{promise, detail})
 	}
 }

@@ -235,7 +235,8 @@ func TestLostMachineCountsAsKilledAndUnrecorded(t *testing.T) {
 	r := s.judge(func(r *history.Record) {
 		r.Lost = []history.LostMachine{{Machine: 1, Hosts: []int{leaf}, At: 9 * second}}
 	})
-	if s.want(r, nil, figures{"rounds.learned_ms.max": 100}); len(r.Notes) != 1 {
+	s.want(r, nil, figures{"rounds.learned_ms.max": 100})
+	if len(r.Notes) != 1 {
 		t.Errorf("notes: %q", r.Notes)
 	}
 }
@@ -246,7 +247,8 @@ func TestOnlyACertifiedFailureEndsARivalRound(t *testing.T) {
 		s.onRound(3, func(r *told) {
 			rival := history.Motion{ID: r.MotionID(), Opener: s.plan.Authorities[0].Hosts[1]}
 			s.recorder.Heard(r.tally.Slot, rival, r.voters[0], r.opens+10*milli)
-			if r.tally.Verdict.State, r.voters = history.Failed, r.voters[1:]; !certified {
+			r.tally.Verdict.State, r.voters = history.Failed, r.voters[1:]
+			if !certified {
 				r.learners = r.learners[:1] // The proposer, on the opener's host.
 			}
 		})

@@ -91,7 +91,8 @@ func (s *story) host(name string) int {
 func (s *story) onRound(number int, change func(*told)) {
 	earlier := s.doctor
 	s.doctor = func(r *told) {
-		if earlier(r); r.Number == number {
+		earlier(r)
+		if r.Number == number {
 			change(r)
 		}
 	}

@@ -26,7 +26,8 @@ func (j *judge) checkVoters(authority int, rounds []Round) {
 				leftOut[host] = 0
 				continue
 			}
-			if leftOut[host]++; leftOut[host] == ignoredRounds {
+			leftOut[host]++
+			if leftOut[host] == ignoredRounds {
 				j.result.violate("L1", "rounds.voters_ignored", 1, "host %s was healthy and joined to the opener, but had no say in the %d saved rounds up to %s",
 					j.plan.Hosts[host], ignoredRounds, j.roundName(round.Round))
 			}

@@ -198,7 +198,8 @@ func (d *Director) step() (wait time.Duration, err error) {
 	switch e := &d.effects[first]; {
 	case e.phase == scheduled:
 		// Picking in the order of the schedule gives every machine the same hosts. Only the acting hosts must wait.
-		if e.phase = armed; e.Pick != scenario.PickAuthorities {
+		e.phase = armed
+		if e.Pick != scenario.PickAuthorities {
 			d.picker.Pick(first, d.acting())
 		}
 	case e.phase == armed:

@@ -117,7 +117,8 @@ func TestAllMachinesReadmitAHostCleanWithTheSameNewKey(t *testing.T) {
 	if c := d.at(3, 2); c.Revoked || c.State.Attacks != nil || !d.chain.Latest().Active(2) || d.chain.Latest().Hosts[2].Key == oldKey {
 		t.Errorf("once readmitted: %+v", c)
 	}
-	if other.at(3, 2); !reflect.DeepEqual(d.Manifests(), other.Manifests()) {
+	other.at(3, 2)
+	if !reflect.DeepEqual(d.Manifests(), other.Manifests()) {
 		t.Error("two machines signed different manifests")
 	}
 }

@@ -28,7 +28,8 @@ func (d *Director) revoked() []int {
 
 // readmit brings hosts back clean: with new keys and an empty disk, and free of earlier attacks and revocations.
 func (d *Director) readmit(hosts []int) error {
-	if hosts = slices.Clone(hosts); len(hosts) == 0 {
+	hosts = slices.Clone(hosts)
+	if len(hosts) == 0 {
 		return nil
 	}
 	for i := range d.effects {

@@ -52,7 +52,8 @@ func hubs(d *drawing, hosts int) *mesh {
 	m.chain(0, 0, 2)
 	for m.hosts < hosts {
 		a, b, host := oneOf(d, m.links...)[d.IntN(2)], oneOf(d, m.links...)[d.IntN(2)], m.add()
-		if m.join(host, a); d.Float64() < secondLinks {
+		m.join(host, a)
+		if d.Float64() < secondLinks {
 			m.join(host, b)
 		}
 	}
@@ -99,7 +100,8 @@ func narrowCuts(d *drawing, hosts int) *mesh {
 	inside := func(region int) int { return d.within(between{start(region), start(region+1) - 1}) }
 	for region := range regions {
 		for host := start(region) + 1; host < start(region+1); host++ {
-			if m.join(host, d.within(between{start(region), host - 1})); !d.oneIn(3) {
+			m.join(host, d.within(between{start(region), host - 1}))
+			if !d.oneIn(3) {
 				m.join(host, inside(region))
 			}
 		}

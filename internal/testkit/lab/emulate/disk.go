@@ -136,7 +136,8 @@ func (f *file) count(offset, length int64) {
 	if first+1 == f.lastBlock {
 		first++
 	}
-	if f.lastBlock = end; f.disk.Written != nil {
+	f.lastBlock = end
+	if f.disk.Written != nil {
 		f.disk.Written.Add((end - first) * blockBytes)
 	}
 }

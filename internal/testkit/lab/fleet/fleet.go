@@ -68,13 +68,16 @@ type Fleet struct {
 // New makes the hosts' folders, and starts nothing. Call Close even after an error.
 func New(c Config) (f *Fleet, err error) {
 	f = &Fleet{Config: c, Members: make([]*Member, len(c.Plan.Hosts))}
-	if f.meter, err = hostproc.NewMeter(len(f.Members)); err != nil {
+	f.meter, err = hostproc.NewMeter(len(f.Members))
+	if err != nil {
 		return f, err
 	}
-	if f.root, err = os.MkdirTemp(c.Work, "hosts-"); err != nil {
+	f.root, err = os.MkdirTemp(c.Work, "hosts-")
+	if err != nil {
 		return f, err
 	}
-	if f.sockets, err = os.MkdirTemp("", "qmesh-lab-"); err != nil {
+	f.sockets, err = os.MkdirTemp("", "qmesh-lab-")
+	if err != nil {
 		return f, err
 	}
 	for host := range f.Members {
@@ -83,7 +86,8 @@ func New(c Config) (f *Fleet, err error) {
 		}
 		name := strconv.Itoa(host) // A host's own name may be no file name.
 		m := &Member{fleet: f, Host: host, folder: config.Folder(filepath.Join(f.root, name)), socket: filepath.Join(f.sockets, name)}
-		if m.Conn, err = client.Dial(m.socket); err != nil {
+		m.Conn, err = client.Dial(m.socket)
+		if err != nil {
 			return f, err
 		}
 		m.Operator = client.Service(m.Conn, c.Network.Secrets[host].OperatorCredential(), qmeshv1connect.NewOperatorServiceClient)

@@ -161,7 +161,8 @@ func (m *Member) start(c hostproc.Config) (*process, error) {
 	c.Corruptible = slices.ContainsFunc(m.fleet.Plan.Scenario.Events, func(e scenario.Event) bool { return e.Do.IsAttack() })
 	p := &process{number: m.processes, told: c.State, sentBefore: m.fleet.meter.Sent(m.Host), writtenBefore: m.fleet.meter.Written(m.Host), detach: func() {}}
 	var err error
-	if p.Process, err = hostproc.Start(c, m.fleet.meter, m.logPath(), func(r hostproc.Report) { m.reported(p, r) }); err != nil {
+	p.Process, err = hostproc.Start(c, m.fleet.meter, m.logPath(), func(r hostproc.Report) { m.reported(p, r) })
+	if err != nil {
 		return nil, err
 	}
 	m.processes++

@@ -63,7 +63,8 @@ func (d *demo) build(ctx context.Context, dir string) (err error) {
 			main.Openers, main.Proposers = append(main.Openers, id), append(main.Proposers, manifest.AgentID(i))
 		}
 	}
-	if d.network, err = setup.Build(keys.Standard, keys.NewSecret().Signing, body); err != nil {
+	d.network, err = setup.Build(keys.Standard, keys.NewSecret().Signing, body)
+	if err != nil {
 		return err
 	}
 	if err := d.network.Write(dir); err != nil {

@@ -60,7 +60,8 @@ func (h *Histogram) Count() int {
 func (h *Histogram) Quantile(share float64) time.Duration {
 	rank := max(1, int(math.Ceil(share*float64(h.Count()))))
 	for bucket, count := range h.Counts {
-		if rank -= count; rank <= 0 {
+		rank -= count
+		if rank <= 0 {
 			return h.top(bucket)
 		}
 	}

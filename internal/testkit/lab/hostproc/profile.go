@@ -22,11 +22,13 @@ func (p *Profiler) Set(prefix string) (err error) {
 			return err
 		}
 	}
-	if p.prefix = prefix; prefix == "" {
+	p.prefix = prefix
+	if prefix == "" {
 		return nil
 	}
 	// The file gets its name when it is whole, since pprof refuses to merge a set with one that was cut short.
-	if p.cpu, err = os.Create(prefix + ".unfinished"); err != nil {
+	p.cpu, err = os.Create(prefix + ".unfinished")
+	if err != nil {
 		return err
 	}
 	return pprof.StartCPUProfile(p.cpu)

@@ -25,7 +25,8 @@ func (b *bySlot[T]) of(slot tally.Slot) *T {
 		b.held = map[tally.Slot]*T{}
 	}
 	if b.held[slot] == nil {
-		if b.order = append(b.order, slot); len(b.order) > keptSlots {
+		b.order = append(b.order, slot)
+		if len(b.order) > keptSlots {
 			delete(b.held, b.order[0])
 			b.order = b.order[1:]
 		}
@@ -169,7 +170,8 @@ func censorBallots(c *campaign) {
 		}
 		member, votes := a.Member(b.Statement.Host)
 		if votes && rest.Has(member) {
-			if rest.Remove(member); !a.IsQuorum(*rest) {
+			rest.Remove(member)
+			if !a.IsQuorum(*rest) {
 				rest.Add(member)
 			}
 		}

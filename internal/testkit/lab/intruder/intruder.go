@@ -72,7 +72,8 @@ func (i *Intruder) Start(attack Attack) error {
 	i.Stop(attack.Do)
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	if i.attacks = append(i.attacks, attack); i.do != nil {
+	i.attacks = append(i.attacks, attack)
+	if i.do != nil {
 		i.start(attack)
 	}
 	return nil

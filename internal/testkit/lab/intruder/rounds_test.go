@@ -69,7 +69,8 @@ func TestStalledRoundsAreClosedByTheVoters(t *testing.T) {
 	s.start(intruder.Attack{Do: "stall-round", Colluders: []int{0}})
 	states := map[round.State]int{}
 	for _, r := range s.rounds("x", 16) {
-		if states[r.State]++; r.State == round.Saved && !r.Late {
+		states[r.State]++
+		if r.State == round.Saved && !r.Late {
 			states[round.Saved]--
 			states[0]++
 		}

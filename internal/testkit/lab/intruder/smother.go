@@ -82,7 +82,8 @@ func (s *smotherer) answerForAll(opener core.HostID, message gather.CallMessage,
 	var packets []block.Packet
 	for _, m := range a.Members {
 		inward := behind.Path(int(m.Host))
-		if slices.Reverse(inward); len(inward) < 2 || s.colludes(m.Host) {
+		slices.Reverse(inward)
+		if len(inward) < 2 || s.colludes(m.Host) {
 			continue
 		}
 		path := route.Hosts(slices.Concat(inward, onward))

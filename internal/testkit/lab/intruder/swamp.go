@@ -31,7 +31,8 @@ func (c *campaign) hoard() *[]hoarded {
 			return true
 		}
 		at := len(kept)
-		if count++; at < hoardSize {
+		count++
+		if at < hoardSize {
 			kept = append(kept, hoarded{})
 		} else if at = c.env.Rand.IntN(count); at >= hoardSize {
 			return true

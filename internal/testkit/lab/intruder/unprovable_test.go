@@ -92,7 +92,8 @@ func TestSmotherPutsRepliesInTheNamesOfVotersThatSentNone(t *testing.T) {
 	})
 	p.start("smother", "x", "y")
 	p.propose(8)
-	if p.wantNoProof(); inItsName < 8 {
+	p.wantNoProof()
+	if inItsName < 8 {
 		t.Errorf("the opener got %d packets in the name of a dead voter", inItsName)
 	}
 }
@@ -105,7 +106,8 @@ func TestSquatCallsInEverySlotAndSkipsSteps(t *testing.T) {
 		if call == nil || packet.Origin != p.Host("x").ID || call.Kind > round.CallEndorse || !strings.HasPrefix(call.Value.Motion.ID, "squat") {
 			return
 		}
-		if slots[call.Slot.Number] = true; call.Kind == round.CallEndorse && !seen[call.Slot.Number] {
+		slots[call.Slot.Number] = true
+		if call.Kind == round.CallEndorse && !seen[call.Slot.Number] {
 			unearned++
 		}
 		seen[call.Slot.Number] = true
@@ -119,7 +121,8 @@ func TestSquatCallsInEverySlotAndSkipsSteps(t *testing.T) {
 	p.propose(1)
 	p.start("squat", "x")
 	p.propose(20)
-	if p.wantNoProof(); claims < 19 || len(slots) < 19 || unearned == 0 {
+	p.wantNoProof()
+	if claims < 19 || len(slots) < 19 || unearned == 0 {
 		t.Errorf("the squatter claimed %d times, and called in %d of 20 slots, %d times with a step that it had not earned", claims, len(slots), unearned)
 	}
 }
@@ -143,7 +146,8 @@ func TestAmbushStrikesAgainEachTimeItIsTrusted(t *testing.T) {
 			strikes++
 		}
 	}
-	if p.wantNoProof(); flooded[first] || flooded[first+1] || strikes < 2 {
+	p.wantNoProof()
+	if flooded[first] || flooded[first+1] || strikes < 2 {
 		t.Errorf("from period %d on, replies were flooded in %v", first, flooded)
 	}
 }

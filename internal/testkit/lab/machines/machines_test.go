@@ -47,7 +47,8 @@ func TestDealIsEvenAndKeepsMostLinksInside(t *testing.T) {
 
 func TestEveryMachineGetsAHostHoweverUnevenTheLoad(t *testing.T) {
 	got := Deal(graph.New(3, [][2]int{{0, 1}, {1, 2}}), []int64{1, 1000, 1}, 3)
-	if slices.Sort(got); !slices.Equal(got, []int{0, 1, 2}) {
+	slices.Sort(got)
+	if !slices.Equal(got, []int{0, 1, 2}) {
 		t.Errorf("dealt to %v", got)
 	}
 }

@@ -199,7 +199,8 @@ func (m *member) Reset(neighbours []int) {
 
 // Clean implements director.Host.
 func (m *member) Clean(secret keys.Secret, chain *manifest.Chain) error {
-	if m.main.Crash(); m.twin != nil {
+	m.main.Crash()
+	if m.twin != nil {
 		m.twin.Crash()
 	}
 	m.main.Signer, m.main.Chain, m.main.Disk = sim.Cheap.NewSigner(secret.Signing), chain, sim.NewDisk()

@@ -123,7 +123,8 @@ func roundPlot(p *plan.Plan, r *check.Result) *plot {
 	}
 	slowest, deadline := time.Millisecond, p.Scenario.Voting.Deadline
 	for _, round := range r.Rounds {
-		if slowest = max(slowest, round.Took); round.Ending != check.Saved || round.Took > deadline/2 {
+		slowest = max(slowest, round.Took)
+		if round.Ending != check.Saved || round.Took > deadline/2 {
 			slowest = max(slowest, deadline)
 		}
 	}

@@ -72,7 +72,8 @@ func summarize(p *plan.Plan, r *check.Result) string {
 	}
 	shown := map[string]int{}
 	for _, v := range r.Violations {
-		if shown[v.Promise]++; shown[v.Promise] <= maxShown {
+		shown[v.Promise]++
+		if shown[v.Promise] <= maxShown {
 			lines = append(lines, fmt.Sprintf("BROKEN %s: %s", v.Promise, v.Detail))
 		} else if shown[v.Promise] == maxShown+1 {
 			lines = append(lines, fmt.Sprintf("BROKEN %s: there are more in %s", v.Promise, resultFile))

@@ -88,7 +88,8 @@ func (r *run) measure(ctx context.Context) error {
 	var first, last hostproc.Usage
 	for at := time.Duration(0); r.time.Reach(ctx, at-lead); at = min(at+s.Voting.Period, s.Duration) {
 		var err error
-		if last, err = hostproc.OwnUsage(); err != nil {
+		last, err = hostproc.OwnUsage()
+		if err != nil {
 			return err
 		}
 		if at == 0 {

@@ -108,7 +108,8 @@ func joinLabs(s Spread, run keys.Hash, heard func(voting.Sighting)) (*labs, erro
 }
 
 func (l *labs) share(n note) {
-	if n.Machine = l.self; l.exchange != nil {
+	n.Machine = l.self
+	if l.exchange != nil {
 		l.exchange.Share(n)
 	}
 }

@@ -111,7 +111,8 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (err error) {
 	if err != nil {
 		return err
 	}
-	if r.network, err = buildNetwork(r.plan, where.addresses, seed); err != nil {
+	r.network, err = buildNetwork(r.plan, where.addresses, seed)
+	if err != nil {
 		return fmt.Errorf("make the network: %w", err)
 	}
 	r.recorder = history.NewRecorder(r.plan, history.Machine{
@@ -130,7 +131,8 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (err error) {
 		return err
 	}
 	r.director = director.New(r.directorConfig())
-	if r.labs, err = joinLabs(o.Spread, r.network.Chain.Latest().Hash, func(s voting.Sighting) { r.director.Heard(s) }); err != nil {
+	r.labs, err = joinLabs(o.Spread, r.network.Chain.Latest().Hash, func(s voting.Sighting) { r.director.Heard(s) })
+	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.labs.close()) }()

@@ -150,7 +150,8 @@ func listOf[T any](read reader[T]) reader[[]T] {
 		list := make([]T, len(items))
 		for i, item := range items {
 			var err error
-			if list[i], err = read(item); err != nil {
+			list[i], err = read(item)
+			if err != nil {
 				return nil, fmt.Errorf("%s: %w", show(item), err)
 			}
 		}

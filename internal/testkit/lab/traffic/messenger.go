@@ -57,7 +57,8 @@ func newMessenger(l *Load, host int, flows []int) *messenger {
 }
 
 func (m *messenger) run(ctx context.Context, agent *client.Agent) (err error) {
-	if m.mail, err = agent.Mail(client.MailOptions{Receive: true, OnReceipt: m.noteReceipt}); err != nil {
+	m.mail, err = agent.Mail(client.MailOptions{Receive: true, OnReceipt: m.noteReceipt})
+	if err != nil {
 		return err
 	}
 	defer m.mail.Close()
@@ -147,7 +148,8 @@ func (m *messenger) noteReceipt(r client.Receipt) {
 	case client.MessageRefused:
 		fate = history.Refused
 	default:
-		if fate = history.NeverArrived; r.MayHaveArrived {
+		fate = history.NeverArrived
+		if r.MayHaveArrived {
 			fate = history.Undeliverable
 		}
 	}
@@ -176,7 +178,8 @@ func (m *messenger) noteMessages(messages []client.Message) {
 		if message.From != name {
 			var known bool
 			name = message.From
-			if from, known = m.hostOf[name]; !known {
+			from, known = m.hostOf[name]
+			if !known {
 				from = -1
 			}
 		}
