@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 
 	"github.com/quarantine-mesh/qmesh/blackbox/record"
 	"github.com/quarantine-mesh/qmesh/blackbox/site"
@@ -25,10 +26,17 @@ var errJammed = errors.New("the equipment is jammed")
 
 // actuate plays a program that obeys an authority, and starts again from its state file now and then.
 func (l *Load) actuate(h *host, a *site.Authority) {
+	name := h.Name + "-" + a.Name
+	log, err := os.Create(l.office.Path(name + ".log"))
+	if err != nil {
+		l.failed(err)
+		return
+	}
+	defer func() { _ = log.Close() }() // The judge does not read it.
 	config := actuator.Config{
-		Host: h.first(h.reads), Network: l.site.Identity, Authority: a.Name, State: l.office.Path(h.Name + "-" + a.Name + ".state"),
+		Host: h.first(h.reads), Network: l.site.Identity, Authority: a.Name, State: l.office.Path(name + ".state"),
 		Subject: func(o *verify.Outcome) (string, bool) { return fmt.Sprint(crc32.ChecksumIEEE(o.Body) % subjects), true },
-		Log:     slog.New(slog.DiscardHandler),
+		Log:     slog.New(slog.NewJSONHandler(log, nil)),
 	}
 	act := func(_ context.Context, o actuator.Order) error {
 		jammed := rand.IntN(jamOdds) == 0
@@ -45,6 +53,7 @@ func (l *Load) actuate(h *host, a *site.Authority) {
 	}
 	for l.listening.Err() == nil {
 		ctx, cancel := context.WithTimeout(l.listening, receiverLife/2+rand.N(receiverLife))
+		config.Log.Info("starting")
 		program, err := actuator.Open(config)
 		if err == nil {
 			err = errors.Join(program.Run(ctx, act), program.Close())

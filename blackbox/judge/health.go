@@ -96,6 +96,17 @@ func (r *run) reachesQuorum(p parts, host int, a *site.Authority) bool {
 	return r.isQuorumAlways(a, func(voter int) bool { return p.joined(host, voter) })
 }
 
+// reachesSpareQuorum is reachesQuorum with the largest of the joined voters left out.
+func (r *run) reachesSpareQuorum(p parts, host int, a *site.Authority) bool {
+	spare := -1
+	for _, voter := range a.Voters {
+		if p.joined(host, voter) && (spare < 0 || len(r.site.Hosts[voter].Agents) > len(r.site.Hosts[spare].Agents)) {
+			spare = voter
+		}
+	}
+	return r.isQuorumAlways(a, func(voter int) bool { return voter != spare && p.joined(host, voter) })
+}
+
 func (r *run) isQuorumAlways(a *site.Authority, chosen func(voter int) bool) bool {
 	for manifest := range r.site.Newest() {
 		if !r.isQuorum(r.site.Under(a, manifest+1), chosen) {

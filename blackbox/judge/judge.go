@@ -101,6 +101,7 @@ var wideChecks = []check{
 	{"chosen-slot", false, (*run).chosenSlot},
 	{"forbidden", false, (*run).forbidden},
 	{"cursor-roams", false, (*run).cursorRoams},
+	{"overdue-ends", true, (*run).overdueEnds},
 	{"gets-slot", true, (*run).getsSlot},
 	{"standby-saves", true, (*run).standbySaves},
 	{"uncontested", true, (*run).uncontested},

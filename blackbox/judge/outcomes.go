@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/blackbox/record"
 	"github.com/quarantine-mesh/qmesh/blackbox/site"
@@ -108,20 +109,33 @@ func (r *run) kept(v *Verdict) {
 }
 
 // allRoundsEnd: after all faults, every honest voter has an outcome for each slot in which a round opened.
-// The slot may be empty instead, unless a quorum was seen to hear of the round.
+// The slot may be empty instead, unless a quorum was seen to hear of the round. An empty slot reads archived once it is pruned.
 func (r *run) allRoundsEnd(v *Verdict) {
-	opened, heard := map[record.Slot]bool{}, r.heard()
+	opened, remembered, heard := map[record.Slot]bool{}, map[record.Slot]bool{}, r.heard()
 	for _, p := range r.Proposals {
 		if p.Number != 0 && r.site.Hosts[p.Host].Honest() {
 			opened[p.Slot] = opened[p.Slot] || r.isQuorumAlways(r.site.Authority(p.Authority), func(voter int) bool { return heard[hostRound{voter, p.Round}] })
+			remembered[p.Slot] = remembered[p.Slot] || !r.lostWithItsDisk(p)
 		}
 	}
 	for slot, widelyHeard := range opened {
 		for _, voter := range r.honestVoters(slot.Authority) {
 			result := r.listed[hostSlot{voter, slot}]
-			v.want(result.Evidence != 0 || r.archivedForGood(result) || result.State == client.Empty && !widelyHeard, "%v had a round, but at the end %s says %v", slot, r.name(voter), what(result))
+			empty := result.State == client.Empty || result.State == client.Archived && !remembered[slot] && r.mayBePruned(slot, result.At)
+			v.want(result.Evidence != 0 || r.archivedForGood(result) || empty && !widelyHeard, "%v had a round, but at the end %s says %v", slot, r.name(voter), what(result))
 		}
 	}
+}
+
+// lostWithItsDisk reports whether a round's opener lost its disk before it could reach a quorum to close the round.
+func (r *run) lostWithItsDisk(p record.Proposal) bool {
+	a := r.site.Authority(p.Authority)
+	for at := p.Answered; at < r.LoadEnded && !r.reachesQuorum(r.partsDuring(at, at+a.Deadline), p.Host, a); at += time.Second {
+		if r.lostDisk(p.Host, p.Answered, at+a.Deadline) {
+			return true
+		}
+	}
+	return false
 }
 
 type hostRound struct {

@@ -160,3 +160,26 @@ func (r *run) recovers(v *Verdict) {
 		v.want(false, "%s", refusal)
 	}
 }
+
+// overdueEnds: a host that said "overdue" gives an outcome once it has been joined to a quorum for as long as a takeover may last.
+// Any of the voters may have restarted, so the quorum must stand without any one of them.
+func (r *run) overdueEnds(v *Verdict) {
+	decided := map[record.Slot]bool{}
+	for _, result := range r.Results {
+		decided[result.Slot] = decided[result.Slot] || result.Evidence != 0
+	}
+	for key, said := range r.followed {
+		a, from := r.site.Authority(key.Authority), said[0].At
+		if said[0].State != client.Overdue {
+			continue
+		}
+		for from < r.LoadEnded && !r.reachesSpareQuorum(r.partsDuring(from, from+takeover), key.host, a) {
+			from += time.Second
+		}
+		due := from + takeover
+		if due < r.LoadEnded && !r.lostDisk(key.host, said[0].At, due) && (!decided[key.Slot] || !r.mayBePruned(key.Slot, due)) {
+			ended := slices.ContainsFunc(said, func(result record.Result) bool { return result.Evidence != 0 && result.At <= due })
+			v.want(ended, "%v: %s was joined to a quorum from %v, and said only %v", key.Slot, r.name(key.host), from, words(said))
+		}
+	}
+}

@@ -47,6 +47,8 @@ func newWideStory(t *testing.T) *story {
 	}
 	st.Proposals[0].Chosen, st.Proposals[0].ValidFor = st.Proposals[0].Number, 9*sec
 	st.Evidence[0].Outcome.Expires = st.Start.Add(st.Proposals[0].Deadline + 9*sec)
+	overdue := record.Result{Round: st.Proposals[1].Round, Host: st.Proposals[1].Host, At: st.Proposals[1].Answered, State: client.Overdue}
+	st.Results = slices.Insert(st.Results, 1, overdue)
 	jammed := st.Orders[0]
 	jammed.Failed, st.Orders[0].Interrupted = true, true
 	st.Orders, st.Misuses = slices.Insert(st.Orders, 0, jammed), []record.Misuse{{What: "a proposal by the viewer"}}

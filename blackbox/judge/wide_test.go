@@ -44,8 +44,11 @@ var wideDoctorings = map[string]func(*story){
 	"cursor-roams: missed":            func(st *story) { st.Results = st.Results[1:] },
 	"orders-retried: dropped":         func(st *story) { st.Orders = slices.Delete(st.Orders, 1, 2) },
 	"true-expiry: not as asked":       func(st *story) { st.Proposals[1].ValidFor = 9 * sec },
-	"gets-slot: refused":              func(st *story) { st.proposal(site.Rogue, 20*sec).Number = 0 },
-	"gets-slot: late":                 func(st *story) { st.proposal(site.Rogue, (wideSeconds-1)*sec).Answered += 6 * sec },
+	"overdue-ends: never": func(st *story) {
+		st.Results = slices.DeleteFunc(st.Results, func(r record.Result) bool { return r.Round == st.Proposals[1].Round && r.Evidence != 0 })
+	},
+	"gets-slot: refused": func(st *story) { st.proposal(site.Rogue, 20*sec).Number = 0 },
+	"gets-slot: late":    func(st *story) { st.proposal(site.Rogue, (wideSeconds-1)*sec).Answered += 6 * sec },
 	"standby-saves: held hostage": func(st *story) {
 		st.Results = slices.DeleteFunc(st.Results, func(r record.Result) bool { return r.Authority == site.Rogue && r.Number > 50 })
 	},
@@ -143,6 +146,24 @@ func TestOnlyALostDiskExcusesWhatTheManualSaysItDoes(t *testing.T) {
 	for _, check := range []string{"plain-receipts", "one-tally-an-id"} {
 		if v := st.verdict(check); !v.Kept() {
 			t.Errorf("%+v", v)
+		}
+	}
+}
+
+func TestAnUnheardRoundMayReadArchivedOnlyIfItsOpenerLostItsDisk(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		st := newWideStory(t)
+		st.site.Archivers, st.Proposals, st.Motions, st.Results = st.honest[:2], st.Proposals[:1], nil, nil
+		p := st.Proposals[0]
+		for _, host := range st.honest {
+			st.Results = append(st.Results, record.Result{Round: p.Round, Host: host, Source: record.Listed, At: st.LoadEnded, State: client.Archived})
+		}
+		st.loseDisk(p.Host, 60*sec)
+		if lost {
+			st.loseDisk(p.Host, p.Answered+sec)
+		}
+		if v := st.verdict("all-rounds-end"); v.Kept() != lost {
+			t.Errorf("with the disk lost at once: %t, got %+v", lost, v)
 		}
 	}
 }
