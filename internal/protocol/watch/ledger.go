@@ -18,7 +18,7 @@ const (
 
 	// An authority is regular once it has had regularAfter rounds. The newest paceSample give its usual gap.
 	regularAfter, paceSample = 4, 8
-	// It is quiet after quietGaps of those without a round, and minQuiet.
+	// It is quiet after quietGaps of those without a round, plus the time between routine summaries, and minQuiet.
 	quietGaps = 5
 	minQuiet  = 20 * time.Second
 )
@@ -106,20 +106,29 @@ func markOf(r *round.Result) Mark {
 func (w *Watch) onResult(r round.Result) {
 	mark, isNew := markOf(&r), w.ledgers[r.Authority] == nil // A new ledger finds the result in the store.
 	l := w.Ledger(r.Authority)
+	last, _ := l.Last()
 	changed := l.add(mark)
 	if !changed && !isNew {
 		return
 	}
 	w.Marked.Fire(Marked{r.Authority, mark})
 	if mark.Opener == w.env.Self || mark.State != round.Saved {
-		l.noteNews(mark.Slot)
+		l.noteNews(mark.Slot, !mark.follows(&last, w.routineGap()))
 	}
 }
 
-func (l *Ledger) noteNews(slot uint64) {
+// follows reports whether a round was saved just as an earlier one was, and within the given time of it.
+func (m *Mark) follows(last *Mark, within time.Duration) bool {
+	return m.State == round.Saved && last.State == round.Saved && m.Slot > last.Slot && m.Opened.Sub(last.Opened) < within &&
+		m.Late == last.Late && m.Undecided == last.Undecided && m.Opener == last.Opener
+}
+
+// noteNews has a slot reported. Routine news is pressing too once it would fill half a summary.
+func (l *Ledger) noteNews(slot uint64, pressing bool) {
 	if !l.news || slot < l.unsent {
 		l.news, l.unsent = true, slot
 	}
+	l.w.pressing = l.w.pressing || pressing || slot >= l.unsent+maxSummarised/2
 }
 
 // add reports whether a mark is news. One from a slot that is still to come was made under a wrong clock, and is not kept.
@@ -201,7 +210,7 @@ func (l *Ledger) Quiet() bool { return l.quietAt(l.w.env.Wall()) }
 func (l *Ledger) quietAt(now time.Time) bool {
 	last, _ := l.Last()
 	gap := l.UsualGap()
-	return gap > 0 && now.Sub(last.Opened) > max(minQuiet, quietGaps*gap, l.w.summaryGap()*quietGaps)+l.spec().Deadline
+	return gap > 0 && now.Sub(last.Opened) > max(minQuiet, quietGaps*gap+l.w.routineGap())+l.spec().Deadline
 }
 
 // UndecidedRun counts the newest tallies in a row that have no winner.

@@ -9,7 +9,6 @@ import (
 
 // Silence is counted in ticks, and not in time, so a host that was itself paused blames nobody for it.
 const (
-	ticksPerHeartbeat = 2
 	// A neighbour is lost after so many ticks without a frame, or without a connection.
 	lostAfterSilence, lostAfterUnconnected = 7, 2
 
@@ -23,6 +22,8 @@ const (
 type neighbour struct {
 	silent, unconnected int
 	met                 bool
+	// greeted says that a heartbeat has been sent over this connection.
+	greeted bool
 	// lead is this host's clock when the last heartbeat came, less the time in it. theirLead is the same at the other end.
 	// A delay only adds to each, so one that is negative proves that its host's clock is behind by at least that much.
 	lead, theirLead time.Duration
@@ -51,10 +52,10 @@ func (w *Watch) beats(host core.HostID) bool {
 	return w.node.Relay.Up(host) && !w.env.Standing.Quarantined(host) && !w.env.Standing.Quarantined(w.env.Self)
 }
 
-func (w *Watch) beat() {
-	hosts := w.env.Manifest().Neighbours(w.env.Self)
-	agreeing := w.agreeing(0)
-	for _, host := range hosts {
+// countSilence also sends the heartbeats that cannot wait for the shared instant: a connection's first, and those that settle whose clock is wrong.
+func (w *Watch) countSilence() {
+	skewed := w.skewed()
+	for _, host := range w.env.Manifest().Neighbours(w.env.Self) {
 		n := w.neighbour(host)
 		if !w.node.Relay.Up(host) {
 			n.unconnected++
@@ -64,15 +65,19 @@ func (w *Watch) beat() {
 			continue
 		}
 		n.silent++
-		if w.ticks%ticksPerHeartbeat != 0 {
-			continue
+		if !n.greeted || len(skewed) > 0 {
+			w.beat(host)
 		}
-		packet := wire.Writer{kindHeartbeat}
-		packet.Int(w.env.Wall().UnixMilli())
-		packet.Int(n.lead.Milliseconds())
-		packet.Bool(len(agreeing) > 1 || (len(agreeing) == 1 && agreeing[0] != n))
-		w.env.Net.Send(core.Path{w.env.Self, host}, core.PortWatch, core.ClassAudit, packet)
 	}
+}
+
+func (w *Watch) beat(host core.HostID) {
+	n, agreeing := w.neighbour(host), w.agreeing(0)
+	packet := wire.Writer{kindHeartbeat}
+	packet.Int(w.env.Wall().UnixMilli())
+	packet.Int(n.lead.Milliseconds())
+	packet.Bool(len(agreeing) > 1 || (len(agreeing) == 1 && agreeing[0] != n))
+	n.greeted = w.env.Net.Send(core.Path{w.env.Self, host}, core.PortWatch, core.ClassAudit, packet)
 }
 
 func (w *Watch) takeHeartbeat(from core.HostID, r *wire.Reader) {
@@ -80,8 +85,9 @@ func (w *Watch) takeHeartbeat(from core.HostID, r *wire.Reader) {
 	if r.Finish() != nil {
 		return
 	}
-	*w.neighbour(from) = neighbour{
-		met: true, heard: true, confirmed: confirmed,
+	n := w.neighbour(from)
+	*n = neighbour{
+		met: true, greeted: n.greeted, heard: true, confirmed: confirmed,
 		lead:      min(max(w.env.Wall().Sub(time.UnixMilli(sent)), -maxLead), maxLead),
 		theirLead: time.Duration(min(max(theirLead, -maxLead.Milliseconds()), maxLead.Milliseconds())) * time.Millisecond,
 	}

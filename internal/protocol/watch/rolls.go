@@ -87,7 +87,7 @@ func (l *Ledger) onRoll(r round.RollCall) {
 		}
 	}
 	own.take(run)
-	l.noteNews(r.Slot.Number)
+	l.noteNews(r.Slot.Number, run.To-run.From < absentAfter)
 }
 
 func (l *Ledger) runPrefix(opener core.HostID) []byte {

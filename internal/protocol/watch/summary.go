@@ -7,6 +7,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 )
 
@@ -23,31 +24,33 @@ func (w *Watch) summaryGap() time.Duration {
 	return max(tick, gapPerAuthority*time.Duration(len(w.env.Manifest().Authorities)))
 }
 
-// summarise floods the last rounds of the authorities that this host may open for: soon if it has news, and otherwise now and then.
-func (w *Watch) summarise() {
+func (w *Watch) routineGap() time.Duration {
+	return pace.QuietPeriod * time.Duration(1+max(0, len(w.env.Manifest().Authorities)-1)/routinePerInstant)
+}
+
+// summarise floods the last rounds of the authorities that this host may open for: soon if something has changed, and otherwise at a routine instant.
+func (w *Watch) summarise(routine bool) {
 	m, now := w.env.Manifest(), w.env.Now()
 	repeat := now >= w.repeatedAt+w.repeatGap()
 	if repeat {
-		w.repeatedAt = now
+		w.repeatedAt, w.pressing, w.awaited = now, w.pressing || w.awaited, false
 	}
 	var due []*Ledger
 	for id := range m.Authorities {
 		l := w.Ledger(manifest.AuthorityID(id))
-		if w.ticks%ticksPerStore == 0 {
-			l.storeRuns()
-		}
 		last, used := l.Last()
 		if !used || l.spec().Retired || !slices.Contains(l.spec().Openers, w.env.Self) {
 			continue
 		}
 		if repeat {
-			l.noteNews(last.Slot)
+			l.noteNews(last.Slot, false)
 		}
 		if l.news {
 			due = append(due, l)
 		}
 	}
-	if len(due) == 0 || now < w.summarisedAt+w.summaryGap()-tick/2 {
+	w.pressing = len(due) > 0 && (w.pressing || routine)
+	if !w.pressing || now < w.summarisedAt+w.summaryGap()-tick/2 {
 		return
 	}
 	// Those that have waited longest go first, and the rest in the next tick.
@@ -64,7 +67,7 @@ func (w *Watch) summarise() {
 		l.news = false
 	}
 	if count == len(due) {
-		w.summarisedAt = now
+		w.summarisedAt, w.pressing = now, false
 	}
 }
 

@@ -30,6 +30,8 @@ const (
 	reportBurst = 4
 	// The same for summaries: acting hosts flood at most ten a second between them.
 	gapPerAuthority = 100 * time.Millisecond
+	// Rounds that go on as before are no hurry: so many authorities report those at each shared instant, on average.
+	routinePerInstant = 10
 	// What is still so is repeated after three gaps, or minRepeat, and is believed for repeatsKept repeats.
 	minRepeat   = 10 * time.Second
 	repeatsKept = 4
@@ -67,6 +69,8 @@ type Watch struct {
 	ledgers      map[manifest.AuthorityID]*Ledger
 	summarisedAt time.Duration
 	repeatedAt   time.Duration
+	// pressing says that the next summaries do not wait for their routine instant, and awaited the same of the next repeat.
+	pressing, awaited bool
 }
 
 // sentReport is the last report that this host flooded.
@@ -102,6 +106,7 @@ func New(n *node.Node) *Watch {
 	n.Rounds.Rolls.Watch(func(r round.RollCall) { w.Ledger(r.Slot.Authority).onRoll(r) })
 	// Hosts that start together must not all report together.
 	w.env.After(time.Duration(w.env.Rand.Int64N(int64(tick))), w.onTick)
+	w.awaitInstant()
 	return w
 }
 
@@ -124,11 +129,31 @@ func (w *Watch) onVote(voter round.Voter) {
 func (w *Watch) onTick() {
 	w.env.After(tick, w.onTick)
 	w.ticks++
+	if w.ticks%ticksPerStore == 0 {
+		for id := range w.env.Manifest().Authorities {
+			w.Ledger(manifest.AuthorityID(id)).storeRuns()
+		}
+	}
 	w.noteTroubles()
-	w.beat()
+	w.countSilence()
 	w.report()
 	w.Refresh()
-	w.summarise()
+	w.summarise(false)
+}
+
+// awaitInstant skips an instant that is very near, which a clock that runs slow would otherwise bring twice.
+func (w *Watch) awaitInstant() {
+	w.env.After(tick/2+pace.UntilInstant(w.env.Wall().Add(tick/2), pace.QuietPeriod), w.onInstant)
+}
+
+func (w *Watch) onInstant() {
+	w.awaitInstant()
+	for _, host := range w.env.Manifest().Neighbours(w.env.Self) {
+		if w.beats(host) {
+			w.beat(host)
+		}
+	}
+	w.summarise(pace.SinceInstants(w.env.Wall()).Round(pace.QuietPeriod)%w.routineGap() == 0)
 }
 
 // noteTroubles keeps troubledAt up to date, across a clock that is set back too.
@@ -191,6 +216,7 @@ func (w *Watch) repeatSoon() {
 	if w.sent.allowance.Debt(w.env.Now()) < 2*w.reportGap() { // The rest is for news.
 		w.sent.repeatAt = 0
 	}
+	w.awaited = true
 	w.repeatedAt = min(w.repeatedAt, w.summarisedAt+w.reportGap()-w.repeatGap())
 }
 

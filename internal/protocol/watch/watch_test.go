@@ -257,7 +257,7 @@ func TestNeighbourWhoseHeartbeatsAreCrowdedOutIsNotLostWhileItsFramesCome(t *tes
 }
 
 func TestSummariesOfFortyAuthoritiesStayWithinTheirRateAndMissNoRound(t *testing.T) {
-	const hosts, authorities, rounds = 44, 40, 15
+	const hosts, authorities, rounds = 44, 40, 16
 	body := sim.Layout(ring(hosts, 7))
 	body.Authorities = nil
 	for i := range manifest.AgentID(authorities) {
@@ -268,7 +268,11 @@ func TestSummariesOfFortyAuthoritiesStayWithinTheirRateAndMissNoRound(t *testing
 	}
 	w, marked := newWorld(t, body), 0
 	w.watches[0].Marked.Watch(func(watch.Marked) { marked++ })
+	var atFirst int
 	for n := range rounds {
+		if n == rounds/2 {
+			atFirst = w.floods
+		}
 		for id := range manifest.AuthorityID(authorities) {
 			w.Hosts[id+1].Do(func(host *node.Node) {
 				if _, err := host.Rounds.Propose(id, tally.Question{ID: fmt.Sprint(n), Options: []string{"yes", "no"}}); err != nil {
@@ -279,7 +283,10 @@ func TestSummariesOfFortyAuthoritiesStayWithinTheirRateAndMissNoRound(t *testing
 		w.Run(period)
 	}
 	floods, bytes, seconds := w.floods, w.floodBytes, int(rounds*period.Seconds())
-	w.Run(3 * period)
+	if steady := floods - atFirst; steady > 2*authorities {
+		t.Errorf("%d floods in the last %d s, when nothing changed", steady, seconds/2)
+	}
+	w.Run(10 * period)
 	t.Logf("%d floods and %d bytes of summaries a second", floods/seconds, bytes/seconds)
 	if marked != authorities*rounds || floods > 11*seconds {
 		t.Errorf("%d of %d rounds were marked, by %d floods in %d s", marked, authorities*rounds, floods, seconds)

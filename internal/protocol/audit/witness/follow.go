@@ -15,10 +15,8 @@ import (
 // instants of the wall clock, so that their packets share frames.
 const (
 	busyPeriod  = time.Second
-	quietPeriod = 4 * time.Second
+	quietPeriod = pace.QuietPeriod
 	idlePeriod  = 128 * time.Second
-	// tickPhase keeps audits clear of rounds that open on the second.
-	tickPhase = 700 * time.Millisecond
 	// A neighbour is busy once its frames have kept coming for busyAfter, never more than
 	// busyGap apart. The burst of a round is over by then, and leaves nothing to ride along with.
 	busyAfter = time.Second
@@ -37,8 +35,8 @@ const (
 type neighbour struct {
 	host  core.HostID
 	spans window
-	// active says that frames with other than audit packets have come since the last
-	// visit. The present run of such frames began at runBegan, and its last came at runLast.
+	// active says that frames which no audit caused have come since the last
+	// visit. The present run of frames with traffic began at runBegan, and its last came at runLast.
 	active            bool
 	runBegan, runLast time.Duration
 	period            time.Duration // How soon it needs a visit, or 0.
@@ -84,25 +82,20 @@ func (w *Witness) accepted(frame *relay.Accepted) {
 	}
 
 	period := idlePeriod
-	if !frame.AuditOnly {
+	if frame.Traffic || frame.Watched {
+		n.active, period = true, quietPeriod
+	}
+	if frame.Traffic {
 		now := w.env.Now()
 		if now-n.runLast > busyGap {
 			n.runBegan = now
 		}
-		n.active, n.runLast, period = true, now, quietPeriod
+		n.runLast = now
 		if now-n.runBegan >= busyAfter {
 			period = busyPeriod
 		}
 	}
 	w.visitWithin(n, period)
-	if frame.Reports { // The mesh is at work, so even a neighbour that carries nothing is not left for long.
-		for _, other := range w.neighbours {
-			if other.period == idlePeriod {
-				other.active = true
-				w.visitWithin(other, quietPeriod)
-			}
-		}
-	}
 }
 
 // catchUp compares the headers that were ahead of the chain, once it has reached them.
@@ -131,7 +124,7 @@ func (w *Witness) visitWithin(n *neighbour, period time.Duration) {
 }
 
 func (w *Witness) tickWithin(period time.Duration) {
-	wait := period - (time.Duration(w.env.Wall().UnixNano())-tickPhase)%period
+	wait := pace.UntilInstant(w.env.Wall(), period)
 	if w.ticking != nil {
 		if w.nextTick <= w.env.Now()+wait+busyPeriod/2 {
 			return
@@ -146,7 +139,7 @@ func (w *Witness) tickWithin(period time.Duration) {
 func (w *Witness) tick(period time.Duration) {
 	defer w.charge(w.Stopwatch())
 	w.ticking = nil
-	instant := (time.Duration(w.env.Wall().UnixNano()) - tickPhase).Round(busyPeriod)
+	instant := pace.SinceInstants(w.env.Wall()).Round(busyPeriod)
 	for _, host := range w.env.Manifest().Neighbours(w.env.Self) {
 		n := w.neighbours[host]
 		if n == nil || n.period == 0 {

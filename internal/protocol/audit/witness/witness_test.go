@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/witness"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
@@ -156,15 +157,13 @@ func TestFalsifiedLogIsProvedBusyOrQuiet(t *testing.T) {
 	}
 }
 
-func TestFalsifiedLogIsProvedWhereOnlyReportsPass(t *testing.T) {
+func TestFalsifiedLogIsProvedWhereOnlyHeartbeatsPass(t *testing.T) {
 	w := newWorld(t, sim.Layout(ring), 1)
+	for _, host := range w.Hosts {
+		host.Do(func(n *node.Node) { watch.New(n) })
+	}
 	w.Run(time.Minute)
 	w.attack(0, "falsify-log", 0.5)
-	for second := range 10 {
-		w.After(time.Duration(second)*time.Second, func() {
-			w.Hosts[4].Do(func(n *node.Node) { n.Env.Net.Flood(nil, core.PortWatch, core.ClassAudit, []byte{byte(second)}) })
-		})
-	}
 	if !w.RunUntil(10*time.Second, w.proved(0)) {
 		t.Error("not proved")
 	}

@@ -76,8 +76,8 @@ func (r *Relay) open(in *incoming, now time.Duration) error {
 		r.takePresence(l, f)
 		return nil
 	}
-	r.accepted = Accepted{Header: f.Header, Skipped: f.Skipped, First: !joined, AuditOnly: auditOnly(f)}
-	r.accepted.Reports = r.accepted.AuditOnly && floodsReport(f)
+	r.accepted = Accepted{Header: f.Header, Skipped: f.Skipped, First: !joined}
+	r.accepted.Traffic, r.accepted.Watched = contents(f)
 	r.Accepted.Fire(&r.accepted)
 	for i := range f.Runs {
 		if !f.Runs[i].Flooded() {
@@ -121,26 +121,18 @@ func (r *Relay) report(l *link, proof *core.Proof) {
 	}
 }
 
-func auditOnly(f *block.Frame) bool {
+// contents stops looking at the first packet of traffic.
+func contents(f *block.Frame) (traffic, watched bool) {
 	for i := range f.Runs {
 		for j := range f.Runs[i].Packets {
-			if f.Runs[i].Packets[j].Entry.Class() != core.ClassAudit {
-				return false
+			entry := &f.Runs[i].Packets[j].Entry
+			if entry.Class() != core.ClassAudit {
+				return true, watched
 			}
+			watched = watched || entry.Port() == core.PortWatch
 		}
 	}
-	return true
-}
-
-func floodsReport(f *block.Frame) bool {
-	for i := range f.Runs {
-		for j := range f.Runs[i].Packets {
-			if p := &f.Runs[i].Packets[j]; p.Flooded && p.Entry.Port() == core.PortWatch {
-				return true
-			}
-		}
-	}
-	return false
+	return false, watched
 }
 
 // takePresence delivers all that an incarnation which is shut out may still say: enough to learn of its successor.

@@ -21,10 +21,9 @@ type Accepted struct {
 	Skipped []keys.Hash
 	// First says that nothing joins the frame to an earlier one: the connection is new, or the chain broke.
 	First bool
-	// AuditOnly says that the frame held no packet of another class.
-	AuditOnly bool
-	// Reports says that such a frame held a flooded report on hosts or rounds, which no audit causes.
-	Reports bool
+	// Traffic says that the frame held a proof, a round's packet or a message, and Watched a heartbeat or a report.
+	// A frame with neither was caused by audits.
+	Traffic, Watched bool
 }
 
 // Traffic counts packets and their bytes.

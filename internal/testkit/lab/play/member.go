@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/fleet"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/hostproc"
@@ -125,6 +126,7 @@ func (m *member) start(p *machine) {
 	p.Build = func(env *core.Env) *node.Node {
 		n := options.Build(env, func(f func()) { env.After(0, f) })
 		m.charge(p, n)
+		env.Started.Watch(func() { watch.New(n) })
 		if p == m.main {
 			m.attach(n)
 		}

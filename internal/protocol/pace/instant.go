@@ -1,0 +1,21 @@
+package pace
+
+import "time"
+
+const (
+	// QuietPeriod is the time between the instants at which all hosts do their background work: audits, heartbeats
+	// and summaries. A frame costs far more than a packet in it, and a wake-up more still, so these share them.
+	QuietPeriod = 4 * time.Second
+	// instantPhase keeps those instants clear of rounds that open on the second.
+	instantPhase = 700 * time.Millisecond
+)
+
+// SinceInstants returns the time on the clock whose round figures are the shared instants.
+func SinceInstants(wall time.Time) time.Duration {
+	return time.Duration(wall.UnixNano()) - instantPhase
+}
+
+// UntilInstant returns the wait for the next shared instant that is a multiple of period.
+func UntilInstant(wall time.Time, period time.Duration) time.Duration {
+	return period - SinceInstants(wall)%period
+}
