@@ -55,7 +55,6 @@ func newAuthority(s *Service, id manifest.AuthorityID) *authority {
 	a.history = s.Log(id)
 	a.rota.claims, a.omissions.byOpener = standby.Claims{}, map[core.HostID]int{}
 	a.terms, a.lease = s.termsOf(id), s.leaseOf(id)
-	a.driver.putOff = map[core.HostID]func(){}
 	a.terms.findForced()
 	a.loadPromises()
 	return a

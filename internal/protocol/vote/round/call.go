@@ -28,6 +28,8 @@ const (
 	CallTerms                        // Tells where terms begin.
 	CallAskTerms                     // Tells the same, and asks for whatever is newer.
 	CallKeyLost                      // Tells that the sender no longer has its key of Slot's term, and has nothing to report of Slot.
+	CallMayStop                      // Asks a term's voters whether they could stop at Slot. The answer promises nothing.
+	CallMayStart                     // Asks whether a new term's voters are there.
 	numCallKinds
 )
 

@@ -1,7 +1,6 @@
 package round
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -18,16 +17,25 @@ type driver struct {
 	retried uint64
 	// asked is the path of the last question about terms, until its answer comes.
 	asked core.Path
-	// putOff holds the last call of each other driver that came while this host was catching up.
-	putOff map[core.HostID]func()
+	// putOff holds the calls of other drivers that came while this host was catching up.
+	putOff []putOffCall
+	// probes are the inquiries that come before a stop, and probed is the last term that they let this host stop.
+	probes [2]*inquiry
+	probed uint64
+}
+
+type putOffCall struct {
+	caller core.HostID
+	kind   CallKind
+	answer func()
 }
 
 func (a *authority) caughtUp() {
 	a.promises.atStart = a.spec().Term
-	for _, caller := range slices.Sorted(maps.Keys(a.driver.putOff)) {
-		a.env.After(0, a.driver.putOff[caller])
+	for _, call := range a.driver.putOff {
+		a.env.After(0, call.answer)
 	}
-	clear(a.driver.putOff)
+	a.driver.putOff = nil
 	a.driveSoon()
 }
 
@@ -67,6 +75,8 @@ func (a *authority) driveSoon() {
 func (a *authority) driveAfter(pause time.Duration, place int) {
 	d := &a.driver
 	d.step.stop()
+	d.probes[0].stop()
+	d.probes[1].stop()
 	if d.timer != nil {
 		d.timer.Stop()
 	}
@@ -101,6 +111,10 @@ func (a *authority) drive(newest tally.Agreement) {
 	// The margin lets both certificates be made before their slot begins, so that no slot is lost.
 	number := max(newest.SlotAt(a.env.Wall().Add(pace(newest)/2))+1, begun.Start)
 	term := max(begun.Term, t.first())
+	if _, stopped := a.promises.stops[term]; !stopped && d.probed != term {
+		a.probe(newest, tally.Slot{Authority: a.id, Term: term, Number: number})
+		return
+	}
 	// Voters that an earlier attempt has stopped are lost to the old term from there on, so a later stop
 	// would waste those slots. The others may have used them by now, so that stop gets one short try.
 	if stop := a.promises.stops[term]; stop < number && stop >= max(a.currentSlot(), begun.Start) && stop != d.retried {
@@ -117,6 +131,33 @@ func (a *authority) drive(newest tally.Agreement) {
 	d.step = a.newCaller(old, 2*pace(newest)).certify(call, old.StopDigest(successor), func(int, *Report) {}, func(stopped tally.Certificate) {
 		a.certifyStart(newest, successor, []*tally.Handover{{Slot: old.Slot, Successor: successor, Stopped: stopped}})
 	})
+}
+
+// probe goes on to the stop once a quorum of the old term could sign it, and one of the next is there. Voters that
+// stopped in vain would be lost to the old term, which otherwise saves rounds for as long as the handover must wait.
+func (a *authority) probe(newest tally.Agreement, stop tally.Slot) {
+	d, waiting := &a.driver, len(a.driver.probes)
+	start := tally.Slot{Authority: a.id, Term: a.terms.next(stop.Term), Number: stop.Number}
+	for i, call := range []*Call{{Kind: CallMayStop, Slot: stop}, {Kind: CallMayStart, Slot: start}} {
+		electorate, err := tally.Of(a.env.Chain, call.Slot)
+		if err != nil {
+			return
+		}
+		var q *inquiry
+		q = a.newCaller(electorate, 2*pace(newest)).newInquiry(func(member int, _ Reply) { q.answer(member) }, func() {
+			if !electorate.IsQuorum(q.answered) {
+				return
+			}
+			q.stop()
+			waiting--
+			if waiting == 0 {
+				d.probed = stop.Term
+				a.drive(newest)
+			}
+		})
+		d.probes[i], call.Boundaries = q, a.terms.certified
+		q.ask(call)
+	}
 }
 
 func (a *authority) certifyStart(newest tally.Agreement, term uint64, handovers []*tally.Handover) {

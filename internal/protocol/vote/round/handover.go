@@ -59,10 +59,9 @@ func (a *authority) stoppedAt(slot tally.Slot) bool {
 	if start, ok := a.terms.certified.Start(successor); ok && slot.Number < start && !a.mayCede(slot) {
 		return false
 	}
-	stop, stopped := a.promises.stops[slot.Term]
 	// A host that has signed in a later slot of the term has not stopped before that, whatever it has forgotten since.
 	signedLater := slot.Number <= a.promises.signed && a.terms.from(a.promises.signed) == slot.Term
-	return (stopped && stop <= slot.Number) || (slot.Term < a.promises.atStart && !signedLater)
+	return a.hasStopped(slot) || (slot.Term < a.promises.atStart && !signedLater)
 }
 
 // mayCede reports whether a term may leave a slot to the next. One from before the next term's
@@ -123,13 +122,14 @@ func (a *authority) horizon(now time.Time) uint64 {
 	return a.spec().SlotAt(now.Add(min(max(a.spec().Deadline, minPace), maxPace))) + 1
 }
 
-// onceCaughtUp answers a driver's call when this host may. A call is handed over only once, so each driver's last one is kept until then.
-func (a *authority) onceCaughtUp(req request, answer func()) {
+// onceCaughtUp answers a driver's call when this host may. A call is handed over only once, so each driver's last one of each kind is kept until then.
+func (a *authority) onceCaughtUp(req request, c *Call, answer func(request, *Call)) {
 	if a.env.CatchUp.Complete() {
-		answer()
+		answer(req, c)
 		return
 	}
-	a.driver.putOff[req.Caller] = answer
+	a.driver.putOff = slices.DeleteFunc(a.driver.putOff, func(earlier putOffCall) bool { return earlier.caller == req.Caller && earlier.kind == c.Kind })
+	a.driver.putOff = append(a.driver.putOff, putOffCall{req.Caller, c.Kind, func() { answer(req, c) }})
 }
 
 // askedToHandOver returns this host's seat in the term that a stop or a start is for, if it should answer the caller.
@@ -145,21 +145,39 @@ func (a *authority) askedToHandOver(req request, c *Call) (seat, bool) {
 	return own, own.member >= 0
 }
 
-// onStop signs a stop, if this host has endorsed, committed and pledged nothing from that slot on and can promise that it never will.
+// mayStop reports whether this host has endorsed, committed and pledged nothing from a slot on, and can promise that it never will.
+func (a *authority) mayStop(old seat) bool {
+	number, term := old.Slot.Number, old.Slot.Term
+	if a.terms.next(term) == 0 || number > a.horizon(a.env.Wall()) || a.terms.from(number) != term || a.terms.starts.Last().Term > term {
+		return false
+	}
+	return a.hasStopped(old.Slot) ||
+		(number > a.promises.signed && !a.history.PledgedFrom(number) && !a.lease.barsFrom(old.Start()) && a.env.Presence.MayVote(old.Start()))
+}
+
+func (a *authority) hasStopped(slot tally.Slot) bool {
+	stop, stopped := a.promises.stops[slot.Term]
+	return stopped && stop <= slot.Number
+}
+
+// onProbe tells a driver that this host could play its part in a handover.
+func (a *authority) onProbe(req request, c *Call) {
+	own, ok := a.askedToHandOver(req, c)
+	if ok && a.env.Disk.Err() == nil && (c.Kind == CallMayStart || a.mayStop(own)) {
+		req.Reply((&Report{Slot: c.Slot}).Sign(a.signerOf(own)))
+	}
+}
+
 func (a *authority) onStop(req request, c *Call) {
 	old, ok := a.askedToHandOver(req, c)
-	number, term, successor := c.Slot.Number, c.Slot.Term, a.terms.next(c.Slot.Term)
-	if !ok || successor == 0 || number > a.horizon(a.env.Wall()) || a.terms.from(number) != term || a.terms.starts.Last().Term > term {
+	if !ok || !a.mayStop(old) {
 		return
 	}
-	if stop, stopped := a.promises.stops[term]; !stopped || stop > number {
-		if number <= a.promises.signed || a.history.PledgedFrom(number) || a.lease.barsFrom(old.Start()) || !a.env.Presence.MayVote(old.Start()) {
-			return
-		}
-		a.promises.stops[term] = number
-		a.putNumber(stopTable, numberKey(a.id, term), number)
+	if !a.hasStopped(c.Slot) {
+		a.promises.stops[c.Slot.Term] = c.Slot.Number
+		a.putNumber(stopTable, numberKey(a.id, c.Slot.Term), c.Slot.Number)
 	}
-	a.replyOnceSynced(req, old, old.StopDigest(successor))
+	a.replyOnceSynced(req, old, old.StopDigest(a.terms.next(c.Slot.Term)))
 }
 
 // onStart signs the boundaries of a new term. All that the call carries has been verified.

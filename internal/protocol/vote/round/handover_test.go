@@ -261,3 +261,23 @@ func TestVoterThatIsCatchingUpAnswersADriverOnceItMay(t *testing.T) {
 		t.Errorf("the opener is still in term %d", term)
 	}
 }
+
+// Hosts 0 and 1 voted with their clocks ahead, and cannot stop. If the other two did, neither pair would be a quorum.
+func TestTermVotesOnWhileHalfOfItsVotersCannotStop(t *testing.T) {
+	const ahead = 2 * time.Minute
+	w := newWorld(t, 4)
+	w.tap = func(host core.HostID, call *round.Call) bool { return host < 2 || call.Kind == round.CallMotion }
+	w.setClocks(ahead)
+	w.Partition(3)
+	w.propose(0)
+	w.Run(period / 4)
+	w.setClocks(0)
+	w.Heal()
+	w.Run(period)
+	w.tap = nil
+	w.publish(0, changeRules)
+	w.Run(5 * period)
+	w.wantTerm(1)
+	w.Run(ahead)
+	w.wantTerm(2)
+}

@@ -178,10 +178,28 @@ func TestStatementsUnderAManifestFromBeforeTheirTermCountForNothing(t *testing.T
 	}
 }
 
-func TestOverrideEndsTheWaitForATermThatHasNoQuorum(t *testing.T) {
+func TestOldTermVotesOnWhileTheNextHasNoQuorum(t *testing.T) {
+	w := twoElectorates(t)
+	w.Partition(5, 6, 7)
+	w.publish(0, func(b *manifest.Body) { toSecondElectorate(&b.Authorities[0]) })
+	w.Run(10 * period)
+	w.want(round.Saved, w.propose(0), period, 0)
+	w.Heal()
+	w.Run(10 * period)
+	if term := w.want(round.Saved, w.propose(0), period, 0).Record.Slot.Term; term != 2 {
+		t.Errorf("term %d still saves", term)
+	}
+}
+
+func TestOverrideEndsTheWaitForATermThatLostItsQuorumAfterTheStop(t *testing.T) {
 	w := twoElectorates(t)
 	first := w.Chain.Latest().Authorities[0].Voters
-	w.Partition(5, 6, 7)
+	w.tap = func(_ core.HostID, call *round.Call) bool {
+		if call.Kind == round.CallStop {
+			w.Partition(5, 6, 7)
+		}
+		return true
+	}
 	w.publish(0, func(b *manifest.Body) { toSecondElectorate(&b.Authorities[0]) })
 	w.Run(2 * period)
 	w.publish(0, func(b *manifest.Body) { b.Authorities[0].Voters = first })

@@ -82,7 +82,7 @@ func (b *babbler) babble() {
 		return
 	}
 	if call.Value != nil && b.random.IntN(2) == 0 {
-		call.Kind = round.CallKind(1 + b.random.IntN(int(round.CallKeyLost)))
+		call.Kind = round.CallKind(1 + b.random.IntN(int(round.CallMayStart)))
 	}
 	payload := b.mutate(call.Encode())
 	if b.random.IntN(3) == 0 {

@@ -117,9 +117,11 @@ func (s *Service) onCall(req request) {
 	s.withTerms(req.Caller, c, func(a *authority) {
 		switch c.Kind {
 		case CallStop:
-			a.onceCaughtUp(req, func() { a.onStop(req, c) })
+			a.onceCaughtUp(req, c, a.onStop)
 		case CallStart:
-			a.onceCaughtUp(req, func() { a.onStart(req, c) })
+			a.onceCaughtUp(req, c, a.onStart)
+		case CallMayStop, CallMayStart:
+			a.onceCaughtUp(req, c, a.onProbe)
 		case CallKeyLost:
 			a.onKeyLost(req.Caller, c)
 		case CallOutcome:
