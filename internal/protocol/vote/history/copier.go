@@ -181,6 +181,7 @@ func (l *Log) compare() {
 		return
 	}
 	l.arrive()
+	l.copyIDs(p.From)
 	if l.archives() && !p.pruned { // The voters could show nothing under the mark.
 		p.From = min(max(p.From, l.marks.floor), p.Below)
 	}

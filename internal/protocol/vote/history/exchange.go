@@ -34,6 +34,7 @@ const (
 	kindSurvey
 	kindClaim
 	kindSync
+	kindIDs
 	numKinds
 )
 
@@ -183,6 +184,8 @@ func (h *History) serve(asker core.HostID, q query, answer respond) {
 		l.onPage(r, withMarks)
 	case kindSurvey:
 		l.onSurvey(r, withMarks)
+	case kindIDs:
+		l.onIDs(r, withMarks)
 	case kindClaim:
 		l.onClaim(asker, r, withMarks)
 	default:

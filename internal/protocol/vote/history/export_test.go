@@ -24,3 +24,5 @@ func (l *Log) Pester(peer core.HostID, answered func()) {
 		}
 	}})
 }
+
+func (l *Log) Informed() bool { return l.informed }

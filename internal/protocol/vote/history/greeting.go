@@ -12,7 +12,7 @@ import (
 
 const (
 	// A host greets sampleSize voters of each of its authorities, and as many more after each widenAfter until so many have
-	// answered. In a large electorate, to greet them all would cost its square after a blackout.
+	// answered, and over two thirds of those greeted. In a large electorate, to greet them all would cost its square after a blackout.
 	sampleSize = 12
 	widenAfter = 2 * time.Second
 	// greetAgain is the least time between two greetings of a neighbour while marks keep coming.
@@ -177,8 +177,10 @@ func (l *Log) welcomed(a tally.Agreement) {
 		}
 		return ok
 	})
+	// Relays choose which answers get through, so a sample counts only if most of it has answered.
+	asked := among(a, l.greeting.canvass.asked)
 	// Where a quorum needs this host, it makes do with the rest of that quorum, and goes on greeting the absent.
-	if len(answers) >= sampleSize || l.othersSuffice(a, answered) {
+	if (len(answers) >= sampleSize && 3*len(answers) > 2*asked.Count()) || l.othersSuffice(a, answered) {
 		l.greeting.sampled.Add(int(l.id))
 	} else if self, votes := a.Member(l.env.Self); !votes || !a.IsQuorum(withMember(answered, self)) {
 		return

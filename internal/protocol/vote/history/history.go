@@ -123,6 +123,8 @@ type Log struct {
 	copier   copier
 	archiver archiver
 	packer   packer
+	// ids is set while the ids of pruned rounds are being copied.
+	ids *canvass
 	// empty holds some of the slots that this host has found to be empty, to spare the voters a second survey.
 	empty Spans
 }
@@ -166,7 +168,7 @@ func (h *History) any(test func(*Log) bool) (found bool) {
 
 // CatchingUp reports whether this host may still lack outcomes or marks that its peers hold.
 func (l *Log) CatchingUp() bool {
-	return len(l.copier.missing.within(Span{l.marks.floor, endOfTime})) > 0 || !l.informed || !l.env.CatchUp.Complete()
+	return len(l.copier.missing.within(Span{l.marks.floor, endOfTime})) > 0 || l.ids != nil || !l.informed || !l.env.CatchUp.Complete()
 }
 
 func (l *Log) spec() *manifest.Authority { return &l.env.Manifest().Authorities[l.id] }

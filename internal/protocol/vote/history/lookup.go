@@ -21,6 +21,8 @@ const (
 	maxLookups, surveyBurst = 64, 256
 	// lookupWait is how long a lookup waits for its next find.
 	lookupWait = 6 * time.Second
+	// overdueWait takes its place if all that is lacking is the outcome of rounds that this host holds as overdue.
+	overdueWait = time.Second
 	// hedgeAfter is how long one host may take over a page before another is asked too.
 	hedgeAfter = 400 * time.Millisecond
 	// justEnded is how long a slot that no quorum has pledged still reads as in progress, since it may be on the voters' clocks.
@@ -49,6 +51,14 @@ func (h *History) Slots(id manifest.AuthorityID, from uint64, count int, done fu
 		return fmt.Errorf("%w: one listing has 1 to %d slots, not %d", tally.ErrInvalid, MaxSpan, count)
 	}
 	k := h.Log(id).newLookup(from, count)
+	if len(k.unknown) == 0 {
+		k.wait = overdueWait
+	}
+	for i, result := range k.results {
+		if result.State == Overdue && h.lookups < maxLookups/2 { // This host may only have missed the record.
+			k.unknown.Add(i)
+		}
+	}
 	if len(k.unknown) == 0 {
 		h.env.After(0, func() { done(k.results) })
 		return nil
@@ -84,11 +94,12 @@ type lookup struct {
 	fetching int
 	hedgeAt  time.Duration
 	due      bool
+	wait     time.Duration
 	timeout  core.Timer
 }
 
 func (l *Log) newLookup(from uint64, count int) *lookup {
-	k := &lookup{Log: l, from: from, results: make([]Result, count), began: l.env.Wall()}
+	k := &lookup{Log: l, from: from, results: make([]Result, count), began: l.env.Wall(), wait: lookupWait}
 	for i := range k.results {
 		slot := from + uint64(i)
 		result, held := l.Held(slot)
@@ -130,7 +141,7 @@ func (k *lookup) run(done func()) error {
 	k.electorates, k.older = []tally.Agreement{newest}, slices.DeleteFunc(k.terms(), func(term uint64) bool { return term >= newest.Slot.Term })
 	k.env.After(wait, func() {
 		k.ask(false)
-		k.timeout = k.env.After(lookupWait, k.finish)
+		k.timeout = k.env.After(k.wait, k.finish)
 	})
 	return nil
 }
@@ -325,7 +336,7 @@ func (k *lookup) take(p *page) (news bool) {
 	}
 	if news {
 		k.timeout.Stop()
-		k.timeout = k.env.After(lookupWait, k.finish)
+		k.timeout = k.env.After(k.wait, k.finish)
 	}
 	return news
 }
@@ -339,7 +350,10 @@ func (k *lookup) finish() {
 	var empty Spans
 	for i := range k.unknown.All() {
 		result := &k.results[i]
+		own, held := k.Held(result.Slot)
 		switch slot := result.Slot; {
+		case held && (own.Record != nil || (result.State == Overdue && !k.forArchive)):
+			*result = own
 		case k.Archived(slot):
 			*result = k.archivedResult(slot)
 		case !k.mayBeOpen(i, k.began) && k.vouched(i):

@@ -220,8 +220,9 @@ func (l *Log) keepMark(mark *Mark) {
 		m.deletable, m.movedAt = max(m.deletable, below), l.env.Now()
 	}
 	l.storeMarks()
-	if l.rounds != nil {
+	if missed := l.openSlots(Span{0, l.archivedBelow()}); len(missed) > 0 {
 		l.rounds.Forget(Span{0, l.archivedBelow()})
+		l.copyIDs(missed[len(missed)-1])
 	}
 	if mark.Stage == Synced {
 		l.deleteSome()

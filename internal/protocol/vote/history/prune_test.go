@@ -3,6 +3,7 @@ package history_test
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -255,4 +256,77 @@ func TestHostKeepsARecordThatTheOthersStillLack(t *testing.T) {
 	w.Run(2 * period)
 	w.prune(slot+1, 0)
 	w.wantHolders(slot, 0)
+}
+
+func TestPrunedIDsOutliveEveryDisk(t *testing.T) {
+	body := layout(4, 4)
+	body.Authorities[0].Period, body.Authorities[0].Deadline = 100*time.Millisecond, time.Second
+	w := newWorld(t, body)
+	const rounds = 140 // More than one page.
+	var last uint64
+	for range rounds {
+		last = w.open()
+	}
+	w.Run(period)
+	w.prune(last+1, 0, 1, 2, 3)
+	w.wantHolders(last)
+	for host := range w.Hosts {
+		w.replaceDisk(host, sim.NewDisk())
+	}
+	for _, id := range []string{"motion 1", fmt.Sprint("motion ", rounds)} {
+		if _, err := w.try(0, question(id)); !errors.Is(err, round.ErrIDInUse) {
+			t.Errorf("proposing %q again gave %v", id, err)
+		}
+	}
+}
+
+func TestHostThatMissedTheEndOfAPrunedRoundLearnsItsID(t *testing.T) {
+	w := newWorld(t, layout(5, 5))
+	slot := w.saveWithout(4)
+	w.prune(slot+1, 0, 1, 2, 3)
+	w.Heal()
+	w.Run(10 * period)
+	if first, taken := w.Hosts[4].Node.Rounds.Log(0).RoundOf("motion 1"); !taken || first.State != history.Archived {
+		t.Errorf("the id's round is %v, and taken: %v", first.State, taken)
+	}
+}
+
+func TestOneVotersWordUsesUpNoID(t *testing.T) {
+	w := newWorld(t, layout(4, 4))
+	slot := w.save()
+	w.Run(period)
+	w.prune(slot+1, 0, 1, 2, 3)
+	w.Hosts[3].Disk.Put("pruned-ids", rowKey(slot), []byte("motion 2"))
+	w.replaceDisk(0, sim.NewDisk())
+	w.save()
+}
+
+func TestReadOfAnOverdueSlotAsksTheVoters(t *testing.T) {
+	w := newWorld(t, layout(5, 5))
+	slot := w.saveWithout(4)
+	began := w.Now()
+	w.want(history.Overdue, slot, 4)
+	if took := w.Now() - began; took > period {
+		t.Errorf("a host that is cut off answered after %v", took)
+	}
+	w.Hosts[4].Node.Env.Ports[core.PortRound] = func(core.Packet) {} // No closer tells it.
+	w.Hosts[4].Node.Env.Ports[core.PortGather] = func(core.Packet) {}
+	w.Heal()
+	w.Run(period / 2)
+	w.want(history.Saved, slot, 4)
+}
+
+// A relay lets through only the answers of a third of the voters, which could all be liars that hide a mark.
+func TestStartingVoterIsNotInformedByAFewThatARelayPicks(t *testing.T) {
+	w := newWorld(t, layout(40, 40))
+	w.tap = func(to core.HostID, p core.Packet) bool { return to != 39 || p.Origin < 13 }
+	w.restart(39, sim.NewDisk())
+	w.Run(15 * period)
+	if w.Hosts[39].Node.Rounds.Log(0).Informed() {
+		t.Error("13 of 40 voters were enough")
+	}
+	w.tap = nil
+	if !w.RunUntil(time.Minute, w.Hosts[39].Node.Rounds.Log(0).Informed) {
+		t.Error("all were not enough")
+	}
 }

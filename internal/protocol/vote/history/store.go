@@ -35,6 +35,7 @@ const (
 	rowIndexed   uint64 = 17 // Rounds below this slot may be missing from idTable.
 	rowArchived  uint64 = 18
 	rowPacked    uint64 = 19
+	rowIDGap     uint64 = 20 // The ids of pruned rounds may be missing from this slot on.
 )
 
 // endOfTime is above every slot.
