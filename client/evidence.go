@@ -13,3 +13,9 @@ func (a *Agent) SlotsWithEvidence(ctx context.Context, authority string, from ui
 	list, err := read(ctx, a, qmeshv1connect.AgentServiceClient.ListSlots, request)
 	return list.GetSlots(), err
 }
+
+// OldestSlot asks the voters where an authority's history begins. No outcome before that slot can be read on this host.
+func (a *Agent) OldestSlot(ctx context.Context, authority string) (uint64, error) {
+	list, err := read(ctx, a, qmeshv1connect.AgentServiceClient.ListSlots, &qmeshv1.ListSlotsRequest{Authority: authority, Extent: true})
+	return list.GetOldestSlot(), err
+}

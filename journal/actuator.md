@@ -41,6 +41,24 @@ Handing it to the same function with one more flag would make the simplest progr
 At first it was handed back the moment the file was read. But "restore" may have been saved during the crash, and "shed" then came back unmarked. It now waits for the first
 reading of the slots, and at most 2 s, since the host may be down.
 
+## Superseding with a wrong clock
+
+A later slot first superseded only once its time had come by this clock, so that a round saved five years ahead could not outrank true orders. But after the clock
+was set back by over 5 s, a late "shed" came unmarked after "restore". To the clock the two cases look the same.
+
+| Option | Verdict |
+| --- | --- |
+| The higher slot always wins | One spoofed GPS signal would stop all orders on a subject for years. |
+| Keep the highest time ever seen | The same, if this machine shared the wrong time. |
+| The later order was handed over, and opened before the earlier expired | Chosen. It needs only signed times. It misses an order that expired before the later one opened, and seems in force again. |
+| Walk back by each motion's `previous` | Chosen for that rest. A round from a jump ahead leads back past the true order, which its opener could not know. It cannot stand alone, since a standby may not know of a late round. |
+
+## Tallies of the first release
+
+They may last 366 days, which is 15.8 million slots, and the actuator read one hour. Cutting them to the cap would have changed what a released export means. An index on the host would be
+incomplete just when it matters, on a new disk. Widening the usual reading would have put minutes of listings before each new order, at every start. So a second reader goes
+back once, to where the voters say that history begins, and its place is stored. That place is the one thing in the state file that rests on the host's word.
+
 ## The kill test
 
 Five hosts, five gateways and five bare actuators, with 2,500 messages a second. One run: 29 orders, 225 kills of gateways and actuators, 9 of hosts (intact, old and empty disks),

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 )
 
 // Schedule says which of an authority's slots can hold a tally that is in force.
@@ -13,6 +14,8 @@ type Schedule struct {
 	authority manifest.Authority
 	// life is the longest from a round's opening to the expiry of its tally.
 	life time.Duration
+	// uncapped is set while the term in office is one that the first release may have served.
+	uncapped bool
 }
 
 // Schedule returns an authority's schedule, by the newest manifest held.
@@ -22,20 +25,31 @@ func (n *Network) Schedule(authority string) (Schedule, error) {
 		return Schedule{}, fmt.Errorf("manifest %d has no authority %q", n.Manifest(), authority)
 	}
 	a := n.chain.Latest().Authorities[id]
-	deadline := a.Deadline
+	deadline, uncapped := a.Deadline, false
 	for _, term := range n.chain.Terms(id) {
 		m, err := n.chain.Term(id, term)
 		if err != nil {
 			return Schedule{}, err
 		}
 		deadline = max(deadline, m.Authorities[id].Deadline)
+		uncapped = m.FirstLayout && tally.InOffice(n.chain, id, term)
 	}
-	return Schedule{authority: a, life: deadline + a.MaxValidity}, nil
+	return Schedule{authority: a, life: deadline + a.MaxValidity, uncapped: uncapped}, nil
 }
 
-// InForce returns the oldest slot whose tally may still be in force at a time, and the slot of that time.
+// InForce returns the oldest slot whose tally may still be in force at a time under the manifest's cap, and the slot of that time.
 func (s Schedule) InForce(now time.Time) (oldest, present uint64) {
 	return s.authority.SlotAt(now.Add(-s.life)), s.authority.SlotAt(now)
+}
+
+// Uncapped is the oldest slot of InForce, but allows for tallies of the first release, which knew no cap and let them last for up to 366 days.
+// They keep their validity until their term ends.
+func (s Schedule) Uncapped(now time.Time) (oldest uint64) {
+	if s.uncapped {
+		now = now.Add(s.authority.MaxValidity - tally.MaxValidity)
+	}
+	oldest, _ = s.InForce(now)
+	return oldest
 }
 
 // Votes reports whether a host has agents in an authority's present electorate.

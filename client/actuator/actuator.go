@@ -49,6 +49,7 @@ type Host interface {
 	Manifests(ctx context.Context) (*client.Bundle, error)
 	Follow(ctx context.Context, interest *client.Interest) iter.Seq2[*client.Events, error]
 	Result(ctx context.Context, authority string, slot uint64) (*client.Result, error)
+	OldestSlot(ctx context.Context, authority string) (uint64, error)
 	SlotsWithEvidence(ctx context.Context, authority string, from uint64, limit uint32) ([]*client.Result, error)
 }
 
@@ -208,10 +209,7 @@ func (a *Actuator) next() *waiting {
 
 // handOver records that an order has begun before it calls act, and that it is finished after.
 func (a *Actuator) handOver(ctx context.Context, w *waiting, act Action) error {
-	subject, _ := a.config.Subject(w.Outcome)
-	a.mu.Lock()
-	order := a.state.describe(w.Outcome, subject, a.config.Now())
-	a.mu.Unlock()
+	order := a.describe(ctx, w.Outcome)
 	log := a.config.Log.With("slot", order.Slot, "id", order.ID, "winner", order.Winner)
 	left := order.Expires.Sub(a.config.Now())
 	if left < 0 {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -26,6 +27,8 @@ type history struct {
 	fork                                                 *manifest.Chain
 	older, elsewhere, newer, brief, last, other, renewed *client.Result
 	now                                                  time.Time
+	// rounds holds every round from older to newer, also any that was undecided.
+	rounds []*client.Result
 }
 
 func makeHistory(t *testing.T) *history {
@@ -34,6 +37,10 @@ func makeHistory(t *testing.T) *history {
 	h.older = decide(t, m, "main", "older", "feeder 7", time.Minute)
 	h.elsewhere = decide(t, m, "main", "elsewhere", "feeder 8", time.Minute)
 	h.newer = decide(t, m, "main", "newer", "feeder 7", time.Minute)
+	hosttest.Eventually(t, "the evidence of every round so far", func() bool {
+		h.rounds = must(m.Agent("a").SlotsWithEvidence(hosttest.Context(t), "main", h.older.GetSlot(), uint32(h.newer.GetSlot()-h.older.GetSlot())))
+		return !slices.ContainsFunc(h.rounds, func(r *client.Result) bool { return r.GetState() != client.Empty && len(r.GetEvidence()) == 0 })
+	})
 	h.brief = decide(t, m, "main", "brief", "feeder 7", time.Millisecond)
 	h.other = decide(t, m, "other", "other", "feeder 7", time.Minute)
 	h.last = decide(t, m, "main", "last", "feeder 9", 5*time.Minute)
@@ -175,6 +182,23 @@ func TestPromisesHoldAgainstAHostThatLies(t *testing.T) {
 			r.finish(h.elsewhere)
 			s.with(func() { s.now = h.now })
 			r.finish(h.newer)
+		},
+		"a late order is superseded though the clock has been set back": func(t *testing.T, s *script) {
+			r := run(t, s.config())
+			s.send(h.newer)
+			r.finish(h.newer)
+			r.stop()
+			s.now = h.newer.GetInForceFrom().AsTime().Add(-time.Millisecond)
+			r = run(t, s.config())
+			s.send(h.older)
+			r.finish(h.older, "superseded")
+		},
+		"a round that is dated ahead supersedes those that its opener knew of": func(t *testing.T, s *script) {
+			s.now, s.stalls = h.newer.GetInForceFrom().AsTime().Add(-time.Millisecond), true
+			s.listed = h.rounds
+			r := run(t, s.config())
+			s.send(h.newer, h.older)
+			r.finish(h.older, "superseded")
 		},
 		"an order that a fast clock took for expired comes when the clock is right": func(t *testing.T, s *script) {
 			s.host, s.now, s.listed = "e", h.now.Add(2*time.Minute), []*client.Result{h.older, h.last}

@@ -35,13 +35,15 @@ var (
 	ErrDamaged = errors.New("it is damaged, or is no state file of this release")
 )
 
-// state is an actuator's place. It holds only what was verified, so no host can spoil it.
+// state is an actuator's place. All but SweptBelow has been verified, so no host can spoil it.
 type state struct {
 	Network   string `json:"network"`
 	Authority string `json:"authority"`
 	// Manifest is the number of the newest manifest that has been seen.
 	Manifest     uint64 `json:"manifest"`
 	ManifestHash string `json:"manifestHash"`
+	// SweptBelow is the slot before which no tally of the first release waits to be handed over.
+	SweptBelow uint64 `json:"sweptBelow,omitempty"`
 	// Orders is sorted by slot.
 	Orders []*record `json:"orders"`
 
@@ -54,10 +56,11 @@ type record struct {
 	Slot    uint64 `json:"slot"`
 	Through uint64 `json:"through"`
 	// Subject is a digest, since a body may be long and need not be text.
-	Subject string    `json:"subject,omitempty"`
-	ID      string    `json:"id,omitempty"`
-	From    time.Time `json:"from"`
-	Expires time.Time `json:"expires"`
+	Subject  string    `json:"subject,omitempty"`
+	ID       string    `json:"id,omitempty"`
+	Previous uint64    `json:"previous,omitempty"`
+	From     time.Time `json:"from"`
+	Expires  time.Time `json:"expires"`
 	// Begun holds the order from before its action starts until it is closed, so that it can be handed back without a host.
 	Begun *verify.Outcome `json:"begun,omitempty"`
 	// A Closed order is never handed over again.
@@ -125,7 +128,7 @@ func (s *state) closed(o *verify.Outcome) bool {
 
 // note returns an order's own record, which it adds if there is none.
 func (s *state) note(o *verify.Outcome, subject string) *record {
-	wanted := &record{Slot: o.Slot, Through: o.Slot, Subject: digest(subject), ID: o.ID, From: o.InForceFrom(), Expires: o.Expires}
+	wanted := &record{Slot: o.Slot, Through: o.Slot, Subject: digest(subject), ID: o.ID, Previous: o.Previous, From: o.InForceFrom(), Expires: o.Expires}
 	at := slices.IndexFunc(s.Orders, func(r *record) bool { return r.Slot == o.Slot && r.Through == o.Slot })
 	if at < 0 {
 		at, _ = slices.BinarySearchFunc(s.Orders, o.Slot, func(r *record, slot uint64) int { return cmp.Compare(r.Slot, slot) })
@@ -134,22 +137,25 @@ func (s *state) note(o *verify.Outcome, subject string) *record {
 	return s.Orders[at]
 }
 
-// describe marks an order. One that is dated ahead of the clock supersedes nothing, or a
-// single round under wrong clocks would outrank every true order until its date.
-func (s *state) describe(o *verify.Outcome, subject string, now time.Time) Order {
-	order, same := Order{Outcome: o, Subject: subject}, digest(subject)
+// describe marks an order. A later one supersedes it if that one's time has come, or if it has been handed over and the two were in force together.
+// If other later ones are known, ahead is the round that the first of them names as coming before it.
+func (s *state) describe(o *verify.Outcome, subject string, now time.Time) (order Order, ahead uint64) {
+	order = Order{Outcome: o, Subject: subject}
+	same := digest(subject)
 	for _, r := range s.Orders {
 		switch {
 		case r.Slot == o.Slot && r.Begun != nil:
 			order.Interrupted = true
 		case r.Subject != same:
-		case r.Slot > o.Slot && !now.Before(r.From):
-			order.Superseded = true
+		case r.Slot > o.Slot:
+			handedOver := r.Begun != nil || r.Closed
+			order.Superseded = order.Superseded || !now.Before(r.From) || (handedOver && !r.From.After(o.Expires))
+			ahead = cmp.Or(ahead, r.Previous)
 		case r.Slot < o.Slot && r.CarriedOut:
 			order.Last = Finished{r.Slot, r.ID, r.Expires}
 		}
 	}
-	return order
+	return order, ahead
 }
 
 // compact bounds the records without forgetting an order: it joins old neighbours into a range. It joins

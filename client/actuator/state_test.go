@@ -59,7 +59,8 @@ func TestStateStaysSmallAndForgetsNoFinishedOrder(t *testing.T) {
 		}
 		now := time.Unix(int64(slot+ahead)*2, 0)
 		o := &verify.Outcome{Slot: slot + ahead, Opened: now, Expires: now.Add(time.Duration(random.IntN(3600)) * time.Second)}
-		if s.closed(o) || s.describe(o, "feeder", now).Superseded {
+		order, _ := s.describe(o, "feeder", now)
+		if s.closed(o) || order.Superseded {
 			t.Fatalf("new order %d is taken for an old one", i)
 		}
 		s.note(o, "feeder").Closed = true

@@ -30,6 +30,7 @@ func (a *Actuator) watch(ctx context.Context) error {
 	attached := make(chan struct{}, 1)
 	following.Go(func() { a.follow(ctx, attached) })
 	following.Go(func() { a.judgeAgain(ctx) })
+	following.Go(func() { a.sweep(ctx) })
 	// The slots up to the one in which the stream was attached are owed to the reading, which goes on until all are settled.
 	for owed, wait := uint64(0), retryAfter; ctx.Err() == nil; {
 		if pause(ctx, wait, attached) {
@@ -172,11 +173,11 @@ func (a *Actuator) read(ctx context.Context, owed uint64) bool {
 		for _, r := range slices.Backward(results) {
 			switch {
 			case !slices.Contains(wanted, r.GetSlot()):
-			case r.GetState() == client.Saved && r.GetExpires() != nil && r.GetExpires().AsTime().Before(a.config.Now()) && !a.awaitsBefore(r.GetSlot()):
+			case a.seemsExpired(r) && !a.awaitsBefore(r.GetSlot()):
 				expired = append(expired, r)
 			case r.GetState() == client.Saved:
 				check, expired = append(append(check, expired...), r), nil
-			case r.GetState() == client.Empty, r.GetState() == client.Archived, r.GetState() == client.Failed && len(r.GetEvidence()) > 0:
+			case holdsNoTally(r):
 				a.settle(r.GetSlot(), time.Time{})
 			}
 		}
@@ -195,6 +196,16 @@ func (a *Actuator) read(ctx context.Context, owed uint64) bool {
 		expired = expired[:oldest]
 	}
 	return true
+}
+
+// seemsExpired takes the host's word. By lying it could only withhold an order.
+func (a *Actuator) seemsExpired(r *client.Result) bool {
+	return r.GetState() == client.Saved && r.GetExpires() != nil && r.GetExpires().AsTime().Before(a.config.Now())
+}
+
+// holdsNoTally reports whether the host says that a slot will never show one.
+func holdsNoTally(r *client.Result) bool {
+	return r.GetState() == client.Empty || r.GetState() == client.Archived || (r.GetState() == client.Failed && len(r.GetEvidence()) > 0)
 }
 
 // awaitsBefore reports whether an order in an earlier slot is unfinished.
@@ -235,14 +246,19 @@ func (a *Actuator) take(ctx context.Context, results []*client.Result) bool {
 	return failure == nil
 }
 
+// subject returns false for an outcome that is no order, or none for this program.
+func (a *Actuator) subject(o *verify.Outcome) (string, bool) {
+	if o.Allows(a.config.Authority, o.Winner, o.Opened) != nil {
+		return "", false
+	}
+	return a.config.Subject(o)
+}
+
 func (a *Actuator) queue(outcomes []*verify.Outcome) {
 	subjects := map[*verify.Outcome]string{}
 	for _, o := range outcomes {
-		if o.Allows(a.config.Authority, o.Winner, o.Opened) != nil {
-			continue
-		}
-		subject, ours := a.config.Subject(o)
-		if ours {
+		subject, isOrder := a.subject(o)
+		if isOrder {
 			subjects[o] = subject
 		}
 	}

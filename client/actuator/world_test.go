@@ -1,6 +1,7 @@
 package actuator_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -136,11 +137,28 @@ func (s *script) Follow(ctx context.Context, _ *client.Interest) iter.Seq2[*clie
 	}
 }
 
-func (s *script) Result(_ context.Context, _ string, slot uint64) (*client.Result, error) {
-	if s.latest == nil || slot != 0 {
+func (s *script) Result(_ context.Context, _ string, slot uint64) (result *client.Result, err error) {
+	s.with(func() { result = s.listedIn(slot) })
+	if slot == 0 {
+		result = s.latest
+	}
+	if result == nil {
 		return nil, errors.New("no such result")
 	}
-	return s.latest, nil
+	return result, nil
+}
+
+func (s *script) listedIn(slot uint64) *client.Result {
+	at := slices.IndexFunc(s.listed, func(r *client.Result) bool { return r.GetSlot() == slot })
+	if at < 0 {
+		return nil
+	}
+	return s.listed[at]
+}
+
+func (s *script) OldestSlot(context.Context, string) (oldest uint64, err error) {
+	s.with(func() { oldest = s.listed[0].GetSlot() })
+	return oldest, nil
 }
 
 func (s *script) SlotsWithEvidence(ctx context.Context, _ string, from uint64, limit uint32) (results []*client.Result, err error) {
@@ -151,11 +169,7 @@ func (s *script) SlotsWithEvidence(ctx context.Context, _ string, from uint64, l
 	s.with(func() {
 		s.listings++
 		for slot := from; slot < from+uint64(limit); slot++ {
-			result := &client.Result{Slot: slot, State: client.Empty}
-			if at := slices.IndexFunc(s.listed, func(r *client.Result) bool { return r.GetSlot() == slot }); at >= 0 {
-				result = s.listed[at]
-			}
-			results = append(results, result)
+			results = append(results, cmp.Or(s.listedIn(slot), &client.Result{Slot: slot, State: client.Empty}))
 		}
 	})
 	return results, nil
