@@ -14,10 +14,14 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/gateway"
 )
 
+// version is set by packaging/release.
+var version = "development build"
+
 func newRoot() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "qmesh-gateway",
 		Short:         "Vote by measurements and write verified orders, over Modbus TCP and MQTT",
+		Version:       version,
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
