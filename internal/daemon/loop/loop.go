@@ -186,8 +186,9 @@ func (l *Loop) Work(urgency core.Urgency, compute, done func()) {
 func (l *Loop) work(urgency core.Urgency) {
 	runtime.Gosched() // The frames of the batch that asked for this job leave first.
 	socket.WakeMonitor()
-	if urgency == core.Lengthy && runtime.GOMAXPROCS(0) == 1 {
-		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	if urgency != core.Urgent {
+		secondThread.hold()
+		defer secondThread.release()
 	}
 	for {
 		next, ok := l.take(urgency)

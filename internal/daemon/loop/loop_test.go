@@ -2,6 +2,7 @@ package loop
 
 import (
 	"errors"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -51,5 +52,21 @@ func TestTimersThatKeepRingingLateSignalOverload(t *testing.T) {
 	l.Post(hold)
 	if err := l.Run(t.Context(), func() {}); !errors.Is(err, done) || l.Overload() == 0 {
 		t.Fatalf("ended with %v, and an overload of %v", err, l.Overload())
+	}
+}
+
+func TestLongJobsAddAThreadUntilTheLastHasEnded(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	l, begun, release := New(time.Now), make(chan struct{}), make(chan struct{})
+	var during int
+	l.Post(func() {
+		l.Work(core.Background, func() { close(begun); <-release; during = runtime.GOMAXPROCS(0) }, func() { l.Restart("both ran") })
+		l.Work(core.Lengthy, func() { <-begun }, func() { close(release) })
+	})
+	if err := l.Run(t.Context(), func() {}); !errors.Is(err, ErrRestart) || during != 2 {
+		t.Fatalf("ended with %v, and the job saw %d threads", err, during)
+	}
+	for runtime.GOMAXPROCS(0) != 1 { // The test's own limit ends this if the thread stays.
+		time.Sleep(time.Millisecond)
 	}
 }

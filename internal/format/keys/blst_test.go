@@ -1,18 +1,22 @@
+//go:build cgo
+
 package keys
 
 import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/quarantine-mesh/qmesh/internal/format/keys/purebls"
+	blst "github.com/supranational/blst/bindings/go"
+
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
 
-func TestBuildsWithAndWithoutCgoGiveTheSameKeysAndVerdicts(t *testing.T) {
+// The first release signed and judged with blst, which shares no code with our library.
+func TestKeysAndVerdictsAreThoseOfTheFirstRelease(t *testing.T) {
 	seed, digest := Seed{7}, Sum([]byte("shed"))
-	signer, private := Standard.NewSigner(seed), purebls.KeyGen(seed.seatMaterial(0))
+	signer, private := Standard.NewSigner(seed), blst.KeyGen(seed.seatMaterial(0))
 	key, share := signer.SeatKey(0), signer.SignShare([]int{0}, digest)
-	if key != purebls.Public(private) || share != purebls.Sign(private, digest[:], shareDomain) {
+	if key != SeatKey(new(blst.P2Affine).From(private).Compress()) || share != Share(new(blst.P1Affine).Sign(private, digest[:], shareDomain).Compress()) {
 		t.Fatal("the two differ in a key or a signature")
 	}
 	var seats wire.Bits
@@ -32,15 +36,31 @@ func TestBuildsWithAndWithoutCgoGiveTheSameKeysAndVerdicts(t *testing.T) {
 	}
 	roster := Standard.NewRoster([]SeatKey{key})
 	for _, sum := range sums {
-		want := purebls.Verify([]*purebls.Key{purebls.DecodeKey(key)}, digest[:], shareDomain, sum)
+		want := new(blst.P1Affine).VerifyCompressed(sum[:], true, key[:], true, digest[:], shareDomain)
 		if got := Standard.Check(Claim{roster, seats, digest, sum}); got != want || got != (sum == share) {
-			t.Errorf("%x: judged %v, and plainly %v", sum, got, want)
+			t.Errorf("%x: judged %v, and with blst %v", sum, got, want)
 		}
-		wantSum, ok := purebls.Add(sum, share)
+		possesses := new(blst.P1Affine).VerifyCompressed(sum[:], true, key[:], true, key[:], possessionDomain)
+		if err := key.Validate(sum); (err == nil) != possesses {
+			t.Errorf("%x: as a proof of possession it gives %v, and with blst %v", sum, err, possesses)
+		}
+		var wantSum Share
+		point := new(blst.P1Affine).Uncompress(sum[:])
+		ok := point != nil
+		if ok {
+			wantSum = Share(blst.P1AffinesAdd([]*blst.P1Affine{point, new(blst.P1Affine).Uncompress(share[:])}).Compress())
+		}
 		if got, err := Standard.Add(sum, share); (err == nil) != ok || got != wantSum {
-			t.Errorf("%x: added to %x, %v, and plainly to %x, %v", sum, got, err, wantSum, ok)
+			t.Errorf("%x: added to %x, %v, and with blst to %x, %v", sum, got, err, wantSum, ok)
 		} else if ok {
 			points++
+		}
+	}
+	for bit := range 8 * len(key) {
+		flipped := key
+		flipped[bit/8] ^= 1 << (bit % 8)
+		if got, want := decodeKey(flipped) != nil, new(blst.P2Affine).Uncompress(flipped[:]) != nil; got != want {
+			t.Errorf("key %x: decoded %v, and with blst %v", flipped, got, want)
 		}
 	}
 	if points < 100 {

@@ -1,5 +1,3 @@
-//go:build cgo
-
 package keys
 
 import (
@@ -7,7 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	blst "github.com/supranational/blst/bindings/go"
+	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
@@ -24,7 +22,7 @@ type roster struct {
 	keys  []SeatKey
 
 	once   sync.Once
-	points []*blst.P2Affine // Nil if any key is malformed.
+	points []*bls.G2Affine // Nil if any key is malformed.
 	all    keySum
 
 	kept [keptSums]atomic.Pointer[keySum]
@@ -34,27 +32,28 @@ type roster struct {
 // keySum is the sum of some seats' keys. It never changes.
 type keySum struct {
 	seats wire.Bits
-	key   blst.P2
+	key   bls.G2Jac
 }
 
 func (s *standard) NewRoster(seats []SeatKey) Roster { return &roster{suite: s, keys: seats} }
 
 func (r *roster) Warm() {
 	r.once.Do(func() {
-		points := make([]*blst.P2Affine, len(r.keys))
+		points := make([]*bls.G2Affine, len(r.keys))
 		for i, key := range r.keys {
-			points[i] = r.suite.seats.get(key, maxCachedKeys, func(key SeatKey) *blst.P2Affine { return new(blst.P2Affine).Uncompress(key[:]) })
+			points[i] = r.suite.seats.get(key, maxCachedKeys, decodeKey)
 			r.all.seats.Add(i)
 		}
 		if len(points) > 0 && !slices.Contains(points, nil) {
-			r.points, r.all.key = points, *blst.P2AffinesAdd(points)
+			r.points = points
+			r.all.key = *r.only(r.all.seats, nil)
 		}
 	})
 }
 
 // sum returns the keys of the given seats added up, for reading only. Much the same hosts make up
 // each quorum, so it begins from whichever is nearest: no seat, every seat, or a recent sum.
-func (r *roster) sum(seats wire.Bits) *blst.P2 {
+func (r *roster) sum(seats wire.Bits) *bls.G2Jac {
 	r.Warm()
 	steps := seats.Count()
 	if r.points == nil || steps == 0 || !seats.Within(len(r.points)) {
@@ -71,24 +70,20 @@ func (r *roster) sum(seats wire.Bits) *blst.P2 {
 		consider(r.kept[i].Load())
 	}
 	sum := &keySum{slices.Clone(seats), from.key}
-	if joined := r.only(seats, from.seats); len(joined) > 0 {
-		sum.key.AddAssign(blst.P2AffinesAdd(joined))
-	}
-	if left := r.only(from.seats, seats); len(left) > 0 {
-		sum.key.SubAssign(blst.P2AffinesAdd(left))
-	}
+	sum.key.AddAssign(r.only(seats, from.seats)).SubAssign(r.only(from.seats, seats))
 	if steps >= worthKeeping {
 		r.kept[r.turn.Add(1)%keptSums].Store(sum)
 	}
 	return &sum.key
 }
 
-// only returns the keys of the seats that are in one set and not in the other.
-func (r *roster) only(in, notIn wire.Bits) (points []*blst.P2Affine) {
+// only adds up the keys of the seats that are in one set and not in the other.
+func (r *roster) only(in, notIn wire.Bits) *bls.G2Jac {
+	sum := new(bls.G2Jac)
 	for seat := range in.All() {
 		if !notIn.Has(seat) {
-			points = append(points, r.points[seat])
+			sum.AddMixed(r.points[seat])
 		}
 	}
-	return points
+	return sum
 }

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"sync"
 
+	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
@@ -34,8 +36,10 @@ var (
 const maxCachedKeys = 1 << 13
 
 type standard struct {
-	hosts cache[Public, *ed25519.ExpandedPublicKey]
-	blsCaches
+	hosts  cache[Public, *ed25519.ExpandedPublicKey]
+	seats  cache[SeatKey, *bls.G2Affine]
+	hashes cache[Hash, *bls.G1Affine]
+	shares cache[Share, *bls.G1Affine]
 }
 
 type cache[K comparable, V any] struct {
@@ -146,7 +150,7 @@ type signer struct {
 	seed    Seed
 	private ed25519.PrivateKey
 	seal    *ecdh.PrivateKey
-	seats   cache[int, *seatSecret]
+	seats   cache[int, *fr.Element]
 }
 
 func (s *standard) NewSigner(seed Seed) Signer {

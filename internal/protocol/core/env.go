@@ -117,8 +117,8 @@ type Timer interface {
 // Urgency orders the jobs that wait for Loop.Work.
 type Urgency int
 
-// Each urgency has its own worker. Lengthy is for Go code that runs for more than some
-// milliseconds: unlike a pairing, it would otherwise take turns with the loop on one thread.
+// Each urgency has its own worker. An Urgent job takes a millisecond or two, and has the loop's thread meanwhile.
+// The others run beside the loop. Lengthy is for jobs that would hold up the Background ones for too long.
 const (
 	Urgent Urgency = iota
 	Background

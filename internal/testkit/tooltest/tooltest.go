@@ -1,4 +1,4 @@
-// Package tooltest handles tests that need a program besides Go and a C compiler.
+// Package tooltest handles tests that need a program besides Go.
 package tooltest
 
 import (
