@@ -2,6 +2,7 @@ package agents
 
 import (
 	"context"
+	"crypto/sha256"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -78,7 +79,7 @@ func isRefusal(err error) bool {
 // voteOnAnother names an open round, and the digest of a motion that does not exist.
 func (l *Load) voteOnAnother(h *host, agent *client.Agent, motion *client.Motion) {
 	other := proto.CloneOf(motion)
-	other.Digest[0]++
+	other.Digest = make([]byte, sha256.Size)
 	if reply, err := l.cast(agent, other, motion.Options[0]); err == nil {
 		l.addMisuse(h, "a vote with another motion's digest", reply.Status == client.Counted)
 	}
