@@ -37,7 +37,7 @@ func (a *archived) offline(t *testing.T, args ...string) *harness.Process {
 func startArchived(t *testing.T) *archived {
 	body := sim.Layout("a-b b-c c-d d-a e-a e-c f-b f-d")
 	main := &body.Authorities[0]
-	main.Voters, main.Period, main.Deadline = main.Voters[:4], 100*time.Millisecond, time.Second
+	main.Voters, main.Period, main.Deadline = main.Voters[:4], 100*time.Millisecond, 5*time.Second
 	east, idle := *main, *main
 	east.Name, idle.Name = "east", "idle"
 	body.Authorities, body.Archivers = append(body.Authorities, east, idle), []manifest.HostID{4, 5}
@@ -84,9 +84,14 @@ func TestArchiversKeepWhatTheVotersPruneByThemselves(t *testing.T) {
 			return empty
 		})
 	}
-	if result, err := a.Agent("b").Result(hosttest.Context(t), "main", a.results[0].GetSlot()); result.GetState() != client.Saved {
-		t.Fatalf("a voter that has pruned the round reads %v, %v", result, err)
-	}
+	reader := a.Agent("b")
+	hosttest.Eventually(t, "a voter that has pruned the round to read it from an archiver", func() bool {
+		result, err := reader.Result(hosttest.Context(t), "main", a.results[0].GetSlot())
+		if state := result.GetState(); state != client.Saved && state != client.Archived { // Archived, if none answers in time.
+			t.Fatalf("it reads %v, %v", result, err)
+		}
+		return result.GetState() == client.Saved
+	})
 	a.archive(t, 2)
 	a.decide(t, "main", "fourth")
 	a.archive(t, 3)

@@ -27,7 +27,7 @@ func writeFile(t testing.TB, name, content string) string {
 
 func TestPersonAtAShellVotesExportsAndVerifies(t *testing.T) {
 	t.Parallel()
-	mesh := harness.New(t, square, "--period", "3s")
+	mesh := harness.New(t, square, harness.Unhurried)
 	a, b := mesh.Host("a"), mesh.Host("b")
 	a.Qmesh("status").Want(2, "is `qmesh run` running?")
 	mesh.Start(fourHosts...)
@@ -50,7 +50,7 @@ func TestPersonAtAShellVotesExportsAndVerifies(t *testing.T) {
 	a.Qmesh("why", round, "--votes").Want(0, `verified  The tally is saved: "yes" won`, "d.1", "not counted")
 	a.Qmesh("why", "main", "--agent", "nobody").Want(2, "not in the electorate")
 	a.Qmesh("rounds").Want(0, round, "shed-7", "[3 0] of 4")
-	a.Qmesh("hosts").Want(0, "(4): a b c d")
+	awaitOutput(t, a, "hosts", 0, "(4): a b c d")
 	a.Qmesh("route", "b", "d").Want(0, "b > a > d", "b > c > d")
 	var status struct {
 		Authorities []struct{ Name, Acting string }
@@ -87,7 +87,7 @@ func TestPersonAtAShellVotesExportsAndVerifies(t *testing.T) {
 
 func TestFailedRoundIsExplainedArchivedAndOnlyThenPruned(t *testing.T) {
 	t.Parallel()
-	mesh, ctx := harness.New(t, square, "--period", "2s"), hosttest.Context(t)
+	mesh, ctx := harness.New(t, square, "--deadline=8s"), hosttest.Context(t)
 	mesh.Start(fourHosts...)
 	a := mesh.Host("a")
 	proposer := a.Agent(1)
@@ -99,8 +99,8 @@ func TestFailedRoundIsExplainedArchivedAndOnlyThenPruned(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	mesh.Host("c").Signal(syscall.SIGSTOP)
-	mesh.Host("d").Signal(syscall.SIGSTOP)
+	mesh.Host("c").Pause()
+	mesh.Host("d").Pause()
 	opened, err := proposer.Propose(ctx, motion("second\x1b[2J"))
 	if err != nil {
 		t.Fatal(err)
@@ -114,7 +114,7 @@ func TestFailedRoundIsExplainedArchivedAndOnlyThenPruned(t *testing.T) {
 	awaitResult("the round to fail", func(r *client.Result) bool { return r.GetState() == client.Failed })
 	round := fmt.Sprint("main/", opened.GetSlot())
 	a.Qmesh("why", round).Want(1, round+": failed", "2 of the voting hosts (c, d)")
-	a.Qmesh("status").Want(1, "too few of its 4 voting hosts")
+	awaitOutput(t, a, "status", 1, "too few of its 4 voting hosts")
 	a.Qmesh("status", "--ready").Want(0, "host a: able to vote")
 	a.Qmesh("export", round).Want(2, "no certified outcome")
 	if listed := a.Qmesh("rounds").Want(1, "failed"); strings.Contains(listed, "\x1b") {

@@ -17,7 +17,7 @@ func TestExampleAgentsShedOnlyTheirOwnFeederAndOnlyOnAWinningTally(t *testing.T)
 	if _, err := exec.LookPath("python3"); err != nil {
 		tooltest.Missing(t, "Python 3")
 	}
-	mesh := harness.New(t, square, "--period", "2s")
+	mesh := harness.New(t, square, harness.Unhurried)
 	mesh.Start(fourHosts...)
 	meter := writeFile(t, "hertz.txt", "48.9\n")
 	as := func(host string) []string {

@@ -27,7 +27,7 @@ type (
 
 func TestTallyDrivenOverJSONOutlivesTheHostThatMadeIt(t *testing.T) {
 	t.Parallel()
-	mesh := harness.New(t, square, "--period", "3s")
+	mesh := harness.New(t, square, harness.Unhurried)
 	mesh.Start(fourHosts...)
 	credentials := map[string]string{}
 	for _, name := range fourHosts {

@@ -45,7 +45,7 @@ func TestEveryHostNamesTheDeadAndOnlyTheDeadAndRemembersWhoWasMissing(t *testing
 	awaitOutput(t, g, "status", 0, "saved")
 
 	mesh.Host("d").Signal(syscall.SIGKILL)
-	mesh.Host("e").Signal(syscall.SIGSTOP)
+	mesh.Host("e").Pause()
 	mesh.Host("f").Signal(syscall.SIGKILL)
 	hosts := awaitOutput(t, c, "status", 1, "3 down: d, e, f", "too few of its 7 voting hosts") + c.Qmesh("hosts").Want(1, "(4): a b c g")
 	if strings.Contains(hosts, "suspect") {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -17,7 +18,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/client/actuator"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 )
 
 // history is real evidence, oldest first. All of it is about feeder 7 but for elsewhere and last. The
@@ -48,11 +49,12 @@ func makeHistory(t *testing.T) *history {
 	m.Stop("d")
 	must(0, m.Folder("d").SaveChain(h.second))
 	m.Start("d")
-	hosttest.Eventually(t, "the new term", func() (begun bool) {
-		m.Do("a", func(n *node.Node) { begun = n.Env.Manifest().Number == 2 })
-		return begun
+	tries := 0
+	hosttest.Eventually(t, "a round of the new term", func() bool { // The old one still saves rounds while it hands over.
+		tries++
+		h.renewed = decide(t, m, "main", fmt.Sprint("renewed-", tries), "feeder 10", time.Minute)
+		return must(tally.DecodeRecord(h.renewed.GetEvidence())).Slot.Term == 2
 	})
-	h.renewed = decide(t, m, "main", "renewed", "feeder 10", time.Minute)
 	h.now = h.renewed.GetMotion().GetOpened().AsTime().Add(3 * time.Second)
 	return h
 }

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/hostproc"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // asProgram makes the test binary act as qmesh-lab, for the tests and for the hosts that a lab starts.
@@ -63,7 +64,7 @@ func wantFigures(t *testing.T, dir string, hosts, guilty int) {
 }
 
 func TestTheDemoCatchesItsCheat(t *testing.T) {
-	t.Parallel()
+	tooltest.Alone(t)
 	out := t.TempDir()
 	output := wantStatus(t, lab(t, "demo", "--duration", "10s", "--out", out), 0)
 	for _, want := range []string{"Live console: http://127.0.0.1:", "its tally verifies", "against ridge verifies offline", "have contained ridge"} {
@@ -113,7 +114,7 @@ func openTerminal(t *testing.T) (screen, terminal *os.File) {
 }
 
 func TestTwoLabsShareOneRunThroughFaults(t *testing.T) {
-	t.Parallel()
+	tooltest.Alone(t)
 	// Both labs use the same ports, each on a loopback address of its own that no other test run has.
 	port, err := hostproc.ReservePort()
 	if err != nil {

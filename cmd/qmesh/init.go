@@ -51,7 +51,8 @@ rounds, and the first agent on each of them may propose.`,
 	flags.IntVar(&trial.AgentsPerHost, "agents-per-host", 1, "agents on each host")
 	flags.StringVar(&trial.IP, "ip", "127.0.0.1", "the address that all hosts listen on")
 	flags.IntVar(&trial.FirstPort, "first-port", 7400, "the first host's port; the others follow")
-	flags.DurationVar(&trial.Period, "period", 2*time.Second, "the length of a slot, and a round's deadline")
+	flags.DurationVar(&trial.Period, "period", 2*time.Second, "the length of a slot")
+	flags.DurationVar(&trial.Deadline, "deadline", 0, "how long a round may take (default: the period)")
 	cobra.CheckErr(command.MarkFlagRequired("out"))
 	return command
 }

@@ -51,6 +51,9 @@ func FromFile(t testing.TB, topology string, flags ...string) *Mesh {
 	return m
 }
 
+// Unhurried is the flag with which no round fails because the machine is busy.
+var Unhurried = "--deadline=" + hosttest.Deadline.String()
+
 // Host returns a host, running or not.
 func (m *Mesh) Host(name string) *Host {
 	if m.hosts[name] == nil {

@@ -17,6 +17,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 )
 
@@ -134,6 +136,14 @@ func (p *Process) Await(text string) {
 // Signal signals the program, unless it has ended.
 func (p *Process) Signal(signal syscall.Signal) {
 	if err := p.command.Process.Signal(signal); err != nil && !errors.Is(err, os.ErrProcessDone) {
+		p.t.Error(err)
+	}
+}
+
+// Pause stops the program, and waits until its last thread has stopped. SIGCONT resumes it.
+func (p *Process) Pause() {
+	p.Signal(syscall.SIGSTOP)
+	if err := unix.Waitid(unix.P_PID, p.PID(), new(unix.Siginfo), unix.WSTOPPED, nil); err != nil {
 		p.t.Error(err)
 	}
 }

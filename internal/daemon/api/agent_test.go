@@ -141,7 +141,7 @@ func TestFollowersThatFallFarBehindHoldUpNobodyAndLoseNothing(t *testing.T) {
 func TestProposalGivenUpWhileItWaitsNeverOpens(t *testing.T) {
 	t.Parallel()
 	body := squareBody()
-	body.Authorities[0].Period = time.Second
+	body.Authorities[0].Period = 3 * time.Second
 	mesh, ctx := hosttest.Start(t, body), hosttest.Context(t)
 	mesh.AwaitReady(fourHosts...)
 	a := mesh.Agent("a")

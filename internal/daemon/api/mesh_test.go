@@ -17,7 +17,7 @@ var fourHosts = []string{"a", "b", "c", "d"}
 // that tests are quick and a busy machine fails no round.
 func squareBody() manifest.Body {
 	body := sim.Layout("a-b b-c c-d d-a a-c")
-	body.Authorities[0].Period, body.Authorities[0].Deadline = 50*time.Millisecond, 3*time.Second
+	body.Authorities[0].Period, body.Authorities[0].Deadline = 50*time.Millisecond, hosttest.Deadline
 	return body
 }
 

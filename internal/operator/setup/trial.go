@@ -29,6 +29,8 @@ type Trial struct {
 	IP            string
 	FirstPort     int
 	Period        time.Duration
+	// Deadline is the period, if it is 0.
+	Deadline time.Duration
 }
 
 // Body lays the trial out on a topology.
@@ -41,7 +43,7 @@ func (t Trial) Body(mesh *topology.Topology) (body manifest.Body, err error) {
 	if t.FirstPort < 1 || t.FirstPort+hosts > 1<<16 {
 		return body, fmt.Errorf("there are not %d ports from %d upwards", hosts, t.FirstPort)
 	}
-	main := manifest.Authority{Name: "main", Period: t.Period}
+	main := manifest.Authority{Name: "main", Period: t.Period, Deadline: t.Deadline}
 	for id, name := range mesh.Names {
 		body.Hosts = append(body.Hosts, manifest.Host{Name: name, Address: net.JoinHostPort(t.IP, strconv.Itoa(t.FirstPort+id))})
 		main.Openers = append(main.Openers, manifest.HostID(id))

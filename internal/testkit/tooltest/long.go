@@ -17,7 +17,7 @@ func Sweep(sample, all int) int {
 }
 
 // Alone leaves a test to .ci/check-long, which runs it with no other beside it.
-// It is for a test that keeps real hosts under load for half a minute or more.
+// It is for a test of real hosts that is long, or that judges a promise with a time limit.
 func Alone(t *testing.T) {
 	if !long {
 		t.Skip(".ci/check-long runs it")

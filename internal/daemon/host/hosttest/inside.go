@@ -15,6 +15,9 @@ import (
 // WaitLimit is how long a test waits for anything. It is no speed goal.
 const WaitLimit = time.Minute
 
+// Deadline is for the rounds of a test that wants each to succeed, however busy the machine is.
+const Deadline = 20 * time.Second
+
 // Context ends with the test, or after WaitLimit.
 func Context(t testing.TB) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), WaitLimit)
