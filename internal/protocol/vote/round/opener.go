@@ -51,7 +51,7 @@ func (a *authority) openRound(agreement tally.Agreement, question tally.Question
 		Slot: agreement.Slot, Question: question, Opened: time.Unix(0, now.UnixNano()),
 		VoteWithin: voteWithin, Previous: a.history.LastUsed(agreement.Slot.Number),
 	}
-	m.Sign(a.env.Sign)
+	m.Sign(a.signerOf(a.seatIn(agreement)))
 	value := &tally.Value{Slot: m.Slot, Motion: m}
 	sl := a.slots[m.Slot.Number]
 	if sl == nil {
@@ -274,7 +274,7 @@ func (o *opening) checkBallots(urgency core.Urgency, members wire.Bits, check fu
 func (o *opening) sign(t *tally.Tally) *tally.Value {
 	o.signed, o.signedAt = true, o.env.Now()
 	t.Slot, t.Motion = o.motion.Slot, o.motion.Hash
-	t.Sign(o.env.Sign)
+	t.Sign(o.auth.signerOf(o.seat))
 	value := &tally.Value{Slot: t.Slot, Motion: o.motion, Tally: t}
 	o.note(value)
 	return value

@@ -174,7 +174,7 @@ func (s *Service) seatIn(electorate tally.Agreement) seat {
 // signerOf returns a way to sign as this incarnation that may be used beside the loop. A rotated key signs under the manifest of its term.
 func (s *Service) signerOf(own seat) tally.Sign {
 	self, incarnation, m := s.env.Self, s.env.Incarnation, s.env.Manifest()
-	if own.key.Public() != m.Hosts[self].Key && own.member >= 0 {
+	if own.key.Public() != m.Hosts[self].Key && own.Holds(self, own.key.Public()) {
 		m = own.Manifest
 	}
 	return func(purpose keys.Purpose, body []byte) core.Statement {

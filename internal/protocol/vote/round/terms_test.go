@@ -495,3 +495,25 @@ func TestManifestThatIsDatedAheadGivesReplacedKeysNoSay(t *testing.T) {
 		t.Error("a verifier allows the action")
 	}
 }
+
+// A daemon runs on for a moment after a manifest has ended its key, where the simulator would halt at once.
+func TestOpenerWhoseKeyHasJustEndedSignsNothingThatCannotBeVerified(t *testing.T) {
+	w := newWorld(t, 4)
+	w.Partition(0)
+	slot := w.propose(0)
+	h, next := w.Hosts[0], w.Chain.Latest().Suite.NewSigner(keys.Seed{9})
+	chain := w.publish(1, func(b *manifest.Body) { b.Hosts[0] = setup.Enrol(h.Name, b.Hosts[0].Address, next, 1) })
+	w.Run(period / 4)
+	h.Node.Env.Chain = chain
+	w.nextSlot()
+	w.Run(period / 4)
+	second := sure(w.try(0, question("shed"))).Motion.Slot.Number
+	h.Do(func(n *node.Node) { n.Env.Disk.Sync(func(error) {}) })
+	w.Run(period / 4)
+	h.Crash()
+	h.OldSigners, h.Signer, h.Chain = []keys.Signer{h.Signer}, next, chain
+	h.Start()
+	w.Heal()
+	w.want(round.Failed, slot, 30*period, 0)
+	w.want(round.Failed, second, 30*period, 0)
+}
