@@ -12,7 +12,7 @@ import (
 
 const (
 	cursorVersion = 1
-	// A cursor keeps to fewSpans runs of delivered slots for one authority, unless the gaps between them hold rounds
+	// A cursor keeps to fewSpans runs of delivered slots for one authority, unless the gaps between them may hold rounds
 	// whose outcomes are still to be delivered. At maxSpans it takes no outcome that needs another, until a gap has been filled.
 	fewSpans, maxSpans = 32, 1024
 )
@@ -36,6 +36,8 @@ type place struct {
 	nextMotion, nextOverdue, nextGivenUp uint64
 	// The slots whose outcomes were delivered, in rising order, with gaps between the spans.
 	done []span
+	// unsure, unless it is 0, is the slot from which the host has not yet asked its peers for rounds that it missed. It is not stored.
+	unsure uint64
 }
 
 // span is the slots from start up to, and not including, end.
@@ -85,8 +87,14 @@ func (p *place) takeOutcome(slot, previous uint64, known lastUsed) bool {
 	p.done = slices.Insert(p.done, at, span{slot, slot + 1, slot - min(previous+1, slot)})
 	p.join(at + 1)
 	p.join(at)
+	possible := func(below uint64) uint64 {
+		if p.unsure != 0 && below > p.unsure {
+			return below - 1
+		}
+		return known(below)
+	}
 	for more := true; more && len(p.done) > fewSpans; {
-		more = p.closeGap(known, true) || p.forgetOldest(known)
+		more = p.closeGap(possible, true) || p.forgetOldest(possible)
 	}
 	return true
 }

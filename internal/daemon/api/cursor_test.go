@@ -84,6 +84,22 @@ func TestCursorNeverGivesUpARoundThatItsHostKnows(t *testing.T) {
 	}
 }
 
+func TestCursorKeepsTheGapsThatItsHostHasNotCheckedWithPeers(t *testing.T) {
+	p := placeAt(0, 1000)
+	p.unsure = 1000
+	for slot := uint64(1000); slot < 1400; slot += 2 {
+		p.takeOutcome(slot, slot-2, noRounds)
+	}
+	if !p.takeOutcome(1003, 1002, noRounds) {
+		t.Error("a round that came 200 rounds late was lost")
+	}
+	p.unsure = 1400
+	p.takeOutcome(1400, 1398, noRounds)
+	if len(p.done) > fewSpans {
+		t.Errorf("%d runs are left after the check", len(p.done))
+	}
+}
+
 func TestCursorMadeUnderAClockThatHadJumpedAheadHearsAgain(t *testing.T) {
 	p := placeAt(0, 9000)
 	p.rewind(1030, 1000)

@@ -186,11 +186,17 @@ func (f *feed) replay(p *place, visit func(*round.Result) bool) {
 	for slot := p.replayFrom; ; slot++ {
 		slot, _ = p.delivered(slot)
 		known := f.node.Rounds.Known(p.authority, slot, 1)
-		if len(known) == 0 || (p.take(&known[0], false, f.node.Rounds.Log(p.authority).LastUsed) && !visit(&known[0])) {
+		if len(known) == 0 || (f.take(p, &known[0], false) && !visit(&known[0])) {
 			return
 		}
 		slot = known[0].Slot
 	}
+}
+
+func (f *feed) take(p *place, r *round.Result, news bool) bool {
+	log := f.node.Rounds.Log(p.authority)
+	p.unsure = max(log.ComparedBelow(), 1)
+	return p.take(r, news, log.LastUsed)
 }
 
 func (f *feed) send(who *follower, events *qmeshv1.Events) {
@@ -251,7 +257,7 @@ func (f *feed) onResult(r round.Result) {
 			continue
 		}
 		f.rewind(p)
-		fresh := p.take(&r, true, f.node.Rounds.Log(p.authority).LastUsed)
+		fresh := f.take(p, &r, true)
 		if !fresh {
 			continue
 		}

@@ -36,6 +36,8 @@ type copier struct {
 	unjudged bool
 	// checked is how far down the routine check has got.
 	checked uint64
+	// compared holds the slots in which the last routine checks of the newest page began, oldest first.
+	compared [peersPerPass]uint64
 }
 
 // pass compares one span of slots with a few peers.
@@ -253,8 +255,16 @@ func (l *Log) arrive() {
 	}
 }
 
+// ComparedBelow returns the slot below which this host has looked for missed rounds on a few peers, or has no peer to ask.
+func (l *Log) ComparedBelow() uint64 {
+	if len(l.copier.missing) > 0 {
+		return min(l.copier.compared[0], l.copier.missing[0].From)
+	}
+	return max(l.copier.compared[0], l.startedIn())
+}
+
 // checkLater compares two pages with a peer now and then: the newest, in case this host has heard nothing of
-// the last rounds, and the next of the older ones, which refills what the disk has damaged. That costs the same at any age.
+// a round that no later motion names, and the next of the older ones, which refills what the disk has damaged. That costs the same at any age.
 func (l *Log) checkLater() {
 	l.env.After(checkEvery+time.Duration(l.env.Rand.Int64N(int64(checkEvery/2))), func() {
 		l.checkLater()
@@ -267,11 +277,19 @@ func (l *Log) checkLater() {
 		if others := l.otherArchivers(); l.archives() && len(others) > 0 {
 			peers = others
 		}
+		if len(peers) == 0 {
+			c.compared[0] = l.present()
+		}
 		if len(peers) == 0 || (c.pass != nil && !c.pass.pruned) || l.env.Disk.Err() != nil {
 			return
 		}
 		peer, last := l.nearest(peers), l.LastUsed(l.present()+1)
-		l.copyPage(peer, Span{max(last, l.keepsFrom()), endOfTime}, false, func(uint64, bool) {})
+		present := l.present()
+		l.copyPage(peer, Span{l.keepsFrom(), endOfTime}, false, func(_ uint64, ok bool) {
+			if ok {
+				c.compared = [peersPerPass]uint64(append(c.compared[1:], present))
+			}
+		})
 		if c.checked <= l.keepsFrom() {
 			c.checked = max(last, l.keepsFrom()) + 1
 		}

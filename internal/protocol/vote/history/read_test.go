@@ -379,3 +379,22 @@ func TestHostFetchesAMissedOutcomeThatNoCloserBrings(t *testing.T) {
 	w.Run(30 * time.Second)
 	w.wantHolders(slot, 0, 1, 2, 3, 4)
 }
+
+// Host 3 misses a round, and the next opener has not heard of it either.
+func TestHostFindsARoundThatNoLaterMotionNamesBeforeItCallsItCompared(t *testing.T) {
+	w := newWorld(t, layout(4, 4))
+	first := w.save()
+	w.Partition(3)
+	missed := w.save()
+	w.Run(3 * period)
+	w.Heal()
+	w.Hosts[0].Disk.Delete("outcomes", rowKey(missed))
+	next := w.save()
+	if previous := w.held(3, next).Motion.Previous; previous != first || w.held(3, missed).State != 0 {
+		t.Fatalf("the motion names slot %d, or host 3 heard of the round", previous)
+	}
+	log := w.Hosts[3].Node.Rounds.Log(0)
+	if !w.RunUntil(10*time.Minute, func() bool { return log.ComparedBelow() > missed }) || w.held(3, missed).State != history.Saved {
+		t.Errorf("it has compared below %d, and holds slot %d as %v", log.ComparedBelow(), missed, w.held(3, missed).State)
+	}
+}
