@@ -75,13 +75,11 @@ func (w *world) rounds(count int) (last *tally.Motion) {
 	for range count {
 		w.Run(period - w.Now()%period + 5*time.Millisecond)
 		w.proposed++
-		w.Hosts[0].Do(func(n *node.Node) {
-			opened, err := n.Rounds.Propose(0, tally.Question{ID: fmt.Sprint(w.proposed), Options: []string{"yes", "no"}})
-			if err != nil {
-				w.t.Fatal(err)
-			}
-			last = opened.Motion
-		})
+		opened, err := w.Hosts[0].Propose(0, tally.Question{ID: fmt.Sprint(w.proposed), Options: []string{"yes", "no"}})
+		if err != nil {
+			w.t.Fatal(err)
+		}
+		last = opened.Motion
 	}
 	w.Run(3 * period)
 	return last

@@ -102,7 +102,7 @@ func question(id string) tally.Question {
 func (w *world) try(host int, q tally.Question) (opened round.Opened, err error) {
 	for range 8 {
 		w.nextSlot()
-		w.Hosts[host].Do(func(n *node.Node) { opened, err = n.Rounds.Propose(0, q) })
+		opened, err = w.Hosts[host].Propose(0, q)
 		if _, busy := errors.AsType[*round.BusyError](err); !busy {
 			break
 		}

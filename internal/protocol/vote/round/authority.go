@@ -53,7 +53,7 @@ type authority struct {
 func newAuthority(s *Service, id manifest.AuthorityID) *authority {
 	a := &authority{Service: s, id: id, slots: map[uint64]*slot{}, offers: map[keys.Hash]bool{}, orphans: map[core.HostID]pacing.Allowance{}}
 	a.history = s.Log(id)
-	a.rota.claims, a.omissions.byOpener = standby.Claims{}, map[core.HostID]int{}
+	a.rota.claims, a.rota.timely, a.omissions.byOpener = standby.Claims{}, standby.Claims{}, map[core.HostID]int{}
 	a.terms, a.lease = s.termsOf(id), s.leaseOf(id)
 	a.terms.findForced()
 	a.loadPromises()

@@ -13,7 +13,7 @@ import (
 )
 
 // recheckAfter is how soon a proposal is tried again that waits for something other than the next slot.
-const recheckAfter = 50 * time.Millisecond
+const recheckAfter = 10 * time.Millisecond
 
 var (
 	// ErrNotOpener means that this host may not open the authority's rounds, now or later.
@@ -22,6 +22,8 @@ var (
 	ErrIDInUse = errors.New("that motion id was used for another question")
 	// ErrNotItsTurn is wrapped by a BusyError when the present slot is for another of the authority's hosts.
 	ErrNotItsTurn = errors.New("it is not this host's turn")
+	// ErrAsksOthers is wrapped by a BusyError for the moment in which this host makes sure that no other is opening the slot.
+	ErrAsksOthers = errors.New("this host is asking the authority's other hosts to yield the slot")
 )
 
 // BusyError means that a proposal cannot open now. Nothing was opened, and the host has claimed slots if it needs to.
@@ -57,6 +59,8 @@ func (s *Service) Examine(id manifest.AuthorityID, question *tally.Question) (Op
 	}
 	earlier, taken := a.history.RoundOf(question.ID)
 	switch {
+	case taken && earlier.State == InProgress && earlier.Slot == a.currentSlot() && a.outranked(earlier.Slot, earlier.Motion.Opener()):
+		// The voters refuse that round, and a slot saves only one.
 	case taken && (earlier.Motion == nil || !earlier.Motion.Same(question)):
 		return Opened{}, fmt.Errorf("%w, in slot %d, which is %v", ErrIDInUse, earlier.Slot, earlier.State)
 	case taken:
@@ -96,17 +100,26 @@ func (s *Service) ProposeIn(id manifest.AuthorityID, slot uint64, question tally
 		return Opened{}, &BusyError{errors.New(why), min(left, recheckAfter)}
 	}
 	if why := a.mustWait(agreement, slot); why != nil {
+		s.env.Log.Debug("proposal waits", "authority", agreement.Name, "slot", present, "wanted", slot, "reason", why)
 		if slot != present {
 			a.awaitTurn(slot)
 		}
 		return Opened{}, &BusyError{why, left}
 	}
+	if !a.unopposed(present) {
+		if wait := a.askToYield(present, now); wait > 0 {
+			return Opened{}, &BusyError{ErrAsksOthers, min(wait, left, recheckAfter)}
+		}
+	}
+	// The wait comes out of the round's own time, or the round would run into the next one.
+	if a.rota.askedIn == present && now.Sub(a.rota.firstAsked) <= standby.YieldWait(a.spec())+standby.Crossing(a.spec()) {
+		now = a.rota.firstAsked
+	}
 	if question.ValidFor == 0 {
 		question.ValidFor = min(agreement.Deadline, agreement.MaxValidity)
 	}
-	a.takeTurn()
 	m := a.openRound(agreement, question, now)
-	a.rota.opened = m
+	a.takeTurn(m)
 	return Opened{Motion: m, Deadline: m.Deadline(s.env.Chain)}, nil
 }
 
@@ -124,6 +137,13 @@ func (a *authority) unready(slot tally.Agreement) string {
 	return ""
 }
 
+// hasRightfulRound reports whether this host has heard a motion that the voters will follow. It need not be a voter itself.
+func (sl *slot) hasRightfulRound() bool {
+	return slices.ContainsFunc(sl.seen, func(v *tally.Value) bool {
+		return sl.auth.mayOpen(v.Motion.Opener()) && !sl.auth.outranked(sl.Slot.Number, v.Motion.Opener())
+	})
+}
+
 // mustWait says why a proposal for the wanted slot cannot open in the present one, or returns nil.
 func (a *authority) mustWait(present tally.Agreement, wanted uint64) error {
 	number := present.Slot.Number
@@ -137,7 +157,7 @@ func (a *authority) mustWait(present tally.Agreement, wanted uint64) error {
 		return errors.New("the present slot has been archived, so this host's clock must be behind")
 	case a.notMyTurn(number) != "":
 		return fmt.Errorf("%w: %s", ErrNotItsTurn, a.notMyTurn(number))
-	case a.decided(number) || a.dropped.has(number) || (sl != nil && (sl.opening != nil || sl.View > 0 || sl.voting.followed != nil || sl.recovering())):
+	case a.decided(number) || a.dropped.has(number) || (sl != nil && (sl.opening != nil || sl.View > 0 || sl.voting.followed != nil || sl.recovering() || sl.hasRightfulRound())):
 		return errors.New("the present slot has its round already")
 	}
 	return nil

@@ -1,9 +1,11 @@
 package round
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
@@ -17,23 +19,24 @@ const (
 	refusedForRival = "it follows another round in this slot"
 )
 
-const waitsForOwnSlot = "this host's last round was not saved, so it waits for a slot that it owns"
-
-// claimsPerDeadline is how often a claim on the next slot is sent.
-const claimsPerDeadline = 8
+const waitsForOwnSlot = "this host's last round lost to a rival, so it waits for a slot that it owns"
 
 // rota is this host's part in the turns of an authority's hosts. Package standby has the rules.
 type rota struct {
-	claims standby.Claims
-	// actingFrom is the first slot by which the other hosts have heard that this one took over.
-	actingFrom uint64
-	repeater   core.Timer
+	// claims are those that openers go by. Voters go by timely, which leaves out each slot that was claimed too late.
+	claims, timely standby.Claims
+	repeater       core.Timer
 	// waiting is set while a proposal here waits for a slot.
 	waiting bool
 	// named is the last slot for which a proposal here has waited by name.
 	named uint64
-	// opened is this host's newest round, and saved the newest that any host has saved. Each may be nil.
-	opened, saved *tally.Motion
+	// yielded is the last slot that this host has left to another, which may have saved a round there.
+	yielded uint64
+	// askedIn is the last slot that this host has asked the other openers to yield, from firstAsked to lastAsked.
+	askedIn               uint64
+	firstAsked, lastAsked time.Time
+	// saved is the newest round that any host has saved, and unsaved the first that this host has opened since. Each may be nil.
+	saved, unsaved *tally.Motion
 	// lostIn, unless 0, is a slot in which a rival cost this host its round, and savedIn the last in which it saved one.
 	lostIn, savedIn uint64
 }
@@ -78,7 +81,7 @@ func (a *authority) order(number uint64) []core.HostID {
 
 // outranked is all that a voter asks about turns.
 func (a *authority) outranked(number uint64, opener core.HostID) bool {
-	return a.rota.claims.Outranked(a.order(number), number, opener)
+	return a.rota.timely.Outranked(a.order(number), number, opener)
 }
 
 // acting returns the host that needs no claim for a slot: the one that opened the newest round, unless that found no quorum
@@ -96,22 +99,13 @@ func (a *authority) acting(number uint64) core.HostID {
 	return openers[max(0, slices.IndexFunc(openers, a.hasTurns))]
 }
 
-// needsOwnSlot reports whether this host's view of the claims is in doubt, so that it may open a slot only if it owns it.
-// A rival has cost it a round, as a late or hidden claim can. Or it is a standby whose round found no quorum: it may be cut
-// off from a host with a better claim, and would open against that when the mesh is whole again.
-func (a *authority) needsOwnSlot(number uint64) bool {
-	return len(a.spec().Openers) > 1 && (a.rota.lostIn > a.rota.savedIn || a.stranded(number))
+// needsOwnSlot reports whether a rival has cost this host a round, as a late or hidden claim can. It then opens only a slot that it owns.
+func (a *authority) needsOwnSlot() bool {
+	return len(a.spec().Openers) > 1 && a.rota.lostIn > a.rota.savedIn
 }
 
-func (a *authority) stranded(number uint64) bool {
-	return a.foundNoQuorum(a.rota.opened, number) && a.rota.saved.Opener() != a.env.Self
-}
-
-// sitsOut reports whether a stranded host must let even its own slot go by. It does for one turn, unless the closing of its round shows
-// that it has a quorum in reach. Its claim may have reached nobody, and a mesh that heals as the slot begins would hear two motions.
-func (a *authority) sitsOut(number uint64) bool {
-	hosts := uint64(len(a.spec().Openers))
-	return hosts > 1 && a.stranded(number) && number <= a.rota.opened.Slot.Number+hosts && !a.decided(a.rota.opened.Slot.Number)
+func (a *authority) owns(number uint64) bool {
+	return standby.NextOwned(a.spec().Openers, number, a.env.Self) == number
 }
 
 // foundNoQuorum reports whether a round, which may be nil, is newer than the last saved one and will have had its time to gather
@@ -121,7 +115,11 @@ func (a *authority) foundNoQuorum(m *tally.Motion, number uint64) bool {
 		return false
 	}
 	sl := a.slots[m.Slot.Number]
-	return a.spec().SlotStart(number).Sub(m.Opened) > a.spec().Deadline*3/4 && (sl == nil || !sl.cause.Saved())
+	return a.hadItsTime(m, number) && (sl == nil || !sl.cause.Saved())
+}
+
+func (a *authority) hadItsTime(m *tally.Motion, number uint64) bool {
+	return a.spec().SlotStart(number).Sub(m.Opened) > a.spec().Deadline*3/4
 }
 
 // contested reports whether an unfinished round, which may be nil, has a rival and no tally. Each opener would take itself for the acting host.
@@ -140,9 +138,9 @@ func (a *authority) notMyTurn(number uint64) string {
 	switch {
 	case claimed && holder != self:
 		return fmt.Sprintf("host %s has claimed slot %d", a.hostName(holder), number)
-	case a.needsOwnSlot(number) && (!claimed || a.sitsOut(number) || standby.NextOwned(a.spec().Openers, number, self) != number):
+	case a.needsOwnSlot() && (!claimed || !a.owns(number)):
 		return waitsForOwnSlot
-	case !claimed && (a.acting(number) != self || number < a.rota.actingFrom):
+	case !claimed && a.acting(number) != self:
 		return "this host is a standby, and must claim a slot ahead"
 	}
 	return ""
@@ -162,12 +160,12 @@ func (a *authority) awaitTurn(wanted uint64) {
 	if wanted != 0 {
 		last = wanted
 	}
-	if a.needsOwnSlot(from) {
+	if a.needsOwnSlot() {
 		from = own
 	}
 	held := a.rota.claims[a.env.Self].Slots
 	slots := slices.DeleteFunc(slices.Clone(held), func(number uint64) bool {
-		return number < present || number > present+standby.MaxAhead+manifest.MaxOpeners
+		return number < present || number > present+standby.Reach
 	})
 	for number := from; number <= last; number++ {
 		slots = append(slots, number)
@@ -178,49 +176,19 @@ func (a *authority) awaitTurn(wanted uint64) {
 	}
 }
 
-func (a *authority) claim(slots []uint64) {
-	self := a.env.Self
-	c := standby.Claim{Authority: a.id, Incarnation: a.env.Incarnation, Serial: a.rota.claims[self].Serial + 1, Slots: slots}
-	// A claim that the others were not told would start a contest.
-	sent := a.env.Net.Flood(nil, core.PortClaim, core.ClassRound, c.Encode())
-	if sent || len(slots) == 0 {
-		a.rota.claims[self] = c
-	}
-	a.repeatClaimSoon()
+// takeTurn notes that this host has opened the present slot.
+func (a *authority) takeTurn(m *tally.Motion) {
+	a.rota.waiting, a.rota.lostIn, a.rota.unsaved = false, 0, cmp.Or(a.rota.unsaved, m)
+	a.giveBackAfter(max(m.Slot.Number, a.rota.named))
 }
 
-// repeatClaim sends this host's claim again in the period before each slot that it names, since a partition
-// may have kept it from a rival. At the last moment for that, it gives back a slot that it will not open.
-func (a *authority) repeatClaim() {
-	a.rota.repeater = nil
-	slots, next := a.rota.claims[a.env.Self].Slots, a.currentSlot()+1
-	switch {
-	case !slices.Contains(slots, next):
-		a.repeatClaimSoon()
-	case standby.FirstClaimable(a.spec(), a.env.Wall()) > next && a.notMyTurn(next) == waitsForOwnSlot:
-		a.claim(slices.DeleteFunc(slices.Clone(slots), func(number uint64) bool { return number == next }))
-	default:
-		a.claim(slots)
+// giveBackAfter gives back the claimed slots after a given one, but not this host's own, which it will need if its round is lost.
+func (a *authority) giveBackAfter(last uint64) {
+	held := a.rota.claims[a.env.Self].Slots
+	kept := slices.DeleteFunc(slices.Clone(held), func(number uint64) bool { return number > last && !a.owns(number) })
+	if len(kept) < len(held) {
+		a.claim(kept)
 	}
-}
-
-func (a *authority) repeatClaimSoon() {
-	if a.rota.repeater == nil && a.claimsAhead() {
-		a.rota.repeater = a.env.After(a.spec().Deadline/claimsPerDeadline, a.repeatClaim)
-	}
-}
-
-func (a *authority) claimsAhead() bool {
-	present := a.currentSlot()
-	return slices.ContainsFunc(a.rota.claims[a.env.Self].Slots, func(number uint64) bool { return number > present })
-}
-
-// takeTurn notes that this host is about to open the present slot.
-func (a *authority) takeTurn() {
-	if a.acting(a.currentSlot()) != a.env.Self {
-		a.rota.actingFrom = standby.FirstClaimable(a.spec(), a.env.Wall())
-	}
-	a.rota.waiting, a.rota.lostIn = false, 0
 }
 
 // ClaimNext claims the next slot that can be claimed, for a proposer that was refused the present one and may come again.
@@ -251,18 +219,11 @@ func (a *authority) release() {
 	}
 }
 
-func (s *Service) onClaim(p core.Packet) {
-	c, err := standby.Decode(p.Payload)
-	if a := s.authorities[c.Authority]; err == nil && p.Flooded && a != nil && a.mayOpen(p.Origin) && p.Origin != s.env.Self {
-		a.rota.claims.Note(p.Origin, c)
-	}
-}
-
 // noteResult releases this host's claims once they have served, and notices when a rival has cost it a round.
 func (a *authority) noteResult(r *Result) {
 	self, sl := a.env.Self, a.slots[r.Slot]
 	if r.State == Saved && r.Slot <= a.currentSlot()+1 && (a.rota.saved == nil || r.Slot > a.rota.saved.Slot.Number) {
-		a.rota.saved = r.Motion
+		a.rota.saved, a.rota.unsaved = r.Motion, nil
 	}
 	switch {
 	case r.Slot+standby.MaxAhead < a.spec().SlotAt(a.env.Wall().Add(-a.spec().Deadline)): // It is history.
@@ -272,11 +233,19 @@ func (a *authority) noteResult(r *Result) {
 			a.release()
 		}
 	case r.State == Saved && r.Rival != nil && r.Rival.Opener() == self:
-		a.rota.lostIn = r.Slot
+		a.lose(r.Slot)
 	case sl != nil && sl.opening != nil:
 		refusals := slices.Collect(maps.Values(sl.opening.refusals))
 		if slices.Contains(refusals, refusedForClaim) || slices.Contains(refusals, refusedForRival) {
-			a.rota.lostIn = r.Slot
+			a.lose(r.Slot)
 		}
+	}
+}
+
+// lose notes that a rival has cost this host a slot, and gives back those that it will therefore not open.
+func (a *authority) lose(number uint64) {
+	a.rota.lostIn = number
+	if a.needsOwnSlot() {
+		a.giveBackAfter(number)
 	}
 }

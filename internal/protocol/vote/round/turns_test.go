@@ -178,38 +178,6 @@ func TestHostGivesBackTheSlotsThatItNoLongerNeeds(t *testing.T) {
 	w.decide(2, 2)
 }
 
-func TestStandbyThatWasCutOffDoesNotOpenAgainstTheActingHostWhenTheMeshHeals(t *testing.T) {
-	w := worldWithOpeners(t, 0, 1, 2)
-	w.want(round.Saved, w.propose(0), period/2)
-	w.Partition(1, 4, 5)
-	for opened := false; !opened || w.slot()%3 != 2; {
-		w.nextSlot()
-		_, err := w.try(1, question(fmt.Sprint("in vain ", w.slot())))
-		opened = opened || err == nil
-		_, _ = w.try(1, question("waiting"+fmt.Sprint(w.slot())))
-	}
-	w.Run(period - 100*time.Millisecond)
-	w.Heal()
-	w.nextSlot()
-	if _, err := w.try(1, question("rival")); err == nil {
-		t.Error("the standby opened in a slot that the acting host owns")
-	}
-	w.decide(1, 3)
-}
-
-func TestStandbyThatWasCutOffSitsOutItsOwnNextSlot(t *testing.T) {
-	w := worldWithOpeners(t, 0, 1, 2)
-	w.want(round.Saved, w.propose(0), period/2)
-	for w.nextSlot(); w.slot()%3 != 1; {
-		w.nextSlot()
-	}
-	w.Partition(1, 4, 5)
-	failed := w.propose(1)
-	if again := w.propose(1); again != failed+4 { // It owns the first and the fourth.
-		t.Errorf("it opened again %d slots after its round found no quorum", again-failed)
-	}
-}
-
 func TestContestForASlotDoesNotCarryOverToTheNext(t *testing.T) {
 	body := sim.Layout(complete(7))
 	body.Authorities[0].Openers, body.Authorities[0].Proposers, body.Authorities[0].Deadline = []manifest.HostID{1, 2, 0}, nil, 2*period

@@ -124,10 +124,8 @@ func question(id string) tally.Question {
 	return tally.Question{ID: id, Options: []string{"yes", "no"}, Payload: []byte("shed feeder 7")}
 }
 
-func (w *world) try(host int, q tally.Question) (opened round.Opened, err error) {
-	err = errors.New("the host is down or paused")
-	w.Hosts[host].Do(func(n *node.Node) { opened, err = n.Rounds.Propose(0, q) })
-	return opened, err
+func (w *world) try(host int, q tally.Question) (round.Opened, error) {
+	return w.Hosts[host].Propose(0, q)
 }
 
 // propose opens a round on a host at the start of the next slot, or for a standby of the first that is its turn.

@@ -16,7 +16,9 @@ import (
 const (
 	// MaxAhead is how many slots ahead a proposal may name its own.
 	MaxAhead = 3
-	// maxSlots bounds a claim. An honest one reaches at most a turn of the hosts past MaxAhead.
+	// Reach is how many slots ahead an honest claim can go: a turn of the hosts past MaxAhead.
+	Reach = MaxAhead + manifest.MaxOpeners
+	// maxSlots bounds a claim.
 	maxSlots = 2 * manifest.MaxOpeners
 )
 
@@ -28,6 +30,8 @@ type Claim struct {
 	Incarnation core.Incarnation
 	Serial      uint64
 	Slots       []uint64
+	// Yields lists the slots that the host has not opened, and leaves to a better claim that it has heard.
+	Yields []uint64
 }
 
 // Encode returns the claim's bytes.
@@ -37,15 +41,18 @@ func (c *Claim) Encode() []byte {
 	c.Incarnation.Put(&w)
 	w.Uint(c.Serial)
 	wire.PutList(&w, c.Slots, (*wire.Writer).Uint)
+	wire.PutList(&w, c.Yields, (*wire.Writer).Uint)
 	return w
 }
 
 // Decode reads what Encode wrote.
 func Decode(data []byte) (Claim, error) {
 	r := wire.NewReader(data)
-	c := Claim{wire.ID[manifest.AuthorityID](r), core.ReadIncarnation(r), r.Uint(), wire.List(r, maxSlots, (*wire.Reader).Uint)}
+	c := Claim{wire.ID[manifest.AuthorityID](r), core.ReadIncarnation(r), r.Uint(), readSlots(r), readSlots(r)}
 	return c, r.Finish()
 }
+
+func readSlots(r *wire.Reader) []uint64 { return wire.List(r, maxSlots, (*wire.Reader).Uint) }
 
 // Claims holds the newest claim of each of one authority's hosts.
 type Claims map[core.HostID]Claim
@@ -81,10 +88,24 @@ func Order(openers []core.HostID, slot uint64) []core.HostID {
 	return slices.Concat(openers[owner:], openers[:owner])
 }
 
-// FirstClaimable returns the first slot that a claim made now reaches in time. A third of the deadline
-// is one round trip, in a mesh where rounds can be saved at all.
+// lead is how long before its slot a claim is made. A third of the deadline is more
+// than one round trip, in a mesh where rounds can be saved at all.
+func lead(a *manifest.Authority) time.Duration { return min(a.Deadline/3, a.Period) }
+
+// Crossing is how long a message takes one way in such a mesh.
+func Crossing(a *manifest.Authority) time.Duration { return lead(a) / 3 }
+
+// YieldWait is how long a host waits for the others to yield a slot: one round trip.
+func YieldWait(a *manifest.Authority) time.Duration { return 2 * Crossing(a) }
+
+// FirstClaimable returns the first slot that a claim made now reaches in time.
 func FirstClaimable(a *manifest.Authority, now time.Time) uint64 {
-	return a.SlotAt(now.Add(min(a.Deadline/3, a.Period))) + 1
+	return a.SlotAt(now.Add(lead(a))) + 1
+}
+
+// InTime reports whether a voter that hears a claim now may take it that the other openers hear it before the slot begins.
+func InTime(a *manifest.Authority, slot uint64, now time.Time) bool {
+	return slot > a.SlotAt(now.Add(Crossing(a)))
 }
 
 // NextOwned returns the first slot, from a given one on, of which host is the owner.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
 )
@@ -24,15 +23,13 @@ func (s *siege) rounds(opener string, count int) []round.Result {
 	tries := 2 * len(s.Chain.Latest().Authorities[0].Openers)
 	for i, refused := 0, 0; i < count; i++ {
 		s.Run(2*time.Second - s.Now()%(2*time.Second))
-		s.Host(opener).Do(func(n *node.Node) {
-			_, err := n.Rounds.Propose(0, tally.Question{ID: fmt.Sprint(i), Options: []string{"shed", "keep"}}) // The results tell.
-			refused++
-			if errors.Is(err, round.ErrNotItsTurn) && refused < tries {
-				i--
-			} else {
-				refused = 0
-			}
-		})
+		_, err := s.Host(opener).Propose(0, tally.Question{ID: fmt.Sprint(i), Options: []string{"shed", "keep"}}) // The results tell.
+		refused++
+		if errors.Is(err, round.ErrNotItsTurn) && refused < tries {
+			i--
+		} else {
+			refused = 0
+		}
 	}
 	s.Run(5 * time.Second)
 	return s.Host("g").Node.Rounds.Known(0, 0, count)

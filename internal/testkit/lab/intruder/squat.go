@@ -1,6 +1,7 @@
 package intruder
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -48,9 +49,16 @@ func (c *campaign) occupy(a tally.Agreement) {
 		claim.Slots = append(claim.Slots, a.Slot.Number+ahead)
 	}
 	c.env.Net.Flood(nil, core.PortClaim, core.ClassRound, claim.Encode())
+	c.open(a)
+}
 
+func (c *campaign) open(a tally.Agreement) {
 	question := tally.Question{ID: fmt.Sprint("squat ", c.env.Self, " ", a.Slot.Number), Options: []string{"yes", "no"}, ValidFor: a.MaxValidity}
 	_, err := c.Node.Rounds.Propose(a.ID, question)
+	if busy, ok := errors.AsType[*round.BusyError](err); ok && errors.Is(err, round.ErrAsksOthers) && c.env.Wall().Add(busy.RetryAfter).Before(a.End()) {
+		c.env.After(busy.RetryAfter, func() { c.open(a) })
+		return
+	}
 	if shown := c.Node.Rounds.Shown(a.ID, a.Slot.Number); err == nil || shown != nil && shown.Opener() == c.env.Self {
 		return // A second motion would convict it.
 	}

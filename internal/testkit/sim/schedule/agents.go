@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -61,9 +62,15 @@ func (w *world) vote(n *node.Node) {
 
 // proposeAny asks any of the authority's hosts to open a round, whoever's turn it is.
 func (a authority) proposeAny() {
-	a.Hosts[pick(a.Rand, a.spec().Openers...)].Do(func(n *node.Node) {
-		_, _ = n.Rounds.Propose(a.id, a.question()) // Most find the slot taken.
-	})
+	a.Hosts[pick(a.Rand, a.spec().Openers...)].Do(func(n *node.Node) { a.propose(n, a.question()) })
+}
+
+// propose tries for the present slot only. Most proposals find it taken.
+func (a authority) propose(n *node.Node, q tally.Question) {
+	_, err := n.Rounds.Propose(a.id, q)
+	if busy, _ := errors.AsType[*round.BusyError](err); errors.Is(err, round.ErrAsksOthers) {
+		n.Env.After(busy.RetryAfter, func() { a.propose(n, q) })
+	}
 }
 
 func (w *world) listAny() {

@@ -8,7 +8,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/quarantine"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
@@ -147,16 +146,13 @@ func (a authority) firstOpener(healthy []core.HostID) *sim.Host {
 }
 
 // open has a host propose at the start of the next slot. It returns nil if that is not the host's turn.
-func (a authority) open(opener *sim.Host) (m *tally.Motion) {
+func (a authority) open(opener *sim.Host) *tally.Motion {
 	a.Run(a.spec().Period - a.Now()%a.spec().Period + 20*time.Millisecond)
-	opener.Do(func(n *node.Node) {
-		opened, err := n.Rounds.Propose(a.id, a.question())
-		if err != nil && !errors.Is(err, round.ErrNotItsTurn) {
-			a.broke("L1", "healthy host %d cannot open a round: %v", opener.ID, err)
-		}
-		m = opened.Motion
-	})
-	return m
+	opened, err := opener.Propose(a.id, a.question())
+	if err != nil && !errors.Is(err, round.ErrNotItsTurn) {
+		a.broke("L1", "healthy host %d cannot open a round: %v", opener.ID, err)
+	}
+	return opened.Motion
 }
 
 // demandRound is L1: a healthy opener with a healthy quorum gets a slot within two tries for each of the authority's

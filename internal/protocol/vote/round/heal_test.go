@@ -1,0 +1,135 @@
+package round_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
+)
+
+// proposeIn has a host wait for a slot with a question of its own, as the API's queue does.
+func (w *world) proposeIn(host int, slot uint64) {
+	w.Hosts[host].Do(func(n *node.Node) {
+		_, err := n.Rounds.ProposeIn(0, slot, question(fmt.Sprint(host, " in ", slot)))
+		if busy, ok := errors.AsType[*round.BusyError](err); ok {
+			n.Env.After(busy.RetryAfter, func() { w.proposeIn(host, slot) })
+		}
+	})
+}
+
+// reconnect ends a partition. The links that it broke are back within 0.3 s.
+func (w *world) reconnect(side []core.HostID) {
+	w.Heal()
+	for _, host := range side {
+		for _, other := range w.Hosts {
+			if !slices.Contains(side, other.ID) {
+				w.ResetLink(host, other.ID)
+			}
+		}
+	}
+}
+
+// The acting host, 0, proposes at the start of each slot. The standby, 1, proposes a slot ahead, and the third opener never.
+func TestSlotThatBeginsAsAPartitionHealsIsSaved(t *testing.T) {
+	for _, side := range [][]core.HostID{{1}, {1, 4}, {1, 4, 5}, {0}, {0, 4}} {
+		for slots := 1; slots <= 3; slots++ {
+			if len(side) == 3 && slots == 1 {
+				continue // Host 0 has no quorum and cannot know it yet, and the slot is host 1's by a claim that it cannot hear.
+			}
+			for _, before := range []time.Duration{0, 300 * time.Millisecond} {
+				t.Run(fmt.Sprint(side, slots, before), func(t *testing.T) {
+					w := worldWithOpeners(t, 0, 1, 2)
+					last := w.propose(0) + uint64(slots)
+					w.Run(period / 4)
+					w.Partition(side...)
+					w.After(time.Duration(slots)*period-period/4-before-10*time.Millisecond, func() { w.reconnect(side) })
+					for w.slot() < last {
+						w.proposeIn(1, w.slot()+1)
+						w.nextSlot()
+						w.proposeIn(0, w.slot())
+					}
+					w.Run(period - 10*time.Millisecond)
+					if first, second := w.known(0, last).State, w.known(1, last).State; first != round.Saved && second != round.Saved {
+						t.Errorf("at the deadline the openers say %v and %v", first, second)
+					}
+				})
+			}
+		}
+	}
+}
+
+// Host 0 has no round of its own to show it that it was cut off, and that host 1 is now acting.
+func TestHostThatHasYieldedASlotAsksBeforeItOpensAgain(t *testing.T) {
+	w := worldWithOpeners(t, 0, 1, 2)
+	first := w.propose(0)
+	w.proposeIn(1, first+1)
+	w.Run(period / 2)
+	w.Partition(0)
+	w.nextSlot()
+	w.want(round.Saved, first+1, period/2, 1)
+	w.nextSlot()
+	w.Hosts[0].Do(func(n *node.Node) {
+		if _, err := n.Rounds.Propose(0, question("stale")); !errors.Is(err, round.ErrAsksOthers) {
+			t.Errorf("it was told %v", err)
+		}
+	})
+}
+
+func TestVotersDoNotHoldAClaimAgainstAnOpenerThatCannotHaveHeardIt(t *testing.T) {
+	w := worldWithOpeners(t, 1, 0, 2)
+	for w.nextSlot(); (w.slot()+1)%3 != 1; { // The next slot is the rogue's.
+		w.nextSlot()
+	}
+	w.Run(period - 100*time.Millisecond)
+	w.guilty[0] = true
+	w.Hosts[0].Do(func(n *node.Node) { claimTo(n, w.slot(), 0, 3, 4, 5, 6) })
+	w.want(round.Saved, w.propose(1), period/2)
+}
+
+func TestStandbyOpensAtOnceIfTheOthersHaveYielded(t *testing.T) {
+	w := worldWithOpeners(t, 0, 1, 2)
+	w.want(round.Saved, w.propose(0), period/2)
+	w.proposeIn(1, w.slot()+1)
+	w.nextSlot()
+	w.want(round.Saved, w.slot(), 100*time.Millisecond)
+}
+
+func TestRogueMotionUnderTheSameIDDoesNotKeepAHostFromItsSlot(t *testing.T) {
+	w := worldWithOpeners(t, 0, 1, 2)
+	for w.nextSlot(); (w.slot()+1)%3 != 1; {
+		w.nextSlot()
+	}
+	slot := w.slot() + 1
+	w.proposeIn(1, slot)
+	w.Hosts[2].Crash() // So host 1 waits for an answer, and hears the rogue first.
+	w.Hosts[1].Node.Env.Ports[core.PortClaim] = func(core.Packet) {}
+	w.eachSlot(0, func(n *node.Node, number uint64) { sendStep(n, number, round.CallMotion, question(fmt.Sprint(1, " in ", number))) })
+	w.want(round.Saved, slot, 2*period, 1)
+}
+
+func TestRogueThatKeepsChangingItsClaimGetsOneAnswerForEachSlot(t *testing.T) {
+	w := worldWithOpeners(t, 0, 1, 2)
+	w.nextSlot()
+	answers := 0
+	w.Hosts[6].Node.Env.Ports[core.PortClaim] = func(p core.Packet) {
+		if p.Origin == 1 {
+			answers++
+		}
+	}
+	for serial := range uint64(30) {
+		w.Hosts[0].Do(func(n *node.Node) {
+			c := standby.Claim{Incarnation: n.Env.Incarnation, Serial: serial + 1, Slots: []uint64{w.slot() + 1 + serial%3}}
+			n.Env.Net.Flood(nil, core.PortClaim, core.ClassRound, c.Encode())
+		})
+		w.Run(50 * time.Millisecond)
+	}
+	if answers != 3 {
+		t.Errorf("it answered %d times for 3 slots", answers)
+	}
+}
