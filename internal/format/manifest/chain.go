@@ -207,11 +207,6 @@ func (c *Chain) MustRebuild(number uint64) bool {
 	return number > 0 && number < c.latest.Number && c.recent.find(c.hashOf(number)) == nil
 }
 
-// Holds reports whether this very manifest is in the chain.
-func (c *Chain) Holds(b *Body) bool {
-	return c.knows(b.Number) == nil && c.hashOf(b.Number) == b.Hash()
-}
-
 // Kept returns a manifest's file in the form in which it is kept: as a difference, unless it is small or the first.
 func (c *Chain) Kept(number uint64) ([]byte, error) {
 	if err := c.knows(number); err != nil {

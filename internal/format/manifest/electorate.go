@@ -67,9 +67,6 @@ func Supermajority(part, all int) bool { return 3*part > 2*all }
 // Wins reports whether so many votes exceed the winning share of all the electorate's agents.
 func (e *Electorate) Wins(votes int) bool { return 1000*votes > e.WinPermille*len(e.Voters) }
 
-// Tolerates returns f: how many members may be faulty, if each holds as many agents as the next.
-func (e *Electorate) Tolerates() int { return (len(e.Members) - 1) / 3 }
-
 // VotesIn reports whether host has an agent in the authority's electorate, without building the Electorate.
 func (b *Body) VotesIn(host HostID, id AuthorityID) bool {
 	return slices.ContainsFunc(b.Authorities[id].Voters, func(agent AgentID) bool { return b.Agents[agent].Host == host })
