@@ -26,7 +26,7 @@ Exit status: 0 done, 1 the archive lacks something that the host holds, 2 an err
 		Args: cobra.ExactArgs(1),
 	}
 	host := targetFlags(command)
-	command.Flags().DurationVar(&keep, "keep", 24*time.Hour, "keep the rounds of this last while, for agents that are behind")
+	command.Flags().DurationVar(&keep, "keep", 24*time.Hour, "keep the rounds of this last while, for agents that are behind; under 24h, tallies that are still in force may go too")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		conn, credential, err := host.connect("")
 		if err != nil {
@@ -34,7 +34,7 @@ Exit status: 0 done, 1 the archive lacks something that the host holds, 2 an err
 		}
 		defer conn.Close()
 		admin := client.Service(conn, credential, qmeshv1connect.NewAdminServiceClient)
-		totals, err := archive.Prune(command.Context(), admin, args[0], time.Now().Add(-keep))
+		totals, err := archive.Prune(command.Context(), admin, args[0], keep)
 		lacking := false
 		for _, name := range slices.Sorted(maps.Keys(totals)) {
 			fmt.Fprintf(command.OutOrStdout(), "%s: deleted %d outcomes\n", printable(name), totals[name].GetDeleted())

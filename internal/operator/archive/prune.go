@@ -10,13 +10,14 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/api"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
 
-// Prune shows a host the archived outcomes of rounds that were opened before a time. For each
+// Prune shows a host the archived outcomes of rounds that are older than keep. For each
 // authority it returns how many the host deleted, and what it holds that the archive lacks.
-func Prune(ctx context.Context, host qmeshv1connect.AdminServiceClient, dir string, before time.Time) (map[string]*qmeshv1.PruneResponse, error) {
+func Prune(ctx context.Context, host qmeshv1connect.AdminServiceClient, dir string, keep time.Duration) (map[string]*qmeshv1.PruneResponse, error) {
 	series, err := roundFiles(dir)
 	if err != nil {
 		return nil, err
@@ -27,7 +28,7 @@ func Prune(ctx context.Context, host qmeshv1connect.AdminServiceClient, dir stri
 		if err != nil {
 			return totals, err
 		}
-		p := pruner{host: host, authority: newest.GetCovers().GetAuthority(), before: before}
+		p := pruner{host: host, authority: newest.GetCovers().GetAuthority(), keep: keep}
 		total, err := p.prune(ctx, files)
 		if err != nil {
 			return totals, err
@@ -41,7 +42,7 @@ func Prune(ctx context.Context, host qmeshv1connect.AdminServiceClient, dir stri
 type pruner struct {
 	host      qmeshv1connect.AdminServiceClient
 	authority string
-	before    time.Time
+	keep      time.Duration
 }
 
 func (p pruner) show(ctx context.Context, outcomes [][]byte, more bool) (*qmeshv1.PruneResponse, error) {
@@ -80,6 +81,16 @@ func (p pruner) prune(ctx context.Context, files []roundFile) (*qmeshv1.PruneRes
 	return total, err
 }
 
+// keeps counts a round's age from the end of its validity, so that an actuator still finds every order in force.
+// Only an operator who asks to keep less than the default gets it counted from the opening.
+func (p pruner) keeps(m *tally.Motion) bool {
+	age := time.Since(m.Opened)
+	if p.keep >= history.DefaultKeep {
+		age -= m.ValidFor
+	}
+	return age <= p.keep
+}
+
 // oldOutcomes returns those of a file's outcomes that may be pruned, and whether that is all of them.
 func (p pruner) oldOutcomes(path string) (old [][]byte, all bool, err error) {
 	bundle, err := Read(path)
@@ -91,7 +102,7 @@ func (p pruner) oldOutcomes(path string) (old [][]byte, all bool, err error) {
 		if err != nil {
 			return nil, false, fmt.Errorf("outcomes[%d]: %w", i, err)
 		}
-		if !decoded.Record.Motion.Opened.Before(p.before) {
+		if p.keeps(decoded.Record.Motion) {
 			return old, false, nil
 		}
 		old = append(old, evidence)

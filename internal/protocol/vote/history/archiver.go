@@ -13,6 +13,8 @@ const (
 // archiver follows an authority on a host that the manifest names to keep all outcomes.
 type archiver struct {
 	running bool
+	// expiredBelow is a slot before which this host has seen that every tally has expired.
+	expiredBelow uint64
 }
 
 // archivedHere returns the slot below which this host, as an archiver, holds every outcome that no mark covered when it got there.
@@ -104,10 +106,24 @@ func (l *Log) settle(span Span, later func()) {
 	}
 }
 
+// firstInForce returns the slot of the first tally that has not expired, or else below. An actuator that starts must still find that tally.
+// After MaxSpan of them it returns how far it has looked, and goes on from there the next time.
+func (l *Log) firstInForce(below uint64) uint64 {
+	slots := l.decided(Span{max(l.archiver.expiredBelow, l.marks.floor), below}, MaxSpan+1)
+	for i, slot := range slots {
+		l.archiver.expiredBelow = slot
+		record := l.Record(slot)
+		if i == MaxSpan || (record != nil && record.Saved() && record.Motion.Expires(l.env.Chain).After(l.env.Wall())) {
+			return slot
+		}
+	}
+	return below
+}
+
 // giveReceipt tells the voters how far they may prune by this host's word, once that much is on its disk.
 func (l *Log) giveReceipt(held uint64) {
 	spec := l.spec()
-	until := spec.SlotStart(min(held, spec.SlotAt(l.env.Wall().Add(-l.KeepFor))))
+	until := spec.SlotStart(l.firstInForce(min(held, spec.SlotAt(l.env.Wall().Add(-l.KeepFor)))))
 	below := l.LastDecided(spec.SlotAt(until.Truncate(l.step(markEvery)))) + 1
 	if below == 1 || l.certified(below) {
 		return

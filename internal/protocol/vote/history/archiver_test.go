@@ -56,6 +56,23 @@ func TestHostsPruneWhatTwoArchiversHold(t *testing.T) {
 	w.wantHolders(old, 4, 5)
 }
 
+func TestATallyIsNotPrunedWhileItIsInForce(t *testing.T) {
+	body := withArchivers()
+	body.Authorities[0].MaxValidity = 2 * history.DefaultKeep
+	w := newWorld(t, body)
+	lasting := question("lasting")
+	lasting.ValidFor = history.DefaultKeep + 3*time.Hour
+	opened, err := w.try(0, lasting)
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.age()
+	w.wantHolders(opened.Motion.Slot.Number, 0, 1, 2, 3, 4, 5)
+	w.setClocks(lasting.ValidFor)
+	w.Run(5 * time.Minute)
+	w.wantHolders(opened.Motion.Slot.Number, 4, 5)
+}
+
 func TestOneArchiverAndOneVoterCannotMakeTheMeshDelete(t *testing.T) {
 	w := newWorld(t, withArchivers())
 	old := w.save()
