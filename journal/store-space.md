@@ -27,3 +27,9 @@ A store that cannot be opened for a fault of the disk becomes an empty one whose
 and with failing syncs, so this adds no rule to it. A file is set aside as damaged only if its folder takes a probe's write.
 
 We could have opened a read-only file system read-only, and served its history. We did not: other hosts serve the same history, and it would be a third mode to test.
+
+## When other files take the reserve's place
+
+A runaway log takes whatever the host lets go. The host then voted again only once pruning had freed the whole 16 MiB and 2 more, which is over a day's rounds of one authority.
+It now makes do with a half or a quarter, down to 4 MiB, at a start and whenever pruning has given space back. We first tried that after every write that deleted rows. But packing
+outcomes into blocks deletes rows too, so a disk that was simply full would have eaten its reserve down to the floor while the host looked well.

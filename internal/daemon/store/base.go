@@ -281,14 +281,15 @@ func (b *base) save(rows *btree.BTreeG[row]) error {
 }
 
 // shrink releases the free pages, once there are many more than after the last time.
-func (b *base) shrink() {
+func (b *base) shrink() (freed bool) {
 	free := b.db.Stats().FreeAlloc
 	b.released = min(b.released, free)
 	if free-b.released < releaseBytes {
-		return
+		return false
 	}
 	b.released = free
 	if err := guard(b.releaseFreePages); err != nil {
 		b.log.Warn("cannot give the store's free space back; it will be used again", "error", err)
 	}
+	return true
 }

@@ -13,6 +13,9 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
 )
 
+// minReserveBytes is the least reserve that a host votes with, unless it is set lower. Half of it takes the checkpoint that pruning needs.
+const minReserveBytes = 2 * checkpointBytes
+
 var errReserveSpent = fmt.Errorf("the disk's reserve is in use: %w", syscall.ENOSPC)
 
 // files is the store's side on disk. Only the store's one job at a time writes to it.
@@ -22,6 +25,8 @@ type files struct {
 	log      *writeAhead
 	keys     disk.File
 	reserved bool
+	// reserveBytes is the size of the reserve when it is not spent. It is under ReserveBytes while other files leave no room for that.
+	reserveBytes int64
 	// absent says why there are no files, if so.
 	absent error
 }
@@ -31,7 +36,7 @@ func openFiles(options Options, replay func(record []byte) error) (*files, error
 	if err != nil {
 		return nil, err
 	}
-	f := &files{Options: options, base: base}
+	f := &files{Options: options, base: base, reserveBytes: options.ReserveBytes}
 	f.log, err = openWriteAhead(options.FS, filepath.Join(options.Dir, "store.wal"), base.salt, replay)
 	if err != nil {
 		return nil, errors.Join(err, base.close())
@@ -40,7 +45,7 @@ func openFiles(options Options, replay func(record []byte) error) (*files, error
 	if err != nil {
 		return nil, errors.Join(err, f.log.file.Close(), base.close())
 	}
-	f.reserve()
+	f.reserveWhatFits()
 	return f, nil
 }
 
@@ -57,7 +62,10 @@ func (f *files) checkpoint(rows *btree.BTreeG[row]) error {
 		return err
 	}
 	f.log.restart(f.base.salt)
-	f.base.shrink()
+	freed := f.base.shrink()
+	if freed || (f.reserved && f.reserveBytes < f.ReserveBytes) {
+		f.reserveWhatFits()
+	}
 	return nil
 }
 
@@ -69,11 +77,11 @@ func (f *files) tendReserve(written error, awaited, deleting bool) error {
 	case errors.Is(written, syscall.ENOSPC) && deleting:
 		f.shrinkReserve(0)
 	case errors.Is(written, syscall.ENOSPC) && awaited && !f.reserved:
-		f.shrinkReserve(f.ReserveBytes / 4)
+		f.shrinkReserve(f.reserveBytes / 4)
 	case errors.Is(written, syscall.ENOSPC):
-		f.shrinkReserve(f.ReserveBytes / 2)
+		f.shrinkReserve(f.reserveBytes / 2)
 	case written == nil && !f.reserved:
-		f.reserve()
+		f.reserve(f.reserveBytes)
 	}
 	if !f.reserved {
 		return errReserveSpent
@@ -96,20 +104,29 @@ func (f *files) shrinkReserve(size int64) {
 	_ = os.Truncate(f.reservePath(), min(size, f.reserveSize())) // It may not have been made.
 }
 
-// reserve takes the reserve, unless that would leave no room for a checkpoint.
+// reserveWhatFits makes do with a half of the reserve, or a quarter and so on, if other files have taken the rest.
+func (f *files) reserveWhatFits() {
+	size := f.ReserveBytes
+	for !f.reserve(size) && size/2 >= minReserveBytes {
+		size /= 2
+	}
+}
+
+// reserve takes a reserve of some size, unless that would leave no room for a checkpoint.
 // A file system that cannot reserve space counts as having it.
-func (f *files) reserve() {
-	f.reserved = true
+func (f *files) reserve(size int64) bool {
 	before := f.reserveSize()
-	if before == f.ReserveBytes {
-		return
+	if size != f.ReserveBytes || size != before {
+		file, err := os.OpenFile(f.reservePath(), os.O_CREATE|os.O_WRONLY, 0o600)
+		if err == nil {
+			err = unix.Fallocate(int(file.Fd()), 0, 0, size+min(size, checkpointBytes))
+			err = errors.Join(err, file.Truncate(size), file.Close())
+		}
+		if errors.Is(err, syscall.ENOSPC) {
+			_ = os.Truncate(f.reservePath(), before) // It may not have been made.
+			return false
+		}
 	}
-	file, err := os.OpenFile(f.reservePath(), os.O_CREATE|os.O_WRONLY, 0o600)
-	if err == nil {
-		err = unix.Fallocate(int(file.Fd()), 0, 0, f.ReserveBytes+min(f.ReserveBytes, checkpointBytes))
-		err = errors.Join(err, file.Truncate(f.ReserveBytes), file.Close())
-	}
-	if errors.Is(err, syscall.ENOSPC) {
-		f.shrinkReserve(before)
-	}
+	f.reserved, f.reserveBytes = true, size
+	return true
 }
