@@ -73,5 +73,8 @@ func secretToEnrol(folder config.Folder, rotate bool) (keys.Secret, error) {
 			return keys.Secret{}, err
 		}
 	}
+	if err := folder.GiveToOwner(path, folder.ConfigFile()); err != nil {
+		return keys.Secret{}, err
+	}
 	return keys.LoadSecret(path)
 }

@@ -91,6 +91,7 @@ func (f Folder) SaveChain(chain *manifest.Chain) error {
 		return err
 	}
 	held, err := f.heldManifests()
+	made := []string{filepath.Dir(f.ManifestFile(1))}
 	for number := uint64(1); number <= chain.Latest().Number && err == nil; number++ {
 		if held[f.ManifestFile(number)] {
 			continue
@@ -100,6 +101,9 @@ func (f Folder) SaveChain(chain *manifest.Chain) error {
 		if err == nil {
 			err = disk.WriteNew(f.ManifestFile(number), file, 0o640)
 		}
+		if err == nil {
+			made = append(made, f.ManifestFile(number))
+		}
 	}
-	return err
+	return errors.Join(err, f.GiveToOwner(made...))
 }
