@@ -41,3 +41,7 @@ so that a small network's files can each be copied and shown alone.
 - Flipping every byte of an excerpt showed that bytes after a head were not checked. In a difference, a neighbour could have used that to make a host store a file that it could not read again.
 
 **Signatures first.** The second layout has them in front. For the first, a pass that allocates nothing finds them behind the lists.
+
+**The 32 bytes a manifest stay.** Links to every power of two back would make them about 320 bytes in all. But a verifier who trusts manifest 7 is sent an excerpt of manifest 1,000,
+by a host that does not know which one is trusted. Only the whole list lets that excerpt show that it follows this very manifest 7, and not a fork by the same operators.
+Nor would the manifest stop growing, since retired names stay in it and each new key or term adds 36 bytes. A change a day for 30 years adds 350 kB to a 2 MB manifest, and to an export.
