@@ -1,23 +1,19 @@
 package gateway
 
 import (
-	"bytes"
 	_ "embed"
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
-	"github.com/pelletier/go-toml/v2"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
+	"github.com/quarantine-mesh/qmesh/internal/daemon/endpoint"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field/modbus"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field/mqtt"
+	"github.com/quarantine-mesh/qmesh/internal/settings"
 )
 
 // Example is a configuration that explains every key.
@@ -96,30 +92,10 @@ type writeConfig struct {
 	Scale   *float64 `toml:"scale"`
 }
 
-// readText takes UTF-8, or the UTF-16 of a Windows editor or shell.
-func readText(path string) ([]byte, error) {
-	data, err := os.ReadFile(path)
-	if err == nil {
-		data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data)
-	}
-	return data, err
-}
-
 // readConfig also makes the file's paths start at its folder.
 func readConfig(path string) (c config, err error) {
-	data, err := readText(path)
-	if err != nil {
+	if err := settings.Read(path, &c); err != nil {
 		return c, err
-	}
-	err = toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(&c)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		line, _ := unknown.Errors[0].Position()
-		return c, fmt.Errorf("%s:%d: unknown key %s", path, line, strings.Join(unknown.Errors[0].Key(), "."))
-	} else if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := bad.Position()
-		return c, fmt.Errorf("%s:%d: %w", path, line, err)
-	} else if err != nil {
-		return c, fmt.Errorf("%s:%d: %w", path, lineOf(data, err), err)
 	}
 	resolve := func(names ...*string) {
 		for _, name := range names {
@@ -129,27 +105,15 @@ func readConfig(path string) (c config, err error) {
 		}
 	}
 	resolve(&c.Mesh.CredentialFile, &c.Mesh.ViewerCredentialFile, &c.Mesh.State)
-	if socket, ok := strings.CutPrefix(c.Mesh.API, "unix:"); ok {
-		resolve(&socket)
-		c.Mesh.API = "unix:" + socket
+	if api := endpoint.Parse(c.Mesh.API); api.Network == "unix" && api.Address != "" {
+		resolve(&api.Address)
+		c.Mesh.API = api.String()
 	}
 	for name, device := range c.Devices {
 		resolve(&device.PasswordFile, &device.CAFile)
 		c.Devices[name] = device
 	}
 	return c, nil
-}
-
-// lineOf finds the line of an error that the decoder gave no place, as it does for a number where a time belongs.
-func lineOf(data []byte, cause error) (number int) {
-	var read []byte
-	for line := range bytes.Lines(data) {
-		number, read = number+1, append(read, line...)
-		if err := toml.Unmarshal(read, new(config)); err != nil && err.Error() == cause.Error() {
-			break
-		}
-	}
-	return number
 }
 
 // each builds the tables of one kind in the order of their names, and puts its key before every error.

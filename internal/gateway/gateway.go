@@ -18,6 +18,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/client/actuator"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+	"github.com/quarantine-mesh/qmesh/internal/settings"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
 
@@ -93,10 +94,10 @@ func (g *Gateway) connect() (err error) {
 	return under("viewer_credential_file: ", err)
 }
 
-func (g *Gateway) addDevice(name string, settings field.Settings) error {
-	build, err := lookUp("protocol", strings.ToLower(settings.Protocol), protocols)
+func (g *Gateway) addDevice(name string, given field.Settings) error {
+	build, err := lookUp("protocol", strings.ToLower(given.Protocol), protocols)
 	if err == nil {
-		g.devices[name], err = build(settings)
+		g.devices[name], err = build(given)
 	}
 	return err
 }
@@ -187,7 +188,7 @@ func (g *Gateway) complain(ctx context.Context, what string, err error) {
 }
 
 func readCredential(path string) (string, error) {
-	data, err := readText(path)
+	data, err := settings.ReadText(path)
 	if err == nil && len(strings.Fields(string(data))) != 1 {
 		err = fmt.Errorf("%s must hold one credential, as `qmesh credential` prints it", path)
 	}

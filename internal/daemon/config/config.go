@@ -2,16 +2,14 @@
 package config
 
 import (
-	"bytes"
 	_ "embed"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 
-	"github.com/pelletier/go-toml/v2"
+	"github.com/quarantine-mesh/qmesh/internal/settings"
 )
 
 // Example is a config file that explains every setting and changes none.
@@ -63,21 +61,8 @@ func (f Folder) ManifestFile(number uint64) string {
 // Config reads the folder's settings.
 func (f Folder) Config() (Config, error) {
 	c := Config{API: "unix:api.sock", LogBudgetMiB: 2048, ReserveMiB: 16, ArchiveKeepS: 24 * 60 * 60}
-	data, err := os.ReadFile(f.ConfigFile())
-	if errors.Is(err, fs.ErrNotExist) {
-		return c, nil
-	} else if err != nil {
+	if err := settings.Read(f.ConfigFile(), &c); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return c, err
-	}
-	err = toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff")))).DisallowUnknownFields().Decode(&c)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		line, _ := unknown.Errors[0].Position()
-		return c, fmt.Errorf("%s:%d: unknown setting %q", f.ConfigFile(), line, unknown.Errors[0].Key())
-	} else if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := bad.Position()
-		return c, fmt.Errorf("%s:%d: %w", f.ConfigFile(), line, err)
-	} else if err != nil {
-		return c, fmt.Errorf("%s: %w", f.ConfigFile(), err)
 	}
 	if c.LogBudgetMiB < 1 || c.ArchiveKeepS < 1 || c.ReserveMiB < 0 {
 		return c, fmt.Errorf("%s: log_budget_mib and archive_keep_s must be 1 or more, and reserve_mib 0 or more", f.ConfigFile())

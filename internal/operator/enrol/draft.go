@@ -2,7 +2,9 @@ package enrol
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/inventory"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
+	"github.com/quarantine-mesh/qmesh/internal/operator/sheet"
 	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
 )
 
@@ -118,7 +121,8 @@ func giveKeys(body *manifest.Body, chain *manifest.Chain, wanted Wanted) error {
 			*host = enrolled
 			host.Seats = host.Seats[:min(keep, len(host.Seats))]
 		case host.Key == keys.Public{}:
-			return fmt.Errorf("host %q is in the topology, but no enrolment with a fresh key is there for it", host.Name)
+			misspelt := sheet.Misspelt(host.Name, slices.Collect(maps.Keys(wanted.Enrolments)))
+			return errors.Join(fmt.Errorf("host %q is in the topology, but no enrolment with a fresh key is there for it", host.Name), misspelt)
 		case ended(host.Key):
 			out = append(out, manifest.HostID(id))
 		}

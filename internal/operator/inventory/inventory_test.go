@@ -6,6 +6,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
 )
 
 func TestAnInventoryAsASpreadsheetSavesItReadsTheSame(t *testing.T) {
@@ -79,5 +82,13 @@ func TestNoColumnIsPassedOverInSilence(t *testing.T) {
 		if !strings.Contains(said, want) {
 			t.Errorf("%q: want %q, got %q", columns, want, said)
 		}
+	}
+}
+
+func TestAHostThatIsSpeltOtherwiseInTheTopologyIsNamed(t *testing.T) {
+	inv := &Inventory{Agents: []Agent{{Name: "shed-1", Host: "Zu\u0308rich"}}}
+	err := inv.Lay(&manifest.Body{}, &topology.Topology{Names: []string{"mill", "Zürich"}})
+	if err == nil || !strings.Contains(err.Error(), `"Zu\u0308rich" looks like another spelling of "Z\u00fcrich"`) {
+		t.Errorf("got %v", err)
 	}
 }

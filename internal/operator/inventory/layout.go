@@ -2,11 +2,13 @@ package inventory
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
+	"github.com/quarantine-mesh/qmesh/internal/operator/sheet"
 	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
 )
 
@@ -32,7 +34,7 @@ func (inv *Inventory) Lay(body *manifest.Body, mesh *topology.Topology) error {
 	}
 	for _, agent := range inv.Agents {
 		if _, ok := mesh.Index(agent.Host); !ok {
-			return fmt.Errorf("agent %q is on host %q, which the topology does not have", agent.Name, agent.Host)
+			return errors.Join(fmt.Errorf("agent %q is on host %q, which the topology does not have", agent.Name, agent.Host), sheet.Misspelt(agent.Host, mesh.Names))
 		}
 		id := place(agents, agent.Name, &body.Agents, manifest.Agent{})
 		body.Agents[id] = manifest.Agent{Name: agent.Name, Host: hosts[agent.Host]}

@@ -1,6 +1,7 @@
 package sheet
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"unicode"
@@ -26,5 +27,16 @@ func (s Spellings) Add(name string) error {
 		return fmt.Errorf("%+q looks like another spelling of %+q: make them the same, or clearly different", name, earlier)
 	}
 	s[plain] = name
+	return nil
+}
+
+// Misspelt explains why a name is not among those of another file, if one of them differs from it only in spelling.
+func Misspelt(name string, known []string) error {
+	for _, other := range known {
+		pair := Spellings{}
+		if err := cmp.Or(pair.Add(other), pair.Add(name)); err != nil {
+			return err
+		}
+	}
 	return nil
 }
