@@ -74,8 +74,18 @@ The first test put each flow's mean rate on its shortest path, and called a link
 flows of compromised hosts, and it called a detour roomy even if that was thinner than the flow.
 
 We considered using the bytes that the emulated links really carried, which would be exact. But a mesh that fills its links with retries would then excuse itself,
-and that is the fault that we look for. So the test builds one feasible placement from the scenario alone. The placement is greedy, so it may
-excuse a flow that a cleverer one would carry; it never owes one that cannot fit. A flooder is given one sender's share and no more, since links are meant to be fair by origin.
+and that is the fault that we look for. So the test works from the scenario alone.
+
+Its first placement was greedy: shortest paths, and then one pass of detours. That excused flows which fit after two moves, and at a full cut it owed whichever flows came first in the list.
+
+| Exact question | |
+| --- | --- |
+| Do all flows fit, each on one path? | Bin packing, so no answer in bounded time |
+| Can the others get out of this flow's way, whatever happens to them? | Owes every flow at a cut that is three times overloaded |
+| **Is the flow clear of overload when all are split over paths so as to overload least, and none counts for more than it?** | Convex, so it has one answer. It owes every flow whenever any placement fits, and at a full cut those within their fair share |
+
+Splitting the others can only add debts. The answer is found by moving flows until none gains, to within 0.5% of a link. A verdict at one rate is reused for flows that it implies, which
+we have checked at a single cut and not proved for every graph. A flooder is given one sender's share and no more, since links are meant to be fair by origin.
 
 ## The disk figure was 2.7 times too high
 

@@ -1,11 +1,13 @@
 package check
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/graph"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
 )
 
 // A link has room for messages if, with MessageOverhead bytes of headers and seals added
@@ -15,15 +17,18 @@ const (
 	RoomShare       = 0.5
 )
 
-// room is one way to carry all that the scenario offered in the settleTime before some moment.
+// room is all that the scenario offered in the settleTime before some moment, and what the links could carry.
 // It comes from the schedule alone, so a mesh that wastes its links cannot excuse itself.
 type room struct {
-	// paths holds each flow's path, and demand its bits a second.
+	// paths holds each flow's shortest path, or nil if it sent nothing, and demand its bits a second.
 	paths  [][]int
 	demand []float64
-	// spare holds the bits a second left on each link, each way, by direction. It is negative on an overloaded one.
-	spare []float64
-	whole *graph.Graph
+	// capacity holds the bits a second that each link has for them, by direction.
+	capacity []float64
+	whole    *graph.Graph
+	healthy  *view
+	// placements holds those that have been needed, by the most that a flow sends in them.
+	placements map[float64]*placement
 }
 
 type roomKey struct {
@@ -32,6 +37,7 @@ type roomKey struct {
 }
 
 // hadRoom reports whether, for the settleTime before at, a healthy path had room for a flow beside all the others.
+// Links are meant to be fair, so a heavier flow counts only for as much as this one sends.
 func (j *judge) hadRoom(flow int, at history.Time) bool {
 	v, f := j.truth.healthy(at-settleTime, at), j.plan.Flows[flow]
 	if !v.joins(f.From, f.To) {
@@ -42,28 +48,38 @@ func (j *judge) hadRoom(flow int, at history.Time) bool {
 		j.rooms[key] = j.newRoom(v, key.second)
 	}
 	r := j.rooms[key]
-	r.load(flow, -1)
-	defer r.load(flow, 1)
-	return r.pathWithRoom(v.graph, flow) != nil
+	// A flow that fits beside more fits beside less, and the other way round. So most need no placement of their own.
+	for _, most := range slices.Sorted(maps.Keys(r.placements)) {
+		fits := r.placements[most].carries(flow)
+		if fits && most >= r.demand[flow] || !fits && most <= r.demand[flow] {
+			return fits
+		}
+	}
+	r.placements[r.demand[flow]] = r.place(r.demand[flow])
+	return r.placements[r.demand[flow]].carries(flow)
 }
 
-// newRoom puts each flow on a shortest path, and then moves those that cross an overloaded link to a detour, if one has room.
 func (j *judge) newRoom(v *view, at history.Time) *room {
 	whole, flows := j.plan.Graph, j.plan.Flows
-	r := &room{whole: whole, paths: make([][]int, len(flows)), demand: make([]float64, len(flows)), spare: make([]float64, 2*whole.EdgeIndexes())}
-	origins := make([]map[int]bool, len(r.spare))
+	r := &room{
+		whole: whole, healthy: v, paths: make([][]int, len(flows)), demand: make([]float64, len(flows)),
+		capacity: make([]float64, 2*whole.EdgeIndexes()), placements: map[float64]*placement{},
+	}
+	origins := make([]map[int]bool, len(r.capacity))
 	busiest := j.busiest(at)
 	var healthy, anyhow graph.Tree
 	for i, f := range flows {
 		if i == 0 || f.From != flows[i-1].From { // They are grouped by sender.
 			healthy, anyhow = v.graph.BFS(f.From), whole.BFS(f.From)
 		}
+		if j.stopped(f.From, at) || j.stopped(f.To, at) {
+			continue
+		}
 		// A flow without a healthy path may still have a slow or hostile one, and loads the healthy links along it.
 		r.paths[i], r.demand[i] = anyhow.Path(f.To), j.demand(i, busiest, at)
 		if v.joins(f.From, f.To) {
 			r.paths[i] = healthy.Path(f.To)
 		}
-		r.load(i, 1)
 		for _, edge := range r.edges(r.paths[i]) {
 			if origins[edge] == nil {
 				origins[edge] = map[int]bool{}
@@ -76,20 +92,18 @@ func (j *judge) newRoom(v *view, at history.Time) *room {
 		for _, edge := range []int{direction(whole, l.A, l.B), direction(whole, l.B, l.A)} {
 			// Links are fair by origin, so a flooder gets no more of one than an honest sender may.
 			capacity, fairShare := RoomShare*float64(l.Rate), flooders[edge]/(flooders[edge]+max(1, float64(len(origins[edge]))))
-			r.spare[edge] += capacity - min(flooded[edge], fairShare*capacity)
+			r.capacity[edge] = capacity - min(flooded[edge], fairShare*capacity)
 		}
-	}
-	for i, f := range flows {
-		if !v.joins(f.From, f.To) || !slices.ContainsFunc(r.edges(r.paths[i]), func(edge int) bool { return r.spare[edge] < 0 }) {
-			continue
-		}
-		r.load(i, -1)
-		if detour := r.pathWithRoom(v.graph, i); detour != nil {
-			r.paths[i] = detour
-		}
-		r.load(i, 1)
 	}
 	return r
+}
+
+// stopped reports whether a host was killed or paused for all of the settleTime before at, so that its flows carried nothing.
+func (j *judge) stopped(host int, at history.Time) bool {
+	return slices.ContainsFunc(j.truth.effects, func(e history.Effect) bool {
+		do := j.truth.event(e).Do
+		return (do == scenario.Kill || do == scenario.Pause) && e.From <= at-settleTime && at <= e.Until && slices.Contains(e.Hosts, host)
+	})
 }
 
 // direction numbers each way of each link.
@@ -105,23 +119,6 @@ func (r *room) edges(path []int) (edges []int) {
 		edges = append(edges, direction(r.whole, path[i-1], path[i]))
 	}
 	return edges
-}
-
-// load puts a flow on its path, or with a sign of -1 takes it off.
-func (r *room) load(flow int, sign float64) {
-	for _, edge := range r.edges(r.paths[flow]) {
-		r.spare[edge] -= sign * r.demand[flow]
-	}
-}
-
-func (r *room) pathWithRoom(g *graph.Graph, flow int) []int {
-	path := r.paths[flow]
-	return g.CheapestPath(path[0], path[len(path)-1], func(a, b int) int {
-		if r.spare[direction(r.whole, a, b)] < r.demand[flow] {
-			return graph.Impassable
-		}
-		return 1
-	})
 }
 
 // oldestAlive returns when the oldest message fell due that may still have waited at some time.
