@@ -344,3 +344,27 @@ func TestHostThatWasPausedOrCutOffBlamesNobodyForTheRoundsThatItMissed(t *testin
 	watchBoth()
 	w.rounds(8)
 }
+
+func TestOverloadedHostsReportBadNewsOnlyAtRoutineInstants(t *testing.T) {
+	floods := func(overload time.Duration) int {
+		w := newWorld(t, sim.Layout(ring(4, 0)))
+		w.Hosts[0].Overload = overload
+		sent := 0
+		receive := w.Hosts[1].Node.Env.Ports[core.PortWatch]
+		w.Hosts[1].Node.Env.Ports[core.PortWatch] = func(p core.Packet) {
+			if p.Flooded && p.Origin == 0 {
+				sent++
+			}
+			receive(p)
+		}
+		w.Hosts[2].Crash()
+		w.Hosts[3].Crash()
+		w.Run(time.Minute)
+		sent = 0
+		w.rounds(20)
+		return sent
+	}
+	if calm, overloaded := floods(0), floods(time.Millisecond); overloaded == 0 || overloaded > 16 || calm < 20 {
+		t.Errorf("20 failed rounds took %d floods when calm, and %d when overloaded", calm, overloaded)
+	}
+}

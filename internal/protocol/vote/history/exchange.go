@@ -47,7 +47,9 @@ const (
 	shunFor = time.Minute
 	// answerWait is how long an answer may take.
 	answerWait = 2 * time.Second
-	maxAnswer  = 2 * request.MaxPart
+	// overloadsPerAnswer is how many times its overload a mesh holds a request and its answer back, all relays together.
+	overloadsPerAnswer = 8
+	maxAnswer          = 2 * request.MaxPart
 )
 
 // exchange carries signed requests and answers between hosts, beside the traffic of rounds and not within it.
@@ -222,11 +224,14 @@ func (h *History) ask(a asking) {
 	})
 }
 
+// waitLimit grows with overload. If it did not, every answer would come too late, and the repeats would keep the hosts overloaded.
+func (h *History) waitLimit() time.Duration { return answerWait + overloadsPerAnswer*h.env.Overload() }
+
 func (h *History) send(a asking) bool {
 	var path core.Path
 	var id uint64
 	sentAt := h.env.Now()
-	return h.exchange.matcher.Ask(a.to, answerWait, func(drawn uint64) (sent bool) {
+	return h.exchange.matcher.Ask(a.to, h.waitLimit(), func(drawn uint64) (sent bool) {
 		p := h.peer(a.to)
 		p.sent++
 		id = drawn

@@ -11,10 +11,9 @@ import (
 )
 
 const (
-	// A host greets sampleSize voters of each of its authorities, and as many more after each widenAfter until so many have
+	// A host greets sampleSize voters of each of its authorities, and as many more after each wait for answers, until so many have
 	// answered, and over two thirds of those greeted. In a large electorate, to greet them all would cost its square after a blackout.
 	sampleSize = 12
-	widenAfter = 2 * time.Second
 	// greetAgain is the least time between two greetings of a neighbour while marks keep coming.
 	greetAgain = time.Second
 	// clockMargin is how far behind this host's a peer's clock may be, and still bear it out.
@@ -142,7 +141,7 @@ func (h *History) widen(c *canvass, order []int, few int) {
 		l.welcomed(a)
 	})
 	if more {
-		h.env.After(widenAfter, func() { h.widen(c, order, few+sampleSize) })
+		h.env.After(h.waitLimit(), func() { h.widen(c, order, few+sampleSize) })
 	}
 }
 
