@@ -13,6 +13,7 @@
  * The claims:
  *   - no slot has a tally of the new term and one that is accepted from the old, genuine or forged;
  *   - no genuine tally of the old term is ever refused;
+ *   - until the old keys are stolen, no slot with a tally of the old term is ceded to the new one, which would fail it;
  *   - no host shows its agents two motions in one slot.
  *
  * A host that has lost its disk knows by its clock which starts were on offer before, and refuses them.
@@ -44,6 +45,7 @@ Host host[HONEST];
 /* Sets of honest hosts, one bit each. */
 byte oldEndorsed[SLOTS], signedStart[SLOTS], newEndorsed[SLOTS];
 byte passedBelow, contested = NONE;
+bit ceded;
 bit stolen, diskLost, exposed; /* exposed: the disk was lost while another voter knew no start. */
 
 /* Whether host 0 has shown a motion of the contested slot: in truth, in its memory and on its disk. */
@@ -77,7 +79,7 @@ bit motions;
 #define OLD_SAVED(x) QUORUM(oldEndorsed[x])
 #define ONE_OUTCOME(x) (!QUORUM(newEndorsed[x]) || !OLD_SAVED(x) && !(stolen && ACCEPTED(x)))
 #define KEPT(x) (ONE_OUTCOME(x) && !(OLD_SAVED(x) && REFUSED(x)))
-#define CLAIM (KEPT(0) && KEPT(1) && KEPT(2))
+#define CLAIM (KEPT(0) && KEPT(1) && KEPT(2) && !(ceded && OLD_SAVED(contested)))
 
 /* stoppedAt and begunAt. */
 #define MAY_ENDORSE_OLD (s < ME.stop && !ME.restarted)
@@ -95,6 +97,13 @@ bit motions;
 #define MAY_SIGN_START (HANDOVER(s) && ME.start == NONE)
 #else
 #define MAY_SIGN_START (HANDOVER(s) && ME.start == NONE && (ME.first == NONE || ME.first <= s) && (me != 0 || passedBelow <= s))
+#endif
+
+/* cedes: the old term's stop hands over each slot up to a later start. */
+#ifdef CEDE_WITHOUT_STOP
+#define MAY_CEDE (s < ME.start && ME.start != NONE)
+#else
+#define MAY_CEDE (s < ME.start && ME.start != NONE && HANDOVER(s))
 #endif
 
 /* supersedes. */
@@ -150,6 +159,7 @@ end:
 	:: d_step { !motions && s == contested && MAY_ENDORSE_OLD && !OLD_SAVED(s) -> JOIN(oldEndorsed[s]); ME.signedBelow = (s < ME.signedBelow -> ME.signedBelow : s + 1); assert(CLAIM) }
 	:: d_step { contested != NONE && MAY_STOP && !HANDOVER(s) -> ME.stop = s; assert(CLAIM) }
 	:: d_step { contested != NONE && MAY_SIGN_START && !CERTIFIED(s) -> signStart(); assert(CLAIM) }
+	:: d_step { !motions && !stolen && s == contested && MAY_CEDE -> ceded = true; assert(CLAIM) }
 	:: d_step { MAY_LEARN -> learn() }
 	:: d_step { !motions && s == contested && MAY_ENDORSE_NEW -> JOIN(newEndorsed[s]); assert(CLAIM) }
 	:: d_step { MAY_SHOW -> showMotion() }

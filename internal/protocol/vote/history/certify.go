@@ -74,12 +74,15 @@ type claimRequest struct {
 	receipt bool
 	// deletable is the asker's.
 	deletable uint64
+	// held is the newest of the outcomes that the asker would delete.
+	held Spans
 }
 
 func (q claimRequest) Put(w *wire.Writer) {
 	q.rank.Put(w)
 	w.Bool(q.receipt)
 	w.Uint(q.deletable)
+	q.held.Put(w)
 }
 
 // certify tries to have the voters certify a mark, in place of any try that is under way.
@@ -125,7 +128,7 @@ func (l *Log) tryMark(below uint64, receipt bool, tryLower func(uint64), done fu
 		}
 		return true
 	}
-	l.collect(a, &Mark{Slot: slot}, l.query(kindClaim, claimRequest{rank{slot.Term, below}, receipt, l.marks.deletable}), onClaim, short, func(claimed *Mark) {
+	l.collect(a, &Mark{Slot: slot}, l.query(kindClaim, claimRequest{rank{slot.Term, below}, receipt, l.marks.deletable, l.newestHeld(Span{l.marks.floor, below})}), onClaim, short, func(claimed *Mark) {
 		l.collect(a, &Mark{Slot: slot, Stage: Synced}, l.query(kindSync, claimed), func(int, *wire.Reader) {}, func() bool { return false }, func(synced *Mark) {
 			l.keepMark(synced)
 			done()
@@ -198,7 +201,7 @@ func (l *Log) collect(a tally.Agreement, mark *Mark, q query, head func(member i
 
 // onClaim tells this host's claim, and whether it keeps every outcome below the slot that no mark covers. It signs the mark if its claim reaches that far.
 func (l *Log) onClaim(asker core.HostID, r *wire.Reader, answer func([]byte)) {
-	q := claimRequest{readRank(r), r.Bool(), r.Uint()}
+	q := claimRequest{readRank(r), r.Bool(), r.Uint(), readSpans(r)}
 	if r.Finish() != nil {
 		return
 	}
@@ -207,12 +210,17 @@ func (l *Log) onClaim(asker core.HostID, r *wire.Reader, answer func([]byte)) {
 	}
 	var head wire.Writer
 	head.Uint(l.claim())
-	head.Bool(l.marks.shown <= max(l.marks.deletable, q.deletable) && l.lastOpen(q.below) == 0 && !l.CatchingUp())
+	head.Bool(l.marks.shown <= max(l.marks.deletable, q.deletable) && l.lastOpen(q.below) == 0 && !l.CatchingUp() && l.holdsAll(q.held))
 	if q.below > l.claim() {
 		answer(head)
 		return
 	}
 	l.signMark(asker, &Mark{Slot: tally.Slot{Authority: l.id, Term: q.term, Number: q.below}}, func(share []byte) { answer(append(head, share...)) })
+}
+
+// holdsAll reports whether this host holds the outcomes of some slots, which lie within one page.
+func (l *Log) holdsAll(slots Spans) bool {
+	return len(slots) == 0 || slices.Equal(slots, slots.within(l.newestHeld(Span{slots[0].From, slots[len(slots)-1].Below})...))
 }
 
 // onSync signs a Synced mark, once the Claimed one is on disk.

@@ -216,17 +216,26 @@ func (l *Log) copyFrom(peer core.HostID, below uint64) {
 	})
 }
 
+// topPage returns the part of a span that is one page long, and ends with the last outcome that this host holds there.
+func (l *Log) topPage(span Span) Span {
+	top := l.LastDecided(span.Below)
+	return Span{max(top-min(top, pageSlots-1), span.From), top + 1}
+}
+
+// newestHeld returns the slots of a span's top page whose outcomes this host holds.
+func (l *Log) newestHeld(span Span) (held Spans) {
+	for _, slot := range l.decided(l.topPage(span), pageSlots) {
+		held = append(held, Span{slot, slot + 1})
+	}
+	return held.With()
+}
+
 // copyPage fetches what a peer holds and this host lacks at the top of a span, and says how far down that got.
 func (l *Log) copyPage(peer core.HostID, span Span, blame bool, done func(reached uint64, ok bool)) {
-	q := pageRequest{Span: span}
-	top := l.LastDecided(span.Below)
-	if window := top - min(top, pageSlots-1); window > span.From && l.LastDecided(window) >= max(span.From, 1) {
-		q.From = window
+	q := pageRequest{span, l.newestHeld(span)}
+	if window := l.topPage(span); window.From > span.From && l.LastDecided(window.From) >= max(span.From, 1) {
+		q.From = window.From
 	}
-	for _, slot := range l.decided(Span{q.From, top + 1}, pageSlots) {
-		q.have = append(q.have, Span{slot, slot + 1})
-	}
-	q.have = q.have.With()
 	l.fetch(peer, q, blame, func() bool { return true }, func(p *page) {
 		if p == nil {
 			done(0, false)

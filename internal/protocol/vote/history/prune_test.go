@@ -330,3 +330,15 @@ func TestStartingVoterIsNotInformedByAFewThatARelayPicks(t *testing.T) {
 		t.Error("all were not enough")
 	}
 }
+
+// Host 3 never heard of the round. If host 0 deleted it, a liar and one lost disk would be the end of it.
+func TestHostKeepsARecordThatAnotherVoterNeverHeardOf(t *testing.T) {
+	w := newWorld(t, layout(4, 4))
+	w.Partition(3)
+	slot := w.save()
+	w.Run(3 * period)
+	w.Heal()
+	w.Run(period)
+	w.prune(slot+1, 0)
+	w.wantHolders(slot, 0, 1, 2)
+}
