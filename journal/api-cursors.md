@@ -42,4 +42,8 @@ tallies for one id.
 ## A full cursor gave up rounds
 
 Closing a gap on the next opener's word, or forgetting the oldest run, could drop a round that the follower's own host held as overdue. The cursor now asks its host first, and keeps such gaps, up to 1,024.
-Past that it holds outcomes back. A cursor of bounded size must still close the gaps of an authority that leaves slots empty, so it can miss a round that neither its host nor the next opener heard of for 32 rounds.
+Past that it holds outcomes back. A cursor of bounded size must still close the gaps of an authority that leaves slots empty, so it could miss a round that neither its host nor the next opener heard of for 32 rounds.
+
+It now closes a gap only once the host has compared those slots with peers three times. That comparison ran every minute anyway, but began at the host's newest round, and so never looked into such a gap.
+This is still the word of a few. Only a quorum's pledges show that a slot is empty, and each host would have to collect them for itself: with 300 voters, 90,000 requests for each authority every few minutes.
+Keeping every gap is exact, but a cursor travels with each event, and would grow without bound.

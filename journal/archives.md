@@ -30,3 +30,6 @@ a file that verifies.
 An archive with a proof and a whole authority deleted still verified as "No gap". The manifest names the authorities, so a missing one now shows. Nothing signed lists the proofs, or says where an archive ends.
 Having hosts sign such a list would be one host's word again. So each run adds an unsigned index, which catches accidents and careless tampering, and the report says that this is all it does.
 An authority without rounds gets a file that covers its empty slots, or it would read as missing for ever.
+
+No signature can turn that into a verdict. Whoever edits the folder can cut it back to what it held last week, which is a genuine archive, signatures and all. It can also delete every index, and what is left
+is byte for byte an archive of the first release, which must verify. Only a second copy, or a running host, shows either.

@@ -30,7 +30,11 @@ We considered letting one host's word certify a mark that only that host would a
 them skip rounds which the voters would then delete. Instead, a host may delete its own copies with no mark if a quorum of the other voters, or all of them, have just said that they keep
 theirs. It notes its own claim before it asks, so hosts that prune at once count against each other, and at most a third can do this before it takes a mark.
 A voter with an open slot there does not count: simulated seed 902970 at 3189253 had the only host with a record delete it, and the rest could not close the slot.
-That equals as many lost disks, which refill. The rule is off where the manifest names two archivers. `model/prune.pml` does not cover it.
+That equals as many lost disks, which refill. The rule is off where the manifest names two archivers.
+
+Adding the rule to `model/prune.pml` showed that this was not so. A voter that had never heard of a round also said that it kept its copies. With a liar, one honest copy was then left,
+and the host that had deleted never refills. Two disks replaced in turn made the slot empty (`KEEPER_LACKS_TALLY`). A keeper must now hold the asker's newest 512 slots. Comparing all of them would let
+one request cost a scan of years; older rounds have been through some fifteen routine comparisons.
 
 ## Learning the mark after a start
 
@@ -39,7 +43,28 @@ Asking only when a read needs it would not do: with no reads, disks replaced one
 compare them, and a starting voter asks 12 voters in one secret order for all its authorities (55a6e79). That is exact up to 13 voters. Beyond that, a host misses a
 mark only if its neighbours and all 12 lack or hide it, and it is then the one forgetful host that readers and closers allow for.
 
+Any 12 answers used to do, but a relay chooses which answers arrive, and could pass only those of 12 liars. Now over two thirds of those asked must answer, and the sample grows until they have. At worst that is a quorum.
+With a third of the voters lying, a relay can end it early only if the secret sample is nearly all theirs: about 2 starts in 10,000 (calculated, nearly all from 17 liars among the first 24), each of which leaves one forgetful host.
+
 It first waited for a quorum besides itself. With one of four voters gone, it then said "catching up" for ever and no archiver began; a test on real hosts hung on this.
+
+## Locks of slots that are still open
+
+Simulated seed 7257173 at d2200cd had a voter commit, lose its disk, recover, and report no lock. The checker was right. The slot had stayed overdue for 26 s, and three disks were replaced in turn, each once the last
+host had caught up. But catching up copied an open slot's motion and not its lock, which came back only through a closer's recovery. In a test with no liar, the saved round was then certified as failed.
+
+| Option | Verdict |
+| --- | --- |
+| Call it the limit of one lost disk | The operator did just what the manual says. Refused |
+| Say "catching up" until every open slot has been recovered | Exact, but a slot that cannot close, or lies hours ahead, would keep it so for good. Not built |
+| Copy the lock with the slot, and keep it while recovering | Chosen. A higher true lock only ties a closer's hands, so the model of one slot is unchanged |
+
+The same reading showed that no command told an operator when a host had finished. `qmesh status` now does. It does not change the exit status or readiness, since the host votes meanwhile.
+
+## Ids of pruned rounds
+
+An id outlives its round by up to a day, and was lost with the disks. Keeping the record for that day would prove the id, but pruning would then free nothing. Taking one peer's word would let any
+voter use up ids that it can guess. So a host asks all voters, and takes what over a third list. That costs a request to each voter for every 128 rounds, and nothing while rounds are kept for a day, as by default.
 
 ## Old keys
 

@@ -111,14 +111,13 @@ each boundary grows by a list. It was not built.
 What was wrong is that voting stopped meanwhile. A host that starts after its term was replaced presumes that it has stopped, in case its disk is old. One whose disk shows
 an endorsement in F cannot have, and now votes on. So when all clocks were wrong together, the old term keeps saving rounds, and hands over at F or when the operator forces it.
 
-**Still open.** If between a third and two thirds of the voters are stuck, the rest stop, and neither side is a quorum. Rounds then wait for F or for the override.
-Asking whether a quorum could stop before asking anyone to would close most of that. Voters that only pledged or leased a far slot, or signed a stop or a start out there, and then restart, are in the same position.
+If between a third and two thirds of the voters were stuck, the rest used to stop, and neither side was a quorum. Drivers now [ask first](term-boundaries.md#asking-before-stopping).
 
 ## The last batch
 
-60,000 schedules from seed 7200001, on d2200cd, had two failures. Neither is traced.
+60,000 schedules from seed 7200001, on d2200cd, had two failures.
 
 | Seed | What the checker saw |
 | --- | --- |
-| 7257173 | A voter committed to a tally, and later reported no lock in that slot. No second outcome came of it, but safety rests on that rule |
+| 7257173 | A voter committed to a tally, and later reported no lock in that slot. It was [a real fault](pruning.md#locks-of-slots-that-are-still-open) |
 | 7252569, and 6141916 of an earlier batch | A message had no final receipt 20 s after the faults had stopped |

@@ -49,7 +49,7 @@ boundaries that move a start past a tally which they hold.
 The model also used to assume that the starts on offer had passed when a lost disk was back. The code now enforces that by the clock. Refusing only starts *below* the horizon was not enough: the model
 joined an old share for the horizon's own slot with a new one. The rule holds as far as the voters' clocks agree on which slot that is. It delays a term by up to two slots if its quorum needs a host that has just started.
 
-The second start cannot be ruled out without giving up progress. Those three see exactly what they would see if the fourth voter were dead and the term had not begun, and then
+The second start cannot be ruled out while honest hosts are to keep voting (L1). Those three see exactly what they would see if the fourth voter were dead and the term had not begun, and then
 they must begin it, or one dead host and one restart stop the authority. We chose progress, because the harm needs four faults at once.
 
 The same argument is behind the rule that a voter which starts after its term was replaced gives that term no vote: it cannot know that it has not stopped.
@@ -58,10 +58,17 @@ The same argument is behind the rule that a voter which starts after its term wa
 
 Say that term 2 cannot be reached, and manifest 3 puts the old voters back. Term 1 has signed its stop in favour of term 2. The voters of term 2 may be dead, or they may be
 cut off with that stop in hand, not knowing of manifest 3, and saving tallies. The others see the same in both cases, so a term 3 that begins by itself can give a slot two outcomes.
-Only the operator knows, and the override is how it says so. `TestOverrideEndsTheWaitForATermThatHasNoQuorum` shows both the wait and its end.
+Only the operator knows, and the override is how it says so. `TestOverrideEndsTheWaitForATermThatLostItsQuorumAfterTheStop` shows both the wait and its end.
 
-Asking term 2 whether it is ready before term 1 stops would spare the wait where term 2 never had a quorum. It is not built. Term 1 could then only be skipped to term 3 if a stop
-could name either successor, and a voter that had lost its disk could name both.
+## Asking before stopping
+
+A stop that is never certified, or never followed by a start, only takes voters from the old term. That stopped an authority in two ways: the next term had no quorum, or half of the voters had used a slot hours ahead and could not stop.
+One rule covers both. A driver first asks the old voters whether they could stop, and the new ones whether they are there, and goes on only with a quorum of each. It costs one round trip, before the slot of the stop is chosen.
+
+Term 1 then votes on, but is still not skipped to term 3. For that a stop would have to be able to name either successor, and a voter that had lost its disk could name both.
+
+The answers bind nobody, so two cases are left, and neither is proved impossible to mend. A liar can say yes and then not stop, or drive without asking. And a voter that restarts during the wait presumes that it has stopped.
+Curing the first needs a certificate that a far slot was never saved, and the second a recovery for stops. The simulator keeps its excuse for voters that used far slots, for these two.
 
 ## Files of the first release
 
