@@ -17,9 +17,10 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
-// saveWithout saves a round of which a host sees only the motion, and leaves that host cut off.
-func (w *world) saveWithout(host int) uint64 {
+// saveWithoutLast saves a round of which the last host sees only the motion, and leaves that host cut off.
+func (w *world) saveWithoutLast() uint64 {
 	w.t.Helper()
+	host := len(w.Hosts) - 1
 	slot := w.open()
 	w.RunUntil(period, func() bool { return w.held(host, slot).State != 0 })
 	w.Partition(core.HostID(host))
@@ -35,7 +36,7 @@ func TestPrunedSlotIsNeverClosedByAHostThatMissedItsEnd(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, layout(5, 5))
 			old := []*sim.Disk{w.Hosts[0].Disk.Copy(), sim.NewDisk(), w.Hosts[2].Disk.Copy(), sim.NewDisk()}
-			slot := w.saveWithout(4)
+			slot := w.saveWithoutLast()
 			w.prune(slot+1, 0, 1, 2, 3)
 			w.wantHolders(slot)
 			if healFirst {
@@ -282,7 +283,7 @@ func TestPrunedIDsOutliveEveryDisk(t *testing.T) {
 
 func TestHostThatMissedTheEndOfAPrunedRoundLearnsItsID(t *testing.T) {
 	w := newWorld(t, layout(5, 5))
-	slot := w.saveWithout(4)
+	slot := w.saveWithoutLast()
 	w.prune(slot+1, 0, 1, 2, 3)
 	w.Heal()
 	w.Run(10 * period)
@@ -303,7 +304,7 @@ func TestOneVotersWordUsesUpNoID(t *testing.T) {
 
 func TestReadOfAnOverdueSlotAsksTheVoters(t *testing.T) {
 	w := newWorld(t, layout(5, 5))
-	slot := w.saveWithout(4)
+	slot := w.saveWithoutLast()
 	began := w.Now()
 	w.want(history.Overdue, slot, 4)
 	if took := w.Now() - began; took > period {

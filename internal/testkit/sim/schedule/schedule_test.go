@@ -1,6 +1,7 @@
 package schedule_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim/schedule"
@@ -8,25 +9,25 @@ import (
 )
 
 func TestNoScheduleBreaksAPromise(t *testing.T) {
-	counts := map[string]int{}
-	schedule.RunMany(t.Context(), 1, uint64(tooltest.Sweep(100, 300)), schedule.Options{}, func(report schedule.Report) {
-		if v := report.Violation; v != nil {
-			t.Errorf("%v\nreplay it: go run ./cmd/qmesh-lab simulate --from %d --count 1 --trace", v, v.Seed)
-		}
-		for what, n := range report.Counts {
-			counts[what] += n
-		}
-	})
-	// A batch in which these never happen proves little.
-	for _, what := range []string{
+	const all = 300
+	// A batch in which these never happen proves little, so a sample that lacks one goes on.
+	lacking := []string{
 		"tallies saved", "tallies saved by closers", "tallies saved by colluders", "tallies saved after a handover", "tallies read back",
 		"slots failed", "slots ceded", "recoveries", "rounds owed", "proofs held", "twin alarms", "lost disks", "messages delivered", "framings tried",
 		"tallies pruned", "slots listed as archived", "disks replaced in turn", "motion ids repeated",
 		"messages sent again", "gaps delivered",
-	} {
-		if counts[what] == 0 {
-			t.Errorf("the batch has no %s", what)
-		}
+	}
+	sample := uint64(tooltest.Sweep(100, all))
+	for from := uint64(1); from <= all && len(lacking) > 0; from += sample {
+		schedule.RunMany(t.Context(), from, sample, schedule.Options{}, func(report schedule.Report) {
+			if v := report.Violation; v != nil {
+				t.Errorf("%v\nreplay it: go run ./cmd/qmesh-lab simulate --from %d --count 1 --trace", v, v.Seed)
+			}
+			lacking = slices.DeleteFunc(lacking, func(what string) bool { return report.Counts[what] > 0 })
+		})
+	}
+	if len(lacking) > 0 {
+		t.Errorf("the batch has none of %q", lacking)
 	}
 }
 
