@@ -369,7 +369,7 @@ func TestLiarsThatAnswerFirstHideNoRecordFromAReader(t *testing.T) {
 
 func TestHostFetchesAMissedOutcomeThatNoCloserBrings(t *testing.T) {
 	w := newWorld(t, layout(5, 5))
-	slot := w.saveWithout(4)
+	slot := w.saveWithoutLast()
 	env := w.Hosts[4].Node.Env
 	env.Ports[core.PortRound], env.Ports[core.PortGather] = func(core.Packet) {}, func(core.Packet) {}
 	for _, h := range w.Hosts[:4] {
