@@ -44,10 +44,7 @@ type authority struct {
 	chaser core.Timer
 	// closedQuickly counts the overdue slots in a row whose last step was quick.
 	closedQuickly int
-	// lastSteps is how long this host's steps after the tally have lately taken.
-	lastSteps time.Duration
-	// sawAbstention is set if an agent abstained in the last round that this host opened, or in a tally since.
-	sawAbstention bool
+	lately        recentRounds
 }
 
 func newAuthority(s *Service, id manifest.AuthorityID) *authority {

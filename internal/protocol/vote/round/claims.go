@@ -19,9 +19,7 @@ func (a *authority) claim(slots []uint64) {
 	a.env.Log.Debug("slots are claimed", "authority", a.spec().Name, "slots", slots, "yields", c.Yields)
 	// A claim that the others were not told would start a contest.
 	sent := a.env.Net.Flood(nil, core.PortClaim, core.ClassRound, c.Encode())
-	if len(c.Yields) > 0 {
-		a.rota.yielded = max(a.rota.yielded, c.Yields[len(c.Yields)-1])
-	}
+	a.rota.yielded = a.lastYielded(a.currentSlot())
 	if sent || len(slots) == 0 {
 		a.noteClaim(self, c)
 	}
@@ -104,7 +102,7 @@ func (a *authority) unopposed(number uint64) bool {
 func (a *authority) inCharge(number uint64) bool {
 	self, first := a.env.Self, a.rota.unsaved
 	switch {
-	case a.acting(number) != self || a.rota.yielded > a.rota.savedIn:
+	case a.acting(number) != self || a.lastYielded(number) > a.rota.savedIn:
 		return false
 	case first == nil:
 		return true
@@ -112,6 +110,17 @@ func (a *authority) inCharge(number uint64) bool {
 	sl := a.slots[first.Slot.Number]
 	followed := a.rota.saved == nil || a.rota.saved.Opener() == self || (sl != nil && sl.cause.Saved())
 	return followed && !a.hadItsTime(first, number)
+}
+
+// lastYielded returns the last slot before a given one that this host left to another, which may have saved a round there.
+func (a *authority) lastYielded(before uint64) uint64 {
+	last := a.rota.yielded
+	for _, number := range a.rota.claims[a.env.Self].Yields {
+		if number < before {
+			last = max(last, number)
+		}
+	}
+	return last
 }
 
 // askToYield claims the present slot again and again, since links may only be coming back, and returns how long the

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
@@ -109,7 +110,9 @@ func TestRogueMotionUnderTheSameIDDoesNotKeepAHostFromItsSlot(t *testing.T) {
 	w.proposeIn(1, slot)
 	w.Hosts[2].Crash() // So host 1 waits for an answer, and hears the rogue first.
 	w.Hosts[1].Node.Env.Ports[core.PortClaim] = func(core.Packet) {}
-	w.eachSlot(0, func(n *node.Node, number uint64) { sendStep(n, number, round.CallMotion, question(fmt.Sprint(1, " in ", number))) })
+	w.eachSlot(0, func(n *node.Node, number uint64) {
+		sendStep(n, number, round.CallMotion, question(fmt.Sprint(1, " in ", number)))
+	})
 	w.want(round.Saved, slot, 2*period, 1)
 }
 
@@ -131,5 +134,41 @@ func TestRogueThatKeepsChangingItsClaimGetsOneAnswerForEachSlot(t *testing.T) {
 	}
 	if answers != 3 {
 		t.Errorf("it answered %d times for 3 slots", answers)
+	}
+}
+
+// All agents vote yes after 800 ms, well inside the half deadline that the manual gives them.
+func TestWaitForYieldsTakesNoTimeFromTheAgents(t *testing.T) {
+	for name, trouble := range map[string]func(*world){
+		"calm":                 func(*world) {},
+		"the acting host dies": func(w *world) { w.Hosts[0].Crash() },
+		"a rogue claims one far slot and never yields": func(w *world) {
+			w.Hosts[0].Node.Env.Ports[core.PortClaim] = func(core.Packet) {}
+			w.eachSlot(period/2, func(n *node.Node, slot uint64) {
+				c := standby.Claim{Incarnation: n.Env.Incarnation, Serial: slot, Slots: []uint64{slot + 8}}
+				n.Env.Net.Flood(nil, core.PortClaim, core.ClassRound, c.Encode())
+			})
+		},
+	} {
+		w := worldWithOpeners(t, 0, 1)
+		w.want(round.Saved, w.propose(0), period)
+		w.choose = func(manifest.AgentID) int { return silent }
+		for _, h := range w.Hosts {
+			n := h.Node
+			n.Rounds.Motions.Watch(func(open round.Open) {
+				n.Env.After(800*time.Millisecond, func() { n.Rounds.Vote(open.Agents[0], 0, open.Motion.Slot.Number, yes) })
+			})
+		}
+		trouble(w)
+		undecided := 0
+		for range 20 {
+			slot := w.propose(1)
+			if r := w.want(round.Saved, slot, period, 1); r.Count.Votes[yes] < 4 {
+				undecided++
+			}
+		}
+		if undecided > 0 {
+			t.Errorf("%s: %d of 20 unanimous votes were saved as undecided", name, undecided)
+		}
 	}
 }

@@ -29,17 +29,25 @@ func (o *omissions) noteShown(slot uint64) {
 	o.shown = append(o.shown[max(0, len(o.shown)+1-maxLive):], slot)
 }
 
-func (o *omissions) noteResult(r *Result, self core.HostID) {
+func (a *authority) noteOmission(r *Result) {
+	o := &a.omissions
 	// A tally that came late, of a round that this host never saw, shows only that it was cut off.
 	if r.State != Saved || (r.Late && !slices.Contains(o.shown, r.Slot)) {
 		return
 	}
-	member, votes := r.Electorate.Member(self)
-	missing := len(r.Electorate.Voters) - r.Count.Counted()
-	switch {
-	case !votes || r.Count.Members.Has(member):
+	member, votes := r.Electorate.Member(a.env.Self)
+	if !votes || r.Count.Members.Has(member) {
 		delete(o.byOpener, r.Motion.Opener())
-	case tally.Agreement{Electorate: r.Electorate}.CouldChange(&r.Motion.Question, r.Count.Votes, missing):
+		return
+	}
+	missing := 0
+	for at, other := range r.Electorate.Members {
+		// An opener rightly does not wait for a host that has lost its vote.
+		if !r.Count.Members.Has(at) && a.env.Manifest().Active(other.Host) && !a.env.Standing.Quarantined(other.Host) {
+			missing += len(other.Agents)
+		}
+	}
+	if (tally.Agreement{Electorate: r.Electorate}).CouldChange(&r.Motion.Question, r.Count.Votes, missing) {
 		o.byOpener[r.Motion.Opener()]++
 	}
 }

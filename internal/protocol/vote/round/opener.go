@@ -30,10 +30,8 @@ type opening struct {
 	// valid holds the members whose ballots are not known to be bad, and counted those in the tally.
 	valid, counted wire.Bits
 	refusals       map[int]string
-	// awaiting is set once it waits only for ballots that could change the result, and impatient when there is no more time for that.
-	awaiting, impatient, summing bool
-	// That wait ends by closeWithin after openedAt. ballotAt is when the last ballot came.
-	closeWithin, openedAt, ballotAt time.Duration
+	wait           ballotWait
+	summing        bool
 	// signed is set once the round's one tally signature is spent, at signedAt.
 	signed   bool
 	signedAt time.Duration
@@ -46,7 +44,7 @@ type opening struct {
 
 // openRound signs the one motion that this incarnation opens in a slot.
 func (a *authority) openRound(agreement tally.Agreement, question tally.Question, now time.Time) *tally.Motion {
-	voteWithin, closeWithin := schedule(agreement.Deadline, a.lastSteps)
+	voteWithin, closeWithin := schedule(agreement.Deadline, a.lately.steps)
 	m := &tally.Motion{
 		Slot: agreement.Slot, Question: question, Opened: time.Unix(0, now.UnixNano()),
 		VoteWithin: voteWithin, Previous: a.history.LastUsed(agreement.Slot.Number),
@@ -64,7 +62,7 @@ func (a *authority) openRound(agreement tally.Agreement, question tally.Question
 	}
 	o := &opening{slot: sl, motion: m, calls: a.newCaller(agreement, agreement.Deadline), byMember: map[int]*tally.Ballot{}, choices: map[int][]int{}, refusals: map[int]string{}}
 	sl.opening, o.thorough = o, a.env.Rand.IntN(scrutinyOneIn) == 0
-	o.closeWithin, o.openedAt = closeWithin, a.env.Now()
+	o.wait = ballotWait{openedAt: a.env.Now(), within: closeWithin}
 	sl.leaveAt(m.Opened.Add(sl.Deadline))
 	o.ballots = o.calls.newInquiry(o.onBallot, o.tryToClose)
 	o.rollCall = a.env.After(sl.Deadline, o.atDeadline)
@@ -93,44 +91,6 @@ func (a *authority) openRound(agreement tally.Agreement, question tally.Question
 	return m
 }
 
-// awaitRest runs once a quorum's ballots leave the result open. It waits for more as long as the last two steps allow.
-func (o *opening) awaitRest() {
-	if o.awaiting {
-		return
-	}
-	o.awaiting = true
-	latest := latestClose(o.Deadline, max(o.ballots.call.NextStep(), o.auth.lastSteps/2))
-	if o.auth.sawAbstention {
-		// A host holds its agents' votes while it waits for a silent one, and a right answer matters more than a punctual one.
-		latest = max(latest, firstHalfIn(o.Deadline))
-	}
-	limit := o.openedAt + min(max(latest, firstHalfIn(o.Deadline)), o.closeWithin+maxLulls*lull(o.Deadline))
-	o.env.After(o.openedAt+min(o.closeWithin, latest)-lull(o.Deadline)-o.env.Now(), func() { o.awaitLull(limit) })
-}
-
-func (o *opening) hasAbstention() bool {
-	for _, choices := range o.choices {
-		if slices.Contains(choices, tally.Abstain) {
-			return true
-		}
-	}
-	return false
-}
-
-// awaitLull ends the wait for ballots once none has come for a moment, or at limit. While they stream in, the mesh or this
-// host is only slow, and a tally without them would say "undecided" of a vote that has a winner.
-func (o *opening) awaitLull(limit time.Duration) {
-	began := o.env.Now()
-	o.env.After(min(lull(o.Deadline), limit-began), func() {
-		if o.env.Now() < limit && (o.ballotAt > began || o.ballots.checking) {
-			o.awaitLull(limit)
-			return
-		}
-		o.impatient = true
-		o.tryToClose()
-	})
-}
-
 func (o *opening) onBallot(member int, reply Reply) {
 	b := reply.Ballot
 	if b == nil {
@@ -148,7 +108,7 @@ func (o *opening) onBallot(member int, reply Reply) {
 	case !o.OwnSeats(b):
 		o.env.Standing.Report(tally.Forgery(&b.Statement))
 	case first == nil:
-		o.byMember[member], o.ballotAt = b, o.env.Now()
+		o.byMember[member], o.wait.ballotAt = b, o.env.Now()
 		o.ballots.answer(member)
 		choices, fit := o.motion.Choices(b.Sums, len(o.Members[member].Agents))
 		if b.Motion == o.motion.Hash && fit {
@@ -205,7 +165,7 @@ func (o *opening) tryToClose() {
 	if !o.IsQuorum(members) {
 		return
 	}
-	if undecided && !o.impatient {
+	if undecided && !o.wait.over {
 		o.awaitRest()
 		return
 	}
@@ -289,7 +249,7 @@ func (o *opening) seekEndorsement(value *tally.Value) {
 		call := (&Call{Kind: CallCommit, Slot: o.Slot}).Carry(lock)
 		o.step = o.calls.certify(call, o.CommitDigest(lock), o.onReport, func(committed tally.Certificate) {
 			o.trace("saved")
-			o.auth.lastSteps = (o.auth.lastSteps + o.env.Now() - o.signedAt) / 2
+			o.auth.lately.noteSteps(o.env.Now() - o.signedAt)
 			o.publish(o.calls, &tally.Record{Lock: *lock, Committed: committed})
 		})
 	})
@@ -345,7 +305,7 @@ func (o *opening) end() {
 }
 
 func (o *opening) atDeadline() {
-	o.auth.sawAbstention = o.hasAbstention()
+	o.noteVoters()
 	o.ballots.stop()
 	o.callRoll()
 	o.scrutinise()

@@ -111,10 +111,6 @@ func (s *Service) ProposeIn(id manifest.AuthorityID, slot uint64, question tally
 			return Opened{}, &BusyError{ErrAsksOthers, min(wait, left, recheckAfter)}
 		}
 	}
-	// The wait comes out of the round's own time, or the round would run into the next one.
-	if a.rota.askedIn == present && now.Sub(a.rota.firstAsked) <= standby.YieldWait(a.spec())+standby.Crossing(a.spec()) {
-		now = a.rota.firstAsked
-	}
 	if question.ValidFor == 0 {
 		question.ValidFor = min(agreement.Deadline, agreement.MaxValidity)
 	}

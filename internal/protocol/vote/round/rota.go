@@ -30,7 +30,7 @@ type rota struct {
 	waiting bool
 	// named is the last slot for which a proposal here has waited by name.
 	named uint64
-	// yielded is the last slot that this host has left to another, which may have saved a round there.
+	// yielded is the last slot that this host has yielded, among those that its claim no longer lists.
 	yielded uint64
 	// askedIn is the last slot that this host has asked the other openers to yield, from firstAsked to lastAsked.
 	askedIn               uint64
@@ -49,8 +49,8 @@ func (s *Service) watchTurns() {
 	s.Results.Watch(func(r Result) {
 		if a := s.authorities[r.Authority]; a != nil {
 			a.noteResult(&r)
-			a.omissions.noteResult(&r, s.env.Self)
-			a.sawAbstention = a.sawAbstention || r.State == Saved && r.Count.Abstained > 0
+			a.noteOmission(&r)
+			a.lately.abstained = a.lately.abstained || r.State == Saved && r.Count.Abstained > 0
 		}
 	})
 }

@@ -1,7 +1,6 @@
 package round
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
@@ -47,23 +46,4 @@ func closerOf(a tally.Agreement, turn uint64) int {
 func (sl *slot) turnIsNear(turn uint64) bool {
 	current := turnAt(sl.Agreement, sl.env.Wall())
 	return turn <= current+turnsAhead && turn+turnsBehind >= current
-}
-
-// latestClose returns when the opener must sign, for two more steps to end in time.
-func latestClose(deadline, step time.Duration) time.Duration { return deadline*39/40 - 2*step }
-
-// firstHalfIn returns when the ballots that were cast in the first half of a round have had time to come.
-func firstHalfIn(deadline time.Duration) time.Duration { return deadline * 5 / 8 }
-
-// maxLulls bounds how often late ballots put off a tally, since faulty voters can send theirs one by one.
-const maxLulls = 4
-
-// lull is how long no ballot must have come before the opener closes without some that could change the result.
-func lull(deadline time.Duration) time.Duration { return deadline / 32 }
-
-// schedule splits a round's time, given how long its last two steps took lately, or 0 if that is unknown. Hosts
-// wait voteWithin for their agents, and the opener waits closeWithin for ballots that could change the result.
-func schedule(deadline, lastSteps time.Duration) (voteWithin, closeWithin time.Duration) {
-	closeWithin = max(deadline*7/10-lastSteps, deadline*13/20)
-	return max(closeWithin-deadline/10-cmp.Or(lastSteps, deadline)/2, deadline*21/40), closeWithin
 }

@@ -375,3 +375,24 @@ func TestVoterThatAnOpenerKeepsLeavingOutSaysSo(t *testing.T) {
 		t.Errorf("once it is counted it still reports %v", got)
 	}
 }
+
+// Host 0 is quarantined, so the opener does not wait for it. Host 8 is far away, and its vote alone can change nothing.
+func TestVoterIsNotLeftOutOfTalliesThatOnlyACulpritCouldHaveChanged(t *testing.T) {
+	r := newWorld(t, 9).rogue()
+	r.ballots(r.motion("open"), 1, 2)
+	r.ballots(r.motion("close"), 3)
+	r.wantQuarantined(0)
+	r.Run(3 * period)
+	for other := range core.HostID(8) {
+		r.Link(other, 8).Delay = 100 * time.Millisecond
+	}
+	r.choose = func(agent manifest.AgentID) int {
+		return []int{no, yes, yes, yes, no, no, no, tally.Abstain, yes}[agent]
+	}
+	for range 3 {
+		r.want(round.Saved, r.propose(1), period)
+	}
+	if left := r.world.Hosts[8].Node.Rounds.Status()[0].LeftOut; len(left) > 0 {
+		t.Errorf("it accuses an honest opener: %+v", left)
+	}
+}

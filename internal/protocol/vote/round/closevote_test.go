@@ -24,8 +24,7 @@ func closeVote(t *testing.T, resumes ...time.Duration) round.Result {
 	}
 	slot := w.propose(0)
 	for i, after := range resumes {
-		w.Hosts[7+i].Pause()
-		w.After(after, w.Hosts[7+i].Resume)
+		w.stall(7+i, after)
 	}
 	return w.want(round.Saved, slot, period, 0)
 }
@@ -87,9 +86,42 @@ func TestVotesThatAHostHoldsForASilentAgentAreWaitedFor(t *testing.T) {
 	}
 	w.propose(0)
 	slot := w.propose(0)
-	w.Hosts[0].Pause()
-	w.After(600*time.Millisecond, w.Hosts[0].Resume)
+	w.stall(0, 600*time.Millisecond)
 	if result := w.want(round.Saved, slot, period, 0); result.Count.Winner != yes || result.Late {
 		t.Errorf("winner %d, late %v", result.Count.Winner, result.Late)
 	}
+}
+
+// A stall at the opening makes the paths look too long for any wait. The voter that decides was there last time.
+func TestVoterThatIsOnlySlowIsWaitedForAfterASlowStart(t *testing.T) {
+	w := newWorld(t, 10)
+	w.choose = func(agent manifest.AgentID) int { return []int{no, yes}[min(1, agent/4)] }
+	w.propose(0)
+	slot := w.propose(0)
+	w.stall(0, 600*time.Millisecond)
+	w.stall(9, 950*time.Millisecond)
+	if result := w.want(round.Saved, slot, period, 0); result.Count.Winner != yes || result.Late {
+		t.Errorf("winner %d, late %v", result.Count.Winner, result.Late)
+	}
+}
+
+// The paths have really become long, and the voter that is missing was missing before.
+func TestVoterThatWasGoneLastTimeDoesNotCostARoundThatHasBecomeSlow(t *testing.T) {
+	w := newWorld(t, 10)
+	w.Hosts[9].Crash()
+	w.choose = func(agent manifest.AgentID) int { return []int{no, yes}[min(1, agent/4)] }
+	w.want(round.Saved, w.propose(0), period, 0)
+	for _, other := range w.Hosts[1:] {
+		for _, h := range w.Hosts[:other.ID] {
+			w.Link(h.ID, other.ID).Delay = 220 * time.Millisecond
+		}
+	}
+	if result := w.want(round.Saved, w.propose(0), period, 0); result.Late {
+		t.Error("it was late")
+	}
+}
+
+func (w *world) stall(host int, lasting time.Duration) {
+	w.Hosts[host].Pause()
+	w.After(lasting, w.Hosts[host].Resume)
 }
