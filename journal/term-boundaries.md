@@ -67,8 +67,20 @@ One rule covers both. A driver first asks the old voters whether they could stop
 
 Term 1 then votes on, but is still not skipped to term 3. For that a stop would have to be able to name either successor, and a voter that had lost its disk could name both.
 
-The answers bind nobody, so two cases are left, and neither is proved impossible to mend. A liar can say yes and then not stop, or drive without asking. And a voter that restarts during the wait presumes that it has stopped.
-Curing the first needs a certificate that a far slot was never saved, and the second a recovery for stops. The simulator keeps its excuse for voters that used far slots, for these two.
+The answers bind nobody, so two cases are left. The simulator keeps its old excuse for voters that used far slots, for these two.
+
+**A liar says yes, and then withholds its stop.** No rule mends this while a term ends at one slot. Voter A has committed in far slot F, and B and C have not.
+
+| | A | B | C | D | What must happen |
+| --- | --- | --- | --- | --- | --- |
+| First world | dead | stops | stops | stops | The handover must go through with one voter dead, so B and C sign |
+| Second world | honest | stops | stops | lies, and keeps its share | D may hold the certificate, so B and C can never vote in the old term again. Only A's stop brings progress |
+| Third world | honest | lies: it committed in F too | stops | committed in F, and is slow | F is saved, so A must not stop before it |
+
+B and C cannot tell the first from the second when they sign, and A cannot tell the second from the third. The way out is a term that keeps single slots after its end, by their hashes, which changes every verifier.
+
+**A voter restarts during the wait,** and presumes that it has stopped. That could be mended where a quorum besides it is up: they would promise that they have signed no stop that it could have forgotten, and never will. It is not built.
+A voter with a lost disk would then rightly vote after a stop of its own, which the simulator forbids outright, and that check was worth more than this case.
 
 ## Files of the first release
 
