@@ -45,7 +45,8 @@ type Env struct {
 	// ReceiveFrame takes each frame that a neighbour wrote, and may keep it. The relay sets it.
 	ReceiveFrame func(from HostID, frame []byte)
 	// Steer, which gather sets, narrows a flood on PortGather to the hosts that need it, among this one and its
-	// neighbours. An empty set drops a flood of replies, and leaves any other to its scope.
+	// neighbours. An empty set drops a flood of replies, and leaves any other to its scope. Other hosts that a
+	// scope names get the flood too, but without haste.
 	Steer func(origin HostID, payload []byte) (onward wire.Bits, replies bool)
 	// CatchUp lists what this host must still learn before it votes or answers.
 	CatchUp CatchUp

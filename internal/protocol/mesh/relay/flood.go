@@ -37,17 +37,17 @@ type arrival struct {
 
 const forged = -1
 
-// course is where a flood goes from this host, and whether it holds replies.
+// course is where a flood goes from this host, and whether it holds replies. To those in rest it goes at the pace of messages.
 type course struct {
-	onward  wire.Bits
-	replies bool
+	onward, rest wire.Bits
+	replies      bool
 }
 
 // steer returns a flood's course. That of replies is empty once they are of no use.
 func (r *Relay) steer(entry *block.Entry, scope wire.Bits, payload []byte) course {
 	if entry.Port() == core.PortGather && r.env.Steer != nil {
 		if onward, replies := r.env.Steer(entry.Origin(), payload); replies || len(onward) > 0 {
-			return course{onward, replies}
+			return course{onward, scope, replies}
 		}
 	}
 	return course{onward: scope}
@@ -114,8 +114,13 @@ func (r *Relay) spread(p *block.Packet, to course, from core.HostID, haste haste
 	}
 	origin := p.Entry.Origin()
 	for _, l := range r.links {
-		if l.peer != from && l.peer != origin && inScope(to.onward, l.peer) && r.carriesFloods(l.peer, p.Entry.Class()) {
+		switch {
+		case l.peer == from || l.peer == origin || !r.carriesFloods(l.peer, p.Entry.Class()):
+		case inScope(to.onward, l.peer):
 			r.enqueue(l, p, from, origin, haste)
+			sent = true
+		case to.rest.Has(int(l.peer)):
+			r.enqueue(l, p, from, origin, max(haste, withBulk))
 			sent = true
 		}
 	}

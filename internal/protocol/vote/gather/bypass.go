@@ -26,7 +26,7 @@ func (g *Gatherer) findBypasses(atlas *route.Atlas, e *electorate, tree *namedTr
 	around := atlas.Cheapest(int(g.env.Self), route.Shunning(route.ThroughRemoved(atlas.Cost), failed...))
 	for _, voter := range silent {
 		path := route.Hosts(around.Path(voter))
-		if len(bypasses) < maxBypasses && slices.ContainsFunc(path, func(host core.HostID) bool { return atlas.Removed(int(host)) }) {
+		if len(bypasses) < maxBypasses && isBypass(atlas, path) {
 			bypasses = append(bypasses, path)
 		}
 	}
@@ -44,6 +44,6 @@ func (c *Call) sendByBypasses() {
 	}
 }
 
-func (t *namedTree) isBypass(came core.Path) bool {
-	return slices.ContainsFunc(t.bypasses, func(path core.Path) bool { return slices.Equal(path, came.Reversed()) })
+func isBypass(atlas *route.Atlas, path core.Path) bool {
+	return atlas.AnyConvicted() && slices.ContainsFunc(path, func(host core.HostID) bool { return atlas.Removed(int(host)) })
 }

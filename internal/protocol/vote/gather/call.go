@@ -11,14 +11,6 @@ import (
 )
 
 const (
-	// timeoutMargin covers scheduling noise, which does not shrink with the mesh.
-	timeoutMargin = 25 * time.Millisecond
-	// A timeout takes at most one part in timeoutShare of a round, since relays that hold replies can stretch any estimate.
-	timeoutShare = 5
-	// Floods are not held for a tree that takes over one part in slowestHeldStep of the time left: they may be quicker.
-	slowestHeldStep = 3
-	// maxLists is how many lists of the missing a call may send. The waits between them double.
-	maxLists = 4
 	// maxRepliesEach is how many different replies one voter may make a caller handle. Two make a proof.
 	maxRepliesEach = 4
 	// lateRepliesFor is how long after its deadline a call still passes replies on.
@@ -33,13 +25,16 @@ type Call struct {
 	step    int
 	message CallMessage
 	tree    *namedTree
-	// voters leaves out this host, and any that is quarantined or not in the mesh.
-	voters []core.HostID
+	// everyone is the audience of the call itself. voters leaves out this host, and any that is quarantined or not in the mesh.
+	everyone wire.Bits
+	voters   []core.HostID
 	// sent holds what each voter has sent, by the hash of its content.
 	sent    map[core.HostID][]keys.Hash
 	began   time.Duration
 	timer   core.Timer
 	stopped bool
+	// The last list, or the call, asked missed voters when routes had brought routedBefore.
+	missed, routedBefore int
 
 	arrivals
 }
@@ -89,6 +84,8 @@ func (c *Call) awaitReplies(atlas *route.Atlas) {
 			c.voters, c.sent[voter] = append(c.voters, voter), nil
 		}
 	}
+	c.everyone, c.heardAt = c.message.Audience, map[core.HostID]time.Duration{}
+	c.missed = max(1, len(c.voters))
 	c.chooseWays(atlas)
 	s.last, s.calls = c, s.calls+1
 	c.timer = g.env.After(c.timeout(), c.list)
@@ -96,38 +93,13 @@ func (c *Call) awaitReplies(atlas *route.Atlas) {
 	tag := c.message.Tag()
 	g.calls[tag] = c
 	g.env.After(max(0, s.left()), func() {
+		if !c.stopped && c == s.last {
+			s.failed()
+		}
 		c.Stop()
 		c.review()
 		g.env.After(lateRepliesFor, func() { delete(g.calls, tag) })
 	})
-}
-
-// chooseWays names the call's tree, and says which voters flood their replies, and when.
-func (c *Call) chooseWays(atlas *route.Atlas) {
-	g, s, e, m := c.g, c.series, c.series.electorate, &c.message
-	late := s.left() < s.span()/2 && g.env.Overload() == 0
-	if s.calls == 0 {
-		// A voter that the quorum can do without causes no timeout, but must not lose its vote.
-		c.tree, m.Flood, m.FloodAll = g.nameTree(atlas, e, m.Audience), slices.Clone(e.unrouted), e.treeFails() || late
-		return
-	}
-	if !s.last.message.floodsAtOnce() && s.last.leanedOnFloods() {
-		g.enterFloodMode(e)
-	}
-	// There is no time for a second timeout, nor for one in the second half of a series.
-	m.FloodAll = e.flooding() || late
-	step := e.roundTrip + e.work[c.step] + timeoutMargin
-	switch served := s.last.isQuorum(s.last.routed.Count()); {
-	case e.treeFails() && !served:
-		// The floods go on, so a better tree can only gain time.
-		if 2*s.last.routed.Count() < s.last.heard.Count() { // Otherwise the rest may only be on a long detour.
-			s.last.weigh(false)
-		}
-		c.tree = g.nameTree(atlas, e, m.Audience)
-	case m.FloodAll && (served || e.flooding()) && step < min(s.longestTimeout(), s.left()/slowestHeldStep):
-		// If the tree serves again, the next call comes before any flood has left.
-		m.Hold = min(step, s.left()/timeoutShare)
-	}
 }
 
 // flood sends the call or its list. Each host that carries it pays a frame and
@@ -137,14 +109,11 @@ func (c *Call) flood() {
 	m.Age, m.Lasts = c.age(), s.left()
 	if c.tree != nil {
 		m.Manifest, m.Tree = c.tree.manifest, c.tree.code
-		calm := g.env.Now() >= g.evidence.troubledUntil && !m.FloodAll && len(e.unrouted) == 0 && m.Attempt == 0
-		if len(c.request.Voters) == 0 { // No list will follow, so the tree must just have reached everyone.
-			calm = calm && s.routed.Count() == len(s.last.voters)
-		}
-		m.DownTree = calm && c.tree.holds(m.Audience)
+		m.DownTree = !m.FloodAll && !m.AlsoBack && !e.treeMissed && c.tree.holds(m.Audience)
 	}
 	var scope wire.Bits
-	if !m.DownTree {
+	// No list would follow if a relay dropped an outcome. So that also takes the links off the tree, in frames that leave anyway.
+	if !m.DownTree || len(c.request.Voters) == 0 {
 		among := slices.Clone(m.Audience)
 		among.Add(int(g.env.Self))
 		scope = g.atlases.Current().Scope(among, nil)
@@ -161,56 +130,12 @@ func (c *Call) Stop() {
 	if c.stopped || c.timer == nil {
 		return
 	}
-	c.stopped, c.lasted, c.needed = true, c.age(), c.heard.Count()
+	c.stopped, c.lasted = true, c.age()
 	c.timer.Stop()
 	c.g.env.After(min(c.lasted, c.series.longestTimeout())+reviewMargin, c.review)
 }
 
 func (c *Call) age() time.Duration { return c.g.env.Now() - c.began }
-
-// timeout returns how long the replies may take before the missing are listed.
-func (c *Call) timeout() time.Duration {
-	e, wait := c.series.electorate, c.series.longestTimeout()
-	if e.roundTrip > 0 && !c.message.FloodAll {
-		wait = min(wait, e.roundTrip*3/2+e.work[c.step]+timeoutMargin)
-	}
-	// The replies may be waiting in this host's own queues.
-	return max(wait, timeoutMargin) + c.message.Hold + min(c.g.env.Overload(), c.series.longestTimeout()/2)
-}
-
-// streaming reports whether the tree has brought more than a few replies in the last third of the call's age.
-func (c *Call) streaming() bool {
-	earlier, _ := slices.BinarySearch(c.took, c.age()*2/3)
-	return len(c.took)-earlier > len(c.voters)/20
-}
-
-// list floods the list of the missing.
-func (c *Call) list() {
-	env, s, m := c.g.env, c.series, &c.message
-	if s.left() <= 0 || m.Attempt == maxLists {
-		return
-	}
-	// Floods would only slow a tree that is still delivering. It gets as long again as the cap,
-	// which says nothing of how fast the mesh is, and on an overloaded host all the time that it needs.
-	age, limit := c.age(), s.longestTimeout()
-	if slow := env.Overload() > 0 || (m.Attempt == 0 && age >= limit && age < 2*limit); slow && c.streaming() {
-		c.timer = env.After(limit/4, c.list)
-		return
-	}
-	c.timer = env.After(max(c.timeout(), s.span()/8)<<m.Attempt, c.list)
-	missing := slices.DeleteFunc(slices.Clone(c.voters), func(voter core.HostID) bool { return !c.wants(voter) })
-	if len(missing) == 0 {
-		return // A reply may yet fail its check.
-	}
-	m.Attempt++
-	m.Audience, m.Flood, m.Hold = route.SetOf(missing), nil, 0
-	m.Transit = c.timeout() / 2
-	// Voters that are still thinking after a third of the time could not afford another list.
-	m.FloodAll = s.electorate.flooding() || s.left() < s.span()*2/3
-	c.g.stats.Retries++
-	env.Log.Debug("replies are missing", "authority", m.Authority, "step", c.step, "list", m.Attempt, "after", c.age(), "missing", len(missing))
-	c.flood()
-}
 
 func (c *Call) wants(voter core.HostID) bool {
 	if c.request.Wanted == nil {
@@ -253,7 +178,7 @@ func (g *Gatherer) take(p core.Packet, b *Bundle, e *Entry) {
 	if !asked {
 		return
 	}
-	c.noteArrival(p, e.Held)
+	c.noteArrival(p, e)
 	content, _ := e.split()
 	id := keys.Sum(content)
 	if len(sent) < maxRepliesEach && !slices.Contains(sent, id) {

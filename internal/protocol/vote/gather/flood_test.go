@@ -420,14 +420,20 @@ func TestVoterThatIsShortOfTimeHoldsItsFloodLonger(t *testing.T) {
 	}
 }
 
-func TestFloodsAreNotHeldForASlowTree(t *testing.T) {
-	d := newDetour(t)
-	for _, host := range d.IDs("x", "q") {
-		d.Conduct[host] = func(core.HostID, *core.Packet) time.Duration { return period / 14 }
-	}
-	s := d.afterServedCall()
-	d.Conduct[d.Host("q").ID] = nil
-	if took := d.call(s, gather.Request{}); took > period/40 {
-		t.Errorf("a late step took %v", took)
+func TestUnderAttackFloodsAreNotHeldForASlowTree(t *testing.T) {
+	for _, attacked := range []bool{false, true} {
+		d := newDetour(t)
+		if attacked {
+			d.dropRouted("x", "q")
+			d.round()
+		}
+		for _, host := range d.IDs("x", "q") {
+			d.Conduct[host] = func(core.HostID, *core.Packet) time.Duration { return period / 14 }
+		}
+		s := d.afterServedCall()
+		d.Conduct[d.Host("q").ID], d.bundles = nil, nil
+		if took := d.call(s, gather.Request{}); attacked && took > period/40 || !attacked && d.flooded() > 0 {
+			t.Errorf("attacked %v: a late step took %v, and %d replies were flooded", attacked, took, d.flooded())
+		}
 	}
 }

@@ -1,11 +1,9 @@
 // Package gather carries a host's calls down to a set of voters, and their
 // replies up, within a deadline and past relays that drop, delay or mislead.
 //
-// A call is flooded. In tree mode the replies come up a tree that the call
-// names, and after one timeout the missing voters flood theirs. Once a flood has
-// brought a reply that the tree lost, the caller is in flood mode: every voter
-// floods its reply at once, and sends it up the tree too. Between rounds the
-// caller compares the two, moves the tree, and may go back to tree mode.
+// Replies come up a tree that the call names. After a timeout the caller lists
+// the missing, who reply again by a better tree, and flood their replies unless
+// that is likely to do. Once floods were needed, later calls order them at once.
 // docs/replies.md has the rules and their costs.
 package gather
 
@@ -13,7 +11,6 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
-	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
 )
@@ -109,25 +106,28 @@ type Series struct {
 	// last is the newest call that asked for replies, and calls how many have.
 	last  *Call
 	calls int
-	// routed holds the voters that the tree has brought a reply from.
-	routed wire.Bits
+	// lossy is set once the tree has failed it, flooding once it has needed floods, and ordered once it has asked for any.
+	lossy, flooding, ordered bool
 }
 
 // NewSeries begins a series of calls about an authority. The deadline is on Loop.Now's clock.
 func (g *Gatherer) NewSeries(authority manifest.AuthorityID, deadline time.Duration) *Series {
-	s := &Series{g: g, electorate: g.electorate(authority), began: g.env.Now(), deadline: deadline}
+	e := g.electorate(authority)
+	s := &Series{g: g, electorate: e, began: g.env.Now(), deadline: deadline}
 	// A standby or a closer has no recent rounds to go by. It builds on the floods that it has overheard, and a
 	// standby, which cannot afford a timeout for that guess, begins in the mode of the last caller.
-	if e := s.electorate; s.began >= e.ownUntil {
-		if g.env.Now() < g.evidence.trailsUntil {
+	if s.began >= e.ownUntil {
+		if e.flooding = s.opens() && e.othersFlood; e.flooding || g.env.Now() < g.evidence.trailsUntil {
 			g.noteTrouble()
 		}
-		if _, opens := g.balance.tolls[authority]; opens && e.othersFlood {
-			g.enterFloodMode(e)
-		}
 	}
-	s.electorate.ownUntil = deadline + s.span()/2
+	s.lossy, s.flooding, e.ownUntil = e.lossy, e.flooding, deadline+s.span()/2
 	return s
+}
+
+func (s *Series) opens() bool {
+	_, opens := s.g.balance.tolls[s.electorate.authority]
+	return opens
 }
 
 func (g *Gatherer) electorate(authority manifest.AuthorityID) *electorate {

@@ -42,11 +42,12 @@ type CallMessage struct {
 	Attempt  int
 	Audience wire.Bits
 	// The voters in Flood, or all if FloodAll is set, flood their replies once they have them and the call has been there for Hold.
-	// Others in a list flood only a reply that was ready Transit before Age, and so is not merely on its way.
-	FloodAll bool
-	Flood    wire.Bits
-	Hold     time.Duration
-	Transit  time.Duration
+	// In a list, so do those whose replies were ready before the call was as old as ReadyBy.
+	FloodAll      bool
+	Flood         wire.Bits
+	Hold, ReadyBy time.Duration
+	// AlsoBack asks for a second copy of each reply, along the way that the call came.
+	AlsoBack bool
 	// Tree names the routes of replies, in the graph of manifest number Manifest.
 	// A host that is not in it replies along the way that the call came.
 	Manifest uint64
@@ -71,7 +72,8 @@ func (c *CallMessage) Encode() []byte {
 	w.Bool(c.FloodAll)
 	w.Bytes(c.Flood)
 	putSpan(&w, c.Hold)
-	putSpan(&w, c.Transit)
+	putSpan(&w, c.ReadyBy)
+	w.Bool(c.AlsoBack)
 	w.Uint(c.Manifest)
 	w.Bytes(c.Tree)
 	w.Bool(c.DownTree)
@@ -87,7 +89,7 @@ func DecodeCall(data []byte) (CallMessage, error) {
 	c := CallMessage{
 		Incarnation: core.ReadIncarnation(r), Number: r.Uint(), Ends: r.Uint(), Authority: wire.ID[manifest.AuthorityID](r),
 		Age: readSpan(r), Lasts: readSpan(r), Attempt: r.Below(maxLists + 1), Audience: r.Bits(manifest.MaxHosts),
-		FloodAll: r.Bool(), Flood: r.Bits(manifest.MaxHosts), Hold: readSpan(r), Transit: readSpan(r),
+		FloodAll: r.Bool(), Flood: r.Bits(manifest.MaxHosts), Hold: readSpan(r), ReadyBy: readSpan(r), AlsoBack: r.Bool(),
 		Manifest: r.Uint(), Tree: r.Bytes(maxTreeBytes),
 		DownTree: r.Bool(), Expect: Template{Purpose: keys.Purpose(r.Text(maxTemplateBytes)), Prefix: r.Bytes(maxTemplateBytes)},
 		Payload: r.Bytes(MaxPayload),
@@ -125,18 +127,19 @@ const (
 	numForms
 )
 
-// Entry is one reply in a bundle. A signed share takes about 59 bytes.
+// Entry is one reply in a bundle. A signed share takes about 60 bytes.
 type Entry struct {
 	Caller core.HostID
 	Tag    Tag
-	// Held is how long the voter took over the reply.
-	Held time.Duration
-	Form Form
-	Data []byte
+	// Held is how long after the call this copy left. Again says that a list asked for it.
+	Held  time.Duration
+	Again bool
+	Form  Form
+	Data  []byte
 }
 
 // entryOverhead is the most that an Entry adds to its data.
-const entryOverhead = 16
+const entryOverhead = 17
 
 // Bundle is replies of one voter: one if it is routed, and all that were waiting if it is flooded.
 type Bundle struct {
@@ -157,6 +160,7 @@ func (b *Bundle) Encode() []byte {
 		wire.PutID(w, e.Caller)
 		w.Raw(e.Tag[:])
 		putSpan(w, e.Held)
+		w.Bool(e.Again)
 		w.Byte(byte(e.Form))
 		w.Bytes(e.Data)
 	})
@@ -171,7 +175,7 @@ func (b *Bundle) Decode(data []byte) error {
 	for n := r.Count(maxInBundle); n > 0 && r.Err() == nil; n-- {
 		e := Entry{Caller: wire.ID[core.HostID](r)}
 		r.Fill(e.Tag[:])
-		e.Held, e.Form, e.Data = readSpan(r), Form(r.Below(int(numForms))), r.Bytes(MaxPayload)
+		e.Held, e.Again, e.Form, e.Data = readSpan(r), r.Bool(), Form(r.Below(int(numForms))), r.Bytes(MaxPayload)
 		b.Entries = append(b.Entries, e)
 	}
 	b.Signature = r.Bytes(len(keys.Signature{}))

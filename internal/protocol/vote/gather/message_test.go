@@ -32,17 +32,17 @@ func TestMessagesHaveTheirPublishedEncoding(t *testing.T) {
 	viaTwo := m.Graph().Without(func(v int) bool { return v == 1 }).BFS(0)
 	call := CallMessage{
 		Incarnation: core.Incarnation{Number: 2, Nonce: 9}, Number: 5, Ends: 4, Lasts: 100 * time.Millisecond, Attempt: 1,
-		Audience: []byte{8}, Flood: []byte{8}, Hold: 7 * time.Millisecond, Transit: 40 * time.Millisecond,
+		Audience: []byte{8}, Flood: []byte{8}, Hold: 7 * time.Millisecond, ReadyBy: 40 * time.Millisecond,
 		Manifest: 1, Tree: encodeTree(m, 0, viaTwo, hostsJoining(viaTwo, []byte{8})), Payload: []byte("hi"),
 	}
-	if got := hex.EncodeToString(call.Encode()); got != "0102000000000000000905040000640101080001080728010106000000026869" {
+	if got := hex.EncodeToString(call.Encode()); got != "010200000000000000090504000064010108000108072800010106000000026869" {
 		t.Errorf("call is %s", got)
 	}
 	if got := findPlace(m, 0, call.Tree, 3).route; !slices.Equal(got, core.Path{3, 2, 0}) {
 		t.Errorf("named route is %v", got)
 	}
 	reply := Bundle{Manifest: 1, Incarnation: core.Incarnation{Number: 3, Nonce: 7}, Entries: []Entry{{Tag: call.Tag(), Held: 3 * time.Millisecond, Data: []byte("ok")}}}
-	if got := hex.EncodeToString(reply.Encode()); got != "020103000000000000000701000e00000000000300026f6b00" {
+	if got := hex.EncodeToString(reply.Encode()); got != "020103000000000000000701000e0000000000030000026f6b00" {
 		t.Errorf("reply is %s", got)
 	}
 }

@@ -14,7 +14,7 @@ import (
 const (
 	// untriedCost keeps a troubled caller's tree on links that have delivered.
 	untriedCost = 100 * route.HopCost
-	// troubleLasts is how long after flood mode a caller stays troubled.
+	// troubleLasts is how long after a lost reply a caller stays troubled.
 	troubleLasts = 30 * time.Second
 )
 
@@ -23,9 +23,9 @@ const (
 type evidence struct {
 	suspicion route.Suspicion
 	// trails holds, by origin, the way by which a flood of replies has come since the last tree was named. They are of use until trailsUntil.
-	trailsUntil                  time.Duration
-	trails                       map[core.HostID]core.Path
-	troubledSince, troubledUntil time.Duration
+	trailsUntil   time.Duration
+	trails        map[core.HostID]core.Path
+	troubledUntil time.Duration
 	// down holds the neighbours to which a connection has ended and not come back.
 	down wire.Bits
 }
@@ -44,12 +44,13 @@ func (g *Gatherer) suspicion() *route.Suspicion {
 
 // noteTrouble forgets, at the start of an attack, how well relays did before it.
 func (g *Gatherer) noteTrouble() {
-	if g.env.Now() >= g.evidence.troubledUntil {
+	if !g.troubled() {
 		g.suspicion().Distrust()
-		g.evidence.troubledSince = g.env.Now()
 	}
 	g.evidence.troubledUntil = g.env.Now() + troubleLasts
 }
+
+func (g *Gatherer) troubled() bool { return g.env.Now() < g.evidence.troubledUntil }
 
 // weighTrails gives suspicion the ways that floods have taken, whoever they were for.
 func (g *Gatherer) weighTrails() {
@@ -60,7 +61,7 @@ func (g *Gatherer) weighTrails() {
 	clear(g.evidence.trails)
 }
 
-// weigh gives suspicion the fate of a call's routes so far.
+// weigh gives suspicion the fate of the replies that were to come up the present tree.
 func (c *Call) weigh(silenceCounts bool) {
 	if c.tree.code == nil {
 		return
@@ -68,11 +69,13 @@ func (c *Call) weigh(silenceCounts bool) {
 	c.g.suspicion().Gathered(c.tree.Tree, func(v int) route.Fate {
 		_, asked := c.sent[core.HostID(v)]
 		switch {
+		case !asked || !c.message.Audience.Has(v):
+			return route.Unknown
 		case c.passed.Has(v):
 			return route.Arrived
-		case c.routed.Has(v) || c.overtaken(core.HostID(v)):
+		case c.overtaken(core.HostID(v)):
 			return route.Lost
-		case asked && silenceCounts:
+		case silenceCounts:
 			return route.Silent
 		default:
 			return route.Unknown
@@ -97,7 +100,7 @@ func (g *Gatherer) nameTree(atlas *route.Atlas, e *electorate, audience wire.Bit
 	tolls, opens := g.balance.tolls[e.authority]
 	g.weighTrails()
 	untried := 0
-	if g.env.Now() < g.evidence.troubledUntil {
+	if g.troubled() {
 		untried = untriedCost
 	}
 	price := g.suspicion().Price(tolled(atlas, tolls), untried)

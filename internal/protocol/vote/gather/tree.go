@@ -37,7 +37,7 @@ func encodeTree(m *manifest.Manifest, root core.HostID, t graph.Tree, needed wir
 	return code
 }
 
-// place is where a host is in one tree. Both route and family are empty if the tree leaves it out.
+// place is where a host is in one tree. Its route is empty if the tree leaves it out.
 type place struct {
 	manifest uint64
 	code     []byte
@@ -48,18 +48,20 @@ type place struct {
 
 func findPlace(m *manifest.Manifest, root core.HostID, code wire.Bits, self core.HostID) place {
 	p, parents := place{manifest: m.Number, code: code}, make([]core.HostID, len(m.Hosts))
+	inside := false
 	walkTree(m, root, func(bit int, parent, host core.HostID) bool {
 		if !code.Has(bit) {
 			return false
 		}
 		parents[host] = parent
-		if parent == self || host == self {
-			p.family.Add(int(self))
+		inside = inside || host == self
+		if parent == self {
 			p.family.Add(int(host))
 		}
 		return true
 	})
-	if self != root && len(p.family) > 0 {
+	p.family.Add(int(self))
+	if inside {
 		p.route = core.Path{self}
 		for host := self; host != root; host = parents[host] {
 			p.route = append(p.route, parents[host])

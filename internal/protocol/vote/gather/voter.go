@@ -16,6 +16,8 @@ const (
 	maxHeldCalls = 256
 	// holdFor is how long a call is remembered after its replies have ceased to be of use.
 	holdFor = 5 * time.Second
+	// copyBytesPerSecond bounds, for each caller, the routed copies of replies beyond the first. Two seconds' worth may go at once.
+	copyBytesPerSecond = 4 << 10
 )
 
 // caller is what a host keeps about another's calls, whoever they are for.
@@ -28,6 +30,8 @@ type caller struct {
 	// floods is what this host may flood for it as an opener, by authority. servedAt is when it last had a spare turn.
 	floods   map[manifest.AuthorityID]pace.Allowance
 	servedAt time.Duration
+	// copies is what this host may route to it beyond one copy of each reply.
+	copies pace.Allowance
 	// place is this host's in the caller's last tree.
 	place place
 }
@@ -74,8 +78,8 @@ type Incoming struct {
 	// heardAt is when the call came, and took how long after that the reply was ready.
 	heardAt, took time.Duration
 	// held is how long after heardAt the last copy was ready to leave.
-	held      time.Duration
-	mustFlood bool
+	held             time.Duration
+	again, mustFlood bool
 	// floods counts the times that the reply was flooded, the last of them at floodedAt.
 	floods    int
 	floodedAt time.Duration
@@ -104,13 +108,13 @@ func (g *Gatherer) hear(p core.Packet, data []byte) {
 		heard = g.remember(c, heardCall{number: m.Number, tag: m.Tag(), until: now + m.Lasts})
 	}
 	switch {
-	case !m.Audience.Has(int(g.env.Self)):
 	case heard.in != nil:
-		heard.in.hearAgain(&m)
-	default:
+		heard.in.hearList(&m, p.Path.Reversed())
+	case m.Audience.Has(int(g.env.Self)):
 		in := &Incoming{Caller: p.Origin, Incarnation: m.Incarnation, Payload: m.Payload, g: g, caller: c, latest: m, heardAt: now - m.Age}
 		// If the call itself did not get here, the tree is broken.
-		in.mustFlood = m.FloodAll || m.Flood.Has(int(g.env.Self)) || m.Attempt > 0
+		in.again = m.Attempt > 0
+		in.mustFlood = m.FloodAll || m.Flood.Has(int(g.env.Self)) || m.ReadyBy > 0
 		if in.trail = p.Path.Reversed(); !p.Flooded {
 			in.bypass = in.trail
 		}
@@ -133,14 +137,21 @@ func (g *Gatherer) remember(c *caller, heard heardCall) *heardCall {
 	return &c.held[len(c.held)-1]
 }
 
-// hearAgain acts on a list of the missing. A voter that is still thinking, or
-// whose reply has only just left, floods nothing: only it can tell these from loss.
-func (in *Incoming) hearAgain(m *CallMessage) {
+// hearList acts on a list of the missing. A voter that is still thinking, or whose
+// reply has only just left, floods nothing: only it can tell these from loss.
+func (in *Incoming) hearList(m *CallMessage, trail core.Path) {
 	if m.Attempt <= in.latest.Attempt {
 		return
 	}
-	in.latest.Attempt, in.latest.Hold, in.mustFlood = m.Attempt, m.Hold, in.mustFlood || m.FloodAll
-	if in.answered && (m.FloodAll || in.took+m.Transit <= m.Age) {
+	in.latest, in.trail, in.mustFlood = *m, trail, in.mustFlood || m.FloodAll
+	if !in.answered || !in.ofUse() {
+		return
+	}
+	in.held, in.again = in.g.env.Now()-in.heardAt, true
+	if in.payForCopy() {
+		in.route()
+	}
+	if m.FloodAll || in.took < m.ReadyBy {
 		in.flood()
 	}
 }
@@ -189,9 +200,7 @@ func (in *Incoming) send(payload []byte) {
 	if in.bypass != nil && in.SendBy(in.bypass, payload) {
 		return
 	}
-	if !in.SendBy(in.Route(), payload) {
-		in.SendBy(in.trail, payload)
-	}
+	in.route()
 	switch {
 	case !in.mustFlood:
 	case in.latest.Hold > 0:
@@ -200,6 +209,23 @@ func (in *Incoming) send(payload []byte) {
 	default:
 		in.flood()
 	}
+}
+
+// route sends the reply up the tree. It goes back the way that the call came if the caller says so, or the tree is of no use.
+func (in *Incoming) route() {
+	path := in.Route()
+	if sent := in.SendBy(path, in.reply); !sent || (in.latest.AlsoBack && !slices.Equal(path, in.trail) && in.payForCopy()) {
+		in.SendBy(in.trail, in.reply)
+	}
+}
+
+func (in *Incoming) payForCopy() bool {
+	now, copies := in.g.env.Now(), &in.caller.copies
+	if copies.Debt(now) >= 2*time.Second {
+		return false
+	}
+	copies.Spend(now, time.Second*time.Duration(len(in.reply))/copyBytesPerSecond)
+	return true
 }
 
 // Route returns this host's path in the call's tree, or nil.
@@ -234,5 +260,6 @@ func (in *Incoming) SendBy(path core.Path, payload []byte) bool {
 // ofUse reports whether the caller still wants replies, as far as this host has heard.
 func (in *Incoming) ofUse() bool {
 	heard := in.caller.find(in.latest.Tag())
-	return heard != nil && in.g.env.Now() < heard.until && !in.g.env.Standing.Quarantined(in.Caller)
+	wanted := heard != nil && in.g.env.Now() < heard.until && in.latest.Audience.Has(int(in.g.env.Self))
+	return wanted && !in.g.env.Standing.Quarantined(in.Caller)
 }

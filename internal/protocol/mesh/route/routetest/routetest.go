@@ -23,6 +23,9 @@ import (
 // Drop is the delay of a packet that is never passed on.
 const Drop time.Duration = -1
 
+// unhurried is what a flood without haste waits at each hop.
+const unhurried = 25 * time.Millisecond
+
 // Conduct says how long a relay holds a packet. It may replace a flood's Path, which ends at the relay.
 type Conduct func(relay core.HostID, p *core.Packet) time.Duration
 
@@ -189,10 +192,15 @@ func (m *Mesh) spread(f *flood, p core.Packet, held time.Duration) {
 	}
 	for _, v := range m.Graph.Neighbours(int(from)) {
 		to := core.HostID(v)
-		if f.seen[v] || len(scope) > 0 && !scope.Has(v) || m.carriage[to] == core.Removed || slices.Contains(p.Path, to) {
+		hasty := len(scope) == 0 || scope.Has(v)
+		if f.seen[v] || !hasty && !f.scope.Has(v) || m.carriage[to] == core.Removed || slices.Contains(p.Path, to) {
 			continue
 		}
-		m.cross(from, to, held, func(n *node.Node) {
+		wait := held
+		if !hasty && held != Drop {
+			wait += unhurried
+		}
+		m.cross(from, to, wait, func(n *node.Node) {
 			if f.seen[v] {
 				return
 			}

@@ -1,0 +1,154 @@
+package gather
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
+)
+
+// This file decides which ways a call's replies take, and when. One flooded reply costs the mesh about as much as a
+// hundred routed ones, so floods are ordered only when routes have failed, or there is no time to try them.
+
+const (
+	// timeoutMargin covers scheduling noise, which does not shrink with the mesh.
+	timeoutMargin = 25 * time.Millisecond
+	// A timeout takes at most one part in timeoutShare of a round, since relays that hold replies can stretch any estimate.
+	timeoutShare = 5
+	// Under attack, floods are not held for a tree that takes over one part in slowestHeldStep of the time left: they may be quicker.
+	slowestHeldStep = 3
+	// maxLists is how many lists of the missing a call may send.
+	maxLists = 6
+	// After a series that floods have failed, an overloaded caller does without them for up to 2, 4, 8 and then 16 more.
+	maxRestDoublings = 4
+)
+
+// chooseWays names the call's tree, and says which voters flood their replies, and when.
+func (c *Call) chooseWays(atlas *route.Atlas) {
+	g, s, e, m, last := c.g, c.series, c.series.electorate, &c.message, c.series.last
+	served := last != nil && last.isQuorum(last.firstTries)
+	if last != nil && last.isQuorum(last.heard.Count()) && !last.isQuorum(last.routed.Count()) {
+		s.flooding = true // There is no time for a second timeout.
+	}
+	s.lossy = s.lossy || s.flooding || (last != nil && !served && last.message.Attempt > 0 && g.troubled())
+	m.AlsoBack = s.lossy
+	switch {
+	case last == nil:
+		c.renameTree(atlas)
+	case s.lossy && 3*last.passed.Count() < 2*last.routed.Count(), s.lossy && !served:
+		last.weigh(false)
+		c.renameTree(atlas)
+	}
+	if !s.mayFlood() {
+		return
+	}
+	if last == nil {
+		// A voter that the quorum can do without causes no timeout, but must not lose its vote.
+		m.Flood = slices.Clone(e.unrouted)
+	}
+	// Nor is there time for a timeout in the second half of a series.
+	m.FloodAll = s.flooding || (s.left() < s.span()/2 && g.env.Overload() == 0)
+	step := e.roundTrip + e.work[c.step] + timeoutMargin
+	if m.FloodAll && served && (!g.troubled() || step < min(s.longestTimeout(), s.left()/slowestHeldStep)) {
+		m.Hold = step // If the tree serves again, the next call comes before any flood has left.
+	}
+	s.ordered = s.ordered || m.floodsAtOnce()
+}
+
+func (c *Call) renameTree(atlas *route.Atlas) {
+	c.tree, c.passed = c.g.nameTree(atlas, c.series.electorate, c.everyone), nil
+}
+
+// mayFlood reports whether the caller orders floods at all. One that has time to spare always does. Where hosts are too
+// slow for floods, they would only crowd out the trees, so there they are for openers that they have not failed lately.
+func (s *Series) mayFlood() bool {
+	return s.g.env.Overload() == 0 || (s.opens() && s.began >= s.electorate.restUntil)
+}
+
+// failed notes that the deadline has come before the series' end. The rest is drawn, so that callers do not all try again at once.
+func (s *Series) failed() {
+	if e := s.electorate; s.ordered {
+		e.failures = min(e.failures+1, maxRestDoublings)
+		e.restUntil = s.deadline + s.span()/2 + time.Duration(s.g.env.Rand.Int64N(int64(s.span())<<e.failures+1))
+	}
+}
+
+// timeout returns how long the replies may take before the missing are listed.
+func (c *Call) timeout() time.Duration {
+	if c.message.FloodAll {
+		return c.series.longestTimeout() + c.message.Hold
+	}
+	return max(min(c.retryTime()+c.series.electorate.work[c.step], c.series.longestTimeout()), timeoutMargin)
+}
+
+// streaming reports whether routes have brought more than a few replies in the last third of the call's age.
+func (c *Call) streaming() bool {
+	earlier, _ := slices.BinarySearch(c.took, c.age()*2/3)
+	return len(c.took)-earlier > len(c.voters)/20
+}
+
+// list floods the list of the missing. It names a better tree, by which they reply again.
+func (c *Call) list() {
+	g, env, s, m := c.g, c.g.env, c.series, &c.message
+	if s.left() <= 0 || m.Attempt == maxLists {
+		return
+	}
+	// Floods would only slow a tree that is still delivering. It gets twice the cap, and on an overloaded host all the time that it needs.
+	if m.Attempt == 0 && c.streaming() && (c.age() < 2*s.longestTimeout() || env.Overload() > 0) {
+		c.timer = env.After(c.age()/8, c.list)
+		return
+	}
+	missing := slices.DeleteFunc(slices.Clone(c.voters), func(voter core.HostID) bool { return !c.wants(voter) })
+	if len(missing) == 0 {
+		c.timer = env.After(s.longestTimeout(), c.list) // A reply may yet fail its check.
+		return
+	}
+	promising := c.promising(len(missing))
+	// Silence is held against relays only if it cannot well be that all voters are thinking, or all hosts slow.
+	if !c.isQuorum(c.heard.Count()) && (promising || g.troubled() || m.Attempt > 0) {
+		c.weigh(true)
+		c.renameTree(g.atlases.Current())
+	}
+	// Where hosts are short of time, routes are the quicker way even if they need several tries.
+	retry := promising && c.affordsRetry() || env.Overload() > 0 && (promising || m.Attempt == 0)
+	wait := c.retryTime()
+	m.Audience, m.AlsoBack, m.FloodAll, m.Flood, m.Hold, m.ReadyBy = route.SetOf(missing), true, false, nil, 0, 0
+	if s.mayFlood() && !retry {
+		// Voters that are still thinking after a third of the time could not afford another list.
+		m.FloodAll, m.ReadyBy = s.flooding || s.left() < s.span()*2/3, max(c.age()-wait/2, time.Millisecond)
+		s.ordered, wait = true, wait+core.BundleGap(env.Manifest())
+	}
+	if m.Attempt > 0 && len(missing) == c.missed {
+		wait = max(c.retryTime(), s.span()/8) << m.Attempt // The last list brought nothing.
+	}
+	m.Attempt++
+	c.timer, c.missed, c.routedBefore = env.After(wait, c.list), len(missing), c.routed.Count()
+	g.stats.Retries++
+	env.Log.Debug("replies are missing", "authority", m.Authority, "step", c.step, "list", m.Attempt, "after", c.age(), "missing", len(missing), "flood", m.ReadyBy > 0)
+	c.flood()
+}
+
+// promising reports whether routes would make up the quorum, if they brought the same share of the missing as in the last try.
+// The voters that a close vote needs beyond that get one such try.
+func (c *Call) promising(missing int) bool {
+	heard := c.heard.Count()
+	if c.isQuorum(heard) {
+		return c.message.Attempt == 0
+	}
+	return c.isQuorum(heard + missing*(c.routed.Count()-c.routedBefore)/c.missed*4/5)
+}
+
+// retryTime returns how long the replies to a list take.
+func (c *Call) retryTime() time.Duration {
+	if trip := c.series.electorate.roundTrip; trip > 0 {
+		return min(trip*3/2+timeoutMargin, c.series.longestTimeout())
+	}
+	return c.series.longestTimeout()
+}
+
+// affordsRetry reports whether floods could still carry this step and the rest, if a list without them were in vain.
+func (c *Call) affordsRetry() bool {
+	flooded := c.retryTime() + core.BundleGap(c.g.env.Manifest())
+	return c.series.left() > c.retryTime()+time.Duration(stepsTimed-c.step)*flooded
+}

@@ -1,0 +1,125 @@
+package gather_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route/routetest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// newFork returns a calm poll by a, whose tree brings four of nine voters' replies through x. They can also go round by y.
+func newFork() *poll {
+	mesh := routetest.New(sim.Layout("a-b a-c a-d a-e a-f a-x x-m m-v1 m-v2 m-v3 m-v4 a-y y-z z-m"), 1)
+	p := &poll{Mesh: mesh, openers: mesh.IDs("a"), voters: [][]core.HostID{mesh.IDs("a", "b", "c", "d", "e", "f", "v1", "v2", "v3", "v4")}}
+	for _, h := range p.Hosts {
+		h.Node.Gather.Handle(func(in *gather.Incoming) { in.Reply(in.Payload) })
+	}
+	p.run()
+	p.corrupt(p.IDs("x"), attacks[1].conduct(p))
+	return p
+}
+
+func TestTreeThatLosesAMinorityIsMendedWithoutFloods(t *testing.T) {
+	p := newFork()
+	if took := p.run(); took[0] > period/10 || p.stats().FloodedReplies > 0 || p.stats().Retries != 1 {
+		t.Errorf("the round took %v, with %+v", took, p.stats())
+	}
+}
+
+func TestListOrdersFloodsIfARetryWouldLeaveNoTimeForThem(t *testing.T) {
+	p := newFork()
+	var calls []gather.CallMessage
+	opener := p.Host("a").Node
+	opener.Env.Net = tapped{opener.Env.Net, func(m gather.CallMessage) { calls = append(calls, m) }}
+	p.call(opener.Gather.NewSeries(0, opener.Env.Now()+period/8), 0, 0, func() {})
+	p.Run(period)
+	if calls[1].Attempt != 1 || calls[1].ReadyBy == 0 {
+		t.Errorf("the first list is %+v", calls[1])
+	}
+}
+
+// tapped shows the calls that a host floods.
+type tapped struct {
+	core.Net
+	see func(gather.CallMessage)
+}
+
+func (n tapped) Flood(scope wire.Bits, port core.Port, class core.Class, payload []byte) bool {
+	if m, err := gather.DecodeCall(payload); err == nil {
+		n.see(m)
+	}
+	return n.Net.Flood(scope, port, class, payload)
+}
+
+// floodingRounds returns in how many of 30 rounds a caller that no reply reaches had v flood.
+func floodingRounds(t *testing.T, caller string, overload time.Duration) (rounds int) {
+	t.Helper()
+	d := newDetour(t)
+	d.Host(caller).Overload = overload
+	for _, host := range d.IDs("x", "r") {
+		d.Conduct[host] = attacks[1].conduct(nil)
+	}
+	for range 30 {
+		d.bundles = nil
+		d.call(d.series(caller), gather.Request{})
+		if d.flooded() > 0 {
+			rounds++
+		}
+	}
+	return rounds
+}
+
+func TestOnlyAnOverloadedOpenerRestsFromFloodsThatHaveFailed(t *testing.T) {
+	if calm, overloaded := floodingRounds(t, "a", 0), floodingRounds(t, "a", time.Millisecond); calm != 30 || overloaded < 3 || overloaded > 10 {
+		t.Errorf("of 30 hopeless rounds, %d ordered floods, and %d under overload", calm, overloaded)
+	}
+}
+
+func TestOverloadedCloserOrdersNoFloods(t *testing.T) {
+	for _, overload := range []time.Duration{0, time.Millisecond} {
+		d := newDetour(t)
+		d.Host("r").Overload = overload
+		d.dropRouted("x", "q")
+		if took := d.call(d.series("r"), gather.Request{}); (took < period) != (overload == 0) {
+			t.Errorf("with an overload of %v, a call that needs a flood took %v", overload, took)
+		}
+	}
+}
+
+func TestListedVoterRepliesTheWayThatTheListCame(t *testing.T) {
+	d := newDetour(t)
+	d.round()
+	d.Host("a").Overload = time.Millisecond // Its first list then orders no flood.
+	d.Conduct[d.Host("x").ID] = func(core.HostID, *core.Packet) time.Duration { return routetest.Drop }
+	if lists := d.round(); lists != 1 || d.flooded() > 0 {
+		t.Errorf("the round took %d lists and %d flooded replies", lists, d.flooded())
+	}
+}
+
+func TestListThatLeavesAVoterOutEndsItsFlood(t *testing.T) {
+	d := newDetour(t)
+	env := d.Host("a").Node.Env
+	d.order(gather.CallMessage{Number: 1})
+	d.Run(10 * time.Millisecond)
+	list := gather.CallMessage{Incarnation: env.Incarnation, Number: 1, Attempt: 1, Lasts: period}
+	env.Net.Flood(nil, core.PortGather, core.ClassRound, list.Encode())
+	if d.Run(period); d.flooded() > 0 {
+		t.Error("a reply that the caller has was flooded")
+	}
+}
+
+func TestListsCannotMakeAVoterRouteALargeReplyOverAndOver(t *testing.T) {
+	d := newDetour(t)
+	d.answer(func(in *gather.Incoming) { in.Reply(make([]byte, gather.MaxPayload)) })
+	for attempt := range 7 {
+		d.order(gather.CallMessage{Number: 1, Attempt: attempt, AlsoBack: true})
+		d.Run(period / 20)
+	}
+	if copies := d.Relayed[d.Host("x").ID]; copies != 2 {
+		t.Errorf("a call and six lists brought %d copies, want 2", copies)
+	}
+}

@@ -1,0 +1,52 @@
+package round_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// On a ring, h1 passes every call and reply. It drops only records, and in the second case also the notices that ask for them.
+func TestRelayThatDropsOnlyRecordsIsRoutedAround(t *testing.T) {
+	for _, notices := range []bool{false, true} {
+		w := worldOf(t, sim.Options{Body: sim.Layout("h0-h1 h1-h2 h2-h3 h3-h4 h4-h5 h5-h6 h6-h7 h7-h8 h8-h9 h9-h0"), Seed: 1})
+		relay := w.Hosts[1].Node.Relay
+		build := relay.Build
+		relay.Build = func(draft *block.Draft) block.Built {
+			for i := range draft.Slices {
+				draft.Slices[i].Packets = slices.DeleteFunc(draft.Slices[i].Packets, func(p block.Packet) bool {
+					if p.Entry.Port() == core.PortGather && p.Flooded {
+						call := callIn(sure(block.ReadFlood(p.Raw)).Payload)
+						return call != nil && call.Kind == round.CallOutcome
+					}
+					return notices && p.Entry.Port() == core.PortRound
+				})
+			}
+			return build(draft)
+		}
+		learned, late, longest := 0, 0, time.Duration(0)
+		opened := map[uint64]time.Duration{}
+		w.Hosts[2].Node.Rounds.Results.Watch(func(r round.Result) {
+			if r.State == round.Saved {
+				longest = max(longest, w.Now()-opened[r.Slot])
+				learned++
+				if r.Late {
+					late++
+				}
+			}
+		})
+		for range 10 {
+			slot := w.propose(0)
+			opened[slot] = w.Now()
+		}
+		w.Run(10 * period)
+		if late > 0 || learned < 10 {
+			t.Errorf("notices dropped too: %t. h2 learned %d tallies, %d of them late, one after %v", notices, learned, late, longest)
+		}
+	}
+}
