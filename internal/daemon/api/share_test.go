@@ -218,28 +218,36 @@ func TestProposalsOpenInOrderWithUrgentOnesFirstAndTheQueueIsBounded(t *testing.
 	ctx, cancel := context.WithCancel(hosttest.Context(t))
 	defer cancel()
 	stream, calls := client.Service(conn, credential, qmeshv1connect.NewAgentServiceClient).Session(ctx), &qmeshv1.Calls{}
-	for id := range uint64(72) {
+	// Even if a slow host opens some while the rest come in, more than 64 are left to wait.
+	const ordinary, firstUrgent, secondUrgent, marker = 200, 200, 201, 202
+	for id := range uint64(marker) {
 		p := proposal(fmt.Sprint("motion ", id))
-		p.Urgent = id >= 70
+		p.Urgent = id >= ordinary
 		calls.Calls = append(calls.Calls, &qmeshv1.Call{Id: id, Credential: credential, Request: &qmeshv1.Call_Propose{Propose: p}})
 	}
+	// The marker is refused at once, which shows that all proposals have come.
+	calls.Calls = append(calls.Calls, &qmeshv1.Call{Id: marker, Credential: credential, Request: &qmeshv1.Call_Vote{Vote: &qmeshv1.VoteRequest{}}})
 	_ = stream.Send(calls) // Receive gives the cause of any error.
 	var opened, refused []uint64
-	for len(opened) < 12 {
+	early := -1
+	for early < 0 || len(opened) < early+12 {
 		for _, reply := range checked(stream.Receive())(t).GetReplies() {
-			if reply.GetPropose() != nil {
+			switch {
+			case reply.GetId() == marker:
+				early = len(opened)
+			case reply.GetPropose() != nil:
 				opened = append(opened, reply.GetId())
-			} else if reply.GetFailure().GetCode() == uint32(connect.CodeResourceExhausted) {
+			case reply.GetFailure().GetCode() == uint32(connect.CodeResourceExhausted):
 				refused = append(refused, reply.GetId())
 			}
 		}
 	}
-	// The first few may open before the urgent ones have come.
-	urgent := slices.Index(opened, 70)
-	if urgent < 0 || urgent > 4 || opened[urgent+1] != 71 || !slices.Equal(slices.Delete(opened, urgent, urgent+2)[:10], []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}) {
-		t.Errorf("they opened in the order %v", opened)
+	urgent, second := slices.Index(opened, firstUrgent), slices.Index(opened, secondUrgent)
+	rest := slices.DeleteFunc(slices.Clone(opened), func(id uint64) bool { return id >= ordinary })
+	if urgent < 0 || second < urgent || second > early+5 || !slices.IsSorted(rest) || rest[9] != 9 { // A few may have been opening.
+		t.Errorf("%d opened before all had come, and the order was %v", early, opened)
 	}
-	if len(refused) == 0 || refused[0] < 64 {
-		t.Errorf("of 70 proposals, these were refused: %v", refused)
+	if len(refused) < ordinary-64-early-1 || refused[0] < 64 {
+		t.Errorf("of %d proposals, these were refused: %v", ordinary, refused)
 	}
 }

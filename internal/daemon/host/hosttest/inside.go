@@ -51,7 +51,14 @@ func VoteUntil(ctx context.Context, agents ...*client.Agent) {
 	}
 }
 
+// unhurried is the loop of a host that never finds itself short of processor time. Other tests
+// take that time, and a host that noticed would refuse messages. The simulator tests overload.
+type unhurried struct{ core.Loop }
+
+func (unhurried) Overload() time.Duration { return 0 }
+
 func (m *Mesh) build(env *core.Env, post func(func())) *node.Node {
+	env.Loop = unhurried{env.Loop}
 	n := node.New(env)
 	env.Started.Watch(func() {
 		m.loops.Store(env.Self, func(f func(*node.Node)) { post(func() { f(n) }) })
