@@ -1,6 +1,7 @@
 package round_test
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
@@ -324,4 +326,28 @@ func TestSlotBetweenTwoStartsClosesAlthoughTheVotersDisagreeOnItsTerm(t *testing
 	r.ballots(r.motion("m"), span(1, 4)...)
 	w.Hosts[0].Crash()
 	w.want(round.Failed, between, 5*period)
+}
+
+// A host takes a replaced term's record on the strength of its own lock, so a peer must not be able to give it one.
+func TestCopiedLockLendsStolenKeysNoSay(t *testing.T) {
+	w := twoElectorates(t)
+	w.Partition(5, 6, 7) // So no host learns where the term ends.
+	w.publish(0, func(b *manifest.Body) { toSecondElectorate(&b.Authorities[0]) })
+	w.Run(4 * period)
+	forged := w.thief().record(w.slot() - 2)
+	w.tap = func(_ core.HostID, call *round.Call) bool { return call.View == 0 }
+	var row wire.Writer
+	forged.Value.Put(&row)
+	row.Raw([]byte{0, 1, 0, 1}) // Not given up, view 1, no evidence, and a lock.
+	forged.Lock.Put(&row)
+	for host := range 3 {
+		w.Hosts[host].Disk.Put("pending", binary.BigEndian.AppendUint64(make([]byte, 4), forged.Slot.Number), row)
+	}
+	w.restart(3, nil)
+	w.Run(period)
+	w.tell(0, round.OutcomeCall(forged), 3)
+	w.Run(period / 4)
+	if state := w.known(3, forged.Slot.Number).State; state != round.Overdue {
+		t.Errorf("the host holds the forged round as %v", state)
+	}
 }
