@@ -5,8 +5,6 @@ import "time"
 const (
 	// judgeEvery is the time over which a backlog's growth is measured.
 	judgeEvery = time.Second
-	// detourEvery spaces the trials that a long queue leads to.
-	detourEvery = 500 * time.Millisecond
 	// leastQueue is the delay that shows the path, and not the window, to be the limit.
 	leastQueue = 100 * time.Millisecond
 	// longQueue is the delay that is worth a detour even for a flow whose backlog all fits in the relays' queues.
@@ -29,10 +27,11 @@ func (c *Channel) lookForRoom(acked int, roundTrip, base, now time.Duration) {
 	tolerable := max(leastQueue, min(longQueue, c.end.Lifetime()/lifetimeShare))
 	switch {
 	case c.outgrowsPath(acked, roundTrip-base, now):
-		c.set.env.Routes.Crowded(path, roundTrip)
+		// A fair queue lets one small packet through a full link quickly, so a detour must show almost none.
+		c.set.env.Routes.Crowded(path, base+(roundTrip-base)/4)
 	case c.end.Leads() && roundTrip-min(base, 2*tolerable) > tolerable && now >= b.detourAt:
 		// The detour must be much better, or flows would only trade queues.
-		b.detourAt = now + detourEvery
+		b.detourAt = now + roundTrip // A detour may share the full link, and trials must not add much to it.
 		c.set.env.Routes.Crowded(path, roundTrip/2)
 		c.sendTrial(0, now) // No segment may follow, since new messages are refused behind such a queue.
 	}
@@ -43,7 +42,7 @@ func (c *Channel) lookForRoom(acked int, roundTrip, base, now time.Duration) {
 // too many for it, and a backlog that is shrinking stays, however long it is.
 func (c *Channel) outgrowsPath(acked int, queued, now time.Duration) bool {
 	b := &c.out.backlog
-	if !c.backlogged() {
+	if !c.out.backlogged {
 		b.judgeAt = 0
 		return false
 	}
@@ -54,11 +53,9 @@ func (c *Channel) outgrowsPath(acked int, queued, now time.Duration) bool {
 	last := *b
 	b.judgeAt, b.offered, b.acked = now+judgeEvery, c.end.Offered(), 0
 	load := b.offered - last.offered
-	if last.judgeAt == 0 || queued < leastQueue || load <= last.acked || c.set.env.Rand.Int64N(load) < last.acked {
+	if last.judgeAt == 0 || queued < leastQueue || load <= last.acked || c.set.env.Rand.Int64N(load) >= load-last.acked {
 		return false
 	}
 	b.judgeAt = 0
 	return true
 }
-
-func (c *Channel) backlogged() bool { return len(c.out.unsent) > 0 || c.end.Pending() }

@@ -48,7 +48,9 @@ func (c *Channel) timeout(now time.Duration) {
 		out.window.stalled()
 	}
 	out.outage.tries++
-	c.forgetRate(0, now)
+	if !c.saturated() && out.queued <= c.tolerated() {
+		out.throughput = throughput{}
+	}
 	if path := out.lastPath(); !out.pathless {
 		c.set.env.Routes.Lost(path)
 		if slices.Equal(path, c.in.back) {
@@ -149,9 +151,9 @@ func (c *Channel) answered(serial uint64, path core.Path, now time.Duration) {
 	out.usePath(path, c.set.serial+1)
 	out.estimate.note(roundTrip, true)
 	c.set.hopTime.note(roundTrip, len(path))
+	out.window.noteShortest(roundTrip, now)
 	out.unqueued = min(cmp.Or(out.unqueued, roundTrip), roundTrip)
 	out.queued = roundTrip - out.unqueued
-	out.throughput.note(0, now)
 	c.await(now)
 	c.Wake()
 }

@@ -87,7 +87,7 @@ type segment struct {
 	open bool
 	// serial is the packet that last carried it, or 0 if it is lost and waits to be sent again.
 	serial uint64
-	cutAt  time.Duration
+	sentAt time.Duration
 }
 
 // roundTrip is that of the packet which p echoes.

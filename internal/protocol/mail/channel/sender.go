@@ -21,15 +21,22 @@ type sender struct {
 	estimate   estimate
 	backlog    backlog
 	throughput throughput
+	ceiling    ceiling
 	// The last round trip on the path in use: what it would be without queues, and what those added.
 	unqueued, queued time.Duration
 	unsent           []byte // the rest of the records that End.Fill gave
+	// taken is End.Offered as of the last time that End.Fill left nothing behind.
+	taken int64
 	// flight holds the segments from number base on.
 	base   uint64
 	flight []segment
 	// flying is the bytes that are neither acknowledged nor taken for lost.
 	flying int
+	// backlogged says that records wait for the window, and not just for company.
+	backlogged bool
 
+	// silentSince is the last acknowledgement, or the first segment after a time with none on its way.
+	silentSince            time.Duration
 	awaitedFrom, timeoutAt time.Duration
 	excused                bool // timeoutAt has been put off for this host's own delay
 	// pathless says that the last packet had no path, so its silence is no path's fault.
@@ -62,11 +69,12 @@ func (c *Channel) transmit(now time.Duration) {
 }
 
 func (c *Channel) fillWindow(now time.Duration) {
-	for out := &c.out; out.flying < out.window.size; {
+	out := &c.out
+	for out.flying < out.window.size {
 		i := slices.IndexFunc(out.flight, segment.lost)
 		if i < 0 {
 			i = len(out.flight)
-			if c.gathers(now) || !c.cutSegment(maxSegment) {
+			if c.gathers(now) || !c.cutSegment(min(maxSegment, out.window.size/2)) {
 				break
 			}
 		}
@@ -82,6 +90,7 @@ func (c *Channel) fillWindow(now time.Duration) {
 		c.hurryIfNeighbour(ask, out.lastPath())
 		c.sendTrial(min(len(out.flight[i].data), smallTry), now)
 	}
+	out.backlogged = (out.flying >= out.window.size || len(out.flight) >= maxFlight) && (len(out.unsent) > 0 || c.end.Pending())
 }
 
 // lostStretch returns the end and the size of the segments from first on that wait to be sent, and fit in one packet.
@@ -109,6 +118,8 @@ func (c *Channel) sendTrial(size int, now time.Duration) {
 
 func (s segment) lost() bool { return s.data != nil && s.serial == 0 }
 
+func (s segment) flying() bool { return s.data != nil && s.serial != 0 }
+
 // cutSegment adds a segment of up to size bytes to the flight, if there is room and anything to put in it.
 func (c *Channel) cutSegment(size int) bool {
 	out := &c.out
@@ -122,12 +133,18 @@ func (c *Channel) cutSegment(size int) bool {
 			return false
 		}
 		out.unsent = slices.Clone(records)
+		if !c.end.Pending() {
+			out.taken = c.end.Offered()
+		}
 	}
 	n := min(len(out.unsent), size)
 	if len(out.flight) == 0 && len(out.unsent) >= maxSegment {
 		n = min(n, leadSegment)
 	}
-	out.flight = append(out.flight, segment{data: out.unsent[:n], open: n < len(out.unsent), cutAt: c.set.env.Now()})
+	if len(out.flight) == 0 {
+		out.silentSince = c.set.env.Now()
+	}
+	out.flight = append(out.flight, segment{data: out.unsent[:n], open: n < len(out.unsent)})
 	out.unsent = out.unsent[n:]
 	if len(out.unsent) == 0 {
 		out.unsent = nil
@@ -144,7 +161,7 @@ func (c *Channel) sendSegments(from, to int, ask ask, now time.Duration) {
 		if segments[i].serial == 0 {
 			out.flying += len(segments[i].data)
 		}
-		segments[i].serial = c.set.serial
+		segments[i].serial, segments[i].sentAt = c.set.serial, now
 	}
 	out.pathless = path == nil
 	if !out.pathless {
@@ -158,6 +175,7 @@ func (s *sender) usePath(path core.Path, serial uint64) {
 		s.paths = append(s.paths[max(0, len(s.paths)-pathsKept+1):], usedPath{serial, path})
 		s.window.pathChanged()
 		s.estimate.unproven++
+		s.backlog.judgeAt = 0
 	}
 }
 
@@ -198,12 +216,19 @@ func (c *Channel) seal(p packet, now time.Duration) []byte {
 
 // await starts the wait for the next acknowledgement.
 func (c *Channel) await(now time.Duration) {
-	c.awaitFor(c.timeLimit()+MaxAckDelay+c.set.env.Overload(), now)
+	wait, lifetime := c.timeLimit(), c.end.Lifetime()
+	// A path that only trickles is given up too, while there is time to try others.
+	if i := slices.IndexFunc(c.out.flight, segment.flying); i >= 0 {
+		wait = min(wait, max(0, c.out.flight[i].sentAt+max(lifetime/backlogShare, leaderPause, 2*c.out.unqueued)-now))
+	}
+	c.awaitFor(wait+MaxAckDelay+Hold(c.set.env, lifetime), now)
 }
 
 // timeLimit is the wait for an answer. However slow a path has been, there must be time to try others before messages expire.
 func (c *Channel) timeLimit() time.Duration {
-	return min(c.out.estimate.limit(len(c.out.lastPath()), c.set.hopTime), max(c.end.Lifetime()/backlogShare, leaderPause))
+	lifetime := c.end.Lifetime()
+	most := max(lifetime/lifetimeShare, leaderPause, min(3*c.out.unqueued/2, lifetime/backlogShare))
+	return min(c.out.estimate.limit(len(c.out.lastPath()), c.set.hopTime), most)
 }
 
 func (c *Channel) awaitFor(wait, now time.Duration) {
@@ -226,10 +251,6 @@ func (c *Channel) acknowledged(p *packet, arrival core.Packet, now time.Duration
 	}
 	limited := 2*out.flying > out.window.size
 	acked, lost := out.land(p)
-	if acked > 0 {
-		c.forgetRate(rateMemory, now)
-		out.throughput.note(acked, now)
-	}
 	// After a timeout, an echo may be of a packet that crossed before its path failed.
 	if path := out.pathOf(p.echoSerial); acked > 0 && p.echoWay == byItsPath && !arrival.Flooded &&
 		(out.outage == nil || slices.Equal(path, arrival.Path.Reversed())) {
@@ -243,13 +264,18 @@ func (c *Channel) acknowledged(p *packet, arrival core.Packet, now time.Duration
 		// The router hears of a path's delay without its queues. If all flows fled
 		// those by longer paths, they would spread the overload to the whole mesh.
 		c.set.env.Routes.Delivered(path, base)
-		base = min(base+c.set.batching()/2, roundTrip)
+		base = min(base+c.batching()/2, roundTrip)
 		if present {
 			out.unqueued, out.queued = base, roundTrip-base
+			out.ceiling.rate = max(out.ceiling.rate, float64(out.flying+acked)/roundTrip.Seconds())
 			c.lookForRoom(acked, roundTrip, base, now)
 		}
-		out.window.acknowledged(acked, limited, roundTrip, base, now)
+		out.window.acknowledged(acked, limited, roundTrip, base, c.tolerated(), now)
 		out.outage, out.pathless = nil, false
+	}
+	if acked > 0 {
+		out.silentSince = now
+		c.noteProgress(acked, now)
 	}
 	if acked > 0 && out.outage == nil {
 		c.await(now)

@@ -42,7 +42,7 @@ type End interface {
 	OwesAck()
 	// Offered counts the bytes that the End has ever been asked to send, roughly as they are in records.
 	Offered() int64
-	// Lifetime is how long the last message that the End was given had to live.
+	// Lifetime is how long the most urgent of the recent messages had to live, whichever way it went.
 	Lifetime() time.Duration
 	// Leads reports whether this host has something at stake. It then picks the path, and tries
 	// hard to find one. Otherwise it answers by the way that the other host's packets came.
@@ -126,20 +126,28 @@ func (s *Set) watch(c *Channel) {
 	s.alarm.By(c.out.timeoutAt)
 }
 
-// batching is what relays that are as short of time as this host add to a round trip, by waiting for larger batches.
-func (s *Set) batching() time.Duration { return overloadsPerRoundTrip * s.env.Overload() }
+// Hold is how much longer a message may wait for a larger batch at each step, while its host is short of time.
+// All the steps of its round trip together take no more than a backlog may.
+func Hold(env *core.Env, lifetime time.Duration) time.Duration {
+	return min(env.Overload(), lifetime/backlogShare/holdsPerRoundTrip)
+}
+
+// batching is what hosts that are as short of time as this one add to a round trip.
+func (c *Channel) batching() time.Duration {
+	return holdsPerRoundTrip * Hold(c.set.env, c.end.Lifetime())
+}
 
 // checkTimeouts allows for relays that are as short of time as this host. Their silence is no reason to leave a path.
 // Tries keep their pace, since their answers count however late they are.
 func (s *Set) checkTimeouts() {
-	now, batching := s.env.Now(), s.batching()
+	now := s.env.Now()
 	s.waiting = slices.DeleteFunc(s.waiting, func(c *Channel) bool {
 		c.watched = c.open() && c.out.awaitsAnswer()
 		if !c.watched {
 			return true
 		}
 		if c.out.timeoutAt <= now && c.out.outage == nil {
-			c.out.timeoutAt = max(c.out.timeoutAt, c.out.awaitedFrom+batching)
+			c.out.timeoutAt = max(c.out.timeoutAt, c.out.awaitedFrom+c.batching())
 		}
 		if late := now - c.out.timeoutAt; late > ownDelay && !c.out.excused {
 			c.out.timeoutAt, c.out.excused = now+min(late, minTimeout), true

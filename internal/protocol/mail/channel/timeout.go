@@ -11,8 +11,8 @@ const (
 	// maxUnproven is how many paths in a row are left for being slower than this host's others. After
 	// that it seems that all paths to the other host are slow, and the next gets the time that they took.
 	maxUnproven = 6
-	// overloadsPerRoundTrip covers what overloaded relays add to most round trips, until the estimate has learned it.
-	overloadsPerRoundTrip = 6
+	// holdsPerRoundTrip covers what overloaded relays add to most round trips, until the estimate has learned it.
+	holdsPerRoundTrip = 6
 )
 
 // estimate knows how long one channel should wait for an answer.

@@ -3,7 +3,9 @@ package channel
 import "time"
 
 const (
-	minWindow, firstWindow = 2 * maxSegment, 8 * maxSegment
+	// firstWindow is what a flow may put on a path of which it knows nothing. Only a measured queue cuts it further, to leastWindow at most.
+	firstWindow = 2 * maxSegment
+	leastWindow = 2 << 10
 	// maxWindow is what a relay queues for one destination.
 	maxWindow = 256 << 10
 	// maxQueued is how many of its own bytes a channel leaves waiting along its path, judged by how
@@ -23,6 +25,8 @@ type window struct {
 	shrunk    time.Duration
 
 	roundTrip time.Duration // the latest
+	// unavoidable is a round trip that the least window did not shorten, as behind a relay that delays, or 0.
+	unavoidable time.Duration
 	// The shortest round trips of this period and of the last; 0 for none.
 	shortest  [2]time.Duration
 	periodEnd time.Duration
@@ -32,16 +36,17 @@ func newWindow() window { return window{size: firstWindow, threshold: maxWindow}
 
 // acknowledged takes a round trip, and what it would be without queues. limited says that the window
 // was in use: an idle one must not grow.
-func (w *window) acknowledged(bytes int, limited bool, roundTrip, base, now time.Duration) {
-	w.roundTrip = roundTrip
+func (w *window) acknowledged(bytes int, limited bool, roundTrip, base, tolerated, now time.Duration) {
+	w.roundTrip, w.unavoidable = roundTrip, min(w.unavoidable, roundTrip)
 	switch queued := float64(w.size) * float64(roundTrip-base) / float64(roundTrip); {
 	case !limited:
 	case queued > maxQueued:
 		w.congested(now)
+	case w.overlong(base, tolerated):
 	case w.size < w.threshold && queued < maxQueued/2:
 		w.size = min(w.size+bytes, maxWindow)
 	default:
-		w.size = min(w.size+maxSegment*bytes/w.size, maxWindow)
+		w.size = min(w.size+min(maxSegment, w.size/2)*bytes/w.size, maxWindow)
 	}
 }
 
@@ -62,12 +67,35 @@ func (w *window) congested(now time.Duration) bool {
 	if now-w.shrunk < w.roundTrip {
 		return false
 	}
-	w.size = max(w.size*7/10, minWindow)
+	w.size = max(w.size*7/10, min(w.size, firstWindow))
 	w.threshold, w.shrunk = w.size, now
 	return true
 }
 
+// overlong reports whether the flow's own bytes may have added more than a tolerated delay to the last round trip.
+func (w *window) overlong(base, tolerated time.Duration) bool {
+	return w.roundTrip > max(base, w.unavoidable)+tolerated
+}
+
+// fit cuts the window to what a full path carries in a tolerated time, at a rate in bytes a second. The rest of a
+// backlog then waits at its sender, where it can share packets, take another path or expire at no cost to the links.
+func (w *window) fit(rate float64, base, tolerated time.Duration) {
+	if !w.overlong(base, tolerated) {
+		return
+	}
+	w.size = max(min(w.size, int(rate*(max(base, w.unavoidable)+tolerated).Seconds())), leastWindow)
+	w.threshold = w.size
+	if w.size == leastWindow {
+		w.unavoidable = w.roundTrip
+	}
+}
+
+// opening reports whether the window, and not the path, may be what holds a flow back.
+func (w *window) opening() bool { return w.size < w.threshold }
+
 // stalled starts over, since the next path may have any capacity.
 func (w *window) stalled() { w.size, w.threshold = min(w.size, firstWindow), maxWindow }
 
-func (w *window) pathChanged() { w.shortest = [2]time.Duration{} }
+func (w *window) pathChanged() {
+	w.shortest, w.unavoidable, w.threshold = [2]time.Duration{}, 0, maxWindow
+}

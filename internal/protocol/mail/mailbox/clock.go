@@ -13,6 +13,7 @@ import (
 type clock struct {
 	env     *core.Env
 	longest time.Duration
+	hold    func() time.Duration
 	job     func()
 	alarm   *core.Alarm
 
@@ -21,8 +22,9 @@ type clock struct {
 	ready, due time.Duration
 }
 
-func newClock(env *core.Env, longest time.Duration, job func()) *clock {
-	c := &clock{env: env, longest: longest, job: job}
+func newClock(m *Mailbox, longest time.Duration, job func()) *clock {
+	env := m.env
+	c := &clock{env: env, longest: longest, hold: m.hold, job: job}
 	c.alarm = core.NewAlarm(env, c.run)
 	env.Idle.Watch(func() {
 		if c.wanted && env.Now() >= c.ready {
@@ -33,7 +35,7 @@ func newClock(env *core.Env, longest time.Duration, job func()) *clock {
 }
 
 func (c *clock) run() {
-	now, rest := c.env.Now(), pace.Pause(c.items, c.longest+c.env.Overload())
+	now, rest := c.env.Now(), pace.Pause(c.items, c.longest+c.hold())
 	c.alarm.Stop()
 	c.wanted, c.items, c.ready, c.due = false, 0, now+rest*2/3, now+rest
 	c.job()

@@ -159,19 +159,21 @@ func (m *Mailbox) restore(restarted bool) {
 	for _, lane := range m.out.list {
 		lane.restart()
 	}
-	m.closeGaps()
+	for _, s := range m.in.streams {
+		s.have = max(s.have, s.dropped)
+	}
 	m.withdraw(m.in.list)
+	m.closeGaps()
 	m.doubtRestored()
 }
 
-// closeGaps makes final the gaps that were, and those that a held message of another session may follow.
-// If what is missing there were sent again, it would come out of order.
+// closeGaps gives up at once on runs that seem to have expired while the host was down, if a held message of another
+// session may follow them. Were the wall clock wrong, they would be sent again and come out of order.
 func (m *Mailbox) closeGaps() {
 	for _, lane := range m.in.list {
 		for _, s := range lane.streams {
-			s.have = max(s.have, s.dropped)
-			if s.missing > s.have && lane.held.runs > 0 {
-				m.drop(s, s.missing)
+			if s.lapsed > s.have && lane.held.runs > 0 {
+				m.drop(s, s.lapsed)
 			}
 		}
 	}
@@ -330,12 +332,13 @@ func (m *Mailbox) restoreInRun(key, r *wire.Reader) bool {
 	s.setListed(true)
 	s.listUntil = max(s.listUntil, m.age(stored.deadline)+markMargin)
 	if stored.deadline <= m.env.Now() {
-		m.miss(s, stored.last(), m.env.Now()+startGrace)
+		s.lapsed = stored.last()
+		m.miss(s, s.lapsed, m.env.Now()+startGrace)
 		m.release(&stored, &m.unsaved.inDeletes) // In one write with the gap that it leaves.
 		return true
 	}
 	stored.trim(s.have)
-	m.hold(s, &inRun{run: stored, key: sender, owner: m.ownerOf(stream)})
+	m.keep(s, &inRun{run: stored, key: sender, owner: m.ownerOf(stream)})
 	s.synced = s.have
 	return true
 }

@@ -70,6 +70,8 @@ type inStream struct {
 	// Those up to missing are gone, but their sender's host may send them again. At missingUntil they become a gap.
 	missing      uint64
 	missingUntil time.Duration
+	// lapsed is the last of those that were on the disk at this start, and had expired by the wall clock.
+	lapsed uint64
 	// The ages until which it stays in the agent's cursor, and on this host.
 	listUntil, keepUntil time.Duration
 	// passed is where the last confirmed run stood in the order of its pair.
@@ -123,12 +125,13 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r run) bool {
 	r.trim(s.have)
 	m.lastID++
 	r.id, r.takenAt, r.payloads.data = m.lastID, now, bytes.Clone(r.payloads.data)
+	p.noteLifetime(&r)
 	// If this run's mark reached the disk before the runs of an earlier life, a restart would find those overtaken.
 	if r.prompt || s.lane.held.runs > 0 && r.life > s.lane.order.newest.life {
 		s.lane.awaited = true
 		m.savePromptly()
 	}
-	held := m.hold(s, &inRun{run: r, key: key, owner: &p.held})
+	held := m.keep(s, &inRun{run: r, key: key, owner: &p.held})
 	m.unsaved.inRuns = append(m.unsaved.inRuns, held)
 	m.saveRunLater()
 	m.answers.soon(r.payloads.count)
@@ -155,7 +158,7 @@ func (m *Mailbox) admit(from *peer, key Stream, last uint64) *inStream {
 	return m.inStream(key, &from.held, len(m.env.Manifest().Hosts))
 }
 
-func (m *Mailbox) hold(s *inStream, r *inRun) *inRun {
+func (m *Mailbox) keep(s *inStream, r *inRun) *inRun {
 	r.stream, s.have, s.runs = s, r.last(), append(s.runs, r)
 	s.lane.order.note(s, place{r.key, r.life})
 	r.charge(m, r.size)

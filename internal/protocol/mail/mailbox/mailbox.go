@@ -46,9 +46,10 @@ type Mailbox struct {
 	startedAt time.Duration
 	doubtEnds *core.Alarm
 
-	out     outbox
-	in      inbox
-	unsaved unsaved
+	out      outbox
+	in       inbox
+	unsaved  unsaved
+	shortest shortest
 
 	// Peers that are owed a status or an acknowledgement, and ports that have news.
 	duePeers []*peer
@@ -67,8 +68,8 @@ func New(env *core.Env, restarted bool) *Mailbox {
 		out:    outbox{lanes: map[pair]*outLane{}, streams: map[Stream]*outStream{}, senders: map[AgentID]*sender{}},
 		in:     inbox{lanes: map[pair]*inLane{}, streams: map[Stream]*inStream{}, boxes: map[AgentID]*box{}},
 	}
-	m.answers = newClock(env, channel.MaxAckDelay-confirmTime, m.answer)
-	m.tells = newClock(env, longestTell, m.tell)
+	m.answers = newClock(m, channel.MaxAckDelay-confirmTime, m.answer)
+	m.tells = newClock(m, longestTell, m.tell)
 	// After the clocks, so that what they wake is sent in the same batch of events.
 	m.channels = channel.NewSet(env, func(c *channel.Channel) channel.End { return newPeer(m, c) })
 	m.expiry, m.saves = core.NewAlarm(env, m.expire), core.NewAlarm(env, m.saveIfDue)

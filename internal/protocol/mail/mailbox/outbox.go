@@ -150,7 +150,7 @@ func (m *Mailbox) take(s *outStream, r *outRun) {
 	lane := s.lane
 	lane.sender.last = r
 	m.enqueue(s, r)
-	lane.peer.lifetime = r.deadline - r.takenAt
+	lane.peer.noteLifetime(&r.run)
 	if r.lone {
 		lane.peer.channel.Hurry()
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/channel"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
 
@@ -16,7 +17,26 @@ const (
 	lightRate, lightBurst = 64 << 10, 2 * time.Second
 	// mostRefused is the share at the highest overload. By then batches are so large that more would save little.
 	mostRefused = 0.5
+	// shortestFor is how long one message with little time to live keeps batches small.
+	shortestFor = 10 * time.Second
 )
+
+// shortest is the least time to live among a host's recent messages.
+type shortest struct{ lifetime, until time.Duration }
+
+func (s *shortest) note(lifetime, now time.Duration) {
+	if lifetime <= s.lifetime || now >= s.until {
+		*s = shortest{lifetime, now + shortestFor}
+	}
+}
+
+// hold is how much longer batches are gathered while the host is short of time. The most urgent message sets the pace for all.
+func (m *Mailbox) hold() time.Duration {
+	if m.env.Now() >= m.shortest.until {
+		return m.env.Overload()
+	}
+	return channel.Hold(m.env, m.shortest.lifetime)
+}
 
 // shed says why a run is refused for the sake of rounds.
 func (m *Mailbox) shed(lane *outLane, r *outRun) error {
@@ -36,11 +56,8 @@ func (m *Mailbox) shed(lane *outLane, r *outRun) error {
 
 // congested says why a run is refused for the sake of its expiry: behind what is waiting, it might not be confirmed in time.
 func (l *outLane) congested(r *outRun) error {
-	expiry, oldest := r.deadline-r.takenAt, r
-	if len(l.unsent) > 0 {
-		oldest = l.unsent[0]
-	}
-	needs, full := l.peer.channel.Full(expiry, l.bytesAhead, oldest.takenAt)
+	expiry := r.deadline - r.takenAt
+	needs, full := l.peer.channel.Full(expiry, l.bytesAhead)
 	if !full || l.paused {
 		return nil
 	}

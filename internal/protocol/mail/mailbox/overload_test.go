@@ -134,3 +134,26 @@ func TestStreamFillsAFastLinkBetweenNeighbours(t *testing.T) {
 		t.Errorf("%.1f MB a second", rate/1e6)
 	}
 }
+
+// The relay in use stands still halfway through. Both the batches and the wait for it must leave time for the other.
+func TestOverloadedHostsLeaveUrgentMessagesTimeToGoRoundAFault(t *testing.T) {
+	const expiry = 2 * time.Second
+	w, step, _ := flowThroughDiamond(t)
+	relay := w.Hosts[step()]
+	for _, h := range w.Hosts {
+		h.Overload = pace.MaxOverload
+	}
+	for i := range 200 {
+		if i == 100 {
+			relay.Pause()
+		}
+		w.agent("a").send(w.agent("d"), 100, expiry)
+		w.Run(50 * time.Millisecond)
+	}
+	w.await(expiry, mailbox.Consumed, w.all()...)
+	w.Run(15 * time.Second)
+	w.await(5*time.Second, mailbox.Consumed, w.agent("a").send(w.agent("d"), 100, long))
+	if pause := w.agent("a").pause; pause != pace.MaxOverload {
+		t.Errorf("long after the last urgent message, the agent is asked to pause for %v", pause)
+	}
+}

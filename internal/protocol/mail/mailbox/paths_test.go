@@ -249,10 +249,8 @@ func TestFlowsThatFallBehindMoveToAPathWithRoom(t *testing.T) {
 				t.Fatalf("message %d took %v", m.sequence, took)
 			}
 		}
-		// With no more time than that, some are refused while the flows look for room.
-		if consumed := wantNoneExpired(fourFlows(t, seed, limit), limit); consumed < 0.8 {
-			t.Errorf("only %.2f was consumed", consumed)
-		}
+		w = fourFlows(t, seed, limit)
+		w.await(limit, mailbox.Consumed, w.all()...)
 	})
 }
 

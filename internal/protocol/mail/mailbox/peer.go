@@ -27,13 +27,13 @@ type peer struct {
 	due, hurried bool
 	dueSince     time.Duration
 	early        wire.Writer
+	shortest     shortest
 
 	// As the sender's host.
-	lanes    []*outLane
-	turns    []*outLane // those with something to send, next first
-	gaps     []*outStream
-	offered  int64
-	lifetime time.Duration
+	lanes   []*outLane
+	turns   []*outLane // those with something to send, next first
+	gaps    []*outStream
+	offered int64
 
 	// As the receiver's host.
 	held     account
@@ -52,7 +52,7 @@ type block struct {
 }
 
 func newPeer(m *Mailbox, c *channel.Channel) *peer {
-	return &peer{m: m, channel: c, lifetime: MaxExpiry}
+	return &peer{m: m, channel: c, shortest: shortest{lifetime: MaxExpiry}}
 }
 
 // Reset implements channel.End.
@@ -77,7 +77,12 @@ func (p *peer) Leads() bool {
 func (p *peer) Offered() int64 { return p.offered }
 
 // Lifetime implements channel.End.
-func (p *peer) Lifetime() time.Duration { return p.lifetime }
+func (p *peer) Lifetime() time.Duration { return p.shortest.lifetime }
+
+func (p *peer) noteLifetime(r *run) {
+	p.shortest.note(r.deadline-r.takenAt, r.takenAt)
+	p.m.shortest.note(r.deadline-r.takenAt, r.takenAt)
+}
 
 // Pending implements channel.End. Statuses can wait for the answers that are due.
 func (p *peer) Pending() bool {

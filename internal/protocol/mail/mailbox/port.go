@@ -119,7 +119,7 @@ func (p *Port) Tell() {
 		more = p.gatherDeliveries()
 	}
 	update := p.update
-	update.Pause = p.m.env.Overload()
+	update.Pause = p.m.hold()
 	taken := len(update.Receipts)+len(update.Deliveries)+len(update.Forget) == 0
 	if !taken {
 		taken = p.offer(update)

@@ -39,6 +39,12 @@ var DefaultPacing = Pacing{
 // overloadPerFlush turns a host's overload into a longer time between its flushes for flooded replies.
 const overloadPerFlush = 32
 
+// longestStretch is the most of it that messages get. A relay does not know how long they have to live, and longer waits save little more.
+const longestStretch = 300 * time.Millisecond
+
+// staleAfter is how long a message's packet may wait for one link. By then its sender has sent it again, or given up.
+const staleAfter = 3 * time.Second
+
 // floodHosts stands for the length of a flood's route.
 const floodHosts = 8
 
@@ -104,7 +110,7 @@ type outbound struct {
 // bulkDue returns when messages may next cause a frame. A host that is short of time
 // stretches every wait alike, so that a message with far to go still waits least at each hop.
 func (r *Relay) bulkDue() time.Duration {
-	stretch := 1 + float64(r.env.Overload())/float64(max(r.pacing.Bulk, 1))
+	stretch := 1 + float64(min(r.env.Overload(), longestStretch))/float64(max(r.pacing.Bulk, 1))
 	return r.bulkAt + time.Duration(stretch*float64(r.bulkWait))
 }
 
@@ -179,9 +185,12 @@ func (r *Relay) fill(l *link, now time.Duration) (full bool) {
 		}
 		start := len(r.picked)
 		r.picked = l.queue.pop(r.picked)
-		if r.needless(l, r.picked[start], now) {
-			r.stats.Stale++
-			give(&r.spare.items, r.picked[start])
+		first := r.picked[start]
+		if r.needless(l, first, now) || first.Entry.Class() == core.ClassMessage && now-first.queuedAt > staleAfter {
+			for _, it := range r.picked[start:] {
+				r.stats.Stale++
+				give(&r.spare.items, it)
+			}
 			r.picked = r.picked[:start]
 			continue
 		}

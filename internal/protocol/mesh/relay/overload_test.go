@@ -55,3 +55,19 @@ func TestAnOverloadedHubSlowsItsNeighboursMessagesButNotTheirVotes(t *testing.T)
 		t.Errorf("the link still carries only %d bytes a second of %d", after, calm)
 	}
 }
+
+// Ten seconds of messages come at once. Their sender will have sent the later ones again long before their turn.
+func TestMessagesThatHaveWaitedForSecondsLeaveTheLinkToNewOnes(t *testing.T) {
+	m := newMesh(t, "a-b b-c")
+	m.Link(m.Host("b").ID, m.Host("c").ID).BytesPerSecond = 20_000
+	for range 100 {
+		m.send("a b c", core.ClassMessage, strings.Repeat("x", 2000))
+	}
+	m.Run(4 * time.Second)
+	before := len(m.at("c"))
+	m.send("a b c", core.ClassMessage, "new")
+	m.Run(200 * time.Millisecond)
+	if got := m.at("c"); before < 20 || len(got) != before+1 || string(got[before].Payload) != "new" {
+		t.Errorf("%d packets came in time, and then %d", before, len(got)-before)
+	}
+}
