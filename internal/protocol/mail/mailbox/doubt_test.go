@@ -2,6 +2,7 @@ package mailbox_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -186,5 +187,45 @@ func TestReadmittedHostIsAskedAboutRestoredSessions(t *testing.T) {
 	mesh.Run(5 * time.Second)
 	if !slices.Contains(r.texts, "close") {
 		t.Errorf("the agent got %q", r.texts)
+	}
+}
+
+// The restart finds one session waiting for its messages under a new key, and another that a reader had, still on the disk.
+func TestRestartMakesNoGapOfMessagesThatAwaitANewKey(t *testing.T) {
+	mesh := newCrowd()
+	a, c := mesh.Host("a"), mesh.Host("c")
+	holdUnconfirmed(mesh, c)
+	for n := range uint64(4) { // These fill the reader's window.
+		mustPost(t, a, mailbox.Stream{To: here, Session: 1}, n+1, strings.Repeat("x", 1<<20))
+	}
+	mustPost(t, a, mailbox.Stream{To: here, Session: 2}, 1, "open")
+	mesh.Run(10 * time.Second)
+	rotate(t, mesh, a)
+	mesh.Run(3 * time.Second)
+	restart(c, nil)
+	a.Start()
+	r := read(mesh, c, here)
+	mesh.Run(20 * time.Second)
+	if !slices.Contains(r.texts, "open") {
+		t.Errorf("the agent got %d messages, but not the one that waited", len(r.texts))
+	}
+}
+
+// Its host has lost them, and says that it has nothing unfinished.
+func TestMessagesThatNobodySendsAgainBecomeAGapBeforeTheyExpire(t *testing.T) {
+	w := newWorld(t, "a-b b-c", 1)
+	a, c := w.agent("a"), w.agent("c")
+	c.absent = true
+	c.reconnect()
+	m := a.send(c, 100, long)
+	w.await(time.Second, mailbox.Acknowledged, m)
+	m.state, m.mayHave = mailbox.Undeliverable, true // The agent will not send it again.
+	rotate(t, w.Mesh, a.host)
+	restart(a.host, sim.NewDisk())
+	c.absent = false
+	c.reconnect()
+	w.Run(15 * time.Second)
+	if !m.inGap {
+		t.Error("the receiver has been told of no gap")
 	}
 }
