@@ -344,7 +344,7 @@ func TestCopiedLockLendsStolenKeysNoSay(t *testing.T) {
 		w.Hosts[host].Disk.Put("pending", binary.BigEndian.AppendUint64(make([]byte, 4), forged.Slot.Number), row)
 	}
 	w.restart(3, nil)
-	w.Run(period)
+	w.RunUntil(time.Minute, func() bool { return w.known(3, forged.Slot.Number).State != 0 })
 	w.tell(0, round.OutcomeCall(forged), 3)
 	w.Run(period / 4)
 	if state := w.known(3, forged.Slot.Number).State; state != round.Overdue {
