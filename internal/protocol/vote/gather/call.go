@@ -102,8 +102,8 @@ func (c *Call) awaitReplies(atlas *route.Atlas) {
 	})
 }
 
-// flood sends the call or its list. Each host that carries it pays a frame and
-// a signature check, so while all is well it keeps to the tree.
+// flood sends the call or its list. Each host that carries it pays a frame and a signature check, so while all is well
+// it keeps to the tree. A call that orders no floods keeps near that, and so does an overloaded caller's first list.
 func (c *Call) flood() {
 	g, s, e, m := c.g, c.series, c.series.electorate, &c.message
 	m.Age, m.Lasts = c.age(), s.left()
@@ -112,11 +112,14 @@ func (c *Call) flood() {
 		m.DownTree = !m.FloodAll && !m.AlsoBack && !e.treeMissed && c.tree.holds(m.Audience)
 	}
 	var scope wire.Bits
+	atlas, among := g.atlases.Current(), slices.Clone(m.Audience)
+	among.Add(int(g.env.Self))
+	switch {
 	// No list would follow if a relay dropped an outcome. So that also takes the links off the tree, in frames that leave anyway.
-	if !m.DownTree || len(c.request.Voters) == 0 {
-		among := slices.Clone(m.Audience)
-		among.Add(int(g.env.Self))
-		scope = g.atlases.Current().Scope(among, nil)
+	case len(c.request.Voters) == 0, !m.DownTree && m.ordersFloods(), m.Attempt > 1, m.Attempt == 1 && g.env.Overload() == 0:
+		scope = atlas.Scope(among, nil)
+	case !m.DownTree:
+		scope = atlas.Scope(among, c.tree.near.Has)
 	}
 	sent := g.env.Net.Flood(scope, core.PortGather, core.ClassRound, m.Encode())
 	// A closer with a backlog can use up its allowance of floods. A list repeats any other call, but nothing would repeat an outcome.

@@ -97,6 +97,8 @@ func DecodeCall(data []byte) (CallMessage, error) {
 	return c, r.Finish()
 }
 
+func (c *CallMessage) ordersFloods() bool { return c.FloodAll || c.ReadyBy > 0 || len(c.Flood) > 0 }
+
 func (c *CallMessage) floodsAtOnce() bool { return c.FloodAll && c.Hold == 0 }
 
 // Tag names a call among all that its caller makes, in any incarnation.

@@ -79,8 +79,11 @@ func (c *Call) timeout() time.Duration {
 	if c.message.FloodAll {
 		return c.series.longestTimeout() + c.message.Hold
 	}
-	return max(min(c.retryTime()+c.series.electorate.work[c.step], c.series.longestTimeout()), timeoutMargin)
+	return max(min(c.retryTime()+c.series.electorate.work[c.step], c.series.longestWait()), timeoutMargin)
 }
+
+// longestWait is the cap on a timeout. Where hosts are short of time, replies are slow without any attack.
+func (s *Series) longestWait() time.Duration { return s.longestTimeout() + s.g.env.Overload() }
 
 // streaming reports whether routes have brought more than a few replies in the last third of the call's age.
 func (c *Call) streaming() bool {
@@ -142,9 +145,9 @@ func (c *Call) promising(missing int) bool {
 // retryTime returns how long the replies to a list take.
 func (c *Call) retryTime() time.Duration {
 	if trip := c.series.electorate.roundTrip; trip > 0 {
-		return min(trip*3/2+timeoutMargin, c.series.longestTimeout())
+		return min(trip*3/2+timeoutMargin, c.series.longestWait())
 	}
-	return c.series.longestTimeout()
+	return c.series.longestWait()
 }
 
 // affordsRetry reports whether floods could still carry this step and the rest, if a list without them were in vain.

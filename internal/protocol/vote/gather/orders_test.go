@@ -93,7 +93,6 @@ func TestOverloadedCloserOrdersNoFloods(t *testing.T) {
 func TestListedVoterRepliesTheWayThatTheListCame(t *testing.T) {
 	d := newDetour(t)
 	d.round()
-	d.Host("a").Overload = time.Millisecond // Its first list then orders no flood.
 	d.Conduct[d.Host("x").ID] = func(core.HostID, *core.Packet) time.Duration { return routetest.Drop }
 	if lists := d.round(); lists != 1 || d.flooded() > 0 {
 		t.Errorf("the round took %d lists and %d flooded replies", lists, d.flooded())
@@ -107,7 +106,8 @@ func TestListThatLeavesAVoterOutEndsItsFlood(t *testing.T) {
 	d.Run(10 * time.Millisecond)
 	list := gather.CallMessage{Incarnation: env.Incarnation, Number: 1, Attempt: 1, Lasts: period}
 	env.Net.Flood(nil, core.PortGather, core.ClassRound, list.Encode())
-	if d.Run(period); d.flooded() > 0 {
+	d.Run(period)
+	if d.flooded() > 0 {
 		t.Error("a reply that the caller has was flooded")
 	}
 }
@@ -121,5 +121,27 @@ func TestListsCannotMakeAVoterRouteALargeReplyOverAndOver(t *testing.T) {
 	}
 	if copies := d.Relayed[d.Host("x").ID]; copies != 2 {
 		t.Errorf("a call and six lists brought %d copies, want 2", copies)
+	}
+}
+
+func TestCallThatOrdersNoFloodsKeepsNearItsTree(t *testing.T) {
+	d := newDetour(t)
+	d.Host("c").Crash()
+	d.Host("a").Overload = time.Millisecond
+	crossed := 0
+	d.Conduct[d.Host("q").ID] = func(core.HostID, *core.Packet) time.Duration {
+		crossed++
+		return 0
+	}
+	d.series("a").Call(gather.Request{Voters: d.IDs("b", "c")})
+	for d.Host("a").Node.Gather.Stats().Retries < 2 {
+		if crossed > 0 {
+			t.Fatal("the call or its first list went far from the voters")
+		}
+		d.Run(time.Millisecond)
+	}
+	d.Run(period / 10)
+	if crossed == 0 {
+		t.Error("the second list did not")
 	}
 }

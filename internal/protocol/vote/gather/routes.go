@@ -88,7 +88,8 @@ type namedTree struct {
 	graph.Tree
 	manifest uint64
 	code     []byte
-	hosts    wire.Bits
+	// hosts holds those on the routes, and near those beside them too.
+	hosts, near wire.Bits
 	// bypasses lead through removed hosts to voters that nothing else has reached.
 	bypasses []core.Path
 }
@@ -114,12 +115,15 @@ func (g *Gatherer) nameTree(atlas *route.Atlas, e *electorate, audience wire.Bit
 			return base
 		}
 	}
-	if opens || untried > 0 {
-		t.Tree = atlas.Cheapest(self, cost)
-		hosts := hostsJoining(t.Tree, audience)
-		if code := encodeTree(atlas.Manifest, g.env.Self, t.Tree, hosts); len(code) <= maxTreeBytes {
-			t.code, t.hosts = code, hosts
+	t.Tree = atlas.Cheapest(self, cost)
+	hosts := hostsJoining(t.Tree, audience)
+	for v := range hosts.All() {
+		for _, next := range atlas.Neighbours(v) {
+			t.near.Add(next)
 		}
+	}
+	if code := encodeTree(atlas.Manifest, g.env.Self, t.Tree, hosts); (opens || untried > 0) && len(code) <= maxTreeBytes {
+		t.code, t.hosts = code, hosts
 	}
 	t.bypasses = g.findBypasses(atlas, e, t)
 	return t
