@@ -187,6 +187,7 @@ func (r *Relay) screen(in *incoming, run int, p *block.Packet, now time.Duration
 		}
 	}
 	a.course = r.steer(&p.Entry, a.Scope, a.Payload)
+	l.broughtBulk = l.broughtBulk || a.replies
 	if a.ended() {
 		r.stats.Stale++
 		return

@@ -124,7 +124,7 @@ func (r *Relay) dueAt(l *link) (at time.Duration, reason haste) {
 		at, reason = free, numHastes
 	}
 	urgentDue := time.Duration(r.urgent) - time.Duration(r.pacing.UrgentBurst)*r.pacing.Urgent
-	floodsDue := max(l.brake.freeAt(), time.Duration(r.replyFloods)-time.Duration(r.pacing.ReplyFloodBurst)*r.pacing.ReplyFloods)
+	floodsDue := max(l.brake.freeAt(), l.pushBack.floodsAt(), time.Duration(r.replyFloods)-time.Duration(r.pacing.ReplyFloodBurst)*r.pacing.ReplyFloods)
 	for h, due := range [numHastes]time.Duration{urgentDue, floodsDue, max(free, r.bulkDue()), max(free, l.auditDue)} {
 		if l.queue.count[h] > 0 && due < at {
 			at, reason = due, haste(h)
@@ -151,6 +151,7 @@ func (r *Relay) flush() {
 		reasons[reason] = true
 		reasons[withBulk] = reasons[withBulk] || bulkDue
 		queued := l.queue.bytes
+		l.pushBack.lastFrame = now
 		l.full = r.fill(l, now)
 		if reason > withReplyFloods {
 			l.pushBack.wrote(now, queued-l.queue.bytes, l.full)

@@ -71,3 +71,26 @@ func TestMessagesThatHaveWaitedForSecondsLeaveTheLinkToNewOnes(t *testing.T) {
 		t.Errorf("%d packets came in time, and then %d", before, len(got)-before)
 	}
 }
+
+func TestAnOverloadedHubGetsFloodedRepliesInFewerFrames(t *testing.T) {
+	frames := func(overload time.Duration) uint64 {
+		m := newMesh(t, "a-b c-a d-a e-a f-a")
+		m.Host("b").Overload = overload
+		for _, host := range m.Hosts {
+			m.takeForReplies(host.Name, always)
+		}
+		sent := 0
+		m.every(10*time.Millisecond, 4*time.Second, func() {
+			m.flood(string("cdef"[sent%4]), core.ClassRound, "reply")
+			sent++
+		})
+		m.Run(time.Second)
+		if len(m.at("b")) != sent {
+			t.Fatalf("%d of %d floods arrived", len(m.at("b")), sent)
+		}
+		return m.relay("b").Stats().FramesReceived
+	}
+	if calm, overloaded := frames(0), frames(500*time.Millisecond); 2*overloaded > calm {
+		t.Errorf("%d frames with time to spare, and %d without", calm, overloaded)
+	}
+}

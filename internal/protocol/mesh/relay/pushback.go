@@ -9,6 +9,7 @@ import (
 
 // An overloaded host cannot read less from a link without delaying the votes on it. So it asks its neighbours
 // to space out their frames of bulk, and the backlog forms in their fair queues, where senders feel it.
+// It asks the same for flooded replies, whose frames would otherwise crowd out the replies on their trees.
 const (
 	// A request is repeated every pushBackEvery while the overload lasts, and lapses after pushBackLasts.
 	pushBackEvery = time.Second
@@ -23,7 +24,7 @@ const (
 
 // pushBack is what a neighbour has asked of its link. It can slow no other.
 type pushBack struct {
-	gap, until, lastBulk time.Duration
+	gap, until, lastBulk, lastFrame time.Duration
 	burst                int // Bytes since the last gap.
 }
 
@@ -37,6 +38,9 @@ func (p *pushBack) wrote(now time.Duration, bytes int, more bool) {
 
 // freeAt returns when bulk may next be written.
 func (p *pushBack) freeAt() time.Duration { return min(p.lastBulk+p.gap, p.until) }
+
+// floodsAt returns when flooded replies may next cause a frame. They wait half as long as bulk, and ride in any frame.
+func (p *pushBack) floodsAt() time.Duration { return min(p.lastFrame+p.gap/2, p.until) }
 
 func (r *Relay) pushBack(now time.Duration) {
 	gap := (r.env.Overload() - pushBackFrom) / 2

@@ -98,7 +98,7 @@ type link struct {
 	last    block.Header
 	closing bool // The connection is being reset.
 	refused bool // The last frame was.
-	// broughtBulk says that messages have come since this host last pushed back.
+	// broughtBulk says that messages or flooded replies have come since this host last pushed back.
 	broughtBulk bool
 
 	queue    queue
