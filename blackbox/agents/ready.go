@@ -21,7 +21,7 @@ const (
 )
 
 // AwaitReady waits as the manual tells an operator to between two disks: until a machine's honest hosts can vote, and
-// an archiver among them has refilled.
+// have copied their history.
 func AwaitReady(ctx context.Context, s *site.Site, config *tls.Config, machine int) error {
 	for i := range s.Hosts {
 		if s.Hosts[i].Machine != machine || !s.Hosts[i].Honest() {
@@ -29,7 +29,7 @@ func AwaitReady(ctx context.Context, s *site.Site, config *tls.Config, machine i
 		}
 		h := dial(s, i, config)
 		why := h.awaitReady(ctx)
-		if why == "" && slices.Contains(s.Archivers, i) {
+		if why == "" {
 			why = h.awaitRefill(ctx)
 		}
 		h.close()
@@ -58,12 +58,12 @@ func (h *host) awaitReady(ctx context.Context) (why string) {
 	}
 }
 
-// awaitRefill returns "" once the host's status no longer speaks of refilling, or what it last said when ctx ends.
+// awaitRefill returns "" once the host's status no longer speaks of copying, or what it last said when ctx ends.
 func (h *host) awaitRefill(ctx context.Context) (why string) {
-	for why = "it gives no status"; sleep(ctx, readyEvery); {
+	for why = "it gives no status"; ctx.Err() == nil; sleep(ctx, readyEvery) {
 		if status, err := call(ctx, h.operator().Status, &qmeshv1.StatusRequest{}); err == nil {
 			why = strings.Join(status.Concerns, "; ")
-			if !strings.Contains(why, refilling) {
+			if !strings.Contains(why, refilling) && !slices.ContainsFunc(status.Authorities, (*qmeshv1.AuthorityView).GetCatchingUp) {
 				return ""
 			}
 		}

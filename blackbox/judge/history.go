@@ -1,7 +1,6 @@
 package judge
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -47,22 +46,6 @@ func (r *run) mayMiss(voter int, slot record.Slot) bool {
 		return false
 	}
 	return !slices.Contains(r.site.Under(a, r.site.Newest()).Voters, voter) || r.mayBePruned(slot, r.LoadEnded)
-}
-
-// mayForget reports whether an id's later tallies have the manual's excuse: the one before was pruned, and neither their
-// openers nor a quorum of their voters could remember it, having lost disks or never heard of it.
-func (r *run) mayForget(saved []record.Slot) bool {
-	slices.SortFunc(saved, func(a, b record.Slot) int { return cmp.Compare(a.Number, b.Number) })
-	for n, slot := range saved[1:] {
-		o, at := r.tallies[slot], r.firstSave[slot]
-		forgot := func(host int) bool {
-			return r.lostDisk(host, r.firstSave[saved[n]], at) || len(r.followed[hostSlot{host, saved[n]}]) == 0
-		}
-		if !r.mayBePruned(saved[n], at) || !forgot(r.site.Index(o.Opener)) || !r.isQuorum(r.electorate(o), forgot) {
-			return false
-		}
-	}
-	return true
 }
 
 // archiveWhole: the operator's archive verifies, and holds the same outcome as the hosts gave for each slot that it covers.

@@ -98,7 +98,7 @@ func (r *run) repeatReturns(v *Verdict) {
 		if !ok || p.Called < r.firstSave[slot]+a.Deadline+tallySpread || !r.reachesQuorum(r.partsDuring(p.Called-recovery, p.Answered), p.Host, a) {
 			continue
 		}
-		excused := r.mayBePruned(slot, p.Answered) && (p.Error != "" || r.lostDisk(p.Host, 0, p.Answered))
+		excused := r.mayBePruned(slot, p.Answered) && p.Error != ""
 		v.want(p.Slot == slot && p.Repeated || excused, "%s is saved in %v, but at %v %s gave slot %d; repeated: %t. %s", p.ID, slot, p.Called, r.name(p.Host), p.Number, p.Repeated, p.Error)
 	}
 }

@@ -49,14 +49,14 @@ func (r *run) failedStaysFailed(v *Verdict) {
 	}
 }
 
-// oneTallyAnID: an id that is proposed again only after it failed is saved once at most.
+// oneTallyAnID: an id is saved once at most, whatever has been pruned and whoever has lost a disk.
 func (r *run) oneTallyAnID(v *Verdict) {
 	slots := map[string][]record.Slot{}
 	for slot, o := range r.tallies {
 		slots[o.ID] = append(slots[o.ID], slot)
 	}
 	for id, saved := range slots {
-		v.want(len(saved) == 1 || r.mayForget(saved), "%s is saved in %v", id, saved)
+		v.want(len(saved) == 1, "%s is saved in %v", id, saved)
 	}
 }
 

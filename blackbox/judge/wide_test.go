@@ -104,9 +104,11 @@ var wideDoctorings = map[string]func(*story){
 	"readable: archivers are up": func(st *story) {
 		st.site.Archivers, st.lastResult().Round = st.honest[:2], st.proposal("a0", 4*sec).Round
 	},
-	"one-tally-an-id: only the opener forgot": func(st *story) {
+	"one-tally-an-id: after all disks were replaced": func(st *story) {
 		savedAgain(st)
-		st.loseDisk(st.proposal(site.Pruned, 60*sec).Host, 40*sec)
+		for _, host := range st.honest {
+			st.loseDisk(host, 40*sec)
+		}
 	},
 	"one-tally-an-id: after a prune":        savedAgain,
 	"true-motions: by an honest rogue host": func(st *story) { st.outcome(site.Rogue, 8*sec).ID = "other" },
@@ -135,18 +137,12 @@ func TestEachWideCheckFailsOnADoctoredRecord(t *testing.T) {
 	}
 }
 
-func TestOnlyALostDiskExcusesWhatTheManualSaysItDoes(t *testing.T) {
+func TestALetterWithNoSessionMayBeLostWithBothDisks(t *testing.T) {
 	st := newWideStory(t)
 	silentLoss(st)
-	savedAgain(st)
 	st.loseDisk(st.Pairs[0].To, 3*sec)
-	for _, host := range st.honest {
-		st.loseDisk(host, 40*sec)
-	}
-	for _, check := range []string{"plain-receipts", "one-tally-an-id"} {
-		if v := st.verdict(check); !v.Kept() {
-			t.Errorf("%+v", v)
-		}
+	if v := st.verdict("plain-receipts"); !v.Kept() {
+		t.Errorf("%+v", v)
 	}
 }
 
