@@ -191,7 +191,7 @@ func (v *verifier) open(offered [][]byte) (*verify.Network, error) {
 		return verify.Open(v.identity, offered...)
 	}
 	if len(v.manifests) == 0 {
-		return nil, errors.New("say which network you trust: --network with the identity that `qmesh init` printed, or --manifest with a file from a host's manifests folder")
+		return nil, errors.New("say which network you trust: --network with the identity that `qmesh manifest install` or `qmesh init` printed, or --manifest with a file from a host's manifests folder")
 	}
 	trusted := make([][]byte, len(v.manifests))
 	for i, path := range v.manifests {

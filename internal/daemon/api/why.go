@@ -66,16 +66,15 @@ func (e *explanation) write() {
 
 func (e *explanation) writeSaved() {
 	r := e.round
-	var votes []int
-	var options []string
+	var votes []string
 	for option, count := range r.Count.Votes {
 		if count > 0 || !r.Motion.Ordered {
-			votes, options = append(votes, count), append(options, r.Motion.Options[option])
+			votes = append(votes, fmt.Sprintf("%d voted %q", count, r.Motion.Options[option]))
 		}
 	}
 	e.verified("The tally is saved: %s.", r.Reason)
-	e.verified("It holds the ballots of %d of %d hosts, with votes %v for %q; %d abstained.",
-		r.Count.Members.Count(), len(r.Electorate.Members), votes, options, r.Count.Abstained)
+	votes = append(votes, fmt.Sprintf("%d abstained", r.Count.Abstained))
+	e.verified("It holds the ballots of %d of %d hosts. Of their agents, %s.", r.Count.Members.Count(), len(r.Electorate.Members), strings.Join(votes, ", "))
 	if r.Count.Winner == tally.Undecided {
 		e.writeAbstainers()
 	}

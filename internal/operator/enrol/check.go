@@ -156,6 +156,9 @@ func dialable(address string) error {
 		if !ip.IsValid() || ip.Unmap().IsUnspecified() || ip.IsMulticast() || ip.Unmap() == netip.AddrFrom4([4]byte{255, 255, 255, 255}) {
 			return errors.New("names no single machine: give the address that neighbours dial, and set `listen` in config.toml if the host listens at another")
 		}
+		if ip.Unmap().Is6() && ip.IsLinkLocalUnicast() && ip.Zone() == "" {
+			return errors.New("is link-local, and cannot be dialled without the name of an interface")
+		}
 		return nil
 	}
 	ascii, err := hostNames.ToASCII(strings.TrimSuffix(name, "."))

@@ -141,6 +141,7 @@ func TestWhatNoHostCouldUseIsRefusedBeforeAnyoneSigns(t *testing.T) {
 		{"no port", address("x:74000")},
 		{"no port", address("x:7400,x:0")},
 		{"no single machine", address("0.0.0.0:7400")},
+		{"link-local", address("[fe80::1]:7400")},
 		{"no single machine", address(":7400")},
 		{"neither an IP address nor", address("10.0.0.256:7400")},
 		{"neither an IP address nor", address("sub station:7400")},

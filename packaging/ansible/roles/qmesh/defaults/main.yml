@@ -6,7 +6,7 @@ qmesh_binary: ""
 
 # A host's name in the mesh is its name in Ansible's inventory. Neighbours reach it at these addresses.
 qmesh_addresses:
-  - "{{ ansible_host | default(inventory_hostname) }}:7400"
+  - "{{ ansible_host | default(inventory_hostname) | regex_replace('^(.*:.*)$', '[\\1]') }}:7400"
 qmesh_seats: 32
 
 # The package and its unit expect these. Change them only with qmesh_binary.
