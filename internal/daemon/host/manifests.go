@@ -12,8 +12,12 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
-// handOnTime lets a manifest that ends this host's key reach its neighbours first.
-const handOnTime = 500 * time.Millisecond
+const (
+	// handOnTime lets a manifest that ends this host's key reach its neighbours first.
+	handOnTime = 500 * time.Millisecond
+	// saveWait is the longest that a new manifest waits for its file. The link that brought it relays nothing meanwhile.
+	saveWait = time.Second
+)
 
 // manifestTable holds a copy of each manifest but the first. The store keeps its writes in order, so
 // whatever becomes of the manifests' files, cores never read a row that rests on a manifest which is lost.
@@ -27,6 +31,9 @@ type manifests struct {
 	chain      atomic.Pointer[manifest.Chain]
 	// toAdopt is for the loop, which skips to the newest if manifests come faster than it takes them.
 	toAdopt atomic.Pointer[manifest.Chain]
+	// toSave waits for saving, which a disk that hangs may keep for long.
+	toSave  atomic.Pointer[manifest.Chain]
+	saving  sync.Mutex
 	damaged atomic.Bool // A file has been set aside.
 }
 
@@ -43,12 +50,28 @@ func (h *incarnation) Install(file []byte) error {
 	} else if err != nil {
 		return err
 	}
-	h.saveChain(chain)
+	h.toSave.Store(chain)
+	saved := make(chan struct{})
+	go h.saveNewest(saved)
+	select {
+	case <-saved:
+	case <-time.After(saveWait):
+	}
 	h.toAdopt.Store(chain)
 	h.loop.Post(h.adopt)
 	h.chain.Store(chain)
 	runtime.GC() // Rebuilding leaves many times a manifest's size behind, and the next may follow at once.
 	return nil
+}
+
+func (h *incarnation) saveNewest(done chan<- struct{}) {
+	defer close(done)
+	h.saving.Lock()
+	defer h.saving.Unlock()
+	chain := h.toSave.Swap(nil)
+	if chain != nil {
+		h.saveChain(chain)
+	}
 }
 
 func (h *incarnation) saveChain(chain *manifest.Chain) {

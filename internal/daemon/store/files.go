@@ -16,7 +16,10 @@ import (
 // minReserveBytes is the least reserve that a host votes with, unless it is set lower. Half of it takes the checkpoint that pruning needs.
 const minReserveBytes = 2 * checkpointBytes
 
-var errReserveSpent = fmt.Errorf("the disk's reserve is in use: %w", syscall.ENOSPC)
+var (
+	errReserveSpent = fmt.Errorf("the disk's reserve is in use: %w", syscall.ENOSPC)
+	errGone         = errors.New("the store's files have been removed or replaced")
+)
 
 // files is the store's side on disk. Only the store's one job at a time writes to it.
 type files struct {
@@ -27,6 +30,8 @@ type files struct {
 	reserved bool
 	// reserveBytes is the size of the reserve when it is not spent. It is under ReserveBytes while other files leave no room for that.
 	reserveBytes int64
+	// opened holds the files that are written, by path.
+	opened map[string]os.FileInfo
 	// absent says why there are no files, if so.
 	absent error
 }
@@ -36,7 +41,7 @@ func openFiles(options Options, replay func(record []byte) error) (*files, error
 	if err != nil {
 		return nil, err
 	}
-	f := &files{Options: options, base: base, reserveBytes: options.ReserveBytes}
+	f := &files{Options: options, base: base, reserveBytes: options.ReserveBytes, opened: map[string]os.FileInfo{}}
 	f.log, err = openWriteAhead(options.FS, filepath.Join(options.Dir, "store.wal"), base.salt, replay)
 	if err != nil {
 		return nil, errors.Join(err, base.close())
@@ -45,8 +50,26 @@ func openFiles(options Options, replay func(record []byte) error) (*files, error
 	if err != nil {
 		return nil, errors.Join(err, f.log.file.Close(), base.close())
 	}
+	for _, name := range []string{"store.db", "store.wal"} {
+		path := filepath.Join(options.Dir, name)
+		f.opened[path], err = os.Stat(path)
+		if err != nil {
+			return nil, errors.Join(err, f.close())
+		}
+	}
 	f.reserveWhatFits()
 	return f, nil
+}
+
+// stillThere notices a file that has been deleted or restored under the running host. Writes to it succeed, and no later start finds them.
+func (f *files) stillThere() error {
+	for path, opened := range f.opened {
+		now, err := os.Stat(path)
+		if errors.Is(err, os.ErrNotExist) || (err == nil && !os.SameFile(opened, now)) {
+			return errGone
+		}
+	}
+	return nil
 }
 
 func (f *files) close() error {

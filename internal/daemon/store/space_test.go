@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -112,5 +113,23 @@ func TestAWriteThatHangsCountsAsAFailingDisk(t *testing.T) {
 	(<-b.posted)()
 	if b.Err() != nil {
 		t.Errorf("once it has finished: %v", b.Err())
+	}
+}
+
+func TestNoSyncSucceedsIntoAFileThatWasDeletedOrRestored(t *testing.T) {
+	for name, meddle := range map[string]func(dir string) error{
+		"deleted": os.RemoveAll,
+		"restored": func(dir string) error {
+			return disk.Replace(filepath.Join(dir, "store.wal"), nil, 0o600)
+		},
+	} {
+		b := newBench(t)
+		b.Put("t", []byte("k"), []byte("v"))
+		if err := meddle(b.dir); err != nil {
+			t.Fatal(err)
+		}
+		if err := b.sync(); !errors.Is(err, errGone) || !b.restarted {
+			t.Errorf("%s: the sync gave %v, and the host restarted: %v", name, err, b.restarted)
+		}
 	}
 }

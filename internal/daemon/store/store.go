@@ -4,6 +4,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -320,7 +321,7 @@ func (s *Store) Flush() {
 			err = keys.write(s.files.keys)
 		}
 		if err == nil {
-			err = write()
+			err = cmp.Or(write(), s.files.stillThere())
 		}
 		short := s.files.tendReserve(err, len(waiters) > 0, deleting)
 		s.loop.Post(func() {
@@ -335,6 +336,9 @@ func (s *Store) finish(snapshot *btree.BTreeG[row], waiters []func(error), err, 
 	s.busy, s.failure, s.short = false, err, short
 	if errors.Is(err, errDamaged) {
 		s.checkRead(err)
+	}
+	if errors.Is(err, errGone) {
+		s.loop.Restart(err.Error())
 	}
 	if err != nil && s.logged > maxUnwritten {
 		s.loop.Restart("too much waits for a disk that takes no writes")
