@@ -48,8 +48,7 @@ func (o openSlots) Wants(round *history.OpenRound) bool {
 
 func (o openSlots) Hear(from core.HostID, round *history.OpenRound) {
 	sl, _ := o.a.hear(from, round.Value)
-	// A lock makes this host a witness of the round, so it takes none that stolen keys could have made.
-	if sl != nil && sl.Slot == round.Slot && sl.Wants(round.Lock) && o.a.terms.certified.Judge(o.a.env.Chain, round.Value) == nil {
+	if sl != nil && sl.Slot == round.Slot && sl.Wants(round.Lock) {
 		sl.Keep(round.Lock, round.Evidence)
 		sl.store()
 	}

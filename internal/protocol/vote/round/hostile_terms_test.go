@@ -328,7 +328,7 @@ func TestSlotBetweenTwoStartsClosesAlthoughTheVotersDisagreeOnItsTerm(t *testing
 	w.want(round.Failed, between, 5*period)
 }
 
-// A host takes a replaced term's record on the strength of its own lock, so a peer must not be able to give it one.
+// Host 3 has restarted, and cannot know that the term is still in office. A lock that it has since been given shows nothing.
 func TestCopiedLockLendsStolenKeysNoSay(t *testing.T) {
 	w := twoElectorates(t)
 	w.Partition(5, 6, 7) // So no host learns where the term ends.

@@ -168,8 +168,10 @@ func (sl *slot) promised() agreement.Promises {
 }
 
 // witnessed reports whether this host took part in a round of the slot before its deadline, or holds the record's lock.
+// Closers and peers can bring a lock that stolen keys have made, so it counts for nothing on a host that may have seen the term stop.
 func (sl *slot) witnessed(record *tally.Record) bool {
-	return sl.voting.followed != nil || sl.opening != nil || (sl.Lock != nil && sl.Lock.Hash() == record.Hash())
+	inOffice := sl.env.CatchUp.Complete() && sl.Slot.Term >= sl.auth.promises.atStart && !sl.auth.hasStopped(sl.Slot)
+	return sl.voting.followed != nil || sl.opening != nil || (inOffice && sl.Lock != nil && sl.Lock.Hash() == record.Hash())
 }
 
 // barred says why this host may sign nothing at all in the slot, or returns "".
