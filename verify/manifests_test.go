@@ -13,11 +13,13 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
 // Release 1 wrote every manifest whole into every export and archive.
 func TestAnOldExportThatIsOverTheLimitWithItsManifestsOpens(t *testing.T) {
+	tooltest.Heavy(t)
 	const manifests = 105
 	body := sim.Layout("a-b")
 	body.FirstLayout = true

@@ -37,7 +37,7 @@ func Main(m *testing.M) {
 	if err := os.Setenv("XDG_STATE_HOME", binaries); err != nil { // Where `qmesh listen` keeps its cursors.
 		panic(err)
 	}
-	m.Run()
+	hosttest.Main(m)
 	_ = os.RemoveAll(binaries)
 }
 

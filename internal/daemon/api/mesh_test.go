@@ -11,6 +11,8 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
+func TestMain(m *testing.M) { hosttest.Main(m) }
+
 var fourHosts = []string{"a", "b", "c", "d"}
 
 // squareBody is four hosts, of which any one may be lost. Slots are short and deadlines long, so

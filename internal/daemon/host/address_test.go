@@ -15,6 +15,7 @@ import (
 )
 
 func TestARunningHostMovesToItsNewAddress(t *testing.T) {
+	t.Parallel()
 	const moved = "127.0.0.2:7000" // Only a name: Listen lets the system pick the port.
 	m := hosttest.New(t, sim.Layout("a-b"))
 	amend(t, m, func(d *manifest.Draft) { d.Hosts[1].Address = moved })

@@ -18,6 +18,7 @@ import (
 
 // The addresses are only names: Dial and Listen stand in for the network, and a cannot dial b.
 func TestANeighbourWhoseFirstAddressIsDeadIsReachedAtItsSecond(t *testing.T) {
+	t.Parallel()
 	body := sim.Layout("a-b")
 	body.Hosts[0].Address, body.Hosts[1].Address = "127.0.0.2:7000,127.0.0.3:7000", "127.0.0.4:7001,127.0.0.5:7002"
 	m := hosttest.New(t, body)

@@ -17,6 +17,8 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
+func TestMain(m *testing.M) { hosttest.Main(m) }
+
 func must(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
@@ -44,6 +46,7 @@ func awaitManifest(t *testing.T, m *hosttest.Mesh, name string, number uint64) {
 }
 
 func TestADamagedManifestFileIsReplacedFromTheStoreOrByANeighbour(t *testing.T) {
+	t.Parallel()
 	m := hosttest.New(t, sim.Layout("a-b"))
 	want := amend(t, m, func(d *manifest.Draft) { d.Authorities[0].Deadline *= 2 }).Latest().File()
 	m.Start("a")
@@ -71,6 +74,7 @@ func TestADamagedManifestFileIsReplacedFromTheStoreOrByANeighbour(t *testing.T) 
 }
 
 func TestACutVertexThatWasDownWhileItsKeyWasReplacedJoinsItsSidesAgain(t *testing.T) {
+	t.Parallel()
 	m := hosttest.New(t, sim.Layout("a-b b-c"))
 	next := keys.NewSecret()
 	must(t, config.SaveKey(m.Folder("b").NextKeyFile(), next))
@@ -89,6 +93,7 @@ func TestACutVertexThatWasDownWhileItsKeyWasReplacedJoinsItsSidesAgain(t *testin
 }
 
 func TestAnOldManifestThatIsFoundDamagedLaterIsReplacedToo(t *testing.T) {
+	t.Parallel()
 	m := hosttest.New(t, sim.Layout("a-b"))
 	for range 3 {
 		m.Chain = amend(t, m, func(*manifest.Draft) {})
@@ -113,6 +118,7 @@ func TestAnOldManifestThatIsFoundDamagedLaterIsReplacedToo(t *testing.T) {
 }
 
 func TestAHostWithOnlyTheFirstManifestGetsManyLargeOnesAsDifferences(t *testing.T) {
+	t.Parallel()
 	body := sim.Layout("a-b")
 	for i := range 1000 {
 		body.Agents = append(body.Agents, manifest.Agent{Name: fmt.Sprint("an agent that only sends messages ", i)})

@@ -13,6 +13,7 @@ import (
 )
 
 func TestDataOfAnotherNetworkOrHostIsRefusedAndKept(t *testing.T) {
+	t.Parallel()
 	for name, marked := range map[string]bool{"marked": true, "format 1": false} {
 		t.Run(name, func(t *testing.T) {
 			trial, live := hosttest.Start(t, sim.Layout("a-b")), hosttest.New(t, sim.Layout("a-b b-c"))

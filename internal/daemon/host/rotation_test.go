@@ -17,6 +17,7 @@ import (
 
 // Host d never starts, so the old term cannot stop without the key that b has rotated out.
 func TestRotationWithOneVoterGoneHandsOverAndOldTalliesStillVerify(t *testing.T) {
+	t.Parallel()
 	m, ctx := hosttest.New(t, sim.Layout("a-b b-c c-a c-d")), hosttest.Context(t)
 	voters := []string{"a", "b", "c"}
 	for _, name := range voters {

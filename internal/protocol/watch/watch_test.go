@@ -15,6 +15,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 type faults = map[core.HostID]watch.Faults
@@ -236,6 +237,7 @@ func TestStoredRollsAreBoundedForEachOpener(t *testing.T) {
 }
 
 func TestReportsOfAMeshInTurmoilStayWithinTheirRate(t *testing.T) {
+	tooltest.Heavy(t)
 	const hosts, seconds = 120, 30
 	w := newWorld(t, sim.Layout(ring(hosts, 11)))
 	for range seconds {

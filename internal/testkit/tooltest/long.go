@@ -16,10 +16,13 @@ func Sweep(sample, all int) int {
 	return sample
 }
 
-// Alone leaves a test to .ci/check-long, which runs it with no other beside it.
-// It is for a test of real hosts that is long, or that judges a promise with a time limit.
-func Alone(t *testing.T) {
+// Heavy leaves to .ci/check-long a test that cannot be sampled, and takes over five seconds of processor time.
+func Heavy(t *testing.T) {
 	if !long {
 		t.Skip(".ci/check-long runs it")
 	}
 }
+
+// Alone leaves a test to .ci/check-long, which runs it with no other beside it.
+// It is for a test of real hosts that is long, or that judges a promise with a time limit.
+func Alone(t *testing.T) { Heavy(t) }

@@ -2,6 +2,7 @@ package hosttest
 
 import (
 	"context"
+	"flag"
 	"testing"
 	"time"
 
@@ -17,6 +18,14 @@ const WaitLimit = time.Minute
 
 // Deadline is for the rounds of a test that wants each to succeed, however busy the machine is.
 const Deadline = 20 * time.Second
+
+// Main is the body of TestMain in a package of such tests. They mostly wait, so six run at a time whatever the number of cores.
+func Main(m *testing.M) {
+	if err := flag.Set("test.parallel", "6"); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
 
 // Context ends with the test, or after WaitLimit.
 func Context(t testing.TB) context.Context {

@@ -141,6 +141,7 @@ func eachSeed(t *testing.T, run func(t *testing.T, seed uint64)) {
 // Every trail leads through a dropper, and the honest paths are few among very many long ones.
 // M2 allows 5 s.
 func TestFlowsCrossRingsPastRelaysThatPassOnlyFloods(t *testing.T) {
+	tooltest.Heavy(t)
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		c := newCrossing(t, "rings.csv", 40, seed)
 		droppers := c.draw(8)
@@ -196,6 +197,7 @@ func (c *crossing) forge(trail core.Path, forgers []core.HostID) core.Path {
 
 // Most flows lose their far end, and their searches use up the mesh's budget. The rest must get round all the same.
 func TestFlowsGetRoundAPartitionWhileMostSearchInVain(t *testing.T) {
+	tooltest.Heavy(t)
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		c := newCrossing(t, "grid118.csv", 200, seed)
 		cut := c.draw(30)

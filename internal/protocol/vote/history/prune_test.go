@@ -15,6 +15,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // saveWithoutLast saves a round of which the last host sees only the motion, and leaves that host cut off.
@@ -319,6 +320,7 @@ func TestReadOfAnOverdueSlotAsksTheVoters(t *testing.T) {
 
 // A relay lets through only the answers of a third of the voters, which could all be liars that hide a mark.
 func TestStartingVoterIsNotInformedByAFewThatARelayPicks(t *testing.T) {
+	tooltest.Heavy(t)
 	w := newWorld(t, layout(40, 40))
 	w.tap = func(to core.HostID, p core.Packet) bool { return to != 39 || p.Origin < 13 }
 	w.restart(39, sim.NewDisk())

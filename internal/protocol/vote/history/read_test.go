@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // scatter has a host read more slots that lie far apart than a set of pledges has room for.
@@ -347,6 +348,7 @@ func TestEmptyStaysEmptyUnderScatteredReads(t *testing.T) {
 }
 
 func TestLiarsThatAnswerFirstHideNoRecordFromAReader(t *testing.T) {
+	tooltest.Heavy(t)
 	const voters, liars = 55, 18
 	w := newWorld(t, layout(voters+1, voters))
 	w.Run(2 * period)

@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/check"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // drawn returns a seed's files as one text, and its plan as a run would load it.
@@ -62,6 +63,7 @@ func wantBearable(t *testing.T, p *plan.Plan) {
 }
 
 func TestEveryKindComesUpAndEveryDrawingIsBearable(t *testing.T) {
+	tooltest.Heavy(t)
 	t.Parallel()
 	var all strings.Builder
 	for seed := range int64(100) {
