@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// MaxPart is how much of an answer one packet carries.
-	MaxPart = core.MaxPayload - 64
+	// MaxPart is how much of an answer one packet carries. A vote cannot overtake a packet that has begun to leave, and this one holds a 2 Mbit/s link for 8 ms.
+	MaxPart = 2 << 10
 	// MaxPending bounds the requests that wait. When it is reached, Ask refuses.
 	MaxPending = 512
 )

@@ -164,7 +164,7 @@ func (w *Witness) Fetch(host core.HostID, from block.LogPosition, done func(bloc
 	if host == w.env.Self {
 		var page block.Page
 		var err error
-		w.work(func() { page, err = w.Log.Page(from, pageSize) }, func() { done(page, err) })
+		w.work(func() { page, err = w.Log.Page(from, pageFor(fetchSize)) }, func() { done(page, err) })
 		return
 	}
 	path := w.env.Routes.Path(host)

@@ -5,7 +5,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/request"
 )
 
 // The first byte of a packet on core.PortWitness. All that can convict is a block's own
@@ -32,7 +31,8 @@ const (
 	// A page is at most fetchGain times as long as the packet that asked for it, and goes back the way that came.
 	// So whoever fetches loads those links from its own share of them, and a forged origin gains nothing.
 	fetchGain = 4
-	pageSize  = fetchGain*request.MaxPart - 32
+	// fetchSize is small for the same reason as request.MaxPart.
+	fetchSize = 8 << 10
 )
 
 // purposeChallenge marks a statement whose body is the host asked, and a PacketChallenge.
@@ -94,12 +94,15 @@ func readChallenge(r *wire.Reader) Challenge {
 	return Challenge{r.Fixed64(), core.ReadIncarnation(r), r.Bool(), wire.List(r, maxHeights, (*wire.Reader).Uint)}
 }
 
+// pageFor returns the size of the page that a fetch has paid for, less the headers of its parts.
+func pageFor(fetched int) int { return fetchGain*fetched - fetched/32 }
+
 // EncodeFetch returns a PacketFetch, padded to pay for a whole page.
 func EncodeFetch(id uint64, from block.LogPosition) []byte {
 	w := wire.Writer{PacketFetch}
 	w.Fixed64(id)
 	w.Fixed64(uint64(from))
-	w.Raw(make([]byte, request.MaxPart-len(w)))
+	w.Raw(make([]byte, fetchSize-len(w)))
 	return w
 }
 

@@ -15,7 +15,7 @@ const (
 	maxBriefs = briefsPerHost * int(quietPeriod/time.Second)
 	// maxFetches bounds the operators' audits in line from one neighbour's side, and fetchGap the rate at which they are served: 5 MB a second.
 	maxFetches = 4
-	fetchGap   = 25 * time.Millisecond
+	fetchGap   = 6 * time.Millisecond
 	// byteTime limits what one challenger can have read and sent: 4 MB a second, after a burst of one second.
 	byteTime = 250 * time.Nanosecond
 )

@@ -145,7 +145,7 @@ func (w *Witness) receive(packet core.Packet) {
 		w.challengedInFull(packet)
 	case PacketFetch:
 		id, from := r.Fixed64(), r.Fixed64()
-		w.fetched(fetch{packet.Path.Reversed(), id, block.LogPosition(from), min(pageSize, fetchGain*len(packet.Payload))})
+		w.fetched(fetch{packet.Path.Reversed(), id, block.LogPosition(from), pageFor(min(fetchSize, len(packet.Payload)))})
 	}
 }
 

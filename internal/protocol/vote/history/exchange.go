@@ -49,7 +49,7 @@ const (
 	answerWait = 2 * time.Second
 	// overloadsPerAnswer is how many times its overload a mesh holds a request and its answer back, all relays together.
 	overloadsPerAnswer = 8
-	maxAnswer          = 2 * request.MaxPart
+	maxAnswer          = 2 * core.MaxPayload
 )
 
 // exchange carries signed requests and answers between hosts, beside the traffic of rounds and not within it.

@@ -27,7 +27,7 @@ func (r *recentRounds) noteSteps(took time.Duration) { r.steps = (cmp.Or(r.steps
 // ballotWait is an opener's wait for the ballots that could change the result, once it has a quorum's.
 type ballotWait struct {
 	begun, over bool
-	// It usually ends within so long of openedAt. ballotAt is when the last ballot came.
+	// It usually ends within so long of openedAt. ballotAt is when the last ballot with a vote came.
 	within, openedAt, ballotAt time.Duration
 }
 
@@ -71,6 +71,13 @@ func (o *opening) expectedBy() (wait time.Duration) {
 		}
 	}
 	return wait
+}
+
+// noteBallot notes that votes are still coming. A ballot of abstentions shows only that its host's time was up.
+func (o *opening) noteBallot(choices []int) {
+	if slices.ContainsFunc(choices, func(choice int) bool { return choice != tally.Abstain }) {
+		o.wait.ballotAt = o.env.Now()
+	}
 }
 
 // awaitLull ends the wait for ballots once none has come for a moment, or at limit. While they stream in, the mesh or this

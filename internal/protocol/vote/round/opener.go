@@ -108,12 +108,13 @@ func (o *opening) onBallot(member int, reply Reply) {
 	case !o.OwnSeats(b):
 		o.env.Standing.Report(tally.Forgery(&b.Statement))
 	case first == nil:
-		o.byMember[member], o.wait.ballotAt = b, o.env.Now()
+		o.byMember[member] = b
 		o.ballots.answer(member)
 		choices, fit := o.motion.Choices(b.Sums, len(o.Members[member].Agents))
 		if b.Motion == o.motion.Hash && fit {
 			o.choices[member] = choices
 			o.valid.Add(member)
+			o.noteBallot(choices)
 		} else {
 			o.refusals[member] = "its ballot is not on this motion"
 		}
