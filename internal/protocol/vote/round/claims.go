@@ -4,12 +4,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
 )
 
-// asksPerWait is how often a host asks the others to yield a slot.
-const asksPerWait = 8
+// asksPerCrossing is how often a host asks the others to yield a slot, in the time that a message may take.
+const asksPerCrossing = 3
 
 // claim floods the slots that this host wants, and those that it yields.
 func (a *authority) claim(slots []uint64) {
@@ -18,7 +19,7 @@ func (a *authority) claim(slots []uint64) {
 	c.Yields = a.yields(slots)
 	a.env.Log.Debug("slots are claimed", "authority", a.spec().Name, "slots", slots, "yields", c.Yields)
 	// A claim that the others were not told would start a contest.
-	sent := a.env.Net.Flood(nil, core.PortClaim, core.ClassRound, c.Encode())
+	sent := a.env.Net.Flood(a.gatherer.Scope(a.concerned(a.terms.at(a.currentSlot()))), core.PortClaim, core.ClassRound, c.Encode())
 	a.rota.yielded = a.lastYielded(a.currentSlot())
 	if sent || len(slots) == 0 {
 		a.noteClaim(self, c)
@@ -71,11 +72,13 @@ func (s *Service) onClaim(p core.Packet) {
 	}
 }
 
-// repeatClaim sends this host's claim again in the period before each slot that it names, since a partition may have kept it from a rival.
+// repeatClaim sends this host's claim again in the period before each slot that it names, since a partition
+// may have kept it from a rival. An overloaded host does not: its answers are more likely to be late than lost.
 func (a *authority) repeatClaim() {
 	a.rota.repeater = nil
-	if slots := a.rota.claims[a.env.Self].Slots; slices.Contains(slots, a.currentSlot()+1) {
-		a.claim(slots)
+	own, next := a.rota.claims[a.env.Self], a.currentSlot()+1
+	if slices.Contains(own.Slots, next) && !a.allAnswered(next) && a.env.Overload() == 0 {
+		a.claim(own.Slots)
 	}
 	a.repeatClaimSoon()
 }
@@ -91,25 +94,49 @@ func (a *authority) claimsAhead() bool {
 	return slices.ContainsFunc(a.rota.claims[a.env.Self].Slots, func(number uint64) bool { return number > present })
 }
 
-// unopposed reports whether no other honest host can be opening a slot unheard, since this one is in charge or all others have yielded.
-func (a *authority) unopposed(number uint64) bool {
-	return a.inCharge(number) || !slices.ContainsFunc(a.order(number), func(host core.HostID) bool {
-		return host != a.env.Self && !slices.Contains(a.rota.claims[host].Yields, number)
-	})
+// answered reports whether a host has shown that it will not open a slot unheard: it has yielded it, or claimed it too.
+func (a *authority) answered(host core.HostID, number uint64) bool {
+	c := a.rota.claims[host]
+	return slices.Contains(c.Yields, number) || slices.Contains(c.Slots, number)
 }
 
-// inCharge reports whether this host is acting, and a quorum has lately followed it. Two hosts that are cut off from each other cannot both think so.
-func (a *authority) inCharge(number uint64) bool {
-	self, first := a.env.Self, a.rota.unsaved
-	switch {
-	case a.acting(number) != self || a.lastYielded(number) > a.rota.savedIn:
-		return false
-	case first == nil:
+func (a *authority) allAnswered(number uint64) bool {
+	return !slices.ContainsFunc(a.order(number), func(host core.HostID) bool { return host != a.env.Self && !a.answered(host, number) })
+}
+
+// unopposed reports whether no other honest host can be opening a slot unheard. While rounds find their quorums, only
+// the opener of the last tally opens without asking, so its word is enough. Otherwise the mesh may be split, and all must answer.
+func (a *authority) unopposed(number uint64) bool {
+	if a.allAnswered(number) {
 		return true
 	}
-	sl := a.slots[first.Slot.Number]
-	followed := a.rota.saved == nil || a.rota.saved.Opener() == self || (sl != nil && sl.cause.Saved())
-	return followed && !a.hadItsTime(first, number)
+	if a.quorumInDoubt(number) {
+		return false
+	}
+	leader, since := a.firstInGoodStanding(), uint64(0)
+	if last := a.lastTallied(); last != nil && a.hasTurns(last.Opener()) {
+		leader, since = last.Opener(), last.Slot.Number
+	}
+	if leader == a.env.Self {
+		return a.lastYielded(number) <= since
+	}
+	return a.answered(leader, number)
+}
+
+// lastTallied returns the newest round that is saved or has a tally, or nil.
+func (a *authority) lastTallied() *tally.Motion {
+	last := a.rota.saved
+	for number, sl := range a.slots {
+		if sl.cause.Saved() && (last == nil || number > last.Slot.Number) {
+			last = sl.cause.Motion
+		}
+	}
+	return last
+}
+
+// quorumInDoubt reports whether a round that found no quorum has not been closed either.
+func (a *authority) quorumInDoubt(number uint64) bool {
+	return slices.ContainsFunc(a.live(), func(sl *slot) bool { return a.foundNoQuorum(sl.cause.Motion, number) })
 }
 
 // lastYielded returns the last slot before a given one that this host left to another, which may have saved a round there.
@@ -124,14 +151,19 @@ func (a *authority) lastYielded(before uint64) uint64 {
 }
 
 // askToYield claims the present slot again and again, since links may only be coming back, and returns how long the
-// other openers still have to answer. By then a rival's motion or better claim has arrived, if the mesh is whole.
+// other openers still have to answer. By then a rival's motion or better claim has arrived, if the mesh is whole. A host that has
+// lacked a quorum allows as long again for links to connect.
 func (a *authority) askToYield(number uint64, now time.Time) time.Duration {
 	r := &a.rota
 	if r.askedIn != number {
 		r.askedIn, r.firstAsked, r.lastAsked = number, now, time.Time{}
 	}
-	wait := standby.YieldWait(a.spec()) - now.Sub(r.firstAsked)
-	if wait > 0 && now.Sub(r.lastAsked) >= standby.YieldWait(a.spec())/asksPerWait {
+	crossing := standby.Crossing(a.spec())
+	wait := crossing - now.Sub(r.firstAsked)
+	if a.quorumInDoubt(number) {
+		wait += crossing
+	}
+	if wait > 0 && now.Sub(r.lastAsked) >= crossing/asksPerCrossing+a.env.Overload() {
 		r.lastAsked = now
 		later := slices.DeleteFunc(slices.Clone(r.claims[a.env.Self].Slots), func(held uint64) bool { return held <= number })
 		a.claim(append([]uint64{number}, later...))

@@ -1,7 +1,6 @@
 package round
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -35,8 +34,8 @@ type rota struct {
 	// askedIn is the last slot that this host has asked the other openers to yield, from firstAsked to lastAsked.
 	askedIn               uint64
 	firstAsked, lastAsked time.Time
-	// saved is the newest round that any host has saved, and unsaved the first that this host has opened since. Each may be nil.
-	saved, unsaved *tally.Motion
+	// saved is the newest round that any host has saved, or nil.
+	saved *tally.Motion
 	// lostIn, unless 0, is a slot in which a rival cost this host its round, and savedIn the last in which it saved one.
 	lostIn, savedIn uint64
 }
@@ -95,6 +94,10 @@ func (a *authority) acting(number uint64) core.HostID {
 	if motion != nil && a.hasTurns(motion.Opener()) {
 		return motion.Opener()
 	}
+	return a.firstInGoodStanding()
+}
+
+func (a *authority) firstInGoodStanding() core.HostID {
 	openers := a.spec().Openers
 	return openers[max(0, slices.IndexFunc(openers, a.hasTurns))]
 }
@@ -115,11 +118,7 @@ func (a *authority) foundNoQuorum(m *tally.Motion, number uint64) bool {
 		return false
 	}
 	sl := a.slots[m.Slot.Number]
-	return a.hadItsTime(m, number) && (sl == nil || !sl.cause.Saved())
-}
-
-func (a *authority) hadItsTime(m *tally.Motion, number uint64) bool {
-	return a.spec().SlotStart(number).Sub(m.Opened) > a.spec().Deadline*3/4
+	return a.spec().SlotStart(number).Sub(m.Opened) > a.spec().Deadline*3/4 && (sl == nil || !sl.cause.Saved())
 }
 
 // contested reports whether an unfinished round, which may be nil, has a rival and no tally. Each opener would take itself for the acting host.
@@ -178,7 +177,7 @@ func (a *authority) awaitTurn(wanted uint64) {
 
 // takeTurn notes that this host has opened the present slot.
 func (a *authority) takeTurn(m *tally.Motion) {
-	a.rota.waiting, a.rota.lostIn, a.rota.unsaved = false, 0, cmp.Or(a.rota.unsaved, m)
+	a.rota.waiting, a.rota.lostIn = false, 0
 	a.giveBackAfter(max(m.Slot.Number, a.rota.named))
 }
 
@@ -223,7 +222,7 @@ func (a *authority) release() {
 func (a *authority) noteResult(r *Result) {
 	self, sl := a.env.Self, a.slots[r.Slot]
 	if r.State == Saved && r.Slot <= a.currentSlot()+1 && (a.rota.saved == nil || r.Slot > a.rota.saved.Slot.Number) {
-		a.rota.saved, a.rota.unsaved = r.Motion, nil
+		a.rota.saved = r.Motion
 	}
 	switch {
 	case r.Slot+standby.MaxAhead < a.spec().SlotAt(a.env.Wall().Add(-a.spec().Deadline)): // It is history.

@@ -95,9 +95,6 @@ func lead(a *manifest.Authority) time.Duration { return min(a.Deadline/3, a.Peri
 // Crossing is how long a message takes one way in such a mesh.
 func Crossing(a *manifest.Authority) time.Duration { return lead(a) / 3 }
 
-// YieldWait is how long a host waits for the others to yield a slot: one round trip.
-func YieldWait(a *manifest.Authority) time.Duration { return 2 * Crossing(a) }
-
 // FirstClaimable returns the first slot that a claim made now reaches in time.
 func FirstClaimable(a *manifest.Authority, now time.Time) uint64 {
 	return a.SlotAt(now.Add(lead(a))) + 1
