@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
 
 // This file decides which ways a call's replies take, and when. One flooded reply costs the mesh about as much as a
@@ -22,6 +23,8 @@ const (
 	maxLists = 6
 	// After a series that floods have failed, an overloaded caller does without them for up to 2, 4, 8 and then 16 more.
 	maxRestDoublings = 4
+	// Up to heavyOverload, messages that wait longer may make enough room for floods.
+	heavyOverload = pace.MaxOverload / 2
 )
 
 // chooseWays names the call's tree, and says which voters flood their replies, and when.
@@ -108,13 +111,13 @@ func (c *Call) list() {
 		return
 	}
 	promising := c.promising(len(missing))
-	// Silence is held against relays only if it cannot well be that all voters are thinking, or all hosts slow.
-	if !c.isQuorum(c.heard.Count()) && (promising || g.troubled() || m.Attempt > 0) {
+	// Until some loss is likely, it may be that all hosts have become slow at once.
+	if !c.isQuorum(c.heard.Count()) && c.overdue() && (promising || g.troubled() || m.Attempt > 0) {
 		c.weigh(true)
 		c.renameTree(g.atlases.Current())
 	}
-	// Where hosts are short of time, routes are the quicker way even if they need several tries.
-	retry := promising && c.affordsRetry() || env.Overload() > 0 && (promising || m.Attempt == 0)
+	// Where hosts are very short of time, routes are the quicker way even if they need several tries.
+	retry := promising && c.affordsRetry() || env.Overload() > heavyOverload && (promising || m.Attempt == 0)
 	wait := c.retryTime()
 	m.Audience, m.AlsoBack, m.FloodAll, m.Flood, m.Hold, m.ReadyBy = route.SetOf(missing), true, false, nil, 0, 0
 	if s.mayFlood() && !retry {
@@ -128,8 +131,17 @@ func (c *Call) list() {
 	m.Attempt++
 	c.timer, c.missed, c.routedBefore = env.After(wait, c.list), len(missing), c.routed.Count()
 	g.stats.Retries++
-	env.Log.Debug("replies are missing", "authority", m.Authority, "step", c.step, "list", m.Attempt, "after", c.age(), "missing", len(missing), "flood", m.ReadyBy > 0)
+	env.Log.Debug("replies are missing", "authority", m.Authority, "step", c.step, "list", m.Attempt, "after", c.age(), "missing", len(missing),
+		"flood", m.ReadyBy > 0, "overload", env.Overload())
 	c.flood()
+}
+
+// overdue reports whether silence can be held against relays: voters have usually been heard by now.
+func (c *Call) overdue() bool {
+	if e := c.series.electorate; e.roundTrip > 0 {
+		return c.age() > e.roundTrip+e.work[c.step]
+	}
+	return c.g.troubled()
 }
 
 // promising reports whether routes would make up the quorum, if they brought the same share of the missing as in the last try.

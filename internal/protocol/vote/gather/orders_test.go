@@ -127,7 +127,7 @@ func TestListsCannotMakeAVoterRouteALargeReplyOverAndOver(t *testing.T) {
 func TestCallThatOrdersNoFloodsKeepsNearItsTree(t *testing.T) {
 	d := newDetour(t)
 	d.Host("c").Crash()
-	d.Host("a").Overload = time.Millisecond
+	d.Host("a").Overload = 400 * time.Millisecond
 	crossed := 0
 	d.Conduct[d.Host("q").ID] = func(core.HostID, *core.Packet) time.Duration {
 		crossed++
@@ -143,5 +143,28 @@ func TestCallThatOrdersNoFloodsKeepsNearItsTree(t *testing.T) {
 	d.Run(period / 10)
 	if crossed == 0 {
 		t.Error("the second list did not")
+	}
+}
+
+func TestSlowThinkersMakeNoSuspects(t *testing.T) {
+	p := newPoll(t, "grid118.csv", sized(1, 60, 1)...)
+	p.think = func(core.HostID) time.Duration { return period / 2 }
+	for range 3 {
+		p.run()
+		if suspects := p.Hosts[p.openers[0]].Node.Gather.Suspects(); len(suspects) > 0 {
+			t.Fatalf("it suspects %v", suspects)
+		}
+	}
+}
+
+func TestOnlyAHeavilyOverloadedCallerTriesRoutesAgainWhenTheyHaveBroughtNothing(t *testing.T) {
+	for overload, want := range map[time.Duration]uint64{100 * time.Millisecond: 1, 400 * time.Millisecond: 2} {
+		d := newDetour(t)
+		d.round()
+		d.Host("a").Overload = overload
+		d.dropRouted("x", "q")
+		if lists := d.round(); lists != want {
+			t.Errorf("with an overload of %v, a round that needs floods took %d lists", overload, lists)
+		}
 	}
 }
