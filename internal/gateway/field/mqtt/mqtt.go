@@ -20,6 +20,7 @@ import (
 	paho "github.com/eclipse/paho.mqtt.golang"
 
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+	"github.com/quarantine-mesh/qmesh/internal/settings"
 )
 
 const (
@@ -63,7 +64,7 @@ func New(s field.Settings) (field.Device, error) {
 	b.options = paho.NewClientOptions().AddBroker(address.String()).SetProtocolVersion(4).SetAutoReconnect(false).SetUsername(s.Username).
 		SetConnectTimeout(b.timeout).SetWriteTimeout(b.timeout).SetPingTimeout(b.timeout).SetKeepAlive(keepAlive)
 	if s.PasswordFile != "" {
-		password, err := os.ReadFile(s.PasswordFile)
+		password, err := settings.ReadText(s.PasswordFile)
 		if err != nil {
 			return nil, fmt.Errorf("password_file: %w", err)
 		}
