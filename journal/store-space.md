@@ -17,6 +17,8 @@ host then died trying to rename it. And a branch page that named itself sent bbo
 
 With nine rows in ten deleted, the test's file takes under a quarter of its blocks. The price is 150 lines that know bbolt's file format. The same lines walk
 the branch pages at each start, and find a page that is named twice. They never read a leaf, so that is about a hundredth of the file.
+For an archiver that is still 3 GB of scattered reads for each year held, by arithmetic, so a start now reads at most 2,048 pages of a level, drawn at random. A loop that it misses
+ends the process when it is read, and each restart draws again. Going on in the background would have held a read transaction, which keeps bbolt from growing its file.
 
 **A trap that we saw only on paper.** bbolt writes a deletion to new pages. The old reserve went wholly to new tallies, so a disk that was full to the
 last block could never have been pruned. Half of the reserve is now kept until a failing write holds deletions. `pruning_frees_a_full_disk` in `.ci/check-field` fills the disk that far.

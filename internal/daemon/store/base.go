@@ -107,7 +107,7 @@ func (b *base) inspect(tx *bolt.Tx) (fresh bool, err error) {
 	if info.Size() < tx.Size() {
 		return false, fmt.Errorf("%w: cut from %d to %d bytes", errDamaged, tx.Size(), info.Size())
 	}
-	if err := checkTree(tx, uint64(tx.Cursor().Bucket().Root())); err != nil {
+	if err := checkTree(tx, uint64(tx.Cursor().Bucket().Root()), branchesCheckedAtOpen); err != nil {
 		return false, err
 	}
 	bucket := tx.Bucket(rowsBucket)
@@ -123,7 +123,7 @@ func (b *base) inspect(tx *bolt.Tx) (fresh bool, err error) {
 		return false, fmt.Errorf("%w: it names no layout", errDamaged)
 	}
 	if root := uint64(bucket.Root()); root != 0 { // A small bucket has no page of its own.
-		if err := checkTree(tx, root); err != nil {
+		if err := checkTree(tx, root, branchesCheckedAtOpen); err != nil {
 			return false, err
 		}
 	}

@@ -4,11 +4,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
 
 	bolt "go.etcd.io/bbolt"
 	"golang.org/x/sys/unix"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
 
 // bbolt follows a loop of pages until memory runs out, and never gives a free page back to the file system.
@@ -24,8 +27,12 @@ const (
 
 var native = binary.NativeEndian
 
-// releaseBytes is the least free space that is worth giving back. Less is soon used again.
-const releaseBytes = 256 << 10
+const (
+	// releaseBytes is the least free space that is worth giving back. Less is soon used again.
+	releaseBytes = 256 << 10
+	// branchesCheckedAtOpen bounds the pages of one level that a start reads. It covers all of a store of about 1 GB.
+	branchesCheckedAtOpen = 2048
+)
 
 // pages reads the database's file beside bbolt, while nothing writes to it.
 type pages struct {
@@ -98,8 +105,9 @@ func (p *pages) children(id uint64) ([]uint64, error) {
 }
 
 // checkTree refuses a tree that names a page twice, or names a free one. It reads only the branches, which are
-// about a hundredth of the file: all leaves lie at one depth, so the first page of a level speaks for the rest.
-func checkTree(tx *bolt.Tx, root uint64) error {
+// about a hundredth of the file: all leaves lie at one depth, so any page of a level speaks for the rest.
+// Of a level wider than most it reads a random sample. A loop that it misses ends the process, and a later start finds it.
+func checkTree(tx *bolt.Tx, root uint64, most int) error {
 	p, err := openPages(tx, os.O_RDONLY)
 	if err != nil {
 		return err
@@ -109,16 +117,18 @@ func checkTree(tx *bolt.Tx, root uint64) error {
 	if err != nil {
 		return err
 	}
-	taken := make([]bool, p.count)
+	var taken wire.Bits
 	for level := slices.Concat(free, []uint64{root}); len(level) > 0; free = nil {
 		for _, id := range level {
-			if id >= p.count || taken[id] {
+			if id >= p.count || taken.Has(int(id)) {
 				return fmt.Errorf("%w: page %d is named twice, or does not exist", errDamaged, id)
 			}
-			taken[id] = true
+			taken.Add(int(id))
 		}
 		var next []uint64
-		for _, id := range level[len(free):] {
+		level = level[len(free):]
+		rand.Shuffle(len(level), func(i, j int) { level[i], level[j] = level[j], level[i] })
+		for _, id := range level[:min(most, len(level))] {
 			below, err := p.children(id)
 			if err != nil {
 				return err

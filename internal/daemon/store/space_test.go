@@ -69,6 +69,30 @@ func TestALoopOfPagesIsSetAside(t *testing.T) {
 	}
 }
 
+func TestAStartReadsASampleOfALargeTreeAndSomeStartFindsALoop(t *testing.T) {
+	b := newBench(t)
+	b.fillWithRows()
+	verdicts := map[bool]int{}
+	err := b.files.base.db.View(func(tx *bolt.Tx) error {
+		p, err := openPages(tx, os.O_RDWR)
+		if err != nil {
+			return err
+		}
+		root := uint64(tx.Bucket(rowsBucket).Root())
+		branches, err := p.children(root)
+		if err == nil {
+			_, err = p.WriteAt(native.AppendUint64(nil, root), int64(branches[3])*p.size+pageHeader+8)
+		}
+		for range 50 * len(branches) {
+			verdicts[errors.Is(checkTree(tx, root, 1), errDamaged)]++
+		}
+		return errors.Join(err, p.Close())
+	})
+	if err != nil || verdicts[true] == 0 || verdicts[false] == 0 {
+		t.Errorf("%d starts found the loop and %d did not: %v", verdicts[true], verdicts[false], err)
+	}
+}
+
 type readOnly struct{ disk.OS }
 
 func (readOnly) Open(string) (disk.File, error) { return nil, syscall.EROFS }
