@@ -126,8 +126,16 @@ func TestFailedRoundIsExplainedArchivedAndOnlyThenPruned(t *testing.T) {
 	harness.Qmesh(t, "verify", writeFile(t, "failed.json", a.Qmesh("export", round).Want(0)), "--network", mesh.Network).Want(0, "FAILED", "Do not act")
 
 	whole, tail := filepath.Join(mesh.Dir, "whole"), filepath.Join(mesh.Dir, "tail")
-	a.Qmesh("archive", whole).Want(0, "main: 2 outcomes")
-	a.Qmesh("archive", tail, "--authority", "main", "--from", fmt.Sprint(opened.GetSlot())).Want(0, "main: 1 outcomes")
+	archiveAfresh := func(folder string, flags ...string) (run *harness.Process) {
+		hosttest.Eventually(t, "a quorum to vouch for the slots of the pause", func() bool {
+			must(t, os.RemoveAll(folder))
+			run = a.Qmesh(append([]string{"archive", folder}, flags...)...)
+			return run.Wait() != 1 || !strings.Contains(run.Output(), "is catching up")
+		})
+		return run
+	}
+	archiveAfresh(whole).Want(0, "main: 2 outcomes")
+	archiveAfresh(tail, "--authority", "main", "--from", fmt.Sprint(opened.GetSlot())).Want(0, "main: 1 outcomes")
 	a.Qmesh("prune", tail, "--keep", "0s").Want(1, "deleted 0 outcomes", "the archive has no outcome of it")
 	if _, err := proposer.Decide(ctx, motion("third")); err != nil {
 		t.Fatal(err)

@@ -76,7 +76,7 @@ func TestTheDemoCatchesItsCheat(t *testing.T) {
 }
 
 func TestTheDemoKeepsItsConsoleInATerminal(t *testing.T) {
-	t.Parallel()
+	tooltest.Alone(t)
 	screen, terminal := openTerminal(t)
 	cmd := lab(t, "demo", "--duration", "2s", "--out", t.TempDir())
 	cmd.Stdout = terminal
