@@ -83,13 +83,17 @@ func (g *Gateway) showHealth(ctx context.Context) {
 func (g *Gateway) hostHealth(ctx context.Context) map[string]float64 {
 	brief, cancel := context.WithTimeout(ctx, healthEvery)
 	defer cancel()
-	if g.viewer == nil {
-		_, err := g.agent.Describe(brief)
-		return map[string]float64{"host_up": flag(g.reached(ctx, err))}
+	// A host that refuses the agent's credential takes no vote and gives no order, however well it is.
+	_, err := g.agent.Describe(brief)
+	var answer *connect.Response[qmeshv1.StatusResponse]
+	if err == nil && g.viewer != nil {
+		answer, err = g.viewer.Status(brief, connect.NewRequest(&qmeshv1.StatusRequest{Rounds: 1}))
 	}
-	answer, err := g.viewer.Status(brief, connect.NewRequest(&qmeshv1.StatusRequest{Rounds: 1}))
 	if !g.reached(ctx, err) {
 		return map[string]float64{"host_up": 0, "ready": 0, "quorum": 0, "links_up": 0}
+	}
+	if answer == nil {
+		return map[string]float64{"host_up": 1}
 	}
 	status := answer.Msg
 	values := map[string]float64{"host_up": 1, "ready": flag(status.GetReadiness().GetReady()), "quorum": 0, "links_up": float64(status.GetLinksUp())}
