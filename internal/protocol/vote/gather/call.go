@@ -93,8 +93,8 @@ func (c *Call) awaitReplies(atlas *route.Atlas) {
 	tag := c.message.Tag()
 	g.calls[tag] = c
 	g.env.After(max(0, s.left()), func() {
-		if !c.stopped && c == s.last {
-			s.failed()
+		if c == s.last {
+			s.end()
 		}
 		c.Stop()
 		c.review()

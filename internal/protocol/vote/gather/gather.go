@@ -106,7 +106,7 @@ type Series struct {
 	// last is the newest call that asked for replies, and calls how many have.
 	last  *Call
 	calls int
-	// lossy is set once the tree has failed it, flooding once it has needed floods, and ordered once it has asked for any.
+	// lossy is set once the tree has failed it, flooding once it has needed floods, and ordered once it has asked for them to make up a quorum.
 	lossy, flooding, ordered bool
 }
 

@@ -21,8 +21,8 @@ const (
 	slowestHeldStep = 3
 	// maxLists is how many lists of the missing a call may send.
 	maxLists = 6
-	// After a series that floods have failed, an overloaded caller does without them for up to 2, 4, 8 and then 16 more.
-	maxRestDoublings = 4
+	// An opener rests at the latest after floodedSeriesToRest, for up to twice as long each time, and at most 16 series.
+	floodedSeriesToRest, maxRestDoublings = 3, 4
 	// Up to heavyOverload, messages that wait longer may make enough room for floods.
 	heavyOverload = pace.MaxOverload / 2
 )
@@ -30,11 +30,13 @@ const (
 // chooseWays names the call's tree, and says which voters flood their replies, and when.
 func (c *Call) chooseWays(atlas *route.Atlas) {
 	g, s, e, m, last := c.g, c.series, c.series.electorate, &c.message, c.series.last
-	served := last != nil && last.isQuorum(last.firstTries)
-	if last != nil && last.isQuorum(last.heard.Count()) && !last.isQuorum(last.routed.Count()) {
-		s.flooding = true // There is no time for a second timeout.
+	served, poor := false, e.flooding
+	if last != nil {
+		served, poor = last.isQuorum(last.firstTries), 2*last.routed.Count() < last.heard.Count()
+		// There is no time for a second timeout.
+		s.flooding = s.flooding || poor || (last.message.ReadyBy > 0 && !last.isQuorum(last.routed.Count()))
+		s.lossy = s.lossy || s.flooding || (!served && last.message.Attempt > 0 && g.troubled())
 	}
-	s.lossy = s.lossy || s.flooding || (last != nil && !served && last.message.Attempt > 0 && g.troubled())
 	m.AlsoBack = s.lossy
 	switch {
 	case last == nil:
@@ -50,8 +52,11 @@ func (c *Call) chooseWays(atlas *route.Atlas) {
 		// A voter that the quorum can do without causes no timeout, but must not lose its vote.
 		m.Flood = slices.Clone(e.unrouted)
 	}
-	// Nor is there time for a timeout in the second half of a series.
-	m.FloodAll = s.flooding || (s.left() < s.span()/2 && g.env.Overload() == 0)
+	if g.env.Overload() > 0 {
+		m.FloodAll = poor // Floods that are only a precaution would make the tree late.
+	} else {
+		m.FloodAll = s.flooding || s.left() < s.span()/2
+	}
 	step := e.roundTrip + e.work[c.step] + timeoutMargin
 	if m.FloodAll && served && (!g.troubled() || step < min(s.longestTimeout(), s.left()/slowestHeldStep)) {
 		m.Hold = step // If the tree serves again, the next call comes before any flood has left.
@@ -63,17 +68,25 @@ func (c *Call) renameTree(atlas *route.Atlas) {
 	c.tree, c.passed = c.g.nameTree(atlas, c.series.electorate, c.everyone), nil
 }
 
-// mayFlood reports whether the caller orders floods at all. One that has time to spare always does. Where hosts are too
-// slow for floods, they would only crowd out the trees, so there they are for openers that they have not failed lately.
+// mayFlood reports whether the caller orders floods at all. One that has time to spare always does. Where hosts are short
+// of time, floods crowd out everybody's trees, so there they are for openers, and not for those that are resting.
 func (s *Series) mayFlood() bool {
 	return s.g.env.Overload() == 0 || (s.opens() && s.began >= s.electorate.restUntil)
 }
 
-// failed notes that the deadline has come before the series' end. The rest is drawn, so that callers do not all try again at once.
-func (s *Series) failed() {
-	if e := s.electorate; s.ordered {
-		e.failures = min(e.failures+1, maxRestDoublings)
-		e.restUntil = s.deadline + s.span()/2 + time.Duration(s.g.env.Rand.Int64N(int64(s.span())<<e.failures+1))
+// end runs at the deadline. An opener rests if floods have failed it, or if no tree has been found to take over from
+// them, which is so when no honest paths join it to a quorum. The rest is drawn, so that not all try again at once.
+func (s *Series) end() {
+	e := s.electorate
+	switch {
+	case s.ordered:
+		e.floodedSeries++
+		if !s.last.stopped || e.floodedSeries >= floodedSeriesToRest {
+			most := s.span() << min(e.floodedSeries, maxRestDoublings)
+			e.restUntil = s.deadline + s.span()/2 + time.Duration(s.g.env.Rand.Int64N(int64(most)+1))
+		}
+	case s.last.isQuorum(s.last.passed.Count()):
+		e.floodedSeries = 0
 	}
 }
 
@@ -123,7 +136,7 @@ func (c *Call) list() {
 	if s.mayFlood() && !retry {
 		// Voters that are still thinking after a third of the time could not afford another list.
 		m.FloodAll, m.ReadyBy = s.flooding || s.left() < s.span()*2/3, max(c.age()-wait/2, time.Millisecond)
-		s.ordered, wait = true, wait+core.BundleGap(env.Manifest())
+		s.ordered, wait = s.ordered || !c.isQuorum(c.heard.Count()), wait+core.BundleGap(env.Manifest())
 	}
 	if m.Attempt > 0 && len(missing) == c.missed {
 		wait = max(c.retryTime(), s.span()/8) << m.Attempt // The last list brought nothing.

@@ -1,6 +1,7 @@
 package gather_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route/routetest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // newFork returns a calm poll by a, whose tree brings four of nine voters' replies through x. They can also go round by y.
@@ -166,5 +168,45 @@ func TestOnlyAHeavilyOverloadedCallerTriesRoutesAgainWhenTheyHaveBroughtNothing(
 		if lists := d.round(); lists != want {
 			t.Errorf("with an overload of %v, a round that needs floods took %d lists", overload, lists)
 		}
+	}
+}
+
+func TestOverloadedOpenerRestsFromFloodsThatNoTreeTakesOverFrom(t *testing.T) {
+	d, flooding := newDetour(t), 0
+	d.Host("a").Overload = time.Millisecond
+	d.dropRouted("x", "q")
+	for round := range 20 {
+		end := d.Now() + period
+		if d.call(d.series("a"), gather.Request{}) < period {
+			flooding++
+		} else if round < 3 {
+			t.Errorf("it rests in round %d already", round)
+		}
+		d.Run(end - d.Now())
+	}
+	if flooding > 10 {
+		t.Errorf("%d of 20 rounds had floods", flooding)
+	}
+}
+
+// With floods rationed, trees must find the honest paths.
+func TestOverloadedOpenersMissNoWinnableRound(t *testing.T) {
+	for _, attack := range attacks {
+		t.Run(attack.name, func(t *testing.T) {
+			t.Parallel()
+			for seed := 1; seed <= tooltest.Sweep(1, 4); seed++ {
+				p := newPoll(t, "grid118.csv", sized(3, 45, seed)...)
+				for _, opener := range p.openers {
+					p.Hosts[opener].Overload = period / 20
+				}
+				p.run()
+				p.corrupt(slices.Concat(p.random(10), p.central(1), p.siege(0)), attack.conduct(p))
+				for i := range 8 {
+					if took := p.run(); slices.Contains(took, period) {
+						t.Errorf("seed %d, period %d: winnable rounds took %v", seed, i, took)
+					}
+				}
+			}
+		})
 	}
 }

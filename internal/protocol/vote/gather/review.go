@@ -24,9 +24,9 @@ type electorate struct {
 	// othersFlood says that the last call from another host ordered floods at once. Until ownUntil this host goes by its own calls.
 	othersFlood bool
 	ownUntil    time.Duration
-	// failures counts the series in a row that floods have failed. Until restUntil an overloaded caller orders none.
-	failures  int
-	restUntil time.Duration
+	// floodedSeries counts those that have needed floods since a tree last served. Until restUntil an overloaded caller orders none.
+	floodedSeries int
+	restUntil     time.Duration
 	// roundTrip is the time that two thirds of the voters need to hear a call and be
 	// heard by a route, and work what they add to that at each step. Zero is unknown.
 	roundTrip time.Duration
@@ -133,9 +133,6 @@ func (c *Call) review() {
 	}
 	if e.flooding {
 		c.g.noteTrouble()
-	}
-	if c == c.series.last && c.began+c.lasted < c.series.deadline && c.series.ordered {
-		e.failures = 0
 	}
 	var unrouted, silent wire.Bits
 	for _, voter := range c.voters {
