@@ -32,7 +32,7 @@ func awaitOutput(t *testing.T, h *harness.Host, command string, code int, texts 
 
 func TestEveryHostNamesTheDeadAndOnlyTheDeadAndRemembersWhoWasMissing(t *testing.T) {
 	t.Parallel()
-	mesh := harness.New(t, "a-b b-c c-d d-e e-f f-g g-a a-d b-e c-g b-f", "--period", "1s")
+	mesh := harness.New(t, "a-b b-c c-d d-e e-f f-g g-a a-d b-e c-g b-f", "--deadline=6s")
 	names := strings.Fields("a b c d e f g")
 	mesh.Start(names...)
 	for _, name := range names {
