@@ -99,7 +99,7 @@ func (q *inquiry) stop() {
 	}
 }
 
-// receive queues a reply. Gather has shown who sent it, and bounds how many each voter sends.
+// receive takes a reply, or queues it for its check. Gather has shown who sent it, and bounds how many each voter sends.
 func (q *inquiry) receive(from core.HostID, data []byte) {
 	q.heard.Add(int(from))
 	if q.stopped {
@@ -112,6 +112,13 @@ func (q *inquiry) receive(from core.HostID, data []byte) {
 	statement := reply.Statement()
 	_, isMember := q.Member(from)
 	if !isMember || statement.Host != from || tally.ReadSlot(wire.NewReader(statement.Body)) != q.Slot {
+		return
+	}
+	// A bare share needs no signature: its sender is known, and the share is checked as part of a sum.
+	if share := reply.SignedShare; share != nil {
+		q.Manifest.Suite.Expect(share.Share)
+		q.accept(reply)
+		q.afterReplies()
 		return
 	}
 	q.queue = append(q.queue, reply)
@@ -142,42 +149,29 @@ func (q *inquiry) checkQueue() {
 	})
 }
 
-// checkReplies returns the replies that the electorate's keys signed. A bare share needs
-// no signature: its sender is known, and the share is checked as part of a sum.
+// checkReplies returns the replies that the electorate's keys signed. It decodes the shares of
+// ballots while others are on their way, so that the last one holds up the next step only briefly.
 func checkReplies(chain *manifest.Chain, a tally.Agreement, replies []Reply) (genuine []Reply) {
 	var signed []Reply
 	var batch []keys.Signed
 	for _, reply := range replies {
-		if reply.SignedShare != nil {
-			genuine = append(genuine, reply)
-			continue
-		}
 		check, err := reply.Statement().Signed(chain)
 		if err == nil && a.Holds(reply.Statement().Host, check.Key) && a.Slot.Binds(reply.Statement()) {
 			signed, batch = append(signed, reply), append(batch, check)
 		}
 	}
 	for i, valid := range a.Manifest.Suite.VerifyBatch(batch) {
-		if valid {
-			genuine = append(genuine, signed[i])
+		if !valid {
+			continue
 		}
-	}
-	for _, reply := range genuine {
-		expectShares(a.Manifest.Suite, reply)
+		genuine = append(genuine, signed[i])
+		if ballot := signed[i].Ballot; ballot != nil {
+			for _, sum := range ballot.Sums {
+				a.Manifest.Suite.Expect(sum.Share)
+			}
+		}
 	}
 	return genuine
-}
-
-// expectShares decodes a reply's shares while others are on their way, so that the last one holds up the next step only briefly.
-func expectShares(suite keys.Suite, reply Reply) {
-	switch {
-	case reply.SignedShare != nil:
-		suite.Expect(reply.SignedShare.Share)
-	case reply.Ballot != nil:
-		for _, sum := range reply.Ballot.Sums {
-			suite.Expect(sum.Share)
-		}
-	}
 }
 
 // accept passes a reply on, unless its incarnation is shut out.
