@@ -62,7 +62,28 @@ The new one is whole blocks of 4 KiB, once for each sync.
 | `first-rounds` | 75 to 77 | 18 to 19 |
 | `small-stall` | 706 to 837 | 83 to 89 |
 
-## A wrong guess at the loss in `first-rounds`
+## The loss in `first-rounds`
 
-We suspected the summaries that openers flood for `status`, ten a second through all 800 hosts. A quarter as many gave 0.0159 core and a p99 of 910 ms, against 0.0164 and 872, in one run each.
-So they stay, and the cause is still unknown. Audits and reports take a third of the bytes there.
+We suspected the summaries that openers flood for `status`, and then cleared them wrongly: a quarter as many gave 0.0159 core against 0.0164, in single runs with two attacks in them.
+Counting frames by their first packet settled it. These are frames a host a second, in calm regional voting on 300 hosts:
+
+| | 6679ffd | c4bc805 | 4fe92e2 |
+| --- | --: | --: | --: |
+| rounds | 12.1 | 11.3 | 11.6 |
+| audits | 2.3 | 2.2 | 2.2 |
+| summaries | | 4.4 | 1.7 |
+| heartbeats | | 0.8 | 0.1 |
+| all | 14.4 | 18.7 | 15.7 |
+
+Each host sent its heartbeats and summaries at a time of its own, so nearly every one was a frame and a wake-up. Now they leave at the audits' instants, and rounds that go on as before are reported a quarter as often.
+
+## What did not pay
+
+Builds ran side by side on the same 8 cores, once each. The figures are core a host.
+
+| Change | `versus-cometbft` | 30 hosts, 4,000 messages a second | Verdict |
+| --- | --- | --- | --- |
+| profile-guided optimisation | 0.0081 to 0.0088 | 0.0413 to 0.0429 | worse; we guess that larger code misses the caches more |
+| `GOGC=250` | 0.0081 to 0.0077 | 0.0413 to 0.0394 | 3 to 7 MiB more, against a limit of 64 |
+| no second thread for background jobs | 0.0081 to 0.0078 | 0.0413 to 0.0394 | [costs a fifth of the p99](without-cgo.md#measured) |
+| huge pages for the heap and the code | 0.0075 to 0.0070 | | Go has no setting for it, so the host would have to read its own memory map again and again |

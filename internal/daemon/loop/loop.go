@@ -153,6 +153,9 @@ func (l *Loop) After(d time.Duration, f func()) core.Timer { return l.timers.Add
 // Overload implements core.Loop.
 func (l *Loop) Overload() time.Duration { return l.overload.Wait() }
 
+// Saturated implements core.Loop.
+func (l *Loop) Saturated() bool { return l.overload.Saturated() }
+
 // Restart implements core.Loop.
 func (l *Loop) Restart(reason string) { l.Halt(fmt.Errorf("%w: %s", ErrRestart, reason)) }
 

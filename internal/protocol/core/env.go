@@ -99,6 +99,8 @@ type Loop interface {
 	// Overload is the one signal that this host is short of processor time. It is 0 unless timers keep
 	// ringing late, and then rises to at most half a second: how much longer all but rounds should wait.
 	Overload() time.Duration
+	// Saturated reports whether the host has no time left, in spite of that.
+	Saturated() bool
 	// Work runs compute beside the loop, so that pairings do not hold up relaying,
 	// and then calls done. compute may touch only what nothing else changes meanwhile.
 	// Jobs of one urgency begin in order. Each caller bounds how many it has waiting.

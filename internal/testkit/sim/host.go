@@ -29,8 +29,9 @@ type Host struct {
 	ClockError time.Duration
 	// WorkTime and SyncTime are the longest that a job and a sync take.
 	WorkTime, SyncTime time.Duration
-	// Overload is what the loop reports. Simulated timers are never late, so a test sets it.
-	Overload time.Duration
+	// Overload and Saturated are what the loop reports. Simulated timers are never late, so a test sets them.
+	Overload  time.Duration
+	Saturated bool
 
 	mesh *Mesh
 	life *life
@@ -169,6 +170,8 @@ func (l *life) endBatch() {
 
 func (l *life) Now() time.Duration      { return l.host.mesh.now - l.began }
 func (l *life) Overload() time.Duration { return l.host.Overload }
+
+func (l *life) Saturated() bool { return l.host.Saturated }
 func (l *life) Wall() time.Time         { return Epoch.Add(l.host.mesh.now + l.host.ClockError) }
 
 // timer stays stopped even if it came due during a pause.

@@ -51,7 +51,7 @@ func (c *canvass) try(host core.HostID, failures int) {
 		return
 	}
 	blame := c.gap == readGap || (failures >= blameAfter && !c.lenient)
-	c.ask(asking{c.query, host, func() bool { return !c.stopped }, blame, func(r *wire.Reader) {
+	c.ask(asking{c.query, host, func() bool { return !c.stopped }, blame, c.gap == readGap, func(r *wire.Reader) {
 		settled := c.stopped || (r != nil && c.onAnswer(host, r))
 		if !settled {
 			c.env.After(backoff(failures), func() { c.try(host, failures+1) })

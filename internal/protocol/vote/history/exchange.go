@@ -203,6 +203,8 @@ type asking struct {
 	// the path: that leads to flooded searches, so it is for requests that something waits on.
 	wanted func() bool
 	blame  bool
+	// forReader keeps the wait short whatever the overload, so that a lost request is repeated before the read gives up.
+	forReader bool
 	// done is given the answer's body once its marks have been taken, or nil if none came.
 	done func(*wire.Reader)
 }
@@ -230,8 +232,11 @@ func (h *History) waitLimit() time.Duration { return answerWait + overloadsPerAn
 func (h *History) send(a asking) bool {
 	var path core.Path
 	var id uint64
-	sentAt := h.env.Now()
-	return h.exchange.matcher.Ask(a.to, h.waitLimit(), func(drawn uint64) (sent bool) {
+	sentAt, limit := h.env.Now(), h.waitLimit()
+	if a.forReader {
+		limit = answerWait
+	}
+	return h.exchange.matcher.Ask(a.to, limit, func(drawn uint64) (sent bool) {
 		p := h.peer(a.to)
 		p.sent++
 		id = drawn

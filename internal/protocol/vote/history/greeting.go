@@ -92,7 +92,7 @@ func (h *History) greetNeighbour(neighbour core.HostID) {
 	// The pause gathers the marks that come together, and bounds what a neighbour gets by showing marks that it does not hold.
 	h.env.After(firstRetry, func() {
 		g.spreading[neighbour] = false
-		h.ask(asking{h.greetingQuery(), neighbour, func() bool { return true }, false, func(r *wire.Reader) {
+		h.ask(asking{h.greetingQuery(), neighbour, func() bool { return true }, false, false, func(r *wire.Reader) {
 			again := g.spreading[neighbour]
 			delete(g.spreading, neighbour)
 			if again || (r != nil && r.Bool()) {

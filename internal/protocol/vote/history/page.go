@@ -133,7 +133,7 @@ func (l *Log) fetch(peer core.HostID, q pageRequest, blame bool, wanted func() b
 			done(p)
 		}
 	}
-	l.ask(asking{l.query(kindPage, q), peer, wanted, blame, func(r *wire.Reader) {
+	l.ask(asking{l.query(kindPage, q), peer, wanted, blame, false, func(r *wire.Reader) {
 		if r == nil {
 			finish(nil)
 			return

@@ -60,13 +60,17 @@ func (a *authority) chase() {
 // hasTimeFor puts the present slot first. While rounds are in flight, a slot that has only just become overdue waits, and an
 // overloaded host takes up few turns. All hosts draw the same lot for those, or the many that send notices would fill every turn.
 func (sl *slot) hasTimeFor(turn uint64) bool {
-	if !sl.votingNow() {
+	rationed := sl.auth.rationed()
+	if !rationed && !sl.votingNow() {
 		return true
 	}
 	if sl.env.Now()-sl.closing.leftAt < sl.yield() {
 		return false
 	}
 	lot := rand.New(rand.NewPCG(turn, uint64(sl.Slot.Authority))).Float64()
+	if rationed {
+		lot *= rationedTurns
+	}
 	return lot*float64(sl.env.Overload()+overloadStep) < float64(overloadStep)
 }
 

@@ -99,6 +99,9 @@ func (s *Service) ProposeIn(id manifest.AuthorityID, slot uint64, question tally
 	if why := a.unready(agreement); why != "" && slot <= present {
 		return Opened{}, &BusyError{errors.New(why), min(left, recheckAfter)}
 	}
+	if a.rests(max(slot, present)) {
+		return Opened{}, &BusyError{errors.New(restsForCPU), left}
+	}
 	if why := a.mustWait(agreement, slot); why != nil {
 		s.env.Log.Debug("proposal waits", "authority", agreement.Name, "slot", present, "wanted", slot, "reason", why)
 		if slot != present {

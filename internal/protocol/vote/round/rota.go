@@ -48,6 +48,7 @@ func (s *Service) watchTurns() {
 	s.Results.Watch(func(r Result) {
 		if a := s.authorities[r.Authority]; a != nil {
 			a.noteResult(&r)
+			s.noteSaved(&r, a.spec())
 			a.noteOmission(&r)
 			a.lately.abstained = a.lately.abstained || r.State == Saved && r.Count.Abstained > 0
 		}

@@ -29,10 +29,11 @@ type Service struct {
 	Voted core.Event[Voter]
 	Rolls core.Event[RollCall]
 
-	env      *core.Env
-	gatherer *gather.Gatherer
-	learner  learner
-	checker  checker
+	env       *core.Env
+	gatherer  *gather.Gatherer
+	learner   learner
+	checker   checker
+	admission admission
 	// spoilers holds, by term, the members that have sent this host a false share.
 	spoilers    map[tally.Slot]wire.Bits
 	authorities map[manifest.AuthorityID]*authority

@@ -122,6 +122,9 @@ func (sl *slot) leave() {
 		return
 	}
 	sl.closing.left, sl.closing.leftAt = true, sl.env.Now()
+	if sl.voting.followed != nil && sl.Lock == nil {
+		sl.auth.noteMiss(sl.auth.spec())
+	}
 	sl.deadline.Stop()
 	sl.voting.stop()
 	sl.Leave()

@@ -1,0 +1,77 @@
+package round
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+)
+
+const (
+	// Each cut keeps cutShare of the slots in use, and maxCuts leave about one in six.
+	cutShare, maxCuts = 0.65, 4
+	// The first cut waits for rounds to fail through failingPeriods more, since a stall alone can cost the rounds of two.
+	// That wait is skipped for waryPeriods after the last cut.
+	failingPeriods, waryPeriods = 2, 10
+	// Meanwhile closers take up only one in rationedTurns of the turns that they would.
+	rationedTurns = 10
+)
+
+const restsForCPU = "the mesh is short of processor time, so it leaves this slot out to save rounds in others"
+
+// admission makes a mesh with too little CPU degrade in proportion. If every round were opened, all would miss their
+// deadlines together, and closing them would cost more than they did. So openers leave out a share of the slots.
+// A host goes by all the rounds in which it votes, so it also learns from the slots that it leaves out.
+type admission struct {
+	cuts int
+	// failing says that no round has been saved in time since failingSince.
+	failing      bool
+	failingSince time.Duration
+	// changedAt is when cuts last changed, and waryUntil is waryPeriods after it last rose.
+	changedAt, waryUntil time.Duration
+}
+
+// noteMiss is given each round that reaches its deadline with no endorsed tally.
+func (s *Service) noteMiss(spec *manifest.Authority) {
+	a, now := &s.admission, s.env.Now()
+	if !s.env.Saturated() {
+		return
+	}
+	if !a.failing {
+		a.failing, a.failingSince = true, now
+	}
+	lasting := now-a.failingSince > failingPeriods*spec.Period-spec.Period/2 || now < a.waryUntil
+	if lasting && now-a.changedAt > spec.Period*3/2 { // The rounds of the period after a change were opened before it.
+		a.cuts, a.changedAt, a.waryUntil = min(a.cuts+1, maxCuts), now, now+waryPeriods*spec.Period
+	}
+}
+
+// noteSaved takes back one cut for a round with time to spare, and all for one that needed little of its time.
+func (s *Service) noteSaved(r *Result, spec *manifest.Authority) {
+	if r.State != Saved || r.Late {
+		return
+	}
+	a, now, took := &s.admission, s.env.Now(), r.Learned.Sub(r.Motion.Opened)
+	a.failing = false
+	switch {
+	case a.cuts == 0 || now-a.changedAt < spec.Period*3/4:
+	case took < spec.Deadline/4:
+		a.cuts, a.changedAt = 0, now
+	case took < spec.Deadline*2/3:
+		a.cuts, a.changedAt = a.cuts-1, now
+	}
+}
+
+// rationed reports whether rounds have lately failed for a lack of processor time, and that still lasts.
+func (s *Service) rationed() bool {
+	return s.env.Overload() > 0 && (s.admission.cuts > 0 || s.env.Now() < s.admission.waryUntil)
+}
+
+// rests reports whether this host leaves a slot out. All of an authority's hosts draw the same lot, so no standby steps in.
+func (a *authority) rests(slot uint64) bool {
+	if a.admission.cuts == 0 || a.env.Overload() == 0 {
+		return false
+	}
+	return rand.New(rand.NewPCG(slot, uint64(a.id))).Float64() >= math.Pow(cutShare, float64(a.admission.cuts))
+}

@@ -1,0 +1,63 @@
+package round_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+)
+
+// leftOut proposes in so many slots, and counts those that the opener leaves out for a lack of processor time.
+func (w *world) leftOut(slots int) (count int) {
+	for range slots {
+		w.nextSlot()
+		_, err := w.try(0, question(fmt.Sprint("in ", w.slot())))
+		if err != nil && strings.Contains(err.Error(), "short of processor time") {
+			count++
+		}
+	}
+	return count
+}
+
+// starve has every round miss its deadline, on overloaded hosts.
+func starve(t *testing.T, saturated bool) *world {
+	w := newWorld(t, 4)
+	w.swallow(round.CallEndorse, 1, 2, 3)
+	for _, host := range w.Hosts {
+		host.Overload, host.Saturated = pace.MaxOverload, saturated
+	}
+	return w
+}
+
+func TestSaturatedMeshLeavesSlotsOutUntilItsOverloadHasGone(t *testing.T) {
+	w := starve(t, true)
+	if left := w.leftOut(3); left > 0 {
+		t.Errorf("%d slots were left out after no more failures than a stall causes", left)
+	}
+	w.leftOut(30)
+	if left := w.leftOut(60); left < 40 || left > 57 {
+		t.Errorf("%d of 60 slots were left out, want about five in six", left)
+	}
+	w.Hosts[0].Overload = 0
+	if left := w.leftOut(20); left > 0 {
+		t.Errorf("%d slots were left out with time to spare", left)
+	}
+}
+
+func TestMeshThatIsOnlyBusyLeavesNoSlotOutWhenRoundsFail(t *testing.T) {
+	if left := starve(t, false).leftOut(40); left > 0 {
+		t.Errorf("%d slots were left out", left)
+	}
+}
+
+func TestOneQuickRoundEndsAllCuts(t *testing.T) {
+	w := starve(t, true)
+	w.leftOut(30)
+	w.tap = nil
+	w.leftOut(20)
+	if left := w.leftOut(20); left > 0 {
+		t.Errorf("%d slots were left out while rounds were quick", left)
+	}
+}
