@@ -4,18 +4,24 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
+// sweepRest is how many times as long as a sweep took the next one waits. While an old slot is unknown, each reads again from there on.
+const sweepRest = 4
+
 // sweep reads the slots from before the manifest's cap on validity, where a tally of the first release may still be in force.
 // It reads each once and not at every start, since they can span a year.
 func (a *Actuator) sweep(ctx context.Context) {
-	for ; ctx.Err() == nil; pause(ctx, rereadAfter, nil) {
+	for ctx.Err() == nil {
+		began := time.Now()
 		if err := a.sweepOnce(ctx); err != nil {
 			a.complain(ctx, "older slots cannot be read yet", err)
 		}
+		pause(ctx, max(rereadAfter, sweepRest*time.Since(began)), nil)
 	}
 }
 

@@ -63,6 +63,16 @@ func TestOrdersOfTheFirstReleaseAreFoundLongAfterTheCap(t *testing.T) {
 			time.Sleep(time.Minute)
 			r.finish(week)
 		},
+		"a slot that stays unknown does not keep the host listing": func(t *testing.T, s *script) {
+			s.takes, s.listed = time.Second, []*client.Result{{Slot: week.GetSlot(), State: client.Overdue}}
+			run(t, s.config())
+			time.Sleep(30 * time.Minute)
+			s.with(func() {
+				if s.listings > 1800/3 {
+					t.Errorf("%d listings of a second each in half an hour", s.listings)
+				}
+			})
+		},
 		"one that a fast clock took for expired comes when the clock is right": func(t *testing.T, s *script) {
 			right := s.now
 			s.now, s.listed = right.Add(7*24*time.Hour), []*client.Result{week}

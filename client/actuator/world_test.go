@@ -77,6 +77,8 @@ type script struct {
 	stream chan *client.Result
 	// stalls makes a listing wait, as one does for a slot that is still open.
 	stalls bool
+	// takes is how long each listing lasts.
+	takes time.Duration
 	// latest is the newest result that the host holds, if any.
 	latest *client.Result
 
@@ -166,6 +168,7 @@ func (s *script) SlotsWithEvidence(ctx context.Context, _ string, from uint64, l
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
+	time.Sleep(s.takes)
 	s.with(func() {
 		s.listings++
 		for slot := from; slot < from+uint64(limit); slot++ {
