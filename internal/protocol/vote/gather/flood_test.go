@@ -2,6 +2,7 @@ package gather_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -24,8 +25,8 @@ type detour struct {
 	bundles []gather.Bundle
 }
 
-func newDetour(t *testing.T) *detour {
-	d := &detour{Mesh: routetest.New(sim.Layout("a-b b-c a-x x-v v-p p-q q-r r-a p-spur"), 1), t: t}
+func newDetour(t *testing.T, moreEdges ...string) *detour {
+	d := &detour{Mesh: routetest.New(sim.Layout("a-b b-c a-x x-v v-p p-q q-r r-a p-spur "+strings.Join(moreEdges, " ")), 1), t: t}
 	d.Conduct[d.Host("p").ID] = func(_ core.HostID, p *core.Packet) time.Duration {
 		var b gather.Bundle
 		if p.Flooded && b.Decode(p.Payload) == nil {

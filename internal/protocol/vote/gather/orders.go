@@ -17,8 +17,9 @@ const (
 	timeoutMargin = 25 * time.Millisecond
 	// A timeout takes at most one part in timeoutShare of a round, since relays that hold replies can stretch any estimate.
 	timeoutShare = 5
-	// Under attack, floods are not held for a tree that takes over one part in slowestHeldStep of the time left: they may be quicker.
-	slowestHeldStep = 3
+	// Under attack, floods are not held for a tree that takes over one part in slowestHeldStep of the time left, if
+	// they may be quicker. A step by floods takes about gapsInAFlood times core.BundleGap, which grows with the mesh.
+	slowestHeldStep, gapsInAFlood = 3, 3
 	// maxLists is how many lists of the missing a call may send.
 	maxLists = 6
 	// An opener rests at the latest after floodedSeriesToRest, for up to twice as long each time, and at most 16 series.
@@ -41,7 +42,7 @@ func (c *Call) chooseWays(atlas *route.Atlas) {
 	switch {
 	case last == nil:
 		c.renameTree(atlas)
-	case s.lossy && 3*last.passed.Count() < 2*last.routed.Count(), s.lossy && !served:
+	case s.lossy && !last.isQuorum(last.passed.Count()):
 		last.weigh(false)
 		c.renameTree(atlas)
 	}
@@ -58,7 +59,8 @@ func (c *Call) chooseWays(atlas *route.Atlas) {
 		m.FloodAll = s.flooding || s.left() < s.span()/2
 	}
 	step := e.roundTrip + e.work[c.step] + timeoutMargin
-	if m.FloodAll && served && (!g.troubled() || step < min(s.longestTimeout(), s.left()/slowestHeldStep)) {
+	floodsMayWin := g.troubled() && step > max(s.left()/slowestHeldStep, gapsInAFlood*core.BundleGap(atlas.Manifest))
+	if m.FloodAll && served && !floodsMayWin {
 		m.Hold = step // If the tree serves again, the next call comes before any flood has left.
 	}
 	s.ordered = s.ordered || m.floodsAtOnce()
@@ -164,7 +166,7 @@ func (c *Call) promising(missing int) bool {
 	if c.isQuorum(heard) {
 		return c.message.Attempt == 0
 	}
-	return c.isQuorum(heard + missing*(c.routed.Count()-c.routedBefore)/c.missed*4/5)
+	return c.isQuorum(heard + missing*(c.routed.Count()-c.routedBefore)/c.missed)
 }
 
 // retryTime returns how long the replies to a list take.

@@ -1,6 +1,7 @@
 package gather_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -208,5 +209,26 @@ func TestOverloadedOpenersMissNoWinnableRound(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestInALargeMeshFloodsAreHeldEvenForASlowTree(t *testing.T) {
+	var spurs []string
+	for i := range 700 {
+		spurs = append(spurs, fmt.Sprintf("s%d-s%d", i/4, i+1))
+	}
+	d := newDetour(t, append(spurs, "spur-s0")...)
+	d.dropRouted("x", "q")
+	d.round()
+	for _, host := range d.IDs("x", "q") {
+		d.Conduct[host] = func(core.HostID, *core.Packet) time.Duration { return period / 14 }
+	}
+	s := d.afterServedCall()
+	d.bundles = nil
+	d.call(s, gather.Request{})
+	s.Call(gather.Request{Listeners: d.IDs("v")})
+	d.Run(period)
+	if d.flooded() > 0 {
+		t.Errorf("%d replies were flooded", d.flooded())
 	}
 }
