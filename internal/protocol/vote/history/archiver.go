@@ -107,23 +107,28 @@ func (l *Log) settle(span Span, later func()) {
 }
 
 // firstInForce returns the slot of the first tally that has not expired, or else below. An actuator that starts must still find that tally.
-// After MaxSpan of them it returns how far it has looked, and goes on from there the next time.
-func (l *Log) firstInForce(below uint64) uint64 {
-	slots := l.decided(Span{max(l.archiver.expiredBelow, l.marks.floor), below}, MaxSpan+1)
-	for i, slot := range slots {
+// After a batch of them it gives up, and goes on from there the next time.
+func (l *Log) firstInForce(below uint64) (slot uint64, known bool) {
+	slots := l.decided(Span{max(l.archiver.expiredBelow, l.marks.floor), below}, batch)
+	for _, slot := range slots {
 		l.archiver.expiredBelow = slot
 		record := l.Record(slot)
-		if i == MaxSpan || (record != nil && record.Saved() && record.Motion.Expires(l.env.Chain).After(l.env.Wall())) {
-			return slot
+		if record != nil && record.Saved() && record.Motion.Expires(l.env.Chain).After(l.env.Wall()) {
+			return slot, true
 		}
 	}
-	return below
+	return below, len(slots) < batch
 }
 
 // giveReceipt tells the voters how far they may prune by this host's word, once that much is on its disk.
 func (l *Log) giveReceipt(held uint64) {
 	spec := l.spec()
-	until := spec.SlotStart(l.firstInForce(min(held, spec.SlotAt(l.env.Wall().Add(-l.KeepFor)))))
+	end, known := l.firstInForce(min(held, spec.SlotAt(l.env.Wall().Add(-l.KeepFor))))
+	if !known {
+		l.env.After(batchPause, func() { l.giveReceipt(held) })
+		return
+	}
+	until := spec.SlotStart(end)
 	below := l.LastDecided(spec.SlotAt(until.Truncate(l.step(markEvery)))) + 1
 	if below == 1 || l.certified(below) {
 		return
