@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
@@ -26,9 +27,11 @@ func (r *recentRounds) noteSteps(took time.Duration) { r.steps = (cmp.Or(r.steps
 
 // ballotWait is an opener's wait for the ballots that could change the result, once it has a quorum's.
 type ballotWait struct {
-	begun, over bool
-	// It usually ends within so long of openedAt. ballotAt is when the last ballot with a vote came.
-	within, openedAt, ballotAt time.Duration
+	// quorumAfter is the round's age when the wait began. It is over at the age within, or at latest if the last two steps need the time.
+	quorumAfter, within, latest time.Duration
+	over                        bool
+	// ballotAt is when the last ballot with a vote came.
+	openedAt, ballotAt time.Duration
 }
 
 // latestClose returns when the opener must sign, for two more steps to end in time.
@@ -47,30 +50,55 @@ func schedule(deadline, lastSteps time.Duration) (voteWithin, closeWithin time.D
 	return max(closeWithin-deadline/10-cmp.Or(lastSteps, deadline)/2, deadline*21/40), closeWithin
 }
 
-// awaitRest runs once a quorum's ballots leave the result open. It waits for more as long as the last two steps allow.
+// awaitRest runs once a quorum's ballots leave the result open.
 func (o *opening) awaitRest() {
-	if o.wait.begun {
+	if o.wait.quorumAfter > 0 {
 		return
 	}
-	o.wait.begun = true
-	latest := max(latestClose(o.Deadline, max(o.ballots.call.NextStep(), o.auth.lately.steps/2)), o.expectedBy())
-	limit := o.wait.openedAt + min(max(latest, firstHalfIn(o.Deadline)), o.wait.within+maxLulls*lull(o.Deadline))
-	o.env.After(o.wait.openedAt+min(o.wait.within, latest)-lull(o.Deadline)-o.env.Now(), func() { o.awaitLull(limit) })
+	o.wait.quorumAfter = max(o.age(), 1)
+	o.env.After(0, o.keepWaiting)
 }
 
-// expectedBy returns how long the missing voters must be waited for, however slow this round has been so far. A right answer matters more than a punctual one.
-func (o *opening) expectedBy() (wait time.Duration) {
-	lately := &o.auth.lately
-	for at, member := range o.Members {
-		switch {
-		case o.ballots.answered.Has(at) || !o.eligible(at):
-		case lately.abstained && len(member.Agents) > 1: // It may be holding its agents' votes for a silent one.
-			return firstHalfIn(o.Deadline)
-		case lately.heard.Has(int(member.Host)) && lately.steps > 0: // It is alive, and what has slowed the others may pass.
-			wait = min(firstHalfIn(o.Deadline), latestClose(o.Deadline, lately.steps/2))
-		}
+func (o *opening) age() time.Duration { return o.env.Now() - o.wait.openedAt }
+
+// keepWaiting waits for all ballots as long as the last two steps allow, and a little longer while votes stream in. The
+// mesh or this host is then only slow, and a tally without them would say "undecided" of a vote that has a winner.
+func (o *opening) keepWaiting() {
+	w, age, lull := &o.wait, o.age(), lull(o.Deadline)
+	if o.signed || o.gone {
+		return
 	}
-	return wait
+	// Hosts that were slow to vote may be quick in the next step, so each ballot can only shorten the guess.
+	w.latest = max(w.latest, latestClose(o.Deadline, max(o.ballots.call.NextStep(), o.auth.lately.steps/2)))
+	until := min(w.within, w.latest)
+	if o.env.Now()-w.ballotAt < lull || o.ballots.checking {
+		until = min(max(w.latest, firstHalfIn(o.Deadline)), w.within+maxLulls*lull)
+	}
+	w.over = w.over || age >= until
+	if w.over {
+		until = firstHalfIn(o.Deadline)
+		o.tryToClose()
+	}
+	if age < until {
+		o.env.After(min(lull/2, until-age), o.keepWaiting)
+	}
+}
+
+// awaited returns how many votes of a member that has not replied are still waited for. Once time is
+// short, those are only the first half's votes that are likely to come: a right answer matters more than a punctual one.
+func (o *opening) awaited(member manifest.Member) int {
+	lately := &o.auth.lately
+	switch {
+	case !o.wait.over:
+		return len(member.Agents)
+	case o.age() >= firstHalfIn(o.Deadline) || (lately.heard != nil && !lately.heard.Has(int(member.Host))):
+		return 0
+	case o.age() < 2*o.wait.quorumAfter: // It may be twice as far or as slow as the quorum.
+		return len(member.Agents)
+	case lately.abstained: // It may be holding its other agents' votes for a silent one.
+		return len(member.Agents) - 1
+	}
+	return 0
 }
 
 // noteBallot notes that votes are still coming. A ballot of abstentions shows only that its host's time was up.
@@ -78,20 +106,6 @@ func (o *opening) noteBallot(choices []int) {
 	if slices.ContainsFunc(choices, func(choice int) bool { return choice != tally.Abstain }) {
 		o.wait.ballotAt = o.env.Now()
 	}
-}
-
-// awaitLull ends the wait for ballots once none has come for a moment, or at limit. While they stream in, the mesh or this
-// host is only slow, and a tally without them would say "undecided" of a vote that has a winner.
-func (o *opening) awaitLull(limit time.Duration) {
-	began := o.env.Now()
-	o.env.After(min(lull(o.Deadline), limit-began), func() {
-		if o.env.Now() < limit && (o.wait.ballotAt > began || o.ballots.checking) {
-			o.awaitLull(limit)
-			return
-		}
-		o.wait.over = true
-		o.tryToClose()
-	})
 }
 
 // noteVoters remembers at the deadline who took part, and whether any agent abstained.

@@ -151,7 +151,7 @@ func (o *opening) countable() (members wire.Bits, undecided bool) {
 				}
 			}
 		case !o.ballots.answered.Has(member):
-			awaited += len(o.Members[member].Agents)
+			awaited += o.awaited(o.Members[member])
 		}
 	}
 	return members, o.CouldChange(&o.motion.Question, votes, awaited)
@@ -166,7 +166,7 @@ func (o *opening) tryToClose() {
 	if !o.IsQuorum(members) {
 		return
 	}
-	if undecided && !o.wait.over {
+	if undecided {
 		o.awaitRest()
 		return
 	}
