@@ -172,3 +172,16 @@ func TestWaitForYieldsTakesNoTimeFromTheAgents(t *testing.T) {
 		}
 	}
 }
+
+func TestRogueThatShowsATallyAndStallsDoesNotKeepTheNextSlot(t *testing.T) {
+	w := worldWithOpeners(t, 1, 0, 2)
+	w.want(round.Saved, w.propose(1), period/2)
+	w.nextSlot()
+	stalled := w.slot()
+	w.guilty[0] = true
+	w.Hosts[0].Node.Env.Ports[core.PortClaim] = func(core.Packet) {}
+	w.Hosts[0].Do(func(n *node.Node) { sendStep(n, stalled, round.CallEndorse, question("stalled")) })
+	if slot := w.propose(1); slot != stalled+1 {
+		t.Errorf("the host that saved last opened %d slots later", slot-stalled)
+	}
+}

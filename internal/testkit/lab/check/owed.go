@@ -26,10 +26,23 @@ type debt struct {
 type member struct {
 	agents       int
 	think, delay time.Duration
+	// meanDelay includes the links' jitter. silent is set if one of its agents does not vote.
+	meanDelay time.Duration
+	silent    bool
 }
 
 // fits reports whether its think time and three round trips take at most two thirds of the deadline.
 func (m member) fits(deadline time.Duration) bool { return 3*(m.think+3*2*m.delay) <= 2*deadline }
+
+// possible reports whether a host that took no time of its own could meet the deadline. It gives one ballot,
+// and must wait for a silent agent through the round's first half. Two and a half round trips follow.
+func (m member) possible(deadline time.Duration) bool {
+	ballot := m.meanDelay + m.think
+	if m.silent {
+		ballot = max(ballot, deadline/2)
+	}
+	return ballot+5*m.meanDelay <= deadline
+}
 
 // owed reports whether the mesh had to save the round by its deadline.
 func (j *judge) owed(round plan.Round) (debt, bool) {
@@ -59,7 +72,10 @@ func (j *judge) winnable(round plan.Round, opener int) (debt, bool) {
 		if host := j.plan.Agents[authority.Voters[i]].Host; d.view.joins(d.acting, host) {
 			planned.Add(vote.Choice)
 			m := byHost[host]
-			byHost[host] = member{m.agents + 1, max(m.think, vote.Think), d.view.delay(d.acting, host)}
+			byHost[host] = member{
+				agents: m.agents + 1, think: max(m.think, vote.Think), silent: m.silent || vote.Choice == plan.Silent,
+				delay: d.view.delay(d.acting, host, false), meanDelay: d.view.delay(d.acting, host, j.plan.Scenario.Mesh.LinkJitter > 0),
+			}
 		}
 	}
 	d.settled = j.plan.Settles(&planned, len(authority.Voters))
@@ -70,7 +86,7 @@ func (j *judge) winnable(round plan.Round, opener int) (debt, bool) {
 	members := make([]member, 0, len(byHost))
 	for _, m := range byHost {
 		members = append(members, m)
-		if m.fits(deadline) {
+		if m.fits(deadline) && m.possible(deadline) {
 			d.hosts, d.agents = d.hosts+1, d.agents+m.agents
 		}
 	}
@@ -94,16 +110,27 @@ func (j *judge) acting(authority int, at history.Time) int {
 		switch {
 		case s.saved != nil && (begun || s.saved.known <= at) && s.saved.Verdict.Motion.Opener >= 0:
 			return s.saved.Verdict.Motion.Opener
-		case begun && len(s.heard) == 1 && j.mightBeSaved(s.heard[0].Motion.Opener, s.heard[0].First, at):
+		case begun && len(s.heard) == 1 && j.holdsOn(authority, s.heard[0], at):
 			return s.heard[0].Motion.Opener
 		}
 	}
 	return j.plan.Authorities[authority].Hosts[0]
 }
 
-// mightBeSaved reports whether the hosts could not yet tell that a round would fail. An honest opener's has
-// three quarters of its deadline to find a quorum. A compromised one may show a tally, and keep them waiting to the end.
-func (j *judge) mightBeSaved(opener int, heard, at history.Time) bool {
-	deadline := j.plan.Scenario.Voting.Deadline
-	return opener >= 0 && (at-heard <= deadline*3/4 || at-heard <= deadline && !j.truth.honest(opener, at))
+// holdsOn reports whether the opener of a round that is not saved is still acting. It has three quarters of the deadline
+// to find a quorum. After that, a compromised one keeps the authority only by opening the present slot too, which no voter can refuse it.
+func (j *judge) holdsOn(authority int, round history.Hearing, at history.Time) bool {
+	opener, voting := round.Motion.Opener, j.plan.Scenario.Voting
+	opensAgain := func(s *slot) bool {
+		return slices.ContainsFunc(s.heard, func(h history.Hearing) bool {
+			return h.Motion.Opener == opener && h.First+voting.Period/2 > at && h.First < at+voting.Period/2
+		})
+	}
+	switch age := at - round.First; {
+	case opener < 0 || age > voting.Deadline:
+		return false
+	case age <= voting.Deadline*3/4:
+		return true
+	}
+	return !j.truth.honest(opener, at) && slices.ContainsFunc(j.slots[authority], opensAgain)
 }

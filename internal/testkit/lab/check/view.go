@@ -15,8 +15,13 @@ type view struct {
 	parts  [][]int
 	partOf []int
 
-	delays      map[int]graph.Tree
+	delays      map[delayKey]graph.Tree
 	quorumParts map[int]int
+}
+
+type delayKey struct {
+	from   int
+	jitter bool
 }
 
 const nowhere = -1
@@ -54,7 +59,7 @@ func (t *truth) carries(a, b int, from, until history.Time) bool {
 func (t *truth) newView(g *graph.Graph) *view {
 	v := &view{
 		truth: t, graph: g, parts: g.Components(), partOf: make([]int, g.Len()),
-		delays: map[int]graph.Tree{}, quorumParts: map[int]int{},
+		delays: map[delayKey]graph.Tree{}, quorumParts: map[int]int{},
 	}
 	for host := range v.partOf {
 		v.partOf[host] = nowhere
@@ -71,12 +76,18 @@ func (v *view) has(host int) bool { return v.partOf[host] != nowhere }
 
 func (v *view) joins(a, b int) bool { return v.has(a) && v.partOf[a] == v.partOf[b] }
 
-// delay returns the least link delay from one host to another that it is joined to.
-func (v *view) delay(from, to int) time.Duration {
-	tree, ok := v.delays[from]
+// delay returns the least link delay from one host to another that it is joined to, with or without the links' mean jitter.
+func (v *view) delay(from, to int, jitter bool) time.Duration {
+	tree, ok := v.delays[delayKey{from, jitter}]
 	if !ok {
-		tree = v.graph.Cheapest(from, func(a, b int) int { return int(v.truth.plan.Links[v.truth.link(a, b)].Delay) })
-		v.delays[from] = tree
+		tree = v.graph.Cheapest(from, func(a, b int) int {
+			link := v.truth.plan.Links[v.truth.link(a, b)]
+			if jitter {
+				return int(link.Delay + link.Jitter/2)
+			}
+			return int(link.Delay)
+		})
+		v.delays[delayKey{from, jitter}] = tree
 	}
 	return time.Duration(tree.Distance[to])
 }

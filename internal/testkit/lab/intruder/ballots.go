@@ -48,6 +48,9 @@ func equivocateBallot(c *campaign) {
 		other.Sign(c.env.Sign)
 		atlas, opener := atlases.Current(), answer.To.Caller
 		detour := route.Hosts(atlas.Cheapest(int(c.env.Self), route.Shunning(atlas.Cost, answer.To.Route())).Path(int(opener)))
+		if c.offended { // A fault may have swallowed the last one, and an offence that nobody sees tests nothing.
+			answer.To.SendBy(answer.To.Route(), tally.Encode(other))
+		}
 		if answer.To.SendBy(detour, tally.Encode(other)) && !c.colludes(opener) {
 			c.offend(opener)
 		}

@@ -1,0 +1,43 @@
+package check
+
+import (
+	"testing"
+	"time"
+)
+
+func TestRoundThatNoHostCouldSaveInTimeIsNotOwed(t *testing.T) {
+	for _, c := range []struct {
+		member
+		possible bool
+	}{
+		{member{meanDelay: 333 * milli}, true},
+		{member{meanDelay: 334 * milli}, false},
+		{member{meanDelay: 200 * milli, silent: true}, true},
+		{member{meanDelay: 201 * milli, silent: true}, false},
+	} {
+		if c.member.possible(2*time.Second) != c.possible {
+			t.Errorf("%+v: want possible to be %v", c.member, c.possible)
+		}
+	}
+	for jitter, owed := range map[string]bool{"20ms": true, "600ms": false} {
+		if got := newStory(t, smallMesh, "mesh.link_jitter="+jitter).judge().Rounds[3].Owed; got != owed {
+			t.Errorf("with a jitter of %s, owed is %v", jitter, got)
+		}
+	}
+}
+
+func TestCompromisedOpenerKeepsTheSlotAfterItsUnsavedRoundOnlyByOpeningIt(t *testing.T) {
+	for _, opensAgain := range []bool{false, true} {
+		plain := newStory(t, smallMesh).plan
+		rogue := plain.Authorities[0].Hosts[1]
+		s := newStory(t, smallMesh+event("1s", "stall-round", `hosts = ["`+plain.Hosts[rogue]+`"]`))
+		stalls := func(r *told) { r.tally.Verdict.Motion.Opener, r.learners = rogue, nil }
+		s.onRound(3, stalls)
+		if opensAgain {
+			s.onRound(4, stalls)
+		}
+		if owed := s.judge().Rounds[4].Owed; owed == opensAgain {
+			t.Errorf("it opens again: %v, and the next round is owed: %v", opensAgain, owed)
+		}
+	}
+}
