@@ -10,7 +10,7 @@ const (
 	// overloadMargin is the share of a link's room by which it must be exceeded, to count as overloaded.
 	overloadMargin = 0.005
 	// A placement is final once a pass over all flows moves less than settledShare of each, or after maxPasses.
-	settledShare, maxPasses = 1e-4, 1000
+	settledShare, maxPasses = 1e-3, 1000
 )
 
 // placement spreads flows over paths so that the sum of the squares of the links' overloads is least. That problem is convex,
@@ -62,6 +62,16 @@ func (p *placement) overload(edges ...int) (bits float64) {
 	return bits
 }
 
+// tight counts the edges of one path, and not of another, that have less than some bits to spare.
+func (p *placement) tight(edges, but []int, bits float64) (count int) {
+	for _, edge := range edges {
+		if p.spare[edge] < bits && !slices.Contains(but, edge) {
+			count++
+		}
+	}
+	return count
+}
+
 // improve moves a flow towards its least overloaded path, and returns how much it moved.
 func (p *placement) improve(from, to int, strands *[]strand) (moved float64) {
 	if !slices.ContainsFunc(*strands, func(s strand) bool { return p.overload(s.edges...) > 0 }) {
@@ -76,8 +86,8 @@ func (p *placement) improve(from, to int, strands *[]strand) (moved float64) {
 	best := &(*strands)[at]
 	for i := range *strands {
 		s := &(*strands)[i]
-		// A step of this size cannot overshoot, even if it overloads every link of both paths.
-		bits := min(s.bits, max(0, p.overload(s.edges...)-p.overload(edges...))/float64(len(s.edges)+len(edges)))
+		// A step of this size cannot overshoot, even if it overloads every link that it can.
+		bits := min(s.bits, max(0, p.overload(s.edges...)-p.overload(edges...))/float64(max(1, p.tight(s.edges, edges, 0)+p.tight(edges, s.edges, s.bits))))
 		p.load(s, -bits)
 		p.load(best, bits)
 		moved += bits
