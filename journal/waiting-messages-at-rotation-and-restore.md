@@ -21,3 +21,28 @@ The price: if the receiver's host restarts while the sender's is down, the first
 **An order missed at the same handover.** The actuator tried evidence that it could not yet judge again only through a listing of slots, and a listing
 can wait on slots that are undecided. It also forgot the boundaries that it had learned from evidence whenever it fetched the manifests. It now keeps both.
 The actuator's log was not recorded in that run, so this cause is inferred.
+
+## A repeat that cannot be ruled out
+
+Take a receiver's host that starts with an acknowledged message on its disk, a sender's host that never answers again, and an agent with no place in that session. There are two histories:
+
+1. The disk is the latest, and the agent has never seen the message.
+2. The disk is a backup. After it was made, the agent consumed the message, and then lost or never kept its cursor.
+
+Only the receiver's disk, the sender's host and the agent ever know of a confirm. Here the first is the same in both histories, and the other two say nothing. So whatever the host does, it does in both.
+If it delivers, the second history has a repeat. If it never does, the first loses a message that was on two disks, through the loss of one. No rule keeps both promises.
+
+| Way out | Why not |
+| --- | --- |
+| Never deliver without the sender's word | Every plain restart would then lose the waiting messages of a dead sender. That is far commoner than a restore, and is what `acknowledged` is for |
+| Tell a third host of each confirm | It adds a sync on another host to every message, and the same two histories return when that host is out of reach too |
+| Ask the neighbours for the last incarnation's number | It shows only backups from before the last start |
+
+So the host waits for half of the message's life, and then delivers. The second history needs three things at once: an old disk, a sender out of reach for that long, and a lost cursor. The library and `qmesh listen` keep one.
+
+## Two more ways to give up too soon
+
+| Seen | Cause | Rule now |
+| --- | --- | --- |
+| Simulator seeds 7252569 and 6141916 of d2200cd: no final receipt | The receiver's host started while the sender's was revoked. It had nobody to ask, and never asked after the readmission, so new messages waited for 6 hours | An open question belongs to its session, and goes again after each manifest and each new channel |
+| By reading | A start made a gap of all messages that awaited a new key, if the pair had any other on the disk | It does so only for those that have expired by the wall clock. Others that come again are taken anew, in that order |

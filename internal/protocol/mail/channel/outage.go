@@ -1,7 +1,6 @@
 package channel
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -96,6 +95,9 @@ func (c *Channel) try(now time.Duration) {
 	case d.tries > quickTries:
 		wait = max(wait, min((now-d.since)/4, leaderPause))
 	}
+	if now < out.lateUntil { // Tries that follow each other faster than they can be answered only lengthen the queues.
+		wait = max(wait, c.longestWait())
+	}
 	c.awaitFor(max(wait, c.set.env.Routes.TryWait()), now)
 }
 
@@ -139,6 +141,9 @@ func (c *Channel) answered(serial uint64, path core.Path, now time.Duration) {
 	}
 	q.answered = append(q.answered, path)
 	c.set.env.Routes.Delivered(path, roundTrip)
+	if roundTrip > c.longestWait()+c.batching()/2 {
+		out.lateUntil = now + maxTimeout
+	}
 	// What waits in the queues of a path that the flow has left goes again by the new one.
 	moved := len(out.flight) > 0 && c.end.Leads() && !slices.Equal(path, out.lastPath()) && slices.Equal(path, c.set.env.Routes.Path(c.Host))
 	if out.outage == nil && !moved {
@@ -152,8 +157,7 @@ func (c *Channel) answered(serial uint64, path core.Path, now time.Duration) {
 	out.estimate.note(roundTrip, true)
 	c.set.hopTime.note(roundTrip, len(path))
 	out.window.noteShortest(roundTrip, now)
-	out.unqueued = min(cmp.Or(out.unqueued, roundTrip), roundTrip)
-	out.queued = roundTrip - out.unqueued
+	out.unqueued, out.queued = roundTrip, 0
 	c.await(now)
 	c.Wake()
 }

@@ -21,7 +21,6 @@ type sender struct {
 	estimate   estimate
 	backlog    backlog
 	throughput throughput
-	ceiling    ceiling
 	// The last round trip on the path in use: what it would be without queues, and what those added.
 	unqueued, queued time.Duration
 	unsent           []byte // the rest of the records that End.Fill gave
@@ -35,14 +34,14 @@ type sender struct {
 	// backlogged says that records wait for the window, and not just for company.
 	backlogged bool
 
-	// silentSince is the last acknowledgement, or the first segment after a time with none on its way.
-	silentSince            time.Duration
 	awaitedFrom, timeoutAt time.Duration
 	excused                bool // timeoutAt has been put off for this host's own delay
 	// pathless says that the last packet had no path, so its silence is no path's fault.
 	pathless  bool
 	paths     []usedPath
 	questions []question
+	// Until lateUntil, the paths are known to be full and not dead: a try was answered after the longest wait.
+	lateUntil time.Duration
 	// outage is nil while a path is believed to work.
 	outage *outage
 }
@@ -141,9 +140,6 @@ func (c *Channel) cutSegment(size int) bool {
 	if len(out.flight) == 0 && len(out.unsent) >= maxSegment {
 		n = min(n, leadSegment)
 	}
-	if len(out.flight) == 0 {
-		out.silentSince = c.set.env.Now()
-	}
 	out.flight = append(out.flight, segment{data: out.unsent[:n], open: n < len(out.unsent)})
 	out.unsent = out.unsent[n:]
 	if len(out.unsent) == 0 {
@@ -216,19 +212,23 @@ func (c *Channel) seal(p packet, now time.Duration) []byte {
 
 // await starts the wait for the next acknowledgement.
 func (c *Channel) await(now time.Duration) {
-	wait, lifetime := c.timeLimit(), c.end.Lifetime()
-	// A path that only trickles is given up too, while there is time to try others.
+	wait := c.timeLimit()
+	// A path that only trickles is given up too.
 	if i := slices.IndexFunc(c.out.flight, segment.flying); i >= 0 {
-		wait = min(wait, max(0, c.out.flight[i].sentAt+max(lifetime/backlogShare, leaderPause, 2*c.out.unqueued)-now))
+		wait = min(wait, max(0, c.out.flight[i].sentAt+c.longestWait()-now))
 	}
-	c.awaitFor(wait+MaxAckDelay+Hold(c.set.env, lifetime), now)
+	c.awaitFor(wait+MaxAckDelay+Hold(c.set.env, c.end.Lifetime()), now)
 }
 
-// timeLimit is the wait for an answer. However slow a path has been, there must be time to try others before messages expire.
+// timeLimit is the wait for an answer. What queues have added to the estimate buys a silent path little more time.
 func (c *Channel) timeLimit() time.Duration {
-	lifetime := c.end.Lifetime()
-	most := max(lifetime/lifetimeShare, leaderPause, min(3*c.out.unqueued/2, lifetime/backlogShare))
-	return min(c.out.estimate.limit(len(c.out.lastPath()), c.set.hopTime), most)
+	return min(c.out.estimate.limit(len(c.out.lastPath()), c.set.hopTime), c.longestWait(), max(c.longestWait()/2, leaderPause, 3*c.out.unqueued/2))
+}
+
+// longestWait leaves time to try other paths before messages expire, however slow this one has become.
+func (c *Channel) longestWait() time.Duration {
+	allowed := c.end.Lifetime() / backlogShare
+	return max(allowed, leaderPause, min(2*c.out.unqueued, 2*allowed))
 }
 
 func (c *Channel) awaitFor(wait, now time.Duration) {
@@ -267,14 +267,12 @@ func (c *Channel) acknowledged(p *packet, arrival core.Packet, now time.Duration
 		base = min(base+c.batching()/2, roundTrip)
 		if present {
 			out.unqueued, out.queued = base, roundTrip-base
-			out.ceiling.rate = max(out.ceiling.rate, float64(out.flying+acked)/roundTrip.Seconds())
 			c.lookForRoom(acked, roundTrip, base, now)
 		}
 		out.window.acknowledged(acked, limited, roundTrip, base, c.tolerated(), now)
 		out.outage, out.pathless = nil, false
 	}
 	if acked > 0 {
-		out.silentSince = now
 		c.noteProgress(acked, now)
 	}
 	if acked > 0 && out.outage == nil {

@@ -8,8 +8,6 @@ import (
 const (
 	// rateMemory is how long an acknowledgement weighs on the rate.
 	rateMemory = 2 * time.Second
-	// ceilingFor is how long the rate of a full path is believed after its backlog has gone. Bursts come back.
-	ceilingFor = 15 * time.Second
 	// A flow leaves a queueShare of its messages' expiry waiting in the relays' queues, within these limits.
 	queueShare                    = 32
 	leastTolerated, mostTolerated = MaxAckDelay, time.Second
@@ -42,12 +40,6 @@ func (t *throughput) note(acked int, now time.Duration) {
 // rate is in bytes a second.
 func (t *throughput) rate() float64 { return t.bytes / t.seconds }
 
-// ceiling is the most that a path has carried since it was last full.
-type ceiling struct {
-	rate  float64
-	until time.Duration
-}
-
 // tolerated is the queueing delay that this flow does not mind.
 func (c *Channel) tolerated() time.Duration {
 	return min(max(c.end.Lifetime()/queueShare, leastTolerated), mostTolerated)
@@ -65,7 +57,6 @@ func (c *Channel) noteProgress(acked int, now time.Duration) {
 	slow := c.queueing() > c.tolerated()
 	limited := out.backlogged && (c.saturated() || out.queued >= leastQueue || !out.window.opening())
 	switch {
-	case out.outage != nil && t.since == 0: // The rate of tries says nothing of the path's.
 	case !slow && !limited:
 		*t = throughput{}
 	case t.since == 0:
@@ -73,13 +64,7 @@ func (c *Channel) noteProgress(acked int, now time.Duration) {
 	default:
 		t.note(acked, now)
 	}
-	if !c.saturated() {
-		return
-	}
-	if out.backlogged {
-		out.ceiling = ceiling{t.rate(), now + ceilingFor}
-	}
-	if out.estimate.unproven == 0 { // Otherwise the round trip was another path's.
+	if c.saturated() && out.estimate.unproven == 0 { // While unproven, the round trip was another path's.
 		out.window.fit(t.rate(), out.unqueued, c.tolerated())
 	}
 }
@@ -96,25 +81,22 @@ func (c *Channel) saturated() bool {
 func (c *Channel) Full(expiry time.Duration, more func() int) (needs time.Duration, full bool) {
 	out, now, allowed := &c.out, c.set.env.Now(), expiry/backlogShare
 	// A path that stays silent is broken and not full, and messages wait for it.
-	if len(out.flight) == 0 || now-out.silentSince > min(2*allowed, maxTimeout) {
+	if len(out.flight) == 0 || now-out.throughput.at > min(2*allowed, maxTimeout) {
 		out.throughput = throughput{}
+	}
+	if !c.saturated() {
 		return 0, false
 	}
-	limit, rate := allowed+min(out.unqueued, allowed)+c.batching()/2, out.ceiling.rate
-	switch lately := out.throughput; {
-	case c.saturated():
-		lately.note(0, max(lately.at, now-c.batching()))
-		rate = lately.rate()
-		if c.end.Offered()-lately.offered < mildOverload*lately.acked { // The backlog grows slowly, so there is time to look for room.
-			limit += allowed
-		}
-	case now >= out.ceiling.until:
-		return 0, false
+	// A queue that was there before the flow came looks like a part of its path, so only so much of that is believed.
+	limit, lately := allowed+min(out.unqueued, allowed)+c.batching()/2, out.throughput
+	if c.end.Offered()-lately.offered < mildOverload*lately.acked { // The backlog grows slowly, so there is time to look for room.
+		limit += allowed
 	}
+	lately.note(0, max(lately.at, now-c.batching()))
 	bytes := more() + len(out.unsent)
 	for _, s := range out.flight {
 		bytes += len(s.data)
 	}
-	needs = time.Duration(min(float64(bytes)/rate, longestDrain.Seconds()) * float64(time.Second))
+	needs = time.Duration(min(float64(bytes)/lately.rate(), longestDrain.Seconds()) * float64(time.Second))
 	return needs, bytes >= leastBacklog && needs > limit
 }

@@ -2,7 +2,6 @@ package mailbox_test
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -190,24 +189,23 @@ func TestReadmittedHostIsAskedAboutRestoredSessions(t *testing.T) {
 	}
 }
 
-// The restart finds one session waiting for its messages under a new key, and another that a reader had, still on the disk.
+// The sender's host has lost its disk too, and one agent's session is slower than another to send again.
 func TestRestartMakesNoGapOfMessagesThatAwaitANewKey(t *testing.T) {
 	mesh := newCrowd()
-	a, c := mesh.Host("a"), mesh.Host("c")
-	holdUnconfirmed(mesh, c)
-	for n := range uint64(4) { // These fill the reader's window.
-		mustPost(t, a, mailbox.Stream{To: here, Session: 1}, n+1, strings.Repeat("x", 1<<20))
-	}
-	mustPost(t, a, mailbox.Stream{To: here, Session: 2}, 1, "open")
-	mesh.Run(10 * time.Second)
+	a, c, slow := mesh.Host("a"), mesh.Host("c"), mailbox.Stream{To: here, Session: 1}
+	mustPost(t, a, slow, 1, "open")
+	mesh.Run(3 * time.Second)
 	rotate(t, mesh, a)
+	restart(a, sim.NewDisk())
+	mustPost(t, a, mailbox.Stream{To: here, Session: 2}, 1, "status")
 	mesh.Run(3 * time.Second)
 	restart(c, nil)
-	a.Start()
+	mesh.Run(time.Second)
+	mustPost(t, a, slow, 1, "open")
 	r := read(mesh, c, here)
-	mesh.Run(20 * time.Second)
-	if !slices.Contains(r.texts, "open") {
-		t.Errorf("the agent got %d messages, but not the one that waited", len(r.texts))
+	mesh.Run(5 * time.Second)
+	if !slices.Equal(r.texts, []string{"status", "open"}) {
+		t.Errorf("the agent got %q", r.texts)
 	}
 }
 
@@ -227,5 +225,22 @@ func TestMessagesThatNobodySendsAgainBecomeAGapBeforeTheyExpire(t *testing.T) {
 	w.Run(15 * time.Second)
 	if !m.inGap {
 		t.Error("the receiver has been told of no gap")
+	}
+}
+
+// A host passes over a message that has expired. If it then restarts with its clock set back, it finds that one alive on its disk.
+func TestMessageThatItsHostTookEarlierNeverFollowsALaterOne(t *testing.T) {
+	mesh := newCrowd()
+	c := mesh.Host("c")
+	r := read(mesh, c, here)
+	mustPost(t, mesh.Host("a"), mailbox.Stream{To: here, Session: 1}, 1, "hello")
+	mesh.Run(time.Second)
+	c.Do(func(n *node.Node) {
+		n.Mailbox.Hear(0, mailbox.RunRecord(mailbox.Stream{To: here, Session: 3}, 3, "close"))
+		n.Mailbox.Hear(0, mailbox.RunRecord(mailbox.Stream{To: here, Session: 2}, 2, "open"))
+	})
+	mesh.Run(time.Second)
+	if !slices.Equal(r.texts, []string{"hello", "close"}) {
+		t.Errorf("the agent got %q", r.texts)
 	}
 }

@@ -115,7 +115,7 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r run) bool {
 	}
 	s.setListed(true)
 	s.listUntil = max(s.listUntil, m.age(r.deadline)+retention(h.brief || !m.local(s.From)))
-	if r.payloads.count == 0 || r.deadline <= now || s.lane.order.overtaken(s, place{key, r.life}, p.channel.Life()) {
+	if r.payloads.count == 0 || r.deadline <= now || s.lane.order.overtaken(s, place{key, r.life}, h.serial, p.channel.Life()) {
 		m.drop(s, r.last())
 		return true
 	}
@@ -125,13 +125,16 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r run) bool {
 	r.trim(s.have)
 	m.lastID++
 	r.id, r.takenAt, r.payloads.data = m.lastID, now, bytes.Clone(r.payloads.data)
-	p.noteLifetime(&r)
+	p.noteLifetime(h.lifetime)
 	// If this run's mark reached the disk before the runs of an earlier life, a restart would find those overtaken.
 	if r.prompt || s.lane.held.runs > 0 && r.life > s.lane.order.newest.life {
 		s.lane.awaited = true
 		m.savePromptly()
 	}
 	held := m.keep(s, &inRun{run: r, key: key, owner: &p.held})
+	if o := &s.lane.order; r.life == o.newest.life {
+		o.serial = h.serial
+	}
 	m.unsaved.inRuns = append(m.unsaved.inRuns, held)
 	m.saveRunLater()
 	m.answers.soon(r.payloads.count)

@@ -22,16 +22,22 @@ type order struct {
 	// runnerUp is the latest life of any other stream, which was second.
 	runnerUp uint64
 	second   *inStream
+	// serial is the highest that a run of the newest life has had at its sender's host. It is not kept across a restart.
+	serial uint64
 }
 
-// overtaken reports whether a run comes too late, because another session's from a later life has come before it.
+// overtaken reports whether a run comes too late, because one of another session that its host took later has come before it.
+// Within one life that happens to a run that had expired, if its host then restarts with its clock set back.
 // A life beyond the present one of the sender's host was not its own: a cursor has kept it from an earlier key.
-func (o *order) overtaken(s *inStream, at place, present uint64) bool {
+func (o *order) overtaken(s *inStream, at place, serial, present uint64) bool {
 	if o.newest.life > present {
 		*o = order{}
 	}
 	if at.key != o.newest.key {
 		return false
+	}
+	if at.life == o.newest.life && serial < o.serial {
+		return true
 	}
 	if s == o.first {
 		return at.life < o.runnerUp
@@ -41,6 +47,7 @@ func (o *order) overtaken(s *inStream, at place, present uint64) bool {
 
 // note takes a run's place. Lives under different keys cannot be compared, so a new key starts afresh.
 func (o *order) note(s *inStream, at place) {
+	before, serial := o.newest, o.serial
 	switch {
 	case at.key != o.newest.key:
 		*o = order{newest: at, first: s}
@@ -50,6 +57,10 @@ func (o *order) note(s *inStream, at place) {
 		*o = order{newest: at, first: s, runnerUp: o.newest.life, second: o.first}
 	case at.life > o.runnerUp:
 		o.runnerUp, o.second = at.life, s
+	}
+	o.serial = 0
+	if o.newest == before {
+		o.serial = serial
 	}
 }
 

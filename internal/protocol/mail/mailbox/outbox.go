@@ -150,7 +150,7 @@ func (m *Mailbox) take(s *outStream, r *outRun) {
 	lane := s.lane
 	lane.sender.last = r
 	m.enqueue(s, r)
-	lane.peer.noteLifetime(&r.run)
+	lane.peer.noteLifetime(r.deadline - r.takenAt)
 	if r.lone {
 		lane.peer.channel.Hurry()
 	}

@@ -13,8 +13,9 @@ import (
 const (
 	// refuseFrom lies above what the burst of rounds in each period keeps up on a host that has time between them.
 	refuseFrom = pace.MaxOverload * 4 / 5
-	// lightRate, in bytes a second, costs too little to be worth refusing. An agent may save up for lightBurst.
-	lightRate, lightBurst = 64 << 10, 2 * time.Second
+	// lightRate, in bytes a second, costs too little to be worth refusing. An agent may save up for lightBurst,
+	// and no one batch costs it more than a second.
+	lightRate, lightBurst = 64 << 10, 4 * time.Second
 	// mostRefused is the share at the highest overload. By then batches are so large that more would save little.
 	mostRefused = 0.5
 	// shortestFor is how long one message with little time to live keeps batches small.
@@ -45,7 +46,7 @@ func (m *Mailbox) shed(lane *outLane, r *outRun) error {
 		return nil
 	}
 	if light.Debt(r.takenAt) < lightBurst {
-		light.Spend(r.takenAt, min(time.Duration(r.size)*time.Second/lightRate, lightBurst/2))
+		light.Spend(r.takenAt, min(time.Duration(r.size)*time.Second/lightRate, time.Second))
 		return nil
 	}
 	if share := mostRefused * float64(excess) / float64(pace.MaxOverload-refuseFrom); m.env.Rand.Float64() < share {

@@ -72,7 +72,7 @@ func TestOverloadedHostRefusesNothingOfALightSender(t *testing.T) {
 	b.host.Crash()
 	for i := range 200 {
 		a.send(b, 200, long)
-		if i%100 == 0 {
+		if i%100 < 3 {
 			a.send(b, 500<<10, long)
 		}
 		w.Run(50 * time.Millisecond)

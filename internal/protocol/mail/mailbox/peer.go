@@ -79,9 +79,9 @@ func (p *peer) Offered() int64 { return p.offered }
 // Lifetime implements channel.End.
 func (p *peer) Lifetime() time.Duration { return p.shortest.lifetime }
 
-func (p *peer) noteLifetime(r *run) {
-	p.shortest.note(r.deadline-r.takenAt, r.takenAt)
-	p.m.shortest.note(r.deadline-r.takenAt, r.takenAt)
+func (p *peer) noteLifetime(lifetime time.Duration) {
+	p.shortest.note(lifetime, p.m.env.Now())
+	p.m.shortest.note(lifetime, p.m.env.Now())
 }
 
 // Pending implements channel.End. Statuses can wait for the answers that are due.
@@ -106,7 +106,7 @@ func (p *peer) Fill(w *wire.Writer, size int) {
 		s := p.gaps[0]
 		p.gaps, s.gapDue = dropFirst(p.gaps), false
 		if len(s.runs) == 0 && s.lane.peer == p {
-			recorder.putRun(w, s.header(), &run{first: s.accepted + 1, deadline: now, life: life}, life)
+			recorder.putRun(w, s.header(0), &run{first: s.accepted + 1, deadline: now, life: life}, life)
 		}
 	}
 	for len(p.turns) > 0 && len(*w) < size {
@@ -120,7 +120,7 @@ func (p *peer) Fill(w *wire.Writer, size int) {
 			r := lane.unsent[0]
 			lane.unsent = dropFirst(lane.unsent)
 			if !r.done && r.deadline > now {
-				recorder.putRun(w, r.stream.header(), &r.run, life)
+				recorder.putRun(w, r.stream.header(r.deadline-r.takenAt), &r.run, life)
 			}
 		}
 		lane.queued = len(lane.unsent) > 0 && !lane.paused
@@ -130,8 +130,8 @@ func (p *peer) Fill(w *wire.Writer, size int) {
 	}
 }
 
-func (s *outStream) header() runHeader {
-	return runHeader{stream: s.Stream, known: s.consumed, brief: s.brief}
+func (s *outStream) header(lifetime time.Duration) runHeader {
+	return runHeader{stream: s.Stream, known: s.consumed, brief: s.brief, lifetime: lifetime}
 }
 
 func (p *peer) fillAnswers(w *wire.Writer, size int) {

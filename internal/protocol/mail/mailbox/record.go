@@ -1,6 +1,7 @@
 package mailbox
 
 import (
+	"math"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
@@ -36,6 +37,9 @@ const (
 
 // maxMillis keeps a peer's or a disk's times from overflowing.
 const maxMillis = 1 << 40
+
+// lifetimeUnit is what a run's record counts its lifetime in, up to about a minute.
+const lifetimeUnit = 250 * time.Millisecond
 
 // usualRunHeader is about what a run's record holds besides its payloads.
 const usualRunHeader = 24
@@ -162,6 +166,10 @@ type runHeader struct {
 	// known is how far the sender's host has heard that the stream is consumed.
 	known Mark
 	brief bool
+	// lifetime is how long the run had to live when it was taken. What is left of it on arrival would make every late message look urgent.
+	lifetime time.Duration
+	// serial is the run's id at its sender's host.
+	serial uint64
 }
 
 // putRun takes the number of this host's incarnation, which the channel's keys vouch for.
@@ -172,6 +180,8 @@ func (c *recorder) putRun(w *wire.Writer, h runHeader, r *run, life uint64) {
 		w.Byte(bit(h.brief, flagBrief) | bit(r.prompt, flagPrompt) | bit(r.lone, flagLone) |
 			bit(r.life != life, flagEarlierLife) | bit(r.expires != 0, flagDated))
 		putMillis(w, r.deadline)
+		w.Byte(byte(min(h.lifetime/lifetimeUnit, math.MaxUint8)))
+		w.Uint(r.id)
 		r.putMessages(w)
 		if r.life != life {
 			w.Uint(r.life)
@@ -191,8 +201,8 @@ func bit(set bool, flag byte) byte {
 
 // readRun takes the number of the other host's incarnation, and leaves the deadline on that host's clock.
 func readRun(r *wire.Reader, life uint64) (runHeader, run) {
-	stream, known, flags, deadline := readStream(r), readMark(r), r.Byte(), readMillis(r)
-	messages := readMessages(r)
+	stream, known, flags, deadline, lifetime := readStream(r), readMark(r), r.Byte(), readMillis(r), time.Duration(r.Byte())*lifetimeUnit
+	serial, messages := r.Uint(), readMessages(r)
 	messages.life, messages.deadline = life, deadline
 	if flags&flagEarlierLife != 0 {
 		messages.life = min(r.Uint(), life)
@@ -201,7 +211,7 @@ func readRun(r *wire.Reader, life uint64) (runHeader, run) {
 		messages.expires = r.Int()
 	}
 	messages.prompt, messages.lone = flags&flagPrompt != 0, flags&flagLone != 0
-	return runHeader{stream: stream, known: known, brief: flags&flagBrief != 0}, messages
+	return runHeader{stream: stream, known: known, brief: flags&flagBrief != 0, lifetime: lifetime, serial: serial}, messages
 }
 
 func (c *recorder) putStatus(w *wire.Writer, s Stream, synced uint64, consumed Mark, asks bool) {

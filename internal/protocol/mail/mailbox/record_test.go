@@ -23,7 +23,7 @@ func TestRecordsMatchTheirPage(t *testing.T) {
 	var records recorder
 	var messages, status wire.Writer
 	stream, known := Stream{From: 1, To: 2, Session: 3}, Mark{Sequence: 6, Gaps: []mark.Range{{First: 4, Last: 5}}}
-	records.putRun(&messages, runHeader{stream: stream, known: known, brief: true}, &run{first: 7, payloads: payloads, life: 9, deadline: time.Second}, 9)
+	records.putRun(&messages, runHeader{stream: stream, known: known, brief: true, lifetime: time.Second}, &run{id: 5, first: 7, payloads: payloads, life: 9, deadline: time.Second}, 9)
 	records.putStatus(&status, stream, 8, known, false)
 	for _, record := range [][]byte{messages, status} {
 		if !strings.Contains(string(page), hex.EncodeToString(record)) {
@@ -44,3 +44,12 @@ func (m *Mailbox) Garble(to AgentID, data []byte) {
 
 // StartGrace is how long a starting host waits for the word of a sender's host.
 const StartGrace = startGrace
+
+// RunRecord returns the record of a session's first message, as the present incarnation of its sender's host took it.
+func RunRecord(stream Stream, serial uint64, text string) []byte {
+	payloads, _ := Pack([][]byte{[]byte(text)}) // One short payload is valid.
+	var records recorder
+	var w wire.Writer
+	records.putRun(&w, runHeader{stream: stream, lifetime: time.Hour}, &run{id: serial, first: 1, payloads: payloads, deadline: time.Hour}, 0)
+	return wire.NewReader(w).Bytes(len(w))
+}

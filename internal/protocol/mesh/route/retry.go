@@ -41,7 +41,12 @@ func (r *Router) Lost(path core.Path) {
 	case d.left != nil:
 		d.holdOn(now)
 		d.path, d.left, d.atlas = d.left, nil, nil
-	case r.repairs.Take(now, repairInterval, repairBurst):
+	case r.repairs.Wait(now, repairInterval, repairBurst) == 0:
+		price := repairInterval
+		if d.losses > 1 { // One loss may be a dead relay's. On an overloaded host, more are most likely the overload's.
+			price = r.dear(price)
+		}
+		r.repairs.Spend(now, price)
 		d.path, d.atlas, d.found = r.nextPath(atlas, to, d), atlas, false
 	}
 	r.env.Log.Debug("a path lost a packet", "path", path, "losses", d.losses, "next", d.path)

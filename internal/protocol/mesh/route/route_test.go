@@ -258,3 +258,33 @@ func TestSearchHasItsPublishedEncoding(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 }
+
+func TestOverloadedHostWorksOutFewNewPathsForLossesInARow(t *testing.T) {
+	const receivers = 20
+	edges := "a-p a-q"
+	for i := range receivers {
+		edges += fmt.Sprintf(" p-e%[1]d q-e%[1]d", i)
+	}
+	changes := func(overload time.Duration) (count int) {
+		e := layout(edges)
+		a := e.Host("a")
+		a.Overload = overload
+		for range 40 {
+			a.Do(func(n *node.Node) {
+				for i := range receivers {
+					to := e.Host(fmt.Sprint("e", i)).ID
+					path := n.Routes.Path(to)
+					n.Routes.Lost(path)
+					if !slices.Equal(path, n.Routes.Path(to)) {
+						count++
+					}
+				}
+			})
+			e.Run(500 * time.Millisecond)
+		}
+		return count
+	}
+	if calm, overloaded := changes(0), changes(500*time.Millisecond); 5*overloaded > calm {
+		t.Errorf("%d new paths with time to spare, and %d without", calm, overloaded)
+	}
+}
