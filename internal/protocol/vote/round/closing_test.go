@@ -370,3 +370,35 @@ func TestOneOpenersOverdueSlotDoesNotWaitLongWhileOtherAuthoritiesKeepUp(t *test
 	w.propose(0)
 	w.want(round.Failed, a.Slot.Number, period/2)
 }
+
+func TestClosersThatTookATurnWithTheirClocksAheadTakeTheNextTrueOne(t *testing.T) {
+	w := newWorld(t, 4)
+	w.tap = func(_ core.HostID, call *round.Call) bool { return call.Kind == round.CallMotion }
+	slot := w.propose(0)
+	w.Run(2 * period)
+	w.setClocks(4 * time.Hour)
+	w.Run(5 * period)
+	w.setClocks(0)
+	w.Run(period)
+	w.tap = nil
+	w.want(round.Failed, slot, 5*period)
+}
+
+// Relays drop host 4's notices on every path that it tries, so only those that ride on its searches arrive.
+func TestNoticeThatOnlyASearchBringsIsAnswered(t *testing.T) {
+	w := newWorld(t, 5)
+	w.swallow(round.CallEndorse, 4)
+	slot := w.propose(0)
+	w.Run(period / 4)
+	ports := &w.Hosts[4].Node.Env.Ports
+	(*ports)[core.PortGather], (*ports)[core.PortHistory] = func(core.Packet) {}, func(core.Packet) {}
+	for _, h := range w.Hosts[:4] {
+		deliver := h.Node.Env.Ports[core.PortRound]
+		h.Node.Env.Ports[core.PortRound] = func(p core.Packet) {
+			if p.Flooded {
+				deliver(p)
+			}
+		}
+	}
+	w.want(round.Saved, slot, time.Minute, 4)
+}

@@ -34,7 +34,7 @@ func (s *Service) notify(to core.HostID, c *Call) (path core.Path) {
 func (s *Service) onNotice(p core.Packet) {
 	from := inlet{p.Origin, p.Path[max(0, len(p.Path)-2)]}
 	allowance := s.inlets[from]
-	if p.Flooded || !allowance.Take(s.env.Now(), noticeGap, noticeBurst) {
+	if !allowance.Take(s.env.Now(), noticeGap, noticeBurst) {
 		return
 	}
 	s.inlets[from] = allowance
