@@ -113,7 +113,14 @@ an endorsement in F cannot have, and now votes on. So when all clocks were wrong
 
 If between a third and two thirds of the voters were stuck, the rest used to stop, and neither side was a quorum. Drivers now [ask first](term-boundaries.md#asking-before-stopping).
 
-## The last batch
+## Two slots that never closed
+
+| Seed at cefae09 | Cause | Cure |
+| --- | --- | --- |
+| 452555885 | Every honest closer took a turn while its clock was 4 h ahead, and then took no earlier one in that slot | A turn that is not near the clock does not count |
+| 452566178 | A host that had left the electorate sent its notices through two relays that dropped them. The copies that rode on its searches arrived, and were ignored for being floods | They are answered, within the same allowance |
+
+## The batch at d2200cd
 
 60,000 schedules from seed 7200001, on d2200cd, had two failures.
 
