@@ -130,6 +130,7 @@ func (l *Load) start(rate int) error {
 		}
 	}
 	following.Wait() // Results start from now, so no round may open before all follow.
+	l.note(func(r *record.Record) { r.Following = l.now() })
 	for _, h := range l.honest() {
 		for _, p := range h.proposers {
 			if !eager(p.authority) {

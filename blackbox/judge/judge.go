@@ -201,6 +201,11 @@ func (r *run) index(result record.Result) {
 	}
 }
 
+// beforeTheLoad reports whether the intruder in Rogue may have saved a slot before all followers were attached.
+func (r *run) beforeTheLoad(slot record.Slot) bool {
+	return slot.Authority == site.Rogue && slot.Number <= r.site.Authority(site.Rogue).SlotAt(r.Start.Add(r.Following))
+}
+
 // afterTheLoad reports whether a slot of Rogue is past the last that hosts are asked for at the end. Its intruder may never stop.
 func (r *run) afterTheLoad(slot record.Slot) bool {
 	return slot.Authority == site.Rogue && slot.Number > r.site.Authority(site.Rogue).SlotAt(r.idleFrom)

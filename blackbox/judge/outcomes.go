@@ -164,7 +164,7 @@ func (r *run) followedOnce(v *Verdict) {
 	for slot, at := range r.firstSave {
 		for _, voter := range r.honestVoters(slot.Authority) {
 			n := outcomes(hostSlot{voter, slot})
-			v.want(n == 1 || n == 0 && (r.mayMiss(voter, slot) || r.afterTheLoad(slot)), "%v, saved at %v: the follower on %s got it %d times", slot, at, r.name(voter), n)
+			v.want(n == 1 || n == 0 && (r.mayMiss(voter, slot) || r.beforeTheLoad(slot) || r.afterTheLoad(slot)), "%v, saved at %v: the follower on %s got it %d times", slot, at, r.name(voter), n)
 		}
 	}
 	for key := range r.followed {

@@ -169,10 +169,12 @@ func (r *run) overdueEnds(v *Verdict) {
 		decided[result.Slot] = decided[result.Slot] || result.Evidence != 0
 	}
 	for key, said := range r.followed {
-		a, from := r.site.Authority(key.Authority), said[0].At
 		if said[0].State != client.Overdue {
 			continue
 		}
+		// A host whose clock is ahead may call a slot overdue that has not begun for the others.
+		a := r.site.Authority(key.Authority)
+		from := max(said[0].At, a.SlotStart(key.Number).Sub(r.Start))
 		for from < r.LoadEnded && !r.reachesSpareQuorum(r.partsDuring(from, from+takeover), key.host, a) {
 			from += time.Second
 		}

@@ -18,6 +18,7 @@ import (
 // Record is one run. Each list is in the order in which the agents saw its entries.
 type Record struct {
 	Start     time.Time
+	Following time.Duration // by when all followers were attached
 	LoadEnded time.Duration
 
 	Proposals []Proposal

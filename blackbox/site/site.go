@@ -78,6 +78,11 @@ type Authority struct {
 // SlotAt returns the number of the slot in which a time falls.
 func (a *Authority) SlotAt(t time.Time) uint64 { return uint64(t.UnixNano() / int64(a.Period)) }
 
+// SlotStart returns when a slot begins.
+func (a *Authority) SlotStart(number uint64) time.Time {
+	return time.Unix(0, int64(number)*int64(a.Period))
+}
+
 // Honest reports whether the host runs the plain daemon.
 func (h *Host) Honest() bool { return h.Attack == "" }
 
