@@ -172,7 +172,7 @@ func (u *upgraded) wantRoundsInTheNewTerm() {
 	for _, authority := range latest.Authorities {
 		// A round may still be saved by the old term while it hands over.
 		for try := 0; ; try++ {
-			result, err := u.agents["a"].Decide(u.ctx, &client.Proposal{Authority: authority.Name, Id: fmt.Sprint("upgraded-", try), Options: []string{"shed", "hold"}})
+			result, err := u.agents["a"].Decide(u.ctx, &client.Proposal{Authority: authority.Name, Id: fmt.Sprint("upgraded-", try), Options: []string{"shed", "hold"}, ValidForMs: 60_000})
 			if err != nil {
 				u.t.Fatalf("%s saves no round in term %d: %v", authority.Name, authority.Term, err)
 			}

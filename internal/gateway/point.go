@@ -18,6 +18,8 @@ const (
 	scaledDigits = 14
 )
 
+var errUnread = errors.New("nothing has been read yet")
+
 // point is a measurement's latest reading.
 type point struct {
 	name               string
@@ -27,14 +29,14 @@ type point struct {
 	mu     sync.Mutex
 	latest field.Sample
 
-	// reviewed is what was last logged of it: nothing, good or bad.
+	// reviewed is what was last logged of it: nothing, unread, good or bad.
 	reviewed string
 }
 
 func (g *Gateway) addPoint(name string, c pointConfig) error {
 	scale, err := scaleOf(c.Scale)
 	p := &point{name: name, scale: scale, least: -math.MaxFloat64, most: math.MaxFloat64, maxAge: c.MaxAge.Or(defaultMaxAge)}
-	p.latest.Err = errors.New("nothing has been read yet")
+	p.latest.Err = errUnread
 	g.points[name] = p
 	switch {
 	case err != nil:
@@ -91,13 +93,19 @@ func (p *point) read() (float64, error) {
 // review reports whether the point is unusable, and logs a change. It is for one goroutine.
 func (p *point) review(log *slog.Logger) bool {
 	value, err := p.read()
-	if err != nil && p.reviewed != "bad" {
-		p.reviewed = "bad"
+	state := "good"
+	if err != nil {
+		state = "bad"
+	}
+	if errors.Is(err, errUnread) {
+		state = "unread" // So that the device's first error is logged too.
+	}
+	if state != p.reviewed && err != nil {
 		log.Warn("point is bad", "error", err)
-	} else if err == nil && p.reviewed != "good" {
-		p.reviewed = "good"
+	} else if state != p.reviewed {
 		log.Info("point is good", "point", p.name, "value", value)
 	}
+	p.reviewed = state
 	return err != nil
 }
 
