@@ -69,6 +69,25 @@ func TestPrunedSlotStaysArchivedWhenEveryDiskIsReplaced(t *testing.T) {
 	w.want(history.Saved, kept)
 }
 
+func TestMotionNamesThePreviousRoundThoughAllWerePruned(t *testing.T) {
+	for name, newDisk := range map[string]bool{"its own disk": false, "a new disk": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, layout(4, 4))
+			pruned := w.save()
+			w.Run(3 * period)
+			w.prune(pruned+1, 0, 1, 2, 3)
+			w.wantHolders(pruned)
+			if newDisk {
+				w.restart(0, sim.NewDisk())
+			}
+			w.Run(5 * period)
+			if got := w.held(1, w.save()).Motion.Previous; got != pruned {
+				t.Errorf("it names slot %d, want %d", got, pruned)
+			}
+		})
+	}
+}
+
 func TestHostsThatPrunedBeforeThereWereMarksCertifyTheirOwn(t *testing.T) {
 	w := newWorld(t, layout(4, 4))
 	first, second, kept := w.save(), w.save(), w.save()

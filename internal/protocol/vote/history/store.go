@@ -70,6 +70,12 @@ func (l *Log) numbers(table core.Table, span Span, limit int) (numbers []uint64)
 // LastUsed returns the highest slot below the given one in which this host knows of a round, or 0.
 func (l *Log) LastUsed(below uint64) uint64 { return max(l.LastDecided(below), l.lastOpen(below)) }
 
+// Previous is LastUsed, with the rounds that have been pruned: a mark lies just after the last of them. A motion that
+// named none would pass for the authority's first, and a listing or an archive without the others for complete.
+func (l *Log) Previous(slot uint64) uint64 {
+	return max(l.LastUsed(slot), max(min(l.marks.floor, slot), 1)-1)
+}
+
 func (l *Log) lastOpen(below uint64) uint64 {
 	if l.rounds == nil {
 		return 0

@@ -47,7 +47,7 @@ func (a *authority) openRound(agreement tally.Agreement, question tally.Question
 	voteWithin, closeWithin := schedule(agreement.Deadline, a.lately.steps)
 	m := &tally.Motion{
 		Slot: agreement.Slot, Question: question, Opened: time.Unix(0, now.UnixNano()),
-		VoteWithin: voteWithin, Previous: a.history.LastUsed(agreement.Slot.Number),
+		VoteWithin: voteWithin, Previous: a.history.Previous(agreement.Slot.Number),
 	}
 	m.Sign(a.signerOf(a.seatIn(agreement)))
 	value := &tally.Value{Slot: m.Slot, Motion: m}
