@@ -49,7 +49,7 @@ func (in *Incoming) flood() {
 func (g *Gatherer) floodSoon() {
 	o, gap := &g.outbox, core.BundleGap(g.env.Manifest())
 	if o.timer == nil && len(o.waiting) > 0 {
-		o.timer = g.env.After(max(gap/lingerShare, o.lastAt+gap+min(gap, g.env.Overload())-g.env.Now()), g.floodWaiting)
+		o.timer = g.env.After(max(gap/lingerShare, o.lastAt+gap-g.env.Now()), g.floodWaiting)
 	}
 }
 

@@ -316,7 +316,7 @@ func TestRoundPaysOneTimeoutHoweverItsFirstReplyWasRescued(t *testing.T) {
 		d.round()
 		d.dropRouted("x", "q")
 		if think == 0 {
-			// A quorum does without v, so the loss of its reply leaves the caller in tree mode.
+			// A quorum does without v, so the loss of its reply causes no list.
 			s := d.series("a")
 			s.Call(gather.Request{Voters: d.IDs("v")}).Stop()
 			d.Run(period)

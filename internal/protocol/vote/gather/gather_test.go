@@ -100,7 +100,7 @@ func TestSlowThinkersFloodNothing(t *testing.T) {
 	}
 }
 
-// A voter that is listed after a third of the round floods its reply once it has it. That must not begin flood mode.
+// A voter that is listed after a third of the round floods its reply once it has it. That must not make the others flood.
 func TestOnlyTheSlowestThinkersFloodAndEachOnlyOnce(t *testing.T) {
 	p := newPoll(t, "grid118.csv", sized(2, 60, 1)...)
 	p.run()

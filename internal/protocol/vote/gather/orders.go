@@ -133,15 +133,18 @@ func (c *Call) list() {
 	}
 	// Where hosts are very short of time, routes are the quicker way even if they need several tries.
 	retry := promising && c.affordsRetry() || env.Overload() > heavyOverload && (promising || m.Attempt == 0)
-	wait := c.retryTime()
+	// Voters that are still thinking after a third of the time could not afford another list, so one comes then and tells them to flood.
+	wait, toAThird := c.retryTime(), s.left()-s.span()*2/3
 	m.Audience, m.AlsoBack, m.FloodAll, m.Flood, m.Hold, m.ReadyBy = route.SetOf(missing), true, false, nil, 0, 0
 	if s.mayFlood() && !retry {
-		// Voters that are still thinking after a third of the time could not afford another list.
-		m.FloodAll, m.ReadyBy = s.flooding || s.left() < s.span()*2/3, max(c.age()-wait/2, time.Millisecond)
+		m.FloodAll, m.ReadyBy = s.flooding || toAThird <= 0, max(c.age()-wait/2, time.Millisecond)
 		s.ordered, wait = s.ordered || !c.isQuorum(c.heard.Count()), wait+core.BundleGap(env.Manifest())
 	}
-	if m.Attempt > 0 && len(missing) == c.missed {
-		wait = max(c.retryTime(), s.span()/8) << m.Attempt // The last list brought nothing.
+	if m.Attempt > 0 {
+		wait = max(wait, s.span()/16<<m.Attempt)
+	}
+	if toAThird > 0 && c.step == 0 {
+		wait = min(wait, max(toAThird, c.retryTime()))
 	}
 	m.Attempt++
 	c.timer, c.missed, c.routedBefore = env.After(wait, c.list), len(missing), c.routed.Count()

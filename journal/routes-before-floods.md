@@ -1,0 +1,66 @@
+# Routes before floods
+
+## The problem
+
+With [tree and flood](tree-and-flood.md), any lost reply led to floods, and [holding them](held-floods.md) saved little at full size. Slow hosts collapsed under attack, and any
+mesh collapsed when its cores were full. The arithmetic says why. A flooded bundle costs each of some 550 hosts about 35 µs, and under a steady attack it held fewer than two replies. A routed
+reply costs a dozen hosts about 3 µs each. So a flood costs a hundred routed copies or more, and a list of the missing costs no more than one bundle.
+
+The logs of a collapse showed that the floods were not even needed. On 300 real hosts with too few cores, a call that had ordered floods heard 98 voters, and 95 of them by routes.
+
+## Designs weighed on paper
+
+| Design | Why it was not built |
+| --- | --- |
+| Collectors that flood their neighbourhood's replies as one bundle | A voter must flood by itself unless it overhears its reply in time, or the flood loses its guarantee. With 30 central droppers about a third would. At a gap that keeps the latency, that is half the signatures, for a second kind of bundle |
+| Sums of shares on the way up | Each relay waits for its slowest child, and one false sum hides a whole branch. The opener spends 3.6% of its time decoding shares, so there is little to gain |
+| Shares sent uncompressed | The same 3.6%, or 10 ms a round, and most of it while other shares are still on their way |
+| Checking floods only by sample, or on a conflict | It would save two thirds of a bundle, but an honest relay could then pass on a forgery, and the first forger could no longer be proved |
+| Checking only a record's last certificate | Voters commit to bytes that they have not checked, so the last certificate implies nothing about the others. See [pairings](round-pairings.md) |
+| Checking floods in a queue of their own, behind the tree's replies | In the simulator a slow hub's time went to frames, not signatures (below) |
+
+## What we built
+
+A list names a new tree, and listed voters reply by it and back along the list's own way. Floods are ordered when that is not likely to make a quorum, or there is no time to try.
+This is not the old [ladder](reply-routes.md): one try is allowed only if floods could still finish the round after it, and a host with time to spare never rations them.
+
+Each figure is one run. "Real" is `grid300` with 4 authorities of 120 and 10 central half-droppers, on 8 cores that the calm mesh nearly fills. "Slow" is the simulator on
+`grid300` with 30 authorities, the same droppers and `cpu_slowdown = 4`, with the overload signal taken from its timers.
+
+| Step | Real: saved of 32 | Slow: rounds saved in the attack's first four periods, of 30 | Slow: bundles in the fourth |
+| --- | --: | --- | --: |
+| before (c4bc805) | 11 | 46 of 154 owed were missed in six periods | |
+| lists mend the tree; overloaded openers rest from floods that failed | 25 | 30, 30, 30, 30 | |
+| no wait for overload before a list; further tries while they promise a quorum | 32 | 25, 23, 16, 17 | |
+| a list that orders floods waits for them (15b5d42) | | 28, 32, 30, 30 | 1,893 |
+| calls keep near the tree (bfa6bba) | | 25, 21, 18, 16 | 2,753 |
+| an overloaded hub asks for floods in fewer frames (cefae09) | | 27, 32, 30, 30 | 486 |
+| the same, with urgent frames spaced too | | 29, 30, 30, 30 | 708 |
+| no floods as a precaution under overload (8c74a30) | | 30, 30, 30, 30 | 457 |
+
+The second to fifth rows show a mesh on an edge, and we first took the second for a cure. What tipped it was not seen by any caller: only 36 of 300 hosts were overloaded. The third busiest took in
+2,776 frames a period and sent 297, and those frames were two thirds of its time. Its neighbours had time to spare, and sent their floods every 5 ms. Spacing urgent frames as well gained nothing, and would slow calm rounds.
+
+## What full size showed
+
+The first version (cefae09) missed as many owed rounds of `half-droppers` as its predecessor, 21, on 36 machines of 8 cores. Its logs showed floods that nobody needed:
+
+- A few flooded ballots completed a quorum just before the tree's detour did. The opener took that for a rescue, and flooded its last two steps although its tree brought 240 of 300.
+- Close votes begin their last two steps late, and a tree that takes 300 ms counted as too slow to hold floods for. But a step by floods takes 450 ms there.
+- Openers behind the droppers, which are owed nothing, succeeded by floods and so never rested.
+
+8c74a30 and f58b83d changed those three.
+
+## Wrong guesses
+
+- **Holding all silence against relays.** It taught the tree a period sooner under attack. But when all links became eight times slower at once, it moved a sound tree, and floods followed.
+- **A first list without floods on any overloaded host.** Overload is above 0 on most busy hosts, and in a model without CPU that try added 100 to 400 ms to the first attacked round. It is now for heavy overload only.
+- **Smaller frames on thin links.** One exhauster on 2 Mbit/s links makes each step three times slower with no reply lost, because a vote waits behind frames of 14 KiB at each hop: a frame's size adapts only after
+  a full one. Adapting it after any slow frame cut the missed rounds of three drawn cases from 18 to 12, and halving the least frame too cut them to 6. But the messages that were owed and missed rose from 58 to 475 and 3,337,
+  since each frame repeats its inclusion proofs. Neither was kept, and those cases still fail.
+- **Lists that come quickly while they bring something.** The schedule could then use up its lists, or step over the third of the round at which late thinkers are told to flood. A test written for that threshold showed a ballot 880 ms late.
+
+## Outcomes
+
+A record went only down the tree, and nothing follows it, so a relay that dropped only records made the voters behind it learn every tally late. Acknowledging records would add a wave of frames to every round, and flooding
+them with haste would treble the calls' cost in a regional mesh. They now take the links off the tree at the pace of messages, which costs each host one signature check a round.
