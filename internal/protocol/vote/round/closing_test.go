@@ -245,8 +245,13 @@ func TestBacklogIsClosedTogetherAndBesideThePresentRound(t *testing.T) {
 	if w.want(round.Saved, w.propose(0), period/4, 0).Late {
 		t.Error("the present round was late")
 	}
-	for _, slot := range slots {
-		w.want(round.Failed, slot, connected+5*time.Second-w.Now())
+	for i, slot := range slots {
+		state := round.Failed
+		// The last round had 300 ms left when the links healed, so a list may have saved it.
+		if last := w.known(0, slot); i == len(slots)-1 && last.State == round.Saved && !last.Late {
+			state = round.Saved
+		}
+		w.want(state, slot, connected+5*time.Second-w.Now())
 	}
 }
 
