@@ -60,6 +60,20 @@ The first version (cefae09) missed as many owed rounds of `half-droppers` as its
   since each frame repeats its inclusion proofs. Neither was kept, and those cases still fail.
 - **Lists that come quickly while they bring something.** The schedule could then use up its lists, or step over the third of the round at which late thinkers are told to flood. A test written for that threshold showed a ballot 880 ms late.
 
+## The flood's prices
+
+`qmesh plan` had estimates. To measure them, 118 real hosts ran with every reply flooded, once with 2 authorities and once with 6, all of 118 voters and unaligned. Each host's CPU over 10 s was fitted by least
+squares to its counts, and scaled by the time of a signature check in the same process: 32 µs, against the reference core's 25. The fit is within 9% of a host's CPU, as a root mean square.
+
+| µs on the reference core | Estimate | Fit |
+| --- | --: | --: |
+| a bundle | 35 | 21.5 |
+| a frame out and a frame in | 90 | 101 |
+| a KiB on one link | 5 | 18.6 |
+| a round voted in | 5,200 | 5,400 |
+
+So a hub's links cost more than we had thought, and signatures less. The counts rise together, so the sum is surer than its parts: fitted without bytes, either run alone gave 26 to 39 µs a bundle.
+
 ## Outcomes
 
 A record went only down the tree, and nothing follows it, so a relay that dropped only records made the voters behind it learn every tally late. Acknowledging records would add a wave of frames to every round, and flooding

@@ -12,14 +12,14 @@ const (
 	// CPU time.
 	perRoundVoted  = 5200 * time.Microsecond // A ballot, two shares and the checks of the record.
 	perReplyTaken  = 60 * time.Microsecond   // At the host that opens the round.
-	perBundle      = 35 * time.Microsecond   // The signature on a voter's flooded replies.
-	perFrame       = 90 * time.Microsecond   // One out and one in, on one link.
-	perKiB         = 5 * time.Microsecond    // Out and in, on one link.
+	perBundle      = 22 * time.Microsecond   // A voter's flooded replies: their signature, and the choice of links.
+	perFrame       = 100 * time.Microsecond  // One out and one in, on one link.
+	perKiB         = 19 * time.Microsecond   // Of floods, out or in on one link: hashed, queued, logged and encrypted.
 	perMessage     = 2700 * time.Nanosecond  // Logged: sent, relayed or received.
 	messagingCores = 0.042                   // What any steady flow of messages costs in frames and syncs.
 
 	// Bytes on a link.
-	replyBytes   = 66
+	replyBytes   = 67
 	bundleBytes  = 220
 	callBytes    = 600
 	messageBytes = 60 // Beside its payload.
