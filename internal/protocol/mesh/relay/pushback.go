@@ -25,7 +25,7 @@ const (
 // pushBack is what a neighbour has asked of its link. It can slow no other.
 type pushBack struct {
 	gap, until, lastBulk, lastFrame time.Duration
-	burst                int // Bytes since the last gap.
+	burst                           int // Bytes since the last gap.
 }
 
 // wrote notes a frame of bulk. A gap follows, unless more waits and the burst has room for it.
