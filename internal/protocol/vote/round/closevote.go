@@ -17,8 +17,8 @@ const maxLulls = 4
 type recentRounds struct {
 	// steps is how long its two steps after the tally take, or 0 if that is unknown.
 	steps time.Duration
-	// heard holds the hosts that replied in its last round.
-	heard wire.Bits
+	// heard holds the hosts that replied in its last round, in time or not. It is nil before the first.
+	heard *wire.Bits
 	// abstained is set if an agent abstained in that round, or in a tally since.
 	abstained bool
 }
@@ -36,9 +36,6 @@ type ballotWait struct {
 
 // latestClose returns when the opener must sign, for two more steps to end in time.
 func latestClose(deadline, step time.Duration) time.Duration { return deadline*39/40 - 2*step }
-
-// firstHalfIn returns when the ballots that were cast in the first half of a round have had time to come.
-func firstHalfIn(deadline time.Duration) time.Duration { return deadline * 5 / 8 }
 
 // lull is how long no ballot must have come before the opener closes without some that could change the result.
 func lull(deadline time.Duration) time.Duration { return deadline / 32 }
@@ -61,6 +58,12 @@ func (o *opening) awaitRest() {
 
 func (o *opening) age() time.Duration { return o.env.Now() - o.wait.openedAt }
 
+// firstHalfIn returns when the votes that were cast in the first half of the round have had time to come. That is later
+// on an overloaded host, and where steps are too slow to end in time anyway. The round may then fail, which is never wrong.
+func (o *opening) firstHalfIn() time.Duration {
+	return o.Deadline*5/8 + 2*(o.env.Overload()+max(0, o.ballots.call.NextStep()-o.Deadline/5))
+}
+
 // keepWaiting waits for all ballots as long as the last two steps allow, and a little longer while votes stream in. The
 // mesh or this host is then only slow, and a tally without them would say "undecided" of a vote that has a winner.
 func (o *opening) keepWaiting() {
@@ -72,11 +75,11 @@ func (o *opening) keepWaiting() {
 	w.latest = max(w.latest, latestClose(o.Deadline, max(o.ballots.call.NextStep(), o.auth.lately.steps/2)))
 	until := min(w.within, w.latest)
 	if o.env.Now()-w.ballotAt < lull || o.ballots.checking {
-		until = min(max(w.latest, firstHalfIn(o.Deadline)), w.within+maxLulls*lull)
+		until = min(max(w.latest, o.firstHalfIn()), w.within+maxLulls*lull)
 	}
 	w.over = w.over || age >= until
 	if w.over {
-		until = firstHalfIn(o.Deadline)
+		until = o.firstHalfIn()
 		o.tryToClose()
 	}
 	if age < until {
@@ -91,7 +94,7 @@ func (o *opening) awaited(member manifest.Member) int {
 	switch {
 	case !o.wait.over:
 		return len(member.Agents)
-	case o.age() >= firstHalfIn(o.Deadline) || (lately.heard != nil && !lately.heard.Has(int(member.Host))):
+	case o.age() >= o.firstHalfIn() || (lately.heard != nil && !lately.heard.Has(int(member.Host))):
 		return 0
 	case o.age() < 2*o.wait.quorumAfter: // It may be twice as far or as slow as the quorum.
 		return len(member.Agents)
@@ -110,7 +113,7 @@ func (o *opening) noteBallot(choices []int) {
 
 // noteVoters remembers at the deadline who took part, and whether any agent abstained.
 func (o *opening) noteVoters() {
-	o.auth.lately.heard, o.auth.lately.abstained = *o.calls.heard, false
+	o.auth.lately.heard, o.auth.lately.abstained = o.calls.heard, false
 	for _, choices := range o.choices {
 		o.auth.lately.abstained = o.auth.lately.abstained || slices.Contains(choices, tally.Abstain)
 	}

@@ -125,3 +125,22 @@ func (w *world) stall(host int, lasting time.Duration) {
 	w.Hosts[host].Pause()
 	w.After(lasting, w.Hosts[host].Resume)
 }
+
+// The quorum's ballots take 0.8 s, and the one that decides 1.45 s, although it was cast at 0.7 s.
+func TestMeshThatIsTooSlowForTheDecidingVoteSavesNoUndecidedTally(t *testing.T) {
+	w := newWorld(t, 10)
+	w.choose = func(agent manifest.AgentID) int { return []int{no, yes}[min(1, agent/4)] }
+	for _, other := range w.Hosts[1:] {
+		for _, h := range w.Hosts[:other.ID] {
+			w.Link(h.ID, other.ID).Delay = 400 * time.Millisecond
+			if other.ID == 9 {
+				w.Link(h.ID, other.ID).Delay = 720 * time.Millisecond
+			}
+		}
+	}
+	slot := w.propose(0)
+	w.RunUntil(time.Minute, func() bool { return w.known(0, slot).Record != nil })
+	if result := w.known(0, slot); result.Record == nil || result.State == round.Saved && result.Count.Winner != yes {
+		t.Errorf("it is %v, with winner %d", result.State, result.Count.Winner)
+	}
+}

@@ -84,23 +84,18 @@ func (a *authority) outranked(number uint64, opener core.HostID) bool {
 	return a.rota.timely.Outranked(a.order(number), number, opener)
 }
 
-// acting returns the host that needs no claim for a slot: the one that opened the newest round, unless that found no quorum
-// or has a rival, and then the one that saved last. Failing those, it is the first in good standing.
+// acting returns the host that needs no claim for a slot: the one that opened the newest round, unless that found no
+// quorum, and then the one that saved last. Failing those, it is the first in good standing.
 func (a *authority) acting(number uint64) core.HostID {
-	motion := a.newestMotion()
-	if a.foundNoQuorum(motion, number) || a.contested(motion) {
+	newest, _ := a.held(a.id, a.history.LastUsed(a.currentSlot()+1))
+	motion := newest.Motion
+	if a.foundNoQuorum(motion, number) {
 		motion = a.rota.saved
 	}
 	if motion != nil && a.hasTurns(motion.Opener()) {
 		return motion.Opener()
 	}
 	return a.firstInGoodStanding()
-}
-
-// newestMotion returns that of the newest round, or nil.
-func (a *authority) newestMotion() *tally.Motion {
-	newest, _ := a.held(a.id, a.history.LastUsed(a.currentSlot()+1))
-	return newest.Motion
 }
 
 func (a *authority) firstInGoodStanding() core.HostID {
@@ -117,34 +112,19 @@ func (a *authority) owns(number uint64) bool {
 	return standby.NextOwned(a.spec().Openers, number, a.env.Self) == number
 }
 
-// hadItsTime reports whether a round, which may be nil, is newer than the last saved one and will have had its time to gather ballots when a given slot begins.
-func (a *authority) hadItsTime(m *tally.Motion, number uint64) bool {
-	return m != nil && a.rota.saved != nil && m.Slot.Number > a.rota.saved.Slot.Number &&
-		a.spec().SlotStart(number).Sub(m.Opened) > a.spec().Deadline*3/4
-}
-
-// foundNoQuorum reports whether such a round has no tally. One with a tally is only slow.
+// foundNoQuorum reports whether a round, which may be nil, is newer than the last saved one and will have had its time to gather
+// ballots when a given slot begins, and has no tally. One with a tally is only slow.
 func (a *authority) foundNoQuorum(m *tally.Motion, number uint64) bool {
-	if !a.hadItsTime(m, number) {
+	if m == nil || a.rota.saved == nil || m.Slot.Number <= a.rota.saved.Slot.Number {
 		return false
 	}
 	sl := a.slots[m.Slot.Number]
-	return sl == nil || !sl.cause.Saved()
+	return a.spec().SlotStart(number).Sub(m.Opened) > a.spec().Deadline*3/4 && (sl == nil || !sl.cause.Saved())
 }
 
-// contested reports whether an unfinished round, which may be nil, has a rival and no tally. Each opener would take itself for the acting host.
-func (a *authority) contested(m *tally.Motion) bool {
-	if m == nil || a.rota.saved == nil {
-		return false
-	}
-	sl := a.slots[m.Slot.Number]
-	return sl != nil && len(sl.seen) > 1 && !sl.cause.Saved()
-}
-
-// savedLastAndWaited reports whether this host saved the last round, and the newest since has had its time. That one
-// may have a tally and be only slow, or its opener may be stalling. So both hosts may ask for the slot.
-func (a *authority) savedLastAndWaited(number uint64) bool {
-	return a.rota.saved != nil && a.rota.saved.Opener() == a.env.Self && a.hadItsTime(a.newestMotion(), number)
+// savedLast reports whether this host saved the last round. It may ask for a slot even while another is acting, since that one may be stalling.
+func (a *authority) savedLast() bool {
+	return a.rota.saved != nil && a.rota.saved.Opener() == a.env.Self
 }
 
 // notMyTurn says why a slot is not this host's to open, or returns "".
@@ -156,7 +136,7 @@ func (a *authority) notMyTurn(number uint64) string {
 		return fmt.Sprintf("host %s has claimed slot %d", a.hostName(holder), number)
 	case a.needsOwnSlot() && (!claimed || !a.owns(number)):
 		return waitsForOwnSlot
-	case !claimed && a.acting(number) != self && !a.savedLastAndWaited(number):
+	case !claimed && a.acting(number) != self && !a.savedLast():
 		return "this host is a standby, and must claim a slot ahead"
 	}
 	return ""
