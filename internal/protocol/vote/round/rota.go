@@ -147,7 +147,7 @@ func (a *authority) notMyTurn(number uint64) string {
 func (a *authority) awaitTurn(wanted uint64) {
 	present, first := a.currentSlot(), standby.FirstClaimable(a.spec(), a.env.Wall())
 	a.rota.waiting, a.rota.named = true, max(a.rota.named, wanted)
-	if wanted == 0 && a.notMyTurn(present) == "" && a.notMyTurn(present+1) == "" && len(a.rota.claims[a.env.Self].Slots) == 0 {
+	if wanted == 0 && a.acting(present) == a.env.Self && a.notMyTurn(present) == "" && a.notMyTurn(present+1) == "" && len(a.rota.claims[a.env.Self].Slots) == 0 {
 		return
 	}
 	from := max(wanted, first)

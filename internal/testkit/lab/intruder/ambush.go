@@ -21,6 +21,8 @@ type ambusher struct {
 	// lastStep marks the openers whose latest call asked for commitments.
 	lastStep map[core.HostID]bool
 	hold     holder
+	// carried holds when it last relayed each voter's reply.
+	carried map[core.HostID]time.Duration
 }
 
 // ambush relays faithfully for as long as replies are flooded, and a little longer. Then it strikes at the replies
@@ -31,7 +33,7 @@ func ambush(c *campaign) {
 	if len(authorities) == 0 {
 		return
 	}
-	a := &ambusher{campaign: c, period: authorities[0].Period, quietSince: c.env.Now(), lastStep: map[core.HostID]bool{}, hold: c.newHolder()}
+	a := &ambusher{campaign: c, period: authorities[0].Period, quietSince: c.env.Now(), lastStep: map[core.HostID]bool{}, hold: c.newHolder(), carried: map[core.HostID]time.Duration{}}
 	c.leaving = a.lets
 }
 
@@ -44,7 +46,8 @@ func (a *ambusher) lets(to core.HostID, packet *block.Packet) bool {
 		a.lastStep[packet.Entry.Origin()] = call.Kind == round.CallCommit
 		return true
 	}
-	if now-a.quietSince >= trustedAfter*a.period {
+	reliedOn := !packet.Flooded && a.reliedOn(packet.Entry.Origin())
+	if reliedOn && now-a.quietSince >= trustedAfter*a.period {
 		a.strikeEnds = now + a.period/2
 	}
 	if packet.Flooded {
@@ -59,4 +62,17 @@ func (a *ambusher) lets(to core.HostID, packet *block.Packet) bool {
 		a.hold.holds(to, packet, a.period*2/3)
 	}
 	return false
+}
+
+// reliedOn notes a voter's reply, and reports whether most of the voters that have ever used this relay are using it. An opener
+// tries a suspect with one voter first, and to strike at that one would cost the ambusher its place and the round nothing.
+func (a *ambusher) reliedOn(voter core.HostID) bool {
+	now, recent := a.env.Now(), 0
+	a.carried[voter] = now
+	for _, at := range a.carried {
+		if now-at <= a.period*3/2 {
+			recent++
+		}
+	}
+	return 3*recent >= 2*len(a.carried)
 }

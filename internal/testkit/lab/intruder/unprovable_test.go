@@ -128,27 +128,20 @@ func TestSquatCallsInEverySlotAndSkipsSteps(t *testing.T) {
 }
 
 func TestAmbushStrikesAgainEachTimeItIsTrusted(t *testing.T) {
-	// The quorum needs the hosts behind x, whose other way to the opener is long. They share
-	// one way, or the first to be routed through x again would expose it, and the quorum would never depend on it.
-	p := newPlot(t, "a-b a-x x-c c-d c-e c-f f-g g-b")
-	flooded := map[time.Duration]bool{}
-	p.listen("a", core.PortGather, func(packet core.Packet) {
-		if _, call := intruder.CallIn(packet.Port, packet.Payload); packet.Flooded && call == nil {
-			flooded[p.Now()/period] = true
-		}
-	})
+	// The quorum needs the hosts behind x, whose other way to the opener is long.
+	p := newPlot(t, "a-b a-x x-c x-d x-e c-d d-e e-f f-g g-b")
 	p.start("ambush", "x")
-	first := p.Now() / period
-	p.propose(150)
-	strikes := 0
-	for number := range flooded {
-		if !flooded[number-1] {
-			strikes++
+	var struck []int // The rounds in which the opener had to list the missing.
+	for number := range 60 {
+		lists := p.Host("a").Node.Gather.Stats().Retries
+		p.propose(1)
+		if p.Host("a").Node.Gather.Stats().Retries > lists {
+			struck = append(struck, number)
 		}
 	}
 	p.wantNoProof()
-	if flooded[first] || flooded[first+1] || strikes < 2 {
-		t.Errorf("from period %d on, replies were flooded in %v", first, flooded)
+	if len(struck) < 5 || struck[0] < 2 || len(struck) > 30 {
+		t.Errorf("it struck in rounds %v", struck)
 	}
 }
 
