@@ -169,6 +169,15 @@ func (p *place) rewind(horizon, now uint64) {
 	}
 }
 
+// beginBy moves the follower's beginning back to where one that starts now would begin. It lies
+// further on only if a clock was ahead when it was set. What has been delivered since stays so.
+func (p *place) beginBy(slot uint64) {
+	// In a full cursor, first may have moved past delivered slots.
+	if p.first > slot && len(p.done) < fewSpans {
+		p.first, p.replayFrom = slot, slot
+	}
+}
+
 func (c *cursor) place(authority manifest.AuthorityID) *place {
 	at := slices.IndexFunc(c.places, func(p place) bool { return p.authority == authority })
 	if at < 0 {

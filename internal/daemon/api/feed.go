@@ -170,15 +170,21 @@ func (f *feed) authorities(who *follower) (ids []manifest.AuthorityID, err error
 // present returns the place of a follower that starts now: after every outcome that is known, and
 // before every round that may still be running.
 func (f *feed) present(id manifest.AuthorityID) *place {
-	a := &f.node.Env.Manifest().Authorities[id]
-	p := placeAt(id, a.SlotAt(f.node.Env.Wall().Add(-a.Deadline-a.Period)))
+	p := placeAt(id, f.oldestRunning(id))
 	f.replay(&p, func(*round.Result) bool { return true })
 	return &p
+}
+
+// oldestRunning returns the first slot whose round may still be running.
+func (f *feed) oldestRunning(id manifest.AuthorityID) uint64 {
+	a := &f.node.Env.Manifest().Authorities[id]
+	return a.SlotAt(f.node.Env.Wall().Add(-a.Deadline - a.Period))
 }
 
 func (f *feed) rewind(p *place) {
 	a, now := &f.node.Env.Manifest().Authorities[p.authority], f.node.Env.Wall()
 	p.rewind(a.SlotAt(now.Add(clockSlack)), a.SlotAt(now))
+	p.beginBy(f.oldestRunning(p.authority))
 }
 
 // replay takes each stored result that lies beyond a place, until visit returns false.
