@@ -132,7 +132,7 @@ func TestTriesSlowDownOnceTheyAreAnsweredLate(t *testing.T) {
 	for _, relay := range []string{"b", "c"} {
 		w.Link(w.Host(relay).ID, d.host.ID).Delay = 2200 * time.Millisecond
 	}
-	w.drops = func(at core.HostID, p core.Packet) bool {
+	w.drops = func(at core.HostID, _ core.Packet) bool {
 		if at == d.host.ID && w.Now() > 12*time.Second {
 			tries++
 		}
