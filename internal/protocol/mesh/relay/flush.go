@@ -64,7 +64,8 @@ const (
 	startBudget = 16 << 10
 	maxBudget   = 32 << 10
 	// maxRiders is how far other packets may fill a frame with an urgent one, which the next hop reads only when all of it is there.
-	maxRiders = 2 << 10
+	// At 2 Mbit/s these bytes hold a vote for 2 ms at each hop.
+	maxRiders = 512
 	// maxBacklog is how much may be on its way out when another frame is written.
 	maxBacklog = 2 << 10
 )
