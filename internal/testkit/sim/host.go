@@ -172,7 +172,7 @@ func (l *life) Now() time.Duration      { return l.host.mesh.now - l.began }
 func (l *life) Overload() time.Duration { return l.host.Overload }
 
 func (l *life) Saturated() bool { return l.host.Saturated }
-func (l *life) Wall() time.Time         { return Epoch.Add(l.host.mesh.now + l.host.ClockError) }
+func (l *life) Wall() time.Time { return Epoch.Add(l.host.mesh.now + l.host.ClockError) }
 
 // timer stays stopped even if it came due during a pause.
 type timer struct {

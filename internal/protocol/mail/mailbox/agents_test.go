@@ -91,8 +91,17 @@ func TestSessionsKeepTheirOrderAndOldOnesAreForgotten(t *testing.T) {
 	mesh.Run(3 * time.Minute)
 	send(2)
 	mesh.Run(time.Second)
+	if r.forgotten > 0 {
+		t.Errorf("%d sessions were forgotten while the cursor had room, and their sender could still repeat them", r.forgotten)
+	}
+	for session := range uint64(1000) {
+		send(2000 + session)
+	}
+	mesh.Run(15 * time.Second)
+	send(3)
+	mesh.Run(time.Second)
 	if r.forgotten < 200 {
-		t.Errorf("only %d of 301 finished sessions were forgotten", r.forgotten)
+		t.Errorf("only %d of 1,303 finished sessions were forgotten", r.forgotten)
 	}
 	if !slices.Equal(r.texts, want) {
 		t.Errorf("got %v, want %v", r.texts, want)

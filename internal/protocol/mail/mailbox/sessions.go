@@ -136,7 +136,7 @@ func (m *Mailbox) unlistIfOver(s *inStream, needed bool) {
 	}
 	crowded := m.Limits.crowded(lane)
 	switch over := s.listUntil <= m.age(m.env.Now()); {
-	case over && (needed || crowded || lane.listed > m.Limits.idleListed()):
+	case over && (crowded || needed && s.keepUntil <= m.age(m.env.Now())):
 		s.setListed(false)
 		m.dropFromCursor(s)
 		m.saveIn(s)

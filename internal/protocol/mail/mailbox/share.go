@@ -26,10 +26,8 @@ func (l Limits) smallBytes() int { return l.BoxBytes / 512 }
 // maxOutcomes is how many changes between consumed and undeliverable a session may have to remember.
 func (l Limits) maxOutcomes() int { return 16 * l.Kept }
 
-// A session is in its receiver's cursor, "listed", until its messages have expired. idleListed of a pair's stay longer.
-func (l Limits) idleListed() int { return l.Kept / 4 }
-
-// Past crowdedListed, a pair's finished sessions leave as soon as the sender's host knows that they are.
+// A session is in its receiver's cursor, "listed", for as long as it is remembered. Past crowdedListed, a pair's
+// finished sessions leave when they have expired, or as soon as the sender's host knows that they are.
 func (l Limits) crowdedListed() int { return 4 * l.Kept }
 
 // cursorEntries is the budget of one agent's cursor.

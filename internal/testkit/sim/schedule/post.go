@@ -27,6 +27,8 @@ type post struct {
 	// cursors outlive their hosts, as the receiving agents do. reached is the same, but forgets no stream.
 	cursors map[core.HostID][]mailbox.Position
 	reached map[mailbox.Stream]uint64
+	// released holds, for each stream that a full cursor has dropped, how many disks had been lost by then.
+	released map[mailbox.Stream]int
 	// away holds, while the storm lasts, the receivers that are yet to attach.
 	away      map[*node.Node]func()
 	awayOneIn int
@@ -51,7 +53,8 @@ type letter struct {
 
 func newPost(w *world, random *rand.Rand) *post {
 	return &post{
-		w: w, cursors: map[core.HostID][]mailbox.Position{}, reached: map[mailbox.Stream]uint64{}, away: map[*node.Node]func(){},
+		w: w, cursors: map[core.HostID][]mailbox.Position{}, reached: map[mailbox.Stream]uint64{}, released: map[mailbox.Stream]int{},
+		away:      map[*node.Node]func(){},
 		awayOneIn: pick(random, 1, 3, 1000, 1000), small: random.IntN(2) == 0,
 	}
 }
@@ -73,6 +76,9 @@ func (p *post) attach(n *node.Node) {
 	connect := func() {
 		port := n.Mailbox.Attach(firstAgent(self), func(u mailbox.Update) bool {
 			p.cursors[self] = slices.DeleteFunc(p.cursors[self], func(at mailbox.Position) bool { return slices.Contains(u.Forget, at.Stream) })
+			for _, stream := range u.Forget {
+				p.released[stream] = len(p.w.past.lostDisks)
+			}
 			for _, d := range u.Deliveries {
 				p.take(self, d)
 			}
@@ -197,6 +203,7 @@ func (p *post) told(l *letter, r mailbox.Receipt) {
 func (p *post) take(at core.HostID, d mailbox.Delivery) {
 	w := p.w
 	w.tell("host %d delivers %v from number %d: %d messages, gap %d", at, d.Stream, d.First, d.Payloads.Count(), d.Gap)
+	p.startAfreshIfAllForgot(at, d.Stream)
 	if d.First != p.reached[d.Stream]+1 {
 		w.broke("M1", "host %d delivered number %d of a stream after number %d", at, d.First, p.reached[d.Stream])
 	}
@@ -221,6 +228,22 @@ func (p *post) take(at core.HostID, d mailbox.Delivery) {
 			w.broke("M1", "host %d delivered %q, which agent %d did not send there under that number", at, payload, d.From)
 		}
 		p.arrive(id)
+	}
+}
+
+// startAfreshIfAllForgot ends the check of a stream's repeats once the cursor has had to drop it and both of its hosts
+// have then lost a disk. Nothing is left that knows of its confirms, and the promise covers the loss of one disk.
+func (p *post) startAfreshIfAllForgot(at core.HostID, stream mailbox.Stream) {
+	since, released := p.released[stream]
+	lost := p.w.past.lostDisks[since:]
+	first := slices.IndexFunc(p.letters, func(l *letter) bool { return l.batch.Stream == stream })
+	if !released || first < 0 || p.letters[first].from == at || !slices.Contains(lost, at) || !slices.Contains(lost, p.letters[first].from) {
+		return
+	}
+	delete(p.released, stream)
+	delete(p.reached, stream)
+	for _, l := range p.letters {
+		l.repeated = l.repeated || l.batch.Stream == stream
 	}
 }
 
