@@ -13,9 +13,9 @@ import (
 // A new epoch makes both hosts send all their unfinished messages again, so neither can order many.
 const epochBurst, epochInterval = 3, time.Second
 
-// maxTransit is the most of a packet's lateness that is put down to its way. More may mean that its
+// MaxTransit is the most of a packet's lateness that is put down to its way. More may mean that its
 // sender's clock stood still, as it does in a suspended machine, and its messages must not expire for that.
-const maxTransit = time.Second
+const MaxTransit = time.Second
 
 // Channel is the stream of records to and from one host.
 type Channel struct {
@@ -54,13 +54,21 @@ func (c *Channel) Hurry() {
 	}
 }
 
+// hurryIfUrgent does so all the same for messages that cannot afford the relay's wait, which knows nothing of their expiry.
+func (c *Channel) hurryIfUrgent() {
+	env := c.set.env
+	if 2*Hold(env, c.end.Lifetime()) < env.Overload() {
+		env.Hurry.Fire()
+	}
+}
+
 // Local converts a reading of the other host's Loop.Now to ours, and depends on no wall clock. The result is late
-// only by the time that the last packet took on its way beyond maxTransit, or before any of ours has been echoed.
+// only by the time that the last packet took on its way beyond MaxTransit, or before any of ours has been echoed.
 func (c *Channel) Local(theirs time.Duration) time.Duration {
 	if !c.in.echoed {
 		return theirs + c.in.skew
 	}
-	return theirs + min(max(c.in.leastSkew, c.in.skew-maxTransit), c.in.skew)
+	return theirs + min(max(c.in.leastSkew, c.in.skew-MaxTransit), c.in.skew)
 }
 
 // Life returns the number of the incarnation at the other end.
@@ -143,6 +151,7 @@ func (c *Channel) flush() {
 	if c.Host != c.set.env.Self {
 		if c.open() {
 			c.transmit(c.set.env.Now())
+			c.hurryIfUrgent()
 		}
 		return
 	}

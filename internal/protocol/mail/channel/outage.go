@@ -45,6 +45,9 @@ func (c *Channel) timeout(now time.Duration) {
 	if out.outage == nil {
 		out.outage = &outage{since: now}
 		out.window.stalled()
+		if c.end.Leads() {
+			c.set.troubledUntil = now + troubleFor
+		}
 	}
 	out.outage.tries++
 	if !c.saturated() && out.queued <= c.tolerated() {

@@ -21,6 +21,7 @@ type sender struct {
 	estimate   estimate
 	backlog    backlog
 	throughput throughput
+	ceiling    ceiling
 	// The last round trip on the path in use: what it would be without queues, and what those added.
 	unqueued, queued time.Duration
 	unsent           []byte // the rest of the records that End.Fill gave
@@ -34,6 +35,8 @@ type sender struct {
 	// backlogged says that records wait for the window, and not just for company.
 	backlogged bool
 
+	// silentSince is the last acknowledgement, or the first segment after a time with none on its way.
+	silentSince            time.Duration
 	awaitedFrom, timeoutAt time.Duration
 	excused                bool // timeoutAt has been put off for this host's own delay
 	// pathless says that the last packet had no path, so its silence is no path's fault.
@@ -139,6 +142,9 @@ func (c *Channel) cutSegment(size int) bool {
 	n := min(len(out.unsent), size)
 	if len(out.flight) == 0 && len(out.unsent) >= maxSegment {
 		n = min(n, leadSegment)
+	}
+	if len(out.flight) == 0 {
+		out.silentSince = c.set.env.Now()
 	}
 	out.flight = append(out.flight, segment{data: out.unsent[:n], open: n < len(out.unsent)})
 	out.unsent = out.unsent[n:]
@@ -267,12 +273,14 @@ func (c *Channel) acknowledged(p *packet, arrival core.Packet, now time.Duration
 		base = min(base+c.batching()/2, roundTrip)
 		if present {
 			out.unqueued, out.queued = base, roundTrip-base
+			out.ceiling.rate = max(out.ceiling.rate, float64(out.flying+acked)/roundTrip.Seconds())
 			c.lookForRoom(acked, roundTrip, base, now)
 		}
 		out.window.acknowledged(acked, limited, roundTrip, base, c.tolerated(), now)
 		out.outage, out.pathless = nil, false
 	}
 	if acked > 0 {
+		out.silentSince = now
 		c.noteProgress(acked, now)
 	}
 	if acked > 0 && out.outage == nil {

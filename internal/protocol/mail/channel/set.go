@@ -58,6 +58,8 @@ type Set struct {
 	serial  uint64
 	awake   []*Channel
 	hopTime hopTime
+	// troubledUntil is set when a path that carried messages times out.
+	troubledUntil time.Duration
 	// One timer watches all channels that await an acknowledgement. With one each, a busy host
 	// would wake a hundred times a second only to find that the acknowledgement had come.
 	waiting []*Channel

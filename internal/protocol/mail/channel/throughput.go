@@ -8,13 +8,16 @@ import (
 const (
 	// rateMemory is how long an acknowledgement weighs on the rate.
 	rateMemory = 2 * time.Second
+	// ceilingFor is how long the rate of a full path is believed after its backlog has gone. Bursts come back.
+	ceilingFor = 15 * time.Second
 	// A flow leaves a queueShare of its messages' expiry waiting in the relays' queues, within these limits.
 	queueShare                    = 32
 	leastTolerated, mostTolerated = MaxAckDelay, time.Second
 	// A backlog may take a backlogShare of a new message's expiry. The rest is for its confirmation, and for a path that slows or fails.
 	backlogShare = 4
-	// It may take twice that while the flow offers less than mildOverload times what the path carries.
-	mildOverload = 3
+	// It may take twice that while the flow offers less than mildOverload times what the path carries,
+	// unless one of its host's paths has timed out within troubleFor.
+	mildOverload, troubleFor = 3, 15 * time.Second
 	// No message is refused behind less than leastBacklog, since a few messages give no rate to speak of.
 	leastBacklog = 2 * leastWindow
 	// longestDrain keeps the time for a backlog from overflowing.
@@ -40,6 +43,12 @@ func (t *throughput) note(acked int, now time.Duration) {
 // rate is in bytes a second.
 func (t *throughput) rate() float64 { return t.bytes / t.seconds }
 
+// ceiling is the most that a path has carried since it was last full.
+type ceiling struct {
+	rate  float64
+	until time.Duration
+}
+
 // tolerated is the queueing delay that this flow does not mind.
 func (c *Channel) tolerated() time.Duration {
 	return min(max(c.end.Lifetime()/queueShare, leastTolerated), mostTolerated)
@@ -64,6 +73,9 @@ func (c *Channel) noteProgress(acked int, now time.Duration) {
 	default:
 		t.note(acked, now)
 	}
+	if c.saturated() && out.backlogged {
+		out.ceiling = ceiling{t.rate(), now + ceilingFor}
+	}
 	if c.saturated() && out.estimate.unproven == 0 { // While unproven, the round trip was another path's.
 		out.window.fit(t.rate(), out.unqueued, c.tolerated())
 	}
@@ -81,22 +93,28 @@ func (c *Channel) saturated() bool {
 func (c *Channel) Full(expiry time.Duration, more func() int) (needs time.Duration, full bool) {
 	out, now, allowed := &c.out, c.set.env.Now(), expiry/backlogShare
 	// A path that stays silent is broken and not full, and messages wait for it.
-	if len(out.flight) == 0 || now-out.throughput.at > min(2*allowed, maxTimeout) {
+	idle := len(out.flight) == 0 && len(out.unsent) == 0 && !c.end.Pending()
+	if idle || now-out.silentSince > min(2*allowed, maxTimeout) {
 		out.throughput = throughput{}
-	}
-	if !c.saturated() {
 		return 0, false
 	}
 	// A queue that was there before the flow came looks like a part of its path, so only so much of that is believed.
-	limit, lately := allowed+min(out.unqueued, allowed)+c.batching()/2, out.throughput
-	if c.end.Offered()-lately.offered < mildOverload*lately.acked { // The backlog grows slowly, so there is time to look for room.
-		limit += allowed
+	limit, rate := allowed+min(out.unqueued, allowed)+c.batching()/2, out.ceiling.rate
+	switch lately := out.throughput; {
+	case c.saturated():
+		lately.note(0, max(lately.at, now-c.batching()))
+		rate = lately.rate()
+		// While paths hold and a backlog grows slowly, there is time to look for room.
+		if now >= c.set.troubledUntil && c.end.Offered()-lately.offered < mildOverload*lately.acked {
+			limit += allowed
+		}
+	case now >= out.ceiling.until:
+		return 0, false
 	}
-	lately.note(0, max(lately.at, now-c.batching()))
 	bytes := more() + len(out.unsent)
 	for _, s := range out.flight {
 		bytes += len(s.data)
 	}
-	needs = time.Duration(min(float64(bytes)/lately.rate(), longestDrain.Seconds()) * float64(time.Second))
+	needs = time.Duration(min(float64(bytes)/rate, longestDrain.Seconds()) * float64(time.Second))
 	return needs, bytes >= leastBacklog && needs > limit
 }

@@ -83,7 +83,7 @@ func (w *window) fit(rate float64, base, tolerated time.Duration) {
 	if !w.overlong(base, tolerated) {
 		return
 	}
-	w.size = max(min(w.size, int(rate*(max(base, w.unavoidable)+tolerated).Seconds())), leastWindow)
+	w.size = max(min(w.size, int(rate*(max(base, w.unavoidable)+tolerated+leastQueue).Seconds())), leastWindow)
 	w.threshold = w.size
 	if w.size == leastWindow {
 		w.unavoidable = w.roundTrip

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/channel"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
 
@@ -312,12 +313,22 @@ func (m *Mailbox) applyStatus(s *outStream, synced uint64, consumed Mark) {
 	}
 	// An old mark can finish runs too: those that an agent sent again after this host lost its disk.
 	s.consumed = s.consumed.Merge(consumed)
+	m.finishConsumed(s)
+}
+
+// finishConsumed gives the receipts that a stream's mark implies. The receiver's host reckons a deadline a little
+// early, so as never to be late. A gap for a run that is about to expire therefore waits until it has.
+func (m *Mailbox) finishConsumed(s *outStream) {
+	m.saveOut(s)
+	now := m.env.Now()
 	for _, gap := range s.consumed.Gaps {
 		m.finishThrough(s, gap.First-1, Consumed)
+		if slices.ContainsFunc(s.overlapping(gap.First, gap.Last), func(r *outRun) bool { return now < r.deadline && r.deadline <= now+channel.MaxTransit }) {
+			return
+		}
 		m.finishThrough(s, gap.Last, Undeliverable)
 	}
 	m.finishThrough(s, s.consumed.Sequence, Consumed)
-	m.saveOut(s)
 }
 
 func (m *Mailbox) finishThrough(s *outStream, through uint64, state State) {
@@ -354,6 +365,9 @@ func (m *Mailbox) expireOut(passed func(time.Duration) bool) {
 			continue
 		}
 		for _, s := range lane.streams {
+			if len(s.runs) > 0 && s.runs[0].first <= s.consumed.Sequence {
+				m.finishConsumed(s)
+			}
 			held := len(s.runs)
 			s.runs = slices.DeleteFunc(s.runs, func(r *outRun) bool {
 				if !passed(r.deadline) {

@@ -146,3 +146,30 @@ func TestTriesSlowDownOnceTheyAreAnsweredLate(t *testing.T) {
 		t.Errorf("%d packets came in 50 s", tries)
 	}
 }
+
+// The way back was slow when the receiver's host compared the clocks, and is quick when it reports the gap.
+func TestNoMessageIsCalledUndeliverableBeforeItsExpiry(t *testing.T) {
+	const expiry = 3 * time.Second
+	w, link := chain(t)
+	link.Delay = 400 * time.Millisecond
+	w.await(expiry, mailbox.Consumed, stream(w, 2*time.Second, 100, expiry)...)
+	w.Host("c").Pause()
+	late := w.agent("a").send(w.agent("c"), 100, expiry)
+	w.Run(expiry - 250*time.Millisecond)
+	link.Delay = 2 * time.Millisecond
+	w.Host("c").Resume()
+	w.RunUntil(time.Second, late.final)
+	if late.state == mailbox.Undeliverable && w.Now() < late.deadline {
+		t.Errorf("it was given up %v early", late.deadline-w.Now())
+	}
+}
+
+func TestBurstOnAPathThatWasLatelyFullIsRefusedAtOnce(t *testing.T) {
+	const expiry = 8 * time.Second
+	w, link := chain(t)
+	link.BytesPerSecond = 20_000
+	stream(w, 3*time.Second, 3000, expiry)
+	stream(w, 7*time.Second, 100, expiry)
+	stream(w, time.Second, 12_000, expiry)
+	wantNoneExpired(w, expiry)
+}
