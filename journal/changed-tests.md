@@ -3,6 +3,49 @@
 A test that its own author loosens after a failure proves little. So each change to a test, checker, scenario or limit was read again, apart from
 the work that made it, and where possible the old form was run. A change stood only if it was as strict, or the old test was wrong.
 
+## Since c4bc805
+
+Every hunk that takes a line out of a test was read, with each change to the lab's checker, the simulator's checks, the intruder and the CI scripts.
+
+### Put back
+
+| Test | Now |
+| --- | --- |
+| `TestFlowsThatFallBehindMoveToAPathWithRoom` | It demands again that all is consumed (046d88f) |
+| `heal-at-a-slots-start`, `attacks-on-thin-links` | Both are kept cases again (68443fc, a49448e) |
+| The lab's `mightBeSaved` | A compromised opener keeps the slot after its unsaved round only if it opens that too (a8426c1) |
+| The lab's test for room | It finds the least overloaded placement, whatever the order of the flows (fb0bc77). It owes more than before, except to a heavy flow at a cut that has no room for all |
+| `TestAmbushStrikesAgainEachTimeItIsTrusted` | It has its first mesh, and wants 5 strikes in 60 rounds (63b9098). The intruder had given itself away on a single voter |
+| The outside check's excuse for a pruned id | Gone. Between two disks the check now waits until history is copied, as the manual says |
+
+### Looser, because the old test was wrong
+
+| Change | Why |
+| --- | --- |
+| a8426c1: the lab owes no round whose least time is over the whole deadline | That time includes mean jitter, and half a deadline for a silent agent. The first proposal put both inside the two thirds. We refused that, since it excused a case that needs 1.73 s of 2 |
+| c433289: the last round of a backlog may be saved | The links heal 300 ms before its deadline, so saving it in time is right |
+| The outside check lets an unheard round read `archived` | Only if its opener lost its disk before it could reach a quorum. The fault that led us there is still caught |
+| It owes followers no tally from before they came, and no outcome before its slot begins | The manual promises neither |
+
+### Looser, because the design changed
+
+| Change | What is lost |
+| --- | --- |
+| 15b5d42: a late step floods past a slow tree only once the caller has seen a loss | The first such step waits for the tree. Under attack the limit is the same |
+| 4fe92e2: the last summaries of 40 authorities may take 20 s, not 6 | A host that takes no part in an authority hears of its routine rounds later. The test also has a lower limit on floods |
+
+### As strict
+
+| Change | Why it stands |
+| --- | --- |
+| Long sweeps and tests run whole only in `.ci/check-long` | CI runs that, with the same seeds and limits |
+| Tests of real hosts have deadlines of 5 to 20 s, not 1 to 3, and some wait for what they asserted at once | None is about speed, and no assertion changed. A read from an archiver may say `archived` meanwhile, and `TestHostsPruneWhatTwoArchiversHold` still allows no such answer |
+| Two tests of a standby that was cut off are gone | They asserted a mechanism. `TestSlotThatBeginsAsAPartitionHealsIsSaved` asserts the promise |
+| The override's test cuts the next term off after the stop | The old term now votes on if the cut comes before. A new test holds it to that |
+| The test of the proposals' queue sends 200, and counts from when all have come | The order is as exact, and the refusals more so |
+| The fuzz check passes over the fuzzer's own "context deadline exceeded" | Only if it names no failing input |
+| 6dab524: a placement of flows is final at a thousandth of each, not a ten-thousandth | That can only excuse, but the steps are longer and the checker's tests are unchanged |
+
 ## Since the first release
 
 Every hunk since 6679ffd that takes a line out of a test was read, with the changes to the lab's checker and to the simulator's checks of outcomes, pledges, progress and messages.
@@ -21,7 +64,7 @@ The old forms were mostly not run, since the protocol under them is gone. The sc
 
 The system passes all six, the simulator's two on 6,000 schedules. The stricter test for room has not been run on real hosts here.
 
-The test for room is still not exact. It places flows greedily, and it counts the flows of hosts that are down as load. Both can only excuse, so what it calls owed does fit in half of each link.
+The test for room was not yet exact. It placed flows greedily, and it counted the flows of hosts that are down as load. Both could only excuse, so what it called owed did fit in half of each link.
 A flooder is allowed one origin's share and no more, which is right.
 
 ### Left as they are
@@ -48,14 +91,16 @@ A flooder is allowed one origin's share and no more, which is right.
 | The lab credits a readmitted host with the proofs that its agent was told before | The library yields a proof once, so the old verdict was wrong. How fast that clean host gets the proof is now not seen |
 | The outside check: a host that rotates its key is unhealthy for a while; a squatter's slots after the load; "archived" after pruning | A rotation is a restart. Each applies only where the plan rotates, squats or prunes, and "archived" is refused while an archiver is in reach |
 
-One excuse of the outside check is wider than the manual. It lets an id be saved twice if the first round was pruned and the second opener has lost a disk. The voters must still refuse
+One excuse of the outside check was wider than the manual. It let an id be saved twice if the first round was pruned and the second opener has lost a disk. The voters must still refuse
 that unless most of them have lost their disks too. The simulator's `TestVotersSaveNoIDTwiceForAnOpenerThatHasLostIt` holds them to it.
 
 ## From b891328 to 9a22030
 
 Every change to a test, checker, kept scenario or CI script was read, and the older ones that had no verdict. Five old tests were run on the hosts of 9a22030. The rest were judged by reading.
 
-### Loosened, and not yet strict again
+### Loosened at the time
+
+All but the test of an overloaded hub have been [put back](#put-back). That one now also holds push-back to the rate in the manual.
 
 | Change | What we found | What would mend it |
 | --- | --- | --- |
@@ -147,12 +192,12 @@ past relays that know their victims (5.8 s). No limit was changed, but the two s
 
 ## What followed that check
 
-The two removed tests of expiring messages are back, and the test of push-back also holds it to the rate in the manual. Three things are still looser than they were:
+The two removed tests of expiring messages are back, and the test of push-back also holds it to the rate in the manual. Three things were still looser, and have since been [put back](#put-back):
 
-- `TestFlowsThatFallBehindMoveToAPathWithRoom` allows refusals at a 10 s expiry. Letting a backlog take a third or a half of the expiry, in place of a quarter, consumed 99% or nearly all.
+- `TestFlowsThatFallBehindMoveToAPathWithRoom` allowed refusals at a 10 s expiry. Letting a backlog take a third or a half of the expiry, in place of a quarter, consumed 99% or nearly all.
   But messages then expired in `TestFullPathRefusesWhatWouldExpireAndStaysFull`, and an expiry breaks a promise where a refusal does not.
-- The two scenarios are still in `scenarios/drawn/unsolved`, and fail.
-- The lab's `mightBeSaved` is unchanged.
+- The two scenarios were in `scenarios/drawn/unsolved`, and failed.
+- The lab's `mightBeSaved` was unchanged.
 
 Two tests of the commands each failed once in a full run, and were changed. One exported a round from a voter the instant that its opener had it, and now waits for that voter. The other wanted the slots
 before the network's start to read `empty` at one instant, just after two voters were paused. It now waits for that, since `catching up` is a true answer meanwhile. We did not trace why it lasted.

@@ -33,13 +33,50 @@ The runs after the first three were fixed (75be98f, 27af246) showed two rarer on
 excuses no restart. We also expected a squatter to stop with the load, and waited for the wrong words in an archiver's status, which lost history by emptying both archivers.
 Runs on cores that are full break timed checks for no fault of the hosts, though one such run was the first to show the repeat.
 
-## The wide runs on the last commits
+## Why messages expired
 
-| Commit | Seed 1 | Seed 2 |
+The wide runs often failed on a few messages with 2 to 6 s to live, and left CI for that. We had blamed the faults elsewhere in the mesh. The records of 7e22031 showed more.
+
+| Between joined hosts, with no fault anywhere | Delivery p50 | Final receipt p50 | p99 |
+| --- | --: | --: | --: |
+| Seconds 0 to 12 | 0.1 s | 0.3 s | 1.2 s |
+| Later, on 8 cores that were 65 to 90% busy | 0.6 s | 1.4 s | 2.2 s |
+
+The 48 hosts all wake at a slot's start, so their timers ring late and they take themselves for overloaded, with a quarter of the CPU idle. We infer that from the delays, and from refusals that name it.
+Each hop then held a flow of 2 kB a second back, whatever its expiry. After a relay's crash the first loss was noted 2.8 s later. A rate that had been measured on tries refused 21 messages
+on a path that was only silent. Since 046d88f, holds and timeouts are bounded by the expiry.
+
+So a wide run on 8 cores is also a test of hosts under overload. Several later faults showed only for that reason.
+
+## What the runs found
+
+Seven checks were added: forbidden calls, chosen slots, a cursor on any host, retried orders, a culprit's motions, confined against removed, and that "overdue" ends.
+None of the seven found a fault by itself. The old ones did:
+
+| Fault | Check | Commit that showed it |
 | --- | --- | --- |
-| 88e0c4d | 14 needless refusals, since [fixed](mail-admission.md#a-floor-under-refusals) | not run |
-| 3e8d756 | one order missed by an actuator, and one letter with a 2 s expiry late | all 60 checks kept |
-| 2d36c65, disturbed by another run | no order missed; nine messages and one letter expired between healthy hosts | no order missed; rounds failed while the other run took the CPU, and two letters expired |
+| A host signed a motion with its old key under the manifest that had ended the key. Nobody could verify it, and its slot stayed overdue for ever | `all-rounds-end` | ec48516 |
+| A far voter counted a culprit's agents as missing. It accused an honest opener of leaving it out, and said for a minute that it could not vote | `recovers` | ec48516 |
+| A voter that had missed a record answered reads with "overdue", and asked nobody | `readable` | 7e22031 |
+| A longer wait under overload left a read no time to repeat a lost request | `readable` | e575c08 |
+| An overloaded host refused a lone file | `full-lifetime` | 03534e5 |
+| A cursor dropped expired sessions though it had room, so a repeat came through once both disks had been replaced | `plain-once` | 3f66f21 |
+| A follower that attached while its host's clock was 40 s ahead heard nothing until the true time got there | `orders-arrive` | cf7bd3f, on 8 machines |
+| Messages were given up 2 to 50 ms before their expiry | `full-lifetime` | cf7bd3f, on 8 machines |
 
-The missed order's cause is inferred: a restarted actuator waited for a listing. It now reads its host's latest rounds first. The expiries are not traced.
-The wide runs left CI for that reason, with their limits unchanged. The check has not been run on separate machines since it was widened.
+The last two never showed on one machine, which has one clock. One actuator also missed an order at ec48516. We did not trace that, and the actuators' logs are now kept.
+
+The first run on 8 machines also showed two errors of the check. It owed followers the tallies that an intruder had saved before they came, and it wanted a slot closed that only a wrong clock had begun.
+
+## One or two faulty hosts
+
+The protocol's changes were read for what a faulty host could do, and each idea was tried in the simulator.
+
+| Idea | Result |
+| --- | --- |
+| A relay passes every call and reply, and drops only records | The voters behind it learned every tally late, up to 5.6 s after the opening, and so after its expiry. Fixed in 15b5d42 |
+| A standby claims one far slot, and never yields | Every round waited for it, at its agents' cost. With votes after 800 ms, 20 of 20 unanimous rounds were undecided. Fixed in 69e3561 |
+| A voter with two agents answers an overloaded opener just before each deadline | 10 of 10 close rounds failed at 049c1d6 |
+| Two relays draw anew in each round which steps, lists and replies they drop | Nothing: 1,200 rounds on 24 hosts were all saved in time, with their winners. The same with overloaded hosts |
+
+The second and third came from fixes that were under an hour old. Each had added a wait for another host, and let that host decide how long it is.
