@@ -49,7 +49,27 @@ The first version (cefae09) missed as many owed rounds of `half-droppers` as its
 - Close votes begin their last two steps late, and a tree that takes 300 ms counted as too slow to hold floods for. But a step by floods takes 450 ms there.
 - Openers behind the droppers, which are owed nothing, succeeded by floods and so never rested.
 
-8c74a30 and f58b83d changed those three.
+8c74a30 and f58b83d changed those three. These are single runs on 36 or 37 machines of 8 slow cores, where a calm `tidewater` takes 0.12 core a host. Other parts of the product changed between the builds too.
+
+| Owed rounds missed; p99 ms; core a host | 69e3561, before | cefae09 | 5565c63 |
+| --- | --- | --- | --- |
+| `half-droppers` | 21 of 408; the deadline; 0.199 (profiled) | 21 of 385; the deadline; 0.191 | 3 of 390; the deadline; 0.179 (profiled) |
+| `thirty-central` | 18 | 12 | 6 of 477; 1,585; 0.173 |
+| `slow-relays` | 0; 1,740 | | 1 of 345; 1,574; 0.140 |
+| `field-hardware` | none saved, from the first round | all until the attack, and none after | |
+
+What is left:
+
+- All six misses of `thirty-central` are in the attack's first period. The four that we read are close votes: they wait for ballots until 1.25 s, and two steps of 450 to 620 ms do not fit in the rest.
+- About six openers behind the half-droppers have time to spare, and so flood every step for as long as the attack lasts. We take that for most of the CPU above the calm figure.
+- On `field-hardware` a calm round takes 1.1 s on those machines, and the honest detour is over twice as long. No way of sending replies fits that into 2 s.
+- In `slow-relays` the trees stayed on the delayers: steps took 470 to 780 ms, but replies kept coming, so no list was sent. Hence the next section.
+
+## A second route where there is no time for a list
+
+Drawn meshes with round trips of 300 to 400 ms missed rounds whenever a link was cut or a relay stalled, since the list came after 640 to 810 ms. There every reply now also goes back the way that its call came.
+Over 33 played scenarios, 12 of them known failures and the rest fresh ones with links of 10 ms, the owed rounds missed fell from 20 to 13. One scenario on 2 Mbit/s links got worse, by a round and a tally that is wrongly undecided.
+In a model of `grid800` without CPU, under the delayers of `slow-relays`, the slowest round of the attack's third to fifth periods fell from 1,167 ms to between 474 and 672.
 
 ## Wrong guesses
 

@@ -116,7 +116,7 @@ func (c *Call) flood() {
 	among.Add(int(g.env.Self))
 	switch {
 	// No list would follow if a relay dropped an outcome. So that also takes the links off the tree, in frames that leave anyway.
-	case len(c.request.Voters) == 0, !m.DownTree && m.ordersFloods(), m.Attempt > 1, m.Attempt == 1 && g.env.Overload() == 0:
+	case len(c.request.Voters) == 0, !m.DownTree && m.ordersFloods(), m.Attempt > 1, m.AlsoBack && g.env.Overload() == 0:
 		scope = atlas.Scope(among, nil)
 	case !m.DownTree:
 		scope = atlas.Scope(among, c.tree.near.Has)

@@ -38,7 +38,8 @@ func (c *Call) chooseWays(atlas *route.Atlas) {
 		s.flooding = s.flooding || poor || (last.message.ReadyBy > 0 && !last.isQuorum(last.routed.Count()))
 		s.lossy = s.lossy || s.flooding || (!served && last.message.Attempt > 0 && g.troubled())
 	}
-	m.AlsoBack = s.lossy
+	// Where round trips are too long for a timeout, a second route covers links that fail and relays that stall.
+	m.AlsoBack = s.lossy || (g.env.Overload() == 0 && e.roundTrip*3/2 > s.longestTimeout())
 	switch {
 	case last == nil:
 		c.renameTree(atlas)

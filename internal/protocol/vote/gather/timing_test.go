@@ -128,3 +128,13 @@ func TestRoundAfterALossyOneAsksForBothRoutesAtOnce(t *testing.T) {
 		t.Errorf("its first call is %+v", calls[0])
 	}
 }
+
+func TestMeshWithNoTimeForATimeoutNeedsNoneWhenARelayStalls(t *testing.T) {
+	d := newDetour(t)
+	d.delay(period/12, "x", "q")
+	d.round()
+	d.delay(period, "x")
+	if lists := d.round(); lists > 0 {
+		t.Errorf("the round took %d lists", lists)
+	}
+}
