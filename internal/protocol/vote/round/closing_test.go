@@ -396,7 +396,7 @@ func TestNoticeThatOnlyASearchBringsIsAnswered(t *testing.T) {
 	slot := w.propose(0)
 	w.Run(period / 4)
 	ports := &w.Hosts[4].Node.Env.Ports
-	(*ports)[core.PortGather], (*ports)[core.PortHistory] = func(core.Packet) {}, func(core.Packet) {}
+	ports[core.PortGather], ports[core.PortHistory] = func(core.Packet) {}, func(core.Packet) {}
 	for _, h := range w.Hosts[:4] {
 		deliver := h.Node.Env.Ports[core.PortRound]
 		h.Node.Env.Ports[core.PortRound] = func(p core.Packet) {
