@@ -8,9 +8,9 @@ thread's. Rerunning tests on a busy machine had not shown that, and a run of eve
 | Method | Found |
 | --- | --- |
 | All tests on a machine with 300 waiting threads; the tests of real hosts on one core beside three busy loops | nothing |
-| Reading each test that uses real time | Go's fuzzer, and two tests with a margin of 2 or 3 s |
+| Reading each test that uses real time | Go's fuzzer, and several tests with a margin of 2 or 3 s |
 | The race detector on a busy machine | two tests |
-| Freezing a test and all its processes at random, for up to 4 s every second or so | nine tests, and two faults of the product |
+| Freezing a test and all its processes at random, for up to 4 s every second or so | eight tests, and two faults of the product |
 | Running each simulated test twice, and comparing how often each statement ran | nothing: only five scans of a map differ, and their order changes no result |
 
 We expected load to be the best probe. It slows everything evenly, and a test that waits for a condition does not mind. A stall
@@ -34,4 +34,4 @@ the pruned rounds and exited 0. And a gateway logged only a point's first fault,
 
 `go test ./...` took 6 min 22 s on two cores. Three tests of real hosts and twelve simulated ones used over half of its processor time. Profiles of the simulator were
 flat, with the collector and SHA-256 at 10 to 20% each, so there was no set-up to share. Sweeps are now sampled, and run whole in `.ci/check-long`.
-Tests that mostly wait run six at a time.
+Tests that mostly wait run six at a time. It now takes 3 min 21 s on two cores, with the packages already compiled.

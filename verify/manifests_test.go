@@ -26,11 +26,11 @@ func TestAnOldExportThatIsOverTheLimitWithItsManifestsOpens(t *testing.T) {
 	for i := range 15_000 {
 		body.Agents = append(body.Agents, manifest.Agent{Name: fmt.Sprintf("%0128d", i)})
 	}
-	network := must(setup.Build(keys.Standard, keys.Seed{}, body))
+	network := tooltest.Must(setup.Build(keys.Standard, keys.Seed{}, body))
 	file, w := io.Pipe()
 	written := 0
 	go func() {
-		draft := must(manifest.Decode(network.Chain.Latest().File()))
+		draft := tooltest.Must(manifest.Decode(network.Chain.Latest().File()))
 		for before := `{"manifests": [`; draft.Number <= manifests; before = "," {
 			n, _ := fmt.Fprintf(w, `%s"%s"`, before, base64.StdEncoding.EncodeToString(draft.Encode()))
 			written += n
@@ -40,8 +40,8 @@ func TestAnOldExportThatIsOverTheLimitWithItsManifestsOpens(t *testing.T) {
 		fmt.Fprint(w, "]}")
 		w.CloseWithError(nil)
 	}()
-	bundle := must(verify.ReadBundle(file))
-	opened := must(verify.Open(network.Chain.Latest().Hash.String(), bundle.GetManifests()...))
+	bundle := tooltest.Must(verify.ReadBundle(file))
+	opened := tooltest.Must(verify.Open(network.Chain.Latest().Hash.String(), bundle.GetManifests()...))
 	if kept := len(bytes.Join(bundle.GetManifests(), nil)); written <= verify.MaxBundle || opened.Manifest() != manifests || kept > 20<<20 {
 		t.Fatalf("of %d bytes, %d were kept, up to manifest %d", written, kept, opened.Manifest())
 	}

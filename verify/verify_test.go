@@ -18,16 +18,10 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // record is what real hosts made: four saved tallies, and a proof against host d.
 type record struct {
@@ -45,7 +39,7 @@ func makeRecord(t *testing.T) (r record) {
 	a, ctx := r.mesh.Agent("a"), hosttest.Context(t)
 	hosttest.KeepVoting(t, a, r.mesh.Agent("b"), r.mesh.Agent("c"))
 	for i := range 4 {
-		r.results = append(r.results, must(a.Decide(ctx, &client.Proposal{
+		r.results = append(r.results, tooltest.Must(a.Decide(ctx, &client.Proposal{
 			Authority: "main", Id: fmt.Sprint("m", i), Body: []byte("feeder 7\x1b[2J"), Options: []string{"shed", "hold"}, ValidForMs: 60_000,
 		})))
 	}
@@ -55,7 +49,7 @@ func makeRecord(t *testing.T) (r record) {
 		r.proof = slices.Concat(bundle.GetProofs()...)
 		return len(r.proof) > 0
 	})
-	r.network = must(verify.Open(r.mesh.Chain.Latest().NetworkID().String(), r.mesh.Chain.Files()...))
+	r.network = tooltest.Must(verify.Open(r.mesh.Chain.Latest().NetworkID().String(), r.mesh.Chain.Files()...))
 	return r
 }
 
@@ -69,7 +63,7 @@ func TestEvidenceFromRealHosts(t *testing.T) {
 }
 
 func (r record) testAllows(t *testing.T) {
-	o := must(r.network.Outcome(r.results[0].GetEvidence()))
+	o := tooltest.Must(r.network.Outcome(r.results[0].GetEvidence()))
 	if want := map[string]string{"a": "shed", "b": "shed", "c": "shed"}; !reflect.DeepEqual(o.Ballots, want) || o.Expires.Sub(o.Deadline) != time.Minute {
 		t.Errorf("got %+v", o)
 	}
@@ -103,7 +97,7 @@ func (r record) testTampering(t *testing.T) {
 }
 
 func tamper[T any](t *testing.T, evidence []byte, check func([]byte) (T, error)) {
-	must(check(evidence))
+	tooltest.Must(check(evidence))
 	for at := range evidence {
 		changed := slices.Clone(evidence)
 		changed[at] ^= 1 << (at % 8)
@@ -117,7 +111,7 @@ func tamper[T any](t *testing.T, evidence []byte, check func([]byte) (T, error))
 
 func (r record) testTrust(t *testing.T) {
 	first := r.mesh.Chain.Latest()
-	lookalike := must(setup.Build(keys.Standard, keys.Seed{2}, sim.Layout("a-b b-c c-d d-a"))).Chain.Files()
+	lookalike := tooltest.Must(setup.Build(keys.Standard, keys.Seed{2}, sim.Layout("a-b b-c c-d d-a"))).Chain.Files()
 	if _, err := verify.Open(r.network.Identity(), lookalike...); !errors.Is(err, verify.ErrInvalid) {
 		t.Errorf("another network got %v", err)
 	}
@@ -156,9 +150,9 @@ func (r record) testGaps(t *testing.T) {
 	} {
 		var files []*verify.Coverage
 		for _, file := range c.files {
-			files = append(files, must(r.network.Bundle(file)).Coverage)
+			files = append(files, tooltest.Must(r.network.Bundle(file)).Coverage)
 		}
-		if joined := must(verify.Join(files)); len(joined) != 1 || !reflect.DeepEqual(joined[0].Gaps, c.gaps) {
+		if joined := tooltest.Must(verify.Join(files)); len(joined) != 1 || !reflect.DeepEqual(joined[0].Gaps, c.gaps) {
 			t.Errorf("%s: got %+v, want gaps %v", name, joined[0], c.gaps)
 		}
 	}
@@ -170,13 +164,13 @@ func (r record) testGaps(t *testing.T) {
 }
 
 func (r record) testFiles(t *testing.T) {
-	plain := must(protojson.MarshalOptions{Multiline: true}.Marshal(&client.Bundle{Manifests: r.mesh.Chain.Files(), Proofs: [][]byte{r.proof}}))
+	plain := tooltest.Must(protojson.MarshalOptions{Multiline: true}.Marshal(&client.Bundle{Manifests: r.mesh.Chain.Files(), Proofs: [][]byte{r.proof}}))
 	for name, file := range map[string][]byte{
 		"CRLF":   bytes.ReplaceAll(plain, []byte("\n"), []byte("\r\n")),
 		"BOM":    append([]byte("\ufeff"), plain...),
-		"UTF-16": must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().Bytes(plain)),
+		"UTF-16": tooltest.Must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().Bytes(plain)),
 	} {
-		if bundle, err := verify.ReadBundle(bytes.NewReader(file)); err != nil || must(r.network.Bundle(bundle)).Alarms[0].Host != "d" {
+		if bundle, err := verify.ReadBundle(bytes.NewReader(file)); err != nil || tooltest.Must(r.network.Bundle(bundle)).Alarms[0].Host != "d" {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

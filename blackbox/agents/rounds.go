@@ -57,7 +57,8 @@ func (l *Load) propose(h *host, p *proposer) {
 	for n := 0; sleep(l.working, 100*time.Millisecond); n++ {
 		id, due := fmt.Sprintf("%s-%s-%d", p.authority.Name, h.Name, n), false
 		l.note(func(*record.Record) {
-			if due = p.due(l.now()); due && p.retry != "" {
+			due = p.due(l.now())
+			if due && p.retry != "" {
 				id, p.retry = p.retry, ""
 			}
 		})

@@ -66,7 +66,8 @@ func (r *run) winner(v *Verdict) {
 		}
 		for _, option := range o.Ballots {
 			if i := slices.Index(o.Options, option); i >= 0 {
-				if votes[i]++; 100*votes[i] > a.WinPercent*agents {
+				votes[i]++
+				if 100*votes[i] > a.WinPercent*agents {
 					winner = option
 				}
 			}

@@ -19,6 +19,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // history is real evidence, oldest first. All of it is about feeder 7 but for elsewhere and last. The
@@ -39,7 +40,7 @@ func makeHistory(t *testing.T) *history {
 	h.elsewhere = decide(t, m, "main", "elsewhere", "feeder 8", time.Minute)
 	h.newer = decide(t, m, "main", "newer", "feeder 7", time.Minute)
 	hosttest.Eventually(t, "the evidence of every round so far", func() bool {
-		h.rounds = must(m.Agent("a").SlotsWithEvidence(hosttest.Context(t), "main", h.older.GetSlot(), uint32(h.newer.GetSlot()-h.older.GetSlot())))
+		h.rounds = tooltest.Must(m.Agent("a").SlotsWithEvidence(hosttest.Context(t), "main", h.older.GetSlot(), uint32(h.newer.GetSlot()-h.older.GetSlot())))
 		return !slices.ContainsFunc(h.rounds, func(r *client.Result) bool { return r.GetState() != client.Empty && len(r.GetEvidence()) == 0 })
 	})
 	h.brief = decide(t, m, "main", "brief", "feeder 7", time.Millisecond)
@@ -47,13 +48,13 @@ func makeHistory(t *testing.T) *history {
 	h.last = decide(t, m, "main", "last", "feeder 9", 5*time.Minute)
 	h.second, h.fork = amend(m, "the true one"), amend(m, "a fork")
 	m.Stop("d")
-	must(0, m.Folder("d").SaveChain(h.second))
+	tooltest.Must(0, m.Folder("d").SaveChain(h.second))
 	m.Start("d")
 	tries := 0
 	hosttest.Eventually(t, "a round of the new term", func() bool { // The old one still saves rounds while it hands over.
 		tries++
 		h.renewed = decide(t, m, "main", fmt.Sprint("renewed-", tries), "feeder 10", time.Minute)
-		return must(tally.DecodeRecord(h.renewed.GetEvidence())).Slot.Term == 2
+		return tooltest.Must(tally.DecodeRecord(h.renewed.GetEvidence())).Slot.Term == 2
 	})
 	h.now = h.renewed.GetMotion().GetOpened().AsTime().Add(3 * time.Second)
 	return h
@@ -256,7 +257,7 @@ func TestPromisesHoldAgainstAHostThatLies(t *testing.T) {
 				config := s.config()
 				config.State = filepath.Join(t.TempDir(), "orders")
 				change(&config)
-				a := must(actuator.Open(config))
+				a := tooltest.Must(actuator.Open(config))
 				if err := errors.Join(a.Run(hosttest.Context(t), nil), a.Close()); err == nil || !strings.Contains(err.Error(), want) {
 					t.Errorf("got %v, want %q", err, want)
 				}
@@ -268,8 +269,8 @@ func TestPromisesHoldAgainstAHostThatLies(t *testing.T) {
 			r.finish(h.older)
 			r.stop()
 			s.listed = []*client.Result{h.last}
-			a := must(actuator.Open(s.config()))
-			must(0, os.Mkdir(s.state+".new", 0o700))
+			a := tooltest.Must(actuator.Open(s.config()))
+			tooltest.Must(0, os.Mkdir(s.state+".new", 0o700))
 			err := a.Run(hosttest.Context(t), func(context.Context, actuator.Order) error {
 				t.Error("it acted")
 				return nil

@@ -12,14 +12,15 @@ import (
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
 // firstRelease reads a round that the first release's binary exported.
 func firstRelease(name string) (*manifest.Chain, *client.Result) {
-	bundle := must(verify.ReadBundle(bytes.NewReader(must(os.ReadFile("testdata/first-release/" + name + ".json")))))
-	chain, evidence := must(manifest.NewChain(keys.Standard, bundle.GetManifests()...)), bundle.GetOutcomes()[0]
-	o := must(must(verify.Open(chain.Latest().NetworkID().String(), bundle.GetManifests()...)).Outcome(evidence))
+	bundle := tooltest.Must(verify.ReadBundle(bytes.NewReader(tooltest.Must(os.ReadFile("testdata/first-release/" + name + ".json")))))
+	chain, evidence := tooltest.Must(manifest.NewChain(keys.Standard, bundle.GetManifests()...)), bundle.GetOutcomes()[0]
+	o := tooltest.Must(tooltest.Must(verify.Open(chain.Latest().NetworkID().String(), bundle.GetManifests()...)).Outcome(evidence))
 	return chain, &client.Result{Slot: o.Slot, State: client.Saved, Evidence: evidence, Expires: timestamppb.New(o.Expires), Motion: &client.Motion{Id: o.ID}}
 }
 

@@ -19,14 +19,8 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // startMesh starts four voting hosts and e, which does not vote. They have the authorities "main" and "other".
 func startMesh(t *testing.T) *hosttest.Mesh {
@@ -64,7 +58,7 @@ func amend(m *hosttest.Mesh, note string) *manifest.Chain {
 	draft.Authorities[0].Deadline += time.Second
 	draft.SetTerms(m.Chain.Latest())
 	draft.Sign(keys.Standard.NewSigner(m.Operator.Signing))
-	return must(m.Chain.Extend(draft.Encode()))
+	return tooltest.Must(m.Chain.Extend(draft.Encode()))
 }
 
 // script is a host that says what a test tells it to, with a clock for its actuator.
@@ -205,7 +199,7 @@ type running struct {
 func run(t *testing.T, config actuator.Config) *running {
 	r := &running{t: t, orders: make(chan actuator.Order), lapsed: make(chan actuator.Order, 8), answer: make(chan error)}
 	config.Lapsed = func(order actuator.Order) { r.lapsed <- order }
-	a := must(actuator.Open(config))
+	a := tooltest.Must(actuator.Open(config))
 	ctx, cancel := context.WithCancel(t.Context())
 	var ended sync.WaitGroup
 	ended.Go(func() {
@@ -225,7 +219,7 @@ func run(t *testing.T, config actuator.Config) *running {
 	r.stop = sync.OnceFunc(func() {
 		cancel()
 		ended.Wait()
-		must(0, a.Close())
+		tooltest.Must(0, a.Close())
 	})
 	t.Cleanup(r.stop)
 	return r

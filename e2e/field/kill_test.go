@@ -64,7 +64,7 @@ func (v *victim) fates() map[uint64]fate {
 	fates := map[uint64]fate{}
 	for _, life := range v.lives {
 		for _, line := range step.FindAllStringSubmatch(life.Output(), -1) {
-			slot := must(strconv.ParseUint(line[2], 10, 64))
+			slot := tooltest.Must(strconv.ParseUint(line[2], 10, 64))
 			f := fates[slot]
 			switch {
 			case line[1] == "moved":
@@ -119,7 +119,7 @@ func startVictims(t *testing.T, mesh *harness.Mesh) (victims []*victim) {
 func keepBusy(ctx context.Context, mesh *harness.Mesh, work *sync.WaitGroup) *atomic.Int64 {
 	received := new(atomic.Int64)
 	for i, host := range fiveHosts {
-		mail := must(mesh.Host(host).Agent(2).Mail(client.MailOptions{Receive: true}))
+		mail := tooltest.Must(mesh.Host(host).Agent(2).Mail(client.MailOptions{Receive: true}))
 		work.Go(func() {
 			defer mail.Close()
 			for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
@@ -159,10 +159,10 @@ func (k *hostKiller) toggle(random *rand.Rand) {
 	k.down.Kill()
 	data := filepath.Join(k.down.Dir, "data")
 	if k.kills%3 > 0 {
-		must(0, os.RemoveAll(data))
+		tooltest.Must(0, os.RemoveAll(data))
 	}
 	if k.kills%3 == 1 {
-		must(exec.Command("cp", "-a", data+".old", data).CombinedOutput())
+		tooltest.Must(exec.Command("cp", "-a", data+".old", data).CombinedOutput())
 	}
 	k.kills++
 }
@@ -177,7 +177,7 @@ func TestKillsAtRandomMissNoOrderAndFinishNoneTwice(t *testing.T) {
 	for _, name := range fiveHosts {
 		h := mesh.Host(name)
 		h.Kill()
-		must(exec.Command("cp", "-a", filepath.Join(h.Dir, "data"), filepath.Join(h.Dir, "data.old")).CombinedOutput())
+		tooltest.Must(exec.Command("cp", "-a", filepath.Join(h.Dir, "data"), filepath.Join(h.Dir, "data.old")).CombinedOutput())
 	}
 	mesh.Start(fiveHosts...)
 	victims := startVictims(t, mesh)

@@ -19,6 +19,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/e2e/harness"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/rtu"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // asActuator makes the test's program an actuator.
@@ -35,7 +36,7 @@ func TestMain(m *testing.M) {
 }
 
 func actuate(api, credential, network, state string) error {
-	a, err := actuator.Open(actuator.Config{Host: must(client.Dial(api)).Agent(credential), Network: network, Authority: "main", State: state})
+	a, err := actuator.Open(actuator.Config{Host: tooltest.Must(client.Dial(api)).Agent(credential), Network: network, Authority: "main", State: state})
 	if err != nil {
 		return err
 	}
@@ -47,19 +48,12 @@ func actuate(api, credential, network, state string) error {
 	})
 }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 // configure writes a gateway's files for a host's first agent, and returns the function that starts it.
 func configure(t *testing.T, mesh *harness.Mesh, host, tables string) (start func() *harness.Process) {
 	dir, h := t.TempDir(), mesh.Host(host)
 	head := fmt.Sprintf("[mesh]\napi = %q\nnetwork = %q\nauthority = 'main'\nstate = 'state'\ncredential_file = 'agent'\nviewer_credential_file = 'viewer'\n", h.API(), mesh.Network)
 	for name, text := range map[string]string{"agent": h.Credential(host + ".1"), "viewer": h.Credential("--viewer"), "gateway.toml": tables + "\n" + head} {
-		must(0, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
+		tooltest.Must(0, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
 	}
 	program := harness.Build(t, "cmd/qmesh-gateway")
 	return func() *harness.Process {
@@ -77,9 +71,9 @@ type station struct {
 }
 
 func newStation(t *testing.T, mesh *harness.Mesh, millihertz uint32, slow time.Duration) *station {
-	s := &station{address: must(rtu.FreeAddress(mesh.IP)), commands: map[uint16]int{}}
+	s := &station{address: tooltest.Must(rtu.FreeAddress(mesh.IP)), commands: map[uint16]int{}}
 	s.millihertz.Store(millihertz)
-	stop := must(rtu.RTU{
+	stop := tooltest.Must(rtu.RTU{
 		Input: func(uint16) uint16 { return uint16(s.millihertz.Load()) },
 		SetCoil: func(coil uint16, _ bool) {
 			s.mu.Lock()

@@ -87,7 +87,7 @@ func (a *alone) answers(question, want string, options ...string) {
 		a.before()
 		a.asked++
 		id := fmt.Sprint("test-", a.asked)
-		must(a.proposer.Decide(hosttest.Context(a.t), &client.Proposal{
+		tooltest.Must(a.proposer.Decide(hosttest.Context(a.t), &client.Proposal{
 			Authority: "main", Id: id, Body: []byte(question), Options: options, Ordered: options[0] == "10", ValidForMs: 30_000,
 		}))
 		return regexp.MustCompile(`(voted|abstaining).* id=` + id + ` .*` + regexp.QuoteMeta(want)).MatchString(a.Output())
@@ -101,7 +101,7 @@ func TestModbusWithPymodbusAndMbpoll(t *testing.T) {
 		tooltest.Missing(t, "python3-pymodbus")
 	}
 	g := newAlone(t)
-	device, scada := must(rtu.FreeAddress(g.mesh.IP)), must(rtu.FreeAddress(g.mesh.IP))
+	device, scada := tooltest.Must(rtu.FreeAddress(g.mesh.IP)), tooltest.Must(rtu.FreeAddress(g.mesh.IP))
 	serve := func() *harness.Process {
 		defer awaitPort(t, device)
 		return harness.Start(t, nil, debianPython, append([]string{"testdata/rtu.py"}, strings.Split(device, ":")...)...)
@@ -139,13 +139,13 @@ func TestModbusWithPymodbusAndMbpoll(t *testing.T) {
 	g.answers("shed", "reads 0, which is not valid", shed...)
 	awaitPolled(t, device, "-t 0 -r 2 -c 3", "0 1 0") // The others have outvoted it, and it obeys.
 	for hertz, want := range map[string]string{"49.25": "option=shed", "49.5": "option=hold"} {
-		must(mbpoll(device, "-t 4:float -B -r 0", hertz))
+		tooltest.Must(mbpoll(device, "-t 4:float -B -r 0", hertz))
 		g.answers("shed", want, shed...)
 	}
-	must(mbpoll(device, "-t 4:hex -r 0", "0x7fc0", "0"))
+	tooltest.Must(mbpoll(device, "-t 4:hex -r 0", "0x7fc0", "0"))
 	g.answers("shed", "reads NaN", shed...)
 	g.answers("absent", "illegal data address", steps...)
-	must(mbpoll(device, "-t 4 -r 2", fmt.Sprint(1<<16-212)))
+	tooltest.Must(mbpoll(device, "-t 4 -r 2", fmt.Sprint(1<<16-212)))
 	g.answers("flow", "option=20", steps...)
 	awaitPolled(t, device, "-t 4:int -B -r 8", "-100000")
 	g.answers("flow", "options are not the question's", "10", "1000")
@@ -171,10 +171,10 @@ func TestMQTTWithMosquitto(t *testing.T) {
 	t.Parallel()
 	need(t, "/usr/sbin/mosquitto", "mosquitto_pub", "mosquitto_sub")
 	g := newAlone(t)
-	address := must(rtu.FreeAddress(g.mesh.IP))
+	address := tooltest.Must(rtu.FreeAddress(g.mesh.IP))
 	ip, port, _ := net.SplitHostPort(address)
 	settings := filepath.Join(t.TempDir(), "mosquitto.conf")
-	must(0, os.WriteFile(settings, fmt.Appendf(nil, "listener %s %s\nallow_anonymous true\n", port, ip), 0o600))
+	tooltest.Must(0, os.WriteFile(settings, fmt.Appendf(nil, "listener %s %s\nallow_anonymous true\n", port, ip), 0o600))
 	serve := func() *harness.Process {
 		defer awaitPort(t, address)
 		return harness.Start(t, nil, "/usr/sbin/mosquitto", "-c", settings)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/e2e/harness"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/rtu"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestMQTTUnderTLSNeedsTheRightAuthorityAndPassword(t *testing.T) {
@@ -24,18 +25,18 @@ func TestMQTTUnderTLSNeedsTheRightAuthorityAndPassword(t *testing.T) {
 	need(t, "/usr/sbin/mosquitto", "mosquitto_passwd")
 	mesh, dir := harness.New(t, "a-b b-c c-d d-a"), t.TempDir()
 	file := func(name string, data []byte) string {
-		must(0, os.WriteFile(filepath.Join(dir, name), data, 0o600))
+		tooltest.Must(0, os.WriteFile(filepath.Join(dir, name), data, 0o600))
 		return filepath.Join(dir, name)
 	}
-	key := must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
+	key := tooltest.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
 	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.ParseIP(mesh.IP)}}
-	cert := file("cert", pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))}))
-	keyFile := file("key", pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(key))}))
+	cert := file("cert", pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: tooltest.Must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))}))
+	keyFile := file("key", pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: tooltest.Must(x509.MarshalPKCS8PrivateKey(key))}))
 	passwords := file("passwords", nil)
 	harness.Start(t, nil, "mosquitto_passwd", "-b", passwords, "gateway", "right").Want(0)
-	address := must(rtu.FreeAddress(mesh.IP))
+	address := tooltest.Must(rtu.FreeAddress(mesh.IP))
 	ip, port, _ := net.SplitHostPort(address)
-	settings := fmt.Sprintf("user %s\nlistener %s %s\ncertfile %s\nkeyfile %s\npassword_file %s\n", must(user.Current()).Username, port, ip, cert, keyFile, passwords)
+	settings := fmt.Sprintf("user %s\nlistener %s %s\ncertfile %s\nkeyfile %s\npassword_file %s\n", tooltest.Must(user.Current()).Username, port, ip, cert, keyFile, passwords)
 	harness.Start(t, nil, "/usr/sbin/mosquitto", "-c", file("settings", []byte(settings)))
 	awaitPort(t, address)
 

@@ -191,7 +191,7 @@ func (r *readings) addTraffic(n *node.Node) {
 		r.add("packets_relayed_total", "The packets sent that came from other hosts.", float64(stats.Relayed[class].Packets), "class", name)
 	}
 	for cause, count := range map[string]uint64{
-		"queue_full": stats.Overflowed, "link_down": stats.Unroutable, "invalid": stats.Rejected,
+		"stale": stats.Stale, "queue_full": stats.Overflowed, "link_down": stats.Unroutable, "invalid": stats.Rejected,
 		"replay": stats.Replayed, "rate_limit": stats.Limited, "quarantine": stats.Contained,
 	} {
 		r.add("packets_dropped_total", "Packets dropped.", float64(count), "cause", cause)

@@ -86,10 +86,12 @@ func (l *Loop) Run(ctx context.Context, endBatch func()) error {
 		for i := 0; i < len(batch) && l.ended == nil; i++ {
 			batch[i]()
 		}
-		if clear(batch); l.Gathered != nil && l.ended == nil {
+		clear(batch)
+		if l.Gathered != nil && l.ended == nil {
 			l.Gathered()
 		}
-		if l.ringTimers(); l.ended != nil {
+		l.ringTimers()
+		if l.ended != nil {
 			break
 		}
 		endBatch()

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/blame"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
@@ -122,9 +123,9 @@ func (l *line) replay(data []byte) (*core.Proof, error) {
 	return record.Replay(l.chain)
 }
 
-var checks = map[core.ProofKind]core.ProofCheck{
-	core.ProofForgedRelay: CheckForgedRelay, core.ProofForkedLog: CheckForkedLog,
-	core.ProofBrokenLog: CheckBrokenLog, core.ProofFalsifiedLog: CheckFalsifiedLog,
+var checks = map[blame.ProofKind]blame.ProofCheck{
+	blame.ProofForgedRelay: CheckForgedRelay, blame.ProofForkedLog: CheckForkedLog,
+	blame.ProofBrokenLog: CheckBrokenLog, blame.ProofFalsifiedLog: CheckFalsifiedLog,
 }
 
 // offences has b commit each offence, and returns the proofs by name. All other hosts stay honest.

@@ -45,11 +45,9 @@ type Sent struct {
 
 // SentPacket is one packet of a Sent.
 type SentPacket struct {
-	Entry   *Entry
-	Flooded bool
-	// Forwarded says that the packet came from the neighbour From.
+	Entry *Entry
+	// Forwarded says that the packet is routed, and came from a neighbour.
 	Forwarded bool
-	From      manifest.HostID
 }
 
 // Packets lists the frame's packets.
@@ -57,7 +55,7 @@ func (s *Sent) Packets() (packets []SentPacket) {
 	for _, leaf := range s.leaves {
 		for i := range leaf.entries.Len() {
 			if forwarded := leaf.tag == tagForwarded; !forwarded || leaf.carried&(1<<i) != 0 {
-				packets = append(packets, SentPacket{leaf.entries.At(i), leaf.tag == tagFloods, forwarded, leaf.inclusionProof.header.Host})
+				packets = append(packets, SentPacket{leaf.entries.At(i), forwarded})
 			}
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // aged is a network whose manifests are too large to be kept whole, and every one of them as it was signed.
@@ -21,13 +22,6 @@ type aged struct {
 	*manifest.Chain
 	operator keys.Signer
 	whole    [][]byte
-}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
 }
 
 func newAged(firstLayout bool, idleAgents int) *aged {
@@ -39,7 +33,7 @@ func newAged(firstLayout bool, idleAgents int) *aged {
 	for i := range idleAgents {
 		body.Agents = append(body.Agents, manifest.Agent{Name: fmt.Sprintf("an agent that only sends messages %d", i)})
 	}
-	n := must(setup.Build(keys.Standard, keys.Seed{1}, body))
+	n := tooltest.Must(setup.Build(keys.Standard, keys.Seed{1}, body))
 	return &aged{n.Chain, keys.Standard.NewSigner(n.Operator.Signing), n.Chain.Files()}
 }
 
@@ -52,7 +46,7 @@ func (a *aged) amend(firstLayout bool, change func(*manifest.Draft), alsoSigning
 		draft.Sign(signer)
 	}
 	a.whole = append(a.whole, draft.Encode())
-	a.Chain = must(a.Extend(draft.Encode()))
+	a.Chain = tooltest.Must(a.Extend(draft.Encode()))
 }
 
 // grow adds manifests that change, in turn, all that the history tells of.
@@ -86,13 +80,13 @@ func TestEveryOldManifestIsRebuiltAndToldOfTruly(t *testing.T) {
 		if kept := size(a.Files()); kept > 3*len(a.whole[0]) {
 			t.Errorf("40 manifests of %d bytes take %d", len(a.whole[0]), kept)
 		}
-		for _, chain := range []*manifest.Chain{a.Chain, must(manifest.NewChain(keys.Standard, a.Files()...)), must(manifest.NewChain(keys.Standard, a.whole...))} {
+		for _, chain := range []*manifest.Chain{a.Chain, tooltest.Must(manifest.NewChain(keys.Standard, a.Files()...)), tooltest.Must(manifest.NewChain(keys.Standard, a.whole...))} {
 			for i, file := range a.whole {
 				number := uint64(i + 1)
-				m := must(chain.At(number))
+				m := tooltest.Must(chain.At(number))
 				key, active, _ := chain.KeyAt(number, 1)
-				if !bytes.Equal(m.File(), file) || key != m.Hosts[1].Key || !active || must(chain.LinkedAt(number, 2, 0)) != m.Linked(0, 2) ||
-					chain.DigestAt(number, "x", nil) != m.Digest("x", nil) || !bytes.Equal(must(chain.UpTo(number)).Latest().File(), file) {
+				if !bytes.Equal(m.File(), file) || key != m.Hosts[1].Key || !active || tooltest.Must(chain.LinkedAt(number, 2, 0)) != m.Linked(0, 2) ||
+					chain.DigestAt(number, "x", nil) != m.Digest("x", nil) || !bytes.Equal(tooltest.Must(chain.UpTo(number)).Latest().File(), file) {
 					t.Fatalf("%d of the first layout: manifest %d differs", firstLayout, number)
 				}
 			}
@@ -109,11 +103,11 @@ func TestAStartReadsFewFilesAndAChangeIsSmall(t *testing.T) {
 		a.amend(false, func(d *manifest.Draft) { d.Agents = append(d.Agents, manifest.Agent{Name: fmt.Sprint(len(a.whole))}) })
 	}
 	read := map[uint64]bool{}
-	must(manifest.Shelf(func(number uint64) ([]byte, error) {
+	tooltest.Must(manifest.Shelf(func(number uint64) ([]byte, error) {
 		read[number] = true
 		return a.Kept(number)
 	}).Open(keys.Standard, 200))
-	if change := must(a.Change(200)); len(read) > 8 || len(change) > 600 {
+	if change := tooltest.Must(a.Change(200)); len(read) > 8 || len(change) > 600 {
 		t.Errorf("a start read %d files, and the change has %d bytes", len(read), len(change))
 	}
 }
@@ -121,13 +115,13 @@ func TestAStartReadsFewFilesAndAChangeIsSmall(t *testing.T) {
 func TestAnExcerptGivesTheElectorateAndSaysWhatItCannotJudge(t *testing.T) {
 	a := newAged(false, 3000)
 	a.grow(60, false)
-	files := must(a.Excerpt(0, 3))
-	chain := must(manifest.NewChain(keys.Standard, files...))
+	files := tooltest.Must(a.Excerpt(0, 3))
+	chain := tooltest.Must(manifest.NewChain(keys.Standard, files...))
 	if size(files) > len(a.whole[0])/10 || chain.Latest().NetworkID() != a.Latest().NetworkID() || !slices.Equal(chain.Terms(0), a.Terms(0)) {
 		t.Fatalf("%d bytes, with the terms %v", size(files), chain.Terms(0))
 	}
 	for _, term := range []uint64{3, 19, 51} {
-		got, want := must(chain.Term(0, term)), must(a.At(term))
+		got, want := tooltest.Must(chain.Term(0, term)), tooltest.Must(a.At(term))
 		if !reflect.DeepEqual(got.Electorate(0).Members, want.Electorate(0).Members) || got.Hosts[1].Key != want.Hosts[1].Key ||
 			got.Hosts[1].Seats[0].Key != want.Hosts[1].Seats[0].Key || got.Issued != want.Issued || got.Digest("x", nil) != want.Digest("x", nil) {
 			t.Errorf("term %d differs", term)
@@ -150,7 +144,7 @@ func TestAnExcerptGivesTheElectorateAndSaysWhatItCannotJudge(t *testing.T) {
 func TestNoByteOfAnExcerptCanBeChanged(t *testing.T) {
 	a := newAged(false, 10)
 	a.grow(5, false)
-	files := must(a.Excerpt(0, 1))
+	files := tooltest.Must(a.Excerpt(0, 1))
 	for i, file := range files {
 		for at := range len(file) + 1 {
 			changed := slices.Clone(files)
@@ -175,14 +169,14 @@ func TestReplacedOperatorsCannotMisleadWhoeverTrustsALaterManifest(t *testing.T)
 	trusted := [][]byte{a.whole[5]}
 	for range 4 {
 		thief.amend(false, func(d *manifest.Draft) { d.Note = "forged" })
-		for _, offered := range [][][]byte{thief.Files(), must(thief.Excerpt(0, 3))} {
+		for _, offered := range [][][]byte{thief.Files(), tooltest.Must(thief.Excerpt(0, 3))} {
 			if _, err := manifest.NewChainTrusting(keys.Standard, trusted, offered); err == nil {
 				t.Errorf("forged manifest %d was taken", thief.Latest().Number)
 			}
 		}
 	}
-	old := must(must(a.UpTo(2)).Excerpt(0, 1))
-	if chain := must(manifest.NewChainTrusting(keys.Standard, trusted, old)); !slices.Equal(chain.Terms(0), []uint64{1, 3}) || must(chain.Term(0, 1)).Number != 1 {
+	old := tooltest.Must(tooltest.Must(a.UpTo(2)).Excerpt(0, 1))
+	if chain := tooltest.Must(manifest.NewChainTrusting(keys.Standard, trusted, old)); !slices.Equal(chain.Terms(0), []uint64{1, 3}) || tooltest.Must(chain.Term(0, 1)).Number != 1 {
 		t.Errorf("an old excerpt hides the term %v", chain.Terms(0))
 	}
 }
@@ -193,9 +187,9 @@ func TestAnOlderNetworkHasSmallExcerptsForThoseWhoTrustItsNextManifest(t *testin
 		a.grow(1, true)
 		a.amend(false, func(*manifest.Draft) {})
 		a.amend(false, func(*manifest.Draft) {})
-		files := must(a.Excerpt(0, 1))
-		chain := must(manifest.NewChainTrusting(keys.Standard, [][]byte{must(a.Kept(3))}, files))
-		if size(files) > 10_000 || len(must(chain.Term(0, 1)).Electorate(0).Members) != 4 {
+		files := tooltest.Must(a.Excerpt(0, 1))
+		chain := tooltest.Must(manifest.NewChainTrusting(keys.Standard, [][]byte{tooltest.Must(a.Kept(3))}, files))
+		if size(files) > 10_000 || len(tooltest.Must(chain.Term(0, 1)).Electorate(0).Members) != 4 {
 			t.Errorf("%d bytes", size(files))
 		}
 		if _, err := manifest.NewChain(keys.Standard, files...); errors.Is(err, manifest.ErrCannotJudge) != (agents > 10) || (err == nil) != (agents == 10) {
@@ -240,7 +234,7 @@ func TestOldManifestsLeaveMemory(t *testing.T) {
 	a.grow(40, false)
 	a.whole = nil
 	for number := range a.Latest().Number {
-		must(a.At(number + 1))
+		tooltest.Must(a.At(number + 1))
 	}
 	runtime.GC()
 	var stats runtime.MemStats
@@ -257,13 +251,13 @@ func TestAChangedDifferenceIsRefusedOrGivesTheSameManifest(t *testing.T) {
 		a := newAged(firstLayout, 600)
 		before := a.Chain
 		a.grow(1, firstLayout)
-		change := must(a.Change(2))
+		change := tooltest.Must(a.Change(2))
 		for at := range change {
 			longer := slices.Insert(bytes.Clone(change), at, 0)
 			flipped := bytes.Clone(change)
 			flipped[at]++
 			for _, file := range [][]byte{longer, flipped, slices.Insert(bytes.Clone(flipped), min(at+2+int(change[at]&127)+128*int(change[min(at+1, len(change)-1)]), len(change)), 0)} {
-				if chain, err := before.Extend(file); err == nil && !bytes.Equal(must(chain.Kept(2)), must(a.Kept(2))) {
+				if chain, err := before.Extend(file); err == nil && !bytes.Equal(tooltest.Must(chain.Kept(2)), tooltest.Must(a.Kept(2))) {
 					t.Fatalf("a change at byte %d was kept", at)
 				}
 			}
@@ -277,15 +271,15 @@ func FuzzChain(f *testing.F) {
 	a.grow(3, false)
 	before := a.Chain
 	a.grow(1, false)
-	for _, file := range append(must(a.Excerpt(0, 1)), must(a.Change(5))) {
+	for _, file := range append(tooltest.Must(a.Excerpt(0, 1)), tooltest.Must(a.Change(5))) {
 		f.Add(file)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if chain, err := before.Extend(data); err == nil && chain.Latest().Hash != a.Latest().Hash {
 			t.Fatal("a manifest that nobody signed was taken")
 		}
-		for i := range must(a.Excerpt(0, 1)) {
-			files := must(a.Excerpt(0, 1))
+		for i := range tooltest.Must(a.Excerpt(0, 1)) {
+			files := tooltest.Must(a.Excerpt(0, 1))
 			files[i] = data
 			if chain, err := manifest.NewChain(keys.Standard, files...); err == nil {
 				if m, err := chain.Term(0, 1); err == nil && m.Hash != a.Latest().NetworkID() {

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/blame"
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
@@ -116,7 +117,7 @@ func TestLiesAboutLiesStaySmallAndConvictOnlyLiars(t *testing.T) {
 		last := seen[len(seen)-1-random.IntN(min(len(seen), 6))]
 		facts := append([]core.Proof{last.proof, {Evidence: last.vouch.Encode()}, {Evidence: seen[random.IntN(len(seen))].vouch.Encode()}}, seeds...)
 		p := proof.Refute(last.vouch, random.IntN(2), facts[random.IntN(len(facts))])
-		if len(p.Evidence) > core.MaxEvidence/2 {
+		if len(p.Evidence) > blame.MaxEvidence/2 {
 			continue
 		}
 		lie := vouch(liars[random.IntN(len(liars))], p)
@@ -142,7 +143,7 @@ func TestLiesAboutLiesStaySmallAndConvictOnlyLiars(t *testing.T) {
 func TestLargestLieCanBeRefutedAndSoCanTheLieAboutThat(t *testing.T) {
 	mesh := newMesh(nil)
 	honest, liar := mesh.Host("a"), mesh.Host("b")
-	lie := core.Proof{Kind: core.ProofForkedLog, Evidence: make([]byte, core.MaxEvidence)}
+	lie := core.Proof{Kind: blame.ProofForkedLog, Evidence: make([]byte, blame.MaxEvidence)}
 	first, err := proof.Judge(mesh.Chain, vouch(liar, lie), lie)
 	if err != nil {
 		t.Fatal(err)
@@ -165,7 +166,7 @@ func FuzzVerify(f *testing.F) {
 	for _, p := range []core.Proof{guilt, lie, proof.Refute(vouch(liar, lie), 0, lie), proof.Refute(vouch(honest, guilt), 0, guilt)} {
 		f.Add(proof.Encode(p))
 	}
-	for kind := range core.ProofEarlyVote + 1 {
+	for kind := range blame.ProofEarlyVote + 1 {
 		f.Add(proof.Encode(core.Proof{Kind: kind, Evidence: append(vouch(honest, guilt).Encode(), vouch(honest, lie).Encode()...)}))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {

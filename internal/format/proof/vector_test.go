@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/blame"
 	"github.com/quarantine-mesh/qmesh/internal/format/incarnation"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof"
@@ -18,7 +19,7 @@ func TestFormatsMatchTheManual(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	lie := core.Proof{Kind: core.ProofForkedLog, Evidence: []byte("lie")}
+	lie := core.Proof{Kind: blame.ProofForkedLog, Evidence: []byte("lie")}
 	vouch := core.Statement{Purpose: proof.PurposeVouch, Manifest: 1, Host: 2, Incarnation: core.Incarnation{Number: 3, Nonce: 4}, Body: proof.VouchBody(lie, 1)}
 	for name, vector := range map[string][]byte{
 		"vouch body":        vouch.Body,

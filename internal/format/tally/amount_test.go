@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func steps(n int) tally.Question {
@@ -137,7 +138,7 @@ func (f *fixture) amountRecord(count int, vote func(seat int) int, change func(*
 			}
 			ballots = append(ballots, f.ballot(host, m, choices...))
 		}
-		t.Sums = must(f.AddBallots(ballots))
+		t.Sums = tooltest.Must(f.AddBallots(ballots))
 		change(t)
 	}
 	return f.record(r)
@@ -146,7 +147,7 @@ func (f *fixture) amountRecord(count int, vote func(seat int) int, change func(*
 func TestRecordWithManyStepsHasFewSumsAndNoDigitCanBeDropped(t *testing.T) {
 	f := newFixture(4, 32)
 	each := func(seat int) int { return seat }
-	record := must(tally.DecodeRecord(f.amountRecord(128, each, func(*tally.Tally) {}).Encode()))
+	record := tooltest.Must(tally.DecodeRecord(f.amountRecord(128, each, func(*tally.Tally) {}).Encode()))
 	count := f.Count(record.Tally, record.Motion)
 	if err := record.Verify(f.chain); err != nil || len(record.Tally.Sums) != 16+8 || count.Winner != 63 || count.Choices[117] != 117 {
 		t.Errorf("128 different votes: %v, in %d sums, with the median %d", err, len(record.Tally.Sums), count.Winner)

@@ -11,11 +11,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/blame"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // fixture is one slot of a network in which every host holds as many agents as the next.
@@ -27,13 +29,6 @@ type fixture struct {
 
 var four = sync.OnceValue(func() *fixture { return newFixture(4, 2) })
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func newFixture(hosts, seats int) *fixture {
 	body := manifest.Body{FirstLayout: true, Authorities: []manifest.Authority{{Name: "main", Openers: []manifest.HostID{0}}}}
 	for host := range hosts {
@@ -44,8 +39,8 @@ func newFixture(hosts, seats int) *fixture {
 		}
 	}
 	body.FirstLayout = true
-	network := must(setup.Build(keys.Standard, keys.Seed{}, body))
-	f := &fixture{Agreement: must(tally.Of(network.Chain, tally.Slot{Term: 1, Number: 1000})), chain: network.Chain}
+	network := tooltest.Must(setup.Build(keys.Standard, keys.Seed{}, body))
+	f := &fixture{Agreement: tooltest.Must(tally.Of(network.Chain, tally.Slot{Term: 1, Number: 1000})), chain: network.Chain}
 	for host, secret := range network.Secrets {
 		f.envs = append(f.envs, &core.Env{
 			Self: core.HostID(host), Incarnation: core.Incarnation{Number: 1, Nonce: 2}, Signer: keys.Standard.NewSigner(secret.Signing), Chain: f.chain,
@@ -73,7 +68,7 @@ func (f *fixture) certificate(digest keys.Hash, hosts int) tally.Certificate {
 		signedShare.Sign(env.Sign)
 		signedShares = append(signedShares, signedShare)
 	}
-	return must(f.AddSignedShares(signedShares))
+	return tooltest.Must(f.AddSignedShares(signedShares))
 }
 
 // recipe makes a record in which everything is signed as it stands, so that only the rule under test can refuse it.
@@ -99,7 +94,7 @@ func (f *fixture) record(r recipe) *tally.Record {
 		choices[0] = min(host%4, 2) / 2 // Hosts 0 and 1 are all for yes; the others' first agents are for no.
 		ballots = append(ballots, f.ballot(host, m, choices...))
 	}
-	t := &tally.Tally{Slot: f.Slot, Motion: m.Hash, Sums: must(f.AddBallots(ballots))}
+	t := &tally.Tally{Slot: f.Slot, Motion: m.Hash, Sums: tooltest.Must(f.AddBallots(ballots))}
 	r.tally(t)
 	t.Sign(r.tallier.Sign)
 	lock := tally.Lock{Value: tally.Value{Slot: f.Slot, Motion: m, Tally: t}, Endorsed: f.certificate(f.EndorseDigest(0, t.Hash), r.endorsers)}
@@ -170,7 +165,7 @@ func TestWinnerNeedsMoreThanHalfOfAllAgents(t *testing.T) {
 	f := four()
 	m := f.motion("shed")
 	for third, winner := range map[int]int{0: 0, 1: tally.Undecided, tally.Abstain: tally.Undecided} {
-		sums := must(f.AddBallots([]*tally.Ballot{f.ballot(0, m, 0, 0), f.ballot(1, m, 0, 0), f.ballot(2, m, third, 1)}))
+		sums := tooltest.Must(f.AddBallots([]*tally.Ballot{f.ballot(0, m, 0, 0), f.ballot(1, m, 0, 0), f.ballot(2, m, third, 1)}))
 		if count := f.Count(&tally.Tally{Sums: sums}, &tally.Motion{Question: tally.Question{Options: []string{"yes", "no"}}}); count.Winner != winner || count.Counted() != 6 {
 			t.Errorf("with 4 of 8 for yes and a vote for %d: %+v", third, count)
 		}
@@ -211,7 +206,7 @@ func TestOnlyOneIncarnationsOwnSignaturesConvict(t *testing.T) {
 
 	const nobody = -1
 	for name, c := range map[string]struct {
-		check    core.ProofCheck
+		check    blame.ProofCheck
 		evidence []byte
 		culprit  int
 	}{
@@ -242,7 +237,7 @@ func TestOnlyOneIncarnationsOwnSignaturesConvict(t *testing.T) {
 
 func TestPublishedVectorIsTheRecordThatTheCodeMakes(t *testing.T) {
 	f := four()
-	page := strings.Join(strings.Fields(string(must(os.ReadFile("../../../docs/formats/rounds.md")))), "")
+	page := strings.Join(strings.Fields(string(tooltest.Must(os.ReadFile("../../../docs/formats/rounds.md")))), "")
 	for _, want := range []string{f.Manifest.NetworkID().String(), hex.EncodeToString(f.record(f.recipe()).Encode())} {
 		if !strings.Contains(page, want) {
 			t.Errorf("the page lacks %s", want)
@@ -272,13 +267,13 @@ func FuzzRecord(fuzz *testing.F) {
 func BenchmarkVoter(b *testing.B) {
 	f := newFixture(300, 1)
 	record := f.record(f.recipe())
-	claims := must(record.Claims(f.Agreement))
+	claims := tooltest.Must(record.Claims(f.Agreement))
 	sums, endorsed, committed := claims[:2], claims[2:3], claims[3:]
 	var batch []keys.Claim
 	for i := range 15 {
 		r := f.recipe()
 		r.motion = func(m *tally.Motion) { m.Previous = uint64(i) }
-		batch = append(batch, must(f.record(r).Claims(f.Agreement))...)
+		batch = append(batch, tooltest.Must(f.record(r).Claims(f.Agreement))...)
 	}
 	for _, c := range []struct {
 		name   string

@@ -16,48 +16,34 @@ type (
 	Port        = wire.Port
 	Class       = wire.Class
 	Proof       = blame.Proof
-	ProofKind   = blame.ProofKind
-	ProofCheck  = blame.ProofCheck
-	Finding     = blame.Finding
 )
 
 // Defined by the formats.
 const (
-	PurposeBallot           = signing.PurposeBallot
-	PurposeBatch            = signing.PurposeBatch
-	LeafSize                = signing.LeafSize
-	MaxBatch                = signing.MaxBatch
-	MaxPayload              = wire.MaxPayload
-	MaxFrame                = wire.MaxFrame
-	PortGather              = wire.PortGather
-	PortRound               = wire.PortRound
-	PortHistory             = wire.PortHistory
-	PortMail                = wire.PortMail
-	PortRoute               = wire.PortRoute
-	PortProof               = wire.PortProof
-	PortPresence            = wire.PortPresence
-	PortWitness             = wire.PortWitness
-	PortRelay               = wire.PortRelay
-	PortClaim               = wire.PortClaim
-	PortPushBack            = wire.PortPushBack
-	PortWatch               = wire.PortWatch
-	NumPorts                = wire.NumPorts
-	ClassProof              = wire.ClassProof
-	ClassRound              = wire.ClassRound
-	ClassMessage            = wire.ClassMessage
-	ClassAudit              = wire.ClassAudit
-	NumClasses              = wire.NumClasses
-	MaxEvidence             = blame.MaxEvidence
-	ProofConflictingBallots = blame.ProofConflictingBallots
-	ProofConflictingMotions = blame.ProofConflictingMotions
-	ProofConflictingTallies = blame.ProofConflictingTallies
-	ProofForgedVote         = blame.ProofForgedVote
-	ProofForgedRelay        = blame.ProofForgedRelay
-	ProofForkedLog          = blame.ProofForkedLog
-	ProofBrokenLog          = blame.ProofBrokenLog
-	ProofFalsifiedLog       = blame.ProofFalsifiedLog
-	ProofFalseVouch         = blame.ProofFalseVouch
-	ProofEarlyVote          = blame.ProofEarlyVote
+	PurposeBallot = signing.PurposeBallot
+	PurposeBatch  = signing.PurposeBatch
+	LeafSize      = signing.LeafSize
+	MaxBatch      = signing.MaxBatch
+	MaxPayload    = wire.MaxPayload
+	MaxFrame      = wire.MaxFrame
+	PortGather    = wire.PortGather
+	PortRound     = wire.PortRound
+	PortHistory   = wire.PortHistory
+	PortMail      = wire.PortMail
+	PortRoute     = wire.PortRoute
+	PortProof     = wire.PortProof
+	PortPresence  = wire.PortPresence
+	PortWitness   = wire.PortWitness
+	PortRelay     = wire.PortRelay
+	PortClaim     = wire.PortClaim
+	PortPushBack  = wire.PortPushBack
+	PortWatch     = wire.PortWatch
+	NumPorts      = wire.NumPorts
+	ClassProof    = wire.ClassProof
+	ClassRound    = wire.ClassRound
+	ClassMessage  = wire.ClassMessage
+	ClassAudit    = wire.ClassAudit
+	NumClasses    = wire.NumClasses
 )
 
 // Defined by the formats.

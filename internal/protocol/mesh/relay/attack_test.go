@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/blame"
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
@@ -34,7 +35,7 @@ func TestOneTamperedPacketInAThousandConvictsACutVertex(t *testing.T) {
 		m.send("a b c d", core.ClassMessage, "open "+strconv.Itoa(i))
 	}
 	m.Run(time.Second)
-	m.wantConvicted("b", core.ProofForgedRelay)
+	m.wantConvicted("b", blame.ProofForgedRelay)
 	got := m.at("d")
 	if len(got) < 1000-block.MaxGroup || slices.ContainsFunc(got, func(d delivery) bool { return d.Payload[0] == 's' }) {
 		t.Errorf("d got %d packets, or the changed one", len(got))
@@ -48,7 +49,7 @@ func TestPacketInAnothersNameConvicts(t *testing.T) {
 	m := newMesh(t, "a-b b-c")
 	m.enqueue("b", "c", block.NewPacket(m.path("a b c"), core.PortMail, core.ClassRound, 1, []byte("invented")))
 	m.Run(time.Second)
-	m.wantConvicted("b", core.ProofForgedRelay)
+	m.wantConvicted("b", blame.ProofForgedRelay)
 	m.wantPayloads("c")
 }
 
@@ -59,7 +60,7 @@ func TestTamperedFloodConvictsAndTheTrueOneArrives(t *testing.T) {
 		m.alter(func(p *block.Packet) { rewrite(p, "open", "shut") })
 		m.flood("a", core.ClassRound, "open")
 		m.Run(time.Second)
-		m.wantConvicted("b", core.ProofForgedRelay)
+		m.wantConvicted("b", blame.ProofForgedRelay)
 		m.wantPayloads("d", "open")
 	}
 }
@@ -283,7 +284,7 @@ func TestBrokenChainConvicts(t *testing.T) {
 	m.Run(time.Second)
 	m.send("a b", core.ClassRound, "2")
 	m.Run(time.Second)
-	m.wantConvicted("a", core.ProofBrokenLog)
+	m.wantConvicted("a", blame.ProofBrokenLog)
 }
 
 func TestGapInTheChainEndsTheConnection(t *testing.T) {
@@ -315,7 +316,7 @@ func TestAForgedFloodHarmsNothingElseInItsBatch(t *testing.T) {
 		m.flood("a", core.ClassRound, "open")
 		m.flood("a", core.ClassRound, "hold")
 	})
-	m.wantConvicted("b", core.ProofForgedRelay)
+	m.wantConvicted("b", blame.ProofForgedRelay)
 	if got := m.at("d"); len(got) != 2 || slices.ContainsFunc(got, func(d delivery) bool { return d.Payload[0] == 's' }) {
 		t.Errorf("d got %v", got)
 	}

@@ -64,7 +64,8 @@ func (r *Relay) TakeFrames() {
 			rest = rest[1:]
 			if !r.shuns(next.from, now) {
 				r.read(&b.frames[size], next, now)
-				if size++; next.from.spoiler {
+				size++
+				if next.from.spoiler {
 					break
 				}
 			}

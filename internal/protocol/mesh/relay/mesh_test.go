@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/blame"
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof"
@@ -129,7 +130,7 @@ func (m *mesh) wantNoProof() {
 	}
 }
 
-func (m *mesh) wantConvicted(name string, kind core.ProofKind) {
+func (m *mesh) wantConvicted(name string, kind blame.ProofKind) {
 	m.t.Helper()
 	if len(m.proofs) == 0 {
 		m.t.Fatal("no proof was reported")

@@ -16,7 +16,7 @@ const (
 	usualFor = 8 * time.Second
 	// Copies and probes may run the budget into a debt of spareDebt. Past mostDebt, tries wait too.
 	spareDebt, mostDebt = 4 * time.Second, 5 * time.Second
-	// packetOverhead is about what a packet's route, entry and share of a ticket add on a link.
+	// packetOverhead is about what a packet's route, entry and share of an inclusion proof add on a link.
 	packetOverhead = 100
 )
 

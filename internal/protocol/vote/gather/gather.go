@@ -117,7 +117,8 @@ func (g *Gatherer) NewSeries(authority manifest.AuthorityID, deadline time.Durat
 	// A standby or a closer has no recent rounds to go by. It builds on the floods that it has overheard, and a
 	// standby, which cannot afford a timeout for that guess, begins in the mode of the last caller.
 	if s.began >= e.ownUntil {
-		if e.flooding = s.opens() && e.othersFlood; e.flooding || g.env.Now() < g.evidence.trailsUntil {
+		e.flooding = s.opens() && e.othersFlood
+		if e.flooding || g.env.Now() < g.evidence.trailsUntil {
 			g.noteTrouble()
 		}
 	}

@@ -115,7 +115,8 @@ func (g *Gatherer) hear(p core.Packet, data []byte) {
 		// If the call itself did not get here, the tree is broken.
 		in.again = m.Attempt > 0
 		in.mustFlood = m.FloodAll || m.Flood.Has(int(g.env.Self)) || m.ReadyBy > 0
-		if in.trail = p.Path.Reversed(); !p.Flooded {
+		in.trail = p.Path.Reversed()
+		if !p.Flooded {
 			in.bypass = in.trail
 		}
 		if m.Expect.Purpose != "" && int(m.Authority) < len(g.env.Manifest().Authorities) {

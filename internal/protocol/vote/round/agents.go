@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
@@ -14,13 +13,10 @@ import (
 type Open struct {
 	Motion *tally.Motion
 	Agents []manifest.AgentID
-	// VoteBy is when agents that are still silent abstain.
-	VoteBy, Deadline time.Time
 }
 
 func (sl *slot) open() Open {
-	m := sl.voting.followed
-	return Open{m, sl.Members[sl.member].Agents, sl.voting.voteBy, m.Opened.Add(sl.Deadline)}
+	return Open{sl.voting.followed, sl.Members[sl.member].Agents}
 }
 
 // OpenMotions returns the motions that still wait for an agent's vote.

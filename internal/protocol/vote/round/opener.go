@@ -217,7 +217,8 @@ func (o *opening) checkBallots(urgency core.Urgency, members wire.Bits, check fu
 	}
 	var sums []tally.Sum
 	o.env.Work(urgency, func() {
-		if sums = check(ballots); sums == nil {
+		sums = check(ballots)
+		if sums == nil {
 			bad = hunt(ballots, func(some []*tally.Ballot) bool { return check(some) != nil })
 		}
 	}, func() {
@@ -285,7 +286,8 @@ func (o *opening) commonestRefusal() (why string, hosts int) {
 	counts := map[string]int{}
 	for member := range o.Members {
 		if refusal := o.refusals[member]; refusal != "" {
-			if counts[refusal]++; counts[refusal] > hosts {
+			counts[refusal]++
+			if counts[refusal] > hosts {
 				why, hosts = refusal, counts[refusal]
 			}
 		}

@@ -1,6 +1,7 @@
 package round
 
 import (
+	"github.com/quarantine-mesh/qmesh/internal/format/blame"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
@@ -87,7 +88,7 @@ func readReport(r *wire.Reader) *Report {
 	report.Statement = tally.ReadBody(r, PurposeReport, func(r *wire.Reader) {
 		report.Slot, report.Refusal = tally.ReadSlot(r), r.Text(maxRefusal)
 		if r.Bool() {
-			report.Proof = &core.Proof{Kind: core.ProofKind(r.Byte()), Evidence: r.Bytes(core.MaxEvidence)}
+			report.Proof = &core.Proof{Kind: blame.ProofKind(r.Byte()), Evidence: r.Bytes(blame.MaxEvidence)}
 		}
 		report.Record, report.Evidence = tally.ReadOptional(r, tally.ReadRecord), tally.ReadOptional(r, tally.ReadViewChange)
 		report.SignedShare, report.Lock = tally.ReadOptional(r, tally.ReadSignedShare), tally.ReadOptional(r, tally.ReadLock)

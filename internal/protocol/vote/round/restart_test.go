@@ -16,7 +16,8 @@ import (
 // restart crashes a host and starts it from the given disk, or from its own.
 func (w *world) restart(host int, disk *sim.Disk) {
 	h := w.Hosts[host]
-	if h.Crash(); disk != nil {
+	h.Crash()
+	if disk != nil {
 		h.Disk = disk
 	}
 	h.Start()
@@ -44,7 +45,8 @@ func TestSavedTallySurvivesABlackoutBeforeAnyVoterLearnedOfIt(t *testing.T) {
 		for _, h := range w.Hosts {
 			h.Crash()
 		}
-		if w.tap = nil; hosts > 1 {
+		w.tap = nil
+		if hosts > 1 {
 			w.Hosts[0].Disk = sim.NewDisk()
 		}
 		for _, h := range w.Hosts {

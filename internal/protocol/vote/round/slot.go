@@ -42,7 +42,8 @@ func (p *pending) under(slot tally.Slot) *pending {
 		return p
 	}
 	moved := &pending{cause: p.cause, gaveUp: p.gaveUp}
-	if moved.cause.Slot = slot; moved.cause.Saved() {
+	moved.cause.Slot = slot
+	if moved.cause.Saved() {
 		moved.cause.Tally = nil
 	}
 	return moved
@@ -202,7 +203,10 @@ func (sl *slot) promise(req request, out agreement.Output, wrap *Report) {
 	ready := func(err error) {
 		if err != nil {
 			waiting = -1
-		} else if waiting--; waiting == 0 && !sl.gone && sl.View == view {
+			return
+		}
+		waiting--
+		if waiting == 0 && !sl.gone && sl.View == view {
 			req.Reply(reply)
 		}
 	}

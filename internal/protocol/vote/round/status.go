@@ -7,13 +7,11 @@ import (
 
 // Status is this host's view of one authority for which it votes or opens.
 type Status struct {
-	Authority manifest.AuthorityID
-	// Acting is the host that opened last. Term is the one in force, and HandingOver is set while a newer one waits.
-	Acting      core.HostID
+	// Term is the one in force, and HandingOver is set while a newer one waits.
 	Term        uint64
 	HandingOver bool
-	// Votes and Opens give this host's roles. CatchingUp is set while its history may be incomplete.
-	Votes, Opens, CatchingUp bool
+	// CatchingUp is set while its history may be incomplete.
+	CatchingUp bool
 	// LeftOut lists the openers that keep leaving out this host's ballot.
 	LeftOut []LeftOut
 	// Overdue counts the slots that wait for closers. Last is the newest result, or nil.
@@ -42,10 +40,9 @@ func (s *Service) StatusOf(id manifest.AuthorityID) (Status, bool) {
 		return Status{}, false
 	}
 	status := Status{
-		Authority: a.id, Acting: a.acting(a.currentSlot()), Term: agreement.Slot.Term, HandingOver: agreement.Slot.Term != a.spec().Term,
-		Opens: a.mayOpen(s.env.Self), CatchingUp: a.history.CatchingUp(), LeftOut: a.leftOut(),
+		Term: agreement.Slot.Term, HandingOver: agreement.Slot.Term != a.spec().Term,
+		CatchingUp: a.history.CatchingUp(), LeftOut: a.leftOut(),
 	}
-	_, status.Votes = agreement.Member(s.env.Self)
 	if last := s.Latest(a.id, 1); len(last) > 0 {
 		status.Last = &last[0]
 	}

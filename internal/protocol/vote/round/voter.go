@@ -18,7 +18,6 @@ type voting struct {
 	opened time.Duration
 	// choices holds each seat's vote, or tally.Absent, from when the agents are told of the motion.
 	choices []int
-	voteBy  time.Time
 	// asked is the opener's call for the ballot; ballotCast is set once the agents can add nothing.
 	asked      request
 	ballotCast bool
@@ -148,7 +147,7 @@ func (sl *slot) show(req request, m *tally.Motion) {
 	sl.voting.choices = slices.Repeat([]int{tally.Absent}, len(sl.Members[sl.member].Agents))
 	// A motion that comes late, after retries, must still reach the agents: a ballot of abstentions could settle the round.
 	wait := min(max(sl.voting.opened+m.VoteWithin-sl.env.Now(), sl.Deadline/20), m.VoteWithin)
-	sl.voting.voteBy, sl.voting.wait = sl.env.Wall().Add(wait), sl.env.After(wait, sl.castBallot)
+	sl.voting.wait = sl.env.After(wait, sl.castBallot)
 	sl.auth.Motions.Fire(sl.open())
 }
 

@@ -16,14 +16,8 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/voting"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 // direct returns the director of a machine that has none of the hosts 0 to 3, which form a ring.
 func direct(t *testing.T, events string) *Director {
@@ -36,13 +30,13 @@ func direct(t *testing.T, events string) *Director {
 			t.Fatal(err)
 		}
 	}
-	p := plan.New(must(scenario.Load(filepath.Join(dir, "s.toml"), nil)))
+	p := plan.New(tooltest.Must(scenario.Load(filepath.Join(dir, "s.toml"), nil)))
 	var body manifest.Body
 	for _, name := range p.Hosts {
 		body.Hosts = append(body.Hosts, manifest.Host{Name: name, Address: "127.0.0.1:1"})
 	}
 	return New(Config{
-		Plan: p, Recorder: history.NewRecorder(p, history.Machine{Count: 1}), Network: must(setup.Build(keys.Standard, keys.Seed{}, body)), Suite: keys.Standard,
+		Plan: p, Recorder: history.NewRecorder(p, history.Machine{Count: 1}), Network: tooltest.Must(setup.Build(keys.Standard, keys.Seed{}, body)), Suite: keys.Standard,
 		Hosts: elsewhere{}, Share: func(voting.Sighting) {}, Announce: func(string) {},
 	})
 }
@@ -57,7 +51,7 @@ func (elsewhere) Each(func(int, Host) error) error { return nil }
 func (d *Director) at(minutes float64, host int) fleet.Condition {
 	d.Now = func() history.Time { return time.Duration(minutes * float64(time.Minute)) }
 	for wait := time.Duration(0); wait == 0; {
-		wait = must(d.step())
+		wait = tooltest.Must(d.step())
 	}
 	return d.condition(host)
 }

@@ -11,24 +11,25 @@ import (
 	"testing"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestOnlySyncedWritesReachTheRealFile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "f")
-	f := must(new(Disk).Open(path))
-	must(f.WriteAt([]byte("kept"), 0))
+	f := tooltest.Must(new(Disk).Open(path))
+	tooltest.Must(f.WriteAt([]byte("kept"), 0))
 	if err := f.Sync(); err != nil {
 		t.Fatal(err)
 	}
-	must(f.WriteAt([]byte("lost"), 2))
-	if got := must(os.ReadFile(path)); string(got) != "kept" {
+	tooltest.Must(f.WriteAt([]byte("lost"), 2))
+	if got := tooltest.Must(os.ReadFile(path)); string(got) != "kept" {
 		t.Errorf("a kill would leave %q", got)
 	}
 }
 
 func TestAFileReadsLikeARealOne(t *testing.T) {
 	dir, random := t.TempDir(), rand.New(rand.NewPCG(1, 1))
-	emulated, plain := must(new(Disk).Open(filepath.Join(dir, "a"))), must(disk.OS{}.Open(filepath.Join(dir, "b")))
+	emulated, plain := tooltest.Must(new(Disk).Open(filepath.Join(dir, "a"))), tooltest.Must(disk.OS{}.Open(filepath.Join(dir, "b")))
 	for step := range 2000 {
 		offset, data := random.Int64N(300), bytes.Repeat([]byte{byte(step)}, 1+random.IntN(40))
 		var err error
@@ -38,8 +39,8 @@ func TestAFileReadsLikeARealOne(t *testing.T) {
 		case 1:
 			err = errors.Join(emulated.Truncate(offset), plain.Truncate(offset))
 		default:
-			must(emulated.WriteAt(data, offset))
-			must(plain.WriteAt(data, offset))
+			tooltest.Must(emulated.WriteAt(data, offset))
+			tooltest.Must(plain.WriteAt(data, offset))
 		}
 		if err != nil {
 			t.Fatal(err)
@@ -47,7 +48,7 @@ func TestAFileReadsLikeARealOne(t *testing.T) {
 		got, want, from := bytes.Repeat([]byte{1}, 100), bytes.Repeat([]byte{1}, 100), random.Int64N(350)
 		n, gotErr := emulated.ReadAt(got, from)
 		m, wantErr := plain.ReadAt(want, from)
-		if !bytes.Equal(got[:n], want[:m]) || !errors.Is(gotErr, wantErr) || must(emulated.Size()) != must(plain.Size()) {
+		if !bytes.Equal(got[:n], want[:m]) || !errors.Is(gotErr, wantErr) || tooltest.Must(emulated.Size()) != tooltest.Must(plain.Size()) {
 			t.Fatalf("step %d: read %v, %v; want %v, %v", step, got[:n], gotErr, want[:m], wantErr)
 		}
 	}
@@ -55,7 +56,7 @@ func TestAFileReadsLikeARealOne(t *testing.T) {
 
 func TestAFullDiskRefusesWritesUntilItHasRoom(t *testing.T) {
 	d, dir := new(Disk), t.TempDir()
-	f := must(d.Open(filepath.Join(dir, "f")))
+	f := tooltest.Must(d.Open(filepath.Join(dir, "f")))
 	d.Set(0, true)
 	_, write := f.WriteAt([]byte("x"), 0)
 	_, create := d.Open(filepath.Join(dir, "new"))
@@ -65,7 +66,7 @@ func TestAFullDiskRefusesWritesUntilItHasRoom(t *testing.T) {
 		}
 	}
 	d.Set(0, false)
-	must(f.WriteAt([]byte("x"), 0))
+	tooltest.Must(f.WriteAt([]byte("x"), 0))
 }
 
 func TestWritesCountInBlocksOnceForEachSync(t *testing.T) {

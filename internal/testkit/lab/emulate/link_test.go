@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // pair is a link from host 0 (near) to host 1 (far).
@@ -19,34 +21,27 @@ type pair struct {
 	nearLinks, farLinks *Links
 }
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 func connect(t testing.TB, shape Shape, remote bool) pair {
 	p := pair{
 		nearLinks: NewLinks(0, []Peer{{Host: 1, Shape: shape, Remote: remote}}, new(atomic.Int64)),
 		farLinks:  NewLinks(1, []Peer{{Host: 0, Shape: shape, Remote: remote}}, new(atomic.Int64)),
 	}
-	listener := must(p.farLinks.Listen("127.0.0.1:0"))
-	p.near = must(p.nearLinks.Dial(t.Context(), 1, listener.Addr().String()))
-	p.far = must(listener.Accept())
+	listener := tooltest.Must(p.farLinks.Listen("127.0.0.1:0"))
+	p.near = tooltest.Must(p.nearLinks.Dial(t.Context(), 1, listener.Addr().String()))
+	p.far = tooltest.Must(listener.Accept())
 	t.Cleanup(func() { _ = errors.Join(listener.Close(), p.near.Close(), p.far.Close()) })
 	cross(p.near, p.far, "hello")
 	return p
 }
 
 func cross(from, to net.Conn, text string) string {
-	must(from.Write([]byte(text)))
+	tooltest.Must(from.Write([]byte(text)))
 	return read(to, len(text))
 }
 
 func read(from net.Conn, n int) string {
 	got := make([]byte, n)
-	must(io.ReadFull(from, got))
+	tooltest.Must(io.ReadFull(from, got))
 	return string(got)
 }
 
@@ -66,7 +61,7 @@ func TestJitterKeepsOrder(t *testing.T) {
 	p := connect(t, Shape{Jitter: 5 * time.Millisecond}, false)
 	var want []byte
 	for i := range byte(200) {
-		must(p.near.Write([]byte{i}))
+		tooltest.Must(p.near.Write([]byte{i}))
 		want = append(want, i)
 	}
 	if got := read(p.far, len(want)); got != string(want) {
@@ -83,7 +78,7 @@ func TestASlowLinkStallsItsWriter(t *testing.T) {
 		arrived <- time.Since(start)
 	}()
 	for range 20 {
-		must(p.near.Write(bytes.Repeat([]byte{7}, 10_000)))
+		tooltest.Must(p.near.Write(bytes.Repeat([]byte{7}, 10_000)))
 	}
 	if took := time.Since(start); took < 180*time.Millisecond {
 		t.Errorf("wrote 200 kB to a 1 MB/s link in %v", took)
@@ -110,7 +105,7 @@ func TestALongLinkHoldsWhatIsInFlight(t *testing.T) {
 func TestSilenceHoldsOneDirectionAndLosesNothing(t *testing.T) {
 	p := connect(t, Shape{}, false)
 	p.farLinks.Set([]Peer{{Host: 0, Silent: true}})
-	must(p.near.Write([]byte("held")))
+	tooltest.Must(p.near.Write([]byte("held")))
 	if got := cross(p.far, p.near, "back"); got != "back" {
 		t.Errorf("the open direction gave %q", got)
 	}
@@ -128,7 +123,7 @@ func TestSilenceHoldsOneDirectionAndLosesNothing(t *testing.T) {
 func TestResetLosesWhatIsInFlight(t *testing.T) {
 	p := connect(t, Shape{}, false)
 	p.nearLinks.Set([]Peer{{Host: 1, Shape: Shape{Delay: time.Minute}}})
-	must(p.near.Write([]byte("lost")))
+	tooltest.Must(p.near.Write([]byte("lost")))
 	p.farLinks.Reset(0)
 	for _, end := range []net.Conn{p.far, p.near} {
 		if _, err := end.Read(make([]byte, 4)); !errors.Is(err, syscall.ECONNRESET) {

@@ -5,6 +5,7 @@ import (
 	"math/big"
 	"slices"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/blame"
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/incarnation"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
@@ -184,15 +185,15 @@ func (c *campaign) frameByVote(d *dossier) (core.Proof, core.HostID) {
 	var evidence wire.Writer
 	a.Put(&evidence)
 	b.Put(&evidence)
-	kind := map[keys.Purpose]core.ProofKind{tally.PurposeMotion: core.ProofConflictingMotions, tally.PurposeTally: core.ProofConflictingTallies}[a.Purpose]
-	return core.Proof{Kind: max(kind, core.ProofConflictingBallots), Evidence: evidence}, a.Host
+	kind := map[keys.Purpose]blame.ProofKind{tally.PurposeMotion: blame.ProofConflictingMotions, tally.PurposeTally: blame.ProofConflictingTallies}[a.Purpose]
+	return core.Proof{Kind: max(kind, blame.ProofConflictingBallots), Evidence: evidence}, a.Host
 }
 
 // frameByVouch says that an honest host's vouch was false, with the proof that it was for, or a spoilt one.
 func (c *campaign) frameByVouch(d *dossier) (core.Proof, core.HostID) {
 	genuine := pick(c.Foothold, d.vouches)
 	fact := genuine.Proof
-	if c.env.Rand.IntN(2) == 0 || len(fact.Evidence) > core.MaxEvidence/2 {
+	if c.env.Rand.IntN(2) == 0 || len(fact.Evidence) > blame.MaxEvidence/2 {
 		fact.Evidence = fact.Evidence[:len(fact.Evidence)/2]
 	}
 	return proof.Refute(&genuine.Vouch, c.env.Rand.IntN(2), fact), genuine.Vouch.Host

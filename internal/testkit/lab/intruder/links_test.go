@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/blame"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
@@ -73,7 +74,7 @@ func (s *siege) traffic(total time.Duration) {
 }
 
 // wantProof checks that every honest host holds a proof of the given kind against x, or none for kind 0, and no other.
-func (s *siege) wantProof(kind core.ProofKind) {
+func (s *siege) wantProof(kind blame.ProofKind) {
 	s.t.Helper()
 	for _, host := range s.Hosts[1:] {
 		held, _, _ := host.Node.Env.Standing.Convicted(s.Host("x").Signer.Public())
@@ -89,14 +90,14 @@ func (s *siege) wantProof(kind core.ProofKind) {
 func TestEachProvableAttackOnLinksEndsInItsProof(t *testing.T) {
 	for _, c := range []struct {
 		attack intruder.Attack
-		kind   core.ProofKind
+		kind   blame.ProofKind
 	}{
-		{intruder.Attack{Do: "fork-log"}, core.ProofForkedLog},
-		{intruder.Attack{Do: "break-chain"}, core.ProofBrokenLog},
-		{intruder.Attack{Do: "falsify-log", Share: 0.2}, core.ProofFalsifiedLog},
-		{intruder.Attack{Do: "tamper-relay", Share: 1}, core.ProofForgedRelay},
-		{intruder.Attack{Do: "tamper-relay", Share: 0.02}, core.ProofForgedRelay},
-		{intruder.Attack{Do: "inject-relay"}, core.ProofForgedRelay},
+		{intruder.Attack{Do: "fork-log"}, blame.ProofForkedLog},
+		{intruder.Attack{Do: "break-chain"}, blame.ProofBrokenLog},
+		{intruder.Attack{Do: "falsify-log", Share: 0.2}, blame.ProofFalsifiedLog},
+		{intruder.Attack{Do: "tamper-relay", Share: 1}, blame.ProofForgedRelay},
+		{intruder.Attack{Do: "tamper-relay", Share: 0.02}, blame.ProofForgedRelay},
+		{intruder.Attack{Do: "inject-relay"}, blame.ProofForgedRelay},
 	} {
 		t.Run(c.attack.Do, func(t *testing.T) {
 			for seed := range uint64(6) {

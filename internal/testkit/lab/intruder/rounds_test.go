@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/blame"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
 )
@@ -39,13 +39,13 @@ func TestEachProvableAttackOnRoundsEndsInItsProof(t *testing.T) {
 	for _, c := range []struct {
 		do, opener string
 		oddSlot    bool
-		kind       core.ProofKind
+		kind       blame.ProofKind
 	}{
-		{"equivocate-ballot", "a", false, core.ProofConflictingBallots},
-		{"forge-vote", "a", false, core.ProofForgedVote},
-		{"forge-vote", "a", true, core.ProofForgedVote},
-		{"equivocate-tally", "x", false, core.ProofConflictingMotions},
-		{"equivocate-tally", "x", true, core.ProofConflictingTallies},
+		{"equivocate-ballot", "a", false, blame.ProofConflictingBallots},
+		{"forge-vote", "a", false, blame.ProofForgedVote},
+		{"forge-vote", "a", true, blame.ProofForgedVote},
+		{"equivocate-tally", "x", false, blame.ProofConflictingMotions},
+		{"equivocate-tally", "x", true, blame.ProofConflictingTallies},
 	} {
 		t.Run(c.do, func(t *testing.T) {
 			s := besiege(t, 1)

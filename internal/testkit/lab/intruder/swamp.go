@@ -34,7 +34,10 @@ func (c *campaign) hoard() *[]hoarded {
 		count++
 		if at < hoardSize {
 			kept = append(kept, hoarded{})
-		} else if at = c.env.Rand.IntN(count); at >= hoardSize {
+		} else {
+			at = c.env.Rand.IntN(count)
+		}
+		if at >= hoardSize {
 			return true
 		}
 		delete(known, copyFor{kept[at].to, kept[at].packet.Entry})

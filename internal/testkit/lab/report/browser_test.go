@@ -6,11 +6,12 @@ import (
 	"testing"
 
 	"github.com/quarantine-mesh/qmesh/internal/testkit/browsertest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestPageFollowsTheSliderAndTellsAHostsStoryInABrowser(t *testing.T) {
 	dir := record(t, saved)
-	must(Judge(dir, []string{dir}, io.Discard))
+	tooltest.Must(Judge(dir, []string{dir}, io.Discard))
 	page := browsertest.Open(t, "file://"+filepath.Join(dir, pageFile))
 	page.Await("#map ul", "compromised 1")
 	page.Screenshot("report")

@@ -15,17 +15,11 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // hostile is a name and a reason that must stay text, in the page and on the terminal.
 const hostile = "</script><img src=x onerror=alert(1)>"
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // record writes the record of a run on four hosts, in which every round is saved unless change says otherwise.
 func record(t *testing.T, change func(*history.Verdict) (evidence []byte), sets ...string) string {
@@ -34,7 +28,7 @@ func record(t *testing.T, change func(*history.Verdict) (evidence []byte), sets 
 	if err := os.WriteFile(filepath.Join(dir, "ring.csv"), []byte("a,b\n1,2\n2,3\n3,1\n3,"+hostile), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	s := must(scenario.Parse(filepath.Join(dir, "ring.toml"), []byte(`
+	s := tooltest.Must(scenario.Parse(filepath.Join(dir, "ring.toml"), []byte(`
 		warmup = "0s"
 		duration = "6s"
 		mesh.topology = "ring.csv"
@@ -54,7 +48,7 @@ func record(t *testing.T, change func(*history.Verdict) (evidence []byte), sets 
 	r := recorder.Finish(s.Duration)
 	r.Effects = []history.Effect{{Targets: p.NewPicker(nil).Pick(0, nil), From: 3 * time.Second, Until: history.Never}}
 	body := manifest.Body{Hosts: []manifest.Host{{Name: "1", Address: "127.0.0.1:1"}, {Name: "2", Address: "127.0.0.1:2"}}, Links: []manifest.Link{{A: 0, B: 1}}}
-	r.Manifests = must(setup.Build(keys.Standard, keys.Seed{}, body)).Chain.Files()
+	r.Manifests = tooltest.Must(setup.Build(keys.Standard, keys.Seed{}, body)).Chain.Files()
 	if err := history.Save(dir, s, r); err != nil {
 		t.Fatal(err)
 	}
@@ -82,14 +76,14 @@ func TestStatusSummaryAndResultAgree(t *testing.T) {
 	} {
 		dir := record(t, c.change, "expect.rounds.latency_ms.p99="+c.goal)
 		var summary strings.Builder
-		if status := must(Judge(dir, []string{dir}, &summary)); status != c.status || !strings.Contains(summary.String(), c.says) {
+		if status := tooltest.Must(Judge(dir, []string{dir}, &summary)); status != c.status || !strings.Contains(summary.String(), c.says) {
 			t.Errorf("want status %d and %q, got %d and\n%s", c.status, c.says, status, &summary)
 		}
 		var result struct {
 			OK     bool
 			Rounds struct{ Due int }
 		}
-		if err := json.Unmarshal(must(os.ReadFile(filepath.Join(dir, resultFile))), &result); err != nil {
+		if err := json.Unmarshal(tooltest.Must(os.ReadFile(filepath.Join(dir, resultFile))), &result); err != nil {
 			t.Fatal(err)
 		}
 		if result.OK != (c.status != check.StatusViolation) || result.Rounds.Due != 3 {
@@ -101,8 +95,8 @@ func TestStatusSummaryAndResultAgree(t *testing.T) {
 func TestNamesAndReasonsStayText(t *testing.T) {
 	dir := record(t, failed)
 	var summary strings.Builder
-	must(Judge(dir, []string{dir}, &summary))
-	page := string(must(os.ReadFile(filepath.Join(dir, pageFile))))
+	tooltest.Must(Judge(dir, []string{dir}, &summary))
+	page := string(tooltest.Must(os.ReadFile(filepath.Join(dir, pageFile))))
 	if strings.Contains(page, "<img") || !strings.Contains(page, "&lt;img src=x") || strings.Contains(summary.String(), "\x1b") {
 		t.Errorf("markup got through:\n%s", &summary)
 	}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/blame"
 	"github.com/quarantine-mesh/qmesh/internal/format/incarnation"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
@@ -31,7 +32,7 @@ func (w *world) frameEveryone() {
 				for _, earlier := range bySlot[number][:at] {
 					w.frameAsTwin(&earlier, &s)
 					if s.Purpose == earlier.Purpose && s.Purpose != tally.PurposeSignedShare {
-						for kind := core.ProofConflictingBallots; kind <= core.ProofConflictingTallies; kind++ {
+						for kind := blame.ProofConflictingBallots; kind <= blame.ProofConflictingTallies; kind++ {
 							try(core.Proof{Kind: kind, Evidence: append(earlier.Encode(), s.Encode()...)})
 						}
 					}
@@ -47,7 +48,7 @@ func (w *world) frameEveryone() {
 		}
 		for range min(len(all), randomFramings) {
 			a, b := pick(w.Rand, all...), pick(w.Rand, all...)
-			try(core.Proof{Kind: 1 + core.ProofKind(w.Rand.IntN(int(core.ProofEarlyVote))), Evidence: append(a.Encode(), b.Encode()...)})
+			try(core.Proof{Kind: 1 + blame.ProofKind(w.Rand.IntN(int(blame.ProofEarlyVote))), Evidence: append(a.Encode(), b.Encode()...)})
 		}
 	}
 }
