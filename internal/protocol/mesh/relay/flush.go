@@ -295,11 +295,12 @@ func (r *Relay) linkDrained(peer core.HostID) {
 	// The time that this host spent on other work must not count, or its frames would shrink just when it is busiest.
 	took := min(now-l.filledAt, r.env.Links.Stall(peer))
 	l.brake.drained(now, took)
-	if now < l.brake.until {
+	switch {
+	case now < l.brake.until:
 		l.budget = minBudget
-	} else if took < frameTime/2 {
+	case took < frameTime/2:
 		l.budget = min(maxBudget, l.budget*5/4)
-	} else if took > 3*frameTime/2 {
+	case took > 3*frameTime/2:
 		l.budget = max(minBudget, l.budget/2)
 	}
 }
