@@ -2,6 +2,7 @@ package mailbox_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -242,5 +243,26 @@ func TestMessageThatItsHostTookEarlierNeverFollowsALaterOne(t *testing.T) {
 	mesh.Run(time.Second)
 	if !slices.Equal(r.texts, []string{"hello", "close"}) {
 		t.Errorf("the agent got %q", r.texts)
+	}
+}
+
+// The restart finds one session waiting for its messages under a new key, and another that a reader had, still on the disk.
+func TestRestartMakesNoGapBehindMessagesThatAReaderHad(t *testing.T) {
+	mesh := newCrowd()
+	a, c := mesh.Host("a"), mesh.Host("c")
+	holdUnconfirmed(mesh, c)
+	for n := range uint64(4) { // These fill the reader's window.
+		mustPost(t, a, mailbox.Stream{To: here, Session: 1}, n+1, strings.Repeat("x", 1<<20))
+	}
+	mustPost(t, a, mailbox.Stream{To: here, Session: 2}, 1, "open")
+	mesh.Run(10 * time.Second)
+	rotate(t, mesh, a)
+	mesh.Run(3 * time.Second)
+	restart(c, nil)
+	a.Start()
+	r := read(mesh, c, here)
+	mesh.Run(20 * time.Second)
+	if !slices.Contains(r.texts, "open") {
+		t.Errorf("the agent got %d messages, but not the one that waited", len(r.texts))
 	}
 }
