@@ -2,6 +2,7 @@ package route
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/graph"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -14,6 +15,8 @@ const (
 	copies = 3
 	// A host that has not been heard in keenTries losses is most likely gone, and worth one path a try.
 	keenTries = 12
+	// retryEvery spaces the hints that lead back to a failed path, since a relay may pass floods and nothing else.
+	retryEvery = time.Second
 )
 
 // Lost implements core.Routes.
@@ -33,7 +36,7 @@ func (r *Router) Lost(path core.Path) {
 	d.failed = append(append(d.failed, d.others...), path)
 	d.failed = d.failed[max(0, len(d.failed)-maxFailed):]
 	if d.losses == 0 {
-		d.searchedAt = now
+		d.searchedAt, d.retryAt = now, now+relapseWithin
 	}
 	d.losses, d.carries, d.others, d.probed = d.losses+1, false, nil, nil
 	switch {
@@ -71,8 +74,16 @@ func (r *Router) Hint(path core.Path) bool {
 	// The host can be reached, so searches are worth their cost.
 	d.searchGap = min(d.searchGap, firstSearchGap)
 	d.reached = d.losses > 0
-	if !d.reached || d.tried(path) {
+	if !d.reached {
 		return false
+	}
+	// A path that failed early in a long outage may have been mended since.
+	if d.tried(path) {
+		now := r.env.Now()
+		if now < d.retryAt {
+			return false
+		}
+		d.retryAt = now + retryEvery
 	}
 	d.path, d.atlas, d.found = path, atlas, true
 	return true

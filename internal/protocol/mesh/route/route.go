@@ -97,6 +97,8 @@ type destination struct {
 // trouble is what has happened since a destination's last delivery.
 type trouble struct {
 	losses int
+	// retryAt is when a hint may next lead back to a path that has failed.
+	retryAt time.Duration
 	// reached says that a packet has come from the host, so some way to it is open.
 	reached bool
 	// carries says that a packet has been sent since the last loss, and others holds the paths of its copies.

@@ -288,3 +288,21 @@ func TestOverloadedHostWorksOutFewNewPathsForLossesInARow(t *testing.T) {
 		t.Errorf("%d new paths with time to spare, and %d without", calm, overloaded)
 	}
 }
+
+func TestFailedPathIsTriedAgainWhenAPacketComesByItAfterALongOutage(t *testing.T) {
+	e := layout("a-b b-d a-c c-d")
+	a, d := e.Host("a"), e.Host("d").ID
+	var failed core.Path
+	a.Do(func(n *node.Node) {
+		failed = n.Routes.Path(d)
+		n.Routes.Lost(failed)
+	})
+	var taken []bool
+	for _, wait := range []time.Duration{time.Second, 5 * time.Second, 100 * time.Millisecond, time.Second} {
+		e.Run(wait)
+		a.Do(func(n *node.Node) { taken = append(taken, n.Routes.Hint(failed)) })
+	}
+	if want := []bool{false, true, false, true}; !slices.Equal(taken, want) {
+		t.Errorf("the hints that were taken are %v, want %v", taken, want)
+	}
+}
