@@ -24,7 +24,7 @@ and a slow round made honest standbys open against the acting host.
   ahead. With a deadline that is a multiple of k periods, the retries can fall in such slots for ever. Having voters ignore late claims would not help against hidden ones.
   So an opener whose round failed with a refusal that names a rival opens next only in a slot that it owns. One lying voter can cause that too, but only after a round that failed anyway.
 - **Claims do not cross a partition.** In `honest-accidents`, a partition healed at a slot's start, an honest host on each side believed that the slot was its own, and an owed round
-  failed 33 to 42. There is no time to exchange claims then. A standby whose round found no quorum now keeps to its own slots. The host that saved last does not, or each lost quorum would cost a lone proposer up to k more slots.
+  failed 33 to 42. We first kept a standby whose round found no quorum to its own slots, and then made it sit one out. Both rules went when openers began to ask (below).
 - **Repeating a claim in every slot** was built and removed: no test failed without it. Drawn scenarios then did, and it came back ([drawn-scenarios.md](drawn-scenarios.md)).
 - **A claim that is not used wastes a slot.** The lab's standbys proposed at each slot's start and gave up within it. Traced by hand under claims, a refused standby claims the next
   slot, sees the other's tally, and never comes back, so every second slot stays empty for good. Now a claim is given back when nothing waits, and the lab's standbys
@@ -35,3 +35,26 @@ and a slow round made honest standbys open against the acting host.
 Seven simulated hosts, a 2 s period and deadline, k of 2 and 3, with the rogue first and last in the list. Against seven kinds of rogue (its own motions, claims with no
 motion, motions with no claim, stalling, invented tallies with and without claims, hidden claims), each of 224 proposals was saved within 2k slots after the one in which it was made.
 Three honest openers with rounds longer than a slot contested none of 60 slots, and used at least 40.
+
+## Two openers after a heal
+
+About one drawn scenario in a hundred lost an owed round to two honest openers, and each patch for it had a gap. The last looked only at a standby's newest round, which is
+too young to judge when the deadline is two periods. To see the kind whole, we gave 100 drawn meshes two partitions each, that heal 5 to 500 ms before a slot.
+
+| Option | Result |
+| --- | --- |
+| Let split voters change over to the better motion | Not built. A host shows its agents one motion a slot, and a vote counts only for that one |
+| Voters refuse an opener that lacks the last record | Not built. A rogue that hides its records from an honest opener would starve it |
+| Voters hold an unexpected motion for a moment | Not built. The side that saw no trouble follows at once, so they still split |
+| The old rules (c4bc805) | 33 of the first 80 broke a promise |
+| An opener in doubt repeats its claim and listens, until all others yield or 222 ms pass | 6 of 100 |
+| The same with 444 ms (68443fc) | 4 of 100, but a dead or silent standby then made close votes late in ordinary drawings |
+| Only the last opener's answer is needed while rounds find quorums, and 444 ms only after one has not (2fd422f) | 7 or 8 of 100. Chosen |
+
+Three things went wrong on the way. A claim that reached the voters, but not the other opener, made them refuse the only motion that came: voters now ignore a late claim.
+A rival's refused motion under the same id counted as the waiting proposal's round. And we took the wait out of the round's own time, so as not to run into the next slot. That
+left agents 0.6 s, and a rogue that never yielded made 20 of 20 unanimous votes undecided.
+
+What remains needs a heal within about 0.3 s of the slot's start, the time that simulated links take to connect again. The opener that is in charge cannot know that it has a rival, and
+the rival's own side holds the rival's claim against it. That loses the round if the first has no quorum without that side, or leaves a close vote undecided. Only asking the voters before every
+such opening would close that, at the price of a fourth round trip.

@@ -71,14 +71,17 @@ It took a slot's owner from the first manifest's list after a revocation. It too
 an outcome from a host that had heard of a round while revoked and had since come back clean, and a proof from ballots that no working path could carry.
 It held a standby to a slot that it had left to another claimant (8127). On real hosts it missed the proofs of a readmitted host, because the client library tells an agent of each proof once. That failed 3 of the first 30 real runs, and no played one.
 
+It owed rounds that no host could save in time: it left out jitter, and gave a silent agent no think time although its host must wait half the deadline. We first wanted to count both within the two thirds,
+but that moves the limit. Now a round is excused only if its least time by design exceeds the whole deadline.
+
+The lab's attackers had two faults. An equivocator's second ballot took a detour through a partition five rounds running, so nobody saw its offence (20243). And the ambusher struck at the one voter with which an opener
+tries a fading suspect. That cost the round nothing and exposed it again, so on a mesh with several ways round it never struck a quorum. It now waits until two thirds of its voters use it.
+
 ### What still fails
 
-- **Thin links that messages nearly fill.** On real hosts, seed 7001 (2 Mbit/s, long chains) took 400 to 700 ms a step over a 50 ms path, and missed 13 owed rounds.
-  Its hosts sent about five times the bytes that `draw` allows for. A first burst of `exhaust` on such links can cost one round, or make the paths look so long that the opener
-  closes early and says `undecided` of a vote with a winner (played seeds 248, 2068). Always waiting until 62% trades that for missed rounds.
-- **The longest owed paths.** A round is owed up to a bare round trip of 444 ms. With jitter of half a link's delay or more, three real trips take 1.8 to 2.1 s (338, 1175).
-- **A partition that heals within about half a second of a slot's start**, with an opener on each side (1207, 2099), and a manifest that changes the number of an authority's hosts just as a claimed slot begins (1215, on some builds).
-- **An equivocation whose second ballot meets a paused relay** is never seen, and the checker cannot know that (6019).
+- **Thin rings with silent agents** (7001, 8472512): see [close votes](close-votes.md).
+- **The longest owed paths.** A round is owed up to a bare round trip of 444 ms. With jitter, three real trips then take 1.7 to 1.9 s. The round in which a relay turns has no time for a timeout (6948616, 6948623),
+  and a close vote none for the far voters (338).
+- **A partition that heals within about 0.3 s of a slot's start**, now and then: see [claims](claims.md#two-openers-after-a-heal).
 - **`rogue-authorities` on real hosts** kept every promise, but its slowest voter learned after 7.2 s against a goal of 3.5 s, with the CPU full for one period. Played, it meets the goal.
   We suspect that any overload at all brings back the 3 s wait, and have not measured a higher threshold.
-- `play` leaves out the reports on rounds, so there an idle host's false log goes unproved unless `--messages` is given.

@@ -152,7 +152,7 @@ func (a *authority) lastYielded(before uint64) uint64 {
 
 // askToYield claims the present slot again and again, since links may only be coming back, and returns how long the
 // other openers still have to answer. By then a rival's motion or better claim has arrived, if the mesh is whole. A host that has
-// lacked a quorum allows as long again for links to connect.
+// lacked a quorum allows as long again for links to connect, and so does one that asks out of turn, for the acting host's answer.
 func (a *authority) askToYield(number uint64, now time.Time) time.Duration {
 	r := &a.rota
 	if r.askedIn != number {
@@ -160,7 +160,7 @@ func (a *authority) askToYield(number uint64, now time.Time) time.Duration {
 	}
 	crossing := standby.Crossing(a.spec())
 	wait := crossing - now.Sub(r.firstAsked)
-	if a.quorumInDoubt(number) {
+	if a.quorumInDoubt(number) || (a.acting(number) != a.env.Self && !slices.Contains(r.timely[a.env.Self].Slots, number)) {
 		wait += crossing
 	}
 	if wait > 0 && now.Sub(r.lastAsked) >= crossing/asksPerCrossing+a.env.Overload() {

@@ -109,16 +109,33 @@ func TestVoterThatIsOnlySlowIsWaitedForAfterASlowStart(t *testing.T) {
 func TestVoterThatWasGoneLastTimeDoesNotCostARoundThatHasBecomeSlow(t *testing.T) {
 	w := newWorld(t, 10)
 	w.Hosts[9].Crash()
-	w.choose = func(agent manifest.AgentID) int { return []int{no, yes}[min(1, agent/4)] }
 	w.want(round.Saved, w.propose(0), period, 0)
-	for _, other := range w.Hosts[1:] {
-		for _, h := range w.Hosts[:other.ID] {
-			w.Link(h.ID, other.ID).Delay = 220 * time.Millisecond
-		}
-	}
-	if result := w.want(round.Saved, w.propose(0), period, 0); result.Late {
+	w.delayLinks(220 * time.Millisecond)
+	if result := w.want(round.Saved, w.closeVoteAt(500*time.Millisecond), period, 0); result.Late {
 		t.Error("it was late")
 	}
+}
+
+// closeVoteAt opens a round in which the first four hosts vote against and the rest in favour, all at the given time.
+func (w *world) closeVoteAt(after time.Duration) uint64 {
+	w.choose = func(manifest.AgentID) int { return silent }
+	slot := w.propose(0)
+	w.Run(after)
+	for host, h := range w.Hosts {
+		h.Do(func(n *node.Node) { n.Rounds.Vote(manifest.AgentID(host), 0, slot, []int{no, yes}[min(1, host/4)]) })
+	}
+	return slot
+}
+
+// Seven of 22 voters send their ballots one by one, and each could decide.
+func TestBallotsThatComeOneByOneLeaveTimeForATimeout(t *testing.T) {
+	w := newWorld(t, 22)
+	w.choose = func(agent manifest.AgentID) int { return []int{yes, no}[min(1, agent/11)] }
+	slot := w.propose(0)
+	for i := range 7 {
+		w.stall(15+i, 1390*time.Millisecond+time.Duration(i)*55*time.Millisecond)
+	}
+	w.want(round.Saved, slot, 1700*time.Millisecond, 0)
 }
 
 func (w *world) stall(host int, lasting time.Duration) {
@@ -142,5 +159,70 @@ func TestMeshThatIsTooSlowForTheDecidingVoteSavesNoUndecidedTally(t *testing.T) 
 	w.RunUntil(time.Minute, func() bool { return w.known(0, slot).Record != nil })
 	if result := w.known(0, slot); result.Record == nil || result.State == round.Saved && result.Count.Winner != yes {
 		t.Errorf("it is %v, with winner %d", result.State, result.Count.Winner)
+	}
+}
+
+func TestVotesHeldForASilentAgentAreWaitedForOnLongPaths(t *testing.T) {
+	body := sim.Layout(complete(10))
+	body.Authorities[0].Voters = append(body.Authorities[0].Voters, manifest.AgentID(len(body.Agents)))
+	body.Agents = append(body.Agents, manifest.Agent{Name: "silent", Host: 9})
+	w := worldOf(t, sim.Options{Body: body})
+	w.choose = func(agent manifest.AgentID) int {
+		return []int{no, no, no, no, yes, yes, yes, yes, yes, yes, silent}[min(10, agent)]
+	}
+	w.delayLinks(220 * time.Millisecond)
+	w.propose(0)
+	w.nextSlot()
+	if result := w.want(round.Saved, w.propose(0), 4*period, 0); result.Count.Winner != yes {
+		t.Errorf("winner %d", result.Count.Winner)
+	}
+}
+
+// Every vote is cast at 0.9 s, and the one that decides takes 0.7 s to be heard.
+func TestOverloadedOpenerWaitsLongerForVotersThatAreAlive(t *testing.T) {
+	w := newWorld(t, 10)
+	w.Hosts[0].Overload = 250 * time.Millisecond
+	slot := w.closeVoteAt(900 * time.Millisecond)
+	w.stall(9, 700*time.Millisecond)
+	if result := w.want(round.Saved, slot, period, 0); result.Count.Winner != yes {
+		t.Errorf("winner %d", result.Count.Winner)
+	}
+}
+
+// Host 12 is gone, and three hosts abstain for their silent agents just as time runs out. The quorum does not need them.
+func TestAbstentionsDoNotPutOffATally(t *testing.T) {
+	w := newWorld(t, 13)
+	w.Hosts[12].Crash()
+	w.choose = func(agent manifest.AgentID) int {
+		return []int{no, no, no, yes, yes, yes, yes, yes, yes, silent, silent, silent, silent}[agent]
+	}
+	w.delayLinks(190 * time.Millisecond)
+	w.propose(0)
+	slot := w.propose(0)
+	for i := range 3 {
+		w.Link(0, core.HostID(9+i)).Delay = time.Duration(10+50*i) * time.Millisecond
+	}
+	w.want(round.Saved, slot, 1920*time.Millisecond, 0)
+}
+
+// The first quorum has two far hosts in it, since three near ones think. The deciding vote comes at 1.33 s.
+func TestNearVotersThatWereSlowShortenTheGuessOfTheNextStep(t *testing.T) {
+	w := newWorld(t, 11)
+	for far := core.HostID(9); far < 11; far++ {
+		for other := range far {
+			w.Link(other, far).Delay = 250 * time.Millisecond
+		}
+	}
+	w.choose = func(agent manifest.AgentID) int {
+		return []int{no, no, no, no, no, yes, silent, silent, silent, yes, yes}[agent]
+	}
+	slot := w.propose(0)
+	w.Run(700 * time.Millisecond)
+	for host := 6; host < 9; host++ {
+		w.Hosts[host].Do(func(n *node.Node) { n.Rounds.Vote(manifest.AgentID(host), 0, slot, yes) })
+	}
+	w.stall(8, 630*time.Millisecond)
+	if result := w.want(round.Saved, slot, period, 0); result.Count.Winner != yes {
+		t.Errorf("winner %d", result.Count.Winner)
 	}
 }

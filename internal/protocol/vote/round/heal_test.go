@@ -12,6 +12,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
 // proposeIn has a host wait for a slot with a question of its own, as the API's queue does.
@@ -93,8 +94,9 @@ func TestVotersDoNotHoldAClaimAgainstAnOpenerThatCannotHaveHeardIt(t *testing.T)
 	w.want(round.Saved, w.propose(1), period/2)
 }
 
-func TestStandbyOpensAtOnceIfTheOthersHaveYielded(t *testing.T) {
+func TestStandbyOpensAtOnceIfTheActingHostHasYielded(t *testing.T) {
 	w := worldWithOpeners(t, 0, 1, 2)
+	w.Hosts[2].Crash()
 	w.want(round.Saved, w.propose(0), period/2)
 	w.proposeIn(1, w.slot()+1)
 	w.nextSlot()
@@ -183,5 +185,128 @@ func TestRogueThatShowsATallyAndStallsDoesNotKeepTheNextSlot(t *testing.T) {
 	w.Hosts[0].Do(func(n *node.Node) { sendStep(n, stalled, round.CallEndorse, question("stalled")) })
 	if slot := w.propose(1); slot != stalled+1 {
 		t.Errorf("the host that saved last opened %d slots later", slot-stalled)
+	}
+}
+
+// Host 0 saved last as far as it knows, and is 300 ms from host 1, whose round is slow.
+func TestHostThatAsksOutOfTurnWaitsForAFarActingHost(t *testing.T) {
+	w := worldWithOpeners(t, 0, 1, 2)
+	w.want(round.Saved, w.propose(0), period/2)
+	for _, other := range w.Hosts[1:] {
+		w.Link(0, other.ID).Delay = 300 * time.Millisecond
+	}
+	w.swallow(round.CallCommit)
+	next := w.propose(1) + 1
+	w.nextSlot()
+	w.proposeIn(1, next)
+	if _, err := w.try(0, question("rival")); err == nil {
+		t.Error("both opened the slot")
+	}
+}
+
+// deafToClaims keeps all claims from the hosts, until the function that it returns is called.
+func (w *world) deafToClaims(hosts ...int) (hear func()) {
+	deaf := true
+	for _, host := range hosts {
+		ports := &w.Hosts[host].Node.Env.Ports
+		deliver := ports[core.PortClaim]
+		ports[core.PortClaim] = func(p core.Packet) {
+			if !deaf {
+				deliver(p)
+			}
+		}
+	}
+	return func() { deaf = false }
+}
+
+func TestHostsThatLackedAQuorumWaitForLinksThatComeBackLate(t *testing.T) {
+	w := worldWithOpeners(t, 0, 1, 2)
+	for w.nextSlot(); w.slot()%3 != 1; {
+		w.nextSlot()
+	}
+	w.want(round.Saved, w.propose(0), period/2)
+	w.tap = func(host core.HostID, call *round.Call) bool { return host < 2 && call.View == 0 }
+	slot, hear := w.propose(0)+1, w.deafToClaims(0, 1, 2) // Host 1 owns the next slot.
+	w.proposeIn(1, slot)
+	w.nextSlot()
+	w.After(300*time.Millisecond, hear)
+	if _, err := w.try(0, question("rival")); !errors.Is(err, round.ErrNotItsTurn) {
+		t.Errorf("the host that saved last was told %v", err)
+	}
+}
+
+func TestClaimIsRepeatedOnlyWhileItIsUnansweredAndItsHostHasTime(t *testing.T) {
+	for name, c := range map[string]struct {
+		prepare  func(*world)
+		repeated bool
+	}{
+		"answered":   {func(*world) {}, false},
+		"unanswered": {func(w *world) { w.Hosts[2].Crash() }, true},
+		"overloaded": {func(w *world) { w.Hosts[2].Crash(); w.Hosts[1].Overload = time.Millisecond }, false},
+	} {
+		w, claims := worldWithOpeners(t, 0, 1, 2), 0
+		c.prepare(w)
+		w.Hosts[6].Node.Env.Ports[core.PortClaim] = func(p core.Packet) {
+			if p.Origin == 1 {
+				claims++
+			}
+		}
+		w.nextSlot()
+		w.proposeIn(1, w.slot()+1)
+		w.Run(period * 9 / 10)
+		if claims == 0 || claims > 1 != c.repeated {
+			t.Errorf("%s: it claimed %d times", name, claims)
+		}
+	}
+}
+
+func TestOpenerThatIsNoVoterLeavesASlotToAMotionThatItHasHeard(t *testing.T) {
+	body := sim.Layout(complete(7))
+	body.Authorities[0].Openers, body.Authorities[0].Proposers = []manifest.HostID{1, 0}, nil
+	body.Authorities[0].Voters = body.Authorities[0].Voters[2:]
+	w := worldOf(t, sim.Options{Body: body})
+	w.want(round.Saved, w.propose(1), period/2)
+	w.nextSlot()
+	w.guilty[0] = true
+	w.Hosts[0].Do(func(n *node.Node) { sendStep(n, w.slot(), round.CallMotion, question("first")) })
+	w.Run(50 * time.Millisecond)
+	if _, err := w.try(1, question("second")); err == nil {
+		t.Error("it opened a slot whose voters follow another")
+	}
+}
+
+func TestHostThatLostToARivalGivesBackTheSlotsThatItWillNotOpen(t *testing.T) {
+	w := worldWithOpeners(t, 1, 0, 2)
+	for w.nextSlot(); (w.slot()+1)%3 != 1; { // The next slot is the rogue's.
+		w.nextSlot()
+	}
+	w.Hosts[0].Do(func(n *node.Node) { claimTo(n, w.slot(), 0, 3, 4, 5, 6) })
+	lost := w.propose(1)
+	var claimed []uint64
+	w.Hosts[2].Node.Env.Ports[core.PortClaim] = func(p core.Packet) {
+		if p.Origin == 1 {
+			claimed = sure(standby.Decode(p.Payload)).Slots
+		}
+	}
+	w.proposeIn(1, lost+3)
+	w.Run(period / 2)
+	before := slices.Contains(claimed, lost+3)
+	w.Run(period)
+	if !before || slices.Contains(claimed, lost+3) {
+		t.Errorf("it had claimed the slot: %v, and now claims %v", before, claimed)
+	}
+}
+
+func TestStandbyWhoseRoundStillWaitsForVotesOpensTheNextSlot(t *testing.T) {
+	body := sim.Layout(complete(7))
+	body.Authorities[0].Openers, body.Authorities[0].Proposers, body.Authorities[0].Deadline = []manifest.HostID{0, 1, 2}, nil, 2*period
+	w := worldOf(t, sim.Options{Body: body})
+	w.want(round.Saved, w.propose(0), period/2)
+	for w.nextSlot(); w.slot()%3 != 2; {
+		w.nextSlot()
+	}
+	w.choose = func(manifest.AgentID) int { return silent }
+	if first := w.propose(1); w.propose(1) != first+1 {
+		t.Errorf("after slot %d it opened slot %d", first, w.slot())
 	}
 }

@@ -1,0 +1,37 @@
+# When to stop waiting for ballots
+
+## The problem
+
+An opener has a quorum, and the missing ballots could change the result. If it signs, it may save `undecided` of a vote with a winner. If it waits, two more steps may not fit
+in the deadline. It cannot tell a dead voter from a slow one. Drawn scenarios failed on both sides, and so did `thirty-central` on real hosts.
+
+A wrong `undecided` is saved for good, while a late or failed round says what it is. So where both cannot be had, the opener now waits.
+
+## What we tried
+
+| Rule | What it showed |
+| --- | --- |
+| Sign when the next two steps need the time, guessed from this round's ballots | A burst on thin links made a step look like 600 ms, where it took 330. Signed at 764 ms, wrongly (seed 248) |
+| Always wait until 62% of the deadline | Not built again: with steps over 350 ms, each dead voter then makes every close vote late |
+| Wait for voters that replied last time, as long as the *usual* steps allow (69e3561) | Mended 248. But where steps always take 600 ms it signed at 780 ms, with far voters on their way, and was wrong four rounds running (seed 338) |
+| Wait for those voters twice as long as the quorum took, up to 62% | Chosen. It needs no history of times, and the farthest voter is seldom twice as far as the quorum |
+| Let the 62% grow with overload, and with steps that cannot end in time anyway | Added. A starved opener had its quorum after 62%, and signed at once |
+
+The guess of the next step was also biased. It took the slowest of the first quorum's ballots, but hosts that wait for a silent agent come late and are near. With 14% silent, the guess left no time where the steps took 220 ms (seed 8472319).
+It is now renewed as ballots come. And abstentions, which all come at half time, had counted as "ballots still streaming in", and put the tally off just when time was shortest.
+
+## What no rule here can mend
+
+A host gives one ballot, and must leave a silent agent half the deadline. If the quorum needs such a host, two and a half round trips must fit in the other half. That allows 400 ms, with all queues and jitter.
+On rings of 2 Mbit/s links under attack a step takes 400 to 480 ms, although its bare delay is under 60 ms (seeds 7001 and 8472512).
+
+| Change to the links | Owed rounds missed, played: 7001; 8472512 | Median round of 7001 |
+| --- | --- | --- |
+| None | 3; 17 | 900 ms |
+| Nothing rides in a frame with a vote, and log fetches of 2 KiB | 1; 13 | 786 ms |
+| That, and frames of 1.5 KiB | 2; 8 | 694 ms |
+
+Neither cured them, and in 7001 small frames made more messages expire, so we kept neither. What did help was to cut the answers of audits and history from 32 KiB to 2 KiB. Each had held a hop for 130 ms, and
+that alone mended `attacks-on-thin-links`. An intruder can still send packets of 32 KiB. Only frames that a vote can interrupt would stop that.
+
+A second ballot from a host, which adds the votes that its first lacked, would free the quorum from silent agents. It changes what a proof of conflicting ballots is, and we did not build it.
