@@ -49,7 +49,7 @@ too young to judge when the deadline is two periods. To see the kind whole, we g
 | The old rules (c4bc805) | 33 of the first 80 broke a promise |
 | An opener in doubt repeats its claim and listens, until all others yield or 222 ms pass | 6 of 100 |
 | The same with 444 ms (68443fc) | 4 of 100, but a dead or silent standby then made close votes late in ordinary drawings |
-| Only the last opener's answer is needed while rounds find quorums, and 444 ms only after one has not (2fd422f) | 7 or 8 of 100. Chosen |
+| Only the last opener's answer is needed while rounds find quorums, and 444 ms only after one has not (2fd422f) | 7 to 9 of 100, over several builds. Chosen |
 
 Three things went wrong on the way. A claim that reached the voters, but not the other opener, made them refuse the only motion that came: voters now ignore a late claim.
 A rival's refused motion under the same id counted as the waiting proposal's round. And we took the wait out of the round's own time, so as not to run into the next slot. That

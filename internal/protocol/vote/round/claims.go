@@ -55,7 +55,7 @@ func (a *authority) noteClaim(host core.HostID, c standby.Claim) {
 	a.rota.timely.Note(host, c)
 }
 
-// onClaim keeps a claim. An opener answers one that takes a further slot from it, so at most once for each slot.
+// onClaim keeps a claim. An opener answers one that takes a further slot from it, and once more in that slot, in case the answer was lost.
 func (s *Service) onClaim(p core.Packet) {
 	c, err := standby.Decode(p.Payload)
 	a := s.authorities[c.Authority]
@@ -66,8 +66,13 @@ func (s *Service) onClaim(p core.Packet) {
 	if !a.mayOpen(s.env.Self) {
 		return
 	}
-	own := a.rota.claims[s.env.Self]
-	if slices.ContainsFunc(a.yields(own.Slots), func(number uint64) bool { return !slices.Contains(own.Yields, number) }) {
+	own, present := a.rota.claims[s.env.Self], a.currentSlot()
+	yields := a.yields(own.Slots)
+	asksAgain := slices.Contains(c.Slots, present) && slices.Contains(yields, present) && a.rota.answeredIn != present
+	if asksAgain {
+		a.rota.answeredIn = present
+	}
+	if asksAgain || slices.ContainsFunc(yields, func(number uint64) bool { return !slices.Contains(own.Yields, number) }) {
 		a.claim(own.Slots)
 	}
 }

@@ -310,3 +310,14 @@ func TestStandbyWhoseRoundStillWaitsForVotesOpensTheNextSlot(t *testing.T) {
 		t.Errorf("after slot %d it opened slot %d", first, w.slot())
 	}
 }
+
+func TestAnswerThatWasLostIsGivenAgainWhenTheSlotBegins(t *testing.T) {
+	w := worldWithOpeners(t, 0, 1, 2)
+	w.want(round.Saved, w.propose(0), period/2)
+	hear := w.deafToClaims(1)
+	w.proposeIn(1, w.slot()+1)
+	w.Run(period / 2)
+	hear()
+	w.nextSlot()
+	w.want(round.Saved, w.slot(), 100*time.Millisecond)
+}

@@ -31,6 +31,8 @@ type rota struct {
 	named uint64
 	// yielded is the last slot that this host has yielded, among those that its claim no longer lists.
 	yielded uint64
+	// answeredIn is the last slot in which this host has answered a claim on that same slot.
+	answeredIn uint64
 	// askedIn is the last slot that this host has asked the other openers to yield, from firstAsked to lastAsked.
 	askedIn               uint64
 	firstAsked, lastAsked time.Time
