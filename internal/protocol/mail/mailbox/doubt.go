@@ -33,8 +33,9 @@ func (m *Mailbox) askAgain(lane *inLane) {
 // takeWord takes the answer to ask. A host that has nothing unfinished may have restarted, and be about to get the
 // missing messages from its agent again. If they do not come within resendGrace, they become a gap.
 func (m *Mailbox) takeWord(s *inStream, known Mark, unfinished bool) {
-	s.asking = false
 	m.confirm(s, known)
+	// What the host still has may end short of what is missing, if its disk is old. So each later status asks again.
+	s.asking = unfinished && s.missing > s.have
 	if !unfinished && s.missing > s.have {
 		s.missingUntil = min(s.missingUntil, m.env.Now()+resendGrace)
 		m.expiry.By(s.missingUntil)

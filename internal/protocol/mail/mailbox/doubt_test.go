@@ -266,3 +266,26 @@ func TestRestartMakesNoGapBehindMessagesThatAReaderHad(t *testing.T) {
 		t.Errorf("the agent got %d messages, but not the one that waited", len(r.texts))
 	}
 }
+
+// The backup has only the first message, so the sender's first word is that it has more to send.
+func TestMessagesThatAnOldDiskLacksBecomeAGapAfterThoseThatItHas(t *testing.T) {
+	w := newWorld(t, "a-b b-c", 1)
+	a, c := w.agent("a"), w.agent("c")
+	c.absent = true
+	c.reconnect()
+	kept := a.send(c, 100, long)
+	w.await(time.Second, mailbox.Acknowledged, kept)
+	backup := a.host.Disk.Copy()
+	lost := a.send(c, 100, long)
+	w.await(time.Second, mailbox.Acknowledged, lost)
+	lost.state, lost.mayHave = mailbox.Undeliverable, true // The agent will not send it again.
+	rotate(t, w.Mesh, a.host)
+	restart(a.host, backup)
+	w.Run(5 * time.Second)
+	c.absent = false
+	c.reconnect()
+	w.Run(15 * time.Second)
+	if kept.delivered == 0 || !lost.inGap {
+		t.Errorf("the first was delivered at %v, and the second is in a gap: %v", kept.delivered, lost.inGap)
+	}
+}
