@@ -1,11 +1,13 @@
 package draw
 
 import (
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/check"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
@@ -94,5 +96,18 @@ func TestSeedFixesAFullDrawing(t *testing.T) {
 	wantBearable(t, p)
 	if again, _ := drawn(t, 1, "full"); again != first || len(p.Hosts) < 700 || len(p.Hosts) > 1000 {
 		t.Errorf("%d hosts; the same both times: %v", len(p.Hosts), again == first)
+	}
+}
+
+func TestHubsHaveNoMoreLinksThanAManifestAllows(t *testing.T) {
+	most := 0
+	for seed := range uint64(10) {
+		m := hubs(&drawing{Rand: rand.New(rand.NewPCG(seed, 0))}, 1000)
+		for host := range m.hosts {
+			most = max(most, m.degree(host))
+		}
+	}
+	if most != manifest.MaxDegree {
+		t.Errorf("the largest hub has %d links", most)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/graph"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 )
 
 // mesh is a connected graph under construction.
@@ -22,6 +23,15 @@ func (m *mesh) join(a, b int) {
 	if link := [2]int{min(a, b), max(a, b)}; a != b && !slices.Contains(m.links, link) {
 		m.links = append(m.links, link)
 	}
+}
+
+func (m *mesh) degree(host int) (links int) {
+	for _, link := range m.links {
+		if link[0] == host || link[1] == host {
+			links++
+		}
+	}
+	return links
 }
 
 // chain joins two hosts by way of so many new ones.
@@ -51,7 +61,11 @@ func hubs(d *drawing, hosts int) *mesh {
 	m, secondLinks := &mesh{hosts: 1}, d.share(30, 90)
 	m.chain(0, 0, 2)
 	for m.hosts < hosts {
-		a, b, host := oneOf(d, m.links...)[d.IntN(2)], oneOf(d, m.links...)[d.IntN(2)], m.add()
+		a, b := oneOf(d, m.links...)[d.IntN(2)], oneOf(d, m.links...)[d.IntN(2)]
+		if max(m.degree(a), m.degree(b)) == manifest.MaxDegree {
+			continue
+		}
+		host := m.add()
 		m.join(host, a)
 		if d.Float64() < secondLinks {
 			m.join(host, b)

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
 )
 
@@ -94,12 +95,27 @@ func readMesh(t *table) Mesh {
 			if !filepath.IsAbs(path) {
 				path = filepath.Join(filepath.Dir(t.source.path), path)
 			}
-			return topology.Read(path)
+			return readTopology(path)
 		}),
 		LinkDelay:  get(t, "link_delay", 2*time.Millisecond, duration(0, time.Minute)),
 		LinkJitter: get(t, "link_jitter", 0, duration(0, time.Minute)),
 		LinkRate:   get(t, "link_rate", 100_000_000, rate),
 	}
+}
+
+// readTopology refuses a graph that no manifest could hold.
+func readTopology(path string) (*topology.Topology, error) {
+	t, err := topology.Read(path)
+	if err != nil {
+		return nil, err
+	}
+	g := t.Graph()
+	for host, name := range t.Names {
+		if links := len(g.Neighbours(host)); links > manifest.MaxDegree {
+			return nil, fmt.Errorf("host %q has %d links, and may have at most %d", name, links, manifest.MaxDegree)
+		}
+	}
+	return t, nil
 }
 
 func readHosts(t *table) Hosts {
