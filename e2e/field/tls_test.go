@@ -47,7 +47,7 @@ func TestMQTTUnderTLSNeedsTheRightAuthorityAndPassword(t *testing.T) {
 	} {
 		// The gateway hears its own heartbeat, so it has both published and subscribed.
 		gateway := configure(t, mesh, "a", fmt.Sprintf(`
-			point.echo = { device = "broker", at = "beat" }
+			point.echo = { device = "broker", at = "beat", max_age = "10m" }
 			health.heartbeat = { device = "broker", at = "beat" }
 			[device.broker]
 			protocol = "mqtt"
