@@ -71,13 +71,17 @@ Drawn meshes with round trips of 300 to 400 ms missed rounds whenever a link was
 Over 33 played scenarios, 12 of them known failures and the rest fresh ones with links of 10 ms, the owed rounds missed fell from 20 to 13. One scenario on 2 Mbit/s links got worse, by a round and a tally that is wrongly undecided.
 In a model of `grid800` without CPU, under the delayers of `slow-relays`, the slowest round of the attack's third to fifth periods fell from 1,167 ms to between 474 and 672.
 
+The second route may also be on under `half-droppers`, where detours are slow. Played at full size with `cpu_slowdown = 1.6`, the attack's first two periods saved 39 and 37 rounds of 40 with it, and 38 and 38 without.
+It has not run at full size on real hosts.
+
 ## Wrong guesses
 
 - **Holding all silence against relays.** It taught the tree a period sooner under attack. But when all links became eight times slower at once, it moved a sound tree, and floods followed.
 - **A first list without floods on any overloaded host.** Overload is above 0 on most busy hosts, and in a model without CPU that try added 100 to 400 ms to the first attacked round. It is now for heavy overload only.
+- **Ending floods at once as soon as routes bring a third of the replies,** instead of half, to spare the mesh the openers behind droppers. In the model it saved a tenth of the signature checks at most, and made one owed round slower.
 - **Smaller frames on thin links.** One exhauster on 2 Mbit/s links makes each step three times slower with no reply lost, because a vote waits behind frames of 14 KiB at each hop: a frame's size adapts only after
   a full one. Adapting it after any slow frame cut the missed rounds of three drawn cases from 18 to 12, and halving the least frame too cut them to 6. But the messages that were owed and missed rose from 58 to 475 and 3,337,
-  since each frame repeats its inclusion proofs. Neither was kept, and those cases still fail.
+  since each frame repeats its inclusion proofs. Neither was kept.
 - **Lists that come quickly while they bring something.** The schedule could then use up its lists, or step over the third of the round at which late thinkers are told to flood. A test written for that threshold showed a ballot 880 ms late.
 
 ## The flood's prices
