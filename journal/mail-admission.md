@@ -61,6 +61,8 @@ fair queueing lets one small packet through a full link quickly. Relays that dro
 
 ## A floor under refusals
 
+The floor and the test of fullness on this page have been [replaced](mail-saturation.md).
+
 The outside check still saw 14 refusals in 129,000 on flows of 4 kB a second, around a restart and a pause. What those leave waiting looks like a queue, and the rule that refused a flow
 "whose messages have grown old" had no floor. Now nothing is refused behind less than 64 KiB. Seeds 2013 and 5011 still keep M2 when played. `radio-bursts.toml` was not run again, and light flows
 behind one shared queue may expire more often than the table above says.

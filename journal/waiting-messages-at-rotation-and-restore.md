@@ -40,9 +40,15 @@ If it delivers, the second history has a repeat. If it never does, the first los
 
 So the host waits for half of the message's life, and then delivers. The second history needs three things at once: an old disk, a sender out of reach for that long, and a lost cursor. The library and `qmesh listen` keep one.
 
-## Two more ways to give up too soon
+## Later faults
 
 | Seen | Cause | Rule now |
 | --- | --- | --- |
 | Simulator seeds 7252569 and 6141916 of d2200cd: no final receipt | The receiver's host started while the sender's was revoked. It had nobody to ask, and never asked after the readmission, so new messages waited for 6 hours | An open question belongs to its session, and goes again after each manifest and each new channel |
 | By reading | A start made a gap of all messages that awaited a new key, if the pair had any other on the disk | It does so only for those that have expired by the wall clock. Others that come again are taken anew, in that order |
+| Seeds 9616500 of 451e575 and 9705625 of 7e371ad, which that change uncovered: an acknowledged message with nobody told | An old disk under a new key had only some of the messages, and said that it had more to send. It was not asked again | Each status asks, while messages are missing |
+
+Seed 452567014 of cefae09 broke order. A host passed over an expired message, restarted with its clock 0.9 s back, and sent it after later ones of other sessions. Runs now carry a serial.
+The receiver does not keep that across its own restart, so the same with both hosts restarting at once is still open.
+
+In seed 452581621 both ends lost their disks after a full cursor had dropped the session. No record of the confirm was left, and the promise covers one disk. Sessions now stay in the cursor until it is crowded.

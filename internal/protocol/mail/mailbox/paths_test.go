@@ -308,3 +308,28 @@ func TestFlowLeavesRelaysThatPassOnlyItsTries(t *testing.T) {
 		w.await(10*time.Second, mailbox.Consumed, w.all()...)
 	})
 }
+
+// The first path teaches the flow to wait, and then all the short ones drop everything.
+func TestSlowPathBuysNoTimeForTheSilentOnesAfterIt(t *testing.T) {
+	w := newWorld(t, "a-b b-d a-c c-d a-e e-d a-f f-d a-p p-q q-r r-d", 1)
+	a, d := w.agent("a"), w.agent("d")
+	w.await(time.Second, mailbox.Consumed, a.send(d, 100, long))
+	first := a.host.Node.Routes.Path(d.host.ID)[1]
+	open := true
+	w.drops = func(at core.HostID, p core.Packet) bool {
+		if open {
+			return at == d.host.ID && p.Path[1] != first
+		}
+		return at == d.host.ID && !p.Flooded && len(p.Path) == 3
+	}
+	for range 100 {
+		w.Link(first, d.host.ID).Delay += 7 * time.Millisecond
+		a.send(d, 100, long)
+		a.send(w.agent("p"), 100, long)
+		a.send(w.agent("q"), 100, long)
+		w.Run(50 * time.Millisecond)
+	}
+	w.await(10*time.Second, mailbox.Consumed, w.all()...)
+	open = false
+	w.await(5*time.Second, mailbox.Consumed, a.send(d, 100, long))
+}

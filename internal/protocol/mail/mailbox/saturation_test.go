@@ -90,16 +90,16 @@ func TestPathThatSlowsForGoodIsNotTakenForAQueueForEver(t *testing.T) {
 
 // Answers keep coming, so the path is never silent for long. Trials, which are empty or padded to 900 bytes, get through nowhere.
 func TestTricklingPathIsGivenUpBeforeItsMessagesExpire(t *testing.T) {
-	const expiry = 8 * time.Second
-	w, _, used := flowThroughDiamond(t)
-	a, d := w.agent("a"), w.agent("d")
+	const expiry = 4 * time.Second
+	w, step, used := flowThroughDiamond(t)
+	a, d, relay := w.agent("a"), w.agent("d"), step()
 	w.drops = func(at core.HostID, p core.Packet) bool {
 		size := len(p.Payload)
-		return at == d.host.ID && (size < 50 || size > 900 && size < 1000)
+		return at == d.host.ID && p.Path[1] != relay && (size < 100 || size > 900 && size < 1000)
 	}
 	w.await(expiry, mailbox.Consumed, a.sendMany(d, 100, 10_000, expiry)...) // This opens the window.
 	used.BytesPerSecond = 40_000
-	w.await(expiry/2, mailbox.Consumed, a.sendMany(d, 24, 10_000, expiry)...)
+	w.await(expiry*3/4, mailbox.Consumed, a.sendMany(d, 16, 10_000, expiry)...)
 }
 
 // A dead host costs its senders a try a second, with probes for one in sixteen. Those who only owe it a status try ever less often.
@@ -149,18 +149,46 @@ func TestTriesSlowDownOnceTheyAreAnsweredLate(t *testing.T) {
 
 // The way back was slow when the receiver's host compared the clocks, and is quick when it reports the gap.
 func TestNoMessageIsCalledUndeliverableBeforeItsExpiry(t *testing.T) {
-	const expiry = 3 * time.Second
+	const expiry = 4 * time.Second
 	w, link := chain(t)
-	link.Delay = 400 * time.Millisecond
-	w.await(expiry, mailbox.Consumed, stream(w, 2*time.Second, 100, expiry)...)
-	w.Host("c").Pause()
-	late := w.agent("a").send(w.agent("c"), 100, expiry)
-	w.Run(expiry - 250*time.Millisecond)
+	link.Delay = 500 * time.Millisecond
+	restart(w.Host("c"), nil)
+	w.Run(5 * time.Second)
+	a, c := w.agent("a"), w.agent("c")
+	w.await(time.Minute, mailbox.Consumed, stream(w, 4*time.Second, 100, long)...)
+	c.absent = true
+	c.reconnect()
+	late := a.send(c, 100, expiry)
+	w.Run(time.Second)
 	link.Delay = 2 * time.Millisecond
-	w.Host("c").Resume()
+	w.Run(expiry - 1400*time.Millisecond)
+	c.absent = false
+	c.reconnect()
 	w.RunUntil(time.Second, late.final)
 	if late.state == mailbox.Undeliverable && w.Now() < late.deadline {
 		t.Errorf("it was given up %v early", late.deadline-w.Now())
+	}
+}
+
+// Another of the host's paths is dead, so this one may fail too.
+func TestHostWhosePathsFailKeepsAShorterBacklog(t *testing.T) {
+	const expiry = 8 * time.Second
+	slowest := func(troubled bool) (took time.Duration) {
+		w, link := chain(t)
+		link.BytesPerSecond = 40_000
+		if troubled {
+			w.Host("d").Crash()
+		}
+		w.agent("a").send(w.agent("d"), 100, long)
+		messages := stream(w, 12*time.Second, 3000, expiry)
+		w.Run(expiry)
+		for _, m := range messages {
+			took = max(took, m.delivered-(m.deadline-expiry))
+		}
+		return took
+	}
+	if calm, troubled := slowest(false), slowest(true); 4*troubled > 3*calm {
+		t.Errorf("the slowest message took %v on a calm host, and %v on a troubled one", calm, troubled)
 	}
 }
 

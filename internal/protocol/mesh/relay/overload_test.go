@@ -94,3 +94,15 @@ func TestAnOverloadedHubGetsFloodedRepliesInFewerFrames(t *testing.T) {
 		t.Errorf("%d frames with time to spare, and %d without", calm, overloaded)
 	}
 }
+
+func TestOverloadedRelayStillPassesMessagesSeveralTimesASecond(t *testing.T) {
+	m := newMesh(t, "a-b b-c")
+	m.Host("b").Overload = 500 * time.Millisecond
+	m.every(10*time.Millisecond, 5*time.Second, func() { m.send("a b c", core.ClassMessage, "reading") })
+	got := m.at("c")
+	for i := 1; i < len(got); i++ {
+		if gap := got[i].at - got[i-1].at; gap > 400*time.Millisecond {
+			t.Fatalf("no message came for %v", gap)
+		}
+	}
+}
