@@ -69,3 +69,9 @@ The row of 1fe4fb6 changed two things at once, and they were not measured apart.
 4. That "no round in flight" means idle. Hosts wake from a stall with nothing in flight, and closers began in the 200 ms before the next motions arrived.
 
 One call for many slots was not built. Calls made in one event already share frames, syncs, reply bundles and now pairings, and a slot's motion can fill a quarter of a packet.
+
+## Which rules have a test
+
+We took out each of 38 timers and conditions of turns, close votes and closing, one at a time, and ran the package's tests. Those that survived got a test that fails without them.
+Two still have none: the doubling of the time that silent voters get after a refusal (`maxDoublings`), and a poll's short wait for stragglers. Both matter only
+when a restarted or refusing voter meets slow links, and we did not dare remove them unmeasured.
