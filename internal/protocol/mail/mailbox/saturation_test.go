@@ -88,18 +88,22 @@ func TestPathThatSlowsForGoodIsNotTakenForAQueueForEver(t *testing.T) {
 	}
 }
 
-// Answers keep coming, so the path is never silent for long. Trials, which are empty or padded to 900 bytes, get through nowhere.
+// Answers keep coming, so the path is never silent for long. Trials get through nowhere.
 func TestTricklingPathIsGivenUpBeforeItsMessagesExpire(t *testing.T) {
 	const expiry = 4 * time.Second
 	w, step, used := flowThroughDiamond(t)
 	a, d, relay := w.agent("a"), w.agent("d"), step()
 	w.drops = func(at core.HostID, p core.Packet) bool {
-		size := len(p.Payload)
-		return at == d.host.ID && p.Path[1] != relay && (size < 100 || size > 900 && size < 1000)
+		return at == d.host.ID && p.Path[1] != relay
 	}
-	w.await(expiry, mailbox.Consumed, a.sendMany(d, 100, 10_000, expiry)...) // This opens the window.
-	used.BytesPerSecond = 40_000
-	w.await(expiry*3/4, mailbox.Consumed, a.sendMany(d, 16, 10_000, expiry)...)
+	for a.host.Node.Routes.Path(d.host.ID)[1] == relay {
+		a.send(d, 100, expiry)
+		w.Run(50 * time.Millisecond)
+		used.Delay += 10 * time.Millisecond
+		if used.Delay > expiry/3 {
+			t.Fatalf("the flow is still on a path that takes %v each way", used.Delay)
+		}
+	}
 }
 
 // A dead host costs its senders a try a second, with probes for one in sixteen. Those who only owe it a status try ever less often.
