@@ -101,4 +101,8 @@ So a hub's links cost more than we had thought, and signatures less. The counts 
 ## Outcomes
 
 A record went only down the tree, and nothing follows it, so a relay that dropped only records made the voters behind it learn every tally late. Acknowledging records would add a wave of frames to every round, and flooding
-them with haste would treble the calls' cost in a regional mesh. They now take the links off the tree at the pace of messages, which costs each host one signature check a round.
+them with haste would treble the calls' cost in a regional mesh. So they also take links off the tree, at the pace of messages.
+
+Our first try (69483a2 has it) let them take every link of the mesh. We took that for one signature check a host, and forgot that a quiet host also pays a frame and a wake-up, for each of 40 authorities.
+`first-rounds` took 0.017 core against 0.011 for version 1, in three runs each. Now they keep to the tree's hosts and their neighbours: 0.0130 against 0.0158 on 300 hosts, in one run each.
+Where the only way round a dropper lies further off, a voter that has committed asks its peers at the deadline.

@@ -191,7 +191,7 @@ func (l *Loop) Work(urgency core.Urgency, compute, done func()) {
 func (l *Loop) work(urgency core.Urgency) {
 	runtime.Gosched() // The frames of the batch that asked for this job leave first.
 	socket.WakeMonitor()
-	if urgency != core.Urgent {
+	if urgency >= core.Background {
 		secondThread.hold()
 		defer secondThread.release()
 	}

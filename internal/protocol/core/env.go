@@ -120,10 +120,11 @@ type Timer interface {
 // Urgency orders the jobs that wait for Loop.Work.
 type Urgency int
 
-// Each urgency has its own worker. An Urgent job takes a millisecond or two, and has the loop's thread meanwhile.
-// The others run beside the loop. Lengthy is for jobs that would hold up the Background ones for too long.
+// Each urgency has its own worker. An Urgent or a Routine job takes a millisecond or two, and has the loop's thread meanwhile.
+// The others run beside the loop, on a thread that is dear to start. Lengthy is for jobs that would hold up the Background ones for too long.
 const (
 	Urgent Urgency = iota
+	Routine
 	Background
 	Lengthy
 	NumUrgencies

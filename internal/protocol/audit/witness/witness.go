@@ -163,10 +163,10 @@ func stoppedWatch() func() time.Duration { return func() time.Duration { return 
 
 func (w *Witness) charge(stop func() time.Duration) { w.cost.CPU += stop() }
 
-// work runs a job beside the loop, behind all that rounds and proofs need.
+// work runs a job off the loop, on a worker that rounds and proofs do not need.
 func (w *Witness) work(compute, done func()) {
 	var took time.Duration
-	w.env.Work(core.Background, func() {
+	w.env.Work(core.Routine, func() {
 		stop := w.Stopwatch()
 		compute()
 		took = stop()

@@ -115,7 +115,9 @@ func (c *Call) flood() {
 	atlas, among := g.atlases.Current(), slices.Clone(m.Audience)
 	among.Add(int(g.env.Self))
 	switch {
-	// No list would follow if a relay dropped an outcome. So that also takes the links off the tree, in frames that leave anyway.
+	// No list would follow if a relay dropped an outcome. So that also takes the links beside the tree, at the pace of messages.
+	case len(c.request.Voters) == 0 && m.DownTree:
+		scope = atlas.Scope(among, c.tree.near.Has)
 	case len(c.request.Voters) == 0, !m.DownTree && m.ordersFloods(), m.Attempt > 1, m.AlsoBack && g.env.Overload() == 0:
 		scope = atlas.Scope(among, nil)
 	case !m.DownTree:

@@ -11,24 +11,28 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
+func (w *world) dropRecordsAtH1(notices bool) {
+	relay := w.Hosts[1].Node.Relay
+	build := relay.Build
+	relay.Build = func(draft *block.Draft) block.Built {
+		for i := range draft.Slices {
+			draft.Slices[i].Packets = slices.DeleteFunc(draft.Slices[i].Packets, func(p block.Packet) bool {
+				if p.Entry.Port() == core.PortGather && p.Flooded {
+					call := callIn(sure(block.ReadFlood(p.Raw)).Payload)
+					return call != nil && call.Kind == round.CallOutcome
+				}
+				return notices && p.Entry.Port() == core.PortRound
+			})
+		}
+		return build(draft)
+	}
+}
+
 // On a ring, h1 passes every call and reply. It drops only records, and in the second case also the notices that ask for them.
 func TestRelayThatDropsOnlyRecordsIsRoutedAround(t *testing.T) {
 	for _, notices := range []bool{false, true} {
 		w := worldOf(t, sim.Options{Body: sim.Layout("h0-h1 h1-h2 h2-h3 h3-h4 h4-h5 h5-h6 h6-h7 h7-h8 h8-h9 h9-h0"), Seed: 1})
-		relay := w.Hosts[1].Node.Relay
-		build := relay.Build
-		relay.Build = func(draft *block.Draft) block.Built {
-			for i := range draft.Slices {
-				draft.Slices[i].Packets = slices.DeleteFunc(draft.Slices[i].Packets, func(p block.Packet) bool {
-					if p.Entry.Port() == core.PortGather && p.Flooded {
-						call := callIn(sure(block.ReadFlood(p.Raw)).Payload)
-						return call != nil && call.Kind == round.CallOutcome
-					}
-					return notices && p.Entry.Port() == core.PortRound
-				})
-			}
-			return build(draft)
-		}
+		w.dropRecordsAtH1(notices)
 		learned, late, longest := 0, 0, time.Duration(0)
 		opened := map[uint64]time.Duration{}
 		w.Hosts[2].Node.Rounds.Results.Watch(func(r round.Result) {
@@ -48,5 +52,16 @@ func TestRelayThatDropsOnlyRecordsIsRoutedAround(t *testing.T) {
 		if late > 0 || learned < 10 {
 			t.Errorf("notices dropped too: %t. h2 learned %d tallies, %d of them late, one after %v", notices, learned, late, longest)
 		}
+	}
+}
+
+// The voters are h0 to h3, and the only way round h1 is far from their tree.
+func TestVoterThatNoRecordReachesLearnsItJustAfterTheDeadline(t *testing.T) {
+	body := sim.Layout("h0-h1 h1-h2 h2-h3 h3-h4 h4-h5 h5-h6 h6-h7 h7-h8 h8-h9 h9-h0")
+	body.Authorities[0].Voters = body.Authorities[0].Voters[:4]
+	w := worldOf(t, sim.Options{Body: body, Seed: 1})
+	w.dropRecordsAtH1(true)
+	for range 5 {
+		w.want(round.Saved, w.propose(0), period+period/4, 2, 3)
 	}
 }

@@ -57,6 +57,13 @@ func (a *authority) chase() {
 	}
 }
 
+// fetchMissedRecord asks peers about a round that got as far as its commitments here. It has most likely been saved, and a relay has dropped the record.
+func (sl *slot) fetchMissedRecord() {
+	if sl.voting.followed != nil && sl.Lock != nil && sl.opening == nil && sl.offered == 0 && sl.env.Overload() == 0 {
+		sl.auth.history.Fetch(sl.Slot.Number)
+	}
+}
+
 // hasTimeFor puts the present slot first. While rounds are in flight, a slot that has only just become overdue waits, and an
 // overloaded host takes up few turns. All hosts draw the same lot for those, or the many that send notices would fill every turn.
 func (sl *slot) hasTimeFor(turn uint64) bool {

@@ -135,6 +135,7 @@ func (sl *slot) leave() {
 	sl.store()
 	sl.auth.Results.Fire(sl.auth.pendingResult(&sl.pending))
 	sl.answerWaitingCalls()
+	sl.fetchMissedRecord()
 	sl.auth.chaseSoon()
 }
 
