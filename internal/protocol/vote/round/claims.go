@@ -123,7 +123,8 @@ func (a *authority) unopposed(number uint64) bool {
 		leader, since = last.Opener(), last.Slot.Number
 	}
 	if leader == a.env.Self {
-		return a.lastYielded(number) <= since
+		// Once it has asked it must wait for the answers, since the others take its claim for a promise to listen.
+		return a.lastYielded(number) <= since && a.rota.askedIn != number
 	}
 	return a.answered(leader, number)
 }
