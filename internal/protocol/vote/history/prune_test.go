@@ -274,7 +274,10 @@ func TestHostKeepsARecordThatTheOthersStillLack(t *testing.T) {
 	for _, h := range w.Hosts {
 		h.Node.Env.Ports[core.PortRound], h.Node.Env.Ports[core.PortGather] = func(core.Packet) {}, func(core.Packet) {}
 	}
+	w.tap = func(core.HostID, core.Packet) bool { return false } // Or they would fetch it at the deadline.
 	w.Run(2 * period)
+	w.wantHolders(slot, 0)
+	w.tap = nil
 	w.prune(slot+1, 0)
 	w.wantHolders(slot, 0)
 }
