@@ -61,7 +61,9 @@ func (o *opening) age() time.Duration { return o.env.Now() - o.wait.openedAt }
 // firstHalfIn returns when the votes that were cast in the first half of the round have had time to come. That is later
 // on an overloaded host, and where steps are too slow to end in time anyway. The round may then fail, which is never wrong.
 func (o *opening) firstHalfIn() time.Duration {
-	return o.Deadline*5/8 + 2*(o.env.Overload()+max(0, o.ballots.call.NextStep()-o.Deadline/5))
+	step := o.ballots.call.NextStep()
+	usual := o.Deadline*5/8 + 2*max(0, step-o.Deadline/5)
+	return max(usual, min(usual+2*o.env.Overload(), latestClose(o.Deadline, max(step, o.auth.lately.steps/2))-lull(o.Deadline)))
 }
 
 // keepWaiting waits for all ballots as long as the last two steps allow, and a little longer while votes stream in. The
