@@ -1,6 +1,7 @@
 package gather
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -87,7 +88,7 @@ func (c *Call) awaitReplies(atlas *route.Atlas) {
 	c.everyone, c.heardAt = c.message.Audience, map[core.HostID]time.Duration{}
 	c.missed = max(1, len(c.voters))
 	c.chooseWays(atlas)
-	s.last, s.calls = c, s.calls+1
+	s.first, s.last, s.calls = cmp.Or(s.first, c), c, s.calls+1
 	c.timer = g.env.After(c.timeout(), c.list)
 
 	tag := c.message.Tag()
@@ -116,7 +117,8 @@ func (c *Call) flood() {
 	among.Add(int(g.env.Self))
 	switch {
 	// No list would follow if a relay dropped an outcome. So that also takes the links beside the tree, at the pace of messages.
-	case len(c.request.Voters) == 0 && m.DownTree:
+	// It takes all links if some voter has not been heard at all, and so may not know to ask for it.
+	case len(c.request.Voters) == 0 && m.DownTree && s.first != nil && s.first.heard.Count() == len(s.first.voters):
 		scope = atlas.Scope(among, c.tree.near.Has)
 	case len(c.request.Voters) == 0, !m.DownTree && m.ordersFloods(), m.Attempt > 1, m.AlsoBack && g.env.Overload() == 0:
 		scope = atlas.Scope(among, nil)

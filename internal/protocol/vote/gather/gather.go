@@ -103,9 +103,9 @@ type Series struct {
 	g               *Gatherer
 	electorate      *electorate
 	began, deadline time.Duration
-	// last is the newest call that asked for replies, and calls how many have.
-	last  *Call
-	calls int
+	// first and last are the oldest and the newest call that asked for replies, and calls how many have.
+	first, last *Call
+	calls       int
 	// lossy is set once the tree has failed it, flooding once it has needed floods, and ordered once it has asked for them to make up a quorum.
 	lossy, flooding, ordered bool
 }
