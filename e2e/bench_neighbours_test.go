@@ -18,7 +18,7 @@ import (
 
 // BenchmarkNeighbours times each interface between two idle neighbours.
 func BenchmarkNeighbours(b *testing.B) {
-	mesh := harness.FromFile(b, topologyFile("grid30"))
+	mesh := harness.FromFile(b, topologyFile("grid30"), "--agents-per-host", "2")
 	latest := startAll(b, mesh, "").Latest()
 	near, far := mesh.Host(latest.Hosts[0].Name), mesh.Host(latest.Hosts[latest.Neighbours(0)[0]].Name)
 	receiver, err := far.Agent(1).Mail(client.MailOptions{Receive: true})
