@@ -112,6 +112,8 @@ func plainLoneMessages(b *testing.B, near, far *harness.Host) {
 				if len(answer.GetDeliveries()) != 1 {
 					b.Fatalf("received %v", answer)
 				}
+				_, err := in.Confirm(b.Context(), connect.NewRequest(&qmeshv1.ConfirmRequest{Cursor: ask.GetCursor()})) // Or the next would not be lone.
+				must(b, err)
 			}
 			slices.Sort(times)
 			b.ReportMetric(times[len(times)/2].Seconds()*1000, "ms-to-received")
