@@ -7,6 +7,10 @@ the work that made it, and where possible the old form was run. A change stood o
 
 Every hunk that takes a line out of a test was read, with each change to the lab's checker, the simulator's checks, the intruder and the CI scripts.
 
+### Not put back
+
+The outside check's two wide runs are still out of CI, with their limits unchanged. They find real faults: see [their results](outside-check.md#results).
+
 ### Put back
 
 | Test | Now |
@@ -24,6 +28,8 @@ Every hunk that takes a line out of a test was read, with each change to the lab
 | --- | --- |
 | a8426c1: the lab owes no round whose least time is over the whole deadline | That time includes mean jitter, and half a deadline for a silent agent. The first proposal put both inside the two thirds. We refused that, since it excused a case that needs 1.73 s of 2 |
 | c433289: the last round of a backlog may be saved | The links heal 300 ms before its deadline, so saving it in time is right |
+| c2449a9: the simulator allows a repeat in a stream that a full cursor has dropped, if both of its hosts then lose a disk | The promise covers one disk. The outside check has no such excuse, and showed that the cursor was not always full |
+| c2449a9: a cursor with room need not drop 200 sessions | It must now drop none |
 | The outside check lets an unheard round read `archived` | Only if its opener lost its disk before it could reach a quorum. The fault that led us there is still caught |
 | It owes followers no tally from before they came, and no outcome before its slot begins | The manual promises neither |
 
@@ -44,6 +50,8 @@ Every hunk that takes a line out of a test was read, with each change to the lab
 | The override's test cuts the next term off after the stop | The old term now votes on if the cut comes before. A new test holds it to that |
 | The test of the proposals' queue sends 200, and counts from when all have come | The order is as exact, and the refusals more so |
 | The fuzz check passes over the fuzzer's own "context deadline exceeded" | Only if it names no failing input |
+| Three tests of messages were rewritten, since they passed with their rules taken out | The first forms of the trickling path and of the restart with a new key still pass, and the latter is kept. That of the early receipt was not run |
+| A test of history keeps a record from the other voters | They had begun to fetch it. The test now asserts its premise too |
 | 6dab524: a placement of flows is final at a thousandth of each, not a ten-thousandth | That can only excuse, but the steps are longer and the checker's tests are unchanged |
 
 ## Since the first release

@@ -74,9 +74,9 @@ The protocol's changes were read for what a faulty host could do, and each idea 
 
 | Idea | Result |
 | --- | --- |
-| A relay passes every call and reply, and drops only records | The voters behind it learned every tally late, up to 5.6 s after the opening, and so after its expiry. Fixed in 15b5d42 |
+| A relay passes every call and reply, and drops only records | The voters behind it learned every tally late, up to 5.6 s after the opening, and so after its expiry. 15b5d42 flooded records everywhere, which cost too much CPU. Since fd00400, a voter whose only other way is far from the tree still learns each tally late, after 2.5 s |
 | A standby claims one far slot, and never yields | Every round waited for it, at its agents' cost. With votes after 800 ms, 20 of 20 unanimous rounds were undecided. Fixed in 69e3561 |
-| A voter with two agents answers an overloaded opener just before each deadline | 10 of 10 close rounds failed at 049c1d6 |
+| A voter with two agents answers an overloaded opener just before each deadline | 10 of 10 close rounds failed at 049c1d6. Two wide runs then lost a round each in that way, to a machine that had just died. Fixed in c60d651 |
 | Two relays draw anew in each round which steps, lists and replies they drop | Nothing: 1,200 rounds on 24 hosts were all saved in time, with their winners. The same with overloaded hosts |
 
 The second and third came from fixes that were under an hour old. Each had added a wait for another host, and let that host decide how long it is.
