@@ -80,3 +80,40 @@ The protocol's changes were read for what a faulty host could do, and each idea 
 | Two relays draw anew in each round which steps, lists and replies they drop | Nothing: 1,200 rounds on 24 hosts were all saved in time, with their winners. The same with overloaded hosts |
 
 The second and third came from fixes that were under an hour old. Each had added a wait for another host, and let that host decide how long it is.
+
+## Results
+
+| Commit | Where | Broken |
+| --- | --- | --- |
+| 7e22031 | seed 1 | `readable`, `full-lifetime`, and `orders-arrive`, most likely because other work stalled the disk |
+| ec48516 | seed 2 | `all-rounds-end`, `recovers`, `orders-arrive` |
+| 92d27e5 | seed 1 | none |
+| 03534e5 | seed 2 | `full-lifetime`, `plain-delivered` |
+| e575c08 | seed 1; seed 2 just before | `readable` in both |
+| 3f66f21 | seed 2 | `plain-once` |
+| cf7bd3f | 8 machines | `full-lifetime`, `orders-arrive` |
+| 5ddccc7 | seed 1 | none |
+| e0ba1bb | seed 1 | `winnable-saved` |
+| 77a4e87 | seed 1 | `winnable-saved`, `full-lifetime` |
+| 77a4e87 | seed 2 | `readable` |
+| **b79a135** | **8 machines** | **none of 67** |
+
+Those are all the runs that ended. One more, of seed 2, was stopped by a time limit before its evidence was verified. The runs on one machine had 8 cores, and after the first their disks were in memory.
+The two on 8 machines had the same site and the same plan of faults. [Promises](../docs/promises.md#results) has the last one's size.
+
+So 2 of 11 runs on one machine passed, and they stay out of CI with their limits unchanged. The two last `winnable-saved` breaches are fixed. The refusals and the read at 77a4e87 are not.
+One refusal said that earlier messages needed ten minutes, so the rate was probably measured while the path was cut. The read is not traced.
+
+**6679ffd** still fails, on 21 of the 67 checks (seed 1, `--attacks equivocate-ballot --rogue equivocate-tally`). These are its known faults:
+
+| Fault | Breaches |
+| --- | --: |
+| Pruned tallies read `empty` | 1,213 |
+| Pruned ids are saved again | 9 |
+| Receipts are forgotten, and messages come twice | 206 and 4 |
+| A revoked host's messages are delivered | 15 |
+| A vote counts though it names another motion's digest | 394 |
+| A validity beyond the cap is taken | 124 |
+| Honest hosts of one authority open against each other | 80 |
+
+Others only show that a feature is missing, or that it filled the 8 cores.
