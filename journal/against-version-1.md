@@ -1,7 +1,40 @@
 # Against version 1
 
-Version 1 (6679ffd) and 9a22030 took turns on one machine, three runs each, with the same scenario files. [Performance](../docs/performance.md#method) has the commands.
-Each commit ran under its own lab. A cell has the median and, in brackets, the range. In the first table, every run kept every promise and saved every round.
+## At b79a135
+
+Version 1 (6679ffd) and b79a135 took turns on one machine, three runs each, with the [commands of the manual](../docs/performance.md#method). The cells list the runs, and every run kept every promise.
+In the first pair the machine's cores waited 48 s a run for physical ones, and in the others 3 to 12 s.
+
+| Scenario | Figure | 6679ffd | b79a135 |
+| --- | --- | --- | --- |
+| `versus-cometbft` | Tally p99, ms | 89, 71, 85 | 75, 75, 65 |
+| | CPU-ms a decision | 1,526, 1,358, 1,380 | 1,576, 1,434, 1,407 |
+| `message-load` | Tally p99, ms | 576, 328, 299 | 324, 360, 344 |
+| | Last voter, p99 ms | 1,078, 678, 533 | 521, 473, 528 |
+| | Core a host | 0.060, 0.057, 0.056 | 0.058, 0.060, 0.063 |
+| `first-rounds` | Tally p99, ms | 554, 568, 472 | **887, 842, 707** |
+| | Core a host | 0.0115, 0.0106, 0.0105 | **0.0154, 0.0162, 0.0152** |
+| | MB a round | 0.57, 0.65, 0.58 | **1.00, 1.07, 1.03** |
+
+`tidewater` ran once with each on the same 33 machines. Version 1 had a p99 of 694 ms, 1,072 ms to the last voter, 0.110 core a host and a messages' p99 of 224 ms. b79a135 had 755, 954, 0.113 and 314.
+
+**Calm rounds are no faster or cheaper, and `first-rounds` is still worse.** One cause of that is [gone](#the-loss-in-first-rounds), and counting frames at 800 hosts showed two more.
+In a period that goes smoothly a host sends 12.5 frames of calls and records, and in most periods 18 to 35. On shared cores some voters are late, their openers take that for a fault of the tree, and the next calls and the record are flooded more widely.
+Copying history also goes on for three periods after the hosts are ready. Keeping a record near its tree whenever every ballot came, however late, is the next thing to try.
+
+**More threads do not help.** These are three runs each of 73a1fba, with 15 authorities of all 118 hosts and the full message load, on 32 cores:
+
+| Threads for Go code | Tally p50, ms | Core a host |
+| --- | --- | --- |
+| one, and a second during background jobs (kept) | 341, 319, 333 | 0.109, 0.105, 0.108 |
+| a second during urgent jobs too | 388, 369, 395 | 0.112, 0.107, 0.115 |
+| always two | 385, 372, 379 | 0.123, 0.119, 0.122 |
+| always two, and `GOGC=200` | 360, 357, 379 | 0.121, 0.115, 0.120 |
+| 6679ffd | 384, 318, 319 | 0.110, 0.099, 0.098 |
+
+## At 9a22030
+
+Version 1 (6679ffd) and 9a22030 took turns on one machine, three runs each, with the same scenario files. Each commit ran under its own lab. A cell has the median and, in brackets, the range. In the first table, every run kept every promise and saved every round.
 
 **There is no general gain in speed.** One decision among 118 voters is a little quicker. With 800 hosts, rounds are slower and cost half as much CPU again. The cost of messages has not moved.
 The clear gain is [after a stall](#after-a-stall).
@@ -28,7 +61,7 @@ The clear gain is [after a stall](#after-a-stall).
 | | MB a round | 0.60 (0.57-0.61) | 1.12 (1.06-1.20) | **+87%** |
 | | MiB a host | 38 (37-38) | 42 | **+12%** |
 
-We have not profiled the loss in `first-rounds`. Its 16 s include two attacks, so these runs do not separate the cost of calm rounds from that of a quarantine.
+The 16 s of `first-rounds` include two attacks, so these runs do not separate the cost of calm rounds from that of a quarantine.
 
 ## How far to trust this
 

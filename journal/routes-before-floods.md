@@ -105,4 +105,5 @@ them with haste would treble the calls' cost in a regional mesh. So they also ta
 
 Our first try (69483a2 has it) let them take every link of the mesh. We took that for one signature check a host, and forgot that a quiet host also pays a frame and a wake-up, for each of 40 authorities.
 `first-rounds` took 0.017 core against 0.011 for version 1, in three runs each. Now they keep to the tree's hosts and their neighbours: 0.0130 against 0.0158 on 300 hosts, in one run each.
+That left voters behind killed relays untold in full-size seed 7, so a record still goes everywhere if a ballot is missing.
 Where the only way round a dropper lies further off, a voter that has committed asks its peers at the deadline.
