@@ -20,7 +20,7 @@ const (
 
 const restsForCPU = "the mesh is short of processor time, so it leaves this slot out to save rounds in others"
 
-// admission makes a mesh with too little CPU degrade in proportion. If every round were opened, all would miss their
+// admission lets a mesh with too little CPU save some of its rounds. If every round were opened, all would miss their
 // deadlines together, and closing them would cost more than they did. So openers leave out a share of the slots.
 // A host goes by all the rounds in which it votes, so it also learns from the slots that it leaves out.
 type admission struct {
@@ -73,5 +73,10 @@ func (a *authority) rests(slot uint64) bool {
 	if a.admission.cuts == 0 || a.env.Overload() == 0 {
 		return false
 	}
-	return rand.New(rand.NewPCG(slot, uint64(a.id))).Float64() >= math.Pow(cutShare, float64(a.admission.cuts))
+	return a.lot(slot) >= math.Pow(cutShare, float64(a.admission.cuts))
+}
+
+// lot returns a number from 0 to 1 for a slot or a turn. Every host draws the same one.
+func (a *authority) lot(number uint64) float64 {
+	return rand.New(rand.NewPCG(number, uint64(a.id))).Float64()
 }

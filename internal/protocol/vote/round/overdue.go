@@ -2,7 +2,6 @@ package round
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -74,7 +73,7 @@ func (sl *slot) hasTimeFor(turn uint64) bool {
 	if sl.env.Now()-sl.closing.leftAt < sl.yield() {
 		return false
 	}
-	lot := rand.New(rand.NewPCG(turn, uint64(sl.Slot.Authority))).Float64()
+	lot := sl.auth.lot(turn)
 	if rationed {
 		lot *= rationedTurns
 	}
