@@ -9,9 +9,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
-	"unicode"
 	"unicode/utf8"
 
 	"connectrpc.com/connect"
@@ -47,6 +45,9 @@ type Decisions struct {
 }
 
 func (d *Decisions) begin(out io.Writer) error {
+	if _, err := io.WriteString(out, byteOrderMark); err != nil {
+		return err
+	}
 	d.table = csv.NewWriter(out)
 	return d.table.Write(columns)
 }
@@ -69,7 +70,7 @@ func (d *Decisions) add(outcomes []*verify.Outcome) error {
 }
 
 func row(o *verify.Outcome) []string {
-	result, votes, counts := "failed", []string{}, []string{"", "", ""}
+	result, counts := "failed", []string{"", "", ""}
 	if o.Saved {
 		result, counts = "decided", []string{strconv.Itoa(o.Abstained), strconv.Itoa(o.Agents - len(o.Ballots)), strconv.Itoa(o.Agents)}
 	}
@@ -79,39 +80,15 @@ func row(o *verify.Outcome) []string {
 	if o.Unconfirmed {
 		result += " (unconfirmed)"
 	}
-	for i, count := range o.Votes {
-		if count > 0 || !o.Ordered {
-			votes = append(votes, fmt.Sprintf("%s: %d", o.Options[i], count))
-		}
-	}
 	body, binary := string(o.Body), ""
 	if !utf8.Valid(o.Body) {
 		body, binary = "", base64.StdEncoding.EncodeToString(o.Body)
 	}
 	return slices.Concat(
-		[]string{o.Opened.UTC().Format(timeLayout), cell(o.Authority), strconv.FormatUint(o.Slot, 10), cell(o.ID), result, cell(o.Winner), cell(strings.Join(votes, " | "))},
+		[]string{o.Opened.UTC().Format(timeLayout), cell(o.Authority), strconv.FormatUint(o.Slot, 10), cell(o.ID), result, cell(o.Winner), cell(votesText(o))},
 		counts,
 		[]string{cell(o.Opener), o.Expires.UTC().Format(timeLayout), cell(o.Reason), cell(body), cell(binary)},
 	)
-}
-
-// cell keeps a user's text from running as a formula in a spreadsheet, or as a command in a terminal. A spreadsheet
-// that is set to another separator begins a new cell at each semicolon, so what follows one is guarded too.
-func cell(text string) string {
-	var safe strings.Builder
-	begins := true
-	for _, r := range text {
-		if begins && strings.ContainsRune("=+-@＝＋－＠", r) {
-			safe.WriteByte('\'')
-		}
-		if unicode.IsControl(r) || unicode.In(r, unicode.Bidi_Control, unicode.Zl, unicode.Zp) {
-			safe.WriteString(strings.Trim(strconv.QuoteRuneToASCII(r), "'"))
-		} else {
-			safe.WriteRune(r)
-		}
-		begins = r == ';' || (begins && (r == '"' || unicode.IsSpace(r)))
-	}
-	return safe.String()
 }
 
 // wanted returns the authorities of a manifest that are to be listed.
