@@ -34,7 +34,8 @@ func newPlanCommand() *cobra.Command {
 		Short: "Find a network's weak points, size its links and hosts, and say what breaks if some hosts stop",
 		Long: `Report cut vertices, the fewest hosts whose loss stops each authority, the links most worth
 adding, and what links and hosts need to carry a period in which an attack forces every reply to be flooded.
-It exits with 1 if a link or host cannot carry that, or if an authority would be down after --stop.`,
+It exits with 1 if a link or host cannot carry that, or cannot carry --messages even in a calm period, or if an
+authority would be down after --stop.`,
 		Args: cobra.RangeArgs(1, 2),
 	}
 	command.Flags().StringSliceVar(&stop, "stop", nil, "hosts to suppose stopped, with commas between")
@@ -65,7 +66,7 @@ It exits with 1 if a link or host cannot carry that, or if an authority would be
 		p := plan{Report: survey.New(&body, stopped, links)}
 		if len(body.Authorities) > 0 {
 			p.Sizing = new(sizing.New(&body, given))
-		} else if given.Rate != 0 || len(given.Machines) > 0 {
+		} else if given.Rate != 0 || given.Messages != 0 || len(given.Machines) > 0 {
 			return errors.New("the load follows from the authorities: give an inventory that has some")
 		}
 		if asJSON {

@@ -52,8 +52,8 @@ func sizingFlags(command *cobra.Command) func(*topology.Topology) (sizing.Given,
 }
 
 func printSizing(w io.Writer, r *sizing.Report) {
-	links := slices.SortedFunc(slices.Values(r.Links), func(x, y sizing.Link) int { return cmp.Compare(x.Needs, y.Needs) })
-	hosts := slices.SortedFunc(slices.Values(r.Hosts), func(x, y sizing.Host) int { return cmp.Compare(x.Needs, y.Needs) })
+	links := slices.SortedFunc(slices.Values(r.Links), func(x, y sizing.Link) int { return cmp.Compare(x.NeedsWithMessages, y.NeedsWithMessages) })
+	hosts := slices.SortedFunc(slices.Values(r.Hosts), func(x, y sizing.Host) int { return cmp.Compare(x.NeedsWithMessages, y.NeedsWithMessages) })
 	fmt.Fprintln(w, "\nTHE LEAST FOR\tA PERIOD OF FLOODS\tWITH THE MESSAGES\tDISK WRITES A YEAR")
 	link := func(title string, l sizing.Link) {
 		fmt.Fprintf(w, "%s\t%s\t%s\t\n", title, sizing.Rate(l.Needs), sizing.Rate(l.NeedsWithMessages))
@@ -64,16 +64,19 @@ func printSizing(w io.Writer, r *sizing.Report) {
 	busiestLink, busiestHost := links[len(links)-1], hosts[len(hosts)-1]
 	link("the median link", links[len(links)/2])
 	link(fmt.Sprintf("the busiest, %s - %s", busiestLink.A, busiestLink.B), busiestLink)
+	if l := slices.MaxFunc(links, func(x, y sizing.Link) int { return cmp.Compare(x.Needs, y.Needs) }); l.Needs > busiestLink.Needs {
+		link(fmt.Sprintf("the most flooded, %s - %s", l.A, l.B), l)
+	}
 	host("the median host", hosts[len(hosts)/2])
 	host(fmt.Sprintf("the busiest, %s, with %d links", busiestHost.Name, busiestHost.Links), busiestHost)
 
-	printSome(w, "CANNOT CARRY A PERIOD OF FLOODS, so an attack could cost rounds:", r.Problems)
+	printSome(w, "CANNOT CARRY THE LOAD, so rounds could be lost under attack, or messages at any time:", r.Problems)
 	printSome(w, "Messages would be slowed during floods:", r.Warnings)
 	unknownLinks := len(slices.DeleteFunc(links, func(l sizing.Link) bool { return l.Rate != 0 }))
 	unknownHosts := len(slices.DeleteFunc(hosts, func(h sizing.Host) bool { return h.Has != 0 }))
 	fmt.Fprintln(w)
 	if len(r.Problems) == 0 {
-		fmt.Fprintf(w, "%d links and %d hosts were checked, and can carry a period of floods.\n", len(r.Links)-unknownLinks, len(r.Hosts)-unknownHosts)
+		fmt.Fprintf(w, "%d links and %d hosts were checked, and can carry a period of floods, and the messages in a calm one.\n", len(r.Links)-unknownLinks, len(r.Hosts)-unknownHosts)
 	}
 	if unknownLinks+unknownHosts > 0 {
 		fmt.Fprintf(w, "Not checked: %d links without a rate (--rate), and %d hosts without a --machine.\n", unknownLinks, unknownHosts)

@@ -31,7 +31,7 @@ type Given struct {
 type Report struct {
 	Links []Link `json:"links"`
 	Hosts []Host `json:"hosts"`
-	// Problems says what cannot carry a period of floods. Warnings says where messages would have to give way.
+	// Problems says what cannot carry a period of floods, or the messages in a calm one. Warnings says where messages would have to give way.
 	Problems []string `json:"problems"`
 	Warnings []string `json:"warnings"`
 }
@@ -70,11 +70,11 @@ func New(body *manifest.Body, given Given) Report {
 func (r *Report) sizeLinks(l *load, given Given) {
 	for _, link := range given.Links {
 		floods := l.links[l.graph.EdgeIndex(link.A, link.B)].bytes
-		// A host's messages are taken to spread evenly over its links.
-		messages := float64(given.Messages*(given.PayloadBytes+messageBytes)) / float64(max(len(l.graph.Neighbours(link.A)), len(l.graph.Neighbours(link.B))))
+		// At best a host's messages spread evenly over its links, so the end with fewer links sets the load.
+		messages := float64(given.Messages) * (float64(given.PayloadBytes) + messageBytes) / float64(min(len(l.graph.Neighbours(link.A)), len(l.graph.Neighbours(link.B))))
 		r.Links = append(r.Links, Link{
 			A: l.Hosts[link.A].Name, B: l.Hosts[link.B].Name, Rate: cmp.Or(link.Rate, given.Rate),
-			Needs: int64(8 * floods / usable), NeedsWithMessages: int64(8 * (floods + messages) / usable),
+			Needs: int64(8 * floods / usable), NeedsWithMessages: int64(min(8*(floods+messages)/usable, 1<<62)),
 		})
 	}
 	slices.SortStableFunc(r.Links, func(x, y Link) int {
@@ -84,6 +84,8 @@ func (r *Report) sizeLinks(l *load, given Given) {
 		what := fmt.Sprintf("link %s - %s has %s", link.A, link.B, Rate(link.Rate))
 		if share(link.Needs, link.Rate) > 1 {
 			r.Problems = append(r.Problems, what+", and floods need "+Rate(link.Needs))
+		} else if calm := link.NeedsWithMessages - link.Needs; share(calm, link.Rate) > 1 {
+			r.Problems = append(r.Problems, what+", and the messages alone need "+Rate(calm))
 		} else if share(link.NeedsWithMessages, link.Rate) > 1 {
 			r.Warnings = append(r.Warnings, what+", and floods and messages together need "+Rate(link.NeedsWithMessages))
 		}
@@ -113,6 +115,8 @@ func (r *Report) sizeHosts(l *load, given Given) {
 		what := fmt.Sprintf("host %s, with %d links, has %.2f of a server core", host.Name, host.Links, host.Has)
 		if share(host.Needs, host.Has) > 1 {
 			r.Problems = append(r.Problems, fmt.Sprintf("%s, and floods need %.2f", what, host.Needs))
+		} else if calm := host.NeedsWithMessages - host.Needs; share(calm, host.Has) > 1 {
+			r.Problems = append(r.Problems, fmt.Sprintf("%s, and the messages alone need %.2f", what, calm))
 		} else if share(host.NeedsWithMessages, host.Has) > 1 {
 			r.Warnings = append(r.Warnings, fmt.Sprintf("%s, and floods and messages together need %.2f", what, host.NeedsWithMessages))
 		}
