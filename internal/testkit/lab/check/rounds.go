@@ -44,14 +44,14 @@ type attempt struct {
 }
 
 // roundSamples holds the measured rounds' times, in milliseconds.
-type roundSamples struct{ latency, closeLatency, floor, learned []float64 }
+type roundSamples struct{ latency, closeLatency, saved, floor, learned []float64 }
 
 func (j *judge) checkRounds() {
 	if len(j.slots) == 0 {
 		return
 	}
 	r := j.result
-	r.measured("rounds.due", "rounds.owed", "rounds.owed_missed", "rounds.starved", "rounds.voters_ignored")
+	r.measured("rounds.due", "rounds.owed", "rounds.owed_missed", "rounds.warmup_missed", "rounds.starved", "rounds.voters_ignored")
 	for _, ending := range []Ending{Saved, Late, Failed, Unopened, CutOff, Unresolved} {
 		r.measured("rounds." + string(ending))
 	}
@@ -69,6 +69,7 @@ func (j *judge) checkRounds() {
 	r.ratio("rounds.owed_share", r.Figures["rounds.owed"], r.Figures["rounds.due"])
 	r.distribution("rounds.latency_ms", samples.latency)
 	r.distribution("rounds.close_latency_ms", samples.closeLatency)
+	r.distribution("rounds.saved_latency_ms", samples.saved)
 	r.distribution("rounds.floor_ms", samples.floor)
 	r.distribution("rounds.learned_ms", samples.learned)
 }
@@ -111,7 +112,7 @@ func (j *judge) checkRound(round plan.Round, attempts []attempt, samples *roundS
 	debt, owed := j.owed(round)
 	judged.Owed, judged.Acting = owed, debt.acting
 	if owed && ending != Saved {
-		j.result.violate("L1", "rounds.owed_missed", 1, "%s, which was to open at %s, %s. It was owed: %s",
+		j.result.violate("L1", missedFigure(judged.Opens), 1, "%s, which was to open at %s, %s. It was owed: %s",
 			j.roundName(round), clock(judged.Opens), j.whatHappened(judged, decided), j.whyOwed(debt))
 	}
 	if owed && ending == Saved && decided.saved.Verdict.Winner == "" {
@@ -124,6 +125,9 @@ func (j *judge) checkRound(round plan.Round, attempts []attempt, samples *roundS
 	j.result.count("rounds.due", 1)
 	if ending != Unresolved { // That is counted as a violation, in the warm-up too.
 		j.result.count("rounds."+string(ending), 1)
+	}
+	if judged.Took > 0 {
+		samples.saved = append(samples.saved, ms(judged.Took))
 	}
 	if decided != nil {
 		if last, ok := j.lastLearned(decided, judged.Opens); ok {
@@ -146,6 +150,14 @@ func (j *judge) checkRound(round plan.Round, attempts []attempt, samples *roundS
 		samples.floor = append(samples.floor, ms(debt.floor))
 	}
 	return judged
+}
+
+// missedFigure keeps the warm-up out of owed_missed, which is a part of owed. A miss breaks the promise in either.
+func missedFigure(opens history.Time) string {
+	if opens < 0 {
+		return "rounds.warmup_missed"
+	}
+	return "rounds.owed_missed"
 }
 
 func (j *judge) roundName(round plan.Round) string {

@@ -140,7 +140,7 @@ func TestClosingEarlyOnACloseVoteIsWrong(t *testing.T) {
 func TestWarmupIsCheckedButNotTimed(t *testing.T) {
 	s := newStory(t, smallMesh)
 	s.onRound(0, func(r *told) { r.took = 3 * second })
-	s.want(s.judge(), []string{"L1"}, figures{"rounds.owed_missed": 1, "rounds.late": 0, "rounds.latency_ms.max": 100})
+	s.want(s.judge(), []string{"L1"}, figures{"rounds.warmup_missed": 1, "rounds.owed_missed": 0, "rounds.late": 0, "rounds.latency_ms.max": 100})
 }
 
 func TestTallyThatNoSurvivorHasIsLost(t *testing.T) {

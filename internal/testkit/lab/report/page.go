@@ -30,8 +30,6 @@ var (
 // resetShown is how long the map shows a single reset, which takes no time.
 const resetShown = 300 * time.Millisecond
 
-type figure struct{ Key, Value string }
-
 // meshData is what page.js draws the map from.
 type meshData struct {
 	Hosts       []string    `json:"hosts"`
@@ -90,15 +88,9 @@ var linkStates = map[scenario.Action]string{
 }
 
 func renderPage(p *plan.Plan, r *check.Result) ([]byte, error) {
-	var figures []figure
-	for _, key := range scenario.Figures {
-		if value, ok := r.Figures[key]; ok {
-			figures = append(figures, figure{key, number(value)})
-		}
-	}
 	var page bytes.Buffer
 	err := pageTemplate.Execute(&page, map[string]any{
-		"Heading": heading(p), "Verdict": verdict(r), "Result": r, "Figures": figures,
+		"Heading": heading(p), "Verdict": verdict(r), "Result": r, "Figures": figures(r),
 		"Moment":   firstTrouble(p, r).Seconds(),
 		"Seconds":  p.Scenario.Duration.Seconds(),
 		"Timeline": timeline(p, r), "Rounds": roundPlot(p, r), "Tails": tailPlot(r),

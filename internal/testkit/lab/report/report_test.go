@@ -92,6 +92,28 @@ func TestStatusSummaryAndResultAgree(t *testing.T) {
 	}
 }
 
+func TestMissedRoundsArePartOfTheOwedAndTheChartsHaveAFigure(t *testing.T) {
+	judge := func(dir string) (rounds map[string]any, page string) {
+		tooltest.Must(Judge(dir, []string{dir}, &strings.Builder{}))
+		var result struct{ Rounds map[string]any }
+		if err := json.Unmarshal(tooltest.Must(os.ReadFile(filepath.Join(dir, resultFile))), &result); err != nil {
+			t.Fatal(err)
+		}
+		return result.Rounds, string(tooltest.Must(os.ReadFile(filepath.Join(dir, pageFile))))
+	}
+	if rounds, _ := judge(record(t, failed, "warmup=4s")); rounds["owed_missed"] != rounds["owed"] || rounds["warmup_missed"] != 2.0 {
+		t.Errorf("every round failed, two of them in the warm-up: %v", rounds)
+	}
+	// On such links no round is owed, so latency_ms covers none of those that the charts show.
+	rounds, page := judge(record(t, saved, "mesh.link_delay=400ms"))
+	if all, _ := rounds["saved_latency_ms"].(map[string]any); rounds["latency_ms"] != nil || all["max"] != 50.0 {
+		t.Errorf("the rounds took 50 ms, and were not owed: %v", rounds)
+	}
+	if !strings.Contains(page, "rounds.saved_latency_ms.max<small>all rounds") {
+		t.Error("the page does not say what the figure covers")
+	}
+}
+
 func TestNamesAndReasonsStayText(t *testing.T) {
 	dir := record(t, failed)
 	var summary strings.Builder

@@ -30,12 +30,13 @@ var summaryLines = []struct {
 		{"rounds.due", "%s due", false}, {"rounds.owed", "%s owed", false}, {"rounds.saved", "%s saved", false},
 		{"rounds.late", "%s late", true}, {"rounds.failed", "%s failed", true}, {"rounds.unopened", "%s unopened", true},
 		{"rounds.cut_off", "%s cut off", true}, {"rounds.unresolved", "%s unresolved", true},
-		{"rounds.owed_missed", "%s owed and missed, warm-up included", true},
+		{"rounds.owed_missed", "%s owed and missed", true}, {"rounds.warmup_missed", "%s more missed in the warm-up", true},
 	}},
 	{"To a tally", []phrase{
-		{"rounds.latency_ms.p50", "p50 %s ms", false}, {"rounds.latency_ms.p99", "p99 %s ms", false},
+		{"rounds.latency_ms.p50", "p50 %s ms", false}, {"rounds.latency_ms.p99", "p99 %s ms for owed, clear votes", false},
 		{"rounds.floor_ms.p99", "p99 of one bare round trip %s ms", true},
-		{"rounds.close_latency_ms.p99", "p99 of close votes %s ms", false},
+		{"rounds.close_latency_ms.p99", "p99 of owed, close votes %s ms", false},
+		{"rounds.saved_latency_ms.max", "slowest of all saved %s ms", false},
 		{"rounds.takeover_ms.max", "slowest takeover %s ms", false}, {"rounds.rejoin_ms.max", "slowest rejoin %s ms", false},
 	}},
 	{"Messages", []phrase{

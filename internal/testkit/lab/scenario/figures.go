@@ -7,8 +7,8 @@ import "strings"
 var Figures = expandFigures(`
 	hosts cores
 	rounds.due rounds.saved rounds.late rounds.failed rounds.unopened rounds.cut_off rounds.unresolved
-	rounds.saved_share rounds.owed_share rounds.wrong rounds.lost rounds.owed rounds.owed_missed rounds.starved
-	rounds.latency_ms.* rounds.close_latency_ms.* rounds.floor_ms.* rounds.learned_ms.*
+	rounds.saved_share rounds.owed_share rounds.wrong rounds.lost rounds.owed rounds.owed_missed rounds.warmup_missed rounds.starved
+	rounds.latency_ms.* rounds.close_latency_ms.* rounds.saved_latency_ms.* rounds.floor_ms.* rounds.learned_ms.*
 	rounds.takeover_ms.* rounds.rejoin_ms.* rounds.verified rounds.voters_ignored
 	twins.alarms twins.missed twins.false
 	messages.offered messages.acknowledged messages.delivered messages.undeliverable messages.refused
