@@ -24,7 +24,8 @@ func newEnrolCommand() *cobra.Command {
 		Use:   "enrol NAME --address HOST:PORT --out FILE",
 		Short: "Make this host's key, and a file with its public half for the operator",
 		Long: `Make this host's key, unless it has one, and write an enrolment for the operator.
-The private key never leaves the host's folder. Run it again to change the address or the seats.`,
+The private key never leaves the host's folder. Run it again to change the address or the seats.
+While a next key waits for its manifest, that is the key which is enrolled.`,
 		Args: cobra.ExactArgs(1),
 	}
 	folder := folderFlag(command)
@@ -58,7 +59,8 @@ The private key never leaves the host's folder. Run it again to change the addre
 // secretToEnrol returns the folder's key or its next key, and makes it first if there is none.
 func secretToEnrol(folder config.Folder, rotate bool) (keys.Secret, error) {
 	path, fresh := folder.KeyFile(), keys.NewSecret()
-	if rotate {
+	// Enrolling the present key during a rotation would call the rotation off without a word.
+	if _, err := os.Stat(folder.NextKeyFile()); rotate || err == nil {
 		present, err := keys.LoadSecret(path)
 		if err != nil {
 			return keys.Secret{}, err

@@ -1,5 +1,27 @@
 ---
-- name: Install qmesh, and bring each host's enrolment to the office
+- name: Find the running hosts that have another build
+  hosts: all
+  become: true
+  gather_facts: false
+  tasks:
+    - name: Compare
+      ansible.builtin.import_role:
+        name: qmesh
+        tasks_from: compare
+
+- name: Upgrade those one at a time, and stop at the first that does not come back
+  hosts: all:&qmesh_to_upgrade
+  serial: "{{ qmesh_at_once | default(1) }}"
+  any_errors_fatal: true
+  become: true
+  gather_facts: false
+  tasks:
+    - name: Upgrade
+      ansible.builtin.import_role:
+        name: qmesh
+        tasks_from: upgrade
+
+- name: Install qmesh on the rest, and bring each host's enrolment to the office
   hosts: all
   become: true
   gather_facts: false

@@ -17,6 +17,6 @@ qmesh_user: qmesh
 # Where a host's credentials are written, for whoever sets up its agents. Only root can read it.
 qmesh_credentials_file: /root/qmesh-credentials.json
 
-# With a binary there is no unit, and the host is started once, behind this command, such as [ip, netns, exec, NAME].
+# With a binary there is no unit, and the host is started with no supervisor, behind this command, such as [ip, netns, exec, NAME].
 qmesh_start_prefix: []
 qmesh_ready_within_s: 120

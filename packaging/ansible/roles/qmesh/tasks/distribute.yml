@@ -1,14 +1,9 @@
 ---
-- name: Ask whether the host is running
-  ansible.builtin.command:
-    argv: "{{ qmesh_run + ['status', '--json'] }}"
-  register: qmesh_status
-  changed_when: false
-  failed_when: false
+- name: Ask
+  ansible.builtin.import_tasks: ask.yml
 
 - name: List the signed manifests
   ansible.builtin.set_fact:
-    qmesh_running: "{{ qmesh_status.rc != 2 }}"
     qmesh_manifests: "{{ query('ansible.builtin.fileglob', qmesh_office_path + '/manifests/*.manifest') | sort }}"
 
 - name: Require a signed manifest
@@ -53,19 +48,16 @@
     state: started
   when: qmesh_package | length > 0
 
-- name: Start the binary
-  ansible.builtin.command:
-    argv: "{{ qmesh_start_prefix + ['start-stop-daemon', '--start', '--background', '--chuid', qmesh_user] + qmesh_files + qmesh_program }}"
-  vars:
-    qmesh_files: [--make-pidfile, --pidfile, "{{ qmesh_dir }}/qmesh.pid", --output, "{{ qmesh_dir }}/qmesh.log"]
-    qmesh_program: [--startas, "{{ qmesh_command }}", --, run, --dir, "{{ qmesh_dir }}"]
-  when: qmesh_package | length == 0 and not qmesh_running
-  changed_when: true
+- name: Start a binary that is not running
+  ansible.builtin.import_tasks: start.yml
+  when: not qmesh_running
 
 - name: Read all of the host's credentials
   ansible.builtin.command:
     argv: "{{ qmesh_run + ['credential', '--all'] }}"
   register: qmesh_credentials
+  check_mode: false
+  when: qmesh_running or not ansible_check_mode
   changed_when: false
   no_log: true
 
@@ -74,4 +66,5 @@
     content: "{{ qmesh_credentials.stdout }}\n"
     dest: "{{ qmesh_credentials_file }}"
     mode: "0600"
+  when: qmesh_credentials is not skipped
   no_log: true

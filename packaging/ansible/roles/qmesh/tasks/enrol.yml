@@ -1,9 +1,15 @@
 ---
+- name: Look for a next key, which an older build enrols only when it is asked to
+  ansible.builtin.stat:
+    path: "{{ qmesh_dir }}/next.key"
+    get_checksum: false
+  register: qmesh_next_key
+
 - name: Make the host's key, unless it has one, and its enrolment
   ansible.builtin.command:
-    argv: "{{ qmesh_run + ['enrol', inventory_hostname, '--address', qmesh_addresses | join(','), '--seats', qmesh_seats | string, '--out', qmesh_out] }}"
+    argv: "{{ qmesh_run + ['enrol', inventory_hostname, '--address', qmesh_addresses | join(','), '--seats', qmesh_seats | string] + qmesh_more }}"
   vars:
-    qmesh_out: "{{ qmesh_dir }}/host.enrolment"
+    qmesh_more: "{{ ['--out', qmesh_dir + '/host.enrolment'] + (['--rotate'] if qmesh_next_key.stat.exists else []) }}"
   changed_when: false # The next task shows whether the enrolment differs.
 
 - name: Bring the enrolment to the office

@@ -1,10 +1,4 @@
 ---
-- name: Require one thing to install
-  ansible.builtin.assert:
-    that: (qmesh_package | length > 0) != (qmesh_binary | length > 0)
-    fail_msg: set either qmesh_package or qmesh_binary
-    quiet: true
-
 - name: Install the package
   when: qmesh_package | length > 0
   block:
@@ -13,9 +7,12 @@
         src: "{{ [qmesh_here, qmesh_package] | path_join }}"
         dest: /var/cache/qmesh.deb
         mode: "0644"
+      register: qmesh_copied
     - name: Install it
       ansible.builtin.apt:
         deb: /var/cache/qmesh.deb
+        allow_downgrade: true
+      when: not (ansible_check_mode and qmesh_copied.changed) # A dry run has copied nothing.
 
 - name: Install the binary
   when: qmesh_binary | length > 0
