@@ -35,10 +35,9 @@ type Finding struct {
 	Offence string
 }
 
-// ProofCheck judges one kind of evidence. An error that wraps manifest.ErrCannotJudge
-// blames nobody; any other says that the proof is false. Hosts stake their own standing
-// on a verdict, so later manifests must never change it. It may run beside the loop.
-type ProofCheck func(chain *manifest.Chain, evidence []byte) (Finding, error)
+// ProofCheck judges one kind of evidence. Hosts stake their own standing on Valid and on Invalid, so
+// neither a later manifest nor the state of the judge's disk may turn one into the other. It may run beside the loop.
+type ProofCheck func(chain *manifest.Chain, evidence []byte) Verdict
 
 // Proof is evidence of an offence, in the format of the package that checks its kind.
 type Proof struct {

@@ -53,7 +53,7 @@ func (l *receiptLeaf) offence(chain *manifest.Chain, checked Checked, signer *He
 	if l.inclusionProof.genuine(chain, checked, signer, signer.Host, l.entries) {
 		return ""
 	}
-	return fmt.Sprintf("logged a frame from %s, which that host never sent it", name(chain, signer, l.inclusionProof.header.Host))
+	return fmt.Sprintf("logged a frame from %s, which that host never sent it", name(chain, l.inclusionProof.header.Host))
 }
 
 // sentLeaf is what Run.putLeaf wrote.
@@ -83,13 +83,13 @@ func (l *sentLeaf) offence(chain *manifest.Chain, checked Checked, signer *Heade
 	case tagForwarded:
 		if !l.inclusionProof.genuine(chain, checked, signer, l.to, keys.Sum(l.entries)) {
 			return fmt.Sprintf("passed packets to %s as coming from %s, which that host did not send",
-				name(chain, signer, l.to), name(chain, signer, l.inclusionProof.header.Host))
+				name(chain, l.to), name(chain, l.inclusionProof.header.Host))
 		}
 	case tagOwn:
 		for i := range l.entries.Len() {
 			if origin := l.entries.At(i).Origin(); origin != signer.Host {
 				return fmt.Sprintf("gave %s a packet of its own making in the name of %s",
-					name(chain, signer, l.to), name(chain, signer, origin))
+					name(chain, l.to), name(chain, origin))
 			}
 		}
 	}
@@ -111,12 +111,11 @@ func (l *sentLeaf) floodOffence(chain *manifest.Chain, signer *Header, envelope 
 		}
 	}
 	return fmt.Sprintf("passed %s a flood in the name of %s, which that host did not sign",
-		name(chain, signer, l.to), name(chain, signer, envelope.Origin))
+		name(chain, l.to), name(chain, envelope.Origin))
 }
 
-// name gives a host's name in the signer's manifest.
-func name(chain *manifest.Chain, signer *Header, host manifest.HostID) string {
-	if m, err := chain.At(signer.Manifest); err == nil && int(host) < len(m.Hosts) {
+func name(chain *manifest.Chain, host manifest.HostID) string {
+	if m := chain.Latest(); int(host) < len(m.Hosts) {
 		return fmt.Sprintf("host %q", m.Hosts[host].Name)
 	}
 	return fmt.Sprintf("unknown host number %d", host)

@@ -42,39 +42,40 @@ func (c *citation) proof(kind blame.ProofKind) *blame.Proof {
 }
 
 // convict checks the header's signature, and only then asks for the offence.
-func convict(chain *manifest.Chain, h *Header, offence func() string) (blame.Finding, error) {
+func convict(chain *manifest.Chain, h *Header, offence func() string) blame.Verdict {
 	key, err := h.Verify(chain)
 	if err != nil {
-		return blame.Finding{}, fmt.Errorf("block %d of host %d: %w", h.Height, h.Host, err)
+		return blame.Failed(fmt.Errorf("block %d of host %d: %w", h.Height, h.Host, err))
 	}
 	deed := offence()
 	if deed == "" {
-		return blame.Finding{}, ErrNoOffence
+		return blame.Refuted(ErrNoOffence)
 	}
-	return blame.Finding{Host: h.Host, Key: key, Offence: fmt.Sprintf("%s, in block %d of its incarnation %v", deed, h.Height, h.Incarnation)}, nil
+	return blame.Proved(blame.Finding{Host: h.Host, Key: key, Offence: fmt.Sprintf("%s, in block %d of its incarnation %v", deed, h.Height, h.Incarnation)})
 }
 
 // convictPair is convict for an offence that takes an earlier header of the same key and incarnation.
-func convictPair(chain *manifest.Chain, earlier, later *Header, deed string) (blame.Finding, error) {
+func convictPair(chain *manifest.Chain, earlier, later *Header, deed string) blame.Verdict {
 	if earlier.Host != later.Host || earlier.Incarnation != later.Incarnation {
-		return blame.Finding{}, fmt.Errorf("%w: the blocks are not of one incarnation", ErrNoOffence)
+		return blame.Refuted(fmt.Errorf("%w: the blocks are not of one incarnation", ErrNoOffence))
 	}
-	finding, err := convict(chain, later, func() string { return deed })
+	verdict := convict(chain, later, func() string { return deed })
+	finding, err := verdict.Result()
 	if err != nil {
-		return blame.Finding{}, err
+		return verdict
 	}
 	key, err := earlier.Verify(chain)
 	if err != nil {
-		return blame.Finding{}, fmt.Errorf("block %d of host %d: %w", earlier.Height, earlier.Host, err)
+		return blame.Failed(fmt.Errorf("block %d of host %d: %w", earlier.Height, earlier.Host, err))
 	}
 	if key != finding.Key {
-		return blame.Finding{}, fmt.Errorf("%w: two keys signed the blocks", ErrNoOffence)
+		return blame.Refuted(fmt.Errorf("%w: two keys signed the blocks", ErrNoOffence))
 	}
-	return finding, nil
+	return verdict
 }
 
 // CheckForgedRelay checks that a host signed for packets that it had changed or invented.
-func CheckForgedRelay(chain *manifest.Chain, evidence []byte) (blame.Finding, error) {
+func CheckForgedRelay(chain *manifest.Chain, evidence []byte) blame.Verdict {
 	r := wire.NewReader(evidence)
 	cited := readCitation(r)
 	inner := wire.NewReader(cited.leaf)
@@ -85,25 +86,25 @@ func CheckForgedRelay(chain *manifest.Chain, evidence []byte) (blame.Finding, er
 		offence = func() string { return leaf.floodOffence(chain, &cited.header, &envelope) }
 	}
 	if err := errors.Join(r.Finish(), inner.Finish()); err != nil {
-		return blame.Finding{}, err
+		return blame.Refuted(err)
 	}
 	return convict(chain, &cited.header, offence)
 }
 
 // CheckFalsifiedLog checks that a host logged a frame which no neighbour sent it.
-func CheckFalsifiedLog(chain *manifest.Chain, evidence []byte) (blame.Finding, error) {
+func CheckFalsifiedLog(chain *manifest.Chain, evidence []byte) blame.Verdict {
 	r := wire.NewReader(evidence)
 	cited := readCitation(r)
 	inner := wire.NewReader(cited.leaf)
 	leaf := readReceiptLeaf(inner)
 	if err := errors.Join(r.Finish(), inner.Finish()); err != nil {
-		return blame.Finding{}, err
+		return blame.Refuted(err)
 	}
 	return convict(chain, &cited.header, func() string { return leaf.offence(chain, nil, &cited.header) })
 }
 
 // CheckBrokenLog checks that a block does not follow from an earlier one by the steps that it lists itself.
-func CheckBrokenLog(chain *manifest.Chain, evidence []byte) (blame.Finding, error) {
+func CheckBrokenLog(chain *manifest.Chain, evidence []byte) blame.Verdict {
 	r := wire.NewReader(evidence)
 	earlier, cited := ReadHeader(r), readCitation(r)
 	inner := wire.NewReader(cited.leaf)
@@ -112,11 +113,11 @@ func CheckBrokenLog(chain *manifest.Chain, evidence []byte) (blame.Finding, erro
 	}
 	skipped := readHashes(inner, MaxGap-1)
 	if err := errors.Join(r.Finish(), inner.Finish()); err != nil {
-		return blame.Finding{}, err
+		return blame.Refuted(err)
 	}
 	later := &cited.header
 	if !spans(&earlier, later, len(skipped)+1) || Extend(earlier.Head(), skipped...) == later.Prev {
-		return blame.Finding{}, ErrNoOffence
+		return blame.Refuted(ErrNoOffence)
 	}
 	return convictPair(chain, &earlier, later, fmt.Sprintf("broke its log, with a chain that does not lead on from block %d", earlier.Height))
 }
@@ -137,17 +138,17 @@ func ForkProof(earlier, later *Header, head keys.Hash, roots []keys.Hash) blame.
 }
 
 // CheckForkedLog checks that one incarnation signed two histories.
-func CheckForkedLog(chain *manifest.Chain, evidence []byte) (blame.Finding, error) {
+func CheckForkedLog(chain *manifest.Chain, evidence []byte) blame.Verdict {
 	r := wire.NewReader(evidence)
 	earlier, later := ReadHeader(r), ReadHeader(r)
 	var head keys.Hash
 	r.Fill(head[:])
 	roots := readHashes(r, MaxGap)
 	if err := r.Finish(); err != nil {
-		return blame.Finding{}, err
+		return blame.Refuted(err)
 	}
 	if !spans(&earlier, &later, len(roots)) || head == earlier.Head() || Extend(head, roots...) != later.Head() {
-		return blame.Finding{}, ErrNoOffence
+		return blame.Refuted(ErrNoOffence)
 	}
 	return convictPair(chain, &earlier, &later, fmt.Sprintf("forked its log, with a history other than the one that it signed at block %d", earlier.Height))
 }

@@ -18,7 +18,7 @@ func TestEachOffenceIsProvedAndNoChangedProofHolds(t *testing.T) {
 			t.Errorf("%s: no proof", name)
 			continue
 		}
-		finding, err := checks[proof.Kind](l.chain, proof.Evidence)
+		finding, err := checks[proof.Kind](l.chain, proof.Evidence).Result()
 		if err != nil || finding.Host != b || finding.Key != l.envs[b].Signer.Public() {
 			t.Errorf("%s: %+v, %v", name, finding, err)
 		}
@@ -26,7 +26,7 @@ func TestEachOffenceIsProvedAndNoChangedProofHolds(t *testing.T) {
 		for at := range proof.Evidence {
 			changed := slices.Clone(proof.Evidence)
 			changed[at] ^= 1
-			if _, err := checks[proof.Kind](l.chain, changed); err == nil {
+			if _, err := checks[proof.Kind](l.chain, changed).Result(); err == nil {
 				t.Errorf("%s: the proof holds with byte %d changed", name, at)
 			}
 		}
@@ -36,7 +36,7 @@ func TestEachOffenceIsProvedAndNoChangedProofHolds(t *testing.T) {
 func (l *line) wantFalse(what string, evidence []byte) {
 	l.Helper()
 	for kind, check := range checks {
-		if finding, err := check(l.chain, evidence); err == nil || errors.Is(err, manifest.ErrCannotJudge) {
+		if finding, err := check(l.chain, evidence).Result(); err == nil || errors.Is(err, manifest.ErrCannotJudge) {
 			l.Errorf("%s, as kind %d: %+v, %v", what, kind, finding, err)
 		}
 	}
@@ -56,7 +56,7 @@ func TestNoLeafOfAnHonestBlockConvicts(t *testing.T) {
 	}
 	record, _ := DecodeRecord(h.record)
 	cited := citation{record.Header, record.Received[0].raw, record.top.appendPath(nil, 0)}
-	if _, err := CheckFalsifiedLog(l.chain, cited.proof(0).Evidence); !errors.Is(err, ErrNoOffence) {
+	if _, err := CheckFalsifiedLog(l.chain, cited.proof(0).Evidence).Result(); !errors.Is(err, ErrNoOffence) {
 		t.Errorf("a true receipt gives %v", err)
 	}
 }
@@ -90,14 +90,14 @@ func TestNewerManifestCannotBeJudgedButIsNoEscape(t *testing.T) {
 	l := newLine(t)
 	evidence := slices.Clone(l.offences()["tampered"].Evidence)
 	evidence[0] = 2 // The manifest of the culprit's block.
-	if _, err := CheckForgedRelay(l.chain, evidence); !errors.Is(err, manifest.ErrCannotJudge) {
+	if _, err := CheckForgedRelay(l.chain, evidence).Result(); !errors.Is(err, manifest.ErrCannotJudge) {
 		t.Errorf("got %v", err)
 	}
 	proof := l.relayed(func(out []Packet) { out[0].Group.InclusionProof[0] = 2 }).CheckRun(l.chain, 0)
 	if proof == nil {
 		t.Fatal("an inclusion proof under a manifest that the relay did not hold was taken")
 	}
-	if finding, err := CheckForgedRelay(l.chain, proof.Evidence); err != nil || finding.Host != b {
+	if finding, err := CheckForgedRelay(l.chain, proof.Evidence).Result(); err != nil || finding.Host != b {
 		t.Errorf("got %+v, %v", finding, err)
 	}
 }
@@ -107,7 +107,7 @@ func TestLargestFrameStillGivesASmallProof(t *testing.T) {
 	packets := l.send(a, b, nil, routed(MaxPackets, a, b, c, d)...).all()
 	flip(&packets[0])
 	proof := l.send(b, c, nil, packets...).CheckRun(l.chain, 0)
-	if _, err := CheckForgedRelay(l.chain, proof.Evidence); err != nil || len(proof.Evidence) > 3000 {
+	if _, err := CheckForgedRelay(l.chain, proof.Evidence).Result(); err != nil || len(proof.Evidence) > 3000 {
 		t.Errorf("%d bytes, %v", len(proof.Evidence), err)
 	}
 }
@@ -119,7 +119,7 @@ func FuzzProofsConvictOnlyTheCulprit(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, evidence []byte) {
 		for _, check := range checks {
-			if finding, err := check(l.chain, evidence); err == nil && finding.Host != b {
+			if finding, err := check(l.chain, evidence).Result(); err == nil && finding.Host != b {
 				t.Fatalf("convicted: %+v", finding)
 			}
 		}

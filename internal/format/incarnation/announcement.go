@@ -71,22 +71,25 @@ func EarlyVote(announcement, ballot *signing.Statement) blame.Proof {
 
 // CheckEarlyVote is the blame.ProofCheck for EarlyVote. It compares two things
 // that the culprit signed, and reads no clock.
-func CheckEarlyVote(chain *manifest.Chain, evidence []byte) (blame.Finding, error) {
+func CheckEarlyVote(chain *manifest.Chain, evidence []byte) blame.Verdict {
 	start, ballot, key, err := verifyPair(chain, wire.NewReader(evidence))
 	if err != nil {
-		return blame.Finding{}, err
+		return blame.Failed(err)
 	}
 	a, err := ParseAnnouncement(start)
 	if err != nil {
-		return blame.Finding{}, err
+		return blame.Refuted(err)
 	}
-	slotStart, ok := tally.VoteSlot(chain, &ballot)
-	if !ok || ballot.Incarnation != a.Incarnation || !slotStart.Before(a.VotesFrom) {
-		return blame.Finding{}, errors.New("this is no ballot of the announced incarnation from before its first slot")
+	slotStart, err := tally.VoteSlot(chain, &ballot)
+	if err != nil {
+		return blame.Failed(err)
 	}
-	return blame.Finding{Host: a.Host, Key: key, Offence: fmt.Sprintf(
+	if ballot.Incarnation != a.Incarnation || !slotStart.Before(a.VotesFrom) {
+		return blame.Refuted(errors.New("this is no ballot of the announced incarnation from before its first slot"))
+	}
+	return blame.Proved(blame.Finding{Host: a.Host, Key: key, Offence: fmt.Sprintf(
 		"signed a ballot in a slot that began at %s, after announcing at its start that it would vote only from %s",
-		slotStart.UTC().Format(time.RFC3339Nano), a.VotesFrom.UTC().Format(time.RFC3339Nano))}, nil
+		slotStart.UTC().Format(time.RFC3339Nano), a.VotesFrom.UTC().Format(time.RFC3339Nano))})
 }
 
 func encodePair(a, b *signing.Statement) []byte { return append(a.Encode(), b.Encode()...) }
@@ -94,9 +97,8 @@ func encodePair(a, b *signing.Statement) []byte { return append(a.Encode(), b.En
 // verifyPair reads the rest of r as two statements, and checks that one key signed both.
 func verifyPair(chain *manifest.Chain, r *wire.Reader) (a, b signing.Statement, key keys.Public, err error) {
 	a, b = signing.ReadStatement(r, ""), signing.ReadStatement(r, "")
-	err = r.Finish()
-	if err != nil {
-		return a, b, key, err
+	if err := r.Finish(); err != nil {
+		return a, b, key, fmt.Errorf("%w: %w", manifest.ErrInvalid, err)
 	}
 	key, err = a.Verify(chain)
 	if err != nil {
@@ -107,7 +109,7 @@ func verifyPair(chain *manifest.Chain, r *wire.Reader) (a, b signing.Statement, 
 		return a, b, key, fmt.Errorf("the second statement: %w", err)
 	}
 	if other != key || a.Host != b.Host {
-		return a, b, key, errors.New("two keys signed the statements")
+		return a, b, key, fmt.Errorf("%w: two keys signed the statements", manifest.ErrInvalid)
 	}
 	return a, b, key, nil
 }

@@ -84,9 +84,12 @@ func overlap(chain *manifest.Chain, kind TwinKind, older, newer *signing.Stateme
 			return errors.New("the statements are not two ballots or two motions of one slot")
 		}
 	case TwinSameTime:
-		first, okFirst := tally.VoteSlot(chain, older)
-		second, okSecond := tally.VoteSlot(chain, newer)
-		if !okFirst || !okSecond || !first.Equal(second) {
+		first, errFirst := tally.VoteSlot(chain, older)
+		second, errSecond := tally.VoteSlot(chain, newer)
+		if err := errors.Join(errFirst, errSecond); err != nil {
+			return err
+		}
+		if !first.Equal(second) {
 			return errors.New("the statements are not ballots of one time")
 		}
 	case TwinHeard:

@@ -86,7 +86,7 @@ func TestEveryOldManifestIsRebuiltAndToldOfTruly(t *testing.T) {
 				m := tooltest.Must(chain.At(number))
 				key, active, _ := chain.KeyAt(number, 1)
 				if !bytes.Equal(m.File(), file) || key != m.Hosts[1].Key || !active || tooltest.Must(chain.LinkedAt(number, 2, 0)) != m.Linked(0, 2) ||
-					chain.DigestAt(number, "x", nil) != m.Digest("x", nil) || !bytes.Equal(tooltest.Must(chain.UpTo(number)).Latest().File(), file) {
+					chain.DigestAt(number, "x", nil) != m.Digest("x", nil) {
 					t.Fatalf("%d of the first layout: manifest %d differs", firstLayout, number)
 				}
 			}
@@ -175,7 +175,7 @@ func TestReplacedOperatorsCannotMisleadWhoeverTrustsALaterManifest(t *testing.T)
 			}
 		}
 	}
-	old := tooltest.Must(tooltest.Must(a.UpTo(2)).Excerpt(0, 1))
+	old := tooltest.Must(tooltest.Must(manifest.NewChain(keys.Standard, a.whole[:2]...)).Excerpt(0, 1))
 	if chain := tooltest.Must(manifest.NewChainTrusting(keys.Standard, trusted, old)); !slices.Equal(chain.Terms(0), []uint64{1, 3}) || tooltest.Must(chain.Term(0, 1)).Number != 1 {
 		t.Errorf("an old excerpt hides the term %v", chain.Terms(0))
 	}

@@ -9,7 +9,9 @@ import (
 )
 
 var (
-	// ErrCannotJudge is wrapped by errors which mean that we are behind: catch up, and blame nobody.
+	// ErrInvalid is wrapped by errors which mean that a thing is false, whoever judges it.
+	ErrInvalid = errors.New("invalid")
+	// ErrCannotJudge is wrapped by errors which mean that we are behind, or cannot read a manifest: blame nobody.
 	ErrCannotJudge = errors.New("cannot judge")
 	// ErrUnknownManifest marks a reference to a manifest newer than those held.
 	ErrUnknownManifest = fmt.Errorf("%w: unknown manifest", ErrCannotJudge)
@@ -25,7 +27,9 @@ var (
 // memory: the others are rebuilt when they are asked for. It never changes, and is safe for concurrent use.
 type Chain struct {
 	latest *Manifest
-	shelf  Shelf
+	// horizon is the newest manifest that questions may name.
+	horizon uint64
+	shelf   Shelf
 	// opened is the shelf that the chain began with, and added holds the manifests that came later.
 	opened Shelf
 	added  [][]byte
@@ -38,7 +42,7 @@ type Chain struct {
 // endingWith returns a chain with the same sources and another newest manifest.
 func (c Chain) endingWith(m *Manifest, added [][]byte) *Chain {
 	h, opened, firstAdded := m.history.upTo(m.Number), c.opened, m.Number+1-uint64(len(added))
-	c.latest, c.added = m, added
+	c.latest, c.horizon, c.added = m, m.Number, added
 	c.hostKeys, c.links, c.returns, c.terms = h.hostKeys.bySubject(), h.links.bySubject(), h.returns.bySubject(), h.terms.bySubject()
 	newest := m.Number
 	c.shelf = func(number uint64) ([]byte, error) {
@@ -162,9 +166,9 @@ func (c *Chain) Latest() *Manifest { return c.latest }
 
 func (c *Chain) knows(number uint64) error {
 	if number == 0 {
-		return errors.New("there is no manifest 0")
+		return fmt.Errorf("%w: there is no manifest 0", ErrInvalid)
 	}
-	if number > c.latest.Number {
+	if number > c.horizon {
 		return fmt.Errorf("%w %d", ErrUnknownManifest, number)
 	}
 	return nil
@@ -178,7 +182,7 @@ func (c *Chain) hashOf(number uint64) keys.Hash {
 }
 
 // At returns the manifest with the given number. Only a number past the newest gives ErrUnknownManifest.
-// Rebuilding an old one takes milliseconds, so a number that a peer chose is for KeyAt, LinkedAt or Term.
+// Rebuilding an old one takes milliseconds, so a number that a peer chose is for KeyAt, LinkedAt or CheckTerm.
 func (c *Chain) At(number uint64) (*Manifest, error) {
 	if err := c.knows(number); err != nil {
 		return nil, err
@@ -194,7 +198,8 @@ func (c *Chain) At(number uint64) (*Manifest, error) {
 		if err != nil {
 			err = c.shelf.blame(c.latest.Suite, number, err)
 			c.recent.damaged(err)
-			return nil, fmt.Errorf("%w: %w", ErrCannotJudge, err)
+			// Damaged bytes can fail in any way, so the cause must not pass for a word on what is being judged.
+			return nil, fmt.Errorf("%w: %s", ErrCannotJudge, err.Error())
 		}
 		m.history = c.latest.history
 		m.share(&c.latest.Body)
@@ -242,15 +247,10 @@ func (c *Chain) Files() (files [][]byte) {
 	return files
 }
 
-// UpTo returns the chain as it was when the given manifest was the newest.
-func (c *Chain) UpTo(number uint64) (*Chain, error) {
-	if number == c.latest.Number {
-		return c, nil
-	}
-	m, err := c.At(number)
-	if err != nil {
-		return nil, err
-	}
-	dropped := min(c.latest.Number-number, uint64(len(c.added)))
-	return c.endingWith(m, c.added[:uint64(len(c.added))-dropped]), nil
+// AsOf returns a chain in which the manifests after the given one are unknown to At, KeyAt, LinkedAt and Term.
+// Latest stays what it is. It reads no file.
+func (c *Chain) AsOf(number uint64) (*Chain, error) {
+	then := *c
+	then.horizon = number
+	return &then, c.knows(number)
 }

@@ -15,11 +15,11 @@ var ErrNoSuchTerm = errors.New("begins no term")
 
 // KeyAt returns a host's key in a manifest, and whether the host was part of the mesh there.
 func (c *Chain) KeyAt(number uint64, host HostID) (key keys.Public, active bool, err error) {
-	if m := c.latest; number == m.Number && m.Active(host) {
-		return m.Hosts[host].Key, true, nil
-	}
 	if err := c.knows(number); err != nil {
 		return key, false, err
+	}
+	if m := c.latest; number == m.Number && m.Active(host) {
+		return m.Hosts[host].Key, true, nil
 	}
 	then := c.hostKeys()[uint32(host)].at(number)
 	return keys.Public(then.value), then.active, nil
@@ -27,11 +27,11 @@ func (c *Chain) KeyAt(number uint64, host HostID) (key keys.Public, active bool,
 
 // LinkedAt reports whether two hosts were neighbours in a manifest.
 func (c *Chain) LinkedAt(number uint64, a, b HostID) (bool, error) {
-	if m := c.latest; number == m.Number && !m.partial {
-		return m.Linked(a, b), nil
-	}
 	if err := c.knows(number); err != nil {
 		return false, err
+	}
+	if m := c.latest; number == m.Number && !m.partial {
+		return m.Linked(a, b), nil
 	}
 	return max(a, b) < MaxHosts && c.links()[Link{a, b}.subject()].at(number).active, nil
 }
@@ -66,22 +66,30 @@ func (c *Chain) Terms(id AuthorityID) (terms []uint64) {
 	return terms
 }
 
-// Term returns the manifest that began one of an authority's terms. In a chain made from an
-// excerpt it has only its number, date and format version, the hosts' keys, and that electorate.
-func (c *Chain) Term(id AuthorityID, term uint64) (*Manifest, error) {
+// CheckTerm returns nil if the manifest with that number began a term of the authority.
+func (c *Chain) CheckTerm(id AuthorityID, term uint64) error {
 	if err := c.knows(term); err != nil {
-		return nil, err
+		return err
 	}
 	terms := c.terms()[uint32(id)]
-	if len(terms) == 0 && int(id) < len(c.latest.Authorities) {
-		return nil, fmt.Errorf("%w: the excerpt is for another authority than %q", ErrCannotJudge, c.latest.Authorities[id].Name)
+	if c.latest.partial && len(terms) == 0 && int(id) < len(c.latest.Authorities) {
+		return fmt.Errorf("%w: the excerpt is for another authority than %q", ErrCannotJudge, c.latest.Authorities[id].Name)
 	}
-	began := terms.at(term)
-	if began.from != term || !began.active {
-		return nil, fmt.Errorf("manifest %d %w of authority %d", term, ErrNoSuchTerm, id)
+	if began := terms.at(term); began.from != term || !began.active {
+		return fmt.Errorf("manifest %d %w of authority %d", term, ErrNoSuchTerm, id)
 	}
-	if sheet, ok := c.sheets[began.value]; ok {
-		return c.recent.get(began.value, c.latest, func() (*Manifest, error) { return c.fromSheet(term, sheet) })
+	return nil
+}
+
+// Term returns the manifest that began one of an authority's terms, which may have to be rebuilt. In a chain made
+// from an excerpt it has only its number, date and format version, the hosts' keys, and that electorate.
+func (c *Chain) Term(id AuthorityID, term uint64) (*Manifest, error) {
+	if err := c.CheckTerm(id, term); err != nil {
+		return nil, err
+	}
+	hash := c.terms()[uint32(id)].at(term).value
+	if sheet, ok := c.sheets[hash]; ok {
+		return c.recent.get(hash, c.latest, func() (*Manifest, error) { return c.fromSheet(term, sheet) })
 	}
 	return c.At(term)
 }

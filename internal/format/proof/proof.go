@@ -3,7 +3,6 @@
 package proof
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/blame"
@@ -11,39 +10,39 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
 
-// ErrFalse is wrapped by the verdict on a proof that shows no offence.
-var ErrFalse = errors.New("false proof")
+// ErrFalse is wrapped by the error of a proof that shows no offence.
+var ErrFalse = blame.ErrFalse
 
 // maxEncoded leaves room for the one vouch that a false proof is wrapped in.
 const maxEncoded = blame.MaxEvidence + maxVouch + 16
 
 // Verify returns what a proof shows. Its error wraps either ErrFalse or
-// manifest.ErrCannotJudge, which means that we are behind and blames nobody.
+// manifest.ErrCannotJudge, which blames nobody.
 func Verify(chain *manifest.Chain, p blame.Proof) (blame.Finding, error) {
 	check := checkOffence
 	if p.Kind == blame.ProofFalseVouch {
 		check = checkFalseVouch
 	}
-	finding, err := check(chain, p)
-	if err != nil && !errors.Is(err, manifest.ErrCannotJudge) {
-		return blame.Finding{}, fmt.Errorf("%w (%s): %w", ErrFalse, Name(p.Kind), err)
+	finding, err := check(chain, p).Result()
+	if err != nil {
+		err = fmt.Errorf("%s: %w", Name(p.Kind), err)
 	}
 	return finding, err
 }
 
 // checkOffence judges every kind but a false vouch.
-func checkOffence(chain *manifest.Chain, p blame.Proof) (blame.Finding, error) {
+func checkOffence(chain *manifest.Chain, p blame.Proof) blame.Verdict {
 	kind, ok := kinds[p.Kind]
 	if !ok {
-		return blame.Finding{}, fmt.Errorf("%w: proof of kind %d", manifest.ErrUnknownVersion, p.Kind)
+		return blame.Failed(fmt.Errorf("%w: proof of kind %d", manifest.ErrUnknownVersion, p.Kind))
 	}
 	if len(p.Evidence) > blame.MaxEvidence {
-		return blame.Finding{}, fmt.Errorf("%d bytes of evidence, and the limit is %d", len(p.Evidence), blame.MaxEvidence)
+		return blame.Refuted(fmt.Errorf("%d bytes of evidence, and the limit is %d", len(p.Evidence), blame.MaxEvidence))
 	}
 	return kind.check(chain, p.Evidence)
 }
 
-// NeedsPairing reports whether judging a proof may take milliseconds. All others take a few Ed25519 checks.
+// NeedsPairing reports whether judging a proof may take milliseconds, or an old manifest's file. All others take a few Ed25519 checks.
 func NeedsPairing(p blame.Proof) bool {
 	if p.Kind == blame.ProofFalseVouch {
 		f, _ := readRefutation(p.Evidence) // A malformed one is soon judged.

@@ -61,30 +61,45 @@ func readClaims(vouch *signing.Statement) ([]claim, error) {
 	return claims, r.Finish()
 }
 
-// holds gives the verdict on a fact. Evidence that needs a manifest after asOf
-// does not hold, so naming one that nobody has is no escape for a liar.
-func holds(chain *manifest.Chain, fact blame.Proof, asOf uint64) (blame.Finding, bool, error) {
-	then, err := chain.UpTo(asOf)
+// weigh gives the verdict on a fact. Evidence that needs a manifest after asOf
+// is false, so naming one that nobody has is no escape for a liar.
+func weigh(chain *manifest.Chain, fact blame.Proof, asOf uint64) blame.Verdict {
+	then, err := chain.AsOf(asOf)
 	if err != nil {
-		return blame.Finding{}, false, err
+		return blame.Failed(err)
 	}
-	var finding blame.Finding
+	var verdict blame.Verdict
 	switch fact.Kind {
-	case blame.ProofFalseVouch: // A well-formed one is claimed by its parts.
-		return finding, false, nil
+	case blame.ProofFalseVouch:
+		verdict = blame.Refuted(errors.New("a false vouch is claimed by its parts"))
 	case factSigned:
-		var vouch signing.Statement
-		vouch, err = signing.DecodeStatement(fact.Evidence, PurposeVouch)
-		if err == nil {
-			_, err = vouch.Verify(then)
-		}
+		verdict = checkSigned(then, fact.Evidence)
 	default:
-		finding, err = checkOffence(then, fact)
+		verdict = checkOffence(then, fact)
 	}
-	if errors.Is(err, manifest.ErrCannotJudge) && !errors.Is(err, manifest.ErrUnknownManifest) {
-		return finding, false, err
+	if _, err := verdict.Result(); errors.Is(err, manifest.ErrUnknownManifest) {
+		return blame.Refuted(fmt.Errorf("it needs a manifest after %d", asOf))
 	}
-	return finding, err == nil, nil
+	return verdict
+}
+
+func checkSigned(chain *manifest.Chain, evidence []byte) blame.Verdict {
+	vouch, err := signing.DecodeStatement(evidence, PurposeVouch)
+	if err != nil {
+		return blame.Refuted(err)
+	}
+	if _, err := vouch.Verify(chain); err != nil {
+		return blame.Failed(err)
+	}
+	return blame.Proved(blame.Finding{})
+}
+
+// contradicts reports whether a verdict shows the claim to be wrong.
+func (c claim) contradicts(verdict blame.Verdict) bool {
+	if c.holds {
+		return verdict.Answer() == blame.Invalid
+	}
+	return verdict.Answer() == blame.Valid
 }
 
 // refutation is the evidence of a false vouch: one of its claims, and the fact that the claim is wrong about.
@@ -125,23 +140,23 @@ func readRefutation(evidence []byte) (f refutation, err error) {
 	return f, nil
 }
 
-func checkFalseVouch(chain *manifest.Chain, p blame.Proof) (blame.Finding, error) {
+func checkFalseVouch(chain *manifest.Chain, p blame.Proof) blame.Verdict {
 	f, err := readRefutation(p.Evidence)
 	if err != nil {
-		return blame.Finding{}, err
+		return blame.Refuted(err)
 	}
 	key, err := f.vouch.Verify(chain)
 	if err != nil {
-		return blame.Finding{}, err
+		return blame.Failed(err)
 	}
-	_, verdict, err := holds(chain, f.fact, f.claim.asOf)
-	if err != nil {
-		return blame.Finding{}, err
+	verdict := weigh(chain, f.fact, f.claim.asOf)
+	switch {
+	case verdict.Answer() == blame.CannotJudge:
+		return verdict
+	case f.claim.contradicts(verdict):
+		return blame.Proved(f.finding(key))
 	}
-	if verdict == f.claim.holds {
-		return blame.Finding{}, errors.New("the vouch is right")
-	}
-	return f.finding(key), nil
+	return blame.Refuted(errors.New("the vouch is right"))
 }
 
 func (f *refutation) finding(key keys.Public) blame.Finding {
@@ -175,38 +190,39 @@ func VouchBody(p blame.Proof, asOf uint64) []byte {
 	return w
 }
 
-// Verdict is a true proof, what it shows, and the manifest as of which it was found true.
-type Verdict struct {
+// Conviction is a true proof, what it shows, and the manifest as of which it was found true.
+type Conviction struct {
 	Proof   blame.Proof
 	Finding blame.Finding
 	AsOf    uint64
 }
 
-// Judge checks a proof that came with a vouch. If the proof is false, the verdict
+// Judge checks a proof that came with a vouch. If the proof is false, the result
 // is a new proof, against the host that vouched. An error convicts nobody.
-func Judge(chain *manifest.Chain, vouch *signing.Statement, p blame.Proof) (Verdict, error) {
+func Judge(chain *manifest.Chain, vouch *signing.Statement, p blame.Proof) (Conviction, error) {
 	stated, err := readClaims(vouch)
 	if err != nil {
-		return Verdict{}, err
+		return Conviction{}, err
 	}
 	asOf := stated[0].asOf
 	facts, claims := grounds(p, asOf)
 	if !slices.Equal(stated, claims) || len(facts[0].Evidence) > blame.MaxEvidence || p.Kind == factSigned {
-		return Verdict{}, ErrNotVouched
+		return Conviction{}, ErrNotVouched
 	}
 	// The signature comes first, so that nobody can cause a dear check without answering for it.
-	if _, err := vouch.Verify(chain); err != nil {
-		return Verdict{}, err
+	// A key that has been replaced answers for nothing.
+	if err := vouch.VerifyCurrent(chain); err != nil {
+		return Conviction{}, err
 	}
 	var finding blame.Finding
 	for i, c := range claims {
-		var verdict bool
-		finding, verdict, err = holds(chain, facts[i], c.asOf)
-		if err != nil {
-			return Verdict{}, err
-		}
-		if verdict != c.holds {
+		verdict := weigh(chain, facts[i], c.asOf)
+		if c.contradicts(verdict) {
 			return Establish(chain, Refute(vouch, i, facts[i]))
+		}
+		finding, err = verdict.Result()
+		if verdict.Answer() == blame.CannotJudge {
+			return Conviction{}, err
 		}
 	}
 	if p.Kind == blame.ProofFalseVouch {
@@ -214,13 +230,13 @@ func Judge(chain *manifest.Chain, vouch *signing.Statement, p blame.Proof) (Verd
 		signed, _ := f.vouch.Signed(chain)
 		finding = f.finding(signed.Key)
 	}
-	return Verdict{Proof: own(p), Finding: finding, AsOf: asOf}, nil
+	return Conviction{Proof: own(p), Finding: finding, AsOf: asOf}, nil
 }
 
 // Establish is Verify for a proof that this host will vouch for.
-func Establish(chain *manifest.Chain, p blame.Proof) (Verdict, error) {
+func Establish(chain *manifest.Chain, p blame.Proof) (Conviction, error) {
 	finding, err := Verify(chain, p)
-	return Verdict{Proof: own(p), Finding: finding, AsOf: chain.Latest().Number}, err
+	return Conviction{Proof: own(p), Finding: finding, AsOf: chain.Latest().Number}, err
 }
 
 // own copies a proof, so that keeping it does not keep the frame that it came in.

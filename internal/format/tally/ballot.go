@@ -117,18 +117,21 @@ func ReadBallot(r *wire.Reader) *Ballot {
 	return b
 }
 
-// VoteSlot returns the start of the slot that a ballot votes in, and false for any
+// ErrNoVote marks a statement that is no ballot in a term that its signer knew.
+var ErrNoVote = invalid("the statement is no ballot")
+
+// VoteSlot returns the start of the slot that a ballot votes in, and ErrNoVote for any
 // other statement. Later manifests never change the answer.
-func VoteSlot(chain *manifest.Chain, s *signing.Statement) (start time.Time, ok bool) {
+func VoteSlot(chain *manifest.Chain, s *signing.Statement) (time.Time, error) {
 	slot, ok := SlotOf(s)
 	if !ok || s.Purpose != PurposeBallot || !slot.Binds(s) {
-		return time.Time{}, false
+		return time.Time{}, ErrNoVote
 	}
-	a, err := Of(chain, slot)
+	a, err := calendar(chain, slot)
 	if err != nil {
-		return time.Time{}, false
+		return time.Time{}, err
 	}
-	return a.Start(), true
+	return a.SlotStart(slot.Number), nil
 }
 
 // OwnSeats reports whether the ballot makes one choice for each seat of its signer, and for no other.

@@ -37,41 +37,41 @@ func Conflict(a, b *signing.Statement) (blame.Proof, bool) {
 }
 
 // CheckConflictingBallots checks a proof that one incarnation signed two ballots in one slot.
-func CheckConflictingBallots(chain *manifest.Chain, evidence []byte) (blame.Finding, error) {
+func CheckConflictingBallots(chain *manifest.Chain, evidence []byte) blame.Verdict {
 	return checkConflict(chain, evidence, PurposeBallot, "ballots")
 }
 
 // CheckConflictingMotions checks a proof that one incarnation opened two rounds in one slot.
-func CheckConflictingMotions(chain *manifest.Chain, evidence []byte) (blame.Finding, error) {
+func CheckConflictingMotions(chain *manifest.Chain, evidence []byte) blame.Verdict {
 	return checkConflict(chain, evidence, PurposeMotion, "motions")
 }
 
 // CheckConflictingTallies checks a proof that one incarnation signed two tallies, or a tally and a failure, in one slot.
-func CheckConflictingTallies(chain *manifest.Chain, evidence []byte) (blame.Finding, error) {
+func CheckConflictingTallies(chain *manifest.Chain, evidence []byte) blame.Verdict {
 	return checkConflict(chain, evidence, PurposeTally, "tallies")
 }
 
-func checkConflict(chain *manifest.Chain, evidence []byte, purpose keys.Purpose, plural string) (blame.Finding, error) {
+func checkConflict(chain *manifest.Chain, evidence []byte, purpose keys.Purpose, plural string) blame.Verdict {
 	r := wire.NewReader(evidence)
 	a, b := signing.ReadStatement(r, purpose), signing.ReadStatement(r, purpose)
 	if err := r.Finish(); err != nil {
-		return blame.Finding{}, err
+		return blame.Refuted(err)
 	}
 	if _, ok := Conflict(&a, &b); !ok {
-		return blame.Finding{}, invalid("these are not different %s of one incarnation in one slot", plural)
+		return blame.Refuted(invalid("these are not different %s of one incarnation in one slot", plural))
 	}
 	culprit, where, err := accused(chain, &a)
 	if err != nil {
-		return blame.Finding{}, err
+		return blame.Failed(err)
 	}
 	other, _, err := accused(chain, &b)
 	if err != nil {
-		return blame.Finding{}, err
+		return blame.Failed(err)
 	}
 	if other != culprit {
-		return blame.Finding{}, invalid("two keys signed the %s", plural)
+		return blame.Refuted(invalid("two keys signed the %s", plural))
 	}
-	return blame.Finding{Host: a.Host, Key: culprit, Offence: fmt.Sprintf("signed two different %s %s", plural, where)}, nil
+	return blame.Proved(blame.Finding{Host: a.Host, Key: culprit, Offence: fmt.Sprintf("signed two different %s %s", plural, where)})
 }
 
 // Binds reports whether a statement about the slot could convict its signer. One that names a manifest from
@@ -89,7 +89,7 @@ func accused(chain *manifest.Chain, s *signing.Statement) (culprit keys.Public, 
 	if !ok || !slot.Binds(s) {
 		return culprit, "", invalid("the %s names no slot of manifest %d", s.Purpose, s.Manifest)
 	}
-	a, err := Of(chain, slot)
+	a, err := calendar(chain, slot)
 	if err != nil {
 		return culprit, "", err
 	}
@@ -103,25 +103,25 @@ func Forgery(s *signing.Statement) blame.Proof {
 
 // CheckForgedVote checks a proof that a host signed a ballot for seats that are
 // not its own, or a ballot or signed share with a signature share that is wrong.
-func CheckForgedVote(chain *manifest.Chain, evidence []byte) (blame.Finding, error) {
+func CheckForgedVote(chain *manifest.Chain, evidence []byte) blame.Verdict {
 	s, err := signing.DecodeStatement(evidence, "")
 	if err != nil {
-		return blame.Finding{}, err
+		return blame.Refuted(err)
 	}
 	culprit, where, err := accused(chain, &s)
 	if err != nil {
-		return blame.Finding{}, err
+		return blame.Failed(err)
 	}
 	slot, _ := SlotOf(&s)
 	a, err := Of(chain, slot)
 	if err != nil {
-		return blame.Finding{}, err
+		return blame.Failed(err)
 	}
 	offence, err := a.forged(s.Purpose, evidence)
 	if err != nil {
-		return blame.Finding{}, err
+		return blame.Refuted(err)
 	}
-	return blame.Finding{Host: s.Host, Key: culprit, Offence: fmt.Sprintf("signed %s, %s", offence, where)}, nil
+	return blame.Proved(blame.Finding{Host: s.Host, Key: culprit, Offence: fmt.Sprintf("signed %s, %s", offence, where)})
 }
 
 func (a Agreement) forged(purpose keys.Purpose, statement []byte) (offence string, err error) {

@@ -25,7 +25,7 @@ const (
 )
 
 // ErrInvalid is wrapped by every verdict of "false". Verdicts of "cannot judge" wrap manifest.ErrCannotJudge.
-var ErrInvalid = errors.New("invalid")
+var ErrInvalid = manifest.ErrInvalid
 
 func invalid(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrInvalid, fmt.Sprintf(format, args...))
@@ -68,19 +68,31 @@ type Agreement struct {
 	Manifest *manifest.Manifest
 }
 
+// calendar returns a slot's authority as it is today, whose name and times never change. It reads no old manifest.
+func calendar(chain *manifest.Chain, slot Slot) (*manifest.Authority, error) {
+	err := chain.CheckTerm(slot.Authority, slot.Term)
+	if errors.Is(err, manifest.ErrNoSuchTerm) {
+		return nil, invalid("%v", err)
+	} else if err != nil {
+		return nil, err
+	}
+	a := &chain.Latest().Authorities[slot.Authority]
+	if slot.Number > uint64(math.MaxInt64/a.Period)-2 {
+		return nil, invalid("slot %d lies past the end of the calendar", slot.Number)
+	}
+	return a, nil
+}
+
 // Of looks up a slot's electorate.
 func Of(chain *manifest.Chain, slot Slot) (Agreement, error) {
-	m, err := chain.Term(slot.Authority, slot.Term)
-	if errors.Is(err, manifest.ErrNoSuchTerm) {
-		return Agreement{}, invalid("%v", err)
-	} else if err != nil {
+	if _, err := calendar(chain, slot); err != nil {
 		return Agreement{}, err
 	}
-	e := m.Electorate(slot.Authority)
-	if slot.Number > uint64(math.MaxInt64/e.Period)-2 {
-		return Agreement{}, invalid("slot %d lies past the end of the calendar", slot.Number)
+	m, err := chain.Term(slot.Authority, slot.Term)
+	if err != nil {
+		return Agreement{}, err
 	}
-	return Agreement{slot, e, m}, nil
+	return Agreement{slot, m.Electorate(slot.Authority), m}, nil
 }
 
 // Start returns when the slot begins.

@@ -228,7 +228,7 @@ func TestOnlyOneIncarnationsOwnSignaturesConvict(t *testing.T) {
 		"a bad share":            {tally.CheckForgedVote, forged(resigned(honest, func(b *tally.Ballot, _ *core.Env) { b.Motion[0]++ })), 1},
 		"a bad signed share":     {tally.CheckForgedVote, forged(badSignedShare.Statement), 1},
 	} {
-		finding, err := c.check(f.chain, c.evidence)
+		finding, err := c.check(f.chain, c.evidence).Result()
 		if (err == nil) != (c.culprit != nobody) || (err == nil && finding.Key != f.envs[c.culprit].Signer.Public()) {
 			t.Errorf("%s: got %+v, %v", name, finding, err)
 		}

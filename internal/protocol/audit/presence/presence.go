@@ -183,7 +183,7 @@ func (p *Presence) Observe(s *core.Statement) bool {
 		p.awaitAnnouncement(s.Host, e)
 	}
 	p.advance(s.Host, e, s.Incarnation, e.checked || e.newest != core.Incarnation{})
-	if slotStart, ok := tally.VoteSlot(p.env.Chain, s); ok {
+	if slotStart, err := tally.VoteSlot(p.env.Chain, s); err == nil {
 		p.observeBallot(e, s, slotStart)
 	}
 	return s.Incarnation.Compare(e.newest) >= 0

@@ -15,11 +15,11 @@ const (
 	// them offers are dropped, and asked for again once the queue is empty.
 	maxWaiting      = 128
 	maxWaitingBytes = 256 << 10
-	// wastePause is how long a neighbour waits after a check that convicted nobody
-	// new. An honest one seldom causes such a check, so liars bear the delay.
+	// wastePause is how long a neighbour waits after an offer that could not be judged, which was soon seen.
 	wastePause = 200 * time.Millisecond
-	// reporterPause is the same for a host that sent a proof without a vouch, and so risked nothing by a false one.
-	reporterPause = 10 * time.Second
+	// liePause is how long a host waits after a whole check, which may have rebuilt a manifest, that
+	// convicted nobody new. It is for an offer that named the wrong culprit, and for a report without a vouch.
+	liePause = 10 * time.Second
 	// maxInline is how many checks run on the loop before other events get their turn.
 	maxInline = 16
 )
@@ -28,8 +28,6 @@ const (
 type lane struct {
 	// vouched is false for reports, which have no vouch and name no culprit.
 	vouched bool
-	// pause is how long the lane waits after a check that convicted nobody new.
-	pause   time.Duration
 	waiting []Offer
 	bytes   int
 	// busy says that the lane is paused, or that a check of its runs beside the loop.
@@ -57,7 +55,7 @@ func (x *exchange) report(p core.Proof) {
 // reportFrom queues a proof that a host anywhere in the mesh has sent without a vouch.
 func (x *exchange) reportFrom(host core.HostID, p core.Proof) {
 	if x.reporters[host] == nil {
-		x.reporters[host] = &lane{pause: reporterPause}
+		x.reporters[host] = &lane{}
 	}
 	l := x.reporters[host]
 	if len(l.waiting) == 0 && !l.busy {
@@ -70,7 +68,7 @@ func (x *exchange) reportFrom(host core.HostID, p core.Proof) {
 // offered queues a neighbour's proof, unless its culprit is known.
 func (x *exchange) offered(from core.HostID, packet []byte) {
 	if x.neighbours[from] == nil {
-		x.neighbours[from] = &lane{vouched: true, pause: wastePause, missed: func() { x.gossip.Compare(from) }}
+		x.neighbours[from] = &lane{vouched: true, missed: func() { x.gossip.Compare(from) }}
 	}
 	l := x.neighbours[from]
 	if len(packet) <= len(tag{}) || x.keeper.byTag[tag(packet[1:])] != nil || !l.hasRoom(len(packet)) {
@@ -121,7 +119,7 @@ func (x *exchange) checkWaiting() {
 func (x *exchange) askForBatch() { x.env.After(0, func() {}) }
 
 func (x *exchange) check(l *lane, o Offer) {
-	judge := func(chain *manifest.Chain) (proof.Verdict, error) {
+	judge := func(chain *manifest.Chain) (proof.Conviction, error) {
 		if !l.vouched {
 			return proof.Establish(chain, o.Proof)
 		}
@@ -133,7 +131,7 @@ func (x *exchange) check(l *lane, o Offer) {
 		x.checked(l, &o, verdict, err)
 		return
 	}
-	var verdict proof.Verdict
+	var verdict proof.Conviction
 	var err error
 	l.busy = true
 	x.env.Work(core.Urgent, func() { verdict, err = judge(chain) }, func() {
@@ -143,7 +141,7 @@ func (x *exchange) check(l *lane, o Offer) {
 	})
 }
 
-func (x *exchange) checked(l *lane, o *Offer, verdict proof.Verdict, err error) {
+func (x *exchange) checked(l *lane, o *Offer, verdict proof.Conviction, err error) {
 	if err == nil {
 		if record := x.keeper.admit(verdict); record != nil {
 			x.spread(record, o)
@@ -159,8 +157,12 @@ func (x *exchange) checked(l *lane, o *Offer, verdict proof.Verdict, err error) 
 		}
 		return
 	}
+	pause := liePause
+	if l.vouched && err != nil {
+		pause = wastePause
+	}
 	l.busy = true
-	x.env.After(l.pause, func() {
+	x.env.After(pause, func() {
 		l.busy = false
 		x.joinLine(l)
 	})

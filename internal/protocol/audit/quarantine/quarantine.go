@@ -21,7 +21,7 @@ const longAgo = -24 * time.Hour
 
 // Record is a proof that this host holds.
 type Record struct {
-	proof.Verdict
+	proof.Conviction
 	// Received is when this host first held it, by its own wall clock.
 	Received time.Time
 
@@ -61,14 +61,14 @@ func (k *Keeper) load() {
 		r := wire.NewReader(value)
 		received := time.UnixMilli(r.Int())
 		p, err := proof.Decode(r.Rest())
-		var verdict proof.Verdict
+		var verdict proof.Conviction
 		if err == nil {
 			verdict, err = proof.Establish(k.env.Chain, p)
 		}
 		if err != nil {
 			k.env.Log.Error("a stored proof is damaged; neighbours will send it again", "entry", k.nextKey-1, "cause", err)
 		} else if !k.holds(verdict.Finding.Key) {
-			k.index(&Record{Verdict: verdict, Received: received, since: longAgo, drained: true})
+			k.index(&Record{Conviction: verdict, Received: received, since: longAgo, drained: true})
 		}
 		return true
 	})
@@ -81,11 +81,11 @@ func (k *Keeper) Report(p core.Proof) { k.exchange.report(p) }
 func (k *Keeper) ReportFrom(host core.HostID, p core.Proof) { k.exchange.reportFrom(host, p) }
 
 // admit takes a true proof, and returns nil if its culprit is not new.
-func (k *Keeper) admit(verdict proof.Verdict) *Record {
+func (k *Keeper) admit(verdict proof.Conviction) *Record {
 	if k.holds(verdict.Finding.Key) {
 		return nil
 	}
-	record := &Record{Verdict: verdict, Received: k.env.Wall(), since: k.env.Now()}
+	record := &Record{Conviction: verdict, Received: k.env.Wall(), since: k.env.Now()}
 	k.index(record)
 
 	var key, value wire.Writer
