@@ -150,5 +150,6 @@ func TestFailedRoundIsExplainedArchivedAndOnlyThenPruned(t *testing.T) {
 		return strings.Contains(a.Qmesh(list...).Want(1, "failed", "saved: shed"), "empty")
 	})
 	a.Qmesh("prune", whole).Want(0, "deleted 0 outcomes")
+	mesh.Host("b").Qmesh("prune", whole, "--keep", "0s").Want(0, "deleted 0 outcomes", "deletes the rest by itself")
 	a.Qmesh("prune", whole, "--keep", "0s").Want(0, "deleted 3 outcomes")
 }

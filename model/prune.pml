@@ -6,7 +6,7 @@
  * and has seen the motion or nothing. Any call may reach any voter at any time, or never.
  *
  * To hold the tally is to hold its record or its lock: a host that catches up copies either.
- * A voter may also delete its own copy with no mark, on the others' word. No disk is replaced while it asks for that.
+ * A voter deletes only under a mark that a quorum has synced. Whose word it needs besides does not matter to the claim.
  *
  * Any voter may get an empty or an old disk, any number of times, once all have caught up after the last.
  *
@@ -27,9 +27,6 @@ typedef Voter {
 	/* The slot is below its mark. */
 	bit marked;
 	bit restarted;
-	/* Its operator has shown it the archive, and it has deleted its own copy. Only it knows that. */
-	bit shown;
-	bit dropped;
 	/* The voters whose marks and outcomes it has still to fetch, and those whose answers it needs before it closes. */
 	unsigned unheard : 3;
 	unsigned unanswered : 3
@@ -49,7 +46,7 @@ byte synced, failed, pledged;
 #ifdef CLOSE_BELOW_MARK
 #define ANSWERS(v) true
 #else
-#define ANSWERS(v) (!voter[v].marked && !voter[v].dropped)
+#define ANSWERS(v) (!voter[v].marked)
 #endif
 
 /* A closer can fail the slot only by the word of voters that show no lock, and that have recovered. */
@@ -58,7 +55,7 @@ byte synced, failed, pledged;
 #ifdef PLEDGE_BELOW_MARK
 #define MAY_PLEDGE (ME.holds == NOTHING && ME.unheard == 0)
 #else
-#define MAY_PLEDGE (ME.holds == NOTHING && ME.unheard == 0 && !ME.marked && !ME.dropped)
+#define MAY_PLEDGE (ME.holds == NOTHING && ME.unheard == 0 && !ME.marked)
 #endif
 
 /* A reader wants one pledge more than a quorum if a voter that pledged has restarted. */
@@ -70,14 +67,6 @@ byte synced, failed, pledged;
 #else
 #define MAY_DELETE QUORUM(synced)
 #endif
-
-/* mayDropOwn and onClaim. The liar says that it keeps its copy too. */
-#ifdef KEEPER_LACKS_TALLY
-#define KEEPS(v) (!voter[v].shown && voter[v].holds != MOTION && voter[v].unheard == 0)
-#else
-#define KEEPS(v) (!voter[v].shown && voter[v].holds == TALLY && voter[v].unheard == 0)
-#endif
-#define MAY_DROP (ME.shown && KEEPS(OTHER(1)) && KEEPS(OTHER(2)))
 
 /* A host that deletes has the certificate that lets it. */
 inline delete() {
@@ -95,7 +84,7 @@ inline takeMark() {
 
 inline catchUpFrom(v) {
 	ME.unheard = ME.unheard & ~(1 << v);
-	ME.holds = (voter[v].holds == TALLY && !ME.dropped -> TALLY : ME.holds);
+	ME.holds = (voter[v].holds == TALLY -> TALLY : ME.holds);
 #ifndef MARK_DIES_WITH_DISK
 	if
 	:: voter[v].marked -> takeMark()
@@ -112,8 +101,6 @@ inline recoverFrom(v) {
 inline replaceDisk(with) {
 	ME.holds = with;
 	ME.marked = false;
-	ME.shown = false;
-	ME.dropped = false;
 	ME.restarted = true;
 	ME.unheard = OTHERS;
 	ME.unanswered = OTHERS
@@ -123,9 +110,8 @@ active [HONEST] proctype calls() {
 end:
 	do
 	:: d_step { !begun && me == 0 -> voter[0].holds = TALLY; voter[1].holds = TALLY; begun = true }
-	:: d_step { begun && ME.holds == NOTHING && !ME.marked && !ME.dropped -> ME.holds = MOTION }
-	:: d_step { begun -> claimed = true; ME.shown = true }
-	:: d_step { MAY_DROP -> ME.holds = NOTHING; ME.dropped = true }
+	:: d_step { begun && ME.holds == NOTHING && !ME.marked -> ME.holds = MOTION }
+	:: d_step { begun -> claimed = true }
 	:: d_step { claimed -> takeMark(); synced = synced | 1 << me }
 	:: d_step { MAY_DELETE -> delete() }
 	:: d_step { begun && CAUGHT_UP -> replaceDisk(NOTHING) }

@@ -34,7 +34,7 @@ func (s adminService) Prune(ctx context.Context, r *connect.Request[qmeshv1.Prun
 		if slices.Contains(chain.Latest().Archivers, n.Env.Self) {
 			return refuse(connect.CodeFailedPrecondition, "this host is an archiver, and keeps every outcome")
 		}
-		held = n.Rounds.Known(id, n.Rounds.Show(id, 0), len(r.Msg.GetOutcomes())+1)
+		held = n.Rounds.Unshown(id, len(r.Msg.GetOutcomes())+1)
 		return nil
 	})
 	if err != nil {
@@ -53,7 +53,7 @@ func (s adminService) Prune(ctx context.Context, r *connect.Request[qmeshv1.Prun
 			done(response, nil)
 		default:
 			n.Rounds.Prune(id, below, func(deleted int) {
-				response.Deleted, response.Waiting = uint64(deleted), n.Rounds.DeletesBelow(id) < response.ShownBelow
+				response.Deleted, response.Waiting = uint64(deleted), n.Rounds.Waiting(id)
 				done(response, nil)
 			})
 		}

@@ -3,6 +3,7 @@ package review
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
@@ -90,6 +91,12 @@ func (c comparison) totals() []string {
 	for id, a := range c.now.Authorities {
 		f.note(id >= len(c.was.Authorities), "authorities added", "%q with %d voters", a.Name, len(a.Voters))
 		f.note(id < len(c.was.Authorities) && a.Term == c.now.Number && !a.Retired, "authorities that begin a new term", "%q", a.Name)
+	}
+	for _, host := range c.now.Archivers {
+		f.note(!slices.Contains(c.was.Archivers, host), "archivers added", "%q", c.now.Hosts[host].Name)
+	}
+	for _, host := range c.was.Archivers {
+		f.note(!slices.Contains(c.now.Archivers, host), "archivers that step down; keep their disks until no archiver says that it is refilling", "%q", c.was.Hosts[host].Name)
 	}
 	return f.lines()
 }

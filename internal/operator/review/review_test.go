@@ -64,3 +64,14 @@ func TestAChangeToEveryHostFitsAPage(t *testing.T) {
 		t.Errorf("all facts take %d lines", len(all))
 	}
 }
+
+func TestAChangeOfArchiversIsListed(t *testing.T) {
+	last := first(t, "a-b b-c c-d d-a")
+	last.Archivers = []manifest.HostID{0, 1}
+	draft := last.Next(time.Now(), "")
+	draft.Archivers = []manifest.HostID{1, 2}
+	text := strings.Join(Lines(last, &draft.Body, false), "\n")
+	if !strings.Contains(text, `archivers added: "c"`) || !strings.Contains(text, `refilling: "a"`) {
+		t.Errorf("got%s", text)
+	}
+}

@@ -1,6 +1,10 @@
 package history
 
-import "time"
+import (
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
 
 const (
 	// DefaultKeep is the default of History.KeepFor.
@@ -13,8 +17,8 @@ const (
 // archiver follows an authority on a host that the manifest names to keep all outcomes.
 type archiver struct {
 	running bool
-	// expiredBelow is a slot before which this host has seen that every tally has expired.
-	expiredBelow uint64
+	// refills holds what is left to copy from each host that may hold pruned outcomes.
+	refills map[core.HostID]*Span
 }
 
 // archivedHere returns the slot below which this host, as an archiver, holds every outcome that no mark covered when it got there.
@@ -42,11 +46,12 @@ func (l *Log) archive() {
 		return
 	}
 	from := l.archivedHere()
-	if from < l.marks.floor { // Two other archivers have got ahead of this one, or its disk is new.
-		l.copy(Span{from, l.marks.floor}, 0)
-		from = l.marks.floor
+	if from < l.floor() { // Two other archivers have got ahead of this one, or its disk is new.
+		l.refill(from)
+		from = l.floor()
 		l.putNumber(stateTable, l.key(rowArchived), from)
 	}
+	l.resumeRefill()
 	later := func() { l.env.After(l.step(followEvery), l.archive) }
 	end := l.spec().SlotAt(l.env.Wall().Add(-l.spec().Deadline))
 	switch {
@@ -84,7 +89,7 @@ func (l *Log) settle(span Span, later func()) {
 	finish := func() {
 		below := span.From
 		for _, result := range k.results {
-			if !l.Decided(result.Slot) && result.State != Empty {
+			if !l.Decided(result.Slot) && result.State != Empty && (result.Motion == nil || !l.Stranded(result.Slot)) {
 				break
 			}
 			below++
@@ -106,31 +111,15 @@ func (l *Log) settle(span Span, later func()) {
 	}
 }
 
-// firstInForce returns the slot of the first tally that has not expired, or else below. An actuator that starts must still find that tally.
-// After a batch of them it gives up, and goes on from there the next time.
-func (l *Log) firstInForce(below uint64) (slot uint64, known bool) {
-	slots := l.decided(Span{max(l.archiver.expiredBelow, l.marks.floor), below}, batch)
-	for _, slot := range slots {
-		l.archiver.expiredBelow = slot
-		record := l.Record(slot)
-		if record != nil && record.Saved() && record.Motion.Expires(l.env.Chain).After(l.env.Wall()) {
-			return slot, true
-		}
-	}
-	return below, len(slots) < batch
-}
-
 // giveReceipt tells the voters how far they may prune by this host's word, once that much is on its disk.
 func (l *Log) giveReceipt(held uint64) {
-	spec := l.spec()
-	end, known := l.firstInForce(min(held, spec.SlotAt(l.env.Wall().Add(-l.KeepFor))))
-	if !known {
+	ripe := l.ripeBelow(l.env.Wall())
+	if l.pruner.scanning {
 		l.env.After(batchPause, func() { l.giveReceipt(held) })
 		return
 	}
-	until := spec.SlotStart(end)
-	below := l.LastDecided(spec.SlotAt(until.Truncate(l.step(markEvery)))) + 1
-	if below == 1 || l.certified(below) {
+	below := l.markBefore(min(held, ripe))
+	if l.certified(below) {
 		return
 	}
 	l.env.Disk.Sync(func(err error) {
@@ -158,7 +147,7 @@ func (h *History) Archiving() (a Archiving, isArchiver bool) {
 		if here != 0 {
 			a.Behind = max(a.Behind, h.env.Wall().Sub(l.spec().SlotStart(here)))
 		}
-		a.Refilling = a.Refilling || here < l.marks.floor || len(l.copier.missing.within(Span{0, l.marks.floor})) > 0
+		a.Refilling = a.Refilling || here < l.floor() || l.refilling()
 	}
 	return a, true
 }

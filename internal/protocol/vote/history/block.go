@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // An outcome is first stored in a row of its own. Once its block of slots has passed, the block's rows are compressed
@@ -139,19 +140,33 @@ func (l *Log) decided(span Span, limit int) (slots []uint64) {
 	return slots[:max(0, min(limit, len(slots)))]
 }
 
-// removeBelow deletes the outcomes below a slot, damaged ones too. The caller sees that they are few.
-func (l *Log) removeBelow(below uint64) {
-	for _, slot := range l.numbers(outcomeTable, Span{0, below}, 2*batch) {
-		l.env.Disk.Delete(outcomeTable, l.key(slot))
-	}
-	for _, number := range l.numbers(blockTable, Span{0, (below + blockSlots - 1) / blockSlots}, 2*batch) {
+// remove deletes the outcomes of some slots. The caller sees that they are few.
+func (l *Log) remove(slots []uint64) {
+	for len(slots) > 0 {
+		number := slots[0] / blockSlots
 		all := l.packed(number)
 		kept := maps.Clone(all)
-		maps.DeleteFunc(kept, func(slot uint64, _ []byte) bool { return slot < below })
-		if len(kept) < len(all) || len(all) == 0 {
+		for ; len(slots) > 0 && slots[0]/blockSlots == number; slots = slots[1:] {
+			l.env.Disk.Delete(outcomeTable, l.key(slots[0]))
+			delete(kept, slots[0])
+		}
+		if len(kept) < len(all) {
 			l.putBlock(number, kept)
 		}
 	}
+}
+
+// removeDamaged deletes a batch of the rows that lie wholly below a slot, of which nothing can be read.
+func (l *Log) removeDamaged(below uint64) {
+	sweep := func(table core.Table, end uint64) {
+		for _, number := range l.numbers(table, Span{0, end}, batch) {
+			if l.env.Disk.Get(table, l.key(number)) == nil {
+				l.env.Disk.Delete(table, l.key(number))
+			}
+		}
+	}
+	sweep(outcomeTable, below)
+	sweep(blockTable, below/blockSlots)
 }
 
 // packSoon has a block packed once it has passed, and those after it.

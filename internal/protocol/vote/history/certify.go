@@ -29,8 +29,13 @@ type certifier struct {
 	waiting []func()
 }
 
-// claim returns how far this host has reason to say that the slots are archived.
+// claim returns how far this host has reason to say that the slots are archived: by an earlier mark, by its
+// operator's word, or by that of two archivers, for the slots that it finds old enough itself.
 func (l *Log) claim() uint64 {
+	claim := max(l.marks.dropped, l.marks.shown)
+	if below, sure := l.reach(l.marks.taken); sure && !l.ahead(below) {
+		claim = max(claim, below)
+	}
 	held := []uint64{0, 0}
 	for _, archiver := range l.env.Manifest().Archivers {
 		if !l.env.Standing.Quarantined(archiver) {
@@ -38,7 +43,14 @@ func (l *Log) claim() uint64 {
 		}
 	}
 	slices.Sort(held)
-	return max(l.marks.floor, l.marks.shown, held[len(held)-2])
+	receipt := held[len(held)-2]
+	if receipt <= claim || l.CatchingUp() {
+		return claim
+	}
+	if ripe := l.ripeBelow(l.passedUntil()); ripe < receipt {
+		receipt = l.markBefore(ripe)
+	}
+	return max(claim, receipt)
 }
 
 // certified reports whether the newest term has certified that a quorum has synced a mark.
@@ -72,17 +84,11 @@ func (l *Log) certifyIn(wait time.Duration) {
 type claimRequest struct {
 	rank
 	receipt bool
-	// deletable is the asker's.
-	deletable uint64
-	// held is the newest of the outcomes that the asker would delete.
-	held Spans
 }
 
 func (q claimRequest) Put(w *wire.Writer) {
 	q.rank.Put(w)
 	w.Bool(q.receipt)
-	w.Uint(q.deletable)
-	q.held.Put(w)
 }
 
 // certify tries to have the voters certify a mark, in place of any try that is under way.
@@ -108,27 +114,16 @@ func (l *Log) tryMark(below uint64, receipt bool, tryLower func(uint64), done fu
 	c.timer = l.env.After(certifyFor+time.Duration(len(a.Members))*2*backgroundGap, l.endCertify)
 	slot := tally.Slot{Authority: l.id, Term: a.Slot.Term, Number: below}
 	claims := map[core.HostID]uint64{}
-	var keepers wire.Bits
-	onClaim := func(member int, r *wire.Reader) {
-		claims[a.Members[member].Host] = r.Uint()
-		if r.Bool() {
-			keepers.Add(member)
-		}
-	}
+	onClaim := func(member int, r *wire.Reader) { claims[a.Members[member].Host] = r.Uint() }
 	short := func() bool {
 		lower := vouchedFor(a, func(host core.HostID) uint64 { return claims[host] })
-		switch {
-		case l.mayDropOwn(a, keepers, below):
-			l.dropOwn(below)
-			l.endCertify()
-		case tryLower != nil && lower < below && !l.certified(lower):
-			tryLower(lower)
-		default:
+		if tryLower == nil || lower >= below || l.certified(lower) {
 			return false
 		}
+		tryLower(lower)
 		return true
 	}
-	l.collect(a, &Mark{Slot: slot}, l.query(kindClaim, claimRequest{rank{slot.Term, below}, receipt, l.marks.deletable, l.newestHeld(Span{l.marks.floor, below})}), onClaim, short, func(claimed *Mark) {
+	l.collect(a, &Mark{Slot: slot}, l.query(kindClaim, claimRequest{rank{slot.Term, below}, receipt}), onClaim, short, func(claimed *Mark) {
 		l.collect(a, &Mark{Slot: slot, Stage: Synced}, l.query(kindSync, claimed), func(int, *wire.Reader) {}, func() bool { return false }, func(synced *Mark) {
 			l.keepMark(synced)
 			done()
@@ -199,28 +194,23 @@ func (l *Log) collect(a tally.Agreement, mark *Mark, q query, head func(member i
 	c.add(hostsOf(a))
 }
 
-// onClaim tells this host's claim, and whether it keeps every outcome below the slot that no mark covers. It signs the mark if its claim reaches that far.
+// onClaim tells this host's claim, and signs the mark if that reaches far enough.
 func (l *Log) onClaim(asker core.HostID, r *wire.Reader, answer func([]byte)) {
-	q := claimRequest{readRank(r), r.Bool(), r.Uint(), readSpans(r)}
+	q := claimRequest{readRank(r), r.Bool()}
 	if r.Finish() != nil {
 		return
 	}
-	if q.receipt && slices.Contains(l.env.Manifest().Archivers, asker) && l.hasPassed(q.below) {
-		l.marks.receipts[asker] = max(l.marks.receipts[asker], q.below)
+	if q.receipt && slices.Contains(l.env.Manifest().Archivers, asker) {
+		l.marks.receipts[asker] = q.below
 	}
+	claim := l.claim()
 	var head wire.Writer
-	head.Uint(l.claim())
-	head.Bool(l.marks.shown <= max(l.marks.deletable, q.deletable) && l.lastOpen(q.below) == 0 && !l.CatchingUp() && l.holdsAll(q.held))
-	if q.below > l.claim() {
+	head.Uint(claim)
+	if q.below > claim {
 		answer(head)
 		return
 	}
 	l.signMark(asker, &Mark{Slot: tally.Slot{Authority: l.id, Term: q.term, Number: q.below}}, func(share []byte) { answer(append(head, share...)) })
-}
-
-// holdsAll reports whether this host holds the outcomes of some slots, which lie within one page.
-func (l *Log) holdsAll(slots Spans) bool {
-	return len(slots) == 0 || slices.Equal(slots, slots.within(l.newestHeld(Span{slots[0].From, slots[len(slots)-1].Below})...))
 }
 
 // onSync signs a Synced mark, once the Claimed one is on disk.
@@ -230,7 +220,7 @@ func (l *Log) onSync(asker core.HostID, r *wire.Reader, answer func([]byte)) {
 		return
 	}
 	l.takeMarks(asker, []*Mark{claimed}, func() {
-		if claimed.rank().above(l.marks.best[Claimed].rank()) || claimed.Slot.Number > l.marks.floor {
+		if claimed.rank().above(l.marks.best[Claimed].rank()) || claimed.Slot.Number > l.floor() {
 			answer(nil)
 			return
 		}
@@ -245,7 +235,7 @@ func (l *Log) onSync(asker core.HostID, r *wire.Reader, answer func([]byte)) {
 // signMark answers with this host's share, or with nothing if it has no vote in the newest term.
 func (l *Log) signMark(asker core.HostID, mark *Mark, answer func([]byte)) {
 	a, err := l.newest()
-	if err != nil || a.Slot.Term != mark.Slot.Term {
+	if err != nil || a.Slot.Term != mark.Slot.Term || l.ahead(mark.Slot.Number) {
 		answer(nil)
 		return
 	}
@@ -257,16 +247,4 @@ func (l *Log) signMark(asker core.HostID, mark *Mark, answer func([]byte)) {
 	var share keys.Share
 	signer, digest := l.env.Signer, mark.Digest(a)
 	l.env.Work(core.Background, func() { share = signer.SignShare([]int{0}, digest) }, func() { answer(share[:]) })
-}
-
-// hasPassed reports whether all slots from this host's oldest outcome up to a given one have really
-// passed. A mark over slots that the clocks had only jumped over would bar them for good.
-func (l *Log) hasPassed(below uint64) bool {
-	from := l.marks.floor
-	if from == 0 {
-		from = min(l.oldest(), below-1)
-	}
-	times := l.clock.passed()
-	first, last := millis(l.spec().SlotStart(from+1)), millis(l.spec().SlotStart(below-1))
-	return below > 0 && below <= l.present()+1 && (below <= from || slices.ContainsFunc(times, func(run Span) bool { return run.From <= first && last < run.Below }))
 }

@@ -43,8 +43,6 @@ type copier struct {
 // pass compares one span of slots with a few peers.
 type pass struct {
 	Span
-	// pruned is set if the span lies under the mark, so that only archivers hold it.
-	pruned   bool
 	compared []core.HostID
 	misses   int
 	// timer is set while the pass waits.
@@ -105,8 +103,7 @@ func (l *Log) nextPass(pause time.Duration) {
 	}
 	l.putNumber(stateTable, l.key(rowGap), c.missing[0].From)
 	if c.pass == nil {
-		span := c.missing[len(c.missing)-1]
-		c.pass = &pass{Span: span, pruned: l.archives() && span.Below <= l.marks.floor}
+		c.pass = &pass{Span: c.missing[len(c.missing)-1]}
 		c.pass.timer = l.env.After(pause, l.compare)
 	}
 }
@@ -133,7 +130,7 @@ func (l *Log) holders(from uint64, old bool) (hosts []core.HostID) {
 		hosts = append(hosts, a.Openers...)
 	}
 	var first []core.HostID
-	if terms := l.terms(); old && len(terms) > 1 && (l.rounds == nil || l.rounds.TermAt(from) < a.Slot.Term) {
+	if terms := l.terms(); old && len(terms) > 1 && (l.rounds == nil || l.judge.TermAt(l.id, from) < a.Slot.Term) {
 		if last, err := l.term(terms[len(terms)-2]); err == nil {
 			first = hostsOf(last)
 		}
@@ -168,15 +165,7 @@ func (l *Log) compare() {
 	c := &l.copier
 	p := c.pass
 	p.timer = nil
-	if p.pruned && c.missing[len(c.missing)-1].From >= p.Below { // An absent archiver must not hold up newer gaps.
-		c.pass = nil
-		l.nextPass(0)
-		return
-	}
 	peers := l.holders(p.From, len(p.compared) == 0 && p.misses%2 == 0)
-	if p.pruned {
-		peers = l.otherArchivers()
-	}
 	peers = slices.DeleteFunc(peers, func(host core.HostID) bool { return slices.Contains(p.compared, host) })
 	if len(peers) > 0 && len(p.compared) < peersPerPass && (len(p.compared) == 0 || p.misses < maxMisses) {
 		l.copyFrom(l.nearest(peers), p.Below)
@@ -184,8 +173,8 @@ func (l *Log) compare() {
 	}
 	l.arrive()
 	l.copyIDs(p.From)
-	if l.archives() && !p.pruned { // The voters could show nothing under the mark.
-		p.From = min(max(p.From, l.marks.floor), p.Below)
+	if l.archives() && max(p.From, 1) < l.floor() { // The voters could show nothing under the mark.
+		l.refill(p.From)
 	}
 	c.missing, c.pass = c.missing.without(p.Span), nil
 	l.nextPass(0)
@@ -223,12 +212,7 @@ func (l *Log) topPage(span Span) Span {
 }
 
 // newestHeld returns the slots of a span's top page whose outcomes this host holds.
-func (l *Log) newestHeld(span Span) (held Spans) {
-	for _, slot := range l.decided(l.topPage(span), pageSlots) {
-		held = append(held, Span{slot, slot + 1})
-	}
-	return held.With()
-}
+func (l *Log) newestHeld(span Span) Spans { return spansOf(l.decided(l.topPage(span), pageSlots)) }
 
 // copyPage fetches what a peer holds and this host lacks at the top of a span, and says how far down that got.
 func (l *Log) copyPage(peer core.HostID, span Span, blame bool, done func(reached uint64, ok bool)) {
@@ -278,6 +262,9 @@ func (l *Log) checkLater() {
 	l.env.After(checkEvery+time.Duration(l.env.Rand.Int64N(int64(checkEvery/2))), func() {
 		l.checkLater()
 		l.deleteSome()
+		if l.hasArchivers() {
+			l.ripeBelow(l.passedUntil()) // So that little is left to read when a receipt comes.
+		}
 		if l.env.Overload() > 0 {
 			return
 		}
@@ -289,7 +276,7 @@ func (l *Log) checkLater() {
 		if len(peers) == 0 {
 			c.compared[0] = l.present()
 		}
-		if len(peers) == 0 || (c.pass != nil && !c.pass.pruned) || l.env.Disk.Err() != nil {
+		if len(peers) == 0 || c.pass != nil || l.env.Disk.Err() != nil {
 			return
 		}
 		peer, last := l.nearest(peers), l.LastUsed(l.present()+1)

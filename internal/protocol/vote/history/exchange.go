@@ -35,6 +35,7 @@ const (
 	kindClaim
 	kindSync
 	kindIDs
+	kindHolds
 	numKinds
 )
 
@@ -188,6 +189,8 @@ func (h *History) serve(asker core.HostID, q query, answer respond) {
 		l.onSurvey(r, withMarks)
 	case kindIDs:
 		l.onIDs(r, withMarks)
+	case kindHolds:
+		l.onHolds(asker, r, withMarks)
 	case kindClaim:
 		l.onClaim(asker, r, withMarks)
 	default:
@@ -263,6 +266,9 @@ func (h *History) send(a asking) bool {
 		}
 		if a.blame && !h.exchange.flooded {
 			h.env.Routes.Delivered(path, h.env.Now()-sentAt)
+		}
+		if a.kind == kindGreeting && slices.ContainsFunc(marks, h.early) { // This host must not count as informed without the mark.
+			r = nil
 		}
 		h.takeMarks(a.to, marks, func() { a.done(r) })
 	})

@@ -26,3 +26,9 @@ func (l *Log) Pester(peer core.HostID, answered func()) {
 }
 
 func (l *Log) Informed() bool { return l.informed }
+
+// Lie makes a faulty voter claim that all below a slot is archived, and collect a mark there.
+func (l *Log) Lie(below uint64) {
+	l.marks.shown = below
+	l.certify(below, false)
+}

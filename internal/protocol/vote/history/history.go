@@ -33,8 +33,6 @@ type Rounds interface {
 	Decide(record *tally.Record)
 	// Forget drops the open slots of a span, which are archived or empty.
 	Forget(slots Span)
-	// TermAt returns the newest term that is known to have begun by a slot.
-	TermAt(slot uint64) uint64
 }
 
 // Terms knows which slots each of an authority's terms held, on any host.
@@ -44,13 +42,16 @@ type Terms interface {
 	TakeBoundaries(id manifest.AuthorityID, from core.HostID, evidence []byte, done func())
 	// Admits returns nil only if the term of a verified record held its slot.
 	Admits(record *tally.Record) error
+	// TermAt returns the newest term that is known to hold a slot, and End the slot at which a later term's quorum says that it took over.
+	TermAt(id manifest.AuthorityID, slot uint64) uint64
+	End(id manifest.AuthorityID, term uint64) (slot uint64, known bool)
 }
 
 // History is a host's part in keeping all authorities' outcomes. Only the loop may call it.
 type History struct {
 	// Reporting fires for each answer to a survey, just before it is signed.
 	Reporting core.Event[*Report]
-	// KeepFor is how old a round must be before this host, as an archiver, lets the voters delete it. It may be set until Started.
+	// KeepFor is how old a round must be before this host agrees that archivers alone may hold it. It may be set until Started.
 	KeepFor time.Duration
 
 	env  *core.Env
@@ -63,6 +64,7 @@ type History struct {
 	exchange exchange
 	clock    steadyClock
 	greeting greeting
+	former   formerArchivers
 	lookups  int
 	surveys  pace.Allowance
 	// copyAt is when this host may next check a page that no reader waits for.
@@ -100,6 +102,7 @@ func (h *History) start() {
 func (h *History) manifestChanged() {
 	for id := range h.env.Manifest().Authorities {
 		l := h.Log(manifest.AuthorityID(id))
+		clear(l.marks.receipts)
 		l.certifySoon()
 		l.deleteSome()
 		l.archiveSoon()
@@ -123,6 +126,7 @@ type Log struct {
 	copier   copier
 	archiver archiver
 	packer   packer
+	pruner   pruner
 	// ids is set while the ids of pruned rounds are being copied.
 	ids *canvass
 	// empty holds some of the slots that this host has found to be empty, to spare the voters a second survey.
@@ -168,7 +172,7 @@ func (h *History) any(test func(*Log) bool) (found bool) {
 
 // CatchingUp reports whether this host may still lack outcomes or marks that its peers hold.
 func (l *Log) CatchingUp() bool {
-	return len(l.copier.missing.within(Span{l.marks.floor, endOfTime})) > 0 || l.ids != nil || !l.informed || !l.env.CatchUp.Complete()
+	return len(l.copier.missing.within(Span{l.expendable(), endOfTime})) > 0 || l.ids != nil || !l.informed || !l.env.CatchUp.Complete()
 }
 
 func (l *Log) spec() *manifest.Authority { return &l.env.Manifest().Authorities[l.id] }

@@ -255,7 +255,7 @@ func (k *lookup) since(term uint64, i int) bool {
 // The newest term's quorum alone would not do: it need not meet the one that saved an older slot.
 func (k *lookup) vouched(i int) bool {
 	for at, a := range k.electorates {
-		gone := k.forArchive && at > 0 && !a.IsQuorum(membersWhere(a, k.heeds))
+		gone := k.forArchive && at > 0 && k.depleted(a)
 		if !gone && !k.pledgedBy(a, i) {
 			return false
 		}

@@ -98,28 +98,23 @@ func (r rank) Put(w *wire.Writer) {
 
 func readRank(r *wire.Reader) rank { return rank{r.Uint(), r.Uint()} }
 
-// marks is what a host knows of how far an authority's slots have been archived. The numbers never fall.
+// marks is what a host knows of how far an authority's slots have been archived.
 type marks struct {
 	best [numStages]*Mark
-	// deletable is the highest Synced mark that came while its term was the newest, and movedAt is when it came.
+	// taken is the highest mark that came while its term was the newest here, and deletable the highest Synced one, which came at movedAt.
+	// A host that had missed a manifest may have taken them from a thief, so they count only as far as reach says.
+	taken     rank
 	deletable uint64
 	movedAt   time.Duration
-	// dropped is how far this host has deleted its own copies with no mark: see mayDropOwn.
+	// hearsay is a mark that came when its term had a successor. This host only refuses to close or pledge below it.
+	hearsay rank
+	// dropped is how far an earlier release deleted this host's copies with no mark.
 	dropped uint64
-	// floor is the highest of those two and of the Claimed marks. A disk that was pruned before there were marks holds only this.
-	floor uint64
-	// hearsay is how far the mark of an earlier term reaches. Its keys may have been stolen since, so
-	// this host only refuses to close or pledge below it: it deletes nothing, and still copies outcomes.
-	hearsay uint64
 	// shown is how far this host's operator has shown it an archive, and receipts how far each archiver says that it holds all.
 	shown    uint64
 	receipts map[core.HostID]uint64
 
 	certifier certifier
-	// deleted counts the outcomes deleted since this host started. idle holds what waits for the deleting to end.
-	deleting bool
-	deleted  int
-	idle     []func()
 }
 
 func (m *marks) held() (held []*Mark) {
@@ -134,43 +129,73 @@ func (m *marks) held() (held []*Mark) {
 func (l *Log) loadMarks() {
 	m := &l.marks
 	m.receipts = map[core.HostID]uint64{}
-	m.floor, _ = l.getNumber(stateTable, l.key(rowFloor))
+	m.taken.below, _ = l.getNumber(stateTable, l.key(rowFloor))
 	r := wire.NewReader(l.env.Disk.Get(stateTable, l.key(rowMarks)))
 	deletable, dropped, hearsay, shown, held := r.Uint(), r.Uint(), r.Uint(), r.Uint(), readMarks(r)
-	if r.Finish() != nil {
-		m.shown, m.dropped = m.floor, m.floor
+	if r.Finish() != nil { // Format version 1 had no marks.
+		m.shown, m.dropped = m.taken.below, m.taken.below
 		return
 	}
-	m.deletable, m.dropped, m.hearsay, m.shown = deletable, dropped, hearsay, shown
+	m.deletable, m.dropped, m.hearsay.below, m.shown = deletable, dropped, hearsay, shown
 	for _, mark := range held {
 		m.best[mark.Stage] = mark
+		if mark.Slot.Number == m.taken.below { // Format version 2 has no rowMarkTerms.
+			m.taken = mark.rank()
+		}
+	}
+	if terms, err := tally.Decode(l.env.Disk.Get(stateTable, l.key(rowMarkTerms)), func(r *wire.Reader) [2]uint64 { return [...]uint64{r.Uint(), r.Uint()} }); err == nil {
+		m.taken.term, m.hearsay.term = terms[0], terms[1]
 	}
 }
 
 func (l *Log) storeMarks() {
 	m := &l.marks
-	var w wire.Writer
+	var w, terms wire.Writer
 	w.Uint(m.deletable)
 	w.Uint(m.dropped)
-	w.Uint(m.hearsay)
+	w.Uint(m.hearsay.below)
 	w.Uint(m.shown)
 	putMarks(&w, m.held())
+	terms.Uint(m.taken.term)
+	terms.Uint(m.hearsay.term)
 	l.env.Disk.Put(stateTable, l.key(rowMarks), w)
-	l.putNumber(stateTable, l.key(rowFloor), m.floor)
+	l.env.Disk.Put(stateTable, l.key(rowMarkTerms), terms)
+	l.putNumber(stateTable, l.key(rowFloor), m.taken.below)
 }
 
-func (l *Log) archivedBelow() uint64 { return max(l.marks.floor, l.marks.hearsay) }
+// reach returns how far a mark counts under the present manifest. That of an ended term stops where the
+// next term began. Until this host knows where that is, it is unsure, and no voter vouches for such a mark.
+func (l *Log) reach(mark rank) (below uint64, sure bool) {
+	if mark.term == 0 || l.successor(mark.term) == 0 {
+		return mark.below, true
+	}
+	if end, known := l.judge.End(l.id, mark.term); known {
+		return min(mark.below, end), true
+	}
+	if l.ahead(mark.below) {
+		return l.beforeSuccessor(mark), false
+	}
+	return mark.below, false
+}
+
+// ahead reports whether a mark would cover slots that have not begun on this host's clock.
+func (l *Log) ahead(below uint64) bool {
+	return below > l.spec().SlotAt(l.env.Wall().Add(tally.ClockAllowance))+1
+}
+
+// floor returns the slot below which this host knows that all is archived.
+func (l *Log) floor() uint64 {
+	below, _ := l.reach(l.marks.taken)
+	return max(below, l.marks.dropped)
+}
+
+func (l *Log) archivedBelow() uint64 {
+	below, _ := l.reach(l.marks.hearsay)
+	return max(l.floor(), below)
+}
 
 // Archived reports whether a slot has been archived. This host must then never take up, close or answer for a round in it.
 func (l *Log) Archived(slot uint64) bool { return slot < l.archivedBelow() }
-
-// keepsFrom returns the first slot whose outcome this host copies if it lacks it.
-func (l *Log) keepsFrom() uint64 {
-	if l.archives() {
-		return 0
-	}
-	return l.marks.floor
-}
 
 // takeMarks verifies and keeps those of a host's marks that are news, one at a time, and then calls done.
 func (h *History) takeMarks(from core.HostID, marks []*Mark, done func()) {
@@ -202,22 +227,37 @@ func (h *History) isNews(m *Mark) bool {
 	return m.rank().above(l.marks.best[m.Stage].rank()) && (m.Stage == Synced || l.successor(m.Slot.Term) == 0)
 }
 
+// early reports whether a mark of the newest term covers slots that are still to come. Either it is false, or this host's clock is.
+func (h *History) early(m *Mark) bool {
+	if int(m.Slot.Authority) >= len(h.env.Manifest().Authorities) {
+		return false
+	}
+	l := h.Log(m.Slot.Authority)
+	return l.ahead(m.Slot.Number) && l.successor(m.Slot.Term) == 0
+}
+
 func (l *Log) successor(term uint64) uint64 { return tally.NextTerm(l.env.Chain, l.id, term) }
 
 // keepMark acts on a verified mark.
 func (l *Log) keepMark(mark *Mark) {
-	if !l.isNews(mark) {
+	if !l.isNews(mark) || l.early(mark) {
 		return
 	}
 	m, below := &l.marks, mark.Slot.Number
 	m.best[mark.Stage] = mark
-	if successor := l.successor(mark.Slot.Term); successor != 0 {
-		m.hearsay = max(m.hearsay, l.endOf(mark.Slot, successor))
-	} else if mark.Stage == Claimed {
-		m.floor = max(m.floor, below)
-	} else {
-		m.floor = max(m.floor, below)
-		m.deletable, m.movedAt = max(m.deletable, below), l.env.Now()
+	taken, _ := l.reach(m.taken)
+	switch hearsay, _ := l.reach(m.hearsay); {
+	case l.successor(mark.Slot.Term) != 0:
+		if below = l.beforeSuccessor(mark.rank()); below > hearsay {
+			m.hearsay = rank{mark.Slot.Term, below}
+		}
+	case below >= taken:
+		m.taken, m.deletable = mark.rank(), min(m.deletable, taken)
+		fallthrough
+	default:
+		if mark.Stage == Synced {
+			m.deletable, m.movedAt = max(m.deletable, below), l.env.Now()
+		}
 	}
 	l.storeMarks()
 	if missed := l.openSlots(Span{0, l.archivedBelow()}); len(missed) > 0 {
@@ -233,16 +273,11 @@ func (l *Log) keepMark(mark *Mark) {
 	l.certifySoon()
 }
 
-// endOf returns how far the mark of a term that has a successor may reach: to no
-// slot after the successor's date, nor to any that a later term is known to hold.
-func (l *Log) endOf(mark tally.Slot, successor uint64) uint64 {
-	next, err := l.term(successor)
+// beforeSuccessor cuts the mark of an ended term back to the date of the next term's manifest, and to the present.
+func (l *Log) beforeSuccessor(mark rank) uint64 {
+	next, err := l.term(l.successor(mark.term))
 	if err != nil {
 		return 0
 	}
-	below := min(mark.Number, l.spec().SlotAt(next.Manifest.Issued), l.present())
-	if below == 0 || (l.rounds != nil && l.rounds.TermAt(below-1) > mark.Term) {
-		return 0
-	}
-	return below
+	return min(mark.below, l.spec().SlotAt(next.Manifest.Issued), l.present())
 }

@@ -147,7 +147,7 @@ func (l *Log) doubtful() (slots Spans) {
 // pledge writes down, for the next sync, the pledges that this host can give in answer to a survey. Sets that are full take no more.
 func (l *Log) pledge(asked Span, allUp bool) {
 	p, now := &l.pledges, l.env.Now()
-	archived := Span{0, l.marks.floor}
+	archived := Span{0, l.floor()}
 	next := promises{p.pledged.With(archived), p.renounced.With(archived)}
 	for _, run := range l.slotsOf(l.clock.passed()) {
 		if inRun := next.pledged.With(asked).within(run); len(inRun) > 0 {
@@ -188,21 +188,21 @@ func (l *Log) report(s survey) *Report {
 	if l.rounds == nil {
 		return report
 	}
-	report.FirstTerm = l.rounds.TermAt(s.From)
+	report.FirstTerm = l.judge.TermAt(l.id, s.From)
 	for i := range s.Count {
-		if report.FirstTerm == s.Term || l.rounds.TermAt(s.From+uint64(i)) == s.Term {
+		if report.FirstTerm == s.Term || l.judge.TermAt(l.id, s.From+uint64(i)) == s.Term {
 			report.Newest.Add(i)
 		}
 	}
 	if !l.CatchingUp() {
-		report.Oldest = slices.Min(append(l.openSlots(Span{0, endOfTime}), l.oldest()))
+		report.Oldest = min(l.firstOpen(), l.oldest())
 	}
 	return report
 }
 
 // oldest returns the first slot above the mark that has an outcome here, or endOfTime.
 func (l *Log) oldest() uint64 {
-	return append(l.decided(Span{l.marks.floor, endOfTime}, 1), endOfTime)[0]
+	return append(l.decided(Span{l.floor(), endOfTime}, 1), endOfTime)[0]
 }
 
 // forgetIfEmpty drops one of this host's long overdue slots, if a quorum has pledged it. No closer could save a tally there,

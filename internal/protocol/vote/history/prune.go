@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
-	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // Work on many rows is done a batch at a time, so that rounds go on meanwhile.
@@ -15,14 +15,35 @@ const (
 	batchPause = 10 * time.Millisecond
 )
 
+// pruner deletes an authority's outcomes. That takes two things: a Synced mark, so that no slot is ever closed again,
+// and the word of whoever must hold the outcome from now on, which is two archivers or else this host's operator.
+type pruner struct {
+	// deleting is set during a sweep, and idle holds what waits for its end. refused is set while the archivers lack something.
+	deleting, refused bool
+	idle              []func()
+	// retried is set from the second sweep that the archivers hold up, whose requests count against their paths.
+	retry   core.Timer
+	retried bool
+	// deleted counts the outcomes deleted since this host started.
+	deleted int
+	// This host has seen that every tally below expiredBelow has expired. See ripeBelow.
+	expiredBelow uint64
+	scanning     bool
+}
+
+// Unshown returns this host's oldest results, up to limit, that its operator must find in an archive before they can be pruned.
+func (h *History) Unshown(id manifest.AuthorityID, limit int) []Result {
+	l := h.Log(id)
+	stranded := func(r Result) bool { return r.Record == nil && l.Stranded(r.Slot) }
+	return slices.DeleteFunc(h.Known(id, l.marks.shown, limit+len(l.openSlots(Span{0, endOfTime}))), stranded)
+}
+
 // Show notes that the operator's archive holds all that this host does of the slots below the given one, and returns
 // how far it has now been shown. That stops short of a slot that is still open here, or that may not have passed yet.
 func (h *History) Show(id manifest.AuthorityID, below uint64) uint64 {
 	l := h.Log(id)
-	for _, slot := range l.openSlots(Span{0, below}) {
-		below = slot
-	}
-	if below > l.marks.shown && l.hasPassed(below) {
+	below = min(below, l.firstOpen())
+	if below > l.marks.shown && (below <= l.floor() || l.spec().SlotStart(below-1).Before(l.passedUntil())) {
 		l.marks.shown = below
 		l.storeMarks()
 	}
@@ -33,79 +54,177 @@ func (h *History) Show(id manifest.AuthorityID, below uint64) uint64 {
 // that it deleted. If too few voters have been shown an archive yet, this host deletes the rest by itself once they have.
 func (h *History) Prune(id manifest.AuthorityID, below uint64, done func(deleted int)) {
 	l := h.Log(id)
-	m, before := &l.marks, l.marks.deleted
+	p, before := &l.pruner, l.pruner.deleted
 	h.Show(id, below)
-	m.certifier.waiting = append(m.certifier.waiting, func() {
-		m.idle = append(m.idle, func() { done(m.deleted - before) })
+	l.marks.certifier.waiting = append(l.marks.certifier.waiting, func() {
+		p.idle = append(p.idle, func() { done(p.deleted - before) })
 		l.deleteSome()
 	})
 	h.env.After(0, func() { l.certify(l.claim(), false) })
 }
 
-// deleteBelow returns the slot below which this host deletes outcomes. An archiver deletes none. Where there are not two of
-// them, a host deletes only what its own operator has shown it, so that each host keeps for as long as it was told to.
-func (l *Log) deleteBelow() uint64 {
-	switch {
-	case l.archives():
+// Waiting reports whether this host still holds outcomes that its operator has shown it in an archive.
+func (h *History) Waiting(id manifest.AuthorityID) bool {
+	l := h.Log(id)
+	return l.LastDecided(l.marks.shown) != 0
+}
+
+// hasArchivers reports whether the mesh prunes itself.
+func (h *History) hasArchivers() bool { return len(h.env.Manifest().Archivers) >= 2 }
+
+// archives reports whether this host is an archiver.
+func (h *History) archives() bool { return slices.Contains(h.env.Manifest().Archivers, h.env.Self) }
+
+// expendable returns the slot below which a voter needs no outcomes. A mark alone is not
+// enough, so each host keeps for as long as it was told to, whatever the others have signed.
+func (l *Log) expendable() uint64 {
+	below := l.marks.shown
+	if l.hasArchivers() {
+		below = max(below, l.spec().SlotAt(l.env.Wall().Add(-l.KeepFor)))
+	}
+	return min(below, l.floor())
+}
+
+// keepsFrom returns the first slot whose outcome this host copies if it lacks it.
+func (l *Log) keepsFrom() uint64 {
+	if l.archives() {
 		return 0
-	case len(l.env.Manifest().Archivers) >= 2:
-		return l.marks.deletable
 	}
-	return min(max(l.marks.deletable, l.marks.dropped), l.marks.shown)
+	return l.expendable()
 }
 
-// mayDropOwn reports whether this host may delete its copies below a slot though no mark covers them, as its operator
-// has asked. It may if all the other voters, or a quorum of them, have just said that they keep theirs. That is
-// no worse than one lost disk. Once over a third have been asked to, the rest are no quorum, and it takes a mark.
-func (l *Log) mayDropOwn(a tally.Agreement, keepers wire.Bits, below uint64) bool {
-	return below <= l.marks.shown && len(l.env.Manifest().Archivers) < 2 && l.othersSuffice(a, keepers)
+func (l *Log) deleteBelow() uint64 {
+	return min(l.keepsFrom(), max(l.marks.deletable, l.marks.dropped))
 }
 
-func (l *Log) dropOwn(below uint64) {
-	l.marks.floor, l.marks.dropped = max(l.marks.floor, below), max(l.marks.dropped, below)
-	l.storeMarks()
-	if l.rounds != nil {
-		l.rounds.Forget(Span{0, below})
-	}
-	l.deleteSome()
-}
-
-// DeletesBelow returns the slot below which this host deletes an authority's outcomes.
-func (h *History) DeletesBelow(id manifest.AuthorityID) uint64 { return h.Log(id).deleteBelow() }
-
-// deleteSome deletes archived outcomes, a batch at a time, until none is left.
+// deleteSome goes through the outcomes that may be deleted, unless it is doing so already.
 func (l *Log) deleteSome() {
-	m := &l.marks
-	if m.deleting {
+	if p := &l.pruner; !p.deleting {
+		p.deleting, p.refused = true, false
+		l.sweep(0)
+	}
+}
+
+// sweep deletes a batch from a slot on, and goes on to the next.
+func (l *Log) sweep(from uint64) {
+	slots := l.decided(Span{from, l.deleteBelow()}, batch)
+	if len(slots) == 0 {
+		l.endSweep()
 		return
 	}
-	slots := l.decided(Span{0, l.deleteBelow()}, batch)
+	drop := func(held []uint64) {
+		l.pruner.refused = l.pruner.refused || len(held) < len(slots)
+		if len(held) == 0 {
+			l.endSweep()
+			return
+		}
+		l.drop(held)
+		l.env.Disk.Sync(func(error) { l.env.After(batchPause, func() { l.sweep(slots[len(slots)-1] + 1) }) })
+	}
+	if l.hasArchivers() {
+		l.askArchivers(slots, drop)
+		return
+	}
+	drop(slots)
+}
+
+func (l *Log) drop(slots []uint64) {
+	var gone []uint64
 	for _, slot := range slots {
-		if record := l.Record(slot); record != nil {
+		record := l.Record(slot)
+		if slot >= l.marks.shown && l.inForce(record) { // The voters that signed the mark may have missed it.
+			continue
+		}
+		if record != nil {
 			l.pruneID(record)
 		}
+		gone = append(gone, slot)
 	}
-	if len(slots) > 0 {
-		l.removeBelow(slots[len(slots)-1] + 1)
-	}
-	m.deleted += len(slots)
-	moreIDs := l.forgetIDs()
-	if len(slots) > 0 || moreIDs {
-		m.deleting = true
-		l.env.Disk.Sync(func(error) {
-			l.env.After(batchPause, func() {
-				m.deleting = false
-				l.deleteSome()
-			})
-		})
+	l.remove(gone)
+	l.env.Disk.Delete(stateTable, l.key(rowArchived)) // Should this host be named an archiver again, it must refill.
+	l.pruner.deleted += len(gone)
+}
+
+func (l *Log) endSweep() {
+	p := &l.pruner
+	if l.forgetIDs() {
+		l.env.Disk.Sync(func(error) { l.env.After(batchPause, l.endSweep) })
 		return
 	}
-	idle := m.idle
-	m.idle = nil
+	l.removeDamaged(l.deleteBelow())
+	if p.refused && p.retry == nil {
+		p.retry = l.env.After(l.step(followEvery), func() {
+			p.retry, p.retried = nil, true
+			l.deleteSome()
+		})
+	}
+	p.retried = p.retried && p.refused
+	idle := p.idle
+	p.idle, p.deleting = nil, false
 	for _, done := range idle {
 		done()
 	}
 }
 
-// archives reports whether this host is an archiver.
-func (h *History) archives() bool { return slices.Contains(h.env.Manifest().Archivers, h.env.Self) }
+// holdsRequest asks an archiver which outcomes of some slots it has on disk. It answers
+// only under the same manifest, so no two hosts can each take the other for an archiver.
+type holdsRequest struct {
+	manifest uint64
+	slots    Spans
+}
+
+func (q holdsRequest) Put(w *wire.Writer) {
+	w.Uint(q.manifest)
+	q.slots.Put(w)
+}
+
+func spansOf(slots []uint64) (spans Spans) {
+	for _, slot := range slots {
+		spans = append(spans, Span{slot, slot + 1})
+	}
+	return spans.With()
+}
+
+// askArchivers gives done those of the slots whose outcomes two of the present archivers hold.
+func (l *Log) askArchivers(slots []uint64, done func(held []uint64)) {
+	q, archivers := holdsRequest{l.env.Manifest().Number, spansOf(slots)}, l.env.Manifest().Archivers
+	var once, twice Spans
+	waiting := len(archivers)
+	for _, archiver := range archivers {
+		l.ask(asking{l.query(kindHolds, q), archiver, func() bool { return waiting > 0 }, l.pruner.retried, false, func(r *wire.Reader) {
+			if r != nil {
+				held := readSpans(r).within(q.slots...)
+				once, twice = once.With(held...), twice.With(once.within(held...)...)
+			}
+			if waiting--; waiting != 0 && (waiting < 0 || !slices.Equal(twice, q.slots)) {
+				return
+			}
+			waiting = 0
+			done(slices.DeleteFunc(slices.Clone(slots), func(slot uint64) bool { return !twice.Has(slot) || l.env.Manifest().Number != q.manifest }))
+		}})
+	}
+}
+
+// onHolds also fetches a page of what this host lacks from the asker, which may hold the last copy.
+func (l *Log) onHolds(asker core.HostID, r *wire.Reader, answer func([]byte)) {
+	q := holdsRequest{r.Uint(), readSpans(r)}
+	if r.Finish() != nil || len(q.slots) == 0 || !l.archives() || q.manifest != l.env.Manifest().Number {
+		return
+	}
+	var held []uint64
+	for _, span := range q.slots {
+		held = append(held, l.decided(span, batch-len(held))...)
+	}
+	have := spansOf(held)
+	if !slices.Equal(have, q.slots) {
+		l.peer(asker).served.Spend(l.env.Now(), pageEntries*requestGap)
+		l.fetch(asker, pageRequest{Span{q.slots[0].From, q.slots[len(q.slots)-1].Below}, have}, false, l.archives, func(*page) {})
+	}
+	l.env.Disk.Sync(func(err error) {
+		if err == nil {
+			var w wire.Writer
+			have.Put(&w)
+			answer(w)
+		}
+	})
+}

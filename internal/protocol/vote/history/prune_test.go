@@ -58,9 +58,9 @@ func TestPrunedSlotIsNeverClosedByAHostThatMissedItsEnd(t *testing.T) {
 func TestPrunedSlotStaysArchivedWhenEveryDiskIsReplaced(t *testing.T) {
 	w := newWorld(t, layout(5, 4))
 	slot, kept := w.save(), w.save()
-	if deleted := w.prune(kept, 0, 1, 2, 3); deleted != 4 {
-		t.Errorf("%d outcomes were deleted, want 4", deleted)
-	}
+	w.prune(kept, 0, 1, 2, 3)
+	w.Run(period)
+	w.wantHolders(slot)
 	for host := range w.Hosts {
 		w.restart(host, sim.NewDisk())
 		w.Run(5 * period)
@@ -110,26 +110,23 @@ func TestHostsThatPrunedBeforeThereWereMarksCertifyTheirOwn(t *testing.T) {
 		w.replaceDisk(host, sim.NewDisk())
 	}
 	w.want(history.Archived, first)
-	w.want(history.Archived, second)
+	w.want(history.Saved, second) // Host 3 had kept it, and no new disk was shown an archive.
 	// One host's mark reached far ahead, and certifies nothing by itself.
 	w.want(history.Saved, kept)
 	w.save()
 }
 
-func TestOneHostPrunesOnlyItsOwnCopiesAndOnlyWhileAQuorumKeepsTheirs(t *testing.T) {
+func TestNoHostDeletesWithoutAMark(t *testing.T) {
 	w := newWorld(t, layout(4, 4))
 	slot := w.save()
 	w.Run(period)
-	w.Partition(3)
-	if deleted := w.prune(slot+1, 3); deleted != 0 {
-		t.Fatalf("a host that is cut off deleted %d outcomes", deleted)
-	}
-	w.Heal()
+	w.prune(slot+1, 3)
 	w.Run(10 * time.Minute)
-	w.wantHolders(slot, 0, 1, 2)
-	w.want(history.Saved, slot)
-	w.replaceDisk(3, sim.NewDisk())
 	w.wantHolders(slot, 0, 1, 2, 3)
+	w.prune(slot+1, 2)
+	w.Run(period)
+	w.wantHolders(slot, 0, 1)
+	w.want(history.Saved, slot)
 }
 
 func TestNoHostDeletesUntilAQuorumHasSyncedTheMark(t *testing.T) {
@@ -151,11 +148,15 @@ func TestHostsThatWereShownDifferentArchivesEachDeleteTheirPart(t *testing.T) {
 	w := newWorld(t, layout(4, 4))
 	first, second := w.save(), w.save()
 	w.Run(period)
-	if deleted := w.prune(second, 0) + w.prune(second+1, 1); deleted != 3 {
-		t.Errorf("%d outcomes were deleted, want 3", deleted)
-	}
+	w.prune(second, 0)
+	w.prune(second+1, 1)
+	w.Run(period)
 	w.wantHolders(first, 2, 3)
-	w.wantHolders(second, 0, 2, 3)
+	w.wantHolders(second, 0, 1, 2, 3)
+	w.prune(second+1, 2)
+	w.Run(period)
+	w.wantHolders(first, 3)
+	w.wantHolders(second, 0, 3)
 }
 
 // markBy makes a mark with the keys of the first three voters, under term 1.

@@ -36,6 +36,8 @@ const (
 	rowArchived  uint64 = 18
 	rowPacked    uint64 = 19
 	rowIDGap     uint64 = 20 // The ids of pruned rounds may be missing from this slot on.
+	rowMarkTerms uint64 = 21
+	rowRefill    uint64 = 22 // An archiver may lack pruned outcomes from this slot on.
 )
 
 // endOfTime is above every slot.
@@ -73,7 +75,7 @@ func (l *Log) LastUsed(below uint64) uint64 { return max(l.LastDecided(below), l
 // Previous is LastUsed, with the rounds that have been pruned: a mark lies just after the last of them. A motion that
 // named none would pass for the authority's first, and a listing or an archive without the others for complete.
 func (l *Log) Previous(slot uint64) uint64 {
-	return max(l.LastUsed(slot), max(min(l.marks.floor, slot), 1)-1)
+	return max(l.LastUsed(slot), max(min(l.floor(), slot), 1)-1)
 }
 
 func (l *Log) lastOpen(below uint64) uint64 {

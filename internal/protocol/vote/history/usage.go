@@ -63,5 +63,5 @@ func (l *Log) bytesPerDay() float64 {
 
 // pruningKeepsUp reports whether archivers have lately moved the mark, or this host has only just started.
 func (l *Log) pruningKeepsUp() bool {
-	return l.deleteBelow() > 0 && len(l.env.Manifest().Archivers) >= 2 && l.env.Now() < l.marks.movedAt+2*markEvery
+	return l.deleteBelow() > 0 && l.hasArchivers() && !l.pruner.refused && l.env.Now() < l.marks.movedAt+2*markEvery
 }

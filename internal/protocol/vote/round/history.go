@@ -65,7 +65,17 @@ func (o openSlots) Forget(slots history.Span) {
 	}
 }
 
-func (o openSlots) TermAt(number uint64) uint64 { return o.a.terms.at(number) }
+func (j judgedTerms) TermAt(id manifest.AuthorityID, number uint64) uint64 {
+	return j.termsOf(id).at(number)
+}
+
+func (j judgedTerms) End(id manifest.AuthorityID, term uint64) (slot uint64, known bool) {
+	t := j.termsOf(id)
+	for term = t.next(term); term != 0 && !known; term = t.next(term) {
+		slot, known = t.certified.Start(term)
+	}
+	return slot, known
+}
 
 // leased returns the times that earlier incarnations' leases may have covered, those that are too old to be kept included.
 func (s *Service) leased(id manifest.AuthorityID) (times history.Spans) {

@@ -1,0 +1,122 @@
+package history
+
+import (
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// formerKey holds formerArchivers, so that a host reads each manifest for them once.
+var formerKey = []byte("archivers")
+
+// formerArchivers is the hosts that any manifest up to a number named as archivers. They keep what they hold until the present ones do.
+type formerArchivers struct {
+	upTo    uint64
+	hosts   wire.Bits
+	reading bool
+}
+
+// keepers returns the other hosts that may hold pruned outcomes, and whether that is all of them.
+func (h *History) keepers() (hosts []core.HostID, all bool) {
+	f, m := &h.former, h.env.Manifest()
+	if f.upTo == 0 && !f.reading {
+		*f, _ = tally.Decode(h.env.Disk.Get(stateTable, formerKey), func(r *wire.Reader) formerArchivers {
+			return formerArchivers{upTo: r.Uint(), hosts: r.Bits(len(m.Hosts))}
+		})
+	}
+	h.readFormer()
+	for host := range m.Hosts {
+		id := core.HostID(host)
+		if (f.hosts.Has(host) || slices.Contains(m.Archivers, id)) && id != h.env.Self && m.Active(id) && !h.env.Standing.Quarantined(id) {
+			hosts = append(hosts, id)
+		}
+	}
+	return hosts, f.upTo+1 >= m.Number
+}
+
+// readFormer reads the next of the old manifests. One that is damaged is tried again when keepers is next called.
+func (h *History) readFormer() {
+	f := &h.former
+	if f.reading || f.upTo+1 >= h.env.Manifest().Number {
+		return
+	}
+	f.reading = true
+	var old *manifest.Manifest
+	number := f.upTo + 1
+	h.check(func(chain *manifest.Chain) (err error) {
+		old, err = chain.At(number)
+		return err
+	}, func(err error) {
+		if f.reading = false; err != nil {
+			return
+		}
+		for _, host := range old.Archivers {
+			f.hosts.Add(int(host))
+		}
+		f.upTo = number
+		var w wire.Writer
+		w.Uint(f.upTo)
+		w.Bytes(f.hosts)
+		h.env.Disk.Put(stateTable, formerKey, w)
+		h.readFormer()
+	})
+}
+
+// refill notes that this archiver may lack pruned outcomes from a slot on, and begins anew to copy them from every keeper.
+func (l *Log) refill(from uint64) {
+	if stored, ok := l.getNumber(stateTable, l.key(rowRefill)); ok {
+		from = min(from, stored)
+	}
+	l.putNumber(stateTable, l.key(rowRefill), from)
+	l.archiver.refills = nil
+	l.resumeRefill()
+}
+
+func (l *Log) refilling() bool { return l.env.Disk.Get(stateTable, l.key(rowRefill)) != nil }
+
+// resumeRefill takes up the keepers that are new, and ends the refill once each has shown all that it holds.
+func (l *Log) resumeRefill() {
+	from, begun := l.getNumber(stateTable, l.key(rowRefill))
+	if !begun {
+		return
+	}
+	if l.archiver.refills == nil {
+		l.archiver.refills = map[core.HostID]*Span{}
+	}
+	keepers, done := l.keepers()
+	for _, keeper := range keepers {
+		r := l.archiver.refills[keeper]
+		if r == nil {
+			r = &Span{from, l.floor()}
+			l.archiver.refills[keeper] = r
+			l.env.After(0, func() { l.refillFrom(keeper, r, 0) })
+		}
+		done = done && r.Below <= r.From
+	}
+	if done {
+		l.archiver.refills = nil
+		l.env.Disk.Delete(stateTable, l.key(rowRefill))
+	}
+}
+
+func (l *Log) refillFrom(keeper core.HostID, r *Span, misses int) {
+	switch {
+	case l.archiver.refills[keeper] != r:
+	case !l.archives():
+		l.archiver.refills = nil
+	case r.Below <= r.From:
+		l.resumeRefill()
+	default:
+		l.copyPage(keeper, *r, misses >= 2*maxMisses, func(reached uint64, ok bool) {
+			if !ok {
+				l.env.After(backoff(misses), func() { l.refillFrom(keeper, r, misses+1) })
+				return
+			}
+			r.Below = reached
+			l.env.After(max(0, l.copyAt-l.env.Now()), func() { l.refillFrom(keeper, r, 0) })
+		})
+	}
+}

@@ -1,0 +1,94 @@
+package history
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// passedUntil returns the time up to which all has really passed since this host's oldest
+// outcome above the mark. A mark over slots that the clocks had only jumped over would bar them for good.
+func (l *Log) passedUntil() time.Time {
+	from := l.floor()
+	if from == 0 {
+		from = min(l.oldest(), l.present()-1)
+	}
+	times := l.clock.passed()
+	if at, has := times.find(millis(l.spec().SlotStart(from + 1))); has {
+		return time.UnixMilli(int64(times[at].Below))
+	}
+	return l.spec().SlotStart(from)
+}
+
+// ripeBelow returns the slot below which all rounds were KeepFor old at some time, have
+// an outcome or never will, and are no longer in force. An actuator that starts must still find such a tally.
+// It reads one batch of outcomes at most, and sets pruner.scanning if a further call would get further.
+func (l *Log) ripeBelow(now time.Time) uint64 {
+	p, below := &l.pruner, min(l.spec().SlotAt(now.Add(-l.KeepFor)), l.firstOpen())
+	slots := l.decided(Span{max(p.expiredBelow, l.floor()), below}, batch)
+	p.scanning = false
+	for _, slot := range slots {
+		if l.inForce(l.Record(slot)) {
+			return slot
+		}
+		if !l.CatchingUp() || l.rounds == nil {
+			p.expiredBelow = slot + 1
+		}
+	}
+	if len(slots) < batch {
+		return below
+	}
+	p.scanning = p.expiredBelow > slots[0]
+	return slots[batch-1] + 1
+}
+
+func (l *Log) inForce(record *tally.Record) bool {
+	return record != nil && record.Saved() && record.Motion.Expires(l.env.Chain).After(l.env.Wall())
+}
+
+// markBefore returns where a mark goes that may reach to a slot: just after the last round of the last whole step.
+func (l *Log) markBefore(slot uint64) uint64 {
+	last := l.LastDecided(l.spec().SlotAt(l.spec().SlotStart(slot).Truncate(l.step(markEvery))))
+	if last == 0 {
+		return 0
+	}
+	return last + 1
+}
+
+// firstOpen returns this host's oldest slot that has no outcome and may yet get one, or endOfTime.
+func (l *Log) firstOpen() uint64 {
+	return slices.Min(append(slices.DeleteFunc(l.openSlots(Span{0, endOfTime}), l.Stranded), endOfTime))
+}
+
+// Stranded reports whether a slot lies in a term that has ended, and has lost so many voters that nobody may ever
+// know more of it. Archiving and pruning go past such a slot, or one bad day would stop both for good.
+func (l *Log) Stranded(slot uint64) bool {
+	term := l.judge.TermAt(l.id, slot)
+	if _, ended := l.judge.End(l.id, term); !ended && !l.spec().Retired {
+		return false
+	}
+	a, err := l.term(term)
+	return err == nil && l.depleted(a)
+}
+
+// depleted reports whether some of an electorate's voters have been revoked, quarantined or given
+// another key, and the rest are no quorum besides each of themselves, as one that has restarted needs.
+func (h *History) depleted(a tally.Agreement) bool {
+	m := h.env.Manifest()
+	left := membersWhere(a, func(host core.HostID) bool {
+		return m.Active(host) && !h.env.Standing.Quarantined(host) && a.Holds(host, m.Hosts[host].Key)
+	})
+	if left.Count() == len(a.Members) {
+		return false
+	}
+	for member := range left.All() {
+		others := slices.Clone(left)
+		others.Remove(member)
+		if !a.IsQuorum(others) {
+			return true
+		}
+	}
+	return left.Count() == 0
+}
