@@ -10,7 +10,7 @@
         tasks_from: compare
 
 - name: Upgrade those one at a time, and stop at the first that does not come back
-  hosts: all:&qmesh_to_upgrade
+  hosts: all:!qmesh_to_leave
   serial: "{{ qmesh_at_once | default(1) }}"
   any_errors_fatal: true
   become: true
