@@ -46,7 +46,7 @@ func writeHosts(p *page, hosts []*qmeshv1.HostView) {
 	var fine []string
 	var troubled []*qmeshv1.HostView
 	for _, h := range hosts {
-		if h.GetState() == qmeshv1.HostView_STATE_OK {
+		if h.GetState() == qmeshv1.HostView_STATE_OK && h.GetReason() == "" {
 			fine = append(fine, h.GetName())
 		} else {
 			troubled = append(troubled, h)

@@ -110,7 +110,7 @@ func word(value fmt.Stringer, prefix string) string {
 func verdictOf(r *qmeshv1.Result) string {
 	text := word(r.GetState(), "STATE_")
 	if r.GetLate() {
-		text += " late"
+		text += " (learned here late)"
 	}
 	switch {
 	case r.GetState() != qmeshv1.State_STATE_SAVED:

@@ -47,6 +47,15 @@ func writeStatus(p *page, s *qmeshv1.StatusResponse) {
 	if !s.GetReadiness().GetReady() {
 		ready = "NOT ABLE TO VOTE: " + strings.Join(s.GetReadiness().GetReasons(), "; ")
 	}
+	var stopped []string
+	for _, a := range s.GetAuthorities() {
+		if a.GetStopped() != "" {
+			stopped = append(stopped, a.GetName())
+		}
+	}
+	if len(stopped) > 0 {
+		p.line("VOTING HAS STOPPED, as far as this host can see, in: %s", someNames(stopped))
+	}
 	p.line("host %s: %s", s.GetHost(), ready)
 	p.line("network %s, manifest %d, %d hosts", s.GetNetwork(), s.GetManifest(), s.GetHosts())
 	p.line("up %v, %d of %d links up, seen at %s", time.Duration(s.GetUptimeS())*time.Second, s.GetLinksUp(), s.GetLinks(), s.GetTaken().AsTime().Format(time.RFC3339))
@@ -61,7 +70,7 @@ func writeStatus(p *page, s *qmeshv1.StatusResponse) {
 			last, result = fmt.Sprintf("%s/%d", a.GetName(), mark.GetSlot()), word(mark.GetState(), "STATE_")
 			age = s.GetTaken().AsTime().Sub(mark.GetOpened().AsTime()).Round(time.Second).String()
 			if mark.GetUndecided() {
-				result += ": undecided"
+				result += ": no winner"
 			}
 			result += " (claimed)"
 		}

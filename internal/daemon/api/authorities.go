@@ -16,6 +16,8 @@ import (
 const (
 	// undecidedAfter is how many undecided tallies in a row need attention. One or two may be a split vote.
 	undecidedAfter = 3
+	// stoppedAfter is how many rounds in a row must go unsaved before voting counts as stopped, with no other sign of that.
+	stoppedAfter = 3
 	// Rounds that have begun to fail more than once in the last relapseRounds need attention, even if the newest was saved.
 	relapseRounds = 10
 )
@@ -56,11 +58,17 @@ func (v authorityView) concern(format string, args ...any) {
 	v.Concerns = append(v.Concerns, fmt.Sprintf("%s: %s", v.GetName(), fmt.Sprintf(format, args...)))
 }
 
+// stop is concern for what keeps the authority from deciding anything.
+func (v authorityView) stop(format string, args ...any) {
+	v.concern(format, args...)
+	v.Stopped = fmt.Sprintf(format, args...)
+}
+
 func (v authorityView) addOpeners(e *manifest.Electorate) {
 	m := v.node.Env.Manifest()
 	standing := slices.DeleteFunc(slices.Clone(e.Openers), v.node.Quarantine.Quarantined)
 	if len(standing) == 0 {
-		v.concern("all of its hosts are quarantined, so no round can open")
+		v.stop("all of its hosts are quarantined, so no round can open")
 		return
 	}
 	acting := standing[0]
@@ -70,7 +78,7 @@ func (v authorityView) addOpeners(e *manifest.Electorate) {
 	v.Acting = m.Hosts[acting].Name
 	switch {
 	case !slices.ContainsFunc(standing, v.running):
-		v.concern("none of its hosts can be reached, so no round can open")
+		v.stop("none of its hosts can be reached, so no round can open")
 	case !v.running(acting):
 		v.concern("its acting host, %s, cannot be reached, and no standby has opened a round since", v.GetActing())
 	}
@@ -86,16 +94,19 @@ func (v authorityView) addLedger(rounds int) {
 	}
 	for _, incident := range v.ledger.Incidents {
 		v.Incidents = append(v.Incidents, &qmeshv1.Incident{
-			Kind: qmeshv1.Incident_Kind(incident.Kind), FromSlot: incident.From, ToSlot: incident.To, Rounds: uint32(incident.Rounds),
+			Kind: qmeshv1.Incident_Kind(incident.Kind), FromSlot: incident.From, ToSlot: incident.To, Rounds: uint32(incident.Rounds), Partial: incident.Partial,
 		})
 	}
 	last, used := v.ledger.Last()
 	v.Quiet = v.ledger.Quiet()
 	if v.GetQuiet() {
-		v.concern("it has gone quiet: no round for %v, where one came every %v", v.node.Env.Wall().Sub(last.Opened).Round(time.Second), v.ledger.UsualGap())
+		v.stop("it has gone quiet: no round for %v, where one came every %v", v.node.Env.Wall().Sub(last.Opened).Round(time.Second), v.ledger.UsualGap())
 	}
 	if run := v.ledger.UndecidedRun(); run >= undecidedAfter {
-		v.concern("its last %d tallies were undecided", run)
+		v.concern("its last %d tallies had no winner", run)
+	}
+	if marks := v.ledger.Newest(stoppedAfter); len(marks) == stoppedAfter && !slices.ContainsFunc(marks, func(m watch.Mark) bool { return m.State == round.Saved }) {
+		v.stop("none of its last %d rounds was saved", stoppedAfter)
 	}
 	if times := v.ledger.Relapses(relapseRounds); times > 1 {
 		v.concern("its rounds have begun to fail %d times in the last %d", times, relapseRounds)
@@ -162,7 +173,7 @@ func (v authorityView) judgeMargin(own round.Status) {
 	v.SpareUnknown = !v.watch.Informed()
 	switch {
 	case v.GetSpare() < 0:
-		v.concern("too few of its %d voting hosts are left for a quorum", v.GetHosts())
+		v.stop("too few of its %d voting hosts are left for a quorum", v.GetHosts())
 	case v.GetSpare() == 0:
 		v.concern("the loss of one more voting host can stop its rounds")
 	case used && last.State != round.Saved && (own.Overdue > 0 || !v.GetFollowed()):

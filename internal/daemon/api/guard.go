@@ -77,7 +77,7 @@ func (s *Server) admitRequest(w http.ResponseWriter, r *http.Request, allowed ro
 	}
 	r = r.WithContext(ctx)
 	r.Body = body
-	next.ServeHTTP(meteredWriter{w, who.share, price}, r)
+	next.ServeHTTP(meteredWriter{explainingWriter{w}, who.share, price}, r)
 	return nil
 }
 

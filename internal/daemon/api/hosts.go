@@ -89,7 +89,7 @@ func (s survey) handicap(host core.HostID) string {
 	case watch.Down:
 		return "its neighbours have lost it (" + some(hostNames(s.node.Env.Manifest(), outage.LostBy)) + "): it is stopped or paused, or those links are down"
 	case watch.CutOff:
-		return "no working link leads to it from this host; it may be running"
+		return "no working link leads to it from this host; it may be running or not"
 	}
 	var words []string
 	for _, kind := range faults {
@@ -119,9 +119,36 @@ func (s survey) view(host core.HostID) *qmeshv1.HostView {
 	case qmeshv1.HostView_STATE_DOWN, qmeshv1.HostView_STATE_CUT_OFF:
 		view.Reason, view.Basis, view.Since = s.handicap(host), qmeshv1.Basis_BASIS_CLAIMED, timestamppb.New(s.watch.Outage(host).Since)
 	default:
-		view.Reason, view.Basis = cmp.Or(s.handicap(host), s.suspects[host]), qmeshv1.Basis_BASIS_CLAIMED
+		view.Reason, view.Basis = cmp.Or(s.handicap(host), s.suspects[host], s.unwitnessed(host)), qmeshv1.Basis_BASIS_CLAIMED
 	}
+	s.addEvidence(view, host)
 	return view
+}
+
+// unwitnessed says so if no host whose word counts would report this one lost.
+func (s survey) unwitnessed(host core.HostID) string {
+	n := s.node
+	if host == n.Env.Self || slices.ContainsFunc(n.Env.Manifest().Neighbours(host), func(next core.HostID) bool {
+		return next == n.Env.Self || !n.Quarantine.Quarantined(next)
+	}) {
+		return ""
+	}
+	return "all its neighbours are quarantined, so it may be down without anybody saying so"
+}
+
+// addEvidence keeps a proof in view after its host has been revoked or readmitted.
+func (s survey) addEvidence(view *qmeshv1.HostView, host core.HostID) {
+	n := s.node
+	view.Evidence = n.Presence.Twin(host) != nil
+	for _, record := range n.Quarantine.Records() {
+		if record.Finding.Host != host {
+			continue
+		}
+		view.Evidence = true
+		if record != n.Quarantine.Against(host) || view.GetState() == qmeshv1.HostView_STATE_RETIRED {
+			view.Reason = strings.TrimSpace(fmt.Sprintf("%s (A key that is no longer in use has a proof against it: %s)", view.GetReason(), validText(proof.Explain(n.Env.Chain, record.Finding))))
+		}
+	}
 }
 
 func (s survey) views(troubledOnly bool) (views []*qmeshv1.HostView) {
@@ -159,6 +186,13 @@ func (s survey) concerns(troubled []*qmeshv1.HostView) (concerns []string) {
 		}
 		list(kind.words, names)
 	}
+	var archivers []string
+	for _, host := range s.node.Env.Manifest().Archivers {
+		if !s.running(host) {
+			archivers = append(archivers, s.node.Env.Manifest().Hosts[host].Name)
+		}
+	}
+	list(fmt.Sprintf("of the %d archivers quarantined or out of reach, so old tallies have fewer copies and disks may fill", len(s.node.Env.Manifest().Archivers)), archivers)
 	for _, kind := range faults {
 		list(fmt.Sprintf("reporting %q", kind.words), s.withFault(kind.fault))
 	}

@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"fmt"
+	"net/http"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -34,3 +35,27 @@ func (strictJSON) Unmarshal(data []byte, value any) error {
 	}
 	return protojson.Unmarshal(data, message)
 }
+
+// bareRefusals has words for each status that connect sends with no body.
+var bareRefusals = map[int]string{
+	http.StatusMethodNotAllowed: "a call is a POST",
+	http.StatusUnsupportedMediaType: "this call does not take that Content-Type. Send application/json. " +
+		"A stream needs gRPC or application/connect+json: with plain JSON, call Poll in place of Follow",
+	http.StatusHTTPVersionNotSupported: "a stream that goes both ways needs HTTP/2",
+}
+
+// explainingWriter gives those refusals the same body as any other error.
+type explainingWriter struct{ http.ResponseWriter }
+
+func (w explainingWriter) WriteHeader(status int) {
+	words, bare := bareRefusals[status]
+	if bare {
+		w.Header().Set("Content-Type", "application/json")
+	}
+	w.ResponseWriter.WriteHeader(status)
+	if bare {
+		_, _ = fmt.Fprintf(w, `{"code":"invalid_argument","message":%q}`, words)
+	}
+}
+
+func (w explainingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

@@ -10,7 +10,9 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/quarantine"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
@@ -20,6 +22,9 @@ import (
 func (s operatorService) Why(ctx context.Context, r *connect.Request[qmeshv1.WhyRequest]) (*connect.Response[qmeshv1.WhyResponse], error) {
 	return respond(readRound(ctx, s.Server, r.Msg.GetAuthority(), r.Msg.GetSlot(), func(n *node.Node, result *round.Result) (*qmeshv1.WhyResponse, error) {
 		e := explanation{node: n, watch: s.watch, round: result, WhyResponse: &qmeshv1.WhyResponse{Result: resultMessage(n, result, false)}}
+		if !n.Rounds.Serves(result.Authority) { // It learned the outcome only by asking, so its own times say nothing of the round.
+			e.Result.Late, e.Result.Learned = false, nil
+		}
 		e.write()
 		return e.WhyResponse, nil
 	}))
@@ -82,11 +87,24 @@ func (e *explanation) writeSaved() {
 		e.verified("The opener did not finish the round. The voters closed it, in view %d.", r.Record.View)
 	}
 	took := r.Learned.Sub(r.Motion.Opened).Round(time.Millisecond)
-	if r.Late {
-		e.claimed("This host learned of it late, %v after the opening.", took)
-	} else {
+	switch {
+	case !e.node.Rounds.Serves(r.Authority):
+		e.writeReportedTime()
+	case r.Late:
+		e.claimed("This host learned of it late, %v after the opening. Other hosts may have known in time.", took)
+	default:
 		e.claimed("This host learned of it %v after the opening.", took)
 	}
+}
+
+func (e *explanation) writeReportedTime() {
+	for _, mark := range e.watch.Ledger(e.round.Authority).Marks {
+		if mark.Slot == e.round.Slot && mark.State == round.Saved {
+			e.claimed("The authority's hosts say that they knew of it %v after the opening.", mark.Took.Round(time.Millisecond))
+			return
+		}
+	}
+	e.claimed("This host takes no part in the authority, and does not know how soon the voters knew of it.")
 }
 
 func (e *explanation) writeAbstainers() {
@@ -101,8 +119,8 @@ func (e *explanation) writeAbstainers() {
 	}
 }
 
-// writeAbsent says who was missing. It reads only what was kept of the round, and nothing
-// that is known of the hosts now, so the answer is the same on every host and at any time.
+// writeAbsent says who was missing. It reads only proofs and what was kept of the round, and not how
+// the hosts are now, so the answer is the same on every host and at any time.
 func (e *explanation) writeAbsent() {
 	r, m := e.round, e.node.Env.Manifest()
 	roll, refusal := r.Roll, ""
@@ -114,7 +132,7 @@ func (e *explanation) writeAbsent() {
 	for at, member := range r.Electorate.Members {
 		name, counted, note := m.Hosts[member.Host].Name, r.State == round.Saved && r.Count.Members.Has(at), ""
 		if !counted {
-			note = e.noteOn(at, roll, refusal)
+			note = e.withQuarantine(e.noteOn(at, roll, refusal), member.Host)
 		}
 		if !counted && roll != nil && roll.Lacks(at) {
 			e.Missing, absent[note] = append(e.Missing, name), append(absent[note], name)
@@ -146,6 +164,21 @@ func (e *explanation) writeRest(roll *tally.Roll) {
 	case len(e.Missing) == 0:
 		e.claimed("Every voting host answered the opener at some step.")
 	}
+}
+
+// withQuarantine adds to the note on a missing host any proof against the key that it had in the round's term.
+func (e *explanation) withQuarantine(note string, host manifest.HostID) string {
+	key, _, err := e.node.Env.Chain.KeyAt(e.round.Motion.Slot.Term, host)
+	records := e.node.Quarantine.Records()
+	at := slices.IndexFunc(records, func(r *quarantine.Record) bool { return r.Finding.Key == key })
+	if err != nil || at < 0 {
+		return note
+	}
+	if held := records[at].Received; held.After(e.round.Deadline) {
+		return fmt.Sprintf("%s; it is quarantined too, by a proof that this host got only later, at %s UTC", note, held.UTC().Format(time.DateTime))
+	}
+	e.verified("Host %s is quarantined under the key that it had then, and has no vote with it.", e.node.Env.Manifest().Hosts[host].Name)
+	return "the host was quarantined, so its ballot does not count"
 }
 
 // noteOn says why a member has no ballot in the round.

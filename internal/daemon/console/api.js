@@ -3,12 +3,12 @@
 /**
  * The parts of the host's API that the console reads.
  * @typedef {{id: string, opened: string, deadline: string}} MotionView
- * @typedef {{authority: string, slot: string, state: string, late: boolean, winner: string, learned?: string, motion?: MotionView,
+ * @typedef {{authority: string, slot: string, state: string, late: boolean, winner: string, verdict?: string, learned?: string, motion?: MotionView,
  *   amount?: {median: string, low: string, high: string}}} RoundView
  * @typedef {{slot: string, state: string, late: boolean, undecided: boolean, opened: string, tookMs: number}} MarkView
- * @typedef {{kind: string, fromSlot: string, toSlot: string, rounds: number}} IncidentView
- * @typedef {{name: string, state: string, reason: string, basis: string, dependents: string[], since?: string}} HostView
- * @typedef {{name: string, acting: string, hosts: number, spare: number, spareUnknown: boolean, followed: boolean, quiet: boolean, deadlineMs: number,
+ * @typedef {{kind: string, fromSlot: string, toSlot: string, rounds: number, partial: boolean}} IncidentView
+ * @typedef {{name: string, state: string, reason: string, basis: string, dependents: string[], since?: string, evidence: boolean}} HostView
+ * @typedef {{name: string, acting: string, hosts: number, spare: number, spareUnknown: boolean, followed: boolean, quiet: boolean, stopped: string, deadlineMs: number,
  *   periodNs: string, offsetNs: string, marks: MarkView[], incidents: IncidentView[], missing: string[], concerns: string[]}} AuthorityView
  * @typedef {{a: string, b: string}} LinkView
  * @typedef {{host: string, network: string, manifest: string, hosts: number, taken: string, readiness: {ready: boolean, reasons: string[]},

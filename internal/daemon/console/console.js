@@ -13,6 +13,8 @@ class MeshConsole {
     this.rows = new Map();
     /** What the detail panel is about: a host, a round, or nothing. A round that is settled is not read again. */
     this.host = "";
+    /** What was said of the chosen host when it was opened, since a status leaves out those that are ok. @type {HostView | undefined} */
+    this.hostView = undefined;
     /** @type {{authority: string, slot: string, reading?: boolean, settled?: boolean} | undefined} */
     this.round = undefined;
     this.updated = 0;
@@ -51,6 +53,7 @@ class MeshConsole {
     Object.assign(element("#trouble"), { hidden: !trouble, textContent: (this.updated ? "No update. " : "") + trouble });
     element("#view").classList.toggle("stale", trouble !== "");
     element("#ready").hidden = element("#health").hidden = trouble !== "";
+    element("#voting").hidden = trouble !== "" || !element("#voting").textContent;
     element("#age").textContent = trouble ? (this.updated ? `${duration(Date.now() - this.updated)} old` : "") : `updated ${timeOfDay(this.updated)}`;
     if (trouble) document.title = "(no update) Quarantine Mesh";
   }
@@ -73,11 +76,13 @@ class MeshConsole {
   }
 
   /** @param {StatusView} status */
-  showHeader({ host, network, manifest, hosts, readiness: { ready, reasons }, concerns: { length } }) {
+  showHeader({ host, network, manifest, hosts, authorities, readiness: { ready, reasons }, concerns: { length } }) {
+    const voting = votingTrouble(authorities);
+    if (element("#voting").textContent !== voting) element("#voting").textContent = voting; // A screen reader says each change.
     element("#source").textContent = `as host ${host} sees it · network ${network.slice(0, 12)} · manifest ${manifest} · ${hosts} hosts`;
-    Object.assign(element("#ready"), { className: ready ? "good" : "bad", textContent: ready ? "this host is able to vote" : `this host cannot vote: ${reasons.join("; ")}` });
+    Object.assign(element("#ready"), { className: ready ? (voting ? "" : "good") : "bad", textContent: ready ? "this host is able to vote" : `this host cannot vote: ${reasons.join("; ")}` });
     Object.assign(element("#health"), { className: length ? "bad" : "good", textContent: `${length || "nothing"} ${length > 1 ? "need" : "needs"} attention` });
-    document.title = `${length ? `(${length}) ` : ""}Quarantine Mesh`;
+    document.title = `${length ? `(${length}) ` : ""}${voting || "Quarantine Mesh"}`;
   }
 
   /** Those that need attention come first. @param {StatusView} status */
@@ -111,7 +116,16 @@ class MeshConsole {
     this.shade(host, []);
     if (round) this.fillDetail("reading", () => [make("h2", "", `${round.authority}/${round.slot}`), make("p", "hint", "Reading. The host may have to ask the voters.")]);
     this.showDetail();
+    if (host) void this.readHost(host);
     element("#detail").scrollIntoView({ block: "nearest" });
+  }
+
+  /** A failure needs no word of its own: the next refresh meets it too. @param {string} name */
+  async readHost(name) {
+    /** @type {{hosts: HostView[]}} */
+    const { hosts } = await call("OperatorService/Hosts", {}).catch(() => ({ hosts: [] }));
+    this.hostView = hosts.find((host) => host.name === name && host.state === "STATE_OK");
+    this.showDetail();
   }
 
   /** @param {string} host @param {string[]} related */
@@ -131,7 +145,7 @@ class MeshConsole {
     const { network, troubled } = this.status, { map, index } = this.mesh, at = index.get(this.host) ?? -1;
     if (this.round) void this.showRound(this.round, network);
     if (!this.host) return;
-    const host = troubled.find(({ name }) => name === this.host) ?? { name: this.host, state: "STATE_OK", reason: "", basis: "", dependents: [] };
+    const host = [...troubled, this.hostView].find((view) => view?.name === this.host) ?? { name: this.host, state: "STATE_OK", reason: "", basis: "", dependents: [], evidence: false };
     const neighbours = map.graph.links.flatMap(([a, b]) => (a === at || b === at ? map.graph.hosts[a + b - at] : []));
     this.shade(host.name, host.dependents);
     this.fillDetail([host, neighbours], () => hostPanel(host, neighbours, network, this.open));

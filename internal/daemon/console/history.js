@@ -47,10 +47,11 @@ class HistoryPanel {
   }
 
   /** @param {AuthorityView} authority @param {IncidentView} incident */
-  incidentLine(authority, { kind, fromSlot, toSlot, rounds }) {
+  incidentLine(authority, { kind, fromSlot, toSlot, rounds, partial }) {
     const from = slotStart(authority, fromSlot), to = slotStart(authority, Number(toSlot) + 1);
-    const what = kind === "KIND_QUIET" ? "no rounds" : `${rounds} ${rounds === 1 ? "round" : "rounds"} ${kind === "KIND_NOT_SAVED" ? "not saved by the deadline" : "undecided"}`;
-    return make("p", "", link(dateAndTime(from), () => this.centre(Number(fromSlot))), ` for ${duration(to - from)}: ${what}`);
+    const what = kind === "KIND_QUIET" ? "no rounds" : `${rounds} ${rounds === 1 ? "round" : "rounds"} ${kind === "KIND_NOT_SAVED" ? "not saved by the deadline" : "with no winner"}`;
+    const doubt = partial ? [make("span", "hint partial", " (partial: this host did not see all of that time, so the start and length may be wrong)")] : [];
+    return make("p", "", link(dateAndTime(from), () => this.centre(Number(fromSlot))), ` for ${duration(to - from)}: ${what}`, ...doubt);
   }
 
   /** @param {number} slot */

@@ -55,7 +55,7 @@ function downloadOffer(what, name, request, network) {
 const MEANINGS = {
   ok: "Nothing is known against it, and its neighbours have not reported it lost.",
   down: "Rounds and messages go round it. It catches up by itself when it is back.",
-  "cut off": "Look for hosts or links that are down between it and this host.",
+  "cut off": "Look for hosts or links between it and this host that are down, or have been revoked.",
   "cannot vote": "It is running and relaying. Its own status says more.",
   suspect: "Paths avoid it when they can. It keeps its vote, and the suspicion fades.",
   twin: "It counts once, and the older process is shut out. It is not quarantined.",
@@ -71,16 +71,16 @@ function hostPanel(host, neighbours, network, open) {
   if (host.reason) parts.push(make("p", "", badge(host.basis), " ", host.reason));
   parts.push(make("p", "", MEANINGS[state]));
   if (host.dependents.length) parts.push(make("p", "", `Hosts that depend on it (${host.dependents.length}, shaded on the map): `, ...hostLinks(host.dependents, open)));
-  parts.push(make("p", "", "Neighbours: ", ...hostLinks(neighbours, open)));
+  parts.push(make("p", "", "Neighbours: ", ...(neighbours.length ? hostLinks(neighbours, open) : ["none"])));
   if (host.since) parts.push(make("p", "hint", `Known here since ${dateAndTime(Date.parse(host.since))}.`));
-  if (["twin", "confined", "removed"].includes(state)) parts.push(...downloadOffer("proof", host.name, { host: host.name }, network));
+  if (host.evidence) parts.push(...downloadOffer("proof", host.name, { host: host.name }, network));
   return parts;
 }
 
 /** @param {WhyView} why @param {string} network @param {Openers} open */
 function roundPanel({ result, findings, missing }, network, open) {
   const { authority, slot, amount } = result, saved = result.state === "STATE_SAVED";
-  const parts = [make("h2", "", `${authority}/${slot}: ${word(result.state)}${result.late ? " late" : ""}${saved ? `, ${result.winner || "undecided"}` : ""}`)];
+  const parts = [make("h2", "", `${authority}/${slot}: ${word(result.state)}${saved ? `, ${result.winner || word(result.verdict ?? "no winner")}` : ""}${result.late ? " (learned here late)" : ""}`)];
   if (result.motion) parts.push(make("p", "hint", `Opened at ${dateAndTime(Date.parse(result.motion.opened))}, in this browser's time zone.`));
   if (amount) {
     parts.push(make("p", "", badge("BASIS_VERIFIED"), ` Amount: the median vote is ${amount.median}. Whatever the missing agents would say, it lies from ${amount.low} to ${amount.high}.`));
@@ -102,14 +102,28 @@ function attentionLines(status, open) {
     if (hosts.length) lines.push(make("p", "", badge(hosts[0].basis), ` ${hosts.length} ${state}: `, ...hostLinks(hosts.map((h) => h.name), open)));
   }
   lines.push(...status.concerns.filter((text) => !STATE_CONCERN.test(text)).map((text) => make("p", "", text)));
-  return lines.length ? lines : [make("p", "hint", "No proof, twin or suspect is known here, and no host reports a fault.")];
+  if (!lines.length) lines.push(make("p", "hint", "No host is quarantined, a twin or a suspect here, and none reports a fault."));
+  const revoked = status.troubled.filter((host) => host.state === "STATE_RETIRED" && host.evidence).map((host) => host.name);
+  return revoked.length ? [...lines, make("p", "hint", "Revoked, with evidence against them: ", ...hostLinks(revoked, open))] : lines;
 }
+
+/** The header's word on the voting as a whole, or "" if nothing is known to have stopped it. @param {AuthorityView[]} authorities */
+function votingTrouble(authorities) {
+  /** @param {AuthorityView[]} some */
+  const which = (some) => (some.length === 1 ? some[0].name : `${some.length === authorities.length ? "all" : `${some.length} of`} ${authorities.length} authorities`);
+  const stopped = authorities.filter((a) => a.stopped), unknown = authorities.filter((a) => a.spareUnknown);
+  if (stopped.length) return `voting has stopped in ${which(stopped)}`;
+  return unknown.length ? `voting may have stopped in ${which(unknown)}` : "";
+}
+
+/** @type {Record<string, string>} */
+const BAR_WORDS = { late: "saved", undecided: "no winner" };
 
 /** @param {AuthorityView} authority @param {MarkView} mark @param {Openers} open */
 function roundBar(authority, mark, open) {
   const saved = mark.state === "STATE_SAVED", kind = (saved && mark.late && "late") || (mark.undecided && "undecided") || word(mark.state);
   const bar = make("button", kind);
-  bar.title = bar.ariaLabel = `${timeOfDay(Date.parse(mark.opened))} ${authority.name}/${mark.slot}: ${kind}` + (saved && mark.tookMs >= 0 ? `, known after ${mark.tookMs} ms` : "");
+  bar.title = bar.ariaLabel = `${timeOfDay(Date.parse(mark.opened))} ${authority.name}/${mark.slot}: ${BAR_WORDS[kind] ?? kind}` + (saved && mark.tookMs >= 0 ? `, known after ${mark.tookMs} ms` : "");
   bar.style.setProperty("--share", `${Math.max(15, (100 * mark.tookMs) / authority.deadlineMs) || 100}%`);
   bar.onclick = () => open.round(authority.name, mark.slot);
   return bar;
@@ -131,8 +145,30 @@ function authorityCells(authority, open) {
 /** What each element shows, so that one that has not changed keeps its focus. @type {WeakMap<Element, string>} */
 const shown = new WeakMap();
 
+/**
+ * A click is lost if its button is replaced or moved between press and release, so redrawing waits meanwhile.
+ * @type {{down?: Event, redraws: Map<Element, () => void>}}
+ */
+const press = { redraws: new Map() };
+addEventListener("pointerdown", (event) => {
+  if (event.button === 0 && event.target instanceof HTMLButtonElement) press.down = event;
+});
+for (const end of ["click", "pointerup", "pointercancel", "blur"]) {
+  addEventListener(end, () => {
+    const { down } = press, release = () => {
+      if (press.down !== down) return;
+      press.down = undefined;
+      press.redraws.forEach((redraw) => redraw());
+    };
+    if (end === "pointerup") setTimeout(release, 400); // A tap's click comes a moment after its release.
+    else release();
+  }, end === "click");
+}
+
 /** @param {Element} target @param {unknown} data @param {() => HTMLElement[]} render */
 function fill(target, data, render) {
+  press.redraws.delete(target);
+  if (press.down) return void press.redraws.set(target, () => fill(target, data, render));
   const key = JSON.stringify(data);
   if (shown.get(target) === key) return;
   shown.set(target, key);

@@ -126,8 +126,10 @@ class MeshMap {
 
   /** Returns the hosts with some text in their names, whatever its case, accents and punctuation, the closest first. @param {string} text */
   search(text) {
+    /** Unicode does not take these letters apart, but people type them so. @type {Record<string, string>} */
+    const typed = { ß: "ss", æ: "ae", œ: "oe", þ: "th", ł: "l", ø: "o", đ: "d", ð: "d", ħ: "h", ı: "i", ŧ: "t", ŋ: "n", ə: "e", ς: "σ" };
     /** @param {string} name */
-    const fold = (name) => name.normalize("NFKD").toLowerCase().replaceAll("ß", "ss").replace(/[^\p{L}\p{N}]/gu, "");
+    const fold = (name) => name.normalize("NFKD").toLowerCase().replace(/[^\p{L}\p{N}]/gu, "").replace(/./gu, (letter) => typed[letter] ?? letter);
     const wanted = fold(text), names = this.graph.hosts.map(fold);
     /** @param {number} host */
     const distance = (host) => (this.graph.hosts[host] === text.trim() ? -1 : 1000 * names[host].indexOf(wanted) + names[host].length);

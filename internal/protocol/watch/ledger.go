@@ -43,23 +43,6 @@ type Marked struct {
 	Mark
 }
 
-// IncidentKind says why nothing was decided.
-type IncidentKind int
-
-// The kinds of incident.
-const (
-	NotSaved IncidentKind = iota + 1
-	Undecided
-	Quiet
-)
-
-// Incident is a run of slots in which an authority decided nothing.
-type Incident struct {
-	Kind     IncidentKind
-	From, To uint64
-	Rounds   int
-}
-
 // Ledger holds an authority's last rounds: this host's own results if it takes part, and otherwise what the authority's hosts report.
 type Ledger struct {
 	// Marks and Incidents are oldest first. Callers must not change them.
@@ -148,33 +131,14 @@ func (l *Ledger) add(mark Mark) bool {
 	}
 	if at == len(l.Marks) {
 		l.noteIncidents(mark)
+	} else {
+		l.refuteQuiet(mark.Slot)
 	}
 	l.Marks = slices.Insert(l.Marks, at, mark)
 	if len(l.Marks) > maxMarks {
 		l.Marks = slices.Delete(l.Marks, 0, 1)
 	}
 	return true
-}
-
-// noteIncidents is given each mark that is about to become the newest.
-func (l *Ledger) noteIncidents(mark Mark) {
-	last, _ := l.Last()
-	if l.quietAt(mark.Opened) {
-		l.Incidents = append(l.Incidents, Incident{Kind: Quiet, From: last.Slot + 1, To: mark.Slot - 1})
-	}
-	kind := Undecided
-	if mark.State != round.Saved {
-		kind = NotSaved
-	}
-	switch n := len(l.Incidents); {
-	case mark.State == round.Saved && !mark.Undecided:
-	case n > 0 && l.Incidents[n-1].Kind == kind && l.Incidents[n-1].To == last.Slot:
-		l.Incidents[n-1].To = mark.Slot
-		l.Incidents[n-1].Rounds++
-	default:
-		l.Incidents = append(l.Incidents, Incident{kind, mark.Slot, mark.Slot, 1})
-	}
-	l.Incidents = newest(l.Incidents, maxIncidents)
 }
 
 func newest[T any](all []T, count int) []T { return all[max(0, len(all)-count):] }

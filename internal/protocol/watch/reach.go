@@ -21,7 +21,7 @@ const (
 	Reached Reach = iota
 	// Down means that the host has neighbours within reach, and that all of them have lost it.
 	Down
-	// CutOff means that all its neighbours are out of reach, so it may well be running.
+	// CutOff means that it has no neighbour within reach, or none at all, so nothing is known of it.
 	CutOff
 )
 
@@ -38,6 +38,8 @@ type reach struct {
 	outages map[core.HostID]Outage
 	// links holds the lost links whose ends are both within reach.
 	links []manifest.Link
+	// lossy says that lost links have put some host out of reach. One that the manifest leaves with no link loses no packets.
+	lossy bool
 	// explainsUntil is when the last outage no longer explains lost packets.
 	explainsUntil time.Duration
 }
@@ -48,9 +50,6 @@ func linkOf(a, b core.HostID) manifest.Link { return manifest.Link{A: min(a, b),
 func (w *Watch) Refresh() {
 	lost, before := w.lostLinks(), w.reach
 	w.reach.outages, w.reach.links = map[core.HostID]Outage{}, nil
-	if len(lost) == 0 {
-		return
-	}
 	m, reached := w.env.Manifest(), w.flood(lost)
 	for i := range m.Hosts {
 		host := core.HostID(i)
@@ -71,7 +70,8 @@ func (w *Watch) Refresh() {
 			w.reach.links = append(w.reach.links, link)
 		}
 	}
-	if w.pastStartup() && (len(w.reach.outages) > 0 || !slices.Equal(w.reach.links, before.links)) {
+	w.reach.lossy = len(lost) > 0 && len(w.reach.outages) > 0
+	if w.pastStartup() && (w.reach.lossy || (len(lost) > 0 && !slices.Equal(w.reach.links, before.links))) {
 		w.reach.explainsUntil = w.env.Now() + aftermath
 	}
 }
@@ -128,5 +128,5 @@ func (w *Watch) LinksDown() []manifest.Link { return w.reach.links }
 
 // ExplainsLosses reports whether a host is down, or a host or link went down lately. Lost packets then say little against the relays on their way.
 func (w *Watch) ExplainsLosses() bool {
-	return len(w.reach.outages) > 0 || w.env.Now() < w.reach.explainsUntil
+	return w.reach.lossy || w.env.Now() < w.reach.explainsUntil
 }

@@ -370,3 +370,41 @@ func TestOverloadedHostsReportBadNewsOnlyAtRoutineInstants(t *testing.T) {
 		t.Errorf("20 failed rounds took %d floods when calm, and %d when overloaded", calm, overloaded)
 	}
 }
+
+func TestOutageThatAHostSawOnlyPartOfIsMarkedPartial(t *testing.T) {
+	w := newWorld(t, outsider(8, 3))
+	w.rounds(3)
+	for _, host := range []int{2, 4, 6} {
+		w.Hosts[host].Crash()
+	}
+	w.rounds(14)
+	for _, host := range []int{1, 7} {
+		w.Hosts[host].Crash()
+		w.Hosts[host].Start()
+	}
+	w.Run(10 * time.Second)
+	w.rounds(2)
+	for host, partial := range map[core.HostID]bool{0: false, 1: true, 7: true} {
+		got := w.watches[host].Ledger(0).Incidents
+		if len(got) != 1 || got[0].Partial != partial || (!partial && got[0].Rounds != 16) {
+			t.Errorf("host %d has the incidents %+v, of 16 rounds that were not saved", host, got)
+		}
+	}
+}
+
+func TestRoundsThatAHostMissedAreNoQuietTime(t *testing.T) {
+	w := newWorld(t, outsider(8, 3))
+	w.rounds(5)
+	w.Hosts[5].Crash()
+	w.Hosts[7].Pause()
+	w.rounds(40)
+	w.Hosts[5].Start()
+	w.Hosts[7].Resume()
+	w.rounds(10)
+	if got := w.watches[5].Ledger(0).Incidents; len(got) > 0 {
+		t.Errorf("a voter that has caught up has the incidents %+v", got)
+	}
+	if got := w.watches[7].Ledger(0).Incidents; slices.ContainsFunc(got, func(i watch.Incident) bool { return !i.Partial }) {
+		t.Errorf("a host that was paused is sure of the incidents %+v", got)
+	}
+}

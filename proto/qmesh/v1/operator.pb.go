@@ -656,7 +656,9 @@ type AuthorityView struct {
 	// The latest stretches of time without a decision since this host started, oldest first.
 	Incidents []*Incident `protobuf:"bytes,19,rep,name=incidents,proto3" json:"incidents,omitempty"`
 	// This host may still lack history that the other voters hold. Replace no other voter's disk meanwhile.
-	CatchingUp    bool `protobuf:"varint,20,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
+	CatchingUp bool `protobuf:"varint,20,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
+	// Why its voting has stopped, in plain words. Empty if this host knows of no such thing.
+	Stopped       string `protobuf:"bytes,21,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -831,6 +833,13 @@ func (x *AuthorityView) GetCatchingUp() bool {
 	return false
 }
 
+func (x *AuthorityView) GetStopped() string {
+	if x != nil {
+		return x.Stopped
+	}
+	return ""
+}
+
 // RoundMark is a round in brief.
 type RoundMark struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -838,7 +847,7 @@ type RoundMark struct {
 	// SAVED, FAILED or OVERDUE.
 	State State `protobuf:"varint,2,opt,name=state,proto3,enum=qmesh.v1.State" json:"state,omitempty"`
 	Late  bool  `protobuf:"varint,3,opt,name=late,proto3" json:"late,omitempty"`
-	// It was saved with no winner.
+	// It was saved with no winner: undecided or inconclusive.
 	Undecided bool                   `protobuf:"varint,4,opt,name=undecided,proto3" json:"undecided,omitempty"`
 	Opener    string                 `protobuf:"bytes,5,opt,name=opener,proto3" json:"opener,omitempty"`
 	Opened    *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=opened,proto3" json:"opened,omitempty"`
@@ -932,9 +941,11 @@ type Incident struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  Incident_Kind          `protobuf:"varint,1,opt,name=kind,proto3,enum=qmesh.v1.Incident_Kind" json:"kind,omitempty"`
 	// The first and last slot.
-	FromSlot      uint64 `protobuf:"varint,2,opt,name=from_slot,json=fromSlot,proto3" json:"from_slot,omitempty"`
-	ToSlot        uint64 `protobuf:"varint,3,opt,name=to_slot,json=toSlot,proto3" json:"to_slot,omitempty"`
-	Rounds        uint32 `protobuf:"varint,4,opt,name=rounds,proto3" json:"rounds,omitempty"`
+	FromSlot uint64 `protobuf:"varint,2,opt,name=from_slot,json=fromSlot,proto3" json:"from_slot,omitempty"`
+	ToSlot   uint64 `protobuf:"varint,3,opt,name=to_slot,json=toSlot,proto3" json:"to_slot,omitempty"`
+	Rounds   uint32 `protobuf:"varint,4,opt,name=rounds,proto3" json:"rounds,omitempty"`
+	// This host did not see all of that time: it or the opener was stopped, starting or cut off. The start, end and count may be wrong.
+	Partial       bool `protobuf:"varint,5,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -995,6 +1006,13 @@ func (x *Incident) GetRounds() uint32 {
 		return x.Rounds
 	}
 	return 0
+}
+
+func (x *Incident) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
 }
 
 type HostsRequest struct {
@@ -1172,7 +1190,9 @@ type HostView struct {
 	// The hosts that reach the largest part of the mesh only through quarantined hosts, this one among them.
 	Dependents []string `protobuf:"bytes,5,rep,name=dependents,proto3" json:"dependents,omitempty"`
 	// When the answering host first held the proof, or first found the host down or cut off.
-	Since         *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=since,proto3" json:"since,omitempty"`
+	Since *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=since,proto3" json:"since,omitempty"`
+	// Export gives a proof or a twin alarm against it. That may be against a key that it no longer has: reason says so.
+	Evidence      bool `protobuf:"varint,7,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1247,6 +1267,13 @@ func (x *HostView) GetSince() *timestamppb.Timestamp {
 		return x.Since
 	}
 	return nil
+}
+
+func (x *HostView) GetEvidence() bool {
+	if x != nil {
+		return x.Evidence
+	}
+	return false
 }
 
 type WhyRequest struct {
@@ -1789,7 +1816,7 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"links_down\x18\x0e \x03(\v2\x0e.qmesh.v1.LinkR\tlinksDown\x12)\n" +
 	"\x0edisk_days_left\x18\x0f \x01(\x01H\x00R\fdiskDaysLeft\x88\x01\x01B\x11\n" +
-	"\x0f_disk_days_left\"\xf9\x04\n" +
+	"\x0f_disk_days_left\"\x93\x05\n" +
 	"\rAuthorityView\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06acting\x18\x02 \x01(\tR\x06acting\x12\x14\n" +
@@ -1814,7 +1841,8 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\rsilent_agents\x18\x12 \x03(\tR\fsilentAgents\x120\n" +
 	"\tincidents\x18\x13 \x03(\v2\x12.qmesh.v1.IncidentR\tincidents\x12\x1f\n" +
 	"\vcatching_up\x18\x14 \x01(\bR\n" +
-	"catchingUp\"\xdd\x01\n" +
+	"catchingUp\x12\x18\n" +
+	"\astopped\x18\x15 \x01(\tR\astopped\"\xdd\x01\n" +
 	"\tRoundMark\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\x04R\x04slot\x12%\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x0f.qmesh.v1.StateR\x05state\x12\x12\n" +
@@ -1822,12 +1850,13 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\tundecided\x18\x04 \x01(\bR\tundecided\x12\x16\n" +
 	"\x06opener\x18\x05 \x01(\tR\x06opener\x122\n" +
 	"\x06opened\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x06opened\x12\x17\n" +
-	"\atook_ms\x18\a \x01(\rR\x06tookMs\"\xdb\x01\n" +
+	"\atook_ms\x18\a \x01(\rR\x06tookMs\"\xf5\x01\n" +
 	"\bIncident\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.qmesh.v1.Incident.KindR\x04kind\x12\x1b\n" +
 	"\tfrom_slot\x18\x02 \x01(\x04R\bfromSlot\x12\x17\n" +
 	"\ato_slot\x18\x03 \x01(\x04R\x06toSlot\x12\x16\n" +
-	"\x06rounds\x18\x04 \x01(\rR\x06rounds\"T\n" +
+	"\x06rounds\x18\x04 \x01(\rR\x06rounds\x12\x18\n" +
+	"\apartial\x18\x05 \x01(\bR\apartial\"T\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eKIND_NOT_SAVED\x10\x01\x12\x12\n" +
@@ -1843,7 +1872,7 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\bmanifest\x18\x03 \x01(\x04R\bmanifest\"\"\n" +
 	"\x04Link\x12\f\n" +
 	"\x01a\x18\x01 \x01(\tR\x01a\x12\f\n" +
-	"\x01b\x18\x02 \x01(\tR\x01b\"\xa5\x03\n" +
+	"\x01b\x18\x02 \x01(\tR\x01b\"\xc1\x03\n" +
 	"\bHostView\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.qmesh.v1.HostView.StateR\x05state\x12\x16\n" +
@@ -1852,7 +1881,8 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"dependents\x18\x05 \x03(\tR\n" +
 	"dependents\x120\n" +
-	"\x05since\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\xc3\x01\n" +
+	"\x05since\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12\x1a\n" +
+	"\bevidence\x18\a \x01(\bR\bevidence\"\xc3\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bSTATE_OK\x10\x01\x12\x11\n" +

@@ -1,0 +1,71 @@
+package watch
+
+import (
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+)
+
+// IncidentKind says why nothing was decided.
+type IncidentKind int
+
+// The kinds of incident.
+const (
+	NotSaved IncidentKind = iota + 1
+	Undecided
+	Quiet
+)
+
+// Incident is a run of slots in which an authority decided nothing.
+type Incident struct {
+	Kind     IncidentKind
+	From, To uint64
+	Rounds   int
+	// Partial says that this host may have missed rounds before, in or after the run.
+	Partial bool
+}
+
+// noteIncidents is given each mark that is about to become the newest.
+func (l *Ledger) noteIncidents(mark Mark) {
+	last, used := l.Last()
+	unseen := !used || slices.ContainsFunc([]core.HostID{l.w.env.Self, last.Opener, mark.Opener}, func(host core.HostID) bool {
+		return l.w.troubledAt[host].After(last.Opened)
+	})
+	if n := len(l.Incidents); n > 0 && unseen && l.Incidents[n-1].To == last.Slot {
+		l.Incidents[n-1].Partial = true
+	}
+	if l.quietAt(mark.Opened) {
+		l.Incidents = append(l.Incidents, Incident{Kind: Quiet, From: last.Slot + 1, To: mark.Slot - 1, Partial: unseen})
+	}
+	kind := Undecided
+	if mark.State != round.Saved {
+		kind = NotSaved
+	}
+	switch n := len(l.Incidents); {
+	case mark.State == round.Saved && !mark.Undecided:
+	case n > 0 && l.Incidents[n-1].Kind == kind && l.Incidents[n-1].To == last.Slot:
+		l.Incidents[n-1].To = mark.Slot
+		l.Incidents[n-1].Rounds++
+	default:
+		l.Incidents = append(l.Incidents, Incident{kind, mark.Slot, mark.Slot, 1, unseen})
+	}
+	l.Incidents = newest(l.Incidents, maxIncidents)
+}
+
+// refuteQuiet is given each round that this host learns of out of order. Of a quiet time that held it, only the longer side is left.
+func (l *Ledger) refuteQuiet(slot uint64) {
+	at := slices.IndexFunc(l.Incidents, func(i Incident) bool { return i.Kind == Quiet && i.From <= slot && slot <= i.To })
+	if at < 0 {
+		return
+	}
+	quiet := &l.Incidents[at]
+	if slot-quiet.From > quiet.To-slot {
+		quiet.To = slot - 1
+	} else {
+		quiet.From = slot + 1
+	}
+	if l.spec().SlotStart(quiet.To+1).Sub(l.spec().SlotStart(quiet.From)) < minQuiet {
+		l.Incidents = slices.Delete(l.Incidents, at, at+1)
+	}
+}
