@@ -12,13 +12,16 @@ host then died trying to rename it. And a branch page that named itself sent bbo
 | --- | --- |
 | Copy the live rows to a new file (`bolt.Compact`) | Needs room for the copy, on a disk that is full. Not built. |
 | A log-structured store such as Pebble | Its compactions need room too, and every stored folder would have to be converted. Not built. |
-| Ask bbolt for each page's type, and punch holes in the free ones | It touches every page through the map. On tmpfs that allocates the very pages that were freed. Not built. |
+| Ask bbolt for each page's type, and punch holes in the free ones | `Tx.Page` is its only interface to the free list, and touches every page through the map. In a file of 393 MiB, half of it free, that took 290 ms against 0.5 ms, and it grows with an archiver's age. On tmpfs it filled every hole again: 197 MiB became 393. |
 | Read bbolt's list of free pages, and punch holes | Needs no room, and reads one list. Built. |
 
 With nine rows in ten deleted, the test's file takes under a quarter of its blocks. The price is 150 lines that know bbolt's file format. The same lines walk
 the branch pages at each start, and find a page that is named twice. They never read a leaf, so that is about a hundredth of the file.
 For an archiver that is still 3 GB of scattered reads for each year held, by arithmetic, so a start now reads at most 2,048 pages of a level, drawn at random. A loop that it misses
 ends the process when it is read, and each restart draws again. Going on in the background would have held a read transaction, which keeps bbolt from growing its file.
+
+**A trap that we fell into.** The stored list also names the pages of the tree before, which a read that began before the commit is still using. Holes were punched under such reads, and on one
+thread a live row read as absent in the first checkpoint of a test. `Tx.Page` calls those pages free too. A commit now waits for the read in hand, which is at most 128 rows.
 
 **A trap that we saw only on paper.** bbolt writes a deletion to new pages. The old reserve went wholly to new tallies, so a disk that was full to the
 last block could never have been pruned. Half of the reserve is now kept until a failing write holds deletions. `pruning_frees_a_full_disk` in `.ci/check-field` fills the disk that far.

@@ -170,7 +170,7 @@ func (h *incarnation) run(ctx context.Context) (err error) {
 	h.loop.Gathered = h.node.Relay.TakeFrames // Or a timeout could overtake the reply that came with it.
 	h.loop.Post(h.env.Started.Fire)
 
-	stopServing, err := h.serve(ctx)
+	stopServing, err := h.serve(ctx, kept)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/api"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/hostlog"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/store"
 )
 
 // reopenEvery paces attempts on a port that cannot be served.
@@ -22,11 +23,14 @@ type port struct {
 }
 
 // serve starts the API, the console's own port if it has one, and the reports to systemd. It returns the function that stops them.
-func (h *incarnation) serve(ctx context.Context) (stop func(), err error) {
+func (h *incarnation) serve(ctx context.Context, kept *store.Store) (stop func(), err error) {
 	server, err := api.New(h, h.Folder, h.secret)
 	if err != nil {
 		return nil, err
 	}
+	kept.OnLoss(func(cause string) {
+		server.SetTrouble("data", cause+": messages that only this host held may be lost. Check the disk; a restart clears this notice")
+	})
 	agents := port{"api", h.settings.API, server.Serve}
 	listener, err := h.open(agents)
 	if errors.Is(err, api.ErrBadAddress) {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -14,6 +13,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -30,7 +30,7 @@ var ErrInUse = errors.New("another process is using this folder")
 
 var (
 	errDamaged = errors.New("the store is damaged")
-	// rowsBucket names the layout's version too. Its sequence number is the log's salt.
+	// rowsBucket names the layout's version too. Its sequence number is the checkpoint's epoch.
 	rowsBucket = []byte("rows-v1")
 )
 
@@ -39,25 +39,32 @@ const rowsCheckedAtOpen = 100_000
 
 // base holds the checkpointed rows, each with a checksum, which bbolt lacks.
 type base struct {
-	db        *bolt.DB
+	*damage
+	db *bolt.DB
+	// file is bbolt's own, which it closes.
+	file      *os.File
+	pageSize  int64
 	path      string
-	log       *slog.Logger
-	salt      uint32
+	epoch     epoch
 	condemned atomic.Bool
+	// fresh says that this process made the file.
+	fresh bool
+	// reading is held during each of the loop's reads, which run beside the store's job.
+	reading sync.Mutex
 	// released is the least free space in the file since that was last given back.
 	released int
 }
 
 // openBase sets a damaged file aside and begins an empty one, which peers refill.
-func openBase(path string, log *slog.Logger) (*base, error) {
-	b := &base{path: path, log: log}
+func openBase(path string, damage *damage) (*base, error) {
+	b := &base{path: path, damage: damage}
 	err := b.open()
 	if errors.Is(err, errDamaged) {
-		log.Error("cannot read the store", "error", err)
+		damage.lost("store.db cannot be read", "error", err)
 		b.condemn()
 		err = b.close()
 		if err == nil {
-			b = &base{path: path, log: log}
+			b = &base{path: path, damage: damage}
 			err = b.open()
 		}
 	}
@@ -69,23 +76,30 @@ func openBase(path string, log *slog.Logger) (*base, error) {
 
 func (b *base) open() error {
 	err := guard(func() (err error) {
-		b.db, err = bolt.Open(b.path, 0o600, &bolt.Options{Timeout: time.Second, FreelistType: bolt.FreelistMapType})
+		b.db, err = bolt.Open(b.path, 0o600, &bolt.Options{Timeout: time.Second, FreelistType: bolt.FreelistMapType, OpenFile: b.openFile})
+		if err == nil {
+			b.pageSize = int64(b.db.Info().PageSize)
+		}
 		return err
 	})
 	if err != nil {
 		return openingError(err)
 	}
-	fresh := false
 	err = guard(func() error {
 		return b.db.View(func(tx *bolt.Tx) (err error) {
-			fresh, err = b.inspect(tx)
+			b.fresh, err = b.inspect(tx)
 			return err
 		})
 	})
-	if err != nil || !fresh {
+	if err != nil || !b.fresh {
 		return err
 	}
-	return errors.Join(b.save(newRows()), disk.SyncDir(filepath.Dir(b.path)))
+	return errors.Join(b.save(newRows(), 0), disk.SyncDir(filepath.Dir(b.path)))
+}
+
+func (b *base) openFile(path string, flag int, mode os.FileMode) (_ *os.File, err error) {
+	b.file, err = os.OpenFile(path, flag, mode)
+	return b.file, err
 }
 
 // openingError blames the file only if the system has not refused a call, as for a lack of memory or of space.
@@ -107,7 +121,7 @@ func (b *base) inspect(tx *bolt.Tx) (fresh bool, err error) {
 	if info.Size() < tx.Size() {
 		return false, fmt.Errorf("%w: cut from %d to %d bytes", errDamaged, tx.Size(), info.Size())
 	}
-	if err := checkTree(tx, uint64(tx.Cursor().Bucket().Root()), branchesCheckedAtOpen); err != nil {
+	if err := b.pages(tx).checkTree(uint64(tx.Cursor().Bucket().Root()), branchesCheckedAtOpen); err != nil {
 		return false, err
 	}
 	bucket := tx.Bucket(rowsBucket)
@@ -123,11 +137,11 @@ func (b *base) inspect(tx *bolt.Tx) (fresh bool, err error) {
 		return false, fmt.Errorf("%w: it names no layout", errDamaged)
 	}
 	if root := uint64(bucket.Root()); root != 0 { // A small bucket has no page of its own.
-		if err := checkTree(tx, root, branchesCheckedAtOpen); err != nil {
+		if err := b.pages(tx).checkTree(root, branchesCheckedAtOpen); err != nil {
 			return false, err
 		}
 	}
-	b.salt = uint32(bucket.Sequence())
+	b.epoch = epoch(bucket.Sequence())
 	cursor, last := bucket.Cursor(), []byte(nil)
 	key, _ := cursor.First()
 	for n := 0; key != nil && n < rowsCheckedAtOpen; n++ {
@@ -181,7 +195,7 @@ func (b *base) checked(key string, stored []byte) []byte {
 		return slices.Clone(stored[:n])
 	}
 	if stored != nil {
-		b.log.Error("ignoring a damaged row of the store", "key", fmt.Sprintf("%.64q", key))
+		b.lost("a row of store.db is damaged", "key", fmt.Sprintf("%.64q", key))
 	}
 	return nil
 }
@@ -190,13 +204,25 @@ func (b *base) get(key string) (value []byte, err error) {
 	if b.db == nil {
 		return nil, nil
 	}
-	err = guard(func() error {
+	err = b.view(func(rows *bolt.Bucket) { value = b.checked(key, rows.Get([]byte(key))) })
+	return value, err
+}
+
+func (b *base) view(read func(rows *bolt.Bucket)) error {
+	b.reading.Lock()
+	defer b.reading.Unlock()
+	return guard(func() error {
 		return b.db.View(func(tx *bolt.Tx) error {
-			value = b.checked(key, tx.Bucket(rowsBucket).Get([]byte(key)))
+			read(tx.Bucket(rowsBucket))
 			return nil
 		})
 	})
-	return value, err
+}
+
+// outwaitReads returns once no read can still be using a page that the last commit freed.
+func (b *base) outwaitReads() {
+	b.reading.Lock()
+	defer b.reading.Unlock()
 }
 
 // walk gives use a function that yields the rows with a prefix, from first on.
@@ -223,34 +249,32 @@ func (b *base) walk(prefix, first string, dir direction, use func(next func() (r
 }
 
 func (b *base) read(prefix, first string, skipFirst bool, dir direction, most int) (rows []row, err error) {
-	err = guard(func() error {
-		return b.db.View(func(tx *bolt.Tx) error {
-			cursor := tx.Bucket(rowsBucket).Cursor()
-			step := cursor.Next
-			key, stored := cursor.Seek([]byte(first))
-			if dir == downwards {
-				step = cursor.Prev
-				if key == nil {
-					key, stored = cursor.Last()
-				} else if string(key) != first {
-					key, stored = step()
-				}
-			}
-			if skipFirst && string(key) == first {
+	err = b.view(func(bucket *bolt.Bucket) {
+		cursor := bucket.Cursor()
+		step := cursor.Next
+		key, stored := cursor.Seek([]byte(first))
+		if dir == downwards {
+			step = cursor.Prev
+			if key == nil {
+				key, stored = cursor.Last()
+			} else if string(key) != first {
 				key, stored = step()
 			}
-			for ; len(rows) < most && strings.HasPrefix(string(key), prefix); key, stored = step() {
-				rows = append(rows, row{key: string(key), value: b.checked(string(key), stored)})
-			}
-			return nil
-		})
+		}
+		if skipFirst && string(key) == first {
+			key, stored = step()
+		}
+		for ; len(rows) < most && strings.HasPrefix(string(key), prefix); key, stored = step() {
+			rows = append(rows, row{key: string(key), value: b.checked(string(key), stored)})
+		}
 	})
 	return rows, err
 }
 
-// save writes rows and a new salt in one transaction.
-func (b *base) save(rows *btree.BTreeG[row]) error {
-	salt := rand.Uint32()
+// save writes rows and a new epoch in one transaction.
+func (b *base) save(rows *btree.BTreeG[row], count uint32) error {
+	defer b.outwaitReads()
+	next := epoch(count)<<32 | epoch(rand.Uint32())
 	err := guard(func() error {
 		return b.db.Update(func(tx *bolt.Tx) error {
 			bucket, err := tx.CreateBucketIfNotExists(rowsBucket)
@@ -271,13 +295,22 @@ func (b *base) save(rows *btree.BTreeG[row]) error {
 				}
 				return err == nil
 			})
-			return errors.Join(err, bucket.SetSequence(uint64(salt)))
+			return errors.Join(err, bucket.SetSequence(uint64(next)))
 		})
 	})
 	if err == nil {
-		b.salt = salt
+		b.epoch = next
 	}
 	return err
+}
+
+// roots returns the file's first two pages, which say where its trees begin.
+func (b *base) roots() ([]byte, error) {
+	roots := make([]byte, 2*b.pageSize)
+	if _, err := b.file.ReadAt(roots, 0); err != nil {
+		return nil, fmt.Errorf("%w: %w", errDamaged, err)
+	}
+	return roots, nil
 }
 
 // shrink releases the free pages, once there are many more than after the last time.

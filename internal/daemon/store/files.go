@@ -19,6 +19,7 @@ const minReserveBytes = 2 * checkpointBytes
 var (
 	errReserveSpent = fmt.Errorf("the disk's reserve is in use: %w", syscall.ENOSPC)
 	errGone         = errors.New("the store's files have been removed or replaced")
+	errCut          = errors.New("a file of the store has been cut short")
 )
 
 // files is the store's side on disk. Only the store's one job at a time writes to it.
@@ -30,19 +31,21 @@ type files struct {
 	reserved bool
 	// reserveBytes is the size of the reserve when it is not spent. It is under ReserveBytes while other files leave no room for that.
 	reserveBytes int64
-	// opened holds the files that are written, by path.
+	// unsettled holds the roots of store.db as bbolt sees them, while the disk may hold others.
+	unsettled []byte
+	// opened holds the files that are written, by path, as the last job left them.
 	opened map[string]os.FileInfo
 	// absent says why there are no files, if so.
 	absent error
 }
 
-func openFiles(options Options, replay func(record []byte) error) (*files, error) {
-	base, err := openBase(filepath.Join(options.Dir, "store.db"), options.Log)
+func openFiles(options Options, replay func(record []byte) error, damage *damage) (*files, error) {
+	base, err := openBase(filepath.Join(options.Dir, "store.db"), damage)
 	if err != nil {
 		return nil, err
 	}
-	f := &files{Options: options, base: base, reserveBytes: options.ReserveBytes, opened: map[string]os.FileInfo{}}
-	f.log, err = openWriteAhead(options.FS, filepath.Join(options.Dir, "store.wal"), base.salt, replay)
+	f := &files{Options: options, base: base, log: &writeAhead{}, reserveBytes: options.ReserveBytes, opened: map[string]os.FileInfo{}}
+	f.log.file, err = options.FS.Open(f.logPath())
 	if err != nil {
 		return nil, errors.Join(err, base.close())
 	}
@@ -50,7 +53,14 @@ func openFiles(options Options, replay func(record []byte) error) (*files, error
 	if err != nil {
 		return nil, errors.Join(err, f.log.file.Close(), base.close())
 	}
-	for _, name := range []string{"store.db", "store.wal"} {
+	err = f.log.recover(base.epoch, replay, damage)
+	if err == nil && !base.fresh { // The last process may have ended in a commit, or after one that failed.
+		f.unsettled, err = base.roots()
+	}
+	if err != nil {
+		return nil, errors.Join(err, f.close())
+	}
+	for _, name := range []string{"store.db", "store.wal", "store.keys"} {
 		path := filepath.Join(options.Dir, name)
 		f.opened[path], err = os.Stat(path)
 		if err != nil {
@@ -62,14 +72,23 @@ func openFiles(options Options, replay func(record []byte) error) (*files, error
 }
 
 // stillThere notices a file that has been deleted or restored under the running host. Writes to it succeed, and no later start finds them.
-func (f *files) stillThere() error {
+// A cut in the log or the keys is a failed write like any other, which the next job mends from memory.
+func (f *files) stillThere() (cut error) {
 	for path, opened := range f.opened {
 		now, err := os.Stat(path)
-		if errors.Is(err, os.ErrNotExist) || (err == nil && !os.SameFile(opened, now)) {
+		switch {
+		case errors.Is(err, os.ErrNotExist) || (err == nil && !os.SameFile(opened, now)):
 			return errGone
+		case err != nil:
+			continue
+		case now.Size() < opened.Size() && path == f.base.path:
+			return fmt.Errorf("%w: %w", errDamaged, errCut)
+		case now.Size() < opened.Size():
+			cut = fmt.Errorf("%w: %s", errCut, path)
 		}
+		f.opened[path] = now
 	}
-	return nil
+	return cut
 }
 
 func (f *files) close() error {
@@ -79,16 +98,45 @@ func (f *files) close() error {
 	return errors.Join(f.keys.Close(), f.log.file.Close(), f.base.close())
 }
 
-// checkpoint saves rows under a new salt, which voids every record of the log in the same commit.
+// checkpoint saves rows under a new epoch, which voids every record of the log in the same commit.
 func (f *files) checkpoint(rows *btree.BTreeG[row]) error {
-	if err := f.FS.Commit(func() error { return f.base.save(rows) }); err != nil {
+	if err := errors.Join(f.settle(), f.log.stretch()); err != nil {
 		return err
 	}
-	f.log.restart(f.base.salt)
+	if err := f.FS.Commit(func() error { return f.base.save(rows, f.base.epoch.count()+1) }); err != nil {
+		var unread error
+		f.unsettled, unread = f.base.roots()
+		return errors.Join(err, unread)
+	}
 	freed := f.base.shrink()
+	if !f.reserved {
+		_ = f.log.release(f.logPath()) // The log uses the space again if it stays.
+	}
 	if freed || (f.reserved && f.reserveBytes < f.ReserveBytes) {
 		f.reserveWhatFits()
 	}
+	return f.log.restart(f.base.epoch)
+}
+
+// settle makes the disk's root the one that bbolt sees. When a commit's last sync fails, bbolt goes on from the new
+// root, and its next commit would write over pages of the old one, which a power cut would bring back.
+// A sync alone would not do: Linux does not write a page again after it has failed.
+func (f *files) settle() error {
+	if f.unsettled == nil {
+		return nil
+	}
+	if err := f.stillThere(); err != nil { // These roots belong in no other file.
+		return err
+	}
+	file, err := f.FS.Open(f.base.path)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(f.unsettled, 0)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	f.unsettled = nil
 	return nil
 }
 
@@ -112,6 +160,7 @@ func (f *files) tendReserve(written error, awaited, deleting bool) error {
 	return nil
 }
 
+func (f *files) logPath() string     { return filepath.Join(f.Dir, "store.wal") }
 func (f *files) reservePath() string { return filepath.Join(f.Dir, "reserve") }
 
 func (f *files) reserveSize() int64 {

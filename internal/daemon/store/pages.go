@@ -2,7 +2,6 @@ package store
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -37,15 +36,14 @@ const (
 // pages reads the database's file beside bbolt, while nothing writes to it.
 type pages struct {
 	*os.File
+	tx   uint64
 	size int64
 	// count is how many pages the newest transaction uses.
 	count uint64
 }
 
-func openPages(tx *bolt.Tx, flag int) (*pages, error) {
-	file, err := os.OpenFile(tx.DB().Path(), flag, 0)
-	size := int64(tx.DB().Info().PageSize)
-	return &pages{File: file, size: size, count: uint64(tx.Size() / size)}, err
+func (b *base) pages(tx *bolt.Tx) *pages {
+	return &pages{File: b.file, tx: uint64(tx.ID()), size: b.pageSize, count: uint64(tx.Size() / b.pageSize)}
 }
 
 func (p *pages) read(id uint64, bytes int) ([]byte, error) {
@@ -58,12 +56,12 @@ func (p *pages) read(id uint64, bytes int) ([]byte, error) {
 }
 
 // free lists the pages that a transaction does not use, in rising order.
-func (p *pages) free(tx *bolt.Tx) ([]uint64, error) {
-	meta, err := p.read(uint64(tx.ID()%2), metaTx+8)
+func (p *pages) free() ([]uint64, error) {
+	meta, err := p.read(p.tx%2, metaTx+8)
 	if err != nil {
 		return nil, err
 	}
-	if native.Uint64(meta[metaTx:]) != uint64(tx.ID()) {
+	if native.Uint64(meta[metaTx:]) != p.tx {
 		return nil, fmt.Errorf("%w: its newest root is missing", errDamaged)
 	}
 	list := native.Uint64(meta[metaFreelist:])
@@ -107,13 +105,8 @@ func (p *pages) children(id uint64) ([]uint64, error) {
 // checkTree refuses a tree that names a page twice, or names a free one. It reads only the branches, which are
 // about a hundredth of the file: all leaves lie at one depth, so any page of a level speaks for the rest.
 // Of a level wider than most it reads a random sample. A loop that it misses ends the process, and a later start finds it.
-func checkTree(tx *bolt.Tx, root uint64, most int) error {
-	p, err := openPages(tx, os.O_RDONLY)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = p.Close() }() // Nothing was written.
-	free, err := p.free(tx)
+func (p *pages) checkTree(root uint64, most int) error {
+	free, err := p.free()
 	if err != nil {
 		return err
 	}
@@ -143,24 +136,26 @@ func checkTree(tx *bolt.Tx, root uint64, most int) error {
 	return nil
 }
 
+func punch(file *os.File, offset, length int64) error {
+	return unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+}
+
 // releaseFreePages gives the file system back what deleted rows took, and so erases them.
 // It needs no room, so it works on a full disk. The file keeps its length, with holes.
-// Only the store's one job may call it, after a commit.
+// Only the store's one job may call it, after a checkpoint: bbolt's list also names the pages
+// of the tree before, which neither a read nor a power cut can lead to by then.
 func (b *base) releaseFreePages() error {
 	return b.db.View(func(tx *bolt.Tx) error {
-		p, err := openPages(tx, os.O_RDWR)
-		if err != nil {
-			return err
-		}
-		free, err := p.free(tx)
+		p := b.pages(tx)
+		free, err := p.free()
 		for len(free) > 0 && err == nil {
 			run := 1
 			for run < len(free) && free[run] == free[0]+uint64(run) {
 				run++
 			}
-			err = unix.Fallocate(int(p.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(free[0])*p.size, int64(run)*p.size)
+			err = punch(p.File, int64(free[0])*p.size, int64(run)*p.size)
 			free = free[run:]
 		}
-		return errors.Join(err, p.Close())
+		return err
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -77,7 +78,7 @@ func (p *platter) survivors() []string {
 
 // Killing a process loses nothing that it wrote, so only this shows a sync that is missing, or whose error is dropped.
 func TestAPowerCutAfterAnySyncKeepsAllThatWasConfirmed(t *testing.T) {
-	for failing := range 12 { // 0 fails no call.
+	for failing := range 24 { // 0 fails no call.
 		b, calls := newBench(t), 0
 		b.close()
 		p := &platter{bench: b, durable: map[string][]byte{}, step: func() error {
@@ -110,24 +111,60 @@ func TestAPowerCutAfterAnySyncKeepsAllThatWasConfirmed(t *testing.T) {
 	}
 }
 
-func TestAFlippedBitAnywhereInTheLogLeavesAnOlderStoreAndNoWrongValue(t *testing.T) {
-	b := newBench(t)
-	var ends []int
-	written := []string{"1=x", "2=x", "3=x"}
-	for _, row := range written {
-		b.Put("t", []byte(row[:1]), []byte("x"))
-		b.mustSync()
-		ends = append(ends, int(b.files.log.end))
-	}
-	for at := ends[2] - 1; at >= 0; at-- {
-		b.reopen("store.wal", func(data []byte) []byte {
-			data[at] ^= 1 << (at % 8)
-			return data
-		})
-		if whole, _ := slices.BinarySearch(ends, at+1); !slices.Equal(b.rows("t", ""), written[:whole]) {
-			t.Fatalf("with byte %d of %v damaged: %v", at, ends, b.rows("t", ""))
+// A commit's last sync fails, so bbolt's new root is in the kernel's cache alone. The power goes during the next commit,
+// between its pages and its root. A process that starts in between knows nothing of the failure.
+func TestACommitAfterAFailedOneSparesTheRootOnTheDisk(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		b := newBench(t)
+		b.close()
+		p := &rootlessPlatter{platter: &platter{bench: b, durable: map[string][]byte{}, step: func() error { return nil }}}
+		open := func() {
+			var err error
+			if b.Store, err = Open(b, Options{Dir: b.dir, FS: p, Log: slog.New(slog.DiscardHandler)}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		write := func(value string) error {
+			for i := range 500 {
+				b.Put("t", numbered(i), bytes.Repeat([]byte(value), 100))
+			}
+			b.logged = checkpointBytes
+			return b.sync()
+		}
+		open()
+		if err := write("a"); err != nil {
+			t.Fatal(err)
+		}
+		p.failing = true
+		for _, value := range []string{"b", "c", "d"} {
+			if write(value) == nil {
+				t.Fatal("the commit hid its failure")
+			}
+			got := p.survivors()
+			if len(got) != 500 || got[0][6:] != got[499][6:] || strings.HasSuffix(got[0], value) {
+				t.Fatalf("with restart %v, a cut in the commit of %q leaves %d rows, from %.10q", restart, value, len(got), got[:min(1, len(got))])
+			}
+			if restart {
+				b.close()
+				open()
+			}
 		}
 	}
+}
+
+// rootlessPlatter can keep the pages of a commit, and fail to keep its root.
+type rootlessPlatter struct {
+	*platter
+	failing bool
+}
+
+func (p *rootlessPlatter) Commit(write func() error) error {
+	roots := p.durable["store.db"]
+	if err := p.platter.Commit(write); err != nil || !p.failing {
+		return err
+	}
+	copy(p.durable["store.db"], roots[:2*os.Getpagesize()])
+	return syscall.EIO
 }
 
 func TestADamagedLayoutNameIsDamageAndNotANewerBuild(t *testing.T) {

@@ -129,7 +129,7 @@ func (j keyJob) write(file disk.File) error {
 func (s *Store) endKeyJob(job keyJob, err error) {
 	k := s.keyring
 	if err != nil {
-		for page := range job.pages {
+		for page := range len(k.keys) / pageBytes {
 			k.dirty[page] = true
 		}
 		k.released = append(k.released, job.released...)
@@ -165,6 +165,7 @@ func (s *Store) openSecrets() {
 		for _, r := range s.all(sealedTable(table)) {
 			row := rowKey(sealedTable(table), []byte(r.key))
 			if value, slot := k.open(row, r.value); value == nil {
+				s.damage.lost("store.keys lacks the key of a waiting message")
 				s.put(row, nil)
 			} else {
 				k.slots[row], used[slot] = slot, true
@@ -205,7 +206,7 @@ func (s *Store) sealPlainRows() {
 		return
 	}
 	s.recent, s.unlogged, s.logged = newRows(), nil, 0
-	if err := errors.Join(s.files.log.wipe(), guard(s.files.base.releaseFreePages)); err != nil {
+	if err := errors.Join(s.files.log.release(s.files.logPath()), guard(s.files.base.releaseFreePages)); err != nil {
 		s.log.Warn("old messages may still be readable in the store's files", "error", err)
 		return
 	}

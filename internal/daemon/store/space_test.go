@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"syscall"
 	"testing"
 	"time"
@@ -52,6 +53,57 @@ func TestDeletingGivesSpaceBackAndKeepsTheRest(t *testing.T) {
 	}
 }
 
+// The loop's read is held open while the store's job deletes all that it is reading.
+func TestNoPageIsReleasedUnderAnOpenRead(t *testing.T) {
+	b := newBench(t)
+	for range 3 { // The file then has room, so the commit below need not wait for reads in order to grow it.
+		b.fillWithRows()
+	}
+	for i := range manyRows {
+		b.Delete("t", numbered(i))
+	}
+	err := b.files.base.view(func(rows *bolt.Bucket) {
+		b.Sync(func(error) {})
+		b.Flush()
+		select {
+		case finish := <-b.posted:
+			b.posted <- finish
+		case <-time.After(300 * time.Millisecond):
+		}
+		for i := range manyRows {
+			if !bytes.HasPrefix(rows.Get([]byte(rowKey("t", numbered(i)))), bytes.Repeat(numbered(i), 100)) {
+				t.Errorf("row %d has gone", i)
+				return
+			}
+		}
+	})
+	if err != nil {
+		t.Error(err)
+	}
+	(<-b.posted)()
+}
+
+func TestRowsReadTrueWhileTheirNeighboursSpaceIsGivenBack(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // As hosts run.
+	b := newBench(t)
+	for cycle := range 2 {
+		b.fillWithRows()
+		for i := range manyRows {
+			if i%10 != 0 {
+				b.Delete("t", numbered(i))
+			}
+		}
+		b.Sync(func(error) {})
+		b.Flush()
+		for i := 0; len(b.posted) == 0; i = (i + 10) % manyRows {
+			if got := b.Get("t", numbered(i)); !bytes.Equal(got, bytes.Repeat(numbered(i), 100)) {
+				t.Fatalf("checkpoint %d: a row that was never deleted reads as %d bytes", cycle, len(got))
+			}
+		}
+		(<-b.posted)()
+	}
+}
+
 func TestALoopOfPagesIsSetAside(t *testing.T) {
 	for entry := range 3 {
 		b := newBench(t)
@@ -74,19 +126,16 @@ func TestAStartReadsASampleOfALargeTreeAndSomeStartFindsALoop(t *testing.T) {
 	b.fillWithRows()
 	verdicts := map[bool]int{}
 	err := b.files.base.db.View(func(tx *bolt.Tx) error {
-		p, err := openPages(tx, os.O_RDWR)
-		if err != nil {
-			return err
-		}
+		p := b.files.base.pages(tx)
 		root := uint64(tx.Bucket(rowsBucket).Root())
 		branches, err := p.children(root)
 		if err == nil {
 			_, err = p.WriteAt(native.AppendUint64(nil, root), int64(branches[3])*p.size+pageHeader+8)
 		}
 		for range 50 * len(branches) {
-			verdicts[errors.Is(checkTree(tx, root, 1), errDamaged)]++
+			verdicts[errors.Is(p.checkTree(root, 1), errDamaged)]++
 		}
-		return errors.Join(err, p.Close())
+		return err
 	})
 	if err != nil || verdicts[true] == 0 || verdicts[false] == 0 {
 		t.Errorf("%d starts found the loop and %d did not: %v", verdicts[true], verdicts[false], err)

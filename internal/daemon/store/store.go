@@ -66,6 +66,7 @@ type Store struct {
 	log     *slog.Logger
 	files   *files
 	keyring *keyring
+	damage  *damage
 
 	recent    *btree.BTreeG[row] // Writes since the last checkpoint; a nil value is a deletion.
 	writes    uint64
@@ -99,7 +100,7 @@ func rowKey(table core.Table, key []byte) string { return string(table) + "\x00"
 func Open(loop Loop, options Options) (*Store, error) {
 	s := &Store{
 		loop: loop, log: options.Log, jobs: make(chan func(), 1), closed: make(chan struct{}),
-		recent: newRows(),
+		recent: newRows(), damage: &damage{log: options.Log},
 	}
 	switch err := s.open(options); {
 	case diskFault(err):
@@ -124,7 +125,7 @@ func (s *Store) open(options Options) (err error) {
 	if err := disk.SyncDir(filepath.Dir(options.Dir)); err != nil {
 		return err
 	}
-	s.files, err = openFiles(options, s.replay)
+	s.files, err = openFiles(options, s.replay, s.damage)
 	if err != nil {
 		return err
 	}
@@ -132,12 +133,15 @@ func (s *Store) open(options Options) (err error) {
 	if err != nil {
 		return errors.Join(err, s.files.close())
 	}
+	// Nobody knows whether the last process's writes reached the disk, so a store that has any begins with a checkpoint.
+	if !s.files.base.fresh || s.damage.first != "" {
+		s.logged = checkpointBytes
+	}
 	s.openSecrets()
 	return nil
 }
 
 func (s *Store) replay(record []byte) error {
-	s.logged += len(record)
 	r := wire.NewReader(record)
 	for r.Left() > 0 {
 		key, value := r.Text(len(record)), r.Bytes(len(record))
@@ -305,12 +309,14 @@ func (s *Store) Flush() {
 	if cap(record) <= maxSpareBytes {
 		s.taken = record
 	}
-	s.logged, s.began = s.logged+len(record), time.Now()
+	if s.began = time.Now(); len(record) > 0 {
+		s.logged += recordOverhead + len(record)
+	}
 	deleting := s.deleted >= manyDeleted
 	var snapshot *btree.BTreeG[row]
 	write := func() error { return s.files.log.append(record) }
 	// After a failure nobody knows what the log holds, so only a checkpoint, which writes everything, will do.
-	if s.failure != nil || s.logged > checkpointBytes || (s.short != nil && deleting) || s.deleted*deletedBytes > checkpointBytes {
+	if s.failure != nil || s.logged+recordOverhead > checkpointBytes || (s.short != nil && deleting) || s.deleted*deletedBytes > checkpointBytes {
 		snapshot = s.recent.Copy()
 		write = func() error { return s.files.checkpoint(snapshot) }
 	}

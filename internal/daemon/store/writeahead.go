@@ -1,110 +1,186 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
 	"io"
+	"os"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
 )
 
 const (
 	recordHeader = 8
-	// growBytes is the step in which the file grows, with zeros. A sync that
-	// overwrites changes no metadata, and takes half the time of one that appends.
+	// A mark is a row of its own, so that records keep the shape that they have always had.
+	markPrefix = "\x01\x00\x08"
+	markBytes  = len(markPrefix) + 8
+	// recordOverhead is what a record takes besides its rows.
+	recordOverhead = recordHeader + markBytes
+	// secondCopy is where the file holds each record again, far from the first, and logBytes is the file's length.
+	secondCopy = checkpointBytes
+	logBytes   = 2 * secondCopy
+	// growBytes is the step in which the file's holes are filled with zeros. A sync that
+	// overwrites changes no metadata, and takes half the time of one that allocates.
 	growBytes = 64 << 10
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
+// An epoch names a checkpoint: its count in the high half, and a random salt in the low.
+// The count is 0 for a new store, and for one of format version 1 or 2, whose records have one copy and no mark.
+type epoch uint64
+
+func (e epoch) count() uint32 { return uint32(e >> 32) }
+func (e epoch) salt() uint32  { return uint32(e) }
+func (e epoch) mark() []byte  { return binary.BigEndian.AppendUint64([]byte(markPrefix), uint64(e)) }
+
 // writeAhead is one file of records, reused from its start after each checkpoint.
-// A record is a length, a checksum and the bytes. Each checksum continues the
-// last, and the first continues the checkpoint's salt, so the first torn or stale
-// record ends the log.
+// A record is a length, a checksum, the mark of the checkpoint that it follows, and rows. Each checksum continues the
+// last, and the first continues the checkpoint's salt. The log ends at a record of which neither copy is sound.
 type writeAhead struct {
-	file     disk.File
-	size     int64
-	end      int64
-	checksum uint32
-	buffer   []byte
+	file        disk.File
+	mark        []byte
+	end, filled int64
+	checksum    uint32
+	buffer      []byte
 }
 
-func openWriteAhead(fs disk.FS, path string, salt uint32, replay func([]byte) error) (*writeAhead, error) {
-	file, err := fs.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	w := &writeAhead{file: file, checksum: salt}
-	if err := w.recover(replay); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return w, nil
-}
-
-func (w *writeAhead) recover(replay func([]byte) error) (err error) {
-	w.size, err = w.file.Size()
+// recover replays the log that follows a checkpoint, and reports what no crash can explain.
+func (w *writeAhead) recover(after epoch, replay func([]byte) error, damage *damage) error {
+	w.mark, w.checksum = after.mark(), after.salt()
+	size, err := w.file.Size()
 	if err != nil {
 		return err
 	}
-	data, err := io.ReadAll(io.NewSectionReader(w.file, 0, w.size))
-	if err != nil {
+	data := make([]byte, logBytes)
+	if _, err := w.file.ReadAt(data, 0); err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	for len(data) > recordHeader {
-		length := int64(binary.BigEndian.Uint32(data))
-		if length == 0 || length > int64(len(data)-recordHeader) {
+	copies, oneCopyAt := [2][]byte{data, data[secondCopy:]}, int64(-1)
+	for {
+		first, second := w.next(copies[0]), w.next(copies[1])
+		record := first
+		if record == nil {
+			record = second
+		}
+		if record == nil {
 			break
 		}
-		record := data[recordHeader : recordHeader+length]
-		checksum := crc32.Update(w.checksum, castagnoli, record)
-		if checksum != binary.BigEndian.Uint32(data[4:]) {
-			break
-		}
-		if err := replay(record); err != nil {
+		rows, marked := bytes.CutPrefix(record, w.mark)
+		if err := replay(rows); err != nil {
 			return err
 		}
-		w.checksum, w.end, data = checksum, w.end+recordHeader+length, data[recordHeader+length:]
+		if marked && oneCopyAt < 0 && (first == nil || second == nil) {
+			oneCopyAt = w.end
+		}
+		w.checksum, w.end = crc32.Update(w.checksum, castagnoli, record), w.end+int64(recordHeader+len(record))
 	}
-	// The last process may have died between a write and its sync. Cores will
-	// act on what was read, so it must not be able to vanish later. A disk that
-	// fails here must not stop the start: at worst it turns out to be an old one.
+	switch {
+	case after.count() > 0 && size < logBytes:
+		damage.lost("store.wal was deleted or cut short")
+	case w.end == 0 && !follows(after, copies):
+		damage.lost("store.wal does not follow from store.db, so one of them was damaged or replaced")
+	case w.writtenAfter(w.end, copies):
+		damage.lost("both copies of a record in store.wal are damaged")
+	case oneCopyAt >= 0 && w.writtenAfter(oneCopyAt, copies):
+		damage.log.Warn("a record in store.wal is damaged; its other copy is sound, so nothing is lost", "offset", oneCopyAt)
+	}
+	// The last process may have died between a write and its sync, and cores will act on what was read.
+	// A disk that fails here must not stop the start: the first job is a checkpoint, and nothing is promised before it.
 	if w.end > 0 {
 		_ = w.file.Sync()
 	}
 	return nil
 }
 
-// append returns nil once the record, and all before it, are durable.
-func (w *writeAhead) append(record []byte) error {
-	if len(record) == 0 {
+// next returns one copy's record at the end of the log so far, or nil if that is not sound.
+func (w *writeAhead) next(data []byte) []byte {
+	data = data[min(w.end, int64(len(data))):]
+	if len(data) < recordHeader {
+		return nil
+	}
+	length := int64(binary.BigEndian.Uint32(data))
+	if length == 0 || length > int64(len(data)-recordHeader) {
+		return nil
+	}
+	record := data[recordHeader : recordHeader+length]
+	if crc32.Update(w.checksum, castagnoli, record) != binary.BigEndian.Uint32(data[4:]) {
+		return nil
+	}
+	return record
+}
+
+// writtenAfter reports whether a record was begun after the one at an offset. That one had then been synced, and cannot be torn.
+func (w *writeAhead) writtenAfter(offset int64, copies [2][]byte) bool {
+	from := min(offset+int64(recordOverhead), secondCopy)
+	return bytes.Contains(copies[0][from:secondCopy], w.mark) || bytes.Contains(copies[1][from:], w.mark)
+}
+
+// follows reports whether a crash can have left a log with no sound record beside a checkpoint.
+// It is then the log that the checkpoint made void, or its first record is torn.
+func follows(checkpoint epoch, copies [2][]byte) bool {
+	marked := false
+	for _, data := range copies {
+		if number, ok := bytes.CutPrefix(data[recordHeader:], []byte(markPrefix)); ok {
+			found := epoch(binary.BigEndian.Uint64(number))
+			if found == checkpoint || (found.count() < checkpoint.count() && found.salt() != checkpoint.salt()) {
+				return true
+			}
+			marked = true
+		}
+	}
+	return !marked && checkpoint.count() == 0
+}
+
+// append returns nil once the rows, and all before them, are durable. The caller keeps the log within checkpointBytes.
+func (w *writeAhead) append(rows []byte) error {
+	if len(rows) == 0 && w.end > 0 {
 		return w.file.Sync()
 	}
-	checksum := crc32.Update(w.checksum, castagnoli, record)
-	w.buffer = binary.BigEndian.AppendUint32(w.buffer[:0], uint32(len(record)))
+	checksum := crc32.Update(crc32.Update(w.checksum, castagnoli, w.mark), castagnoli, rows)
+	w.buffer = binary.BigEndian.AppendUint32(w.buffer[:0], uint32(markBytes+len(rows)))
 	w.buffer = binary.BigEndian.AppendUint32(w.buffer, checksum)
-	w.buffer = append(w.buffer, record...)
-	end, size := w.end+int64(len(w.buffer)), w.size
-	if end > size {
-		size = (end/growBytes + 1) * growBytes
-		w.buffer = append(w.buffer, make([]byte, size-end)...)
+	w.buffer = append(append(w.buffer, w.mark...), rows...)
+	end, filled := w.end+int64(len(w.buffer)), w.filled
+	if end > filled {
+		filled = (end + growBytes - 1) / growBytes * growBytes
+		w.buffer = append(w.buffer, make([]byte, filled-end)...)
 	}
-	if _, err := w.file.WriteAt(w.buffer, w.end); err != nil {
-		return err
+	for _, at := range [...]int64{w.end, secondCopy + w.end} {
+		if _, err := w.file.WriteAt(w.buffer, at); err != nil {
+			return err
+		}
 	}
 	if err := w.file.Sync(); err != nil {
 		return err
 	}
-	w.checksum, w.end, w.size = checksum, end, size
+	w.checksum, w.end, w.filled = checksum, end, filled
 	return nil
 }
 
-func (w *writeAhead) restart(salt uint32) { w.checksum, w.end = salt, 0 }
-
-// wipe overwrites a log that a checkpoint has just made void.
-func (w *writeAhead) wipe() error {
-	if _, err := w.file.WriteAt(make([]byte, w.size), 0); err != nil {
+// stretch gives the file its full length, so that any other shows a cut.
+func (w *writeAhead) stretch() error {
+	if size, err := w.file.Size(); err != nil || size >= logBytes {
 		return err
 	}
-	return w.file.Sync()
+	return errors.Join(w.file.Truncate(logBytes), w.file.Sync())
+}
+
+// restart begins a checkpoint's log with an empty record, which shows a later start that the checkpoint was made.
+func (w *writeAhead) restart(after epoch) error {
+	w.mark, w.checksum, w.end = after.mark(), after.salt(), 0
+	return w.append(nil)
+}
+
+// release erases a log that a checkpoint has just made void, and gives its space back.
+// It leaves the first step of each copy, which a process's first record overwrites.
+func (w *writeAhead) release(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	w.filled = min(w.filled, growBytes)
+	return errors.Join(punch(file, growBytes, secondCopy-growBytes), punch(file, secondCopy+growBytes, secondCopy-growBytes), file.Close())
 }

@@ -80,6 +80,9 @@ func tearTails(data string) error {
 
 func tear(path string) error {
 	content, err := os.ReadFile(path)
+	if half := len(content) / 2; filepath.Ext(path) == ".wal" && bytes.Equal(content[:half], content[half:]) {
+		content = content[:half] // The second copy would mend the first.
+	}
 	written := bytes.TrimRight(content, "\x00") // Files are made at full size, and filled later.
 	if err != nil || len(written) == 0 {
 		return err

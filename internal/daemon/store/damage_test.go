@@ -1,0 +1,177 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+)
+
+var threeRows = []string{"1=x", "2=x", "3=x"}
+
+// logThreeRows syncs each in a record of its own, after a checkpoint, and returns where the records begin and end.
+func (b *bench) logThreeRows() (bounds []int) {
+	b.checkpoint()
+	bounds = append(bounds, int(b.files.log.end))
+	for _, row := range threeRows {
+		b.Put("t", []byte(row[:1]), []byte("x"))
+		b.mustSync()
+		bounds = append(bounds, int(b.files.log.end))
+	}
+	return bounds
+}
+
+func (b *bench) loss() (cause string) {
+	b.OnLoss(func(told string) { cause = told })
+	return cause
+}
+
+// flip changes one bit of the log in place.
+func (b *bench) flip(at int) {
+	file, err := os.OpenFile(filepath.Join(b.dir, "store.wal"), os.O_RDWR, 0)
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	var value [1]byte
+	_, unread := file.ReadAt(value[:], int64(at))
+	value[0] ^= 1 << (at % 8)
+	_, err = file.WriteAt(value[:], int64(at))
+	if err := errors.Join(unread, err, file.Close()); err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+func TestAFlippedBitAnywhereInTheLogLosesNothing(t *testing.T) {
+	b := newBench(t)
+	for at := range b.logThreeRows()[3] {
+		for _, at := range []int{at, secondCopy + at} {
+			b.flip(at)
+			b.reopen("", nil)
+			if got := b.rows("t", ""); !slices.Equal(got, threeRows) || b.loss() != "" {
+				t.Fatalf("with byte %d damaged: %v %s", at, got, b.loss())
+			}
+			b.flip(at)
+		}
+	}
+}
+
+func TestDamageToBothCopiesOfARecordIsToldFromATornTail(t *testing.T) {
+	b := newBench(t)
+	bounds := b.logThreeRows()
+	for at := range bounds[3] {
+		for range 2 {
+			b.flip(at)
+			b.flip(secondCopy + at)
+			b.reopen("", nil)
+			got, loss := b.rows("t", ""), b.loss()
+			whole, _ := slices.BinarySearch(bounds[1:], at+1)
+			if len(got) < 3 && (!slices.Equal(got, threeRows[:whole]) || (loss == "") != (at >= bounds[2])) {
+				t.Fatalf("with byte %d of %v damaged: %v, and the loss %q", at, bounds, got, loss)
+			}
+		}
+	}
+}
+
+func TestEveryLossOfSyncedWritesIsReported(t *testing.T) {
+	page := os.Getpagesize()
+	zeros := func(data []byte) []byte { return make([]byte, len(data)) }
+	half := func(data []byte) []byte { return data[:len(data)/2] }
+	empty := func([]byte) []byte { return nil }
+	for name, damage := range map[string]map[string]func([]byte) []byte{
+		"store.wal": {"zeroed": zeros, "emptied": empty, "cut": func(data []byte) []byte { return data[:30] }},
+		"store.db": {
+			"zeroed": zeros, "emptied": empty, "cut": func(data []byte) []byte { return half(data[:4*page]) },
+			"its newest root": func(data []byte) []byte {
+				newest := 0
+				if native.Uint64(data[page+metaTx:]) > native.Uint64(data[metaTx:]) {
+					newest = page
+				}
+				data[newest+metaTx] ^= 1
+				return data
+			},
+			"a row": func(data []byte) []byte { return bytes.ReplaceAll(data, []byte("early"), []byte("earlz")) },
+		},
+		"store.keys": {"zeroed": zeros, "emptied": empty, "cut": half},
+	} {
+		for how, spoil := range damage {
+			b := newBench(t)
+			b.reopenWithSecrets()
+			b.Put("u", []byte("k"), []byte("early"))
+			b.Put("s", []byte("k"), []byte("secret"))
+			b.logThreeRows()
+			if err := os.WriteFile(filepath.Join(b.dir, name), spoil(b.file(name)), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			b.reopenWithSecrets()
+			if kept := slices.Concat(b.rows("s", ""), b.rows("t", ""), b.rows("u", "")); len(kept) == 5 || b.loss() == "" {
+				t.Errorf("%s, %s: %v are left, and the loss is %q", name, how, kept, b.loss())
+			}
+			b.Put("u", []byte("k"), []byte("again"))
+			b.mustSync()
+			if b.reopenWithSecrets(); b.loss() != "" {
+				t.Errorf("%s, %s: the next start reports %q", name, how, b.loss())
+			}
+		}
+	}
+}
+
+func TestACrashBetweenACheckpointAndItsLogIsNoLoss(t *testing.T) {
+	b := newBench(t)
+	b.logThreeRows()
+	void := b.file("store.wal")
+	b.checkpoint()
+	b.reopen("store.wal", func([]byte) []byte { return void })
+	if got := b.rows("t", ""); !slices.Equal(got, threeRows) || b.loss() != "" {
+		t.Errorf("%v are left, and the loss is %q", got, b.loss())
+	}
+}
+
+func TestALogOrKeysCutUnderTheRunningStoreAreWrittenAgain(t *testing.T) {
+	for _, name := range []string{"store.wal", "store.keys"} {
+		b := newBench(t)
+		b.reopenWithSecrets()
+		b.Put("s", []byte("k"), []byte("secret"))
+		b.logThreeRows()
+		if err := os.Truncate(filepath.Join(b.dir, name), 10); err != nil {
+			t.Fatal(err)
+		}
+		if err := b.sync(); !errors.Is(err, errCut) {
+			t.Errorf("%s: the sync gave %v", name, err)
+		}
+		b.mustSync()
+		b.reopenWithSecrets()
+		if kept := append(b.rows("s", ""), b.rows("t", "")...); len(kept) != 4 || b.loss() != "" {
+			t.Errorf("%s: %v are left, and the loss is %q", name, kept, b.loss())
+		}
+	}
+}
+
+// Such a log did not count its headers towards a checkpoint, so it can run on into the place of the second copy.
+func TestALogOfAnEarlierReleaseIsReadWhole(t *testing.T) {
+	const records = 2100
+	b := newBench(t)
+	var log []byte
+	checksum := b.files.base.epoch.salt()
+	for i := range records {
+		var record wire.Writer
+		record.Text(rowKey("t", fmt.Appendf(nil, "%04d", i)))
+		record.Bytes(make([]byte, 988))
+		checksum = crc32.Update(checksum, castagnoli, record)
+		log = append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(log, uint32(len(record))), checksum), record...)
+	}
+	b.reopen("store.wal", func([]byte) []byte { return log })
+	for range 2 {
+		if got := len(b.rows("t", "")); got != records || len(log) <= secondCopy || b.loss() != "" {
+			t.Errorf("%d rows are left of a log of %d bytes, and the loss is %q", got, len(log), b.loss())
+		}
+		b.mustSync()
+		b.reopen("", nil)
+	}
+}
