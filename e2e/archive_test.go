@@ -13,9 +13,11 @@ import (
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/e2e/harness"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // archived is a mesh of four voters and two archivers, e and f, which has saved and pruned some rounds of
@@ -128,6 +130,7 @@ func (a *archived) testDecisions(t *testing.T) {
 			}
 		}
 	}
+	a.offline(t, "decisions", "--archive", a.folder, "--from", opened(1)).Want(1, "the archive ends earlier")
 	a.qmesh(t, "b", "decisions", "main").Want(1, "list them from an archive")
 	a.qmesh(t, "e", "decisions", "--from", "03/01/2027").Want(2, "write the year first")
 	a.qmesh(t, "e", "decisions", "north").Want(2, "no authority")
@@ -157,4 +160,28 @@ func (a *archived) testLacks(t *testing.T) {
 		a.offline(t, "verify", without("rounds-main-*", at)).Want(3, "GAP: no file covers")
 	}
 	a.offline(t, "verify", without("index-*")).Want(0, "it has no index")
+}
+
+// amend publishes the next manifest at host a.
+func (a *archived) amend(t *testing.T, change func(*manifest.Body)) {
+	draft := a.Chain.Latest().Next(time.Now(), "")
+	change(&draft.Body)
+	draft.SetTerms(a.Chain.Latest())
+	draft.Sign(keys.Standard.NewSigner(a.Operator.Signing))
+	a.qmesh(t, "a", "manifest", "publish", writeFile(t, "next.manifest", string(draft.Encode()))).Want(0)
+	a.Chain = tooltest.Must(a.Chain.Extend(draft.Encode()))
+}
+
+func TestArchiveHoldsTheLastRoundsOfARetiredAuthority(t *testing.T) {
+	t.Parallel()
+	a := startArchived(t)
+	a.decide(t, "main", "first")
+	a.decide(t, "east", "monday")
+	a.archive(t, 1)
+	a.decide(t, "east", "tuesday")
+	a.amend(t, func(b *manifest.Body) { b.Authorities[1].Retired = true })
+	hosttest.Eventually(t, "the archive to hold the last round", func() bool {
+		a.qmesh(t, "a", "archive", a.folder).Wait()
+		return strings.Contains(a.offline(t, "decisions", "east", "--archive", a.folder).Want(0), "tuesday")
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/e2e/harness"
@@ -93,7 +94,7 @@ func TestFailedRoundIsExplainedArchivedAndOnlyThenPruned(t *testing.T) {
 	proposer := a.Agent(1)
 	hosttest.KeepVoting(t, proposer, mesh.Host("b").Agent(1), mesh.Host("c").Agent(1), mesh.Host("d").Agent(1))
 	motion := func(id string) *client.Proposal {
-		return &client.Proposal{Authority: "main", Id: id, Options: []string{"shed", "hold"}}
+		return &client.Proposal{Authority: "main", Id: id, Options: []string{"shed", "hold"}, ValidForMs: 1}
 	}
 	if _, err := proposer.Decide(ctx, motion("first")); err != nil {
 		t.Fatal(err)
@@ -137,7 +138,9 @@ func TestFailedRoundIsExplainedArchivedAndOnlyThenPruned(t *testing.T) {
 	archiveAfresh(whole).Want(0, "main: 2 outcomes")
 	archiveAfresh(tail, "--authority", "main", "--from", fmt.Sprint(opened.GetSlot())).Want(0, "main: 1 outcomes")
 	a.Qmesh("prune", tail, "--keep", "0s").Want(1, "deleted 0 outcomes", "the archive has no outcome of it")
-	if _, err := proposer.Decide(ctx, motion("third")); err != nil {
+	lasting := motion("third")
+	lasting.ValidForMs = uint32(time.Hour.Milliseconds())
+	if _, err := proposer.Decide(ctx, lasting); err != nil {
 		t.Fatal(err)
 	}
 	hosttest.Eventually(t, "the archive to reach the third round", func() bool {
@@ -151,5 +154,5 @@ func TestFailedRoundIsExplainedArchivedAndOnlyThenPruned(t *testing.T) {
 	})
 	a.Qmesh("prune", whole).Want(0, "deleted 0 outcomes")
 	mesh.Host("b").Qmesh("prune", whole, "--keep", "0s").Want(0, "deleted 0 outcomes", "deletes the rest by itself")
-	a.Qmesh("prune", whole, "--keep", "0s").Want(0, "deleted 3 outcomes")
+	a.Qmesh("prune", whole, "--keep", "0s").Want(0, "deleted 2 outcomes") // The third is still in force.
 }

@@ -36,10 +36,6 @@ Exit status: 0 the archive is up to date, 1 some authority's is not, 2 an error.
 		if from != 0 && len(names) != 1 {
 			return errors.New("--from needs one --authority, since each has its own slots")
 		}
-		authorities, err := authoritiesNamed(command.Context(), host, names)
-		if err != nil {
-			return err
-		}
 		conn, credential, err := host.connect("")
 		if err != nil {
 			return err
@@ -49,6 +45,10 @@ Exit status: 0 the archive is up to date, 1 some authority's is not, 2 an error.
 			return err
 		}
 		writer.Host = client.Service(conn, credential, agentService)
+		authorities, err := authoritiesNamed(command.Context(), host, &writer, names)
+		if err != nil {
+			return inPlainWords(err)
+		}
 		behind, archived := false, []string{}
 		for _, authority := range authorities {
 			complete, err := archiveRounds(command.Context(), command.OutOrStdout(), &writer, authority, from)
@@ -70,10 +70,13 @@ Exit status: 0 the archive is up to date, 1 some authority's is not, 2 an error.
 	return command
 }
 
-func authoritiesNamed(ctx context.Context, host *target, names []string) ([]*qmeshv1.AuthorityView, error) {
+func authoritiesNamed(ctx context.Context, host *target, writer *archive.Writer, names []string) ([]*qmeshv1.AuthorityView, error) {
 	status, err := ask(ctx, host, operatorService, operatorCalls.Status, &qmeshv1.StatusRequest{Rounds: 1})
-	if err != nil || len(names) == 0 {
-		return status.GetAuthorities(), err
+	if err == nil && len(names) == 0 {
+		names, err = writer.Authorities(ctx)
+	}
+	if err != nil {
+		return nil, err
 	}
 	views := make([]*qmeshv1.AuthorityView, len(names))
 	for i, name := range names {

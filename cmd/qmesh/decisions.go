@@ -40,7 +40,7 @@ Exit status: 0 the list is whole, 1 it may lack what is named on standard error,
 			return err
 		}
 		if dir != "" {
-			list.OpenEnded = to == ""
+			list.OpenEnded = from == "" && to == ""
 			err = list.FromArchive(command.OutOrStdout(), dir)
 		} else {
 			err = listFromHost(command, host, list, trust)

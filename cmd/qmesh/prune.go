@@ -19,14 +19,15 @@ func newPruneCommand() *cobra.Command {
 		Use:   "prune ARCHIVE",
 		Short: "Let a host delete the outcomes that an archive holds",
 		Long: `Let a host delete the outcomes that an archive holds. The host compares each with its
-own copy, and stops at the first of its own that the archive lacks. Proofs and manifests stay.
-A quorum of the voters must be up. A mesh whose manifest names two archivers prunes itself.
+own copy, and stops at the first of its own that the archive lacks or that is still in force.
+Proofs and manifests stay. Nothing goes until over a third of the voters have been shown
+the archive, and a quorum is up. A mesh whose manifest names two archivers prunes itself.
 
 Exit status: 0 done, 1 the archive lacks something that the host holds, 2 an error.`,
 		Args: cobra.ExactArgs(1),
 	}
 	host := targetFlags(command)
-	command.Flags().DurationVar(&keep, "keep", 24*time.Hour, "keep the rounds of this last while, for agents that are behind; under 24h, tallies that are still in force may go too")
+	command.Flags().DurationVar(&keep, "keep", 24*time.Hour, "keep the rounds of this last while, for agents that are behind")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		conn, credential, err := host.connect("")
 		if err != nil {
@@ -39,7 +40,7 @@ Exit status: 0 done, 1 the archive lacks something that the host holds, 2 an err
 		for _, name := range slices.Sorted(maps.Keys(totals)) {
 			fmt.Fprintf(command.OutOrStdout(), "%s: deleted %d outcomes\n", printable(name), totals[name].GetDeleted())
 			if totals[name].GetWaiting() {
-				fmt.Fprintf(command.OutOrStdout(), "%s: this host deletes the rest by itself, once a quorum of the voters is up and over a third have been shown the archive\n", printable(name))
+				fmt.Fprintf(command.OutOrStdout(), "%s: this host deletes the rest by itself, once a quorum of the voters is up, over a third have been shown the archive, and any archivers hold it\n", printable(name))
 			}
 			if slot := totals[name].GetUnarchivedSlot(); slot != 0 {
 				fmt.Fprintf(command.OutOrStdout(), "%s: kept slot %d and all after it: the archive has no outcome of it\n", printable(name), slot)

@@ -35,6 +35,10 @@ func (s adminService) Prune(ctx context.Context, r *connect.Request[qmeshv1.Prun
 			return refuse(connect.CodeFailedPrecondition, "this host is an archiver, and keeps every outcome")
 		}
 		held = n.Rounds.Unshown(id, len(r.Msg.GetOutcomes())+1)
+		// An actuator that starts must still find every order that is in force.
+		if at := slices.IndexFunc(held, func(r round.Result) bool { return r.State == round.Saved && n.Env.Wall().Before(r.Expires) }); at >= 0 {
+			held = held[:at]
+		}
 		return nil
 	})
 	if err != nil {

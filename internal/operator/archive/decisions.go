@@ -32,7 +32,7 @@ var columns = []string{
 // Decisions lists, as CSV, the verified outcomes of the rounds that were opened from From up to, and not including, To.
 type Decisions struct {
 	From, To time.Time
-	// OpenEnded says that To stands for the end of the archive.
+	// OpenEnded says that no dates were asked for, and so all that the archive holds.
 	OpenEnded bool
 	// Authorities names those to list. If it is empty, all are.
 	Authorities []string
@@ -207,7 +207,7 @@ func (d *Decisions) addFiles(a *manifest.Authority, files []roundFile) error {
 	for _, gap := range c.Gaps {
 		d.lack(a, gap.From, gap.Below, "the archive has a gap")
 	}
-	if !a.Retired && !d.OpenEnded {
+	if !d.OpenEnded {
 		d.lack(a, c.Below, below, "the archive ends earlier")
 	}
 	return nil

@@ -10,12 +10,11 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/api"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
 
-// Prune shows a host the archived outcomes of rounds that are older than keep. For each
+// Prune shows a host the archived outcomes of rounds that are older than keep. The host itself keeps any that is in force. For each
 // authority it returns how many the host deleted, and what it holds that the archive lacks.
 func Prune(ctx context.Context, host qmeshv1connect.AdminServiceClient, dir string, keep time.Duration) (map[string]*qmeshv1.PruneResponse, error) {
 	series, err := roundFiles(dir)
@@ -81,16 +80,6 @@ func (p pruner) prune(ctx context.Context, files []roundFile) (*qmeshv1.PruneRes
 	return total, err
 }
 
-// keeps counts a round's age from the end of its validity, so that an actuator still finds every order in force.
-// Only an operator who asks to keep less than the default gets it counted from the opening.
-func (p pruner) keeps(m *tally.Motion) bool {
-	age := time.Since(m.Opened)
-	if p.keep >= history.DefaultKeep {
-		age -= m.ValidFor
-	}
-	return age <= p.keep
-}
-
 // oldOutcomes returns those of a file's outcomes that may be pruned, and whether that is all of them.
 func (p pruner) oldOutcomes(path string) (old [][]byte, all bool, err error) {
 	bundle, err := Read(path)
@@ -102,7 +91,7 @@ func (p pruner) oldOutcomes(path string) (old [][]byte, all bool, err error) {
 		if err != nil {
 			return nil, false, fmt.Errorf("outcomes[%d]: %w", i, err)
 		}
-		if p.keeps(decoded.Record.Motion) {
+		if time.Since(decoded.Record.Motion.Opened) <= p.keep {
 			return old, false, nil
 		}
 		old = append(old, evidence)

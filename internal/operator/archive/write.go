@@ -50,6 +50,22 @@ func prefix(authority string) string {
 	return fmt.Sprintf("rounds-%.64s-%.8s-", url.QueryEscape(authority), keys.Sum([]byte(authority)).String())
 }
 
+// Authorities names all that the network has or had. One that is retired may have saved rounds since the last run.
+func (w *Writer) Authorities(ctx context.Context) (names []string, err error) {
+	exported, err := w.Host.Export(ctx, connect.NewRequest(&qmeshv1.ExportRequest{}))
+	if err != nil {
+		return nil, err
+	}
+	chain, err := manifest.NewChain(keys.Standard, exported.Msg.GetManifests()...)
+	if err != nil {
+		return nil, err
+	}
+	for _, a := range chain.Latest().Authorities {
+		names = append(names, a.Name)
+	}
+	return names, nil
+}
+
 // covered returns the slots from an authority's first file to its last.
 func (w *Writer) covered(authority string) (*qmeshv1.SlotRange, error) {
 	series, err := roundFiles(w.Dir)
