@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
-	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 )
 
 // These bound the caches of hashed digests and decoded shares.
@@ -14,13 +13,6 @@ const (
 	maxCachedHashes = 1 << 10
 	maxCachedShares = 1 << 12
 )
-
-func (s *signer) seat(seat int) *fr.Element { return s.seats.get(seat, maxCachedKeys, s.seed.seat) }
-
-func (s *signer) Possession(seat int) Share {
-	key := s.SeatKey(seat)
-	return signPoint(s.seat(seat), hashToCurve(key[:], possessionDomain))
-}
 
 // Validate checks a seat's key and its proof of possession. Without it, a host
 // could choose a key that cancels the others in a sum.
@@ -35,21 +27,7 @@ func (k SeatKey) Validate(possession Share) error {
 	return nil
 }
 
-func (s *signer) SeatKey(seat int) SeatKey {
-	short, long := blind(s.seat(seat))
-	key := new(bls.G2Jac).ScalarMultiplicationBase(short)
-	return new(bls.G2Affine).FromJacobian(key.ScalarMultiplication(key, long)).Bytes()
-}
-
-func (s *signer) SignShare(seats []int, digest Hash) Share {
-	var sum fr.Element
-	for _, seat := range seats {
-		sum.Add(&sum, s.seat(seat))
-	}
-	return signPoint(&sum, s.suite.hash(digest))
-}
-
-// hash maps a digest to the curve. A voter checks the very digests that it has just signed, so it keeps the points.
+// hash maps a digest to the curve, and keeps the point for the next check.
 func (s *standard) hash(digest Hash) *bls.G1Affine {
 	return s.hashes.get(digest, maxCachedHashes, func(digest Hash) *bls.G1Affine { return hashToCurve(digest[:], shareDomain) })
 }

@@ -104,6 +104,9 @@ type Claim struct {
 	Sum    Share
 }
 
+// Zero reports whether the share is the group's zero, which only keys that cancel can sign.
+func (s Share) Zero() bool { return s == Share{0xc0} }
+
 func (h Hash) String() string   { return hex.EncodeToString(h[:]) }
 func (p Public) String() string { return hex.EncodeToString(p[:]) }
 

@@ -226,3 +226,20 @@ func BenchmarkOpener(b *testing.B) {
 		})
 	}
 }
+
+func TestZeroIsTheSumOnlyOfKeysThatCancel(t *testing.T) {
+	host := Standard.NewSigner(Seed{1})
+	key := host.SeatKey(0)
+	opposite := key
+	opposite[0] ^= 0x20 // The sign of y.
+	roster, zero := Standard.NewRoster([]SeatKey{key, opposite, host.SeatKey(1)}), Share{0xc0}
+	cancelled, other := Claim{roster, seats(0, 1), Hash{1}, zero}, Claim{roster, seats(2), Hash{2}, host.SignShare([]int{1}, Hash{2})}
+	if !Standard.Check(cancelled) || !Standard.Check(cancelled, other) || !Standard.Check(other, cancelled, cancelled) {
+		t.Error("the true sum of opposite keys is refused")
+	}
+	for _, wrong := range []Claim{{roster, seats(0), Hash{1}, zero}, {roster, seats(0, 1, 2), Hash{1}, zero}, {roster, nil, Hash{1}, zero}, {roster, seats(0, 1), Hash{2}, other.Sum}} {
+		if Standard.Check(wrong) || Standard.Check(cancelled, wrong) {
+			t.Errorf("%x passes for seats %v", wrong.Sum, slices.Collect(wrong.Seats.All()))
+		}
+	}
+}

@@ -131,18 +131,16 @@ func sumSignedShares(a tally.Agreement, all []*tally.SignedShare) map[keys.Hash]
 	return certificates
 }
 
-// hunt finds what spoils a set that is known to be bad, by halving it. It takes at most two checks an item.
-func hunt[T any](items []T, good func([]T) bool) []T {
+// hunt finds what spoils a set that is known to be bad, by halving it. It names only what
+// has failed alone, and takes at most two checks an item.
+func hunt[T any](items []T, good func([]T) bool) (bad []T) {
 	if len(items) == 1 {
 		return slices.Clone(items)
 	}
-	left, right := items[:len(items)/2], items[len(items)/2:]
-	if good(left) {
-		return hunt(right, good)
-	}
-	bad := hunt(left, good)
-	if !good(right) {
-		bad = append(bad, hunt(right, good)...)
+	for _, half := range [][]T{items[:len(items)/2], items[len(items)/2:]} {
+		if !good(half) {
+			bad = append(bad, hunt(half, good)...)
+		}
 	}
 	return bad
 }
