@@ -14,7 +14,8 @@
  *   - no slot has a tally of the new term and one that is accepted from the old, genuine or forged;
  *   - no genuine tally of the old term is ever refused;
  *   - until the old keys are stolen, no slot with a tally of the old term is ceded to the new one, which would fail it;
- *   - no host shows its agents two motions in one slot.
+ *   - no host shows its agents two motions in one slot;
+ *   - no host stops while the new term has no quorum.
  *
  * A host that has lost its disk knows by its clock which starts were on offer before, and refuses them.
  * The search makes one assumption, which journal/term-boundaries.md explains. The old keys are not stolen if,
@@ -52,6 +53,8 @@ bit stolen, diskLost, exposed; /* exposed: the disk was lost while another voter
 bit shown, remembered, leased;
 /* The search guesses too which claim it attacks: that on motions, or the others. */
 bit motions;
+/* Whether a quorum of the new term has signed that it is there. The old term's own readiness only ties the attacker's hands. */
+bit ready;
 
 #define me (_pid / SLOTS)
 #define s (_pid % SLOTS)
@@ -90,7 +93,11 @@ bit motions;
 #endif
 
 /* onStop. A host that has lost its disk knows by its clock which slots it may have voted in. */
+#ifdef STOP_WITHOUT_READINESS
 #define MAY_STOP (s < ME.stop && ME.signedBelow <= s)
+#else
+#define MAY_STOP (s < ME.stop && ME.signedBelow <= s && ready)
+#endif
 
 /* onStart. */
 #ifdef SIGN_LOWER_START
@@ -157,7 +164,8 @@ end:
 	do
 	:: d_step { contested == NONE && me < 2 -> contested = s; motions = me }
 	:: d_step { !motions && s == contested && MAY_ENDORSE_OLD && !OLD_SAVED(s) -> JOIN(oldEndorsed[s]); ME.signedBelow = (s < ME.signedBelow -> ME.signedBelow : s + 1); assert(CLAIM) }
-	:: d_step { contested != NONE && MAY_STOP && !HANDOVER(s) -> ME.stop = s; assert(CLAIM) }
+	:: d_step { contested != NONE && _pid == 0 && !ready -> ready = true }
+	:: d_step { contested != NONE && MAY_STOP && !HANDOVER(s) -> ME.stop = s; assert(ready && CLAIM) }
 	:: d_step { contested != NONE && MAY_SIGN_START && !CERTIFIED(s) -> signStart(); assert(CLAIM) }
 	:: d_step { !motions && !stolen && s == contested && MAY_CEDE -> ceded = true; assert(CLAIM) }
 	:: d_step { MAY_LEARN -> learn() }

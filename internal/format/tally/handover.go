@@ -105,3 +105,44 @@ func (h *Handover) Verify(chain *manifest.Chain) error {
 	claim, err := a.quorumClaim("stop", h.Stopped, digest)
 	return check(chain, []keys.Claim{claim}, err)
 }
+
+// Readiness is what a voter must be shown before it stops: the word of a quorum of its term that they
+// could stop at a slot, and of a quorum of the next that they are there. It promises nothing, and is never stored.
+type Readiness struct {
+	Number    uint64
+	Old, Next Certificate
+}
+
+// ReadyDigest is what a host of the old term or of the next signs for a Readiness. successor is the next term.
+func (a Agreement) ReadyDigest(successor uint64) keys.Hash {
+	return a.stopDigest("ready for term", successor)
+}
+
+// Put appends the readiness.
+func (ready *Readiness) Put(w *wire.Writer) {
+	w.Uint(ready.Number)
+	ready.Old.Put(w)
+	ready.Next.Put(w)
+}
+
+// ReadReadiness reads what Put wrote.
+func ReadReadiness(r *wire.Reader) *Readiness {
+	return &Readiness{r.Uint(), ReadCertificate(r), ReadCertificate(r)}
+}
+
+// Claims returns what must be true of a readiness to end a term.
+func (ready *Readiness) Claims(chain *manifest.Chain, id manifest.AuthorityID, term uint64) (claims []keys.Claim, err error) {
+	successor := NextTerm(chain, id, term)
+	for i, signed := range []Certificate{ready.Old, ready.Next} {
+		a, err := Of(chain, Slot{id, []uint64{term, successor}[i], ready.Number})
+		if err != nil {
+			return nil, err
+		}
+		claim, err := a.quorumClaim("readiness", signed, a.ReadyDigest(successor))
+		if err != nil {
+			return nil, err
+		}
+		claims = append(claims, claim)
+	}
+	return claims, nil
+}

@@ -32,6 +32,7 @@ type authority struct {
 	dropped spans
 	offers  map[keys.Hash]bool
 	orphans map[core.HostID]pacing.Allowance
+	holdUps map[holder]holdUp
 
 	terms     *terms
 	lease     *lease
@@ -49,7 +50,7 @@ type authority struct {
 
 func newAuthority(s *Service, id manifest.AuthorityID) *authority {
 	a := &authority{Service: s, id: id, slots: map[uint64]*slot{}, offers: map[keys.Hash]bool{}, orphans: map[core.HostID]pacing.Allowance{}}
-	a.history = s.Log(id)
+	a.history, a.holdUps = s.Log(id), map[holder]holdUp{}
 	a.rota.claims, a.rota.timely, a.omissions.byOpener = standby.Claims{}, standby.Claims{}, map[core.HostID]int{}
 	a.terms, a.lease = s.termsOf(id), s.leaseOf(id)
 	a.terms.findForced()
@@ -84,11 +85,35 @@ func (a *authority) live() []*slot {
 	return slots
 }
 
-// reload takes up the newest slots that wait on disk.
+// due counts the slots in memory that have begun. The others were opened under a clock that was ahead, and must not crowd them out.
+func (a *authority) due() (count int) {
+	present := a.currentSlot()
+	for number := range a.slots {
+		if number <= present {
+			count++
+		}
+	}
+	return count
+}
+
+// reload takes up the newest slots that wait on disk, those that have begun first.
 func (a *authority) reload() {
+	for number := a.lastPending(a.id, a.currentSlot()+1); number > 0 && a.due() < maxLive/2; number = a.lastPending(a.id, number) {
+		a.slot(number)
+	}
 	for number := a.lastPending(a.id, endOfTime); number > 0 && len(a.slots) < maxLive/2; number = a.lastPending(a.id, number) {
 		a.slot(number)
 	}
+}
+
+// evict makes room in memory: it drops the slot furthest ahead of the clock, or else the oldest.
+func (a *authority) evict() {
+	live := a.live()
+	if last := live[len(live)-1]; last.Slot.Number > a.currentSlot() && last.closing.left {
+		last.drop()
+		return
+	}
+	live[0].drop()
 }
 
 // slot returns a slot that is known to have a round but no outcome, or nil.
@@ -138,7 +163,7 @@ func (a *authority) hear(from core.HostID, v *tally.Value) (*slot, *tally.Record
 	if sl == nil {
 		agreement, err := a.agreement(number)
 		overdue := a.env.Wall().After(v.Motion.Deadline(a.env.Chain))
-		if err != nil || number == 0 || a.history.Archived(number) || (overdue && len(a.slots) >= maxLive) ||
+		if err != nil || number == 0 || a.history.Archived(number) || (overdue && a.due() >= maxLive) ||
 			v.Motion.Opened.After(a.env.Wall().Add(pace(agreement)/2)) {
 			return nil, nil
 		}

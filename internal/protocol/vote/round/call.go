@@ -28,8 +28,8 @@ const (
 	CallTerms                        // Tells where terms begin.
 	CallAskTerms                     // Tells the same, and asks for whatever is newer.
 	CallKeyLost                      // Tells that the sender no longer has its key of Slot's term, and has nothing to report of Slot.
-	CallMayStop                      // Asks a term's voters whether they could stop at Slot. The answer promises nothing.
-	CallMayStart                     // Asks whether a new term's voters are there.
+	CallMayStop                      // Asks a term's voters to sign that they could stop at Slot, which promises nothing.
+	CallMayStart                     // Asks a new term's voters to sign that they are there.
 	numCallKinds
 )
 
@@ -49,6 +49,8 @@ type Call struct {
 	// Boundaries is the sender's newest certificate, and Handovers are of later terms. Calls about a round have neither.
 	Boundaries *tally.Boundaries
 	Handovers  []*tally.Handover
+	// Ready is set in a call to stop.
+	Ready *tally.Readiness
 	// Value is set in all calls about a round.
 	Value *tally.Value
 	// Rank and Endorsed make Value a lock, if Rank is not 0.
@@ -122,6 +124,7 @@ func (c *Call) Put(w *wire.Writer) {
 	if !c.aboutRound() {
 		tally.PutOptional(w, c.Boundaries)
 		wire.PutList(w, c.Handovers, func(w *wire.Writer, h *tally.Handover) { h.Put(w) })
+		tally.PutOptional(w, c.Ready)
 		return
 	}
 	c.Value.Put(w)
@@ -151,6 +154,7 @@ func readCall(r *wire.Reader) *Call {
 		c.readRound(r)
 	} else {
 		c.Boundaries, c.Handovers = tally.ReadOptional(r, tally.ReadBoundaries), wire.List(r, maxHandovers, tally.ReadHandover)
+		c.Ready = tally.ReadOptional(r, tally.ReadReadiness)
 	}
 	if r.Err() == nil && !c.fits() {
 		r.Fail("the parts of a call of kind %d do not fit together", c.Kind)

@@ -8,7 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
-// driver collects what begins a new term: the old quorum's stops, and then the new quorum's boundaries.
+// driver collects what begins a new term: both quorums' readiness, the old one's stops, and then the new quorum's boundaries.
 // The newest term's openers try in order, and after them its voters. Voters check every step for themselves.
 type driver struct {
 	timer, asker core.Timer
@@ -19,9 +19,8 @@ type driver struct {
 	asked core.Path
 	// putOff holds the calls of other drivers that came while this host was catching up.
 	putOff []putOffCall
-	// probes are the inquiries that come before a stop, and probed is the last term that they let this host stop.
-	probes [2]*inquiry
-	probed uint64
+	// probes collect the readiness that a stop needs.
+	probes [2]*signedShares
 }
 
 type putOffCall struct {
@@ -108,16 +107,40 @@ func (a *authority) drive(newest tally.Agreement) {
 		a.certifyStart(newest, begun.Term, t.handovers())
 		return
 	}
-	// The margin lets both certificates be made before their slot begins, so that no slot is lost.
-	number := max(newest.SlotAt(a.env.Wall().Add(pace(newest)/2))+1, begun.Start)
 	term := max(begun.Term, t.first())
-	if _, stopped := a.promises.stops[term]; !stopped && d.probed != term {
-		a.probe(newest, tally.Slot{Authority: a.id, Term: term, Number: number})
-		return
+	ready, waiting := &tally.Readiness{Number: a.nextStop(newest)}, len(d.probes)
+	for i, probe := range []struct {
+		kind   CallKind
+		term   uint64
+		signed *tally.Certificate
+	}{{CallMayStop, term, &ready.Old}, {CallMayStart, t.next(term), &ready.Next}} {
+		electorate, err := tally.Of(a.env.Chain, tally.Slot{Authority: a.id, Term: probe.term, Number: ready.Number})
+		if err != nil {
+			return
+		}
+		call := &Call{Kind: probe.kind, Slot: electorate.Slot, Boundaries: t.certified}
+		d.probes[i] = a.newCaller(electorate, 2*pace(newest)).certify(call, electorate.ReadyDigest(t.next(term)), func(int, *Report) {}, func(signed tally.Certificate) {
+			*probe.signed = signed
+			waiting--
+			if waiting == 0 {
+				a.certifyStop(newest, term, ready)
+			}
+		})
 	}
+}
+
+// nextStop returns the slot at which to stop a term. The margin lets both certificates be made before it begins, so that no slot is lost.
+func (a *authority) nextStop(newest tally.Agreement) uint64 {
+	return max(newest.SlotAt(a.env.Wall().Add(pace(newest)/2))+1, a.terms.starts.Last().Start)
+}
+
+func (a *authority) certifyStop(newest tally.Agreement, term uint64, ready *tally.Readiness) {
+	d, t := &a.driver, a.terms
+	a.giveUpAfter(2*pace(newest), newest)
+	number := a.nextStop(newest)
 	// Voters that an earlier attempt has stopped are lost to the old term from there on, so a later stop
 	// would waste those slots. The others may have used them by now, so that stop gets one short try.
-	if stop := a.promises.stops[term]; stop < number && stop >= max(a.currentSlot(), begun.Start) && stop != d.retried {
+	if stop := a.promises.stops[term]; stop < number && stop >= max(a.currentSlot(), t.starts.Last().Start) && stop != d.retried {
 		number, d.retried = stop, stop
 		d.timer.Stop()
 		d.timer = a.env.After(pace(newest)/2, func() { a.driveAfter(0, 0) })
@@ -126,38 +149,11 @@ func (a *authority) drive(newest tally.Agreement) {
 	if err != nil {
 		return
 	}
-	successor := t.next(old.Slot.Term)
-	call := &Call{Kind: CallStop, Slot: old.Slot, Boundaries: t.certified}
+	successor := t.next(term)
+	call := &Call{Kind: CallStop, Slot: old.Slot, Boundaries: t.certified, Ready: ready}
 	d.step = a.newCaller(old, 2*pace(newest)).certify(call, old.StopDigest(successor), func(int, *Report) {}, func(stopped tally.Certificate) {
 		a.certifyStart(newest, successor, []*tally.Handover{{Slot: old.Slot, Successor: successor, Stopped: stopped}})
 	})
-}
-
-// probe goes on to the stop once a quorum of the old term could sign it, and one of the next is there. Voters that
-// stopped in vain would be lost to the old term, which otherwise saves rounds for as long as the handover must wait.
-func (a *authority) probe(newest tally.Agreement, stop tally.Slot) {
-	d, waiting := &a.driver, len(a.driver.probes)
-	start := tally.Slot{Authority: a.id, Term: a.terms.next(stop.Term), Number: stop.Number}
-	for i, call := range []*Call{{Kind: CallMayStop, Slot: stop}, {Kind: CallMayStart, Slot: start}} {
-		electorate, err := tally.Of(a.env.Chain, call.Slot)
-		if err != nil {
-			return
-		}
-		var q *inquiry
-		q = a.newCaller(electorate, 2*pace(newest)).newInquiry(func(member int, _ Reply) { q.answer(member) }, func() {
-			if !electorate.IsQuorum(q.answered) {
-				return
-			}
-			q.stop()
-			waiting--
-			if waiting == 0 {
-				d.probed = stop.Term
-				a.drive(newest)
-			}
-		})
-		d.probes[i], call.Boundaries = q, a.terms.certified
-		q.ask(call)
-	}
 }
 
 func (a *authority) certifyStart(newest tally.Agreement, term uint64, handovers []*tally.Handover) {

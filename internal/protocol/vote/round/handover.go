@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -160,24 +161,50 @@ func (a *authority) hasStopped(slot tally.Slot) bool {
 	return stopped && stop <= slot.Number
 }
 
-// onProbe tells a driver that this host could play its part in a handover.
+// isNear reports whether a slot is one that a driver could have chosen just now.
+func (a *authority) isNear(slot tally.Agreement) bool {
+	now := a.env.Wall()
+	return !slot.End().Before(now.Add(-2*pace(slot))) && slot.Slot.Number <= a.horizon(now)
+}
+
+// onProbe signs that this host could play its part in a handover.
 func (a *authority) onProbe(req request, c *Call) {
 	own, ok := a.askedToHandOver(req, c)
-	if ok && a.env.Disk.Err() == nil && (c.Kind == CallMayStart || a.mayStop(own)) {
-		req.Reply((&Report{Slot: c.Slot}).Sign(a.signerOf(own)))
+	switch {
+	case !ok:
+	case c.Kind == CallMayStart && a.isNear(own.Agreement):
+		a.replyOnceSynced(req, own, own.ReadyDigest(c.Slot.Term))
+	case c.Kind == CallMayStop && a.mayStop(own):
+		a.replyOnceSynced(req, own, own.ReadyDigest(a.terms.next(c.Slot.Term)))
 	}
 }
 
+// onStop stops only once a quorum of each term has lately been ready. A voter that stopped in vain
+// would be lost to the old term, which otherwise saves rounds for as long as the handover must wait.
 func (a *authority) onStop(req request, c *Call) {
 	old, ok := a.askedToHandOver(req, c)
-	if !ok || !a.mayStop(old) {
+	if !ok || c.Ready == nil || !a.mayStop(old) {
 		return
 	}
-	if !a.hasStopped(c.Slot) {
-		a.promises.stops[c.Slot.Term] = c.Slot.Number
-		a.putNumber(stopTable, numberKey(a.id, c.Slot.Term), c.Slot.Number)
+	signedAt := old.Agreement
+	signedAt.Slot.Number = c.Ready.Number
+	if !a.isNear(signedAt) {
+		return
 	}
-	a.replyOnceSynced(req, old, old.StopDigest(a.terms.next(c.Slot.Term)))
+	ready := func(chain *manifest.Chain) ([]keys.Claim, error) { return c.Ready.Claims(chain, a.id, c.Slot.Term) }
+	a.checkFor(req.Caller, []claimer{ready}, 2, func(err error) {
+		if err == nil && a.mayStop(old) {
+			a.stop(req, old)
+		}
+	})
+}
+
+func (a *authority) stop(req request, old seat) {
+	if slot := old.Slot; !a.hasStopped(slot) {
+		a.promises.stops[slot.Term] = slot.Number
+		a.putNumber(stopTable, numberKey(a.id, slot.Term), slot.Number)
+	}
+	a.replyOnceSynced(req, old, old.StopDigest(a.terms.next(old.Slot.Term)))
 }
 
 // onStart signs the boundaries of a new term. All that the call carries has been verified.
@@ -200,13 +227,12 @@ func (a *authority) onStart(req request, c *Call) {
 		return
 	}
 	if _, begun := a.terms.starts.Start(c.Slot.Term); !begun {
-		past := own.End().Before(a.env.Wall().Add(-2 * pace(own.Agreement)))
 		signed := a.promises.starts[c.Slot.Term]
 		if c.Slot.Number <= a.forgottenStarts(c.Slot.Term) {
 			req.Reply((&Report{Slot: c.Slot, Refusal: "it restarted too near this slot"}).Sign(a.signerOf(own)))
 			return
 		}
-		if past || c.Slot.Number < signed.from || c.Slot.Number > a.horizon(a.env.Wall()) {
+		if !a.isNear(own.Agreement) || c.Slot.Number < signed.from {
 			return
 		}
 		signed = span{cmp.Or(signed.from, c.Slot.Number), max(signed.to, c.Slot.Number)}
@@ -228,29 +254,5 @@ func (a *authority) replyOnceSynced(req request, own seat, digest keys.Hash) {
 			share = own.NewSignedShare(own.key, digest)
 			share.Sign(sign)
 		}, func() { req.Reply(tally.Encode(share)) })
-	})
-}
-
-// oldKeysKeptFor is how long after the last handover a host keeps its rotated keys. Others may still have slots to close.
-const oldKeysKeptFor = 24 * time.Hour
-
-// retireOldKeys has the rotated keys deleted once no term can need them.
-func (s *Service) retireOldKeys() {
-	if len(s.env.OldSigners) == 0 {
-		return
-	}
-	s.env.After(oldKeysKeptFor/24, func() {
-		needed := false
-		s.each(func(a *authority) {
-			start := a.terms.certified.Last().Start
-			needed = needed || a.terms.uncertified() || a.lastPending(a.id, start) != 0 ||
-				s.env.Wall().Sub(a.spec().SlotStart(start)) < oldKeysKeptFor
-		})
-		if needed {
-			s.retireOldKeys()
-			return
-		}
-		s.env.OldSigners = nil
-		s.env.OldKeysDone.Fire()
 	})
 }

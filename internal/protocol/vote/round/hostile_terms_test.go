@@ -25,9 +25,17 @@ func (r *rogue) at(term, number uint64) *rogue {
 	return &rogue{r.world, sure(tally.Of(r.env.Chain, tally.Slot{Term: term, Number: number})), r.env}
 }
 
-// stop has some hosts stop the rogue's term at its slot.
+// readiness returns as much as the voters will sign of what a stop at the rogue's slot needs.
+func (r *rogue) readiness() *tally.Readiness {
+	ready, next, all := &tally.Readiness{Number: r.Slot.Number}, r.at(r.Slot.Term+1, r.Slot.Number), span(0, core.HostID(len(r.world.Hosts)))
+	ready.Old, _ = r.AddSignedShares(r.signedShares(&round.Call{Kind: round.CallMayStop}, all...))
+	ready.Next, _ = next.AddSignedShares(next.signedShares(&round.Call{Kind: round.CallMayStart}, all...))
+	return ready
+}
+
+// stop asks some hosts to stop the rogue's term at its slot.
 func (r *rogue) stop(hosts ...core.HostID) []*tally.Handover {
-	stopped, _ := r.AddSignedShares(r.signedShares(&round.Call{Kind: round.CallStop}, hosts...))
+	stopped, _ := r.AddSignedShares(r.signedShares(&round.Call{Kind: round.CallStop, Ready: r.readiness()}, hosts...))
 	return []*tally.Handover{{Slot: r.Slot, Successor: r.Slot.Term + 1, Stopped: stopped}}
 }
 

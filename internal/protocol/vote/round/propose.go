@@ -18,8 +18,8 @@ const recheckAfter = 10 * time.Millisecond
 var (
 	// ErrNotOpener means that this host may not open the authority's rounds, now or later.
 	ErrNotOpener = errors.New("this host may not open rounds for that authority")
-	// ErrIDInUse means that a motion id names another question, whose round has not failed.
-	ErrIDInUse = errors.New("that motion id was used for another question")
+	// ErrIDInUse means that a motion id names another question, whose round has not failed, or that another host keeps it taken.
+	ErrIDInUse = errors.New("that motion id was used")
 	// ErrNotItsTurn is wrapped by a BusyError when the present slot is for another of the authority's hosts.
 	ErrNotItsTurn = errors.New("it is not this host's turn")
 	// ErrAsksOthers is wrapped by a BusyError for the moment in which this host makes sure that no other is opening the slot.
@@ -62,9 +62,9 @@ func (s *Service) Examine(id manifest.AuthorityID, question *tally.Question) (Op
 	case taken && earlier.State == InProgress && earlier.Slot == a.currentSlot() && a.outranked(earlier.Slot, earlier.Motion.Opener()):
 		// The voters refuse that round, and a slot saves only one.
 	case taken && (earlier.Motion == nil || !earlier.Motion.Same(question)):
-		return Opened{}, fmt.Errorf("%w, in slot %d, which is %v", ErrIDInUse, earlier.Slot, earlier.State)
+		return Opened{}, fmt.Errorf("%w for another question, in slot %d, which is %v", ErrIDInUse, earlier.Slot, earlier.State)
 	case taken:
-		return Opened{earlier.Motion, earlier.Deadline, true}, nil
+		return Opened{earlier.Motion, earlier.Deadline, true}, a.heldUp(earlier)
 	}
 	agreement, err := a.agreement(a.currentSlot())
 	if err != nil {

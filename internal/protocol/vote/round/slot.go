@@ -60,7 +60,7 @@ func (a *authority) newSlot(electorate tally.Agreement, state pending, stored bo
 	cause := sl.cause
 	sl.seen = append(sl.seen, &cause)
 	if len(a.slots) >= 2*maxLive {
-		a.live()[0].drop()
+		a.evict()
 	}
 	a.slots[number] = sl
 	if !stored {

@@ -14,7 +14,7 @@ type Status struct {
 	CatchingUp bool
 	// LeftOut lists the openers that keep leaving out this host's ballot.
 	LeftOut []LeftOut
-	// Overdue counts the slots that wait for closers. Last is the newest result, or nil.
+	// Overdue counts the slots that wait for closers, and not those opened under a clock that was ahead. Last is the newest result, or nil.
 	Overdue int
 	Last    *Result
 }
@@ -47,7 +47,7 @@ func (s *Service) StatusOf(id manifest.AuthorityID) (Status, bool) {
 		status.Last = &last[0]
 	}
 	for _, sl := range a.slots {
-		if sl.closing.left {
+		if sl.closing.left && sl.Slot.Number <= a.currentSlot() {
 			status.Overdue++
 		}
 	}

@@ -262,7 +262,7 @@ func TestHostShowsOneMotionInASlotAcrossTerms(t *testing.T) {
 	w.Run(15 * time.Millisecond)
 	r.ballots(r.motion("test the lamps"), honest...)
 
-	stop := []*tally.Handover{{Slot: r.Slot, Successor: 2, Stopped: sure(r.AddSignedShares(r.signedShares(&round.Call{Kind: round.CallStop}, honest...)))}}
+	stop := r.stop(honest...)
 	r.Agreement = sure(tally.Of(chain, tally.Slot{Term: 2, Number: r.Slot.Number}))
 	start := &round.Call{Kind: round.CallStart, Handovers: stop}
 	signed := sure(r.AddSignedShares(r.signedShares(start, honest...)))

@@ -150,11 +150,9 @@ func (c *cabal) answer(env *core.Env, in *gather.Incoming, ballots map[tally.Slo
 		signedShare = b.NewSignedShare(c.w.signerIn(b, env.Self), b.EndorseDigest(call.View, call.Value.Hash()))
 	case round.CallCommit:
 		signedShare = b.NewSignedShare(c.w.signerIn(b, env.Self), b.CommitDigest(call.Lock()))
-	case round.CallStop:
-		signedShare = b.NewSignedShare(c.w.signerIn(b, env.Self), b.StopDigest(tally.NextTerm(c.w.chain, call.Slot.Authority, call.Slot.Term)))
-	case round.CallStart:
-		if starts, err := call.Starts(c.w.chain); err == nil {
-			signedShare = b.NewSignedShare(c.w.signerIn(b, env.Self), b.BoundariesDigest(starts))
+	case round.CallMayStop, round.CallMayStart, round.CallStop, round.CallStart:
+		if digest, ok := b.handoverDigest(c.w.chain, call); ok {
+			signedShare = b.NewSignedShare(c.w.signerIn(b, env.Self), digest)
 		}
 	case round.CallPoll:
 		if call.Answers != nil {

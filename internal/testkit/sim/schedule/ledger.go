@@ -53,7 +53,7 @@ type book struct {
 
 // question is a digest that a call asked voters to sign, with its meaning and those who did.
 type question struct {
-	// kind is CallEndorse, CallCommit, CallPoll, CallStop or CallStart.
+	// kind is CallEndorse, CallCommit, CallPoll, or a call of a handover.
 	kind   round.CallKind
 	digest keys.Hash
 	view   uint64
@@ -63,6 +63,8 @@ type question struct {
 	nonces []uint64
 
 	signedShares []*tally.SignedShare
+	// callers holds the drivers that asked it. Their own signatures never leave them.
+	callers wire.Bits
 	// inTime holds the hosts that were asked before the deadline on their own clocks.
 	inTime wire.Bits
 	// justified is set once a closer has asked for this endorsement with a view-change certificate that allows it.
@@ -81,6 +83,8 @@ func (q *question) String() string {
 		return "a stop"
 	case round.CallStart:
 		return "a start"
+	case round.CallMayStop, round.CallMayStart:
+		return "its readiness"
 	}
 	return fmt.Sprintf("a report of view %d and rank %d for %d restarted hosts", q.view, q.rank, len(q.nonces))
 }
@@ -187,11 +191,9 @@ func (l *ledger) noteCall(env *core.Env, c *round.Call) {
 		q.justified = q.justified || b.allows(c)
 	case round.CallCommit:
 		b.ask(c, question{digest: b.CommitDigest(c.Lock())})
-	case round.CallStop:
-		b.ask(c, question{digest: b.StopDigest(tally.NextTerm(l.w.chain, c.Slot.Authority, c.Slot.Term))})
-	case round.CallStart:
-		if starts, err := c.Starts(l.w.chain); err == nil {
-			b.ask(c, question{digest: b.BoundariesDigest(starts)})
+	case round.CallMayStop, round.CallMayStart, round.CallStop, round.CallStart:
+		if digest, ok := b.handoverDigest(l.w.chain, c); ok {
+			b.ask(c, question{digest: digest}).callers.Add(int(env.Self))
 		}
 	case round.CallPoll:
 		nonces := c.Nonces

@@ -62,7 +62,10 @@ func (c *cabal) straddle(a authority, oldTerm uint64) {
 	for i, step := range []struct {
 		term uint64
 		kind round.CallKind
-	}{{oldTerm, round.CallMotion}, {oldTerm, round.CallStop}, {oldTerm, round.CallStart}, {newTerm, round.CallTerms}, {newTerm, round.CallMotion}} {
+	}{
+		{oldTerm, round.CallMotion}, {oldTerm, round.CallMayStop}, {oldTerm, round.CallMayStart}, {oldTerm, round.CallStop},
+		{oldTerm, round.CallStart}, {newTerm, round.CallTerms}, {newTerm, round.CallMotion},
+	} {
 		w.After(time.Duration(i)*25*time.Millisecond, func() {
 			rogue.Do(func(n *node.Node) {
 				s := workshop{c, w.ledger.book(tally.Slot{Authority: a.id, Term: step.term, Number: number}), false}
@@ -120,32 +123,6 @@ func (s workshop) asOpener(env *core.Env) (calls []*round.Call) {
 	for _, lock := range s.locks() {
 		if lock.View == 0 && lock.Motion.Opener() == env.Self {
 			calls = append(calls, (&round.Call{Kind: round.CallCommit}).Carry(lock))
-		}
-	}
-	return calls
-}
-
-// handovers lists the steps by which the slot's term could end there, or begin there.
-func (s workshop) handovers(env *core.Env) (calls []*round.Call) {
-	base := s.w.ledger.boundaries[tally.Slot{Authority: s.Slot.Authority, Term: s.Slot.Term}]
-	if successor := tally.NextTerm(env.Chain, s.Slot.Authority, s.Slot.Term); successor != 0 {
-		calls = append(calls, &round.Call{Kind: round.CallStop, Boundaries: base})
-		if q := s.byDigest[s.StopDigest(successor)]; q != nil {
-			if stopped, ok := s.certify(q); ok {
-				first := tally.Slot{Authority: s.Slot.Authority, Term: successor, Number: s.Slot.Number}
-				handover := &tally.Handover{Slot: s.Slot, Successor: successor, Stopped: stopped}
-				calls = append(calls, &round.Call{Kind: round.CallStart, Slot: first, Boundaries: base, Handovers: []*tally.Handover{handover}})
-			}
-		}
-	}
-	for _, q := range s.questions {
-		if q.kind != round.CallStart {
-			continue
-		}
-		starts, _ := q.call.Starts(s.w.chain) // It was asked, so it fits.
-		if signed, ok := s.certify(q); ok {
-			starts.Signed = signed
-			calls = append(calls, &round.Call{Kind: round.CallTerms, Boundaries: starts})
 		}
 	}
 	return calls

@@ -55,8 +55,9 @@ func (l *ledger) checkSignedShare(env *core.Env, b *book, q *question) {
 		return
 	}
 	l.checkStops(env.Self, b, q)
+	l.checkReadiness(env.Self, b, q)
 	switch {
-	case q.kind == round.CallStop || q.kind == round.CallStart:
+	case q.handsOver():
 		return
 	case q.kind != round.CallEndorse:
 	case q.view == 0:
@@ -69,7 +70,7 @@ func (l *ledger) checkSignedShare(env *core.Env, b *book, q *question) {
 	for _, earlier := range b.pledged[env.Self] {
 		var wrong bool
 		switch {
-		case earlier.kind == round.CallStop || earlier.kind == round.CallStart:
+		case earlier.handsOver():
 		case q.view < earlier.view:
 			wrong = !forgetful || len(q.nonces) == 0
 		case q.view == earlier.view:

@@ -1,0 +1,72 @@
+package round_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// The liar is host 0, which votes in both terms. The rest of the next term is there at first, and is then cut off.
+func TestLiarStopsNoTermWhileTheNextHasNoQuorum(t *testing.T) {
+	for name, show := range map[string]func(r *rogue, earlier, postdated *tally.Readiness) *tally.Readiness{
+		"nothing":          func(*rogue, *tally.Readiness, *tally.Readiness) *tally.Readiness { return nil },
+		"its own word":     func(r *rogue, _, _ *tally.Readiness) *tally.Readiness { return r.readiness() },
+		"an old readiness": func(_ *rogue, earlier, _ *tally.Readiness) *tally.Readiness { return earlier },
+		"a post-dated answer": func(r *rogue, _, postdated *tally.Readiness) *tally.Readiness {
+			return &tally.Readiness{Number: r.Slot.Number, Old: r.readiness().Old, Next: postdated.Next}
+		},
+		"a redated answer": func(r *rogue, earlier, _ *tally.Readiness) *tally.Readiness {
+			return &tally.Readiness{Number: r.Slot.Number, Old: r.readiness().Old, Next: earlier.Next}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			body := sim.Layout(complete(8))
+			a := &body.Authorities[0]
+			a.Voters, a.Openers, a.Proposers = a.Voters[:4], []manifest.HostID{1}, nil
+			w := worldOf(t, sim.Options{Body: body})
+			r := w.rogue()
+			w.tap = func(_ core.HostID, call *round.Call) bool { return call.Kind != round.CallStop }
+			w.Hosts[1].Pause() // The honest driver.
+			w.publish(2, func(b *manifest.Body) { b.Authorities[0].Voters = []manifest.AgentID{0, 5, 6, 7} })
+			w.Run(20 * time.Millisecond)
+			later := w.slot() + 10
+			earlier, postdated := r.at(1, w.slot()+1).readiness(), r.at(1, later).readiness()
+			if earlier.Old.Members.Count() < 3 || earlier.Next.Members.Count() < 3 {
+				t.Fatal("the terms were never ready")
+			}
+			w.Partition(5, 6, 7)
+			w.Hosts[1].Resume()
+			w.Run(9 * period)
+			w.tap, r = nil, r.at(1, later)
+			if stops := r.signedShares(&round.Call{Kind: round.CallStop, Ready: show(r, earlier, postdated)}, 1, 2, 3); len(stops) > 0 {
+				t.Errorf("%d voters stopped", len(stops))
+			}
+			w.Run(5 * period)
+			w.want(round.Saved, w.propose(1), period, 1)
+		})
+	}
+}
+
+// Hosts 1 and 2 voted with their clocks ahead, and cannot stop. If host 3 did, the term would need the liar for its rounds.
+func TestLiarStopsNoVoterWhileTooManyOthersCannotStop(t *testing.T) {
+	w := newWorld(t, 4)
+	w.tap = func(host core.HostID, call *round.Call) bool {
+		return host == 1 || host == 2 || call.Kind == round.CallMotion
+	}
+	w.setClocks(2 * time.Minute)
+	w.propose(0)
+	w.Run(period / 4)
+	w.setClocks(0)
+	w.Run(period)
+	w.tap = nil
+	w.publish(0, changeRules)
+	w.Run(period)
+	if stopped := w.rogue().at(1, w.slot()+1).stop(3)[0].Stopped.Members.Count(); stopped > 0 {
+		t.Error("the voter stopped")
+	}
+}

@@ -1,0 +1,85 @@
+package schedule
+
+import (
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+)
+
+func (q *question) handsOver() bool {
+	return slices.Contains([]round.CallKind{round.CallMayStop, round.CallMayStart, round.CallStop, round.CallStart}, q.kind)
+}
+
+// handoverDigest returns what a call of a handover asks voters to sign.
+func (b *book) handoverDigest(chain *manifest.Chain, c *round.Call) (keys.Hash, bool) {
+	successor := tally.NextTerm(chain, c.Slot.Authority, c.Slot.Term)
+	switch c.Kind {
+	case round.CallMayStop:
+		return b.ReadyDigest(successor), true
+	case round.CallMayStart:
+		return b.ReadyDigest(c.Slot.Term), true
+	case round.CallStop:
+		return b.StopDigest(successor), true
+	}
+	starts, err := c.Starts(chain)
+	if err != nil {
+		return keys.Hash{}, false
+	}
+	return b.BoundariesDigest(starts), true
+}
+
+// checkReadiness sees that a host stops its term only after a quorum of the next has said that it is there.
+func (l *ledger) checkReadiness(host core.HostID, b *book, q *question) {
+	successor := tally.NextTerm(l.w.chain, b.Slot.Authority, b.Slot.Term)
+	if q.kind == round.CallStop && !slices.ContainsFunc(l.books, func(next *book) bool {
+		ready := next.byDigest[next.ReadyDigest(successor)]
+		return next.Slot.Authority == b.Slot.Authority && next.Slot.Term == successor &&
+			next.share(func(h core.HostID) bool { return l.w.faulty(h) || ready != nil && (ready.signedBy(h) || ready.callers.Has(int(h))) }).quorum()
+	}) {
+		l.w.broke("pledge", "host %d stopped term %d, although no quorum of the next was ready", host, b.Slot.Term)
+	}
+}
+
+// readiness returns the best that the cabal can show for a stop before the next term's first slot, which may be too little.
+func (s workshop) readiness(first tally.Slot) *tally.Readiness {
+	best := func(b *book) tally.Certificate {
+		q := b.byDigest[b.ReadyDigest(first.Term)]
+		if q == nil {
+			return tally.Certificate{}
+		}
+		signed, _ := workshop{s.cabal, b, true}.certify(q)
+		return signed
+	}
+	return &tally.Readiness{Number: first.Number, Old: best(s.book), Next: best(s.w.ledger.book(first))}
+}
+
+// handovers lists the steps by which the slot's term could end there, or begin there.
+func (s workshop) handovers(env *core.Env) (calls []*round.Call) {
+	base := s.w.ledger.boundaries[tally.Slot{Authority: s.Slot.Authority, Term: s.Slot.Term}]
+	if successor := tally.NextTerm(env.Chain, s.Slot.Authority, s.Slot.Term); successor != 0 {
+		first := tally.Slot{Authority: s.Slot.Authority, Term: successor, Number: s.Slot.Number}
+		calls = append(calls, &round.Call{Kind: round.CallMayStop}, &round.Call{Kind: round.CallMayStart, Slot: first},
+			&round.Call{Kind: round.CallStop, Boundaries: base, Ready: s.readiness(first)})
+		if q := s.byDigest[s.StopDigest(successor)]; q != nil {
+			if stopped, ok := s.certify(q); ok {
+				handover := &tally.Handover{Slot: s.Slot, Successor: successor, Stopped: stopped}
+				calls = append(calls, &round.Call{Kind: round.CallStart, Slot: first, Boundaries: base, Handovers: []*tally.Handover{handover}})
+			}
+		}
+	}
+	for _, q := range s.questions {
+		if q.kind != round.CallStart {
+			continue
+		}
+		starts, _ := q.call.Starts(s.w.chain) // It was asked, so it fits.
+		if signed, ok := s.certify(q); ok {
+			starts.Signed = signed
+			calls = append(calls, &round.Call{Kind: round.CallTerms, Boundaries: starts})
+		}
+	}
+	return calls
+}
