@@ -3,6 +3,7 @@ package tally
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/blame"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
@@ -147,6 +148,8 @@ func (a Agreement) forged(purpose keys.Purpose, statement []byte) (offence strin
 		return "a ballot that does not hold exactly its own agents' votes", nil
 	case !a.Manifest.Suite.Check(a.SumClaims(ballot.Motion, ballot.Placed())...):
 		return "a ballot with a signature share that its agents' keys did not make", nil
+	case slices.ContainsFunc(ballot.Sums, func(s Sum) bool { return s.Share.Zero() }): // No honest host enrols such keys, and stored proofs rest on this.
+		return "a ballot whose own seats' keys cancel", nil
 	}
 	return "", invalid("the ballot is genuine")
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -66,5 +67,27 @@ func TestVotersWhoseKeysCancelStopNoRound(t *testing.T) {
 			}
 			w.want(round.Saved, w.propose(0), period+time.Second)
 		}
+	}
+}
+
+// Earlier releases refused every zero, so they may have stored a proof of this.
+func TestBallotWhoseOwnKeysCancelStillConvicts(t *testing.T) {
+	body := sim.Layout(complete(4))
+	body.Agents = append(body.Agents, manifest.Agent{Name: "second", Host: 1})
+	body.Authorities[0].Voters = append(body.Authorities[0].Voters, 4)
+	w := worldOf(t, sim.Options{Body: body, Suite: keys.Standard})
+	signer := keys.Standard.NewSigner(keys.Seed{9})
+	chain := w.publish(0, func(b *manifest.Body) {
+		opposite := new(big.Int).Sub(fr.Modulus(), big.NewInt(5))
+		b.Hosts[1].Key, b.Hosts[1].Seats = signer.Public(), []manifest.Seat{ownSeat{signer, big.NewInt(5)}.seat(), ownSeat{signer, opposite}.seat()}
+	})
+	a, env := sure(tally.Of(chain, tally.Slot{Term: 2, Number: w.slot()})), &core.Env{Self: 1, Chain: chain, Signer: signer}
+	ballot := a.NewBallot(ownSeat{signer, new(big.Int)}, 1, &tally.Motion{}, []int{yes, yes})
+	ballot.Sign(env.Sign)
+	if !keys.Standard.Check(a.SumClaims(ballot.Motion, ballot.Placed())...) {
+		t.Fatal("the ballot's sum is not true")
+	}
+	if _, err := tally.CheckForgedVote(chain, tally.Encode(ballot)).Result(); err != nil {
+		t.Error(err)
 	}
 }

@@ -31,6 +31,7 @@ func TestRoundsOpenedUnderAClockThatWasAheadAreNotReportedAsWaiting(t *testing.T
 		}
 		w.tap = nil
 		w.want(round.Failed, first, 5*period)
+		w.Hosts[1].Start()
 		w.Run(ahead - time.Duration(rounds)*period)
 		w.want(round.Failed, last, ahead)
 	}

@@ -38,7 +38,9 @@ func (l *ledger) checkReadiness(host core.HostID, b *book, q *question) {
 	if q.kind == round.CallStop && !slices.ContainsFunc(l.books, func(next *book) bool {
 		ready := next.byDigest[next.ReadyDigest(successor)]
 		return next.Slot.Authority == b.Slot.Authority && next.Slot.Term == successor &&
-			next.share(func(h core.HostID) bool { return l.w.faulty(h) || ready != nil && (ready.signedBy(h) || ready.callers.Has(int(h))) }).quorum()
+			next.share(func(h core.HostID) bool {
+				return l.w.faulty(h) || ready != nil && (ready.signedBy(h) || ready.callers.Has(int(h)))
+			}).quorum()
 	}) {
 		l.w.broke("pledge", "host %d stopped term %d, although no quorum of the next was ready", host, b.Slot.Term)
 	}
