@@ -120,7 +120,7 @@ func keepProposing(ctx context.Context, proposer *client.Agent, authority string
 	}
 }
 
-// alertMesh has three authorities. The hosts office and far, which Prometheus scrapes, take part in none.
+// alertMesh has four authorities. The hosts office and far, which Prometheus scrapes, take part in none.
 func alertMesh() manifest.Body {
 	body := sim.Layout("a-b b-c c-d d-e e-f f-g g-h h-i i-j j-k k-a a-c a-e a-f a-g a-h a-i b-e " +
 		"office-a office-b far-k clock-a clock-b stuck-a stuck-b twin-a twin-b")
@@ -131,6 +131,7 @@ func alertMesh() manifest.Body {
 	}
 	body.Authorities = []manifest.Authority{
 		authority("quiet", time.Second, 0, 1, 2, 3), authority("silent", 4*time.Second, 4, 5, 6, 7), authority("broken", time.Second, 0, 8, 9, 10),
+		authority("headless", time.Second, 9, 0, 1, 8),
 	}
 	return body
 }
@@ -150,6 +151,8 @@ func TestEachAlertFiresInARealPrometheusThatScrapesHostsWithNoVote(t *testing.T)
 			address := fmt.Sprint("127.0.0.1:", 7380+id)
 			targets[address] = credential.FirstViewer(mesh.Secrets[id])
 			must(t, os.WriteFile(options.Folder.ConfigFile(), fmt.Appendf(nil, "console = %q", address), 0o600))
+			mesh.Start(entry.Name)
+			continue
 		case "e", "f", "g", "h":
 			options.FS = slowDisk{delay: &slow}
 		case "stuck":
@@ -192,6 +195,7 @@ func TestEachAlertFiresInARealPrometheusThatScrapesHostsWithNoVote(t *testing.T)
 	go keepProposing(calm, mesh.Agent("a"), "quiet")
 	go keepProposing(t.Context(), mesh.Agent("e"), "silent")
 	go keepProposing(t.Context(), mesh.Agent("a"), "broken")
+	go keepProposing(calm, mesh.Agent("j"), "headless")
 	hosttest.Eventually(t, "both hosts to count rounds of all authorities", func() bool {
 		return len(query(`qmesh_rounds_total{result="saved"} >= 4`, "authority")) == 2*len(body.Authorities)
 	})
@@ -222,9 +226,16 @@ func TestEachAlertFiresInARealPrometheusThatScrapesHostsWithNoVote(t *testing.T)
 	admin := client.Service(conn, mesh.Secrets[0].OperatorCredential(), qmeshv1connect.NewAdminServiceClient)
 	_, err := admin.InstallManifest(t.Context(), connect.NewRequest(&qmeshv1.InstallManifestRequest{File: draft.Encode()}))
 	must(t, err)
-	await(alerts...)
+	await(slices.DeleteFunc(slices.Clone(alerts), func(name string) bool { return name == "QmeshNoHostInView" })...)
 	hosttest.Eventually(t, "the authority that lost two of four hosts, and not one that lost one, to lack a quorum", func() bool {
 		without := query(`ALERTS{alertname="QmeshNoQuorum",alertstate="firing"}`, "authority")
 		return slices.Contains(without, "broken") && !slices.Contains(without, "quiet")
 	})
+
+	if fired["QmeshNoHostInView"] {
+		t.Error("no host was said to be in view while the office was")
+	}
+	mesh.Stop("office")
+	mesh.Stop("far")
+	await(alerts...)
 }

@@ -3,7 +3,25 @@
 # median, a job with three hosts is not misled by one that lies or is cut off.
 groups:
   - name: qmesh
+    interval: 10s
     rules:
+      - alert: QmeshNoHostInView
+        # Every other rule is silent without a host to ask, or with only hosts that are cut off from the rest.
+        expr: absent(qmesh_ready == 1 unless on (instance) up == 0)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "No scraped host answers and is able to vote, so all voting may have stopped"
+          runbook: docs/runbook.md#no-host-is-in-view
+
+      - alert: QmeshNoOpener
+        expr: quantile by (authority) (0.5, qmesh_authority_openers) == 0
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "No host that may open a round of authority {{ $labels.authority }} is running and in good standing"
+          runbook: docs/runbook.md#an-authority-has-gone-quiet
+
       - alert: QmeshRoundsNotSaved
         # A rare failure is retried by its proposer. This fires on more than one round in twenty, on most hosts.
         expr: |
@@ -17,7 +35,7 @@ groups:
           runbook: docs/runbook.md#rounds-are-not-saved
 
       - alert: QmeshAuthorityQuiet
-        expr: quantile by (authority) (0.5, qmesh_authority_quiet) > 0
+        expr: quantile by (authority) (0.5, qmesh_authority_quiet) > 0 unless quantile by (authority) (0.5, qmesh_authority_openers) == 0
         labels: {severity: page}
         annotations:
           summary: "Authority {{ $labels.authority }} had regular rounds, and they have stopped"

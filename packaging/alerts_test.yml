@@ -1,5 +1,5 @@
 rule_files: [alerts.yml]
-evaluation_interval: 1m
+evaluation_interval: 10s
 tests:
   - name: a calm mesh with a rare failure and one host cut off raises only a ticket
     interval: 1m
@@ -16,6 +16,7 @@ tests:
       - {series: 'qmesh_hosts{instance="a",state="twin"}', values: 1x30}
       - {series: 'qmesh_hosts{instance="a",state="removed"}', values: 0x30}
       - {series: 'qmesh_manifest{instance="a"}', values: 3x30}
+      - {series: 'qmesh_ready{instance="a"}', values: 1x30}
       - {series: 'qmesh_ready{instance="c"}', values: 0x30}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -39,6 +40,7 @@ tests:
       - {series: 'qmesh_manifest{instance="a"}', values: 3x30}
       - {series: 'qmesh_manifest{instance="b"}', values: 2x30}
       - {series: 'up{job="qmesh",instance="c"}', values: 0x30}
+      - {series: 'qmesh_ready{instance="a"}', values: 1x30}
       - {series: 'qmesh_ready{instance="d"}', values: 0x30}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -52,3 +54,26 @@ tests:
           - {labels: '{alertname="QmeshHostsCannotVote"}', value: 1}
           - {labels: '{alertname="QmeshRoundsNearDeadline"}', value: 1}
           - {labels: '{alertname="QmeshManifestLag"}', value: 1}
+
+  - name: a mesh that dies whole pages within a minute, and a restart of the one scraped host does not
+    interval: 10s
+    input_series:
+      - {series: 'up{job="qmesh",instance="a"}', values: 1 1 0 0 1 1 1 1 1 1 0x12}
+      - {series: 'qmesh_ready{instance="a"}', values: 1 1 stale _ 1 1 1 1 1 1 stale}
+    promql_expr_test:
+      - {expr: 'max_over_time(ALERTS{alertstate="firing"}[90s])', eval_time: 90s, exp_samples: []}
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 140s
+        exp_samples: [{labels: '{alertname="QmeshNoHostInView",severity="page"}', value: 1}]
+
+  - name: an authority without a host pages once, whether or not its rounds were regular
+    interval: 1m
+    input_series:
+      - {series: 'qmesh_ready{instance="a"}', values: 1x5}
+      - {series: 'qmesh_authority_openers{authority="north",instance="a"}', values: 0x5}
+      - {series: 'qmesh_authority_quiet{authority="north",instance="a"}', values: 1x5}
+      - {series: 'qmesh_authority_openers{authority="seldom",instance="a"}', values: 0x5}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{alertname="QmeshNoOpener"}', value: 2}]

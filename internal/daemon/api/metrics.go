@@ -92,6 +92,7 @@ func (m *metrics) read(ctx context.Context) (readings, error) {
 	}
 	read, err := onLoop(ctx, s, func(n *node.Node) (read readings, _ error) {
 		read.addFaults(survey{node: n, watch: s.watch})
+		read.addOpeners(survey{node: n, watch: s.watch})
 		read.addTraffic(n)
 		return read, nil
 	})
@@ -163,6 +164,19 @@ func (r *readings) addFaults(hosts survey) {
 		r.add("hosts_with_fault", "Hosts anywhere that report a fault of their own.", float64(len(hosts.withFault(kind.fault))), "fault", kind.label)
 	}
 	r.add("mesh_clocks_apart", "Pairs of neighbours whose clocks differ, with neither outvoted.", float64(len(hosts.watch.ClocksApart())))
+}
+
+func (r *readings) addOpeners(hosts survey) {
+	for _, a := range hosts.node.Env.Manifest().Authorities {
+		if a.Retired || !hosts.watch.Informed() {
+			continue
+		}
+		var running float64
+		for _, host := range a.Openers {
+			running += oneIf(hosts.running(host))
+		}
+		r.add("authority_openers", "The hosts that may open the authority's rounds, and are within reach and not quarantined. Absent while this host cannot tell.", running, "authority", a.Name)
+	}
 }
 
 func (r *readings) addAuthority(a *qmeshv1.AuthorityView, now time.Time) {
