@@ -86,9 +86,36 @@ func TestNoColumnIsPassedOverInSilence(t *testing.T) {
 }
 
 func TestAHostThatIsSpeltOtherwiseInTheTopologyIsNamed(t *testing.T) {
-	inv := &Inventory{Agents: []Agent{{Name: "shed-1", Host: "Zu\u0308rich"}}}
+	inv := &Inventory{Agents: []Agent{{Name: "shed-1", Host: "zürich"}}}
 	err := inv.Lay(&manifest.Body{}, &topology.Topology{Names: []string{"mill", "Zürich"}})
-	if err == nil || !strings.Contains(err.Error(), `"Zu\u0308rich" looks like another spelling of "Z\u00fcrich"`) {
+	if err == nil || !strings.Contains(err.Error(), `"z\u00fcrich" looks like another spelling of "Z\u00fcrich"`) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAccentsMayBeSavedInEitherUnicodeFormAndRenameNothing(t *testing.T) {
+	lay := func(body *manifest.Body, links, agents string) {
+		t.Helper()
+		mesh, err := topology.Parse("mesh.csv", strings.NewReader("a,b\n"+links))
+		if err != nil {
+			t.Fatal(err)
+		}
+		inv, err := parse("agent,host,authority,role,archiver\n" + agents)
+		if err == nil {
+			err = inv.Lay(body, mesh)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	const links, agents = "Zürich,mill\nridge,Zürich", "é,Zürich,Süd,both,yes\nb,mill,Süd,voter"
+	apart := strings.NewReplacer("ü", "u\u0308", "é", "e\u0301").Replace
+	var want, mixed, again manifest.Body
+	lay(&want, links, agents)
+	lay(&mixed, "Zürich,mill\nridge,"+apart("Zürich"), "é,"+apart("Zürich")+",Süd,both,yes\nb,mill,"+apart("Süd")+",voter")
+	lay(&again, links, agents)
+	lay(&again, apart(links), apart(agents))
+	if !reflect.DeepEqual(mixed, want) || !reflect.DeepEqual(again, want) {
+		t.Errorf("want %+v,\ngot %+v from mixed forms,\nand %+v from files that were saved again", want, mixed, again)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/operator/sheet"
@@ -18,32 +20,36 @@ import (
 func (inv *Inventory) Lay(body *manifest.Body, mesh *topology.Topology) error {
 	hosts := map[string]manifest.HostID{}
 	for id := range body.Hosts {
-		hosts[body.Hosts[id].Name], body.Hosts[id].Retired = manifest.HostID(id), true
+		hosts[key(body.Hosts[id].Name)], body.Hosts[id].Retired = manifest.HostID(id), true
 	}
 	for _, name := range mesh.Names {
 		body.Hosts[place(hosts, name, &body.Hosts, manifest.Host{Name: name})].Retired = false
 	}
+	inMesh := func(name string) bool {
+		id, known := hosts[key(name)]
+		return known && body.Active(id)
+	}
 	body.Links = nil
 	for _, link := range mesh.Links {
-		body.Links = append(body.Links, manifest.Link{A: hosts[mesh.Names[link.A]], B: hosts[mesh.Names[link.B]]})
+		body.Links = append(body.Links, manifest.Link{A: hosts[key(mesh.Names[link.A])], B: hosts[key(mesh.Names[link.B])]})
 	}
 
 	agents := map[string]manifest.AgentID{}
 	for id := range body.Agents {
-		agents[body.Agents[id].Name], body.Agents[id].Retired = manifest.AgentID(id), true
+		agents[key(body.Agents[id].Name)], body.Agents[id].Retired = manifest.AgentID(id), true
 	}
 	for _, agent := range inv.Agents {
-		if _, ok := mesh.Index(agent.Host); !ok {
+		if !inMesh(agent.Host) {
 			return errors.Join(fmt.Errorf("agent %q is on host %q, which the topology does not have", agent.Name, agent.Host), sheet.Misspelt(agent.Host, mesh.Names))
 		}
-		id := place(agents, agent.Name, &body.Agents, manifest.Agent{})
-		body.Agents[id] = manifest.Agent{Name: agent.Name, Host: hosts[agent.Host]}
+		id := place(agents, agent.Name, &body.Agents, manifest.Agent{Name: agent.Name})
+		body.Agents[id] = manifest.Agent{Name: body.Agents[id].Name, Host: hosts[key(agent.Host)]}
 	}
 
 	authorities := map[string]manifest.AuthorityID{}
 	for id := range body.Authorities {
 		a := &body.Authorities[id]
-		authorities[a.Name], a.Retired, a.Proposers = manifest.AuthorityID(id), true, nil
+		authorities[key(a.Name)], a.Retired, a.Proposers = manifest.AuthorityID(id), true, nil
 	}
 	for _, from := range inv.Authorities {
 		id := place(authorities, from.Name, &body.Authorities, manifest.Authority{Name: from.Name})
@@ -59,12 +65,12 @@ func (inv *Inventory) Lay(body *manifest.Body, mesh *topology.Topology) error {
 		}
 		a.Retired, a.Openers, a.Proposers, a.Voters = false, nil, nil, nil
 		for _, agent := range from.Voters {
-			a.Voters = append(a.Voters, agents[agent.Name])
+			a.Voters = append(a.Voters, agents[key(agent.Name)])
 		}
 		for _, agent := range from.Proposers {
-			a.Proposers = append(a.Proposers, agents[agent.Name])
-			if !slices.Contains(a.Openers, hosts[agent.Host]) {
-				a.Openers = append(a.Openers, hosts[agent.Host])
+			a.Proposers = append(a.Proposers, agents[key(agent.Name)])
+			if !slices.Contains(a.Openers, hosts[key(agent.Host)]) {
+				a.Openers = append(a.Openers, hosts[key(agent.Host)])
 			}
 		}
 	}
@@ -72,18 +78,22 @@ func (inv *Inventory) Lay(body *manifest.Body, mesh *topology.Topology) error {
 		body.Archivers = nil
 	}
 	for _, name := range inv.Archivers {
-		if _, ok := mesh.Index(name); !ok {
+		if !inMesh(name) {
 			return fmt.Errorf("the archiver %q is no host of the topology", name)
 		}
-		body.Archivers = append(body.Archivers, hosts[name])
+		body.Archivers = append(body.Archivers, hosts[key(name)])
 	}
 	body.Archivers = slices.DeleteFunc(body.Archivers, func(host manifest.HostID) bool { return !body.Active(host) })
 	setup.Complete(body)
 	return nil
 }
 
+// key is the same for all forms of one Unicode text, so that a name that was saved in another form is not taken for a new one.
+func key(name string) string { return norm.NFC.String(name) }
+
 // place returns the identifier for a name, appending an entry if the name is new.
 func place[ID ~uint32, T any](ids map[string]ID, name string, list *[]T, fresh T) ID {
+	name = key(name)
 	if _, ok := ids[name]; !ok {
 		ids[name], *list = ID(len(*list)), append(*list, fresh)
 	}

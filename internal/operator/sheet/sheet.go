@@ -98,13 +98,16 @@ func (t Table) Each(visit func(Row) error) error { return t.each(false, visit) }
 func (t Table) EachRepeat(visit func(Row) error) error { return t.each(true, visit) }
 
 func (t Table) each(repeats bool, visit func(Row) error) error {
-	r := newReader(t.body, t.separator)
+	r, forms := newReader(t.body, t.separator), Forms{}
 	for {
 		cells, err := r.Read()
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
+		}
+		for i, cell := range cells {
+			cells[i] = forms.First(strings.TrimSpace(cell))
 		}
 		first, rest := strings.TrimSpace(cells[0]), strings.TrimSpace(strings.Join(cells[1:], ""))
 		comment := strings.HasPrefix(first, "# ") || (strings.HasPrefix(first, "#") && rest == "")

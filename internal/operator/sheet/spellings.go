@@ -10,6 +10,19 @@ import (
 	"golang.org/x/text/unicode/norm"
 )
 
+// Forms gives one form to names that are the same text in Unicode, such as "ü" as one character and as two.
+// Programs differ in which they save. The first form stands, since a manifest may hold it already.
+type Forms map[string]string
+
+// First returns a name in the form in which it was first given.
+func (f Forms) First(name string) string {
+	composed := norm.NFC.String(name)
+	if _, known := f[composed]; !known {
+		f[composed] = name
+	}
+	return f[composed]
+}
+
 // Spellings notices one name written in two ways, which would silently make two things of one.
 type Spellings map[string]string
 
