@@ -49,8 +49,7 @@ func (w *Watch) summarise(routine bool) {
 			due = append(due, l)
 		}
 	}
-	// When CPU is short every round is bad news, and floods about that would make more of it.
-	w.pressing = len(due) > 0 && (routine || w.pressing && w.env.Overload() == 0)
+	w.pressing = len(due) > 0 && (routine || w.pressing)
 	if !w.pressing || now < w.summarisedAt+w.summaryGap()-tick/2 {
 		return
 	}

@@ -347,7 +347,7 @@ func TestHostThatWasPausedOrCutOffBlamesNobodyForTheRoundsThatItMissed(t *testin
 	w.rounds(8)
 }
 
-func TestOverloadedHostsReportBadNewsOnlyAtRoutineInstants(t *testing.T) {
+func TestBadNewsIsReportedAtItsFixedPaceWhateverTheLoad(t *testing.T) {
 	floods := func(overload time.Duration) int {
 		w := newWorld(t, sim.Layout(ring(4, 0)))
 		w.Hosts[0].Overload = overload
@@ -366,7 +366,7 @@ func TestOverloadedHostsReportBadNewsOnlyAtRoutineInstants(t *testing.T) {
 		w.rounds(20)
 		return sent
 	}
-	if calm, overloaded := floods(0), floods(time.Millisecond); overloaded == 0 || overloaded > 16 || calm < 20 {
+	if calm, overloaded := floods(0), floods(time.Millisecond); overloaded != calm || calm < 20 || calm > 48 {
 		t.Errorf("20 failed rounds took %d floods when calm, and %d when overloaded", calm, overloaded)
 	}
 }
