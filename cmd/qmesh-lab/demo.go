@@ -38,16 +38,18 @@ func newDemoCommand(status *int) *cobra.Command {
 			}
 			defer func() { err = errors.Join(err, console.Close()) }()
 			cmd.Printf("Starting %d hosts, each a process with its own keys and disk.\n", len(s.Mesh.Topology.Names))
+			var mesh *fleet.Fleet
 			options := run.Options{
 				Out: out, Progress: cmd.OutOrStdout(), Consoles: map[int]string{0: console.Address},
 				Watch: func(ctx context.Context, f *fleet.Fleet, sightings <-chan voting.Sighting) error {
+					mesh = f
 					return demo.Narrate(ctx, f, sightings, cmd.OutOrStdout())
 				},
 			}
 			if _, notTerminal := unix.IoctlGetTermios(unix.Stdout, unix.TCGETS); notTerminal == nil {
 				options.Linger = func() error {
-					cmd.Println("The rounds are over. The hosts and their console stay up until you press Ctrl-C.")
-					<-cmd.Context().Done()
+					cmd.Println("The judged rounds are over. The hosts go on voting, and their console stays up, until you press Ctrl-C.")
+					demo.CarryOn(cmd.Context(), mesh)
 					return nil
 				}
 			}

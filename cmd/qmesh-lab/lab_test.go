@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/netip"
 	"os"
@@ -17,6 +18,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/hostproc"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
@@ -92,6 +94,14 @@ func TestTheDemoKeepsItsConsoleInATerminal(t *testing.T) {
 	if page, err := http.Get(console); err != nil || page.Body.Close() != nil || page.StatusCode != http.StatusOK {
 		t.Errorf("after the run, the console at %q gave %v, %v", console, page, err)
 	}
+	home, viewer, _ := strings.Cut(console, "#")
+	hosttest.Eventually(t, "a round to be won after the run, so that the console raises no alarm of the demo's own making", func() bool {
+		request := tooltest.Must(http.NewRequest(http.MethodPost, home+"qmesh.v1.OperatorService/Status", strings.NewReader(`{"rounds": 1}`)))
+		request.Header = http.Header{"Authorization": {"Bearer " + viewer}, "Content-Type": {"application/json"}}
+		answer := tooltest.Must(http.DefaultClient.Do(request))
+		status := string(tooltest.Must(io.ReadAll(answer.Body)))
+		return answer.Body.Close() == nil && strings.Contains(status, "encore-") && strings.Contains(status, `"winner":"yes"`)
+	})
 	// Two seconds are too few for the cheat, so the run misses its goal.
 	if err := cmd.Process.Signal(os.Interrupt); err != nil || cmd.Wait() == nil || cmd.ProcessState.ExitCode() != 3 {
 		t.Errorf("%v; the demo ended with %v", err, cmd.ProcessState)
