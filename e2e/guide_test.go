@@ -44,7 +44,7 @@ func TestTheOperatorsGuideWorksAsWrittenAndMissesNoRound(t *testing.T) {
 	var openings func() []*client.Opening
 	var printed strings.Builder
 	for _, block := range guideBlocks(t) {
-		if strings.HasPrefix(block, "qmesh archive") {
+		if strings.Contains(block, "qmesh archive") {
 			r.checkRounds(openings())
 		}
 		printed.WriteString(run(block))

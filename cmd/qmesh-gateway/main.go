@@ -12,16 +12,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarantine-mesh/qmesh/internal/gateway"
+	"github.com/quarantine-mesh/qmesh/internal/release"
 )
-
-// version is set by packaging/release.
-var version = "development build"
 
 func newRoot() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "qmesh-gateway",
 		Short:         "Vote by measurements and write verified orders, over Modbus TCP and MQTT",
-		Version:       version,
+		Version:       release.Name(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}

@@ -12,16 +12,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/release"
 )
-
-// version is set by packaging/release.
-var version = "development build"
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "qmesh",
 		Short:         "A mesh of hosts that keeps agents voting correctly while some hosts are compromised",
-		Version:       fmt.Sprintf("%s, formats up to version %d", version, manifest.Version),
+		Version:       fmt.Sprintf("%s, formats up to version %d", release.Name(), manifest.Version),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
