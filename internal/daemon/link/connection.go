@@ -16,6 +16,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
 
 // kind is the first byte of each message on a connection. Four bytes of length follow.
@@ -37,6 +38,10 @@ const (
 	inboxUnit  = inboxBytes / 8
 	// maxBacklog ends a connection whose peer does not read. The relay keeps far below it.
 	maxBacklog = manifest.MaxBytes
+	// A removed neighbour is read at trickleRate bytes a second, whatever they are, after a second's worth.
+	trickleRate = 250 << 10
+	// Heartbeats bring the relay nothing to charge, so they are read at most one in heartbeatGap, after a burst.
+	heartbeatGap, heartbeatBurst = heartbeatEvery / 8, 32
 )
 
 var (
@@ -59,8 +64,10 @@ type connection struct {
 	dialledByLower bool
 
 	// The reader's.
-	manifestLimit int64
-	received      uint64 // The last manifest that the peer sent, or that the hello told it we hold.
+	opened              time.Time
+	trickle, heartbeats pace.Allowance
+	manifestLimit       int64
+	received            uint64 // The last manifest that the peer sent, or that the hello told it we hold.
 
 	// The loop's.
 	adopted time.Duration
@@ -70,6 +77,7 @@ type connection struct {
 
 	peerHolds       atomic.Uint64 // The newest manifest that the peer has shown that it holds.
 	heard, holding  atomic.Bool   // Bytes came; or the reader chose not to look.
+	removed         atomic.Bool
 	throttle, stall atomic.Int64
 
 	wake    chan struct{}
@@ -84,15 +92,32 @@ func appendMessage(dst []byte, k kind, body []byte) []byte {
 }
 
 // watchedConn lies beneath TLS and notes that the peer is alive, even in the middle of a record that takes seconds.
+// It also holds a removed neighbour to its trickle, since only here can padding be seen.
 type watchedConn struct {
 	net.Conn
-	heard *atomic.Bool
+	c *connection
 }
 
 func (w watchedConn) Read(p []byte) (int, error) {
 	n, err := w.Conn.Read(p)
-	w.heard.Store(true)
+	c := w.c
+	c.heard.Store(true)
+	if c.removed.Load() {
+		now := time.Since(c.opened)
+		c.trickle.Spend(now, time.Duration(n)*time.Second/trickleRate)
+		c.pause(c.trickle.Debt(now) - time.Second)
+	}
 	return n, err
+}
+
+// pause stops the reader for a while.
+func (c *connection) pause(wait time.Duration) {
+	if wait > 0 {
+		select {
+		case <-time.After(wait):
+		case <-c.ctx.Done():
+		}
+	}
 }
 
 func (c *connection) readMessage() (kind, []byte, error) {
@@ -139,14 +164,14 @@ func (l *Links) readAll(c *connection) error {
 			}
 		case kindGoodbye:
 			return errGoodbye
-		case kindHeartbeat, kindHello:
-		}
-		if wait := time.Duration(c.throttle.Swap(0)); wait > 0 {
-			select {
-			case <-time.After(wait):
-			case <-c.ctx.Done():
+		default:
+			if k != kindHeartbeat || len(body) > 0 {
+				return fmt.Errorf("a message of kind %d and %d bytes is out of place", k, len(body))
 			}
+			c.pause(c.heartbeats.Wait(time.Since(c.opened), heartbeatGap, heartbeatBurst))
+			c.heartbeats.Spend(time.Since(c.opened), heartbeatGap)
 		}
+		c.pause(time.Duration(c.throttle.Swap(0)))
 		c.holding.Store(false)
 	}
 }

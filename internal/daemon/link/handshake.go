@@ -89,8 +89,8 @@ func (l *Links) accept(listener net.Listener) {
 
 // greet turns a socket into a connection to a neighbour, or closes it. It gives up when ctx ends.
 func (l *Links) greet(ctx context.Context, raw net.Conn, dialled bool) (*connection, error) {
-	c := &connection{wake: make(chan struct{}, 1), began: l.env.Now()}
-	watched := watchedConn{raw, &c.heard}
+	c := &connection{wake: make(chan struct{}, 1), began: l.env.Now(), opened: time.Now()}
+	watched := watchedConn{raw, c}
 	secure := tls.Server(watched, l.tls)
 	if dialled {
 		config := l.tls.Clone()

@@ -28,6 +28,15 @@ type peer struct {
 	chain  atomic.Pointer[manifest.Chain]
 	mu     sync.Mutex
 	frames chan string
+	core.Standing
+	removesAll bool
+}
+
+func (p *peer) Carriage(core.HostID) core.Carriage {
+	if p.removesAll {
+		return core.Removed
+	}
+	return core.Carries
 }
 
 func (p *peer) Chain() *manifest.Chain { return p.chain.Load() }
@@ -87,7 +96,7 @@ func newMesh(t *testing.T, edges string) mesh {
 func (m mesh) start(t *testing.T, id core.HostID, seed keys.Seed, chain *manifest.Chain) *peer {
 	p, l := &peer{frames: make(chan string, 100)}, loop.New(time.Now)
 	p.chain.Store(chain)
-	env := &core.Env{Self: id, Chain: chain, Loop: l, Log: slog.New(slog.DiscardHandler)}
+	env := &core.Env{Self: id, Chain: chain, Loop: l, Standing: p, Log: slog.New(slog.DiscardHandler)}
 	env.ReceiveFrame = func(_ core.HostID, frame []byte) { p.frames <- string(frame) }
 	env.LinkUp.Watch(func(to core.HostID) { p.links.Write(to, []byte("from "+chain.Latest().Hosts[id].Name)) })
 	var err error

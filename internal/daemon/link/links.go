@@ -85,6 +85,11 @@ func New(env *core.Env, options Options) (*Links, error) {
 		l.beat()
 	})
 	env.ManifestChanged.Watch(l.manifestChanged)
+	env.StandingChanged.Watch(func() {
+		for _, c := range l.connections {
+			l.noteStanding(c)
+		}
+	})
 	return l, nil
 }
 
@@ -128,6 +133,7 @@ func (l *Links) adopt(c *connection) {
 		l.dialer(c.peer).cancel()
 	}
 	l.connections[c.peer] = c
+	l.noteStanding(c)
 	l.offer(c)
 	l.running.Go(c.writeAll)
 	l.running.Go(func() {
@@ -136,6 +142,10 @@ func (l *Links) adopt(c *connection) {
 	})
 	l.log.Debug("link up", "neighbour", l.name(c.peer))
 	l.env.LinkUp.Fire(c.peer)
+}
+
+func (l *Links) noteStanding(c *connection) {
+	c.removed.Store(l.env.Standing.Carriage(c.peer) == core.Removed)
 }
 
 func (l *Links) admits(m *manifest.Manifest, c *connection) bool {

@@ -39,6 +39,7 @@ func Listen(address string) (net.Listener, error) {
 	config := net.ListenConfig{KeepAlive: -1, Control: func(network, address string, raw syscall.RawConn) error {
 		return errors.Join(limitBuffers(network, address, raw), socket.BindEarly(network, address, raw))
 	}}
+	config.SetMultipathTCP(false) // Its accepted sockets would lose the limit on unsent bytes.
 	return socket.WrapListener(config.Listen(context.Background(), "tcp", address))
 }
 

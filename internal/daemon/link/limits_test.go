@@ -1,0 +1,81 @@
+package link
+
+import (
+	"bytes"
+	"net"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quarantine-mesh/qmesh/internal/daemon/socket"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+func TestBothEndsOfALinkKeepLittleWaitingInTheKernel(t *testing.T) {
+	listener, err := Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = listener.Close() }()
+	dialled, err := Dial(t.Context(), listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	accepted, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for end, conn := range map[string]net.Conn{"dialled": dialled, "accepted": accepted} {
+		conn.(*socket.Conn).Control(func(fd uintptr) {
+			unsent, _ := unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT)
+			unread, _ := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF)
+			// The kernel doubles the size of a buffer, for its own bookkeeping.
+			if unsent != unsentBytes || unread != 2*unreadBytes {
+				t.Errorf("the %s end may hold %d bytes unsent and %d unread", end, unsent, unread)
+			}
+		})
+		_ = conn.Close()
+	}
+}
+
+// leastTime returns how long b takes to get to a frame that follows these messages of a's. A slow machine can only add to it.
+func leastTime(t *testing.T, removed bool, k kind, body []byte, count int) time.Duration {
+	t.Helper()
+	m := newMesh(t, "a-b")
+	a, b := m.start(t, 0, m.Secrets[0].Signing, m.Chain), m.start(t, 1, m.Secrets[1].Signing, m.Chain)
+	b.await(t, "from a")
+	began := time.Now()
+	send := func() {
+		if c := a.links.connections[1]; c != nil {
+			for range count {
+				c.enqueue(k, body)
+			}
+			c.enqueue(kindFrame, []byte("last"))
+		}
+	}
+	b.links.Post(func() {
+		b.removesAll = removed
+		b.links.env.StandingChanged.Fire()
+		a.links.Post(func() {
+			a.links.env.LinkUp.Watch(func(core.HostID) { send() }) // Dials that crossed may yet replace the connection.
+			send()
+		})
+	})
+	b.await(t, "last")
+	return time.Since(began)
+}
+
+func TestEveryByteOfARemovedNeighbourCountsTowardsItsTrickle(t *testing.T) {
+	t.Parallel()
+	if took := leastTime(t, true, kindFrame, bytes.Repeat([]byte{1}, trickleRate/2), 6); took < 3*time.Second/2 {
+		t.Errorf("three seconds' worth was read in %v", took)
+	}
+}
+
+func TestHeartbeatsAreReadAtAFewASecond(t *testing.T) {
+	t.Parallel()
+	if took := leastTime(t, false, kindHeartbeat, nil, heartbeatBurst+10); took < 8*heartbeatGap {
+		t.Errorf("ten more than a burst were read in %v", took)
+	}
+}
