@@ -153,3 +153,27 @@ func TestDroppingAndDelayingTouchOnlyWhatTheyName(t *testing.T) {
 	}
 	s.wantProof(0)
 }
+
+func TestNothingCrossesADropperNotEvenASearch(t *testing.T) {
+	for _, share := range []float64{0, 1} {
+		var x *intruder.Foothold
+		mesh := sim.New(sim.Options{Body: sim.Layout("x-a x-b"), Seed: 1, Build: func(env *core.Env) *node.Node {
+			if env.Self != 0 {
+				return node.New(env)
+			}
+			x = intruder.Enter(env, func(intruder.Act) {})
+			return x.Node
+		}})
+		mesh.Run(3 * time.Second)
+		if err := x.Start(intruder.Attack{Do: "drop-relay", Share: share}); err != nil {
+			t.Fatal(err)
+		}
+		crossed := 0
+		mesh.Host("b").Node.Env.Ports[core.PortRoute] = func(core.Packet) { crossed++ }
+		mesh.Host("a").Do(func(n *node.Node) { n.Relay.Flood(nil, core.PortRoute, core.ClassMessage, []byte("search")) })
+		mesh.Run(time.Second)
+		if crossed != 1-int(share) {
+			t.Errorf("%d searches crossed a relay that drops a share of %v", crossed, share)
+		}
+	}
+}

@@ -11,13 +11,10 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
 )
 
-// dropRelay drops a share of what it should relay. It passes on routes' probes and
-// searches, so as to look like a good path.
+// dropRelay drops a share of what it should relay. It still answers what is addressed to itself, and so looks alive.
 func dropRelay(c *campaign) {
 	c.leaving = func(_ core.HostID, packet *block.Packet) bool {
-		port := packet.Entry.Port()
-		// Each host passes proofs on in packets of its own.
-		owed := port == core.PortProof || (c.relays(packet) && port != core.PortRoute)
+		owed := c.relays(packet) || packet.Entry.Port() == core.PortProof // Each host passes proofs on in packets of its own.
 		return !owed || !isKind(packet, c.Only) || !c.touches()
 	}
 }
