@@ -5,9 +5,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
-// GiveReceipt makes a host tell the voters that it holds all below a slot, whether or not it does.
-func (l *Log) GiveReceipt(below uint64) { l.certify(below, true) }
-
 // ShowMark makes a host spread a mark as if it had verified it.
 func (l *Log) ShowMark(mark *Mark) {
 	l.marks.best[mark.Stage] = mark

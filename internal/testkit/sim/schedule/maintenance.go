@@ -63,7 +63,7 @@ func (w *world) pruneAny() {
 func (a authority) prune(h *sim.Host) {
 	h.Do(func(n *node.Node) {
 		var below uint64
-		for _, held := range n.Rounds.Known(a.id, 0, listedSlots) {
+		for _, held := range n.Rounds.Unshown(a.id, listedSlots) {
 			if held.Record == nil || held.Slot >= a.archives[a.id] {
 				break
 			}

@@ -18,6 +18,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/relay"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -80,6 +81,9 @@ type world struct {
 	past     past
 	// archives holds, for each authority, the slot below which the operator has all outcomes.
 	archives map[manifest.AuthorityID]uint64
+	// keepFor is the hosts' setting. archiversNamed is set once any manifest has had archivers.
+	keepFor        time.Duration
+	archiversNamed bool
 }
 
 // Run runs the schedule of one seed. The same seed gives the same report.
@@ -98,7 +102,11 @@ func Run(seed uint64, options Options) (report Report) {
 	w.begin(rand.New(rand.NewPCG(seed, 1)))
 	w.storm()
 	healthy := w.calm()
-	w.maintain(healthy)
+	if w.keepFor == shortKeep {
+		w.anyAuthority().keepHistory(healthy)
+	} else {
+		w.maintain(healthy)
+	}
 	w.frameEveryone()
 	return w.report
 }
@@ -106,6 +114,10 @@ func Run(seed uint64, options Options) (report Report) {
 func (w *world) begin(random *rand.Rand) {
 	body := drawNetwork(random)
 	body.Issued = sim.Epoch
+	w.keepFor, w.archiversNamed = history.DefaultKeep, len(body.Archivers) > 0
+	if w.seed%5 == 4 {
+		w.keepFor = shortKeep
+	}
 	w.cast = drawCast(random, &body)
 	w.audited = w.overrun || random.IntN(4) == 0
 	w.ledger, w.outcomes, w.cabal, w.post = newLedger(w), newOutcomes(w), newCabal(w), newPost(w, random)
@@ -146,6 +158,7 @@ func (w *world) build(env *core.Env) *node.Node {
 		w.watch(n)
 		w.post.attach(n)
 	}
+	n.Rounds.KeepFor = w.keepFor
 	if !w.audited {
 		n.Relay.Accepted, n.Relay.Built = core.Event[*relay.Accepted]{}, core.Event[*block.Built]{} // Only the witness watches them.
 	}

@@ -15,6 +15,7 @@ func TestNoScheduleBreaksAPromise(t *testing.T) {
 		"tallies saved", "tallies saved by closers", "tallies saved by colluders", "tallies saved after a handover", "tallies read back",
 		"slots failed", "slots ceded", "recoveries", "rounds owed", "proofs held", "twin alarms", "lost disks", "messages delivered", "framings tried",
 		"tallies pruned", "slots listed as archived", "disks replaced in turn", "motion ids repeated",
+		"tallies moved to new archivers", "archivers stolen",
 		"messages sent again", "gaps delivered",
 	}
 	sample := uint64(tooltest.Sweep(100, all))
