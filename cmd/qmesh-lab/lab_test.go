@@ -98,7 +98,10 @@ func TestTheDemoKeepsItsConsoleInATerminal(t *testing.T) {
 	hosttest.Eventually(t, "a round to be won after the run, so that the console raises no alarm of the demo's own making", func() bool {
 		request := tooltest.Must(http.NewRequest(http.MethodPost, home+"qmesh.v1.OperatorService/Status", strings.NewReader(`{"rounds": 1}`)))
 		request.Header = http.Header{"Authorization": {"Bearer " + viewer}, "Content-Type": {"application/json"}}
-		answer := tooltest.Must(http.DefaultClient.Do(request))
+		answer, err := http.DefaultClient.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
 		status := string(tooltest.Must(io.ReadAll(answer.Body)))
 		return answer.Body.Close() == nil && strings.Contains(status, "encore-") && strings.Contains(status, `"winner":"yes"`)
 	})
