@@ -47,6 +47,13 @@ const (
 	Archived   = qmeshv1.State_STATE_ARCHIVED
 )
 
+// The verdicts of a saved Result.
+const (
+	Won          = qmeshv1.Verdict_VERDICT_WON
+	Undecided    = qmeshv1.Verdict_VERDICT_UNDECIDED
+	Inconclusive = qmeshv1.Verdict_VERDICT_INCONCLUSIVE
+)
+
 // The statuses of a VoteReply.
 const (
 	Counted = qmeshv1.VoteStatus_VOTE_STATUS_COUNTED
@@ -57,6 +64,10 @@ const (
 // ErrUncertain means that a vote or proposal left for the host and no answer came back, so it may
 // or may not have taken effect. The round's result will tell.
 var ErrUncertain = errors.New("the host may or may not have acted on the call")
+
+// ErrWrongKind means that no vote was cast, since it was an amount and the motion asks for none, or the reverse.
+// Any of an authority's hosts can open either kind under any id, so abstain and carry on.
+var ErrWrongKind = errors.New("the vote is not of the motion's kind")
 
 // Agent makes calls under one credential. It is safe for concurrent use.
 type Agent struct {
@@ -69,8 +80,11 @@ func (c *Conn) Agent(credential string) *Agent {
 	return &Agent{conn: c, credential: strings.TrimSpace(credential)}
 }
 
-// Vote chooses one of a motion's options.
+// Vote chooses one of a motion's options. A motion that asks for an amount gives ErrWrongKind: see VoteAmount.
 func (a *Agent) Vote(ctx context.Context, m *Motion, option string) (*VoteReply, error) {
+	if m.GetOrdered() {
+		return nil, fmt.Errorf("%w: motion %q asks for an amount", ErrWrongKind, m.GetId())
+	}
 	return a.vote(ctx, &qmeshv1.VoteRequest{Authority: m.GetAuthority(), Slot: m.GetSlot(), Digest: m.GetDigest(), Option: option})
 }
 

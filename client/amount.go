@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
 // stepDigits is how many significant digits a step's name keeps, which hides the errors of binary fractions.
@@ -35,10 +36,10 @@ func Steps(first, last, step float64) ([]string, error) {
 }
 
 // Nearest returns the step of an ordered motion that lies nearest to an amount; of two, the lower.
-// It refuses a motion whose steps are not rising numbers, since their median would mean nothing.
+// It refuses a motion whose steps are not rising numbers, or that leave no way to ask for so little.
 func Nearest(m *Motion, amount float64) (option string, err error) {
 	if !m.GetOrdered() {
-		return "", fmt.Errorf("motion %q asks for no amount", m.GetId())
+		return "", noAmount(m)
 	}
 	if math.IsNaN(amount) || math.IsInf(amount, 0) {
 		return "", fmt.Errorf("%v is no amount", amount)
@@ -48,6 +49,9 @@ func Nearest(m *Motion, amount float64) (option string, err error) {
 		value, err := strconv.ParseFloat(name, 64)
 		if err != nil || value <= last || math.IsNaN(value) || math.IsInf(value, 0) {
 			return "", fmt.Errorf("the steps of motion %q are not rising numbers: it has %q", m.GetId(), name)
+		}
+		if option == "" && value > max(amount, 0) {
+			return "", fmt.Errorf("the lowest step of motion %q is %s, which is more than %v", m.GetId(), name, amount)
 		}
 		if amount > last/2+value/2 {
 			option = name
@@ -63,5 +67,18 @@ func (a *Agent) VoteAmount(ctx context.Context, m *Motion, amount float64) (*Vot
 	if err != nil {
 		return nil, err
 	}
-	return a.Vote(ctx, m, option)
+	return a.VoteStep(ctx, m, option)
+}
+
+// VoteStep votes for a step by its name. That backs every step that the motion lists before it,
+// so first see that its options are the ones that you expect, in their order.
+func (a *Agent) VoteStep(ctx context.Context, m *Motion, step string) (*VoteReply, error) {
+	if !m.GetOrdered() {
+		return nil, noAmount(m)
+	}
+	return a.vote(ctx, &qmeshv1.VoteRequest{Authority: m.GetAuthority(), Slot: m.GetSlot(), Digest: m.GetDigest(), Option: step, AsAmount: true})
+}
+
+func noAmount(m *Motion) error {
+	return fmt.Errorf("%w: motion %q asks for no amount", ErrWrongKind, m.GetId())
 }

@@ -33,7 +33,8 @@ func TestNearestRoundsOnlyOnRisingNumbers(t *testing.T) {
 			t.Errorf("%v: got %q, %v", amount, got, err)
 		}
 	}
-	for _, bad := range []*client.Motion{{Options: m.GetOptions()}, {Ordered: true, Options: []string{"0", "900", "5"}}, {Ordered: true, Options: []string{"0", "NaN"}}} {
+	for _, bad := range []*client.Motion{{Options: m.GetOptions()}, {Ordered: true, Options: []string{"0", "900", "5"}}, {Ordered: true, Options: []string{"0", "NaN"}},
+		{Ordered: true, Options: []string{"90", "100"}}} {
 		if got, err := client.Nearest(bad, 1); err == nil {
 			t.Errorf("%v gave %q", bad, got)
 		}

@@ -22,7 +22,7 @@ func TestPersonAtAShellDecidesAnAmountThroughAStandbyAndReplacesCredentials(t *t
 
 	propose := []string{"propose", "main", "storm", "--as", "b.1", "--amounts", "0:100:5", "--urgent", "--valid-for", "1ms"}
 	for name, amount := range map[string]string{"a": "36", "b": "41.5", "c": "50", "d": "45"} {
-		mesh.Host(name).Qmesh("vote", "storm", amount, "--as", name+".1")
+		mesh.Host(name).Qmesh("vote", "storm", amount, "--amount", "--as", name+".1")
 	}
 	b.Qmesh("propose", "main", "storm", "--as", "b.1", "--amounts", "0:100").Want(2, "FIRST:LAST:STEP")
 	b.Qmesh("propose", "main", "storm", "--as", "b.1", "--valid-for", "61m").Want(2, "at most 1h")
@@ -31,6 +31,7 @@ func TestPersonAtAShellDecidesAnAmountThroughAStandbyAndReplacesCredentials(t *t
 	hosttest.Eventually(t, "a voter to learn the outcome", func() bool { return a.Qmesh("export", round).Wait() == 0 })
 	file := writeFile(t, "tally.json", a.Qmesh("export", round).Want(0))
 	harness.Qmesh(t, "verify", file, "--network", mesh.Network).Want(0, `The amount is "40"`)
+	harness.Qmesh(t, "verify", file, "--network", mesh.Network, "--authority", "main", "--allows", "40").Want(3)
 	time.Sleep(2 * time.Second)
 	if said := b.Qmesh(propose...).Want(1, round, "it is old"); strings.Contains(said, "saved: 40") {
 		t.Errorf("an expired tally reads as an order: %s", said)

@@ -3,6 +3,7 @@ package verify
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -42,15 +43,18 @@ type Outcome struct {
 	Deadline time.Time `json:"deadline"`
 	Expires  time.Time `json:"expires"`
 
-	// Winner is empty if no option has the winning share of the whole electorate. In an ordered
-	// motion it is the amount, and is empty if too few voted or the range is wider than the tolerance.
+	// Verdict is empty if the slot failed.
+	Verdict Verdict `json:"verdict,omitempty"`
+	// Winner is empty unless the verdict is Won. In an ordered motion it is the amount.
 	Winner string `json:"winner"`
-	// Amount is set in an ordered motion, if over two thirds of all agents cast a vote.
+	// Amount is set in an ordered motion.
 	Amount *Amount `json:"amount,omitempty"`
 	// Votes counts the agents for each of Options.
 	Votes     []int `json:"votes"`
 	Abstained int   `json:"abstained"`
-	// Ballots holds each counted agent's option, which is empty if it abstained.
+	// Silent names the agents that had said nothing when their hosts signed. Format versions 1 and 2 count them as abstaining.
+	Silent []string `json:"silent,omitempty"`
+	// Ballots holds each counted agent's option, which is empty if it abstained or was silent.
 	Ballots map[string]string `json:"ballots"`
 	// Agents and Hosts give the size of the electorate.
 	Agents       int `json:"agents"`
@@ -59,17 +63,36 @@ type Outcome struct {
 
 	// replaced is the date of the manifest that replaced the electorate, if only that date shows that it held the slot.
 	replaced time.Time
+	// grounds says why the votes give the verdict.
+	grounds string
 }
 
-// Amount is what the votes on an ordered motion show. Act only on Outcome.Winner.
+// Verdict is what a saved tally shows.
+type Verdict string
+
+const (
+	// Won means that the tally has a winner.
+	Won Verdict = "won"
+	// Undecided means that no option could win, whatever the absent and the silent agents would say.
+	// A tally of format version 1 or 2 says this whenever it has no winner.
+	Undecided Verdict = "undecided"
+	// Inconclusive means that there is no winner, and that the absent and the silent could have made one.
+	Inconclusive Verdict = "inconclusive"
+)
+
+// Amount is what the votes on an ordered motion show. Act only on what AllowsAmount or AllowsAtLeast returns.
 type Amount struct {
-	// Median is that of the votes cast. Of two middle votes it is the lower.
-	Median string `json:"median"`
-	// The median of all agents lies from Low to High, whatever the missing and the abstaining would say.
-	Low  string `json:"low"`
-	High string `json:"high"`
-	// Tolerance is how many steps apart the manifest lets Low and High be.
+	// AtLeast is the highest step that the winning share of all agents asked for or exceeded. AtMost is the
+	// same, had all the absent and the silent chosen the top. Each is empty if there is no such step.
+	AtLeast string `json:"atLeast"`
+	AtMost  string `json:"atMost"`
+	// Tolerance is how many steps apart the manifest lets them be in a tally that has a winner.
 	Tolerance int `json:"tolerance"`
+	// A tally of format version 2 has neither. It has the Median of the votes cast, and that of all
+	// agents lies from Low to High. In a newer tally, Low and High repeat AtLeast and AtMost.
+	Median string `json:"median,omitempty"`
+	Low    string `json:"low"`
+	High   string `json:"high"`
 }
 
 // Outcome checks the evidence of a result. That takes a few milliseconds.
@@ -108,7 +131,7 @@ func (n *Network) outcome(encoded []byte, lenient bool) (*Outcome, error) {
 		o.Expires = latest
 	}
 	if o.Saved {
-		o.count(a, a.Count(record.Tally, m))
+		o.count(a, record.Tally, m)
 	} else if record.Tally != nil {
 		o.Reason, _ = record.Tally.Failure()
 	}
@@ -132,22 +155,29 @@ func (n *Network) decodeKeys(a tally.Agreement) {
 	})
 }
 
-func (o *Outcome) count(a tally.Agreement, count tally.Count) {
-	o.Votes, o.Abstained, o.HostsCounted = count.Votes, count.Abstained, count.Members.Count()
-	if count.Winner != tally.Undecided {
-		o.Winner = o.Options[count.Winner]
+func (o *Outcome) count(a tally.Agreement, t *tally.Tally, m *tally.Motion) {
+	c := a.Count(t, m)
+	o.Votes, o.Abstained, o.HostsCounted = c.Votes, c.Abstained, c.Members.Count()
+	o.Verdict, o.Winner, o.grounds = Undecided, m.Name(c.Winner), a.Explain(&c, m)
+	if c.Inconclusive {
+		o.Verdict = Inconclusive
+	} else if o.Winner != "" {
+		o.Verdict = Won
 	}
-	if amount := count.Amount; amount != nil {
-		o.Amount = &Amount{o.Options[amount.Median], o.Options[amount.Low], o.Options[amount.High], a.Tolerance}
+	if c.Median != nil {
+		o.Amount = &Amount{Median: m.Name(c.Median.Cast), Low: m.Name(c.Median.Low), High: m.Name(c.Median.High), Tolerance: a.Tolerance}
+	} else if m.Ordered && !m.Legacy {
+		least, most := m.Name(c.AtLeast), m.Name(c.AtMost)
+		o.Amount = &Amount{AtLeast: least, AtMost: most, Low: least, High: most, Tolerance: a.Tolerance}
 	}
-	o.Ballots = make(map[string]string, count.Counted())
+	o.Ballots = make(map[string]string, c.Counted())
 	for seat, agent := range a.SeatAgents() {
-		switch name := a.Manifest.Agents[agent].Name; count.Choices[seat] {
-		case tally.Absent:
-		case tally.Abstain:
-			o.Ballots[name] = ""
-		default:
-			o.Ballots[name] = o.Options[count.Choices[seat]]
+		name, choice := a.Manifest.Agents[agent].Name, c.Choices[seat]
+		if choice != tally.Absent {
+			o.Ballots[name] = m.Name(choice)
+		}
+		if choice == tally.Silent {
+			o.Silent = append(o.Silent, name)
 		}
 	}
 }
@@ -155,9 +185,52 @@ func (o *Outcome) count(a tally.Agreement, count tally.Count) {
 // InForceFrom returns when the outcome may first be acted on: its opening, less five seconds for clocks that differ.
 func (o *Outcome) InForceFrom() time.Time { return o.Opened.Add(-tally.ClockAllowance) }
 
-// Allows returns nil only if the named authority saved this tally, option won it, and it is in
-// force at now. The caller must still see that Body is about the thing that it controls.
+// Allows returns nil only if the named authority saved this tally, option won it, and it is in force at
+// now. It never takes an amount. The caller must still see that Body is about the thing that it controls.
 func (o *Outcome) Allows(authority, option string, now time.Time) error {
+	switch err := o.inForce(authority, now); {
+	case err != nil:
+		return err
+	case o.Ordered:
+		return fmt.Errorf("%w: the round is about an amount, and none was asked for", ErrDoNotAct)
+	case o.Winner == "":
+		return fmt.Errorf("%w: the round is %s", ErrDoNotAct, o.Verdict)
+	case o.Winner != option:
+		return fmt.Errorf("%w: %q won, not %q", ErrDoNotAct, o.Winner, option)
+	}
+	return nil
+}
+
+// AllowsAmount is Allows for an amount, and returns the step that won. The motion must have exactly
+// these steps, since an opener that chose them or their order would choose what the votes mean.
+func (o *Outcome) AllowsAmount(authority string, steps []string, now time.Time) (step string, err error) {
+	return o.allowsStep(authority, steps, o.Winner, now)
+}
+
+// AllowsAtLeast is AllowsAmount for a caller that can act on a lower bound, such as load to shed. If the
+// round is inconclusive, it still returns the highest step that the winning share asked for or exceeded.
+func (o *Outcome) AllowsAtLeast(authority string, steps []string, now time.Time) (step string, err error) {
+	if o.Verdict == Inconclusive && o.Amount != nil {
+		return o.allowsStep(authority, steps, o.Amount.AtLeast, now)
+	}
+	return o.AllowsAmount(authority, steps, now)
+}
+
+func (o *Outcome) allowsStep(authority string, steps []string, step string, now time.Time) (string, error) {
+	switch err := o.inForce(authority, now); {
+	case err != nil:
+		return "", err
+	case !o.Ordered:
+		return "", fmt.Errorf("%w: the round is not about an amount", ErrDoNotAct)
+	case !slices.Equal(o.Options, steps):
+		return "", fmt.Errorf("%w: the round has other steps than those asked for", ErrDoNotAct)
+	case step == "":
+		return "", fmt.Errorf("%w: the round is %s", ErrDoNotAct, o.Verdict)
+	}
+	return step, nil
+}
+
+func (o *Outcome) inForce(authority string, now time.Time) error {
 	switch {
 	case o.Authority != authority:
 		return fmt.Errorf("%w: the round is of authority %q, not %q", ErrDoNotAct, o.Authority, authority)
@@ -165,10 +238,6 @@ func (o *Outcome) Allows(authority, option string, now time.Time) error {
 		return fmt.Errorf("%w: %w", ErrDoNotAct, tally.ErrNoBoundary)
 	case !o.Saved:
 		return fmt.Errorf("%w: the round failed", ErrDoNotAct)
-	case o.Winner == "":
-		return fmt.Errorf("%w: the round is undecided", ErrDoNotAct)
-	case o.Winner != option:
-		return fmt.Errorf("%w: %q won, not %q", ErrDoNotAct, o.Winner, option)
 	case now.Before(o.InForceFrom()):
 		return fmt.Errorf("%w: the round is dated %s, which is still to come", ErrDoNotAct, formatTime(o.Opened))
 	case now.After(o.Expires):
@@ -201,7 +270,7 @@ func (o *Outcome) Explain(now time.Time) string {
 			line("%6d voted %q", o.Votes[i], option)
 		}
 	}
-	line("%6d abstained\n%6d of the %d agents were not counted", o.Abstained, o.Agents-len(o.Ballots), o.Agents)
+	line("%6d abstained\n%6d were silent\n%6d of the %d agents were not counted", o.Abstained, len(o.Silent), o.Agents-len(o.Ballots), o.Agents)
 	line("It holds the ballots of %d of %d hosts. A quorum endorsed it and had it on disk, so the slot has no other outcome.", o.HostsCounted, o.Hosts)
 	switch {
 	case now.Before(o.InForceFrom()):
@@ -215,19 +284,14 @@ func (o *Outcome) Explain(now time.Time) string {
 }
 
 func (o *Outcome) verdict() string {
+	_, why, _ := strings.Cut(o.grounds, ": ")
 	switch {
-	case !o.Ordered && o.Winner == "":
-		return fmt.Sprintf("It is UNDECIDED: no option has the winning share of all %d agents.", o.Agents)
-	case !o.Ordered:
-		return fmt.Sprintf("The winner is %q.", o.Winner)
-	case o.Amount == nil:
-		return fmt.Sprintf("It is UNDECIDED: an amount needs votes from over two thirds of all %d agents.", o.Agents)
+	case o.Winner == "":
+		return fmt.Sprintf("It is %s: %s.", strings.ToUpper(string(o.Verdict)), why)
+	case o.Ordered:
+		return fmt.Sprintf("The %s.", strings.TrimPrefix(o.grounds, "the "))
 	}
-	span := fmt.Sprintf("the median of all %d agents lies from %q to %q", o.Agents, o.Amount.Low, o.Amount.High)
-	if o.Winner == "" {
-		return fmt.Sprintf("It is UNDECIDED: %s, which is wider than the tolerance of %d steps.", span, o.Amount.Tolerance)
-	}
-	return fmt.Sprintf("The amount is %q, the median of the votes cast. Whatever the others would say, %s.", o.Winner, span)
+	return fmt.Sprintf("The winner is %q.", o.Winner)
 }
 
 func formatTime(t time.Time) string { return t.UTC().Format("2006-01-02 15:04:05.000 UTC") }

@@ -71,7 +71,7 @@ func (r record) testAllows(t *testing.T) {
 		t.Error(err)
 	}
 	failed, undecided, after := *o, *o, o.Expires.Add(time.Millisecond)
-	failed.Saved, undecided.Winner = false, ""
+	failed.Saved, undecided.Winner, undecided.Verdict = false, "", verify.Undecided
 	for says, err := range map[string]error{
 		"expired":   o.Allows("main", "shed", after),
 		"won, not":  o.Allows("main", "hold", o.Opened),

@@ -56,7 +56,7 @@ func (l *Load) poll(h *host) {
 				l.note(func(r *record.Record) { r.Polled = append(r.Polled, l.shown(h, m)) })
 			}
 			l.answer(h, plainAgent, m, func(option string) (*client.VoteReply, error) {
-				return call(l.listening, service.Vote, &qmeshv1.VoteRequest{Authority: m.Authority, Slot: m.Slot, Option: option, Abstain: option == ""})
+				return call(l.listening, service.Vote, &qmeshv1.VoteRequest{Authority: m.Authority, Slot: m.Slot, Option: option, Abstain: option == "", AsAmount: m.Ordered})
 			})
 		}
 	}

@@ -155,6 +155,9 @@ func (l *Load) cast(agent *client.Agent, motion *client.Motion, option string) (
 	if option == "" {
 		return agent.Abstain(ctx, motion)
 	}
+	if motion.Ordered {
+		return agent.VoteStep(ctx, motion, option)
+	}
 	return agent.Vote(ctx, motion, option)
 }
 

@@ -35,7 +35,7 @@ func (r *run) sameMotion(v *Verdict) {
 	}
 }
 
-// amount: a tally is ordered if its proposal was, and its counts, median, range and winner follow from the ballots.
+// amount: a tally is ordered if its proposal was, and its counts, bounds and winner follow from the ballots.
 func (r *run) amount(v *Verdict) {
 	for _, p := range r.Proposals {
 		if o := r.tallies[p.Slot]; o != nil && o.ID == p.ID && p.Ordered != o.Ordered && r.site.Hosts[p.Host].Honest() {
@@ -57,7 +57,7 @@ func (r *run) amount(v *Verdict) {
 		for _, voter := range r.electorate(o).Voters {
 			agents += len(r.site.Hosts[voter].Agents)
 		}
-		want, winner := median(o.Options, cast, agents)
+		want, winner := bounds(o.Options, cast, agents-len(cast)-o.Abstained, agents*r.electorate(o).WinPercent/100+1)
 		got := verify.Amount{}
 		if o.Amount != nil {
 			got = *o.Amount
@@ -66,21 +66,21 @@ func (r *run) amount(v *Verdict) {
 	}
 }
 
-// median finds the range by giving every agent without a vote the lowest step, and then the highest.
-func median(steps []string, cast []int, agents int) (amount verify.Amount, winner string) {
-	if 3*len(cast) <= 2*agents || len(cast) > agents {
-		return amount, ""
-	}
-	middle := func(extra []int) int {
+// bounds finds the vote that has the needed number at or above it: of those cast, and then with the top step for every agent unheard.
+func bounds(steps []string, cast []int, unheard, needed int) (amount verify.Amount, winner string) {
+	reached := func(extra []int) (step int, name string) {
 		all := slices.Sorted(slices.Values(slices.Concat(cast, extra)))
-		return all[(len(all)-1)/2]
+		if len(all) < needed {
+			return 0, ""
+		}
+		return all[len(all)-needed], steps[all[len(all)-needed]]
 	}
-	low, high := middle(make([]int, agents-len(cast))), middle(slices.Repeat([]int{len(steps) - 1}, agents-len(cast)))
-	amount = verify.Amount{Median: steps[middle(nil)], Low: steps[low], High: steps[high], Tolerance: site.Tolerance}
+	low, least := reached(nil)
+	high, most := reached(slices.Repeat([]int{len(steps) - 1}, max(0, unheard)))
 	if high-low <= site.Tolerance {
-		winner = amount.Median
+		winner = least
 	}
-	return amount, winner
+	return verify.Amount{AtLeast: least, AtMost: most, Low: least, High: most, Tolerance: site.Tolerance}, winner
 }
 
 // repeatReturns: a healthy host that is asked for a saved id again gives that round back, and says so.

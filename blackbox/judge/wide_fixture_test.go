@@ -96,7 +96,7 @@ func (st *story) addWideRound(a *site.Authority, at time.Duration) {
 	}
 	o.Votes = []int{0, len(o.Ballots), 0}
 	if o.Ordered {
-		o.Amount = &verify.Amount{Median: "5", Low: "5", High: "5", Tolerance: site.Tolerance}
+		o.Amount = &verify.Amount{AtLeast: "5", AtMost: "5", Low: "5", High: "5", Tolerance: site.Tolerance}
 	}
 	for _, host := range st.site.Actuators(a) {
 		st.Orders = append(st.Orders, record.Order{Round: round, Host: host, At: result.At, Winner: o.Winner})

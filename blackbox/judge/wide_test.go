@@ -34,7 +34,7 @@ var wideDoctorings = map[string]func(*story){
 	"one-motion-a-slot: another body": func(st *story) { st.Polled[3].Body = "other" },
 	"same-motion: the same id":        func(st *story) { st.outcome(site.Rogue, 8*sec).Body = []byte("other") },
 	"amount: another winner":          func(st *story) { st.outcome("a0", amountSecond*sec).Winner = "10" },
-	"amount: a wrong range":           func(st *story) { st.outcome("a0", amountSecond*sec).Amount.High = "10" },
+	"amount: a wrong range":           func(st *story) { st.outcome("a0", amountSecond*sec).Amount.AtMost = "10" },
 	"amount: counted as a plain vote": func(st *story) { st.outcome("a0", amountSecond*sec).Ordered = false },
 	"repeat-returns: a new round":     func(st *story) { st.Repeats[0].Number += 18 },
 	"repeat-returns: not marked":      func(st *story) { st.Repeats[0].Repeated = false },
@@ -164,9 +164,9 @@ func TestAnUnheardRoundMayReadArchivedOnlyIfItsOpenerLostItsDisk(t *testing.T) {
 	}
 }
 
-func TestTheMedianIsThatOfTheManualsExample(t *testing.T) {
+func TestTheAmountIsThatOfTheManualsExample(t *testing.T) {
 	steps := []string{"0", "35", "40", "45", "100"}
-	if amount, winner := median(steps, []int{1, 2, 2, 2, 3, 3, 4}, 9); winner != "40" || amount.Low != "40" || amount.High != "45" {
+	if amount, winner := bounds(steps, []int{1, 2, 2, 2, 3, 3, 4}, 2, 5); winner != "40" || amount.AtLeast != "40" || amount.AtMost != "45" {
 		t.Errorf("got %q and %+v", winner, amount)
 	}
 }

@@ -248,7 +248,8 @@ func (a *Actuator) take(ctx context.Context, results []*client.Result) bool {
 
 // subject returns false for an outcome that is no order, or none for this program.
 func (a *Actuator) subject(o *verify.Outcome) (string, bool) {
-	if o.Allows(a.config.Authority, o.Winner, o.Opened) != nil {
+	_, noAmount := o.AllowsAmount(a.config.Authority, o.Options, o.Opened)
+	if noAmount != nil && o.Allows(a.config.Authority, o.Winner, o.Opened) != nil {
 		return "", false
 	}
 	return a.config.Subject(o)

@@ -115,8 +115,10 @@ func verdictOf(r *qmeshv1.Result) string {
 	switch {
 	case r.GetState() != qmeshv1.State_STATE_SAVED:
 		return text
+	case r.GetWinner() == "" && r.GetAmount().GetAtLeast() != "":
+		return text + ": inconclusive, at least " + r.GetAmount().GetAtLeast()
 	case r.GetWinner() == "":
-		return text + ": undecided"
+		return text + ": " + word(r.GetVerdict(), "VERDICT_")
 	case r.GetExpires() == nil:
 		return text + ", not yet in force: " + r.GetWinner()
 	case r.GetAmount() != nil:

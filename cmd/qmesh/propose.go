@@ -25,10 +25,11 @@ func newProposeCommand() *cobra.Command {
 		Long: `Put a motion to the vote, and wait for its tally. A round that fails is opened again
 until the time is up.
 
-With --amounts or --ordered the options are steps, and the median of the votes decides.
+With --amounts or --ordered the options are steps. The amount is the highest step that the
+winning share of all agents asked for or exceeded.
 
-Exit status: 0 an option won and the tally is in force, 1 the tally is undecided or not in force
-(an id that was saved long ago gives its old tally), 2 no tally was seen.`,
+Exit status: 0 an option won and the tally is in force, 1 the tally is undecided, inconclusive or
+not in force (an id that was saved long ago gives its old tally), 2 no tally was seen.`,
 		Args: cobra.ExactArgs(2),
 	}
 	host, out, flags := targetFlags(command), outputFlag(command), command.Flags()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,6 +26,10 @@ type verifier struct {
 	identity          string
 	manifests         []string
 	authority, option string
+	// amounts or steps say that option is an amount, and atLeast that a lower bound will do.
+	amounts string
+	steps   []string
+	atLeast bool
 	// boundaries names an export of the manifests, and present is what it shows.
 	boundaries string
 	present    *verify.Network
@@ -49,10 +54,14 @@ Exit status: 0 the file is genuine, 1 it is not, 2 it could not be judged,
 	v.addTrustFlags(command)
 	flags.StringVar(&v.boundaries, "boundaries", "", "a recent export of the manifests, to settle which slots each replaced electorate held")
 	flags.StringVar(&v.option, "allows", "", "also demand one saved tally that this option won, and that is in force now")
+	flags.StringVar(&v.amounts, "amounts", "", "with --allows: demand an amount with these steps, as FIRST:LAST:STEP")
+	flags.StringSliceVar(&v.steps, "steps", nil, "with --allows: demand an amount with these named steps, lowest first")
+	flags.BoolVar(&v.atLeast, "at-least", false, "with an amount: demand only that the winning share asked for that step or more, even in an inconclusive round")
+	command.MarkFlagsMutuallyExclusive("amounts", "steps")
 	flags.StringVar(&v.authority, "authority", "", "with --allows: the authority that must have saved it; with an archive: the only one that it must hold")
 	command.RunE = func(command *cobra.Command, args []string) error {
-		if command.Flags().Changed("allows") && v.authority == "" {
-			return errors.New("--allows needs --authority")
+		if err := v.readDemand(command.Flags().Changed("allows")); err != nil {
+			return err
 		}
 		found, err := v.checkAll(command.InOrStdin(), args[0])
 		var status exitCode
@@ -77,6 +86,23 @@ Exit status: 0 the file is genuine, 1 it is not, 2 it could not be judged,
 		return status
 	}
 	return command
+}
+
+func (v *verifier) readDemand(allows bool) (err error) {
+	if v.amounts != "" {
+		v.steps, err = parseAmounts(v.amounts)
+	}
+	switch {
+	case err != nil:
+		return err
+	case allows && v.authority == "":
+		return errors.New("--allows needs --authority")
+	case v.atLeast && v.steps == nil:
+		return errors.New("--at-least needs --amounts or --steps")
+	case v.steps != nil && !slices.Contains(v.steps, v.option):
+		return errors.New("--amounts and --steps need --allows, with one of those steps")
+	}
+	return nil
 }
 
 func (v *verifier) addTrustFlags(command *cobra.Command) {
@@ -215,7 +241,22 @@ func (v *verifier) lacks(found *findings) error {
 	if n := len(found.Outcomes); n != 1 {
 		return fmt.Errorf("%w: the file holds %d outcomes, not one", verify.ErrDoNotAct, n)
 	}
-	return found.Outcomes[0].Allows(v.authority, v.option, time.Now())
+	return v.allowed(found.Outcomes[0], time.Now())
+}
+
+func (v *verifier) allowed(o *verify.Outcome, now time.Time) error {
+	if v.steps == nil {
+		return o.Allows(v.authority, v.option, now)
+	}
+	allows := o.AllowsAmount
+	if v.atLeast {
+		allows = o.AllowsAtLeast
+	}
+	step, err := allows(v.authority, v.steps, now)
+	if err != nil || step == v.option || v.atLeast && slices.Index(v.steps, step) > slices.Index(v.steps, v.option) {
+		return err
+	}
+	return fmt.Errorf("%w: the amount is %q, not %q", verify.ErrDoNotAct, step, v.option)
 }
 
 func (f *findings) write(w io.Writer, asJSON bool) error {

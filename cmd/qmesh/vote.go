@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"time"
@@ -18,8 +19,8 @@ func newVoteCommand() *cobra.Command {
 		Use:   "vote MOTION-ID OPTION --as AGENT",
 		Short: "Wait for a motion to open, and vote on it",
 		Long: `Wait for a motion to open, and vote on it. Rounds are short, so start this before the
-motion is proposed. If the motion asks for an amount, OPTION may be any number: the vote goes
-to the nearest step.
+motion is proposed. A motion that asks for an amount takes only a vote with --amount. OPTION is
+then a step's name, or any number: the vote goes to the nearest step.
 
 Any of the authority's hosts can open a motion under any id. Give --body, so that the vote
 goes only to the text that you mean.
@@ -31,6 +32,7 @@ Exit status: 0 the vote was counted, 1 it was late or refused, 2 the motion neve
 	flags.StringVar(&as, "as", "", "the agent that votes")
 	flags.StringVar(&authority, "authority", "", "take the motion from this authority only")
 	body := flags.String("body", "", "take only a motion with exactly this body")
+	amount := flags.Bool("amount", false, "vote for an amount, which also backs every lower step")
 	flags.DurationVar(&timeout, "timeout", 5*time.Minute, "how long to wait for the motion")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		conn, credential, err := host.agent(command.Context(), as)
@@ -51,7 +53,10 @@ Exit status: 0 the vote was counted, 1 it was late or refused, 2 the motion neve
 			if flags.Changed("body") && string(motion.GetBody()) != *body {
 				continue
 			}
-			reply, err := agent.Vote(ctx, motion, optionOf(motion, args[1]))
+			reply, err := cast(ctx, agent, motion, args[1], *amount)
+			if errors.Is(err, client.ErrWrongKind) {
+				reply, err = &client.VoteReply{Status: client.Refused, Reason: printable(err.Error()) + "; see --amount"}, nil
+			}
 			if err != nil {
 				return err
 			}
@@ -64,15 +69,12 @@ Exit status: 0 the vote was counted, 1 it was late or refused, 2 the motion neve
 	return command
 }
 
-// optionOf returns the step nearest to an amount. Anything else is returned as it is, for the host to take or refuse.
-func optionOf(motion *client.Motion, given string) string {
-	amount, err := strconv.ParseFloat(given, 64)
-	if err != nil {
-		return given
+func cast(ctx context.Context, agent *client.Agent, motion *client.Motion, given string, asAmount bool) (*client.VoteReply, error) {
+	if !asAmount {
+		return agent.Vote(ctx, motion, given)
 	}
-	step, err := client.Nearest(motion, amount)
-	if err != nil {
-		return given
+	if amount, err := strconv.ParseFloat(given, 64); err == nil {
+		return agent.VoteAmount(ctx, motion, amount)
 	}
-	return step
+	return agent.VoteStep(ctx, motion, given)
 }

@@ -173,7 +173,11 @@ func (g *Gateway) answer(ctx context.Context, m *client.Motion) error {
 		_, err := g.agent.Abstain(ctx, m)
 		return err
 	}
-	reply, err := g.agent.Vote(ctx, m, option)
+	vote := g.agent.Vote
+	if m.GetOrdered() { // choose has seen that the question is an amount with these steps.
+		vote = g.agent.VoteStep
+	}
+	reply, err := vote(ctx, m, option)
 	if err == nil {
 		g.log.Info("voted", "slot", m.GetSlot(), "id", m.GetId(), "option", option, "status", reply.GetStatus())
 	}

@@ -66,6 +66,10 @@ func (s *Server) vote(n *node.Node, who caller, vote *qmeshv1.VoteRequest) *qmes
 			return refused("%.64q is not one of the options %s", vote.GetOption(), some(shown.Options))
 		}
 	}
-	verdict, reason := n.Rounds.Vote(who.agent, id, vote.GetSlot(), choice)
+	cast := n.Rounds.Vote
+	if vote.GetAsAmount() {
+		cast = n.Rounds.VoteAmount
+	}
+	verdict, reason := cast(who.agent, id, vote.GetSlot(), choice)
 	return &qmeshv1.VoteResponse{Status: verdicts[verdict], Reason: validText(reason)}
 }

@@ -79,21 +79,33 @@ func resultMessage(n *node.Node, r *round.Result, evidence bool) *qmeshv1.Result
 		message.Learned = timestamppb.New(r.Learned)
 	}
 	if r.State == round.Saved {
-		message.Abstained = uint32(r.Count.Abstained)
-		for _, votes := range r.Count.Votes {
-			message.Votes = append(message.Votes, uint32(votes))
-		}
-		if r.Count.Winner != tally.Undecided {
-			message.Winner = r.Motion.Options[r.Count.Winner]
-		}
-		if amount, steps := r.Count.Amount, r.Motion.Options; amount != nil {
-			message.Amount = &qmeshv1.Amount{Median: steps[amount.Median], Low: steps[amount.Low], High: steps[amount.High]}
-		}
+		addCount(message, &r.Count, r.Motion)
 	}
 	if evidence && r.Record != nil {
 		message.Evidence = n.Rounds.Evidence(r.Record)
 	}
 	return message
+}
+
+func addCount(message *qmeshv1.Result, c *tally.Count, m *tally.Motion) {
+	message.Winner, message.Abstained, message.Silent = m.Name(c.Winner), uint32(c.Abstained), uint32(c.Silent)
+	for _, votes := range c.Votes {
+		message.Votes = append(message.Votes, uint32(votes))
+	}
+	switch {
+	case c.Winner != tally.Undecided:
+		message.Verdict = qmeshv1.Verdict_VERDICT_WON
+	case c.Inconclusive:
+		message.Verdict = qmeshv1.Verdict_VERDICT_INCONCLUSIVE
+	default:
+		message.Verdict = qmeshv1.Verdict_VERDICT_UNDECIDED
+	}
+	if c.Median != nil {
+		message.Amount = &qmeshv1.Amount{Median: m.Name(c.Median.Cast), Low: m.Name(c.Median.Low), High: m.Name(c.Median.High)}
+	} else if m.Ordered && !m.Legacy {
+		least, most := m.Name(c.AtLeast), m.Name(c.AtMost)
+		message.Amount = &qmeshv1.Amount{AtLeast: least, AtMost: most, Low: least, High: most}
+	}
 }
 
 // validText is for words that another host chose. One bad byte would make the whole reply unsendable.

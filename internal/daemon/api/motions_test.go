@@ -62,13 +62,29 @@ func TestAgentsThatWantSimilarAmountsGetTheMedianDespiteALiar(t *testing.T) {
 	}
 	p.Options = p.GetOptions()[:101]
 	result := checked(a.Decide(ctx, p))(t)
-	if amount := result.GetAmount(); result.GetWinner() != "42" || amount.GetLow() != "42" || amount.GetHigh() != "42" {
+	if amount := result.GetAmount(); result.GetWinner() != "42" || result.GetVerdict() != client.Won || amount.GetAtLeast() != "42" || amount.GetAtMost() != "42" {
 		t.Errorf("got %q, %v: %s", result.GetWinner(), amount, result.GetReason())
 	}
 	network := checked(verify.Open(mesh.Chain.Latest().NetworkID().String(), checked(a.Manifests(ctx))(t).GetManifests()...))(t)
 	outcome := checked(network.Outcome(result.GetEvidence()))(t)
-	if err := outcome.Allows("main", "42", time.Now()); err != nil || outcome.Ballots["d"] != "100" || !strings.Contains(outcome.Explain(time.Now()), `The amount is "42"`) {
+	if step, err := outcome.AllowsAmount("main", p.GetOptions(), time.Now()); step != "42" || outcome.Ballots["d"] != "100" || !strings.Contains(outcome.Explain(time.Now()), `The amount is "42"`) {
 		t.Errorf("%v: %s", err, outcome.Explain(time.Now()))
+	}
+}
+
+func TestPlainVoteOnAnAmountIsRefusedOnEitherAPI(t *testing.T) {
+	mesh, ctx := startSquare(t), hosttest.Context(t)
+	checked(mesh.Agent("a").Propose(ctx, &client.Proposal{Authority: "main", Id: "m", Ordered: true, Options: []string{"hold", "shed"}}))(t)
+	b := mesh.Agent("b")
+	for motion, err := range b.Motions(ctx) {
+		if _, err = b.Vote(ctx, checked(motion, err)(t), "shed"); !errors.Is(err, client.ErrWrongKind) {
+			t.Errorf("the library's vote got %v", err)
+		}
+		motion.Ordered = false // The library then sends what a program that knows no amounts would.
+		if reply := checked(b.Vote(ctx, motion, "shed"))(t); reply.GetStatus() != client.Refused || !strings.Contains(reply.GetReason(), "asks for an amount") {
+			t.Errorf("the host said %v", reply)
+		}
+		return
 	}
 }
 

@@ -79,9 +79,13 @@ func (e *explanation) writeSaved() {
 	}
 	e.verified("The tally is saved: %s.", r.Reason)
 	votes = append(votes, fmt.Sprintf("%d abstained", r.Count.Abstained))
+	if r.Count.Silent > 0 {
+		votes = append(votes, fmt.Sprintf("%d said nothing in time", r.Count.Silent))
+	}
 	e.verified("It holds the ballots of %d of %d hosts. Of their agents, %s.", r.Count.Members.Count(), len(r.Electorate.Members), strings.Join(votes, ", "))
 	if r.Count.Winner == tally.Undecided {
-		e.writeAbstainers()
+		e.writeAgents(tally.Abstain, "These agents abstained: %s.")
+		e.writeAgents(tally.Silent, "These agents were silent: %s.")
 	}
 	if r.Record.View > 0 {
 		e.verified("The opener did not finish the round. The voters closed it, in view %d.", r.Record.View)
@@ -107,15 +111,15 @@ func (e *explanation) writeReportedTime() {
 	e.claimed("This host takes no part in the authority, and does not know how soon the voters knew of it.")
 }
 
-func (e *explanation) writeAbstainers() {
+func (e *explanation) writeAgents(choice int, format string) {
 	var names []string
 	for seat, agent := range (tally.Agreement{Electorate: e.round.Electorate}).SeatAgents() {
-		if e.round.Count.Choices[seat] == tally.Abstain {
+		if e.round.Count.Choices[seat] == choice {
 			names = append(names, e.node.Env.Manifest().Agents[agent].Name)
 		}
 	}
 	if len(names) > 0 {
-		e.verified("These agents abstained, or were silent: %s.", some(names))
+		e.verified(format, some(names))
 	}
 }
 
@@ -139,8 +143,9 @@ func (e *explanation) writeAbsent() {
 		}
 		for seat := 0; r.State == round.Saved && seat < len(member.Agents); seat++ {
 			view := &qmeshv1.SeatView{Agent: m.Agents[member.Agents[seat]].Name, Host: name, Counted: counted, Note: note}
-			if choice := r.Count.Choices[member.FirstSeat+seat]; choice != tally.Absent && choice != tally.Abstain {
-				view.Option = r.Motion.Options[choice]
+			choice := r.Count.Choices[member.FirstSeat+seat]
+			if view.Option = r.Motion.Name(choice); choice == tally.Silent {
+				view.Note = "silent: it had not voted when its host signed"
 			}
 			e.Seats = append(e.Seats, view)
 		}

@@ -2,6 +2,7 @@ package tally_test
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -32,13 +33,17 @@ func electorateOf(agents, tolerance int) tally.Agreement {
 
 // countOf counts the votes of the first seats, on a motion of up to 16 options.
 func countOf(a tally.Agreement, q tally.Question, votes []int) tally.Count {
+	return a.Count(tallyOf(votes), &tally.Motion{Question: q})
+}
+
+func tallyOf(votes []int) *tally.Tally {
 	t := &tally.Tally{}
 	for seat, vote := range votes {
 		var one wire.Bits
 		one.Add(seat)
 		t.Sums = append(t.Sums, tally.Sum{Choice: vote, Seats: one})
 	}
-	return a.Count(t, &tally.Motion{Question: q})
+	return t
 }
 
 func median(votes []int) int { return slices.Sorted(slices.Values(votes))[(len(votes)-1)/2] }
@@ -54,57 +59,114 @@ func completions(votes []int, more, lowest, options int, visit func([]int)) {
 	}
 }
 
-// naiveAmount follows the definition word for word: it tries all that the missing and the abstaining could have said.
-func naiveAmount(votes []int, agents, options, tolerance int) (amount *tally.Amount, winner int) {
+// naiveMedian follows the definition of format version 2 word for word: it tries all that the missing and the abstaining could have said.
+func naiveMedian(votes []int, agents, options, tolerance int) (amount *tally.Median, winner int) {
 	cast := slices.DeleteFunc(slices.Clone(votes), func(vote int) bool { return vote == tally.Abstain })
 	if 3*len(cast) <= 2*agents {
 		return nil, tally.Undecided
 	}
-	amount = &tally.Amount{Median: median(cast), Low: options}
+	amount = &tally.Median{Cast: median(cast), Low: options}
 	completions(cast, agents-len(cast), 0, options, func(all []int) {
 		amount.Low, amount.High = min(amount.Low, median(all)), max(amount.High, median(all))
 	})
 	if amount.High-amount.Low > tolerance {
 		return amount, tally.Undecided
 	}
-	return amount, amount.Median
+	return amount, amount.Cast
 }
 
-func TestAmountsAndEarlyClosingAgreeWithTheirDefinitions(t *testing.T) {
-	random, decided, early := rand.New(rand.NewPCG(1, 2)), 0, 0
-	for range 5000 {
+// drawVotes draws the choices of most of some agents, from lowest up.
+func drawVotes(random *rand.Rand, agents, lowest, options int) []int {
+	votes := make([]int, agents-random.IntN(agents/5+1))
+	for i := range votes {
+		votes[i] = random.IntN(options)
+		if random.IntN(6) == 0 {
+			votes[i] = lowest + random.IntN(-lowest)
+		}
+	}
+	return votes
+}
+
+func TestTallyOfAnEarlierReleaseKeepsItsVerdict(t *testing.T) {
+	random, decided := rand.New(rand.NewPCG(1, 2)), 0
+	for range 3000 {
 		agents, options, tolerance := 1+random.IntN(13), 2+random.IntN(5), random.IntN(3)
-		awaited := random.IntN(agents/3 + 1)
-		votes := make([]int, agents-awaited-random.IntN((agents-awaited)/5+1))
-		for i := range votes {
-			votes[i] = random.IntN(options)
-			if random.IntN(10) == 0 {
-				votes[i] = tally.Abstain
-			}
-		}
-		a, q := electorateOf(agents, tolerance), steps(options)
-		count := countOf(a, q, votes)
-		amount, winner := naiveAmount(votes, agents, options, tolerance)
-		if count.Winner != winner || fmt.Sprint(count.Amount) != fmt.Sprint(amount) {
-			t.Fatalf("%v of %d agents, tolerance %d: got %d %v, want %d %v", votes, agents, tolerance, count.Winner, count.Amount, winner, amount)
-		}
-		couldChange := false
-		completions(votes, awaited, tally.Abstain, options, func(more []int) {
-			_, then := naiveAmount(more, agents, options, tolerance)
-			couldChange = couldChange || then != winner
-		})
-		if got := a.CouldChange(&q, count.Votes, awaited); got != couldChange {
-			t.Fatalf("%v of %d agents, tolerance %d: could %d more change it? Got %v", votes, agents, tolerance, awaited, got)
+		votes := drawVotes(random, agents, tally.Abstain, options)
+		count := electorateOf(agents, tolerance).Count(tallyOf(votes), &tally.Motion{Question: steps(options), Legacy: true})
+		amount, winner := naiveMedian(votes, agents, options, tolerance)
+		if count.Winner != winner || count.Inconclusive || fmt.Sprint(count.Median) != fmt.Sprint(amount) {
+			t.Fatalf("%v of %d agents, tolerance %d: got %+v %v, want %d %v", votes, agents, tolerance, count.Verdict, count.Median, winner, amount)
 		}
 		if winner != tally.Undecided {
 			decided++
-			if awaited > 0 && !couldChange {
-				early++
-			}
 		}
 	}
-	if decided < 1000 || early < 100 {
-		t.Errorf("only %d cases were decided, and %d of those early", decided, early)
+	if decided < 1000 {
+		t.Errorf("only %d cases were decided", decided)
+	}
+	old := &tally.Motion{Question: tally.Question{Options: []string{"yes", "no"}}, Legacy: true}
+	if count := electorateOf(7, 0).Count(tallyOf([]int{0, 0, 0, 1, 1}), old); count.Winner != tally.Undecided || count.Inconclusive {
+		t.Errorf("an undecided tally became %+v", count.Verdict)
+	}
+	if count := electorateOf(4, 0).Count(tallyOf([]int{0, 0, 0, tally.Silent}), old); count.Choices != nil {
+		t.Error("an old motion's tally may hold a choice that its release did not have")
+	}
+}
+
+// backed returns the last option that the winning share chose, or in an amount chose or exceeded.
+func backed(a tally.Agreement, q tally.Question, votes []int) int {
+	for option := range slices.Backward(q.Options) {
+		backers := slices.DeleteFunc(slices.Clone(votes), func(vote int) bool { return vote < option || vote > option && !q.Ordered })
+		if len(backers) > len(a.Voters)*a.WinPermille/1000 {
+			return option
+		}
+	}
+	return tally.Undecided
+}
+
+// naiveVerdict follows the definition word for word: it tries all that the absent and the silent could have said.
+func naiveVerdict(a tally.Agreement, q tally.Question, votes []int) tally.Verdict {
+	heard := slices.DeleteFunc(slices.Clone(votes), func(vote int) bool { return vote == tally.Silent })
+	least, most := backed(a, q, heard), tally.Undecided
+	completions(heard, len(a.Voters)-len(heard), tally.Abstain, len(q.Options), func(all []int) { most = max(most, backed(a, q, all)) })
+	v := tally.Verdict{Winner: least, AtLeast: tally.Undecided, AtMost: tally.Undecided}
+	if q.Ordered {
+		v.AtLeast, v.AtMost = least, most
+	}
+	if most-least > a.Tolerance {
+		v.Winner = tally.Undecided
+	}
+	v.Inconclusive = v.Winner == tally.Undecided && most != tally.Undecided
+	return v
+}
+
+func TestVerdictsAndEarlyClosingAgreeWithTheirDefinitions(t *testing.T) {
+	random, seen := rand.New(rand.NewPCG(1, 2)), map[string]int{}
+	for range 8000 {
+		agents, q := 1+random.IntN(11), steps(2+random.IntN(3))
+		a, awaited := electorateOf(agents, random.IntN(3)), random.IntN(agents/3+1)
+		a.WinPermille, q.Ordered = []int{500, 500, 600, 750}[random.IntN(4)], random.IntN(2) == 0
+		votes := drawVotes(random, agents-awaited, tally.Silent, len(q.Options))
+		count, want := countOf(a, q, votes), naiveVerdict(a, q, votes)
+		story := fmt.Sprintf("%v of %d agents, share %d, ordered %t, tolerance %d", votes, agents, a.WinPermille, q.Ordered, a.Tolerance)
+		if count.Verdict != want {
+			t.Fatalf("%s: got %+v, want %+v", story, count.Verdict, want)
+		}
+		couldChange := false
+		completions(votes, awaited, tally.Silent, len(q.Options), func(more []int) {
+			then := countOf(a, q, more)
+			couldChange = couldChange || then.Winner != want.Winner || then.Inconclusive != want.Inconclusive || then.AtLeast != want.AtLeast
+		})
+		if got := a.CouldChange(&q, &count, awaited); got != couldChange {
+			t.Fatalf("%s: could %d more change it? Got %v", story, awaited, got)
+		}
+		seen[fmt.Sprint(q.Ordered, want.Winner != tally.Undecided, want.Inconclusive)]++
+		if awaited > 0 && !couldChange {
+			seen["early"]++
+		}
+	}
+	if len(seen) < 7 || slices.Min(slices.Collect(maps.Values(seen))) < 100 {
+		t.Errorf("some verdict was hardly tried: %v", seen)
 	}
 }
 
@@ -113,10 +175,11 @@ func TestNeitherLiarsNorACensorMoveAnAmountOutsideWhatHonestAgentsAskedFor(t *te
 	for agents := 4; agents <= 40; agents++ {
 		liars := (agents - 1) / 3
 		for lie, nearest := range map[int]int{0: lowest, 15: highest} {
-			for honest := range agents - liars + 1 {
+			for honest := 2*agents/3 + 1 - liars; honest <= agents-liars; honest++ {
 				votes := slices.Concat(slices.Repeat([]int{lie}, liars), slices.Repeat([]int{nearest}, honest))
-				if got := countOf(electorateOf(agents, 15), steps(16), votes).Winner; got != nearest && (got != tally.Undecided || honest == agents-liars) {
-					t.Errorf("of %d agents, %d liars and %d honest ones gave %d", agents, liars, honest, got)
+				got := countOf(electorateOf(agents, 1), steps(16), votes)
+				if got.AtLeast > nearest || got.Winner != nearest && (got.Winner != tally.Undecided || honest == agents-liars) {
+					t.Errorf("of %d agents, %d liars and %d honest ones gave %+v", agents, liars, honest, got.Verdict)
 				}
 			}
 		}
@@ -150,7 +213,7 @@ func TestRecordWithManyStepsHasFewSumsAndNoDigitCanBeDropped(t *testing.T) {
 	record := tooltest.Must(tally.DecodeRecord(f.amountRecord(128, each, func(*tally.Tally) {}).Encode()))
 	count := f.Count(record.Tally, record.Motion)
 	if err := record.Verify(f.chain); err != nil || len(record.Tally.Sums) != 16+8 || count.Winner != 63 || count.Choices[117] != 117 {
-		t.Errorf("128 different votes: %v, in %d sums, with the median %d", err, len(record.Tally.Sums), count.Winner)
+		t.Errorf("128 different votes: %v, in %d sums, with the amount %d", err, len(record.Tally.Sums), count.Winner)
 	}
 	for name, change := range map[string]func(*tally.Tally){
 		"a high digit left out": func(t *tally.Tally) { t.Sums = t.Sums[:len(t.Sums)-1] },

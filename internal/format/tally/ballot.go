@@ -13,22 +13,27 @@ import (
 
 // Choices that are not options.
 const (
-	// Abstain is the choice of an agent that declined, or was silent for too long.
+	// Abstain is the choice of an agent that declined to vote. In a Legacy motion it may also have been silent.
 	Abstain = -1
+	// Silent marks a seat whose agent had said nothing when its host signed.
+	Silent = -2
 	// Absent marks a seat that a tally does not count.
-	Absent = -2
+	Absent = -3
 )
+
+// numCodes counts what a Sum can be for. Abstain is written as 0, the symbols follow, and Silent has the last code.
+const numCodes = numSymbols + 2
 
 // Sum is the seats that made one choice, and the sum of their signatures on it.
 type Sum struct {
-	Choice int // An option's index, Abstain, or one digit of a step.
+	Choice int // An option's index, Abstain, Silent, or one digit of a step.
 	Seats  wire.Bits
 	Share  keys.Share
 }
 
 func putSums(w *wire.Writer, sums []Sum) {
 	wire.PutList(w, sums, func(w *wire.Writer, s Sum) {
-		w.Count(s.Choice - Abstain)
+		w.Count((s.Choice - Abstain + numCodes) % numCodes)
 		w.Bytes(s.Seats)
 		w.Raw(s.Share[:])
 	})
@@ -36,8 +41,8 @@ func putSums(w *wire.Writer, sums []Sum) {
 
 func readSums(r *wire.Reader, seats int) []Sum {
 	last := Absent
-	return wire.List(r, numSymbols+1, func(r *wire.Reader) (s Sum) {
-		s.Choice, s.Seats = r.Below(numSymbols+1)+Abstain, r.Bits(seats)
+	return wire.List(r, numCodes, func(r *wire.Reader) (s Sum) {
+		s.Choice, s.Seats = (r.Below(numCodes)+Abstain-Silent)%numCodes+Silent, r.Bits(seats)
 		r.Fill(s.Share[:])
 		if s.Choice <= last || len(s.Seats) == 0 {
 			r.Fail("choice %d is out of order, or has no seat", s.Choice)
@@ -158,11 +163,11 @@ func (b *Ballot) Placed() []Sum {
 
 // AddBallots adds up ballots that passed OwnSeats, from distinct hosts. It does not check their shares.
 func (a Agreement) AddBallots(ballots []*Ballot) (sums []Sum, err error) {
-	var seats [numSymbols + 1]wire.Bits
-	var shares [numSymbols + 1][]keys.Share
+	var seats [numCodes]wire.Bits
+	var shares [numCodes][]keys.Share
 	for _, b := range ballots {
 		for _, sum := range b.Sums {
-			at := sum.Choice - Abstain
+			at := sum.Choice - Silent
 			shares[at] = append(shares[at], sum.Share)
 			for seat := range sum.Seats.All() {
 				seats[at].Add(b.FirstSeat + seat)
@@ -173,7 +178,7 @@ func (a Agreement) AddBallots(ballots []*Ballot) (sums []Sum, err error) {
 		if len(shares[at]) == 0 {
 			continue
 		}
-		sum := Sum{Choice: at + Abstain, Seats: seats[at]}
+		sum := Sum{Choice: at + Silent, Seats: seats[at]}
 		sum.Share, err = a.Manifest.Suite.Add(shares[at]...)
 		if err != nil {
 			return nil, err

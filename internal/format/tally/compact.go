@@ -17,7 +17,7 @@ func (r *Record) PutCompact(w *wire.Writer, start time.Time) {
 	w.Uint(m.Slot.Term)
 	w.Text(m.ID)
 	wire.PutList(w, m.Options, (*wire.Writer).Text)
-	w.Bool(m.Ordered)
+	m.putRule(w)
 	w.Bytes(m.Payload)
 	PutDuration(w, m.ValidFor)
 	PutDuration(w, m.Opened.Sub(start))
@@ -43,7 +43,8 @@ func ReadCompact(r *wire.Reader, authority manifest.AuthorityID, number uint64, 
 	record.Slot = Slot{authority, r.Uint(), number}
 	m := &Motion{Slot: Slot{authority, r.Uint(), number}}
 	m.ID, m.Options = r.Text(MaxMotionID), wire.List(r, r.Left(), func(r *wire.Reader) string { return r.Text(MaxOptionName) })
-	m.Ordered, m.Payload, m.ValidFor = r.Bool(), r.Bytes(MaxPayload), ReadDuration(r)
+	m.readRule(r)
+	m.Payload, m.ValidFor = r.Bytes(MaxPayload), ReadDuration(r)
 	m.Opened, m.VoteWithin, m.Previous = time.Unix(0, start.Add(ReadDuration(r)).UnixNano()), ReadDuration(r), number-r.Uint()
 	host, incarnation := wire.ID[manifest.HostID](r), signing.ReadIncarnation(r)
 	signed := func(purpose keys.Purpose, body []byte) signing.Statement {

@@ -11,18 +11,18 @@ func (q *Question) twoDigits() bool { return len(q.Options) > MaxOptions }
 
 // symbols returns the Choice of each Sum in which a seat with this choice sits.
 func (q *Question) symbols(choice int) []int {
-	if choice == Abstain || !q.twoDigits() {
+	if choice < 0 || !q.twoDigits() {
 		return []int{choice}
 	}
 	return []int{choice % MaxOptions, MaxOptions + choice/MaxOptions}
 }
 
-// maxSums is the most sums that a tally of the question can hold.
-func (q *Question) maxSums() int {
+// numSymbols is how many different symbols the question's options have.
+func (q *Question) numSymbols() int {
 	if !q.twoDigits() {
-		return 1 + len(q.Options)
+		return len(q.Options)
 	}
-	return 2 + MaxOptions + (len(q.Options)-1)/MaxOptions
+	return 1 + MaxOptions + (len(q.Options)-1)/MaxOptions
 }
 
 // digits returns each seat's low and high digit, or Absent. It fails if a seat has two of one, or lies past the last.
@@ -44,7 +44,7 @@ func digits(sums []Sum, seats int) (low, high []int, ok bool) {
 	return low, high, true
 }
 
-// Choices returns each seat's option, Abstain or Absent. It fails if the sums give some seat anything else.
+// Choices returns each seat's option, Abstain, Silent or Absent. It fails if the sums give some seat anything else.
 func (q *Question) Choices(sums []Sum, seats int) (choices []int, ok bool) {
 	choices, high, ok := digits(sums, seats)
 	for seat, low := range choices {

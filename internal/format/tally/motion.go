@@ -29,6 +29,9 @@ const (
 	maxPayloadAndSums = 10 << 10
 )
 
+// motionVersion is the format version that a motion is signed with. It picks the counting rule.
+const motionVersion = 3
+
 // ClockAllowance is how long before its opening a tally already counts as in force, since clocks differ.
 const ClockAllowance = 5 * time.Second
 
@@ -37,7 +40,7 @@ type Question struct {
 	// ID is the proposer's name for the question, the same in every retry.
 	ID      string
 	Options []string
-	// Ordered makes the options the rising steps of an amount, which the median of the votes decides.
+	// Ordered makes the options the rising steps of an amount.
 	Ordered bool
 	Payload []byte
 	// ValidFor is how long after the deadline the result may still be acted on.
@@ -78,13 +81,17 @@ func (q *Question) Validate() error {
 
 // Fits is Validate, and also checks the authority's cap on steps, and that the largest tally would fit in a packet.
 func (q *Question) Fits(authority *manifest.Authority) error {
+	return q.fits(authority, q.numSymbols()+2) // The abstaining and the silent have a sum each.
+}
+
+func (q *Question) fits(authority *manifest.Authority, sums int) error {
 	if err := q.Validate(); err != nil {
 		return err
 	}
 	if q.Ordered && len(q.Options) > authority.MaxSteps {
 		return invalid("the manifest allows an amount of %q at most %d steps, not %d", authority.Name, authority.MaxSteps, len(q.Options))
 	}
-	room := maxPayloadAndSums - q.maxSums()*(len(authority.Voters)/8+len(keys.Share{})+4)
+	room := maxPayloadAndSums - sums*(len(authority.Voters)/8+len(keys.Share{})+4)
 	if len(q.Payload) > room {
 		return invalid("with %d options and %d voters a motion's payload is at most %d bytes, not %d", len(q.Options), len(authority.Voters), room, len(q.Payload))
 	}
@@ -100,6 +107,14 @@ func (q *Question) Permitted(authority *manifest.Authority) error {
 	return nil
 }
 
+// Name returns an option's name, or "" for Undecided and for a choice that is no option.
+func (q *Question) Name(option int) string {
+	if option < 0 {
+		return ""
+	}
+	return q.Options[option]
+}
+
 // Same reports whether two questions with one id ask the same thing.
 func (q *Question) Same(other *Question) bool {
 	return bytes.Equal(q.Payload, other.Payload) && slices.Equal(q.Options, other.Options) && q.Ordered == other.Ordered
@@ -109,8 +124,11 @@ func (q *Question) Same(other *Question) bool {
 type Motion struct {
 	Slot Slot
 	Question
+	// Legacy marks a motion of format version 1 or 2, whose tally is counted as those releases counted it.
+	// Its record stays true, and its slot can still be closed, but no host votes on it.
+	Legacy bool
 	Opened time.Time
-	// VoteWithin is how long after the opening a host waits for its agents. Those still silent abstain.
+	// VoteWithin is how long after the opening a host waits for its agents, at the least.
 	VoteWithin time.Duration
 	// Previous is the last slot before this one that the opener knows to be in use, or 0.
 	// It shows a voter that it has missed something.
@@ -119,6 +137,8 @@ type Motion struct {
 	Statement signing.Statement
 	// Hash identifies the motion and the incarnation that opened it.
 	Hash keys.Hash
+
+	unknownVersion byte
 }
 
 // Sign sets Statement and Hash.
@@ -133,11 +153,31 @@ func (m *Motion) Sign(sign Sign) {
 	w.Int(m.Opened.UnixNano())
 	w.Int(int64(m.VoteWithin))
 	w.Uint(m.Previous)
-	if m.Ordered { // Other motions end before this field.
-		w.Bool(true)
+	if m.Ordered || !m.Legacy { // Other motions end before this field.
+		m.putRule(&w)
 	}
 	m.Statement = sign(PurposeMotion, w)
 	m.Hash = identify(&m.Statement)
+}
+
+// putRule says how the motion is counted. A Legacy motion has no version, and its flag is read as one.
+func (m *Motion) putRule(w *wire.Writer) {
+	if !m.Legacy {
+		w.Byte(motionVersion)
+	}
+	w.Bool(m.Ordered)
+}
+
+func (m *Motion) readRule(r *wire.Reader) {
+	switch version := r.Byte(); version {
+	case 0, 1:
+		m.Legacy, m.Ordered = true, version == 1
+	case motionVersion:
+		m.Legacy, m.Ordered = false, r.Bool()
+	default:
+		m.unknownVersion = version
+		r.Raw(r.Left())
+	}
 }
 
 // Put appends the signed motion and its payload.
@@ -155,8 +195,10 @@ func ReadMotion(r *wire.Reader) *Motion {
 		m.Options = wire.List(r, manifest.MaxSteps, func(r *wire.Reader) string { return r.Text(MaxOptionName) })
 		r.Fill(payload[:])
 		m.ValidFor, m.Opened, m.VoteWithin, m.Previous = time.Duration(r.Int()), time.Unix(0, r.Int()), time.Duration(r.Int()), r.Uint()
-		m.Ordered = r.Left() > 0
-		if m.Ordered && !r.Bool() {
+		if m.Legacy = r.Left() == 0; m.Legacy {
+			return
+		}
+		if m.readRule(r); m.Legacy && !m.Ordered {
 			r.Fail("the motion ends in a field that says nothing")
 		}
 	})
@@ -188,11 +230,18 @@ func (m *Motion) InForceFrom() time.Time { return m.Opened.Add(-ClockAllowance) 
 
 // Verify checks that one of the authority's hosts opened the motion within its slot.
 func (m *Motion) Verify(chain *manifest.Chain) error {
+	if m.unknownVersion != 0 {
+		return fmt.Errorf("%w: the motion has %d, and this build counts by up to %d", manifest.ErrUnknownVersion, m.unknownVersion, motionVersion)
+	}
 	a, err := Of(chain, m.Slot)
 	if err != nil {
 		return err
 	}
-	if err := m.Fits(a.Authority); err != nil {
+	sums := m.numSymbols() + 2
+	if m.Legacy {
+		sums-- // Nobody is Silent in it.
+	}
+	if err := m.fits(a.Authority, sums); err != nil {
 		return err
 	}
 	switch {

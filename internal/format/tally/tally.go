@@ -1,8 +1,6 @@
 package tally
 
 import (
-	"fmt"
-
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/signing"
@@ -11,9 +9,6 @@ import (
 
 // MaxReason is the longest reason that an opener may give for a failure.
 const MaxReason = 512
-
-// Undecided is the Winner of a tally in which no option has the winning share, or that fixes no amount.
-const Undecided = -1
 
 // Tally is the one thing that an opener signs about its round's end: the sum of
 // a quorum's ballots, or the reason why it has none. Its statement holds only
@@ -95,75 +90,4 @@ func (t *Tally) VerifySigned(chain *manifest.Chain, m *Motion) error {
 		}
 	}
 	return a.signedInTerm(chain, &t.Statement)
-}
-
-// Count is what a tally says.
-type Count struct {
-	// Choices holds each seat's option, Abstain or Absent. Agreement.SeatAgents names the agents.
-	Choices   []int
-	Votes     []int // For each option.
-	Abstained int
-	// Members holds the hosts whose ballots count, as positions in the electorate's Members.
-	Members wire.Bits
-	// Winner is an option's index, or Undecided. In an ordered motion it is the median.
-	Winner int
-	// Amount is set in an ordered motion, if over two thirds of all agents cast a vote.
-	Amount *Amount
-}
-
-// Counted returns the number of agents in the tally.
-func (c *Count) Counted() int { return c.Abstained + total(c.Votes) }
-
-// Count counts a tally of a motion. Its Choices are nil if the sums do not fit the motion.
-func (a Agreement) Count(t *Tally, m *Motion) Count {
-	choices, ok := m.Choices(t.Sums, len(a.Voters))
-	c := Count{Choices: choices, Votes: make([]int, len(m.Options)), Winner: Undecided}
-	if !ok {
-		return c
-	}
-	for at, member := range a.Members {
-		for _, choice := range choices[member.FirstSeat:][:len(member.Agents)] {
-			switch choice {
-			case Absent:
-				continue
-			case Abstain:
-				c.Abstained++
-			default:
-				c.Votes[choice]++
-			}
-			c.Members.Add(at)
-		}
-	}
-	c.Winner = a.winner(&m.Question, c.Votes)
-	if m.Ordered {
-		c.Amount = a.amount(c.Votes)
-	}
-	return c
-}
-
-// Explain says in plain words why a count gives its winner, or none.
-func (a Agreement) Explain(c *Count, m *Motion) string {
-	all, cast := len(a.Voters), total(c.Votes)
-	switch {
-	case !m.Ordered && c.Winner == Undecided:
-		return fmt.Sprintf("undecided: no option has the winning share of all %d agents", all)
-	case !m.Ordered:
-		return fmt.Sprintf("%q won, with %d of the %d agents counted; the electorate has %d", m.Options[c.Winner], c.Votes[c.Winner], c.Counted(), all)
-	case c.Amount == nil:
-		return fmt.Sprintf("undecided: %d of all %d agents voted for an amount, and over two thirds must", cast, all)
-	}
-	span := fmt.Sprintf("the median of all %d agents lies from %q to %q", all, m.Options[c.Amount.Low], m.Options[c.Amount.High])
-	if c.Winner == Undecided {
-		return fmt.Sprintf("undecided: %s, which are %d steps apart, and the authority tolerates %d", span, c.Amount.High-c.Amount.Low, a.Tolerance)
-	}
-	return fmt.Sprintf("the amount is %q, the median of %d votes; %s", m.Options[c.Winner], cast, span)
-}
-
-// SeatAgents returns the agent in each seat, in the order of Count.Choices.
-func (a Agreement) SeatAgents() []manifest.AgentID {
-	agents := make([]manifest.AgentID, 0, len(a.Voters))
-	for _, member := range a.Members {
-		agents = append(agents, member.Agents...)
-	}
-	return agents
 }

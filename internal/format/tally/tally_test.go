@@ -238,7 +238,9 @@ func TestOnlyOneIncarnationsOwnSignaturesConvict(t *testing.T) {
 func TestPublishedVectorIsTheRecordThatTheCodeMakes(t *testing.T) {
 	f := four()
 	page := strings.Join(strings.Fields(string(tooltest.Must(os.ReadFile("../../../docs/formats/rounds.md")))), "")
-	for _, want := range []string{f.Manifest.NetworkID().String(), hex.EncodeToString(f.record(f.recipe()).Encode())} {
+	legacy := f.recipe()
+	legacy.motion = func(m *tally.Motion) { m.Legacy = true }
+	for _, want := range []string{f.Manifest.NetworkID().String(), hex.EncodeToString(f.record(f.recipe()).Encode()), hex.EncodeToString(f.record(legacy).Encode())} {
 		if !strings.Contains(page, want) {
 			t.Errorf("the page lacks %s", want)
 		}

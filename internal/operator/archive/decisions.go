@@ -72,10 +72,10 @@ func (d *Decisions) add(outcomes []*verify.Outcome) error {
 func row(o *verify.Outcome) []string {
 	result, counts := "failed", []string{"", "", ""}
 	if o.Saved {
-		result, counts = "decided", []string{strconv.Itoa(o.Abstained), strconv.Itoa(o.Agents - len(o.Ballots)), strconv.Itoa(o.Agents)}
+		result, counts = "decided", []string{strconv.Itoa(o.Abstained), strconv.Itoa(o.Agents - len(o.Ballots) + len(o.Silent)), strconv.Itoa(o.Agents)}
 	}
 	if o.Saved && o.Winner == "" {
-		result = "undecided"
+		result = string(o.Verdict)
 	}
 	if o.Unconfirmed {
 		result += " (unconfirmed)"

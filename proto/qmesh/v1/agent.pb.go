@@ -207,7 +207,7 @@ type ProposeRequest struct {
 	Authority string                 `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
 	Id        string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	Body      []byte                 `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
-	// From 2 to 16 different names. An ordered motion may have as many as the manifest allows, 64 by default.
+	// From 2 to 16 different names. An ordered motion may have as many as the manifest allows, 128 by default.
 	Options []string `protobuf:"bytes,4,rep,name=options,proto3" json:"options,omitempty"`
 	// How long after the deadline the result may still be acted on. 0 means as long again as the round may take.
 	// The manifest caps it, at an hour by default.
@@ -387,7 +387,10 @@ type VoteRequest struct {
 	// Must be set when the option is left out, so that a forgotten field is no vote.
 	Abstain bool `protobuf:"varint,4,opt,name=abstain,proto3" json:"abstain,omitempty"`
 	// The motion's digest. Without it, the vote counts only for the one motion that this host has shown in the slot.
-	Digest        []byte `protobuf:"bytes,5,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest []byte `protobuf:"bytes,5,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The option is meant as an amount: the vote also backs every step that the motion lists before it.
+	// An ordered motion refuses a vote without this, and any other refuses a vote with it. An abstention suits both.
+	AsAmount      bool `protobuf:"varint,6,opt,name=as_amount,json=asAmount,proto3" json:"as_amount,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -455,6 +458,13 @@ func (x *VoteRequest) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *VoteRequest) GetAsAmount() bool {
+	if x != nil {
+		return x.AsAmount
+	}
+	return false
 }
 
 type VoteResponse struct {
@@ -1386,13 +1396,14 @@ const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"\x04slot\x18\x01 \x01(\x04R\x04slot\x126\n" +
 	"\bdeadline\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x1a\n" +
-	"\brepeated\x18\x04 \x01(\bR\brepeated\"\x89\x01\n" +
+	"\brepeated\x18\x04 \x01(\bR\brepeated\"\xa6\x01\n" +
 	"\vVoteRequest\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x12\x16\n" +
 	"\x06option\x18\x03 \x01(\tR\x06option\x12\x18\n" +
 	"\aabstain\x18\x04 \x01(\bR\aabstain\x12\x16\n" +
-	"\x06digest\x18\x05 \x01(\fR\x06digest\"T\n" +
+	"\x06digest\x18\x05 \x01(\fR\x06digest\x12\x1b\n" +
+	"\tas_amount\x18\x06 \x01(\bR\basAmount\"T\n" +
 	"\fVoteResponse\x12,\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x14.qmesh.v1.VoteStatusR\x06status\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xca\x01\n" +

@@ -22,6 +22,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Verdict is what a saved tally shows.
+type Verdict int32
+
+const (
+	Verdict_VERDICT_UNSPECIFIED Verdict = 0
+	// The result has a winner.
+	Verdict_VERDICT_WON Verdict = 1
+	// No option could win, whatever the absent and the silent agents would say. Do not act.
+	Verdict_VERDICT_UNDECIDED Verdict = 2
+	// There is no winner, and the absent and the silent could have made one. Do not act, except on an amount's at_least.
+	Verdict_VERDICT_INCONCLUSIVE Verdict = 3
+)
+
+// Enum value maps for Verdict.
+var (
+	Verdict_name = map[int32]string{
+		0: "VERDICT_UNSPECIFIED",
+		1: "VERDICT_WON",
+		2: "VERDICT_UNDECIDED",
+		3: "VERDICT_INCONCLUSIVE",
+	}
+	Verdict_value = map[string]int32{
+		"VERDICT_UNSPECIFIED":  0,
+		"VERDICT_WON":          1,
+		"VERDICT_UNDECIDED":    2,
+		"VERDICT_INCONCLUSIVE": 3,
+	}
+)
+
+func (x Verdict) Enum() *Verdict {
+	p := new(Verdict)
+	*p = x
+	return p
+}
+
+func (x Verdict) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Verdict) Descriptor() protoreflect.EnumDescriptor {
+	return file_qmesh_v1_round_proto_enumTypes[0].Descriptor()
+}
+
+func (Verdict) Type() protoreflect.EnumType {
+	return &file_qmesh_v1_round_proto_enumTypes[0]
+}
+
+func (x Verdict) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Verdict.Descriptor instead.
+func (Verdict) EnumDescriptor() ([]byte, []int) {
+	return file_qmesh_v1_round_proto_rawDescGZIP(), []int{0}
+}
+
 // State is what a host knows of an authority's slot. Only SAVED and FAILED are outcomes: they never change.
 type State int32
 
@@ -79,11 +135,11 @@ func (x State) String() string {
 }
 
 func (State) Descriptor() protoreflect.EnumDescriptor {
-	return file_qmesh_v1_round_proto_enumTypes[0].Descriptor()
+	return file_qmesh_v1_round_proto_enumTypes[1].Descriptor()
 }
 
 func (State) Type() protoreflect.EnumType {
-	return &file_qmesh_v1_round_proto_enumTypes[0]
+	return &file_qmesh_v1_round_proto_enumTypes[1]
 }
 
 func (x State) Number() protoreflect.EnumNumber {
@@ -92,7 +148,7 @@ func (x State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use State.Descriptor instead.
 func (State) EnumDescriptor() ([]byte, []int) {
-	return file_qmesh_v1_round_proto_rawDescGZIP(), []int{0}
+	return file_qmesh_v1_round_proto_rawDescGZIP(), []int{1}
 }
 
 type Alarm_Kind int32
@@ -130,11 +186,11 @@ func (x Alarm_Kind) String() string {
 }
 
 func (Alarm_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_qmesh_v1_round_proto_enumTypes[1].Descriptor()
+	return file_qmesh_v1_round_proto_enumTypes[2].Descriptor()
 }
 
 func (Alarm_Kind) Type() protoreflect.EnumType {
-	return &file_qmesh_v1_round_proto_enumTypes[1]
+	return &file_qmesh_v1_round_proto_enumTypes[2]
 }
 
 func (x Alarm_Kind) Number() protoreflect.EnumNumber {
@@ -159,13 +215,13 @@ type Motion struct {
 	// The host that opened the round.
 	Opener string                 `protobuf:"bytes,7,opt,name=opener,proto3" json:"opener,omitempty"`
 	Opened *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=opened,proto3" json:"opened,omitempty"`
-	// When agents that are still silent abstain.
+	// Until when the host waits for votes, at the least.
 	VoteBy *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=vote_by,json=voteBy,proto3" json:"vote_by,omitempty"`
 	// Identifies this very motion. Give it back in the vote.
 	Digest []byte `protobuf:"bytes,10,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Until when the result could be acted on.
 	Expires *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=expires,proto3" json:"expires,omitempty"`
-	// The options are the rising steps of an amount, and the median of the votes decides.
+	// The options are the rising steps of an amount. Vote with as_amount.
 	Ordered       bool `protobuf:"varint,12,opt,name=ordered,proto3" json:"ordered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -285,12 +341,16 @@ func (x *Motion) GetOrdered() bool {
 	return false
 }
 
-// Amount is what the votes on an ordered motion show. Each field is one of its options.
+// Amount is what the votes on an ordered motion show. Each field is one of its options, or empty.
 type Amount struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The median of the votes cast. Of two middle votes it is the lower. Act only on the result's winner.
+	// The highest step that the winning share of all agents asked for or exceeded. Leaving ballots out can only lower it.
+	AtLeast string `protobuf:"bytes,4,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
+	// The same, had all the absent and the silent chosen the top step.
+	AtMost string `protobuf:"bytes,5,opt,name=at_most,json=atMost,proto3" json:"at_most,omitempty"`
+	// Only in a tally of format version 2, which has neither of those: the median of the votes cast.
 	Median string `protobuf:"bytes,1,opt,name=median,proto3" json:"median,omitempty"`
-	// The median of all agents lies from low to high, whatever the missing and the abstaining would say.
+	// In such a tally, the range of the median of all agents. In a newer one they repeat at_least and at_most.
 	Low           string `protobuf:"bytes,2,opt,name=low,proto3" json:"low,omitempty"`
 	High          string `protobuf:"bytes,3,opt,name=high,proto3" json:"high,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -327,6 +387,20 @@ func (*Amount) Descriptor() ([]byte, []int) {
 	return file_qmesh_v1_round_proto_rawDescGZIP(), []int{1}
 }
 
+func (x *Amount) GetAtLeast() string {
+	if x != nil {
+		return x.AtLeast
+	}
+	return ""
+}
+
+func (x *Amount) GetAtMost() string {
+	if x != nil {
+		return x.AtMost
+	}
+	return ""
+}
+
 func (x *Amount) GetMedian() string {
 	if x != nil {
 		return x.Median
@@ -357,11 +431,11 @@ type Result struct {
 	// Absent if the host never saw the motion.
 	Motion *Motion `protobuf:"bytes,4,opt,name=motion,proto3" json:"motion,omitempty"`
 	// The option that won. Empty unless the state is SAVED and an option has the winning share of all the electorate's agents.
-	// In an ordered motion it is the amount, and is empty if too few voted or the range is wider than the authority's tolerance.
+	// In an ordered motion it is the amount's at_least, and is empty unless at_most is within the authority's tolerance of that.
 	Winner string `protobuf:"bytes,5,opt,name=winner,proto3" json:"winner,omitempty"`
 	// Agents for each of the motion's options, in its order.
 	Votes []uint32 `protobuf:"varint,6,rep,packed,name=votes,proto3" json:"votes,omitempty"`
-	// Agents whose hosts gave a ballot without a choice for them.
+	// Agents that declined to vote. In a tally of format version 1 or 2 it includes the silent.
 	Abstained uint32 `protobuf:"varint,7,opt,name=abstained,proto3" json:"abstained,omitempty"`
 	// Agents in the whole electorate, present or not.
 	Electorate uint32 `protobuf:"varint,8,opt,name=electorate,proto3" json:"electorate,omitempty"`
@@ -377,10 +451,14 @@ type Result struct {
 	Learned *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=learned,proto3" json:"learned,omitempty"`
 	// Another round of this slot, which this host opened or followed. It has failed.
 	Rival *Motion `protobuf:"bytes,14,opt,name=rival,proto3" json:"rival,omitempty"`
-	// Set in a saved ordered motion, if over two thirds of all agents cast a vote.
+	// Set in a saved ordered motion.
 	Amount *Amount `protobuf:"bytes,15,opt,name=amount,proto3" json:"amount,omitempty"`
 	// Do not act on the result before this time: its opening, less an allowance for clocks.
-	InForceFrom   *timestamppb.Timestamp `protobuf:"bytes,16,opt,name=in_force_from,json=inForceFrom,proto3" json:"in_force_from,omitempty"`
+	InForceFrom *timestamppb.Timestamp `protobuf:"bytes,16,opt,name=in_force_from,json=inForceFrom,proto3" json:"in_force_from,omitempty"`
+	// Set if the state is SAVED.
+	Verdict Verdict `protobuf:"varint,17,opt,name=verdict,proto3,enum=qmesh.v1.Verdict" json:"verdict,omitempty"`
+	// Agents that had said nothing when their hosts gave their ballots.
+	Silent        uint32 `protobuf:"varint,18,opt,name=silent,proto3" json:"silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -525,6 +603,20 @@ func (x *Result) GetInForceFrom() *timestamppb.Timestamp {
 		return x.InForceFrom
 	}
 	return nil
+}
+
+func (x *Result) GetVerdict() Verdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return Verdict_VERDICT_UNSPECIFIED
+}
+
+func (x *Result) GetSilent() uint32 {
+	if x != nil {
+		return x.Silent
+	}
+	return 0
 }
 
 // Alarm reports a host that has been proved guilty, or whose key runs twice.
@@ -858,11 +950,13 @@ const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\x06digest\x18\n" +
 	" \x01(\fR\x06digest\x124\n" +
 	"\aexpires\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x18\n" +
-	"\aordered\x18\f \x01(\bR\aordered\"F\n" +
-	"\x06Amount\x12\x16\n" +
+	"\aordered\x18\f \x01(\bR\aordered\"z\n" +
+	"\x06Amount\x12\x19\n" +
+	"\bat_least\x18\x04 \x01(\tR\aatLeast\x12\x17\n" +
+	"\aat_most\x18\x05 \x01(\tR\x06atMost\x12\x16\n" +
 	"\x06median\x18\x01 \x01(\tR\x06median\x12\x10\n" +
 	"\x03low\x18\x02 \x01(\tR\x03low\x12\x12\n" +
-	"\x04high\x18\x03 \x01(\tR\x04high\"\xbd\x04\n" +
+	"\x04high\x18\x03 \x01(\tR\x04high\"\x82\x05\n" +
 	"\x06Result\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x12%\n" +
@@ -882,7 +976,9 @@ const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\alearned\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\alearned\x12&\n" +
 	"\x05rival\x18\x0e \x01(\v2\x10.qmesh.v1.MotionR\x05rival\x12(\n" +
 	"\x06amount\x18\x0f \x01(\v2\x10.qmesh.v1.AmountR\x06amount\x12>\n" +
-	"\rin_force_from\x18\x10 \x01(\v2\x1a.google.protobuf.TimestampR\vinForceFrom\"\xec\x01\n" +
+	"\rin_force_from\x18\x10 \x01(\v2\x1a.google.protobuf.TimestampR\vinForceFrom\x12+\n" +
+	"\averdict\x18\x11 \x01(\x0e2\x11.qmesh.v1.VerdictR\averdict\x12\x16\n" +
+	"\x06silent\x18\x12 \x01(\rR\x06silent\"\xec\x01\n" +
 	"\x05Alarm\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.qmesh.v1.Alarm.KindR\x04kind\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x18\n" +
@@ -913,7 +1009,12 @@ const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x1b\n" +
 	"\tfrom_slot\x18\x02 \x01(\x04R\bfromSlot\x12\x1d\n" +
 	"\n" +
-	"below_slot\x18\x03 \x01(\x04R\tbelowSlot*\xa0\x01\n" +
+	"below_slot\x18\x03 \x01(\x04R\tbelowSlot*d\n" +
+	"\aVerdict\x12\x17\n" +
+	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vVERDICT_WON\x10\x01\x12\x15\n" +
+	"\x11VERDICT_UNDECIDED\x10\x02\x12\x18\n" +
+	"\x14VERDICT_INCONCLUSIVE\x10\x03*\xa0\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vSTATE_SAVED\x10\x01\x12\x10\n" +
@@ -937,41 +1038,43 @@ func file_qmesh_v1_round_proto_rawDescGZIP() []byte {
 	return file_qmesh_v1_round_proto_rawDescData
 }
 
-var file_qmesh_v1_round_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_qmesh_v1_round_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_qmesh_v1_round_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_qmesh_v1_round_proto_goTypes = []any{
-	(State)(0),                    // 0: qmesh.v1.State
-	(Alarm_Kind)(0),               // 1: qmesh.v1.Alarm.Kind
-	(*Motion)(nil),                // 2: qmesh.v1.Motion
-	(*Amount)(nil),                // 3: qmesh.v1.Amount
-	(*Result)(nil),                // 4: qmesh.v1.Result
-	(*Alarm)(nil),                 // 5: qmesh.v1.Alarm
-	(*Bundle)(nil),                // 6: qmesh.v1.Bundle
-	(*ArchiveIndex)(nil),          // 7: qmesh.v1.ArchiveIndex
-	(*SlotRange)(nil),             // 8: qmesh.v1.SlotRange
-	(*timestamppb.Timestamp)(nil), // 9: google.protobuf.Timestamp
+	(Verdict)(0),                  // 0: qmesh.v1.Verdict
+	(State)(0),                    // 1: qmesh.v1.State
+	(Alarm_Kind)(0),               // 2: qmesh.v1.Alarm.Kind
+	(*Motion)(nil),                // 3: qmesh.v1.Motion
+	(*Amount)(nil),                // 4: qmesh.v1.Amount
+	(*Result)(nil),                // 5: qmesh.v1.Result
+	(*Alarm)(nil),                 // 6: qmesh.v1.Alarm
+	(*Bundle)(nil),                // 7: qmesh.v1.Bundle
+	(*ArchiveIndex)(nil),          // 8: qmesh.v1.ArchiveIndex
+	(*SlotRange)(nil),             // 9: qmesh.v1.SlotRange
+	(*timestamppb.Timestamp)(nil), // 10: google.protobuf.Timestamp
 }
 var file_qmesh_v1_round_proto_depIdxs = []int32{
-	9,  // 0: qmesh.v1.Motion.deadline:type_name -> google.protobuf.Timestamp
-	9,  // 1: qmesh.v1.Motion.opened:type_name -> google.protobuf.Timestamp
-	9,  // 2: qmesh.v1.Motion.vote_by:type_name -> google.protobuf.Timestamp
-	9,  // 3: qmesh.v1.Motion.expires:type_name -> google.protobuf.Timestamp
-	0,  // 4: qmesh.v1.Result.state:type_name -> qmesh.v1.State
-	2,  // 5: qmesh.v1.Result.motion:type_name -> qmesh.v1.Motion
-	9,  // 6: qmesh.v1.Result.expires:type_name -> google.protobuf.Timestamp
-	9,  // 7: qmesh.v1.Result.learned:type_name -> google.protobuf.Timestamp
-	2,  // 8: qmesh.v1.Result.rival:type_name -> qmesh.v1.Motion
-	3,  // 9: qmesh.v1.Result.amount:type_name -> qmesh.v1.Amount
-	9,  // 10: qmesh.v1.Result.in_force_from:type_name -> google.protobuf.Timestamp
-	1,  // 11: qmesh.v1.Alarm.kind:type_name -> qmesh.v1.Alarm.Kind
-	8,  // 12: qmesh.v1.Bundle.covers:type_name -> qmesh.v1.SlotRange
-	7,  // 13: qmesh.v1.Bundle.index:type_name -> qmesh.v1.ArchiveIndex
-	8,  // 14: qmesh.v1.ArchiveIndex.rounds:type_name -> qmesh.v1.SlotRange
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	10, // 0: qmesh.v1.Motion.deadline:type_name -> google.protobuf.Timestamp
+	10, // 1: qmesh.v1.Motion.opened:type_name -> google.protobuf.Timestamp
+	10, // 2: qmesh.v1.Motion.vote_by:type_name -> google.protobuf.Timestamp
+	10, // 3: qmesh.v1.Motion.expires:type_name -> google.protobuf.Timestamp
+	1,  // 4: qmesh.v1.Result.state:type_name -> qmesh.v1.State
+	3,  // 5: qmesh.v1.Result.motion:type_name -> qmesh.v1.Motion
+	10, // 6: qmesh.v1.Result.expires:type_name -> google.protobuf.Timestamp
+	10, // 7: qmesh.v1.Result.learned:type_name -> google.protobuf.Timestamp
+	3,  // 8: qmesh.v1.Result.rival:type_name -> qmesh.v1.Motion
+	4,  // 9: qmesh.v1.Result.amount:type_name -> qmesh.v1.Amount
+	10, // 10: qmesh.v1.Result.in_force_from:type_name -> google.protobuf.Timestamp
+	0,  // 11: qmesh.v1.Result.verdict:type_name -> qmesh.v1.Verdict
+	2,  // 12: qmesh.v1.Alarm.kind:type_name -> qmesh.v1.Alarm.Kind
+	9,  // 13: qmesh.v1.Bundle.covers:type_name -> qmesh.v1.SlotRange
+	8,  // 14: qmesh.v1.Bundle.index:type_name -> qmesh.v1.ArchiveIndex
+	9,  // 15: qmesh.v1.ArchiveIndex.rounds:type_name -> qmesh.v1.SlotRange
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_qmesh_v1_round_proto_init() }
@@ -984,7 +1087,7 @@ func file_qmesh_v1_round_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qmesh_v1_round_proto_rawDesc), len(file_qmesh_v1_round_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,

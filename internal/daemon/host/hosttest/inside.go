@@ -52,8 +52,12 @@ func VoteUntil(ctx context.Context, agents ...*client.Agent) {
 	for _, agent := range agents {
 		go func() {
 			for motion, err := range agent.Motions(ctx) {
+				vote := agent.Vote
+				if motion.GetOrdered() {
+					vote = agent.VoteStep
+				}
 				if err == nil {
-					_, _ = agent.Vote(ctx, motion, motion.GetOptions()[0]) // The tally shows what became of it.
+					_, _ = vote(ctx, motion, motion.GetOptions()[0]) // The tally shows what became of it.
 				}
 			}
 		}()

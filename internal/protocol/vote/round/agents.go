@@ -26,7 +26,7 @@ func (s *Service) OpenMotions(agent manifest.AgentID) (open []Open) {
 			if sl.voting.choices == nil || sl.voting.ballotCast {
 				continue
 			}
-			if seat := slices.Index(sl.Members[sl.member].Agents, agent); seat >= 0 && sl.voting.choices[seat] == tally.Absent {
+			if seat := slices.Index(sl.Members[sl.member].Agents, agent); seat >= 0 && sl.voting.choices[seat] == tally.Silent {
 				open = append(open, sl.open())
 			}
 		}
@@ -80,11 +80,28 @@ const (
 // Vote casts an agent's vote: an option's index, or tally.Abstain. Only its first vote
 // counts. The same vote again gets the same verdict while the round lasts, and afterwards if the tally has it.
 func (s *Service) Vote(agent manifest.AgentID, id manifest.AuthorityID, number uint64, choice int) (verdict Verdict, reason string) {
-	a := s.authorities[id]
+	return s.vote(Voter{id, agent}, number, choice, false)
+}
+
+// VoteAmount is Vote for an ordered motion. A vote for a step also backs every lower one, so the agent
+// must say that it means an amount: otherwise the opener would choose how its vote is counted.
+func (s *Service) VoteAmount(agent manifest.AgentID, id manifest.AuthorityID, number uint64, step int) (verdict Verdict, reason string) {
+	return s.vote(Voter{id, agent}, number, step, true)
+}
+
+func (s *Service) vote(voter Voter, number uint64, choice int, asAmount bool) (verdict Verdict, reason string) {
+	agent, a := voter.Agent, s.authorities[voter.Authority]
 	if a == nil {
 		return Refused, "no agent of this host votes for that authority"
 	}
-	s.Voted.Fire(Voter{id, agent})
+	s.Voted.Fire(voter)
+	switch m := s.Shown(voter.Authority, number); {
+	case m == nil || choice == tally.Abstain || m.Ordered == asAmount:
+	case asAmount:
+		return Refused, "the vote was cast as an amount, and the motion asks for none"
+	default:
+		return Refused, "the motion asks for an amount, and the vote was not cast as one"
+	}
 	sl := a.slots[number]
 	if sl == nil {
 		return a.voteAfterwards(agent, number, choice)
@@ -105,7 +122,7 @@ func (s *Service) Vote(agent manifest.AgentID, id manifest.AuthorityID, number u
 		return Refused, fmt.Sprintf("the motion has %d options, and none numbered %d", len(v.followed.Options), choice)
 	case v.choices[seat] == choice:
 		return Counted, ""
-	case v.choices[seat] != tally.Absent:
+	case v.choices[seat] != tally.Silent:
 		return Refused, "the agent has already voted otherwise"
 	case v.ballotCast || !sl.inOpenersView(v.followed):
 		return Late, "the time to vote was over"
@@ -113,7 +130,7 @@ func (s *Service) Vote(agent manifest.AgentID, id manifest.AuthorityID, number u
 		return Refused, "this host gives no ballot in the slot: " + sl.objection(v.followed)
 	}
 	v.choices[seat] = choice
-	if !slices.Contains(v.choices, tally.Absent) {
+	if !slices.Contains(v.choices, tally.Silent) {
 		sl.castBallot()
 	}
 	return Counted, ""
@@ -131,7 +148,7 @@ func (a *authority) voteAfterwards(agent manifest.AgentID, number uint64, choice
 	case result.State != Saved || result.Rival != nil || result.Count.Choices[seat] == tally.Absent:
 	case result.Count.Choices[seat] == choice:
 		return Counted, ""
-	case result.Count.Choices[seat] != tally.Abstain:
+	case result.Count.Choices[seat] != tally.Silent:
 		return Refused, "the agent has already voted otherwise"
 	}
 	return Late, "the round has ended"

@@ -19,8 +19,8 @@ type recentRounds struct {
 	steps time.Duration
 	// heard holds the hosts that replied in its last round, in time or not. It is nil before the first.
 	heard *wire.Bits
-	// abstained is set if an agent abstained in that round, or in a tally since.
-	abstained bool
+	// silent is set if an agent was silent in that round, or in a tally since.
+	silent bool
 }
 
 func (r *recentRounds) noteSteps(took time.Duration) { r.steps = (cmp.Or(r.steps, took) + took) / 2 }
@@ -67,7 +67,7 @@ func (o *opening) firstHalfIn() time.Duration {
 }
 
 // keepWaiting waits for all ballots as long as the last two steps allow, and a little longer while votes stream in. The
-// mesh or this host is then only slow, and a tally without them would say "undecided" of a vote that has a winner.
+// mesh or this host is then only slow, and a tally without them would be inconclusive where the vote has a winner.
 func (o *opening) keepWaiting() {
 	w, age, lull := &o.wait, o.age(), lull(o.Deadline)
 	if o.signed || o.gone {
@@ -100,23 +100,23 @@ func (o *opening) awaited(member manifest.Member) int {
 		return 0
 	case o.age() < 2*o.wait.quorumAfter: // It may be twice as far or as slow as the quorum.
 		return len(member.Agents)
-	case lately.abstained: // It may be holding its other agents' votes for a silent one.
+	case lately.silent: // It may be holding its other agents' votes for a silent one.
 		return len(member.Agents) - 1
 	}
 	return 0
 }
 
-// noteBallot notes that votes are still coming. A ballot of abstentions shows only that its host's time was up.
+// noteBallot notes that votes are still coming. A ballot of silent agents shows only that its host's time was up.
 func (o *opening) noteBallot(choices []int) {
-	if slices.ContainsFunc(choices, func(choice int) bool { return choice != tally.Abstain }) {
+	if slices.ContainsFunc(choices, func(choice int) bool { return choice != tally.Silent }) {
 		o.wait.ballotAt = o.env.Now()
 	}
 }
 
-// noteVoters remembers at the deadline who took part, and whether any agent abstained.
+// noteVoters remembers at the deadline who took part, and whether any agent was silent.
 func (o *opening) noteVoters() {
-	o.auth.lately.heard, o.auth.lately.abstained = o.calls.heard, false
+	o.auth.lately.heard, o.auth.lately.silent = o.calls.heard, false
 	for _, choices := range o.choices {
-		o.auth.lately.abstained = o.auth.lately.abstained || slices.Contains(choices, tally.Abstain)
+		o.auth.lately.silent = o.auth.lately.silent || slices.Contains(choices, tally.Silent)
 	}
 }

@@ -47,7 +47,7 @@ func (a *authority) noteOmission(r *Result) {
 			missing += len(other.Agents)
 		}
 	}
-	if (tally.Agreement{Electorate: r.Electorate}).CouldChange(&r.Motion.Question, r.Count.Votes, missing) {
+	if (tally.Agreement{Electorate: r.Electorate}).CouldChange(&r.Motion.Question, &r.Count, missing) {
 		o.byOpener[r.Motion.Opener()]++
 	}
 }

@@ -137,8 +137,8 @@ func (o *opening) eligible(member int) bool {
 }
 
 // countable returns the ballots that a tally would count, and whether those still to come could change its result.
-func (o *opening) countable() (members wire.Bits, undecided bool) {
-	votes := make([]int, len(o.motion.Options))
+func (o *opening) countable() (members wire.Bits, open bool) {
+	count := tally.Count{Votes: make([]int, len(o.motion.Options))}
 	awaited := 0
 	for member := range o.Members {
 		switch {
@@ -146,15 +146,13 @@ func (o *opening) countable() (members wire.Bits, undecided bool) {
 		case o.valid.Has(member):
 			members.Add(member)
 			for _, choice := range o.choices[member] {
-				if choice != tally.Abstain {
-					votes[choice]++
-				}
+				count.Add(choice)
 			}
 		case !o.ballots.answered.Has(member):
 			awaited += o.awaited(o.Members[member])
 		}
 	}
-	return members, o.CouldChange(&o.motion.Question, votes, awaited)
+	return members, o.CouldChange(&o.motion.Question, &count, awaited)
 }
 
 // tryToClose signs the tally if it is time to.
@@ -162,11 +160,11 @@ func (o *opening) tryToClose() {
 	if o.signed || o.summing || !o.inOpenersView(o.motion) || !o.IsQuorum(o.valid) {
 		return
 	}
-	members, undecided := o.countable()
+	members, open := o.countable()
 	if !o.IsQuorum(members) {
 		return
 	}
-	if undecided {
+	if open {
 		o.awaitRest()
 		return
 	}

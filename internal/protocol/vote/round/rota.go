@@ -52,7 +52,7 @@ func (s *Service) watchTurns() {
 			a.noteResult(&r)
 			s.noteSaved(&r, a.spec())
 			a.noteOmission(&r)
-			a.lately.abstained = a.lately.abstained || r.State == Saved && r.Count.Abstained > 0
+			a.lately.silent = a.lately.silent || r.State == Saved && r.Count.Silent > 0
 		}
 	})
 }

@@ -42,8 +42,8 @@ func TestMissingBallotsNeverPickAWinner(t *testing.T) {
 	w.Hosts[5].Crash()
 	w.Hosts[6].Crash()
 	result := w.want(round.Saved, w.propose(0), period)
-	if result.Count.Winner != tally.Undecided || result.Count.Abstained != 1 || result.Late {
-		t.Errorf("got %+v, late %v; want undecided in time, with one abstention", result.Count, result.Late)
+	if result.Count.Winner != tally.Undecided || !result.Count.Inconclusive || result.Count.Silent != 1 || result.Late {
+		t.Errorf("got %+v, late %v; want inconclusive in time, with one silent", result.Count, result.Late)
 	}
 }
 

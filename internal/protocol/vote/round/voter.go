@@ -16,7 +16,7 @@ type voting struct {
 	followed *tally.Motion
 	// opened is when that round opened, on the loop's clock.
 	opened time.Duration
-	// choices holds each seat's vote, or tally.Absent, from when the agents are told of the motion.
+	// choices holds each seat's vote, or tally.Silent, from when the agents are told of the motion.
 	choices []int
 	// asked is the opener's call for the ballot; ballotCast is set once the agents can add nothing.
 	asked      request
@@ -56,6 +56,8 @@ func (sl *slot) objection(m *tally.Motion) string {
 		return ""
 	case !sl.Slot.Binds(&m.Statement):
 		return "the motion names a manifest from before its term"
+	case m.Legacy:
+		return "the motion asks to be counted by the rule of an earlier release"
 	case m.Permitted(sl.Authority) != nil:
 		return "the motion asks for more validity than the manifest allows"
 	case sl.auth.repeats(m):
@@ -144,9 +146,10 @@ func (sl *slot) onMotion(req request, m *tally.Motion) {
 // show tells the agents of the one motion that they see in this slot.
 func (sl *slot) show(req request, m *tally.Motion) {
 	sl.voting.asked = req
-	sl.voting.choices = slices.Repeat([]int{tally.Absent}, len(sl.Members[sl.member].Agents))
-	// A motion that comes late, after retries, must still reach the agents: a ballot of abstentions could settle the round.
-	wait := min(max(sl.voting.opened+m.VoteWithin-sl.env.Now(), sl.Deadline/20), m.VoteWithin)
+	sl.voting.choices = slices.Repeat([]int{tally.Silent}, len(sl.Members[sl.member].Agents))
+	// However late this host or the motion is, the agents get half of the time that is left.
+	age := max(0, sl.env.Now()-sl.voting.opened)
+	wait := max(m.VoteWithin-age, (sl.Deadline-age)/2)
 	sl.voting.wait = sl.env.After(wait, sl.castBallot)
 	sl.auth.Motions.Fire(sl.open())
 }
@@ -162,11 +165,6 @@ func (sl *slot) castBallot() {
 		return
 	}
 	choices := slices.Clone(sl.voting.choices)
-	for seat, choice := range choices {
-		if choice == tally.Absent {
-			choices[seat] = tally.Abstain
-		}
-	}
 	electorate, member, signer, sign := sl.Agreement, sl.member, sl.key, sl.auth.signerOf(sl.seat)
 	var reply []byte
 	sl.env.Work(core.Urgent, func() {

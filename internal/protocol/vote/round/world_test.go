@@ -19,7 +19,7 @@ import (
 
 const (
 	yes, no = 0, 1
-	silent  = tally.Absent
+	silent  = tally.Silent
 	period  = 2 * time.Second
 )
 
@@ -72,7 +72,11 @@ func (w *world) build(env *core.Env) *node.Node {
 	n.Rounds.Motions.Watch(func(open round.Open) {
 		for _, agent := range open.Agents {
 			if choice := w.choose(agent); choice != silent {
-				env.After(time.Millisecond, func() { n.Rounds.Vote(agent, open.Motion.Slot.Authority, open.Motion.Slot.Number, choice) })
+				vote := n.Rounds.Vote
+				if open.Motion.Ordered {
+					vote = n.Rounds.VoteAmount
+				}
+				env.After(time.Millisecond, func() { vote(agent, open.Motion.Slot.Authority, open.Motion.Slot.Number, choice) })
 			}
 		}
 	})

@@ -115,8 +115,8 @@ func (j *judge) checkRound(round plan.Round, attempts []attempt, samples *roundS
 		j.result.violate("L1", missedFigure(judged.Opens), 1, "%s, which was to open at %s, %s. It was owed: %s",
 			j.roundName(round), clock(judged.Opens), j.whatHappened(judged, decided), j.whyOwed(debt))
 	}
-	if owed && ending == Saved && decided.saved.Verdict.Winner == "" {
-		j.checkUndecided(decided, debt, judged.Opens)
+	if owed && ending == Saved && decided.saved.Verdict.Inconclusive {
+		j.checkInconclusive(decided, debt, judged)
 	}
 	if judged.Opens < 0 {
 		return judged
@@ -269,21 +269,6 @@ func (j *judge) whatHappened(round Round, decided *slot) string {
 		return "reached no voter"
 	default:
 		return "has no outcome"
-	}
-}
-
-// checkUndecided catches an authority that closed without votes that it had ample time to hear.
-func (j *judge) checkUndecided(s *slot, d debt, opens history.Time) {
-	var early plan.Count
-	seen := map[int32]bool{}
-	for _, vote := range s.Votes {
-		if vote.At <= opens+j.plan.Scenario.Voting.Deadline/2 && d.view.joins(d.acting, j.hostOf(vote.Agent)) && !seen[vote.Agent] {
-			seen[vote.Agent] = true
-			early.Add(vote.Choice)
-		}
-	}
-	if winner := j.plan.Winner(&early, len(j.plan.Authorities[s.ID.Authority].Voters)); winner != "" {
-		j.wrong(s, "the tally is undecided, but the honest, connected votes of the round's first half were %v, so %q won", early, winner)
 	}
 }
 

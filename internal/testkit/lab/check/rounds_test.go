@@ -128,13 +128,22 @@ func TestQuorumNeedsHostsAsWellAsAgents(t *testing.T) {
 	s.want(s.judge(), []string{"T1"}, nil)
 }
 
-func TestClosingEarlyOnACloseVoteIsWrong(t *testing.T) {
-	s := newStory(t, smallMesh, "voting.yes_share=[0.6,0.6]")
-	s.onRound(3, func(r *told) {
-		yes := 0
-		keep(r, func(c plan.Choice) bool { yes += int(1 - c); return c == plan.No || yes <= 15 })
-	})
-	s.want(s.judge(), []string{"T1"}, figures{"rounds.wrong": 1})
+func TestClosingEarlyOnACloseVoteMissesTheRoundAndCallingItUndecidedIsWrong(t *testing.T) {
+	for _, undecided := range []bool{false, true} {
+		s := newStory(t, smallMesh, "voting.yes_share=[0.6,0.6]")
+		s.onRound(3, func(r *told) {
+			yes := 0
+			keep(r, func(c plan.Choice) bool { yes += int(1 - c); return c == plan.No || yes <= 15 })
+			if undecided {
+				r.tally.Verdict.State, r.tally.Verdict.Votes = history.Saved, [2]int{15, 12}
+			}
+		})
+		if undecided {
+			s.want(s.judge(), []string{"T1"}, figures{"rounds.wrong": 1})
+		} else {
+			s.want(s.judge(), []string{"L1"}, figures{"rounds.wrong": 0, "rounds.owed_missed": 1})
+		}
+	}
 }
 
 func TestWarmupIsCheckedButNotTimed(t *testing.T) {

@@ -178,19 +178,12 @@ func (j *judge) checkTally(s *slot, tally Outcome) {
 		j.result.violate("T1", "", 1, "%s: the saved tally has no quorum: %d of %d agents, on %d of %d hosts", j.slotName(s),
 			len(counted), len(tally.Electorate), countHosts(j.plan, counted), countHosts(j.plan, tally.Electorate))
 	}
-	var sum plan.Count
-	for _, choice := range tally.Ballots {
-		sum.Add(choice)
-	}
-	winner := j.plan.Winner(&sum, len(tally.Electorate))
-	if winner != tally.Verdict.Winner || (sum.Amounts == nil && sum.Options != tally.Verdict.Votes) {
-		j.wrong(s, "the tally says %v and winner %q, but its ballots give %v and winner %q", tally.Verdict.Votes, tally.Verdict.Winner, sum, winner)
-	}
 
 	known := j.record.End
 	if s.saved != nil {
 		known = s.saved.known
 	}
+	j.checkVerdict(s, tally, known)
 	// The authority cannot have signed before the last vote that it counts was cast.
 	signedAfter := -history.Never
 	cast := map[int]bool{}
@@ -217,7 +210,7 @@ func (j *judge) checkTally(s *slot, tally Outcome) {
 		case choice != plan.Silent:
 			j.wrong(s, "the tally counts a vote of %q that %s did not cast", choice.Name(), who.Name)
 		case slices.Contains(s.Counted, int32(agent)) && j.truth.healthy(known-j.plan.Scenario.Voting.Deadline, known).has(who.Host):
-			j.wrong(s, "the tally says that %s abstained, but it was told that its vote was counted", who.Name)
+			j.wrong(s, "the tally says that %s cast no vote, but it was told that its vote was counted", who.Name)
 		}
 	}
 	j.checkNoCulpritCounted(s, tally, known)

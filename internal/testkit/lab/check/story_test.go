@@ -155,6 +155,7 @@ func (s *story) play(r *told, planned []plan.Vote) {
 				verdict.Winner = plan.Options[option]
 			}
 		}
+		verdict.Inconclusive = verdict.Winner == "" && 2*min(verdict.Votes[0], verdict.Votes[1]) < len(r.tally.Electorate)
 	}
 	evidence := s.sign(r.tally)
 	for _, agent := range r.learners {

@@ -99,6 +99,10 @@ func (v *offline) Outcome(evidence []byte) (Outcome, error) {
 		return o, nil
 	}
 	o.Verdict.State, o.Verdict.Winner, o.Verdict.Abstained = history.Saved, signed.Winner, signed.Abstained
+	o.Verdict.Inconclusive = signed.Verdict == verify.Inconclusive
+	if signed.Amount != nil {
+		o.Verdict.AtLeast = signed.Amount.AtLeast
+	}
 	copy(o.Verdict.Votes[:], signed.Votes)
 	o.Ballots = make(map[int]plan.Choice, len(signed.Ballots))
 	for name, option := range signed.Ballots {

@@ -109,8 +109,11 @@ const (
 type Verdict struct {
 	State  State
 	Motion Motion
-	// Winner is empty for an undecided tally.
-	Winner string
+	// Winner is empty for a tally that is undecided or Inconclusive.
+	Winner       string
+	Inconclusive bool
+	// AtLeast is the lower bound of an amount.
+	AtLeast string
 	// Votes counts the agents for a motion's first two options.
 	Votes     [2]int
 	Abstained int

@@ -25,10 +25,13 @@ func (c Choice) Name() string { return choiceNames[c] }
 // ChoiceNamed returns the choice of an option, or Silent if the lab has no such option.
 func ChoiceNamed(option string) Choice { return Choice(slices.Index(choiceNames, option)) }
 
+// IsAmount reports whether the choice is a step of an amount.
+func (c Choice) IsAmount() bool { return c >= firstStep }
+
 // Contrary returns what a liar would choose instead.
 func (c Choice) Contrary() Choice {
 	switch {
-	case c >= firstStep:
+	case c.IsAmount():
 		return firstStep + scenario.MaxAmount
 	case c == Yes:
 		return No
@@ -49,33 +52,55 @@ type Count struct {
 	// Options counts the agents for yes and for no, and Amounts lists the amounts that were asked for.
 	Options [2]int
 	Amounts []int
+	// Abstained counts those that declined, which only an intruder's agents do. Silent ones are not counted.
+	Abstained int
 }
 
 // Add counts one agent.
 func (c *Count) Add(choice Choice) {
-	if choice >= firstStep {
+	if choice.IsAmount() {
 		c.Amounts = append(c.Amounts, int(choice-firstStep))
 	} else if choice != Silent {
 		c.Options[choice]++
 	}
 }
 
-// median is that of the amounts, with so many more votes for one step.
-func (c *Count) median(step, more int) int {
-	sorted := slices.Sorted(slices.Values(slices.Concat(c.Amounts, slices.Repeat([]int{step}, more))))
-	return sorted[(len(sorted)-1)/2]
+// backed returns the highest amount that more than half of the electorate asked for or exceeded, with so many more votes for the top, or -1.
+func (c *Count) backed(electorate, more int) int {
+	sorted := slices.Sorted(slices.Values(slices.Concat(c.Amounts, slices.Repeat([]int{scenario.MaxAmount}, more))))
+	if at := len(sorted) - 1 - electorate/2; at >= 0 {
+		return sorted[at]
+	}
+	return -1
 }
 
-// spread returns how far the rest of the electorate could move the median of all.
+// AtLeast returns the highest amount that more than half of the electorate asked for or exceeded, or "".
+func (c *Count) AtLeast(electorate int) string {
+	if amount := c.backed(electorate, 0); amount >= 0 {
+		return strconv.Itoa(amount)
+	}
+	return ""
+}
+
+// unknown counts the agents that could still say anything.
+func (c *Count) unknown(electorate int) int {
+	return max(0, electorate-c.Abstained-len(c.Amounts)-c.Options[Yes]-c.Options[No])
+}
+
+// spread returns how far the rest of the electorate could raise the amount.
 func (c *Count) spread(electorate int) int {
-	missing := electorate - len(c.Amounts)
-	return c.median(scenario.MaxAmount, missing) - c.median(0, missing)
+	return c.backed(electorate, c.unknown(electorate)) - c.backed(electorate, 0)
+}
+
+// CouldWin reports whether an option or an amount could win, if the rest of the electorate voted for it.
+func (c *Count) CouldWin(electorate int) bool {
+	return 2*(max(len(c.Amounts), c.Options[Yes], c.Options[No])+c.unknown(electorate)) > electorate
 }
 
 // Winner returns the option with more than half of all the electorate's agents, or the amount that they fix, or "".
 func (p *Plan) Winner(c *Count, electorate int) string {
-	if 3*len(c.Amounts) > 2*electorate && c.spread(electorate) <= p.Scenario.Voting.Tolerance {
-		return strconv.Itoa(c.median(0, 0))
+	if len(c.Amounts) > 0 && c.spread(electorate) <= p.Scenario.Voting.Tolerance {
+		return c.AtLeast(electorate)
 	}
 	for option, votes := range c.Options {
 		if 2*votes > electorate {
@@ -91,5 +116,5 @@ func (p *Plan) Settles(c *Count, electorate int) bool {
 	if len(c.Amounts) > 0 {
 		return p.Winner(c, electorate) != "" && c.spread(electorate) == 0
 	}
-	return p.Winner(c, electorate) != "" || 2*(electorate-min(c.Options[Yes], c.Options[No])) <= electorate
+	return p.Winner(c, electorate) != "" || !c.CouldWin(electorate)
 }

@@ -11,8 +11,8 @@ func TestLabsOwnCountOfAmounts(t *testing.T) {
 			t.Errorf("%v of 4 agents gave %q, want %q", amounts, got, want)
 		}
 	}
-	if got := p.Winner(&Count{Amounts: []int{40, 40, 40, 40}}, 6); got != "" {
-		t.Errorf("just two thirds of the agents gave %q", got)
+	if got := p.Winner(&Count{Amounts: []int{40, 40, 40}}, 6); got != "" {
+		t.Errorf("just half of the agents gave %q", got)
 	}
 	for _, vote := range p.Votes(Round{}) {
 		if name := vote.Choice.Name(); len(name) != 2 || name < "35" || name > "50" {

@@ -134,7 +134,11 @@ func (m *member) vote(n *node.Node, agent int, motion *tally.Motion) {
 	}
 	n.Env.After(vote.Think+apiTime, func() {
 		m.recorder.Voted(slot, agent, vote.Choice, m.now())
-		if verdict, _ := n.Rounds.Vote(manifest.AgentID(agent), motion.Slot.Authority, slot.Number, optionOf(motion, vote.Choice)); verdict == round.Counted {
+		cast := n.Rounds.Vote
+		if vote.Choice.IsAmount() {
+			cast = n.Rounds.VoteAmount
+		}
+		if verdict, _ := cast(manifest.AgentID(agent), motion.Slot.Authority, slot.Number, optionOf(motion, vote.Choice)); verdict == round.Counted {
 			m.recorder.Counted(slot, agent)
 		}
 	})

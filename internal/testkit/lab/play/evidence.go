@@ -36,7 +36,7 @@ func (e *evidence) of(slot history.SlotID, verdict history.Verdict, r *round.Res
 		outcome := check.Outcome{Slot: slot, Verdict: verdict, Ballots: map[int]plan.Choice{}}
 		for seat, agent := range (tally.Agreement{Electorate: r.Electorate}).SeatAgents() {
 			outcome.Electorate = append(outcome.Electorate, int(agent))
-			if choice := r.Count.Choices[seat]; choice == tally.Abstain {
+			if choice := r.Count.Choices[seat]; choice == tally.Abstain || choice == tally.Silent {
 				outcome.Ballots[int(agent)] = plan.Silent
 			} else if choice != tally.Absent {
 				outcome.Ballots[int(agent)] = plan.ChoiceNamed(r.Motion.Options[choice])
@@ -77,9 +77,7 @@ func verdictOf(r *round.Result) history.Verdict {
 	if verdict.State == history.Saved {
 		verdict.Abstained = r.Count.Abstained
 		copy(verdict.Votes[:], r.Count.Votes)
-		if r.Count.Winner != tally.Undecided {
-			verdict.Winner = r.Motion.Options[r.Count.Winner]
-		}
+		verdict.Winner, verdict.Inconclusive, verdict.AtLeast = r.Motion.Name(r.Count.Winner), r.Count.Inconclusive, r.Motion.Name(r.Count.AtLeast)
 	}
 	return verdict
 }

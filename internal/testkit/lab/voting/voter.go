@@ -73,9 +73,17 @@ func (v voter) cast(ctx context.Context, slot history.SlotID, motion *client.Mot
 		}
 	}
 	v.Recorder.Voted(slot, v.id, vote.Choice, v.Time.Now())
-	if reply, err := v.agent.Vote(ctx, motion, vote.Choice.Name()); err == nil && reply.GetStatus() == client.Counted {
+	if reply, err := v.vote(ctx, motion, vote.Choice); err == nil && reply.GetStatus() == client.Counted {
 		v.Recorder.Counted(slot, v.id)
 	}
+}
+
+// vote casts a choice as what the agent means by it, whatever the motion says.
+func (v voter) vote(ctx context.Context, motion *client.Motion, choice plan.Choice) (*client.VoteReply, error) {
+	if choice.IsAmount() {
+		return v.agent.VoteStep(ctx, motion, choice.Name())
+	}
+	return v.agent.Vote(ctx, motion, choice.Name())
 }
 
 // VoteOtherwise attaches a host's voters to its second face, where each votes
@@ -91,7 +99,7 @@ func (l *Load) VoteOtherwise(ctx context.Context, host int, agent func(id int) *
 				if err != nil {
 					return
 				}
-				_, _ = v.agent.Vote(ctx, motion, v.planned(motion).Choice.Contrary().Name()) // An intruder has nobody to complain to.
+				_, _ = v.vote(ctx, motion, v.planned(motion).Choice.Contrary()) // An intruder has nobody to complain to.
 			}
 		})
 	}

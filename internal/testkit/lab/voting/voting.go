@@ -193,6 +193,7 @@ func VerdictOf(p *plan.Plan, result *client.Result) history.Verdict {
 		return verdict
 	}
 	verdict.Winner, verdict.Abstained = result.GetWinner(), int(result.GetAbstained())
+	verdict.Inconclusive, verdict.AtLeast = result.GetVerdict() == client.Inconclusive, result.GetAmount().GetAtLeast()
 	for option, votes := range result.GetVotes() {
 		if option < len(verdict.Votes) {
 			verdict.Votes[option] = int(votes)

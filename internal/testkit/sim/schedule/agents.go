@@ -47,7 +47,11 @@ func (w *world) vote(n *node.Node) {
 				thought = w.upTo(400 * time.Millisecond)
 			}
 			cast := func(n *node.Node) {
-				if verdict, _ := n.Rounds.Vote(agent, slot.Authority, slot.Number, choice); verdict == round.Counted {
+				give := n.Rounds.Vote
+				if open.Motion.Ordered {
+					give = n.Rounds.VoteAmount
+				}
+				if verdict, _ := give(agent, slot.Authority, slot.Number, choice); verdict == round.Counted {
 					w.outcomes.cast[vote{open.Motion.Hash, agent}] = choice
 				}
 			}

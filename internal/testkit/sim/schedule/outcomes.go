@@ -90,30 +90,37 @@ func choices(b *book, v *tally.Value, visit func(agent manifest.AgentID, choice 
 	}
 }
 
-// winnerOf works out a tally's winner the slow way.
-func winnerOf(b *book, v *tally.Value) int {
+// verdictOf works out a tally's verdict the slow way.
+func verdictOf(b *book, v *tally.Value) tally.Verdict {
 	var cast []int
-	votes, all := map[int]int{}, len(b.Voters)
+	unknown := len(b.Voters)
 	choices(b, v, func(_ manifest.AgentID, choice int) {
-		if choice != tally.Abstain {
+		if choice >= 0 {
 			cast = append(cast, choice)
-			votes[choice]++
+		}
+		if choice != tally.Silent {
+			unknown--
 		}
 	})
-	// median adds a vote for one step by each agent that cast none, or with count 0 adds nothing.
-	median := func(step, count int) int {
-		sorted := slices.Sorted(slices.Values(slices.Concat(cast, slices.Repeat([]int{step}, count))))
-		return sorted[(len(sorted)-1)/2]
-	}
-	if !v.Motion.Ordered {
-		at := slices.IndexFunc(cast, func(choice int) bool { return votes[choice] > all*b.WinPermille/1000 })
-		if at >= 0 {
-			return cast[at]
+	// best returns the last option that has the winning share, with so many more backers.
+	best := func(more int) int {
+		for option := range slices.Backward(v.Motion.Options) {
+			backers := slices.DeleteFunc(slices.Clone(cast), func(choice int) bool { return choice < option || choice > option && !v.Motion.Ordered })
+			if len(backers)+more > len(b.Voters)*b.WinPermille/1000 {
+				return option
+			}
 		}
-	} else if 3*len(cast) > 2*all && median(manifest.MaxSteps, all-len(cast))-median(0, all-len(cast)) <= b.Tolerance {
-		return median(0, 0)
+		return tally.Undecided
 	}
-	return tally.Undecided
+	verdict := tally.Verdict{Winner: best(0), AtLeast: tally.Undecided, AtMost: tally.Undecided}
+	if v.Motion.Ordered {
+		verdict.AtLeast, verdict.AtMost = best(0), best(unknown)
+	}
+	if verdict.AtMost-verdict.AtLeast > b.Tolerance {
+		verdict.Winner = tally.Undecided
+	}
+	verdict.Inconclusive = verdict.Winner == tally.Undecided && best(unknown) != tally.Undecided
+	return verdict
 }
 
 // counted returns the hosts whose agents a tally counts.
@@ -185,7 +192,7 @@ func (o *outcomes) checkTally(b *book, v *tally.Value) {
 	choices(b, v, func(agent manifest.AgentID, choice int) {
 		cast, ok := o.cast[vote{v.Motion.Hash, agent}]
 		if !ok {
-			cast = tally.Abstain
+			cast = tally.Silent
 		}
 		if choice != cast && !w.faulty(b.Manifest.Agents[agent].Host) && !w.OutcomesOnly {
 			w.broke("T1", "slot %d counts choice %d for agent %d, who cast %d", b.Slot.Number, choice, agent, cast)
@@ -262,8 +269,8 @@ func (o *outcomes) checkWinner(env *core.Env, r round.Result) {
 	if r.Record == nil {
 		o.w.broke("T1", "host %d says that slot %d is saved, and has no record", env.Self, r.Slot)
 	}
-	winner := winnerOf(o.w.ledger.book(r.Record.Slot), &r.Record.Value)
-	if r.Count.Winner != winner {
-		o.w.broke("T1", "host %d says that option %d won slot %d, and the votes say %d", env.Self, r.Count.Winner, r.Slot, winner)
+	verdict := verdictOf(o.w.ledger.book(r.Record.Slot), &r.Record.Value)
+	if r.Count.Verdict != verdict {
+		o.w.broke("T1", "host %d says %+v of slot %d, and the votes say %+v", env.Self, r.Count.Verdict, r.Slot, verdict)
 	}
 }
