@@ -2,9 +2,13 @@ package api
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"connectrpc.com/connect"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
@@ -14,10 +18,41 @@ type adminService struct{ *Server }
 func (s adminService) InstallManifest(
 	ctx context.Context, r *connect.Request[qmeshv1.InstallManifestRequest],
 ) (*connect.Response[qmeshv1.InstallManifestResponse], error) {
-	if err := s.loop.Install(r.Msg.GetFile()); err != nil {
+	stays := true
+	longer, err := s.loop.Chain().Extend(r.Msg.GetFile())
+	if err == nil {
+		stays, err = onLoop(ctx, s.Server, func(n *node.Node) (bool, error) {
+			return longer.Latest().Trusts(n.Env.Self, n.Env.Signer.Public()), checkReadmissions(n, longer.Latest(), r.Msg.GetReadmit())
+		})
+		if err != nil {
+			return nil, err
+		}
+		err = s.loop.Install(r.Msg.GetFile())
+	}
+	if err != nil && !errors.Is(err, manifest.ErrHeld) {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	if !stays { // The manifest has ended this incarnation, so its loop answers no more.
+		return connect.NewResponse(&qmeshv1.InstallManifestResponse{Manifest: longer.Latest().Number}), nil
 	}
 	return respond(onLoop(ctx, s.Server, func(n *node.Node) (*qmeshv1.InstallManifestResponse, error) {
 		return &qmeshv1.InstallManifestResponse{Manifest: n.Env.Manifest().Number}, nil
 	}))
+}
+
+// checkReadmissions refuses a manifest that ends a quarantine which the operator has not asked to end.
+// An intruder can answer a routine rotation with a key of its own.
+func checkReadmissions(n *node.Node, next *manifest.Manifest, asked []string) error {
+	var unasked []string
+	for id, was := range n.Env.Manifest().Hosts {
+		host := core.HostID(id)
+		if n.Quarantine.Quarantined(host) && next.Active(host) && next.Hosts[id].Key != was.Key && !slices.Contains(asked, was.Name) {
+			unasked = append(unasked, was.Name)
+		}
+	}
+	if len(unasked) == 0 {
+		return nil
+	}
+	return refuse(connect.CodeFailedPrecondition, "manifest %d would end the quarantine of %q by giving it a new key: "+
+		"name a host that has been cleaned with --readmit, and otherwise pass this manifest to no host", next.Number, unasked)
 }

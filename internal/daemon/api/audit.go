@@ -2,12 +2,14 @@ package api
 
 import (
 	"context"
+	"errors"
 
 	"connectrpc.com/connect"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/witness"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
@@ -23,7 +25,10 @@ func (s auditService) ReadLog(ctx context.Context, r *connect.Request[qmeshv1.Re
 			return
 		}
 		n.Witness.Fetch(host, block.LogPosition(r.Msg.GetPosition()), func(page block.Page, err error) {
-			if err != nil {
+			if errors.Is(err, witness.ErrQuarantined) {
+				done(nil, refuse(connect.CodeFailedPrecondition, "%w; `qmesh export --host` gives the proof, and `qmesh log` reads a log on its own machine", err))
+				return
+			} else if err != nil {
 				done(nil, refuse(connect.CodeUnavailable, "the log of host %q: %w", r.Msg.GetHost(), err))
 				return
 			}

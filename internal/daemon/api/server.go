@@ -58,6 +58,8 @@ func requestLimit(path string) int {
 type Host interface {
 	// Install checks, stores and adopts a signed manifest. It is called off the loop.
 	Install(file []byte) error
+	// Chain returns the newest manifests.
+	Chain() *manifest.Chain
 	// Do queues f on the host's loop and returns at once. f is dropped if the incarnation ends first.
 	Do(f func(*node.Node))
 }

@@ -133,10 +133,15 @@ func (h *incarnation) adopt() {
 	storeManifests(h.env.Disk, chain, h.env.Manifest().Number)
 	h.env.Chain = chain
 	h.env.Log.Info("new manifest", "number", m.Number, "note", m.Note)
+	if !m.Trusts(h.env.Self, h.env.Signer.Public()) {
+		// No core runs again: whatever it signed under this manifest would be void.
+		h.loop.Restart("the manifest has ended this host's key")
+		h.links.HandOn()
+		time.Sleep(handOnTime)
+		return
+	}
 	h.env.ManifestChanged.Fire()
-	if !m.Active(h.env.Self) || m.Hosts[h.env.Self].Key != h.env.Signer.Public() {
-		h.env.After(handOnTime, func() { h.loop.Restart("the manifest has ended this host's key") })
-	} else if moved := m.Hosts[h.env.Self].ListenAddress(); moved != address && h.settings.Listen == "" {
+	if moved := m.Hosts[h.env.Self].ListenAddress(); moved != address && h.settings.Listen == "" {
 		h.move(moved)
 	}
 }

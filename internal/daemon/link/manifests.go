@@ -8,6 +8,13 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 )
 
+// HandOn queues the newest manifests for all neighbours. It is for a host that must not act on them itself.
+func (l *Links) HandOn() {
+	for _, c := range l.connections {
+		l.offer(c)
+	}
+}
+
 // offer queues the manifests that have come since the greeting.
 func (l *Links) offer(c *connection) {
 	for c.offered = max(c.offered, c.peerHolds.Load()); c.offered < l.env.Manifest().Number; c.offered++ {

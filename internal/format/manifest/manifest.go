@@ -246,6 +246,11 @@ func (m *Manifest) Linked(a, b HostID) bool {
 	return slices.Contains(m.Neighbours(a), b)
 }
 
+// Trusts reports whether a host is part of the mesh, with this key.
+func (m *Manifest) Trusts(host HostID, key keys.Public) bool {
+	return m.Active(host) && m.Hosts[host].Key == key
+}
+
 // HostByKey finds a host, retired or not.
 func (m *Manifest) HostByKey(key keys.Public) (HostID, bool) {
 	id, ok := m.hostByKey()[key]

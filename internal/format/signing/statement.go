@@ -125,7 +125,7 @@ func (s *Statement) Verify(chain *manifest.Chain) (keys.Public, error) {
 // SignedCurrent is Signed for live traffic: the key must still be its host's, and the host in the mesh.
 func (s *Statement) SignedCurrent(chain *manifest.Chain) (keys.Signed, error) {
 	signed, err := s.Signed(chain)
-	if m := chain.Latest(); err == nil && (!m.Active(s.Host) || m.Hosts[s.Host].Key != signed.Key) {
+	if err == nil && !chain.Latest().Trusts(s.Host, signed.Key) {
 		return keys.Signed{}, fmt.Errorf("%w: host %d no longer has this key", ErrBadSignature, s.Host)
 	}
 	return signed, err

@@ -63,7 +63,7 @@ func (c comparison) hostRisks() []string {
 		now := c.now.Hosts[id]
 		f.note(now.Retired && !was.Retired, "hosts revoked or retired", "%q", now.Name)
 		f.note(!now.Retired && (now.Key != was.Key || now.Seal != was.Seal || !slices.Equal(now.Seats[:min(len(now.Seats), len(was.Seats))], was.Seats)),
-			"hosts with a NEW KEY, to confirm with their owners", "%q %.16s", now.Name, now.Key)
+			"hosts that lose any quarantine with a NEW KEY, to confirm with their owners", "%q %.16s", now.Name, now.Key)
 		f.note(now.Address != was.Address, "hosts with a new address", "%q at %q", now.Name, now.Address)
 	}
 	remote := slices.ContainsFunc(c.now.Hosts, func(h manifest.Host) bool { return !h.Retired && !isLoopback(h.Address) })

@@ -58,7 +58,7 @@ type Gossip struct {
 	due     bool
 }
 
-// peer is a neighbour. It outlives connections, so that making a new one clears no debt.
+// peer is a neighbour. It outlives connections, though not its key, so that making a new one clears no debt.
 type peer struct {
 	up bool
 	// news goes ahead of backlog. A key in either is sent only while owed has it.
@@ -79,7 +79,7 @@ type spread struct {
 
 // New begins to serve the set's port.
 func New(env *core.Env, set Set) *Gossip {
-	g := &Gossip{set: set, env: env, peers: map[core.HostID]*peer{}, spreads: map[Key]*spread{}}
+	g := &Gossip{set: set, env: env, peers: core.PerKey[*peer](env), spreads: map[Key]*spread{}}
 	g.wake = core.NewAlarm(env, func() { g.due = true })
 	env.Ports[set.Port] = g.receive
 	env.Idle.Watch(g.flush)

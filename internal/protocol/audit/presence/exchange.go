@@ -41,9 +41,11 @@ const (
 	numItems
 )
 
-func keyOf(host core.HostID, what item) (key gossip.Key) {
+// keyOf ends with a part of the host's key, so that a new key's items have an allowance of their own.
+func (x *exchange) keyOf(host core.HostID, what item) (key gossip.Key) {
 	binary.LittleEndian.PutUint32(key[:], uint32(host))
 	key[4] = byte(what)
+	copy(key[5:], x.env.Manifest().Hosts[host].Key[:])
 	return key
 }
 
@@ -64,7 +66,7 @@ type peer struct {
 
 func (x *exchange) init(p *Presence) {
 	env := p.env
-	*x = exchange{presence: p, env: env, peers: map[core.HostID]*peer{}, caughtUp: env.CatchUp.Need("what peers know of its last start")}
+	*x = exchange{presence: p, env: env, peers: core.PerKey[*peer](env), caughtUp: env.CatchUp.Need("what peers know of its last start")}
 	x.gossip = gossip.New(env, gossip.Set{Port: core.PortPresence, FlushGap: flushGap, Items: x.items, Packet: x.packet, Receive: x.receive})
 	env.LinkUp.Watch(x.greet)
 	env.Started.Watch(func() {
@@ -85,7 +87,7 @@ func (x *exchange) held(host core.HostID, what item) []byte {
 		return e.orphan
 	case what == itemFirstAlarm && e.first != nil && e.first.Newer != e.twin.Newer:
 		return e.first.Evidence
-	case what == itemLatestAlarm && e.twin != nil && e.twin.Kind.Conclusive() && e.twin.Key == e.key:
+	case what == itemLatestAlarm && e.twin != nil && e.twin.Kind.Conclusive() && e.twin.Key == x.env.Manifest().Hosts[host].Key:
 		return e.twin.Evidence
 	}
 	return nil
@@ -96,7 +98,7 @@ func (x *exchange) items(yield func(gossip.Key, []byte) bool) {
 	for host := range core.HostID(len(x.env.Manifest().Hosts)) {
 		for what := range numItems {
 			held := x.held(host, what)
-			if held != nil && !x.env.Standing.Quarantined(host) && !yield(keyOf(host, what), held) {
+			if held != nil && !x.env.Standing.Quarantined(host) && !yield(x.keyOf(host, what), held) {
 				return
 			}
 		}
@@ -119,18 +121,18 @@ func (x *exchange) packet(key gossip.Key) []byte {
 
 func (x *exchange) spread(host core.HostID, what item) {
 	if !x.env.Standing.Quarantined(host) {
-		x.gossip.Spread(keyOf(host, what))
+		x.gossip.Spread(x.keyOf(host, what))
 	}
 }
 
 // show gives a neighbour the announcement that is held of some host, as when it has sent an older one.
 func (x *exchange) show(neighbour, host core.HostID) {
-	x.gossip.Give(neighbour, keyOf(host, itemAnnouncement))
+	x.gossip.Give(neighbour, x.keyOf(host, itemAnnouncement))
 }
 
 // greet opens a connection, at once: a twin may hold the link for only a moment.
 func (x *exchange) greet(host core.HostID) {
-	if alarm := x.packet(keyOf(x.env.Self, itemLatestAlarm)); alarm != nil {
+	if alarm := x.packet(x.keyOf(x.env.Self, itemLatestAlarm)); alarm != nil {
 		x.gossip.Post(host, alarm)
 	}
 	greeting := wire.Writer{packetGreeting}
@@ -172,7 +174,7 @@ func (x *exchange) readNews(from core.HostID, r *wire.Reader) {
 			continue
 		}
 		if x.presence.learn(&a, encoded, func() bool { return x.afford(from) }) {
-			x.gossip.Skip(from, keyOf(a.Host, itemAnnouncement))
+			x.gossip.Skip(from, x.keyOf(a.Host, itemAnnouncement))
 		} else if x.presence.entry(a.Host).announced.Compare(a.Incarnation) > 0 {
 			x.show(from, a.Host)
 		}

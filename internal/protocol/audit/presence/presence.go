@@ -34,7 +34,6 @@ type Presence struct {
 // passed on unchecked. It is checked when it matters: when it would shut a statement
 // out, when another contradicts it, or when a core asks.
 type entry struct {
-	key          keys.Public
 	announcement []byte
 	announced    core.Incarnation
 	checked      bool // The announcement has been checked, and later ones will be at once.
@@ -64,26 +63,25 @@ func New(env *core.Env) *Presence {
 	p.begin()
 	p.loadAlarms()
 	p.exchange.init(p)
+	env.OnNewKey(func(host core.HostID) {
+		p.hosts[host] = &entry{twin: p.Twin(host)}
+		env.After(0, func() { env.HostRestarted.Fire(host) })
+	})
 	return p
 }
 
-// entry returns what is known of a host of the manifest. A new key starts afresh.
+// entry returns what is known of a host of the manifest.
 func (p *Presence) entry(host core.HostID) *entry {
-	e, key := p.hosts[host], p.env.Manifest().Hosts[host].Key
-	if e == nil {
-		e = &entry{key: key}
-		p.hosts[host] = e
-	} else if e.key != key {
-		*e = entry{key: key, twin: e.twin}
+	if p.hosts[host] == nil {
+		p.hosts[host] = &entry{}
 	}
-	return e
+	return p.hosts[host]
 }
 
 // current reports whether a statement claims its host's present key.
 func (p *Presence) current(s *core.Statement) bool {
 	key, active, _ := p.env.Chain.KeyAt(s.Manifest, s.Host) // Nobody is active in an unknown manifest.
-	now := p.env.Manifest()
-	return active && now.Active(s.Host) && key == now.Hosts[s.Host].Key
+	return active && p.env.Manifest().Trusts(s.Host, key)
 }
 
 // checkAnnouncement checks an announcement that was taken on trust, and forgets it if it is forged.

@@ -3,6 +3,7 @@ package presence
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/incarnation"
@@ -28,6 +29,9 @@ const (
 // ErrTwin is wrapped by the reason of a host that halts because its key runs elsewhere.
 var ErrTwin = errors.New("a newer process is running with this host's key")
 
+// ErrLastIncarnation is why a host halts that no start can put above what its peers know.
+var ErrLastIncarnation = errors.New("this host's key has signed the highest incarnation number, which no clock gives, so it has been stolen: give the host a new key")
+
 // begin chooses the incarnation. Its number is the clock's, unless the disk knows
 // a higher one, so a start needs no answer from a peer and seldom needs correcting.
 func (p *Presence) begin() {
@@ -37,6 +41,9 @@ func (p *Presence) begin() {
 	last := p.lastStart()
 	if ahead := last.VotesFrom.Sub(now); ahead > 0 && ahead < clockJump {
 		votesFrom = last.VotesFrom
+	}
+	if last.Incarnation.Number > math.MaxInt64 && !p.current(&last.Statement) {
+		last.Incarnation = core.Incarnation{} // A thief of the last key has driven it up.
 	}
 	env.Incarnation = core.Incarnation{Number: max(last.Incarnation.Number+1, uint64(max(0, now.UnixMilli()))), Nonce: env.Rand.Uint64()}
 	p.votesFrom = votesFrom
@@ -127,6 +134,10 @@ func (p *Presence) movePast(higher *core.Statement) {
 		return
 	}
 	p.leaving = true
+	if higher.Incarnation.Number == math.MaxUint64 {
+		p.env.After(0, func() { p.env.Halt(ErrLastIncarnation) })
+		return
+	}
 	p.noteStart(higher.Encode())
 	reason := fmt.Sprintf("peers know incarnation %v of this host, which is above this one", higher.Incarnation)
 	p.env.After(0, func() { p.env.Restart(reason) })

@@ -92,9 +92,9 @@ func (p *Presence) loadAlarms() {
 
 // hold keeps an alarm if it is its host's first or latest. A conclusive one replaces any other.
 func (p *Presence) hold(twin *Twin) {
-	e := p.entry(twin.Host)
-	conclusive := twin.Kind.Conclusive() && twin.Key == e.key
-	if e.twin == nil || twin.Key == e.key && (e.first == nil || conclusive && twin.Newer.Compare(e.twin.Newer) > 0) {
+	e, present := p.entry(twin.Host), twin.Key == p.env.Manifest().Hosts[twin.Host].Key
+	conclusive := twin.Kind.Conclusive() && present
+	if e.twin == nil || present && (e.first == nil || conclusive && twin.Newer.Compare(e.twin.Newer) > 0) {
 		p.twins = append(slices.DeleteFunc(p.twins, func(t *Twin) bool { return t == e.twin }), twin)
 		e.twin = twin
 	}
@@ -112,7 +112,7 @@ func (p *Presence) wantsAlarm(evidence []byte) bool {
 	}
 	e := p.entry(newer.Host)
 	switch {
-	case e.twin == nil || e.twin.Key != e.key || e.first == nil && kind.Conclusive():
+	case e.twin == nil || e.twin.Key != p.env.Manifest().Hosts[newer.Host].Key || e.first == nil && kind.Conclusive():
 		return true
 	case e.first != nil && !kind.Conclusive():
 		return false

@@ -34,7 +34,7 @@ type exchange struct {
 }
 
 func (x *exchange) init(k *Keeper) {
-	*x = exchange{keeper: k, env: k.env, neighbours: map[core.HostID]*lane{}, reporters: map[core.HostID]*lane{}, caughtUp: k.env.CatchUp.Need("proofs")}
+	*x = exchange{keeper: k, env: k.env, neighbours: core.PerKey[*lane](k.env), reporters: core.PerKey[*lane](k.env), caughtUp: k.env.CatchUp.Need("proofs")}
 	x.env.Idle.Watch(x.checkWaiting) // Before the gossip's own watcher, which then sends what was found true.
 	x.gossip = gossip.New(x.env, gossip.Set{
 		Port: core.PortProof, FlushGap: flushGap, Items: x.culprits, Packet: x.offer, Receive: x.offered, Compared: x.compared,

@@ -96,7 +96,11 @@ func (k *Keeper) admit(verdict proof.Conviction) *Record {
 	k.env.Disk.Put(table, key, value)
 	k.env.Disk.Sync(func(error) {}) // Nothing waits for it, and the store tries again if it fails.
 
-	k.env.Log.Warn("host quarantined", "proof", proof.Explain(k.env.Chain, verdict.Finding))
+	news := "host quarantined"
+	if !k.env.Manifest().Trusts(verdict.Finding.Host, verdict.Finding.Key) {
+		news = "proof against a key that is no longer in use; make sure that its host was cleaned"
+	}
+	k.env.Log.Warn(news, "proof", proof.Explain(k.env.Chain, verdict.Finding))
 	k.env.After(k.longestRound(), func() {
 		record.drained = true
 		k.env.StandingChanged.Fire()

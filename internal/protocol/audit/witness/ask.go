@@ -22,8 +22,12 @@ const (
 	suspicionLasts    = time.Minute
 )
 
-// ErrNoAnswer marks a fetch that timed out. Silence is never guilt.
-var ErrNoAnswer = errors.New("no answer")
+var (
+	// ErrNoAnswer marks a fetch that timed out. Silence is never guilt.
+	ErrNoAnswer = errors.New("no answer")
+	// ErrQuarantined marks a fetch whose question or answer no relay would carry.
+	ErrQuarantined = errors.New("is quarantined, so no host relays what it sends")
+)
 
 // refusal is the state of the questions to one host.
 type refusal struct {
@@ -57,7 +61,7 @@ func (w *Witness) challenge(path core.Path, c Challenge, shown func(*Span)) {
 	if state.asked < maxAsked && w.ask(path, question, func(answer []byte, ok bool) {
 		if !ok {
 			w.cost.Unanswered++
-			w.noteAnswer(path, &c, false)
+			w.noteAnswer(state, path, &c, false)
 			return
 		}
 		chain, known := w.env.Chain, w.known(host, &c)
@@ -72,7 +76,7 @@ func (w *Witness) challenge(path core.Path, c Challenge, shown func(*Span)) {
 			} else {
 				w.cost.Replays += uint64(len(found.headers))
 			}
-			w.noteAnswer(path, &c, len(found.headers) == len(c.Heights) || len(answer) > maxAnswer/2)
+			w.noteAnswer(state, path, &c, len(found.headers) == len(c.Heights) || len(answer) > maxAnswer/2)
 		})
 	}) {
 		state.asked++
@@ -90,7 +94,7 @@ func (w *Witness) known(host core.HostID, c *Challenge) func(*block.Header) bool
 	var accepted []block.Header
 	if n := w.neighbours[host]; n != nil {
 		for _, height := range c.Heights {
-			if at := n.spans.search(height); at < len(n.spans) {
+			if at := n.spans.search(c.Incarnation, height); at < len(n.spans) {
 				accepted = append(accepted, n.spans[at].Header)
 			}
 		}
@@ -132,16 +136,15 @@ func replay(chain *manifest.Chain, host core.HostID, c *Challenge, answer []byte
 }
 
 // noteAnswer notes whether a challenge was met.
-func (w *Witness) noteAnswer(path core.Path, c *Challenge, met bool) {
+func (w *Witness) noteAnswer(state *refusal, path core.Path, c *Challenge, met bool) {
 	host := path[len(path)-1]
-	state := w.refusals[host]
 	state.asked--
-	if newest, _ := w.env.Presence.Newest(host); met || newest.Compare(c.Incarnation) > 0 {
+	if newest, _ := w.env.Presence.Newest(host); met || newest.Compare(c.Incarnation) > 0 || w.unheard(host) != nil {
 		state.unmet = 0
 		return
 	}
 	state.unmet, state.at = state.unmet+1, w.env.Now()
-	if state.unmet%refusalsToSuspect != 0 || w.env.Overload() > 0 { // Silence then more likely comes from overload, which detours would add to.
+	if state.unmet%refusalsToSuspect != 0 {
 		return
 	}
 	if len(path) > 2 {
@@ -149,6 +152,16 @@ func (w *Witness) noteAnswer(path core.Path, c *Challenge, met bool) {
 	} else {
 		w.env.Routes.Refused(host)
 	}
+}
+
+// unheard says why silence from a host is nothing to hold against the relays on the way, or returns nil.
+func (w *Witness) unheard(host core.HostID) error {
+	for _, end := range []core.HostID{host, w.env.Self} {
+		if w.env.Standing.Quarantined(end) {
+			return fmt.Errorf("host %q %w", w.env.Manifest().Hosts[end].Name, ErrQuarantined)
+		}
+	}
+	return nil
 }
 
 // Suspects lists, in rising order, the hosts that have lately failed to meet this host's challenges.
@@ -167,14 +180,21 @@ func (w *Witness) Fetch(host core.HostID, from block.LogPosition, done func(bloc
 		w.work(func() { page, err = w.Log.Page(from, pageFor(fetchSize)) }, func() { done(page, err) })
 		return
 	}
+	if err := w.unheard(host); err != nil {
+		w.env.After(0, func() { done(block.Page{}, err) })
+		return
+	}
 	path := w.env.Routes.Path(host)
 	if !w.ask(path, func(id uint64) []byte { return EncodeFetch(id, from) }, func(answer []byte, ok bool) {
-		if !ok {
+		switch err := w.unheard(host); {
+		case ok:
+			done(decodePage(answer))
+		case err != nil:
+			done(block.Page{}, err)
+		default:
 			w.env.Routes.Lost(path)
 			done(block.Page{}, fmt.Errorf("%w within %v", ErrNoAnswer, answerWait))
-			return
 		}
-		done(decodePage(answer))
 	}) {
 		w.env.After(answerWait/4, func() { done(block.Page{}, fmt.Errorf("%w: no path to the host is open", ErrNoAnswer)) })
 	}

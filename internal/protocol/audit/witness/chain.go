@@ -47,45 +47,43 @@ func forkBetween(a, b *Span) *core.Proof {
 	return b.fork(&a.Header)
 }
 
-// window is the latest spans of one incarnation's chain, in rising order.
+// window is the latest spans of one key's chains, by incarnation and then by height. A restart or a new
+// connection takes nothing out of it, since a fork is often shown only after it has ended.
 type window []Span
 
 // add keeps between most/2 and most spans. It returns a proof if the new one contradicts those that it overlaps.
 func (w *window) add(s Span, most int) (proof *core.Proof) {
-	if last := w.latest(); last != nil && last.Header.Incarnation != s.Header.Incarnation {
-		*w = nil
-	} else if last != nil && s.Header.Height <= last.Header.Height {
-		proof = w.fork(&s)
-		*w = (*w)[:w.search(s.Header.Height)]
-	} else if last != nil && s.first() <= last.Header.Height && s.Base != last.Header.Head() {
-		proof = s.fork(&last.Header)
-	}
 	if len(*w) >= most {
 		*w = slices.Delete(*w, 0, most/2)
 	}
-	*w = append(*w, s)
+	if n := len(*w); n > 0 && after(&s.Header, &(*w)[n-1].Header) && s.Base == (*w)[n-1].Header.Head() {
+		*w = append(*w, s)
+		return nil
+	}
+	proof = w.fork(&s)
+	*w = slices.Insert(*w, w.search(s.Header.Incarnation, s.Header.Height), s)
 	return proof
 }
 
-func (w window) latest() *Span {
-	if len(w) == 0 {
-		return nil
-	}
-	return &w[len(w)-1]
-}
-
-// search returns the index of the first span that ends at or above a height.
-func (w window) search(height uint64) int {
-	return sort.Search(len(w), func(i int) bool { return w[i].Header.Height >= height })
+// search returns the index of the first span that ends at or after a place in the host's life.
+func (w window) search(incarnation core.Incarnation, height uint64) int {
+	place := block.Header{Incarnation: incarnation, Height: height}
+	return sort.Search(len(w), func(i int) bool { return !after(&place, &w[i].Header) })
 }
 
 // fork compares a span with those on either side of its height.
 func (w window) fork(s *Span) *core.Proof {
-	at := w.search(s.Header.Height)
+	at := w.search(s.Header.Incarnation, s.Header.Height)
 	for i := max(0, at-1); i < min(len(w), at+1); i++ {
 		if proof := forkBetween(&w[i], s); proof != nil {
 			return proof
 		}
 	}
 	return nil
+}
+
+// after reports whether a header comes later in its host's life than another.
+func after(a, b *block.Header) bool {
+	order := a.Incarnation.Compare(b.Incarnation)
+	return order > 0 || order == 0 && a.Height > b.Height
 }

@@ -47,7 +47,7 @@ func (w *Witness) sendCheckpoint(n *neighbour, span *Span) {
 	if len(path) == 0 || len(path) > maxDetour+1 {
 		path = w.env.Routes.Path(witness)
 	}
-	w.send(path, EncodeSpan(PacketCheckpoint, span))
+	w.send(path, EncodeCheckpoint(span))
 }
 
 func (w *Witness) shownCheckpoint(packet core.Packet, span Span) {
@@ -73,10 +73,11 @@ func (w *Witness) checkpoint(toSender core.Path, span Span) {
 			return
 		}
 	}
-	if last := held.latest(); last != nil && after(&last.Header, &span.Header) {
+	late := held.search(span.Header.Incarnation, span.Header.Height) < len(*held)
+	w.report(held.add(span, wardSpans), ward)
+	if late {
 		return
 	}
-	w.report(held.add(span, wardSpans), ward)
 
 	challenge := Challenge{Incarnation: span.Header.Incarnation}
 	for back := range uint64(checkpointEvery) {
@@ -93,7 +94,7 @@ func (w *Witness) checkpoint(toSender core.Path, span Span) {
 		if n := w.neighbours[ward]; n != nil {
 			w.report(n.spans.fork(shown), ward)
 		} else if !passed {
-			passed = w.send(toSender, EncodeSpan(PacketHead, shown))
+			passed = w.send(toSender, EncodeHeads(shown.Header))
 		}
 	})
 }

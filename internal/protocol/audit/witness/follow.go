@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/relay"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
@@ -35,6 +36,9 @@ const (
 type neighbour struct {
 	host  core.HostID
 	spans window
+	// last is the header of its latest frame, and has height 0 before the first.
+	last block.Header
+	ends []end
 	// active says that frames which no audit caused have come since the last
 	// visit. The present run of frames with traffic began at runBegan, and its last came at runLast.
 	active            bool
@@ -65,15 +69,20 @@ func (w *Witness) neighbour(host core.HostID) *neighbour {
 func (w *Witness) accepted(frame *relay.Accepted) {
 	n := w.neighbour(frame.Header.Host)
 	span := Span{Header: frame.Header, Base: frame.Header.Prev}
-	if last := n.spans.latest(); last == nil || last.Header.Incarnation != frame.Header.Incarnation {
-		n.checked = 0
-	} else if !frame.First && len(frame.Skipped) > 0 {
-		span.Base, span.Skipped = last.Header.Head(), frame.Skipped
-	}
 	if span.Header.Height == 0 {
 		return
 	}
+	before := n.last
+	n.last = frame.Header
+	if before.Height == 0 || before.Incarnation != frame.Header.Incarnation {
+		n.checked = span.first()
+	} else if !frame.First && len(frame.Skipped) > 0 {
+		span.Base, span.Skipped = before.Head(), frame.Skipped
+	}
 	w.report(n.spans.add(span, windowSpans), n.host)
+	if frame.First && before.Height != 0 {
+		w.ended(n, before)
+	}
 	if len(n.ahead) > 0 {
 		w.catchUp(n, &span)
 	}
@@ -102,7 +111,7 @@ func (w *Witness) accepted(frame *relay.Accepted) {
 func (w *Witness) catchUp(n *neighbour, latest *Span) {
 	var reached []core.HostID
 	for from, shown := range n.ahead {
-		if order := shown.Header.Incarnation.Compare(latest.Header.Incarnation); order < 0 || order == 0 && shown.Header.Height <= latest.Header.Height {
+		if !after(&shown.Header, &latest.Header) {
 			reached = append(reached, from)
 		}
 	}
@@ -172,8 +181,8 @@ func (w *Witness) visit(n *neighbour) {
 
 // spotCheck challenges a neighbour for a few of the blocks that it has committed to since the last time.
 func (w *Witness) spotCheck(n *neighbour, elapsed time.Duration) {
-	latest := &n.spans.latest().Header
-	from := max(n.checked, n.spans[0].first(), latest.Height-min(latest.Height, windowSpans))
+	latest := &n.last
+	from := max(n.checked, latest.Height-min(latest.Height, windowSpans))
 	n.checked = latest.Height
 	if from >= latest.Height {
 		return

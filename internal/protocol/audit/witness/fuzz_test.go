@@ -30,7 +30,7 @@ func FuzzPackets(f *testing.F) {
 		{quarantine.EncodeOffer(keys.Public{}, &vouch, lie), quarantine.EncodeHolding([]keys.Public{{1}})},
 		{presence.EncodeNews(start.Encode()), presence.EncodeAlarm(incarnation.TwinEvidence(incarnation.TwinSighted, &vouch, &start))},
 		{
-			witness.EncodeSpan(witness.PacketHead, &span), witness.EncodeSpan(witness.PacketCheckpoint, &span), witness.EncodeFetch(1, 2),
+			witness.EncodeHeads(span.Header, span.Header), witness.EncodeCheckpoint(&span), witness.EncodeFetch(1, 2),
 			(&witness.Challenge{Brief: true, Heights: []uint64{1}}).Encode(), request.Answer(witness.PacketAnswer, 1, []byte{0})[0],
 		},
 	} {

@@ -10,7 +10,7 @@ import (
 // The first byte of a packet on core.PortWitness. All that can convict is a block's own
 // signature, so a packet is signed only if it must show whose share pays for the answer.
 const (
-	// PacketHead shows a host's header to one of its neighbours.
+	// PacketHead shows some of a host's headers to one of its neighbours.
 	PacketHead byte = iota + 1
 	// PacketCheckpoint shows a witness the span that covers a checkpoint.
 	PacketCheckpoint
@@ -38,9 +38,16 @@ const (
 // purposeChallenge marks a statement whose body is the host asked, and a PacketChallenge.
 const purposeChallenge keys.Purpose = "challenge"
 
-// EncodeSpan returns a PacketHead or a PacketCheckpoint.
-func EncodeSpan(kind byte, s *Span) []byte {
-	w := wire.Writer{kind}
+// EncodeHeads returns a PacketHead.
+func EncodeHeads(heads ...block.Header) []byte {
+	w := wire.Writer{PacketHead}
+	wire.PutList(&w, heads, func(w *wire.Writer, h block.Header) { h.Put(w) })
+	return w
+}
+
+// EncodeCheckpoint returns a PacketCheckpoint.
+func EncodeCheckpoint(s *Span) []byte {
+	w := wire.Writer{PacketCheckpoint}
 	s.Header.Put(&w)
 	wire.PutList(&w, s.Skipped, func(w *wire.Writer, root keys.Hash) { w.Raw(root[:]) })
 	if len(s.Skipped) > 0 {

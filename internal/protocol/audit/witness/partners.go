@@ -20,10 +20,19 @@ const (
 	// One host floods at most once in floodGap.
 	floodGap   = 15 * time.Second
 	floodBurst = 2
+	// maxEnds is how many ends of runs go with each head, for an idlePeriod, which outlasts the searches for a partner.
+	maxEnds = 8
 )
+
+// end is the last header of a run of a neighbour's frames.
+type end struct {
+	header block.Header
+	at     time.Duration
+}
 
 // partner is another neighbour of a neighbour. The two compare what they have been shown.
 type partner struct {
+	host            core.HostID
 	behind          bool // The neighbour's chain has moved since it was last sent a head.
 	sentAt, heardAt time.Duration
 	awaited         time.Duration // Since when it has owed a sign of life, or 0.
@@ -51,20 +60,15 @@ func (w *Witness) pathAround(n *neighbour, to core.HostID) core.Path {
 // for it. It reports whether another visit is needed.
 func (w *Witness) compareHeads(n *neighbour, moved bool) (again bool) {
 	var next *partner
-	var nextHost core.HostID
 	for _, host := range w.env.Manifest().Neighbours(n.host) {
 		if len(w.pathAround(n, host)) < 2 {
 			continue // It is this host, or only the neighbour joins the two.
 		}
 		p := n.partner(host)
 		if p.awaited != 0 && p.misses < maxMisses {
-			wait := partnerWait << (2 * p.misses)
-			if w.env.Overload() > 0 {
-				wait += time.Minute // Put off, and not given up, or a forker could hide behind a flood.
-			}
 			again = true
-			if w.env.Now()-p.awaited > wait {
-				w.search(n, host, p)
+			if w.env.Now()-p.awaited > partnerWait<<(2*p.misses) {
+				w.search(n, p)
 			}
 		}
 		p.behind = p.behind || moved
@@ -73,39 +77,73 @@ func (w *Witness) compareHeads(n *neighbour, moved bool) (again bool) {
 		}
 		again = again || next != nil
 		if next == nil || p.sentAt < next.sentAt {
-			next, nextHost = p, host
+			next = p
 		}
 	}
 	if next != nil {
-		path := next.found
-		if path == nil || slices.ContainsFunc(path, w.env.Standing.Quarantined) {
-			path = w.pathAround(n, nextHost)
-		}
-		w.showHead(n, next, path)
-		if next.awaited == 0 && w.env.Now()-next.heardAt > replyGap {
-			next.awaited, again = w.env.Now(), true
-		}
+		w.compareWith(n, next)
+		again = again || next.awaited != 0 && next.misses < maxMisses
 	}
 	return again
 }
 
+// compareWith shows a partner the neighbour's heads, and awaits its own unless they have just come.
+func (w *Witness) compareWith(n *neighbour, p *partner) {
+	path := p.found
+	if path == nil || slices.ContainsFunc(path, w.env.Standing.Quarantined) {
+		path = w.pathAround(n, p.host)
+	}
+	w.showHeads(n, p, path)
+	if p.awaited == 0 && w.env.Now()-p.heardAt > replyGap {
+		p.awaited = w.env.Now()
+	}
+}
+
+// ended takes the last header of a run of frames that a restart or a new connection has cut off. No later
+// head rests on it, so a fork within the run shows only there. It goes to all partners at once, before more runs can push it out.
+func (w *Witness) ended(n *neighbour, last block.Header) {
+	if w.env.Standing.Quarantined(n.host) || w.env.Standing.Quarantined(w.env.Self) {
+		return
+	}
+	defer w.charge(w.Stopwatch())
+	n.ends = append(n.ends[max(0, len(n.ends)+1-maxEnds):], end{last, w.env.Now()})
+	for _, host := range w.env.Manifest().Neighbours(n.host) {
+		if len(w.pathAround(n, host)) > 1 {
+			p := n.partner(host)
+			p.heardAt = -idlePeriod // What it has said so far does not show that this will reach it.
+			w.compareWith(n, p)
+		}
+	}
+	w.visitWithin(n, quietPeriod)
+}
+
+// heads returns the packet that shows a neighbour's latest header, after the ends of its recent runs.
+func (w *Witness) heads(n *neighbour) []byte {
+	var heads []block.Header
+	for _, e := range n.ends {
+		if w.env.Now()-e.at < idlePeriod {
+			heads = append(heads, e.header)
+		}
+	}
+	return EncodeHeads(append(heads, n.last)...)
+}
+
 func (n *neighbour) partner(host core.HostID) *partner {
 	if n.partners[host] == nil {
-		n.partners[host] = &partner{sentAt: -idlePeriod, heardAt: -idlePeriod}
+		n.partners[host] = &partner{host: host, sentAt: -idlePeriod, heardAt: -idlePeriod}
 	}
 	return n.partners[host]
 }
 
-func (w *Witness) showHead(n *neighbour, p *partner, path core.Path) {
-	latest := n.spans.latest()
+func (w *Witness) showHeads(n *neighbour, p *partner, path core.Path) {
 	p.behind, p.sentAt = false, w.env.Now()
 	w.cost.Heads++
-	w.send(path, EncodeSpan(PacketHead, &Span{Header: latest.Header}))
+	w.send(path, w.heads(n))
 }
 
 // search floods the header to a partner that its path does not reach: first
 // nearby, and the last time everywhere, which finds any honest path.
-func (w *Witness) search(n *neighbour, host core.HostID, p *partner) {
+func (w *Witness) search(n *neighbour, p *partner) {
 	if !w.floods.Take(w.env.Now(), floodGap, floodBurst) {
 		return
 	}
@@ -113,28 +151,34 @@ func (w *Witness) search(n *neighbour, host core.HostID, p *partner) {
 	tree := w.without(n.host).BFS(int(w.env.Self))
 	var scope wire.Bits
 	for _, v := range tree.Order {
-		if p.misses == maxMisses || tree.Distance[v] <= (tree.Distance[host]+4)*p.misses {
+		if p.misses == maxMisses || tree.Distance[v] <= (tree.Distance[p.host]+4)*p.misses {
 			scope.Add(v)
 		}
 	}
 	w.cost.Floods++
-	w.env.Net.Flood(scope, core.PortWitness, core.ClassAudit, EncodeSpan(PacketHead, &Span{Header: n.spans.latest().Header}))
+	w.env.Net.Flood(scope, core.PortWitness, core.ClassAudit, w.heads(n))
 }
 
-// shownHead compares a header that a partner or a witness was shown with the chain that this host was.
-func (w *Witness) shownHead(packet core.Packet, shown Span) {
-	subject, m := shown.Header.Host, w.env.Manifest()
+// shownHeads compares the headers that a partner or a witness was shown with the chains that this host was.
+func (w *Witness) shownHeads(packet core.Packet, heads []block.Header) {
+	subject, m := heads[0].Host, w.env.Manifest()
 	isPartner := m.Linked(subject, packet.Origin)
 	if !m.Linked(w.env.Self, subject) || !isPartner && !slices.Contains(w.witnesses(subject), packet.Origin) {
 		return
 	}
 	n := w.neighbour(subject)
-	latest := n.spans.latest()
-	if proof := n.spans.fork(&shown); proof != nil && w.genuine(&shown.Header) {
+	for _, header := range heads {
+		shown := Span{Header: header, Base: header.Prev}
+		proof := n.spans.fork(&shown)
+		held, holds := n.ahead[packet.Origin]
+		ahead := after(&header, &n.last) && (!holds || after(&held.Header, &header))
+		if header.Host != subject || !shown.sound() || (proof != nil || ahead) && !w.genuine(&header) {
+			return
+		}
 		w.report(proof, subject)
-	} else if held, ok := n.ahead[packet.Origin]; (latest == nil || after(&shown.Header, &latest.Header)) &&
-		(!ok || after(&held.Header, &shown.Header) || held.Header.Incarnation != shown.Header.Incarnation) && w.genuine(&shown.Header) {
-		n.ahead[packet.Origin] = shown
+		if ahead {
+			n.ahead[packet.Origin] = shown
+		}
 	}
 	if !isPartner || slices.Contains(packet.Path, subject) {
 		return
@@ -145,13 +189,7 @@ func (w *Witness) shownHead(packet core.Packet, shown Span) {
 		p.found = back
 	}
 	p.awaited, p.misses, p.heardAt = 0, 0, w.env.Now()
-	if latest != nil && (packet.Flooded || w.env.Now()-p.sentAt >= replyGap) {
-		w.showHead(n, p, back)
+	if n.last.Height != 0 && (packet.Flooded || w.env.Now()-p.sentAt >= replyGap) {
+		w.showHeads(n, p, back)
 	}
-}
-
-// after reports whether a header comes later in its host's life than another.
-func after(a, b *block.Header) bool {
-	order := a.Incarnation.Compare(b.Incarnation)
-	return order > 0 || order == 0 && a.Height > b.Height
 }

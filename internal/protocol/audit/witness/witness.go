@@ -85,8 +85,8 @@ func New(env *core.Env, r *relay.Relay) *Witness {
 	w := &Witness{
 		Log: &memoryLog{}, Stopwatch: stoppedWatch, env: env,
 		origins: map[source]pace.Allowance{}, drawn: map[core.HostID][]core.HostID{},
-		neighbours: map[core.HostID]*neighbour{}, wards: map[core.HostID]*window{},
-		requests: request.NewMatcher(env, maxAnswer), refusals: map[core.HostID]*refusal{}, server: server{askers: map[core.HostID]*asker{}},
+		neighbours: core.PerKey[*neighbour](env), wards: core.PerKey[*window](env),
+		requests: request.NewMatcher(env, maxAnswer), refusals: core.PerKey[*refusal](env), server: server{askers: core.PerKey[*asker](env)},
 	}
 	r.Built.Watch(func(built *block.Built) {
 		header := built.Header
@@ -126,14 +126,14 @@ func (w *Witness) receive(packet core.Packet) {
 	}
 	defer w.charge(w.Stopwatch())
 	switch kind {
-	case PacketHead, PacketCheckpoint:
-		span := readSpan(r)
-		if r.Finish() != nil || !span.sound() || w.env.Standing.Quarantined(span.Header.Host) {
-			return
+	case PacketHead:
+		heads := wire.List(r, 1+maxEnds, block.ReadHeader)
+		if r.Finish() == nil && len(heads) > 0 && !w.env.Standing.Quarantined(heads[0].Host) {
+			w.shownHeads(packet, heads)
 		}
-		if kind == PacketHead {
-			w.shownHead(packet, span)
-		} else {
+	case PacketCheckpoint:
+		span := readSpan(r)
+		if r.Finish() == nil && span.sound() && !w.env.Standing.Quarantined(span.Header.Host) {
 			w.shownCheckpoint(packet, span)
 		}
 	case PacketChallenge:

@@ -240,18 +240,13 @@ func TestAuditsDieDownOnAnIdleMesh(t *testing.T) {
 	}
 }
 
-func TestOverloadedHostPutsOffItsSearches(t *testing.T) {
-	floods := func(overload time.Duration) uint64 {
-		w := newWorld(t, sim.Layout(ring), 1)
-		a := w.Host("a")
-		w.chatter(20*time.Millisecond, 0)
-		w.attack(w.Host("d").ID, "drop-relay", 1)
-		a.Overload = overload
-		w.Run(20 * time.Second)
-		return a.Node.Witness.Cost().Floods
-	}
-	if calm, overloaded := floods(0), floods(100*time.Millisecond); calm == 0 || overloaded > 0 {
-		t.Errorf("%d searches when calm, and %d when overloaded", calm, overloaded)
+func TestSearchesForPartnersKeepToAFixedShare(t *testing.T) {
+	w := newWorld(t, sim.Layout("f-a a-x f-1 f-2 f-3 f-4 f-5 f-6 x-1 x-2 x-3 x-4 x-5 x-6"), 1)
+	w.chatter(20*time.Millisecond, 0)
+	w.attack(w.Host("x").ID, "drop-relay", 1)
+	w.Run(20 * time.Second)
+	if floods := w.Host("a").Node.Witness.Cost().Floods; floods == 0 || floods > 3 {
+		t.Errorf("%d searches for six partners in 20 s", floods)
 	}
 }
 

@@ -125,7 +125,7 @@ func (l *link) freeAt() time.Duration { return max(l.brake.freeAt(), l.pushBack.
 // New makes env's Net. It comes before the other cores, so that a link is ready when they hear of it.
 func New(env *core.Env, pacing Pacing) *Relay {
 	r := &Relay{env: env, manifest: env.Manifest(), urgentPrice: urgentPrice(env.Manifest()), pacing: pacing, groupMACs: block.NewGroupMACs(env.Author), nonce: env.Rand.Uint32()}
-	r.floods.sources, r.included, r.neighbours = map[sourceKey]*source{}, map[*block.Group]bool{}, map[core.HostID]*neighbour{}
+	r.floods.sources, r.included, r.neighbours = map[sourceKey]*source{}, map[*block.Group]bool{}, core.PerKey[*neighbour](env)
 	r.batch.floodChecks = map[keys.Hash]int{}
 	r.Builder = block.NewBuilder(env.Author, r.groupMACs)
 	r.Build = r.Builder.Build

@@ -76,7 +76,7 @@ type peer struct {
 }
 
 func (x *exchange) init(h *History) {
-	*x = exchange{matcher: request.NewMatcher(h.env, maxAnswer), peers: map[core.HostID]*peer{}, forgers: map[[2]core.HostID]pace.Allowance{}}
+	*x = exchange{matcher: request.NewMatcher(h.env, maxAnswer), peers: core.PerKey[*peer](h.env), forgers: map[[2]core.HostID]pace.Allowance{}}
 }
 
 func (h *History) peer(host core.HostID) *peer {

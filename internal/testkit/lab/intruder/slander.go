@@ -104,7 +104,7 @@ func (c *campaign) falseHead(d *dossier, neighbour core.HostID) lie {
 		header.Root[0]++
 	}
 	span := witness.Span{Header: header, Base: header.Prev}
-	return lie{core.PortWitness, core.ClassAudit, witness.EncodeSpan(pick(c.Foothold, []byte{witness.PacketHead, witness.PacketCheckpoint}), &span)}
+	return lie{core.PortWitness, core.ClassAudit, pick(c.Foothold, [][]byte{witness.EncodeHeads(header), witness.EncodeCheckpoint(&span)})}
 }
 
 // falseChallenge asks a neighbour for as much of its log as it can, to make it miss honest challenges.

@@ -1,0 +1,46 @@
+package presence_test
+
+import (
+	"errors"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/incarnation"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/presence"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+func TestHostWhoseKeySignedTheLastNumberHaltsUntilItHasANewKey(t *testing.T) {
+	for _, number := range []uint64{math.MaxUint64, math.MaxUint64 - 1} {
+		mesh := sim.New(sim.Options{Body: sim.Layout("a-b b-x b-c")})
+		mesh.Run(time.Second)
+		a, b, x := mesh.Host("a"), mesh.Host("b"), mesh.Host("x")
+		thief := x.Node.Env.Author()
+		thief.Incarnation = core.Incarnation{Number: number, Nonce: math.MaxUint64}
+		s := thief.Sign(incarnation.PurposeAnnouncement, incarnation.AnnouncementBody(sim.Epoch, core.Incarnation{}, x.Signer.SealKey()))
+		a.Do(func(n *node.Node) {
+			n.Env.Net.Send(core.Path{a.ID, b.ID}, core.PortPresence, core.ClassProof, presence.EncodeNews(s.Encode()))
+		})
+		mesh.Run(5 * time.Second)
+		if number < math.MaxUint64 { // It has moved up to the last number, and has none for its next start.
+			x.Crash()
+			x.Start()
+			mesh.Run(5 * time.Second)
+		}
+		if !errors.Is(x.Halted, presence.ErrLastIncarnation) {
+			t.Fatalf("after number %d: halted with %v", number, x.Halted)
+		}
+
+		forgotten := false
+		a.Node.Env.HostRestarted.Watch(func(host core.HostID) { forgotten = forgotten || host == x.ID })
+		mesh.Rekey(x, a, false)
+		x.Start()
+		mesh.Run(5 * time.Second)
+		if newest, _ := a.Node.Presence.Newest(x.ID); newest != x.Node.Env.Incarnation || newest.Number > math.MaxInt64 || !forgotten {
+			t.Errorf("after number %d and a new key: a knows %v of %v, and its cores were told: %v", number, newest, x.Node.Env.Incarnation, forgotten)
+		}
+	}
+}

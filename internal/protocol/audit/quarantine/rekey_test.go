@@ -1,0 +1,81 @@
+package quarantine_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/proof"
+	"github.com/quarantine-mesh/qmesh/internal/format/proof/prooftest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/quarantine"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+)
+
+const square = "a-b b-c c-x x-a a-c b-y"
+
+func TestReadmittedHostHoldsEveryProofBeforeItVotes(t *testing.T) {
+	for _, restarts := range []int{0, 8} {
+		mesh := start(square)
+		a, x, y := mesh.Host("a"), mesh.Host("x"), mesh.Host("y")
+		accuse(a, x)
+		accuse(a, y)
+		mesh.Run(5 * time.Minute)
+		for range restarts {
+			x.Crash()
+			x.Start()
+			mesh.Run(2 * time.Second)
+		}
+		mesh.Rekey(x, a, true)
+		x.Start()
+		if !mesh.RunUntil(5*time.Second, x.Node.Env.CatchUp.Complete) || !x.Node.Quarantine.Quarantined(y.ID) {
+			t.Errorf("after %d restarts: it holds %d proofs, and waits for %q", restarts, len(x.Node.Quarantine.Records()), x.Node.Env.CatchUp.Pending())
+		}
+	}
+}
+
+func TestReplacedKeyVouchesForNothing(t *testing.T) {
+	mesh := start(square)
+	a, x := mesh.Host("a"), mesh.Host("x")
+	old, guilt := x.Node.Env.Author(), prooftest.Guilt(mesh.Host("y"))
+	mesh.Rekey(x, a, false)
+	x.Start()
+	mesh.Run(5 * time.Second)
+	for _, p := range []core.Proof{prooftest.Fork(x, a.ID, 0), guilt} {
+		vouch := old.Sign(proof.PurposeVouch, proof.VouchBody(p, 1))
+		x.Do(func(n *node.Node) {
+			n.Env.Net.Send(core.Path{x.ID, a.ID}, core.PortProof, core.ClassProof, quarantine.EncodeOffer(a.Signer.Public(), &vouch, p))
+		})
+		mesh.Run(time.Second)
+	}
+	for _, record := range a.Node.Quarantine.Records() {
+		t.Errorf("a took the word of a replaced key, and holds that a host %s", record.Finding.Offence)
+	}
+}
+
+func TestProofAgainstAReplacedKeyAlarmsEveryHostAndSparesTheNewKey(t *testing.T) {
+	mesh := start(square)
+	a, x, y := mesh.Host("a"), mesh.Host("x"), mesh.Host("y")
+	guilt := prooftest.Guilt(x)
+	mesh.Rekey(x, a, false)
+	x.Start()
+	mesh.Run(5 * time.Second)
+	alarms := 0
+	y.Node.Quarantine.Added.Watch(func(*quarantine.Record) { alarms++ })
+	a.Do(func(n *node.Node) { n.Quarantine.Report(guilt) })
+	mesh.Run(time.Second)
+	if alarms != 1 || y.Node.Quarantine.Quarantined(x.ID) {
+		t.Errorf("%d alarms, and the new key is quarantined: %v", alarms, y.Node.Quarantine.Quarantined(x.ID))
+	}
+}
+
+// A true proof under a false label convicts nobody new, and its check may have rebuilt a manifest.
+func TestNeighbourThatMislabelsAProofWaitsLongForItsNextCheck(t *testing.T) {
+	mesh := start("a-x a-y a-z")
+	a, x, y, z := mesh.Host("a"), mesh.Host("x"), mesh.Host("y"), mesh.Host("z")
+	accuse(a, y)
+	offer(x, a, prooftest.Guilt(y))
+	offer(x, z, prooftest.Guilt(z))
+	if mesh.RunUntil(5*time.Second, allHold(mesh.Hosts[:1], z)) || !mesh.RunUntil(10*time.Second, allHold(mesh.Hosts[:1], z)) {
+		t.Errorf("the next offer was checked after %v", mesh.Now())
+	}
+}

@@ -1,0 +1,123 @@
+package witness_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/proof/prooftest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/witness"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
+
+// fork shows one neighbour a branch of a host's log, until the returned function is called.
+func fork(forker, dupe *sim.Host) (end func()) {
+	r := forker.Node.Relay
+	honest, branch := r.Build, r.Builder.Clone()
+	r.Build = func(draft *block.Draft) block.Built {
+		built := honest(draft)
+		other := branch.Build(&block.Draft{Slices: append(slices.Clip(draft.Slices), block.Slice{To: forker.ID})})
+		for i, slice := range draft.Slices {
+			if slice.To == dupe.ID {
+				built.Frames[i] = slices.Clone(other.Frames[i])
+			}
+		}
+		return built
+	}
+	return func() { r.Build = honest }
+}
+
+func TestForkIsProvedHoweverSoonItEnds(t *testing.T) {
+	restart := func(w *world, times int) {
+		for range times {
+			w.Host("f").Crash()
+			w.Host("f").Start()
+			w.Run(30 * time.Millisecond)
+		}
+	}
+	reconnect := func(w *world, rejoin func(), times int) {
+		for range times {
+			w.Host("f").Do(func(n *node.Node) { n.Env.Links.Reset(w.Host("b").ID) })
+			rejoin()
+			w.Run(400 * time.Millisecond)
+		}
+	}
+	for name, ending := range map[string]func(w *world, rejoin func()){
+		"it restarts":                  func(w *world, _ func()) { restart(w, 1) },
+		"it restarts again and again":  func(w *world, _ func()) { restart(w, 20) },
+		"the branch's link resets":     func(w *world, rejoin func()) { reconnect(w, rejoin, 1) },
+		"that link keeps on resetting": func(w *world, rejoin func()) { reconnect(w, rejoin, 20) },
+		"it restarts, and a colluder drops the heads": func(w *world, _ func()) {
+			w.attack(w.Host("x").ID, "drop-relay", 1)
+			restart(w, 1)
+		},
+	} {
+		for seed := range uint64(tooltest.Sweep(4, 40)) {
+			w := newWorld(t, sim.Layout("f-a f-b a-x x-b a-1 1-2 2-3 3-b"), seed)
+			w.colluders = []int{0}
+			w.chatter(20*time.Millisecond, 0)
+			w.Run(time.Duration(w.Rand.Int64N(int64(4 * time.Second))))
+			rejoin := fork(w.Host("f"), w.Host("b"))
+			w.Run(100 * time.Millisecond)
+			ending(w, rejoin)
+			if !w.RunUntil(10*time.Second, w.proved(0)) {
+				t.Errorf("%s, seed %d: the fork stayed hidden", name, seed)
+			}
+		}
+	}
+}
+
+func TestNewKeyIsAuditedWhateverNumbersTheLastOneUsed(t *testing.T) {
+	challenges := func(ahead time.Duration) (count int) {
+		body := sim.Layout(ring)
+		body.Settings = manifest.Settings{Version: 1, Witnesses: 5, AuditOneIn: 10}
+		w := newWorld(t, body, 1)
+		f := w.Host("f")
+		w.chatter(20*time.Millisecond, f.ID)
+		f.Crash()
+		f.ClockError = ahead
+		f.Start()
+		w.Run(30 * time.Second)
+		w.Rekey(f, w.Host("a"), true)
+		f.Start()
+		serve := f.Node.Env.Ports[core.PortWitness]
+		f.Node.Env.Ports[core.PortWitness] = func(p core.Packet) {
+			if p.Payload[0] == witness.PacketSignedChallenge {
+				count++
+			}
+			serve(p)
+		}
+		w.Run(30 * time.Second)
+		return count
+	}
+	if usual, after := challenges(0), challenges(365*24*time.Hour); usual == 0 || after < usual*9/10 {
+		t.Errorf("%d challenges after a key whose clock was a year ahead, and %d otherwise", after, usual)
+	}
+}
+
+func TestAuditOfAQuarantinedHostSaysSoAndSuspectsNoRelay(t *testing.T) {
+	w := newWorld(t, sim.Layout("a-b b-x x-y"), 1)
+	a, x := w.Host("a"), w.Host("x")
+	w.colluders = []int{int(x.ID)}
+	x.Pause()
+	var failures []error
+	for range 2 { // The proof comes while the first is under way.
+		a.Do(func(n *node.Node) {
+			n.Witness.Fetch(x.ID, 0, func(_ block.Page, err error) { failures = append(failures, err) })
+			n.Quarantine.Report(prooftest.Guilt(x))
+		})
+		w.Run(4 * time.Second)
+	}
+	if len(failures) != 2 || !errors.Is(failures[0], witness.ErrQuarantined) || !errors.Is(failures[1], witness.ErrQuarantined) {
+		t.Errorf("the audits ended with %v", failures)
+	}
+	if suspects := a.Node.Routes.Suspects(); len(suspects) > 0 {
+		t.Errorf("suspects: %v", suspects)
+	}
+}
