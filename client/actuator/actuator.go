@@ -68,6 +68,11 @@ type Config struct {
 	// Lapsed is given an order that was begun and has expired unfinished, as after a long crash. It is
 	// no ground for acting any more, but the equipment may be half way. The order is logged in any case.
 	Lapsed func(Order)
+	// Missed, if set, is given each order that has expired before it could be handed over, as far back as the manifest's
+	// longest validity, and again after each start. It is no ground for acting, but for an alarm unless it is superseded.
+	Missed func(Order)
+	// CaughtUp, if set, is called once: when the orders found at the start have been handed over, or after 2 s if the host is down.
+	CaughtUp func()
 	// Log defaults to slog.Default, and Now to time.Now.
 	Log *slog.Logger
 	Now func() time.Time
@@ -174,13 +179,20 @@ func (a *Actuator) Run(ctx context.Context, act Action) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return a.watch(ctx) })
 	group.Go(func() error {
-		for ctx.Err() == nil {
+		for caughtUp := a.config.CaughtUp; ctx.Err() == nil; {
+			a.mu.Lock()
+			read := time.Now().After(a.catchUpBy)
+			a.mu.Unlock()
 			outcome := a.next()
 			if outcome != nil {
 				if err := a.handOver(ctx, outcome, act); err != nil {
 					return err
 				}
 				continue
+			}
+			if read && caughtUp != nil {
+				caughtUp()
+				caughtUp = nil
 			}
 			pause(ctx, retryAfter, a.found)
 		}
@@ -213,7 +225,9 @@ func (a *Actuator) handOver(ctx context.Context, w *waiting, act Action) error {
 	log := a.config.Log.With("slot", order.Slot, "id", order.ID, "winner", order.Winner)
 	left := order.Expires.Sub(a.config.Now())
 	if left < 0 {
-		log.Warn("order expired unfinished", "interrupted", order.Interrupted)
+		if order.Interrupted || a.config.Missed == nil {
+			log.Warn("order expired unfinished", "interrupted", order.Interrupted)
+		}
 		return a.lapse(order)
 	}
 	inForce, cancel := context.WithTimeout(ctx, left)
@@ -249,6 +263,9 @@ func (a *Actuator) lapse(order Order) error {
 	if order.Interrupted {
 		a.config.Lapsed(order)
 		return a.finish(order, false)
+	}
+	if a.config.Missed != nil {
+		a.config.Missed(order)
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()

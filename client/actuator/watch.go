@@ -186,6 +186,10 @@ func (a *Actuator) read(ctx context.Context, owed uint64) bool {
 	// A slot that is still unknown may turn out to hold an order, so the expired tallies after it are checked as well.
 	from, _ := a.window()
 	expired = slices.DeleteFunc(expired, func(r *client.Result) bool { return r.GetSlot() < from })
+	if a.config.Missed != nil {
+		a.take(ctx, expired)
+		expired = nil
+	}
 	for _, slot := range slices.Backward(a.unsettled()) {
 		oldest := len(expired) - 1
 		if oldest < 0 || expired[oldest].GetSlot() != slot {
@@ -277,7 +281,7 @@ func (a *Actuator) queue(outcomes []*verify.Outcome) {
 		}
 		// An expired order is noted too, since it supersedes older ones.
 		a.state.note(o, subject)
-		if now.After(o.Expires) {
+		if now.After(o.Expires) && a.config.Missed == nil {
 			a.settled[o.Slot] = o.Expires
 		} else {
 			a.waiting[o.Slot] = &waiting{Outcome: o}

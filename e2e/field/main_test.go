@@ -75,6 +75,7 @@ func newStation(t *testing.T, mesh *harness.Mesh, millihertz uint32, slow time.D
 	s.millihertz.Store(millihertz)
 	stop := tooltest.Must(rtu.RTU{
 		Input: func(uint16) uint16 { return uint16(s.millihertz.Load()) },
+		Coil:  func(coil uint16) bool { return s.commandsTo(coil) > 0 },
 		SetCoil: func(coil uint16, _ bool) {
 			s.mu.Lock()
 			s.commands[coil]++

@@ -132,6 +132,8 @@ func TestModbusWithPymodbusAndMbpoll(t *testing.T) {
 		quorum = { device = "scada", at = "input 2", type = "uint16" }
 		bad_points = { device = "scada", at = "input 3", type = "uint16" }
 		bad_outputs = { device = "scada", at = "holding 0", type = "uint16" }
+		missed = { device = "scada", at = "holding 1", type = "uint16" }
+		mismatched = { device = "scada", at = "holding 2", type = "uint16" }
 		links_up = { device = "scada", at = "input 10", type = "float32" }
 	`, device, scada))
 	shed, steps := []string{"shed", "hold"}, []string{"10", "20", "30"}
@@ -161,6 +163,10 @@ func TestModbusWithPymodbusAndMbpoll(t *testing.T) {
 	awaitPolled(t, scada, "-t 4 -r 0", "1")
 	serve()
 	awaitPolled(t, device, "-t 0 -r 3", "1") // The order is still in force, and reaches the new server.
+	// The new server has also lost the flow's register, which had taken its order.
+	awaitPolled(t, scada, "-t 4 -r 0 -c 3", "1 0 1")
+	tooltest.Must(mbpoll(device, "-t 4 -r 2", fmt.Sprint(1<<16-212)))
+	g.answers("flow", "option=20", steps...)
 	awaitPolled(t, scada, "-t 4 -r 0", "0")
 
 	g.mesh.Host("a").Kill()
@@ -226,6 +232,7 @@ func TestMQTTWithMosquitto(t *testing.T) {
 	g.answers("plain", "no connection to the broker", shed...)
 	printed := since(t, g.Process)
 	serve()
+	harness.Start(t, nil, "mosquitto_sub", "-h", ip, "-p", port, "-v", "-t", "out/#").Await("out/plain 1")
 	printed("output written")
 	g.before = func() { publish("plain", "50") }
 	g.answers("plain", "option=hold", shed...)

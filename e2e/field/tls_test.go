@@ -42,7 +42,7 @@ func TestMQTTUnderTLSNeedsTheRightAuthorityAndPassword(t *testing.T) {
 
 	for want, keys := range map[string]string{
 		"x509: ":             fmt.Sprintf("password_file = %q", file("right", []byte("\ufeffright\r\n"))),
-		"not Authorized":     fmt.Sprintf("ca_file = %q\npassword_file = %q", cert, file("wrong", []byte("wrong\n"))),
+		"Not authorized":     fmt.Sprintf("ca_file = %q\npassword_file = %q", cert, file("wrong", []byte("wrong\n"))),
 		`msg="point is good`: fmt.Sprintf("ca_file = %q\npassword_file = %q", cert, filepath.Join(dir, "right")),
 	} {
 		// The gateway hears its own heartbeat, so it has both published and subscribed.

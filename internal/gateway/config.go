@@ -21,11 +21,13 @@ import (
 //go:embed gateway.toml
 var Example []byte
 
-// protocols makes a device from its settings, without touching the network.
-var protocols = map[string]func(field.Settings) (field.Device, error){
-	"modbus":        modbus.NewClient,
-	"modbus-server": modbus.NewServer,
-	"mqtt":          mqtt.New,
+// protocols returns what makes one gateway's devices from their settings, without touching the network.
+func protocols() map[string]func(field.Settings) (field.Device, error) {
+	return map[string]func(field.Settings) (field.Device, error){
+		"modbus":        new(modbus.Clients).New,
+		"modbus-server": modbus.NewServer,
+		"mqtt":          mqtt.New,
+	}
 }
 
 // config is the file as it is written.
@@ -38,12 +40,13 @@ type config struct {
 }
 
 type meshConfig struct {
-	API                  string `toml:"api"`
-	CredentialFile       string `toml:"credential_file"`
-	ViewerCredentialFile string `toml:"viewer_credential_file"`
-	Network              string `toml:"network"`
-	Authority            string `toml:"authority"`
-	State                string `toml:"state"`
+	API                  string   `toml:"api"`
+	CredentialFile       string   `toml:"credential_file"`
+	ViewerCredentialFile string   `toml:"viewer_credential_file"`
+	Network              string   `toml:"network"`
+	Authority            string   `toml:"authority"`
+	OtherAuthorities     []string `toml:"other_authorities"`
+	State                string   `toml:"state"`
 }
 
 // place is a point on a device.
@@ -67,6 +70,7 @@ type questionConfig struct {
 	Otherwise any            `toml:"otherwise"`
 	ValidFor  field.Duration `toml:"valid_for"`
 	Propose   *proposeConfig `toml:"propose"`
+	Restores  string         `toml:"restores"`
 	Write     []writeConfig  `toml:"write"`
 }
 
@@ -90,6 +94,11 @@ type writeConfig struct {
 	AtLeast *float64 `toml:"at_least"`
 	Value   *float64 `toml:"value"`
 	Scale   *float64 `toml:"scale"`
+
+	Confirm       string         `toml:"confirm"`
+	ConfirmValue  *float64       `toml:"confirm_value"`
+	ConfirmWithin field.Duration `toml:"confirm_within"`
+	Lockout       string         `toml:"lockout"`
 }
 
 // readConfig also makes the file's paths start at its folder.
@@ -110,7 +119,7 @@ func readConfig(path string) (c config, err error) {
 		c.Mesh.API = api.String()
 	}
 	for name, device := range c.Devices {
-		resolve(&device.PasswordFile, &device.CAFile)
+		resolve(&device.PasswordFile, &device.CAFile, &device.CertFile, &device.KeyFile)
 		c.Devices[name] = device
 	}
 	return c, nil

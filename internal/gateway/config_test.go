@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -18,22 +19,23 @@ import (
 )
 
 func load(t *testing.T, text string) (*Gateway, error) {
+	return Load(folderWith(t, text), slog.New(slog.DiscardHandler))
+}
+
+// folderWith returns the path of a configuration, beside which lie the files that the example names.
+func folderWith(t *testing.T, text string) string {
 	dir := t.TempDir()
 	for name, text := range map[string]string{"g.toml": text, "agent.credential": "one\r\n", "viewer.credential": "two", "mqtt.password": "secret"} {
 		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600); err != nil {
 			t.Fatal(err)
 		}
 	}
-	return Load(filepath.Join(dir, "g.toml"), slog.New(slog.DiscardHandler))
+	return filepath.Join(dir, "g.toml")
 }
 
 func example(t *testing.T) *Gateway {
 	g, err := load(t, string(Example))
 	if err != nil {
-		t.Fatal(err)
-	}
-	g.events.path = filepath.Join(t.TempDir(), "events.json")
-	if err := g.events.load(); err != nil {
 		t.Fatal(err)
 	}
 	return g
@@ -91,16 +93,64 @@ func TestEachMistakeIsRefusedWithItsLineOrKey(t *testing.T) {
 		{"value = 1    ", "value = 2", "question.shed.write[1].value: coil 0 holds 0 to 1"},
 		{"at_least = 30", "at_least = 300", "question.shed.write[1].at_least: no amount reaches it"},
 		{"at_least = 30", "", "question.shed.write[1].at_least: say from which amount"},
-		{`"coil 0"`, `"Coil  08"`, `question.cooling writes to "Coil  08" too`},
+		{`"coil 0"`, `"Coil  08"`, `"Coil  08" overlaps what question.cooling writes`},
 		{`when = "stop"`, `when = "start"`, "question.cooling.write[2].at: an earlier row writes there too"},
 		{"device = \"rtu\"\nat = \"coil 0\"", "device = \"scada\"\nat = \"coil 0\"", "cannot carry orders"},
-		{`"input 8", type = "uint16"`, `"input 8", type = "float32"`, "another point lies at input 9"},
+		{`"input 8", type = "uint16"`, `"input 8", type = "float32"`, "overlaps what health.quarantined writes, in input 9"},
 		{"suspect =", "suspects =", "health.suspects.at: the health points are"},
 	} {
 		before, after, found := strings.Cut(string(Example), c.old)
 		want := strings.Replace(c.want, "LINE", "g.toml:"+strconv.Itoa(1+strings.Count(before, "\n")), 1)
 		if _, err := load(t, before+c.mistake+after); !found || err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q for %q: got %v, want %q", c.mistake, c.old, err, want)
+		}
+	}
+}
+
+func TestOutputsThatOverlapAreRefused(t *testing.T) {
+	const devices = meshTable + `
+		device.rtu = { protocol = "modbus", address = "127.0.0.1:502" }
+		device.alias = { protocol = "modbus", address = "tcp://LocalHost:0502", unit = 255 }
+		device.relay = { protocol = "modbus", address = "127.0.0.1:502", unit = 2 }
+		device.broker = { protocol = "mqtt", address = "127.0.0.1:1883" }
+		device.same = { protocol = "mqtt", address = "mqtt://localhost:1883" }
+	`
+	const coil, word, wide = `device = "rtu", at = "coil 5"`, `device = "rtu", at = "holding 5", type = "uint16"`, `device = "rtu", at = "holding 4", type = "uint32"`
+	for _, c := range []struct {
+		a, b    string
+		overlap bool
+	}{
+		{word, wide, true},
+		{wide, `device = "rtu", at = "holding 4", type = "float32"`, true},
+		{coil, `device = "alias", at = "coil 5"`, true},
+		{`device = "broker", at = "x"`, `device = "same", at = "x"`, true},
+		{coil, `device = "relay", at = "coil 5"`, false},
+		{coil, word, false},
+	} {
+		const question = "question.%s = { options = ['open', 'close', 'hold'], otherwise = 'hold', write = [%s] }\n"
+		open, shut := "{ "+c.a+", when = 'open', value = 1 }", "{ "+c.b+", when = 'close', value = 0 }"
+		for _, tables := range []string{
+			fmt.Sprintf(question, "q", open) + "health.heartbeat = { " + c.b + " }",
+			fmt.Sprintf(question, "q", open) + fmt.Sprintf(question, "r", shut),
+			fmt.Sprintf(question, "q", open+", "+shut),
+		} {
+			if _, err := load(t, devices+tables); (err != nil) != c.overlap || (err != nil && !strings.Contains(err.Error(), "overlaps")) {
+				t.Errorf("%s: got %v", tables, err)
+			}
+		}
+	}
+}
+
+func TestUnsafeQuestionsAreRefusedWithWhatToChange(t *testing.T) {
+	for _, c := range []struct{ tables, old, mistake, want string }{
+		{breakerTables, "propose = { below = 49.5 }", "propose = { below = 51 }", "which undo each other"},
+		{breakerTables, "propose = { below = 49.5 }", "propose = { above = 49.6, below = 49.8 }", "the vote asks for nothing"},
+		{restoreTables, `, lockout = "lockout" }`, " }", "a row that restores needs a point that bars it"},
+		{restoreTables, `restores = "shed"`, `restores = "shod"`, `restores: "shod" is not one of`},
+		{restoreTables, `restores = "shed"`, "", "overlaps"},
+	} {
+		if _, err := loadWith(folderWith(t, benchTables+strings.Replace(c.tables, c.old, c.mistake, 1)), nil, new(bench).protocols()); err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%q: got %v, want %q", c.mistake, err, c.want)
 		}
 	}
 }

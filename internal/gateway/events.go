@@ -2,26 +2,16 @@ package gateway
 
 import (
 	"context"
-	"crypto/rand"
-	"encoding/json"
-	"errors"
-	"fmt"
-	"io/fs"
-	"os"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
-	"github.com/quarantine-mesh/qmesh/internal/durable"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
-	"github.com/quarantine-mesh/qmesh/verify"
 )
 
 const (
-	// automaticPrefix begins the id of each motion that a gateway proposes.
-	automaticPrefix = "auto/"
 	// lookEvery is how often a condition is looked at.
 	lookEvery = 50 * time.Millisecond
 
@@ -31,125 +21,133 @@ const (
 	defaultRepeatAfter = time.Hour
 )
 
-func automatic(id string) bool { return strings.HasPrefix(id, automaticPrefix) }
-
-func (q *question) newID() string { return automaticPrefix + q.name + "/" + rand.Text()[:10] }
-
-// events remembers, across restarts, the last automatic order on each question.
-type events struct {
-	path string
-
-	mu   sync.Mutex
-	last map[string]event
-}
-
-type event struct {
-	Slot    uint64    `json:"slot"`
-	From    time.Time `json:"from"`
-	Expires time.Time `json:"expires"`
-	// Cleared is set once the condition has been false for long enough.
-	Cleared bool `json:"cleared"`
-}
-
-func (e *events) load() error {
-	e.last = map[string]event{}
-	data, err := os.ReadFile(e.path)
-	if err == nil {
-		err = json.Unmarshal(data, &e.last)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s: %w. Without this file, an event that is going on may get a second order", e.path, err)
-	}
-	return nil
-}
-
-// set needs e.mu.
-func (e *events) set(q *question, to event) error {
-	e.last[q.name] = to
-	data, err := json.Marshal(e.last)
-	if err != nil {
-		return err
-	}
-	return durable.Replace(e.path, data)
-}
-
-func (e *events) ordered(q *question, o *verify.Outcome) error {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	last := e.last[q.name]
-	if q.propose == nil || (o.Slot <= last.Slot && time.Now().After(last.From)) {
-		return nil
-	}
-	return e.set(q, event{Slot: o.Slot, From: o.InForceFrom(), Expires: o.Expires})
-}
-
-// clear reports whether it has ended an event.
-func (e *events) clear(q *question) (bool, error) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	last, known := e.last[q.name]
-	if !known || last.Cleared {
-		return false, nil
-	}
-	last.Cleared = true
-	return true, e.set(q, last)
-}
-
-// open reports whether an event that has had its order is still going on.
-func (e *events) open(q *question) bool {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	last, now := e.last[q.name], time.Now()
-	if q.propose == nil || now.Before(last.From) {
+// lasts reports whether an event is of a question, and is still going on at a time.
+// A gateway with no propose table cannot tell when the condition ends, so it goes by the order's expiry.
+func (e *event) lasts(q *question, at time.Time) bool {
+	switch {
+	case e.Question != q.name || e.From.Sub(at) > tally.ClockAllowance:
 		return false
+	case q.propose == nil:
+		return !at.After(e.Expires)
 	}
-	return !now.After(last.Expires) || (!last.Cleared && now.Sub(last.From) < q.propose.RepeatAfter.Or(defaultRepeatAfter))
+	return !e.Cleared && at.Sub(e.From) < q.propose.RepeatAfter.Or(defaultRepeatAfter)
 }
 
-// watch follows a question's condition, and keeps one proposal going while that calls for an order.
-func (g *Gateway) watch(ctx context.Context, q *question) {
+// asked returns the gateway's own vote while the condition of propose holds, and otherwise nothing.
+func (q *question) asked() string {
+	if q.propose == nil {
+		return ""
+	}
+	value, err := q.point.read()
+	if err != nil || !q.propose.holds(value) {
+		return ""
+	}
+	option, _ := q.vote(value) // No vote asks for nothing.
+	return option
+}
+
+// need is why a gateway proposes. The zero value is no reason.
+type need struct {
+	// depth is how much its reading asks for, counted from 1. level is the order that falls short of that, or has not taken.
+	depth int
+	level string
+	from  time.Time
+}
+
+// needOf says whether the condition asks for more than is in effect.
+func (g *Gateway) needOf(q *question) need {
+	option := q.asked()
+	g.ledger.mu.Lock()
+	defer g.ledger.mu.Unlock()
+	e := g.ledger.event(q.subject)
+	n := need{1 + q.depth(option), e.Level, e.From}
+	lasts := e.lasts(q, time.Now())
+	switch {
+	case option == "":
+	case lasts && q.depth(option) > q.depth(e.Level):
+		return n
+	case q.restoring():
+		// Only what a gateway's proposal has shed is restored unasked, and only once.
+		if e.Question == q.subject && !e.ByHand {
+			return n
+		}
+	case !lasts:
+		return n
+	default:
+		for _, row := range q.writes {
+			w, _ := g.wantedOf(row.output)
+			if w == nil || q.writeTo(row.output, option) != row {
+				continue
+			}
+			if kind := g.review(row.output).kind; kind == mismatched || (kind == missed && time.Now().After(w.Expires)) {
+				return n
+			}
+		}
+	}
+	return need{}
+}
+
+// watch follows a question's condition, and keeps one call of ask going while that asks for more than is in effect.
+func (g *Gateway) watch(ctx context.Context, q *question, ask func(context.Context, *question) error) {
 	var asking sync.WaitGroup
 	stop := context.CancelFunc(nil)
-	holdsSince, failsSince := time.Now(), time.Now()
-	// The pause between attempts outlasts a withdrawal, so a value that hovers at the threshold floods nothing.
-	var notBefore time.Time
-	for field.Sleep(ctx, lookEvery) {
-		value, err := q.point.read()
-		if err != nil || !q.propose.holds(value) {
-			holdsSince = time.Now()
-		}
-		if err != nil || q.propose.holds(value) {
-			failsSince = time.Now()
-		}
-		if time.Since(failsSince) >= q.propose.ClearFor.Or(defaultClearFor) {
-			g.endEvent(ctx, q)
-		}
-		wanted := err == nil && q.propose.holds(value) && time.Since(holdsSince) >= q.propose.For.Or(defaultFor) && !g.events.open(q)
-		if wanted && stop == nil {
-			var needed context.Context
-			needed, stop = context.WithCancel(ctx)
-			asking.Go(func() {
-				for field.Sleep(needed, time.Until(notBefore)) {
-					g.complain(needed, "the proposal has no tally", g.ask(needed, q))
-					notBefore = time.Now().Add(q.propose.Retry.Or(defaultRetry))
-				}
-			})
-		} else if !wanted && stop != nil {
+	withdraw := func() {
+		if stop != nil {
 			stop()
 			asking.Wait()
 			stop = nil
 		}
 	}
-	if stop != nil {
-		stop()
+	defer withdraw()
+	needsSince, failsSince := time.Now(), time.Now()
+	// The pause between attempts outlasts a withdrawal, so a value that hovers at a threshold floods nothing.
+	// Only a deeper need than the last that was put, or a new level, ends it.
+	var notBefore time.Time
+	var put need
+	var newest orderRef
+	for field.Sleep(ctx, lookEvery) {
+		g.ledger.mu.Lock()
+		order := g.ledger.event(q.subject).orderRef
+		g.ledger.mu.Unlock()
+		if value, err := q.point.read(); err != nil || q.propose.holds(value) || order != newest {
+			failsSince, newest = time.Now(), order
+		}
+		if time.Since(failsSince) >= q.propose.ClearFor.Or(defaultClearFor) {
+			g.endEvent(ctx, q)
+		}
+		n := g.needOf(q)
+		if n.depth == 0 {
+			needsSince = time.Now()
+		}
+		if n.depth == 0 || time.Since(needsSince) < q.propose.For.Or(defaultFor) || g.unread.Load() > 0 {
+			withdraw()
+			continue
+		}
+		if n.depth > put.depth || n.level != put.level || !n.from.Equal(put.from) {
+			withdraw()
+			put, notBefore = n, time.Time{}
+		}
+		if stop == nil {
+			needed, cancel := context.WithCancel(ctx)
+			stop = cancel
+			asking.Go(func() {
+				for field.Sleep(needed, time.Until(notBefore)) {
+					g.complain(needed, "the proposal has no tally", ask(needed, q))
+					notBefore = time.Now().Add(q.propose.Retry.Or(defaultRetry))
+				}
+			})
+		}
 	}
-	asking.Wait()
 }
 
 func (g *Gateway) endEvent(ctx context.Context, q *question) {
-	ended, err := g.events.clear(q)
-	g.complain(ctx, "the end of the event cannot be recorded", err)
-	if ended {
+	g.ledger.mu.Lock()
+	e := g.ledger.event(q.subject)
+	ends := e.Question == q.name && !e.Cleared
+	e.Cleared = e.Cleared || ends
+	g.ledger.mu.Unlock()
+	if ends {
+		g.complain(ctx, "the end of the event cannot be recorded", g.ledger.save())
 		g.log.Info("the event is over", "question", q.name)
 	}
 }

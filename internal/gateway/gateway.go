@@ -7,9 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,7 +25,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
 
-// refusedPause is how long the gateway waits after its host has refused to show motions.
+// refusedPause is how long the gateway waits after its host has refused to show motions, or a device has failed to start.
 const refusedPause = time.Second
 
 // Gateway is a checked configuration, which can be run once.
@@ -38,29 +41,44 @@ type Gateway struct {
 	points    map[string]*point
 	questions map[string]*question
 	health    map[string]field.Output
-	// owners says which table writes to each device and address.
-	owners map[[2]string]string
+	outputs   []*output
+	// owners says which table writes to each cell of a device.
+	owners map[string]string
+	// authorities are those that it votes in and obeys. It proposes to the first.
+	authorities []string
 
-	events events
+	ledger ledger
+	// unread counts the authorities whose orders have not been read since the start. Any of them may have a newer one, so nothing is written.
+	unread atomic.Int32
 	// hostLost belongs to showHealth.
 	hostLost bool
 }
 
 // Load reads and checks a configuration. It opens no connection and writes nothing.
 // Each line of its error names the file, and a line or a key.
-func Load(path string, log *slog.Logger) (*Gateway, error) {
+func Load(path string, log *slog.Logger) (*Gateway, error) { return loadWith(path, log, protocols()) }
+
+func loadWith(path string, log *slog.Logger, known map[string]func(field.Settings) (field.Device, error)) (*Gateway, error) {
 	c, err := readConfig(path)
 	if err != nil {
 		return nil, err
 	}
 	g := &Gateway{
-		log: log, mesh: c.Mesh, events: events{path: filepath.Join(c.Mesh.State, "events.json")}, devices: map[string]field.Device{},
-		points: map[string]*point{}, questions: map[string]*question{}, health: map[string]field.Output{}, owners: map[[2]string]string{},
+		log: log, mesh: c.Mesh, authorities: append([]string{c.Mesh.Authority}, c.Mesh.OtherAuthorities...),
+		ledger: ledger{path: filepath.Join(c.Mesh.State, "events.json")}, devices: map[string]field.Device{},
+		points: map[string]*point{}, questions: map[string]*question{}, health: map[string]field.Output{}, owners: map[string]string{},
 	}
 	// The other tables refer to these, and would only repeat their errors.
-	err = errors.Join(under("mesh.", g.connect()), each("device", c.Devices, g.addDevice))
+	err = errors.Join(under("mesh.", g.connect()), each("device", c.Devices, func(name string, given field.Settings) error {
+		build, err := lookUp("protocol", strings.ToLower(given.Protocol), known)
+		if err == nil {
+			g.devices[name], err = build(given)
+		}
+		return err
+	}))
 	if err == nil {
-		err = errors.Join(each("point", c.Points, g.addPoint), each("question", c.Questions, g.addQuestion), each("health", c.Health, g.addHealth))
+		err = errors.Join(each("point", c.Points, g.addPoint), each("question", c.Questions, g.addQuestion),
+			each("question", g.questions, g.checkRestores), each("health", c.Health, g.addHealth))
 	}
 	if err != nil {
 		return nil, under(path+": ", err)
@@ -76,6 +94,9 @@ func (g *Gateway) connect() (err error) {
 	}
 	if err != nil {
 		return err
+	}
+	if names := slices.Compact(slices.Sorted(slices.Values(g.authorities))); len(names) < len(g.authorities) || names[0] == "" {
+		return errors.New("other_authorities: name each once, and leave out authority")
 	}
 	if err := new(keys.Hash).UnmarshalText([]byte(strings.TrimSpace(g.mesh.Network))); err != nil {
 		return under("network: the identity is 64 hex digits: ", err)
@@ -94,18 +115,10 @@ func (g *Gateway) connect() (err error) {
 	return under("viewer_credential_file: ", err)
 }
 
-func (g *Gateway) addDevice(name string, given field.Settings) error {
-	build, err := lookUp("protocol", strings.ToLower(given.Protocol), protocols)
-	if err == nil {
-		g.devices[name], err = build(given)
-	}
-	return err
-}
-
 // Summary counts what the configuration holds.
 func (g *Gateway) Summary() string {
 	return fmt.Sprintf("devices: %d, points: %d, questions: %d, outputs: %d, health points: %d",
-		len(g.devices), len(g.points), len(g.questions), len(g.owners)-len(g.health), len(g.health))
+		len(g.devices), len(g.points), len(g.questions), len(g.outputs), len(g.health))
 }
 
 // Run returns nil when ctx ends. It outlasts the failures of devices and of its host.
@@ -114,14 +127,24 @@ func (g *Gateway) Run(ctx context.Context) error {
 	if err := os.MkdirAll(g.mesh.State, 0o700); err != nil {
 		return err
 	}
-	orders, err := actuator.Open(actuator.Config{
-		Host: g.agent, Network: g.mesh.Network, Authority: g.mesh.Authority, State: filepath.Join(g.mesh.State, "orders.state"), Subject: g.subject, Log: g.log,
-	})
-	if err != nil {
-		return err
+	var actuators []*actuator.Actuator
+	for i, authority := range g.authorities {
+		file := "orders.state"
+		if i > 0 {
+			file = "orders-" + url.QueryEscape(authority) + ".state"
+		}
+		orders, err := actuator.Open(actuator.Config{
+			Host: g.agent, Network: g.mesh.Network, Authority: authority, State: filepath.Join(g.mesh.State, file),
+			Subject: g.subject, Lapsed: g.missed, Missed: g.missed, CaughtUp: func() { g.unread.Add(-1); g.wakeOutputs() }, Log: g.log,
+		})
+		if err != nil {
+			return err
+		}
+		defer func() { _ = orders.Close() }() // The lock ends with the process anyway.
+		actuators = append(actuators, orders)
 	}
-	defer func() { _ = orders.Close() }() // The lock ends with the process anyway.
-	if err := g.events.load(); err != nil {
+	g.unread.Store(int32(len(actuators)))
+	if err := g.ledger.load(); err != nil {
 		return err
 	}
 	group, running := errgroup.WithContext(ctx)
@@ -132,21 +155,36 @@ func (g *Gateway) Run(ctx context.Context) error {
 		})
 	}
 	for name, device := range g.devices {
-		group.Go(func() error { return under("device."+name+": ", device.Run(running)) })
+		start(func(ctx context.Context) { g.runDevice(ctx, name, device) })
+	}
+	for _, o := range g.outputs {
+		start(func(ctx context.Context) { g.keep(ctx, o) })
 	}
 	for _, q := range g.questions {
 		if q.propose != nil {
-			start(func(ctx context.Context) { g.watch(ctx, q) })
+			start(func(ctx context.Context) { g.watch(ctx, q, g.ask) })
 		}
 	}
 	start(g.vote)
 	start(g.showHealth)
-	group.Go(func() error { return orders.Run(running, g.obey) })
-	err = group.Wait()
+	for _, orders := range actuators {
+		group.Go(func() error { return orders.Run(running, g.obey) })
+	}
+	err := group.Wait()
 	if errors.Is(context.Cause(running), context.Cause(ctx)) {
 		return nil
 	}
 	return err
+}
+
+// runDevice outlasts a device that cannot start, such as a server whose port is taken.
+func (g *Gateway) runDevice(ctx context.Context, name string, device field.Device) {
+	for alive, last := true, ""; alive; alive = field.Sleep(ctx, refusedPause) {
+		if err := device.Run(ctx); err != nil && err.Error() != last {
+			last = err.Error()
+			g.complain(ctx, "device "+name+" cannot start, and will be tried again", err)
+		}
+	}
 }
 
 // vote answers every motion, since a host waits for all its agents.

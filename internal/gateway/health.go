@@ -19,13 +19,15 @@ import (
 
 const (
 	healthEvery = time.Second
+	// healthLife is how long a health value may be on its way.
+	healthLife = 10 * time.Second
 	// heartbeats is where the heartbeat starts again, so that it fits any register.
 	heartbeats = 1 << 15
 )
 
 // The names of the health points. The second kind comes from the host's status, which needs the viewer's credential.
 var (
-	ownHealth    = []string{"heartbeat", "host_up", "bad_points", "bad_outputs"}
+	ownHealth    = []string{"heartbeat", "host_up", "bad_points", "bad_outputs", missed, mismatched, conflicting, heldBack, unconfirmed}
 	viewerHealth = []string{"ready", "quorum", "links_up", "spare_hosts", "quarantined", "suspect"}
 )
 
@@ -36,7 +38,7 @@ func (g *Gateway) addHealth(name string, p place) (err error) {
 	case slices.Contains(viewerHealth, name) && g.viewer == nil:
 		return errors.New("at: this point needs mesh.viewer_credential_file")
 	}
-	g.health[name], err = g.output("health."+name, p)
+	g.health[name], err = g.claim("health."+name, p)
 	return err
 }
 
@@ -52,7 +54,7 @@ func (g *Gateway) showHealth(ctx context.Context) {
 		writers.Go(func() {
 			var last error
 			for value := range values {
-				err := out.Write(ctx, value)
+				err := out.Write(ctx, field.Command{Value: value, Expires: time.Now().Add(healthLife)})
 				if last == nil {
 					g.complain(ctx, "health point "+name+" cannot be written", err)
 				}
@@ -62,14 +64,10 @@ func (g *Gateway) showHealth(ctx context.Context) {
 	}
 	for beat := 1; field.Sleep(ctx, healthEvery); beat++ {
 		values := g.hostHealth(ctx)
-		maps.Copy(values, map[string]float64{"heartbeat": float64(beat % heartbeats), "bad_points": 0, "bad_outputs": 0})
+		maps.Copy(values, g.countAlarms())
+		values["heartbeat"], values["bad_points"] = float64(beat%heartbeats), 0
 		for _, p := range g.points {
 			values["bad_points"] += flag(p.review(g.log))
-		}
-		for _, q := range g.questions {
-			for _, o := range q.outputs {
-				values["bad_outputs"] += flag(o.failing.Load())
-			}
 		}
 		for name, value := range values {
 			select {

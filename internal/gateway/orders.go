@@ -1,156 +1,148 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
-	"strconv"
-	"sync"
-	"sync/atomic"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/client/actuator"
-	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
-
-// output is a point that a question's orders set.
-type output struct {
-	field.Output
-	device string
-	// values holds what to write for each winner that writes anything.
-	values map[string]float64
-	// confirmed is the slot of the last order that it took, so that another output's failure does not repeat this one's write.
-	confirmed uint64
-	failing   atomic.Bool
-}
-
-// output claims a point for one owner. Orders on different questions do not supersede each other, so they may not share one.
-func (g *Gateway) output(owner string, p place) (field.Output, error) {
-	device, err := lookUp("device", p.Device, g.devices)
-	if err != nil {
-		return field.Output{}, err
-	}
-	out, err := device.Output(p.Address)
-	if err != nil {
-		return out, err
-	}
-	at := [2]string{p.Device, out.At}
-	if other, taken := g.owners[at]; taken && other != owner {
-		return field.Output{}, fmt.Errorf("at: %s writes to %q too", other, p.At)
-	}
-	g.owners[at] = owner
-	return out, nil
-}
-
-func (g *Gateway) addOutput(q *question, c writeConfig) (err error) {
-	o := &output{device: c.Device, values: map[string]float64{}}
-	o.Output, err = g.output("question."+q.name, c.place)
-	if err != nil {
-		return err
-	}
-	scale, err := scaleOf(c.Scale)
-	winners := q.options
-	switch {
-	case err != nil:
-		return err
-	case o.Volatile:
-		return errors.New("device: it forgets its values when the gateway restarts, so it can show health but cannot carry orders")
-	case c.When != nil && c.AtLeast != nil, c.When == nil && !q.ordered:
-		return errors.New("when: name the option that writes this, without at_least")
-	case c.Value == nil && (c.When != nil || c.AtLeast != nil), c.Value != nil && !finite(*c.Value):
-		return errors.New("value: give the number to write")
-	case c.Value != nil && c.When == nil && c.AtLeast == nil:
-		return errors.New("at_least: say from which amount the value is written")
-	case c.Value != nil && c.Scale != nil:
-		return errors.New("scale: a value is written as it is")
-	case c.When != nil:
-		when, err := q.option("when", c.When)
-		if err != nil {
-			return err
-		}
-		winners = []string{when}
-	}
-	for _, winner := range winners {
-		amount, _ := strconv.ParseFloat(winner, 64) // It is used only where the options are steps.
-		value := amount / scale
-		if c.Value != nil {
-			value = *c.Value
-		}
-		if c.AtLeast == nil || amount >= *c.AtLeast {
-			o.values[winner] = value
-		}
-	}
-	return q.add(o)
-}
-
-func (q *question) add(o *output) error {
-	if len(o.values) == 0 {
-		return errors.New("at_least: no amount reaches it")
-	}
-	for winner, value := range o.values {
-		if err := o.Check(value); err != nil {
-			return under("value: ", err)
-		}
-		if slices.ContainsFunc(q.outputs, func(other *output) bool { return other.device == o.device && other.At == o.At && other.writes(winner) }) {
-			return fmt.Errorf("at: an earlier row writes there too when %q wins", winner)
-		}
-	}
-	q.outputs = append(q.outputs, o)
-	return nil
-}
-
-func (o *output) writes(winner string) bool {
-	_, writes := o.values[winner]
-	return writes
-}
 
 // subject picks the tallies that are orders. One for the option that asks for nothing must not supersede a
 // real order, unless somebody has asked for it on purpose and it has something to write.
 func (g *Gateway) subject(o *verify.Outcome) (string, bool) {
 	q := g.questions[string(o.Body)]
-	if q == nil || !q.asks(o.Options, o.Ordered) {
+	if q == nil || !q.asks(o.Options, o.Ordered) || !q.mayOrder(o.ID, o.Winner) {
 		return "", false
 	}
-	writes := slices.ContainsFunc(q.outputs, func(out *output) bool { return out.writes(o.Winner) })
-	return q.name, o.Winner != q.otherwise || (writes && !automatic(o.ID))
+	writes := slices.ContainsFunc(q.writes, func(w *write) bool { return q.writeTo(w.output, o.Winner) != nil })
+	return q.subject, o.Winner != q.otherwise || writes
 }
 
-// obey is the actuator's action. An output is a level, so an interrupted order is simply written again.
-func (g *Gateway) obey(ctx context.Context, order actuator.Order) error {
-	q := g.questions[order.Subject]
-	if q == nil { // It was begun under another configuration.
+// obey is the actuator's action. It only records what is wanted: each output's writer does the rest.
+func (g *Gateway) obey(_ context.Context, order actuator.Order) error {
+	if _, ours := g.subject(order.Outcome); !ours { // It was begun under another configuration.
 		return nil
 	}
-	if automatic(order.ID) {
-		if err := g.events.ordered(q, order.Outcome); err != nil {
-			g.log.Error("the event cannot be recorded", "error", err)
-		}
+	q := g.questions[string(order.Body)]
+	ref := orderRef{order.Authority, order.Slot, order.ID, q.name, order.Winner, order.Opened, order.Expires}
+	stands := !order.Superseded && g.take(q, ref)
+	if !stands && time.Now().Before(order.Expires) {
+		g.log.Info("order passed over, since a newer one stands", "authority", order.Authority, "slot", order.Slot, "id", order.ID)
 	}
-	// Gateways on different hosts can ask at the same moment, before the voters know of the first order.
-	sameEvent := automatic(order.ID) && automatic(order.Last.ID) && !order.Opened.After(order.Last.Expires)
-	if order.Superseded || sameEvent {
-		g.log.Info("order passed over", "slot", order.Slot, "superseded", order.Superseded, "same_event", sameEvent)
-		return nil
-	}
-	var writing sync.WaitGroup
-	failures := make([]error, len(q.outputs))
-	for i, o := range q.outputs {
-		if o.writes(order.Winner) && o.confirmed != order.Slot {
-			writing.Go(func() { failures[i] = g.write(ctx, o, order) })
-		}
-	}
-	writing.Wait()
-	return errors.Join(failures...)
+	defer g.wakeOutputs()
+	return g.ledger.save()
 }
 
-func (g *Gateway) write(ctx context.Context, o *output, order actuator.Order) error {
-	err := o.Write(ctx, o.values[order.Winner])
-	o.failing.Store(err != nil)
-	if err != nil {
-		return fmt.Errorf("%s of %s: %w", o.At, o.device, err)
+// missed takes an order that has expired. Nothing is written for it, but its outputs are read, and raise an alarm if they differ.
+func (g *Gateway) missed(order actuator.Order) {
+	g.complain(context.Background(), "a missed order cannot be recorded", g.obey(context.Background(), order))
+}
+
+// take makes an order its subject's newest, unless another authority has a newer one.
+func (g *Gateway) take(q *question, order orderRef) (stands bool) {
+	g.ledger.mu.Lock()
+	defer g.ledger.mu.Unlock()
+	e := g.ledger.event(q.subject)
+	last := e.orderRef
+	if last.Authority == order.Authority && last.Slot == order.Slot {
+		return true
 	}
-	o.confirmed = order.Slot
-	g.log.Info("output written", "slot", order.Slot, "device", o.device, "at", o.At, "value", o.values[order.Winner])
-	return nil
+	stands = !last.outranks(order)
+	followUp := automatic(order.ID) && e.lasts(q, order.Opened)
+	for _, o := range g.outputs {
+		if o.subject != q.subject {
+			continue
+		}
+		row, before := q.writeTo(o, order.Winner), e.Outputs[o.key()]
+		conflict := row != nil && before != nil && before.Value != row.values[order.Winner] && before.contends(order)
+		switch {
+		case stands && row != nil:
+			e.Outputs[o.key()] = row.want(order, before, followUp)
+		case before == nil, before.Released, before.Stage == taken, time.Now().After(before.Expires):
+		case stands && (!automatic(order.ID) || before.Question != q.name):
+			g.logOutput(slog.LevelInfo, "order is followed no further, since a newer one stands", o, before)
+			before.Released = true
+			o.abort()
+		}
+		w := e.Outputs[o.key()]
+		if w != before {
+			o.abort()
+		}
+		if conflict {
+			loser := order
+			if w != before {
+				loser = before.orderRef
+			}
+			w.Conflict = fmt.Sprintf("authority %q ordered %q in slot %d", loser.Authority, loser.Winner, loser.Slot)
+			w.ConflictEnds = slices.MaxFunc([]time.Time{before.Expires, order.Expires}, time.Time.Compare)
+		}
+	}
+	if stands {
+		e.orderRef, e.Cleared = order, false
+	}
+	if stands && (!followUp || q.depth(order.Winner) > q.depth(e.Level)) {
+		e.Level, e.From, e.ByHand = order.Winner, order.Opened, !automatic(order.ID)
+	}
+	return stands
+}
+
+// outranks reports whether r is a newer order than one of another authority. Within one authority the actuator has judged that by slots.
+// An order that is dated ahead of the clock outranks nothing, or it would do so until its date.
+func (r orderRef) outranks(other orderRef) bool {
+	newer := cmp.Or(r.Opened.Compare(other.Opened), cmp.Compare(r.Authority, other.Authority)) > 0
+	return r.Authority != other.Authority && newer && time.Until(r.Opened) <= tally.ClockAllowance
+}
+
+// contends reports whether two orders are of different authorities, and were in force together.
+func (r orderRef) contends(other orderRef) bool {
+	return r.Authority != other.Authority && !r.Opened.After(other.Expires) && !other.Opened.After(r.Expires)
+}
+
+// want returns an output's state under a new order. A follow-up is a gateway's proposal in an event that has had an order already:
+// it never takes back what that ordered, and it writes nothing again that has been done.
+func (w *write) want(order orderRef, before *wanted, followUp bool) *wanted {
+	q, auto := w.question, automatic(order.ID)
+	next := &wanted{orderRef: order, Value: w.values[order.Winner], Stage: due, RaiseOnly: auto && w.scale != 0, ByHand: !auto, since: time.Now()}
+	if before == nil {
+		return next
+	}
+	same := before.Value == next.Value
+	next.ByHand = next.ByHand || (same && before.ByHand && !q.restoring())
+	if same {
+		next.Conflict, next.ConflictEnds = before.Conflict, before.ConflictEnds
+	}
+	switch {
+	case auto && q.restoring() && before.ByHand && !same:
+		next.Stage, next.ByHand, next.Trouble = barred, true, "an operator set this output, so only an operator restores it"
+	case !auto || before.Question != q.name || before.Released:
+	case !same && q.depth(order.Winner) < q.depth(before.Winner) && (followUp || !order.Opened.After(before.Expires)):
+		return before
+	case !followUp || !same:
+	case q.restoring() && before.Stage != due:
+		return before
+	case before.Stage == barred:
+	case w.readBack != nil && before.Stage != due && !before.writeOnly:
+		// It is read first, and written only if it differs.
+		before.orderRef, before.Stage, before.Accepted, before.lapsed, before.since = order, sent, 0, false, time.Now()
+		return before
+	case !order.Opened.After(before.Expires) && (before.Stage == due || w.alarm(before).kind != missed):
+		before.orderRef = order
+		return before
+	}
+	return next
+}
+
+func (g *Gateway) wakeOutputs() {
+	for _, o := range g.outputs {
+		select {
+		case o.wake <- struct{}{}:
+		default:
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,6 +17,11 @@ const (
 	defaultMaxAge = 2 * time.Second
 	// scaledDigits hides the error of a binary scale, so that 49500 times 0.001 is not below 49.5.
 	scaledDigits = 14
+	// clockAllowance is how far a meter's clock may be ahead.
+	clockAllowance = 2 * time.Second
+	// A retained value without a date counts from the liveRun-th message of a run. One that repeats
+	// the last must come within steadyGap, which is sooner than a bridge connects again.
+	liveRun, steadyGap = 3, 1500 * time.Millisecond
 )
 
 var errUnread = errors.New("nothing has been read yet")
@@ -28,6 +34,11 @@ type point struct {
 
 	mu     sync.Mutex
 	latest field.Sample
+	// ignored is why the last message did not replace latest, if it did not.
+	ignored error
+	// dated is the newest sample by its date. retained is the last that had the flag and no date, and the end of a run of so many.
+	dated, retained field.Sample
+	run             int
 
 	// reviewed is what was last logged of it: nothing, unread, good or bad.
 	reviewed string
@@ -65,29 +76,91 @@ func scaleOf(scale *float64) (float64, error) {
 
 func finite(x float64) bool { return math.Abs(x) <= math.MaxFloat64 }
 
+// report takes a sample as the point's reading, unless it is no news of the present.
 func (p *point) report(s field.Sample) {
-	s.Value, _ = strconv.ParseFloat(strconv.FormatFloat(s.Value*p.scale, 'g', scaledDigits, 64), 64) // It reads all that it writes.
+	s.Value = rounded(s.Value * p.scale)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.latest = s
+	switch {
+	case errors.Is(s.Err, field.ErrNoNews):
+		p.ignored = s.Err
+	case s.Err != nil:
+		p.ignored = nil
+	case !s.Dated.IsZero():
+		p.ignored = p.date(&s)
+	case s.Retained:
+		p.ignored = p.followRetained(s)
+	default:
+		p.ignored = nil
+	}
+	if p.ignored == nil {
+		p.latest = s
+	}
+}
+
+func rounded(value float64) float64 {
+	value, _ = strconv.ParseFloat(strconv.FormatFloat(value, 'g', scaledDigits, 64), 64) // It reads all that it writes.
+	return value
+}
+
+// date gives a sample the age that its date shows, from then on by the monotonic clock. A date that is ahead
+// is refused for good: it would pass for new when the clock got there.
+func (p *point) date(s *field.Sample) error {
+	age := s.Taken.Round(0).Sub(s.Dated)
+	switch newest := p.dated.Dated; {
+	case age < -clockAllowance:
+		return fmt.Errorf("the last value is dated %v ahead, so its age is unknown", -age.Round(time.Millisecond))
+	case s.Dated.Before(newest) && newest.Sub(s.Taken) <= clockAllowance:
+		return errors.New("the last value is dated before an earlier one")
+	case s.Dated.Equal(newest):
+		s.Taken = p.dated.Taken
+	default:
+		s.Taken = s.Taken.Add(-max(age, 0))
+	}
+	p.dated = *s
+	return nil
+}
+
+// followRetained tells a meter that publishes with the retain flag from a broker or a bridge that repeats a dead one.
+// Each of those sends one value when it connects, and the same again next time. A live meter goes on.
+func (p *point) followRetained(s field.Sample) error {
+	gap := s.Taken.Sub(p.retained.Taken)
+	p.run++
+	if gap > p.maxAge || (s.Value == p.retained.Value && gap > steadyGap) {
+		p.run = 1
+	}
+	p.retained = s
+	if p.run < liveRun {
+		return errors.New("the broker has only a retained value, of unknown age")
+	}
+	return nil
 }
 
 // read returns the value, or why there is none to go by.
 func (p *point) read() (float64, error) {
+	s := p.sample()
+	return s.Value, s.Err
+}
+
+func (p *point) sample() field.Sample {
 	p.mu.Lock()
-	s := p.latest
+	s, ignored := p.latest, p.ignored
 	p.mu.Unlock()
-	switch age := time.Since(s.Taken).Round(time.Millisecond); {
+	var err error
+	// The monotonic clock stands still while the machine is suspended.
+	switch age := max(time.Since(s.Taken), time.Since(s.Taken.Round(0))).Round(time.Millisecond); {
 	case s.Err != nil:
-		return 0, fmt.Errorf("%s is unreadable: %w", p.name, s.Err)
+		err = fmt.Errorf("%s is unreadable: %w", p.name, cmp.Or(ignored, s.Err))
+	case age > p.maxAge && ignored != nil:
+		err = fmt.Errorf("%s is stale: it is %v old, and %w", p.name, age, ignored)
 	case age > p.maxAge:
-		return 0, fmt.Errorf("%s is stale: it is %v old", p.name, age)
-	case age < -p.maxAge:
-		return 0, fmt.Errorf("%s is dated %v ahead, so its age is unknown", p.name, -age)
+		err = fmt.Errorf("%s is stale: it is %v old", p.name, age)
 	case !finite(s.Value) || s.Value < p.least || s.Value > p.most:
-		return 0, fmt.Errorf("%s reads %v, which is not valid", p.name, s.Value)
+		err = fmt.Errorf("%s reads %v, which is not valid", p.name, s.Value)
+	default:
+		return s
 	}
-	return s.Value, nil
+	return field.Sample{Err: err}
 }
 
 // review reports whether the point is unusable, and logs a change. It is for one goroutine.

@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 )
@@ -18,5 +20,42 @@ func TestLogNamesADevicesFirstErrorOnceThoughThePointWasUnreadBefore(t *testing.
 	}
 	if strings.Count(logged.String(), "wrong password") != 1 {
 		t.Errorf("the log says:\n%s", &logged)
+	}
+}
+
+func TestOnlyAFreshReadingCountsAndTheNewestByItsDate(t *testing.T) {
+	type message struct {
+		// It comes after a pause, and is dated so much ahead of its arrival, if the case is dated.
+		after, ahead time.Duration
+		value, want  float64
+	}
+	const s, none = time.Second, 0
+	for name, c := range map[string]struct {
+		dated, retained bool
+		messages        []message
+	}{
+		"a bridge repeats a dead meter":   {false, true, []message{{0, 0, 49, none}, {0, 0, 49, none}, {2 * s, 0, 49, none}, {2 * s, 0, 49, none}, {2 * s, 0, 49, none}}},
+		"it has a later value to repeat":  {false, true, []message{{0, 0, 50, none}, {0, 0, 49, none}, {5 * s, 0, 49, none}}},
+		"a live meter retains":            {false, true, []message{{0, 0, 50, none}, {5 * s, 0, 49, none}, {5 * s, 0, 48, 48}, {s, 0, 48, 48}, {60 * s, 0, 47, none}}},
+		"a date ahead never becomes good": {true, false, []message{{0, 12 * s, 49, none}, {13 * s, -60 * s, 48, none}}},
+		"nor does it hide true readings":  {true, false, []message{{0, 0, 50, 50}, {s, 12 * s, 49, 50}, {s, 0, 51, 51}}},
+		"an older one comes late":         {true, false, []message{{0, 0, 50, 50}, {s, -2 * s, 49, 50}, {s, 0, 51, 51}}},
+		"a repeat is no younger":          {true, true, []message{{0, s, 49, 49}, {20 * s, -19 * s, 49, 49}, {11 * s, -30 * s, 49, none}}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			p := &point{scale: 1, most: 100, maxAge: 30 * s, latest: field.Sample{Err: errUnread}}
+			for i, m := range c.messages {
+				time.Sleep(m.after)
+				sample := field.Sample{Value: m.value, Taken: time.Now(), Retained: c.retained}
+				if c.dated {
+					sample.Dated = time.Now().Add(m.ahead)
+				}
+				p.report(sample)
+				p.report(field.Sample{Err: field.ErrNoNews})
+				if value, err := p.read(); value != m.want {
+					t.Errorf("%s: after message %d it reads %v, %v", name, i+1, value, err)
+				}
+			}
+		})
 	}
 }

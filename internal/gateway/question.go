@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -26,8 +27,14 @@ type question struct {
 	// otherwise is the option that asks for nothing.
 	otherwise string
 	propose   *proposeConfig
-	outputs   []*output
+	// depths holds the options that its proposals are for, each with how far the condition must go to ask for it.
+	depths map[string]int
+	// subject is the question whose orders this one's supersede and are superseded by: itself, or the one that it restores.
+	subject string
+	writes  []*write
 }
+
+func (q *question) restoring() bool { return q.subject != q.name }
 
 type row struct {
 	condition
@@ -35,10 +42,12 @@ type row struct {
 }
 
 func (g *Gateway) addQuestion(name string, c questionConfig) (err error) {
-	q := &question{name: name, options: c.Options, ordered: c.Amounts != nil, validFor: c.ValidFor.Or(defaultValidFor), propose: c.Propose}
+	q := &question{name: name, options: c.Options, ordered: c.Amounts != nil, validFor: c.ValidFor.Or(defaultValidFor), propose: c.Propose, subject: cmp.Or(c.Restores, name)}
 	switch {
 	case q.validFor < time.Millisecond || q.validFor.Milliseconds() > math.MaxUint32:
 		return errors.New("valid_for: it must lie between 1ms and 1193h")
+	case c.Restores == name && name != "":
+		return errors.New("restores: name another question, whose orders this one undoes")
 	case q.ordered == (c.Options != nil):
 		return errors.New("options: give either options or amounts")
 	case q.ordered && len(c.Amounts) != 3:
@@ -56,7 +65,18 @@ func (g *Gateway) addQuestion(name string, c questionConfig) (err error) {
 	g.questions[name] = q
 	err = g.addVotes(q, c)
 	for i, write := range c.Write {
-		err = errors.Join(err, under(fmt.Sprintf("write[%d].", i+1), g.addOutput(q, write)))
+		err = errors.Join(err, under(fmt.Sprintf("write[%d].", i+1), g.addWrite(q, write)))
+	}
+	if err == nil && q.propose != nil {
+		err = under("propose.", q.findPurposes())
+	}
+	return err
+}
+
+func (g *Gateway) checkRestores(_ string, q *question) error {
+	restored, err := lookUp("restores", q.subject, g.questions)
+	if err == nil && q.restoring() && restored.restoring() {
+		return fmt.Errorf("restores: %q is itself a question that restores", q.subject)
 	}
 	return err
 }
@@ -117,21 +137,28 @@ func (q *question) asks(options []string, ordered bool) bool {
 func (g *Gateway) choose(m *client.Motion) (string, error) {
 	q := g.questions[string(m.GetBody())]
 	switch validFor := m.GetExpires().AsTime().Sub(m.GetDeadline().AsTime()); {
-	case q == nil || q.point == nil || m.GetAuthority() != g.mesh.Authority:
+	case q == nil || q.point == nil || !slices.Contains(g.authorities, m.GetAuthority()):
 		return "", fmt.Errorf("no point answers the question %.80q of %q", m.GetBody(), m.GetAuthority())
 	case !q.asks(m.GetOptions(), m.GetOrdered()):
 		return "", errors.New("the motion's options are not the question's")
 	case validFor > q.validFor:
 		return "", fmt.Errorf("the motion asks for %v in force, and valid_for is %v", validFor, q.validFor)
-	case automatic(m.GetId()) && g.events.open(q):
-		return "", errors.New("this event has had its order")
 	}
 	value, err := q.point.read()
 	if err != nil {
 		return "", err
 	}
+	option, err := q.vote(value)
+	if err == nil && !q.mayOrder(m.GetId(), option) {
+		return q.otherwise, nil
+	}
+	return option, err
+}
+
+// vote returns what a reading asks for.
+func (q *question) vote(value float64) (string, error) {
 	if len(q.rows) == 0 {
-		return client.Nearest(m, value)
+		return client.Nearest(&client.Motion{Id: q.name, Options: q.options, Ordered: true}, value)
 	}
 	for _, r := range q.rows {
 		if r.holds(value) {

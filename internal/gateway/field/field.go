@@ -3,7 +3,9 @@
 package field
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -11,36 +13,87 @@ import (
 	"time"
 )
 
-// Device is one connection to equipment. Input and Output are called before Run, and touch no network.
+// Device is a piece of equipment, or a broker. Input and Output are called before Run, and touch no network.
 type Device interface {
 	// Input has the device call report with each reading of a point, and with an error when it cannot be read.
 	Input(at Address, report func(Sample)) error
 	// Output prepares a point for being set.
 	Output(at Address) (Output, error)
-	// Run keeps the connection until ctx ends. It returns an error only for what trying again cannot cure.
+	// Run keeps the connection until ctx ends. After an error it is called again.
 	Run(ctx context.Context) error
 }
 
-// Output is a point that can be set. It is safe for concurrent use.
+// What a failed write is known to have done. After any other error the command may have been carried out.
+var (
+	ErrNotSent = errors.New("not sent")
+	ErrRefused = errors.New("refused")
+)
+
+// ErrWriteOnly is a device's answer that a point is not one that can be read.
+var ErrWriteOnly = errors.New("the point cannot be read")
+
+// Output is a point that can be set. It is for one goroutine.
 type Output struct {
-	// At is the point's address in one spelling, by which two tables that mean the same point are found.
+	// At is the point's address on its device, in one spelling.
 	At string
-	// Write returns nil only once the other end has confirmed the value. It starts nothing after ctx
-	// has ended, and keeps nothing to be sent later: the order behind it may have expired by then.
-	Write func(ctx context.Context, value float64) error
-	// Check says whether the point can hold a value, and touches no network.
-	Check func(value float64) error
+	// Cells names all that a write changes, in a spelling that is the same under every name for the device.
+	Cells []string
+	// Write sends a command once, and returns nil if the other end has accepted it. When it returns, no byte of it is left to be sent.
+	Write func(context.Context, Command) error
+	// Read returns what the point holds now. It is nil if the protocol cannot tell.
+	Read func(context.Context) (float64, error)
+	// Held returns what Read gives once a value is written, or why the point cannot hold it. It touches no network.
+	Held func(value float64) (float64, error)
 	// Volatile is set if the value is lost with the gateway's process, so that it cannot carry an order.
 	Volatile bool
+}
+
+// Command is a value to be written.
+type Command struct {
+	Value float64
+	// Order is the id of the order behind it. It is empty for a value that is only shown, which goes after all commands that have one.
+	Order string
+	// Expires is when the value must no longer reach the device.
+	Expires time.Time
+	// Sending, if set, is called when the first byte is about to leave. After an error nothing is sent.
+	Sending func() error
+}
+
+// Begin is the last step before a command is sent. It returns the time that is left, or an ErrNotSent.
+// It goes by the wall clock, which alone runs on while the machine is suspended.
+func (c Command) Begin(ctx context.Context) (left time.Duration, err error) {
+	if c.Sending != nil && ctx.Err() == nil {
+		err = c.Sending()
+	}
+	left = time.Until(c.Expires.Round(0))
+	if left <= 0 {
+		err = context.DeadlineExceeded
+	}
+	return left, NotSent(cmp.Or(err, ctx.Err()))
+}
+
+// NotSent marks an error, if there is one, as having come before a command's first byte.
+func NotSent(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrNotSent, err)
 }
 
 // Sample is a reading, or the reason why there is none.
 type Sample struct {
 	Value float64
-	// Taken is when the value was measured, as far as is known.
+	// Taken is when the gateway asked for the value or, if it came unasked, when it came.
 	Taken time.Time
-	Err   error
+	// Dated is the meter's own time for the value, if it gives one.
+	Dated time.Time
+	// Retained is set if a broker may have kept the value for any length of time.
+	Retained bool
+	Err      error
 }
+
+// ErrNoNews marks a message that says nothing of a point, so that its last reading stands.
+var ErrNoNews = errors.New("no reading")
 
 // Settings describe a device. The example configuration explains each.
 type Settings struct {
@@ -48,11 +101,14 @@ type Settings struct {
 	Address      string   `toml:"address"`
 	Timeout      Duration `toml:"timeout"`
 	Poll         Duration `toml:"poll"`
+	ConnectPause Duration `toml:"connect_pause"`
 	Unit         *uint8   `toml:"unit"`
 	LowWordFirst bool     `toml:"low_word_first"`
 	Username     string   `toml:"username"`
 	PasswordFile string   `toml:"password_file"`
 	CAFile       string   `toml:"ca_file"`
+	CertFile     string   `toml:"cert_file"`
+	KeyFile      string   `toml:"key_file"`
 }
 
 // Address says where on its device a point is.
@@ -61,6 +117,7 @@ type Address struct {
 	Type    string `toml:"type"`
 	Key     string `toml:"key"`
 	TimeKey string `toml:"time_key"`
+	Payload string `toml:"payload"`
 }
 
 // Only returns an error if Settings or an Address has a key set besides those named, which would be ignored.

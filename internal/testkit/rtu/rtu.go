@@ -12,9 +12,10 @@ import (
 	"github.com/simonvetter/modbus"
 )
 
-// RTU answers with its two functions, which must be safe for concurrent use.
+// RTU answers with its functions, which must be safe for concurrent use.
 type RTU struct {
 	Input   func(address uint16) uint16
+	Coil    func(address uint16) bool
 	SetCoil func(address uint16, on bool)
 }
 
@@ -55,7 +56,11 @@ func (r RTU) HandleInputRegisters(q *modbus.InputRegistersRequest) ([]uint16, er
 // HandleCoils implements modbus.RequestHandler.
 func (r RTU) HandleCoils(q *modbus.CoilsRequest) ([]bool, error) {
 	if !q.IsWrite {
-		return nil, modbus.ErrIllegalFunction
+		coils := make([]bool, q.Quantity)
+		for i := range q.Quantity {
+			coils[i] = r.Coil(q.Addr + i)
+		}
+		return coils, nil
 	}
 	for i, on := range q.Args {
 		r.SetCoil(q.Addr+uint16(i), on)

@@ -1,16 +1,16 @@
 package modbus
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
-	"log"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
-
-	"github.com/simonvetter/modbus"
 
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 )
@@ -18,48 +18,81 @@ import (
 const (
 	defaultPoll    = 200 * time.Millisecond
 	defaultTimeout = time.Second
+	// Units 0 and anyUnit mean the device itself, which most also know as defaultUnit.
+	defaultUnit, anyUnit = 1, 255
+
+	writeCoil, writeRegister, writeCoils, writeRegisters = 5, 6, 15, 16
+	coilOn, exceptionBit                                 = 0xff00, 0x80
 )
 
-var (
-	quiet = log.New(io.Discard, "", 0)
-	// exceptions are a device's refusals of one request. They leave the connection sound.
-	exceptions = []error{modbus.ErrIllegalFunction, modbus.ErrIllegalDataAddress, modbus.ErrIllegalDataValue, modbus.ErrServerDeviceFailure, modbus.ErrServerDeviceBusy}
-)
+var readFunctions = map[string]byte{coil: 1, discrete: 2, holding: 3, input: 4}
 
-// client polls and writes over one connection, since many devices allow no more.
+// exception is a device's answer that it has not done, or not yet done, what it was asked.
+type exception byte
+
+const illegalFunction, illegalAddress, acknowledge exception = 1, 2, 5
+
+var exceptionNames = map[exception]string{
+	illegalFunction: "illegal function", illegalAddress: "illegal data address", 3: "illegal data value", 4: "device failure", acknowledge: "under way",
+	6: "device busy", 10: "no path to the unit", 11: "the unit does not answer",
+}
+
+func (e exception) Error() string { return fmt.Sprintf("exception %d: %s", byte(e), exceptionNames[e]) }
+
+// Is tells the exceptions that a device gives before it acts from those that leave this open.
+func (e exception) Is(target error) bool {
+	return (target == field.ErrRefused && slices.Contains([]exception{illegalFunction, illegalAddress, 3, 6, 10}, e)) ||
+		(target == field.ErrWriteOnly && (e == illegalFunction || e == illegalAddress))
+}
+
+// Clients makes the devices of one gateway. Those at one address share a connection. The zero value is ready for use.
+type Clients struct{ links map[string]*link }
+
+// client is one unit at an address.
 type client struct {
 	settings field.Settings
-	inputs   []polled
-
-	mu   sync.Mutex
-	conn *modbus.ModbusClient
-	open bool
-	// broken is why the connection last broke. Requests that were waiting then share it, and do not each wait for a timeout of their own.
-	broken   error
-	brokenAt time.Time
+	timeout  time.Duration
+	unit     byte
+	link     *link
+	// first is set for the one client that runs the link.
+	first bool
+	polls []func(context.Context)
 }
 
-type polled struct {
-	register
-	report func(field.Sample)
-}
-
-// NewClient returns a device that calls a Modbus TCP server.
-func NewClient(s field.Settings) (field.Device, error) {
-	address, err := url(s.Address)
-	if err := errors.Join(err, field.Only(s, "protocol", "address", "timeout", "poll", "unit", "low_word_first")); err != nil {
+// New returns a device that calls a Modbus TCP server.
+func (all *Clients) New(s field.Settings) (field.Device, error) {
+	address, err := hostAndPort(s.Address)
+	if err := errors.Join(err, field.Only(s, "protocol", "address", "timeout", "poll", "connect_pause", "unit", "low_word_first")); err != nil {
 		return nil, err
 	}
-	conn, err := modbus.NewClient(&modbus.ClientConfiguration{URL: address, Timeout: s.Timeout.Or(defaultTimeout), Logger: quiet})
-	if err == nil && s.Unit != nil {
-		err = conn.SetUnitId(*s.Unit)
+	c := &client{settings: s, timeout: s.Timeout.Or(defaultTimeout), unit: defaultUnit, link: all.links[address]}
+	if s.Unit != nil {
+		c.unit = *s.Unit
 	}
-	return &client{settings: s, conn: conn}, err
+	if all.links == nil {
+		all.links = map[string]*link{}
+	}
+	if c.link == nil {
+		c.link = &link{
+			name: address, address: strings.TrimPrefix(s.Address, "tcp://"), number: uint16(rand.Uint32()),
+			commands: make(chan func()), others: make(chan func()), doubtful: make(chan struct{}, 1),
+		}
+		c.first, all.links[address] = true, c.link
+	}
+	return c, nil
 }
 
 func (c *client) Input(at field.Address, report func(field.Sample)) error {
 	r, err := parseRegister(at, c.settings.LowWordFirst)
-	c.inputs = append(c.inputs, polled{r, report})
+	c.polls = append(c.polls, func(ctx context.Context) {
+		for alive, silent := true, false; alive; alive = field.Sleep(ctx, c.settings.Poll.Or(defaultPoll)) {
+			sample := c.read(ctx, r, &silent)
+			if sample.Err == nil && r.meansNoValue(sample.Value) {
+				sample.Err = fmt.Errorf("the device gives %v, which means that it has no value", sample.Value)
+			}
+			report(sample)
+		}
+	})
 	return err
 }
 
@@ -68,85 +101,93 @@ func (c *client) Output(at field.Address) (field.Output, error) {
 	if err == nil && r.table != coil && r.table != holding {
 		err = fmt.Errorf("at: only a coil or a holding register can be written, and not %q", at.At)
 	}
-	return field.Output{At: r.String(), Check: r.check, Write: func(ctx context.Context, value float64) error { return c.write(ctx, r, value) }}, err
-}
-
-func (c *client) write(ctx context.Context, r register, value float64) error {
-	words, err := r.encode(value)
-	if err != nil {
-		return err
+	unit := c.unit
+	if unit == 0 || unit == anyUnit {
+		unit = defaultUnit
 	}
-	return c.request(ctx, func() error {
-		switch {
-		case r.table == coil:
-			return c.conn.WriteCoil(r.address, words[0] == 1)
-		case r.words == 1:
-			return c.conn.WriteRegister(r.address, words[0])
-		}
-		return c.conn.WriteRegisters(r.address, words)
-	})
+	silent, plural := false, r.words > 1
+	return field.Output{
+		At: r.String(), Cells: r.cells(fmt.Sprint("unit ", unit, " at ", c.link.name)), Held: r.held,
+		Read: func(ctx context.Context) (float64, error) {
+			sample := c.read(ctx, r, &silent)
+			return sample.Value, sample.Err
+		},
+		Write: func(ctx context.Context, command field.Command) error {
+			err := c.write(ctx, r, command, plural, &silent)
+			if errors.Is(err, illegalFunction) && !plural { // Some devices take only the functions that write several.
+				err = c.write(ctx, r, command, true, &silent)
+				plural = err == nil
+			}
+			return err
+		},
+	}, err
 }
 
 func (c *client) Run(ctx context.Context) error {
-	for alive := true; alive; alive = field.Sleep(ctx, c.settings.Poll.Or(defaultPoll)) {
-		for _, in := range c.inputs {
-			sample := field.Sample{Taken: time.Now()}
-			sample.Err = c.request(ctx, func() (err error) {
-				sample.Value, err = c.read(in.register)
-				return err
-			})
-			in.report(sample)
-		}
+	var tasks sync.WaitGroup
+	for _, poll := range c.polls {
+		tasks.Go(func() { poll(ctx) })
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	_ = c.conn.Close() // It may be closed already.
+	if c.first {
+		c.link.run(ctx)
+	}
+	tasks.Wait()
+	<-ctx.Done()
 	return nil
 }
 
-func (c *client) read(r register) (float64, error) {
-	if r.isBit() {
-		read := c.conn.ReadCoil
-		if r.table == discrete {
-			read = c.conn.ReadDiscreteInput
-		}
-		on, err := read(r.address)
-		if on {
-			return 1, err
-		}
-		return 0, err
+func (c *client) ask(ctx context.Context, pdu []byte, command *field.Command, silent *bool) (reply []byte, sent time.Time, err error) {
+	reply, err = c.link.ask(ctx, request{c, pdu, command, &sent}, silent)
+	if err == nil && reply[0] == pdu[0]|exceptionBit {
+		err = exception(reply[1])
 	}
-	table := modbus.HOLDING_REGISTER
-	if r.table == input {
-		table = modbus.INPUT_REGISTER
-	}
-	words, err := c.conn.ReadRegisters(r.address, uint16(r.words), table)
-	if err != nil {
-		return 0, err
-	}
-	return r.decode(words), nil
+	return reply, sent, err
 }
 
-func (c *client) request(ctx context.Context, send func() error) (err error) {
-	asked := time.Now()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.brokenAt.After(asked) {
-		return c.broken
+func (c *client) read(ctx context.Context, r register, silent *bool) field.Sample {
+	function, size := readFunctions[r.table], 2*r.words
+	if r.isBit() {
+		size = 1
 	}
-	if !c.open && ctx.Err() == nil {
-		err = c.conn.Open()
-		c.open = err == nil
+	reply, sent, err := c.ask(ctx, pack([]byte{function}, r.address, uint16(r.words)), nil, silent)
+	switch {
+	case err != nil:
+		return field.Sample{Err: err}
+	case len(reply) != 2+size || reply[0] != function || int(reply[1]) != size:
+		return field.Sample{Err: fmt.Errorf("the device answers a read with % x", reply)}
+	case r.isBit():
+		return field.Sample{Value: float64(reply[2] & 1), Taken: sent}
 	}
-	if ctx.Err() != nil {
-		return ctx.Err()
+	words := make([]uint16, r.words)
+	for i := range words {
+		words[i] = binary.BigEndian.Uint16(reply[2+2*i:])
 	}
-	if err == nil {
-		err = send()
+	return field.Sample{Value: r.decode(words), Taken: sent}
+}
+
+func (c *client) write(ctx context.Context, r register, command field.Command, plural bool, silent *bool) error {
+	words, err := r.encode(command.Value)
+	if err != nil {
+		return field.NotSent(err)
 	}
-	if err != nil && !slices.Contains(exceptions, err) {
-		c.open, c.broken, c.brokenAt = false, err, time.Now()
-		_ = c.conn.Close() // The request's error says more.
+	var pdu []byte
+	switch {
+	case r.table == coil && plural:
+		pdu = append(pack([]byte{writeCoils}, r.address, 1), 1, byte(words[0]))
+	case r.table == coil:
+		pdu = pack([]byte{writeCoil}, r.address, words[0]*coilOn)
+	case plural:
+		pdu = pack(append(pack([]byte{writeRegisters}, r.address, uint16(r.words)), byte(2*r.words)), words...)
+	default:
+		pdu = pack([]byte{writeRegister}, r.address, words[0])
+	}
+	const echoBytes = 5
+	reply, _, err := c.ask(ctx, pdu, &command, silent)
+	switch {
+	case errors.Is(err, acknowledge):
+		return nil
+	case err == nil && !bytes.Equal(reply, pdu[:echoBytes]):
+		return fmt.Errorf("the device answers a write with % x", reply)
 	}
 	return err
 }

@@ -3,52 +3,265 @@ package modbus
 import (
 	"context"
 	"errors"
-	"io"
+	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/rtu"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
-func TestSilentDeviceCostsWaitingWritesOneTimeoutAndGetsNoExpiredOne(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
+// rig is a device, and a gateway's clients of it.
+type rig struct {
+	*rtu.Faulty
+	t       *testing.T
+	clients Clients
+	devices []field.Device
+}
+
+func duration(text string) (d field.Duration) {
+	tooltest.Must(0, d.UnmarshalText([]byte(text)))
+	return d
+}
+
+func newRig(t *testing.T, settings ...field.Settings) *rig {
+	t.Parallel()
+	r := &rig{Faulty: tooltest.Must(rtu.NewFaulty("127.0.0.1:0")), t: t}
+	t.Cleanup(r.Close)
+	for _, s := range settings {
+		s.Address = r.Address
+		r.devices = append(r.devices, tooltest.Must(r.clients.New(s)))
 	}
-	defer func() { _ = listener.Close() }()
-	var connections atomic.Int32
-	go func() {
-		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			connections.Add(1)
-			_, _ = io.Copy(io.Discard, conn)
-			_ = conn.Close()
-		}
-	}()
-	device, err := NewClient(field.Settings{Address: listener.Addr().String()})
-	if err != nil {
-		t.Fatal(err)
+	return r
+}
+
+func (r *rig) run() {
+	var running sync.WaitGroup
+	r.t.Cleanup(running.Wait)
+	for _, d := range r.devices {
+		running.Go(func() { tooltest.Must(0, d.Run(r.t.Context())) })
 	}
-	out, err := device.Output(field.Address{At: "coil 0"})
-	if err != nil {
-		t.Fatal(err)
+}
+
+func (r *rig) coil(address int) field.Output {
+	return tooltest.Must(r.devices[0].Output(field.Address{At: fmt.Sprint("coil ", address)}))
+}
+
+func (r *rig) write(out field.Output, value float64) error {
+	return out.Write(r.t.Context(), field.Command{Value: value, Order: "x", Expires: time.Now().Add(time.Minute)})
+}
+
+// wantCommands compares the values that the device has been given.
+func (r *rig) wantCommands(want string) {
+	r.t.Helper()
+	var got []uint16
+	for _, change := range r.History() {
+		got = append(got, change.Value)
 	}
-	expired, cancel := context.WithCancel(t.Context())
-	cancel()
-	if err := out.Write(expired, 1); !errors.Is(err, context.Canceled) {
-		t.Errorf("an expired write gave %v", err)
+	if fmt.Sprint(got) != want {
+		r.t.Errorf("the device got %v, want %s", got, want)
 	}
-	var writes sync.WaitGroup
-	for range 10 {
-		writes.Go(func() {
-			if out.Write(t.Context(), 1) == nil {
-				t.Error("an unanswered write counts as done")
+}
+
+var (
+	patient = field.Settings{Timeout: duration("1m")}
+	hasty   = field.Settings{Timeout: duration("500ms")}
+)
+
+func TestNoByteOfACommandOutlivesItsAttempt(t *testing.T) {
+	for how, end := range map[string]func(*rig, field.Output) error{
+		"timed out": func(r *rig, out field.Output) error { return r.write(out, 1) },
+		"expired": func(_ *rig, out field.Output) error {
+			return out.Write(t.Context(), field.Command{Value: 1, Order: "x", Expires: time.Now().Add(100 * time.Millisecond)})
+		},
+		"overtaken": func(_ *rig, out field.Output) error {
+			ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+			defer cancel()
+			return out.Write(ctx, field.Command{Value: 1, Order: "x", Expires: time.Now().Add(time.Minute)})
+		},
+	} {
+		t.Run(how, func(t *testing.T) {
+			r := newRig(t, map[bool]field.Settings{true: hasty, false: patient}[how == "timed out"])
+			out := r.coil(0)
+			r.run()
+			tooltest.Must(out.Read(t.Context()))
+			tooltest.Must(out.Read(t.Context()))
+			r.Cut(true)
+			if end(r, out) == nil {
+				t.Error("a write across a dead link counts as done")
 			}
+			r.Cut(false)
+			tooltest.Must(0, r.write(out, 0))
+			time.Sleep(1500 * time.Millisecond) // The kernel would have tried again twice.
+			r.wantCommands("[0]")
 		})
 	}
-	writes.Wait()
-	if got := connections.Load(); got != 1 {
-		t.Errorf("%d connections, want 1", got)
+}
+
+func TestKernelGivesUpACommandWhileTheGatewayIsPaused(t *testing.T) {
+	r := newRig(t)
+	conn := tooltest.Must(field.Dial(t.Context(), r.Address, time.Minute))
+	defer func() { _ = conn.Close() }()
+	tooltest.Must(conn.Write([]byte{0, 1, 0, 0, 0, 6, 1, 1, 0, 0, 0, 1}))
+	tooltest.Must(conn.Read(make([]byte, maxFrameBytes)))
+	r.Cut(true)
+	tooltest.Must(0, errors.Join(field.GiveUpAfter(conn, 100*time.Millisecond), conn.SetReadDeadline(time.Now().Add(30*time.Second))))
+	tooltest.Must(conn.Write([]byte{0, 2, 0, 0, 0, 6, 1, 5, 0, 0, 0xff, 0}))
+	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, syscall.ETIMEDOUT) {
+		t.Errorf("the connection ends with %v", err)
+	}
+}
+
+func TestFailedWriteSaysWhetherItCanHaveTaken(t *testing.T) {
+	r := newRig(t, patient)
+	out := r.coil(3)
+	r.run()
+	if err := out.Write(t.Context(), field.Command{Order: "x", Expires: time.Now()}); !errors.Is(err, field.ErrNotSent) {
+		t.Errorf("an expired write gave %v", err)
+	}
+	r.wantCommands("[]")
+	for reply, want := range map[string]string{"\x85\x05": "accepted", "\x85\x06": "refused", "\x85\x04": "unknown", "\x85\x0b": "unknown", "\x05\x00\x00\xff\x00": "unknown"} {
+		r.Answer(func(q *rtu.Request) { q.Reply([]byte(reply)...) })
+		err := r.write(out, 1)
+		if (err == nil) != (want == "accepted") || errors.Is(err, field.ErrRefused) != (want == "refused") || errors.Is(err, field.ErrNotSent) {
+			t.Errorf("% x gave %v, want %s", reply, err, want)
+		}
+	}
+}
+
+func TestCommandGoesAheadOfPollsAndSilentRegistersStarveNoOther(t *testing.T) {
+	r := newRig(t, field.Settings{Timeout: duration("200ms"), Poll: duration("1ms")})
+	const silent = 8
+	asked := make(chan uint16, 10_000)
+	r.Answer(func(q *rtu.Request) {
+		asked <- q.Address
+		if q.Address == 0 || q.Address > silent {
+			q.Reply(q.Do()...)
+		}
+	})
+	for address := range 1 + silent {
+		tooltest.Must(0, r.devices[0].Input(field.Address{At: fmt.Sprint("coil ", address)}, func(field.Sample) {}))
+	}
+	out := r.coil(99)
+	r.run()
+	before := func(address uint16) (n int) {
+		for <-asked != address {
+			n++
+		}
+		return n
+	}
+	<-asked
+	tooltest.Must(0, r.write(out, 1))
+	if n := before(99); n > silent/2 {
+		t.Errorf("the command waited for %d polls", n)
+	}
+	for range 2 * silent {
+		<-asked
+	}
+	before(0)
+	if n := before(0) + before(0); n > silent/2 {
+		t.Errorf("a sound point waited for %d silent ones", n)
+	}
+}
+
+func TestLateReplyIsNotTakenForAnother(t *testing.T) {
+	r := newRig(t, hasty)
+	var late atomic.Pointer[rtu.Request]
+	r.Answer(func(q *rtu.Request) {
+		if q.Function == writeCoil {
+			late.Store(q)
+			return
+		}
+		old := *late.Load()
+		old.Conn = q.Conn
+		old.Reply(1, 1, 1)
+		q.Reply(q.Do()...)
+	})
+	out := r.coil(0)
+	r.run()
+	if r.write(out, 1) == nil {
+		t.Error("an unanswered write counts as done")
+	}
+	if value, err := out.Read(t.Context()); value != 0 || err != nil {
+		t.Errorf("it reads %v, %v", value, err)
+	}
+}
+
+func TestMetersWordForNoValueIsNoReading(t *testing.T) {
+	for _, c := range []struct {
+		kind  string
+		words []uint16
+		none  bool
+	}{
+		{"int16", []uint16{0x8000}, true}, {"int16", []uint16{0x7fff}, true}, {"uint16", []uint16{0x8000}, true}, {"uint16", []uint16{0xffff}, true},
+		{"int32", []uint16{0x8000, 0}, true}, {"uint32", []uint16{0xffff, 0xffff}, true}, {"float32", []uint16{0xff7f, 0xffff}, true},
+		{"int16", []uint16{0xffff}, false}, {"int32", []uint16{0, 0x8000}, false}, {"float32", []uint16{0x4700, 0}, false},
+	} {
+		r := tooltest.Must(parseRegister(field.Address{At: "input 0", Type: c.kind}, false))
+		if r.meansNoValue(r.decode(c.words)) != c.none {
+			t.Errorf("%+v", c)
+		}
+	}
+	r := newRig(t, patient)
+	r.Set(0, 0x8000)
+	samples := make(chan field.Sample, 1000)
+	tooltest.Must(0, r.devices[0].Input(field.Address{At: "input 0", Type: "int16"}, func(s field.Sample) { samples <- s }))
+	r.run()
+	if s := <-samples; s.Err == nil {
+		t.Errorf("it reads %v", s.Value)
+	}
+}
+
+func TestDevicesWithHabitsOfTheirOwnGetEachCommandOnce(t *testing.T) {
+	var only atomic.Pointer[net.Conn]
+	for name, c := range map[string]struct {
+		pause  field.Duration
+		answer func(*rtu.Request)
+	}{
+		"takes only functions 15 and 16": {answer: func(q *rtu.Request) {
+			if q.Function == writeCoil || q.Function == writeRegister {
+				q.Reply(q.Function|exceptionBit, 1)
+			} else {
+				q.Reply(q.Do()...)
+			}
+		}},
+		"closes after each reply": {answer: func(q *rtu.Request) {
+			q.Reply(q.Do()...)
+			_ = q.Conn.Close()
+		}},
+		"needs a pause after connecting": {duration("1s"), func(q *rtu.Request) {
+			if time.Since(q.Opened) > 100*time.Millisecond {
+				q.Reply(q.Do()...)
+			}
+		}},
+		"takes one connection for all units": {answer: func(q *rtu.Request) {
+			if only.CompareAndSwap(nil, &q.Conn); *only.Load() == q.Conn {
+				q.Reply(q.Do()...)
+			}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := field.Settings{Timeout: duration("10s"), ConnectPause: c.pause}
+			other := s
+			other.Unit = new(uint8(2))
+			r := newRig(t, s, other)
+			r.Answer(c.answer)
+			outputs := []field.Output{r.coil(0), tooltest.Must(r.devices[1].Output(field.Address{At: "holding 4", Type: "uint16"}))}
+			r.run()
+			for _, value := range []float64{1, 0} {
+				for _, out := range outputs {
+					err := r.write(out, value)
+					if read, readErr := out.Read(t.Context()); errors.Join(err, readErr) != nil || read != value {
+						t.Fatalf("%s: %v, and it reads %v, %v", out.At, err, read, readErr)
+					}
+				}
+			}
+			r.wantCommands("[1 1 0 0]")
+		})
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"net"
 	"slices"
 	"strconv"
 	"strings"
@@ -83,7 +82,9 @@ func (r register) decode(words []uint16) float64 {
 	}
 	switch {
 	case r.float:
-		return float64(math.Float32frombits(bits))
+		// The meter means the shortest decimal that has these bits: 49.3, and not 49.299999.
+		value, _ := strconv.ParseFloat(strconv.FormatFloat(float64(math.Float32frombits(bits)), 'g', -1, 32), 64)
+		return value
 	case r.least < 0:
 		return float64(int32(bits))
 	}
@@ -107,16 +108,34 @@ func (r register) encode(value float64) ([]uint16, error) {
 	return words, nil
 }
 
-func (r register) check(value float64) error {
-	_, err := r.encode(value)
-	return err
+func (r register) held(value float64) (float64, error) {
+	words, err := r.encode(value)
+	if err != nil {
+		return 0, err
+	}
+	return r.decode(words), nil
 }
 
-func url(address string) (string, error) {
-	address = strings.TrimPrefix(address, "tcp://")
-	_, port, _ := net.SplitHostPort(address) // A bad address has no port.
-	if _, err := strconv.ParseUint(port, 10, 16); err != nil {
+// meansNoValue reports whether a reading is one by which meters say that they have none: the sign bit alone, or the type's highest number.
+func (r register) meansNoValue(value float64) bool {
+	if r.float {
+		return math.Abs(float64(float32(value))) == math.MaxFloat32
+	}
+	return !r.isBit() && (value == r.most || math.Abs(value) == float64(uint32(1)<<(16*r.words-1)))
+}
+
+// cells names the coil or the registers that r takes up on a device.
+func (r register) cells(device string) (names []string) {
+	for i := range r.words {
+		names = append(names, fmt.Sprintf("%s %d of %s", r.table, int(r.address)+i, device))
+	}
+	return names
+}
+
+func hostAndPort(address string) (string, error) {
+	address, ok := field.OneSpelling(strings.TrimPrefix(address, "tcp://"))
+	if !ok {
 		return "", fmt.Errorf(`address: %q is not a host and a port, such as "192.0.2.10:502"`, address)
 	}
-	return "tcp://" + address, nil
+	return address, nil
 }

@@ -20,6 +20,7 @@ func TestNumbersLieInRegistersAsDevicesExpect(t *testing.T) {
 		{"int32", true, -2, []uint16{0xfffe, 0xffff}},
 		{"float32", false, 49.5, []uint16{0x4246, 0}},
 		{"float32", true, 49.5, []uint16{0, 0x4246}},
+		{"float32", false, 49.3, []uint16{0x4245, 0x3333}},
 		{"uint16", false, 65536, nil},
 		{"uint32", false, -1, nil},
 		{"int16", false, 32767.6, nil},

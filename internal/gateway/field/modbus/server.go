@@ -3,7 +3,9 @@ package modbus
 import (
 	"context"
 	"errors"
-	"fmt"
+	"io"
+	"log"
+	"strings"
 	"sync"
 
 	"github.com/simonvetter/modbus"
@@ -17,6 +19,7 @@ const maxReaders = 32
 // server shows the gateway's outputs to whoever reads them. Modbus has no authentication, so it takes no writes.
 type server struct {
 	*modbus.ModbusServer
+	address      string
 	lowWordFirst bool
 	taken        map[cell]bool
 
@@ -31,12 +34,12 @@ type cell struct {
 
 // NewServer returns a device that serves its outputs over Modbus TCP, under any unit id.
 func NewServer(settings field.Settings) (field.Device, error) {
-	address, err := url(settings.Address)
+	address, err := hostAndPort(settings.Address)
 	if err := errors.Join(err, field.Only(settings, "protocol", "address", "low_word_first")); err != nil {
 		return nil, err
 	}
-	s := &server{lowWordFirst: settings.LowWordFirst, taken: map[cell]bool{}, cells: map[cell]uint16{}}
-	s.ModbusServer, err = modbus.NewServer(&modbus.ServerConfiguration{URL: address, MaxClients: maxReaders, Logger: quiet}, s)
+	s := &server{address: address, lowWordFirst: settings.LowWordFirst, taken: map[cell]bool{}, cells: map[cell]uint16{}}
+	s.ModbusServer, err = modbus.NewServer(&modbus.ServerConfiguration{URL: "tcp://" + strings.TrimPrefix(settings.Address, "tcp://"), MaxClients: maxReaders, Logger: log.New(io.Discard, "", 0)}, s)
 	return s, err
 }
 
@@ -47,13 +50,10 @@ func (s *server) Input(field.Address, func(field.Sample)) error {
 func (s *server) Output(at field.Address) (field.Output, error) {
 	r, err := parseRegister(at, s.lowWordFirst)
 	for i := range uint16(r.words) {
-		if s.taken[cell{r.table, r.address + i}] {
-			err = fmt.Errorf("at: another point lies at %s %d", r.table, r.address+i)
-		}
 		s.taken[cell{r.table, r.address + i}] = true
 	}
-	return field.Output{At: r.String(), Volatile: true, Check: r.check, Write: func(_ context.Context, value float64) error {
-		words, err := r.encode(value)
+	return field.Output{At: r.String(), Cells: r.cells("the server at " + s.address), Volatile: true, Held: r.held, Write: func(_ context.Context, c field.Command) error {
+		words, err := r.encode(c.Value)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		for i, word := range words {

@@ -1,4 +1,4 @@
-// Package mqtt is MQTT 3.1.1 for the gateway.
+// Package mqtt is MQTT 5 for the gateway. Earlier versions cannot make a command expire, and do not say that one was denied.
 package mqtt
 
 import (
@@ -6,43 +6,43 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
-	"net/url"
-	"os"
-	"slices"
-	"strconv"
+	"net"
 	"strings"
 	"sync/atomic"
 	"time"
 
-	paho "github.com/eclipse/paho.mqtt.golang"
+	"github.com/eclipse/paho.golang/packets"
+	"github.com/eclipse/paho.golang/paho"
 
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
-	"github.com/quarantine-mesh/qmesh/internal/settings"
 )
 
 const (
-	defaultTimeout = 2 * time.Second
-	keepAlive      = 5 * time.Second
-	redialAfter    = 500 * time.Millisecond
+	keepAliveSeconds = 5
+	redialAfter      = 500 * time.Millisecond
 	// Measurements come at most once, since a late repeat would pass for a new one. Outputs are confirmed.
 	atMostOnce, atLeastOnce = 0, 1
-	subscriptionRefused     = 0x80
+	// expiryMargin is taken off a command's life, since a broker counts it in whole seconds of its own clock.
+	expiryMargin = time.Second
 )
 
 var errNoBroker = errors.New("no connection to the broker")
 
-// broker makes a new client with a clean session for each connection. The library's own
-// reconnecting would send an unconfirmed order again later, when it may have expired.
+// broker makes a new client with a clean session for each connection. One that
+// resumed its session would send an unconfirmed command again later, when it may have expired.
 type broker struct {
-	options *paho.ClientOptions
-	timeout time.Duration
-	inputs  map[string][]subscriber
-	client  atomic.Pointer[paho.Client]
-	// lost is why there is no client.
+	access
+	inputs map[string][]subscriber
+	live   atomic.Pointer[session]
+	// lost is why there is no session.
 	lost atomic.Pointer[error]
+}
+
+type session struct {
+	*paho.Client
+	socket *net.TCPConn
 }
 
 type subscriber struct {
@@ -52,38 +52,10 @@ type subscriber struct {
 
 // New returns a device that is a client of an MQTT broker.
 func New(s field.Settings) (field.Device, error) {
-	if !strings.Contains(s.Address, "://") {
-		s.Address = "mqtt://" + s.Address
-	}
-	address, err := url.Parse(s.Address)
-	if err != nil || address.Port() == "" || !slices.Contains([]string{"mqtt", "mqtts", "tcp", "ssl"}, address.Scheme) {
-		return nil, fmt.Errorf(`address: %q is not like "mqtt://192.0.2.20:1883" or "mqtts://broker:8883"`, s.Address)
-	}
-	b := &broker{timeout: s.Timeout.Or(defaultTimeout), inputs: map[string][]subscriber{}}
+	a, err := readAccess(s)
+	b := &broker{access: a, inputs: map[string][]subscriber{}}
 	b.lost.Store(&errNoBroker)
-	b.options = paho.NewClientOptions().AddBroker(address.String()).SetProtocolVersion(4).SetAutoReconnect(false).SetUsername(s.Username).
-		SetConnectTimeout(b.timeout).SetWriteTimeout(b.timeout).SetPingTimeout(b.timeout).SetKeepAlive(keepAlive)
-	if s.PasswordFile != "" {
-		password, err := settings.ReadText(s.PasswordFile)
-		if err != nil {
-			return nil, fmt.Errorf("password_file: %w", err)
-		}
-		b.options.SetPassword(strings.TrimRight(string(password), "\r\n"))
-	}
-	if s.CAFile != "" {
-		pem, err := os.ReadFile(s.CAFile)
-		roots := x509.NewCertPool()
-		switch {
-		case err != nil:
-			return nil, fmt.Errorf("ca_file: %w", err)
-		case !roots.AppendCertsFromPEM(pem):
-			return nil, errors.New("ca_file: it holds no certificate in PEM form")
-		case address.Scheme == "mqtt" || address.Scheme == "tcp":
-			return nil, errors.New(`ca_file: the address must begin with "mqtts://" for TLS to be used`)
-		}
-		b.options.SetTLSConfig(&tls.Config{RootCAs: roots})
-	}
-	return b, field.Only(s, "protocol", "address", "timeout", "username", "password_file", "ca_file")
+	return b, err
 }
 
 func checkTopic(topic string) error {
@@ -102,67 +74,130 @@ func (b *broker) Input(at field.Address, report func(field.Sample)) error {
 }
 
 func (b *broker) Output(at field.Address) (field.Output, error) {
-	write := func(ctx context.Context, value float64) error {
-		client := b.client.Load()
-		if client == nil || ctx.Err() != nil {
-			return cmp.Or(ctx.Err(), *b.lost.Load())
-		}
-		// It is not retained, so that a device which subscribes later gets no expired order.
-		return b.await(ctx, (*client).Publish(at.At, atLeastOnce, false, strconv.FormatFloat(value, 'f', -1, 64)))
+	asJSON := strings.EqualFold(at.Payload, "json")
+	if at.Payload != "" && !asJSON && !strings.EqualFold(at.Payload, "number") {
+		return field.Output{}, fmt.Errorf(`payload: %q is neither "number" nor "json"`, at.Payload)
 	}
-	return field.Output{At: at.At, Write: write, Check: func(float64) error { return nil }}, errors.Join(checkTopic(at.At), field.Only(at, "at"))
+	return field.Output{
+		At: at.At, Cells: []string{fmt.Sprintf("topic %s at %s", at.At, b.name)},
+		Held:  func(value float64) (float64, error) { return value, nil },
+		Write: func(ctx context.Context, c field.Command) error { return b.publish(ctx, at.At, c, asJSON) },
+	}, errors.Join(checkTopic(at.At), field.Only(at, "at", "payload"))
 }
 
-func (b *broker) await(ctx context.Context, token paho.Token) error {
-	select {
-	case <-token.Done():
-		return token.Error()
-	case <-time.After(b.timeout):
-		return errors.New("the broker does not answer")
-	case <-ctx.Done():
-		return ctx.Err()
+// publish retains nothing, so that a device which subscribes later gets no old command.
+func (b *broker) publish(ctx context.Context, topic string, c field.Command, asJSON bool) error {
+	s := b.live.Load()
+	payload, err := encode(c, asJSON)
+	if s == nil || err != nil {
+		return field.NotSent(cmp.Or(err, *b.lost.Load()))
 	}
+	left, err := c.Begin(ctx)
+	if err != nil {
+		return err
+	}
+	seconds := uint32(max(left-expiryMargin, 0) / time.Second)
+	if seconds == 0 {
+		return field.NotSent(errors.New("it expires sooner than a broker can count"))
+	}
+	limit := min(b.timeout, left-expiryMargin)
+	if err := field.GiveUpAfter(s.socket, limit); err != nil {
+		return field.NotSent(err)
+	}
+	attempt, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	defer context.AfterFunc(attempt, func() { b.end(s) })()
+	properties := &paho.PublishProperties{MessageExpiry: &seconds}
+	if c.Order != "" {
+		properties.User.Add("order", c.Order).Add("expires", stamp(c.Expires))
+	}
+	answer, err := s.Publish(attempt, &paho.Publish{Topic: topic, QoS: atLeastOnce, Payload: payload, Properties: properties})
+	switch {
+	case answer == nil && errors.Is(err, paho.ErrInvalidArguments):
+		return field.NotSent(err)
+	case answer == nil:
+		b.end(s)
+		return fmt.Errorf("the broker does not answer: %w", err)
+	case err != nil:
+		return fmt.Errorf("%w by the broker: %w", field.ErrRefused, err)
+	case answer.ReasonCode == packets.PubackNoMatchingSubscribers && c.Order != "":
+		return fmt.Errorf("%w by the broker: no device subscribes to the topic", field.ErrRefused)
+	}
+	return nil
+}
+
+// end drops a connection, with all that it has not delivered.
+func (b *broker) end(s *session) {
+	b.live.CompareAndSwap(s, nil)
+	_ = s.socket.Close() // It may be closed already.
 }
 
 func (b *broker) Run(ctx context.Context) error {
 	for alive := true; alive; alive = field.Sleep(ctx, redialAfter) {
-		err := fmt.Errorf("%w: %w", errNoBroker, b.session(ctx))
+		err := fmt.Errorf("%w: %w", errNoBroker, b.attend(ctx))
 		b.lost.Store(&err)
-		for _, subscribers := range b.inputs {
-			for _, s := range subscribers {
-				s.report(field.Sample{Err: err})
-			}
+		for topic := range b.inputs {
+			b.fail(topic, err)
 		}
 	}
 	return nil
 }
 
-// session returns why a connection has ended.
-func (b *broker) session(ctx context.Context) error {
-	life, end := context.WithCancelCause(ctx)
-	defer end(nil)
-	client := paho.NewClient(b.options.SetClientID("qmesh" + rand.Text()[:18]).SetConnectionLostHandler(func(_ paho.Client, err error) { end(err) }))
-	defer client.Disconnect(0)
-	if err := b.await(life, client.Connect()); err != nil {
+func (b *broker) fail(topic string, err error) {
+	for _, s := range b.inputs[topic] {
+		s.report(field.Sample{Err: err})
+	}
+}
+
+func (b *broker) receive(m paho.PublishReceived) (bool, error) {
+	for _, s := range b.inputs[m.Packet.Topic] {
+		s.report(parse(s.Address, m.Packet.Payload, m.Packet.Retain, time.Now()))
+	}
+	return true, nil
+}
+
+// attend makes a connection, and returns why it has ended.
+func (b *broker) attend(ctx context.Context) error {
+	socket, err := field.Dial(ctx, b.address, b.timeout)
+	if err != nil {
 		return err
 	}
-	b.client.Store(&client)
-	defer b.client.Store(nil)
-	for topic, subscribers := range b.inputs {
-		token := client.Subscribe(topic, atMostOnce, func(_ paho.Client, m paho.Message) {
-			for _, s := range subscribers {
-				s.report(parse(s.Address, m.Payload(), m.Retained(), time.Now()))
-			}
-		})
-		if err := b.await(life, token); err != nil {
+	s, conn := &session{socket: socket}, net.Conn(socket)
+	defer b.end(s)
+	life, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	if b.tls != nil {
+		secure := tls.Client(socket, b.tls)
+		brief, cancel := context.WithTimeout(life, b.timeout)
+		defer cancel()
+		if err := secure.HandshakeContext(brief); err != nil {
 			return err
 		}
-		if token.(*paho.SubscribeToken).Result()[topic] == subscriptionRefused {
-			for _, s := range subscribers {
-				s.report(field.Sample{Err: fmt.Errorf("the broker refuses a subscription to %q", topic)})
-			}
+		conn = secure
+	}
+	s.Client = paho.NewClient(paho.ClientConfig{
+		Conn: packets.NewThreadSafeConn(conn), PacketTimeout: b.timeout, OnClientError: end,
+		OnPublishReceived: []func(paho.PublishReceived) (bool, error){b.receive},
+	})
+	answer, err := s.Connect(life, &paho.Connect{
+		ClientID: "qmesh" + rand.Text()[:18], CleanStart: true, KeepAlive: keepAliveSeconds,
+		Username: b.username, UsernameFlag: b.username != "", Password: b.password, PasswordFlag: b.password != nil,
+	})
+	if err != nil && answer != nil {
+		return fmt.Errorf("%w: %s", err, (&packets.Connack{ReasonCode: answer.ReasonCode}).Reason())
+	} else if err != nil {
+		return fmt.Errorf("it does not answer in MQTT 5: %w", err)
+	}
+	for topic := range b.inputs {
+		// A bridge sends an old value again as if it were new. Only the flag that it was published with shows this.
+		answer, err := s.Subscribe(life, &paho.Subscribe{Subscriptions: []paho.SubscribeOptions{{Topic: topic, QoS: atMostOnce, RetainAsPublished: true}}})
+		if err != nil && answer == nil {
+			return err
+		} else if err != nil {
+			b.fail(topic, fmt.Errorf("the broker refuses a subscription to %q", topic))
 		}
 	}
+	b.live.Store(s)
 	<-life.Done()
 	return context.Cause(life)
 }

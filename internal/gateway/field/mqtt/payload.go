@@ -2,7 +2,6 @@ package mqtt
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -16,29 +15,58 @@ const millisecondsFrom = 1e11
 
 // parse reads a payload: a number, or a JSON object with the number under at.Key.
 func parse(at field.Address, payload []byte, retained bool, now time.Time) field.Sample {
-	if retained && at.TimeKey == "" {
-		return field.Sample{Err: errors.New("the broker has only a retained value, of unknown age")}
-	}
-	sample := field.Sample{Taken: now}
+	sample := field.Sample{Taken: now, Retained: retained}
 	if at.Key == "" {
 		sample.Value, sample.Err = number(string(payload))
 		return sample
 	}
-	var object map[string]json.RawMessage
-	if err := json.Unmarshal(payload, &object); err != nil {
+	if json.Unmarshal(payload, new(map[string]json.RawMessage)) != nil {
 		return field.Sample{Err: fmt.Errorf("%.40q is no JSON object", payload)}
 	}
-	sample.Value, sample.Err = number(string(object[at.Key]))
+	value := member(payload, at.Key)
+	if value == nil {
+		return field.Sample{Err: fmt.Errorf("%w: the last message has no field %q", field.ErrNoNews, at.Key)}
+	}
+	sample.Value, sample.Err = number(string(value))
 	if sample.Err != nil {
 		return field.Sample{Err: fmt.Errorf("field %q: %w", at.Key, sample.Err)}
 	}
 	if at.TimeKey != "" {
-		taken, err := moment(string(object[at.TimeKey]))
-		// From here on the age runs by the monotonic clock.
-		sample.Taken, sample.Err = now.Add(taken.Sub(now)), err
+		sample.Dated, sample.Err = moment(string(member(payload, at.TimeKey)))
 	}
 	return sample
 }
+
+// member returns the field of a JSON object that has a name, or else that lies at a path such as "ENERGY.Frequency" or "phases.0".
+func member(value json.RawMessage, path string) json.RawMessage {
+	fields := map[string]json.RawMessage{}
+	if json.Unmarshal(value, &fields) != nil {
+		var list []json.RawMessage
+		_ = json.Unmarshal(value, &list) // Anything else has no fields.
+		for i, item := range list {
+			fields[strconv.Itoa(i)] = item
+		}
+	}
+	first, rest, nested := strings.Cut(path, ".")
+	if fields[path] != nil || !nested {
+		return fields[path]
+	}
+	return member(fields[first], rest)
+}
+
+// encode returns a command's payload: the bare number, or JSON that lets a device refuse a late or repeated one.
+func encode(c field.Command, asJSON bool) ([]byte, error) {
+	if !asJSON {
+		return strconv.AppendFloat(nil, c.Value, 'f', -1, 64), nil
+	}
+	return json.Marshal(struct {
+		Value   float64 `json:"value"`
+		Order   string  `json:"order,omitempty"`
+		Expires string  `json:"expires"`
+	}{c.Value, c.Order, stamp(c.Expires)})
+}
+
+func stamp(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.000Z") }
 
 func number(text string) (float64, error) {
 	text = strings.Trim(text, "\" \t\r\n")

@@ -1,6 +1,7 @@
 package mqtt
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -19,11 +20,14 @@ func TestPayloadGivesAValueWithItsAgeOrAnError(t *testing.T) {
 	}{
 		{plain, " 1\r\n", false, 0},
 		{plain, "TRUE", false, 0},
-		{plain, "1", true, refused},
+		{plain, "1", true, 0},
 		{plain, "", false, refused},
 		{plain, "1 Hz", false, refused},
 		{keyed, `{"v": "1.0"}`, false, 0},
-		{keyed, `{"v": 1}`, true, refused},
+		{field.Address{Key: "a.v"}, `{"a": {"v": 1}}`, false, 0},
+		{field.Address{Key: "a.v"}, `{"a.v": 1}`, false, 0},
+		{field.Address{Key: "a.1.v", TimeKey: "b.t"}, `{"a": [{"v": 2}, {"v": 1}], "b": {"t": 1799999999}}`, false, time.Second},
+		{field.Address{Key: "a.v.w"}, `{"a": {"v": 1}}`, false, refused},
 		{keyed, `{"v": null}`, false, refused},
 		{keyed, `{"w": 1}`, false, refused},
 		{keyed, `1`, false, refused},
@@ -34,7 +38,7 @@ func TestPayloadGivesAValueWithItsAgeOrAnError(t *testing.T) {
 		{dated, `{"v": 1}`, false, refused},
 	} {
 		s := parse(c.at, []byte(c.payload), c.retained, now)
-		if (s.Err != nil) != (c.age == refused) || (s.Err == nil && (s.Value != 1 || now.Sub(s.Taken) != c.age)) {
+		if (s.Err != nil) != (c.age == refused) || (s.Err == nil && (s.Value != 1 || s.Retained != c.retained || now.Sub(cmp.Or(s.Dated, s.Taken)) != c.age)) {
 			t.Errorf("%+v: got %+v", c, s)
 		}
 	}

@@ -111,6 +111,7 @@ func (d *demo) startGateway(ctx context.Context, dir string, i int, ip string) e
 	}
 	stopRTU, err := rtu.RTU{
 		Input: func(uint16) uint16 { return uint16(math.Round((d.power.frequency() + d.meterError(i)) * 1000)) },
+		Coil:  func(uint16) bool { return d.power.commandsSoFar()[i] > 0 },
 		SetCoil: func(uint16, bool) {
 			d.power.openBreaker(i)
 			d.say("%s opens its breaker, and sheds %d MW", substations[i].name, feederMW)

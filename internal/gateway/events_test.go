@@ -1,0 +1,148 @@
+package gateway
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
+
+func TestProposalOrdersOnlyWhatItWasMadeFor(t *testing.T) {
+	var id string
+	for _, tables := range []string{breakerTables, strings.Replace(breakerTables, "propose =", "#", 1)} {
+		onBench(t, tables, func(b *bench) {
+			q := b.g.questions["breaker"]
+			if q.propose != nil {
+				id = q.newID()
+			}
+			for id, want := range map[string]string{id: "hold", "by an operator": "close"} {
+				wantVote(t, b.g, &client.Motion{Authority: "main", Id: id, Body: []byte(q.name), Options: q.options, Deadline: timestamppb.Now(), Expires: timestamppb.Now()}, want)
+			}
+			o := b.outcome("breaker", "close", false)
+			o.ID = id
+			b.give(o)
+			b.want(second, "", "")
+			b.set("frequency", 48.5)
+			b.wantAsked(second, map[bool]string{true: "breaker"}[q.propose != nil])
+			o.Winner = "open"
+			b.give(o)
+			b.want(second, "a=1", "")
+		})
+	}
+}
+
+func TestSagThatDeepensIsAskedAboutAgainAndNothingIsTakenBack(t *testing.T) {
+	onBench(t, shedTables, func(b *bench) {
+		b.set("frequency", 49.3)
+		b.wantAsked(second/2, "")
+		b.wantAsked(second/2, "shed")
+		b.automatic("shed", "30")
+		b.automatic("shed", "30") // Another gateway asked at the same moment.
+		b.want(second, "a=1 topic=30", unconfirmed)
+		b.set("frequency", 48.5)
+		b.wantAsked(second, "shed")
+		b.automatic("shed", "30") // The other meters have not got there yet.
+		b.wantAsked(4*second, "")
+		b.wantAsked(second, "shed")
+		b.automatic("shed", "60")
+		b.automatic("shed", "30")
+		b.want(second, "b=1 topic=60", unconfirmed)
+		b.restart()
+		b.wantAsked(defaultRepeatAfter-time.Minute, "")
+		b.wantAsked(time.Minute+second, "shed")
+	})
+}
+
+func TestProposalLowersNoAmountThatIsStillInEffect(t *testing.T) {
+	onBench(t, strings.Replace(shedTables, `"topic"`, `"amount"`, 1), func(b *bench) {
+		b.automatic("shed", "60")
+		b.want(time.Minute, "a=1 amount=60 b=1", "")
+		b.automatic("shed", "30")
+		b.want(time.Minute, "a=1", "")
+		b.order("shed", "10")
+		b.want(time.Minute, "amount=10", "")
+	})
+}
+
+func TestValueThatHoversAtAThresholdFloodsNothing(t *testing.T) {
+	onBench(t, shedTables, func(b *bench) {
+		for _, hertz := range []float64{48.9, 49.1, 48.9, 49.6, 48.9} {
+			b.set("frequency", hertz)
+			time.Sleep(second)
+		}
+		b.wantAsked(0, "shed")
+	})
+}
+
+func TestSagJustAfterARestoreIsAskedAboutAtOnce(t *testing.T) {
+	for tables, orders := range map[string][4]string{restoreTables: {"shed", "30", "restore", "restore"}, breakerTables: {"breaker", "open", "breaker", "close"}} {
+		onBench(t, tables, func(b *bench) {
+			for range 2 {
+				b.set("frequency", 49.3)
+				b.wantAsked(second, orders[0])
+				b.automatic(orders[0], orders[1])
+				b.set("frequency", 49.8)
+				time.Sleep(second)
+				b.order(orders[2], orders[3])
+			}
+			if got := strings.Join(b.commands, " "); strings.Count(got, "a=1") != 2 || strings.Count(got, "a=0") != 2 {
+				t.Errorf("the commands are %s", got)
+			}
+		})
+	}
+}
+
+func TestGatewayRestoresOnceAndOnlyWhatAGatewayHasShed(t *testing.T) {
+	onBench(t, restoreTables, func(b *bench) {
+		b.wantAsked(time.Minute, "")
+		b.automatic("shed", "30")
+		b.want(4*second, "a=1 topic=30", unconfirmed)
+		b.wantAsked(0, "")
+		b.wantAsked(2*second, "restore")
+		b.automatic("restore", "restore")
+		b.want(second, "a=0", "")
+		b.set("a", 1) // Its protection trips it.
+		b.automatic("restore", "restore")
+		b.want(time.Minute, "", mismatched)
+		b.wantAsked(2*defaultRepeatAfter, "")
+
+		b.order("shed", "30")
+		b.wantAsked(time.Minute, "")
+		b.want(0, "a=1 topic=30", unconfirmed)
+		b.automatic("restore", "restore")
+		b.want(second, "", heldBack+" "+unconfirmed)
+		b.order("restore", "restore")
+		b.want(second, "a=0", unconfirmed)
+	})
+}
+
+func TestOnlyAnUnbrokenRunOfGoodReadingsEndsAnEvent(t *testing.T) {
+	onBench(t, breakerTables, func(b *bench) {
+		b.automatic("breaker", "open")
+		const good, low, unreadable = 50, 49, 0
+		for _, step := range [][2]float64{{good, 9}, {low, 1}, {good, 9}, {unreadable, 20}, {good, 9}, {low, 1}, {good, 11}} {
+			b.set("frequency", step[0])
+			b.wantAsked(time.Duration(step[1])*second, "")
+		}
+		b.restart()
+		b.set("frequency", low)
+		b.wantAsked(second, "breaker")
+	})
+}
+
+func TestEventsOfTheLastReleaseOpenAndHoldNoOrderBack(t *testing.T) {
+	onBench(t, shedTables, func(b *bench) {
+		b.stop()
+		tooltest.Must(0, os.WriteFile(b.g.ledger.path, []byte(`{"shed":{"slot":899610184,"from":"1999-12-31T23:59:50Z","expires":"2000-01-01T00:00:20Z","cleared":false}}`), 0o600))
+		b.start()
+		b.set("frequency", 48.5)
+		b.wantAsked(second, "shed")
+		b.automatic("shed", "60")
+		b.want(second, "a=1 b=1 topic=60", unconfirmed)
+	})
+}

@@ -1,0 +1,220 @@
+package gateway
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/client/actuator"
+	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
+
+const second = time.Second
+
+var errSilent = errors.New("no answer")
+
+func TestCommandThatHasTakenIsNotRepeatedHoweverItWasAnswered(t *testing.T) {
+	for _, answer := range []error{nil, errSilent} {
+		onBench(t, breakerTables, func(b *bench) {
+			b.with(func() { b.answer, b.unreadable = answer, errSilent })
+			b.order("breaker", "open")
+			b.want(20*second, "a=1", missed)
+			b.restart()
+			b.want(3*second, "", missed)
+			b.with(func() { b.unreadable = nil })
+			b.want(time.Minute, "", "")
+		})
+	}
+}
+
+func TestCommandIsRepeatedOnlyIfTheReadShowsThatItDidNotTake(t *testing.T) {
+	onBench(t, breakerTables, func(b *bench) {
+		b.with(func() { b.answer, b.deaf = errSilent, true })
+		b.order("breaker", "open")
+		b.want(second, "a=1", missed)
+		b.with(func() { b.answer, b.deaf = nil, false })
+		b.want(second/2, "", missed)
+		b.want(time.Minute, "a=1", "")
+
+		b.with(func() { b.deaf = true })
+		b.order("breaker", "close")
+		b.want(time.Minute, "a=0 a=0 a=0", missed)
+	})
+}
+
+func TestRefusedCommandIsTriedUntilItsOrderExpiresAndNoLonger(t *testing.T) {
+	for _, answer := range []error{field.ErrNotSent, field.ErrRefused} {
+		onBench(t, breakerTables, func(b *bench) {
+			b.with(func() { b.answer = answer })
+			b.order("breaker", "open")
+			b.want(validFor-second, "", missed)
+			b.with(func() { b.answer = nil })
+			b.want(second, "a=1", "")
+
+			b.with(func() { b.answer = answer })
+			b.order("breaker", "close")
+			b.want(validFor+second, "", missed)
+			b.with(func() { b.answer = nil })
+			b.restart()
+			b.want(watchFor-time.Minute, "", missed)
+			b.want(2*time.Minute, "", "")
+		})
+	}
+}
+
+func TestPositionConfirmsAPulseAndNothingConfirmsAnOutputWithoutReadBack(t *testing.T) {
+	onBench(t, strings.Replace(breakerTables, "value = 1 }", `value = 1, confirm = "position", confirm_value = 2, confirm_within = "5s" }`, 1), func(b *bench) {
+		b.with(func() { b.deaf = true })
+		b.order("breaker", "open")
+		b.want(4*second, "a=1", "")
+		b.set("position", 2)
+		b.want(10*second, "", "")
+		b.set("position", 1)
+		b.want(2*second, "", mismatched)
+	})
+	onBench(t, strings.Replace(breakerTables, "value = 1 }", `value = 1, confirm = "none" }`, 1), func(b *bench) {
+		b.with(func() { b.deaf, b.unreadable = true, field.ErrWriteOnly })
+		b.order("breaker", "open")
+		b.want(10*second, "a=1", unconfirmed)
+		b.order("breaker", "close")
+		b.want(10*second, "a=0", unconfirmed)
+		b.with(func() { b.answer = errSilent })
+		b.order("breaker", "open")
+		b.want(time.Minute, "a=1", missed)
+	})
+}
+
+func TestRestartWritesOnlyTheOutputsThatAreNotDone(t *testing.T) {
+	onBench(t, shedTables, func(b *bench) {
+		b.order("shed", "30")
+		b.want(second, "a=1 topic=30", unconfirmed)
+		b.with(func() { b.answer = field.ErrNotSent })
+		o := b.outcome("shed", "60", false)
+		b.give(o)
+		b.want(second, "", missed)
+		b.stop()
+		b.with(func() { b.answer = nil })
+		b.start()
+		b.give(o)
+		b.want(second, "b=1 topic=60", unconfirmed)
+		b.restart()
+		b.give(o)
+		b.want(10*second, "", unconfirmed)
+	})
+}
+
+func TestNothingIsWrittenUntilEveryAuthorityIsReadOrWhileItCannotBeRecorded(t *testing.T) {
+	onBench(t, breakerTables, func(b *bench) {
+		b.g.unread.Store(1)
+		b.order("breaker", "close")
+		b.want(second, "", "")
+		tooltest.Must(0, os.Mkdir(b.g.ledger.path+".new", 0o700))
+		b.g.unread.Store(0)
+		b.want(3*second, "", missed)
+		tooltest.Must(0, os.Remove(b.g.ledger.path+".new"))
+		b.want(second, "a=0", "")
+	})
+}
+
+func TestNewerOrderStandsFromWhicheverAuthorityAndTheConflictIsReported(t *testing.T) {
+	for _, olderComesLate := range []bool{false, true} {
+		onBench(t, breakerTables, func(b *bench) {
+			b.with(func() { b.answer = field.ErrRefused })
+			first := b.outcome("breaker", "close", true)
+			first.Slot += 1000
+			time.Sleep(second)
+			later := b.outcome("breaker", "open", true)
+			later.Authority = "south"
+			if olderComesLate {
+				first, later = later, first
+			} else {
+				b.with(func() { b.unreadable = field.ErrRefused })
+			}
+			b.give(first)
+			b.give(later)
+			b.want(5*second, "", conflicting+" "+missed)
+			b.restart()
+			b.with(func() { b.answer, b.unreadable = nil, nil })
+			b.want(5*second, "a=1", conflicting)
+			b.want(validFor, "", "")
+		})
+	}
+}
+
+func TestOrderThatIsSupersededOrWithdrawnIsNotWritten(t *testing.T) {
+	onBench(t, shedTables, func(b *bench) {
+		tooltest.Must(0, b.g.obey(t.Context(), actuator.Order{Outcome: b.outcome("shed", "60", true), Superseded: true}))
+		other := b.outcome("shed", "30", true)
+		other.Options = []string{"30", "100"}
+		b.give(other)
+		b.automatic("shed", "0")
+		b.want(second, "", "")
+
+		b.with(func() { b.answer = field.ErrNotSent })
+		b.order("shed", "60")
+		b.order("shed", "0")
+		b.with(func() { b.answer = nil })
+		b.want(second, "topic=0", unconfirmed)
+	})
+}
+
+func TestOrderThatExpiredWhileTheGatewayWasDownRaisesAnAlarmAndIsAskedForAgain(t *testing.T) {
+	onBench(t, breakerTables, func(b *bench) {
+		b.stop()
+		b.set("frequency", 49)
+		o := b.outcome("breaker", "open", false)
+		time.Sleep(40 * second)
+		b.start()
+		b.g.missed(actuator.Order{Outcome: o})
+		b.want(second, "", missed)
+		b.wantAsked(0, "breaker")
+		b.automatic("breaker", "open")
+		b.want(time.Minute, "a=1", "")
+		b.wantAsked(0, "")
+	})
+}
+
+func TestLostCoilRaisesAnAlarmAndIsWrittenAgainOnlyByANewOrder(t *testing.T) {
+	for _, after := range []time.Duration{5 * second, 10 * time.Minute} {
+		onBench(t, shedTables, func(b *bench) {
+			b.set("frequency", 48.5)
+			b.automatic("shed", "60")
+			b.want(after, "a=1 b=1 topic=60", unconfirmed)
+			b.set("a", 0)
+			b.want(2*second, "", mismatched+" "+unconfirmed)
+			b.wantAsked(0, "shed")
+			b.automatic("shed", "60")
+			b.want(second, map[bool]string{true: "a=1", false: "a=1 topic=60"}[after < validFor], unconfirmed)
+
+			// Once the event is over, the breaker may be closed by hand.
+			b.set("frequency", 50)
+			b.want(time.Minute, "", unconfirmed)
+			b.set("a", 0)
+			b.want(5*second, "", unconfirmed)
+			b.wantAsked(0, "")
+		})
+	}
+}
+
+func TestLockoutBarsARestoreForGood(t *testing.T) {
+	onBench(t, restoreTables, func(b *bench) {
+		b.set("a", 1)
+		b.set("lockout", 1)
+		time.Sleep(second)
+		b.order("restore", "restore")
+		b.want(second, "", heldBack)
+		b.set("lockout", 0)
+		b.restart()
+		b.want(5*second, "", heldBack)
+
+		b.set("lockout", 7)
+		time.Sleep(second)
+		b.order("restore", "restore")
+		b.want(5*second, "", heldBack)
+		b.with(func() { b.deaf, b.values["lockout"] = true, 0 })
+		b.want(time.Minute, "a=0", missed) // It may have tripped again, so it is not closed twice.
+	})
+}

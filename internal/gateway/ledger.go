@@ -1,0 +1,142 @@
+package gateway
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/durable"
+)
+
+// ledger remembers, across restarts, the newest order on each subject and what each output should show.
+type ledger struct {
+	path string
+
+	mu     sync.Mutex
+	events map[string]*event
+
+	// saving lets one goroutine write the file, for all that have waited meanwhile. saved is what the file holds.
+	saving sync.Mutex
+	saved  string
+}
+
+// orderRef is what is kept of an order.
+type orderRef struct {
+	Authority string    `json:"authority"`
+	Slot      uint64    `json:"slot"`
+	ID        string    `json:"id"`
+	Question  string    `json:"question"`
+	Winner    string    `json:"winner"`
+	Opened    time.Time `json:"opened"`
+	Expires   time.Time `json:"expires"`
+}
+
+// event is the newest order on a subject, with those before it that answered the same spell of one condition.
+type event struct {
+	orderRef
+	// Level is the most that they have ordered, and From is when. ByHand is set if an operator asked for that.
+	Level  string    `json:"level"`
+	From   time.Time `json:"from"`
+	ByHand bool      `json:"byHand"`
+	// Cleared is set once the condition has been false for long enough.
+	Cleared bool `json:"cleared"`
+	// Outputs outlasts the event: an output that a newer order does not write keeps its state.
+	Outputs map[string]*wanted `json:"outputs"`
+}
+
+// stage says how far an output has got with an order.
+type stage string
+
+const (
+	// due: no command can have been carried out.
+	due stage = "due"
+	// sent: one may have been, so only the read-back can justify another.
+	sent stage = "sent"
+	// taken: the read-back has shown the value. It is never written again for this order, whatever undoes it.
+	taken stage = "taken"
+	// barred: it is not to be written.
+	barred stage = "barred"
+)
+
+// wanted is an output's state: that of the newest order that writes to it.
+type wanted struct {
+	orderRef
+	Value float64 `json:"value"`
+	Stage stage   `json:"stage"`
+	// Accepted counts the commands that the device or broker has accepted.
+	Accepted int `json:"accepted,omitempty"`
+	// RaiseOnly is set if a greater amount that is in effect must stay.
+	RaiseOnly bool `json:"raiseOnly,omitempty"`
+	// ByHand is set if an operator asked for the value, so that no gateway's proposal restores it.
+	ByHand bool `json:"byHand,omitempty"`
+	// Trouble says why the value is not known to be in effect. It is empty if nothing has gone wrong.
+	Trouble string `json:"trouble,omitempty"`
+	// Conflict names another authority's order that asked for something else, and is reported until ConflictEnds.
+	Conflict     string    `json:"conflict,omitempty"`
+	ConflictEnds time.Time `json:"conflictEnds,omitzero"`
+	// Released is set once the output is no longer watched.
+	Released bool `json:"released,omitempty"`
+
+	// since is when this process learned of the order, and tried when its last write ended.
+	since, tried time.Time
+	// refused is set if the last write was, writeOnly if the device cannot read the output back, and lapsed once the expiry is logged.
+	refused, writeOnly, lapsed bool
+	// awaitsLockout is set while the lockout cannot be read.
+	awaitsLockout bool
+}
+
+func (l *ledger) load() error {
+	data, err := os.ReadFile(l.path)
+	if err == nil {
+		err = json.Unmarshal(data, &l.events)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s: %w. Check the equipment and remove the file: it records which outputs have been written", l.path, err)
+	}
+	maps.DeleteFunc(l.events, func(_ string, e *event) bool { return e == nil })
+	for _, e := range l.events {
+		maps.DeleteFunc(e.Outputs, func(_ string, w *wanted) bool { return w == nil })
+		for _, w := range e.Outputs {
+			w.since, w.tried = time.Now(), time.Now()
+		}
+	}
+	return nil
+}
+
+// save returns nil only once all changes so far would survive a power cut. The caller must not hold l.mu.
+func (l *ledger) save() error {
+	l.saving.Lock()
+	defer l.saving.Unlock()
+	l.mu.Lock()
+	data, err := json.Marshal(l.events)
+	l.mu.Unlock()
+	if err != nil || string(data) == l.saved {
+		return err
+	}
+	l.saved = ""
+	if err := durable.Replace(l.path, data); err != nil {
+		return err
+	}
+	l.saved = string(data)
+	return nil
+}
+
+// event returns a subject's event, which is empty if it has had no order. It needs l.mu.
+func (l *ledger) event(subject string) *event {
+	if l.events == nil {
+		l.events = map[string]*event{}
+	}
+	if l.events[subject] == nil {
+		l.events[subject] = &event{}
+	}
+	e := l.events[subject]
+	if e.Outputs == nil {
+		e.Outputs = map[string]*wanted{}
+	}
+	return e
+}

@@ -1,0 +1,196 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+)
+
+const (
+	defaultConfirmWithin = 2 * time.Second
+	// noReadBack is the value of confirm for an output whose state cannot be read, such as a pulse.
+	noReadBack = "none"
+)
+
+// output is a point that orders set. It has one writer, keep, and one wanted state, in the ledger.
+type output struct {
+	field.Output
+	place   place
+	subject string
+	wake    chan struct{}
+
+	// The ledger's lock guards the rest. abort ends the attempt that is under way, and logged is the last alarm in the log.
+	abort  context.CancelFunc
+	logged alarm
+}
+
+// write is a row of a question's write table.
+type write struct {
+	*output
+	question *question
+	// values holds what to write for each winner that writes anything.
+	values map[string]float64
+	// scale is 0 unless the amount itself is written.
+	scale float64
+	// readBack shows the output's state. It is nil if nothing does.
+	readBack func(context.Context) field.Sample
+	// shown returns what readBack gives once a value has taken, which it may take so long to do.
+	shown  func(value float64) float64
+	within time.Duration
+	// lockout bars the row unless it reads 0. It may be nil.
+	lockout *point
+}
+
+// key names the output in the ledger.
+func (o *output) key() string { return o.Cells[0] }
+
+// claim prepares a point for one owner, who alone may write to any part of it.
+func (g *Gateway) claim(owner string, p place) (field.Output, error) {
+	device, err := lookUp("device", p.Device, g.devices)
+	if err != nil {
+		return field.Output{}, err
+	}
+	out, err := device.Output(p.Address)
+	if err != nil {
+		return out, err
+	}
+	for _, cell := range out.Cells {
+		if other, taken := g.owners[cell]; taken {
+			return out, fmt.Errorf("at: %q overlaps what %s writes, in %s", p.At, other, cell)
+		}
+		g.owners[cell] = owner
+	}
+	return out, nil
+}
+
+// outputAt returns the output of a row. Rows share one only if their orders supersede each other, and they describe it alike.
+func (g *Gateway) outputAt(q *question, p place) (*output, error) {
+	out, err := g.claim("question."+q.name, p)
+	at := slices.IndexFunc(g.outputs, func(o *output) bool {
+		return o.subject == q.subject && o.place.Device == p.Device && slices.Equal(o.Cells, out.Cells) &&
+			strings.EqualFold(o.place.Type, p.Type) && strings.EqualFold(o.place.Payload, p.Payload)
+	})
+	switch {
+	case at >= 0:
+		return g.outputs[at], nil
+	case err != nil:
+		return nil, err
+	case out.Volatile:
+		return nil, errors.New("device: it forgets its values when the gateway restarts, so it can show health but cannot carry orders")
+	}
+	o := &output{Output: out, place: p, subject: q.subject, wake: make(chan struct{}, 1), abort: func() {}}
+	g.outputs = append(g.outputs, o)
+	return o, nil
+}
+
+func (g *Gateway) addWrite(q *question, c writeConfig) (err error) {
+	w := &write{question: q, values: map[string]float64{}, within: c.ConfirmWithin.Or(defaultConfirmWithin)}
+	w.output, err = g.outputAt(q, c.place)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(w.findValues(c), g.addReadBack(w, c)); err != nil {
+		return err
+	}
+	if c.Lockout != "" {
+		w.lockout, err = lookUp("lockout", c.Lockout, g.points)
+	} else if q.restoring() {
+		err = errors.New("lockout: a row that restores needs a point that bars it, and reads 0 while it may be written")
+	}
+	for winner, value := range w.values {
+		if _, err := w.Held(value); err != nil {
+			return under("value: ", err)
+		}
+		if q.writeTo(w.output, winner) != nil {
+			return fmt.Errorf("at: an earlier row writes there too when %q wins", winner)
+		}
+	}
+	q.writes = append(q.writes, w)
+	return err
+}
+
+func (w *write) findValues(c writeConfig) error {
+	q := w.question
+	scale, err := scaleOf(c.Scale)
+	winners := q.options
+	switch {
+	case err != nil:
+		return err
+	case c.When != nil && c.AtLeast != nil, c.When == nil && !q.ordered:
+		return errors.New("when: name the option that writes this, without at_least")
+	case c.Value == nil && (c.When != nil || c.AtLeast != nil), c.Value != nil && !finite(*c.Value):
+		return errors.New("value: give the number to write")
+	case c.Value != nil && c.When == nil && c.AtLeast == nil:
+		return errors.New("at_least: say from which amount the value is written")
+	case c.Value != nil && c.Scale != nil:
+		return errors.New("scale: a value is written as it is")
+	case c.Value == nil:
+		w.scale = scale
+	case c.When != nil:
+		when, err := q.option("when", c.When)
+		if err != nil {
+			return err
+		}
+		winners = []string{when}
+	}
+	for _, winner := range winners {
+		amount, _ := strconv.ParseFloat(winner, 64) // It is used only where the options are steps.
+		value := rounded(amount / scale)
+		if c.Value != nil {
+			value = *c.Value
+		}
+		if c.AtLeast == nil || amount >= *c.AtLeast {
+			w.values[winner] = value
+		}
+	}
+	if len(w.values) == 0 {
+		return errors.New("at_least: no amount reaches it")
+	}
+	return nil
+}
+
+func (g *Gateway) addReadBack(w *write, c writeConfig) error {
+	switch {
+	case c.ConfirmValue != nil && (c.Confirm == "" || c.Confirm == noReadBack || c.Value == nil):
+		return errors.New("confirm_value: it needs value, and a point in confirm")
+	case c.Confirm == noReadBack, c.Confirm == "" && w.Read == nil:
+	case c.Confirm == "":
+		w.readBack = func(ctx context.Context) field.Sample {
+			s := field.Sample{Taken: time.Now()}
+			s.Value, s.Err = w.Read(ctx)
+			return s
+		}
+		w.shown = func(value float64) float64 {
+			held, _ := w.Held(value) // Every value has been checked.
+			return held
+		}
+	default:
+		p, err := lookUp("confirm", c.Confirm, g.points)
+		w.readBack = func(context.Context) field.Sample { return p.sample() }
+		w.shown = func(value float64) float64 {
+			if c.ConfirmValue != nil {
+				return *c.ConfirmValue
+			}
+			return rounded(value * cmp.Or(w.scale, 1))
+		}
+		return err
+	}
+	return nil
+}
+
+// writeTo returns the row that writes to an output when an option wins, or nil.
+func (q *question) writeTo(o *output, winner string) *write {
+	for _, w := range q.writes {
+		if _, writes := w.values[winner]; writes && w.output == o {
+			return w
+		}
+	}
+	return nil
+}

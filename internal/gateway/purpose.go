@@ -1,0 +1,116 @@
+package gateway
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+const (
+	// The id of a motion that a gateway proposes begins with automaticPrefix, and ends with purposeMark and what it is for.
+	// The id is signed with the motion, so it binds the gateways that have no propose table too.
+	automaticPrefix, purposeMark = "auto/", "/for:"
+	// nameInID is how many bytes of a question's name an id has room for.
+	nameInID = 64
+)
+
+func automatic(id string) bool { return strings.HasPrefix(id, automaticPrefix) }
+
+func (q *question) newID() string {
+	return automaticPrefix + strings.ToValidUTF8(q.name[:min(len(q.name), nameInID)], "") + "/" + rand.Text()[:10] + purposeMark + q.purposes()
+}
+
+// purpose is one character: an option's number, or whether an amount is above or below the one that asks for nothing.
+func (q *question) purpose(option string) string {
+	switch at := slices.Index(q.options, option); {
+	case !q.ordered:
+		return strconv.FormatInt(int64(at), 36)
+	case at > slices.Index(q.options, q.otherwise):
+		return "+"
+	}
+	return "-"
+}
+
+func (q *question) purposes() string {
+	var all []string
+	for option := range q.depths {
+		all = append(all, q.purpose(option))
+	}
+	slices.Sort(all)
+	return strings.Join(slices.Compact(all), "")
+}
+
+// mayOrder reports whether a motion can order an option. A gateway's proposal can order only what it was made for.
+func (q *question) mayOrder(id, option string) bool {
+	if !automatic(id) {
+		return true
+	}
+	if at := strings.LastIndex(id, purposeMark); at >= 0 && !strings.Contains(id[at+len(purposeMark):], q.purpose(option)) {
+		return false
+	}
+	return option != q.otherwise && (q.propose == nil || q.depth(option) > 0)
+}
+
+// depth is 0 for an option that the question's proposals are not for, and is higher for one that asks for more.
+func (q *question) depth(option string) int {
+	at := slices.Index(q.options, option)
+	if !q.ordered || at < 0 || (q.propose != nil && !strings.Contains(q.purposes(), q.purpose(option))) {
+		return q.depths[option]
+	}
+	steps := at - slices.Index(q.options, q.otherwise)
+	return max(steps, -steps)
+}
+
+// findPurposes notes the options that a reading asks for while the condition of propose holds, from its threshold on.
+func (q *question) findPurposes() error {
+	q.depths = map[string]int{}
+	for _, value := range q.telltales() {
+		option, err := q.vote(value)
+		if err == nil && q.propose.holds(value) && option != q.otherwise && q.depths[option] == 0 {
+			q.depths[option] = len(q.depths) + 1
+		}
+	}
+	if len(q.depths) == 0 {
+		return errors.New("below: wherever this condition holds, the vote asks for nothing")
+	}
+	for _, a := range q.rows {
+		for _, b := range q.rows {
+			if !q.ordered && q.depths[a.option] > 0 && q.depths[b.option] > 0 && q.opposed(a, b) {
+				return fmt.Errorf("below: one proposal could order either %q or %q, which undo each other. Narrow the condition to one, and give the other a question with restores", a.option, b.option)
+			}
+		}
+	}
+	return nil
+}
+
+// telltales returns a reading on each side of every threshold, in the order in which a worsening condition passes them.
+func (q *question) telltales() (values []float64) {
+	conditions := []condition{q.propose.condition}
+	for _, r := range q.rows {
+		conditions = append(conditions, r.condition)
+	}
+	for _, c := range conditions {
+		low, high := c.bounds()
+		for _, edge := range []float64{low, high} {
+			values = append(values, math.Nextafter(edge, -math.MaxFloat64), math.Nextafter(edge, math.MaxFloat64))
+		}
+	}
+	slices.Sort(values)
+	if q.propose.Below != nil {
+		slices.Reverse(values)
+	}
+	return values
+}
+
+// opposed reports whether two rows of vote are not stages of one action: one clears what the other sets, or they lie at opposite ends of the scale.
+func (q *question) opposed(a, b row) bool {
+	return slices.ContainsFunc(q.writes, func(w *write) bool {
+		value, writes := w.values[a.option]
+		other := q.writeTo(w.output, b.option)
+		return writes && other != nil && other.values[b.option] != value && (value == 0 || (a.Above == nil && b.Below == nil))
+	})
+}
