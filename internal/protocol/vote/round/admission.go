@@ -14,8 +14,6 @@ const (
 	// The first cut waits for rounds to fail through failingPeriods more, since a stall alone can cost the rounds of two.
 	// That wait is skipped for waryPeriods after the last cut.
 	failingPeriods, waryPeriods = 2, 10
-	// Meanwhile closers take up only one in rationedTurns of the turns that they would.
-	rationedTurns = 10
 )
 
 const restsForCPU = "the mesh is short of processor time, so it leaves this slot out to save rounds in others"
@@ -63,11 +61,6 @@ func (s *Service) noteSaved(r *Result, spec *manifest.Authority) {
 	}
 }
 
-// rationed reports whether rounds have lately failed for a lack of processor time, and that still lasts.
-func (s *Service) rationed() bool {
-	return s.env.Overload() > 0 && (s.admission.cuts > 0 || s.env.Now() < s.admission.waryUntil)
-}
-
 // rests reports whether this host leaves a slot out. All of an authority's hosts draw the same lot, so no standby steps in.
 func (a *authority) rests(slot uint64) bool {
 	if a.admission.cuts == 0 || a.env.Overload() == 0 {
@@ -76,7 +69,7 @@ func (a *authority) rests(slot uint64) bool {
 	return a.lot(slot) >= math.Pow(cutShare, float64(a.admission.cuts))
 }
 
-// lot returns a number from 0 to 1 for a slot or a turn. Every host draws the same one.
+// lot returns a number from 0 to 1 for a slot. Every host draws the same one.
 func (a *authority) lot(number uint64) float64 {
 	return rand.New(rand.NewPCG(number, uint64(a.id))).Float64()
 }

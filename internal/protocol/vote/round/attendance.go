@@ -39,7 +39,7 @@ func (c *Call) stage() uint64 {
 // attend notes a closer's verified call, and reports whether the slot is now that closer's.
 func (sl *slot) attend(member int, stage uint64) bool {
 	t, now, pace := &sl.closing.attendance, sl.env.Now(), pace(sl.Agreement)
-	hold := pace/2 + 2*sl.env.Overload()
+	hold := pace / 2
 	switch {
 	case stage > t.stage:
 		if t.leading == nil {

@@ -43,9 +43,7 @@ type authority struct {
 	omissions omissions
 	// chaser is set while a slot is overdue.
 	chaser core.Timer
-	// closedQuickly counts the overdue slots in a row whose last step was quick.
-	closedQuickly int
-	lately        recentRounds
+	lately recentRounds
 }
 
 func newAuthority(s *Service, id manifest.AuthorityID) *authority {
@@ -296,10 +294,6 @@ func (a *authority) resume(closed *slot) {
 		return
 	}
 	a.env.Log.Debug("overdue slot closed", "authority", closed.Name, "slot", closed.Slot.Number, "view", closed.View, "after", a.env.Now()-closed.closing.leftAt)
-	a.closedQuickly++
-	if at := closed.closing.attendance; at.stage > 0 && a.env.Now()-at.reached > pace(closed.Agreement)/2 {
-		a.closedQuickly = 0
-	}
 	a.reload()
 	if a.chaser != nil {
 		a.chaseSoon()

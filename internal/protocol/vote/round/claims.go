@@ -78,11 +78,11 @@ func (s *Service) onClaim(p core.Packet) {
 }
 
 // repeatClaim sends this host's claim again in the period before each slot that it names, since a partition
-// may have kept it from a rival. An overloaded host does not: its answers are more likely to be late than lost.
+// may have kept it from a rival.
 func (a *authority) repeatClaim() {
 	a.rota.repeater = nil
 	own, next := a.rota.claims[a.env.Self], a.currentSlot()+1
-	if slices.Contains(own.Slots, next) && !a.allAnswered(next) && a.env.Overload() == 0 {
+	if slices.Contains(own.Slots, next) && !a.allAnswered(next) {
 		a.claim(own.Slots)
 	}
 	a.repeatClaimSoon()
@@ -169,7 +169,7 @@ func (a *authority) askToYield(number uint64, now time.Time) time.Duration {
 	if a.quorumInDoubt(number) || (a.acting(number) != a.env.Self && !slices.Contains(r.timely[a.env.Self].Slots, number)) {
 		wait += crossing
 	}
-	if wait > 0 && now.Sub(r.lastAsked) >= crossing/asksPerCrossing+a.env.Overload() {
+	if wait > 0 && now.Sub(r.lastAsked) >= crossing/asksPerCrossing {
 		r.lastAsked = now
 		later := slices.DeleteFunc(slices.Clone(r.claims[a.env.Self].Slots), func(held uint64) bool { return held <= number })
 		a.claim(append([]uint64{number}, later...))

@@ -255,7 +255,7 @@ func TestBacklogIsClosedTogetherAndBesideThePresentRound(t *testing.T) {
 	}
 }
 
-func TestOverloadedHostsCloseLittleBesideRoundsAndAtOnceBetweenThem(t *testing.T) {
+func TestEachFailedRoundCostsOneClosersTurnHoweverBusyTheHostsAre(t *testing.T) {
 	w := newWorld(t, 7)
 	for _, h := range w.Hosts {
 		h.Overload = 500 * time.Millisecond
@@ -271,8 +271,8 @@ func TestOverloadedHostsCloseLittleBesideRoundsAndAtOnceBetweenThem(t *testing.T
 	for range 60 {
 		slots = append(slots, w.propose(0))
 	}
-	if len(turns) == 0 || len(turns) > 40 {
-		t.Errorf("closers took up %d of 300 turns", len(turns))
+	if len(turns) == 0 || len(turns) > len(slots) {
+		t.Errorf("closers took up %d turns for %d slots", len(turns), len(slots))
 	}
 	end := w.Now() + period + 5*time.Second
 	for _, slot := range slots {

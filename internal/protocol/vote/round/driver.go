@@ -205,7 +205,7 @@ func (a *authority) askForTerms() {
 		unanswered := a.driver.asked
 		a.driver.asked = nil
 		if a.terms.uncertified() {
-			if unanswered != nil && a.env.Overload() == 0 {
+			if unanswered != nil {
 				a.env.Routes.Lost(unanswered) // A relay may be dropping the questions.
 			}
 			a.driver.asked = a.notify(newest.Members[a.env.Rand.IntN(len(newest.Members))].Host, a.terms.news(CallAskTerms, 0))

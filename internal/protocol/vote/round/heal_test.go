@@ -235,14 +235,13 @@ func TestHostsThatLackedAQuorumWaitForLinksThatComeBackLate(t *testing.T) {
 	}
 }
 
-func TestClaimIsRepeatedOnlyWhileItIsUnansweredAndItsHostHasTime(t *testing.T) {
+func TestClaimIsRepeatedOnlyWhileItIsUnanswered(t *testing.T) {
 	for name, c := range map[string]struct {
 		prepare  func(*world)
 		repeated bool
 	}{
 		"answered":   {func(*world) {}, false},
 		"unanswered": {func(w *world) { w.Hosts[2].Crash() }, true},
-		"overloaded": {func(w *world) { w.Hosts[2].Crash(); w.Hosts[1].Overload = time.Millisecond }, false},
 	} {
 		w, claims := worldWithOpeners(t, 0, 1, 2), 0
 		c.prepare(w)

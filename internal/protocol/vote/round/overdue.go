@@ -9,15 +9,12 @@ import (
 )
 
 const (
-	// closingShare is how many slots are closed at once among all of a host's authorities. Each has from minClosing to maxClosing of them.
-	closingShare           = 48
-	minClosing, maxClosing = 2, 16
+	// closingShare is how many slots are closed at once among all of a host's authorities. Each has from 1 to maxClosing of them.
+	closingShare, maxClosing = 16, 4
 	// longestYield is how long an overdue slot waits for other rounds. It leaves time to close within 5 s, even past a dead closer.
 	longestYield = 3 * time.Second
 	// fetchAfter is how long a slot may go without a closer before this host looks for its outcome in its peers' histories.
 	fetchAfter = 10 * time.Second
-	// overloadStep halves the turns that a host takes up. The present slot comes first, and closing one costs more than its round did.
-	overloadStep = 50 * time.Millisecond
 )
 
 func (a *authority) chaseSoon() {
@@ -34,7 +31,6 @@ func (a *authority) chase() {
 	a.cedeStoppedSlots()
 	overdue := slices.DeleteFunc(a.live(), func(sl *slot) bool { return !sl.closing.left })
 	if len(overdue) == 0 {
-		a.closedQuickly = 0
 		return
 	}
 	now, length := a.env.Wall(), turnLength(overdue[len(overdue)-1].Agreement)
@@ -43,13 +39,13 @@ func (a *authority) chase() {
 	// Those that were tried longest ago go first, so that one which cannot be closed holds up no other.
 	slices.SortStableFunc(overdue, func(a, b *slot) int { return cmp.Compare(a.closing.attendance.until, b.closing.attendance.until) })
 	for _, sl := range overdue[:min(len(overdue), a.room())] {
-		if turn := turnAt(sl.Agreement, now); sl.hasTimeFor(turn) {
-			sl.findCloser(turn)
+		if sl.hasWaited() {
+			sl.findCloser(turnAt(sl.Agreement, now))
 		}
 	}
 	// Slots that cannot be closed may keep all the room. One whose outcome this host merely missed need not wait for them.
 	for _, sl := range overdue {
-		if !sl.closing.fetched && a.env.Now()-max(sl.closing.leftAt, sl.closing.attendance.until) > fetchAfter && a.env.Overload() == 0 {
+		if !sl.closing.fetched && a.env.Now()-max(sl.closing.leftAt, sl.closing.attendance.until) > fetchAfter {
 			sl.closing.fetched = true
 			a.history.Fetch(sl.Slot.Number)
 		}
@@ -58,30 +54,18 @@ func (a *authority) chase() {
 
 // fetchMissedRecord asks peers about a round that got as far as its commitments here. It has most likely been saved, and a relay has dropped the record.
 func (sl *slot) fetchMissedRecord() {
-	if sl.voting.followed != nil && sl.Lock != nil && sl.opening == nil && sl.offered == 0 && sl.env.Overload() == 0 {
+	if sl.voting.followed != nil && sl.Lock != nil && sl.opening == nil && sl.offered == 0 {
 		sl.auth.history.Fetch(sl.Slot.Number)
 	}
 }
 
-// hasTimeFor puts the present slot first. While rounds are in flight, a slot that has only just become overdue waits, and an
-// overloaded host takes up few turns. All hosts draw the same lot for those, or the many that send notices would fill every turn.
-func (sl *slot) hasTimeFor(turn uint64) bool {
-	rationed := sl.auth.rationed()
-	if !rationed && !sl.votingNow() {
-		return true
-	}
-	if sl.env.Now()-sl.closing.leftAt < sl.yield() {
-		return false
-	}
-	lot := sl.auth.lot(turn)
-	if rationed {
-		lot *= rationedTurns
-	}
-	return lot*float64(sl.env.Overload()+overloadStep) < float64(overloadStep)
+// hasWaited puts the present slot first: while rounds are in flight, a slot that has only just become overdue waits.
+func (sl *slot) hasWaited() bool {
+	return !sl.votingNow() || sl.env.Now()-sl.closing.leftAt >= sl.yield()
 }
 
-// yield returns how long an overdue slot waits for the rounds in flight. If most authorities are behind, or this host
-// is, the mesh has no time to spare. Otherwise the fault lies with a few openers, and their voters should soon know.
+// yield returns how long an overdue slot waits for the rounds in flight. If most authorities are behind, the
+// mesh has no time to spare. Otherwise the fault lies with a few openers, and their voters should soon know.
 func (sl *slot) yield() time.Duration {
 	behind := 0
 	for _, a := range sl.auth.authorities {
@@ -89,7 +73,7 @@ func (sl *slot) yield() time.Duration {
 			behind++
 		}
 	}
-	if 2*behind > len(sl.auth.authorities) || sl.env.Overload() > 0 {
+	if 2*behind > len(sl.auth.authorities) {
 		return min(pace(sl.Agreement)*3/2, longestYield)
 	}
 	return pace(sl.Agreement) / 6
@@ -114,14 +98,9 @@ func (sl *slot) votingNow() bool {
 	return false
 }
 
-// room returns how many more of the authority's slots may be worked on. All but a quarter of the share is earned by
-// slots that close quickly, so a mesh that is slow or has no quorum is asked for little.
+// room returns how many more of the authority's slots may be worked on. It follows from the manifest alone.
 func (a *authority) room() int {
-	share := min(closingShare/len(a.authorities), maxClosing)
-	room := max(min(share/4+a.closedQuickly, share), minClosing)
-	if a.env.Overload() > 0 {
-		room = 1
-	}
+	room := min(max(closingShare/len(a.authorities), 1), maxClosing)
 	for _, sl := range a.slots {
 		if sl.closing.left && sl.attended() {
 			room--
@@ -157,7 +136,7 @@ func (sl *slot) blameSilence(closer core.HostID) {
 	for _, other := range sl.auth.slots {
 		since = max(since, other.closing.attendance.until, other.closing.blamedAt)
 	}
-	if path != nil && sl.env.Overload() == 0 && now-since >= pace(sl.Agreement) {
+	if path != nil && now-since >= pace(sl.Agreement) {
 		sl.closing.blamedAt = now
 		sl.env.Routes.Lost(path)
 	}
@@ -169,7 +148,7 @@ func (a *authority) onOverdue(from core.HostID, c *Call, reply func(*Call)) {
 	case record != nil:
 		reply(OutcomeCall(record))
 	case sl == nil || closerOf(sl.Agreement, c.Turn) != sl.member || !sl.turnIsNear(c.Turn):
-	case sl.closing.left && sl.hasTimeFor(c.Turn):
+	case sl.closing.left && sl.hasWaited():
 		sl.close(c.Turn)
 	}
 }

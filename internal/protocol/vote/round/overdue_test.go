@@ -2,6 +2,7 @@ package round_test
 
 import (
 	"cmp"
+	"fmt"
 	"testing"
 	"time"
 
@@ -14,14 +15,16 @@ import (
 )
 
 // slotsPolledAtOnce leaves 20 slots overdue, lets no closer finish, and returns the most slots that were polled in one turn.
-func slotsPolledAtOnce(t *testing.T, overload time.Duration) (most int) {
-	w := newWorld(t, 4)
+func slotsPolledAtOnce(t *testing.T, authorities int) (most int) {
+	body := sim.Layout(complete(4))
+	for i := 1; i < authorities; i++ {
+		body.Authorities = append(body.Authorities, body.Authorities[0])
+		body.Authorities[i].Name = fmt.Sprint("idle-", i)
+	}
+	w := worldOf(t, sim.Options{Body: body})
 	w.tap = func(_ core.HostID, call *round.Call) bool { return call.Kind == round.CallMotion }
 	for range 20 {
 		w.propose(0)
-	}
-	for _, h := range w.Hosts {
-		h.Overload = overload
 	}
 	w.Run(10 * period)
 	polled := map[uint64]map[uint64]bool{}
@@ -38,8 +41,8 @@ func slotsPolledAtOnce(t *testing.T, overload time.Duration) (most int) {
 }
 
 func TestBacklogThatDoesNotCloseIsTakenUpAFewSlotsAtATime(t *testing.T) {
-	if calm, overloaded := slotsPolledAtOnce(t, 0), slotsPolledAtOnce(t, time.Millisecond); calm < 2 || calm > 4 || overloaded != 1 {
-		t.Errorf("closers took %d slots at once, and %d when overloaded", calm, overloaded)
+	if alone, crowded := slotsPolledAtOnce(t, 1), slotsPolledAtOnce(t, 15); alone < 2 || alone > 4 || crowded != 1 {
+		t.Errorf("closers took %d slots at once, and %d on hosts with 15 authorities", alone, crowded)
 	}
 }
 
@@ -127,7 +130,7 @@ func TestAgentsGetMoreTimeOnceStepsHaveProvedQuick(t *testing.T) {
 }
 
 // closersOf counts the turns in which closers call about one overdue slot, on links with the given delay.
-func closersOf(t *testing.T, delay, overload time.Duration) int {
+func closersOf(t *testing.T, delay time.Duration) int {
 	w, turns := newWorld(t, 7), map[uint64]bool{}
 	a, _ := w.overdueSlot(func(_ core.HostID, call *round.Call) bool {
 		turns[call.Turn] = true
@@ -136,15 +139,12 @@ func closersOf(t *testing.T, delay, overload time.Duration) int {
 	w.RunUntil(period, func() bool { return len(turns) > 0 })
 	w.Run(time.Millisecond)
 	w.delayLinks(delay)
-	for _, h := range w.Hosts {
-		h.Overload = overload
-	}
 	w.want(round.Failed, a.Slot.Number, time.Minute)
 	return len(turns)
 }
 
 func TestCloserWhoseStepsAreSlowIsLeftAloneForLonger(t *testing.T) {
-	if slow, overloaded := closersOf(t, 550*time.Millisecond, 0), closersOf(t, 900*time.Millisecond, 500*time.Millisecond); slow > 1 || overloaded > 1 {
-		t.Errorf("%d closers took the slot up on slow links, and %d on overloaded hosts", slow, overloaded)
+	if closers := closersOf(t, 550*time.Millisecond); closers > 1 {
+		t.Errorf("%d closers took the slot up on slow links", closers)
 	}
 }
