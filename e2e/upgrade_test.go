@@ -20,7 +20,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
 
-// release is a network that the first release left behind: testdata/first-release/write_test.go says how.
+// release is a network that an earlier release left behind: the write_test.go beside it says how.
 // Host g is quarantined. Authority "main" has a slot whose lock only a, b and c hold, and after it a
 // handover for which only those three have stopped. Agent b has four messages waiting, two on each host.
 type release struct {
@@ -36,14 +36,49 @@ type releasedRound struct {
 	Authority, ID string
 	Slot          uint64
 	Evidence      []byte
+	// Undecided is set unless "shed" won. The second release's amounts won by a rule that new rounds no longer follow.
+	Undecided bool
+}
+
+func (round releasedRound) keepsItsVerdict(result *client.Result) bool {
+	winner := "shed"
+	if round.Undecided {
+		winner = ""
+	}
+	return result.GetState() == client.Saved && result.GetMotion().GetId() == round.ID && result.GetWinner() == winner
+}
+
+// verdict is what qmesh verify says of the round.
+func (round releasedRound) verdict() string {
+	if round.Undecided {
+		return "It is UNDECIDED"
+	}
+	return ` is "shed"`
+}
+
+// archived is what qmesh verify says of an authority's rounds in the release's archive.
+func (r *release) archived(authority string) string {
+	others := func(round releasedRound) bool { return round.Authority != authority }
+	return fmt.Sprint(len(slices.DeleteFunc(slices.Concat(r.Pruned, r.Saved), others)), " saved")
 }
 
 var honestReleasedHosts = strings.Fields("a b c d e f")
 
-func unpackRelease(t *testing.T) *release {
+// eachRelease runs a test for each folder of testdata that holds a network.
+func eachRelease(t *testing.T, test func(t *testing.T, name string)) {
+	t.Parallel()
+	for _, name := range []string{"first-release", "second-release"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, name)
+		})
+	}
+}
+
+func unpackRelease(t *testing.T, name string) *release {
 	t.Helper()
 	r := &release{dir: t.TempDir()}
-	harness.Start(t, nil, "tar", "-xzf", "testdata/first-release/network.tar.gz", "--no-same-owner", "-C", r.dir).Want(0)
+	harness.Start(t, nil, "tar", "-xzf", filepath.Join("testdata", name, "network.tar.gz"), "--no-same-owner", "-C", r.dir).Want(0)
 	facts, err := os.ReadFile(filepath.Join(r.dir, "facts.json"))
 	if err == nil {
 		err = json.Unmarshal(facts, r)
@@ -54,28 +89,30 @@ func unpackRelease(t *testing.T) *release {
 	return r
 }
 
-func TestFilesOfTheFirstReleaseStillVerify(t *testing.T) {
-	t.Parallel()
-	r := unpackRelease(t)
+func TestFilesOfEarlierReleasesStillVerify(t *testing.T) { eachRelease(t, verifyFiles) }
+
+func verifyFiles(t *testing.T, name string) {
+	r := unpackRelease(t, name)
 	verify := func(name string) *harness.Process {
 		return harness.Qmesh(t, "verify", filepath.Join(r.dir, name), "--network", r.Network)
 	}
 	for _, round := range r.Saved {
-		verify(round.ID+".json").Want(0, "Genuine", fmt.Sprint("slot ", round.Slot), `The winner is "shed"`)
+		verify(round.ID+".json").Want(0, "Genuine", fmt.Sprint("slot ", round.Slot), round.verdict())
 	}
 	verify("proof.json").Want(0, "PROOF of conflicting-ballots", `"g"`)
-	verify("archive").Want(0, "4 saved", "2 saved", "PROOF")
+	verify("archive").Want(0, r.archived("main"), r.archived("side"), "PROOF")
 	harness.Qmesh(t, "log", "--dir", filepath.Join(r.dir, "hosts", "a")).Want(0)
 }
 
-func TestNetworkOfTheFirstReleaseLosesNothingAndVotesAgain(t *testing.T) {
-	t.Parallel()
+func TestNetworksOfEarlierReleasesLoseNothingAndVoteAgain(t *testing.T) { eachRelease(t, runAgain) }
+
+func runAgain(t *testing.T, release string) {
 	for name, pause := range map[string]time.Duration{"at once": 3 * time.Second, "after its messages have expired": 400 * 24 * time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			u := upgrade(t, pause)
+			u := upgrade(t, release, pause)
 			u.wantHistory()
-			u.wantLockedTallySaved()
+			u.wantEverywhere(releasedRound.keepsItsVerdict, u.Locked)
 			u.wantRoundsInTheNewTerm()
 			u.wantOldFilesConfirmed()
 			u.wantMessagesOnce(pause < 24*time.Hour)
@@ -97,8 +134,8 @@ type upgraded struct {
 }
 
 // upgrade starts the hosts with their clocks at a time after they were stopped, so that the test is the same on any date.
-func upgrade(t *testing.T, pause time.Duration) *upgraded {
-	r := unpackRelease(t)
+func upgrade(t *testing.T, name string, pause time.Duration) *upgraded {
+	r := unpackRelease(t, name)
 	u := &upgraded{r, t, hosttest.Context(t), hosttest.Open(t, r.dir, "a"), map[string]*client.Agent{}}
 	shift := time.Until(r.Stopped.Add(pause))
 	u.mesh.Wall = func() time.Time { return time.Now().Add(shift) }
@@ -146,25 +183,19 @@ func (u *upgraded) wantEverywhere(right func(releasedRound, *client.Result) bool
 func (u *upgraded) wantHistory() {
 	u.wantEverywhere(func(_ releasedRound, result *client.Result) bool { return result.GetState() == client.Archived }, u.Pruned...)
 	u.wantEverywhere(func(round releasedRound, result *client.Result) bool {
-		return result.GetState() == client.Saved && bytes.Equal(result.GetEvidence(), round.Evidence)
+		return round.keepsItsVerdict(result) && bytes.Equal(result.GetEvidence(), round.Evidence)
 	}, u.Saved...)
 	for _, host := range honestReleasedHosts {
 		u.wantGenuine(u.qmesh(host, "export", "--host", "g").Want(0), "PROOF of conflicting-ballots")
 	}
 	for _, round := range u.Saved {
-		u.wantGenuine(u.qmesh("e", "export", fmt.Sprint(round.Authority, "/", round.Slot)).Want(0), round.ID)
+		u.wantGenuine(u.qmesh("e", "export", fmt.Sprint(round.Authority, "/", round.Slot)).Want(0), round.ID, round.verdict())
 	}
 }
 
-func (u *upgraded) wantGenuine(export, text string) {
+func (u *upgraded) wantGenuine(export string, texts ...string) {
 	u.t.Helper()
-	harness.Qmesh(u.t, "verify", writeFile(u.t, "export.json", export), "--network", u.Network).Want(0, text)
-}
-
-func (u *upgraded) wantLockedTallySaved() {
-	u.wantEverywhere(func(round releasedRound, result *client.Result) bool {
-		return result.GetState() == client.Saved && result.GetMotion().GetId() == round.ID && result.GetWinner() == "shed"
-	}, u.Locked)
+	harness.Qmesh(u.t, "verify", writeFile(u.t, "export.json", export), "--network", u.Network).Want(0, texts...)
 }
 
 func (u *upgraded) wantRoundsInTheNewTerm() {
@@ -190,7 +221,7 @@ func (u *upgraded) wantOldFilesConfirmed() {
 		u.t.Error("the hosts hold no certificate of where the terms begin")
 	}
 	newest := u.mesh.Folder("a").ManifestFile(u.mesh.Chain.Latest().Number)
-	said := harness.Qmesh(u.t, "verify", filepath.Join(u.dir, "archive"), "--manifest", newest, "--boundaries", writeFile(u.t, "boundaries.json", export)).Want(0, "4 saved", "2 saved")
+	said := harness.Qmesh(u.t, "verify", filepath.Join(u.dir, "archive"), "--manifest", newest, "--boundaries", writeFile(u.t, "boundaries.json", export)).Want(0, u.archived("main"), u.archived("side"))
 	if strings.Contains(said, "UNCONFIRMED") {
 		u.t.Error(said)
 	}
@@ -231,6 +262,6 @@ func (u *upgraded) wantArchiveToGoOn() {
 	archive := filepath.Join(u.dir, "archive")
 	hosttest.Eventually(u.t, "the archive to reach the locked round", func() bool {
 		u.qmesh("a", "archive", archive).Wait()
-		return !strings.Contains(harness.Qmesh(u.t, "verify", archive, "--network", u.Network).Want(0), "4 saved")
+		return !strings.Contains(harness.Qmesh(u.t, "verify", archive, "--network", u.Network).Want(0), u.archived("main"))
 	})
 }
