@@ -49,13 +49,14 @@ func (p *page) list(heading string, names []string) {
 	p.row(line)
 }
 
+// printable puts a text on one line, and marks whatever else could steer a terminal.
 func printable(text string) string {
 	return strings.Map(func(r rune) rune {
 		if !unicode.IsGraphic(r) {
 			return unicode.ReplacementChar
 		}
 		return r
-	}, text)
+	}, strings.ReplaceAll(text, "\n", "; "))
 }
 
 // output is the --json flag.
