@@ -25,7 +25,12 @@ type Loop struct {
 	// Gathered, if set before Run, follows each batch of posted events. It comes before the timers that are due.
 	Gathered func()
 
-	began    time.Time
+	began time.Time
+	// uptime counts suspensions, as Go's clock does not. It read booted at the start, and has gained suspended since.
+	uptime    func() time.Duration
+	booted    time.Duration
+	suspended atomic.Int64
+
 	wall     func() time.Time
 	timers   timers.Queue
 	overload pace.Overload
@@ -44,7 +49,7 @@ type job struct{ compute, done func() }
 
 // New returns a loop that reads the wall clock from wall.
 func New(wall func() time.Time) *Loop {
-	return &Loop{began: time.Now(), wall: wall, wake: make(chan struct{}, 1)}
+	return &Loop{began: time.Now(), uptime: uptime, booted: uptime(), wall: wall, wake: make(chan struct{}, 1)}
 }
 
 // Post queues f as an event, or drops it if the loop has ended. Each caller bounds how many it has waiting.
@@ -80,6 +85,7 @@ func (l *Loop) Run(ctx context.Context, endBatch func()) error {
 		<-l.wake
 		// Readers that woke together get to post first, so that one signed block answers them all.
 		runtime.Gosched()
+		l.countSuspension()
 		l.mu.Lock()
 		batch, l.posted = l.posted, batch[:0]
 		l.mu.Unlock()
@@ -144,7 +150,7 @@ func (l *Loop) stop() {
 }
 
 // Now implements core.Loop.
-func (l *Loop) Now() time.Duration { return time.Since(l.began) }
+func (l *Loop) Now() time.Duration { return time.Since(l.began) + time.Duration(l.suspended.Load()) }
 
 // Wall implements core.Loop.
 func (l *Loop) Wall() time.Time { return l.wall().Round(0) }

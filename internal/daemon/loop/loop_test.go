@@ -70,3 +70,15 @@ func TestLongJobsAddAThreadUntilTheLastHasEnded(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 }
+
+func TestTimeGoesOnWhileTheMachineIsSuspended(t *testing.T) {
+	l, expired := New(time.Now), errors.New("expired")
+	l.Post(func() {
+		l.After(time.Hour, func() { l.Halt(expired) })
+		l.uptime = func() time.Duration { return uptime() + 2*time.Hour }
+		l.Post(func() { l.After(0, func() { l.Halt(errors.New("the hour has not passed")) }) })
+	})
+	if err := l.Run(t.Context(), func() {}); !errors.Is(err, expired) {
+		t.Fatal(err)
+	}
+}
