@@ -25,6 +25,9 @@ type Message struct {
 	// Gap, if not 0, says that this is no message: that many, ending at Sequence, will never come.
 	// Their sender has been told, or will be, that they are undeliverable.
 	Gap uint64
+	// MayRepeat says that the agent may have had this message before this Mail began.
+	// An agent that has always kept its cursor can ignore it.
+	MayRepeat bool
 }
 
 // Receive waits for messages. Each comes once, in the order in which its sender sent it. Senders take turns: a call
@@ -105,6 +108,8 @@ type inStream struct {
 	// life goes with confirmed, and becomes nextLife once that has reached nextLifeFrom.
 	life, nextLife, nextLifeFrom uint64
 	due                          bool
+	// sure says that a message has come for the first time, so that this Mail has seen all that followed.
+	sure bool
 }
 
 func newInbox(cursor []byte) (inbox, error) {
@@ -163,10 +168,11 @@ func (in *inbox) accept(update *qmeshv1.ExchangeResponse) bool {
 			s.received = s.received.Miss(last)
 			in.add(s.sender, Message{From: s.from, Session: s.session, Sequence: last, Gap: gap})
 		}
+		s.sure = s.sure || d.GetGap() == 0 && !d.GetMayRepeat()
 		for i, payload := range d.GetPayloads() {
 			if sequence := d.GetFirst() + uint64(i); sequence > s.received.Sequence {
 				s.received.Sequence = sequence
-				in.add(s.sender, Message{From: s.from, Session: s.session, Sequence: sequence, Payload: payload})
+				in.add(s.sender, Message{From: s.from, Session: s.session, Sequence: sequence, Payload: payload, MayRepeat: !s.sure})
 			}
 		}
 	}

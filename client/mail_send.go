@@ -129,6 +129,11 @@ type run struct {
 
 func (r *run) last() uint64 { return r.first + uint64(len(r.payloads)) - 1 }
 
+// left goes by the wall clock too, since the other stands still while the machine is suspended.
+func (r *run) left(now time.Time) time.Duration {
+	return min(r.deadline.Sub(now), r.deadline.Round(0).Sub(now))
+}
+
 func (o *outbox) add(to string, payload []byte, deadline time.Time) (uint64, error) {
 	s := o.streams[to]
 	if s == nil {
@@ -188,7 +193,8 @@ func (o *outbox) takeBatches(now time.Time) (batches []*qmeshv1.Batch, more bool
 		}
 		var previous uint64
 		for _, r := range s.runs {
-			if !r.deadline.After(now) {
+			left := r.left(now)
+			if left <= 0 {
 				continue
 			}
 			if r.due {
@@ -198,8 +204,8 @@ func (o *outbox) takeBatches(now time.Time) (batches []*qmeshv1.Batch, more bool
 				}
 				batches = append(batches, &qmeshv1.Batch{
 					To: s.to, Session: o.session, First: r.first, Payloads: r.payloads,
-					Expiry: durationpb.New(r.deadline.Sub(now)), Skip: r.first - 1 - previous,
-					FirstTry: r.offers == 0, Prompt: o.prompt, NoLateRepeats: true,
+					Expiry: durationpb.New(left), Skip: r.first - 1 - previous,
+					FirstTry: r.offers == 0, Again: r.offers > 0, Prompt: o.prompt, NoLateRepeats: true,
 				})
 				r.due, r.written = false, true
 				r.offers++

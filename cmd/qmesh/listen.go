@@ -31,7 +31,8 @@ func newListenCommand() *cobra.Command {
 a time, so this ends any other.
 
 A line holds the sender, the message's number and its payload. A payload that is not plain text
-is quoted, with escapes.`,
+is quoted, with escapes. A message that may have been printed before is named on standard error,
+or has "may_repeat" in JSON. It can be a repeat only if the cursor was lost, or the last run was killed.`,
 		Args: cobra.NoArgs,
 	}
 	host, flags := targetFlags(command), command.Flags()
@@ -45,7 +46,7 @@ is quoted, with escapes.`,
 		if count < 0 {
 			return fmt.Errorf("--count is %d, and must not be negative", count)
 		}
-		l := listener{command: command, cursorFile: cursorFile, format: messageAsText}
+		l := listener{command: command, cursorFile: cursorFile, asJSON: asJSON, format: messageAsText}
 		if asJSON {
 			l.format = messageAsJSON
 		} else if raw {
@@ -89,6 +90,7 @@ type listener struct {
 	command    *cobra.Command
 	mail       *client.Mail
 	cursorFile string
+	asJSON     bool
 	format     func(*bytes.Buffer, client.Message)
 }
 
@@ -107,6 +109,9 @@ func (l *listener) run(count int) error {
 		taken := 0
 		for ; taken < len(messages) && (count == 0 || printed < count); taken++ {
 			l.format(&text, messages[taken])
+			if m := messages[taken]; m.MayRepeat && !l.asJSON {
+				l.command.PrintErrf("%s: message %d may be a repeat\n", printable(m.From), m.Sequence)
+			}
 			if messages[taken].Gap == 0 {
 				printed++
 			}
@@ -158,7 +163,8 @@ func messageAsJSON(out *bytes.Buffer, m client.Message) {
 		Sequence uint64 `json:"sequence"`
 		Gap      uint64 `json:"gap"`
 		Payload  []byte `json:"payload"`
-	}{m.From, m.Session, m.Sequence, m.Gap, append([]byte{}, m.Payload...)})
+		Repeat   bool   `json:"may_repeat,omitempty"`
+	}{m.From, m.Session, m.Sequence, m.Gap, append([]byte{}, m.Payload...), m.MayRepeat})
 }
 
 func (l *listener) messageAsIs(out *bytes.Buffer, m client.Message) {

@@ -28,7 +28,7 @@ func (s mailService) Send(ctx context.Context, request *connect.Request[qmeshv1.
 	}
 	return respond(await(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.Receipts, error)) {
 		var err error
-		batch.Prompt, batch.FirstTry = true, false
+		batch.Prompt = true
 		batch.To, err = findAgent(n.Env.Manifest(), request.Msg.GetTo())
 		if err == nil {
 			batch.Stream, batch.First, err = n.Mailbox.Send(batch)

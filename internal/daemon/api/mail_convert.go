@@ -36,7 +36,7 @@ func readBatch(from mailbox.AgentID, b *qmeshv1.Batch) (mailbox.Batch, error) {
 	return mailbox.Batch{
 		Stream: mailbox.Stream{From: from, Session: b.GetSession()},
 		First:  b.GetFirst(), Skip: b.GetSkip(), Payloads: payloads, Expiry: expiry,
-		FirstTry: b.GetFirstTry(), Prompt: b.GetPrompt(), NoLateRepeats: b.GetNoLateRepeats(),
+		FirstTry: b.GetFirstTry(), Again: b.GetAgain(), Prompt: b.GetPrompt(), NoLateRepeats: b.GetNoLateRepeats(),
 	}, err
 }
 
@@ -65,7 +65,7 @@ func writeCursor(m *manifest.Manifest, cursor []mailbox.Position) []*qmeshv1.Pos
 func writeDeliveries(m *manifest.Manifest, deliveries []mailbox.Delivery) []*qmeshv1.Delivery {
 	return writeEach(deliveries, func(d *mailbox.Delivery, out *qmeshv1.Delivery) {
 		out.From, out.Session, out.First, out.Gap = agentName(m, d.From), d.Session, d.First, d.Gap
-		out.Payloads, out.Life = d.Payloads.Unpack(), d.Life
+		out.Payloads, out.Life, out.MayRepeat = d.Payloads.Unpack(), d.Life, d.MayRepeat
 	})
 }
 

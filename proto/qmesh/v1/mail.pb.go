@@ -101,8 +101,8 @@ type Batch struct {
 	// How many numbers just before `first` the sender has finished with: consumed, undeliverable or
 	// given up. A host that has lost its disk lets a stream go on only if this accounts for the hole.
 	Skip uint64 `protobuf:"varint,6,opt,name=skip,proto3" json:"skip,omitempty"`
-	// In an Exchange: no earlier call can have carried these messages, and if the host refuses them for
-	// lack of processor time they are given up. The batches behind them then need not be sent again.
+	// No earlier call can have carried these messages, and if the host refuses them for lack of processor
+	// time they are given up. The batches behind them then need not be sent again.
 	FirstTry bool `protobuf:"varint,7,opt,name=first_try,json=firstTry,proto3" json:"first_try,omitempty"`
 	// Has both hosts write the messages at once, as Send always does. Otherwise a busy host waits for up
 	// to 1.5 s, in case they are consumed first and need no `queued` or `acknowledged` receipt.
@@ -110,6 +110,9 @@ type Batch struct {
 	// Promises that the sender neither repeats these messages nor asks about them once they have expired.
 	// Without it, both hosts keep room for the session for 24 h longer.
 	NoLateRepeats bool `protobuf:"varint,9,opt,name=no_late_repeats,json=noLateRepeats,proto3" json:"no_late_repeats,omitempty"`
+	// An earlier call may have carried these messages. If the hosts have forgotten that, they deliver them with
+	// `may_repeat`. Between two agents of one host, that is assumed of a numbered batch without `first_try`.
+	Again         bool `protobuf:"varint,10,opt,name=again,proto3" json:"again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,6 +206,13 @@ func (x *Batch) GetPrompt() bool {
 func (x *Batch) GetNoLateRepeats() bool {
 	if x != nil {
 		return x.NoLateRepeats
+	}
+	return false
+}
+
+func (x *Batch) GetAgain() bool {
+	if x != nil {
+		return x.Again
 	}
 	return false
 }
@@ -417,7 +427,10 @@ type Delivery struct {
 	// If not 0, there are no payloads: this many messages, from `first` on, will never come.
 	Gap uint64 `protobuf:"varint,5,opt,name=gap,proto3" json:"gap,omitempty"`
 	// For the position after these messages.
-	Life          uint64 `protobuf:"varint,6,opt,name=life,proto3" json:"life,omitempty"`
+	Life uint64 `protobuf:"varint,6,opt,name=life,proto3" json:"life,omitempty"`
+	// The agent may have been given these messages before: a host has restarted, or an earlier receiver
+	// did not confirm them. An agent that has always kept its cursor can ignore this.
+	MayRepeat     bool `protobuf:"varint,7,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,6 +505,13 @@ func (x *Delivery) GetLife() uint64 {
 		return x.Life
 	}
 	return 0
+}
+
+func (x *Delivery) GetMayRepeat() bool {
+	if x != nil {
+		return x.MayRepeat
+	}
+	return false
 }
 
 // Position is a receiver's place in one stream. A cursor is a list of them.
@@ -953,7 +973,7 @@ var File_qmesh_v1_mail_proto protoreflect.FileDescriptor
 
 const file_qmesh_v1_mail_proto_rawDesc = "" +
 	"\n" +
-	"\x13qmesh/v1/mail.proto\x12\bqmesh.v1\x1a\x1egoogle/protobuf/duration.proto\"\x87\x02\n" +
+	"\x13qmesh/v1/mail.proto\x12\bqmesh.v1\x1a\x1egoogle/protobuf/duration.proto\"\x9d\x02\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +
@@ -963,7 +983,9 @@ const file_qmesh_v1_mail_proto_rawDesc = "" +
 	"\x04skip\x18\x06 \x01(\x04R\x04skip\x12\x1b\n" +
 	"\tfirst_try\x18\a \x01(\bR\bfirstTry\x12\x16\n" +
 	"\x06prompt\x18\b \x01(\bR\x06prompt\x12&\n" +
-	"\x0fno_late_repeats\x18\t \x01(\bR\rnoLateRepeats\"\xef\x01\n" +
+	"\x0fno_late_repeats\x18\t \x01(\bR\rnoLateRepeats\x12\x14\n" +
+	"\x05again\x18\n" +
+	" \x01(\bR\x05again\"\xef\x01\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +
@@ -978,14 +1000,16 @@ const file_qmesh_v1_mail_proto_rawDesc = "" +
 	"\breceipts\x18\x01 \x03(\v2\x11.qmesh.v1.ReceiptR\breceipts\">\n" +
 	"\x12GetReceiptsRequest\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x18\n" +
-	"\asession\x18\x02 \x01(\x04R\asession\"\x90\x01\n" +
+	"\asession\x18\x02 \x01(\x04R\asession\"\xaf\x01\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x1a\n" +
 	"\bpayloads\x18\x04 \x03(\fR\bpayloads\x12\x10\n" +
 	"\x03gap\x18\x05 \x01(\x04R\x03gap\x12\x12\n" +
-	"\x04life\x18\x06 \x01(\x04R\x04life\"\x8b\x01\n" +
+	"\x04life\x18\x06 \x01(\x04R\x04life\x12\x1d\n" +
+	"\n" +
+	"may_repeat\x18\a \x01(\bR\tmayRepeat\"\x8b\x01\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x1a\n" +

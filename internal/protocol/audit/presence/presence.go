@@ -37,6 +37,7 @@ type entry struct {
 	announcement []byte
 	announced    core.Incarnation
 	checked      bool // The announcement has been checked, and later ones will be at once.
+	announcedAt  time.Duration
 	// newest is the highest incarnation in any checked statement, or zero.
 	newest core.Incarnation
 	// orphan is the statement that showed newest, until an announcement does. awaiting is set while one may still come.
@@ -128,7 +129,7 @@ func (p *Presence) learn(a *incarnation.Announcement, encoded []byte, afford fun
 		}
 		p.advance(a.Host, e, a.Incarnation, true)
 	}
-	e.announcement, e.announced = bytes.Clone(encoded), a.Incarnation
+	e.announcement, e.announced, e.announcedAt = bytes.Clone(encoded), a.Incarnation, p.env.Now()
 	if e.announced == e.newest {
 		e.orphan = nil
 	}
@@ -158,6 +159,9 @@ func (p *Presence) Shared(host core.HostID) (keys.Hash, error) {
 	}
 	return p.ephemeral.Shared(a.Seal)
 }
+
+// AnnouncedAt implements core.Presence.
+func (p *Presence) AnnouncedAt(host core.HostID) time.Duration { return p.entry(host).announcedAt }
 
 // Announcement returns the newest announcement held of a host of the manifest, once checked.
 func (p *Presence) Announcement(host core.HostID) (incarnation.Announcement, bool) {

@@ -13,10 +13,6 @@ import (
 // A new epoch makes both hosts send all their unfinished messages again, so neither can order many.
 const epochBurst, epochInterval = 3, time.Second
 
-// MaxTransit is the most of a packet's lateness that is put down to its way. More may mean that its
-// sender's clock stood still, as it does in a suspended machine, and its messages must not expire for that.
-const MaxTransit = time.Second
-
 // Channel is the stream of records to and from one host.
 type Channel struct {
 	// Host is the other end.
@@ -62,15 +58,6 @@ func (c *Channel) hurryIfUrgent() {
 	}
 }
 
-// Local converts a reading of the other host's Loop.Now to ours, and depends on no wall clock. The result is late
-// only by the time that the last packet took on its way beyond MaxTransit, or before any of ours has been echoed.
-func (c *Channel) Local(theirs time.Duration) time.Duration {
-	if !c.in.echoed {
-		return theirs + c.in.skew
-	}
-	return theirs + min(max(c.in.leastSkew, c.in.skew-MaxTransit), c.in.skew)
-}
-
 // Life returns the number of the incarnation at the other end.
 func (c *Channel) Life() uint64 {
 	if c.Host == c.set.env.Self {
@@ -105,7 +92,9 @@ func (c *Channel) open() bool {
 
 // begin starts the stream afresh in both directions.
 func (c *Channel) begin(epoch uint64) {
-	c.epoch, c.in, c.out = epoch, receiver{}, sender{window: newWindow()}
+	// The other host's announcement is the first thing to echo: a packet 0, which left no earlier than its clock began.
+	announced := c.set.env.Presence.AnnouncedAt(c.Host)
+	c.epoch, c.in, c.out = epoch, receiver{skew: announced, cameAt: announced}, sender{window: newWindow()}
 	c.end.Reset()
 	c.Wake()
 }

@@ -16,7 +16,7 @@ import (
 
 const (
 	// formatVersion goes into the keys, so that hosts of different formats cannot misread each other.
-	formatVersion = 2
+	formatVersion = 3
 	purposeKey    = keys.Purpose("mail key")
 
 	// maxSegment takes 22 ms on a link of 3 Mbit/s, which is all that a vote can be kept waiting by it.

@@ -25,11 +25,9 @@ type receiver struct {
 	// may have overtaken segments by another path.
 	echo    uint64
 	echoWay way
-	// skew is our clock less the other host's, as of the packet echo, plus its time on the way.
-	skew time.Duration
-	// leastSkew is a bound on the same without the time on the way, once a packet of ours has been echoed.
-	leastSkew time.Duration
-	echoed    bool
+	// skew is our clock less the other host's, as of the packet echo, plus its time on the way. It came at cameAt.
+	skew, cameAt time.Duration
+	clock        clock
 	// came is how that packet arrived, and back its path in reverse, or nil if that is no way to follow.
 	came core.Packet
 	back core.Path
@@ -49,8 +47,8 @@ func (c *Channel) receive(arrival core.Packet) {
 	if newest {
 		in.newest, in.newestSent = p.serial, p.sent
 		c.acknowledged(&p, arrival, now)
-		in.noteEcho(&p)
 	}
+	c.readClock(&p, now)
 	if p.echoWay == byThisPath && !arrival.Flooded {
 		c.answered(p.echoSerial, arrival.Path.Reversed(), now)
 	} else if newest {
@@ -94,7 +92,7 @@ func (c *Channel) takeAll(p *packet, arrival core.Packet, now time.Duration) (ne
 	// A packet that comes by flood as well is answered again: the way back may fail where the way here works.
 	news = first || p.serial == in.echo && arrival.Flooded && !in.came.Flooded
 	if news {
-		in.echo, in.echoWay, in.skew = p.serial, byItsPath, now-p.sent
+		in.echo, in.echoWay, in.skew, in.cameAt = p.serial, byItsPath, now-p.sent, now
 		if arrival.Flooded || p.ask == askEach {
 			in.echoWay = byAnyWay
 		}
@@ -109,7 +107,7 @@ func (c *Channel) takeAll(p *packet, arrival core.Packet, now time.Duration) (ne
 // take reports whether a segment is new.
 func (c *Channel) take(number uint64, s segment) bool {
 	in := &c.in
-	if len(s.data) == 0 || number < in.next || number > in.next+maxFlight || in.ahead[number].data != nil {
+	if len(s.data) == 0 || number < in.next || number > in.next+maxFlight || in.ahead[number].data != nil || len(in.clock.waiting) >= maxFlight {
 		return false
 	}
 	if number > in.next {
@@ -122,7 +120,7 @@ func (c *Channel) take(number uint64, s segment) bool {
 	for ; s.data != nil; s = in.ahead[in.next] {
 		delete(in.ahead, in.next)
 		in.next++
-		c.consume(s)
+		c.consumeOnTime(s)
 	}
 	return true
 }
@@ -169,11 +167,4 @@ func (r *receiver) aheadBits() (bits uint64) {
 		bits |= 1 << (number - r.next - 1)
 	}
 	return bits
-}
-
-// noteEcho uses the fact that a packet was sent no earlier than its echo time, by our clock.
-func (r *receiver) noteEcho(p *packet) {
-	if bound := p.echoTime - p.sent; p.echoTime > 0 && (!r.echoed || bound > r.leastSkew) {
-		r.leastSkew, r.echoed = bound, true
-	}
 }

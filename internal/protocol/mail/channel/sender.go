@@ -60,6 +60,7 @@ func (c *Channel) transmit(now time.Duration) {
 	if c.in.hurried {
 		c.sendAck(now)
 	}
+	c.askTime()
 	if d := c.out.outage; d == nil {
 		c.fillWindow(now)
 	} else if !d.trying || d.idling && c.end.Leads() {
@@ -82,7 +83,7 @@ func (c *Channel) fillWindow(now time.Duration) {
 		}
 		end, size := out.lostStretch(i)
 		ask, idle := askLater, out.flying == 0
-		if 2*(out.flying+size) > out.window.size || 2*len(out.flight) > maxFlight {
+		if 2*(out.flying+size) > out.window.size || 2*len(out.flight) > maxFlight || c.in.clock.asking {
 			ask = askNow
 		}
 		c.sendSegments(i, end, ask, now)
@@ -209,9 +210,7 @@ func (c *Channel) seal(p packet, now time.Duration) []byte {
 			out := &c.out
 			out.questions = append(out.questions[max(0, len(out.questions)-maxQuestions+1):], question{serial: p.serial, sent: now})
 		}
-		if in.echo > 0 {
-			p.echoSerial, p.echoTime, p.echoWay = in.echo, now-in.skew, in.echoWay
-		}
+		p.echoSerial, p.echoTime, p.echoWay = in.echo, in.echoTime(now), in.echoWay
 	}
 	return p.seal(c.sealing)
 }

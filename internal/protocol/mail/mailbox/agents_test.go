@@ -39,6 +39,29 @@ func post(h *sim.Host, stream mailbox.Stream, first uint64, text string, expiry 
 type reader struct {
 	texts     []string
 	forgotten int
+	// story is the texts with the gaps between them, and a question mark behind each that may be a repeat.
+	story []string
+}
+
+func (r *reader) want(t *testing.T, story ...string) {
+	t.Helper()
+	if !slices.Equal(r.story, story) {
+		t.Errorf("the agent got %q, want %q", r.story, story)
+	}
+}
+
+func tell(d mailbox.Delivery) (story []string) {
+	if d.Gap > 0 {
+		return []string{"gap"}
+	}
+	for _, payload := range d.Payloads.Unpack() {
+		if d.MayRepeat {
+			story = append(story, string(payload)+"?")
+		} else {
+			story = append(story, string(payload))
+		}
+	}
+	return story
 }
 
 func read(mesh *sim.Mesh, h *sim.Host, agent mailbox.AgentID) *reader {
@@ -50,6 +73,7 @@ func read(mesh *sim.Mesh, h *sim.Host, agent mailbox.AgentID) *reader {
 				for _, payload := range d.Payloads.Unpack() {
 					r.texts = append(r.texts, string(payload))
 				}
+				r.story = append(r.story, tell(d)...)
 			}
 			r.forgotten += len(u.Forget)
 			cursor := port.Cursor()
@@ -100,7 +124,13 @@ func TestSessionsKeepTheirOrderAndOldOnesAreForgotten(t *testing.T) {
 	mesh.Run(15 * time.Second)
 	send(3)
 	mesh.Run(time.Second)
-	if r.forgotten < 200 {
+	if r.forgotten > 0 {
+		t.Errorf("%d sessions were forgotten while their sender could still repeat them", r.forgotten)
+	}
+	mesh.Run(mailbox.RepeatWithin + time.Minute)
+	send(4)
+	mesh.Run(time.Second)
+	if r.forgotten < 1000 {
 		t.Errorf("only %d of 1,303 finished sessions were forgotten", r.forgotten)
 	}
 	if !slices.Equal(r.texts, want) {

@@ -1,7 +1,6 @@
 package mailbox
 
 import (
-	"cmp"
 	"slices"
 	"time"
 )
@@ -50,7 +49,7 @@ func (m *Mailbox) noteConfirmed(r *inRun, count int) {
 		lane.window.bytes -= r.size
 	}
 	if len(lane.waiting) > 0 {
-		lane.box.reader.offerLane(lane, 0)
+		lane.offer(0)
 		m.hurry(m.tells)
 	}
 }
@@ -73,14 +72,9 @@ func (p *Port) Receive() {
 		p.wake(0)
 	}
 	for _, lane := range b.lanes {
-		for _, s := range lane.streams {
-			s.handed, s.handedLife, s.gapDue = s.consumed, 0, false
-			lane.waiting = append(lane.waiting, s.runs...)
-			if s.have > s.consumed.Sequence {
-				s.noteGap()
-			}
+		if lane.waiting, lane.changed = lane.queue(), false; len(lane.waiting) > 0 {
+			lane.offer(0)
 		}
-		slices.SortFunc(lane.waiting, func(a, b *inRun) int { return cmp.Compare(a.id, b.id) })
 	}
 }
 
@@ -88,11 +82,14 @@ func (p *Port) Receive() {
 func (p *Port) stopReading() {
 	p.box.reader = nil
 	for _, lane := range p.box.lanes {
-		lane.waiting, lane.gaps, lane.queued, lane.window = nil, nil, false, window{}
+		lane.waiting, lane.queued, lane.window = nil, false, window{}
 		for _, s := range lane.streams {
+			s.handed, s.handedLife = s.consumed, 0
 			for _, r := range s.runs {
-				r.handed = false
-				p.m.expiry.By(r.deadline)
+				if r.handed {
+					r.handed, r.mayRepeat = false, true
+					p.m.expiry.By(r.deadline)
+				}
 			}
 		}
 	}
@@ -105,17 +102,22 @@ func (p *Port) Cursor() []Position {
 	for _, lane := range p.m.box(p.agent).lanes {
 		for _, s := range lane.streams {
 			if s.listed && s.handed.Sequence > 0 {
-				cursor = append(cursor, Position{s.Stream, s.handed, max(s.handedLife, s.passed.life)})
+				cursor = append(cursor, Position{s.Stream, s.handed, max(s.handedLife, s.passed)})
 			}
 		}
 	}
 	return cursor
 }
 
-func (p *Port) offerLane(lane *inLane, messages int) {
-	if !lane.queued {
-		lane.queued = true
-		p.turns = append(p.turns, lane)
+// offer has the lane's reader, if there is one, look at it.
+func (l *inLane) offer(messages int) {
+	p := l.box.reader
+	if p == nil {
+		return
+	}
+	if !l.queued {
+		l.queued = true
+		p.turns = append(p.turns, l)
 	}
 	p.wake(messages)
 }
@@ -125,11 +127,13 @@ func (p *Port) gatherDeliveries() (full bool) {
 	bytes, now, next := 0, p.m.env.Now(), 0
 	var shut []*inLane
 	for ; next < len(p.turns) && bytes < maxUpdate; next++ {
-		switch lane := p.turns[next]; {
-		case lane.restored:
+		lane := p.turns[next]
+		if lane.changed {
+			lane.waiting, lane.changed = lane.queue(), false
+		}
+		switch {
+		case lane.restored || len(lane.waiting) == 0 || lane.waiting[0].missing:
 			lane.queued = false
-		case len(lane.waiting) == 0:
-			p.deliverGaps(lane)
 		case !lane.window.open(now, p.box.confirmedAt):
 			shut = append(shut, lane)
 		default:
@@ -145,7 +149,14 @@ func (p *Port) gatherDeliveries() (full bool) {
 func (p *Port) deliverRun(lane *inLane, now time.Duration) (bytes int) {
 	r := lane.waiting[0]
 	lane.waiting = dropFirst(lane.waiting)
-	if r.done || r.deadline <= now {
+	if r.done {
+		return 0
+	}
+	if r.blank == 0 && r.deadline <= now {
+		p.m.giveUp(r)
+	}
+	if r.blank > 0 {
+		p.deliverGap(r.stream, r.last())
 		return 0
 	}
 	if lane.window.messages == 0 {
@@ -153,20 +164,11 @@ func (p *Port) deliverRun(lane *inLane, now time.Duration) (bytes int) {
 	}
 	s := r.stream
 	p.deliverGap(s, r.first-1)
-	p.update.Deliveries = append(p.update.Deliveries, Delivery{Stream: s.Stream, First: r.first, Payloads: r.payloads, Life: r.life})
-	r.handed, s.handed.Sequence, s.handedLife = true, r.last(), r.life
+	p.update.Deliveries = append(p.update.Deliveries, Delivery{Stream: s.Stream, First: r.first, Payloads: r.payloads, Life: r.life, MayRepeat: r.mayRepeat})
+	r.handed, s.handed.Sequence, s.handedLife = true, r.last(), max(s.handedLife, r.life)
 	lane.window.bytes += r.size
 	lane.window.messages += r.payloads.count
 	return r.size
-}
-
-// deliverGaps reports the gaps at the ends of a lane's streams, which no later run shows.
-func (p *Port) deliverGaps(lane *inLane) {
-	for _, s := range lane.gaps {
-		s.gapDue = false
-		p.deliverGap(s, s.have)
-	}
-	lane.gaps, lane.queued = nil, false
 }
 
 func (p *Port) deliverGap(s *inStream, through uint64) {

@@ -1,6 +1,7 @@
 package mailbox
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -16,7 +17,7 @@ const (
 	tableOutRuns    core.Table = "mail-out"
 	tableOutStreams core.Table = "mail-sent"
 	tableInRuns     core.Table = "mail-in"
-	tableInStreams  core.Table = "mail-read"
+	tableInStreams  core.Table = "mail-had"
 	// tableLife has one row: the host's age, and the number of the incarnation that wrote it.
 	tableLife core.Table = "mail-life"
 )
@@ -33,12 +34,16 @@ func (m *Mailbox) write(outRuns []*outRun, inRuns []*inRun) {
 	u, disk := &m.unsaved, m.env.Disk
 	for _, r := range outRuns {
 		r.stream.lane.awaited = false
-		m.writeRun(tableOutRuns, r.stream.Stream, &r.run, keys.Public{})
+		m.writeOutRun(r)
 		m.saveOut(r.stream)
 	}
 	for _, r := range inRuns {
-		r.stream.lane.awaited = false
-		m.writeRun(tableInRuns, r.stream.Stream, &r.run, r.key)
+		r.stream.lane.awaited, r.placed = false, true
+		if r.blank == 0 {
+			w := m.encodeRun(r.stream.Stream, &r.run, r.key)
+			w.Uint(r.place)
+			disk.Put(tableInRuns, runKey(r.id), w)
+		}
 		m.saveIn(r.stream)
 	}
 	if len(u.outStreams)+len(u.inStreams) > 0 {
@@ -57,7 +62,7 @@ func (m *Mailbox) write(outRuns []*outRun, inRuns []*inRun) {
 		if current := m.in.streams[s.Stream]; current == nil {
 			disk.Delete(tableInStreams, streamKey(s.Stream))
 		} else {
-			disk.Put(tableInStreams, streamKey(s.Stream), current.encode())
+			disk.Put(tableInStreams, streamKey(s.Stream), m.encodeIn(current))
 		}
 	}
 	for _, id := range u.outDeletes {
@@ -84,19 +89,37 @@ func (m *Mailbox) writeLife() {
 	m.env.Disk.Put(tableLife, lifeKey, w)
 }
 
-// writeRun stores the deadline by the wall clock, the only one that outlives the process, and the
-// time that was left, which caps what a wrong wall clock can add.
-func (m *Mailbox) writeRun(table core.Table, s Stream, r *run, key keys.Public) {
+func (m *Mailbox) writeOutRun(r *outRun) {
+	m.env.Disk.Put(tableOutRuns, runKey(r.id), m.encodeRun(r.stream.Stream, &r.run, keys.Public{}))
+}
+
+func (m *Mailbox) encodeRun(s Stream, r *run, key keys.Public) wire.Writer {
 	r.stored = true
-	left := r.deadline - m.env.Now()
-	w := make(wire.Writer, 0, len(r.payloads.data)+96)
+	w := make(wire.Writer, 0, len(r.payloads.data)+104)
 	s.put(&w)
-	w.Int(m.env.Wall().Add(left).UnixMilli() + 1)
-	putMillis(&w, left)
+	m.putDeadline(&w, r.deadline)
 	r.putMessages(&w)
 	w.Uint(r.life)
 	w.Raw(key[:])
-	m.env.Disk.Put(table, runKey(r.id), w)
+	return w
+}
+
+// putDeadline stores it by the wall clock, the only one that outlives the process, and the
+// time that was left, which caps what a wrong wall clock can add.
+func (m *Mailbox) putDeadline(w *wire.Writer, deadline time.Duration) {
+	left := deadline - m.env.Now()
+	w.Int(m.env.Wall().Add(left).UnixMilli() + 1)
+	putMillis(w, left)
+}
+
+// readDeadline also returns it by the wall clock, if that has gone back since.
+func (m *Mailbox) readDeadline(r *wire.Reader) (deadline time.Duration, expires int64) {
+	expires, left := r.Int(), readMillis(r)
+	leftByWall := time.UnixMilli(expires).Sub(m.env.Wall())
+	if leftByWall <= left+clockStep {
+		expires = 0
+	}
+	return m.env.Now() + min(max(leftByWall, 0), left), expires
 }
 
 // encode stops before the first run that is not written. After a restart its agent must be able to send that anew.
@@ -120,24 +143,32 @@ func (s *outStream) encode() []byte {
 	})
 	putMillis(&w, s.keepUntil)
 	w.Bool(s.brief)
+	for _, o := range outcomes {
+		w.Uint(o.id)
+	}
+	if len(s.runs) > 0 {
+		w.Uint(s.runs[0].id)
+	}
 	return w
 }
 
-// encode leaves out the gaps behind a run that is not written, or after a restart that run would seem part of them.
-func (s *inStream) encode() []byte {
-	dropped, missing := s.dropped, s.missing
-	if i := slices.IndexFunc(s.runs, func(r *inRun) bool { return !r.stored }); i >= 0 {
-		dropped, missing = min(dropped, s.runs[i].first-1), min(missing, s.runs[i].first-1)
-	}
-	w := make(wire.Writer, 0, 72)
+// encodeIn lists the blanks. A run that has a place on the disk and no row yet is missing, as far as a restart can tell.
+func (m *Mailbox) encodeIn(s *inStream) []byte {
+	w := make(wire.Writer, 0, 48)
 	putMark(&w, s.consumed)
-	putMillis(&w, s.listUntil)
 	putMillis(&w, s.keepUntil)
 	w.Bool(s.listed)
-	w.Uint(dropped)
-	w.Uint(missing)
-	w.Uint(s.passed.life)
-	w.Raw(s.passed.key[:])
+	w.Uint(s.passed)
+	for _, r := range s.runs {
+		if r.placed && !r.stored {
+			w.Uint(r.place)
+			w.Uint(r.first)
+			w.Uint(r.last())
+			w.Uint(r.life)
+			w.Bool(!r.isGap())
+			m.putDeadline(&w, r.deadline)
+		}
+	}
 	return w
 }
 
@@ -150,8 +181,15 @@ func (m *Mailbox) restore(restarted bool) {
 	lastLife := life.Uint()
 	m.scan(tableOutStreams, m.restoreOutStream)
 	m.scan(tableInStreams, m.restoreInStream)
+	oldStreams, oldRows := m.readOldStreams()
 	m.scan(tableOutRuns, m.restoreOutRun)
 	m.scan(tableInRuns, m.restoreInRun)
+	for _, lane := range m.in.list {
+		for _, s := range lane.streams {
+			m.arrange(s)
+		}
+	}
+	m.migrate(oldStreams, oldRows)
 	if restarted && lastLife > 0 {
 		m.inherit(lastLife)
 	}
@@ -159,24 +197,8 @@ func (m *Mailbox) restore(restarted bool) {
 	for _, lane := range m.out.list {
 		lane.restart()
 	}
-	for _, s := range m.in.streams {
-		s.have = max(s.have, s.dropped)
-	}
 	m.withdraw(m.in.list)
-	m.closeGaps()
 	m.doubtRestored()
-}
-
-// closeGaps gives up at once on runs that seem to have expired while the host was down, if a held message of another
-// session may follow them. Were the wall clock wrong, they would be sent again and come out of order.
-func (m *Mailbox) closeGaps() {
-	for _, lane := range m.in.list {
-		for _, s := range lane.streams {
-			if s.lapsed > s.have && lane.held.runs > 0 {
-				m.drop(s, s.lapsed)
-			}
-		}
-	}
 }
 
 // inherit makes the runs of the incarnation that this one replaces its own. That one may have had a lower number
@@ -184,9 +206,9 @@ func (m *Mailbox) closeGaps() {
 func (m *Mailbox) inherit(life uint64) {
 	for _, lane := range m.out.list {
 		for _, r := range lane.unsent {
-			if r.life == life {
-				r.life = m.env.Incarnation.Number
-				m.writeRun(tableOutRuns, r.stream.Stream, &r.run, keys.Public{})
+			if r.life == m.lifeOf(lane.From, life) {
+				r.life = m.lifeOf(lane.From, m.env.Incarnation.Number)
+				m.writeOutRun(r)
 			}
 		}
 	}
@@ -220,44 +242,49 @@ func (m *Mailbox) restoreOutStream(key, r *wire.Reader) bool {
 	if r.Left() > 0 {
 		keepUntil, brief = readMillis(r), r.Bool()
 	}
+	for i := range outcomes {
+		outcomes[i].keepUntil = keepUntil
+		if r.Left() > 0 {
+			outcomes[i].id = r.Uint()
+			m.lastID = max(m.lastID, outcomes[i].id)
+		}
+	}
+	var oldest uint64
+	if r.Left() > 0 {
+		oldest = r.Uint()
+	}
 	if key.Finish() != nil || r.Finish() != nil {
 		return false
 	}
-	for i := range outcomes {
-		outcomes[i].keepUntil = keepUntil
-	}
 	s := m.outStream(stream)
+	s.oldest, m.lastID = oldest, max(m.lastID, oldest)
 	s.accepted, s.acknowledged, s.consumed, s.outcomes, s.keepUntil, s.brief = accepted, acknowledged, consumed, outcomes, keepUntil, brief
 	s.lane.charged.addSessions(len(outcomes) * outcomeBytes)
 	return true
 }
 
 func (m *Mailbox) restoreInStream(key, r *wire.Reader) bool {
-	stream, consumed, listUntil := readStream(key), readMark(r), readMillis(r)
-	keepUntil, listed, dropped, missing, passed := listUntil+RepeatWithin, true, uint64(0), uint64(0), place{}
-	if r.Left() > 0 {
-		keepUntil, listed, dropped, missing, passed.life = readMillis(r), r.Bool(), readSequence(r), readSequence(r), r.Uint()
-		r.Fill(passed.key[:])
+	stream, consumed, keepUntil, listed, passed := readStream(key), readMark(r), readMillis(r), r.Bool(), r.Uint()
+	var blanks []*inRun
+	for r.Left() > 0 && r.Err() == nil {
+		b := &inRun{place: r.Uint(), run: run{first: max(readSequence(r), 1)}}
+		b.blank, b.life, b.missing = max(readSequence(r), b.first)-b.first+1, r.Uint(), r.Bool()
+		b.deadline, _ = m.readDeadline(r)
+		blanks = append(blanks, b)
 	}
 	if key.Finish() != nil || r.Finish() != nil {
 		return false
 	}
-	s := m.addInStream(stream, m.ownerOf(stream))
-	s.consumed, s.handed, s.have, s.passed = consumed, consumed, consumed.Sequence, passed
-	s.listUntil, s.keepUntil = listUntil, max(s.keepUntil, keepUntil)
-	s.dropped = dropped
-	s.setListed(listed)
-	if passed.key == m.keyOf(stream.From) {
-		s.lane.order.note(s, passed)
-	}
-	if missing > s.have {
-		until := m.env.Now() + startGrace
-		if !m.local(stream.From) { // It is listed until markMargin after its last message expires.
-			until = max(until, listUntil-markMargin-m.ageAtStart)
-		}
-		m.miss(s, missing, until)
-	}
+	m.restoreStream(stream, consumed, keepUntil, listed, passed).runs = blanks
 	return true
+}
+
+func (m *Mailbox) restoreStream(stream Stream, consumed Mark, keepUntil time.Duration, listed bool, passed uint64) *inStream {
+	s := m.addInStream(stream, m.ownerOf(stream))
+	s.consumed, s.handed, s.have, s.keepUntil = consumed, consumed, consumed.Sequence, max(s.keepUntil, keepUntil)
+	s.setListed(listed)
+	s.pass(passed)
+	return s
 }
 
 // ownerOf returns who pays for a stream that was read from the disk.
@@ -278,24 +305,21 @@ func (m *Mailbox) keyOf(agent AgentID) (key keys.Public) {
 
 func (m *Mailbox) readStored(key, r *wire.Reader) (stream Stream, stored run, sender keys.Public, ok bool) {
 	id := key.Fixed64()
-	stream, expires, left := readStream(r), r.Int(), readMillis(r)
+	stream = readStream(r)
+	deadline, expires := m.readDeadline(r)
 	stored, sender = readMessages(r), m.keyOf(stream.From)
 	if r.Left() > 0 {
 		stored.life = r.Uint()
 		r.Fill(sender[:])
 	}
-	leftByWall := time.UnixMilli(expires).Sub(m.env.Wall())
-	stored.id, stored.stored, stored.deadline = id, true, m.env.Now()+min(max(leftByWall, 0), left)
-	if leftByWall > left+clockStep {
-		stored.expires = expires
-	}
+	stored.id, stored.stored, stored.mayRepeat, stored.deadline, stored.expires = id, true, true, deadline, expires
 	m.lastID = max(m.lastID, id)
-	return stream, stored, sender, key.Finish() == nil && r.Finish() == nil && stored.payloads.count > 0
+	return stream, stored, sender, key.Finish() == nil && stored.payloads.count > 0
 }
 
 func (m *Mailbox) restoreOutRun(key, r *wire.Reader) bool {
 	stream, stored, _, ok := m.readStored(key, r)
-	if !ok {
+	if !ok || r.Finish() != nil {
 		return false
 	}
 	s := m.outStream(stream)
@@ -314,31 +338,59 @@ func (m *Mailbox) restoreOutRun(key, r *wire.Reader) bool {
 	return true
 }
 
-// restoreInRun leaves no gap yet for a run that seems expired. The wall clock may be wrong, and if so
-// the sender's host is about to send the run again.
 func (m *Mailbox) restoreInRun(key, r *wire.Reader) bool {
 	stream, stored, sender, ok := m.readStored(key, r)
-	if !ok {
+	place := stored.id
+	if r.Left() > 0 {
+		place = r.Uint()
+	}
+	if !ok || r.Finish() != nil {
 		return false
 	}
 	s := m.in.streams[stream]
 	if s == nil {
-		s = m.addInStream(stream, m.ownerOf(stream))
-		s.keepUntil = m.age(stored.deadline) + RepeatWithin
+		s = m.restoreStream(stream, Mark{}, m.age(stored.deadline)+RepeatWithin, true, 0)
 	}
-	if stored.last() <= s.have {
-		return false
-	}
-	s.setListed(true)
-	s.listUntil = max(s.listUntil, m.age(stored.deadline)+markMargin)
-	if stored.deadline <= m.env.Now() {
-		s.lapsed = stored.last()
-		m.miss(s, s.lapsed, m.env.Now()+startGrace)
-		m.release(&stored, &m.unsaved.inDeletes) // In one write with the gap that it leaves.
-		return true
-	}
-	stored.trim(s.have)
-	m.keep(s, &inRun{run: stored, key: sender, owner: m.ownerOf(stream)})
-	s.synced = s.have
+	s.runs = append(s.runs, &inRun{run: stored, stream: s, place: place, key: sender, owner: m.ownerOf(stream), synced: true, restored: true})
 	return true
+}
+
+// arrange puts in order the runs and blanks that were read. Where a crash has left both, the blank stands.
+// A run that seems expired is only missing: the wall clock may be wrong, and if so its sender's host is about to send it again.
+func (m *Mailbox) arrange(s *inStream) {
+	read := s.runs
+	slices.SortStableFunc(read, func(a, b *inRun) int { return cmp.Compare(a.first, b.first) })
+	s.runs = nil
+	for _, r := range read {
+		if r.last() <= s.have {
+			m.release(&r.run, &m.unsaved.inDeletes)
+			continue
+		}
+		r.trim(s.have)
+		m.restoreEntry(s, r)
+		if r.blank == 0 {
+			r.charge(m, r.size)
+		}
+		if !r.isGap() && r.deadline <= m.env.Now() {
+			r.deadline += startGrace
+			m.miss(r)
+		}
+	}
+}
+
+// restoreEntry puts a run or a blank at the end of its stream.
+func (m *Mailbox) restoreEntry(s *inStream, r *inRun) {
+	if n := len(s.runs); n > 0 {
+		r.place = max(r.place, s.runs[n-1].place)
+	}
+	if r.missing {
+		s.lane.missing++
+	}
+	if !r.isGap() {
+		s.noteLife(r.life)
+	}
+	r.stream, r.placed, r.mayRepeat, s.have, s.runs = s, true, true, r.last(), append(s.runs, r)
+	m.lastID = max(m.lastID, r.place)
+	s.setListed(true)
+	m.expiry.By(r.deadline)
 }

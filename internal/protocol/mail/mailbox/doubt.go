@@ -1,19 +1,12 @@
 package mailbox
 
 import (
-	"bytes"
 	"slices"
 	"time"
-
-	"github.com/quarantine-mesh/qmesh/internal/format/keys"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
-// startGrace is the least that a starting host waits for the word of senders' hosts, before it trusts its own disk and clock.
+// startGrace is the longest that a starting host waits for the word of senders' hosts, before it trusts its own disk and clock.
 const startGrace = 3 * time.Second
-
-// resendGrace is how long an agent gets to send again what its host has lost.
-const resendGrace = 10 * time.Second
 
 // ask has the sender's host say how far it knows a stream to be consumed, and whether it has more of it.
 func (s *inStream) ask(p *peer) {
@@ -34,14 +27,15 @@ func (m *Mailbox) askAgain(lane *inLane) {
 // missing messages from its agent again. If they do not come within resendGrace, they become a gap.
 func (m *Mailbox) takeWord(s *inStream, known Mark, unfinished bool) {
 	m.confirm(s, known)
-	// What the host still has may end short of what is missing, if its disk is old. So each later status asks again.
-	s.asking = unfinished && s.missing > s.have
-	if !unfinished && s.missing > s.have {
-		s.missingUntil = min(s.missingUntil, m.env.Now()+resendGrace)
-		m.expiry.By(s.missingUntil)
-	}
-	if !unfinished && s.finished() && !m.local(s.From) && m.Limits.crowded(s.lane) {
-		s.listUntil = min(s.listUntil, m.age(m.env.Now())+listMargin)
+	s.asking = false
+	for _, r := range s.runs {
+		switch {
+		case !r.missing:
+		case unfinished: // What it has may end short of what is missing, if its disk is old. So each later status asks again.
+			s.asking = true
+		default:
+			m.shorten(r, m.env.Now()+resendGrace)
+		}
 	}
 	if s.unsure {
 		s.unsure = false
@@ -53,7 +47,6 @@ func (m *Mailbox) takeWord(s *inStream, known Mark, unfinished bool) {
 // doubtRestored holds back what was read from the disk. The disk may be old and the messages long
 // consumed, or their sender's host may have been quarantined meanwhile.
 func (m *Mailbox) doubtRestored() {
-	m.startedAt = m.env.Now()
 	for _, lane := range m.in.list {
 		for _, s := range lane.streams {
 			if !s.finished() {
@@ -64,8 +57,11 @@ func (m *Mailbox) doubtRestored() {
 		}
 	}
 	if slices.ContainsFunc(m.in.list, func(l *inLane) bool { return l.restored }) {
-		m.doubtEnds = core.NewAlarm(m.env, m.offerRestored)
-		m.doubtEnds.By(m.startedAt + startGrace)
+		m.env.After(startGrace, func() {
+			for _, lane := range m.in.list {
+				lane.trustDisk()
+			}
+		})
 	}
 }
 
@@ -76,46 +72,16 @@ func (m *Mailbox) offerRestored() {
 }
 
 func (m *Mailbox) offerIfSure(lane *inLane) {
-	if !lane.restored {
-		return
+	if lane.unsure == 0 && m.env.CatchUp.Complete() {
+		lane.trustDisk()
 	}
-	if until := m.doubtUntil(lane); m.env.Now() < until && (lane.unsure > 0 || !m.env.CatchUp.Complete()) {
-		m.doubtEnds.By(until)
-		return
-	}
-	lane.trustDisk()
-}
-
-// doubtUntil is when a lane is served without its sender's word. A message that no cursor guards against a repeat
-// waits for half of the time that it had left, which leaves its receiver the other half to take it.
-func (m *Mailbox) doubtUntil(lane *inLane) time.Duration {
-	if m.env.Now() < m.startedAt+startGrace { // Most words come by then, and none need visit all the runs.
-		return m.startedAt + startGrace
-	}
-	left, unguarded := MaxExpiry, false
-	for _, s := range lane.streams {
-		for _, r := range s.runs {
-			left, unguarded = min(left, r.deadline-m.startedAt), unguarded || s.unsure && !s.inCursor
-		}
-	}
-	if !unguarded {
-		return m.startedAt + startGrace
-	}
-	return m.startedAt + max(startGrace, left/2)
 }
 
 func (l *inLane) trustDisk() {
-	if l.restored && l.box.reader != nil {
-		l.box.reader.offerLane(l, 0)
+	if l.restored {
+		l.restored = false
+		l.offer(0)
 	}
-	l.restored = false
-}
-
-// miss notes messages that are gone from this host, and that their sender's host may send again until some time.
-func (m *Mailbox) miss(s *inStream, through uint64, until time.Duration) {
-	s.missing, s.missingUntil = max(s.missing, through), max(s.missingUntil, until)
-	m.expiry.By(s.missingUntil)
-	m.saveIn(s)
 }
 
 // withdraw takes back the waiting messages of hosts that are quarantined or revoked, and leaves gaps.
@@ -127,67 +93,26 @@ func (m *Mailbox) withdraw(lanes []*inLane) {
 			continue
 		}
 		for _, s := range lane.streams {
-			m.withdrawFrom(s)
+			for _, r := range s.runs {
+				if r.blank == 0 && !r.handed {
+					m.judgeKey(r)
+				}
+			}
 		}
+		m.boundWait(lane)
 	}
 }
 
-// vouch moves held runs to their host's present key, once it has sent the same messages again. They escaped withdrawal
-// because a reader had them. If they were withdrawn when that reader went, nobody would send them a third time.
-func (m *Mailbox) vouch(s *inStream, again *run, key keys.Public) {
-	for _, r := range s.runs {
-		first, last := max(r.first, r.vouched+1), min(r.last(), again.last())
-		if r.first > again.last() {
-			return
-		}
-		if r.key == key || first < again.first || first > last {
-			continue
-		}
-		part := func(of *run) [][]byte { return of.payloads.Unpack()[first-of.first : last-of.first+1] }
-		if !slices.EqualFunc(part(&r.run), part(again), bytes.Equal) {
-			continue
-		}
-		r.vouched = last
-		if last < r.last() {
-			continue
-		}
-		r.key, r.life, r.vouched = key, again.life, 0
-		if r.stored {
-			m.writeRun(tableInRuns, s.Stream, &r.run, key)
-		}
+func (m *Mailbox) judgeKey(r *inRun) {
+	manifest := m.env.Manifest()
+	host, current := manifest.HostByKey(r.key)
+	_, _, convicted := m.env.Standing.Convicted(r.key)
+	holder, known := m.env.Chain.HolderOf(r.key)
+	switch {
+	case !convicted && (known && holder == m.env.Self || current && manifest.Active(host)):
+	case convicted || m.peerOf(r.stream.From) == nil:
+		m.giveUp(r)
+	default:
+		m.miss(r)
 	}
-}
-
-func (m *Mailbox) withdrawFrom(s *inStream) {
-	manifest, replaced := m.env.Manifest(), false
-	s.runs = slices.DeleteFunc(s.runs, func(r *inRun) bool {
-		host, current := manifest.HostByKey(r.key)
-		_, _, convicted := m.env.Standing.Convicted(r.key)
-		holder, known := m.env.Chain.HolderOf(r.key)
-		own := known && holder == m.env.Self
-		if r.handed || (own || current && manifest.Active(host)) && !convicted {
-			return false
-		}
-		if convicted || m.peerOf(s.From) == nil {
-			m.drop(s, r.last())
-		} else {
-			replaced = true
-			m.miss(s, r.last(), r.deadline)
-		}
-		m.releaseIn(r)
-		return true
-	})
-	if !replaced {
-		return
-	}
-	s.have = s.consumed.Sequence
-	if s.lane.box.reader != nil {
-		s.have = s.handed.Sequence
-	}
-	if n := len(s.runs); n > 0 {
-		s.have = max(s.have, s.runs[n-1].last())
-	}
-	s.synced, s.missing = min(s.synced, s.have), max(s.missing, s.dropped)
-	s.dropped = min(s.dropped, s.have) // Or after a restart a gap behind these messages would cover them too.
-	s.ask(m.peerOf(s.From))
 }

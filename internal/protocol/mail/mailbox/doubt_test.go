@@ -14,23 +14,52 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
-func TestOldDiskRepeatsNothingWhileTheSendersHostIsOutOfReach(t *testing.T) {
-	mesh := newCrowd()
-	a, c, stream := mesh.Host("a"), mesh.Host("c"), mailbox.Stream{To: here, Session: 1}
-	mustPost(t, a, stream, 1, "open")
-	mesh.Run(3 * time.Second)
-	backup := c.Disk.Copy()
-	read(mesh, c, here)
-	mesh.Run(time.Second)
-	mesh.Partition(a.ID)
-	restart(c, backup)
-	r := read(mesh, c, here)
-	mesh.Run(long / 4)
-	mesh.Heal()
-	mustPost(t, a, stream, 2, "close")
-	mesh.Run(long / 8)
-	if !slices.Equal(r.texts, []string{"close"}) {
-		t.Errorf("an agent without a cursor got %q", r.texts)
+func TestReceiverWithoutACursorIsServedAtOnceAndToldOfPossibleRepeats(t *testing.T) {
+	stream := mailbox.Stream{To: here, Session: 1}
+	for name, c := range map[string]struct {
+		fault func(mesh *sim.Mesh, a, c *sim.Host)
+		want  []string
+	}{
+		"no fault": {func(*sim.Mesh, *sim.Host, *sim.Host) {}, []string{"open"}},
+		"a reader went without confirming": {func(mesh *sim.Mesh, _, c *sim.Host) {
+			port := holdUnconfirmed(mesh, c)
+			c.Do(func(*node.Node) { port.Close() })
+		}, []string{"open?"}},
+		"a restart, with the sender's host down": {func(_ *sim.Mesh, a, c *sim.Host) {
+			a.Crash()
+			restart(c, nil)
+		}, []string{"open?"}},
+		"an old disk, with the sender's host down": {func(mesh *sim.Mesh, a, c *sim.Host) {
+			backup := c.Disk.Copy()
+			read(mesh, c, here)
+			mesh.Run(time.Second)
+			a.Crash()
+			restart(c, backup)
+		}, []string{"open?"}},
+		"an old disk, and the sender's host knows better": {func(mesh *sim.Mesh, _, c *sim.Host) {
+			backup := c.Disk.Copy()
+			read(mesh, c, here)
+			mesh.Run(time.Second)
+			restart(c, backup)
+		}, nil},
+		"a lost disk, before the sender's host has heard": {func(mesh *sim.Mesh, a, c *sim.Host) {
+			mesh.Partition(a.ID)
+			read(mesh, c, here)
+			mesh.Run(time.Second)
+			restart(c, sim.NewDisk())
+			mesh.Heal()
+		}, []string{"open?"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			mesh := newCrowd()
+			sender, receiver := mesh.Host("a"), mesh.Host("c")
+			mustPost(t, sender, stream, 1, "open")
+			mesh.Run(3 * time.Second)
+			c.fault(mesh, sender, receiver)
+			r := read(mesh, receiver, here)
+			mesh.Run(mailbox.StartGrace + 100*time.Millisecond)
+			r.want(t, c.want...)
+		})
 	}
 }
 
@@ -205,7 +234,7 @@ func TestRestartMakesNoGapOfMessagesThatAwaitANewKey(t *testing.T) {
 	mustPost(t, a, slow, 1, "open")
 	r := read(mesh, c, here)
 	mesh.Run(5 * time.Second)
-	if !slices.Equal(r.texts, []string{"status", "open"}) {
+	if !slices.Equal(r.texts, []string{"open", "status"}) {
 		t.Errorf("the agent got %q", r.texts)
 	}
 }
@@ -226,23 +255,6 @@ func TestMessagesThatNobodySendsAgainBecomeAGapBeforeTheyExpire(t *testing.T) {
 	w.Run(15 * time.Second)
 	if !m.inGap {
 		t.Error("the receiver has been told of no gap")
-	}
-}
-
-// A host passes over a message that has expired. If it then restarts with its clock set back, it finds that one alive on its disk.
-func TestMessageThatItsHostTookEarlierNeverFollowsALaterOne(t *testing.T) {
-	mesh := newCrowd()
-	c := mesh.Host("c")
-	r := read(mesh, c, here)
-	mustPost(t, mesh.Host("a"), mailbox.Stream{To: here, Session: 1}, 1, "hello")
-	mesh.Run(time.Second)
-	c.Do(func(n *node.Node) {
-		n.Mailbox.Hear(0, mailbox.RunRecord(mailbox.Stream{To: here, Session: 3}, 3, "close"))
-		n.Mailbox.Hear(0, mailbox.RunRecord(mailbox.Stream{To: here, Session: 2}, 2, "open"))
-	})
-	mesh.Run(time.Second)
-	if !slices.Equal(r.texts, []string{"hello", "close"}) {
-		t.Errorf("the agent got %q", r.texts)
 	}
 }
 

@@ -41,16 +41,22 @@ type inLane struct {
 	held    account
 	streams []*inStream
 	listed  int
-	order   order
+	// newest is the highest life that has come, and passed the highest that the agent has confirmed, in the stream passedIn.
+	newest, passed uint64
+	passedIn       *inStream
+	// raised is the life that counts as newest, though it is lower.
+	raised uint64
+	// missing counts the runs that are.
+	missing int
 	// restored holds the lane back after a start, until unsure of its streams have had their sender's word.
 	restored bool
 	unsure   int
 	// awaited has the next save write all of the lane's runs.
 	awaited bool
 	window  window
-	// For the present reader.
-	waiting []*inRun // by id
-	gaps    []*inStream
+	// For the present reader: the queue, which is out of date if changed.
+	waiting []*inRun
+	changed bool
 	queued  bool // in Port.turns
 }
 
@@ -58,91 +64,92 @@ type inStream struct {
 	Stream
 	lane    *inLane
 	charged accounts
-	// have is the highest number that has come, and synced the same as of the last sync.
-	// Those above consumed.Sequence that are in none of the runs are gaps.
-	have, synced uint64
-	runs         []*inRun
-	consumed     Mark
-	handed       Mark // to the present reader
-	handedLife   uint64
-	// dropped is the highest number that this host has had and let go unconfirmed. The agent is owed a gap for it, restart or not.
-	dropped uint64
-	// Those up to missing are gone, but their sender's host may send them again. At missingUntil they become a gap.
-	missing      uint64
-	missingUntil time.Duration
-	// lapsed is the last of those that were on the disk at this start, and had expired by the wall clock.
-	lapsed uint64
-	// The ages until which it stays in the agent's cursor, and on this host.
-	listUntil, keepUntil time.Duration
-	// passed is where the last confirmed run stood in the order of its pair.
-	passed place
+	// have is the highest number that has come. Those above consumed.Sequence that are in none of the runs are gaps too.
+	have       uint64
+	runs       []*inRun
+	consumed   Mark
+	handed     Mark // to the present reader
+	handedLife uint64
+	// newest and passed are as in the lane.
+	newest, passed uint64
+	// keepUntil is the age until which it is remembered.
+	keepUntil time.Duration
 
-	// inCursor says that its agent has presented a place in it since this host started.
-	inCursor bool
-
-	listed, unsure, asking     bool
-	unsaved, gapDue, forgetDue bool
-	statusTo                   *peer // is due to get the status
+	listed, unsure     bool
+	asking, lacks      bool // for the next status
+	unsaved, forgetDue bool
+	statusTo           *peer // is due to get the status
 }
 
 type inRun struct {
 	run
 	stream *inStream
+	// place orders the pair's queue: it is the id of the run that first stood there. placed says that it is on the disk.
+	place  uint64
+	placed bool
 	// key is that of the host that sent it, and owner pays for it.
-	key    keys.Public
-	owner  *account
-	handed bool
-	// vouched is the last number that has come again, unchanged, under a later key.
-	vouched uint64
+	key   keys.Public
+	owner *account
+	// heard is the latest life in which its sender's host has said that it took it, or 0 if only the disk says.
+	heard uint64
+
+	handed, synced, restored, missing bool
 }
 
 // takeRun takes a run from the sender's host, with what that host knows to be consumed.
 // It reports false if there is no room.
-func (m *Mailbox) takeRun(p *peer, h *runHeader, r run) bool {
+func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 	s := m.admit(p, h.stream, r.last())
 	if s == nil {
 		return false
 	}
 	m.confirm(s, h.known)
-	s.keepUntil = max(s.keepUntil, m.age(r.deadline)+retention(h.brief))
-	key, now := m.env.Manifest().Hosts[p.channel.Host].Key, m.env.Now()
-	if r.first <= s.have {
-		m.vouch(s, &r, key)
+	lane, now, present := s.lane, m.env.Now(), m.lifeOf(s.From, p.channel.Life())
+	s.keepUntil = max(s.keepUntil, m.age(max(r.deadline, now))+retention(h.brief))
+	r.stream, r.key, r.owner, r.takenAt = s, m.env.Manifest().Hosts[p.channel.Host].Key, &p.held, now
+	if r.life = min(r.life, present); h.present {
+		r.life = lane.raise(present)
+	}
+	if r.deadline <= now {
+		r.makeBlank()
+	}
+	if r.first <= s.have && !m.takeAgain(p, s, r, h.present) {
+		return false
 	}
 	if r.last() <= s.have {
 		s.statusDue(p) // Its sender evidently does not know.
+		m.boundWait(lane)
 		return true
-	}
-	s.setListed(true)
-	s.listUntil = max(s.listUntil, m.age(r.deadline)+retention(h.brief || !m.local(s.From)))
-	if r.payloads.count == 0 || r.deadline <= now || s.lane.order.overtaken(s, place{key, r.life}, h.serial, p.channel.Life()) {
-		m.drop(s, r.last())
-		return true
-	}
-	if !s.hasRoom(p, r.size) {
-		return false
 	}
 	r.trim(s.have)
-	m.lastID++
-	r.id, r.takenAt, r.payloads.data = m.lastID, now, bytes.Clone(r.payloads.data)
-	p.noteLifetime(h.lifetime)
-	// If this run's mark reached the disk before the runs of an earlier life, a restart would find those overtaken.
-	if r.prompt || s.lane.held.runs > 0 && r.life > s.lane.order.newest.life {
-		s.lane.awaited = true
-		m.savePromptly()
+	switch {
+	case r.blank > 0 || !h.present && s.overtaken(r.life):
+		r.makeBlank()
+		r.size = 0
+		r.deadline = now // The next search for expired runs joins it to its neighbours.
+	case !s.hasRoom(p, r.size):
+		return false
+	default:
+		p.noteLifetime(h.lifetime)
+		// If this run's mark reached the disk before the runs of an earlier life, a restart would find those overtaken.
+		if r.prompt || lane.held.runs > 0 && r.life > lane.newest {
+			lane.awaited = true
+			m.savePromptly()
+		}
+		s.noteLife(r.life)
 	}
-	held := m.keep(s, &inRun{run: r, key: key, owner: &p.held})
-	if o := &s.lane.order; r.life == o.newest.life {
-		o.serial = h.serial
-	}
-	m.unsaved.inRuns = append(m.unsaved.inRuns, held)
-	m.saveRunLater()
-	m.answers.soon(r.payloads.count)
-	if reader := s.lane.box.reader; reader != nil {
-		s.lane.waiting = append(s.lane.waiting, held)
-		reader.offerLane(s.lane, r.payloads.count)
+	m.keep(r)
+	r.place, r.heard, s.have, s.runs = r.id, max(r.life, 1), r.last(), append(s.runs, r)
+	if lane.box.reader != nil {
+		lane.waiting = append(lane.waiting, r)
+		lane.offer(r.payloads.count)
 		if r.lone {
 			m.hurry(m.tells)
+		}
+	}
+	if !s.listed {
+		if s.setListed(true); m.Limits.crowded(lane) {
+			p.tellRoom(s.Stream, false)
 		}
 	}
 	return true
@@ -155,18 +162,34 @@ func (m *Mailbox) admit(from *peer, key Stream, last uint64) *inStream {
 		return s
 	}
 	m.sweepIn()
-	if !m.Limits.mayList(m.inLane(key.pair())) {
+	if lane := m.inLane(key.pair()); lane.listed >= m.Limits.listRoom(lane) {
 		return nil
 	}
 	return m.inStream(key, &from.held, len(m.env.Manifest().Hosts))
 }
 
-func (m *Mailbox) keep(s *inStream, r *inRun) *inRun {
-	r.stream, s.have, s.runs = s, r.last(), append(s.runs, r)
-	s.lane.order.note(s, place{r.key, r.life})
+// keep takes charge of a run that has come.
+func (m *Mailbox) keep(r *inRun) {
+	m.lastID++
+	r.id, r.payloads.data = m.lastID, bytes.Clone(r.payloads.data)
 	r.charge(m, r.size)
-	m.expiry.By(r.deadline)
-	return r
+	m.expiry.By(max(r.deadline, r.takenAt+expiryStep))
+	m.unsaved.inRuns = append(m.unsaved.inRuns, r)
+	m.saveRunLater()
+	m.answers.soon(r.payloads.count)
+	m.boundWait(r.stream.lane)
+}
+
+// onDisk returns the number up to which the stream's messages are synced, where they are not gaps.
+func (s *inStream) onDisk() (through uint64) {
+	for _, r := range s.runs {
+		if r.synced {
+			through = r.last()
+		} else if !r.isGap() {
+			break
+		}
+	}
+	return through
 }
 
 func (r *inRun) charge(m *Mailbox, bytes int) {
@@ -219,6 +242,7 @@ func (m *Mailbox) addInStream(key Stream, owner *account) *inStream {
 // Confirm marks everything up to the positions as consumed. That is not on disk until a Sync.
 // After an error the agent must not receive, since it could get again what its cursor has passed.
 func (m *Mailbox) Confirm(cursor []Position) (err error) {
+	var outrun []*inLane // by what the cursor knows, and this host had forgotten
 	for _, position := range cursor {
 		s := m.in.streams[position.Stream]
 		if s == nil { // Also for a sender whose host is revoked: it may be readmitted with its old disk.
@@ -229,14 +253,19 @@ func (m *Mailbox) Confirm(cursor []Position) (err error) {
 			continue
 		}
 		m.confirm(s, position.Through(min(position.Sequence, MaxSequence+MaxMessages)))
-		if position.Life > s.passed.life {
-			m.learnPlace(s, place{m.keyOf(s.From), position.Life})
+		if position.Life > s.passed {
+			s.pass(position.Life)
+			m.saveIn(s)
+			if s.lane.held.runs > 0 && !slices.Contains(outrun, s.lane) {
+				outrun = append(outrun, s.lane)
+			}
 		}
 		if !s.listed {
 			m.dropFromCursor(s)
 		}
-		s.inCursor = true
-		m.offerIfSure(s.lane)
+	}
+	for _, lane := range outrun {
+		m.dropOvertaken(lane)
 	}
 	return err
 }
@@ -246,11 +275,7 @@ func (m *Mailbox) adopt(key Stream) *inStream {
 	m.sweepIn()
 	s := m.inStream(key, &m.box(key.To).held, m.agents+len(m.env.Manifest().Hosts))
 	if s != nil {
-		age := m.age(m.env.Now())
-		s.listUntil, s.keepUntil = age+cursorKeep, age+RepeatWithin
-		if m.local(key.From) {
-			s.listUntil = s.keepUntil
-		}
+		s.keepUntil = m.age(m.env.Now()) + RepeatWithin
 		s.setListed(true)
 	}
 	return s
@@ -275,12 +300,20 @@ func (m *Mailbox) confirm(s *inStream, to Mark) {
 			break
 		}
 		pass(r.first - 1)
-		s.consumed.Sequence, s.passed = min(r.last(), to.Sequence), place{r.key, r.life}
-		m.noteConfirmed(r, int(s.consumed.Sequence-r.first+1))
+		through := min(r.last(), to.Sequence)
+		if r.isGap() {
+			pass(through)
+		} else if s.consumed.Sequence = through; r.missing {
+			s.lane.offer(0)
+		} else {
+			s.pass(r.life)
+			m.noteConfirmed(r, int(through-r.first+1))
+		}
 		if r.last() > to.Sequence {
 			r.trim(to.Sequence)
 			break
 		}
+		r.setMissing(false)
 		m.releaseIn(r)
 		finished++
 	}
@@ -294,46 +327,12 @@ func (m *Mailbox) confirm(s *inStream, to Mark) {
 }
 
 func (m *Mailbox) releaseIn(r *inRun) {
-	r.charge(m, -r.size)
+	if r.blank == 0 {
+		r.charge(m, -r.size)
+	}
 	m.release(&r.run, &m.unsaved.inDeletes)
 	if len(m.in.blocking) > 0 {
 		m.answers.soon(0)
-	}
-}
-
-// expireIn drops what no reader has taken in time. Its sender's host has given up on it by now.
-func (m *Mailbox) expireIn(passed func(time.Duration) bool) {
-	for _, lane := range m.in.list {
-		for _, s := range lane.streams {
-			s.runs = slices.DeleteFunc(s.runs, func(r *inRun) bool {
-				if r.handed || !passed(r.deadline) {
-					return false
-				}
-				m.releaseIn(r)
-				m.drop(s, r.last())
-				return true
-			})
-			if s.missing > s.have && passed(s.missingUntil) {
-				m.drop(s, s.missing)
-			}
-		}
-		lane.waiting = slices.DeleteFunc(lane.waiting, func(r *inRun) bool { return r.done })
-	}
-}
-
-// drop makes a gap of all that is not held, up to a number.
-func (m *Mailbox) drop(s *inStream, through uint64) {
-	s.have, s.dropped = max(s.have, through), max(s.dropped, through)
-	m.saveIn(s)
-	s.noteGap()
-}
-
-// noteGap has the reader look for a gap at the end of the stream.
-func (s *inStream) noteGap() {
-	if reader := s.lane.box.reader; reader != nil && !s.gapDue {
-		s.gapDue = true
-		s.lane.gaps = append(s.lane.gaps, s)
-		reader.offerLane(s.lane, 0)
 	}
 }
 

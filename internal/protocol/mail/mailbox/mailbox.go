@@ -42,9 +42,8 @@ type Mailbox struct {
 	agents int
 	// ageAtStart is how long the host had run on this disk before this start.
 	ageAtStart time.Duration
-	// startedAt is when the disk was read, and doubtEnds runs when a lane has waited long enough since.
-	startedAt time.Duration
-	doubtEnds *core.Alarm
+	// eras remembers those of senders under the present manifest.
+	eras map[AgentID]uint64
 
 	out      outbox
 	in       inbox
@@ -65,6 +64,7 @@ func New(env *core.Env, restarted bool) *Mailbox {
 	m := &Mailbox{
 		Limits: DefaultLimits,
 		env:    env,
+		eras:   map[AgentID]uint64{},
 		out:    outbox{lanes: map[pair]*outLane{}, streams: map[Stream]*outStream{}, senders: map[AgentID]*sender{}},
 		in:     inbox{lanes: map[pair]*inLane{}, streams: map[Stream]*inStream{}, boxes: map[AgentID]*box{}},
 	}
@@ -122,6 +122,7 @@ func (m *Mailbox) countAgents() {
 // followManifest redirects the messages for agents that have moved, and withdraws those from keys that are gone.
 func (m *Mailbox) followManifest() {
 	m.countAgents()
+	clear(m.eras)
 	for _, lane := range m.out.list {
 		lane.moveTo(m.peerOf(lane.To))
 	}

@@ -143,7 +143,7 @@ func TestAcknowledgedMessageOutlivesItsSender(t *testing.T) {
 	a.host.Crash()
 	c.absent = false
 	restart(c.host, nil)
-	w.Run(long/2 + time.Second)
+	w.Run(mailbox.StartGrace + time.Second)
 	if m.delivered == 0 {
 		t.Fatal("the message was not on its receiver's disk")
 	}

@@ -1,88 +1,95 @@
 package mailbox
 
 import (
+	"cmp"
 	"slices"
-
-	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"sort"
 )
 
-// place says which life of a sender's host took a run: the host's key, and the number of the incarnation.
-// A host sends a pair's runs in the order in which it took them. So only a restored disk can send a run after
-// one of a later life.
-type place struct {
-	key  keys.Public
-	life uint64
+// A life says when a sender's host took a run. Its high bits are the era: the manifests before the one that gave the
+// sender its present host and key. The rest are the number of the incarnation. So lives rise under any change of key.
+//
+// Within a life a host sends a pair's runs in order, with a gap in place of each that it passes over. Only an old disk
+// can then send a run after one of a later life, and the highest life is all that the receiver must remember of a pair.
+const (
+	eraShift        = 44
+	incarnationMask = 1<<eraShift - 1
+)
+
+// lifeOf returns the life of an incarnation of an agent's present host.
+func (m *Mailbox) lifeOf(agent AgentID, incarnation uint64) uint64 {
+	era, known := m.eras[agent]
+	if host, ok := m.hostOf(agent); ok && !known {
+		latest := m.env.Manifest()
+		era = uint64(sort.Search(int(latest.Number), func(before int) bool {
+			key, _, _ := m.env.Chain.KeyAt(uint64(before)+1, host) // The chain knows every number up to its latest.
+			return key == latest.Hosts[host].Key
+		}))
+		era = max(era+1, m.env.Chain.AgentSince(agent)) - 1
+		m.eras[agent] = era
+	}
+	return min(era, 1<<(64-eraShift)-1)<<eraShift | min(incarnation, incarnationMask)
 }
 
-// order keeps a pair's sessions in order. Within a session the numbers do that.
-type order struct {
-	// newest is the latest place of any run, which was in the stream first.
-	newest place
-	first  *inStream
-	// runnerUp is the latest life of any other stream, which was second.
-	runnerUp uint64
-	second   *inStream
-	// serial is the highest that a run of the newest life has had at its sender's host. It is not kept across a restart.
-	serial uint64
+// raise returns the life that runs of the sender's running incarnation count as. They follow all others, even if
+// their host has lost count, and nobody has told it.
+func (l *inLane) raise(present uint64) uint64 {
+	if present < l.newest && present != l.raised {
+		l.raised, l.newest = present, max(l.newest, l.newest+1)
+	}
+	return max(present, l.newest)
 }
 
-// overtaken reports whether a run comes too late, because one of another session that its host took later has come before it.
-// Within one life that happens to a run that had expired, if its host then restarts with its clock set back.
-// A life beyond the present one of the sender's host was not its own: a cursor has kept it from an earlier key.
-func (o *order) overtaken(s *inStream, at place, serial, present uint64) bool {
-	if o.newest.life > present {
-		*o = order{}
-	}
-	if at.key != o.newest.key {
-		return false
-	}
-	if at.life == o.newest.life && serial < o.serial {
-		return true
-	}
-	if s == o.first {
-		return at.life < o.runnerUp
-	}
-	return at.life < o.newest.life
+// overtaken reports whether a run of an earlier life comes too late. Within a session the numbers keep the order.
+func (s *inStream) overtaken(life uint64) bool {
+	return life < s.lane.newest && slices.ContainsFunc(s.lane.streams, func(o *inStream) bool { return o != s && o.newest > life })
 }
 
-// note takes a run's place. Lives under different keys cannot be compared, so a new key starts afresh.
-func (o *order) note(s *inStream, at place) {
-	before, serial := o.newest, o.serial
-	switch {
-	case at.key != o.newest.key:
-		*o = order{newest: at, first: s}
-	case s == o.first:
-		o.newest.life = max(o.newest.life, at.life)
-	case at.life >= o.newest.life:
-		*o = order{newest: at, first: s, runnerUp: o.newest.life, second: o.first}
-	case at.life > o.runnerUp:
-		o.runnerUp, o.second = at.life, s
-	}
-	o.serial = 0
-	if o.newest == before {
-		o.serial = serial
+// overtakenAtAgent is overtaken for a run that has a place in the queue, and so is ahead of all that are unconfirmed.
+func (s *inStream) overtakenAtAgent(life uint64) bool {
+	return life < s.lane.passed && slices.ContainsFunc(s.lane.streams, func(o *inStream) bool { return o != s && o.passed > life })
+}
+
+func (s *inStream) noteLife(life uint64) {
+	s.newest, s.lane.newest = max(s.newest, life), max(s.lane.newest, life)
+}
+
+// pass notes that the agent has had a message of some life.
+func (s *inStream) pass(life uint64) {
+	s.noteLife(life)
+	s.passed = max(s.passed, life)
+	if l := s.lane; life > l.passed {
+		l.passed, l.passedIn = life, s
 	}
 }
 
-// restsOn reports whether the order is rebuilt from s after a restart.
-func (o *order) restsOn(s *inStream) bool { return s == o.first || s == o.second }
-
-// learnPlace takes from an agent's cursor what this host's disk has forgotten, and drops the runs that it shows to be too late.
-func (m *Mailbox) learnPlace(s *inStream, at place) {
-	s.passed = at
-	s.lane.order.note(s, at)
-	m.saveIn(s)
-	if s.lane.held.runs == 0 {
-		return
-	}
-	for _, other := range s.lane.streams {
-		other.runs = slices.DeleteFunc(other.runs, func(r *inRun) bool {
-			if other == s || r.handed || r.life >= at.life {
-				return false
+// dropOvertaken lets go the runs that an agent's cursor shows to be too late. A copy on the disk may be stale,
+// and its sender may have taken the messages anew since, so that one is asked for again.
+func (m *Mailbox) dropOvertaken(lane *inLane) {
+	for _, s := range lane.streams {
+		for _, r := range s.runs {
+			if r.blank > 0 || r.handed || !s.overtakenAtAgent(max(r.life, r.heard)) {
+				continue
 			}
-			m.releaseIn(r)
-			m.drop(other, r.last())
-			return true
-		})
+			if r.heard == 0 {
+				m.miss(r)
+			} else {
+				m.giveUp(r)
+			}
+		}
 	}
+	m.boundWait(lane)
+}
+
+// queue returns what the lane's reader has yet to be given, in order.
+func (l *inLane) queue() (runs []*inRun) {
+	for _, s := range l.streams {
+		for _, r := range s.runs {
+			if r.last() > s.handed.Sequence {
+				runs = append(runs, r)
+			}
+		}
+	}
+	slices.SortStableFunc(runs, func(a, b *inRun) int { return cmp.Compare(a.place, b.place) })
+	return runs
 }

@@ -45,6 +45,9 @@ type outLane struct {
 	// session is the one for batches that the host numbers. Each incarnation draws its own,
 	// because it cannot know how far an earlier one counted.
 	session uint64
+	// fullUntil is how long the receiver's host has no room for new sessions, and queries how many it is yet to answer.
+	fullUntil time.Duration
+	queries   int
 	// unsent is the runs that the present channel has still to carry, by id.
 	unsent []*outRun
 	// paused waits for the receiver's host to have room, and resume is the answer owed when it has.
@@ -70,10 +73,12 @@ type outStream struct {
 	acknowledged, held uint64
 	// keepUntil is the age up to which its sender may ask about it.
 	keepUntil time.Duration
+	// oldest is the id of the first run that was unfinished at this start.
+	oldest uint64
 	// brief says that every batch has had NoLateRepeats.
 	brief bool
 
-	unsaved, untold, gapDue bool
+	unsaved, untold bool
 }
 
 type outRun struct {
@@ -81,6 +86,8 @@ type outRun struct {
 	stream *outStream
 	synced bool
 	told   State
+	// sentTo is the incarnation of the receiver's host that it last went to.
+	sentTo uint64
 }
 
 // Send takes a batch, or refuses all of it that is new. Messages that it has taken before are passed over.
@@ -93,6 +100,8 @@ func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 		m.sweepOut()
 	}
 	lane := m.outLane(b.pair())
+	// Within one host a single lost disk hides a repeat, so there a sender that says nothing may be sending again.
+	again := b.Again || b.Session != 0 && !b.FirstTry && m.local(b.To)
 	if b.Session == 0 {
 		m.number(lane, &b)
 	}
@@ -102,7 +111,8 @@ func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 	}
 	r := &outRun{run: run{
 		first: b.First, payloads: b.Payloads, size: len(b.Payloads.data) + runOverhead,
-		takenAt: now, deadline: now + b.Expiry, life: m.env.Incarnation.Number, prompt: b.Prompt, lone: lane.sender.idle(now),
+		takenAt: now, deadline: now + b.Expiry, life: m.lifeOf(b.From, m.env.Incarnation.Number), prompt: b.Prompt, lone: lane.sender.idle(now),
+		mayRepeat: again,
 	}}
 	if r.last() <= accepted {
 		return b.Stream, b.First, nil
@@ -126,7 +136,6 @@ func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 	}
 	if s == nil {
 		s = m.outStream(b.Stream)
-		s.brief = true
 	}
 	s.brief = s.brief && b.NoLateRepeats
 	r.trim(accepted)
@@ -222,7 +231,7 @@ func (m *Mailbox) outLane(p pair) *outLane {
 func (m *Mailbox) outStream(key Stream) *outStream {
 	s := m.out.streams[key]
 	if s == nil {
-		s = &outStream{Stream: key, lane: m.outLane(key.pair())}
+		s = &outStream{Stream: key, lane: m.outLane(key.pair()), brief: true}
 		m.out.streams[key] = s
 		s.lane.streams = append(s.lane.streams, s)
 		s.lane.charged.addSessions(sessionBytes)
@@ -268,7 +277,7 @@ func (l *outLane) moveTo(p *peer) {
 
 // restart sends everything again, to a host that may have none of it.
 func (l *outLane) restart() {
-	l.paused, l.resume = false, false
+	l.paused, l.resume, l.fullUntil = false, false, 0
 	for _, s := range l.streams {
 		s.held = 0
 	}
@@ -277,27 +286,47 @@ func (l *outLane) restart() {
 
 // rewind sends again what the receiver's host is not known to hold.
 func (l *outLane) rewind() {
+	if l.peer == nil { // moveTo comes here again.
+		return
+	}
 	l.unsent = nil
 	for _, s := range l.streams {
-		s.announceGap()
-		for _, r := range s.runs {
-			if r.last() > s.held {
-				l.unsent = append(l.unsent, r)
-			}
-		}
+		l.unsent = append(l.unsent, s.unheld(s.keepUntil-retention(s.brief)-l.peer.m.ageAtStart)...)
 	}
-	slices.SortFunc(l.unsent, func(a, b *outRun) int { return cmp.Compare(a.id, b.id) })
+	slices.SortStableFunc(l.unsent, func(a, b *outRun) int { return cmp.Compare(a.id, b.id) })
 	l.askTurn()
 }
 
-// announceGap tells the receiver of expired messages at the end of a stream. Any others show
-// themselves by the number of the next run.
-func (s *outStream) announceGap() {
-	if p := s.lane.peer; p != nil && !s.gapDue && len(s.runs) == 0 && s.accepted > s.consumed.Sequence {
-		s.gapDue = true
-		p.gaps = append(p.gaps, s)
-		p.channel.Wake()
+// unheld returns the runs that the receiver's host is not known to hold, and the gaps that its agent has not confirmed, in order.
+// None of the stream's messages has a deadline after latest.
+func (s *outStream) unheld(latest time.Duration) (runs []*outRun) {
+	known := slices.Clone(s.runs)
+	for _, o := range s.outcomes {
+		if o.last > s.consumed.Sequence {
+			known = append(known, &outRun{run: run{id: o.id, first: o.first, blank: o.last - o.first + 1}, stream: s})
+		}
 	}
+	slices.SortFunc(known, func(a, b *outRun) int { return cmp.Compare(a.first, b.first) })
+	next, id := s.consumed.Sequence+1, uint64(0)
+	// lost is for messages that were skipped, or whose row is unreadable. The receiver's host may have a good copy.
+	lost := func(before, limit uint64) {
+		if next < before {
+			id = max(id, min(s.oldest, limit))
+			runs = append(runs, &outRun{run: run{id: id, first: next, blank: before - next, deadline: latest}, stream: s})
+		}
+	}
+	for _, r := range known {
+		lost(r.first, r.id)
+		if r.blank > 0 { // Older formats stored no id for it.
+			r.id = max(r.id, id)
+		}
+		if r.blank > 0 || r.last() > s.held {
+			runs = append(runs, r)
+		}
+		next, id = max(next, r.last()+1), max(id, r.id)
+	}
+	lost(s.accepted+1, s.oldest)
+	return runs
 }
 
 // applyStatus takes what the receiver's host says of a stream.
@@ -337,7 +366,7 @@ func (m *Mailbox) finishThrough(s *outStream, through uint64, state State) {
 		if r.first > through {
 			break
 		}
-		s.finish(r.first, min(r.last(), through), state)
+		s.finish(r, min(r.last(), through), state)
 		if r.lone {
 			m.hurry(m.tells)
 		}
@@ -348,10 +377,7 @@ func (m *Mailbox) finishThrough(s *outStream, through uint64, state State) {
 		m.releaseOut(r)
 		finished++
 	}
-	if finished > 0 {
-		s.runs = slices.Delete(s.runs, 0, finished)
-		s.announceGap()
-	}
+	s.runs = slices.Delete(s.runs, 0, finished)
 }
 
 func (m *Mailbox) releaseOut(r *outRun) {
@@ -373,15 +399,31 @@ func (m *Mailbox) expireOut(passed func(time.Duration) bool) {
 				if !passed(r.deadline) {
 					return false
 				}
-				s.finish(r.first, r.last(), Undeliverable)
+				s.finish(r, r.last(), Undeliverable)
 				m.releaseOut(r)
+				r.makeBlank()
 				return true
 			})
 			if len(s.runs) < held {
 				m.saveOut(s)
-				s.announceGap()
 			}
 		}
-		lane.unsent = slices.DeleteFunc(lane.unsent, func(r *outRun) bool { return r.done })
+		lane.tidy()
 	}
+}
+
+// tidy takes what is finished out of the queue, and joins the gaps of a stream that follow each other.
+func (l *outLane) tidy() {
+	gaps := map[*outStream]*outRun{}
+	l.unsent = slices.DeleteFunc(l.unsent, func(r *outRun) bool {
+		if r.blank == 0 {
+			return r.done
+		}
+		if before := gaps[r.stream]; before != nil && before.last()+1 == r.first {
+			before.blank += r.blank
+			return true
+		}
+		gaps[r.stream] = r
+		return false
+	})
 }

@@ -32,7 +32,7 @@ type peer struct {
 	// As the sender's host.
 	lanes   []*outLane
 	turns   []*outLane // those with something to send, next first
-	gaps    []*outStream
+	rewinds []*outLane // those with runs that the other host has let go
 	offered int64
 
 	// As the receiver's host.
@@ -63,6 +63,9 @@ func (p *peer) Reset() {
 	}
 	for _, lane := range p.m.in.list {
 		if host, ok := p.m.hostOf(lane.From); ok && host == p.channel.Host {
+			for _, s := range lane.streams {
+				s.lacks = false // All is about to come again.
+			}
 			p.m.askAgain(lane)
 		}
 	}
@@ -86,7 +89,7 @@ func (p *peer) noteLifetime(lifetime time.Duration) {
 
 // Pending implements channel.End. Statuses can wait for the answers that are due.
 func (p *peer) Pending() bool {
-	return len(p.turns) > 0 || len(p.gaps) > 0 || !p.due && len(p.statuses)+len(p.early)+len(p.owing) > 0
+	return len(p.turns)+len(p.rewinds) > 0 || !p.due && len(p.statuses)+len(p.early)+len(p.owing) > 0
 }
 
 // OwesAck implements channel.End.
@@ -101,27 +104,19 @@ func (p *peer) OwesAck() {
 // Fill implements channel.End. Lanes take turns by runs, so that a long queue delays no other.
 func (p *peer) Fill(w *wire.Writer, size int) {
 	p.fillAnswers(w, size)
-	recorder, now, life := &p.m.recorder, p.m.env.Now(), p.m.env.Incarnation.Number
-	for len(p.gaps) > 0 && len(*w) < size {
-		s := p.gaps[0]
-		p.gaps, s.gapDue = dropFirst(p.gaps), false
-		if len(s.runs) == 0 && s.lane.peer == p {
-			recorder.putRun(w, s.header(0), &run{first: s.accepted + 1, deadline: now, life: life}, life)
-		}
+	for ; len(p.rewinds) > 0; p.rewinds = dropFirst(p.rewinds) {
+		p.rewinds[0].rewind()
 	}
 	for len(p.turns) > 0 && len(*w) < size {
 		lane := p.turns[0]
 		p.turns = slices.Delete(p.turns, 0, 1)
 		if lane.resume && !lane.paused {
 			lane.resume = false
-			recorder.put(w, kindResume, lane.put)
+			p.m.recorder.put(w, kindResume, lane.put)
 		}
 		if len(lane.unsent) > 0 && !lane.paused {
-			r := lane.unsent[0]
+			p.fillRun(w, lane.unsent[0])
 			lane.unsent = dropFirst(lane.unsent)
-			if !r.done && r.deadline > now {
-				recorder.putRun(w, r.stream.header(r.deadline-r.takenAt), &r.run, life)
-			}
 		}
 		lane.queued = len(lane.unsent) > 0 && !lane.paused
 		if lane.queued {
@@ -130,8 +125,21 @@ func (p *peer) Fill(w *wire.Writer, size int) {
 	}
 }
 
-func (s *outStream) header(lifetime time.Duration) runHeader {
-	return runHeader{stream: s.Stream, known: s.consumed, brief: s.brief, lifetime: lifetime}
+// fillRun puts a gap in the place of a run that has expired. No later run may pass it unannounced, since a restart can bring it back to life.
+func (p *peer) fillRun(w *wire.Writer, r *outRun) {
+	s, record := r.stream, r.run
+	if r.done && r.blank == 0 {
+		return
+	}
+	if record.deadline <= p.m.env.Now() {
+		record.makeBlank()
+	}
+	r.mayRepeat = r.mayRepeat || r.sentTo != 0 && r.sentTo != p.channel.Life()
+	record.mayRepeat, r.sentTo = r.mayRepeat, p.channel.Life()
+	p.m.recorder.putRun(w, runHeader{
+		stream: s.Stream, known: s.consumed, brief: s.brief, lifetime: r.deadline - r.takenAt,
+		present: r.life == p.m.lifeOf(s.From, p.m.env.Incarnation.Number),
+	}, &record)
 }
 
 func (p *peer) fillAnswers(w *wire.Writer, size int) {
@@ -140,8 +148,8 @@ func (p *peer) fillAnswers(w *wire.Writer, size int) {
 	sent := 0
 	for ; sent < len(p.statuses) && len(*w) < size; sent++ {
 		if s := p.statuses[sent]; s.statusTo == p {
-			s.statusTo = nil
-			p.m.recorder.putStatus(w, s.Stream, s.synced, s.consumed, s.asking)
+			p.m.recorder.putStatus(w, s.Stream, s.onDisk(), s.consumed, bit(s.asking, flagAsks)|bit(s.lacks, flagLacks))
+			s.statusTo, s.lacks = nil, false
 		}
 	}
 	p.statuses = slices.Delete(p.statuses, 0, sent)
@@ -155,7 +163,7 @@ func (p *peer) fillAnswers(w *wire.Writer, size int) {
 // statusNow sends a stream's status as it stands, ahead of any later one.
 func (p *peer) statusNow(s *inStream) {
 	if len(p.early) < maxEarly {
-		p.m.recorder.putStatus(&p.early, s.Stream, s.synced, s.consumed, false)
+		p.m.recorder.putStatus(&p.early, s.Stream, 0, s.consumed, 0)
 	}
 }
 
@@ -164,18 +172,27 @@ func (p *peer) Record(record []byte) error {
 	r := wire.NewReader(record)
 	switch kind := recordKind(r.Byte()); kind {
 	case kindRun:
-		if header, messages := readRun(r, p.channel.Life()); r.Finish() == nil {
+		if header, messages := readRun(r); r.Finish() == nil {
 			return p.receiveRun(&header, messages)
 		}
 	case kindStatus:
-		stream, synced, consumed, asks := readStream(r), readSequence(r), readMark(r), r.Bool()
+		stream, synced, consumed, flags := readStream(r), readSequence(r), readMark(r), r.Byte()
 		if r.Finish() == nil {
-			p.receiveStatus(stream, synced, consumed, asks)
+			p.receiveStatus(stream, synced, consumed, flags)
 		}
 	case kindWord:
 		stream, known, unfinished := readStream(r), readMark(r), r.Bool()
 		if s := p.m.in.streams[stream]; r.Finish() == nil && s != nil && s.asking && p.maySend(stream.pair()) {
 			p.m.takeWord(s, known, unfinished)
+		}
+	case kindQuery:
+		if stream := readStream(r); r.Finish() == nil && p.maySend(stream.pair()) {
+			p.tellRoom(stream, p.m.in.streams[stream] != nil)
+		}
+	case kindRoom:
+		stream, known, fullFor := readStream(r), r.Bool(), readMillis(r)
+		if lane := p.m.out.lanes[stream.pair()]; r.Finish() == nil && lane != nil && lane.peer == p {
+			p.m.takeRoom(lane, stream, known, fullFor)
 		}
 	case kindBusy, kindReady:
 		if lane := p.m.out.lanes[readPair(r)]; r.Finish() == nil && lane != nil && lane.peer == p {
@@ -195,13 +212,20 @@ func (p *peer) Record(record []byte) error {
 	return r.Err()
 }
 
-func (p *peer) receiveStatus(stream Stream, synced uint64, consumed Mark, asks bool) {
+func (p *peer) receiveStatus(stream Stream, synced uint64, consumed Mark, flags byte) {
 	known, unfinished := Mark{}, false
 	if s := p.m.out.streams[stream]; s != nil && s.lane.peer == p {
 		p.m.applyStatus(s, synced, consumed)
 		known, unfinished = s.consumed, len(s.runs) > 0
+		if flags&flagLacks != 0 && unfinished {
+			s.held = synced
+			if !slices.Contains(p.rewinds, s.lane) {
+				p.rewinds = append(p.rewinds, s.lane)
+			}
+			p.channel.Wake()
+		}
 	}
-	if asks && len(p.early) < maxEarly {
+	if flags&flagAsks != 0 && len(p.early) < maxEarly {
 		p.m.recorder.putWord(&p.early, stream, known, unfinished)
 		p.channel.Wake()
 	}
@@ -226,7 +250,7 @@ func (p *peer) receiveRun(h *runHeader, r run) error {
 		return nil
 	}
 	allowed := p.maySend(agents)
-	if allowed && p.m.takeRun(p, h, r) {
+	if allowed && p.m.takeRun(p, h, &inRun{run: r}) {
 		return nil
 	}
 	// A pair that is not allowed waits like one without room, for the manifest that the peer may have.

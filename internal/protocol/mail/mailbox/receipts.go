@@ -12,6 +12,8 @@ type outcome struct {
 	state       State
 	// keepUntil is the age up to which their sender may ask about them.
 	keepUntil time.Duration
+	// id is that of the first of their runs, and so the place of their gap.
+	id uint64
 }
 
 // Receipts calls done with the state of all of a stream's messages, once that is on disk.
@@ -68,7 +70,7 @@ func (s *outStream) describeAll(first, last uint64) (receipts []Receipt) {
 
 // overlapping returns the unfinished runs that hold any of the messages first to last.
 func (s *outStream) overlapping(first, last uint64) []*outRun {
-	from, _ := slices.BinarySearchFunc(s.runs, first, func(r *outRun, first uint64) int { return cmp.Compare(r.last(), first) })
+	from, _ := slices.BinarySearchFunc(s.runs, first, compareLast)
 	to := from
 	for to < len(s.runs) && s.runs[to].first <= last {
 		to++
@@ -90,14 +92,15 @@ func (s *outStream) receipt(first, last uint64, state State) Receipt {
 }
 
 // finish remembers and reports an outcome. They come out of order when a later message has an earlier deadline.
-func (s *outStream) finish(first, last uint64, state State) {
+func (s *outStream) finish(r *outRun, last uint64, state State) {
+	first := r.first
 	s.port.report(s.receipt(first, last, state))
-	o, before := outcome{first, last, state, s.keepUntil}, len(s.outcomes)
+	o, before := outcome{first, last, state, s.keepUntil, r.id}, len(s.outcomes)
 	from, _ := slices.BinarySearchFunc(s.outcomes, first, func(o outcome, first uint64) int { return cmp.Compare(o.first, first) })
 	to := from
 	if from > 0 && s.outcomes[from-1].state == state && s.outcomes[from-1].last+1 == first {
 		from--
-		o.first = s.outcomes[from].first
+		o.first, o.id = s.outcomes[from].first, s.outcomes[from].id
 	}
 	if to < before && s.outcomes[to].state == state && s.outcomes[to].first == last+1 {
 		o.last = s.outcomes[to].last

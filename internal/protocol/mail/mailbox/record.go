@@ -1,6 +1,7 @@
 package mailbox
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 type recordKind byte
 
 const (
-	// From the sender's host: messages, or with none, word that all before the first are finished.
+	// From the sender's host: messages, or word that they never come.
 	kindRun recordKind = iota + 1
 	// From the receiver's host: how far a stream is on its disk, and how far it is consumed.
 	kindStatus
@@ -24,6 +25,10 @@ const (
 	kindResume
 	// From the sender's host, when a status asks: how far it knows the stream to be consumed, and whether it has more.
 	kindWord
+	// From the sender's host: it has refused a session for lack of room, and asks whether that is a new one.
+	kindQuery
+	// From the receiver's host: whether it knows a session, and for how long it has no room for new ones of the pair.
+	kindRoom
 )
 
 // The flags of a run's record.
@@ -33,6 +38,14 @@ const (
 	flagLone
 	flagEarlierLife
 	flagDated
+	flagBlank
+	flagMayRepeat
+)
+
+// The flags of a status.
+const (
+	flagAsks = 1 << iota
+	flagLacks
 )
 
 // maxMillis keeps a peer's or a disk's times from overflowing.
@@ -42,7 +55,7 @@ const maxMillis = 1 << 40
 const lifetimeUnit = 250 * time.Millisecond
 
 // usualRunHeader is about what a run's record holds besides its payloads.
-const usualRunHeader = 24
+const usualRunHeader = 22
 
 // run is consecutive messages of a stream that share a deadline: the unit of storage and transfer.
 type run struct {
@@ -50,9 +63,11 @@ type run struct {
 	id       uint64
 	first    uint64
 	payloads Payloads
+	// blank is the number of messages in a run that has lost its payloads, and 0 in any other.
+	blank uint64
 	// Both on Loop.Now's clock.
 	takenAt, deadline time.Duration
-	// life is the number of the incarnation in which the sender's host took it.
+	// life is that in which the sender's host took it.
 	life uint64
 	// size is what the run counts for. It stays the same while the run is confirmed bit by bit,
 	// because the memory does.
@@ -60,21 +75,44 @@ type run struct {
 	stored, done bool
 	// prompt is Batch.Prompt. lone says that its agent had nothing else on its way, so there is no company to wait for.
 	prompt, lone bool
+	// mayRepeat says that its receiver may have had it before.
+	mayRepeat bool
 	// expires is the deadline in Unix milliseconds, set only for a run from a disk that seems to come from the future.
 	// The disk may be old and the run long expired, so the receiver's clock judges it too.
 	expires int64
 }
 
-func (r *run) last() uint64 { return r.first + uint64(r.payloads.count) - 1 }
+func (r *run) last() uint64 { return r.first + uint64(r.payloads.count) + r.blank - 1 }
+
+func compareLast[R interface{ last() uint64 }](r R, number uint64) int {
+	return cmp.Compare(r.last(), number)
+}
+
+func (r *run) makeBlank() { r.blank, r.payloads = r.last()-r.first+1, Payloads{} }
 
 // onWire is about the size of the run's record.
 func (r *run) onWire() int { return len(r.payloads.data) + usualRunHeader }
 
 // trim drops the messages up to a number below last.
 func (r *run) trim(through uint64) {
-	if through >= r.first {
+	switch {
+	case through < r.first:
+	case r.blank > 0:
+		r.blank, r.first = r.last()-through, through+1
+	default:
 		r.payloads, r.first = r.payloads.drop(int(through-r.first+1)), through+1
 	}
+}
+
+// cut leaves only the messages from first to last, of which the run has some.
+func (r *run) cut(first, last uint64) {
+	r.trim(first - 1)
+	if count := min(last, r.last()) - r.first + 1; r.blank > 0 {
+		r.blank = count
+	} else {
+		r.payloads = r.payloads.keep(int(count))
+	}
+	r.size = len(r.payloads.data) + runOverhead
 }
 
 func (p pair) put(w *wire.Writer) {
@@ -168,26 +206,27 @@ type runHeader struct {
 	brief bool
 	// lifetime is how long the run had to live when it was taken. What is left of it on arrival would make every late message look urgent.
 	lifetime time.Duration
-	// serial is the run's id at its sender's host.
-	serial uint64
+	// present says that the running incarnation of the sender's host took it.
+	present bool
 }
 
-// putRun takes the number of this host's incarnation, which the channel's keys vouch for.
-func (c *recorder) putRun(w *wire.Writer, h runHeader, r *run, life uint64) {
+func (c *recorder) putRun(w *wire.Writer, h runHeader, r *run) {
 	c.put(w, kindRun, func(w *wire.Writer) {
 		h.stream.put(w)
 		putMark(w, h.known)
-		w.Byte(bit(h.brief, flagBrief) | bit(r.prompt, flagPrompt) | bit(r.lone, flagLone) |
-			bit(r.life != life, flagEarlierLife) | bit(r.expires != 0, flagDated))
+		w.Byte(bit(h.brief, flagBrief) | bit(r.prompt, flagPrompt) | bit(r.lone, flagLone) | bit(!h.present, flagEarlierLife) |
+			bit(r.expires != 0, flagDated) | bit(r.blank > 0, flagBlank) | bit(r.mayRepeat, flagMayRepeat))
 		putMillis(w, r.deadline)
 		w.Byte(byte(min(h.lifetime/lifetimeUnit, math.MaxUint8)))
-		w.Uint(r.id)
 		r.putMessages(w)
-		if r.life != life {
+		if !h.present {
 			w.Uint(r.life)
 		}
 		if r.expires != 0 {
 			w.Int(r.expires)
+		}
+		if r.blank > 0 {
+			w.Uint(r.last())
 		}
 	})
 }
@@ -199,27 +238,32 @@ func bit(set bool, flag byte) byte {
 	return 0
 }
 
-// readRun takes the number of the other host's incarnation, and leaves the deadline on that host's clock.
-func readRun(r *wire.Reader, life uint64) (runHeader, run) {
+// readRun leaves the deadline on the other host's clock.
+func readRun(r *wire.Reader) (runHeader, run) {
 	stream, known, flags, deadline, lifetime := readStream(r), readMark(r), r.Byte(), readMillis(r), time.Duration(r.Byte())*lifetimeUnit
-	serial, messages := r.Uint(), readMessages(r)
-	messages.life, messages.deadline = life, deadline
+	messages := readMessages(r)
 	if flags&flagEarlierLife != 0 {
-		messages.life = min(r.Uint(), life)
+		messages.life = r.Uint()
 	}
 	if flags&flagDated != 0 {
 		messages.expires = r.Int()
 	}
-	messages.prompt, messages.lone = flags&flagPrompt != 0, flags&flagLone != 0
-	return runHeader{stream: stream, known: known, brief: flags&flagBrief != 0, lifetime: lifetime, serial: serial}, messages
+	if flags&flagBlank != 0 {
+		messages.blank = max(readSequence(r)+1, messages.first) - messages.first
+	}
+	if (messages.blank > 0) == (messages.payloads.count > 0) {
+		r.Fail("a run has either messages or a gap")
+	}
+	messages.deadline, messages.prompt, messages.lone, messages.mayRepeat = deadline, flags&flagPrompt != 0, flags&flagLone != 0, flags&flagMayRepeat != 0
+	return runHeader{stream: stream, known: known, brief: flags&flagBrief != 0, lifetime: lifetime, present: flags&flagEarlierLife == 0}, messages
 }
 
-func (c *recorder) putStatus(w *wire.Writer, s Stream, synced uint64, consumed Mark, asks bool) {
+func (c *recorder) putStatus(w *wire.Writer, s Stream, synced uint64, consumed Mark, flags byte) {
 	c.put(w, kindStatus, func(w *wire.Writer) {
 		s.put(w)
 		w.Uint(synced)
 		putMark(w, consumed)
-		w.Bool(asks)
+		w.Byte(flags)
 	})
 }
 
@@ -228,5 +272,13 @@ func (c *recorder) putWord(w *wire.Writer, s Stream, known Mark, unfinished bool
 		s.put(w)
 		putMark(w, known)
 		w.Bool(unfinished)
+	})
+}
+
+func (c *recorder) putRoom(w *wire.Writer, s Stream, known bool, fullFor time.Duration) {
+	c.put(w, kindRoom, func(w *wire.Writer) {
+		s.put(w)
+		w.Bool(known)
+		putMillis(w, fullFor)
 	})
 }

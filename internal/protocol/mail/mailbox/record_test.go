@@ -23,8 +23,8 @@ func TestRecordsMatchTheirPage(t *testing.T) {
 	var records recorder
 	var messages, status wire.Writer
 	stream, known := Stream{From: 1, To: 2, Session: 3}, Mark{Sequence: 6, Gaps: []mark.Range{{First: 4, Last: 5}}}
-	records.putRun(&messages, runHeader{stream: stream, known: known, brief: true, lifetime: time.Second}, &run{id: 5, first: 7, payloads: payloads, life: 9, deadline: time.Second}, 9)
-	records.putStatus(&status, stream, 8, known, false)
+	records.putRun(&messages, runHeader{stream: stream, known: known, brief: true, lifetime: time.Second, present: true}, &run{first: 7, payloads: payloads, deadline: time.Second})
+	records.putStatus(&status, stream, 8, known, 0)
 	for _, record := range [][]byte{messages, status} {
 		if !strings.Contains(string(page), hex.EncodeToString(record)) {
 			t.Errorf("the page lacks the vector %x", record)
@@ -42,14 +42,5 @@ func (m *Mailbox) Garble(to AgentID, data []byte) {
 	p.channel.Wake()
 }
 
-// StartGrace is how long a starting host waits for the word of a sender's host.
+// StartGrace is how long a starting host waits at most for the word of a sender's host.
 const StartGrace = startGrace
-
-// RunRecord returns the record of a session's first message, as the present incarnation of its sender's host took it.
-func RunRecord(stream Stream, serial uint64, text string) []byte {
-	payloads, _ := Pack([][]byte{[]byte(text)}) // One short payload is valid.
-	var records recorder
-	var w wire.Writer
-	records.putRun(&w, runHeader{stream: stream, lifetime: time.Hour}, &run{id: serial, first: 1, payloads: payloads, deadline: time.Hour}, 0)
-	return wire.NewReader(w).Bytes(len(w))
-}

@@ -179,8 +179,8 @@ func (m *Mailbox) synced(outRuns []*outRun, inRuns []*inRun) {
 		}
 	}
 	for _, r := range inRuns {
-		if s := r.stream; !r.done {
-			s.synced = max(s.synced, r.last())
+		if s := r.stream; !r.done && r.blank == 0 {
+			r.synced = true
 			s.statusDue(m.peerOf(s.From))
 		}
 		if r.prompt && r.lone {

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Both hosts remember a session for as long as its sender may repeat a batch or ask for a receipt.
+// Both hosts and the receiver's cursor remember a session for as long as its sender may repeat a batch or ask for a receipt.
 // A table that is full refuses new sessions until then.
 const (
 	// RepeatWithin is how long after a message's expiry its sender may still do so.
@@ -15,10 +15,6 @@ const (
 	markMargin = time.Minute
 	// sweepEvery spaces the searches for sessions to forget, each of which visits them all.
 	sweepEvery = time.Second
-	// listMargin is the time that a sender's host gets to put on disk what it has said that it knows.
-	listMargin = 5 * time.Second
-	// cursorKeep stands in for the expiry when only an agent's cursor tells of a session.
-	cursorKeep = 10 * time.Minute
 )
 
 func retention(brief bool) time.Duration {
@@ -31,10 +27,7 @@ func retention(brief bool) time.Duration {
 // roomForReceipts says why the outcomes of a batch could not be remembered. s is nil for a new session.
 func (m *Mailbox) roomForReceipts(lane *outLane, s *outStream, b *Batch) error {
 	if s == nil {
-		if !m.Limits.fitsSession(lane.charged, sessionBytes, m.agents) || m.local(lane.To) && !m.mayListLocal(lane.pair) {
-			return fmt.Errorf("%w: it must remember %d sessions with this receiver; go on in one of them", ErrFull, len(lane.streams))
-		}
-		return nil
+		return m.roomForSession(lane, b.Stream)
 	}
 	if len(s.outcomes) <= m.Limits.Kept {
 		return nil
@@ -51,16 +44,51 @@ func (m *Mailbox) roomForReceipts(lane *outLane, s *outStream, b *Batch) error {
 	return nil
 }
 
-// local reports whether an agent is on this host. A pair that is all here has one disk, so only the
-// receiver's cursor is left to stop a repeat when that is lost. Its sessions stay listed for as long as one can come.
+// roomForSession says why a session that the outbox does not know is refused. The outbox may have lost it, so the
+// receiver's host is asked. If that knows the session, a repeat needs no new place in the cursor, and the next is taken.
+func (m *Mailbox) roomForSession(lane *outLane, key Stream) error {
+	full := len(lane.streams) >= m.Limits.pairSessions() || m.env.Now() < lane.fullUntil
+	if m.Limits.fitsSession(lane.charged, sessionBytes, m.agents) && (!full || m.local(key.To) && m.in.streams[key] != nil) {
+		return nil
+	}
+	if p := lane.peer; len(p.early) < maxEarly {
+		lane.queries++
+		m.recorder.put(&p.early, kindQuery, key.put)
+		p.channel.Wake()
+	}
+	return fmt.Errorf("%w: the receiver's cursor has no room for another session, and this sender has %d; go on in one of them", ErrFull, len(lane.streams))
+}
+
+// tellRoom has the sender's host refuse a pair's new sessions before any has to wait, and hold up those behind it.
+func (p *peer) tellRoom(key Stream, known bool) {
+	m, fullFor := p.m, time.Duration(0)
+	m.sweepIn()
+	if lane := m.inLane(key.pair()); m.Limits.crowded(lane) {
+		fullFor = MaxExpiry + RepeatWithin
+		for _, s := range lane.streams {
+			if s.listed && s.finished() && s != lane.passedIn {
+				fullFor = min(fullFor, s.keepUntil+sweepEvery-m.age(m.env.Now()))
+			}
+		}
+	}
+	if len(p.early) < maxEarly {
+		m.recorder.putRoom(&p.early, key, known, fullFor)
+		p.channel.Wake()
+	}
+}
+
+func (m *Mailbox) takeRoom(lane *outLane, key Stream, known bool, fullFor time.Duration) {
+	lane.fullUntil = m.env.Now() + fullFor
+	if known && lane.queries > 0 && m.Limits.fitsSession(lane.charged, sessionBytes, m.agents) {
+		s := m.outStream(key)
+		s.keepUntil = max(s.keepUntil, m.age(m.env.Now())+markMargin)
+	}
+	lane.queries = max(lane.queries-1, 0)
+}
+
 func (m *Mailbox) local(agent AgentID) bool {
 	host, ok := m.hostOf(agent)
 	return ok && host == m.env.Self
-}
-
-func (m *Mailbox) mayListLocal(p pair) bool {
-	m.sweepIn()
-	return m.Limits.mayList(m.inLane(p))
 }
 
 // spare returns how many of a pair's sessions are worth forgetting.
@@ -106,17 +134,21 @@ func (m *Mailbox) sweepIn() {
 	m.in.sweepAt = now + sweepEvery
 	for _, lane := range m.in.list {
 		excess := m.Limits.spare(len(lane.streams), m.in.held)
+		if m.Limits.crowded(lane) {
+			excess = len(lane.streams)
+		}
 		lane.streams = slices.DeleteFunc(lane.streams, func(s *inStream) bool {
-			if !s.finished() {
-				return false
-			}
-			if s.listed {
-				m.unlistIfOver(s, excess > 0)
-			}
-			if excess <= 0 || s.listed || s.keepUntil > m.age(now) || lane.order.restsOn(s) {
+			if excess <= 0 || !s.finished() || s.keepUntil > m.age(now) || s == lane.passedIn {
 				return false
 			}
 			excess--
+			if s.listed { // The host remembers it a little longer, since the agent may present it once more.
+				s.setListed(false)
+				s.keepUntil = m.age(now) + markMargin
+				m.dropFromCursor(s)
+				m.saveIn(s)
+				return false
+			}
 			delete(m.in.streams, s.Stream)
 			s.charged.addSessions(-sessionBytes)
 			m.saveIn(s)
@@ -126,28 +158,7 @@ func (m *Mailbox) sweepIn() {
 }
 
 // finished reports whether the agent has confirmed every message and gap that this host knows of.
-func (s *inStream) finished() bool { return max(s.have, s.missing) <= s.consumed.Sequence }
-
-// unlistIfOver takes a session out of its receiver's cursor, which from then on the two hosts' marks replace.
-func (m *Mailbox) unlistIfOver(s *inStream, needed bool) {
-	lane := s.lane
-	if lane.order.restsOn(s) {
-		return
-	}
-	crowded := m.Limits.crowded(lane)
-	switch over := s.listUntil <= m.age(m.env.Now()); {
-	case over && (crowded || needed && s.keepUntil <= m.age(m.env.Now())):
-		s.setListed(false)
-		m.dropFromCursor(s)
-		m.saveIn(s)
-	case crowded && !m.local(s.From) && s.listUntil > m.age(m.env.Now())+listMargin:
-		s.ask(m.peerOf(s.From))
-	}
-}
-
-func (l Limits) crowded(lane *inLane) bool {
-	return lane.listed > l.crowdedListed() || !l.mayList(lane)
-}
+func (s *inStream) finished() bool { return s.have <= s.consumed.Sequence }
 
 func (s *inStream) setListed(listed bool) {
 	if s.listed == listed {

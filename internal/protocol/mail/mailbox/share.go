@@ -26,17 +26,17 @@ func (l Limits) smallBytes() int { return l.BoxBytes / 512 }
 // maxOutcomes is how many changes between consumed and undeliverable a session may have to remember.
 func (l Limits) maxOutcomes() int { return 16 * l.Kept }
 
-// A session is in its receiver's cursor, "listed", for as long as it is remembered. Past crowdedListed, a pair's
-// finished sessions leave when they have expired, or as soon as the sender's host knows that they are.
-func (l Limits) crowdedListed() int { return 4 * l.Kept }
+// pairSessions is how many sessions of one pair a sender's host remembers at most.
+func (l Limits) pairSessions() int { return 16 * l.Kept }
 
-// cursorEntries is the budget of one agent's cursor.
-func (l Limits) cursorEntries() int { return 32 * l.Kept }
+// cursorEntries is the budget of one agent's cursor, in which a session is listed for as long as it is remembered.
+func (l Limits) cursorEntries() int { return 64 * l.Kept }
 
-// mayList reports whether a pair may have another session listed: as many as the budget has left, and a few in any case.
-func (l Limits) mayList(lane *inLane) bool {
-	return lane.listed <= 2+l.Kept/16 || lane.listed < l.cursorEntries()-lane.box.listed
-}
+// listRoom is how many sessions a pair may have listed: as many as the budget has left, and a few in any case.
+func (l Limits) listRoom(lane *inLane) int { return max(4+l.Kept/8, l.cursorEntries()-lane.box.listed) }
+
+// crowded leaves half of that for the sessions that the sender's host has taken before it hears.
+func (l Limits) crowded(lane *inLane) bool { return 2*lane.listed >= l.listRoom(lane) }
 
 const (
 	// An owner may hold ownerShare times the space that is left, and smallShare times for its small pairs.

@@ -100,6 +100,9 @@ func (p Payloads) drop(n int) Payloads {
 	return Payloads{p.count - n, r.Rest()}
 }
 
+// keep returns the first n payloads.
+func (p Payloads) keep(n int) Payloads { return Payloads{n, p.data[:len(p.data)-len(p.drop(n).data)]} }
+
 // Batch is consecutive messages that an agent sends.
 type Batch struct {
 	// With Session 0, the host chooses the session and First.
@@ -111,6 +114,8 @@ type Batch struct {
 	Expiry   time.Duration
 	// FirstTry says that no earlier batch can have carried these messages, and that its sender gives them up if they are refused for overload.
 	FirstTry bool
+	// Again says that an earlier batch may have carried them.
+	Again bool
 	// Prompt has both hosts write the batch at once. Otherwise a busy one first waits to see if it is consumed.
 	Prompt bool
 	// NoLateRepeats promises that the sender neither repeats these messages nor asks about them once they have expired.
@@ -160,6 +165,8 @@ type Delivery struct {
 	Gap      uint64
 	// Life is for the Position after these messages.
 	Life uint64
+	// MayRepeat says that the agent may have been given these messages before. Only its own cursor can tell.
+	MayRepeat bool
 }
 
 // Mark is how far a receiver has come in a stream.

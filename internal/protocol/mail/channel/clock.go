@@ -1,0 +1,83 @@
+package channel
+
+import (
+	"bytes"
+	"time"
+)
+
+const (
+	// driftShare bounds how far two clocks that never jump may run apart: by one part in so many.
+	driftShare = 10_000
+	// MaxTransit is how much later than usual a packet may seem before the bound on the other clock is doubted.
+	MaxTransit = time.Second
+	// echoFresh is how long an echo is beyond that doubt. A packet that seems late meanwhile is late.
+	echoFresh = 10 * time.Second
+)
+
+// clock bounds the other host's Loop.Now from above, so that no deadline is put off by a relay that holds a packet.
+// A packet's own time proves nothing. Its echo does: it left no earlier than that, by our clock.
+type clock struct {
+	// least is a bound on our clock less theirs, as of at.
+	least, at time.Duration
+	// echo is the newest packet of ours to be echoed, which was at echoedAt, in a packet that seemed late by usual.
+	echo            uint64
+	echoedAt, usual time.Duration
+	// While asking, records wait for the echo of a packet above askedAt.
+	asking  bool
+	askedAt uint64
+	waiting []segment // at most maxFlight
+}
+
+// Local converts a reading of the other host's Loop.Now to ours. The result is never late, and depends on
+// no wall clock. It is early by about the time that packets take on their way to that host.
+func (c *Channel) Local(theirs time.Duration) time.Duration { return theirs + c.in.clock.least }
+
+// echoTime is the least that the other host's clock can read. Drift counts in whole milliseconds, so that it adds nothing to a round trip.
+func (r *receiver) echoTime(now time.Duration) time.Duration {
+	return now - r.skew - ((now - r.cameAt) / driftShare).Truncate(time.Millisecond)
+}
+
+// readClock takes a packet's times, and hands over the records that have waited for them.
+func (c *Channel) readClock(p *packet, now time.Duration) {
+	k := &c.in.clock
+	bound := p.echoTime - p.sent
+	if k.at > 0 {
+		bound = max(bound, k.least-(now-k.at)/driftShare)
+	}
+	k.least, k.at = min(bound, now-p.sent), now
+	late := now - p.sent - k.least
+	if p.echoTime > 0 && p.echoSerial > k.echo {
+		k.echo, k.echoedAt, k.usual = p.echoSerial, now, late
+	}
+	doubted := (k.echo == 0 || now-k.echoedAt > echoFresh) && late > k.usual+MaxTransit
+	switch {
+	case k.asking && k.echo > k.askedAt:
+		waiting := k.waiting
+		k.asking, k.waiting = false, nil
+		for _, s := range waiting {
+			c.consume(s)
+		}
+	case k.asking:
+		c.Wake()
+	case doubted && len(p.segments) > 0:
+		k.asking, k.askedAt = true, c.set.serial
+		c.Wake()
+		c.Hurry()
+	}
+}
+
+// askTime gives the other host a segment to echo, if none is on its way: an empty record.
+func (c *Channel) askTime() {
+	if out := &c.out; c.in.clock.asking && len(out.flight)+len(out.unsent) == 0 {
+		out.unsent = []byte{0}
+	}
+}
+
+// consumeOnTime keeps a segment back for as long as its deadlines cannot be read.
+func (c *Channel) consumeOnTime(s segment) {
+	if k := &c.in.clock; k.asking {
+		k.waiting = append(k.waiting, segment{data: bytes.Clone(s.data), open: s.open})
+	} else {
+		c.consume(s)
+	}
+}

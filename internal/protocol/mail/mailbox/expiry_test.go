@@ -1,0 +1,77 @@
+package mailbox_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+)
+
+// The relay b keeps one of the sender's packets for ten minutes, and drops the others. The message has 2 s to live.
+func TestOneRelayDeliversNoExpiredMessage(t *testing.T) {
+	for name, before := range map[string]func(w *world, a, c *agent){
+		"in a flow": func(w *world, a, c *agent) {
+			w.await(5*time.Second, mailbox.Consumed, a.send(c, 10, time.Minute))
+		},
+		"the first that two hosts exchange":               func(*world, *agent, *agent) {},
+		"the first, with the sender's clock as far ahead": func(_ *world, a, _ *agent) { a.host.ClockError = 10 * time.Minute },
+		"the first since the sender's start": func(w *world, a, _ *agent) {
+			w.Run(time.Minute)
+			restart(a.host, nil)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, "a-b b-c", 1)
+			a, c := w.agent("a"), w.agent("c")
+			before(w, a, c)
+			w.Run(time.Second)
+			var held []core.Packet
+			w.drops = func(at core.HostID, p core.Packet) bool {
+				if at == c.host.ID && len(held) == 0 {
+					p.Payload, p.Path = slices.Clone(p.Payload), slices.Clone(p.Path)
+					held = append(held, p)
+				}
+				return true
+			}
+			m := a.send(c, 10, 2*time.Second)
+			w.Run(10 * time.Minute)
+			w.drops = nil
+			c.host.Do(func(n *node.Node) { n.Env.Ports[core.PortMail](held[0]) })
+			w.Run(time.Second)
+			if m.delivered != 0 || !m.inGap {
+				t.Errorf("delivered at %v, due by %v; in a gap: %v", m.delivered, m.deadline, m.inGap)
+			}
+		})
+	}
+}
+
+// Until the receiver's host has asked, it cannot tell these packets from some that a relay has held.
+func TestUrgentMessageArrivesThoughItsHostsKnowLittleOfEachOthersClocks(t *testing.T) {
+	mesh := newCrowd()
+	a, r := mesh.Host("a"), read(mesh, mesh.Host("c"), here)
+	mesh.Run(time.Minute)
+	restart(a, nil)
+	mesh.Run(time.Second)
+	postBrief(t, a, toHere(1), 1, "after a start")
+	mesh.Run(4 * time.Hour)
+	postBrief(t, a, toHere(1), 2, "after a long silence")
+	mesh.Run(time.Second)
+	r.want(t, "after a start", "after a long silence")
+}
+
+func TestClockThatWentBackAtTheReceiversRestartRevivesNothing(t *testing.T) {
+	mesh := newCrowd()
+	a, c := mesh.Host("a"), mesh.Host("c")
+	postBrief(t, a, toHere(1), 1, "open")
+	mesh.Run(500 * time.Millisecond)
+	c.Crash()
+	mesh.Run(time.Minute)
+	c.ClockError = -time.Minute
+	c.Start()
+	r := read(mesh, c, here)
+	mesh.Run(5 * time.Second)
+	r.want(t, "gap")
+}

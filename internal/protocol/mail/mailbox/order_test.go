@@ -1,0 +1,277 @@
+package mailbox_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// keeper is a receiving agent that never loses its cursor. Each poll is one plain Receive call.
+type keeper struct {
+	host   *sim.Host
+	cursor []mailbox.Position
+	reader
+}
+
+func (k *keeper) poll() {
+	k.host.Do(func(n *node.Node) {
+		if n.Mailbox.Confirm(k.cursor) != nil {
+			return
+		}
+		port := n.Mailbox.Attach(here, func(u mailbox.Update) bool {
+			for _, d := range u.Deliveries {
+				for _, payload := range d.Payloads.Unpack() {
+					k.texts = append(k.texts, string(payload))
+				}
+				k.story = append(k.story, tell(d)...)
+			}
+			return true
+		}, func(error) {})
+		port.Receive()
+		port.Tell()
+		k.cursor = port.Cursor()
+		_ = n.Mailbox.Confirm(k.cursor)
+		port.Close()
+	})
+}
+
+func (k *keeper) pollFor(mesh *sim.Mesh, d time.Duration) {
+	for end := mesh.Now() + d; mesh.Now() < end; mesh.Run(500 * time.Millisecond) {
+		k.poll()
+	}
+}
+
+// A backup of the sender is restored, and its key is rotated.
+func TestRestoreUnderANewKeyKeepsOrder(t *testing.T) {
+	for _, rotated := range []bool{false, true} {
+		mesh := newCrowd()
+		a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+		mesh.Partition(a.ID)
+		mustPost(t, a, mailbox.Stream{To: here, Session: 1}, 1, "open")
+		mesh.Run(3 * time.Second)
+		backup := a.Disk.Copy()
+		restart(a, sim.NewDisk())
+		mesh.Heal()
+		mesh.Run(5 * time.Second)
+		mustPost(t, a, mailbox.Stream{To: here, Session: 2}, 1, "close")
+		k.pollFor(mesh, 5*time.Second)
+		if rotated {
+			rotate(t, mesh, a)
+		}
+		restart(a, backup)
+		k.pollFor(mesh, 10*time.Second)
+		if !slices.Equal(k.texts, []string{"close"}) {
+			t.Errorf("rotated %v: the agent got %q", rotated, k.texts)
+		}
+	}
+}
+
+func toHere(n uint64) mailbox.Stream { return mailbox.Stream{To: here, Session: n} }
+
+func postBrief(t *testing.T, h *sim.Host, stream mailbox.Stream, first uint64, text string) {
+	t.Helper()
+	if err := post(h, stream, first, text, 2*time.Second); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The old key's incarnations were numbered by a clock that was far ahead.
+func TestNewKeyFollowsTheOldWhateverTheirClocksSaid(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	a.ClockError = 10 * time.Minute
+	restart(a, nil)
+	mustPost(t, a, toHere(1), 1, "first")
+	k.pollFor(mesh, 3*time.Second)
+	mesh.Partition(a.ID)
+	mustPost(t, a, toHere(2), 1, "open")
+	mesh.Run(time.Second)
+	backup := a.Disk.Copy()
+	rotate(t, mesh, a)
+	a.ClockError = 0
+	restart(a, sim.NewDisk())
+	mustPost(t, a, toHere(3), 1, "close")
+	mesh.Run(time.Second)
+	restart(a, nil)
+	mesh.Heal()
+	k.pollFor(mesh, 10*time.Second)
+	restart(a, backup)
+	restart(k.host, sim.NewDisk())
+	k.pollFor(mesh, 10*time.Second)
+	k.want(t, "first", "close?", "gap")
+}
+
+func TestAcknowledgedMessageKeepsItsPlaceThoughItsSenderLosesDiskAndKey(t *testing.T) {
+	for wait, want := range map[time.Duration][]string{3 * time.Second: {"open", "close"}, 20 * time.Second: {"gap", "close"}} {
+		for _, restarted := range []bool{false, true} {
+			mesh := newCrowd()
+			a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+			mustPost(t, a, toHere(1), 1, "open")
+			mesh.Run(3 * time.Second)
+			rotate(t, mesh, a)
+			restart(a, sim.NewDisk())
+			mustPost(t, a, toHere(2), 1, "close")
+			k.pollFor(mesh, time.Second)
+			if restarted {
+				restart(k.host, nil)
+			}
+			k.pollFor(mesh, wait)
+			mustPost(t, a, toHere(1), 1, "open")
+			k.pollFor(mesh, 15*time.Second)
+			for i := range k.story {
+				k.story[i] = strings.TrimSuffix(k.story[i], "?")
+			}
+			k.want(t, want...)
+		}
+	}
+}
+
+func TestUrgentMessageDoesNotExpireBehindOneThatIsMissing(t *testing.T) {
+	mesh := newCrowd()
+	a, c := mesh.Host("a"), mesh.Host("c")
+	mustPost(t, a, toHere(1), 1, "open")
+	mesh.Run(3 * time.Second)
+	rotate(t, mesh, a)
+	restart(a, sim.NewDisk())
+	r := read(mesh, c, here)
+	mesh.Run(time.Second)
+	postBrief(t, a, toHere(2), 1, "close")
+	mesh.Run(2 * time.Second)
+	r.want(t, "gap", "close")
+}
+
+// The messages come again in other batches than the first time.
+func TestMissingMessagesComeAgainInAnyPieces(t *testing.T) {
+	mesh := newCrowd()
+	a, c := mesh.Host("a"), mesh.Host("c")
+	send := func(first, skip uint64, texts ...string) {
+		var raw [][]byte
+		for _, text := range texts {
+			raw = append(raw, []byte(text))
+		}
+		payloads, err := mailbox.Pack(raw)
+		a.Do(func(n *node.Node) {
+			_, _, err = n.Mailbox.Send(mailbox.Batch{Stream: toHere(1), First: first, Skip: skip, Payloads: payloads, Expiry: long})
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		mesh.Run(time.Second)
+	}
+	send(1, 0, "1", "2", "3")
+	send(4, 0, "4", "5")
+	mustPost(t, a, toHere(2), 1, "later")
+	mesh.Run(time.Second)
+	rotate(t, mesh, a)
+	restart(a, sim.NewDisk())
+	mustPost(t, a, toHere(2), 1, "later")
+	send(2, 1, "2")
+	send(3, 0, "3", "4")
+	send(5, 0, "5", "6")
+	a.Crash()
+	restart(c, nil)
+	r := read(mesh, c, here)
+	mesh.Run(5 * time.Second)
+	r.want(t, "gap", "2?", "3?", "4?", "5?", "later?", "6?")
+}
+
+// The sender's disk is from before "open" expired, and its clock goes back so far that it seems alive.
+func TestExpiredMessageThatComesBackToLifeFollowsNoLaterOne(t *testing.T) {
+	for _, disk := range []*sim.Disk{nil, sim.NewDisk()} {
+		mesh := newCrowd()
+		a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+		k.host.Crash()
+		postBrief(t, a, toHere(1), 1, "open")
+		mustPost(t, a, toHere(2), 1, "close")
+		mesh.Run(time.Second)
+		backup := a.Disk.Copy()
+		mesh.Run(2 * time.Second)
+		k.host.Start()
+		k.pollFor(mesh, 2*time.Second)
+		a.ClockError = -4 * time.Second
+		restart(a, backup)
+		restart(k.host, disk)
+		k.pollFor(mesh, 5*time.Second)
+		k.want(t, "gap", "close?")
+	}
+}
+
+func TestGapStandsWhereItsMessageWouldHave(t *testing.T) {
+	for name, c := range map[string]struct {
+		before, after func(mesh *sim.Mesh, a, c *sim.Host)
+	}{
+		"the receiver is away":       {},
+		"its host restarts":          {after: func(_ *sim.Mesh, _, c *sim.Host) { restart(c, nil) }},
+		"its host alone is left":     {after: func(_ *sim.Mesh, a, c *sim.Host) { a.Crash(); restart(c, nil) }},
+		"its host loses its disk":    {after: func(_ *sim.Mesh, _, c *sim.Host) { restart(c, sim.NewDisk()) }},
+		"the sender is cut off":      {before: func(mesh *sim.Mesh, a, _ *sim.Host) { mesh.Partition(a.ID) }},
+		"the sender's host restarts": {func(mesh *sim.Mesh, a, _ *sim.Host) { mesh.Partition(a.ID) }, func(_ *sim.Mesh, a, _ *sim.Host) { restart(a, nil) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			mesh := newCrowd()
+			sender, receiver := mesh.Host("a"), mesh.Host("c")
+			if c.before != nil {
+				c.before(mesh, sender, receiver)
+			}
+			mustPost(t, sender, toHere(1), 1, "first")
+			postBrief(t, sender, toHere(2), 1, "expires")
+			mustPost(t, sender, toHere(3), 1, "second")
+			mustPost(t, sender, toHere(2), 2, "third")
+			postBrief(t, sender, toHere(1), 2, "expires")
+			mustPost(t, sender, toHere(3), 2, "fourth")
+			mesh.Run(4 * time.Second)
+			if c.after != nil {
+				c.after(mesh, sender, receiver)
+			}
+			mesh.Heal()
+			r := read(mesh, receiver, here)
+			mesh.Run(10 * time.Second)
+			if got := strings.ReplaceAll(strings.Join(r.story, " "), "?", ""); got != "first gap second third gap fourth" {
+				t.Errorf("the agent got %s", got)
+			}
+		})
+	}
+}
+
+func TestMessageWhoseRowIsLostLeavesAGapInItsPlace(t *testing.T) {
+	mesh := newCrowd()
+	a, c := mesh.Host("a"), mesh.Host("c")
+	c.Crash()
+	for n, text := range []string{"first", "lost", "second"} {
+		mustPost(t, a, toHere(uint64(n+1)), 1, text)
+	}
+	mesh.Run(time.Second)
+	a.Do(func(n *node.Node) {
+		n.Env.Disk.Delete(mailbox.PayloadTables[0], []byte{7: 2})
+		n.Env.Disk.Sync(func(error) {})
+	})
+	mesh.Run(time.Second)
+	restart(a, nil)
+	c.Start()
+	r := read(mesh, c, here)
+	mesh.Run(5 * time.Second)
+	r.want(t, "first?", "gap", "second?")
+}
+
+// The receiver's old disk has a copy from before the sender's host lost the message, and took it anew behind another.
+func TestStaleCopyOnAnOldDiskMakesNoGap(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	mustPost(t, a, toHere(1), 1, "status")
+	mesh.Run(time.Second)
+	backup := k.host.Disk.Copy()
+	restart(a, sim.NewDisk())
+	restart(k.host, sim.NewDisk())
+	mustPost(t, a, toHere(2), 1, "close")
+	k.pollFor(mesh, 2*time.Second)
+	mustPost(t, a, toHere(1), 1, "status")
+	mesh.Run(time.Second)
+	restart(k.host, backup)
+	k.pollFor(mesh, 5*time.Second)
+	k.want(t, "close", "status?")
+}
