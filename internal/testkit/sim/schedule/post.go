@@ -16,6 +16,12 @@ import (
 // longExpiry outlasts every fault and clock jump.
 const longExpiry = 12 * time.Hour
 
+// lateAllowance is how long after its expiry the manual lets a message be delivered.
+const lateAllowance = time.Second
+
+// nobody is no host of any schedule.
+const nobody core.HostID = 1 << 10
+
 // smallTables overflow within a schedule.
 var smallTables = mailbox.Limits{BoxBytes: 64 << 10, Kept: 2}
 
@@ -27,8 +33,16 @@ type post struct {
 	// cursors outlive their hosts, as the receiving agents do. reached is the same, but forgets no stream.
 	cursors map[core.HostID][]mailbox.Position
 	reached map[mailbox.Stream]uint64
-	// released holds, for each stream that a full cursor has dropped, how many disks had been lost by then.
-	released map[mailbox.Stream]int
+	// careless is a host whose agent keeps no cursor from one start to the next, or none.
+	careless core.HostID
+	// furthest is the most that each host's clock has been ahead, and setBack how far clocks have gone back over restarts in all.
+	furthest map[core.HostID]time.Duration
+	setBack  time.Duration
+	// hostage is the host whose mail a relay keeps back, and until when.
+	hostage   core.HostID
+	heldUntil time.Duration
+	// sends counts the times that a host has taken a message.
+	sends int
 	// away holds, while the storm lasts, the receivers that are yet to attach.
 	away      map[*node.Node]func()
 	awayOneIn int
@@ -44,7 +58,12 @@ type letter struct {
 	never bool
 	// arrived and missed say that the receiver was given the message, or a gap in its place.
 	arrived, missed bool
-	repeated        bool
+	// place is when its host first took it, and lastPlace when it last did: one that no host has kept is taken anew.
+	place, lastPlace int
+	// deadline is that of the last time, less post.setBack as of the first.
+	deadline, setBack time.Duration
+	// acknowledged says that its receiver's host has had it on disk, and refused that a full table turned its last repeat away.
+	acknowledged, refused bool
 	// key is the one that its host had. If that is revoked, the message is withheld.
 	key keys.Signer
 	// disks is how many disks had been lost in all when it was sent.
@@ -53,7 +72,8 @@ type letter struct {
 
 func newPost(w *world, random *rand.Rand) *post {
 	return &post{
-		w: w, cursors: map[core.HostID][]mailbox.Position{}, reached: map[mailbox.Stream]uint64{}, released: map[mailbox.Stream]int{},
+		w: w, cursors: map[core.HostID][]mailbox.Position{}, reached: map[mailbox.Stream]uint64{},
+		furthest: map[core.HostID]time.Duration{}, careless: pick(random, nobody, nobody, core.HostID(random.IntN(4))),
 		away:      map[*node.Node]func(){},
 		awayOneIn: pick(random, 1, 3, 1000, 1000), small: random.IntN(2) == 0,
 	}
@@ -68,6 +88,7 @@ func (p *post) attach(n *node.Node) {
 	if p.small {
 		n.Mailbox.Limits = smallTables
 	}
+	p.watchHost(n.Env)
 	confirm := func() {
 		if err := n.Mailbox.Confirm(p.cursors[self]); err != nil {
 			p.w.broke("M2", "host %d refused its agent's cursor: %v", self, err)
@@ -76,9 +97,6 @@ func (p *post) attach(n *node.Node) {
 	connect := func() {
 		port := n.Mailbox.Attach(firstAgent(self), func(u mailbox.Update) bool {
 			p.cursors[self] = slices.DeleteFunc(p.cursors[self], func(at mailbox.Position) bool { return slices.Contains(u.Forget, at.Stream) })
-			for _, stream := range u.Forget {
-				p.released[stream] = len(p.w.past.lostDisks)
-			}
 			for _, d := range u.Deliveries {
 				p.take(self, d)
 			}
@@ -92,6 +110,25 @@ func (p *post) attach(n *node.Node) {
 		p.away[n] = connect
 	} else {
 		n.Env.Started.Watch(connect)
+	}
+}
+
+// watchHost follows a starting host's clock, and puts the relay that takes hostages before its mail.
+func (p *post) watchHost(env *core.Env) {
+	self, h := env.Self, p.w.Hosts[env.Self]
+	p.setBack += max(p.furthest[self]-h.ClockError, 0)
+	env.Idle.Watch(func() { p.furthest[self] = max(p.furthest[self], h.ClockError) })
+	if self == p.careless {
+		p.cursors[self] = nil
+	}
+	receive := env.Ports[core.PortMail]
+	env.Ports[core.PortMail] = func(packet core.Packet) {
+		if wait := p.heldUntil - p.w.Now(); self == p.hostage && wait > 0 {
+			p.w.count("mail packets held")
+			env.After(wait, func() { receive(packet) })
+		} else {
+			receive(packet)
+		}
 	}
 }
 
@@ -115,6 +152,11 @@ func (p *post) keepSending() {
 		w.during(w.period()/3, w.rollBack)
 		w.during(w.period(), func() { w.knockOut(w.Hosts[usual[1]]) })
 	}
+	if w.oneIn(2) {
+		w.After(w.upTo(2*w.period()), func() {
+			pick(w.Rand, p.holdMail, p.restoreUnderANewKey, p.leaveAStaleCopy, p.fillTables)(usual[0], usual[1])
+		})
+	}
 	w.during(w.period()/3, func() {
 		pair := pick(w.Rand, usual, usual, [2]core.HostID{w.anyHost().ID, w.anyHost().ID})
 		for range pick(w.Rand, 1, 1, 4) {
@@ -128,6 +170,10 @@ func (p *post) keepSending() {
 }
 
 func (p *post) send(from, to core.HostID, expiry time.Duration) {
+	p.sendAs(from, to, expiry, p.w.stormy && p.w.oneIn(2))
+}
+
+func (p *post) sendAs(from, to core.HostID, expiry time.Duration, numbered bool) {
 	w := p.w
 	if w.faulty(from) || w.faulty(to) {
 		return
@@ -136,8 +182,8 @@ func (p *post) send(from, to core.HostID, expiry time.Duration) {
 	calm := !w.stormy
 	w.Hosts[from].Do(func(n *node.Node) {
 		payloads, _ := mailbox.Pack([][]byte{strconv.AppendInt(nil, int64(len(p.letters)), 10)}) // One short payload is valid.
-		l := &letter{from: from, to: to, numbered: w.stormy && w.oneIn(2), disks: len(w.past.lostDisks), key: n.Env.Signer, batch: mailbox.Batch{
-			Stream: mailbox.Stream{From: firstAgent(from), To: firstAgent(to)}, Payloads: payloads, Expiry: expiry,
+		l := &letter{from: from, to: to, numbered: numbered, setBack: p.setBack, disks: len(w.past.lostDisks), key: n.Env.Signer, batch: mailbox.Batch{
+			Stream: mailbox.Stream{From: firstAgent(from), To: firstAgent(to)}, Payloads: payloads, Expiry: expiry, FirstTry: true,
 		}}
 		if l.numbered {
 			l.batch.Session, l.batch.First = w.Rand.Uint64()|1, 1
@@ -148,6 +194,8 @@ func (p *post) send(from, to core.HostID, expiry time.Duration) {
 		case err == nil:
 			w.tell("host %d sends message %d to host %d: %v number %d, for %v", from, len(p.letters), to, l.batch.Stream, l.batch.First, expiry)
 			p.letters = append(p.letters, l)
+			p.taken(l)
+			l.place, l.batch.FirstTry, l.batch.Again = l.lastPlace, false, true
 			if w.oneIn(2) {
 				w.After(w.upTo(300*time.Millisecond), func() { p.askAbout(l) })
 			}
@@ -164,6 +212,11 @@ func (p *post) send(from, to core.HostID, expiry time.Duration) {
 	})
 }
 
+func (p *post) taken(l *letter) {
+	p.sends++
+	l.lastPlace, l.deadline = p.sends, p.w.Now()+l.batch.Expiry-l.setBack
+}
+
 // askAbout has a sender ask for a receipt, and send again if it gets none and may.
 func (p *post) askAbout(l *letter) {
 	w := p.w
@@ -177,8 +230,10 @@ func (p *post) askAbout(l *letter) {
 			case l.numbered && l.state < mailbox.Consumed:
 				w.tell("host %d sends message %d again", l.from, slices.Index(p.letters, l))
 				w.count("messages sent again")
-				l.repeated = true
-				_, _, _ = n.Mailbox.Send(l.batch) // If it is refused, the sender asks again later.
+				_, _, err := n.Mailbox.Send(l.batch) // If it is refused, the sender asks again later.
+				if l.refused = p.small && errors.Is(err, mailbox.ErrFull); err == nil {
+					p.taken(l)
+				}
 			}
 		})
 	})
@@ -187,6 +242,7 @@ func (p *post) askAbout(l *letter) {
 func (p *post) told(l *letter, r mailbox.Receipt) {
 	p.w.tell("host %d says that message %d is in state %d", l.from, slices.Index(p.letters, l), r.State)
 	l.state, l.never = max(l.state, r.State), l.never || r.State == mailbox.Undeliverable && !r.MayHaveArrived
+	l.acknowledged = l.acknowledged || r.State == mailbox.Acknowledged && l.place == l.lastPlace
 	if w := p.w; r.State == mailbox.Acknowledged && l.from == w.forgetful && w.oneIn(4) {
 		w.After(0, func() { // The receiver's host is left with the only copy, and goes down.
 			if w.stormy {
@@ -200,10 +256,16 @@ func (p *post) told(l *letter, r mailbox.Receipt) {
 	}
 }
 
+func (p *post) listed(at core.HostID, stream mailbox.Stream) bool {
+	return slices.ContainsFunc(p.cursors[at], func(position mailbox.Position) bool { return position.Stream == stream })
+}
+
 func (p *post) take(at core.HostID, d mailbox.Delivery) {
 	w := p.w
 	w.tell("host %d delivers %v from number %d: %d messages, gap %d", at, d.Stream, d.First, d.Payloads.Count(), d.Gap)
-	p.startAfreshIfAllForgot(at, d.Stream)
+	if at == p.careless && !p.listed(at, d.Stream) {
+		p.reached[d.Stream] = min(p.reached[d.Stream], d.First-1)
+	}
 	if d.First != p.reached[d.Stream]+1 {
 		w.broke("M1", "host %d delivered number %d of a stream after number %d", at, d.First, p.reached[d.Stream])
 	}
@@ -218,7 +280,9 @@ func (p *post) take(at core.HostID, d mailbox.Delivery) {
 		w.count("gaps delivered")
 		position.Mark = position.Miss(position.Sequence + d.Gap)
 		for _, l := range p.letters {
-			l.missed = l.missed || l.batch.Stream == d.Stream && d.First <= l.batch.First && l.batch.First <= position.Sequence
+			if l.batch.Stream == d.Stream && d.First <= l.batch.First && l.batch.First <= position.Sequence {
+				p.miss(l)
+			}
 		}
 	}
 	for _, payload := range d.Payloads.Unpack() {
@@ -227,37 +291,43 @@ func (p *post) take(at core.HostID, d mailbox.Delivery) {
 		if err != nil || id < 0 || id >= len(p.letters) || p.letters[id].batch.Stream != d.Stream || p.letters[id].batch.First != position.Sequence || p.letters[id].to != at {
 			w.broke("M1", "host %d delivered %q, which agent %d did not send there under that number", at, payload, d.From)
 		}
-		p.arrive(id)
+		p.arrive(id, d.MayRepeat)
 	}
 }
 
-// startAfreshIfAllForgot ends the check of a stream's repeats once the cursor has had to drop it and both of its hosts
-// have then lost a disk. Nothing is left that knows of its confirms, and the promise covers the loss of one disk.
-func (p *post) startAfreshIfAllForgot(at core.HostID, stream mailbox.Stream) {
-	since, released := p.released[stream]
-	lost := p.w.past.lostDisks[since:]
-	first := slices.IndexFunc(p.letters, func(l *letter) bool { return l.batch.Stream == stream })
-	if !released || first < 0 || p.letters[first].from == at || !slices.Contains(lost, at) || !slices.Contains(lost, p.letters[first].from) {
-		return
-	}
-	delete(p.released, stream)
-	delete(p.reached, stream)
-	for _, l := range p.letters {
-		l.repeated = l.repeated || l.batch.Stream == stream
-	}
+// follows reports whether the receiver has had a message that was sent after some place.
+func (p *post) follows(l *letter, place int) bool {
+	return slices.ContainsFunc(p.letters, func(o *letter) bool { return o.arrived && o.place > place && o.from == l.from && o.to == l.to })
 }
 
-func (p *post) arrive(id int) {
-	l := p.letters[id]
-	// Order holds as the host took the messages, and one that is sent again is taken anew.
-	if !l.repeated && slices.ContainsFunc(p.letters[id+1:], func(later *letter) bool { return later.arrived && later.from == l.from && later.to == l.to }) {
-		p.w.broke("M1", "host %d delivered message %d after a later one from its sender", l.to, id)
+// miss checks the place of a gap. One for a message from a restored disk can only come late.
+func (p *post) miss(l *letter) {
+	if !l.missed && !l.arrived && !slices.Contains(p.w.past.lostDisks[l.disks:], l.from) && l.state > 0 && p.follows(l, l.lastPlace) {
+		p.w.broke("M1", "host %d delivered the gap for message %d behind a later message", l.to, slices.Index(p.letters, l))
 	}
-	if l.never {
-		p.w.broke("M2", "host %d delivered message %d, whose sender was told that it never arrives", l.to, id)
+	l.missed = true
+}
+
+func (p *post) arrive(id int, marked bool) {
+	l, w := p.letters[id], p.w
+	place := l.lastPlace
+	if l.acknowledged && !slices.Contains(w.past.lostDisks[l.disks:], l.to) {
+		place = l.place
+	}
+	switch late := w.Now() - l.deadline - p.setBack; {
+	case late > lateAllowance:
+		w.broke("M1", "host %d delivered message %d %v after its expiry", l.to, id, late)
+	case l.never:
+		w.broke("M2", "host %d delivered message %d, whose sender was told that it never arrives", l.to, id)
+	case marked && l.to == p.careless:
+		w.count("possible repeats marked")
+	case l.arrived:
+		w.broke("M1", "host %d delivered message %d again, with no mark", l.to, id)
+	case p.follows(l, place):
+		w.broke("M1", "host %d delivered message %d after a later one from its sender", l.to, id)
 	}
 	l.arrived = true
-	p.w.count("messages delivered")
+	w.count("messages delivered")
 }
 
 // debt says what is still owed for a message between two healthy hosts, or returns "".
@@ -268,6 +338,8 @@ func (p *post) debt(l *letter) string {
 	withheld := slices.Contains(p.w.past.revokedKeys, l.key)
 	switch {
 	case l.state == 0:
+	case l.refused && !p.listed(l.to, l.batch.Stream) && (!l.acknowledged || slices.Contains(lost, l.to)):
+		// Only its sender knows of it, and has been told that there is no room for a new session.
 	case kept && !withheld && l.batch.Expiry == longExpiry && !l.arrived && (!l.missed || !slices.Contains(lost, l.from)):
 		return "has not arrived"
 	case kept && l.state < mailbox.Consumed:
