@@ -151,7 +151,7 @@ type Caps struct {
 	MaxValidity time.Duration
 	// MaxSteps is the most options that an amount may have.
 	MaxSteps int
-	// Tolerance is how many steps apart the ends of an amount's range may lie. 0 asks for the exact median.
+	// Tolerance is how many steps apart an amount's bounds may lie, for the lower to win.
 	Tolerance int
 }
 

@@ -17,12 +17,12 @@ func (q *Question) symbols(choice int) []int {
 	return []int{choice % MaxOptions, MaxOptions + choice/MaxOptions}
 }
 
-// numSymbols is how many different symbols the question's options have.
-func (q *Question) numSymbols() int {
-	if !q.twoDigits() {
-		return len(q.Options)
+// maxSums is the most sums that a tally of so many options can hold, besides that of the silent.
+func maxSums(options int) int {
+	if options <= MaxOptions {
+		return 1 + options
 	}
-	return 1 + MaxOptions + (len(q.Options)-1)/MaxOptions
+	return 2 + MaxOptions + (options-1)/MaxOptions
 }
 
 // digits returns each seat's low and high digit, or Absent. It fails if a seat has two of one, or lies past the last.

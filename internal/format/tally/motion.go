@@ -25,8 +25,10 @@ const (
 	// MaxValidity bounds any record. New rounds keep to the manifest's cap: see Question.Permitted.
 	MaxValidity = 366 * 24 * time.Hour
 
-	// maxPayloadAndSums bounds the parts of a record that can be large. It binds only in large electorates.
+	// maxPayloadAndSums bounds the parts of a record that can be large, but for the sum of the silent. It binds only in large electorates.
 	maxPayloadAndSums = 10 << 10
+	// shortPayload is what a motion may carry under any setting that a manifest can be drafted with.
+	shortPayload = 256
 )
 
 // motionVersion is the format version that a motion is signed with. It picks the counting rule.
@@ -81,21 +83,33 @@ func (q *Question) Validate() error {
 
 // Fits is Validate, and also checks the authority's cap on steps, and that the largest tally would fit in a packet.
 func (q *Question) Fits(authority *manifest.Authority) error {
-	return q.fits(authority, q.numSymbols()+2) // The abstaining and the silent have a sum each.
-}
-
-func (q *Question) fits(authority *manifest.Authority, sums int) error {
 	if err := q.Validate(); err != nil {
 		return err
 	}
 	if q.Ordered && len(q.Options) > authority.MaxSteps {
 		return invalid("the manifest allows an amount of %q at most %d steps, not %d", authority.Name, authority.MaxSteps, len(q.Options))
 	}
-	room := maxPayloadAndSums - sums*(len(authority.Voters)/8+len(keys.Share{})+4)
+	room := payloadRoom(len(q.Options), len(authority.Voters))
+	if room < 0 {
+		return invalid("with %d voters an amount has at most %d steps, not %d", len(authority.Voters), MostSteps(len(authority.Voters)), len(q.Options))
+	}
 	if len(q.Payload) > room {
 		return invalid("with %d options and %d voters a motion's payload is at most %d bytes, not %d", len(q.Options), len(authority.Voters), room, len(q.Payload))
 	}
 	return nil
+}
+
+func payloadRoom(options, voters int) int {
+	return maxPayloadAndSums - maxSums(options)*(voters/8+len(keys.Share{})+4)
+}
+
+// MostSteps returns how many steps an amount can have among so many voters, and still say in its payload what it is about.
+func MostSteps(voters int) int {
+	steps := manifest.MaxSteps
+	for steps > MaxOptions && payloadRoom(steps, voters) < shortPayload {
+		steps -= MaxOptions
+	}
+	return steps
 }
 
 // Permitted checks the manifest's cap on validity. Openers and voters apply it. A record is not judged by it,
@@ -237,11 +251,7 @@ func (m *Motion) Verify(chain *manifest.Chain) error {
 	if err != nil {
 		return err
 	}
-	sums := m.numSymbols() + 2
-	if m.Legacy {
-		sums-- // Nobody is Silent in it.
-	}
-	if err := m.fits(a.Authority, sums); err != nil {
+	if err := m.Fits(a.Authority); err != nil {
 		return err
 	}
 	switch {

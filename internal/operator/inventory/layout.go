@@ -9,6 +9,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/operator/sheet"
 	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
@@ -55,11 +56,16 @@ func (inv *Inventory) Lay(body *manifest.Body, mesh *topology.Topology) error {
 		id := place(authorities, from.Name, &body.Authorities, manifest.Authority{Name: from.Name})
 		a := &body.Authorities[id]
 		a.Period, a.Deadline, a.WinPermille = from.Period, from.Deadline, from.WinPermille
+		mostSteps := tally.MostSteps(len(from.Voters))
 		a.Caps = a.OrDefault()
+		a.MaxSteps = min(a.MaxSteps, mostSteps)
 		if inv.Defaults != nil {
 			inv.Defaults(&a.Caps)
 		}
 		a.MaxValidity, a.MaxSteps = cmp.Or(from.MaxValidity, a.MaxValidity), cmp.Or(from.MaxSteps, a.MaxSteps)
+		if a.MaxSteps > mostSteps {
+			return fmt.Errorf("authority %q: with %d voters an amount can have at most %d steps, not %d", a.Name, len(from.Voters), mostSteps, a.MaxSteps)
+		}
 		if from.HasTolerance {
 			a.Tolerance = from.Tolerance
 		}
