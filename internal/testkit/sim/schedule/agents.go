@@ -11,10 +11,15 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
+// howMuch is the text of a question about an amount. Agents go by the text, since the rest of a motion is its opener's word.
+const howMuch = "how much?"
+
+func asksAmount(m *tally.Motion) bool { return string(m.Payload) == howMuch }
+
 func (w *world) question() tally.Question {
 	q := tally.Question{ID: fmt.Sprintf("%x", w.Rand.Uint32()), Options: []string{"yes", "no"}}
 	if w.oneIn(4) {
-		q.Ordered, q.Options = true, nil
+		q.Ordered, q.Options, q.Payload = true, nil, []byte(howMuch)
 		for step := range pick(w.Rand, 5, 40) {
 			q.Options = append(q.Options, fmt.Sprint(step))
 		}
@@ -24,7 +29,7 @@ func (w *world) question() tally.Question {
 
 // choose has agents want much the same amount, around a step at which the high digit changes.
 func (w *world) choose(m *tally.Motion) int {
-	if !m.Ordered {
+	if !asksAmount(m) {
 		return pick(w.Rand, 0, 0, 0, 1, 1, tally.Abstain)
 	}
 	most := min(tally.MaxOptions, len(m.Options)-2)
@@ -34,9 +39,13 @@ func (w *world) choose(m *tally.Motion) int {
 // vote gives a host agents on the plain API: a vote names its slot and not its motion, and may come after
 // its host has restarted. They choose afresh each time that they are asked, so a host that asks twice gets two answers.
 func (w *world) vote(n *node.Node) {
+	clockAtStart := w.Hosts[n.Env.Self].ClockError
 	n.Rounds.Motions.Watch(func(open round.Open) {
 		host, slot := n.Env.Self, open.Motion.Slot
 		w.ledger.checkShown(host, open.Motion)
+		if w.Hosts[host].ClockError == clockAtStart {
+			w.outcomes.noteTimeToVote(n.Env, open.Motion)
+		}
 		w.ambush(host)
 		for _, agent := range open.Agents {
 			if w.stormy && w.oneIn(12) {
@@ -48,7 +57,7 @@ func (w *world) vote(n *node.Node) {
 			}
 			cast := func(n *node.Node) {
 				give := n.Rounds.Vote
-				if open.Motion.Ordered {
+				if asksAmount(open.Motion) {
 					give = n.Rounds.VoteAmount
 				}
 				if verdict, _ := give(agent, slot.Authority, slot.Number, choice); verdict == round.Counted {

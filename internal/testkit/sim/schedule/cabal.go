@@ -184,5 +184,6 @@ func (c *cabal) voters(b *book) []core.HostID {
 
 func (c *cabal) ballot(b *book, host core.HostID, m *tally.Motion) *tally.Ballot {
 	member, _ := b.Member(host)
-	return b.NewBallot(c.w.signerIn(b, host), member, m, slices.Repeat([]int{c.w.Rand.IntN(2)}, len(b.Members[member].Agents)))
+	choice := pick(c.w.Rand, 0, 0, 1, max(1, len(m.Options)-1), max(1, len(m.Options)-1), tally.Abstain, tally.Silent)
+	return b.NewBallot(c.w.signerIn(b, host), member, m, slices.Repeat([]int{choice}, len(b.Members[member].Agents)))
 }

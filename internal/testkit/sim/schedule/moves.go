@@ -105,6 +105,7 @@ func (s workshop) asOpener(env *core.Env) (calls []*round.Call) {
 	})
 	if len(own) == 0 || s.reckless && w.oneIn(12) {
 		m := &tally.Motion{Slot: s.Slot, Question: w.question(), Opened: s.Start().Add(pick(w.Rand, 0, w.upTo(s.Period-1))), VoteWithin: s.Deadline / 2}
+		s.rig(m)
 		m.Sign(env.Sign)
 		return append(calls, &round.Call{Kind: round.CallMotion, Value: &tally.Value{Slot: s.Slot, Motion: m}})
 	}

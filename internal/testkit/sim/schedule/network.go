@@ -54,6 +54,8 @@ func drawNetwork(random *rand.Rand) (body manifest.Body) {
 // drawAuthority draws one in which the hosts numbered from first up to end vote.
 func drawAuthority(random *rand.Rand, name string, period time.Duration, first, end, hosts int) manifest.Authority {
 	a := manifest.Authority{Name: name, Period: period, Deadline: pick(random, period, period, time.Second, 2*time.Second)}
+	a.WinPermille, a.Caps = pick(random, 500, 500, 500, 750), manifest.DefaultCaps
+	a.Tolerance = pick(random, 0, 1, 1, 3)
 	uneven := random.IntN(4) == 0
 	for id := core.HostID(first); int(id) < end; id++ {
 		for seat := range manifest.AgentID(agentsEach) {

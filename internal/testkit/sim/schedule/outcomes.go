@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
@@ -19,6 +20,8 @@ type outcomes struct {
 	w *world
 	// cast holds the votes that hosts said were counted.
 	cast map[vote]int
+	// timeToVote holds until when each host must wait for the agents that it has shown a motion.
+	timeToVote map[told]time.Duration
 	// decided holds each slot's outcome, from when an attacker could first make a record of it.
 	decided map[place]*tally.Value
 	// ceded holds the slots that a term has left to the next.
@@ -42,7 +45,7 @@ type vote struct {
 
 func newOutcomes(w *world) *outcomes {
 	return &outcomes{
-		w: w, cast: map[vote]int{}, decided: map[place]*tally.Value{}, ceded: map[tally.Slot]bool{},
+		w: w, cast: map[vote]int{}, timeToVote: map[told]time.Duration{}, decided: map[place]*tally.Value{}, ceded: map[tally.Slot]bool{},
 		toldSaved: map[told]bool{}, failed: map[keys.Hash]core.HostID{}, empty: map[place]core.HostID{},
 	}
 }
@@ -88,39 +91,6 @@ func choices(b *book, v *tally.Value, visit func(agent manifest.AgentID, choice 
 			visit(agent, choice)
 		}
 	}
-}
-
-// verdictOf works out a tally's verdict the slow way.
-func verdictOf(b *book, v *tally.Value) tally.Verdict {
-	var cast []int
-	unknown := len(b.Voters)
-	choices(b, v, func(_ manifest.AgentID, choice int) {
-		if choice >= 0 {
-			cast = append(cast, choice)
-		}
-		if choice != tally.Silent {
-			unknown--
-		}
-	})
-	// best returns the last option that has the winning share, with so many more backers.
-	best := func(more int) int {
-		for option := range slices.Backward(v.Motion.Options) {
-			backers := slices.DeleteFunc(slices.Clone(cast), func(choice int) bool { return choice < option || choice > option && !v.Motion.Ordered })
-			if len(backers)+more > len(b.Voters)*b.WinPermille/1000 {
-				return option
-			}
-		}
-		return tally.Undecided
-	}
-	verdict := tally.Verdict{Winner: best(0), AtLeast: tally.Undecided, AtMost: tally.Undecided}
-	if v.Motion.Ordered {
-		verdict.AtLeast, verdict.AtMost = best(0), best(unknown)
-	}
-	if verdict.AtMost-verdict.AtLeast > b.Tolerance {
-		verdict.Winner = tally.Undecided
-	}
-	verdict.Inconclusive = verdict.Winner == tally.Undecided && best(unknown) != tally.Undecided
-	return verdict
 }
 
 // counted returns the hosts whose agents a tally counts.
@@ -197,6 +167,9 @@ func (o *outcomes) checkTally(b *book, v *tally.Value) {
 		if choice != cast && !w.faulty(b.Manifest.Agents[agent].Host) && !w.OutcomesOnly {
 			w.broke("T1", "slot %d counts choice %d for agent %d, who cast %d", b.Slot.Number, choice, agent, cast)
 		}
+		if ok && cast >= 0 && v.Motion.Ordered != asksAmount(v.Motion) && !w.faulty(b.Manifest.Agents[agent].Host) {
+			w.broke("T1", "slot %d counts the vote of agent %d as another kind than it cast", b.Slot.Number, agent)
+		}
 	})
 }
 
@@ -269,8 +242,5 @@ func (o *outcomes) checkWinner(env *core.Env, r round.Result) {
 	if r.Record == nil {
 		o.w.broke("T1", "host %d says that slot %d is saved, and has no record", env.Self, r.Slot)
 	}
-	verdict := verdictOf(o.w.ledger.book(r.Record.Slot), &r.Record.Value)
-	if r.Count.Verdict != verdict {
-		o.w.broke("T1", "host %d says %+v of slot %d, and the votes say %+v", env.Self, r.Count.Verdict, r.Slot, verdict)
-	}
+	o.checkVerdict(env, r)
 }

@@ -43,6 +43,7 @@ func (l *ledger) checkShown(host core.HostID, m *tally.Motion) {
 
 func (l *ledger) checkBallot(b *book, ballot *tally.Ballot) {
 	host := ballot.Statement.Host
+	l.w.outcomes.checkTimeToVote(ballot)
 	for _, earlier := range b.ballots {
 		if earlier.Statement.Host == host && l.bound(host) {
 			l.w.broke("pledge", "host %d gave two ballots in slot %d", host, b.Slot.Number)

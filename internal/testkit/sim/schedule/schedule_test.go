@@ -16,6 +16,7 @@ func TestNoScheduleBreaksAPromise(t *testing.T) {
 		"slots failed", "slots ceded", "recoveries", "rounds owed", "proofs held", "twin alarms", "lost disks", "messages delivered", "framings tried",
 		"tallies pruned", "slots listed as archived", "disks replaced in turn", "motion ids repeated",
 		"tallies moved to new archivers", "archivers stolen",
+		"motions rigged", "amounts won", "amounts with only a lower bound", "tallies inconclusive", "tallies undecided",
 		"messages sent again", "gaps delivered",
 	}
 	sample := uint64(tooltest.Sweep(100, all))
