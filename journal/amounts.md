@@ -1,3 +1,5 @@
+The median, and the test for closing early, were replaced by the rule in [verdicts.md](verdicts.md). The two digits stand.
+
 # Amounts, and what a record with many steps costs
 
 ## The problem

@@ -1,3 +1,5 @@
+What is called a wrong `undecided` here is now saved as `inconclusive`: see [verdicts.md](verdicts.md).
+
 # When to stop waiting for ballots
 
 ## The problem

@@ -101,7 +101,7 @@ func (n narrator) saved(ctx context.Context, s voting.Sighting) error {
 	if err != nil {
 		return err
 	}
-	verdict := "undecided"
+	verdict := string(outcome.Verdict)
 	if outcome.Winner != "" {
 		verdict = fmt.Sprintf("%q wins", outcome.Winner)
 	}

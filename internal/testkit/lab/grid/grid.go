@@ -151,7 +151,7 @@ func describe(o *verify.Outcome) string {
 	if o.Winner == "" {
 		return fmt.Sprintf("%s asks again, and the gateways order nothing more", o.Opener)
 	}
-	return fmt.Sprintf("%s asks how many MW to shed. The votes: %s\n         the tally verifies, and its median orders %s MW", o.Opener, strings.Join(votes, ", "), o.Winner)
+	return fmt.Sprintf("%s asks how many MW to shed. The votes: %s\n         the tally verifies, and orders %s MW", o.Opener, strings.Join(votes, ", "), o.Winner)
 }
 
 func (d *demo) judge() (err error) {
