@@ -4,4 +4,6 @@ package history
 func (l *Log) GiveReceipt(below uint64) { l.certify(below, true) }
 
 // HearMark is given a mark as a neighbour would show it. Simulated thieves make them with the keys of ended terms.
-func (l *Log) HearMark(mark *Mark) { l.takeMarks(l.neighbours()[0], []*Mark{mark}, func() {}) }
+func (l *Log) HearMark(mark *Mark) {
+	l.takeMarks(l.env.Manifest().Neighbours(l.env.Self)[0], []*Mark{mark}, func() {})
+}

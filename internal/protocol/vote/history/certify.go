@@ -22,6 +22,8 @@ const (
 // certifier collects the two certificates of a mark.
 type certifier struct {
 	canvass *canvass
+	// goal is what the try that is under way asks for.
+	goal claimRequest
 	// timer ends the try that is under way, or else begins the next, at nextAt.
 	timer  core.Timer
 	nextAt time.Duration
@@ -91,8 +93,13 @@ func (q claimRequest) Put(w *wire.Writer) {
 	w.Bool(q.receipt)
 }
 
-// certify tries to have the voters certify a mark, in place of any try that is under way.
+// certify tries to have the voters certify a mark, in place of any try for another that is under way.
 func (l *Log) certify(below uint64, receipt bool) {
+	c, goal := &l.marks.certifier, claimRequest{rank{l.spec().Term, below}, receipt}
+	if c.canvass != nil && c.goal == goal {
+		return
+	}
+	c.goal = goal
 	l.tryMark(below, receipt, func(lower uint64) {
 		l.tryMark(lower, false, nil, func() { l.tryMark(below, receipt, nil, l.endCertify) })
 	}, l.endCertify)
@@ -126,6 +133,7 @@ func (l *Log) tryMark(below uint64, receipt bool, tryLower func(uint64), done fu
 	l.collect(a, &Mark{Slot: slot}, l.query(kindClaim, claimRequest{rank{slot.Term, below}, receipt}), onClaim, short, func(claimed *Mark) {
 		l.collect(a, &Mark{Slot: slot, Stage: Synced}, l.query(kindSync, claimed), func(int, *wire.Reader) {}, func() bool { return false }, func(synced *Mark) {
 			l.keepMark(synced)
+			l.spread(synced)
 			done()
 		})
 	})

@@ -200,7 +200,7 @@ func (l *Log) copyFrom(peer core.HostID, below uint64) {
 			l.compare()
 		default:
 			l.arrive()
-			l.env.After(max(0, l.copyAt-l.env.Now())+l.env.Overload(), func() { l.copyFrom(peer, reached) })
+			l.env.After(max(0, l.copyAt-l.env.Now()), func() { l.copyFrom(peer, reached) })
 		}
 	})
 }
@@ -264,9 +264,6 @@ func (l *Log) checkLater() {
 		l.deleteSome()
 		if l.hasArchivers() {
 			l.ripeBelow(l.passedUntil()) // So that little is left to read when a receipt comes.
-		}
-		if l.env.Overload() > 0 {
-			return
 		}
 		l.forgetIfEmpty()
 		c, peers := &l.copier, l.holders(l.keepsFrom(), false)

@@ -23,6 +23,7 @@ const (
 const (
 	packetRequest byte = iota
 	packetAnswer
+	packetMark
 )
 
 // kind says what a request asks.
@@ -46,11 +47,10 @@ const (
 	totalGap = requestGap / 4
 	// shunFor is how long a host is ignored after it has signed false evidence.
 	shunFor = time.Minute
-	// answerWait is how long an answer may take.
-	answerWait = 2 * time.Second
-	// overloadsPerAnswer is how many times its overload a mesh holds a request and its answer back, all relays together.
-	overloadsPerAnswer = 8
-	maxAnswer          = 2 * core.MaxPayload
+	// answerWait is how long an answer may take, and slowWait how long if that peer's last was late. Without
+	// the second, every answer across a loaded mesh would come too late, and the repeats would keep it loaded.
+	answerWait, slowWait = 2 * time.Second, 8 * time.Second
+	maxAnswer            = 2 * core.MaxPayload
 )
 
 // exchange carries signed requests and answers between hosts, beside the traffic of rounds and not within it.
@@ -64,7 +64,10 @@ type exchange struct {
 	flooded bool
 }
 
+// peer is what this host remembers of another. It belongs to that host's key.
 type peer struct {
+	key  keys.Public
+	slow bool
 	// served is the peer's share on this host, and asked is this host's share on the peer.
 	served, asked pace.Allowance
 	shunnedUntil  time.Duration
@@ -80,8 +83,8 @@ func (x *exchange) init(h *History) {
 }
 
 func (h *History) peer(host core.HostID) *peer {
-	if h.exchange.peers[host] == nil {
-		h.exchange.peers[host] = &peer{}
+	if p, key := h.exchange.peers[host], h.env.Manifest().Hosts[host].Key; p == nil || p.key != key {
+		h.exchange.peers[host] = &peer{key: key}
 	}
 	return h.exchange.peers[host]
 }
@@ -123,11 +126,26 @@ func (h *History) receive(p core.Packet) {
 	if len(p.Payload) == 0 || !h.heeds(p.Origin) {
 		return
 	}
-	if p.Payload[0] == packetAnswer {
-		h.exchange.flooded = p.Flooded
+	switch p.Payload[0] {
+	case packetRequest:
+		h.onRequest(p)
+	case packetAnswer:
+		h.exchange.flooded, h.peer(p.Origin).slow = p.Flooded, true // Unless it turns out to be in time.
 		h.exchange.matcher.Receive(p)
-		return
+	case packetMark:
+		// Only a flood is signed by its origin, which pays for the check.
+		if mark, err := tally.Decode(p.Payload[1:], readMark); err == nil && p.Flooded && h.peer(p.Origin).served.Take(h.env.Now(), requestGap, requestBurst) {
+			h.takeMarks(p.Origin, []*Mark{mark}, func() {})
+		}
 	}
+}
+
+// spread floods a mark. A host that misses it finds it at the head of any answer about that authority.
+func (h *History) spread(mark *Mark) {
+	h.env.Net.Flood(nil, core.PortHistory, core.ClassMessage, append([]byte{packetMark}, tally.Encode(mark)...))
+}
+
+func (h *History) onRequest(p core.Packet) {
 	s, err := core.DecodeStatement(p.Payload[1:], PurposeRequest)
 	r := wire.NewReader(s.Body)
 	to, id, number := wire.ID[core.HostID](r), r.Fixed64(), r.Uint()
@@ -174,7 +192,7 @@ func (h *History) admit(p core.Packet, s *core.Statement, number uint64) bool {
 func (h *History) serve(asker core.HostID, q query, answer respond) {
 	r := wire.NewReader(q.body)
 	if q.kind == kindGreeting {
-		h.onGreeting(asker, r, answer)
+		h.onGreeting(r, answer)
 		return
 	}
 	if int(q.authority) >= len(h.env.Manifest().Authorities) {
@@ -206,7 +224,7 @@ type asking struct {
 	// the path: that leads to flooded searches, so it is for requests that something waits on.
 	wanted func() bool
 	blame  bool
-	// forReader keeps the wait short whatever the overload, so that a lost request is repeated before the read gives up.
+	// forReader keeps the wait short, so that a lost request is repeated before the read gives up.
 	forReader bool
 	// done is given the answer's body once its marks have been taken, or nil if none came.
 	done func(*wire.Reader)
@@ -229,15 +247,12 @@ func (h *History) ask(a asking) {
 	})
 }
 
-// waitLimit grows with overload. If it did not, every answer would come too late, and the repeats would keep the hosts overloaded.
-func (h *History) waitLimit() time.Duration { return answerWait + overloadsPerAnswer*h.env.Overload() }
-
 func (h *History) send(a asking) bool {
 	var path core.Path
 	var id uint64
-	sentAt, limit := h.env.Now(), h.waitLimit()
-	if a.forReader {
-		limit = answerWait
+	sentAt, limit := h.env.Now(), answerWait
+	if h.peer(a.to).slow && !a.forReader {
+		limit = slowWait
 	}
 	return h.exchange.matcher.Ask(a.to, limit, func(drawn uint64) (sent bool) {
 		p := h.peer(a.to)
@@ -264,6 +279,7 @@ func (h *History) send(a asking) bool {
 			a.done(nil)
 			return
 		}
+		h.peer(a.to).slow = h.env.Now()-sentAt > answerWait
 		if a.blame && !h.exchange.flooded {
 			h.env.Routes.Delivered(path, h.env.Now()-sentAt)
 		}

@@ -8,9 +8,7 @@ import (
 // ShowMark makes a host spread a mark as if it had verified it.
 func (l *Log) ShowMark(mark *Mark) {
 	l.marks.best[mark.Stage] = mark
-	for _, neighbour := range l.neighbours() {
-		l.greetNeighbour(neighbour)
-	}
+	l.spread(mark)
 }
 
 // Pester sends a peer a request for a page at once, whatever this host's share there.

@@ -14,22 +14,18 @@ const (
 	// A host greets sampleSize voters of each of its authorities, and as many more after each wait for answers, until so many have
 	// answered, and over two thirds of those greeted. In a large electorate, to greet them all would cost its square after a blackout.
 	sampleSize = 12
-	// greetAgain is the least time between two greetings of a neighbour while marks keep coming.
-	greetAgain = time.Second
 	// clockMargin is how far behind this host's a peer's clock may be, and still bear it out.
 	clockMargin = 5 * time.Second
 )
 
 // A greeting shows which marks a host holds. Its answer has the newer ones, and what the peer knows of the time.
-// Neighbours greet each other to spread marks. A host greets its fellow voters when it starts, and when its clock jumps.
+// A host greets its fellow voters when it starts, and when its clock jumps.
 type greeting struct {
 	canvass *canvass
 	due     bool
 	answers map[core.HostID]welcome
 	// sampled holds the authorities of which enough voters have answered.
 	sampled wire.Bits
-	// spreading holds the neighbours that are being greeted. An entry is true if that must be done once more.
-	spreading map[core.HostID]bool
 }
 
 // welcome is the answer to a greeting.
@@ -50,56 +46,24 @@ func (h *History) greetingQuery() query {
 	return query{kind: kindGreeting, body: w}
 }
 
-func (h *History) onGreeting(asker core.HostID, r *wire.Reader, answer respond) {
+func (h *History) onGreeting(r *wire.Reader, answer respond) {
 	theirs := wire.List(r, manifest.MaxAuthorities, func(r *wire.Reader) [numStages]rank { return [...]rank{readRank(r), readRank(r)} })
 	if r.Finish() != nil {
 		return
 	}
 	var newer []*Mark
-	lacking := false
 	for id, ranks := range theirs[:min(len(theirs), len(h.env.Manifest().Authorities))] {
-		best := h.Log(manifest.AuthorityID(id)).marks.best
-		for stage, mark := range best {
+		for stage, mark := range h.Log(manifest.AuthorityID(id)).marks.best {
 			if mark.rank().above(ranks[stage]) {
 				newer = append(newer, mark)
 			}
 		}
-		lacking = lacking || ranks[Synced].above(best[Synced].rank())
-	}
-	if lacking && slices.Contains(h.neighbours(), asker) {
-		h.greetNeighbour(asker)
 	}
 	var w wire.Writer
 	w.Bool(len(newer) > maxMarks)
 	w.Int(h.env.Wall().UnixMilli())
 	h.clock.passed().Put(&w)
 	answer(newer[:min(len(newer), maxMarks)], w)
-}
-
-func (h *History) neighbours() []core.HostID { return h.env.Manifest().Neighbours(h.env.Self) }
-
-// greetNeighbour has this host and a neighbour learn each other's marks.
-func (h *History) greetNeighbour(neighbour core.HostID) {
-	g := &h.greeting
-	if g.spreading == nil {
-		g.spreading = map[core.HostID]bool{}
-	}
-	_, busy := g.spreading[neighbour]
-	g.spreading[neighbour] = busy
-	if busy {
-		return
-	}
-	// The pause gathers the marks that come together, and bounds what a neighbour gets by showing marks that it does not hold.
-	h.env.After(firstRetry, func() {
-		g.spreading[neighbour] = false
-		h.ask(asking{h.greetingQuery(), neighbour, func() bool { return true }, false, false, func(r *wire.Reader) {
-			again := g.spreading[neighbour]
-			delete(g.spreading, neighbour)
-			if again || (r != nil && r.Bool()) {
-				h.env.After(greetAgain, func() { h.greetNeighbour(neighbour) })
-			}
-		}})
-	})
 }
 
 // greetVoters begins anew to greet the voters of all the authorities that this host follows.
@@ -141,7 +105,7 @@ func (h *History) widen(c *canvass, order []int, few int) {
 		l.welcomed(a)
 	})
 	if more {
-		h.env.After(h.waitLimit(), func() { h.widen(c, order, few+sampleSize) })
+		h.env.After(answerWait, func() { h.widen(c, order, few+sampleSize) })
 	}
 }
 

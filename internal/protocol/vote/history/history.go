@@ -84,10 +84,7 @@ func New(env *core.Env, leased func(manifest.AuthorityID) Spans, judge Terms) *H
 		env.After(0, h.start) // By then, Follow has been called for this host's authorities.
 	})
 	env.ManifestChanged.Watch(h.manifestChanged)
-	env.LinkUp.Watch(func(neighbour core.HostID) {
-		h.hurry()
-		h.greetNeighbour(neighbour)
-	})
+	env.LinkUp.Watch(func(core.HostID) { h.hurry() })
 	return h
 }
 

@@ -195,7 +195,12 @@ func (l *Log) archivedBelow() uint64 {
 }
 
 // Archived reports whether a slot has been archived. This host must then never take up, close or answer for a round in it.
-func (l *Log) Archived(slot uint64) bool { return slot < l.archivedBelow() }
+func (l *Log) Archived(slot uint64) bool {
+	if _, sure := l.reach(l.marks.taken); !sure && l.rounds == nil { // It closes nothing, and may never hear where the term ended.
+		return slot < max(l.beforeSuccessor(l.marks.taken), l.marks.dropped)
+	}
+	return slot < l.archivedBelow()
+}
 
 // takeMarks verifies and keeps those of a host's marks that are news, one at a time, and then calls done.
 func (h *History) takeMarks(from core.HostID, marks []*Mark, done func()) {
@@ -266,9 +271,6 @@ func (l *Log) keepMark(mark *Mark) {
 	}
 	if mark.Stage == Synced {
 		l.deleteSome()
-		for _, neighbour := range l.neighbours() {
-			l.greetNeighbour(neighbour)
-		}
 	}
 	l.certifySoon()
 }

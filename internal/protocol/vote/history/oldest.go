@@ -19,6 +19,9 @@ func (h *History) Extent(id manifest.AuthorityID, done func(Extent)) error {
 	return l.askOldest(func(oldest uint64) {
 		own := append(l.decided(Span{0, endOfTime}, 1), endOfTime)[0]
 		ended := l.spec().SlotAt(h.env.Wall().Add(-l.spec().Period - l.spec().Deadline - justEnded))
+		if oldest == 0 && l.Stranded(l.present()) { // No quorum will ever answer.
+			oldest = endOfTime
+		}
 		extent := Extent{min(oldest, own, ended), l.archivedBelow()}
 		if own < extent.ArchivedBelow && l.startsHistory(own) {
 			extent.ArchivedBelow = 0

@@ -7,19 +7,17 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
 // Overloaded relays hold requests back, so that answers from far away take seconds.
-func TestOverloadedHostTakesSlowAnswersAndCatchesUp(t *testing.T) {
+func TestHostTakesSlowAnswersAndCatchesUp(t *testing.T) {
 	var links []string
 	for i := range 5 {
 		links = append(links, fmt.Sprintf("h%d-h%d", i, i+1))
 	}
 	w := newWorld(t, sim.Layout(strings.Join(links, " ")))
 	far := w.Hosts[5]
-	far.Overload = pace.MaxOverload
 	late := map[*byte]bool{}
 	w.tap = func(to core.HostID, p core.Packet) bool {
 		if to != far.ID || late[&p.Payload[0]] {

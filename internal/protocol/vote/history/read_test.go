@@ -5,8 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
@@ -398,5 +401,24 @@ func TestHostFindsARoundThatNoLaterMotionNamesBeforeItCallsItCompared(t *testing
 	log := w.Hosts[3].Node.Rounds.Log(0)
 	if !w.RunUntil(10*time.Minute, func() bool { return log.ComparedBelow() > missed }) || w.held(3, missed).State != history.Saved {
 		t.Errorf("it has compared below %d, and holds slot %d as %v", log.ComparedBelow(), missed, w.held(3, missed).State)
+	}
+}
+
+func TestHostWithANewKeyIsNotIgnoredForWhatTheOldOneSigned(t *testing.T) {
+	w := newWorld(t, layout(5, 4))
+	mark, served := w.markBy(history.Synced, w.save()), false
+	mark.Slot.Number--
+	h := w.Hosts[4]
+	h.Do(func(n *node.Node) { n.Rounds.Log(0).ShowMark(mark) })
+	w.Run(period)
+	h.Crash()
+	h.Signer = sim.Cheap.NewSigner(keys.Seed{4})
+	w.amend(func(b *manifest.Body) { b.Hosts[4] = setup.Enrol(h.Name, "sim:0", h.Signer, len(b.Hosts[4].Seats)) })
+	h.Chain = w.Hosts[0].Chain
+	h.Start()
+	w.Run(period)
+	h.Do(func(n *node.Node) { n.Rounds.Log(0).Pester(1, func() { served = true }) })
+	if !w.RunUntil(period, func() bool { return served }) {
+		t.Error("it is not served")
 	}
 }
