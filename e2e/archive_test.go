@@ -10,14 +10,18 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protojson"
+
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/e2e/harness"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/operator/archive"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
 // archived is a mesh of four voters and two archivers, e and f, which has saved and pruned some rounds of
@@ -137,7 +141,7 @@ func (a *archived) testDecisions(t *testing.T) {
 }
 
 func (a *archived) testLacks(t *testing.T) {
-	a.offline(t, "verify", a.folder).Want(0, "PROOF", `"idle"`, "cannot show that it holds every proof")
+	a.offline(t, "verify", a.folder).Want(0, "PROOF", `"idle"`, "cannot show that it holds every proof", `by ["e"]`)
 	without := func(pattern string, at ...int) string {
 		folder := t.TempDir()
 		if err := os.CopyFS(folder, os.DirFS(a.folder)); err != nil {
@@ -159,7 +163,26 @@ func (a *archived) testLacks(t *testing.T) {
 	for _, at := range []int{0, -1} {
 		a.offline(t, "verify", without("rounds-main-*", at)).Want(3, "GAP: no file covers")
 	}
-	a.offline(t, "verify", without("index-*")).Want(0, "it has no index")
+	a.offline(t, "verify", without("index-*")).Want(3, "MISSING: a signed index")
+	a.offline(t, "verify", without("index-*", 0)).Want(3, "MISSING: a signed index")
+
+	// No later motion names the last round, so only the index shows that it was there.
+	edited := without("nothing")
+	editFiles(t, edited, "rounds-east-*", func(b *qmeshv1.Bundle) { b.Outcomes = nil })
+	a.offline(t, "verify", edited).Want(3, `of authority "east"`, "their file has been changed")
+	a.offline(t, "decisions", "--archive", edited).Want(1, "their file was changed")
+	editFiles(t, edited, "index-*", func(b *qmeshv1.Bundle) { b.Index.Files = nil })
+	a.offline(t, "verify", edited).Want(1, "changed after it was signed")
+	editFiles(t, edited, "index-*", func(b *qmeshv1.Bundle) { b.Index.Signature = nil })
+	a.offline(t, "verify", edited).Want(3, "MISSING: a signed index")
+}
+
+func editFiles(t *testing.T, folder, pattern string, edit func(*qmeshv1.Bundle)) {
+	for _, path := range tooltest.Must(filepath.Glob(filepath.Join(folder, pattern))) {
+		bundle := tooltest.Must(archive.Read(path))
+		edit(bundle)
+		must(t, os.WriteFile(path, tooltest.Must(protojson.Marshal(bundle)), 0o600))
+	}
 }
 
 // amend publishes the next manifest at host a.
@@ -183,5 +206,49 @@ func TestArchiveHoldsTheLastRoundsOfARetiredAuthority(t *testing.T) {
 	hosttest.Eventually(t, "the archive to hold the last round", func() bool {
 		a.qmesh(t, "a", "archive", a.folder).Wait()
 		return strings.Contains(a.offline(t, "decisions", "east", "--archive", a.folder).Want(0), "tuesday")
+	})
+}
+
+// Two of four voters die in a round. One returns and the other is revoked, so no quorum can ever close the slot.
+func TestArchiveGoesPastASlotThatCannotClose(t *testing.T) {
+	t.Parallel()
+	body := sim.Layout("a-b b-c c-a c-d d-a")
+	body.Authorities[0].Period, body.Authorities[0].Deadline = 100*time.Millisecond, 3*time.Second
+	a := &archived{Mesh: hosttest.Start(t, body), folder: filepath.Join(t.TempDir(), "archive")}
+	a.AwaitReady("a", "b", "c", "d")
+	hosttest.KeepVoting(t, a.Agent("a"), a.Agent("b"))
+	a.Stop("c")
+	a.Stop("d")
+	open := tooltest.Must(a.Agent("a").Propose(hosttest.Context(t), &client.Proposal{Authority: "main", Id: "open", Options: []string{"shed", "hold"}}))
+	hosttest.Eventually(t, "the slot to be overdue", func() bool {
+		result, _ := a.Agent("b").Result(hosttest.Context(t), "main", open.GetSlot())
+		return result.GetState() == client.Overdue
+	})
+	a.Start("c")
+	a.amend(t, func(b *manifest.Body) { b.Drop(3) })
+	a.AwaitReady("c")
+	hosttest.Eventually(t, "the new term to save a round", func() bool {
+		later := &client.Proposal{Authority: "main", Id: "later", Options: []string{"shed", "hold"}, ValidForMs: 1}
+		result, _ := a.Agent("a").Decide(hosttest.Context(t), later)
+		return result.GetState() == client.Saved
+	})
+	var said string
+	hosttest.Eventually(t, "the archive to hold the later round", func() bool {
+		run := a.qmesh(t, "b", "archive", a.folder)
+		run.Wait()
+		said += run.Output()
+		listed := a.offline(t, "decisions", "--archive", a.folder)
+		return listed.Wait() == 1 && strings.Contains(listed.Output(), "later")
+	})
+	if want := fmt.Sprint("slot ", open.GetSlot(), " is still open"); !strings.Contains(said, want) {
+		t.Errorf("archive does not say that %s:\n%s", want, said)
+	}
+	a.offline(t, "verify", a.folder).Want(0, "1 saved", "STRANDED")
+	hosttest.Eventually(t, "the later round to be pruned", func() (pruned bool) {
+		for _, host := range []string{"a", "b", "c"} {
+			a.qmesh(t, host, "prune", a.folder, "--keep", "0s").Want(0)
+		}
+		a.Do("a", func(n *node.Node) { pruned = len(n.Rounds.Known(0, 0, 1)) == 0 })
+		return pruned
 	})
 }

@@ -8,6 +8,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/archiveindex"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
@@ -29,6 +32,12 @@ type Coverage struct {
 	Earlier uint64 `json:"earlier"`
 	// Last is the slot of the newest outcome, or 0.
 	Last uint64 `json:"last"`
+	// Stranded lists the slots of which, by a signed index, nobody may ever know the outcome. They are no gaps.
+	Stranded []Gap `json:"stranded,omitempty"`
+
+	// digest is that of one file. indexed is set if the release that wrote it signs indexes.
+	digest  keys.Hash
+	indexed bool
 }
 
 // Gap is the slots from From up to but not including Below.
@@ -39,8 +48,8 @@ type Gap struct {
 	Witnessed bool `json:"witnessed"`
 }
 
-func (n *Network) cover(covers *qmeshv1.SlotRange, outcomes []*Outcome) (*Coverage, error) {
-	m := n.chain.Latest()
+func (n *Network) cover(bundle *qmeshv1.Bundle, outcomes []*Outcome) (*Coverage, error) {
+	m, covers := n.chain.Latest(), bundle.GetCovers()
 	id, ok := m.AuthorityByName(covers.GetAuthority())
 	if !ok {
 		return nil, fmt.Errorf("there is no authority %.128q", covers.GetAuthority())
@@ -50,6 +59,11 @@ func (n *Network) cover(covers *qmeshv1.SlotRange, outcomes []*Outcome) (*Covera
 		return nil, fmt.Errorf("slots %d to %d are no range", from, below)
 	}
 	c := &Coverage{Authority: a.Name, From: from, Below: below, Start: a.SlotStart(from).UTC(), End: a.SlotStart(below).UTC(), Gaps: []Gap{}}
+	c.digest = archiveindex.FileDigest(bundle)
+	if len(outcomes) > 0 {
+		last, err := tally.DecodeEvidence(bundle.GetOutcomes()[len(outcomes)-1])
+		c.indexed = err == nil && !last.Record.Motion.Legacy
+	}
 	held := map[uint64]bool{}
 	for _, o := range outcomes {
 		if o.Authority != a.Name || o.Slot < max(from, c.Last+1) || o.Slot >= below {
@@ -112,7 +126,10 @@ func (c *Coverage) Explain() string {
 			fmt.Fprintf(&text, "GAP: no file covers slots %d to %d.\n", gap.From, gap.Below-1)
 		}
 	}
-	if len(c.Gaps) == 0 {
+	for _, s := range c.Stranded {
+		fmt.Fprintf(&text, "STRANDED: slots %d to %d have no outcome, and too few of their voters are left to give one.\n", s.From, s.Below-1)
+	}
+	if len(c.Gaps)+len(c.Stranded) == 0 {
 		text.WriteString("No gap: every round that these motions name in that range is here.\n")
 	}
 	if c.Earlier != 0 {

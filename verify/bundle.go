@@ -49,7 +49,7 @@ type Report struct {
 	// Coverage is set for a file of an archive.
 	Coverage *Coverage `json:"coverage,omitempty"`
 
-	index *qmeshv1.ArchiveIndex
+	index *index
 	// authorities names those that the file's newest manifest has or had.
 	authorities []string
 }
@@ -72,12 +72,16 @@ func (n *Network) Bundle(bundle *qmeshv1.Bundle) (*Report, error) {
 		return nil, err
 	}
 	report := &Report{Network: n.Identity(), Manifest: n.Manifest(), Outcomes: outcomes, Alarms: append(proofs, twins...)}
-	report.index = bundle.GetIndex()
+	if bundle.GetIndex() != nil {
+		if report.index, err = n.index(bundle.GetIndex()); err != nil {
+			return nil, err
+		}
+	}
 	for _, a := range n.chain.Latest().Authorities {
 		report.authorities = append(report.authorities, a.Name)
 	}
-	if covers := bundle.GetCovers(); covers != nil {
-		report.Coverage, err = n.cover(covers, outcomes)
+	if bundle.GetCovers() != nil {
+		report.Coverage, err = n.cover(bundle, outcomes)
 		if err != nil {
 			return nil, verdict("the range of slots", err)
 		}

@@ -3,15 +3,14 @@ package verify
 import (
 	"fmt"
 	"slices"
-
-	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+	"time"
 )
 
 // Archive adds up the reports on the files of an archive. The zero value is empty.
 type Archive struct {
 	files       []*Coverage
 	alarms      []*Alarm
-	indexes     []*qmeshv1.ArchiveIndex
+	indexes     []*index
 	authorities []string
 }
 
@@ -38,6 +37,10 @@ type Inventory struct {
 	Lacks []string `json:"lacks,omitempty"`
 	// Unvouched says what nobody can tell from the archive.
 	Unvouched []string `json:"unvouched,omitempty"`
+	// Signers are the hosts that signed its indexes, from FirstSigned to LastSigned by their own clocks.
+	Signers     []string  `json:"signers,omitempty"`
+	FirstSigned time.Time `json:"first_signed,omitzero"`
+	LastSigned  time.Time `json:"last_signed,omitzero"`
 }
 
 // Whole reports whether nothing is known to be missing.
@@ -60,6 +63,7 @@ func (a *Archive) Inventory(only string) (*Inventory, error) {
 	for _, name := range authorities {
 		if at := slices.IndexFunc(rounds, func(c *Coverage) bool { return c.Authority == name }); at >= 0 {
 			a.compareWithIndexes(rounds[at])
+			a.setStrandedApart(rounds[at])
 		} else {
 			i.lack("the rounds of authority %q: no file covers any of its slots", name)
 		}
@@ -76,10 +80,7 @@ func (a *Archive) Inventory(only string) (*Inventory, error) {
 			}
 		}
 	}
-	i.Unvouched = []string{"that it holds every proof and twin alarm, or that its newest files are all there: it has no index"}
-	if len(a.indexes) > 0 {
-		i.Unvouched = []string{"that it holds every proof and twin alarm, or that its newest files are all there: only its indexes say so, and nobody signs those"}
-	}
+	a.checkSigned(i, only)
 	return i, nil
 }
 

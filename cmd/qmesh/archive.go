@@ -13,6 +13,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/operator/archive"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
 
 func newArchiveCommand() *cobra.Command {
@@ -25,14 +26,14 @@ func newArchiveCommand() *cobra.Command {
 Each run goes on where the folder ends, and changes no file. The first begins with the
 oldest round that the mesh holds. "qmesh prune" then lets each host delete its copies.
 
-Exit status: 0 the archive is up to date, 1 some authority's is not, 2 an error.`,
+Exit status: 0 the archive is up to date, 1 some authority's is not, or this run went
+past slots that can no longer be closed, 2 an error.`,
 		Args: cobra.ExactArgs(1),
 	}
 	host := targetFlags(command)
 	command.Flags().StringArrayVar(&names, "authority", nil, "archive only this authority's rounds; may be repeated")
 	command.Flags().Uint64Var(&from, "from", 0, "with one --authority: skip to this slot, asking the mesh for what this host lacks")
 	command.RunE = func(command *cobra.Command, args []string) error {
-		writer := archive.Writer{Dir: args[0]}
 		if from != 0 && len(names) != 1 {
 			return errors.New("--from needs one --authority, since each has its own slots")
 		}
@@ -41,23 +42,26 @@ Exit status: 0 the archive is up to date, 1 some authority's is not, 2 an error.
 			return err
 		}
 		defer conn.Close()
-		if err := os.MkdirAll(writer.Dir, 0o750); err != nil {
+		if err := os.MkdirAll(args[0], 0o750); err != nil {
 			return err
 		}
-		writer.Host = client.Service(conn, credential, agentService)
-		authorities, err := authoritiesNamed(command.Context(), host, &writer, names)
+		writer, err := archive.NewWriter(command.Context(), args[0], client.Service(conn, credential, agentService), client.Service(conn, credential, qmeshv1connect.NewAdminServiceClient))
 		if err != nil {
 			return inPlainWords(err)
 		}
-		behind, archived := false, []string{}
+		authorities, err := authoritiesNamed(command.Context(), host, writer, names)
+		if err != nil {
+			return inPlainWords(err)
+		}
+		behind := false
 		for _, authority := range authorities {
-			complete, err := archiveRounds(command.Context(), command.OutOrStdout(), &writer, authority, from)
+			complete, err := archiveRounds(command.Context(), command.OutOrStdout(), writer, authority, from)
 			if err != nil {
 				return inPlainWords(err)
 			}
-			behind, archived = behind || !complete, append(archived, authority.GetName())
+			behind = behind || !complete
 		}
-		alarms, err := writer.Finish(command.Context(), archived)
+		alarms, err := writer.Finish(command.Context())
 		if err != nil {
 			return inPlainWords(err)
 		}
@@ -72,11 +76,11 @@ Exit status: 0 the archive is up to date, 1 some authority's is not, 2 an error.
 
 func authoritiesNamed(ctx context.Context, host *target, writer *archive.Writer, names []string) ([]*qmeshv1.AuthorityView, error) {
 	status, err := ask(ctx, host, operatorService, operatorCalls.Status, &qmeshv1.StatusRequest{Rounds: 1})
-	if err == nil && len(names) == 0 {
-		names, err = writer.Authorities(ctx)
-	}
 	if err != nil {
 		return nil, err
+	}
+	if len(names) == 0 {
+		names = writer.Authorities()
 	}
 	views := make([]*qmeshv1.AuthorityView, len(names))
 	for i, name := range names {
@@ -104,8 +108,14 @@ func archiveRounds(ctx context.Context, out io.Writer, writer *archive.Writer, a
 		return false, err
 	}
 	fmt.Fprintf(out, "%s: %d outcomes in %d new slots, up to slot %d\n", name, progress.Outcomes, progress.Below-progress.From, progress.Below-1)
+	for _, r := range progress.Stranded {
+		fmt.Fprintf(out, "%s: went past slots %d to %d: they have no outcome, and too few of their voters are left to give one\n", name, r.GetFromSlot(), r.GetBelowSlot()-1)
+	}
+	for _, slot := range progress.Open {
+		fmt.Fprintf(out, "%s: the round in slot %d is still open, and is not in the archive\n", name, slot)
+	}
 	if stuck := progress.Stuck; stuck != nil {
 		fmt.Fprintf(out, "%s: stopped at slot %d, which is %s: %s\n", name, stuck.GetSlot(), verdictOf(stuck), printable(stuck.GetReason()))
 	}
-	return progress.Stuck == nil, nil
+	return progress.Stuck == nil && !progress.Skipped, nil
 }

@@ -8,6 +8,8 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/archiveindex"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
@@ -92,4 +94,17 @@ func archivedPrefix(chain *manifest.Chain, held []round.Result, shown [][]byte) 
 		below = own.Slot + 1
 	}
 	return below, 0, nil
+}
+
+func (s adminService) SignArchiveIndex(
+	ctx context.Context, r *connect.Request[qmeshv1.SignArchiveIndexRequest],
+) (*connect.Response[qmeshv1.SignArchiveIndexResponse], error) {
+	digest := r.Msg.GetDigest()
+	if len(digest) != len(keys.Hash{}) {
+		return nil, refuse(connect.CodeInvalidArgument, "a digest has %d bytes, not %d", len(keys.Hash{}), len(digest))
+	}
+	return respond(onLoop(ctx, s.Server, func(n *node.Node) (*qmeshv1.SignArchiveIndexResponse, error) {
+		statement := n.Env.Sign(archiveindex.Purpose, archiveindex.Body(keys.Hash(digest), n.Env.Wall()))
+		return &qmeshv1.SignArchiveIndexResponse{Signature: statement.Encode()}, nil
+	}))
 }

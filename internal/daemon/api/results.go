@@ -98,7 +98,9 @@ func (s agentService) ListSlots(ctx context.Context, r *connect.Request[qmeshv1.
 		}
 		err = n.Rounds.Slots(id, from, int(min(count, end-from)), func(results []round.Result) {
 			for i := range results {
-				list.Slots = append(list.Slots, resultMessage(n, &results[i], r.Msg.GetEvidence()))
+				slot := resultMessage(n, &results[i], r.Msg.GetEvidence())
+				slot.Stranded = results[i].Record == nil && n.Rounds.Log(id).Stranded(results[i].Slot)
+				list.Slots = append(list.Slots, slot)
 			}
 			done(list, nil)
 		})

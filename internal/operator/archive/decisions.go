@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/csv"
@@ -42,6 +43,9 @@ type Decisions struct {
 	Lacks []string
 
 	table *csv.Writer
+	// files holds what has been read of an archive, and newest is its last signed index, or nil.
+	files  verify.Archive
+	newest *qmeshv1.ArchiveIndex
 }
 
 func (d *Decisions) begin(out io.Writer) error {
@@ -141,6 +145,14 @@ func (d *Decisions) FromArchive(out io.Writer, dir string) error {
 		if err := d.addFiles(a, series[prefix(a.Name)]); err != nil {
 			return err
 		}
+		for _, r := range d.files.Altered() {
+			if r.GetAuthority() == a.Name {
+				d.lack(a, r.GetFromSlot(), r.GetBelowSlot(), "their file was changed after its index was signed")
+			}
+		}
+	}
+	if d.files.Unindexed() {
+		d.Lacks = append(d.Lacks, "any authority: a signed index of the archive is missing")
 	}
 	return d.end()
 }
@@ -149,8 +161,22 @@ func (d *Decisions) newestManifest(dir string, series map[string][]roundFile) (n
 	if len(series) == 0 {
 		return nil, fmt.Errorf("%s holds no rounds written by `qmesh archive`", dir)
 	}
+	paths, err := signedIndexes(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, path := range paths {
+		if _, err := d.check(path); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	paths = paths[max(0, len(paths)-1):]
 	for _, files := range series {
-		bundle, err := Read(files[len(files)-1].path)
+		paths = append(paths, files[len(files)-1].path)
+	}
+	for _, path := range paths {
+		bundle, err := Read(path)
+		d.newest = cmp.Or(d.newest, bundle.GetIndex())
 		if err != nil {
 			return nil, err
 		}
@@ -207,7 +233,17 @@ func (d *Decisions) addFiles(a *manifest.Authority, files []roundFile) error {
 	for _, gap := range c.Gaps {
 		d.lack(a, gap.From, gap.Below, "the archive has a gap")
 	}
-	if !d.OpenEnded {
+	for _, r := range d.newest.GetStranded() {
+		if r.GetAuthority() == a.Name {
+			d.lack(a, r.GetFromSlot(), r.GetBelowSlot(), "too few voters were left to close these slots")
+		}
+	}
+	// An earlier release did not say which authorities were up to date, and passed over those that were retired.
+	complete := slices.Contains(d.newest.GetComplete(), a.Name) || (d.newest == nil && !a.Retired)
+	for _, r := range d.newest.GetRounds() {
+		complete = complete && (r.GetAuthority() != a.Name || r.GetBelowSlot() <= c.Below)
+	}
+	if !complete || (!d.OpenEnded && !a.Retired) {
 		d.lack(a, c.Below, below, "the archive ends earlier")
 	}
 	return nil
@@ -222,7 +258,11 @@ func (d *Decisions) check(path string) (*verify.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	return network.Bundle(bundle)
+	report, err := network.Bundle(bundle)
+	if err == nil {
+		d.files.Add(report)
+	}
+	return report, err
 }
 
 // FromHost lists the decisions that a host holds, or can fetch through the mesh.

@@ -14,7 +14,6 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
@@ -23,17 +22,17 @@ import (
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
 
-const (
-	// pageSlots keeps each read short on the host's loop.
-	pageSlots = 256
-	// fileBytes of evidence end a file, far below the most that verify reads.
-	fileBytes = 16 << 20
-)
+// fileBytes of evidence end a file, far below the most that verify reads.
+const fileBytes = 16 << 20
 
 // Writer adds to an archive. It never changes a file, and each appears whole and synced or not at all.
 type Writer struct {
-	Dir  string
-	Host qmeshv1connect.AgentServiceClient
+	dir   string
+	host  qmeshv1connect.AgentServiceClient
+	admin qmeshv1connect.AdminServiceClient
+	chain *manifest.Chain
+	// index is the next to be signed.
+	index *qmeshv1.ArchiveIndex
 }
 
 // Progress is how far one authority's slots were archived.
@@ -42,6 +41,24 @@ type Progress struct {
 	Outcomes    int
 	// Stuck is the slot that stopped it short of the present, or nil. A later run tries it again.
 	Stuck *qmeshv1.Result
+	// Stranded holds all the slots that the archive has gone past, and Skipped is set if this run added to them.
+	// Open holds those in which a round is known to be open.
+	Stranded []*qmeshv1.SlotRange
+	Skipped  bool
+	Open     []uint64
+}
+
+// NewWriter begins a run, which Finish ends.
+func NewWriter(ctx context.Context, dir string, host qmeshv1connect.AgentServiceClient, admin qmeshv1connect.AdminServiceClient) (*Writer, error) {
+	exported, err := host.Export(ctx, connect.NewRequest(&qmeshv1.ExportRequest{}))
+	if err != nil {
+		return nil, err
+	}
+	w := &Writer{dir: dir, host: host, admin: admin}
+	if w.chain, err = manifest.NewChain(keys.Standard, exported.Msg.GetManifests()...); err != nil {
+		return nil, err
+	}
+	return w, w.loadIndex()
 }
 
 // prefix begins the name of each of an authority's files, and of no other's. The hash keeps
@@ -51,46 +68,29 @@ func prefix(authority string) string {
 }
 
 // Authorities names all that the network has or had. One that is retired may have saved rounds since the last run.
-func (w *Writer) Authorities(ctx context.Context) (names []string, err error) {
-	exported, err := w.Host.Export(ctx, connect.NewRequest(&qmeshv1.ExportRequest{}))
-	if err != nil {
-		return nil, err
-	}
-	chain, err := manifest.NewChain(keys.Standard, exported.Msg.GetManifests()...)
-	if err != nil {
-		return nil, err
-	}
-	for _, a := range chain.Latest().Authorities {
+func (w *Writer) Authorities() (names []string) {
+	for _, a := range w.chain.Latest().Authorities {
 		names = append(names, a.Name)
 	}
-	return names, nil
+	return names
 }
 
-// covered returns the slots from an authority's first file to its last.
-func (w *Writer) covered(authority string) (*qmeshv1.SlotRange, error) {
-	series, err := roundFiles(w.Dir)
+func (w *Writer) stranded(authority string) []*qmeshv1.SlotRange {
+	return slices.DeleteFunc(slices.Clone(w.index.GetStranded()), func(r *qmeshv1.SlotRange) bool { return r.GetAuthority() != authority })
+}
+
+// end returns the slot after an authority's last file, or after the last that the archive has gone past, or 0.
+func (w *Writer) end(authority string) (below uint64, err error) {
+	for _, r := range w.stranded(authority) {
+		below = max(below, r.GetBelowSlot())
+	}
+	series, err := roundFiles(w.dir)
 	files := series[prefix(authority)]
 	if err != nil || len(files) == 0 {
-		return nil, err
+		return below, err
 	}
 	last, err := Read(files[len(files)-1].path)
-	return &qmeshv1.SlotRange{Authority: authority, FromSlot: files[0].from, BelowSlot: last.GetCovers().GetBelowSlot()}, err
-}
-
-func extentOf(ctx context.Context, host qmeshv1connect.AgentServiceClient, authority string) (*qmeshv1.ListSlotsResponse, error) {
-	extent, err := host.ListSlots(ctx, connect.NewRequest(&qmeshv1.ListSlotsRequest{Authority: authority, Extent: true}))
-	if err != nil {
-		return nil, err
-	}
-	return extent.Msg, nil
-}
-
-func listSlots(ctx context.Context, host qmeshv1connect.AgentServiceClient, authority string, from uint64) ([]*qmeshv1.Result, error) {
-	page, err := host.ListSlots(ctx, connect.NewRequest(&qmeshv1.ListSlotsRequest{Authority: authority, FromSlot: from, Limit: pageSlots, Evidence: true}))
-	if err != nil {
-		return nil, err
-	}
-	return page.Msg.GetSlots(), nil
+	return max(below, last.GetCovers().GetBelowSlot()), err
 }
 
 // ErrNoStart means that the archive holds nothing of an authority, and that nobody can say where it should begin.
@@ -99,11 +99,11 @@ var ErrNoStart = errors.New("this host holds none of its rounds, and no quorum o
 // Start returns the slot at which the archive of an authority goes on: where its files end, or skipTo if that
 // is later. A new one begins with the oldest round that the mesh holds, or else with held, the oldest on this host.
 func (w *Writer) Start(ctx context.Context, authority string, skipTo, held uint64) (uint64, error) {
-	covered, err := w.covered(authority)
-	if err != nil || covered != nil || skipTo != 0 {
-		return max(covered.GetBelowSlot(), skipTo), err
+	end, err := w.end(authority)
+	if err != nil || max(end, skipTo) != 0 {
+		return max(end, skipTo), err
 	}
-	extent, err := extentOf(ctx, w.Host, authority)
+	extent, err := extentOf(ctx, w.host, authority)
 	switch {
 	case connect.CodeOf(err) != connect.CodeFailedPrecondition:
 		return min(extent.GetOldestSlot(), cmp.Or(held, math.MaxUint64)), err
@@ -113,130 +113,112 @@ func (w *Writer) Start(ctx context.Context, authority string, skipTo, held uint6
 	return held, nil
 }
 
-// Rounds archives an authority's slots, from the given one to the first that is not settled.
+// Rounds tries again the slots that earlier runs went past. Then it archives an authority's slots
+// from the given one to the first that is neither settled nor stranded.
 func (w *Writer) Rounds(ctx context.Context, authority string, from uint64) (Progress, error) {
-	progress := Progress{From: from, Below: from}
-	r := reader{next: from}
-	for more := true; more; {
-		bundle := &qmeshv1.Bundle{Covers: &qmeshv1.SlotRange{Authority: authority, FromSlot: progress.Below, BelowSlot: progress.Below}}
-		for more && proto.Size(bundle) < fileBytes {
-			slots, err := listSlots(ctx, w.Host, authority, r.next)
-			if err != nil {
-				return progress, err
-			}
-			more = r.addSettled(bundle, slots) && len(slots) == pageSlots
-		}
-		progress.Stuck = r.stuck
-		if bundle.Covers.BelowSlot == progress.Below {
-			break
-		}
-		if err := w.save(ctx, fmt.Sprintf("%s%020d", prefix(authority), progress.Below), bundle); err != nil {
-			return progress, err
-		}
-		progress.Below, progress.Outcomes = bundle.Covers.BelowSlot, progress.Outcomes+len(bundle.Outcomes)
-	}
-	return progress, nil
-}
-
-// noRoundSince reports whether an outcome's motion says that there was no round from an earlier slot up to its own.
-func noRoundSince(earlier, outcome *qmeshv1.Result) bool {
-	decoded, err := tally.DecodeEvidence(outcome.GetEvidence())
-	return err == nil && decoded.Record.Motion.Previous < earlier.GetSlot()
-}
-
-// reader goes through an authority's slots in order.
-type reader struct {
-	next uint64
-	// pruned is the first slot since the last outcome that reads as archived. It may well have been empty.
-	pruned *qmeshv1.Result
-	stuck  *qmeshv1.Result
-}
-
-// addSettled extends a bundle over slots that are empty or have a certified outcome, and reports whether that was
-// all of them. It passes archived slots only if the next round says that they held none.
-func (r *reader) addSettled(bundle *qmeshv1.Bundle, slots []*qmeshv1.Result) bool {
-	for _, slot := range slots {
-		switch evidence := slot.GetEvidence(); {
-		case len(evidence) > 0:
-			if r.pruned != nil && !noRoundSince(r.pruned, slot) {
-				r.stuck = r.pruned
-				return false
-			}
-			bundle.Outcomes, r.pruned = append(bundle.Outcomes, evidence), nil
-		case slot.GetState() == client.Archived:
-			r.pruned = cmp.Or(r.pruned, slot)
-		case slot.GetState() == client.Open:
-			r.stuck = r.pruned
-			return false
-		case slot.GetState() != client.Empty:
-			r.stuck = slot
-			return false
-		}
-		r.next = slot.GetSlot() + 1
-		if r.pruned == nil {
-			bundle.Covers.BelowSlot = r.next
+	p := Progress{From: from}
+	for _, r := range w.stranded(authority) {
+		if err := w.walk(ctx, &p, reader{host: w.host, authority: authority, next: r.GetFromSlot(), below: r.GetBelowSlot()}, nil); err != nil {
+			return p, err
 		}
 	}
-	return true
+	below, err := w.lastSlot(ctx, authority)
+	if err != nil {
+		return p, err
+	}
+	err = w.walk(ctx, &p, reader{host: w.host, authority: authority, next: from, below: below}, func(skipped *qmeshv1.SlotRange) error {
+		w.index.Stranded, p.Skipped = append(w.index.Stranded, skipped), true
+		return w.saveIndex(ctx) // Before any later file, or a run that is cut short would leave a gap that no other comes back to.
+	})
+	if p.Stranded = w.stranded(authority); err == nil && p.Stuck == nil {
+		w.index.Complete = append(w.index.Complete, authority)
+	}
+	return p, err
 }
 
-// Finish archives the host's proofs and twin alarms that the archive lacks, and returns how many the host holds. Then it
-// adds an index of them and of the given authorities' files, so that whoever checks the archive can name a file that is lost.
-func (w *Writer) Finish(ctx context.Context, authorities []string) (int, error) {
-	index := &qmeshv1.ArchiveIndex{}
-	events, err := w.Host.Poll(ctx, connect.NewRequest(&qmeshv1.FollowRequest{Alarms: true}))
+// lastSlot returns where an authority's archive ends for good. Only one that is retired and has lost its voters has such an end:
+// after the date of its retirement, and after the last round that this host holds. The voters of any other can still vouch for each new slot.
+func (w *Writer) lastSlot(ctx context.Context, authority string) (below uint64, err error) {
+	id, known := w.chain.Latest().AuthorityByName(authority)
+	if !known || !w.chain.Latest().Authorities[id].Retired {
+		return math.MaxUint64, nil
+	}
+	present, err := w.host.ListSlots(ctx, connect.NewRequest(&qmeshv1.ListSlotsRequest{Authority: authority, Limit: 1}))
+	if err != nil || !slices.ContainsFunc(present.Msg.GetSlots(), (*qmeshv1.Result).GetStranded) {
+		return math.MaxUint64, err
+	}
+	a := &w.chain.Latest().Authorities[id]
+	retirement, err := w.chain.At(a.Term)
 	if err != nil {
 		return 0, err
 	}
-	paths, err := Files(w.Dir)
-	if err != nil {
+	last, err := w.host.GetResult(ctx, connect.NewRequest(&qmeshv1.GetResultRequest{Authority: authority}))
+	if err == nil {
+		below = last.Msg.GetSlot()
+	} else if connect.CodeOf(err) != connect.CodeFailedPrecondition {
 		return 0, err
 	}
-	for _, alarm := range events.Msg.GetAlarms() {
-		if alarm.GetKind() == qmeshv1.Alarm_KIND_TWIN {
-			index.Twins = append(index.Twins, alarm.GetHost())
-		} else {
-			index.Proofs = append(index.Proofs, alarm.GetHost())
-		}
-		name := fmt.Sprintf("alarm-%.64s-%.16s", url.QueryEscape(alarm.GetHost()), keys.Sum([]byte(alarm.GetExplanation())).String())
-		if slices.Contains(paths, filepath.Join(w.Dir, name+suffix)) {
-			continue
-		}
-		bundle := &qmeshv1.Bundle{}
-		bundle.AddAlarm(alarm)
-		if err := w.save(ctx, name, bundle); err != nil {
-			return 0, err
-		}
-	}
-	return len(events.Msg.GetAlarms()), w.saveIndex(ctx, index, authorities, paths)
+	return max(below, a.SlotAt(retirement.Issued)) + 1, nil
 }
 
-func (w *Writer) saveIndex(ctx context.Context, index *qmeshv1.ArchiveIndex, authorities, paths []string) error {
-	for _, authority := range authorities {
-		covered, err := w.covered(authority)
+// walk writes files of the settled slots that a reader finds. It tells skip, unless that is nil, of the stranded ones between them.
+func (w *Writer) walk(ctx context.Context, p *Progress, start reader, skip func(*qmeshv1.SlotRange) error) error {
+	for {
+		r := start
+		p.Below = r.next
+		if err := w.writeSettled(ctx, p, &r); err != nil {
+			return err
+		}
+		if p.Stuck = r.stuck; r.next >= r.below {
+			p.Stuck = r.unsure
+		}
+		if !p.Stuck.GetStranded() {
+			return nil
+		}
+		start.next = p.Stuck.GetSlot()
+		open, err := start.skipStranded(ctx)
+		if p.Open = append(p.Open, open...); err == nil && start.next == p.Stuck.GetSlot() { // It has just been settled.
+			return nil
+		}
+		if err == nil && skip != nil {
+			err = skip(&qmeshv1.SlotRange{Authority: r.authority, FromSlot: p.Below, BelowSlot: start.next})
+		}
 		if err != nil {
 			return err
 		}
-		if covered != nil {
-			index.Rounds = append(index.Rounds, covered)
+	}
+}
+
+func (w *Writer) writeSettled(ctx context.Context, p *Progress, r *reader) error {
+	for more := true; more; {
+		bundle := &qmeshv1.Bundle{Covers: &qmeshv1.SlotRange{Authority: r.authority, FromSlot: p.Below, BelowSlot: p.Below}}
+		for more && proto.Size(bundle) < fileBytes {
+			slots, full, err := r.page(ctx)
+			if err != nil {
+				return err
+			}
+			more = r.addSettled(bundle, slots) && full
 		}
+		if bundle.Covers.BelowSlot == p.Below {
+			break
+		}
+		if err := w.save(ctx, fmt.Sprintf("%s%020d", prefix(r.authority), p.Below), bundle); err != nil {
+			return err
+		}
+		w.list(bundle)
+		p.Below, p.Outcomes = bundle.Covers.BelowSlot, p.Outcomes+len(bundle.Outcomes)
 	}
-	content, err := proto.MarshalOptions{Deterministic: true}.Marshal(index)
-	name := fmt.Sprintf("index-%.16s", keys.Sum(content).String())
-	if err != nil || slices.Contains(paths, filepath.Join(w.Dir, name+suffix)) {
-		return err
-	}
-	return w.save(ctx, name, &qmeshv1.Bundle{Index: index})
+	return nil
 }
 
 // save adds the manifests last, so that they are at least as new as anything in the bundle needs.
 func (w *Writer) save(ctx context.Context, name string, bundle *qmeshv1.Bundle) error {
-	exported, err := w.Host.Export(ctx, connect.NewRequest(&qmeshv1.ExportRequest{}))
+	exported, err := w.host.Export(ctx, connect.NewRequest(&qmeshv1.ExportRequest{}))
 	if err != nil {
 		return err
 	}
 	bundle.Manifests = exported.Msg.GetManifests()
-	if bundle.GetCovers() != nil {
+	if bundle.GetCovers() != nil || bundle.GetIndex() != nil {
 		if err := cutManifests(bundle); err != nil {
 			return err
 		}
@@ -245,10 +227,10 @@ func (w *Writer) save(ctx context.Context, name string, bundle *qmeshv1.Bundle) 
 	if err != nil {
 		return err
 	}
-	return disk.WriteNew(filepath.Join(w.Dir, name+suffix), data, 0o640)
+	return disk.WriteNew(filepath.Join(w.dir, name+suffix), data, 0o640)
 }
 
-// cutManifests leaves a file of rounds with only the part of the manifests that its outcomes need.
+// cutManifests leaves a file with only the part of the manifests that its outcomes need. That has every host's key, which is all that an index needs.
 func cutManifests(bundle *qmeshv1.Bundle) error {
 	chain, err := manifest.NewChain(keys.Standard, bundle.GetManifests()...)
 	if err != nil {

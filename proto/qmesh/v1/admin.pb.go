@@ -253,6 +253,96 @@ func (x *PruneResponse) GetWaiting() bool {
 	return false
 }
 
+type SignArchiveIndexRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The index's digest, of 32 bytes.
+	Digest        []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignArchiveIndexRequest) Reset() {
+	*x = SignArchiveIndexRequest{}
+	mi := &file_qmesh_v1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignArchiveIndexRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignArchiveIndexRequest) ProtoMessage() {}
+
+func (x *SignArchiveIndexRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignArchiveIndexRequest.ProtoReflect.Descriptor instead.
+func (*SignArchiveIndexRequest) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SignArchiveIndexRequest) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+type SignArchiveIndexResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What goes in ArchiveIndex.signature.
+	Signature     []byte `protobuf:"bytes,1,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignArchiveIndexResponse) Reset() {
+	*x = SignArchiveIndexResponse{}
+	mi := &file_qmesh_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignArchiveIndexResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignArchiveIndexResponse) ProtoMessage() {}
+
+func (x *SignArchiveIndexResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignArchiveIndexResponse.ProtoReflect.Descriptor instead.
+func (*SignArchiveIndexResponse) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SignArchiveIndexResponse) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 var File_qmesh_v1_admin_proto protoreflect.FileDescriptor
 
 const file_qmesh_v1_admin_proto_rawDesc = "" +
@@ -272,10 +362,15 @@ const file_qmesh_v1_admin_proto_rawDesc = "" +
 	"\x0funarchived_slot\x18\x02 \x01(\x04R\x0eunarchivedSlot\x12\x1f\n" +
 	"\vshown_below\x18\x03 \x01(\x04R\n" +
 	"shownBelow\x12\x18\n" +
-	"\awaiting\x18\x04 \x01(\bR\awaiting2\xa0\x01\n" +
+	"\awaiting\x18\x04 \x01(\bR\awaiting\"1\n" +
+	"\x17SignArchiveIndexRequest\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\"8\n" +
+	"\x18SignArchiveIndexResponse\x12\x1c\n" +
+	"\tsignature\x18\x01 \x01(\fR\tsignature2\xfb\x01\n" +
 	"\fAdminService\x12V\n" +
 	"\x0fInstallManifest\x12 .qmesh.v1.InstallManifestRequest\x1a!.qmesh.v1.InstallManifestResponse\x128\n" +
-	"\x05Prune\x12\x16.qmesh.v1.PruneRequest\x1a\x17.qmesh.v1.PruneResponseB9Z7github.com/quarantine-mesh/qmesh/proto/qmesh/v1;qmeshv1b\x06proto3"
+	"\x05Prune\x12\x16.qmesh.v1.PruneRequest\x1a\x17.qmesh.v1.PruneResponse\x12Y\n" +
+	"\x10SignArchiveIndex\x12!.qmesh.v1.SignArchiveIndexRequest\x1a\".qmesh.v1.SignArchiveIndexResponseB9Z7github.com/quarantine-mesh/qmesh/proto/qmesh/v1;qmeshv1b\x06proto3"
 
 var (
 	file_qmesh_v1_admin_proto_rawDescOnce sync.Once
@@ -289,20 +384,24 @@ func file_qmesh_v1_admin_proto_rawDescGZIP() []byte {
 	return file_qmesh_v1_admin_proto_rawDescData
 }
 
-var file_qmesh_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_qmesh_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_qmesh_v1_admin_proto_goTypes = []any{
-	(*InstallManifestRequest)(nil),  // 0: qmesh.v1.InstallManifestRequest
-	(*InstallManifestResponse)(nil), // 1: qmesh.v1.InstallManifestResponse
-	(*PruneRequest)(nil),            // 2: qmesh.v1.PruneRequest
-	(*PruneResponse)(nil),           // 3: qmesh.v1.PruneResponse
+	(*InstallManifestRequest)(nil),   // 0: qmesh.v1.InstallManifestRequest
+	(*InstallManifestResponse)(nil),  // 1: qmesh.v1.InstallManifestResponse
+	(*PruneRequest)(nil),             // 2: qmesh.v1.PruneRequest
+	(*PruneResponse)(nil),            // 3: qmesh.v1.PruneResponse
+	(*SignArchiveIndexRequest)(nil),  // 4: qmesh.v1.SignArchiveIndexRequest
+	(*SignArchiveIndexResponse)(nil), // 5: qmesh.v1.SignArchiveIndexResponse
 }
 var file_qmesh_v1_admin_proto_depIdxs = []int32{
 	0, // 0: qmesh.v1.AdminService.InstallManifest:input_type -> qmesh.v1.InstallManifestRequest
 	2, // 1: qmesh.v1.AdminService.Prune:input_type -> qmesh.v1.PruneRequest
-	1, // 2: qmesh.v1.AdminService.InstallManifest:output_type -> qmesh.v1.InstallManifestResponse
-	3, // 3: qmesh.v1.AdminService.Prune:output_type -> qmesh.v1.PruneResponse
-	2, // [2:4] is the sub-list for method output_type
-	0, // [0:2] is the sub-list for method input_type
+	4, // 2: qmesh.v1.AdminService.SignArchiveIndex:input_type -> qmesh.v1.SignArchiveIndexRequest
+	1, // 3: qmesh.v1.AdminService.InstallManifest:output_type -> qmesh.v1.InstallManifestResponse
+	3, // 4: qmesh.v1.AdminService.Prune:output_type -> qmesh.v1.PruneResponse
+	5, // 5: qmesh.v1.AdminService.SignArchiveIndex:output_type -> qmesh.v1.SignArchiveIndexResponse
+	3, // [3:6] is the sub-list for method output_type
+	0, // [0:3] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -319,7 +418,7 @@ func file_qmesh_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qmesh_v1_admin_proto_rawDesc), len(file_qmesh_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

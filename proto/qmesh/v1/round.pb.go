@@ -458,7 +458,10 @@ type Result struct {
 	// Set if the state is SAVED.
 	Verdict Verdict `protobuf:"varint,17,opt,name=verdict,proto3,enum=qmesh.v1.Verdict" json:"verdict,omitempty"`
 	// Agents that had said nothing when their hosts gave their ballots.
-	Silent        uint32 `protobuf:"varint,18,opt,name=silent,proto3" json:"silent,omitempty"`
+	Silent uint32 `protobuf:"varint,18,opt,name=silent,proto3" json:"silent,omitempty"`
+	// In a listing: the slot has no certified outcome, and its electorate has been replaced and
+	// has lost so many voters that nobody may ever know more. Archiving and pruning go past it.
+	Stranded      bool `protobuf:"varint,19,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -619,6 +622,13 @@ func (x *Result) GetSilent() uint32 {
 	return 0
 }
 
+func (x *Result) GetStranded() bool {
+	if x != nil {
+		return x.Stranded
+	}
+	return false
+}
+
 // Alarm reports a host that has been proved guilty, or whose key runs twice.
 type Alarm struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -723,7 +733,7 @@ type Bundle struct {
 	// For each authority whose electorate has changed, the certificate of which slots each electorate held.
 	// It is in an export of the manifests alone. An outcome that needs it carries it.
 	Boundaries [][]byte `protobuf:"bytes,16,rep,name=boundaries,proto3" json:"boundaries,omitempty"`
-	// Set in the index of an archive. It is only the word of the program that wrote it.
+	// Set in the index of an archive.
 	Index         *ArchiveIndex `protobuf:"bytes,17,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -814,8 +824,19 @@ type ArchiveIndex struct {
 	// From the first slot to the last of each authority's files.
 	Rounds []*SlotRange `protobuf:"bytes,1,rep,name=rounds,proto3" json:"rounds,omitempty"`
 	// The hosts against which it held a proof, and those with a twin alarm.
-	Proofs        []string `protobuf:"bytes,2,rep,name=proofs,proto3" json:"proofs,omitempty"`
-	Twins         []string `protobuf:"bytes,3,rep,name=twins,proto3" json:"twins,omitempty"`
+	Proofs []string `protobuf:"bytes,2,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	Twins  []string `protobuf:"bytes,3,rep,name=twins,proto3" json:"twins,omitempty"`
+	// The slots that it went past, since they were stranded: see Result.stranded.
+	Stranded []*SlotRange `protobuf:"bytes,4,rep,name=stranded,proto3" json:"stranded,omitempty"`
+	// The authorities that this run brought up to date.
+	Complete []string `protobuf:"bytes,5,rep,name=complete,proto3" json:"complete,omitempty"`
+	// The files of rounds that the index before this one does not cover.
+	Files []*ArchivedFile `protobuf:"bytes,6,rep,name=files,proto3" json:"files,omitempty"`
+	// Its place among the archive's signed indexes, from 1, and the digest of the one before.
+	Number   uint64 `protobuf:"varint,7,opt,name=number,proto3" json:"number,omitempty"`
+	Previous []byte `protobuf:"bytes,8,opt,name=previous,proto3" json:"previous,omitempty"`
+	// A host's dated signature on all the fields above: see docs/formats/history.md. Format version 2 had only the first three.
+	Signature     []byte `protobuf:"bytes,9,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -871,6 +892,100 @@ func (x *ArchiveIndex) GetTwins() []string {
 	return nil
 }
 
+func (x *ArchiveIndex) GetStranded() []*SlotRange {
+	if x != nil {
+		return x.Stranded
+	}
+	return nil
+}
+
+func (x *ArchiveIndex) GetComplete() []string {
+	if x != nil {
+		return x.Complete
+	}
+	return nil
+}
+
+func (x *ArchiveIndex) GetFiles() []*ArchivedFile {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *ArchiveIndex) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *ArchiveIndex) GetPrevious() []byte {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
+}
+
+func (x *ArchiveIndex) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+type ArchivedFile struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Covers        *SlotRange             `protobuf:"bytes,1,opt,name=covers,proto3" json:"covers,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchivedFile) Reset() {
+	*x = ArchivedFile{}
+	mi := &file_qmesh_v1_round_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchivedFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchivedFile) ProtoMessage() {}
+
+func (x *ArchivedFile) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_round_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchivedFile.ProtoReflect.Descriptor instead.
+func (*ArchivedFile) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_round_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ArchivedFile) GetCovers() *SlotRange {
+	if x != nil {
+		return x.Covers
+	}
+	return nil
+}
+
+func (x *ArchivedFile) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
 type SlotRange struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Authority string                 `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
@@ -883,7 +998,7 @@ type SlotRange struct {
 
 func (x *SlotRange) Reset() {
 	*x = SlotRange{}
-	mi := &file_qmesh_v1_round_proto_msgTypes[6]
+	mi := &file_qmesh_v1_round_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +1010,7 @@ func (x *SlotRange) String() string {
 func (*SlotRange) ProtoMessage() {}
 
 func (x *SlotRange) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_round_proto_msgTypes[6]
+	mi := &file_qmesh_v1_round_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +1023,7 @@ func (x *SlotRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotRange.ProtoReflect.Descriptor instead.
 func (*SlotRange) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_round_proto_rawDescGZIP(), []int{6}
+	return file_qmesh_v1_round_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SlotRange) GetAuthority() string {
@@ -956,7 +1071,7 @@ const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\aat_most\x18\x05 \x01(\tR\x06atMost\x12\x16\n" +
 	"\x06median\x18\x01 \x01(\tR\x06median\x12\x10\n" +
 	"\x03low\x18\x02 \x01(\tR\x03low\x12\x12\n" +
-	"\x04high\x18\x03 \x01(\tR\x04high\"\x82\x05\n" +
+	"\x04high\x18\x03 \x01(\tR\x04high\"\x9e\x05\n" +
 	"\x06Result\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x12%\n" +
@@ -978,7 +1093,8 @@ const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\x06amount\x18\x0f \x01(\v2\x10.qmesh.v1.AmountR\x06amount\x12>\n" +
 	"\rin_force_from\x18\x10 \x01(\v2\x1a.google.protobuf.TimestampR\vinForceFrom\x12+\n" +
 	"\averdict\x18\x11 \x01(\x0e2\x11.qmesh.v1.VerdictR\averdict\x12\x16\n" +
-	"\x06silent\x18\x12 \x01(\rR\x06silent\"\xec\x01\n" +
+	"\x06silent\x18\x12 \x01(\rR\x06silent\x12\x1a\n" +
+	"\bstranded\x18\x13 \x01(\bR\bstranded\"\xec\x01\n" +
 	"\x05Alarm\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.qmesh.v1.Alarm.KindR\x04kind\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x18\n" +
@@ -1000,11 +1116,20 @@ const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\n" +
 	"boundaries\x18\x10 \x03(\fR\n" +
 	"boundaries\x12,\n" +
-	"\x05index\x18\x11 \x01(\v2\x16.qmesh.v1.ArchiveIndexR\x05index\"i\n" +
+	"\x05index\x18\x11 \x01(\v2\x16.qmesh.v1.ArchiveIndexR\x05index\"\xb6\x02\n" +
 	"\fArchiveIndex\x12+\n" +
 	"\x06rounds\x18\x01 \x03(\v2\x13.qmesh.v1.SlotRangeR\x06rounds\x12\x16\n" +
 	"\x06proofs\x18\x02 \x03(\tR\x06proofs\x12\x14\n" +
-	"\x05twins\x18\x03 \x03(\tR\x05twins\"e\n" +
+	"\x05twins\x18\x03 \x03(\tR\x05twins\x12/\n" +
+	"\bstranded\x18\x04 \x03(\v2\x13.qmesh.v1.SlotRangeR\bstranded\x12\x1a\n" +
+	"\bcomplete\x18\x05 \x03(\tR\bcomplete\x12,\n" +
+	"\x05files\x18\x06 \x03(\v2\x16.qmesh.v1.ArchivedFileR\x05files\x12\x16\n" +
+	"\x06number\x18\a \x01(\x04R\x06number\x12\x1a\n" +
+	"\bprevious\x18\b \x01(\fR\bprevious\x12\x1c\n" +
+	"\tsignature\x18\t \x01(\fR\tsignature\"S\n" +
+	"\fArchivedFile\x12+\n" +
+	"\x06covers\x18\x01 \x01(\v2\x13.qmesh.v1.SlotRangeR\x06covers\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"e\n" +
 	"\tSlotRange\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x1b\n" +
 	"\tfrom_slot\x18\x02 \x01(\x04R\bfromSlot\x12\x1d\n" +
@@ -1039,7 +1164,7 @@ func file_qmesh_v1_round_proto_rawDescGZIP() []byte {
 }
 
 var file_qmesh_v1_round_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_qmesh_v1_round_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_qmesh_v1_round_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_qmesh_v1_round_proto_goTypes = []any{
 	(Verdict)(0),                  // 0: qmesh.v1.Verdict
 	(State)(0),                    // 1: qmesh.v1.State
@@ -1050,31 +1175,35 @@ var file_qmesh_v1_round_proto_goTypes = []any{
 	(*Alarm)(nil),                 // 6: qmesh.v1.Alarm
 	(*Bundle)(nil),                // 7: qmesh.v1.Bundle
 	(*ArchiveIndex)(nil),          // 8: qmesh.v1.ArchiveIndex
-	(*SlotRange)(nil),             // 9: qmesh.v1.SlotRange
-	(*timestamppb.Timestamp)(nil), // 10: google.protobuf.Timestamp
+	(*ArchivedFile)(nil),          // 9: qmesh.v1.ArchivedFile
+	(*SlotRange)(nil),             // 10: qmesh.v1.SlotRange
+	(*timestamppb.Timestamp)(nil), // 11: google.protobuf.Timestamp
 }
 var file_qmesh_v1_round_proto_depIdxs = []int32{
-	10, // 0: qmesh.v1.Motion.deadline:type_name -> google.protobuf.Timestamp
-	10, // 1: qmesh.v1.Motion.opened:type_name -> google.protobuf.Timestamp
-	10, // 2: qmesh.v1.Motion.vote_by:type_name -> google.protobuf.Timestamp
-	10, // 3: qmesh.v1.Motion.expires:type_name -> google.protobuf.Timestamp
+	11, // 0: qmesh.v1.Motion.deadline:type_name -> google.protobuf.Timestamp
+	11, // 1: qmesh.v1.Motion.opened:type_name -> google.protobuf.Timestamp
+	11, // 2: qmesh.v1.Motion.vote_by:type_name -> google.protobuf.Timestamp
+	11, // 3: qmesh.v1.Motion.expires:type_name -> google.protobuf.Timestamp
 	1,  // 4: qmesh.v1.Result.state:type_name -> qmesh.v1.State
 	3,  // 5: qmesh.v1.Result.motion:type_name -> qmesh.v1.Motion
-	10, // 6: qmesh.v1.Result.expires:type_name -> google.protobuf.Timestamp
-	10, // 7: qmesh.v1.Result.learned:type_name -> google.protobuf.Timestamp
+	11, // 6: qmesh.v1.Result.expires:type_name -> google.protobuf.Timestamp
+	11, // 7: qmesh.v1.Result.learned:type_name -> google.protobuf.Timestamp
 	3,  // 8: qmesh.v1.Result.rival:type_name -> qmesh.v1.Motion
 	4,  // 9: qmesh.v1.Result.amount:type_name -> qmesh.v1.Amount
-	10, // 10: qmesh.v1.Result.in_force_from:type_name -> google.protobuf.Timestamp
+	11, // 10: qmesh.v1.Result.in_force_from:type_name -> google.protobuf.Timestamp
 	0,  // 11: qmesh.v1.Result.verdict:type_name -> qmesh.v1.Verdict
 	2,  // 12: qmesh.v1.Alarm.kind:type_name -> qmesh.v1.Alarm.Kind
-	9,  // 13: qmesh.v1.Bundle.covers:type_name -> qmesh.v1.SlotRange
+	10, // 13: qmesh.v1.Bundle.covers:type_name -> qmesh.v1.SlotRange
 	8,  // 14: qmesh.v1.Bundle.index:type_name -> qmesh.v1.ArchiveIndex
-	9,  // 15: qmesh.v1.ArchiveIndex.rounds:type_name -> qmesh.v1.SlotRange
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	10, // 15: qmesh.v1.ArchiveIndex.rounds:type_name -> qmesh.v1.SlotRange
+	10, // 16: qmesh.v1.ArchiveIndex.stranded:type_name -> qmesh.v1.SlotRange
+	9,  // 17: qmesh.v1.ArchiveIndex.files:type_name -> qmesh.v1.ArchivedFile
+	10, // 18: qmesh.v1.ArchivedFile.covers:type_name -> qmesh.v1.SlotRange
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_qmesh_v1_round_proto_init() }
@@ -1088,7 +1217,7 @@ func file_qmesh_v1_round_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qmesh_v1_round_proto_rawDesc), len(file_qmesh_v1_round_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

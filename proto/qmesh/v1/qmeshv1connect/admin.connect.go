@@ -38,6 +38,9 @@ const (
 	AdminServiceInstallManifestProcedure = "/qmesh.v1.AdminService/InstallManifest"
 	// AdminServicePruneProcedure is the fully-qualified name of the AdminService's Prune RPC.
 	AdminServicePruneProcedure = "/qmesh.v1.AdminService/Prune"
+	// AdminServiceSignArchiveIndexProcedure is the fully-qualified name of the AdminService's
+	// SignArchiveIndex RPC.
+	AdminServiceSignArchiveIndexProcedure = "/qmesh.v1.AdminService/SignArchiveIndex"
 )
 
 // AdminServiceClient is a client for the qmesh.v1.AdminService service.
@@ -46,9 +49,12 @@ type AdminServiceClient interface {
 	// Installing one that it holds already does nothing.
 	InstallManifest(context.Context, *connect.Request[v1.InstallManifestRequest]) (*connect.Response[v1.InstallManifestResponse], error)
 	// Prune shows the host archived outcomes. It deletes its own copies, from its oldest up to the
-	// first that it has not been shown, so nothing that is missing from an archive is ever deleted.
+	// first that it has not been shown or that is still in force,
+	// so nothing that is missing from an archive is ever deleted.
 	// It needs a quorum of the voters to answer: see docs/history.md.
 	Prune(context.Context, *connect.Request[v1.PruneRequest]) (*connect.Response[v1.PruneResponse], error)
+	// SignArchiveIndex has the host sign and date an index of an archive.
+	SignArchiveIndex(context.Context, *connect.Request[v1.SignArchiveIndexRequest]) (*connect.Response[v1.SignArchiveIndexResponse], error)
 }
 
 // NewAdminServiceClient constructs a client for the qmesh.v1.AdminService service. By default, it
@@ -74,13 +80,20 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("Prune")),
 			connect.WithClientOptions(opts...),
 		),
+		signArchiveIndex: connect.NewClient[v1.SignArchiveIndexRequest, v1.SignArchiveIndexResponse](
+			httpClient,
+			baseURL+AdminServiceSignArchiveIndexProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("SignArchiveIndex")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // adminServiceClient implements AdminServiceClient.
 type adminServiceClient struct {
-	installManifest *connect.Client[v1.InstallManifestRequest, v1.InstallManifestResponse]
-	prune           *connect.Client[v1.PruneRequest, v1.PruneResponse]
+	installManifest  *connect.Client[v1.InstallManifestRequest, v1.InstallManifestResponse]
+	prune            *connect.Client[v1.PruneRequest, v1.PruneResponse]
+	signArchiveIndex *connect.Client[v1.SignArchiveIndexRequest, v1.SignArchiveIndexResponse]
 }
 
 // InstallManifest calls qmesh.v1.AdminService.InstallManifest.
@@ -93,15 +106,23 @@ func (c *adminServiceClient) Prune(ctx context.Context, req *connect.Request[v1.
 	return c.prune.CallUnary(ctx, req)
 }
 
+// SignArchiveIndex calls qmesh.v1.AdminService.SignArchiveIndex.
+func (c *adminServiceClient) SignArchiveIndex(ctx context.Context, req *connect.Request[v1.SignArchiveIndexRequest]) (*connect.Response[v1.SignArchiveIndexResponse], error) {
+	return c.signArchiveIndex.CallUnary(ctx, req)
+}
+
 // AdminServiceHandler is an implementation of the qmesh.v1.AdminService service.
 type AdminServiceHandler interface {
 	// InstallManifest gives the host the next signed manifest, which it passes on to the mesh.
 	// Installing one that it holds already does nothing.
 	InstallManifest(context.Context, *connect.Request[v1.InstallManifestRequest]) (*connect.Response[v1.InstallManifestResponse], error)
 	// Prune shows the host archived outcomes. It deletes its own copies, from its oldest up to the
-	// first that it has not been shown, so nothing that is missing from an archive is ever deleted.
+	// first that it has not been shown or that is still in force,
+	// so nothing that is missing from an archive is ever deleted.
 	// It needs a quorum of the voters to answer: see docs/history.md.
 	Prune(context.Context, *connect.Request[v1.PruneRequest]) (*connect.Response[v1.PruneResponse], error)
+	// SignArchiveIndex has the host sign and date an index of an archive.
+	SignArchiveIndex(context.Context, *connect.Request[v1.SignArchiveIndexRequest]) (*connect.Response[v1.SignArchiveIndexResponse], error)
 }
 
 // NewAdminServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -123,12 +144,20 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("Prune")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceSignArchiveIndexHandler := connect.NewUnaryHandler(
+		AdminServiceSignArchiveIndexProcedure,
+		svc.SignArchiveIndex,
+		connect.WithSchema(adminServiceMethods.ByName("SignArchiveIndex")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/qmesh.v1.AdminService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AdminServiceInstallManifestProcedure:
 			adminServiceInstallManifestHandler.ServeHTTP(w, r)
 		case AdminServicePruneProcedure:
 			adminServicePruneHandler.ServeHTTP(w, r)
+		case AdminServiceSignArchiveIndexProcedure:
+			adminServiceSignArchiveIndexHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -144,4 +173,8 @@ func (UnimplementedAdminServiceHandler) InstallManifest(context.Context, *connec
 
 func (UnimplementedAdminServiceHandler) Prune(context.Context, *connect.Request[v1.PruneRequest]) (*connect.Response[v1.PruneResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qmesh.v1.AdminService.Prune is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) SignArchiveIndex(context.Context, *connect.Request[v1.SignArchiveIndexRequest]) (*connect.Response[v1.SignArchiveIndexResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qmesh.v1.AdminService.SignArchiveIndex is not implemented"))
 }

@@ -1,0 +1,109 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
+)
+
+// pageSlots keeps each read short on the host's loop.
+const pageSlots = 256
+
+func extentOf(ctx context.Context, host qmeshv1connect.AgentServiceClient, authority string) (*qmeshv1.ListSlotsResponse, error) {
+	extent, err := host.ListSlots(ctx, connect.NewRequest(&qmeshv1.ListSlotsRequest{Authority: authority, Extent: true}))
+	if err != nil {
+		return nil, err
+	}
+	return extent.Msg, nil
+}
+
+func listSlots(ctx context.Context, host qmeshv1connect.AgentServiceClient, authority string, from uint64) ([]*qmeshv1.Result, error) {
+	page, err := host.ListSlots(ctx, connect.NewRequest(&qmeshv1.ListSlotsRequest{Authority: authority, FromSlot: from, Limit: pageSlots, Evidence: true}))
+	if err != nil {
+		return nil, err
+	}
+	return page.Msg.GetSlots(), nil
+}
+
+// noRoundSince reports whether an outcome's motion says that there was no round from an earlier slot up to its own.
+func noRoundSince(earlier, outcome *qmeshv1.Result) bool {
+	decoded, err := tally.DecodeEvidence(outcome.GetEvidence())
+	return err == nil && decoded.Record.Motion.Previous < earlier.GetSlot()
+}
+
+// mayBeEmpty reports whether nobody will ever say of a slot that it is empty, though it may well have been.
+func mayBeEmpty(slot *qmeshv1.Result) bool {
+	return slot.GetState() == client.Archived || (slot.GetStranded() && slot.GetState() == client.CatchingUp)
+}
+
+// reader goes through an authority's slots in order, from next up to the present or to below.
+type reader struct {
+	host        qmeshv1connect.AgentServiceClient
+	authority   string
+	next, below uint64
+	// unsure is the first slot since the last outcome that may be empty.
+	unsure *qmeshv1.Result
+	stuck  *qmeshv1.Result
+}
+
+// page returns the next slots, and whether there may be more.
+func (r *reader) page(ctx context.Context) (slots []*qmeshv1.Result, more bool, err error) {
+	if r.next < r.below {
+		slots, err = listSlots(ctx, r.host, r.authority, r.next)
+	}
+	slots = slices.DeleteFunc(slots, func(slot *qmeshv1.Result) bool { return slot.GetSlot() >= r.below })
+	return slots, len(slots) == pageSlots, err
+}
+
+// addSettled extends a bundle over slots that are empty or have a certified outcome, and reports whether that was
+// all of them. It passes those that may be empty only if the next round says that they held none.
+func (r *reader) addSettled(bundle *qmeshv1.Bundle, slots []*qmeshv1.Result) bool {
+	for _, slot := range slots {
+		switch evidence := slot.GetEvidence(); {
+		case len(evidence) > 0:
+			if r.unsure != nil && !noRoundSince(r.unsure, slot) {
+				r.stuck = r.unsure
+				return false
+			}
+			bundle.Outcomes, r.unsure = append(bundle.Outcomes, evidence), nil
+		case mayBeEmpty(slot):
+			r.unsure = cmp.Or(r.unsure, slot)
+		case slot.GetState() == client.Open:
+			r.stuck = r.unsure
+			return false
+		case slot.GetState() != client.Empty:
+			r.stuck = slot
+			return false
+		}
+		r.next = slot.GetSlot() + 1
+		if r.unsure == nil {
+			bundle.Covers.BelowSlot = r.next
+		}
+	}
+	return true
+}
+
+// skipStranded moves on over the stranded slots that are not settled, and returns those of them in which a round is open.
+func (r *reader) skipStranded(ctx context.Context) (open []uint64, err error) {
+	for more := true; more && err == nil; {
+		var slots []*qmeshv1.Result
+		slots, more, err = r.page(ctx)
+		for _, slot := range slots {
+			if !slot.GetStranded() || slot.GetState() == client.Empty || slot.GetState() == client.Open {
+				return open, nil
+			}
+			if slot.GetMotion() != nil {
+				open = append(open, slot.GetSlot())
+			}
+			r.next = slot.GetSlot() + 1
+		}
+	}
+	return open, err
+}
