@@ -65,6 +65,8 @@ type Config struct {
 	// Subject says what an order is about, or returns false if it is not for this program. An order
 	// supersedes only those with the same subject. By default the subject is the motion's body. It must be safe for concurrent use.
 	Subject func(*verify.Outcome) (subject string, ours bool)
+	// AtLeast makes an order of an inconclusive amount too, if it certifies a lower bound. Its Winner is empty, and the bound is Amount.AtLeast.
+	AtLeast bool
 	// Lapsed is given an order that was begun and has expired unfinished, as after a long crash. It is
 	// no ground for acting any more, but the equipment may be half way. The order is logged in any case.
 	Lapsed func(Order)
@@ -78,7 +80,7 @@ type Config struct {
 	Now func() time.Time
 }
 
-// Order is a verified tally that has a winner and is in force.
+// Order is a verified tally that is in force, and has a winner or, if Config.AtLeast is set, a lower bound.
 type Order struct {
 	*verify.Outcome
 	Subject string

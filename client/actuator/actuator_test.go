@@ -69,6 +69,21 @@ func TestPromisesHoldAgainstAHostThatLies(t *testing.T) {
 	t.Parallel()
 	h := makeHistory(t)
 	for name, test := range map[string]func(*testing.T, *script){
+		"an order that expired unseen is reported, before the actuator says that it has caught up": func(t *testing.T, s *script) {
+			s.listed = []*client.Result{h.older, h.newer, h.brief}
+			s.now = h.now.Add(2 * time.Minute)
+			config, told := s.config(), make(chan string, 8)
+			config.Missed = func(o actuator.Order) { told <- fmt.Sprint(o.Slot, o.Superseded) }
+			config.CaughtUp = func() { told <- "caught up" }
+			r := run(t, config)
+			for _, want := range []string{fmt.Sprint(h.older.GetSlot(), true), fmt.Sprint(h.newer.GetSlot(), true), fmt.Sprint(h.brief.GetSlot(), false), "caught up"} {
+				if got := <-told; got != want {
+					t.Fatalf("got %s, want %s", got, want)
+				}
+			}
+			s.send(h.last)
+			r.finish(h.last)
+		},
 		"only its authority's verified tallies in force are orders": func(t *testing.T, s *script) {
 			forged := bytes.Replace(h.older.GetEvidence(), []byte("feeder 7"), []byte("feeder 1"), 1)
 			r := run(t, s.config())

@@ -252,7 +252,11 @@ func (a *Actuator) take(ctx context.Context, results []*client.Result) bool {
 
 // subject returns false for an outcome that is no order, or none for this program.
 func (a *Actuator) subject(o *verify.Outcome) (string, bool) {
-	_, noAmount := o.AllowsAmount(a.config.Authority, o.Options, o.Opened)
+	allowsAmount := o.AllowsAmount
+	if a.config.AtLeast {
+		allowsAmount = o.AllowsAtLeast
+	}
+	_, noAmount := allowsAmount(a.config.Authority, o.Options, o.Opened)
 	if noAmount != nil && o.Allows(a.config.Authority, o.Winner, o.Opened) != nil {
 		return "", false
 	}

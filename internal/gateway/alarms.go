@@ -28,6 +28,16 @@ type alarm struct {
 	kind, why, conflict string
 }
 
+func (a alarm) kinds() (kinds []string) {
+	if a.kind != "" {
+		kinds = append(kinds, a.kind)
+	}
+	if a.conflict != "" {
+		kinds = append(kinds, conflicting)
+	}
+	return kinds
+}
+
 func (row *write) alarm(w *wanted) alarm {
 	a := alarm{id: w.ID, why: w.Trouble}
 	if time.Now().Before(w.ConflictEnds) {
@@ -87,10 +97,9 @@ func (g *Gateway) countAlarms() map[string]float64 {
 	defer g.ledger.mu.Unlock()
 	for _, o := range g.outputs {
 		a := g.review(o)
-		if a.kind != "" {
-			counts[a.kind]++
+		for _, kind := range a.kinds() {
+			counts[kind]++
 		}
-		counts[conflicting] += flag(a.conflict != "")
 		counts["bad_outputs"] += flag(a.conflict != "" || (a.kind != "" && a.kind != unconfirmed))
 	}
 	return counts

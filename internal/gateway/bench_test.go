@@ -101,7 +101,7 @@ func (b *bench) start() {
 		cancel()
 		tasks.Wait()
 	}
-	tasks.Go(func() { b.g.runDevice(ctx, "rtu", b) })
+	tasks.Go(func() { b.g.persist(ctx, "rtu", b.Run) })
 	synctest.Wait()
 	for _, o := range b.g.outputs {
 		tasks.Go(func() { b.g.keep(ctx, o) })

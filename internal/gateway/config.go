@@ -37,6 +37,9 @@ type config struct {
 	Points    map[string]pointConfig    `toml:"point"`
 	Questions map[string]questionConfig `toml:"question"`
 	Health    map[string]place          `toml:"health"`
+	Metrics   struct {
+		Address string `toml:"address"`
+	} `toml:"metrics"`
 }
 
 type meshConfig struct {
@@ -63,15 +66,16 @@ type pointConfig struct {
 }
 
 type questionConfig struct {
-	Point     string         `toml:"point"`
-	Options   []string       `toml:"options"`
-	Amounts   []float64      `toml:"amounts"`
-	Vote      []voteConfig   `toml:"vote"`
-	Otherwise any            `toml:"otherwise"`
-	ValidFor  field.Duration `toml:"valid_for"`
-	Propose   *proposeConfig `toml:"propose"`
-	Restores  string         `toml:"restores"`
-	Write     []writeConfig  `toml:"write"`
+	Point      string         `toml:"point"`
+	Options    []string       `toml:"options"`
+	Amounts    []float64      `toml:"amounts"`
+	Vote       []voteConfig   `toml:"vote"`
+	Otherwise  any            `toml:"otherwise"`
+	ValidFor   field.Duration `toml:"valid_for"`
+	Propose    *proposeConfig `toml:"propose"`
+	LowerBound *bool          `toml:"lower_bound"`
+	Restores   string         `toml:"restores"`
+	Write      []writeConfig  `toml:"write"`
 }
 
 type voteConfig struct {

@@ -50,6 +50,9 @@ type Gateway struct {
 	ledger ledger
 	// unread counts the authorities whose orders have not been read since the start. Any of them may have a newer one, so nothing is written.
 	unread atomic.Int32
+	// metrics is the address for Prometheus, if any, and shown holds the last values of the health points.
+	metrics string
+	shown   atomic.Pointer[map[string]float64]
 	// hostLost belongs to showHealth.
 	hostLost bool
 }
@@ -65,7 +68,7 @@ func loadWith(path string, log *slog.Logger, known map[string]func(field.Setting
 	}
 	g := &Gateway{
 		log: log, mesh: c.Mesh, authorities: append([]string{c.Mesh.Authority}, c.Mesh.OtherAuthorities...),
-		ledger: ledger{path: filepath.Join(c.Mesh.State, "events.json")}, devices: map[string]field.Device{},
+		ledger: ledger{path: filepath.Join(c.Mesh.State, "events.json"), passed: map[[2]string][]orderRef{}}, metrics: c.Metrics.Address, devices: map[string]field.Device{},
 		points: map[string]*point{}, questions: map[string]*question{}, health: map[string]field.Output{}, owners: map[string]string{},
 	}
 	// The other tables refer to these, and would only repeat their errors.
@@ -79,6 +82,9 @@ func loadWith(path string, log *slog.Logger, known map[string]func(field.Setting
 	if err == nil {
 		err = errors.Join(each("point", c.Points, g.addPoint), each("question", c.Questions, g.addQuestion),
 			each("question", g.questions, g.checkRestores), each("health", c.Health, g.addHealth))
+	}
+	if _, ok := field.OneSpelling(g.metrics); !ok && g.metrics != "" {
+		err = errors.Join(err, fmt.Errorf(`metrics.address: %q is not a host and a port, such as "127.0.0.1:7381"`, g.metrics))
 	}
 	if err != nil {
 		return nil, under(path+": ", err)
@@ -135,7 +141,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 		}
 		orders, err := actuator.Open(actuator.Config{
 			Host: g.agent, Network: g.mesh.Network, Authority: authority, State: filepath.Join(g.mesh.State, file),
-			Subject: g.subject, Lapsed: g.missed, Missed: g.missed, CaughtUp: func() { g.unread.Add(-1); g.wakeOutputs() }, Log: g.log,
+			Subject: g.subject, AtLeast: true, Lapsed: g.missed, Missed: g.missed, CaughtUp: func() { g.unread.Add(-1); g.wakeOutputs() }, Log: g.log,
 		})
 		if err != nil {
 			return err
@@ -147,6 +153,11 @@ func (g *Gateway) Run(ctx context.Context) error {
 	if err := g.ledger.load(); err != nil {
 		return err
 	}
+	release, err := g.excludeOthers()
+	defer release()
+	if err != nil {
+		return err
+	}
 	group, running := errgroup.WithContext(ctx)
 	start := func(task func(context.Context)) {
 		group.Go(func() error {
@@ -155,7 +166,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 		})
 	}
 	for name, device := range g.devices {
-		start(func(ctx context.Context) { g.runDevice(ctx, name, device) })
+		start(func(ctx context.Context) { g.persist(ctx, "device "+name, device.Run) })
 	}
 	for _, o := range g.outputs {
 		start(func(ctx context.Context) { g.keep(ctx, o) })
@@ -165,24 +176,27 @@ func (g *Gateway) Run(ctx context.Context) error {
 			start(func(ctx context.Context) { g.watch(ctx, q, g.ask) })
 		}
 	}
+	if g.metrics != "" {
+		start(func(ctx context.Context) { g.persist(ctx, "the metrics server", g.serveMetrics) })
+	}
 	start(g.vote)
 	start(g.showHealth)
 	for _, orders := range actuators {
 		group.Go(func() error { return orders.Run(running, g.obey) })
 	}
-	err := group.Wait()
+	err = group.Wait()
 	if errors.Is(context.Cause(running), context.Cause(ctx)) {
 		return nil
 	}
 	return err
 }
 
-// runDevice outlasts a device that cannot start, such as a server whose port is taken.
-func (g *Gateway) runDevice(ctx context.Context, name string, device field.Device) {
+// persist outlasts a part that cannot start, such as a server whose port is taken.
+func (g *Gateway) persist(ctx context.Context, part string, run func(context.Context) error) {
 	for alive, last := true, ""; alive; alive = field.Sleep(ctx, refusedPause) {
-		if err := device.Run(ctx); err != nil && err.Error() != last {
+		if err := run(ctx); err != nil && err.Error() != last {
 			last = err.Error()
-			g.complain(ctx, "device "+name+" cannot start, and will be tried again", err)
+			g.complain(ctx, part+" cannot start, and will be tried again", err)
 		}
 	}
 }

@@ -69,6 +69,7 @@ func (g *Gateway) showHealth(ctx context.Context) {
 		for _, p := range g.points {
 			values["bad_points"] += flag(p.review(g.log))
 		}
+		g.shown.Store(&values)
 		for name, value := range values {
 			select {
 			case updates[name] <- value:

@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/client/actuator"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+	"github.com/quarantine-mesh/qmesh/verify"
 )
 
 const second = time.Second
@@ -152,12 +153,44 @@ func TestOrderThatIsSupersededOrWithdrawnIsNotWritten(t *testing.T) {
 		b.give(other)
 		b.automatic("shed", "0")
 		b.want(second, "", "")
+		b.order("shed", "10")
+		b.want(second, "topic=10", unconfirmed)
 
 		b.with(func() { b.answer = field.ErrNotSent })
 		b.order("shed", "60")
 		b.order("shed", "0")
 		b.with(func() { b.answer = nil })
 		b.want(second, "topic=0", unconfirmed)
+	})
+}
+
+func TestGatewayThatCatchesUpShedsAsMuchAsOneThatWasUp(t *testing.T) {
+	onBench(t, shedTables, func(b *bench) {
+		tooltest.Must(0, b.g.obey(t.Context(), actuator.Order{Outcome: b.outcome("shed", "60", false), Superseded: true}))
+		b.want(second, "", "")
+		b.automatic("shed", "30")
+		b.want(second, "a=1 b=1 topic=60", unconfirmed)
+	})
+}
+
+func TestLowerBoundShedsThatMuchAndNeverLowersAnAmount(t *testing.T) {
+	atLeast := func(b *bench, step string) {
+		o := b.outcome("shed", "", true)
+		o.Verdict, o.Amount = verify.Inconclusive, &verify.Amount{AtLeast: step, AtMost: "100"}
+		b.give(o)
+	}
+	onBench(t, shedTables, func(b *bench) {
+		atLeast(b, "")
+		atLeast(b, "0")
+		b.want(second, "", "")
+		atLeast(b, "60")
+		b.want(second, "a=1 b=1 topic=60", unconfirmed)
+		atLeast(b, "20")
+		b.want(second, "", unconfirmed)
+	})
+	onBench(t, shedTables+"lower_bound = false", func(b *bench) {
+		atLeast(b, "60")
+		b.want(second, "", "")
 	})
 }
 

@@ -19,6 +19,8 @@ type ledger struct {
 
 	mu     sync.Mutex
 	events map[string]*event
+	// passed holds superseded orders until the one that supersedes them comes, by authority and subject.
+	passed map[[2]string][]orderRef
 
 	// saving lets one goroutine write the file, for all that have waited meanwhile. saved is what the file holds.
 	saving sync.Mutex
@@ -27,13 +29,15 @@ type ledger struct {
 
 // orderRef is what is kept of an order.
 type orderRef struct {
-	Authority string    `json:"authority"`
-	Slot      uint64    `json:"slot"`
-	ID        string    `json:"id"`
-	Question  string    `json:"question"`
-	Winner    string    `json:"winner"`
-	Opened    time.Time `json:"opened"`
-	Expires   time.Time `json:"expires"`
+	Authority string `json:"authority"`
+	Slot      uint64 `json:"slot"`
+	ID        string `json:"id"`
+	Question  string `json:"question"`
+	Winner    string `json:"winner"`
+	// Bound is set if Winner is only the least that the voters ask for.
+	Bound   bool      `json:"bound,omitempty"`
+	Opened  time.Time `json:"opened"`
+	Expires time.Time `json:"expires"`
 }
 
 // event is the newest order on a subject, with those before it that answered the same spell of one condition.

@@ -13,30 +13,62 @@ import (
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
-// subject picks the tallies that are orders. One for the option that asks for nothing must not supersede a
+// orderIn returns the order that a tally holds, if any. One for the option that asks for nothing must not supersede a
 // real order, unless somebody has asked for it on purpose and it has something to write.
-func (g *Gateway) subject(o *verify.Outcome) (string, bool) {
+func (g *Gateway) orderIn(o *verify.Outcome) (order orderRef, ok bool) {
 	q := g.questions[string(o.Body)]
-	if q == nil || !q.asks(o.Options, o.Ordered) || !q.mayOrder(o.ID, o.Winner) {
+	if q == nil || !q.asks(o.Options, o.Ordered) {
+		return order, false
+	}
+	order = orderRef{Authority: o.Authority, Slot: o.Slot, ID: o.ID, Question: q.name, Winner: o.Winner, Opened: o.Opened, Expires: o.Expires}
+	if o.Winner == "" && o.Amount != nil && q.lowerBound && q.purpose(o.Amount.AtLeast) == "+" {
+		order.Winner, order.Bound = o.Amount.AtLeast, true
+	}
+	writes := slices.ContainsFunc(q.writes, func(w *write) bool { return q.writeTo(w.output, order.Winner) != nil })
+	return order, order.Winner != "" && q.mayOrder(o.ID, order.Winner) && (order.Winner != q.otherwise || writes)
+}
+
+func (g *Gateway) subject(o *verify.Outcome) (string, bool) {
+	order, ok := g.orderIn(o)
+	if !ok {
 		return "", false
 	}
-	writes := slices.ContainsFunc(q.writes, func(w *write) bool { return q.writeTo(w.output, o.Winner) != nil })
-	return q.subject, o.Winner != q.otherwise || writes
+	return g.questions[order.Question].subject, true
 }
 
 // obey is the actuator's action. It only records what is wanted: each output's writer does the rest.
-func (g *Gateway) obey(_ context.Context, order actuator.Order) error {
-	if _, ours := g.subject(order.Outcome); !ours { // It was begun under another configuration.
+func (g *Gateway) obey(_ context.Context, given actuator.Order) error {
+	order, ok := g.orderIn(given.Outcome)
+	if !ok { // It was begun under another configuration.
 		return nil
 	}
-	q := g.questions[string(order.Body)]
-	ref := orderRef{order.Authority, order.Slot, order.ID, q.name, order.Winner, order.Opened, order.Expires}
-	stands := !order.Superseded && g.take(q, ref)
-	if !stands && time.Now().Before(order.Expires) {
+	if !g.enter(order, given.Superseded) && time.Now().Before(order.Expires) {
 		g.log.Info("order passed over, since a newer one stands", "authority", order.Authority, "slot", order.Slot, "id", order.ID)
 	}
 	defer g.wakeOutputs()
 	return g.ledger.save()
+}
+
+// enter puts an order in the ledger. A gateway that catches up must come to the state of one that saw each order in its time:
+// 30 MW takes back nothing of an earlier 60. So superseded orders are entered too, but only in one step with the order that stands.
+func (g *Gateway) enter(order orderRef, superseded bool) (stands bool) {
+	l := &g.ledger
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	key := [2]string{order.Authority, g.questions[order.Question].subject}
+	if superseded {
+		if e := l.event(key[1]); e.Authority != order.Authority || e.Slot < order.Slot {
+			l.passed[key] = append(l.passed[key], order)
+		}
+		return false
+	}
+	for _, earlier := range l.passed[key] {
+		if earlier.Slot < order.Slot {
+			g.take(earlier)
+		}
+	}
+	delete(l.passed, key)
+	return g.take(order)
 }
 
 // missed takes an order that has expired. Nothing is written for it, but its outputs are read, and raise an alarm if they differ.
@@ -44,10 +76,9 @@ func (g *Gateway) missed(order actuator.Order) {
 	g.complain(context.Background(), "a missed order cannot be recorded", g.obey(context.Background(), order))
 }
 
-// take makes an order its subject's newest, unless another authority has a newer one.
-func (g *Gateway) take(q *question, order orderRef) (stands bool) {
-	g.ledger.mu.Lock()
-	defer g.ledger.mu.Unlock()
+// take makes an order its subject's newest, unless another authority has a newer one. It needs the ledger's lock.
+func (g *Gateway) take(order orderRef) (stands bool) {
+	q := g.questions[order.Question]
 	e := g.ledger.event(q.subject)
 	last := e.orderRef
 	if last.Authority == order.Authority && last.Slot == order.Slot {
@@ -65,7 +96,7 @@ func (g *Gateway) take(q *question, order orderRef) (stands bool) {
 		case stands && row != nil:
 			e.Outputs[o.key()] = row.want(order, before, followUp)
 		case before == nil, before.Released, before.Stage == taken, time.Now().After(before.Expires):
-		case stands && (!automatic(order.ID) || before.Question != q.name):
+		case stands && (!order.onlyAdds() || before.Question != q.name):
 			g.logOutput(slog.LevelInfo, "order is followed no further, since a newer one stands", o, before)
 			before.Released = true
 			o.abort()
@@ -92,6 +123,9 @@ func (g *Gateway) take(q *question, order orderRef) (stands bool) {
 	return stands
 }
 
+// onlyAdds reports whether an order may ask for more than earlier ones on its question, and never for less.
+func (r orderRef) onlyAdds() bool { return r.Bound || automatic(r.ID) }
+
 // outranks reports whether r is a newer order than one of another authority. Within one authority the actuator has judged that by slots.
 // An order that is dated ahead of the clock outranks nothing, or it would do so until its date.
 func (r orderRef) outranks(other orderRef) bool {
@@ -108,7 +142,7 @@ func (r orderRef) contends(other orderRef) bool {
 // it never takes back what that ordered, and it writes nothing again that has been done.
 func (w *write) want(order orderRef, before *wanted, followUp bool) *wanted {
 	q, auto := w.question, automatic(order.ID)
-	next := &wanted{orderRef: order, Value: w.values[order.Winner], Stage: due, RaiseOnly: auto && w.scale != 0, ByHand: !auto, since: time.Now()}
+	next := &wanted{orderRef: order, Value: w.values[order.Winner], Stage: due, RaiseOnly: order.onlyAdds() && w.scale != 0, ByHand: !auto, since: time.Now()}
 	if before == nil {
 		return next
 	}
@@ -120,7 +154,7 @@ func (w *write) want(order orderRef, before *wanted, followUp bool) *wanted {
 	switch {
 	case auto && q.restoring() && before.ByHand && !same:
 		next.Stage, next.ByHand, next.Trouble = barred, true, "an operator set this output, so only an operator restores it"
-	case !auto || before.Question != q.name || before.Released:
+	case !order.onlyAdds() || before.Question != q.name || before.Released:
 	case !same && q.depth(order.Winner) < q.depth(before.Winner) && (followUp || !order.Opened.After(before.Expires)):
 		return before
 	case !followUp || !same:

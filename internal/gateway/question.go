@@ -17,10 +17,12 @@ const defaultValidFor = 30 * time.Second
 
 // question is a kind of motion that the gateway votes on, proposes and obeys.
 type question struct {
-	name     string
-	options  []string
-	ordered  bool
-	validFor time.Duration
+	name    string
+	options []string
+	ordered bool
+	// lowerBound is set if a tally that certifies only "at least so much" is an order for that much.
+	lowerBound bool
+	validFor   time.Duration
 	// point is nil if the gateway only obeys.
 	point *point
 	rows  []row
@@ -43,7 +45,13 @@ type row struct {
 
 func (g *Gateway) addQuestion(name string, c questionConfig) (err error) {
 	q := &question{name: name, options: c.Options, ordered: c.Amounts != nil, validFor: c.ValidFor.Or(defaultValidFor), propose: c.Propose, subject: cmp.Or(c.Restores, name)}
+	q.lowerBound = !q.restoring() && slices.ContainsFunc(c.Write, func(w writeConfig) bool { return w.AtLeast != nil })
+	if c.LowerBound != nil {
+		q.lowerBound = *c.LowerBound
+	}
 	switch {
+	case c.LowerBound != nil && q.lowerBound && (!q.ordered || q.restoring()):
+		return errors.New("lower_bound: it is for amounts, and not for a question that restores")
 	case q.validFor < time.Millisecond || q.validFor.Milliseconds() > math.MaxUint32:
 		return errors.New("valid_for: it must lie between 1ms and 1193h")
 	case c.Restores == name && name != "":

@@ -14,13 +14,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const queueLength = 1000
+
 // Faulty is a Modbus TCP device that a test can stall, reboot and cut off, or make answer in its own way. Its coils and registers are one table.
 type Faulty struct {
 	// Address is where it listens.
 	Address  string
 	listener *net.TCPListener
-	// running is held while the device is stalled.
-	running sync.RWMutex
+	// queue holds the requests of all connections, which are carried out in turn, and running is held while the device is stalled.
+	queue   chan *Request
+	running sync.Mutex
+	closed  chan struct{}
 
 	mu      sync.Mutex
 	conns   []*net.TCPConn
@@ -64,7 +68,8 @@ func NewFaulty(address string) (*Faulty, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Faulty{Address: listener.Addr().String(), listener: listener.(*net.TCPListener), cells: map[uint16]uint16{}}
+	f := &Faulty{Address: listener.Addr().String(), listener: listener.(*net.TCPListener), cells: map[uint16]uint16{}, queue: make(chan *Request, queueLength), closed: make(chan struct{})}
+	go f.work()
 	f.Answer(nil)
 	go func() {
 		for conn, err := f.listener.AcceptTCP(); err == nil; conn, err = f.listener.AcceptTCP() {
@@ -81,6 +86,7 @@ func NewFaulty(address string) (*Faulty, error) {
 // Close ends the device.
 func (f *Faulty) Close() {
 	_ = f.listener.Close() // It fails only if it is closed.
+	close(f.closed)
 	f.Reboot()
 }
 
@@ -169,15 +175,30 @@ func (f *Faulty) serve(conn *net.TCPConn) {
 			return
 		}
 		arrived := time.Now()
-		f.running.RLock()
-		f.mu.Lock()
-		answer := f.answer
-		f.mu.Unlock()
-		f.running.RUnlock()
-		answer(&Request{
+		request := &Request{
 			Conn: conn, Opened: opened, Number: binary.BigEndian.Uint16(header), Unit: header[6], Function: pdu[0], Address: binary.BigEndian.Uint16(pdu[1:]),
 			Do: func() []byte { return f.do(pdu, arrived) },
-		})
+		}
+		select {
+		case f.queue <- request:
+		case <-f.closed:
+		}
+	}
+}
+
+func (f *Faulty) work() {
+	for {
+		select {
+		case request := <-f.queue:
+			f.running.Lock()
+			f.mu.Lock()
+			answer := f.answer
+			f.mu.Unlock()
+			answer(request)
+			f.running.Unlock()
+		case <-f.closed:
+			return
+		}
 	}
 }
 

@@ -186,7 +186,7 @@ func (b *broker) attend(ctx context.Context) error {
 	if err != nil && answer != nil {
 		return fmt.Errorf("%w: %s", err, (&packets.Connack{ReasonCode: answer.ReasonCode}).Reason())
 	} else if err != nil {
-		return fmt.Errorf("it does not answer in MQTT 5: %w", err)
+		return fmt.Errorf("it does not answer, and may lack MQTT 5 or want a certificate: %w", err)
 	}
 	for topic := range b.inputs {
 		// A bridge sends an old value again as if it were new. Only the flag that it was published with shows this.

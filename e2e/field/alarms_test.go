@@ -1,0 +1,141 @@
+package field
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/e2e/harness"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/rtu"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
+
+// order has the other hosts' agents order "shed", and returns the tally.
+func (a *alone) order(question string, validFor time.Duration) (result *client.Result) {
+	for result.GetWinner() == "" {
+		a.asked++
+		result = tooltest.Must(a.proposer.Decide(hosttest.Context(a.t), &client.Proposal{
+			Authority: "main", Id: fmt.Sprint("test-", a.asked), Body: []byte(question), Options: []string{"shed", "hold"}, ValidForMs: uint32(validFor.Milliseconds()),
+		}))
+	}
+	return result
+}
+
+func obeys(question, place string) string {
+	return fmt.Sprintf(`question.%s = { options = ["shed", "hold"], otherwise = "hold", write = [{ %s, when = "shed", value = 1 }] }`+"\n", question, place)
+}
+
+func awaitMetric(t *testing.T, address, want string) {
+	t.Helper()
+	hosttest.Eventually(t, "the metric "+want, func() bool {
+		response, err := http.Get("http://" + address + "/metrics")
+		if err != nil {
+			return false
+		}
+		defer func() { _ = response.Body.Close() }()
+		text, _ := io.ReadAll(response.Body) // It is read again.
+		return strings.Contains(string(text), want)
+	})
+}
+
+func TestTakenPortsStopNoOrderAndOneThatWasMissedWhileDownIsNamed(t *testing.T) {
+	t.Parallel()
+	g := newAlone(t)
+	s, scada, metrics := newStation(t, g.mesh, 50_000, 0), tooltest.Must(rtu.FreeAddress(g.mesh.IP)), tooltest.Must(rtu.FreeAddress(g.mesh.IP))
+	taken := []net.Listener{tooltest.Must(net.Listen("tcp", scada)), tooltest.Must(net.Listen("tcp", metrics))}
+	missed := g.order("early", time.Second)
+	time.Sleep(time.Until(missed.GetExpires().AsTime()))
+	g.start(s.tables() + obeys("early", `device = "rtu", at = "coil 0"`) + obeys("late", `device = "rtu", at = "coil 1"`) + fmt.Sprintf(`
+		device.scada = { protocol = "modbus-server", address = %q }
+		health.missed = { device = "scada", at = "input 0", type = "uint16" }
+		metrics.address = %q
+	`, scada, metrics))
+	g.order("late", time.Minute)
+	g.Await("output confirmed")
+	g.Await("device scada cannot start")
+	for _, listener := range taken {
+		tooltest.Must(0, listener.Close())
+	}
+	awaitMetric(t, metrics, fmt.Sprintf(`qmesh_gateway_output_alarms{alarm="missed",at="coil 0",device="rtu",order=%q} 1`, missed.GetMotion().GetId()))
+	awaitMetric(t, metrics, `qmesh_gateway_health{point="bad_outputs"} 1`)
+	awaitPort(t, scada)
+	if s.commandsTo(0) != 0 || s.commandsTo(1) != 1 {
+		t.Errorf("the coils got %d and %d commands, want 0 and 1", s.commandsTo(0), s.commandsTo(1))
+	}
+}
+
+func TestMQTTCommandExpiresWithItsOrderAndOneThatIsDeniedIsReported(t *testing.T) {
+	t.Parallel()
+	need(t, "mosquitto_sub")
+	g, rights := newAlone(t), filepath.Join(t.TempDir(), "rights")
+	tooltest.Must(0, os.WriteFile(rights, []byte("topic read denied\ntopic readwrite open/#\n"), 0o600))
+	b := startBroker(t, g.mesh.IP, "acl_file "+rights)
+	var tables string
+	for name, place := range map[string]string{"denied": `at = "denied"`, "queued": `at = "open/queued"`, "json": `at = "open/json", payload = "json"`} {
+		tables += obeys(name, `device = "broker", `+place)
+	}
+	g.start(fmt.Sprintf("device.broker = { protocol = 'mqtt', address = %q }\n", b.address) + tables)
+
+	device := &subscriber{address: b.address, topic: "open/queued"}
+	brief, leave := context.WithCancel(t.Context())
+	device.attend(brief, leave)
+	queued := g.order("queued", 5*time.Second)
+	g.Await("order is unconfirmed")
+
+	g.order("denied", time.Minute)
+	g.Await("The PUBLISH is not authorized")
+	json := g.order("json", time.Minute)
+	g.Await("no device subscribes")
+	ip, port, _ := net.SplitHostPort(b.address)
+	harness.Start(t, nil, "mosquitto_sub", "-h", ip, "-p", port, "-t", "open/json").Await(
+		fmt.Sprintf(`{"value":1,"order":%q,"expires":"%s`, json.GetMotion().GetId(), json.GetExpires().AsTime().Format("2006-01-02T15:04:05")))
+
+	// The device comes back after the expiry. What it is sent next shows that nothing lay in its queue.
+	time.Sleep(time.Until(queued.GetExpires().AsTime()))
+	var subscribed sync.WaitGroup
+	subscribed.Add(1)
+	go device.attend(t.Context(), subscribed.Done)
+	subscribed.Wait()
+	harness.Start(t, nil, "mosquitto_pub", "-h", ip, "-p", port, "-q", "1", "-t", "open/queued", "-m", "7").Want(0)
+	hosttest.Eventually(t, "a message", func() bool { return len(device.History()) > 0 })
+	if first := device.History()[0].Value; first != 7 || strings.Contains(g.Output(), `at=denied value=1`+"\n") {
+		t.Errorf("the device first got %d, and the gateway says:\n%s", first, g.Output())
+	}
+}
+
+// Of seven, three ask for 30 MW, three for 60, and one is down.
+func TestLowerBoundShedsWhatAllWhoVotedAskFor(t *testing.T) {
+	t.Parallel()
+	hosts := strings.Fields("a b c d e f")
+	mesh := harness.New(t, "a-b b-c c-d d-e e-f f-g g-a a-d b-e c-f", "--period", "500ms", "--deadline", "2s")
+	mesh.Start(hosts...)
+	var stations []*station
+	for i, host := range hosts {
+		s := newStation(t, mesh, []uint32{49_300, 48_500}[i%2], 0)
+		stations = append(stations, s)
+		configure(t, mesh, host, s.tables()+`
+			[question.shed]
+			point = "frequency"
+			amounts = [0, 100, 10]
+			vote = [{ below = 49.0, choose = 60 }, { below = 49.5, choose = 30 }]
+			propose = { below = 49.5, retry = "1s" }
+			write = [{ device = "rtu", at = "coil 0", at_least = 30, value = 1 }, { device = "rtu", at = "coil 1", at_least = 40, value = 1 }]
+		`)()
+	}
+	for i, s := range stations {
+		hosttest.Eventually(t, "the breaker to open", func() bool { return s.commandsTo(0) > 0 })
+		if s.commandsTo(0) != 1 || s.commandsTo(1) != 0 {
+			t.Errorf("the breakers of %s got %d and %d commands, want 1 and 0", hosts[i], s.commandsTo(0), s.commandsTo(1))
+		}
+	}
+}
