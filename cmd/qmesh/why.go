@@ -58,7 +58,7 @@ func writeWhy(p *page, why *qmeshv1.WhyResponse, votes bool) {
 	for _, seat := range why.GetSeats() {
 		vote := "not counted: " + seat.GetNote()
 		if seat.GetCounted() {
-			vote = cmp.Or(seat.GetOption(), "abstained, or silent until its host's ballot left")
+			vote = cmp.Or(seat.GetOption(), seat.GetNote())
 		}
 		p.row(seat.GetAgent(), seat.GetHost(), vote)
 	}

@@ -84,8 +84,8 @@ func (e *explanation) writeSaved() {
 	}
 	e.verified("It holds the ballots of %d of %d hosts. Of their agents, %s.", r.Count.Members.Count(), len(r.Electorate.Members), strings.Join(votes, ", "))
 	if r.Count.Winner == tally.Undecided {
-		e.writeAgents(tally.Abstain, "These agents abstained: %s.")
-		e.writeAgents(tally.Silent, "These agents were silent: %s.")
+		e.writeAgents(tally.Abstain)
+		e.writeAgents(tally.Silent)
 	}
 	if r.Record.View > 0 {
 		e.verified("The opener did not finish the round. The voters closed it, in view %d.", r.Record.View)
@@ -111,7 +111,7 @@ func (e *explanation) writeReportedTime() {
 	e.claimed("This host takes no part in the authority, and does not know how soon the voters knew of it.")
 }
 
-func (e *explanation) writeAgents(choice int, format string) {
+func (e *explanation) writeAgents(choice int) {
 	var names []string
 	for seat, agent := range (tally.Agreement{Electorate: e.round.Electorate}).SeatAgents() {
 		if e.round.Count.Choices[seat] == choice {
@@ -119,8 +119,19 @@ func (e *explanation) writeAgents(choice int, format string) {
 		}
 	}
 	if len(names) > 0 {
-		e.verified(format, some(names))
+		e.verified("These agents %s: %s.", e.noVote(choice), some(names))
 	}
+}
+
+// noVote says what an agent did whose host gave a ballot with no option for it.
+func (e *explanation) noVote(choice int) string {
+	switch {
+	case choice == tally.Silent:
+		return "said nothing in time"
+	case e.round.Motion.Legacy:
+		return "abstained, or said nothing in time"
+	}
+	return "abstained"
 }
 
 // writeAbsent says who was missing. It reads only proofs and what was kept of the round, and not how
@@ -144,8 +155,8 @@ func (e *explanation) writeAbsent() {
 		for seat := 0; r.State == round.Saved && seat < len(member.Agents); seat++ {
 			view := &qmeshv1.SeatView{Agent: m.Agents[member.Agents[seat]].Name, Host: name, Counted: counted, Note: note}
 			choice := r.Count.Choices[member.FirstSeat+seat]
-			if view.Option = r.Motion.Name(choice); choice == tally.Silent {
-				view.Note = "silent: it had not voted when its host signed"
+			if view.Option = r.Motion.Name(choice); counted && choice < 0 {
+				view.Note = e.noVote(choice)
 			}
 			e.Seats = append(e.Seats, view)
 		}

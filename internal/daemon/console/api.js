@@ -3,8 +3,7 @@
 /**
  * The parts of the host's API that the console reads.
  * @typedef {{id: string, opened: string, deadline: string}} MotionView
- * @typedef {{authority: string, slot: string, state: string, late: boolean, winner: string, verdict?: string, learned?: string, motion?: MotionView,
- *   amount?: {median: string, low: string, high: string}}} RoundView
+ * @typedef {{authority: string, slot: string, state: string, late: boolean, winner: string, verdict?: string, learned?: string, motion?: MotionView}} RoundView
  * @typedef {{slot: string, state: string, late: boolean, undecided: boolean, opened: string, tookMs: number}} MarkView
  * @typedef {{kind: string, fromSlot: string, toSlot: string, rounds: number, partial: boolean}} IncidentView
  * @typedef {{name: string, state: string, reason: string, basis: string, dependents: string[], since?: string, evidence: boolean}} HostView

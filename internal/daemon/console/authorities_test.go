@@ -117,7 +117,7 @@ func TestOneConsoleCoversAllAuthoritiesTheirHistoryAndAPhone(t *testing.T) {
 	}
 
 	page.Click(`tr:has([title="feeder 7"]) .saved`)
-	page.Await("#detail", "the median vote is 40")
+	page.Await("#detail", `asked for at least "40"`)
 	if tally := downloaded(t, page, mesh); len(tally.GetOutcomes()) != 1 {
 		t.Errorf("the download holds %d outcomes", len(tally.GetOutcomes()))
 	}

@@ -79,12 +79,9 @@ function hostPanel(host, neighbours, network, open) {
 
 /** @param {WhyView} why @param {string} network @param {Openers} open */
 function roundPanel({ result, findings, missing }, network, open) {
-  const { authority, slot, amount } = result, saved = result.state === "STATE_SAVED";
+  const { authority, slot } = result, saved = result.state === "STATE_SAVED";
   const parts = [make("h2", "", `${authority}/${slot}: ${word(result.state)}${saved ? `, ${result.winner || word(result.verdict ?? "no winner")}` : ""}${result.late ? " (learned here late)" : ""}`)];
   if (result.motion) parts.push(make("p", "hint", `Opened at ${dateAndTime(Date.parse(result.motion.opened))}, in this browser's time zone.`));
-  if (amount) {
-    parts.push(make("p", "", badge("BASIS_VERIFIED"), ` Amount: the median vote is ${amount.median}. Whatever the missing agents would say, it lies from ${amount.low} to ${amount.high}.`));
-  }
   parts.push(...findings.map((f) => make("p", "", badge(f.basis), " ", f.text)));
   if (missing.length) parts.push(make("p", "", "Missing, shaded on the map: ", ...hostLinks(missing, open)));
   if (saved || result.state === "STATE_FAILED") parts.push(...downloadOffer(saved ? "tally" : "outcome", `${authority}-${slot}`, { round: { authority, slot } }, network));

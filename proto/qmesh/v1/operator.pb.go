@@ -1467,7 +1467,7 @@ type SeatView struct {
 	Counted bool `protobuf:"varint,3,opt,name=counted,proto3" json:"counted,omitempty"`
 	// Empty if it abstained or was not counted.
 	Option string `protobuf:"bytes,4,opt,name=option,proto3" json:"option,omitempty"`
-	// Why it was not counted, as far as this host can tell.
+	// Why it has no option, as far as this host can tell.
 	Note          string `protobuf:"bytes,5,opt,name=note,proto3" json:"note,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
