@@ -7,7 +7,15 @@ waits for the dial to fail. But a dead first name server takes 5 s, and a distan
 | --- | --- |
 | A timeout that doubles with each failure | After a long outage, healing would wait up to 30 s. Not built. |
 | The lower host dials patiently, and the higher one quickly | Fails where only one end can reach the other. Not built. |
-| A dial that reaches 2 s goes on for 30, beside fresh ones; names are looked up apart and remembered | Built. At most two dials for each neighbour. |
+| A dial that reaches 2 s goes on for 30, beside fresh ones; names are looked up apart and remembered | Built. At most two dials for each address. |
+
+**Taking a neighbour's addresses in turn** failed twice. A dial to a dead address held the one slow place, so a backup with a round trip of 700 ms was cut off at 2 s again and again: 65 s to fail over.
+And an address that led to another neighbour counted as a success, and replaced that neighbour's sound link. Each address now has its own two dials, and failing over to a round trip of 1.2 s takes 9 s.
+A dial looks at the key before it greets. Only one address is greeted at a time, since two that finish together leave each end holding the connection that the other closed.
+
+**A path that loses large packets** also loses the TLS handshake, which is over 1,400 bytes. Linux has no switch for MTU probing on one socket, but a dialler can ask for small segments both ways.
+Doing that after any stalled handshake would also hit the links of a host that was only paused, so it needs the kernel's word that the bytes went unacknowledged. We first looked only at retransmissions,
+and a test with a narrow veth never recovered: a packet that the machine itself drops counts as unsent.
 
 **A slow link was dropped as silent** while it was full. We first suspected heartbeats queueing behind data. But liveness was also noted above TLS, which gives
 nothing until a whole record has come, and 16 KiB take 5.5 s at 24 kbit/s. It is now noted beneath TLS, and the limit grows by four of the kernel's round trips. We made both changes at once,

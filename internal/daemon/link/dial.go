@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -18,6 +19,8 @@ const (
 	// A dial into a silent link must end soon, or healing waits for it; but a slow link needs time.
 	// So one that takes quickDial goes on beside the next, if no other is doing that.
 	quickDial = 2 * time.Second
+	// headStart is what each of a neighbour's addresses has on the next, so that the first is used if it works.
+	headStart = 250 * time.Millisecond
 	// lookUpEvery paces the look-ups of a neighbour's names while it cannot be reached.
 	lookUpEvery = 2 * time.Second
 	// warnAfter failures in a row are logged once.
@@ -29,19 +32,27 @@ type dialer struct {
 	*Links
 	peer     core.HostID
 	failures int
-	// waiting is set from the wish for a dial until that has ended or become the slow one.
-	waiting     bool
-	quick, slow context.CancelFunc
-	// turn picks among the addresses, and stays on one that has worked.
-	turn int
+	// waiting is set from the wish for a dial until try runs.
+	waiting bool
+	lanes   map[string]*lane
+	turn    turn
 	// resolved has the last answer for each name, which serves while the name servers do not.
 	resolved  map[string][]string
 	lookingUp map[string]bool
 }
 
+// lane holds the dials to one address, so that no address holds another up.
+type lane struct {
+	address     string
+	quick, slow *attempt
+	failures    int
+	// swallows says that the path has connected, and then lost the handshake's large packets.
+	swallows bool
+}
+
 func (l *Links) dialer(peer core.HostID) *dialer {
 	if l.dialers[peer] == nil {
-		l.dialers[peer] = &dialer{Links: l, peer: peer, resolved: map[string][]string{}, lookingUp: map[string]bool{}}
+		l.dialers[peer] = &dialer{Links: l, peer: peer, lanes: map[string]*lane{}, resolved: map[string][]string{}, lookingUp: map[string]bool{}}
 	}
 	return l.dialers[peer]
 }
@@ -70,71 +81,87 @@ func (d *dialer) after(wait time.Duration) {
 
 // cancel ends the dials under way.
 func (d *dialer) cancel() {
-	for _, cancel := range []context.CancelFunc{d.quick, d.slow} {
-		if cancel != nil {
-			cancel()
+	for _, ln := range d.lanes {
+		for _, a := range []*attempt{ln.quick, ln.slow} {
+			if a != nil {
+				a.cancel()
+			}
 		}
 	}
 }
 
+// try dials each address that has no quick dial under way.
 func (d *dialer) try() {
+	d.waiting = false
 	if d.Connected(d.peer) || !d.env.Manifest().Linked(d.self, d.peer) {
-		d.waiting = false
 		return
 	}
 	addresses := d.addresses()
 	if len(addresses) == 0 {
-		d.waiting = false
 		d.retry()
-		return
 	}
-	turn, isSlow := d.turn, false
-	d.turn++
+	maps.DeleteFunc(d.lanes, func(address string, ln *lane) bool {
+		return ln.quick == nil && ln.slow == nil && !slices.Contains(addresses, address)
+	})
+	for place, address := range addresses {
+		if d.lanes[address] == nil {
+			d.lanes[address] = &lane{address: address}
+		}
+		if ln := d.lanes[address]; ln.quick == nil {
+			d.begin(ln, time.Duration(place)*headStart)
+		}
+	}
+}
+
+func (d *dialer) begin(ln *lane, delay time.Duration) {
 	ctx, cancel := context.WithCancel(d.ctx)
-	d.quick = cancel
-	overdue := d.env.After(quickDial, func() {
-		if d.slow != nil {
+	a := &attempt{peer: d.peer, address: ln.address, small: ln.swallows, cancel: cancel, turn: &d.turn}
+	ln.quick = a
+	overdue := d.env.After(delay+quickDial, func() {
+		ln.swallows = ln.swallows || a.swallowed()
+		if ln.slow != nil {
 			cancel()
 			return
 		}
-		d.quick, d.slow, d.waiting, isSlow = nil, cancel, false, true
+		ln.quick, ln.slow = nil, a
 		d.retry()
 	})
 	d.running.Go(func() {
 		defer cancel()
-		c, err := d.dial(ctx, d.peer, addresses[turn%len(addresses)])
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
+		c, err := d.dial(ctx, a)
 		d.Post(func() {
 			overdue.Stop()
-			if isSlow {
-				d.slow = nil
+			if ln.slow == a {
+				ln.slow = nil
 			} else {
-				d.quick, d.waiting = nil, false
+				ln.quick = nil
 			}
-			d.dialled(turn, c, err)
+			d.dialled(ln, a, c, err)
 		})
 	})
 }
 
-func (d *dialer) dialled(turn int, c *connection, err error) {
+func (d *dialer) dialled(ln *lane, a *attempt, c *connection, err error) {
 	switch {
 	case err == nil:
-		d.turn = turn
+		if a.small {
+			d.log.Warn("a link came up with small packets, after large ones were lost; "+mtuCure, "neighbour", d.name(d.peer), "address", a.address)
+		}
+		ln.failures, ln.swallows = 0, false
 		d.cancel()
 		d.adopt(c)
-	case d.failures == warnAfter:
-		d.log.Warn("cannot connect to a neighbour", "neighbour", d.name(d.peer), "error", err)
+	case d.Connected(d.peer):
+		ln.failures, ln.swallows = 0, false
+	default:
+		if ln.failures++; ln.failures == warnAfter {
+			d.log.Warn("cannot connect to a neighbour", "neighbour", d.name(d.peer), "address", a.address, "error", err)
+		}
 	}
 	d.retry()
-}
-
-func (l *Links) dial(ctx context.Context, peer core.HostID, address string) (*connection, error) {
-	connecting, cancel := context.WithTimeout(ctx, greetingTimeout)
-	defer cancel()
-	raw, err := l.Dial(connecting, peer, address)
-	if err != nil {
-		return nil, err
-	}
-	return l.greet(ctx, raw, true)
 }
 
 // addresses lists where the neighbour may be, as far as its names are known, and has them looked up again.
@@ -161,7 +188,7 @@ func (d *dialer) lookUp(name string) {
 	d.lookingUp[name] = true
 	d.running.Go(func() {
 		ips, err := d.LookUp(d.ctx, name)
-		slices.Sort(ips) // Servers rotate their answers, and each address must get its turn.
+		slices.Sort(ips) // Servers rotate their answers, and the same address should come first.
 		d.Post(func() {
 			d.env.After(lookUpEvery, func() { delete(d.lookingUp, name) })
 			if err == nil {

@@ -35,7 +35,10 @@ const protocol = "qmesh/2"
 // dialledProtocols also names the earlier ones, only so that a dialler can say which its neighbour speaks.
 var dialledProtocols = []string{protocol, "qmesh/1"}
 
-var errOtherProtocol = errors.New("the neighbour runs another release; upgrade all hosts to the same one")
+var (
+	errOtherProtocol = errors.New("the neighbour runs another release; upgrade all hosts to the same one")
+	errStalled       = errors.New("the address takes the connection, but the handshake does not finish: the neighbour is stalled, or the path loses large packets; " + mtuCure)
+)
 
 // newTLSConfig presents the host's key in a certificate that it signed itself.
 // No authority or clock judges it: greet compares the peer's key with the manifest.
@@ -78,7 +81,7 @@ func (l *Links) accept(listener net.Listener) {
 		greetings[i] = cancel
 		l.running.Go(func() {
 			defer cancel()
-			if c, err := l.greet(greeting, raw, false); err != nil {
+			if c, err := l.greet(greeting, raw, nil); err != nil {
 				l.log.Debug("refused a connection", "from", raw.RemoteAddr(), "error", err)
 			} else {
 				l.Post(func() { l.adopt(c) })
@@ -88,11 +91,12 @@ func (l *Links) accept(listener net.Listener) {
 }
 
 // greet turns a socket into a connection to a neighbour, or closes it. It gives up when ctx ends.
-func (l *Links) greet(ctx context.Context, raw net.Conn, dialled bool) (*connection, error) {
+// dial is nil for a socket that was accepted.
+func (l *Links) greet(ctx context.Context, raw net.Conn, dial *attempt) (*connection, error) {
 	c := &connection{wake: make(chan struct{}, 1), began: l.env.Now(), opened: time.Now()}
 	watched := watchedConn{raw, c}
 	secure := tls.Server(watched, l.tls)
-	if dialled {
+	if dial != nil {
 		config := l.tls.Clone()
 		config.NextProtos = dialledProtocols
 		secure = tls.Client(watched, config)
@@ -107,17 +111,20 @@ func (l *Links) greet(ctx context.Context, raw net.Conn, dialled bool) (*connect
 	defer context.AfterFunc(ctx, c.close)()
 	timeout := time.AfterFunc(greetingTimeout, c.close)
 	defer timeout.Stop()
-	if err := l.introduce(c, secure, timeout); err != nil {
+	if err := l.introduce(c, secure, timeout, dial); err != nil {
+		if c.ctx.Err() != nil {
+			err = errStalled
+		}
 		c.close()
 		return nil, err
 	}
-	c.dialledByLower = dialled == (l.self < c.peer)
+	c.dialledByLower = (dial != nil) == (l.self < c.peer)
 	return c, nil
 }
 
 // introduce finds out who the peer is. Whoever has newer manifests hands them
 // over first, since they may be what makes the two hosts neighbours.
-func (l *Links) introduce(c *connection, secure *tls.Conn, timeout *time.Timer) error {
+func (l *Links) introduce(c *connection, secure *tls.Conn, timeout *time.Timer, dial *attempt) error {
 	if err := secure.HandshakeContext(c.ctx); err != nil {
 		return err
 	}
@@ -131,6 +138,11 @@ func (l *Links) introduce(c *connection, secure *tls.Conn, timeout *time.Timer) 
 	}
 	c.peerKey, c.manifestLimit = keys.Public(key), strangerManifestBytes
 	m := l.Manifests.Chain().Latest()
+	if dial != nil {
+		if err := dial.answeredBy(c.peerKey, l.Manifests.Chain()); err != nil {
+			return err
+		}
+	}
 	// One greeting of each neighbour may bring more, or a neighbour could fill memory with many at once.
 	if peer, known := m.HostByKey(c.peerKey); known && m.Linked(l.self, peer) {
 		if _, taken := l.greeted.LoadOrStore(peer, true); !taken {

@@ -72,11 +72,13 @@ func (p *peer) await(t *testing.T, want string) {
 type mesh struct {
 	*setup.Network
 	listeners []net.Listener
+	// dial is for the peers that start from now on.
+	dial func(context.Context, core.HostID, string) (net.Conn, error)
 }
 
 func newMesh(t *testing.T, edges string) mesh {
 	body := sim.Layout(edges)
-	var m mesh
+	m := mesh{dial: func(ctx context.Context, _ core.HostID, address string) (net.Conn, error) { return Dial(ctx, address) }}
 	var err error
 	for id := range body.Hosts {
 		listener, err := Listen("127.0.0.1:0")
@@ -101,8 +103,7 @@ func (m mesh) start(t *testing.T, id core.HostID, seed keys.Seed, chain *manifes
 	env.LinkUp.Watch(func(to core.HostID) { p.links.Write(to, []byte("from "+chain.Latest().Hosts[id].Name)) })
 	var err error
 	p.links, err = New(env, Options{
-		Seed: seed, Manifests: p, Listener: m.listeners[id], Post: l.Post,
-		Dial: func(ctx context.Context, _ core.HostID, address string) (net.Conn, error) { return Dial(ctx, address) },
+		Seed: seed, Manifests: p, Listener: m.listeners[id], Post: l.Post, Dial: m.dial,
 	})
 	if err != nil {
 		t.Fatal(err)

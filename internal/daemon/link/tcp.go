@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/netip"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -28,14 +30,35 @@ func limitBuffers(_, _ string, raw syscall.RawConn) error {
 	})
 }
 
+// smallPackets is the key in a dial's context that asks for segments of smallSegment bytes, which any IP path must carry.
+type smallPackets struct{}
+
+const smallSegment = 536
+
 // Dial opens the socket for a link.
 func Dial(ctx context.Context, address string) (net.Conn, error) {
-	dialer := net.Dialer{Control: limitBuffers, KeepAlive: -1}
+	dialer := net.Dialer{KeepAlive: -1, Control: func(network, address string, raw syscall.RawConn) error {
+		if ctx.Value(smallPackets{}) != nil {
+			// The kernel tells the other end, which then sends none larger either.
+			_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, smallSegment) })
+		}
+		return limitBuffers(network, address, raw)
+	}}
+	// Go remembers an interface's number for a minute, but one that is made again has another.
+	if at, err := netip.ParseAddrPort(address); err == nil && at.Addr().Zone() != "" {
+		if through, err := net.InterfaceByName(at.Addr().Zone()); err == nil {
+			address = netip.AddrPortFrom(at.Addr().WithZone(strconv.Itoa(through.Index)), at.Port()).String()
+		}
+	}
 	return socket.Wrap(dialer.DialContext(ctx, "tcp", address))
 }
 
 // Listen accepts the sockets for links. The machine need not have the address yet.
+// A socket at a link-local address would die with its interface, so for that it listens on all.
 func Listen(address string) (net.Listener, error) {
+	if at, err := netip.ParseAddrPort(address); err == nil && at.Addr().Zone() != "" {
+		address = ":" + strconv.Itoa(int(at.Port()))
+	}
 	config := net.ListenConfig{KeepAlive: -1, Control: func(network, address string, raw syscall.RawConn) error {
 		return errors.Join(limitBuffers(network, address, raw), socket.BindEarly(network, address, raw))
 	}}
@@ -43,14 +66,18 @@ func Listen(address string) (net.Listener, error) {
 	return socket.WrapListener(config.Listen(context.Background(), "tcp", address))
 }
 
-// roundTrip returns the kernel's estimate for a socket from Dial or Listen, and 0 for any other.
-func roundTrip(conn net.Conn) (trip time.Duration) {
+// kernelsView returns what the kernel knows of a socket from Dial or Listen, and zeros for any other.
+func kernelsView(conn net.Conn) (view unix.TCPInfo) {
 	if plain, ok := conn.(*socket.Conn); ok {
 		plain.Control(func(fd uintptr) {
 			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				trip = time.Duration(info.Rtt) * time.Microsecond
+				view = *info
 			}
 		})
 	}
-	return trip
+	return view
+}
+
+func roundTrip(conn net.Conn) time.Duration {
+	return time.Duration(kernelsView(conn).Rtt) * time.Microsecond
 }
