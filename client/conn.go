@@ -37,6 +37,9 @@ const (
 	longestPause = 200 * time.Millisecond
 )
 
+// deadAfter is how long a remote host's machine may leave data or probes unanswered.
+const deadAfter = 6 * time.Second
+
 // Conn is a connection to one host. Any number of agents and goroutines may share it, and their
 // votes and events then travel in common batches. Each Mail opens a connection of its own.
 type Conn struct {
@@ -69,8 +72,13 @@ func Dial(address string) (*Conn, error) {
 }
 
 // DialTLS is Dial for a host that serves its API under TLS at "host:port".
+// A connection that the network has dropped without a word is given up after about 6 s, and made again.
 func DialTLS(address string, config *tls.Config) *Conn {
-	return newConn("https://"+address, &http.Transport{TLSClientConfig: config, ForceAttemptHTTP2: true})
+	dialer := &net.Dialer{
+		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: deadAfter / 3, Interval: deadAfter / 6, Count: 4},
+		Control:         limitRetransmission,
+	}
+	return newConn("https://"+address, &http.Transport{DialContext: dialer.DialContext, TLSClientConfig: config, ForceAttemptHTTP2: true})
 }
 
 func newConn(url string, transport *http.Transport) *Conn {
