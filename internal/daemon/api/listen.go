@@ -26,7 +26,7 @@ func Listen(at endpoint.Endpoint, certFile, keyFile string) (listener net.Listen
 	var secure *tls.Config
 	switch {
 	case at.Network == "unix":
-		listener, err = listenUnix(at.Address)
+		listener, err = keepUnix(at.Address)
 	case certFile != "" || keyFile != "":
 		certificate := &renewable{certFile: certFile, keyFile: keyFile}
 		if err := certificate.refresh(); err != nil {
@@ -50,7 +50,7 @@ func Listen(at endpoint.Endpoint, certFile, keyFile string) (listener net.Listen
 	return listener, nil
 }
 
-func listenUnix(path string) (net.Listener, error) {
+func listenUnix(path string) (*net.UnixListener, error) {
 	if len(path) > maxSocketPath {
 		return nil, fmt.Errorf("%w: socket path %s has %d bytes, and the limit is %d", ErrBadAddress, path, len(path), maxSocketPath)
 	}
@@ -60,7 +60,7 @@ func listenUnix(path string) (net.Listener, error) {
 	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	listener, err := socket.WrapListener(net.Listen("unix", path))
+	listener, err := net.ListenUnix("unix", &net.UnixAddr{Net: "unix", Name: path})
 	if err != nil {
 		return nil, err
 	}

@@ -162,11 +162,9 @@ func (h *incarnation) run(ctx context.Context) (err error) {
 	h.env.Disk, h.env.Links, h.links = kept, links, links
 	h.node = h.Build(h.env, h.loop.Post)
 	h.node.Rounds.KeepFor = time.Duration(h.settings.ArchiveKeepS) * time.Second
-	closeLog, err := h.keepLog()
-	if err != nil {
-		return err
+	if !kept.Unreachable() {
+		defer h.keepLog()()
 	}
-	defer closeLog()
 	h.loop.Gathered = h.node.Relay.TakeFrames // Or a timeout could overtake the reply that came with it.
 	h.loop.Post(h.env.Started.Fire)
 

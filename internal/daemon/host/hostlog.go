@@ -1,7 +1,6 @@
 package host
 
 import (
-	"fmt"
 	"runtime"
 	"time"
 	"unsafe"
@@ -12,11 +11,12 @@ import (
 )
 
 // keepLog puts the node's blocks in the ring on disk, and returns the function that closes it.
-func (h *incarnation) keepLog() (func(), error) {
+func (h *incarnation) keepLog() func() {
 	dir := hostlog.In(h.Folder.Data())
 	ring, err := hostlog.Open(h.FS, dir, h.settings.LogBudgetMiB<<20, h.env.Log)
 	if err != nil {
-		return nil, fmt.Errorf("cannot open the log: %w", err)
+		h.env.Log.Error("cannot open the log; until the next start, only the latest blocks are kept, in memory", "cause", err)
+		return func() {}
 	}
 	h.node.Relay.Follow(dir.LastHead())
 	h.node.Witness.Log, h.node.Witness.Stopwatch = ring, cpuStopwatch
@@ -24,7 +24,7 @@ func (h *incarnation) keepLog() (func(), error) {
 		if err := ring.Close(); err != nil {
 			h.env.Log.Error("the end of the log may be lost", "cause", err)
 		}
-	}, nil
+	}
 }
 
 // cpuStopwatch reads the thread's CPU clock, since on a busy machine elapsed time is mostly waiting.

@@ -41,7 +41,9 @@ func (h *incarnation) serve(ctx context.Context, kept *store.Store) (stop func()
 	serving.Go(func() { h.keepServing(ctx, server, agents, listener) })
 	serving.Go(func() { h.keepServing(ctx, server, port{"console", h.settings.Console, server.ServeConsole}, nil) })
 	serving.Go(func() { h.notifySystemd(ctx) })
-	serving.Go(func() { server.WatchDisk(ctx, hostlog.In(h.Folder.Data()).Available) })
+	if !kept.Unreachable() {
+		serving.Go(func() { server.WatchDisk(ctx, hostlog.In(h.Folder.Data()).Available) })
+	}
 	return func() {
 		cancel()
 		serving.Wait()

@@ -15,13 +15,41 @@ const probeEvery = 2 * time.Second
 
 // diskFault reports whether an error is the disk's, and not that of the folder's owner or content.
 func diskFault(err error) bool {
-	for _, fault := range []syscall.Errno{syscall.EROFS, syscall.EIO, syscall.ENOSPC, syscall.EDQUOT, syscall.EUCLEAN, syscall.ENODEV, syscall.ESTALE} {
+	for _, fault := range []error{
+		errUnreachable, syscall.EROFS, syscall.EIO, syscall.ENOSPC, syscall.EDQUOT, syscall.EUCLEAN, syscall.ENODEV, syscall.ESTALE,
+	} {
 		if errors.Is(err, fault) {
 			return true
 		}
 	}
 	return false
 }
+
+var errUnreachable = errors.New("its folder cannot be reached")
+
+// reach makes the folder if need be, and lists it. A mount whose server has gone fails in many ways, or never answers.
+func reach(dir string) error {
+	answer := make(chan error, 1)
+	go func() {
+		err := os.MkdirAll(dir, 0o750)
+		if _, unlisted := os.ReadDir(dir); err == nil || errors.Is(err, os.ErrExist) {
+			err = unlisted
+		}
+		answer <- err
+	}()
+	select {
+	case err := <-answer:
+		if err == nil || errors.Is(err, os.ErrPermission) {
+			return err
+		}
+		return fmt.Errorf("%w: %w", errUnreachable, err)
+	case <-time.After(stuckAfter):
+		return fmt.Errorf("%w: no answer in %v", errUnreachable, stuckAfter)
+	}
+}
+
+// Unreachable reports whether the store does without its folder, which nothing else should touch either.
+func (s *Store) Unreachable() bool { return errors.Is(s.files.absent, errUnreachable) }
 
 // probe returns nil if the folder can take an empty store.
 func probe(dir string) error {

@@ -176,7 +176,7 @@ func (b *base) close() (err error) {
 		return err
 	}
 	// A file system that has just failed makes a sound file unreadable too.
-	if err := probe(filepath.Dir(b.path)); diskFault(err) && !errors.Is(err, syscall.ENOSPC) {
+	if err := probe(filepath.Dir(b.path)); diskFault(err) && !full(err) {
 		return err
 	}
 	aside := fmt.Sprintf("%s.damaged-%d", b.path, time.Now().UnixNano())

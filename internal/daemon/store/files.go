@@ -145,11 +145,11 @@ func (f *files) settle() error {
 // room too: a quarter for the certificate, whose sync is awaited, and a quarter for deleting.
 func (f *files) tendReserve(written error, awaited, deleting bool) error {
 	switch {
-	case errors.Is(written, syscall.ENOSPC) && deleting:
+	case full(written) && deleting:
 		f.shrinkReserve(0)
-	case errors.Is(written, syscall.ENOSPC) && awaited && !f.reserved:
+	case full(written) && awaited && !f.reserved:
 		f.shrinkReserve(f.reserveBytes / 4)
-	case errors.Is(written, syscall.ENOSPC):
+	case full(written):
 		f.shrinkReserve(f.reserveBytes / 2)
 	case written == nil && !f.reserved:
 		f.reserve(f.reserveBytes)
@@ -185,20 +185,29 @@ func (f *files) reserveWhatFits() {
 }
 
 // reserve takes a reserve of some size, unless that would leave no room for a checkpoint.
-// A file system that cannot reserve space counts as having it.
+// A file system that cannot reserve space is reported, and counts as having it.
 func (f *files) reserve(size int64) bool {
 	before := f.reserveSize()
-	if size != f.ReserveBytes || size != before {
+	var held unix.Stat_t
+	_ = unix.Stat(f.reservePath(), &held) // It may not have been made. A sparse copy has the length and no blocks.
+	if size != f.ReserveBytes || size != before || held.Blocks*512 < size {
 		file, err := os.OpenFile(f.reservePath(), os.O_CREATE|os.O_WRONLY, 0o600)
 		if err == nil {
-			err = unix.Fallocate(int(file.Fd()), 0, 0, size+min(size, checkpointBytes))
+			if size > 0 {
+				err = unix.Fallocate(int(file.Fd()), 0, 0, size+min(size, checkpointBytes))
+			}
 			err = errors.Join(err, file.Truncate(size), file.Close())
 		}
-		if errors.Is(err, syscall.ENOSPC) {
-			_ = os.Truncate(f.reservePath(), before) // It may not have been made.
+		if full(err) {
+			_ = os.Truncate(f.reservePath(), min(before, held.Blocks*512))
 			return false
+		} else if err != nil {
+			f.Log.Warn("cannot reserve space; once the disk is full, this host can neither save tallies nor prune", "error", err)
 		}
 	}
 	f.reserved, f.reserveBytes = true, size
 	return true
 }
+
+// full reports whether a write met the end of the disk, or of a quota.
+func full(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }

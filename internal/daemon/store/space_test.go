@@ -142,6 +142,27 @@ func TestAStartReadsASampleOfALargeTreeAndSomeStartFindsALoop(t *testing.T) {
 	}
 }
 
+func TestAReserveThatWasCopiedSparselyIsMadeReal(t *testing.T) {
+	b := newBench(t)
+	path := b.files.reservePath()
+	if err := errors.Join(os.Truncate(path, 0), os.Truncate(path, b.files.ReserveBytes)); err != nil {
+		t.Fatal(err)
+	}
+	b.reopen("", nil)
+	var held syscall.Stat_t
+	if err := syscall.Stat(path, &held); err != nil || held.Blocks*512 < b.files.ReserveBytes {
+		t.Errorf("the reserve holds %d blocks: %v", held.Blocks, err)
+	}
+}
+
+func TestAQuotaSpendsTheReserveAsAFullDiskDoes(t *testing.T) {
+	b := newBench(t)
+	b.fail = func() error { return syscall.EDQUOT }
+	if b.sync() == nil || b.files.reserveSize() != b.files.ReserveBytes/2 {
+		t.Errorf("%d bytes of the reserve are still held", b.files.reserveSize())
+	}
+}
+
 type readOnly struct{ disk.OS }
 
 func (readOnly) Open(string) (disk.File, error) { return nil, syscall.EROFS }

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -119,7 +118,7 @@ func Open(loop Loop, options Options) (*Store, error) {
 }
 
 func (s *Store) open(options Options) (err error) {
-	if err := os.MkdirAll(options.Dir, 0o750); err != nil {
+	if err := reach(options.Dir); err != nil {
 		return err
 	}
 	if err := disk.SyncDir(filepath.Dir(options.Dir)); err != nil {
