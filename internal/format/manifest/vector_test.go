@@ -26,6 +26,10 @@ func TestTheManualsVectorStillHolds(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	published, err := os.ReadFile("../../../docs/formats/vectors/two-hosts.hex")
+	if want := hex.EncodeToString(m.File()); err != nil || strings.Join(strings.Fields(string(published)), "") != want {
+		t.Errorf("two-hosts.hex is not %s (%v)", want, err)
+	}
 	for _, want := range []string{m.NetworkID().String(), hex.EncodeToString(statement.Encode())} {
 		if !strings.Contains(string(page), want) {
 			t.Errorf("the page lacks %s", want)

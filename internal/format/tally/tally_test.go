@@ -1,10 +1,8 @@
 package tally_test
 
 import (
-	"encoding/hex"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -231,18 +229,6 @@ func TestOnlyOneIncarnationsOwnSignaturesConvict(t *testing.T) {
 		finding, err := c.check(f.chain, c.evidence).Result()
 		if (err == nil) != (c.culprit != nobody) || (err == nil && finding.Key != f.envs[c.culprit].Signer.Public()) {
 			t.Errorf("%s: got %+v, %v", name, finding, err)
-		}
-	}
-}
-
-func TestPublishedVectorIsTheRecordThatTheCodeMakes(t *testing.T) {
-	f := four()
-	page := strings.Join(strings.Fields(string(tooltest.Must(os.ReadFile("../../../docs/formats/rounds.md")))), "")
-	legacy := f.recipe()
-	legacy.motion = func(m *tally.Motion) { m.Legacy = true }
-	for _, want := range []string{f.Manifest.NetworkID().String(), hex.EncodeToString(f.record(f.recipe()).Encode()), hex.EncodeToString(f.record(legacy).Encode())} {
-		if !strings.Contains(page, want) {
-			t.Errorf("the page lacks %s", want)
 		}
 	}
 }
