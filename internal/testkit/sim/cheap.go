@@ -4,8 +4,10 @@ import (
 	"encoding/binary"
 	"slices"
 	"strconv"
+	"sync"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
 
 // Cheap is a signature suite with the algebra of the real one and none of its
@@ -75,8 +77,38 @@ func (cheap) Check(claims ...keys.Claim) bool {
 		for seat := range claim.Seats.All() {
 			key += roster[seat]
 		}
-		return claim.Sum != share(key*(word(claim.Digest[:])|1))
+		return claim.Sum != share(key*(word(claim.Digest[:])|1)) || (key == 0 && !zeroSumsCount())
 	})
+}
+
+// zeroSumsCount asks the real suite about keys that cancel, so that simulations follow its rule.
+var zeroSumsCount = sync.OnceValue(func() bool {
+	signer, digest := keys.Standard.NewSigner(keys.Seed{}), keys.Hash{}
+	key, share := signer.SeatKey(0), signer.SignShare([]int{0}, digest)
+	const sign = 0x20 // This bit of a compressed point negates it.
+	oppositeKey, oppositeShare := key, share
+	oppositeKey[0], oppositeShare[0] = key[0]^sign, share[0]^sign
+	sum, err := keys.Standard.Add(share, oppositeShare)
+	return err == nil && keys.Standard.Check(keys.Claim{Roster: keys.Standard.NewRoster([]keys.SeatKey{key, oppositeKey}), Seats: wire.Bits{0b11}, Digest: digest, Sum: sum})
+})
+
+// Opposite returns a signer of Cheap with own's host key, and the seat keys that cancel other's.
+func Opposite(own, other keys.Signer) keys.Signer { return opposite{own, other} }
+
+type opposite struct {
+	keys.Signer
+	other keys.Signer
+}
+
+func (o opposite) SeatKey(seat int) keys.SeatKey {
+	key := o.other.SeatKey(seat)
+	binary.BigEndian.PutUint64(key[:], -word(key[:]))
+	return key
+}
+
+func (o opposite) SignShare(seats []int, digest keys.Hash) keys.Share {
+	theirs := o.other.SignShare(seats, digest)
+	return share(-word(theirs[:]))
 }
 
 func (s cheapSigner) Public() keys.Public     { return keys.Public(s) }

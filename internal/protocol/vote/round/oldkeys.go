@@ -8,25 +8,17 @@ import (
 	pacing "github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
 
-// forgetReplacedKeys drops what this host remembers of each host that has a new key. It may be an intruder's doing.
-func (s *Service) forgetReplacedKeys() {
-	before := s.manifest
-	s.manifest = s.env.Manifest()
-	for i := range before.Hosts {
-		host := core.HostID(i)
-		if before.Hosts[host].Key == s.manifest.Hosts[host].Key {
-			continue
-		}
-		delete(s.budgets, host)
-		maps.DeleteFunc(s.inlets, func(from inlet, _ pacing.Allowance) bool { return from.origin == host })
-		s.each(func(a *authority) {
-			delete(a.rota.claims, host)
-			delete(a.rota.timely, host)
-			delete(a.orphans, host)
-			delete(a.omissions.byOpener, host)
-			maps.DeleteFunc(a.holdUps, func(by holder, _ holdUp) bool { return by.opener == host })
-		})
-	}
+// forgetKey drops what this host remembers of one that has a new key. It may be an intruder's doing.
+func (s *Service) forgetKey(host core.HostID) {
+	delete(s.budgets, host)
+	maps.DeleteFunc(s.inlets, func(from inlet, _ pacing.Allowance) bool { return from.origin == host })
+	s.each(func(a *authority) {
+		delete(a.rota.claims, host)
+		delete(a.rota.timely, host)
+		delete(a.orphans, host)
+		delete(a.omissions.byOpener, host)
+		maps.DeleteFunc(a.holdUps, func(by holder, _ holdUp) bool { return by.opener == host })
+	})
 }
 
 // oldKeysKeptFor is how long after the last handover a host keeps its rotated keys. Others may still have slots to close.

@@ -30,7 +30,6 @@ type Service struct {
 	Rolls core.Event[RollCall]
 
 	env       *core.Env
-	manifest  *manifest.Manifest // The one whose keys the tables below are for.
 	gatherer  *gather.Gatherer
 	learner   learner
 	checker   checker
@@ -48,7 +47,7 @@ type Service struct {
 // New returns the service of env's host.
 func New(env *core.Env, gatherer *gather.Gatherer) *Service {
 	s := &Service{
-		env: env, manifest: env.Manifest(), gatherer: gatherer, spoilers: map[tally.Slot]wire.Bits{}, authorities: map[manifest.AuthorityID]*authority{},
+		env: env, gatherer: gatherer, spoilers: map[tally.Slot]wire.Bits{}, authorities: map[manifest.AuthorityID]*authority{},
 		known: map[manifest.AuthorityID]*terms{}, budgets: map[core.HostID]pacing.Allowance{}, inlets: map[inlet]pacing.Allowance{},
 		leases: map[manifest.AuthorityID]*lease{}, learner: learner{waiting: map[core.HostID]int{}},
 	}
@@ -58,7 +57,7 @@ func New(env *core.Env, gatherer *gather.Gatherer) *Service {
 	s.watchTurns()
 	prepared := env.CatchUp.Need("electorates' keys")
 	env.Started.Watch(func() { s.start(prepared) })
-	env.ManifestChanged.Watch(s.forgetReplacedKeys)
+	env.OnNewKey(s.forgetKey)
 	env.ManifestChanged.Watch(s.join)
 	env.CatchUp.Done.Watch(func() { s.each((*authority).caughtUp) })
 	env.StandingChanged.Watch(func() { s.each((*authority).reconsider) })

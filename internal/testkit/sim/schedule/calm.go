@@ -242,6 +242,7 @@ func (a authority) demandOutcomes(healthy []core.HostID, last uint64) {
 	}) {
 		a.broke("T3", "host %d has no outcome for slot %d of authority %d, although hosts %v can close it: %s", host, open.Slot, a.id, healthy, open.Reason)
 	}
+	a.checkStatus(healthy)
 	reader := pick(a.Rand, healthy...)
 	for _, r := range a.demandListing(reader) {
 		if v := a.outcomes.decided[place{a.id, r.Slot}]; v != nil && v.Saved() && r.Slot <= last && a.closable(healthy, r.Slot) {

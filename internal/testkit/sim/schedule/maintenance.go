@@ -16,7 +16,7 @@ import (
 // waits for the mesh to recover from the last. Together they replace all that a promise first rested on.
 func (w *world) maintain(healthy []core.HostID) {
 	a := w.anyAuthority()
-	if !a.live(healthy) {
+	if !a.live(healthy) || a.abuseOffice(healthy) {
 		return
 	}
 	switch w.Rand.IntN(8) {
