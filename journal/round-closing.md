@@ -1,3 +1,5 @@
+The earned share, and all that read the overload, are replaced: see [closing-share.md](closing-share.md).
+
 # Closers: who, when, and how hard to try
 
 ## Closers by the clock

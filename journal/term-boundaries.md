@@ -1,3 +1,5 @@
+The unsigned questions of "Asking before stopping" are replaced: see [signed-readiness.md](signed-readiness.md).
+
 # Where a term ends
 
 ## Problem

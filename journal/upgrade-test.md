@@ -17,3 +17,9 @@ close the locked slot, and one is quarantined. With five, the slot rightly stays
 
 The old commands and the old example agents were also run by hand against new hosts, on a network that old hosts had been running: every command
 gave its usual answer, and the old `qmesh verify` accepted the new hosts' export and archive.
+
+## Version 2
+
+The second network is written by the same steps, with four more rounds, and takes 336 kB. Its amounts, one saved and one locked, win on three votes
+of seven, which only version 2's median allows. One undecided tally is three to three with a host missing, which a new round would call inconclusive.
+So counting any of them by today's rule fails the test.

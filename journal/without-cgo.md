@@ -1,3 +1,5 @@
+The masking of keys under "Constant time" is replaced: see [seat-keys.md](seat-keys.md).
+
 # Pairings without a C compiler
 
 **Problem.** An agent that moves a breaker must check evidence itself, and many are built for Windows or a small ARM board. `verify` needed cgo for blst.

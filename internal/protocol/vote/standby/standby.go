@@ -1,6 +1,16 @@
-// Package standby says which of an authority's hosts may open a slot. A slot's number names its
-// owner, a host that wants slots claims them ahead, and a slot goes to its first claimant, counted
-// from the owner. Safety does not rest on any of this. docs/standbys.md has the rules.
+// Package standby says which of an authority's hosts may open a slot. Safety rests on none of this.
+//
+//  1. A slot's number, modulo the number of hosts, names its owner.
+//  2. A host with a proposal that must wait floods a claim, for the slots from the first that it can reach in time up to
+//     the next that it owns. It repeats that in the period before each, until the other hosts have answered.
+//  3. A slot goes to its first claimant, counted from the owner.
+//  4. An unclaimed slot goes to the acting host, which opened the newest round, or saved last if that round found no quorum.
+//  5. A host that hears a better claim floods an answer: it yields the slot.
+//  6. The opener of the last tally opens at once, unless it has yielded since. Another host opens once that one has yielded,
+//     or all have if a round found no quorum. Without an answer it first listens for a rival, since claims are lost in a partition.
+//  7. A host that opens gives back the rest of its claim, but for the slot that it owns.
+//
+// A voter applies only rule 3, to the claims that it heard in time, and never waits for a host that might still come.
 package standby
 
 import (

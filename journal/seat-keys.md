@@ -1,0 +1,40 @@
+# Seat keys: constant time, and keys that cancel
+
+## Signing
+
+**Problem.** gnark-crypto multiplies in variable time. We split each key into a random factor of 63 bits and the rest, and thought that
+enough. But whoever reads the long factor from one trace finds the short one from the public key, in about 2³² steps. That was found by reading, and no attack was run.
+
+One core of a shared AMD EPYC, in µs, the median of three runs:
+
+| Option | Hash | Multiply and encode | Sum | Verdict |
+| --- | --: | --: | --: | --- |
+| A mask of 63 bits | 95 | 125 | 220 | the fault |
+| A mask of full width | 95 | 203 | 298 | A trace that gives one factor can give both |
+| circl, on gnark-crypto's hash | 95 | 110 + 188 + 20 | 413 | circl checks the subgroup of each point that it is handed |
+| **circl, with its own hash** | 115 | 188 + 20 | 323 | Chosen |
+| blst | | | | Needs cgo ([without-cgo.md](without-cgo.md)) |
+| A ladder of our own | | | | Not built. gnark-crypto's field additions branch, so it would need a field of our own too |
+
+So a share costs 100 µs more, and 25 more than the wide mask. A round has three in a row, which is 0.3 ms. The signer hands its hash to the checker's
+cache, so the digest is still hashed once. We expected constant time to cost far more than the wide mask, and it did not.
+
+circl reduces bytes to a scalar with `math/big`, so `reduce` does that with its field operations. The test against blst shows that keys and signatures are unchanged.
+We did not measure timing leaks: constant time is circl's claim, and a test keeps other arithmetic out of `keys/seat.go`.
+
+## Keys that cancel
+
+**Problem.** Two hosts enrol k and −k, with true proofs of possession. When they alone make a choice, its true sum is the group's zero, which we
+refused. The hunt then assumed that one half was bad because the other was good, and blamed honest ballots. No round was saved.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse such keys at enrolment | Any subset can cancel, and finding one is a knapsack problem |
+| Leave one of the ballots out | The opener would choose among true ballots, and a quorum may need both |
+| **Accept zero where the keys add up to zero** | Chosen. The check is then linear: true shares always make a true sum |
+
+A zero sum rests on nobody's word, but only seats whose private keys one party knows can cancel, so it speaks only for that party's seats.
+The hunt now checks each half, and so blames only a share that has failed alone.
+
+One host whose *own* seats cancel could be convicted under the old rule, and such a proof may be stored. Calling it false now would convict those who vouch
+for it. No honest host has such keys, so that ballot still convicts.
