@@ -41,11 +41,11 @@ type releasedRound struct {
 }
 
 func (round releasedRound) keepsItsVerdict(result *client.Result) bool {
-	winner := "shed"
+	winner, verdict := "shed", client.Won
 	if round.Undecided {
-		winner = ""
+		winner, verdict = "", client.Undecided
 	}
-	return result.GetState() == client.Saved && result.GetMotion().GetId() == round.ID && result.GetWinner() == winner
+	return result.GetState() == client.Saved && result.GetMotion().GetId() == round.ID && result.GetWinner() == winner && result.GetVerdict() == verdict
 }
 
 // verdict is what qmesh verify says of the round.
