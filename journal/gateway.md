@@ -1,3 +1,5 @@
+Replaced by [gateway-outputs.md](gateway-outputs.md): voters no longer abstain, an event can have several orders, and the libraries have changed.
+
 # One order for one event
 
 **Problem.** An authority has several proposers so that one may fail. All see the same sag within milliseconds, on different hosts, and a host can

@@ -14,7 +14,7 @@ func newGridCommand() *cobra.Command {
 	var keep bool
 	cmd := &cobra.Command{
 		Use:   "grid",
-		Short: "Watch a small grid lose a generator and shed the right load once, while one host lies",
+		Short: "Watch a small grid lose two generators, shed load in two stages and restore it, while one host lies",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			dir, err := os.MkdirTemp("", "qmesh-grid-")

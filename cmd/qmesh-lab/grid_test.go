@@ -5,15 +5,15 @@ import (
 	"testing"
 )
 
-func TestGridShedsWhatWasLostOnceWhileAHostLies(t *testing.T) {
+func TestGridShedsInTwoStagesAndRestoresWhileAHostLies(t *testing.T) {
 	t.Parallel()
 	output := wantStatus(t, lab(t, "grid"), 0)
-	for _, line := range []string{"has sagged", "orders 40 MW", "ridge is quarantined", "is back at", "on one command each"} {
+	for _, line := range []string{
+		"ridge is quarantined", "harbour, mill, quarry open their breakers: 30 MW", "ferry, orchard, dunes open their breakers: 60 MW",
+		"orders restore", "harbour, quarry, ferry, orchard, dunes close their breakers", "on one command each",
+	} {
 		if !strings.Contains(output, line) {
 			t.Errorf("the story lacks %q:\n%s", line, output)
 		}
-	}
-	if opened := strings.Count(output, "opens its breaker"); opened != 4 {
-		t.Errorf("%d commands to breakers, want 4:\n%s", opened, output)
 	}
 }

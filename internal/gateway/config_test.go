@@ -48,7 +48,7 @@ func TestExampleLoadsHoweverItWasSaved(t *testing.T) {
 		"on Windows":         "\ufeff" + strings.ReplaceAll(text, "\n", "\r\n"),
 		"as UTF-16":          utf16,
 		"with capitals":      strings.NewReplacer(`"modbus"`, `"Modbus"`, `"input 0"`, `"Input  0"`, `"uint16"`, `"UINT16"`, "scale =", "Scale =", `"30s"`, `"30 S"`).Replace(text),
-		"with every default": regexp.MustCompile(`(?m)^# (\w+ = [^\n]*)$`).ReplaceAllString(strings.Replace(text, "# ca_file", "## ca_file", 1), "$1"),
+		"with every default": regexp.MustCompile(`(?m)^# (\w+ = [^\n]*)$`).ReplaceAllString(strings.NewReplacer("# ca_file", "## ca_file", "# cert_file", "## cert_file", "# key_file", "## key_file").Replace(text), "$1"),
 	} {
 		g, err := load(t, text)
 		if err != nil || g.Summary() != example(t).Summary() {
@@ -81,14 +81,14 @@ func TestEachMistakeIsRefusedWithItsLineOrKey(t *testing.T) {
 		{"scale = 0.001", "scale = 0", "point.frequency.scale: "},
 		{"[45, 55]", "[55, 45]", "point.frequency.valid: "},
 		{"t1/oil", "+/oil", "point.oil.at: "},
-		{`point = "oil"`, `point = "Oil"`, `question.cooling.point: "Oil" is not one of ["frequency" "oil"]`},
+		{`point = "oil"`, `point = "Oil"`, `question.cooling.point: "Oil" is not one of ["feeder_lockout" "feeder_open" "frequency" "oil"]`},
 		{"[0, 100, 5]", "[0, 100, 7]", "question.shed.amounts: steps of 7"},
 		{`["start", "stop", "hold"]`, `["start"]`, "question.cooling.options: "},
 		{"choose = 60", "choose = 62", `question.shed.vote[1].choose: "62" is not one of`},
 		{"below = 49.0", "below = 49.7", "question.shed.vote[2].choose: an earlier row holds"},
 		{"below = 49.0", "below = nan", "question.shed.vote[1].below: "},
 		{"below = 49.5\n", "\n", "question.shed.propose.below: give below, above or both"},
-		{`otherwise = "hold"`, "", "question.cooling.otherwise: it is missing"},
+		{`otherwise = "hold"`, "", "question.restore.otherwise: it is missing"},
 		{`"coil 0"`, `"discrete 0"`, "question.shed.write[1].at: only a coil or a holding register"},
 		{"value = 1    ", "value = 2", "question.shed.write[1].value: coil 0 holds 0 to 1"},
 		{"at_least = 30", "at_least = 300", "question.shed.write[1].at_least: no amount reaches it"},
@@ -97,6 +97,11 @@ func TestEachMistakeIsRefusedWithItsLineOrKey(t *testing.T) {
 		{`when = "stop"`, `when = "start"`, "question.cooling.write[2].at: an earlier row writes there too"},
 		{"device = \"rtu\"\nat = \"coil 0\"", "device = \"scada\"\nat = \"coil 0\"", "cannot carry orders"},
 		{`"input 8", type = "uint16"`, `"input 8", type = "float32"`, "overlaps what health.quarantined writes, in input 9"},
+		{`confirm = "feeder_open"`, `confirm = "open"`, `question.shed.write[1].confirm: "open" is not one of`},
+		{`# cert_file`, `cert_file`, "device.broker.cert_file: give both"},
+		{`payload = "json"`, `payload = "xml"`, "question.shed.write[2].payload: "},
+		{`"127.0.0.1:7390"`, `"7390"`, "metrics.address: "},
+		{"# other_authorities = []", `other_authorities = ["main"]`, "mesh.other_authorities: name each once"},
 		{"suspect =", "suspects =", "health.suspects.at: the health points are"},
 	} {
 		before, after, found := strings.Cut(string(Example), c.old)

@@ -84,7 +84,7 @@ func loadWith(path string, log *slog.Logger, known map[string]func(field.Setting
 			each("question", g.questions, g.checkRestores), each("health", c.Health, g.addHealth))
 	}
 	if _, ok := field.OneSpelling(g.metrics); !ok && g.metrics != "" {
-		err = errors.Join(err, fmt.Errorf(`metrics.address: %q is not a host and a port, such as "127.0.0.1:7381"`, g.metrics))
+		err = errors.Join(err, fmt.Errorf(`metrics.address: %q is not a host and a port, such as "127.0.0.1:7390"`, g.metrics))
 	}
 	if err != nil {
 		return nil, under(path+": ", err)

@@ -39,21 +39,36 @@ func (g *Gateway) keep(ctx context.Context, o *output) {
 func (g *Gateway) wantedOf(o *output) (*wanted, *write) {
 	e := g.ledger.event(o.subject)
 	w := e.Outputs[o.key()]
-	if w == nil || w.Released || g.questions[w.Question] == nil {
-		return nil, nil
+	var row *write
+	if w != nil {
+		row = g.rowFor(o, w.orderRef)
 	}
-	q := g.questions[w.Question]
-	row := q.writeTo(o, w.Winner)
-	if row == nil || row.values[w.Winner] != w.Value { // The file has been edited since.
+	if row == nil || row.values[w.Winner] != w.Value {
+		// The file may have been edited since the newest order came, as to mend a device's address.
+		row = g.rowFor(o, e.orderRef)
+		if row == nil || time.Now().After(e.Expires) {
+			return nil, nil
+		}
+		w = row.want(e.orderRef, nil, false)
+		e.Outputs[o.key()] = w
+	}
+	if w.Released {
 		return nil, nil
 	}
 	// Once an event is over, people are free to undo by hand what it did.
 	over := time.Since(w.Expires) > watchFor || (e.Cleared && !w.ByHand && w.Stage == taken)
-	if over && time.Now().After(w.Expires) && (q.restoring() || q.asked() == "") {
+	if over && time.Now().After(w.Expires) && (row.question.restoring() || row.question.asked() == "") {
 		w.Released = true
 		return nil, nil
 	}
 	return w, row
+}
+
+func (g *Gateway) rowFor(o *output, order orderRef) *write {
+	if q := g.questions[order.Question]; q != nil {
+		return q.writeTo(o, order.Winner)
+	}
+	return nil
 }
 
 // step reads an output back, writes it if that is called for, and returns the time until the next step.

@@ -107,6 +107,22 @@ func TestRestartWritesOnlyTheOutputsThatAreNotDone(t *testing.T) {
 	})
 }
 
+func TestOrderInForceReachesAnOutputWhoseAddressIsMended(t *testing.T) {
+	for down, commands := range map[time.Duration]string{second: "b=1", validFor: ""} {
+		onBench(t, breakerTables, func(b *bench) {
+			b.with(func() { b.answer = field.ErrNotSent })
+			b.order("breaker", "open")
+			b.want(second, "", missed)
+			b.stop()
+			time.Sleep(down)
+			b.answer = nil
+			tooltest.Must(0, os.WriteFile(b.path, []byte(benchTables+strings.ReplaceAll(breakerTables, `"a"`, `"b"`)), 0o600))
+			b.start()
+			b.want(second, commands, "")
+		})
+	}
+}
+
 func TestNothingIsWrittenUntilEveryAuthorityIsReadOrWhileItCannotBeRecorded(t *testing.T) {
 	onBench(t, breakerTables, func(b *bench) {
 		b.g.unread.Store(1)

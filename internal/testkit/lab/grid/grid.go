@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -27,10 +28,11 @@ import (
 
 const (
 	authority = "main"
-	// waitLimit bounds the whole demonstration. It watches for afterwards once the frequency is back, in case a breaker is told again.
-	waitLimit, afterwards = time.Minute, 3 * time.Second
-	recoveredHertz        = 49.95
-	lookEvery             = 50 * time.Millisecond
+	// waitLimit bounds the whole demonstration. It watches for afterwards once the load is back, in case a breaker is told again.
+	waitLimit, afterwards = 90 * time.Second, 2 * time.Second
+	// Two generators trip. The gateways' table sheds firstMW for the first, and deepMW in all for both.
+	firstMW, secondMW, deepMW = 30, 50, 60
+	lookEvery                 = 50 * time.Millisecond
 )
 
 type demo struct {
@@ -44,8 +46,8 @@ type demo struct {
 	printing sync.Mutex
 }
 
-// Run makes dir, plays the event and tells of it on out. It returns an error unless exactly the lost power
-// is shed, each breaker is told once, and the liar is proved guilty. The program must answer hostproc.Subcommand.
+// Run makes dir, plays the event and tells of it on out. It returns an error unless the load is shed in two stages and
+// restored, no breaker is told anything twice, and the liar is proved guilty. The program must answer hostproc.Subcommand.
 func Run(ctx context.Context, dir string, out io.Writer) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, waitLimit)
 	defer cancel()
@@ -67,13 +69,18 @@ func Run(ctx context.Context, dir string, out io.Writer) (err error) {
 	go func() { told <- d.narrate(ctx, observer) }()
 
 	d.tripped.Store(new(time.Now()))
-	d.power.loseGenerator()
-	d.say("a %d MW generator trips", lostMW)
-	d.await(ctx, func(hertz float64) bool { return hertz < nominalHertz-0.9*lostMW*hertzPerMW }, "the frequency has sagged to %.2f Hz")
-	d.await(ctx, func(hertz float64) bool { return hertz > recoveredHertz }, "the frequency is back at %.2f Hz")
+	d.power.generate(-firstMW)
+	d.say("a %d MW generator trips", firstMW)
+	d.awaitShed(ctx, firstMW, "open")
+	d.power.generate(-secondMW)
+	d.say("a %d MW generator trips too, and the sag deepens", secondMW)
+	d.awaitShed(ctx, deepMW, "open")
+	d.power.generate(firstMW + secondMW)
+	d.say("%d MW of reserves come on line", firstMW+secondMW)
+	d.awaitShed(ctx, feederMW, "close")
 	field.Sleep(ctx, afterwards)
 	cancel()
-	return errors.Join(<-told, d.judge())
+	return errors.Join(<-told, d.judge(dir))
 }
 
 func (d *demo) say(format string, args ...any) {
@@ -82,13 +89,21 @@ func (d *demo) say(format string, args ...any) {
 	fmt.Fprintf(d.out, "%5.1f s  %s\n", time.Since(*d.tripped.Load()).Seconds(), fmt.Sprintf(format, args...))
 }
 
-func (d *demo) await(ctx context.Context, reached func(hertz float64) bool, format string) {
-	for field.Sleep(ctx, lookEvery) {
-		if hertz := d.power.frequency(); reached(hertz) {
-			d.say(format, hertz)
+// awaitShed waits until so much is shed, and says which breakers have moved.
+func (d *demo) awaitShed(ctx context.Context, mw int, verb string) {
+	before := d.power.breakersNow()
+	for d.power.shedMW() != mw {
+		if !field.Sleep(ctx, lookEvery) {
 			return
 		}
 	}
+	var moved []string
+	for i, b := range d.power.breakersNow() {
+		if b.open != before[i].open {
+			moved = append(moved, substations[i].name)
+		}
+	}
+	d.say("%s %s their breakers: %d MW is shed", strings.Join(moved, ", "), verb, mw)
 }
 
 // awaitHosts returns an agent of an honest host, once every host is able to vote.
@@ -135,7 +150,7 @@ func (d *demo) narrate(ctx context.Context, observer *client.Agent) error {
 			if err != nil {
 				return err
 			}
-			d.say("%s", describe(outcome))
+			d.say("at %.2f Hz %s", d.power.frequency(), describe(outcome))
 		}
 	}
 	return nil
@@ -148,27 +163,44 @@ func describe(o *verify.Outcome) string {
 			votes = append(votes, s.name+" "+vote)
 		}
 	}
-	if o.Winner == "" {
-		return fmt.Sprintf("%s asks again, and the gateways order nothing more", o.Opener)
+	question, order := "whether to restore", o.Winner
+	if o.Ordered {
+		question, order = "how many MW to shed", "at least "+o.Amount.AtLeast+" MW"
 	}
-	return fmt.Sprintf("%s asks how many MW to shed. The votes: %s\n         the tally verifies, and orders %s MW", o.Opener, strings.Join(votes, ", "), o.Winner)
+	if o.Winner == "" && (!o.Ordered || o.Amount.AtLeast == "") {
+		return fmt.Sprintf("%s asks %s, and the tally orders nothing", o.Opener, question)
+	} else if o.Ordered && o.Winner != "" {
+		order = o.Winner + " MW"
+	}
+	return fmt.Sprintf("%s asks %s. The votes: %s\n         the tally verifies, and orders %s", o.Opener, question, strings.Join(votes, ", "), order)
 }
 
-func (d *demo) judge() (err error) {
-	for i, commands := range d.power.commandsSoFar() {
-		want := 0
-		if (i+1)*feederMW <= lostMW {
-			want = 1
+func (d *demo) judge(dir string) error {
+	log, err := os.ReadFile(setup.HostFolder(dir, substations[lockedOut].name).Path("gateway.log"))
+	if !strings.Contains(string(log), "alarm=held_back") {
+		err = errors.Join(err, fmt.Errorf("%s raised no alarm for its lockout", substations[lockedOut].name))
+	}
+	for i, got := range d.power.breakersNow() {
+		want := breaker{closes: 1}
+		if (i+1)*feederMW <= deepMW {
+			want.opens = 1
 		}
-		if commands != want {
-			err = errors.Join(err, fmt.Errorf("the breaker of %s got %d commands, and not %d", substations[i].name, commands, want))
+		if i == lockedOut {
+			want.open, want.closes = true, 0
+		}
+		if i == liar { // Its host is confined, and need not hear of the restore.
+			want.closes = min(got.closes, 1)
+		}
+		if got != want {
+			err = errors.Join(err, fmt.Errorf("the breaker of %s is %+v, and not %+v", substations[i].name, got, want))
 		}
 	}
 	if !d.proved.Load() {
 		err = errors.Join(err, fmt.Errorf("%s was not proved guilty", substations[liar].name))
 	}
 	if err == nil {
-		fmt.Fprintf(d.out, "%d MW lost and %d MW shed. %d breakers opened, on one command each, and %d stayed closed.\n", lostMW, lostMW, lostMW/feederMW, len(substations)-lostMW/feederMW)
+		fmt.Fprintf(d.out, "%d breakers opened and %d closed again, on one command each. A lockout keeps %s open, and its gateway raises an alarm.\n",
+			deepMW/feederMW, deepMW/feederMW-1, substations[lockedOut].name)
 	}
 	return err
 }

@@ -8,11 +8,10 @@ import (
 
 const (
 	nominalHertz = 50.0
-	// The frequency settles hertzPerMW lower for each MW that is lacking, with the time constant inertia.
+	// The frequency settles hertzPerMW lower for each MW that is lacking, with the time constant inertia. The governors take up any surplus.
 	hertzPerMW = 0.02
 	inertia    = 500 * time.Millisecond
 	feederMW   = 10
-	lostMW     = 40
 )
 
 // power is the grid itself.
@@ -21,8 +20,13 @@ type power struct {
 	// The frequency was hertz at the time since, and lackingMW has not changed since then.
 	hertz, lackingMW float64
 	since            time.Time
-	// commands counts each substation's commands to open its breaker.
-	commands [len(substations)]int
+	breakers         [len(substations)]breaker
+}
+
+// breaker is a feeder's, with the commands that it has had.
+type breaker struct {
+	open          bool
+	opens, closes int
 }
 
 func (p *power) frequency() float64 {
@@ -32,31 +36,45 @@ func (p *power) frequency() float64 {
 }
 
 func (p *power) advance() float64 {
-	settled := nominalHertz - p.lackingMW*hertzPerMW
+	settled := nominalHertz - max(p.lackingMW, 0)*hertzPerMW
 	p.hertz = settled + (p.hertz-settled)*math.Exp(-time.Since(p.since).Seconds()/inertia.Seconds())
 	p.since = time.Now()
 	return p.hertz
 }
 
-func (p *power) loseGenerator() {
+func (p *power) generate(moreMW float64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.advance()
-	p.lackingMW += lostMW
+	p.lackingMW -= moreMW
 }
 
-func (p *power) openBreaker(substation int) {
+func (p *power) command(substation int, open bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.advance()
-	if p.commands[substation] == 0 {
-		p.lackingMW -= feederMW
+	b, relief := &p.breakers[substation], float64(feederMW)
+	if open {
+		b.opens++
+	} else {
+		b.closes, relief = b.closes+1, -feederMW
 	}
-	p.commands[substation]++
+	if b.open != open {
+		b.open, p.lackingMW = open, p.lackingMW-relief
+	}
 }
 
-func (p *power) commandsSoFar() [len(substations)]int {
+func (p *power) breakersNow() [len(substations)]breaker {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.commands
+	return p.breakers
+}
+
+func (p *power) shedMW() (shed int) {
+	for _, b := range p.breakersNow() {
+		if b.open {
+			shed += feederMW
+		}
+	}
+	return shed
 }

@@ -35,10 +35,12 @@ var substations = [...]struct {
 }{{"harbour", 0}, {"mill", 0.01}, {"quarry", -0.02}, {"ferry", 0.16}, {"orchard", 0.02}, {"dunes", -0.01}, {"ridge", -2}}
 
 // The intruder holds the last substation: its meter asks for everything to be shed, and its host signs two ballots.
+// A crew at another has set the lockout, so its breaker must not close.
 const (
-	liar    = len(substations) - 1
-	openers = 2
-	period  = time.Second
+	lockedOut = 1
+	liar      = len(substations) - 1
+	openers   = 2
+	period    = time.Second
 )
 
 // build makes the network and its folders, and starts every substation.
@@ -110,12 +112,16 @@ func (d *demo) startGateway(ctx context.Context, dir string, i int, ip string) e
 		return err
 	}
 	stopRTU, err := rtu.RTU{
-		Input: func(uint16) uint16 { return uint16(math.Round((d.power.frequency() + d.meterError(i)) * 1000)) },
-		Coil:  func(uint16) bool { return d.power.commandsSoFar()[i] > 0 },
-		SetCoil: func(uint16, bool) {
-			d.power.openBreaker(i)
-			d.say("%s opens its breaker, and sheds %d MW", substations[i].name, feederMW)
+		Input: func(address uint16) uint16 {
+			if address == 0 {
+				return uint16(math.Round((d.power.frequency() + d.meterError(i)) * 1000))
+			} else if i == lockedOut {
+				return 1
+			}
+			return 0
 		},
+		Coil:    func(uint16) bool { return d.power.breakersNow()[i].open },
+		SetCoil: func(_ uint16, open bool) { d.power.command(i, open) },
 	}.Serve(address)
 	if err != nil {
 		return err

@@ -1,0 +1,19 @@
+# Prometheus alert rules for gateways, scraped in a job named "qmesh-gateway". Each gateway speaks only for its own outputs, so scrape them all.
+groups:
+  - name: qmesh-gateway
+    rules:
+      - alert: QmeshOrderNotInEffect
+        # It has no wait: a breaker that is not where it was ordered cannot wait, and a conflict is over when its orders expire.
+        expr: qmesh_gateway_output_alarms{alarm=~"missed|mismatched|conflicting|held_back"} > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Order {{ $labels.order }} is {{ $labels.alarm }} at {{ $labels.at }} of {{ $labels.device }}, on {{ $labels.instance }}"
+          runbook: docs/gateway.md#alarms
+
+      - alert: QmeshGatewayGetsNoOrders
+        expr: up{job="qmesh-gateway"} == 0 or max without (point) (qmesh_gateway_health{point="host_up"}) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} is down, or has lost its host"
+          runbook: docs/gateway.md#alarms
