@@ -69,3 +69,16 @@ func (l *Ledger) refuteQuiet(slot uint64) {
 		l.Incidents = slices.Delete(l.Incidents, at, at+1)
 	}
 }
+
+// refuteNotSaved is given each overdue round that turns out to be saved. If this host was not watching, as when a
+// crash lost the outcome, it has no grounds to say that the round missed its deadline.
+func (l *Ledger) refuteNotSaved(slot uint64) {
+	at := slices.IndexFunc(l.Incidents, func(i Incident) bool { return i.Kind == NotSaved && i.Partial && i.From <= slot && slot <= i.To })
+	if at < 0 {
+		return
+	}
+	l.Incidents[at].Rounds--
+	if l.Incidents[at].Rounds == 0 {
+		l.Incidents = slices.Delete(l.Incidents, at, at+1)
+	}
+}

@@ -127,6 +127,9 @@ func (l *Ledger) add(mark Mark) bool {
 			return false
 		}
 		l.Marks[at] = mark
+		if mark.State == round.Saved {
+			l.refuteNotSaved(mark.Slot)
+		}
 		return true
 	}
 	if at == len(l.Marks) {
