@@ -82,7 +82,8 @@ func (f Folder) SetAside(log *slog.Logger, err error) bool {
 	}
 	log.Error("setting a manifest aside; the store or a neighbour will replace it", "error", err)
 	path := f.ManifestFile(bad.Number)
-	return os.Rename(path, path+".damaged") == nil
+	err = os.Rename(path, path+".damaged")
+	return err == nil || errors.Is(err, fs.ErrNotExist)
 }
 
 // SaveChain writes the manifests that the folder lacks.

@@ -176,8 +176,10 @@ func (h *incarnation) run(ctx context.Context) (err error) {
 
 	h.env.Log.Info("started", "incarnation", h.env.Incarnation.String(), "manifest", h.env.Manifest().Number, "listen", listener.Addr().String())
 	err = h.loop.Run(ctx, func() {
-		h.node.EndBatch()
-		kept.Flush()
+		if !h.endsForDamage() {
+			h.node.EndBatch()
+			kept.Flush()
+		}
 	})
 	if errors.Is(err, loop.ErrRestart) {
 		return err

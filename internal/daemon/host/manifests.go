@@ -3,11 +3,13 @@ package host
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/daemon/loop"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
@@ -32,9 +34,10 @@ type manifests struct {
 	// toAdopt is for the loop, which skips to the newest if manifests come faster than it takes them.
 	toAdopt atomic.Pointer[manifest.Chain]
 	// toSave waits for saving, which a disk that hangs may keep for long.
-	toSave  atomic.Pointer[manifest.Chain]
-	saving  sync.Mutex
-	damaged atomic.Bool // A file has been set aside.
+	toSave atomic.Pointer[manifest.Chain]
+	saving sync.Mutex
+	// damage is why the incarnation must end, once a file has failed it.
+	damage atomic.Pointer[error]
 }
 
 // Chain implements link.Manifests.
@@ -101,15 +104,28 @@ func (h *incarnation) restoreManifests(kept core.Disk) {
 	}
 	chain.OnDamage(func(err error) {
 		if h.Folder.SetAside(h.Log, err) {
-			h.damaged.Store(true)
-			h.loop.Post(func() { h.loop.Restart("a manifest's file is damaged") })
+			err = fmt.Errorf("%w: a manifest's file is damaged", loop.ErrRestart)
+		} else {
+			err = fmt.Errorf("%w; copy its file into %s from another host", err, h.Folder.Path("manifests"))
 		}
+		h.damage.CompareAndSwap(nil, &err)
+		h.loop.Post(func() {})
 	})
+}
+
+// endsForDamage ends the incarnation if it has failed to read a manifest. Cores may have taken
+// that for an answer, so nothing that they have made since may be sent.
+func (h *incarnation) endsForDamage() bool {
+	why := h.damage.Load()
+	if why != nil {
+		h.loop.Halt(*why)
+	}
+	return why != nil
 }
 
 // nextChain returns the chain that the next incarnation starts with.
 func (h *incarnation) nextChain() (*manifest.Chain, error) {
-	if h.damaged.Load() {
+	if h.damage.Load() != nil {
 		return h.Folder.MendChain(h.Log)
 	}
 	return h.Chain(), nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -134,5 +136,40 @@ func TestAHostWithOnlyTheFirstManifestGetsManyLargeOnesAsDifferences(t *testing.
 	must(t, err)
 	if first, kept := len(chain.Files()[0]), len(bytes.Join(chain.Files(), nil)); chain.Latest().Hash != m.Chain.Latest().Hash || kept > 2*first {
 		t.Fatalf("41 manifests of %d bytes take %d", first, kept)
+	}
+}
+
+func TestHostSendsNothingThatItMadeAfterItFailedToReadAManifest(t *testing.T) {
+	t.Parallel()
+	m := hosttest.New(t, sim.Layout("a-b"))
+	for range 3 {
+		m.Chain = amend(t, m, func(*manifest.Draft) {})
+	}
+	m.Start("a")
+	m.Start("b")
+	awaitManifest(t, m, "b", 4)
+	m.Stop("b")
+	m.Start("b")
+	m.AwaitReady("b")
+	var got atomic.Bool
+	var first core.Incarnation
+	m.Do("a", func(n *node.Node) { n.Env.Ports[core.PortRelay] = func(core.Packet) { got.Store(true) } })
+	path := m.Folder("b").ManifestFile(2)
+	must(t, os.Remove(path))
+	m.Do("b", func(n *node.Node) {
+		first = n.Env.Incarnation
+		if _, err := n.Env.Chain.At(2); err == nil || !n.Env.Net.Send(core.Path{1, 0}, core.PortRelay, core.ClassRound, nil) {
+			t.Errorf("the deleted file gave %v, or the link is down", err)
+		}
+	})
+	hosttest.Eventually(t, "b's next incarnation", func() (next bool) {
+		m.Do("a", func(n *node.Node) {
+			newest, _ := n.Presence.Newest(1)
+			next = newest.Compare(first) > 0
+		})
+		return next
+	})
+	if _, err := os.Stat(path); err != nil || got.Load() {
+		t.Errorf("the file: %v; the packet arrived: %v", err, got.Load())
 	}
 }

@@ -228,10 +228,11 @@ func ReadMotion(r *wire.Reader) *Motion {
 func (m *Motion) Opener() manifest.HostID { return m.Statement.Host }
 
 // Deadline returns when the round must be final. The motion must have passed Verify.
+// If its term's manifest can no longer be read, the round has no time at all.
 func (m *Motion) Deadline(chain *manifest.Chain) time.Time {
 	term, err := chain.Term(m.Slot.Authority, m.Slot.Term)
 	if err != nil {
-		panic(fmt.Sprintf("deadline of an unverified motion: %v", err))
+		return m.Opened
 	}
 	return m.Opened.Add(term.Authorities[m.Slot.Authority].Deadline)
 }

@@ -20,6 +20,9 @@ type Host struct {
 	OldSigners []keys.Signer
 	Chain      *manifest.Chain
 	Disk       *Disk
+	// Unreadable, unless 0, is an old manifest whose file the next incarnation cannot read. Once that has
+	// tried to, it restarts with the file mended, as a real host does.
+	Unreadable uint64
 	Build      func(*core.Env) *node.Node
 	// Node is the running incarnation, or nil. Tests may read it, and call it through Do.
 	Node *node.Node
@@ -49,6 +52,8 @@ type life struct {
 	workEnds [core.NumUrgencies]time.Duration
 	syncEnds time.Duration
 	ends     map[core.HostID]*end
+	// unreadable is the Host's at this start.
+	unreadable uint64
 }
 
 // Start begins a new incarnation, unless one is running.
@@ -58,9 +63,9 @@ func (h *Host) start(lastStart []byte) {
 	if h.life != nil {
 		return
 	}
-	l := &life{Disk: h.Disk, host: h, began: h.mesh.now, ends: map[core.HostID]*end{}}
+	l := &life{Disk: h.Disk, host: h, began: h.mesh.now, ends: map[core.HostID]*end{}, unreadable: h.Unreadable}
 	l.env = &core.Env{
-		Self: h.ID, Signer: h.Signer, OldSigners: h.OldSigners, Chain: h.Chain, Loop: l, Disk: l, Links: l, LastStart: lastStart,
+		Self: h.ID, Signer: h.Signer, OldSigners: h.OldSigners, Chain: l.open(h.Chain), Loop: l, Disk: l, Links: l, LastStart: lastStart,
 		Rand: rand.New(rand.NewPCG(h.mesh.Rand.Uint64(), 1)),
 		Log:  slog.New(h.mesh.options.Log).With("host", h.Name, "at", clock{h.mesh}),
 	}
@@ -125,7 +130,7 @@ func (h *Host) Install(chain *manifest.Chain) {
 }
 
 func (l *life) install(chain *manifest.Chain) {
-	l.env.Chain = chain
+	l.env.Chain = l.open(chain)
 	if m := chain.Latest(); !m.Active(l.host.ID) || m.Hosts[l.host.ID].Key != l.host.Signer.Public() {
 		l.Halt(ErrRevoked)
 	}

@@ -62,18 +62,24 @@ func (r *Result) quote(before string, t *tally.Tally) {
 }
 
 // RoundResult returns the result of a verified round, without its state.
+// But the state is CatchingUp, and the electorate empty, if the term's manifest can no longer be read.
 func RoundResult(chain *manifest.Chain, v *tally.Value) Result {
-	a, _ := tally.Of(chain, v.Slot)
-	return Result{
+	a, err := tally.Of(chain, v.Slot)
+	r := Result{
 		Authority: v.Slot.Authority, Slot: v.Slot.Number, Electorate: a.Electorate,
 		Motion: v.Motion, Deadline: v.Motion.Deadline(chain), Expires: v.Motion.Expires(chain),
 	}
+	if err != nil {
+		r.State, r.Reason, r.Electorate = CatchingUp, err.Error(), &manifest.Electorate{Authority: &chain.Latest().Authorities[r.Authority]}
+	}
+	return r
 }
 
 // OpenResult returns the result of a verified round that has no outcome. left says that this host has left the opener's view.
 func OpenResult(chain *manifest.Chain, v *tally.Value, left bool, now time.Time) Result {
 	r := RoundResult(chain, v)
 	switch {
+	case r.State == CatchingUp:
 	case !left && now.Before(r.Deadline):
 		r.State, r.Reason = InProgress, "the deadline has not come"
 	case v.Tally != nil && v.Tally.Failed():
@@ -88,6 +94,9 @@ func OpenResult(chain *manifest.Chain, v *tally.Value, left bool, now time.Time)
 func (l *Log) outcomeResult(o *outcome) Result {
 	record := o.record
 	r := RoundResult(l.env.Chain, &record.Value)
+	if r.State == CatchingUp {
+		return r
+	}
 	r.Record, r.Learned, r.Rival = record, o.learned, o.rival
 	if !record.Saved() {
 		r.State, r.Reason = Failed, "no quorum held an endorsed tally at the deadline, and the opener gave no reason"

@@ -183,7 +183,7 @@ func (j *judge) checkSpread(culprit int, c *conviction) {
 // owesProof reports whether honest hosts were in a position to prove the offence, from then until the given time.
 func (j *judge) owesProof(o history.Offence, until history.Time) bool {
 	do := j.plan.Scenario.Events[o.Event].Do
-	if !do.OwesProof() || j.truth.faulty[o.Host].touch(o.At, until) {
+	if !do.OwesProof() || j.truth.faulty[o.Host].touch(o.At, until) && !j.forkOutlivesForker(o, until) {
 		return false
 	}
 	// A ballot goes to the opener alone, which listens only for that round.
@@ -209,6 +209,15 @@ func (j *judge) owesProof(o history.Offence, until history.Time) bool {
 	default:
 		return len(holders) > 0
 	}
+}
+
+// forkOutlivesForker reports whether an offence is a fork whose branches had both arrived before its host failed.
+// Those who hold them need nothing more from that host, as long as it keeps its key.
+func (j *judge) forkOutlivesForker(o history.Offence, until history.Time) bool {
+	arrived := o.At + j.plan.Scenario.Voting.Deadline/4
+	return j.plan.Scenario.Events[o.Event].Do == scenario.ForkLog && !j.truth.faulty[o.Host].touch(o.At, arrived) &&
+		j.truth.nextReadmission(o.Host, o.At) > until && !j.truth.revoked[o.Host].touch(o.At, until) &&
+		!slices.ContainsFunc(o.Shown, func(host int) bool { return j.truth.linkDown[j.truth.link(o.Host, host)].touch(o.At, arrived) })
 }
 
 func (j *judge) checkTwins() {

@@ -117,7 +117,7 @@ func (t *truth) apply(e history.Effect) {
 		case event.Do == scenario.Revoke:
 			until = t.nextReadmission(host, e.From)
 			t.add(&t.revoked[host], e.From, until)
-		case event.Do == scenario.Readmit:
+		case event.Do == scenario.Readmit || event.Do == scenario.Rotate:
 			until = e.From
 		}
 		t.add(&t.faulty[host], e.From, until)

@@ -38,7 +38,7 @@ type Host interface {
 	Become(fleet.Condition) error
 	Spoil(disk string) error
 	Reset(neighbours []int)
-	Clean(keys.Secret, *manifest.Chain) error
+	Rekey(secret keys.Secret, chain *manifest.Chain, rebuilt bool) error
 }
 
 // Config is what a director needs.
@@ -266,6 +266,8 @@ func (d *Director) begin(i int, due history.Time) error {
 		err = d.signManifest(nil)
 	case scenario.Readmit:
 		err = d.readmit(e.hosts)
+	case scenario.Rotate:
+		err = d.rotate(e.hosts)
 	}
 	err = errors.Join(err, d.apply(e))
 	d.Announce(fmt.Sprintf("%s: %s", e.Do, d.describe(e.targets)))

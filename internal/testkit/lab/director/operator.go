@@ -29,13 +29,23 @@ func (d *Director) revoked() []int {
 // readmit brings hosts back clean: with new keys and an empty disk, and free of earlier attacks and revocations.
 func (d *Director) readmit(hosts []int) error {
 	hosts = slices.Clone(hosts)
-	if len(hosts) == 0 {
-		return nil
-	}
 	for i := range d.effects {
 		if e := &d.effects[i]; e.Do == scenario.Revoke || e.Do.IsAttack() {
 			e.hosts = slices.DeleteFunc(e.hosts, func(host int) bool { return slices.Contains(hosts, host) })
 		}
+	}
+	return d.rekey(hosts, true)
+}
+
+// rotate gives hosts new keys, and leaves them their disks. It passes over those that only a readmission may bring back.
+func (d *Director) rotate(hosts []int) error {
+	out := slices.Concat(d.revoked(), d.colluders())
+	return d.rekey(slices.DeleteFunc(slices.Clone(hosts), func(host int) bool { return slices.Contains(out, host) }), false)
+}
+
+func (d *Director) rekey(hosts []int, rebuilt bool) error {
+	if len(hosts) == 0 {
+		return nil
 	}
 	secrets := map[int]keys.Secret{}
 	for _, host := range hosts {
@@ -48,7 +58,7 @@ func (d *Director) readmit(hosts []int) error {
 	}
 	return d.Hosts.Each(func(host int, m Host) error {
 		if secret, ok := secrets[host]; ok {
-			return m.Clean(secret, d.chain)
+			return m.Rekey(secret, d.chain, rebuilt)
 		}
 		return nil
 	})

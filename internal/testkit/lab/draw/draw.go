@@ -97,6 +97,10 @@ func Write(dir string, seed int64, sizeName string) (*scenario.Scenario, error) 
 		} else if err != nil {
 			return nil, err
 		}
+		s, err = d.twist(path, s)
+		if err != nil {
+			return nil, err
+		}
 		return s, os.WriteFile(path, []byte(d.text.String()), 0o644)
 	}
 }
@@ -124,6 +128,10 @@ func (d *drawing) scenario(path string, shape shape, actions []scenario.Action) 
 		}
 	}
 	d.events(actions, mesh, v, slowest)
+	return d.parse(path)
+}
+
+func (d *drawing) parse(path string) (*scenario.Scenario, error) {
 	s, err := scenario.Parse(path, []byte(d.text.String()), nil)
 	if err != nil {
 		return nil, err

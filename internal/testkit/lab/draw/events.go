@@ -13,13 +13,15 @@ const lastEvent = 12 * time.Second
 var (
 	// openersOnly are the attacks that only an authority's host can make.
 	openersOnly = []scenario.Action{scenario.EquivocateTally, scenario.StallRound, scenario.CensorBallots, scenario.Squat}
+	// alone are the actions that are drawn by themselves. A rotation comes only as a twist.
+	alone = slices.DeleteFunc(scenario.Actions(), func(do scenario.Action) bool { return do == scenario.Rotate })
 	// atLinkRate are those that send as fast as they can, and so cost the machine most.
 	atLinkRate = []scenario.Action{scenario.Flood, scenario.FalseProof, scenario.Slander, scenario.Replay, scenario.Exhaust}
 )
 
 func (d *drawing) actions() (actions []scenario.Action) {
 	for range d.within(d.size.events) {
-		actions = append(actions, oneOf(d, scenario.Actions()...))
+		actions = append(actions, oneOf(d, alone...))
 	}
 	return actions
 }
@@ -39,7 +41,7 @@ func (d *drawing) events(actions []scenario.Action, m *mesh, v voting, slowestMe
 			d.line("\n[[event]]\nat = %q\ndo = %q\nsame_as = \"out-%d\"", times[i]+d.millis(4000, 8000), do, i)
 			continue
 		}
-		d.line("\n[[event]]\nat = %q\ndo = %q", times[i], do)
+		d.line("\n[[event]]\nat = %q\ndo = %q\nname = \"event-%d\"", times[i], do, i)
 		d.targets(do, m, v)
 		if d.oneIn(2) || !do.IsAttack() && !d.oneIn(4) {
 			d.line("for = %q", d.millis(1000, 10_000))

@@ -118,13 +118,16 @@ func (m *Member) keepLog(logs string) error {
 // FileName makes a host's name safe for use in a file's.
 func FileName(host string) string { return url.PathEscape(host) }
 
-// Clean ends the host's processes, and leaves its folder with a new key, the given manifests and nothing else.
+// Rekey ends the host's processes, and gives it a new key and the manifests. A rebuilt host keeps nothing else.
 // The next Become starts it.
-func (m *Member) Clean(secret keys.Secret, chain *manifest.Chain) error {
+func (m *Member) Rekey(secret keys.Secret, chain *manifest.Chain, rebuilt bool) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.kill(&m.main)
 	m.kill(&m.twin)
 	m.crashed = false
+	if !rebuilt {
+		return errors.Join(os.RemoveAll(m.folder.NextKeyFile()), config.SaveKey(m.folder.NextKeyFile(), secret), m.folder.SaveChain(chain))
+	}
 	return errors.Join(os.RemoveAll(m.folder.Data()), os.Remove(m.folder.KeyFile()), config.SaveKey(m.folder.KeyFile(), secret), m.folder.SaveChain(chain))
 }

@@ -74,7 +74,7 @@ func (k *Picker) holding(event int) []int {
 		if e.On == "" {
 			over = e.For > 0 && e.At+e.For <= events[event].At || over && events[event].On != ""
 		}
-		if _, begun := k.picked[i]; begun && (!over || e.Do.IsAttack()) {
+		if _, begun := k.picked[i]; begun && (!over || e.Do.IsAttack()) && e.Do != scenario.Rotate {
 			holding = append(holding, i)
 		}
 	}

@@ -199,12 +199,16 @@ func (m *member) Reset(neighbours []int) {
 	}
 }
 
-// Clean implements director.Host.
-func (m *member) Clean(secret keys.Secret, chain *manifest.Chain) error {
+// Rekey implements director.Host.
+func (m *member) Rekey(secret keys.Secret, chain *manifest.Chain, rebuilt bool) error {
 	m.main.Crash()
 	if m.twin != nil {
 		m.twin.Crash()
 	}
-	m.main.Signer, m.main.Chain, m.main.Disk = sim.Cheap.NewSigner(secret.Signing), chain, sim.NewDisk()
+	m.main.OldSigners = append(m.main.OldSigners, m.main.Signer)
+	m.main.Signer, m.main.Chain = sim.Cheap.NewSigner(secret.Signing), chain
+	if rebuilt {
+		m.main.OldSigners, m.main.Disk = nil, sim.NewDisk()
+	}
 	return nil
 }

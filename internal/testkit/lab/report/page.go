@@ -79,7 +79,7 @@ var promises = map[string]string{
 
 // hostStates says how the map shows the hosts that a fault befalls. A fault that is not here leaves them running, but impaired.
 var hostStates = map[scenario.Action]string{
-	scenario.Kill: "down", scenario.Pause: "down", scenario.Revoke: "down", scenario.Clone: "twin", scenario.Readmit: "ok",
+	scenario.Kill: "down", scenario.Pause: "down", scenario.Revoke: "down", scenario.Clone: "twin", scenario.Readmit: "ok", scenario.Rotate: "ok",
 }
 
 // linkStates says the same of links.

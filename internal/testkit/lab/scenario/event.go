@@ -92,6 +92,7 @@ const (
 	Clone      Action = "clone"
 	Revoke     Action = "revoke"
 	Readmit    Action = "readmit"
+	Rotate     Action = "rotate"
 )
 
 // Attacks by compromised hosts.
@@ -131,7 +132,7 @@ const (
 
 var natures = map[Action]nature{
 	Kill: fault, Pause: fault, Partition: fault, CutLinks: fault, ResetLinks: fault, SlowDisk: fault,
-	SlowLinks: fault, ShiftClock: fault, FillDisk: fault, Clone: fault, Revoke: fault, Readmit: fault,
+	SlowLinks: fault, ShiftClock: fault, FillDisk: fault, Clone: fault, Revoke: fault, Readmit: fault, Rotate: fault,
 
 	EquivocateBallot: provableAttack, ForgeVote: provableAttack, EquivocateTally: provableAttack,
 	TamperRelay: provableAttack, InjectRelay: provableAttack, ForkLog: provableAttack,

@@ -73,7 +73,20 @@ func (w *world) undo(end func()) {
 	})
 }
 
-func (w *world) crash() { w.knockOut(w.anyHost()) }
+func (w *world) crash() {
+	h := w.anyHost()
+	if h.Chain.Latest().Number > 1 && w.oneIn(2) {
+		w.damage(h)
+	}
+	w.knockOut(h)
+}
+
+// damage spoils the file of one of a host's manifests, which matters from its next start.
+func (w *world) damage(h *sim.Host) {
+	h.Unreadable = 1 + w.Rand.Uint64N(h.Chain.Latest().Number)
+	w.tell("host %d cannot read manifest %d", h.ID, h.Unreadable)
+	w.count("damaged manifests")
+}
 
 func (w *world) knockOut(h *sim.Host) {
 	w.tell("host %d crashes", h.ID)

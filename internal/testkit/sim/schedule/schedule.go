@@ -107,6 +107,7 @@ func Run(seed uint64, options Options) (report Report) {
 	} else {
 		w.maintain(healthy)
 	}
+	w.tryCulprits()
 	w.frameEveryone()
 	return w.report
 }
