@@ -277,10 +277,21 @@ func (v *voting) pruning(b *testing.B) {
 		})
 		return result
 	}
+	// showOthers has the other voters certify a mark, once the newest round has expired.
+	showOthers := func(b *testing.B) *client.Result {
+		result, m := archiveRound(b), v.chain.Latest()
+		time.Sleep(time.Until(result.GetExpires().AsTime()))
+		for _, member := range m.Electorate(0).Members {
+			if host := v.mesh.Host(m.Hosts[member.Host].Name); host.Name != v.host.Name {
+				host.Qmesh("prune", archive, "--keep", "0s").Want(0)
+			}
+		}
+		return result
+	}
 	onlyOne := func(b *testing.B) *client.Result {
-		archiveRound(b)
+		showOthers(b)
 		v.command(b, untimed, "deleted", "prune", archive, "--keep", "0s")
-		return archiveRound(b)
+		return showOthers(b)
 	}
 	measure(b, "Prune", func(b *testing.B, timed stopwatch) {
 		request := &qmeshv1.PruneRequest{Authority: "main", Outcomes: [][]byte{onlyOne(b).GetEvidence()}}

@@ -1,0 +1,33 @@
+package schedule_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim/schedule"
+)
+
+// onceFailed holds every seed that is known to have broken a promise. Add to it, and take nothing away.
+// A change to the hosts or the simulator can turn a seed's run aside, so each cause needs a test of its own as well.
+var onceFailed = []uint64{
+	87, 89, 129, 139, 147, 232, 334, 783, 805, 883, 1093, 1818, 2090, 2600,
+	1214, 3004, 4359, 4739, 5189, 5534,
+	29542, 52119, 53923, 71497, 75899, 75933, 114851, 146633, 169725, 180682, 184197, 194282, 223298, 232512, 234653, 268361,
+	299114, 345960, 350400, 395016, 414884, 462995, 513121, 521089, 528309, 567755, 574787, 609166, 621830, 672282, 691263,
+	311537, 313874, 325894, 531228, 556540, 557601, 563631, 611861, 613370, 615035, 615908, 913316,
+	707540, 755232, 790107, 826949, 887361, 902970, 935185, 953578, 977553, 996832,
+	6141916, 7252569, 7257173, 9616500, 9705625,
+	248500930, 248621976, 248625198, 248639943,
+	452555885, 452566178, 452567014, 452581621,
+}
+
+func TestSchedulesThatOnceFailedKeepEveryPromise(t *testing.T) {
+	for _, seed := range onceFailed {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if v := schedule.Run(seed, schedule.Options{}).Violation; v != nil {
+				t.Errorf("%v\nreplay it: go run ./cmd/qmesh-lab simulate --from %d --count 1 --trace", v, seed)
+			}
+		})
+	}
+}
