@@ -86,11 +86,7 @@ func (l *Log) Fetch(slot uint64) { l.copy(Span{slot, slot + 1}, gapPause) }
 
 // copy notes that history may be incomplete in a span, and compares that with peers after a pause.
 func (l *Log) copy(span Span, pause time.Duration) {
-	c := &l.copier
-	c.missing = c.missing.With(span)
-	if len(c.missing) > maxSpans { // To compare too much is harmless.
-		c.missing = c.missing.With(Span{c.missing[0].From, c.missing[1].Below})
-	}
+	l.copier.missing = l.copier.missing.Overstated(span) // To compare too much is harmless.
 	l.nextPass(pause)
 }
 

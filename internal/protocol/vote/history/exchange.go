@@ -66,7 +66,7 @@ type exchange struct {
 
 // peer is what this host remembers of another. It belongs to that host's key.
 type peer struct {
-	key  keys.Public
+	// slow is set if its last answer was late.
 	slow bool
 	// served is the peer's share on this host, and asked is this host's share on the peer.
 	served, asked pace.Allowance
@@ -83,8 +83,8 @@ func (x *exchange) init(h *History) {
 }
 
 func (h *History) peer(host core.HostID) *peer {
-	if p, key := h.exchange.peers[host], h.env.Manifest().Hosts[host].Key; p == nil || p.key != key {
-		h.exchange.peers[host] = &peer{key: key}
+	if h.exchange.peers[host] == nil {
+		h.exchange.peers[host] = &peer{}
 	}
 	return h.exchange.peers[host]
 }

@@ -13,6 +13,12 @@ const maxSpans = 512
 // Span is the numbers from From up to, and not including, Below.
 type Span struct{ From, Below uint64 }
 
+// Has reports whether n is in the span.
+func (s Span) Has(n uint64) bool { return s.From <= n && n < s.Below }
+
+// ReadSpan reads one span of what Spans.Put wrote.
+func ReadSpan(r *wire.Reader) Span { return Span{r.Uint(), r.Uint() + 1} }
+
 // Spans is an exact set of numbers, as spans in rising order that do not touch. Its methods return new sets.
 type Spans []Span
 
@@ -34,6 +40,7 @@ func (s Spans) find(n uint64) (at int, has bool) {
 // With returns the set with more spans, which may be empty or overlap.
 func (s Spans) With(more ...Span) (union Spans) {
 	all := slices.Concat(s, more)
+	union = all[:0]
 	slices.SortFunc(all, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
 	for _, span := range all {
 		switch last := len(union) - 1; {
@@ -45,6 +52,20 @@ func (s Spans) With(more ...Span) (union Spans) {
 		}
 	}
 	return union
+}
+
+// Overstated returns the set with one more span, for sets that may hold too much. If it is full, its narrowest gap is closed.
+func (s Spans) Overstated(more Span) Spans {
+	if s = s.With(more); len(s) <= maxSpans {
+		return s
+	}
+	narrowest := Span{0, endOfTime}
+	for i := 1; i < len(s); i++ {
+		if s[i].From-s[i-1].Below < narrowest.Below-narrowest.From {
+			narrowest = Span{s[i-1].Below, s[i].From}
+		}
+	}
+	return s.With(narrowest)
 }
 
 // without returns the set less one span.
@@ -76,5 +97,5 @@ func (s Spans) Put(w *wire.Writer) {
 }
 
 func readSpans(r *wire.Reader) Spans {
-	return Spans(wire.List(r, maxSpans, func(r *wire.Reader) Span { return Span{r.Uint(), r.Uint() + 1} })).With()
+	return Spans(wire.List(r, maxSpans, ReadSpan)).With()
 }

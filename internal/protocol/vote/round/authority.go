@@ -29,7 +29,7 @@ type authority struct {
 	id    manifest.AuthorityID
 	slots map[uint64]*slot // Those without an outcome.
 	// dropped holds the slots that have left memory. Should the store lose one, this host counts as restarted there.
-	dropped spans
+	dropped history.Spans
 	offers  map[keys.Hash]bool
 	orphans map[core.HostID]pacing.Allowance
 	holdUps map[holder]holdUp

@@ -18,8 +18,8 @@ import (
 type termPromises struct {
 	// stops holds the slot from which this host has left each term.
 	stops map[uint64]uint64
-	// starts holds the first and the highest start that it has signed for each. It saves nothing below the highest.
-	starts map[uint64]span
+	// starts holds the starts that it has signed for each. It saves nothing below the highest.
+	starts map[uint64]signedStarts
 	// signed is the last slot in which it has endorsed or committed.
 	signed uint64
 	// atStart is the newest term when this host had caught up, or 0 before that.
@@ -28,14 +28,22 @@ type termPromises struct {
 	knownAtStart uint64
 }
 
+type signedStarts struct{ first, highest uint64 }
+
+func (s signedStarts) Put(w *wire.Writer) {
+	w.Uint(s.first)
+	w.Uint(s.highest)
+}
+
 func (a *authority) loadPromises() {
-	a.promises = termPromises{stops: map[uint64]uint64{}, starts: map[uint64]span{}}
+	a.promises = termPromises{stops: map[uint64]uint64{}, starts: map[uint64]signedStarts{}}
 	a.scan(stopTable, a.id, 0, func(term uint64, value []byte) bool {
 		a.promises.stops[term] = wire.NewReader(value).Uint()
 		return true
 	})
 	a.scan(startTable, a.id, 0, func(term uint64, value []byte) bool {
-		a.promises.starts[term] = readSpan(wire.NewReader(value))
+		r := wire.NewReader(value)
+		a.promises.starts[term] = signedStarts{r.Uint(), r.Uint()}
 		return true
 	})
 	a.promises.knownAtStart = max(a.terms.first(), a.terms.starts.Last().Term)
@@ -75,7 +83,7 @@ func (s *Service) mayCede(slot tally.Slot) bool {
 
 // begunAt reports whether this host may help its term to save a tally in a slot.
 func (a *authority) begunAt(slot tally.Slot) bool {
-	return a.terms.from(slot.Number) == slot.Term && slot.Number >= max(a.promises.starts[slot.Term].to, a.forgottenStarts(slot.Term))
+	return a.terms.from(slot.Number) == slot.Term && slot.Number >= max(a.promises.starts[slot.Term].highest, a.forgottenStarts(slot.Term))
 }
 
 // forgottenStarts returns the highest start of a term that could have been signed, here or
@@ -232,10 +240,10 @@ func (a *authority) onStart(req request, c *Call) {
 			req.Reply((&Report{Slot: c.Slot, Refusal: "it restarted too near this slot"}).Sign(a.signerOf(own)))
 			return
 		}
-		if !a.isNear(own.Agreement) || c.Slot.Number < signed.from {
+		if !a.isNear(own.Agreement) || c.Slot.Number < signed.first {
 			return
 		}
-		signed = span{cmp.Or(signed.from, c.Slot.Number), max(signed.to, c.Slot.Number)}
+		signed = signedStarts{cmp.Or(signed.first, c.Slot.Number), max(signed.highest, c.Slot.Number)}
 		a.promises.starts[c.Slot.Term] = signed
 		a.env.Disk.Put(startTable, numberKey(a.id, c.Slot.Term), tally.Encode(signed))
 	}

@@ -80,11 +80,8 @@ func (j judgedTerms) End(id manifest.AuthorityID, term uint64) (slot uint64, kno
 // leased returns the times that earlier incarnations' leases may have covered, those that are too old to be kept included.
 func (s *Service) leased(id manifest.AuthorityID) (times history.Spans) {
 	inherited := s.leaseOf(id).inherited
-	for _, lease := range inherited {
-		times = append(times, history.Span{From: lease.from, Below: lease.to + 1})
-	}
 	if len(inherited) == maxInherited {
-		times = append(times, history.Span{Below: inherited[0].from})
+		times = history.Spans{{Below: inherited[0].From}}
 	}
-	return times.With()
+	return times.With(inherited...)
 }

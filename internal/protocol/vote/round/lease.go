@@ -6,7 +6,9 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 )
 
 const (
@@ -30,8 +32,8 @@ const leaseRow = "lease"
 type lease struct {
 	env             *core.Env
 	key             []byte
-	inherited       spans // In the order of their incarnations.
-	written, synced span
+	inherited       []history.Span // In the order of their incarnations.
+	written, synced history.Span
 }
 
 func (s *Service) leaseOf(id manifest.AuthorityID) *lease {
@@ -41,7 +43,7 @@ func (s *Service) leaseOf(id manifest.AuthorityID) *lease {
 		if row == nil {
 			row = s.env.Disk.Get(markTable, []byte(leaseRow))
 		}
-		stored, _ := tally.Decode(row, readSpans)
+		stored, _ := tally.Decode(row, func(r *wire.Reader) []history.Span { return wire.List(r, len(row), history.ReadSpan) })
 		s.leases[id] = &lease{env: s.env, key: key, inherited: stored[max(0, len(stored)-maxInherited):]}
 	}
 	return s.leases[id]
@@ -51,31 +53,31 @@ func nanos(t time.Time) uint64 { return uint64(max(0, t.UnixNano())) }
 
 // bars reports whether an earlier incarnation may have voted in a slot with this start.
 func (l *lease) bars(start time.Time) bool {
-	return slices.ContainsFunc(l.inherited, func(s span) bool { return s.has(nanos(start)) })
+	return slices.ContainsFunc(l.inherited, func(s history.Span) bool { return s.Has(nanos(start)) })
 }
 
 // barsFrom is bars for any slot from this start on.
 func (l *lease) barsFrom(start time.Time) bool {
-	return slices.ContainsFunc(l.inherited, func(s span) bool { return s.to >= nanos(start) })
+	return slices.ContainsFunc(l.inherited, func(s history.Span) bool { return s.Below > nanos(start) })
 }
 
 // extend writes a lease that reaches from this slot into the next, for the next sync to cover.
 func (l *lease) extend(a tally.Agreement) {
-	want := span{nanos(a.Start()), nanos(a.Start().Add(min(a.Period, leaseAhead)))}
-	if l.written.has(want.from) && l.written.has(want.to) {
+	want := history.Span{From: nanos(a.Start()), Below: nanos(a.Start().Add(min(a.Period, leaseAhead))) + 1}
+	if l.written.Has(want.From) && l.written.Has(want.Below-1) {
 		return
 	}
-	if behind := uint64(leaseBehind); l.written.to+behind >= want.from && want.to+behind >= l.written.to {
-		want.to = max(want.to, l.written.to)
-		want.from = min(want.from, max(l.written.from, want.to-behind))
+	if behind := uint64(leaseBehind); l.written.Below+behind > want.From && want.Below+behind >= l.written.Below {
+		want.Below = max(want.Below, l.written.Below)
+		want.From = min(want.From, max(l.written.From, want.Below-1-behind))
 	}
 	l.written = want
-	l.env.Disk.Put(markTable, l.key, tally.Encode(append(slices.Clip(l.inherited), want)))
+	l.env.Disk.Put(markTable, l.key, tally.Encode(history.Spans(append(slices.Clip(l.inherited), want))))
 }
 
 // covers reports whether a crash now would keep the next incarnation out of a slot with this start.
 func (l *lease) covers(start time.Time) bool {
-	return l.synced.has(nanos(start)) && l.written.has(nanos(start))
+	return l.synced.Has(nanos(start)) && l.written.Has(nanos(start))
 }
 
 // sync is Disk.Sync, and notes which lease it made durable.

@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/agreement"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 )
 
 // maxSeen bounds the rounds remembered in a slot: each of the authority's hosts, restarted once.
@@ -53,7 +54,7 @@ func (a *authority) newSlot(electorate tally.Agreement, state pending, stored bo
 	number, start := electorate.Slot.Number, electorate.Start()
 	sl := &slot{seat: a.seatIn(electorate), pending: state, auth: a, env: a.env, reloaded: stored}
 	sl.Voter = agreement.New(electorate, sl.member)
-	if stored || a.dropped.has(number) || a.lease.bars(start) || !a.env.Presence.MayVote(start) {
+	if stored || a.dropped.Has(number) || a.lease.bars(start) || !a.env.Presence.MayVote(start) {
 		sl.Voter = agreement.Restart(electorate, sl.member, state.Durable, a.env.Rand.Uint64()|1)
 	}
 	sl.cause.Ceded = false
@@ -147,7 +148,7 @@ func (sl *slot) inOpenersView(m *tally.Motion) bool {
 // drop takes the slot out of memory for good.
 func (sl *slot) drop() {
 	sl.release()
-	sl.auth.dropped.add(sl.Slot.Number, 0)
+	sl.auth.dropped = sl.auth.dropped.Overstated(history.Span{From: sl.Slot.Number, Below: sl.Slot.Number + 1})
 }
 
 func (sl *slot) release() {
