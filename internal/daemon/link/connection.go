@@ -28,6 +28,7 @@ const (
 	kindFrame
 	kindManifest
 	kindGoodbye
+	kindBulk // A frame that may wait for the tick.
 )
 
 const (
@@ -147,7 +148,7 @@ func (l *Links) readAll(c *connection) error {
 		}
 		c.holding.Store(true)
 		switch k {
-		case kindFrame:
+		case kindFrame, kindBulk:
 			weight := int64(max(len(body), inboxUnit))
 			if err := inbox.Acquire(c.ctx, weight); err != nil {
 				return err
@@ -155,7 +156,7 @@ func (l *Links) readAll(c *connection) error {
 			l.Post(func() {
 				inbox.Release(weight)
 				if l.connections[c.peer] == c {
-					l.env.ReceiveFrame(c.peer, body)
+					l.env.ReceiveFrame(c.peer, body, k == kindBulk)
 				}
 			})
 		case kindManifest:

@@ -99,8 +99,8 @@ func (m mesh) start(t *testing.T, id core.HostID, seed keys.Seed, chain *manifes
 	p, l := &peer{frames: make(chan string, 100)}, loop.New(time.Now)
 	p.chain.Store(chain)
 	env := &core.Env{Self: id, Chain: chain, Loop: l, Standing: p, Log: slog.New(slog.DiscardHandler)}
-	env.ReceiveFrame = func(_ core.HostID, frame []byte) { p.frames <- string(frame) }
-	env.LinkUp.Watch(func(to core.HostID) { p.links.Write(to, []byte("from "+chain.Latest().Hosts[id].Name)) })
+	env.ReceiveFrame = func(_ core.HostID, frame []byte, _ bool) { p.frames <- string(frame) }
+	env.LinkUp.Watch(func(to core.HostID) { p.links.Write(to, []byte("from "+chain.Latest().Hosts[id].Name), false) })
 	var err error
 	p.links, err = New(env, Options{
 		Seed: seed, Manifests: p, Listener: m.listeners[id], Post: l.Post, Dial: m.dial,
@@ -149,7 +149,7 @@ func TestAHostWithANewKeyBringsTheManifestThatAdmitsIt(t *testing.T) {
 	longer := m.withNewKeyForA(t, seed)
 	m.start(t, 0, seed, longer).await(t, "from b")
 	b.await(t, "from a")
-	b.links.Post(func() { b.links.Write(2, []byte("later")) })
+	b.links.Post(func() { b.links.Write(2, []byte("later"), false) })
 	c.await(t, "later")
 	if c.Chain().Latest().Hash != longer.Latest().Hash {
 		t.Fatal("a frame overtook the manifest")

@@ -201,10 +201,14 @@ func (l *Links) beat() {
 }
 
 // Write implements core.Links.
-func (l *Links) Write(to core.HostID, frame []byte) {
+func (l *Links) Write(to core.HostID, frame []byte, bulk bool) {
+	k := kindFrame
+	if bulk {
+		k = kindBulk
+	}
 	if c := l.connections[to]; c != nil {
 		c.wrote = true
-		c.enqueue(kindFrame, frame)
+		c.enqueue(k, frame)
 	}
 }
 

@@ -21,7 +21,7 @@ const (
 	PortWitness
 	PortRelay
 	PortClaim
-	PortPushBack
+	_ // Logs of format version 2 name it.
 	PortWatch
 	NumPorts
 )

@@ -43,7 +43,7 @@ type Env struct {
 	// Ports holds the receiver of each port's packets. A core sets its own.
 	Ports [NumPorts]func(Packet)
 	// ReceiveFrame takes each frame that a neighbour wrote, and may keep it. The relay sets it.
-	ReceiveFrame func(from HostID, frame []byte)
+	ReceiveFrame func(from HostID, frame []byte, bulk bool)
 	// Steer, which gather sets, narrows a flood on PortGather to the hosts that need it, among this one and its
 	// neighbours. An empty set drops a flood of replies, and leaves any other to its scope. Other hosts that a
 	// scope names get the flood too, but without haste.
@@ -53,11 +53,15 @@ type Env struct {
 
 	// Started fires once, when all cores exist.
 	Started Signal
+	// Tick fires before Idle if WantTick has asked for it: the moment for all work on messages. The relay has
+	// then delivered the bulk that was waiting, and what is sent during Tick or that Idle leaves at once.
+	// WantTick does nothing until Ticked, which follows that Idle, so whoever has work left asks again there.
+	Tick, Ticked Signal
 	// Idle fires after each batch of events, before the relay flushes: the moment to send what was gathered.
 	Idle Signal
 	// Flush fires after Idle, for the relay to write its frames.
 	Flush Signal
-	// Hurry has messages leave with this Flush, without waiting to fill a frame. It is for an agent that awaits each answer.
+	// Hurry has messages leave with this Flush, and be read at once by the next host. It is for an agent that awaits each answer.
 	Hurry Signal
 	// ManifestChanged fires when Chain has grown.
 	ManifestChanged Signal
@@ -73,6 +77,8 @@ type Env struct {
 	HostRestarted Event[HostID]
 	// HostAnnounced fires for the announcement of a host that Presence has been asked about.
 	HostAnnounced Event[HostID]
+
+	ticker ticker
 }
 
 // Manifest returns the newest manifest.

@@ -36,7 +36,6 @@ const (
 	PortWitness   = wire.PortWitness
 	PortRelay     = wire.PortRelay
 	PortClaim     = wire.PortClaim
-	PortPushBack  = wire.PortPushBack
 	PortWatch     = wire.PortWatch
 	NumPorts      = wire.NumPorts
 	ClassProof    = wire.ClassProof

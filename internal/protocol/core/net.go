@@ -38,8 +38,8 @@ type Net interface {
 // travel beside the frames: a neighbour is given each one that this host
 // holds before any frame written later.
 type Links interface {
-	// Write queues a copy of a frame. It drops the frame if the link is down.
-	Write(to HostID, frame []byte)
+	// Write queues a copy of a frame. It drops the frame if the link is down. The neighbour may leave one of bulk until its tick.
+	Write(to HostID, frame []byte, bulk bool)
 	// Backlog returns how many written bytes the connection has not taken yet.
 	Backlog(to HostID) int
 	// AwaitDrain asks for one LinkDrained, once the backlog is gone.

@@ -31,7 +31,7 @@ type Node struct {
 // They do nothing until Env.Started fires.
 func New(env *core.Env) *Node {
 	n, restarted := &Node{Env: env}, env.LastStart != nil
-	n.Relay = relay.New(env, relay.DefaultPacing)
+	n.Relay = relay.New(env)
 	n.Presence = presence.New(env)
 	n.Quarantine = quarantine.New(env)
 	n.Routes = route.New(env)
@@ -42,8 +42,5 @@ func New(env *core.Env) *Node {
 	return n
 }
 
-// EndBatch ends a batch of events: the cores send what they gathered, and the relay writes it.
-func (n *Node) EndBatch() {
-	n.Env.Idle.Fire()
-	n.Env.Flush.Fire()
-}
+// EndBatch ends a batch of events.
+func (n *Node) EndBatch() { n.Env.EndBatch() }

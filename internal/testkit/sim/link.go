@@ -182,12 +182,12 @@ func (e *end) carry(size int, arrive func()) {
 	})
 }
 
-func (l *life) Write(to core.HostID, frame []byte) {
+func (l *life) Write(to core.HostID, frame []byte, bulk bool) {
 	if len(frame) > core.MaxFrame {
 		l.Reset(to)
 	} else if e := l.ends[to]; e != nil {
 		sent := bytes.Clone(frame)
-		e.carry(len(sent), func() { e.other.life.env.ReceiveFrame(l.host.ID, sent) })
+		e.carry(len(sent), func() { e.other.life.env.ReceiveFrame(l.host.ID, sent, bulk) })
 	}
 }
 

@@ -43,7 +43,7 @@ func BenchmarkAuditCost(b *testing.B) {
 			body := prooftest.Grid(b, "grid30")
 			body.Settings = manifest.Settings{Version: 1, Witnesses: 5, AuditOneIn: scheme.oneIn}
 			mesh := sim.New(sim.Options{Body: body, Seed: 1, Suite: keys.Standard, Build: func(env *core.Env) *node.Node {
-				n := &node.Node{Env: env, Relay: relay.New(env, relay.DefaultPacing), Presence: presence.New(env), Quarantine: quarantine.New(env), Routes: route.New(env)}
+				n := &node.Node{Env: env, Relay: relay.New(env), Presence: presence.New(env), Quarantine: quarantine.New(env), Routes: route.New(env)}
 				scheme.audit(n)
 				return n
 			}})

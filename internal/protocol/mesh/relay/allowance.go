@@ -30,7 +30,7 @@ const (
 	urgentBytesPerSecond = 32 << 10
 	// urgentBytesPerSlot is added for each slot of every authority, in which the origin may have to reply.
 	urgentBytesPerSlot = 1536
-	urgentBurst        = time.Second
+	urgentDepth        = time.Second
 )
 
 // urgentPrice returns the time that a KiB of urgent packets costs its origin.
@@ -48,10 +48,10 @@ func (n *neighbour) hasteFor(p *block.Packet, now, perKiB time.Duration) haste {
 		return haste
 	}
 	spent := &n.urgent[p.Entry.Origin()%maxFlows]
-	if spent.Debt(now) < 2*urgentBurst {
+	if spent.Debt(now) < 2*urgentDepth {
 		spent.Spend(now, perKiB*time.Duration(len(p.Raw)+itemOverhead)/1024)
 	}
-	if spent.Debt(now) > urgentBurst {
+	if spent.Debt(now) > urgentDepth {
 		return withBulk
 	}
 	return atOnce

@@ -14,7 +14,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/relay"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 )
 
@@ -265,7 +264,7 @@ func TestNoFloodOfTrafficStarvesVotes(t *testing.T) {
 func TestGarbageSlowsOnlyItsOwnLink(t *testing.T) {
 	m := newMesh(t, "x-b a-b")
 	m.every(time.Millisecond, 2*time.Second, func() {
-		m.Host("x").Do(func(n *node.Node) { n.Env.Links.Write(m.id("b"), []byte("garbage")) })
+		m.Host("x").Do(func(n *node.Node) { n.Env.Links.Write(m.id("b"), []byte("garbage"), false) })
 	})
 	start := m.Now()
 	m.send("a b", core.ClassRound, "vote")
@@ -310,7 +309,7 @@ func (m *mesh) atOnce(send func()) {
 }
 
 func TestAForgedFloodHarmsNothingElseInItsBatch(t *testing.T) {
-	m := newMeshWith(t, "a-b a-c a-e b-d c-d e-d", keys.Standard, relay.DefaultPacing)
+	m := newMeshWith(t, "a-b a-c a-e b-d c-d e-d", keys.Standard)
 	m.alter(func(p *block.Packet) { rewrite(p, "open", "shut") })
 	m.atOnce(func() {
 		m.flood("a", core.ClassRound, "open")
@@ -326,7 +325,7 @@ func TestAForgedFloodHarmsNothingElseInItsBatch(t *testing.T) {
 }
 
 func TestABadlySignedFrameHarmsNothingElseInItsBatch(t *testing.T) {
-	m := newMeshWith(t, "a-d b-d c-d", keys.Standard, relay.DefaultPacing)
+	m := newMeshWith(t, "a-d b-d c-d", keys.Standard)
 	b := m.relay("b")
 	b.Build = func(draft *block.Draft) block.Built {
 		built := b.Builder.Build(draft)

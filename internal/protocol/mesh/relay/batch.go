@@ -43,12 +43,32 @@ type incoming struct {
 	arrivals   []arrival
 }
 
-func (r *Relay) receive(from core.HostID, data []byte) {
-	if l := r.link(from); l != nil && !l.closing {
-		r.stats.FramesReceived++
-		r.stats.BytesReceived += uint64(len(data))
-		r.batch.waiting = append(r.batch.waiting, unread{l, data})
+func (r *Relay) receive(from core.HostID, data []byte, bulk bool) {
+	l := r.link(from)
+	if l == nil || l.closing {
+		return
 	}
+	r.stats.FramesReceived++
+	r.stats.BytesReceived += uint64(len(data))
+	l.unread, l.unreadBytes = append(l.unread, unread{l, data}), l.unreadBytes+len(data)
+	if bulk && len(l.unread) < maxBatchFrames && l.unreadBytes < maxBudget {
+		r.env.WantTick()
+		return
+	}
+	r.batch.include(l)
+}
+
+func (b *batch) include(l *link) {
+	b.waiting = append(b.waiting, l.unread...)
+	clear(l.unread)
+	l.unread, l.unreadBytes = l.unread[:0], 0
+}
+
+func (r *Relay) takeBulk() {
+	for _, l := range r.links {
+		r.batch.include(l)
+	}
+	r.TakeFrames()
 }
 
 // TakeFrames checks and serves the frames that have come. It runs at Idle, and a loop may call it sooner.

@@ -11,7 +11,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/relay"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 )
 
@@ -20,7 +19,7 @@ import (
 func BenchmarkHop(b *testing.B) {
 	for _, perSecond := range []int{1000, 5000, 40_000} {
 		b.Run(fmt.Sprint(perSecond, "/s"), func(b *testing.B) {
-			m := newMeshWith(b, "h-a h-b h-c h-d a-A b-B c-C d-D", keys.Standard, relay.DefaultPacing)
+			m := newMeshWith(b, "h-a h-b h-c h-d a-A b-B c-C d-D", keys.Standard)
 			var paths []core.Path
 			for _, pair := range strings.Fields("ab ac ad ba bc bd ca cb cd da db dc") {
 				paths = append(paths, m.path(fmt.Sprintf("%c %c h %c %c", pair[0]-32, pair[0], pair[1], pair[1]-32)))
@@ -74,17 +73,12 @@ func BenchmarkFullLink(b *testing.B) {
 // BenchmarkPacing gives frames against delay, in simulated time, for 5,000 logged messages a second
 // at each host of a real grid. Most flows end within four hops; the given number go a dozen.
 func BenchmarkPacing(b *testing.B) {
-	const ms = time.Millisecond
 	for _, farFlows := range []int{4, 300} {
-		for _, c := range [][2]time.Duration{{5 * ms, time.Hour}, {15 * ms, time.Hour}, {25 * ms, time.Hour}, {50 * ms, time.Hour}, {50 * ms, 200 * ms}} {
-			b.Run(fmt.Sprintf("far=%d,bulk=%v,journey=%v", farFlows, c[0], c[1]), func(b *testing.B) {
-				pacing := relay.DefaultPacing
-				pacing.Bulk, pacing.Journey = c[0], c[1]
-				for b.Loop() {
-					measurePacing(b, pacing, farFlows)
-				}
-			})
-		}
+		b.Run(fmt.Sprint("far=", farFlows), func(b *testing.B) {
+			for b.Loop() {
+				measurePacing(b, farFlows)
+			}
+		})
 	}
 }
 
@@ -100,8 +94,8 @@ func gridEdges(b *testing.B, name string) string {
 	return edges.String()
 }
 
-func gridFlows(b *testing.B, pacing relay.Pacing, farFlows int) (m *mesh, flows []core.Path) {
-	m = newMeshWith(b, gridEdges(b, "grid300"), nil, pacing)
+func gridFlows(b *testing.B, farFlows int) (m *mesh, flows []core.Path) {
+	m = newMeshWith(b, gridEdges(b, "grid300"), nil)
 	graph := m.Chain.Latest().Graph()
 	for len(flows) < farFlows+15*len(m.Hosts) {
 		tree := graph.BFS(m.Rand.IntN(len(m.Hosts)))
@@ -122,8 +116,8 @@ func gridFlows(b *testing.B, pacing relay.Pacing, farFlows int) (m *mesh, flows 
 	return m, flows
 }
 
-func measurePacing(b *testing.B, pacing relay.Pacing, farFlows int) {
-	m, flows := gridFlows(b, pacing, farFlows)
+func measurePacing(b *testing.B, farFlows int) {
+	m, flows := gridFlows(b, farFlows)
 	delays := map[bool][]time.Duration{}
 	for _, host := range m.Hosts {
 		host.Node.Env.Ports[core.PortMail] = func(p core.Packet) {
@@ -195,7 +189,7 @@ func BenchmarkWave(b *testing.B) {
 	const each, within = 12, 70 * time.Millisecond
 	for _, turn := range []time.Duration{0, 3 * time.Millisecond} {
 		b.Run(fmt.Sprint("turn=", turn), func(b *testing.B) {
-			m := newMeshWith(b, gridEdges(b, "grid118"), keys.Standard, relay.DefaultPacing)
+			m := newMeshWith(b, gridEdges(b, "grid118"), keys.Standard)
 			delivered, payload := 0, make([]byte, 220)
 			for _, host := range m.Hosts {
 				host.Node.Env.Ports[core.PortGather] = func(core.Packet) { delivered++ }

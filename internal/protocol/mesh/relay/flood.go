@@ -63,7 +63,7 @@ func (r *Relay) needless(l *link, it *item, now time.Duration) bool {
 	if l.crossed.has(it.Entry.Hash()) {
 		return true
 	}
-	if now-it.queuedAt < r.pacing.Bulk {
+	if now-it.queuedAt < core.TickGap {
 		return false
 	}
 	f, _ := block.ReadFlood(it.Raw) // No malformed flood is queued.
@@ -187,7 +187,6 @@ func (r *Relay) screen(in *incoming, run int, p *block.Packet, now time.Duration
 		}
 	}
 	a.course = r.steer(&p.Entry, a.Scope, a.Payload)
-	l.broughtBulk = l.broughtBulk || a.replies
 	if a.ended() {
 		r.stats.Stale++
 		return

@@ -11,51 +11,19 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
 
-// Pacing trades delay against CPU: a frame costs as much as some hundred packets in it.
-type Pacing struct {
-	// Urgent is the least mean time between flushes for proofs and rounds. UrgentBurst flushes need no pause.
-	Urgent      time.Duration
-	UrgentBurst int
-	// ReplyFloods is the same for flooded replies, which come in their thousands, and ReplyFloodBurst.
-	ReplyFloods     time.Duration
-	ReplyFloodBurst int
-	// Bulk is the time between flushes for messages. After a quiet spell the first leaves at once.
-	Bulk time.Duration
-	// Journey shortens that for a message with far to go, to its share for each host on the route,
-	// but to no less than a quarter.
-	Journey time.Duration
-	// Audit is the longest that an audit waits for a frame to ride in.
-	Audit time.Duration
-}
-
-// DefaultPacing leaves a message about half of 250 ms for disks and wires, however far it goes.
-var DefaultPacing = Pacing{
-	Urgent: 500 * time.Microsecond, UrgentBurst: 16,
-	ReplyFloods: 5 * time.Millisecond, ReplyFloodBurst: 2,
-	Bulk: 50 * time.Millisecond, Journey: 200 * time.Millisecond,
-	Audit: 100 * time.Millisecond,
-}
-
-// overloadPerFlush turns a host's overload into a longer time between its flushes for flooded replies.
-const overloadPerFlush = 32
-
-// longestStretch is the most of it that messages get. A relay does not know how long they have to live, and longer waits save little more.
-const longestStretch = 300 * time.Millisecond
+const (
+	// A frame costs as much as some hundred packets in it. So after urgentBurst flushes for proofs and rounds, they are urgentGap apart.
+	urgentGap, urgentBurst = 500 * time.Microsecond, 16
+	// replyFloodGap is the same for flooded replies, which come in their thousands.
+	replyFloodGap, replyFloodBurst = 5 * time.Millisecond, 2
+	// journey shortens the ticks of the hosts on a long route, to their share of it. A message waits half a tick at each.
+	journey = 300 * time.Millisecond
+	// auditDelay is the longest that an audit waits for a frame to ride in.
+	auditDelay = 100 * time.Millisecond
+)
 
 // staleAfter is how long a message's packet may wait for one link. By then its sender has sent it again, or given up.
 const staleAfter = 3 * time.Second
-
-// floodHosts stands for the length of a flood's route.
-const floodHosts = 8
-
-// wait returns the longest time between flushes that suits a packet of bulk.
-func (p *Pacing) wait(packet *block.Packet) time.Duration {
-	hosts := floodHosts
-	if !packet.Flooded {
-		hosts = packet.Route().Len()
-	}
-	return max(p.Bulk/4, p.Journey/time.Duration(hosts))
-}
 
 // A full frame should hold a link for about frameTime, since a vote may have to wait behind it.
 const (
@@ -99,20 +67,19 @@ type outbound struct {
 	built               block.Built
 	receiptBytes        int
 	receiptsDue         time.Duration
-	bulkAt, bulkWait    time.Duration // The last flush for bulk, and the time from it to the next.
+	hurried             bool
 	urgent, replyFloods pace.Allowance
-	pushedBackAt        time.Duration
 	timer               core.Timer
 	timerAt             time.Duration
 	picked              []*item
 	included            map[*block.Group]bool
 }
 
-// bulkDue returns when messages may next cause a frame. A host that is short of time
-// stretches every wait alike, so that a message with far to go still waits least at each hop.
-func (r *Relay) bulkDue() time.Duration {
-	stretch := 1 + float64(min(r.env.Overload(), longestStretch))/float64(max(r.pacing.Bulk, 1))
-	return r.bulkAt + time.Duration(stretch*float64(r.bulkWait))
+// releaseBulk lets the messages that are queued leave.
+func (r *Relay) releaseBulk() {
+	for _, l := range r.links {
+		l.eager = l.eager || l.queue.count[withBulk] > 0
+	}
 }
 
 // dueAt returns when a link should next get a frame, and for which haste.
@@ -120,13 +87,13 @@ func (r *Relay) dueAt(l *link) (at time.Duration, reason haste) {
 	if l.blocked || l.queue.bytes == 0 {
 		return never, numHastes
 	}
-	at, free := never, l.freeAt()
+	at, free, bulkDue := never, l.brake.freeAt(), never
 	if l.eager || l.queue.bytes >= l.budget {
 		at, reason = free, numHastes
 	}
-	urgentDue := time.Duration(r.urgent) - time.Duration(r.pacing.UrgentBurst)*r.pacing.Urgent
-	floodsDue := max(l.brake.freeAt(), l.pushBack.floodsAt(), time.Duration(r.replyFloods)-time.Duration(r.pacing.ReplyFloodBurst)*r.pacing.ReplyFloods)
-	for h, due := range [numHastes]time.Duration{urgentDue, floodsDue, max(free, r.bulkDue()), max(free, l.auditDue)} {
+	urgentDue := time.Duration(r.urgent) - urgentBurst*urgentGap
+	floodsDue := max(free, time.Duration(r.replyFloods)-replyFloodBurst*replyFloodGap)
+	for h, due := range [numHastes]time.Duration{urgentDue, floodsDue, bulkDue, max(free, l.auditDue)} {
 		if l.queue.count[h] > 0 && due < at {
 			at, reason = due, haste(h)
 		}
@@ -137,7 +104,9 @@ func (r *Relay) dueAt(l *link) (at time.Duration, reason haste) {
 // flush builds one block, if any link is due a frame, and sets the timer for the next.
 func (r *Relay) flush() {
 	now := r.env.Now()
-	r.pushBack(now)
+	if r.hurried {
+		r.releaseBulk()
+	}
 	var reasons [numHastes + 1]bool
 	for _, l := range r.links {
 		at, reason := r.dueAt(l)
@@ -148,26 +117,18 @@ func (r *Relay) flush() {
 			r.awaitDrain(l, 0)
 			continue
 		}
-		bulkDue := l.queue.count[withBulk] > 0 && r.bulkDue() <= now
 		reasons[reason] = true
-		reasons[withBulk] = reasons[withBulk] || bulkDue
-		queued := l.queue.bytes
-		l.pushBack.lastFrame = now
+		l.prompt = r.hurried || l.queue.count[atOnce]+l.queue.count[withReplyFloods] > 0
 		l.full = r.fill(l, now)
-		if reason > withReplyFloods {
-			l.pushBack.wrote(now, queued-l.queue.bytes, l.full)
-		}
-		l.eager = l.queue.bytes > 0 && (l.eager || l.full || bulkDue)
+		l.eager = l.queue.bytes > 0 && (l.eager || l.full)
 	}
 	if reasons[atOnce] {
-		r.urgent.Spend(now, r.pacing.Urgent)
+		r.urgent.Spend(now, urgentGap)
 	}
 	if reasons[withReplyFloods] {
-		r.replyFloods.Spend(now, r.pacing.ReplyFloods+r.env.Overload()/overloadPerFlush)
+		r.replyFloods.Spend(now, replyFloodGap)
 	}
-	if reasons[withBulk] {
-		r.bulkAt, r.bulkWait = now, r.pacing.Bulk
-	}
+	r.hurried = false
 	if len(r.draft.Slices) > 0 || (len(r.draft.Receipts) > 0 && r.receiptsDue <= now) {
 		r.build(now)
 	}
@@ -176,7 +137,7 @@ func (r *Relay) flush() {
 
 // fill adds a link's next frame to the draft, and reports whether it was too small for all that waits.
 func (r *Relay) fill(l *link, now time.Duration) (full bool) {
-	urgent, braked := l.queue.count[atOnce] > 0, now < l.freeAt()
+	urgent, braked := l.queue.count[atOnce] > 0, now < l.brake.freeAt()
 	for size := 0; l.queue.bytes > 0; {
 		full = size >= l.budget || len(r.picked) > block.MaxPackets-block.MaxGroup
 		if full || (urgent && l.queue.count[atOnce] == 0 && (braked || size >= maxRiders)) {
@@ -250,7 +211,8 @@ func (r *Relay) build(now time.Duration) {
 		r.stats.BytesSent += uint64(len(frame))
 		if l := r.link(r.draft.Slices[i].To); l != nil {
 			l.brake.wrote(now, len(frame))
-			r.env.Links.Write(l.peer, frame)
+			// A lone packet is likely to be a question or its answer, and to have no company coming.
+			r.env.Links.Write(l.peer, frame, !l.prompt && !l.full && len(l.packets) != 1)
 		}
 	}
 	for _, l := range r.links {
@@ -315,6 +277,9 @@ func (r *Relay) setTimer(now time.Duration) {
 	for _, l := range r.links {
 		at, _ := r.dueAt(l)
 		next = min(next, at)
+		if l.queue.count[withBulk] > 0 && !l.eager {
+			r.env.WantTick()
+		}
 	}
 	if next == never || (r.timer != nil && r.timerAt <= next) {
 		return

@@ -41,10 +41,10 @@ func (m *mesh) Observe(s *core.Statement) bool          { return !m.shutOut[s.Ho
 func (m *mesh) Heard(s *core.Statement) bool            { return m.Observe(s) }
 
 func newMesh(t testing.TB, edges string) *mesh {
-	return newMeshWith(t, edges, nil, relay.DefaultPacing)
+	return newMeshWith(t, edges, nil)
 }
 
-func newMeshWith(t testing.TB, edges string, suite keys.Suite, pacing relay.Pacing) *mesh {
+func newMeshWith(t testing.TB, edges string, suite keys.Suite) *mesh {
 	m := &mesh{
 		t: t, got: map[core.HostID][]delivery{}, records: map[core.HostID][][]byte{},
 		carriage: map[core.HostID]core.Carriage{}, shutOut: map[core.HostID]bool{},
@@ -53,8 +53,8 @@ func newMeshWith(t testing.TB, edges string, suite keys.Suite, pacing relay.Paci
 	m.Mesh = sim.New(sim.Options{Body: sim.Layout(edges), Seed: 1, Suite: suite, Build: func(env *core.Env) *node.Node {
 		starts++
 		env.Standing, env.Presence, env.Incarnation = m, m, core.Incarnation{Number: starts}
-		n := &node.Node{Env: env, Relay: relay.New(env, pacing)}
-		for port := range core.PortPushBack {
+		n := &node.Node{Env: env, Relay: relay.New(env)}
+		for port := range core.NumPorts {
 			env.Ports[port] = func(p core.Packet) { m.got[env.Self] = append(m.got[env.Self], delivery{p, m.Now()}) }
 		}
 		n.Relay.Built.Watch(func(s *block.Built) { m.records[env.Self] = append(m.records[env.Self], slices.Clone(s.Record)) })

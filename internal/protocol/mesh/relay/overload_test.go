@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -31,28 +32,38 @@ func TestAHostShortOfTimeBatchesMessagesButNotVotes(t *testing.T) {
 	}
 }
 
-func TestAnOverloadedHubSlowsItsNeighboursMessagesButNotTheirVotes(t *testing.T) {
-	m := newMesh(t, "a-b b-c")
-	received := func(span time.Duration) uint64 {
-		before := m.relay("b").Stats().BytesReceived
-		m.every(2*time.Millisecond, span, func() { m.send("a b", core.ClassMessage, strings.Repeat("x", 16000)) })
-		return (m.relay("b").Stats().BytesReceived - before) / uint64(span/time.Second)
+func TestABusyHostReadsAllItsLinksOnOneTickAndAVoteWaitsForNone(t *testing.T) {
+	m := newMesh(t, "a-hub b-hub c-hub d-hub")
+	sent := 0
+	m.every(3*time.Millisecond, 3*time.Second, func() {
+		m.send(string("abcd"[sent%4])+" hub", core.ClassMessage, "reading")
+		sent++
+	})
+	instants := map[time.Duration]bool{}
+	for _, got := range m.at("hub") {
+		if got.at > m.Now()-2*time.Second { // The first ticks need no gap.
+			instants[got.at] = true
+		}
 	}
-	calm := received(2 * time.Second)
-	m.Host("b").Overload = 500 * time.Millisecond
-	if pushed := received(4 * time.Second); 5*pushed > calm || pushed > 1200<<10 { // The manual says 1 MiB a second.
-		t.Errorf("the hub took %d bytes a second with time to spare, and %d without", calm, pushed)
+	if most := int(2*time.Second/core.TickGap) + 1; len(instants) > most {
+		t.Errorf("the hub took messages at %d instants, want at most %d", len(instants), most)
 	}
 	at := m.Now()
-	m.send("a b c", core.ClassRound, "vote")
-	m.Run(20 * time.Millisecond)
-	if got := m.at("c"); len(got) != 1 || got[0].at-at > 10*time.Millisecond {
-		t.Errorf("the vote was held up: %v", got)
+	m.send("a hub", core.ClassRound, "vote")
+	m.Run(time.Second)
+	vote := slices.IndexFunc(m.at("hub"), func(d delivery) bool { return d.Class == core.ClassRound })
+	if took := m.at("hub")[vote].at - at; took != 2*time.Millisecond || len(m.at("hub")) != sent+1 {
+		t.Errorf("the vote took %v over a link of 2ms, and %d of %d packets came", took, len(m.at("hub")), sent+1)
 	}
-	m.Host("b").Overload = 0
-	received(2 * time.Second)
-	if after := received(time.Second); 10*after < 9*calm {
-		t.Errorf("the link still carries only %d bytes a second of %d", after, calm)
+}
+
+func TestAMessageInAQuietMeshWaitsForNoTick(t *testing.T) {
+	m := newMesh(t, "a-b b-c")
+	at := m.Now()
+	m.send("a b c", core.ClassMessage, "reading")
+	m.Run(time.Second)
+	if took := m.at("c")[0].at - at; took != 4*time.Millisecond {
+		t.Errorf("it took %v over two links of 2ms", took)
 	}
 }
 
@@ -69,29 +80,6 @@ func TestMessagesThatHaveWaitedForSecondsLeaveTheLinkToNewOnes(t *testing.T) {
 	m.Run(200 * time.Millisecond)
 	if got := m.at("c"); before < 20 || len(got) != before+1 || string(got[before].Payload) != "new" {
 		t.Errorf("%d packets came in time, and then %d", before, len(got)-before)
-	}
-}
-
-func TestAnOverloadedHubGetsFloodedRepliesInFewerFrames(t *testing.T) {
-	frames := func(overload time.Duration) uint64 {
-		m := newMesh(t, "a-b c-a d-a e-a f-a")
-		m.Host("b").Overload = overload
-		for _, host := range m.Hosts {
-			m.takeForReplies(host.Name, always)
-		}
-		sent := 0
-		m.every(10*time.Millisecond, 4*time.Second, func() {
-			m.flood(string("cdef"[sent%4]), core.ClassRound, "reply")
-			sent++
-		})
-		m.Run(time.Second)
-		if len(m.at("b")) != sent {
-			t.Fatalf("%d of %d floods arrived", len(m.at("b")), sent)
-		}
-		return m.relay("b").Stats().FramesReceived
-	}
-	if calm, overloaded := frames(0), frames(500*time.Millisecond); 2*overloaded > calm {
-		t.Errorf("%d frames with time to spare, and %d without", calm, overloaded)
 	}
 }
 

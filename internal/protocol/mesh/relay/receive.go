@@ -187,9 +187,8 @@ func trickles(p *block.Packet) bool {
 }
 
 func (r *Relay) takePacket(l *link, run *block.Run, p *block.Packet, now time.Duration) {
-	route, origin, class := p.Route(), p.Entry.Origin(), p.Entry.Class()
+	route, origin := p.Route(), p.Entry.Origin()
 	at := route.Index(r.env.Self)
-	l.broughtBulk = l.broughtBulk || class == core.ClassMessage
 	switch {
 	case !r.cameBy(l, run, route, at):
 		r.stats.Rejected++

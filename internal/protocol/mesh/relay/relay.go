@@ -63,7 +63,6 @@ type Relay struct {
 	Build func(*block.Draft) block.Built
 
 	env         *core.Env
-	pacing      Pacing
 	groupMACs   *block.GroupMACs
 	links       []*link // Those that are up, by neighbour.
 	spare       spares
@@ -98,12 +97,12 @@ type link struct {
 	last    block.Header
 	closing bool // The connection is being reset.
 	refused bool // The last frame was.
-	// broughtBulk says that messages or flooded replies have come since this host last pushed back.
-	broughtBulk bool
+	// unread holds the frames of bulk that wait for the tick, of unreadBytes in all.
+	unread      []unread
+	unreadBytes int
 
-	queue    queue
-	brake    brake
-	pushBack pushBack
+	queue queue
+	brake brake
 	// crossed holds the floods that the neighbour has sent too, since the queue was last empty.
 	crossed recent
 	// budget is the size of a full frame, which follows the link's speed.
@@ -114,25 +113,23 @@ type link struct {
 	// eager says that what is queued has waited for the link already.
 	eager    bool
 	auditDue time.Duration
-	// packets are those of the frame being built; full says that more would not fit.
-	packets []block.Packet
-	full    bool
+	// packets are those of the frame being built; full says that more would not fit, and prompt that the neighbour must read it at once.
+	packets      []block.Packet
+	full, prompt bool
 }
 
-// freeAt returns when bulk may next be written to the link.
-func (l *link) freeAt() time.Duration { return max(l.brake.freeAt(), l.pushBack.freeAt()) }
-
 // New makes env's Net. It comes before the other cores, so that a link is ready when they hear of it.
-func New(env *core.Env, pacing Pacing) *Relay {
-	r := &Relay{env: env, manifest: env.Manifest(), urgentPrice: urgentPrice(env.Manifest()), pacing: pacing, groupMACs: block.NewGroupMACs(env.Author), nonce: env.Rand.Uint32()}
+func New(env *core.Env) *Relay {
+	r := &Relay{env: env, manifest: env.Manifest(), urgentPrice: urgentPrice(env.Manifest()), groupMACs: block.NewGroupMACs(env.Author), nonce: env.Rand.Uint32()}
 	r.floods.sources, r.included, r.neighbours = map[sourceKey]*source{}, map[*block.Group]bool{}, core.PerKey[*neighbour](env)
 	r.batch.floodChecks = map[keys.Hash]int{}
 	r.Builder = block.NewBuilder(env.Author, r.groupMACs)
 	r.Build = r.Builder.Build
 	env.Net, env.ReceiveFrame = r, r.receive
-	env.Ports[core.PortPushBack] = r.pushedBack
+	env.Tick.Watch(r.takeBulk)
+	env.Ticked.Watch(r.releaseBulk)
 	env.Idle.Watch(r.TakeFrames)
-	env.Hurry.Watch(func() { r.bulkWait = 0 })
+	env.Hurry.Watch(func() { r.hurried = true })
 	env.Flush.Watch(r.flush)
 	env.LinkUp.Watch(r.linkUp)
 	env.LinkDown.Watch(r.linkDown)
@@ -177,7 +174,7 @@ func (r *Relay) linkUp(peer core.HostID) {
 
 func (r *Relay) linkDown(peer core.HostID) {
 	if r.manifest == r.env.Manifest() {
-		r.TakeFrames() // The cores get a connection's last frames before they hear of its end.
+		r.takeBulk() // The cores get a connection's last frames before they hear of its end.
 	} else if l := r.link(peer); l != nil {
 		l.closing = true // A new manifest has ended it, and the cores are not ready for packets until they have seen that.
 	}
@@ -238,10 +235,10 @@ func (r *Relay) Enqueue(to core.HostID, packet block.Packet) bool {
 
 func (r *Relay) enqueue(l *link, packet *block.Packet, from, flow core.HostID, haste haste) {
 	if haste == afterAuditDelay && l.queue.count[haste] == 0 {
-		l.auditDue = r.env.Now() + r.pacing.Audit
+		l.auditDue = r.env.Now() + auditDelay
 	}
-	if haste == withBulk {
-		r.bulkWait = min(r.bulkWait, r.pacing.wait(packet))
+	if haste == withBulk && !packet.Flooded {
+		r.env.ShortenTick(max(core.TickGap/4, journey/time.Duration(packet.Route().Len())))
 	}
 	r.serial++
 	it := r.spare.item()

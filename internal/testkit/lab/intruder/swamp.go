@@ -109,9 +109,9 @@ func garbage(c *campaign) {
 				continue
 			}
 			if c.env.Rand.IntN(200) == 0 {
-				c.env.Links.Write(neighbour, make([]byte, core.MaxFrame+c.env.Rand.IntN(2)))
+				c.env.Links.Write(neighbour, make([]byte, core.MaxFrame+c.env.Rand.IntN(2)), false)
 			}
-			c.env.Links.Write(neighbour, c.spoil(genuine))
+			c.env.Links.Write(neighbour, c.spoil(genuine), false)
 			port, payload := core.Port(c.env.Rand.IntN(int(core.NumPorts)+1)), []byte(nil)
 			if len(*kept) > 0 && c.env.Rand.IntN(2) == 0 {
 				old := pick(c.Foothold, *kept).packet
