@@ -28,8 +28,17 @@ a file that verifies.
 ## Naming what is not there
 
 An archive with a proof and a whole authority deleted still verified as "No gap". The manifest names the authorities, so a missing one now shows. Nothing signed lists the proofs, or says where an archive ends.
-Having hosts sign such a list would be one host's word again. So each run adds an unsigned index, which catches accidents and careless tampering, and the report says that this is all it does.
 An authority without rounds gets a file that covers its empty slots, or it would read as missing for ever.
 
-No signature can turn that into a verdict. Whoever edits the folder can cut it back to what it held last week, which is a genuine archive, signatures and all. It can also delete every index, and what is left
-is byte for byte an archive of the first release, which must verify. Only a second copy, or a running host, shows either.
+## The signed index
+
+Version 2's index was unsigned, since a signature is only one host's word. But the folder is usually kept where no host's key is, and an edited index hid rounds that no later motion names.
+
+| Option | Verdict |
+| --- | --- |
+| Each index lists every file | It grows with the archive's age, and there is one a day. Not built |
+| A quorum signs | No quorum has seen the folder. Not built |
+| Each index lists the new files' digests and names the last index, and the archiving host signs and dates it | Chosen |
+
+Deleting every index would leave what looks like an old archive. Motions of version 3 show that it is not, so that is reported too.
+Cutting the folder back to last week leaves a genuine archive, and so does letting the next run sign files that no index lists. The report gives the first and last dates for that. Only a second copy proves it.

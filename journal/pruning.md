@@ -21,30 +21,52 @@ An archiver is a host that keeps outcomes in its own store, so the simulator run
 Marks first advanced by the hour. An idle authority then certified one every hour, and `qmesh archive` on an archiver stopped at the empty slots under the mark,
 which read as archived. A mark now ends at an outcome, whose motion says that the slots before it were empty.
 
+## Whose word each rule rests on
+
+| Rule | Rests on | If that host lies, or has an old disk |
+| --- | --- | --- |
+| A slot is barred | a mark, which one honest voter has signed for slots that have passed | f liars sign nothing alone. A restored voter's mark from an ended term stops where the next term began |
+| A voter signs for archivers | two receipts, and its own steady clock, open slots and tallies in force | two lying archivers get a mark over expired rounds that are a day old |
+| A voter signs for its operator | the archive that it was shown | a stolen credential is one voter |
+| A host deletes, with archivers | a quorum's synced mark, and two present archivers' word for each batch, under the same manifest | one liar or one lost disk leaves one copy. Two liars lose the round, unless there is an archive |
+| A host deletes, without | that mark, and its own operator's archive | only that host's copy goes |
+| Pruning passes an open slot | the manifest, the proofs, and the next term's certified start | none of these is one host's word |
+
 ## One host's own copies
 
-The strict rule is that nobody deletes without the second certificate. With it, `qmesh prune` on one host deleted nothing (our own test of the command
-failed), and a single full disk could not be freed as the runbook says.
+Version 2 let a host delete with no mark if a quorum of the others said that they kept theirs, so that one full disk could be freed with one command. It needed two patches, for a keeper with an open slot (seed 902970 at 3189253) and for one that had
+never heard of the round (found by the model). Seed 248500930 showed a third hole: the host refused a round that turned up below its own mark, and nobody else knew why, so the slot never closed.
+We deleted the rule. Freeing one disk now takes `prune` on over a third of the voters.
 
-We considered letting one host's word certify a mark that only that host would act on. But archivers pass over what a mark covers, so a stolen host could have made
-them skip rounds which the voters would then delete. Instead, a host may delete its own copies with no mark if a quorum of the other voters, or all of them, have just said that they keep
-theirs. It notes its own claim before it asks, so hosts that prune at once count against each other, and at most a third can do this before it takes a mark.
-A voter with an open slot there does not count: simulated seed 902970 at 3189253 had the only host with a record delete it, and the rest could not close the slot.
-That equals as many lost disks, which refill. The rule is off where the manifest names two archivers.
+## Changing the archivers
 
-Adding the rule to `model/prune.pml` showed that this was not so. A voter that had never heard of a round also said that it kept its copies. With a liar, one honest copy was then left,
-and the host that had deleted never refills. Two disks replaced in turn made the slot empty (`KEEPER_LACKS_TALLY`). A keeper must now hold the asker's newest 512 slots. Comparing all of them would let
-one request cost a scan of years; older rounds have been through some fifteen routine comparisons.
+A mark once meant both "never close these slots" and "delete them". It says nothing of who holds them, so naming two other archivers made the old ones delete the last copies.
+
+| Option | Verdict |
+| --- | --- |
+| Put the archivers' names in the mark | A new archiver still has to know when it is whole, and it cannot tell "nobody has more" from "the holder is down". Not built |
+| A receipt "I hold all below N", given only after refilling from every former archiver | One dead former archiver stops all pruning, and a round that closed late under the receipt is lost. Not built |
+| Ask for each batch of 256: which of these do you hold? | Chosen. It is exact, and an archiver that lacks one fetches it from the asker. At full size it is 27 requests a second to each archiver (calculated: 12,000 pairs of host and authority, 8 batches an hour) |
+
+Refilling from former archivers is then only for speed and for the status line. Nothing is deleted on it.
+
+## Slots that cannot close
+
+Three of seven died in a round, one returned, and two were revoked. Five are a quorum, but the returned one needs five others, so our first idea, "the term has no quorum left", would have missed the very case.
+The test is now the recovery rule itself. We weighed marks that list exceptions, which would keep the slot overdue for ever and keep its lock. Two concurrent marks can then disagree about a slot, and every signer needs a rule for that.
+We chose to let the mark pass. The cost: the lock of a stranded slot goes with it, so a tally that only a revoked host saw saved cannot be recovered afterwards. It could not be before either, unless that host came back with its key and disk.
 
 ## Learning the mark after a start
 
 The first version (4cf59b1) had each starting voter ask every other. On 845 simulated hosts that was 150 of 176 CPU-seconds of a cold start.
-Asking only when a read needs it would not do: with no reads, disks replaced one at a time would all forget. Now every host holds every mark and neighbours
-compare them, and a starting voter asks 12 voters in one secret order for all its authorities (55a6e79). That is exact up to 13 voters. Beyond that, a host misses a
-mark only if its neighbours and all 12 lack or hide it, and it is then the one forgetful host that readers and closers allow for.
+Asking only when a read needs it would not do: with no reads, disks replaced one at a time would all forget. Now each mark is flooded and heads every
+answer, and a starting voter asks 12 voters in one secret order for all its authorities (55a6e79). That is exact up to 13 voters. Beyond that, a host misses a
+mark only if all 12 lack or hide it, and it is then the one forgetful host that readers and closers allow for.
 
 Any 12 answers used to do, but a relay chooses which answers arrive, and could pass only those of 12 liars. Now over two thirds of those asked must answer, and the sample grows until they have. At worst that is a quorum.
 With a third of the voters lying, a relay can end it early only if the secret sample is nearly all theirs: about 2 starts in 10,000 (calculated, nearly all from 17 liars among the first 24), each of which leaves one forgetful host.
+
+Neighbours used to compare marks too, by a gossip of their own. The flood replaced it, since only voters and archivers act on a mark, and both ask voters every minute.
 
 It first waited for a quorum besides itself. With one of four voters gone, it then said "catching up" for ever and no archiver began; a test on real hosts hung on this.
 
@@ -70,6 +92,10 @@ voter use up ids that it can guess. So a host asks all voters, and takes what ov
 
 A stolen old electorate could sign a mark over its own slots. Had hosts deleted on it, or stopped copying, it could undo genuine tallies. So a mark counts in full only if it comes
 while its term is the newest. Otherwise it only stops closing and pledging, up to the successor's date.
+
+"While its term is the newest" was judged once, on arrival. A restored voter took a thief's mark 63 years ahead, and the next term certified it anew on that voter's word. Now a mark keeps its term, and counts
+only up to the next term's certified start. We tried the successor's date on paper first, but a draft may wait days for its signatures, and genuine marks of those days would have been cut back.
+The simulator then showed a host with no vote, which never learns that start (seeds 5189 and 5534). Such a host does use the date. A mark alone no longer stops a host from copying either, so a false one costs no tally.
 
 ## What is left
 
