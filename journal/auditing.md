@@ -1,3 +1,5 @@
+Audits no longer heed overload, and forks are compared across restarts: see [guilt-and-keys.md](guilt-and-keys.md).
+
 # Auditing: who checks a log, and how much of it
 
 Audits may take a tenth of a host's CPU and bytes. A fork or a falsified log has to be proved within 10 s, also when all of

@@ -1,3 +1,5 @@
+The pauses, and how a check answers, are replaced by [verdicts-of-checks.md](verdicts-of-checks.md).
+
 # A lie about a lie must stay small
 
 A host signs a vouch for each proof that it passes on, and a vouch for a false proof is itself an offence. The plain form is "this

@@ -38,6 +38,8 @@ type feed struct {
 type numberedAlarm struct {
 	number uint64
 	*qmeshv1.Alarm
+	// word makes the message again, under the present manifest.
+	word func() *qmeshv1.Alarm
 }
 
 // follower is one follow.
@@ -53,8 +55,12 @@ type follower struct {
 
 func newFeed(n *node.Node) *feed {
 	f := &feed{node: n, followers: map[*follower]bool{}, follows: map[caller]int{}}
-	onProof := func(record *quarantine.Record) { f.onAlarm(proofMessage(n.Env.Chain, record)) }
-	onTwin := func(twin *presence.Twin) { f.onAlarm(twinMessage(n.Env.Chain, twin)) }
+	onProof := func(record *quarantine.Record) {
+		f.onAlarm(func() *qmeshv1.Alarm { return proofMessage(n.Env.Chain, record) })
+	}
+	onTwin := func(twin *presence.Twin) {
+		f.onAlarm(func() *qmeshv1.Alarm { return twinMessage(n.Env.Chain, twin) })
+	}
 	for _, record := range n.Quarantine.Records() {
 		onProof(record)
 	}
@@ -67,6 +73,9 @@ func newFeed(n *node.Node) *feed {
 	n.Rounds.Results.Watch(f.onResult)
 	// Following again checks each credential, and each agent's authorities, against the new manifest.
 	n.Env.ManifestChanged.Watch(func() {
+		for i := range f.alarms {
+			f.alarms[i].Alarm = f.alarms[i].word()
+		}
 		for who := range f.followers {
 			f.drop(who, errResume)
 		}
@@ -275,12 +284,13 @@ func (f *feed) onResult(r round.Result) {
 	}
 }
 
-func (f *feed) onAlarm(alarm *qmeshv1.Alarm) {
+func (f *feed) onAlarm(word func() *qmeshv1.Alarm) {
+	alarm := word()
 	f.lastAlarm++
 	f.alarms = slices.DeleteFunc(f.alarms, func(old numberedAlarm) bool {
 		return old.GetKind() == alarm.GetKind() && old.GetKey() == alarm.GetKey()
 	})
-	f.alarms = append(f.alarms, numberedAlarm{f.lastAlarm, alarm})
+	f.alarms = append(f.alarms, numberedAlarm{f.lastAlarm, alarm, word})
 	for who := range f.followers {
 		if who.interest.GetAlarms() {
 			who.cursor.alarms = f.lastAlarm

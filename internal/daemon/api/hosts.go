@@ -186,6 +186,13 @@ func (s survey) concerns(troubled []*qmeshv1.HostView) (concerns []string) {
 		}
 		list(kind.words, names)
 	}
+	var rekeyed []string
+	for id, host := range s.node.Env.Manifest().Hosts {
+		if s.node.Quarantine.RekeyedUnawares(core.HostID(id)) {
+			rekeyed = append(rekeyed, host.Name)
+		}
+	}
+	list("whose earlier key was proved guilty after it got its present one", rekeyed)
 	var archivers []string
 	for _, host := range s.node.Env.Manifest().Archivers {
 		if !s.running(host) {

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
@@ -112,23 +113,29 @@ func addCount(message *qmeshv1.Result, c *tally.Count, m *tally.Motion) {
 func validText(text string) string { return strings.ToValidUTF8(text, "\ufffd") }
 
 func proofMessage(chain *manifest.Chain, record *quarantine.Record) *qmeshv1.Alarm {
-	return &qmeshv1.Alarm{
+	return about(chain, record.Finding.Host, record.Finding.Key, &qmeshv1.Alarm{
 		Kind:        qmeshv1.Alarm_KIND_PROOF,
-		Host:        chain.Latest().Hosts[record.Finding.Host].Name,
-		Key:         record.Finding.Key.String(),
 		Offence:     proof.Name(record.Proof.Kind),
 		Explanation: validText(proof.Explain(chain, record.Finding)),
 		Evidence:    proof.Encode(record.Proof),
+	})
+}
+
+// about says whom an alarm concerns, and whether it still does.
+func about(chain *manifest.Chain, host manifest.HostID, key keys.Public, alarm *qmeshv1.Alarm) *qmeshv1.Alarm {
+	m := chain.Latest()
+	alarm.Host, alarm.Key, alarm.Past = m.Hosts[host].Name, key.String(), !m.Trusts(host, key)
+	if alarm.GetPast() {
+		alarm.Explanation += " That key is no longer in use."
 	}
+	return alarm
 }
 
 func twinMessage(chain *manifest.Chain, twin *presence.Twin) *qmeshv1.Alarm {
-	return &qmeshv1.Alarm{
+	return about(chain, twin.Host, twin.Key, &qmeshv1.Alarm{
 		Kind:        qmeshv1.Alarm_KIND_TWIN,
-		Host:        chain.Latest().Hosts[twin.Host].Name,
-		Key:         twin.Key.String(),
 		Offence:     "twin",
 		Explanation: twin.Explain(chain),
 		Evidence:    twin.Evidence,
-	}
+	})
 }

@@ -62,6 +62,13 @@ func TestRotationEndsNoQuarantineUnlessTheOperatorAsks(t *testing.T) {
 	if quarantined() {
 		t.Error("b is still quarantined")
 	}
+	for events, err := range m.Agent("a").Follow(hosttest.Context(t), &client.Interest{Alarms: true}) {
+		must(t, err)
+		if alarms := events.GetAlarms(); len(alarms) != 1 || !alarms[0].GetPast() {
+			t.Errorf("an agent that starts now is told %v", alarms)
+		}
+		break
+	}
 }
 
 func TestRotationLeavesABusyHostsLogSound(t *testing.T) {

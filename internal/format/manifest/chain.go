@@ -247,6 +247,9 @@ func (c *Chain) Files() (files [][]byte) {
 	return files
 }
 
+// Horizon returns the number of the newest manifest, or the one given to AsOf.
+func (c *Chain) Horizon() uint64 { return c.horizon }
+
 // AsOf returns a chain in which the manifests after the given one are unknown to At, KeyAt, LinkedAt and Term.
 // Latest stays what it is. It reads no file.
 func (c *Chain) AsOf(number uint64) (*Chain, error) {

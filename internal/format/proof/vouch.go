@@ -236,7 +236,7 @@ func Judge(chain *manifest.Chain, vouch *signing.Statement, p blame.Proof) (Conv
 // Establish is Verify for a proof that this host will vouch for.
 func Establish(chain *manifest.Chain, p blame.Proof) (Conviction, error) {
 	finding, err := Verify(chain, p)
-	return Conviction{Proof: own(p), Finding: finding, AsOf: chain.Latest().Number}, err
+	return Conviction{Proof: own(p), Finding: finding, AsOf: chain.Horizon()}, err
 }
 
 // own copies a proof, so that keeping it does not keep the frame that it came in.

@@ -155,7 +155,7 @@ type Alarm_Kind int32
 
 const (
 	Alarm_KIND_UNSPECIFIED Alarm_Kind = 0
-	// The host is quarantined.
+	// The key is convicted. Unless the alarm is past, the host is quarantined.
 	Alarm_KIND_PROOF Alarm_Kind = 1
 	// Two processes use the host's key. The older is shut out; nobody is quarantined.
 	Alarm_KIND_TWIN Alarm_Kind = 2
@@ -641,7 +641,9 @@ type Alarm struct {
 	// The host's own signed statements. The Go package verify checks them against a manifest.
 	Evidence []byte `protobuf:"bytes,5,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	// The key that signed them, in hex. A host that is readmitted keeps its name and gets a new key.
-	Key           string `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
+	Key string `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
+	// The operator has since replaced or revoked that key, so the alarm says nothing about the host as it is now.
+	Past          bool `protobuf:"varint,7,opt,name=past,proto3" json:"past,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -716,6 +718,13 @@ func (x *Alarm) GetKey() string {
 		return x.Key
 	}
 	return ""
+}
+
+func (x *Alarm) GetPast() bool {
+	if x != nil {
+		return x.Past
+	}
+	return false
 }
 
 // Bundle is evidence together with all that is needed to check it from the network's identity alone.
@@ -1094,14 +1103,15 @@ const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\rin_force_from\x18\x10 \x01(\v2\x1a.google.protobuf.TimestampR\vinForceFrom\x12+\n" +
 	"\averdict\x18\x11 \x01(\x0e2\x11.qmesh.v1.VerdictR\averdict\x12\x16\n" +
 	"\x06silent\x18\x12 \x01(\rR\x06silent\x12\x1a\n" +
-	"\bstranded\x18\x13 \x01(\bR\bstranded\"\xec\x01\n" +
+	"\bstranded\x18\x13 \x01(\bR\bstranded\"\x80\x02\n" +
 	"\x05Alarm\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.qmesh.v1.Alarm.KindR\x04kind\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x18\n" +
 	"\aoffence\x18\x03 \x01(\tR\aoffence\x12 \n" +
 	"\vexplanation\x18\x04 \x01(\tR\vexplanation\x12\x1a\n" +
 	"\bevidence\x18\x05 \x01(\fR\bevidence\x12\x10\n" +
-	"\x03key\x18\x06 \x01(\tR\x03key\";\n" +
+	"\x03key\x18\x06 \x01(\tR\x03key\x12\x12\n" +
+	"\x04past\x18\a \x01(\bR\x04past\";\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +

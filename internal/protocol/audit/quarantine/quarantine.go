@@ -4,16 +4,18 @@
 package quarantine
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
-// table maps the order of arrival to a proof. Neighbours refill it if it is lost.
+// table maps the order of arrival, and the manifest as of which it was first found true, to a proof. Neighbours refill it if it is lost.
 const table core.Table = "proofs"
 
 // longAgo is when a proof that was read from disk counts as having arrived.
@@ -57,13 +59,14 @@ func New(env *core.Env) *Keeper {
 // load checks every stored proof again, because this host is about to vouch for it.
 func (k *Keeper) load() {
 	k.env.Disk.Scan(table, nil, func(key, value []byte) bool {
-		k.nextKey = wire.NewReader(key).Fixed64() + 1
+		place := wire.NewReader(key)
+		k.nextKey = place.Fixed64() + 1
 		r := wire.NewReader(value)
 		received := time.UnixMilli(r.Int())
 		p, err := proof.Decode(r.Rest())
 		var verdict proof.Conviction
 		if err == nil {
-			verdict, err = proof.Establish(k.env.Chain, p)
+			verdict, err = establishFrom(k.env.Chain, p, place.Uint())
 		}
 		if err != nil {
 			k.env.Log.Error("a stored proof is damaged; neighbours will send it again", "entry", k.nextKey-1, "cause", err)
@@ -72,6 +75,17 @@ func (k *Keeper) load() {
 		}
 		return true
 	})
+}
+
+// establishFrom judges a proof as of the first manifest, from a given one on, that is new enough. Version 2 stored no number.
+func establishFrom(chain *manifest.Chain, p core.Proof, asOf uint64) (proof.Conviction, error) {
+	for asOf = max(asOf, 1); asOf < chain.Horizon(); asOf++ {
+		then, _ := chain.AsOf(asOf) // It is within the chain.
+		if conviction, err := proof.Establish(then, p); !errors.Is(err, manifest.ErrUnknownManifest) {
+			return conviction, err
+		}
+	}
+	return proof.Establish(chain, p)
 }
 
 // Report implements core.Standing.
@@ -90,6 +104,7 @@ func (k *Keeper) admit(verdict proof.Conviction) *Record {
 
 	var key, value wire.Writer
 	key.Fixed64(k.nextKey)
+	key.Uint(verdict.AsOf)
 	k.nextKey++
 	value.Int(record.Received.UnixMilli())
 	value.Raw(proof.Encode(verdict.Proof))
@@ -173,6 +188,18 @@ func (k *Keeper) Containment() *Containment {
 
 // Against returns the proof against a host's present key, or nil.
 func (k *Keeper) Against(host core.HostID) *Record { return k.byHost[host] }
+
+// RekeyedUnawares reports whether a host's earlier key was proved guilty only after the host had been given its present one.
+// The operator then cannot have known, and an intruder may hold both.
+func (k *Keeper) RekeyedUnawares(host core.HostID) bool {
+	return slices.ContainsFunc(k.records, func(record *Record) bool {
+		if record.Finding.Host != host {
+			return false
+		}
+		then, _, _ := k.env.Chain.KeyAt(record.AsOf, host) // This host has judged the proof as of that manifest.
+		return then != record.Finding.Key && k.env.Manifest().Trusts(host, then)
+	})
+}
 
 // Records returns the proofs in the order in which they arrived, which a restart
 // keeps, so that an index into the result is a cursor. The caller must not change them.

@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/quarantine"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
 const square = "a-b b-c c-x x-a a-c b-y"
@@ -65,6 +66,32 @@ func TestProofAgainstAReplacedKeyAlarmsEveryHostAndSparesTheNewKey(t *testing.T)
 	mesh.Run(time.Second)
 	if alarms != 1 || y.Node.Quarantine.Quarantined(x.ID) {
 		t.Errorf("%d alarms, and the new key is quarantined: %v", alarms, y.Node.Quarantine.Quarantined(x.ID))
+	}
+	if !y.Node.Quarantine.RekeyedUnawares(x.ID) {
+		t.Error("the operator is not told")
+	}
+	mesh.Rekey(x, a, true)
+	mesh.Run(time.Second)
+	if y.Node.Quarantine.RekeyedUnawares(x.ID) {
+		t.Error("a rebuild has not ended the alarm")
+	}
+}
+
+func TestReadmissionRaisesNoAlarmOnHostsThatLearnOfTheProofAfterwards(t *testing.T) {
+	mesh := start(square)
+	a, b, x, y := mesh.Host("a"), mesh.Host("b"), mesh.Host("x"), mesh.Host("y")
+	accuse(a, x)
+	mesh.Run(time.Second)
+	mesh.Rekey(x, a, true)
+	mesh.Run(time.Second)
+	b.Crash()
+	y.Crash()
+	y.Disk = sim.NewDisk()
+	b.Start()
+	y.Start()
+	mesh.Run(5 * time.Second)
+	if k := y.Node.Quarantine; len(k.Records()) != 1 || k.RekeyedUnawares(x.ID) {
+		t.Errorf("y holds %d proofs, and is alarmed: %v", len(k.Records()), k.RekeyedUnawares(x.ID))
 	}
 }
 
