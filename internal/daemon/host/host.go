@@ -87,8 +87,9 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	var lastStart []byte
+	var replaces uint64
 	for {
-		life := &incarnation{Options: options, settings: settings, loop: loop.New(options.Wall), lastStart: lastStart}
+		life := &incarnation{Options: options, settings: settings, loop: loop.New(options.Wall), lastStart: lastStart, replaces: replaces}
 		life.chain.Store(chain)
 		err := life.run(ctx)
 		switch {
@@ -98,7 +99,7 @@ func Run(ctx context.Context, options Options) error {
 			return err
 		}
 		options.Log.Warn("beginning a new incarnation", "cause", err)
-		lastStart = life.env.LastStart
+		lastStart, replaces = life.env.LastStart, life.env.Incarnation.Number
 		chain, err = life.nextChain()
 		if err != nil {
 			return err
@@ -116,8 +117,9 @@ type incarnation struct {
 	env      *core.Env
 	node     *node.Node
 	links    *link.Links
-	// lastStart is the Env.LastStart of the incarnation that this one replaces in the process.
+	// lastStart is the Env.LastStart of the incarnation that this one replaces in the process, and replaces its number.
 	lastStart []byte
+	replaces  uint64
 }
 
 func (h *incarnation) run(ctx context.Context) (err error) {
@@ -144,7 +146,7 @@ func (h *incarnation) run(ctx context.Context) (err error) {
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	h.secret, h.env = secret, &core.Env{
 		Self: self, Signer: keys.Standard.NewSigner(secret.Signing), Chain: h.Chain(), Loop: h.loop,
-		Rand: rand.New(rand.NewChaCha8(seed)), Log: h.Log.With("host", entry.Name), LastStart: h.lastStart,
+		Rand: rand.New(rand.NewChaCha8(seed)), Log: h.Log.With("host", entry.Name), LastStart: h.lastStart, Replaces: h.replaces,
 	}
 
 	h.keepOldKeys()

@@ -26,6 +26,8 @@ type Env struct {
 	OldSigners []keys.Signer
 	// LastStart is presence's to set. A Restart hands it to the next Env, since a full disk cannot.
 	LastStart []byte
+	// Replaces is the number of the incarnation that a Restart ended, or 0. An old disk would name another.
+	Replaces uint64
 	// Chain is replaced by a longer one just before ManifestChanged.
 	Chain *manifest.Chain
 	// Rand is unpredictable on real hosts, and seeded in simulations.

@@ -30,14 +30,14 @@ type Node struct {
 // New builds the cores on an Env that has its identity, Loop, Disk and Links.
 // They do nothing until Env.Started fires.
 func New(env *core.Env) *Node {
-	n, restarted := &Node{Env: env}, env.LastStart != nil
+	n := &Node{Env: env}
 	n.Relay = relay.New(env)
 	n.Presence = presence.New(env)
 	n.Quarantine = quarantine.New(env)
 	n.Routes = route.New(env)
 	n.Gather = gather.New(env)
 	n.Rounds = round.New(env, n.Gather)
-	n.Mailbox = mailbox.New(env, restarted)
+	n.Mailbox = mailbox.New(env)
 	n.Witness = witness.New(env, n.Relay)
 	return n
 }

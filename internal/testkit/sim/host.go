@@ -57,15 +57,15 @@ type life struct {
 }
 
 // Start begins a new incarnation, unless one is running.
-func (h *Host) Start() { h.start(nil) }
+func (h *Host) Start() { h.start(nil, 0) }
 
-func (h *Host) start(lastStart []byte) {
+func (h *Host) start(lastStart []byte, replaces uint64) {
 	if h.life != nil {
 		return
 	}
 	l := &life{Disk: h.Disk, host: h, began: h.mesh.now, ends: map[core.HostID]*end{}, unreadable: h.Unreadable}
 	l.env = &core.Env{
-		Self: h.ID, Signer: h.Signer, OldSigners: h.OldSigners, Chain: l.open(h.Chain), Loop: l, Disk: l, Links: l, LastStart: lastStart,
+		Self: h.ID, Signer: h.Signer, OldSigners: h.OldSigners, Chain: l.open(h.Chain), Loop: l, Disk: l, Links: l, LastStart: lastStart, Replaces: replaces,
 		Rand: rand.New(rand.NewPCG(h.mesh.Rand.Uint64(), 1)),
 		Log:  slog.New(h.mesh.options.Log).With("host", h.Name, "at", clock{h.mesh}),
 	}
@@ -222,7 +222,7 @@ func (l *life) Restart(reason string) {
 	l.env.Log.Info("restarting", "reason", reason)
 	l.After(0, func() {
 		l.host.Crash()
-		l.host.mesh.After(0, func() { l.host.start(l.env.LastStart) })
+		l.host.mesh.After(0, func() { l.host.start(l.env.LastStart, l.env.Incarnation.Number) })
 	})
 }
 

@@ -18,7 +18,7 @@ const (
 	tableOutStreams core.Table = "mail-sent"
 	tableInRuns     core.Table = "mail-in"
 	tableInStreams  core.Table = "mail-had"
-	// tableLife has one row: the host's age, and the number of the incarnation that wrote it.
+	// tableLife has one row: the host's age.
 	tableLife core.Table = "mail-life"
 )
 
@@ -85,7 +85,6 @@ func streamKey(s Stream) []byte {
 func (m *Mailbox) writeLife() {
 	var w wire.Writer
 	putMillis(&w, m.age(m.env.Now()))
-	w.Uint(m.env.Incarnation.Number)
 	m.env.Disk.Put(tableLife, lifeKey, w)
 }
 
@@ -174,11 +173,9 @@ func (m *Mailbox) encodeIn(s *inStream) []byte {
 
 // restore reads the disk. A row that does not decode is dropped, like one that was lost.
 // Rows of format version 1 end before the fields that were added since.
-func (m *Mailbox) restore(restarted bool) {
+func (m *Mailbox) restore() {
 	m.countAgents()
-	life := wire.NewReader(m.env.Disk.Get(tableLife, lifeKey))
-	m.ageAtStart = readMillis(life)
-	lastLife := life.Uint()
+	m.ageAtStart = readMillis(wire.NewReader(m.env.Disk.Get(tableLife, lifeKey)))
 	m.scan(tableOutStreams, m.restoreOutStream)
 	m.scan(tableInStreams, m.restoreInStream)
 	oldStreams, oldRows := m.readOldStreams()
@@ -190,10 +187,9 @@ func (m *Mailbox) restore(restarted bool) {
 		}
 	}
 	m.migrate(oldStreams, oldRows)
-	if restarted && lastLife > 0 {
-		m.inherit(lastLife)
+	if m.env.Replaces > 0 {
+		m.inherit(m.env.Replaces)
 	}
-	m.writeLife()
 	for _, lane := range m.out.list {
 		lane.restart()
 	}

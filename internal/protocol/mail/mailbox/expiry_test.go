@@ -75,3 +75,17 @@ func TestClockThatWentBackAtTheReceiversRestartRevivesNothing(t *testing.T) {
 	mesh.Run(5 * time.Second)
 	r.want(t, "gap")
 }
+
+func TestFlowWhosePathSlowsDownWaitsForNoFurtherRoundTrip(t *testing.T) {
+	const delay = 2 * time.Second
+	w := newWorld(t, "a-b b-c", 1)
+	a, c := w.agent("a"), w.agent("c")
+	w.await(time.Second, mailbox.Consumed, a.send(c, 10, long))
+	w.Run(time.Second)
+	w.Link(w.Host("b").ID, c.host.ID).Delay = delay
+	m := a.send(c, 10, long)
+	w.Run(delay + 200*time.Millisecond)
+	if m.delivered == 0 {
+		t.Error("the message has not been delivered")
+	}
+}

@@ -59,8 +59,7 @@ type Mailbox struct {
 }
 
 // New returns the host's mailbox, which reads its disk when the host has started.
-// restarted says that this incarnation takes over from another in the same process.
-func New(env *core.Env, restarted bool) *Mailbox {
+func New(env *core.Env) *Mailbox {
 	m := &Mailbox{
 		Limits: DefaultLimits,
 		env:    env,
@@ -73,7 +72,7 @@ func New(env *core.Env, restarted bool) *Mailbox {
 	// After the clocks, so that what they wake is sent in the same batch of events.
 	m.channels = channel.NewSet(env, func(c *channel.Channel) channel.End { return newPeer(m, c) })
 	m.expiry, m.saves = core.NewAlarm(env, m.expire), core.NewAlarm(env, m.saveIfDue)
-	env.Started.Watch(func() { m.restore(restarted) })
+	env.Started.Watch(m.restore)
 	env.ManifestChanged.Watch(m.followManifest)
 	env.StandingChanged.Watch(func() { m.withdraw(m.in.list) })
 	env.CatchUp.Done.Watch(m.offerRestored)

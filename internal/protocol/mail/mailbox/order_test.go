@@ -275,3 +275,55 @@ func TestStaleCopyOnAnOldDiskMakesNoGap(t *testing.T) {
 	k.pollFor(mesh, 5*time.Second)
 	k.want(t, "close", "status?")
 }
+
+// With a neighbour to tell it, the host starts again at once under a higher number. Without, it goes on below its old one.
+func TestRestoredMessageFollowsNoLaterOneThoughItsHostsClockWentBack(t *testing.T) {
+	for _, told := range []bool{false, true} {
+		for seed := range uint64(8) {
+			mesh, a, b := newTinyPair(seed)
+			b.Crash()
+			mustPost(t, a, mailbox.Stream{To: 1, Session: 1}, 1, "open")
+			mesh.Run(time.Second)
+			backup := a.Disk.Copy()
+			restart(a, sim.NewDisk())
+			b.Start()
+			mustPost(t, a, mailbox.Stream{To: 1, Session: 2}, 1, "close")
+			read(mesh, b, 1)
+			mesh.Run(2 * time.Second)
+			b.Do(func(n *node.Node) { n.Mailbox.Sync(func(error) {}) })
+			mesh.Run(time.Second)
+			a.Crash()
+			if !told {
+				restart(b, nil)
+			}
+			r := read(mesh, b, 1)
+			a.ClockError, a.SyncTime = -time.Minute, time.Second
+			restart(a, backup)
+			mesh.Run(3 * time.Second)
+			mustPost(t, a, mailbox.Stream{To: 1, Session: 3}, 1, "status")
+			mesh.Run(2 * time.Second)
+			r.want(t, "gap", "status")
+		}
+	}
+}
+
+// Nobody remembers the sender's first incarnation, so its second has a lower number.
+func TestBackupFollowsNothingFromAHostThatHasLostCount(t *testing.T) {
+	mesh, a, b := newTinyPair(1)
+	mustPost(t, a, mailbox.Stream{To: 1, Session: 1}, 1, "first")
+	mesh.Run(time.Second)
+	b.Crash()
+	mustPost(t, a, mailbox.Stream{To: 1, Session: 1}, 2, "open")
+	mesh.Run(time.Second)
+	backup := a.Disk.Copy()
+	a.ClockError = -time.Hour
+	restart(a, sim.NewDisk())
+	b.Start()
+	r := read(mesh, b, 1)
+	mustPost(t, a, mailbox.Stream{To: 1, Session: 2}, 1, "close")
+	mesh.Run(5 * time.Second)
+	a.ClockError = 0
+	restart(a, backup)
+	mesh.Run(5 * time.Second)
+	r.want(t, "first?", "close", "gap")
+}
