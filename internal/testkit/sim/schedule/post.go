@@ -152,11 +152,9 @@ func (p *post) keepSending() {
 		w.during(w.period()/3, w.rollBack)
 		w.during(w.period(), func() { w.knockOut(w.Hosts[usual[1]]) })
 	}
-	if w.oneIn(2) {
-		w.After(w.upTo(2*w.period()), func() {
-			pick(w.Rand, p.holdMail, p.restoreUnderANewKey, p.leaveAStaleCopy, p.fillTables)(usual[0], usual[1])
-		})
-	}
+	w.After(w.upTo(2*w.period()), func() {
+		pick(w.Rand, p.holdMail, p.restoreUnderANewKey, p.restoreUnderANewKey, p.leaveAStaleCopy, p.fillTables)(usual[0], usual[1])
+	})
 	w.during(w.period()/3, func() {
 		pair := pick(w.Rand, usual, usual, [2]core.HostID{w.anyHost().ID, w.anyHost().ID})
 		for range pick(w.Rand, 1, 1, 4) {

@@ -32,53 +32,81 @@ func (p *post) replaceDisk(host core.HostID) {
 	p.w.restart(p.w.Hosts[host])
 }
 
-func (p *post) backUp(h *sim.Host) {
-	p.w.past.backups[h.ID] = append(p.w.past.backups[h.ID], backup{h.Disk.Copy(), h.Chain, h.Signer.Public()})
+// swapDisk restarts a host at once on some disk. Its agent may stay away until the next start.
+func (p *post) swapDisk(h *sim.Host, disk *sim.Disk, away bool) {
+	w, usual := p.w, p.awayOneIn
+	w.knockOut(h)
+	if disk != h.Disk {
+		w.tell("host %d gets another disk", h.ID)
+		w.past.lostDisks, h.Disk = append(w.past.lostDisks, h.ID), disk
+	}
+	if p.awayOneIn = 1 << 30; away {
+		p.awayOneIn = 1
+	}
+	w.restart(h)
+	p.awayOneIn = usual
 }
 
 // holdMail has a relay keep all of a host's mail until well after some of it has expired.
 func (p *post) holdMail(from, to core.HostID) {
 	w := p.w
-	p.hostage, p.heldUntil = to, w.Now()+time.Second+w.upTo(3*time.Second)
+	p.hostage, p.heldUntil = to, w.Now()+time.Second+w.upTo(4*time.Second)
 	w.tell("host %d's mail is held until %v", to, p.heldUntil)
-	p.send(from, to, time.Millisecond+w.upTo(time.Second))
+	p.send(from, to, time.Millisecond+w.upTo(time.Second/2))
 }
 
-// restoreUnderANewKey rebuilds the sender's host between two messages, and later gives it another disk again.
+// restoreUnderANewKey rebuilds the sender's host between two messages. The first is then sent again, by its agent or from a backup.
 func (p *post) restoreUnderANewKey(_, to core.HostID) {
 	w := p.w
-	h := w.Hosts[w.forgetful]
-	send := func() { p.sendAs(h.ID, to, longExpiry, true) }
+	sender, receiver, backup := w.Hosts[w.forgetful], w.Hosts[to], sim.NewDisk()
+	send := func() { p.sendAs(sender.ID, to, longExpiry, true) }
+	ask := func() { p.askAboutAll(sender.ID) }
 	rekey := func() {
-		if draft := w.draft(); w.chain.Latest().Active(h.ID) {
-			w.enrolAgain(draft, h)
+		if draft := w.draft(); w.chain.Latest().Active(sender.ID) {
+			w.enrolAgain(draft, sender)
 			if w.publish(draft, "key") {
 				w.count("restores under a new key")
-				w.Hosts[to].Install(w.chain)
+				receiver.Install(w.chain)
 			}
 		}
-		p.replaceDisk(h.ID)
 	}
-	ask := func() { p.askAboutAll(h.ID) }
-	p.inTurn(send, ask, func() { p.backUp(h) }, rekey, send, ask, func() { p.replaceDisk(h.ID) })
+	if w.oneIn(2) {
+		p.inTurn(func() { p.swapDisk(receiver, receiver.Disk, true) }, send, ask, func() {
+			rekey()
+			p.swapDisk(sender, sim.NewDisk(), false)
+		}, send, ask)
+		return
+	}
+	p.inTurn(func() {
+		receiver.Pause()
+		send()
+	}, func() {
+		backup = sender.Disk.Copy()
+		receiver.Crash()
+		p.swapDisk(sender, sim.NewDisk(), false)
+		p.swapDisk(receiver, receiver.Disk, false)
+	}, send, func() {}, func() {
+		if w.oneIn(2) {
+			rekey()
+		}
+		p.swapDisk(sender, backup, false)
+	})
 }
 
 // leaveAStaleCopy has a message reach a backup of the receiver's host, though the sender's never wrote it.
 func (p *post) leaveAStaleCopy(from, _ core.HostID) {
 	w := p.w
-	sender, receiver := w.Hosts[from], w.Hosts[w.forgetful]
+	sender, receiver, backup := w.Hosts[from], w.Hosts[w.forgetful], sim.NewDisk()
 	send := func() { p.sendAs(from, receiver.ID, longExpiry, true) }
-	replace := func() { p.replaceDisk(receiver.ID) }
-	p.inTurn(func() {
-		sender.SyncTime = time.Second
+	ask := func() { p.askAboutAll(from) }
+	p.inTurn(func() { p.swapDisk(receiver, receiver.Disk, true) }, func() {
 		send()
+		sender.Disk.Full = true
 	}, func() {
-		p.backUp(receiver)
-		w.knockOut(sender)
-		sender.SyncTime = time.Millisecond
-		w.restart(sender)
-		replace()
-	}, send, replace, func() { p.askAboutAll(from) }, replace)
+		backup, sender.Disk.Full = receiver.Disk.Copy(), false
+		p.swapDisk(sender, sender.Disk, false)
+		p.swapDisk(receiver, sim.NewDisk(), false)
+	}, send, func() { p.swapDisk(receiver, receiver.Disk, true) }, ask, ask, func() { p.swapDisk(receiver, backup, false) })
 }
 
 // fillTables sends in more sessions than small tables hold, between two losses of a disk.
@@ -88,5 +116,5 @@ func (p *post) fillTables(from, to core.HostID) {
 		for range 34 {
 			p.sendAs(from, to, longExpiry, true)
 		}
-	}, func() { p.backUp(p.w.Hosts[p.w.forgetful]) }, func() { p.send(from, to, longExpiry) }, replace)
+	}, p.w.rollBack, func() { p.send(from, to, longExpiry) }, replace)
 }
