@@ -1,3 +1,5 @@
+Replaced in part by [mail-order.md](mail-order.md): the cursor, held packets, receivers with no cursor, and the order across restores.
+
 # What a full table does to messages
 
 **Problem.** Checks over plain JSON lost receipts, repeated a message and reordered two, with no fault or with one restored disk. The Go library hid all of it,

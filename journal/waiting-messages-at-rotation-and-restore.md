@@ -1,3 +1,5 @@
+Replaced by [mail-order.md](mail-order.md): the rules for a rotation, the wait after a restore, and the serial.
+
 # Waiting messages at a key rotation and after a restore
 
 **Problem.** The outside check saw three messages become a gap 28 s early, just after their sender's host took a new key.
