@@ -27,8 +27,10 @@ func (l *life) open(sound *manifest.Chain) *manifest.Chain {
 	}
 	opened = true
 	chain.OnDamage(func(error) {
-		l.host.Unreadable = 0
-		l.After(l.host.mesh.upTo(noticeTime), func() { l.Restart("a manifest's file is damaged") })
+		l.After(l.host.mesh.upTo(noticeTime), func() {
+			l.host.Unreadable = 0
+			l.Restart("a manifest's file is damaged")
+		})
 	})
 	return chain
 }

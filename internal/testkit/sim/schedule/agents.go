@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
@@ -102,7 +103,7 @@ func (a authority) list(h *sim.Host, done func([]round.Result)) {
 			a.archive(results)
 			done(results)
 		})
-		if err != nil {
+		if err != nil && (h.Unreadable == 0 || !errors.Is(err, manifest.ErrCannotJudge)) {
 			a.broke("T2", "host %d cannot list slots: %v", h.ID, err)
 		}
 	})

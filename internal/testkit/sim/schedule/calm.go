@@ -70,6 +70,10 @@ func (w *world) repair() {
 		if w.faulty(h.ID) && !w.colludes(h.ID) {
 			h.Crash() // It may be about to give way to its twin.
 		}
+		if h.Unreadable != 0 {
+			h.Unreadable = 0
+			h.Crash() // Or the fault would strike in the calm, when the host first needs the file.
+		}
 		h.Install(w.chain)
 		w.restart(h)
 		if w.colludes(h.ID) && silent {
