@@ -84,7 +84,7 @@ func TestMQTTCommandExpiresWithItsOrderAndOneThatIsDeniedIsReported(t *testing.T
 	for name, place := range map[string]string{"denied": `at = "denied"`, "queued": `at = "open/queued"`, "json": `at = "open/json", payload = "json"`} {
 		tables += obeys(name, `device = "broker", `+place)
 	}
-	g.start(fmt.Sprintf("device.broker = { protocol = 'mqtt', address = %q }\n", b.address) + tables)
+	g.start(fmt.Sprintf("device.broker = { protocol = 'mqtt', address = %q }\n", b.address) + tables + `point.meter = { device = "broker", at = "open/meter" }`)
 
 	device := &subscriber{address: b.address, topic: "open/queued"}
 	brief, leave := context.WithCancel(t.Context())
@@ -97,8 +97,17 @@ func TestMQTTCommandExpiresWithItsOrderAndOneThatIsDeniedIsReported(t *testing.T
 	json := g.order("json", time.Minute)
 	g.Await("no device subscribes")
 	ip, port, _ := net.SplitHostPort(b.address)
-	harness.Start(t, nil, "mosquitto_sub", "-h", ip, "-p", port, "-t", "open/json").Await(
-		fmt.Sprintf(`{"value":1,"order":%q,"expires":"%s`, json.GetMotion().GetId(), json.GetExpires().AsTime().Format("2006-01-02T15:04:05")))
+	left := time.Until(json.GetExpires().AsTime())
+	life, payload, _ := strings.Cut(harness.Start(t, nil, "mosquitto_sub", "-h", ip, "-p", port, "-V", "5", "-C", "1", "-F", "%E %p", "-t", "open/json").Want(0), " ")
+	want := fmt.Sprintf(`{"value":1,"order":%q,"expires":"%s`, json.GetMotion().GetId(), json.GetExpires().AsTime().Format("2006-01-02T15:04:05"))
+	// A broker keeps a message until the end of its last second.
+	if !strings.HasPrefix(payload, want) || tooltest.Must(time.ParseDuration(life+"s"))+time.Second > left {
+		t.Errorf("with %v left, the device got %s to live for %s s", left, payload, life)
+	}
+
+	// This is what a bridge does when it connects again.
+	harness.Start(t, nil, "mosquitto_pub", "-h", ip, "-p", port, "-q", "1", "-r", "-t", "open/meter", "-m", "49").Want(0)
+	g.Await("only a retained value")
 
 	// The device comes back after the expiry. What it is sent next shows that nothing lay in its queue.
 	time.Sleep(time.Until(queued.GetExpires().AsTime()))

@@ -136,12 +136,16 @@ func (c *client) Run(ctx context.Context) error {
 	return nil
 }
 
-func (c *client) ask(ctx context.Context, pdu []byte, command *field.Command, silent *bool) (reply []byte, sent time.Time, err error) {
-	reply, err = c.link.ask(ctx, request{c, pdu, command, &sent}, silent)
+func (c *client) ask(ctx context.Context, r register, pdu []byte, command *field.Command, silent *bool) (reply []byte, sent time.Time, err error) {
+	reply, err = c.link.ask(ctx, request{c, pdu, command, r.readRequest(), &sent}, silent)
 	if err == nil && reply[0] == pdu[0]|exceptionBit {
 		err = exception(reply[1])
 	}
 	return reply, sent, err
+}
+
+func (r register) readRequest() []byte {
+	return pack([]byte{readFunctions[r.table]}, r.address, uint16(r.words))
 }
 
 func (c *client) read(ctx context.Context, r register, silent *bool) field.Sample {
@@ -149,7 +153,7 @@ func (c *client) read(ctx context.Context, r register, silent *bool) field.Sampl
 	if r.isBit() {
 		size = 1
 	}
-	reply, sent, err := c.ask(ctx, pack([]byte{function}, r.address, uint16(r.words)), nil, silent)
+	reply, sent, err := c.ask(ctx, r, r.readRequest(), nil, silent)
 	switch {
 	case err != nil:
 		return field.Sample{Err: err}
@@ -182,7 +186,7 @@ func (c *client) write(ctx context.Context, r register, command field.Command, p
 		pdu = pack([]byte{writeRegister}, r.address, words[0])
 	}
 	const echoBytes = 5
-	reply, _, err := c.ask(ctx, pdu, &command, silent)
+	reply, _, err := c.ask(ctx, r, pdu, &command, silent)
 	switch {
 	case errors.Is(err, acknowledge):
 		return nil

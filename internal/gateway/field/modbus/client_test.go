@@ -103,6 +103,41 @@ func TestNoByteOfACommandOutlivesItsAttempt(t *testing.T) {
 	}
 }
 
+func TestCommandIsNotSentIntoAConnectionThatHasLainIdle(t *testing.T) {
+	r := newRig(t, patient)
+	out := r.coil(0)
+	r.run()
+	tooltest.Must(out.Read(t.Context()))
+	tooltest.Must(out.Read(t.Context()))
+	forgotten := time.Now()
+	r.Answer(func(q *rtu.Request) {
+		if q.Opened.Before(forgotten) {
+			_ = q.Conn.Close()
+		} else {
+			q.Reply(q.Do()...)
+		}
+	})
+	time.Sleep(idleLimit)
+	tooltest.Must(0, r.write(out, 1))
+}
+
+func TestDeviceThatIgnoresANewConnectionComesToBeReadWithNoSetting(t *testing.T) {
+	r := newRig(t, field.Settings{})
+	r.Answer(func(q *rtu.Request) {
+		if time.Since(q.Opened) > 300*time.Millisecond {
+			q.Reply(q.Do()...)
+		}
+	})
+	out := r.coil(0)
+	r.run()
+	for range 10 {
+		if _, err := out.Read(t.Context()); err == nil {
+			return
+		}
+	}
+	t.Error("it is never read")
+}
+
 func TestKernelGivesUpACommandWhileTheGatewayIsPaused(t *testing.T) {
 	r := newRig(t)
 	conn := tooltest.Must(field.Dial(t.Context(), r.Address, time.Minute))
@@ -218,6 +253,7 @@ func TestMetersWordForNoValueIsNoReading(t *testing.T) {
 }
 
 func TestDevicesWithHabitsOfTheirOwnGetEachCommandOnce(t *testing.T) {
+	var answered sync.Map
 	var only atomic.Pointer[net.Conn]
 	for name, c := range map[string]struct {
 		pause  field.Duration
@@ -231,8 +267,10 @@ func TestDevicesWithHabitsOfTheirOwnGetEachCommandOnce(t *testing.T) {
 			}
 		}},
 		"closes after each reply": {answer: func(q *rtu.Request) {
-			q.Reply(q.Do()...)
-			_ = q.Conn.Close()
+			if _, again := answered.LoadOrStore(q.Conn, true); !again {
+				q.Reply(q.Do()...)
+				time.AfterFunc(100*time.Millisecond, func() { _ = q.Conn.Close() })
+			}
 		}},
 		"needs a pause after connecting": {duration("1s"), func(q *rtu.Request) {
 			if time.Since(q.Opened) > 100*time.Millisecond {

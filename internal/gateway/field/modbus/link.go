@@ -16,8 +16,6 @@ import (
 const (
 	// A frame's header holds its number, the protocol's, its length and the unit.
 	headerBytes, maxFrameBytes = 7, 260
-	// closeWait is how long a command waits to see whether the device hangs up after a connection's first reply, as some do after each.
-	closeWait = 50 * time.Millisecond
 	// idleLimit is how long a connection may lie unused. After that the device or a firewall may have forgotten it, and would swallow a command.
 	idleLimit = 5 * time.Second
 )
@@ -50,6 +48,8 @@ type request struct {
 	pdu []byte
 	// command is nil for a read.
 	command *field.Command
+	// probe is a read of the point that a command writes.
+	probe []byte
 	// sent is given the time at which the request leaves.
 	sent *time.Time
 }
@@ -100,7 +100,7 @@ func (l *link) ask(ctx context.Context, r request, silent *bool) (reply []byte, 
 }
 
 func (l *link) exchange(ctx context.Context, r request) ([]byte, error) {
-	if l.conn != nil && (time.Since(l.used) > idleLimit || (r.command != nil && l.hungUp())) {
+	if l.conn != nil && (time.Since(l.used) > idleLimit || (r.command != nil && l.hungUp(ctx, r))) {
 		l.hangUp()
 	}
 	reused := l.conn != nil
@@ -157,12 +157,14 @@ func (l *link) hangUp() {
 }
 
 // hungUp reports whether the device has closed the connection. A command that was sent into it could not be told from one that was carried out.
-func (l *link) hungUp() bool {
-	wait := time.Millisecond
+// Some devices close after each reply, and may not have got round to it. So a connection must have answered twice.
+func (l *link) hungUp(ctx context.Context, r request) bool {
 	if l.replies == 1 {
-		wait = closeWait
+		r.pdu = r.probe
+		_, err := l.roundTrip(ctx, r, r.timeout)
+		return err != nil && !errors.Is(err, os.ErrDeadlineExceeded)
 	}
-	err := l.conn.SetReadDeadline(time.Now().Add(wait))
+	err := l.conn.SetReadDeadline(time.Now().Add(time.Millisecond))
 	if err == nil {
 		_, err = l.frames.Peek(maxFrameBytes)
 	}
