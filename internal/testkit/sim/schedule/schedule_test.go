@@ -17,7 +17,7 @@ func TestNoScheduleBreaksAPromise(t *testing.T) {
 		"tallies pruned", "slots listed as archived", "disks replaced in turn", "motion ids repeated",
 		"tallies moved to new archivers", "archivers stolen",
 		"motions rigged", "amounts won", "amounts with only a lower bound", "tallies inconclusive", "tallies undecided",
-		"messages sent again", "gaps delivered",
+		"messages sent again", "gaps delivered", "mail packets held", "restores under a new key", "possible repeats marked", "messages refused by a full table",
 	}
 	sample := uint64(tooltest.Sweep(100, all))
 	for from := uint64(1); from <= all && len(lacking) > 0; from += sample {
