@@ -103,7 +103,7 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 	if s == nil {
 		return false
 	}
-	m.confirm(s, h.known)
+	m.confirm(s, h.known, 0)
 	lane, now, present := s.lane, m.env.Now(), m.lifeOf(s.From, p.channel.Life())
 	s.keepUntil = max(s.keepUntil, m.age(max(r.deadline, now))+retention(h.brief))
 	r.stream, r.key, r.owner, r.takenAt = s, m.env.Manifest().Hosts[p.channel.Host].Key, &p.held, now
@@ -252,7 +252,7 @@ func (m *Mailbox) Confirm(cursor []Position) (err error) {
 			err = fmt.Errorf("%w: this host has no room for the %d sessions of the cursor", ErrSessions, len(cursor))
 			continue
 		}
-		m.confirm(s, position.Through(min(position.Sequence, MaxSequence+MaxMessages)))
+		m.confirm(s, position.Through(min(position.Sequence, MaxSequence+MaxMessages)), position.Life)
 		if position.Life > s.passed {
 			s.pass(position.Life)
 			m.saveIn(s)
@@ -281,7 +281,8 @@ func (m *Mailbox) adopt(key Stream) *inStream {
 	return s
 }
 
-func (m *Mailbox) confirm(s *inStream, to Mark) {
+// confirm takes the life of the last message as its agent had it, or 0. A held run of another life may be a copy that was sent again.
+func (m *Mailbox) confirm(s *inStream, to Mark, life uint64) {
 	if s.consumed.Merge(to).Equal(s.consumed) {
 		return
 	}
@@ -306,7 +307,9 @@ func (m *Mailbox) confirm(s *inStream, to Mark) {
 		} else if s.consumed.Sequence = through; r.missing {
 			s.lane.offer(0)
 		} else {
-			s.pass(r.life)
+			if r.handed || life == 0 || life == r.life {
+				s.pass(r.life)
+			}
 			m.noteConfirmed(r, int(through-r.first+1))
 		}
 		if r.last() > to.Sequence {

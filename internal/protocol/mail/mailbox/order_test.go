@@ -327,3 +327,36 @@ func TestBackupFollowsNothingFromAHostThatHasLostCount(t *testing.T) {
 	mesh.Run(5 * time.Second)
 	r.want(t, "first?", "close", "gap")
 }
+
+// The agent had "close" long ago, and its host has forgotten that. The copy that is sent again says nothing of what the agent has passed.
+func TestCursorTellsTheOrderThoughWhatItConfirmsHasBeenSentAgain(t *testing.T) {
+	for _, openFirst := range []bool{true, false} {
+		mesh := newCrowd()
+		a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+		disk, want := sim.NewDisk(), []string{"close", "hello", "open"}
+		if openFirst {
+			k.host.Crash()
+			mustPost(t, a, toHere(1), 1, "open")
+			mesh.Run(time.Second)
+			disk, want[2] = a.Disk.Copy(), "gap"
+			restart(a, sim.NewDisk())
+			k.host.Start()
+		}
+		mustPost(t, a, toHere(2), 1, "close")
+		if openFirst {
+			mustPost(t, a, toHere(2), 2, "hello")
+		} else {
+			mustPost(t, a, toHere(3), 1, "hello")
+		}
+		k.pollFor(mesh, 2*time.Second)
+		restart(k.host, sim.NewDisk())
+		restart(a, disk)
+		mustPost(t, a, toHere(1), 1, "open")
+		mesh.Run(2 * time.Second)
+		restart(a, nil)
+		mustPost(t, a, toHere(2), 1, "close")
+		mesh.Run(2 * time.Second)
+		k.pollFor(mesh, 2*time.Second)
+		k.want(t, want...)
+	}
+}
