@@ -36,6 +36,7 @@ func (l *Load) actuate(h *host, a *site.Authority) {
 	config := actuator.Config{
 		Host: h.first(h.reads), Network: l.site.Identity, Authority: a.Name, State: l.office.Path(name + ".state"),
 		Subject: func(o *verify.Outcome) (string, bool) { return fmt.Sprint(crc32.ChecksumIEEE(o.Body) % subjects), true },
+		Steps:   func([]byte) []string { return steps },
 		Log:     slog.New(slog.NewJSONHandler(log, nil)),
 	}
 	act := func(_ context.Context, o actuator.Order) error {

@@ -65,6 +65,9 @@ type Config struct {
 	// Subject says what an order is about, or returns false if it is not for this program. An order
 	// supersedes only those with the same subject. By default the subject is the motion's body. It must be safe for concurrent use.
 	Subject func(*verify.Outcome) (subject string, ours bool)
+	// Steps returns the steps of the amount that a motion's body stands for, or nil. An amount is an order only if it has exactly
+	// these, since an opener that chose them would choose what the votes mean. Without Steps, none is. It must be safe for concurrent use.
+	Steps func(body []byte) []string
 	// AtLeast makes an order of an inconclusive amount too, if it certifies a lower bound. Its Winner is empty, and the bound is Amount.AtLeast.
 	AtLeast bool
 	// Lapsed is given an order that was begun and has expired unfinished, as after a long crash. It is
@@ -145,6 +148,9 @@ func Open(config Config) (*Actuator, error) {
 	}
 	if config.Subject == nil {
 		config.Subject = func(o *verify.Outcome) (string, bool) { return string(o.Body), true }
+	}
+	if config.Steps == nil {
+		config.Steps = func([]byte) []string { return nil }
 	}
 	if config.Lapsed == nil {
 		config.Lapsed = func(Order) {}

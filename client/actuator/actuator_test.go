@@ -302,6 +302,32 @@ func TestPromisesHoldAgainstAHostThatLies(t *testing.T) {
 	}
 }
 
+func TestAmountIsAnOrderOnlyWithTheProgramsOwnSteps(t *testing.T) {
+	t.Parallel()
+	m, own := startMesh(t), []string{"10", "20"}
+	amount := func(steps []string) (result *client.Result) {
+		for try := 0; result.GetWinner() == ""; try++ {
+			result = tooltest.Must(m.Agent("a").Decide(hosttest.Context(t), &client.Proposal{
+				Authority: "main", Id: fmt.Sprint(steps, try), Body: []byte("feeder 7"), Options: steps, Ordered: true, ValidForMs: 60_000,
+			}))
+		}
+		return result
+	}
+	known, other, last := amount(own), amount([]string{"90", "100"}), decide(t, m, "main", "last", "feeder 9", time.Minute)
+	for _, steps := range []func([]byte) []string{nil, func([]byte) []string { return own }} {
+		s := newScript(t, m.Chain, last.GetMotion().GetOpened().AsTime())
+		config := s.config()
+		config.Steps = steps
+		r := run(t, config)
+		s.send(other, known, last)
+		if steps != nil {
+			r.finish(known)
+		}
+		r.finish(last)
+		s.await("a warning", func() bool { return bytes.Contains(s.logged, []byte("an amount is no order")) })
+	}
+}
+
 func TestNoOrderIsMissedWhenTheHostComesBackWithAnyDisk(t *testing.T) {
 	t.Parallel()
 	m := startMesh(t)

@@ -256,7 +256,12 @@ func (a *Actuator) subject(o *verify.Outcome) (string, bool) {
 	if a.config.AtLeast {
 		allowsAmount = o.AllowsAtLeast
 	}
-	_, noAmount := allowsAmount(a.config.Authority, o.Options, o.Opened)
+	_, noAmount := allowsAmount(a.config.Authority, a.config.Steps(o.Body), o.Opened)
+	if noAmount != nil && o.Ordered && o.Winner != "" {
+		if _, ours := a.config.Subject(o); ours {
+			a.config.Log.Warn("an amount is no order: see Config.Steps", "slot", o.Slot, "id", o.ID, "error", noAmount)
+		}
+	}
 	if noAmount != nil && o.Allows(a.config.Authority, o.Winner, o.Opened) != nil {
 		return "", false
 	}

@@ -141,7 +141,8 @@ func (g *Gateway) Run(ctx context.Context) error {
 		}
 		orders, err := actuator.Open(actuator.Config{
 			Host: g.agent, Network: g.mesh.Network, Authority: authority, State: filepath.Join(g.mesh.State, file),
-			Subject: g.subject, AtLeast: true, Lapsed: g.missed, Missed: g.missed, CaughtUp: func() { g.unread.Add(-1); g.wakeOutputs() }, Log: g.log,
+			Subject: g.subject, Steps: g.steps, AtLeast: true,
+			Lapsed: g.missed, Missed: g.missed, CaughtUp: func() { g.unread.Add(-1); g.wakeOutputs() }, Log: g.log,
 		})
 		if err != nil {
 			return err

@@ -28,6 +28,13 @@ func (g *Gateway) orderIn(o *verify.Outcome) (order orderRef, ok bool) {
 	return order, order.Winner != "" && q.mayOrder(o.ID, order.Winner) && (order.Winner != q.otherwise || writes)
 }
 
+func (g *Gateway) steps(body []byte) []string {
+	if q := g.questions[string(body)]; q != nil && q.ordered {
+		return q.options
+	}
+	return nil
+}
+
 func (g *Gateway) subject(o *verify.Outcome) (string, bool) {
 	order, ok := g.orderIn(o)
 	if !ok {

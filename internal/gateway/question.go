@@ -166,7 +166,9 @@ func (g *Gateway) choose(m *client.Motion) (string, error) {
 // vote returns what a reading asks for.
 func (q *question) vote(value float64) (string, error) {
 	if len(q.rows) == 0 {
-		return client.Nearest(&client.Motion{Id: q.name, Options: q.options, Ordered: true}, value)
+		// The steps are the file's own, so a reading below them all may vote for the first.
+		first, _ := strconv.ParseFloat(q.options[0], 64) // Steps are numbers.
+		return client.Nearest(&client.Motion{Id: q.name, Options: q.options, Ordered: true}, max(value, first))
 	}
 	for _, r := range q.rows {
 		if r.holds(value) {

@@ -56,3 +56,12 @@ func TestVoteFollowsAFreshReadingAndNothingElse(t *testing.T) {
 		wantVote(t, g, m, want)
 	}
 }
+
+func TestWithoutRowsTheVoteIsTheNearestOfTheFilesSteps(t *testing.T) {
+	q := &question{options: []string{"10", "20", "30"}, ordered: true}
+	for value, want := range map[float64]string{-5: "10", 5: "10", 21: "20", 99: "30"} {
+		if got, err := q.vote(value); got != want {
+			t.Errorf("%v votes %q, %v", value, got, err)
+		}
+	}
+}
