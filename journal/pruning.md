@@ -46,7 +46,7 @@ A mark once meant both "never close these slots" and "delete them". It says noth
 | --- | --- |
 | Put the archivers' names in the mark | A new archiver still has to know when it is whole, and it cannot tell "nobody has more" from "the holder is down". Not built |
 | A receipt "I hold all below N", given only after refilling from every former archiver | One dead former archiver stops all pruning, and a round that closed late under the receipt is lost. Not built |
-| Ask for each batch of 256: which of these do you hold? | Chosen. It is exact, and an archiver that lacks one fetches it from the asker. At full size it is 27 requests a second to each archiver (calculated: 12,000 pairs of host and authority, 8 batches an hour) |
+| Ask for each batch of 256: which of these do you hold? | Chosen. It is exact, and an archiver that lacks one fetches it from the asker. At full size it is 27 requests a second to each archiver (calculated: 12,000 pairs of host and authority, 8 batches an hour), and hosts spread them over 2 s for each host of the mesh, or all would come in the minute after a mark |
 
 Refilling from former archivers is then only for speed and for the status line. Nothing is deleted on it.
 

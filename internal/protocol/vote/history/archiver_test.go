@@ -189,3 +189,15 @@ func TestArchivingAndPruningWorkWhenEveryVotersDiskIsFull(t *testing.T) {
 	w.Run(5 * time.Minute)
 	w.wantHolders(last, 4, 5)
 }
+
+func TestVotersDoNotAllAskTheArchiversAtOnce(t *testing.T) {
+	w := (&world{t: t, prepare: func(n *node.Node) { n.Rounds.KeepFor = time.Minute }}).start(withArchivers())
+	old := w.save()
+	began := w.RunUntil(5*time.Minute, func() bool { return len(w.holders(old)) == 6 }) && w.RunUntil(5*time.Minute, func() bool { return len(w.holders(old)) < 6 })
+	w.Run(time.Second)
+	if !began || len(w.holders(old)) == 2 {
+		t.Errorf("pruning began: %v, and a second later hosts %v hold the round", began, w.holders(old))
+	}
+	w.Run(time.Minute)
+	w.wantHolders(old, 4, 5)
+}

@@ -257,7 +257,7 @@ func (l *Log) ComparedBelow() uint64 {
 func (l *Log) checkLater() {
 	l.env.After(checkEvery+time.Duration(l.env.Rand.Int64N(int64(checkEvery/2))), func() {
 		l.checkLater()
-		l.deleteSome()
+		l.deleteSoon()
 		if l.hasArchivers() {
 			l.ripeBelow(l.passedUntil()) // So that little is left to read when a receipt comes.
 		}

@@ -101,7 +101,7 @@ func (h *History) manifestChanged() {
 		l := h.Log(manifest.AuthorityID(id))
 		clear(l.marks.receipts)
 		l.certifySoon()
-		l.deleteSome()
+		l.deleteSoon()
 		l.archiveSoon()
 	}
 	if h.any(func(l *Log) bool { return !l.informed }) {

@@ -270,7 +270,7 @@ func (l *Log) keepMark(mark *Mark) {
 		l.copyIDs(missed[len(missed)-1])
 	}
 	if mark.Stage == Synced {
-		l.deleteSome()
+		l.deleteSoon()
 	}
 	l.certifySoon()
 }

@@ -13,6 +13,8 @@ import (
 const (
 	batch      = 256
 	batchPause = 10 * time.Millisecond
+	// sweepSpread is how long each host adds to the time over which they all ask the archivers about a new mark.
+	sweepSpread = 2 * time.Second
 )
 
 // pruner deletes an authority's outcomes. That takes two things: a Synced mark, so that no slot is ever closed again,
@@ -21,9 +23,7 @@ type pruner struct {
 	// deleting is set during a sweep, and idle holds what waits for its end. refused is set while the archivers lack something.
 	deleting, refused bool
 	idle              []func()
-	// retried is set from the second sweep that the archivers hold up, whose requests count against their paths.
-	retry   core.Timer
-	retried bool
+	next              core.Timer
 	// deleted counts the outcomes deleted since this host started.
 	deleted int
 	// This host has seen that every tally below expiredBelow has expired. See ripeBelow.
@@ -97,6 +97,20 @@ func (l *Log) deleteBelow() uint64 {
 	return min(l.keepsFrom(), max(l.marks.deletable, l.marks.dropped))
 }
 
+// deleteSoon is deleteSome after a pause. Every host hears of a mark at once, and together they would swamp the archivers' links.
+func (l *Log) deleteSoon() {
+	p := &l.pruner
+	if !l.hasArchivers() {
+		l.deleteSome()
+	} else if p.next == nil {
+		spread := min(time.Duration(len(l.env.Manifest().Hosts))*sweepSpread, l.step(markEvery))
+		p.next = l.env.After(time.Duration(l.env.Rand.Int64N(int64(spread))), func() {
+			p.next = nil
+			l.deleteSome()
+		})
+	}
+}
+
 // deleteSome goes through the outcomes that may be deleted, unless it is doing so already.
 func (l *Log) deleteSome() {
 	if p := &l.pruner; !p.deleting {
@@ -152,13 +166,9 @@ func (l *Log) endSweep() {
 		return
 	}
 	l.removeDamaged(l.deleteBelow())
-	if p.refused && p.retry == nil {
-		p.retry = l.env.After(l.step(followEvery), func() {
-			p.retry, p.retried = nil, true
-			l.deleteSome()
-		})
+	if p.refused {
+		l.env.After(l.step(followEvery), l.deleteSoon)
 	}
-	p.retried = p.retried && p.refused
 	idle := p.idle
 	p.idle, p.deleting = nil, false
 	for _, done := range idle {
@@ -191,7 +201,7 @@ func (l *Log) askArchivers(slots []uint64, done func(held []uint64)) {
 	var once, twice Spans
 	waiting := len(archivers)
 	for _, archiver := range archivers {
-		l.ask(asking{l.query(kindHolds, q), archiver, func() bool { return waiting > 0 }, l.pruner.retried, false, func(r *wire.Reader) {
+		l.ask(asking{l.query(kindHolds, q), archiver, func() bool { return waiting > 0 }, true, false, func(r *wire.Reader) {
 			if r != nil {
 				held := readSpans(r).within(q.slots...)
 				once, twice = once.With(held...), twice.With(once.within(held...)...)
