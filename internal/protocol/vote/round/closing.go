@@ -36,6 +36,8 @@ type closing struct {
 	attendance attendance
 	// notified is the last turn whose closer was told of the slot.
 	notified uint64
+	// Notices have gone unanswered since notifiedAt. After a deadline of that the slot gives way to others, at gaveWayAt.
+	notifiedAt, gaveWayAt time.Duration
 	// blamedAt is when a path was last blamed for the silence that followed.
 	blamedAt time.Duration
 	// told is set once this host, as a closer, has passed on an outcome that a voter had.

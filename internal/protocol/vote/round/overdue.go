@@ -33,12 +33,13 @@ func (a *authority) chase() {
 	if len(overdue) == 0 {
 		return
 	}
-	now, length := a.env.Wall(), turnLength(overdue[len(overdue)-1].Agreement)
+	newest := overdue[len(overdue)-1].Agreement
+	now, length := a.env.Wall(), turnLength(newest)
 	a.chaser = a.env.After(length-time.Duration(nanos(now)%uint64(length)), a.chase)
 	overdue = slices.DeleteFunc(overdue, func(sl *slot) bool { return now.Before(sl.Start()) || sl.attended() })
 	// Those that were tried longest ago go first, so that one which cannot be closed holds up no other.
-	slices.SortStableFunc(overdue, func(a, b *slot) int { return cmp.Compare(a.closing.attendance.until, b.closing.attendance.until) })
-	for _, sl := range overdue[:min(len(overdue), a.room())] {
+	slices.SortStableFunc(overdue, func(a, b *slot) int { return cmp.Compare(a.lastTried(), b.lastTried()) })
+	for _, sl := range overdue[:min(len(overdue), a.room(turnAt(newest, now)))] {
 		if sl.hasWaited() {
 			sl.findCloser(turnAt(sl.Agreement, now))
 		}
@@ -98,11 +99,11 @@ func (sl *slot) votingNow() bool {
 	return false
 }
 
-// room returns how many more of the authority's slots may be worked on. It follows from the manifest alone.
-func (a *authority) room() int {
+// room returns how many more of the authority's slots may be worked on in a turn. It follows from the manifest alone.
+func (a *authority) room(turn uint64) int {
 	room := min(max(closingShare/len(a.authorities), 1), maxClosing)
 	for _, sl := range a.slots {
-		if sl.closing.left && sl.attended() {
+		if sl.closing.left && (sl.attended() || (sl.closer != nil && sl.closer.turn == turn)) {
 			room--
 		}
 	}
@@ -121,11 +122,25 @@ func (sl *slot) findCloser(turn uint64) {
 		case sl.env.Standing.Quarantined(closer) || !sl.env.Manifest().Active(closer):
 			continue
 		case sl.env.Now()-sl.closing.leftAt >= turnLength(sl.Agreement)/2 && sl.closing.notified != turn:
-			sl.closing.notified = turn
+			sl.noteNotice(turn)
 			sl.blameSilence(closer)
 			sl.auth.notify(closer, sl.auth.address(&Call{Kind: CallOverdue, Slot: sl.Slot, Value: &sl.cause, Turn: turn}))
 		}
 		return
+	}
+}
+
+func (sl *slot) lastTried() time.Duration {
+	return max(sl.closing.attendance.until, sl.closing.gaveWayAt)
+}
+
+func (sl *slot) noteNotice(turn uint64) {
+	c, now := &sl.closing, sl.env.Now()
+	c.notified = turn
+	if c.notifiedAt <= sl.lastTried() {
+		c.notifiedAt = now
+	} else if now-c.notifiedAt >= pace(sl.Agreement) {
+		c.gaveWayAt = now
 	}
 }
 
