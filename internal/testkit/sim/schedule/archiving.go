@@ -126,7 +126,7 @@ func (a authority) robRestoredVoter(healthy []core.HostID) {
 	rest := without(healthy, victim.ID)
 	disk, chain, draft := victim.Disk.Copy(), victim.Chain, a.draft()
 	draft.Authorities[a.id].WinPermille++
-	if !a.live(rest) || !a.joined(rest) || !a.publish(draft, "rule") {
+	if !a.joined(rest) || !a.publish(draft, "rule") || !a.live(rest) { // A term that cannot stop has not ended.
 		return
 	}
 	a.installAt(healthy)
