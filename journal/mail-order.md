@@ -20,6 +20,11 @@ among the other sessions. Now a run that is let go stays in its pair's queue as 
 A host that restarts within its process, to get above a number that its disk forgot, takes over the runs of the incarnation that it replaces. It read that one's
 number from the disk. We took that for safe until a test gave it a slow, old disk: it took over the backup's runs, and "open" followed "close" in 5 of 8 seeds. The number now goes over in memory.
 
+Three of the first 14,000 schedules after that had one cause. A cursor confirmed a copy that had been sent again, and the host took that copy's life for the agent's.
+
+**What cannot be had.** A message that no host has kept in its place, and that its agent sends again, follows whatever was sent meanwhile. A stale copy on the receiver's disk may show that it
+is older. Making a gap of it on that evidence would also lose messages that their sender has safely taken anew, so the sender's word decides. The manual has agents send again before anything new.
+
 ## The cursor
 
 Finished sessions used to leave a crowded cursor early. Now they stay for as long as a repeat can come, and the sender's host refuses new ones. The price is

@@ -62,7 +62,7 @@ type letter struct {
 	place, lastPlace int
 	// deadline is that of the last time, less post.setBack as of the first.
 	deadline, setBack time.Duration
-	// acknowledged says that its receiver's host has had it on disk, and refused that a full table turned its last repeat away.
+	// acknowledged says that its receiver's host has had it on disk in its first place, and refused that a full table turned its last repeat away.
 	acknowledged, refused bool
 	// key is the one that its host had. If that is revoked, the message is withheld.
 	key keys.Signer
@@ -240,7 +240,7 @@ func (p *post) askAbout(l *letter) {
 func (p *post) told(l *letter, r mailbox.Receipt) {
 	p.w.tell("host %d says that message %d is in state %d", l.from, slices.Index(p.letters, l), r.State)
 	l.state, l.never = max(l.state, r.State), l.never || r.State == mailbox.Undeliverable && !r.MayHaveArrived
-	l.acknowledged = l.acknowledged || r.State == mailbox.Acknowledged && l.place == l.lastPlace
+	l.acknowledged = l.acknowledged || r.State == mailbox.Acknowledged && l.place == l.lastPlace && !p.follows(l, l.place)
 	if w := p.w; r.State == mailbox.Acknowledged && l.from == w.forgetful && w.oneIn(4) {
 		w.After(0, func() { // The receiver's host is left with the only copy, and goes down.
 			if w.stormy {
