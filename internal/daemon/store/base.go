@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -34,9 +35,6 @@ var (
 	rowsBucket = []byte("rows-v1")
 )
 
-// rowsCheckedAtOpen bounds the search for damage at start. Damage beyond it is found when read.
-const rowsCheckedAtOpen = 100_000
-
 // base holds the checkpointed rows, each with a checksum, which bbolt lacks.
 type base struct {
 	*damage
@@ -47,6 +45,8 @@ type base struct {
 	path      string
 	epoch     epoch
 	condemned atomic.Bool
+	// counted is the census of the file as it was opened, until a checkpoint has stored it.
+	counted census
 	// fresh says that this process made the file.
 	fresh bool
 	// reading is held during each of the loop's reads, which run beside the store's job.
@@ -142,16 +142,8 @@ func (b *base) inspect(tx *bolt.Tx) (fresh bool, err error) {
 		}
 	}
 	b.epoch = epoch(bucket.Sequence())
-	cursor, last := bucket.Cursor(), []byte(nil)
-	key, _ := cursor.First()
-	for n := 0; key != nil && n < rowsCheckedAtOpen; n++ {
-		if bytes.Compare(key, last) <= 0 {
-			return false, fmt.Errorf("%w: keys out of order", errDamaged)
-		}
-		last = key
-		key, _ = cursor.Next()
-	}
-	return false, nil
+	b.counted, err = b.takeCensus(bucket)
+	return false, err
 }
 
 // guard turns the panics and faults that a damaged file causes in bbolt into errDamaged.
@@ -188,23 +180,33 @@ func checksum(key string, value []byte) uint32 {
 	return crc32.Update(crc32.Checksum([]byte(key), castagnoli), castagnoli, value)
 }
 
+func withChecksum(key string, value []byte) []byte {
+	return binary.BigEndian.AppendUint32(slices.Clip(value), checksum(key, value))
+}
+
 // checked returns a copy of a stored value, or nil if it fails its checksum.
-func (b *base) checked(key string, stored []byte) []byte {
+func checked(key string, stored []byte) []byte {
 	n := len(stored) - crc32.Size
 	if n > 0 && checksum(key, stored[:n]) == binary.BigEndian.Uint32(stored[n:]) {
 		return slices.Clone(stored[:n])
 	}
-	if stored != nil {
+	return nil
+}
+
+// value is checked for the loop, and reports a row that fails.
+func (b *base) value(key string, stored []byte) []byte {
+	value := checked(key, stored)
+	if value == nil && stored != nil {
 		b.lost("a row of store.db is damaged", "key", fmt.Sprintf("%.64q", key))
 	}
-	return nil
+	return value
 }
 
 func (b *base) get(key string) (value []byte, err error) {
 	if b.db == nil {
 		return nil, nil
 	}
-	err = b.view(func(rows *bolt.Bucket) { value = b.checked(key, rows.Get([]byte(key))) })
+	err = b.view(func(rows *bolt.Bucket) { value = b.value(key, rows.Get([]byte(key))) })
 	return value, err
 }
 
@@ -265,7 +267,7 @@ func (b *base) read(prefix, first string, skipFirst bool, dir direction, most in
 			key, stored = step()
 		}
 		for ; len(rows) < most && strings.HasPrefix(string(key), prefix); key, stored = step() {
-			rows = append(rows, row{key: string(key), value: b.checked(string(key), stored)})
+			rows = append(rows, row{key: string(key), value: b.value(string(key), stored)})
 		}
 	})
 	return rows, err
@@ -282,24 +284,33 @@ func (b *base) save(rows *btree.BTreeG[row], count uint32) error {
 				return err
 			}
 			bucket.FillPercent = 0.9 // Most keys come in rising order.
-			visited := 0
+			tables, visited := maps.Clone(b.counted), 0
+			if tables == nil || epoch(bucket.Sequence()) != b.epoch { // A commit that failed may be there all the same.
+				tables, _ = storedCensus(bucket)
+			}
 			rows.Scan(func(r row) bool {
 				visited++
 				if visited%128 == 0 {
 					runtime.Gosched() // The loop may share this core.
 				}
+				key := []byte(r.key)
+				if absent := bucket.Get(key) == nil; absent == (r.value != nil) {
+					tables.note(key, absent)
+				}
 				if r.value == nil {
-					err = bucket.Delete([]byte(r.key))
+					err = bucket.Delete(key)
 				} else {
-					err = bucket.Put([]byte(r.key), binary.BigEndian.AppendUint32(slices.Clip(r.value), checksum(r.key, r.value)))
+					err = bucket.Put(key, withChecksum(r.key, r.value))
 				}
 				return err == nil
 			})
-			return errors.Join(err, bucket.SetSequence(uint64(next)))
+			return errors.Join(err, bucket.Put([]byte(censusKey), withChecksum(censusKey, tables.encode())), bucket.SetSequence(uint64(next)))
 		})
 	})
-	if err == nil {
-		b.epoch = next
+	if errors.Is(err, bolterrors.ErrIncompatibleValue) { // A flipped bit has made a row a bucket.
+		return fmt.Errorf("%w: %w", errDamaged, err)
+	} else if err == nil {
+		b.epoch, b.counted = next, nil
 	}
 	return err
 }

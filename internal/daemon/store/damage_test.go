@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"flag"
 	"fmt"
 	"hash/crc32"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 var threeRows = []string{"1=x", "2=x", "3=x"}
@@ -122,6 +124,60 @@ func TestEveryLossOfSyncedWritesIsReported(t *testing.T) {
 	}
 }
 
+var damageStep = flag.Int("damage.step", 13, "flip a bit in every so many of store.db's bytes")
+
+func TestNoFlippedBitInTheDatabaseHidesARowSilently(t *testing.T) {
+	b := newBench(t)
+	const rows = 120 // Enough for a branch and several leaves.
+	for i := range rows {
+		b.Put([]core.Table{"t", "u"}[i%2], numbered(i), bytes.Repeat(numbered(i), 8))
+	}
+	b.checkpoint()
+	db, log, noticed := b.file("store.db"), b.file("store.wal"), 0
+	for at := 0; at < len(bytes.TrimRight(db, "\x00")); at += *damageStep {
+		if !slices.ContainsFunc(db[max(0, at-8):at+8], func(c byte) bool { return c != 0 }) {
+			continue // Most of the file is padding.
+		}
+		b.close()
+		db[at] ^= 1 << (at % 7)
+		if err := os.WriteFile(filepath.Join(b.dir, "store.db"), db, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		db[at] ^= 1 << (at % 7)
+		b.restarted = false
+		b.open()
+		whole := len(b.rows("t", ""))+len(b.rows("u", "")) == rows
+		for i := range rows {
+			whole = whole && bytes.Equal(b.Get([]core.Table{"t", "u"}[i%2], numbered(i)), bytes.Repeat(numbered(i), 8))
+		}
+		if !whole && b.loss() == "" && !b.restarted {
+			t.Fatalf("with byte %d damaged, rows are missing and nothing says so", at)
+		} else if !whole {
+			noticed++
+		}
+	}
+	if noticed == 0 || !bytes.Equal(log, b.file("store.wal")) {
+		t.Errorf("the damage hit a row %d times, and the log must not have changed", noticed)
+	}
+}
+
+func TestATableTooLargeToCountRaisesNoAlarm(t *testing.T) {
+	b := newBench(t)
+	for i := range rowsCheckedAtOpen + 10 {
+		b.Put("t", numbered(i), []byte("x"))
+	}
+	for step := range 3 { // It shrinks below the bound.
+		b.Put("u", numbered(step), []byte("x"))
+		for i := range 8 * step {
+			b.Delete("t", numbered(i))
+		}
+		b.checkpoint()
+		if b.reopen("", nil); b.loss() != "" {
+			t.Fatalf("step %d: %s", step, b.loss())
+		}
+	}
+}
+
 func TestACrashBetweenACheckpointAndItsLogIsNoLoss(t *testing.T) {
 	b := newBench(t)
 	b.logThreeRows()
@@ -133,13 +189,15 @@ func TestACrashBetweenACheckpointAndItsLogIsNoLoss(t *testing.T) {
 	}
 }
 
-func TestALogOrKeysCutUnderTheRunningStoreAreWrittenAgain(t *testing.T) {
-	for _, name := range []string{"store.wal", "store.keys"} {
+func TestALogOrKeysLostUnderTheRunningStoreAreWrittenAgain(t *testing.T) {
+	cut := func(path string) error { return os.Truncate(path, 10) }
+	for i, name := range []string{"store.wal", "store.keys", "store.wal", "store.keys"} {
 		b := newBench(t)
 		b.reopenWithSecrets()
 		b.Put("s", []byte("k"), []byte("secret"))
 		b.logThreeRows()
-		if err := os.Truncate(filepath.Join(b.dir, name), 10); err != nil {
+		spoil := []func(string) error{cut, os.Remove}[i/2]
+		if err := spoil(filepath.Join(b.dir, name)); err != nil {
 			t.Fatal(err)
 		}
 		if err := b.sync(); !errors.Is(err, errCut) {

@@ -19,7 +19,7 @@ const minReserveBytes = 2 * checkpointBytes
 var (
 	errReserveSpent = fmt.Errorf("the disk's reserve is in use: %w", syscall.ENOSPC)
 	errGone         = errors.New("the store's files have been removed or replaced")
-	errCut          = errors.New("a file of the store has been cut short")
+	errCut          = errors.New("a file of the store has been cut short or deleted")
 )
 
 // files is the store's side on disk. Only the store's one job at a time writes to it.
@@ -49,7 +49,7 @@ func openFiles(options Options, replay func(record []byte) error, damage *damage
 	if err != nil {
 		return nil, errors.Join(err, base.close())
 	}
-	f.keys, err = options.FS.Open(filepath.Join(options.Dir, "store.keys"))
+	f.keys, err = options.FS.Open(f.keysPath())
 	if err != nil {
 		return nil, errors.Join(err, f.log.file.Close(), base.close())
 	}
@@ -60,8 +60,7 @@ func openFiles(options Options, replay func(record []byte) error, damage *damage
 	if err != nil {
 		return nil, errors.Join(err, f.close())
 	}
-	for _, name := range []string{"store.db", "store.wal", "store.keys"} {
-		path := filepath.Join(options.Dir, name)
+	for _, path := range f.paths() {
 		f.opened[path], err = os.Stat(path)
 		if err != nil {
 			return nil, errors.Join(err, f.close())
@@ -72,11 +71,14 @@ func openFiles(options Options, replay func(record []byte) error, damage *damage
 }
 
 // stillThere notices a file that has been deleted or restored under the running host. Writes to it succeed, and no later start finds them.
-// A cut in the log or the keys is a failed write like any other, which the next job mends from memory.
+// If only the log or the keys are cut or deleted, that is a failed write like any other, which the next job mends from memory.
 func (f *files) stillThere() (cut error) {
-	for path, opened := range f.opened {
+	for _, path := range f.paths() {
+		opened := f.opened[path]
 		now, err := os.Stat(path)
 		switch {
+		case errors.Is(err, os.ErrNotExist) && path != f.base.path:
+			return errors.Join(fmt.Errorf("%w: %s", errCut, path), f.remake(path))
 		case errors.Is(err, os.ErrNotExist) || (err == nil && !os.SameFile(opened, now)):
 			return errGone
 		case err != nil:
@@ -91,6 +93,21 @@ func (f *files) stillThere() (cut error) {
 	return cut
 }
 
+// remake opens a new, empty file in place of the log or the keys.
+func (f *files) remake(path string) error {
+	file, err := f.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	if path == f.logPath() {
+		f.log.file, file = file, f.log.file
+	} else {
+		f.keys, file = file, f.keys
+	}
+	f.opened[path], err = os.Stat(path)
+	return errors.Join(err, file.Close())
+}
+
 func (f *files) close() error {
 	if f.log == nil {
 		return nil
@@ -100,7 +117,10 @@ func (f *files) close() error {
 
 // checkpoint saves rows under a new epoch, which voids every record of the log in the same commit.
 func (f *files) checkpoint(rows *btree.BTreeG[row]) error {
-	if err := errors.Join(f.settle(), f.log.stretch()); err != nil {
+	if err := f.settle(); err != nil {
+		return err
+	}
+	if err := f.log.prepare(); err != nil {
 		return err
 	}
 	if err := f.FS.Commit(func() error { return f.base.save(rows, f.base.epoch.count()+1) }); err != nil {
@@ -160,6 +180,8 @@ func (f *files) tendReserve(written error, awaited, deleting bool) error {
 	return nil
 }
 
+func (f *files) paths() []string     { return []string{f.base.path, f.logPath(), f.keysPath()} }
+func (f *files) keysPath() string    { return filepath.Join(f.Dir, "store.keys") }
 func (f *files) logPath() string     { return filepath.Join(f.Dir, "store.wal") }
 func (f *files) reservePath() string { return filepath.Join(f.Dir, "reserve") }
 

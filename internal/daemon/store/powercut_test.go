@@ -73,6 +73,9 @@ func (p *platter) survivors() []string {
 	}
 	after.open()
 	defer after.close()
+	if loss := after.loss(); loss != "" {
+		p.t.Errorf("after a power cut, the store reports that %s", loss)
+	}
 	return after.rows("t", "")
 }
 

@@ -133,7 +133,9 @@ func TestTheStoreAgreesWithAMapThroughCheckpointsAndRestarts(t *testing.T) {
 			b.checkpoint()
 		default:
 			b.mustSync()
-			b.reopen("", nil)
+			if b.reopen("", nil); b.loss() != "" {
+				t.Fatalf("step %d: a sound store reports that %s", step, b.loss())
+			}
 		}
 		key = fmt.Sprintf("%02d", random.IntN(41))
 		var from []string

@@ -131,7 +131,8 @@ func follows(checkpoint epoch, copies [2][]byte) bool {
 			marked = true
 		}
 	}
-	return !marked && checkpoint.count() == 0
+	earlierRelease := binary.BigEndian.Uint32(copies[0]) != 0 && binary.BigEndian.Uint32(copies[1]) == 0
+	return !marked && (checkpoint.count() == 0 || (checkpoint.count() == 1 && earlierRelease))
 }
 
 // append returns nil once the rows, and all before them, are durable. The caller keeps the log within checkpointBytes.
@@ -160,8 +161,13 @@ func (w *writeAhead) append(rows []byte) error {
 	return nil
 }
 
-// stretch gives the file its full length, so that any other shows a cut.
-func (w *writeAhead) stretch() error {
+// prepare gives the file a first record and its full length before a checkpoint, so that a lack of either shows damage.
+func (w *writeAhead) prepare() error {
+	if w.end == 0 {
+		if err := w.append(nil); err != nil {
+			return err
+		}
+	}
 	if size, err := w.file.Size(); err != nil || size >= logBytes {
 		return err
 	}
