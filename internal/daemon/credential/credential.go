@@ -51,7 +51,9 @@ func Load(folder config.Folder, secret keys.Secret) (*Book, error) {
 	for line := range strings.Lines(notes) {
 		var holder Holder
 		var salt string
-		if _, err := fmt.Sscanf(line, replacement, &holder, &salt); err != nil && strings.TrimSpace(line) != "" {
+		_, err := fmt.Sscanf(line, replacement, &holder, &salt)
+		random, _, checked := strings.Cut(salt, ".") // Those of earlier releases have no check.
+		if (err != nil && strings.TrimSpace(line) != "") || (checked && salt != checkedSalt(holder, random)) {
 			return nil, fmt.Errorf("a line after the key in %s is damaged: restore the file, or delete the line and run `qmesh credential --all --replace`", folder.KeyFile())
 		}
 		b.salts[holder] = salt
@@ -70,7 +72,12 @@ func Open(folder config.Folder) (*Book, error) {
 
 // Replace ends a holder's credential for good.
 func Replace(folder config.Folder, holder Holder) error {
-	return folder.AddKeyNote(fmt.Sprintf(replacement, holder, rand.Text()))
+	return folder.AddKeyNote(fmt.Sprintf(replacement, holder, checkedSalt(holder, rand.Text())))
+}
+
+// checkedSalt shows damage to a line, which could otherwise bring a replaced credential back.
+func checkedSalt(holder Holder, random string) string {
+	return random + "." + Fingerprint(string(holder)+random)
 }
 
 // Equal reports whether two books of one host give the same credentials.

@@ -2,14 +2,20 @@ package keys
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
 )
 
-const secretLabel = "QMESH SECRET KEY V1"
+const (
+	secretLabel = "QMESH SECRET KEY V1"
+	// checkHeader shows damage, since any bytes are a valid seed. Files of earlier releases lack it.
+	checkHeader = "Check"
+)
 
 // Secret is the content of a host's or an operator's key file.
 type Secret struct {
@@ -38,14 +44,20 @@ func (s Secret) token(label string) string {
 
 // Encode returns the content of a key file.
 func (s Secret) Encode() []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: secretLabel, Bytes: slices.Concat(s.Signing[:], s.Credentials[:])})
+	seeds := slices.Concat(s.Signing[:], s.Credentials[:])
+	return pem.EncodeToMemory(&pem.Block{Type: secretLabel, Headers: map[string]string{checkHeader: checkOf(seeds)}, Bytes: seeds})
 }
+
+func checkOf(seeds []byte) string { return fmt.Sprintf("%.4x", sha256.Sum256(seeds)) }
 
 // DecodeSecret reads what Encode wrote.
 func DecodeSecret(data []byte) (Secret, error) {
 	block, _ := pem.Decode(data)
 	if block == nil || block.Type != secretLabel || len(block.Bytes) != 2*len(Seed{}) {
 		return Secret{}, fmt.Errorf("not a key file: want a PEM block %q of 64 bytes", secretLabel)
+	}
+	if check, has := block.Headers[checkHeader]; has && check != checkOf(block.Bytes) {
+		return Secret{}, errors.New("the key is damaged: restore the file from its backup")
 	}
 	return Secret{Signing: Seed(block.Bytes[:32]), Credentials: Seed(block.Bytes[32:])}, nil
 }
