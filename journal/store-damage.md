@@ -22,6 +22,17 @@ Each checkpoint ends with an empty record, and the file has a fixed length, so a
 
 What is left: both copies of the last record damaged together look torn, and so does damage in a log that version 2 wrote.
 
+## Rows that vanish
+
+A checksum on a row cannot show that a flipped count or flag in a page has hidden it. Each checkpoint now stores the number of each table's keys and the sum of their checksums, and a start compares them, for tables of up to 65,536 rows.
+Larger ones are history, which peers compare anyway. Counting only waiting messages would have been shorter, but they are useless without their streams' rows.
+Flipping a bit in every used byte of a small file (`-damage.step 1`) corrected us twice: a row can turn into a bucket, and a cursor's seek finds a key that a look-up does not.
+
+## The check on real hosts
+
+`e2e/damage` spoils 14 kinds of file in up to four ways, before a start and under a running host: 106 cases, with ten kinds of proof stored and ten arriving. On 703455c, 25 failed. Most lost queued messages silently, one
+convicted the honest host, and four ended in a panic. The rest we had not foreseen: a flipped bit in the second half of `host.key` gave a host that looked well and refused every credential, so the file now has a checksum.
+
 ## A failed commit
 
 When bbolt's last sync fails, its new root is in the kernel's cache and perhaps not on the disk. bbolt goes on from the new root, so its next commit reuses pages of the old one.

@@ -154,6 +154,16 @@ func (p *Process) Kill() {
 	<-p.ended
 }
 
+// Ended reports whether the program has ended.
+func (p *Process) Ended() bool {
+	select {
+	case <-p.ended:
+		return true
+	default:
+		return false
+	}
+}
+
 // Wait waits for the program to end, and returns its exit status.
 func (p *Process) Wait() int {
 	p.t.Helper()

@@ -105,8 +105,8 @@ func (h *incarnation) restoreManifests(kept core.Disk) {
 	chain.OnDamage(func(err error) {
 		if h.Folder.SetAside(h.Log, err) {
 			err = fmt.Errorf("%w: a manifest's file is damaged", loop.ErrRestart)
-		} else {
-			err = fmt.Errorf("%w; copy its file into %s from another host", err, h.Folder.Path("manifests"))
+		} else if bad, ok := errors.AsType[*manifest.FileError](err); ok {
+			err = fmt.Errorf("%w; copy %s from another host", err, h.Folder.ManifestFile(bad.Number))
 		}
 		h.damage.CompareAndSwap(nil, &err)
 		h.loop.Post(func() {})
