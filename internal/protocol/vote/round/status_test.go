@@ -36,3 +36,15 @@ func TestRoundsOpenedUnderAClockThatWasAheadAreNotReportedAsWaiting(t *testing.T
 		w.want(round.Failed, last, ahead)
 	}
 }
+
+func TestRoundsAheadOfTheClockKeepNoHostFromClosingASlot(t *testing.T) {
+	w := newWorld(t, 4)
+	w.Hosts[0].ClockError = time.Hour
+	for range 70 {
+		w.propose(0)
+	}
+	w.Hosts[0].ClockError = 0
+	w.Hosts[3].Crash()
+	w.tap = func(host core.HostID, call *round.Call) bool { return host != 0 || call.View > 0 } // It first hears of the round from a closer.
+	w.want(round.Failed, w.propose(1), 5*period)
+}
