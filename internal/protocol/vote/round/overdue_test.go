@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
@@ -43,6 +44,31 @@ func slotsPolledAtOnce(t *testing.T, authorities int) (most int) {
 func TestBacklogThatDoesNotCloseIsTakenUpAFewSlotsAtATime(t *testing.T) {
 	if alone, crowded := slotsPolledAtOnce(t, 1), slotsPolledAtOnce(t, 15); alone < 2 || alone > 4 || crowded != 1 {
 		t.Errorf("closers took %d slots at once, and %d on hosts with 15 authorities", alone, crowded)
+	}
+}
+
+func TestNoticesGetNoCloserPastItsShare(t *testing.T) {
+	w := newWorld(t, 4)
+	w.Run(30 * period)
+	r, polled := w.rogue(), map[uint64]bool{}
+	w.tap = func(_ core.HostID, call *round.Call) bool {
+		polled[call.Slot.Number] = true
+		return false
+	}
+	w.Partition(2, 3)
+	for range 100 {
+		w.Run(period / 5)
+		clear(polled)
+		for back := range uint64(20) {
+			call := r.madeUp(r.Slot.Number-3-back, "noise")
+			call.Kind, call.Turn = round.CallOverdue, round.NextTurn(r.Agreement, 1, r.env.Wall())
+			r.env.Net.Send(core.Path{0, 1}, core.PortRound, core.ClassRound, round.Notice(r.env, call))
+		}
+		w.Hosts[0].Do(func(*node.Node) {})
+		// Host 0's own closer may have its share too.
+		if w.Run(period / 10); len(polled) > 8 {
+			t.Fatalf("%d slots were polled at once", len(polled))
+		}
 	}
 }
 
@@ -146,5 +172,48 @@ func closersOf(t *testing.T, delay time.Duration) int {
 func TestCloserWhoseStepsAreSlowIsLeftAloneForLonger(t *testing.T) {
 	if closers := closersOf(t, 550*time.Millisecond); closers > 1 {
 		t.Errorf("%d closers took the slot up on slow links", closers)
+	}
+}
+
+// Three voters restart and the fourth is dead, so no slot from before can close. Only host 4, which has no vote, knows of the new one.
+// It may also keep telling closers of an old one, before they can choose for themselves.
+func TestSlotsThatCannotCloseKeepNoOtherFromItsFirstCloser(t *testing.T) {
+	for _, pesters := range []bool{false, true} {
+		body := sim.Layout(complete(5))
+		a := &body.Authorities[0]
+		a.Openers, a.Proposers, a.Voters = []manifest.HostID{4}, nil, a.Voters[:4]
+		for i := range 15 {
+			body.Authorities = append(body.Authorities, body.Authorities[0])
+			body.Authorities[1+i].Name = fmt.Sprint("idle-", i)
+		}
+		w := worldOf(t, sim.Options{Body: body})
+		w.tap = func(_ core.HostID, call *round.Call) bool { return call.Kind == round.CallMotion }
+		stuck := w.propose(4)
+		w.propose(4)
+		w.Run(period)
+		w.Hosts[3].Crash()
+		for host := range 3 {
+			w.restart(host, nil)
+		}
+		w.tap = func(_ core.HostID, call *round.Call) bool {
+			return call.Kind != round.CallMotion && call.Kind != round.CallGaveUp
+		}
+		var pester func()
+		pester = func() {
+			w.Hosts[4].Do(func(n *node.Node) {
+				m := w.known(4, stuck).Motion
+				for closer := range 3 {
+					turn := round.NextTurn(sure(tally.Of(w.Chain, m.Slot)), closer, n.Env.Wall())
+					call := &round.Call{Kind: round.CallOverdue, Slot: m.Slot, Value: &tally.Value{Slot: m.Slot, Motion: m}, Turn: turn}
+					n.Env.Net.Send(core.Path{4, core.HostID(closer)}, core.PortRound, core.ClassRound, round.Notice(n.Env, call))
+				}
+			})
+			w.After(period/50, pester)
+		}
+		if pesters {
+			pester()
+		}
+		w.Run(5 * period)
+		w.want(round.Failed, w.propose(4), 5*period)
 	}
 }
