@@ -35,12 +35,17 @@ func (b *book) handoverDigest(chain *manifest.Chain, c *round.Call) (keys.Hash, 
 // checkReadiness sees that a host stops its term only after a quorum of the next has said that it is there.
 func (l *ledger) checkReadiness(host core.HostID, b *book, q *question) {
 	successor := tally.NextTerm(l.w.chain, b.Slot.Authority, b.Slot.Term)
-	if q.kind == round.CallStop && !slices.ContainsFunc(l.books, func(next *book) bool {
+	if q.kind != round.CallStop {
+		return
+	}
+	// A driver's call to itself is not overheard, nor is its answer, and it may be the next term's only voter. That term then needs a book too.
+	l.book(tally.Slot{Authority: b.Slot.Authority, Term: successor, Number: b.Slot.Number})
+	if !slices.ContainsFunc(l.books, func(next *book) bool {
 		ready := next.byDigest[next.ReadyDigest(successor)]
-		return next.Slot.Authority == b.Slot.Authority && next.Slot.Term == successor &&
-			next.share(func(h core.HostID) bool {
-				return l.w.faulty(h) || ready != nil && (ready.signedBy(h) || ready.callers.Has(int(h)))
-			}).quorum()
+		signed := func(h core.HostID) bool {
+			return l.w.faulty(h) || q.callers.Has(int(h)) || ready != nil && ready.signedBy(h)
+		}
+		return next.Slot.Authority == b.Slot.Authority && next.Slot.Term == successor && next.share(signed).quorum()
 	}) {
 		l.w.broke("pledge", "host %d stopped term %d, although no quorum of the next was ready", host, b.Slot.Term)
 	}
