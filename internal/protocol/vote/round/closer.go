@@ -20,6 +20,8 @@ type closer struct {
 	sl    *slot
 	turn  uint64
 	calls caller
+	// began is when it last took the slot up.
+	began time.Duration
 	// callsEnd is when the retries of calls end.
 	callsEnd time.Duration
 	// evidence is the newest view-change certificate known, and best the highest lock. Both are verified.
@@ -41,7 +43,7 @@ type closer struct {
 // close takes the slot up in a turn of this host's, unless another closer is at work on it. A turn that it took under a clock that was ahead does not count.
 func (sl *slot) close(turn uint64) {
 	c := sl.closer
-	if sl.gone || (c != nil && c.turn >= turn && sl.turnIsNear(c.turn)) || sl.member < 0 || !sl.env.CatchUp.Complete() || sl.attended() || sl.auth.room(turn) == 0 {
+	if sl.gone || (c != nil && c.turn >= turn && sl.turnIsNear(c.turn)) || sl.member < 0 || !sl.env.CatchUp.Complete() || sl.attended() || sl.auth.room() == 0 {
 		return
 	}
 	if c != nil && c.repeats < maxRepeats && c.call.View >= sl.View && c.call.stage() >= sl.closing.attendance.stage {
@@ -59,7 +61,13 @@ func (sl *slot) close(turn uint64) {
 		sl.closer = c
 		c.resume()
 	}
+	c.began = sl.env.Now()
 	sl.attend(sl.member, 0)
+}
+
+// justBegan reports whether the attempt, which may be nil, still takes up room. It goes by the time, since a notice can name any turn that is near.
+func (c *closer) justBegan() bool {
+	return c != nil && c.sl.env.Now()-c.began < turnLength(c.sl.Agreement)
 }
 
 func (c *closer) stop() {

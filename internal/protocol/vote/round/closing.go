@@ -19,10 +19,10 @@ const maxRaises = 3
 
 // closing is what surrounds a voter's agreement in the views after the opener's.
 type closing struct {
-	// fetched is set once history has been asked for the outcome.
-	fetched bool
-	left    bool
-	leftAt  time.Duration
+	// fetchedAt is when history was last asked for the outcome, or 0.
+	fetchedAt time.Duration
+	left      bool
+	leftAt    time.Duration
 	// waiting holds each closer's last call that came before the deadline on this host's clock, or during a job for the slot.
 	waiting map[core.HostID]func()
 	// lockChecked is false for a lock from the opener or from disk.

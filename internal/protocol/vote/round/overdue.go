@@ -33,21 +33,23 @@ func (a *authority) chase() {
 	if len(overdue) == 0 {
 		return
 	}
-	newest := overdue[len(overdue)-1].Agreement
+	oldest, newest := overdue[0], overdue[len(overdue)-1].Agreement
 	now, length := a.env.Wall(), turnLength(newest)
 	a.chaser = a.env.After(length-time.Duration(nanos(now)%uint64(length)), a.chase)
 	overdue = slices.DeleteFunc(overdue, func(sl *slot) bool { return now.Before(sl.Start()) || sl.attended() })
 	// Those that were tried longest ago go first, so that one which cannot be closed holds up no other.
 	slices.SortStableFunc(overdue, func(a, b *slot) int { return cmp.Compare(a.lastTried(), b.lastTried()) })
-	for _, sl := range overdue[:min(len(overdue), a.room(turnAt(newest, now)))] {
+	for _, sl := range overdue[:min(len(overdue), a.room())] {
 		if sl.hasWaited() {
 			sl.findCloser(turnAt(sl.Agreement, now))
 		}
 	}
 	// Slots that cannot be closed may keep all the room. One whose outcome this host merely missed need not wait for them.
+	// The oldest is asked for again and again: if it has been archived no closer answers, and the first peers may not have known that.
 	for _, sl := range overdue {
-		if !sl.closing.fetched && a.env.Now()-max(sl.closing.leftAt, sl.closing.attendance.until) > fetchAfter {
-			sl.closing.fetched = true
+		c := &sl.closing
+		if (c.fetchedAt == 0 || sl == oldest) && a.env.Now()-max(c.leftAt, c.attendance.until, c.fetchedAt) > fetchAfter {
+			c.fetchedAt = a.env.Now()
 			a.history.Fetch(sl.Slot.Number)
 		}
 	}
@@ -99,11 +101,11 @@ func (sl *slot) votingNow() bool {
 	return false
 }
 
-// room returns how many more of the authority's slots may be worked on in a turn. It follows from the manifest alone.
-func (a *authority) room(turn uint64) int {
+// room returns how many more of the authority's slots may be worked on. It follows from the manifest alone.
+func (a *authority) room() int {
 	room := min(max(closingShare/len(a.authorities), 1), maxClosing)
 	for _, sl := range a.slots {
-		if sl.closing.left && (sl.attended() || (sl.closer != nil && sl.closer.turn == turn)) {
+		if sl.closing.left && (sl.attended() || sl.closer.justBegan()) {
 			room--
 		}
 	}
@@ -132,6 +134,16 @@ func (sl *slot) findCloser(turn uint64) {
 
 func (sl *slot) lastTried() time.Duration {
 	return max(sl.closing.attendance.until, sl.closing.gaveWayAt)
+}
+
+// waitingAhead counts the slots that were tried longer ago than this one. A notice takes no slot past them.
+func (sl *slot) waitingAhead() (count int) {
+	for _, other := range sl.auth.slots {
+		if other.closing.left && !other.attended() && other.lastTried() < sl.lastTried() && !sl.env.Wall().Before(other.Start()) {
+			count++
+		}
+	}
+	return count
 }
 
 func (sl *slot) noteNotice(turn uint64) {
@@ -163,7 +175,7 @@ func (a *authority) onOverdue(from core.HostID, c *Call, reply func(*Call)) {
 	case record != nil:
 		reply(OutcomeCall(record))
 	case sl == nil || closerOf(sl.Agreement, c.Turn) != sl.member || !sl.turnIsNear(c.Turn):
-	case sl.closing.left && sl.hasWaited():
+	case sl.closing.left && sl.hasWaited() && sl.waitingAhead() < a.room():
 		sl.close(c.Turn)
 	}
 }

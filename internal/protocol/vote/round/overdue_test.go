@@ -127,6 +127,19 @@ func TestStandbyThatMissedARecordAndHearsNoCloserFetchesIt(t *testing.T) {
 	w.want(round.Saved, w.propose(0), 15*time.Second)
 }
 
+func TestStandbyAsksAgainForAnOutcomeThatItsPeersLackedAtFirst(t *testing.T) {
+	body := sim.Layout(complete(5))
+	body.Authorities[0].Openers, body.Authorities[0].Proposers = []manifest.HostID{0, 4}, nil
+	body.Authorities[0].Voters = body.Authorities[0].Voters[:4]
+	w := worldOf(t, sim.Options{Body: body})
+	w.Hosts[4].Node.Env.Ports[core.PortRound] = func(core.Packet) {}
+	w.tap = func(_ core.HostID, call *round.Call) bool { return call.Kind == round.CallMotion }
+	slot := w.propose(0)
+	w.Run(15 * time.Second)
+	w.tap = func(host core.HostID, _ *round.Call) bool { return host != 4 }
+	w.want(round.Failed, slot, 20*time.Second)
+}
+
 func TestOneAuthoritysOverdueSlotGivesTheNextRoundsAShortStart(t *testing.T) {
 	body := sim.Layout(complete(4))
 	for _, name := range []string{"second", "third"} {
