@@ -21,6 +21,7 @@ const (
 	ProofFalsifiedLog
 	ProofFalseVouch
 	ProofEarlyVote
+	ProofForgedBundle
 )
 
 // MaxEvidence is the size of the largest evidence that can be true.

@@ -8,13 +8,14 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/blame"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/signing"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // The hosts of a line a-b-c-d, with real keys.
 const (
-	a core.HostID = iota
+	a manifest.HostID = iota
 	b
 	c
 	d
@@ -23,7 +24,7 @@ const (
 type line struct {
 	testing.TB
 	chain    *manifest.Chain
-	envs     []*core.Env
+	authors  []signing.Author
 	builders []*Builder
 }
 
@@ -39,13 +40,17 @@ func newLine(t testing.TB) *line {
 	}
 	l := &line{TB: t, chain: network.Chain}
 	for id, secret := range network.Secrets {
-		env := &core.Env{
-			Self: core.HostID(id), Incarnation: core.Incarnation{Number: 1, Nonce: 2},
-			Signer: keys.Standard.NewSigner(secret.Signing), Chain: network.Chain,
+		author := signing.Author{
+			Host: manifest.HostID(id), Incarnation: signing.Incarnation{Number: 1, Nonce: 2},
+			Signer: keys.Standard.NewSigner(secret.Signing), Manifest: network.Chain.Latest(),
 		}
-		l.envs, l.builders = append(l.envs, env), append(l.builders, NewBuilder(env.Author, NewGroupMACs(env.Author)))
+		l.authors, l.builders = append(l.authors, author), append(l.builders, NewBuilder(l.author(author.Host), NewGroupMACs(l.author(author.Host))))
 	}
 	return l
+}
+
+func (l *line) author(host manifest.HostID) func() signing.Author {
+	return func() signing.Author { return l.authors[host] }
 }
 
 // hop is one block with one frame, as its receiver has checked it.
@@ -54,7 +59,7 @@ type hop struct {
 	data, record []byte
 }
 
-func (l *line) send(from, to core.HostID, receipts []*Group, packets ...Packet) hop {
+func (l *line) send(from, to manifest.HostID, receipts []*Group, packets ...Packet) hop {
 	l.Helper()
 	built := l.builders[from].Build(&Draft{Receipts: receipts, Slices: []Slice{{to, packets}}})
 	h := hop{&Frame{}, slices.Clone(built.Frames[0]), slices.Clone(built.Record)}
@@ -68,13 +73,13 @@ func (l *line) send(from, to core.HostID, receipts []*Group, packets ...Packet) 
 }
 
 // Verify does what a relay does with a decoded frame.
-func (f *Frame) Verify(chain *manifest.Chain) (core.Statement, error) {
+func (f *Frame) Verify(chain *manifest.Chain) (signing.Statement, error) {
 	signed, err := f.Signed(chain)
 	if err != nil {
-		return core.Statement{}, err
+		return signing.Statement{}, err
 	}
 	if !chain.Latest().Suite.Verify(signed.Key, signed.Digest, signed.Signature) {
-		return core.Statement{}, core.ErrBadSignature
+		return signing.Statement{}, signing.ErrBadSignature
 	}
 	return f.Accept(), nil
 }
@@ -86,16 +91,16 @@ func (h hop) all() (packets []Packet) {
 	return packets
 }
 
-func routed(n int, path ...core.HostID) (packets []Packet) {
+func routed(n int, path ...manifest.HostID) (packets []Packet) {
 	for i := range n {
-		packets = append(packets, NewPacket(path, core.PortMail, core.ClassMessage, uint32(i), []byte("open "+strconv.Itoa(i))))
+		packets = append(packets, NewPacket(path, wire.PortMail, wire.ClassMessage, uint32(i), []byte("open "+strconv.Itoa(i))))
 	}
 	return packets
 }
 
 // relayed returns b's frame to c, with a run of each kind: part of a group, its own packet, and a flood.
 func (l *line) relayed(change func([]Packet)) hop {
-	flood := NewFlood(l.envs[a].Author(), 1, nil, core.PortGather, core.ClassRound, []byte("motion"))
+	flood := NewFlood(l.authors[a], 1, Course{}, wire.PortGather, wire.ClassRound, []byte("motion"))
 	in := l.send(a, b, nil, append(routed(3, a, b, c, d), flood)...)
 	got := in.all()
 	out := []Packet{got[0], got[2], routed(1, b, c)[0], got[3]}
@@ -115,7 +120,7 @@ func flip(p *Packet) {
 	p.Raw, p.Entry = raw, changed.Entry
 }
 
-func (l *line) replay(data []byte) (*core.Proof, error) {
+func (l *line) replay(data []byte) (*blame.Proof, error) {
 	record, err := DecodeRecord(data)
 	if err != nil {
 		return nil, err
@@ -129,8 +134,8 @@ var checks = map[blame.ProofKind]blame.ProofCheck{
 }
 
 // offences has b commit each offence, and returns the proofs by name. All other hosts stay honest.
-func (l *line) offences() map[string]*core.Proof {
-	proofs := map[string]*core.Proof{}
+func (l *line) offences() map[string]*blame.Proof {
+	proofs := map[string]*blame.Proof{}
 	tampered := l.relayed(func(out []Packet) { flip(&out[1]) })
 	proofs["tampered"] = tampered.CheckRun(l.chain, 0)
 	proofs["tampered, found by replay"], _ = l.replay(tampered.record)

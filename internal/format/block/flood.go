@@ -12,7 +12,7 @@ const FloodPurpose keys.Purpose = "flood"
 
 const maxEnvelope = 160
 
-// Envelope is the signed part of a flood. It holds only the hash of the scope
+// Envelope is the signed part of a flood. It holds only the hash of the course
 // and the payload, so a proof that a flood was forged is small.
 type Envelope struct {
 	label       byte
@@ -73,17 +73,14 @@ func (e *Envelope) entry() Entry {
 // Flood is a flooded packet, decoded.
 type Flood struct {
 	Envelope
-	Scope   wire.Bits // Empty for the whole mesh.
+	Course
 	Payload []byte
 }
 
 // NewFlood signs a flood of the author.
-func NewFlood(author signing.Author, sequence uint64, scope wire.Bits, port wire.Port, class wire.Class, payload []byte) Packet {
-	for len(scope) > 0 && scope[len(scope)-1] == 0 {
-		scope = scope[:len(scope)-1]
-	}
-	content := make(wire.Writer, 0, 2+len(scope)+len(payload))
-	content.Bytes(scope)
+func NewFlood(author signing.Author, sequence uint64, course Course, port wire.Port, class wire.Class, payload []byte) Packet {
+	content := make(wire.Writer, 0, 12+len(course.Scope)+len(course.Tree)+len(payload))
+	course.put(&content)
 	content.Raw(payload)
 	e := Envelope{
 		label: label(class, port), Manifest: author.Manifest.Number, Origin: author.Host,
@@ -101,7 +98,7 @@ func ReadFlood(raw []byte) (Flood, error) {
 	r := wire.NewReader(raw)
 	f := Flood{Envelope: readFront(r)}
 	f.content = keys.Sum(raw[r.Offset():])
-	f.Scope, f.Payload = r.Bits(manifest.MaxHosts), r.Rest()
+	f.Course, f.Payload = readCourse(r), r.Rest()
 	if len(f.Payload) > wire.MaxPayload {
 		r.Fail("a flood of %d bytes", len(f.Payload))
 	}

@@ -51,6 +51,8 @@ func (r *Run) put(w *wire.Writer) {
 		if r.Flooded() {
 			w.Count(packets[0].Trail.Len())
 			w.Raw(packets[0].Trail)
+		} else if r.Forwarded() && packets[0].carriesSource() {
+			w.Bytes(packets[0].Source)
 		}
 		packets = packets[1:]
 	}
@@ -109,6 +111,9 @@ func (f *Frame) readRun(r *wire.Reader) Run {
 			continue
 		}
 		packet := readPacket(r, run.Flooded())
+		if run.Forwarded() && packet.carriesSource() {
+			packet.Source = r.Bytes(maxSource)
+		}
 		f.packets, f.entries = append(f.packets, packet), append(f.entries, packet.Entry[:]...)
 	}
 	if len(f.packets) == firstPacket || len(f.packets) > MaxPackets {
@@ -140,7 +145,7 @@ func (f *Frame) Signed(chain *manifest.Chain) (keys.Signed, error) {
 	return f.statement.SignedCurrent(chain)
 }
 
-// Accept issues the inclusion proofs: the Receipt, and each packet's Group. It returns the header as a statement.
+// Accept issues the inclusion proofs: the Receipt, and each packet's Group and Source. It returns the header as a statement.
 // The check from Signed must have passed, or an inclusion proof that this host passes on or logs could convict it.
 func (f *Frame) Accept() signing.Statement {
 	f.groups = f.groups[:0]
@@ -151,8 +156,14 @@ func (f *Frame) Accept() signing.Statement {
 	places := f.slice.places
 	for i := range f.Runs {
 		for j := range f.Runs[i].Packets {
-			if p := &f.Runs[i].Packets[j]; places[0].cut > 0 {
+			p := &f.Runs[i].Packets[j]
+			if places[0].cut > 0 {
 				p.Group, p.Index = f.groups[places[0].cut], uint8(places[0].index)
+			}
+			if f.Runs[i].tag == tagOwn && p.carriesSource() {
+				cited, source := f.citeRun(i), make(wire.Writer, 0, 512)
+				cited.put(&source)
+				p.Source = source
 			}
 			places = places[1:]
 		}

@@ -9,7 +9,8 @@ import (
 	"testing"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
 
 // accepted returns the packets that c would take from a frame, or false.
@@ -57,7 +58,7 @@ func TestEveryByteOfAFrameIsSignedButGroupMACsAndTrails(t *testing.T) {
 
 func TestGroupMACVouchesOnlyForWhatWasSent(t *testing.T) {
 	l := newLine(t)
-	groupMACs := NewGroupMACs(l.envs[c].Author)
+	groupMACs := NewGroupMACs(l.author(c))
 	if h := l.relayed(honest); !groupMACs.Vouch(h.Frame, &h.Runs[0]) {
 		t.Error("no vouching for an honest run")
 	}
@@ -119,11 +120,11 @@ func TestManualShowsTheRealFrame(t *testing.T) {
 		shown += strings.Join(strings.Fields(row), "")
 	}
 	l := newLine(t)
-	h := l.send(a, b, nil, NewPacket(core.Path{a, b, c}, core.PortMail, core.ClassMessage, 7, []byte("open")))
+	h := l.send(a, b, nil, NewPacket(manifest.Path{a, b, c}, wire.PortMail, wire.ClassMessage, 7, []byte("open")))
 	if got := hex.EncodeToString(h.data); got != shown {
 		t.Errorf("the frame is %s", got)
 	}
-	for _, value := range []string{l.chain.Latest().NetworkID().String(), l.envs[a].Signer.Public().String(), h.Header.Root.String()} {
+	for _, value := range []string{l.chain.Latest().NetworkID().String(), l.authors[a].Signer.Public().String(), h.Header.Root.String()} {
 		if !strings.Contains(string(page), value) {
 			t.Errorf("the page lacks %s", value)
 		}
@@ -167,7 +168,7 @@ func FuzzRelayCannotBeFramed(f *testing.F) {
 		l := *l
 		l.TB, in.Header.Manifest = t, 1
 		statement := in.Header.Statement()
-		statement.Sign(l.chain.Latest(), l.envs[a].Signer)
+		statement.Sign(l.chain.Latest(), l.authors[a].Signer)
 		in.Header.Signature = statement.Signature
 		if _, err := in.Verify(l.chain); err != nil {
 			t.Fatal(err)

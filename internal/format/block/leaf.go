@@ -5,6 +5,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/signing"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
 
@@ -98,20 +99,21 @@ func (l *sentLeaf) offence(chain *manifest.Chain, checked Checked, signer *Heade
 
 // floodOffence judges one of the leaf's floods, whose envelope the leaf does not hold.
 func (l *sentLeaf) floodOffence(chain *manifest.Chain, signer *Header, envelope *Envelope) string {
-	entry, listed := envelope.entry(), false
-	for i := range l.entries.Len() {
-		listed = listed || *l.entries.At(i) == entry
-	}
-	if !listed {
+	entry, statement := envelope.entry(), envelope.Statement()
+	if !l.entries.has(&entry) || signedUnder(chain, signer, &statement) {
 		return ""
-	}
-	if statement := envelope.Statement(); envelope.Manifest <= signer.Manifest {
-		if _, err := statement.Verify(chain); err == nil {
-			return ""
-		}
 	}
 	return fmt.Sprintf("passed %s a flood in the name of %s, which that host did not sign",
 		name(chain, l.to), name(chain, envelope.Origin))
+}
+
+// signedUnder reports whether the signer of a header can have found a statement's signature good.
+func signedUnder(chain *manifest.Chain, signer *Header, statement *signing.Statement) bool {
+	if statement.Manifest > signer.Manifest {
+		return false
+	}
+	_, err := statement.Verify(chain)
+	return err == nil
 }
 
 func name(chain *manifest.Chain, host manifest.HostID) string {

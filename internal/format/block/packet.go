@@ -14,8 +14,8 @@ const MaxRoute = 255
 const (
 	entrySize   = 5 + hashSize
 	routeOffset = 6 // The label, a nonce of four bytes, and the route's length.
-	// maxPacket leaves room for the longest route, or for a flood's envelope and the widest scope.
-	maxPacket = wire.MaxPayload + 2304
+	// maxPacket leaves room for the longest route, or for a flood's envelope and the widest course.
+	maxPacket = wire.MaxPayload + 2320 + MaxTree
 )
 
 // label holds a packet's class and port in one byte.
@@ -55,6 +55,15 @@ func (e Entries) Len() int { return len(e) / entrySize }
 
 // At returns entry i.
 func (e Entries) At(i int) *Entry { return (*Entry)(e[i*entrySize:]) }
+
+func (e Entries) has(entry *Entry) bool {
+	for i := range e.Len() {
+		if *e.At(i) == *entry {
+			return true
+		}
+	}
+	return false
+}
 
 func (e Entries) put(w *wire.Writer) {
 	w.Count(e.Len())
@@ -119,6 +128,8 @@ type Packet struct {
 	Raw []byte
 	// Trail lists the hosts that a flood has passed, from its origin to its sender. Nobody signs it.
 	Trail Route
+	// Source cites the frame in which a packet of bundles left its origin. Nobody signs for it on the way.
+	Source []byte
 }
 
 // NewPacket makes a routed packet. The path has 2 to MaxRoute hosts. The nonce

@@ -8,7 +8,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 func TestEachOffenceIsProvedAndNoChangedProofHolds(t *testing.T) {
@@ -19,7 +18,7 @@ func TestEachOffenceIsProvedAndNoChangedProofHolds(t *testing.T) {
 			continue
 		}
 		finding, err := checks[proof.Kind](l.chain, proof.Evidence).Result()
-		if err != nil || finding.Host != b || finding.Key != l.envs[b].Signer.Public() {
+		if err != nil || finding.Host != b || finding.Key != l.authors[b].Signer.Public() {
 			t.Errorf("%s: %+v, %v", name, finding, err)
 		}
 		t.Logf("%s, %d bytes: b %s", name, len(proof.Evidence), finding.Offence)
@@ -65,11 +64,11 @@ func TestNoTwoHonestBlocksMakeAForkOrABreak(t *testing.T) {
 	l := newLine(t)
 	var hops []hop
 	for range 2 { // The host restarts, with the same number and another nonce.
-		for _, to := range []core.HostID{a, c, c, a} {
+		for _, to := range []manifest.HostID{a, c, c, a} {
 			hops = append(hops, l.send(b, to, nil))
 		}
-		l.envs[b].Incarnation.Nonce++
-		l.builders[b] = NewBuilder(l.envs[b].Author, NewGroupMACs(l.envs[b].Author))
+		l.authors[b].Incarnation.Nonce++
+		l.builders[b] = NewBuilder(l.author(b), NewGroupMACs(l.author(b)))
 	}
 	hops = append(hops, l.send(c, b, nil))
 	for _, x := range hops {

@@ -23,6 +23,7 @@ var kinds = map[blame.ProofKind]struct {
 	blame.ProofForkedLog:          {"forked-log", block.CheckForkedLog},
 	blame.ProofBrokenLog:          {"broken-log", block.CheckBrokenLog},
 	blame.ProofFalsifiedLog:       {"falsified-log", block.CheckFalsifiedLog},
+	blame.ProofForgedBundle:       {"forged-bundle", block.CheckForgedBundle},
 	blame.ProofEarlyVote:          {"early-vote", incarnation.CheckEarlyVote},
 }
 

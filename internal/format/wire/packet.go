@@ -23,6 +23,7 @@ const (
 	PortClaim
 	_ // Logs of format version 2 name it.
 	PortWatch
+	PortBundles
 	NumPorts
 )
 

@@ -11,7 +11,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/signing"
-	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
 
 // Env is all that a core can see and do. Only the loop may touch it, apart from
@@ -46,10 +45,6 @@ type Env struct {
 	Ports [NumPorts]func(Packet)
 	// ReceiveFrame takes each frame that a neighbour wrote, and may keep it. The relay sets it.
 	ReceiveFrame func(from HostID, frame []byte, bulk bool)
-	// Steer, which gather sets, narrows a flood on PortGather to the hosts that need it, among this one and its
-	// neighbours. An empty set drops a flood of replies, and leaves any other to its scope. Other hosts that a
-	// scope names get the flood too, but without haste.
-	Steer func(origin HostID, payload []byte) (onward wire.Bits, replies bool)
 	// CatchUp lists what this host must still learn before it votes or answers.
 	CatchUp CatchUp
 

@@ -37,6 +37,7 @@ const (
 	PortRelay     = wire.PortRelay
 	PortClaim     = wire.PortClaim
 	PortWatch     = wire.PortWatch
+	PortBundles   = wire.PortBundles
 	NumPorts      = wire.NumPorts
 	ClassProof    = wire.ClassProof
 	ClassRound    = wire.ClassRound

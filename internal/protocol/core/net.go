@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
 
@@ -19,10 +20,14 @@ type Packet struct {
 	Path    Path
 	Flooded bool
 	Payload []byte
+	// Up leads up the tree of a flood that has one, if that holds this host.
+	Up Path
+	// Raw is the whole packet. For one on PortBundles, Source shows that Origin sent it, unless a relay has spoilt that.
+	Raw, Source []byte
 }
 
 // Net carries packets across the mesh, at most once and with no promise of
-// arrival. It keeps payloads, which the caller must not change afterwards. Its
+// arrival. It copies payloads. Its
 // methods return false, having sent nothing, if the link is down or the queue full.
 type Net interface {
 	// Send sends a packet along path, which begins with this host and has at least one hop.
@@ -31,6 +36,10 @@ type Net interface {
 	// reached through hosts in scope. An empty scope is the whole mesh. It also
 	// returns false once the host is over its rate of floods in that class.
 	Flood(scope wire.Bits, port Port, class Class, payload []byte) bool
+	// Cast is Flood for a course that may have a tree.
+	Cast(course block.Course, port Port, class Class, payload []byte) bool
+	// Room returns how many more bytes of bundles the link to a neighbour would take soon.
+	Room(neighbour HostID) int
 }
 
 // Links carries whole frames to neighbours, in order, over authenticated

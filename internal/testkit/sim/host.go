@@ -32,6 +32,8 @@ type Host struct {
 	ClockError time.Duration
 	// WorkTime and SyncTime are the longest that a job and a sync take.
 	WorkTime, SyncTime time.Duration
+	// SyncDelay is added to each sync.
+	SyncDelay time.Duration
 	// Overload and Saturated are what the loop reports. Simulated timers are never late, so a test sets them.
 	Overload  time.Duration
 	Saturated bool
@@ -213,7 +215,7 @@ func (l *life) Work(urgency core.Urgency, compute, done func()) {
 
 func (l *life) Sync(done func(error)) {
 	mesh := l.host.mesh
-	l.syncEnds = max(l.syncEnds, mesh.now+mesh.upTo(l.host.SyncTime))
+	l.syncEnds = max(l.syncEnds, mesh.now+l.host.SyncDelay+mesh.upTo(l.host.SyncTime))
 	covers := l.written
 	l.After(l.syncEnds-mesh.now, func() { done(l.sync(covers)) })
 }

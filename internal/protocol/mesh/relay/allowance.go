@@ -14,12 +14,10 @@ import (
 // check. So each origin has an allowance in each class, of floods or of KiB, whichever runs out first.
 const (
 	allowedPerSecond      = 4
-	allowedRoundPerSecond = 15
+	allowedRoundPerSecond = 30
 	// An opener may add this much in each slot of each of its authorities: enough for the largest round, with retries.
 	allowedFloodsPerSlot = 8
 	allowedKiBPerSlot    = 64
-	// Any host may add its bundles of replies: core.BundlesPerPeriod, with this much for each slot of each authority.
-	allowedReplyKiBPerSlot = 0.5
 	// floodBurst is how much of the allowance may come at once. Past half of it, floods wait like messages.
 	floodBurst = 2 * time.Second
 )
@@ -67,7 +65,10 @@ type source struct {
 	// opens says that the origin may open rounds.
 	opens       bool
 	incarnation core.Incarnation
-	window      window
+	window      pace.Window
+	// tree is that of its last flood with one, and place is where this host is in it.
+	tree  []byte
+	place block.Place
 	// perFlood and perKiB are the prices, or 0 if the manifest has changed since.
 	perFlood, perKiB time.Duration
 	// spent is by incoming link, so that old floods which one neighbour replays
@@ -84,30 +85,13 @@ func (r *Relay) source(origin core.HostID, class core.Class) *source {
 	if s.perFlood == 0 {
 		floods, kiB := float64(allowedPerSecond), float64(allowedPerSecond)
 		if m := r.env.Manifest(); class == core.ClassRound {
-			own, all := slotsPerSecond(m, origin)
-			floods = allowedRoundPerSecond + own*allowedFloodsPerSlot + core.BundlesPerPeriod/core.ShortestPeriod(m).Seconds()
-			kiB = allowedRoundPerSecond + own*allowedKiBPerSlot + all*allowedReplyKiBPerSlot
+			own := core.SlotsPerSecond(m, func(a *manifest.Authority) bool { return slices.Contains(a.Openers, origin) })
+			floods, kiB = allowedRoundPerSecond+own*allowedFloodsPerSlot, allowedRoundPerSecond+own*allowedKiBPerSlot
 			s.opens = own > 0
 		}
 		s.perFlood, s.perKiB = time.Duration(float64(time.Second)/floods), time.Duration(float64(time.Second)/kiB)
 	}
 	return s
-}
-
-// slotsPerSecond adds up the slots in which a host may open a round, and those of all authorities.
-func slotsPerSecond(m *manifest.Manifest, host core.HostID) (own, all float64) {
-	for i := range m.Authorities {
-		a := &m.Authorities[i]
-		if a.Retired {
-			continue
-		}
-		slots := 1 / min(a.Period, floodBurst).Seconds() // However rare its rounds, each must fit in a burst.
-		all += slots
-		if slices.Contains(a.Openers, host) {
-			own += slots
-		}
-	}
-	return own, all
 }
 
 func (s *source) overRate(from core.HostID, now time.Duration) bool {

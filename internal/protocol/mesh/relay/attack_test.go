@@ -157,7 +157,7 @@ func TestFloodsWithCorruptNumbersDieOut(t *testing.T) {
 	env := m.Host("a").Node.Env
 	for _, sequence := range []uint64{5, 5, math.MaxUint64, 0, math.MaxUint64 / 2, math.MaxUint64, math.MaxUint64 - 1, 1} {
 		for _, neighbour := range []string{"b", "d", "e"} {
-			m.enqueue("a", neighbour, block.NewFlood(env.Author(), sequence, nil, core.PortGather, core.ClassRound, []byte(neighbour)))
+			m.enqueue("a", neighbour, block.NewFlood(env.Author(), sequence, block.Course{}, core.PortGather, core.ClassRound, []byte(neighbour)))
 		}
 		m.Run(100 * time.Millisecond)
 	}
@@ -205,7 +205,7 @@ func TestFloodFromAConfinedHostLosesToACleanPath(t *testing.T) {
 func TestOneOriginsFloodsAreCapped(t *testing.T) {
 	m := newMesh(t, "x-b a-b b-c")
 	m.every(time.Millisecond, 2*time.Second, func() {
-		m.enqueue("x", "b", m.relay("x").SignFlood(nil, core.PortGather, core.ClassProof, nil))
+		m.enqueue("x", "b", m.relay("x").SignFlood(block.Course{}, core.PortGather, core.ClassProof, nil))
 	})
 	m.flood("a", core.ClassProof, "honest")
 	m.Run(time.Second)

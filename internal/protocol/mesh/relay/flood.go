@@ -1,16 +1,17 @@
 package relay
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
-	"github.com/quarantine-mesh/qmesh/internal/format/graph"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
 
 // confinedDelay holds back a flood from a confined host, so that a copy by any other path comes first.
@@ -20,7 +21,13 @@ type floods struct {
 	sequence [core.NumClasses]uint64
 	seen     recent
 	sources  map[sourceKey]*source // At most one for each host and class.
-	graph    *graph.Graph          // Of the newest manifest, once needed.
+	// holds has, for each origin, until when answers to its last flood wait here for those from farther away.
+	holds map[core.HostID]hold
+}
+
+type hold struct {
+	port  core.Port
+	until time.Duration
 }
 
 // arrival is a flood that is new, as far as can be told without its signature.
@@ -30,45 +37,11 @@ type arrival struct {
 	statement core.Statement
 	run       int
 	key       keys.Public
-	course
 	// check is the signature's place in the batch, or forged if the flood is false whatever that says.
 	check int
 }
 
 const forged = -1
-
-// course is where a flood goes from this host, and whether it holds replies. To those in rest it goes at the pace of messages.
-type course struct {
-	onward, rest wire.Bits
-	replies      bool
-}
-
-// steer returns a flood's course. That of replies is empty once they are of no use.
-func (r *Relay) steer(entry *block.Entry, scope wire.Bits, payload []byte) course {
-	if entry.Port() == core.PortGather && r.env.Steer != nil {
-		if onward, replies := r.env.Steer(entry.Origin(), payload); replies || len(onward) > 0 {
-			return course{onward, scope, replies}
-		}
-	}
-	return course{onward: scope}
-}
-
-func (c course) ended() bool { return c.replies && len(c.onward) == 0 }
-
-// needless reports whether a queued flood has meanwhile come from that neighbour too, or holds only replies that are of no more use.
-func (r *Relay) needless(l *link, it *item, now time.Duration) bool {
-	if !it.Flooded {
-		return false
-	}
-	if l.crossed.has(it.Entry.Hash()) {
-		return true
-	}
-	if now-it.queuedAt < core.TickGap {
-		return false
-	}
-	f, _ := block.ReadFlood(it.Raw) // No malformed flood is queued.
-	return r.steer(&it.Entry, f.Scope, f.Payload).ended()
-}
 
 // repeats reports whether a flood from a neighbour has been seen. If so, a copy that waits for that neighbour can be dropped.
 func (r *Relay) repeats(l *link, hash *keys.Hash) bool {
@@ -81,48 +54,61 @@ func (r *Relay) repeats(l *link, hash *keys.Hash) bool {
 
 // Flood implements core.Net.
 func (r *Relay) Flood(scope wire.Bits, port core.Port, class core.Class, payload []byte) bool {
-	s, now := r.source(r.env.Self, class), r.env.Now()
-	if len(payload) > core.MaxPayload || !scope.Within(manifest.MaxHosts) || s.overRate(r.env.Self, now) {
+	return r.Cast(block.Course{Scope: scope}, port, class, payload)
+}
+
+// Cast implements core.Net.
+func (r *Relay) Cast(course block.Course, port core.Port, class core.Class, payload []byte) bool {
+	self, now := r.env.Self, r.env.Now()
+	s := r.source(self, class)
+	if len(payload) > core.MaxPayload || !course.Scope.Within(manifest.MaxHosts) || s.overRate(self, now) {
 		return false
 	}
-	packet := r.SignFlood(scope, port, class, payload)
-	return r.spread(&packet, r.steer(&packet.Entry, scope, payload), r.env.Self, s.charge(r.env.Self, now, &packet))
+	packet := r.SignFlood(course, port, class, payload)
+	return r.spread(&packet, &course, r.placeIn(s, self, &course), self, s.charge(self, now, &packet))
 }
 
 // SignFlood makes the host's next flood, without sending it.
-func (r *Relay) SignFlood(scope wire.Bits, port core.Port, class core.Class, payload []byte) block.Packet {
+func (r *Relay) SignFlood(course block.Course, port core.Port, class core.Class, payload []byte) block.Packet {
 	r.floods.sequence[class]++
-	packet := block.NewFlood(r.env.Author(), r.floods.sequence[class], scope, port, class, payload)
+	packet := block.NewFlood(r.env.Author(), r.floods.sequence[class], course, port, class, payload)
 	r.floods.seen.add(packet.Entry.Hash())
 	return packet
 }
 
-func inScope(scope wire.Bits, host core.HostID) bool { return len(scope) == 0 || scope.Has(int(host)) }
-
-// carriesFloods reports whether floods of a class cross the link to a neighbour.
-func (r *Relay) carriesFloods(neighbour core.HostID, class core.Class) bool {
-	return class == core.ClassProof || r.env.Standing.Carriage(neighbour) != core.Removed
+// placeIn returns where this host is in a flood's tree. An origin names the same one again and again.
+func (r *Relay) placeIn(s *source, origin core.HostID, course *block.Course) block.Place {
+	if len(course.Tree) == 0 {
+		return block.Place{}
+	}
+	if !bytes.Equal(s.tree, course.Tree) {
+		s.tree, s.place = slices.Clone(course.Tree), block.PlaceIn(r.env.Manifest(), origin, course.Tree, r.env.Self)
+	}
+	return s.place
 }
 
-// spread queues a flood on every link but the one that it came by. The trail has no say: a relay could have forged it.
-func (r *Relay) spread(p *block.Packet, to course, from core.HostID, haste haste) (sent bool) {
-	if to.ended() {
-		return false
-	}
-	if to.replies {
-		haste = max(haste, withReplyFloods)
-	}
+func inScope(scope wire.Bits, host core.HostID) bool { return len(scope) == 0 || scope.Has(int(host)) }
+
+// carriesFloods reports whether a flood crosses the link to a neighbour. A removed one carries proofs, and a round's last resort.
+func (r *Relay) carriesFloods(neighbour core.HostID, class core.Class, scope wire.Bits) bool {
+	return class == core.ClassProof || r.env.Standing.Carriage(neighbour) != core.Removed || class == core.ClassRound && scope.Has(int(neighbour))
+}
+
+// spread queues a flood on every link of its course but the one that it came by. The trail has no say: a relay could have forged it.
+func (r *Relay) spread(p *block.Packet, course *block.Course, place block.Place, from core.HostID, haste haste) (sent bool) {
 	origin := p.Entry.Origin()
 	for _, l := range r.links {
 		switch {
-		case l.peer == from || l.peer == origin || !r.carriesFloods(l.peer, p.Entry.Class()):
-		case inScope(to.onward, l.peer):
+		case l.peer == from || l.peer == origin || !r.carriesFloods(l.peer, p.Entry.Class(), course.Scope):
+			continue
+		case slices.Contains(place.Children, l.peer), course.Beside == block.AtOnce && inScope(course.Scope, l.peer):
 			r.enqueue(l, p, from, origin, haste)
-			sent = true
-		case to.rest.Has(int(l.peer)):
+		case course.Beside == block.Slowly && inScope(course.Scope, l.peer):
 			r.enqueue(l, p, from, origin, max(haste, withBulk))
-			sent = true
+		default:
+			continue
 		}
+		sent = true
 	}
 	return sent
 }
@@ -170,14 +156,14 @@ func (r *Relay) screen(in *incoming, run int, p *block.Packet, now time.Duration
 	if r.repeats(l, hash) {
 		return
 	}
-	if !r.carriesFloods(l.peer, p.Entry.Class()) || r.env.Standing.Quarantined(p.Entry.Origin()) {
+	a := arrival{packet: *p, run: run}
+	a.Flood, _ = block.ReadFlood(p.Raw) // The frame's decoder has read it once already.
+	if !r.carriesFloods(l.peer, p.Entry.Class(), a.Scope) || r.env.Standing.Quarantined(a.Origin) {
 		r.stats.Contained++
 		return
 	}
-	a := arrival{packet: *p, run: run}
-	a.Flood, _ = block.ReadFlood(p.Raw) // The frame's decoder has read it once already.
 	if s := r.floods.sources[sourceKey{a.Origin, p.Entry.Class()}]; s != nil {
-		if s.incarnation == a.Incarnation && s.window.tooOld(a.Sequence) {
+		if s.incarnation == a.Incarnation && s.window.TooOld(a.Sequence) {
 			r.stats.Replayed++
 			return
 		}
@@ -185,11 +171,6 @@ func (r *Relay) screen(in *incoming, run int, p *block.Packet, now time.Duration
 			r.stats.Limited++
 			return
 		}
-	}
-	a.course = r.steer(&p.Entry, a.Scope, a.Payload)
-	if a.ended() {
-		r.stats.Stale++
-		return
 	}
 	a.statement = a.Statement()
 	signed, err := a.statement.Signed(r.env.Chain)
@@ -230,15 +211,23 @@ func (r *Relay) admit(from core.HostID, a *arrival, now time.Duration) {
 	}
 	r.floods.seen.add(p.Entry.Hash())
 	if a.Incarnation.Compare(s.incarnation) > 0 {
-		s.incarnation, s.window = a.Incarnation, window{}
+		s.incarnation, s.window = a.Incarnation, pace.Window{}
 	}
-	if a.Incarnation != s.incarnation || !s.window.add(a.Sequence) {
+	if a.Incarnation != s.incarnation || !s.window.Add(a.Sequence) {
 		r.stats.Replayed++
 		return
 	}
 	p.Trail = make(block.Route, 0, 2*len(path)).Append(path...)
-	r.spread(p, a.course, from, s.charge(from, now, p))
-	r.deliver(p, path, a.Payload)
+	if a.Manifest != m.Number { // Its tree is of other links.
+		a.Course = block.Course{Scope: a.Scope}
+	}
+	place := r.placeIn(s, a.Origin, &a.Course)
+	if len(a.Tree) > 0 {
+		wait := a.Hold * time.Duration(max(0, a.Depth-(len(place.Up)-1))) / time.Duration(a.Depth+1)
+		r.floods.holds[a.Origin] = hold{p.Entry.Port(), now + wait}
+	}
+	r.spread(p, &a.Course, place, from, s.charge(from, now, p))
+	r.deliver(p, core.Packet{Path: path, Payload: a.Payload, Up: place.Up})
 }
 
 // pathOf returns a flood's trail, with this host at its end. An honest neighbour may have been
@@ -249,10 +238,7 @@ func (r *Relay) pathOf(p *block.Packet, from core.HostID) core.Path {
 	if len(path) > 1 && len(path) <= block.MaxRoute && path[0] == origin && path[len(path)-2] == from && r.walkable(path) {
 		return path
 	}
-	if r.floods.graph == nil {
-		r.floods.graph = r.env.Manifest().Graph()
-	}
-	around := r.floods.graph.Without(func(v int) bool { return v == int(r.env.Self) })
+	around := r.shape().graph.Without(func(v int) bool { return v == int(r.env.Self) })
 	path = path[:0]
 	for _, host := range around.BFS(int(origin)).Path(int(from)) {
 		path = append(path, core.HostID(host))

@@ -14,15 +14,13 @@ import (
 const (
 	// A frame costs as much as some hundred packets in it. So after urgentBurst flushes for proofs and rounds, they are urgentGap apart.
 	urgentGap, urgentBurst = 500 * time.Microsecond, 16
-	// replyFloodGap is the same for flooded replies, which come in their thousands.
-	replyFloodGap, replyFloodBurst = 5 * time.Millisecond, 2
 	// journey shortens the ticks of the hosts on a long route, to their share of it. A message waits half a tick at each.
 	journey = 300 * time.Millisecond
 	// auditDelay is the longest that an audit waits for a frame to ride in.
 	auditDelay = 100 * time.Millisecond
 )
 
-// staleAfter is how long a message's packet may wait for one link. By then its sender has sent it again, or given up.
+// staleAfter is how long a message's packet may wait for one link. By then its sender has sent it again, or given up. Bundles get a third of that.
 const staleAfter = 3 * time.Second
 
 // A full frame should hold a link for about frameTime, since a vote may have to wait behind it.
@@ -51,7 +49,7 @@ type haste uint8
 
 const (
 	atOnce haste = iota
-	withReplyFloods
+	withBundles
 	withBulk
 	afterAuditDelay
 	numHastes
@@ -61,18 +59,26 @@ func hasteOf(class core.Class) haste {
 	return [core.NumClasses]haste{atOnce, atOnce, withBulk, afterAuditDelay}[class]
 }
 
+// ownHaste is that of a packet which no allowance holds back.
+func ownHaste(p *block.Packet) haste {
+	if p.Entry.Port() == core.PortBundles && !p.Flooded {
+		return withBundles
+	}
+	return hasteOf(p.Entry.Class())
+}
+
 // outbound is the state of the next block.
 type outbound struct {
-	draft               block.Draft
-	built               block.Built
-	receiptBytes        int
-	receiptsDue         time.Duration
-	hurried             bool
-	urgent, replyFloods pace.Allowance
-	timer               core.Timer
-	timerAt             time.Duration
-	picked              []*item
-	included            map[*block.Group]bool
+	draft        block.Draft
+	built        block.Built
+	receiptBytes int
+	receiptsDue  time.Duration
+	hurried      bool
+	urgent       pace.Allowance
+	timer        core.Timer
+	timerAt      time.Duration
+	picked       []*item
+	included     map[*block.Group]bool
 }
 
 // releaseBulk lets the messages that are queued leave.
@@ -87,13 +93,12 @@ func (r *Relay) dueAt(l *link) (at time.Duration, reason haste) {
 	if l.blocked || l.queue.bytes == 0 {
 		return never, numHastes
 	}
-	at, free, bulkDue := never, l.brake.freeAt(), never
+	at, free := never, l.brake.freeAt()
 	if l.eager || l.queue.bytes >= l.budget {
 		at, reason = free, numHastes
 	}
 	urgentDue := time.Duration(r.urgent) - urgentBurst*urgentGap
-	floodsDue := max(free, time.Duration(r.replyFloods)-replyFloodBurst*replyFloodGap)
-	for h, due := range [numHastes]time.Duration{urgentDue, floodsDue, bulkDue, max(free, l.auditDue)} {
+	for h, due := range [numHastes]time.Duration{max(urgentDue, l.urgentDue), max(urgentDue, free), never, max(free, l.auditDue)} {
 		if l.queue.count[h] > 0 && due < at {
 			at, reason = due, haste(h)
 		}
@@ -107,7 +112,7 @@ func (r *Relay) flush() {
 	if r.hurried {
 		r.releaseBulk()
 	}
-	var reasons [numHastes + 1]bool
+	urgent := false
 	for _, l := range r.links {
 		at, reason := r.dueAt(l)
 		if at > now {
@@ -117,22 +122,26 @@ func (r *Relay) flush() {
 			r.awaitDrain(l, 0)
 			continue
 		}
-		reasons[reason] = true
-		l.prompt = r.hurried || l.queue.count[atOnce]+l.queue.count[withReplyFloods] > 0
+		urgent = urgent || reason <= withBundles
+		l.prompt = r.hurried || l.queue.count[atOnce]+l.queue.count[withBundles] > 0
 		l.full = r.fill(l, now)
 		l.eager = l.queue.bytes > 0 && (l.eager || l.full)
 	}
-	if reasons[atOnce] {
+	if urgent {
 		r.urgent.Spend(now, urgentGap)
-	}
-	if reasons[withReplyFloods] {
-		r.replyFloods.Spend(now, replyFloodGap)
 	}
 	r.hurried = false
 	if len(r.draft.Slices) > 0 || (len(r.draft.Receipts) > 0 && r.receiptsDue <= now) {
 		r.build(now)
 	}
 	r.setTimer(now)
+}
+
+// needless reports whether a queued packet is too old to be of use, or is a flood that the neighbour has meanwhile sent too.
+func (l *link) needless(it *item, now time.Duration) bool {
+	waited := now - it.queuedAt
+	return it.Flooded && l.crossed.has(it.Entry.Hash()) || it.Entry.Class() == core.ClassMessage && waited > staleAfter ||
+		it.haste == withBundles && waited > staleAfter/3
 }
 
 // fill adds a link's next frame to the draft, and reports whether it was too small for all that waits.
@@ -143,13 +152,13 @@ func (r *Relay) fill(l *link, now time.Duration) (full bool) {
 		if full || (urgent && l.queue.count[atOnce] == 0 && (braked || size >= maxRiders)) {
 			break
 		}
-		if size > 0 && braked && l.queue.count[atOnce]+l.queue.count[withReplyFloods] == 0 {
+		if size > 0 && braked && l.queue.count[atOnce]+l.queue.count[withBundles] == 0 {
 			break
 		}
 		start := len(r.picked)
 		r.picked = l.queue.pop(r.picked)
 		first := r.picked[start]
-		if r.needless(l, first, now) || first.Entry.Class() == core.ClassMessage && now-first.queuedAt > staleAfter {
+		if l.needless(first, now) {
 			for _, it := range r.picked[start:] {
 				r.stats.Stale++
 				give(&r.spare.items, it)
@@ -158,7 +167,7 @@ func (r *Relay) fill(l *link, now time.Duration) (full bool) {
 			continue
 		}
 		for _, it := range r.picked[start:] {
-			size += len(it.Raw) + len(it.Trail) + 8
+			size += len(it.Raw) + len(it.Trail) + len(it.Source) + 8
 		}
 		if group := r.picked[start].Group; group != nil && !r.included[group] {
 			r.included[group] = true

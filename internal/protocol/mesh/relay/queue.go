@@ -28,13 +28,13 @@ const (
 // class they would take half of the share of every honest link that they meet.
 const excess = core.NumClasses
 
-// replyFloods is the class, in queues only, of flooded replies. Were the tree's replies to wait behind them, they would never end.
-const replyFloods = excess + 1
+// bundles is the class, in queues only, of flooded replies. Were the tree's replies to wait behind them, they would never end.
+const bundles = excess + 1
 
 // classTurn is the bytes that each class may send in its turn, and so its sure share of a full link, in 43rds.
 var classTurn = [...]int{
 	core.ClassProof: 7 * quantum, core.ClassRound: 20 * quantum,
-	core.ClassMessage: 3 * quantum, core.ClassAudit: quantum / 2, excess: quantum / 2, replyFloods: 12 * quantum,
+	core.ClassMessage: 3 * quantum, core.ClassAudit: quantum / 2, excess: quantum / 2, bundles: 12 * quantum,
 }
 
 // item is a queued packet.
@@ -138,13 +138,13 @@ func (q *queue) hasRoom(class core.Class, self, flow core.HostID) bool {
 
 // push adds a packet, and returns how many it dropped to make room.
 func (q *queue) push(it *item, from, origin core.HostID) (dropped uint64) {
-	it.cost = len(it.Raw) + len(it.Trail) + itemOverhead
+	it.cost = len(it.Raw) + len(it.Trail) + len(it.Source) + itemOverhead
 	if it.Group != nil {
 		it.cost += it.Group.Size() / it.Group.Entries.Len()
 	}
 	queuedAs := it.Entry.Class()
-	if it.haste == withReplyFloods {
-		queuedAs = replyFloods
+	if it.haste == withBundles {
+		queuedAs = bundles
 	} else if it.haste != hasteOf(queuedAs) {
 		queuedAs = excess
 	}

@@ -11,7 +11,6 @@ import (
 
 // Each neighbour may cause one signature check in checkInterval, after a burst.
 // Past that the host stops reading from it, and the neighbour's own fair queues decide what waits.
-// The rate must stay above what an honest neighbour passes on when every voter floods its reply.
 const (
 	checkInterval = 50 * time.Microsecond
 	checkBurst    = time.Second
@@ -145,7 +144,7 @@ func (r *Relay) takePresence(l *link, f *block.Frame) {
 				r.stats.Contained++
 				continue
 			}
-			r.deliver(p, p.Route().Path(), p.Payload())
+			r.deliver(p, core.Packet{Path: p.Route().Path(), Payload: p.Payload()})
 		}
 	}
 }
@@ -180,9 +179,12 @@ func (r *Relay) cameBy(l *link, run *block.Run, route block.Route, at int) bool 
 	return at == 1
 }
 
-// trickles reports whether a packet is of the few kinds that a quarantined host may send.
-func trickles(p *block.Packet) bool {
+// trickles reports whether a packet is of the few kinds that a quarantined host may send. Bundles are others' replies.
+func (r *Relay) trickles(p *block.Packet) bool {
 	port := p.Entry.Port()
+	if port == core.PortBundles {
+		return r.env.Standing.Carriage(p.Entry.Origin()) != core.Removed
+	}
 	return p.Route().Len() == 2 && (port == core.PortProof || port == core.PortPresence)
 }
 
@@ -192,7 +194,7 @@ func (r *Relay) takePacket(l *link, run *block.Run, p *block.Packet, now time.Du
 	switch {
 	case !r.cameBy(l, run, route, at):
 		r.stats.Rejected++
-	case r.env.Standing.Quarantined(origin) && !trickles(p):
+	case r.env.Standing.Quarantined(origin) && !r.trickles(p):
 		r.stats.Contained++
 	case run.Forwarded() && !l.forwarded.fresh(run, p.Entry.Hash()):
 		r.stats.Replayed++
@@ -202,10 +204,15 @@ func (r *Relay) takePacket(l *link, run *block.Run, p *block.Packet, now time.Du
 			r.stats.Unroutable++
 			return
 		}
-		r.enqueue(next, p, l.peer, origin, l.hasteFor(p, now, r.urgentPrice))
+		// Only a chain owes bundles their own share. They end at a junction, so their sender can burden no other.
+		haste := ownHaste(p)
+		if haste != withBundles || r.shape().isJunction {
+			haste = l.hasteFor(p, now, r.urgentPrice)
+		}
+		r.enqueue(next, p, l.peer, origin, haste)
 	default:
 		if path := route.Path(); r.walkable(path) {
-			r.deliver(p, path, p.Payload())
+			r.deliver(p, core.Packet{Path: path, Payload: p.Payload()})
 		} else {
 			r.stats.Rejected++
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/format/graph"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -47,7 +48,7 @@ type Stats struct {
 	// Packets were dropped for a full queue, a link that was down, a bad route or
 	// a forgery, for being replays, for an origin over its flood rate, or by containment.
 	Overflowed, Unroutable, Rejected, Replayed, Limited, Contained uint64
-	// Stale floods were dropped as needless: their replies were of no more use, or the neighbour had them.
+	// Stale packets had waited too long for a link, or were floods that the neighbour had meanwhile sent.
 	Stale uint64
 }
 
@@ -69,6 +70,7 @@ type Relay struct {
 	neighbours  map[core.HostID]*neighbour
 	manifest    *manifest.Manifest // The last one seen.
 	urgentPrice time.Duration
+	shaped      shape
 	floods      floods
 	nonce       uint32
 	serial      uint64 // Counts packets into the queues.
@@ -77,6 +79,20 @@ type Relay struct {
 	batch    batch
 	accepted Accepted
 	outbound
+}
+
+// shape is the mesh of the newest manifest, once that has been needed.
+type shape struct {
+	graph      *graph.Graph
+	isJunction bool
+}
+
+func (r *Relay) shape() *shape {
+	if m := r.env.Manifest(); r.shaped.graph == nil {
+		r.shaped.graph = m.Graph()
+		r.shaped.isJunction = m.Junctions(r.shaped.graph).Has(int(r.env.Self))
+	}
+	return &r.shaped
 }
 
 // neighbour is what outlasts a connection, so that a reset does not wipe the slate.
@@ -111,8 +127,9 @@ type link struct {
 	blocked  bool
 	filledAt time.Duration
 	// eager says that what is queued has waited for the link already.
-	eager    bool
-	auditDue time.Duration
+	eager bool
+	// urgentDue is when the first of the urgent packets must leave, and auditDue the first audit.
+	urgentDue, auditDue time.Duration
 	// packets are those of the frame being built; full says that more would not fit, and prompt that the neighbour must read it at once.
 	packets      []block.Packet
 	full, prompt bool
@@ -122,7 +139,7 @@ type link struct {
 func New(env *core.Env) *Relay {
 	r := &Relay{env: env, manifest: env.Manifest(), urgentPrice: urgentPrice(env.Manifest()), groupMACs: block.NewGroupMACs(env.Author), nonce: env.Rand.Uint32()}
 	r.floods.sources, r.included, r.neighbours = map[sourceKey]*source{}, map[*block.Group]bool{}, core.PerKey[*neighbour](env)
-	r.batch.floodChecks = map[keys.Hash]int{}
+	r.batch.floodChecks, r.floods.holds = map[keys.Hash]int{}, map[core.HostID]hold{}
 	r.Builder = block.NewBuilder(env.Author, r.groupMACs)
 	r.Build = r.Builder.Build
 	env.Net, env.ReceiveFrame = r, r.receive
@@ -197,9 +214,9 @@ func (r *Relay) manifestChanged() {
 		}
 	}
 	for _, s := range r.floods.sources {
-		s.perFlood = 0
+		s.perFlood, s.tree = 0, nil
 	}
-	r.manifest, r.urgentPrice, r.floods.graph = m, urgentPrice(m), nil
+	r.manifest, r.urgentPrice, r.shaped = m, urgentPrice(m), shape{}
 }
 
 // Send implements core.Net.
@@ -218,8 +235,20 @@ func (r *Relay) Send(path core.Path, port core.Port, class core.Class, payload [
 	}
 	r.nonce++
 	packet := block.NewPacket(path, port, class, r.nonce, payload)
-	r.enqueue(l, &packet, r.env.Self, to, hasteOf(class))
+	r.enqueue(l, &packet, r.env.Self, to, ownHaste(&packet))
 	return true
+}
+
+// Room implements core.Net. A link that is down takes anything, and drops it.
+func (r *Relay) Room(neighbour core.HostID) int {
+	l := r.link(neighbour)
+	if l == nil {
+		return maxQueued
+	}
+	if queued := l.queue.children[int(bundles)]; queued != nil {
+		return 2*l.budget - queued.bytes
+	}
+	return 2 * l.budget
 }
 
 // Enqueue queues a finished packet for a neighbour, in this host's own share and
@@ -229,7 +258,7 @@ func (r *Relay) Enqueue(to core.HostID, packet block.Packet) bool {
 	if l == nil || !l.queue.hasRoom(class, r.env.Self, flow) {
 		return false
 	}
-	r.enqueue(l, &packet, r.env.Self, flow, hasteOf(class))
+	r.enqueue(l, &packet, r.env.Self, flow, ownHaste(&packet))
 	return true
 }
 
@@ -240,27 +269,35 @@ func (r *Relay) enqueue(l *link, packet *block.Packet, from, flow core.HostID, h
 	if haste == withBulk && !packet.Flooded {
 		r.env.ShortenTick(max(core.TickGap/4, journey/time.Duration(packet.Route().Len())))
 	}
+	if haste == atOnce {
+		var due time.Duration
+		if held := r.floods.holds[packet.Entry.Destination()]; held.port == packet.Entry.Port() && !packet.Flooded {
+			due = held.until
+		}
+		if l.queue.count[atOnce] == 0 || due < l.urgentDue {
+			l.urgentDue = due
+		}
+	}
 	r.serial++
 	it := r.spare.item()
 	*it = item{Packet: *packet, serial: r.serial, haste: haste, queuedAt: r.env.Now()}
 	if l.blocked && from != r.env.Self && !packet.Flooded {
-		it.Raw = slices.Clone(it.Raw) // Or a small packet that waits would keep its whole frame in memory.
+		it.Raw, it.Source = slices.Clone(it.Raw), slices.Clone(it.Source) // Or a small packet that waits would keep its whole frame in memory.
 	}
 	if class := packet.Entry.Class(); packet.Flooded && class == core.ClassRound && !r.source(packet.Entry.Origin(), class).opens {
-		// Hundreds of voters may flood at once. In one lane with them, a call would wait for each in turn at every hop.
+		// Many closers may flood at once. In one lane with them, an opener's call would wait for each in turn at every hop.
 		from += manifest.MaxHosts
 	}
 	r.stats.Overflowed += l.queue.push(it, from, flow)
 }
 
-func (r *Relay) deliver(packet *block.Packet, path core.Path, payload []byte) {
+// deliver hands a packet to its core, with what p says of its way.
+func (r *Relay) deliver(packet *block.Packet, p core.Packet) {
 	entry := &packet.Entry
-	r.stats.Delivered[entry.Class()].add(packet)
-	if port := entry.Port(); port < core.NumPorts && r.env.Ports[port] != nil {
-		r.env.Ports[port](core.Packet{
-			Port: port, Class: entry.Class(), Origin: entry.Origin(),
-			Path: path, Flooded: packet.Flooded, Payload: payload,
-		})
+	p.Port, p.Class, p.Origin, p.Flooded, p.Raw, p.Source = entry.Port(), entry.Class(), entry.Origin(), packet.Flooded, packet.Raw, packet.Source
+	r.stats.Delivered[p.Class].add(packet)
+	if p.Port < core.NumPorts && r.env.Ports[p.Port] != nil {
+		r.env.Ports[p.Port](p)
 	}
 }
 

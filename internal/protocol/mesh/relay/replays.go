@@ -70,32 +70,3 @@ func (f *forwarded) forget(host core.HostID) {
 	delete(f.beforeYoung, host)
 	delete(f.forgotten, host)
 }
-
-const windowSize = 1024
-
-// window knows exactly which of the newest sequence numbers have been seen, and
-// takes all older ones as seen. Numbers never wrap. The zero value has seen none.
-type window struct {
-	top  uint64
-	bits [windowSize / 64]uint64
-}
-
-func (w *window) tooOld(n uint64) bool { return n < w.top && w.top-n >= windowSize }
-
-// add returns false if the number has been seen.
-func (w *window) add(n uint64) bool {
-	if w.tooOld(n) {
-		return false
-	}
-	if n > w.top {
-		for passed := range min(n-w.top, windowSize) {
-			at := (n - passed) % windowSize
-			w.bits[at/64] &^= 1 << (at % 64)
-		}
-		w.top = n
-	}
-	word, bit := &w.bits[n%windowSize/64], uint64(1)<<(n%64)
-	fresh := *word&bit == 0
-	*word |= bit
-	return fresh
-}

@@ -1,14 +1,14 @@
 package gather
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/tree"
 )
 
 const (
@@ -25,17 +25,17 @@ type Call struct {
 	request Request
 	step    int
 	message CallMessage
-	tree    *namedTree
-	// everyone is the audience of the call itself. voters leaves out this host, and any that is quarantined or not in the mesh.
-	everyone wire.Bits
-	voters   []core.HostID
+	// tree is nil if no replies are to come up one.
+	tree *tree.Tree
+	// voters leaves out this host, and any that is quarantined or not in the mesh.
+	voters []core.HostID
 	// sent holds what each voter has sent, by the hash of its content.
 	sent    map[core.HostID][]keys.Hash
 	began   time.Duration
 	timer   core.Timer
 	stopped bool
-	// The last list, or the call, asked missed voters when routes had brought routedBefore.
-	missed, routedBefore int
+	// cutoff is the age from which every missing voter floods its reply.
+	cutoff time.Duration
 
 	arrivals
 }
@@ -48,12 +48,6 @@ func (s *Series) Call(request Request) *Call {
 	c := &Call{g: g, series: s, request: request, step: min(s.calls, stepsTimed-1), began: env.Now()}
 	c.message = CallMessage{
 		Incarnation: env.Incarnation, Number: g.lastNumber, Authority: s.electorate.authority, Expect: request.Expect, Payload: request.Payload,
-	}
-	if s.last != nil {
-		c.tree = s.last.tree
-	}
-	if s.last != nil && s.last.stopped {
-		c.message.Ends = s.last.message.Number
 	}
 	everyone := slices.Concat(request.Voters, request.Listeners)
 	for _, host := range everyone {
@@ -69,66 +63,93 @@ func (s *Series) Call(request Request) *Call {
 	if len(c.message.Audience) == 0 || !atlas.Has(int(env.Self)) {
 		return c
 	}
-	if len(request.Voters) > 0 {
-		c.awaitReplies(atlas)
+	for _, voter := range request.Voters {
+		if c.message.Audience.Has(int(voter)) && !atlas.Convicted(int(voter)) {
+			c.voters = append(c.voters, voter)
+		}
 	}
-	c.flood()
-	c.sendByBypasses()
+	c.chooseWays()
+	if len(request.Voters) > 0 {
+		c.awaitReplies()
+	}
+	c.cast(c.course())
 	return c
 }
 
-func (c *Call) awaitReplies(atlas *route.Atlas) {
-	g, s := c.g, c.series
-	c.sent = make(map[core.HostID][]keys.Hash, len(c.request.Voters))
-	for _, voter := range c.request.Voters {
-		if c.message.Audience.Has(int(voter)) && !atlas.Convicted(int(voter)) {
-			c.voters, c.sent[voter] = append(c.voters, voter), nil
+// chooseWays names the call's tree, and says which voters flood their replies.
+func (c *Call) chooseWays() {
+	s, m, last := c.series, &c.message, c.series.last
+	m.Flood = slices.Clone(s.electorate.missed) // A quorum may not need them, but they must not lose their vote.
+	if last != nil {
+		if last.stopped {
+			m.Ends = last.message.Number
+		}
+		s.flooding = s.flooding || last.neededFloods()
+		for voter := range last.rescued {
+			if !last.routed.Has(int(voter)) {
+				m.Flood.Add(int(voter))
+			}
 		}
 	}
-	c.everyone, c.heardAt = c.message.Audience, map[core.HostID]time.Duration{}
-	c.missed = max(1, len(c.voters))
-	c.chooseWays(atlas)
-	s.first, s.last, s.calls = cmp.Or(s.first, c), c, s.calls+1
-	c.timer = g.env.After(c.timeout(), c.list)
+	if len(c.voters) > 0 && (last == nil || s.tree != nil && s.tree.Manifest != c.g.env.Manifest()) {
+		s.tree = c.g.trees.Choose(m.Authority, c.voters, m.Audience)
+	}
+	// While floods carry a series, its first call's replies are enough to try the tree with.
+	if s.tree != nil && s.tree.Manifest == c.g.env.Manifest() && (last == nil || !s.flooding) {
+		c.tree = s.tree
+	}
+	if s.flooding {
+		m.FloodAll, m.Flood = true, nil
+	}
+}
 
-	tag := c.message.Tag()
-	g.calls[tag] = c
+// course keeps a call to its tree while all is well, since each host that carries it pays a frame and a signature check.
+// If the tree has missed somebody, or no list would follow a loss, the call also takes the other links with the messages.
+func (c *Call) course() (course block.Course) {
+	e, m := c.series.electorate, &c.message
+	if c.tree != nil {
+		course.Tree = c.tree.Code
+	}
+	switch {
+	case c.tree == nil || m.FloodAll || !c.tree.Holds(m.Audience):
+	case len(c.voters) == 0 || len(m.Flood) > 0:
+		course.Beside = block.Slowly
+	default:
+		course.Beside = block.Never
+	}
+	if course.Beside != block.AtOnce && len(c.voters) > 0 {
+		course.Depth, course.Hold = c.tree.Depth, e.quickest*holdPercent/100
+	}
+	if course.Beside != block.Never {
+		course.Scope = c.g.Scope(m.Audience, e.stranded || c.series.last != nil && c.series.last.stranded)
+	}
+	return course
+}
+
+func (c *Call) awaitReplies() {
+	g, s, tag := c.g, c.series, c.message.Tag()
+	c.sent, c.rescued = make(map[core.HostID][]keys.Hash, len(c.voters)), map[core.HostID]time.Duration{}
+	for _, voter := range c.voters {
+		c.sent[voter] = nil
+	}
+	c.stranded = s.last != nil && s.last.stranded
+	s.last, s.calls, g.calls[tag] = c, s.calls+1, c
+	c.setTimeout()
 	g.env.After(max(0, s.left()), func() {
-		if c == s.last {
-			s.end()
-		}
 		c.Stop()
 		c.review()
 		g.env.After(lateRepliesFor, func() { delete(g.calls, tag) })
 	})
 }
 
-// flood sends the call or its list. Each host that carries it pays a frame and a signature check, so while all is well
-// it keeps to the tree. A call that orders no floods keeps near that, and so does an overloaded caller's first list.
-func (c *Call) flood() {
-	g, s, e, m := c.g, c.series, c.series.electorate, &c.message
+// cast sends the call, or its list.
+func (c *Call) cast(course block.Course) {
+	s, m := c.series, &c.message
 	m.Age, m.Lasts = c.age(), s.left()
-	if c.tree != nil {
-		m.Manifest, m.Tree = c.tree.manifest, c.tree.code
-		m.DownTree = !m.FloodAll && !m.AlsoBack && !e.treeMissed && c.tree.holds(m.Audience)
-	}
-	var scope wire.Bits
-	atlas, among := g.atlases.Current(), slices.Clone(m.Audience)
-	among.Add(int(g.env.Self))
-	switch {
-	// No list would follow if a relay dropped an outcome. So that also takes the links beside the tree, at the pace of messages.
-	// It takes all links if some voter has not been heard at all, and so may not know to ask for it.
-	case len(c.request.Voters) == 0 && m.DownTree && s.first != nil && s.first.heard.Count() == len(s.first.voters):
-		scope = atlas.Scope(among, c.tree.near.Has)
-	case len(c.request.Voters) == 0, !m.DownTree && m.ordersFloods(), m.Attempt > 1, m.AlsoBack && g.env.Overload() == 0:
-		scope = atlas.Scope(among, nil)
-	case !m.DownTree:
-		scope = atlas.Scope(among, c.tree.near.Has)
-	}
-	sent := g.env.Net.Flood(scope, core.PortGather, core.ClassRound, m.Encode())
+	sent := c.g.env.Net.Cast(course, core.PortGather, core.ClassRound, m.Encode())
 	// A closer with a backlog can use up its allowance of floods. A list repeats any other call, but nothing would repeat an outcome.
 	if !sent && len(c.request.Voters) == 0 && s.left() > 0 {
-		g.env.After(max(s.longestTimeout()/2, timeoutMargin), c.flood)
+		c.g.env.After(max(s.longestTimeout()/2, timeoutMargin), func() { c.cast(block.Course{Scope: course.Scope}) })
 	}
 }
 
@@ -144,11 +165,14 @@ func (c *Call) Stop() {
 
 func (c *Call) age() time.Duration { return c.g.env.Now() - c.began }
 
-func (c *Call) wants(voter core.HostID) bool {
-	if c.request.Wanted == nil {
-		return len(c.sent[voter]) == 0
+// missing returns the voters whose replies are still needed.
+func (c *Call) missing() (voters wire.Bits) {
+	for _, voter := range c.voters {
+		if c.request.Wanted == nil && len(c.sent[voter]) == 0 || c.request.Wanted != nil && c.request.Wanted(voter) {
+			voters.Add(int(voter))
+		}
 	}
-	return c.request.Wanted(voter)
+	return voters
 }
 
 func (c *Call) deliver(from core.HostID, payload []byte) {
@@ -157,39 +181,27 @@ func (c *Call) deliver(from core.HostID, payload []byte) {
 	}
 }
 
-func (g *Gatherer) takeRouted(p core.Packet) {
+// take counts the replies in a bundle whose origin is certain. It came by a route, or was flooded if that is nil.
+func (g *Gatherer) take(origin core.HostID, came core.Path, data []byte) {
 	var b Bundle
-	if b.Decode(g.macs.check(p)) == nil && len(b.Entries) == 1 {
-		g.take(p, &b, &b.Entries[0])
-	}
-}
-
-func (g *Gatherer) takeFlooded(p core.Packet) {
-	g.evidence.noteTrail(p.Path, g.env.Now())
-	var b Bundle
-	if len(g.calls) == 0 || b.Decode(p.Payload) != nil {
+	if len(g.calls) == 0 || b.Decode(data) != nil {
 		return
 	}
 	for i := range b.Entries {
-		g.take(p, &b, &b.Entries[i])
-	}
-}
-
-// take counts an entry whose origin is certain.
-func (g *Gatherer) take(p core.Packet, b *Bundle, e *Entry) {
-	c := g.calls[e.Tag]
-	if c == nil || e.Caller != g.env.Self {
-		return
-	}
-	sent, asked := c.sent[p.Origin]
-	if !asked {
-		return
-	}
-	c.noteArrival(p, e)
-	content, _ := e.split()
-	id := keys.Sum(content)
-	if len(sent) < maxRepliesEach && !slices.Contains(sent, id) {
-		c.sent[p.Origin] = append(sent, id)
-		g.Deliver(c, p.Origin, c.request.Expect.restore(p.Origin, b, e))
+		e := &b.Entries[i]
+		c := g.calls[e.Tag]
+		if c == nil || e.Caller != g.env.Self {
+			continue
+		}
+		sent, asked := c.sent[origin]
+		if !asked {
+			continue
+		}
+		c.noteArrival(origin, came, e.Held)
+		content, _ := e.split()
+		if id := keys.Sum(content); len(sent) < maxRepliesEach && !slices.Contains(sent, id) {
+			c.sent[origin] = append(sent, id)
+			g.Deliver(c, origin, c.request.Expect.restore(origin, &b, e))
+		}
 	}
 }

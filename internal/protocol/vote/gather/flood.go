@@ -6,17 +6,18 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
 
 const (
 	// The first bundle after a pause waits one part in lingerShare of core.BundleGap.
-	lingerShare = 2
+	lingerShare = 4
 	// maxInBundle keeps the proof against a batched ballot small.
 	maxInBundle = core.MaxBatch
+	// fullBundle leaves room for a bundle's own fields.
+	fullBundle = block.MaxBundlePayload - 128
 
 	// maxFloodsEach is how often one reply is flooded, since a link that resets loses it.
 	maxFloodsEach = 3
@@ -68,7 +69,7 @@ func (g *Gatherer) floodWaiting() {
 		}
 		entry := in.shorten(in.reply, true)
 		cost := entryOverhead + len(entry.Data)
-		if len(b.Entries) == maxInBundle || size+cost > MaxPayload+entryOverhead || !in.pay(entry.Form, cost) {
+		if len(b.Entries) == maxInBundle || size > 0 && size+cost > fullBundle || !in.pay(entry.Form, cost) {
 			return false
 		}
 		b.Entries, size = append(b.Entries, entry), size+cost
@@ -79,7 +80,11 @@ func (g *Gatherer) floodWaiting() {
 	if len(b.Entries) > 0 {
 		o.lastAt = now
 		b.sign(env)
-		env.Net.Flood(nil, core.PortGather, core.ClassRound, b.Encode())
+		if data := b.Encode(); len(data) <= block.MaxBundlePayload {
+			g.flooder.Flood(data)
+		} else { // It is rare, and would make the proof against a forger large.
+			env.Net.Flood(nil, core.PortGather, core.ClassRound, data)
+		}
 		g.stats.ReplyFloods++
 		g.stats.FloodedReplies += uint64(len(b.Entries))
 	}
@@ -89,7 +94,7 @@ func (g *Gatherer) floodWaiting() {
 // pay charges a flooded reply to its caller's allowance as an opener, or else to the spare one.
 func (in *Incoming) pay(form Form, cost int) bool {
 	m, id, now := in.g.env.Manifest(), in.latest.Authority, in.g.env.Now()
-	if form != Whole && int(id) < len(m.Authorities) && slices.Contains(m.Authorities[id].Openers, in.Caller) {
+	if form != Whole && in.g.opens(in.Caller, id) {
 		floods := in.caller.floods[id]
 		if floods.Take(now, m.Authorities[id].Period/floodsPerSlot, 2*floodsPerSlot) {
 			in.caller.floods[id] = floods
@@ -105,64 +110,25 @@ func (in *Incoming) pay(form Form, cost int) bool {
 	return true
 }
 
-// sides is how the mesh falls apart without this host.
-type sides struct {
-	atlas *route.Atlas
-	// of gives each host's side, and neighbours this host's neighbours on each.
-	of         []int
-	neighbours []wire.Bits
-	scratch    Bundle
+// bundleReader implements junction.Reader.
+type bundleReader struct {
+	*Gatherer
+	scratch Bundle
 }
 
-func (s *sides) fit(atlas *route.Atlas, self int) {
-	if s.atlas != nil && s.atlas.Graph == atlas.Graph {
-		return
+func (r *bundleReader) For(payload []byte, callers []core.HostID) []core.HostID {
+	if r.scratch.Decode(payload) != nil {
+		return callers
 	}
-	parts := atlas.Without(func(v int) bool { return v == self }).Components()
-	// Side 0 is this host, and any that is not in the mesh.
-	s.atlas, s.of, s.neighbours = atlas, make([]int, atlas.Len()), make([]wire.Bits, 1+len(parts))
-	for i, part := range parts {
-		for _, v := range part {
-			s.of[v] = 1 + i
+	for i := range r.scratch.Entries {
+		if e := &r.scratch.Entries[i]; !r.isOver(e) {
+			callers = append(callers, e.Caller)
 		}
 	}
-	for _, v := range atlas.Neighbours(self) {
-		s.neighbours[s.of[v]].Add(v)
-	}
+	return callers
 }
 
-// steer implements core.Env.Steer.
-func (g *Gatherer) steer(origin core.HostID, payload []byte) (onward wire.Bits, replies bool) {
-	if len(payload) > 0 && payload[0] == KindReplies {
-		return g.towardsCallers(payload), true
-	}
-	if call, err := DecodeCall(payload); err == nil && call.DownTree {
-		return g.placeIn(origin, &call).family, false
-	}
-	return nil, false
-}
-
-// towardsCallers returns the hosts that a bundle goes on to: those that lead to a caller that may still want one of its replies.
-func (g *Gatherer) towardsCallers(payload []byte) (onward wire.Bits) {
-	s, b := &g.sides, &g.sides.scratch
-	if b.Decode(payload) != nil {
-		return nil
-	}
-	s.fit(g.atlases.Current(), int(g.env.Self))
-	last := -1
-	for i := range b.Entries {
-		e := &b.Entries[i]
-		if int(e.Caller) >= len(s.of) || s.of[e.Caller] == last || g.isOver(e) {
-			continue
-		}
-		last = s.of[e.Caller]
-		onward.Add(int(g.env.Self))
-		for v := range s.neighbours[last].All() {
-			onward.Add(v)
-		}
-	}
-	return onward
-}
+func (r *bundleReader) Take(origin core.HostID, payload []byte) { r.take(origin, nil, payload) }
 
 // isOver reports whether this host knows, from the caller itself, that a reply is of no more use.
 func (g *Gatherer) isOver(e *Entry) bool {

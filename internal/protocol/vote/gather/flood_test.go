@@ -2,10 +2,10 @@ package gather_test
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
@@ -25,11 +25,16 @@ type detour struct {
 	bundles []gather.Bundle
 }
 
-func newDetour(t *testing.T, moreEdges ...string) *detour {
-	d := &detour{Mesh: routetest.New(sim.Layout("a-b b-c a-x x-v v-p p-q q-r r-a p-spur "+strings.Join(moreEdges, " ")), 1), t: t}
+func newDetour(t *testing.T) *detour {
+	d := &detour{Mesh: newMesh(sim.Layout("a-b b-c a-x x-v v-p p-q q-r r-a p-spur"), 1), t: t}
 	d.Conduct[d.Host("p").ID] = func(_ core.HostID, p *core.Packet) time.Duration {
-		var b gather.Bundle
-		if p.Flooded && b.Decode(p.Payload) == nil {
+		for r := wire.NewReader(p.Payload); p.Port == core.PortBundles && p.Origin == d.Host("v").ID && r.Left() > 0; {
+			var signed block.Bundle
+			var b gather.Bundle
+			signed.Read(r)
+			if err := b.Decode(signed.Payload); err != nil {
+				t.Fatal(err)
+			}
 			d.bundles = append(d.bundles, b)
 		}
 		return 0
@@ -54,7 +59,15 @@ func (d *detour) dropRouted(names ...string) {
 
 func (d *detour) series(caller string) (s *gather.Series) {
 	d.Host(caller).Do(func(n *node.Node) { s = n.Gather.NewSeries(0, n.Env.Now()+period) })
+	d.settle()
 	return s
+}
+
+// settle ends a batch on every host once time moves on, so that what the test has had them send leaves.
+func (d *detour) settle() {
+	for _, h := range d.Hosts {
+		h.Do(func(*node.Node) {})
+	}
 }
 
 // call asks v, and returns how long its reply took, or a period.
@@ -67,6 +80,7 @@ func (d *detour) call(s *gather.Series, request gather.Request) (took time.Durat
 		call.Stop()
 	}
 	call = s.Call(request)
+	d.settle()
 	d.RunUntil(period, func() bool { return answered })
 	return d.Now() - began
 }
@@ -83,12 +97,18 @@ func (d *detour) round() (lists uint64) {
 	return d.Host("a").Node.Gather.Stats().Retries - before
 }
 
-// order floods a call from a that asks v to flood its reply.
+// order gives v a call from a that asks v to flood its reply.
 func (d *detour) order(m gather.CallMessage) {
 	env := d.Host("a").Node.Env
 	m.Incarnation, m.Lasts, m.FloodAll = env.Incarnation, period, true
 	m.Audience.Add(int(d.Host("v").ID))
-	env.Net.Flood(nil, core.PortGather, core.ClassRound, m.Encode())
+	d.hand("a", m)
+}
+
+// hand gives v a call, as if no relay had held its caller to an allowance.
+func (d *detour) hand(caller string, m gather.CallMessage) {
+	p := core.Packet{Origin: d.Host(caller).ID, Path: d.IDs(caller, "x", "v"), Flooded: true, Payload: m.Encode()}
+	d.Host("v").Do(func(n *node.Node) { n.Env.Ports[core.PortGather](p) })
 }
 
 func (d *detour) flooded() (replies int) {
@@ -115,16 +135,6 @@ func TestStandbyBeginsInTheModeOfTheLastOpener(t *testing.T) {
 	d.call(d.series("a"), request)
 	if took := d.call(d.series("b"), request); took > period/10 {
 		t.Errorf("the standby's first call took %v", took)
-	}
-}
-
-func TestCallInTheSecondHalfOfARoundWaitsForNoTimeout(t *testing.T) {
-	d := newDetour(t)
-	d.dropRouted("x", "q")
-	s := d.series("a")
-	d.Run(period * 6 / 10)
-	if took := d.call(s, gather.Request{}); took > period/10 {
-		t.Errorf("it took %v", took)
 	}
 }
 
@@ -168,12 +178,7 @@ func TestFloodedShareTakesUnder64Bytes(t *testing.T) {
 
 func TestFloodSkipsDeadEndsAndFinishedSteps(t *testing.T) {
 	d := newDetour(t)
-	spur := d.Host("spur").Node.Env
-	spur.Ports[core.PortGather] = func(p core.Packet) {
-		if isReply(&p) {
-			t.Error("a reply entered a dead end")
-		}
-	}
+	d.Host("spur").Node.Env.Ports[core.PortBundles] = func(core.Packet) { t.Error("a reply entered a dead end") }
 	d.order(gather.CallMessage{Number: 1})
 	d.Run(time.Millisecond)
 	d.order(gather.CallMessage{Number: 2, Ends: 1})
@@ -181,13 +186,9 @@ func TestFloodSkipsDeadEndsAndFinishedSteps(t *testing.T) {
 	if d.flooded() != 1 {
 		t.Fatalf("%d replies were flooded, of which one was still of use", d.flooded())
 	}
-	relay, bundle := d.Host("q").Node.Env, d.bundles[0].Encode()
-	if onward, _ := relay.Steer(d.Host("v").ID, bundle); !onward.Has(int(d.Host("r").ID)) {
-		t.Error("a relay drops a reply that is of use")
-	}
-	d.Run(period)
-	if onward, _ := relay.Steer(d.Host("v").ID, bundle); len(onward) > 0 {
-		t.Error("a relay passes on a reply after its deadline")
+	checked := func(name string) uint64 { return d.Host(name).Node.Gather.Stats().Junction.Checked }
+	if checked("a")+checked("b")+checked("q") > 0 {
+		t.Error("a reply that its caller does not want was checked")
 	}
 }
 
@@ -215,7 +216,7 @@ func TestOpenersRepliesAreNotHeldUpByAnotherCallersOrders(t *testing.T) {
 	})
 	for number := range uint64(200) {
 		order := gather.CallMessage{Number: number + 1, Lasts: period, FloodAll: true, Audience: wire.Bits{1 << voter.Self}}
-		rogue.Net.Flood(nil, core.PortGather, core.ClassRound, order.Encode())
+		d.hand("q", order)
 	}
 	d.Run(period / 10)
 	d.bundles = nil
@@ -322,7 +323,6 @@ func TestRoundPaysOneTimeoutHoweverItsFirstReplyWasRescued(t *testing.T) {
 			d.Run(period)
 		}
 		d.answer(func(in *gather.Incoming) { d.After(think, func() { in.Reply(nil) }) })
-		d.Host("a").Overload = time.Millisecond // It turns off the flooding of late steps.
 		s := d.series("a")
 		d.call(s, gather.Request{})
 		think = 0
@@ -356,8 +356,8 @@ type overAllowance struct {
 	refuses func() bool
 }
 
-func (n overAllowance) Flood(scope wire.Bits, port core.Port, class core.Class, payload []byte) bool {
-	return !n.refuses() && n.Net.Flood(scope, port, class, payload)
+func (n overAllowance) Cast(course block.Course, port core.Port, class core.Class, payload []byte) bool {
+	return !n.refuses() && n.Net.Cast(course, port, class, payload)
 }
 
 func TestOutcomeThatTheAllowanceRefusedIsSentLater(t *testing.T) {
@@ -399,42 +399,12 @@ func TestLateStepsFloodNothingWhileTheTreeServes(t *testing.T) {
 	}
 }
 
-func TestTreeThatTurnsInALateStepCostsOneShortHold(t *testing.T) {
+func TestTreeThatTurnsInALateStepCostsOneShortTimeout(t *testing.T) {
 	d := newDetour(t)
 	s := d.afterServedCall()
 	d.dropRouted("x", "q")
 	first, second := d.call(s, gather.Request{}), d.call(s, gather.Request{})
-	if lists := d.Host("a").Node.Gather.Stats().Retries; lists > 0 || first > period/15 || second >= first {
+	if lists := d.Host("a").Node.Gather.Stats().Retries; lists > 1 || first > period/15 || second > period/25 {
 		t.Errorf("the steps took %v and %v, with %d lists", first, second, lists)
-	}
-}
-
-func TestVoterThatIsShortOfTimeHoldsItsFloodLonger(t *testing.T) {
-	for _, overload := range []time.Duration{0, period / 10} {
-		d := newDetour(t)
-		d.Host("v").Overload = overload
-		d.order(gather.CallMessage{Number: 1, Hold: period / 20})
-		d.Run(period / 8)
-		if (d.flooded() == 0) != (overload > 0) {
-			t.Errorf("with an overload of %v, %d replies were flooded", overload, d.flooded())
-		}
-	}
-}
-
-func TestUnderAttackFloodsAreNotHeldForASlowTree(t *testing.T) {
-	for _, attacked := range []bool{false, true} {
-		d := newDetour(t)
-		if attacked {
-			d.dropRouted("x", "q")
-			d.round()
-		}
-		for _, host := range d.IDs("x", "q") {
-			d.Conduct[host] = func(core.HostID, *core.Packet) time.Duration { return period / 14 }
-		}
-		s := d.afterServedCall()
-		d.Conduct[d.Host("q").ID], d.bundles = nil, nil
-		if took := d.call(s, gather.Request{}); attacked && took > period/40 || !attacked && d.flooded() > 0 {
-			t.Errorf("attacked %v: a late step took %v, and %d replies were flooded", attacked, took, d.flooded())
-		}
 	}
 }

@@ -1,21 +1,24 @@
 // Package gather carries a host's calls down to a set of voters, and their
 // replies up, within a deadline and past relays that drop, delay or mislead.
 //
-// Replies come up a tree that the call names. After a timeout the caller lists
-// the missing, who reply again by a better tree, and flood their replies unless
-// that is likely to do. Once floods were needed, later calls order them at once.
-// docs/replies.md has the rules and their costs.
+// A reply has two ways: a tree, and a flood. Once the tree has gone quiet the caller lists the missing, who
+// flood their replies. If the tree brought no quorum, later calls order floods at once, until it does again.
+// Nothing here depends on a host's load. docs/replies.md has the rules and their costs.
 package gather
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/junction"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/tree"
 )
 
-// Gatherer is one host's end of all calls, as caller, voter and relay.
+// Gatherer is one host's end of all calls, as caller, voter and junction.
 type Gatherer struct {
 	// Reply sends each of this host's replies, and Deliver gives each reply to this host's
 	// Request.OnReply. A test or a simulated intruder may wrap them.
@@ -24,7 +27,9 @@ type Gatherer struct {
 
 	env     *core.Env
 	atlases *route.Atlases
-	macs    macs
+	trees   *tree.Planner
+	flooder *junction.Flooder
+	macs    *macs
 	stats   Stats
 
 	// As caller.
@@ -32,40 +37,33 @@ type Gatherer struct {
 	lastNumber uint64
 	// electorates has at most one entry an authority.
 	electorates map[manifest.AuthorityID]*electorate
-	evidence    evidence
-	balance     balancer
 
-	// As voter and relay.
-	handle func(*Incoming)
-	// callers has at most one entry a host.
+	// As voter and junction.
+	handle  func(*Incoming)
 	callers map[core.HostID]*caller
 	sweeper core.Timer
 	outbox  outbox
-	sides   sides
 }
 
 // Stats counts what a host has done since it started.
 type Stats struct {
 	// Calls were made, and Retries are the lists of the missing flooded for them.
 	Calls, Retries uint64
-	// FloodedReplies went out in ReplyFloods packets.
+	// FloodedReplies went out in ReplyFloods bundles.
 	FloodedReplies, ReplyFloods uint64
+	// Junction counts other hosts' bundles.
+	Junction junction.Stats
 }
 
-// New makes a gatherer that receives on env's PortGather.
+// New makes a gatherer that receives on env's PortGather and PortBundles.
 func New(env *core.Env) *Gatherer {
 	g := &Gatherer{
 		Reply: (*Incoming).send, Deliver: (*Call).deliver,
-		env: env, atlases: route.NewAtlases(env), macs: macs{env: env}, handle: func(*Incoming) {},
-		calls: map[Tag]*Call{}, electorates: map[manifest.AuthorityID]*electorate{}, callers: map[core.HostID]*caller{},
+		env: env, atlases: route.NewAtlases(env), macs: newMACs(env), handle: func(*Incoming) {},
+		calls: map[Tag]*Call{}, electorates: map[manifest.AuthorityID]*electorate{}, callers: core.PerKey[*caller](env),
 	}
-	g.balance.ready = env.CatchUp.Need("reply trees")
-	env.Ports[core.PortGather], env.Steer = g.receive, g.steer
-	env.LinkUp.Watch(func(peer core.HostID) { g.evidence.down.Remove(int(peer)) })
-	env.LinkDown.Watch(func(peer core.HostID) { g.evidence.down.Add(int(peer)) })
-	env.Started.Watch(g.prepare)
-	env.ManifestChanged.Watch(g.prepare)
-	env.StandingChanged.Watch(g.prepareSoon)
+	g.trees, g.flooder = tree.New(env, g.atlases), junction.New(env, &bundleReader{Gatherer: g})
+	env.Ports[core.PortGather] = g.receive
 	return g
 }
 
@@ -74,10 +72,21 @@ func New(env *core.Env) *Gatherer {
 func (g *Gatherer) Handle(handle func(*Incoming)) { g.handle = handle }
 
 // Stats returns the counts so far.
-func (g *Gatherer) Stats() Stats { return g.stats }
+func (g *Gatherer) Stats() Stats {
+	g.stats.Junction = g.flooder.Stats()
+	return g.stats
+}
 
 // Suspects lists the relays and links that replies to this host avoid when they can.
-func (g *Gatherer) Suspects() []route.Suspect { return g.suspicion().Suspects() }
+func (g *Gatherer) Suspects() []route.Suspect { return g.trees.Suspects() }
+
+// Scope returns the hosts that a flood must cross to find every path from this host to the given ones.
+// With lastResort it crosses removed hosts too.
+func (g *Gatherer) Scope(hosts wire.Bits, lastResort bool) wire.Bits {
+	atlas, among := g.atlases.Current(), slices.Clone(hosts)
+	among.Add(int(g.env.Self))
+	return atlas.Scope(among, func(v int) bool { return lastResort || !atlas.Removed(v) })
+}
 
 // Request is what a caller asks.
 type Request struct {
@@ -103,32 +112,25 @@ type Series struct {
 	g               *Gatherer
 	electorate      *electorate
 	began, deadline time.Duration
-	// first and last are the oldest and the newest call that asked for replies, and calls how many have.
-	first, last *Call
-	calls       int
-	// lossy is set once the tree has failed it, flooding once it has needed floods, and ordered once it has asked for them to make up a quorum.
-	lossy, flooding, ordered bool
+	// tree is nil for a closer, whose replies go back the way that its call came.
+	tree *tree.Tree
+	// last is the newest call that asked for replies, and calls how many have.
+	last  *Call
+	calls int
+	// flooding says that all voters flood their replies. It never ends within a series, which so pays for one timeout.
+	flooding bool
 }
 
 // NewSeries begins a series of calls about an authority. The deadline is on Loop.Now's clock.
 func (g *Gatherer) NewSeries(authority manifest.AuthorityID, deadline time.Duration) *Series {
 	e := g.electorate(authority)
 	s := &Series{g: g, electorate: e, began: g.env.Now(), deadline: deadline}
-	// A standby or a closer has no recent rounds to go by. It builds on the floods that it has overheard, and a
-	// standby, which cannot afford a timeout for that guess, begins in the mode of the last caller.
+	// A standby or a closer has no recent rounds to go by, so it begins in the mode of the last opener.
 	if s.began >= e.ownUntil {
-		e.flooding = s.opens() && e.othersFlood
-		if e.flooding || g.env.Now() < g.evidence.trailsUntil {
-			g.noteTrouble()
-		}
+		e.flooding = e.othersFlood
 	}
-	s.lossy, s.flooding, e.ownUntil = e.lossy, e.flooding, deadline+s.span()/2
+	s.flooding, e.ownUntil = e.flooding, deadline+s.span()/2
 	return s
-}
-
-func (s *Series) opens() bool {
-	_, opens := s.g.balance.tolls[s.electorate.authority]
-	return opens
 }
 
 func (g *Gatherer) electorate(authority manifest.AuthorityID) *electorate {
@@ -139,16 +141,6 @@ func (g *Gatherer) electorate(authority manifest.AuthorityID) *electorate {
 }
 
 func (s *Series) span() time.Duration { return s.deadline - s.began }
-
-// longestTimeout is a fifth of a round, however long the series lasts.
-func (s *Series) longestTimeout() time.Duration {
-	span := s.span()
-	if m, id := s.g.env.Manifest(), s.electorate.authority; int(id) < len(m.Authorities) {
-		span = min(span, m.Authorities[id].Deadline)
-	}
-	return span / timeoutShare
-}
-
 func (s *Series) left() time.Duration { return s.deadline - s.g.env.Now() }
 
 func (g *Gatherer) receive(p core.Packet) {
@@ -157,12 +149,10 @@ func (g *Gatherer) receive(p core.Packet) {
 	}
 	switch kind := p.Payload[0]; {
 	case kind == KindCall && p.Flooded:
-		g.hear(p, p.Payload)
-	case kind == KindCall:
-		g.hearRouted(p)
+		g.hear(p)
 	case kind == KindReplies && p.Flooded:
-		g.takeFlooded(p)
+		g.take(p.Origin, nil, p.Payload)
 	case kind == KindReplies:
-		g.takeRouted(p)
+		g.take(p.Origin, p.Path, g.macs.check(p))
 	}
 }

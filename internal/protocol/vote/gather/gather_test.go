@@ -226,9 +226,9 @@ func ask(mesh *routetest.Mesh, request gather.Request) (given, answered int) {
 }
 
 func TestCallWidensWhenTheNearbyWaysFail(t *testing.T) {
-	mesh := routetest.New(sim.Layout("a-b b-d a-p p-q q-r r-s s-t t-u u-v v-w w-d"), 1)
-	if _, answered := ask(mesh, gather.Request{}); answered != 1 || mesh.FloodChecks > 2 {
-		t.Errorf("calm call had %d answers and reached %d hosts by flood", answered, mesh.FloodChecks)
+	mesh := newMesh(sim.Layout("a-b b-d a-p p-q q-r r-s s-t t-u u-v v-w w-d"), 1)
+	if _, answered := ask(mesh, gather.Request{}); answered != 1 || mesh.Host("p").Node.Relay.Stats().FramesReceived > 0 {
+		t.Errorf("calm call had %d answers, and p has %+v", answered, mesh.Host("p").Node.Relay.Stats())
 	}
 	mesh.Conduct[mesh.Host("b").ID] = func(core.HostID, *core.Packet) time.Duration { return routetest.Drop }
 	if given, answered := ask(mesh, gather.Request{}); given != 1 || answered != 1 {
@@ -237,12 +237,12 @@ func TestCallWidensWhenTheNearbyWaysFail(t *testing.T) {
 }
 
 func TestCallerThatOrdersFloodsInBadFaithRunsOutOfBudget(t *testing.T) {
-	mesh := routetest.New(sim.Layout("a-b b-c c-d"), 1)
+	mesh := newMesh(sim.Layout("a-b b-c c-d"), 1)
 	voter := mesh.Host("d").Node.Gather
 	voter.Handle(func(in *gather.Incoming) { in.Reply(make([]byte, 400)) })
 	for i := range uint64(200) {
 		order := gather.CallMessage{Number: i + 1, Lasts: period, Audience: []byte{1 << 3}, FloodAll: true}
-		mesh.Host("a").Node.Env.Net.Flood(nil, core.PortGather, core.ClassRound, order.Encode())
+		mesh.Host("a").Do(func(n *node.Node) { n.Env.Net.Flood(nil, core.PortGather, core.ClassRound, order.Encode()) })
 		mesh.Run(10 * time.Millisecond)
 	}
 	if s := voter.Stats(); s.FloodedReplies == 0 || s.FloodedReplies > 20 {
@@ -251,11 +251,13 @@ func TestCallerThatOrdersFloodsInBadFaithRunsOutOfBudget(t *testing.T) {
 }
 
 func TestUnsignedCallsAndJunkAreIgnored(t *testing.T) {
-	mesh := routetest.New(sim.Layout("a-b b-c c-d"), 1)
+	mesh := newMesh(sim.Layout("a-b b-c c-d"), 1)
 	mesh.Host("d").Node.Gather.Handle(func(in *gather.Incoming) { t.Errorf("took a call from host %d", in.Caller) })
 	env, call := mesh.Host("a").Node.Env, gather.CallMessage{Number: 1, Audience: []byte{1 << 3}}
 	for _, payload := range [][]byte{call.Encode(), append(call.Encode(), make([]byte, gather.MACSize)...), nil, {gather.KindReplies, 9}} {
-		env.Net.Send(mesh.IDs("a", "b", "c", "d"), core.PortGather, core.ClassRound, payload)
+		mesh.Host("a").Do(func(*node.Node) {
+			env.Net.Send(mesh.IDs("a", "b", "c", "d"), core.PortGather, core.ClassRound, payload)
+		})
 	}
 	mesh.Run(time.Second)
 }
@@ -285,17 +287,5 @@ func TestTreeThatIsStillDeliveringIsLeftAlone(t *testing.T) {
 	}
 	if took := p.run(); took[0] < 3*period/5 || p.stats().Retries > 0 {
 		t.Errorf("a round of %v made %+v", took[0], p.stats())
-	}
-}
-
-func TestOverloadedCallerListsNobodyWhileRepliesStreamIn(t *testing.T) {
-	for _, overload := range []time.Duration{0, 10 * time.Millisecond} {
-		p := newPoll(t, "grid300.csv", sized(1, 150, 1)...)
-		p.think = func(core.HostID) time.Duration { return time.Duration(p.Rand.IntN(1500)) * time.Millisecond }
-		p.Hosts[p.openers[0]].Overload = overload
-		p.run()
-		if (p.stats().FloodedReplies == 0) != (overload > 0) {
-			t.Errorf("an overload of %v gave %+v", overload, p.stats())
-		}
 	}
 }

@@ -20,6 +20,10 @@ const (
 	steps  = 3
 )
 
+func newMesh(body manifest.Body, seed uint64) *routetest.Mesh {
+	return routetest.NewRelayed(body, seed, func(n *node.Node) { n.Gather = gather.New(n.Env) })
+}
+
 // poll runs rounds of three calls, each of which needs replies from a quorum.
 type poll struct {
 	*routetest.Mesh
@@ -48,7 +52,7 @@ func newPoll(t testing.TB, topology string, sets ...string) *poll {
 		routetest.AddAuthority(&body, voters[0], voters)
 		p.openers, p.voters = append(p.openers, voters[0]), append(p.voters, voters)
 	}
-	p.Mesh = routetest.New(body, uint64(s.Seed))
+	p.Mesh = newMesh(body, uint64(s.Seed))
 	for _, edge := range p.Graph.Edges() {
 		p.Link(core.HostID(edge[0]), core.HostID(edge[1])).Jitter = 500 * time.Microsecond
 	}
@@ -184,7 +188,9 @@ func dropping(when func(p *poll, packet *core.Packet) bool) func(*poll) routetes
 	}
 }
 
-func isReply(p *core.Packet) bool { return p.Payload[0] == gather.KindReplies }
+func isReply(p *core.Packet) bool {
+	return p.Port == core.PortBundles || p.Payload[0] == gather.KindReplies
+}
 
 var attacks = []attack{
 	{"drop all", dropping(func(*poll, *core.Packet) bool { return true })},
@@ -198,6 +204,9 @@ var attacks = []attack{
 		return func(relay core.HostID, p *core.Packet) time.Duration {
 			if !p.Flooded {
 				return routetest.Drop
+			}
+			if p.Port == core.PortBundles {
+				return 0
 			}
 			// Vouch for a way through other attackers, wherever the flood really came from.
 			forged := m.Graph.Cheapest(int(p.Origin), func(_, to int) int {
@@ -215,5 +224,5 @@ var attacks = []attack{
 	}},
 	{"drop four replies in five", dropping(func(m *poll, p *core.Packet) bool { return isReply(p) && m.Rand.IntN(5) > 0 })},
 	{"drop half", dropping(func(m *poll, _ *core.Packet) bool { return m.Rand.IntN(2) > 0 })},
-	{"pass only openers' floods", dropping(func(m *poll, p *core.Packet) bool { return !p.Flooded || !slices.Contains(m.openers, p.Origin) })},
+	{"pass only openers' floods", dropping(func(m *poll, p *core.Packet) bool { return isReply(p) || !slices.Contains(m.openers, p.Origin) })},
 }

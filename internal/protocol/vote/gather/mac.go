@@ -3,6 +3,8 @@ package gather
 import (
 	"crypto/hmac"
 	"crypto/sha256"
+	"hash"
+	"maps"
 	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
@@ -13,7 +15,7 @@ import (
 // MACSize is the length of the MAC that ends a routed packet.
 const MACSize = 16
 
-const purposeMAC keys.Purpose = "routed call or reply"
+const purposeMAC keys.Purpose = "routed reply"
 
 // macs authenticates routed packets between this host and another, under the secret of their sealing keys.
 type macs struct {
@@ -23,38 +25,53 @@ type macs struct {
 }
 
 type secret struct {
-	peer  keys.SealKey
-	value keys.Hash
+	peer keys.SealKey
+	mac  hash.Hash
 }
 
 // agree works out a secret. It may run beside the loop.
 func agree(signer keys.Signer, peer keys.SealKey) secret {
 	value, _ := signer.Shared(peer) // A manifest holds no key that fails.
-	return secret{peer, value}
+	return secret{peer, hmac.New(sha256.New, value[:])}
 }
 
-func (m *macs) keep(host core.HostID, s secret) {
-	if m.secrets == nil {
-		m.secrets = map[core.HostID]secret{}
+// newMACs has an opener work out a secret with each voter beforehand, which its first round would otherwise wait for.
+func newMACs(env *core.Env) *macs {
+	m, ready := &macs{env: env, secrets: map[core.HostID]secret{}}, env.CatchUp.Need("secrets with voters")
+	prepare := func() {
+		signer, strangers := env.Signer, m.strangers()
+		if len(strangers) == 0 {
+			ready()
+			return
+		}
+		env.Work(core.Lengthy, func() {
+			for host, s := range strangers {
+				strangers[host] = agree(signer, s.peer)
+			}
+		}, func() {
+			maps.Copy(m.secrets, strangers)
+			ready()
+		})
 	}
-	m.secrets[host] = s
+	env.Started.Watch(prepare)
+	env.ManifestChanged.Watch(prepare)
+	return m
 }
 
-// strangers lists the voters of this host's authorities with which it has no secret yet.
-func (m *macs) strangers() (hosts []core.HostID) {
-	manifest := m.env.Manifest()
+// strangers returns the voters of this host's authorities with which it has no secret yet.
+func (m *macs) strangers() map[core.HostID]secret {
+	manifest, hosts := m.env.Manifest(), map[core.HostID]secret{}
 	for _, a := range manifest.Authorities {
-		if !opensFor(a, m.env.Self) {
+		if a.Retired || !slices.Contains(a.Openers, m.env.Self) {
 			continue
 		}
 		for _, agent := range a.Voters {
 			if host := manifest.Agents[agent].Host; m.secrets[host].peer != manifest.Hosts[host].Seal {
-				hosts = append(hosts, host)
+				hosts[host] = secret{peer: manifest.Hosts[host].Seal}
 			}
 		}
 	}
-	slices.Sort(hosts)
-	return slices.Compact(hosts)
+	return hosts
 }
 
 // sum returns the MAC of a packet between two hosts, one of which is this one.
@@ -63,16 +80,17 @@ func (m *macs) sum(from, to core.HostID, data []byte) []byte {
 	s := m.secrets[peer]
 	if key := manifest.Hosts[peer].Seal; s.peer != key {
 		s = agree(m.env.Signer, key)
-		m.keep(peer, s)
+		m.secrets[peer] = s
 	}
 	w := wire.Borrow()
 	defer w.Return()
 	wire.PutID(w, from)
 	wire.PutID(w, to)
 	w.Raw(data)
-	digest, mac := keys.Digest(manifest.NetworkID(), 0, purposeMAC, *w), hmac.New(sha256.New, s.value[:])
-	mac.Write(digest[:])
-	return mac.Sum(nil)[:MACSize]
+	digest := keys.Digest(manifest.NetworkID(), 0, purposeMAC, *w)
+	s.mac.Reset()
+	s.mac.Write(digest[:])
+	return s.mac.Sum(nil)[:MACSize]
 }
 
 // add returns a packet for another host, with its MAC.

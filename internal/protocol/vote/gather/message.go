@@ -11,19 +11,18 @@ import (
 )
 
 // MaxPayload is the most that a call or a reply carries. The rest of a packet
-// is kept for a call's sets and tree in a mesh of the largest size.
+// is kept for a call's sets in a mesh of the largest size.
 const MaxPayload = 17 << 10
 
-// The first byte of a PortGather packet. A packet that is routed, and so has no flood's signature, ends with a MAC.
+// The first byte of a PortGather packet.
 const (
-	// KindCall is a CallMessage.
+	// KindCall is a CallMessage, which is flooded.
 	KindCall byte = iota + 1
-	// KindReplies is a Bundle.
+	// KindReplies is a Bundle. One that is routed ends with a MAC.
 	KindReplies
 )
 
 const (
-	maxTreeBytes     = 4 << 10
 	maxTemplateBytes = 128
 	// maxSpan bounds the times that a message states.
 	maxSpan = 10 * time.Minute
@@ -41,26 +40,18 @@ type CallMessage struct {
 	// Attempt is 0 in the call, and counts its lists.
 	Attempt  int
 	Audience wire.Bits
-	// The voters in Flood, or all if FloodAll is set, flood their replies once they have them and the call has been there for Hold.
-	// In a list, so do those whose replies were ready before the call was as old as ReadyBy.
-	FloodAll      bool
-	Flood         wire.Bits
-	Hold, ReadyBy time.Duration
-	// AlsoBack asks for a second copy of each reply, along the way that the call came.
-	AlsoBack bool
-	// Tree names the routes of replies, in the graph of manifest number Manifest.
-	// A host that is not in it replies along the way that the call came.
-	Manifest uint64
-	Tree     []byte
-	// DownTree keeps the call itself to the links of Tree.
-	DownTree bool
-	Expect   Template
-	Payload  []byte
+	// The voters in Flood, or all if FloodAll is set, flood their replies once they have them.
+	FloodAll bool
+	Flood    wire.Bits
+	// In a list, so do those whose replies were ready within ReadyBy of their hearing the call.
+	ReadyBy time.Duration
+	Expect  Template
+	Payload []byte
 }
 
 // Encode returns the payload of a PortGather packet.
 func (c *CallMessage) Encode() []byte {
-	w := append(make(wire.Writer, 0, len(c.Payload)+len(c.Audience)+len(c.Tree)+128), KindCall)
+	w := append(make(wire.Writer, 0, len(c.Payload)+len(c.Audience)+128), KindCall)
 	c.Incarnation.Put(&w)
 	w.Uint(c.Number)
 	w.Uint(c.Ends)
@@ -71,12 +62,7 @@ func (c *CallMessage) Encode() []byte {
 	w.Bytes(c.Audience)
 	w.Bool(c.FloodAll)
 	w.Bytes(c.Flood)
-	putSpan(&w, c.Hold)
 	putSpan(&w, c.ReadyBy)
-	w.Bool(c.AlsoBack)
-	w.Uint(c.Manifest)
-	w.Bytes(c.Tree)
-	w.Bool(c.DownTree)
 	w.Text(string(c.Expect.Purpose))
 	w.Bytes(c.Expect.Prefix)
 	w.Bytes(c.Payload)
@@ -89,17 +75,12 @@ func DecodeCall(data []byte) (CallMessage, error) {
 	c := CallMessage{
 		Incarnation: core.ReadIncarnation(r), Number: r.Uint(), Ends: r.Uint(), Authority: wire.ID[manifest.AuthorityID](r),
 		Age: readSpan(r), Lasts: readSpan(r), Attempt: r.Below(maxLists + 1), Audience: r.Bits(manifest.MaxHosts),
-		FloodAll: r.Bool(), Flood: r.Bits(manifest.MaxHosts), Hold: readSpan(r), ReadyBy: readSpan(r), AlsoBack: r.Bool(),
-		Manifest: r.Uint(), Tree: r.Bytes(maxTreeBytes),
-		DownTree: r.Bool(), Expect: Template{Purpose: keys.Purpose(r.Text(maxTemplateBytes)), Prefix: r.Bytes(maxTemplateBytes)},
+		FloodAll: r.Bool(), Flood: r.Bits(manifest.MaxHosts), ReadyBy: readSpan(r),
+		Expect:  Template{Purpose: keys.Purpose(r.Text(maxTemplateBytes)), Prefix: r.Bytes(maxTemplateBytes)},
 		Payload: r.Bytes(MaxPayload),
 	}
 	return c, r.Finish()
 }
-
-func (c *CallMessage) ordersFloods() bool { return c.FloodAll || c.ReadyBy > 0 || len(c.Flood) > 0 }
-
-func (c *CallMessage) floodsAtOnce() bool { return c.FloodAll && c.Hold == 0 }
 
 // Tag names a call among all that its caller makes, in any incarnation.
 type Tag [6]byte
@@ -133,15 +114,14 @@ const (
 type Entry struct {
 	Caller core.HostID
 	Tag    Tag
-	// Held is how long after the call this copy left. Again says that a list asked for it.
-	Held  time.Duration
-	Again bool
-	Form  Form
-	Data  []byte
+	// Held is how long after the call this copy was ready to leave.
+	Held time.Duration
+	Form Form
+	Data []byte
 }
 
 // entryOverhead is the most that an Entry adds to its data.
-const entryOverhead = 17
+const entryOverhead = 16
 
 // Bundle is replies of one voter: one if it is routed, and all that were waiting if it is flooded.
 type Bundle struct {
@@ -162,7 +142,6 @@ func (b *Bundle) Encode() []byte {
 		wire.PutID(w, e.Caller)
 		w.Raw(e.Tag[:])
 		putSpan(w, e.Held)
-		w.Bool(e.Again)
 		w.Byte(byte(e.Form))
 		w.Bytes(e.Data)
 	})
@@ -177,7 +156,7 @@ func (b *Bundle) Decode(data []byte) error {
 	for n := r.Count(maxInBundle); n > 0 && r.Err() == nil; n-- {
 		e := Entry{Caller: wire.ID[core.HostID](r)}
 		r.Fill(e.Tag[:])
-		e.Held, e.Again, e.Form, e.Data = readSpan(r), r.Bool(), Form(r.Below(int(numForms))), r.Bytes(MaxPayload)
+		e.Held, e.Form, e.Data = readSpan(r), Form(r.Below(int(numForms))), r.Bytes(MaxPayload)
 		b.Entries = append(b.Entries, e)
 	}
 	b.Signature = r.Bytes(len(keys.Signature{}))

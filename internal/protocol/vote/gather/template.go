@@ -19,7 +19,7 @@ type Template struct {
 // shorten returns a reply of this host's as an entry. With batch it leaves a ballot's signature to Bundle.sign.
 func (in *Incoming) shorten(payload []byte, batch bool) Entry {
 	env, expect := in.g.env, in.latest.Expect
-	entry := Entry{Caller: in.Caller, Tag: in.latest.Tag(), Held: in.held, Again: in.again, Data: payload}
+	entry := Entry{Caller: in.Caller, Tag: in.latest.Tag(), Held: in.held, Data: payload}
 	s, err := core.DecodeStatement(payload, expect.Purpose)
 	rest, fits := bytes.CutPrefix(s.Body, expect.Prefix)
 	switch {

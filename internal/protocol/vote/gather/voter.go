@@ -1,11 +1,9 @@
 package gather
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
@@ -16,13 +14,10 @@ const (
 	maxHeldCalls = 256
 	// holdFor is how long a call is remembered after its replies have ceased to be of use.
 	holdFor = 5 * time.Second
-	// copyBytesPerSecond bounds, for each caller, the routed copies of replies beyond the first. Two seconds' worth may go at once.
-	copyBytesPerSecond = 4 << 10
 )
 
 // caller is what a host keeps about another's calls, whoever they are for.
 type caller struct {
-	key         keys.Public
 	incarnation core.Incarnation
 	// held is in the order of arrival. Calls up to number forgotten have left it, so they are replays.
 	held      []heardCall
@@ -30,10 +25,6 @@ type caller struct {
 	// floods is what this host may flood for it as an opener, by authority. servedAt is when it last had a spare turn.
 	floods   map[manifest.AuthorityID]pace.Allowance
 	servedAt time.Duration
-	// copies is what this host may route to it beyond one copy of each reply.
-	copies pace.Allowance
-	// place is this host's in the caller's last tree.
-	place place
 }
 
 type heardCall struct {
@@ -70,29 +61,23 @@ type Incoming struct {
 	caller *caller
 	own    *Call // Set instead of caller, for this host's own call.
 	latest CallMessage
-	// trail is the way back by which the call came, and bypass that by which a routed copy did.
-	trail, bypass core.Path
+	// route leads up the call's tree, or is nil. bypass is the way back by which the call came, if that crosses a removed host.
+	route, bypass core.Path
 
 	reply    []byte
 	answered bool
 	// heardAt is when the call came, and took how long after that the reply was ready.
 	heardAt, took time.Duration
 	// held is how long after heardAt the last copy was ready to leave.
-	held             time.Duration
-	again, mustFlood bool
+	held      time.Duration
+	mustFlood bool
 	// floods counts the times that the reply was flooded, the last of them at floodedAt.
 	floods    int
 	floodedAt time.Duration
 }
 
-func (g *Gatherer) hearRouted(p core.Packet) {
-	if !g.env.Standing.Quarantined(p.Origin) {
-		g.hear(p, g.macs.check(p))
-	}
-}
-
-func (g *Gatherer) hear(p core.Packet, data []byte) {
-	m, err := DecodeCall(data)
+func (g *Gatherer) hear(p core.Packet) {
+	m, err := DecodeCall(p.Payload)
 	if err != nil {
 		return
 	}
@@ -107,23 +92,36 @@ func (g *Gatherer) hear(p core.Packet, data []byte) {
 	if heard == nil {
 		heard = g.remember(c, heardCall{number: m.Number, tag: m.Tag(), until: now + m.Lasts})
 	}
-	switch {
-	case heard.in != nil:
-		heard.in.hearList(&m, p.Path.Reversed())
-	case m.Audience.Has(int(g.env.Self)):
-		in := &Incoming{Caller: p.Origin, Incarnation: m.Incarnation, Payload: m.Payload, g: g, caller: c, latest: m, heardAt: now - m.Age}
-		// If the call itself did not get here, the tree is broken.
-		in.again = m.Attempt > 0
-		in.mustFlood = m.FloodAll || m.Flood.Has(int(g.env.Self)) || m.ReadyBy > 0
-		in.trail = p.Path.Reversed()
-		if !p.Flooded {
-			in.bypass = in.trail
-		}
-		if m.Expect.Purpose != "" && int(m.Authority) < len(g.env.Manifest().Authorities) {
-			g.electorate(m.Authority).othersFlood = m.floodsAtOnce()
-		}
-		heard.in = in
-		g.handle(in)
+	if heard.in != nil {
+		heard.in.hearList(&m, p.Path)
+		return
+	}
+	if !m.Audience.Has(int(g.env.Self)) {
+		return
+	}
+	in := &Incoming{Caller: p.Origin, Incarnation: m.Incarnation, Payload: m.Payload, g: g, caller: c, latest: m, heardAt: now - m.Age, route: p.Up}
+	// If only a list gets here, the tree is broken.
+	in.mustFlood = m.FloodAll || m.Flood.Has(int(g.env.Self)) || m.Attempt > 0
+	if in.route == nil && !in.mustFlood {
+		in.route = p.Path.Reversed()
+	}
+	in.noteTrail(p.Path)
+	if m.Attempt == 0 && g.opens(p.Origin, m.Authority) {
+		g.electorate(m.Authority).othersFlood = m.FloodAll
+	}
+	heard.in = in
+	g.handle(in)
+}
+
+func (g *Gatherer) opens(host core.HostID, id manifest.AuthorityID) bool {
+	authorities := g.env.Manifest().Authorities
+	return int(id) < len(authorities) && slices.Contains(authorities[id].Openers, host)
+}
+
+// noteTrail keeps the way of a call that a removed host brought first. No flood of replies goes that way.
+func (in *Incoming) noteTrail(came core.Path) {
+	if in.g.crossesRemoved(came) {
+		in.bypass = came.Reversed()
 	}
 }
 
@@ -139,18 +137,19 @@ func (g *Gatherer) remember(c *caller, heard heardCall) *heardCall {
 }
 
 // hearList acts on a list of the missing. A voter that is still thinking, or whose
-// reply has only just left, floods nothing: only it can tell these from loss.
-func (in *Incoming) hearList(m *CallMessage, trail core.Path) {
+// reply has only just left, floods nothing before the cutoff: only it can tell these from loss.
+func (in *Incoming) hearList(m *CallMessage, came core.Path) {
 	if m.Attempt <= in.latest.Attempt {
 		return
 	}
-	in.latest, in.trail, in.mustFlood = *m, trail, in.mustFlood || m.FloodAll
+	in.latest, in.mustFlood = *m, in.mustFlood || m.FloodAll
+	bypassed := in.bypass != nil
+	in.noteTrail(came)
 	if !in.answered || !in.ofUse() {
 		return
 	}
-	in.held, in.again = in.g.env.Now()-in.heardAt, true
-	if in.payForCopy() {
-		in.route()
+	if !bypassed {
+		in.SendBy(in.bypass, in.reply)
 	}
 	if m.FloodAll || in.took < m.ReadyBy {
 		in.flood()
@@ -159,10 +158,10 @@ func (in *Incoming) hearList(m *CallMessage, trail core.Path) {
 
 // callerOf returns nil for an incarnation older than one that has called.
 func (g *Gatherer) callerOf(host core.HostID, incarnation core.Incarnation) *caller {
-	c, key := g.callers[host], g.env.Manifest().Hosts[host].Key
+	c := g.callers[host]
 	switch {
-	case c == nil || c.key != key:
-		c = &caller{key: key, incarnation: incarnation, floods: map[manifest.AuthorityID]pace.Allowance{}}
+	case c == nil:
+		c = &caller{incarnation: incarnation, floods: map[manifest.AuthorityID]pace.Allowance{}}
 		g.callers[host] = c
 	case incarnation.Compare(c.incarnation) > 0:
 		c.incarnation, c.held, c.forgotten = incarnation, nil, 0
@@ -198,55 +197,15 @@ func (in *Incoming) send(payload []byte) {
 	}
 	in.reply, in.answered, in.took = payload, true, g.env.Now()-in.heardAt
 	in.held = in.took
-	if in.bypass != nil && in.SendBy(in.bypass, payload) {
-		return
-	}
-	in.route()
-	switch {
-	case !in.mustFlood:
-	case in.latest.Hold > 0:
-		// On a host that is short of time the next call is late too, and floods would make it later.
-		g.env.After(max(0, in.latest.Hold+g.env.Overload()-in.took), in.flood)
-	default:
+	routed := in.SendBy(in.route, payload)
+	in.SendBy(in.bypass, payload)
+	if in.mustFlood || !routed {
 		in.flood()
 	}
 }
 
-// route sends the reply up the tree. It goes back the way that the call came if the caller says so, or the tree is of no use.
-func (in *Incoming) route() {
-	path := in.Route()
-	if sent := in.SendBy(path, in.reply); !sent || (in.latest.AlsoBack && !slices.Equal(path, in.trail) && in.payForCopy()) {
-		in.SendBy(in.trail, in.reply)
-	}
-}
-
-func (in *Incoming) payForCopy() bool {
-	now, copies := in.g.env.Now(), &in.caller.copies
-	if copies.Debt(now) >= 2*time.Second {
-		return false
-	}
-	copies.Spend(now, time.Second*time.Duration(len(in.reply))/copyBytesPerSecond)
-	return true
-}
-
-// Route returns this host's path in the call's tree, or nil.
-func (in *Incoming) Route() core.Path { return in.g.placeIn(in.Caller, &in.latest).route }
-
-// placeIn returns this host's place in a call's tree.
-func (g *Gatherer) placeIn(origin core.HostID, call *CallMessage) place {
-	m, c := g.env.Manifest(), g.callers[origin]
-	if m.Number != call.Manifest || len(call.Tree) == 0 {
-		return place{}
-	}
-	if c != nil && c.place.manifest == m.Number && bytes.Equal(c.place.code, call.Tree) {
-		return c.place
-	}
-	found := findPlace(m, origin, slices.Clone(call.Tree), g.env.Self)
-	if c != nil {
-		c.place = found
-	}
-	return found
-}
+// Route returns this host's path to the caller, or nil if its reply is only flooded.
+func (in *Incoming) Route() core.Path { return in.route }
 
 // SendBy sends one copy of a reply along a path to the caller, and reports whether it left.
 func (in *Incoming) SendBy(path core.Path, payload []byte) bool {

@@ -45,7 +45,7 @@ func (s *Service) noteMiss(spec *manifest.Authority) {
 	}
 }
 
-// noteSaved takes back one cut for a round with time to spare, and all for one that needed little of its time.
+// noteSaved takes back one cut for a round with time to spare, or after a while for any that is in time, and all for one that needed little of its time.
 func (s *Service) noteSaved(r *Result, spec *manifest.Authority) {
 	if r.State != Saved || r.Late {
 		return
@@ -56,14 +56,17 @@ func (s *Service) noteSaved(r *Result, spec *manifest.Authority) {
 	case a.cuts == 0 || now-a.changedAt < spec.Period*3/4:
 	case took < spec.Deadline/4:
 		a.cuts, a.changedAt = 0, now
-	case took < spec.Deadline*2/3:
+	case took < spec.Deadline*2/3 || now-a.changedAt > waryPeriods*spec.Period/2: // A close vote is slow on any mesh.
 		a.cuts, a.changedAt = a.cuts-1, now
 	}
 }
 
+// behind is the gate for new rounds, this host's own and late ones of others.
+func (s *Service) behind() bool { return s.env.Overload() > 0 }
+
 // rests reports whether this host leaves a slot out. All of an authority's hosts draw the same lot, so no standby steps in.
 func (a *authority) rests(slot uint64) bool {
-	if a.admission.cuts == 0 || a.env.Overload() == 0 {
+	if a.admission.cuts == 0 || !a.behind() {
 		return false
 	}
 	return a.lot(slot) >= math.Pow(cutShare, float64(a.admission.cuts))

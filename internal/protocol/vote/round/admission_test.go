@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 )
@@ -59,5 +61,24 @@ func TestOneQuickRoundEndsAllCuts(t *testing.T) {
 	w.leftOut(20)
 	if left := w.leftOut(20); left > 0 {
 		t.Errorf("%d slots were left out while rounds were quick", left)
+	}
+}
+
+// The mesh is no longer saturated, only busy. One agent is silent and votes are close, so each round is slow, but in time.
+func TestCutsEndOnceRoundsAreSavedInTime(t *testing.T) {
+	w := newWorld(t, 7)
+	for _, h := range w.Hosts {
+		h.Overload, h.Saturated = 50*time.Millisecond, true
+	}
+	w.swallow(round.CallEndorse)
+	w.leftOut(40)
+	w.tap = nil
+	for _, h := range w.Hosts {
+		h.Saturated = false
+	}
+	w.choose = func(agent manifest.AgentID) int { return []int{yes, yes, yes, no, no, no, silent}[agent] }
+	w.delayLinks(75 * time.Millisecond)
+	if left := w.leftOut(150); left > 30 {
+		t.Errorf("%d of 150 slots were left out", left)
 	}
 }

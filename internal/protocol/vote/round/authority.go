@@ -219,7 +219,7 @@ func (a *authority) compareValues(v, verified *tally.Value) {
 // stale reports whether an opener's call has come after its deadline, and so is not worth a check. A host with time to
 // spare still refuses a late motion in words, which shows the opener a wrong clock.
 func (a *authority) stale(c *Call) bool {
-	if c.View > 0 || c.Kind > CallCommit || (c.Kind == CallMotion && a.env.Overload() == 0) {
+	if c.View > 0 || c.Kind > CallCommit || (c.Kind == CallMotion && !a.behind()) {
 		return false
 	}
 	electorate, err := tally.Of(a.env.Chain, c.Slot)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
 )
 
@@ -19,7 +20,7 @@ func (a *authority) claim(slots []uint64) {
 	c.Yields = a.yields(slots)
 	a.env.Log.Debug("slots are claimed", "authority", a.spec().Name, "slots", slots, "yields", c.Yields)
 	// A claim that the others were not told would start a contest.
-	sent := a.env.Net.Flood(a.gatherer.Scope(a.concerned(a.terms.at(a.currentSlot()))), core.PortClaim, core.ClassRound, c.Encode())
+	sent := a.env.Net.Flood(a.gatherer.Scope(route.SetOf(a.concerned(a.terms.at(a.currentSlot()))), false), core.PortClaim, core.ClassRound, c.Encode())
 	a.rota.yielded = a.lastYielded(a.currentSlot())
 	if sent || len(slots) == 0 {
 		a.noteClaim(self, c)

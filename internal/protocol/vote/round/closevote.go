@@ -58,16 +58,25 @@ func (o *opening) awaitRest() {
 
 func (o *opening) age() time.Duration { return o.env.Now() - o.wait.openedAt }
 
-// firstHalfIn returns when the votes that were cast in the first half of the round have had time to come. That is later
-// on an overloaded host, and where steps are too slow to end in time anyway. The round may then fail, which is never wrong.
+// firstHalfIn returns when the votes that were cast in the first half of the round have had time to come. That is
+// later where steps are too slow to end in time anyway. The round may then fail, which is never wrong.
 func (o *opening) firstHalfIn() time.Duration {
-	step := o.ballots.call.NextStep()
-	usual := o.Deadline*5/8 + 2*max(0, step-o.Deadline/5)
-	return max(usual, min(usual+2*o.env.Overload(), latestClose(o.Deadline, max(step, o.auth.lately.steps/2))-lull(o.Deadline)))
+	return o.Deadline*5/8 + 2*max(0, o.ballots.call.NextStep()-o.Deadline/5)
 }
 
-// keepWaiting waits for all ballots as long as the last two steps allow, and a little longer while votes stream in. The
-// mesh or this host is then only slow, and a tally without them would be inconclusive where the vote has a winner.
+// awaitsTheLiving reports whether a ballot is missing from a host that replied in the last round.
+func (o *opening) awaitsTheLiving() bool {
+	heard := o.auth.lately.heard
+	for at, member := range o.Members {
+		if !o.ballots.answered.Has(at) && o.eligible(at) && (heard == nil || heard.Has(int(member.Host))) {
+			return true
+		}
+	}
+	return false
+}
+
+// keepWaiting waits for all ballots for a fixed time. For hosts that were alive a round ago it goes on while the last
+// two steps would still survive a timeout and floods. They are then only slow, and a tally without them would be inconclusive.
 func (o *opening) keepWaiting() {
 	w, age, lull := &o.wait, o.age(), lull(o.Deadline)
 	if o.signed || o.gone {
@@ -76,8 +85,11 @@ func (o *opening) keepWaiting() {
 	// Hosts that were slow to vote may be quick in the next step, so each ballot can only shorten the guess.
 	w.latest = max(w.latest, latestClose(o.Deadline, max(o.ballots.call.NextStep(), o.auth.lately.steps/2)))
 	until := min(w.within, w.latest)
+	if o.awaitsTheLiving() {
+		until = max(until, latestClose(o.Deadline, o.ballots.call.IfAmbushed(2)/2))
+	}
 	if o.env.Now()-w.ballotAt < lull || o.ballots.checking {
-		until = min(max(w.latest, o.firstHalfIn()), w.within+maxLulls*lull)
+		until = max(until, min(o.firstHalfIn(), w.within+maxLulls*lull))
 	}
 	w.over = w.over || age >= until
 	if w.over {

@@ -384,7 +384,7 @@ func TestRestartedHostSendsAroundANeighbourThatWasAlreadyGone(t *testing.T) {
 func TestNoMotionLeavesAHostWhoseSyncOutlastsTheDeadline(t *testing.T) {
 	w := newWorld(t, 4)
 	w.nextSlot()
-	w.Hosts[0].SyncTime = 10 * period
+	w.Hosts[0].SyncDelay, w.Hosts[0].SyncTime = period, 9*period
 	opened := sure(w.try(0, question("shed")))
 	slot := opened.Motion.Slot.Number
 	w.restart(1, nil) // It copies what host 0 holds.

@@ -198,6 +198,7 @@ func TestActingHostGoesOnAfterAStandbysRoundFindsNoQuorum(t *testing.T) {
 	w := worldWithOpeners(t, 0, 1, 2)
 	w.want(round.Saved, w.propose(0), period/2)
 	w.Hosts[1].Node.Env.Ports[core.PortGather] = func(core.Packet) {}
+	w.Hosts[1].Node.Env.Ports[core.PortBundles] = func(core.Packet) {}
 	for w.nextSlot(); w.slot()%3 != 0; {
 		w.nextSlot()
 	}
@@ -353,10 +354,10 @@ func TestVoterThatAnOpenerKeepsLeavingOutSaysSo(t *testing.T) {
 	w := worldWithOpeners(t, 0, 1, 2)
 	w.choose = func(agent manifest.AgentID) int { return []int{no, no, no, yes, yes, yes, yes}[agent] }
 	leftOut := func(host int) []round.LeftOut { return w.Hosts[host].Node.Rounds.Status()[0].LeftOut }
-	censoring, deliver := true, w.Hosts[0].Node.Env.Ports[core.PortGather]
-	w.Hosts[0].Node.Env.Ports[core.PortGather] = func(p core.Packet) {
-		if !censoring || p.Origin != 6 {
-			deliver(p)
+	censoring, deliver := true, w.Hosts[0].Node.Gather.Deliver
+	w.Hosts[0].Node.Gather.Deliver = func(c *gather.Call, from core.HostID, payload []byte) {
+		if !censoring || from != 6 {
+			deliver(c, from, payload)
 		}
 	}
 	for rounds := range 3 {

@@ -38,19 +38,20 @@ func ambush(c *campaign) {
 }
 
 func (a *ambusher) lets(to core.HostID, packet *block.Packet) bool {
-	if !a.relays(packet) || packet.Entry.Port() != core.PortGather || a.hold.releases(to, packet) {
+	if !a.relays(packet) || packet.Entry.Port() != core.PortGather && !isBundles(packet) || a.hold.releases(to, packet) {
 		return true
 	}
 	payload, now := payloadOf(packet), a.env.Now()
-	if _, call := CallIn(core.PortGather, payload); call != nil {
+	if _, call := CallIn(packet.Entry.Port(), payload); call != nil {
 		a.lastStep[packet.Entry.Origin()] = call.Kind == round.CallCommit
 		return true
 	}
-	reliedOn := !packet.Flooded && a.reliedOn(packet.Entry.Origin())
+	flooded := packet.Flooded || isBundles(packet)
+	reliedOn := !flooded && a.reliedOn(packet.Entry.Origin())
 	if reliedOn && now-a.quietSince >= trustedAfter*a.period {
 		a.strikeEnds = now + a.period/2
 	}
-	if packet.Flooded {
+	if flooded {
 		a.quietSince = now
 		return now >= a.strikeEnds
 	}

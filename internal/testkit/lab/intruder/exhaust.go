@@ -13,6 +13,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/witness"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 )
 
@@ -29,9 +30,9 @@ const (
 type exhauster struct {
 	*campaign
 	// requests holds what its own cores have sent, by port: genuine, and so past every cheap check.
-	requests [core.NumPorts][]Parcel
-	motions  []*tally.Motion
-	view     uint64
+	requests      [core.NumPorts][]Parcel
+	motions       []*tally.Motion
+	view, bundles uint64
 	// restarts counts the incarnations that it has made up.
 	restarts uint64
 }
@@ -87,10 +88,16 @@ func (e *exhauster) repeatRequests() {
 // floodReplies floods its own calls and replies under fresh signatures, past its allowance.
 func (e *exhauster) floodReplies() {
 	if parcels := e.requests[core.PortGather]; len(parcels) > 0 {
-		signed := e.Node.Relay.SignFlood(nil, core.PortGather, core.ClassRound, pick(e.Foothold, parcels).Payload)
+		signed := e.Node.Relay.SignFlood(block.Course{}, core.PortGather, core.ClassRound, pick(e.Foothold, parcels).Payload)
 		for _, neighbour := range e.neighbours() {
 			e.Node.Relay.Enqueue(neighbour, signed)
 		}
+	}
+	e.bundles++
+	replies := gather.Bundle{Entries: []gather.Entry{{Caller: e.honestHost(), Data: e.noise(200)}}}
+	bundle := block.NewBundle(e.env.Author(), e.bundles, replies.Encode())
+	for _, neighbour := range e.neighbours() {
+		e.Node.Relay.Send(core.Path{e.env.Self, neighbour}, core.PortBundles, core.ClassRound, bundle)
 	}
 }
 

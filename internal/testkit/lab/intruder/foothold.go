@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
@@ -133,8 +134,22 @@ func (f *Foothold) lets(to core.HostID, packet *block.Packet) bool {
 	return !slices.ContainsFunc(f.campaigns, func(c *campaign) bool { return c.leaving != nil && !c.leaving(to, packet) })
 }
 
-// relays reports whether a packet is another host's.
-func (f *Foothold) relays(packet *block.Packet) bool { return packet.Entry.Origin() != f.env.Self }
+// relays reports whether a packet is another host's, or is a junction's own with other hosts' replies in it.
+func (f *Foothold) relays(packet *block.Packet) bool {
+	if packet.Entry.Origin() != f.env.Self {
+		return true
+	}
+	var b block.Bundle
+	for r := wire.NewReader(payloadOf(packet)); isBundles(packet) && r.Left() > 0; {
+		b.Read(r)
+		if b.Host != f.env.Self {
+			return true
+		}
+	}
+	return false
+}
+
+func isBundles(packet *block.Packet) bool { return packet.Entry.Port() == core.PortBundles }
 
 // neighbours returns those that have a connection now.
 func (f *Foothold) neighbours() []core.HostID {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 )
 
 // tamperRelay flips a bit in a share of the packets that it relays, and signs for the result.
@@ -34,23 +35,27 @@ func tamperRelay(c *campaign) {
 }
 
 // forged notes that a forged packet is leaving. Honest hosts drop the floods of a
-// quarantined origin unread, so forging one of those is not sure to be noticed.
+// quarantined origin unread, and bundles that they have seen, so forging one of those is not sure to be noticed.
 func (c *campaign) forged(to core.HostID, packet *block.Packet) {
 	c.hiding = true
 	origin := packet.Entry.Origin()
-	if !c.colludes(to) && (!packet.Flooded || (!c.colludes(origin) && !c.env.Standing.Quarantined(origin))) {
+	if !c.colludes(to) && (origin != c.env.Self || !isBundles(packet)) && (!packet.Flooded || (!c.colludes(origin) && !c.env.Standing.Quarantined(origin))) {
 		c.offend(to)
 	}
 }
 
 // injectRelay passes on messages that their stated origin never sent: under a
-// genuine inclusion proof for other packets, under none, or as a flood.
+// genuine inclusion proof for other packets, under none, or as a flood. It also forges flooded replies.
 func injectRelay(c *campaign) {
 	var stolen *block.Group
 	var invented block.Entry
+	var victim core.HostID
 	c.leaving = func(to core.HostID, packet *block.Packet) bool {
 		if packet.Entry == invented {
 			c.forged(to, packet)
+			if isBundles(packet) && !c.colludes(to) && !c.colludes(victim) && !c.env.Standing.Quarantined(victim) {
+				c.offend(to)
+			}
 		} else if packet.Group != nil {
 			stolen = packet.Group
 		}
@@ -58,7 +63,7 @@ func injectRelay(c *campaign) {
 	}
 	c.every(100*time.Millisecond, func() {
 		neighbours := c.neighbours()
-		victim := core.HostID(c.env.Rand.IntN(len(c.env.Manifest().Hosts)))
+		victim = core.HostID(c.env.Rand.IntN(len(c.env.Manifest().Hosts)))
 		if len(neighbours) > 1 {
 			victim = pick(c.Foothold, neighbours)
 		}
@@ -68,13 +73,16 @@ func injectRelay(c *campaign) {
 		}
 		to, payload := pick(c.Foothold, neighbours), c.noise(128)
 		packet := block.NewPacket(core.Path{victim, c.env.Self, to}, core.PortMail, core.ClassMessage, c.env.Rand.Uint32(), payload)
-		switch c.env.Rand.IntN(3) {
+		pretender := core.Env{Self: victim, Signer: c.env.Signer, Chain: c.env.Chain}
+		pretender.Incarnation, _ = c.env.Presence.Newest(victim)
+		switch c.env.Rand.IntN(4) {
+		case 2:
+			replies := gather.Bundle{Entries: []gather.Entry{{Caller: c.env.Self, Data: payload}}}
+			packet = block.NewPacket(core.Path{c.env.Self, to}, core.PortBundles, core.ClassRound, c.env.Rand.Uint32(), block.NewBundle(pretender.Author(), 1<<40, replies.Encode()))
 		case 0:
 			packet.Group = stolen
 		case 1:
-			pretender := core.Env{Self: victim, Signer: c.env.Signer, Chain: c.env.Chain}
-			pretender.Incarnation, _ = c.env.Presence.Newest(victim)
-			packet = block.NewFlood(pretender.Author(), 1<<40, nil, core.PortMail, core.ClassMessage, payload)
+			packet = block.NewFlood(pretender.Author(), 1<<40, block.Course{}, core.PortMail, core.ClassMessage, payload)
 			packet.Trail = packet.Trail.Append(c.env.Self)
 		}
 		invented = packet.Entry

@@ -35,7 +35,7 @@ func smother(c *campaign) {
 	aside := &core.Env{Self: env.Self, Incarnation: core.Incarnation{Number: 1 << 62}, Signer: env.Signer, Chain: env.Chain}
 	s := &smotherer{campaign: c, builder: block.NewBuilder(aside.Author, block.NewGroupMACs(aside.Author)), overheard: map[core.HostID][]byte{}}
 	c.leaving = func(_ core.HostID, packet *block.Packet) bool {
-		if isKind(packet, scenario.OnlyReplies) && !packet.Flooded && !c.colludes(packet.Entry.Origin()) && len(s.overheard) < hoardSize {
+		if isKind(packet, scenario.OnlyReplies) && !packet.Flooded && !isBundles(packet) && !c.colludes(packet.Entry.Origin()) && len(s.overheard) < hoardSize {
 			s.overheard[packet.Entry.Origin()] = slices.Clone(packet.Payload())
 		}
 		return true

@@ -79,7 +79,7 @@ func flood(c *campaign) {
 	payload := c.noise(1400)
 	c.every(swampTick, func() {
 		for class := range core.NumClasses {
-			signed := relay.SignFlood(nil, core.PortRelay, class, payload[:200])
+			signed := relay.SignFlood(block.Course{}, core.PortRelay, class, payload[:200])
 			for _, neighbour := range c.neighbours() {
 				relay.Enqueue(neighbour, signed)
 			}

@@ -132,7 +132,8 @@ func TestAmbushStrikesAgainEachTimeItIsTrusted(t *testing.T) {
 	p := newPlot(t, "a-b a-x x-c x-d x-e c-d d-e e-f f-g g-b")
 	p.start("ambush", "x")
 	var struck []int // The rounds in which the opener had to list the missing.
-	for number := range 60 {
+	// The opener keeps away from it for about 45 rounds after each strike.
+	for number := range 240 {
 		lists := p.Host("a").Node.Gather.Stats().Retries
 		p.propose(1)
 		if p.Host("a").Node.Gather.Stats().Retries > lists {

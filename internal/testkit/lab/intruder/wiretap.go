@@ -3,6 +3,7 @@ package intruder
 import (
 	"slices"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
@@ -29,11 +30,15 @@ type wiretap struct {
 func Tap(env *core.Env, handle func(Parcel) (sent bool)) { env.Net = wiretap{env.Net, handle} }
 
 func (w wiretap) Send(path core.Path, port core.Port, class core.Class, payload []byte) bool {
-	return w.handle(Parcel{port, payload, path, func(data []byte) bool { return w.Net.Send(path, port, class, data) }})
+	return w.handle(Parcel{port, slices.Clone(payload), path, func(data []byte) bool { return w.Net.Send(path, port, class, data) }})
 }
 
 func (w wiretap) Flood(scope wire.Bits, port core.Port, class core.Class, payload []byte) bool {
-	return w.handle(Parcel{port, payload, nil, func(data []byte) bool { return w.Net.Flood(scope, port, class, data) }})
+	return w.Cast(block.Course{Scope: scope}, port, class, payload)
+}
+
+func (w wiretap) Cast(course block.Course, port core.Port, class core.Class, payload []byte) bool {
+	return w.handle(Parcel{port, payload, nil, func(data []byte) bool { return w.Net.Cast(course, port, class, data) }})
 }
 
 // CallIn returns the round's call in a packet, with its wrapping, or nil.
@@ -42,9 +47,6 @@ func CallIn(port core.Port, payload []byte) (gather.CallMessage, *round.Call) {
 		return gather.CallMessage{}, nil
 	}
 	message, err := gather.DecodeCall(payload)
-	if err != nil { // A routed call ends with a MAC.
-		message, err = gather.DecodeCall(payload[:max(0, len(payload)-gather.MACSize)])
-	}
 	if err != nil {
 		return message, nil
 	}
@@ -119,9 +121,7 @@ func (c *campaign) onOpenersCalls(handle func(showing)) {
 		if c.stopped || call == nil || call.Kind > round.CallGaveUp || call.View > 0 || call.Rank > 1 || call.Value.Motion.Opener() != c.env.Self {
 			return p.Send(p.Payload)
 		}
-		if p.Path == nil { // A rogue has no use for the copies that go to single voters.
-			handle(showing{call, message, p})
-		}
+		handle(showing{call, message, p})
 		return true
 	})
 }

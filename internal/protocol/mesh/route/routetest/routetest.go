@@ -1,6 +1,5 @@
-// Package routetest is a simulated mesh for testing routes. Packets cross it
-// without frames or signatures, so a test can script what each relay does to
-// each packet, and can afford a mesh of full size.
+// Package routetest is a simulated mesh for testing routes. A test can script what each
+// relay does to each packet. In New's, packets cross without frames or signatures.
 package routetest
 
 import (
@@ -16,20 +15,16 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
 // Drop is the delay of a packet that is never passed on.
 const Drop time.Duration = -1
 
-// unhurried is what a flood without haste waits at each hop.
-const unhurried = 25 * time.Millisecond
-
 // Conduct says how long a relay holds a packet. It may replace a flood's Path, which ends at the relay.
 type Conduct func(relay core.HostID, p *core.Packet) time.Duration
 
-// Mesh runs a router and a gatherer on each host.
+// Mesh runs a router on each host.
 type Mesh struct {
 	*sim.Mesh
 	Graph *graph.Graph
@@ -39,17 +34,25 @@ type Mesh struct {
 	Relayed []int
 	// FloodChecks counts the times that a host took a flood: a signature check each.
 	FloodChecks int
+	// Proofs holds all that the hosts have reported. Nobody acts on them.
+	Proofs []core.Proof
 
 	carriage map[core.HostID]core.Carriage
 }
 
 // New starts a mesh, and lets its links come up.
 func New(body manifest.Body, seed uint64) *Mesh {
+	return start(body, seed, func(m *Mesh, env *core.Env) *node.Node {
+		env.Net = network{Mesh: m, self: env.Self}
+		return &node.Node{Env: env, Routes: route.New(env)}
+	})
+}
+
+func start(body manifest.Body, seed uint64, build func(*Mesh, *core.Env) *node.Node) *Mesh {
 	m := &Mesh{Conduct: map[core.HostID]Conduct{}, Relayed: make([]int, len(body.Hosts)), carriage: map[core.HostID]core.Carriage{}}
 	m.Mesh = sim.New(sim.Options{Body: body, Seed: seed, Build: func(env *core.Env) *node.Node {
-		env.Incarnation = core.Incarnation{Number: uint64(env.Wall().UnixNano()), Nonce: env.Rand.Uint64()}
-		env.Net, env.Standing = network{m, env.Self}, standing{mesh: m}
-		return &node.Node{Env: env, Routes: route.New(env), Gather: gather.New(env)}
+		env.Incarnation, env.Standing = core.Incarnation{Number: uint64(env.Wall().UnixNano()), Nonce: env.Rand.Uint64()}, standing{mesh: m}
+		return build(m, env)
 	}})
 	m.Graph = m.Chain.Latest().Graph()
 	m.Run(time.Second)
@@ -112,11 +115,13 @@ func (m *Mesh) Honest() *graph.Graph {
 	})
 }
 
-// standing leaves out the methods on proofs, which routes never call.
+// standing leaves out the methods that no relay calls.
 type standing struct {
 	core.Standing
 	mesh *Mesh
 }
+
+func (s standing) Report(p core.Proof) { s.mesh.Proofs = append(s.mesh.Proofs, p) }
 
 func (s standing) Carriage(host core.HostID) core.Carriage { return s.mesh.carriage[host] }
 
@@ -125,7 +130,9 @@ func (s standing) Quarantined(host core.HostID) bool {
 	return convicted
 }
 
+// network leaves out the methods that only rounds call.
 type network struct {
+	core.Net
 	*Mesh
 	self core.HostID
 }
@@ -182,25 +189,12 @@ type flood struct {
 
 func (m *Mesh) spread(f *flood, p core.Packet, held time.Duration) {
 	from, scope := p.Path[len(p.Path)-1], f.scope
-	if p.Port == core.PortGather {
-		onward, replies := m.Hosts[from].Node.Env.Steer(p.Origin, p.Payload)
-		if len(onward) > 0 {
-			scope = onward
-		} else if replies {
-			return
-		}
-	}
 	for _, v := range m.Graph.Neighbours(int(from)) {
 		to := core.HostID(v)
-		hasty := len(scope) == 0 || scope.Has(v)
-		if f.seen[v] || !hasty && !f.scope.Has(v) || m.carriage[to] == core.Removed || slices.Contains(p.Path, to) {
+		if f.seen[v] || len(scope) > 0 && !scope.Has(v) || m.carriage[to] == core.Removed || slices.Contains(p.Path, to) {
 			continue
 		}
-		wait := held
-		if !hasty && held != Drop {
-			wait += unhurried
-		}
-		m.cross(from, to, wait, func(n *node.Node) {
+		m.cross(from, to, held, func(n *node.Node) {
 			if f.seen[v] {
 				return
 			}

@@ -1,9 +1,8 @@
-package gather
+package tree
 
 import (
 	"math"
 	"slices"
-	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/graph"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
@@ -24,65 +23,7 @@ const (
 	lightLoad = 50
 	// maxStretch bounds how many more hops balance may add to a round. The longest round sets the p99, so it gets less.
 	maxStretch, maxLongestStretch = 1.3, 1.05
-	// After a quarantine the plan is made anew within replanSpread, so that a burst of proofs costs one plan and hosts do not all work at once.
-	replanSpread = 2 * time.Second
 )
-
-// balancer spreads the replies of all authorities over the relays. Every opener
-// works out the same plan from the manifest and the proofs, and keeps its own part.
-type balancer struct {
-	// tolls holds each relay's extra price, for each authority that this host may open for.
-	tolls map[manifest.AuthorityID][]int
-	// busy is set while a plan is due or being made. ready tells a starting host that the first is done.
-	busy  bool
-	ready func()
-}
-
-func opensFor(a manifest.Authority, host core.HostID) bool {
-	return !a.Retired && slices.Contains(a.Openers, host)
-}
-
-func (g *Gatherer) prepareSoon() {
-	if b := &g.balance; !b.busy && b.tolls != nil {
-		b.busy = true
-		g.env.After(time.Duration(g.env.Rand.Int64N(int64(replanSpread))), func() {
-			b.busy = false
-			g.prepare()
-		})
-	}
-}
-
-// prepare does, beside the loop, all that an opener's first round would otherwise wait for: its plan, and a secret with each voter.
-func (g *Gatherer) prepare() {
-	b, self, signer, m := &g.balance, g.env.Self, g.env.Signer, g.env.Manifest()
-	if b.busy {
-		return
-	}
-	if !slices.ContainsFunc(m.Authorities, func(a manifest.Authority) bool { return opensFor(a, self) }) {
-		b.tolls = nil
-		b.ready()
-		return
-	}
-	b.busy = true
-	atlas, strangers := g.atlases.Current(), g.macs.strangers()
-	secrets := make([]secret, len(strangers))
-	var tolls map[manifest.AuthorityID][]int
-	g.env.Work(core.Lengthy, func() {
-		tolls = planTolls(atlas, self)
-		for i, host := range strangers {
-			secrets[i] = agree(signer, m.Hosts[host].Seal)
-		}
-	}, func() {
-		for i, host := range strangers {
-			g.macs.keep(host, secrets[i])
-		}
-		b.tolls, b.busy = tolls, false
-		if g.atlases.Current() != atlas {
-			g.prepareSoon()
-		}
-		b.ready()
-	})
-}
 
 // tolled adds tolls to the atlas's prices. They may be from an older manifest, or nil.
 func tolled(atlas *route.Atlas, tolls []int) graph.Cost {
@@ -165,8 +106,8 @@ func (d *demand) carry(tree graph.Tree, total []float64) {
 	}
 }
 
-// planTolls returns the tolls for the authorities that self may open for. Each
-// authority in turn takes its load off the mesh, and puts it back where the others' load makes it cheapest.
+// planTolls returns the tolls for the authorities that self may open for. Every opener works out the same plan, and keeps its own part.
+// Each authority in turn takes its load off the mesh, and puts it back where the others' load makes it cheapest.
 func planTolls(atlas *route.Atlas, self core.HostID) map[manifest.AuthorityID][]int {
 	demands, total := demandsOf(atlas), make([]float64, atlas.Len())
 	longest := 0

@@ -1,0 +1,267 @@
+// Package junction floods small signed bundles cheaply. Only the manifest's junctions check them and drop
+// repeats. Between junctions they travel as ordinary routed packets, many to a packet, which the hosts
+// of a chain relay unread. A bundle reaches each host that it is for if any honest path does.
+package junction
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
+)
+
+const (
+	// batchGap is the time between a junction's batches. The first after a pause waits for nothing.
+	batchGap = 4 * time.Millisecond
+	// maxBatch bounds the signatures that are checked at once, and so what one forgery can spoil.
+	maxBatch = 128
+	// allowanceDepth is how much of an origin's allowance may come at once.
+	allowanceDepth = 2 * time.Second
+	// forgeryCost is how long an inlet's bundles are ignored after a forgery, and forgeryDepth how much of that is let off.
+	forgeryCost, forgeryDepth = 50 * time.Millisecond, 500 * time.Millisecond
+)
+
+// Reader is the core whose payloads the bundles hold.
+type Reader interface {
+	// For appends the hosts that may still want something of a payload, whose signature may not have been checked.
+	For(payload []byte, hosts []core.HostID) []core.HostID
+	// Take is given a payload that its origin signed, and that is for this host.
+	Take(origin core.HostID, payload []byte)
+}
+
+// Stats counts the bundles of other hosts since this one started.
+type Stats struct {
+	// Checked had their signatures checked, and the Forged ones failed. Limited were over an allowance.
+	Checked, Forged, Limited uint64
+}
+
+// Flooder is one host's part in the flood.
+type Flooder struct {
+	env    *core.Env
+	reader Reader
+	stats  Stats
+	mesh   mesh
+
+	sequence uint64
+	origins  map[core.HostID]*origin
+	// held has the bundles that wait for their check or for a link, and unchecked the former in order.
+	held      map[name]*bundle
+	unchecked []*bundle
+	// backlog has the ways with bundles that wait.
+	backlog []*way
+	alarm   *core.Alarm
+	nextAt  time.Duration
+
+	// Buffers that are used again.
+	hosts  []core.HostID
+	checks []keys.Signed
+	packet []byte
+}
+
+// origin is which of a host's bundles have been verified.
+type origin struct {
+	incarnation core.Incarnation
+	seen        pace.Window
+}
+
+type name struct {
+	origin   core.HostID
+	sequence uint64
+}
+
+type bundle struct {
+	block.Bundle
+	// by is how it came, in the packet and at the offset in that one's payload.
+	by     *way
+	packet *core.Packet
+	offset int
+	at     time.Duration
+	// came holds the chains whose far ends have sent it, and queued counts the ways that it waits for.
+	came   []*way
+	queued int
+}
+
+func (b *bundle) name() name { return name{b.Host, b.Sequence} }
+
+// New makes a flooder that receives on env's PortBundles.
+func New(env *core.Env, reader Reader) *Flooder {
+	f := &Flooder{env: env, reader: reader, origins: core.PerKey[*origin](env), held: map[name]*bundle{}}
+	f.alarm = core.NewAlarm(env, func() {})
+	env.Ports[core.PortBundles] = f.receive
+	env.Idle.Watch(f.runIfDue)
+	return f
+}
+
+// Stats returns the counts so far.
+func (f *Flooder) Stats() Stats { return f.stats }
+
+// Flood signs a payload of at most block.MaxBundlePayload, and floods it. The caller keeps to core.BundleGap.
+func (f *Flooder) Flood(payload []byte) {
+	f.sequence++
+	b := &bundle{at: f.env.Now()}
+	b.Read(wire.NewReader(block.NewBundle(f.env.Author(), f.sequence, payload)))
+	f.hosts = f.reader.For(payload, f.hosts[:0])
+	f.spread(b, f.hosts)
+}
+
+// receive keeps a packet's new bundles for the next batch. It does only what is cheap.
+func (f *Flooder) receive(p core.Packet) {
+	if p.Flooded || len(p.Payload) > block.MaxBundles {
+		return
+	}
+	now, by := f.env.Now(), f.fit().wayOf(p.Path)
+	if by.forgeries.Debt(now) > forgeryDepth {
+		return
+	}
+	var next block.Bundle
+	for r := wire.NewReader(p.Payload); r.Left() > 0; {
+		offset := r.Offset()
+		next.Read(r)
+		if r.Err() != nil {
+			return
+		}
+		held := f.held[name{next.Host, next.Sequence}]
+		switch {
+		case held != nil && bytes.Equal(held.Raw, next.Raw):
+			held.cameBy(by)
+		case f.isNews(&next, by, now):
+			b := &bundle{Bundle: next, by: by, packet: &p, offset: offset, at: now}
+			b.cameBy(by)
+			f.held[b.name()], f.unchecked = b, append(f.unchecked, b)
+		}
+	}
+}
+
+// cameBy spares a chain a bundle that its far end has sent. From anywhere else, a liar could have rushed it past that end.
+func (b *bundle) cameBy(w *way) {
+	if w.toJunction && !slices.Contains(b.came, w) {
+		b.came = append(b.came, w)
+	}
+}
+
+func (f *Flooder) isNews(b *block.Bundle, by *way, now time.Duration) bool {
+	if o := f.origins[b.Host]; o != nil && o.incarnation == b.Incarnation && o.seen.Has(b.Sequence) {
+		return false
+	}
+	if b.Host == f.env.Self || f.env.Standing.Quarantined(b.Host) {
+		return false
+	}
+	if by.spent[b.Host].Debt(now) >= allowanceDepth {
+		f.stats.Limited++
+		return false
+	}
+	f.hosts = f.reader.For(b.Payload, f.hosts[:0])
+	return len(f.hosts) > 0
+}
+
+func (f *Flooder) runIfDue() {
+	if len(f.unchecked)+len(f.backlog) == 0 {
+		return
+	}
+	if now := f.env.Now(); now >= f.nextAt {
+		f.nextAt = now + batchGap
+		f.checkAll(now)
+		f.backlog = slices.DeleteFunc(f.backlog, func(w *way) bool { return f.send(w, now) })
+	}
+	if len(f.unchecked)+len(f.backlog) > 0 {
+		f.alarm.By(f.nextAt)
+	}
+}
+
+// checkAll verifies the new bundles together, but for those of a sender that has lied.
+func (f *Flooder) checkAll(now time.Duration) {
+	all := f.unchecked
+	for len(all) > 0 {
+		size := 1
+		for size < min(len(all), maxBatch) && !f.doubts(all[0].by) && !f.doubts(all[size].by) {
+			size++
+		}
+		f.check(all[:size], now)
+		all = all[size:]
+	}
+	clear(f.unchecked)
+	f.unchecked = f.unchecked[:0]
+}
+
+func (f *Flooder) doubts(w *way) bool {
+	return w.forgeries != 0 || len(w.path) > 0 && f.env.Standing.Quarantined(w.end())
+}
+
+func (f *Flooder) check(batch []*bundle, now time.Duration) {
+	m := f.env.Manifest()
+	f.checks = f.checks[:0]
+	batch = slices.DeleteFunc(batch, func(b *bundle) bool {
+		f.release(b)
+		if b.by.forgeries.Debt(now) > forgeryDepth {
+			return true
+		}
+		signed, err := b.Signed(f.env.Chain)
+		if err != nil {
+			f.blame(b, now)
+			return true
+		}
+		if !m.Active(b.Host) || m.Hosts[b.Host].Key != signed.Key {
+			return true
+		}
+		f.checks = append(f.checks, signed)
+		return false
+	})
+	f.stats.Checked += uint64(len(batch))
+	for i, good := range m.Suite.VerifyBatch(f.checks) {
+		if good {
+			f.admit(batch[i], now)
+		} else {
+			f.blame(batch[i], now)
+		}
+	}
+}
+
+// blame charges a forgery to the way that it came by, and has its sender convicted. That fails
+// only if a relay has spoilt the packet's source, which could as well have dropped the packet.
+func (f *Flooder) blame(b *bundle, now time.Duration) {
+	f.stats.Forged++
+	told := b.by.forgeries.Debt(now) > forgeryDepth
+	b.by.forgeries.Spend(now, forgeryCost)
+	if !told && !f.env.Standing.Quarantined(b.packet.Origin) {
+		f.env.Standing.Report(block.ForgedBundle(b.packet.Source, b.packet.Raw, b.offset))
+	}
+}
+
+// admit delivers and spreads a bundle whose signature is good. Only now does it count as seen, or cost its origin anything.
+func (f *Flooder) admit(b *bundle, now time.Duration) {
+	spent := b.by.spent[b.Host]
+	spent.Spend(now, f.mesh.price(len(b.Raw)))
+	b.by.spent[b.Host] = spent
+	if !f.env.Presence.Observe(&b.Statement) {
+		return
+	}
+	o := f.origins[b.Host]
+	if o == nil || b.Incarnation.Compare(o.incarnation) > 0 {
+		o = &origin{incarnation: b.Incarnation}
+		f.origins[b.Host] = o
+	}
+	if b.Incarnation != o.incarnation || !o.seen.Add(b.Sequence) {
+		return
+	}
+	f.hosts = f.reader.For(b.Payload, f.hosts[:0])
+	mine := slices.Contains(f.hosts, f.env.Self)
+	// A host that is no junction is sent others' bundles only by one that has another manifest, and then stands in.
+	if len(f.hosts) > 0 && (f.mesh.isJunction || !mine) {
+		f.spread(b, f.hosts)
+	}
+	if mine {
+		f.reader.Take(b.Host, b.Payload)
+	}
+}
+
+// release forgets a bundle, unless a way still waits to carry it.
+func (f *Flooder) release(b *bundle) {
+	if b.queued == 0 && f.held[b.name()] == b {
+		delete(f.held, b.name())
+	}
+}

@@ -1,0 +1,167 @@
+// Package tree chooses the trees by which replies come to a host. It spreads the authorities'
+// trees over the relays, and moves them away from the relays that best explain their losses.
+package tree
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/format/graph"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
+)
+
+// After a quarantine the plan is made anew within replanSpread, so that a burst of proofs costs one plan and hosts do not all work at once.
+const replanSpread = 2 * time.Second
+
+// Tree is the routes of some hosts' replies to this one.
+type Tree struct {
+	graph.Tree
+	// Code names it, in Manifest.
+	Code     []byte
+	Manifest *manifest.Manifest
+	// Depth is the hops within which it holds a quorum of the hosts.
+	Depth int
+	hosts wire.Bits
+}
+
+// Planner makes one host's trees.
+type Planner struct {
+	env     *core.Env
+	atlases *route.Atlases
+	// doubts is kept apart from the router's, because a relay may drop replies and pass all else.
+	doubts route.Suspicion
+	// down holds the neighbours to which a connection has ended and not come back.
+	down wire.Bits
+	// tolls holds each relay's extra price, for each authority that this host may open for.
+	tolls map[manifest.AuthorityID][]int
+	// busy is set while a plan is due or being made. ready tells a starting host that the first is done.
+	busy  bool
+	ready func()
+}
+
+// New returns a planner, which makes its first plan before the host says that it can vote.
+func New(env *core.Env, atlases *route.Atlases) *Planner {
+	p := &Planner{env: env, atlases: atlases, ready: env.CatchUp.Need("reply trees")}
+	env.LinkUp.Watch(func(peer core.HostID) { p.down.Remove(int(peer)) })
+	env.LinkDown.Watch(func(peer core.HostID) { p.down.Add(int(peer)) })
+	env.Started.Watch(p.plan)
+	env.ManifestChanged.Watch(p.plan)
+	env.StandingChanged.Watch(p.planSoon)
+	return p
+}
+
+func (p *Planner) planSoon() {
+	if !p.busy && p.tolls != nil {
+		p.busy = true
+		p.env.After(time.Duration(p.env.Rand.Int64N(int64(replanSpread))), func() {
+			p.busy = false
+			p.plan()
+		})
+	}
+}
+
+func (p *Planner) plan() {
+	self, atlas := p.env.Self, p.atlases.Current()
+	if p.busy {
+		return
+	}
+	if !slices.ContainsFunc(atlas.Manifest.Authorities, func(a manifest.Authority) bool { return !a.Retired && slices.Contains(a.Openers, self) }) {
+		p.tolls = nil
+		p.ready()
+		return
+	}
+	p.busy = true
+	var tolls map[manifest.AuthorityID][]int
+	p.env.Work(core.Lengthy, func() { tolls = planTolls(atlas, self) }, func() {
+		p.tolls, p.busy = tolls, false
+		if p.atlases.Current() != atlas {
+			p.planSoon()
+		}
+		p.ready()
+	})
+}
+
+func (p *Planner) suspicion() *route.Suspicion {
+	p.doubts.Refresh(p.atlases.Current().Graph, p.env.Now())
+	return &p.doubts
+}
+
+// Suspects lists the relays and links that trees avoid when they can.
+func (p *Planner) Suspects() []route.Suspect { return p.suspicion().Suspects() }
+
+// Choose returns the tree for an authority's voters and for other hosts that are to hear its calls.
+// It returns nil unless this host may open for the authority, since no other has a share of the plan.
+func (p *Planner) Choose(authority manifest.AuthorityID, voters []core.HostID, audience wire.Bits) *Tree {
+	tolls, opens := p.tolls[authority]
+	if !opens {
+		return nil
+	}
+	atlas, self := p.atlases.Current(), int(p.env.Self)
+	price := p.suspicion().Price(tolled(atlas, tolls), 0)
+	t := &Tree{Manifest: atlas.Manifest, Tree: atlas.Cheapest(self, func(from, to int) int {
+		if from == self && p.down.Has(to) {
+			return graph.Impassable
+		}
+		return price(from, to)
+	})}
+	for end := range audience.All() {
+		for v := end; t.Parent[v] != graph.Unreachable && !t.hosts.Has(v); v = t.Parent[v] {
+			t.hosts.Add(v)
+		}
+	}
+	t.Code, t.Depth = block.EncodeTree(atlas.Manifest, p.env.Self, t.Tree, t.hosts), hopsToReach(t.Tree, voters, quorumPercent)
+	if len(t.Code) == 0 || len(t.Code) > block.MaxTree {
+		return nil
+	}
+	return t
+}
+
+// Weigh takes the fate of the replies that were to come up a tree.
+func (p *Planner) Weigh(t *Tree, fate func(host int) route.Fate) {
+	p.suspicion().Gathered(t.Tree, fate)
+}
+
+// Holds reports whether the tree reaches all these hosts.
+func (t *Tree) Holds(hosts wire.Bits) bool {
+	for host := range hosts.All() {
+		if !t.hosts.Has(host) {
+			return false
+		}
+	}
+	return true
+}
+
+// Brought reports whether a packet came up the tree.
+func (t *Tree) Brought(came core.Path) bool {
+	for i, host := range came[:len(came)-1] {
+		if !t.hosts.Has(int(host)) || t.Parent[host] != int(came[i+1]) {
+			return false
+		}
+	}
+	return true
+}
+
+// quorumPercent is the share of the voters that a call needs.
+const quorumPercent = 67
+
+// hopsToReach returns the hops within which a tree holds a share, below 100, of the voters that it reaches.
+func hopsToReach(tree graph.Tree, voters []core.HostID, percent int) int {
+	depth := make([]int, len(tree.Parent))
+	for _, v := range tree.Order {
+		if parent := tree.Parent[v]; parent != v {
+			depth[v] = depth[parent] + 1
+		}
+	}
+	hops := []int{0}
+	for _, v := range voters {
+		if depth[v] > 0 {
+			hops = append(hops, depth[v])
+		}
+	}
+	slices.Sort(hops)
+	return hops[len(hops)*percent/100]
+}

@@ -1,0 +1,116 @@
+package gather
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+const (
+	// timeoutMargin covers scheduling noise, which does not shrink with the mesh.
+	timeoutMargin = 25 * time.Millisecond
+	// A tree may be quiet for at most one part in timeoutShare of a round, since relays that hold replies can stretch any estimate.
+	timeoutShare = 5
+	// maxLists is how many lists of the missing a call may send. From lastResortList on they cross removed hosts.
+	maxLists, lastResortList = 6, 2
+	// holdPercent of the quickest step is how long relays may hold replies. It is under 100, so that holding cannot sustain itself.
+	holdPercent = 80
+)
+
+// longestTimeout is a fifth of a round, however long the series lasts.
+func (s *Series) longestTimeout() time.Duration {
+	span := s.span()
+	if m, id := s.g.env.Manifest(), s.electorate.authority; int(id) < len(m.Authorities) {
+		span = min(span, m.Authorities[id].Deadline)
+	}
+	return span / timeoutShare
+}
+
+// roundTrip is the tree's, or a guess.
+func (s *Series) roundTrip() time.Duration {
+	return cmp.Or(s.electorate.roundTrip, s.longestTimeout()/2)
+}
+
+// floodStep is how long a step by floods may take. Honest paths are longer than the tree's, and a reply waits for its bundle.
+func (s *Series) floodStep() time.Duration {
+	return s.roundTrip()*3/2 + core.BundleGap(s.g.env.Manifest())
+}
+
+// patience is how long nothing new may come before the missing are listed.
+func (c *Call) patience() time.Duration {
+	s := c.series
+	if s.flooding || s.electorate.roundTrip == 0 {
+		return max(s.longestTimeout(), timeoutMargin)
+	}
+	return min(s.roundTrip(), s.longestTimeout()) + timeoutMargin
+}
+
+// setTimeout waits at least for as long as this step usually takes. Relays can make a tree trickle,
+// so the wait ends at a cutoff that leaves floods the time for this step and the rest.
+func (c *Call) setTimeout() {
+	s, left := c.series, c.series.left()
+	usual := max(s.electorate.usual[c.step], s.electorate.roundTrip)*9/8 + timeoutMargin
+	steps := stepsTimed - c.step
+	c.cutoff = max(min(left-time.Duration(steps)*s.floodStep(), left/time.Duration(max(steps, 2))), min(usual, left/2))
+	if s.flooding {
+		c.cutoff = 0
+	}
+	c.listAfter(max(min(usual, s.longestTimeout()), c.patience()))
+}
+
+// listAfter sets the timer, for the cutoff if that comes first.
+func (c *Call) listAfter(wait time.Duration) {
+	if toCutoff := c.cutoff - c.age(); toCutoff > 0 && !c.message.FloodAll {
+		wait = min(wait, toCutoff)
+	}
+	c.timer = c.g.env.After(wait, c.list)
+}
+
+// list floods the list of the missing, unless replies are still coming. So slowness alone starts no flood.
+func (c *Call) list() {
+	g, s, m, age := c.g, c.series, &c.message, c.age()
+	if s.left() <= 0 || m.Attempt == maxLists {
+		return
+	}
+	quiet, missing := age-c.lastNews, c.missing()
+	switch {
+	case len(missing) == 0:
+		c.listAfter(c.patience()) // A reply may yet fail its check.
+		return
+	case quiet < c.patience() && (age < c.cutoff || m.FloodAll):
+		c.listAfter(c.patience() - quiet)
+		return
+	}
+	m.Attempt++
+	// The answers to a list that is a round trip before the cutoff could not prevent the next.
+	m.Audience, m.Flood, m.FloodAll, m.ReadyBy = missing, nil, age+s.roundTrip() >= c.cutoff, max(age-s.roundTrip(), age/4)
+	c.listAfter(max(s.floodStep(), s.span()/16<<(m.Attempt-1)))
+	g.stats.Retries++
+	g.env.Log.Debug("replies are missing", "authority", m.Authority, "step", c.step, "list", m.Attempt, "after", age, "missing", missing.Count())
+	c.cast(block.Course{Scope: g.Scope(missing, m.Attempt >= lastResortList)})
+}
+
+// NextStep returns how long another call of the series may take to gather a quorum. It rests on
+// the time that the last reply of the quickest quorum so far spent on the way.
+func (c *Call) NextStep() time.Duration {
+	if len(c.trips) == 0 {
+		return 0
+	}
+	slices.Sort(c.trips)
+	step := c.trips[min(len(c.trips)-1, 2*len(c.voters)/3)]*9/8 + timeoutMargin/2
+	if c.series.flooding || c.neededFloods() {
+		step += core.BundleGap(c.g.env.Manifest())
+	}
+	return step
+}
+
+// IfAmbushed returns how long so many more calls may take if relays turn on the tree: one timeout, and then floods.
+func (c *Call) IfAmbushed(calls int) time.Duration {
+	if c.series.flooding || c.neededFloods() {
+		return time.Duration(calls) * c.NextStep() * 3 / 2
+	}
+	return c.patience() + time.Duration(calls)*c.series.floodStep()
+}
