@@ -30,10 +30,10 @@ const (
 )
 
 // protocol names what hosts speak to each other. Hosts that differ in it refuse each other's links, and blame nobody.
-const protocol = "qmesh/2"
+const protocol = "qmesh/3"
 
 // dialledProtocols also names the earlier ones, only so that a dialler can say which its neighbour speaks.
-var dialledProtocols = []string{protocol, "qmesh/1"}
+var dialledProtocols = []string{protocol, "qmesh/2", "qmesh/1"}
 
 var (
 	errOtherProtocol = errors.New("the neighbour runs another release; upgrade all hosts to the same one")
