@@ -10,6 +10,9 @@ health point green. The actuator's action wrote the outputs, and any error meant
 | The output changes after it has taken | Write again while in force; alarm | Alarm. Protection may have tripped it, and closing onto a fault twice is worse than waiting. For shedding, the gateway proposes again. |
 | Read before the first write | Always; never; only for amounts | Only where a proposal could lower an amount. Many RTUs act on the write, not on the coil's level, so a coil that still reads 1 needs its command. |
 | A crash between the record and the first byte | Write again; read first | Read first. Without a read-back that is an alarm. The record is made after connecting, so a dead device costs no syncs and opens no such window. |
+| An amount that cannot be read, and a proposal for less than was last written | Write it; write the greater; hold it back | Hold it back, with an alarm. Writing 30 over 60 closed breakers in a sag, and writing 60 sheds what nobody ordered. |
+| A broker that has stalled | A reset of the connection; QoS 2; a question first | A question first. Linux hands a woken broker what came before the reset, and mosquitto then delivered it after its expiry. QoS 2 would lose the answer that nobody subscribes. |
+| Whether an operator has shed | A flag on each output; one on the subject | On the subject. The flag on an output was lost in the next event, and never reached a closing coil of its own. |
 | A pulse, which never reads back | Write until expiry; stop | Three accepted commands. Refusals are not counted, so a device that is busy for 20 s still gets its order. |
 | A device that closes after each reply | Wait 50 ms for its close; read first | Read first, if the connection has answered only once. The wait was built, and would lose the race to a slower device. |
 | Two proposals for one event | Voters abstain; outputs do not repeat | The second. Voters cannot know that one substation lost its coil, so their abstention would block its new order. |

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -119,6 +120,33 @@ func TestMQTTCommandExpiresWithItsOrderAndOneThatIsDeniedIsReported(t *testing.T
 	hosttest.Eventually(t, "a message", func() bool { return len(device.History()) > 0 })
 	if first := device.History()[0].Value; first != 7 || strings.Contains(g.Output(), `at=denied value=1`+"\n") {
 		t.Errorf("the device first got %d, and the gateway says:\n%s", first, g.Output())
+	}
+}
+
+func TestBrokerThatHasStalledIsSentNoCommandToDeliverLate(t *testing.T) {
+	t.Parallel()
+	need(t, "mosquitto_pub")
+	g := newAlone(t)
+	b := startBroker(t, g.mesh.IP, "")
+	device, other := &subscriber{address: b.address, topic: "breaker"}, &subscriber{address: b.address, topic: "other"}
+	for _, s := range []*subscriber{device, other} {
+		subscribed := make(chan struct{})
+		go s.attend(t.Context(), func() { close(subscribed) })
+		<-subscribed
+	}
+	g.start(fmt.Sprintf("device.broker = { protocol = 'mqtt', address = %q }\n", b.address) + obeys("other", `device = "broker", at = "other"`) + obeys("shed", `device = "broker", at = "breaker"`))
+	g.order("other", time.Minute)
+	g.Await("order is unconfirmed")
+
+	b.Pause()
+	expires := g.order("shed", 3*time.Second).GetExpires().AsTime()
+	time.Sleep(time.Until(expires))
+	b.Signal(syscall.SIGCONT)
+	ip, port, _ := net.SplitHostPort(b.address)
+	harness.Start(t, nil, "mosquitto_pub", "-h", ip, "-p", port, "-q", "1", "-t", "breaker", "-m", "7").Want(0)
+	hosttest.Eventually(t, "a message", func() bool { return len(device.History()) > 0 })
+	if first := device.History()[0]; first.Value != 7 {
+		t.Errorf("the device got a command %v after its expiry", first.Arrived.Sub(expires))
 	}
 }
 

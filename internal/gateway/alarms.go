@@ -15,7 +15,7 @@ const (
 	mismatched = "mismatched"
 	// conflicting: another authority asked for something else, and the newer order stands.
 	conflicting = "conflicting"
-	// heldBack: a lockout or an operator's order bars it.
+	// heldBack: a lockout or an operator's order bars it, or it may lower an amount.
 	heldBack = "held_back"
 	// unconfirmed: the command was accepted, and nothing can show whether it took.
 	unconfirmed = "unconfirmed"
@@ -44,7 +44,7 @@ func (row *write) alarm(w *wanted) alarm {
 		a.conflict = w.Conflict
 	}
 	switch {
-	case w.Trouble != "" && (w.Stage == barred || (w.Stage == due && w.awaitsLockout)):
+	case w.Trouble != "" && (w.Stage == barred || (w.Stage == due && w.awaitsReading)):
 		a.kind = heldBack
 	case w.Stage == taken && w.Trouble != "":
 		a.kind = mismatched

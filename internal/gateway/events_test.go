@@ -146,3 +146,69 @@ func TestEventsOfTheLastReleaseOpenAndHoldNoOrderBack(t *testing.T) {
 		b.want(second, "a=1 b=1 topic=60", unconfirmed)
 	})
 }
+
+func TestProposalLowersNoAmountThatCannotBeRead(t *testing.T) {
+	onBench(t, shedTables, func(b *bench) {
+		b.automatic("shed", "60")
+		b.want(2*watchFor, "a=1 b=1 topic=60", "")
+		b.restart()
+		for range 2 {
+			b.automatic("shed", "30")
+			b.want(5*second, "a=1", heldBack)
+			time.Sleep(time.Minute)
+		}
+		b.automatic("shed", "60")
+		b.want(time.Minute, "a=1 b=1 topic=60", unconfirmed)
+		b.order("shed", "0")
+		b.want(time.Minute, "topic=0", unconfirmed)
+		b.automatic("shed", "30")
+		b.want(time.Minute, "a=1 topic=30", unconfirmed)
+	})
+	for shows, commands := range map[float64]string{60: "", 0: "amount=20"} {
+		onBench(t, strings.Replace(shedTables, `"topic"`, `"amount"`, 1), func(b *bench) {
+			b.automatic("shed", "60")
+			b.want(time.Minute, "a=1 amount=60 b=1", "")
+			b.with(func() { b.unreadable, b.values["amount"] = errSilent, shows })
+			b.automatic("shed", "20")
+			b.want(5*second, "", heldBack)
+			b.with(func() { b.unreadable = nil })
+			b.want(5*second, commands, "")
+		})
+	}
+}
+
+func TestNoLaterEventRestoresWhatAnOperatorHasShed(t *testing.T) {
+	for name, row := range map[string]string{
+		"a breaker":             `at = "b", when = "restore", value = 0`,
+		"an amount":             `at = "topic", when = "restore", value = 0`,
+		"a closing coil, apart": `at = "close", when = "restore", value = 1`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			onBench(t, strings.Replace(restoreTables, `at = "a", when = "restore", value = 0`, row, 1), func(b *bench) {
+				restored := func() (commands []string) {
+					time.Sleep(5 * second)
+					b.with(func() { b.commands = nil })
+					b.automatic("restore", "restore")
+					time.Sleep(time.Minute)
+					b.with(func() { commands = b.commands })
+					return commands
+				}
+				b.order("shed", "60")
+				for _, amount := range []string{"30", "30", "100"} {
+					time.Sleep(time.Minute)
+					b.restart()
+					b.automatic("shed", amount)
+					if commands := restored(); len(commands) > 0 {
+						t.Errorf("after an event of %s MW, a gateway's proposal wrote %v", amount, commands)
+					}
+				}
+				b.order("restore", "restore")
+				time.Sleep(time.Minute)
+				b.automatic("shed", "60")
+				if commands := restored(); len(commands) != 1 {
+					t.Errorf("once the operator had restored, the next restore wrote %v", commands)
+				}
+			})
+		})
+	}
+}

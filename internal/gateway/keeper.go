@@ -49,7 +49,7 @@ func (g *Gateway) wantedOf(o *output) (*wanted, *write) {
 		if row == nil || time.Now().After(e.Expires) {
 			return nil, nil
 		}
-		w = row.want(e.orderRef, nil, false)
+		w = row.want(e, e.orderRef, nil, false)
 		e.Outputs[o.key()] = w
 	}
 	if w.Released {
@@ -126,12 +126,9 @@ func (row *write) judge(w *wanted, shows field.Sample, looked bool) (write bool)
 	settled := shows.Err == nil && !shows.Taken.Before(w.tried.Add(row.within))
 	current := shows.Err == nil && (w.Stage == taken || shows.Taken.After(w.tried) || time.Since(w.tried) >= row.within)
 	switch {
-	case current && row.exceeded(w, shows.Value),
+	case current && row.lowers(w, shows.Value, row.shown),
 		current && shows.Value == row.shown(w.Value) && (w.Stage != due || w.refused || !inForce):
-		if w.Stage != barred || !w.ByHand || !automatic(w.ID) {
-			w.Stage = taken
-		}
-		w.Trouble = ""
+		w.Stage, w.Trouble = taken, ""
 		return false
 	case w.Stage == taken && shows.Err == nil:
 		w.Trouble = fmt.Sprintf("it had taken, and now reads %v", shows.Value)
@@ -139,6 +136,9 @@ func (row *write) judge(w *wanted, shows field.Sample, looked bool) (write bool)
 	case w.Stage == taken, w.Stage == barred:
 		return false
 	case w.Stage == due && w.refused && looked && shows.Err != nil && !w.writeOnly:
+		return false
+	case w.Stage == due && shows.Err != nil && w.Given != nil && row.lowers(w, *w.Given, func(value float64) float64 { return value }):
+		w.awaitsReading, w.Trouble = true, fmt.Sprintf("it would lower the %v that was written last, and nothing shows that to be gone", *w.Given)
 		return false
 	case w.Stage == due && !inForce:
 		w.Trouble = cmp.Or(w.Trouble, "it expired before it could be written")
@@ -155,19 +155,20 @@ func (row *write) judge(w *wanted, shows field.Sample, looked bool) (write bool)
 	return false
 }
 
-// exceeded reports whether the output shows more than an order that must not lower it.
-func (row *write) exceeded(w *wanted, value float64) bool {
-	want, nothing := row.shown(w.Value), row.shown(row.values[row.question.otherwise])
+// lowers reports whether a value is more than an order that must not lower it. unit converts what is written to the value's scale.
+func (row *write) lowers(w *wanted, value float64, unit func(float64) float64) bool {
+	want, nothing := unit(w.Value), unit(row.values[row.question.otherwise])
 	return w.RaiseOnly && (value-want)*(want-nothing) > 0
 }
 
 // unlocked reports whether the lockout lets the row be written. One that is set bars the order for good, so that clearing it moves nothing.
 func (row *write) unlocked(w *wanted) bool {
 	if row.lockout == nil {
+		w.awaitsReading = false
 		return true
 	}
 	value, err := row.lockout.read()
-	w.awaitsLockout = err != nil
+	w.awaitsReading = err != nil
 	if err != nil {
 		w.Trouble = "its lockout " + row.lockout.name + " cannot be read"
 	} else if value != 0 {
@@ -184,11 +185,12 @@ func (g *Gateway) send(ctx context.Context, row *write, w *wanted, command field
 		do()
 	}
 	var before stage
-	change(func() { before = w.Stage })
+	var given *float64
+	change(func() { before, given = w.Stage, w.Given })
 	command.Sending = func() (err error) {
 		change(func() {
 			if row.unlocked(w) {
-				w.Stage = sent
+				w.Stage, w.Given = sent, &command.Value
 			} else {
 				err = errors.New(w.Trouble)
 			}
@@ -201,7 +203,7 @@ func (g *Gateway) send(ctx context.Context, row *write, w *wanted, command field
 		if !untouched {
 			w.tried, w.refused = time.Now(), false
 		} else if w.Stage != barred {
-			w.Stage, w.refused = before, w.refused || errors.Is(err, field.ErrRefused)
+			w.Stage, w.Given, w.refused = before, given, w.refused || errors.Is(err, field.ErrRefused)
 		}
 		switch {
 		case err == nil && before == due:

@@ -47,6 +47,8 @@ type event struct {
 	Level  string    `json:"level"`
 	From   time.Time `json:"from"`
 	ByHand bool      `json:"byHand"`
+	// Manual is set from an operator's order to shed until an operator takes it back, across events. No gateway's proposal restores meanwhile.
+	Manual bool `json:"manual,omitempty"`
 	// Cleared is set once the condition has been false for long enough.
 	Cleared bool `json:"cleared"`
 	// Outputs outlasts the event: an output that a newer order does not write keeps its state.
@@ -76,7 +78,9 @@ type wanted struct {
 	Accepted int `json:"accepted,omitempty"`
 	// RaiseOnly is set if a greater amount that is in effect must stay.
 	RaiseOnly bool `json:"raiseOnly,omitempty"`
-	// ByHand is set if an operator asked for the value, so that no gateway's proposal restores it.
+	// Given is the last value that may have reached the output, under this order or an earlier one.
+	Given *float64 `json:"given,omitempty"`
+	// ByHand is set if an operator asked for the value.
 	ByHand bool `json:"byHand,omitempty"`
 	// Trouble says why the value is not known to be in effect. It is empty if nothing has gone wrong.
 	Trouble string `json:"trouble,omitempty"`
@@ -90,8 +94,8 @@ type wanted struct {
 	since, tried time.Time
 	// refused is set if the last write was, writeOnly if the device cannot read the output back, and lapsed once the expiry is logged.
 	refused, writeOnly, lapsed bool
-	// awaitsLockout is set while the lockout cannot be read.
-	awaitsLockout bool
+	// awaitsReading is set while the lockout cannot be read, or an amount that the order must not lower.
+	awaitsReading bool
 }
 
 func (l *ledger) load() error {

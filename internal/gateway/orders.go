@@ -101,7 +101,7 @@ func (g *Gateway) take(order orderRef) (stands bool) {
 		conflict := row != nil && before != nil && before.Value != row.values[order.Winner] && before.contends(order)
 		switch {
 		case stands && row != nil:
-			e.Outputs[o.key()] = row.want(order, before, followUp)
+			e.Outputs[o.key()] = row.want(e, order, before, followUp)
 		case before == nil, before.Released, before.Stage == taken, time.Now().After(before.Expires):
 		case stands && (!order.onlyAdds() || before.Question != q.name):
 			g.logOutput(slog.LevelInfo, "order is followed no further, since a newer one stands", o, before)
@@ -123,6 +123,9 @@ func (g *Gateway) take(order orderRef) (stands bool) {
 	}
 	if stands {
 		e.orderRef, e.Cleared = order, false
+	}
+	if stands && !automatic(order.ID) {
+		e.Manual = !q.restoring() && order.Winner != q.otherwise
 	}
 	if stands && (!followUp || q.depth(order.Winner) > q.depth(e.Level)) {
 		e.Level, e.From, e.ByHand = order.Winner, order.Opened, !automatic(order.ID)
@@ -147,21 +150,23 @@ func (r orderRef) contends(other orderRef) bool {
 
 // want returns an output's state under a new order. A follow-up is a gateway's proposal in an event that has had an order already:
 // it never takes back what that ordered, and it writes nothing again that has been done.
-func (w *write) want(order orderRef, before *wanted, followUp bool) *wanted {
+func (w *write) want(e *event, order orderRef, before *wanted, followUp bool) *wanted {
 	q, auto := w.question, automatic(order.ID)
 	next := &wanted{orderRef: order, Value: w.values[order.Winner], Stage: due, RaiseOnly: order.onlyAdds() && w.scale != 0, ByHand: !auto, since: time.Now()}
+	if auto && q.restoring() && e.Manual {
+		next.Stage, next.Trouble = barred, "an operator has shed, so only an operator restores"
+	}
 	if before == nil {
 		return next
 	}
+	next.Given = before.Given
 	same := before.Value == next.Value
 	next.ByHand = next.ByHand || (same && before.ByHand && !q.restoring())
 	if same {
 		next.Conflict, next.ConflictEnds = before.Conflict, before.ConflictEnds
 	}
 	switch {
-	case auto && q.restoring() && before.ByHand && !same:
-		next.Stage, next.ByHand, next.Trouble = barred, true, "an operator set this output, so only an operator restores it"
-	case !order.onlyAdds() || before.Question != q.name || before.Released:
+	case next.Stage == barred, !order.onlyAdds() || before.Question != q.name || before.Released:
 	case !same && q.depth(order.Winner) < q.depth(before.Winner) && (followUp || !order.Opened.After(before.Expires)):
 		return before
 	case !followUp || !same:

@@ -27,6 +27,9 @@ const (
 
 var readFunctions = map[string]byte{coil: 1, discrete: 2, holding: 3, input: 4}
 
+// errEcho comes from a device that confirms a read as it would a write. It may act on one too, so such an output is not polled.
+var errEcho = fmt.Errorf("%w: the device answers a read as if it were a command", field.ErrWriteOnly)
+
 // exception is a device's answer that it has not done, or not yet done, what it was asked.
 type exception byte
 
@@ -105,11 +108,15 @@ func (c *client) Output(at field.Address) (field.Output, error) {
 	if unit == 0 || unit == anyUnit {
 		unit = defaultUnit
 	}
-	silent, plural := false, r.words > 1
+	silent, plural, echoes := false, r.words > 1, false
 	return field.Output{
 		At: r.String(), Cells: r.cells(fmt.Sprint("unit ", unit, " at ", c.link.name)), Held: r.held,
 		Read: func(ctx context.Context) (float64, error) {
+			if echoes {
+				return 0, errEcho
+			}
 			sample := c.read(ctx, r, &silent)
+			echoes = errors.Is(sample.Err, errEcho)
 			return sample.Value, sample.Err
 		},
 		Write: func(ctx context.Context, command field.Command) error {
@@ -157,6 +164,8 @@ func (c *client) read(ctx context.Context, r register, silent *bool) field.Sampl
 	switch {
 	case err != nil:
 		return field.Sample{Err: err}
+	case bytes.Equal(reply, r.readRequest()):
+		return field.Sample{Err: errEcho}
 	case len(reply) != 2+size || reply[0] != function || int(reply[1]) != size:
 		return field.Sample{Err: fmt.Errorf("the device answers a read with % x", reply)}
 	case r.isBit():

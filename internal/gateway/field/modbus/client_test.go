@@ -169,6 +169,22 @@ func TestFailedWriteSaysWhetherItCanHaveTaken(t *testing.T) {
 	}
 }
 
+func TestDeviceThatTakesAReadForACommandIsNotPolled(t *testing.T) {
+	r := newRig(t, patient)
+	out := r.coil(3)
+	r.run()
+	var reads atomic.Int32
+	r.Answer(func(q *rtu.Request) {
+		reads.Add(1)
+		q.Reply(pack([]byte{q.Function}, q.Address, 1)...)
+	})
+	for range 3 {
+		if _, err := out.Read(t.Context()); !errors.Is(err, field.ErrWriteOnly) || reads.Load() != 1 {
+			t.Fatalf("after %d reads: %v", reads.Load(), err)
+		}
+	}
+}
+
 func TestCommandGoesAheadOfPollsAndSilentRegistersStarveNoOther(t *testing.T) {
 	r := newRig(t, field.Settings{Timeout: duration("200ms"), Poll: duration("1ms")})
 	const silent = 8

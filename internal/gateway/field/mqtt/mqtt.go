@@ -92,6 +92,11 @@ func (b *broker) publish(ctx context.Context, topic string, c field.Command, asJ
 	if s == nil || err != nil {
 		return field.NotSent(cmp.Or(err, *b.lost.Load()))
 	}
+	if c.Order != "" {
+		if err := b.probe(ctx, s); err != nil {
+			return field.NotSent(err)
+		}
+	}
 	left, err := c.Begin(ctx)
 	if err != nil {
 		return err
@@ -124,6 +129,19 @@ func (b *broker) publish(ctx context.Context, topic string, c field.Command, asJ
 		return fmt.Errorf("%w by the broker: no device subscribes to the topic", field.ErrRefused)
 	}
 	return nil
+}
+
+// probe has the broker answer something. One that has stalled would find a command in its socket
+// when it wakes, even after a reset, and count its life from then. The library offers no ping.
+func (b *broker) probe(ctx context.Context, s *session) error {
+	answer, err := s.Unsubscribe(ctx, &paho.Unsubscribe{Topics: []string{s.ClientID()}})
+	if answer != nil {
+		return nil
+	}
+	if ctx.Err() == nil {
+		b.end(s)
+	}
+	return fmt.Errorf("the broker does not answer: %w", err)
 }
 
 // end drops a connection, with all that it has not delivered.
