@@ -162,6 +162,10 @@ func (l *Log) Wants(slot uint64) bool { return slot >= l.keepsFrom() && !l.Decid
 // Keep stores a verified record. rival is the other motion that this host opened or followed in the slot, or nil.
 // It needs no sync: a quorum holds the lock, from which closers would reach the record again.
 func (l *Log) Keep(record *tally.Record, rival *tally.Motion) Result {
+	if record.Slot.Number < l.marks.shown { // The operator's archive was compared only with what this host held then.
+		l.marks.shown = record.Slot.Number
+		l.storeMarks()
+	}
 	o := &outcome{record, l.env.Wall(), rival}
 	l.env.Disk.Put(outcomeTable, l.key(record.Slot.Number), l.encode(o))
 	l.packSoon(record.Slot.Number / blockSlots)

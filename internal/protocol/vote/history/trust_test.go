@@ -291,3 +291,25 @@ func TestSlotThatCannotCloseHoldsUpNoPruning(t *testing.T) {
 		w.wantHolders(later)
 	})
 }
+
+// The operator's archive began after the archivers had taken the first tally off the voters, so it lacks that one.
+func TestOperatorsWordCoversNothingThatAHostCopiesAfterwards(t *testing.T) {
+	w := newWorld(t, withArchivers())
+	old := w.save()
+	w.age()
+	w.wantHolders(old, 4, 5)
+	later := w.save()
+	w.Run(period)
+	w.prune(later+1, 0, 1, 2, 3)
+	name := func(archivers ...manifest.HostID) {
+		w.amend(func(b *manifest.Body) { b.Issued, b.Archivers = b.Issued.Add(w.Hosts[0].ClockError), archivers })
+		w.Run(10 * time.Minute)
+	}
+	name(0, 1)
+	w.wantHolders(old, 0, 1)
+	name()
+	w.wantHolders(old, 0, 1)
+	w.prune(later+1, 0, 1)
+	w.Run(time.Minute)
+	w.wantHolders(old)
+}
