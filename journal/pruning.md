@@ -29,7 +29,7 @@ which read as archived. A mark now ends at an outcome, whose motion says that th
 | A voter signs for archivers | two receipts, and its own steady clock, open slots and tallies in force | two lying archivers get a mark over expired rounds that are a day old |
 | A voter signs for its operator | the archive that it was shown | a stolen credential is one voter |
 | A host deletes, with archivers | a quorum's synced mark, and two present archivers' word for each batch, under the same manifest | one liar or one lost disk leaves one copy. Two liars lose the round, unless there is an archive |
-| A host deletes, without | that mark, and its own operator's archive | only that host's copy goes |
+| A host deletes, without | that mark, and its own operator's archive | only that host's copy goes. The word covers only what the host held when it was given |
 | Pruning passes an open slot | the manifest, the proofs, and the next term's certified start | none of these is one host's word |
 
 ## One host's own copies

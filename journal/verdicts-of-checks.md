@@ -18,6 +18,9 @@ that a peer chose; it now only hides the later ones. The one check that can stil
 A second way to the same fault turned up on reading: the error of a damaged file was wrapped, and "unknown manifest" inside it would have
 read as "this evidence names a manifest that its voucher lacked", which is false. The cause is now kept as text only.
 
+A release can turn a verdict round too. Version 2 cannot read a ballot with a silent seat, so it calls a proof of its forgery false, and vouches for that.
+Once version 3 read such ballots, that vouch convicted its honest signer. Exempting those vouches would have let the liar go. So the ballots have a kind of their own, which version 2 cannot judge.
+
 ## What damage in the simulator found
 
 The guess was that proofs were the only place where this mattered. With unreadable manifests in the schedules, 2 of the first 1,200 panicked, in

@@ -22,6 +22,8 @@ const (
 	ProofFalseVouch
 	ProofEarlyVote
 	ProofForgedBundle
+	// ProofForgedSilentVote is ProofForgedVote for a ballot with a silent seat.
+	ProofForgedSilentVote
 )
 
 // MaxEvidence is the size of the largest evidence that can be true.
@@ -37,7 +39,8 @@ type Finding struct {
 }
 
 // ProofCheck judges one kind of evidence. Hosts stake their own standing on Valid and on Invalid, so
-// neither a later manifest nor the state of the judge's disk may turn one into the other. It may run beside the loop.
+// neither a later manifest, a later release nor the state of the judge's disk may turn one into the other:
+// evidence that a release found Invalid needs a new kind to become Valid. It may run beside the loop.
 type ProofCheck func(chain *manifest.Chain, evidence []byte) Verdict
 
 // Proof is evidence of an offence, in the format of the package that checks its kind.

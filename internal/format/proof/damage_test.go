@@ -37,8 +37,10 @@ func offences(t *testing.T, chain *manifest.Chain, culprit, neighbour signing.Au
 	}
 	seatless := &tally.Ballot{Slot: slot}
 	seatless.Sign(culprit.Sign)
+	silent := &tally.Ballot{Slot: slot, Sums: []tally.Sum{{Choice: tally.Silent, Seats: wire.Bits{1}}}}
+	silent.Sign(culprit.Sign)
 	start := culprit.Sign(incarnation.PurposeAnnouncement, incarnation.AnnouncementBody(sim.Epoch, core.Incarnation{}, keys.SealKey{}))
-	proofs = append(proofs, tally.Forgery(&seatless.Statement), incarnation.EarlyVote(&start, &seatless.Statement))
+	proofs = append(proofs, tally.Forgery(&seatless.Statement), tally.Forgery(&silent.Statement), incarnation.EarlyVote(&start, &seatless.Statement))
 
 	builder := func(author signing.Author) *block.Builder {
 		return block.NewBuilder(func() signing.Author { return author }, block.NewGroupMACs(func() signing.Author { return author }))

@@ -19,6 +19,7 @@ var kinds = map[blame.ProofKind]struct {
 	blame.ProofConflictingMotions: {"conflicting-motions", tally.CheckConflictingMotions},
 	blame.ProofConflictingTallies: {"conflicting-tallies", tally.CheckConflictingTallies},
 	blame.ProofForgedVote:         {"forged-vote", tally.CheckForgedVote},
+	blame.ProofForgedSilentVote:   {"forged-vote", tally.CheckForgedSilentVote},
 	blame.ProofForgedRelay:        {"forged-relay", block.CheckForgedRelay},
 	blame.ProofForkedLog:          {"forked-log", block.CheckForkedLog},
 	blame.ProofBrokenLog:          {"broken-log", block.CheckBrokenLog},

@@ -48,7 +48,7 @@ func NeedsPairing(p blame.Proof) bool {
 		f, _ := readRefutation(p.Evidence) // A malformed one is soon judged.
 		p = f.fact
 	}
-	return p.Kind == blame.ProofForgedVote
+	return p.Kind == blame.ProofForgedVote || p.Kind == blame.ProofForgedSilentVote
 }
 
 // Explain puts a finding of Verify into plain words.

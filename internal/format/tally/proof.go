@@ -99,12 +99,29 @@ func accused(chain *manifest.Chain, s *signing.Statement) (culprit keys.Public, 
 
 // Forgery returns the proof that a ballot or a signed share makes, if it is forged.
 func Forgery(s *signing.Statement) blame.Proof {
-	return blame.Proof{Kind: blame.ProofForgedVote, Evidence: s.Encode()}
+	p := blame.Proof{Kind: blame.ProofForgedVote, Evidence: s.Encode()}
+	if hasSilentSeat(p.Evidence) {
+		p.Kind = blame.ProofForgedSilentVote
+	}
+	return p
+}
+
+func hasSilentSeat(statement []byte) bool {
+	b, err := Decode(statement, ReadBallot)
+	return err == nil && len(b.Sums) > 0 && b.Sums[0].Choice == Silent
 }
 
 // CheckForgedVote checks a proof that a host signed a ballot for seats that are
 // not its own, or a ballot or signed share with a signature share that is wrong.
 func CheckForgedVote(chain *manifest.Chain, evidence []byte) blame.Verdict {
+	if hasSilentSeat(evidence) { // Hosts of format version 2 could not read such a ballot, and may have vouched that the proof is false.
+		return blame.Refuted(invalid("a ballot with a silent seat needs a proof of another kind"))
+	}
+	return CheckForgedSilentVote(chain, evidence)
+}
+
+// CheckForgedSilentVote is CheckForgedVote, and takes ballots with silent seats too.
+func CheckForgedSilentVote(chain *manifest.Chain, evidence []byte) blame.Verdict {
 	s, err := signing.DecodeStatement(evidence, "")
 	if err != nil {
 		return blame.Refuted(err)
