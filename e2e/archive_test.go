@@ -216,12 +216,13 @@ func TestArchiveGoesPastASlotThatCannotClose(t *testing.T) {
 	body.Authorities[0].Period, body.Authorities[0].Deadline = 100*time.Millisecond, 3*time.Second
 	a := &archived{Mesh: hosttest.Start(t, body), folder: filepath.Join(t.TempDir(), "archive")}
 	a.AwaitReady("a", "b", "c", "d")
-	hosttest.KeepVoting(t, a.Agent("a"), a.Agent("b"))
+	proposer, reader := a.Agent("a"), a.Agent("b")
+	hosttest.KeepVoting(t, proposer, reader)
 	a.Stop("c")
 	a.Stop("d")
-	open := tooltest.Must(a.Agent("a").Propose(hosttest.Context(t), &client.Proposal{Authority: "main", Id: "open", Options: []string{"shed", "hold"}}))
+	open := tooltest.Must(proposer.Propose(hosttest.Context(t), &client.Proposal{Authority: "main", Id: "open", Options: []string{"shed", "hold"}}))
 	hosttest.Eventually(t, "the slot to be overdue", func() bool {
-		result, _ := a.Agent("b").Result(hosttest.Context(t), "main", open.GetSlot())
+		result, _ := reader.Result(hosttest.Context(t), "main", open.GetSlot())
 		return result.GetState() == client.Overdue
 	})
 	a.Start("c")
@@ -229,7 +230,7 @@ func TestArchiveGoesPastASlotThatCannotClose(t *testing.T) {
 	a.AwaitReady("c")
 	hosttest.Eventually(t, "the new term to save a round", func() bool {
 		later := &client.Proposal{Authority: "main", Id: "later", Options: []string{"shed", "hold"}, ValidForMs: 1}
-		result, _ := a.Agent("a").Decide(hosttest.Context(t), later)
+		result, _ := proposer.Decide(hosttest.Context(t), later)
 		return result.GetState() == client.Saved
 	})
 	var said string
