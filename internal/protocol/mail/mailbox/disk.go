@@ -27,9 +27,6 @@ var PayloadTables = []core.Table{tableOutRuns, tableInRuns}
 
 var lifeKey = []byte{0}
 
-// clockStep is how far a wall clock may seem to have gone back over a restart, and still be believed.
-const clockStep = time.Second
-
 func (m *Mailbox) write(outRuns []*outRun, inRuns []*inRun) {
 	u, disk := &m.unsaved, m.env.Disk
 	for _, r := range outRuns {
@@ -111,13 +108,10 @@ func (m *Mailbox) putDeadline(w *wire.Writer, deadline time.Duration) {
 	putMillis(w, left)
 }
 
-// readDeadline also returns it by the wall clock, if that has gone back since.
+// readDeadline also returns it by the wall clock, for another host to judge: this one's may have stood still.
 func (m *Mailbox) readDeadline(r *wire.Reader) (deadline time.Duration, expires int64) {
 	expires, left := r.Int(), readMillis(r)
 	leftByWall := time.UnixMilli(expires).Sub(m.env.Wall())
-	if leftByWall <= left+clockStep {
-		expires = 0
-	}
 	return m.env.Now() + min(max(leftByWall, 0), left), expires
 }
 
@@ -327,8 +321,9 @@ func (m *Mailbox) restoreOutRun(key, r *wire.Reader) bool {
 			stored.trim(o.last)
 		}
 	}
-	if stored.last() <= s.acknowledged {
-		stored.expires = 0 // The receiver's host has a deadline of its own for it.
+	// The receiver's host has a deadline of its own for it, or this process took it, and so has not been down since.
+	if stored.last() <= s.acknowledged || m.env.Replaces > 0 && stored.life&incarnationMask == m.env.Replaces {
+		stored.expires = 0
 	}
 	m.enqueue(s, &outRun{run: stored, synced: true})
 	return true

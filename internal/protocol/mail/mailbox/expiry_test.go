@@ -89,3 +89,22 @@ func TestFlowWhosePathSlowsDownWaitsForNoFurtherRoundTrip(t *testing.T) {
 		t.Error("the message has not been delivered")
 	}
 }
+
+// A machine with no battery for its clock goes on from the time at which it stopped.
+func TestClockThatStoodStillWhileTheSenderWasDownRevivesNothing(t *testing.T) {
+	mesh := newCrowd()
+	a, c := mesh.Host("a"), mesh.Host("c")
+	mesh.Partition(a.ID)
+	if err := post(a, toHere(1), 1, "open", 20*time.Second); err != nil {
+		t.Fatal(err)
+	}
+	mesh.Run(time.Second)
+	a.Crash()
+	mesh.Heal()
+	mesh.Run(10 * time.Minute)
+	a.ClockError = -10 * time.Minute
+	a.Start()
+	r := read(mesh, c, here)
+	mesh.Run(15 * time.Second)
+	r.want(t, "gap")
+}

@@ -77,8 +77,8 @@ type run struct {
 	prompt, lone bool
 	// mayRepeat says that its receiver may have had it before.
 	mayRepeat bool
-	// expires is the deadline in Unix milliseconds, set only for a run from a disk that seems to come from the future.
-	// The disk may be old and the run long expired, so the receiver's clock judges it too.
+	// expires is the deadline in Unix milliseconds, set only for a run from the disk.
+	// Nothing here shows how long ago that was written, so the receiver's clock judges it too.
 	expires int64
 }
 
