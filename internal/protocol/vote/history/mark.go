@@ -129,22 +129,26 @@ func (m *marks) held() (held []*Mark) {
 func (l *Log) loadMarks() {
 	m := &l.marks
 	m.receipts = map[core.HostID]uint64{}
-	m.taken.below, _ = l.getNumber(stateTable, l.key(rowFloor))
+	floor, hasFloor := l.getNumber(stateTable, l.key(rowFloor))
+	terms, err := tally.Decode(l.env.Disk.Get(stateTable, l.key(rowMarkTerms)), func(r *wire.Reader) [2]uint64 { return [...]uint64{r.Uint(), r.Uint()} })
+	m.taken, m.hearsay.term = rank{terms[0], floor}, terms[1]
 	r := wire.NewReader(l.env.Disk.Get(stateTable, l.key(rowMarks)))
 	deletable, dropped, hearsay, shown, held := r.Uint(), r.Uint(), r.Uint(), r.Uint(), readMarks(r)
-	if r.Finish() != nil { // Format version 1 had no marks.
-		m.shown, m.dropped = m.taken.below, m.taken.below
+	if r.Finish() != nil {
+		if err != nil && len(l.numbers(stateTable, Span{rowMarks, rowMarks + 1}, 1)) == 0 { // Format version 1 had no marks. A damaged row has a key.
+			m.shown, m.dropped = floor, floor
+		}
 		return
 	}
 	m.deletable, m.dropped, m.hearsay.below, m.shown = deletable, dropped, hearsay, shown
+	if !hasFloor { // The marks must be news when peers show them again.
+		return
+	}
 	for _, mark := range held {
 		m.best[mark.Stage] = mark
-		if mark.Slot.Number == m.taken.below { // Format version 2 has no rowMarkTerms.
+		if err != nil && mark.Slot.Number == floor { // Format version 2 has no rowMarkTerms.
 			m.taken = mark.rank()
 		}
-	}
-	if terms, err := tally.Decode(l.env.Disk.Get(stateTable, l.key(rowMarkTerms)), func(r *wire.Reader) [2]uint64 { return [...]uint64{r.Uint(), r.Uint()} }); err == nil {
-		m.taken.term, m.hearsay.term = terms[0], terms[1]
 	}
 }
 
