@@ -40,11 +40,11 @@ func (w *world) choose(m *tally.Motion) int {
 // vote gives a host agents on the plain API: a vote names its slot and not its motion, and may come after
 // its host has restarted. They choose afresh each time that they are asked, so a host that asks twice gets two answers.
 func (w *world) vote(n *node.Node) {
-	clockAtStart := w.Hosts[n.Env.Self].ClockError
+	clockAtStart, jumpsAtStart := w.Hosts[n.Env.Self].ClockError, w.outcomes.clockJumps[n.Env.Self]
 	n.Rounds.Motions.Watch(func(open round.Open) {
 		host, slot := n.Env.Self, open.Motion.Slot
 		w.ledger.checkShown(host, open.Motion)
-		if w.Hosts[host].ClockError == clockAtStart {
+		if w.Hosts[host].ClockError == clockAtStart && w.outcomes.clockJumps[host] == jumpsAtStart {
 			w.outcomes.noteTimeToVote(n.Env, open.Motion)
 		}
 		w.ambush(host)

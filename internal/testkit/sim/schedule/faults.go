@@ -226,6 +226,7 @@ func (w *world) setClocks(hosts []*sim.Host, by time.Duration) {
 			w.tell("host %d's clock is off by %v", h.ID, by)
 			w.count("clock jumps")
 			h.ClockError = by
+			w.outcomes.clockJumps[h.ID]++
 			w.undo(func() {
 				w.tell("host %d's clock is right", h.ID)
 				h.ClockError = w.rightClock()

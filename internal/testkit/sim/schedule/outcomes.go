@@ -22,6 +22,8 @@ type outcomes struct {
 	cast map[vote]int
 	// timeToVote holds until when each host must wait for the agents that it has shown a motion.
 	timeToVote map[told]time.Duration
+	// clockJumps counts each host's. Its wall clock tells the time left only if it has had none since it started.
+	clockJumps map[core.HostID]int
 	// decided holds each slot's outcome, from when an attacker could first make a record of it.
 	decided map[place]*tally.Value
 	// ceded holds the slots that a term has left to the next.
@@ -45,7 +47,8 @@ type vote struct {
 
 func newOutcomes(w *world) *outcomes {
 	return &outcomes{
-		w: w, cast: map[vote]int{}, timeToVote: map[told]time.Duration{}, decided: map[place]*tally.Value{}, ceded: map[tally.Slot]bool{},
+		w: w, cast: map[vote]int{}, timeToVote: map[told]time.Duration{}, clockJumps: map[core.HostID]int{},
+		decided: map[place]*tally.Value{}, ceded: map[tally.Slot]bool{},
 		toldSaved: map[told]bool{}, failed: map[keys.Hash]core.HostID{}, empty: map[place]core.HostID{},
 	}
 }
