@@ -3,6 +3,7 @@ package mailbox
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -174,9 +175,17 @@ func (m *Mailbox) restore() {
 	m.scan(tableInStreams, m.restoreInStream)
 	oldStreams, oldRows := m.readOldStreams()
 	m.scan(tableOutRuns, m.restoreOutRun)
-	m.scan(tableInRuns, m.restoreInRun)
+	// Nothing shows whose run a damaged row was. So the inbox goes back to before it, as on an old disk, and senders' hosts refill it in order.
+	damaged := uint64(math.MaxUint64)
+	m.scan(tableInRuns, func(key, r *wire.Reader) bool {
+		if id := *key; damaged == math.MaxUint64 && !m.restoreInRun(key, r) {
+			damaged = id.Fixed64()
+		}
+		return damaged == math.MaxUint64
+	})
 	for _, lane := range m.in.list {
 		for _, s := range lane.streams {
+			s.runs = slices.DeleteFunc(s.runs, func(r *inRun) bool { return r.place > damaged })
 			m.arrange(s)
 		}
 	}
