@@ -13,6 +13,12 @@ import (
 // A new epoch makes both hosts send all their unfinished messages again, so neither can order many.
 const epochBurst, epochInterval = 3, time.Second
 
+// Messages with up to urgentLifetime to live cannot afford a tick at each step, if hosts are short of time.
+const urgentLifetime = 2 * time.Second
+
+// localSegment is how much the channel of a host to itself carries at a time.
+const localSegment = 2 << 20
+
 // Channel is the stream of records to and from one host.
 type Channel struct {
 	// Host is the other end.
@@ -31,8 +37,6 @@ type Channel struct {
 
 	in  receiver
 	out sender
-	// gathered ends a wait for more records. It is nil until the first.
-	gathered *core.Alarm
 }
 
 // Wake has the channel send, after this batch of events, what its End has and any acknowledgement owed.
@@ -43,20 +47,8 @@ func (c *Channel) Wake() {
 	}
 }
 
-// Hurry has the relay pass on at once what the channel sends after this batch of events, unless the host is behind.
-func (c *Channel) Hurry() {
-	if env := c.set.env; env.Overload() == 0 {
-		env.Hurry.Fire()
-	}
-}
-
-// hurryIfUrgent does so all the same for messages that cannot afford the relay's wait, which knows nothing of their expiry.
-func (c *Channel) hurryIfUrgent() {
-	env := c.set.env
-	if 2*Hold(env, c.end.Lifetime()) < env.Overload() {
-		env.Hurry.Fire()
-	}
-}
+// Hurry has the relay pass on at once what the channel sends after this batch of events.
+func (c *Channel) Hurry() { c.set.env.Hurry.Fire() }
 
 // Life returns the number of the incarnation at the other end.
 func (c *Channel) Life() uint64 {
@@ -94,7 +86,8 @@ func (c *Channel) open() bool {
 func (c *Channel) begin(epoch uint64) {
 	// The other host's announcement is the first thing to echo: a packet 0, which left no earlier than its clock began.
 	announced := c.set.env.Presence.AnnouncedAt(c.Host)
-	c.epoch, c.in, c.out = epoch, receiver{skew: announced, cameAt: announced}, sender{window: newWindow()}
+	c.epoch, c.in, c.out = epoch, receiver{echoes: []*echo{{skew: announced, cameAt: announced}}}, sender{}
+	c.out.mendedAt = c.set.env.Now()
 	c.end.Reset()
 	c.Wake()
 }
@@ -103,14 +96,14 @@ func (c *Channel) begin(epoch uint64) {
 // lost record would read as a gap. The End then sends again, as it does after a restart.
 func (c *Channel) fail(reason error) {
 	env, epoch := c.set.env, c.epoch
-	c.in.failed, c.in.partial = true, nil
+	c.in.failed = true
 	env.Log.Warn("starting a channel again after a bad mail record", "host", env.Manifest().Hosts[c.Host].Name, "error", reason)
 	wait := c.epochs.Wait(env.Now(), epochInterval, epochBurst)
 	c.epochs.Spend(env.Now(), epochInterval)
 	env.After(wait, func() {
 		if c.in.failed && c.epoch == epoch {
 			c.begin(epoch + 1)
-			c.out.unsent = []byte{0} // An empty record is repeated until the other host has the news.
+			c.out.prod = true
 		}
 	})
 }
@@ -140,14 +133,17 @@ func (c *Channel) flush() {
 	if c.Host != c.set.env.Self {
 		if c.open() {
 			c.transmit(c.set.env.Now())
-			c.hurryIfUrgent()
+			if c.urgent() {
+				c.Hurry()
+			}
 		}
 		return
 	}
 	var records wire.Writer
-	c.end.Fill(&records, MaxRecord)
+	c.end.Fill(&records, localSegment)
 	if len(records) > 0 {
-		c.consume(segment{data: records})
+		c.out.base++
+		c.consume(records)
 		c.Wake()
 	}
 }

@@ -25,16 +25,16 @@ type clock struct {
 	// While asking, records wait for the echo of a packet above askedAt.
 	asking  bool
 	askedAt uint64
-	waiting []segment // at most maxFlight
+	waiting [][]byte // at most maxFlight
 }
 
 // Local converts a reading of the other host's Loop.Now to ours. The result is never late, and depends on
 // no wall clock. It is early by about the time that packets take on their way to that host.
 func (c *Channel) Local(theirs time.Duration) time.Duration { return theirs + c.in.clock.least }
 
-// echoTime is the least that the other host's clock can read. Drift counts in whole milliseconds, so that it adds nothing to a round trip.
-func (r *receiver) echoTime(now time.Duration) time.Duration {
-	return now - r.skew - ((now - r.cameAt) / driftShare).Truncate(time.Millisecond)
+// time is the least that the other host's clock can read. Drift counts in whole milliseconds, so that it adds nothing to a round trip.
+func (e *echo) time(now time.Duration) time.Duration {
+	return now - e.skew - ((now - e.cameAt) / driftShare).Truncate(time.Millisecond)
 }
 
 // readClock takes a packet's times, and hands over the records that have waited for them.
@@ -66,18 +66,11 @@ func (c *Channel) readClock(p *packet, now time.Duration) {
 	}
 }
 
-// askTime gives the other host a segment to echo, if none is on its way: an empty record.
-func (c *Channel) askTime() {
-	if out := &c.out; c.in.clock.asking && len(out.flight)+len(out.unsent) == 0 {
-		out.unsent = []byte{0}
-	}
-}
-
 // consumeOnTime keeps a segment back for as long as its deadlines cannot be read.
-func (c *Channel) consumeOnTime(s segment) {
+func (c *Channel) consumeOnTime(data []byte) {
 	if k := &c.in.clock; k.asking {
-		k.waiting = append(k.waiting, segment{data: bytes.Clone(s.data), open: s.open})
+		k.waiting = append(k.waiting, bytes.Clone(data))
 	} else {
-		c.consume(s)
+		c.consume(data)
 	}
 }

@@ -9,9 +9,9 @@ import (
 func TestClocksThatDriftApartPutOffNoDeadline(t *testing.T) {
 	const day, gain = 24 * time.Hour, 24 * time.Hour / 20_000
 	var c Channel
-	theirs := receiver{cameAt: time.Second} // Both clocks read 1 s when it last heard from this host.
-	c.readClock(&packet{sent: time.Second, echoSerial: 1, echoTime: theirs.echoTime(time.Second)}, time.Second)
-	c.readClock(&packet{sent: day + gain, echoSerial: 1, echoTime: theirs.echoTime(day + gain)}, day+time.Minute)
+	theirs := echo{cameAt: time.Second} // Both clocks read 1 s when it last heard from this host.
+	c.readClock(&packet{sent: time.Second, echoSerial: 1, echoTime: theirs.time(time.Second)}, time.Second)
+	c.readClock(&packet{sent: day + gain, echoSerial: 1, echoTime: theirs.time(day + gain)}, day+time.Minute)
 	if sent := c.Local(day + gain); sent > day || sent < day-2*gain {
 		t.Errorf("a packet that left at %v is taken to have left at %v", day, sent)
 	}

@@ -16,7 +16,7 @@ import (
 
 const (
 	// formatVersion goes into the keys, so that hosts of different formats cannot misread each other.
-	formatVersion = 3
+	formatVersion = 4
 	purposeKey    = keys.Purpose("mail key")
 
 	// maxSegment takes 22 ms on a link of 3 Mbit/s, which is all that a vote can be kept waiting by it.
@@ -27,8 +27,6 @@ const (
 	serialSize, nonceSize = 8, 12
 	// maxHeader is room for the fields before the segments, unless their numbers are absurd.
 	maxHeader = 48
-	// segmentOverhead is what a segment adds to a packet, at most.
-	segmentOverhead = 3
 	// maxMicros keeps sums of a peer's times from overflowing.
 	maxMicros = 1 << 50
 )
@@ -40,22 +38,24 @@ const (
 	// askLater lets the acknowledgement wait for up to MaxAckDelay, and askNow does not.
 	askLater ask = iota
 	askNow
-	// askEach marks a trial or a probe: every routed copy gets its own answer, back along its path.
+	// askEach marks a question: every routed copy gets its own answer, back along its path.
 	askEach
+	// askLazily lets it wait for lazyAckDelay.
+	askLazily
 	asks
 )
 
-// way says how the packet that is echoed had come.
-type way uint8
+// echoWay says how the packet that is echoed had come.
+type echoWay uint8
 
 const (
 	// byItsPath is the one path that it was sent on.
-	byItsPath way = iota
+	byItsPath echoWay = iota
 	// byAnyWay says nothing of a path: it was flooded, or may have had copies.
 	byAnyWay
 	// byThisPath is the reverse of the answer's own.
 	byThisPath
-	ways
+	echoWays
 )
 
 // packet is what one sealed payload holds.
@@ -70,29 +70,21 @@ type packet struct {
 	// since it came: so its receiver learns the round trip without the wait for the answer.
 	echoSerial uint64
 	echoTime   time.Duration
-	echoWay    way
+	echoWay    echoWay
 	// The sender has all segments below next, and segment next+1+i if bit i of ahead is set.
 	next, ahead uint64
 	// segments are numbered from first. A bare acknowledgement has none.
 	first    uint64
 	segments []segment
-	// padding makes a probe as large as the packet that it stands in for.
-	padding int
 }
 
-// segment is a piece of the stream.
+// segment is some whole records.
 type segment struct {
 	data []byte // empty once acknowledged
-	// open says that it ends within a record. A receiver that thinks otherwise has lost its place.
-	open bool
-	// serial is the packet that last carried it, or 0 if it is lost and waits to be sent again.
-	serial uint64
-	sentAt time.Duration
-}
-
-// roundTrip is that of the packet which p echoes.
-func (p *packet) roundTrip(now time.Duration) time.Duration {
-	return min(max(now-p.echoTime, time.Microsecond), maxTimeout)
+	// way is that of the packet which last carried it, or nil if it waits to be sent.
+	way              *way
+	serial           uint64
+	sentAt, patience time.Duration
 }
 
 // identity is one end of a channel.
@@ -122,9 +114,9 @@ func deriveKey(secret, network keys.Hash, from, to identity) (cipher.AEAD, error
 
 // seal returns the packet's bytes.
 func (p *packet) seal(key cipher.AEAD) []byte {
-	size := nonceSize + maxHeader + p.padding + key.Overhead()
+	size := nonceSize + maxHeader + key.Overhead()
 	for _, s := range p.segments {
-		size += len(s.data) + segmentOverhead
+		size += len(s.data) + binary.MaxVarintLen16
 	}
 	// The nonce ends with the serial, with which the packet begins. So all is written once, and sealed in place.
 	w := make(wire.Writer, nonceSize-serialSize, size)
@@ -140,10 +132,8 @@ func (p *packet) seal(key cipher.AEAD) []byte {
 	w.Uint(p.first)
 	w.Count(len(p.segments))
 	for _, s := range p.segments {
-		w.Bool(s.open)
 		w.Bytes(s.data)
 	}
-	w = append(w, make([]byte, p.padding)...)
 	return key.Seal(w[:nonceSize], w[:nonceSize], w[nonceSize:], nil)[nonceSize-serialSize:]
 }
 
@@ -168,12 +158,12 @@ func (o *opener) open(key cipher.AEAD, sealed []byte) (p packet, err error) {
 	o.plain, o.segments = both, o.segments[:0]
 	r := wire.NewReader(both[len(nonce):])
 	p.ask, p.epoch, p.sent = ask(r.Below(int(asks))), r.Uint(), readMicros(r)
-	p.echoSerial, p.echoTime, p.echoWay = r.Uint(), readMicros(r), way(r.Below(int(ways)))
+	p.echoSerial, p.echoTime, p.echoWay = r.Uint(), readMicros(r), echoWay(r.Below(int(echoWays)))
 	p.next, p.ahead, p.first = r.Uint(), r.Uint(), r.Uint()
 	for range r.Count(maxFlight) {
-		o.segments = append(o.segments, segment{open: r.Bool(), data: r.Bytes(maxSegment)})
+		o.segments = append(o.segments, segment{data: r.Bytes(2 * maxSegment)})
 	}
-	p.segments, p.padding = o.segments, len(r.Rest())
+	p.segments = o.segments
 	return p, r.Finish()
 }
 

@@ -16,7 +16,7 @@ func TestPacketMatchesItsPageAndOpensUnderOneKeyOnly(t *testing.T) {
 	secret, network := keys.Sum([]byte("secret")), keys.Sum([]byte("network"))
 	from, to := identity{1, core.Incarnation{Number: 2, Nonce: 3}}, identity{4, core.Incarnation{Number: 5, Nonce: 6}}
 	sent := packet{serial: 7, ask: askNow, epoch: 1, sent: time.Second, echoSerial: 8, echoTime: time.Millisecond, next: 9, ahead: 2, first: 10,
-		segments: []segment{{data: []byte("hello"), open: true}}, padding: 1}
+		segments: []segment{{data: []byte("hello")}}}
 	key, err := deriveKey(secret, network, from, to)
 	if err != nil {
 		t.Fatal(err)

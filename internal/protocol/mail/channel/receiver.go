@@ -2,8 +2,7 @@ package channel
 
 import (
 	"bytes"
-	"encoding/binary"
-	"fmt"
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,26 +12,64 @@ import (
 
 // receiver puts segments back in order.
 type receiver struct {
-	next    uint64
-	ahead   map[uint64]segment // at most maxFlight
-	partial []byte             // the start of a record
-	failed  bool               // the epoch is over, and the next has yet to begin
+	next   uint64
+	ahead  map[uint64][]byte // at most maxFlight
+	failed bool              // the epoch is over, and the next has yet to begin
 
-	// newest is the number of the newest packet, and newestSent its time.
-	newest     uint64
+	// newestSent is the time of the newest packet.
 	newestSent time.Duration
-	// echo is the newest packet with a segment. Only those are echoed: a bare acknowledgement
-	// may have overtaken segments by another path.
-	echo    uint64
-	echoWay way
-	// skew is our clock less the other host's, as of the packet echo, plus its time on the way. It came at cameAt.
-	skew, cameAt time.Duration
-	clock        clock
-	// came is how that packet arrived, and back its path in reverse, or nil if that is no way to follow.
-	came core.Packet
+	// echoes has one for each path that has lately brought a segment, and is never empty.
+	echoes []*echo
+	// lazyUntil is when those that are in no hurry are due, or 0.
+	lazyUntil time.Duration
+	clock     clock
+	// back is the path of the newest of those in reverse, or nil if that is no way to follow.
 	back core.Path
+}
 
-	owesAck, hurried bool
+// echo is the newest packet with a segment to have come by one path.
+type echo struct {
+	serial uint64
+	way    echoWay
+	// skew is our clock less the other host's, as of the packet, plus its time on the way. It came at cameAt.
+	skew, cameAt time.Duration
+	came         core.Packet
+	owed, lazy   bool
+}
+
+func bySerial(a, b *echo) int { return cmp.Compare(a.serial, b.serial) }
+
+func (r *receiver) newestEcho() *echo { return slices.MaxFunc(r.echoes, bySerial) }
+
+// A flood is answered by one, so its echo rides on nothing.
+func (e *echo) rides() bool { return e.owed && !e.came.Flooded }
+
+func (r *receiver) owesEcho() bool {
+	return slices.ContainsFunc(r.echoes, func(e *echo) bool { return e.rides() && !e.lazy })
+}
+
+// nextEcho returns the echo for a packet that is about to leave by a way that works.
+func (r *receiver) nextEcho() *echo {
+	i := slices.IndexFunc(r.echoes, (*echo).rides)
+	if i < 0 {
+		return r.newestEcho()
+	}
+	r.echoes[i].owed = false
+	return r.echoes[i]
+}
+
+// sendEchoes sends those that found no segment to ride on, each back by the way that it came.
+func (c *Channel) sendEchoes(now time.Duration) {
+	lazy := now < c.in.lazyUntil
+	if !lazy || !slices.ContainsFunc(c.in.echoes, func(e *echo) bool { return e.owed && e.lazy }) {
+		c.in.lazyUntil = 0
+	}
+	for _, e := range c.in.echoes {
+		if e.owed && (!e.lazy || !lazy) {
+			e.owed = false
+			c.set.env.Routes.Reply(e.came, core.PortMail, core.ClassMessage, c.seal(packet{}, e, now))
+		}
+	}
 }
 
 func (c *Channel) receive(arrival core.Packet) {
@@ -43,123 +80,110 @@ func (c *Channel) receive(arrival core.Packet) {
 	}
 	now, in := c.set.env.Now(), &c.in
 	// A replayed packet moves no path and no clock. Copies that took slow paths look the same for a while.
-	newest, recent := p.serial > in.newest, p.sent+maxTimeout > in.newestSent
-	if newest {
-		in.newest, in.newestSent = p.serial, p.sent
-		c.acknowledged(&p, arrival, now)
+	if p.sent+maxTimeout <= in.newestSent {
+		return
 	}
+	c.acknowledged(&p, arrival, now)
 	c.readClock(&p, now)
 	if p.echoWay == byThisPath && !arrival.Flooded {
 		c.answered(p.echoSerial, arrival.Path.Reversed(), now)
-	} else if newest {
-		c.heard(arrival, now)
+	} else if p.sent > in.newestSent {
+		c.heard(now)
 	}
-	news := len(p.segments) > 0 && c.takeAll(&p, arrival, now)
-	switch {
-	case in.failed:
-	case p.ask == askEach && !arrival.Flooded:
-		if recent {
-			answer := c.seal(packet{echoSerial: p.serial, echoWay: byThisPath}, now)
-			c.set.env.Routes.Reply(arrival, core.PortMail, core.ClassMessage, answer)
-		}
-	case news:
+	in.newestSent = max(in.newestSent, p.sent)
+	for i, s := range p.segments {
+		c.take(p.first+uint64(i), s.data)
+	}
+	if in.failed {
+		return
+	}
+	if p.ask == askEach && !arrival.Flooded {
+		answer := &echo{serial: p.serial, way: byThisPath, skew: now - p.sent, cameAt: now}
+		c.set.env.Routes.Reply(arrival, core.PortMail, core.ClassMessage, c.seal(packet{}, answer, now))
+	}
+	if len(p.segments) == 0 {
+		return
+	}
+	switch e := c.noteEcho(&p, arrival, now); {
+	case e == nil || p.ask == askEach && !arrival.Flooded:
+	case p.ask == askLazily:
+		e.owed, in.lazyUntil = true, cmp.Or(in.lazyUntil, now+lazyAckDelay)
+		c.set.watch(c, in.lazyUntil)
+	case p.ask != askLater || arrival.Flooded:
+		e.owed = true
 		c.hurryIfNeighbour(p.ask, arrival.Path)
-		c.oweAck(p.ask != askLater || arrival.Flooded || len(in.ahead) > 0)
-	}
-}
-
-func (c *Channel) oweAck(atOnce bool) {
-	if atOnce {
-		c.in.hurried = true
 		c.Wake()
-	}
-	if !c.in.owesAck {
-		c.in.owesAck = true
+	default:
+		e.owed = true
 		c.end.OwesAck()
 	}
 }
 
-// takeAll takes a packet's segments, and reports whether it is the newest with any, or one of them is new.
-func (c *Channel) takeAll(p *packet, arrival core.Packet, now time.Duration) (news bool) {
+// noteEcho returns the echo of a packet with segments, or nil if a newer one has come the same way.
+func (c *Channel) noteEcho(p *packet, arrival core.Packet, now time.Duration) *echo {
 	in := &c.in
-	first := p.serial > in.echo
-	switch {
-	case first && arrival.Flooded:
-		in.back = nil
-	case first && !slices.Equal(in.came.Path, arrival.Path), p.serial >= in.echo && !arrival.Flooded && in.back == nil:
+	if !arrival.Flooded && p.serial >= in.newestEcho().serial && (p.ask != askEach || in.back == nil || c.out.outage != nil) && !isReverse(in.back, arrival.Path) {
 		in.back = arrival.Path.Reversed()
 	}
-	// A packet that comes by flood as well is answered again: the way back may fail where the way here works.
-	news = first || p.serial == in.echo && arrival.Flooded && !in.came.Flooded
-	if news {
-		in.echo, in.echoWay, in.skew, in.cameAt = p.serial, byItsPath, now-p.sent, now
-		if arrival.Flooded || p.ask == askEach {
-			in.echoWay = byAnyWay
-		}
-		in.came = core.Packet{Origin: arrival.Origin, Flooded: arrival.Flooded, Path: arrival.Path}
+	i := slices.IndexFunc(in.echoes, func(e *echo) bool {
+		return e.came.Flooded == arrival.Flooded && (arrival.Flooded || slices.Equal(e.came.Path, arrival.Path))
+	})
+	switch {
+	case i >= 0 && p.serial <= in.echoes[i].serial:
+		return nil
+	case i < 0 && len(in.echoes) < maxWays:
+		i, in.echoes = len(in.echoes), append(in.echoes, new(echo))
+	case i < 0:
+		i = slices.Index(in.echoes, slices.MinFunc(in.echoes, bySerial))
 	}
-	for i, s := range p.segments {
-		news = c.take(p.first+uint64(i), s) || news
+	e := in.echoes[i]
+	*e = echo{serial: p.serial, lazy: p.ask == askLazily && (e.lazy || !e.owed), skew: now - p.sent, cameAt: now, came: core.Packet{Origin: arrival.Origin, Flooded: arrival.Flooded, Path: arrival.Path}}
+	if arrival.Flooded || p.ask == askEach {
+		e.way = byAnyWay
 	}
-	return news
+	return e
 }
 
-// take reports whether a segment is new.
-func (c *Channel) take(number uint64, s segment) bool {
+func isReverse(a, b core.Path) bool {
+	for i := range a {
+		if len(a) != len(b) || a[i] != b[len(b)-1-i] {
+			return false
+		}
+	}
+	return len(a) > 0
+}
+
+func (c *Channel) take(number uint64, data []byte) {
 	in := &c.in
-	if len(s.data) == 0 || number < in.next || number > in.next+maxFlight || in.ahead[number].data != nil || len(in.clock.waiting) >= maxFlight {
-		return false
+	if len(data) == 0 || number < in.next || number > in.next+maxFlight || len(in.clock.waiting) >= maxFlight {
+		return
 	}
 	if number > in.next {
 		if in.ahead == nil {
-			in.ahead = map[uint64]segment{}
+			in.ahead = map[uint64][]byte{}
 		}
-		in.ahead[number] = segment{data: bytes.Clone(s.data), open: s.open}
-		return true
+		in.ahead[number] = bytes.Clone(data)
+		return
 	}
-	for ; s.data != nil; s = in.ahead[in.next] {
+	for ; data != nil; data = in.ahead[in.next] {
 		delete(in.ahead, in.next)
 		in.next++
-		c.consumeOnTime(s)
+		c.consumeOnTime(data)
 	}
-	return true
 }
 
-// consume hands over each record that a segment completes.
-func (c *Channel) consume(s segment) {
-	in, data := &c.in, s.data
-	if in.failed {
-		return
-	}
-	kept := len(in.partial) > 0
-	if kept {
-		data = append(in.partial, data...)
-	}
-	for {
-		size, n := binary.Uvarint(data)
-		if n < 0 || size > MaxRecord {
-			c.fail(fmt.Errorf("%w: a record is too long", wire.ErrMalformed))
-			return
+// consume hands over the records of a segment.
+func (c *Channel) consume(data []byte) {
+	for r := wire.NewReader(data); r.Offset() < len(data) && !c.in.failed; {
+		record := r.Bytes(len(data))
+		err := r.Err()
+		if err == nil && len(record) > 0 {
+			err = c.end.Record(record)
 		}
-		if n == 0 || int(size) > len(data)-n {
-			break
+		if err != nil {
+			c.fail(err)
 		}
-		if size > 0 {
-			if err := c.end.Record(data[n : n+int(size)]); err != nil {
-				c.fail(err)
-				return
-			}
-		}
-		data, kept = data[n+int(size):], false
 	}
-	if len(data) > 0 && !s.open {
-		c.fail(fmt.Errorf("%w: a record is cut short", wire.ErrMalformed))
-		return
-	}
-	if !kept {
-		data = append([]byte(nil), data...)
-	}
-	in.partial = data
 }
 
 func (r *receiver) aheadBits() (bits uint64) {

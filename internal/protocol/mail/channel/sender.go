@@ -1,108 +1,181 @@
 package channel
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
-const (
-	// leadSegment is the size of the first segment of a backlog. It is the one that tries new paths
-	// if the other host is out of reach, and a search floods it to every host.
-	leadSegment = 512
-	// pathsKept is how many recent paths can still be credited with a late answer.
-	pathsKept = 8
-)
-
-// sender repeats segments until they are acknowledged.
+// sender repeats segments until they are acknowledged. Each takes the quickest way whose window has room.
 type sender struct {
-	window     window
-	estimate   estimate
-	backlog    backlog
-	throughput throughput
-	ceiling    ceiling
-	// The last round trip on the path in use: what it would be without queues, and what those added.
-	unqueued, queued time.Duration
-	unsent           []byte // the rest of the records that End.Fill gave
-	// taken is End.Offered as of the last time that End.Fill left nothing behind.
-	taken int64
 	// flight holds the segments from number base on.
 	base   uint64
 	flight []segment
-	// flying is the bytes that are neither acknowledged nor taken for lost.
-	flying int
-	// backlogged says that records wait for the window, and not just for company.
-	backlogged bool
-
-	// silentSince is the last acknowledgement, or the first segment after a time with none on its way.
-	silentSince            time.Duration
-	awaitedFrom, timeoutAt time.Duration
-	excused                bool // timeoutAt has been put off for this host's own delay
-	// pathless says that the last packet had no path, so its silence is no path's fault.
-	pathless  bool
-	paths     []usedPath
-	questions []question
-	// Until lateUntil, the paths are known to be full and not dead: a try was answered after the longest wait.
-	lateUntil time.Duration
-	// outage is nil while a path is believed to work.
-	outage *outage
+	// prod has a segment sent even if the End has nothing, so that the other host must answer.
+	prod bool
+	ways []*way
+	// drainedAt is when a segment last took all that was waiting.
+	drainedAt time.Duration
+	finder
 }
 
-// usedPath is the path of the packets from serial on.
-type usedPath struct {
-	serial uint64
-	path   core.Path
+// Progress returns how many segments are acknowledged, and how many there have been. Each is one call of End.Fill.
+func (c *Channel) Progress() (done, cut int) {
+	return int(c.out.base), int(c.out.base) + len(c.out.flight)
 }
 
-// transmit sends what the window allows, and then any acknowledgement that is still owed.
+// Limited reports whether the paths set the pace, and not an outage or a window that is still opening. If so, there has been no outage since a time.
+func (c *Channel) Limited() (since time.Duration, ok bool) {
+	return c.out.mendedAt, c.out.outage == nil && slices.ContainsFunc(c.out.ways, func(w *way) bool { return w.full && !w.silent })
+}
+
+// transmit sends what the windows allow, and then any acknowledgement that is still owed.
 func (c *Channel) transmit(now time.Duration) {
-	if c.in.hurried {
-		c.sendAck(now)
+	c.out.prod = c.out.prod || c.in.clock.asking && len(c.out.flight) == 0
+	if c.out.outage == nil {
+		c.fillWindows(now)
 	}
-	c.askTime()
-	if d := c.out.outage; d == nil {
-		c.fillWindow(now)
-	} else if !d.trying || d.idling && c.end.Leads() {
+	if d := c.out.outage; d != nil && (!d.trying || d.idling && c.end.Leads()) {
 		c.try(now)
 	}
-	if c.in.owesAck {
-		c.sendAck(now)
-	}
+	c.sendEchoes(now)
 }
 
-func (c *Channel) fillWindow(now time.Duration) {
+func (c *Channel) fillWindows(now time.Duration) {
 	out := &c.out
-	for out.flying < out.window.size {
+	c.rescue(now)
+	for out.outage == nil {
 		i := slices.IndexFunc(out.flight, segment.lost)
+		if i < 0 && !out.prod && !c.end.Pending() && !c.in.owesEcho() {
+			break
+		}
+		w, open := c.choose(now)
+		if w == nil {
+			c.beginOutage(now)
+			return
+		}
 		if i < 0 {
-			i = len(out.flight)
-			if c.gathers(now) || !c.cutSegment(min(maxSegment, out.window.size/2)) {
+			// The End's answers pass a full window, in place of the acknowledgement that would be sent anyway.
+			size := 0
+			if open {
+				size = min(maxSegment, max(w.window/4, leastWindow))
+			}
+			if i = len(out.flight); !open && !c.in.owesEcho() || !c.cutSegment(size) {
 				break
 			}
+			if open && (i == 0 || !c.end.Pending()) {
+				out.drainedAt = now
+			}
+		} else if !open {
+			break
 		}
-		end, size := out.lostStretch(i)
-		ask, idle := askLater, out.flying == 0
-		if 2*(out.flying+size) > out.window.size || 2*len(out.flight) > maxFlight || c.in.clock.asking {
-			ask = askNow
-		}
-		c.sendSegments(i, end, ask, now)
-		if idle {
-			c.await(now)
-		}
-		c.hurryIfNeighbour(ask, out.lastPath())
-		c.sendTrial(min(len(out.flight[i].data), smallTry), now)
+		c.sendOn(w, i, now)
 	}
-	out.backlogged = (out.flying >= out.window.size || len(out.flight) >= maxFlight) && (len(out.unsent) > 0 || c.end.Pending())
+	c.lookForWays(now)
 }
 
-// lostStretch returns the end and the size of the segments from first on that wait to be sent, and fit in one packet.
-func (s *sender) lostStretch(first int) (end, size int) {
-	end, size = first+1, len(s.flight[first].data)
-	for ; end < len(s.flight) && s.flight[end].lost() && size+len(s.flight[end].data) <= maxSegment; end++ {
-		size += len(s.flight[end].data)
+// rescue takes the segments out of a long queue, once another way would bring them much sooner.
+func (c *Channel) rescue(now time.Duration) {
+	if len(c.out.ways) < 2 || len(c.out.flight) == 0 {
+		return
 	}
-	return end, size
+	best, open := c.choose(now)
+	if w := c.out.flight[0].way; open && w != nil && w != best && w.price(now) > 2*best.price(now)+minTimeout {
+		c.out.lose(w, c.set.serial)
+	}
+}
+
+// choose returns the way for the next segment, or nil if there is none, and whether its window has room.
+// A host with nothing at stake answers by the way that the other's packets came.
+func (c *Channel) choose(now time.Duration) (best *way, open bool) {
+	if back := c.in.back; back != nil && !c.end.Leads() {
+		best = c.wayFor(back, now)
+		return best, c.isOpen(best, now)
+	}
+	for _, w := range c.out.ways {
+		if w.silent {
+			continue
+		}
+		if room := w.flying < w.limit(now); best == nil || room && !open || room == open && w.price(now) < best.price(now) {
+			best, open = w, room
+		}
+	}
+	if best != nil {
+		return best, c.isOpen(best, now)
+	}
+	if path := c.set.env.Routes.Path(c.Host); path != nil {
+		return c.wayFor(path, now), true
+	}
+	return nil, false
+}
+
+// isOpen reports whether a segment may leave by a way. Behind a queue, a flow that has little to send
+// keeps few packets on their way, since a small one costs a full link several times its size.
+func (c *Channel) isOpen(w *way, now time.Duration) bool {
+	return len(c.out.flight) == 0 || w.flying < w.limit(now) && (now >= c.out.drainedAt+w.queueing(now)/2 || len(c.out.flight[len(c.out.flight)-1].data) >= leastWindow || w.flying == 0 && w.queued == 0 || c.out.flight[0].lost())
+}
+
+func (c *Channel) urgent() bool { return c.end.Lifetime() <= urgentLifetime }
+
+// believed is the longest round trip that is taken for a path's own, and not for a queue.
+func (c *Channel) believed() time.Duration { return c.end.Lifetime() / waitShare / waitShare }
+
+func (s segment) lost() bool { return s.data != nil && s.way == nil }
+
+func (s segment) cost() int { return len(s.data) + packetCost }
+
+// cutSegment adds a segment of about size bytes to the flight, if there is room and anything to put in it.
+func (c *Channel) cutSegment(size int) bool {
+	out := &c.out
+	if len(out.flight) >= maxFlight {
+		return false
+	}
+	records := c.set.plain[:0]
+	c.end.Fill(&records, size)
+	if len(records) == 0 && out.prod {
+		records.Bytes(nil)
+	}
+	if len(records) > 0 {
+		out.flight, out.prod = append(out.flight, segment{data: slices.Clone(records)}), false
+	}
+	return len(records) > 0
+}
+
+// sendOn sends a segment that waits, with those behind it that also do and fit in the packet.
+func (c *Channel) sendOn(w *way, first int, now time.Duration) {
+	out := &c.out
+	end, size := first+1, len(out.flight[first].data)
+	for ; end < len(out.flight) && out.flight[end].lost() && size+len(out.flight[end].data) <= maxSegment; end++ {
+		size += len(out.flight[end].data)
+	}
+	p := packet{ask: askLater, first: out.base + uint64(first), segments: out.flight[first:end]}
+	patience := MaxAckDelay
+	switch {
+	case c.urgent() || c.in.clock.asking:
+		p.ask, patience = askNow, 0
+	case 2*len(out.flight) > maxFlight, 2*(w.flying+size) > w.limit(now) && (w.flying+size > maxSegment || c.end.Pending()):
+		p.ask = askNow
+	case !c.end.Leads():
+		p.ask, patience = askLazily, lazyAckDelay
+	}
+	if !c.set.env.Net.Send(w.path, core.PortMail, core.ClassMessage, c.seal(p, c.in.nextEcho(), now)) {
+		c.giveUp(w, now)
+		return
+	}
+	if w.flying == 0 {
+		w.heardAt = now
+	}
+	alone := w.flying <= leastWindow
+	for i := range p.segments {
+		s := &p.segments[i]
+		s.way, s.serial, s.sentAt, s.patience = w, c.set.serial, now, patience
+		w.flying += s.cost()
+	}
+	w.unechoed = append(w.unechoed[max(0, len(w.unechoed)-maxFlight):], departure{c.set.serial, now, patience, w.flying, alone})
+	c.hurryIfNeighbour(p.ask, w.path)
+	c.set.watch(c, c.timeoutOf(w))
 }
 
 // hurryIfNeighbour keeps a full window turning at the speed of one link. Further off, the relays between would wait anyway.
@@ -112,230 +185,130 @@ func (c *Channel) hurryIfNeighbour(ask ask, path core.Path) {
 	}
 }
 
-// sendTrial tests a path that the router thinks better, with a packet that looks like the flow's others.
-func (c *Channel) sendTrial(size int, now time.Duration) {
-	if path := c.set.env.Routes.Trial(c.Host); path != nil {
-		c.set.env.Net.Send(path, core.PortMail, core.ClassMessage, c.seal(packet{ask: askEach, padding: size}, now))
-	}
-}
-
-func (s segment) lost() bool { return s.data != nil && s.serial == 0 }
-
-func (s segment) flying() bool { return s.data != nil && s.serial != 0 }
-
-// cutSegment adds a segment of up to size bytes to the flight, if there is room and anything to put in it.
-func (c *Channel) cutSegment(size int) bool {
-	out := &c.out
-	if len(out.flight) >= maxFlight {
-		return false
-	}
-	if len(out.unsent) == 0 {
-		records := c.set.plain[:0]
-		c.end.Fill(&records, size)
-		if len(records) == 0 {
-			return false
-		}
-		out.unsent = slices.Clone(records)
-		if !c.end.Pending() {
-			out.taken = c.end.Offered()
-		}
-	}
-	n := min(len(out.unsent), size)
-	if len(out.flight) == 0 && len(out.unsent) >= maxSegment {
-		n = min(n, leadSegment)
-	}
-	if len(out.flight) == 0 {
-		out.silentSince = c.set.env.Now()
-	}
-	out.flight = append(out.flight, segment{data: out.unsent[:n], open: n < len(out.unsent)})
-	out.unsent = out.unsent[n:]
-	if len(out.unsent) == 0 {
-		out.unsent = nil
-	}
-	return true
-}
-
-// sendSegments sends a stretch of the flight in one packet.
-func (c *Channel) sendSegments(from, to int, ask ask, now time.Duration) {
-	out := &c.out
-	segments := out.flight[from:to]
-	path := c.send(c.seal(packet{ask: ask, first: out.base + uint64(from), segments: segments}, now))
-	for i := range segments {
-		if segments[i].serial == 0 {
-			out.flying += len(segments[i].data)
-		}
-		segments[i].serial, segments[i].sentAt = c.set.serial, now
-	}
-	out.pathless = path == nil
-	if !out.pathless {
-		out.usePath(path, c.set.serial)
-	}
-}
-
-// usePath notes the path of the packets from serial on.
-func (s *sender) usePath(path core.Path, serial uint64) {
-	if !slices.Equal(path, s.lastPath()) {
-		s.paths = append(s.paths[max(0, len(s.paths)-pathsKept+1):], usedPath{serial, path})
-		s.window.pathChanged()
-		s.estimate.unproven++
-		s.backlog.judgeAt = 0
-	}
-}
-
-// send returns the path that a packet took, or nil. One that cannot leave is as good as lost.
-func (c *Channel) send(sealed []byte) core.Path {
-	env := c.set.env
-	if c.in.back != nil && !c.end.Leads() {
-		env.Net.Send(c.in.back, core.PortMail, core.ClassMessage, sealed)
-		return c.in.back
-	}
-	path, _ := env.Routes.Send(c.Host, core.PortMail, core.ClassMessage, sealed)
-	return path
-}
-
-func (c *Channel) sendAck(now time.Duration) {
-	c.set.env.Routes.Reply(c.in.came, core.PortMail, core.ClassMessage, c.seal(packet{}, now))
-}
-
-// seal numbers p and adds an acknowledgement. A packet that tests a path may well be lost, so after
-// one of those the acknowledgement is still owed.
-func (c *Channel) seal(p packet, now time.Duration) []byte {
-	in := &c.in
+// seal numbers p, and adds an acknowledgement and an echo.
+func (c *Channel) seal(p packet, e *echo, now time.Duration) []byte {
 	c.set.serial++
-	p.serial, p.epoch, p.sent, p.next, p.ahead = c.set.serial, c.epoch, now, in.next, in.aheadBits()
-	if p.echoWay != byThisPath {
-		if p.ask != askEach {
-			in.owesAck, in.hurried = false, false
-		} else {
-			out := &c.out
-			out.questions = append(out.questions[max(0, len(out.questions)-maxQuestions+1):], question{serial: p.serial, sent: now})
-		}
-		p.echoSerial, p.echoTime, p.echoWay = in.echo, in.echoTime(now), in.echoWay
-	}
+	p.serial, p.epoch, p.sent, p.next, p.ahead = c.set.serial, c.epoch, now, c.in.next, c.in.aheadBits()
+	p.echoSerial, p.echoTime, p.echoWay = e.serial, e.time(now), e.way
 	return p.seal(c.sealing)
 }
 
-// await starts the wait for the next acknowledgement.
-func (c *Channel) await(now time.Duration) {
-	wait := c.timeLimit()
-	// A path that only trickles is given up too.
-	if i := slices.IndexFunc(c.out.flight, segment.flying); i >= 0 {
-		wait = min(wait, max(0, c.out.flight[i].sentAt+c.longestWait()-now))
+// timeoutOf is when a way with segments on it has been silent for too long, or has only trickled. However
+// slow it has become, that leaves time to try other paths before the messages expire.
+func (c *Channel) timeoutOf(w *way) time.Duration {
+	allowed := min(max(c.end.Lifetime()/waitShare, 2*minTimeout), maxTimeout/2)
+	oldest := c.out.flight[slices.IndexFunc(c.out.flight, func(s segment) bool { return s.way == w })]
+	silent := w.heardAt + min(w.timeLimit(), max(allowed, 5*w.smooth/4))
+	trickled := oldest.sentAt + max(3*allowed/2, 5*w.base/4)
+	if c.out.answeredAt+trialEvery > oldest.sentAt { // Other paths can be had, and are no better.
+		trickled += allowed
 	}
-	c.awaitFor(wait+MaxAckDelay+Hold(c.set.env, c.end.Lifetime()), now)
+	return min(silent, trickled) + oldest.patience
 }
 
-// timeLimit is the wait for an answer. What queues have added to the estimate buys a silent path little more time.
-func (c *Channel) timeLimit() time.Duration {
-	return min(c.out.estimate.limit(len(c.out.lastPath()), c.set.hopTime), c.longestWait(), max(c.longestWait()/2, leaderPause, 3*c.out.unqueued/2))
-}
-
-// longestWait leaves time to try other paths before messages expire, however slow this one has become.
-func (c *Channel) longestWait() time.Duration {
-	allowed := c.end.Lifetime() / backlogShare
-	return max(allowed, leaderPause, min(2*c.out.unqueued, 2*allowed))
-}
-
-func (c *Channel) awaitFor(wait, now time.Duration) {
-	c.out.awaitedFrom, c.out.timeoutAt, c.out.excused = now, now+wait, false
-	c.set.watch(c)
-}
-
-func (s *sender) awaitsAnswer() bool {
-	if s.outage != nil {
-		return s.outage.trying
+// checkTimeouts gives up what is overdue, and returns when to look again, or 0.
+func (c *Channel) checkTimeouts(now time.Duration) (next time.Duration) {
+	if c.in.lazyUntil > now {
+		next = c.in.lazyUntil
+	} else if c.in.lazyUntil > 0 {
+		c.Wake()
 	}
-	return len(s.flight) > 0
+	for _, w := range c.out.ways {
+		if w.flying == 0 {
+			continue
+		}
+		if at := c.timeoutOf(w); at <= now {
+			c.giveUp(w, now)
+		} else if next == 0 || at < next {
+			next = at
+		}
+	}
+	if d := c.out.outage; d != nil && d.trying {
+		if d.nextTry > now {
+			return min(d.nextTry, cmp.Or(next, d.nextTry))
+		}
+		c.set.env.Routes.Lost(d.path)
+		d.trying = false
+		c.Wake()
+	}
+	return next
 }
 
-// acknowledged takes the acknowledgement in the newest packet.
+// giveUp has a way's segments sent again by another.
+func (c *Channel) giveUp(w *way, now time.Duration) {
+	c.out.lose(w, c.set.serial)
+	w.silent, w.shunnedUntil, w.window = true, now+shunFor, min(w.window, firstWindow)
+	if slices.Equal(w.path, c.in.back) {
+		c.in.back = nil
+	}
+	c.set.env.Routes.Lost(w.path)
+	// A way that has stood idle meanwhile may lead through the same queue, and must answer a try like any other path.
+	if !slices.ContainsFunc(c.out.ways, func(other *way) bool { return !other.silent && (other.flying > 0 || other.heardAt > w.heardAt) }) {
+		for _, other := range c.out.ways {
+			other.silent = true
+		}
+		c.beginOutage(now)
+	}
+	c.Wake()
+}
+
+// lose takes for lost what left by a way up to some packet, and reports whether there was any.
+func (s *sender) lose(w *way, through uint64) (lost bool) {
+	for i := range s.flight {
+		if each := &s.flight[i]; each.way == w && each.serial <= through {
+			w.flying, each.way, lost = w.flying-each.cost(), nil, true
+		}
+	}
+	return lost
+}
+
+// acknowledged takes the acknowledgement and the echo in a packet.
 func (c *Channel) acknowledged(p *packet, arrival core.Packet, now time.Duration) {
 	out := &c.out
-	if len(out.flight) == 0 || p.next < out.base || p.next > out.base+uint64(len(out.flight)) {
+	if p.next > out.base+uint64(len(out.flight)) {
 		return
 	}
-	limited := 2*out.flying > out.window.size
-	acked, lost := out.land(p)
-	// After a timeout, an echo may be of a packet that crossed before its path failed.
-	if path := out.pathOf(p.echoSerial); acked > 0 && p.echoWay == byItsPath && !arrival.Flooded &&
-		(out.outage == nil || slices.Equal(path, arrival.Path.Reversed())) {
-		roundTrip := p.roundTrip(now)
-		base, present := roundTrip, out.onLastPath(p.echoSerial)
-		out.estimate.note(roundTrip, present)
-		if present {
-			base = out.window.noteShortest(roundTrip, now)
-			c.set.hopTime.note(roundTrip, len(path))
+	out.land(p)
+	for _, w := range out.ways {
+		if p.echoWay != byItsPath || arrival.Flooded || !w.echoed(p.echoSerial, now-p.echoTime, c.believed(), now) {
+			continue
+		}
+		// An echo that came by another path may be of a packet that crossed before its own failed.
+		if w.silent && (!isReverse(w.path, arrival.Path) || now-p.echoTime > c.end.Lifetime()/waitShare) {
+			break
+		}
+		if w.silent {
+			w.silent, w.shunnedUntil = false, 0
+			out.mend(now)
 		}
 		// The router hears of a path's delay without its queues. If all flows fled
 		// those by longer paths, they would spread the overload to the whole mesh.
-		c.set.env.Routes.Delivered(path, base)
-		base = min(base+c.batching()/2, roundTrip)
-		if present {
-			out.unqueued, out.queued = base, roundTrip-base
-			out.ceiling.rate = max(out.ceiling.rate, float64(out.flying+acked)/roundTrip.Seconds())
-			c.lookForRoom(acked, roundTrip, base, now)
+		c.set.env.Routes.Delivered(w.path, w.base)
+		// Links keep order, so a later packet that took the same path shows an earlier one to be lost.
+		if out.lose(w, p.echoSerial) {
+			w.shunnedUntil = now + shunFor
+			c.set.env.Routes.Lost(w.path)
 		}
-		out.window.acknowledged(acked, limited, roundTrip, base, c.tolerated(), now)
-		out.outage, out.pathless = nil, false
-	}
-	if acked > 0 {
-		out.silentSince = now
-		c.noteProgress(acked, now)
-	}
-	if acked > 0 && out.outage == nil {
-		c.await(now)
-	}
-	if lost && out.window.congested(now) {
-		c.set.env.Routes.Lost(out.lastPath())
 	}
 	// Waking sends any acknowledgement that is owed, so do it only if there is more to send.
-	if len(out.unsent) > 0 || c.end.Pending() || slices.ContainsFunc(out.flight, segment.lost) {
+	if c.end.Pending() || slices.ContainsFunc(out.flight, segment.lost) {
 		c.Wake()
 	}
 }
 
-// land takes out of the air the segments that p shows to have arrived or to be lost. It returns
-// the bytes that arrived, and whether the path in use has lost any.
-func (s *sender) land(p *packet) (acked int, lost bool) {
+// land takes out of the air the segments that p shows to have arrived.
+func (s *sender) land(p *packet) {
 	for i := range s.flight {
 		each, number := &s.flight[i], s.base+uint64(i)
-		arrived := number < p.next || number > p.next && p.ahead>>(number-p.next-1)&1 == 1
-		// Links keep order, so a later packet that took the same path shows this one to be lost.
-		overtaken := p.echoWay == byItsPath && each.serial != 0 && each.serial < p.echoSerial
-		if each.data == nil || !arrived && !overtaken {
+		if number >= p.next && (number == p.next || p.ahead>>(number-p.next-1)&1 == 0) {
 			continue
 		}
-		if each.serial != 0 {
-			s.flying -= len(each.data)
+		if w := each.way; w != nil {
+			w.flying, w.acked = w.flying-each.cost(), w.acked+each.cost()
 		}
-		if arrived {
-			acked += len(each.data)
-			each.data = nil
-			continue
-		}
-		lost = lost || s.outage == nil && s.onLastPath(each.serial)
-		each.serial = 0
+		*each = segment{}
 	}
-	s.flight, s.base = slices.Delete(s.flight, 0, int(p.next-s.base)), p.next
-	return acked, lost
-}
-
-func (s *sender) lastPath() core.Path {
-	if len(s.paths) == 0 {
-		return nil
+	if p.next > s.base {
+		s.flight, s.base = slices.Delete(s.flight, 0, int(p.next-s.base)), p.next
 	}
-	return s.paths[len(s.paths)-1].path
-}
-
-func (s *sender) onLastPath(serial uint64) bool {
-	return len(s.paths) > 0 && serial >= s.paths[len(s.paths)-1].serial
-}
-
-func (s *sender) pathOf(serial uint64) core.Path {
-	for _, used := range slices.Backward(s.paths) {
-		if used.serial <= serial {
-			return used.path
-		}
-	}
-	return nil
 }

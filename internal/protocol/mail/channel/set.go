@@ -14,23 +14,22 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
-// MaxRecord is the size of the largest record.
-const MaxRecord = 1<<20 + 64<<10
+// MaxAnswers is about the most bytes of a segment that may pass a full window.
+const MaxAnswers = 4 << 10
 
 // MaxAckDelay is the longest that an End may take to answer OwesAck, while its host has time to spare.
 const MaxAckDelay = 250 * time.Millisecond
 
-// ownDelay is how late a timeout must be noticed to show that this host was itself held up. The answer
-// may then be waiting in a socket, and a new path would only add to the load, so it gets more time once.
-const ownDelay = 10 * time.Millisecond
+// lazyAckDelay is the longest for a packet that holds only answers, so that the next messages can take it along.
+const lazyAckDelay = time.Second
 
 // End is this host's user of one channel.
 type End interface {
 	// Reset says that a channel has begun: the other host has had none of the earlier records,
 	// or has forgotten them.
 	Reset()
-	// Fill appends records, each as by wire.Writer.Bytes, until it has no more or w holds size bytes.
-	// It is asked only for what can leave at once.
+	// Fill appends records, each as by wire.Writer.Bytes: up to MaxAnswers of those that it owes, and then others until
+	// it has no more or w holds about size bytes. It is asked only for what can leave at once.
 	Fill(w *wire.Writer, size int)
 	// Pending reports whether Fill has records that are waiting only for room.
 	Pending() bool
@@ -40,8 +39,6 @@ type End interface {
 	// OwesAck asks for a call of Channel.Wake within MaxAckDelay. The wait lets the acknowledgement
 	// ride with records, and share a wake-up with those of other channels.
 	OwesAck()
-	// Offered counts the bytes that the End has ever been asked to send, roughly as they are in records.
-	Offered() int64
 	// Lifetime is how long the most urgent of the recent messages had to live, whichever way it went.
 	Lifetime() time.Duration
 	// Leads reports whether this host has something at stake. It then picks the path, and tries
@@ -55,15 +52,15 @@ type Set struct {
 	newEnd   func(*Channel) End
 	channels map[core.HostID]*Channel
 	// serial numbers every packet of this incarnation, so that no key meets a nonce twice.
-	serial  uint64
-	awake   []*Channel
-	hopTime hopTime
-	// troubledUntil is set when a path that carried messages times out.
-	troubledUntil time.Duration
+	serial uint64
+	awake  []*Channel
 	// One timer watches all channels that await an acknowledgement. With one each, a busy host
 	// would wake a hundred times a second only to find that the acknowledgement had come.
 	waiting []*Channel
 	alarm   *core.Alarm
+	// due is when the alarm should ring, and excused says that it has been put off once.
+	due     time.Duration
+	excused bool
 	plain   wire.Writer // scratch space for End.Fill
 	opener  opener
 }
@@ -83,6 +80,13 @@ func NewSet(env *core.Env, newEnd func(*Channel) End) *Set {
 		for host := range env.Manifest().Hosts {
 			if c := s.channels[core.HostID(host)]; c != nil {
 				c.Wake()
+			}
+		}
+	})
+	env.StandingChanged.Watch(func() {
+		for host := range env.Manifest().Hosts {
+			if c := s.channels[core.HostID(host)]; c != nil {
+				c.forget(func(w *way) bool { return slices.ContainsFunc(w.path, env.Standing.Quarantined) })
 			}
 		}
 	})
@@ -120,43 +124,36 @@ func (s *Set) flush() {
 	s.awake = s.awake[:0]
 }
 
-func (s *Set) watch(c *Channel) {
+func (s *Set) watch(c *Channel, due time.Duration) {
 	if !c.watched {
 		c.watched = true
 		s.waiting = append(s.waiting, c)
 	}
-	s.alarm.By(c.out.timeoutAt)
+	s.ringBy(due)
 }
 
-// Hold is how much longer a message may wait for a larger batch at each step, while its host is short of time.
-// All the steps of its round trip together take no more than a backlog may.
-func Hold(env *core.Env, lifetime time.Duration) time.Duration {
-	return min(env.Overload(), lifetime/backlogShare/holdsPerRoundTrip)
+func (s *Set) ringBy(due time.Duration) {
+	if s.due == 0 || due < s.due {
+		s.due = due
+		s.alarm.By(due)
+	}
 }
 
-// batching is what hosts that are as short of time as this one add to a round trip.
-func (c *Channel) batching() time.Duration {
-	return holdsPerRoundTrip * Hold(c.set.env, c.end.Lifetime())
-}
-
-// checkTimeouts allows for relays that are as short of time as this host. Their silence is no reason to leave a path.
-// Tries keep their pace, since their answers count however late they are.
 func (s *Set) checkTimeouts() {
-	now := s.env.Now()
+	// If this host was itself held up, the answers may be waiting in its sockets.
+	excused := !s.excused && s.env.Now() > s.due+core.TickGap
+	if s.due, s.excused = 0, excused; excused {
+		s.ringBy(s.env.Now() + minTimeout)
+		return
+	}
 	s.waiting = slices.DeleteFunc(s.waiting, func(c *Channel) bool {
-		c.watched = c.open() && c.out.awaitsAnswer()
-		if !c.watched {
-			return true
+		next := time.Duration(0)
+		if c.open() {
+			next = c.checkTimeouts(s.env.Now())
 		}
-		if c.out.timeoutAt <= now && c.out.outage == nil {
-			c.out.timeoutAt = max(c.out.timeoutAt, c.out.awaitedFrom+c.batching())
+		if c.watched = next > 0; c.watched {
+			s.ringBy(next)
 		}
-		if late := now - c.out.timeoutAt; late > ownDelay && !c.out.excused {
-			c.out.timeoutAt, c.out.excused = now+min(late, minTimeout), true
-		} else if late >= 0 {
-			c.timeout(now)
-		}
-		s.alarm.By(c.out.timeoutAt)
-		return false
+		return !c.watched
 	})
 }

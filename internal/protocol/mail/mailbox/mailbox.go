@@ -156,7 +156,7 @@ func (m *Mailbox) answer() {
 
 // hurry has a clock run after this batch of events, for a lone message, unless the host is behind.
 func (m *Mailbox) hurry(c *clock) {
-	if m.env.Overload() == 0 {
+	if m.hold() == 0 {
 		c.now()
 	}
 }

@@ -50,6 +50,12 @@ type outLane struct {
 	queries   int
 	// unsent is the runs that the present channel has still to carry, by id.
 	unsent []*outRun
+	// rest is what is left of the record, of begun bytes, of the one before them.
+	rest  []byte
+	begun int
+	// place is its own in peer.turns, and grows with each byte that it sends.
+	place  int
+	credit credit
 	// paused waits for the receiver's host to have room, and resume is the answer owed when it has.
 	paused, resume bool
 	queued         bool // in peer.turns
@@ -124,7 +130,6 @@ func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 		return Stream{}, 0, fmt.Errorf("%w: this host has the session up to message %d; send those from %d to %d again, "+
 			"or count them in skip if they are finished", ErrOutOfOrder, accepted, accepted+1, b.First-1-b.Skip)
 	}
-	lane.peer.offered += int64(r.onWire())
 	if err := cmp.Or(lane.congested(r), m.shed(lane, r)); err != nil {
 		if s != nil && b.FirstTry {
 			s.givenUp = r.last()
@@ -161,7 +166,7 @@ func (m *Mailbox) take(s *outStream, r *outRun) {
 	lane.sender.last = r
 	m.enqueue(s, r)
 	lane.peer.noteLifetime(r.deadline - r.takenAt)
-	if r.lone {
+	if r.lone && m.hold() == 0 {
 		lane.peer.channel.Hurry()
 	}
 	m.unsaved.outRuns = append(m.unsaved.outRuns, r)
@@ -249,8 +254,12 @@ func (m *Mailbox) enqueue(s *outStream, r *outRun) {
 	m.expiry.By(r.deadline)
 }
 
+func (l *outLane) hasMore() bool {
+	return !l.paused && (len(l.unsent) > 0 || l.rest != nil || l.resume)
+}
+
 func (l *outLane) askTurn() {
-	if l.peer == nil || l.paused || len(l.unsent) == 0 && !l.resume {
+	if l.peer == nil || !l.hasMore() {
 		return
 	}
 	if !l.queued {
@@ -265,10 +274,11 @@ func (l *outLane) moveTo(p *peer) {
 		return
 	}
 	if old := l.peer; old != nil {
+		old.abandon(l)
 		isThis := func(other *outLane) bool { return other == l }
 		old.lanes, old.turns = slices.DeleteFunc(old.lanes, isThis), slices.DeleteFunc(old.turns, isThis)
 	}
-	l.peer, l.queued = p, false
+	l.peer, l.queued, l.place, l.credit = p, false, 0, credit{}
 	if p != nil {
 		p.lanes = append(p.lanes, l)
 		l.restart()
@@ -289,6 +299,7 @@ func (l *outLane) rewind() {
 	if l.peer == nil { // moveTo comes here again.
 		return
 	}
+	l.peer.abandon(l)
 	l.unsent = nil
 	for _, s := range l.streams {
 		l.unsent = append(l.unsent, s.unheld(s.keepUntil-retention(s.brief)-l.peer.m.ageAtStart)...)

@@ -90,18 +90,20 @@ func TestFlowKeepsItsPathWhenEveryHostTurnsShortOfTime(t *testing.T) {
 }
 
 func TestFlowLeavesASilentRelayThoughEveryHostIsShortOfTime(t *testing.T) {
-	w, step, used := flowThroughDiamond(t)
-	for _, h := range w.Hosts {
-		h.Overload = 500 * time.Millisecond
-	}
-	for range 100 {
-		step()
-	}
-	before, began := step(), w.Now()
-	used.Delay = time.Hour
-	for step() == before {
-		if w.Now()-began > 5*time.Second {
-			t.Fatal("after 5 s, nothing has come by the other relay")
+	for _, relay := range []string{"b", "c"} { // It may be using either, or both.
+		w, step, _ := flowThroughDiamond(t)
+		for _, h := range w.Hosts {
+			h.Overload = 500 * time.Millisecond
+		}
+		for range 100 {
+			step()
+		}
+		w.Link(w.Host(relay).ID, w.Host("d").ID).Delay = time.Hour
+		m, began := w.agent("a").send(w.agent("d"), 100, long), w.Now()
+		for ; m.delivered == 0; step() {
+			if w.Now()-began > 5*time.Second {
+				t.Fatalf("5 s after %s fell silent, a message has not come by the other relay", relay)
+			}
 		}
 	}
 }

@@ -31,9 +31,11 @@ type peer struct {
 
 	// As the sender's host.
 	lanes   []*outLane
-	turns   []*outLane // those with something to send, next first
+	turns   []*outLane // those with something to send
 	rewinds []*outLane // those with runs that the other host has let go
-	offered int64
+	// clock is the place in the turns of the lane that last had one, and begun the bytes of the records that are partly sent.
+	clock, begun int
+	taken        []taken
 
 	// As the receiver's host.
 	held     account
@@ -41,6 +43,7 @@ type peer struct {
 	blocked  map[pair]*block
 	waiting  []*block // those that have not been told of room, oldest first
 	owing    []*block // those that are owed a record
+	pieces   pieces
 }
 
 // block is a pair whose runs are being dropped for want of room.
@@ -58,7 +61,9 @@ func newPeer(m *Mailbox, c *channel.Channel) *peer {
 // Reset implements channel.End.
 func (p *peer) Reset() {
 	p.early, p.blocked, p.waiting, p.owing = nil, nil, nil, nil
+	p.pieces, p.begun, p.taken = pieces{}, 0, nil
 	for _, lane := range p.lanes {
+		lane.rest, lane.credit = nil, credit{}
 		lane.restart()
 	}
 	for _, lane := range p.m.in.list {
@@ -76,9 +81,6 @@ func (p *peer) Leads() bool {
 	return slices.ContainsFunc(p.lanes, func(l *outLane) bool { return l.held.runs > 0 })
 }
 
-// Offered implements channel.End.
-func (p *peer) Offered() int64 { return p.offered }
-
 // Lifetime implements channel.End.
 func (p *peer) Lifetime() time.Duration { return p.shortest.lifetime }
 
@@ -89,7 +91,7 @@ func (p *peer) noteLifetime(lifetime time.Duration) {
 
 // Pending implements channel.End. Statuses can wait for the answers that are due.
 func (p *peer) Pending() bool {
-	return len(p.turns)+len(p.rewinds) > 0 || !p.due && len(p.statuses)+len(p.early)+len(p.owing) > 0
+	return len(p.rewinds) > 0 || slices.ContainsFunc(p.turns, (*outLane).hasMore) || !p.due && len(p.statuses)+len(p.early)+len(p.owing) > 0
 }
 
 // OwesAck implements channel.End.
@@ -101,28 +103,53 @@ func (p *peer) OwesAck() {
 	}
 }
 
-// Fill implements channel.End. Lanes take turns by runs, so that a long queue delays no other.
+// Fill implements channel.End. The lane that has had fewest bytes goes next, so that no other waits for a large message.
 func (p *peer) Fill(w *wire.Writer, size int) {
-	p.fillAnswers(w, size)
 	for ; len(p.rewinds) > 0; p.rewinds = dropFirst(p.rewinds) {
 		p.rewinds[0].rewind()
 	}
-	for len(p.turns) > 0 && len(*w) < size {
-		lane := p.turns[0]
-		p.turns = slices.Delete(p.turns, 0, 1)
-		if lane.resume && !lane.paused {
-			lane.resume = false
-			p.m.recorder.put(w, kindResume, lane.put)
+	p.fillAnswers(w)
+	now := p.m.env.Now()
+	_, segment := p.channel.Progress()
+	p.collect(now)
+	for len(*w) < size && len(p.early) == 0 {
+		p.turns = slices.DeleteFunc(p.turns, func(l *outLane) bool {
+			l.queued = l.hasMore()
+			return !l.queued
+		})
+		var lane *outLane
+		for _, l := range p.turns {
+			if l.place = max(l.place, p.clock); (lane == nil || l.place < lane.place) && p.mayBegin(l) {
+				lane = l
+			}
 		}
-		if len(lane.unsent) > 0 && !lane.paused {
-			p.fillRun(w, lane.unsent[0])
-			lane.unsent = dropFirst(lane.unsent)
+		if lane == nil {
+			return
 		}
-		lane.queued = len(lane.unsent) > 0 && !lane.paused
-		if lane.queued {
-			p.turns = append(p.turns, lane)
-		}
+		before := len(*w)
+		lane.fade(now)
+		p.fillLane(w, lane, size)
+		p.clock, lane.place = lane.place, lane.place+len(*w)-before
+		p.taken, lane.credit.flying = append(p.taken, taken{lane, segment, len(*w) - before}), lane.credit.flying+len(*w)-before
 	}
+}
+
+func (p *peer) fillLane(w *wire.Writer, lane *outLane, size int) {
+	if lane.resume {
+		lane.resume = false
+		p.m.recorder.put(w, kindResume, lane.put)
+		return
+	}
+	if start := len(*w); lane.rest == nil {
+		r := lane.unsent[0]
+		lane.unsent = dropFirst(lane.unsent)
+		if p.fillRun(w, r); len(*w) <= size+leastPiece {
+			return
+		}
+		p.begin(lane, (*w)[start:])
+		*w = (*w)[:start]
+	}
+	p.putPiece(w, lane, max(size-len(*w), leastPiece))
 }
 
 // fillRun puts a gap in the place of a run that has expired. No later run may pass it unannounced, since a restart can bring it back to life.
@@ -142,22 +169,30 @@ func (p *peer) fillRun(w *wire.Writer, r *outRun) {
 	}, &record)
 }
 
-func (p *peer) fillAnswers(w *wire.Writer, size int) {
+func (p *peer) fillAnswers(w *wire.Writer) {
+	if len(p.early) > channel.MaxAnswers {
+		r := wire.NewReader(p.early)
+		for r.Offset() < channel.MaxAnswers && r.Err() == nil {
+			w.Bytes(r.Bytes(channel.MaxAnswers))
+		}
+		p.early = r.Rest()
+		return
+	}
 	w.Raw(p.early)
 	p.early = nil
 	sent := 0
-	for ; sent < len(p.statuses) && len(*w) < size; sent++ {
+	for ; sent < len(p.statuses) && len(*w) < channel.MaxAnswers; sent++ {
 		if s := p.statuses[sent]; s.statusTo == p {
 			p.m.recorder.putStatus(w, s.Stream, s.onDisk(), s.consumed, bit(s.asking, flagAsks)|bit(s.lacks, flagLacks))
 			s.statusTo, s.lacks = nil, false
 		}
 	}
 	p.statuses = slices.Delete(p.statuses, 0, sent)
-	for _, b := range p.owing {
+	for ; len(p.owing) > 0 && len(*w) < channel.MaxAnswers; p.owing = dropFirst(p.owing) {
+		b := p.owing[0]
 		p.m.recorder.put(w, b.owed, b.stream.pair().put)
 		b.owed = 0
 	}
-	p.owing = nil
 }
 
 // statusNow sends a stream's status as it stands, ahead of any later one.
@@ -175,6 +210,8 @@ func (p *peer) Record(record []byte) error {
 		if header, messages := readRun(r); r.Finish() == nil {
 			return p.receiveRun(&header, messages)
 		}
+	case kindPiece:
+		return p.receivePiece(r)
 	case kindStatus:
 		stream, synced, consumed, flags := readStream(r), readSequence(r), readMark(r), r.Byte()
 		if r.Finish() == nil {
@@ -197,7 +234,7 @@ func (p *peer) Record(record []byte) error {
 	case kindBusy, kindReady:
 		if lane := p.m.out.lanes[readPair(r)]; r.Finish() == nil && lane != nil && lane.peer == p {
 			lane.paused = kind == kindBusy
-			if !lane.paused {
+			if p.abandon(lane); !lane.paused {
 				lane.resume = true
 				lane.rewind()
 			}

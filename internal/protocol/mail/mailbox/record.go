@@ -29,6 +29,8 @@ const (
 	kindQuery
 	// From the receiver's host: whether it knows a session, and for how long it has no room for new ones of the pair.
 	kindRoom
+	// From the sender's host: a part of the record of a run.
+	kindPiece
 )
 
 // The flags of a run's record.

@@ -106,7 +106,7 @@ func TestTricklingPathIsGivenUpBeforeItsMessagesExpire(t *testing.T) {
 	}
 }
 
-// A dead host costs its senders a try a second, with probes for one in sixteen. Those who only owe it a status try ever less often.
+// A dead host costs its senders a try a second, and their relays nothing. Those who only owe it a status try ever less often.
 func TestHostThatStaysSilentIsTriedSparingly(t *testing.T) {
 	w := newWorld(t, "a-b b-c c-d b-e e-c c-f f-d", 1)
 	a, d := w.agent("a"), w.agent("d")
@@ -174,25 +174,21 @@ func TestNoMessageIsCalledUndeliverableBeforeItsExpiry(t *testing.T) {
 	}
 }
 
-// Another of the host's paths is dead, so this one may fail too.
-func TestHostWhosePathsFailKeepsAShorterBacklog(t *testing.T) {
+// A burst may take half of the expiry. A flow that stays behind must keep time in hand, for a path that fails.
+func TestFlowThatStaysBehindKeepsAShorterBacklogThanABurst(t *testing.T) {
 	const expiry = 8 * time.Second
-	slowest := func(troubled bool) (took time.Duration) {
-		w, link := chain(t)
-		link.BytesPerSecond = 40_000
-		if troubled {
-			w.Host("d").Crash()
-		}
-		w.agent("a").send(w.agent("d"), 100, long)
-		messages := stream(w, 12*time.Second, 3000, expiry)
-		w.Run(expiry)
+	w, link := chain(t)
+	link.BytesPerSecond = 40_000
+	slowest := func(messages []*message) (took time.Duration) {
 		for _, m := range messages {
 			took = max(took, m.delivered-(m.deadline-expiry))
 		}
 		return took
 	}
-	if calm, troubled := slowest(false), slowest(true); 4*troubled > 3*calm {
-		t.Errorf("the slowest message took %v on a calm host, and %v on a troubled one", calm, troubled)
+	early, late := stream(w, 6*time.Second, 6000, expiry), stream(w, 12*time.Second, 6000, expiry)
+	wantNoneExpired(w, expiry)
+	if burst, steady := slowest(early), slowest(late); 4*steady > 3*burst {
+		t.Errorf("the slowest message took %v at first, and %v later", burst, steady)
 	}
 }
 

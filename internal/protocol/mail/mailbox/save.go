@@ -96,12 +96,12 @@ func (m *Mailbox) SyncConfirms(done func(error)) {
 
 func (m *Mailbox) saveIfDue() {
 	u, now := &m.unsaved, m.env.Now()
-	if due := u.since + time.Duration(min(u.taken, busyRuns))*saveStep + 2*m.env.Overload(); now < due && !u.urgent {
+	if due := u.since + time.Duration(min(u.taken, busyRuns))*saveStep + 2*m.hold(); now < due && !u.urgent {
 		m.saves.By(due)
 		return
 	}
 	takenBy := now
-	if u.taken >= busyRuns || u.urgent && u.taken > 1 || m.env.Overload() > 0 {
+	if u.taken >= busyRuns || u.urgent && u.taken > 1 || m.hold() > 0 {
 		takenBy -= m.writeAfter()
 	}
 	waiters := u.waiters

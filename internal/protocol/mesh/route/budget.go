@@ -1,55 +1,30 @@
 package route
 
-import (
-	"math"
-	"time"
+import "time"
 
-	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
-)
-
-// A full link looks like a dead one. If the packets that look for another path outweighed the traffic that they stand
-// in for, they would keep the link full, and so make more of themselves. So tries, copies and probes share one budget.
+// A full link looks like a dead one, and so does a host that is out of time. If looking for paths cost much, it
+// would feed its own cause. So all that it takes of the processor and of the links comes from one budget, in time.
 const (
-	// leastRepairRate, in bytes a second, is added to the rate at which the host sends while its paths work.
-	leastRepairRate = 4 << 10
-	// usualFor is how long that rate is remembered.
-	usualFor = 8 * time.Second
-	// Copies and probes may run the budget into a debt of spareDebt. Past mostDebt, tries wait too.
-	spareDebt, mostDebt = 4 * time.Second, 5 * time.Second
-	// packetOverhead is about what a packet's route, entry and share of an inclusion proof add on a link.
-	packetOverhead = 100
+	// A new path costs pathPrice, and pricePerHost for each search of the graph. They then take a small share of a core in any mesh.
+	pathPrice, pricePerHost = 25 * time.Millisecond, 10 * time.Microsecond
+	// flowSearches is how many of those a set of disjoint paths costs.
+	flowSearches = 20
+	// copyRate is the bytes a second that copies and trials may add, each with about packetOverhead.
+	copyRate, packetOverhead = 16 << 10, 300
+	// Those, and the best choices, may run the budget into a debt of spareDebt. Past mostDebt a lost path is tried again.
+	spareDebt, mostDebt = 2 * time.Second, 3 * time.Second
 )
 
-// budget holds a host's search for paths to the rate of its own traffic.
-type budget struct {
-	// usual is the bytes sent on working paths, each fading over usualFor, as of usualAt.
-	usual   float64
-	usualAt time.Duration
-	spent   pace.Allowance
-}
+func (r *Router) affords(debt time.Duration) bool { return r.budget.Debt(r.env.Now()) < debt }
 
-func (b *budget) usualBytes(now time.Duration) float64 {
-	return b.usual * math.Exp(-float64(now-b.usualAt)/float64(usualFor))
+// spend pays for searches of the graph, and for a packet unless size is 0.
+func (r *Router) spend(searches, size int) {
+	price := time.Duration(searches*len(r.env.Manifest().Hosts)) * pricePerHost
+	if searches > 0 {
+		price += pathPrice
+	}
+	if size > 0 {
+		price += time.Duration(size+packetOverhead) * time.Second / copyRate
+	}
+	r.budget.Spend(r.env.Now(), price)
 }
-
-// earn notes a packet on a working path.
-func (b *budget) earn(size int, now time.Duration) {
-	b.usual, b.usualAt = b.usualBytes(now)+float64(size+packetOverhead), now
-}
-
-func (b *budget) price(packets, size int, now time.Duration) time.Duration {
-	rate := leastRepairRate + b.usualBytes(now)/usualFor.Seconds()
-	return time.Duration(float64(packets*(size+packetOverhead)) / rate * float64(time.Second))
-}
-
-func (b *budget) spend(packets, size int, now time.Duration) {
-	b.spent.Spend(now, b.price(packets, size, now))
-}
-
-// spares reports whether there is room for copies or probes.
-func (b *budget) spares(packets, size int, now time.Duration) bool {
-	return b.spent.Debt(now)+b.price(packets, size, now) <= spareDebt
-}
-
-// TryWait implements core.Routes.
-func (r *Router) TryWait() time.Duration { return max(0, r.budget.spent.Debt(r.env.Now())-mostDebt) }

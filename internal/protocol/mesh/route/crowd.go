@@ -12,16 +12,16 @@ const (
 	maxCrowdEach = 4
 )
 
-// Crowd counts the floods of one kind that have lately passed this host. Each host
+// crowd counts the searches that have lately passed this host. Each host
 // that slows its own as the count grows holds the whole mesh to one budget.
-type Crowd struct {
+type crowd struct {
 	each       map[core.HostID]int
 	this, last int
 	ends       time.Duration
 }
 
 // Size returns the count in this window or the last, whichever is more.
-func (c *Crowd) Size(now time.Duration) int {
+func (c *crowd) Size(now time.Duration) int {
 	if now >= c.ends {
 		c.last = c.this
 		if now >= c.ends+crowdWindow {
@@ -33,7 +33,7 @@ func (c *Crowd) Size(now time.Duration) int {
 }
 
 // Add counts a flood.
-func (c *Crowd) Add(origin core.HostID, now time.Duration) {
+func (c *crowd) Add(origin core.HostID, now time.Duration) {
 	c.Size(now)
 	if c.each[origin] < maxCrowdEach {
 		c.each[origin]++

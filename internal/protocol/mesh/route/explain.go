@@ -81,7 +81,7 @@ func (d *destination) why() string {
 	case d.found:
 		return "found by a flooded search, or by the other host"
 	case d.losses >= searchAfter:
-		return fmt.Sprintf("on trial after %d losses in a row; probes, copies and flooded searches are looking for another", d.losses)
+		return fmt.Sprintf("on trial after %d losses in a row; copies and flooded searches are looking for another", d.losses)
 	case d.losses > 0:
 		return "the last path lost a packet, and this one shares least with it"
 	}

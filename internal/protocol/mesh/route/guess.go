@@ -2,21 +2,13 @@ package route
 
 import (
 	"slices"
-	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/graph"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
-// Guesses have a budget, of which a search of the graph takes more the larger that is. They then
-// use about the same share of a core in any mesh, and their copies a bounded share of the links.
-const (
-	guessBurst   = 1500 * time.Millisecond
-	guessPrice   = 30 * time.Millisecond
-	pricePerHost = 10 * time.Microsecond
-	// maxDetours bounds the searches of one guess.
-	maxDetours = 24
-)
+// maxDetours bounds the searches of one guess.
+const maxDetours = 24
 
 // guess returns a path that has not failed, or nil. It draws a few relays that would explain all the failed
 // paths and yet leave one open, and goes round those.
@@ -24,10 +16,10 @@ const (
 // Suspicion cannot do this. It judges each relay apart, so it ends by blaming the narrow places that all paths
 // share, and then learns nothing from further losses.
 func (r *Router) guess(failed []core.Path) core.Path {
-	atlas, now := r.atlas(), r.env.Now()
-	if r.guesses.Debt(now) > guessBurst {
+	if !r.affords(spareDebt) {
 		return nil
 	}
+	atlas := r.atlas()
 	from, to := int(failed[0][0]), int(failed[0][len(failed[0])-1])
 	accused, needed := make([]bool, atlas.Len()), make([]bool, atlas.Len())
 	cost := func(a, b int) int {
@@ -55,7 +47,7 @@ func (r *Router) guess(failed []core.Path) core.Path {
 		}
 		unexplained = slices.DeleteFunc(unexplained, func(p core.Path) bool { return slices.Contains(p, relay) })
 	}
-	r.guesses.Spend(now, r.dear(guessPrice+time.Duration(detours*atlas.Len())*pricePerHost))
+	r.spend(detours, 0)
 	if containsPath(failed, open) {
 		return nil
 	}

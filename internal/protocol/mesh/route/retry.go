@@ -17,6 +17,8 @@ const (
 	keenTries = 12
 	// retryEvery spaces the hints that lead back to a failed path, since a relay may pass floods and nothing else.
 	retryEvery = time.Second
+	// detourCost is the longest detour that one link of a full path is worth.
+	detourCost = 8 * HopCost
 )
 
 // Lost implements core.Routes.
@@ -29,27 +31,15 @@ func (r *Router) Lost(path core.Path) {
 	if d.losses == 0 && now-d.lostAt > relapseWithin {
 		d.failed = nil
 	}
-	d.lostAt, d.trial = now, nil
-	if !slices.Equal(path, d.probed) {
-		r.blame(path)
-	}
+	d.lostAt = now
+	r.blame(path)
 	d.failed = append(append(d.failed, d.others...), path)
 	d.failed = d.failed[max(0, len(d.failed)-maxFailed):]
 	if d.losses == 0 {
 		d.searchedAt, d.retryAt = now, now+relapseWithin
 	}
-	d.losses, d.carries, d.others, d.probed = d.losses+1, false, nil, nil
-	switch {
-	case d.path != nil && !slices.Equal(d.path, path):
-	case d.left != nil:
-		d.holdOn(now)
-		d.path, d.left, d.atlas = d.left, nil, nil
-	case r.repairs.Wait(now, repairInterval, repairBurst) == 0:
-		price := repairInterval
-		if d.losses > 1 { // One loss may be a dead relay's. On an overloaded host, more are most likely the overload's.
-			price = r.dear(price)
-		}
-		r.repairs.Spend(now, price)
+	d.losses, d.carries, d.others = d.losses+1, false, nil
+	if (d.path == nil || slices.Equal(d.path, path)) && r.affords(mostDebt) {
 		d.path, d.atlas, d.found = r.nextPath(atlas, to, d), atlas, false
 	}
 	r.env.Log.Debug("a path lost a packet", "path", path, "losses", d.losses, "next", d.path)
@@ -63,7 +53,7 @@ func (r *Router) Lost(path core.Path) {
 	}
 }
 
-// Hint implements core.Routes.
+// Hint takes the way back of a search as the next path to try, and reports whether it did.
 func (r *Router) Hint(path core.Path) bool {
 	d := r.destinationOf(path)
 	if d == nil {
@@ -89,8 +79,33 @@ func (r *Router) Hint(path core.Path) bool {
 	return true
 }
 
+// Detour implements core.Routes. It suspects nobody: the host's smaller flows get their
+// fair share of the same links, and would only spread the load by leaving.
+func (r *Router) Detour(from []core.Path) core.Path {
+	if len(from) == 0 || !r.affords(spareDebt) {
+		return nil
+	}
+	r.spend(1, searchBytes)
+	atlas := r.atlas()
+	cost := r.cost(atlas, 0)
+	// Nothing tells which link is full, so each is avoided by a detour of its own worth.
+	detours := map[[2]int]int{}
+	for _, path := range from {
+		for i := 1; i < len(path); i++ {
+			detours[[2]int{int(path[i-1]), int(path[i])}] = r.env.Rand.IntN(detourCost)
+		}
+	}
+	return Hosts(atlas.CheapestPath(int(r.env.Self), int(from[0][len(from[0])-1]), func(from, to int) int {
+		price := cost(from, to)
+		if price != graph.Impassable {
+			price += detours[[2]int{from, to}]
+		}
+		return price
+	}))
+}
+
 // otherPaths returns paths for copies of a packet.
-func (r *Router) otherPaths(d *destination) (paths []core.Path) {
+func (r *Router) otherPaths(d *destination, size int) (paths []core.Path) {
 	if d.path == nil || !d.keen() {
 		return nil
 	}
@@ -100,6 +115,7 @@ func (r *Router) otherPaths(d *destination) (paths []core.Path) {
 		if path == nil {
 			break
 		}
+		r.spend(0, size)
 		tried, paths = append(tried, path), append(paths, path)
 	}
 	return paths
@@ -111,7 +127,9 @@ func (d *destination) keen() bool { return d.reached || d.losses <= keenTries }
 // disjoint set, and then the most trusted, or if that has failed, a guess.
 func (r *Router) nextPath(atlas *Atlas, to core.HostID, d *destination) core.Path {
 	self, cost := int(r.env.Self), r.cost(atlas, untriedCost)
-	if d.losses == 1 && r.flows.Take(r.env.Now(), flowInterval, flowBurst) {
+	r.spend(1, 0)
+	if d.losses == 1 && r.affords(spareDebt) {
+		r.spend(flowSearches, 0)
 		if path := disjointFrom(atlas, d.failed[len(d.failed)-1], cost); path != nil && !d.tried(path) {
 			return path
 		}

@@ -1,7 +1,6 @@
 // Package route chooses the paths of a host's own packets, from the manifest's
 // graph, the proofs and the host's own losses, so nothing has to converge. A
-// destination climbs from its best path to disjoint paths, and then to probes,
-// copies on guessed paths and a flooded search.
+// destination climbs from its best path to disjoint paths, and then to a flooded search.
 package route
 
 import (
@@ -22,8 +21,6 @@ const (
 	lastResortAfter = 6
 	// reviewEvery is how long a working path is kept before a better one is looked for.
 	reviewEvery = 10 * time.Second
-	// longestHold is the longest that it is kept after a path that looked better has failed.
-	longestHold = 8 * reviewEvery
 	// relapseWithin is how long a destination must go without a loss for its failed paths to be forgotten.
 	relapseWithin = 5 * time.Second
 	// lossGap makes the losses of packets that were in flight together count once.
@@ -31,14 +28,6 @@ const (
 	// An answer is late when it takes lateFactor times the usual and lateMargin more.
 	lateFactor = 3
 	lateMargin = 300 * time.Millisecond
-	// An overloaded host loses packets to everyone, and must not spend what is left
-	// of its CPU on new paths. A flow costs as much as some twenty plain searches of the graph.
-	repairBurst    = 60
-	repairInterval = 25 * time.Millisecond
-	flowBurst      = 3
-	flowInterval   = 2 * time.Second
-	// overloadPerPrice makes extra work eleven times as dear at the highest overload.
-	overloadPerPrice = 50 * time.Millisecond
 	// untriedCost leans a retry towards links that other packets have crossed.
 	untriedCost = 2 * HopCost
 	// endHops is what the work at a path's two ends is worth, in hops.
@@ -60,12 +49,10 @@ type Router struct {
 	bestFor *Atlas
 	bestAt  time.Duration
 	// hopTime follows the median round trip of one hop.
-	hopTime                  time.Duration
-	searches, repairs, flows pace.Allowance
-	probes, guesses          pace.Allowance
-	budget                   budget
-	probings                 []*probing // bounded by probes
-	crowd                    Crowd
+	hopTime time.Duration
+	// budget pays for looking for paths, and searches is what relays allow this host to flood.
+	budget, searches pace.Allowance
+	crowd            crowd
 	// searchedAt is when this host last searched. That search's weight, and luck from 0 to 2, scale its wait for the next turn.
 	searchedAt   time.Duration
 	searchWeight int
@@ -77,18 +64,13 @@ type destination struct {
 	path     core.Path
 	atlas    *Atlas // The one that path was last checked against.
 	reviewAt time.Duration
-	// left is the working path that a review gave up, until the new one delivers. If that fails
-	// instead, no review is made until heldUntil, and hold grows fourfold.
-	left            core.Path
-	hold, heldUntil time.Duration
-	// trial is nil unless another path may be better. Until triesUntil, somebody is there to try it.
-	trial      *trial
-	triesUntil time.Duration
 	// slow says that path's last answer was late.
-	slow    bool
-	lostAt  time.Duration
-	found   bool // Whether path came from a search.
-	answers pace.Allowance
+	slow   bool
+	lostAt time.Duration
+	// answeredAt is path's last answer, or 0 if it has yet to give one.
+	answeredAt time.Duration
+	found      bool // Whether path came from a search.
+	answers    pace.Allowance
 	// failed holds the paths that have lost packets. It outlasts a delivery, since a relay may pass each try and nothing else.
 	failed []core.Path
 	trouble
@@ -106,8 +88,6 @@ type trouble struct {
 	others  []core.Path
 	// fitted says that the last packet was one that a search could carry.
 	fitted bool
-	// probed is the path that probes are judging, so that its loss adds nothing.
-	probed core.Path
 	// searchGap is the least wait after the search at searchedAt, which counted as searchWeight searches.
 	// Before any search it is zero, and searchedAt is the time of the first loss.
 	searchedAt, searchGap time.Duration
@@ -128,12 +108,6 @@ func (r *Router) atlas() *Atlas {
 	atlas := r.atlases.Current()
 	r.suspicion.Refresh(atlas.Graph, r.env.Now())
 	return atlas
-}
-
-// dear is the price of some extra work, such as a search, in time from its budget. A host that is behind loses
-// packets for that reason alone, and so do its neighbours. More searches would only add to the cause.
-func (r *Router) dear(price time.Duration) time.Duration {
-	return time.Duration(float64(price) * (1 + float64(r.env.Overload())/float64(overloadPerPrice)))
 }
 
 // destination returns nil for this host, and for one that is not in the mesh.
@@ -162,7 +136,7 @@ func (r *Router) Path(to core.HostID) core.Path {
 		d.path = nil
 	}
 	d.atlas = atlas
-	if d.path == nil || d.losses == 0 && d.trial == nil && r.env.Now() >= max(d.reviewAt, d.heldUntil) {
+	if d.path == nil || d.losses == 0 && r.env.Now() >= d.reviewAt {
 		r.review(atlas, to, d)
 	}
 	return d.path
@@ -186,12 +160,8 @@ func (r *Router) review(atlas *Atlas, to core.HostID, d *destination) {
 	}
 	d.reviewAt = now + reviewEvery
 	best := Hosts(r.best.Path(int(to)))
-	switch {
-	case d.path != nil && (best == nil || priceOf(best, cost)+HopCost/2 >= priceOf(d.path, cost)):
-	case d.path != nil && now < d.triesUntil:
-		d.trial = &trial{path: best}
-	default:
-		d.moveTo(best)
+	if d.path == nil || best != nil && priceOf(best, cost)+HopCost/2 < priceOf(d.path, cost) {
+		d.path, d.found, d.answeredAt = best, false, 0
 	}
 }
 
@@ -233,24 +203,11 @@ func (r *Router) Send(to core.HostID, port core.Port, class core.Class, payload 
 		r.bestFor = nil
 	}
 	d := r.destination(to)
-	if d == nil {
-		return path, sent
-	}
-	now := r.env.Now()
-	if d.losses == 0 {
-		r.budget.earn(len(payload), now)
-		return path, sent
-	}
-	r.budget.spend(1, min(len(payload), searchBytes), now)
-	if d.losses < searchAfter {
+	if d == nil || d.losses < searchAfter {
 		return path, sent
 	}
 	if !d.carries {
-		d.carries = true
-		if r.budget.spares(copies, len(payload), now) {
-			d.others = r.otherPaths(d)
-			r.budget.spend(len(d.others), len(payload), now)
-		}
+		d.carries, d.others = true, r.otherPaths(d, len(payload))
 		for _, other := range d.others {
 			sent = r.env.Net.Send(other, port, class, payload) || sent
 		}
@@ -270,11 +227,10 @@ func (r *Router) Delivered(path core.Path, roundTrip time.Duration) {
 		return
 	}
 	atlas, now, late := r.atlas(), r.env.Now(), r.late(path, roundTrip)
-	if !late {
-		r.probeAnswered(path)
-	}
 	// A slow path is better than none, and any other is better than a slow one.
-	if (d.losses > 0 || d.slow && !late && d.trial == nil) && (intact(atlas, path) || !intact(atlas, d.path)) {
+	// Nor is one kept that its users have left.
+	left := d.answeredAt > 0 && now > d.answeredAt+lateMargin
+	if (d.losses > 0 || d.slow && !late || left) && !slices.Equal(path, d.path) && (intact(atlas, path) || !intact(atlas, d.path)) {
 		d.path, d.reviewAt = path, now+reviewEvery
 	}
 	d.trouble = trouble{}
@@ -285,13 +241,9 @@ func (r *Router) Delivered(path core.Path, roundTrip time.Duration) {
 		r.suspicion.Passed(path)
 	}
 	if !slices.Equal(path, d.path) {
-		r.endTrial(d, path, roundTrip, late)
 		return
 	}
-	if d.left != nil {
-		d.left, d.hold = nil, 0
-	}
-	d.slow = late
+	d.slow, d.answeredAt = late, now
 	if late && now-d.lostAt >= lossGap {
 		r.blame(path)
 		d.lostAt, d.reviewAt = now, 0

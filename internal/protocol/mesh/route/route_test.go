@@ -259,33 +259,23 @@ func TestSearchHasItsPublishedEncoding(t *testing.T) {
 	}
 }
 
-func TestOverloadedHostWorksOutFewNewPathsForLossesInARow(t *testing.T) {
-	const receivers = 20
-	edges := "a-p a-q"
-	for i := range receivers {
-		edges += fmt.Sprintf(" p-e%[1]d q-e%[1]d", i)
-	}
-	changes := func(overload time.Duration) (count int) {
-		e := layout(edges)
-		a := e.Host("a")
-		a.Overload = overload
-		for range 40 {
-			a.Do(func(n *node.Node) {
-				for i := range receivers {
-					to := e.Host(fmt.Sprint("e", i)).ID
-					path := n.Routes.Path(to)
-					n.Routes.Lost(path)
-					if !slices.Equal(path, n.Routes.Path(to)) {
-						count++
-					}
+func TestHostThatLosesEverythingWorksOutFewNewPaths(t *testing.T) {
+	const seconds = 20
+	e := withEchoes(routetest.New(routetest.Body(t, "../../../../topologies/grid300.csv"), 1))
+	changes := 0
+	for range 2 * seconds {
+		e.Hosts[0].Do(func(n *node.Node) {
+			for to := core.HostID(1); to < 300; to++ {
+				path := n.Routes.Path(to)
+				if n.Routes.Lost(path); !slices.Equal(path, n.Routes.Path(to)) {
+					changes++
 				}
-			})
-			e.Run(500 * time.Millisecond)
-		}
-		return count
+			}
+		})
+		e.Run(500 * time.Millisecond)
 	}
-	if calm, overloaded := changes(0), changes(500*time.Millisecond); 5*overloaded > calm {
-		t.Errorf("%d new paths with time to spare, and %d without", calm, overloaded)
+	if changes == 0 || changes > 40*seconds+60 {
+		t.Errorf("%d new paths in %d s", changes, seconds)
 	}
 }
 

@@ -76,7 +76,7 @@ func (r *Router) search(d *destination, s Search, class core.Class) bool {
 	if !r.searchDue(d) || d.searchGap == 0 && weight > 1 && !d.reached || !affordable {
 		return false
 	}
-	r.searches.Spend(now, r.dear(price))
+	r.searches.Spend(now, price)
 	r.searchWeight, d.searchWeight = weight, weight
 	r.searchedAt, r.luck = now, 2*r.env.Rand.Float64()
 	d.searchedAt, d.searchGap = now, min(max(2*d.searchGap, firstSearchGap), lastSearchGap)
@@ -93,7 +93,7 @@ func (r *Router) searchDue(d *destination) bool {
 	now := r.env.Now()
 	gap := min(time.Duration(r.crowd.Size(now))*crowdGap, lastSearchGap)
 	wait := max(d.searchGap, time.Duration(max(d.searchWeight, 1))*gap)
-	return d.losses >= searchAfter && now >= d.searchedAt+wait+4*r.env.Overload() && r.hasTurn(d)
+	return d.losses >= searchAfter && now >= d.searchedAt+wait && r.hasTurn(d)
 }
 
 // hasTurn holds a host's searches together to its share of the mesh's budget. When a thousand

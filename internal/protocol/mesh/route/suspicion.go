@@ -104,11 +104,6 @@ func trust(p *part, prior float32) { *p = part{odds: max(p.odds*faultyPass, prio
 // Passed notes that a packet crossed the path.
 func (s *Suspicion) Passed(path core.Path) { s.eachPart(path, true, trust) }
 
-// cleared notes a probe's answer, which outweighs any blame that the path's parts have shared with others.
-func (s *Suspicion) cleared(path core.Path) {
-	s.eachPart(path, true, func(p *part, prior float32) { p.odds = min(p.odds, prior) })
-}
-
 // Crossed notes the trail of a flood. It shows parts to be up, and not to be honest.
 func (s *Suspicion) Crossed(trail core.Path) {
 	s.eachPart(trail, false, func(p *part, _ float32) { p.tried = 1 })

@@ -1,0 +1,252 @@
+package channel
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+const (
+	// maxWays is how many paths a channel remembers. One that has not been heard for idleWay is forgotten, unless it is the best.
+	maxWays, idleWay = 6, 2 * time.Second
+	// trialEvery is the longest time between trials of a path that may be better.
+	trialEvery = 5 * time.Second
+	// A path may keep a packet for a waitShare of its messages' time to live. At half of that, the channel looks for a better one.
+	waitShare = 4
+	// leaderPause is the longest wait between tries while something is at stake, and idlePause the longest otherwise.
+	leaderPause, idlePause = time.Second, 5 * time.Minute
+	// A try holds up to smallTry bytes, and so counts as the smallest search. Once the other host is
+	// known to be within reach it holds the backlog, up to what one origin may flood at once.
+	smallTry, largeTry = 900, 7 << 10
+	// An answer counts if it is to one of the last maxQuestions.
+	maxQuestions = 16
+)
+
+// finder finds ways. A path becomes one by answering a question: a packet with a real segment, since a relay may pass all others.
+type finder struct {
+	questions []question
+	// trial is the path of a question that has no answer yet, asked at trialAt while other ways worked.
+	trial core.Path
+	// preferred is the router's path as of then.
+	preferred core.Path
+	trialAt   time.Duration
+	// poorSince is since when those have not been enough. Trials thin out with that.
+	poorSince time.Duration
+	// answeredAt is when a question last had an answer.
+	answeredAt time.Duration
+	// outage is nil while a way is believed to work, as one has since mendedAt.
+	outage   *outage
+	mendedAt time.Duration
+}
+
+type question struct {
+	serial uint64
+	sent   time.Duration
+	// answered holds the paths by which its copies have.
+	answered []core.Path
+}
+
+// outage is the state of a sender that knows no working path. It has no window then, but makes one try at a
+// time: a question with the start of its backlog, which the router may copy to other paths and flood. The wait
+// for a try only sets the pace. An answer counts however late it is, so a slow path need not be waited for.
+type outage struct {
+	since, nextTry time.Duration
+	// path is the last try's.
+	path core.Path
+	// trying says that a try awaits nextTry, and idling that this was set for a host with nothing at stake.
+	trying, idling bool
+	// aliveUntil is how long a packet from the other host shows that it can be reached.
+	aliveUntil time.Duration
+}
+
+// wayFor returns the way for a path that is taken to work.
+func (c *Channel) wayFor(path core.Path, now time.Duration) *way {
+	out := &c.out
+	i := slices.IndexFunc(out.ways, func(w *way) bool { return slices.Equal(w.path, path) })
+	if i >= 0 {
+		out.ways[i].silent = false
+		return out.ways[i]
+	}
+	if len(out.ways) == maxWays {
+		oldest := slices.MinFunc(out.ways, func(a, b *way) int { return cmp.Compare(a.heardAt, b.heardAt) })
+		c.forget(func(w *way) bool { return w == oldest })
+	}
+	out.ways = append(out.ways, &way{path: path, window: firstWindow, heardAt: now})
+	return out.ways[len(out.ways)-1]
+}
+
+func (c *Channel) forget(which func(*way) bool) {
+	c.out.ways = slices.DeleteFunc(c.out.ways, func(w *way) bool {
+		gone := which(w)
+		if gone && c.out.lose(w, c.set.serial) {
+			c.Wake()
+		}
+		return gone
+	})
+}
+
+// lookForWays tries one more path if the ways in use are full, slow or lossy, or if the router prefers another.
+func (c *Channel) lookForWays(now time.Duration) {
+	out, routes := &c.out, c.set.env.Routes
+	last := len(out.flight) - 1
+	if out.outage != nil || last < 0 || out.flight[last].way == nil {
+		return
+	}
+	best, _ := c.choose(now)
+	c.forget(func(w *way) bool { return w != best && w.flying == 0 && now > max(w.heardAt+idleWay, w.shunnedUntil) })
+	poor := c.isBehind(best, now) || best.price(now)-ticks(best.path) > c.end.Lifetime()/waitShare/2
+	gap := trialEvery
+	if poor {
+		gap = min(max(best.smooth, minTimeout, (now-out.poorSince)/4), gap)
+	}
+	if !poor && now > out.trialAt+leaderPause {
+		out.poorSince = now
+	}
+	preferred := routes.Path(c.Host)
+	if now < out.trialAt+gap && slices.Equal(preferred, out.preferred) || !c.end.Leads() {
+		return
+	}
+	if out.trial != nil && !poor {
+		routes.Lost(out.trial)
+	}
+	var known []core.Path
+	for _, w := range out.ways {
+		known = append(known, w.path)
+	}
+	isKnown := func(path core.Path) bool {
+		return path == nil || slices.ContainsFunc(known, func(p core.Path) bool { return slices.Equal(p, path) })
+	}
+	path := preferred
+	out.preferred = preferred
+	if isKnown(path) && !poor {
+		out.trial = nil
+		return
+	}
+	if isKnown(path) {
+		path = routes.Detour(known)
+	}
+	if out.trial, out.trialAt = nil, now; !isKnown(path) {
+		out.trial = path
+		from := last
+		if poor { // Links are full, so it takes no segment.
+			from++
+		}
+		c.set.env.Net.Send(path, core.PortMail, core.ClassMessage, c.question(from, last+1, now))
+	}
+}
+
+// question seals a stretch of the flight, in a packet whose copies each get an answer.
+func (c *Channel) question(from, to int, now time.Duration) []byte {
+	out := &c.out
+	sealed := c.seal(packet{ask: askEach, first: out.base + uint64(from), segments: out.flight[from:to]}, c.in.newestEcho(), now)
+	out.questions = append(out.questions[max(0, len(out.questions)-maxQuestions+1):], question{serial: c.set.serial, sent: now})
+	return sealed
+}
+
+func (c *Channel) beginOutage(now time.Duration) {
+	if c.out.outage == nil {
+		c.out.outage = &outage{since: now}
+	}
+}
+
+func (f *finder) mend(now time.Duration) {
+	if f.outage != nil {
+		f.outage, f.mendedAt = nil, now
+	}
+}
+
+func (c *Channel) try(now time.Duration) {
+	out, d, env := &c.out, c.out.outage, c.set.env
+	alive, room := now < d.aliveUntil, smallTry
+	if alive && env.Routes.Searches(c.Host) {
+		room = largeTry
+	}
+	count, size := 0, 0
+	for ; size < room; count++ {
+		// While the other host is silent, the End keeps what it has, and can say that it never left.
+		if count == len(out.flight) && (!alive && count > 0 || !c.cutSegment(room-size)) {
+			break
+		}
+		if size += len(out.flight[count].data); size > room+smallTry/8 && count > 0 {
+			break
+		}
+	}
+	if d.trying = count > 0; !d.trying {
+		return
+	}
+	sealed := c.question(0, count, now)
+	d.path, _ = env.Routes.Send(c.Host, core.PortMail, core.ClassMessage, sealed)
+	// The way by which the other host's packets come works in one direction at least.
+	if back := c.in.back; back != nil && !slices.Equal(back, d.path) {
+		env.Net.Send(back, core.PortMail, core.ClassMessage, sealed)
+		c.in.back = nil
+	}
+	wait := min((now-d.since)/4, leaderPause)
+	if d.idling = wait == leaderPause && !alive && !c.end.Leads(); d.idling {
+		wait = min(max((now-d.since)/16, wait), idlePause)
+	}
+	d.nextTry = now + max(wait, minTimeout+ticks(d.path)/4)
+	for _, w := range out.ways { // Tries that follow each other faster than they can be answered only lengthen the queues.
+		if now < w.heardAt+maxTimeout {
+			d.nextTry = max(d.nextTry, now+min(w.base, c.end.Lifetime()/waitShare))
+		}
+	}
+	c.set.watch(c, d.nextTry)
+}
+
+// answered takes the news that a path works both ways. Only what this host has asked for
+// counts, and by its own clock: or any other host could clear or slander relays at will.
+func (c *Channel) answered(serial uint64, path core.Path, now time.Duration) {
+	out := &c.out
+	i := slices.IndexFunc(out.questions, func(q question) bool { return q.serial == serial })
+	if i < 0 {
+		return
+	}
+	q, isThis := &out.questions[i], func(p core.Path) bool { return slices.Equal(p, path) }
+	roundTrip := max(now-q.sent, time.Microsecond)
+	if roundTrip > maxTimeout || len(q.answered) == maxWays || slices.ContainsFunc(q.answered, isThis) {
+		return
+	}
+	q.answered, out.answeredAt = append(q.answered, path), now
+	c.set.env.Routes.Delivered(path, roundTrip)
+	if isThis(out.trial) {
+		out.trial = nil
+	}
+	if out.outage == nil && !c.worthTaking(path, roundTrip, now) {
+		return
+	}
+	out.mend(now)
+	c.wayFor(path, now).measure(roundTrip, c.believed(), false, now)
+	c.Wake()
+}
+
+// worthTaking reports whether a path that has answered avoids the queue of the best way. A flow that is behind allows for its length.
+func (c *Channel) worthTaking(path core.Path, roundTrip, now time.Duration) bool {
+	best, _ := c.choose(now)
+	if best == nil {
+		return true
+	}
+	price := roundTrip + ticks(path)
+	if longer := len(path) - len(best.path); longer > 0 && c.isBehind(best, now) {
+		price -= time.Duration(longer) * (2*core.TickGap + min(best.base, c.believed())/time.Duration(len(best.path)-1))
+	}
+	return price < best.price(now)-best.queueing(now)/2
+}
+
+// isBehind reports whether records have been waiting for a round trip, because of a queue.
+func (c *Channel) isBehind(best *way, now time.Duration) bool {
+	return best.queued > 0 && now > c.out.drainedAt+best.smooth+minTimeout && c.end.Pending()
+}
+
+// heard takes any other packet from the other host.
+func (c *Channel) heard(now time.Duration) {
+	if d := c.out.outage; d != nil {
+		d.aliveUntil = now + maxTimeout
+		if d.idling {
+			d.trying = false
+			c.Wake()
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package mailbox
+
+import (
+	"fmt"
+	"math"
+	"time"
+)
+
+const (
+	// A lane that has just fallen behind may have burstShare of a new message's expiry waiting, since a burst is soon over.
+	// One that stays behind for as long may have steadyShare. The rest is for the confirmation, and for a path that slows or fails.
+	burstShare, steadyShare = 0.5, 0.3
+	// leastCredit is what any lane may have waiting.
+	leastCredit = 4 << 10
+	// Credit fades over creditMemory. With under leastProof of waiting in it, nothing shows the path to be the limit.
+	creditMemory, leastProof = 2 * time.Second, 250 * time.Millisecond
+)
+
+// credit is what a path has lately carried for a lane, and for how long the lane had to wait for that.
+// An outage is no waiting: that path is dead and not full, and messages are kept for the next.
+type credit struct {
+	bytes, seconds float64 // as of at
+	// earnedAt is the last acknowledgement, and behindFrom when the lane last had nothing waiting.
+	at, earnedAt, behindFrom time.Duration
+	// flying is what the channel has taken, and is not acknowledged.
+	flying int
+}
+
+// taken is what a segment of the channel holds of one lane.
+type taken struct {
+	lane           *outLane
+	segment, bytes int
+}
+
+// collect credits the lanes with what has been acknowledged.
+func (p *peer) collect(now time.Duration) {
+	for done, _ := p.channel.Progress(); len(p.taken) > 0 && p.taken[0].segment < done; p.taken = p.taken[1:] {
+		if t := p.taken[0]; t.lane.peer == p {
+			t.lane.fade(now)
+			t.lane.credit.bytes += float64(t.bytes)
+			t.lane.credit.flying -= t.bytes
+			t.lane.credit.earnedAt = now
+		}
+	}
+}
+
+// fade brings a lane's credit up to date. It must come before each change to whether the lane has more to send.
+func (l *outLane) fade(now time.Duration) {
+	c, behind := &l.credit, l.hasMore()
+	if !behind {
+		c.behindFrom = now
+	}
+	if now > c.at {
+		kept := math.Exp(-float64(now-c.at) / float64(creditMemory))
+		c.bytes, c.seconds = kept*c.bytes, kept*c.seconds
+		if since, limited := l.peer.channel.Limited(); behind && limited {
+			c.seconds += min(now-max(c.at, since), creditMemory).Seconds()
+		}
+	}
+	c.at = now
+}
+
+// congested says why a run is refused for the sake of its expiry: behind what is waiting, it might not be confirmed in time.
+func (l *outLane) congested(r *outRun) error {
+	l.peer.collect(r.takenAt)
+	l.fade(r.takenAt)
+	c, expiry := &l.credit, (r.deadline - r.takenAt).Seconds()
+	if c.seconds < leastProof.Seconds() || (r.takenAt-c.earnedAt).Seconds() > burstShare*expiry || l.paused {
+		return nil
+	}
+	rate, share := c.bytes/c.seconds, burstShare
+	if (r.takenAt - c.behindFrom).Seconds() > burstShare*expiry {
+		share = steadyShare
+	}
+	waiting := c.flying + len(l.rest)
+	for _, ahead := range l.unsent {
+		waiting += ahead.onWire()
+	}
+	if float64(waiting+min(waiting, r.onWire())) <= leastCredit+rate*share*expiry {
+		return nil
+	}
+	return fmt.Errorf("%w: it carries %.0f bytes a second for this receiver, and %d are waiting", ErrCongested, rate, waiting)
+}
