@@ -57,11 +57,13 @@ type judge struct {
 	requests []requests
 	// rooms holds the links' spare capacity, for the times that have been asked about.
 	rooms map[roomKey]*room
+	// exhausted holds the periods in which each host was out of CPU.
+	exhausted map[int]spans
 }
 
 // Run judges a run's merged record.
 func Run(p *plan.Plan, record *history.Record, verifier Verifier) *Result {
-	j := &judge{plan: p, record: record, verifier: verifier, truth: newTruth(p, record), result: newResult(), rooms: map[roomKey]*room{}}
+	j := &judge{plan: p, record: record, verifier: verifier, truth: newTruth(p, record), result: newResult(), rooms: map[roomKey]*room{}, exhausted: map[int]spans{}}
 	if len(record.Machines) > 1 {
 		j.slack = clockError
 	}
@@ -72,9 +74,9 @@ func Run(p *plan.Plan, record *history.Record, verifier Verifier) *Result {
 	j.measureRecovery()
 	j.checkTwins()
 	j.checkContainment()
+	j.measureCost()
 	j.checkMessages()
 	j.measureRouting()
-	j.measureCost()
 	for _, crash := range record.Crashes {
 		j.result.violate("L1", "", 1, "host %s stopped by itself at %s: %s", p.Hosts[crash.Host], clock(crash.At), crash.Detail)
 	}

@@ -129,13 +129,18 @@ func (j *judge) measurePeriods(cpuIn func(span) map[int]float64) {
 	for from := time.Duration(0); from+period <= duration; from += period {
 		cpu, busiest := cpuIn(span{from, from + period}), 0.0
 		r.Figures["cost.cpu_worst_period"] = max(r.Figures["cost.cpu_worst_period"], total(cpu)/float64(len(cpu))/float64(period))
+		var exhausted []history.Machine
 		for _, m := range j.record.Machines {
 			cores := labCores
 			for _, host := range m.Hosts {
 				cores += cpu[host] / float64(period)
 			}
 			busiest = max(busiest, cores/float64(m.Cores))
+			if cores/float64(m.Cores) >= fullMachine {
+				exhausted = append(exhausted, m)
+			}
 		}
+		j.noteExhausted(span{from, from + period}, cpu, exhausted)
 		r.Busy = append(r.Busy, busiest)
 		if busiest >= fullMachine {
 			full++

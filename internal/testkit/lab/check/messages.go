@@ -20,7 +20,7 @@ func (j *judge) checkMessages() {
 		}
 		return
 	}
-	r.measured("messages.lost", "messages.duplicated", "messages.reordered", "messages.altered", "messages.owed_missed")
+	r.measured("messages.lost", "messages.duplicated", "messages.reordered", "messages.altered", "messages.owed_missed", "messages.expired_with_room")
 	logged, step := 0, max(time.Second, (j.plan.Scenario.Duration/messageSteps).Truncate(time.Second))
 	for from := time.Duration(0); from < j.plan.Scenario.Duration; from += step {
 		r.Messages = append(r.Messages, MessageStep{From: from, Until: min(from+step, j.plan.Scenario.Duration)})
@@ -105,13 +105,18 @@ func (j *judge) checkFlow(i int, taken, givenUp history.Ranges) {
 	denied := f.Told[history.Refused].Minus(taken).Union(f.Told[history.NeverArrived])
 	violate("M2", "", denied.Intersect(f.Delivered), "were delivered, although the sender was told that they were not")
 
-	var owed history.Ranges
+	var owed, byVersion2 history.Ranges
 	for _, report := range f.GivenUp {
-		if j.hadRoom(i, report.At) {
+		if j.hadRoom(Owed, i, report.At) {
 			owed.Add(report.Range)
 		}
+		if j.hadRoom(Version2, i, report.At) {
+			byVersion2.Add(report.Range)
+		}
 	}
+	r.count("messages.expired_with_room", byVersion2.Intersect(promised).Count())
 	violate("M2", "messages.owed_missed", owed, "were reported undeliverable after 5 s with a healthy path that had room")
+	violate("M2", "messages.owed_missed", j.refusedWithRoom(i).Minus(taken), "were refused after 5 s with a healthy path that had room")
 }
 
 // measureFlowRecovery finds the longest time, after the first event, in which a flow had

@@ -34,6 +34,9 @@ func (r *room) place(most float64) *placement {
 	for flow, path := range r.paths {
 		strands[flow] = []strand{{edges: r.edges(path)}}
 		p.load(&strands[flow][0], min(r.demand[flow], most))
+		for _, edge := range strands[flow][0].edges {
+			p.spare[edge^1] -= r.receipts * min(r.demand[flow], most) // The other direction.
+		}
 	}
 	for pass, settled := 0, false; pass < maxPasses && !settled; pass++ {
 		settled = true

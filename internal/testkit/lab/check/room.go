@@ -10,11 +10,18 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
 )
 
-// A link has room for messages if, with MessageOverhead bytes of headers and seals added
-// to each, they take at most RoomShare of its rate. Rounds, proofs and audits have the rest.
-const (
-	MessageOverhead = 100
-	RoomShare       = 0.5
+// Tariff says what messages take of the links. Rounds, proofs and audits have the rest.
+type Tariff struct {
+	// Message is the bytes of headers and seals that each adds to its size, and Receipt those that it takes on the way back.
+	Message, Receipt float64
+	// Share is how much of a link's rate they can use.
+	Share float64
+}
+
+// Owed is the tariff by which a flow with room is owed its messages. Version2 is the one by which that version counted expiries.
+var (
+	Owed     = Tariff{Message: 400, Receipt: 100, Share: 0.8}
+	Version2 = Tariff{Message: 100, Share: 0.5}
 )
 
 // room is all that the scenario offered in the settleTime before some moment, and what the links could carry.
@@ -25,6 +32,8 @@ type room struct {
 	demand []float64
 	// capacity holds the bits a second that each link has for them, by direction.
 	capacity []float64
+	// receipts is the bits that come back for each that a flow sends.
+	receipts float64
 	whole    *graph.Graph
 	healthy  *view
 	// placements holds those that have been needed, by the most that a flow sends in them.
@@ -32,20 +41,21 @@ type room struct {
 }
 
 type roomKey struct {
+	tariff Tariff
 	view   *view
 	second time.Duration
 }
 
 // hadRoom reports whether, for the settleTime before at, a healthy path had room for a flow beside all the others.
 // Links are meant to be fair, so a heavier flow counts only for as much as this one sends.
-func (j *judge) hadRoom(flow int, at history.Time) bool {
+func (j *judge) hadRoom(tariff Tariff, flow int, at history.Time) bool {
 	v, f := j.truth.healthy(at-settleTime, at), j.plan.Flows[flow]
 	if !v.joins(f.From, f.To) {
 		return false
 	}
-	key := roomKey{v, at.Round(time.Second)}
+	key := roomKey{tariff, v, at.Round(time.Second)}
 	if j.rooms[key] == nil {
-		j.rooms[key] = j.newRoom(v, key.second)
+		j.rooms[key] = j.newRoom(tariff, v, key.second)
 	}
 	r := j.rooms[key]
 	// A flow that fits beside more fits beside less, and the other way round. So most need no placement of their own.
@@ -59,10 +69,11 @@ func (j *judge) hadRoom(flow int, at history.Time) bool {
 	return r.placements[r.demand[flow]].carries(flow)
 }
 
-func (j *judge) newRoom(v *view, at history.Time) *room {
+func (j *judge) newRoom(tariff Tariff, v *view, at history.Time) *room {
 	whole, flows := j.plan.Graph, j.plan.Flows
+	bytesEach := j.meanSize() + tariff.Message
 	r := &room{
-		whole: whole, healthy: v, paths: make([][]int, len(flows)), demand: make([]float64, len(flows)),
+		whole: whole, healthy: v, receipts: tariff.Receipt / bytesEach, paths: make([][]int, len(flows)), demand: make([]float64, len(flows)),
 		capacity: make([]float64, 2*whole.EdgeIndexes()), placements: map[float64]*placement{},
 	}
 	origins := make([]map[int]bool, len(r.capacity))
@@ -76,7 +87,7 @@ func (j *judge) newRoom(v *view, at history.Time) *room {
 			continue
 		}
 		// A flow without a healthy path may still have a slow or hostile one, and loads the healthy links along it.
-		r.paths[i], r.demand[i] = anyhow.Path(f.To), j.demand(i, busiest, at)
+		r.paths[i], r.demand[i] = anyhow.Path(f.To), 8*bytesEach*j.demand(i, busiest, at)
 		if v.joins(f.From, f.To) {
 			r.paths[i] = healthy.Path(f.To)
 		}
@@ -91,7 +102,7 @@ func (j *judge) newRoom(v *view, at history.Time) *room {
 	for _, l := range j.plan.Links {
 		for _, edge := range []int{direction(whole, l.A, l.B), direction(whole, l.B, l.A)} {
 			// Links are fair by origin, so a flooder gets no more of one than an honest sender may.
-			capacity, fairShare := RoomShare*float64(l.Rate), flooders[edge]/(flooders[edge]+max(1, float64(len(origins[edge]))))
+			capacity, fairShare := tariff.Share*float64(l.Rate), flooders[edge]/(flooders[edge]+max(1, float64(len(origins[edge]))))
 			r.capacity[edge] = capacity - min(flooded[edge], fairShare*capacity)
 		}
 	}
@@ -146,10 +157,10 @@ func (j *judge) busiest(at history.Time) (start history.Time) {
 	return start
 }
 
-// demand returns the bits a second that a flow offered in the busiest stretch. If it lacked a healthy path since its oldest
+// demand returns the messages a second that a flow offered in the busiest stretch. If it lacked a healthy path since its oldest
 // message, it needs enough to carry all that may still have waited, in the time for which it has had one again.
 func (j *judge) demand(flow int, busiest, at history.Time) float64 {
-	f, oldest, size := j.plan.Flows[flow], j.oldestAlive(at), j.plan.Scenario.Traffic.Size
+	f, oldest := j.plan.Flows[flow], j.oldestAlive(at)
 	rate := j.due(flow, busiest, busiest+settleTime) / settleTime.Seconds()
 	joinedSince := func(from history.Time) bool { return j.truth.healthy(from, at).joins(f.From, f.To) }
 	if since := at - settleTime; joinedSince(since) && !joinedSince(oldest) {
@@ -158,7 +169,12 @@ func (j *judge) demand(flow int, busiest, at history.Time) float64 {
 		}
 		rate = max(rate, j.due(flow, oldest, at)/(at-since).Seconds())
 	}
-	return rate * 8 * (float64(size[0]+size[1])/2 + MessageOverhead)
+	return rate
+}
+
+func (j *judge) meanSize() float64 {
+	size := j.plan.Scenario.Traffic.Size
+	return float64(size[0]+size[1]) / 2
 }
 
 // floodLoad returns the bits a second that flooders offered each link in the settleTime before at, and how

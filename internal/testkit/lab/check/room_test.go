@@ -27,7 +27,7 @@ func (s *story) withRoom(flows ...plan.Flow) (had []bool) {
 	s.plan.Flows = flows
 	j := &judge{plan: s.plan, truth: newTruth(s.plan, s.recorder.Finish(0)), rooms: map[roomKey]*room{}}
 	for i := range flows {
-		had = append(had, j.hadRoom(i, 12*second))
+		had = append(had, j.hadRoom(Version2, i, 12*second))
 	}
 	return had
 }

@@ -195,7 +195,7 @@ func TestRoomCountsBurstsFloodsAndDetours(t *testing.T) {
 				s.plan.Flows = append(s.plan.Flows, plan.Flow{From: s.host([]string{"a", "x", "x"}[i]), To: s.host("b"), Rate: rate})
 			}
 			j := &judge{plan: s.plan, truth: newTruth(s.plan, s.recorder.Finish(0)), rooms: map[roomKey]*room{}}
-			if got := j.hadRoom(0, 12*second); got != c.room {
+			if got := j.hadRoom(Version2, 0, 12*second); got != c.room {
 				t.Errorf("room: %v", got)
 			}
 		})
@@ -222,7 +222,7 @@ func TestRoomIsNotExcusedByLoadsThatNeverWere(t *testing.T) {
 			s.befall()
 			s.plan.Flows = slices.Repeat([]plan.Flow{{From: s.host("a"), To: s.host("b"), Rate: c.rate}}, c.flows)
 			j := &judge{plan: s.plan, truth: newTruth(s.plan, s.recorder.Finish(0)), rooms: map[roomKey]*room{}}
-			if !j.hadRoom(0, 39*second) {
+			if !j.hadRoom(Version2, 0, 39*second) {
 				t.Error("400 messages a second have no room on a link for 500")
 			}
 		})

@@ -94,7 +94,7 @@ func (d *drawing) traffic(path string) error {
 // busiestLink returns the largest share of its room that any link needs in a burst, with messages on shortest paths.
 func busiestLink(p *plan.Plan) (share float64) {
 	traffic, load := p.Scenario.Traffic, map[[2]int]float64{}
-	bitsEach := 8 * (float64(traffic.Size[0]+traffic.Size[1])/2 + check.MessageOverhead)
+	bitsEach := 8 * (float64(traffic.Size[0]+traffic.Size[1])/2 + check.Version2.Message)
 	var tree graph.Tree
 	for i, flow := range p.Flows {
 		if i == 0 || flow.From != p.Flows[i-1].From {
@@ -105,7 +105,7 @@ func busiestLink(p *plan.Plan) (share float64) {
 		}
 	}
 	for _, l := range p.Links {
-		share = max(share, max(load[[2]int{l.A, l.B}], load[[2]int{l.B, l.A}])/(check.RoomShare*float64(l.Rate)))
+		share = max(share, max(load[[2]int{l.A, l.B}], load[[2]int{l.B, l.A}])/(check.Version2.Share*float64(l.Rate)))
 	}
 	return share
 }

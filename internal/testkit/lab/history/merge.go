@@ -121,7 +121,7 @@ func (f *Flow) merge(other *Flow, latencyShift time.Duration) {
 	for fate := range f.Told {
 		f.Told[fate] = f.Told[fate].Union(other.Told[fate])
 	}
-	f.GivenUp = append(f.GivenUp, other.GivenUp...)
+	f.GivenUp, f.Refusals = append(f.GivenUp, other.GivenUp...), append(f.Refusals, other.Refusals...)
 	f.Delivered = f.Delivered.Union(other.Delivered)
 	f.Duplicated += other.Duplicated
 	f.Reordered += other.Reordered
@@ -149,6 +149,7 @@ func (r *Record) shift(by time.Duration) {
 	})
 	each(r.Flows, func(f *Flow) {
 		each(f.GivenUp, func(g *Report) { g.At += by })
+		each(f.Refusals, func(g *Report) { g.At += by })
 		each(f.Stalls, func(s *Stall) { s.EndMs += int32(by.Milliseconds()) })
 	})
 	for _, proof := range r.Proofs {

@@ -22,6 +22,8 @@ const (
 	// Undeliverable messages may have arrived; NeverArrived ones were reported as sure not to have.
 	Undeliverable
 	NeverArrived
+	// BoxFull marks those of the Refused for which a full mailbox was given as the reason.
+	BoxFull
 	fates
 )
 
@@ -30,8 +32,8 @@ const (
 type Flow struct {
 	// Told holds the numbers for which the sender was told each Fate.
 	Told [fates]Ranges
-	// GivenUp says when messages were reported undeliverable.
-	GivenUp []Report
+	// GivenUp says when messages were reported undeliverable, and Refusals when they were refused.
+	GivenUp, Refusals []Report
 
 	// Delivered holds the numbers that arrived unaltered.
 	Delivered             Ranges
@@ -42,7 +44,7 @@ type Flow struct {
 	Stalls []Stall
 }
 
-// Report says that the messages in a range were reported undeliverable, within reportGrain from At.
+// Report says that the messages in a range were refused or reported undeliverable, within reportGrain from At.
 type Report struct {
 	Range
 	At Time
@@ -74,14 +76,21 @@ func (r *Recorder) Told(flow int, fate Fate, first, count int, at Time) {
 	log.mu.Lock()
 	defer log.mu.Unlock()
 	log.Told[fate].Add(numbers)
-	if fate != Undeliverable && fate != NeverArrived {
-		return
+	switch fate {
+	case Undeliverable, NeverArrived:
+		log.GivenUp = appendReport(log.GivenUp, Report{numbers, at})
+	case Refused:
+		log.Refusals = appendReport(log.Refusals, Report{numbers, at})
+	default:
 	}
-	if n := len(log.GivenUp); n > 0 && log.GivenUp[n-1].To == first && at-log.GivenUp[n-1].At < reportGrain {
-		log.GivenUp[n-1].To = numbers.To
-	} else {
-		log.GivenUp = append(log.GivenUp, Report{numbers, at})
+}
+
+func appendReport(reports []Report, r Report) []Report {
+	if n := len(reports) - 1; n >= 0 && reports[n].To == r.From && r.At-reports[n].At < reportGrain {
+		reports[n].To = r.To
+		return reports
 	}
+	return append(reports, r)
 }
 
 // Received checks and records a payload that the messenger on host to got from the one on host from.

@@ -164,6 +164,9 @@ func (m *messenger) apply(f *flow, r mailbox.Receipt) {
 			}
 		}
 		m.told(f, b, fate)
+		if errors.Is(r.Refusal, mailbox.ErrFull) {
+			m.told(f, b, history.BoxFull)
+		}
 		return r.State >= mailbox.Consumed
 	})
 	f.batches = slices.Delete(f.batches, from+len(unfinished), to)

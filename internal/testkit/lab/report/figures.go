@@ -26,6 +26,7 @@ var covers = map[string]string{
 	"messages.latency_ms":     "delivered messages, as in the chart",
 	"rounds.unresolved":       warmupToo, "rounds.wrong": warmupToo, "rounds.lost": warmupToo, "rounds.starved": warmupToo, "rounds.voters_ignored": warmupToo,
 	"messages.lost": warmupToo, "messages.duplicated": warmupToo, "messages.reordered": warmupToo, "messages.altered": warmupToo, "messages.owed_missed": warmupToo,
+	"messages.expired_with_room": warmupToo,
 }
 
 const warmupToo = "warm-up included"

@@ -12,7 +12,7 @@ var Figures = expandFigures(`
 	rounds.takeover_ms.* rounds.rejoin_ms.* rounds.verified rounds.voters_ignored
 	twins.alarms twins.missed twins.false
 	messages.offered messages.acknowledged messages.delivered messages.undeliverable messages.refused
-	messages.lost messages.duplicated messages.reordered messages.altered messages.owed_missed
+	messages.lost messages.duplicated messages.reordered messages.altered messages.owed_missed messages.expired_with_room
 	messages.delivered_share messages.latency_ms.* messages.logged_per_host
 	quarantine.honest quarantine.guilty quarantine.guilty_missed
 	quarantine.detect_ms.* quarantine.spread_ms.* quarantine.stranded

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"sort"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
 )
 
@@ -113,7 +115,9 @@ func (m *messenger) sendDue(f *flow, now time.Duration) {
 		sequence, err := m.mail.Send(f.to, m.payload(f), m.Plan.Scenario.Traffic.Expiry)
 		if err != nil {
 			m.Recorder.Told(f.index, history.Refused, f.next, 1, now)
-			if !errors.Is(err, client.ErrMailFull) && m.mail.Err() == nil {
+			if errors.Is(err, client.ErrMailFull) {
+				m.Recorder.Told(f.index, history.BoxFull, f.next, 1, now)
+			} else if m.mail.Err() == nil {
 				m.Fail(err)
 			}
 			continue
@@ -162,6 +166,9 @@ func (m *messenger) noteReceipt(r client.Receipt) {
 			last = min(last, f.shifts[i].sequence-1)
 		}
 		m.Recorder.Told(f.index, fate, int(first)+f.shifts[i-1].by, int(last-first+1), now)
+		if strings.HasPrefix(r.Reason, mailbox.ErrFull.Error()) {
+			m.Recorder.Told(f.index, history.BoxFull, int(first)+f.shifts[i-1].by, int(last-first+1), now)
+		}
 		first = last + 1
 	}
 	if r.Final() {

@@ -1,0 +1,52 @@
+package check
+
+import (
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
+)
+
+// No mailbox is full with under leastFull bytes, of which each message may take heldOverhead besides its size.
+const leastFull, heldOverhead = 4 << 20, 200
+
+// refusedWithRoom returns the messages of a flow that were refused without an excuse.
+func (j *judge) refusedWithRoom(flow int) (owed history.Ranges) {
+	f, from := &j.record.Flows[flow], j.plan.Flows[flow].From
+	for _, report := range f.Refusals {
+		numbers := history.Ranges{report.Range}
+		if len(numbers.Intersect(f.Told[history.BoxFull])) > 0 && j.mayBeFull(from, report.At) {
+			numbers = numbers.Minus(f.Told[history.BoxFull])
+		}
+		if len(numbers) > 0 && !j.shortOfCPU(from, report.At) && j.hadRoom(Owed, flow, report.At) {
+			owed = owed.Union(numbers)
+		}
+	}
+	return owed
+}
+
+// mayBeFull holds a host's word that its mailbox is full against what it had taken within one expiry.
+func (j *judge) mayBeFull(host int, at history.Time) bool {
+	held := 0
+	for i, f := range j.plan.Flows {
+		if f.From == host {
+			alive := history.Ranges{{From: j.plan.DueBefore(i, j.oldestAlive(at)), To: j.plan.DueBefore(i, at)}}
+			held += alive.Minus(j.record.Flows[i].Told[history.Refused]).Count()
+		}
+	}
+	return float64(held)*(j.meanSize()+heldOverhead) >= leastFull
+}
+
+// shortOfCPU reports whether the system showed a host's process or its machine to be out of CPU, in a period within settleTime before at.
+func (j *judge) shortOfCPU(host int, at history.Time) bool {
+	return j.exhausted[host].touch(at-settleTime, at)
+}
+
+// noteExhausted takes what each host used of a core in a period, and which machines were full.
+func (j *judge) noteExhausted(period span, cpu map[int]float64, full []history.Machine) {
+	for host, used := range cpu {
+		if used/float64(period.until-period.from) >= fullMachine ||
+			slices.ContainsFunc(full, func(m history.Machine) bool { return slices.Contains(m.Hosts, host) }) {
+			j.exhausted[host] = append(j.exhausted[host], period)
+		}
+	}
+}
