@@ -19,7 +19,7 @@ import (
 )
 
 // proofKinds is how many culprits it takes to commit one offence of each kind.
-const proofKinds = 10
+const proofKinds = 11
 
 func culprit(n int) string { return fmt.Sprint("x", n) }
 
@@ -74,6 +74,11 @@ func (w *world) offencesOf(name string, number uint64) (proofs []core.Proof) {
 	_, broken := second.Follows(&first.Header)
 	other, _ := send(builder(x), a, nil)
 	proofs = append(proofs, *first.CheckRun(w.Chain, 0), *broken, *tooltest.Must(record.Replay(w.Chain)), block.ForkProof(&first.Header, &other.Header, other.Header.Head(), nil))
+
+	forged := block.NewBundle(author("a"), 1, nil)
+	forged[len(forged)-1]++
+	passed, _ := send(builder(x), b, nil, block.NewPacket(core.Path{x.Host, b}, core.PortBundles, core.ClassRound, 0, forged))
+	proofs = append(proofs, block.ForgedBundle(passed.Runs[0].Packets[0].Source, passed.Runs[0].Packets[0].Raw, 0))
 
 	lie := core.Proof{Kind: proofs[0].Kind, Evidence: append(slices.Clip(proofs[0].Evidence), 0)}
 	vouch := x.Sign(proof.PurposeVouch, proof.VouchBody(lie, number))
