@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
@@ -211,4 +212,15 @@ func TestNoLaterEventRestoresWhatAnOperatorHasShed(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRestoreThatIsHeldBackLeavesAnOperatorsOrderToFinish(t *testing.T) {
+	onBench(t, restoreTables, func(b *bench) {
+		b.with(func() { b.answer = field.ErrNotSent })
+		b.order("shed", "60")
+		b.automatic("restore", "restore")
+		b.want(5*second, "", missed)
+		b.with(func() { b.answer = nil })
+		b.want(5*second, "a=1 b=1 topic=60", unconfirmed)
+	})
 }

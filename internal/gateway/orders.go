@@ -98,6 +98,9 @@ func (g *Gateway) take(order orderRef) (stands bool) {
 			continue
 		}
 		row, before := q.writeTo(o, order.Winner), e.Outputs[o.key()]
+		if e.bars(q, order) && before != nil && before.Question != q.name && before.Stage != taken && time.Now().Before(before.Expires) {
+			continue // The order to shed is still being carried out.
+		}
 		conflict := row != nil && before != nil && before.Value != row.values[order.Winner] && before.contends(order)
 		switch {
 		case stands && row != nil:
@@ -133,6 +136,11 @@ func (g *Gateway) take(order orderRef) (stands bool) {
 	return stands
 }
 
+// bars reports whether an order is a gateway's proposal to restore, after an operator has shed.
+func (e *event) bars(q *question, order orderRef) bool {
+	return e.Manual && q.restoring() && automatic(order.ID)
+}
+
 // onlyAdds reports whether an order may ask for more than earlier ones on its question, and never for less.
 func (r orderRef) onlyAdds() bool { return r.Bound || automatic(r.ID) }
 
@@ -151,9 +159,9 @@ func (r orderRef) contends(other orderRef) bool {
 // want returns an output's state under a new order. A follow-up is a gateway's proposal in an event that has had an order already:
 // it never takes back what that ordered, and it writes nothing again that has been done.
 func (w *write) want(e *event, order orderRef, before *wanted, followUp bool) *wanted {
-	q, auto := w.question, automatic(order.ID)
-	next := &wanted{orderRef: order, Value: w.values[order.Winner], Stage: due, RaiseOnly: order.onlyAdds() && w.scale != 0, ByHand: !auto, since: time.Now()}
-	if auto && q.restoring() && e.Manual {
+	q := w.question
+	next := &wanted{orderRef: order, Value: w.values[order.Winner], Stage: due, RaiseOnly: order.onlyAdds() && w.scale != 0, ByHand: !automatic(order.ID), since: time.Now()}
+	if e.bars(q, order) {
 		next.Stage, next.Trouble = barred, "an operator has shed, so only an operator restores"
 	}
 	if before == nil {
