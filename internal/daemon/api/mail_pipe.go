@@ -2,6 +2,7 @@ package api
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"io"
 	"net/http"
@@ -19,7 +20,7 @@ import (
 // connection, and it would never learn why it was ended.
 const pipeLinger = 10 * time.Second
 
-// mailPipe is an exchangeStream on a pipe.
+// mailPipe is an exchangeStream on a pipe under TLS, whose writes must be able to block.
 type mailPipe struct {
 	*pipe.Pipe
 	// reading is held by whoever reads the connection, and guards over.
@@ -55,9 +56,13 @@ func (s mailService) servePipe(w http.ResponseWriter, r *http.Request) {
 	if _, err := io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+pipe.Protocol+"\r\n\r\n"); err != nil {
 		return
 	}
-	early := io.LimitReader(buffered, int64(buffered.Reader.Buffered()))
+	early, _ := buffered.Peek(buffered.Reader.Buffered()) // Those bytes are there.
+	if plain, ok := conn.(*connection); ok {
+		s.serveOnLoop(r.Context(), plain, early)
+		return
+	}
 	frames := &meteredBody{
-		ReadCloser: io.NopCloser(bufio.NewReader(io.MultiReader(early, conn))),
+		ReadCloser: io.NopCloser(bufio.NewReader(io.MultiReader(bytes.NewReader(early), conn))),
 		ctx:        r.Context(), share: callerOf(r.Context()).share, price: bytePrice, limit: maxRequest, enveloped: true,
 	}
 	defer frames.finish()

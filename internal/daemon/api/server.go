@@ -80,6 +80,7 @@ type Server struct {
 	// The rest belongs to the loop.
 	book      *credential.Book
 	feed      *feed
+	pipes     loopPipes
 	watch     *watch.Watch
 	diskDays  *float64          // How long the disk lasts, if that is known and finite.
 	troubles  map[string]string // By setting.
@@ -98,6 +99,7 @@ func New(loop Host, folder config.Folder, secret keys.Secret) (*Server, error) {
 	s.callers.Store(&callers{})
 	loop.Do(func(n *node.Node) {
 		s.feed, s.watch = newFeed(n), watch.New(n)
+		s.pipes.watch(n.Env)
 		s.admit(n.Env)
 		s.metrics.count(n)
 		n.Env.ManifestChanged.Watch(func() { s.admit(n.Env) })

@@ -148,12 +148,17 @@ func (s *share) charge(cost time.Duration) {
 	s.spent.Spend(now, cost*dutyFactor*time.Duration(busy))
 }
 
+// excess returns how long it is until the share may spend more.
+func (s *share) excess() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.spent.Debt(time.Since(s.began)) - maxDebt
+}
+
 // wait returns once the share may spend more, or with errGone when ctx ends.
 func (s *share) wait(ctx context.Context) error {
 	for {
-		s.mu.Lock()
-		excess := s.spent.Debt(time.Since(s.began)) - maxDebt
-		s.mu.Unlock()
+		excess := s.excess()
 		if excess <= 0 {
 			return nil
 		}

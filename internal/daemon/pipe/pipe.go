@@ -24,14 +24,15 @@ const (
 const (
 	kindMessage = 0
 	// kindEnd is the last frame. It is empty, or holds an error as JSON.
-	kindEnd    = 2
-	headerSize = 5
+	kindEnd = 2
+	// HeaderSize counts the kind and the size.
+	HeaderSize = 5
 )
 
 const (
 	readAhead = 16 << 10
-	// keptBytes is the largest buffer that outlives its frame.
-	keptBytes = 64 << 10
+	// KeptBytes is the largest buffer that outlives its frame.
+	KeptBytes = 64 << 10
 )
 
 // Pipe is one end. One goroutine may send while another receives.
@@ -49,62 +50,84 @@ func New(r io.Reader, w io.Writer, limit int) *Pipe {
 
 // Send writes a message.
 func (p *Pipe) Send(message proto.Message) error {
-	frame, err := proto.MarshalOptions{}.MarshalAppend(p.begin(kindMessage), message)
+	frame, err := proto.MarshalOptions{}.MarshalAppend(Begin(p.out[:0]), message)
 	if err != nil {
 		return err
 	}
+	Finish(frame)
 	return p.write(frame)
 }
 
 // End says that nothing more follows, and why unless the reason is nil.
-func (p *Pipe) End(reason error) error {
-	if reason == nil {
-		return p.write(p.begin(kindEnd))
-	}
-	f := failure{Code: connect.CodeOf(reason), Message: reason.Error()}
-	if coded := new(connect.Error); errors.As(reason, &coded) {
-		f.Message = coded.Message()
-	}
-	text, err := json.Marshal(f)
-	if err != nil {
-		return err
-	}
-	return p.write(append(p.begin(kindEnd), text...))
-}
-
-func (p *Pipe) begin(kind byte) []byte { return append(p.out[:0], kind, 0, 0, 0, 0) }
+func (p *Pipe) End(reason error) error { return p.write(AppendEnd(p.out[:0], reason)) }
 
 func (p *Pipe) write(frame []byte) error {
-	if cap(frame) <= keptBytes {
+	if cap(frame) <= KeptBytes {
 		p.out = frame
 	}
-	binary.BigEndian.PutUint32(frame[1:], uint32(len(frame)-headerSize))
 	_, err := p.writer.Write(frame)
 	return err
 }
 
-// Receive reads the next message. After the other end's End it returns the reason as a wire error, or
-// io.EOF if there was none. A connection that ends otherwise never gives io.EOF.
+// Begin appends the header of a message. Finish completes it.
+func Begin(out []byte) []byte { return append(out, kindMessage, 0, 0, 0, 0) }
+
+// Finish writes a frame's size into its header.
+func Finish(frame []byte) { binary.BigEndian.PutUint32(frame[1:], uint32(len(frame)-HeaderSize)) }
+
+// AppendEnd appends the frame that End sends.
+func AppendEnd(out []byte, reason error) []byte {
+	var text []byte
+	if reason != nil {
+		f := failure{Code: connect.CodeOf(reason), Message: reason.Error()}
+		if coded := new(connect.Error); errors.As(reason, &coded) {
+			f.Message = coded.Message()
+		}
+		text, _ = json.Marshal(f) // Any code and any string can be written.
+	}
+	return append(binary.BigEndian.AppendUint32(append(out, kindEnd), uint32(len(text))), text...)
+}
+
+// Size returns how many bytes follow a frame's header, or why the frame is refused.
+func Size(header []byte, limit int) (int, error) {
+	kind, size := header[0], binary.BigEndian.Uint32(header[1:])
+	if kind != kindMessage && kind != kindEnd {
+		return 0, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("a frame has the unknown kind %d", kind))
+	}
+	if int64(size) > int64(limit) {
+		return 0, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("a frame has %d bytes, and the limit is %d", size, limit))
+	}
+	return int(size), nil
+}
+
+// Ending returns nil for a message. For the other end's last frame it returns the reason as a wire error, or io.EOF if there was none.
+func Ending(kind byte, body []byte) error {
+	switch {
+	case kind != kindEnd:
+		return nil
+	case len(body) == 0:
+		return io.EOF
+	}
+	return Refusal(body)
+}
+
+// Receive reads the next message, or returns as Ending does. A connection that ends otherwise never gives io.EOF.
 func (p *Pipe) Receive(message proto.Message) error {
-	header, err := p.read(headerSize)
+	header, err := p.read(HeaderSize)
 	if err != nil {
 		return err
 	}
-	kind, size := header[0], binary.BigEndian.Uint32(header[1:])
-	if kind != kindMessage && kind != kindEnd {
-		return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("a frame has the unknown kind %d", kind))
-	}
-	if int64(size) > int64(p.limit) {
-		return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("a frame has %d bytes, and the limit is %d", size, p.limit))
-	}
-	body, err := p.read(int(size))
-	switch {
-	case err != nil:
+	kind := header[0]
+	size, err := Size(header, p.limit)
+	if err != nil {
 		return err
-	case kind == kindEnd && size == 0:
-		return io.EOF
-	case kind == kindEnd:
-		return Refusal(body)
+	}
+	body, err := p.read(size)
+	if err != nil {
+		return err
+	}
+	if err := Ending(kind, body); err != nil {
+		return err
 	}
 	if err := proto.Unmarshal(body, message); err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err)
@@ -116,8 +139,8 @@ func (p *Pipe) Receive(message proto.Message) error {
 func (p *Pipe) read(size int) ([]byte, error) {
 	data := p.in
 	if cap(data) < size {
-		data = make([]byte, size, max(size, min(2*size, keptBytes)))
-		if size <= keptBytes {
+		data = make([]byte, size, max(size, min(2*size, KeptBytes)))
+		if size <= KeptBytes {
 			p.in = data
 		}
 	}

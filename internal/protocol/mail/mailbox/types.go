@@ -3,6 +3,7 @@ package mailbox
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
@@ -84,10 +85,14 @@ func Pack(payloads [][]byte) (Payloads, error) {
 func (p Payloads) Count() int { return p.count }
 
 // Unpack returns the payloads, which the caller must not change.
-func (p Payloads) Unpack() [][]byte {
-	payloads, r := make([][]byte, p.count), wire.NewReader(p.data)
-	for i := range payloads {
-		payloads[i] = r.Bytes(MaxBytes)
+func (p Payloads) Unpack() [][]byte { return p.AppendTo(nil) }
+
+// AppendTo is Unpack into a list that the caller has.
+func (p Payloads) AppendTo(payloads [][]byte) [][]byte {
+	r := wire.NewReader(p.data)
+	payloads = slices.Grow(payloads, p.count)
+	for range p.count {
+		payloads = append(payloads, r.Bytes(MaxBytes))
 	}
 	return payloads
 }

@@ -1,0 +1,352 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/quarantine-mesh/qmesh/internal/daemon/pipe"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/socket"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+)
+
+// turnFields is how many frames, batches and positions of one pipe are handled before the loop does other work.
+const turnFields = 4096
+
+// loopPipes has the tick read the pipes of busy agents.
+type loopPipes struct {
+	// busy lists those whose bytes wake nobody.
+	busy []*loopPipe
+	// hurried says that the mailbox has had a lone message or confirm, whose agent awaits each answer.
+	hurried bool
+}
+
+func (all *loopPipes) watch(env *core.Env) {
+	env.Hurry.Watch(func() { all.hurried = true })
+	env.Tick.Watch(func() {
+		all.busy = slices.DeleteFunc(all.busy, func(p *loopPipe) bool {
+			p.listed = p.turn()
+			return !p.listed
+		})
+	})
+	env.Ticked.Watch(func() {
+		if len(all.busy) > 0 {
+			env.WantTick()
+		}
+	})
+}
+
+// loopPipe is Exchange on a socket that the loop reads and writes itself.
+type loopPipe struct {
+	mailReader
+	encoder
+	all    *loopPipes
+	socket *socket.Polled
+	share  *share
+	again  *core.Alarm
+	listed bool // in loopPipes.busy
+	// Until busyUntil its requests wait for the tick.
+	busyUntil time.Duration
+
+	// unread lies in buffer, unless it is a larger frame, for which the share holds so many bytes.
+	unread, buffer []byte
+	held           int
+	// What is left of the request in hand, and what it has said so far.
+	request fields
+	inHand  bool
+	receive bool
+	cursor  []mailbox.Position
+	batch   givenBatch
+	agents  map[string]mailbox.AgentID
+
+	// written is how much of out the socket has taken, and refusals how much of out are those of bad batches.
+	written, refusals int
+	// greeted follows the first request, finished the agent's last frame, and over the host's.
+	greeted, finished, over, closed bool
+	linger                          core.Timer
+}
+
+// serveOnLoop returns when the pipe is closed. Meanwhile its goroutine only wakes the loop for it.
+func (s mailService) serveOnLoop(ctx context.Context, conn *connection, early []byte) {
+	polled, err := socket.Poll(conn.Conn)
+	if err != nil {
+		_, _ = conn.Write(pipe.AppendEnd(nil, connect.NewError(connect.CodeUnavailable, err)))
+		return
+	}
+	defer polled.Close()
+	defer context.AfterFunc(conn.life, polled.Close)()
+	who := callerOf(ctx)
+	p := &loopPipe{all: &s.pipes, socket: polled, share: who.share, agents: map[string]mailbox.AgentID{}}
+	p.unread, p.buffer = slices.Clone(early), make([]byte, pipe.KeptBytes)
+	s.loop.Do(func(n *node.Node) {
+		p.mailReader = mailReader{node: n, agent: who.agent, fail: func(err error) { p.sayLast(mailError(err)) }}
+		p.port, p.again = n.Mailbox.Attach(p.agent, p.offer, p.fail), core.NewAlarm(n.Env, p.wake)
+		p.wake()
+	})
+	for wake := func(*node.Node) { p.wake() }; polled.Wait() == nil; {
+		s.loop.Do(wake)
+	}
+	s.loop.Do(func(*node.Node) { p.close() })
+}
+
+func (p *loopPipe) wake() {
+	if p.turn() && !p.listed {
+		p.listed, p.all.busy = true, append(p.all.busy, p)
+		p.node.Env.WantTick()
+	}
+}
+
+// turn does what can be done at once, and reports whether the tick is to give it the next turn.
+func (p *loopPipe) turn() (busy bool) {
+	if len(p.out) > 0 && p.flush() {
+		p.port.Tell()
+	}
+	now, excess := p.node.Env.Now(), p.share.excess()
+	if p.listens() && excess > 0 {
+		p.again.By(now + excess)
+	} else if p.listens() {
+		p.take(now)
+		p.share.charge(min(p.node.Env.Now()-now, maxCharge))
+	}
+	listens, blocked := p.listens() && excess <= 0, len(p.out) > 0
+	busy = listens && !blocked && now < p.busyUntil
+	if !busy && (listens || blocked) {
+		p.socket.Arm(listens, blocked)
+	}
+	return busy
+}
+
+// listens is false for an agent that has finished, or that sends bad batches and does not read their refusals.
+func (p *loopPipe) listens() bool {
+	return !p.closed && (p.over || !p.finished && p.refusals < pipe.KeptBytes)
+}
+
+// take handles what has come. Only an agent that has much on its way, in small requests, has its next ones wait for the tick.
+func (p *loopPipe) take(now time.Duration) {
+	if p.over {
+		if _, err := p.socket.Read(p.buffer); err != nil {
+			p.close()
+		}
+		return
+	}
+	greeted, came, err := p.greeted, 0, error(nil)
+	p.all.hurried = false
+	if !p.inHand && !p.hasFrame() {
+		came, err = p.read()
+	}
+	for left := turnFields; err == nil && p.listens() && !p.over && (p.inHand || p.hasFrame()); left-- {
+		if left == 0 {
+			p.again.By(now)
+			break
+		}
+		err = p.step()
+	}
+	if p.all.hurried || !greeted || came >= len(p.buffer)/2 {
+		p.busyUntil = 0
+	} else if came > 0 {
+		p.busyUntil = now + core.TickGap
+	}
+	if err != nil {
+		p.sayLast(err)
+	} else if len(p.out) > 0 && p.flush() && (p.inHand || p.hasFrame()) {
+		p.again.By(now)
+	}
+}
+
+// frameSize includes the header. It is only the header's while that is incomplete or bad.
+func (p *loopPipe) frameSize() (int, error) {
+	if len(p.unread) < pipe.HeaderSize {
+		return pipe.HeaderSize, nil
+	}
+	size, err := pipe.Size(p.unread, maxRequest)
+	return pipe.HeaderSize + size, err
+}
+
+func (p *loopPipe) hasFrame() bool {
+	size, _ := p.frameSize()
+	return len(p.unread) >= size
+}
+
+// read adds to a frame that is incomplete.
+func (p *loopPipe) read() (int, error) {
+	switch size, _ := p.frameSize(); {
+	case size <= len(p.buffer):
+		p.unread = append(p.buffer[:0], p.unread...)
+	case p.held == 0:
+		if err := p.share.take(heldBytes, size); err != nil {
+			return 0, err
+		}
+		p.unread, p.held = append(make([]byte, 0, size), p.unread...), size
+	}
+	n, err := p.socket.Read(p.unread[len(p.unread):cap(p.unread)])
+	p.unread = p.unread[:len(p.unread)+n]
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	return n, err
+}
+
+// step begins a frame, handles one field of its request, or ends that.
+func (p *loopPipe) step() error {
+	if !p.inHand {
+		return p.beginFrame()
+	}
+	if p.request.next() {
+		switch p.request.tag {
+		case 1<<3 | number:
+			p.receive = p.request.value != 0
+		case 2<<3 | nested:
+			p.request.err = p.takePosition(p.request.bytes)
+		case 3<<3 | nested:
+			p.request.err = p.takeBatch(p.request.bytes)
+		}
+		return nil
+	}
+	if p.request.err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, p.request.err)
+	}
+	p.endRequest()
+	return nil
+}
+
+func (p *loopPipe) beginFrame() error {
+	size, err := p.frameSize()
+	if err != nil {
+		return err
+	}
+	kind, body := p.unread[0], p.unread[pipe.HeaderSize:size]
+	p.unread, err = p.unread[size:], pipe.Ending(kind, body)
+	if !errors.Is(err, io.EOF) {
+		p.request, p.inHand = fields{rest: body}, true
+		return err
+	}
+	p.finished = true
+	p.node.Mailbox.Sync(func(err error) {
+		if err != nil {
+			err = connect.NewError(connect.CodeUnavailable, err)
+		}
+		p.port.Tell()
+		p.sayLast(err)
+	})
+	return nil
+}
+
+func (p *loopPipe) takePosition(data []byte) error {
+	position, from, err := decodePosition(data)
+	if err != nil {
+		return err
+	}
+	if position.From, err = p.findAgent(from); err == nil {
+		position.To = p.agent
+		p.cursor = append(p.cursor, position)
+	} else if !p.greeted {
+		p.pending = append(p.pending, position.Position(string(from), position.Session, position.Life))
+	}
+	return nil
+}
+
+func (p *loopPipe) takeBatch(data []byte) error {
+	b := &p.batch
+	err := b.decode(data)
+	if err != nil {
+		return err
+	}
+	if b.Payloads, err = mailbox.Pack(b.payloads); err == nil {
+		b.To, err = p.findAgent(b.to)
+	}
+	if err == nil {
+		p.port.Send(b.Batch)
+		return nil
+	}
+	start := len(p.out)
+	p.out = pipe.Begin(p.out)
+	p.receipt(string(b.to), &mailbox.Receipt{Stream: b.Stream, First: b.First, Last: b.First + b.count - 1, State: mailbox.Refused, Refusal: err})
+	pipe.Finish(p.out[start:])
+	p.refusals += len(p.out) - start
+	return nil
+}
+
+// findAgent remembers the names that it has found, since a name means one agent for ever.
+func (p *loopPipe) findAgent(name []byte) (id mailbox.AgentID, err error) {
+	id, known := p.agents[string(name)]
+	if known {
+		return id, nil
+	}
+	if id, err = findAgent(p.node.Env.Manifest(), string(name)); err == nil {
+		p.agents[string(name)] = id
+	}
+	return id, err
+}
+
+// endRequest confirms its positions together, since one of them may show that another's messages were overtaken.
+func (p *loopPipe) endRequest() {
+	first := !p.greeted
+	if p.inHand, p.greeted = false, true; first {
+		p.out = pipe.Begin(p.out)
+	}
+	if err := p.node.Mailbox.Confirm(p.cursor); err != nil {
+		p.fail(err)
+	} else if first && p.receive {
+		p.mailReader.begin()
+	}
+	if p.cursor = p.cursor[:0]; p.held > 0 {
+		p.share.adjust(heldBytes, -p.held)
+		p.held, p.unread, p.request, p.cursor, p.batch = 0, nil, fields{}, nil, givenBatch{}
+	}
+}
+
+// offer takes an update once the last has been written. An agent that has finished gets its last one in any case.
+func (p *loopPipe) offer(update mailbox.Update) bool {
+	start := len(p.out)
+	if start > 0 && !p.finished {
+		return false
+	}
+	p.out = pipe.Begin(p.out)
+	p.update(p.node.Env.Manifest(), &update)
+	pipe.Finish(p.out[start:])
+	if !p.flush() {
+		p.again.By(0)
+	}
+	return true
+}
+
+// flush reports whether the socket has taken all of out.
+func (p *loopPipe) flush() bool {
+	n, err := p.socket.Offer(p.out[p.written:])
+	if p.written += n; p.written < len(p.out) && err == nil {
+		return false
+	}
+	// What the agent wrote before it hung up is still to be read, so an error ends nothing here.
+	p.out, p.written, p.refusals = p.out[:0], 0, 0
+	if cap(p.out) > 2*pipe.KeptBytes {
+		p.out = nil
+	}
+	return true
+}
+
+// sayLast ends the exchange. What the agent still writes is then read and dropped.
+func (p *loopPipe) sayLast(reason error) {
+	if p.over {
+		return
+	}
+	p.port.Close()
+	p.over, p.busyUntil, p.out = true, 0, pipe.AppendEnd(p.out, reason)
+	p.again.By(0)
+	p.linger = p.node.Env.After(pipeLinger, p.close)
+}
+
+func (p *loopPipe) close() {
+	if p.linger != nil {
+		p.linger.Stop()
+	}
+	p.port.Close()
+	p.socket.Close()
+	p.share.adjust(heldBytes, -p.held)
+	p.over, p.closed, p.held, p.out, p.linger = true, true, 0, nil, nil
+}
