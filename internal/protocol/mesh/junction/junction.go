@@ -52,6 +52,10 @@ type Flooder struct {
 	// held has the bundles that wait for their check or for a link, and unchecked the former in order.
 	held      map[name]*bundle
 	unchecked []*bundle
+	// repeats has the packets since the last batch that held a copy of a waiting bundle. They are read again
+	// if a forger's bundles go unchecked, or it could stop any bundle by sending it first.
+	repeats []*core.Packet
+	skipped bool
 	// backlog has the ways with bundles that wait.
 	backlog []*way
 	alarm   *core.Alarm
@@ -67,6 +71,9 @@ type Flooder struct {
 type origin struct {
 	incarnation core.Incarnation
 	seen        pace.Window
+	newest      uint64
+	// spent is its allowance on all ways together, which is as much as the next junction takes from this one.
+	spent pace.Allowance
 }
 
 type name struct {
@@ -129,6 +136,9 @@ func (f *Flooder) receive(p core.Packet) {
 		switch {
 		case held != nil && bytes.Equal(held.Raw, next.Raw):
 			held.cameBy(by)
+			if n := len(f.repeats); held.queued == 0 && (n == 0 || f.repeats[n-1] != &p) {
+				f.repeats = append(f.repeats, &p)
+			}
 		case f.isNews(&next, by, now):
 			b := &bundle{Bundle: next, by: by, packet: &p, offset: offset, at: now}
 			b.cameBy(by)
@@ -145,7 +155,7 @@ func (b *bundle) cameBy(w *way) {
 }
 
 func (f *Flooder) isNews(b *block.Bundle, by *way, now time.Duration) bool {
-	if o := f.origins[b.Host]; o != nil && o.incarnation == b.Incarnation && o.seen.Has(b.Sequence) {
+	if o := f.origins[b.Host]; o != nil && o.incarnation == b.Incarnation && (o.seen.Has(b.Sequence) || f.mesh.isOld(b, o)) {
 		return false
 	}
 	if b.Host == f.env.Self || f.env.Standing.Quarantined(b.Host) {
@@ -184,8 +194,12 @@ func (f *Flooder) checkAll(now time.Duration) {
 		f.check(all[:size], now)
 		all = all[size:]
 	}
+	repeats, skipped := f.repeats, f.skipped
 	clear(f.unchecked)
-	f.unchecked = f.unchecked[:0]
+	f.unchecked, f.repeats, f.skipped = f.unchecked[:0], nil, false
+	for i := 0; skipped && i < len(repeats); i++ {
+		f.receive(*repeats[i])
+	}
 }
 
 func (f *Flooder) doubts(w *way) bool {
@@ -198,6 +212,7 @@ func (f *Flooder) check(batch []*bundle, now time.Duration) {
 	batch = slices.DeleteFunc(batch, func(b *bundle) bool {
 		f.release(b)
 		if b.by.forgeries.Debt(now) > forgeryDepth {
+			f.skipped = true
 			return true
 		}
 		signed, err := b.Signed(f.env.Chain)
@@ -234,25 +249,33 @@ func (f *Flooder) blame(b *bundle, now time.Duration) {
 
 // admit delivers and spreads a bundle whose signature is good. Only now does it count as seen, or cost its origin anything.
 func (f *Flooder) admit(b *bundle, now time.Duration) {
-	spent := b.by.spent[b.Host]
-	spent.Spend(now, f.mesh.price(len(b.Raw)))
+	spent, price := b.by.spent[b.Host], f.mesh.price(len(b.Raw))
+	spent.Spend(now, price)
 	b.by.spent[b.Host] = spent
 	if !f.env.Presence.Observe(&b.Statement) {
 		return
 	}
 	o := f.origins[b.Host]
-	if o == nil || b.Incarnation.Compare(o.incarnation) > 0 {
-		o = &origin{incarnation: b.Incarnation}
+	if o == nil {
+		o = &origin{}
 		f.origins[b.Host] = o
 	}
-	if b.Incarnation != o.incarnation || !o.seen.Add(b.Sequence) {
+	if b.Incarnation.Compare(o.incarnation) > 0 {
+		*o = origin{incarnation: b.Incarnation, spent: o.spent}
+	}
+	if b.Incarnation != o.incarnation || f.mesh.isOld(&b.Bundle, o) || !o.seen.Add(b.Sequence) {
 		return
 	}
-	f.hosts = f.reader.For(b.Payload, f.hosts[:0])
+	o.newest, f.hosts = max(o.newest, b.Sequence), f.reader.For(b.Payload, f.hosts[:0])
 	mine := slices.Contains(f.hosts, f.env.Self)
 	// A host that is no junction is sent others' bundles only by one that has another manifest, and then stands in.
 	if len(f.hosts) > 0 && (f.mesh.isJunction || !mine) {
-		f.spread(b, f.hosts)
+		if o.spent.Debt(now) < allowanceDepth {
+			o.spent.Spend(now, price)
+			f.spread(b, f.hosts)
+		} else {
+			f.stats.Limited++
+		}
 	}
 	if mine {
 		f.reader.Take(b.Host, b.Payload)

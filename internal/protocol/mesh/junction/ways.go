@@ -90,6 +90,12 @@ func (m *mesh) price(bytes int) time.Duration {
 	return max(m.perBundle, m.perKiB*time.Duration(bytes)/1024)
 }
 
+// isOld reports whether a bundle's origin has since sent more than it may in allowanceDepth. Such bundles are
+// of no use, and a liar that had kept enough of them could spend their origin's allowance.
+func (m *mesh) isOld(b *block.Bundle, o *origin) bool {
+	return b.Sequence < o.newest && o.newest-b.Sequence > uint64(allowanceDepth/(2*m.perBundle))
+}
+
 // spread queues a verified bundle for the nearest junction in each direction, and for the hosts on the way that it is for.
 func (f *Flooder) spread(b *bundle, hosts []core.HostID) {
 	m := f.fit()

@@ -179,11 +179,12 @@ func (r *Relay) cameBy(l *link, run *block.Run, route block.Route, at int) bool 
 	return at == 1
 }
 
-// trickles reports whether a packet is of the few kinds that a quarantined host may send. Bundles are others' replies.
+// trickles reports whether a packet is of the few kinds that a quarantined host may send. Bundles are
+// others' replies, which go as far as the next junction.
 func (r *Relay) trickles(p *block.Packet) bool {
 	port := p.Entry.Port()
 	if port == core.PortBundles {
-		return r.env.Standing.Carriage(p.Entry.Origin()) != core.Removed
+		return r.env.Standing.Carriage(p.Entry.Origin()) != core.Removed && (p.Entry.Destination() == r.env.Self || !r.shape().isJunction)
 	}
 	return p.Route().Len() == 2 && (port == core.PortProof || port == core.PortPresence)
 }

@@ -245,8 +245,9 @@ func (r *Relay) Room(neighbour core.HostID) int {
 	if l == nil {
 		return maxQueued
 	}
-	if queued := l.queue.children[int(bundles)]; queued != nil {
-		return 2*l.budget - queued.bytes
+	// Only this host's own count, or a liar that keeps the chain full would leave it none.
+	if class := l.queue.children[int(bundles)]; class != nil && class.children[int(r.env.Self)] != nil {
+		return 2*l.budget - class.children[int(r.env.Self)].bytes
 	}
 	return 2 * l.budget
 }

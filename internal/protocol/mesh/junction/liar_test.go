@@ -1,0 +1,112 @@
+package junction_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+)
+
+// star has three chains between the junctions j and k, and two dead ends at j.
+const star = "a-k k-j j-x x-k j-y y-k j-v j-liar"
+
+func (m *mesh) heard(origin string) (times int) {
+	for _, host := range m.got[m.id("a")] {
+		if host == m.id(origin) {
+			times++
+		}
+	}
+	return times
+}
+
+// hand gives the last host of a path a packet of bundles, all at once and whatever the links would take.
+func (m *mesh) hand(path string, bundles ...[]byte) {
+	hosts := m.IDs(strings.Fields(path)...)
+	m.Hosts[hosts[len(hosts)-1]].Do(func(n *node.Node) {
+		n.Env.Ports[core.PortBundles](core.Packet{Origin: hosts[0], Path: hosts, Payload: slices.Concat(bundles...)})
+	})
+}
+
+func TestBundleThatALiarSendsFirstBehindForgeriesStillArrives(t *testing.T) {
+	m := newMesh(star)
+	m.Quarantine(core.Confined, m.id("liar"))
+	m.hand("x j", m.bundle("x", "x", 1)) // What follows at once shares the next batch.
+	m.Run(time.Millisecond)
+	var forgeries []byte
+	for i := range uint64(20) {
+		forgeries = append(forgeries, m.bundle("x", "liar", 2+i)...)
+	}
+	signed := m.bundle("v", "v", 1)
+	m.hand("liar j", forgeries, signed)
+	m.hand("v j", signed)
+	m.Run(time.Second)
+	if m.heard("v") != 1 {
+		t.Errorf("a heard %v", m.got[m.id("a")])
+	}
+}
+
+func TestBurstOfOneOriginHoldsUpNoOtherOnASlowLink(t *testing.T) {
+	for name, paths := range map[string][]string{
+		"by one way": {"liar j"}, "by many": {"liar j", "k j", "x j", "v j", "a k j", "k x j", "k y j"},
+	} {
+		m := newMesh(star)
+		for _, next := range m.IDs("k", "x", "y") {
+			m.Link(m.id("j"), next).BytesPerSecond = 100_000
+		}
+		for i := range 120 {
+			m.hand(paths[i%len(paths)], m.bundle("liar", "liar", uint64(1+i), make([]byte, block.MaxBundlePayload-1)...))
+		}
+		m.Run(10 * time.Millisecond)
+		m.flood(m.id("v"), m.id("a"), 1)
+		if !m.RunUntil(300*time.Millisecond, func() bool { return m.heard("v") == 1 }) {
+			t.Errorf("%s: v's bundle is late", name)
+		}
+	}
+}
+
+// The liar has kept bundles of v's that nobody wanted when they were new, so that no junction has seen them.
+func TestOldBundlesUseUpNoneOfTheirOriginsAllowance(t *testing.T) {
+	const kept, fresh = 900, 20
+	m := newMesh(star)
+	for i := range uint64(kept) {
+		if every := uint64(kept / fresh); i%every == 0 {
+			m.send("v j", m.bundle("v", "v", kept+1+i/every, 1))
+		}
+		m.send("liar j", m.bundle("v", "v", 1+i))
+		m.Run(5 * time.Millisecond)
+	}
+	m.Run(time.Second)
+	if limited := m.flooders[m.id("j")].Stats().Limited + m.flooders[m.id("k")].Stats().Limited; limited > 0 || m.heard("v") < fresh {
+		t.Errorf("%d bundles were over an allowance, and a heard %d", limited, m.heard("v"))
+	}
+}
+
+func TestLiarThatFillsAChainStarvesNoVoterOnIt(t *testing.T) {
+	m := newMesh(theta)
+	m.Conduct[m.id("j")] = drop
+	m.Link(m.id("p1"), m.id("a")).BytesPerSecond = 100_000
+	for i := range 1000 {
+		m.send("liar p2 p1 a", make([]byte, block.MaxBundles))
+		if i%100 == 50 {
+			m.flood(m.id("p1"), m.id("a"), 1)
+		}
+		m.Run(5 * time.Millisecond)
+	}
+	if m.heard("p1") != 10 {
+		t.Errorf("a heard %d of 10 bundles", m.heard("p1"))
+	}
+}
+
+func TestConfinedHostsPacketsCrossNoJunction(t *testing.T) {
+	m := newMesh(theta)
+	m.Quarantine(core.Confined, m.id("v"))
+	m.send("v j r1 a", make([]byte, block.MaxBundles))
+	m.Run(time.Second)
+	if relayed := m.Host("j").Node.Relay.Stats().Relayed[core.ClassRound]; relayed.Packets > 0 {
+		t.Errorf("j passed on %+v", relayed)
+	}
+}
