@@ -128,3 +128,15 @@ func TestOverloadedOpenersMissNoWinnableRound(t *testing.T) {
 		})
 	}
 }
+
+// The tree lost a call of a long round, and its list comes after the caller's later calls have been forgotten.
+func TestCallThatWasNeverHeardIsNoReplayHoweverLateItsListComes(t *testing.T) {
+	d, given := newDetour(t), 0
+	d.answer(func(*gather.Incoming) { given++ })
+	d.order(gather.CallMessage{Number: 2})
+	d.Run(15 * time.Second)
+	d.order(gather.CallMessage{Number: 1, Attempt: 1, Age: 16 * time.Second})
+	if d.Run(period); given != 2 {
+		t.Errorf("v was given %d of 2 calls", given)
+	}
+}

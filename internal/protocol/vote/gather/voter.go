@@ -19,9 +19,9 @@ const (
 // caller is what a host keeps about another's calls, whoever they are for.
 type caller struct {
 	incarnation core.Incarnation
-	// held is in the order of arrival. Calls up to number forgotten have left it, so they are replays.
+	// held is in the order of arrival. The calls whose numbers are in forgotten have left it, so they are replays.
 	held      []heardCall
-	forgotten uint64
+	forgotten pace.Window
 	// floods is what this host may flood for it as an opener, by authority. servedAt is when it last had a spare turn.
 	floods   map[manifest.AuthorityID]pace.Allowance
 	servedAt time.Duration
@@ -46,7 +46,7 @@ func (c *caller) find(tag Tag) *heardCall {
 }
 
 func (c *caller) forgetOldest() {
-	c.forgotten = max(c.forgotten, c.held[0].number)
+	c.forgotten.Add(c.held[0].number)
 	c.held = slices.Delete(c.held, 0, 1)
 }
 
@@ -82,7 +82,7 @@ func (g *Gatherer) hear(p core.Packet) {
 		return
 	}
 	c, now := g.callerOf(p.Origin, m.Incarnation), g.env.Now()
-	if c == nil || m.Number <= c.forgotten {
+	if c == nil || c.forgotten.Has(m.Number) {
 		return
 	}
 	if ended := c.find(tagOf(m.Incarnation, m.Ends)); ended != nil {
@@ -164,7 +164,7 @@ func (g *Gatherer) callerOf(host core.HostID, incarnation core.Incarnation) *cal
 		c = &caller{incarnation: incarnation, floods: map[manifest.AuthorityID]pace.Allowance{}}
 		g.callers[host] = c
 	case incarnation.Compare(c.incarnation) > 0:
-		c.incarnation, c.held, c.forgotten = incarnation, nil, 0
+		c.incarnation, c.held, c.forgotten = incarnation, nil, pace.Window{}
 	case incarnation != c.incarnation:
 		return nil
 	}
