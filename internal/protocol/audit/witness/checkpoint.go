@@ -20,11 +20,13 @@ const (
 	wardSpans = 32
 )
 
-func (w *Witness) without(host core.HostID) *graph.Graph {
+func (w *Witness) without(hosts ...core.HostID) *graph.Graph {
 	if w.graph == nil {
 		w.graph = w.env.Manifest().Graph()
 	}
-	return w.graph.Without(func(v int) bool { return v == int(host) || w.env.Standing.Quarantined(core.HostID(v)) })
+	return w.graph.Without(func(v int) bool {
+		return slices.Contains(hosts, core.HostID(v)) || w.env.Standing.Quarantined(core.HostID(v))
+	})
 }
 
 // sendCheckpoint passes the span that covers a checkpoint to the witness whose turn it is.

@@ -145,6 +145,7 @@ func (w *Witness) showHeads(n *neighbour, p *partner, path core.Path) {
 // nearby, and the last time everywhere, which finds any honest path.
 func (w *Witness) search(n *neighbour, p *partner) {
 	if !w.floods.Take(w.env.Now(), floodGap, floodBurst) {
+		w.tryDetour(n, p)
 		return
 	}
 	p.misses++
@@ -157,6 +158,23 @@ func (w *Witness) search(n *neighbour, p *partner) {
 	}
 	w.cost.Floods++
 	w.env.Net.Flood(scope, core.PortWitness, core.ClassAudit, w.heads(n))
+}
+
+// tryDetour shows a partner the heads by a path without one of the usual relays. Partners that
+// keep silent on purpose can use up the floods, and must not hide a fork behind one dropper for that long.
+func (w *Witness) tryDetour(n *neighbour, p *partner) {
+	usual := w.pathAround(n, p.host)
+	if len(usual) < 3 {
+		return
+	}
+	avoided := usual[1+w.env.Rand.IntN(len(usual)-2)]
+	var path core.Path
+	for _, hop := range w.without(n.host, avoided).BFS(int(w.env.Self)).Path(int(p.host)) {
+		path = append(path, core.HostID(hop))
+	}
+	if path != nil {
+		w.showHeads(n, p, path)
+	}
 }
 
 // shownHeads compares the headers that a partner or a witness was shown with the chains that this host was.
