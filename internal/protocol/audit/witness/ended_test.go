@@ -78,7 +78,6 @@ func TestSilentPartnersHideNoForkBehindADropper(t *testing.T) {
 	for seed := range uint64(4) {
 		w := newWorld(t, sim.Layout("a-x x-b a-1 1-2 2-3 3-b f-a f-b x-d1 x-d2 x-d3 x-d4 d1-2 d2-2 d3-2 d4-2"), seed)
 		f := w.Host("f")
-		w.colluders = []int{int(f.ID)}
 		for _, name := range []string{"d1", "d2", "d3", "d4"} {
 			w.Host(name).Pause()
 		}
@@ -86,7 +85,7 @@ func TestSilentPartnersHideNoForkBehindADropper(t *testing.T) {
 		w.Run(20 * time.Second)
 		w.attack(w.Host("x").ID, "drop-relay", 1)
 		w.chatter(200*time.Millisecond, f.ID)
-		fork(f, w.Host("b"))
+		w.attack(f.ID, "fork-log", 1)
 		if !w.RunUntil(10*time.Second, w.proved(f.ID)) {
 			t.Errorf("seed %d: the fork stayed hidden", seed)
 		}
