@@ -28,7 +28,8 @@ is older. Making a gap of it on that evidence would also lose messages that thei
 ## The cursor
 
 Finished sessions used to leave a crowded cursor early. Now they stay for as long as a repeat can come, and the sender's host refuses new ones. The price is
-4,096 sessions a day for a pair that promises nothing, where it was about 45,000. Blocking at the receiver alone would stop the pair's other sessions too, so it warns at half of its room.
+9,216 sessions a day for a pair that promises nothing, where it was about 45,000. A first limit of 4,096 refused a script that began one every 10 s. A higher one would not let
+the cursor fit in a call as JSON. Having `qmesh send` keep a session would not help: its sessions count only until a minute after their expiry. Blocking at the receiver alone would stop the pair's other sessions too, so it warns at half of its room.
 A sender's host with an empty disk cannot tell a repeat from a new session, so it asks the receiver's about each that it refuses.
 
 ## Expiry

@@ -229,3 +229,32 @@ func TestHostCannotSendAsAnotherHostsAgent(t *testing.T) {
 		t.Errorf("the receiver got %q, and the genuine send returned %v", r.texts, err)
 	}
 }
+
+// Such a script promises nothing, so each of its sessions is remembered for a day.
+func TestScriptThatBeginsASessionEveryTenSecondsIsNeverRefused(t *testing.T) {
+	mesh := sim.New(sim.Options{Body: sim.Layout("a-b")})
+	mesh.Run(time.Second)
+	a, b := mesh.Host("a"), mesh.Host("b")
+	var port *mailbox.Port
+	var confirms []mailbox.Position
+	b.Do(func(n *node.Node) {
+		port = n.Mailbox.Attach(1, func(u mailbox.Update) bool {
+			for _, d := range u.Deliveries {
+				confirms = append(confirms, mailbox.Position{Stream: d.Stream, Mark: mailbox.Mark{Sequence: 1}, Life: d.Life})
+			}
+			return true
+		}, func(error) {})
+		port.Receive()
+	})
+	const runs = 26 * 360
+	for run := range runs {
+		if err := post(a, mailbox.Stream{To: 1, Session: uint64(run + 1)}, 1, "x", 30*time.Second); err != nil {
+			t.Fatalf("run %d: %v", run, err)
+		}
+		mesh.Run(10 * time.Second)
+		if len(confirms) != run+1 {
+			t.Fatalf("after run %d, %d messages have come", run, len(confirms))
+		}
+		b.Do(func(n *node.Node) { _ = n.Mailbox.Confirm(confirms[run:]) })
+	}
+}

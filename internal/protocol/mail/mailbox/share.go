@@ -6,10 +6,12 @@ type Limits struct {
 	BoxBytes int
 	// Kept is how many sessions of a pair, and ranges of receipts of a session, stay beyond their time while there is room.
 	Kept int
+	// MoreSessions raises the limits on sessions, so that a pair can begin one every 10 s and each can be remembered for a day.
+	MoreSessions int
 }
 
 // DefaultLimits are those of a real host.
-var DefaultLimits = Limits{BoxBytes: 32 << 20, Kept: 256}
+var DefaultLimits = Limits{BoxBytes: 32 << 20, Kept: 256, MoreSessions: 5 << 10}
 
 // reserveBytes of each budget are kept for those who hold little.
 func (l Limits) reserveBytes() int { return l.BoxBytes / 8 }
@@ -27,20 +29,24 @@ func (l Limits) smallBytes() int { return l.BoxBytes / 512 }
 func (l Limits) maxOutcomes() int { return 16 * l.Kept }
 
 // pairSessions is how many sessions of one pair a sender's host remembers at most.
-func (l Limits) pairSessions() int { return 16 * l.Kept }
+func (l Limits) pairSessions() int { return 16*l.Kept + l.MoreSessions }
 
 // cursorEntries is the budget of one agent's cursor, in which a session is listed for as long as it is remembered.
-func (l Limits) cursorEntries() int { return 64 * l.Kept }
+func (l Limits) cursorEntries() int { return 64*l.Kept + l.MoreSessions }
 
 // listRoom is how many sessions a pair may have listed: as many as the budget has left, and a few in any case.
 func (l Limits) listRoom(lane *inLane) int { return max(4+l.Kept/8, l.cursorEntries()-lane.box.listed) }
 
-// crowded leaves half of that for the sessions that the sender's host has taken before it hears.
-func (l Limits) crowded(lane *inLane) bool { return 2*lane.listed >= l.listRoom(lane) }
+// crowded leaves half of that, or mostUnheard, for the sessions that the sender's host has taken before it hears.
+func (l Limits) crowded(lane *inLane) bool {
+	return lane.listed+min(lane.listed, mostUnheard) >= l.listRoom(lane)
+}
 
 const (
 	// An owner may hold ownerShare times the space that is left, and smallShare times for its small pairs.
 	ownerShare, smallShare = 3, 7
+
+	mostUnheard = 1 << 10
 
 	// What a run, a session and a range of final receipts count for, besides payloads.
 	runOverhead, sessionBytes, outcomeBytes = 192, 320, 32
