@@ -22,7 +22,7 @@ func (l *Load) addResult(h *host, source record.Source, called time.Duration, r 
 	round := roundOf(r)
 	l.record.Results = append(l.record.Results, record.Result{
 		Round: round, Host: h.index, Source: source, Called: called, At: l.now(),
-		State: r.State, Late: r.Late, Winner: r.Winner, Votes: r.Votes, Reason: r.Reason, Evidence: l.keep(r.Evidence),
+		State: r.State, Late: r.Late, Verdict: r.Verdict, Winner: r.Winner, Votes: r.Votes, Reason: r.Reason, Evidence: l.keep(r.Evidence),
 	})
 	if r.State == client.Saved && !l.seen[round.Slot] {
 		l.seen[round.Slot] = true

@@ -16,8 +16,11 @@ import (
 )
 
 const (
-	plainPairs  = 12
-	briefExpiry = 2 * time.Second
+	plainPairs = 12
+	// cursorlessPairs are further pairs, whose receivers forget to confirm one answer in unconfirmedOdds.
+	cursorlessPairs = 6
+	unconfirmedOdds = 10
+	briefExpiry     = 2 * time.Second
 	// askEvery is how often a sender asks for the receipts that it lacks.
 	askEvery = 2 * time.Second
 	// lateRepeat is how long after its receipt a consumed message may be asked about, and sent again.
@@ -55,13 +58,14 @@ func (l *Load) newSender(from, to *host, agent int, habit record.Habit) *sender 
 func (l *Load) startLetters() {
 	hosts := slices.DeleteFunc(l.honest(), func(h *host) bool { return len(h.Agents) <= plainAgent })
 	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
-	pairs := min(plainPairs, len(hosts)-1)
+	pairs := min(plainPairs+cursorlessPairs, len(hosts)-1)
 	for n, to := range hosts[:pairs] {
 		from := hosts[n+1]
 		if n%5 == 4 { // Both agents on one host, so that one disk holds both ends.
 			from = to
 		}
 		s := l.newSender(from, to, 0, record.Habit(n%len(letterGaps)))
+		s.pair.NoCursor = n >= plainPairs
 		l.note(func(*record.Record) { l.unfinished++ })
 		l.listeners.Go(s.run)
 		l.listeners.Go(func() { l.comeAndGo(s.pair) })
@@ -128,6 +132,8 @@ func (s *sender) write(expiry time.Duration) {
 func (s *sender) send(n int) bool {
 	letter := s.pair.Letters[n]
 	batch := &qmeshv1.Batch{To: s.to, Session: letter.Session, First: letter.Number, Payloads: [][]byte{payload(n)}, Expiry: durationpb.New(letter.Expiry)}
+	batch.Again = letter.Tries > 0
+	letter.Tries++
 	for before := n - 1; s.pair.Habit == record.OneSession && before >= 0 && s.pair.Letters[before].Final != 0; before-- {
 		batch.Skip++
 	}
@@ -207,7 +213,7 @@ func (s *sender) repeatLate() {
 	}
 }
 
-// comeAndGo plays a receiver that keeps its cursor, and is away for long spells until the load ends.
+// comeAndGo plays a receiver that is away for long spells until the load ends.
 func (l *Load) comeAndGo(pair *record.Pair) {
 	for cursor := []*qmeshv1.Position(nil); l.listening.Err() == nil; {
 		left := l.now()
@@ -226,18 +232,22 @@ func (l *Load) collect(pair *record.Pair, cursor []*qmeshv1.Position, stay time.
 		if err != nil {
 			continue
 		}
-		cursor = answer.Cursor
 		for _, d := range answer.Deliveries {
 			if d.Gap > 0 {
 				pair.Arrivals = append(pair.Arrivals, record.Arrival{Letter: -1, Delivery: record.Delivery{At: l.now(), Session: d.Session, Number: d.First + d.Gap - 1, Gap: d.Gap}})
 			}
 			for i, text := range d.Payloads {
-				arrival := record.Arrival{Delivery: record.Delivery{At: l.now(), Session: d.Session, Number: d.First + uint64(i), Checksum: crc32.ChecksumIEEE(text)}}
+				arrival := record.Arrival{MayRepeat: d.MayRepeat, Delivery: record.Delivery{At: l.now(), Session: d.Session, Number: d.First + uint64(i), Checksum: crc32.ChecksumIEEE(text)}}
 				if _, err := fmt.Sscanf(string(text), letterFormat, &arrival.Letter); err != nil || d.From != l.hosts[pair.From].Agents[0].Name {
 					arrival.Letter = -1
 				}
 				pair.Arrivals = append(pair.Arrivals, arrival)
 			}
+		}
+		if !pair.NoCursor {
+			cursor = answer.Cursor
+		} else if rand.IntN(unconfirmedOdds) > 0 {
+			_, _ = call(l.listening, service.Confirm, &qmeshv1.ConfirmRequest{Cursor: answer.Cursor}) // If it fails, the messages come again.
 		}
 	}
 	return cursor

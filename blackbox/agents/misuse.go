@@ -85,6 +85,15 @@ func (l *Load) voteOnAnother(h *host, agent *client.Agent, motion *client.Motion
 	}
 }
 
+// voteAsAnotherKind answers a plain question as an amount, or the reverse.
+func (l *Load) voteAsAnotherKind(h *host, agent int, m *client.Motion) {
+	service := plainService(h, agent, qmeshv1connect.NewAgentServiceClient)
+	reply, err := call(l.listening, service.Vote, &qmeshv1.VoteRequest{Authority: m.Authority, Slot: m.Slot, Digest: m.Digest, Option: m.Options[0], AsAmount: !m.Ordered})
+	if err == nil || isRefusal(err) {
+		l.addMisuse(h, "a vote of the wrong kind", reply.GetStatus() == client.Counted)
+	}
+}
+
 func (l *Load) addMisuse(h *host, what string, accepted bool) {
 	l.note(func(r *record.Record) {
 		r.Misuses = append(r.Misuses, record.Misuse{Host: h.index, At: l.now(), What: what, Accepted: accepted})

@@ -124,6 +124,7 @@ func (l *Load) vote(h *host, n int) {
 		}
 		if l.site.Wide() && h.Honest() && rand.IntN(wrongDigestOdds) == 0 {
 			l.listeners.Go(func() { l.voteOnAnother(h, agent, motion) })
+			l.listeners.Go(func() { l.voteAsAnotherKind(h, n, motion) })
 		}
 		l.answer(h, n, motion, func(option string) (*client.VoteReply, error) { return l.cast(agent, motion, option) })
 	}

@@ -80,7 +80,7 @@ func (st *story) addRound(slot uint64) {
 	st.Proposals = append(st.Proposals, record.Proposal{Round: round, Called: opened, Answered: opened, Deadline: opened + 2*sec})
 	o := &verify.Outcome{
 		Authority: "a0", Slot: slot, Saved: slot < rounds, ID: round.ID, Opener: "h0", Expires: st.Start.Add(opened + 4*sec),
-		Options: []string{"shed", "hold"}, Winner: "shed", Ballots: map[string]string{},
+		Options: []string{"shed", "hold"}, Verdict: verify.Won, Winner: "shed", Ballots: map[string]string{},
 	}
 	for _, host := range st.honest {
 		st.Motions = append(st.Motions, record.Motion{Round: round, Host: host, At: opened, Deadline: opened + 2*sec})
@@ -92,7 +92,7 @@ func (st *story) addRound(slot uint64) {
 		}
 	}
 	o.Votes = []int{len(o.Ballots), 0}
-	result := record.Result{Round: round, State: client.Saved, Winner: "shed", Votes: []uint32{uint32(len(o.Ballots)), 0}, Evidence: st.keep(record.Evidence{Outcome: o})}
+	result := record.Result{Round: round, State: client.Saved, Verdict: client.Won, Winner: "shed", Votes: []uint32{uint32(len(o.Ballots)), 0}, Evidence: st.keep(record.Evidence{Outcome: o})}
 	if !o.Saved {
 		result.State = client.Failed
 		st.fault(record.Partition, opened, opened+2*sec, 0)
@@ -126,6 +126,20 @@ func (st *story) leaveOut(hosts ...int) {
 	for _, host := range hosts {
 		for _, agent := range st.site.Hosts[host].Agents {
 			delete(st.tally().Ballots, agent.Name)
+		}
+	}
+}
+
+// blank has every agent in the tally abstain, or be silent.
+func (st *story) blank(verdict verify.Verdict, silent bool) {
+	o := st.tally()
+	o.Verdict, o.Winner = verdict, ""
+	for agent := range o.Ballots {
+		o.Ballots[agent] = ""
+		if silent {
+			o.Silent = append(o.Silent, agent)
+		} else {
+			o.Abstained++
 		}
 	}
 }

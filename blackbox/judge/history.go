@@ -65,11 +65,14 @@ func (r *run) archiveWhole(v *Verdict) {
 	}
 }
 
-// archivedIsTrue: a host calls a slot archived only if it could have been pruned. Pruning that has no effect leaves this untested.
+// archivedIsTrue: a host calls a slot archived only if it could have been pruned, and its tally has expired. Pruning that has no effect leaves this untested.
 func (r *run) archivedIsTrue(v *Verdict) {
 	for _, result := range r.Results {
 		if result.State == client.Archived {
 			v.want(r.mayBePruned(result.Slot, result.At), "%v is in no archive or was to be kept, but %s said %v", result.Slot, r.name(result.Host), what(result))
+			if o := r.tallies[result.Slot]; o != nil {
+				v.want(o.Expires.Sub(r.Start) <= result.At, "%v is in force until %v, but %s said %v", result.Slot, o.Expires.Sub(r.Start), r.name(result.Host), what(result))
+			}
 		}
 	}
 }

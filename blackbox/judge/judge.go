@@ -15,10 +15,11 @@ import (
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
-// The manual gives only the first of these times. The others are this check's reading of "recovers by itself",
+// The manual gives only the first two of these times. The others are this check's reading of "recovers by itself",
 // "takes over" and "by the deadline", for an observer on another machine.
 const (
 	proofSpread = 5 * time.Second
+	allowance   = time.Second      // past its expiry, in which a message may still be delivered
 	tallySpread = 5 * time.Second  // from a deadline until every connected voter has the tally
 	recovery    = 10 * time.Second // after a fault is undone, until its hosts count as healthy
 	takeover    = 15 * time.Second // the longest that a healthy quorum may go without a tally
@@ -56,6 +57,7 @@ var checks = []check{
 	{"signed", false, (*run).signed},
 	{"quorum", false, (*run).quorum},
 	{"winner", false, (*run).winner},
+	{"true-verdict", false, (*run).trueVerdict},
 	{"true-votes", false, (*run).trueVotes},
 	{"vote-replies", false, (*run).voteReplies},
 	{"true-motions", false, (*run).trueMotions},
@@ -88,6 +90,7 @@ var checks = []check{
 	{"one-final-receipt", false, (*run).oneFinalReceipt},
 	{"true-receipts", false, (*run).trueReceipts},
 	{"full-lifetime", false, (*run).fullLifetime},
+	{"never-late", true, (*run).neverLate},
 	{"delivered", true, (*run).delivered},
 	{"recovers", false, (*run).recovers},
 }
@@ -119,6 +122,8 @@ var wideChecks = []check{
 	{"plain-authentic", false, (*run).plainAuthentic},
 	{"plain-once", false, (*run).plainOnce},
 	{"plain-order", false, (*run).plainOrder},
+	{"gap-order", false, (*run).gapOrder},
+	{"repeats-marked", false, (*run).repeatsMarked},
 	{"plain-receipts", false, (*run).plainReceipts},
 	{"plain-lifetime", false, (*run).plainLifetime},
 	{"plain-remembered", false, (*run).plainRemembered},

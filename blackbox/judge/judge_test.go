@@ -43,11 +43,31 @@ var doctorings = map[string]func(*story){
 			st.tally().Ballots[agent.Name] = "shed"
 		}
 	},
-	"quorum: a stranger's vote":   func(st *story) { st.tally().Ballots["nobody"] = "shed" },
-	"quorum: half a ballot":       func(st *story) { delete(st.tally().Ballots, "h1-1") },
-	"quorum: a voter as opener":   func(st *story) { st.tally().Opener = "h4" },
-	"winner: a wrong count":       func(st *story) { st.tally().Votes[0]-- },
-	"winner: short of its share":  func(st *story) { st.site.Authorities[0].WinPercent = 95 },
+	"quorum: a stranger's vote":                      func(st *story) { st.tally().Ballots["nobody"] = "shed" },
+	"quorum: half a ballot":                          func(st *story) { delete(st.tally().Ballots, "h1-1") },
+	"quorum: a voter as opener":                      func(st *story) { st.tally().Opener = "h4" },
+	"winner: a wrong count":                          func(st *story) { st.tally().Votes[0]-- },
+	"winner: short of its share":                     func(st *story) { st.site.Authorities[0].WinPercent = 95 },
+	"signed: another verdict":                        func(st *story) { st.result(1, record.Read).Verdict = client.Undecided },
+	"true-verdict: undecided for want of the silent": func(st *story) { st.blank(verify.Undecided, true) },
+	"true-verdict: inconclusive though all abstain":  func(st *story) { st.blank(verify.Inconclusive, false) },
+	"true-votes: counted, and called silent": func(st *story) {
+		st.blank(verify.Inconclusive, true)
+		for i := range st.Votes {
+			if st.Votes[i].Number == 5 {
+				st.Votes[i].Option = ""
+			}
+		}
+	},
+	"true-votes: silent, and called abstaining": func(st *story) {
+		st.blank(verify.Undecided, false)
+		st.Votes = slices.DeleteFunc(st.Votes, func(v record.Vote) bool { return v.Number == 5 })
+	},
+	"never-late: held by a relay": func(st *story) { st.Streams[0].Deliveries[1].At += 7 * sec },
+	"never-late: sent to a paused host": func(st *story) {
+		st.fault(record.Pause, -sec, 9*sec, 1)
+		st.Streams[0].Deliveries[1].At += 7 * sec
+	},
 	"true-votes: changed":         func(st *story) { st.tally().Ballots["h1-0"] = "hold" },
 	"true-votes: dropped":         func(st *story) { st.tally().Ballots["h1-0"] = "" },
 	"true-votes: called late":     func(st *story) { st.Votes[0].Status = client.Late },

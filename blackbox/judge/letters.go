@@ -21,6 +21,15 @@ func (r *run) eachPair(do func(p *record.Pair, name string)) {
 	}
 }
 
+// eachPairWithCursor leaves out the receivers that may get a message again.
+func (r *run) eachPairWithCursor(do func(p *record.Pair, name string)) {
+	r.eachPair(func(p *record.Pair, name string) {
+		if !p.NoCursor {
+			do(p, name)
+		}
+	})
+}
+
 // letterOf returns nil for a gap, and for a message that was not sent.
 func letterOf(p *record.Pair, a record.Arrival) *record.Letter {
 	if a.Letter < 0 || a.Letter >= len(p.Letters) {
@@ -53,7 +62,7 @@ func (r *run) plainAuthentic(v *Verdict) {
 
 // plainOnce: a receiver that keeps its cursor gets no message twice, and each session's numbers one after the other.
 func (r *run) plainOnce(v *Verdict) {
-	r.eachPair(func(p *record.Pair, name string) {
+	r.eachPairWithCursor(func(p *record.Pair, name string) {
 		last, had := map[uint64]uint64{}, map[int]bool{-1: false}
 		for _, a := range p.Arrivals {
 			v.want(!had[a.Letter] && a.Number == last[a.Session]+max(a.Gap, 1), "%s: letter %d, #%d (gap %d) of session %d, came after #%d, at %v", name, a.Letter, a.Number, a.Gap, a.Session, last[a.Session], a.At)
@@ -64,20 +73,52 @@ func (r *run) plainOnce(v *Verdict) {
 
 // plainOrder: across sessions too, no message follows one that was first sent after the host had taken it for the last time.
 func (r *run) plainOrder(v *Verdict) {
-	r.eachPair(func(p *record.Pair, name string) {
+	r.inOrder(v, letterOf)
+}
+
+// gapOrder: so it is with a gap, in the place of its first message, unless the sender's host has been restored.
+func (r *run) gapOrder(v *Verdict) {
+	r.inOrder(v, func(p *record.Pair, a record.Arrival) *record.Letter {
+		if a.Gap == 0 {
+			return nil
+		}
+		at := slices.IndexFunc(p.Letters, func(l *record.Letter) bool { return l.Session == a.Session && l.Number == a.Number-a.Gap+1 })
+		if at < 0 || r.lostDisk(p.From, p.Letters[at].Called, a.At) {
+			return nil
+		}
+		return p.Letters[at]
+	})
+}
+
+// inOrder judges each arrival for which about gives a letter.
+func (r *run) inOrder(v *Verdict, about func(*record.Pair, record.Arrival) *record.Letter) {
+	r.eachPairWithCursor(func(p *record.Pair, name string) {
 		newest := -1
 		for _, a := range p.Arrivals {
-			l := letterOf(p, a)
-			if l == nil {
-				continue
+			if l := about(p, a); l != nil && newest >= 0 {
+				// A Send may be answered after its message has arrived, or not at all if the host is killed.
+				taken := slices.DeleteFunc(slices.Clone(l.Taken), func(at time.Duration) bool { return at > a.At+answerLimit })
+				resent := slices.ContainsFunc(l.Forgotten, func(at time.Duration) bool { return at < a.At })
+				if len(taken) > 0 && !resent {
+					v.want(slices.Max(taken) > p.Letters[newest].Called, "%s: letter %d, taken at %v, came at %v (gap %d), after letter %d", name, slices.Index(p.Letters, l), taken, a.At, a.Gap, newest)
+				}
 			}
-			// A Send may be answered after its message has arrived, or not at all if the host is killed.
-			taken := slices.DeleteFunc(slices.Clone(l.Taken), func(at time.Duration) bool { return at > a.At+answerLimit })
-			resent := slices.ContainsFunc(l.Forgotten, func(at time.Duration) bool { return at < a.At })
-			if newest >= 0 && len(taken) > 0 && !resent {
-				v.want(slices.Max(taken) > p.Letters[newest].Called, "%s: letter %d, taken at %v, came at %v, after letter %d", name, a.Letter, taken, a.At, newest)
+			if letterOf(p, a) != nil {
+				newest = max(newest, a.Letter)
 			}
-			newest = max(newest, a.Letter)
+		}
+	})
+}
+
+// repeatsMarked: a receiver with no cursor is warned of each message that it has had before.
+func (r *run) repeatsMarked(v *Verdict) {
+	r.eachPair(func(p *record.Pair, name string) {
+		had := map[int]time.Duration{}
+		for _, a := range p.Arrivals {
+			if before, ok := had[a.Letter]; ok && p.NoCursor && a.Letter >= 0 {
+				v.want(a.MayRepeat, "%s: letter %d came at %v, and unmarked again at %v", name, a.Letter, before, a.At)
+			}
+			had[a.Letter] = a.At
 		}
 	})
 }

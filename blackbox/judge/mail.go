@@ -111,3 +111,16 @@ func (r *run) delivered(v *Verdict) {
 		}
 	})
 }
+
+// neverLate: no message is delivered over an allowance after its expiry. No host can help being frozen between its last look at
+// the clock and its write, so a message that was on its way as its receiver's host was paused is excused.
+func (r *run) neverLate(v *Verdict) {
+	r.eachMessage(func(s *record.Stream, name string, f fate) {
+		frozen := r.hit(s.To, f.At, f.At+s.Expiry+allowance, func(fault record.Fault) bool {
+			return fault.Kind == record.Pause && fault.From.Sub(r.Start)+reportSlack > f.At
+		})
+		if f.delivered && !frozen {
+			v.want(f.deliveredAt <= f.At+s.Expiry+allowance+reportSlack, "%s #%d, sent at %v for %v, was delivered at %v", name, f.number, f.At, s.Expiry, f.deliveredAt)
+		}
+	})
+}

@@ -7,8 +7,11 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/blackbox/record"
 	"github.com/quarantine-mesh/qmesh/client"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
+
+var verdicts = map[qmeshv1.Verdict]verify.Verdict{client.Won: verify.Won, client.Undecided: verify.Undecided, client.Inconclusive: verify.Inconclusive}
 
 // signed: a host that says "saved", or gives evidence, has evidence that verifies and says the same.
 func (r *run) signed(v *Verdict) {
@@ -20,7 +23,7 @@ func (r *run) signed(v *Verdict) {
 		o := e.Outcome
 		ok := o != nil && o.Authority == result.Authority && o.Slot == result.Number && o.Saved == (result.State == client.Saved)
 		if ok && o.Saved {
-			ok = o.ID == result.ID && o.Winner == result.Winner &&
+			ok = o.ID == result.ID && o.Winner == result.Winner && o.Verdict == verdicts[result.Verdict] &&
 				slices.EqualFunc(o.Votes, result.Votes, func(a int, b uint32) bool { return a == int(b) })
 		}
 		v.want(ok, "%v: %s says %v, which its evidence does not show. %s", result.Round, r.name(result.Host), what(result), e.Error)
@@ -76,6 +79,36 @@ func (r *run) winner(v *Verdict) {
 	}
 }
 
+// trueVerdict: a tally without a winner is undecided only if the absent and the silent could not have made one.
+func (r *run) trueVerdict(v *Verdict) {
+	for slot, o := range r.tallies {
+		a := r.electorate(o)
+		agents, blank, backers := 0, 0, map[string]int{}
+		for _, voter := range a.Voters {
+			agents += len(r.site.Hosts[voter].Agents)
+		}
+		most := 0
+		for _, option := range o.Ballots {
+			if option == "" {
+				blank++
+				continue
+			}
+			if o.Ordered {
+				option = o.Options[0] // Every vote backs the lowest step.
+			}
+			backers[option]++
+			most = max(most, backers[option])
+		}
+		unheard, want := agents-len(o.Ballots)+len(o.Silent), verify.Undecided
+		if o.Winner != "" {
+			want = verify.Won
+		} else if 100*(most+unheard) > a.WinPercent*agents {
+			want = verify.Inconclusive
+		}
+		v.want(o.Verdict == want && o.Abstained == blank-len(o.Silent), "%v: is %q with %d abstaining, but has %v, and %d of %d agents unheard", slot, o.Verdict, o.Abstained, o.Votes, unheard, agents)
+	}
+}
+
 type agentRound struct {
 	agent string
 	record.Round
@@ -91,7 +124,7 @@ func (r *run) votesCast() map[agentRound][]record.Vote {
 }
 
 // trueVotes: in an honest host's ballot, each agent has the vote that it was told was counted, and none
-// that it did not cast on that motion, or that was late or refused.
+// that it did not cast on that motion, or that was late or refused. An abstention is a vote, and silence is none.
 func (r *run) trueVotes(v *Verdict) {
 	cast := r.votesCast()
 	for slot, o := range r.tallies {
@@ -102,12 +135,13 @@ func (r *run) trueVotes(v *Verdict) {
 					continue
 				}
 				votes := cast[agentRound{agent.Name, record.Round{Slot: slot, ID: o.ID}}]
-				explained, contradicted := option == "", false
+				silent := slices.Contains(o.Silent, agent.Name)
+				explained, contradicted := silent && option == "", false
 				for _, vote := range votes {
 					explained = explained || vote.Option == option && vote.Status != client.Late && vote.Status != client.Refused
-					contradicted = contradicted || vote.Option != option && vote.Status == client.Counted
+					contradicted = contradicted || (silent || vote.Option != option) && vote.Status == client.Counted
 				}
-				v.want(explained && !contradicted, "%v: holds %q for %s, whose calls were %v", slot, option, agent.Name, votes)
+				v.want(explained && !contradicted, "%v: holds %q for %s (silent: %t), whose calls were %v", slot, option, agent.Name, silent, votes)
 			}
 		}
 	}

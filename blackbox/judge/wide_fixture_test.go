@@ -125,6 +125,23 @@ func (st *story) addLetters() {
 		st.Pairs = append(st.Pairs, pair)
 	}
 	st.Pairs = append(st.Pairs, &record.Pair{From: st.site.Stolen(), Letters: []*record.Letter{{Taken: []time.Duration{sec}}}})
+	st.addRepeatAndGap()
+}
+
+// addRepeatAndGap adds a receiver that has no cursor and gets a letter twice, and one that gets a gap between two letters.
+func (st *story) addRepeatAndGap() {
+	twice := *st.Pairs[record.OneSession]
+	again := twice.Arrivals[0]
+	again.MayRepeat = true
+	twice.NoCursor, twice.Arrivals = true, append(slices.Clone(twice.Arrivals), again)
+	gapped := *st.Pairs[record.ManySessions]
+	lost := &record.Letter{
+		Session: 9, Number: 1, Expiry: sec / 10, Called: 3 * sec / 2, Taken: []time.Duration{3 * sec / 2}, Final: client.MessageUndeliverable, FinalAt: 2 * sec,
+	}
+	gapped.Letters, gapped.Absences = slices.Insert(slices.Clone(gapped.Letters), 1, lost), []record.Interval{{To: 3 * sec}}
+	gapped.Arrivals = slices.Insert(slices.Clone(gapped.Arrivals), 1, record.Arrival{Letter: -1, Delivery: record.Delivery{At: 3 * sec, Session: 9, Number: 1, Gap: 1}})
+	gapped.Arrivals[2].Letter = 2
+	st.Pairs = append(st.Pairs, &twice, &gapped)
 }
 
 // proposal returns the one that opened at some time.

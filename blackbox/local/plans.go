@@ -25,7 +25,7 @@ type Step struct {
 }
 
 const (
-	pause     = "pause"
+	pause     = record.Pause
 	kill      = "kill" // It also takes the backup that oldDisk restores.
 	crash     = "crash"
 	oldDisk   = "old-disk"

@@ -21,6 +21,9 @@ const (
 	OneWay    = "one-way"
 )
 
+// Pause is the kind of fault that freezes processes, and wakes them.
+const Pause = "pause"
+
 // Clock is the kind of fault that sets a running host's wall clock, and does nothing else.
 const Clock = "clock"
 

@@ -121,6 +121,7 @@ type Result struct {
 	Called, At time.Duration
 	State      qmeshv1.State
 	Late       bool
+	Verdict    qmeshv1.Verdict
 	Winner     string
 	Votes      []uint32
 	Reason     string

@@ -51,6 +51,7 @@ const (
 type Pair struct {
 	From, To int
 	Habit    Habit
+	NoCursor bool // the receiver confirms most messages, and remembers none
 	Letters  []*Letter
 	Arrivals []Arrival
 	Absences []Interval // when the receiver did not ask for messages
@@ -61,7 +62,8 @@ type Letter struct {
 	Session, Number uint64 // 0 if the host was to choose them, and gave no answer
 	Checksum        uint32
 	Expiry          time.Duration
-	Called          time.Duration   // when it was first sent
+	Called          time.Duration // when it was first sent
+	Tries           int
 	Taken           []time.Duration // when each Send of it was answered with a receipt
 	Forgotten       []time.Duration // when GetReceipts left it out after that
 
@@ -74,7 +76,8 @@ type Letter struct {
 // Arrival is a message or a gap. A message's payload gives its place in the pair's letters.
 type Arrival struct {
 	Delivery
-	Letter int // -1 for a gap, or for a message that names no letter of this sender
+	Letter    int // -1 for a gap, or for a message that names no letter of this sender
+	MayRepeat bool
 }
 
 // Interval is a stretch of time.

@@ -108,7 +108,7 @@ func (o Office) equip(s *Site, h *Host, spec Spec) (err error) {
 	if spec.LogLevel != "" {
 		config += fmt.Sprintf("log_level = %q\n", spec.LogLevel)
 	}
-	if slices.Contains(s.Archivers, s.Index(h.Name)) {
+	if len(s.Archivers) > 0 {
 		config += fmt.Sprintf("archive_keep_s = %d\n", int(ArchiverKeep.Seconds()))
 	}
 	if err := o.write(filepath.Join(h.folder(), "config.toml"), config); err != nil {
