@@ -57,6 +57,8 @@ type client struct {
 	timeout  time.Duration
 	unit     byte
 	link     *link
+	// next admits one command at a time to the link's queue, so that the units take turns.
+	next chan struct{}
 	// first is set for the one client that runs the link.
 	first bool
 	polls []func(context.Context)
@@ -68,7 +70,7 @@ func (all *Clients) New(s field.Settings) (field.Device, error) {
 	if err := errors.Join(err, field.Only(s, "protocol", "address", "timeout", "poll", "connect_pause", "unit", "low_word_first")); err != nil {
 		return nil, err
 	}
-	c := &client{settings: s, timeout: s.Timeout.Or(defaultTimeout), unit: defaultUnit, link: all.links[address]}
+	c := &client{settings: s, timeout: s.Timeout.Or(defaultTimeout), unit: defaultUnit, link: all.links[address], next: make(chan struct{}, 1)}
 	if s.Unit != nil {
 		c.unit = *s.Unit
 	}

@@ -319,3 +319,37 @@ func TestDevicesWithHabitsOfTheirOwnGetEachCommandOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestUnitsTakeTurnsSoThatASilentOneMakesNoOtherMissItsOrder(t *testing.T) {
+	dead, alive := byte(1), byte(2)
+	r := newRig(t, field.Settings{Unit: &dead, Timeout: duration("300ms")}, field.Settings{Unit: &alive, Timeout: duration("1m")})
+	var unanswered atomic.Int32
+	r.Answer(func(q *rtu.Request) {
+		if q.Unit == alive {
+			q.Reply(q.Do()...)
+		} else {
+			unanswered.Add(1)
+		}
+	})
+	out := tooltest.Must(r.devices[1].Output(field.Address{At: "coil 0"}))
+	r.run()
+	var writes sync.WaitGroup
+	t.Cleanup(writes.Wait)
+	for address := range 10 {
+		coil := r.coil(address)
+		writes.Go(func() {
+			if r.write(coil, 1) == nil {
+				t.Error("an unanswered write counts as done")
+			}
+		})
+	}
+	for unanswered.Load() < 2 { // By now all ten are waiting.
+		time.Sleep(time.Millisecond)
+	}
+	before := unanswered.Load()
+	tooltest.Must(0, r.write(out, 1))
+	// One had its turn already, and one more may follow before this test can look.
+	if ahead := unanswered.Load() - before; ahead > 2 {
+		t.Errorf("%d commands for the silent unit went ahead", ahead)
+	}
+}

@@ -73,9 +73,14 @@ func (l *link) run(ctx context.Context) {
 
 // ask waits for a request's turn, and returns the reply. silent is its point's memory of having had none.
 func (l *link) ask(ctx context.Context, r request, silent *bool) (reply []byte, err error) {
-	queue := l.others
+	queue, dequeued := l.others, func() {}
 	if r.command != nil && r.command.Order != "" {
-		queue = l.commands
+		select {
+		case r.next <- struct{}{}:
+			queue, dequeued = l.commands, func() { <-r.next }
+		case <-ctx.Done():
+			return nil, field.NotSent(ctx.Err())
+		}
 	} else if *silent {
 		select {
 		case l.doubtful <- struct{}{}:
@@ -86,6 +91,7 @@ func (l *link) ask(ctx context.Context, r request, silent *bool) (reply []byte, 
 	done := make(chan struct{})
 	job := func() {
 		defer close(done)
+		dequeued()
 		began := time.Now()
 		reply, err = l.exchange(ctx, r)
 		*silent = err != nil && time.Since(began) >= r.timeout
@@ -95,6 +101,7 @@ func (l *link) ask(ctx context.Context, r request, silent *bool) (reply []byte, 
 		<-done
 		return reply, err
 	case <-ctx.Done():
+		dequeued()
 		return nil, field.NotSent(ctx.Err())
 	}
 }
