@@ -24,14 +24,21 @@ func (j *judge) refusedWithRoom(flow int) (owed history.Ranges) {
 	return owed
 }
 
-// mayBeFull holds a host's word that its mailbox is full against what it had taken within one expiry.
+// mayBeFull holds a host's word that its mailbox is full against what it can still have held. That is what it had taken within one
+// expiry, less what a flow that stayed joined had consumed settleTime before, even at its slowest.
 func (j *judge) mayBeFull(host int, at history.Time) bool {
 	held := 0
 	for i, f := range j.plan.Flows {
-		if f.From == host {
-			alive := history.Ranges{{From: j.plan.DueBefore(i, j.oldestAlive(at)), To: j.plan.DueBefore(i, at)}}
-			held += alive.Minus(j.record.Flows[i].Told[history.Refused]).Count()
+		if f.From != host {
+			continue
 		}
+		record, oldest := &j.record.Flows[i], j.oldestAlive(at)
+		alive := history.Ranges{{From: j.plan.DueBefore(i, oldest), To: j.plan.DueBefore(i, at)}}.Minus(record.Told[history.Refused])
+		if j.truth.healthy(oldest, at).joins(f.From, f.To) {
+			done := history.Ranges{{To: j.plan.DueBefore(i, at-record.Latency.Quantile(1)-settleTime)}}
+			alive = alive.Minus(done.Intersect(record.Told[history.Consumed]))
+		}
+		held += alive.Count()
 	}
 	return float64(held)*(j.meanSize()+heldOverhead) >= leastFull
 }

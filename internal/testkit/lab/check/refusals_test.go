@@ -96,3 +96,23 @@ func TestOnlyAFullMailboxOrExhaustedCPUExcusesARefusal(t *testing.T) {
 		})
 	}
 }
+
+func TestMessagesThatWereConsumedLongAgoFillNoMailbox(t *testing.T) {
+	s := newStory(t, smallMesh+"traffic = {logged_per_host = 20, size = [100000, 100000], expiry = \"60s\"}\nmesh.link_rate = \"1000Mbit\"\n")
+	s.plan.Flows = []plan.Flow{{From: 1, To: 2, Rate: 5}}
+	s.recorder = history.NewRecorder(s.plan, history.Machine{Count: 1, Cores: 2, Hosts: s.plan.Graph.BFS(0).Order})
+	refused := s.refuse(func(_ int, due time.Duration) bool { return due > 15*second }, history.BoxFull)
+	s.recorder.Told(0, history.Consumed, 0, s.plan.DueBefore(0, 15*second), 15*second)
+	s.want(s.judge(), []string{"M2"}, figures{"messages.owed_missed": refused})
+}
+
+func TestSmallFlowThatExpiresBesideALargeOneIsMissed(t *testing.T) {
+	s := thinMesh(t, "a,b\n", "")
+	s.plan.Flows = []plan.Flow{{From: s.host("a"), To: s.host("b"), Rate: 400}, {From: s.host("a"), To: s.host("b"), Rate: 5}}
+	s.recorder = history.NewRecorder(s.plan, history.Machine{Count: 1, Cores: 2, Hosts: s.plan.Graph.BFS(0).Order})
+	first, count := s.plan.DueBefore(1, 6*second), 10
+	for _, fate := range []history.Fate{history.Offered, history.Queued, history.Undeliverable} {
+		s.recorder.Told(1, fate, first, count, 12*second)
+	}
+	s.want(s.judge(), []string{"M2"}, figures{"messages.owed_missed": float64(count)})
+}
