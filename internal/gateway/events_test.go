@@ -224,3 +224,13 @@ func TestRestoreThatIsHeldBackLeavesAnOperatorsOrderToFinish(t *testing.T) {
 		b.want(5*second, "a=1 b=1 topic=60", unconfirmed)
 	})
 }
+
+func TestOrderUnderClocksThatRanAheadHoldsNoProposalBack(t *testing.T) {
+	onBench(t, breakerTables, func(b *bench) {
+		o := b.outcome("breaker", "open", false)
+		o.Opened, o.Expires = o.Opened.Add(time.Hour), o.Expires.Add(time.Hour)
+		b.give(o)
+		b.set("frequency", 49)
+		b.wantAsked(second, "breaker")
+	})
+}

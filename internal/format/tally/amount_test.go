@@ -170,7 +170,7 @@ func TestVerdictsAndEarlyClosingAgreeWithTheirDefinitions(t *testing.T) {
 	}
 }
 
-func TestNeitherLiarsNorACensorMoveAnAmountOutsideWhatHonestAgentsAskedFor(t *testing.T) {
+func TestLiarsAndACensorRaiseNoAmountAndLowerNoneByMoreThanTheTolerance(t *testing.T) {
 	const lowest, highest = 5, 9
 	for agents := 4; agents <= 40; agents++ {
 		liars := (agents - 1) / 3
@@ -180,6 +180,12 @@ func TestNeitherLiarsNorACensorMoveAnAmountOutsideWhatHonestAgentsAskedFor(t *te
 				got := countOf(electorateOf(agents, 1), steps(16), votes)
 				if got.AtLeast > nearest || got.Winner != nearest && (got.Winner != tally.Undecided || honest == agents-liars) {
 					t.Errorf("of %d agents, %d liars and %d honest ones gave %+v", agents, liars, honest, got.Verdict)
+				}
+				for tolerance := range 16 {
+					got := countOf(electorateOf(agents, tolerance), steps(16), votes)
+					if got.AtLeast > nearest || got.Winner != tally.Undecided && got.Winner < nearest-tolerance {
+						t.Errorf("of %d agents, %d liars and %d honest ones gave %+v with a tolerance of %d", agents, liars, honest, got.Verdict, tolerance)
+					}
 				}
 			}
 		}

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 )
 
@@ -87,7 +89,62 @@ func TestMeshWithLongRoundTripsStillFinishesInTimeWhenARelayStalls(t *testing.T)
 	for range steps {
 		took += d.call(s, gather.Request{})
 	}
-	if took > period*9/10 || d.lists() != 1 {
+	if took > period*3/4 || d.lists() != 1 {
 		t.Errorf("the round took %v, and %d lists", took, d.lists())
+	}
+}
+
+func TestCallLateInARoundIsAnsweredSoonThoughItsTreeIsDead(t *testing.T) {
+	d := newDetour(t)
+	d.dropRouted("x", "q")
+	s := d.series("a")
+	d.Run(period * 6 / 10)
+	if took := d.call(s, gather.Request{}); took > period/10 {
+		t.Errorf("it took %v", took)
+	}
+}
+
+func TestRoundWithLittleTimeOrNoGoodTreeStillEndsAfterOneList(t *testing.T) {
+	for _, treeless := range []bool{false, true} {
+		p, span, done := newFork(), period/8, false
+		if treeless {
+			span = period
+			p.corrupt(p.IDs("z"), dropping(func(_ *poll, packet *core.Packet) bool { return !packet.Flooded })(p))
+		}
+		opener := p.Host("a").Node
+		p.call(opener.Gather.NewSeries(0, opener.Env.Now()+span), 0, 0, func() { done = true })
+		p.Run(span)
+		if !done || p.stats().Retries != 1 {
+			t.Errorf("given %v, the round ended: %v, with %+v", span, done, p.stats())
+		}
+	}
+}
+
+func TestLateStepUnderAttackDoesNotWaitForASlowTree(t *testing.T) {
+	d := newDetour(t)
+	d.dropRouted("x", "q")
+	d.round()
+	d.delay(period/14, "x", "q")
+	s := d.afterServedCall()
+	d.Conduct[d.Host("q").ID] = nil
+	if took := d.call(s, gather.Request{}); took > period/20 {
+		t.Errorf("it took %v", took)
+	}
+}
+
+func TestJunctionChecksNoReplyAfterItsCallsDeadline(t *testing.T) {
+	for _, lasts := range []time.Duration{period, period / 100} {
+		d := newDetour(t)
+		call := gather.CallMessage{Incarnation: d.Host("c").Node.Env.Incarnation, Number: 1, Lasts: lasts}
+		near := wire.Bits{1<<d.Host("a").ID | 1<<d.Host("b").ID}
+		d.Host("c").Do(func(n *node.Node) { n.Env.Net.Flood(near, core.PortGather, core.ClassRound, call.Encode()) })
+		d.Run(period / 10)
+		call.Lasts, call.FloodAll = period, true
+		call.Audience.Add(int(d.Host("v").ID))
+		d.hand("c", call)
+		d.Run(period / 10)
+		if checked := d.Host("a").Node.Gather.Stats().Junction.Checked; d.flooded() != 1 || (checked > 0) != (lasts == period) {
+			t.Errorf("for a call that lasts %v, %d replies were flooded, and the junction checked %d", lasts, d.flooded(), checked)
+		}
 	}
 }

@@ -230,3 +230,10 @@ func TestSlotsThatCannotCloseKeepNoOtherFromItsFirstCloser(t *testing.T) {
 		w.want(round.Failed, w.propose(4), 5*period)
 	}
 }
+
+// A closer's time is bounded, so several take their turns here. Each goes on from where the last had got.
+func TestSlotClosesThoughEachStepTakesMostOfADeadline(t *testing.T) {
+	if closers := closersOf(t, 900*time.Millisecond); closers > 5 {
+		t.Errorf("%d closers took the slot up", closers)
+	}
+}

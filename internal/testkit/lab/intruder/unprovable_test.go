@@ -142,7 +142,15 @@ func TestAmbushStrikesAgainEachTimeItIsTrusted(t *testing.T) {
 	}
 	p.wantNoProof()
 	if len(struck) < 5 || struck[0] < 2 || len(struck) > 30 {
-		t.Errorf("it struck in rounds %v", struck)
+		t.Fatalf("it struck in rounds %v", struck)
+	}
+	if struck[0] > 5 {
+		t.Errorf("it let its first chance go: %v", struck)
+	}
+	for i, number := range struck[1:] {
+		if number-struck[i] > 50 {
+			t.Errorf("it let a chance go after round %d: %v", struck[i], struck)
+		}
 	}
 }
 
