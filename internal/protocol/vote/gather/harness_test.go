@@ -224,5 +224,7 @@ var attacks = []attack{
 	}},
 	{"drop four replies in five", dropping(func(m *poll, p *core.Packet) bool { return isReply(p) && m.Rand.IntN(5) > 0 })},
 	{"drop half", dropping(func(m *poll, _ *core.Packet) bool { return m.Rand.IntN(2) > 0 })},
-	{"pass only openers' floods", dropping(func(m *poll, p *core.Packet) bool { return !p.Flooded || isReply(p) || !slices.Contains(m.openers, p.Origin) })},
+	{"pass only openers' floods", dropping(func(m *poll, p *core.Packet) bool {
+		return !p.Flooded || isReply(p) || !slices.Contains(m.openers, p.Origin)
+	})},
 }
