@@ -39,8 +39,6 @@ const (
 	inboxUnit  = inboxBytes / 8
 	// maxBacklog ends a connection whose peer does not read. The relay keeps far below it.
 	maxBacklog = manifest.MaxBytes
-	// A removed neighbour is read at trickleRate bytes a second, whatever they are, after a second's worth.
-	trickleRate = 250 << 10
 	// Heartbeats bring the relay nothing to charge, so they are read at most one in heartbeatGap, after a burst.
 	heartbeatGap, heartbeatBurst = heartbeatEvery / 8, 32
 )
@@ -65,10 +63,10 @@ type connection struct {
 	dialledByLower bool
 
 	// The reader's.
-	opened              time.Time
-	trickle, heartbeats pace.Allowance
-	manifestLimit       int64
-	received            uint64 // The last manifest that the peer sent, or that the hello told it we hold.
+	opened        time.Time
+	heartbeats    pace.Allowance
+	manifestLimit int64
+	received      uint64 // The last manifest that the peer sent, or that the hello told it we hold.
 
 	// The loop's.
 	adopted time.Duration
@@ -78,7 +76,7 @@ type connection struct {
 
 	peerHolds       atomic.Uint64 // The newest manifest that the peer has shown that it holds.
 	heard, holding  atomic.Bool   // Bytes came; or the reader chose not to look.
-	removed         atomic.Bool
+	trickle         atomic.Pointer[trickle]
 	throttle, stall atomic.Int64
 
 	wake    chan struct{}
@@ -103,11 +101,7 @@ func (w watchedConn) Read(p []byte) (int, error) {
 	n, err := w.Conn.Read(p)
 	c := w.c
 	c.heard.Store(true)
-	if c.removed.Load() {
-		now := time.Since(c.opened)
-		c.trickle.Spend(now, time.Duration(n)*time.Second/trickleRate)
-		c.pause(c.trickle.Debt(now) - time.Second)
-	}
+	c.pause(c.trickle.Load().charge(n))
 	return n, err
 }
 

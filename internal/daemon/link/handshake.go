@@ -137,6 +137,8 @@ func (l *Links) introduce(c *connection, secure *tls.Conn, timeout *time.Timer, 
 		return errors.New("the peer's key is not Ed25519")
 	}
 	c.peerKey, c.manifestLimit = keys.Public(key), strangerManifestBytes
+	c.trickle.Store(l.trickleOf(c.peerKey))
+	c.pause(c.trickle.Load().charge(greetingBytes))
 	m := l.Manifests.Chain().Latest()
 	if dial != nil {
 		if err := dial.answeredBy(c.peerKey, l.Manifests.Chain()); err != nil {

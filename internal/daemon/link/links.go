@@ -53,10 +53,11 @@ type Links struct {
 	nonce uint64 // Tells this process from a twin.
 	tls   *tls.Config
 
-	ctx     context.Context // Ends every goroutine.
-	cancel  context.CancelFunc
-	running sync.WaitGroup
-	greeted sync.Map // The neighbours that have a greeting under way.
+	ctx      context.Context // Ends every goroutine.
+	cancel   context.CancelFunc
+	running  sync.WaitGroup
+	greeted  sync.Map // The neighbours that have a greeting under way.
+	trickles sync.Map // By key.
 
 	connections map[core.HostID]*connection
 	dialers     map[core.HostID]*dialer
@@ -85,11 +86,7 @@ func New(env *core.Env, options Options) (*Links, error) {
 		l.beat()
 	})
 	env.ManifestChanged.Watch(l.manifestChanged)
-	env.StandingChanged.Watch(func() {
-		for _, c := range l.connections {
-			l.noteStanding(c)
-		}
-	})
+	env.StandingChanged.Watch(l.noteStandings)
 	return l, nil
 }
 
@@ -133,7 +130,7 @@ func (l *Links) adopt(c *connection) {
 		l.dialer(c.peer).cancel()
 	}
 	l.connections[c.peer] = c
-	l.noteStanding(c)
+	l.noteStandings()
 	l.offer(c)
 	l.running.Go(c.writeAll)
 	l.running.Go(func() {
@@ -142,10 +139,6 @@ func (l *Links) adopt(c *connection) {
 	})
 	l.log.Debug("link up", "neighbour", l.name(c.peer))
 	l.env.LinkUp.Fire(c.peer)
-}
-
-func (l *Links) noteStanding(c *connection) {
-	c.removed.Store(l.env.Standing.Carriage(c.peer) == core.Removed)
 }
 
 func (l *Links) admits(m *manifest.Manifest, c *connection) bool {
