@@ -134,7 +134,7 @@ message had had such a path for 5 s. With seed 2, the droppers cut the rings so 
 
 ## Too few cores
 
-When CPU is short, [messages give way to rounds](../docs/relay.md#when-cpu-is-short). That goes only so far. These are runs of `message-load` for 14 s under `taskset`, one each:
+When CPU is short, [messages give way to rounds](../docs/relay.md#overload). That goes only so far. These are runs of `message-load` for 14 s under `taskset`, one each:
 
 | Cores | Exit | Rounds saved in time, of 105 | Tally p99 ms | Message p99 ms | µs a logged message | Undecided, though there was a winner |
 | --: | --: | --: | --: | --: | --: | --: |
