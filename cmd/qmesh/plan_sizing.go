@@ -22,12 +22,13 @@ func sizingFlags(command *cobra.Command) func(*topology.Topology) (sizing.Given,
 	flags := command.Flags()
 	flags.StringVar(&rate, "rate", "", "the rate of links for which the topology gives none, such as 10Mbit")
 	flags.DurationVar(&given.Delay, "delay", 0, "the one-way delay of links for which the topology gives none")
+	flags.DurationVar(&given.Think, "think", 0, "the longest that an agent takes to vote")
 	flags.IntVar(&given.Messages, "messages", 0, "the messages that each host sends, relays or receives in a second")
 	flags.IntVar(&given.PayloadBytes, "message-bytes", 100, "the size of a message")
 	flags.StringArrayVar(&machines, "machine", nil, "a file from \"qmesh measure\" for all hosts, or HOST=FILE for one")
 	return func(mesh *topology.Topology) (_ sizing.Given, err error) {
-		if given.Delay < 0 || given.Messages < 0 || given.PayloadBytes < 0 {
-			return given, errors.New("--delay, --messages and --message-bytes cannot be negative")
+		if given.Delay < 0 || given.Think < 0 || given.Messages < 0 || given.PayloadBytes < 0 {
+			return given, errors.New("--delay, --think, --messages and --message-bytes cannot be negative")
 		}
 		if rate != "" {
 			given.Rate, err = topology.ParseRate(rate)
@@ -61,14 +62,27 @@ func printSizing(w io.Writer, r *sizing.Report) {
 	host := func(title string, h sizing.Host) {
 		fmt.Fprintf(w, "%s\t%.2f server cores\t%.2f server cores\t%.1f TB\n", title, h.Needs, h.NeedsWithMessages, h.WritesAYear/1e12)
 	}
-	busiestLink, busiestHost := links[len(links)-1], hosts[len(hosts)-1]
+	busiestLink := links[len(links)-1]
 	link("the median link", links[len(links)/2])
 	link(fmt.Sprintf("the busiest, %s - %s", busiestLink.A, busiestLink.B), busiestLink)
 	if l := slices.MaxFunc(links, func(x, y sizing.Link) int { return cmp.Compare(x.Needs, y.Needs) }); l.Needs > busiestLink.Needs {
 		link(fmt.Sprintf("the most flooded, %s - %s", l.A, l.B), l)
 	}
-	host("the median host", hosts[len(hosts)/2])
-	host(fmt.Sprintf("the busiest, %s, with %d links", busiestHost.Name, busiestHost.Links), busiestHost)
+	for _, kind := range []string{"ordinary host", "junction"} {
+		if some := slices.DeleteFunc(slices.Clone(hosts), func(h sizing.Host) bool { return h.Junction != (kind == "junction") }); len(some) > 0 {
+			busiest := some[len(some)-1]
+			host(fmt.Sprintf("the median %s, of %d", kind, len(some)), some[len(some)/2])
+			host(fmt.Sprintf("the busiest, %s, with %d links", busiest.Name, busiest.Links), busiest)
+		}
+	}
+	var all sizing.Host
+	for _, h := range hosts {
+		all.Needs, all.NeedsWithMessages, all.WritesAYear = all.Needs+h.Needs, all.NeedsWithMessages+h.NeedsWithMessages, all.WritesAYear+h.WritesAYear
+	}
+	host("all hosts together", all)
+	a := r.Authorities[0]
+	fmt.Fprintf(w, "\nAuthority %s has least time. Of its %d ms, paths take %d, disks %d and agents %d, which leaves links and cores %d.\n",
+		a.Name, a.Deadline, a.Paths, a.Syncs, a.Thinking, max(0, a.Left))
 
 	printSome(w, "CANNOT CARRY THE LOAD, so rounds could be lost under attack, or messages at any time:", r.Problems)
 	printSome(w, "Messages would be slowed during floods:", r.Warnings)

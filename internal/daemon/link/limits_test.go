@@ -31,7 +31,7 @@ func TestBothEndsOfALinkKeepLittleWaitingInTheKernel(t *testing.T) {
 			unsent, _ := unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT)
 			unread, _ := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF)
 			// The kernel doubles the size of a buffer, for its own bookkeeping.
-			if unsent != unsentBytes || unread != 2*unreadBytes {
+			if unsent != unsentBytes || unread != 2*UnreadBytes {
 				t.Errorf("the %s end may hold %d bytes unsent and %d unread", end, unsent, unread)
 			}
 		})

@@ -1,113 +1,142 @@
 package sizing
 
 import (
-	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/graph"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
-// flow is what passes a host, or a link in one direction, in a second.
-type flow struct{ bundles, bytes float64 }
-
-// load is the work of a network in which every authority opens a round in every slot, and every reply is flooded.
-type load struct {
+// network is what a manifest's body means for the ways that calls and replies take.
+type network struct {
 	*manifest.Body
-	graph *graph.Graph
-	links []flow // By the graph's EdgeIndex.
-	hosts []hostLoad
+	graph     *graph.Graph
+	junctions wire.Bits
+	// deadEnds leads each host of a dead end towards the junctions. All others are its roots, and every bundle passes them.
+	deadEnds graph.Tree
+	// voters holds each authority's voting hosts, and scopes the hosts that its calls cross.
+	voters    [][]int
+	scopes    [][]bool
+	bundleGap time.Duration
 }
 
-type hostLoad struct {
-	flood flow
-	// In a second: the rounds that it votes in, and the replies that it takes if it opens all that it may.
-	voted, taken float64
-	// deadline is the shortest of the authorities that it serves, or 0.
-	deadline    time.Duration
-	authorities []int // Those that it votes in.
-}
-
-func newLoad(body *manifest.Body) *load {
-	l := &load{Body: body, graph: body.Graph(), hosts: make([]hostLoad, len(body.Hosts))}
-	l.links = make([]flow, l.graph.EdgeIndexes())
-	scopes := make([][]bool, len(body.Authorities))
-	for id := range body.Authorities {
-		scopes[id] = l.addAuthority(id)
-	}
-	// A voter's replies share a bundle, which goes wherever any of them must.
-	bundles, voters := map[string]float64{}, map[string][]int{}
-	var groups []string
-	gap := core.BundleGap(&manifest.Manifest{Body: *body})
-	for _, host := range l.hosts {
-		group := fmt.Sprint(host.authorities)
-		if _, known := voters[group]; !known {
-			groups, voters[group] = append(groups, group), host.authorities
+func newNetwork(body *manifest.Body) *network {
+	g := body.Graph()
+	n := &network{Body: body, graph: g, junctions: body.Junctions(g), bundleGap: core.BundleGap(&manifest.Manifest{Body: *body})}
+	var roots []int
+	for host, inside := range n.between(n.junctions.Has) {
+		if inside {
+			roots = append(roots, host)
 		}
-		bundles[group] += min(repliesPerRound*host.voted, 1/gap.Seconds())
 	}
-	for _, group := range groups {
-		scope := make([]bool, len(body.Hosts))
-		for _, id := range voters[group] {
-			for host, inside := range scopes[id] {
-				scope[host] = scope[host] || inside
+	n.deadEnds = g.BFS(roots...)
+	for id := range body.Authorities {
+		voters := slices.Sorted(maps.Keys(body.AgentsByHost(manifest.AuthorityID(id))))
+		var takesPart wire.Bits
+		for _, host := range voters {
+			takesPart.Add(host)
+		}
+		for _, host := range body.Authorities[id].Openers {
+			takesPart.Add(int(host))
+		}
+		n.voters, n.scopes = append(n.voters, voters), append(n.scopes, n.between(takesPart.Has))
+	}
+	return n
+}
+
+// between marks all hosts but the dead ends that lead to none of the given ones.
+func (n *network) between(given func(host int) bool) []bool {
+	inside := slices.Repeat([]bool{true}, len(n.Hosts))
+	n.graph.TrimDeadEnds(inside, given)
+	return inside
+}
+
+// flow is a number of calls or bundles, and their size.
+type flow struct{ count, bytes float64 }
+
+func (f *flow) add(other flow) { f.count, f.bytes = f.count+other.count, f.bytes+other.bytes }
+
+// load is the work of some rounds in which every call and every reply is flooded.
+type load struct {
+	// linkBytes is what each link carries in its busier direction, by the graph's EdgeIndex.
+	linkBytes []float64
+	// cpu is each host's time on the reference core, and votes the rounds that it votes in.
+	cpu   []time.Duration
+	votes []float64
+}
+
+// load counts the work of so many rounds of each authority, which all fall within span.
+func (n *network) load(span time.Duration, rounds func(*manifest.Authority) float64) *load {
+	l := &load{linkBytes: make([]float64, n.graph.EdgeIndexes()), cpu: make([]time.Duration, len(n.Hosts)), votes: make([]float64, len(n.Hosts))}
+	work, edges := make([]Work, len(n.Hosts)), n.graph.Edges()
+	calls := make([]flow, len(edges))
+	for id := range n.Authorities {
+		a, scope := &n.Authorities[id], n.scopes[id]
+		count := rounds(a) * callsPerRound
+		for _, host := range n.voters[id] {
+			l.votes[host] += rounds(a)
+		}
+		for _, host := range a.Openers {
+			l.cpu[host] += times(rounds(a)*repliesPerRound*float64(len(n.voters[id])), perReplyTaken)
+		}
+		for host, inside := range scope {
+			if inside {
+				work[host].Signatures += count
 			}
 		}
-		l.flood(scope, flow{bundles[group], bundles[group] * bundleBytes})
+		for i, e := range edges {
+			if scope[e[0]] && scope[e[1]] {
+				calls[i].add(flow{count, count * (callBytes + callBytesPerHost*float64(len(n.Hosts)))})
+			}
+		}
+	}
+	all, outOf := n.bundles(span, l.votes)
+	for i, e := range edges {
+		bundles, bothWays := all, crossings
+		if outer := slices.MaxFunc(e[:], func(x, y int) int { return n.deadEnds.Distance[x] - n.deadEnds.Distance[y] }); n.deadEnds.Distance[outer] > 0 {
+			bundles, bothWays = outOf[outer], 1
+		}
+		frames := batched(bothWays*bundles.count+calls[i].count, span.Seconds()*framesASecond)
+		l.linkBytes[n.graph.EdgeIndex(e[0], e[1])] = bundles.bytes + calls[i].bytes + frames/2*frameBytes
+		for _, host := range e {
+			w := &work[host]
+			w.Frames, w.Signatures = w.Frames+frames, w.Signatures+frames/2
+			w.KiB += (bothWays*bundles.bytes + calls[i].bytes + frames*frameBytes) / 1024
+		}
+	}
+	for host, w := range work {
+		w.Blocks, w.Votes = batched(w.Frames, span.Seconds()*framesASecond), l.votes[host]
+		if n.junctions.Has(host) {
+			w.Bundles, w.Packets = all.count, w.Frames/2
+		}
+		l.cpu[host] += w.Price() + times(w.Votes*jobsPerVote, PerJob)
 	}
 	return l
 }
 
-// addAuthority returns the hosts that the authority's floods reach: all but the dead ends that lead to none of its own.
-func (l *load) addAuthority(id int) []bool {
-	a := &l.Authorities[id]
-	rounds, members := 1/a.Period.Seconds(), l.AgentsByHost(manifest.AuthorityID(id))
-	replies := rounds * repliesPerRound * float64(len(members))
-	takesPart := make([]bool, len(l.Hosts))
-	for host := range members {
-		l.hosts[host].voted += rounds
-		l.hosts[host].authorities = append(l.hosts[host].authorities, id)
-		if d := &l.hosts[host].deadline; *d == 0 || a.Deadline < *d {
-			*d = a.Deadline
+// bundles returns those of all voters, and for each host of a dead end those that leave through it.
+func (n *network) bundles(span time.Duration, votes []float64) (all flow, outOf []flow) {
+	outOf = make([]flow, len(n.Hosts))
+	for _, host := range slices.Backward(n.deadEnds.Order) {
+		replies := repliesPerRound * votes[host]
+		count := batched(replies, bundleShare*float64(span)/float64(n.bundleGap))
+		own := flow{count, count*bundleBytes + replies*replyBytes}
+		all.add(own)
+		outOf[host].add(own)
+		if n.deadEnds.Distance[host] > 0 {
+			outOf[n.deadEnds.Parent[host]].add(outOf[host])
 		}
-		takesPart[host] = true
 	}
-	for _, opener := range a.Openers {
-		l.hosts[opener].taken += replies
-		takesPart[opener] = true
-	}
-	scope := slices.Repeat([]bool{true}, len(l.Hosts))
-	l.graph.TrimDeadEnds(scope, func(host int) bool { return takesPart[host] })
-	l.flood(scope, flow{bytes: replies*replyBytes + rounds*callsPerRound*callBytes})
-	return scope
+	return all, outOf
 }
 
-func (l *load) flood(scope []bool, f flow) {
-	for host, inside := range scope {
-		if !inside {
-			continue
-		}
-		l.hosts[host].flood = l.hosts[host].flood.plus(f)
-		for _, next := range l.graph.Neighbours(host) {
-			if next > host && scope[next] {
-				at := l.graph.EdgeIndex(host, next)
-				l.links[at] = l.links[at].plus(f)
-			}
-		}
-	}
-}
+// batched returns how many batches some items make, if those that come during one share the next, and there is time for most.
+func batched(items, most float64) float64 { return items * most / (items + most) }
 
-func (f flow) plus(other flow) flow { return flow{f.bundles + other.bundles, f.bytes + other.bytes} }
-
-// roundCores returns how much of the reference core a host spends on rounds and floods.
-func (l *load) roundCores(host int) float64 {
-	h := &l.hosts[host]
-	cores := h.voted*perRoundVoted.Seconds() + h.taken*perReplyTaken.Seconds() + h.flood.bundles*perBundle.Seconds()
-	for _, next := range l.graph.Neighbours(host) {
-		link := l.links[l.graph.EdgeIndex(host, next)]
-		cores += min(link.bundles, floodFlushes)*perFrame.Seconds() + link.bytes/1024*perKiB.Seconds()
-	}
-	return cores
+func times(count float64, each time.Duration) time.Duration {
+	return time.Duration(count * float64(each))
 }

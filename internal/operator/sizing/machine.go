@@ -105,14 +105,10 @@ func (m *Machine) Speed() float64 {
 	return min(referenceSignature.Seconds()*1e6/m.Signature, referencePairing.Seconds()*1e6/m.Pairing)
 }
 
-// diskProblems leaves three quarters of a deadline to the links and the CPU.
-func (m *Machine) diskProblems(host string, deadline time.Duration, bytesASecond float64) (problems []string) {
-	sync, most := time.Duration(m.SlowSync*float64(time.Microsecond)), deadline/4/syncsPerRound
-	if deadline > 0 && sync > most {
-		problems = append(problems, fmt.Sprintf("host %s takes %v to sync its disk, and its deadline allows %v", host, sync.Round(time.Millisecond), most))
+// Slower returns a machine whose core takes so many times as long as the reference one, with a server's disk that takes sync.
+func Slower(times float64, sync time.Duration) *Machine {
+	return &Machine{
+		Cores: 1, Signature: times * float64(referenceSignature.Microseconds()), Pairing: times * float64(referencePairing.Microseconds()),
+		SlowSync: float64(sync.Microseconds()), WriteBytesS: 1e8,
 	}
-	if bytesASecond > usable*m.WriteBytesS {
-		problems = append(problems, fmt.Sprintf("host %s writes %.2f MB/s to its disk, and needs %.2f", host, m.WriteBytesS/1e6, bytesASecond/usable/1e6))
-	}
-	return problems
 }

@@ -2,44 +2,55 @@ package sizing
 
 import "time"
 
-// The prices are measured on the reference core, one of an AMD EPYC server. They stand here and
-// nowhere else: the tables in docs/sizing.md are checked against them.
+// The prices are fitted to running hosts on the reference core, one of an AMD EPYC server. They stand here and
+// nowhere else: the lab's simulated hosts pay them, and the table in docs/sizing.md is checked against them.
 const (
 	// What Measure finds on the reference core.
 	referenceSignature = 25 * time.Microsecond
 	referencePairing   = 900 * time.Microsecond
 
-	// CPU time.
-	perRoundVoted  = 5200 * time.Microsecond // A ballot, two shares and the checks of the record.
-	perReplyTaken  = 60 * time.Microsecond   // At the host that opens the round.
-	perBundle      = 22 * time.Microsecond   // A voter's flooded replies: their signature, and the choice of links.
-	perFrame       = 100 * time.Microsecond  // One out and one in, on one link.
-	perKiB         = 19 * time.Microsecond   // Of floods, out or in on one link: hashed, queued, logged and encrypted.
-	perMessage     = 2700 * time.Nanosecond  // Logged: sent, relayed or received.
-	messagingCores = 0.042                   // What any steady flow of messages costs in frames and syncs.
+	// CPU time, for each of Work's counts.
+	perBlock     = 70 * time.Microsecond
+	perFrame     = 15 * time.Microsecond
+	perKiB       = 12 * time.Microsecond
+	perSignature = 55 * time.Microsecond
+	perBundle    = 22 * time.Microsecond
+	perPacket    = 12 * time.Microsecond
+	perVote      = 1500 * time.Microsecond
+	// PerJob is the mean of the jobs beside the loop, which sign shares and check records.
+	PerJob         = 800 * time.Microsecond
+	perReplyTaken  = 35 * time.Microsecond // At the host that opens the round.
+	messagingCores = 0.01                  // What any steady flow of messages costs in ticks and syncs, beside its bytes.
 
 	// Bytes on a link.
-	replyBytes   = 67
-	bundleBytes  = 220
-	callBytes    = 600
-	messageBytes = 60 // Beside its payload.
+	replyBytes       = 67
+	bundleBytes      = 220
+	frameBytes       = 300
+	callBytes        = 400
+	callBytesPerHost = 0.5
+	messageBytes     = 60 // Beside its payload.
 
 	// Bytes written to disk.
 	diskPerRoundVoted = 10 << 10
 	diskPerMessage    = 30
 )
 
-// What the protocol does in a round.
+// What the protocol does in a round that is flooded.
 const (
 	repliesPerRound = 3
-	callsPerRound   = 4
-	// floodFlushes is how often in a second a busy relay sends its waiting floods on.
-	floodFlushes = 200
-	// roundTrips is what an attacked round takes: three steps, and one timeout of one and a half.
-	roundTrips = 4.5
-	// syncsPerRound is how many syncs a round may wait for, one after the other.
-	syncsPerRound = 2
+	callsPerRound   = 5
+	jobsPerVote     = 4
+	// bundleShare is the part of a period in which voters have replies waiting for a bundle.
+	bundleShare = 0.6
+	// crossings is how often a bundle crosses a link between junctions, on average: it may come from both ends.
+	crossings = 1.2
+	// framesASecond is the most that cross a link in both directions, or that a host signs, since they wait for each other.
+	framesASecond = 200
+	// roundTrips is what an attacked round takes: one timeout of one and a half, and three steps on paths that are half as long again.
+	roundTrips = 6
+	// syncsPerRound is what a deadline must have room for. A round needs two, but a close vote leaves them only its last third.
+	syncsPerRound = 6
 )
 
-// usable is the share of a link, a core or a deadline that may be planned for, since queues grow long beyond it.
+// usable is the share of a link or a core that may be planned for, since queues grow long beyond it.
 const usable = 0.8

@@ -1,11 +1,11 @@
-// Package sizing holds the load of a network against its links and machines. The load is
-// the most that an attack can force: a period in which every reply of every round is flooded.
+// Package sizing holds the load of a network against its links and machines. The load is the most that
+// an attack can force: every authority opens a round at one instant, and every reply is flooded.
+// Delays and disks take their part of each deadline, and the links and cores must do that work in the rest.
 package sizing
 
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -21,16 +21,32 @@ type Given struct {
 	Links []topology.Link
 	Rate  int64
 	Delay time.Duration
+	// Think is the longest that an agent takes to vote.
+	Think time.Duration
 	// Messages is how many each host logs in a second, relayed ones included, of PayloadBytes each.
 	Messages, PayloadBytes int
 	// Machines is by host name. The one under "" stands in for the rest.
 	Machines map[string]*Machine
 }
 
-// Report lists links and hosts with the most loaded first.
+func (g Given) machine(host string) *Machine { return cmp.Or(g.Machines[host], g.Machines[""]) }
+
+func (g Given) shape(link topology.Link) (rate int64, delay time.Duration) {
+	if link.HasDelay {
+		return cmp.Or(link.Rate, g.Rate), link.Delay
+	}
+	return cmp.Or(link.Rate, g.Rate), g.Delay
+}
+
+func (g Given) messageBytes() float64 {
+	return float64(g.Messages) * (float64(g.PayloadBytes) + messageBytes)
+}
+
+// Report lists links, hosts and authorities with the most loaded first.
 type Report struct {
-	Links []Link `json:"links"`
-	Hosts []Host `json:"hosts"`
+	Links       []Link      `json:"links"`
+	Hosts       []Host      `json:"hosts"`
+	Authorities []Authority `json:"authorities"`
 	// Problems says what cannot carry a period of floods, or the messages in a calm one. Warnings says where messages would have to give way.
 	Problems []string `json:"problems"`
 	Warnings []string `json:"warnings"`
@@ -40,8 +56,10 @@ type Report struct {
 type Link struct {
 	A string `json:"a"`
 	B string `json:"b"`
-	// Rate is 0 if it is unknown. Needs is the least rate that carries the floods, with a margin.
-	Rate              int64 `json:"rate"`
+	// Rate is 0 if it is unknown. Carries is the part of it that the socket's window lets hosts use.
+	Rate    int64 `json:"rate"`
+	Carries int64 `json:"carries"`
+	// Needs is the least rate that carries the floods in time.
 	Needs             int64 `json:"needs"`
 	NeedsWithMessages int64 `json:"needs_with_messages"`
 }
@@ -50,7 +68,9 @@ type Link struct {
 type Host struct {
 	Name  string `json:"name"`
 	Links int    `json:"links"`
-	// Has is 0 if the machine is unknown. Needs is the least that carries the floods, with a margin.
+	// Junction is set if it checks every flooded reply.
+	Junction bool `json:"junction"`
+	// Has is 0 if the machine is unknown. Needs is the least that carries the floods in time.
 	Has               float64 `json:"has"`
 	Needs             float64 `json:"needs"`
 	NeedsWithMessages float64 `json:"needs_with_messages"`
@@ -58,53 +78,82 @@ type Host struct {
 	WritesAYear float64 `json:"writes_a_year"`
 }
 
+// demand is what the links and hosts are asked for.
+type demand struct {
+	// second is the load of an average second, and burst that of one round of every authority.
+	second, burst *load
+	budgets
+}
+
 // New sizes a network. Hosts need no keys.
 func New(body *manifest.Body, given Given) Report {
-	l, r := newLoad(body), Report{Problems: []string{}, Warnings: []string{}}
-	r.sizeLinks(l, given)
-	r.sizeHosts(l, given)
-	r.checkDelays(l, given)
+	n, r := newNetwork(body), Report{Problems: []string{}, Warnings: []string{}}
+	var longest time.Duration
+	for i := range body.Authorities {
+		longest = max(longest, body.Authorities[i].Deadline)
+	}
+	d := demand{
+		second:  n.load(time.Second, func(a *manifest.Authority) float64 { return 1 / a.Period.Seconds() }),
+		burst:   n.load(longest, func(*manifest.Authority) float64 { return 1 }),
+		budgets: r.splitDeadlines(n, given),
+	}
+	r.sizeLinks(n, d, given)
+	r.sizeHosts(n, d, given)
 	return r
 }
 
-func (r *Report) sizeLinks(l *load, given Given) {
+// pace returns how fast something must work to keep up, and to get through a burst in time.
+func pace(aSecond, burst float64, within time.Duration) float64 {
+	return max(aSecond/usable, burst/within.Seconds())
+}
+
+func (r *Report) sizeLinks(n *network, d demand, given Given) {
 	for _, link := range given.Links {
-		floods := l.links[l.graph.EdgeIndex(link.A, link.B)].bytes
+		at := n.graph.EdgeIndex(link.A, link.B)
+		floods := pace(d.second.linkBytes[at], d.burst.linkBytes[at], d.links[at])
 		// At best a host's messages spread evenly over its links, so the end with fewer links sets the load.
-		messages := float64(given.Messages) * (float64(given.PayloadBytes) + messageBytes) / float64(min(len(l.graph.Neighbours(link.A)), len(l.graph.Neighbours(link.B))))
+		messages := given.messageBytes() / float64(min(len(n.graph.Neighbours(link.A)), len(n.graph.Neighbours(link.B)))) / usable
+		rate, delay := given.shape(link)
 		r.Links = append(r.Links, Link{
-			A: l.Hosts[link.A].Name, B: l.Hosts[link.B].Name, Rate: cmp.Or(link.Rate, given.Rate),
-			Needs: int64(8 * floods / usable), NeedsWithMessages: int64(min(8*(floods+messages)/usable, 1<<62)),
+			A: n.Hosts[link.A].Name, B: n.Hosts[link.B].Name, Rate: rate, Carries: Carries(rate, delay),
+			Needs: int64(8 * floods), NeedsWithMessages: int64(min(8*(floods+messages), 1<<62)),
 		})
 	}
 	slices.SortStableFunc(r.Links, func(x, y Link) int {
-		return cmp.Or(cmp.Compare(share(y.Needs, y.Rate), share(x.Needs, x.Rate)), cmp.Compare(y.Needs, x.Needs))
+		return cmp.Or(cmp.Compare(share(y.Needs, y.Carries), share(x.Needs, x.Carries)), cmp.Compare(y.Needs, x.Needs))
 	})
 	for _, link := range r.Links {
 		what := fmt.Sprintf("link %s - %s has %s", link.A, link.B, Rate(link.Rate))
-		if share(link.Needs, link.Rate) > 1 {
+		if link.Carries < link.Rate {
+			what += ", of which its delay lets hosts use " + Rate(link.Carries)
+		}
+		if share(link.Needs, link.Carries) > 1 {
 			r.Problems = append(r.Problems, what+", and floods need "+Rate(link.Needs))
-		} else if calm := link.NeedsWithMessages - link.Needs; share(calm, link.Rate) > 1 {
+		} else if calm := link.NeedsWithMessages - link.Needs; share(calm, link.Carries) > 1 {
 			r.Problems = append(r.Problems, what+", and the messages alone need "+Rate(calm))
-		} else if share(link.NeedsWithMessages, link.Rate) > 1 {
+		} else if share(link.NeedsWithMessages, link.Carries) > 1 {
 			r.Warnings = append(r.Warnings, what+", and floods and messages together need "+Rate(link.NeedsWithMessages))
 		}
 	}
 }
 
-func (r *Report) sizeHosts(l *load, given Given) {
+// sizeHosts holds a core to floods and messages together, since messages give way only once rounds have been late.
+func (r *Report) sizeHosts(n *network, d demand, given Given) {
 	messages := float64(given.Messages)
-	messageCores := min(1, messages/floodFlushes)*messagingCores + messages*perMessage.Seconds()
+	messageCores := min(1, messages/framesASecond)*messagingCores + 2*given.messageBytes()/1024*perKiB.Seconds()
 	var disks []string
-	for id, entry := range l.Hosts {
-		cores, written := l.roundCores(id), l.hosts[id].voted*diskPerRoundVoted+messages*diskPerMessage
+	for id, entry := range n.Hosts {
+		cores := pace(d.second.cpu[id].Seconds(), d.burst.cpu[id].Seconds(), d.hosts[id])
+		written := d.second.votes[id]*diskPerRoundVoted + messages*diskPerMessage
 		host := Host{
-			Name: entry.Name, Links: len(l.graph.Neighbours(id)),
-			Needs: cores / usable, NeedsWithMessages: (cores + messageCores) / usable, WritesAYear: written * secondsAYear,
+			Name: entry.Name, Links: len(n.graph.Neighbours(id)), Junction: n.junctions.Has(id),
+			Needs: cores, NeedsWithMessages: cores + messageCores/usable, WritesAYear: written * secondsAYear,
 		}
-		if machine := cmp.Or(given.Machines[entry.Name], given.Machines[""]); machine != nil {
-			host.Has = machine.Speed()
-			disks = append(disks, machine.diskProblems(entry.Name, l.hosts[id].deadline, written)...)
+		if m := given.machine(entry.Name); m != nil {
+			host.Has = m.Speed()
+			if written > usable*m.WriteBytesS {
+				disks = append(disks, fmt.Sprintf("host %s writes %.2f MB/s to its disk, and needs %.2f", entry.Name, m.WriteBytesS/1e6, written/usable/1e6))
+			}
 		}
 		r.Hosts = append(r.Hosts, host)
 	}
@@ -115,40 +164,11 @@ func (r *Report) sizeHosts(l *load, given Given) {
 		what := fmt.Sprintf("host %s, with %d links, has %.2f of a server core", host.Name, host.Links, host.Has)
 		if share(host.Needs, host.Has) > 1 {
 			r.Problems = append(r.Problems, fmt.Sprintf("%s, and floods need %.2f", what, host.Needs))
-		} else if calm := host.NeedsWithMessages - host.Needs; share(calm, host.Has) > 1 {
-			r.Problems = append(r.Problems, fmt.Sprintf("%s, and the messages alone need %.2f", what, calm))
 		} else if share(host.NeedsWithMessages, host.Has) > 1 {
-			r.Warnings = append(r.Warnings, fmt.Sprintf("%s, and floods and messages together need %.2f", what, host.NeedsWithMessages))
+			r.Problems = append(r.Problems, fmt.Sprintf("%s, and floods and messages together need %.2f", what, host.NeedsWithMessages))
 		}
 	}
 	r.Problems = append(r.Problems, disks...)
-}
-
-// checkDelays finds the hosts whose rounds the links' delays alone would make late under attack.
-func (r *Report) checkDelays(l *load, given Given) {
-	delays := make([]time.Duration, l.graph.EdgeIndexes())
-	for _, link := range given.Links {
-		delays[l.graph.EdgeIndex(link.A, link.B)] = given.Delay
-		if link.HasDelay {
-			delays[l.graph.EdgeIndex(link.A, link.B)] = link.Delay
-		}
-	}
-	if !slices.ContainsFunc(delays, func(d time.Duration) bool { return d > 0 }) {
-		return
-	}
-	for id := range l.Authorities {
-		a := &l.Authorities[id]
-		voters := l.AgentsByHost(manifest.AuthorityID(id))
-		for _, opener := range a.Openers {
-			tree := l.graph.Cheapest(int(opener), func(from, to int) int { return int(delays[l.graph.EdgeIndex(from, to)].Microseconds()) })
-			farthest := slices.MaxFunc(slices.Sorted(maps.Keys(voters)), func(x, y int) int { return tree.Distance[x] - tree.Distance[y] })
-			oneWay := time.Duration(tree.Distance[farthest]) * time.Microsecond
-			if needs := time.Duration(2 * roundTrips * float64(oneWay) / usable); needs > a.Deadline {
-				r.Problems = append(r.Problems, fmt.Sprintf("authority %s has a deadline of %v, and needs %v, since %s is %v from its host %s",
-					a.Name, a.Deadline, needs.Round(time.Millisecond), l.Hosts[farthest].Name, oneWay, l.Hosts[opener].Name))
-			}
-		}
-	}
 }
 
 // share is 0 for a capacity that is unknown.

@@ -9,12 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/daemon/link"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/inventory"
 	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
 )
 
-var server = Machine{Signature: referenceSignature.Seconds() * 1e6, Pairing: referencePairing.Seconds() * 1e6, SlowSync: 1000, WriteBytesS: 1e8}
+var server = *Slower(1, time.Millisecond)
 
 // lay gives each list of hosts an authority, which the first of them opens.
 func lay(t *testing.T, mesh *topology.Topology, electorates ...[]string) *manifest.Body {
@@ -34,18 +35,18 @@ func lay(t *testing.T, mesh *topology.Topology, electorates ...[]string) *manife
 
 func TestWhatCannotCarryAPeriodOfFloodsIsNamed(t *testing.T) {
 	slow, flash := server, server
-	slow.Pairing *= 1000
-	flash.SlowSync = 300_000
+	slow.Pairing *= 300
+	flash.SlowSync = 330_000
 	for _, c := range []struct {
 		links    string
 		machines map[string]*Machine
 		want     []string
 	}{
 		{"a,b\nb,c\nc,a\nc,spur,1kbit,2s", map[string]*Machine{"": &server, "spur": &slow}, nil}, // No flood enters a dead end.
-		{"a,b,10kbit\nb,c\nc,a", nil, []string{"link a - b has 10 kbit/s, and floods need 25 kbit/s"}},
+		{"a,b,10kbit\nb,c\nc,a", nil, []string{"link a - b has 10 kbit/s, and floods need 3"}},
 		{"a,b\nb,c\nc,a", map[string]*Machine{"": &server, "b": &slow}, []string{"host b, with 2 links, has 0.00"}},
-		{"a,b\nb,c\nc,a", map[string]*Machine{"c": &flash}, []string{"host c takes 300ms to sync its disk, and its deadline allows 250ms"}},
-		{"a,b\nb,c,,300ms", nil, []string{"authority r0 has a deadline of 2s, and needs 3.386s, since c is 301ms from its host a"}},
+		{"a,b\nb,c\nc,a", map[string]*Machine{"c": &flash}, []string{"authority r0 has a deadline of 2s, and needs over 2.2"}},
+		{"a,b\nb,c,,300ms", nil, []string{"authority r0 has a deadline of 2s, and needs over 4.0"}},
 	} {
 		mesh, err := topology.Parse("m.csv", strings.NewReader("a,b,rate,delay\n"+c.links))
 		if err != nil {
@@ -87,13 +88,34 @@ func TestTheManualsTableFollowsFromThePrices(t *testing.T) {
 		}
 	}
 	for title, electorates := range map[string][][]string{"20 hosts": regional, "300 hosts": wide} {
-		r := New(lay(t, mesh, electorates...), Given{Links: mesh.Links, Messages: 5000, PayloadBytes: 100})
-		idle := New(lay(t, mesh, electorates...), Given{Links: mesh.Links})
-		ordinary, hub := r.Hosts[len(r.Hosts)/2], r.Hosts[0]
-		row := fmt.Sprintf("| %s | %s | %.2f / %.2f | %.2f / %.2f | %.1f / %.0f TB |", title, Rate(r.Links[0].Needs),
-			ordinary.Needs, ordinary.NeedsWithMessages, hub.Needs, hub.NeedsWithMessages, idle.Hosts[len(r.Hosts)/2].WritesAYear/1e12, ordinary.WritesAYear/1e12)
+		given := Given{Links: mesh.Links, Rate: 1e8, Delay: 2 * time.Millisecond}
+		idle := New(lay(t, mesh, electorates...), given)
+		given.Messages, given.PayloadBytes = 5000, 100
+		r := New(lay(t, mesh, electorates...), given)
+		junctions := slices.DeleteFunc(slices.Clone(r.Hosts), func(h Host) bool { return !h.Junction })
+		others := slices.DeleteFunc(slices.Clone(r.Hosts), func(h Host) bool { return h.Junction })
+		row := fmt.Sprintf("| %s | %s |", title, Rate(r.Links[0].Needs))
+		for _, h := range []Host{others[0], junctions[len(junctions)/2], junctions[0]} {
+			row += fmt.Sprintf(" %.2f / %.2f |", h.Needs, h.NeedsWithMessages)
+		}
+		row += fmt.Sprintf(" %.1f / %.0f TB |", idle.Hosts[len(r.Hosts)/2].WritesAYear/1e12, r.Hosts[len(r.Hosts)/2].WritesAYear/1e12)
 		if !strings.Contains(string(page), row) {
 			t.Errorf("docs/sizing.md lacks the row\n%s", row)
 		}
+	}
+}
+
+func TestALinkWithALongRoundTripCarriesNoMoreThanTheSocketsWindow(t *testing.T) {
+	if window != link.UnreadBytes {
+		t.Errorf("the plan reckons with a window of %d bytes, and links have %d", window, link.UnreadBytes)
+	}
+	mesh, err := topology.Parse("m.csv", strings.NewReader("a,b,rate,delay\na,b\nb,c\nc,a\nc,far,20Mbit,100ms"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := New(lay(t, mesh, []string{"a", "b", "c"}), Given{Links: mesh.Links, Rate: 2e7, Messages: 1000, PayloadBytes: 1000})
+	want := []string{"link c - far has 20.0 Mbit/s, of which its delay lets hosts use 5.2 Mbit/s, and the messages alone need 10.6 Mbit/s"}
+	if !slices.Equal(r.Problems, want) {
+		t.Errorf("%q", r.Problems)
 	}
 }

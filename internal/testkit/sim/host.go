@@ -34,6 +34,10 @@ type Host struct {
 	WorkTime, SyncTime time.Duration
 	// SyncDelay is added to each sync.
 	SyncDelay time.Duration
+	// BusyUntil is the mesh's time before which no frame that it writes leaves.
+	BusyUntil time.Duration
+	// Shuns lists the neighbours to which it makes no new connection.
+	Shuns []core.HostID
 	// Overload and Saturated are what the loop reports. Simulated timers are never late, so a test sets them.
 	Overload  time.Duration
 	Saturated bool

@@ -115,6 +115,9 @@ func (l *life) dial(to core.HostID, wait time.Duration) {
 }
 
 func (l *life) connect(peer *life, link *Link) bool {
+	if slices.Contains(l.host.Shuns, peer.host.ID) || slices.Contains(peer.host.Shuns, l.host.ID) {
+		return false
+	}
 	newest := l.host.Chain
 	if peer.host.Chain.Latest().Number > newest.Latest().Number {
 		newest = peer.host.Chain
@@ -169,8 +172,8 @@ func (e *end) carry(size int, arrive func()) {
 		return
 	}
 	e.link.Bytes += size
-	e.wroteAt = mesh.now
-	e.wireFree = max(e.wireFree, mesh.now, e.other.throttledUntil)
+	e.wroteAt = max(mesh.now, e.life.host.BusyUntil)
+	e.wireFree = max(e.wireFree, e.wroteAt, e.other.throttledUntil)
 	if e.link.BytesPerSecond > 0 {
 		e.wireFree += time.Duration(size) * time.Second / time.Duration(e.link.BytesPerSecond)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/operator/sizing"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
@@ -17,22 +18,12 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
-// What a host's loop is charged, roughly as profiles of real hosts show it on a core of their own.
 const (
-	costFrameIn   = 50 * time.Microsecond
-	costFrameOut  = 40 * time.Microsecond
-	costBlock     = 30 * time.Microsecond
-	costSignature = 25 * time.Microsecond
-	costKiB       = 5 * time.Microsecond
-	// A job beside the loop, such as a pairing, and a sync take up to these.
-	costJob  = time.Millisecond
-	costSync = 4 * time.Millisecond
-	// sharedCore is how much slower hosts are when many share a machine, as they do in the lab.
-	sharedCore = 1.7
+	// haltTime is how long a host that has met its twin may go on, to spread the alarm. The twin may end meanwhile.
+	haltTime = time.Second
+	// longestSync is that of a server's disk.
+	longestSync = 4 * time.Millisecond
 )
-
-// haltTime is how long a host that has met its twin may go on, to spread the alarm. The twin may end meanwhile.
-const haltTime = time.Second
 
 // member is one host, through all its starts. It implements director.Host.
 type member struct {
@@ -40,6 +31,8 @@ type member struct {
 	host      int
 	voters    []int
 	proposers []proposer
+	// slowdown is how many times as long its work takes as on the reference core.
+	slowdown float64
 
 	condition fleet.Condition
 	main      *machine
@@ -53,8 +46,7 @@ type member struct {
 type machine struct {
 	*sim.Host
 	attacker *hostproc.Attacker
-	// busy is set while it waits out the price of its last batch.
-	busy bool
+	cpu      *processor
 }
 
 // Become implements director.Host.
@@ -93,7 +85,8 @@ func (m *member) shapeLinks() {
 	for _, peer := range m.condition.State.Peers {
 		link := m.mesh.Link(m.main.ID, core.HostID(peer.Host))
 		// Real sockets and timers add some jitter of their own.
-		link.Delay, link.Jitter, link.BytesPerSecond = peer.Shape.Delay, peer.Shape.Jitter+peer.Shape.Delay/4, int(peer.Shape.BitsPerSecond/8)
+		link.Delay, link.Jitter = peer.Shape.Delay, peer.Shape.Jitter+peer.Shape.Delay/4
+		link.BytesPerSecond = int(sizing.Carries(peer.Shape.BitsPerSecond, peer.Shape.Delay) / 8)
 		m.mesh.Silence(core.HostID(peer.Host), m.main.ID, peer.Silent)
 	}
 }
@@ -117,15 +110,16 @@ func (m *member) startTwin() {
 
 func (m *member) start(p *machine) {
 	var options host.Options
-	p.busy, p.attacker = false, hostproc.NewAttacker(func(r hostproc.Report) {
+	p.attacker = hostproc.NewAttacker(func(r hostproc.Report) {
 		m.recorder.Update(func(record *history.Record) {
 			record.Offences = append(record.Offences, history.Offence{Event: r.Offence.Event, Host: m.host, At: m.now(), Shown: r.Offence.Shown})
 		})
 	})
 	p.attacker.Arm(&options, m.condition.State)
 	p.Build = func(env *core.Env) *node.Node {
+		p.cpu = newProcessor(m, p, env)
 		n := options.Build(env, func(f func()) { env.After(0, f) })
-		m.charge(p, n)
+		p.cpu.meter(n)
 		env.Started.Watch(func() { watch.New(n) })
 		if p == m.main {
 			m.attach(n)
@@ -136,12 +130,15 @@ func (m *member) start(p *machine) {
 	p.Start()
 }
 
-func (m *member) slowdown() float64 { return sharedCore * m.plan.Scenario.Hosts.CPUSlowdown }
+// takes returns how long some work of the reference core takes on this host.
+func (m *member) takes(price time.Duration) time.Duration {
+	return time.Duration(m.slowdown * float64(price))
+}
 
 func (m *member) setHardware(p *machine) {
 	state := m.condition.State
 	p.ClockError, p.Disk.Full = state.ClockShift, state.DiskFull
-	p.WorkTime, p.SyncTime = time.Duration(m.slowdown()*float64(costJob)), costSync+2*state.SyncDelay // Each takes half of that, on average.
+	p.WorkTime, p.SyncTime, p.SyncDelay = m.takes(2*sizing.PerJob), longestSync, state.SyncDelay // A job takes half of that, on average.
 }
 
 func (m *member) enter(p *machine) error {
@@ -149,36 +146,27 @@ func (m *member) enter(p *machine) error {
 		return nil
 	}
 	m.setHardware(p)
+	m.dealLinks(p)
 	m.pauseOrResume(p)
 	return p.attacker.Enter(m.condition.State)
 }
 
+// dealLinks has the two faces of a host take its links in turn, as in a real run.
+func (m *member) dealLinks(p *machine) {
+	p.Shuns = nil
+	for i, peer := range m.condition.StateOf(p == m.twin).Peers {
+		if peer.Silent && !m.condition.State.Peers[i].Silent {
+			p.Shuns = append(p.Shuns, core.HostID(peer.Host))
+		}
+	}
+}
+
 func (m *member) pauseOrResume(p *machine) {
-	if m.condition.Paused || p.busy {
+	if m.condition.Paused || p.cpu.busy {
 		p.Pause()
 	} else {
 		p.Resume()
 	}
-}
-
-// charge holds a host back, after each batch of events, for as long as that batch would have taken.
-func (m *member) charge(p *machine, n *node.Node) {
-	var paid time.Duration
-	n.Env.Flush.Watch(func() {
-		s := n.Relay.Stats()
-		total := time.Duration(s.FramesReceived)*costFrameIn + time.Duration(s.FramesSent)*costFrameOut + time.Duration(s.Blocks)*costBlock +
-			time.Duration(s.Signatures)*costSignature + time.Duration(s.BytesSent+s.BytesReceived)*costKiB/1024
-		if total == paid {
-			return
-		}
-		p.busy = true
-		p.Pause()
-		m.mesh.After(time.Duration(m.slowdown()*float64(total-paid)), func() {
-			p.busy = false
-			m.pauseOrResume(p)
-		})
-		paid = total
-	})
 }
 
 // Spoil implements director.Host. A torn tail is what any simulated crash leaves.

@@ -51,8 +51,14 @@ type play struct {
 // Run plays a scenario. It tells progress of each event, and writes the hosts' logs to log, unless that is nil.
 func Run(ctx context.Context, s *scenario.Scenario, progress, log io.Writer) (*plan.Plan, *check.Result, error) {
 	p := newPlay(plan.New(s), progress, log)
+	result, err := p.run(ctx)
+	return p.plan, result, err
+}
+
+func (p *play) run(ctx context.Context) (*check.Result, error) {
+	s := p.plan.Scenario
 	if err := p.director.StartHosts(); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	p.at(-s.Warmup-time.Second, p.backUp)
 	p.scheduleRounds()
@@ -64,11 +70,11 @@ func Run(ctx context.Context, s *scenario.Scenario, progress, log io.Writer) (*p
 	}
 	p.mesh.RunUntil(p.zero+end, func() bool { return p.failure != nil || ctx.Err() != nil })
 	if err := errors.Join(p.failure, ctx.Err()); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	result := check.Run(p.plan, p.recorder.Finish(end), p.evidence)
 	result.Notes = append(result.Notes, "The run was simulated: no signature or proof was checked offline.")
-	return p.plan, result, nil
+	return result, nil
 }
 
 func newPlay(planned *plan.Plan, progress, log io.Writer) *play {
@@ -81,7 +87,7 @@ func newPlay(planned *plan.Plan, progress, log io.Writer) *play {
 		Body: run.Body(planned, slices.Repeat([]string{"sim:0"}, len(planned.Hosts))), Seed: uint64(s.Seed), Log: p.handler(log), Stopped: true,
 	})
 	for host := range planned.Hosts {
-		p.members = append(p.members, &member{play: p, host: host, main: &machine{Host: p.mesh.Hosts[host]}})
+		p.members = append(p.members, &member{play: p, host: host, slowdown: s.Hosts.CPUSlowdown, main: &machine{Host: p.mesh.Hosts[host]}})
 	}
 	for id, agent := range planned.Agents {
 		if m := p.members[agent.Host]; agent.Role == plan.Proposer {

@@ -1,0 +1,152 @@
+package play
+
+import (
+	"cmp"
+	"io"
+	"slices"
+	"testing"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/operator/sizing"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/check"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/run"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
+)
+
+// hardware is the speed of the junctions and of the other hosts, in reference cores, and the links' bits a second.
+type hardware struct{ junction, ordinary, rate float64 }
+
+func (h hardware) times(k float64) hardware {
+	return hardware{k * h.junction, k * h.ordinary, k * h.rate}
+}
+
+// sized is a scenario whose hardware is yet to be chosen.
+type sized struct {
+	*scenario.Scenario
+	body manifest.Body
+}
+
+func newSized(t *testing.T, text string) sized {
+	t.Helper()
+	s, err := scenario.Parse("../../../../topologies/sized.toml", []byte(text), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	p := plan.New(s)
+	return sized{s, run.Body(p, make([]string, len(p.Hosts)))}
+}
+
+func (s sized) speeds(h hardware) []float64 {
+	speeds := slices.Repeat([]float64{h.ordinary}, len(s.body.Hosts))
+	for host := range s.body.Junctions(s.body.Graph()).All() {
+		speeds[host] = h.junction
+	}
+	return speeds
+}
+
+func (s sized) report(h hardware) sizing.Report {
+	given := sizing.Given{
+		Links: s.Mesh.Topology.Links, Rate: int64(h.rate), Delay: s.Mesh.LinkDelay, Think: s.Voting.ThinkTime[1], Machines: map[string]*sizing.Machine{},
+	}
+	for host, speed := range s.speeds(h) {
+		given.Machines[s.body.Hosts[host].Name] = sizing.Slower(1/speed, longestSync+s.Hosts.SyncTime)
+	}
+	return sizing.New(&s.body, given)
+}
+
+// least scales what the plan asks for until it is only just accepted.
+func (s sized) least() (h hardware, found bool) {
+	asked := s.report(hardware{1, 1, 1e8})
+	for _, host := range asked.Hosts {
+		if host.Junction {
+			h.junction = max(h.junction, host.Needs)
+		} else {
+			h.ordinary = max(h.ordinary, host.Needs)
+		}
+	}
+	h.ordinary, h.rate = cmp.Or(h.ordinary, h.junction), float64(asked.Links[0].Needs)
+	for k := 0.9; k < 100; k *= 1.02 {
+		if len(s.report(h.times(k)).Problems) == 0 {
+			return h.times(k), true
+		}
+	}
+	return h, false
+}
+
+func (s sized) play(t *testing.T, h hardware) (*check.Result, *play) {
+	t.Helper()
+	s.Mesh.LinkRate = int64(h.rate)
+	p := newPlay(plan.New(s.Scenario), io.Discard, nil)
+	for host, speed := range s.speeds(h) {
+		p.members[host].slowdown = 1 / speed
+	}
+	r, err := p.run(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Logf("%.3f: %v due, %v owed, %v missed, p99 %v and %v ms", h, r.Figures["rounds.due"], r.Figures["rounds.owed"], r.Figures["rounds.owed_missed"], r.Figures["rounds.latency_ms.p99"], r.Figures["rounds.close_latency_ms.p99"])
+	return r, p
+}
+
+const attacked = `warmup = "4s"
+duration = "10s"
+event = [{at = "2s", do = "drop-relay", count = 1, pick = "central", only = "votes", share = 0.5}, {at = "4s", do = "kill", hosts = ["26"]}]
+mesh.topology = "grid30.csv"
+voting.agents_per_authority = 30
+voting.hosts_per_authority = 30
+`
+
+func TestTheLeastHardwareThatThePlanAcceptsKeepsItsRoundsUnderAttack(t *testing.T) {
+	for name, text := range map[string]string{
+		"many authorities": `voting.authorities = 6`,
+		"close votes on slow disks": `voting.authorities = 4
+			voting.yes_share = [0.45, 0.55]
+			hosts.sync_time = "150ms"`,
+		"long links and agents that think": `voting.authorities = 3
+			voting.aligned = false
+			voting.think_time = ["0ms", "300ms"]
+			mesh.link_delay = "8ms"`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSized(t, attacked+text)
+			h, found := s.least()
+			if !found {
+				t.Fatalf("no hardware is accepted: %q", s.report(h).Problems)
+			}
+			r, p := s.play(t, h)
+			if len(r.Violations) > 0 || r.Figures["rounds.owed_share"] < 0.5 {
+				t.Errorf("violations %v, with a share of %v owed", r.Violations, r.Figures["rounds.owed_share"])
+			}
+			if !slices.ContainsFunc(p.members, func(m *member) bool { return m.main.cpu.work().Bundles > 100 }) {
+				t.Error("the attack forced no floods")
+			}
+		})
+	}
+}
+
+func TestThePlanRefusesDelaysDisksAndCoresThatAreTooSlowOnlyTogether(t *testing.T) {
+	const network = attacked + `voting.authorities = 4
+		voting.yes_share = [0.45, 0.55]
+		`
+	const far, flash = "mesh.link_delay = '10ms'\n", "hosts.sync_time = '240ms'\n"
+	slow, fast := hardware{1 / 4.5, 1 / 4.5, 2e6}, hardware{1, 1, 1e8}
+	for text, h := range map[string]hardware{far: fast, flash: fast, "": slow} {
+		if problems := newSized(t, network+text).report(h).Problems; len(problems) > 0 {
+			t.Errorf("%q on %v: %q", text, h, problems)
+		}
+	}
+	if len(newSized(t, network+far+flash).report(slow).Problems) == 0 {
+		t.Error("all three together are accepted")
+	}
+}
+
+func TestHostsAreOverloadedOnlyIfTheirWorkMakesThemLate(t *testing.T) {
+	for speed, want := range map[float64]bool{1: false, 0.01: true} {
+		_, p := newSized(t, attacked+`voting.authorities = 2`).play(t, hardware{speed, speed, 1e8})
+		if got := slices.ContainsFunc(p.members, func(m *member) bool { return m.main.cpu.Overload() > 0 }); got != want {
+			t.Errorf("with %v of a core, overload is %t", speed, got)
+		}
+	}
+}
