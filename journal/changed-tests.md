@@ -3,6 +3,83 @@
 A test that its own author loosens after a failure proves little. So each change to a test, checker, scenario or limit was read again, apart from
 the work that made it, and where possible the old form was run. A change stood only if it was as strict, or the old test was wrong.
 
+## Since 703455c
+
+Every hunk that takes a line out of a test, a checker, the intruder, a model or a CI script was read. No scenario lost a goal or changed its seed. Where a test went with its mechanism,
+its setting was run again on the new code, to see what had become of the promise behind it.
+
+### Strict again
+
+| Change | What we found | Now |
+| --- | --- | --- |
+| The Modbus test of a silent device went. It allowed ten waiting writes one timeout | A fault. Each now costs a timeout, and units share a connection, so a silent unit kept another's command waiting for all of them | Units take turns. `TestUnitsTakeTurnsSoThatASilentOneMakesNoOtherMissItsOrder` |
+| The lab excuses a refusal for a full mailbox if the host had taken 4 MiB within one expiry | A busy host always has, though all of it was consumed | What was consumed 5 s before does not count. `TestMessagesThatWereConsumedLongAgoFillNoMailbox` |
+| The gateway's case of an event dated by a clock that was ahead went | The rule was left with no test | `TestOrderUnderClocksThatRanAheadHoldsNoProposalBack` |
+| `TestFloodSkipsDeadEndsAndFinishedSteps` no longer asks a relay about a reply after its deadline | Its new check reaches no junction but the caller | `TestJunctionChecksNoReplyAfterItsCallsDeadline` |
+| The test of a call in the second half of a round went | It passes with its limit of 200 ms: 53 ms, from 43 | It is back, as `TestCallLateInARoundIsAnsweredSoonThoughItsTreeIsDead` |
+| The tests of retries by routes went | They were the only ones with a deadline of 250 ms, and with no good tree in a fork. The first round takes 193 ms, from 85 | `TestRoundWithLittleTimeOrNoGoodTreeStillEndsAfterOneList` |
+| The attack "pass only openers' floods" let the openers' routed packets through too | The system passes the old form | It drops them again |
+| The ambush test wants its 5 strikes in 240 rounds, not 60 | It tests the intruder, which the opener now shuns for about 45 rounds. But 240 rounds let it miss chances | It must strike in the first 6 rounds, and again within each 50. A lab run of a minute now sees one strike from each place |
+
+### Looser, because the design changed
+
+| Change | What is lost | What is still held |
+| --- | --- | --- |
+| A mesh with long round trips needs no list when a relay stalls; now it needs one | The round takes 1.49 s, from 1.05 | The new limit was 1.8 s, and is now 1.5 |
+| The tests of held floods went | Under attack, a late step past a slow tree takes 93 ms, from 16. With no earlier attack it takes 285 ms, and floods a reply | `TestLateStepUnderAttackDoesNotWaitForASlowTree` allows 100 ms, where the old test allowed 50 |
+| A tree that turns in a late step may cost one list, not none | Nothing in time | The first step has its limit, and the second a tighter one |
+| A listed voter no longer replies by the list's way; a tree that loses a minority is mended with floods | Those rounds flood replies. There is no third way for a reply | One list, in a tenth of a period |
+| The tests of rests from floods, of overloaded callers and closers, and of calls that keep near their tree went | Load no longer limits floods | `TestOverloadedOpenersMissNoWinnableRound` and `TestOverloadFeedsNoStormOfFloods` are unchanged, and `TestNoTimeoutOrFloodDependsOnLoad` is new |
+| The two tests of push-back went | Nothing bounds the bytes that an overloaded hub takes. Only senders' hosts refuse | A vote still crosses an overloaded relay in 10 ms, and `TestNoFloodOfTrafficStarvesVotes` is unchanged |
+| The case of one closer on overloaded hosts, with links of 900 ms, went | Five closers now take that slot up | `TestSlotClosesThoughEachStepTakesMostOfADeadline` |
+| Overloaded hosts may spend 60 turns on 60 failed rounds, not 40; report them in 48 floods, not 16; repeat a claim; make 3 searches, not none; and work out 40 paths a second | Each share is now fixed, whatever the load | Each has a bound, now on calm hosts too. Closing has the same 5 s |
+| Liars and a censor could move no amount outside the honest votes, at any tolerance. The test now used a tolerance of 1 | They can lower a winner by the tolerance, and can no longer raise it | All tolerances are tried again, against that rule |
+| A receiver with no cursor got no repeat from an old disk; now it gets a marked one | It no longer waits half of the message's life | Five cases of the mark, in the simulator and from outside too |
+| The lab's room is priced at 400 bytes a message and 80% of a link, not 100 and 50% | For payloads under 400 bytes a link has less room: 235 of 25 bytes a second, from 500 | Refusals are owed too, and `expired_with_room` keeps the old count. The older tests of room run at the old price, through the same code |
+| The lab calls a tally that closed too early a missed round, not a wrong one, if it says `inconclusive` | Nothing: either fails the run | `undecided` is held against all honest votes |
+| The lab owes no proof for a tampered packet of a junction's own bundles | A bundle that has been seen is dropped unread | `inject-relay` forges new ones, and owes a proof for them |
+
+### As strict, or stricter
+
+| Change | Why it stands |
+| --- | --- |
+| The relay's three tests of flooded replies | The junction's tests have the slow link and the batches. The stale reply is above |
+| A call and six lists bring one copy of a large reply, not two | Stricter |
+| `detour.order` hands its call to the voter | No relay's allowance shields the voter any more |
+| The calm call reaches no far host; the vectors and the fuzz test lost the named tree | The format has none |
+| A sync outlasts the deadline by a fixed delay | It was drawn from 0 to ten periods, so the premise held by the seed |
+| The censor in the test of a voter that is left out works above both ports | The assertions are the same |
+| Four tests of pruning, the commands' test and the benchmark | No host deletes without a mark, or a tally in force. They now name the holders. One slot reads `saved` where it read `archived`, since a host kept it |
+| The test of what `prune` keeps went | `TestATallyIsNotPrunedWhileItIsInForce`, and the commands' test with `--keep 0s` |
+| An archive with no index exits with 3, not 0 | Stricter |
+| History's test of slow answers has no overload | It gets no longer timeout |
+| `KEEPER_LACKS_TALLY` left the model | So did deleting without a mark. The claim and the other four bugs are the same |
+| The simulator takes `archived` for a slot that no operator archived | Only where archivers are named, and the slot is older than they keep |
+| It takes "cannot judge" for a listing | Only from a host whose manifest it has damaged |
+| It owes nothing for a repeat that a full table refused; it lets a careless receiver get marked repeats | Only where nobody but the sender knows of the message. The excuse for a full cursor is gone, and order now covers resent messages and gaps |
+| Planted bugs moved with the code | Each wants the same words |
+| "open" now comes before "status" under a new key; an acknowledged message comes in 3 s, not 30 minutes; sessions are kept for longer | Stricter |
+| The test of a message that its host took earlier went | `TestExpiredMessageThatComesBackToLifeFollowsNoLaterOne` brings the same about with a real restore |
+| A flow leaves a silent relay: a new message must arrive, where any packet by the other relay did | The same 5 s, for either relay |
+| A troubled host's shorter backlog became that of any flow that stays behind | The same ratio, and none may expire |
+| A flipped bit in the store's log loses nothing; twice as many failing calls; the tally's vector moved | Stricter |
+| A retained or misdated MQTT value is judged by the point, not the parser; the gateway's tests of events and outputs were rewritten | Each case has a new test, but the two above |
+| The grid's story counts no openings | It names each breaker, and wants one command each |
+| The alerts' test stops two more hosts; the guide's test finds its block by a part of the line; an earlier release's network is tried twice | The same assertions, and more |
+| The lab counts the warm-up's misses apart, and owes a fork's proof after its host has failed | A miss fails the run in either figure |
+| The outside check works out bounds, not a median | It took the number of abstentions from the verifier. `true-verdict` and `true-votes` now check that |
+
+### The lab's owed refusals
+
+Faults were planted in the hosts, and played on 30 hosts with a partition of 6 s. Without one, every promise held.
+
+| The hosts | Verdict |
+| --- | --- |
+| refuse everything, for a full path or for a full mailbox | M2 broken |
+| refuse for 8 s after a path is back | M2 broken |
+| refuse for 2 s after a path is back | held, as the definition allows |
+| never send a stream that has a fifth of the busiest one's messages | M2 broken |
+
 ## Since c4bc805
 
 Every hunk that takes a line out of a test was read, with each change to the lab's checker, the simulator's checks, the intruder and the CI scripts.
