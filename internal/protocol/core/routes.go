@@ -9,8 +9,8 @@ type Routes interface {
 	// Path returns the path to use to another host, or nil if none is known now.
 	// The caller must not change it.
 	Path(to HostID) Path
-	// Detour returns a path that goes round some of the links of others to one host, or nil. Each call draws another.
-	Detour(from []Path) Path
+	// Detour returns a path that goes round some of the links of one that is full, or nil. Each call draws another.
+	Detour(full Path) Path
 	// Send sends a packet on Path(to), and returns that path and whether the
 	// packet left. While paths to the host keep being Lost, it also sends some packets by other
 	// paths, and floods some, which arrive marked Flooded if any honest path exists.

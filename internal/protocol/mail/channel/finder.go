@@ -27,15 +27,10 @@ const (
 // finder finds ways. A path becomes one by answering a question: a packet with a real segment, since a relay may pass all others.
 type finder struct {
 	questions []question
-	// trial is the path of a question that has no answer yet, asked at trialAt while other ways worked.
-	trial core.Path
-	// preferred is the router's path as of then.
-	preferred core.Path
-	trialAt   time.Duration
-	// poorSince is since when those have not been enough. Trials thin out with that.
-	poorSince time.Duration
-	// answeredAt is when a question last had an answer.
-	answeredAt time.Duration
+	// At trialAt, while other ways worked, the router preferred one path. trial is the one that was asked then, until it answers.
+	preferred, trial core.Path
+	// Trials thin out from poorSince, while the ways stay poor. answeredAt is when a question last had an answer.
+	trialAt, poorSince, answeredAt time.Duration
 	// outage is nil while a way is believed to work, as one has since mendedAt.
 	outage   *outage
 	mendedAt time.Duration
@@ -61,13 +56,19 @@ type outage struct {
 	aliveUntil time.Duration
 }
 
+func (s *sender) wayOf(path core.Path) *way {
+	if i := slices.IndexFunc(s.ways, func(w *way) bool { return slices.Equal(w.path, path) }); i >= 0 {
+		return s.ways[i]
+	}
+	return nil
+}
+
 // wayFor returns the way for a path that is taken to work.
 func (c *Channel) wayFor(path core.Path, now time.Duration) *way {
 	out := &c.out
-	i := slices.IndexFunc(out.ways, func(w *way) bool { return slices.Equal(w.path, path) })
-	if i >= 0 {
-		out.ways[i].silent = false
-		return out.ways[i]
+	if w := out.wayOf(path); w != nil {
+		w.silent = false
+		return w
 	}
 	if len(out.ways) == maxWays {
 		oldest := slices.MinFunc(out.ways, func(a, b *way) int { return cmp.Compare(a.heardAt, b.heardAt) })
@@ -87,53 +88,35 @@ func (c *Channel) forget(which func(*way) bool) {
 	})
 }
 
-// lookForWays tries one more path if the ways in use are full, slow or lossy, or if the router prefers another.
+// lookForWays tries one more path if the router has come to prefer it, or if the ways in use are full, slow or lossy.
 func (c *Channel) lookForWays(now time.Duration) {
 	out, routes := &c.out, c.set.env.Routes
-	last := len(out.flight) - 1
-	if out.outage != nil || last < 0 || out.flight[last].way == nil {
+	end := len(out.flight)
+	if out.outage != nil || end == 0 || out.flight[end-1].way == nil {
 		return
 	}
-	best, _ := c.choose(now)
+	best := c.choose(now)
 	c.forget(func(w *way) bool { return w != best && w.flying == 0 && now > max(w.heardAt+idleWay, w.shunnedUntil) })
 	poor := c.isBehind(best, now) || best.price(now)-ticks(best.path) > c.end.Lifetime()/waitShare/2
-	gap := trialEvery
-	if poor {
-		gap = min(max(best.smooth, minTimeout, (now-out.poorSince)/4), gap)
-	}
-	if !poor && now > out.trialAt+leaderPause {
+	gap, first := trialEvery, end-1
+	if poor { // Links are full, so the trial takes no segment.
+		gap, first = min(max(best.smooth, minTimeout, (now-out.poorSince)/2), gap), end
+	} else if now > out.trialAt+leaderPause {
 		out.poorSince = now
 	}
-	preferred := routes.Path(c.Host)
-	if now < out.trialAt+gap && slices.Equal(preferred, out.preferred) || !c.end.Leads() {
+	path := routes.Path(c.Host)
+	if now < out.trialAt+gap && slices.Equal(path, out.preferred) || !c.end.Leads() {
 		return
 	}
 	if out.trial != nil && !poor {
 		routes.Lost(out.trial)
 	}
-	var known []core.Path
-	for _, w := range out.ways {
-		known = append(known, w.path)
+	if out.trial, out.preferred = nil, path; poor && (path == nil || out.wayOf(path) != nil) {
+		path, out.trialAt = routes.Detour(best.path), now
 	}
-	isKnown := func(path core.Path) bool {
-		return path == nil || slices.ContainsFunc(known, func(p core.Path) bool { return slices.Equal(p, path) })
-	}
-	path := preferred
-	out.preferred = preferred
-	if isKnown(path) && !poor {
-		out.trial = nil
-		return
-	}
-	if isKnown(path) {
-		path = routes.Detour(known)
-	}
-	if out.trial, out.trialAt = nil, now; !isKnown(path) {
-		out.trial = path
-		from := last
-		if poor { // Links are full, so it takes no segment.
-			from++
-		}
-		c.set.env.Net.Send(path, core.PortMail, core.ClassMessage, c.question(from, last+1, now))
+	if path != nil && out.wayOf(path) == nil {
+		out.trial, out.trialAt = path, now
+		c.set.env.Net.Send(path, core.PortMail, core.ClassMessage, c.question(first, end, now))
 	}
 }
 
@@ -143,12 +126,6 @@ func (c *Channel) question(from, to int, now time.Duration) []byte {
 	sealed := c.seal(packet{ask: askEach, first: out.base + uint64(from), segments: out.flight[from:to]}, c.in.newestEcho(), now)
 	out.questions = append(out.questions[max(0, len(out.questions)-maxQuestions+1):], question{serial: c.set.serial, sent: now})
 	return sealed
-}
-
-func (c *Channel) beginOutage(now time.Duration) {
-	if c.out.outage == nil {
-		c.out.outage = &outage{since: now}
-	}
 }
 
 func (f *finder) mend(now time.Duration) {
@@ -224,7 +201,7 @@ func (c *Channel) answered(serial uint64, path core.Path, now time.Duration) {
 
 // worthTaking reports whether a path that has answered avoids the queue of the best way. A flow that is behind allows for its length.
 func (c *Channel) worthTaking(path core.Path, roundTrip, now time.Duration) bool {
-	best, _ := c.choose(now)
+	best := c.choose(now)
 	if best == nil {
 		return true
 	}
@@ -237,16 +214,32 @@ func (c *Channel) worthTaking(path core.Path, roundTrip, now time.Duration) bool
 
 // isBehind reports whether records have been waiting for a round trip, because of a queue.
 func (c *Channel) isBehind(best *way, now time.Duration) bool {
-	return best.queued > 0 && now > c.out.drainedAt+best.smooth+minTimeout && c.end.Pending()
+	return c.out.behind && best.queued > 0 && now > c.out.cutAt+max(best.smooth, minTimeout)
 }
 
-// heard takes any other packet from the other host.
-func (c *Channel) heard(now time.Duration) {
-	if d := c.out.outage; d != nil {
-		d.aliveUntil = now + maxTimeout
-		if d.idling {
-			d.trying = false
-			c.Wake()
+// heard takes any other packet from the other host. One with nothing at stake follows that host's choice of path.
+func (c *Channel) heard(p *packet, arrival core.Packet, now time.Duration) {
+	follows := len(p.segments) > 0 && !arrival.Flooded
+	if follows && !isReverse(c.in.back, arrival.Path) {
+		c.in.back = arrival.Path.Reversed()
+	}
+	if follows && p.ask == askEach && !c.end.Leads() {
+		for _, w := range c.out.ways { // That host is leaving them.
+			if !slices.Equal(w.path, c.in.back) && c.out.lose(w, c.set.serial) {
+				c.Wake()
+			}
 		}
+	}
+	d := c.out.outage
+	if d == nil {
+		return
+	}
+	d.aliveUntil = now + maxTimeout
+	if follows && p.ask != askEach && !c.end.Leads() {
+		c.out.mend(now)
+	}
+	if d.idling || c.out.outage == nil {
+		d.trying = false
+		c.Wake()
 	}
 }

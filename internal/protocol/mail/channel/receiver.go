@@ -16,7 +16,8 @@ type receiver struct {
 	ahead  map[uint64][]byte // at most maxFlight
 	failed bool              // the epoch is over, and the next has yet to begin
 
-	// newestSent is the time of the newest packet.
+	// newest is the number of the newest packet, and newestSent its time.
+	newest     uint64
 	newestSent time.Duration
 	// echoes has one for each path that has lately brought a segment, and is never empty.
 	echoes []*echo
@@ -87,10 +88,10 @@ func (c *Channel) receive(arrival core.Packet) {
 	c.readClock(&p, now)
 	if p.echoWay == byThisPath && !arrival.Flooded {
 		c.answered(p.echoSerial, arrival.Path.Reversed(), now)
-	} else if p.sent > in.newestSent {
-		c.heard(now)
+	} else if p.serial > in.newest {
+		c.heard(&p, arrival, now)
 	}
-	in.newestSent = max(in.newestSent, p.sent)
+	in.newest, in.newestSent = max(in.newest, p.serial), max(in.newestSent, p.sent)
 	for i, s := range p.segments {
 		c.take(p.first+uint64(i), s.data)
 	}
@@ -122,9 +123,6 @@ func (c *Channel) receive(arrival core.Packet) {
 // noteEcho returns the echo of a packet with segments, or nil if a newer one has come the same way.
 func (c *Channel) noteEcho(p *packet, arrival core.Packet, now time.Duration) *echo {
 	in := &c.in
-	if !arrival.Flooded && p.serial >= in.newestEcho().serial && (p.ask != askEach || in.back == nil || c.out.outage != nil) && !isReverse(in.back, arrival.Path) {
-		in.back = arrival.Path.Reversed()
-	}
 	i := slices.IndexFunc(in.echoes, func(e *echo) bool {
 		return e.came.Flooded == arrival.Flooded && (arrival.Flooded || slices.Equal(e.came.Path, arrival.Path))
 	})
@@ -145,12 +143,8 @@ func (c *Channel) noteEcho(p *packet, arrival core.Packet, now time.Duration) *e
 }
 
 func isReverse(a, b core.Path) bool {
-	for i := range a {
-		if len(a) != len(b) || a[i] != b[len(b)-1-i] {
-			return false
-		}
-	}
-	return len(a) > 0
+	i := len(b)
+	return len(a) == i && !slices.ContainsFunc(a, func(host core.HostID) bool { i--; return host != b[i] })
 }
 
 func (c *Channel) take(number uint64, data []byte) {

@@ -16,8 +16,9 @@ type sender struct {
 	// prod has a segment sent even if the End has nothing, so that the other host must answer.
 	prod bool
 	ways []*way
-	// drainedAt is when a segment last took all that was waiting.
-	drainedAt time.Duration
+	// behind says that the last segment left records waiting. If so, cutAt is since when that has been, and else the time of that segment.
+	behind bool
+	cutAt  time.Duration
 	finder
 }
 
@@ -34,9 +35,7 @@ func (c *Channel) Limited() (since time.Duration, ok bool) {
 // transmit sends what the windows allow, and then any acknowledgement that is still owed.
 func (c *Channel) transmit(now time.Duration) {
 	c.out.prod = c.out.prod || c.in.clock.asking && len(c.out.flight) == 0
-	if c.out.outage == nil {
-		c.fillWindows(now)
-	}
+	c.fillWindows(now)
 	if d := c.out.outage; d != nil && (!d.trying || d.idling && c.end.Leads()) {
 		c.try(now)
 	}
@@ -51,22 +50,23 @@ func (c *Channel) fillWindows(now time.Duration) {
 		if i < 0 && !out.prod && !c.end.Pending() && !c.in.owesEcho() {
 			break
 		}
-		w, open := c.choose(now)
+		w := c.choose(now)
 		if w == nil {
-			c.beginOutage(now)
+			out.outage = &outage{since: now}
 			return
 		}
+		open := c.isOpen(w, now)
 		if i < 0 {
 			// The End's answers pass a full window, in place of the acknowledgement that would be sent anyway.
 			size := 0
 			if open {
-				size = min(maxSegment, max(w.window/4, leastWindow))
+				size = min(maxSegment, max(w.window/4, maxSegment/2))
 			}
 			if i = len(out.flight); !open && !c.in.owesEcho() || !c.cutSegment(size) {
 				break
 			}
-			if open && (i == 0 || !c.end.Pending()) {
-				out.drainedAt = now
+			if behind := c.end.Pending(); open && (!behind || !out.behind) {
+				out.behind, out.cutAt = behind, now
 			}
 		} else if !open {
 			break
@@ -78,43 +78,42 @@ func (c *Channel) fillWindows(now time.Duration) {
 
 // rescue takes the segments out of a long queue, once another way would bring them much sooner.
 func (c *Channel) rescue(now time.Duration) {
-	if len(c.out.ways) < 2 || len(c.out.flight) == 0 {
+	if c.out.outage != nil || len(c.out.ways) < 2 || len(c.out.flight) == 0 {
 		return
 	}
-	best, open := c.choose(now)
-	if w := c.out.flight[0].way; open && w != nil && w != best && w.price(now) > 2*best.price(now)+minTimeout {
+	if w, best := c.out.flight[0].way, c.choose(now); w != nil && best != nil && w.price(now) > 2*best.price(now)+minTimeout && c.isOpen(best, now) {
 		c.out.lose(w, c.set.serial)
 	}
 }
 
-// choose returns the way for the next segment, or nil if there is none, and whether its window has room.
+// choose returns the way for the next segment, or nil if there is none.
 // A host with nothing at stake answers by the way that the other's packets came.
-func (c *Channel) choose(now time.Duration) (best *way, open bool) {
+func (c *Channel) choose(now time.Duration) (best *way) {
 	if back := c.in.back; back != nil && !c.end.Leads() {
-		best = c.wayFor(back, now)
-		return best, c.isOpen(best, now)
+		return c.wayFor(back, now)
 	}
+	hasRoom := false
 	for _, w := range c.out.ways {
-		if w.silent {
-			continue
-		}
-		if room := w.flying < w.limit(now); best == nil || room && !open || room == open && w.price(now) < best.price(now) {
-			best, open = w, room
+		if room := w.flying < w.limit(now); !w.silent && (best == nil || room && !hasRoom || room == hasRoom && w.price(now) < best.price(now)) {
+			best, hasRoom = w, room
 		}
 	}
-	if best != nil {
-		return best, c.isOpen(best, now)
+	if best == nil {
+		if path := c.set.env.Routes.Path(c.Host); path != nil {
+			return c.wayFor(path, now)
+		}
 	}
-	if path := c.set.env.Routes.Path(c.Host); path != nil {
-		return c.wayFor(path, now), true
-	}
-	return nil, false
+	return best
 }
 
 // isOpen reports whether a segment may leave by a way. Behind a queue, a flow that has little to send
 // keeps few packets on their way, since a small one costs a full link several times its size.
 func (c *Channel) isOpen(w *way, now time.Duration) bool {
-	return len(c.out.flight) == 0 || w.flying < w.limit(now) && (now >= c.out.drainedAt+w.queueing(now)/2 || len(c.out.flight[len(c.out.flight)-1].data) >= leastWindow || w.flying == 0 && w.queued == 0 || c.out.flight[0].lost())
+	flight := c.out.flight
+	if len(flight) == 0 || w.flying == 0 && (w.queued == 0 || flight[0].lost()) {
+		return true
+	}
+	return w.flying < w.limit(now) && (c.out.behind || now >= c.out.cutAt+w.queueing(now))
 }
 
 func (c *Channel) urgent() bool { return c.end.Lifetime() <= urgentLifetime }
@@ -247,7 +246,7 @@ func (c *Channel) giveUp(w *way, now time.Duration) {
 		for _, other := range c.out.ways {
 			other.silent = true
 		}
-		c.beginOutage(now)
+		c.out.outage = cmp.Or(c.out.outage, &outage{since: now})
 	}
 	c.Wake()
 }

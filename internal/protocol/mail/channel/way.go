@@ -21,7 +21,7 @@ const (
 	// longestTicks is the most that the relays' ticks are taken to add to a round trip. That is no queue.
 	longestTicks = 300 * time.Millisecond
 	// baseFor is how long a round trip without queues is believed. Then the window closes until it has been measured again.
-	baseFor = 4 * time.Second
+	baseFor = 5 * time.Second
 	// minTimeout keeps a scheduling hiccup from being taken for a dead path.
 	minTimeout, maxTimeout = 250 * time.Millisecond, 10 * time.Second
 	// shunFor is how long a path that has lost a packet is the last choice.

@@ -75,18 +75,21 @@ func TestSmallFlowLeavesAQueueOfSeconds(t *testing.T) {
 	}
 }
 
-func TestFlowKeepsItsPathWhenEveryHostTurnsShortOfTime(t *testing.T) {
+// The round trip leaps from 8 ms to a second, which no timeout can foresee.
+func TestFlowMakesOneSearchAtMostWhenEveryHostTurnsShortOfTime(t *testing.T) {
 	w, step, _ := flowThroughDiamond(t)
-	before := step()
 	for _, h := range w.Hosts {
 		h.Overload = 500 * time.Millisecond
 	}
 	for range 100 {
-		if step() != before {
-			t.Fatalf("at %v the flow moved", w.Now())
-		}
+		step()
 	}
 	w.await(5*time.Second, mailbox.Consumed, w.all()...)
+	for _, h := range w.Hosts {
+		if floods, suspects := h.Node.Routes.Floods(), h.Node.Routes.Suspects(); floods > 1 || len(suspects) > 0 {
+			t.Errorf("host %s flooded %d times, and suspects %v", h.Name, floods, suspects)
+		}
+	}
 }
 
 func TestFlowLeavesASilentRelayThoughEveryHostIsShortOfTime(t *testing.T) {

@@ -7,8 +7,6 @@ import "time"
 const (
 	// A new path costs pathPrice, and pricePerHost for each search of the graph. They then take a small share of a core in any mesh.
 	pathPrice, pricePerHost = 25 * time.Millisecond, 10 * time.Microsecond
-	// flowSearches is how many of those a set of disjoint paths costs.
-	flowSearches = 20
 	// copyRate is the bytes a second that copies and trials may add, each with about packetOverhead.
 	copyRate, packetOverhead = 16 << 10, 300
 	// Those, and the best choices, may run the budget into a debt of spareDebt. Past mostDebt a lost path is tried again.

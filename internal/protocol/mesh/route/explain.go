@@ -7,6 +7,9 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
+// disjointPaths is how many an Explanation looks for. Few pairs in a sparse mesh have more.
+const disjointPaths = 3
+
 // Explanation says how packets go from one host to another, as this host sees it.
 type Explanation struct {
 	// Path is the one in use, or nil if there is none. For another sender it is
@@ -47,7 +50,11 @@ func (r *Router) Explain(from, to core.HostID) (Explanation, error) {
 	if e.Path == nil {
 		e.Why = "no path: the host is removed, or every way to it crosses one that is"
 	}
-	e.Disjoint = disjoint(atlas, from, to, cost)
+	for _, nodes := range atlas.Disjoint(int(from), int(to), disjointPaths, cost) {
+		if path := Hosts(nodes); !containsPath(e.Disjoint, path) {
+			e.Disjoint = append(e.Disjoint, path)
+		}
+	}
 	for _, relay := range relaysOf(e.Path) {
 		if !slices.ContainsFunc(e.Disjoint, func(p core.Path) bool { return !slices.Contains(p, relay) }) {
 			e.Unavoidable = append(e.Unavoidable, relay)

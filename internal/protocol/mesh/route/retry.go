@@ -81,8 +81,8 @@ func (r *Router) Hint(path core.Path) bool {
 
 // Detour implements core.Routes. It suspects nobody: the host's smaller flows get their
 // fair share of the same links, and would only spread the load by leaving.
-func (r *Router) Detour(from []core.Path) core.Path {
-	if len(from) == 0 || !r.affords(spareDebt) {
+func (r *Router) Detour(path core.Path) core.Path {
+	if !r.affords(spareDebt) {
 		return nil
 	}
 	r.spend(1, searchBytes)
@@ -90,12 +90,10 @@ func (r *Router) Detour(from []core.Path) core.Path {
 	cost := r.cost(atlas, 0)
 	// Nothing tells which link is full, so each is avoided by a detour of its own worth.
 	detours := map[[2]int]int{}
-	for _, path := range from {
-		for i := 1; i < len(path); i++ {
-			detours[[2]int{int(path[i-1]), int(path[i])}] = r.env.Rand.IntN(detourCost)
-		}
+	for i := 1; i < len(path); i++ {
+		detours[[2]int{int(path[i-1]), int(path[i])}] = r.env.Rand.IntN(detourCost)
 	}
-	return Hosts(atlas.CheapestPath(int(r.env.Self), int(from[0][len(from[0])-1]), func(from, to int) int {
+	return Hosts(atlas.CheapestPath(int(r.env.Self), int(path[len(path)-1]), func(from, to int) int {
 		price := cost(from, to)
 		if price != graph.Impassable {
 			price += detours[[2]int{from, to}]
@@ -123,23 +121,17 @@ func (r *Router) otherPaths(d *destination, size int) (paths []core.Path) {
 
 func (d *destination) keen() bool { return d.reached || d.losses <= keenTries }
 
-// nextPath returns the path to try after a loss: at first the cheapest untried one of a maximally
-// disjoint set, and then the most trusted, or if that has failed, a guess.
+// nextPath returns the path to try after a loss: at first the one that shares fewest relays and links with
+// the failed one, and then the most trusted, or if that has failed, a guess.
 func (r *Router) nextPath(atlas *Atlas, to core.HostID, d *destination) core.Path {
 	self, cost := int(r.env.Self), r.cost(atlas, untriedCost)
 	r.spend(1, 0)
-	if d.losses == 1 && r.affords(spareDebt) {
-		r.spend(flowSearches, 0)
-		if path := disjointFrom(atlas, d.failed[len(d.failed)-1], cost); path != nil && !d.tried(path) {
-			return path
-		}
-	}
 	if d.losses >= lastResortAfter && d.losses%2 == 0 && atlas.AnyConvicted() {
 		recent := d.failed[max(0, len(d.failed)-lastResortAfter):]
 		return Hosts(atlas.CheapestPath(self, int(to), Shunning(ThroughRemoved(cost), recent...)))
 	}
 	trusted := Hosts(atlas.CheapestPath(self, int(to), cost))
-	if !d.tried(trusted) {
+	if d.losses > 1 && !d.tried(trusted) {
 		return trusted
 	}
 	if len(d.failed) >= searchAfter && d.keen() {
@@ -148,17 +140,6 @@ func (r *Router) nextPath(atlas *Atlas, to core.HostID, d *destination) core.Pat
 		}
 	}
 	return Hosts(atlas.CheapestPath(self, int(to), Shunning(cost, d.failed[len(d.failed)-1])))
-}
-
-// disjointFrom returns, of a maximally disjoint set of paths, the one that shares least with the failed one.
-func disjointFrom(atlas *Atlas, failed core.Path, cost graph.Cost) (best core.Path) {
-	shunning := Shunning(cost, failed)
-	for _, path := range disjoint(atlas, failed[0], failed[len(failed)-1], cost) {
-		if !slices.Equal(path, failed) && intact(atlas, path) && (best == nil || priceOf(path, shunning) < priceOf(best, shunning)) {
-			best = path
-		}
-	}
-	return best
 }
 
 func (d *destination) tried(path core.Path) bool { return containsPath(d.failed, path) }

@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// disjointPaths is how many paths the flow looks for. Few pairs in a sparse mesh have more.
-	disjointPaths = 3
 	// searchAfter and lastResortAfter count losses in a row.
 	searchAfter     = 2
 	lastResortAfter = 6
@@ -281,16 +279,6 @@ func (r *Router) destinationOf(path core.Path) *destination {
 func (r *Router) blame(path core.Path) {
 	r.suspicion.Failed(path, false)
 	r.bestFor = nil
-}
-
-// disjoint returns the distinct paths of a maximally disjoint set.
-func disjoint(atlas *Atlas, from, to core.HostID, cost graph.Cost) (paths []core.Path) {
-	for _, nodes := range atlas.Disjoint(int(from), int(to), disjointPaths, cost) {
-		if path := Hosts(nodes); !containsPath(paths, path) {
-			paths = append(paths, path)
-		}
-	}
-	return paths
 }
 
 // ThroughRemoved lets a path cross removed hosts, for when searches have found no other.

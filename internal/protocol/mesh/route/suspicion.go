@@ -116,17 +116,6 @@ func (s *Suspicion) Alive(host core.HostID) {
 	}
 }
 
-// Distrust forgets all good conduct. It is for the start of an attack, when
-// relays hidden behind the first to be noticed have turned too.
-func (s *Suspicion) Distrust() {
-	for i, p := range s.relays {
-		s.relays[i] = part{odds: max(p.odds, relayPrior)}
-	}
-	for i, p := range s.links {
-		s.links[i] = part{odds: max(p.odds, linkPrior)}
-	}
-}
-
 // Suspect raises a relay to a suspect, on other grounds than loss.
 func (s *Suspicion) Suspect(host core.HostID) {
 	if int(host) < len(s.relays) {
