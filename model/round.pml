@@ -1,6 +1,6 @@
 /*
  * One slot of one authority with four voters, as internal/protocol/vote/agreement runs it: the opener's
- * view, the view change, and recovery after a restart. docs/testing.md says what it leaves out.
+ * view, the view change, and recovery after a restart. README.md says what it leaves out.
  *
  * The fourth voter is Byzantine and signs everything, so it needs no state, and two
  * honest signatures make a quorum. The opener and every closer are Byzantine too: any

@@ -1,6 +1,6 @@
 // Package round runs one agreement for each authority and slot: the opener's four
 // steps, the view change that closes a slot after its deadline, and recovery after a
-// restart. Package history keeps the outcomes. docs/rounds.md
+// restart. Package history keeps the outcomes. model/README.md
 // describes the protocol, and package tally holds what is signed.
 package round
 
