@@ -84,6 +84,7 @@ func (f *fields) pair(first, second *uint64) {
 }
 
 // givenBatch is a Batch whose name and payloads still lie in its frame.
+// Payloads is left over from the last, for its memory.
 type givenBatch struct {
 	mailbox.Batch
 	to       []byte
@@ -93,7 +94,7 @@ type givenBatch struct {
 }
 
 func (b *givenBatch) decode(data []byte) error {
-	*b = givenBatch{Batch: mailbox.Batch{Expiry: defaultExpiry}, payloads: b.payloads[:0]}
+	*b = givenBatch{Batch: mailbox.Batch{Payloads: b.Payloads, Expiry: defaultExpiry}, payloads: b.payloads[:0]}
 	var seconds, nanos uint64
 	f := fields{rest: data}
 	for f.next() {

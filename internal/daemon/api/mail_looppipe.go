@@ -87,6 +87,7 @@ func (s mailService) serveOnLoop(ctx context.Context, conn *connection, early []
 	s.loop.Do(func(n *node.Node) {
 		p.mailReader = mailReader{node: n, agent: who.agent, fail: func(err error) { p.sayLast(mailError(err)) }}
 		p.port, p.again = n.Mailbox.Attach(p.agent, p.offer, p.fail), core.NewAlarm(n.Env, p.wake)
+		p.port.Borrows = true
 		p.wake()
 	})
 	for wake := func(*node.Node) { p.wake() }; polled.Wait() == nil; {
@@ -257,7 +258,7 @@ func (p *loopPipe) takeBatch(data []byte) error {
 	if err != nil {
 		return err
 	}
-	if b.Payloads, err = mailbox.Pack(b.payloads); err == nil {
+	if b.Payloads, err = b.Payloads.Repack(b.payloads); err == nil {
 		b.To, err = p.findAgent(b.to)
 	}
 	if err == nil {

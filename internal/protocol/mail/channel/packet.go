@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
@@ -112,14 +113,15 @@ func deriveKey(secret, network keys.Hash, from, to identity) (cipher.AEAD, error
 	return cipher.NewGCM(block)
 }
 
-// seal returns the packet's bytes.
-func (p *packet) seal(key cipher.AEAD) []byte {
+// seal returns the packet's bytes, which lie in space.
+func (p *packet) seal(key cipher.AEAD, space *wire.Writer) []byte {
 	size := nonceSize + maxHeader + key.Overhead()
 	for _, s := range p.segments {
 		size += len(s.data) + binary.MaxVarintLen16
 	}
 	// The nonce ends with the serial, with which the packet begins. So all is written once, and sealed in place.
-	w := make(wire.Writer, nonceSize-serialSize, size)
+	*space = slices.Grow((*space)[:0], size)
+	w := append(*space, make([]byte, nonceSize-serialSize)...)
 	w.Fixed64(p.serial)
 	w.Uint(uint64(p.ask))
 	w.Uint(p.epoch)

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
@@ -21,7 +23,7 @@ func TestPacketMatchesItsPageAndOpensUnderOneKeyOnly(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	sealed := sent.seal(key)
+	sealed := sent.seal(key, new(wire.Writer))
 	page, err := os.ReadFile("../../../../docs/formats/mail.md")
 	if err != nil || !strings.Contains(string(page), hex.EncodeToString(sealed)) {
 		t.Errorf("the page lacks the vector %x: %v", sealed, err)

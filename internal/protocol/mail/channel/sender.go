@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/spare"
 )
 
 // sender repeats segments until they are acknowledged. Each takes the quickest way whose window has room.
@@ -131,15 +132,16 @@ func (c *Channel) cutSegment(size int) bool {
 	if len(out.flight) >= maxFlight {
 		return false
 	}
-	records := c.set.plain[:0]
-	c.end.Fill(&records, size)
-	if len(records) == 0 && out.prod {
+	records := &c.set.plain
+	*records = (*records)[:0]
+	c.end.Fill(records, size)
+	if len(*records) == 0 && out.prod {
 		records.Bytes(nil)
 	}
-	if len(records) > 0 {
-		out.flight, out.prod = append(out.flight, segment{data: slices.Clone(records)}), false
+	if len(*records) > 0 {
+		out.flight, out.prod = append(out.flight, segment{data: c.set.segments.Clone(*records)}), false
 	}
-	return len(records) > 0
+	return len(*records) > 0
 }
 
 // sendOn sends a segment that waits, with those behind it that also do and fit in the packet.
@@ -184,12 +186,12 @@ func (c *Channel) hurryIfNeighbour(ask ask, path core.Path) {
 	}
 }
 
-// seal numbers p, and adds an acknowledgement and an echo.
+// seal numbers p, and adds an acknowledgement and an echo. The bytes last until the next call.
 func (c *Channel) seal(p packet, e *echo, now time.Duration) []byte {
 	c.set.serial++
 	p.serial, p.epoch, p.sent, p.next, p.ahead = c.set.serial, c.epoch, now, c.in.next, c.in.aheadBits()
 	p.echoSerial, p.echoTime, p.echoWay = e.serial, e.time(now), e.way
-	return p.seal(c.sealing)
+	return p.seal(c.sealing, &c.set.sealed)
 }
 
 // timeoutOf is when a way with segments on it has been silent for too long, or has only trickled. However
@@ -267,7 +269,7 @@ func (c *Channel) acknowledged(p *packet, arrival core.Packet, now time.Duration
 	if p.next > out.base+uint64(len(out.flight)) {
 		return
 	}
-	out.land(p)
+	out.land(p, &c.set.segments)
 	for _, w := range out.ways {
 		if p.echoWay != byItsPath || arrival.Flooded || !w.echoed(p.echoSerial, now-p.echoTime, c.believed(), now) {
 			continue
@@ -296,7 +298,7 @@ func (c *Channel) acknowledged(p *packet, arrival core.Packet, now time.Duration
 }
 
 // land takes out of the air the segments that p shows to have arrived.
-func (s *sender) land(p *packet) {
+func (s *sender) land(p *packet, buffers *spare.Buffers) {
 	for i := range s.flight {
 		each, number := &s.flight[i], s.base+uint64(i)
 		if number >= p.next && (number == p.next || p.ahead>>(number-p.next-1)&1 == 0) {
@@ -305,6 +307,7 @@ func (s *sender) land(p *packet) {
 		if w := each.way; w != nil {
 			w.flying, w.acked = w.flying-each.cost(), w.acked+each.cost()
 		}
+		buffers.Keep(each.data)
 		*each = segment{}
 	}
 	if p.next > s.base {

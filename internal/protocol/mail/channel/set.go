@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/spare"
 )
 
 // MaxAnswers is about the most bytes of a segment that may pass a full window.
@@ -61,8 +62,10 @@ type Set struct {
 	// due is when the alarm should ring, and excused says that it has been put off once.
 	due     time.Duration
 	excused bool
-	plain   wire.Writer // scratch space for End.Fill
-	opener  opener
+	// plain is scratch space for End.Fill, and sealed for one packet.
+	plain, sealed wire.Writer
+	segments      spare.Buffers
+	opener        opener
 }
 
 // NewSet takes over the mail port. It calls newEnd for each channel, on first use by either host.

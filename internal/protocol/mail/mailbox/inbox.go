@@ -1,7 +1,6 @@
 package mailbox
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -171,7 +170,8 @@ func (m *Mailbox) admit(from *peer, key Stream, last uint64) *inStream {
 // keep takes charge of a run that has come.
 func (m *Mailbox) keep(r *inRun) {
 	m.lastID++
-	r.id, r.payloads.data = m.lastID, bytes.Clone(r.payloads.data)
+	r.id = m.lastID
+	r.own(&m.buffers)
 	r.charge(m, r.size)
 	m.expiry.By(max(r.deadline, r.takenAt+expiryStep))
 	m.unsaved.inRuns = append(m.unsaved.inRuns, r)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/channel"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/spare"
 )
 
 const (
@@ -37,6 +38,7 @@ type Mailbox struct {
 	env      *core.Env
 	channels *channel.Set
 	recorder recorder
+	buffers  spare.Buffers
 	lastID   uint64
 	// agents counts those on this host.
 	agents int

@@ -97,7 +97,7 @@ type outRun struct {
 }
 
 // Send takes a batch, or refuses all of it that is new. Messages that it has taken before are passed over.
-// It returns the numbers of the batch, which are not on disk until a Sync.
+// It copies the payloads, and returns the numbers of the batch, which are not on disk until a Sync.
 func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 	if err := m.check(&b); err != nil {
 		return Stream{}, 0, err
@@ -162,6 +162,7 @@ func (m *Mailbox) number(lane *outLane, b *Batch) {
 func (m *Mailbox) take(s *outStream, r *outRun) {
 	m.lastID++
 	r.id = m.lastID
+	r.own(&m.buffers)
 	lane := s.lane
 	lane.sender.last = r
 	m.enqueue(s, r)

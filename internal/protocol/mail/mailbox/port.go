@@ -1,5 +1,7 @@
 package mailbox
 
+import "bytes"
+
 // maxUnread bounds the receipts kept for a port that takes none. Its agent can ask again.
 const maxUnread = 1 << 15
 
@@ -7,6 +9,8 @@ const maxUnread = 1 << 15
 type Port struct {
 	// OnManifest, if set on a reader, is called after each new manifest, before anything is delivered under it.
 	OnManifest func()
+	// Borrows promises that offer keeps no part of an update, and confirms nothing before it has read all, so that their memory can be used again.
+	Borrows bool
 
 	m      *Mailbox
 	agent  AgentID
@@ -113,8 +117,8 @@ func (p *Port) Tell() {
 		return
 	}
 	p.gatherReceipts()
-	more := true
-	if len(p.update.Deliveries) == 0 { // An update that was turned down gets no more, which bounds it.
+	more, fresh := true, len(p.update.Deliveries) == 0
+	if fresh { // An update that was turned down gets no more, which bounds it.
 		p.gatherForgotten()
 		more = p.gatherDeliveries()
 	}
@@ -127,11 +131,18 @@ func (p *Port) Tell() {
 	switch {
 	case p.closed:
 		return
+	case taken && p.Borrows:
+		clear(update.Deliveries)
+		p.update = Update{Receipts: update.Receipts[:0], Deliveries: update.Deliveries[:0]}
 	case taken:
 		p.update = Update{}
 	case len(update.Receipts)+len(update.Forget) > maxUnread:
 		p.end(ErrUnread)
 		return
+	case fresh && p.Borrows: // Its agent can confirm what it has not been told.
+		for i, d := range update.Deliveries {
+			update.Deliveries[i].Payloads.data = bytes.Clone(d.Payloads.data)
+		}
 	}
 	switch {
 	case taken && more && len(p.turns) > 0:

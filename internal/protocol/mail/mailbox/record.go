@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox/mark"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/spare"
 )
 
 // recordKind is the first byte of a record on a channel. The numbers are part of the wire format.
@@ -65,6 +66,8 @@ type run struct {
 	id       uint64
 	first    uint64
 	payloads Payloads
+	// buffer holds the payloads, and is used again once the run is done. It is nil if others may keep them.
+	buffer []byte
 	// blank is the number of messages in a run that has lost its payloads, and 0 in any other.
 	blank uint64
 	// Both on Loop.Now's clock.
@@ -91,6 +94,12 @@ func compareLast[R interface{ last() uint64 }](r R, number uint64) int {
 }
 
 func (r *run) makeBlank() { r.blank, r.payloads = r.last()-r.first+1, Payloads{} }
+
+// own copies the payloads out of what brought them.
+func (r *run) own(buffers *spare.Buffers) {
+	r.buffer = buffers.Clone(r.payloads.data)
+	r.payloads.data = r.buffer
+}
 
 // onWire is about the size of the run's record.
 func (r *run) onWire() int { return len(r.payloads.data) + usualRunHeader }
@@ -144,7 +153,10 @@ func putMark(w *wire.Writer, m Mark) {
 
 func readMark(r *wire.Reader) Mark {
 	sequence := readSequence(r)
-	gaps := wire.List(r, mark.MaxGaps, func(r *wire.Reader) mark.Range { return mark.Range{First: r.Uint(), Last: r.Uint()} })
+	var gaps []mark.Range
+	for range r.Count(mark.MaxGaps) {
+		gaps = append(gaps, mark.Range{First: r.Uint(), Last: r.Uint()})
+	}
 	if gaps == nil {
 		return Mark{Sequence: sequence}
 	}

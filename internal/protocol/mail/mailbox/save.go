@@ -73,7 +73,8 @@ func (m *Mailbox) saveIn(s *inStream) {
 }
 
 func (m *Mailbox) release(r *run, deletes *[]uint64) {
-	r.done, r.payloads.data = true, nil
+	m.buffers.Keep(r.buffer)
+	r.done, r.payloads.data, r.buffer = true, nil, nil
 	if r.stored {
 		*deletes = append(*deletes, r.id)
 		m.saveLater()

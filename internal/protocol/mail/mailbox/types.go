@@ -63,7 +63,10 @@ type Payloads struct {
 }
 
 // Pack copies payloads into a batch's form, or says which limit they break.
-func Pack(payloads [][]byte) (Payloads, error) {
+func Pack(payloads [][]byte) (Payloads, error) { return Payloads{}.Repack(payloads) }
+
+// Repack is Pack into the memory of p.
+func (p Payloads) Repack(payloads [][]byte) (Payloads, error) {
 	size := 0
 	for _, payload := range payloads {
 		size += len(payload)
@@ -74,7 +77,7 @@ func Pack(payloads [][]byte) (Payloads, error) {
 	if size > MaxBytes {
 		return Payloads{}, fmt.Errorf("%w: it has %d bytes of payload, and the limit is %d (1 MiB)", ErrInvalid, size, MaxBytes)
 	}
-	w := make(wire.Writer, 0, size+3*len(payloads))
+	w := wire.Writer(slices.Grow(p.data[:0], size+3*len(payloads)))
 	for _, payload := range payloads {
 		w.Bytes(payload)
 	}
