@@ -9,8 +9,11 @@ type Window struct {
 	bits [windowSize / 64]uint64
 }
 
+// Behind returns how far a number is below the highest that has been seen, or 0.
+func (w *Window) Behind(n uint64) uint64 { return w.top - min(n, w.top) }
+
 // TooOld reports whether a number has left the window.
-func (w *Window) TooOld(n uint64) bool { return n < w.top && w.top-n >= windowSize }
+func (w *Window) TooOld(n uint64) bool { return w.Behind(n) >= windowSize }
 
 // Has reports whether a number counts as seen.
 func (w *Window) Has(n uint64) bool {

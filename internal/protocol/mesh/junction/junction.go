@@ -71,7 +71,6 @@ type Flooder struct {
 type origin struct {
 	incarnation core.Incarnation
 	seen        pace.Window
-	newest      uint64
 	// spent is its allowance on all ways together, which is as much as the next junction takes from this one.
 	spent pace.Allowance
 }
@@ -155,7 +154,7 @@ func (b *bundle) cameBy(w *way) {
 }
 
 func (f *Flooder) isNews(b *block.Bundle, by *way, now time.Duration) bool {
-	if o := f.origins[b.Host]; o != nil && o.incarnation == b.Incarnation && (o.seen.Has(b.Sequence) || f.mesh.isOld(b, o)) {
+	if o := f.origins[b.Host]; o != nil && f.mesh.isSpent(b, o) {
 		return false
 	}
 	if b.Host == f.env.Self || f.env.Standing.Quarantined(b.Host) {
@@ -252,21 +251,22 @@ func (f *Flooder) admit(b *bundle, now time.Duration) {
 	spent, price := b.by.spent[b.Host], f.mesh.price(len(b.Raw))
 	spent.Spend(now, price)
 	b.by.spent[b.Host] = spent
-	if !f.env.Presence.Observe(&b.Statement) {
-		return
-	}
 	o := f.origins[b.Host]
 	if o == nil {
 		o = &origin{}
 		f.origins[b.Host] = o
 	}
-	if b.Incarnation.Compare(o.incarnation) > 0 {
-		*o = origin{incarnation: b.Incarnation, spent: o.spent}
-	}
-	if b.Incarnation != o.incarnation || f.mesh.isOld(&b.Bundle, o) || !o.seen.Add(b.Sequence) {
+	if f.mesh.isSpent(&b.Bundle, o) {
 		return
 	}
-	o.newest, f.hosts = max(o.newest, b.Sequence), f.reader.For(b.Payload, f.hosts[:0])
+	if b.Incarnation != o.incarnation {
+		*o = origin{incarnation: b.Incarnation, spent: o.spent}
+	}
+	o.seen.Add(b.Sequence)
+	if !f.env.Presence.Observe(&b.Statement) {
+		return
+	}
+	f.hosts = f.reader.For(b.Payload, f.hosts[:0])
 	mine := slices.Contains(f.hosts, f.env.Self)
 	// A host that is no junction is sent others' bundles only by one that has another manifest, and then stands in.
 	if len(f.hosts) > 0 && (f.mesh.isJunction || !mine) {

@@ -110,3 +110,18 @@ func TestConfinedHostsPacketsCrossNoJunction(t *testing.T) {
 		t.Errorf("j passed on %+v", relayed)
 	}
 }
+
+func TestBundleOfAnEndedIncarnationIsCheckedAtMostOnce(t *testing.T) {
+	m := newMesh(star)
+	author := m.Host("v").Node.Env.Author()
+	ended := block.NewBundle(author, 1, []byte{byte(m.id("a"))})
+	author.Incarnation.Number++
+	m.send("v j", block.NewBundle(author, 1, []byte{byte(m.id("a"))}))
+	for range 100 {
+		m.Run(20 * time.Millisecond)
+		m.send("liar j", ended)
+	}
+	if m.heard("v") != 1 || m.checked("j") != 1 {
+		t.Errorf("a heard %d bundles, and j made %d checks", m.heard("v"), m.checked("j"))
+	}
+}

@@ -11,7 +11,7 @@ import (
 )
 
 // An origin may send twice the bundles that core.BundleGap lets it, or these KiB, whichever runs out first.
-const allowedKiBPerSecond, allowedKiBPerSlot = 8, 0.5
+const allowedKiBPerPeriod, allowedKiBPerSlot = 16, 0.5
 
 // way is a path from this host that crosses no junction. Bundles come and go by it.
 type way struct {
@@ -47,7 +47,8 @@ func (f *Flooder) fit() *mesh {
 	if f.mesh.manifest == m {
 		return &f.mesh
 	}
-	junctions, kiB := m.Junctions(m.Graph()), allowedKiBPerSecond+allowedKiBPerSlot*core.SlotsPerSecond(m, func(*manifest.Authority) bool { return true })
+	junctions, slots := m.Junctions(m.Graph()), core.SlotsPerSecond(m, func(*manifest.Authority) bool { return true })
+	kiB := allowedKiBPerPeriod/core.ShortestPeriod(m).Seconds() + allowedKiBPerSlot*slots
 	f.mesh = mesh{
 		manifest: m, isJunction: junctions.Has(int(f.env.Self)), ways: map[core.HostID][]*way{}, strays: map[core.HostID]*way{},
 		perBundle: core.BundleGap(m) / 2, perKiB: time.Duration(float64(time.Second) / kiB),
@@ -90,10 +91,11 @@ func (m *mesh) price(bytes int) time.Duration {
 	return max(m.perBundle, m.perKiB*time.Duration(bytes)/1024)
 }
 
-// isOld reports whether a bundle's origin has since sent more than it may in allowanceDepth. Such bundles are
-// of no use, and a liar that had kept enough of them could spend their origin's allowance.
-func (m *mesh) isOld(b *block.Bundle, o *origin) bool {
-	return b.Sequence < o.newest && o.newest-b.Sequence > uint64(allowanceDepth/(2*m.perBundle))
+// isSpent reports whether a bundle has been seen, or its origin has since restarted or sent more than it may in
+// allowanceDepth. Old bundles are of no use, and a liar that had kept enough of them could spend their origin's allowance.
+func (m *mesh) isSpent(b *block.Bundle, o *origin) bool {
+	order := b.Incarnation.Compare(o.incarnation)
+	return order < 0 || order == 0 && (o.seen.Has(b.Sequence) || o.seen.Behind(b.Sequence) > uint64(allowanceDepth/(2*m.perBundle)))
 }
 
 // spread queues a verified bundle for the nearest junction in each direction, and for the hosts on the way that it is for.

@@ -218,8 +218,12 @@ func (r *Relay) admit(from core.HostID, a *arrival, now time.Duration) {
 		return
 	}
 	p.Trail = make(block.Route, 0, 2*len(path)).Append(path...)
-	if a.Manifest != m.Number { // Its tree is of other links.
+	if hadTree := len(a.Tree) > 0; a.Manifest != m.Number { // Its tree is of other links.
 		a.Course = block.Course{Scope: a.Scope}
+		// Most hosts have seen none of the floods that kept to a tree. A liar that had kept them could spend the origin's allowance.
+		if hadTree && s.window.Behind(a.Sequence) > 0 {
+			a.Beside = block.Never
+		}
 	}
 	place := r.placeIn(s, a.Origin, &a.Course)
 	if len(a.Tree) > 0 {

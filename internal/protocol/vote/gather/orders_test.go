@@ -140,3 +140,22 @@ func TestCallThatWasNeverHeardIsNoReplayHoweverLateItsListComes(t *testing.T) {
 		t.Errorf("v was given %d of 2 calls", given)
 	}
 }
+
+// A caller can make a voter flood all that its own allowances let it, and junctions must take that much.
+func TestCallerCannotPushAVoterOverTheJunctionsAllowance(t *testing.T) {
+	for _, period := range []time.Duration{2 * time.Second, 250 * time.Millisecond} {
+		body := sim.Layout("a-b b-c a-x x-v v-p p-q q-r r-a")
+		body.Authorities[0].Period, body.Authorities[0].Deadline = period, period
+		d := &detour{Mesh: newMesh(body, 1), t: t}
+		d.answer(func(in *gather.Incoming) { in.Reply(make([]byte, 600)) })
+		for number := range uint64(600) {
+			m := gather.CallMessage{Number: number + 1, Lasts: time.Second, FloodAll: true}
+			m.Audience.Add(int(d.Host("v").ID))
+			d.hand("x", m)
+			d.Run(time.Second / 30)
+		}
+		if stats := d.Host("a").Node.Gather.Stats().Junction; stats.Limited > 0 || stats.Checked < 50 {
+			t.Errorf("with a period of %v, a counts %+v", period, stats)
+		}
+	}
+}
