@@ -12,7 +12,7 @@ const BundlesPerPeriod = 32
 // Each bundle costs every junction a signature check, so a voter's bundles are gapPerHost apart
 // for each host of the mesh, but close enough for a round's steps: leastBundles a period.
 const (
-	gapPerHost   = 75 * time.Microsecond
+	gapPerHost   = 150 * time.Microsecond
 	leastBundles = 6
 )
 

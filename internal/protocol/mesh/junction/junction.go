@@ -17,7 +17,7 @@ import (
 
 const (
 	// batchGap is the time between a junction's batches. The first after a pause waits for nothing.
-	batchGap = 4 * time.Millisecond
+	batchGap = 8 * time.Millisecond
 	// maxBatch bounds the signatures that are checked at once, and so what one forgery can spoil.
 	maxBatch = 128
 	// allowanceDepth is how much of an origin's allowance may come at once.
