@@ -124,6 +124,25 @@ func TestEveryLossOfSyncedWritesIsReported(t *testing.T) {
 	}
 }
 
+func TestADeletedLogIsReportedHoweverYoungTheStoreIs(t *testing.T) {
+	for checkpoints := range 3 {
+		b := newBench(t)
+		b.dir = t.TempDir()
+		b.reopenWithSecrets() // A new store, with the options of a host.
+		for range checkpoints {
+			b.checkpoint()
+		}
+		b.Put("t", []byte("k"), []byte("synced"))
+		b.mustSync()
+		if err := os.Remove(filepath.Join(b.dir, "store.wal")); err != nil {
+			t.Fatal(err)
+		}
+		if b.reopenWithSecrets(); b.loss() == "" {
+			t.Errorf("after %d checkpoints, %v are left and no loss is reported", checkpoints, b.rows("t", ""))
+		}
+	}
+}
+
 var damageStep = flag.Int("damage.step", 13, "flip a bit in every so many of store.db's bytes")
 
 func TestNoFlippedBitInTheDatabaseHidesARowSilently(t *testing.T) {
