@@ -125,9 +125,17 @@ func (a *authority) unopposed(number uint64) bool {
 	}
 	if leader == a.env.Self {
 		// Once it has asked it must wait for the answers, since the others take its claim for a promise to listen.
-		return a.lastYielded(number) <= since && a.rota.askedIn != number
+		return a.lastYielded(number) <= since && !a.sawRival(since, number) && a.rota.askedIn != number
 	}
 	return a.answered(leader, number)
+}
+
+// sawRival reports whether another host has opened a round between two slots. If that has a tally, its opener asks nobody.
+func (a *authority) sawRival(after, before uint64) bool {
+	rival := func(v *tally.Value) bool { return v.Motion.Opener() != a.env.Self && a.hasTurns(v.Motion.Opener()) }
+	return slices.ContainsFunc(a.live(), func(sl *slot) bool {
+		return after < sl.Slot.Number && sl.Slot.Number < before && slices.ContainsFunc(sl.seen, rival)
+	})
 }
 
 // lastTallied returns the newest round that is saved or has a tally, or nil.

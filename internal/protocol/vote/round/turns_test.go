@@ -194,6 +194,35 @@ func TestContestForASlotDoesNotCarryOverToTheNext(t *testing.T) {
 	}
 }
 
+func TestHostThatHasSeenARivalsRoundAsksBeforeItOpensTheNextSlot(t *testing.T) {
+	body := sim.Layout(complete(7))
+	body.Authorities[0].Openers, body.Authorities[0].Proposers, body.Authorities[0].Deadline = []manifest.HostID{0, 1, 2}, nil, 2*period
+	w := worldOf(t, sim.Options{Body: body})
+	w.want(round.Saved, w.propose(0), period/2)
+	for w.nextSlot(); w.slot()%3 != 0; {
+		w.nextSlot()
+	}
+	// Host 0 misses a claim, so the voters follow host 1, whose round is not yet saved when the next slot begins.
+	deliver := w.Hosts[0].Node.Env.Ports[core.PortClaim]
+	w.Hosts[0].Node.Env.Ports[core.PortClaim] = func(core.Packet) {}
+	w.swallow(round.CallCommit)
+	_, _ = w.try(1, question("standby"))
+	w.nextSlot()
+	if _, err := w.try(0, question("acting")); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := w.try(1, question("standby")); err != nil {
+		t.Fatal(err)
+	}
+	w.Hosts[0].Node.Env.Ports[core.PortClaim] = deliver
+	w.nextSlot()
+	_, winner := w.try(1, question("later"))
+	_, loser := w.try(0, question("next"))
+	if winner != nil || loser == nil {
+		t.Errorf("the host whose round has a tally got %v, and the other %v", winner, loser)
+	}
+}
+
 func TestActingHostGoesOnAfterAStandbysRoundFindsNoQuorum(t *testing.T) {
 	w := worldWithOpeners(t, 0, 1, 2)
 	w.want(round.Saved, w.propose(0), period/2)

@@ -6,8 +6,8 @@
 //  3. A slot goes to its first claimant, counted from the owner.
 //  4. An unclaimed slot goes to the acting host, which opened the newest round, or saved last if that round found no quorum.
 //  5. A host that hears a better claim floods an answer: it yields the slot.
-//  6. The opener of the last tally opens at once, unless it has yielded since. Another host opens once that one has yielded,
-//     or all have if a round found no quorum. Without an answer it first listens for a rival, since claims are lost in a partition.
+//  6. The opener of the last tally opens at once, unless it has since yielded or seen another's round. Another host opens once that one
+//     has yielded, or all have if a round found no quorum. Without an answer it first listens for a rival, since claims are lost in a partition.
 //  7. A host that opens gives back the rest of its claim, but for the slot that it owns.
 //
 // A voter applies only rule 3, to the claims that it heard in time, and never waits for a host that might still come.
