@@ -26,6 +26,13 @@ type Packet struct {
 	Raw, Source []byte
 }
 
+// Inlet is a stated origin, and the neighbour by which its packet came. Relays that
+// forge an origin spend nothing of the allowance that it has behind another neighbour.
+type Inlet struct{ Origin, Neighbour HostID }
+
+// Inlet returns the way by which the packet came.
+func (p Packet) Inlet() Inlet { return Inlet{p.Origin, p.Path[max(0, len(p.Path)-2)]} }
+
 // Net carries packets across the mesh, at most once and with no promise of
 // arrival. It copies payloads. Its
 // methods return false, having sent nothing, if the link is down or the queue full.

@@ -21,3 +21,11 @@ func PerKey[V any](env *Env) map[HostID]V {
 	env.OnNewKey(func(host HostID) { delete(table, host) })
 	return table
 }
+
+// Entry returns a table's entry for a key, which it adds as a zero value if there is none.
+func Entry[K comparable, V any](table map[K]*V, key K) *V {
+	if table[key] == nil {
+		table[key] = new(V)
+	}
+	return table[key]
+}

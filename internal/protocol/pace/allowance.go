@@ -24,3 +24,19 @@ func (a *Allowance) Take(now, gap time.Duration, burst int) bool {
 func (a Allowance) Wait(now, gap time.Duration, burst int) time.Duration {
 	return max(0, a.Debt(now)-gap*time.Duration(burst-1))
 }
+
+// Allowances holds a bucket for each key. Its owner bounds the keys.
+type Allowances[K comparable] map[K]Allowance
+
+// Spend is Allowance.Spend for one key.
+func (all Allowances[K]) Spend(key K, now, cost time.Duration) {
+	all[key] = Allowance(now + all[key].Debt(now) + cost)
+}
+
+// Take is Allowance.Take for one key.
+func (all Allowances[K]) Take(key K, now, gap time.Duration, burst int) bool {
+	a := all[key]
+	taken := a.Take(now, gap, burst)
+	all[key] = a
+	return taken
+}

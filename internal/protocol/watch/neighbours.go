@@ -35,12 +35,7 @@ type neighbour struct {
 // behind returns by how much, at the least, this host's clock is behind the neighbour's. It is negative if it is ahead.
 func (n *neighbour) behind() time.Duration { return max(-n.lead, 0) - max(-n.theirLead, 0) }
 
-func (w *Watch) neighbour(host core.HostID) *neighbour {
-	if w.neighbours[host] == nil {
-		w.neighbours[host] = &neighbour{}
-	}
-	return w.neighbours[host]
-}
+func (w *Watch) neighbour(host core.HostID) *neighbour { return core.Entry(w.neighbours, host) }
 
 func (w *Watch) linkUp(host core.HostID) {
 	*w.neighbour(host) = neighbour{met: true}

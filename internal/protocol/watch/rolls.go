@@ -60,12 +60,7 @@ type runs struct {
 	rows int
 }
 
-func (l *Ledger) runsOf(opener core.HostID) *runs {
-	if l.runs[opener] == nil {
-		l.runs[opener] = &runs{}
-	}
-	return l.runs[opener]
-}
+func (l *Ledger) runsOf(opener core.HostID) *runs { return core.Entry(l.runs, opener) }
 
 func (rs *runs) take(run *Run) {
 	at, found := slices.BinarySearchFunc(rs.recent, run.From, func(r *Run, from uint64) int { return cmp.Compare(r.From, from) })

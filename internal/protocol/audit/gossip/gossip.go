@@ -110,10 +110,7 @@ func (g *Gossip) connected(yield func(core.HostID, *peer) bool) {
 
 // Spread passes an item that is new, or has changed, to all neighbours.
 func (g *Gossip) Spread(key Key) {
-	if g.spreads[key] == nil {
-		g.spreads[key] = &spread{}
-	}
-	s := g.spreads[key]
+	s := core.Entry(g.spreads, key)
 	wait := s.allowance.Debt(g.env.Now()) - spreadBurst
 	switch {
 	case s.waiting:

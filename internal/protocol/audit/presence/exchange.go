@@ -183,10 +183,7 @@ func (x *exchange) readNews(from core.HostID, r *wire.Reader) {
 
 // afford spends one of a neighbour's checks. When they run out, it is asked again later.
 func (x *exchange) afford(host core.HostID) bool {
-	if x.peers[host] == nil {
-		x.peers[host] = &peer{}
-	}
-	n := x.peers[host]
+	n := core.Entry(x.peers, host)
 	if n.checks.Take(x.env.Now(), checkGap, 2*len(x.env.Manifest().Hosts)) {
 		return true
 	}

@@ -72,12 +72,7 @@ func New(env *core.Env) *Presence {
 }
 
 // entry returns what is known of a host of the manifest.
-func (p *Presence) entry(host core.HostID) *entry {
-	if p.hosts[host] == nil {
-		p.hosts[host] = &entry{}
-	}
-	return p.hosts[host]
-}
+func (p *Presence) entry(host core.HostID) *entry { return core.Entry(p.hosts, host) }
 
 // current reports whether a statement claims its host's present key.
 func (p *Presence) current(s *core.Statement) bool {

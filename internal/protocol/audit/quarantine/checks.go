@@ -54,10 +54,7 @@ func (x *exchange) report(p core.Proof) {
 
 // reportFrom queues a proof that a host anywhere in the mesh has sent without a vouch.
 func (x *exchange) reportFrom(host core.HostID, p core.Proof) {
-	if x.reporters[host] == nil {
-		x.reporters[host] = &lane{}
-	}
-	l := x.reporters[host]
+	l := core.Entry(x.reporters, host)
 	if len(l.waiting) == 0 && !l.busy {
 		p.Evidence = bytes.Clone(p.Evidence)
 		x.enqueue(l, Offer{Proof: p})

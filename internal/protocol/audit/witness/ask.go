@@ -47,10 +47,7 @@ func (w *Witness) challenge(path core.Path, c Challenge, shown func(*Span)) {
 		return
 	}
 	host := path[len(path)-1]
-	if w.refusals[host] == nil {
-		w.refusals[host] = &refusal{}
-	}
-	state := w.refusals[host]
+	state := core.Entry(w.refusals, host)
 	question := func(id uint64) []byte {
 		c.ID = id
 		if c.Brief {

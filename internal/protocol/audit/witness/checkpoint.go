@@ -39,7 +39,6 @@ func (w *Witness) sendCheckpoint(n *neighbour, span *Span) {
 	if len(witnesses) == 0 {
 		return
 	}
-	w.cost.Checkpoints++
 	witness := witnesses[span.Header.Height/checkpointEvery%uint64(len(witnesses))]
 	if witness == w.env.Self {
 		w.checkpoint(core.Path{witness}, *span)
@@ -64,11 +63,7 @@ func (w *Witness) shownCheckpoint(packet core.Packet, span Span) {
 // one of each also commits the host to the blocks before it, so they are sampled.
 func (w *Witness) checkpoint(toSender core.Path, span Span) {
 	ward, number := span.Header.Host, span.Header.Height/checkpointEvery
-	held := w.wards[ward]
-	if held == nil {
-		held = &window{}
-		w.wards[ward] = held
-	}
+	held := core.Entry(w.wards, ward)
 	for i := range *held {
 		if other := &(*held)[i]; other.Header.Incarnation == span.Header.Incarnation && other.Header.Height/checkpointEvery == number {
 			w.report(forkBetween(other, &span), ward)

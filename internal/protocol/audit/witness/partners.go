@@ -137,7 +137,6 @@ func (n *neighbour) partner(host core.HostID) *partner {
 
 func (w *Witness) showHeads(n *neighbour, p *partner, path core.Path) {
 	p.behind, p.sentAt = false, w.env.Now()
-	w.cost.Heads++
 	w.send(path, w.heads(n))
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/request"
 )
 
@@ -29,8 +30,7 @@ type server struct {
 
 type asker struct {
 	serving int
-	// paidUntil is when the bytes sent to it will have been earned.
-	paidUntil time.Duration
+	bytes   pace.Allowance
 	// servedUpTo is the highest block that it has asked for in full.
 	servedUpTo uint64
 }
@@ -42,12 +42,7 @@ type fetch struct {
 	size int
 }
 
-func (w *Witness) asker(host core.HostID) *asker {
-	if w.askers[host] == nil {
-		w.askers[host] = &asker{}
-	}
-	return w.askers[host]
-}
+func (w *Witness) asker(host core.HostID) *asker { return core.Entry(w.askers, host) }
 
 // challengedInFull gives each possible witness each block once at most, so that a replayed challenge costs nothing.
 func (w *Witness) challengedInFull(packet core.Packet) {
@@ -76,7 +71,7 @@ func (w *Witness) challengedInFull(packet core.Packet) {
 // record, or nothing if that is not kept. The answer adds no signature, so damage cannot convict.
 func (w *Witness) challenged(back core.Path, c Challenge) {
 	from := w.asker(back[len(back)-1])
-	if from.serving >= maxAsked || from.paidUntil > w.env.Now()+time.Second {
+	if from.serving >= maxAsked || from.bytes.Debt(w.env.Now()) > time.Second {
 		return
 	}
 	if c.Incarnation != w.env.Incarnation {
@@ -87,7 +82,7 @@ func (w *Witness) challenged(back core.Path, c Challenge) {
 	var read int
 	w.work(func() { answer, read = readRecords(w.Log, &c) }, func() {
 		from.serving--
-		from.paidUntil = max(from.paidUntil, w.env.Now()) + time.Duration(read)*byteTime
+		from.bytes.Spend(w.env.Now(), time.Duration(read)*byteTime)
 		w.answer(back, c.ID, answer)
 	})
 }

@@ -38,16 +38,12 @@ type Log interface {
 	Page(from block.LogPosition, size int) (block.Page, error)
 }
 
-// source is a stated origin and the neighbour that its packet came by. Relays that forge
-// an origin spend nothing of the share that it has behind another neighbour.
-type source struct{ origin, neighbour core.HostID }
-
 // Cost is what audits have cost this host since it started, apart from carrying their packets.
 type Cost struct {
 	// CPU is the time spent in this package, by Stopwatch.
 	CPU time.Duration
-	// Heads and Checkpoints count those sent, Floods the searches for a neighbour's other neighbour.
-	Heads, Checkpoints, Floods uint64
+	// Floods counts the searches for a neighbour's other neighbour.
+	Floods uint64
 	// Briefs and Replays count the blocks checked in brief and in full, Unanswered the challenges that timed out.
 	Briefs, Replays, Unanswered uint64
 }
@@ -61,7 +57,7 @@ type Witness struct {
 
 	env     *core.Env
 	cost    Cost
-	origins map[source]pace.Allowance
+	origins pace.Allowances[core.Inlet]
 	// own holds this host's latest headers, by height. Replays read it beside the loop.
 	own [ownHeaders]atomic.Pointer[block.Header]
 
@@ -84,7 +80,7 @@ type Witness struct {
 func New(env *core.Env, r *relay.Relay) *Witness {
 	w := &Witness{
 		Log: &memoryLog{}, Stopwatch: stoppedWatch, env: env,
-		origins: map[source]pace.Allowance{}, drawn: map[core.HostID][]core.HostID{},
+		origins: pace.Allowances[core.Inlet]{}, drawn: map[core.HostID][]core.HostID{},
 		neighbours: core.PerKey[*neighbour](env), wards: core.PerKey[*window](env),
 		requests: request.NewMatcher(env, maxAnswer), refusals: core.PerKey[*refusal](env), server: server{askers: core.PerKey[*asker](env)},
 	}
@@ -121,7 +117,8 @@ func (w *Witness) receive(packet core.Packet) {
 		w.requests.Receive(packet) // It needs an ID that we chose, so it needs no allowance.
 		return
 	}
-	if packet.Flooded && kind != PacketHead || !w.admit(packet) {
+	admitted := (!packet.Flooded || kind == PacketHead) && w.origins.Take(packet.Inlet(), w.env.Now(), packetGap, packetBurst)
+	if !admitted {
 		return
 	}
 	defer w.charge(w.Stopwatch())
@@ -147,16 +144,6 @@ func (w *Witness) receive(packet core.Packet) {
 		id, from := r.Fixed64(), r.Fixed64()
 		w.fetched(fetch{packet.Path.Reversed(), id, block.LogPosition(from), pageFor(min(fetchSize, len(packet.Payload)))})
 	}
-}
-
-func lastHop(path core.Path) core.HostID { return path[max(0, len(path)-2)] }
-
-func (w *Witness) admit(packet core.Packet) bool {
-	from := source{packet.Origin, lastHop(packet.Path)}
-	allowance := w.origins[from]
-	admitted := allowance.Take(w.env.Now(), packetGap, packetBurst)
-	w.origins[from] = allowance
-	return admitted
 }
 
 func stoppedWatch() func() time.Duration { return func() time.Duration { return 0 } }

@@ -24,9 +24,8 @@ type certifier struct {
 	canvass *canvass
 	// goal is what the try that is under way asks for.
 	goal claimRequest
-	// timer ends the try that is under way, or else begins the next, at nextAt.
-	timer  core.Timer
-	nextAt time.Duration
+	// alarm ends the try that is under way, or else begins the next.
+	alarm *core.Alarm
 	// waiting holds what waits for the try to end.
 	waiting []func()
 }
@@ -71,15 +70,18 @@ func (l *Log) certifySoon() {
 	}
 }
 
-func (l *Log) certifyIn(wait time.Duration) {
-	c := &l.marks.certifier
-	if c.canvass != nil || (c.timer != nil && c.nextAt <= l.env.Now()+wait) {
+func (l *Log) onCertifierAlarm() {
+	if l.marks.certifier.canvass != nil {
+		l.endCertify()
 		return
 	}
-	if c.timer != nil {
-		c.timer.Stop()
+	l.certify(l.claim(), false)
+}
+
+func (l *Log) certifyIn(wait time.Duration) {
+	if c := &l.marks.certifier; c.canvass == nil {
+		c.alarm.By(l.env.Now() + wait)
 	}
-	c.nextAt, c.timer = l.env.Now()+wait, l.env.After(wait, func() { l.certify(l.claim(), false) })
 }
 
 // claimRequest asks a voter to sign a Claimed mark. With receipt set it is also an archiver's word that it holds all below it.
@@ -109,16 +111,14 @@ func (l *Log) certify(below uint64, receipt bool) {
 // certify a lower one, it calls tryLower instead, unless that is nil.
 func (l *Log) tryMark(below uint64, receipt bool, tryLower func(uint64), done func()) {
 	c := &l.marks.certifier
-	if c.timer != nil {
-		c.timer.Stop()
-	}
+	c.alarm.Stop()
 	c.canvass.stop()
 	a, err := l.newest()
 	if err != nil || l.certified(below) {
 		done()
 		return
 	}
-	c.timer = l.env.After(certifyFor+time.Duration(len(a.Members))*2*backgroundGap, l.endCertify)
+	c.alarm.By(l.env.Now() + certifyFor + time.Duration(len(a.Members))*2*backgroundGap)
 	slot := tally.Slot{Authority: l.id, Term: a.Slot.Term, Number: below}
 	claims := map[core.HostID]uint64{}
 	onClaim := func(member int, r *wire.Reader) { claims[a.Members[member].Host] = r.Uint() }
@@ -141,12 +141,10 @@ func (l *Log) tryMark(below uint64, receipt bool, tryLower func(uint64), done fu
 
 func (l *Log) endCertify() {
 	c := &l.marks.certifier
-	if c.timer != nil {
-		c.timer.Stop()
-	}
+	c.alarm.Stop()
 	c.canvass.stop()
 	waiting := c.waiting
-	*c = certifier{}
+	*c = certifier{alarm: c.alarm}
 	if !l.certified(l.claim()) && l.rounds != nil {
 		l.certifyIn(certifyEvery)
 	}

@@ -58,7 +58,7 @@ type exchange struct {
 	matcher *request.Matcher
 	// peers has at most one entry a host, and forgers one for each host and neighbour.
 	peers   map[core.HostID]*peer
-	forgers map[[2]core.HostID]pace.Allowance
+	forgers pace.Allowances[core.Inlet]
 	total   pace.Allowance
 	// flooded says how the answer that is being handled came.
 	flooded bool
@@ -71,23 +71,17 @@ type peer struct {
 	// served is the peer's share on this host, and asked is this host's share on the peer.
 	served, asked pace.Allowance
 	shunnedUntil  time.Duration
-	// sent numbers this host's requests. Of the peer's, newest is the highest number of its incarnation,
-	// and bit i of seen stands for the one i below that. So a relay cannot spend the peer's share on replays.
-	sent         uint64
-	incarnation  core.Incarnation
-	newest, seen uint64
+	// sent numbers this host's requests, and seen holds the numbers of the peer's incarnation. So a relay cannot spend the peer's share on replays.
+	sent        uint64
+	incarnation core.Incarnation
+	seen        pace.Window
 }
 
 func (x *exchange) init(h *History) {
-	*x = exchange{matcher: request.NewMatcher(h.env, maxAnswer), peers: core.PerKey[*peer](h.env), forgers: map[[2]core.HostID]pace.Allowance{}}
+	*x = exchange{matcher: request.NewMatcher(h.env, maxAnswer), peers: core.PerKey[*peer](h.env), forgers: pace.Allowances[core.Inlet]{}}
 }
 
-func (h *History) peer(host core.HostID) *peer {
-	if h.exchange.peers[host] == nil {
-		h.exchange.peers[host] = &peer{}
-	}
-	return h.exchange.peers[host]
-}
+func (h *History) peer(host core.HostID) *peer { return core.Entry(h.exchange.peers, host) }
 
 // heeds reports whether this host has dealings with another.
 func (h *History) heeds(host core.HostID) bool {
@@ -98,18 +92,10 @@ func (h *History) shun(host core.HostID) { h.peer(host).shunnedUntil = h.env.Now
 
 // fresh notes a request's number, and reports whether it is new.
 func (p *peer) fresh(incarnation core.Incarnation, number uint64) bool {
-	switch order := incarnation.Compare(p.incarnation); {
-	case order < 0:
-		return false
-	case order > 0:
-		p.incarnation, p.newest, p.seen = incarnation, number, 0
-	case number > p.newest:
-		p.newest, p.seen = number, p.seen<<(number-p.newest)
+	if incarnation.Compare(p.incarnation) > 0 {
+		p.incarnation, p.seen = incarnation, pace.Window{}
 	}
-	bit := uint64(1) << (p.newest - number)
-	isNew := bit != 0 && p.seen&bit == 0
-	p.seen |= bit
-	return isNew
+	return incarnation == p.incarnation && p.seen.Add(number)
 }
 
 // query is a request without its envelope.
@@ -172,16 +158,13 @@ func (h *History) onRequest(p core.Packet) {
 // admit charges a request to its signer. One that the signer did not just send is charged to the way by which it came.
 func (h *History) admit(p core.Packet, s *core.Statement, number uint64) bool {
 	x, now, asker := &h.exchange, h.env.Now(), h.peer(s.Host)
-	way := [2]core.HostID{s.Host, p.Path[max(0, len(p.Path)-2)]}
-	forged := x.forgers[way]
 	crowded := x.total.Wait(now, totalGap, 4*requestBurst) > 0 && asker.served.Debt(now) > 0
-	if crowded || asker.served.Wait(now, requestGap, requestBurst) > 0 || forged.Wait(now, requestGap, requestBurst) > 0 {
+	if crowded || asker.served.Wait(now, requestGap, requestBurst) > 0 || x.forgers[p.Inlet()].Wait(now, requestGap, requestBurst) > 0 {
 		return false
 	}
 	genuine := s.VerifyCurrent(h.env.Chain) == nil && asker.fresh(s.Incarnation, number)
 	if !genuine {
-		forged.Spend(now, requestGap)
-		x.forgers[way] = forged
+		x.forgers.Spend(p.Inlet(), now, requestGap)
 		return false
 	}
 	asker.served.Spend(now, requestGap)

@@ -128,7 +128,7 @@ func (m *marks) held() (held []*Mark) {
 
 func (l *Log) loadMarks() {
 	m := &l.marks
-	m.receipts = map[core.HostID]uint64{}
+	m.receipts, m.certifier.alarm = map[core.HostID]uint64{}, core.NewAlarm(l.env, l.onCertifierAlarm)
 	floor, hasFloor := l.getNumber(stateTable, l.key(rowFloor))
 	terms, err := tally.Decode(l.env.Disk.Get(stateTable, l.key(rowMarkTerms)), func(r *wire.Reader) [2]uint64 { return [...]uint64{r.Uint(), r.Uint()} })
 	m.taken, m.hearsay.term = rank{terms[0], floor}, terms[1]

@@ -31,7 +31,7 @@ type authority struct {
 	// dropped holds the slots that have left memory. Should the store lose one, this host counts as restarted there.
 	dropped history.Spans
 	offers  map[keys.Hash]bool
-	orphans map[core.HostID]pacing.Allowance
+	orphans pacing.Allowances[core.HostID]
 	holdUps map[holder]holdUp
 
 	terms     *terms
@@ -47,7 +47,7 @@ type authority struct {
 }
 
 func newAuthority(s *Service, id manifest.AuthorityID) *authority {
-	a := &authority{Service: s, id: id, slots: map[uint64]*slot{}, offers: map[keys.Hash]bool{}, orphans: map[core.HostID]pacing.Allowance{}}
+	a := &authority{Service: s, id: id, slots: map[uint64]*slot{}, offers: map[keys.Hash]bool{}, orphans: pacing.Allowances[core.HostID]{}}
 	a.history, a.holdUps = s.Log(id), map[holder]holdUp{}
 	a.rota.claims, a.rota.timely, a.omissions.byOpener = standby.Claims{}, standby.Claims{}, map[core.HostID]int{}
 	a.terms, a.lease = s.termsOf(id), s.leaseOf(id)
@@ -188,10 +188,7 @@ func (a *authority) takesUp(from core.HostID, m *tally.Motion, electorate tally.
 	if !concerned || a.env.Standing.Quarantined(from) {
 		return false
 	}
-	allowance := a.orphans[from]
-	taken := allowance.Take(a.env.Now(), orphanGap, maxLive)
-	a.orphans[from] = allowance
-	return taken
+	return a.orphans.Take(from, a.env.Now(), orphanGap, maxLive)
 }
 
 // predatesNetwork reports whether a slot ended long before the authority's first manifest, which this host's clock has passed.

@@ -13,10 +13,6 @@ const PurposeNotice keys.Purpose = "round notice"
 // An honest host sends a closer at most maxClosing notices of each authority in a turn.
 const noticeGap, noticeBurst = 10 * time.Millisecond, 400
 
-// inlet is a claimed origin, and the neighbour through which its packet came. Relays
-// that collude can spend an origin's allowance, but only behind that neighbour.
-type inlet struct{ origin, neighbour core.HostID }
-
 // Notice returns the packet that takes a call to one host.
 func Notice(env *core.Env, c *Call) []byte {
 	notice := env.Sign(PurposeNotice, c.Encode())
@@ -32,12 +28,9 @@ func (s *Service) notify(to core.HostID, c *Call) (path core.Path) {
 }
 
 func (s *Service) onNotice(p core.Packet) {
-	from := inlet{p.Origin, p.Path[max(0, len(p.Path)-2)]}
-	allowance := s.inlets[from]
-	if !allowance.Take(s.env.Now(), noticeGap, noticeBurst) {
+	if !s.inlets.Take(p.Inlet(), s.env.Now(), noticeGap, noticeBurst) {
 		return
 	}
-	s.inlets[from] = allowance
 	notice, err := core.DecodeStatement(p.Payload, PurposeNotice)
 	if err != nil || notice.Host != p.Origin || s.env.Standing.Quarantined(p.Origin) {
 		return

@@ -11,7 +11,7 @@ import (
 // forgetKey drops what this host remembers of one that has a new key. It may be an intruder's doing.
 func (s *Service) forgetKey(host core.HostID) {
 	delete(s.budgets, host)
-	maps.DeleteFunc(s.inlets, func(from inlet, _ pacing.Allowance) bool { return from.origin == host })
+	maps.DeleteFunc(s.inlets, func(from core.Inlet, _ pacing.Allowance) bool { return from.Origin == host })
 	s.each(func(a *authority) {
 		delete(a.rota.claims, host)
 		delete(a.rota.timely, host)

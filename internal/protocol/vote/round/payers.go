@@ -64,9 +64,7 @@ func (s *Service) shunned(host core.HostID) bool {
 }
 
 func (s *Service) spend(host core.HostID, cost time.Duration) {
-	budget := s.budgets[host]
-	budget.Spend(s.env.Now(), cost)
-	s.budgets[host] = budget
+	s.budgets.Spend(host, s.env.Now(), cost)
 }
 
 // checkFor checks so many sums at the cost of the host that sent them.

@@ -40,15 +40,15 @@ type Service struct {
 	known       map[manifest.AuthorityID]*terms
 	leases      map[manifest.AuthorityID]*lease
 	// budgets and inlets have an entry for each host of the manifest at most, and for each of those and each neighbour.
-	budgets map[core.HostID]pacing.Allowance
-	inlets  map[inlet]pacing.Allowance
+	budgets pacing.Allowances[core.HostID]
+	inlets  pacing.Allowances[core.Inlet]
 }
 
 // New returns the service of env's host.
 func New(env *core.Env, gatherer *gather.Gatherer) *Service {
 	s := &Service{
 		env: env, gatherer: gatherer, spoilers: map[tally.Slot]wire.Bits{}, authorities: map[manifest.AuthorityID]*authority{},
-		known: map[manifest.AuthorityID]*terms{}, budgets: map[core.HostID]pacing.Allowance{}, inlets: map[inlet]pacing.Allowance{},
+		known: map[manifest.AuthorityID]*terms{}, budgets: pacing.Allowances[core.HostID]{}, inlets: pacing.Allowances[core.Inlet]{},
 		leases: map[manifest.AuthorityID]*lease{}, learner: learner{waiting: map[core.HostID]int{}},
 	}
 	s.History = history.New(env, s.leased, judgedTerms{s})
