@@ -23,7 +23,7 @@ type archiver struct {
 
 // archivedHere returns the slot below which this host, as an archiver, holds every outcome that no mark covered when it got there.
 func (l *Log) archivedHere() uint64 {
-	below, _ := l.getNumber(stateTable, l.key(rowArchived))
+	below, _ := l.state(rowArchived)
 	return below
 }
 
@@ -49,7 +49,7 @@ func (l *Log) archive() {
 	if from < l.floor() { // Two other archivers have got ahead of this one, or its disk is new.
 		l.refill(from)
 		from = l.floor()
-		l.putNumber(stateTable, l.key(rowArchived), from)
+		l.setState(rowArchived, from)
 	}
 	l.resumeRefill()
 	later := func() { l.env.After(l.step(followEvery), l.archive) }
@@ -75,7 +75,7 @@ func (l *Log) findStart(later func()) {
 			later()
 			return
 		}
-		l.putNumber(stateTable, l.key(rowArchived), own)
+		l.setState(rowArchived, own)
 		l.archive()
 	})
 	if err != nil {
@@ -94,7 +94,7 @@ func (l *Log) settle(span Span, later func()) {
 			}
 			below++
 		}
-		l.putNumber(stateTable, l.key(rowArchived), below)
+		l.setState(rowArchived, below)
 		if below == span.From+MaxSpan {
 			l.env.After(max(batchPause, time.Duration(len(l.env.Manifest().Authorities))*requestGap), l.archive)
 			return

@@ -93,14 +93,12 @@ func (l *Log) row(slot uint64) []byte {
 
 // LastDecided returns the highest slot below the given one that has an outcome on this host, or 0.
 func (l *Log) LastDecided(below uint64) uint64 {
-	key, _ := l.env.Disk.Last(outcomeTable, l.key(below))
-	last, _ := l.numberOf(key)
+	last, _, _ := l.env.LastRow(outcomeTable, l.id, below)
 	if last+1 == below {
 		return last
 	}
 	for end := below/blockSlots + 1; end > last/blockSlots; {
-		key, block := l.env.Disk.Last(blockTable, l.key(end))
-		number, ok := l.numberOf(key)
+		number, block, ok := l.env.LastRow(blockTable, l.id, end)
 		if !ok {
 			break
 		}
@@ -118,22 +116,20 @@ func (l *Log) LastDecided(below uint64) uint64 {
 
 // decided returns the lowest slots of a span that have an outcome on this host, up to limit.
 func (l *Log) decided(span Span, limit int) (slots []uint64) {
-	l.env.Disk.Scan(outcomeTable, l.key(span.From), func(key, value []byte) bool {
-		slot, ok := l.numberOf(key)
-		if ok && slot < span.Below && value != nil { // A damaged row has a key and no value.
+	l.env.ScanRows(outcomeTable, l.id, span.From, func(slot uint64, value []byte) bool {
+		if slot < span.Below && value != nil { // A damaged row has a key and no value.
 			slots = append(slots, slot)
 		}
-		return ok && slot < span.Below && len(slots) < limit
+		return slot < span.Below && len(slots) < limit
 	})
 	single := len(slots)
-	l.env.Disk.Scan(blockTable, l.key(span.From/blockSlots), func(key, block []byte) bool {
-		number, ok := l.numberOf(key)
-		for left := slotsIn(block); ok && left != 0; left &= left - 1 {
+	l.env.ScanRows(blockTable, l.id, span.From/blockSlots, func(number uint64, block []byte) bool {
+		for left := slotsIn(block); left != 0; left &= left - 1 {
 			if slot := number*blockSlots + uint64(bits.TrailingZeros64(left)); span.From <= slot && slot < span.Below {
 				slots = append(slots, slot)
 			}
 		}
-		return ok && blockOf(number).Below < span.Below && len(slots)-single < limit
+		return blockOf(number).Below < span.Below && len(slots)-single < limit
 	})
 	slices.Sort(slots)
 	slots = slices.Compact(slots)
@@ -174,7 +170,7 @@ func (l *Log) packSoon(number uint64) {
 	p := &l.packer
 	if number < p.next {
 		p.next = number
-		l.putNumber(stateTable, l.key(rowPacked), number)
+		l.setState(rowPacked, number)
 	}
 	if !p.running {
 		p.running = true
@@ -192,7 +188,7 @@ func (l *Log) packNext() {
 	}
 	l.pack(first[0] / blockSlots)
 	p.next = first[0]/blockSlots + 1
-	l.putNumber(stateTable, l.key(rowPacked), p.next)
+	l.setState(rowPacked, p.next)
 	l.env.After(batchPause, l.packNext)
 }
 

@@ -60,7 +60,7 @@ func (l *Log) startCopier() {
 		l.awaited++
 	}
 	from := max(l.LastUsed(l.present()+1), overlap) - overlap
-	if stored, ok := l.getNumber(stateTable, l.key(rowGap)); ok {
+	if stored, ok := l.state(rowGap); ok {
 		from = min(from, stored)
 	}
 	if open := l.openSlots(Span{0, from}); len(open) > 0 { // An old disk may lack their locks.
@@ -97,7 +97,7 @@ func (l *Log) nextPass(pause time.Duration) {
 		l.env.Disk.Delete(stateTable, l.key(rowGap))
 		return
 	}
-	l.putNumber(stateTable, l.key(rowGap), c.missing[0].From)
+	l.setState(rowGap, c.missing[0].From)
 	if c.pass == nil {
 		c.pass = &pass{Span: c.missing[len(c.missing)-1]}
 		c.pass.timer = l.env.After(pause, l.compare)

@@ -136,7 +136,7 @@ func (h *History) Log(id manifest.AuthorityID) *Log {
 		l := &Log{History: h, id: id}
 		l.loadMarks()
 		l.loadPledges()
-		l.packer.next, _ = l.getNumber(stateTable, l.key(rowPacked))
+		l.packer.next, _ = l.state(rowPacked)
 		h.logs[id] = l
 	}
 	return h.logs[id]

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // A saved round's motion id is remembered for RememberIDs even if the round is pruned sooner, but for no more than rememberSlots.
@@ -12,7 +13,7 @@ const (
 	rememberSlots = 43_200
 )
 
-func (l *Log) idKey(id string) []byte { return append(l.prefix(), id...) }
+func (l *Log) idKey(id string) []byte { return append(core.RowPrefix(l.id), id...) }
 
 // rememberedFrom returns the oldest slot whose motion id must be remembered.
 func (l *Log) rememberedFrom() uint64 {
@@ -22,7 +23,7 @@ func (l *Log) rememberedFrom() uint64 {
 // Index notes which slot carries the id of a motion that has no outcome yet.
 func (l *Log) Index(m *tally.Motion) {
 	if _, taken := l.RoundOf(m.ID); !taken {
-		l.putNumber(idTable, l.idKey(m.ID), m.Slot.Number)
+		l.env.PutNumber(idTable, l.idKey(m.ID), m.Slot.Number)
 	}
 }
 
@@ -31,14 +32,14 @@ func (l *Log) indexRecord(record *tally.Record) {
 	switch id, slot := record.Motion.ID, record.Slot.Number; {
 	case l.rounds == nil:
 	case record.Saved():
-		l.putNumber(idTable, l.idKey(id), slot)
+		l.env.PutNumber(idTable, l.idKey(id), slot)
 	default:
 		l.unindex(id, slot)
 	}
 }
 
 func (l *Log) unindex(id string, slot uint64) {
-	if indexed, _ := l.getNumber(idTable, l.idKey(id)); indexed == slot {
+	if indexed, _ := l.env.GetNumber(idTable, l.idKey(id)); indexed == slot {
 		l.env.Disk.Delete(idTable, l.idKey(id))
 	}
 }
@@ -46,7 +47,7 @@ func (l *Log) unindex(id string, slot uint64) {
 // RoundOf returns the round of a motion id, unless it has none or that has failed.
 // If the round was saved and has been pruned, the result is Archived and has no motion.
 func (l *Log) RoundOf(id string) (Result, bool) {
-	slot, indexed := l.getNumber(idTable, l.idKey(id))
+	slot, indexed := l.env.GetNumber(idTable, l.idKey(id))
 	if !indexed {
 		return Result{}, false
 	}
@@ -89,7 +90,7 @@ func (l *Log) forgetIDs() (more bool) {
 // indexOld indexes, a batch at a time, the recent rounds that were stored with no index: by
 // an archiver before it followed the authority, or by a release in which only openers kept one.
 func (l *Log) indexOld() {
-	below, begun := l.getNumber(stateTable, l.key(rowIndexed))
+	below, begun := l.state(rowIndexed)
 	if !begun {
 		below = endOfTime
 	}
@@ -104,6 +105,6 @@ func (l *Log) indexOld() {
 			l.Index(record.Motion)
 		}
 	}
-	l.putNumber(stateTable, l.key(rowIndexed), below)
+	l.setState(rowIndexed, below)
 	l.env.After(batchPause, l.indexOld)
 }

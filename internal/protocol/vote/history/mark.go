@@ -129,7 +129,7 @@ func (m *marks) held() (held []*Mark) {
 func (l *Log) loadMarks() {
 	m := &l.marks
 	m.receipts, m.certifier.alarm = map[core.HostID]uint64{}, core.NewAlarm(l.env, l.onCertifierAlarm)
-	floor, hasFloor := l.getNumber(stateTable, l.key(rowFloor))
+	floor, hasFloor := l.state(rowFloor)
 	terms, err := tally.Decode(l.env.Disk.Get(stateTable, l.key(rowMarkTerms)), func(r *wire.Reader) [2]uint64 { return [...]uint64{r.Uint(), r.Uint()} })
 	m.taken, m.hearsay.term = rank{terms[0], floor}, terms[1]
 	r := wire.NewReader(l.env.Disk.Get(stateTable, l.key(rowMarks)))
@@ -164,7 +164,7 @@ func (l *Log) storeMarks() {
 	terms.Uint(m.hearsay.term)
 	l.env.Disk.Put(stateTable, l.key(rowMarks), w)
 	l.env.Disk.Put(stateTable, l.key(rowMarkTerms), terms)
-	l.putNumber(stateTable, l.key(rowFloor), m.taken.below)
+	l.setState(rowFloor, m.taken.below)
 }
 
 // reach returns how far a mark counts under the present manifest. That of an ended term stops where the

@@ -44,7 +44,7 @@ func (l *Log) onIDs(r *wire.Reader, answer func([]byte)) {
 // copyIDs fetches the ids of the rounds, from a slot on, that were pruned before this host could copy them and are too young to be
 // forgotten. There are none unless rounds are kept for less than a day. No record is left to prove an id, so it takes over a third's word.
 func (l *Log) copyIDs(from uint64) {
-	if stored, ok := l.getNumber(stateTable, l.key(rowIDGap)); ok {
+	if stored, ok := l.state(rowIDGap); ok {
 		from = min(from, stored)
 	}
 	l.copyIDsFrom(from)
@@ -59,7 +59,7 @@ func (l *Log) copyIDsFrom(from uint64) {
 		l.ids = nil
 		return
 	}
-	l.putNumber(stateTable, l.key(rowIDGap), span.From)
+	l.setState(rowIDGap, span.From)
 	page := &idPage{Log: l, span: span, electorates: []tally.Agreement{a}, reached: span.Below, vouchers: map[usedID]wire.Bits{}}
 	if terms := l.terms(); len(terms) > 1 { // A new electorate may share no host with the last.
 		if last, err := l.term(terms[len(terms)-2]); err == nil {
@@ -138,7 +138,7 @@ func (p *idPage) finish() {
 		})
 		if first, taken := p.RoundOf(used.id); vouched && used.id != "" && (!taken || first.Slot != used.slot) {
 			p.env.Disk.Put(prunedIDTable, p.key(used.slot), []byte(used.id))
-			p.putNumber(idTable, p.idKey(used.id), used.slot)
+			p.env.PutNumber(idTable, p.idKey(used.id), used.slot)
 		}
 	}
 	p.copyIDsFrom(p.reached)

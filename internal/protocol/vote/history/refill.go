@@ -67,10 +67,10 @@ func (h *History) readFormer() {
 
 // refill notes that this archiver may lack pruned outcomes from a slot on, and begins anew to copy them from every keeper.
 func (l *Log) refill(from uint64) {
-	if stored, ok := l.getNumber(stateTable, l.key(rowRefill)); ok {
+	if stored, ok := l.state(rowRefill); ok {
 		from = min(from, stored)
 	}
-	l.putNumber(stateTable, l.key(rowRefill), from)
+	l.setState(rowRefill, from)
 	l.archiver.refills = nil
 	l.resumeRefill()
 }
@@ -79,7 +79,7 @@ func (l *Log) refilling() bool { return l.env.Disk.Get(stateTable, l.key(rowRefi
 
 // resumeRefill takes up the keepers that are new, and ends the refill once each has shown all that it holds.
 func (l *Log) resumeRefill() {
-	from, begun := l.getNumber(stateTable, l.key(rowRefill))
+	from, begun := l.state(rowRefill)
 	if !begun {
 		return
 	}

@@ -2,7 +2,6 @@ package history
 
 import (
 	"bytes"
-	"encoding/binary"
 	"math"
 	"time"
 
@@ -43,24 +42,12 @@ const (
 // endOfTime is above every slot.
 const endOfTime = math.MaxUint64
 
-func (l *Log) prefix() []byte {
-	return binary.BigEndian.AppendUint32(make([]byte, 0, 12), uint32(l.id))
-}
-
-func (l *Log) key(number uint64) []byte { return binary.BigEndian.AppendUint64(l.prefix(), number) }
-
-func (l *Log) numberOf(key []byte) (uint64, bool) {
-	if len(key) != 12 || !bytes.HasPrefix(key, l.prefix()) {
-		return 0, false
-	}
-	return binary.BigEndian.Uint64(key[4:]), true
-}
+func (l *Log) key(number uint64) []byte { return core.RowKey(l.id, number) }
 
 // numbers returns the lowest numbers of a span that a table has, up to limit.
 func (l *Log) numbers(table core.Table, span Span, limit int) (numbers []uint64) {
-	l.env.Disk.Scan(table, l.key(span.From), func(key, _ []byte) bool {
-		number, ok := l.numberOf(key)
-		if !ok || number >= span.Below || len(numbers) >= limit {
+	l.env.ScanRows(table, l.id, span.From, func(number uint64, _ []byte) bool {
+		if number >= span.Below || len(numbers) >= limit {
 			return false
 		}
 		numbers = append(numbers, number)
@@ -93,13 +80,13 @@ func (l *Log) openSlots(span Span) (slots []uint64) {
 	return slots
 }
 
-func (l *Log) getNumber(table core.Table, key []byte) (uint64, bool) {
-	number, err := tally.Decode(l.env.Disk.Get(table, key), (*wire.Reader).Uint)
-	return number, err == nil
+// state returns the number in one of the authority's rows of stateTable.
+func (l *Log) state(row uint64) (uint64, bool) {
+	return l.env.GetNumber(stateTable, l.key(row))
 }
 
-func (l *Log) putNumber(table core.Table, key []byte, number uint64) {
-	l.env.Disk.Put(table, key, binary.AppendUvarint(nil, number))
+func (l *Log) setState(row, number uint64) {
+	l.env.PutNumber(stateTable, l.key(row), number)
 }
 
 // outcome is an entry of outcomeTable.

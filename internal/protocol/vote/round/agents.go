@@ -39,7 +39,7 @@ func (s *Service) OpenMotions(agent manifest.AgentID) (open []Open) {
 func (s *Service) Shown(id manifest.AuthorityID, number uint64) *tally.Motion {
 	a := s.authorities[id]
 	if a == nil || a.slots[number] == nil {
-		result, _ := s.held(id, number)
+		result, _ := s.Log(id).Held(number)
 		return cmp.Or(result.Rival, result.Motion)
 	}
 	if own := a.slots[number].opening; own != nil {
@@ -137,7 +137,7 @@ func (s *Service) vote(voter Voter, number uint64, choice int, asAmount bool) (v
 }
 
 func (a *authority) voteAfterwards(agent manifest.AgentID, number uint64, choice int) (Verdict, string) {
-	result, held := a.held(a.id, number)
+	result, held := a.history.Held(number)
 	if !held {
 		return Refused, "this host knows of no round in that slot"
 	}

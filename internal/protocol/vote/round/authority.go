@@ -206,10 +206,10 @@ func rivals(v, other *tally.Value) bool {
 // compareValues reports an opener whose signatures in two verified values conflict.
 func (a *authority) compareValues(v, verified *tally.Value) {
 	if v.Motion.Hash != verified.Motion.Hash {
-		a.compare(&v.Motion.Statement, &verified.Motion.Statement)
+		a.env.Presence.Compare(&v.Motion.Statement, &verified.Motion.Statement)
 	}
 	if v.Tally != nil && verified.Tally != nil {
-		a.compare(&v.Tally.Statement, &verified.Tally.Statement)
+		a.env.Presence.Compare(&v.Tally.Statement, &verified.Tally.Statement)
 	}
 }
 
@@ -277,7 +277,7 @@ func (a *authority) decide(record *tally.Record) {
 			record = &explained
 		}
 		sl.drop()
-		a.env.Disk.Delete(pendingTable, numberKey(a.id, number))
+		a.env.Disk.Delete(pendingTable, core.RowKey(a.id, number))
 		a.resume(sl)
 	} else {
 		a.history.Expect(record.Motion)

@@ -37,24 +37,24 @@ func (s signedStarts) Put(w *wire.Writer) {
 
 func (a *authority) loadPromises() {
 	a.promises = termPromises{stops: map[uint64]uint64{}, starts: map[uint64]signedStarts{}}
-	a.scan(stopTable, a.id, 0, func(term uint64, value []byte) bool {
+	a.env.ScanRows(stopTable, a.id, 0, func(term uint64, value []byte) bool {
 		a.promises.stops[term] = wire.NewReader(value).Uint()
 		return true
 	})
-	a.scan(startTable, a.id, 0, func(term uint64, value []byte) bool {
+	a.env.ScanRows(startTable, a.id, 0, func(term uint64, value []byte) bool {
 		r := wire.NewReader(value)
 		a.promises.starts[term] = signedStarts{r.Uint(), r.Uint()}
 		return true
 	})
 	a.promises.knownAtStart = max(a.terms.first(), a.terms.starts.Last().Term)
-	a.promises.signed, _ = a.getNumber(markTable, numberKey(a.id, markSigned))
+	a.promises.signed, _ = a.env.GetNumber(markTable, core.RowKey(a.id, markSigned))
 }
 
 // signedIn notes an endorsement or a commitment. Ballots and view changes decide nothing, so they do not stand in a stop's way.
 func (a *authority) signedIn(slot tally.Slot) {
 	if slot.Number > a.promises.signed {
 		a.promises.signed = slot.Number
-		a.putNumber(markTable, numberKey(a.id, markSigned), slot.Number)
+		a.env.PutNumber(markTable, core.RowKey(a.id, markSigned), slot.Number)
 	}
 }
 
@@ -210,7 +210,7 @@ func (a *authority) onStop(req request, c *Call) {
 func (a *authority) stop(req request, old seat) {
 	if slot := old.Slot; !a.hasStopped(slot) {
 		a.promises.stops[slot.Term] = slot.Number
-		a.putNumber(stopTable, numberKey(a.id, slot.Term), slot.Number)
+		a.env.PutNumber(stopTable, core.RowKey(a.id, slot.Term), slot.Number)
 	}
 	a.replyOnceSynced(req, old, old.StopDigest(a.terms.next(old.Slot.Term)))
 }
@@ -245,7 +245,7 @@ func (a *authority) onStart(req request, c *Call) {
 		}
 		signed = signedStarts{cmp.Or(signed.first, c.Slot.Number), max(signed.highest, c.Slot.Number)}
 		a.promises.starts[c.Slot.Term] = signed
-		a.env.Disk.Put(startTable, numberKey(a.id, c.Slot.Term), tally.Encode(signed))
+		a.env.Disk.Put(startTable, core.RowKey(a.id, c.Slot.Term), tally.Encode(signed))
 	}
 	a.replyOnceSynced(req, own, own.BoundariesDigest(asked))
 }

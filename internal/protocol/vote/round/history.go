@@ -61,7 +61,7 @@ func (o openSlots) Forget(slots history.Span) {
 		if sl := o.a.slots[number]; sl != nil {
 			sl.drop()
 		}
-		o.a.env.Disk.Delete(pendingTable, numberKey(o.a.id, number))
+		o.a.env.Disk.Delete(pendingTable, core.RowKey(o.a.id, number))
 	}
 }
 

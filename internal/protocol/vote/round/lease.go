@@ -38,7 +38,7 @@ type lease struct {
 
 func (s *Service) leaseOf(id manifest.AuthorityID) *lease {
 	if s.leases[id] == nil {
-		key := append([]byte(leaseRow), authorityKey(id)...)
+		key := append([]byte(leaseRow), core.RowPrefix(id)...)
 		row := s.env.Disk.Get(markTable, key)
 		if row == nil {
 			row = s.env.Disk.Get(markTable, []byte(leaseRow))

@@ -102,7 +102,7 @@ func (o *opening) onBallot(member int, reply Reply) {
 	}
 	first := o.byMember[member]
 	if first != nil {
-		o.auth.compare(&first.Statement, &b.Statement)
+		o.env.Presence.Compare(&first.Statement, &b.Statement)
 	}
 	switch {
 	case !o.OwnSeats(b):

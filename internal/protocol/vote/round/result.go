@@ -35,11 +35,6 @@ func (s *Service) pendingResult(p *pending) Result {
 	return r
 }
 
-// held returns what this host's own store says of a slot.
-func (s *Service) held(id manifest.AuthorityID, number uint64) (Result, bool) {
-	return s.Log(id).Held(number)
-}
-
 func (s *Service) knownAuthority(id manifest.AuthorityID) error {
 	if int(id) >= len(s.env.Manifest().Authorities) {
 		return fmt.Errorf("%w: there is no authority %d", tally.ErrInvalid, id)

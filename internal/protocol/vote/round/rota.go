@@ -89,7 +89,7 @@ func (a *authority) outranked(number uint64, opener core.HostID) bool {
 // acting returns the host that needs no claim for a slot: the one that opened the newest round, unless that found no
 // quorum, and then the one that saved last. Failing those, it is the first in good standing.
 func (a *authority) acting(number uint64) core.HostID {
-	newest, _ := a.held(a.id, a.history.LastUsed(a.currentSlot()+1))
+	newest, _ := a.history.Held(a.history.LastUsed(a.currentSlot() + 1))
 	motion := newest.Motion
 	if a.foundNoQuorum(motion, number) {
 		motion = a.rota.saved

@@ -151,9 +151,6 @@ func (s *Service) withTerms(from core.HostID, c *Call, act func(*authority)) {
 	})
 }
 
-// compare reports the proof that two statements make, if they conflict.
-func (s *Service) compare(a, b *core.Statement) { s.env.Presence.Compare(a, b) }
-
 // seat is this host's place in an electorate.
 type seat struct {
 	tally.Agreement

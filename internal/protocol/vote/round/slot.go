@@ -104,7 +104,7 @@ func (sl *slot) note(v *tally.Value) {
 }
 
 func (sl *slot) store() {
-	sl.env.Disk.Put(pendingTable, numberKey(sl.auth.id, sl.Slot.Number), tally.Encode(&sl.pending))
+	sl.env.Disk.Put(pendingTable, core.RowKey(sl.auth.id, sl.Slot.Number), tally.Encode(&sl.pending))
 }
 
 func (sl *slot) leaveAt(deadline time.Time) {

@@ -1,8 +1,6 @@
 package round
 
 import (
-	"bytes"
-	"encoding/binary"
 	"math"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
@@ -39,43 +37,10 @@ const markSigned uint64 = 2
 // endOfTime is above every slot.
 const endOfTime = math.MaxUint64
 
-func authorityKey(id manifest.AuthorityID) []byte {
-	return binary.BigEndian.AppendUint32(make([]byte, 0, 12), uint32(id))
-}
-
-func numberKey(id manifest.AuthorityID, number uint64) []byte {
-	return binary.BigEndian.AppendUint64(authorityKey(id), number)
-}
-
-func numberOf(id manifest.AuthorityID, key []byte) (uint64, bool) {
-	if len(key) != 12 || !bytes.HasPrefix(key, authorityKey(id)) {
-		return 0, false
-	}
-	return binary.BigEndian.Uint64(key[4:]), true
-}
-
-// scan visits an authority's entries in a table, from a number upwards.
-func (s *Service) scan(table core.Table, id manifest.AuthorityID, from uint64, visit func(number uint64, value []byte) bool) {
-	s.env.Disk.Scan(table, numberKey(id, from), func(key, value []byte) bool {
-		number, ok := numberOf(id, key)
-		return ok && visit(number, value)
-	})
-}
-
 // lastPending returns an authority's highest slot below the given one that has a round and no outcome, or 0.
 func (s *Service) lastPending(id manifest.AuthorityID, below uint64) uint64 {
-	key, _ := s.env.Disk.Last(pendingTable, numberKey(id, below))
-	number, _ := numberOf(id, key)
+	number, _, _ := s.env.LastRow(pendingTable, id, below)
 	return number
-}
-
-func (s *Service) getNumber(table core.Table, key []byte) (uint64, bool) {
-	number, err := tally.Decode(s.env.Disk.Get(table, key), (*wire.Reader).Uint)
-	return number, err == nil
-}
-
-func (s *Service) putNumber(table core.Table, key []byte, number uint64) {
-	s.env.Disk.Put(table, key, binary.AppendUvarint(nil, number))
 }
 
 // pending is an entry of pendingTable: all of a slot that must outlive the process.
@@ -106,7 +71,7 @@ func (s *Service) pending(id manifest.AuthorityID, number uint64) *pending {
 }
 
 func load[T any](s *Service, table core.Table, id manifest.AuthorityID, number uint64, read func(*wire.Reader) *T) *T {
-	data := s.env.Disk.Get(table, numberKey(id, number))
+	data := s.env.Disk.Get(table, core.RowKey(id, number))
 	if data == nil {
 		return nil
 	}

@@ -32,7 +32,7 @@ func (s *Service) termsOf(id manifest.AuthorityID) *terms {
 	}
 	t := &terms{Service: s, id: id, inherited: map[uint64]*tally.Handover{}}
 	t.certified = load(s, boundaryTable, id, 0, tally.ReadBoundaries)
-	s.scan(handoverTable, id, t.certified.Last().Term+1, func(term uint64, value []byte) bool {
+	s.env.ScanRows(handoverTable, id, t.certified.Last().Term+1, func(term uint64, value []byte) bool {
 		if h, err := tally.Decode(value, tally.ReadHandover); err == nil {
 			t.inherited[term] = h
 		}
@@ -105,7 +105,7 @@ func (t *terms) cedes(h *tally.Handover, number uint64) bool {
 
 // cede acts on a verified handover that cedes a slot.
 func (t *terms) cede(h *tally.Handover, number uint64) {
-	t.env.Disk.Put(cededTable, numberKey(t.id, number), tally.Encode(h))
+	t.env.Disk.Put(cededTable, core.RowKey(t.id, number), tally.Encode(h))
 	t.keep(nil)
 }
 
@@ -206,18 +206,18 @@ func (t *terms) keep(b *tally.Boundaries, handovers ...*tally.Handover) {
 	certified := t.supersedes(b, t.certified)
 	if certified {
 		t.certified = b
-		t.env.Disk.Put(boundaryTable, numberKey(t.id, 0), tally.Encode(b))
+		t.env.Disk.Put(boundaryTable, core.RowKey(t.id, 0), tally.Encode(b))
 		maps.DeleteFunc(t.inherited, func(term uint64, _ *tally.Handover) bool { return term <= b.Last().Term })
 	}
 	for _, h := range handovers {
 		switch {
 		case !h.FirstRelease:
 			if first := t.firstStop(h.Successor); (first == nil || h.Slot.Number < first.Slot.Number) && !t.undoes(h) {
-				t.env.Disk.Put(firstStopTable, numberKey(t.id, h.Successor), tally.Encode(h))
+				t.env.Disk.Put(firstStopTable, core.RowKey(t.id, h.Successor), tally.Encode(h))
 			}
 		case t.inherits(h):
 			t.inherited[h.Successor] = h
-			t.env.Disk.Put(handoverTable, numberKey(t.id, h.Successor), tally.Encode(h))
+			t.env.Disk.Put(handoverTable, core.RowKey(t.id, h.Successor), tally.Encode(h))
 		}
 	}
 	t.refresh()
@@ -274,7 +274,7 @@ func (s *Service) Evidence(record *tally.Record) []byte {
 // Boundaries returns the certificates that this host holds of where terms begin.
 func (s *Service) Boundaries() (all [][]byte) {
 	for id := range s.env.Manifest().Authorities {
-		if b := s.env.Disk.Get(boundaryTable, numberKey(manifest.AuthorityID(id), 0)); b != nil {
+		if b := s.env.Disk.Get(boundaryTable, core.RowKey(manifest.AuthorityID(id), 0)); b != nil {
 			all = append(all, b)
 		}
 	}

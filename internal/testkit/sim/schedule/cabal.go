@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/agreement"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
@@ -161,7 +162,7 @@ func (c *cabal) answer(env *core.Env, in *gather.Incoming, ballots map[tally.Slo
 		if c.w.oneIn(8) {
 			report.Nonce = c.w.Rand.Uint64() | 1
 		} else {
-			report.SignedShare = b.NewSignedShare(c.w.signerIn(b, env.Self), b.ViewChangeDigest(call.View, round.Asked(call.Nonces), 0))
+			report.SignedShare = b.NewSignedShare(c.w.signerIn(b, env.Self), b.ViewChangeDigest(call.View, agreement.Asked(call.Nonces), 0))
 			report.SignedShare.Sign(env.Sign)
 		}
 		in.Reply(report.Sign(env.Sign))

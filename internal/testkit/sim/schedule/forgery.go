@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/agreement"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
@@ -79,7 +80,7 @@ func (s workshop) lowestViewChanges() (made []viewChange) {
 		if first.kind != round.CallPoll || first.rank > 0 {
 			continue
 		}
-		c := &tally.ViewChange{View: first.view, Asked: round.Asked(first.nonces)}
+		c := &tally.ViewChange{View: first.view, Asked: agreement.Asked(first.nonces)}
 		for _, q := range s.questions[at:][:first.view+1] { // A poll's ranks are listed together.
 			counted := c.Members()
 			fresh := slices.DeleteFunc(slices.Clone(q.signedShares), func(a *tally.SignedShare) bool {

@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/agreement"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
@@ -202,7 +203,7 @@ func (l *ledger) noteCall(env *core.Env, c *round.Call) {
 			l.w.count("recoveries")
 		}
 		for rank := range c.View + 1 {
-			b.ask(c, question{digest: b.ViewChangeDigest(c.View, round.Asked(nonces), rank), rank: rank, nonces: nonces})
+			b.ask(c, question{digest: b.ViewChangeDigest(c.View, agreement.Asked(nonces), rank), rank: rank, nonces: nonces})
 		}
 	}
 }
