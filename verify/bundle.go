@@ -73,7 +73,8 @@ func (n *Network) Bundle(bundle *qmeshv1.Bundle) (*Report, error) {
 	}
 	report := &Report{Network: n.Identity(), Manifest: n.Manifest(), Outcomes: outcomes, Alarms: append(proofs, twins...)}
 	if bundle.GetIndex() != nil {
-		if report.index, err = n.index(bundle.GetIndex()); err != nil {
+		report.index, err = n.index(bundle.GetIndex())
+		if err != nil {
 			return nil, err
 		}
 	}

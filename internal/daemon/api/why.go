@@ -155,7 +155,8 @@ func (e *explanation) writeAbsent() {
 		for seat := 0; r.State == round.Saved && seat < len(member.Agents); seat++ {
 			view := &qmeshv1.SeatView{Agent: m.Agents[member.Agents[seat]].Name, Host: name, Counted: counted, Note: note}
 			choice := r.Count.Choices[member.FirstSeat+seat]
-			if view.Option = r.Motion.Name(choice); counted && choice < 0 {
+			view.Option = r.Motion.Name(choice)
+			if counted && choice < 0 {
 				view.Note = e.noVote(choice)
 			}
 			e.Seats = append(e.Seats, view)

@@ -157,7 +157,8 @@ func (d *dialer) dialled(ln *lane, a *attempt, c *connection, err error) {
 	case d.Connected(d.peer):
 		ln.failures, ln.swallows = 0, false
 	default:
-		if ln.failures++; ln.failures == warnAfter {
+		ln.failures++
+		if ln.failures == warnAfter {
 			d.log.Warn("cannot connect to a neighbour", "neighbour", d.name(d.peer), "address", a.address, "error", err)
 		}
 	}

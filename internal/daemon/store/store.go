@@ -308,7 +308,8 @@ func (s *Store) Flush() {
 	if cap(record) <= maxSpareBytes {
 		s.taken = record
 	}
-	if s.began = time.Now(); len(record) > 0 {
+	s.began = time.Now()
+	if len(record) > 0 {
 		s.logged += recordOverhead + len(record)
 	}
 	deleting := s.deleted >= manyDeleted

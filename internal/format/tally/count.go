@@ -63,7 +63,8 @@ func (a Agreement) Count(t *Tally, m *Motion) Count {
 	c.Choices = choices
 	for at, member := range a.Members {
 		for _, choice := range choices[member.FirstSeat:][:len(member.Agents)] {
-			if c.Add(choice); choice != Absent {
+			c.Add(choice)
+			if choice != Absent {
 				c.Members.Add(at)
 			}
 		}
@@ -95,7 +96,8 @@ func (a Agreement) judge(q *Question, votes []int, abstained int) Verdict {
 // highestBacked returns the highest step that the winning share asks for or exceeds, with so many more votes for the top.
 func (a Agreement) highestBacked(votes []int, backers int) int {
 	for step, more := range slices.Backward(votes) {
-		if backers += more; a.Wins(backers) {
+		backers += more
+		if a.Wins(backers) {
 			return step
 		}
 	}

@@ -209,10 +209,12 @@ func ReadMotion(r *wire.Reader) *Motion {
 		m.Options = wire.List(r, manifest.MaxSteps, func(r *wire.Reader) string { return r.Text(MaxOptionName) })
 		r.Fill(payload[:])
 		m.ValidFor, m.Opened, m.VoteWithin, m.Previous = time.Duration(r.Int()), time.Unix(0, r.Int()), time.Duration(r.Int()), r.Uint()
-		if m.Legacy = r.Left() == 0; m.Legacy {
+		m.Legacy = r.Left() == 0
+		if m.Legacy {
 			return
 		}
-		if m.readRule(r); m.Legacy && !m.Ordered {
+		m.readRule(r)
+		if m.Legacy && !m.Ordered {
 			r.Fail("the motion ends in a field that says nothing")
 		}
 	})

@@ -55,7 +55,8 @@ func NewWriter(ctx context.Context, dir string, host qmeshv1connect.AgentService
 		return nil, err
 	}
 	w := &Writer{dir: dir, host: host, admin: admin}
-	if w.chain, err = manifest.NewChain(keys.Standard, exported.Msg.GetManifests()...); err != nil {
+	w.chain, err = manifest.NewChain(keys.Standard, exported.Msg.GetManifests()...)
+	if err != nil {
 		return nil, err
 	}
 	return w, w.loadIndex()
@@ -130,7 +131,8 @@ func (w *Writer) Rounds(ctx context.Context, authority string, from uint64) (Pro
 		w.index.Stranded, p.Skipped = append(w.index.Stranded, skipped), true
 		return w.saveIndex(ctx) // Before any later file, or a run that is cut short would leave a gap that no other comes back to.
 	})
-	if p.Stranded = w.stranded(authority); err == nil && p.Stuck == nil {
+	p.Stranded = w.stranded(authority)
+	if err == nil && p.Stuck == nil {
 		w.index.Complete = append(w.index.Complete, authority)
 	}
 	return p, err
@@ -169,7 +171,8 @@ func (w *Writer) walk(ctx context.Context, p *Progress, start reader, skip func(
 		if err := w.writeSettled(ctx, p, &r); err != nil {
 			return err
 		}
-		if p.Stuck = r.stuck; r.next >= r.below {
+		p.Stuck = r.stuck
+		if r.next >= r.below {
 			p.Stuck = r.unsure
 		}
 		if !p.Stuck.GetStranded() {
@@ -177,7 +180,8 @@ func (w *Writer) walk(ctx context.Context, p *Progress, start reader, skip func(
 		}
 		start.next = p.Stuck.GetSlot()
 		open, err := start.skipStranded(ctx)
-		if p.Open = append(p.Open, open...); err == nil && start.next == p.Stuck.GetSlot() { // It has just been settled.
+		p.Open = append(p.Open, open...)
+		if err == nil && start.next == p.Stuck.GetSlot() { // It has just been settled.
 			return nil
 		}
 		if err == nil && skip != nil {

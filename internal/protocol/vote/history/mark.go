@@ -257,7 +257,8 @@ func (l *Log) keepMark(mark *Mark) {
 	taken, _ := l.reach(m.taken)
 	switch hearsay, _ := l.reach(m.hearsay); {
 	case l.successor(mark.Slot.Term) != 0:
-		if below = l.beforeSuccessor(mark.rank()); below > hearsay {
+		below = l.beforeSuccessor(mark.rank())
+		if below > hearsay {
 			m.hearsay = rank{mark.Slot.Term, below}
 		}
 	case below >= taken:

@@ -206,7 +206,8 @@ func (l *Log) askArchivers(slots []uint64, done func(held []uint64)) {
 				held := readSpans(r).within(q.slots...)
 				once, twice = once.With(held...), twice.With(once.within(held...)...)
 			}
-			if waiting--; waiting != 0 && (waiting < 0 || !slices.Equal(twice, q.slots)) {
+			waiting--
+			if waiting != 0 && (waiting < 0 || !slices.Equal(twice, q.slots)) {
 				return
 			}
 			waiting = 0

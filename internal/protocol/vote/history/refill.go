@@ -50,7 +50,8 @@ func (h *History) readFormer() {
 		old, err = chain.At(number)
 		return err
 	}, func(err error) {
-		if f.reading = false; err != nil {
+		f.reading = false
+		if err != nil {
 			return
 		}
 		for _, host := range old.Archivers {

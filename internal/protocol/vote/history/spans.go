@@ -56,7 +56,8 @@ func (s Spans) With(more ...Span) (union Spans) {
 
 // Overstated returns the set with one more span, for sets that may hold too much. If it is full, its narrowest gap is closed.
 func (s Spans) Overstated(more Span) Spans {
-	if s = s.With(more); len(s) <= maxSpans {
+	s = s.With(more)
+	if len(s) <= maxSpans {
 		return s
 	}
 	narrowest := Span{0, endOfTime}

@@ -129,7 +129,9 @@ func (a *authority) slot(number uint64) *slot {
 	}
 	if stored.cause.Slot.Term < agreement.Slot.Term {
 		stored = stored.under(agreement.Slot)
-	} else if agreement, err = tally.Of(a.env.Chain, stored.cause.Slot); err != nil {
+	}
+	agreement, err = tally.Of(a.env.Chain, stored.cause.Slot)
+	if err != nil {
 		return nil
 	}
 	return a.newSlot(agreement, *stored, true)
