@@ -58,3 +58,12 @@ left agents 0.6 s, and a rogue that never yielded made 20 of 20 unanimous votes 
 What remains needs a heal within about 0.3 s of the slot's start, the time that simulated links take to connect again. The opener that is in charge cannot know that it has a rival, and
 the rival's own side holds the rival's claim against it. That loses the round if the first has no quorum without that side, or leaves a close vote undecided. Only asking the voters before every
 such opening would close that, at the price of a fourth round trip.
+
+## Two openers after a shared slot
+
+Drawn scenario 116, at 211142b, lost an owed round to two openers. We first guessed that floods failed to bring one's claims to the other. In fact one of the two had been the
+scenario's flooder until just before, so its neighbours dropped its own claims, and both opened one slot. That cost nothing: the other's round was saved. But the outcome came
+just after the next slot began, and until then each took itself for the opener of the last tally. Both opened unasked, and the voters split 10 to 9.
+
+A host now asks first if it has seen another host's round since the last tally that it knows. Looking for the rival's tally instead would leave the case of one that is signed in the slot's last moment.
+With that rule alone added to 211142b, the scenario saves 56 rounds of 56. A rogue that opens beside a slow round can make the next one wait for an answer, as its claims already could.
