@@ -1,3 +1,5 @@
+A request for history no longer waits longer on an overloaded host: it goes by what earlier answers took. Closing has [a fixed share](closing-share.md). The cuts stand.
+
 # Leaving slots out when CPU is short
 
 **Problem.** With too little CPU the mesh must degrade in proportion. It did not: 118 hosts with 15 authorities of all 118 need 6.3 cores, and on 5 they saved no round at all.

@@ -1,3 +1,5 @@
+The wait for messages was replaced by [bulk-tick.md](bulk-tick.md). The gap for rounds stands, with [reply-hold.md](reply-hold.md) beside it.
+
 # Flush delay against CPU
 
 ## Problem

@@ -1,3 +1,5 @@
+Replaced by [two-ways.md](two-ways.md): no flood is held, since [junction-flood.md](junction-flood.md) made floods cheap.
+
 # Holding floods while the tree serves
 
 ## The problem

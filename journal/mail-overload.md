@@ -1,3 +1,5 @@
+Hubs no longer push back, and batches follow [bulk-tick.md](bulk-tick.md).
+
 # Messages that give way to rounds
 
 **Problem.** Under overload only the relays gathered larger batches. Agents still wrote every 35 ms, each write became a packet for each flow, late messages were all written to disk, and timeouts led to searches.

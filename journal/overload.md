@@ -1,3 +1,5 @@
+The waits at each layer, the timeouts' allowance and pushing back were replaced by [bulk-tick.md](bulk-tick.md), and closing's own test by [closing-share.md](closing-share.md). The signal stands.
+
 # Rounds on a machine that is out of CPU
 
 ## Problem

@@ -1,6 +1,6 @@
-# Carrying replies past silent relays
+The ladder and the scouts were replaced by [tree-and-flood.md](tree-and-flood.md), and that by [two-ways.md](two-ways.md). `qmesh-lab play` replaced the attack benchmark.
 
-[Two modes for replies](tree-and-flood.md) has since replaced the ladder and the scouts, and `qmesh-lab play` the attack benchmark.
+# Carrying replies past silent relays
 
 ## The problem
 

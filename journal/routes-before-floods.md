@@ -1,3 +1,5 @@
+Replaced by [two-ways.md](two-ways.md): second routes and rests are gone, and no flood depends on a host's load.
+
 # Routes before floods
 
 ## The problem

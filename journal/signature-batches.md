@@ -1,3 +1,5 @@
+Replaced for flooded replies by [junction-flood.md](junction-flood.md), and `BenchmarkWave` is gone. Frames and other floods are still checked in batches.
+
 # What a flood costs a relay
 
 **Problem.** Under attack some 6,000 flooded replies cross the whole mesh within 300 ms, and every host checks each one's

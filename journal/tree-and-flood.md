@@ -1,3 +1,5 @@
+The timeouts and the flood were replaced by [two-ways.md](two-ways.md) and [junction-flood.md](junction-flood.md). The two modes, and replies that are authenticated before they count, stand.
+
 # Two modes for replies
 
 ## The problem

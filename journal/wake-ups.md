@@ -1,3 +1,5 @@
+The pauses between batches were replaced by [bulk-tick.md](bulk-tick.md).
+
 # What a busy host's wake-ups cost
 
 **Problem.** At the full message load a host used 0.08 core against a goal of 0.06, and Go's own profiler accounted for

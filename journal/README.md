@@ -1,0 +1,105 @@
+# Journal
+
+Each file records a design decision: the problem, the options with their numbers, the wrong guesses, and the choice. Its figures are of the commits that it names.
+The [manual](../README.md#manual) says what the product does today. Where a design has been replaced, its file's first line says by what.
+
+## Rounds
+
+| Question | Answer | Earlier designs |
+| --- | --- | --- |
+| What may a tally say when votes are missing? | [verdicts](verdicts.md) | |
+| How does an amount's record stay small? | [amounts](amounts.md) | |
+| When does an opener stop waiting for ballots? | [close-votes](close-votes.md) | |
+| Why sums of BLS signatures, and when are they checked? | [certificates](certificates.md), [round-pairings](round-pairings.md) | |
+| How are seat keys kept safe, without a C compiler? | [seat-keys](seat-keys.md), [without-cgo](without-cgo.md) | |
+| Who finishes an overdue slot, and at what cost? | [round-closing](round-closing.md), [closing-share](closing-share.md) | |
+| Who opens a slot? | [claims](claims.md) | |
+| What if a rogue takes a motion's id? | [taken-ids](taken-ids.md), [unprovable-history](unprovable-history.md) | |
+| How does an electorate hand over? | [term-boundaries](term-boundaries.md), [signed-readiness](signed-readiness.md), [round-handover](round-handover.md) | |
+| What could one faulty host do between the parts? | [one-faulty-host](one-faulty-host.md) | |
+
+## The path of a vote
+
+| Question | Answer | Earlier designs |
+| --- | --- | --- |
+| How does a reply get past a relay that drops it? | [two-ways](two-ways.md) | [reply-routes](reply-routes.md), [scouts](scouts.md), [tree-and-flood](tree-and-flood.md), [held-floods](held-floods.md), [routes-before-floods](routes-before-floods.md) |
+| How is a flood of replies made cheap? | [junction-flood](junction-flood.md) | [signature-batches](signature-batches.md) |
+| Why may a reply wait at a relay? | [reply-hold](reply-hold.md) | |
+| Where does a round's CPU go? | [vote-path-costs](vote-path-costs.md) | |
+
+## Relaying and load
+
+| Question | Answer | Earlier designs |
+| --- | --- | --- |
+| How is a relay that changes a packet caught? | [forged-relays](forged-relays.md) | |
+| How is a full link shared? | [fair-queues](fair-queues.md), [slow-links](slow-links.md) | |
+| When does a busy host send its frames? | [bulk-tick](bulk-tick.md) | [flush-pacing](flush-pacing.md) |
+| What does a wake-up cost? | [wake-ups](wake-ups.md) | |
+| What gives way when CPU is short? | [overload](overload.md), [admission](admission.md), [mail-overload](mail-overload.md) | |
+| Which library signs frames? | [ed25519-library](ed25519-library.md) | |
+| How is a neighbour dialled? | [dialling](dialling.md) | |
+
+## Messages
+
+| Question | Answer | Earlier designs |
+| --- | --- | --- |
+| How does a message outlive any one disk? | [mail-durability](mail-durability.md) | |
+| How do order and expiry hold across restores and new keys? | [mail-order](mail-order.md) | [waiting-messages-at-rotation-and-restore](waiting-messages-at-rotation-and-restore.md) |
+| What happens when a table is full? | [mail-tables](mail-tables.md) | |
+| How fast may a host send, and when does it refuse? | [the manual](../docs/messages.md#when-a-path-is-full) | [mail-congestion](mail-congestion.md), [mail-admission](mail-admission.md), [mail-saturation](mail-saturation.md) |
+| How does a flow find an honest path? | [mail-paths](mail-paths.md), [searches](searches.md), [search-storm](search-storm.md) | |
+| Where does a message's CPU go? | [mail-costs](mail-costs.md), [mail-pipe](mail-pipe.md) | |
+| What if a record does not parse? | [mail-records](mail-records.md) | |
+| Can a consumed message still be read? | [mail-secrets](mail-secrets.md) | |
+
+## Proofs and restarts
+
+| Question | Answer |
+| --- | --- |
+| Who audits a log, and how much of it? | [auditing](auditing.md) |
+| How do proofs spread, and who pays? | [gossip](gossip.md), [vouches](vouches.md) |
+| Why does a check have three answers? | [verdicts-of-checks](verdicts-of-checks.md) |
+| What outlasts a restart, and what a new key? | [guilt-and-keys](guilt-and-keys.md) |
+| How is a restart told from a twin? | [incarnations](incarnations.md) |
+
+## What is kept
+
+| Question | Answer |
+| --- | --- |
+| Why a write-ahead log in front of bbolt? | [store](store.md) |
+| What does a damaged, full or dead disk do? | [store-damage](store-damage.md), [store-space](store-space.md) |
+| When may a tally be deleted? | [pruning](pruning.md) |
+| How is an archive shown to be whole? | [archives](archives.md) |
+| When is a slot empty for good? | [empty-slots](empty-slots.md) |
+| How do manifests travel, and stay cheap with age? | [manifests-on-links](manifests-on-links.md), [manifest-history](manifest-history.md) |
+
+## Agents and operators
+
+| Question | Answer | Earlier designs |
+| --- | --- | --- |
+| How do many agents share one host's API? | [api-session](api-session.md), [api-shares](api-shares.md) | |
+| What does a follower's cursor hold? | [api-cursors](api-cursors.md) | |
+| How is each order acted on once? | [actuator](actuator.md), [gateway-outputs](gateway-outputs.md) | [gateway](gateway.md) |
+| How can any host tell of the whole mesh? | [watching](watching.md), [partial-views](partial-views.md) | |
+| When is a host ready? | [readiness](readiness.md) | |
+| What may `plan` claim? | [planning](planning.md) | |
+
+## Testing
+
+| Question | Answer |
+| --- | --- |
+| What does the simulator try? | [simulator](simulator.md), [simulator-widening](simulator-widening.md) |
+| What does the lab hold the mesh to? | [lab-judgement](lab-judgement.md), [drawn-scenarios](drawn-scenarios.md) |
+| How does the lab run at full size? | [lab-machines](lab-machines.md), [lab-records](lab-records.md), [link-emulator](link-emulator.md) |
+| What does the outside check cover? | [outside-check](outside-check.md) |
+| How is an upgrade tested? | [upgrade-test](upgrade-test.md) |
+| Which tests were changed after they failed, and why? | [changed-tests](changed-tests.md), [steady-tests](steady-tests.md) |
+
+## Figures of earlier commits
+
+| Question | Answer |
+| --- | --- |
+| How fast was the first whole system? | [baseline](baseline.md) |
+| How fast was version 1? | [version-1-figures](version-1-figures.md), [call-timings](call-timings.md) |
+| How did version 2 compare with it? | [against-version-1](against-version-1.md) |
+| What grows with the mesh? | [growth](growth.md) |
