@@ -9,7 +9,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
-	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox/mark"
+	"github.com/quarantine-mesh/qmesh/internal/format/mark"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 

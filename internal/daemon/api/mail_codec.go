@@ -11,8 +11,8 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/mark"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox/mark"
 )
 
 // This file reads and writes the busy parts of mail.proto in place. The generated code allocates for

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox/mark"
+	"github.com/quarantine-mesh/qmesh/internal/format/mark"
 )
 
 // inbox has a lane for each pair that has ever been heard of. The manifest bounds those.

@@ -5,8 +5,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/mark"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox/mark"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/spare"
 )
 

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/mark"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox/mark"
 )
 
 func TestRecordsMatchTheirPage(t *testing.T) {
