@@ -174,7 +174,7 @@ func (c *Channel) sendOn(w *way, first int, now time.Duration) {
 		s.way, s.serial, s.sentAt, s.patience = w, c.set.serial, now, patience
 		w.flying += s.cost()
 	}
-	w.unechoed = append(w.unechoed[max(0, len(w.unechoed)-maxFlight):], departure{c.set.serial, now, patience, w.flying, alone})
+	w.unechoed = append(w.unechoed[max(0, len(w.unechoed)-maxFlight):], departure{c.set.serial, now, patience, w.flying, alone, !out.behind && w.flying <= maxSegment/2})
 	c.hurryIfNeighbour(p.ask, w.path)
 	c.set.watch(c, c.timeoutOf(w))
 }

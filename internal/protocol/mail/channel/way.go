@@ -40,8 +40,8 @@ type way struct {
 
 	// The round trip, and how it varies; 0 until one is known. base is what it was without queues, at baseAt.
 	smooth, spread, base, baseAt time.Duration
-	// queued is what queues added to the last one.
-	queued time.Duration
+	// queued is what queues added to the last one. usual is a long one of those that were taken with little on its way.
+	queued, usual time.Duration
 
 	// heardAt is the last echo, or when a segment left with none on its way.
 	heardAt, shunnedUntil time.Duration
@@ -58,6 +58,8 @@ type departure struct {
 	// flying includes the packet, and alone says that it had no queue of the channel's own to wait in.
 	flying int
 	alone  bool
+	// light says that nothing waited for the window.
+	light bool
 }
 
 // ticks is about what the hosts on a path add to a round trip, once they are busy.
@@ -111,10 +113,15 @@ func (w *way) echoed(serial uint64, roundTrip, believed, now time.Duration) bool
 	roundTrip = max(min(roundTrip, now-sent.at, maxTimeout), time.Microsecond)
 	w.measure(roundTrip, believed, sent.alone, now)
 
-	rate := float64(sent.flying) / roundTrip.Seconds()
-	window := int(rate*w.base.Seconds()) + maxQueued
-	if w.queued > 0 {
-		window = min(window, int(rate*(roundTrip-w.queued).Seconds()+queueBudget/w.queued.Seconds()))
+	// What a light flow met too is not the window's doing, and would not end if that closed.
+	if sent.light {
+		w.usual = max(w.usual+(roundTrip-w.usual)/16, roundTrip-w.spread)
+	}
+	usual := min(w.usual, 2*believed)
+	rate, own := float64(sent.flying)/roundTrip.Seconds(), min(w.queued, roundTrip-usual)
+	window := int(rate*max(w.base, usual).Seconds()) + maxQueued
+	if own > 0 {
+		window = min(window, int(rate*(roundTrip-own).Seconds()+queueBudget/own.Seconds()))
 	}
 	switch {
 	case window < w.window:
@@ -123,7 +130,7 @@ func (w *way) echoed(serial uint64, roundTrip, believed, now time.Duration) bool
 		w.window = min(w.window+w.acked, window, maxWindow)
 		w.full = w.window == min(window, maxWindow)
 	}
-	w.acked, w.full = 0, w.full || w.queued > 0
+	w.acked, w.full = 0, !sent.light && (w.full || own > 0)
 	return true
 }
 

@@ -131,6 +131,22 @@ func TestLargeMessageAmongSmallOnesLeadsToNoRefusal(t *testing.T) {
 	w.await(expiry, mailbox.Consumed, w.all()...)
 }
 
+// The path has room for all, and a round trip that varies as on busy hosts. So far it has carried only what it was given.
+func TestLargeMessagesInALightFlowLeadToNoRefusalOnASlowPath(t *testing.T) {
+	for large, expiry := range map[int]time.Duration{1: 8 * time.Second, 3: 30 * time.Second} {
+		w := newWorld(t, "a-b b-c", 1)
+		link := w.Link(w.Host("b").ID, w.Host("c").ID)
+		for step := range 300 {
+			link.Delay = time.Duration(150+step%7*50) * time.Millisecond
+			if w.agent("a").send(w.agent("c"), 200, expiry); step%100 == 50 {
+				w.agent("a").sendMany(w.agent("c"), large, 100<<10, expiry)
+			}
+			w.Run(100 * time.Millisecond)
+		}
+		w.await(expiry, mailbox.Consumed, w.all()...)
+	}
+}
+
 // Answers keep coming, so there is no timeout, and no later packet shows the earlier ones to be overtaken.
 func TestBurstInATricklingPathGoesAgainByAnother(t *testing.T) {
 	const expiry = 8 * time.Second

@@ -14,12 +14,15 @@ const (
 	leastCredit = 4 << 10
 	// Credit fades over creditMemory. With under leastProof of waiting in it, nothing shows the path to be the limit.
 	creditMemory, leastProof = 2 * time.Second, 250 * time.Millisecond
+	// Through a burst, a path is trusted to come back to headroom times what it has carried over usualMemory.
+	headroom, usualMemory = 2, 8 * time.Second
 )
 
 // credit is what a path has lately carried for a lane, and for how long the lane had to wait for that.
 // An outage is no waiting: that path is dead and not full, and messages are kept for the next.
 type credit struct {
-	bytes, seconds float64 // as of at
+	// usual is the bytes again, fading over usualMemory. All three are as of at.
+	bytes, seconds, usual float64
 	// earnedAt is the last acknowledgement, and behindFrom when the lane last had nothing waiting.
 	at, earnedAt, behindFrom time.Duration
 	// flying is what the channel has taken, and is not acknowledged.
@@ -37,9 +40,8 @@ func (p *peer) collect(now time.Duration) {
 	for done, _ := p.channel.Progress(); len(p.taken) > 0 && p.taken[0].segment < done; p.taken = p.taken[1:] {
 		if t := p.taken[0]; t.lane.peer == p {
 			t.lane.fade(now)
-			t.lane.credit.bytes += float64(t.bytes)
-			t.lane.credit.flying -= t.bytes
-			t.lane.credit.earnedAt = now
+			c := &t.lane.credit
+			c.bytes, c.usual, c.flying, c.earnedAt = c.bytes+float64(t.bytes), c.usual+float64(t.bytes), c.flying-t.bytes, now
 		}
 	}
 }
@@ -52,7 +54,7 @@ func (l *outLane) fade(now time.Duration) {
 	}
 	if now > c.at {
 		kept := math.Exp(-float64(now-c.at) / float64(creditMemory))
-		c.bytes, c.seconds = kept*c.bytes, kept*c.seconds
+		c.bytes, c.seconds, c.usual = kept*c.bytes, kept*c.seconds, math.Exp(-float64(now-c.at)/float64(usualMemory))*c.usual
 		if since, limited := l.peer.channel.Limited(); behind && limited {
 			c.seconds += min(now-max(c.at, since), creditMemory).Seconds()
 		}
@@ -68,13 +70,17 @@ func (l *outLane) congested(r *outRun) error {
 	if c.seconds < leastProof.Seconds() || (r.takenAt-c.earnedAt).Seconds() > burstShare*expiry || l.paused {
 		return nil
 	}
-	rate, share := c.bytes/c.seconds, burstShare
-	if (r.takenAt - c.behindFrom).Seconds() > burstShare*expiry {
-		share = steadyShare
+	rate, share := c.bytes/c.seconds, steadyShare
+	if (r.takenAt - c.behindFrom).Seconds() <= burstShare*expiry {
+		rate, share = max(rate, headroom*c.usual/usualMemory.Seconds()), burstShare
 	}
-	waiting := c.flying + len(l.rest)
+	// One large message among small ones is no sign of overload, and no rate for it has been seen yet.
+	waiting, largest := c.flying+len(l.rest), min(l.begun, c.flying+len(l.rest))
 	for _, ahead := range l.unsent {
-		waiting += ahead.onWire()
+		waiting, largest = waiting+ahead.onWire(), max(largest, ahead.onWire())
+	}
+	if 2*largest > waiting {
+		waiting -= largest
 	}
 	if float64(waiting+min(waiting, r.onWire())) <= leastCredit+rate*share*expiry {
 		return nil
