@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
@@ -45,6 +46,7 @@ type pass struct {
 	Span
 	compared []core.HostID
 	misses   int
+	missed   wire.Bits
 	// timer is set while the pass waits.
 	timer core.Timer
 }
@@ -164,6 +166,10 @@ func (l *Log) compare() {
 	peers := l.holders(p.From, len(p.compared) == 0 && p.misses%2 == 0)
 	peers = slices.DeleteFunc(peers, func(host core.HostID) bool { return slices.Contains(p.compared, host) })
 	if len(peers) > 0 && len(p.compared) < peersPerPass && (len(p.compared) == 0 || p.misses < maxMisses) {
+		// The nearest peer would be drawn again and again, however silent it is.
+		if others := slices.DeleteFunc(slices.Clone(peers), func(host core.HostID) bool { return p.missed.Has(int(host)) }); len(others) > 0 {
+			peers = others
+		}
 		l.copyFrom(l.nearest(peers), p.Below)
 		return
 	}
@@ -189,6 +195,7 @@ func (l *Log) copyFrom(peer core.HostID, below uint64) {
 			p.timer = l.env.After(time.Second, l.compare)
 		case !ok:
 			p.misses++
+			p.missed.Add(int(peer))
 			p.timer = l.env.After(backoff(p.misses), l.compare)
 		case reached <= from:
 			l.arrive()
