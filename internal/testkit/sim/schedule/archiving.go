@@ -143,8 +143,10 @@ func (a authority) robRestoredVoter(healthy []core.HostID) {
 	mark := &history.Mark{Slot: b.Slot, Stage: history.Synced}
 	var shares []keys.Share
 	for member, voter := range b.Members {
-		mark.Certificate.Members.Add(member)
-		shares = append(shares, a.signerIn(b, voter.Host).SignShare([]int{0}, mark.Digest(b.Agreement)))
+		if signer := a.signerIn(b, voter.Host); signer != nil { // A host that was revoked before the term has no key in it.
+			mark.Certificate.Members.Add(member)
+			shares = append(shares, signer.SignShare([]int{0}, mark.Digest(b.Agreement)))
+		}
 	}
 	mark.Certificate.Sum, _ = sim.Cheap.Add(shares...) // They are well formed.
 	a.count("marks forged with stolen keys")
