@@ -69,6 +69,19 @@ its setting was run again on the new code, to see what had become of the promise
 | The lab counts the warm-up's misses apart, and owes a fork's proof after its host has failed | A miss fails the run in either figure |
 | The outside check works out bounds, not a median | It took the number of abstentions from the verifier. `true-verdict` and `true-votes` now check that |
 
+### Messages on credit
+
+| Change | Why | What is held now |
+| --- | --- | --- |
+| `TestFlowKeepsItsPathWhenEveryHostTurnsShortOfTime` became `TestFlowMakesOneSearchAtMostWhenEveryHostTurnsShortOfTime`. **Looser** | Only a timeout that reads the overload can foresee a round trip that leaps from 8 ms to a second, and none may | All is consumed in the same 5 s, nobody is suspected, and a host floods once at most. The flow may move |
+| `TestFlowLeavesASilentRelayThoughEveryHostIsShortOfTime` silences each relay in turn | It silenced the relay that the flow had begun on, and may have left | The same 5 s, for a new message |
+| `TestHostWhosePathsFailKeepsAShorterBacklog` became `TestFlowThatStaysBehindKeepsAShorterBacklogThanABurst` | A timeout on another path no longer shortens a backlog. Every flow that stays behind gets the shorter one | The same ratio, at twice the load, and none expires. In its first half-expiry, a flow of a troubled host now has the longer backlog |
+| `TestOverloadedHostWorksOutFewNewPathsForLossesInARow` became `TestHostThatLosesEverythingWorksOutFewNewPaths`. **Looser** on an overloaded host | The budget no longer follows the load | 40 a second, which was the limit of a calm host |
+| The packet's vector, and the clock's test of drift | The packet lost two fields, and the echo is a type of its own | The same assertions |
+| The three older tests of the lab's room name the tariff of version 2 | Their figures are for that tariff, and they test the placement, which both share | `TestRoomIsPricedWithHeadersAndReceipts` has the new one |
+
+No other test of congestion, saturation, paths or routes changed its limits, load or seed.
+
 ### The lab's owed refusals
 
 Faults were planted in the hosts, and played on 30 hosts with a partition of 6 s. Without one, every promise held.

@@ -24,7 +24,7 @@ func FuzzRecordsFromOneHostHarmNoOther(f *testing.F) {
 			t.Fatal(err)
 		}
 		for record := range bytes.SplitSeq(records, []byte("|")) {
-			c.Do(func(n *node.Node) { n.Mailbox.Hear(there, record) })
+			c.Do(func(n *node.Node) { _ = n.Mailbox.Hear(there, record) })
 			mesh.Run(10 * time.Millisecond)
 		}
 		restart(c, nil)

@@ -80,3 +80,16 @@ func wantAllConsumed(t *testing.T, mesh *sim.Mesh, h *sim.Host, stream mailbox.S
 		t.Errorf("the receipts are %+v", got)
 	}
 }
+
+func TestPiecesPastTheirLimitAreRefused(t *testing.T) {
+	newCrowd().Host("c").Do(func(n *node.Node) {
+		held := 0
+		for pair := byte(0); held <= 4*mailbox.MaxBytes; pair++ {
+			piece := append([]byte{9, pair % 100, 2, 0, 1}, make([]byte, 8<<10-1)...)
+			held += 8 << 10
+			if err := n.Mailbox.Hear(there, piece); (err != nil) != (held > 4*mailbox.MaxBytes) {
+				t.Fatalf("with %d bytes in pieces: %v", held, err)
+			}
+		}
+	})
+}

@@ -33,7 +33,7 @@ func TestRecordsMatchTheirPage(t *testing.T) {
 }
 
 // Hear hands the mailbox a record as if the host of an agent had sealed it.
-func (m *Mailbox) Hear(from AgentID, record []byte) { _ = m.peerOf(from).Record(record) }
+func (m *Mailbox) Hear(from AgentID, record []byte) error { return m.peerOf(from).Record(record) }
 
 // Garble puts bytes into the stream to the host of an agent, ahead of the next records.
 func (m *Mailbox) Garble(to AgentID, data []byte) {
