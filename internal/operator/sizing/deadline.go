@@ -39,7 +39,7 @@ type Authority struct {
 type budgets struct{ hosts, links []time.Duration }
 
 // splitDeadlines gives each link and host the least time that an authority whose calls cross it has left.
-// One with none left is a problem by itself, and asks nothing more of them.
+// One whose waits alone are too long is a problem by itself, and asks nothing more of them.
 func (r *Report) splitDeadlines(n *network, given Given) budgets {
 	const unbounded = time.Duration(math.MaxInt64)
 	b := budgets{slices.Repeat([]time.Duration{unbounded}, len(n.Hosts)), slices.Repeat([]time.Duration{unbounded}, n.graph.EdgeIndexes())}
@@ -48,15 +48,16 @@ func (r *Report) splitDeadlines(n *network, given Given) budgets {
 		a, scope := &n.Authorities[id], n.scopes[id]
 		opener, voter, oneWay := n.farthest(id, hops)
 		disk, sync := n.slowestDisk(id, given)
-		paths, syncs := 2*roundTrips*oneWay+repliesPerRound*n.bundleGap, syncsPerRound*sync
+		step := times(2*detour, oneWay) + n.bundleGap
+		paths, syncs := repliesPerRound*step+times(2*timeoutTrips, oneWay), syncsPerRound*sync
 		left := a.Deadline - paths - syncs - given.Think
 		r.Authorities = append(r.Authorities, Authority{
 			Name: a.Name, Deadline: a.Deadline.Milliseconds(), Paths: paths.Milliseconds(), Syncs: syncs.Milliseconds(),
 			Thinking: given.Think.Milliseconds(), Left: left.Milliseconds(),
 		})
-		if left <= 0 {
-			problem := fmt.Sprintf("authority %s has a deadline of %v, and needs over %v: %s is %v from its host %s",
-				a.Name, a.Deadline, (a.Deadline - left).Round(time.Millisecond), n.Hosts[voter].Name, oneWay.Round(time.Millisecond), n.Hosts[opener].Name)
+		if needs := max(times(1/usable, a.Deadline-left), times(1/lastPart, lastSteps*step+lastSyncs*sync)); needs > a.Deadline {
+			problem := fmt.Sprintf("authority %s has a deadline of %v, and needs at least %v: %s is %v from its host %s",
+				a.Name, a.Deadline, needs.Round(time.Millisecond), n.Hosts[voter].Name, oneWay.Round(time.Millisecond), n.Hosts[opener].Name)
 			if sync >= time.Millisecond {
 				problem += fmt.Sprintf(", and %s takes %v to sync its disk", n.Hosts[disk].Name, sync.Round(time.Millisecond))
 			}

@@ -109,11 +109,11 @@ func (n *network) load(span time.Duration, rounds func(*manifest.Authority) floa
 		}
 	}
 	for host, w := range work {
-		w.Blocks, w.Votes = batched(w.Frames, span.Seconds()*framesASecond), l.votes[host]
+		w.Blocks, w.Votes = batched(w.Frames/2, span.Seconds()*framesASecond), l.votes[host]
 		if n.junctions.Has(host) {
 			w.Bundles, w.Packets = all.count, w.Frames/2
 		}
-		l.cpu[host] += w.Price() + times(w.Votes*jobsPerVote, PerJob)
+		l.cpu[host] += w.Price() + times(w.Votes*jobsPerVote, PerJob) + times(span.Seconds()*float64(len(n.graph.Neighbours(host))), perIdleLink)
 	}
 	return l
 }

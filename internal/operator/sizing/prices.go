@@ -20,6 +20,7 @@ const (
 	// PerJob is the mean of the jobs beside the loop, which sign shares and check records.
 	PerJob         = 800 * time.Microsecond
 	perReplyTaken  = 35 * time.Microsecond // At the host that opens the round.
+	perIdleLink    = time.Millisecond      // In each second, for heartbeats and audits.
 	messagingCores = 0.01                  // What any steady flow of messages costs in ticks and syncs, beside its bytes.
 
 	// Bytes on a link.
@@ -46,11 +47,15 @@ const (
 	crossings = 1.2
 	// framesASecond is the most that cross a link in both directions, or that a host signs, since they wait for each other.
 	framesASecond = 200
-	// roundTrips is what an attacked round takes: one timeout of one and a half, and three steps on paths that are half as long again.
-	roundTrips = 6
-	// syncsPerRound is what a deadline must have room for. A round needs two, but a close vote leaves them only its last third.
-	syncsPerRound = 6
+	// detour is how much longer than the quickest paths the honest ones are taken to be.
+	detour = 1.5
+	// timeoutTrips is the round trips that the first timeout adds, beyond those in which other work goes on.
+	timeoutTrips = 0.5
+	// A round needs two syncs, and each may wait for one that has begun.
+	syncsPerRound = 4
+	// A close vote leaves only lastPart of the deadline, for two steps and three of those syncs.
+	lastPart, lastSteps, lastSyncs = 0.35, 2, 3
 )
 
-// usable is the share of a link or a core that may be planned for, since queues grow long beyond it.
+// usable is the share of a link or a core that may be planned for, and of a deadline that may go in waiting.
 const usable = 0.8

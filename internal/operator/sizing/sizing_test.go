@@ -36,7 +36,7 @@ func lay(t *testing.T, mesh *topology.Topology, electorates ...[]string) *manife
 func TestWhatCannotCarryAPeriodOfFloodsIsNamed(t *testing.T) {
 	slow, flash := server, server
 	slow.Pairing *= 300
-	flash.SlowSync = 330_000
+	flash.SlowSync = 200_000
 	for _, c := range []struct {
 		links    string
 		machines map[string]*Machine
@@ -45,8 +45,9 @@ func TestWhatCannotCarryAPeriodOfFloodsIsNamed(t *testing.T) {
 		{"a,b\nb,c\nc,a\nc,spur,1kbit,2s", map[string]*Machine{"": &server, "spur": &slow}, nil}, // No flood enters a dead end.
 		{"a,b,10kbit\nb,c\nc,a", nil, []string{"link a - b has 10 kbit/s, and floods need 3"}},
 		{"a,b\nb,c\nc,a", map[string]*Machine{"": &server, "b": &slow}, []string{"host b, with 2 links, has 0.00"}},
-		{"a,b\nb,c\nc,a", map[string]*Machine{"c": &flash}, []string{"authority r0 has a deadline of 2s, and needs over 2.2"}},
-		{"a,b\nb,c,,300ms", nil, []string{"authority r0 has a deadline of 2s, and needs over 4.0"}},
+		{"a,b\nb,c\nc,a", map[string]*Machine{"c": &flash}, []string{"authority r0 has a deadline of 2s, and needs at least 2."}},
+		{"a,b\nb,c,,300ms", nil, []string{"authority r0 has a deadline of 2s, and needs at least 5.8"}},
+		{"a,b\nb,c,,100ms", nil, []string{"authority r0 has a deadline of 2s, and needs at least 2.3"}}, // Only a close vote would be late.
 	} {
 		mesh, err := topology.Parse("m.csv", strings.NewReader("a,b,rate,delay\n"+c.links))
 		if err != nil {
@@ -56,6 +57,22 @@ func TestWhatCannotCarryAPeriodOfFloodsIsNamed(t *testing.T) {
 		if !slices.EqualFunc(r.Problems, c.want, strings.HasPrefix) || len(r.Warnings) > 0 {
 			t.Errorf("%q: %q, %q", c.links, r.Problems, r.Warnings)
 		}
+	}
+}
+
+func TestAgentsThatThinkLeaveLessTimeForLinksAndCores(t *testing.T) {
+	mesh, err := topology.Parse("m.csv", strings.NewReader("a,b\na,b\nb,c\nc,a"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	after := func(think time.Duration) Report {
+		return New(lay(t, mesh, []string{"a", "b", "c"}), Given{Links: mesh.Links, Think: think})
+	}
+	if quick, slow := after(0), after(time.Second); slow.Links[0].Needs < 3*quick.Links[0].Needs/2 || slow.Hosts[0].Needs < 1.5*quick.Hosts[0].Needs || len(slow.Problems) > 0 {
+		t.Errorf("at once %+v, and after a second %+v", quick, slow)
+	}
+	if r := after(1700 * time.Millisecond); len(r.Problems) != 1 {
+		t.Errorf("with next to no time left: %q", r.Problems)
 	}
 }
 

@@ -5,9 +5,11 @@ import (
 	"io"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/sizing"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/check"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/run"
@@ -74,19 +76,22 @@ func (s sized) least() (h hardware, found bool) {
 	return h, false
 }
 
-func (s sized) play(t *testing.T, h hardware) (*check.Result, *play) {
-	t.Helper()
+func (s sized) prepare(h hardware) *play {
 	s.Mesh.LinkRate = int64(h.rate)
 	p := newPlay(plan.New(s.Scenario), io.Discard, nil)
 	for host, speed := range s.speeds(h) {
 		p.members[host].slowdown = 1 / speed
 	}
+	return p
+}
+
+func finish(t *testing.T, p *play) *check.Result {
+	t.Helper()
 	r, err := p.run(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Logf("%.3f: %v due, %v owed, %v missed, p99 %v and %v ms", h, r.Figures["rounds.due"], r.Figures["rounds.owed"], r.Figures["rounds.owed_missed"], r.Figures["rounds.latency_ms.p99"], r.Figures["rounds.close_latency_ms.p99"])
-	return r, p
+	return r
 }
 
 const attacked = `warmup = "4s"
@@ -102,7 +107,7 @@ func TestTheLeastHardwareThatThePlanAcceptsKeepsItsRoundsUnderAttack(t *testing.
 		"many authorities": `voting.authorities = 6`,
 		"close votes on slow disks": `voting.authorities = 4
 			voting.yes_share = [0.45, 0.55]
-			hosts.sync_time = "150ms"`,
+			hosts.sync_time = "120ms"`,
 		"long links and agents that think": `voting.authorities = 3
 			voting.aligned = false
 			voting.think_time = ["0ms", "300ms"]
@@ -115,7 +120,8 @@ func TestTheLeastHardwareThatThePlanAcceptsKeepsItsRoundsUnderAttack(t *testing.
 			if !found {
 				t.Fatalf("no hardware is accepted: %q", s.report(h).Problems)
 			}
-			r, p := s.play(t, h)
+			p := s.prepare(h)
+			r := finish(t, p)
 			if len(r.Violations) > 0 || r.Figures["rounds.owed_share"] < 0.5 {
 				t.Errorf("violations %v, with a share of %v owed", r.Violations, r.Figures["rounds.owed_share"])
 			}
@@ -126,25 +132,86 @@ func TestTheLeastHardwareThatThePlanAcceptsKeepsItsRoundsUnderAttack(t *testing.
 	}
 }
 
+// jobCounter adds up the price of a loop's jobs.
+type jobCounter struct {
+	core.Loop
+	spent *time.Duration
+}
+
+func (c jobCounter) Work(urgency core.Urgency, compute, done func()) {
+	*c.spent += sizing.PerJob
+	c.Loop.Work(urgency, compute, done)
+}
+
+func TestThePlanAsksForNoMoreThanTwiceWhatEachKindOfHostUsesInFloods(t *testing.T) {
+	s := newSized(t, attacked+`voting.authorities = 6`)
+	s.Events[0].Count, s.Events[0].At = 3, 0
+	h, _ := s.least()
+	p, junctions := s.prepare(h), s.body.Junctions(s.body.Graph())
+	const periods = 5
+	period, spent := s.Voting.Period, make([]time.Duration, len(p.members))
+	asked, used := map[bool]float64{}, map[bool][]float64{false: make([]float64, periods), true: make([]float64, periods)}
+	for host, m := range p.members {
+		p.at(0, func() { spent[host], m.main.cpu.Loop = -m.main.cpu.paid, jobCounter{m.main.cpu.Loop, &spent[host]} })
+		for i := range periods {
+			p.at(time.Duration(i+1)*period, func() {
+				used[junctions.Has(host)][i] += float64(spent[host]+m.main.cpu.paid) / float64(period)
+				spent[host] = -m.main.cpu.paid
+			})
+		}
+	}
+	finish(t, p)
+	for _, host := range s.report(h).Hosts {
+		asked[host.Junction] += host.Needs
+	}
+	for junction, cores := range used {
+		if worst := slices.Max(cores); asked[junction] < worst || asked[junction] > 2*worst {
+			t.Errorf("junction %t: asked for %.2f cores, and used %.2f", junction, asked[junction], cores)
+		}
+		t.Logf("junction %t: asked for %.2f cores, and used %.2f", junction, asked[junction], cores)
+	}
+}
+
+func TestThePlanAcceptsTheAttackAtFullSizeOnItsStatedCores(t *testing.T) {
+	s, err := scenario.Load("../../../../scenarios/half-droppers.toml", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	p, cores := plan.New(s), 0.0
+	r := sizing.New(new(run.Body(p, make([]string, len(p.Hosts)))), sizing.Given{
+		Links: s.Mesh.Topology.Links, Rate: 1e8, Delay: s.Mesh.LinkDelay, Messages: 5000, PayloadBytes: 160,
+		Machines: map[string]*sizing.Machine{"": sizing.Slower(1, longestSync)},
+	})
+	for _, host := range r.Hosts {
+		cores += host.NeedsWithMessages
+	}
+	if len(r.Problems)+len(r.Warnings) > 0 || cores > 320 {
+		t.Errorf("it asks for %.0f cores, and says %q and %q", cores, r.Problems, r.Warnings)
+	}
+}
+
 func TestThePlanRefusesDelaysDisksAndCoresThatAreTooSlowOnlyTogether(t *testing.T) {
 	const network = attacked + `voting.authorities = 4
 		voting.yes_share = [0.45, 0.55]
 		`
-	const far, flash = "mesh.link_delay = '10ms'\n", "hosts.sync_time = '240ms'\n"
+	const far, flash = "mesh.link_delay = '10ms'\n", "hosts.sync_time = '120ms'\n"
 	slow, fast := hardware{1 / 4.5, 1 / 4.5, 2e6}, hardware{1, 1, 1e8}
 	for text, h := range map[string]hardware{far: fast, flash: fast, "": slow} {
 		if problems := newSized(t, network+text).report(h).Problems; len(problems) > 0 {
 			t.Errorf("%q on %v: %q", text, h, problems)
 		}
 	}
-	if len(newSized(t, network+far+flash).report(slow).Problems) == 0 {
-		t.Error("all three together are accepted")
+	for _, disk := range []string{flash, "hosts.sync_time = '240ms'"} {
+		if len(newSized(t, network+far+disk).report(slow).Problems) == 0 {
+			t.Errorf("all three together are accepted, with %s", disk)
+		}
 	}
 }
 
 func TestHostsAreOverloadedOnlyIfTheirWorkMakesThemLate(t *testing.T) {
 	for speed, want := range map[float64]bool{1: false, 0.01: true} {
-		_, p := newSized(t, attacked+`voting.authorities = 2`).play(t, hardware{speed, speed, 1e8})
+		p := newSized(t, attacked+`voting.authorities = 2`).prepare(hardware{speed, speed, 1e8})
+		finish(t, p)
 		if got := slices.ContainsFunc(p.members, func(m *member) bool { return m.main.cpu.Overload() > 0 }); got != want {
 			t.Errorf("with %v of a core, overload is %t", speed, got)
 		}
