@@ -19,6 +19,15 @@ type Electorate struct {
 	Hosts keys.Roster
 }
 
+// HostIDs returns the members' hosts, in a slice that the caller may change.
+func (e *Electorate) HostIDs() []HostID {
+	hosts := make([]HostID, len(e.Members))
+	for i, member := range e.Members {
+		hosts[i] = member.Host
+	}
+	return hosts
+}
+
 // Member is one voting host.
 type Member struct {
 	Host      HostID

@@ -84,7 +84,7 @@ func includesHonest(a tally.Agreement, members wire.Bits) bool {
 
 // vouchedFor returns the highest number that some honest member must have reached, given each member's word.
 func vouchedFor(a tally.Agreement, word func(core.HostID) uint64) uint64 {
-	hosts := hostsOf(a)
+	hosts := a.HostIDs()
 	slices.SortStableFunc(hosts, func(x, y core.HostID) int { return cmp.Compare(word(y), word(x)) })
 	var members wire.Bits
 	for i, host := range hosts {

@@ -56,7 +56,7 @@ func (l *Log) claim() uint64 {
 
 // certified reports whether the newest term has certified that a quorum has synced a mark.
 func (l *Log) certified(below uint64) bool {
-	a, err := l.newest()
+	a, err := l.Newest()
 	return below == 0 || err != nil || !(rank{a.Slot.Term, below}).above(l.marks.best[Synced].rank())
 }
 
@@ -65,7 +65,7 @@ func (l *Log) certifySoon() {
 	if l.rounds == nil || l.certified(l.claim()) {
 		return
 	}
-	if a, err := l.newest(); err == nil {
+	if a, err := l.Newest(); err == nil {
 		l.certifyIn(certifySpread + time.Duration(l.env.Rand.Int64N(int64(certifySpread)*int64(len(a.Members)))))
 	}
 }
@@ -113,7 +113,7 @@ func (l *Log) tryMark(below uint64, receipt bool, tryLower func(uint64), done fu
 	c := &l.marks.certifier
 	c.alarm.Stop()
 	c.canvass.stop()
-	a, err := l.newest()
+	a, err := l.Newest()
 	if err != nil || l.certified(below) {
 		done()
 		return
@@ -197,7 +197,7 @@ func (l *Log) collect(a tally.Agreement, mark *Mark, q query, head func(member i
 		return true
 	}
 	l.marks.certifier.canvass = c
-	c.add(hostsOf(a))
+	c.add(a.HostIDs())
 }
 
 // onClaim tells this host's claim, and signs the mark if that reaches far enough.
@@ -240,7 +240,7 @@ func (l *Log) onSync(asker core.HostID, r *wire.Reader, answer func([]byte)) {
 
 // signMark answers with this host's share, or with nothing if it has no vote in the newest term.
 func (l *Log) signMark(asker core.HostID, mark *Mark, answer func([]byte)) {
-	a, err := l.newest()
+	a, err := l.Newest()
 	if err != nil || a.Slot.Term != mark.Slot.Term || l.ahead(mark.Slot.Number) {
 		answer(nil)
 		return

@@ -119,18 +119,18 @@ func (h *History) hurry() {
 // holders returns the other hosts that should hold the slots from a given one on. With old
 // set they are the voters of the term before, since a new electorate may share no host with it.
 func (l *Log) holders(from uint64, old bool) (hosts []core.HostID) {
-	a, err := l.newest()
+	a, err := l.Newest()
 	if err != nil {
 		return nil
 	}
-	hosts = hostsOf(a)
+	hosts = a.HostIDs()
 	if len(hosts) <= peersPerPass {
 		hosts = append(hosts, a.Openers...)
 	}
 	var first []core.HostID
 	if terms := l.terms(); old && len(terms) > 1 && (l.rounds == nil || l.judge.TermAt(l.id, from) < a.Slot.Term) {
 		if last, err := l.term(terms[len(terms)-2]); err == nil {
-			first = hostsOf(last)
+			first = last.HostIDs()
 		}
 	}
 	first = slices.DeleteFunc(first, l.unfit)

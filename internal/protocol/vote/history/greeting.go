@@ -90,7 +90,7 @@ func (h *History) widen(c *canvass, order []int, few int) {
 	}
 	more := false
 	h.each(func(l *Log) {
-		a, err := l.newest()
+		a, err := l.Newest()
 		if err != nil || h.greeting.sampled.Has(int(l.id)) {
 			return
 		}
@@ -119,7 +119,7 @@ func (h *History) onWelcome(host core.HostID, r *wire.Reader) bool {
 	behind := wall.Before(h.env.Wall().Add(-clockMargin))
 	g.answers[host] = welcome{passed, behind}
 	h.each(func(l *Log) {
-		if a, err := l.newest(); err == nil && !g.sampled.Has(int(l.id)) {
+		if a, err := l.Newest(); err == nil && !g.sampled.Has(int(l.id)) {
 			l.welcomed(a)
 		}
 	})

@@ -187,18 +187,10 @@ func (l *Log) term(term uint64) (tally.Agreement, error) {
 	return tally.Of(l.env.Chain, tally.Slot{Authority: l.id, Term: term})
 }
 
-// newest returns the electorate of the newest term, or of the last if the authority is retired.
-func (l *Log) newest() (tally.Agreement, error) {
+// Newest returns the electorate of the newest term, or of the last if the authority is retired.
+func (l *Log) Newest() (tally.Agreement, error) {
 	if spec := l.spec(); !spec.Retired {
 		return l.term(spec.Term)
 	}
 	return l.term(slices.Max(append(l.terms(), 0)))
-}
-
-func hostsOf(a tally.Agreement) []core.HostID {
-	hosts := make([]core.HostID, len(a.Members))
-	for i, member := range a.Members {
-		hosts[i] = member.Host
-	}
-	return hosts
 }

@@ -124,7 +124,7 @@ func (l *Log) emptyResult(slot uint64) Result {
 
 // run begins the lookup. If it returns nil, it calls done once, later.
 func (k *lookup) run(done func()) error {
-	newest, err := k.newest()
+	newest, err := k.Newest()
 	if err != nil {
 		return err
 	}
@@ -153,7 +153,7 @@ func (k *lookup) ask(allUp bool) {
 	k.survey = &canvass{History: k.History, query: k.query(kindSurvey, survey{k.electorates[0].Slot.Term, k.from, count, allUp}), gap: readGap, onAnswer: k.onReport}
 	k.allUp, k.heard = allUp, nil
 	for _, a := range k.electorates {
-		k.survey.add(hostsOf(a))
+		k.survey.add(a.HostIDs())
 	}
 }
 
@@ -239,7 +239,7 @@ func (k *lookup) askOlderTerms() {
 			return
 		}
 		k.electorates, k.older = append(k.electorates, a), k.older[:len(k.older)-1]
-		k.survey.add(hostsOf(a))
+		k.survey.add(a.HostIDs())
 	}
 }
 

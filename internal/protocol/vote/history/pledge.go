@@ -100,7 +100,7 @@ func readReport(r *wire.Reader) *Report {
 // onSurvey tells a reader which slots are in use, and pledges those of the others that have passed.
 func (l *Log) onSurvey(r *wire.Reader, answer func([]byte)) {
 	s := survey{r.Uint(), r.Uint(), r.Below(MaxSpan + 1), r.Bool()}
-	a, err := l.newest()
+	a, err := l.Newest()
 	if r.Finish() != nil || err != nil || s.From > endOfTime-MaxSpan {
 		return
 	}

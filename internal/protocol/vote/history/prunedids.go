@@ -53,7 +53,7 @@ func (l *Log) copyIDs(from uint64) {
 func (l *Log) copyIDsFrom(from uint64) {
 	l.ids.stop()
 	span := Span{max(from, l.rememberedFrom()), l.archivedBelow()}
-	a, err := l.newest()
+	a, err := l.Newest()
 	if l.rounds == nil || err != nil || span.From >= span.Below {
 		l.env.Disk.Delete(stateTable, l.key(rowIDGap))
 		l.ids = nil
@@ -72,7 +72,7 @@ func (l *Log) copyIDsFrom(from uint64) {
 	page.canvass = &canvass{History: l.History, query: query{kindIDs, l.id, w}, gap: backgroundGap, onAnswer: page.onAnswer}
 	l.ids = page.canvass
 	for _, a := range page.electorates {
-		page.canvass.add(hostsOf(a))
+		page.canvass.add(a.HostIDs())
 	}
 }
 

@@ -42,7 +42,7 @@ func (a *authority) termsChanged() {
 	a.terms.findForced()
 	a.moveSlots()
 	a.driveSoon()
-	if newest, err := a.newest(); err == nil {
+	if newest, err := a.history.Newest(); err == nil {
 		a.env.Work(core.Background, func() {
 			newest.Seats.Warm()
 			newest.Hosts.Warm()
@@ -50,18 +50,13 @@ func (a *authority) termsChanged() {
 	}
 }
 
-// newest returns the electorate of the authority's last term.
-func (a *authority) newest() (tally.Agreement, error) {
-	return tally.Of(a.env.Chain, tally.Slot{Authority: a.id, Term: slices.Max(append(a.env.Chain.Terms(a.id), 0))})
-}
-
 // placeOf returns a host's place in the queue of drivers, or -1.
 func (a *authority) placeOf(host core.HostID) int {
-	newest, err := a.newest()
+	newest, err := a.history.Newest()
 	if err != nil {
 		return -1
 	}
-	drivers := slices.DeleteFunc(slices.Concat(newest.Openers, hostsOf(newest.Electorate)), a.env.Standing.Quarantined)
+	drivers := slices.DeleteFunc(slices.Concat(newest.Openers, newest.HostIDs()), a.env.Standing.Quarantined)
 	return slices.Index(drivers, host)
 }
 
@@ -79,7 +74,7 @@ func (a *authority) driveAfter(pause time.Duration, place int) {
 	if d.timer != nil {
 		d.timer.Stop()
 	}
-	newest, err := a.newest()
+	newest, err := a.history.Newest()
 	if err == nil && place >= 0 && a.terms.uncertified() && a.env.CatchUp.Complete() {
 		d.timer = a.env.After(pause+time.Duration(place)*pace(newest)/2, func() { a.drive(newest) })
 	}
@@ -188,7 +183,7 @@ func (a *authority) certifyStart(newest tally.Agreement, term uint64, handovers 
 func (a *authority) concerned(term uint64) (hosts []core.HostID) {
 	for _, term := range []uint64{max(term, a.terms.first()), a.spec().Term} {
 		if electorate, err := tally.Of(a.env.Chain, tally.Slot{Authority: a.id, Term: term}); err == nil {
-			hosts = slices.Concat(hosts, hostsOf(electorate.Electorate), electorate.Openers)
+			hosts = slices.Concat(hosts, electorate.HostIDs(), electorate.Openers)
 		}
 	}
 	return hosts
@@ -196,7 +191,7 @@ func (a *authority) concerned(term uint64) (hosts []core.HostID) {
 
 // askForTerms asks one of the newest term's voters after another, until this host has that term's certificate.
 func (a *authority) askForTerms() {
-	newest, err := a.newest()
+	newest, err := a.history.Newest()
 	if err != nil || a.driver.asker != nil || !a.terms.uncertified() {
 		return
 	}

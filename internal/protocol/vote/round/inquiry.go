@@ -26,17 +26,9 @@ func (s *Service) newCaller(a tally.Agreement, lasting time.Duration) caller {
 	return caller{s, a, s.gatherer.NewSeries(a.Slot.Authority, s.env.Now()+lasting), new(wire.Bits)}
 }
 
-func hostsOf(e *manifest.Electorate) []core.HostID {
-	hosts := make([]core.HostID, len(e.Members))
-	for i, member := range e.Members {
-		hosts[i] = member.Host
-	}
-	return hosts
-}
-
 // announce tells the voters, the openers and any others something that needs no reply.
 func (from caller) announce(call *Call, others ...core.HostID) {
-	listeners := slices.Concat(hostsOf(from.Electorate), from.Openers, others)
+	listeners := slices.Concat(from.HostIDs(), from.Openers, others)
 	from.series.Call(gather.Request{Payload: call.Encode(), Listeners: listeners})
 }
 
@@ -76,7 +68,7 @@ func (q *inquiry) ask(c *Call) {
 		q.expect = q.expecting(tally.PurposeBallot, c.Value.Motion.Hash)
 	}
 	q.call = q.series.Call(gather.Request{
-		Payload: c.Encode(), Voters: hostsOf(q.Electorate), Listeners: q.Openers, Slow: c.Kind == CallMotion, Expect: q.expect, OnReply: q.receive,
+		Payload: c.Encode(), Voters: q.HostIDs(), Listeners: q.Openers, Slow: c.Kind == CallMotion, Expect: q.expect, OnReply: q.receive,
 		Wanted: func(voter core.HostID) bool {
 			member, _ := q.Member(voter)
 			return !q.answered.Has(member) && q.unchecked[voter] == 0
