@@ -11,13 +11,12 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/pipe"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
 const (
-	// longestLinger is how long a busy agent's sends and confirms wait to share one write.
-	longestLinger = 40 * time.Millisecond
+	// longestLinger is how long sends and confirms wait to share one write, after one that held busyItems. A host's work goes by batches.
+	longestLinger, busyItems = 40 * time.Millisecond, 4
 	// closeWait is how long Close gives the host to take the last confirms.
 	closeWait = 2 * time.Second
 )
@@ -232,7 +231,7 @@ func (m *Mail) nextRequest() (*qmeshv1.ExchangeRequest, bool) {
 	if len(confirm) == 0 && len(batches) == 0 {
 		return nil, false
 	}
-	m.rested, m.slowedUntil = now.Add(pace.Pause(items, longestLinger)), now.Add(m.out.pause)
+	m.rested, m.slowedUntil = now.Add(longestLinger*time.Duration(min(max(items, 1), busyItems))/busyItems), now.Add(m.out.pause)
 	return &qmeshv1.ExchangeRequest{Confirm: confirm, Batches: batches}, more
 }
 

@@ -174,6 +174,12 @@ func TestPortUnderTLSServesAgentsAndTheConsolesPortDoesNot(t *testing.T) {
 	if reply := checked(agents.Agent(mesh.Credential(0)).Vote(ctx, &client.Motion{Authority: "main", Slot: 1}, "shed"))(t); reply.GetStatus() != client.Refused {
 		t.Errorf("got %v", reply)
 	}
+	mail := checked(agents.Agent(mesh.Credential(0)).Mail(client.MailOptions{Receive: true}))(t)
+	defer mail.Close()
+	checked(mail.Send(squareBody().Agents[0].Name, []byte("open"), time.Minute))(t)
+	if got := checked(mail.Receive(ctx))(t); string(got[0].Payload) != "open" {
+		t.Errorf("the agent sent itself %v", got)
+	}
 	operator := mesh.Secrets[0].OperatorCredential()
 	checked(client.Service(watchers, operator, qmeshv1connect.NewOperatorServiceClient).Ready(ctx, connect.NewRequest(&qmeshv1.ReadyRequest{})))(t)
 	_, err := client.Service(watchers, operator, qmeshv1connect.NewAdminServiceClient).Prune(ctx, connect.NewRequest(&qmeshv1.PruneRequest{Authority: "main"}))

@@ -53,6 +53,8 @@ type loopPipe struct {
 	listed bool // in loopPipes.busy
 	// Until busyUntil its requests wait for the tick.
 	busyUntil time.Duration
+	// pause is what it has last been asked to leave between them.
+	pause time.Duration
 
 	// unread lies in buffer, unless it is a larger frame, for which the share holds so many bytes.
 	unread, buffer []byte
@@ -117,6 +119,9 @@ func (p *loopPipe) turn() (busy bool) {
 	}
 	listens, blocked := p.listens() && excess <= 0, len(p.out) > 0
 	busy = listens && !blocked && now < p.busyUntil
+	if busy && p.pause > 0 { // Its messages may be too urgent for a tick that overload has stretched.
+		p.again.By(now + p.pause + core.TickGap)
+	}
 	if !busy && (listens || blocked) {
 		p.socket.Arm(listens, blocked)
 	}
@@ -308,7 +313,7 @@ func (p *loopPipe) offer(update mailbox.Update) bool {
 	if start > 0 && !p.finished {
 		return false
 	}
-	p.out = pipe.Begin(p.out)
+	p.out, p.pause = pipe.Begin(p.out), update.Pause
 	p.update(p.node.Env.Manifest(), &update)
 	pipe.Finish(p.out[start:])
 	if !p.flush() {

@@ -16,7 +16,7 @@ func (m *Mailbox) giveUp(r *inRun) {
 	m.empty(r)
 	r.setMissing(false)
 	m.expiry.By(m.env.Now() + expiryStep) // To join it to its neighbours.
-	r.stream.lane.offer(0)
+	r.stream.lane.offer()
 }
 
 // miss lets a run go, and asks for it again. It becomes a gap at its deadline.
@@ -130,7 +130,7 @@ func (m *Mailbox) refill(missing, r *inRun) {
 	r.stream.lane.changed = true
 	r.stream.lane.awaited = true // The runs behind it may be on the disk, or about to be.
 	m.savePromptly()
-	r.stream.lane.offer(r.payloads.count)
+	r.stream.lane.offer()
 }
 
 // expireIn makes gaps of what no reader has taken in time, and joins gaps that follow each other.

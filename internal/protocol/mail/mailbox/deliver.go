@@ -13,6 +13,8 @@ const (
 	// For one that confirms nothing, and may be waiting for more, the number doubles in each.
 	leastWindow  = 1024
 	windowPeriod = 2 * time.Second
+	// fullBytes of one stream are handed on, or reported consumed, without a wait: its sender would soon fill its window.
+	fullBytes = 256 << 10
 	// maxUpdate is where an update stops taking further runs.
 	maxUpdate = 1 << 20
 )
@@ -37,7 +39,8 @@ func (w *window) open(now, confirmedAt time.Duration) bool {
 func (m *Mailbox) noteConfirmed(r *inRun, count int) {
 	lane := r.stream.lane
 	lane.box.confirmedAt = m.env.Now()
-	if r.lone {
+	if r.stream.unanswered += r.size * count / r.payloads.count; r.lone || r.stream.unanswered >= fullBytes {
+		r.stream.unanswered = 0
 		m.hurryAnswer(r.stream)
 	}
 	if !r.handed {
@@ -49,8 +52,8 @@ func (m *Mailbox) noteConfirmed(r *inRun, count int) {
 		lane.window.bytes -= r.size
 	}
 	if len(lane.waiting) > 0 {
-		lane.offer(0)
-		m.hurry(m.tells)
+		lane.offer()
+		m.hurry()
 	}
 }
 
@@ -66,14 +69,14 @@ func (p *Port) Receive() {
 	}
 	b.reader, p.box = p, b
 	if len(p.m.in.blocking) > 0 {
-		p.m.answers.soon(0)
+		p.m.soon()
 	}
 	if len(b.forget) > 0 {
-		p.wake(0)
+		p.wake()
 	}
 	for _, lane := range b.lanes {
 		if lane.waiting, lane.changed = lane.queue(), false; len(lane.waiting) > 0 {
-			lane.offer(0)
+			lane.offer()
 		}
 	}
 }
@@ -110,7 +113,7 @@ func (p *Port) Cursor() []Position {
 }
 
 // offer has the lane's reader, if there is one, look at it.
-func (l *inLane) offer(messages int) {
+func (l *inLane) offer() {
 	p := l.box.reader
 	if p == nil {
 		return
@@ -119,7 +122,7 @@ func (l *inLane) offer(messages int) {
 		l.queued = true
 		p.turns = append(p.turns, l)
 	}
-	p.wake(messages)
+	p.wake()
 }
 
 // gatherDeliveries takes one run from each lane in turn, and reports whether it stopped only because the update is full.

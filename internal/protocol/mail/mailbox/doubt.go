@@ -80,7 +80,7 @@ func (m *Mailbox) offerIfSure(lane *inLane) {
 func (l *inLane) trustDisk() {
 	if l.restored {
 		l.restored = false
-		l.offer(0)
+		l.offer()
 	}
 }
 

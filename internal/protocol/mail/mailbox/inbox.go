@@ -71,6 +71,8 @@ type inStream struct {
 	handedLife uint64
 	// newest and passed are as in the lane.
 	newest, passed uint64
+	// unanswered counts confirmed bytes up to fullBytes.
+	unanswered int
 	// keepUntil is the age until which it is remembered.
 	keepUntil time.Duration
 
@@ -141,9 +143,9 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 	r.place, r.heard, s.have, s.runs = r.id, max(r.life, 1), r.last(), append(s.runs, r)
 	if lane.box.reader != nil {
 		lane.waiting = append(lane.waiting, r)
-		lane.offer(r.payloads.count)
-		if r.lone {
-			m.hurry(m.tells)
+		lane.offer()
+		if r.lone || lane.held.runs-lane.window.bytes >= fullBytes {
+			m.hurry()
 		}
 	}
 	if !s.listed {
@@ -176,7 +178,6 @@ func (m *Mailbox) keep(r *inRun) {
 	m.expiry.By(max(r.deadline, r.takenAt+expiryStep))
 	m.unsaved.inRuns = append(m.unsaved.inRuns, r)
 	m.saveRunLater()
-	m.answers.soon(r.payloads.count)
 	m.boundWait(r.stream.lane)
 }
 
@@ -305,7 +306,7 @@ func (m *Mailbox) confirm(s *inStream, to Mark, life uint64) {
 		if r.isGap() {
 			pass(through)
 		} else if s.consumed.Sequence = through; r.missing {
-			s.lane.offer(0)
+			s.lane.offer()
 		} else {
 			if r.handed || life == 0 || life == r.life {
 				s.pass(r.life)
@@ -335,7 +336,7 @@ func (m *Mailbox) releaseIn(r *inRun) {
 	}
 	m.release(&r.run, &m.unsaved.inDeletes)
 	if len(m.in.blocking) > 0 {
-		m.answers.soon(0)
+		m.soon()
 	}
 }
 

@@ -6,12 +6,10 @@
 // matters, and neither sending nor delivery waits for a sync: only the receipts do. A message that
 // is consumed before anybody asks for those receipts is never written.
 //
-// Work is gathered for two clocks, each of which runs at once on a quiet host. One tells agents
-// what is new. The other, slower, tells senders' hosts how far their streams have come.
+// Agents are told, senders' hosts answered and the disk written on the host's tick. Only lone messages do not wait for it.
 package mailbox
 
 import (
-	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -20,10 +18,6 @@ import (
 )
 
 const (
-	// longestTell is how long a busy host gathers deliveries for one write to an agent.
-	longestTell = 40 * time.Millisecond
-	// confirmTime is how long an acknowledgement waits at least, to share a packet with the agent's confirm.
-	confirmTime = 100 * time.Millisecond
 	// expiryStep spaces the searches for expired runs, each of which visits all that are held.
 	expiryStep = 100 * time.Millisecond
 	// retryPause is the wait before trying again a disk that failed or an agent that was not reading.
@@ -56,8 +50,9 @@ type Mailbox struct {
 	duePeers []*peer
 	duePorts []*Port
 
-	answers, tells *clock
-	expiry, saves  *core.Alarm
+	// wanted asks for work on the next tick, and due for work after this batch of events.
+	wanted, due   bool
+	alarm, expiry *core.Alarm
 }
 
 // New returns the host's mailbox, which reads its disk when the host has started.
@@ -69,11 +64,9 @@ func New(env *core.Env) *Mailbox {
 		out:    outbox{lanes: map[pair]*outLane{}, streams: map[Stream]*outStream{}, senders: map[AgentID]*sender{}},
 		in:     inbox{lanes: map[pair]*inLane{}, streams: map[Stream]*inStream{}, boxes: map[AgentID]*box{}},
 	}
-	m.answers = newClock(m, channel.MaxAckDelay-confirmTime, m.answer)
-	m.tells = newClock(m, longestTell, m.tell)
-	// After the clocks, so that what they wake is sent in the same batch of events.
+	m.followTick()
 	m.channels = channel.NewSet(env, func(c *channel.Channel) channel.End { return newPeer(m, c) })
-	m.expiry, m.saves = core.NewAlarm(env, m.expire), core.NewAlarm(env, m.saveIfDue)
+	m.expiry = core.NewAlarm(env, m.expire)
 	env.Started.Watch(m.restore)
 	env.ManifestChanged.Watch(m.followManifest)
 	env.StandingChanged.Watch(func() { m.withdraw(m.in.list) })
@@ -136,40 +129,7 @@ func (m *Mailbox) followManifest() {
 			b.reader.OnManifest()
 		}
 	}
-	m.answers.soon(1)
-}
-
-// answer sends the statuses and acknowledgements that are owed.
-func (m *Mailbox) answer() {
-	owedBy := m.env.Now() - confirmTime
-	m.duePeers = slices.DeleteFunc(m.duePeers, func(p *peer) bool {
-		if p.dueSince > owedBy && !p.hurried {
-			return false
-		}
-		p.due, p.hurried = false, false
-		p.channel.Wake()
-		return true
-	})
-	if len(m.duePeers) > 0 {
-		m.answers.notBefore(m.duePeers[0].dueSince + confirmTime)
-	}
-	m.unblock()
-}
-
-// hurry has a clock run after this batch of events, for a lone message, unless the host is behind.
-func (m *Mailbox) hurry(c *clock) {
-	if m.hold() == 0 {
-		c.now()
-	}
-}
-
-// hurryAnswer is for a stream whose status is about to be due.
-func (m *Mailbox) hurryAnswer(s *inStream) {
-	if p := m.peerOf(s.From); p != nil {
-		p.hurried = true
-		m.hurry(m.answers)
-		p.channel.Hurry()
-	}
+	m.soon()
 }
 
 func (m *Mailbox) expire() {

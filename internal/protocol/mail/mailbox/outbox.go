@@ -373,14 +373,14 @@ func (m *Mailbox) finishConsumed(s *outStream) {
 }
 
 func (m *Mailbox) finishThrough(s *outStream, through uint64, state State) {
-	finished := 0
+	finished, bytes := 0, 0
 	for _, r := range s.runs {
 		if r.first > through {
 			break
 		}
 		s.finish(r, min(r.last(), through), state)
-		if r.lone {
-			m.hurry(m.tells)
+		if bytes += r.size; r.lone || bytes >= fullBytes {
+			m.hurry()
 		}
 		if r.last() > through {
 			r.trim(through)

@@ -61,6 +61,3 @@ func (m *Mailbox) shed(lane *outLane, r *outRun) error {
 	}
 	return nil
 }
-
-// writeAfter is how old a run must be for a busy host to write it. A hold makes every journey longer.
-func (m *Mailbox) writeAfter() time.Duration { return longestSave + 12*m.hold() }

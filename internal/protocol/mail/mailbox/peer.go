@@ -99,7 +99,7 @@ func (p *peer) OwesAck() {
 	if !p.due {
 		p.due, p.dueSince = true, p.m.env.Now()
 		p.m.duePeers = append(p.m.duePeers, p)
-		p.m.answers.soon(0)
+		p.m.later(p.dueSince + answerAfter)
 	}
 }
 
@@ -338,6 +338,6 @@ func (m *Mailbox) unblock() {
 		return len(p.waiting) == 0
 	})
 	if len(m.in.blocking) > 0 {
-		m.answers.after(sweepEvery)
+		m.later(m.env.Now() + sweepEvery)
 	}
 }

@@ -53,7 +53,7 @@ func (p *Port) Send(b Batch) {
 		}
 		if !repeats || last > accepted {
 			p.report(refused)
-			p.m.tells.now() // Until its agent knows, the stream's next batches are out of order.
+			p.m.hurry() // Until its agent knows, the stream's next batches are out of order.
 		}
 		if !repeats {
 			return
@@ -86,28 +86,19 @@ func (p *Port) end(reason error) {
 func (p *Port) report(r Receipt) {
 	if p != nil && !p.closed {
 		p.update.Receipts = appendReceipt(p.update.Receipts, r)
-		p.wake(0)
+		p.wake()
 	}
 }
 
-func (p *Port) wake(messages int) {
+func (p *Port) wake() {
 	p.markDue()
-	p.m.tells.soon(max(messages, 1))
+	p.m.soon()
 }
 
 func (p *Port) markDue() {
 	if !p.due {
 		p.due = true
 		p.m.duePorts = append(p.m.duePorts, p)
-	}
-}
-
-func (m *Mailbox) tell() {
-	due := m.duePorts
-	m.duePorts = nil
-	for _, p := range due {
-		p.due = false
-		p.Tell()
 	}
 }
 
@@ -147,10 +138,10 @@ func (p *Port) Tell() {
 	switch {
 	case taken && more && len(p.turns) > 0:
 		p.markDue()
-		p.m.tells.after(0)
+		p.m.hurry()
 	case !taken || len(p.turns) > 0:
 		p.markDue()
-		p.m.tells.after(retryPause)
+		p.m.later(p.m.env.Now() + retryPause)
 	}
 }
 

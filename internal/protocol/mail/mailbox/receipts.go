@@ -115,7 +115,7 @@ func (s *outStream) tell() {
 	if p := s.port; p != nil && !p.closed && !s.untold {
 		s.untold = true
 		p.untold = append(p.untold, s)
-		p.wake(0)
+		p.wake()
 	}
 }
 

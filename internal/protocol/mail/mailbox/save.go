@@ -14,8 +14,9 @@ const (
 	saveStep    = 25 * time.Millisecond
 	longestSave = 750 * time.Millisecond
 	busyRuns    = int(longestSave / saveStep)
-	// promptBurst is how many saves in a row senders can have at once. After that they are saveStep apart.
-	promptBurst = 64
+	// promptBurst is how many saves in a row senders can have at once. After that each is followed
+	// by a rest of saveStep for each run that had come, up to promptRuns.
+	promptBurst, promptRuns = 64, 7
 )
 
 // unsaved is what the next save may write. A run that is finished before then is never written.
@@ -27,9 +28,9 @@ type unsaved struct {
 	outDeletes, inDeletes []uint64
 	waiters               []func(error)
 
-	// pending says that a save is on its way since some time, and urgent that it must not wait for more.
+	// pending says that a save is on its way since some time, and urgent that it waits only until urgentAt.
 	pending, urgent bool
-	since           time.Duration
+	since, urgentAt time.Duration
 	// taken counts the runs that have come lately.
 	taken   int
 	prompts pace.Allowance
@@ -38,7 +39,7 @@ type unsaved struct {
 func (m *Mailbox) saveLater() {
 	if u := &m.unsaved; !u.pending {
 		u.pending, u.since = true, m.env.Now()
-		m.saves.By(u.since + saveStep)
+		m.later(u.since + saveStep)
 	}
 }
 
@@ -49,10 +50,19 @@ func (m *Mailbox) saveRunLater() {
 
 // savePromptly is for a lane that is awaited, though by no call on this host.
 func (m *Mailbox) savePromptly() {
-	if u, now := &m.unsaved, m.env.Now(); !u.urgent {
-		u.urgent = true
-		m.saves.By(now + u.prompts.Wait(now, saveStep, promptBurst))
-		u.prompts.Spend(now, saveStep)
+	now := m.env.Now()
+	m.saveBy(now + m.unsaved.prompts.Wait(now, saveStep, promptBurst))
+}
+
+func (m *Mailbox) saveBy(at time.Duration) {
+	u := &m.unsaved
+	if u.urgent && u.urgentAt <= at {
+		return
+	}
+	if u.urgent, u.urgentAt = true, at; at <= m.env.Now() {
+		m.hurry()
+	} else {
+		m.later(at)
 	}
 }
 
@@ -91,19 +101,28 @@ func (m *Mailbox) Sync(done func(error)) {
 
 // SyncConfirms calls done once all that has been confirmed is on disk. It waits for no other work.
 func (m *Mailbox) SyncConfirms(done func(error)) {
-	m.unsaved.waiters, m.unsaved.urgent = append(m.unsaved.waiters, done), true
-	m.saves.By(m.env.Now())
+	m.unsaved.waiters = append(m.unsaved.waiters, done)
+	m.saveBy(m.env.Now())
 }
 
 func (m *Mailbox) saveIfDue() {
 	u, now := &m.unsaved, m.env.Now()
-	if due := u.since + time.Duration(min(u.taken, busyRuns))*saveStep + 2*m.hold(); now < due && !u.urgent {
-		m.saves.By(due)
+	due := u.since + time.Duration(min(max(u.taken, 1), busyRuns))*saveStep
+	if u.urgent {
+		due = u.urgentAt
+	} else if !u.pending {
+		return
+	}
+	if now < due {
+		m.later(due)
 		return
 	}
 	takenBy := now
-	if u.taken >= busyRuns || u.urgent && u.taken > 1 || m.hold() > 0 {
-		takenBy -= m.writeAfter()
+	if u.taken >= busyRuns || u.urgent && u.taken > 1 {
+		takenBy -= longestSave
+	}
+	if u.urgent && len(u.waiters) == 0 {
+		u.prompts.Spend(now, time.Duration(min(max(u.taken, 1), promptRuns))*saveStep)
 	}
 	waiters := u.waiters
 	u.waiters, u.pending, u.urgent, u.taken = nil, false, false, min(u.taken, 2*busyRuns)/2
@@ -120,7 +139,7 @@ func (m *Mailbox) save(takenBy time.Duration, waiters []func(error)) {
 		// Messages still flow from memory, where they are bounded. Only the promises stop.
 		u.outRuns = slices.DeleteFunc(u.outRuns, func(r *outRun) bool { return r.done })
 		u.inRuns = slices.DeleteFunc(u.inRuns, func(r *inRun) bool { return r.done })
-		m.retrySave()
+		m.saveBy(m.env.Now() + retryPause)
 		tellAll(waiters, err)
 		return
 	}
@@ -149,15 +168,10 @@ func (m *Mailbox) save(takenBy time.Duration, waiters []func(error)) {
 			m.synced(outRuns, inRuns)
 		} else {
 			u.outRuns, u.inRuns = append(outRuns, u.outRuns...), append(inRuns, u.inRuns...)
-			m.retrySave()
+			m.saveBy(m.env.Now() + retryPause)
 		}
 		tellAll(waiters, err)
 	})
-}
-
-func (m *Mailbox) retrySave() {
-	m.unsaved.pending = true
-	m.saves.By(m.env.Now() + retryPause)
 }
 
 func tellAll(waiters []func(error), err error) {
@@ -176,7 +190,7 @@ func (m *Mailbox) synced(outRuns []*outRun, inRuns []*inRun) {
 			r.stream.tell()
 		}
 		if r.prompt {
-			m.hurry(m.tells)
+			m.hurry()
 		}
 	}
 	for _, r := range inRuns {

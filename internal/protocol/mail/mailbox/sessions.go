@@ -181,6 +181,6 @@ func (m *Mailbox) dropFromCursor(s *inStream) {
 		b.forget = append(b.forget, s)
 	}
 	if b.reader != nil {
-		b.reader.wake(0)
+		b.reader.wake()
 	}
 }
