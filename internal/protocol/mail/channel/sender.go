@@ -271,6 +271,7 @@ func (c *Channel) acknowledged(p *packet, arrival core.Packet, now time.Duration
 	}
 	out.land(p, &c.set.segments)
 	for _, w := range out.ways {
+		w.held = time.Duration(2*(len(w.path)-1)) * c.end.Hold()
 		if p.echoWay != byItsPath || arrival.Flooded || !w.echoed(p.echoSerial, now-p.echoTime, c.believed(), now) {
 			continue
 		}

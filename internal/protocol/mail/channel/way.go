@@ -42,6 +42,8 @@ type way struct {
 	smooth, spread, base, baseAt time.Duration
 	// queued is what queues added to the last one. usual is a long one of those that were taken with little on its way.
 	queued, usual time.Duration
+	// held is what its hosts add, if they are as short of time as this one. That is no queue.
+	held time.Duration
 
 	// heardAt is the last echo, or when a segment left with none on its way.
 	heardAt, shunnedUntil time.Duration
@@ -144,7 +146,7 @@ func (w *way) measure(roundTrip, believed time.Duration, alone bool, now time.Du
 	if w.base == 0 || roundTrip <= w.base || alone && now > w.baseAt+baseFor {
 		w.base, w.baseAt = roundTrip, now
 	}
-	w.queued, w.heardAt = max(0, roundTrip-min(w.base, believed)-min(ticks(w.path), longestTicks)), now
+	w.queued, w.heardAt = max(0, roundTrip-min(w.base, believed)-min(ticks(w.path), longestTicks)-w.held), now
 	if w.queued == 0 {
 		w.baseAt = now
 	}

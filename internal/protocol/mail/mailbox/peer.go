@@ -84,6 +84,9 @@ func (p *peer) Leads() bool {
 // Lifetime implements channel.End.
 func (p *peer) Lifetime() time.Duration { return p.shortest.lifetime }
 
+// Hold implements channel.End.
+func (p *peer) Hold() time.Duration { return p.m.hold() }
+
 func (p *peer) noteLifetime(lifetime time.Duration) {
 	p.shortest.note(lifetime, p.m.env.Now())
 	p.m.shortest.note(lifetime, p.m.env.Now())
