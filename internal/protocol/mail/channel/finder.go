@@ -20,6 +20,8 @@ const (
 	// A try holds up to smallTry bytes, and so counts as the smallest search. Once the other host is
 	// known to be within reach it holds the backlog, up to what one origin may flood at once.
 	smallTry, largeTry = 900, 7 << 10
+	// slowFor is how long a slow answer sets the pace of tries. Where most are lost, the next may be long in coming.
+	slowFor = 3 * maxTimeout
 	// An answer counts if it is to one of the last maxQuestions.
 	maxQuestions = 16
 )
@@ -166,7 +168,7 @@ func (c *Channel) try(now time.Duration) {
 	}
 	d.nextTry = now + max(wait, minTimeout+ticks(d.path)/4)
 	for _, w := range out.ways { // Tries that follow each other faster than they can be answered only lengthen the queues.
-		if now < w.heardAt+maxTimeout {
+		if now < w.heardAt+slowFor {
 			d.nextTry = max(d.nextTry, now+min(w.base, c.end.Lifetime()/waitShare))
 		}
 	}
