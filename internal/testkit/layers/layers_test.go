@@ -19,10 +19,10 @@ var rules = []struct{ packages, forbidden, why string }{
 	{`^internal/protocol/vote/agreement$`, `^internal/protocol/(node|vote|mail|mesh|audit)`, "the safety rules stand alone"},
 	{`^internal/daemon/`, `^internal/(operator|testkit)`, "a host needs no planning tool"},
 	{`^internal/operator/`, `^internal/testkit`, "operators' tools ship"},
-	{`^verify`, `^internal/(protocol/(node|vote|mail|mesh|audit)|daemon|operator|testkit)`, "checks are offline"},
-	{`^client`, `^internal/(protocol/(node|vote|mesh|audit)|operator|testkit)`, "agents link no host"},
+	{`^verify`, `^internal/(protocol|daemon|operator|testkit)`, "checks are offline"},
+	{`^client`, `^internal/(protocol|operator|testkit)`, "agents link no host"},
 	{`^cmd/qmesh$`, `^internal/(testkit|gateway)`, "the daemon links no attack, emulator or field protocol"},
-	{`^blackbox/`, `^internal/(protocol/(node|vote|mesh|audit)|operator|testkit)`, "the outside check stays outside"},
+	{`^blackbox/`, `^internal/(protocol|operator|testkit)`, "the outside check stays outside"},
 }
 
 // ownIO is what a core would need to reach a socket, a disk or another process by itself.
