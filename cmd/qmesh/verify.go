@@ -73,7 +73,8 @@ Exit status: 0 the file is genuine, 1 it is not, 2 it could not be judged,
 		case err != nil:
 			return errors.New(printable(err.Error()))
 		default:
-			if err = v.lacks(found); err != nil {
+			err = v.lacks(found)
+			if err != nil {
 				status = genuineButLacking
 			}
 		}

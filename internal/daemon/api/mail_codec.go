@@ -106,7 +106,8 @@ func (b *givenBatch) decode(data []byte) error {
 		case 3<<3 | number:
 			b.First = f.value
 		case 4<<3 | nested:
-			if b.count++; len(b.payloads) <= mailbox.MaxMessages {
+			b.count++
+			if len(b.payloads) <= mailbox.MaxMessages {
 				b.payloads = append(b.payloads, f.bytes)
 			}
 		case 5<<3 | nested:

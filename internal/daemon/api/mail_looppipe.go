@@ -248,7 +248,8 @@ func (p *loopPipe) takePosition(data []byte) error {
 	if err != nil {
 		return err
 	}
-	if position.From, err = p.findAgent(from); err == nil {
+	position.From, err = p.findAgent(from)
+	if err == nil {
 		position.To = p.agent
 		p.cursor = append(p.cursor, position)
 	} else if !p.greeted {
@@ -263,7 +264,8 @@ func (p *loopPipe) takeBatch(data []byte) error {
 	if err != nil {
 		return err
 	}
-	if b.Payloads, err = b.Payloads.Repack(b.payloads); err == nil {
+	b.Payloads, err = b.Payloads.Repack(b.payloads)
+	if err == nil {
 		b.To, err = p.findAgent(b.to)
 	}
 	if err == nil {
@@ -284,7 +286,8 @@ func (p *loopPipe) findAgent(name []byte) (id mailbox.AgentID, err error) {
 	if known {
 		return id, nil
 	}
-	if id, err = findAgent(p.node.Env.Manifest(), string(name)); err == nil {
+	id, err = findAgent(p.node.Env.Manifest(), string(name))
+	if err == nil {
 		p.agents[string(name)] = id
 	}
 	return id, err
@@ -293,7 +296,8 @@ func (p *loopPipe) findAgent(name []byte) (id mailbox.AgentID, err error) {
 // endRequest confirms its positions together, since one of them may show that another's messages were overtaken.
 func (p *loopPipe) endRequest() {
 	first := !p.greeted
-	if p.inHand, p.greeted = false, true; first {
+	p.inHand, p.greeted = false, true
+	if first {
 		p.out = pipe.Begin(p.out)
 	}
 	if err := p.node.Mailbox.Confirm(p.cursor); err != nil {
@@ -301,7 +305,8 @@ func (p *loopPipe) endRequest() {
 	} else if first && p.receive {
 		p.mailReader.begin()
 	}
-	if p.cursor = p.cursor[:0]; p.held > 0 {
+	p.cursor = p.cursor[:0]
+	if p.held > 0 {
 		p.share.adjust(heldBytes, -p.held)
 		p.held, p.unread, p.request, p.cursor, p.batch = 0, nil, fields{}, nil, givenBatch{}
 	}
@@ -325,7 +330,8 @@ func (p *loopPipe) offer(update mailbox.Update) bool {
 // flush reports whether the socket has taken all of out.
 func (p *loopPipe) flush() bool {
 	n, err := p.socket.Offer(p.out[p.written:])
-	if p.written += n; p.written < len(p.out) && err == nil {
+	p.written += n
+	if p.written < len(p.out) && err == nil {
 		return false
 	}
 	// What the agent wrote before it hung up is still to be read, so an error ends nothing here.

@@ -38,10 +38,12 @@ func Poll(conn net.Conn) (*Polled, error) {
 	var pollerErr, copyErr error
 	p.raw, pollerErr = p.poller.SyscallConn()
 	raw, connErr := conn.(syscall.Conn).SyscallConn()
-	if err = errors.Join(err, pollerErr, connErr); err == nil {
+	err = errors.Join(err, pollerErr, connErr)
+	if err == nil {
 		err = raw.Control(func(fd uintptr) { p.fd, copyErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
 	}
-	if err = errors.Join(err, copyErr); err == nil {
+	err = errors.Join(err, copyErr)
+	if err == nil {
 		err = unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, p.fd, &unix.EpollEvent{Events: unix.EPOLLONESHOT})
 	}
 	if err != nil {

@@ -113,7 +113,8 @@ func (c *Channel) lookForWays(now time.Duration) {
 	if out.trial != nil && !poor {
 		routes.Lost(out.trial)
 	}
-	if out.trial, out.preferred = nil, path; poor && (path == nil || out.wayOf(path) != nil) {
+	out.trial, out.preferred = nil, path
+	if poor && (path == nil || out.wayOf(path) != nil) {
 		path, out.trialAt = routes.Detour(best.path), now
 	}
 	if path != nil && out.wayOf(path) == nil {
@@ -148,11 +149,13 @@ func (c *Channel) try(now time.Duration) {
 		if count == len(out.flight) && (!alive && count > 0 || !c.cutSegment(room-size)) {
 			break
 		}
-		if size += len(out.flight[count].data); size > room+smallTry/8 && count > 0 {
+		size += len(out.flight[count].data)
+		if size > room+smallTry/8 && count > 0 {
 			break
 		}
 	}
-	if d.trying = count > 0; !d.trying {
+	d.trying = count > 0
+	if !d.trying {
 		return
 	}
 	sealed := c.question(0, count, now)
@@ -163,7 +166,8 @@ func (c *Channel) try(now time.Duration) {
 		c.in.back = nil
 	}
 	wait := min((now-d.since)/4, leaderPause)
-	if d.idling = wait == leaderPause && !alive && !c.end.Leads(); d.idling {
+	d.idling = wait == leaderPause && !alive && !c.end.Leads()
+	if d.idling {
 		wait = min(max((now-d.since)/16, wait), idlePause)
 	}
 	d.nextTry = now + max(wait, minTimeout+ticks(d.path)/4)

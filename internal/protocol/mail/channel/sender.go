@@ -63,7 +63,8 @@ func (c *Channel) fillWindows(now time.Duration) {
 			if open {
 				size = min(maxSegment, max(w.window/4, maxSegment/2))
 			}
-			if i = len(out.flight); !open && !c.in.owesEcho() || !c.cutSegment(size) {
+			i = len(out.flight)
+			if !open && !c.in.owesEcho() || !c.cutSegment(size) {
 				break
 			}
 			if behind := c.end.Pending(); open && (!behind || !out.behind) {

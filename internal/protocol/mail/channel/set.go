@@ -147,7 +147,8 @@ func (s *Set) ringBy(due time.Duration) {
 func (s *Set) checkTimeouts() {
 	// If this host was itself held up, the answers may be waiting in its sockets.
 	excused := !s.excused && s.env.Now() > s.due+core.TickGap
-	if s.due, s.excused = 0, excused; excused {
+	s.due, s.excused = 0, excused
+	if excused {
 		s.ringBy(s.env.Now() + minTimeout)
 		return
 	}
@@ -156,7 +157,8 @@ func (s *Set) checkTimeouts() {
 		if c.open() {
 			next = c.checkTimeouts(s.env.Now())
 		}
-		if c.watched = next > 0; c.watched {
+		c.watched = next > 0
+		if c.watched {
 			s.ringBy(next)
 		}
 		return !c.watched

@@ -100,7 +100,8 @@ func (m *Mailbox) takeAgain(from *peer, s *inStream, again *inRun, present bool)
 			m.giveUp(r)
 			at++
 		}
-		if r = s.runs[at]; alive {
+		r = s.runs[at]
+		if alive {
 			m.refill(r, &part)
 			s.runs[at] = &part
 		} else {

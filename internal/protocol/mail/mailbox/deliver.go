@@ -39,7 +39,8 @@ func (w *window) open(now, confirmedAt time.Duration) bool {
 func (m *Mailbox) noteConfirmed(r *inRun, count int) {
 	lane := r.stream.lane
 	lane.box.confirmedAt = m.env.Now()
-	if r.stream.unanswered += r.size * count / r.payloads.count; r.lone || r.stream.unanswered >= fullBytes {
+	r.stream.unanswered += r.size * count / r.payloads.count
+	if r.lone || r.stream.unanswered >= fullBytes {
 		r.stream.unanswered = 0
 		m.hurryAnswer(r.stream)
 	}
@@ -75,7 +76,8 @@ func (p *Port) Receive() {
 		p.wake()
 	}
 	for _, lane := range b.lanes {
-		if lane.waiting, lane.changed = lane.queue(), false; len(lane.waiting) > 0 {
+		lane.waiting, lane.changed = lane.queue(), false
+		if len(lane.waiting) > 0 {
 			lane.offer()
 		}
 	}

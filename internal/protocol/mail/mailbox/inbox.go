@@ -108,7 +108,8 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 	lane, now, present := s.lane, m.env.Now(), m.lifeOf(s.From, p.channel.Life())
 	s.keepUntil = max(s.keepUntil, m.age(max(r.deadline, now))+retention(h.brief))
 	r.stream, r.key, r.owner, r.takenAt = s, m.env.Manifest().Hosts[p.channel.Host].Key, &p.held, now
-	if r.life = min(r.life, present); h.present {
+	r.life = min(r.life, present)
+	if h.present {
 		r.life = lane.raise(present)
 	}
 	if r.deadline <= now {
@@ -149,7 +150,8 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 		}
 	}
 	if !s.listed {
-		if s.setListed(true); m.Limits.crowded(lane) {
+		s.setListed(true)
+		if m.Limits.crowded(lane) {
 			p.tellRoom(s.Stream, false)
 		}
 	}
@@ -303,11 +305,14 @@ func (m *Mailbox) confirm(s *inStream, to Mark, life uint64) {
 		}
 		pass(r.first - 1)
 		through := min(r.last(), to.Sequence)
-		if r.isGap() {
+		switch {
+		case r.isGap():
 			pass(through)
-		} else if s.consumed.Sequence = through; r.missing {
+		case r.missing:
+			s.consumed.Sequence = through
 			s.lane.offer()
-		} else {
+		default:
+			s.consumed.Sequence = through
 			if r.handed || life == 0 || life == r.life {
 				s.pass(r.life)
 			}

@@ -379,7 +379,8 @@ func (m *Mailbox) finishThrough(s *outStream, through uint64, state State) {
 			break
 		}
 		s.finish(r, min(r.last(), through), state)
-		if bytes += r.size; r.lone || bytes >= fullBytes {
+		bytes += r.size
+		if r.lone || bytes >= fullBytes {
 			m.hurry()
 		}
 		if r.last() > through {

@@ -122,7 +122,8 @@ func (p *peer) Fill(w *wire.Writer, size int) {
 		})
 		var lane *outLane
 		for _, l := range p.turns {
-			if l.place = max(l.place, p.clock); (lane == nil || l.place < lane.place) && p.mayBegin(l) {
+			l.place = max(l.place, p.clock)
+			if (lane == nil || l.place < lane.place) && p.mayBegin(l) {
 				lane = l
 			}
 		}
@@ -146,7 +147,8 @@ func (p *peer) fillLane(w *wire.Writer, lane *outLane, size int) {
 	if start := len(*w); lane.rest == nil {
 		r := lane.unsent[0]
 		lane.unsent = dropFirst(lane.unsent)
-		if p.fillRun(w, r); len(*w) <= size+leastPiece {
+		p.fillRun(w, r)
+		if len(*w) <= size+leastPiece {
 			return
 		}
 		p.begin(lane, (*w)[start:])
@@ -237,7 +239,8 @@ func (p *peer) Record(record []byte) error {
 	case kindBusy, kindReady:
 		if lane := p.m.out.lanes[readPair(r)]; r.Finish() == nil && lane != nil && lane.peer == p {
 			lane.paused = kind == kindBusy
-			if p.abandon(lane); !lane.paused {
+			p.abandon(lane)
+			if !lane.paused {
 				lane.resume = true
 				lane.rewind()
 			}

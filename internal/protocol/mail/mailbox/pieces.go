@@ -42,7 +42,8 @@ func (p *peer) putPiece(w *wire.Writer, l *outLane, size int) {
 		w.Bool(size == len(l.rest))
 		w.Raw(l.rest[:size])
 	})
-	if l.rest = l.rest[size:]; len(l.rest) == 0 {
+	l.rest = l.rest[size:]
+	if len(l.rest) == 0 {
 		p.begun, l.rest = p.begun-l.begun, nil
 	}
 }
@@ -71,7 +72,8 @@ func (p *peer) receivePiece(r *wire.Reader) error {
 		return nil
 	}
 	delete(held.begun, agents)
-	if held.size -= len(record); len(piece) == 0 {
+	held.size -= len(record)
+	if len(piece) == 0 {
 		return nil
 	}
 	return p.Record(record)

@@ -59,7 +59,8 @@ func (m *Mailbox) saveBy(at time.Duration) {
 	if u.urgent && u.urgentAt <= at {
 		return
 	}
-	if u.urgent, u.urgentAt = true, at; at <= m.env.Now() {
+	u.urgent, u.urgentAt = true, at
+	if at <= m.env.Now() {
 		m.hurry()
 	} else {
 		m.later(at)
