@@ -34,6 +34,13 @@ type refusal struct {
 	asked int // Not yet answered and replayed.
 	unmet int
 	at    time.Duration
+	// replayed is the latest block that the host has given in full. It gives none twice, and none before that one.
+	replayed block.Header
+}
+
+// passed reports whether the host has given a later block in full than one at this place in its life.
+func (r *refusal) passed(incarnation core.Incarnation, height uint64) bool {
+	return after(&r.replayed, &block.Header{Incarnation: incarnation, Height: height})
 }
 
 // ask sends a question, made for a new ID, and reports whether done will be called.
@@ -55,6 +62,7 @@ func (w *Witness) challenge(path core.Path, c Challenge, shown func(*Span)) {
 		}
 		return c.Sign(w.env, host)
 	}
+	signed := w.highestShown(host, c.Incarnation)
 	if state.asked < maxAsked && w.ask(path, question, func(answer []byte, ok bool) {
 		if !ok {
 			w.cost.Unanswered++
@@ -65,19 +73,37 @@ func (w *Witness) challenge(path core.Path, c Challenge, shown func(*Span)) {
 		var found replayed
 		w.work(func() { found = replay(chain, host, &c, answer, known) }, func() {
 			w.report(found.proof, host)
-			for i := range found.headers {
-				shown(&Span{Header: found.headers[i], Base: found.headers[i].Prev})
+			for _, header := range found.headers {
+				shown(&Span{Header: header, Base: header.Prev})
+				if !c.Brief && after(&header, &state.replayed) {
+					state.replayed = header
+				}
 			}
 			if c.Brief {
 				w.cost.Briefs += uint64(len(found.headers))
 			} else {
 				w.cost.Replays += uint64(len(found.headers))
 			}
-			w.noteAnswer(state, path, &c, len(found.headers) == len(c.Heights) || len(answer) > maxAnswer/2)
+			whole := len(found.headers) == len(c.Heights) || len(answer) > maxAnswer/2
+			// A frame that was built after the question comes after every block that was signed before it.
+			behind := c.Brief && w.neighbour(host).last.Height < signed
+			w.noteAnswer(state, path, &c, whole && !behind)
 		})
 	}) {
 		state.asked++
 	}
+}
+
+// highestShown returns the height of the furthest block that a neighbour has signed and its frames have not reached, or 0.
+func (w *Witness) highestShown(host core.HostID, incarnation core.Incarnation) (height uint64) {
+	if n := w.neighbours[host]; n != nil {
+		for _, shown := range n.ahead {
+			if shown.Header.Incarnation == incarnation {
+				height = max(height, shown.Header.Height)
+			}
+		}
+	}
+	return height
 }
 
 type replayed struct {
@@ -139,6 +165,9 @@ func (w *Witness) noteAnswer(state *refusal, path core.Path, c *Challenge, met b
 	if newest, _ := w.env.Presence.Newest(host); met || newest.Compare(c.Incarnation) > 0 || w.unheard(host) != nil {
 		state.unmet = 0
 		return
+	}
+	if !c.Brief && state.passed(c.Incarnation, slices.Min(c.Heights)) {
+		return // A later checkpoint overtook this one.
 	}
 	state.unmet, state.at = state.unmet+1, w.env.Now()
 	if state.unmet%refusalsToSuspect != 0 {

@@ -70,9 +70,14 @@ func (w *Witness) checkpoint(toSender core.Path, span Span) {
 			return
 		}
 	}
-	late := held.search(span.Header.Incarnation, span.Header.Height) < len(*held)
 	w.report(held.add(span, wardSpans), ward)
-	if late {
+	// Only the host's own answers make a checkpoint old. A reporter that is sound can then see whether they were from its chain.
+	if state := core.Entry(w.refusals, ward); state.passed(span.Header.Incarnation, span.Header.Height) {
+		if len(toSender) > 1 {
+			w.send(toSender, EncodeHeads(state.replayed))
+		} else {
+			w.shownHead(w.neighbour(ward), w.env.Self, state.replayed)
+		}
 		return
 	}
 

@@ -185,16 +185,8 @@ func (w *Witness) shownHeads(packet core.Packet, heads []block.Header) {
 	}
 	n := w.neighbour(subject)
 	for _, header := range heads {
-		shown := Span{Header: header, Base: header.Prev}
-		proof := n.spans.fork(&shown)
-		held, holds := n.ahead[packet.Origin]
-		ahead := after(&header, &n.last) && (!holds || after(&held.Header, &header))
-		if header.Host != subject || !shown.sound() || (proof != nil || ahead) && !w.genuine(&header) {
+		if !w.shownHead(n, packet.Origin, header) {
 			return
-		}
-		w.report(proof, subject)
-		if ahead {
-			n.ahead[packet.Origin] = shown
 		}
 	}
 	if !isPartner || slices.Contains(packet.Path, subject) {
@@ -209,4 +201,20 @@ func (w *Witness) shownHeads(packet core.Packet, heads []block.Header) {
 	if n.last.Height != 0 && (packet.Flooded || w.env.Now()-p.sentAt >= replyGap) {
 		w.showHeads(n, p, back)
 	}
+}
+
+// shownHead compares a header with a neighbour's chain, now or once that reaches it. It returns false for one that is forged.
+func (w *Witness) shownHead(n *neighbour, from core.HostID, header block.Header) bool {
+	shown := Span{Header: header, Base: header.Prev}
+	proof := n.spans.fork(&shown)
+	held, holds := n.ahead[from]
+	ahead := after(&header, &n.last) && (!holds || after(&held.Header, &header))
+	if header.Host != n.host || !shown.sound() || (proof != nil || ahead) && !w.genuine(&header) {
+		return false
+	}
+	w.report(proof, n.host)
+	if ahead {
+		n.ahead[from] = shown
+	}
+	return true
 }

@@ -1,0 +1,118 @@
+package witness_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/witness"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// busyRing has f send without pause. Its neighbours are a, which lies, and h.
+func busyRing(t *testing.T) (w *world, f, a *sim.Host) {
+	body := sim.Layout(ring)
+	body.Settings = manifest.Settings{Version: 1, Witnesses: 5, AuditOneIn: 10}
+	w = newWorld(t, body, 1)
+	f, a = w.Host("f"), w.Host("a")
+	w.chatter(20*time.Millisecond, f.ID)
+	return w, f, a
+}
+
+func showCheckpoint(w *world, liar *sim.Host, header block.Header) {
+	liar.Do(func(n *node.Node) {
+		for _, h := range w.Hosts[2:] {
+			n.Env.Routes.Send(h.ID, core.PortWitness, core.ClassAudit, witness.EncodeCheckpoint(&witness.Span{Header: header, Base: header.Prev}))
+		}
+	})
+}
+
+// farBranch is a log that also holds a run of blocks far ahead of the host's chain.
+type farBranch struct {
+	witness.Log
+	records map[uint64][]byte
+	last    block.Header
+}
+
+func newFarBranch(f, a *sim.Host) *farBranch {
+	const end, blocks = 1 << 30, 128
+	far := &farBranch{Log: f.Node.Witness.Log, records: map[uint64][]byte{}}
+	builder := f.Node.Relay.Builder.Clone()
+	builder.Height = end - blocks
+	builder.Forget(a.ID)
+	for range blocks {
+		built := builder.Build(&block.Draft{Slices: []block.Slice{{To: a.ID}}})
+		far.last, far.records[built.Header.Height] = built.Header, slices.Clone(built.Record)
+	}
+	return far
+}
+
+func (b *farBranch) Record(height uint64) []byte {
+	if record, ok := b.records[height]; ok {
+		return record
+	}
+	return b.Log.Record(height)
+}
+
+func TestCheckpointFromFarAheadEndsNoAudits(t *testing.T) {
+	challenges := func(ahead bool) (count int) {
+		w, f, a := busyRing(t)
+		w.Run(5 * time.Second)
+		if ahead {
+			showCheckpoint(w, a, newFarBranch(f, a).last)
+		}
+		w.Run(5 * time.Second)
+		serve := f.Node.Env.Ports[core.PortWitness]
+		f.Node.Env.Ports[core.PortWitness] = func(p core.Packet) {
+			if p.Payload[0] == witness.PacketSignedChallenge && p.Origin != a.ID {
+				count++
+			}
+			serve(p)
+		}
+		w.Run(time.Minute)
+		return count
+	}
+	if usual, after := challenges(false), challenges(true); usual == 0 || after < usual*3/4 {
+		t.Errorf("%d challenges after such a checkpoint, and %d otherwise", after, usual)
+	}
+}
+
+func TestHostThatAnswersForBlocksFarAheadIsSuspectToItsHonestNeighbour(t *testing.T) {
+	w, f, a := busyRing(t)
+	w.Run(5 * time.Second)
+	far := newFarBranch(f, a)
+	f.Node.Witness.Log = far
+	showCheckpoint(w, a, far.last)
+	suspect := func() bool { return slices.Contains(w.Host("h").Node.Witness.Suspects(), f.ID) }
+	if !w.RunUntil(20*time.Second, suspect) {
+		t.Fatal("it has left its witnesses behind, and nobody minds")
+	}
+	if w.Run(2 * time.Minute); !suspect() {
+		t.Error("the suspicion has faded, although the host is still not audited")
+	}
+}
+
+func TestCheckpointsOutOfOrderMakeNoHonestHostSuspect(t *testing.T) {
+	w, f, a := busyRing(t)
+	var checkpoints []block.Header
+	f.Node.Relay.Built.Watch(func(built *block.Built) {
+		if built.Header.Height%128 == 0 {
+			checkpoints = append(checkpoints, built.Header)
+		}
+	})
+	for range 3 {
+		w.RunUntil(time.Minute, func() bool { return len(checkpoints)%10 == 9 })
+		for _, header := range slices.Backward(checkpoints) {
+			showCheckpoint(w, a, header)
+		}
+		if w.RunUntil(5*time.Second, func() bool {
+			return slices.ContainsFunc(w.Hosts, func(h *sim.Host) bool { return len(h.Node.Witness.Suspects()) > 0 })
+		}) {
+			t.Fatalf("a host is suspect after %v", w.Now())
+		}
+	}
+}
