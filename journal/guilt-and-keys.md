@@ -11,18 +11,28 @@ is about links and machines too, and it fades in two minutes.
 
 ## Readmission
 
-Any new key ends a quarantine, and an intruder can answer a routine rotation with one.
+Any new key used to end a quarantine, and an intruder can answer a routine rotation with one. We first had `manifest publish` refuse such a manifest unless asked.
+That guarded one door of several: given the signed file, the intruder spread it itself, voted again, and `status` exited with 0.
 
 | Option | Why not |
 | --- | --- |
+| The host that is given the manifest refuses, unless asked | Tried, as above |
 | Guilt follows a rotation unless the manifest says "readmit" | Whoever steals a retired key could then convict its honest successor |
+| The same, if the proof's vouch is as of a manifest before the rotation | The thief's accomplice chooses that number. A test plants this rule, and every host then quarantines the honest key |
 | Hosts refuse such a manifest from their neighbours | They learn of proofs at different times, so they would split over which manifest holds |
+| Hosts refuse it from quarantined neighbours only | Any colluder without a proof against it passes it on |
 | The draft refuses | The office is offline, and knows no proofs |
-| Tell a rotation's request from a fresh one | The intruder writes the request |
-| The host that is given the manifest refuses, unless asked | Chosen |
+| Tell a rotation's request from a fresh one | The intruder writes the request. So the two look alike, and readmission needs a flag that version 2 did not |
+| The manifest lists rotations, and a host that held the proof before the rotation keeps the quarantine | Chosen |
 
-Whose word: the operator's, checked against the proofs of the one host that it publishes at. If that host lies, is cut off or has just lost its disk, or if the signed file reaches
-the intruder some other way, the quarantine ends unasked. The old proof stays on view, and the review names each new key before anyone signs.
+The manifest lists rotations and not readmissions, so one without the list keeps its bytes and its meaning. Each entry is carried forward until a readmission, so the newest manifest is enough.
+Each host stores its newest manifest's number with each proof, which covers manifests that are installed while it is stopped.
+
+The new key is not convicted: voters refuse a tally only for a key with a proof against it. So hosts that differ over this quarantine stall no round.
+
+Whose word: the operator's for the readmission, and each host's own memory for what came first. A host with an old or empty disk, or one that was cut off from the offence until the rotation, only raises the alarm,
+and as an opener would count a ballot that reached it. Taking a neighbour's word there would let one liar with old keys turn it against honest hosts.
+A host that has yet to hear of a rotation, and is shown a proof by the thief of the old key, shuns the honest successor until a readmission. It does so alone, and all others raise the alarm.
 
 A proof that is found only after the key has gone raises a warning in `status`. Each proof carries the manifest as of which it was first found true, and that
 is now stored, or a host with an empty disk would take every old proof for a late one. The first voucher chooses that number, so a liar can mute the warning, or raise it for a key that really offended.
@@ -42,6 +52,25 @@ Of two overlapping runs, the one that ends lower is always covered by the other,
 Each of 40 seeds is proved within 10 s for five endings: a restart, 20 restarts, a reset, 20 resets, and a restart with a dropper on the shortest way.
 
 A forker that pushes over 512 frames at one neighbour before the other's head arrives still empties that window. That was so before, and is not closed.
+
+## A checkpoint from far ahead
+
+A witness sampled only checkpoints later than all that it held. A colluding neighbour showed it one that the host had signed at height 2^30: 0 challenges in the next minute, against 9.
+
+| Option | Why not |
+| --- | --- |
+| Challenge at every new checkpoint | A host gives each block once and in order, so a liar's old checkpoints would make an honest host suspect |
+| A cursor for each reporter | The same, with old checkpoints in rising order. And a relay can forge the reporter's name |
+| Challenge, but excuse silence about old blocks | The cheat then keeps silent, at no cost |
+| Only the host's own answers move the cursor | Chosen |
+
+A challenge that a later one has overtaken is not held against the host. Without that, a neighbour that sent recent checkpoints newest first made an honest host suspect.
+
+The cheat can still build a run of blocks far ahead, and answer for those. A witness cannot tell that from an honest host with a lying reporter, but a sound reporter can. So the witness shows it the header.
+An answer to the reporter's next spot check comes in a frame built after the question, and an honest host's frame is then past every header that it had signed. One that is not leaves the check unmet.
+That is no proof, since the two runs never overlap: such a host escapes full replays, and stays suspect to each honest neighbour.
+
+Whose word: the host's own signatures, and what each neighbour sees on its own link. A reporter's word moves nothing.
 
 ## No overload signal
 

@@ -53,7 +53,6 @@ func newManifestPublishCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	host := targetFlags(command)
-	readmit := command.Flags().StringArray("readmit", nil, "a quarantined `HOST` that has been cleaned, and may have the new key that the manifest gives it; repeat for each")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		file, err := os.ReadFile(args[0])
 		if err != nil {
@@ -63,7 +62,7 @@ func newManifestPublishCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("%s: %w", args[0], err)
 		}
-		request := &qmeshv1.InstallManifestRequest{File: file, Readmit: *readmit}
+		request := &qmeshv1.InstallManifestRequest{File: file}
 		if _, err := ask(command.Context(), host, qmeshv1connect.NewAdminServiceClient, qmeshv1connect.AdminServiceClient.InstallManifest, request); err != nil {
 			return err
 		}

@@ -3,12 +3,10 @@ package api
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"connectrpc.com/connect"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
@@ -22,7 +20,7 @@ func (s adminService) InstallManifest(
 	longer, err := s.loop.Chain().Extend(r.Msg.GetFile())
 	if err == nil {
 		stays, err = onLoop(ctx, s.Server, func(n *node.Node) (bool, error) {
-			return longer.Latest().Trusts(n.Env.Self, n.Env.Signer.Public()), checkReadmissions(n, longer.Latest(), r.Msg.GetReadmit())
+			return longer.Latest().Trusts(n.Env.Self, n.Env.Signer.Public()), nil
 		})
 		if err != nil {
 			return nil, err
@@ -38,21 +36,4 @@ func (s adminService) InstallManifest(
 	return respond(onLoop(ctx, s.Server, func(n *node.Node) (*qmeshv1.InstallManifestResponse, error) {
 		return &qmeshv1.InstallManifestResponse{Manifest: n.Env.Manifest().Number}, nil
 	}))
-}
-
-// checkReadmissions refuses a manifest that ends a quarantine which the operator has not asked to end.
-// An intruder can answer a routine rotation with a key of its own.
-func checkReadmissions(n *node.Node, next *manifest.Manifest, asked []string) error {
-	var unasked []string
-	for id, was := range n.Env.Manifest().Hosts {
-		host := core.HostID(id)
-		if n.Quarantine.Quarantined(host) && next.Active(host) && next.Hosts[id].Key != was.Key && !slices.Contains(asked, was.Name) {
-			unasked = append(unasked, was.Name)
-		}
-	}
-	if len(unasked) == 0 {
-		return nil
-	}
-	return refuse(connect.CodeFailedPrecondition, "manifest %d would end the quarantine of %q by giving it a new key: "+
-		"name a host that has been cleaned with --readmit, and otherwise pass this manifest to no host", next.Number, unasked)
 }

@@ -56,7 +56,7 @@ type follower struct {
 func newFeed(n *node.Node) *feed {
 	f := &feed{node: n, followers: map[*follower]bool{}, follows: map[caller]int{}}
 	onProof := func(record *quarantine.Record) {
-		f.onAlarm(func() *qmeshv1.Alarm { return proofMessage(n.Env.Chain, record) })
+		f.onAlarm(func() *qmeshv1.Alarm { return proofMessage(n, record) })
 	}
 	onTwin := func(twin *presence.Twin) {
 		f.onAlarm(func() *qmeshv1.Alarm { return twinMessage(n.Env.Chain, twin) })

@@ -112,8 +112,9 @@ func addCount(message *qmeshv1.Result, c *tally.Count, m *tally.Motion) {
 // validText is for words that another host chose. One bad byte would make the whole reply unsendable.
 func validText(text string) string { return strings.ToValidUTF8(text, "\ufffd") }
 
-func proofMessage(chain *manifest.Chain, record *quarantine.Record) *qmeshv1.Alarm {
-	return about(chain, record.Finding.Host, record.Finding.Key, &qmeshv1.Alarm{
+func proofMessage(n *node.Node, record *quarantine.Record) *qmeshv1.Alarm {
+	chain, host := n.Env.Chain, record.Finding.Host
+	return about(chain, host, record.Finding.Key, n.Quarantine.Against(host) == record, &qmeshv1.Alarm{
 		Kind:        qmeshv1.Alarm_KIND_PROOF,
 		Offence:     proof.Name(record.Proof.Kind),
 		Explanation: validText(proof.Explain(chain, record.Finding)),
@@ -122,9 +123,9 @@ func proofMessage(chain *manifest.Chain, record *quarantine.Record) *qmeshv1.Ala
 }
 
 // about says whom an alarm concerns, and whether it still does.
-func about(chain *manifest.Chain, host manifest.HostID, key keys.Public, alarm *qmeshv1.Alarm) *qmeshv1.Alarm {
+func about(chain *manifest.Chain, host manifest.HostID, key keys.Public, quarantined bool, alarm *qmeshv1.Alarm) *qmeshv1.Alarm {
 	m := chain.Latest()
-	alarm.Host, alarm.Key, alarm.Past = m.Hosts[host].Name, key.String(), !m.Trusts(host, key)
+	alarm.Host, alarm.Key, alarm.Past = m.Hosts[host].Name, key.String(), !m.Trusts(host, key) && (!quarantined || !m.Active(host))
 	if alarm.GetPast() {
 		alarm.Explanation += " That key is no longer in use."
 	}
@@ -132,7 +133,7 @@ func about(chain *manifest.Chain, host manifest.HostID, key keys.Public, alarm *
 }
 
 func twinMessage(chain *manifest.Chain, twin *presence.Twin) *qmeshv1.Alarm {
-	return about(chain, twin.Host, twin.Key, &qmeshv1.Alarm{
+	return about(chain, twin.Host, twin.Key, false, &qmeshv1.Alarm{
 		Kind:        qmeshv1.Alarm_KIND_TWIN,
 		Offence:     "twin",
 		Explanation: twin.Explain(chain),

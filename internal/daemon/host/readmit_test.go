@@ -2,7 +2,6 @@ package host_test
 
 import (
 	"os"
-	"strings"
 	"testing"
 	"time"
 
@@ -31,15 +30,16 @@ func rotateB(t *testing.T, m *hosttest.Mesh) []byte {
 	draft := m.Chain.Latest().Next(time.Now(), "a new key for b")
 	draft.Hosts[1] = setup.Enrol("b", draft.Hosts[1].Address, keys.Standard.NewSigner(next.Signing), len(draft.Hosts[1].Seats))
 	draft.SetTerms(m.Chain.Latest())
+	draft.SetRotations(m.Chain.Latest())
 	draft.Sign(keys.Standard.NewSigner(m.Operator.Signing))
 	return draft.Encode()
 }
 
-func publish(t *testing.T, m *hosttest.Mesh, at string, file []byte, readmit ...string) error {
+func publish(t *testing.T, m *hosttest.Mesh, at string, file []byte) error {
 	id, _ := m.Chain.Latest().HostByName(at)
 	conn, _ := m.Dial(at)
 	admin := client.Service(conn, m.Secrets[id].OperatorCredential(), qmeshv1connect.NewAdminServiceClient)
-	_, err := admin.InstallManifest(hosttest.Context(t), connect.NewRequest(&qmeshv1.InstallManifestRequest{File: file, Readmit: readmit}))
+	_, err := admin.InstallManifest(hosttest.Context(t), connect.NewRequest(&qmeshv1.InstallManifestRequest{File: file}))
 	return err
 }
 
@@ -47,28 +47,36 @@ func TestRotationEndsNoQuarantineUnlessTheOperatorAsks(t *testing.T) {
 	t.Parallel()
 	m := hosttest.Start(t, sim.Layout("a-b b-c c-a"))
 	m.Convict("b", "a")
-	quarantined := func() (is bool) {
-		m.Do("a", func(n *node.Node) { is = n.Quarantine.Quarantined(1) })
+	quarantined := func(at string) (is bool) {
+		m.Do(at, func(n *node.Node) { is = n.Quarantine.Quarantined(1) })
 		return is
 	}
-	hosttest.Eventually(t, "the quarantine", quarantined)
+	hosttest.Eventually(t, "the quarantine", func() bool { return quarantined("a") && quarantined("c") })
+	check := func(number uint64, readmitted bool) {
+		for _, at := range []string{"a", "c"} {
+			awaitManifest(t, m, at, number)
+			if quarantined(at) == readmitted {
+				t.Errorf("under manifest %d, %s holds b in quarantine: %v", number, at, readmitted)
+			}
+		}
+		for events, err := range m.Agent("a").Follow(hosttest.Context(t), &client.Interest{Alarms: true}) {
+			must(t, err)
+			if alarms := events.GetAlarms(); len(alarms) != 1 || alarms[0].GetPast() != readmitted {
+				t.Errorf("under manifest %d, an agent that starts is told %v", number, alarms)
+			}
+			break
+		}
+	}
 	file := rotateB(t, m)
-	for _, asked := range [][]string{nil, {"c"}} {
-		if err := publish(t, m, "a", file, asked...); connect.CodeOf(err) != connect.CodeFailedPrecondition || !strings.Contains(err.Error(), `"b"`) || !quarantined() {
-			t.Fatalf("readmitting %q: %v", asked, err)
-		}
-	}
-	must(t, publish(t, m, "a", file, "b"))
-	if quarantined() {
-		t.Error("b is still quarantined")
-	}
-	for events, err := range m.Agent("a").Follow(hosttest.Context(t), &client.Interest{Alarms: true}) {
-		must(t, err)
-		if alarms := events.GetAlarms(); len(alarms) != 1 || !alarms[0].GetPast() {
-			t.Errorf("an agent that starts now is told %v", alarms)
-		}
-		break
-	}
+	must(t, publish(t, m, "b", file)) // The culprit spreads it.
+	check(2, false)
+
+	rotated := tooltest.Must(m.Chain.Extend(file)).Latest()
+	draft := rotated.Next(time.Now(), "b was cleaned")
+	draft.SetRotations(rotated, 1)
+	draft.Sign(keys.Standard.NewSigner(m.Operator.Signing))
+	must(t, publish(t, m, "a", draft.Encode()))
+	check(3, true)
 }
 
 func TestRotationLeavesABusyHostsLogSound(t *testing.T) {

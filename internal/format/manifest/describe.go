@@ -22,6 +22,9 @@ func (b *Body) Facts() (lines []string) {
 	for _, h := range b.Hosts {
 		say("host %q%s: address %q, key %v, %d seats, enrolment %.16s", h.Name, retired(h.Retired, " (retired or revoked)"), h.Address, h.Key, len(h.Seats), h.Fingerprint())
 	}
+	for _, r := range b.Rotations {
+		say("host %q: keeps any quarantine that it has had since manifest %d", b.Hosts[r.Host].Name, r.Since)
+	}
 	for _, l := range b.Links {
 		say("link %q - %q", b.Hosts[l.A].Name, b.Hosts[l.B].Name)
 	}

@@ -106,6 +106,7 @@ func (b *Body) encode(signatures []Approval) (parts, keys.Hash) {
 	}
 	wire.PutList(&content, b.Archivers, wire.PutID)
 	told.put(&content)
+	b.putRotations(&content)
 
 	head, contentHash, summaryHash := start(kindWhole), keys.Sum(content), keys.Sum(b.summary(told))
 	b.putPreamble(&head)
@@ -203,6 +204,7 @@ func (h *header) decode(content []byte) (*Draft, error) {
 		}
 		d.Archivers = wire.List(r, MaxArchivers, wire.ID[HostID])
 		d.history.read(r)
+		d.readRotations(r, len(content))
 		if uint64(len(d.history.hashes))+1 != d.Number || !d.history.equal(d.told()) || keys.Sum(d.summary(d.history)) != h.summaryHash {
 			r.Fail("the content does not fit the header")
 		}

@@ -46,7 +46,7 @@ const (
 // Body is what the operator signs.
 type Body struct {
 	// FirstLayout marks a manifest that is written as release 1 wrote them. It can hold no caps
-	// but the defaults, no archivers, no operators' names and only one address for each host.
+	// but the defaults, no archivers or rotations, no operators' names and only one address for each host.
 	FirstLayout bool
 
 	Network   keys.Hash // Zero in the first manifest, whose hash is the network's identity.
@@ -66,6 +66,8 @@ type Body struct {
 	Authorities []Authority
 	// Archivers are the hosts that keep every authority's outcomes, in rising order.
 	Archivers []HostID
+	// Rotations are in the order of their hosts. A new key ends a quarantine unless its host is among them.
+	Rotations []Rotation
 
 	history history
 	decoded bool      // The history is that of a file.

@@ -35,6 +35,8 @@ type Wanted struct {
 	Settings  manifest.Settings
 	// Revoke names hosts whose present keys must never be used again.
 	Revoke []string
+	// Readmit names hosts that have been cleaned. Any other keeps its quarantine under a new key.
+	Readmit []string
 	// Force names authorities whose new term begins at ForceAt without the old electorate's consent.
 	Force   []string
 	ForceAt time.Time
@@ -80,8 +82,28 @@ func Draft(chain *manifest.Chain, wanted Wanted, now time.Time) (*manifest.Draft
 			draft.Authorities[id].ForcedFrom = draft.Authorities[id].SlotAt(wanted.ForceAt) + 1
 		}
 		draft.SetTerms(chain.Latest())
+		if err := readmit(&draft.Body, chain.Latest(), wanted.Readmit); err != nil {
+			return nil, err
+		}
 	}
 	return draft, Check(chain, draft)
+}
+
+// readmit also takes a host that was given its new key by an earlier manifest.
+func readmit(body *manifest.Body, last *manifest.Manifest, names []string) error {
+	var hosts []manifest.HostID
+	for _, name := range names {
+		id, ok := last.HostByName(name)
+		if !ok {
+			return fmt.Errorf("there is no host %q to readmit", name)
+		}
+		if !body.Active(id) || body.Hosts[id].Key == last.Hosts[id].Key && last.RotatedSince(id) == 0 {
+			return fmt.Errorf("host %q can be readmitted only with a new key: enrol it again", name)
+		}
+		hosts = append(hosts, id)
+	}
+	body.SetRotations(last, hosts...)
+	return nil
 }
 
 // operatorNames keeps the name of an operator who is given without one.

@@ -73,6 +73,28 @@ func TestARevokedHostStaysOutUntilItEnrolsANewKey(t *testing.T) {
 	}
 }
 
+func TestOnlyAHostThatTheOperatorNamesIsReadmitted(t *testing.T) {
+	wanted := triangle(t)
+	chain := extend(t, nil, wanted)
+	for name, cause := range map[string]string{"z": "only with a new key", "w": "no host"} {
+		wanted.Readmit = []string{name}
+		if _, err := Draft(chain, wanted, time.Now()); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("readmitting %s: %v", name, err)
+		}
+	}
+	wanted.Enrolments["y"], wanted.Enrolments["z"], wanted.Readmit = entry("y", 4), entry("z", 5), []string{"y"}
+	chain = extend(t, chain, wanted)
+	wanted.Enrolments["z"], wanted.Readmit = entry("z", 6), nil
+	chain = extend(t, chain, wanted)
+	if m := chain.Latest(); m.RotatedSince(1) != 0 || m.RotatedSince(2) != 1 {
+		t.Errorf("after y's readmission and two rotations of z: %v", m.Rotations)
+	}
+	wanted.Readmit = []string{"z"}
+	if m := extend(t, chain, wanted).Latest(); len(m.Rotations) != 0 {
+		t.Errorf("after z's readmission with the key that it has: %v", m.Rotations)
+	}
+}
+
 func TestASeatKeyThatItsHostDoesNotHoldIsRefused(t *testing.T) {
 	wanted := triangle(t)
 	wanted.Enrolments["z"].Seats[0].Key = wanted.Enrolments["y"].Seats[1].Key

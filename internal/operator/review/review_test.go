@@ -28,6 +28,7 @@ func TestTheRiskOfAChangeComesBeforeTheRest(t *testing.T) {
 		`"audit"`: func(d *manifest.Draft) {
 			d.Operators, d.OperatorNames = append(d.Operators, keys.Public{7}), []string{"", "audit"}
 		},
+		`must have been cleaned: "b"`:                       func(d *manifest.Draft) { d.Hosts[1].Key[0]++ },
 		`NEW KEY, to confirm with their owners: "b"`:        func(d *manifest.Draft) { d.Hosts[1].Seats[0].Key[0]++ },
 		`"main" (valid up to 24h0m0s, was valid up to 1h0m`: func(d *manifest.Draft) { d.Authorities[0].MaxValidity *= 24 },
 		`a third or more: "main" (+0, -3 of 8)`:             func(d *manifest.Draft) { d.Authorities[0].Voters = d.Authorities[0].Voters[:5] },

@@ -63,7 +63,15 @@ func (c comparison) hostRisks() []string {
 		now := c.now.Hosts[id]
 		f.note(now.Retired && !was.Retired, "hosts revoked or retired", "%q", now.Name)
 		f.note(!now.Retired && (now.Key != was.Key || now.Seal != was.Seal || !slices.Equal(now.Seats[:min(len(now.Seats), len(was.Seats))], was.Seats)),
-			"hosts that lose any quarantine with a NEW KEY, to confirm with their owners", "%q %.16s", now.Name, now.Key)
+			"hosts with a NEW KEY, to confirm with their owners", "%q %.16s", now.Name, now.Key)
+		host := manifest.HostID(id)
+		before, after := c.was.RotatedSince(host), c.now.RotatedSince(host)
+		if before == 0 && now.Key != was.Key {
+			before = c.was.Number
+		}
+		readmitted := before != 0 && (after == 0 || after > before)
+		f.note(readmitted, "HOSTS READMITTED, which lose any quarantine and must have been cleaned", "%q", now.Name)
+		f.note(!readmitted && now.Key != was.Key, "hosts that keep any quarantine, since --readmit does not name them", "%q", now.Name)
 		f.note(now.Address != was.Address, "hosts with a new address", "%q at %q", now.Name, now.Address)
 	}
 	remote := slices.ContainsFunc(c.now.Hosts, func(h manifest.Host) bool { return !h.Retired && !isLoopback(h.Address) })

@@ -8,13 +8,18 @@ import (
 )
 
 // Rekey stops a host, and gives it a new key in a manifest that follows another host's newest, and spreads from there.
-// A rebuilt host gets an empty disk and the right time. Any other keeps its disk and its old key.
+// A rebuilt host is readmitted, with an empty disk and the right time. Any other keeps its disk and its old key.
 func (m *Mesh) Rekey(h, through *Host, rebuilt bool) {
 	last := through.Chain.Latest()
 	draft := last.Next(Epoch.Add(m.now), "")
 	signer := m.options.Suite.NewSigner(keys.Seed(keys.Sum(fmt.Append(nil, "key", draft.Number))))
 	draft.Hosts[h.ID] = setup.Enrol(h.Name, "sim:0", signer, len(last.Hosts[h.ID].Seats))
 	draft.SetTerms(last)
+	if rebuilt {
+		draft.SetRotations(last, h.ID)
+	} else {
+		draft.SetRotations(last)
+	}
 	draft.Sign(m.options.Suite.NewSigner(m.Operator.Signing))
 	chain, err := through.Chain.Extend(draft.Encode())
 	if err != nil {

@@ -22,11 +22,8 @@ const (
 )
 
 type InstallManifestRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	File  []byte                 `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
-	// The quarantined hosts that have been cleaned. A manifest that gives any other quarantined host
-	// a new key is refused with FAILED_PRECONDITION, since the new key has its vote back.
-	Readmit       []string `protobuf:"bytes,2,rep,name=readmit,proto3" json:"readmit,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	File          []byte                 `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -64,13 +61,6 @@ func (*InstallManifestRequest) Descriptor() ([]byte, []int) {
 func (x *InstallManifestRequest) GetFile() []byte {
 	if x != nil {
 		return x.File
-	}
-	return nil
-}
-
-func (x *InstallManifestRequest) GetReadmit() []string {
-	if x != nil {
-		return x.Readmit
 	}
 	return nil
 }
@@ -347,10 +337,9 @@ var File_qmesh_v1_admin_proto protoreflect.FileDescriptor
 
 const file_qmesh_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x14qmesh/v1/admin.proto\x12\bqmesh.v1\"F\n" +
+	"\x14qmesh/v1/admin.proto\x12\bqmesh.v1\",\n" +
 	"\x16InstallManifestRequest\x12\x12\n" +
-	"\x04file\x18\x01 \x01(\fR\x04file\x12\x18\n" +
-	"\areadmit\x18\x02 \x03(\tR\areadmit\"5\n" +
+	"\x04file\x18\x01 \x01(\fR\x04file\"5\n" +
 	"\x17InstallManifestResponse\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\x04R\bmanifest\"\\\n" +
 	"\fPruneRequest\x12\x1c\n" +

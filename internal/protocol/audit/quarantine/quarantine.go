@@ -15,7 +15,8 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
-// table maps the order of arrival, and the manifest as of which it was first found true, to a proof. Neighbours refill it if it is lost.
+// table maps the order of arrival, the manifest as of which it was first found true, and this host's
+// newest manifest when it arrived, to a proof. Neighbours refill it if it is lost.
 const table core.Table = "proofs"
 
 // longAgo is when a proof that was read from disk counts as having arrived.
@@ -27,6 +28,8 @@ type Record struct {
 	// Received is when this host first held it, by its own wall clock.
 	Received time.Time
 
+	// heldAt is this host's newest manifest when the proof came. It is 0 for one of release 2, whose manifests have no rotations.
+	heldAt  uint64
 	since   time.Duration
 	drained bool   // The rounds that were in flight when it arrived are over.
 	offer   []byte // The packet that passes it on, once signed.
@@ -40,7 +43,7 @@ type Keeper struct {
 	env         *core.Env
 	records     []*Record // In order of arrival. The manifests' keys bound it.
 	byTag       map[tag]*Record
-	byHost      map[core.HostID]*Record // Only proofs against a host's present key.
+	byHost      map[core.HostID]*Record // Only proofs that quarantine a host now.
 	nextKey     uint64
 	containment *Containment // Computed when first needed.
 	exchange    exchange
@@ -71,7 +74,7 @@ func (k *Keeper) load() {
 		if err != nil {
 			k.env.Log.Error("a stored proof is damaged; neighbours will send it again", "entry", k.nextKey-1, "cause", err)
 		} else if !k.holds(verdict.Finding.Key) {
-			k.index(&Record{Conviction: verdict, Received: received, since: longAgo, drained: true})
+			k.index(&Record{Conviction: verdict, Received: received, heldAt: place.Uint(), since: longAgo, drained: true})
 		}
 		return true
 	})
@@ -99,12 +102,13 @@ func (k *Keeper) admit(verdict proof.Conviction) *Record {
 	if k.holds(verdict.Finding.Key) {
 		return nil
 	}
-	record := &Record{Conviction: verdict, Received: k.env.Wall(), since: k.env.Now()}
+	record := &Record{Conviction: verdict, Received: k.env.Wall(), heldAt: k.env.Manifest().Number, since: k.env.Now()}
 	k.index(record)
 
 	var key, value wire.Writer
 	key.Fixed64(k.nextKey)
 	key.Uint(verdict.AsOf)
+	key.Uint(record.heldAt)
 	k.nextKey++
 	value.Int(record.Received.UnixMilli())
 	value.Raw(proof.Encode(verdict.Proof))
@@ -138,14 +142,25 @@ func (k *Keeper) index(record *Record) {
 	k.match(record)
 }
 
+// match quarantines the holder of a convicted key. A rotation does not end that, but a proof that comes after the
+// rotation begins nothing, since retired keys get stolen. Only this host's own memory can tell the two apart.
 func (k *Keeper) match(record *Record) {
 	if host, ok := k.env.Manifest().HostByKey(record.Finding.Key); ok {
 		k.byHost[host] = record
+	} else if k.rotatedAfter(record, record.heldAt) {
+		k.byHost[record.Finding.Host] = record
 	}
 	k.containment = nil
 }
 
-// rematch lets a host that was given a new key start clean.
+// rotatedAfter reports whether the culprit's key was still in use in a manifest, and its host has not been readmitted since.
+func (k *Keeper) rotatedAfter(record *Record, number uint64) bool {
+	since := k.env.Manifest().RotatedSince(record.Finding.Host)
+	key, _, err := k.env.Chain.KeyAt(max(number, since), record.Finding.Host)
+	return since != 0 && err == nil && key == record.Finding.Key
+}
+
+// rematch lets a host that was readmitted start clean.
 func (k *Keeper) rematch() {
 	clear(k.byHost)
 	for _, record := range k.records {
@@ -186,18 +201,19 @@ func (k *Keeper) Containment() *Containment {
 	return k.containment
 }
 
-// Against returns the proof against a host's present key, or nil.
+// Against returns the proof that quarantines a host, or nil.
 func (k *Keeper) Against(host core.HostID) *Record { return k.byHost[host] }
 
-// RekeyedUnawares reports whether a host's earlier key was proved guilty only after the host had been given its present one.
-// The operator then cannot have known, and an intruder may hold both.
+// RekeyedUnawares reports whether a host is in good standing here, although an earlier key of its is guilty and the operator may not
+// have known: the proof was found only after the host got its present key, or no readmission has followed it. An intruder may hold both keys.
 func (k *Keeper) RekeyedUnawares(host core.HostID) bool {
-	return slices.ContainsFunc(k.records, func(record *Record) bool {
+	m := k.env.Manifest()
+	return m.Active(host) && !k.Quarantined(host) && slices.ContainsFunc(k.records, func(record *Record) bool {
 		if record.Finding.Host != host {
 			return false
 		}
 		then, _, _ := k.env.Chain.KeyAt(record.AsOf, host) // This host has judged the proof as of that manifest.
-		return then != record.Finding.Key && k.env.Manifest().Trusts(host, then)
+		return then != record.Finding.Key && m.Trusts(host, then) || k.rotatedAfter(record, record.AsOf)
 	})
 }
 

@@ -77,6 +77,67 @@ func TestProofAgainstAReplacedKeyAlarmsEveryHostAndSparesTheNewKey(t *testing.T)
 	}
 }
 
+func TestRotationEndsAQuarantineOnNoHost(t *testing.T) {
+	mesh := start(square)
+	a, b, c, x, y := mesh.Host("a"), mesh.Host("b"), mesh.Host("c"), mesh.Host("x"), mesh.Host("y")
+	accuse(a, x)
+	mesh.Run(time.Second)
+	c.Crash() // It is handed the manifests while it is stopped.
+	for range 2 {
+		mesh.Rekey(x, a, false)
+		x.Start()
+		mesh.Run(5 * time.Second)
+	}
+	b.Crash()
+	y.Crash()
+	c.Chain, y.Disk = a.Chain, sim.NewDisk()
+	for _, h := range []*sim.Host{b, c, y} {
+		h.Start()
+	}
+	mesh.Run(5 * time.Second)
+	for _, h := range []*sim.Host{a, b, c} {
+		if number := h.Node.Env.Manifest().Number; number != 3 || !h.Node.Quarantine.Quarantined(x.ID) {
+			t.Errorf("%s has manifest %d, and holds x in quarantine: %v", h.Name, number, h.Node.Quarantine.Quarantined(x.ID))
+		}
+	}
+	if !y.Node.Quarantine.RekeyedUnawares(x.ID) {
+		t.Error("a host that has lost its disk does not tell the operator")
+	}
+	mesh.Rekey(x, a, true)
+	x.Start()
+	mesh.Run(5 * time.Second)
+	mesh.Rekey(x, a, false)
+	x.Start()
+	mesh.Run(5 * time.Second)
+	for _, h := range mesh.Hosts {
+		if k := h.Node.Quarantine; k.Quarantined(x.ID) || k.RekeyedUnawares(x.ID) {
+			t.Errorf("%s still holds the proof against x after its readmission", h.Name)
+		}
+	}
+}
+
+func TestThiefOfARetiredKeyCannotBackdateAQuarantine(t *testing.T) {
+	mesh := start(square)
+	a, b, x := mesh.Host("a"), mesh.Host("b"), mesh.Host("x")
+	old, guilt := x.Signer.Public(), prooftest.Guilt(x)
+	mesh.Rekey(x, a, false)
+	x.Start()
+	mesh.Run(5 * time.Second)
+	b.Do(func(n *node.Node) {
+		vouch := n.Env.Sign(proof.PurposeVouch, proof.VouchBody(guilt, 1))
+		n.Env.Net.Send(core.Path{b.ID, a.ID}, core.PortProof, core.ClassProof, quarantine.EncodeOffer(old, &vouch, guilt))
+	})
+	mesh.Run(time.Second)
+	a.Crash()
+	a.Start()
+	mesh.Run(time.Second)
+	for _, h := range []*sim.Host{a, mesh.Host("c")} {
+		if k := h.Node.Quarantine; k.Quarantined(x.ID) || !k.RekeyedUnawares(x.ID) {
+			t.Errorf("%s quarantines the new key: %v, and is alarmed: %v", h.Name, k.Quarantined(x.ID), k.RekeyedUnawares(x.ID))
+		}
+	}
+}
+
 func TestReadmissionRaisesNoAlarmOnHostsThatLearnOfTheProofAfterwards(t *testing.T) {
 	mesh := start(square)
 	a, b, x, y := mesh.Host("a"), mesh.Host("b"), mesh.Host("x"), mesh.Host("y")

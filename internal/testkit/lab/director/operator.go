@@ -48,12 +48,16 @@ func (d *Director) rekey(hosts []int, rebuilt bool) error {
 		return nil
 	}
 	secrets := map[int]keys.Secret{}
+	var readmitted []manifest.HostID
 	for _, host := range hosts {
+		if rebuilt {
+			readmitted = append(readmitted, manifest.HostID(host))
+		}
 		secret := d.Network.Secrets[host] // Its agents keep their credentials.
 		secret.Signing = secret.Signing.Derive(fmt.Sprint("after manifest ", d.chain.Latest().Number))
 		secrets[host] = secret
 	}
-	if err := d.signManifest(secrets); err != nil {
+	if err := d.signManifest(secrets, readmitted...); err != nil {
 		return err
 	}
 	return d.Hosts.Each(func(host int, m Host) error {
@@ -66,7 +70,7 @@ func (d *Director) rekey(hosts []int, rebuilt bool) error {
 
 // signManifest signs the first manifest's mesh again, with the keys in use, some new ones, and without
 // the revoked hosts. It uses no clock and no chance, so every machine signs the same manifest.
-func (d *Director) signManifest(newKeys map[int]keys.Secret) error {
+func (d *Director) signManifest(newKeys map[int]keys.Secret, readmitted ...manifest.HostID) error {
 	last := d.chain.Latest()
 	draft := last.Next(last.Issued, "Signed by a scenario's event")
 	first := d.Network.Chain.Latest().Next(last.Issued, "")
@@ -81,6 +85,7 @@ func (d *Director) signManifest(newKeys map[int]keys.Secret) error {
 		draft.Drop(manifest.HostID(host))
 	}
 	draft.SetTerms(last)
+	draft.SetRotations(last, readmitted...)
 	draft.Sign(d.Suite.NewSigner(d.Network.Operator.Signing))
 	chain, err := d.chain.Extend(draft.Encode())
 	if err != nil {

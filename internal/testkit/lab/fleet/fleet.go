@@ -121,11 +121,11 @@ func (f *Fleet) Agent(id int) *client.Agent {
 // Up reports whether a host runs on this machine and is not paused.
 func (f *Fleet) Up(host int) bool { return f.Members[host] != nil && f.Members[host].up() }
 
-// Install gives the host a chain's later manifests, as its operator would. A scenario gives a culprit a new key only to readmit it.
+// Install gives the host a chain's later manifests, as its operator would.
 func (m *Member) Install(ctx context.Context, chain *manifest.Chain) error {
 	admin := client.Service(m.Conn, m.fleet.Network.Secrets[m.Host].OperatorCredential(), qmeshv1connect.NewAdminServiceClient)
 	for _, file := range chain.Files()[1:] {
-		if _, err := admin.InstallManifest(ctx, connect.NewRequest(&qmeshv1.InstallManifestRequest{File: file, Readmit: m.fleet.Plan.Hosts})); err != nil {
+		if _, err := admin.InstallManifest(ctx, connect.NewRequest(&qmeshv1.InstallManifestRequest{File: file})); err != nil {
 			return err
 		}
 	}

@@ -9,9 +9,6 @@ qmesh_addresses:
   - "{{ ansible_host | default(inventory_hostname) | regex_replace('^(.*:.*)$', '[\\1]') }}:7400"
 qmesh_seats: 32
 
-# Quarantined hosts that have been cleaned, and may have the new keys that the next manifest gives them.
-qmesh_readmit: []
-
 # The package and its unit expect these. Change them only with qmesh_binary.
 qmesh_command: /usr/bin/qmesh
 qmesh_dir: /var/lib/qmesh

@@ -12,40 +12,39 @@
     fail_msg: "{{ qmesh_office_path }}/manifests is empty: draft, sign and install a manifest there first"
     quiet: true
 
-- name: Note whom the host holds a proof against
-  ansible.builtin.set_fact:
-    qmesh_accused: "{{ qmesh_troubled | selectattr('state', 'in', ['STATE_REMOVED', 'STATE_CONFINED']) | map(attribute='name') | unique }}"
+- name: Give the host the manifests that it lacks
   vars:
-    qmesh_troubled: "{{ (qmesh_status.stdout | from_json).troubled if qmesh_running else [] }}"
-
-- name: Gather the word of all hosts # noqa: run-once[task]
-  ansible.builtin.set_fact:
-    qmesh_accusations: "{{ ansible_play_hosts | map('extract', hostvars, 'qmesh_accused') | flatten }}"
-    qmesh_answers: "{{ ansible_play_hosts | map('extract', hostvars, 'qmesh_running') | select | list | length }}"
-  run_once: true
-
-# One host's word is not enough, or an intruder could keep its own revocation from all others.
-- name: Take a host for quarantined if half of the running hosts say so
-  ansible.builtin.set_fact:
-    qmesh_quarantined: "{{ 2 * qmesh_accusations.count(inventory_hostname) >= [qmesh_answers | int, 1] | max }}"
-
-- name: Leave out a quarantined host, which could spread a manifest that the others refuse
-  when: qmesh_quarantined and inventory_hostname not in qmesh_readmit
+    qmesh_held: "{{ (qmesh_status.stdout | from_json).manifest if qmesh_running else 0 }}"
+    qmesh_new: "{{ qmesh_manifests[qmesh_held | int :] }}"
+    qmesh_copies: "{{ qmesh_new | map('basename') | map('regex_replace', '^', qmesh_dir + '/incoming/') | list }}"
+  when: qmesh_new | length > 0
   block:
-    - name: Say so
-      ansible.builtin.debug:
-        msg: "{{ inventory_hostname }} is quarantined, and is left as it is. Once it is cleaned, name it in qmesh_readmit."
-    - name: End its play
-      ansible.builtin.meta: end_host
-
-- name: Publish first to the running hosts in good standing, which refuse to end a quarantine unasked
-  ansible.builtin.import_tasks: give.yml
-  when: qmesh_running and not qmesh_quarantined
-  any_errors_fatal: true
-
-- name: Then give the manifests to the rest
-  ansible.builtin.import_tasks: give.yml
-  when: not qmesh_running or qmesh_quarantined
+    - name: Copy them
+      ansible.builtin.copy:
+        src: "{{ item }}"
+        dest: "{{ qmesh_dir }}/incoming/"
+        mode: "0644"
+        directory_mode: "0755"
+      loop: "{{ qmesh_new }}"
+    - name: Install them on a stopped host
+      ansible.builtin.command:
+        argv: "{{ qmesh_run + ['manifest', 'install'] + qmesh_copies }}"
+      when: not qmesh_running
+      changed_when: true
+    - name: Publish them to a running host
+      ansible.builtin.command:
+        argv: "{{ qmesh_run + ['manifest', 'publish', item] }}"
+      loop: "{{ qmesh_copies if qmesh_running else [] }}"
+      # A host that takes up a new key restarts, perhaps before it has answered.
+      register: qmesh_published
+      until: qmesh_published.rc == 0 or 'does not answer' not in qmesh_published.stderr
+      retries: 15
+      delay: 2
+      changed_when: true
+    - name: Remove the copies
+      ansible.builtin.file:
+        path: "{{ qmesh_dir }}/incoming"
+        state: absent
 
 - name: Start the service
   ansible.builtin.systemd:

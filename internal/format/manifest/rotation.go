@@ -1,0 +1,68 @@
+package manifest
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+)
+
+// Rotation says that a host's key has been replaced without a readmission. The
+// operator has not vouched for the machine since the manifest numbered Since.
+type Rotation struct {
+	Host  HostID
+	Since uint64
+}
+
+func (b *Body) findRotation(host HostID) (int, bool) {
+	return slices.BinarySearchFunc(b.Rotations, host, func(r Rotation, host HostID) int { return cmp.Compare(r.Host, host) })
+}
+
+// RotatedSince returns the manifest from which on all of a host's keys follow each other without a readmission, or 0.
+func (b *Body) RotatedSince(host HostID) uint64 {
+	if at, ok := b.findRotation(host); ok {
+		return b.Rotations[at].Since
+	}
+	return 0
+}
+
+// SetRotations notes each key that replaces one of the last manifest's, but for the hosts that the operator readmits.
+func (b *Body) SetRotations(last *Manifest, readmitted ...HostID) {
+	for id, was := range last.Hosts {
+		if at, noted := b.findRotation(HostID(id)); !noted && b.Hosts[id].Key != was.Key {
+			b.Rotations = slices.Insert(b.Rotations, at, Rotation{HostID(id), last.Number})
+		}
+	}
+	b.Rotations = slices.DeleteFunc(b.Rotations, func(r Rotation) bool { return slices.Contains(readmitted, r.Host) })
+}
+
+func (b *Body) validateRotations() error {
+	for i, r := range b.Rotations {
+		if int(r.Host) >= len(b.Hosts) || r.Since == 0 || r.Since >= b.Number || i > 0 && r.Host <= b.Rotations[i-1].Host {
+			return errors.New("a rotation names an unknown host or manifest, or is out of order")
+		}
+	}
+	return nil
+}
+
+// putRotations leaves an empty list out, so that the manifests of release 2 keep their bytes.
+func (b *Body) putRotations(w *wire.Writer) {
+	if len(b.Rotations) > 0 {
+		wire.PutList(w, b.Rotations, func(w *wire.Writer, r Rotation) {
+			wire.PutID(w, r.Host)
+			w.Uint(r.Since)
+		})
+	}
+}
+
+// readRotations reads what putRotations wrote at the end of content of the given size.
+func (b *Body) readRotations(r *wire.Reader, size int) {
+	if r.Offset() == size {
+		return
+	}
+	b.Rotations = wire.List(r, MaxHosts, func(r *wire.Reader) Rotation { return Rotation{wire.ID[HostID](r), r.Uint()} })
+	if len(b.Rotations) == 0 {
+		r.Fail("an empty list of rotations is written out")
+	}
+}
