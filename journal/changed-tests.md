@@ -77,6 +77,7 @@ its setting was run again on the new code, to see what had become of the promise
 | `TestFlowLeavesASilentRelayThoughEveryHostIsShortOfTime` silences each relay in turn | It silenced the relay that the flow had begun on, and may have left | The same 5 s, for a new message |
 | `TestHostWhosePathsFailKeepsAShorterBacklog` became `TestFlowThatStaysBehindKeepsAShorterBacklogThanABurst` | A timeout on another path no longer shortens a backlog. Every flow that stays behind gets the shorter one | The same ratio, at twice the load, and none expires. In its first half-expiry, a flow of a troubled host now has the longer backlog |
 | `TestOverloadedHostWorksOutFewNewPathsForLossesInARow` became `TestHostThatLosesEverythingWorksOutFewNewPaths`. **Looser** on an overloaded host | The budget no longer follows the load | 40 a second, which was the limit of a calm host |
+| `TestOverloadedHostsLeaveUrgentMessagesTimeToGoRoundAFault` tries ten moments for the fault | Stricter. With one, it passed without the rule that it is for | The same limits |
 | The packet's vector, and the clock's test of drift | The packet lost two fields, and the echo is a type of its own | The same assertions |
 | The three older tests of the lab's room name the tariff of version 2 | Their figures are for that tariff, and they test the placement, which both share | `TestRoomIsPricedWithHeadersAndReceipts` has the new one |
 

@@ -16,8 +16,8 @@ const (
 	// queueBudget is the bytes that a channel leaves in queues, times the seconds that they wait there. So one flow
 	// fills a link of 3 Mbit/s behind 0.1 s of queue, and forty share one of 1 Mbit/s behind about a second.
 	queueBudget = 3000.0
-	// maxQueued bounds those bytes, with the ones that wait for ticks.
-	maxQueued = 56 << 10
+	// maxQueued bounds those bytes, behind a short queue.
+	maxQueued = 12 << 10
 	// longestTicks is the most that the relays' ticks are taken to add to a round trip. That is no queue.
 	longestTicks = 300 * time.Millisecond
 	// baseFor is how long a round trip without queues is believed. Then the window closes until it has been measured again.
@@ -119,11 +119,9 @@ func (w *way) echoed(serial uint64, roundTrip, believed, now time.Duration) bool
 	if sent.light {
 		w.usual = max(w.usual+(roundTrip-w.usual)/16, roundTrip-w.spread)
 	}
-	usual := min(w.usual, 2*believed)
-	rate, own := float64(sent.flying)/roundTrip.Seconds(), min(w.queued, roundTrip-usual)
-	window := int(rate*max(w.base, usual).Seconds()) + maxQueued
+	window, own := maxWindow, min(w.queued, roundTrip-min(w.usual, 2*believed))
 	if own > 0 {
-		window = min(window, int(rate*(roundTrip-own).Seconds()+queueBudget/own.Seconds()))
+		window = int(float64(sent.flying)*float64(roundTrip-own)/float64(roundTrip) + min(queueBudget/own.Seconds(), maxQueued))
 	}
 	switch {
 	case window < w.window:

@@ -131,6 +131,19 @@ func TestLargeMessageAmongSmallOnesLeadsToNoRefusal(t *testing.T) {
 	w.await(expiry, mailbox.Consumed, w.all()...)
 }
 
+// For 3 s the link is far too slow, and then it has room for the backlog.
+func TestSteadyFlowIsNotRefusedInABriefSqueeze(t *testing.T) {
+	const expiry = 8 * time.Second
+	w, link := chain(t)
+	link.BytesPerSecond = 400_000
+	stream(w, 10*time.Second, 2000, expiry)
+	link.BytesPerSecond = 12_000
+	stream(w, 3*time.Second, 2000, expiry)
+	link.BytesPerSecond = 400_000
+	stream(w, 5*time.Second, 2000, expiry)
+	w.await(expiry, mailbox.Consumed, w.all()...)
+}
+
 // The path has room for all, and a round trip that varies as on busy hosts. So far it has carried only what it was given.
 func TestLargeMessagesInALightFlowLeadToNoRefusalOnASlowPath(t *testing.T) {
 	for large, expiry := range map[int]time.Duration{1: 8 * time.Second, 3: 30 * time.Second} {

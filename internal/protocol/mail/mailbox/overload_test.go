@@ -135,8 +135,22 @@ func TestStreamFillsAFastLinkBetweenNeighbours(t *testing.T) {
 	}
 }
 
+func TestStreamKeepsItsRateThroughRelays(t *testing.T) {
+	w := newWorld(t, "a-x x-y y-b", 1)
+	for _, link := range w.Chain.Latest().Links {
+		w.Link(link.A, link.B).BytesPerSecond = 100_000_000 / 8
+	}
+	w.await(8*time.Second, mailbox.Consumed, w.agent("a").sendMany(w.agent("b"), 200, 64<<10, long)...)
+}
+
 // The relay in use stands still halfway through. Both the batches and the wait for it must leave time for the other.
 func TestOverloadedHostsLeaveUrgentMessagesTimeToGoRoundAFault(t *testing.T) {
+	for at := 100; at < 130; at += 3 {
+		urgentMessagesGoRoundAFault(t, at)
+	}
+}
+
+func urgentMessagesGoRoundAFault(t *testing.T, at int) {
 	const expiry = 2 * time.Second
 	w, step, _ := flowThroughDiamond(t)
 	relay := w.Hosts[step()]
@@ -144,7 +158,7 @@ func TestOverloadedHostsLeaveUrgentMessagesTimeToGoRoundAFault(t *testing.T) {
 		h.Overload = pace.MaxOverload
 	}
 	for i := range 200 {
-		if i == 100 {
+		if i == at {
 			relay.Pause()
 		}
 		w.agent("a").send(w.agent("d"), 100, expiry)

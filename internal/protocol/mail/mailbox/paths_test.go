@@ -162,6 +162,13 @@ func TestFlowKeepsUpWhenOnlySearchesGetThrough(t *testing.T) {
 	steadyFlow(w, w.agent("a"), w.agent("d"))
 }
 
+// Its segments are too large for a first search, so an empty one must show that the host can be reached.
+func TestLargeMessageArrivesWhenOnlySearchesGetThrough(t *testing.T) {
+	w := newWorld(t, diamond, 1)
+	w.drops = func(_ core.HostID, p core.Packet) bool { return !p.Flooded }
+	w.await(20*time.Second, mailbox.Consumed, w.agent("a").send(w.agent("d"), 12<<10, long))
+}
+
 // The short ways pass searches and nothing else, so every search overtakes the packet on the honest way.
 func TestFlowSettlesOnALongPathThatSearchesOvertake(t *testing.T) {
 	edges := "a-b b-d a-c c-d a-e e-d a-h0 h20-d"
