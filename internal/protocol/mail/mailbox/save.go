@@ -14,6 +14,8 @@ const (
 	saveStep    = 25 * time.Millisecond
 	longestSave = 750 * time.Millisecond
 	busyRuns    = int(longestSave / saveStep)
+	// journeyHolds is about how many holds a message and its confirm meet. A host that is short of time must not begin to write them all.
+	journeyHolds = 12
 	// promptBurst is how many saves in a row senders can have at once. After that each is followed
 	// by a rest of saveStep for each run that had come, up to promptRuns.
 	promptBurst, promptRuns = 64, 7
@@ -119,8 +121,8 @@ func (m *Mailbox) saveIfDue() {
 		return
 	}
 	takenBy := now
-	if u.taken >= busyRuns || u.urgent && u.taken > 1 {
-		takenBy -= longestSave
+	if hold := m.hold(); u.taken >= busyRuns || u.urgent && u.taken > 1 || hold > 0 {
+		takenBy -= longestSave + journeyHolds*hold
 	}
 	if u.urgent && len(u.waiters) == 0 {
 		u.prompts.Spend(now, time.Duration(min(max(u.taken, 1), promptRuns))*saveStep)

@@ -53,6 +53,20 @@ func TestBusyHostQueuesPromptMessagesSoonInFewSyncs(t *testing.T) {
 	}
 }
 
+func TestHostThatIsShortOfTimeWritesNoMessageThatIsOnlySlow(t *testing.T) {
+	w := newWorld(t, "a-b", 1)
+	a := w.Host("a")
+	disk := &countingDisk{Disk: a.Node.Env.Disk}
+	a.Node.Env.Disk, a.Overload = disk, 200*time.Millisecond
+	w.agent("b").stuck = true
+	offer(w, time.Second)
+	w.agent("b").stuck = false
+	w.await(time.Second, mailbox.Consumed, w.all()...)
+	if disk.bytes > 10_000 {
+		t.Errorf("it wrote %d bytes", disk.bytes)
+	}
+}
+
 func TestSenderHearsAtOnceWhenMuchIsConsumed(t *testing.T) {
 	w := newWorld(t, "a-b", 1)
 	a, b := w.agent("a"), w.agent("b")
