@@ -72,6 +72,12 @@ That is no proof, since the two runs never overlap: such a host escapes full rep
 
 Whose word: the host's own signatures, and what each neighbour sees on its own link. A reporter's word moves nothing.
 
+## One busy link
+
+Neighbours share a host's spot checks, but only those whose frames held traffic took their share. With one busy link of three, that was 2 blocks a second and not 6, and a host that falsified
+a fifth of its blocks lasted 10 s in 3 runs of 400. Guessing from partners' heads who is idle changed nothing, since audits give them fresh frames too. A neighbour now also checks when
+the chain has run a checkpoint's length, for all the time since its last check: 0 runs of 400.
+
 ## No overload signal
 
 Audits put off their searches, and reported no silence, while the host was behind. They now keep to their fixed share whatever the load: two searches, and then one in 15 s.

@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof/prooftest"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/presence"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/quarantine"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/witness"
@@ -156,5 +157,31 @@ func BenchmarkTimeToDetect(b *testing.B) {
 				b.ReportMetric(took[len(took)-1], "worst-s")
 			})
 		}
+	}
+}
+
+func TestHostWithOneBusyLinkIsCheckedAsOftenAsAnyOther(t *testing.T) {
+	w := newWorld(t, sim.Layout("x-a x-b x-c a-b b-c"), 1)
+	x, b := w.Host("x"), w.Host("b")
+	var send func()
+	send = func() {
+		x.Do(func(n *node.Node) { n.Env.Net.Send(core.Path{x.ID, b.ID}, core.PortRelay, core.ClassMessage, nil) })
+		w.After(20*time.Millisecond, send)
+	}
+	send()
+	w.Run(10 * time.Second)
+	briefs := 0
+	serve := x.Node.Env.Ports[core.PortWitness]
+	x.Node.Env.Ports[core.PortWitness] = func(p core.Packet) {
+		if p.Payload[0] == witness.PacketChallenge {
+			r := wire.NewReader(p.Payload[1:])
+			_, _, _ = r.Fixed64(), core.ReadIncarnation(r), r.Bool()
+			briefs += r.Count(128)
+		}
+		serve(p)
+	}
+	w.Run(20 * time.Second)
+	if briefs < 5*20 {
+		t.Errorf("%d blocks were checked in 20 s", briefs)
 	}
 }

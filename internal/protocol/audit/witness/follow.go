@@ -45,8 +45,8 @@ type neighbour struct {
 	runBegan, runLast time.Duration
 	period            time.Duration // How soon it needs a visit, or 0.
 	// checked is the height up to which blocks have had their chance to be sampled.
-	checked uint64
-	visited time.Duration
+	checked            uint64
+	checkedAt, visited time.Duration
 
 	// ahead holds, for each host that has shown one, the lowest genuine header that this
 	// chain has not reached. Keeping the lowest stops a forker from outrunning the window.
@@ -64,6 +64,9 @@ func (w *Witness) neighbour(host core.HostID) *neighbour {
 	}
 	return n
 }
+
+// ranFar reports whether the neighbour is busy, if only on other links, and so needs this host's share of the checks.
+func (n *neighbour) ranFar() bool { return n.last.Height >= n.checked+checkpointEvery }
 
 // accepted runs for every frame, so it does little.
 func (w *Witness) accepted(frame *relay.Accepted) {
@@ -91,7 +94,7 @@ func (w *Witness) accepted(frame *relay.Accepted) {
 	}
 
 	period := idlePeriod
-	if frame.Traffic || frame.Watched {
+	if frame.Traffic || frame.Watched || n.ranFar() {
 		n.active, period = true, quietPeriod
 	}
 	if frame.Traffic {
@@ -167,6 +170,9 @@ func (w *Witness) visit(n *neighbour) {
 	// Audits move the chain too. If that always counted, they would keep each other going.
 	period, moved := n.period, n.active || n.period == idlePeriod
 	elapsed := min(w.env.Now()-n.visited, quietPeriod)
+	if n.ranFar() {
+		elapsed = w.env.Now() - n.checkedAt
+	}
 	n.period, n.active, n.visited = 0, false, w.env.Now()
 	if w.env.Standing.Quarantined(n.host) || w.env.Standing.Quarantined(w.env.Self) {
 		return
@@ -183,12 +189,12 @@ func (w *Witness) visit(n *neighbour) {
 func (w *Witness) spotCheck(n *neighbour, elapsed time.Duration) {
 	latest := &n.last
 	from := max(n.checked, latest.Height-min(latest.Height, windowSpans))
-	n.checked = latest.Height
+	n.checked, n.checkedAt = latest.Height, w.env.Now()
 	if from >= latest.Height {
 		return
 	}
 	degree := len(w.env.Manifest().Neighbours(n.host))
-	count := max(minBriefs, (briefsPerHost+degree-1)/degree) * max(1, int(elapsed.Round(time.Second)/time.Second))
+	count := min(maxBriefs, max(minBriefs, (briefsPerHost+degree-1)/degree)*max(1, int(elapsed.Round(time.Second)/time.Second)))
 	challenge := Challenge{Incarnation: latest.Incarnation, Brief: true}
 	if blocks := latest.Height - from; blocks <= uint64(count) {
 		for height := range blocks {
