@@ -82,7 +82,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | How is each order acted on once? | [actuator](actuator.md), [gateway-outputs](gateway-outputs.md) | [gateway](gateway.md) |
 | How can any host tell of the whole mesh? | [watching](watching.md), [partial-views](partial-views.md) | |
 | When is a host ready? | [readiness](readiness.md) | |
-| What may `plan` claim? | [planning](planning.md) | |
+| What may `plan` claim? | [planning](planning.md), [sizing](sizing.md) | |
 
 ## Testing
 

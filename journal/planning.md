@@ -16,7 +16,4 @@ their link was taken for a repeat of the header.
 **Labels.** Graph files name hosts by label, since that is what their author sees. Networks that were set up by ids must keep working,
 so the ids stay where the inventory fits only them. Scenarios keep the ids.
 
-**Sizing** is for a period in which every reply is flooded, since an attacker can force that at will. It is arithmetic on a dozen prices, and not a
-simulation, so that it can answer for every link at once. The prices of floods come from the size of their packets and from the simulator's charges. The others were held against
-30 real hosts with 15 authorities: 0.040 core and 77 kB/s of writes without messages, and 0.087 core with 5,000 a second, where the prices give 0.040 and 0.096.
-It has not been compared with a full-size run under attack.
+**Sizing** is in [sizing](sizing.md).

@@ -113,7 +113,8 @@ func (n *network) load(span time.Duration, rounds func(*manifest.Authority) floa
 		if n.junctions.Has(host) {
 			w.Bundles, w.Packets = all.count, w.Frames/2
 		}
-		l.cpu[host] += w.Price() + times(w.Votes*jobsPerVote, PerJob) + times(span.Seconds()*float64(len(n.graph.Neighbours(host))), perIdleLink)
+		idle := times(span.Seconds()*float64(len(n.graph.Neighbours(host))), perIdleLink)
+		l.cpu[host] += max(w.Price(), idle) + times(w.Votes*jobsPerVote, PerJob)
 	}
 	return l
 }

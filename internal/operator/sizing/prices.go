@@ -12,16 +12,16 @@ const (
 	// CPU time, for each of Work's counts.
 	perBlock     = 70 * time.Microsecond
 	perFrame     = 15 * time.Microsecond
-	perKiB       = 12 * time.Microsecond
-	perSignature = 55 * time.Microsecond
-	perBundle    = 22 * time.Microsecond
+	perKiB       = 14 * time.Microsecond
+	perSignature = 65 * time.Microsecond
+	perBundle    = 28 * time.Microsecond
 	perPacket    = 12 * time.Microsecond
-	perVote      = 1500 * time.Microsecond
+	perVote      = 3000 * time.Microsecond
 	// PerJob is the mean of the jobs beside the loop, which sign shares and check records.
 	PerJob         = 800 * time.Microsecond
 	perReplyTaken  = 35 * time.Microsecond // At the host that opens the round.
-	perIdleLink    = time.Millisecond      // In each second, for heartbeats and audits.
-	messagingCores = 0.01                  // What any steady flow of messages costs in ticks and syncs, beside its bytes.
+	perIdleLink    = time.Millisecond      // In each second, for heartbeats and audits that find no frame to ride in.
+	messagingCores = 0.02                  // What any steady flow of messages costs in ticks and syncs, beside its bytes.
 
 	// Bytes on a link.
 	replyBytes       = 67
@@ -46,7 +46,7 @@ const (
 	// crossings is how often a bundle crosses a link between junctions, on average: it may come from both ends.
 	crossings = 1.2
 	// framesASecond is the most that cross a link in both directions, or that a host signs, since they wait for each other.
-	framesASecond = 200
+	framesASecond = 160
 	// detour is how much longer than the quickest paths the honest ones are taken to be.
 	detour = 1.5
 	// timeoutTrips is the round trips that the first timeout adds, beyond those in which other work goes on.
