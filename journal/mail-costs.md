@@ -1,3 +1,5 @@
+The mailbox's own clocks were replaced by [mail-tick.md](mail-tick.md).
+
 # Writing less, and waiting less
 
 **Problem.** Most of a host's writes were payloads that were consumed within 300 ms. A lone message between neighbours took 52 ms to its receipt, and 100 ms if it followed another.

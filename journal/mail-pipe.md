@@ -1,3 +1,5 @@
+The host now reads a pipe on its tick, and decodes by hand: see [mail-tick.md](mail-tick.md).
+
 # A pipe in place of HTTP/2
 
 **Problem.** At the full message load, `message-load.toml`, a host's profile was flat but for its API: HTTP/2 took 6% of the CPU, decoding and encoding 5%, and the scheduler 8%,

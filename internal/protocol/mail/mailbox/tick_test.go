@@ -71,7 +71,8 @@ func TestSenderHearsAtOnceWhenMuchIsConsumed(t *testing.T) {
 	w := newWorld(t, "a-b", 1)
 	a, b := w.agent("a"), w.agent("b")
 	w.await(time.Second, mailbox.Consumed, a.send(b, 1, long))
-	b.stuck = true
+	a.stuck, b.stuck = true, true
+	a.send(a, 1, long) // So that none of the others is lone.
 	messages := a.sendMany(b, 40, 32<<10, long)
 	w.await(5*time.Second, mailbox.Acknowledged, messages...)
 	w.Run(2 * time.Second)
