@@ -18,7 +18,7 @@ const (
 	queueBudget = 3000.0
 	// maxQueued bounds those bytes, behind a short queue.
 	maxQueued = 12 << 10
-	// longestTicks is the most that the relays' ticks are taken to add to a round trip. That is no queue.
+	// The relays' ticks are no queue. Past longestTicks they count half, since a long route shortens them.
 	longestTicks = 300 * time.Millisecond
 	// baseFor is how long a round trip without queues is believed. Then the window closes until it has been measured again.
 	baseFor = 5 * time.Second
@@ -134,7 +134,7 @@ func (w *way) echoed(serial uint64, roundTrip, believed, now time.Duration) bool
 	return true
 }
 
-// measure takes a round trip. A queue that was there before the flow came looks like a part of its path, so only so much is believed.
+// measure takes a round trip. A queue that was there before the flow came looks like a part of its path, so only so much is believed, or a tick a hop.
 func (w *way) measure(roundTrip, believed time.Duration, alone bool, now time.Duration) {
 	if w.smooth == 0 || w.silent {
 		w.smooth, w.spread = roundTrip, roundTrip/4
@@ -144,7 +144,7 @@ func (w *way) measure(roundTrip, believed time.Duration, alone bool, now time.Du
 	if w.base == 0 || roundTrip <= w.base || alone && now > w.baseAt+baseFor {
 		w.base, w.baseAt = roundTrip, now
 	}
-	w.queued, w.heardAt = max(0, roundTrip-min(w.base, believed)-min(ticks(w.path), longestTicks)-w.held), now
+	w.queued, w.heardAt = max(0, roundTrip-min(w.base, max(believed, ticks(w.path)))-min(ticks(w.path), max(longestTicks, ticks(w.path)/2))-w.held), now
 	if w.queued == 0 {
 		w.baseAt = now
 	}
