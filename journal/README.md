@@ -46,7 +46,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | How does a message outlive any one disk? | [mail-durability](mail-durability.md) | |
 | How do order and expiry hold across restores and new keys? | [mail-order](mail-order.md) | [waiting-messages-at-rotation-and-restore](waiting-messages-at-rotation-and-restore.md) |
 | What happens when a table is full? | [mail-tables](mail-tables.md) | |
-| How fast may a host send, and when does it refuse? | [the manual](../docs/messages.md#when-a-path-is-full) | [mail-congestion](mail-congestion.md), [mail-admission](mail-admission.md), [mail-saturation](mail-saturation.md) |
+| How fast may a host send, and when does it refuse? | [mail-credit](mail-credit.md) | [mail-congestion](mail-congestion.md), [mail-admission](mail-admission.md), [mail-saturation](mail-saturation.md) |
 | How does a flow find an honest path? | [mail-paths](mail-paths.md), [searches](searches.md), [search-storm](search-storm.md) | |
 | Where does a message's CPU go? | [mail-costs](mail-costs.md), [mail-pipe](mail-pipe.md) | |
 | What if a record does not parse? | [mail-records](mail-records.md) | |

@@ -1,3 +1,5 @@
+Replaced by [mail-credit.md](mail-credit.md).
+
 # Refusing instead of expiring
 
 **Problem.** M2 allows a refusal at any time, and never an expiry beside a healthy path with room. On `radio-bursts.toml` tens of thousands of such messages expired,

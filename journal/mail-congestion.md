@@ -1,3 +1,5 @@
+Replaced by [mail-credit.md](mail-credit.md).
+
 # How fast a channel sends
 
 **Problem.** A 1 MiB message must fill a 3 Mbit/s link without seconds of queue, which would look like a dead path.

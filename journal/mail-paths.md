@@ -1,3 +1,5 @@
+Replaced in part by [mail-credit.md](mail-credit.md): probes, trials and their budgets are gone.
+
 # Finding an honest path for a flow
 
 **Problem.** `rings.toml` broke M2 in half of its runs. A change for it (f4c4420) was taken out, because the outside check then saw a flow take 6.7 s to get

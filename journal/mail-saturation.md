@@ -1,3 +1,5 @@
+Replaced by [mail-credit.md](mail-credit.md).
+
 # Keeping a backlog at its sender
 
 **Problem.** `radio-bursts.toml` broke M2 for thousands of messages, and the [64 KiB floor](mail-admission.md#a-floor-under-refusals) under refusals had undone most of what refusing gained.
