@@ -111,7 +111,7 @@ func TestTheLeastHardwareThatThePlanAcceptsKeepsItsRoundsUnderAttack(t *testing.
 		"many authorities": `voting.authorities = 6`,
 		"close votes on slow disks": `voting.authorities = 4
 			voting.yes_share = [0.45, 0.55]
-			hosts.sync_time = "120ms"`,
+			hosts.sync_time = "150ms"`,
 		"long links and agents that think": `voting.authorities = 3
 			voting.aligned = false
 			voting.think_time = ["0ms", "300ms"]
