@@ -273,6 +273,7 @@ func (a *authority) decide(record *tally.Record) {
 		}
 		if sl.cause.Motion.Hash != record.Motion.Hash {
 			rival = sl.cause.Motion
+			a.history.Expect(record.Motion) // Its opener may know of rounds that the rival's did not.
 		} else if record.Tally == nil && sl.cause.Tally != nil && sl.cause.Tally.Failed() {
 			explained := *record // The closer never heard the opener's reason. The certificates do not cover it.
 			explained.Tally = sl.cause.Tally

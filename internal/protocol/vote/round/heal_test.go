@@ -320,3 +320,24 @@ func TestAnswerThatWasLostIsGivenAgainWhenTheSlotBegins(t *testing.T) {
 	w.nextSlot()
 	w.want(round.Saved, w.slot(), 100*time.Millisecond)
 }
+
+// The standby hears of the other side's rounds only by a record for the slot that it has opened itself.
+func TestOpenerThatWasCutOffSoonHasTheRoundsBeforeItsOwn(t *testing.T) {
+	w := worldWithOpeners(t, 0, 1, 2)
+	w.propose(0)
+	w.Run(period / 4)
+	side := []core.HostID{1, 4}
+	w.Partition(side...)
+	missed := w.propose(0)
+	w.propose(0)
+	w.proposeIn(1, w.slot()+1)
+	contested := w.propose(0)
+	w.Run(period * 3 / 2)
+	if rival := w.known(1, contested); rival.Motion == nil || rival.Record != nil {
+		t.Fatalf("the standby has no round of its own: %v", rival.State)
+	}
+	w.reconnect(side)
+	w.propose(0)
+	w.want(round.Saved, contested, 10*period, 1, 4)
+	w.want(round.Saved, missed, 2*period, 1, 4)
+}
