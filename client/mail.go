@@ -56,6 +56,7 @@ type Mail struct {
 	mu       sync.Mutex
 	out      outbox
 	in       inbox
+	clock    hostClock
 	write    *time.Timer
 	writeDue time.Time // zero while write is not running
 	rested   time.Time // before this, new work waits for company
@@ -177,11 +178,13 @@ func (m *Mail) exchange() error {
 			// Waiting for the host's answer keeps "never arrived" true of what is sent while it is down.
 			m.mu.Lock()
 			m.out.rewind()
+			m.clock = hostClock{update.GetClockMs(), time.Now()}
 			m.writeBy(time.Now())
 			m.mu.Unlock()
 			writer.Go(func() { m.writeAll(ctx, stream) })
 		}
 		m.update(func() {
+			m.clock.hear(update.GetClockMs(), time.Now())
 			m.out.pause = time.Duration(update.GetPauseMs()) * time.Millisecond
 			m.out.apply(update.GetReceipts(), time.Now())
 			if !m.out.retryAt.IsZero() {
@@ -223,6 +226,7 @@ func (m *Mail) nextRequest() (*qmeshv1.ExchangeRequest, bool) {
 	batches, more := m.out.takeBatches(now)
 	for _, batch := range batches {
 		items += len(batch.GetPayloads())
+		batch.WrittenMs = m.clock.read(now)
 	}
 	m.writeDue = time.Time{}
 	if !m.out.retryAt.IsZero() {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
@@ -252,4 +253,24 @@ func TestMailEndsOnAWrongCredential(t *testing.T) {
 	if _, err := mail.Receive(t.Context()); connect.CodeOf(err) != connect.CodeUnauthenticated {
 		t.Errorf("another host's agent got %v", err)
 	}
+}
+
+func TestMessageThatWaitsForAPausedHostGainsNoTime(t *testing.T) {
+	t.Parallel()
+	mesh := hosttest.Start(t, sim.Layout("a-b"))
+	from, to := newSender(t, mesh.Agent("a")), startMail(t, mesh.Agent("b"), client.MailOptions{Receive: true})
+	from.send("b", numbered(1), time.Hour)
+	to.Confirm(receive(t, to, 1)...)
+	from.await(client.MessageConsumed, 1, 1)
+	mesh.Do("a", func(*node.Node) {
+		from.send("b", numbered(2), time.Second)
+		from.Flush()
+		from.await(client.MessageUndeliverable, 2, 2)
+	})
+	from.send("b", numbered(3), time.Hour)
+	got := receive(t, to, 2)
+	if got[0].Gap != 1 {
+		t.Errorf("after its sender was told that it had expired, came %+v", got[0])
+	}
+	wantNumbered(t, got[1:], 3, 3)
 }

@@ -123,6 +123,8 @@ func (b *givenBatch) decode(data []byte) error {
 			b.NoLateRepeats = f.value != 0
 		case 10<<3 | number:
 			b.Again = f.value != 0
+		case 11<<3 | number:
+			b.Written = f.value
 		}
 	}
 	return f.err
@@ -159,7 +161,7 @@ type encoder struct {
 	payloads [][]byte
 }
 
-func (e *encoder) update(names *manifest.Manifest, u *mailbox.Update) {
+func (e *encoder) update(names *manifest.Manifest, u *mailbox.Update, clock uint64) {
 	for i := range u.Receipts {
 		e.receipt(agentName(names, u.Receipts[i].To), &u.Receipts[i])
 	}
@@ -181,6 +183,7 @@ func (e *encoder) update(names *manifest.Manifest, u *mailbox.Update) {
 		e.end(e.begin(3, agentName(names, stream.From), stream.Session))
 	}
 	e.number(4, uint64(u.Pause/time.Millisecond))
+	e.number(5, clock)
 }
 
 func (e *encoder) receipt(to string, r *mailbox.Receipt) {

@@ -34,7 +34,7 @@ func whole(t testing.TB, message proto.Message) []byte {
 func FuzzPipeReadsAsTheGeneratedCodeDoes(f *testing.F) {
 	f.Add(whole(f, &qmeshv1.Batch{
 		To: "b", Session: 1 << 63, First: 9, Payloads: [][]byte{{}, make([]byte, 200)}, Expiry: durationpb.New(1500 * time.Millisecond),
-		Skip: 3, FirstTry: true, Prompt: true, NoLateRepeats: true, Again: true,
+		Skip: 3, FirstTry: true, Prompt: true, NoLateRepeats: true, Again: true, WrittenMs: 8,
 	}))
 	f.Add(whole(f, &qmeshv1.Position{From: "a", Session: 7, Sequence: 20, Gaps: []*qmeshv1.Gap{{First: 9, Last: 30}, {First: 2, Last: 3}}, Life: 4}))
 	for _, odd := range []string{"", "\x00", "\x0a\x01\xff", "\x22\x00\x2a\x00", "\x22\x00\x38\x01", "\x22\x00\x40\x01", "\x22\x00\x48\x01", "\x22\x00\x20\x01\x7b\x7c", "\x2a\x01\x08"} {
@@ -81,13 +81,13 @@ func TestPipeWritesAsTheGeneratedCodeDoes(t *testing.T) {
 		}
 		update.Deliveries = append(update.Deliveries, mailbox.Delivery{Stream: stream, First: 5, Payloads: payloads, Gap: 6, Life: 7, MayRepeat: true})
 	}
-	want := mailUpdate{Update: update, names: names}.response()
+	want := mailUpdate{Update: update, names: names, clock: 8}.response()
 	for _, message := range []proto.Message{want, want.GetReceipts()[0], want.GetDeliveries()[0]} {
 		whole(t, message)
 	}
 	var e encoder
 	var got qmeshv1.ExchangeResponse
-	e.update(names, &update)
+	e.update(names, &update, 8)
 	if err := proto.Unmarshal(e.out, &got); err != nil || !proto.Equal(&got, want) {
 		t.Errorf("got %v and %v, want %v", &got, err, want)
 	}

@@ -39,6 +39,7 @@ type exchange struct {
 type mailUpdate struct {
 	mailbox.Update
 	names   *manifest.Manifest
+	clock   uint64
 	refused []*qmeshv1.Receipt
 }
 
@@ -61,11 +62,11 @@ func (s mailService) exchange(ctx context.Context, stream exchangeStream) error 
 		ended:     make(chan error, 1),
 		receivers: map[string]mailbox.AgentID{},
 	}
-	e.updates <- mailUpdate{}
 	s.loop.Do(func(n *node.Node) {
+		e.updates <- mailUpdate{clock: mailbox.Clock(n.Env.Now())} // Nothing else is in the channel yet.
 		e.port = n.Mailbox.Attach(e.agent, func(update mailbox.Update) bool {
 			select {
-			case e.updates <- mailUpdate{Update: update, names: n.Env.Manifest()}:
+			case e.updates <- mailUpdate{Update: update, names: n.Env.Manifest(), clock: mailbox.Clock(n.Env.Now())}:
 				return true
 			default:
 				return false
@@ -112,6 +113,7 @@ func (u mailUpdate) response() *qmeshv1.ExchangeResponse {
 	response := &qmeshv1.ExchangeResponse{
 		Receipts:   append(writeReceipts(u.names, u.Receipts), u.refused...),
 		Deliveries: writeDeliveries(u.names, u.Deliveries),
+		ClockMs:    u.clock,
 		PauseMs:    uint32(u.Pause.Milliseconds()),
 	}
 	for _, stream := range u.Forget {

@@ -298,7 +298,7 @@ func (p *loopPipe) endRequest() {
 	first := !p.greeted
 	p.inHand, p.greeted = false, true
 	if first {
-		p.out = pipe.Begin(p.out)
+		p.frame(&mailbox.Update{})
 	}
 	if err := p.node.Mailbox.Confirm(p.cursor); err != nil {
 		p.fail(err)
@@ -314,17 +314,22 @@ func (p *loopPipe) endRequest() {
 
 // offer takes an update once the last has been written. An agent that has finished gets its last one in any case.
 func (p *loopPipe) offer(update mailbox.Update) bool {
-	start := len(p.out)
-	if start > 0 && !p.finished {
+	if len(p.out) > 0 && !p.finished {
 		return false
 	}
-	p.out, p.pause = pipe.Begin(p.out), update.Pause
-	p.update(p.node.Env.Manifest(), &update)
-	pipe.Finish(p.out[start:])
+	p.pause = update.Pause
+	p.frame(&update)
 	if !p.flush() {
 		p.again.By(0)
 	}
 	return true
+}
+
+func (p *loopPipe) frame(update *mailbox.Update) {
+	start := len(p.out)
+	p.out = pipe.Begin(p.out)
+	p.update(p.node.Env.Manifest(), update, mailbox.Clock(p.node.Env.Now()))
+	pipe.Finish(p.out[start:])
 }
 
 // flush reports whether the socket has taken all of out.

@@ -112,7 +112,10 @@ type Batch struct {
 	NoLateRepeats bool `protobuf:"varint,9,opt,name=no_late_repeats,json=noLateRepeats,proto3" json:"no_late_repeats,omitempty"`
 	// An earlier call may have carried these messages. If the hosts have forgotten that, they deliver them with
 	// `may_repeat`. Between two agents of one host, that is assumed of a numbered batch without `first_try`.
-	Again         bool `protobuf:"varint,10,opt,name=again,proto3" json:"again,omitempty"`
+	Again bool `protobuf:"varint,10,opt,name=again,proto3" json:"again,omitempty"`
+	// On an exchange: an earlier `clock_ms` of the host's, plus the time since that came. The expiry then counts from
+	// this moment, however long the batch waits for a host that is paused. Otherwise it counts from when the host reads it.
+	WrittenMs     uint64 `protobuf:"varint,11,opt,name=written_ms,json=writtenMs,proto3" json:"written_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +218,13 @@ func (x *Batch) GetAgain() bool {
 		return x.Again
 	}
 	return false
+}
+
+func (x *Batch) GetWrittenMs() uint64 {
+	if x != nil {
+		return x.WrittenMs
+	}
+	return 0
 }
 
 // Receipt gives the state of the messages `first` to `last` of a stream. Earlier states may be skipped.
@@ -906,7 +916,9 @@ type ExchangeResponse struct {
 	Forget []*Position `protobuf:"bytes,3,rep,name=forget,proto3" json:"forget,omitempty"`
 	// Above 0 while the host is short of processor time: leave this long between two requests, so that batches
 	// grow. If that is not enough, it refuses some.
-	PauseMs       uint32 `protobuf:"varint,4,opt,name=pause_ms,json=pauseMs,proto3" json:"pause_ms,omitempty"`
+	PauseMs uint32 `protobuf:"varint,4,opt,name=pause_ms,json=pauseMs,proto3" json:"pause_ms,omitempty"`
+	// The host's clock, for `written_ms`. It holds for this exchange alone. 0 says nothing.
+	ClockMs       uint64 `protobuf:"varint,5,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -969,11 +981,18 @@ func (x *ExchangeResponse) GetPauseMs() uint32 {
 	return 0
 }
 
+func (x *ExchangeResponse) GetClockMs() uint64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
+}
+
 var File_qmesh_v1_mail_proto protoreflect.FileDescriptor
 
 const file_qmesh_v1_mail_proto_rawDesc = "" +
 	"\n" +
-	"\x13qmesh/v1/mail.proto\x12\bqmesh.v1\x1a\x1egoogle/protobuf/duration.proto\"\x9d\x02\n" +
+	"\x13qmesh/v1/mail.proto\x12\bqmesh.v1\x1a\x1egoogle/protobuf/duration.proto\"\xbc\x02\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +
@@ -985,7 +1004,9 @@ const file_qmesh_v1_mail_proto_rawDesc = "" +
 	"\x06prompt\x18\b \x01(\bR\x06prompt\x12&\n" +
 	"\x0fno_late_repeats\x18\t \x01(\bR\rnoLateRepeats\x12\x14\n" +
 	"\x05again\x18\n" +
-	" \x01(\bR\x05again\"\xef\x01\n" +
+	" \x01(\bR\x05again\x12\x1d\n" +
+	"\n" +
+	"written_ms\x18\v \x01(\x04R\twrittenMs\"\xef\x01\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +
@@ -1033,14 +1054,15 @@ const file_qmesh_v1_mail_proto_rawDesc = "" +
 	"\x0fExchangeRequest\x12\x18\n" +
 	"\areceive\x18\x01 \x01(\bR\areceive\x12,\n" +
 	"\aconfirm\x18\x02 \x03(\v2\x12.qmesh.v1.PositionR\aconfirm\x12)\n" +
-	"\abatches\x18\x03 \x03(\v2\x0f.qmesh.v1.BatchR\abatches\"\xbc\x01\n" +
+	"\abatches\x18\x03 \x03(\v2\x0f.qmesh.v1.BatchR\abatches\"\xd7\x01\n" +
 	"\x10ExchangeResponse\x12-\n" +
 	"\breceipts\x18\x01 \x03(\v2\x11.qmesh.v1.ReceiptR\breceipts\x122\n" +
 	"\n" +
 	"deliveries\x18\x02 \x03(\v2\x12.qmesh.v1.DeliveryR\n" +
 	"deliveries\x12*\n" +
 	"\x06forget\x18\x03 \x03(\v2\x12.qmesh.v1.PositionR\x06forget\x12\x19\n" +
-	"\bpause_ms\x18\x04 \x01(\rR\apauseMs*\xbf\x01\n" +
+	"\bpause_ms\x18\x04 \x01(\rR\apauseMs\x12\x19\n" +
+	"\bclock_ms\x18\x05 \x01(\x04R\aclockMs*\xbf\x01\n" +
 	"\fMessageState\x12\x1d\n" +
 	"\x19MESSAGE_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14MESSAGE_STATE_QUEUED\x10\x01\x12\x1e\n" +

@@ -102,6 +102,12 @@ func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 	if err := m.check(&b); err != nil {
 		return Stream{}, 0, err
 	}
+	if clock := Clock(m.env.Now()); b.Written != 0 && b.Written < clock {
+		b.Expiry -= max(0, time.Duration(clock-b.Written)*time.Millisecond-writtenError)
+	}
+	if b.Expiry <= 0 {
+		return Stream{}, 0, fmt.Errorf("%w: it expired before this host could read it", ErrInvalid)
+	}
 	if b.Session == 0 || m.out.streams[b.Stream] == nil {
 		m.sweepOut()
 	}

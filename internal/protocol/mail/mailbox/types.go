@@ -120,6 +120,8 @@ type Batch struct {
 	Skip     uint64
 	Payloads Payloads
 	Expiry   time.Duration
+	// Written is when its agent wrote it, in milliseconds of Env.Now, or 0 if the agent does not say.
+	Written uint64
 	// FirstTry says that no earlier batch can have carried these messages, and that its sender gives them up if they are refused for overload.
 	FirstTry bool
 	// Again says that an earlier batch may have carried them.
@@ -197,3 +199,9 @@ type Update struct {
 	// Pause is how long the agent should gather its sends and confirms between two writes.
 	Pause time.Duration
 }
+
+// writtenError is how much too early Batch.Written may be, since a Clock takes time to reach the agent.
+const writtenError = 250 * time.Millisecond
+
+// Clock is a reading of Env.Now, from which an agent works out Batch.Written. It is never 0.
+func Clock(now time.Duration) uint64 { return uint64(now/time.Millisecond) + 1 }
