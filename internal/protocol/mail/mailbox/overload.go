@@ -8,7 +8,7 @@ import (
 )
 
 // A host that is behind first has messages gathered into larger batches, which costs only time.
-// From refuseFrom on it also refuses some of those that an agent sends beyond lightRate.
+// If that is not enough, from refuseFrom on it also refuses some of those that an agent sends beyond lightRate.
 const (
 	// refuseFrom lies above what the burst of rounds in each period keeps up on a host that has time between them.
 	refuseFrom = pace.MaxOverload * 4 / 5
@@ -49,7 +49,7 @@ func (m *Mailbox) hold() time.Duration {
 // shed says why a run is refused for the sake of rounds.
 func (m *Mailbox) shed(lane *outLane, r *outRun) error {
 	_, share := m.gate()
-	if share <= 0 {
+	if share <= 0 || !m.env.Saturated() {
 		return nil
 	}
 	if light := &lane.sender.light; light.Debt(r.takenAt) < lightBurst {

@@ -30,9 +30,10 @@ func TestOverloadedHostSlowsThenRefusesOpenlyAndDeliversTheRest(t *testing.T) {
 	w := newWorld(t, "a-b", 1)
 	for _, step := range []struct {
 		overload    time.Duration
+		saturated   bool
 		least, most float64
-	}{{pace.MaxOverload * 3 / 4, 0, 0}, {pace.MaxOverload, 0.3, 0.5}, {0, 0, 0}} {
-		w.Host("a").Overload = step.overload
+	}{{pace.MaxOverload * 3 / 4, true, 0, 0}, {pace.MaxOverload, false, 0, 0}, {pace.MaxOverload, true, 0.3, 0.5}, {0, false, 0, 0}} {
+		w.Host("a").Overload, w.Host("a").Saturated = step.overload, step.saturated
 		if refused := offer(w, 10*time.Second); refused < step.least || refused > step.most {
 			t.Errorf("at an overload of %v, %.2f was refused", step.overload, refused)
 		}
@@ -52,7 +53,7 @@ func TestOverloadedHostSlowsThenRefusesOpenlyAndDeliversTheRest(t *testing.T) {
 func TestRefusalForOverloadHoldsUpNoLaterBatch(t *testing.T) {
 	w := newWorld(t, "a-b", 1)
 	a, b := w.agent("a"), w.agent("b")
-	a.host.Overload = pace.MaxOverload
+	a.host.Overload, a.host.Saturated = pace.MaxOverload, true
 	for i := range 200 { // Their deadlines differ, so each is a batch.
 		a.send(b, 1000, long+time.Duration(i))
 	}
@@ -68,7 +69,7 @@ func TestRefusalForOverloadHoldsUpNoLaterBatch(t *testing.T) {
 func TestOverloadedHostRefusesNothingOfALightSender(t *testing.T) {
 	w := newWorld(t, "a-b", 1)
 	a, b := w.agent("a"), w.agent("b")
-	a.host.Overload = pace.MaxOverload
+	a.host.Overload, a.host.Saturated = pace.MaxOverload, true
 	b.host.Crash()
 	for i := range 200 {
 		a.send(b, 200, long)

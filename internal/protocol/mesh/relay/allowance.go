@@ -15,6 +15,8 @@ import (
 const (
 	allowedPerSecond      = 4
 	allowedRoundPerSecond = 30
+	// The closing of slots is shared among more hosts in a larger mesh, where a flood costs more. So all share roundFloodsInAll a second, but have leastRoundFloods each.
+	roundFloodsInAll, leastRoundFloods = 3000, 6
 	// An opener may add this much in each slot of each of its authorities: enough for the largest round, with retries.
 	allowedFloodsPerSlot = 8
 	allowedKiBPerSlot    = 64
@@ -86,7 +88,8 @@ func (r *Relay) source(origin core.HostID, class core.Class) *source {
 		floods, kiB := float64(allowedPerSecond), float64(allowedPerSecond)
 		if m := r.env.Manifest(); class == core.ClassRound {
 			own := core.SlotsPerSecond(m, func(a *manifest.Authority) bool { return slices.Contains(a.Openers, origin) })
-			floods, kiB = allowedRoundPerSecond+own*allowedFloodsPerSlot, allowedRoundPerSecond+own*allowedKiBPerSlot
+			share := min(max(roundFloodsInAll/len(m.Hosts), leastRoundFloods), allowedRoundPerSecond)
+			floods, kiB = float64(share)+own*allowedFloodsPerSlot, allowedRoundPerSecond+own*allowedKiBPerSlot
 			s.opens = own > 0
 		}
 		s.perFlood, s.perKiB = time.Duration(float64(time.Second)/floods), time.Duration(float64(time.Second)/kiB)

@@ -13,7 +13,7 @@ import (
 
 const (
 	// A frame costs as much as some hundred packets in it. So after urgentBurst flushes for proofs and rounds, they are urgentGap apart.
-	urgentGap, urgentBurst = 2 * time.Millisecond, 16
+	urgentGap, urgentBurst = 500 * time.Microsecond, 16
 	// journey shortens the ticks of the hosts on a long route, to their share of it. A message waits half a tick at each.
 	journey = 300 * time.Millisecond
 	// auditDelay is the longest that an audit waits for a frame to ride in.

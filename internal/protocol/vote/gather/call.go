@@ -16,6 +16,8 @@ const (
 	maxRepliesEach = 4
 	// lateRepliesFor is how long after its deadline a call still passes replies on.
 	lateRepliesFor = 2 * time.Second
+	// A tree that brings sparePercent of a quorum can lose some more.
+	sparePercent = 110
 )
 
 // Call is a request in progress.
@@ -79,12 +81,15 @@ func (s *Series) Call(request Request) *Call {
 // chooseWays names the call's tree, and says which voters flood their replies.
 func (c *Call) chooseWays() {
 	s, m, last := c.series, &c.message, c.series.last
-	m.Flood = slices.Clone(s.electorate.missed) // A quorum may not need them, but they must not lose their vote.
+	// Those whom the tree has missed must not lose their vote. A later step needs them only if the rest are few.
+	if missed := s.electorate.missed; last == nil || len(c.voters)-missed.Count() < c.quorum()*sparePercent/100 {
+		m.Flood = slices.Clone(missed)
+	}
 	if last != nil {
 		if last.stopped {
 			m.Ends = last.message.Number
 		}
-		s.flooding = s.flooding || last.neededFloods()
+		s.flooding = s.flooding || last.neededFloods() && !last.keepsUp(last.quorum()-len(last.routedAt))
 		for voter := range last.rescued {
 			if !last.routed.Has(int(voter)) {
 				m.Flood.Add(int(voter))

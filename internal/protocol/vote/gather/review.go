@@ -15,6 +15,8 @@ const (
 	stepsTimed = 3
 	// reviewMargin is how long the last replies get, beyond as long again as the call took.
 	reviewMargin = 100 * time.Millisecond
+	// Fewer than leastStream replies say nothing of a tree's pace.
+	leastStream = 16
 )
 
 // electorate is what a caller remembers about reaching one authority's voters.
@@ -42,6 +44,8 @@ type arrivals struct {
 	rescued map[core.HostID]time.Duration
 	// trips holds the time that each voter's first reply, and the call before it, spent on the way.
 	trips []time.Duration
+	// routedAt holds when each of routed came.
+	routedAt []time.Duration
 	// slowest is the longest trip by a route, and thought the longest that a voter took.
 	slowest, thought time.Duration
 	// lastNews is when a voter was last heard for the first time, and lasted when the call had all that it needed.
@@ -66,8 +70,8 @@ func (c *Call) noteArrival(voter core.HostID, came core.Path, held time.Duration
 		return
 	}
 	c.routed.Add(v)
-	c.slowest = max(c.slowest, trip)
-	if e := c.series.electorate; c.routed.Count() == 2*len(c.voters)/3+1 && !c.reviewed {
+	c.slowest, c.routedAt = max(c.slowest, trip), append(c.routedAt, age)
+	if e := c.series.electorate; len(c.routedAt) == c.quorum() && !c.reviewed {
 		follow(&e.roundTrip, c.slowest)
 		follow(&e.usual[c.step], age)
 		if e.quickest == 0 {
@@ -92,6 +96,14 @@ func (g *Gatherer) crossesRemoved(path core.Path) bool {
 func (c *Call) neededFloods() bool {
 	routed := c.routed.Count()
 	return c.heard.Count() > routed && !manifest.Supermajority(routed+1, len(c.voters)+1)
+}
+
+func (c *Call) quorum() int { return 2*len(c.voters)/3 + 1 }
+
+// keepsUp reports whether the tree has lately brought as many replies as it still owes. It is then slow, and not broken.
+func (c *Call) keepsUp(owed int) bool {
+	before, _ := slices.BinarySearch(c.routedAt, c.age()-c.patience()+1)
+	return len(c.routedAt)-before >= max(owed, leastStream)
 }
 
 // review compares what the tree and the floods brought, once every reply has had time to come.

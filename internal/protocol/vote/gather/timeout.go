@@ -17,7 +17,7 @@ const (
 	// maxLists is how many lists of the missing a call may send. From lastResortList on they cross removed hosts.
 	maxLists, lastResortList = 6, 2
 	// holdPercent of the quickest step is how long relays may hold replies. It is under 100, so that holding cannot sustain itself.
-	holdPercent = 80
+	holdPercent = 50
 )
 
 // longestTimeout is a fifth of a round, however long the series lasts.
@@ -49,7 +49,7 @@ func (c *Call) patience() time.Duration {
 }
 
 // setTimeout waits at least for as long as this step usually takes. Relays can make a tree trickle,
-// so the wait ends at a cutoff that leaves floods the time for this step and the rest.
+// so the wait ends at a cutoff that leaves floods the time for this step and the rest. Only a tree that keeps up gets a little longer.
 func (c *Call) setTimeout() {
 	s, left := c.series, c.series.left()
 	usual := max(s.electorate.usual[c.step], s.electorate.roundTrip)*9/8 + timeoutMargin
@@ -75,13 +75,19 @@ func (c *Call) list() {
 	if s.left() <= 0 || m.Attempt == maxLists {
 		return
 	}
-	quiet, missing := age-c.lastNews, c.missing()
+	quiet, missing, owed := age-c.lastNews, c.missing(), c.quorum()-c.heard.Count()
+	if owed <= 0 {
+		owed = missing.Count()
+	}
 	switch {
 	case len(missing) == 0:
 		c.listAfter(c.patience()) // A reply may yet fail its check.
 		return
 	case quiet < c.patience() && (age < c.cutoff || m.FloodAll):
 		c.listAfter(c.patience() - quiet)
+		return
+	case age < c.cutoff+c.patience() && c.keepsUp(owed):
+		c.listAfter(c.patience() / 4)
 		return
 	}
 	m.Attempt++
@@ -100,7 +106,7 @@ func (c *Call) NextStep() time.Duration {
 		return 0
 	}
 	slices.Sort(c.trips)
-	step := c.trips[min(len(c.trips)-1, 2*len(c.voters)/3)]*9/8 + timeoutMargin/2
+	step := c.trips[min(len(c.trips)-1, c.quorum()-1)]*9/8 + timeoutMargin/2
 	if c.series.flooding || c.neededFloods() {
 		step += core.BundleGap(c.g.env.Manifest())
 	}

@@ -148,3 +148,28 @@ func TestJunctionChecksNoReplyAfterItsCallsDeadline(t *testing.T) {
 		}
 	}
 }
+
+// Links get slower from round to round, as on a mesh that is running out of CPU. Floods would only add to that.
+func TestTreeThatIsSlowAndStillDeliversStartsNoFlood(t *testing.T) {
+	p := newPoll(t, "grid300.csv", sized(1, 200, 1)...)
+	for delay := 2 * time.Millisecond; delay < 40*time.Millisecond; delay = delay * 13 / 10 {
+		for _, edge := range p.Graph.Edges() {
+			p.Link(core.HostID(edge[0]), core.HostID(edge[1])).Delay = delay
+		}
+		if took := p.run(); took[0] == period || p.stats().Retries > 0 {
+			t.Fatalf("with links of %v the round took %v, and %d lists", delay, took[0], p.stats().Retries)
+		}
+	}
+}
+
+func TestVotersThatTheTreeMissesFloodOnlyTheirBallots(t *testing.T) {
+	p := newPoll(t, "grid118.csv", sized(1, 60, 1)...)
+	env, ordered := p.Hosts[p.openers[0]].Node.Env, [steps]int{}
+	p.Hosts[p.voters[0][59]].Crash()
+	p.run()
+	env.Net = tapped{env.Net, func(_ block.Course, m gather.CallMessage) { ordered[m.Payload[0]] += m.Flood.Count() }}
+	p.run()
+	if ordered[0] == 0 || ordered[1]+ordered[2] > 0 {
+		t.Errorf("the steps ordered %v floods", ordered)
+	}
+}

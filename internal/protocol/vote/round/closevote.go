@@ -83,10 +83,13 @@ func (o *opening) keepWaiting() {
 		return
 	}
 	// Hosts that were slow to vote may be quick in the next step, so each ballot can only shorten the guess.
-	w.latest = max(w.latest, latestClose(o.Deadline, max(o.ballots.call.NextStep(), o.auth.lately.steps/2)))
+	step := max(o.ballots.call.NextStep(), o.auth.lately.steps/2)
+	w.latest = max(w.latest, latestClose(o.Deadline, step))
 	until := min(w.within, w.latest)
 	if o.awaitsTheLiving() {
 		until = max(until, latestClose(o.Deadline, o.ballots.call.IfAmbushed(2)/2))
+	} else { // Those who are missing were so a round ago. They get no time that slow steps may need.
+		until = min(until, latestClose(o.Deadline, step*3/2))
 	}
 	if o.env.Now()-w.ballotAt < lull || o.ballots.checking {
 		until = max(until, min(o.firstHalfIn(), w.within+maxLulls*lull))
