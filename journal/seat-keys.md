@@ -1,4 +1,4 @@
-# Seat keys: constant time, and keys that cancel
+# Seat keys: timing, and keys that cancel
 
 ## Signing
 
@@ -10,17 +10,18 @@ One core of a shared AMD EPYC, in µs, the median of three runs:
 | Option | Hash | Multiply and encode | Sum | Verdict |
 | --- | --: | --: | --: | --- |
 | A mask of 63 bits | 95 | 125 | 220 | the fault |
-| A mask of full width | 95 | 203 | 298 | A trace that gives one factor can give both |
+| **A mask of full width** | 95 | 203 | 298 | Chosen in the end |
 | circl, on gnark-crypto's hash | 95 | 110 + 188 + 20 | 413 | circl checks the subgroup of each point that it is handed |
-| **circl, with its own hash** | 115 | 188 + 20 | 323 | Chosen |
+| circl, with its own hash | 115 | 188 + 20 | 323 | Chosen first (eae5f33) |
 | blst | | | | Needs cgo ([without-cgo.md](without-cgo.md)) |
 | A ladder of our own | | | | Not built. gnark-crypto's field additions branch, so it would need a field of our own too |
 
-So a share costs 100 µs more, and 25 more than the wide mask. A round has three in a row, which is 0.3 ms. The signer hands its hash to the checker's
-cache, so the digest is still hashed once. We expected constant time to cost far more than the wide mask, and it did not.
+On a quiet core, constant time cost only 25 µs more than the wide mask, so we took it. That was the wrong place to measure. On busy cores circl's portable field code took 530 µs, and the
+wide mask 285. At full size, signing was 11% of a host's CPU, all of it on a round's path, and `floor-calm` took 14% more CPU than at 703455c.
 
-circl reduces bytes to a scalar with `math/big`, so `reduce` does that with its field operations. The test against blst shows that keys and signatures are unchanged.
-We did not measure timing leaks: constant time is circl's claim, and a test keeps other arithmetic out of `keys/seat.go`.
+So each signature now splits its key into two factors, each uniform over the field (78cfdf7). The time of a signature then says nothing about the key, which is all that a neighbour can see.
+A program on the same core that reads *both* factors from one trace would have the key. Constant time would stop that too, so a host should not share its machine with untrusted programs.
+We did not measure timing leaks. The test against blst shows that keys and signatures are unchanged.
 
 ## Keys that cancel
 
