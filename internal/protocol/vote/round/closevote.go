@@ -87,7 +87,7 @@ func (o *opening) keepWaiting() {
 	w.latest = max(w.latest, latestClose(o.Deadline, step))
 	until := min(w.within, w.latest)
 	if o.awaitsTheLiving() {
-		until = max(until, latestClose(o.Deadline, o.ballots.call.IfAmbushed(2)/2))
+		until = max(until, latestClose(o.Deadline, (o.ballots.call.IfAmbushed(2)+o.auth.lately.steps)/2))
 	} else { // Those who are missing were so a round ago. They get no time that slow steps may need.
 		until = min(until, latestClose(o.Deadline, step*3/2))
 	}
