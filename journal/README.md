@@ -47,8 +47,8 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | How do order and expiry hold across restores and new keys? | [mail-order](mail-order.md) | [waiting-messages-at-rotation-and-restore](waiting-messages-at-rotation-and-restore.md) |
 | What happens when a table is full? | [mail-tables](mail-tables.md) | |
 | How fast may a host send, and when does it refuse? | [mail-credit](mail-credit.md) | [mail-congestion](mail-congestion.md), [mail-admission](mail-admission.md), [mail-saturation](mail-saturation.md) |
-| How does a flow find an honest path? | [mail-paths](mail-paths.md), [searches](searches.md), [search-storm](search-storm.md) | |
-| Where does a message's CPU go? | [mail-costs](mail-costs.md), [mail-pipe](mail-pipe.md) | |
+| How does a flow find an honest path? | [mail-credit](mail-credit.md), [mail-paths](mail-paths.md), [searches](searches.md), [search-storm](search-storm.md) | |
+| Where does a message's CPU go? | [mail-tick](mail-tick.md), [mail-pipe](mail-pipe.md) | [mail-costs](mail-costs.md) |
 | What if a record does not parse? | [mail-records](mail-records.md) | |
 | Can a consumed message still be read? | [mail-secrets](mail-secrets.md) | |
 
