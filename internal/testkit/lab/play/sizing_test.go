@@ -97,9 +97,9 @@ func finish(t *testing.T, p *play) *check.Result {
 const attacked = `warmup = "4s"
 duration = "10s"
 event = [
-	{at = "2s", do = "drop-relay", count = 1, pick = "central", only = "votes", share = 0.5},
+	{at = "2s", do = "drop-relay", count = 1, pick = "central", only = "votes", share = 1.0},
 	{at = "4s", do = "kill", hosts = ["26"]},
-	{at = "6s", do = "drop-relay", count = 1, pick = "central", only = "votes", share = 0.5},
+	{at = "6s", do = "drop-relay", count = 1, pick = "central", only = "votes", share = 1.0},
 ]
 mesh.topology = "grid30.csv"
 voting.agents_per_authority = 30
