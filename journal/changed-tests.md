@@ -67,6 +67,12 @@ its setting was run again on the new code, to see what had become of the promise
 | The grid's story counts no openings | It names each breaker, and wants one command each |
 | The alerts' test stops two more hosts; the guide's test finds its block by a part of the line; an earlier release's network is tried twice | The same assertions, and more |
 | The lab counts the warm-up's misses apart, and owes a fork's proof after its host has failed | A miss fails the run in either figure |
+| The test that seat keys meet no arithmetic of variable time became one of a split of full width | It is a different rule, and no longer constant time. Each factor must be new, and over 200 bits |
+| The plan's test of least hardware has a second dropper, and both drop every vote | A harder attack, with the same limits. Its slow disks went from 150 ms to 120, and are back at 150 |
+| The plan's tests of messages and prices follow the new model | It refuses more: a sync of 200 ms, and a delay that only a close vote cannot bear |
+| A rotation of a culprit is taken, and no longer refused | The quarantine must now stand on each host until a manifest readmits it |
+| The tests of refusals for overload also make the host saturated | The same shares, and a new case in which none may be refused |
+| The simulator's thief passes over a member with no key in the term | It panicked there |
 | The outside check works out bounds, not a median | It took the number of abstentions from the verifier. `true-verdict` and `true-votes` now check that |
 
 ### Messages on credit

@@ -117,3 +117,35 @@ One refusal said that earlier messages needed ten minutes, so the rate was proba
 | Honest hosts of one authority open against each other | 80 |
 
 Others only show that a feature is missing, or that it filled the 8 cores.
+
+## Version 3
+
+Four checks were added: `true-verdict`, `never-late`, `gap-order` and `repeats-marked`. Others now tell silence from abstention, try votes of the wrong kind, and want no tally pruned while it is in force.
+These are all the wide runs that were made with them, on 32 cores that other work shared. After the first, the disks were in memory. From the third on, the run had a share of the scheduler to itself.
+A seed ran again only after a fix for something that it had found.
+
+| Commit | Seed | Load average at the end | Broken |
+| --- | --: | --: | --- |
+| 8dd6899 | 2 | 58 | `winnable-saved`, `uncontested`, `delivered` |
+| f566641 | 1 | 94 | `full-lifetime`, `delivered`, `plain-delivered`, `winnable-saved`, `uncontested` |
+| 834c092 | 1 | 75 | none |
+| 6280d7a | 2 | 46 | none |
+| d732466 | 3 | 134 | `winnable-saved` |
+| 3f5ab8d | 4 | 66 | `never-late`, `repeat-returns`, `readable`, `winnable-saved`, `uncontested`, `orders-arrive` |
+| eaeb5fa | 4 | 25 | none |
+| eaeb5fa | 31 | 36 | none |
+| 99df589 | 32 | 82 | `full-lifetime`, `delivered`, `plain-delivered`, `readable`, `winnable-saved`, `uncontested`, `takeover`, `gets-slot`, `standby-saves` |
+| 985f669 | 33 | 15 | none |
+
+| Fault | Check | Fix |
+| --- | --- | --- |
+| One message of 100 KiB in a light flow had the small ones behind it refused: 510 in a run | `full-lifetime` | 834c092 |
+| A close vote waited for hosts that had just died, with 50 ms to spare. We infer that this made two rounds 40 to 50 ms late | `winnable-saved` | 99df589 |
+| A batch waited in the pipe of a paused host, and then got its whole expiry. It came 2.3 s late, after its sender had been told that it had expired | `never-late` | eaeb5fa |
+| A standby that had opened rounds in a partition lacked the other side's earlier tallies 23 s after the heal, and opened a saved id again. The voters refused it | `repeat-returns` | 820ca61 |
+
+**The date on a batch.** The host could drop its pipes after a pause, but a network can hold a batch too. The agent could send its own clock, but that stands still in a suspension, and every later batch would seem old.
+So the host gives its clock in each answer, and the library dates a batch by the reading that came soonest. The date rests on the sending agent's word, and harms only its own messages.
+
+**Not traced.** The other breaches came while the machine was short of CPU. They include one order that an actuator missed in a handover, and reads of pruned slots that took over 5 s.
+If the record of a contested slot is the cut-off opener's own round, its motion names none of the tallies that it missed. That host then gets them only by the routine check, within 90 s.
