@@ -313,7 +313,9 @@ func (m *Mailbox) confirm(s *inStream, to Mark, life uint64) {
 			s.lane.offer()
 		default:
 			s.consumed.Sequence = through
-			if r.handed || life == 0 || life == r.life {
+			// A gap has no life, and the agent that got it has had nothing of this run's.
+			missed := slices.ContainsFunc(to.Gaps, func(gap mark.Range) bool { return gap.First <= r.first && through <= gap.Last })
+			if r.handed || life == 0 && !missed || life == r.life {
 				s.pass(r.life)
 			}
 			m.noteConfirmed(r, int(through-r.first+1))

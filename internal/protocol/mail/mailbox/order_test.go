@@ -360,3 +360,22 @@ func TestCursorTellsTheOrderThoughWhatItConfirmsHasBeenSentAgain(t *testing.T) {
 		k.want(t, want...)
 	}
 }
+
+// A message that the agent knows only as a gap is sent again, in a later life than one that waits.
+func TestCopyOfAMissedMessageOvertakesNothing(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	mustPost(t, a, toHere(1), 1, "first")
+	postBrief(t, a, toHere(2), 1, "missed")
+	mesh.Run(5 * time.Second)
+	k.pollFor(mesh, time.Second)
+	restart(a, sim.NewDisk())
+	restart(k.host, sim.NewDisk())
+	mustPost(t, a, toHere(3), 1, "open")
+	mesh.Run(5 * time.Second)
+	restart(a, nil)
+	mustPost(t, a, toHere(2), 1, "missed")
+	mesh.Run(5 * time.Second)
+	k.pollFor(mesh, 5*time.Second)
+	k.want(t, "first", "gap", "open")
+}
