@@ -25,6 +25,7 @@ func (j *judge) checkMessages() {
 	for from := time.Duration(0); from < j.plan.Scenario.Duration; from += step {
 		r.Messages = append(r.Messages, MessageStep{From: from, Until: min(from+step, j.plan.Scenario.Duration)})
 	}
+	j.surveyRooms()
 	for i := range j.record.Flows {
 		f, flow := &j.record.Flows[i], j.plan.Flows[i]
 		if j.unrecorded(flow) {

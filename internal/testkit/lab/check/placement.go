@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/graph"
@@ -11,14 +12,20 @@ const (
 	overloadMargin = 0.005
 	// A placement is final once a pass over all flows moves less than settledShare of each, or after maxPasses.
 	settledShare, maxPasses = 1e-3, 1000
+	// Looking for new paths costs far more than moving between known ones, so only one pass in searchEvery does, and the last.
+	searchEvery = 25
 )
 
 // placement spreads flows over paths so that the sum of the squares of the links' overloads is least. That problem is convex,
 // so the overloads do not depend on the order of the flows, and there are none if the flows fit in any way at all.
 type placement struct {
 	room *room
+	// most is the bits a second that any one flow may send.
+	most float64
 	// spare holds the bits a second left on each link, by direction. It is negative on an overloaded one.
 	spare []float64
+	// strands holds the parts of each flow.
+	strands [][]strand
 }
 
 // strand is the part of a flow that takes one path.
@@ -27,28 +34,61 @@ type strand struct {
 	bits  float64
 }
 
-// place finds the placement in which no flow sends more than most.
-func (r *room) place(most float64) *placement {
-	p := &placement{room: r, spare: slices.Clone(r.capacity)}
-	strands := make([][]strand, len(r.paths))
+// place finds the placement in which no flow sends more than most. It starts from the paths of near, or else from the shortest.
+func (r *room) place(most float64, near *placement) *placement {
+	p := &placement{room: r, most: most, spare: slices.Clone(r.capacity), strands: make([][]strand, len(r.paths))}
 	for flow, path := range r.paths {
-		strands[flow] = []strand{{edges: r.edges(path)}}
-		p.load(&strands[flow][0], min(r.demand[flow], most))
-		for _, edge := range strands[flow][0].edges {
-			p.spare[edge^1] -= r.receipts * min(r.demand[flow], most) // The other direction.
+		bits, edges := min(r.demand[flow], most), r.edges(path)
+		known, before := []strand{{edges, 1}}, 1.0
+		if near != nil && min(r.demand[flow], near.most) > 0 {
+			known, before = near.strands[flow], min(r.demand[flow], near.most)
+		}
+		p.strands[flow] = make([]strand, len(known))
+		for i, s := range known {
+			p.strands[flow][i].edges = s.edges
+			p.load(&p.strands[flow][i], bits*(s.bits/before))
+		}
+		for _, edge := range edges {
+			p.spare[edge^1] -= r.receipts * bits // The other direction.
 		}
 	}
-	for pass, settled := 0, false; pass < maxPasses && !settled; pass++ {
-		settled = true
-		for flow, path := range r.paths {
-			if len(path) == 0 || !r.healthy.joins(path[0], path[len(path)-1]) {
-				continue
-			}
-			moved := p.improve(path[0], path[len(path)-1], &strands[flow])
-			settled = settled && moved <= settledShare*min(r.demand[flow], most)
+	settled := false
+	for pass := range maxPasses {
+		search := settled || pass%searchEvery == 0
+		settled = p.pass(search)
+		if settled && search {
+			return p
 		}
 	}
 	return p
+}
+
+// pass improves each flow that crosses an overloaded link, with a search for new paths or without, and reports whether all have settled.
+func (p *placement) pass(search bool) (settled bool) {
+	r, settled := p.room, true
+	var cheapest graph.Tree
+	for flow, path := range r.paths {
+		strands := &p.strands[flow]
+		if !search && len(*strands) < 2 || !slices.ContainsFunc(*strands, func(s strand) bool { return p.overload(s.edges...) > 0 }) {
+			continue
+		}
+		from, to := path[0], path[len(path)-1]
+		if !r.healthy.joins(from, to) {
+			continue
+		}
+		edges := slices.MinFunc(*strands, func(a, b strand) int { return cmp.Compare(p.overload(a.edges...), p.overload(b.edges...)) }).edges
+		if search {
+			if len(cheapest.Order) == 0 || cheapest.Order[0] != from { // They are grouped by sender.
+				cheapest = r.healthy.graph.Cheapest(from, func(a, b int) int { return 1 + int(p.overload(direction(r.whole, a, b))) })
+			}
+			if found := r.edges(cheapest.Path(to)); p.overload(found...) <= p.overload(edges...) {
+				edges = found
+			}
+		}
+		moved := p.shift(strands, edges)
+		settled = settled && moved <= settledShare*min(r.demand[flow], p.most)
+	}
+	return settled
 }
 
 func (p *placement) load(s *strand, bits float64) {
@@ -75,13 +115,8 @@ func (p *placement) tight(edges, but []int, bits float64) (count int) {
 	return count
 }
 
-// improve moves a flow towards its least overloaded path, and returns how much it moved.
-func (p *placement) improve(from, to int, strands *[]strand) (moved float64) {
-	if !slices.ContainsFunc(*strands, func(s strand) bool { return p.overload(s.edges...) > 0 }) {
-		return 0
-	}
-	r := p.room
-	edges := r.edges(r.healthy.graph.CheapestPath(from, to, func(a, b int) int { return 1 + int(p.overload(direction(r.whole, a, b))) }))
+// shift moves a flow towards a less overloaded path, and returns how much it moved.
+func (p *placement) shift(strands *[]strand, edges []int) (moved float64) {
 	at := slices.IndexFunc(*strands, func(s strand) bool { return slices.Equal(s.edges, edges) })
 	if at < 0 {
 		at, *strands = len(*strands), append(*strands, strand{edges: edges})
@@ -102,9 +137,14 @@ func (p *placement) improve(from, to int, strands *[]strand) (moved float64) {
 // carries reports whether a flow has a healthy path with no link that is overloaded, or too thin for the flow alone.
 func (p *placement) carries(flow int) bool {
 	r, path := p.room, p.room.paths[flow]
+	full := func(edge int) bool {
+		return r.capacity[edge] < r.demand[flow] || p.overload(edge) > overloadMargin*r.capacity[edge]
+	}
+	if !slices.ContainsFunc(r.edges(path), full) {
+		return true
+	}
 	roomy := r.healthy.graph.CheapestPath(path[0], path[len(path)-1], func(a, b int) int {
-		edge := direction(r.whole, a, b)
-		if r.capacity[edge] < r.demand[flow] || p.overload(edge) > overloadMargin*r.capacity[edge] {
+		if full(direction(r.whole, a, b)) {
 			return graph.Impassable
 		}
 		return 1

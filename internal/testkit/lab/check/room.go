@@ -1,9 +1,14 @@
 package check
 
 import (
+	"cmp"
 	"maps"
+	"runtime"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/graph"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
@@ -36,8 +41,8 @@ type room struct {
 	receipts float64
 	whole    *graph.Graph
 	healthy  *view
-	// placements holds those that have been needed, by the most that a flow sends in them.
-	placements map[float64]*placement
+	// fits holds the answer for each flow that has been asked about.
+	fits map[int]bool
 }
 
 type roomKey struct {
@@ -49,24 +54,87 @@ type roomKey struct {
 // hadRoom reports whether, for the settleTime before at, a healthy path had room for a flow beside all the others.
 // Links are meant to be fair, so a heavier flow counts only for as much as this one sends.
 func (j *judge) hadRoom(tariff Tariff, flow int, at history.Time) bool {
-	v, f := j.truth.healthy(at-settleTime, at), j.plan.Flows[flow]
-	if !v.joins(f.From, f.To) {
+	key, joined := j.roomOf(tariff, flow, at)
+	if !joined {
 		return false
 	}
-	key := roomKey{tariff, v, at.Round(time.Second)}
 	if j.rooms[key] == nil {
-		j.rooms[key] = j.newRoom(tariff, v, key.second)
+		j.rooms[key] = j.newRoom(tariff, key.view, key.second)
 	}
 	r := j.rooms[key]
-	// A flow that fits beside more fits beside less, and the other way round. So most need no placement of their own.
-	for _, most := range slices.Sorted(maps.Keys(r.placements)) {
-		fits := r.placements[most].carries(flow)
-		if fits && most >= r.demand[flow] || !fits && most <= r.demand[flow] {
-			return fits
+	if _, known := r.fits[flow]; !known {
+		r.fits[flow] = r.answer([]int{flow}, nil)[flow]
+	}
+	return r.fits[flow]
+}
+
+func (j *judge) roomOf(tariff Tariff, flow int, at history.Time) (key roomKey, joined bool) {
+	v, f := j.truth.healthy(at-settleTime, at), j.plan.Flows[flow]
+	return roomKey{tariff, v, at.Round(time.Second)}, v.joins(f.From, f.To)
+}
+
+// surveyRooms works out ahead, on all cores, what hadRoom will be asked. It changes no answer, only how long they take.
+func (j *judge) surveyRooms() {
+	asked := map[roomKey][]int{}
+	ask := func(tariff Tariff, flow int, at history.Time) {
+		if key, joined := j.roomOf(tariff, flow, at); joined {
+			asked[key] = append(asked[key], flow)
 		}
 	}
-	r.placements[r.demand[flow]] = r.place(r.demand[flow])
-	return r.placements[r.demand[flow]].carries(flow)
+	for flow := range j.record.Flows {
+		for _, report := range j.record.Flows[flow].GivenUp {
+			ask(Owed, flow, report.At)
+			ask(Version2, flow, report.At)
+		}
+		for _, report := range j.record.Flows[flow].Refusals {
+			if !j.shortOfCPU(j.plan.Flows[flow].From, report.At) {
+				ask(Owed, flow, report.At)
+			}
+		}
+	}
+	keys, rooms := slices.Collect(maps.Keys(asked)), make([]*room, len(asked))
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for i, key := range keys {
+		workers.Go(func() error {
+			r, flows := j.newRoom(key.tariff, key.view, key.second), slices.Compact(asked[key])
+			slices.SortStableFunc(flows, func(a, b int) int { return cmp.Compare(r.demand[a], r.demand[b]) })
+			r.fits, rooms[i] = r.answer(flows, nil), r
+			return nil
+		})
+	}
+	_ = workers.Wait() // None fails.
+	for i, key := range keys {
+		j.rooms[key] = rooms[i]
+	}
+}
+
+// answer returns whether each of some flows fits. They are in order of demand, and near is a placement to start from, or nil.
+// A flow that fits beside more fits beside less, and the other way round. So most need no placement of their own.
+func (r *room) answer(flows []int, near *placement) map[int]bool {
+	fits := map[int]bool{}
+	if len(flows) == 0 {
+		return fits
+	}
+	most := (r.demand[flows[0]] + r.demand[flows[len(flows)-1]]) / 2
+	p := r.place(most, near)
+	var lighter, heavier []int
+	for _, flow := range flows {
+		switch carried := p.carries(flow); {
+		case carried && r.demand[flow] > most:
+			heavier = append(heavier, flow)
+		case !carried && r.demand[flow] < most:
+			lighter = append(lighter, flow)
+		default:
+			fits[flow] = carried
+		}
+	}
+	var other sync.WaitGroup
+	other.Go(func() { maps.Copy(fits, r.answer(lighter, p)) })
+	rest := r.answer(heavier, p)
+	other.Wait()
+	maps.Copy(fits, rest)
+	return fits
 }
 
 func (j *judge) newRoom(tariff Tariff, v *view, at history.Time) *room {
@@ -74,7 +142,7 @@ func (j *judge) newRoom(tariff Tariff, v *view, at history.Time) *room {
 	bytesEach := j.meanSize() + tariff.Message
 	r := &room{
 		whole: whole, healthy: v, receipts: tariff.Receipt / bytesEach, paths: make([][]int, len(flows)), demand: make([]float64, len(flows)),
-		capacity: make([]float64, 2*whole.EdgeIndexes()), placements: map[float64]*placement{},
+		capacity: make([]float64, 2*whole.EdgeIndexes()), fits: map[int]bool{},
 	}
 	origins := make([]map[int]bool, len(r.capacity))
 	busiest := j.busiest(at)

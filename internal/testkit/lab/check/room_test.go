@@ -75,3 +75,20 @@ func TestRoomAtACutIsEachFlowsFairShareInAnyOrder(t *testing.T) {
 		t.Errorf("verdicts: %v", verdicts)
 	}
 }
+
+// The link holds 500 messages a second, so a flow has room if it sends at most its fair share of 120.
+func TestFlowsAskedAboutTogetherGetTheAnswersThatEachWouldAlone(t *testing.T) {
+	s := thinMesh(t, "a,b\n", "")
+	s.plan.Flows = nil
+	for _, rate := range []float64{1, 10, 30, 100, 140, 200, 450} {
+		s.plan.Flows = append(s.plan.Flows, plan.Flow{From: s.host("a"), To: s.host("b"), Rate: rate})
+	}
+	j := &judge{plan: s.plan, truth: newTruth(s.plan, s.recorder.Finish(0))}
+	key, _ := j.roomOf(Version2, 0, 12*second)
+	together := j.newRoom(Version2, key.view, key.second).answer([]int{0, 1, 2, 3, 4, 5, 6}, nil)
+	for flow, alone := range s.withRoom(s.plan.Flows...) {
+		if want := flow < 4; alone != want || together[flow] != want {
+			t.Errorf("flow %d has room alone: %t, and together: %t", flow, alone, together[flow])
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
@@ -36,6 +37,7 @@ type truth struct {
 	// changes holds, in order, every time at which a span begins or ends.
 	changes []history.Time
 	views   map[viewKey]*view
+	viewing sync.Mutex
 }
 
 func newTruth(p *plan.Plan, record *history.Record) *truth {

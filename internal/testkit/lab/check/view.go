@@ -41,6 +41,8 @@ func (t *truth) running(from, until history.Time) *view { return t.view(from, un
 func (t *truth) view(from, until history.Time, settled bool) *view {
 	until = max(from, until)
 	key := viewKey{t.epoch(from), t.epoch(until), settled}
+	t.viewing.Lock()
+	defer t.viewing.Unlock()
 	if t.views[key] == nil {
 		t.views[key] = t.newView(t.plan.Graph.Without(func(host int) bool {
 			return t.compromised[host].touch(from, until) || t.faulty[host].touch(from, until) ||
