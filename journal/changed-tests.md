@@ -68,7 +68,8 @@ its setting was run again on the new code, to see what had become of the promise
 | The alerts' test stops two more hosts; the guide's test finds its block by a part of the line; an earlier release's network is tried twice | The same assertions, and more |
 | The lab counts the warm-up's misses apart, and owes a fork's proof after its host has failed | A miss fails the run in either figure |
 | The test that seat keys meet no arithmetic of variable time became one of a split of full width | It is a different rule, and no longer constant time. Each factor must be new, and over 200 bits |
-| The plan's test of least hardware has a second dropper, and both drop every vote | A harder attack, with the same limits. Its slow disks went from 150 ms to 120, and are back at 150 |
+| The plan's test of least hardware has a second dropper, and both drop every vote | The same limits. Its slow disks went from 150 ms to 120, and are back at 150 |
+| Those droppers went from half of the votes to all (985f669), read by one who did not write it | As strict on floods: the busiest host's bundles went from 352, 353 and 36 to 452, 363 and 162. The old form keeps every promise, and fails only its guard of 100 bundles. But that test no longer tries half-droppers, which cost more CPU. The test of the cores asked for shared the attack, and its junctions' peak fell from 0.96 cores to 0.85, so it has its half-droppers back |
 | The plan's tests of messages and prices follow the new model | It refuses more: a sync of 200 ms, and a delay that only a close vote cannot bear |
 | A rotation of a culprit is taken, and no longer refused | The quarantine must now stand on each host until a manifest readmits it |
 | The tests of refusals for overload also make the host saturated | The same shares, and a new case in which none may be refused |

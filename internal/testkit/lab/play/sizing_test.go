@@ -150,6 +150,7 @@ func (c jobCounter) Work(urgency core.Urgency, compute, done func()) {
 func TestThePlanAsksForNoMoreThanTwiceWhatEachKindOfHostUsesInFloods(t *testing.T) {
 	s := newSized(t, attacked+`voting.authorities = 6`)
 	s.Events[0].Count, s.Events[0].At = 3, 0
+	s.Events[0].Share, s.Events[2].Share = 0.5, 0.5 // Dropping half costs the hosts more than dropping all.
 	h, _ := s.least()
 	p, junctions := s.prepare(h), s.body.Junctions(s.body.Graph())
 	const periods = 5
