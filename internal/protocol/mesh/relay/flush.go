@@ -29,9 +29,6 @@ const (
 	minBudget   = 4 << 10
 	startBudget = 16 << 10
 	maxBudget   = 32 << 10
-	// maxRiders is how far other packets may fill a frame with an urgent one, which the next hop reads only when all of it is there.
-	// At 2 Mbit/s these bytes hold a vote for 2 ms at each hop.
-	maxRiders = 512
 	// maxBacklog is how much may be on its way out when another frame is written.
 	maxBacklog = 2 << 10
 )
@@ -149,7 +146,8 @@ func (r *Relay) fill(l *link, now time.Duration) (full bool) {
 	urgent, braked := l.queue.count[atOnce] > 0, now < l.brake.freeAt()
 	for size := 0; l.queue.bytes > 0; {
 		full = size >= l.budget || len(r.picked) > block.MaxPackets-block.MaxGroup
-		if full || (urgent && l.queue.count[atOnce] == 0 && (braked || size >= maxRiders)) {
+		// Nothing rides behind urgent packets: the next hop reads a frame only when all of it is there, and one group can take 16 ms at 2 Mbit/s.
+		if full || urgent && l.queue.count[atOnce] == 0 {
 			break
 		}
 		if size > 0 && braked && l.queue.count[atOnce]+l.queue.count[withBundles] == 0 {
