@@ -51,6 +51,12 @@ func (l *Log) claim() uint64 {
 	if ripe := l.ripeBelow(l.passedUntil()); ripe < receipt {
 		receipt = l.markBefore(ripe)
 	}
+	if p := &l.pruner; p.scanning && p.nextScan == nil { // Or marks could advance by only one batch for each receipt.
+		p.nextScan = l.env.After(batchPause, func() {
+			p.nextScan = nil
+			l.certifySoon()
+		})
+	}
 	return max(claim, receipt)
 }
 

@@ -29,6 +29,7 @@ type pruner struct {
 	// This host has seen that every tally below expiredBelow has expired. See ripeBelow.
 	expiredBelow uint64
 	scanning     bool
+	nextScan     core.Timer
 }
 
 // Unshown returns this host's oldest results, up to limit, that its operator must find in an archive before they can be pruned.
