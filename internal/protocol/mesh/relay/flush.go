@@ -29,6 +29,8 @@ const (
 	minBudget   = 4 << 10
 	startBudget = 16 << 10
 	maxBudget   = 32 << 10
+	// Other packets ride in a frame with an urgent one only while it has under maxRiders bytes. The next hop reads it only when all of it is there.
+	maxRiders = 256
 	// maxBacklog is how much may be on its way out when another frame is written.
 	maxBacklog = 2 << 10
 )
@@ -146,8 +148,7 @@ func (r *Relay) fill(l *link, now time.Duration) (full bool) {
 	urgent, braked := l.queue.count[atOnce] > 0, now < l.brake.freeAt()
 	for size := 0; l.queue.bytes > 0; {
 		full = size >= l.budget || len(r.picked) > block.MaxPackets-block.MaxGroup
-		// Nothing rides behind urgent packets: the next hop reads a frame only when all of it is there, and one group can take 16 ms at 2 Mbit/s.
-		if full || urgent && l.queue.count[atOnce] == 0 {
+		if full || (urgent && l.queue.count[atOnce] == 0 && (braked || size >= maxRiders)) {
 			break
 		}
 		if size > 0 && braked && l.queue.count[atOnce]+l.queue.count[withBundles] == 0 {
