@@ -205,7 +205,9 @@ func (c *Channel) timeoutOf(w *way) time.Duration {
 	if c.out.answeredAt+trialEvery > oldest.sentAt { // Other paths can be had, and are no better.
 		trickled += allowed
 	}
-	return min(silent, trickled) + oldest.patience
+	// If this host is short of time the others likely are too, and each holds the packet and its answer for longer.
+	held := min(time.Duration(len(w.path)-1)*2*c.end.Hold(), c.end.Lifetime()/4)
+	return min(silent, trickled) + oldest.patience + held
 }
 
 // checkTimeouts gives up what is overdue, and returns when to look again, or 0.
