@@ -20,6 +20,8 @@ const (
 	// One host floods at most once in floodGap.
 	floodGap   = 15 * time.Second
 	floodBurst = 2
+	// maxDetours is how many other paths stand in for a flood.
+	maxDetours = 3
 	// maxEnds is how many ends of runs go with each head, for an idlePeriod, which outlasts the searches for a partner.
 	maxEnds = 8
 )
@@ -159,20 +161,18 @@ func (w *Witness) search(n *neighbour, p *partner) {
 	w.env.Net.Flood(scope, core.PortWitness, core.ClassAudit, w.heads(n))
 }
 
-// tryDetour shows a partner the heads by a path without one of the usual relays. Partners that
-// keep silent on purpose can use up the floods, and must not hide a fork behind one dropper for that long.
+// tryDetour shows a partner the heads by other paths, each without one more of the relays that were tried. Partners
+// that keep silent on purpose can use up the floods, and must not hide a fork behind a few droppers for that long.
 func (w *Witness) tryDetour(n *neighbour, p *partner) {
-	usual := w.pathAround(n, p.host)
-	if len(usual) < 3 {
-		return
-	}
-	avoided := usual[1+w.env.Rand.IntN(len(usual)-2)]
-	var path core.Path
-	for _, hop := range w.without(n.host, avoided).BFS(int(w.env.Self)).Path(int(p.host)) {
-		path = append(path, core.HostID(hop))
-	}
-	if path != nil {
-		w.showHeads(n, p, path)
+	path, avoided := w.pathAround(n, p.host), []core.HostID{n.host}
+	for len(path) > 2 && len(avoided) <= maxDetours {
+		avoided, path = append(avoided, path[1+w.env.Rand.IntN(len(path)-2)]), nil
+		for _, hop := range w.without(avoided...).BFS(int(w.env.Self)).Path(int(p.host)) {
+			path = append(path, core.HostID(hop))
+		}
+		if path != nil {
+			w.showHeads(n, p, path)
+		}
 	}
 }
 
