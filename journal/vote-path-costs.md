@@ -32,11 +32,15 @@ All 40 rounds open at once, and a machine's cores are then about 70% full for 50
 | [Fewer, larger bundles](junction-flood.md) | 8% of the worst period under attack | yes |
 | The loop naps for 1 ms, or 2, when it wakes often | none: 0.0755 and 0.0770 core, against 0.0760 | no |
 | Short jobs do not wake the scheduler's monitor | none: 0.0760 against 0.0742. Syncs wake it anyway | no |
-| Nothing rides behind a vote in its frame | It holds the kept case `attacks-on-thin-links`. Over 16 seeds of that case it missed 8 rounds, as many as before, but in 2 runs and not 4. 703455c missed 2 | yes, as one rule less |
+| Nothing rides behind a vote in its frame | none that we can show. Over 16 seeds of `attacks-on-thin-links` it missed 8 rounds, as many as before. 703455c missed 2 | no |
+| Packets ride behind 256 bytes of votes, not 512 | none that we can show | yes: see below |
 | Frames of bundles take no riders either | 6 to 7 missed on those seeds | no |
 
 The naps were a cheap trial of one loop that polls its sockets. They gained nothing because frames come to the mean host less often than once in 2 ms, so there is nothing to gather.
 We did not build that loop. It could save part of the 10% in the scheduler, and none of the kernel's work. For messages alone, links and scheduler are 31%, and it may be worth more there.
+
+The 256 is no finding. With 512 one kept case on thin links missed a round, and with 0, 200, 320 or 400 that or another kept case or test failed. So those cases stand at their limits,
+and pass by their timing. What slows a vote on a 2 Mbit/s chain, 15 to 25 ms a hop, is still there.
 
 We did not try tables for neighbours' keys, which gain 1.8 ms a period on a warm core.
 
