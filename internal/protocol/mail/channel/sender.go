@@ -205,9 +205,12 @@ func (c *Channel) timeoutOf(w *way) time.Duration {
 	if c.out.answeredAt+trialEvery > oldest.sentAt { // Other paths can be had, and are no better.
 		trickled += allowed
 	}
-	// If this host is short of time the others likely are too, and each holds the packet and its answer for longer.
-	held := min(time.Duration(len(w.path)-1)*2*c.end.Hold(), c.end.Lifetime()/4)
-	return min(silent, trickled) + oldest.patience + held
+	return min(silent, trickled) + oldest.patience + min(c.heldOn(w), c.end.Lifetime()/4)
+}
+
+// heldOn returns what overload adds to a way's round trip. If this host is short of time the others likely are too, and each holds a packet and its answer for longer.
+func (c *Channel) heldOn(w *way) time.Duration {
+	return time.Duration(2*(len(w.path)-1)) * c.end.Hold()
 }
 
 // checkTimeouts gives up what is overdue, and returns when to look again, or 0.
@@ -274,7 +277,7 @@ func (c *Channel) acknowledged(p *packet, arrival core.Packet, now time.Duration
 	}
 	out.land(p, &c.set.segments)
 	for _, w := range out.ways {
-		w.held = time.Duration(2*(len(w.path)-1)) * c.end.Hold()
+		w.held = c.heldOn(w)
 		if p.echoWay != byItsPath || arrival.Flooded || !w.echoed(p.echoSerial, now-p.echoTime, c.believed(), now) {
 			continue
 		}
