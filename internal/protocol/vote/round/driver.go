@@ -13,8 +13,8 @@ import (
 type driver struct {
 	timer, asker core.Timer
 	step         *signedShares
-	// retried is the last stop of an earlier attempt that this host has tried to complete, or whose start was refused.
-	retried uint64
+	// retried is the last start, with its new term, whose stop this host has tried to complete after an earlier attempt, or that was refused.
+	retried tally.Slot
 	// asked is the path of the last question about terms, until its answer comes.
 	asked core.Path
 	// putOff holds the calls of other drivers that came while this host was catching up.
@@ -135,8 +135,10 @@ func (a *authority) certifyStop(newest tally.Agreement, term uint64, ready *tall
 	number := a.nextStop(newest)
 	// Voters that an earlier attempt has stopped are lost to the old term from there on, so a later stop
 	// would waste those slots. The others may have used them by now, so that stop gets one short try.
-	if stop := a.promises.stops[term]; stop < number && stop >= max(a.currentSlot(), t.starts.Last().Start) && stop != d.retried {
-		number, d.retried = stop, stop
+	successor := t.next(term)
+	stop := tally.Slot{Authority: a.id, Term: successor, Number: a.promises.stops[term]}
+	if stop.Number < number && stop.Number >= max(a.currentSlot(), t.starts.Last().Start) && stop != d.retried {
+		number, d.retried = stop.Number, stop
 		d.timer.Stop()
 		d.timer = a.env.After(pace(newest)/2, func() { a.driveAfter(0, 0) })
 	}
@@ -144,7 +146,6 @@ func (a *authority) certifyStop(newest tally.Agreement, term uint64, ready *tall
 	if err != nil {
 		return
 	}
-	successor := t.next(term)
 	call := &Call{Kind: CallStop, Slot: old.Slot, Boundaries: t.certified, Ready: ready}
 	d.step = a.newCaller(old, 2*pace(newest)).certify(call, old.StopDigest(successor), func(int, *Report) {}, func(stopped tally.Certificate) {
 		a.certifyStart(newest, successor, []*tally.Handover{{Slot: old.Slot, Successor: successor, Stopped: stopped}})
@@ -164,7 +165,7 @@ func (a *authority) certifyStart(newest tally.Agreement, term uint64, handovers 
 	call := &Call{Kind: CallStart, Slot: b.Slot(), Boundaries: a.terms.certified, Handovers: handovers}
 	// A voter that has just restarted refuses this start, and will sign the next slot's.
 	refused := func(int, *Report) {
-		if start := b.Last().Start; a.driver.retried != start {
+		if start := b.Slot(); a.driver.retried != start {
 			a.driver.retried = start
 			a.giveUpAfter(pace(newest), newest)
 		}
