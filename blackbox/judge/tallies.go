@@ -178,8 +178,14 @@ func (r *run) proposalsByID() map[string][]record.Proposal {
 }
 
 // trueMotions: what agents vote on, and what is saved, was proposed with that body in that slot.
+// A host that does not know an id to be saved opens it again, so a repeat counts, unless it was given the earlier round.
 func (r *run) trueMotions(v *Verdict) {
 	byID := r.proposalsByID()
+	for _, p := range r.Repeats {
+		if p.Number != 0 && !p.Repeated {
+			byID[p.ID] = append(byID[p.ID], p)
+		}
+	}
 	proposed := func(round record.Round, body string) bool {
 		return slices.ContainsFunc(byID[round.ID], func(p record.Proposal) bool {
 			return p.Authority == round.Authority && p.Body == body && (p.Number == round.Number || p.Number == 0)

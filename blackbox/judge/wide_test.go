@@ -173,3 +173,26 @@ func TestTheAmountIsThatOfTheManualsExample(t *testing.T) {
 		t.Errorf("got %q and %+v", winner, amount)
 	}
 }
+
+func TestAMotionWithASavedIDIsTrueOnlyInTheSlotThatItsRepeatOpened(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*record.Proposal)
+		kept   bool
+	}{
+		"opened there":          {func(*record.Proposal) {}, true},
+		"opened in another":     {func(p *record.Proposal) { p.Number++ }, false},
+		"with another body":     {func(p *record.Proposal) { p.Body = "other" }, false},
+		"for another authority": {func(p *record.Proposal) { p.Authority = site.Pruned }, false},
+		"given back":            {func(p *record.Proposal) { p.Repeated = true }, false},
+		"refused":               {func(p *record.Proposal) { p.Number = 0 }, false},
+	} {
+		st := newWideStory(t)
+		repeat := &st.Repeats[0]
+		repeat.Slot, repeat.Repeated = st.proposal("a0", 40*sec).Slot, false
+		st.Motions = append(st.Motions, record.Motion{Round: repeat.Round, Host: repeat.Host, Opener: st.site.Hosts[repeat.Host].Name})
+		c.change(repeat)
+		if v := st.verdict("true-motions"); v.Kept() != c.kept {
+			t.Errorf("%s: %+v", name, v)
+		}
+	}
+}
