@@ -154,6 +154,8 @@ type hostSlot struct {
 type Report struct {
 	Verdicts []Verdict
 	Counts   []string
+
+	run *run
 }
 
 // Check runs every check that the site is made for.
@@ -162,7 +164,7 @@ func Check(s *site.Site, rec *record.Record, faults []record.Fault) Report {
 	if s.Wide() {
 		due = slices.Concat(checks, wideChecks)
 	}
-	report := Report{Counts: r.counts()}
+	report := Report{Counts: r.counts(), run: r}
 	for _, check := range due {
 		report.Verdicts = append(report.Verdicts, r.judge(check))
 	}

@@ -97,7 +97,8 @@ func (r *run) trueReceipts(v *Verdict) {
 func (r *run) fullLifetime(v *Verdict) {
 	r.eachMessage(func(s *record.Stream, name string, f fate) {
 		if f.finals > 0 && r.troubled(f.At, f.last.At, record.Partition, record.OneWay, record.Clock)[r.site.Hosts[s.From].Machine] == 0 {
-			v.want(f.last.State == client.MessageConsumed || f.last.At >= f.At+s.Expiry, "%s #%d, sent at %v for %v, was %v at %v", name, f.number, f.At, s.Expiry, f.last.State, f.last.At)
+			v.want(f.last.State == client.MessageConsumed || f.last.At >= f.At+s.Expiry, "%s #%d, sent at %v for %v, was %v at %v. %s",
+				name, f.number, f.At, s.Expiry, f.last.State, f.last.At, f.last.Reason)
 		}
 	})
 }
@@ -106,8 +107,8 @@ func (r *run) fullLifetime(v *Verdict) {
 func (r *run) delivered(v *Verdict) {
 	r.eachMessage(func(s *record.Stream, name string, f fate) {
 		if r.partsDuring(f.At, f.At+s.Expiry).joined(s.From, s.To) {
-			v.want(f.last.State == client.MessageConsumed, "%s #%d, sent at %v, was %v at %v; delivered: %t, at %v",
-				name, f.number, f.At, f.last.State, f.last.At, f.delivered, f.deliveredAt)
+			v.want(f.last.State == client.MessageConsumed, "%s #%d, sent at %v for %v, was %v at %v; delivered: %t, at %v. %s",
+				name, f.number, f.At, s.Expiry, f.last.State, f.last.At, f.delivered, f.deliveredAt, f.last.Reason)
 		}
 	})
 }

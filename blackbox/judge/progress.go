@@ -17,7 +17,8 @@ func (r *run) readable(v *Verdict) {
 		}
 		a, saved := r.site.Authority(result.Authority), r.firstSave[result.Slot]
 		if result.Called > saved+a.Deadline && r.reachesQuorum(r.partsDuring(result.Called, result.At), result.Host, a) {
-			v.want(result.State == client.Saved || r.archivedForNow(result), "%v was saved at %v, but %s said %v", result.Slot, saved, r.name(result.Host), what(result))
+			v.want(result.State == client.Saved || r.archivedForNow(result), "%v was saved at %v, but %s, asked at %v, said %v",
+				result.Slot, saved, r.name(result.Host), result.Called, what(result))
 		}
 	}
 }
@@ -139,7 +140,7 @@ func (r *run) takeover(v *Verdict) {
 			healthy := r.partsDuring(from, from+takeover)
 			if slices.ContainsFunc(a.Proposers, func(host int) bool { return r.reachesQuorum(healthy, host, a) }) {
 				v.want(slices.ContainsFunc(saves, func(at time.Duration) bool { return from <= at && at <= from+takeover }),
-					"%s saved nothing for %v from %v", a.Name, takeover, from)
+					"%s saved nothing from %v to %v", a.Name, from, from+takeover)
 			}
 		}
 	}

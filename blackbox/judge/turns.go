@@ -60,7 +60,7 @@ func (r *run) standbySaves(v *Verdict) {
 					o, at := r.tallies[q.Slot], r.firstSave[q.Slot]
 					return o != nil && o.ID == q.ID && p.Called <= at && at <= p.Called+limit
 				})
-				v.want(saved, "%s: %s saved none of its motions for %v from %v", a.Name, r.name(host), limit, p.Called)
+				v.want(saved, "%s: %s saved none of its motions from %v to %v", a.Name, r.name(host), p.Called, p.Called+limit)
 			}
 		}
 	})

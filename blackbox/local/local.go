@@ -26,6 +26,9 @@ import (
 
 const machines = 8
 
+// Logs is the folder of a run that has the hosts' logs.
+const Logs = "logs"
+
 type mesh struct {
 	site    *site.Site
 	paths   site.Paths
@@ -41,7 +44,7 @@ type mesh struct {
 // Run carries out a plan with the programs in bin. It leaves the site, the hosts' logs, the record and the faults in dir.
 // If the plan waits in vain for a tally, Run judges the record so far, and returns an error beside the report.
 func Run(ctx context.Context, plan Plan, bin, dir string) (report judge.Report, err error) {
-	m := &mesh{paths: site.Paths{Bin: bin, Site: filepath.Join(dir, "site"), Data: filepath.Join(dir, "data"), Logs: filepath.Join(dir, "logs")}}
+	m := &mesh{paths: site.Paths{Bin: bin, Site: filepath.Join(dir, "site"), Data: filepath.Join(dir, "data"), Logs: filepath.Join(dir, Logs)}}
 	spec := plan.Spec
 	spec.Proxied, spec.FirstPort = true, 11400
 	subnet := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(250)) // Runs side by side do not meet.

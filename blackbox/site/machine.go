@@ -65,6 +65,9 @@ func replace(folder, with string) error {
 	return nil
 }
 
+// Log returns the name of a host's file in Paths.Logs.
+func (h *Host) Log() string { return h.Name + ".log" }
+
 // Start runs a host, or the intruder in its place. The process ends with this one.
 func (p Paths) Start(h *Host) (*exec.Cmd, error) {
 	folder := filepath.Join(p.Data, h.Name)
@@ -78,7 +81,7 @@ func (p Paths) Start(h *Host) (*exec.Cmd, error) {
 	if err := os.MkdirAll(p.Logs, 0o755); err != nil {
 		return nil, err
 	}
-	log, err := os.OpenFile(filepath.Join(p.Logs, h.Name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	log, err := os.OpenFile(filepath.Join(p.Logs, h.Log()), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -63,7 +64,7 @@ func runPlan(c *cobra.Command, plan local.Plan, bin, dir string) error {
 		report.Print(c.OutOrStdout(), defaultExamples)
 		return err
 	}
-	return conclude(c, report, defaultExamples)
+	return conclude(c, report, defaultExamples, filepath.Join(dir, local.Logs))
 }
 
 func checkCommand() *cobra.Command {
@@ -78,7 +79,8 @@ Use "clock" only for setting the clocks of running hosts, and a word that ends i
 only for a start from an old or empty disk. Faults may overlap.`,
 		Args: cobra.ExactArgs(3),
 	}
-	examples := c.Flags().Uint16("examples", defaultExamples, "how many breaches of each promise to print")
+	examples := c.Flags().Uint16("examples", defaultExamples, "how many breaches of each promise to print, and how many to trace")
+	logs := c.Flags().String("logs", "logs", "a folder with the logs of all machines' hosts, to quote from")
 	c.RunE = func(c *cobra.Command, args []string) error {
 		s, err := site.Load(args[0])
 		if err != nil {
@@ -101,13 +103,14 @@ only for a start from an old or empty disk. Faults may overlap.`,
 				return fmt.Errorf("%s: %q: the machines are 0 to %d", args[2], fault, s.Machines-1)
 			}
 		}
-		return conclude(c, judge.Check(s, rec, faults), int(*examples))
+		return conclude(c, judge.Check(s, rec, faults), int(*examples), *logs)
 	}
 	return c
 }
 
-func conclude(c *cobra.Command, report judge.Report, examples int) error {
+func conclude(c *cobra.Command, report judge.Report, examples int, logs string) error {
 	report.Print(c.OutOrStdout(), examples)
+	report.Trace(c.OutOrStdout(), examples, os.DirFS(logs))
 	if !report.Kept() {
 		return errBroken
 	}
