@@ -50,8 +50,9 @@ type question struct {
 // for a try only sets the pace. An answer counts however late it is, so a slow path need not be waited for.
 type outage struct {
 	since, nextTry time.Duration
-	// path is the last try's.
-	path core.Path
+	// path is the last try's, and carried holds those that have had the start of the backlog.
+	path    core.Path
+	carried []core.Path
 	// trying says that a try awaits nextTry, and idling that this was set for a host with nothing at stake.
 	trying, idling bool
 	// aliveUntil is how long a packet from the other host shows that it can be reached.
@@ -69,6 +70,9 @@ func (s *sender) wayOf(path core.Path) *way {
 func (c *Channel) wayFor(path core.Path, now time.Duration) *way {
 	out := &c.out
 	if w := out.wayOf(path); w != nil {
+		if w.silent {
+			out.lose(w, c.set.serial)
+		}
 		w.silent = false
 		return w
 	}
@@ -157,6 +161,16 @@ func (c *Channel) try(now time.Duration) {
 	d.trying = count > 0
 	if !d.trying {
 		return
+	}
+	// A path that is only slow still holds what it was given, and another copy would make it slower.
+	path, holder := env.Routes.Path(c.Host), out.flight[0].way
+	if holder != nil && d.carried == nil {
+		d.carried = []core.Path{holder.path}
+	}
+	if !slices.ContainsFunc(d.carried, func(p core.Path) bool { return slices.Equal(p, path) }) {
+		d.carried = append(d.carried[max(0, len(d.carried)-maxQuestions):], path)
+	} else if room == smallTry && len(out.flight[0].data) > smallTry+smallTry/8 {
+		count = 0
 	}
 	sealed := c.question(0, count, now)
 	d.path, _ = env.Routes.Send(c.Host, core.PortMail, core.ClassMessage, sealed)

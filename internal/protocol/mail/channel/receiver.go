@@ -102,7 +102,7 @@ func (c *Channel) receive(arrival core.Packet) {
 		answer := &echo{serial: p.serial, way: byThisPath, skew: now - p.sent, cameAt: now}
 		c.set.env.Routes.Reply(arrival, core.PortMail, core.ClassMessage, c.seal(packet{}, answer, now))
 	}
-	if len(p.segments) == 0 {
+	if len(p.segments) == 0 && (p.ask != askEach || !arrival.Flooded) {
 		return
 	}
 	switch e := c.noteEcho(&p, arrival, now); {

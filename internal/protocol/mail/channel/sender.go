@@ -83,7 +83,7 @@ func (c *Channel) rescue(now time.Duration) {
 	if c.out.outage != nil || len(c.out.ways) < 2 || len(c.out.flight) == 0 {
 		return
 	}
-	if w, best := c.out.flight[0].way, c.choose(now); w != nil && best != nil && w.price(now) > 2*best.price(now)+minTimeout && c.isOpen(best, now) {
+	if w, best := c.out.flight[0].way, c.choose(now); w != nil && !w.silent && best != nil && w.price(now) > 2*best.price(now)+minTimeout && c.isOpen(best, now) {
 		c.out.lose(w, c.set.serial)
 	}
 }
@@ -123,7 +123,8 @@ func (c *Channel) urgent() bool { return c.end.Lifetime() <= urgentLifetime }
 // believed is the longest round trip that is taken for a path's own, and not for a queue.
 func (c *Channel) believed() time.Duration { return c.end.Lifetime() / waitShare / waitShare }
 
-func (s segment) lost() bool { return s.data != nil && s.way == nil }
+// lost reports whether a segment waits for a way. If its own was only slow and is heard again, it waits no more.
+func (s segment) lost() bool { return s.data != nil && (s.way == nil || s.way.silent) }
 
 func (s segment) cost() int { return len(s.data) + packetCost }
 
@@ -163,6 +164,7 @@ func (c *Channel) sendOn(w *way, first int, now time.Duration) {
 		p.ask, patience = askLazily, lazyAckDelay
 	}
 	if !c.set.env.Net.Send(w.path, core.PortMail, core.ClassMessage, c.seal(p, c.in.nextEcho(), now)) {
+		out.lose(w, c.set.serial)
 		c.giveUp(w, now)
 		return
 	}
@@ -172,6 +174,9 @@ func (c *Channel) sendOn(w *way, first int, now time.Duration) {
 	alone := w.flying <= leastWindow
 	for i := range p.segments {
 		s := &p.segments[i]
+		if s.way != nil {
+			s.way.flying -= s.cost()
+		}
 		s.way, s.serial, s.sentAt, s.patience = w, c.set.serial, now, patience
 		w.flying += s.cost()
 	}
@@ -221,7 +226,7 @@ func (c *Channel) checkTimeouts(now time.Duration) (next time.Duration) {
 		c.Wake()
 	}
 	for _, w := range c.out.ways {
-		if w.flying == 0 {
+		if w.flying == 0 || w.silent {
 			continue
 		}
 		if at := c.timeoutOf(w); at <= now {
@@ -243,7 +248,6 @@ func (c *Channel) checkTimeouts(now time.Duration) (next time.Duration) {
 
 // giveUp has a way's segments sent again by another.
 func (c *Channel) giveUp(w *way, now time.Duration) {
-	c.out.lose(w, c.set.serial)
 	w.silent, w.shunnedUntil, w.window = true, now+shunFor, min(w.window, firstWindow)
 	if slices.Equal(w.path, c.in.back) {
 		c.in.back = nil
