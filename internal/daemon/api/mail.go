@@ -161,8 +161,7 @@ func mailError(err error) error {
 		code = connect.CodeFailedPrecondition
 	case errors.Is(err, mailbox.ErrOutOfOrder):
 		code = connect.CodeOutOfRange
-	case errors.Is(err, mailbox.ErrFull), errors.Is(err, mailbox.ErrDisk), errors.Is(err, mailbox.ErrSessions), errors.Is(err, mailbox.ErrOverloaded),
-		errors.Is(err, mailbox.ErrCongested):
+	case errors.Is(err, mailbox.ErrFull), errors.Is(err, mailbox.ErrDisk), errors.Is(err, mailbox.ErrSessions), errors.Is(err, mailbox.ErrCongested):
 		code = connect.CodeResourceExhausted
 	case errors.Is(err, mailbox.ErrReplaced):
 		code = connect.CodeAborted

@@ -8,7 +8,6 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/channel"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
 
 // loneAfter is how long an agent's last run may stay unfinished before its next is lone all the same.
@@ -25,9 +24,8 @@ type outbox struct {
 
 // sender is one agent's part of the outbox.
 type sender struct {
-	held  account
-	last  *outRun
-	light pace.Allowance
+	held account
+	last *outRun
 }
 
 func (s *sender) idle(now time.Duration) bool {
@@ -136,7 +134,7 @@ func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 		return Stream{}, 0, fmt.Errorf("%w: this host has the session up to message %d; send those from %d to %d again, "+
 			"or count them in skip if they are finished", ErrOutOfOrder, accepted, accepted+1, b.First-1-b.Skip)
 	}
-	if err := cmp.Or(lane.congested(r), m.shed(lane, r)); err != nil {
+	if err := lane.congested(r); err != nil {
 		if s != nil && b.FirstTry {
 			s.givenUp = r.last()
 		}

@@ -10,58 +10,48 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
 
-// offer sends 500 kB a second from a to b for a while, and returns the share that was refused for overload.
-func offer(w *world, d time.Duration) (refused float64) {
-	var messages []*message
+// offer sends 500 kB a second from a to b for a while.
+func offer(w *world, d time.Duration) {
 	for range d / (20 * time.Millisecond) {
-		messages = append(messages, w.agent("a").send(w.agent("b"), 10_000, long))
+		w.agent("a").send(w.agent("b"), 10_000, long)
 		w.Run(20 * time.Millisecond)
 	}
 	w.Run(time.Second)
-	for _, m := range messages {
-		if errors.Is(m.refusal, mailbox.ErrOverloaded) {
-			refused++
-		}
-	}
-	return refused / float64(len(messages))
 }
 
-func TestOverloadedHostSlowsThenRefusesOpenlyAndDeliversTheRest(t *testing.T) {
+// Timers also ring late on a machine that has a fifth of its time to spare, so they are no reason to refuse.
+func TestOverloadedHostSlowsItsAgentsAndRefusesNothingThatItCanCarry(t *testing.T) {
 	w := newWorld(t, "a-b", 1)
-	for _, step := range []struct {
-		overload    time.Duration
-		saturated   bool
-		least, most float64
-	}{{pace.MaxOverload * 3 / 4, true, 0, 0}, {pace.MaxOverload, false, 0, 0}, {pace.MaxOverload, true, 0.3, 0.5}, {0, false, 0, 0}} {
-		w.Host("a").Overload, w.Host("a").Saturated = step.overload, step.saturated
-		if refused := offer(w, 10*time.Second); refused < step.least || refused > step.most {
-			t.Errorf("at an overload of %v, %.2f was refused", step.overload, refused)
-		}
-		if w.agent("a").pause != step.overload {
-			t.Errorf("at an overload of %v, the agent was asked to pause for %v", step.overload, w.agent("a").pause)
+	for _, overload := range []time.Duration{pace.MaxOverload * 3 / 4, pace.MaxOverload, 0} {
+		w.Host("a").Overload, w.Host("a").Saturated = overload, overload > 0
+		offer(w, 10*time.Second)
+		if w.agent("a").pause != overload {
+			t.Errorf("at an overload of %v, the agent was asked to pause for %v", overload, w.agent("a").pause)
 		}
 	}
-	w.Run(2 * time.Second)
-	w.checkReceipts()
-	for _, m := range w.all() {
-		if m.state != mailbox.Consumed && (m.state != mailbox.Refused || !m.inGap) {
-			t.Fatalf("message %d is in state %d, and in a gap: %v", m.sequence, m.state, m.inGap)
-		}
-	}
+	w.await(2*time.Second, mailbox.Consumed, w.all()...)
 }
 
-func TestRefusalForOverloadHoldsUpNoLaterBatch(t *testing.T) {
-	w := newWorld(t, "a-b", 1)
-	a, b := w.agent("a"), w.agent("b")
-	a.host.Overload, a.host.Saturated = pace.MaxOverload, true
+func TestRefusalHoldsUpNoLaterBatch(t *testing.T) {
+	const expiry = 8 * time.Second
+	w, link := chain(t)
+	link.BytesPerSecond = 20_000
+	stream(w, 5*time.Second, 3000, expiry)
 	for i := range 200 { // Their deadlines differ, so each is a batch.
-		a.send(b, 1000, long+time.Duration(i))
+		w.agent("a").send(w.agent("c"), 1000, expiry+time.Duration(i%2)*time.Minute)
 	}
 	w.Run(30 * time.Millisecond)
-	for _, m := range w.all() {
+	refused := 0
+	for _, m := range w.all()[100:] {
 		if m.due {
 			t.Fatalf("message %d has to be sent again", m.sequence)
 		}
+		if errors.Is(m.refusal, mailbox.ErrCongested) {
+			refused++
+		}
+	}
+	if refused < 50 || refused > 150 {
+		t.Errorf("%d of 200 were refused", refused)
 	}
 }
 

@@ -26,7 +26,6 @@ var (
 	ErrUnknownAgent = errors.New("no such agent")
 	ErrQuarantined  = errors.New("a quarantined host has no messages")
 	ErrFull         = errors.New("the outbox is full")
-	ErrOverloaded   = errors.New("the host is short of processor time")
 	ErrCongested    = errors.New("the path to the receiver is full")
 	ErrDisk         = errors.New("the host cannot write to its disk")
 	// ErrOutOfOrder means that earlier messages are missing: send those, or say that they are finished.
