@@ -82,6 +82,7 @@ func TestRotationEndsNoQuarantineUnlessTheOperatorAsks(t *testing.T) {
 func TestRotationLeavesABusyHostsLogSound(t *testing.T) {
 	t.Parallel()
 	m := hosttest.Start(t, sim.Layout("a-b b-c"))
+	m.AwaitReady("a", "b", "c") // A host with no link yet signs no block.
 	m.Do("b", func(n *node.Node) {
 		var chatter func()
 		chatter = func() {
