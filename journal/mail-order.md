@@ -47,9 +47,7 @@ Allowing for drift in every echo added microseconds to round trips. That was eno
 the worst delays were 2.5 to 9.4 s before, and 2.2 to 11.7 s with it: flows change paths in a herd either way. Drift now counts in whole milliseconds. The test with sixty flows
 is as fragile, and fails on 15 of 24 seeds at 703455c.
 
-**What cannot be had.** A host that is down has only its wall clock. If that goes back by the length of the outage, the disk and the clock are the same as after no outage.
-A board with no battery for its clock does just that, and delivered a message ten minutes late. So the receiver's clock judges every run that a sender restores,
-and not only those that seem to come from the future. A sender whose clock is always behind now loses its waiting messages at a restart, and is told. The sender's word still ends a restored copy, if it comes in time. A machine whose hypervisor hides a pause from it is the same case.
+What a restart does to a deadline is in [mail-limits.md](mail-limits.md).
 
 ## Repeats
 

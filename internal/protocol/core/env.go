@@ -76,6 +76,7 @@ type Env struct {
 	HostAnnounced Event[HostID]
 
 	ticker ticker
+	clocks map[HostID]clockReading
 }
 
 // Manifest returns the newest manifest.

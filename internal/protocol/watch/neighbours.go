@@ -80,6 +80,7 @@ func (w *Watch) takeHeartbeat(from core.HostID, r *wire.Reader) {
 	if r.Finish() != nil {
 		return
 	}
+	w.env.HearClock(from, time.UnixMilli(sent))
 	n := w.neighbour(from)
 	*n = neighbour{
 		met: true, greeted: n.greeted, heard: true, confirmed: confirmed,

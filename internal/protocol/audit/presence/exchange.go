@@ -152,7 +152,9 @@ func (x *exchange) receive(from core.HostID, packet []byte) {
 		x.readNews(from, wire.NewReader(body))
 	case packetGreeting:
 		r := wire.NewReader(body)
-		x.presence.doubtClock(time.UnixMilli(r.Int()))
+		wall := time.UnixMilli(r.Int())
+		x.env.HearClock(from, wall)
+		x.presence.doubtClock(wall)
 		x.readNews(from, r)
 		if !x.presence.leaving {
 			x.caughtUp()

@@ -77,7 +77,8 @@ func (m *Mailbox) takeAgain(from *peer, s *inStream, again *inRun, present bool)
 	for ; at < len(s.runs) && s.runs[at].first <= again.last(); at++ {
 		r := s.runs[at]
 		if r.blank == 0 {
-			if r.restored && r.last() <= again.last() { // Its deadline rests on the wall clock.
+			if r.date != nil && r.last() <= again.last() { // Its sender's host knows better than any wall clock.
+				r.date = nil
 				m.shorten(r, again.deadline)
 			}
 			r.heard = max(r.heard, again.life, 1)
@@ -126,7 +127,7 @@ func (m *Mailbox) refill(missing, r *inRun) {
 	missing.setMissing(false)
 	missing.done = true
 	r.heard, r.life = max(r.life, 1), missing.life
-	r.place, r.placed, r.mayRepeat = missing.place, missing.placed, r.mayRepeat || missing.mayRepeat
+	r.place, r.placed, r.mayRepeat = missing.place, missing.placed, r.mayRepeat || missing.mayRepeat || missing.handedBefore
 	m.keep(r)
 	r.stream.lane.changed = true
 	r.stream.lane.awaited = true // The runs behind it may be on the disk, or about to be.

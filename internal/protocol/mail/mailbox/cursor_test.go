@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
@@ -97,5 +98,55 @@ func TestRepeatIsNotRefusedAsANewSession(t *testing.T) {
 		if len(got) != 1 || got[0].State != mailbox.Consumed || p.letters[1].arrivals != 1 {
 			t.Errorf("from %s, it arrived %d times, and its receipts are %+v", name, p.letters[1].arrivals, got)
 		}
+	}
+}
+
+// postBetweenGaps lets the odd ones of 24 messages expire at the receiver's host.
+func postBetweenGaps(t *testing.T, mesh *sim.Mesh) {
+	t.Helper()
+	for n := uint64(1); n <= 24; n += 2 {
+		postBrief(t, mesh.Host("a"), toHere(1), n, "expires")
+		mustPost(t, mesh.Host("a"), toHere(1), n+1, "lasts")
+	}
+	mesh.Run(5 * time.Second)
+}
+
+func consumedOf(mesh *sim.Mesh) (numbers []uint64) {
+	mesh.Run(5 * time.Second)
+	mesh.Host("a").Node.Mailbox.Receipts(toHere(1), func(receipts []mailbox.Receipt, _ error) {
+		for _, r := range receipts {
+			for n := r.First; n <= r.Last && r.State == mailbox.Consumed; n++ {
+				numbers = append(numbers, n)
+			}
+		}
+	})
+	mesh.Run(time.Second)
+	return numbers
+}
+
+func TestReceiptsAreExactForMoreGapsThanACursorLists(t *testing.T) {
+	mesh := newCrowd()
+	postBetweenGaps(t, mesh)
+	k := &keeper{host: mesh.Host("c")}
+	k.pollFor(mesh, time.Second)
+	if got := consumedOf(mesh); len(k.story) != 24 || !slices.Equal(got, []uint64{2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24}) {
+		t.Errorf("the agent got %q, and these are called consumed: %v", k.story, got)
+	}
+}
+
+// The host holds message 18, for which the agent has had a gap from a later disk.
+func TestMoreGapsThanACursorListsMakeNoMissedMessageConsumed(t *testing.T) {
+	mesh := newCrowd()
+	postBetweenGaps(t, mesh)
+	c, had := mesh.Host("c"), mailbox.Mark{}
+	for _, n := range []uint64{1, 3, 5, 7, 9, 11, 13, 15, 17, 18, 19, 21, 23} {
+		had.Sequence = n - 1
+		had = had.Miss(n)
+	}
+	restart(c, nil)
+	mesh.Run(time.Second)
+	c.Do(func(n *node.Node) { _ = n.Mailbox.Confirm([]mailbox.Position{{Stream: toHere(1), Mark: had}}) })
+	if got := consumedOf(mesh); slices.Contains(got, 18) || !slices.Contains(got, 20) {
+		t.Errorf("these are called consumed: %v", got)
 	}
 }

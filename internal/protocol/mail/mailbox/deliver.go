@@ -92,7 +92,7 @@ func (p *Port) stopReading() {
 			s.handed, s.handedLife = s.consumed, 0
 			for _, r := range s.runs {
 				if r.handed {
-					r.handed, r.mayRepeat = false, true
+					r.handed, r.handedBefore = false, true
 					p.m.expiry.By(r.deadline)
 				}
 			}
@@ -157,7 +157,8 @@ func (p *Port) deliverRun(lane *inLane, now time.Duration) (bytes int) {
 	if r.done {
 		return 0
 	}
-	if r.blank == 0 && r.deadline <= now {
+	p.m.redate(&r.run)
+	if r.blank == 0 && r.deadline <= p.m.env.Now() {
 		p.m.giveUp(r)
 	}
 	if r.blank > 0 {
@@ -169,7 +170,7 @@ func (p *Port) deliverRun(lane *inLane, now time.Duration) (bytes int) {
 	}
 	s := r.stream
 	p.deliverGap(s, r.first-1)
-	p.update.Deliveries = append(p.update.Deliveries, Delivery{Stream: s.Stream, First: r.first, Payloads: r.payloads, Life: r.life, MayRepeat: r.mayRepeat})
+	p.update.Deliveries = append(p.update.Deliveries, Delivery{Stream: s.Stream, First: r.first, Payloads: r.payloads, Life: r.life, MayRepeat: r.mayRepeat || r.handedBefore})
 	r.handed, s.handed.Sequence, s.handedLife = true, r.last(), max(s.handedLife, r.life)
 	if !p.Borrows {
 		r.buffer = nil

@@ -94,26 +94,12 @@ func (m *Mailbox) encodeRun(s Stream, r *run, key keys.Public) wire.Writer {
 	r.stored = true
 	w := make(wire.Writer, 0, len(r.payloads.data)+104)
 	s.put(&w)
-	m.putDeadline(&w, r.deadline)
+	date := m.putDeadline(&w, r)
 	r.putMessages(&w)
 	w.Uint(r.life)
 	w.Raw(key[:])
+	date.putClocks(&w)
 	return w
-}
-
-// putDeadline stores it by the wall clock, the only one that outlives the process, and the
-// time that was left, which caps what a wrong wall clock can add.
-func (m *Mailbox) putDeadline(w *wire.Writer, deadline time.Duration) {
-	left := deadline - m.env.Now()
-	w.Int(m.env.Wall().Add(left).UnixMilli() + 1)
-	putMillis(w, left)
-}
-
-// readDeadline also returns it by the wall clock, for another host to judge: this one's may have stood still.
-func (m *Mailbox) readDeadline(r *wire.Reader) (deadline time.Duration, expires int64) {
-	expires, left := r.Int(), readMillis(r)
-	leftByWall := time.UnixMilli(expires).Sub(m.env.Wall())
-	return m.env.Now() + min(max(leftByWall, 0), left), expires
 }
 
 // encode stops before the first run that is not written. After a restart its agent must be able to send that anew.
@@ -160,7 +146,7 @@ func (m *Mailbox) encodeIn(s *inStream) []byte {
 			w.Uint(r.last())
 			w.Uint(r.life)
 			w.Bool(!r.isGap())
-			m.putDeadline(&w, r.deadline)
+			m.putDeadline(&w, &r.run).putClocks(&w)
 		}
 	}
 	return w
@@ -170,6 +156,7 @@ func (m *Mailbox) encodeIn(s *inStream) []byte {
 // Rows of format version 1 end before the fields that were added since.
 func (m *Mailbox) restore() {
 	m.countAgents()
+	m.startedAt = m.env.Now()
 	m.ageAtStart = readMillis(wire.NewReader(m.env.Disk.Get(tableLife, lifeKey)))
 	m.scan(tableOutStreams, m.restoreOutStream)
 	m.scan(tableInStreams, m.restoreInStream)
@@ -268,7 +255,8 @@ func (m *Mailbox) restoreInStream(key, r *wire.Reader) bool {
 	for r.Left() > 0 && r.Err() == nil {
 		b := &inRun{place: r.Uint(), run: run{first: max(readSequence(r), 1)}}
 		b.blank, b.life, b.missing = max(readSequence(r), b.first)-b.first+1, r.Uint(), r.Bool()
-		b.deadline, _ = m.readDeadline(r)
+		b.deadline, b.date = m.readDeadline(r)
+		b.date = b.date.readClocks(r)
 		blanks = append(blanks, b)
 	}
 	if key.Finish() != nil || r.Finish() != nil {
@@ -305,13 +293,16 @@ func (m *Mailbox) keyOf(agent AgentID) (key keys.Public) {
 func (m *Mailbox) readStored(key, r *wire.Reader) (stream Stream, stored run, sender keys.Public, ok bool) {
 	id := key.Fixed64()
 	stream = readStream(r)
-	deadline, expires := m.readDeadline(r)
+	deadline, date := m.readDeadline(r)
 	stored, sender = readMessages(r), m.keyOf(stream.From)
 	if r.Left() > 0 {
 		stored.life = r.Uint()
 		r.Fill(sender[:])
 	}
-	stored.id, stored.stored, stored.mayRepeat, stored.deadline, stored.expires = id, true, true, deadline, expires
+	if r.Left() > 0 {
+		date = date.readClocks(r)
+	}
+	stored.id, stored.stored, stored.mayRepeat, stored.deadline, stored.date = id, true, true, deadline, date
 	m.lastID = max(m.lastID, id)
 	return stream, stored, sender, key.Finish() == nil && stored.payloads.count > 0
 }
@@ -330,9 +321,9 @@ func (m *Mailbox) restoreOutRun(key, r *wire.Reader) bool {
 			stored.trim(o.last)
 		}
 	}
-	// The receiver's host has a deadline of its own for it, or this process took it, and so has not been down since.
-	if stored.last() <= s.acknowledged || m.env.Replaces > 0 && stored.life&incarnationMask == m.env.Replaces {
-		stored.expires = 0
+	// This process took it, and so has not been down since. Its clock may have been wrong all along, with no neighbour to say so.
+	if m.env.Replaces > 0 && stored.life&incarnationMask == m.env.Replaces && !stored.date.heard {
+		stored.deadline, stored.date = min(stored.deadline, m.env.Now()+time.UnixMilli(stored.date.own).Sub(m.env.Wall())), nil
 	}
 	m.enqueue(s, &outRun{run: stored, synced: true})
 	return true
@@ -351,12 +342,11 @@ func (m *Mailbox) restoreInRun(key, r *wire.Reader) bool {
 	if s == nil {
 		s = m.restoreStream(stream, Mark{}, m.age(stored.deadline)+RepeatWithin, true, 0)
 	}
-	s.runs = append(s.runs, &inRun{run: stored, stream: s, place: place, key: sender, owner: m.ownerOf(stream), synced: true, restored: true})
+	s.runs = append(s.runs, &inRun{run: stored, stream: s, place: place, key: sender, owner: m.ownerOf(stream), synced: true})
 	return true
 }
 
 // arrange puts in order the runs and blanks that were read. Where a crash has left both, the blank stands.
-// A run that seems expired is only missing: the wall clock may be wrong, and if so its sender's host is about to send it again.
 func (m *Mailbox) arrange(s *inStream) {
 	read := s.runs
 	slices.SortStableFunc(read, func(a, b *inRun) int { return cmp.Compare(a.first, b.first) })
@@ -370,10 +360,6 @@ func (m *Mailbox) arrange(s *inStream) {
 		m.restoreEntry(s, r)
 		if r.blank == 0 {
 			r.charge(m, r.size)
-		}
-		if !r.isGap() && r.deadline <= m.env.Now() {
-			r.deadline += startGrace
-			m.miss(r)
 		}
 	}
 }

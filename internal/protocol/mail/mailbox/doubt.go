@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// startGrace is the longest that a starting host waits for the word of senders' hosts, before it trusts its own disk and clock.
+// startGrace is the longest that a starting host waits for the word of senders' hosts and its neighbours' clocks, before it trusts its own disk and clock.
 const startGrace = 3 * time.Second
 
 // ask has the sender's host say how far it knows a stream to be consumed, and whether it has more of it.
@@ -56,12 +56,25 @@ func (m *Mailbox) doubtRestored() {
 			}
 		}
 	}
-	if slices.ContainsFunc(m.in.list, func(l *inLane) bool { return l.restored }) {
-		m.env.After(startGrace, func() {
-			for _, lane := range m.in.list {
-				lane.trustDisk()
+	if m.out.held.runs > 0 || slices.ContainsFunc(m.in.list, func(l *inLane) bool { return l.restored }) {
+		m.env.After(startGrace, m.endDoubt)
+	}
+}
+
+func (m *Mailbox) endDoubt() {
+	for _, lane := range m.in.list {
+		for _, r := range lane.queue() {
+			m.redate(&r.run)
+		}
+		lane.trustDisk()
+	}
+	for _, lane := range m.out.list {
+		for _, s := range lane.streams {
+			for _, r := range s.runs {
+				m.redate(&r.run)
 			}
-		})
+		}
+		lane.askTurn()
 	}
 }
 
@@ -72,7 +85,7 @@ func (m *Mailbox) offerRestored() {
 }
 
 func (m *Mailbox) offerIfSure(lane *inLane) {
-	if lane.unsure == 0 && m.env.CatchUp.Complete() {
+	if lane.unsure == 0 && m.env.CatchUp.Complete() && m.knowsTime() {
 		lane.trustDisk()
 	}
 }

@@ -1,6 +1,8 @@
 package mailbox_test
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +10,8 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
 // The relay b keeps one of the sender's packets for ten minutes, and drops the others. The message has 2 s to live.
@@ -107,4 +111,62 @@ func TestClockThatStoodStillWhileTheSenderWasDownRevivesNothing(t *testing.T) {
 	r := read(mesh, c, here)
 	mesh.Run(15 * time.Second)
 	r.want(t, "gap")
+}
+
+// One clock is wrong, before or after an outage of ten minutes. "brief" has 20 s to live, and "lasting" outlives the outage.
+func TestOneWrongClockNeitherRevivesNorEndsAWaitingMessage(t *testing.T) {
+	const off = time.Hour
+	for _, edges := range []string{"a-b b-c a-d d-c b-d", "a-b b-c c-d d-b"} {
+		for _, restarts := range []string{"a", "c"} {
+			for _, wrong := range []string{restarts, "b"} {
+				for _, errs := range [][2]time.Duration{{off, 0}, {0, -off}, {-off, 0}, {0, off}, {off, off}, {-off, -off}} {
+					// A host with one neighbour cannot tell whose clock has jumped, and takes no risk.
+					evenSplit := edges == "a-b b-c c-d d-b" && restarts == "a" && errs[1] > errs[0]
+					t.Run(fmt.Sprint(edges, restarts, wrong, errs), func(t *testing.T) {
+						r := waitThroughAnOutage(t, edges, restarts, wrong, errs)
+						if slices.Contains(r.texts, "brief") || !evenSplit && !slices.Contains(r.texts, "lasting") {
+							t.Errorf("the agent got %q", r.story)
+						}
+					})
+				}
+			}
+		}
+	}
+}
+
+// waitThroughAnOutage leaves the only copies of two messages with the host that restarts.
+func waitThroughAnOutage(t *testing.T, edges, restarts, wrong string, clockErrors [2]time.Duration) *reader {
+	t.Helper()
+	mesh := sim.New(sim.Options{Body: sim.Layout(edges), Build: func(env *core.Env) *node.Node {
+		n := node.New(env)
+		env.Started.Watch(func() { watch.New(n) })
+		return n
+	}})
+	a, c, keeps := mesh.Host("a"), mesh.Host("c"), mesh.Host(restarts)
+	mesh.Run(time.Second)
+	mesh.Host(wrong).ClockError = clockErrors[0]
+	if keeps == a {
+		c.Crash()
+	}
+	mesh.Run(10 * time.Second)
+	stream := mailbox.Stream{To: mailbox.AgentID(c.ID), Session: 1}
+	if err := errors.Join(post(a, stream, 1, "brief", 20*time.Second), post(a, stream, 2, "lasting", 20*time.Minute)); err != nil {
+		t.Fatal(err)
+	}
+	mesh.Run(3 * time.Second)
+	a.Crash()
+	c.Crash()
+	mesh.Run(10 * time.Minute)
+	mesh.Host(wrong).ClockError = clockErrors[1]
+	c.Start()
+	if keeps == a {
+		a.Start()
+	}
+	var r *reader
+	for node, end := (*node.Node)(nil), mesh.Now()+15*time.Second; mesh.Now() < end; mesh.Run(10 * time.Millisecond) {
+		if c.Node != node && (r == nil || len(r.story) == 0) { // A wrong clock can make the host start again.
+			node, r = c.Node, read(mesh, c, stream.To)
+		}
+	}
+	return r
 }

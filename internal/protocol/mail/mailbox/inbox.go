@@ -94,7 +94,8 @@ type inRun struct {
 	// heard is the latest life in which its sender's host has said that it took it, or 0 if only the disk says.
 	heard uint64
 
-	handed, synced, restored, missing bool
+	// handed is to the present reader, and handedBefore to an earlier one of this life.
+	handed, handedBefore, synced, missing bool
 }
 
 // takeRun takes a run from the sender's host, with what that host knows to be consumed.
@@ -313,6 +314,9 @@ func (m *Mailbox) confirm(s *inStream, to Mark, life uint64) {
 			s.lane.offer()
 		default:
 			s.consumed.Sequence = through
+			if r.mayRepeat || !r.handed && !r.handedBefore { // Another life of this host may have given the agent a gap in its place.
+				s.consumed = s.consumed.Merge(to.Through(through))
+			}
 			// A gap has no life, and the agent that got it has had nothing of this run's.
 			missed := slices.ContainsFunc(to.Gaps, func(gap mark.Range) bool { return gap.First <= r.first && through <= gap.Last })
 			if r.handed || life == 0 && !missed || life == r.life {

@@ -36,8 +36,8 @@ type Mailbox struct {
 	lastID   uint64
 	// agents counts those on this host.
 	agents int
-	// ageAtStart is how long the host had run on this disk before this start.
-	ageAtStart time.Duration
+	// ageAtStart is how long the host had run on this disk before this start, which was at startedAt.
+	ageAtStart, startedAt time.Duration
 	// eras remembers those of senders under the present manifest.
 	eras map[AgentID]uint64
 

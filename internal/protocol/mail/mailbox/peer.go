@@ -159,6 +159,7 @@ func (p *peer) fillLane(w *wire.Writer, lane *outLane, size int) {
 
 // fillRun puts a gap in the place of a run that has expired. No later run may pass it unannounced, since a restart can bring it back to life.
 func (p *peer) fillRun(w *wire.Writer, r *outRun) {
+	p.m.redate(&r.run)
 	s, record := r.stream, r.run
 	if r.done && r.blank == 0 {
 		return
@@ -283,12 +284,8 @@ func (p *peer) maySend(agents pair) bool {
 }
 
 func (p *peer) receiveRun(h *runHeader, r run) error {
-	env, agents := p.m.env, h.stream.pair()
-	left := MaxExpiry
-	if r.expires != 0 {
-		left = min(max(time.UnixMilli(r.expires).Sub(env.Wall()), 0), left)
-	}
-	r.deadline = min(p.channel.Local(r.deadline), env.Now()+left)
+	agents := h.stream.pair()
+	r.deadline = min(p.channel.Local(r.deadline), p.m.env.Now()+MaxExpiry)
 	if p.blocked[agents] != nil {
 		return nil
 	}

@@ -25,7 +25,7 @@ type pieces struct {
 }
 
 func (p *peer) mayBegin(l *outLane) bool {
-	return l.rest != nil || l.resume || 2*(l.unsent[0].onWire()+leastPiece) <= maxBegun-p.begun
+	return l.rest != nil || l.resume || 2*(l.unsent[0].onWire()+leastPiece) <= maxBegun-p.begun && (l.unsent[0].date == nil || p.m.knowsTime())
 }
 
 func (p *peer) begin(l *outLane, framed []byte) {

@@ -40,7 +40,6 @@ const (
 	flagPrompt
 	flagLone
 	flagEarlierLife
-	flagDated
 	flagBlank
 	flagMayRepeat
 )
@@ -82,9 +81,8 @@ type run struct {
 	prompt, lone bool
 	// mayRepeat says that its receiver may have had it before.
 	mayRepeat bool
-	// expires is the deadline in Unix milliseconds, set only for a run from the disk.
-	// Nothing here shows how long ago that was written, so the receiver's clock judges it too.
-	expires int64
+	// date is set only for a run from the disk.
+	date *date
 }
 
 func (r *run) last() uint64 { return r.first + uint64(r.payloads.count) + r.blank - 1 }
@@ -229,15 +227,12 @@ func (c *recorder) putRun(w *wire.Writer, h runHeader, r *run) {
 		h.stream.put(w)
 		putMark(w, h.known)
 		w.Byte(bit(h.brief, flagBrief) | bit(r.prompt, flagPrompt) | bit(r.lone, flagLone) | bit(!h.present, flagEarlierLife) |
-			bit(r.expires != 0, flagDated) | bit(r.blank > 0, flagBlank) | bit(r.mayRepeat, flagMayRepeat))
+			bit(r.blank > 0, flagBlank) | bit(r.mayRepeat, flagMayRepeat))
 		putMillis(w, r.deadline)
 		w.Byte(byte(min(h.lifetime/lifetimeUnit, math.MaxUint8)))
 		r.putMessages(w)
 		if !h.present {
 			w.Uint(r.life)
-		}
-		if r.expires != 0 {
-			w.Int(r.expires)
 		}
 		if r.blank > 0 {
 			w.Uint(r.last())
@@ -258,9 +253,6 @@ func readRun(r *wire.Reader) (runHeader, run) {
 	messages := readMessages(r)
 	if flags&flagEarlierLife != 0 {
 		messages.life = r.Uint()
-	}
-	if flags&flagDated != 0 {
-		messages.expires = r.Int()
 	}
 	if flags&flagBlank != 0 {
 		messages.blank = max(readSequence(r)+1, messages.first) - messages.first
