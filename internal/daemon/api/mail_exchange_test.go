@@ -72,14 +72,20 @@ func TestExchangeOverGRPCTalksToTheGoLibrary(t *testing.T) {
 // upgrade asks for a pipe, and sends some bytes without waiting for the answer.
 func upgrade(t *testing.T, mesh *hosttest.Mesh, credential, protocol, early string) (status int, p *pipe.Pipe) {
 	t.Helper()
-	conn := checked(net.Dial("unix", mesh.Socket("a")))(t)
+	status, p, _ = upgradeConn(t, mesh, credential, protocol, early)
+	return status, p
+}
+
+func upgradeConn(t *testing.T, mesh *hosttest.Mesh, credential, protocol, early string) (int, *pipe.Pipe, *net.UnixConn) {
+	t.Helper()
+	conn := checked(net.DialUnix("unix", nil, &net.UnixAddr{Name: mesh.Socket("a")}))(t)
 	t.Cleanup(func() { _ = conn.Close() })
 	_ = conn.SetDeadline(time.Now().Add(time.Minute))
 	checked(fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n%s",
 		pipe.MailPath, credential, protocol, early))(t)
 	reader := bufio.NewReader(conn)
 	response := checked(http.ReadResponse(reader, nil))(t) //nolint:bodyclose // The connection is closed instead.
-	return response.StatusCode, pipe.New(reader, conn, 1<<20)
+	return response.StatusCode, pipe.New(reader, conn, 2<<20), conn
 }
 
 func TestPipeRefusesStrangersAndBadFrames(t *testing.T) {

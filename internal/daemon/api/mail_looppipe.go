@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -16,8 +17,14 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 )
 
-// turnFields is how many frames, batches and positions of one pipe are handled before the loop does other work.
-const turnFields = 4096
+const (
+	// turnFields is how many frames, batches and positions of one pipe are handled before the loop does other work.
+	turnFields = 4096
+	// maxPositions is three times the longest cursor that a host gives. One of two bytes takes a hundred in memory.
+	maxPositions = 1 << 16
+)
+
+var errLongCursor = fmt.Errorf("a request may have %d positions", maxPositions)
 
 // loopPipes has the tick read the pipes of busy agents.
 type loopPipes struct {
@@ -71,7 +78,9 @@ type loopPipe struct {
 	written, refusals int
 	// greeted follows the first request, finished the agent's last frame, and over the host's.
 	greeted, finished, over, closed bool
-	linger                          core.Timer
+	// drained says that the agent has shut its side. It may still be reading.
+	drained bool
+	linger  core.Timer
 }
 
 // serveOnLoop returns when the pipe is closed. Meanwhile its goroutine only wakes the loop for it.
@@ -130,13 +139,14 @@ func (p *loopPipe) turn() (busy bool) {
 
 // listens is false for an agent that has finished, or that sends bad batches and does not read their refusals.
 func (p *loopPipe) listens() bool {
-	return !p.closed && (p.over || !p.finished && p.refusals < pipe.KeptBytes)
+	return !p.closed && (p.over && (!p.drained || len(p.out) == 0) || !p.finished && !p.over && p.refusals < pipe.KeptBytes)
 }
 
 // take handles what has come. Only an agent that has much on its way, in small requests, has its next ones wait for the tick.
 func (p *loopPipe) take(now time.Duration) {
 	if p.over {
-		if _, err := p.socket.Read(p.buffer); err != nil {
+		_, err := p.socket.Read(p.buffer)
+		if p.drained = err != nil; p.drained && len(p.out) == 0 {
 			p.close()
 		}
 		return
@@ -248,6 +258,9 @@ func (p *loopPipe) takePosition(data []byte) error {
 	if err != nil {
 		return err
 	}
+	if len(p.cursor)+len(p.pending) >= maxPositions {
+		return errLongCursor
+	}
 	position.From, err = p.findAgent(from)
 	if err == nil {
 		position.To = p.agent
@@ -299,6 +312,9 @@ func (p *loopPipe) endRequest() {
 	p.inHand, p.greeted = false, true
 	if first {
 		p.frame(&mailbox.Update{})
+	}
+	if first && !p.receive { // An agent has one receiver, so it has one such list.
+		p.pending = nil
 	}
 	if err := p.node.Mailbox.Confirm(p.cursor); err != nil {
 		p.fail(err)
@@ -353,7 +369,7 @@ func (p *loopPipe) sayLast(reason error) {
 		return
 	}
 	p.port.Close()
-	p.over, p.busyUntil, p.out = true, 0, pipe.AppendEnd(p.out, reason)
+	p.over, p.busyUntil, p.pending, p.cursor, p.out = true, 0, nil, nil, pipe.AppendEnd(p.out, reason)
 	p.again.By(0)
 	p.linger = p.node.Env.After(pipeLinger, p.close)
 }

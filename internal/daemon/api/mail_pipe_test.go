@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -98,5 +99,36 @@ func TestPipesHoldFewUnfinishedFramesOfOneAgent(t *testing.T) {
 	}
 	if err := <-ended; connect.CodeOf(err) != connect.CodeResourceExhausted || !strings.Contains(err.Error(), "unfinished") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestPipeRefusesACursorThatNoHostCanHaveGiven(t *testing.T) {
+	mesh := startPair(t)
+	_, credential := mesh.Dial("a")
+	_, p := upgrade(t, mesh, credential, pipe.Protocol, "")
+	if err := p.Send(&qmeshv1.ExchangeRequest{Confirm: slices.Repeat([]*qmeshv1.Position{{}}, 1<<17)}); err != nil {
+		t.Fatal(err)
+	}
+	if err := p.Receive(new(qmeshv1.ExchangeResponse)); connect.CodeOf(err) != connect.CodeInvalidArgument {
+		t.Errorf("got %v", err)
+	}
+}
+
+// A message to itself is more than the socket holds, so the host's last frames wait behind it.
+func TestAgentThatShutsItsSideOfAPipeStillGetsTheLastFrames(t *testing.T) {
+	mesh := startPair(t)
+	_, credential := mesh.Dial("a")
+	_, p, conn := upgradeConn(t, mesh, credential, pipe.Protocol, "")
+	request := &qmeshv1.ExchangeRequest{Receive: true, Batches: []*qmeshv1.Batch{{To: "a", Payloads: [][]byte{make([]byte, client.MaxPayload)}}}}
+	if err := errors.Join(p.Send(request), p.End(nil), conn.CloseWrite()); err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(300 * time.Millisecond)
+	var err error
+	for err == nil {
+		err = p.Receive(new(qmeshv1.ExchangeResponse))
+	}
+	if !errors.Is(err, io.EOF) {
+		t.Errorf("the pipe ended with %v", err)
 	}
 }

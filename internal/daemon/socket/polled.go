@@ -50,7 +50,8 @@ func Poll(conn net.Conn) (*Polled, error) {
 		p.Close()
 		return nil, fmt.Errorf("poll a socket: %w", err)
 	}
-	return p, conn.Close()
+	_ = conn.Close() // It fails only if another goroutine has just closed it.
+	return p, nil
 }
 
 // Read returns what has come, which may be nothing. The buffer must not be empty.
