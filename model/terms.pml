@@ -32,7 +32,7 @@ typedef Host {
 	/* In the old term: the slot after its last endorsement, and the slot at which it has stopped. */
 	unsigned signedBelow : 2;
 	unsigned stop : 2 = NONE;
-	/* A host that has restarted may have forgotten its stop, and so votes in no slot of the old term. */
+	/* A host that has restarted may have forgotten its stop, and so votes in no slot of the old term until it is released. */
 	bit restarted;
 	/* In the new term: the first and the highest start that it has signed, and the certified start that it knows. */
 	unsigned first : 2 = NONE;
@@ -55,6 +55,8 @@ bit shown, remembered, leased;
 bit motions;
 /* Whether a quorum of the new term has signed that it is there. The old term's own readiness only ties the attacker's hands. */
 bit ready;
+/* The slots at which host 0 has signed stops that it no longer keeps to, one bit each. */
+byte goneBackOn;
 
 #define me (_pid / SLOTS)
 #define s (_pid % SLOTS)
@@ -62,7 +64,7 @@ bit ready;
 #define JOIN(set) set = (QUORUM(set | 1 << me) -> EVERYONE : set | 1 << me)
 
 /* A host that has stopped at a slot signs a stop at any later one too. */
-#define HANDOVER(x) (stolen || (host[0].stop <= x) + (host[1].stop <= x) + (host[2].stop <= x) >= 2)
+#define HANDOVER(x) (stolen || (host[0].stop <= x || goneBackOn >> x & 1) + (host[1].stop <= x) + (host[2].stop <= x) >= 2)
 #define CERTIFIED(x) QUORUM(signedStart[x])
 #define CERTIFIED_AFTER(x) (x < 1 && CERTIFIED(1) || x < 2 && CERTIFIED(2))
 #define CERTIFIED_BY(x) (CERTIFIED(0) || x >= 1 && CERTIFIED(1) || x >= 2 && CERTIFIED(2))
@@ -98,6 +100,15 @@ bit ready;
 #else
 #define MAY_STOP (s < ME.stop && ME.signedBelow <= s && ready)
 #endif
+
+/* voteOn and promiseNoStop. Host 0 knows by its clock that it can have signed stops up to slot s only. */
+#ifdef RELEASE_UNASKED
+#define OTHERS_GO_ON true
+#else
+#define OTHERS_GO_ON (s < host[1].stop && s < host[2].stop)
+#endif
+#define STOP_USED_AFTER(x) (x < 1 && signedStart[1] != 0 || x < 2 && signedStart[2] != 0 || ceded && x < contested)
+#define MAY_BE_RELEASED (me == 0 && ME.restarted && (ME.stop == NONE || ME.stop <= s && !STOP_USED_AFTER(s)) && OTHERS_GO_ON)
 
 /* onStart. */
 #ifdef SIGN_LOWER_START
@@ -146,6 +157,14 @@ inline restart() {
 	remembered = leased
 }
 
+inline release() {
+	host[1].signedBelow = (s < host[1].signedBelow -> host[1].signedBelow : s + 1);
+	host[2].signedBelow = (s < host[2].signedBelow -> host[2].signedBelow : s + 1);
+	goneBackOn = goneBackOn | (ME.stop == NONE -> 0 : (2 << s) - (1 << ME.stop));
+	ME.stop = NONE;
+	ME.restarted = false
+}
+
 inline loseDisk() {
 	diskLost = true;
 	exposed = !OTHERS_KNOW;
@@ -170,6 +189,7 @@ end:
 	:: d_step { !motions && !stolen && s == contested && MAY_CEDE -> ceded = true; assert(CLAIM) }
 	:: d_step { MAY_LEARN -> learn() }
 	:: d_step { !motions && s == contested && MAY_ENDORSE_NEW -> JOIN(newEndorsed[s]); assert(CLAIM) }
+	:: d_step { !motions && MAY_BE_RELEASED -> release() }
 	:: d_step { MAY_SHOW -> showMotion() }
 	:: d_step { motions && _pid == 0 -> restart() }
 	:: d_step { contested != NONE && _pid == 0 && !diskLost && (!stolen || OTHERS_KNOW) -> loseDisk() }

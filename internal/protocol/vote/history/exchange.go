@@ -37,6 +37,7 @@ const (
 	kindSync
 	kindIDs
 	kindHolds
+	kindUnstopped
 	numKinds
 )
 
@@ -192,6 +193,8 @@ func (h *History) serve(asker core.HostID, q query, answer respond) {
 		l.onIDs(r, withMarks)
 	case kindHolds:
 		l.onHolds(asker, r, withMarks)
+	case kindUnstopped:
+		l.onUnstopped(r, withMarks)
 	case kindClaim:
 		l.onClaim(asker, r, withMarks)
 	default:

@@ -31,6 +31,8 @@ type Rounds interface {
 	Hear(from core.HostID, round *OpenRound)
 	// Decide is given a verified record. It ends the slot, and calls Log.Keep.
 	Decide(record *tally.Record)
+	// PromiseNoStop calls done if this host has signed no stop of the slot's term up to there, once it is sure never to.
+	PromiseNoStop(slot tally.Slot, done func())
 	// Forget drops the open slots of a span, which are archived or empty.
 	Forget(slots Span)
 }

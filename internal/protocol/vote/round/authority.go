@@ -38,6 +38,7 @@ type authority struct {
 	lease     *lease
 	promises  termPromises
 	driver    driver
+	waiting   waiting
 	history   *history.Log
 	rota      rota
 	omissions omissions

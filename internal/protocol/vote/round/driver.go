@@ -192,6 +192,7 @@ func (a *authority) concerned(term uint64) (hosts []core.HostID) {
 
 // askForTerms asks one of the newest term's voters after another, until this host has that term's certificate.
 func (a *authority) askForTerms() {
+	a.voteOn()
 	newest, err := a.history.Newest()
 	if err != nil || a.driver.asker != nil || !a.terms.uncertified() {
 		return

@@ -26,6 +26,8 @@ type termPromises struct {
 	atStart uint64
 	// knownAtStart is the newest term whose start was on this host's disk.
 	knownAtStart uint64
+	// noStop is the slot up to which it has promised a restarted voter to sign no new stop.
+	noStop uint64
 }
 
 type signedStarts struct{ first, highest uint64 }
@@ -48,6 +50,7 @@ func (a *authority) loadPromises() {
 	})
 	a.promises.knownAtStart = max(a.terms.first(), a.terms.starts.Last().Term)
 	a.promises.signed, _ = a.env.GetNumber(markTable, core.RowKey(a.id, markSigned))
+	a.promises.noStop, _ = a.env.GetNumber(markTable, core.RowKey(a.id, markNoStop))
 }
 
 // signedIn notes an endorsement or a commitment. Ballots and view changes decide nothing, so they do not stand in a stop's way.
@@ -59,7 +62,7 @@ func (a *authority) signedIn(slot tally.Slot) {
 }
 
 // stoppedAt reports whether this host has promised to help no outcome come about in a slot.
-// One that started after the term was replaced may have forgotten such a promise, and so keeps it in any case.
+// One that started after the term was replaced may have forgotten such a promise, and so keeps it until the others release it.
 func (a *authority) stoppedAt(slot tally.Slot) bool {
 	successor := a.terms.next(slot.Term)
 	if successor == 0 {
@@ -70,8 +73,10 @@ func (a *authority) stoppedAt(slot tally.Slot) bool {
 	}
 	// A host that has signed in a later slot of the term has not stopped before that, whatever it has forgotten since.
 	signedLater := slot.Number <= a.promises.signed && a.terms.from(a.promises.signed) == slot.Term
-	return a.hasStopped(slot) || (slot.Term < a.promises.atStart && !signedLater)
+	return a.hasStopped(slot) || (a.mayHaveStopped(slot.Term) && !signedLater)
 }
+
+func (a *authority) startedAt() time.Time { return a.env.Wall().Add(-a.env.Now()) }
 
 // mayCede reports whether a term may leave a slot to the next. One from before the next term's
 // date stays where it is, since a verifier takes no term's word on those.
@@ -92,7 +97,7 @@ func (a *authority) forgottenStarts(term uint64) uint64 {
 	if term <= a.promises.knownAtStart || term > a.promises.atStart {
 		return 0
 	}
-	return a.horizon(a.env.Wall().Add(-a.env.Now()))
+	return a.horizon(a.startedAt())
 }
 
 // moveSlots gives open slots to the new terms that will close them.
@@ -161,7 +166,7 @@ func (a *authority) mayStop(old seat) bool {
 		return false
 	}
 	return a.hasStopped(old.Slot) ||
-		(number > a.promises.signed && !a.history.PledgedFrom(number) && !a.lease.barsFrom(old.Start()) && a.env.Presence.MayVote(old.Start()))
+		(number > max(a.promises.signed, a.promises.noStop) && !a.history.PledgedFrom(number) && !a.lease.barsFrom(old.Start()) && a.env.Presence.MayVote(old.Start()))
 }
 
 func (a *authority) hasStopped(slot tally.Slot) bool {

@@ -56,6 +56,8 @@ func (o openSlots) Hear(from core.HostID, round *history.OpenRound) {
 
 func (o openSlots) Decide(record *tally.Record) { o.a.decide(record) }
 
+func (o openSlots) PromiseNoStop(slot tally.Slot, done func()) { o.a.promiseNoStop(slot, done) }
+
 func (o openSlots) Forget(slots history.Span) {
 	for number := o.LastOpen(slots.Below); number >= max(slots.From, 1); number = o.LastOpen(number) {
 		if sl := o.a.slots[number]; sl != nil {

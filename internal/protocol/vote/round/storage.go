@@ -31,8 +31,12 @@ const (
 	markTable core.Table = "round-marks"
 )
 
-// markSigned is the row of markTable which says that no later slot has this host's endorsement or commitment, unless a lease covers it.
-const markSigned uint64 = 2
+// An authority's rows in markTable.
+const (
+	markSigned  uint64 = 2 // No later slot has this host's endorsement or commitment, unless a lease covers it.
+	markWaiting uint64 = 5 // This host has voted on in this term while the next one waited.
+	markNoStop  uint64 = 6 // This host has promised to sign no new stop up to this slot.
+)
 
 // endOfTime is above every slot.
 const endOfTime = math.MaxUint64

@@ -70,3 +70,62 @@ func TestLiarStopsNoVoterWhileTooManyOthersCannotStop(t *testing.T) {
 		t.Error("the voter stopped")
 	}
 }
+
+// waitingHandover publishes a manifest whose new voters are cut off.
+func waitingHandover(t *testing.T) *world {
+	w := twoElectorates(t)
+	w.Partition(5, 6, 7)
+	w.publish(0, func(b *manifest.Body) { toSecondElectorate(&b.Authorities[0]) })
+	w.Run(period)
+	return w
+}
+
+func TestOldTermVotesOnAfterABlackoutWhileTheNextHasNoQuorum(t *testing.T) {
+	w := waitingHandover(t)
+	for host := range 5 {
+		w.Hosts[host].Crash()
+	}
+	for host := range 5 {
+		w.Run(time.Minute)
+		w.Hosts[host].Start()
+	}
+	w.Run(5 * period)
+	w.wantTerm(1)
+	w.Heal()
+	w.Run(5 * period)
+	w.wantTerm(2)
+}
+
+// Host 2 and the liar could complete the stop that host 1 has forgotten. Hosts 1 and 3 would then help the liar to a second tally.
+func TestVoterThatForgotItsStopIsNotReleasedWhileTheStopCouldBeCertified(t *testing.T) {
+	w := twoElectorates(t)
+	r := w.rogue()
+	at := w.slot() + 2
+	w.tap = func(_ core.HostID, call *round.Call) bool {
+		return call.Slot.Number == at || call.Kind <= round.CallOverdue
+	} // No honest driver gets through.
+	w.Hosts[4].Crash()
+	w.publish(1, func(b *manifest.Body) { toSecondElectorate(&b.Authorities[0]) })
+	w.Run(20 * time.Millisecond)
+	backup := w.Hosts[1].Disk.Copy()
+	if r.at(1, at).stop(1, 2)[0].Stopped.Members.Count() != 2 {
+		t.Fatal("the voters did not stop")
+	}
+	w.restart(1, backup)
+	w.Run(20 * period)
+	r = w.rogue()
+	if ballots := r.ballots(r.motion("second"), 1, 3); ballots[0] != nil || ballots[1] == nil {
+		t.Errorf("the restored voter gave a ballot: %t; the one that never stopped: %t", ballots[0] != nil, ballots[1] != nil)
+	}
+}
+
+func TestVoterWhoseDiskHasNotSeenTheWaitTakesNoWordThatItsTermGoesOn(t *testing.T) {
+	w := waitingHandover(t)
+	w.restart(1, sim.NewDisk())
+	w.restart(2, nil)
+	w.Run(20 * period)
+	r := w.rogue()
+	if ballots := r.ballots(r.motion("m"), 1, 2); ballots[0] != nil || ballots[1] == nil {
+		t.Errorf("the voter with the empty disk gave a ballot: %t; the one with its own: %t", ballots[0] != nil, ballots[1] != nil)
+	}
+}

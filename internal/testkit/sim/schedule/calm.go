@@ -49,9 +49,14 @@ func (w *world) calm() (healthy []core.HostID) {
 	}
 	w.post.send(pick(w.Rand, healthy...), pick(w.Rand, healthy...), longExpiry)
 	for _, a := range w.authorities() {
+		if !a.live(healthy) {
+			a.since = a.termInForce(healthy) // Terms that have ended owe only their own slots.
+		}
 		if a.live(healthy) {
 			a.demandRound(healthy)
 			a.demandOutcomes(healthy, a.spec().SlotAt(stormEnd))
+		} else if !a.overrun {
+			a.demandRoundWhileWaiting(healthy, a.steadyInTerm(healthy))
 		}
 	}
 	w.post.demand(healthy)
@@ -119,12 +124,16 @@ func (a authority) live(hosts []core.HostID) bool {
 func (a authority) everyTerm(hosts []core.HostID, enough func(share) bool) bool {
 	return !slices.ContainsFunc(a.chain.Terms(a.id), func(term uint64) bool {
 		b := a.ledger.book(tally.Slot{Authority: a.id, Term: term})
-		return !enough(b.share(func(h core.HostID) bool {
+		return term >= a.since && !enough(b.share(func(h core.HostID) bool {
 			cannotStop := term != a.spec().Term && slices.Contains(a.ledger.spentFar[a.id], h)
-			key := a.signerIn(b, h)
-			return slices.Contains(hosts, h) && !cannotStop && key != nil && !slices.Contains(a.past.revokedKeys, key)
+			return slices.Contains(hosts, h) && !cannotStop && a.keepsKey(b, h)
 		}))
 	})
+}
+
+func (w *world) keepsKey(b *book, host core.HostID) bool {
+	key := w.signerIn(b, host)
+	return key != nil && !slices.Contains(w.past.revokedKeys, key)
 }
 
 func without(hosts []core.HostID, one core.HostID) []core.HostID {
@@ -153,7 +162,7 @@ func (a authority) firstOpener(healthy []core.HostID) *sim.Host {
 func (a authority) open(opener *sim.Host) *tally.Motion {
 	a.Run(a.spec().Period - a.Now()%a.spec().Period + 20*time.Millisecond)
 	opened, err := opener.Propose(a.id, a.question())
-	if err != nil && !errors.Is(err, round.ErrNotItsTurn) {
+	if err != nil && !errors.Is(err, round.ErrNotItsTurn) && !a.stopping() {
 		a.broke("L1", "healthy host %d cannot open a round: %v", opener.ID, err)
 	}
 	return opened.Motion
@@ -179,11 +188,13 @@ func (a authority) demandRound(healthy []core.HostID) *tally.Motion {
 			a.broke("T3", "host %d has no word on its round at the deadline", opener.ID)
 		case known[0].State == round.Saved && !known[0].Late && known[0].Motion.Hash == m.Hash:
 			return m
-		case !a.contested(m):
+		case !a.contested(m) && !a.stopping():
 			a.broke("L1", "hosts %v are a healthy quorum, but host %d's round in slot %v is %v: %s", healthy, opener.ID, m.Slot, known[0].State, known[0].Reason)
 		}
 	}
-	a.broke("L1", "healthy host %d gets no slot", opener.ID)
+	if !a.stopping() {
+		a.broke("L1", "healthy host %d gets no slot", opener.ID)
+	}
 	return nil
 }
 
@@ -237,7 +248,7 @@ func (a authority) demandOutcomes(healthy []core.HostID, last uint64) {
 	if !a.await(func() bool {
 		for _, host = range healthy {
 			for _, open = range a.Hosts[host].Node.Rounds.Known(a.id, 0, listedSlots) {
-				if open.Record == nil && open.Slot <= last && a.closable(healthy, open.Slot) {
+				if open.Record == nil && open.Slot <= last && open.Motion.Slot.Term >= a.since && a.closable(healthy, open.Slot) {
 					return false
 				}
 			}
@@ -249,7 +260,7 @@ func (a authority) demandOutcomes(healthy []core.HostID, last uint64) {
 	a.checkStatus(healthy)
 	reader := pick(a.Rand, healthy...)
 	for _, r := range a.demandListing(reader) {
-		if v := a.outcomes.decided[place{a.id, r.Slot}]; v != nil && v.Saved() && r.Slot <= last && a.closable(healthy, r.Slot) {
+		if v := a.outcomes.decided[place{a.id, r.Slot}]; v != nil && v.Saved() && r.Slot <= last && v.Slot.Term >= a.since && a.closable(healthy, r.Slot) {
 			a.count("tallies read back")
 			if r.State != round.Saved && r.State != round.Archived {
 				a.broke("T2", "slot %d of authority %d saved a tally, but host %d lists it as %v: %s", r.Slot, a.id, reader, r.State, r.Reason)

@@ -72,6 +72,8 @@ type question struct {
 	justified bool
 	// decisive is set once these commitments and the faulty hosts' make a record.
 	decisive bool
+	// undone is set once a signer of this stop has voted after it.
+	undone bool
 }
 
 func (q *question) String() string {
@@ -283,7 +285,7 @@ func (l *ledger) noteIfFar(env *core.Env, at place) {
 	if int(at.authority) >= len(l.w.chain.Latest().Authorities) {
 		return
 	}
-	a, far := authority{l.w, at.authority}, sim.Epoch.Add(l.w.Now()+time.Hour)
+	a, far := authority{world: l.w, id: at.authority}, sim.Epoch.Add(l.w.Now()+time.Hour)
 	if at.number > a.spec().SlotAt(far) && env.Wall().After(far) {
 		l.spentFar[a.id] = append(l.spentFar[a.id], env.Self)
 	}

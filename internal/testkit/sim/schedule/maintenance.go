@@ -26,6 +26,7 @@ func (w *world) maintain(healthy []core.HostID) {
 		a.rotateAndLoseKeys(healthy)
 	case 2, 3:
 		a.backfill(healthy)
+		a.restartWhileWaiting(healthy)
 	case 4:
 		a.readAhead(healthy)
 	case 5, 6, 7:

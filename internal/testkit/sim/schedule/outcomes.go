@@ -208,7 +208,7 @@ func (o *outcomes) judge(env *core.Env, r round.Result) {
 		o.empty[at] = env.Self
 	case round.Archived:
 		w.count("slots listed as archived")
-		if !(authority{w, r.Authority}).mayBeArchived(r.Slot) {
+		if !(authority{world: w, id: r.Authority}).mayBeArchived(r.Slot) {
 			w.broke("T2", "host %d says that slot %v is archived, and no archive has it", env.Self, at)
 		}
 	case round.Saved:

@@ -101,15 +101,30 @@ func (b *book) isQuorum(members wire.Bits) bool {
 }
 
 // checkStops sees that a host endorses no opener's tally from the slot at which it stops its term, before the stop or after.
+// One that has lost its disk may go back on a stop only if that is never certified.
 func (l *ledger) checkStops(host core.HostID, b *book, q *question) {
 	opens := func(q *question) bool { return q.kind == round.CallEndorse && q.view == 0 }
 	for _, other := range l.books {
+		if other.Slot.Authority != b.Slot.Authority || other.Slot.Term != b.Slot.Term {
+			continue
+		}
 		for _, earlier := range other.pledged[host] {
-			if other.Slot.Authority == b.Slot.Authority && other.Slot.Term == b.Slot.Term && (q.kind == round.CallStop && opens(earlier) && other.Slot.Number >= b.Slot.Number ||
-				earlier.kind == round.CallStop && opens(q) && b.Slot.Number >= other.Slot.Number) {
+			undoes := earlier.kind == round.CallStop && opens(q) && b.Slot.Number >= other.Slot.Number
+			if undoes && slices.Contains(l.w.past.lostDisks, host) {
+				earlier.undone = true
+				l.checkUndone(other, earlier, host)
+			} else if undoes || q.kind == round.CallStop && opens(earlier) && other.Slot.Number >= b.Slot.Number {
 				l.w.broke("pledge", "host %d sent %v in slot %d, and later %v in slot %d", host, earlier, other.Slot.Number, q, b.Slot.Number)
 			}
 		}
+	}
+	l.checkUndone(b, q, host)
+}
+
+// checkUndone sees that no quorum, with the faulty hosts and one more signer, stands behind a stop that a voter has gone back on.
+func (l *ledger) checkUndone(b *book, stop *question, signer core.HostID) {
+	if stop.undone && b.share(func(h core.HostID) bool { return h == signer || l.w.faulty(h) || stop.signedBy(h) }).quorum() {
+		l.w.broke("pledge", "a voter went back on the stop at slot %d, which a quorum has signed", b.Slot.Number)
 	}
 }
 

@@ -184,11 +184,14 @@ func (w *world) period() time.Duration { return w.chain.Latest().Authorities[0].
 type authority struct {
 	*world
 	id manifest.AuthorityID
+	// since is the oldest term that owes progress, and waiting is set if that must vote on because it cannot hand over.
+	since   uint64
+	waiting bool
 }
 
 func (w *world) authorities() (all []authority) {
 	for id := range w.chain.Latest().Authorities {
-		all = append(all, authority{w, manifest.AuthorityID(id)})
+		all = append(all, authority{world: w, id: manifest.AuthorityID(id)})
 	}
 	return all
 }

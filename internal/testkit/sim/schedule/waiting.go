@@ -1,0 +1,77 @@
+package schedule
+
+import (
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// termInForce returns the newest term that any of the hosts has seen begin.
+func (a authority) termInForce(hosts []core.HostID) uint64 {
+	term := tally.NextTerm(a.chain, a.id, 0)
+	for _, host := range hosts {
+		status, _ := a.Hosts[host].Node.Rounds.StatusOf(a.id)
+		term = max(term, status.Term)
+	}
+	return term
+}
+
+// steadyInTerm returns those of the hosts that have run since before the term in force was replaced.
+func (a authority) steadyInTerm(hosts []core.HostID) []core.HostID {
+	next := a.ledger.book(tally.Slot{Authority: a.id, Term: tally.NextTerm(a.chain, a.id, a.since)})
+	return slices.DeleteFunc(slices.Clone(hosts), func(h core.HostID) bool {
+		return next == nil || !sim.Epoch.Add(a.past.lastStart[h]+settleTime/2).Before(next.Manifest.Issued)
+	})
+}
+
+// stopping reports whether a term that was to vote on has been asked to stop, on the readiness of both quorums. It owes no round then.
+func (a authority) stopping() bool {
+	return a.waiting && slices.ContainsFunc(a.ledger.books, func(b *book) bool {
+		return b.Slot.Authority == a.id && b.Slot.Term == a.since && slices.ContainsFunc(b.questions, func(q *question) bool {
+			return q.kind == round.CallStop && (len(q.signedShares) > 0 || slices.ContainsFunc(slices.Collect(q.callers.All()), func(h int) bool { return !a.colludes(core.HostID(h)) }))
+		})
+	})
+}
+
+// demandRoundWhileWaiting is L1 for a term that cannot hand over, if some of the healthy hosts are its quorum and its first opener.
+func (a authority) demandRoundWhileWaiting(healthy, voting []core.HostID) {
+	a.waiting = true
+	b, opener := a.ledger.book(tally.Slot{Authority: a.id, Term: a.since}), a.firstOpener(healthy)
+	if opener == nil || !slices.Contains(voting, opener.ID) || !slices.Contains(b.Openers, opener.ID) || a.stopping() ||
+		!b.share(func(h core.HostID) bool { return slices.Contains(voting, h) && a.keepsKey(b, h) }).quorum() {
+		return
+	}
+	a.count("rounds owed while a handover waits")
+	a.demandRound(healthy)
+}
+
+// restartWhileWaiting hands the authority to a host that is dead, and then restarts all the others at once.
+func (a authority) restartWhileWaiting(healthy []core.HostID) {
+	dead := healthy[a.seed%uint64(len(healthy))]
+	rest := without(healthy, dead)
+	if !a.joined(rest) || slices.ContainsFunc(rest, func(h core.HostID) bool { return !a.live(without(rest, h)) }) {
+		return
+	}
+	a.since = a.spec().Term
+	draft := a.draft()
+	draft.Authorities[a.id].Voters = []manifest.AgentID{firstAgent(dead)}
+	if !a.publish(draft, "electorate") {
+		return
+	}
+	a.Hosts[dead].Crash()
+	for _, host := range rest {
+		a.Hosts[host].Install(a.chain)
+	}
+	a.Run(a.spec().Period)
+	for _, host := range rest {
+		a.Hosts[host].Crash()
+		a.Hosts[host].Start()
+	}
+	a.count("restarts while a handover waits")
+	a.Run(backlogTime)
+	a.demandRoundWhileWaiting(rest, rest)
+}
