@@ -79,7 +79,7 @@ func (st *story) addRound(slot uint64) {
 	round := record.Round{Slot: record.Slot{Authority: "a0", Number: slot}, ID: fmt.Sprint("m", slot)}
 	st.Proposals = append(st.Proposals, record.Proposal{Round: round, Called: opened, Answered: opened, Deadline: opened + 2*sec})
 	o := &verify.Outcome{
-		Authority: "a0", Slot: slot, Saved: slot < rounds, ID: round.ID, Opener: "h0", Expires: st.Start.Add(opened + 4*sec),
+		Authority: "a0", Slot: slot, Saved: slot < rounds, ID: round.ID, Opener: "h0", Opened: st.Start.Add(opened), Expires: st.Start.Add(opened + 4*sec),
 		Options: []string{"shed", "hold"}, Verdict: verify.Won, Winner: "shed", Ballots: map[string]string{},
 	}
 	for _, host := range st.honest {
@@ -128,6 +128,12 @@ func (st *story) leaveOut(hosts ...int) {
 			delete(st.tally().Ballots, agent.Name)
 		}
 	}
+}
+
+// countCulprit puts the culprit's ballot into the tally of the round that opened at some time.
+func (st *story) countCulprit(opened time.Duration) {
+	at := slices.IndexFunc(st.Evidence, func(e record.Evidence) bool { return e.Outcome != nil && e.Outcome.Opened.Equal(st.Start.Add(opened)) })
+	st.Evidence[at].Outcome.Ballots[st.culprit.Agents[0].Name] = "shed"
 }
 
 // blank has every agent in the tally abstain, or be silent.

@@ -75,6 +75,11 @@ var doctorings = map[string]func(*story){
 	"true-motions: shown":         func(st *story) { st.Motions[3].Body = "other" },
 	"true-motions: saved":         func(st *story) { st.tally().Body = []byte("other") },
 	"no-culprit-counted: counted": func(st *story) { st.tally().Ballots[st.culprit.Agents[0].Name] = "shed" },
+	"no-culprit-counted: by an opener that hides its proof": func(st *story) {
+		st.Alarms = st.Alarms[1:]
+		st.countCulprit(12 * sec)
+	},
+	"followed-once: an alarm twice": func(st *story) { st.Alarms = append(st.Alarms, st.Alarms[1]) },
 	"one-outcome: saved and failed": func(st *story) {
 		st.result(1, record.Read).Evidence = st.keep(record.Evidence{Outcome: &verify.Outcome{}})
 	},
@@ -181,5 +186,14 @@ func TestOnlyAFaultThatTakesTheQuorumExcusesARound(t *testing.T) {
 		if v := st.verdict("winnable-saved"); v.Kept() != c.excused {
 			t.Errorf("with machines %v down: %+v", c.machines, v)
 		}
+	}
+}
+
+func TestAnOpenerWithoutTheProofMayCountACulpritWhileTheProofSpreads(t *testing.T) {
+	st := newStory(t)
+	st.Alarms = st.Alarms[1:]
+	st.countCulprit(10 * sec)
+	if v := st.verdict("no-culprit-counted"); len(v.Breaches) > 0 {
+		t.Errorf("%+v", v)
 	}
 }

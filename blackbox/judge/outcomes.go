@@ -151,7 +151,7 @@ func (r *run) heard() map[hostRound]bool {
 	return heard
 }
 
-// followedOnce: across its host's restarts and disks, a follower gets each tally once, and no failure twice.
+// followedOnce: across its host's restarts and disks, a follower gets each tally once, and no failure or alarm twice.
 func (r *run) followedOnce(v *Verdict) {
 	outcomes := func(key hostSlot) (n int) {
 		for _, result := range r.followed[key] {
@@ -171,5 +171,11 @@ func (r *run) followedOnce(v *Verdict) {
 		if _, saved := r.firstSave[key.Slot]; !saved {
 			v.want(outcomes(key) < 2, "%v: the follower on %s got its failure %d times", key.Slot, r.name(key.host), outcomes(key))
 		}
+	}
+	had := map[[2]int]bool{}
+	for _, alarm := range r.Alarms {
+		key := [2]int{alarm.Host, alarm.Evidence}
+		v.want(!had[key], "the follower on %s got the same alarm about %s again at %v", r.name(alarm.Host), alarm.Accused, alarm.At)
+		had[key] = true
 	}
 }

@@ -211,6 +211,7 @@ func (r *run) trueExpiry(v *Verdict) {
 
 // noCulpritCounted: a tally leaves out each host whose proof the opener had reported before the proposal.
 func (r *run) noCulpritCounted(v *Verdict) {
+	r.noKnownCulpritCounted(v)
 	byID := r.proposalsByID()
 	for slot, o := range r.tallies {
 		proposed := time.Duration(0)
@@ -223,6 +224,26 @@ func (r *run) noCulpritCounted(v *Verdict) {
 			culprit := r.site.Index(alarm.Accused)
 			if !alarm.Twin && alarm.At < proposed && r.name(alarm.Host) == o.Opener && slices.Contains(r.site.Authority(slot.Authority).Voters, culprit) {
 				v.want(!r.counted(o, culprit), "%v: proposed at %v, counts %s, whose proof %s held at %v", slot, proposed, alarm.Accused, o.Opener, alarm.At)
+			}
+		}
+	}
+}
+
+// noKnownCulpritCounted: whatever the opener knows, a voter endorses no tally that counts a host whose proof it has held since
+// 5 s before the opening. So there is no such tally unless the other voters are a quorum.
+func (r *run) noKnownCulpritCounted(v *Verdict) {
+	for accused, times := range r.proofTimes() {
+		culprit := r.site.Index(accused)
+		for slot, o := range r.tallies {
+			a, saved := r.electorate(o), r.firstSave[slot]
+			since := min(o.Opened.Sub(r.Start), saved) - proofSpread - reportSlack
+			healthy := r.partsDuring(since, saved)
+			unaware := func(voter int) bool {
+				at, ok := times[voter]
+				return !ok || at > since || healthy[voter] == 0
+			}
+			if slices.Contains(a.Voters, culprit) && !r.isQuorum(a, unaware) {
+				v.want(!r.counted(o, culprit), "%v: counts %s, though too many of its voters held the proof at %v", slot, accused, since)
 			}
 		}
 	}
