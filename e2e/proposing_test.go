@@ -54,3 +54,16 @@ func TestPersonAtAShellDecidesAnAmountThroughAStandbyAndReplacesCredentials(t *t
 	a.Await(credential.Fingerprint(before.Operator))
 	a.Qmesh("rounds").Want(0, round)
 }
+
+// The voter may mean feeder 8. As an amount its vote would back feeder 7 too.
+func TestNumberThatWasNotCastAsAnAmountIsRefusedOnAnOrderedMotion(t *testing.T) {
+	t.Parallel()
+	mesh := harness.New(t, square, "--period", "1s")
+	mesh.Start(fourHosts...)
+	voter := mesh.Host("a").Qmesh("vote", "feeder", "8", "--as", "a.1")
+	hosttest.Eventually(t, "the voter to see the motion", func() bool {
+		mesh.Host("b").Qmesh("propose", "main", "feeder", "--as", "b.1", "--amounts", "7:9:1").Wait()
+		return voter.Ended()
+	})
+	voter.Want(1, "refused", "--amount")
+}

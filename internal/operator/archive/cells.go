@@ -2,6 +2,7 @@ package archive
 
 import (
 	"fmt"
+	"io"
 	"regexp"
 	"slices"
 	"strconv"
@@ -48,6 +49,18 @@ func cell(text string) string {
 		begins = r == ';' || (begins && (r == '"' || unicode.IsSpace(r)))
 	}
 	return safe.String()
+}
+
+// writeRow also quotes a cell with a semicolon, which encoding/csv cannot. By default LibreOffice would split it, and shift the rest of the row.
+func writeRow(to io.Writer, cells []string) error {
+	cells = slices.Clone(cells)
+	for i, text := range cells {
+		if strings.ContainsAny(text, `,;"`) || strings.TrimSpace(text) != text {
+			cells[i] = `"` + strings.ReplaceAll(text, `"`, `""`) + `"`
+		}
+	}
+	_, err := fmt.Fprintln(to, strings.Join(cells, ","))
+	return err
 }
 
 // votesText gives the count of each option. Of an amount's steps it leaves out those without a vote, but

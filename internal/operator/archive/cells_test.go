@@ -28,3 +28,11 @@ func TestASpreadsheetKeepsTextAsText(t *testing.T) {
 		t.Errorf("nothing says that the file is UTF-8: %q, %v", &file, err)
 	}
 }
+
+func TestNoSeparatorOfASpreadsheetSplitsACell(t *testing.T) {
+	var file strings.Builder
+	err := writeRow(&file, []string{"Süd", "feeder 7; north", `a "b", c`, " d", ""})
+	if want := `Süd,"feeder 7; north","a ""b"", c"," d",` + "\n"; err != nil || file.String() != want {
+		t.Errorf("got %q and %v, want %q", &file, err, want)
+	}
+}

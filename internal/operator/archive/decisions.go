@@ -1,10 +1,10 @@
 package archive
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"encoding/base64"
-	"encoding/csv"
 	"fmt"
 	"io"
 	"math"
@@ -42,7 +42,7 @@ type Decisions struct {
 	// Lacks is set to what the list may be missing, in plain words.
 	Lacks []string
 
-	table *csv.Writer
+	table *bufio.Writer
 	// files holds what has been read of an archive, and newest is its last signed index, or nil.
 	files  verify.Archive
 	newest *qmeshv1.ArchiveIndex
@@ -52,21 +52,18 @@ func (d *Decisions) begin(out io.Writer) error {
 	if _, err := io.WriteString(out, byteOrderMark); err != nil {
 		return err
 	}
-	d.table = csv.NewWriter(out)
-	return d.table.Write(columns)
+	d.table = bufio.NewWriter(out)
+	return writeRow(d.table, columns)
 }
 
-func (d *Decisions) end() error {
-	d.table.Flush()
-	return d.table.Error()
-}
+func (d *Decisions) end() error { return d.table.Flush() }
 
 func (d *Decisions) add(outcomes []*verify.Outcome) error {
 	for _, o := range outcomes {
 		if o.Opened.Before(d.From) || !o.Opened.Before(d.To) {
 			continue
 		}
-		if err := d.table.Write(row(o)); err != nil {
+		if err := writeRow(d.table, row(o)); err != nil {
 			return err
 		}
 	}
