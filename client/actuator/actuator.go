@@ -59,7 +59,7 @@ type Config struct {
 	// Network is the network's identity. Get it from the operator, and never from the host.
 	Network   string
 	Authority string
-	// State is the path of the file that records what has been done. If the file is lost, the orders that are still in force come again.
+	// State is the path of the file that records what has been done. If it is lost or restored, orders in force may come again, as interrupted.
 	State string
 
 	// Subject says what an order is about, or returns false if it is not for this program. An order
@@ -89,7 +89,7 @@ type Order struct {
 	Subject string
 	// Superseded is set if a newer order on the same subject is known. Acting on this one would undo it.
 	Superseded bool
-	// Interrupted is set if the order was handed over before and not finished. It may be done in part, or in full.
+	// Interrupted is set if the order was handed over before and not finished, or the state file may have lost it. It may be done in part, or in full.
 	Interrupted bool
 	// Last is the newest order on the subject that was finished without being superseded. Its Slot is 0 if none is remembered.
 	Last Finished
@@ -129,6 +129,8 @@ type Actuator struct {
 	// settled holds the slots, of those that may be in force, which need not be read again. Each has the time
 	// from which that is so: a tally that seemed expired is read again if the clock is put back.
 	settled map[uint64]time.Time
+	// early holds when each order was first seen, by the monotonic clock, if that was before its date.
+	early map[uint64]time.Time
 	// unjudged holds the results that may be true, but cannot be verified yet, by the slot that the host gave.
 	unjudged map[uint64]*client.Result
 }
@@ -161,13 +163,13 @@ func Open(config Config) (*Actuator, error) {
 	if config.Now == nil {
 		config.Now = time.Now
 	}
-	s, err := openState(config.State, config.Network, config.Authority)
+	s, err := openState(config.State, config.Network, config.Authority, config.Now())
 	if err != nil {
 		return nil, err
 	}
 	a := &Actuator{
 		config: config, state: s, found: make(chan struct{}, 1),
-		waiting: map[uint64]*waiting{}, settled: map[uint64]time.Time{}, unjudged: map[uint64]*client.Result{},
+		waiting: map[uint64]*waiting{}, settled: map[uint64]time.Time{}, early: map[uint64]time.Time{}, unjudged: map[uint64]*client.Result{},
 	}
 	for _, r := range s.Orders {
 		if r.Begun != nil {
@@ -229,7 +231,7 @@ func (a *Actuator) next() *waiting {
 
 // handOver records that an order has begun before it calls act, and that it is finished after.
 func (a *Actuator) handOver(ctx context.Context, w *waiting, act Action) error {
-	order := a.describe(ctx, w.Outcome)
+	order := a.describe(ctx, a.byOwnClock(w.Outcome))
 	log := a.config.Log.With("slot", order.Slot, "id", order.ID, "winner", order.Winner)
 	left := order.Expires.Sub(a.config.Now())
 	if left < 0 {
@@ -243,6 +245,7 @@ func (a *Actuator) handOver(ctx context.Context, w *waiting, act Action) error {
 	if err := a.begin(order); err != nil || inForce.Err() != nil {
 		return err
 	}
+	order.Interrupted = order.Interrupted || order.Opened.Before(a.state.file.Restored)
 	log.Info("order begun", "superseded", order.Superseded, "interrupted", order.Interrupted)
 	failure := act(inForce, order)
 	if failure != nil {
@@ -255,6 +258,20 @@ func (a *Actuator) handOver(ctx context.Context, w *waiting, act Action) error {
 	}
 	log.Info("order finished")
 	return nil
+}
+
+// byOwnClock shortens an order that was seen before its date. It had been opened by then, so it ends within its length, however slow this clock is.
+func (a *Actuator) byOwnClock(o *verify.Outcome) *verify.Outcome {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	seen, early := a.early[o.Slot]
+	ends := a.config.Now().Add(o.Expires.Sub(o.Opened) - time.Since(seen))
+	if !early || !ends.Before(o.Expires) {
+		return o
+	}
+	shortened := *o
+	shortened.Expires = ends.Round(0)
+	return &shortened
 }
 
 func (a *Actuator) begin(order Order) error {

@@ -142,6 +142,50 @@ func TestPromisesHoldAgainstAHostThatLies(t *testing.T) {
 				t.Errorf("the order before it was %+v", last)
 			}
 		},
+		"an order that an older copy of the state file lacks, or a lost one, comes with a mark": func(t *testing.T, s *script) {
+			r := run(t, s.config())
+			s.send(h.older)
+			r.finish(h.older)
+			r.stop()
+			old := tooltest.Must(os.ReadFile(s.state))
+			r = run(t, s.config())
+			s.send(h.elsewhere)
+			r.finish(h.elsewhere)
+			r.stop()
+			s.listed = []*client.Result{h.elsewhere}
+			for _, spoil := range []func() error{func() error { return os.WriteFile(s.state, old, 0o600) }, func() error { return os.Remove(s.state) }} {
+				time.Sleep(20 * time.Millisecond) // The system dates files by its ticks.
+				tooltest.Must(0, spoil())
+				r = run(t, s.config())
+				r.finish(h.elsewhere, "interrupted")
+				r.stop()
+			}
+		},
+		"a slow clock hands over no order after its true expiry": func(t *testing.T, _ *script) {
+			for slow, inTime := range map[time.Duration]bool{20 * time.Second: true, 2 * time.Minute: false} {
+				synctest.Test(t, func(t *testing.T) {
+					s, began, missed := newScript(t, h.first, h.now), time.Now(), make(chan actuator.Order, 8)
+					s.listed = []*client.Result{h.older}
+					config := s.config()
+					config.Now = func() time.Time { return h.older.GetMotion().GetOpened().AsTime().Add(time.Since(began) - slow) }
+					config.Missed = func(o actuator.Order) { missed <- o }
+					r := run(t, config)
+					s.send(h.older)
+					time.Sleep(slow + 30*time.Second)
+					select {
+					case o := <-r.orders:
+						if !inTime || o.Expires.After(h.older.GetExpires().AsTime().Add(-slow)) {
+							t.Errorf("%v slow, it hands over an order that ends at %v", slow, o.Expires)
+						}
+					case o := <-missed:
+						if inTime || o.Expires.After(config.Now()) {
+							t.Errorf("%v slow, it reports an order that ends at %v as missed", slow, o.Expires)
+						}
+					}
+					s.await("an error", func() bool { return bytes.Contains(s.logged, []byte("dated ahead")) })
+				})
+			}
+		},
 		"a crash in mid-action hands the order back, without the host": func(t *testing.T, s *script) {
 			r := run(t, s.config())
 			s.send(h.older)

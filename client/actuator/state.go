@@ -47,7 +47,7 @@ type state struct {
 	// Orders is sorted by slot.
 	Orders []*record `json:"orders"`
 
-	path string
+	file durable.Record
 	lock *flock.Flock
 }
 
@@ -68,7 +68,7 @@ type record struct {
 	CarriedOut bool `json:"carriedOut,omitempty"`
 }
 
-func openState(path, network, authority string) (*state, error) {
+func openState(path, network, authority string, now time.Time) (*state, error) {
 	var identity keys.Hash
 	if err := identity.UnmarshalText([]byte(strings.TrimSpace(network))); err != nil {
 		return nil, fmt.Errorf("network identity %q: %w", network, err)
@@ -78,10 +78,10 @@ func openState(path, network, authority string) (*state, error) {
 	if err != nil {
 		target = path
 	}
-	s := &state{Network: identity.String(), Authority: authority, path: target, lock: flock.New(target + ".lock")}
+	s := &state{Network: identity.String(), Authority: authority, file: durable.Record{Path: target}, lock: flock.New(target + ".lock")}
 	locked, err := s.lock.TryLock()
 	if locked {
-		err = s.load()
+		err = s.load(now)
 	}
 	if err != nil || !locked {
 		return nil, errors.Join(fmt.Errorf("state file %s: %w", path, cmp.Or(err, ErrInUse)), s.lock.Unlock())
@@ -89,8 +89,11 @@ func openState(path, network, authority string) (*state, error) {
 	return s, nil
 }
 
-func (s *state) load() error {
-	data, err := os.ReadFile(s.path)
+func (s *state) load(now time.Time) error {
+	if err := s.file.Open(now); err != nil {
+		return err
+	}
+	data, err := os.ReadFile(s.file.Path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return s.save()
 	} else if err != nil {
@@ -99,7 +102,7 @@ func (s *state) load() error {
 	network, authority := s.Network, s.Authority
 	first, body, _ := bytes.Cut(data, []byte("\n"))
 	if string(first) != fmt.Sprintf(header, sha256.Sum256(body)) || json.Unmarshal(body, s) != nil {
-		return fmt.Errorf("%w. Check the equipment and remove the file: the orders still in force will then come again", ErrDamaged)
+		return fmt.Errorf("%w. Check the equipment and remove the file: the orders still in force will then come again, marked as interrupted", ErrDamaged)
 	}
 	if s.Network != network || s.Authority != authority {
 		return fmt.Errorf("%w: authority %q of network %s", ErrForeign, s.Authority, s.Network)
@@ -113,7 +116,7 @@ func (s *state) save() error {
 	if err != nil {
 		return err
 	}
-	return durable.Replace(s.path, fmt.Appendf(nil, header+"\n%s", sha256.Sum256(body), body))
+	return s.file.Replace(fmt.Appendf(nil, header+"\n%s", sha256.Sum256(body), body))
 }
 
 func digest(subject string) string { return fmt.Sprintf("%.12x", sha256.Sum256([]byte(subject))) }

@@ -140,6 +140,7 @@ func (a *Actuator) unsettled() (slots []uint64) {
 	defer a.mu.Unlock()
 	now := a.config.Now()
 	maps.DeleteFunc(a.settled, func(slot uint64, _ time.Time) bool { return slot < oldest })
+	maps.DeleteFunc(a.early, func(slot uint64, _ time.Time) bool { return slot < oldest })
 	for slot := present; slot >= max(oldest, 1); slot-- {
 		if from, known := a.settled[slot]; !known || !now.After(from) {
 			slots = append(slots, slot)
@@ -280,11 +281,17 @@ func (a *Actuator) queue(outcomes []*verify.Outcome) {
 	defer a.mu.Unlock()
 	now := a.config.Now()
 	for _, o := range outcomes {
+		subject, isOrder := subjects[o]
+		if isOrder && o.Opened.After(now) && a.early[o.Slot].IsZero() {
+			a.early[o.Slot] = time.Now()
+			if now.Before(o.InForceFrom()) {
+				a.config.Log.Error("order is dated ahead of this machine's clock, and must wait", "slot", o.Slot, "id", o.ID, "ahead", o.Opened.Sub(now))
+			}
+		}
 		if o.Opened.After(now.Add(rereadAfter)) { // It is read again when its time comes.
 			continue
 		}
 		a.settled[o.Slot] = time.Time{}
-		subject, isOrder := subjects[o]
 		if !isOrder || a.waiting[o.Slot] != nil || a.state.closed(o) {
 			continue
 		}
