@@ -79,7 +79,8 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | --- | --- | --- |
 | How do many agents share one host's API? | [api-session](api-session.md), [api-shares](api-shares.md) | |
 | What does a follower's cursor hold? | [api-cursors](api-cursors.md) | |
-| How is each order acted on once? | [actuator](actuator.md), [gateway-outputs](gateway-outputs.md) | [gateway](gateway.md) |
+| How is each order acted on once? | [actuator](actuator.md), [gateway-outputs](gateway-outputs.md), [late-and-repeated](late-and-repeated.md) | [gateway](gateway.md) |
+| What does a spreadsheet make of the list of decisions? | [spreadsheets](spreadsheets.md) | |
 | How can any host tell of the whole mesh? | [watching](watching.md), [partial-views](partial-views.md) | |
 | When is a host ready? | [readiness](readiness.md) | |
 | What may `plan` claim? | [planning](planning.md), [sizing](sizing.md) | |

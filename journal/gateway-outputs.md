@@ -1,3 +1,5 @@
+What this says of pulses, stalled brokers and an old `state` folder is replaced by [late-and-repeated](late-and-repeated.md).
+
 # An output is a state, and not a stream of commands
 
 **Problem.** Tried with pymodbus and mosquitto, the gateway closed a breaker 23 s after that order had expired, wrote one order 63 times, and missed others with every

@@ -37,7 +37,7 @@ func newRoot() *cobra.Command {
 			_, err := cmd.OutOrStdout().Write(gateway.Example)
 			return err
 		}},
-		withFile("check", "Check a configuration, without connecting to anything", func(cmd *cobra.Command, g *gateway.Gateway) error {
+		withFile("check", "Check a configuration, without connecting to a host or a device", func(cmd *cobra.Command, g *gateway.Gateway) error {
 			_, err := fmt.Fprintln(cmd.OutOrStdout(), "The file is sound.", g.Summary())
 			return err
 		}),

@@ -176,3 +176,22 @@ func TestLowerBoundShedsWhatAllWhoVotedAskFor(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoGatewaysOnOneMachineGiveAnOutputOneCommandAndStandInForEachOther(t *testing.T) {
+	t.Parallel()
+	g := newAlone(t)
+	s := newStation(t, g.mesh, 50_000, 0)
+	tables := s.tables() + obeys("first", `device = "rtu", at = "coil 0"`) + obeys("second", `device = "rtu", at = "coil 1"`)
+	g.start(tables)
+	standby := configure(t, g.mesh, "a", tables)()
+	standby.Await("output is only read back")
+	g.order("first", time.Minute)
+	g.Await("output confirmed")
+	standby.Await("output confirmed")
+	g.Kill()
+	g.order("second", time.Minute)
+	standby.Await("output written")
+	if s.commandsTo(0) != 1 || s.commandsTo(1) != 1 {
+		t.Errorf("the coils got %d and %d commands, want 1 each", s.commandsTo(0), s.commandsTo(1))
+	}
+}

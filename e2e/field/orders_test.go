@@ -92,7 +92,7 @@ func twoAuthorities(t *testing.T) *hosttest.Mesh {
 }
 
 func newSite(t *testing.T, mesh *hosttest.Mesh, i int) *site {
-	ip := fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
+	ip := ownLoopback()
 	s := &site{name: fmt.Sprint("site", i), broker: startBroker(t, ip, ""), rtu: tooltest.Must(rtu.NewFaulty(tooltest.Must(rtu.FreeAddress(ip)))), leave: make(chan struct{}, 1)}
 	t.Cleanup(s.rtu.Close)
 	s.line, s.device = newLine(t, ip, s.broker.address), &subscriber{address: s.broker.address, topic: "level"}

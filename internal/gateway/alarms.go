@@ -15,7 +15,7 @@ const (
 	mismatched = "mismatched"
 	// conflicting: another authority asked for something else, and the newer order stands.
 	conflicting = "conflicting"
-	// heldBack: a lockout or an operator's order bars it, or it may lower an amount.
+	// heldBack: a lockout or an operator's order bars it, it may lower an amount, or the record of it may be lost.
 	heldBack = "held_back"
 	// unconfirmed: the command was accepted, and nothing can show whether it took.
 	unconfirmed = "unconfirmed"
@@ -54,6 +54,9 @@ func (row *write) alarm(w *wanted) alarm {
 	case w.Trouble != "" || time.Since(w.since) > row.within+tryEvery:
 		a.kind, a.why = missed, cmp.Or(w.Trouble, "nothing shows that the command has arrived")
 	}
+	if a.kind == missed && w.standby {
+		a.why += ", and " + errStandby.Error()
+	}
 	return a
 }
 
@@ -72,6 +75,8 @@ func (g *Gateway) review(o *output) alarm {
 		g.logOutput(slog.LevelWarn, "order is unconfirmed", o, w, "why", a.why)
 	case changed && a.kind != "":
 		g.logOutput(slog.LevelError, "order is not in effect", o, w, "alarm", a.kind, "why", a.why)
+	case a.kind == "" && last.kind == missed && w.Stage == taken && time.Now().After(w.Expires):
+		g.logOutput(slog.LevelWarn, "order is in effect, and may have been carried out after its expiry", o, w)
 	case a.kind == "" && last.kind != "" && w.Stage == taken:
 		g.logOutput(slog.LevelInfo, "order is in effect", o, w)
 	}

@@ -74,7 +74,9 @@ type bench struct {
 	// answer is the equipment's to a command, and deaf makes it ignore one. Reads fail with unreadable.
 	answer, unreadable error
 	deaf               bool
-	reports            map[string]func(field.Sample)
+	// twin is set while another gateway with the same orders holds the outputs.
+	twin    bool
+	reports map[string]func(field.Sample)
 }
 
 func onBench(t *testing.T, tables string, story func(*bench)) {
@@ -93,6 +95,7 @@ func (b *bench) protocols() map[string]func(field.Settings) (field.Device, error
 
 func (b *bench) start() {
 	b.g = tooltest.Must(loadWith(b.path, slog.New(slog.NewTextHandler(b, nil)), b.protocols()))
+	b.g.owners.machine = b
 	tooltest.Must(0, os.MkdirAll(b.g.mesh.State, 0o700))
 	tooltest.Must(0, b.g.ledger.load())
 	ctx, cancel := context.WithCancel(b.t.Context())
@@ -131,6 +134,14 @@ func (b *bench) Write(line []byte) (n int, err error) {
 	return n, err
 }
 
+func (b *bench) hold(what ...any) bool { return !b.othersHold(what...) }
+func (b *bench) release()              {}
+
+func (b *bench) othersHold(...any) (held bool) {
+	b.with(func() { held = b.twin })
+	return held
+}
+
 func (b *bench) ask(_ context.Context, q *question) error {
 	b.with(func() { b.asked = append(b.asked, q.name) })
 	return nil
@@ -157,7 +168,7 @@ func (b *bench) Output(at field.Address) (field.Output, error) {
 		if err == field.ErrNotSent { //nolint:errorlint // The story gives this very value.
 			return err
 		}
-		if _, err := c.Begin(ctx); err != nil {
+		if _, err := c.Begin(ctx, ""); err != nil {
 			return err
 		}
 		b.with(func() {

@@ -139,7 +139,7 @@ func TestOnlyAnUnbrokenRunOfGoodReadingsEndsAnEvent(t *testing.T) {
 func TestEventsOfTheLastReleaseOpenAndHoldNoOrderBack(t *testing.T) {
 	onBench(t, shedTables, func(b *bench) {
 		b.stop()
-		tooltest.Must(0, os.WriteFile(b.g.ledger.path, []byte(`{"shed":{"slot":899610184,"from":"1999-12-31T23:59:50Z","expires":"2000-01-01T00:00:20Z","cleared":false}}`), 0o600))
+		tooltest.Must(0, os.WriteFile(b.g.ledger.file.Path, []byte(`{"shed":{"slot":899610184,"from":"1999-12-31T23:59:50Z","expires":"2000-01-01T00:00:20Z","cleared":false}}`), 0o600))
 		b.start()
 		b.set("frequency", 48.5)
 		b.wantAsked(second, "shed")

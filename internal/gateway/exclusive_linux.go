@@ -3,39 +3,54 @@ package gateway
 import (
 	"crypto/sha256"
 	"fmt"
-	"maps"
 	"net"
 	"os"
-	"slices"
-	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
 
-// excludeOthers refuses an output that another gateway on this machine writes for other authorities: neither would know which order
-// is newer. Gateways that obey the same ones may stand in for each other. The claims are names of abstract sockets, which end with the process.
-func (g *Gateway) excludeOthers() (release func(), err error) {
-	var held []net.Listener
-	release = func() {
-		for _, claim := range held {
-			_ = claim.Close() // It ends with the process anyway.
-		}
+// sockets holds claims as names of abstract sockets, which end with the process.
+type sockets struct {
+	mu   sync.Mutex
+	held map[string]net.Listener
+}
+
+func thisMachine() machine { return &sockets{held: map[string]net.Listener{}} }
+
+func socketName(what []any) string {
+	return fmt.Sprintf("@qmesh-gateway/%x", sha256.Sum256(fmt.Appendf(nil, "%q", what)))
+}
+
+func (m *sockets) hold(what ...any) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	name := socketName(what)
+	if m.held[name] != nil {
+		return true
 	}
-	taken := func(what ...any) bool {
-		name := fmt.Sprintf("@qmesh-gateway/%x", sha256.Sum256(fmt.Appendf(nil, "%q", what)))
-		claim, err := net.Listen("unix", name)
-		if err == nil {
-			held = append(held, claim)
-			go turnAway(claim)
-		}
-		return err != nil && heldByOwnUser(name)
+	claim, err := net.Listen("unix", name)
+	if err != nil {
+		return !heldByOwnUser(name)
 	}
-	for _, cell := range slices.Sorted(maps.Keys(g.owners)) {
-		if strings.HasPrefix(g.owners[cell], "question.") && !taken(cell, slices.Sorted(slices.Values(g.authorities))) && taken(cell) {
-			return release, fmt.Errorf("another gateway writes to %s for other authorities. Let one gateway obey them all, with mesh.other_authorities", cell)
-		}
+	m.held[name] = claim
+	go turnAway(claim)
+	return true
+}
+
+func (m *sockets) othersHold(what ...any) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.held[socketName(what)] == nil && heldByOwnUser(socketName(what))
+}
+
+func (m *sockets) release() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, claim := range m.held {
+		_ = claim.Close() // It ends with the process anyway.
 	}
-	return release, nil
+	clear(m.held)
 }
 
 // turnAway keeps a claim's queue empty, so that it can always be asked who holds it.

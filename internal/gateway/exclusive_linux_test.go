@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"crypto/rand"
+	"log/slog"
 	"strings"
 	"testing"
 
@@ -11,7 +12,7 @@ import (
 func TestTwoGatewaysShareNoOutputUnlessTheyObeyTheSameAuthorities(t *testing.T) {
 	tables := benchTables + strings.ReplaceAll(breakerTables, `"a"`, `"`+rand.Text()+`"`)
 	run := func(tables string) (func(), error) {
-		return tooltest.Must(loadWith(folderWith(t, tables), nil, new(bench).protocols())).excludeOthers()
+		return tooltest.Must(loadWith(folderWith(t, tables), slog.New(slog.DiscardHandler), new(bench).protocols())).excludeOthers()
 	}
 	first, err := run(tables)
 	tooltest.Must(0, err)

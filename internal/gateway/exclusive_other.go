@@ -2,5 +2,11 @@
 
 package gateway
 
-// excludeOthers needs Linux.
-func (g *Gateway) excludeOthers() (release func(), err error) { return func() {}, nil }
+// blind sees no other process, since that needs Linux.
+type blind struct{}
+
+func thisMachine() machine { return blind{} }
+
+func (blind) hold(...any) bool       { return true }
+func (blind) othersHold(...any) bool { return false }
+func (blind) release()               {}

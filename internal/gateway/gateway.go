@@ -4,6 +4,7 @@ package gateway
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/client/actuator"
+	"github.com/quarantine-mesh/qmesh/internal/durable"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 	"github.com/quarantine-mesh/qmesh/internal/settings"
@@ -34,6 +36,8 @@ type Gateway struct {
 	mesh  meshConfig
 	conn  *client.Conn
 	agent *client.Agent
+	// caller differs between gateways, and stays the same across restarts.
+	caller string
 	// viewer is nil without the viewer's credential.
 	viewer qmeshv1connect.OperatorServiceClient
 
@@ -42,8 +46,7 @@ type Gateway struct {
 	questions map[string]*question
 	health    map[string]field.Output
 	outputs   []*output
-	// owners says which table writes to each cell of a device.
-	owners map[string]string
+	owners    owners
 	// authorities are those that it votes in and obeys. It proposes to the first.
 	authorities []string
 
@@ -57,7 +60,7 @@ type Gateway struct {
 	hostLost bool
 }
 
-// Load reads and checks a configuration. It opens no connection and writes nothing.
+// Load reads and checks a configuration. It looks up the host names of outputs, and connects to no device and writes nothing.
 // Each line of its error names the file, and a line or a key.
 func Load(path string, log *slog.Logger) (*Gateway, error) { return loadWith(path, log, protocols()) }
 
@@ -68,13 +71,14 @@ func loadWith(path string, log *slog.Logger, known map[string]func(field.Setting
 	}
 	g := &Gateway{
 		log: log, mesh: c.Mesh, authorities: append([]string{c.Mesh.Authority}, c.Mesh.OtherAuthorities...),
-		ledger: ledger{path: filepath.Join(c.Mesh.State, "events.json"), passed: map[[2]string][]orderRef{}}, metrics: c.Metrics.Address, devices: map[string]field.Device{},
-		points: map[string]*point{}, questions: map[string]*question{}, health: map[string]field.Output{}, owners: map[string]string{},
+		ledger: ledger{file: durable.Record{Path: filepath.Join(c.Mesh.State, "events.json")}, passed: map[[2]string][]orderRef{}}, metrics: c.Metrics.Address, devices: map[string]field.Device{},
+		points: map[string]*point{}, questions: map[string]*question{}, health: map[string]field.Output{}, owners: owners{of: map[string]owner{}, machine: thisMachine()},
 	}
 	// The other tables refer to these, and would only repeat their errors.
 	err = errors.Join(under("mesh.", g.connect()), each("device", c.Devices, func(name string, given field.Settings) error {
 		build, err := lookUp("protocol", strings.ToLower(given.Protocol), known)
 		if err == nil {
+			given.Caller = g.caller + " " + name
 			g.devices[name], err = build(given)
 		}
 		return err
@@ -113,6 +117,10 @@ func (g *Gateway) connect() (err error) {
 	}
 	credential, err := readCredential(g.mesh.CredentialFile)
 	g.agent = g.conn.Agent(credential)
+	// Either only helps to tell apart the gateways of one agent.
+	computer, _ := os.Hostname()
+	folder, _ := filepath.Abs(g.mesh.State)
+	g.caller = fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q", []string{credential, computer, folder})))
 	if err != nil || g.mesh.ViewerCredentialFile == "" {
 		return under("credential_file: ", err)
 	}

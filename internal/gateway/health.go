@@ -54,7 +54,7 @@ func (g *Gateway) showHealth(ctx context.Context) {
 		writers.Go(func() {
 			var last error
 			for value := range values {
-				err := out.Write(ctx, field.Command{Value: value, Expires: time.Now().Add(healthLife)})
+				err := out.Write(ctx, field.Command{Value: value, Expires: time.Now().Add(healthLife), Sending: func(peer string) error { return g.mayShow(out, peer) }})
 				if last == nil {
 					g.complain(ctx, "health point "+name+" cannot be written", err)
 				}

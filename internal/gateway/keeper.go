@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
@@ -14,8 +15,8 @@ import (
 const (
 	// An output is looked at every tryEvery until its value has taken, and every checkEvery from then on.
 	tryEvery, checkEvery = 250 * time.Millisecond, time.Second
-	// maxAccepted is how many commands a device may accept for one order without showing the value. It may be a pulse, which never shows.
-	maxAccepted = 3
+	// maxCommands is how many a device may have carried out for one order. Its read-back may be wrong, and never show the value.
+	maxCommands = 3
 	// watchFor is how long after its order's expiry an output is still read back, if no reading says whether the order is still needed.
 	watchFor = time.Hour
 )
@@ -82,8 +83,16 @@ func (g *Gateway) step(ctx context.Context, o *output) time.Duration {
 		g.ledger.mu.Unlock()
 		return checkEvery
 	}
+	if (w.Stage == due || w.Stage == sent) && w.Opened.Before(g.ledger.file.Restored) {
+		w.Stage, w.Trouble = barred, "the state folder is a copy or has lost a file, so it may have been carried out already"
+		if w.Given == nil || math.Abs(w.Value) > math.Abs(*w.Given) {
+			w.Given = new(w.Value)
+		}
+	}
+	// An order from before the start may have been carried out with no record here. A value that was last written by this gateway says nothing of that.
+	mayBeDone := w.refused || (w.Opened.Before(g.ledger.loaded) && (w.Given == nil || *w.Given != w.Value))
 	// A new order is written at once, without a read, unless that could lower an amount.
-	look := row.readBack != nil && (w.Stage != due || w.refused || w.RaiseOnly || time.Now().After(w.Expires))
+	look := row.readBack != nil && (w.Stage != due || mayBeDone || w.RaiseOnly || time.Now().After(w.Expires))
 	g.ledger.mu.Unlock()
 
 	shows := field.Sample{Err: field.ErrWriteOnly}
@@ -95,7 +104,7 @@ func (g *Gateway) step(ctx context.Context, o *output) time.Duration {
 	}
 	g.ledger.mu.Lock()
 	was := w.Stage
-	write := row.judge(w, shows, look)
+	write := row.judge(w, shows, look, mayBeDone)
 	command, now := field.Command{Value: w.Value, Order: w.ID, Expires: w.Expires}, w.Stage
 	if now == taken && was != taken {
 		g.logOutput(slog.LevelInfo, "output confirmed", o, w)
@@ -117,7 +126,7 @@ func (g *Gateway) step(ctx context.Context, o *output) time.Duration {
 }
 
 // judge takes in what the read-back shows, if it was looked at, and reports whether to write. It needs the ledger's lock.
-func (row *write) judge(w *wanted, shows field.Sample, looked bool) (write bool) {
+func (row *write) judge(w *wanted, shows field.Sample, looked, mayBeDone bool) (write bool) {
 	inForce := time.Now().Before(w.Expires)
 	if looked {
 		w.writeOnly = errors.Is(shows.Err, field.ErrWriteOnly)
@@ -127,7 +136,7 @@ func (row *write) judge(w *wanted, shows field.Sample, looked bool) (write bool)
 	current := shows.Err == nil && (w.Stage == taken || shows.Taken.After(w.tried) || time.Since(w.tried) >= row.within)
 	switch {
 	case current && row.lowers(w, shows.Value, row.shown),
-		current && shows.Value == row.shown(w.Value) && (w.Stage != due || w.refused || !inForce):
+		current && shows.Value == row.shown(w.Value) && (w.Stage != due || mayBeDone || !inForce):
 		w.Stage, w.Trouble = taken, ""
 		return false
 	case w.Stage == taken && shows.Err == nil:
@@ -148,7 +157,7 @@ func (row *write) judge(w *wanted, shows field.Sample, looked bool) (write bool)
 	case settled:
 		w.Trouble = fmt.Sprintf("it reads %v after the command", shows.Value)
 		// A breaker that was closed may have tripped again at once, and must not be closed onto the fault twice.
-		return inForce && w.Accepted < maxAccepted && !row.question.restoring() && row.unlocked(w)
+		return inForce && w.Spent < maxCommands && !row.question.restoring() && row.unlocked(w)
 	case looked && shows.Err != nil && !w.writeOnly && time.Since(w.tried) >= row.within:
 		w.Trouble = "it cannot be read back: " + shows.Err.Error()
 	}
@@ -187,7 +196,8 @@ func (g *Gateway) send(ctx context.Context, row *write, w *wanted, command field
 	var before stage
 	var given *float64
 	change(func() { before, given = w.Stage, w.Given })
-	command.Sending = func() (err error) {
+	command.Sending = func(peer string) error {
+		err := g.mayCommand(row.output, peer)
 		change(func() {
 			if row.unlocked(w) {
 				w.Stage, w.Given = sent, &command.Value
@@ -198,8 +208,18 @@ func (g *Gateway) send(ctx context.Context, row *write, w *wanted, command field
 		return cmp.Or(err, g.ledger.save())
 	}
 	err := row.Write(ctx, command)
-	untouched := errors.Is(err, field.ErrNotSent) || errors.Is(err, field.ErrRefused)
+	// A standby goes on as if it had sent the writer's command. So it sends one of its own, if it takes over, only after a read.
+	standby := errors.Is(err, errStandby)
+	untouched := !standby && (errors.Is(err, field.ErrNotSent) || errors.Is(err, field.ErrRefused))
 	change(func() {
+		w.standby = standby
+		switch {
+		case untouched, standby, errors.Is(err, field.ErrFailed):
+		case row.mayPulse && (err == nil || errors.Is(err, field.ErrOddAnswer)):
+			w.Spent = maxCommands
+		default:
+			w.Spent++
+		}
 		if !untouched {
 			w.tried, w.refused = time.Now(), false
 		} else if w.Stage != barred {
@@ -212,7 +232,7 @@ func (g *Gateway) send(ctx context.Context, row *write, w *wanted, command field
 		case err == nil:
 			w.Accepted++
 			g.logOutput(slog.LevelInfo, "output written", row.output, w)
-		case ctx.Err() == nil && w.Stage != barred:
+		case ctx.Err() == nil && w.Stage != barred && !standby:
 			w.Trouble = "the write failed: " + err.Error()
 		}
 		g.review(row.output)

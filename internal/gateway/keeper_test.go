@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -40,9 +41,84 @@ func TestCommandIsRepeatedOnlyIfTheReadShowsThatItDidNotTake(t *testing.T) {
 		b.want(second/2, "", missed)
 		b.want(time.Minute, "a=1", "")
 
-		b.with(func() { b.deaf = true })
+		b.with(func() { b.answer, b.deaf = errSilent, true })
 		b.order("breaker", "close")
 		b.want(time.Minute, "a=0 a=0 a=0", missed)
+	})
+	onBench(t, strings.Replace(breakerTables, "value = 1 }", `value = 1, confirm = "position" }`, 1), func(b *bench) {
+		b.order("breaker", "open")
+		b.want(time.Minute, "a=1 a=1 a=1", missed)
+	})
+}
+
+func TestCommandThatTheDeviceFailsIsTriedForAsLongAsTheReadAgrees(t *testing.T) {
+	onBench(t, breakerTables, func(b *bench) {
+		b.with(func() { b.answer, b.deaf = field.ErrFailed, true })
+		b.order("breaker", "open")
+		b.want(9*second, "a=1 a=1 a=1 a=1 a=1", missed)
+		b.with(func() { b.answer, b.deaf = nil, false })
+		b.want(time.Minute, "a=1", "")
+	})
+}
+
+func TestPulseThatTheDeviceHasAnsweredIsNotRepeated(t *testing.T) {
+	onBench(t, breakerTables, func(b *bench) {
+		b.with(func() { b.answer, b.deaf = field.ErrOddAnswer, true })
+		b.order("breaker", "open")
+		b.want(time.Minute, "a=1", missed)
+
+		b.with(func() { b.answer = nil })
+		b.order("breaker", "open")
+		b.want(10*second, "a=1", missed)
+		b.restart()
+		b.want(time.Minute, "", missed)
+
+		b.set("a", 1)
+		b.want(2*second, "", "")
+		if !strings.Contains(b.log.String(), "may have been carried out after its expiry") {
+			t.Errorf("nothing says that it came late:\n%s", &b.log)
+		}
+	})
+}
+
+func TestOlderCopyOfTheStateFolderRepeatsNoCommand(t *testing.T) {
+	onBench(t, shedTables, func(b *bench) {
+		state := b.g.mesh.State
+		tooltest.Must(exec.Command("cp", "-a", state, state+".old").CombinedOutput())
+		o := b.outcome("shed", "60", true)
+		b.give(o)
+		b.want(second, "a=1 b=1 topic=60", unconfirmed)
+		b.set("b", 0)
+		b.stop()
+		tooltest.Must(exec.Command("sh", "-c", `sleep 0.02 && rm -r "$0" && cp -a "$0.old" "$0"`, state).CombinedOutput())
+		b.start()
+		b.restart()
+		b.give(o)
+		b.want(time.Minute, "", heldBack)
+		b.automatic("shed", "30")
+		b.want(second, "a=1", heldBack) // It must not lower the topic's 60.
+		b.order("shed", "60")
+		b.want(second, "a=1 b=1 topic=60", unconfirmed)
+	})
+}
+
+// Nothing tells a snapshot of the whole disk from a gateway that was down.
+func TestOrderFromBeforeTheStartIsReadFirstUnlessTheReadingCanBeOfAnEarlierOne(t *testing.T) {
+	onBench(t, breakerTables, func(b *bench) {
+		catchUp := func(winner string) {
+			b.stop()
+			o := b.outcome("breaker", winner, true)
+			time.Sleep(second)
+			b.start()
+			b.give(o)
+		}
+		b.set("a", 1)
+		catchUp("open")
+		b.want(second, "", "")
+		catchUp("close")
+		b.want(second, "a=0", "")
+		catchUp("close")
+		b.want(second, "a=0", "")
 	})
 }
 
@@ -128,10 +204,10 @@ func TestNothingIsWrittenUntilEveryAuthorityIsReadOrWhileItCannotBeRecorded(t *t
 		b.g.unread.Store(1)
 		b.order("breaker", "close")
 		b.want(second, "", "")
-		tooltest.Must(0, os.Mkdir(b.g.ledger.path+".new", 0o700))
+		tooltest.Must(0, os.Mkdir(b.g.ledger.file.Path+".new", 0o700))
 		b.g.unread.Store(0)
 		b.want(3*second, "", missed)
-		tooltest.Must(0, os.Remove(b.g.ledger.path+".new"))
+		tooltest.Must(0, os.Remove(b.g.ledger.file.Path+".new"))
 		b.want(second, "a=0", "")
 	})
 }

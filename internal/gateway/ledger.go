@@ -15,7 +15,9 @@ import (
 
 // ledger remembers, across restarts, the newest order on each subject and what each output should show.
 type ledger struct {
-	path string
+	file durable.Record
+	// loaded is when this process began to keep it.
+	loaded time.Time
 
 	mu     sync.Mutex
 	events map[string]*event
@@ -74,7 +76,8 @@ type wanted struct {
 	orderRef
 	Value float64 `json:"value"`
 	Stage stage   `json:"stage"`
-	// Accepted counts the commands that the device or broker has accepted.
+	// Spent is how much of maxCommands is used up, and Accepted counts the commands that the device or broker has accepted.
+	Spent    int `json:"spent,omitempty"`
 	Accepted int `json:"accepted,omitempty"`
 	// RaiseOnly is set if a greater amount that is in effect must stay.
 	RaiseOnly bool `json:"raiseOnly,omitempty"`
@@ -96,15 +99,21 @@ type wanted struct {
 	refused, writeOnly, lapsed bool
 	// awaitsReading is set while the lockout cannot be read, or an amount that the order must not lower.
 	awaitsReading bool
+	// standby is set if its last command was left to another gateway.
+	standby bool
 }
 
 func (l *ledger) load() error {
-	data, err := os.ReadFile(l.path)
+	l.loaded = time.Now()
+	if err := l.file.Open(l.loaded); err != nil {
+		return err
+	}
+	data, err := os.ReadFile(l.file.Path)
 	if err == nil {
 		err = json.Unmarshal(data, &l.events)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s: %w. Check the equipment and remove the file: it records which outputs have been written", l.path, err)
+		return fmt.Errorf("%s: %w. Check the equipment and remove the file: it records which outputs have been written", l.file.Path, err)
 	}
 	maps.DeleteFunc(l.events, func(_ string, e *event) bool { return e == nil })
 	for _, e := range l.events {
@@ -113,7 +122,7 @@ func (l *ledger) load() error {
 			w.since, w.tried = time.Now(), time.Now()
 		}
 	}
-	return nil
+	return l.save() // A copy from before the first order must be known for one too.
 }
 
 // save returns nil only once all changes so far would survive a power cut. The caller must not hold l.mu.
@@ -127,7 +136,7 @@ func (l *ledger) save() error {
 		return err
 	}
 	l.saved = ""
-	if err := durable.Replace(l.path, data); err != nil {
+	if err := l.file.Replace(data); err != nil {
 		return err
 	}
 	l.saved = string(data)

@@ -183,7 +183,7 @@ func (w *write) want(e *event, order orderRef, before *wanted, followUp bool) *w
 	case before.Stage == barred:
 	case w.readBack != nil && before.Stage != due && !before.writeOnly:
 		// It is read first, and written only if it differs.
-		before.orderRef, before.Stage, before.Accepted, before.lapsed, before.since = order, sent, 0, false, time.Now()
+		before.orderRef, before.Stage, before.Spent, before.Accepted, before.lapsed, before.since = order, sent, 0, 0, false, time.Now()
 		return before
 	case !order.Opened.After(before.Expires) && (before.Stage == due || w.alarm(before).kind != missed):
 		before.orderRef = order

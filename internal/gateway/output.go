@@ -41,6 +41,8 @@ type write struct {
 	scale float64
 	// readBack shows the output's state. It is nil if nothing does.
 	readBack func(context.Context) field.Sample
+	// mayPulse is set if readBack reads the output itself, which shows nothing of a command that has taken if it resets itself.
+	mayPulse bool
 	// shown returns what readBack gives once a value has taken, which it may take so long to do.
 	shown  func(value float64) float64
 	within time.Duration
@@ -50,25 +52,6 @@ type write struct {
 
 // key names the output in the ledger.
 func (o *output) key() string { return o.Cells[0] }
-
-// claim prepares a point for one owner, who alone may write to any part of it.
-func (g *Gateway) claim(owner string, p place) (field.Output, error) {
-	device, err := lookUp("device", p.Device, g.devices)
-	if err != nil {
-		return field.Output{}, err
-	}
-	out, err := device.Output(p.Address)
-	if err != nil {
-		return out, err
-	}
-	for _, cell := range out.Cells {
-		if other, taken := g.owners[cell]; taken {
-			return out, fmt.Errorf("at: %q overlaps what %s writes, in %s", p.At, other, cell)
-		}
-		g.owners[cell] = owner
-	}
-	return out, nil
-}
 
 // outputAt returns the output of a row. Rows share one only if their orders supersede each other, and they describe it alike.
 func (g *Gateway) outputAt(q *question, p place) (*output, error) {
@@ -162,6 +145,7 @@ func (g *Gateway) addReadBack(w *write, c writeConfig) error {
 		return errors.New("confirm_value: it needs value, and a point in confirm")
 	case c.Confirm == noReadBack, c.Confirm == "" && w.Read == nil:
 	case c.Confirm == "":
+		w.mayPulse = true
 		w.readBack = func(ctx context.Context) field.Sample {
 			s := field.Sample{Taken: time.Now()}
 			s.Value, s.Err = w.Read(ctx)

@@ -29,6 +29,12 @@ var (
 	ErrRefused = errors.New("refused")
 )
 
+// What a device may answer to a command that it has got. Only a read shows what it has done.
+var (
+	ErrFailed    = errors.New("the device says that it has failed")
+	ErrOddAnswer = errors.New("the device's answer does not match the command")
+)
+
 // ErrWriteOnly is a device's answer that a point is not one that can be read.
 var ErrWriteOnly = errors.New("the point cannot be read")
 
@@ -36,8 +42,11 @@ var ErrWriteOnly = errors.New("the point cannot be read")
 type Output struct {
 	// At is the point's address on its device, in one spelling.
 	At string
-	// Cells names all that a write changes, in a spelling that is the same under every name for the device.
-	Cells []string
+	// Cells names all that a write changes. Each ends with Address, which is the device's in one spelling.
+	Cells   []string
+	Address string
+	// Aliases returns the numeric addresses that Address stands for, as far as they are known. It may be nil.
+	Aliases func() []string
 	// Write sends a command once, and returns nil if the other end has accepted it. When it returns, no byte of it is left to be sent.
 	Write func(context.Context, Command) error
 	// Read returns what the point holds now. It is nil if the protocol cannot tell.
@@ -48,6 +57,25 @@ type Output struct {
 	Volatile bool
 }
 
+// CellsAt returns Cells as they are spelled for another address of the device.
+func (o Output) CellsAt(address string) (cells []string) {
+	for _, cell := range o.Cells {
+		cells = append(cells, strings.TrimSuffix(cell, o.Address)+address)
+	}
+	return cells
+}
+
+// AllCells returns Cells in every spelling that is known.
+func (o Output) AllCells() []string {
+	cells := slices.Clone(o.Cells)
+	if o.Aliases != nil {
+		for _, alias := range o.Aliases() {
+			cells = append(cells, o.CellsAt(alias)...)
+		}
+	}
+	return cells
+}
+
 // Command is a value to be written.
 type Command struct {
 	Value float64
@@ -55,15 +83,15 @@ type Command struct {
 	Order string
 	// Expires is when the value must no longer reach the device.
 	Expires time.Time
-	// Sending, if set, is called when the first byte is about to leave. After an error nothing is sent.
-	Sending func() error
+	// Sending, if set, is called when the first byte is about to leave for a numeric address. After an error nothing is sent.
+	Sending func(peer string) error
 }
 
 // Begin is the last step before a command is sent. It returns the time that is left, or an ErrNotSent.
 // It goes by the wall clock, which alone runs on while the machine is suspended.
-func (c Command) Begin(ctx context.Context) (left time.Duration, err error) {
+func (c Command) Begin(ctx context.Context, peer string) (left time.Duration, err error) {
 	if c.Sending != nil && ctx.Err() == nil {
-		err = c.Sending()
+		err = c.Sending(peer)
 	}
 	left = time.Until(c.Expires.Round(0))
 	if left <= 0 {
@@ -109,6 +137,8 @@ type Settings struct {
 	CAFile       string   `toml:"ca_file"`
 	CertFile     string   `toml:"cert_file"`
 	KeyFile      string   `toml:"key_file"`
+	// Caller is a name for this gateway's connection to the device, which no other has, and which outlasts a restart.
+	Caller string `toml:"-"`
 }
 
 // Address says where on its device a point is.
@@ -124,7 +154,7 @@ type Address struct {
 func Only(table any, keys ...string) error {
 	for key, value := range reflect.ValueOf(table).Fields() {
 		name := key.Tag.Get("toml")
-		if !value.IsZero() && !slices.Contains(keys, name) {
+		if name != "-" && !value.IsZero() && !slices.Contains(keys, name) {
 			return fmt.Errorf("%s: this protocol has no such setting", name)
 		}
 	}

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -22,6 +24,28 @@ func Dial(ctx context.Context, address string, timeout time.Duration) (*net.TCPC
 		return nil, errors.Join(err, socket.Close())
 	}
 	return socket, nil
+}
+
+// Peer returns the address that a connection has reached, in one spelling.
+func Peer(conn net.Conn) string {
+	peer, _ := OneSpelling(conn.RemoteAddr().String()) // It has a port.
+	return peer
+}
+
+// Aliases returns a function that gives the numeric addresses of a host name and port, and looks them up once.
+func Aliases(address string, timeout time.Duration) func() []string {
+	return sync.OnceValue(func() (aliases []string) {
+		ctx, cancel := context.WithTimeout(context.Background(), timeout)
+		defer cancel()
+		host, port, _ := net.SplitHostPort(address)         // It has been checked.
+		ips, _ := net.DefaultResolver.LookupHost(ctx, host) // A name that is found later is judged when it is reached.
+		for _, ip := range ips {
+			if alias, _ := OneSpelling(net.JoinHostPort(ip, port)); alias != address && !slices.Contains(aliases, alias) {
+				aliases = append(aliases, alias)
+			}
+		}
+		return aliases
+	})
 }
 
 // OneSpelling returns a host and port in a form that is equal for equal addresses, as far as that can be told without a look-up.

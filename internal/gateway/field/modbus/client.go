@@ -33,11 +33,11 @@ var errEcho = fmt.Errorf("%w: the device answers a read as if it were a command"
 // exception is a device's answer that it has not done, or not yet done, what it was asked.
 type exception byte
 
-const illegalFunction, illegalAddress, acknowledge exception = 1, 2, 5
+const illegalFunction, illegalAddress, acknowledge, unitSilent exception = 1, 2, 5, 11
 
 var exceptionNames = map[exception]string{
 	illegalFunction: "illegal function", illegalAddress: "illegal data address", 3: "illegal data value", 4: "device failure", acknowledge: "under way",
-	6: "device busy", 10: "no path to the unit", 11: "the unit does not answer",
+	6: "device busy", 10: "no path to the unit", unitSilent: "the unit does not answer",
 }
 
 func (e exception) Error() string { return fmt.Sprintf("exception %d: %s", byte(e), exceptionNames[e]) }
@@ -45,6 +45,7 @@ func (e exception) Error() string { return fmt.Sprintf("exception %d: %s", byte(
 // Is tells the exceptions that a device gives before it acts from those that leave this open.
 func (e exception) Is(target error) bool {
 	return (target == field.ErrRefused && slices.Contains([]exception{illegalFunction, illegalAddress, 3, 6, 10}, e)) ||
+		(target == field.ErrFailed && e != unitSilent) ||
 		(target == field.ErrWriteOnly && (e == illegalFunction || e == illegalAddress))
 }
 
@@ -80,7 +81,7 @@ func (all *Clients) New(s field.Settings) (field.Device, error) {
 	if c.link == nil {
 		c.link = &link{
 			name: address, address: strings.TrimPrefix(s.Address, "tcp://"), number: uint16(rand.Uint32()),
-			commands: make(chan func()), others: make(chan func()), doubtful: make(chan struct{}, 1),
+			aliases: field.Aliases(address, c.timeout), commands: make(chan func()), others: make(chan func()), doubtful: make(chan struct{}, 1),
 		}
 		c.first, all.links[address] = true, c.link
 	}
@@ -112,7 +113,7 @@ func (c *client) Output(at field.Address) (field.Output, error) {
 	}
 	silent, plural, echoes := false, r.words > 1, false
 	return field.Output{
-		At: r.String(), Cells: r.cells(fmt.Sprint("unit ", unit, " at ", c.link.name)), Held: r.held,
+		At: r.String(), Cells: r.cells(fmt.Sprint("unit ", unit, " at ", c.link.name)), Address: c.link.name, Aliases: c.link.aliases, Held: r.held,
 		Read: func(ctx context.Context) (float64, error) {
 			if echoes {
 				return 0, errEcho
@@ -202,7 +203,7 @@ func (c *client) write(ctx context.Context, r register, command field.Command, p
 	case errors.Is(err, acknowledge):
 		return nil
 	case err == nil && !bytes.Equal(reply, pdu[:echoBytes]):
-		return fmt.Errorf("the device answers a write with % x", reply)
+		return fmt.Errorf("%w: % x", field.ErrOddAnswer, reply)
 	}
 	return err
 }

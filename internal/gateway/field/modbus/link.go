@@ -27,6 +27,7 @@ var errSilent = errors.New("the device does not answer")
 type link struct {
 	// name is address in one spelling.
 	name, address string
+	aliases       func() []string
 	// commands go ahead of others.
 	commands, others chan func()
 	// doubtful admits one at a time of the requests that went unanswered last time, so that many cost the rest no more than one.
@@ -116,7 +117,7 @@ func (l *link) exchange(ctx context.Context, r request) ([]byte, error) {
 	}
 	limit := r.timeout
 	if r.command != nil {
-		left, err := r.command.Begin(ctx)
+		left, err := r.command.Begin(ctx, field.Peer(l.conn))
 		if err != nil {
 			return nil, err
 		}

@@ -4,7 +4,7 @@ package mqtt
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -34,8 +34,11 @@ var errNoBroker = errors.New("no connection to the broker")
 // resumed its session would send an unconfirmed command again later, when it may have expired.
 type broker struct {
 	access
-	inputs map[string][]subscriber
-	live   atomic.Pointer[session]
+	// id is the same for each connection, so the broker ends an earlier one, with any command that is still on its way in it.
+	id      string
+	aliases func() []string
+	inputs  map[string][]subscriber
+	live    atomic.Pointer[session]
 	// lost is why there is no session.
 	lost atomic.Pointer[error]
 }
@@ -43,6 +46,7 @@ type broker struct {
 type session struct {
 	*paho.Client
 	socket *net.TCPConn
+	conn   net.Conn
 }
 
 type subscriber struct {
@@ -53,7 +57,8 @@ type subscriber struct {
 // New returns a device that is a client of an MQTT broker.
 func New(s field.Settings) (field.Device, error) {
 	a, err := readAccess(s)
-	b := &broker{access: a, inputs: map[string][]subscriber{}}
+	b := &broker{access: a, aliases: field.Aliases(a.name, a.timeout), inputs: map[string][]subscriber{}}
+	b.id = fmt.Sprintf("qmesh%.9x", sha256.Sum256([]byte(s.Caller)))
 	b.lost.Store(&errNoBroker)
 	return b, err
 }
@@ -79,7 +84,7 @@ func (b *broker) Output(at field.Address) (field.Output, error) {
 		return field.Output{}, fmt.Errorf(`payload: %q is neither "number" nor "json"`, at.Payload)
 	}
 	return field.Output{
-		At: at.At, Cells: []string{fmt.Sprintf("topic %s at %s", at.At, b.name)},
+		At: at.At, Cells: []string{fmt.Sprintf("topic %s at %s", at.At, b.name)}, Address: b.name, Aliases: b.aliases,
 		Held:  func(value float64) (float64, error) { return value, nil },
 		Write: func(ctx context.Context, c field.Command) error { return b.publish(ctx, at.At, c, asJSON) },
 	}, errors.Join(checkTopic(at.At), field.Only(at, "at", "payload"))
@@ -97,15 +102,16 @@ func (b *broker) publish(ctx context.Context, topic string, c field.Command, asJ
 			return field.NotSent(err)
 		}
 	}
-	left, err := c.Begin(ctx)
+	left, err := c.Begin(ctx, field.Peer(s.socket))
 	if err != nil {
 		return err
 	}
-	seconds := uint32(max(left-expiryMargin, 0) / time.Second)
-	if seconds == 0 {
+	limit := min(b.timeout, left-expiryMargin-time.Second)
+	if limit <= 0 {
 		return field.NotSent(errors.New("it expires sooner than a broker can count"))
 	}
-	limit := min(b.timeout, left-expiryMargin)
+	// The broker counts from when it reads the command, which may be at the end of the attempt.
+	seconds := uint32((left - expiryMargin - limit) / time.Second)
 	if err := field.GiveUpAfter(s.socket, limit); err != nil {
 		return field.NotSent(err)
 	}
@@ -115,6 +121,11 @@ func (b *broker) publish(ctx context.Context, topic string, c field.Command, asJ
 	properties := &paho.PublishProperties{MessageExpiry: &seconds}
 	if c.Order != "" {
 		properties.User.Add("order", c.Order).Add("expires", stamp(c.Expires))
+		// A broker that has stalled since the probe must answer this before it reads the command, and so finds the connection reset.
+		if _, err := packets.NewControlPacket(packets.PINGREQ).WriteTo(s.conn); err != nil {
+			b.end(s)
+			return field.NotSent(err)
+		}
 	}
 	answer, err := s.Publish(attempt, &paho.Publish{Topic: topic, QoS: atLeastOnce, Payload: payload, Properties: properties})
 	switch {
@@ -132,7 +143,7 @@ func (b *broker) publish(ctx context.Context, topic string, c field.Command, asJ
 }
 
 // probe has the broker answer something. One that has stalled would find a command in its socket
-// when it wakes, even after a reset, and count its life from then. The library offers no ping.
+// when it wakes, even after a reset, and count its life from then. The library does not wait for a ping's answer.
 func (b *broker) probe(ctx context.Context, s *session) error {
 	answer, err := s.Unsubscribe(ctx, &paho.Unsubscribe{Topics: []string{s.ClientID()}})
 	if answer != nil {
@@ -193,12 +204,13 @@ func (b *broker) attend(ctx context.Context) error {
 		}
 		conn = secure
 	}
+	s.conn = packets.NewThreadSafeConn(conn)
 	s.Client = paho.NewClient(paho.ClientConfig{
-		Conn: packets.NewThreadSafeConn(conn), PacketTimeout: b.timeout, OnClientError: end,
+		Conn: s.conn, PacketTimeout: b.timeout, OnClientError: end,
 		OnPublishReceived: []func(paho.PublishReceived) (bool, error){b.receive},
 	})
 	answer, err := s.Connect(life, &paho.Connect{
-		ClientID: "qmesh" + rand.Text()[:18], CleanStart: true, KeepAlive: keepAliveSeconds,
+		ClientID: b.id, CleanStart: true, KeepAlive: keepAliveSeconds,
 		Username: b.username, UsernameFlag: b.username != "", Password: b.password, PasswordFlag: b.password != nil,
 	})
 	if err != nil && answer != nil {

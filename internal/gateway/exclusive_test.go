@@ -1,0 +1,59 @@
+package gateway
+
+import (
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
+
+func TestStandbyWritesOnlyOnceTheWriterIsGoneAndHasNotDoneIt(t *testing.T) {
+	onBench(t, shedTables, func(b *bench) {
+		b.with(func() { b.twin = true })
+		b.order("shed", "60")
+		b.set("a", 1)
+		b.want(10*time.Second, "", missed)
+		b.with(func() { b.twin = false })
+		b.want(10*time.Second, "b=1", missed) // Nothing can show what became of the topic.
+	})
+}
+
+// named is a device whose address stands for others.
+type named struct {
+	field.Device
+	address string
+	aliases []string
+}
+
+func (n named) Output(at field.Address) (field.Output, error) {
+	out, err := n.Device.Output(at)
+	out.Cells, out.Address, out.Aliases = []string{at.At + " at " + n.address}, n.address, func() []string { return n.aliases }
+	return out, err
+}
+
+func TestHostNameAndAddressOfOneDeviceShareNoOutputWheneverTheNameIsFound(t *testing.T) {
+	path := folderWith(t, meshTable+`
+		device.rtu = { protocol = "bench", address = "192.0.2.10:502" }
+		device.same = { protocol = "bench", address = "rtu:502" }
+		question.q = { options = ["open", "hold"], otherwise = "hold", write = [{ device = "rtu", at = "a", when = "open", value = 1 }] }
+		health.heartbeat = { device = "same", at = "a" }
+	`)
+	loadKnowing := func(names map[string][]string) (*Gateway, error) {
+		return loadWith(path, slog.New(slog.DiscardHandler), map[string]func(field.Settings) (field.Device, error){
+			"bench": func(s field.Settings) (field.Device, error) {
+				return named{new(bench), s.Address, names[s.Address]}, nil
+			},
+		})
+	}
+	_, atStart := loadKnowing(map[string][]string{"rtu:502": {"192.0.2.9:502", "192.0.2.10:502"}})
+	g := tooltest.Must(loadKnowing(nil))
+	tooltest.Must(0, g.mayShow(g.health["heartbeat"], "192.0.2.9:502"))
+	for _, err := range []error{atStart, g.mayShow(g.health["heartbeat"], "192.0.2.10:502")} {
+		if err == nil || !strings.Contains(err.Error(), "overlaps what question.q writes") {
+			t.Errorf("got %v", err)
+		}
+	}
+}
