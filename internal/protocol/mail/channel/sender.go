@@ -85,6 +85,7 @@ func (c *Channel) rescue(now time.Duration) {
 	}
 	if w, best := c.out.flight[0].way, c.choose(now); w != nil && !w.silent && best != nil && w.price(now) > 2*best.price(now)+minTimeout && c.isOpen(best, now) {
 		c.out.lose(w, c.set.serial)
+		w.shunnedUntil = now + shunFor // Emptied, it would seem the best again, and its timeout would begin anew.
 	}
 }
 

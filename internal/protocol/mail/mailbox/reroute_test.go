@@ -13,6 +13,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/graph"
 	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
@@ -217,4 +218,26 @@ func TestFlowsKeepMovingWhenTheWholeMeshIsOverloaded(t *testing.T) {
 	c.load(15 * time.Second)
 	c.Run(5 * time.Second)
 	c.wantDelivered(nil)
+}
+
+// Whichever end notices first shows the other a second path, before that has timed the dead one out.
+func TestFlowsInBothDirectionsLeaveAPathThatDiesInSilence(t *testing.T) {
+	const expiry = 6 * time.Second
+	for seed := range uint64(40) {
+		w, random := newWorld(t, "a-b b-c c-d d-e e-z a-p p-q q-r r-s s-t t-u u-z", seed), rand.New(rand.NewPCG(seed, 0))
+		a, z := w.agent("a"), w.agent("z")
+		for step := range 500 {
+			if step == 100 {
+				w.Partition(w.Host("c").ID)
+			}
+			if random.IntN(10) == 0 {
+				a.send(z, 100, expiry)
+			}
+			if random.IntN(10) == 0 {
+				z.send(a, 100, expiry)
+			}
+			w.Run(20 * time.Millisecond)
+		}
+		w.await(expiry, mailbox.Consumed, w.all()...)
+	}
 }
