@@ -31,7 +31,7 @@ type canvass struct {
 	onAnswer func(host core.HostID, r *wire.Reader) bool
 	asked    wire.Bits
 	// lenient is set once silence no longer holds anything up.
-	lenient, stopped bool
+	lenient, stopped, hedged bool
 }
 
 // add asks those of the hosts that have not been asked yet.
@@ -57,6 +57,24 @@ func (c *canvass) try(host core.HostID, failures int) {
 			c.env.After(backoff(failures), func() { c.try(host, failures+1) })
 		}
 	}})
+}
+
+// hedge asks the silent once more, by other paths. A dead relay takes many requests, and each would cost a reader answerWait.
+func (c *canvass) hedge(heard wire.Bits) {
+	if c.stopped || c.hedged {
+		return
+	}
+	c.hedged = true
+	for silent := range c.asked.All() {
+		if host := core.HostID(silent); !heard.Has(silent) && c.heeds(host) {
+			c.env.Routes.Lost(c.env.Routes.Path(host))
+			c.ask(asking{c.query, host, func() bool { return !c.stopped }, true, true, func(r *wire.Reader) {
+				if r != nil && !c.stopped {
+					c.onAnswer(host, r)
+				}
+			}})
+		}
+	}
 }
 
 func (c *canvass) stop() {

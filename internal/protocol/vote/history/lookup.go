@@ -23,7 +23,7 @@ const (
 	lookupWait = 6 * time.Second
 	// overdueWait takes its place if all that is lacking is the outcome of rounds that this host holds as overdue.
 	overdueWait = time.Second
-	// hedgeAfter is how long one host may take over a page before another is asked too.
+	// hedgeAfter is how long one host may take over a page before another is asked too, and how long a survey may bring nothing.
 	hedgeAfter = 400 * time.Millisecond
 	// justEnded is how long a slot that no quorum has pledged still reads as in progress, since it may be on the voters' clocks.
 	justEnded = time.Second
@@ -164,6 +164,14 @@ func (k *lookup) onReport(host core.HostID, r *wire.Reader) bool {
 	}
 	k.heard.Add(int(host))
 	k.reports[host], k.untried = report, append(k.untried, host)
+	if !k.forArchive && includesHonest(k.electorates[0], k.answered(k.electorates[0])) { // Liars alone must not set the pace.
+		survey, heard := k.survey, k.heard.Count()
+		k.env.After(hedgeAfter, func() {
+			if k.heard.Count() == heard {
+				survey.hedge(k.heard)
+			}
+		})
+	}
 	if !k.due {
 		k.due = true
 		k.env.After(time.Duration(len(k.reports))*lookPause, func() {

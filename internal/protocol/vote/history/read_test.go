@@ -422,3 +422,46 @@ func TestHostWithANewKeyIsNotIgnoredForWhatTheOldOneSigned(t *testing.T) {
 		t.Error("it is not served")
 	}
 }
+
+// A pruned slot needs a quorum's reports, and the reader's shortest paths to four of the seven voters cross a relay that hangs.
+func TestReadGoesRoundASilentRelayBeforeItsRequestsTimeOut(t *testing.T) {
+	const voters, reader, relay = 7, 7, 8
+
+	body := sim.Layout("h0-h1 h1-h2 h2-h3 h3-h4 h4-h5 h5-h6 h0-h7 h7-h8 h8-h3 h8-h4 h8-h5 h8-h6")
+	body.Issued, body.Authorities[0].Voters = sim.Epoch, body.Authorities[0].Voters[:voters]
+	w := newWorld(t, body)
+	slot := w.save()
+	w.Run(4 * period)
+	w.prune(slot+1, 0, 1, 2, 3, 4, 5, 6)
+	w.Run(period)
+	w.Hosts[relay].Pause()
+	began := w.Now()
+	w.want(history.Archived, slot, reader)
+	if took := w.Now() - began; took > time.Second {
+		t.Errorf("the read took %v", took)
+	}
+}
+
+func TestOneQuickAnswerMakesNoReaderRepeatItsRequestsToTheSlow(t *testing.T) {
+	const voters, reader = 7, 7
+	w := newWorld(t, layout(voters+1, voters))
+	slot := w.save()
+	w.Run(4 * period)
+	w.prune(slot+1, 0, 1, 2, 3, 4, 5, 6)
+	for slow := core.HostID(1); slow < voters; slow++ {
+		w.Link(slow, reader).Delay = 400 * time.Millisecond
+	}
+	w.Run(period)
+	requests := 0
+	w.tap = func(_ core.HostID, p core.Packet) bool {
+		if p.Origin == reader {
+			requests++
+		}
+		return true
+	}
+	w.want(history.Archived, slot, reader)
+	w.Run(period)
+	if requests != voters {
+		t.Errorf("the reader sent %d requests to %d voters", requests, voters)
+	}
+}
