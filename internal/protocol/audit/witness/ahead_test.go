@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/proof/prooftest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/witness"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
@@ -78,6 +79,85 @@ func TestCheckpointFromFarAheadEndsNoAudits(t *testing.T) {
 	}
 	if usual, after := challenges(false), challenges(true); usual == 0 || after < usual*3/4 {
 		t.Errorf("%d challenges after such a checkpoint, and %d otherwise", after, usual)
+	}
+}
+
+// replayedAfter returns how many blocks are replayed in full in the minute after a cheat.
+func replayedAfter(t *testing.T, cheat func(w *world, f, a *sim.Host)) int {
+	w, f, a := busyRing(t)
+	w.Run(5 * time.Second)
+	cheat(w, f, a)
+	w.Run(5 * time.Second)
+	before := w.replays()
+	w.Run(time.Minute)
+	return int(w.replays() - before)
+}
+
+func TestHostThatAnswersForBlocksFarAheadIsStillReplayed(t *testing.T) {
+	usual := replayedAfter(t, func(*world, *sim.Host, *sim.Host) {})
+	after := replayedAfter(t, func(w *world, f, a *sim.Host) {
+		far := newFarBranch(f, a)
+		f.Node.Witness.Log = far
+		showCheckpoint(w, a, far.last)
+	})
+	if usual == 0 || after < usual*9/10 {
+		t.Errorf("%d blocks were replayed after such answers, and %d otherwise", after, usual)
+	}
+}
+
+func TestCheckpointOfAMadeUpRestartShutsTheRunningIncarnationOut(t *testing.T) {
+	w, f, a := busyRing(t)
+	w.Run(5 * time.Second)
+	madeUp := core.Incarnation{Number: 1 << 60}
+	showCheckpoint(w, a, *prooftest.Header(f, f.ID, madeUp, 128, ""))
+	w.Run(10 * time.Second)
+	if newest, _ := w.Host("h").Node.Presence.Newest(f.ID); newest.Compare(madeUp) < 0 {
+		t.Errorf("its honest neighbour still follows incarnation %v, which its witnesses take for ended", newest)
+	}
+}
+
+func TestOldCheckpointsCostAnHonestHostLittle(t *testing.T) {
+	w, f, a := busyRing(t)
+	var checkpoints []block.Header
+	f.Node.Relay.Built.Watch(func(built *block.Built) {
+		if built.Header.Height%128 == 0 {
+			checkpoints = append(checkpoints, built.Header)
+		}
+	})
+	w.RunUntil(5*time.Minute, func() bool { return len(checkpoints) == 45 })
+	challenges, serve := 0, f.Node.Env.Ports[core.PortWitness]
+	f.Node.Env.Ports[core.PortWitness] = func(p core.Packet) {
+		if p.Payload[0] == witness.PacketSignedChallenge {
+			challenges++
+		}
+		serve(p)
+	}
+	for i := range 200 {
+		showCheckpoint(w, a, checkpoints[i%40])
+		w.Run(50 * time.Millisecond)
+	}
+	if challenges > 5*20 {
+		t.Errorf("five witnesses sent %d challenges in 10 s", challenges)
+	}
+}
+
+// The two runs share no height, so no two headers contradict each other.
+func TestHostThatShowsOneNeighbourARunFarAheadIsSuspectToTheOther(t *testing.T) {
+	w, f, a := busyRing(t)
+	r := f.Node.Relay
+	honest, branch := r.Build, r.Builder.Clone()
+	branch.Height = 1 << 30
+	branch.Forget(a.ID)
+	f.Node.Env.LinkDown.Watch(branch.Forget)
+	r.Build = func(draft *block.Draft) block.Built {
+		built, other := honest(draft), branch.Build(draft)
+		if at := slices.IndexFunc(draft.Slices, func(s block.Slice) bool { return s.To == a.ID }); at >= 0 {
+			built.Frames[at] = slices.Clone(other.Frames[at])
+		}
+		return built
+	}
+	if !w.RunUntil(20*time.Second, func() bool { return slices.Contains(w.Host("h").Node.Witness.Suspects(), f.ID) }) {
+		t.Error("nobody minds")
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -34,7 +35,7 @@ type refusal struct {
 	asked int // Not yet answered and replayed.
 	unmet int
 	at    time.Duration
-	// replayed is the latest block that the host has given in full. It gives none twice, and none before that one.
+	// replayed is the latest block that the host has given in full. Much earlier ones it may no longer have.
 	replayed block.Header
 }
 
@@ -49,7 +50,7 @@ func (w *Witness) ask(path core.Path, question func(id uint64) []byte, done func
 }
 
 // challenge asks the host at the end of a path for blocks, and replays them. It calls shown with each one's header.
-func (w *Witness) challenge(path core.Path, c Challenge, shown func(*Span)) {
+func (w *Witness) challenge(path core.Path, c Challenge, shown func(*block.Header)) {
 	if len(path) < 2 {
 		return
 	}
@@ -60,7 +61,8 @@ func (w *Witness) challenge(path core.Path, c Challenge, shown func(*Span)) {
 		if c.Brief {
 			return c.Encode()
 		}
-		return c.Sign(w.env, host)
+		w.challenges++
+		return c.Sign(w.env, host, w.challenges)
 	}
 	signed := w.highestShown(host, c.Incarnation)
 	if state.asked < maxAsked && w.ask(path, question, func(answer []byte, ok bool) {
@@ -74,7 +76,7 @@ func (w *Witness) challenge(path core.Path, c Challenge, shown func(*Span)) {
 		w.work(func() { found = replay(chain, host, &c, answer, known) }, func() {
 			w.report(found.proof, host)
 			for _, header := range found.headers {
-				shown(&Span{Header: header, Base: header.Prev})
+				shown(&header)
 				if !c.Brief && after(&header, &state.replayed) {
 					state.replayed = header
 				}
@@ -98,8 +100,8 @@ func (w *Witness) challenge(path core.Path, c Challenge, shown func(*Span)) {
 func (w *Witness) highestShown(host core.HostID, incarnation core.Incarnation) (height uint64) {
 	if n := w.neighbours[host]; n != nil {
 		for _, shown := range n.ahead {
-			if shown.Header.Incarnation == incarnation {
-				height = max(height, shown.Header.Height)
+			if shown.Incarnation == incarnation {
+				height = max(height, shown.Height)
 			}
 		}
 	}
@@ -112,20 +114,19 @@ type replayed struct {
 }
 
 // known returns a test, to be used beside the loop, for the headers in an answer that need no
-// check: those of frames that this host took from the one challenged, and its own latest.
+// check: those of a chain that this host has followed, and its own latest.
 func (w *Witness) known(host core.HostID, c *Challenge) func(*block.Header) bool {
-	var accepted []block.Header
-	if n := w.neighbours[host]; n != nil {
+	heads, self, manifest := map[uint64]keys.Hash{}, w.env.Self, w.env.Manifest().Number
+	if n := w.neighbours[host]; n != nil && c.Brief {
 		for _, height := range c.Heights {
-			if at := n.spans.search(c.Incarnation, height); at < len(n.spans) {
-				accepted = append(accepted, n.spans[at].Header)
+			for i := len(n.spans) - 1; i >= 0 && heads[height] == (keys.Hash{}); i-- {
+				heads[height], _, _ = n.spans[i].head(c.Incarnation, height)
 			}
 		}
 	}
-	self := w.env.Self
 	return func(h *block.Header) bool {
 		if h.Host != self {
-			return slices.Contains(accepted, *h)
+			return h.Host == host && h.Manifest == manifest && heads[h.Height] == h.Head()
 		}
 		own := w.own[h.Height%ownHeaders].Load()
 		return own != nil && *own == *h
@@ -167,7 +168,7 @@ func (w *Witness) noteAnswer(state *refusal, path core.Path, c *Challenge, met b
 		return
 	}
 	if !c.Brief && state.passed(c.Incarnation, slices.Min(c.Heights)) {
-		return // A later checkpoint overtook this one.
+		return // A reporter may have shown an old checkpoint. If it was not old, that reporter suspects the host.
 	}
 	state.unmet, state.at = state.unmet+1, w.env.Now()
 	if state.unmet%refusalsToSuspect != 0 {

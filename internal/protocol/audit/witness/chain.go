@@ -1,8 +1,9 @@
 package witness
 
 import (
+	"cmp"
 	"slices"
-	"sort"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
@@ -25,57 +26,61 @@ func (s *Span) sound() bool {
 	return s.Header.Height > uint64(len(s.Skipped)) && block.Extend(s.Base, s.Skipped...) == s.Header.Prev
 }
 
-// fork returns a proof if h lies within the span, on another chain. It checks no signature.
+// head returns the chain's head at a place in the host's life, and the roots after it, if that lies within the span.
+func (s *Span) head(incarnation core.Incarnation, height uint64) (head keys.Hash, rest []keys.Hash, ok bool) {
+	if height > s.Header.Height || height < s.first() || incarnation != s.Header.Incarnation {
+		return head, nil, false
+	}
+	roots, steps := append(slices.Clip(s.Skipped), s.Header.Root), height-s.first()
+	return block.Extend(s.Base, roots[:steps]...), roots[steps:], true
+}
+
+// fork returns a proof if a header of the same host lies within the span, on another chain. It checks no signature.
 func (s *Span) fork(h *block.Header) *core.Proof {
-	if h.Host != s.Header.Host || h.Incarnation != s.Header.Incarnation || h.Height < s.first() || h.Height > s.Header.Height {
+	head, rest, ok := s.head(h.Incarnation, h.Height)
+	if !ok || head == h.Head() {
 		return nil
 	}
-	roots, steps := append(slices.Clip(s.Skipped), s.Header.Root), h.Height-s.first()
-	head := block.Extend(s.Base, roots[:steps]...)
-	if head == h.Head() {
-		return nil
-	}
-	proof := block.ForkProof(h, &s.Header, head, roots[steps:])
+	proof := block.ForkProof(h, &s.Header, head, rest)
 	return &proof
 }
 
-// forkBetween compares two spans, whichever is the later.
-func forkBetween(a, b *Span) *core.Proof {
-	if proof := a.fork(&b.Header); proof != nil {
-		return proof
-	}
-	return b.fork(&a.Header)
+// window is what one key's chains have been in the last idlePeriod, however fast they ran, and for recentBlocks before that.
+// A restart or a new connection takes nothing out of it, since a fork is often shown only after it has ended.
+type window struct {
+	spans []Span // In order of arrival, each as long as a proof allows.
+	begun []time.Duration
+	top   block.Header
 }
 
-// window is the latest spans of one key's chains, by incarnation and then by height. A restart or a new
-// connection takes nothing out of it, since a fork is often shown only after it has ended.
-type window []Span
-
-// add keeps between most/2 and most spans. It returns a proof if the new one contradicts those that it overlaps.
-func (w *window) add(s Span, most int) (proof *core.Proof) {
-	if len(*w) >= most {
-		*w = slices.Delete(*w, 0, most/2)
+// add returns a proof if the span contradicts an earlier one.
+func (w *window) add(s *Span, now time.Duration) (proof *core.Proof) {
+	var last *Span
+	if len(w.spans) > 0 {
+		last = &w.spans[len(w.spans)-1]
 	}
-	if n := len(*w); n > 0 && after(&s.Header, &(*w)[n-1].Header) && s.Base == (*w)[n-1].Header.Head() {
-		*w = append(*w, s)
-		return nil
+	follows := last != nil && s.Header.Incarnation == last.Header.Incarnation && s.first() == last.Header.Height && s.Base == last.Header.Head()
+	if !follows || last.Header != w.top {
+		proof = forkAmong(w.spans, s)
 	}
-	proof = w.fork(&s)
-	*w = slices.Insert(*w, w.search(s.Header.Incarnation, s.Header.Height), s)
+	if after(&s.Header, &w.top) {
+		w.top = s.Header
+	}
+	if follows && s.Header.Height-last.first() <= block.MaxGap {
+		last.Header, last.Skipped = s.Header, append(append(last.Skipped, last.Header.Root), s.Skipped...)
+		return proof
+	}
+	w.spans, w.begun = append(w.spans, Span{s.Header, s.Base, slices.Clone(s.Skipped)}), append(w.begun, now)
+	for kept := recentBlocks / block.MaxGap; len(w.spans) > kept+1 && now-w.begun[kept+1] > idlePeriod; {
+		w.spans, w.begun = w.spans[1:], w.begun[1:]
+	}
 	return proof
 }
 
-// search returns the index of the first span that ends at or after a place in the host's life.
-func (w window) search(incarnation core.Incarnation, height uint64) int {
-	place := block.Header{Incarnation: incarnation, Height: height}
-	return sort.Search(len(w), func(i int) bool { return !after(&place, &w[i].Header) })
-}
-
-// fork compares a span with those on either side of its height.
-func (w window) fork(s *Span) *core.Proof {
-	at := w.search(s.Header.Incarnation, s.Header.Height)
-	for i := max(0, at-1); i < min(len(w), at+1); i++ {
-		if proof := forkBetween(&w[i], s); proof != nil {
+// forkAmong compares a span with others of its host, whichever is the later.
+func forkAmong(spans []Span, s *Span) *core.Proof {
+	for i := range spans {
+		if proof := cmp.Or(spans[i].fork(&s.Header), s.fork(&spans[i].Header)); proof != nil {
 			return proof
 		}
 	}

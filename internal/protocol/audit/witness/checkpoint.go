@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/graph"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
@@ -64,21 +65,26 @@ func (w *Witness) shownCheckpoint(packet core.Packet, span Span) {
 func (w *Witness) checkpoint(toSender core.Path, span Span) {
 	ward, number := span.Header.Host, span.Header.Height/checkpointEvery
 	held := core.Entry(w.wards, ward)
-	for i := range *held {
-		if other := &(*held)[i]; other.Header.Incarnation == span.Header.Incarnation && other.Header.Height/checkpointEvery == number {
-			w.report(forkBetween(other, &span), ward)
-			return
-		}
+	w.report(forkAmong(*held, &span), ward)
+	if slices.ContainsFunc(*held, func(s Span) bool {
+		return s.Header.Incarnation == span.Header.Incarnation && s.Header.Height/checkpointEvery == number
+	}) {
+		return
 	}
-	w.report(held.add(span, wardSpans), ward)
-	// Only the host's own answers make a checkpoint old. A reporter that is sound can then see whether they were from its chain.
+	*held = append((*held)[max(0, len(*held)+1-wardSpans):], span)
+	if statement := span.Header.Statement(); !w.env.Presence.Observe(&statement) {
+		return
+	}
+	// Either the checkpoint is old, or the host has answered for blocks that are not of its chain. A sound reporter can tell which.
 	if state := core.Entry(w.refusals, ward); state.passed(span.Header.Incarnation, span.Header.Height) {
 		if len(toSender) > 1 {
 			w.send(toSender, EncodeHeads(state.replayed))
 		} else {
 			w.shownHead(w.neighbour(ward), w.env.Self, state.replayed)
 		}
-		return
+		if !w.oldCheckpoints.Take([2]core.HostID{ward, toSender[len(toSender)-1]}, w.env.Now(), busyPeriod, checkpointBurst) {
+			return
+		}
 	}
 
 	challenge := Challenge{Incarnation: span.Header.Incarnation}
@@ -92,11 +98,11 @@ func (w *Witness) checkpoint(toSender core.Path, span Span) {
 	}
 	// The host could answer with a clean block made for the occasion, so a neighbour is shown one of the answers.
 	passed := false
-	w.challenge(w.env.Routes.Path(ward), challenge, func(shown *Span) {
+	w.challenge(w.env.Routes.Path(ward), challenge, func(shown *block.Header) {
 		if n := w.neighbours[ward]; n != nil {
-			w.report(n.spans.fork(shown), ward)
+			w.compare(n, shown)
 		} else if !passed {
-			passed = w.send(toSender, EncodeHeads(shown.Header))
+			passed = w.send(toSender, EncodeHeads(*shown))
 		}
 	})
 }

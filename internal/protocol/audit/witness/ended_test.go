@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/proof/prooftest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/witness"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/relay"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
@@ -138,5 +139,84 @@ func TestAuditOfAQuarantinedHostSaysSoAndSuspectsNoRelay(t *testing.T) {
 	}
 	if suspects := a.Node.Routes.Suspects(); len(suspects) > 0 {
 		t.Errorf("suspects: %v", suspects)
+	}
+}
+
+func TestBurstOfFramesHidesNoFork(t *testing.T) {
+	w := newWorld(t, sim.Layout("f-a f-b a-1 1-2 2-3 3-b"), 1)
+	f, a := w.Host("f"), w.Host("a")
+	w.colluders = []int{int(f.ID)}
+	w.Link(w.Host("1").ID, w.Host("2").ID).Delay = time.Second
+	w.chatter(20*time.Millisecond, f.ID)
+	w.Run(3 * time.Second)
+	rejoin := fork(f, w.Host("b"))
+	w.Run(100 * time.Millisecond)
+	f.Do(func(n *node.Node) { n.Env.Links.Reset(w.Host("b").ID) })
+	rejoin()
+	for range 4000 {
+		f.Do(func(n *node.Node) { n.Env.Net.Send(core.Path{f.ID, a.ID}, core.PortRelay, core.ClassRound, nil) })
+		w.Run(time.Millisecond / 2)
+	}
+	if !w.RunUntil(10*time.Second, w.proved(f.ID)) {
+		t.Error("the fork stayed hidden")
+	}
+}
+
+// Only a can see the fork in b's heads. The relay x drops those, and lets b hear a, so that b suspects nothing.
+func TestRelayThatDropsHeadsInOneDirectionHidesNoFork(t *testing.T) {
+	for _, resets := range []int{1, 20} {
+		w := newWorld(t, sim.Layout("f-a f-b a-x x-b a-1 1-2 2-3 3-b"), 1)
+		f, b := w.Host("f"), w.Host("b")
+		w.attack(f.ID, "refuse-audit", 1)
+		w.dropsFrom(f, b)
+		w.dropsFrom(w.Host("x"), b)
+		w.chatter(20*time.Millisecond, f.ID)
+		w.Run(3*time.Second + 100*time.Millisecond)
+		rejoin := fork(f, b)
+		w.Run(100 * time.Millisecond)
+		for range resets {
+			f.Do(func(n *node.Node) { n.Env.Links.Reset(b.ID) })
+			rejoin()
+			w.Run(400 * time.Millisecond)
+		}
+		if !w.RunUntil(2*time.Minute, w.proved(f.ID)) {
+			t.Errorf("after %d resets: the fork stayed hidden", resets)
+		}
+	}
+}
+
+// dropsFrom has a relay drop the audits' packets of one host, and carry all else.
+func (w *world) dropsFrom(relay, origin *sim.Host) {
+	w.colluders = append(w.colluders, int(relay.ID))
+	honest := relay.Node.Relay.Build
+	relay.Node.Relay.Build = func(draft *block.Draft) block.Built {
+		for i := range draft.Slices {
+			draft.Slices[i].Packets = slices.DeleteFunc(draft.Slices[i].Packets, func(p block.Packet) bool {
+				return p.Entry.Origin() == origin.ID && p.Entry.Port() == core.PortWitness
+			})
+		}
+		return honest(draft)
+	}
+}
+
+// A host remembers each block of a neighbour's for two minutes, so their rate bounds its memory.
+func TestNeighbourThatRacesItsChainIsMadeToWait(t *testing.T) {
+	for blocks, racing := range map[int]bool{20: false, 60: true} {
+		w := newWorld(t, sim.Layout("f-a"), 1)
+		f, a := w.Host("f"), w.Host("a")
+		last, waited := w.Now(), time.Duration(0)
+		a.Node.Relay.Accepted.Watch(func(*relay.Accepted) { last, waited = w.Now(), max(waited, w.Now()-last) })
+		for range 600 {
+			f.Do(func(n *node.Node) {
+				for range blocks {
+					n.Relay.Builder.Build(&block.Draft{Slices: []block.Slice{{To: f.ID}}})
+				}
+				n.Env.Net.Send(core.Path{f.ID, a.ID}, core.PortRelay, core.ClassRound, nil)
+			})
+			w.Run(5 * time.Millisecond)
+		}
+		if waited > 100*time.Millisecond != racing {
+			t.Errorf("at %d blocks a second, it waited %v", 200*blocks, waited)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -23,8 +24,8 @@ const (
 	busyAfter = time.Second
 	busyGap   = 300 * time.Millisecond
 
-	// windowSpans covers some seconds of the busiest link, which is how late another host's header may be.
-	windowSpans = 1024
+	// recentBlocks is how far back a spot check may reach.
+	recentBlocks = 1024
 
 	// A host's neighbours together check about briefsPerHost of its blocks a second, and
 	// each at least minBriefs. At 6, one that falsifies a fifth lasts 10 s once in 600,000 times.
@@ -34,8 +35,8 @@ const (
 
 // neighbour is what this host has seen of one neighbour's chain.
 type neighbour struct {
-	host  core.HostID
-	spans window
+	host core.HostID
+	window
 	// last is the header of its latest frame, and has height 0 before the first.
 	last block.Header
 	ends []end
@@ -50,7 +51,7 @@ type neighbour struct {
 
 	// ahead holds, for each host that has shown one, the lowest genuine header that this
 	// chain has not reached. Keeping the lowest stops a forker from outrunning the window.
-	ahead       map[core.HostID]Span
+	ahead       map[core.HostID]block.Header
 	checkpoints pace.Allowance
 	partners    map[core.HostID]*partner
 	around      map[core.HostID]core.Path // Paths that avoid the neighbour.
@@ -59,7 +60,7 @@ type neighbour struct {
 func (w *Witness) neighbour(host core.HostID) *neighbour {
 	n := w.neighbours[host]
 	if n == nil {
-		n = &neighbour{host: host, ahead: map[core.HostID]Span{}, partners: map[core.HostID]*partner{}}
+		n = &neighbour{host: host, ahead: map[core.HostID]block.Header{}, partners: map[core.HostID]*partner{}}
 		w.neighbours[host] = n
 	}
 	return n
@@ -82,12 +83,12 @@ func (w *Witness) accepted(frame *relay.Accepted) {
 	} else if !frame.First && len(frame.Skipped) > 0 {
 		span.Base, span.Skipped = before.Head(), frame.Skipped
 	}
-	w.report(n.spans.add(span, windowSpans), n.host)
+	w.report(n.add(&span, w.env.Now()), n.host)
 	if frame.First && before.Height != 0 {
 		w.ended(n, before)
 	}
 	if len(n.ahead) > 0 {
-		w.catchUp(n, &span)
+		w.catchUp(n, &n.last)
 	}
 	if span.Header.Height/checkpointEvery != span.first()/checkpointEvery {
 		w.sendCheckpoint(n, &span)
@@ -111,19 +112,18 @@ func (w *Witness) accepted(frame *relay.Accepted) {
 }
 
 // catchUp compares the headers that were ahead of the chain, once it has reached them.
-func (w *Witness) catchUp(n *neighbour, latest *Span) {
-	var reached []core.HostID
-	for from, shown := range n.ahead {
-		if !after(&shown.Header, &latest.Header) {
-			reached = append(reached, from)
+func (w *Witness) catchUp(n *neighbour, latest *block.Header) {
+	for _, from := range slices.Sorted(maps.Keys(n.ahead)) {
+		if shown := n.ahead[from]; !after(&shown, latest) {
+			delete(n.ahead, from)
+			w.compare(n, &shown)
 		}
 	}
-	slices.Sort(reached)
-	for _, from := range reached {
-		shown := n.ahead[from]
-		delete(n.ahead, from)
-		w.report(n.spans.fork(&shown), n.host)
-	}
+}
+
+// compare holds a genuine header against what a neighbour has shown this host.
+func (w *Witness) compare(n *neighbour, h *block.Header) {
+	w.report(forkAmong(n.spans, &Span{Header: *h, Base: h.Prev}), n.host)
 }
 
 // visitWithin has a neighbour visited at the next instant that is a multiple of period.
@@ -188,7 +188,7 @@ func (w *Witness) visit(n *neighbour) {
 // spotCheck challenges a neighbour for a few of the blocks that it has committed to since the last time.
 func (w *Witness) spotCheck(n *neighbour, elapsed time.Duration) {
 	latest := &n.last
-	from := max(n.checked, latest.Height-min(latest.Height, windowSpans))
+	from := max(n.checked, latest.Height-min(latest.Height, recentBlocks))
 	n.checked, n.checkedAt = latest.Height, w.env.Now()
 	if from >= latest.Height {
 		return
@@ -207,5 +207,5 @@ func (w *Witness) spotCheck(n *neighbour, elapsed time.Duration) {
 			}
 		}
 	}
-	w.challenge(core.Path{w.env.Self, n.host}, challenge, func(shown *Span) { w.report(n.spans.fork(shown), n.host) })
+	w.challenge(core.Path{w.env.Self, n.host}, challenge, func(shown *block.Header) { w.compare(n, shown) })
 }

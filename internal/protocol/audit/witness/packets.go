@@ -22,6 +22,8 @@ const (
 	PacketAnswer
 	// PacketSignedChallenge is a witness's statement that asks for whole blocks.
 	PacketSignedChallenge
+	// PacketLastSearch is a flooded PacketHead that asks for a flood in return.
+	PacketLastSearch
 )
 
 const (
@@ -35,8 +37,8 @@ const (
 	fetchSize = 8 << 10
 )
 
-// purposeChallenge marks a statement whose body is the host asked, and a PacketChallenge.
-const purposeChallenge keys.Purpose = "challenge"
+// purposeChallenge marks a statement whose body is the host asked, a number that rises within the signer's incarnation, and a PacketChallenge.
+const purposeChallenge keys.Purpose = "numbered challenge"
 
 // EncodeHeads returns a PacketHead.
 func EncodeHeads(heads ...block.Header) []byte {
@@ -89,9 +91,10 @@ func (c *Challenge) Encode() []byte {
 }
 
 // Sign returns the PacketSignedChallenge to a host.
-func (c *Challenge) Sign(env *core.Env, to core.HostID) []byte {
+func (c *Challenge) Sign(env *core.Env, to core.HostID, number uint64) []byte {
 	var body wire.Writer
 	wire.PutID(&body, to)
+	body.Uint(number)
 	body.Raw(c.Encode())
 	statement := env.Sign(purposeChallenge, body)
 	return append([]byte{PacketSignedChallenge}, statement.Encode()...)

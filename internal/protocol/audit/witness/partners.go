@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
 )
 
 const (
@@ -48,11 +50,7 @@ func (w *Witness) pathAround(n *neighbour, to core.HostID) core.Path {
 		tree := w.without(n.host).BFS(int(w.env.Self))
 		n.around = map[core.HostID]core.Path{}
 		for _, host := range slices.Concat(w.env.Manifest().Neighbours(n.host), w.witnesses(n.host)) {
-			var path core.Path
-			for _, hop := range tree.Path(int(host)) {
-				path = append(path, core.HostID(hop))
-			}
-			n.around[host] = path
+			n.around[host] = route.Hosts(tree.Path(int(host)))
 		}
 	}
 	return n.around[to]
@@ -114,6 +112,9 @@ func (w *Witness) ended(n *neighbour, last block.Header) {
 			p := n.partner(host)
 			p.heardAt = -idlePeriod // What it has said so far does not show that this will reach it.
 			w.compareWith(n, p)
+			if len(n.ends) > 1 && w.env.Now()-n.ends[len(n.ends)-2].at < partnerWait {
+				w.tryDetour(n, p) // Runs that end so fast push this end out before a search can carry it.
+			}
 		}
 	}
 	w.visitWithin(n, quietPeriod)
@@ -142,23 +143,36 @@ func (w *Witness) showHeads(n *neighbour, p *partner, path core.Path) {
 	w.send(path, w.heads(n))
 }
 
-// search floods the header to a partner that its path does not reach: first
-// nearby, and the last time everywhere, which finds any honest path.
+// search floods the heads to a partner that has not been heard from: first nearby, and the last time
+// everywhere, which finds any honest path. The partner answers that one in kind, since it may be its own packets that are dropped.
 func (w *Witness) search(n *neighbour, p *partner) {
+	kind, reach := PacketHead, p.misses+1
+	if reach == maxMisses {
+		kind, reach = PacketLastSearch, manifest.MaxHosts
+	}
+	if w.flood(n, p, kind, reach) {
+		p.misses++
+	}
+}
+
+// flood sends the heads some multiple of the way to a partner and a little beyond, and reports whether a flood was to be had.
+func (w *Witness) flood(n *neighbour, p *partner, kind byte, reach int) bool {
 	if !w.floods.Take(w.env.Now(), floodGap, floodBurst) {
 		w.tryDetour(n, p)
-		return
+		return false
 	}
-	p.misses++
 	tree := w.without(n.host).BFS(int(w.env.Self))
 	var scope wire.Bits
 	for _, v := range tree.Order {
-		if p.misses == maxMisses || tree.Distance[v] <= (tree.Distance[p.host]+4)*p.misses {
+		if tree.Distance[v] <= (tree.Distance[p.host]+4)*reach {
 			scope.Add(v)
 		}
 	}
+	packet := w.heads(n)
+	packet[0] = kind
 	w.cost.Floods++
-	w.env.Net.Flood(scope, core.PortWitness, core.ClassAudit, w.heads(n))
+	w.env.Net.Flood(scope, core.PortWitness, core.ClassAudit, packet)
+	return true
 }
 
 // tryDetour shows a partner the heads by other paths, each without one more of the relays that were tried. Partners
@@ -166,10 +180,8 @@ func (w *Witness) search(n *neighbour, p *partner) {
 func (w *Witness) tryDetour(n *neighbour, p *partner) {
 	path, avoided := w.pathAround(n, p.host), []core.HostID{n.host}
 	for len(path) > 2 && len(avoided) <= maxDetours {
-		avoided, path = append(avoided, path[1+w.env.Rand.IntN(len(path)-2)]), nil
-		for _, hop := range w.without(avoided...).BFS(int(w.env.Self)).Path(int(p.host)) {
-			path = append(path, core.HostID(hop))
-		}
+		avoided = append(avoided, path[1+w.env.Rand.IntN(len(path)-2)])
+		path = route.Hosts(w.without(avoided...).BFS(int(w.env.Self)).Path(int(p.host)))
 		if path != nil {
 			w.showHeads(n, p, path)
 		}
@@ -200,21 +212,24 @@ func (w *Witness) shownHeads(packet core.Packet, heads []block.Header) {
 	p.awaited, p.misses, p.heardAt = 0, 0, w.env.Now()
 	if n.last.Height != 0 && (packet.Flooded || w.env.Now()-p.sentAt >= replyGap) {
 		w.showHeads(n, p, back)
+		if packet.Flooded && packet.Payload[0] == PacketLastSearch {
+			w.flood(n, p, PacketHead, manifest.MaxHosts)
+		}
 	}
 }
 
 // shownHead compares a header with a neighbour's chain, now or once that reaches it. It returns false for one that is forged.
 func (w *Witness) shownHead(n *neighbour, from core.HostID, header block.Header) bool {
 	shown := Span{Header: header, Base: header.Prev}
-	proof := n.spans.fork(&shown)
+	proof := forkAmong(n.spans, &shown)
 	held, holds := n.ahead[from]
-	ahead := after(&header, &n.last) && (!holds || after(&held.Header, &header))
+	ahead := after(&header, &n.last) && (!holds || after(&held, &header))
 	if header.Host != n.host || !shown.sound() || (proof != nil || ahead) && !w.genuine(&header) {
 		return false
 	}
 	w.report(proof, n.host)
 	if ahead {
-		n.ahead[from] = shown
+		n.ahead[from] = header
 	}
 	return true
 }

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -31,8 +32,9 @@ type server struct {
 type asker struct {
 	serving int
 	bytes   pace.Allowance
-	// servedUpTo is the highest block that it has asked for in full.
-	servedUpTo uint64
+	// These are of its latest challenge in full.
+	incarnation core.Incarnation
+	number      uint64
 }
 
 type fetch struct {
@@ -42,22 +44,20 @@ type fetch struct {
 	size int
 }
 
-func (w *Witness) asker(host core.HostID) *asker { return core.Entry(w.askers, host) }
-
-// challengedInFull gives each possible witness each block once at most, so that a replayed challenge costs nothing.
+// challengedInFull answers each challenge of a possible witness once at most, so that a relay gains nothing by repeating it.
 func (w *Witness) challengedInFull(packet core.Packet) {
 	s, err := core.DecodeStatement(packet.Payload[1:], purposeChallenge)
 	r := wire.NewReader(s.Body)
-	to, _, c := wire.ID[core.HostID](r), r.Byte(), readChallenge(r)
+	to, number, _, c := wire.ID[core.HostID](r), r.Uint(), r.Byte(), readChallenge(r)
 	if err != nil || r.Finish() != nil || to != w.env.Self || s.Host != packet.Origin || c.Incarnation != w.env.Incarnation || len(c.Heights) == 0 ||
 		!slices.Contains(candidates(w.env.Manifest(), to), s.Host) {
 		return
 	}
-	from := w.asker(s.Host)
-	if slices.Min(c.Heights) <= from.servedUpTo || s.VerifyCurrent(w.env.Chain) != nil {
+	from := core.Entry(w.askers, s.Host)
+	if cmp.Or(s.Incarnation.Compare(from.incarnation), cmp.Compare(number, from.number)) <= 0 || s.VerifyCurrent(w.env.Chain) != nil {
 		return
 	}
-	from.servedUpTo = slices.Max(c.Heights)
+	from.incarnation, from.number = s.Incarnation, number
 	back := packet.Path.Reversed()
 	if len(back) > maxDetour+1 {
 		back = w.env.Routes.Path(s.Host) // Witnesses are near, and may not have answers sent on a tour.
@@ -70,7 +70,7 @@ func (w *Witness) challengedInFull(packet core.Packet) {
 // challenged answers a neighbour or a witness with an entry for each height: its
 // record, or nothing if that is not kept. The answer adds no signature, so damage cannot convict.
 func (w *Witness) challenged(back core.Path, c Challenge) {
-	from := w.asker(back[len(back)-1])
+	from := core.Entry(w.askers, back[len(back)-1])
 	if from.serving >= maxAsked || from.bytes.Debt(w.env.Now()) > time.Second {
 		return
 	}

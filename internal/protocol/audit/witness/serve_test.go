@@ -46,13 +46,13 @@ func TestWholeBlocksGoOnceToAWitnessThatSignsForThemAndByAShortPath(t *testing.T
 	challenge := witness.Challenge{Incarnation: ward.Incarnation, Heights: []uint64{3}}
 	forger := &core.Env{Self: asker.Self, Signer: w.Hosts[1].Signer, Chain: asker.Chain}
 	short, tour := core.Path{2, 1, 0}, core.Path{2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 0}
-	if size, _ := w.answers(short, challenge.Encode(), challenge.Sign(forger, 0), challenge.Sign(asker, 1)); size > 0 {
+	if size, _ := w.answers(short, challenge.Encode(), challenge.Sign(forger, 0, 1), challenge.Sign(asker, 1, 1)); size > 0 {
 		t.Error("a challenge that the witness did not sign for this host was answered")
 	}
-	if size, by := w.answers(tour, challenge.Sign(asker, 0)); size == 0 || len(by) != len(short) {
+	if size, by := w.answers(tour, challenge.Sign(asker, 0, 1)); size == 0 || len(by) != len(short) {
 		t.Errorf("%d bytes came by %v", size, by)
 	}
-	if size, _ := w.answers(short, challenge.Sign(asker, 0)); size > 0 {
+	if size, _ := w.answers(short, challenge.Sign(asker, 0, 1)); size > 0 {
 		t.Error("a replayed challenge was answered")
 	}
 }

@@ -66,13 +66,16 @@ type Witness struct {
 	graph *graph.Graph
 
 	neighbours map[core.HostID]*neighbour
-	wards      map[core.HostID]*window // The latest checkpoints of the hosts that this one is a witness of.
+	wards      map[core.HostID]*[]Span // The latest checkpoints of the hosts that this one is a witness of.
 	ticking    core.Timer
 	nextTick   time.Duration
 	floods     pace.Allowance
 
-	requests *request.Matcher
-	refusals map[core.HostID]*refusal
+	requests   *request.Matcher
+	challenges uint64 // How many it has signed.
+	// oldCheckpoints, by ward and reporter, limits the replays that a liar can cause.
+	oldCheckpoints pace.Allowances[[2]core.HostID]
+	refusals       map[core.HostID]*refusal
 	server
 }
 
@@ -81,7 +84,7 @@ func New(env *core.Env, r *relay.Relay) *Witness {
 	w := &Witness{
 		Log: &memoryLog{}, Stopwatch: stoppedWatch, env: env,
 		origins: pace.Allowances[core.Inlet]{}, drawn: map[core.HostID][]core.HostID{},
-		neighbours: core.PerKey[*neighbour](env), wards: core.PerKey[*window](env),
+		neighbours: core.PerKey[*neighbour](env), wards: core.PerKey[*[]Span](env), oldCheckpoints: pace.Allowances[[2]core.HostID]{},
 		requests: request.NewMatcher(env, maxAnswer), refusals: core.PerKey[*refusal](env), server: server{askers: core.PerKey[*asker](env)},
 	}
 	r.Built.Watch(func(built *block.Built) {
@@ -117,13 +120,13 @@ func (w *Witness) receive(packet core.Packet) {
 		w.requests.Receive(packet) // It needs an ID that we chose, so it needs no allowance.
 		return
 	}
-	admitted := (!packet.Flooded || kind == PacketHead) && w.origins.Take(packet.Inlet(), w.env.Now(), packetGap, packetBurst)
+	admitted := (!packet.Flooded || kind == PacketHead || kind == PacketLastSearch) && w.origins.Take(packet.Inlet(), w.env.Now(), packetGap, packetBurst)
 	if !admitted {
 		return
 	}
 	defer w.charge(w.Stopwatch())
 	switch kind {
-	case PacketHead:
+	case PacketHead, PacketLastSearch:
 		heads := wire.List(r, 1+maxEnds, block.ReadHeader)
 		if r.Finish() == nil && len(heads) > 0 && !w.env.Standing.Quarantined(heads[0].Host) {
 			w.shownHeads(packet, heads)

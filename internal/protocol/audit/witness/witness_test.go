@@ -78,13 +78,12 @@ func (w *world) proved(culprit core.HostID) func() bool {
 	}
 }
 
-// replays returns the number of blocks that all hosts have checked, in brief and in full.
-func (w *world) replays() (brief, full uint64) {
+// replays returns the number of blocks that all hosts have checked in full.
+func (w *world) replays() (full uint64) {
 	for _, host := range w.Hosts {
-		cost := host.Node.Witness.Cost()
-		brief, full = brief+cost.Briefs, full+cost.Replays
+		full += host.Node.Witness.Cost().Replays
 	}
-	return brief, full
+	return full
 }
 
 const ring = "f-a a-b b-c c-d d-e e-g g-h h-f"
@@ -180,7 +179,7 @@ func TestSampledShareIsTheManifestsSetting(t *testing.T) {
 		for _, host := range w.Hosts {
 			blocks += host.Node.Relay.Stats().Blocks
 		}
-		_, full := w.replays()
+		full := w.replays()
 		if share := float64(full) * float64(oneIn) / float64(blocks); share < 0.7 || share > 1.3 {
 			t.Errorf("1 in %d: %d of %d blocks were replayed", oneIn, full, blocks)
 		}

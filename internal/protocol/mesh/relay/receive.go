@@ -19,6 +19,8 @@ const (
 	// A removed host pays this many times as much, and for its bytes too. That leaves it a trickle.
 	removedPrice = 80
 	removedBytes = 1 << 10
+	// blockChecks is the least price of each block of a chain, which audits must remember. No honest chain runs half as fast as that allows.
+	blockChecks = 4
 	// groupsPerCheck is how many groups cost as much as a signature.
 	groupsPerCheck = 32
 )
@@ -51,7 +53,7 @@ func (r *Relay) serve(in *incoming, now time.Duration) {
 	if r.env.Standing.Carriage(l.peer) == core.Removed {
 		checks = (checks + len(in.data)/removedBytes) * removedPrice
 	}
-	l.checks.Spend(now, time.Duration(checks)*checkInterval)
+	l.checks.Spend(now, time.Duration(max(checks, blockChecks*(1+len(in.Skipped))))*checkInterval)
 	if debt := l.checks.Debt(now); debt > checkBurst {
 		r.env.Links.Throttle(l.peer, debt-checkBurst)
 	}
