@@ -110,7 +110,7 @@ func (s survey) view(host core.HostID) *qmeshv1.HostView {
 		record := n.Quarantine.Against(host)
 		view.Reason, view.Since = validText(proof.Explain(n.Env.Chain, record.Finding)), timestamppb.New(record.Received)
 		if !m.Trusts(host, record.Finding.Key) {
-			view.Reason += " It has a new key since, but no manifest was drafted with --readmit for it."
+			view.Reason = "It awaits readmission: nothing is proved against its present key, but no manifest was drafted with --readmit for it. " + view.GetReason()
 		}
 		view.Dependents = hostNames(m, n.Quarantine.Containment().Dependants(host))
 	case qmeshv1.HostView_STATE_TWIN:
@@ -195,7 +195,7 @@ func (s survey) concerns(troubled []*qmeshv1.HostView) (concerns []string) {
 			rekeyed = append(rekeyed, host.Name)
 		}
 	}
-	list("whose earlier key is proved guilty, and that may not have been cleaned", rekeyed)
+	list("whose earlier key is proved guilty, and that await readmission", rekeyed)
 	var archivers []string
 	for _, host := range s.node.Env.Manifest().Archivers {
 		if !s.running(host) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
 
@@ -23,6 +24,17 @@ func (b *Body) findRotation(host HostID) (int, bool) {
 func (b *Body) RotatedSince(host HostID) uint64 {
 	if at, ok := b.findRotation(host); ok {
 		return b.Rotations[at].Since
+	}
+	return 0
+}
+
+// RotatedIn returns the manifest that replaced one of a host's keys, or 0 if none has, or if the host has been readmitted with it or since.
+func (c *Chain) RotatedIn(host HostID, key keys.Public) uint64 {
+	since, given := c.latest.RotatedSince(host), c.hostKeys()[uint32(host)].upTo(c.latest.Number)
+	for i := 1; since != 0 && i < len(given); i++ {
+		if given[i].from > since && given[i-1].value == keys.Hash(key) && given[i].value != keys.Hash(key) {
+			return given[i].from
+		}
 	}
 	return 0
 }

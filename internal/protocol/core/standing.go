@@ -26,7 +26,7 @@ type Standing interface {
 	// Convicted returns the proof held against a key and since when, on
 	// Loop.Now's clock; a proof that was read from disk has been held since long before 0.
 	Convicted(key keys.Public) (proof Proof, since time.Duration, ok bool)
-	// Quarantined reports whether a proof is held against the host's present key, or was held against an earlier one that only a rotation has replaced.
+	// Quarantined reports whether a proof is held against the host's present key, or it awaits readmission: one was held against an earlier key before the operator rotated that.
 	Quarantined(host HostID) bool
 	// Carriage says what a host may relay.
 	Carriage(host HostID) Carriage

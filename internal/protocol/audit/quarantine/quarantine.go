@@ -142,22 +142,19 @@ func (k *Keeper) index(record *Record) {
 	k.match(record)
 }
 
-// match quarantines the holder of a convicted key. A rotation does not end that, but a proof that comes after the
-// rotation begins nothing, since retired keys get stolen. Only this host's own memory can tell the two apart.
+// match quarantines the holder of a convicted key. If a rotation has replaced that key, the host awaits a readmission, but only
+// where the proof came before the operator made that rotation: retired keys get stolen, and this host may have heard of it late.
 func (k *Keeper) match(record *Record) {
-	if host, ok := k.env.Manifest().HostByKey(record.Finding.Key); ok {
-		k.byHost[host] = record
-	} else if k.rotatedAfter(record, record.heldAt) {
-		k.byHost[record.Finding.Host] = record
-	}
 	k.containment = nil
-}
-
-// rotatedAfter reports whether the culprit's key was still in use in a manifest, and its host has not been readmitted since.
-func (k *Keeper) rotatedAfter(record *Record, number uint64) bool {
-	since := k.env.Manifest().RotatedSince(record.Finding.Host)
-	key, _, err := k.env.Chain.KeyAt(max(number, since), record.Finding.Host)
-	return since != 0 && err == nil && key == record.Finding.Key
+	host, m := record.Finding.Host, k.env.Manifest()
+	if holder, ok := m.HostByKey(record.Finding.Key); ok {
+		k.byHost[holder] = record
+	} else if number := k.env.Chain.RotatedIn(host, record.Finding.Key); number > record.heldAt && m.Active(host) {
+		// If its file is damaged, this host sends nothing more, and mends it.
+		if rotation, err := k.env.Chain.At(number); err == nil && !record.Received.Truncate(time.Second).After(rotation.Issued) {
+			k.byHost[host] = record
+		}
+	}
 }
 
 // rematch lets a host that was readmitted start clean.
@@ -204,16 +201,16 @@ func (k *Keeper) Containment() *Containment {
 // Against returns the proof that quarantines a host, or nil.
 func (k *Keeper) Against(host core.HostID) *Record { return k.byHost[host] }
 
-// RekeyedUnawares reports whether a host is in good standing here, although an earlier key of its is guilty and the operator may not
-// have known: the proof was found only after the host got its present key, or no readmission has followed it. An intruder may hold both keys.
+// RekeyedUnawares reports whether an earlier key of a host is guilty and the operator may not have known: no readmission has followed
+// that key, or the proof was found only after the host got its present one. An intruder may hold both keys.
 func (k *Keeper) RekeyedUnawares(host core.HostID) bool {
 	m := k.env.Manifest()
-	return m.Active(host) && !k.Quarantined(host) && slices.ContainsFunc(k.records, func(record *Record) bool {
+	return m.Active(host) && slices.ContainsFunc(k.records, func(record *Record) bool {
 		if record.Finding.Host != host {
 			return false
 		}
 		then, _, _ := k.env.Chain.KeyAt(record.AsOf, host) // This host has judged the proof as of that manifest.
-		return then != record.Finding.Key && m.Trusts(host, then) || k.rotatedAfter(record, record.AsOf)
+		return then != record.Finding.Key && m.Trusts(host, then) || k.env.Chain.RotatedIn(host, record.Finding.Key) != 0
 	})
 }
 

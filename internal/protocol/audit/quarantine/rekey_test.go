@@ -167,3 +167,47 @@ func TestNeighbourThatMislabelsAProofWaitsLongForItsNextCheck(t *testing.T) {
 		t.Errorf("the next offer was checked after %v", mesh.Now())
 	}
 }
+
+func TestThiefOfARetiredKeyShutsNobodyOutThroughAHostThatMissedTheRotation(t *testing.T) {
+	mesh := start("a-x a-b b-y")
+	a, b, x, y := mesh.Host("a"), mesh.Host("b"), mesh.Host("x"), mesh.Host("y")
+	guilt := prooftest.Guilt(x)
+	b.Crash()
+	mesh.Rekey(x, a, false)
+	x.Start()
+	mesh.Run(5 * time.Second)
+	y.Do(func(n *node.Node) { n.Quarantine.Report(guilt) })
+	mesh.Run(time.Second)
+	b.Start()
+	for range 2 {
+		mesh.Run(5 * time.Second)
+		for _, h := range []*sim.Host{a, b, y} {
+			if k := h.Node.Quarantine; k.Quarantined(x.ID) || !k.RekeyedUnawares(x.ID) {
+				t.Errorf("%s shuts the new key out: %v, and is alarmed: %v", h.Name, k.Quarantined(x.ID), k.RekeyedUnawares(x.ID))
+			}
+		}
+		y.Crash()
+		y.Start()
+	}
+}
+
+func TestFurtherRotationsEndNoAlarm(t *testing.T) {
+	mesh := start(square)
+	a, x := mesh.Host("a"), mesh.Host("x")
+	rotate := func() {
+		mesh.Rekey(x, a, false)
+		x.Start()
+		mesh.Run(2 * time.Second)
+	}
+	rotate()
+	guilt := prooftest.Guilt(x)
+	rotate()
+	a.Do(func(n *node.Node) { n.Quarantine.Report(guilt) })
+	mesh.Run(time.Second)
+	rotate()
+	for _, h := range mesh.Hosts {
+		if !h.Node.Quarantine.RekeyedUnawares(x.ID) {
+			t.Errorf("%s no longer tells the operator", h.Name)
+		}
+	}
+}
