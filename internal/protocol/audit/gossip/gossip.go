@@ -30,7 +30,7 @@ const (
 )
 
 // Key names an item. The owner of the set bounds how many there are.
-type Key [16]byte
+type Key = [32]byte
 
 // Set is what the owner of the items provides. All packets travel one hop, and none of the owner's may begin with a zero byte.
 type Set struct {
@@ -207,7 +207,7 @@ func (g *Gossip) answer(host core.HostID, p *peer) {
 	}
 	own := summarise(g.set.Items, p.summary.salt)
 	for key := range g.set.Items {
-		if !p.owed[key] && own.sums[key.bucket()] != p.summary.sums[key.bucket()] {
+		if !p.owed[key] && own.sums[bucketOf(key)] != p.summary.sums[bucketOf(key)] {
 			p.owed[key], p.backlog = true, append(p.backlog, key)
 		}
 	}

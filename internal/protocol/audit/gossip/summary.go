@@ -22,7 +22,7 @@ type summary struct {
 	sums [buckets]uint64
 }
 
-func (k Key) bucket() int { return int(k[0]) % buckets }
+func bucketOf(k Key) int { return int(k[0]) % buckets }
 
 func summarise(items iter.Seq2[Key, []byte], salt uint64) *summary {
 	s := &summary{salt: salt}
@@ -30,7 +30,7 @@ func summarise(items iter.Seq2[Key, []byte], salt uint64) *summary {
 	for key, version := range items {
 		hashed = append(append(binary.BigEndian.AppendUint64(hashed[:0], salt), key[:]...), version...)
 		hash := keys.Sum(hashed)
-		s.sums[key.bucket()] ^= binary.BigEndian.Uint64(hash[:])
+		s.sums[bucketOf(key)] ^= binary.BigEndian.Uint64(hash[:])
 	}
 	return s
 }

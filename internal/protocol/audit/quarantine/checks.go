@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -68,7 +69,7 @@ func (x *exchange) offered(from core.HostID, packet []byte) {
 		x.neighbours[from] = &lane{vouched: true, missed: func() { x.gossip.Compare(from) }}
 	}
 	l := x.neighbours[from]
-	if len(packet) <= len(tag{}) || x.keeper.byTag[tag(packet[1:])] != nil || !l.hasRoom(len(packet)) {
+	if len(packet) <= len(keys.Public{}) || x.keeper.byKey[keys.Public(packet[1:])] != nil || !l.hasRoom(len(packet)) {
 		return
 	}
 	if o, err := DecodeOffer(bytes.Clone(packet)); err == nil && o.Vouch.Host == from {
@@ -104,7 +105,7 @@ func (x *exchange) checkWaiting() {
 		l := x.line[0]
 		o := l.waiting[0]
 		x.line, l.waiting, l.bytes = slices.Delete(x.line, 0, 1), slices.Delete(l.waiting, 0, 1), l.bytes-o.size()
-		if !l.vouched || x.keeper.byTag[o.culprit] == nil {
+		if !l.vouched || x.keeper.byKey[o.culprit] == nil {
 			checks++
 			x.check(l, o)
 		}
@@ -144,7 +145,7 @@ func (x *exchange) checked(l *lane, o *Offer, verdict proof.Conviction, err erro
 			x.spread(record, o)
 			return
 		}
-		if tagOf(verdict.Finding.Key) == o.culprit {
+		if verdict.Finding.Key == o.culprit {
 			return // Another proof against the same culprit overtook this one.
 		}
 	}

@@ -50,7 +50,7 @@ func (x *exchange) init(k *Keeper) {
 // culprits has no versions: any one proof against a key is as good as another.
 func (x *exchange) culprits(yield func(gossip.Key, []byte) bool) {
 	for _, record := range x.keeper.records {
-		if !yield(tagOf(record.Finding.Key), nil) {
+		if !yield(record.Finding.Key, nil) {
 			return
 		}
 	}
@@ -58,7 +58,7 @@ func (x *exchange) culprits(yield func(gossip.Key, []byte) bool) {
 
 // offer signs once for all neighbours.
 func (x *exchange) offer(culprit gossip.Key) []byte {
-	record := x.keeper.byTag[culprit]
+	record := x.keeper.byKey[culprit]
 	if record.offer == nil {
 		vouch := x.env.Sign(proof.PurposeVouch, proof.VouchBody(record.Proof, record.AsOf))
 		record.offer = EncodeOffer(record.Finding.Key, &vouch, record.Proof)
@@ -68,7 +68,7 @@ func (x *exchange) offer(culprit gossip.Key) []byte {
 
 // spread passes a new proof to every neighbour but the one that it came from. It does not wait for the disk.
 func (x *exchange) spread(record *Record, o *Offer) {
-	culprit := tagOf(record.Finding.Key)
+	culprit := record.Finding.Key
 	x.gossip.Spread(culprit)
 	if o.culprit == culprit {
 		x.gossip.Skip(o.Vouch.Host, culprit)

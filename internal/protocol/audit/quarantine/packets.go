@@ -11,16 +11,11 @@ import (
 // packetOffer is the first byte of a packet on core.PortProof that holds a proof.
 const packetOffer = 1
 
-// tag is enough of a culprit's key to tell it from all others.
-type tag = gossip.Key
-
-func tagOf(key keys.Public) tag { return tag(key[:len(tag{})]) }
-
 // Offer is a proof on its way to a neighbour. It names the culprit, so that a repeat costs no check.
 type Offer struct {
 	Vouch   core.Statement
 	Proof   core.Proof
-	culprit tag
+	culprit keys.Public
 }
 
 func (o *Offer) size() int { return len(o.Vouch.Body) + len(o.Proof.Evidence) }
@@ -28,7 +23,7 @@ func (o *Offer) size() int { return len(o.Vouch.Body) + len(o.Proof.Evidence) }
 // EncodeOffer returns the packet that passes a proof to a neighbour.
 func EncodeOffer(culprit keys.Public, vouch *core.Statement, p core.Proof) []byte {
 	w := wire.Writer{packetOffer}
-	w.Raw(culprit[:len(tag{})])
+	w.Raw(culprit[:])
 	vouch.Put(&w)
 	w.Raw(proof.Encode(p))
 	return w
@@ -51,9 +46,9 @@ func DecodeOffer(packet []byte) (o Offer, err error) {
 
 // EncodeHolding returns the packet that claims to hold proofs against the culprits, and asks for the others.
 func EncodeHolding(culprits []keys.Public) []byte {
-	return gossip.EncodeSummary(func(yield func(tag, []byte) bool) {
+	return gossip.EncodeSummary(func(yield func(gossip.Key, []byte) bool) {
 		for _, key := range culprits {
-			yield(tagOf(key), nil) // A summary reads to the end.
+			yield(key, nil) // A summary reads to the end.
 		}
 	})
 }

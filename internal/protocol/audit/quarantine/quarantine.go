@@ -42,7 +42,7 @@ type Keeper struct {
 
 	env         *core.Env
 	records     []*Record // In order of arrival. The manifests' keys bound it.
-	byTag       map[tag]*Record
+	byKey       map[keys.Public]*Record
 	byHost      map[core.HostID]*Record // Only proofs that quarantine a host now.
 	nextKey     uint64
 	containment *Containment // Computed when first needed.
@@ -51,7 +51,7 @@ type Keeper struct {
 
 // New reads the proofs on disk, and sets env.Standing.
 func New(env *core.Env) *Keeper {
-	k := &Keeper{env: env, byTag: map[tag]*Record{}, byHost: map[core.HostID]*Record{}}
+	k := &Keeper{env: env, byKey: map[keys.Public]*Record{}, byHost: map[core.HostID]*Record{}}
 	env.Standing = k
 	k.exchange.init(k)
 	k.load()
@@ -73,7 +73,7 @@ func (k *Keeper) load() {
 		}
 		if err != nil {
 			k.env.Log.Error("a stored proof is damaged; neighbours will send it again", "entry", k.nextKey-1, "cause", err)
-		} else if !k.holds(verdict.Finding.Key) {
+		} else if k.byKey[verdict.Finding.Key] == nil {
 			k.index(&Record{Conviction: verdict, Received: received, heldAt: place.Uint(), since: longAgo, drained: true})
 		}
 		return true
@@ -99,7 +99,7 @@ func (k *Keeper) ReportFrom(host core.HostID, p core.Proof) { k.exchange.reportF
 
 // admit takes a true proof, and returns nil if its culprit is not new.
 func (k *Keeper) admit(verdict proof.Conviction) *Record {
-	if k.holds(verdict.Finding.Key) {
+	if k.byKey[verdict.Finding.Key] != nil {
 		return nil
 	}
 	record := &Record{Conviction: verdict, Received: k.env.Wall(), heldAt: k.env.Manifest().Number, since: k.env.Now()}
@@ -138,7 +138,7 @@ func (k *Keeper) longestRound() (longest time.Duration) {
 
 func (k *Keeper) index(record *Record) {
 	k.records = append(k.records, record)
-	k.byTag[tagOf(record.Finding.Key)] = record
+	k.byKey[record.Finding.Key] = record
 	k.match(record)
 }
 
@@ -168,12 +168,10 @@ func (k *Keeper) rematch() {
 	}
 }
 
-func (k *Keeper) holds(key keys.Public) bool { return k.byTag[tagOf(key)] != nil }
-
 // Convicted implements core.Standing.
 func (k *Keeper) Convicted(key keys.Public) (core.Proof, time.Duration, bool) {
-	record := k.byTag[tagOf(key)]
-	if record == nil || record.Finding.Key != key {
+	record := k.byKey[key]
+	if record == nil {
 		return core.Proof{}, 0, false
 	}
 	return record.Proof, record.since, true
