@@ -23,19 +23,31 @@ That guarded one door of several: given the signed file, the intruder spread it 
 | Hosts refuse it from quarantined neighbours only | Any colluder without a proof against it passes it on |
 | The draft refuses | The office is offline, and knows no proofs |
 | Tell a rotation's request from a fresh one | The intruder writes the request. So the two look alike, and readmission needs a flag that version 2 did not |
-| The manifest lists rotations, and a host that held the proof before the rotation keeps the quarantine | Chosen |
+| The manifest lists rotations, and a host that held the proof before it heard of the rotation keeps the quarantine | Tried. A host that had missed a rotation, and was shown a proof by the thief of the retired key, shut the honest successor out |
+| The same, but only if it held the proof before the manifest's own date | Chosen |
 
 The manifest lists rotations and not readmissions, so one without the list keeps its bytes and its meaning. Each entry is carried forward until a readmission, so the newest manifest is enough.
 Each host stores its newest manifest's number with each proof, which covers manifests that are installed while it is stopped.
 
 The new key is not convicted: voters refuse a tally only for a key with a proof against it. So hosts that differ over this quarantine stall no round.
 
-Whose word: the operator's for the readmission, and each host's own memory for what came first. A host with an old or empty disk, or one that was cut off from the offence until the rotation, only raises the alarm,
+Whose word: the operator's for the readmission and the date, and each host's own memory and clock for what came first. A host with an old or empty disk, or one that was cut off from the offence until the draft, only raises the alarm,
 and as an opener would count a ballot that reached it. Taking a neighbour's word there would let one liar with old keys turn it against honest hosts.
-A host that has yet to hear of a rotation, and is shown a proof by the thief of the old key, shuns the honest successor until a readmission. It does so alone, and all others raise the alarm.
+
+### Why hosts cannot all agree on it
+
+Take two histories. In one, a cheat forks its log, and answers the next rotation with a key of its own. In the other, an honest host rotates, and a thief then signs the same fork with the retired key.
+The manifests and the proofs are the same bytes, since the office is offline and a proof rests on no clock. So no function of those two sets keeps the cheat out and the honest host in.
+Nor does any host's word, or any quorum's: no honest host may be quarantined however many are compromised.
+
+A host with an empty disk has only those sets, so it must let both in, and raise the alarm. The others could agree with it only by letting the cheat in too, which makes any rotation a readmission, or by refusing the manifest,
+with which a thief could hold a host to an old one. So the alarm is the same everywhere, and comes from the two sets alone; who is kept out meanwhile is not.
+
+The date is not airtight either. A host that has missed the rotation, and whose clock reads earlier than the manifest's date when the thief reaches it, cannot tell the two histories apart, and keeps the honest successor out.
+It does so alone, convicts no key, and says that the host awaits readmission. A cheat that is first proved between the draft and its publication is kept out nowhere.
 
 A proof that is found only after the key has gone raises a warning in `status`. Each proof carries the manifest as of which it was first found true, and that
-is now stored, or a host with an empty disk would take every old proof for a late one. The first voucher chooses that number, so a liar can mute the warning, or raise it for a key that really offended.
+is now stored, or a host with an empty disk would take every old proof for a late one. The first voucher chooses that number, but it matters only after a readmission: until then the warning stands whatever it is.
 
 A host whose key a manifest ended used to run on for half a second, and its blocks under that manifest made its own log read as damaged. Its loop now ends at once,
 and only the links stay, to hand the manifest on.
@@ -51,7 +63,19 @@ Of two overlapping runs, the one that ends lower is always covered by the other,
 
 Each of 40 seeds is proved within 10 s for five endings: a restart, 20 restarts, a reset, 20 resets, and a restart with a dropper on the shortest way.
 
-A forker that pushes over 512 frames at one neighbour before the other's head arrives still empties that window. That was so before, and is not closed.
+A second reading found three more ways out, each shown by a test:
+
+| The forker | Why it escaped | Now |
+| --- | --- | --- |
+| pushes 1,024 frames at one neighbour before the other's head arrives | The window counted frames | It holds 128 s, in spans of 64 blocks at about 36 bytes a block. Each block is charged to the link, which bounds that to 23 MB |
+| has a relay drop one partner's heads, and carry the other's | The one that heard nothing searched, and the answer came back through that relay | The last search is answered with a flood, after about a minute |
+| does that, and reconnects 20 times | Its end was pushed out before a search | The heads then also go by three detours |
+
+We did not acknowledge each head, which would double the packets on a quiet mesh. What is left is the bound on ends: over eight in two minutes, with a dropper on each detour that is drawn.
+A partner that is out of reach for over two minutes, or a neighbour that itself restarts, may also have nothing left to compare.
+
+Two runs that share no height cannot be proved by any format. Each pair of headers could be an honest host's whose blocks in between were lost, and a lost log is never guilt. Only the host can supply
+the steps between, and it can refuse. The neighbour that is shown the lower run suspects it, by the rule below.
 
 ## A checkpoint from far ahead
 
@@ -62,15 +86,22 @@ A witness sampled only checkpoints later than all that it held. A colluding neig
 | Challenge at every new checkpoint | A host gives each block once and in order, so a liar's old checkpoints would make an honest host suspect |
 | A cursor for each reporter | The same, with old checkpoints in rising order. And a relay can forge the reporter's name |
 | Challenge, but excuse silence about old blocks | The cheat then keeps silent, at no cost |
-| Only the host's own answers move the cursor | Chosen |
+| Only the host's own answers move the cursor | Tried. The cheat built a run of blocks far ahead, answered for those, and was never asked again |
+| No cursor: ask at every checkpoint, and number the challenges | Chosen |
 
-A challenge that a later one has overtaken is not held against the host. Without that, a neighbour that sent recent checkpoints newest first made an honest host suspect.
+The cause was that a host gave blocks only in rising order, so that a relay could not repeat a challenge. A number in the challenge does that, and lets a witness ask for any block.
+After a far run, 132 blocks a minute were replayed on a ring of eight against the usual 215; the test now wants nine tenths. A checkpoint under a made-up incarnation shuts the running one out, like any other statement.
 
-The cheat can still build a run of blocks far ahead, and answer for those. A witness cannot tell that from an honest host with a lying reporter, but a sound reporter can. So the witness shows it the header.
+Silence about a block before the host's latest answer is not held against it, or a liar's old checkpoints would make an honest host suspect. A sound reporter knows better, so the witness shows it that answer's header.
 An answer to the reporter's next spot check comes in a frame built after the question, and an honest host's frame is then past every header that it had signed. One that is not leaves the check unmet.
-That is no proof, since the two runs never overlap: such a host escapes full replays, and stays suspect to each honest neighbour.
+So a host with a far run is replayed or refuses, like any other, and is suspect to each honest neighbour either way.
 
 Whose word: the host's own signatures, and what each neighbour sees on its own link. A reporter's word moves nothing.
+
+## Keys that look alike
+
+Proofs were held and compared by the first 16 bytes of the culprit's key. Whoever holds the key A also holds -A, which differs in its last bit alone. Once one was convicted, every proof against the other was dropped as a repeat.
+A hash would have left a search of 2^64 for a pair. The whole key costs 16 more bytes in an offer.
 
 ## One busy link
 

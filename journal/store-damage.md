@@ -25,7 +25,7 @@ What is left: both copies of the last record damaged together look torn, and so 
 ## Rows that vanish
 
 A checksum on a row cannot show that a flipped count or flag in a page has hidden it. Each checkpoint now stores the number of each table's keys and the sum of their checksums, and a start compares them, for tables of up to 65,536 rows.
-Larger ones are history, which peers compare anyway. Counting only waiting messages would have been shorter, but they are useless without their streams' rows.
+History is larger, and peers compare it anyway. We thought that nothing else was, but a full outbox of small messages has 170,000 rows, so the mailbox's tables are counted whole. Counting only waiting messages would have been shorter, but they are useless without their streams' rows.
 Flipping a bit in every used byte of a small file (`-damage.step 1`) corrected us twice: a row can turn into a bucket, and a cursor's seek finds a key that a look-up does not.
 
 ## The check on real hosts

@@ -15,6 +15,24 @@ host then died trying to rename it. And a branch page that named itself sent bbo
 | Ask bbolt for each page's type, and punch holes in the free ones | `Tx.Page` is its only interface to the free list, and touches every page through the map. In a file of 393 MiB, half of it free, that took 290 ms against 0.5 ms, and it grows with an archiver's age. On tmpfs it filled every hole again: 197 MiB became 393. |
 | Read bbolt's list of free pages, and punch holes | Needs no room, and reads one list. Built. |
 
+We tried every call of bbolt 1.5.1 that touches space a second time, on files of 31, 125 and 502 MiB from which the oldest 8 MiB had been deleted. The machine was busy, so only the growth counts:
+
+| Call | 31 MiB | 125 MiB | 502 MiB | What it frees |
+| --- | --- | --- | --- | --- |
+| Reading the free list by hand, not cached | 4 ms | 0.7 ms | 0.9 ms | 8 MiB, with holes |
+| `Tx.Page` over the file, not cached | 1.6 s | 4.8 s | 12.8 s | The same. On tmpfs the next search fills every hole again |
+| The same, cached | 0.7 ms | 2.9 ms | 17 ms | |
+| `Compact` | 0.35 s, 23 MiB of room | 0.86 s, 117 MiB | 2.8 s, 494 MiB | 8 MiB, if that room is there |
+| `CopyFile` | 31 MiB of room | 125 MiB | 502 MiB | Nothing |
+| `DeleteBucket`, of every row | | | | Nothing: bbolt never shortens its file |
+| `NoFreelistSync`: a start, cached | 10 ms | 90 ms | 267 ms | Nothing |
+| `Tx.Check`, in place of our walk of the branches, cached | 5 ms | 40 ms | 136 ms | |
+
+So each call either frees nothing, needs as much room as the live rows, or reads the whole file. The last two break "pruning frees a full disk" and "no cost grows with age".
+
+One file for each stretch of slots would let pruning delete whole files. We did not build it. A checkpoint is one transaction over all tables, and cores rely on a disk that holds a prefix of their writes;
+bbolt has no transaction across files. Space would come back only in whole files, a start would open all of an archiver's, and every released folder would need converting, with room for the copy.
+
 With nine rows in ten deleted, the test's file takes under a quarter of its blocks. The price is 150 lines that know bbolt's file format. The same lines walk
 the branch pages at each start, and find a page that is named twice. They never read a leaf, so that is about a hundredth of the file.
 For an archiver that is still 3 GB of scattered reads for each year held, by arithmetic, so a start now reads at most 2,048 pages of a level, drawn at random. A loop that it misses

@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// rowsCheckedAtOpen bounds the search of each table at a start. Only history is larger, and peers check that.
+	// rowsCheckedAtOpen bounds the search of a table at a start. Only history grows with age, and peers check that.
 	rowsCheckedAtOpen = 1 << 16
+	// Tables with unsharedPrefix are searched whole: no peer holds their messages, and the mailbox's limits bound them.
+	unsharedPrefix = "mail-"
 	// uncounted stands for the size of a table that was already too large when it was first seen.
 	uncounted = 1 << 62
 	// censusKey is in no table.
@@ -75,7 +77,7 @@ func (b *base) takeCensus(bucket *bolt.Bucket) (census, error) {
 		}
 		last = key
 		found.note(key, true)
-		if table := tableOf(string(key)); found[table].rows > rowsCheckedAtOpen {
+		if table := tableOf(string(key)); found[table].rows > rowsCheckedAtOpen && !strings.HasPrefix(table, unsharedPrefix) {
 			found[table] = keySet{rows: uncounted}
 			key, _ = walk.Seek([]byte(table + "\x01"))
 		} else {

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"testing"
 
+	bolt "go.etcd.io/bbolt"
+
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
@@ -194,6 +196,22 @@ func TestATableTooLargeToCountRaisesNoAlarm(t *testing.T) {
 		if b.reopen("", nil); b.loss() != "" {
 			t.Fatalf("step %d: %s", step, b.loss())
 		}
+	}
+}
+
+func TestAHiddenMessageIsReportedHoweverManyWait(t *testing.T) {
+	b := newBench(t)
+	for i := range rowsCheckedAtOpen + 10 {
+		b.Put("mail-out", numbered(i), []byte("x"))
+	}
+	b.checkpoint()
+	if err := b.files.base.db.Update(func(tx *bolt.Tx) error {
+		return tx.Bucket(rowsBucket).Delete([]byte(rowKey("mail-out", numbered(7))))
+	}); err != nil {
+		t.Fatal(err)
+	}
+	if b.reopen("", nil); b.loss() == "" {
+		t.Error("nothing says that a row is missing")
 	}
 }
 

@@ -164,7 +164,10 @@ func TestBurstOfFramesHidesNoFork(t *testing.T) {
 
 // Only a can see the fork in b's heads. The relay x drops those, and lets b hear a, so that b suspects nothing.
 func TestRelayThatDropsHeadsInOneDirectionHidesNoFork(t *testing.T) {
-	for _, resets := range []int{1, 20} {
+	for _, c := range []struct {
+		resets int
+		apart  time.Duration
+	}{{1, 0}, {20, 400 * time.Millisecond}, {20, 4 * time.Second}} {
 		w := newWorld(t, sim.Layout("f-a f-b a-x x-b a-1 1-2 2-3 3-b"), 1)
 		f, b := w.Host("f"), w.Host("b")
 		w.attack(f.ID, "refuse-audit", 1)
@@ -174,13 +177,13 @@ func TestRelayThatDropsHeadsInOneDirectionHidesNoFork(t *testing.T) {
 		w.Run(3*time.Second + 100*time.Millisecond)
 		rejoin := fork(f, b)
 		w.Run(100 * time.Millisecond)
-		for range resets {
+		for range c.resets {
 			f.Do(func(n *node.Node) { n.Env.Links.Reset(b.ID) })
 			rejoin()
-			w.Run(400 * time.Millisecond)
+			w.Run(c.apart)
 		}
 		if !w.RunUntil(2*time.Minute, w.proved(f.ID)) {
-			t.Errorf("after %d resets: the fork stayed hidden", resets)
+			t.Errorf("after %d resets, %v apart: the fork stayed hidden", c.resets, c.apart)
 		}
 	}
 }

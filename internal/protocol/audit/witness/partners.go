@@ -112,8 +112,8 @@ func (w *Witness) ended(n *neighbour, last block.Header) {
 			p := n.partner(host)
 			p.heardAt = -idlePeriod // What it has said so far does not show that this will reach it.
 			w.compareWith(n, p)
-			if len(n.ends) > 1 && w.env.Now()-n.ends[len(n.ends)-2].at < partnerWait {
-				w.tryDetour(n, p) // Runs that end so fast push this end out before a search can carry it.
+			if len(n.ends) == maxEnds && w.env.Now()-n.ends[0].at < idlePeriod {
+				w.tryDetour(n, p) // The next end pushes one out, perhaps before a search has carried it.
 			}
 		}
 	}
