@@ -31,6 +31,9 @@ var (
 	momentWords = regexp.MustCompile(`\b(?:at|from|to) (\d[\d.hmµn]*s)\b`)
 	// logHead is what each line of a log begins with.
 	logHead = regexp.MustCompile(`^\{"time":"[^"]*","level":"\w*","msg":|"host":"\w*",?|\}$`)
+	// hostPlaces finds where a log gives hosts by their places in the manifest.
+	hostPlaces = regexp.MustCompile(`\b(path|next|to):\[?\d+(,\d+)*`)
+	digits     = regexp.MustCompile(`\d+`)
 )
 
 // episode is a breach, with those of the same hosts that followed soon after it.
@@ -214,7 +217,7 @@ func (r *run) quotes(e episode, logs fs.FS) (lines []string) {
 				continue
 			}
 			if at := entry.Time.Sub(r.Start); e.from <= at && at <= e.to {
-				quoted = append(quoted, fmt.Sprintf("%s %s: %s", seconds(at), r.name(host), strings.ReplaceAll(logHead.ReplaceAllString(line, ""), `"`, "")))
+				quoted = append(quoted, fmt.Sprintf("%s %s: %s", seconds(at), r.name(host), r.shorten(line)))
 			}
 		}
 		if over := len(quoted) - mostLines; over > 0 {
@@ -223,4 +226,21 @@ func (r *run) quotes(e episode, logs fs.FS) (lines []string) {
 		lines = append(lines, quoted...)
 	}
 	return lines
+}
+
+// shorten leaves of a log's line what its quote does not say already, and gives hosts their names. A manifest lists them in the order of those.
+func (r *run) shorten(line string) string {
+	var names []string
+	for _, h := range r.site.Hosts {
+		names = append(names, h.Name)
+	}
+	slices.Sort(names)
+	return hostPlaces.ReplaceAllStringFunc(strings.ReplaceAll(logHead.ReplaceAllString(line, ""), `"`, ""), func(field string) string {
+		return digits.ReplaceAllStringFunc(field, func(number string) string {
+			if place, err := strconv.Atoi(number); err == nil && place < len(names) {
+				return names[place]
+			}
+			return number
+		})
+	})
 }

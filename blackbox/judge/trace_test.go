@@ -64,3 +64,11 @@ func TestEveryBreachHasATrace(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuoteNamesTheHostsOfAPath(t *testing.T) {
+	st := newWideStory(t)
+	got := newRun(st.site, st.Record, nil).shorten(`{"time":"","level":"DEBUG","msg":"a path lost a packet","host":"h10","path":[2,12,0],"losses":2}`)
+	if want := "a path lost a packet,path:[h10,h2,h0],losses:2"; got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
