@@ -31,7 +31,7 @@ type canvass struct {
 	onAnswer func(host core.HostID, r *wire.Reader) bool
 	asked    wire.Bits
 	// lenient is set once silence no longer holds anything up.
-	lenient, stopped, hedged bool
+	lenient, stopped bool
 }
 
 // add asks those of the hosts that have not been asked yet.
@@ -60,11 +60,11 @@ func (c *canvass) try(host core.HostID, failures int) {
 }
 
 // hedge asks the silent once more, by other paths. A dead relay takes many requests, and each would cost a reader answerWait.
+// A host does so once in that time, since all its reads share the new paths, and many reads may themselves be what fills a link.
 func (c *canvass) hedge(heard wire.Bits) {
-	if c.stopped || c.hedged {
+	if c.stopped || !c.exchange.hedges.Take(c.env.Now(), answerWait, 1) {
 		return
 	}
-	c.hedged = true
 	for silent := range c.asked.All() {
 		if host := core.HostID(silent); !heard.Has(silent) && c.heeds(host) {
 			c.env.Routes.Lost(c.env.Routes.Path(host))

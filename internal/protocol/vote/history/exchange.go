@@ -61,6 +61,8 @@ type exchange struct {
 	peers   map[core.HostID]*peer
 	forgers pace.Allowances[core.Inlet]
 	total   pace.Allowance
+	// hedges spaces this host's early repeats for readers.
+	hedges pace.Allowance
 	// flooded says how the answer that is being handled came.
 	flooded bool
 }

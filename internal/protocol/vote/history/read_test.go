@@ -465,3 +465,30 @@ func TestOneQuickAnswerMakesNoReaderRepeatItsRequestsToTheSlow(t *testing.T) {
 		t.Errorf("the reader sent %d requests to %d voters", requests, voters)
 	}
 }
+
+func TestManyReadsTogetherRepeatOnlyOneRequestEarly(t *testing.T) {
+	const voters, reader, reads = 4, 4, 10
+	w := newWorld(t, layout(voters+1, voters))
+	slot := w.save()
+	w.Run(4 * period)
+	w.prune(slot+1, 0, 1, 2, 3)
+	w.Run(period)
+	requests := 0
+	w.tap = func(to core.HostID, p core.Packet) bool {
+		if p.Origin == reader && to == 0 {
+			requests++
+		}
+		return p.Origin != reader || to > 1
+	}
+	w.Hosts[reader].Do(func(n *node.Node) {
+		for range reads {
+			if err := n.Rounds.Read(0, slot, func(history.Result) {}); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+	w.Run(time.Second)
+	if requests != reads+1 {
+		t.Errorf("%d reads sent a silent voter %d requests", reads, requests)
+	}
+}
