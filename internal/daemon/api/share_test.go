@@ -150,6 +150,8 @@ var abuses = map[string]func(buggy){
 		b.wantRefusal(err, "bytes of unfinished calls")
 	},
 	"calls that are never finished": func(b buggy) {
+		// With no connection yet, each call would dial its own, and meet the limit on connections first.
+		checked(b.rpc().Vote(b.Context(), connect.NewRequest(&qmeshv1.VoteRequest{})))(b)
 		refusals := make(chan error, 600)
 		for range cap(refusals) {
 			go func() {

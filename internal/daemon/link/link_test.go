@@ -142,7 +142,10 @@ func TestAStrangerCannotRepeatAManifestThatIsHeld(t *testing.T) {
 
 func TestAHostWithANewKeyBringsTheManifestThatAdmitsIt(t *testing.T) {
 	m := newMesh(t, "a-b b-c")
-	b, c := m.start(t, 1, m.Secrets[1].Signing, m.Chain), m.start(t, 2, m.Secrets[2].Signing, m.Chain)
+	b, passive := m.start(t, 1, m.Secrets[1].Signing, m.Chain), m
+	// If c dialled too, one connection could replace the other under the frame, and lose it.
+	passive.dial = func(context.Context, core.HostID, string) (net.Conn, error) { return nil, net.ErrClosed }
+	c := passive.start(t, 2, m.Secrets[2].Signing, m.Chain)
 	c.await(t, "from b")
 
 	seed := keys.Seed{7}
