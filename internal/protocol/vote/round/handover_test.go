@@ -281,3 +281,35 @@ func TestTermVotesOnWhileHalfOfItsVotersCannotStop(t *testing.T) {
 	w.Run(ahead)
 	w.wantTerm(2)
 }
+
+// An earlier attempt has stopped the driver at the same slot in two terms. A later stop would waste that slot.
+func TestDriverCompletesAnEarlierStopInEachOfTwoTermsWithinOneSlot(t *testing.T) {
+	body := sim.Layout(complete(4))
+	body.Authorities[0].Openers, body.Authorities[0].Proposers = []manifest.HostID{1}, nil
+	w := worldOf(t, sim.Options{Body: body})
+	r := w.rogue()
+	at, allowed, stopping := w.slot()+2, uint64(0), false
+	w.tap = func(_ core.HostID, call *round.Call) bool {
+		return call.Kind != round.CallMayStart || call.Slot.Term <= allowed || (stopping && call.Slot.Number == at)
+	}
+	stopDriver := func(term uint64) {
+		stopping = true
+		r.at(term, at).stop(1)
+		stopping = false
+	}
+	w.publish(1, changeRules)
+	w.Run(20 * time.Millisecond)
+	stopDriver(1)
+	w.nextSlot()
+	w.nextSlot()
+	allowed = 2
+	w.publish(1, changeRules) // Each manifest starts an attempt.
+	w.Run(100 * time.Millisecond)
+	stopDriver(2)
+	allowed = 3
+	w.publish(1, changeRules)
+	w.Run(100 * time.Millisecond)
+	if term := w.Hosts[1].Node.Rounds.Status()[0].Term; term != 3 {
+		t.Errorf("the slot is term %d's", term)
+	}
+}
