@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
@@ -20,7 +21,7 @@ func (s adminService) InstallManifest(
 	longer, err := s.loop.Chain().Extend(r.Msg.GetFile())
 	if err == nil {
 		stays, err = onLoop(ctx, s.Server, func(n *node.Node) (bool, error) {
-			return longer.Latest().Trusts(n.Env.Self, n.Env.Signer.Public()), nil
+			return longer.Latest().Trusts(n.Env.Self, n.Env.Signer.Public()), overridesTally(n, longer.Latest())
 		})
 		if err != nil {
 			return nil, err
@@ -36,4 +37,21 @@ func (s adminService) InstallManifest(
 	return respond(onLoop(ctx, s.Server, func(n *node.Node) (*qmeshv1.InstallManifestResponse, error) {
 		return &qmeshv1.InstallManifestResponse{Manifest: n.Env.Manifest().Number}, nil
 	}))
+}
+
+// overridesTally refuses a manifest that forces a handover at or before a tally which this host holds. The new term would undo it.
+func overridesTally(n *node.Node, m *manifest.Manifest) error {
+	for id := range n.Env.Manifest().Authorities {
+		a := &m.Authorities[id]
+		if a.ForcedFrom == 0 || a.Term != m.Number {
+			continue
+		}
+		for _, r := range n.Rounds.Latest(manifest.AuthorityID(id), replayPage) {
+			if r.State == round.Saved && r.Slot >= a.ForcedFrom && r.Record.Slot.Term < a.Term {
+				return refuse(connect.CodeFailedPrecondition, "the manifest forces a handover of %q from slot %d, but the old electorate has saved a tally in slot %d; "+
+					"draft it again, without --force-handover or with a later --force-in", a.Name, a.ForcedFrom, r.Slot)
+			}
+		}
+	}
+	return nil
 }
