@@ -121,12 +121,13 @@ func (a authority) live(hosts []core.HostID) bool {
 
 // everyTerm reports whether some hosts make a share that is enough in each term. One whose key in a term was revoked has no
 // part in it. Nor can one stop a replaced term before a slot in which it has already taken part: that could undo a tally.
+// Nor can one vote below a start that it has signed.
 func (a authority) everyTerm(hosts []core.HostID, enough func(share) bool) bool {
 	return !slices.ContainsFunc(a.chain.Terms(a.id), func(term uint64) bool {
 		b := a.ledger.book(tally.Slot{Authority: a.id, Term: term})
 		return term >= a.since && !enough(b.share(func(h core.HostID) bool {
-			cannotStop := term != a.spec().Term && slices.Contains(a.ledger.spentFar[a.id], h)
-			return slices.Contains(hosts, h) && !cannotStop && a.keepsKey(b, h)
+			spent := slices.Contains(a.ledger.spentFar[a.id], h) && (term != a.spec().Term || a.since != 0 && a.startsFarAhead(term))
+			return slices.Contains(hosts, h) && !spent && a.keepsKey(b, h)
 		}))
 	})
 }

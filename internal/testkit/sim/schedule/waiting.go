@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
@@ -18,6 +19,14 @@ func (a authority) termInForce(hosts []core.HostID) uint64 {
 		term = max(term, status.Term)
 	}
 	return term
+}
+
+// startsFarAhead reports whether a quorum's wrong clocks have offered a term a start that is still hours away.
+func (a authority) startsFarAhead(term uint64) bool {
+	return slices.ContainsFunc(a.ledger.books, func(b *book) bool {
+		return b.Slot.Authority == a.id && b.Slot.Term == term && b.Start().After(sim.Epoch.Add(a.Now()+time.Hour)) &&
+			slices.ContainsFunc(b.questions, func(q *question) bool { return q.kind == round.CallStart })
+	})
 }
 
 // steadyInTerm returns those of the hosts that have run since before the term in force was replaced.
@@ -41,7 +50,7 @@ func (a authority) stopping() bool {
 func (a authority) demandRoundWhileWaiting(healthy, voting []core.HostID) {
 	a.waiting = true
 	b, opener := a.ledger.book(tally.Slot{Authority: a.id, Term: a.since}), a.firstOpener(healthy)
-	if opener == nil || !slices.Contains(voting, opener.ID) || !slices.Contains(b.Openers, opener.ID) || a.stopping() ||
+	if opener == nil || !slices.Contains(voting, opener.ID) || !slices.Contains(b.Openers, opener.ID) || a.stopping() || a.startsFarAhead(a.since) ||
 		!b.share(func(h core.HostID) bool { return slices.Contains(voting, h) && a.keepsKey(b, h) }).quorum() {
 		return
 	}
