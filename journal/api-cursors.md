@@ -44,6 +44,17 @@ tallies for one id.
 Closing a gap on the next opener's word, or forgetting the oldest run, could drop a round that the follower's own host held as overdue. The cursor now asks its host first, and keeps such gaps, up to 1,024.
 Past that it holds outcomes back. A cursor of bounded size must still close the gaps of an authority that leaves slots empty, so it could miss a round that neither its host nor the next opener heard of for 32 rounds.
 
-It now closes a gap only once the host has compared those slots with peers three times. That comparison ran every minute anyway, but began at the host's newest round, and so never looked into such a gap.
-This is still the word of a few. Only a quorum's pledges show that a slot is empty, and each host would have to collect them for itself: with 300 voters, 90,000 requests for each authority every few minutes.
-Keeping every gap is exact, but a cursor travels with each event, and would grow without bound.
+Next it closed a gap once the host had compared those slots with three peers. That was still the word of a few, and forgetting the oldest run repeated 411 outcomes
+to nine followers whose hosts had lost their disks (the outside check, seed 103).
+
+## Only a quorum closes a gap
+
+| Option | Verdict |
+| --- | --- |
+| Keep every gap | Exact, but a cursor travels with each event, and would grow without bound |
+| Voters refuse a motion that names the wrong round before it | An opener that has missed a round would lose its next |
+| Ask for a quorum's pledges every few minutes | With 300 voters, 90,000 requests for each authority each time |
+| **Ask only when a cursor has over 32 runs, and only for whole pages of 512 slots** | Chosen. An authority that uses its slots costs nothing. One that leaves them empty costs those requests once in 17 minutes (calculated), and its cursors up to 288 runs |
+
+The archivers' survey does the work, so nothing new is trusted. Whose word: a quorum's pledges, which bear the liars and one lost disk.
+The cursor no longer reads the motions' word at all, and never forgets a run.

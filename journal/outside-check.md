@@ -148,4 +148,4 @@ A seed ran again only after a fix for something that it had found.
 So the host gives its clock in each answer, and the library dates a batch by the reading that came soonest. The date rests on the sending agent's word, and harms only its own messages.
 
 **Not traced.** The other breaches came while the machine was short of CPU. They include one order that an actuator missed in a handover, and reads of pruned slots that took over 5 s.
-If the record of a contested slot is the cut-off opener's own round, its motion names none of the tallies that it missed. That host then gets them only by the routine check, within 90 s.
+If the record of a contested slot is the cut-off opener's own round, its motion names none of the tallies that it missed. That host got them only by the routine check, within 90 s. It now compares the unused slots on both sides of a round that fails.

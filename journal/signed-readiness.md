@@ -15,6 +15,3 @@ keep a readiness for later, or collect one for a later date. The slot of the sto
 
 **Whose word.** A stop rests on a quorum of each term. Readiness promises nothing, so an old disk changes nothing. Liars among the signers can withhold their later
 shares, but under a third cannot keep the new term from starting. If they sign for an old term that cannot stop without them, the case in [term-boundaries.md](term-boundaries.md) remains.
-
-A voter that restarts during the wait still gives the old term no vote. We looked again: a later record of the old term would show it that no stop
-was certified. But a thief of the old keys can make one, and the voter would then witness the thief's rounds.

@@ -1,4 +1,4 @@
-The unsigned questions of "Asking before stopping" are replaced: see [signed-readiness.md](signed-readiness.md).
+The unsigned questions of "Asking before stopping" are replaced: see [signed-readiness.md](signed-readiness.md). A restarted voter can now be released: see [what-rounds-cannot-have.md](what-rounds-cannot-have.md).
 
 # Where a term ends
 
@@ -81,8 +81,7 @@ The answers bind nobody, so two cases are left. The simulator keeps its old excu
 
 B and C cannot tell the first from the second when they sign, and A cannot tell the second from the third. The way out is a term that keeps single slots after its end, by their hashes, which changes every verifier.
 
-**A voter restarts during the wait,** and presumes that it has stopped. That could be mended where a quorum besides it is up: they would promise that they have signed no stop that it could have forgotten, and never will. It is not built.
-A voter with a lost disk would then rightly vote after a stop of its own, which the simulator forbids outright, and that check was worth more than this case.
+**A voter restarts during the wait.** See [what-rounds-cannot-have.md](what-rounds-cannot-have.md).
 
 ## Files of the first release
 

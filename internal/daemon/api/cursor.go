@@ -12,8 +12,8 @@ import (
 
 const (
 	cursorVersion = 1
-	// A cursor keeps to fewSpans runs of delivered slots for one authority, unless the gaps between them may hold rounds
-	// whose outcomes are still to be delivered. At maxSpans it takes no outcome that needs another, until a gap has been filled.
+	// A cursor keeps to fewSpans runs of delivered slots for one authority, unless the gaps between them may still get outcomes.
+	// At maxSpans it takes no outcome that needs another, until a gap has been filled or closed.
 	fewSpans, maxSpans = 32, 1024
 )
 
@@ -36,16 +36,12 @@ type place struct {
 	nextMotion, nextOverdue, nextGivenUp uint64
 	// The slots whose outcomes were delivered, in rising order, with gaps between the spans.
 	done []span
-	// unsure, unless it is 0, is the slot from which the host has not yet asked its peers for rounds that it missed. It is not stored.
-	unsure uint64
+	// heldBack is set once there was no room for an outcome. It is not stored.
+	heldBack bool
 }
 
 // span is the slots from start up to, and not including, end.
-type span struct {
-	start, end uint64
-	// idle is how many slots just before start were empty, by the word of the motion in start.
-	idle uint64
-}
+type span struct{ start, end uint64 }
 
 func (p *place) marks() [5]*uint64 {
 	return [...]*uint64{&p.first, &p.replayFrom, &p.nextMotion, &p.nextOverdue, &p.nextGivenUp}
@@ -68,33 +64,25 @@ func (p *place) delivered(slot uint64) (next uint64, done bool) {
 	return slot, false
 }
 
-// lastUsed returns the highest slot below the given one in which the host knows of a round, or 0.
-type lastUsed func(below uint64) uint64
+// barren reports whether it is certain that no slot of a gap has an outcome to deliver, now or later.
+type barren func(gap span) bool
 
 // takeOutcome records an outcome as delivered, and returns false if it had been already, or must wait.
-// previous is the slot of the round before it, as its motion says.
-func (p *place) takeOutcome(slot, previous uint64, known lastUsed) bool {
+func (p *place) takeOutcome(slot uint64, empty barren) bool {
 	if _, done := p.delivered(slot); done {
-		return false
-	}
-	if len(p.done) >= maxSpans && !slices.ContainsFunc(p.done, func(s span) bool { return s.end == slot || s.start == slot+1 }) && !p.closeGap(known, false) {
 		return false
 	}
 	at := 0
 	for at < len(p.done) && p.done[at].start < slot {
 		at++
 	}
-	p.done = slices.Insert(p.done, at, span{slot, slot + 1, slot - min(previous+1, slot)})
+	p.done = slices.Insert(p.done, at, span{slot, slot + 1})
 	p.join(at + 1)
 	p.join(at)
-	possible := func(below uint64) uint64 {
-		if p.unsure != 0 && below > p.unsure {
-			return below - 1
-		}
-		return known(below)
-	}
-	for more := true; more && len(p.done) > fewSpans; {
-		more = p.closeGap(possible, true) || p.forgetOldest(possible)
+	p.closeGaps(empty)
+	if len(p.done) > maxSpans {
+		p.done, p.heldBack = slices.Delete(p.done, at, at+1), true
+		return false
 	}
 	return true
 }
@@ -111,38 +99,22 @@ func (p *place) merge(at int) {
 	p.done = slices.Delete(p.done, at, at+1)
 }
 
-// closeGap closes the oldest gap in which the host knows of no round. If named is set, the next motion must say so too.
-// Both can be wrong, so their word is taken only when room runs out.
-func (p *place) closeGap(known lastUsed, named bool) bool {
-	for at := 1; at < len(p.done); at++ {
-		from, next := p.done[at-1].end, p.done[at]
-		if (!named || next.idle >= next.start-from) && known(next.start) < from {
+// closeGaps closes the oldest of the barren gaps, until few are left.
+func (p *place) closeGaps(empty barren) {
+	for at := 1; at < len(p.done) && len(p.done) > fewSpans; {
+		if empty(span{p.done[at-1].end, p.done[at].start}) {
 			p.merge(at)
-			return true
+		} else {
+			at++
 		}
 	}
-	return false
-}
-
-// forgetOldest stops looking before the first span's end, unless the host knows of a round there that has not been
-// delivered. An outcome in what is forgotten is still delivered when the host learns it, at the risk of a repeat.
-func (p *place) forgetOldest(known lastUsed) bool {
-	if known(p.done[0].start) >= max(p.replayFrom, 1) {
-		return false
-	}
-	if p.done[0].start == p.first { // There is no gap to forget.
-		p.first = p.done[0].end
-	}
-	p.replayFrom = max(p.replayFrom, p.done[0].end)
-	p.done = slices.Delete(p.done, 0, 1)
-	return true
 }
 
 // take records a result as delivered, and returns false if it had been already. News is what the
 // host has only just learned, which cannot be a repeat of a notice.
-func (p *place) take(r *round.Result, news bool, known lastUsed) bool {
+func (p *place) take(r *round.Result, news bool, empty barren) bool {
 	if r.Record != nil {
-		return p.takeOutcome(r.Slot, r.Motion.Previous, known)
+		return p.takeOutcome(r.Slot, empty)
 	}
 	next := &p.nextOverdue
 	if r.State == round.Failed {
@@ -172,8 +144,7 @@ func (p *place) rewind(horizon, now uint64) {
 // beginBy moves the follower's beginning back to where one that starts now would begin. It lies
 // further on only if a clock was ahead when it was set. What has been delivered since stays so.
 func (p *place) beginBy(slot uint64) {
-	// In a full cursor, first may have moved past delivered slots.
-	if p.first > slot && len(p.done) < fewSpans {
+	if p.first > slot {
 		p.first, p.replayFrom = slot, slot
 	}
 }
@@ -200,7 +171,7 @@ func (c *cursor) String() string {
 		wire.PutList(w, p.done, func(w *wire.Writer, s span) {
 			w.Uint(s.start - end)
 			w.Uint(s.end - s.start)
-			w.Uint(s.idle)
+			w.Uint(0) // Earlier releases used this number.
 			end = s.end
 		})
 	})
@@ -234,7 +205,8 @@ func readPlace(r *wire.Reader) place {
 	end := p.first
 	p.done = wire.List(r, maxSpans, func(r *wire.Reader) (s span) {
 		s.start = end + r.Uint()
-		s.end, s.idle = s.start+r.Uint(), r.Uint()
+		s.end = s.start + r.Uint()
+		r.Uint()
 		if s.start < end || s.end <= s.start {
 			r.Fail("slots out of order")
 		}

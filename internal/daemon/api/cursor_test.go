@@ -6,7 +6,9 @@ import (
 	"testing"
 )
 
-func noRounds(uint64) uint64 { return 0 }
+func noRounds(span) bool { return true }
+
+func (s span) has(slot uint64) bool { return s.start <= slot && slot < s.end }
 
 func TestCursorGivesEachOutcomeOnceInAnyOrder(t *testing.T) {
 	for seed := range uint64(200) {
@@ -15,7 +17,7 @@ func TestCursorGivesEachOutcomeOnceInAnyOrder(t *testing.T) {
 		for range 300 {
 			// No more slots than make fewSpans runs, and a few from before the start.
 			slot := 995 + random.Uint64N(2*fewSpans)
-			if got, want := c.places[0].takeOutcome(slot, slot-1, noRounds), slot >= 1000 && !given[slot]; got != want {
+			if got, want := c.places[0].takeOutcome(slot, noRounds), slot >= 1000 && !given[slot]; got != want {
 				t.Fatalf("seed %d: slot %d taken: %v, want %v", seed, slot, got, want)
 			}
 			given[slot] = true
@@ -29,15 +31,15 @@ func TestCursorGivesEachOutcomeOnceInAnyOrder(t *testing.T) {
 }
 
 func TestCursorStaysSmallAndStillTakesAnOutcomeThatIsLongOverdue(t *testing.T) {
-	p := placeAt(0, 1000)
+	p, overdue := placeAt(0, 1000), func(gap span) bool { return !gap.has(1003) }
 	for slot := uint64(1002); slot < 100_000; slot += 2 {
-		p.takeOutcome(slot, slot-1, noRounds)
+		p.takeOutcome(slot, overdue)
 	}
 	if c := (cursor{places: []place{p}}); len(c.String()) > 200 {
 		t.Errorf("the cursor has grown to %d bytes", len(c.String()))
 	}
-	if !p.takeOutcome(1001, 1000, noRounds) {
-		t.Error("the late outcome of slot 1001 was lost")
+	if !p.takeOutcome(1001, overdue) || !p.takeOutcome(1003, overdue) {
+		t.Error("a late outcome was lost")
 	}
 }
 
@@ -46,24 +48,24 @@ func TestCursorKeepsLookingForMissedRoundsOfAnAuthorityThatLeavesSlotsEmpty(t *t
 	p := placeAt(0, 1000)
 	// A host that was away gets its history back newest first.
 	for slot := uint64(1000 + every*rounds); slot > 1000; slot -= every {
-		if next, _ := p.delivered(p.replayFrom); next > slot || !p.takeOutcome(slot, slot-every, noRounds) {
+		if next, _ := p.delivered(p.replayFrom); next > slot || !p.takeOutcome(slot, noRounds) {
 			t.Fatalf("a follower that resumes now would miss slot %d", slot)
 		}
 	}
 	for slot := uint64(1000 + every); slot <= 1000+every*rounds; slot += every {
-		if p.takeOutcome(slot, slot-every, noRounds) {
+		if p.takeOutcome(slot, noRounds) {
 			t.Fatalf("slot %d came twice", slot)
 		}
 	}
 }
 
-// Every other slot is overdue, and the openers deny that it had a round.
+// Every other slot is overdue.
 func TestCursorNeverGivesUpARoundThatItsHostKnows(t *testing.T) {
-	everySlot := func(below uint64) uint64 { return below - 1 }
+	everySlot := func(span) bool { return false }
 	p, delivered := placeAt(0, 1000), map[uint64]int{}
 	const end = 1000 + 3*maxSpans
 	for slot := uint64(1001); slot < end; slot += 2 {
-		if p.takeOutcome(slot, slot-2, everySlot) {
+		if p.takeOutcome(slot, everySlot) {
 			delivered[slot]++
 		}
 	}
@@ -73,7 +75,7 @@ func TestCursorNeverGivesUpARoundThatItsHostKnows(t *testing.T) {
 	}
 	p = c.places[0]
 	for slot := p.replayFrom; slot < end; slot++ {
-		if p.takeOutcome(slot, slot-1, everySlot) {
+		if p.takeOutcome(slot, everySlot) {
 			delivered[slot]++
 		}
 	}
@@ -84,17 +86,14 @@ func TestCursorNeverGivesUpARoundThatItsHostKnows(t *testing.T) {
 	}
 }
 
-func TestCursorKeepsTheGapsThatItsHostHasNotCheckedWithPeers(t *testing.T) {
+func TestCursorKeepsTheGapsThatNoQuorumHasCalledEmpty(t *testing.T) {
 	p := placeAt(0, 1000)
-	p.unsure = 1000
 	for slot := uint64(1000); slot < 1400; slot += 2 {
-		p.takeOutcome(slot, slot-2, noRounds)
+		p.takeOutcome(slot, func(span) bool { return false })
 	}
-	if !p.takeOutcome(1003, 1002, noRounds) {
+	if !p.takeOutcome(1003, noRounds) {
 		t.Error("a round that came 200 rounds late was lost")
 	}
-	p.unsure = 1400
-	p.takeOutcome(1400, 1398, noRounds)
 	if len(p.done) > fewSpans {
 		t.Errorf("%d runs are left after the check", len(p.done))
 	}
@@ -103,14 +102,14 @@ func TestCursorKeepsTheGapsThatItsHostHasNotCheckedWithPeers(t *testing.T) {
 func TestCursorMadeUnderAClockThatHadJumpedAheadHearsAgain(t *testing.T) {
 	p := placeAt(0, 9000)
 	p.rewind(1030, 1000)
-	if !p.takeOutcome(1000, 0, noRounds) {
+	if !p.takeOutcome(1000, noRounds) {
 		t.Error("the present slot is still behind the cursor")
 	}
 }
 
 func FuzzCursor(f *testing.F) {
 	p := placeAt(1, 7)
-	p.takeOutcome(9, 8, noRounds)
+	p.takeOutcome(9, noRounds)
 	f.Add((&cursor{places: []place{p}, incarnation: 5, alarms: 2}).String())
 	f.Fuzz(func(t *testing.T, text string) {
 		c, err := parseCursor(text)

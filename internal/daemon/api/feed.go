@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/presence"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/quarantine"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
@@ -71,6 +72,7 @@ func newFeed(n *node.Node) *feed {
 	n.Presence.Alarmed.Watch(onTwin)
 	n.Rounds.Motions.Watch(f.onMotion)
 	n.Rounds.Results.Watch(f.onResult)
+	n.Rounds.Settling.Watch(f.resumeHeldBack)
 	// Following again checks each credential, and each agent's authorities, against the new manifest.
 	n.Env.ManifestChanged.Watch(func() {
 		for i := range f.alarms {
@@ -115,7 +117,8 @@ func (f *feed) attach(who *follower) {
 		})
 	}
 	f.send(who, events)
-	if len(events.Results) >= replayPage {
+	heldBack := slices.ContainsFunc(who.cursor.places, func(p place) bool { return p.heldBack })
+	if len(events.Results) >= replayPage || (heldBack && len(events.Results) > 0) {
 		f.drop(who, errResume)
 	}
 }
@@ -205,13 +208,26 @@ func (f *feed) replay(p *place, visit func(*round.Result) bool) {
 			return
 		}
 		slot = known[0].Slot
+		if p.heldBack && slot > p.done[len(p.done)-1].end { // There is no room for a later one either.
+			return
+		}
 	}
 }
 
 func (f *feed) take(p *place, r *round.Result, news bool) bool {
 	log := f.node.Rounds.Log(p.authority)
-	p.unsure = max(log.ComparedBelow(), 1)
-	return p.take(r, news, log.LastUsed)
+	return p.take(r, news, func(gap span) bool {
+		return log.Settled(history.Span{From: gap.start, Below: gap.end}) && log.LastUsed(gap.end) < gap.start
+	})
+}
+
+// resumeHeldBack has those followers read the store again whose cursors had no room for an outcome.
+func (f *feed) resumeHeldBack(id manifest.AuthorityID) {
+	for who := range f.followers {
+		if p := who.cursor.place(id); p != nil && p.heldBack {
+			f.drop(who, errResume)
+		}
+	}
 }
 
 func (f *feed) send(who *follower, events *qmeshv1.Events) {
@@ -281,6 +297,9 @@ func (f *feed) onResult(r round.Result) {
 			wanted = full
 		}
 		f.send(who, &qmeshv1.Events{Results: []*qmeshv1.Result{wanted()}})
+		if p.heldBack { // This one may have made room.
+			f.drop(who, errResume)
+		}
 	}
 }
 

@@ -1,6 +1,9 @@
 package api
 
 import (
+	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -35,5 +38,46 @@ func TestFollowThatBeganUnderAClockALittleAheadGetsTheNextOutcome(t *testing.T) 
 	mesh.Run(4 * time.Second)
 	if saved != 1 {
 		t.Errorf("the follower got %d results", saved)
+	}
+}
+
+// The authority leaves every other slot empty, so each round is a run of its own in the cursor.
+func TestFollowerFarBehindASparseAuthorityGetsEachOutcomeOnce(t *testing.T) {
+	const rounds = maxSpans + 100
+	body := sim.Layout("a-b")
+	a := &body.Authorities[0]
+	body.Issued, a.Period, a.Deadline = sim.Epoch, 50*time.Millisecond, 50*time.Millisecond
+	mesh := sim.New(sim.Options{Body: body, Seed: 1})
+	mesh.Run(6*time.Second + 5*time.Millisecond)
+	host, got, latest := mesh.Hosts[1], map[uint64]int{}, ""
+	var f *feed
+	host.Do(func(n *node.Node) {
+		f = newFeed(n)
+		latest = (&cursor{places: []place{*f.present(0)}}).String()
+	})
+	for i := range rounds {
+		if _, err := mesh.Hosts[0].Propose(0, tally.Question{ID: fmt.Sprint(i), Options: []string{"yes", "no"}}); err != nil {
+			t.Fatal(err)
+		}
+		mesh.Run(2 * a.Period)
+	}
+	var follow func()
+	follow = func() {
+		f.attach(&follower{
+			who: caller{role: operatorRole}, interest: &qmeshv1.FollowRequest{Results: true, Cursor: latest},
+			deliver: func(events *qmeshv1.Events) bool {
+				for _, result := range events.GetResults() {
+					got[result.GetSlot()]++
+				}
+				latest = events.GetCursor()
+				return true
+			},
+			end: func(error) { f.node.Env.After(0, follow) },
+		})
+	}
+	host.Do(func(*node.Node) { follow() })
+	mesh.Run(time.Minute)
+	if counts := slices.Collect(maps.Values(got)); len(counts) != rounds || slices.Max(counts) != 1 {
+		t.Errorf("the follower got %d of %d outcomes, and one %d times", len(counts), rounds, slices.Max(counts))
 	}
 }

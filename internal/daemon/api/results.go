@@ -69,9 +69,15 @@ func readRound[T any](ctx context.Context, s *Server, authority string, slot uin
 	})
 }
 
+func readMessage(n *node.Node, r *round.Result, evidence bool) *qmeshv1.Result {
+	message := resultMessage(n, r, evidence)
+	message.Stranded = r.Record == nil && n.Rounds.Log(r.Authority).Stranded(r.Slot)
+	return message
+}
+
 func (s agentService) GetResult(ctx context.Context, r *connect.Request[qmeshv1.GetResultRequest]) (*connect.Response[qmeshv1.Result], error) {
 	return respond(readRound(ctx, s.Server, r.Msg.GetAuthority(), r.Msg.GetSlot(), func(n *node.Node, result *round.Result) (*qmeshv1.Result, error) {
-		return resultMessage(n, result, true), nil
+		return readMessage(n, result, true), nil
 	}))
 }
 
@@ -98,9 +104,7 @@ func (s agentService) ListSlots(ctx context.Context, r *connect.Request[qmeshv1.
 		}
 		err = n.Rounds.Slots(id, from, int(min(count, end-from)), func(results []round.Result) {
 			for i := range results {
-				slot := resultMessage(n, &results[i], r.Msg.GetEvidence())
-				slot.Stranded = results[i].Record == nil && n.Rounds.Log(id).Stranded(results[i].Slot)
-				list.Slots = append(list.Slots, slot)
+				list.Slots = append(list.Slots, readMessage(n, &results[i], r.Msg.GetEvidence()))
 			}
 			done(list, nil)
 		})

@@ -60,7 +60,7 @@ func (l *Log) archive() {
 	case from == 0:
 		l.findStart(later)
 	default:
-		l.settle(Span{from, min(from+MaxSpan, end)}, later)
+		l.archivePage(Span{from, min(from+MaxSpan, end)}, later)
 	}
 }
 
@@ -83,17 +83,9 @@ func (l *Log) findStart(later func()) {
 	}
 }
 
-func (l *Log) settle(span Span, later func()) {
-	k := l.newLookup(span.From, int(span.Below-span.From))
-	k.forArchive = true
-	finish := func() {
-		below := span.From
-		for _, result := range k.results {
-			if !l.Decided(result.Slot) && result.State != Empty && (result.Motion == nil || !l.Stranded(result.Slot)) {
-				break
-			}
-			below++
-		}
+func (l *Log) archivePage(span Span, later func()) {
+	l.settle(span, func(settled Spans) {
+		below := settled.skip(span.From)
 		l.setState(rowArchived, below)
 		if below == span.From+MaxSpan {
 			l.env.After(max(batchPause, time.Duration(len(l.env.Manifest().Authorities))*requestGap), l.archive)
@@ -101,14 +93,7 @@ func (l *Log) settle(span Span, later func()) {
 		}
 		l.giveReceipt(below)
 		later()
-	}
-	if len(k.unknown) == 0 {
-		finish()
-		return
-	}
-	if err := k.run(finish); err != nil {
-		later()
-	}
+	})
 }
 
 // giveReceipt tells the voters how far they may prune by this host's word, once that much is on its disk.

@@ -37,8 +37,6 @@ type copier struct {
 	unjudged bool
 	// checked is how far down the routine check has got.
 	checked uint64
-	// compared holds the slots in which the last routine checks of the newest page began, oldest first.
-	compared [peersPerPass]uint64
 }
 
 // pass compares one span of slots with a few peers.
@@ -80,6 +78,16 @@ func (l *Log) Expect(m *tally.Motion) {
 	}
 	if known := l.LastUsed(m.Previous + 1); known != m.Previous {
 		l.copy(Span{known + 1, m.Previous + 1}, gapPause+time.Duration(l.env.Rand.Int64N(int64(gapPause))))
+	}
+}
+
+// LookAround compares with peers the unused slots on both sides of a round that has failed. Its opener may have been
+// cut off, with this host, and then neither its motion nor the next names the rounds that the others saved meanwhile.
+func (l *Log) LookAround(slot uint64) {
+	before, after := Span{l.LastUsed(slot) + 1, slot}, Span{slot + 1, l.spec().SlotAt(l.env.Wall().Add(-l.spec().Deadline))}
+	after.Below = slices.Min(slices.Concat(l.decided(after, 1), l.openSlots(after), []uint64{after.Below}))
+	for _, unused := range (Spans{{l.keepsFrom(), endOfTime}}).within(before, after) {
+		l.copy(unused, gapPause)
 	}
 }
 
@@ -223,7 +231,7 @@ func (l *Log) copyPage(peer core.HostID, span Span, blame bool, done func(reache
 	if window := l.topPage(span); window.From > span.From && l.LastDecided(window.From) >= max(span.From, 1) {
 		q.From = window.From
 	}
-	l.fetch(peer, q, blame, func() bool { return true }, func(p *page) {
+	l.fetch(asking{to: peer, wanted: func() bool { return true }, blame: blame}, q, func(p *page) {
 		if p == nil {
 			done(0, false)
 			return
@@ -251,14 +259,6 @@ func (l *Log) arrive() {
 	}
 }
 
-// ComparedBelow returns the slot below which this host has looked for missed rounds on a few peers, or has no peer to ask.
-func (l *Log) ComparedBelow() uint64 {
-	if len(l.copier.missing) > 0 {
-		return min(l.copier.compared[0], l.copier.missing[0].From)
-	}
-	return max(l.copier.compared[0], l.startedIn())
-}
-
 // checkLater compares two pages with a peer now and then: the newest, in case this host has heard nothing of
 // a round that no later motion names, and the next of the older ones, which refills what the disk has damaged. That costs the same at any age.
 func (l *Log) checkLater() {
@@ -273,19 +273,11 @@ func (l *Log) checkLater() {
 		if others := l.otherArchivers(); l.archives() && len(others) > 0 {
 			peers = others
 		}
-		if len(peers) == 0 {
-			c.compared[0] = l.present()
-		}
 		if len(peers) == 0 || c.pass != nil || l.env.Disk.Err() != nil {
 			return
 		}
 		peer, last := l.nearest(peers), l.LastUsed(l.present()+1)
-		present := l.present()
-		l.copyPage(peer, Span{l.keepsFrom(), endOfTime}, false, func(_ uint64, ok bool) {
-			if ok {
-				c.compared = [peersPerPass]uint64(append(c.compared[1:], present))
-			}
-		})
+		l.copyPage(peer, Span{l.keepsFrom(), endOfTime}, false, func(uint64, bool) {})
 		if c.checked <= l.keepsFrom() {
 			c.checked = max(last, l.keepsFrom()) + 1
 		}

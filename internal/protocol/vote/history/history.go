@@ -53,6 +53,8 @@ type Terms interface {
 type History struct {
 	// Reporting fires for each answer to a survey, just before it is signed.
 	Reporting core.Event[*Report]
+	// Settling fires when Settled may say more of an authority.
+	Settling core.Event[manifest.AuthorityID]
 	// KeepFor is how old a round must be before this host agrees that archivers alone may hold it. It may be set until Started.
 	KeepFor time.Duration
 
@@ -124,6 +126,7 @@ type Log struct {
 	pledges  pledges
 	copier   copier
 	archiver archiver
+	settler  settler
 	packer   packer
 	pruner   pruner
 	// ids is set while the ids of pruned rounds are being copied.

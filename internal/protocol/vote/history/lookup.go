@@ -315,7 +315,8 @@ func (k *lookup) fetchFrom(host core.HostID, span Span) {
 		}
 	}
 	q.have = q.have.With()
-	k.fetch(host, q, true, k.running, func(p *page) {
+	// Only the last try may take long, or one lost request would outlast the read.
+	k.fetch(asking{to: host, wanted: k.running, blame: true, forReader: k.fetches[host] < maxFetches}, q, func(p *page) {
 		news := p != nil && k.take(p)
 		if news && p.reached > span.From {
 			k.fetchFrom(host, Span{span.From, p.reached})

@@ -127,13 +127,13 @@ func (l *Log) addToPage(p *page, slot uint64) int {
 
 // fetch asks a peer for one page, verifies it, and keeps the records that this host wants. done
 // is given nil if no page comes, or one that is false or covers nothing. It is not called if wanted is false by then.
-func (l *Log) fetch(peer core.HostID, q pageRequest, blame bool, wanted func() bool, done func(*page)) {
+func (l *Log) fetch(a asking, q pageRequest, done func(*page)) {
 	finish := func(p *page) {
-		if wanted() {
+		if a.wanted() {
 			done(p)
 		}
 	}
-	l.ask(asking{l.query(kindPage, q), peer, wanted, blame, false, func(r *wire.Reader) {
+	a.query, a.done = l.query(kindPage, q), func(r *wire.Reader) {
 		if r == nil {
 			finish(nil)
 			return
@@ -148,8 +148,9 @@ func (l *Log) fetch(peer core.HostID, q pageRequest, blame bool, wanted func() b
 			finish(nil)
 			return
 		}
-		l.judge.TakeBoundaries(l.id, peer, p.boundaries, func() { l.takePage(peer, p, finish) })
-	}})
+		l.judge.TakeBoundaries(l.id, a.to, p.boundaries, func() { l.takePage(a.to, p, finish) })
+	}
+	l.ask(a)
 }
 
 func (l *Log) takePage(peer core.HostID, p *page, done func(*page)) {

@@ -230,7 +230,7 @@ func (l *Log) onHolds(asker core.HostID, r *wire.Reader, answer func([]byte)) {
 	have := spansOf(held)
 	if !slices.Equal(have, q.slots) {
 		l.peer(asker).served.Spend(l.env.Now(), pageEntries*requestGap)
-		l.fetch(asker, pageRequest{Span{q.slots[0].From, q.slots[len(q.slots)-1].Below}, have}, false, l.archives, func(*page) {})
+		l.fetch(asking{to: asker, wanted: l.archives}, pageRequest{Span{q.slots[0].From, q.slots[len(q.slots)-1].Below}, have}, func(*page) {})
 	}
 	l.env.Disk.Sync(func(err error) {
 		if err == nil {

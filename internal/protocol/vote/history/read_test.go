@@ -386,7 +386,7 @@ func TestHostFetchesAMissedOutcomeThatNoCloserBrings(t *testing.T) {
 }
 
 // Host 3 misses a round, and the next opener has not heard of it either.
-func TestHostFindsARoundThatNoLaterMotionNamesBeforeItCallsItCompared(t *testing.T) {
+func TestHostFindsARoundThatNoLaterMotionNamesBeforeItCallsItSettled(t *testing.T) {
 	w := newWorld(t, layout(4, 4))
 	first := w.save()
 	w.Partition(3)
@@ -398,9 +398,34 @@ func TestHostFindsARoundThatNoLaterMotionNamesBeforeItCallsItCompared(t *testing
 	if previous := w.held(3, next).Motion.Previous; previous != first || w.held(3, missed).State != 0 {
 		t.Fatalf("the motion names slot %d, or host 3 heard of the round", previous)
 	}
-	log := w.Hosts[3].Node.Rounds.Log(0)
-	if !w.RunUntil(10*time.Minute, func() bool { return log.ComparedBelow() > missed }) || w.held(3, missed).State != history.Saved {
-		t.Errorf("it has compared below %d, and holds slot %d as %v", log.ComparedBelow(), missed, w.held(3, missed).State)
+	// Its routine checks find nothing either, until the page has passed.
+	w.tap = func(to core.HostID, _ core.Packet) bool { return to != 3 }
+	w.Run((history.MaxSpan + 4) * period)
+	w.tap = nil
+	settled := func() bool { return w.Hosts[3].Node.Rounds.Log(0).Settled(history.Span{From: first + 1, Below: next}) }
+	if !w.RunUntil(period, settled) || w.held(3, missed).State != history.Saved {
+		t.Errorf("the slots are settled: %t; it holds slot %d as %v", settled(), missed, w.held(3, missed).State)
+	}
+}
+
+// The standby opens a round on each side of one that the others save. Closers fail its rounds, and no later motion comes.
+func TestOpenerThatWasCutOffSoonLearnsTheTalliesThatItMissed(t *testing.T) {
+	body := layout(4, 4)
+	body.Authorities[0].Openers, body.Authorities[0].Proposers = []manifest.HostID{0, 3}, nil
+	w := newWorld(t, body)
+	openAlone := func(id string) {
+		if _, err := w.try(3, question(id)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	w.Partition(3)
+	openAlone("before")
+	missed := w.save()
+	openAlone("after")
+	w.Run(period)
+	w.Heal()
+	if !w.RunUntil(5*period, func() bool { return w.held(3, missed).State == history.Saved }) {
+		t.Error("it has not learned the tally")
 	}
 }
 
@@ -491,4 +516,24 @@ func TestManyReadsTogetherRepeatOnlyOneRequestEarly(t *testing.T) {
 	if requests != reads+1 {
 		t.Errorf("%d reads sent a silent voter %d requests", reads, requests)
 	}
+}
+
+// Each answer comes twice, so every voter seems to be slow. Each one's first request for a page is lost.
+func TestReadAsksAgainForALostPageBeforeItGivesUp(t *testing.T) {
+	w := newWorld(t, layout(5, 4))
+	slot, requests := w.save(), map[core.HostID]int{}
+	w.Run(5 * period)
+	w.tap = func(to core.HostID, p core.Packet) bool {
+		if to == 4 {
+			tap := w.tap
+			w.tap = nil
+			w.Hosts[4].Node.Env.Ports[core.PortHistory](p)
+			w.tap = tap
+		}
+		if p.Origin == 4 {
+			requests[to]++
+		}
+		return p.Origin != 4 || requests[to] != 2
+	}
+	w.want(history.Saved, slot, 4)
 }

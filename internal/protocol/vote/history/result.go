@@ -113,7 +113,11 @@ func (l *Log) outcomeResult(o *outcome) Result {
 }
 
 func (l *Log) archivedResult(slot uint64) Result {
-	return Result{Authority: l.id, Slot: slot, State: Archived, Reason: "the voters have pruned this slot: it is in the operator's archive"}
+	reason := "the voters have pruned this slot: it is in the operator's archive"
+	if l.Stranded(slot) {
+		reason = "the voters have pruned this slot, whose electorate is lost: the operator's archive has its outcome, or names it as stranded"
+	}
+	return Result{Authority: l.id, Slot: slot, State: Archived, Reason: reason}
 }
 
 // Held returns what this host's own store says of a slot.

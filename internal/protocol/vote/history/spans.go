@@ -37,6 +37,14 @@ func (s Spans) find(n uint64) (at int, has bool) {
 	return at, has
 }
 
+// skip returns the first number from n on that is not in the set.
+func (s Spans) skip(n uint64) uint64 {
+	if at, has := s.find(n); has {
+		return s[at].Below
+	}
+	return n
+}
+
 // With returns the set with more spans, which may be empty or overlap.
 func (s Spans) With(more ...Span) (union Spans) {
 	all := slices.Concat(s, more)

@@ -1,6 +1,7 @@
 package history_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -275,11 +276,17 @@ func TestSlotThatCannotCloseHoldsUpNoPruning(t *testing.T) {
 		body := layout(9, 7)
 		body.Archivers = []manifest.HostID{7, 8}
 		w := newWorld(t, body)
-		stranded := w.strand()
+		stranded, reason := w.strand(), ""
 		later := w.save()
 		w.age()
 		w.wantHolders(later, 7, 8)
 		w.want(history.Archived, stranded)
+		w.Hosts[0].Do(func(n *node.Node) {
+			_ = n.Rounds.Read(0, stranded, func(r history.Result) { reason = r.Reason }) // An error leaves no reason.
+		})
+		if !w.RunUntil(time.Minute, func() bool { return strings.Contains(reason, "stranded") }) {
+			t.Errorf("of a slot whose outcome no archive has, it says %q", reason)
+		}
 	})
 	t.Run("by the operator", func(t *testing.T) {
 		w := newWorld(t, layout(7, 7))

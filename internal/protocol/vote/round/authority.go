@@ -283,6 +283,9 @@ func (a *authority) decide(record *tally.Record) {
 		sl.drop()
 		a.env.Disk.Delete(pendingTable, core.RowKey(a.id, number))
 		a.resume(sl)
+		if !record.Saved() && !a.behind() {
+			a.history.LookAround(number)
+		}
 	} else {
 		a.history.Expect(record.Motion)
 	}

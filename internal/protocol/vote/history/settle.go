@@ -1,0 +1,52 @@
+package history
+
+// settler finds the slots of which this host holds every outcome that there will ever be.
+type settler struct {
+	settled Spans
+	// tried holds the slots that have been asked about since page began. A page is MaxSpan slots.
+	tried   Spans
+	page    uint64
+	running bool
+}
+
+// Settled reports whether no outcome is still to come to this host in a span, on the word of a quorum. If it cannot tell,
+// it begins to find out, and fires Settling. That takes a request to every voter, so it waits until a whole page has passed.
+func (l *Log) Settled(span Span) bool {
+	s := &l.settler
+	from := s.settled.skip(max(span.From, l.floor()))
+	if from >= span.Below {
+		return true
+	}
+	if page := l.spec().SlotAt(l.env.Wall().Add(-2*l.spec().Deadline)) / MaxSpan; page != s.page {
+		s.page, s.tried = page, s.settled
+	}
+	if from = s.tried.skip(from); !s.running && from < min(span.Below, s.page*MaxSpan) {
+		asked := Span{from, from - from%MaxSpan + MaxSpan}
+		s.running = true
+		l.settle(asked, func(settled Spans) {
+			s.running, s.tried, s.settled = false, s.tried.Overstated(asked), s.settled.With(settled...)
+			s.settled = s.settled[max(0, len(s.settled)-maxSpans):]
+			l.Settled(span)
+			l.Settling.Fire(l.id)
+		})
+	}
+	return false
+}
+
+// settle keeps the outcomes of up to MaxSpan slots, or learns from a quorum that they have none. It calls done later, with those slots.
+func (l *Log) settle(span Span, done func(settled Spans)) {
+	k := l.newLookup(span.From, int(span.Below-span.From))
+	k.forArchive = true
+	finish := func() {
+		var settled []uint64
+		for _, result := range k.results {
+			if l.Decided(result.Slot) || result.State == Empty || (result.Motion != nil && l.Stranded(result.Slot)) {
+				settled = append(settled, result.Slot)
+			}
+		}
+		done(spansOf(settled))
+	}
+	if len(k.unknown) == 0 || k.run(finish) != nil {
+		l.env.After(0, finish)
+	}
+}
