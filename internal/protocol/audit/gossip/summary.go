@@ -3,6 +3,7 @@ package gossip
 import (
 	"encoding/binary"
 	"iter"
+	"maps"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
@@ -36,7 +37,7 @@ func summarise(items iter.Seq2[Key, []byte], salt uint64) *summary {
 }
 
 // EncodeSummary returns a packet that claims to hold the items, and asks for all others.
-func EncodeSummary(items iter.Seq2[Key, []byte]) []byte { return summarise(items, 0).encode() }
+func EncodeSummary(items map[Key][]byte) []byte { return summarise(maps.All(items), 0).encode() }
 
 func (s *summary) encode() []byte {
 	w := wire.Writer{packetSummary}

@@ -44,19 +44,19 @@ func (l *lane) hasRoom(size int) bool {
 	return room
 }
 
-// report queues a proof that another core of this host has built.
-func (x *exchange) report(p core.Proof) {
-	if x.own.hasRoom(len(p.Evidence)) {
+// Report implements core.Standing. It queues a proof that another core of this host has built.
+func (k *Keeper) Report(p core.Proof) {
+	if x := &k.exchange; x.own.hasRoom(len(p.Evidence)) {
 		p.Evidence = bytes.Clone(p.Evidence)
 		x.enqueue(&x.own, Offer{Proof: p})
 		x.askForBatch() // The report may have come after this batch's checks.
 	}
 }
 
-// reportFrom queues a proof that a host anywhere in the mesh has sent without a vouch.
-func (x *exchange) reportFrom(host core.HostID, p core.Proof) {
-	l := core.Entry(x.reporters, host)
-	if len(l.waiting) == 0 && !l.busy {
+// ReportFrom implements core.Standing. It queues a proof that a host anywhere in the mesh has sent without a vouch.
+func (k *Keeper) ReportFrom(host core.HostID, p core.Proof) {
+	x := &k.exchange
+	if l := core.Entry(x.reporters, host); len(l.waiting) == 0 && !l.busy {
 		p.Evidence = bytes.Clone(p.Evidence)
 		x.enqueue(l, Offer{Proof: p})
 		x.askForBatch()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof/prooftest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/gossip"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/quarantine"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
@@ -66,7 +67,7 @@ func TestNeighbourThatKeepsAskingForAllProofsGetsThemAtALimitedRate(t *testing.T
 			}
 		}
 		every(100*time.Millisecond, asker, func(n *node.Node) {
-			n.Env.Net.Send(core.Path{asker.ID, a.ID}, core.PortProof, core.ClassProof, quarantine.EncodeHolding(nil))
+			n.Env.Net.Send(core.Path{asker.ID, a.ID}, core.PortProof, core.ClassProof, gossip.EncodeSummary(nil))
 		})
 		every(5*time.Second, asker, func(n *node.Node) { n.Env.Links.Reset(a.ID) })
 		mesh.Run(time.Minute)

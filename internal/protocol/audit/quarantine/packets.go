@@ -4,7 +4,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/gossip"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
@@ -42,13 +41,4 @@ func DecodeOffer(packet []byte) (o Offer, err error) {
 	}
 	o.Proof, err = proof.Decode(r.Rest())
 	return o, err
-}
-
-// EncodeHolding returns the packet that claims to hold proofs against the culprits, and asks for the others.
-func EncodeHolding(culprits []keys.Public) []byte {
-	return gossip.EncodeSummary(func(yield func(gossip.Key, []byte) bool) {
-		for _, key := range culprits {
-			yield(key, nil) // A summary reads to the end.
-		}
-	})
 }

@@ -91,12 +91,6 @@ func establishFrom(chain *manifest.Chain, p core.Proof, asOf uint64) (proof.Conv
 	return proof.Establish(chain, p)
 }
 
-// Report implements core.Standing.
-func (k *Keeper) Report(p core.Proof) { k.exchange.report(p) }
-
-// ReportFrom implements core.Standing.
-func (k *Keeper) ReportFrom(host core.HostID, p core.Proof) { k.exchange.reportFrom(host, p) }
-
 // admit takes a true proof, and returns nil if its culprit is not new.
 func (k *Keeper) admit(verdict proof.Conviction) *Record {
 	if k.byKey[verdict.Finding.Key] != nil {

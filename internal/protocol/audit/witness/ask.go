@@ -64,7 +64,14 @@ func (w *Witness) challenge(path core.Path, c Challenge, shown func(*block.Heade
 		w.challenges++
 		return c.Sign(w.env, host, w.challenges)
 	}
-	signed := w.highestShown(host, c.Incarnation)
+	var signed uint64 // The furthest block that a neighbour has signed, and its frames have not reached.
+	if c.Brief {
+		for _, shown := range w.neighbour(host).ahead {
+			if shown.Incarnation == c.Incarnation {
+				signed = max(signed, shown.Height)
+			}
+		}
+	}
 	if state.asked < maxAsked && w.ask(path, question, func(answer []byte, ok bool) {
 		if !ok {
 			w.cost.Unanswered++
@@ -94,18 +101,6 @@ func (w *Witness) challenge(path core.Path, c Challenge, shown func(*block.Heade
 	}) {
 		state.asked++
 	}
-}
-
-// highestShown returns the height of the furthest block that a neighbour has signed and its frames have not reached, or 0.
-func (w *Witness) highestShown(host core.HostID, incarnation core.Incarnation) (height uint64) {
-	if n := w.neighbours[host]; n != nil {
-		for _, shown := range n.ahead {
-			if shown.Incarnation == incarnation {
-				height = max(height, shown.Height)
-			}
-		}
-	}
-	return height
 }
 
 type replayed struct {

@@ -50,26 +50,18 @@ func (s *Span) fork(h *block.Header) *core.Proof {
 type window struct {
 	spans []Span // In order of arrival, each as long as a proof allows.
 	begun []time.Duration
-	top   block.Header
 }
 
-// add returns a proof if the span contradicts an earlier one.
-func (w *window) add(s *Span, now time.Duration) (proof *core.Proof) {
-	var last *Span
-	if len(w.spans) > 0 {
-		last = &w.spans[len(w.spans)-1]
+// add returns a proof if the latest span is complete, and contradicts an earlier one.
+func (w *window) add(s *Span, now time.Duration) *core.Proof {
+	if n := len(w.spans); n > 0 {
+		last := &w.spans[n-1]
+		if s.Header.Incarnation == last.Header.Incarnation && s.first() == last.Header.Height && s.Base == last.Header.Head() && s.Header.Height-last.first() <= block.MaxGap {
+			last.Header, last.Skipped = s.Header, append(append(last.Skipped, last.Header.Root), s.Skipped...)
+			return nil
+		}
 	}
-	follows := last != nil && s.Header.Incarnation == last.Header.Incarnation && s.first() == last.Header.Height && s.Base == last.Header.Head()
-	if !follows || last.Header != w.top {
-		proof = forkAmong(w.spans, s)
-	}
-	if after(&s.Header, &w.top) {
-		w.top = s.Header
-	}
-	if follows && s.Header.Height-last.first() <= block.MaxGap {
-		last.Header, last.Skipped = s.Header, append(append(last.Skipped, last.Header.Root), s.Skipped...)
-		return proof
-	}
+	proof := w.ownFork()
 	w.spans, w.begun = append(w.spans, Span{s.Header, s.Base, slices.Clone(s.Skipped)}), append(w.begun, now)
 	for kept := recentBlocks / block.MaxGap; len(w.spans) > kept+1 && now-w.begun[kept+1] > idlePeriod; {
 		w.spans, w.begun = w.spans[1:], w.begun[1:]
@@ -77,9 +69,20 @@ func (w *window) add(s *Span, now time.Duration) (proof *core.Proof) {
 	return proof
 }
 
+// ownFork compares the latest span with the others.
+func (w *window) ownFork() *core.Proof {
+	if n := len(w.spans); n > 0 {
+		return forkAmong(w.spans[:n-1], &w.spans[n-1])
+	}
+	return nil
+}
+
 // forkAmong compares a span with others of its host, whichever is the later.
 func forkAmong(spans []Span, s *Span) *core.Proof {
 	for i := range spans {
+		if spans[i].Header.Height < s.first() || s.Header.Height < spans[i].first() {
+			continue
+		}
 		if proof := cmp.Or(spans[i].fork(&s.Header), s.fork(&spans[i].Header)); proof != nil {
 			return proof
 		}

@@ -223,3 +223,28 @@ func TestNeighbourThatRacesItsChainIsMadeToWait(t *testing.T) {
 		}
 	}
 }
+
+func TestForkIsProvedByOneNeighbourThatIsShownBothBranches(t *testing.T) {
+	w := newWorld(t, sim.Layout("f-a"), 1)
+	f, a := w.Host("f"), w.Host("a")
+	w.attack(f.ID, "refuse-audit", 1)
+	builder := f.Node.Relay.Builder
+	reconnectAt := func(height uint64) {
+		f.Do(func(n *node.Node) {
+			n.Env.Links.Reset(a.ID)
+			builder.Height = height
+			builder.Forget(a.ID)
+		})
+		w.Run(time.Second)
+	}
+	// It shows a run further on first, and then goes back and walks through those heights on another branch.
+	reconnectAt(1030)
+	reconnectAt(1000)
+	for builder.Height < 1045 {
+		f.Do(func(n *node.Node) { n.Env.Net.Send(core.Path{f.ID, a.ID}, core.PortRelay, core.ClassRound, nil) })
+		w.Run(10 * time.Millisecond)
+	}
+	if !w.RunUntil(5*time.Second, w.proved(f.ID)) {
+		t.Error("the fork stayed hidden")
+	}
+}

@@ -177,6 +177,7 @@ func (w *Witness) visit(n *neighbour) {
 	if w.env.Standing.Quarantined(n.host) || w.env.Standing.Quarantined(w.env.Self) {
 		return
 	}
+	w.report(n.ownFork(), n.host)
 	if moved {
 		w.spotCheck(n, elapsed)
 	}

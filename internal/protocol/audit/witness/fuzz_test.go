@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof/prooftest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/gossip"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/presence"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/quarantine"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/witness"
@@ -27,7 +28,7 @@ func FuzzPackets(f *testing.F) {
 	start := env.Sign(incarnation.PurposeAnnouncement, incarnation.AnnouncementBody(sim.Epoch, env.Incarnation, keys.SealKey{}))
 	span := witness.Span{Header: *prooftest.Header(liar, 2, env.Incarnation, 128, "")}
 	for port, payloads := range [][][]byte{
-		{quarantine.EncodeOffer(keys.Public{}, &vouch, lie), quarantine.EncodeHolding([]keys.Public{{1}})},
+		{quarantine.EncodeOffer(keys.Public{}, &vouch, lie), gossip.EncodeSummary(map[gossip.Key][]byte{{1}: nil})},
 		{presence.EncodeNews(start.Encode()), presence.EncodeAlarm(incarnation.TwinEvidence(incarnation.TwinSighted, &vouch, &start))},
 		{
 			witness.EncodeHeads(span.Header, span.Header), witness.EncodeCheckpoint(&span), witness.EncodeFetch(1, 2),

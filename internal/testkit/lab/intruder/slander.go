@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/incarnation"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/gossip"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/presence"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/quarantine"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/witness"
@@ -59,11 +60,11 @@ func (c *campaign) unvouchedProof(d *dossier, _ core.HostID) lie {
 
 // falseHolding claims to hold proofs against honest hosts.
 func (c *campaign) falseHolding(*dossier, core.HostID) lie {
-	culprits := make([]keys.Public, 32)
-	for i := range culprits {
-		culprits[i] = c.env.Manifest().Hosts[c.honestHost()].Key
+	culprits := map[gossip.Key][]byte{}
+	for range 32 {
+		culprits[c.env.Manifest().Hosts[c.honestHost()].Key] = nil
 	}
-	return lie{core.PortProof, core.ClassProof, quarantine.EncodeHolding(culprits)}
+	return lie{core.PortProof, core.ClassProof, gossip.EncodeSummary(culprits)}
 }
 
 func (c *campaign) forgedAnnouncement(host core.HostID) core.Statement {
