@@ -32,6 +32,14 @@ func showCheckpoint(w *world, liar *sim.Host, header block.Header) {
 	})
 }
 
+func keepCheckpoints(h *sim.Host, into *[]block.Header) {
+	h.Node.Relay.Built.Watch(func(built *block.Built) {
+		if built.Header.Height%128 == 0 {
+			*into = append(*into, built.Header)
+		}
+	})
+}
+
 // farBranch is a log that also holds a run of blocks far ahead of the host's chain.
 type farBranch struct {
 	witness.Log
@@ -119,11 +127,7 @@ func TestCheckpointOfAMadeUpRestartShutsTheRunningIncarnationOut(t *testing.T) {
 func TestOldCheckpointsCostAnHonestHostLittle(t *testing.T) {
 	w, f, a := busyRing(t)
 	var checkpoints []block.Header
-	f.Node.Relay.Built.Watch(func(built *block.Built) {
-		if built.Header.Height%128 == 0 {
-			checkpoints = append(checkpoints, built.Header)
-		}
-	})
+	keepCheckpoints(f, &checkpoints)
 	w.RunUntil(5*time.Minute, func() bool { return len(checkpoints) == 45 })
 	challenges, serve := 0, f.Node.Env.Ports[core.PortWitness]
 	f.Node.Env.Ports[core.PortWitness] = func(p core.Packet) {
@@ -179,11 +183,7 @@ func TestHostThatAnswersForBlocksFarAheadIsSuspectToItsHonestNeighbour(t *testin
 func TestCheckpointsOutOfOrderMakeNoHonestHostSuspect(t *testing.T) {
 	w, f, a := busyRing(t)
 	var checkpoints []block.Header
-	f.Node.Relay.Built.Watch(func(built *block.Built) {
-		if built.Header.Height%128 == 0 {
-			checkpoints = append(checkpoints, built.Header)
-		}
-	})
+	keepCheckpoints(f, &checkpoints)
 	for range 3 {
 		w.RunUntil(time.Minute, func() bool { return len(checkpoints)%10 == 9 })
 		for _, header := range slices.Backward(checkpoints) {
