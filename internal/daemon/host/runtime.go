@@ -1,9 +1,18 @@
 package host
 
 import (
+	"fmt"
 	"os"
 	"runtime"
+	"strings"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
+
+// heapSettles is about how long a starting host takes to reach the heap that it keeps.
+const heapSettles = 4 * time.Second
 
 // tuneRuntime runs the host's Go code on one thread, unless the environment says
 // otherwise. Its work is one loop; more threads only wake each other. Syncs still run
@@ -11,5 +20,20 @@ import (
 func tuneRuntime() {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(1)
+	}
+	time.AfterFunc(heapSettles, useHugePages)
+}
+
+// useHugePages asks the kernel to back the heap so far with large pages. A host sleeps between its bursts of work, and
+// each begins with the processor's page tables cold. See journal/mail-tick.md. A kernel that refuses costs only time.
+func useHugePages() {
+	maps, _ := os.ReadFile("/proc/self/maps")
+	inHeap := uintptr(unsafe.Pointer(unsafe.SliceData(maps)))
+	for line := range strings.Lines(string(maps)) {
+		var from, to uintptr
+		if _, err := fmt.Sscanf(line, "%x-%x", &from, &to); err == nil && from <= inHeap && inHeap < to {
+			_, _, _ = unix.Syscall(unix.SYS_MADVISE, from, to-from, unix.MADV_HUGEPAGE)
+			_, _, _ = unix.Syscall(unix.SYS_MADVISE, from, to-from, unix.MADV_COLLAPSE)
+		}
 	}
 }
