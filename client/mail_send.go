@@ -131,7 +131,7 @@ func (r *run) last() uint64 { return r.first + uint64(len(r.payloads)) - 1 }
 
 // left goes by the wall clock too, since the other stands still while the machine is suspended.
 func (r *run) left(now time.Time) time.Duration {
-	return min(r.deadline.Sub(now), r.deadline.Round(0).Sub(now))
+	return min(r.deadline.Sub(now), time.Duration(r.deadline.UnixNano()-now.UnixNano()))
 }
 
 func (o *outbox) add(to string, payload []byte, deadline time.Time) (uint64, error) {

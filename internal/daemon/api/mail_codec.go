@@ -149,17 +149,12 @@ func decodePosition(data []byte) (p mailbox.Position, from []byte, err error) {
 			p.Life = f.value
 		}
 	}
-	if p.Gaps != nil {
-		p.Mark = mark.New(p.Sequence, p.Gaps)
-	}
+	p.Mark = mark.New(p.Sequence, p.Gaps)
 	return p, from, f.err
 }
 
 // encoder appends the fields of an ExchangeResponse to out.
-type encoder struct {
-	out      []byte
-	payloads [][]byte
-}
+type encoder struct{ out []byte }
 
 func (e *encoder) update(names *manifest.Manifest, u *mailbox.Update, clock uint64) {
 	for i := range u.Receipts {
@@ -169,11 +164,9 @@ func (e *encoder) update(names *manifest.Manifest, u *mailbox.Update, clock uint
 		d := &u.Deliveries[i]
 		start := e.begin(2, agentName(names, d.From), d.Session)
 		e.number(3, d.First)
-		e.payloads = d.Payloads.AppendTo(e.payloads[:0])
-		for _, payload := range e.payloads {
+		for payload := range d.Payloads.All {
 			e.out = protowire.AppendBytes(append(e.out, byte(4<<3|nested)), payload)
 		}
-		clear(e.payloads)
 		e.number(5, d.Gap)
 		e.number(6, d.Life)
 		e.number(7, protowire.EncodeBool(d.MayRepeat))

@@ -26,6 +26,9 @@ type Mark struct {
 
 // New returns the mark for any list of gaps, leaving out what lies beyond sequence.
 func New(sequence uint64, gaps []Range) Mark {
+	if len(gaps) == 0 {
+		return Mark{Sequence: sequence}
+	}
 	var joined []Range
 	for _, gap := range slices.SortedFunc(slices.Values(gaps), func(a, b Range) int { return cmp.Compare(a.First, b.First) }) {
 		gap = Range{max(gap.First, 1), min(gap.Last, sequence)}

@@ -5,12 +5,8 @@ import (
 	"time"
 )
 
-const (
-	// sameClock is how far two wall clocks may differ, a reading's time on its way included, and count as one.
-	sameClock = time.Second
-	// furthestClock keeps sums with a liar's clock from overflowing.
-	furthestClock = 100 * 365 * 24 * time.Hour
-)
+// sameClock is how far two wall clocks may differ, a reading's time on its way included, and count as one.
+const sameClock = time.Second
 
 // clockReading is a neighbour's wall clock at some time on Loop.Now's, so that no jump of this host's own changes it.
 type clockReading struct {
@@ -18,12 +14,15 @@ type clockReading struct {
 	at   time.Duration
 }
 
-// Clocks is what a host and its neighbours take the time to be.
-type Clocks struct {
-	// Least and Most are how far the middle clock is ahead of this host's. They differ if the clocks are evenly split.
-	Least, Most time.Duration
-	// Heard says that some neighbour's clock is known, and Backed that one agrees with this host's.
-	Heard, Backed bool
+// Date is a moment by wall clocks, the only ones that outlive a process.
+type Date struct {
+	// Own is in Unix milliseconds, by this host's clock.
+	Own int64
+	// Least and Most are how many milliseconds the middle one of its own and its neighbours' clocks was ahead of that.
+	// They differ if the clocks were evenly split.
+	Least, Most int64
+	// Heard says that some neighbour's clock was known.
+	Heard bool
 }
 
 // HearClock takes a reading of a neighbour's wall clock that has just come.
@@ -34,19 +33,39 @@ func (e *Env) HearClock(neighbour HostID, wall time.Time) {
 	e.clocks[neighbour] = clockReading{wall, e.Now()}
 }
 
-// Clocks compares this host's wall clock with those that it has heard since it started.
-func (e *Env) Clocks() (c Clocks) {
-	now, wall, leads := e.Now(), e.Wall(), make([]time.Duration, 1, 16)
+// leads returns how far this host's wall clock, and each that it has heard since it started, is ahead of its own, in order.
+func (e *Env) leads() []int64 {
+	now, wall, leads := e.Now(), e.Wall(), make([]int64, 1, 8)
 	for _, host := range e.Manifest().Neighbours(e.Self) {
 		if reading, heard := e.clocks[host]; heard && !e.Standing.Quarantined(host) {
-			lead := min(max(reading.wall.Add(now-reading.at).Sub(wall), -furthestClock), furthestClock)
+			lead := reading.wall.Add(now - reading.at).Sub(wall)
 			if lead.Abs() <= sameClock {
-				lead, c.Backed = 0, true
+				lead = 0
 			}
-			leads, c.Heard = append(leads, lead), true
+			leads = append(leads, lead.Milliseconds())
 		}
 	}
 	slices.Sort(leads)
-	c.Least, c.Most = leads[(len(leads)-1)/2], leads[len(leads)/2]
-	return c
+	return leads
+}
+
+// ClockIsBacked reports whether some neighbour's wall clock agrees with this host's.
+func (e *Env) ClockIsBacked() bool {
+	leads := e.leads()
+	return slices.Contains(leads[slices.Index(leads, 0)+1:], 0)
+}
+
+// DateIn returns the moment after so long.
+func (e *Env) DateIn(d time.Duration) Date {
+	leads := e.leads()
+	return Date{e.Wall().Add(d).UnixMilli(), leads[(len(leads)-1)/2], leads[len(leads)/2], len(leads) > 1}
+}
+
+// Until returns the time left before a date, or 0. Where clocks are evenly split, it goes by the half that leaves less.
+func (e *Env) Until(d Date) time.Duration {
+	now, moved := e.DateIn(0), int64(0)
+	if now.Heard {
+		moved = max(now.Least-d.Least, now.Most-d.Most)
+	}
+	return max(time.UnixMilli(d.Own-moved).Sub(time.UnixMilli(now.Own)), 0)
 }

@@ -136,7 +136,7 @@ func (m *Mailbox) refill(missing, r *inRun) {
 }
 
 // expireIn makes gaps of what no reader has taken in time, and joins gaps that follow each other.
-func (m *Mailbox) expireIn(passed func(time.Duration) bool) {
+func (m *Mailbox) expireIn(passed func(*run) bool) {
 	for _, lane := range m.in.list {
 		if lane.missing > 0 {
 			m.limitWait(lane)
@@ -144,7 +144,7 @@ func (m *Mailbox) expireIn(passed func(time.Duration) bool) {
 		for _, s := range lane.streams {
 			var before *inRun
 			s.runs = slices.DeleteFunc(s.runs, func(r *inRun) bool {
-				if !r.isGap() && !r.handed && passed(r.deadline) {
+				if !r.isGap() && !r.handed && passed(&r.run) {
 					m.giveUp(r)
 				}
 				if before == nil || !before.isGap() || !r.isGap() {

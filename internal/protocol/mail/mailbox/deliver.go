@@ -157,8 +157,8 @@ func (p *Port) deliverRun(lane *inLane, now time.Duration) (bytes int) {
 	if r.done {
 		return 0
 	}
-	p.m.redate(&r.run)
-	if r.blank == 0 && r.deadline <= p.m.env.Now() {
+	p.m.redate(&r.run, now)
+	if r.blank == 0 && r.deadline <= now {
 		p.m.giveUp(r)
 	}
 	if r.blank > 0 {

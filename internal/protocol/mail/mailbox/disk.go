@@ -45,7 +45,9 @@ func (m *Mailbox) write(outRuns []*outRun, inRuns []*inRun) {
 		m.saveIn(r.stream)
 	}
 	if len(u.outStreams)+len(u.inStreams) > 0 {
-		m.writeLife()
+		var age wire.Writer
+		putMillis(&age, m.age(m.env.Now()))
+		disk.Put(tableLife, lifeKey, age)
 	}
 	for _, s := range u.outStreams {
 		s.unsaved = false
@@ -63,13 +65,10 @@ func (m *Mailbox) write(outRuns []*outRun, inRuns []*inRun) {
 			disk.Put(tableInStreams, streamKey(s.Stream), m.encodeIn(current))
 		}
 	}
-	for _, id := range u.outDeletes {
-		disk.Delete(tableOutRuns, runKey(id))
+	for _, r := range u.deletes {
+		disk.Delete(r.table, runKey(r.id))
 	}
-	for _, id := range u.inDeletes {
-		disk.Delete(tableInRuns, runKey(id))
-	}
-	u.outStreams, u.inStreams, u.outDeletes, u.inDeletes = u.outStreams[:0], u.inStreams[:0], u.outDeletes[:0], u.inDeletes[:0]
+	u.outStreams, u.inStreams, u.deletes = u.outStreams[:0], u.inStreams[:0], u.deletes[:0]
 }
 
 func runKey(id uint64) []byte { return binary.BigEndian.AppendUint64(make([]byte, 0, 8), id) }
@@ -78,12 +77,6 @@ func streamKey(s Stream) []byte {
 	w := make(wire.Writer, 0, 16)
 	s.put(&w)
 	return w
-}
-
-func (m *Mailbox) writeLife() {
-	var w wire.Writer
-	putMillis(&w, m.age(m.env.Now()))
-	m.env.Disk.Put(tableLife, lifeKey, w)
 }
 
 func (m *Mailbox) writeOutRun(r *outRun) {
@@ -98,7 +91,7 @@ func (m *Mailbox) encodeRun(s Stream, r *run, key keys.Public) wire.Writer {
 	r.putMessages(&w)
 	w.Uint(r.life)
 	w.Raw(key[:])
-	date.putClocks(&w)
+	putClocks(&w, date)
 	return w
 }
 
@@ -146,7 +139,7 @@ func (m *Mailbox) encodeIn(s *inStream) []byte {
 			w.Uint(r.last())
 			w.Uint(r.life)
 			w.Bool(!r.isGap())
-			m.putDeadline(&w, &r.run).putClocks(&w)
+			putClocks(&w, m.putDeadline(&w, &r.run))
 		}
 	}
 	return w
@@ -156,8 +149,7 @@ func (m *Mailbox) encodeIn(s *inStream) []byte {
 // Rows of format version 1 end before the fields that were added since.
 func (m *Mailbox) restore() {
 	m.countAgents()
-	m.startedAt = m.env.Now()
-	m.ageAtStart = readMillis(wire.NewReader(m.env.Disk.Get(tableLife, lifeKey)))
+	m.graceEnds, m.ageAtStart = m.env.Now()+startGrace, readMillis(wire.NewReader(m.env.Disk.Get(tableLife, lifeKey)))
 	m.scan(tableOutStreams, m.restoreOutStream)
 	m.scan(tableInStreams, m.restoreInStream)
 	oldStreams, oldRows := m.readOldStreams()
@@ -255,8 +247,8 @@ func (m *Mailbox) restoreInStream(key, r *wire.Reader) bool {
 	for r.Left() > 0 && r.Err() == nil {
 		b := &inRun{place: r.Uint(), run: run{first: max(readSequence(r), 1)}}
 		b.blank, b.life, b.missing = max(readSequence(r), b.first)-b.first+1, r.Uint(), r.Bool()
-		b.deadline, b.date = m.readDeadline(r)
-		b.date = b.date.readClocks(r)
+		b.date, b.deadline = m.readDeadline(r)
+		readClocks(r, b.date)
 		blanks = append(blanks, b)
 	}
 	if key.Finish() != nil || r.Finish() != nil {
@@ -293,14 +285,14 @@ func (m *Mailbox) keyOf(agent AgentID) (key keys.Public) {
 func (m *Mailbox) readStored(key, r *wire.Reader) (stream Stream, stored run, sender keys.Public, ok bool) {
 	id := key.Fixed64()
 	stream = readStream(r)
-	deadline, date := m.readDeadline(r)
+	date, deadline := m.readDeadline(r)
 	stored, sender = readMessages(r), m.keyOf(stream.From)
 	if r.Left() > 0 {
 		stored.life = r.Uint()
 		r.Fill(sender[:])
 	}
 	if r.Left() > 0 {
-		date = date.readClocks(r)
+		readClocks(r, date)
 	}
 	stored.id, stored.stored, stored.mayRepeat, stored.deadline, stored.date = id, true, true, deadline, date
 	m.lastID = max(m.lastID, id)
@@ -322,8 +314,8 @@ func (m *Mailbox) restoreOutRun(key, r *wire.Reader) bool {
 		}
 	}
 	// This process took it, and so has not been down since. Its clock may have been wrong all along, with no neighbour to say so.
-	if m.env.Replaces > 0 && stored.life&incarnationMask == m.env.Replaces && !stored.date.heard {
-		stored.deadline, stored.date = min(stored.deadline, m.env.Now()+time.UnixMilli(stored.date.own).Sub(m.env.Wall())), nil
+	if m.env.Replaces > 0 && stored.life&incarnationMask == m.env.Replaces && !stored.date.Heard {
+		stored.deadline, stored.date = min(stored.deadline, m.env.Now()+time.UnixMilli(stored.date.Own).Sub(m.env.Wall())), nil
 	}
 	m.enqueue(s, &outRun{run: stored, synced: true})
 	return true
@@ -353,7 +345,7 @@ func (m *Mailbox) arrange(s *inStream) {
 	s.runs = nil
 	for _, r := range read {
 		if r.last() <= s.have {
-			m.release(&r.run, &m.unsaved.inDeletes)
+			m.release(&r.run, tableInRuns)
 			continue
 		}
 		r.trim(s.have)

@@ -62,18 +62,11 @@ func (m *Mailbox) doubtRestored() {
 }
 
 func (m *Mailbox) endDoubt() {
+	m.expire()
 	for _, lane := range m.in.list {
-		for _, r := range lane.queue() {
-			m.redate(&r.run)
-		}
 		lane.trustDisk()
 	}
 	for _, lane := range m.out.list {
-		for _, s := range lane.streams {
-			for _, r := range s.runs {
-				m.redate(&r.run)
-			}
-		}
 		lane.askTurn()
 	}
 }

@@ -133,7 +133,7 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 	case !s.hasRoom(p, r.size):
 		return false
 	default:
-		p.noteLifetime(h.lifetime)
+		p.noteLifetime(h.lifetime, now)
 		// If this run's mark reached the disk before the runs of an earlier life, a restart would find those overtaken.
 		if r.prompt || lane.held.runs > 0 && r.life > lane.newest {
 			lane.awaited = true
@@ -174,13 +174,10 @@ func (m *Mailbox) admit(from *peer, key Stream, last uint64) *inStream {
 
 // keep takes charge of a run that has come.
 func (m *Mailbox) keep(r *inRun) {
-	m.lastID++
-	r.id = m.lastID
-	r.own(&m.buffers)
+	m.own(&r.run)
 	r.charge(m, r.size)
 	m.expiry.By(max(r.deadline, r.takenAt+expiryStep))
 	m.unsaved.inRuns = append(m.unsaved.inRuns, r)
-	m.saveRunLater()
 	m.boundWait(r.stream.lane)
 }
 
@@ -345,7 +342,7 @@ func (m *Mailbox) releaseIn(r *inRun) {
 	if r.blank == 0 {
 		r.charge(m, -r.size)
 	}
-	m.release(&r.run, &m.unsaved.inDeletes)
+	m.release(&r.run, tableInRuns)
 	if len(m.in.blocking) > 0 {
 		m.soon()
 	}

@@ -31,13 +31,12 @@ type Mailbox struct {
 
 	env      *core.Env
 	channels *channel.Set
-	recorder recorder
 	buffers  spare.Buffers
 	lastID   uint64
 	// agents counts those on this host.
 	agents int
-	// ageAtStart is how long the host had run on this disk before this start, which was at startedAt.
-	ageAtStart, startedAt time.Duration
+	// ageAtStart is how long the host had run on this disk before this start, and graceEnds is startGrace after that.
+	ageAtStart, graceEnds time.Duration
 	// eras remembers those of senders under the present manifest.
 	eras map[AgentID]uint64
 
@@ -107,7 +106,7 @@ func (m *Mailbox) peerOf(agent AgentID) *peer {
 func (m *Mailbox) countAgents() {
 	m.agents = 0
 	for id := range m.env.Manifest().Agents {
-		if host, ok := m.hostOf(AgentID(id)); ok && host == m.env.Self {
+		if m.local(AgentID(id)) {
 			m.agents++
 		}
 	}
@@ -134,11 +133,12 @@ func (m *Mailbox) followManifest() {
 
 func (m *Mailbox) expire() {
 	now := m.env.Now()
-	passed := func(deadline time.Duration) bool {
-		if deadline > now {
-			m.expiry.By(max(deadline, now+expiryStep))
+	passed := func(r *run) bool {
+		m.redate(r, now)
+		if r.deadline > now {
+			m.expiry.By(max(r.deadline, now+expiryStep))
 		}
-		return deadline <= now
+		return r.deadline <= now
 	}
 	m.expireOut(passed)
 	m.expireIn(passed)

@@ -100,7 +100,8 @@ func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 	if err := m.check(&b); err != nil {
 		return Stream{}, 0, err
 	}
-	if clock := Clock(m.env.Now()); b.Written != 0 && b.Written < clock {
+	now := m.env.Now()
+	if clock := Clock(now); b.Written != 0 && b.Written < clock {
 		b.Expiry -= max(0, time.Duration(clock-b.Written)*time.Millisecond-writtenError)
 	}
 	if b.Expiry <= 0 {
@@ -115,7 +116,7 @@ func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 	if b.Session == 0 {
 		m.number(lane, &b)
 	}
-	s, accepted, now := m.out.streams[b.Stream], uint64(0), m.env.Now()
+	s, accepted := m.out.streams[b.Stream], uint64(0)
 	if s != nil {
 		accepted = s.accepted
 	}
@@ -164,18 +165,15 @@ func (m *Mailbox) number(lane *outLane, b *Batch) {
 }
 
 func (m *Mailbox) take(s *outStream, r *outRun) {
-	m.lastID++
-	r.id = m.lastID
-	r.own(&m.buffers)
+	m.own(&r.run)
 	lane := s.lane
 	lane.sender.last = r
 	m.enqueue(s, r)
-	lane.peer.noteLifetime(r.deadline - r.takenAt)
+	lane.peer.noteLifetime(r.deadline-r.takenAt, r.takenAt)
 	if r.lone && m.hold() == 0 {
 		lane.peer.channel.Hurry()
 	}
 	m.unsaved.outRuns = append(m.unsaved.outRuns, r)
-	m.saveRunLater()
 	if r.prompt {
 		lane.awaited = true
 		m.savePromptly()
@@ -184,10 +182,9 @@ func (m *Mailbox) take(s *outStream, r *outRun) {
 
 func (m *Mailbox) check(b *Batch) error {
 	manifest := m.env.Manifest()
-	if host, ok := m.hostOf(b.From); !ok || host != m.env.Self {
-		return fmt.Errorf("%w: the sender is not on this host in manifest %d", ErrUnknownAgent, manifest.Number)
-	}
 	switch _, ok := m.hostOf(b.To); {
+	case !m.local(b.From):
+		return fmt.Errorf("%w: the sender is not on this host in manifest %d", ErrUnknownAgent, manifest.Number)
 	case !ok:
 		return fmt.Errorf("%w: the receiver is not in manifest %d, or is retired", ErrUnknownAgent, manifest.Number)
 	case b.Payloads.count == 0:
@@ -227,10 +224,7 @@ func (m *Mailbox) outLane(p pair) *outLane {
 	if lane != nil {
 		return lane
 	}
-	if m.out.senders[p.From] == nil {
-		m.out.senders[p.From] = &sender{}
-	}
-	lane = &outLane{pair: p, sender: m.out.senders[p.From]}
+	lane = &outLane{pair: p, sender: core.Entry(m.out.senders, p.From)}
 	lane.charged = accounts{&lane.held, &lane.sender.held, &m.out.held}
 	m.out.lanes[p] = lane
 	m.out.list = append(m.out.list, lane)
@@ -365,8 +359,8 @@ func (m *Mailbox) applyStatus(s *outStream, synced uint64, consumed Mark) {
 // early, so as never to be late. A gap for a run that is about to expire therefore waits until it has.
 func (m *Mailbox) finishConsumed(s *outStream) {
 	m.saveOut(s)
-	now := m.env.Now()
 	for _, gap := range s.consumed.Gaps {
+		now := m.env.Now()
 		m.finishThrough(s, gap.First-1, Consumed)
 		if slices.ContainsFunc(s.overlapping(gap.First, gap.Last), func(r *outRun) bool { return now < r.deadline && r.deadline <= now+channel.MaxTransit }) {
 			return
@@ -399,10 +393,10 @@ func (m *Mailbox) finishThrough(s *outStream, through uint64, state State) {
 
 func (m *Mailbox) releaseOut(r *outRun) {
 	r.stream.lane.charged.addRuns(-r.size)
-	m.release(&r.run, &m.unsaved.outDeletes)
+	m.release(&r.run, tableOutRuns)
 }
 
-func (m *Mailbox) expireOut(passed func(time.Duration) bool) {
+func (m *Mailbox) expireOut(passed func(*run) bool) {
 	for _, lane := range m.out.list {
 		if lane.held.runs == 0 {
 			continue
@@ -413,7 +407,7 @@ func (m *Mailbox) expireOut(passed func(time.Duration) bool) {
 			}
 			held := len(s.runs)
 			s.runs = slices.DeleteFunc(s.runs, func(r *outRun) bool {
-				if !passed(r.deadline) {
+				if !passed(&r.run) {
 					return false
 				}
 				s.finish(r, r.last(), Undeliverable)

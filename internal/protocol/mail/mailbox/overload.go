@@ -17,8 +17,9 @@ func (s *shortest) note(lifetime, now time.Duration) {
 // hold is how much longer a host that is short of time gathers messages. The most urgent sets the pace for all.
 // None is refused for this: if the host cannot carry them even so, their credit runs out.
 func (m *Mailbox) hold() time.Duration {
-	if m.env.Now() < m.shortest.until {
-		return min(m.env.Overload(), m.shortest.lifetime/holdsPerLifetime)
+	hold := m.env.Overload()
+	if hold > 0 && m.env.Now() < m.shortest.until {
+		return min(hold, m.shortest.lifetime/holdsPerLifetime)
 	}
-	return m.env.Overload()
+	return hold
 }

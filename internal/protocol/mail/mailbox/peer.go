@@ -87,9 +87,9 @@ func (p *peer) Lifetime() time.Duration { return p.shortest.lifetime }
 // Hold implements channel.End.
 func (p *peer) Hold() time.Duration { return p.m.hold() }
 
-func (p *peer) noteLifetime(lifetime time.Duration) {
-	p.shortest.note(lifetime, p.m.env.Now())
-	p.m.shortest.note(lifetime, p.m.env.Now())
+func (p *peer) noteLifetime(lifetime, now time.Duration) {
+	p.shortest.note(lifetime, now)
+	p.m.shortest.note(lifetime, now)
 }
 
 // Pending implements channel.End. Statuses can wait for the answers that are due.
@@ -141,7 +141,7 @@ func (p *peer) Fill(w *wire.Writer, size int) {
 func (p *peer) fillLane(w *wire.Writer, lane *outLane, size int) {
 	if lane.resume {
 		lane.resume = false
-		p.m.recorder.put(w, kindResume, lane.put)
+		putRecord(w, kindResume, lane.put)
 		return
 	}
 	if start := len(*w); lane.rest == nil {
@@ -159,17 +159,18 @@ func (p *peer) fillLane(w *wire.Writer, lane *outLane, size int) {
 
 // fillRun puts a gap in the place of a run that has expired. No later run may pass it unannounced, since a restart can bring it back to life.
 func (p *peer) fillRun(w *wire.Writer, r *outRun) {
-	p.m.redate(&r.run)
+	now := p.m.env.Now()
+	p.m.redate(&r.run, now)
 	s, record := r.stream, r.run
 	if r.done && r.blank == 0 {
 		return
 	}
-	if record.deadline <= p.m.env.Now() {
+	if record.deadline <= now {
 		record.makeBlank()
 	}
 	r.mayRepeat = r.mayRepeat || r.sentTo != 0 && r.sentTo != p.channel.Life()
 	record.mayRepeat, r.sentTo = r.mayRepeat, p.channel.Life()
-	p.m.recorder.putRun(w, runHeader{
+	putRun(w, runHeader{
 		stream: s.Stream, known: s.consumed, brief: s.brief, lifetime: r.deadline - r.takenAt,
 		present: r.life == p.m.lifeOf(s.From, p.m.env.Incarnation.Number),
 	}, &record)
@@ -189,14 +190,14 @@ func (p *peer) fillAnswers(w *wire.Writer) {
 	sent := 0
 	for ; sent < len(p.statuses) && len(*w) < channel.MaxAnswers; sent++ {
 		if s := p.statuses[sent]; s.statusTo == p {
-			p.m.recorder.putStatus(w, s.Stream, s.onDisk(), s.consumed, bit(s.asking, flagAsks)|bit(s.lacks, flagLacks))
+			putStatus(w, s.Stream, s.onDisk(), s.consumed, bit(s.asking, flagAsks)|bit(s.lacks, flagLacks))
 			s.statusTo, s.lacks = nil, false
 		}
 	}
 	p.statuses = slices.Delete(p.statuses, 0, sent)
 	for ; len(p.owing) > 0 && len(*w) < channel.MaxAnswers; p.owing = dropFirst(p.owing) {
 		b := p.owing[0]
-		p.m.recorder.put(w, b.owed, b.stream.pair().put)
+		putRecord(w, b.owed, b.stream.pair().put)
 		b.owed = 0
 	}
 }
@@ -204,7 +205,7 @@ func (p *peer) fillAnswers(w *wire.Writer) {
 // statusNow sends a stream's status as it stands, ahead of any later one.
 func (p *peer) statusNow(s *inStream) {
 	if len(p.early) < maxEarly {
-		p.m.recorder.putStatus(&p.early, s.Stream, 0, s.consumed, 0)
+		putStatus(&p.early, s.Stream, 0, s.consumed, 0)
 	}
 }
 
@@ -269,8 +270,21 @@ func (p *peer) receiveStatus(stream Stream, synced uint64, consumed Mark, flags 
 			p.channel.Wake()
 		}
 	}
-	if flags&flagAsks != 0 && len(p.early) < maxEarly {
-		p.m.recorder.putWord(&p.early, stream, known, unfinished)
+	if flags&flagAsks != 0 {
+		p.say(kindWord, stream, func(w *wire.Writer) {
+			putMark(w, known)
+			w.Bool(unfinished)
+		})
+	}
+}
+
+// say sends a record about a stream ahead of all runs, unless too many are waiting.
+func (p *peer) say(kind recordKind, stream Stream, rest func(*wire.Writer)) {
+	if len(p.early) < maxEarly {
+		putRecord(&p.early, kind, func(w *wire.Writer) {
+			stream.put(w)
+			rest(w)
+		})
 		p.channel.Wake()
 	}
 }
@@ -279,8 +293,7 @@ func (p *peer) receiveStatus(stream Stream, synced uint64, consumed Mark, flags 
 // authentic: the channel vouches for the host, and the manifest for its agents.
 func (p *peer) maySend(agents pair) bool {
 	from, known := p.m.hostOf(agents.From)
-	to, ours := p.m.hostOf(agents.To)
-	return known && ours && from == p.channel.Host && to == p.m.env.Self
+	return known && from == p.channel.Host && p.m.local(agents.To)
 }
 
 func (p *peer) receiveRun(h *runHeader, r run) error {

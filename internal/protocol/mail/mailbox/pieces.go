@@ -37,7 +37,7 @@ func (p *peer) begin(l *outLane, framed []byte) {
 
 func (p *peer) putPiece(w *wire.Writer, l *outLane, size int) {
 	size = min(size, len(l.rest))
-	p.m.recorder.put(w, kindPiece, func(w *wire.Writer) {
+	putRecord(w, kindPiece, func(w *wire.Writer) {
 		l.put(w)
 		w.Bool(size == len(l.rest))
 		w.Raw(l.rest[:size])

@@ -2,12 +2,14 @@ package mailbox
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/mark"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/spare"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // recordKind is the first byte of a record on a channel. The numbers are part of the wire format.
@@ -82,7 +84,7 @@ type run struct {
 	// mayRepeat says that its receiver may have had it before.
 	mayRepeat bool
 	// date is set only for a run from the disk.
-	date *date
+	date *core.Date
 }
 
 func (r *run) last() uint64 { return r.first + uint64(r.payloads.count) + r.blank - 1 }
@@ -92,12 +94,6 @@ func compareLast[R interface{ last() uint64 }](r R, number uint64) int {
 }
 
 func (r *run) makeBlank() { r.blank, r.payloads = r.last()-r.first+1, Payloads{} }
-
-// own copies the payloads out of what brought them.
-func (r *run) own(buffers *spare.Buffers) {
-	r.buffer = buffers.Clone(r.payloads.data)
-	r.payloads.data = r.buffer
-}
 
 // onWire is about the size of the run's record.
 func (r *run) onWire() int { return len(r.payloads.data) + usualRunHeader }
@@ -155,9 +151,6 @@ func readMark(r *wire.Reader) Mark {
 	for range r.Count(mark.MaxGaps) {
 		gaps = append(gaps, mark.Range{First: r.Uint(), Last: r.Uint()})
 	}
-	if gaps == nil {
-		return Mark{Sequence: sequence}
-	}
 	return mark.New(sequence, gaps)
 }
 
@@ -197,17 +190,13 @@ func readMessages(r *wire.Reader) run {
 	return run{first: first, payloads: Payloads{count, data}, size: len(data) + runOverhead}
 }
 
-// recorder frames the records of a channel.
-type recorder struct{ scratch wire.Writer }
-
-// put appends a record whose fields are written by body.
-func (c *recorder) put(w *wire.Writer, kind recordKind, body func(*wire.Writer)) {
-	c.scratch = append(c.scratch[:0], byte(kind))
-	body(&c.scratch)
-	w.Bytes(c.scratch)
-	if cap(c.scratch) > 64<<10 {
-		c.scratch = nil
-	}
+// putRecord appends a record whose fields are written by body. It leaves two bytes for the length, which suits most runs.
+func putRecord(w *wire.Writer, kind recordKind, body func(*wire.Writer)) {
+	start := len(*w)
+	*w = append(*w, 0, 0, byte(kind))
+	body(w)
+	var length [binary.MaxVarintLen64]byte
+	*w = slices.Replace(*w, start, start+2, binary.AppendUvarint(length[:0], uint64(len(*w)-start-2))...)
 }
 
 // runHeader is what a run's record says of its stream.
@@ -222,8 +211,8 @@ type runHeader struct {
 	present bool
 }
 
-func (c *recorder) putRun(w *wire.Writer, h runHeader, r *run) {
-	c.put(w, kindRun, func(w *wire.Writer) {
+func putRun(w *wire.Writer, h runHeader, r *run) {
+	putRecord(w, kindRun, func(w *wire.Writer) {
 		h.stream.put(w)
 		putMark(w, h.known)
 		w.Byte(bit(h.brief, flagBrief) | bit(r.prompt, flagPrompt) | bit(r.lone, flagLone) | bit(!h.present, flagEarlierLife) |
@@ -264,27 +253,11 @@ func readRun(r *wire.Reader) (runHeader, run) {
 	return runHeader{stream: stream, known: known, brief: flags&flagBrief != 0, lifetime: lifetime, present: flags&flagEarlierLife == 0}, messages
 }
 
-func (c *recorder) putStatus(w *wire.Writer, s Stream, synced uint64, consumed Mark, flags byte) {
-	c.put(w, kindStatus, func(w *wire.Writer) {
+func putStatus(w *wire.Writer, s Stream, synced uint64, consumed Mark, flags byte) {
+	putRecord(w, kindStatus, func(w *wire.Writer) {
 		s.put(w)
 		w.Uint(synced)
 		putMark(w, consumed)
 		w.Byte(flags)
-	})
-}
-
-func (c *recorder) putWord(w *wire.Writer, s Stream, known Mark, unfinished bool) {
-	c.put(w, kindWord, func(w *wire.Writer) {
-		s.put(w)
-		putMark(w, known)
-		w.Bool(unfinished)
-	})
-}
-
-func (c *recorder) putRoom(w *wire.Writer, s Stream, known bool, fullFor time.Duration) {
-	c.put(w, kindRoom, func(w *wire.Writer) {
-		s.put(w)
-		w.Bool(known)
-		putMillis(w, fullFor)
 	})
 }

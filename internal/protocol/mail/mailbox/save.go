@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
 
@@ -23,12 +24,12 @@ const (
 
 // unsaved is what the next save may write. A run that is finished before then is never written.
 type unsaved struct {
-	outRuns               []*outRun
-	inRuns                []*inRun
-	outStreams            []*outStream
-	inStreams             []*inStream
-	outDeletes, inDeletes []uint64
-	waiters               []func(error)
+	outRuns    []*outRun
+	inRuns     []*inRun
+	outStreams []*outStream
+	inStreams  []*inStream
+	deletes    []row
+	waiters    []func(error)
 
 	// pending says that a save is on its way since some time, and urgent that it waits only until urgentAt.
 	pending, urgent bool
@@ -38,16 +39,16 @@ type unsaved struct {
 	prompts pace.Allowance
 }
 
+type row struct {
+	table core.Table
+	id    uint64
+}
+
 func (m *Mailbox) saveLater() {
 	if u := &m.unsaved; !u.pending {
 		u.pending, u.since = true, m.env.Now()
 		m.later(u.since + saveStep)
 	}
-}
-
-func (m *Mailbox) saveRunLater() {
-	m.unsaved.taken++
-	m.saveLater()
 }
 
 // savePromptly is for a lane that is awaited, though by no call on this host.
@@ -85,11 +86,20 @@ func (m *Mailbox) saveIn(s *inStream) {
 	}
 }
 
-func (m *Mailbox) release(r *run, deletes *[]uint64) {
+// own gives a run that has come its id, and copies its payloads out of what brought them.
+func (m *Mailbox) own(r *run) {
+	m.lastID++
+	r.id, r.buffer = m.lastID, m.buffers.Clone(r.payloads.data)
+	r.payloads.data = r.buffer
+	m.unsaved.taken++
+	m.saveLater()
+}
+
+func (m *Mailbox) release(r *run, table core.Table) {
 	m.buffers.Keep(r.buffer)
 	r.done, r.payloads.data, r.buffer = true, nil, nil
 	if r.stored {
-		*deletes = append(*deletes, r.id)
+		m.unsaved.deletes = append(m.unsaved.deletes, row{table, r.id})
 		m.saveLater()
 	}
 }
@@ -138,30 +148,15 @@ func (m *Mailbox) saveIfDue() {
 // save writes what has changed, with the runs that are awaited or were taken by some time.
 func (m *Mailbox) save(takenBy time.Duration, waiters []func(error)) {
 	u := &m.unsaved
-	if err := m.env.Disk.Err(); err != nil {
-		// Messages still flow from memory, where they are bounded. Only the promises stop.
-		u.outRuns = slices.DeleteFunc(u.outRuns, func(r *outRun) bool { return r.done })
-		u.inRuns = slices.DeleteFunc(u.inRuns, func(r *inRun) bool { return r.done })
+	u.outRuns = slices.DeleteFunc(u.outRuns, func(r *outRun) bool { return r.done })
+	u.inRuns = slices.DeleteFunc(u.inRuns, func(r *inRun) bool { return r.done })
+	if err := m.env.Disk.Err(); err != nil { // Messages still flow from memory, where they are bounded. Only the promises stop.
 		m.saveBy(m.env.Now() + retryPause)
 		tellAll(waiters, err)
 		return
 	}
-	var outRuns []*outRun
-	var inRuns []*inRun
-	u.outRuns = slices.DeleteFunc(u.outRuns, func(r *outRun) bool {
-		due := r.takenAt <= takenBy || r.stream.lane.awaited
-		if due && !r.done {
-			outRuns = append(outRuns, r)
-		}
-		return due || r.done
-	})
-	u.inRuns = slices.DeleteFunc(u.inRuns, func(r *inRun) bool {
-		due := r.takenAt <= takenBy || r.stream.lane.awaited
-		if due && !r.done {
-			inRuns = append(inRuns, r)
-		}
-		return due || r.done
-	})
+	outRuns := extract(&u.outRuns, func(r *outRun) bool { return r.takenAt <= takenBy || r.stream.lane.awaited })
+	inRuns := extract(&u.inRuns, func(r *inRun) bool { return r.takenAt <= takenBy || r.stream.lane.awaited })
 	m.write(outRuns, inRuns)
 	if len(outRuns)+len(inRuns)+len(waiters) == 0 {
 		return // Nothing is promised on the strength of the other writes.
@@ -175,6 +170,12 @@ func (m *Mailbox) save(takenBy time.Duration, waiters []func(error)) {
 		}
 		tellAll(waiters, err)
 	})
+}
+
+func extract[T any](list *[]T, due func(T) bool) []T {
+	taken := slices.DeleteFunc(slices.Clone(*list), func(each T) bool { return !due(each) })
+	*list = slices.DeleteFunc(*list, due)
+	return taken
 }
 
 func tellAll(waiters []func(error), err error) {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
 
 // Both hosts and the receiver's cursor remember a session for as long as its sender may repeat a batch or ask for a receipt.
@@ -51,11 +53,8 @@ func (m *Mailbox) roomForSession(lane *outLane, key Stream) error {
 	if m.Limits.fitsSession(lane.charged, sessionBytes, m.agents) && (!full || m.local(key.To) && m.in.streams[key] != nil) {
 		return nil
 	}
-	if p := lane.peer; len(p.early) < maxEarly {
-		lane.queries++
-		m.recorder.put(&p.early, kindQuery, key.put)
-		p.channel.Wake()
-	}
+	lane.queries++
+	lane.peer.say(kindQuery, key, func(*wire.Writer) {})
 	return fmt.Errorf("%w: the receiver's cursor has no room for another session, and this sender has %d; go on in one of them", ErrFull, len(lane.streams))
 }
 
@@ -71,10 +70,10 @@ func (p *peer) tellRoom(key Stream, known bool) {
 			}
 		}
 	}
-	if len(p.early) < maxEarly {
-		m.recorder.putRoom(&p.early, key, known, fullFor)
-		p.channel.Wake()
-	}
+	p.say(kindRoom, key, func(w *wire.Writer) {
+		w.Bool(known)
+		putMillis(w, fullFor)
+	})
 }
 
 func (m *Mailbox) takeRoom(lane *outLane, key Stream, known bool, fullFor time.Duration) {

@@ -86,18 +86,15 @@ func (p Payloads) Repack(payloads [][]byte) (Payloads, error) {
 // Count returns the number of payloads.
 func (p Payloads) Count() int { return p.count }
 
-// Unpack returns the payloads, which the caller must not change.
-func (p Payloads) Unpack() [][]byte { return p.AppendTo(nil) }
-
-// AppendTo is Unpack into a list that the caller has.
-func (p Payloads) AppendTo(payloads [][]byte) [][]byte {
-	r := wire.NewReader(p.data)
-	payloads = slices.Grow(payloads, p.count)
-	for range p.count {
-		payloads = append(payloads, r.Bytes(MaxBytes))
+// All yields the payloads, which the caller must not change.
+func (p Payloads) All(yield func([]byte) bool) {
+	for r, left := wire.NewReader(p.data), p.count; left > 0 && yield(r.Bytes(MaxBytes)); {
+		left--
 	}
-	return payloads
 }
+
+// Unpack returns them as a list.
+func (p Payloads) Unpack() [][]byte { return slices.Collect(p.All) }
 
 func (p Payloads) drop(n int) Payloads {
 	r := wire.NewReader(p.data)
