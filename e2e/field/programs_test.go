@@ -80,17 +80,17 @@ func (a *alone) start(tables string) {
 	a.Await("ready")
 }
 
-// answers puts a question until the gateway's log has an answer with the given text.
+// answers puts a question until a round orders something, and the gateway's log has an answer to it with the given text.
 func (a *alone) answers(question, want string, options ...string) {
 	a.t.Helper()
 	hosttest.Eventually(a.t, "the answer "+want, func() bool {
 		a.before()
 		a.asked++
 		id := fmt.Sprint("test-", a.asked)
-		tooltest.Must(a.proposer.Decide(hosttest.Context(a.t), &client.Proposal{
+		result := tooltest.Must(a.proposer.Decide(hosttest.Context(a.t), &client.Proposal{
 			Authority: "main", Id: id, Body: []byte(question), Options: options, Ordered: options[0] == "10", ValidForMs: 30_000,
 		}))
-		return regexp.MustCompile(`(voted|abstaining).* id=` + id + ` .*` + regexp.QuoteMeta(want)).MatchString(a.Output())
+		return result.GetWinner() != "" && regexp.MustCompile(`(voted|abstaining).* id=` + id + ` .*` + regexp.QuoteMeta(want)).MatchString(a.Output())
 	})
 }
 
@@ -228,6 +228,7 @@ func TestMQTTWithMosquitto(t *testing.T) {
 		t.Errorf("a late subscriber got %q", retained)
 	}
 
+	listener.Kill() // It would connect again, and might take the command before the next subscriber is there.
 	broker.Kill()
 	g.answers("plain", "no connection to the broker", shed...)
 	printed := since(t, g.Process)
