@@ -16,6 +16,9 @@ It presumed that it had stopped, so one blackout ended all rounds until the new 
 
 Whose word: a quorum besides the voter. It meets any quorum that stopped in an honest host, which must remember. A second old disk counts as a liar.
 
+Its first form let a jump of the clocks bar every stop for four hours (seed 1000053396). A voter now promises only for slots that have passed since its start by the time that it has run.
+So that takes a restart under the wrong clocks, and is then the third row below.
+
 **What is left.** A voter whose disk has not seen the wait does not ask. Take B with an empty disk, and let it reach only A, C and D. In one history the new voters are not up yet.
 In the other the term ended a year ago, and an intruder has since taken A, C and D. B sees the same, and in the second it must give the term no say. A voter that was down when the manifest came has such a disk too.
 A host that has been cut off since the wait, or has a backup from it, can be told that the term goes on. It must believe that, or no term could vote while the next waits. Such a record does not verify, so no actuator acts on it.

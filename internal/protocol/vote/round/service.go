@@ -7,6 +7,7 @@ package round
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
@@ -29,11 +30,13 @@ type Service struct {
 	Voted core.Event[Voter]
 	Rolls core.Event[RollCall]
 
-	env       *core.Env
-	gatherer  *gather.Gatherer
-	learner   learner
-	checker   checker
-	admission admission
+	env      *core.Env
+	gatherer *gather.Gatherer
+	// firstReading is when this host started, by its clock as it was then.
+	firstReading time.Time
+	learner      learner
+	checker      checker
+	admission    admission
 	// spoilers holds, by term, the members that have sent this host a false share.
 	spoilers    map[tally.Slot]wire.Bits
 	authorities map[manifest.AuthorityID]*authority
@@ -65,6 +68,7 @@ func New(env *core.Env, gatherer *gather.Gatherer) *Service {
 }
 
 func (s *Service) start(prepared func()) {
+	s.firstReading = s.env.Wall().Add(-s.env.Now())
 	s.join()
 	s.env.Work(core.Background, func() {}, prepared) // It waits behind the decoding of keys that join began.
 	s.retireOldKeys()

@@ -129,3 +129,15 @@ func TestVoterWhoseDiskHasNotSeenTheWaitTakesNoWordThatItsTermGoesOn(t *testing.
 		t.Errorf("the voter with the empty disk gave a ballot: %t; the one with its own: %t", ballots[0] != nil, ballots[1] != nil)
 	}
 }
+
+func TestClocksThatJumpAheadWhileAVoterAsksToBeReleasedPutOffNoHandover(t *testing.T) {
+	w := waitingHandover(t)
+	w.restart(1, nil)
+	w.Run(period)
+	w.setClocks(4 * time.Hour)
+	w.Run(5 * period)
+	w.setClocks(0)
+	w.Heal()
+	w.Run(5 * period)
+	w.wantTerm(2)
+}

@@ -41,8 +41,10 @@ func (a *authority) voteOn() {
 }
 
 // promiseNoStop answers such a host. The slot must have passed, or a liar could put off every stop for ever.
+// Nor may the clock have only jumped over it.
 func (a *authority) promiseNoStop(slot tally.Slot, done func()) {
-	if a.hasStopped(slot) || a.terms.next(slot.Term) == 0 || slot.Number >= a.currentSlot() {
+	present := min(a.currentSlot(), a.spec().SlotAt(a.firstReading.Add(a.env.Now())))
+	if a.hasStopped(slot) || a.terms.next(slot.Term) == 0 || slot.Number >= present {
 		return
 	}
 	a.promises.noStop = max(a.promises.noStop, slot.Number)

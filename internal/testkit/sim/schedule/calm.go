@@ -49,6 +49,7 @@ func (w *world) calm() (healthy []core.HostID) {
 	}
 	w.post.send(pick(w.Rand, healthy...), pick(w.Rand, healthy...), longExpiry)
 	for _, a := range w.authorities() {
+		a.noteFarPromises(healthy)
 		if !a.live(healthy) {
 			a.since = a.termInForce(healthy) // Terms that have ended owe only their own slots.
 		}
@@ -56,7 +57,7 @@ func (w *world) calm() (healthy []core.HostID) {
 			a.demandRound(healthy)
 			a.demandOutcomes(healthy, a.spec().SlotAt(stormEnd))
 		} else if !a.overrun {
-			a.demandRoundWhileWaiting(healthy, a.steadyInTerm(healthy))
+			a.demandRoundWhileWaiting(healthy, a.votingInTerm(healthy))
 		}
 	}
 	w.post.demand(healthy)

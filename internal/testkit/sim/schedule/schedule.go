@@ -174,6 +174,9 @@ func (w *world) build(env *core.Env) *node.Node {
 	w.interfere(env)
 	w.vote(n)
 	w.past.started(env.Self, w.Now())
+	if env.Wall().After(sim.Epoch.Add(w.Now() + time.Hour)) {
+		w.past.startedFar.Add(int(env.Self))
+	}
 	return n
 }
 

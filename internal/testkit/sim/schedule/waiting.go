@@ -29,12 +29,39 @@ func (a authority) startsFarAhead(term uint64) bool {
 	})
 }
 
-// steadyInTerm returns those of the hosts that have run since before the term in force was replaced.
-func (a authority) steadyInTerm(hosts []core.HostID) []core.HostID {
+// The rows in which a host notes that it has seen a handover wait, and up to which slot it has promised to sign no stop.
+const waitingRow, noStopRow = 5, 6
+
+func (a authority) stored(host core.HostID, row uint64) uint64 {
+	number, _ := a.Hosts[host].Node.Env.GetNumber("round-marks", core.RowKey(a.id, row))
+	return number
+}
+
+// noteFarPromises finds the hosts that started with their clocks hours ahead, and released a voter whose clock was too.
+func (a authority) noteFarPromises(hosts []core.HostID) {
+	for _, host := range hosts {
+		if a.past.startedFar.Has(int(host)) && a.stored(host, noStopRow) > a.spec().SlotAt(sim.Epoch.Add(a.Now()+time.Hour)) {
+			a.ledger.spentFar[a.id] = append(a.ledger.spentFar[a.id], host)
+		}
+	}
+}
+
+// votingInTerm returns those of the hosts that have run since before the term in force was
+// replaced, and those whose disks have seen that and have a quorum besides them.
+func (a authority) votingInTerm(hosts []core.HostID) []core.HostID {
 	next := a.ledger.book(tally.Slot{Authority: a.id, Term: tally.NextTerm(a.chain, a.id, a.since)})
+	if next == nil {
+		return nil
+	}
 	return slices.DeleteFunc(slices.Clone(hosts), func(h core.HostID) bool {
-		return next == nil || !sim.Epoch.Add(a.past.lastStart[h]+settleTime/2).Before(next.Manifest.Issued)
+		steady := sim.Epoch.Add(a.past.lastStart[h] + settleTime/2).Before(next.Manifest.Issued)
+		return !steady && (a.stored(h, waitingRow) != a.since || !a.quorumInTerm(without(hosts, h)))
 	})
+}
+
+func (a authority) quorumInTerm(hosts []core.HostID) bool {
+	b := a.ledger.book(tally.Slot{Authority: a.id, Term: a.since})
+	return b.share(func(h core.HostID) bool { return slices.Contains(hosts, h) && a.keepsKey(b, h) }).quorum()
 }
 
 // stopping reports whether a term that was to vote on has been asked to stop, on the readiness of both quorums. It owes no round then.
@@ -50,12 +77,19 @@ func (a authority) stopping() bool {
 func (a authority) demandRoundWhileWaiting(healthy, voting []core.HostID) {
 	a.waiting = true
 	b, opener := a.ledger.book(tally.Slot{Authority: a.id, Term: a.since}), a.firstOpener(healthy)
-	if opener == nil || !slices.Contains(voting, opener.ID) || !slices.Contains(b.Openers, opener.ID) || a.stopping() || a.startsFarAhead(a.since) ||
-		!b.share(func(h core.HostID) bool { return slices.Contains(voting, h) && a.keepsKey(b, h) }).quorum() {
-		return
+	switch {
+	case opener == nil || !slices.Contains(b.Openers, opener.ID) || !a.quorumInTerm(healthy):
+	case a.stopping():
+		a.count("rounds excused: the term has stopped, and the next cannot begin")
+	case a.startsFarAhead(a.since):
+		a.count("rounds excused: the term's start is hours ahead")
+	case !slices.Contains(voting, opener.ID) || !a.quorumInTerm(voting):
+		a.count("rounds excused: restarted voters cannot know that their term goes on")
+	default:
+		a.count("rounds owed while a handover waits")
+		a.Run(backlogTime)
+		a.demandRound(healthy)
 	}
-	a.count("rounds owed while a handover waits")
-	a.demandRound(healthy)
 }
 
 // restartWhileWaiting hands the authority to a host that is dead, and then restarts all the others at once.
@@ -81,6 +115,5 @@ func (a authority) restartWhileWaiting(healthy []core.HostID) {
 		a.Hosts[host].Start()
 	}
 	a.count("restarts while a handover waits")
-	a.Run(backlogTime)
 	a.demandRoundWhileWaiting(rest, rest)
 }
