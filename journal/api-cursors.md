@@ -58,3 +58,6 @@ to nine followers whose hosts had lost their disks (the outside check, seed 103)
 
 The archivers' survey does the work, so nothing new is trusted. Whose word: a quorum's pledges, which bear the liars and one lost disk.
 The cursor no longer reads the motions' word at all, and never forgets a run.
+
+With one of four voters dead and another restarted, no older slot can be called empty. A cursor that waited for that would fill, and its follower would get no new order.
+So a full one takes the plain answers of a quorum. It then misses a round only if a liar hides it, the restarted voter has lost its disk, and the only other holder is the dead one.

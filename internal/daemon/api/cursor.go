@@ -64,8 +64,8 @@ func (p *place) delivered(slot uint64) (next uint64, done bool) {
 	return slot, false
 }
 
-// barren reports whether it is certain that no slot of a gap has an outcome to deliver, now or later.
-type barren func(gap span) bool
+// barren reports whether no slot of a gap has an outcome to deliver, now or later: surely, or by all that a quorum knows.
+type barren func(gap span, surely bool) bool
 
 // takeOutcome records an outcome as delivered, and returns false if it had been already, or must wait.
 func (p *place) takeOutcome(slot uint64, empty barren) bool {
@@ -79,7 +79,8 @@ func (p *place) takeOutcome(slot uint64, empty barren) bool {
 	p.done = slices.Insert(p.done, at, span{slot, slot + 1})
 	p.join(at + 1)
 	p.join(at)
-	p.closeGaps(empty)
+	p.closeGaps(fewSpans, empty, true)
+	p.closeGaps(maxSpans, empty, false) // Or one dead voter could keep all later outcomes from the follower.
 	if len(p.done) > maxSpans {
 		p.done, p.heldBack = slices.Delete(p.done, at, at+1), true
 		return false
@@ -99,10 +100,10 @@ func (p *place) merge(at int) {
 	p.done = slices.Delete(p.done, at, at+1)
 }
 
-// closeGaps closes the oldest of the barren gaps, until few are left.
-func (p *place) closeGaps(empty barren) {
-	for at := 1; at < len(p.done) && len(p.done) > fewSpans; {
-		if empty(span{p.done[at-1].end, p.done[at].start}) {
+// closeGaps closes the oldest of the barren gaps, until so many spans are left.
+func (p *place) closeGaps(spans int, empty barren, surely bool) {
+	for at := 1; at < len(p.done) && len(p.done) > spans; {
+		if empty(span{p.done[at-1].end, p.done[at].start}, surely) {
 			p.merge(at)
 		} else {
 			at++

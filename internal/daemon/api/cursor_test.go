@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-func noRounds(span) bool { return true }
+func noRounds(span, bool) bool { return true }
 
 func (s span) has(slot uint64) bool { return s.start <= slot && slot < s.end }
 
@@ -31,7 +31,7 @@ func TestCursorGivesEachOutcomeOnceInAnyOrder(t *testing.T) {
 }
 
 func TestCursorStaysSmallAndStillTakesAnOutcomeThatIsLongOverdue(t *testing.T) {
-	p, overdue := placeAt(0, 1000), func(gap span) bool { return !gap.has(1003) }
+	p, overdue := placeAt(0, 1000), func(gap span, _ bool) bool { return !gap.has(1003) }
 	for slot := uint64(1002); slot < 100_000; slot += 2 {
 		p.takeOutcome(slot, overdue)
 	}
@@ -61,7 +61,7 @@ func TestCursorKeepsLookingForMissedRoundsOfAnAuthorityThatLeavesSlotsEmpty(t *t
 
 // Every other slot is overdue.
 func TestCursorNeverGivesUpARoundThatItsHostKnows(t *testing.T) {
-	everySlot := func(span) bool { return false }
+	everySlot := func(span, bool) bool { return false }
 	p, delivered := placeAt(0, 1000), map[uint64]int{}
 	const end = 1000 + 3*maxSpans
 	for slot := uint64(1001); slot < end; slot += 2 {
@@ -89,7 +89,7 @@ func TestCursorNeverGivesUpARoundThatItsHostKnows(t *testing.T) {
 func TestCursorKeepsTheGapsThatNoQuorumHasCalledEmpty(t *testing.T) {
 	p := placeAt(0, 1000)
 	for slot := uint64(1000); slot < 1400; slot += 2 {
-		p.takeOutcome(slot, func(span) bool { return false })
+		p.takeOutcome(slot, func(span, bool) bool { return false })
 	}
 	if !p.takeOutcome(1003, noRounds) {
 		t.Error("a round that came 200 rounds late was lost")

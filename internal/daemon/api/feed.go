@@ -216,8 +216,9 @@ func (f *feed) replay(p *place, visit func(*round.Result) bool) {
 
 func (f *feed) take(p *place, r *round.Result, news bool) bool {
 	log := f.node.Rounds.Log(p.authority)
-	return p.take(r, news, func(gap span) bool {
-		return log.Settled(history.Span{From: gap.start, Below: gap.end}) && log.LastUsed(gap.end) < gap.start
+	return p.take(r, news, func(gap span, surely bool) bool {
+		slots := history.Span{From: gap.start, Below: gap.end}
+		return (log.Settled(slots) || (!surely && log.Surveyed(slots))) && log.LastUsed(gap.end) < gap.start
 	})
 }
 

@@ -43,8 +43,19 @@ func TestFollowThatBeganUnderAClockALittleAheadGetsTheNextOutcome(t *testing.T) 
 
 // The authority leaves every other slot empty, so each round is a run of its own in the cursor.
 func TestFollowerFarBehindASparseAuthorityGetsEachOutcomeOnce(t *testing.T) {
+	t.Run("all voters are up", func(t *testing.T) { followFromFarBehind(t, "a-b", func(*sim.Mesh) {}) })
+	t.Run("no quorum can call a slot empty", func(t *testing.T) {
+		followFromFarBehind(t, "a-b a-c a-d b-c", func(mesh *sim.Mesh) {
+			mesh.Hosts[3].Crash()
+			mesh.Hosts[2].Crash()
+			mesh.Hosts[2].Start()
+		})
+	})
+}
+
+func followFromFarBehind(t *testing.T, links string, fault func(*sim.Mesh)) {
 	const rounds = maxSpans + 100
-	body := sim.Layout("a-b")
+	body := sim.Layout(links)
 	a := &body.Authorities[0]
 	body.Issued, a.Period, a.Deadline = sim.Epoch, 50*time.Millisecond, 50*time.Millisecond
 	mesh := sim.New(sim.Options{Body: body, Seed: 1})
@@ -61,6 +72,7 @@ func TestFollowerFarBehindASparseAuthorityGetsEachOutcomeOnce(t *testing.T) {
 		}
 		mesh.Run(2 * a.Period)
 	}
+	fault(mesh)
 	var follow func()
 	follow = func() {
 		f.attach(&follower{

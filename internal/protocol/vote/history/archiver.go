@@ -84,7 +84,7 @@ func (l *Log) findStart(later func()) {
 }
 
 func (l *Log) archivePage(span Span, later func()) {
-	l.settle(span, func(settled Spans) {
+	l.settle(span, func(settled Spans, _ bool) {
 		below := settled.skip(span.From)
 		l.setState(rowArchived, below)
 		if below == span.From+MaxSpan {

@@ -188,6 +188,8 @@ func (k *lookup) answered(a tally.Agreement) wire.Bits {
 	return membersWhere(a, func(host core.HostID) bool { return k.reports[host] != nil })
 }
 
+func (k *lookup) heardQuorum() bool { return k.electorates[0].IsQuorum(k.answered(k.electorates[0])) }
+
 func (k *lookup) proceed() {
 	if !k.running() || (k.fetching > 0 && len(k.unknown) > 0 && k.env.Now() < k.hedgeAt) {
 		return
@@ -196,7 +198,7 @@ func (k *lookup) proceed() {
 	if k.fetching > 0 && len(k.unknown) > 0 {
 		return
 	}
-	heard := k.electorates[0].IsQuorum(k.answered(k.electorates[0]))
+	heard := k.heardQuorum()
 	if heard && k.Archived(k.from) {
 		k.survey.add(k.env.Manifest().Archivers)
 	}
@@ -373,8 +375,7 @@ func (k *lookup) finish() {
 	}
 	if !k.forArchive {
 		k.lookups--
-		k.empty = k.empty.With(empty...)
-		k.empty = k.empty[max(0, len(k.empty)-maxSpans):]
+		k.empty = k.empty.With(empty...).newest()
 	}
 	k.done()
 }

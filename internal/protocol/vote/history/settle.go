@@ -2,7 +2,8 @@ package history
 
 // settler finds the slots of which this host holds every outcome that there will ever be.
 type settler struct {
-	settled Spans
+	// surveyed also holds those in which a quorum has shown all that it knows, but may have restarted too lately to vouch for.
+	settled, surveyed Spans
 	// tried holds the slots that have been asked about since page began. A page is MaxSpan slots.
 	tried   Spans
 	page    uint64
@@ -23,9 +24,11 @@ func (l *Log) Settled(span Span) bool {
 	if from = s.tried.skip(from); !s.running && from < min(span.Below, s.page*MaxSpan) {
 		asked := Span{from, from - from%MaxSpan + MaxSpan}
 		s.running = true
-		l.settle(asked, func(settled Spans) {
-			s.running, s.tried, s.settled = false, s.tried.Overstated(asked), s.settled.With(settled...)
-			s.settled = s.settled[max(0, len(s.settled)-maxSpans):]
+		l.settle(asked, func(settled Spans, heardQuorum bool) {
+			s.running, s.tried, s.settled = false, s.tried.Overstated(asked), s.settled.With(settled...).newest()
+			if heardQuorum {
+				s.surveyed = s.surveyed.With(asked).newest()
+			}
 			l.Settled(span)
 			l.Settling.Fire(l.id)
 		})
@@ -33,8 +36,13 @@ func (l *Log) Settled(span Span) bool {
 	return false
 }
 
+// Surveyed reports whether a quorum has shown this host all the rounds that it knows of in a span.
+func (l *Log) Surveyed(span Span) bool {
+	return l.settler.surveyed.skip(max(span.From, l.floor())) >= span.Below
+}
+
 // settle keeps the outcomes of up to MaxSpan slots, or learns from a quorum that they have none. It calls done later, with those slots.
-func (l *Log) settle(span Span, done func(settled Spans)) {
+func (l *Log) settle(span Span, done func(settled Spans, heardQuorum bool)) {
 	k := l.newLookup(span.From, int(span.Below-span.From))
 	k.forArchive = true
 	finish := func() {
@@ -44,7 +52,7 @@ func (l *Log) settle(span Span, done func(settled Spans)) {
 				settled = append(settled, result.Slot)
 			}
 		}
-		done(spansOf(settled))
+		done(spansOf(settled), len(k.unknown) == 0 || (k.reports != nil && k.heardQuorum()))
 	}
 	if len(k.unknown) == 0 || k.run(finish) != nil {
 		l.env.After(0, finish)

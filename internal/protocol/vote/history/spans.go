@@ -77,6 +77,9 @@ func (s Spans) Overstated(more Span) Spans {
 	return s.With(narrowest)
 }
 
+// newest returns the set less its oldest spans, for sets that may hold too little.
+func (s Spans) newest() Spans { return s[max(0, len(s)-maxSpans):] }
+
 // without returns the set less one span.
 func (s Spans) without(hole Span) (rest Spans) {
 	for _, span := range s {
