@@ -88,6 +88,9 @@ func (s mailService) Receive(ctx context.Context, request *connect.Request[qmesh
 	if wait < 0 || wait > maxReceiveWait {
 		return nil, refuse(connect.CodeInvalidArgument, "wait is %v, and must be from 0 to %v", wait, maxReceiveWait)
 	}
+	if len(request.Msg.GetCursor()) > maxPositions {
+		return nil, connect.NewError(connect.CodeInvalidArgument, errLongCursor)
+	}
 	stop := func() {} // set and called on the loop
 	defer s.loop.Do(func(*node.Node) { stop() })
 	return respond(await(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.ReceiveResponse, error)) {

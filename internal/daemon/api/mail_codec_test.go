@@ -81,7 +81,7 @@ func TestPipeWritesAsTheGeneratedCodeDoes(t *testing.T) {
 		}
 		update.Deliveries = append(update.Deliveries, mailbox.Delivery{Stream: stream, First: 5, Payloads: payloads, Gap: 6, Life: 7, MayRepeat: true})
 	}
-	want := mailUpdate{Update: update, names: names, clock: 8}.response()
+	want := writeUpdate(names, &update, 8)
 	for _, message := range []proto.Message{want, want.GetReceipts()[0], want.GetDeliveries()[0]} {
 		whole(t, message)
 	}

@@ -27,20 +27,11 @@ type exchange struct {
 	*Server
 	agent   mailbox.AgentID
 	port    *mailbox.Port // only the loop touches it
-	updates chan mailUpdate
+	updates chan *qmeshv1.ExchangeResponse
 	// requests holds a token for each request that the loop has not handled yet.
 	requests  chan struct{}
 	ended     chan error
 	receivers map[string]mailbox.AgentID
-}
-
-// mailUpdate is the mailbox's update with the manifest that names its agents, or refusals that
-// never reached the mailbox.
-type mailUpdate struct {
-	mailbox.Update
-	names   *manifest.Manifest
-	clock   uint64
-	refused []*qmeshv1.Receipt
 }
 
 func (s mailService) Exchange(ctx context.Context, stream *connect.BidiStream[qmeshv1.ExchangeRequest, qmeshv1.ExchangeResponse]) error {
@@ -52,21 +43,27 @@ func (s mailService) exchange(ctx context.Context, stream exchangeStream) error 
 	if err != nil {
 		return err
 	}
+	if len(first.GetConfirm()) > maxPositions {
+		return connect.NewError(connect.CodeInvalidArgument, errLongCursor)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	e := &exchange{
 		Server:    s.Server,
 		agent:     callerOf(ctx).agent,
-		updates:   make(chan mailUpdate, exchangeDepth),
+		updates:   make(chan *qmeshv1.ExchangeResponse, exchangeDepth),
 		requests:  make(chan struct{}, exchangeDepth),
 		ended:     make(chan error, 1),
 		receivers: map[string]mailbox.AgentID{},
 	}
 	s.loop.Do(func(n *node.Node) {
-		e.updates <- mailUpdate{clock: mailbox.Clock(n.Env.Now())} // Nothing else is in the channel yet.
+		e.updates <- &qmeshv1.ExchangeResponse{ClockMs: mailbox.Clock(n.Env.Now())} // Nothing else is in the channel yet.
 		e.port = n.Mailbox.Attach(e.agent, func(update mailbox.Update) bool {
+			if len(e.updates) == exchangeDepth { // Or it would be copied for nothing.
+				return false
+			}
 			select {
-			case e.updates <- mailUpdate{Update: update, names: n.Env.Manifest(), clock: mailbox.Clock(n.Env.Now())}:
+			case e.updates <- writeUpdate(n.Env.Manifest(), &update, mailbox.Clock(n.Env.Now())):
 				return true
 			default:
 				return false
@@ -95,12 +92,12 @@ func (e *exchange) write(ctx context.Context, stream exchangeStream) error {
 	for {
 		select {
 		case update := <-e.updates:
-			if err := stream.Send(update.response()); err != nil {
+			if err := stream.Send(update); err != nil {
 				return err
 			}
 		case err := <-e.ended:
 			for err == nil && len(e.updates) > 0 {
-				err = stream.Send((<-e.updates).response())
+				err = stream.Send(<-e.updates)
 			}
 			return err
 		case <-ctx.Done():
@@ -109,15 +106,15 @@ func (e *exchange) write(ctx context.Context, stream exchangeStream) error {
 	}
 }
 
-func (u mailUpdate) response() *qmeshv1.ExchangeResponse {
+func writeUpdate(names *manifest.Manifest, u *mailbox.Update, clock uint64) *qmeshv1.ExchangeResponse {
 	response := &qmeshv1.ExchangeResponse{
-		Receipts:   append(writeReceipts(u.names, u.Receipts), u.refused...),
-		Deliveries: writeDeliveries(u.names, u.Deliveries),
-		ClockMs:    u.clock,
+		Receipts:   writeReceipts(names, u.Receipts),
+		Deliveries: writeDeliveries(names, u.Deliveries),
+		ClockMs:    clock,
 		PauseMs:    uint32(u.Pause.Milliseconds()),
 	}
 	for _, stream := range u.Forget {
-		response.Forget = append(response.Forget, &qmeshv1.Position{From: agentName(u.names, stream.From), Session: stream.Session})
+		response.Forget = append(response.Forget, &qmeshv1.Position{From: agentName(names, stream.From), Session: stream.Session})
 	}
 	return response
 }
@@ -166,7 +163,7 @@ func (e *exchange) handle(ctx context.Context, request *qmeshv1.ExchangeRequest)
 	}
 	if len(refused) > 0 {
 		select {
-		case e.updates <- mailUpdate{refused: refused}:
+		case e.updates <- &qmeshv1.ExchangeResponse{Receipts: refused}:
 		case <-ctx.Done():
 			return errGone
 		}

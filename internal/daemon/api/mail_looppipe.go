@@ -98,7 +98,6 @@ func (s mailService) serveOnLoop(ctx context.Context, conn *connection, early []
 	s.loop.Do(func(n *node.Node) {
 		p.mailReader = mailReader{node: n, agent: who.agent, fail: func(err error) { p.sayLast(mailError(err)) }}
 		p.port, p.again = n.Mailbox.Attach(p.agent, p.offer, p.fail), core.NewAlarm(n.Env, p.wake)
-		p.port.Borrows = true
 		p.wake()
 	})
 	for wake := func(*node.Node) { p.wake() }; polled.Wait() == nil; {

@@ -16,6 +16,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/pipe"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
 
 // The requests hold more batches than one turn takes, and are both smaller and larger than the host's buffer.
@@ -102,11 +103,20 @@ func TestPipesHoldFewUnfinishedFramesOfOneAgent(t *testing.T) {
 	}
 }
 
-func TestPipeRefusesACursorThatNoHostCanHaveGiven(t *testing.T) {
+func TestCursorThatNoHostCanHaveGivenIsRefused(t *testing.T) {
 	mesh := startPair(t)
-	_, credential := mesh.Dial("a")
+	conn, credential := mesh.Dial("a")
+	cursor, calls := slices.Repeat([]*qmeshv1.Position{{}}, 1<<17), client.Service(conn, credential, qmeshv1connect.NewMailServiceClient)
+	if _, err := calls.Receive(hosttest.Context(t), connect.NewRequest(&qmeshv1.ReceiveRequest{Cursor: cursor})); connect.CodeOf(err) != connect.CodeInvalidArgument {
+		t.Errorf("Receive gave %v", err)
+	}
+	stream := calls.Exchange(hosttest.Context(t))
+	_ = stream.Send(&qmeshv1.ExchangeRequest{Confirm: cursor}) // Receive has the cause of a failure.
+	if _, err := stream.Receive(); connect.CodeOf(err) != connect.CodeInvalidArgument {
+		t.Errorf("Exchange gave %v", err)
+	}
 	_, p := upgrade(t, mesh, credential, pipe.Protocol, "")
-	if err := p.Send(&qmeshv1.ExchangeRequest{Confirm: slices.Repeat([]*qmeshv1.Position{{}}, 1<<17)}); err != nil {
+	if err := p.Send(&qmeshv1.ExchangeRequest{Confirm: cursor}); err != nil {
 		t.Fatal(err)
 	}
 	if err := p.Receive(new(qmeshv1.ExchangeResponse)); connect.CodeOf(err) != connect.CodeInvalidArgument {

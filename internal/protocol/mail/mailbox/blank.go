@@ -35,13 +35,7 @@ func (m *Mailbox) empty(r *inRun) {
 }
 
 func (r *inRun) setMissing(missing bool) {
-	lane := r.stream.lane
-	switch {
-	case missing && !r.missing:
-		lane.missing++
-	case r.missing && !missing:
-		lane.missing--
-	}
+	r.stream.lane.missing += change(r.missing, missing)
 	r.missing = missing
 }
 
@@ -160,3 +154,6 @@ func (m *Mailbox) expireIn(passed func(*run) bool) {
 }
 
 func (r *inRun) isGap() bool { return r.blank > 0 && !r.missing }
+
+// change returns what a flag adds to a count of them when it is set anew.
+func change(from, to bool) int { return int(bit(to, 1)) - int(bit(from, 1)) }

@@ -172,9 +172,6 @@ func (p *Port) deliverRun(lane *inLane, now time.Duration) (bytes int) {
 	p.deliverGap(s, r.first-1)
 	p.update.Deliveries = append(p.update.Deliveries, Delivery{Stream: s.Stream, First: r.first, Payloads: r.payloads, Life: r.life, MayRepeat: r.mayRepeat || r.handedBefore})
 	r.handed, s.handed.Sequence, s.handedLife = true, r.last(), max(s.handedLife, r.life)
-	if !p.Borrows {
-		r.buffer = nil
-	}
 	lane.window.bytes += r.size
 	lane.window.messages += r.payloads.count
 	return r.size

@@ -49,20 +49,20 @@ func (m *Mailbox) write(outRuns []*outRun, inRuns []*inRun) {
 		putMillis(&age, m.age(m.env.Now()))
 		disk.Put(tableLife, lifeKey, age)
 	}
-	for _, s := range u.outStreams {
-		s.unsaved = false
-		if current := m.out.streams[s.Stream]; current == nil {
-			disk.Delete(tableOutStreams, streamKey(s.Stream))
+	for _, key := range u.outStreams {
+		if s := m.out.streams[key]; s == nil {
+			disk.Delete(tableOutStreams, streamKey(key))
 		} else {
-			disk.Put(tableOutStreams, streamKey(s.Stream), current.encode())
+			s.unsaved = false
+			disk.Put(tableOutStreams, streamKey(key), s.encode())
 		}
 	}
-	for _, s := range u.inStreams {
-		s.unsaved = false
-		if current := m.in.streams[s.Stream]; current == nil {
-			disk.Delete(tableInStreams, streamKey(s.Stream))
+	for _, key := range u.inStreams {
+		if s := m.in.streams[key]; s == nil {
+			disk.Delete(tableInStreams, streamKey(key))
 		} else {
-			disk.Put(tableInStreams, streamKey(s.Stream), m.encodeIn(current))
+			s.unsaved = false
+			disk.Put(tableInStreams, streamKey(key), m.encodeIn(s))
 		}
 	}
 	for _, r := range u.deletes {

@@ -222,13 +222,11 @@ func (m *Mailbox) inLane(p pair) *inLane {
 
 // inStream returns a stream, or nil if it is new and its owner, one of so many, has no room.
 func (m *Mailbox) inStream(key Stream, owner *account, owners int) *inStream {
-	if s := m.in.streams[key]; s != nil {
-		return s
+	s := m.in.streams[key]
+	if s == nil && m.Limits.fitsSession(accounts{&m.inLane(key.pair()).held, owner, &m.in.held}, sessionBytes, owners) {
+		s = m.addInStream(key, owner)
 	}
-	if lane := m.inLane(key.pair()); !m.Limits.fitsSession(accounts{&lane.held, owner, &m.in.held}, sessionBytes, owners) {
-		return nil
-	}
-	return m.addInStream(key, owner)
+	return s
 }
 
 func (m *Mailbox) addInStream(key Stream, owner *account) *inStream {

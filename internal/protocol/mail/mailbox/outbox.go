@@ -107,7 +107,7 @@ func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 	if b.Expiry <= 0 {
 		return Stream{}, 0, fmt.Errorf("%w: it expired before this host could read it", ErrInvalid)
 	}
-	if b.Session == 0 || m.out.streams[b.Stream] == nil {
+	if m.out.streams[b.Stream] == nil { // As it is for session 0.
 		m.sweepOut()
 	}
 	lane := m.outLane(b.pair())

@@ -9,8 +9,6 @@ const maxUnread = 1 << 15
 type Port struct {
 	// OnManifest, if set on a reader, is called after each new manifest, before anything is delivered under it.
 	OnManifest func()
-	// Borrows promises that offer keeps no part of an update, and confirms nothing before it has read all, so that their memory can be used again.
-	Borrows bool
 
 	m      *Mailbox
 	agent  AgentID
@@ -28,7 +26,8 @@ type Port struct {
 }
 
 // Attach connects an agent of this host. offer must not block: if it returns false, the update is
-// offered again later, with more in it. ended is called if the mailbox closes the port.
+// offered again later, with more in it. Its memory is used again, so offer keeps no part of it, and
+// confirms nothing before it has read all. ended is called if the mailbox closes the port.
 func (m *Mailbox) Attach(agent AgentID, offer func(Update) bool, ended func(error)) *Port {
 	return &Port{m: m, agent: agent, offer: offer, ended: ended}
 }
@@ -115,22 +114,17 @@ func (p *Port) Tell() {
 	}
 	update := p.update
 	update.Pause = p.m.hold()
-	taken := len(update.Receipts)+len(update.Deliveries)+len(update.Forget) == 0
-	if !taken {
-		taken = p.offer(update)
-	}
+	taken := len(update.Receipts)+len(update.Deliveries)+len(update.Forget) == 0 || p.offer(update)
 	switch {
 	case p.closed:
 		return
-	case taken && p.Borrows:
+	case taken:
 		clear(update.Deliveries)
 		p.update = Update{Receipts: update.Receipts[:0], Deliveries: update.Deliveries[:0]}
-	case taken:
-		p.update = Update{}
 	case len(update.Receipts)+len(update.Forget) > maxUnread:
 		p.end(ErrUnread)
 		return
-	case fresh && p.Borrows: // Its agent can confirm what it has not been told.
+	case fresh: // Its agent can confirm what it has not been told.
 		for i, d := range update.Deliveries {
 			update.Deliveries[i].Payloads.data = bytes.Clone(d.Payloads.data)
 		}

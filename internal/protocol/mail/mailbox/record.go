@@ -67,7 +67,7 @@ type run struct {
 	id       uint64
 	first    uint64
 	payloads Payloads
-	// buffer holds the payloads, and is used again once the run is done. It is nil if others may keep them.
+	// buffer holds the payloads, and is used again once the run is done.
 	buffer []byte
 	// blank is the number of messages in a run that has lost its payloads, and 0 in any other.
 	blank uint64

@@ -24,12 +24,11 @@ const (
 
 // unsaved is what the next save may write. A run that is finished before then is never written.
 type unsaved struct {
-	outRuns    []*outRun
-	inRuns     []*inRun
-	outStreams []*outStream
-	inStreams  []*inStream
-	deletes    []row
-	waiters    []func(error)
+	outRuns               []*outRun
+	inRuns                []*inRun
+	outStreams, inStreams []Stream
+	deletes               []row
+	waiters               []func(error)
 
 	// pending says that a save is on its way since some time, and urgent that it waits only until urgentAt.
 	pending, urgent bool
@@ -70,18 +69,13 @@ func (m *Mailbox) saveBy(at time.Duration) {
 	}
 }
 
-func (m *Mailbox) saveOut(s *outStream) {
-	if !s.unsaved {
-		s.unsaved = true
-		m.unsaved.outStreams = append(m.unsaved.outStreams, s)
-		m.saveLater()
-	}
-}
+func (m *Mailbox) saveOut(s *outStream) { m.saveStream(&s.unsaved, &m.unsaved.outStreams, s.Stream) }
 
-func (m *Mailbox) saveIn(s *inStream) {
-	if !s.unsaved {
-		s.unsaved = true
-		m.unsaved.inStreams = append(m.unsaved.inStreams, s)
+func (m *Mailbox) saveIn(s *inStream) { m.saveStream(&s.unsaved, &m.unsaved.inStreams, s.Stream) }
+
+func (m *Mailbox) saveStream(listed *bool, list *[]Stream, key Stream) {
+	if !*listed {
+		*listed, *list = true, append(*list, key)
 		m.saveLater()
 	}
 }

@@ -160,16 +160,8 @@ func (m *Mailbox) sweepIn() {
 func (s *inStream) finished() bool { return s.have <= s.consumed.Sequence }
 
 func (s *inStream) setListed(listed bool) {
-	if s.listed == listed {
-		return
-	}
-	change := -1
-	if listed {
-		change = 1
-	}
-	s.listed = listed
-	s.lane.listed += change
-	s.lane.box.listed += change
+	by := change(s.listed, listed)
+	s.listed, s.lane.listed, s.lane.box.listed = listed, s.lane.listed+by, s.lane.box.listed+by
 }
 
 // dropFromCursor tells the agent's reader, or its next, that it need not keep its place in s.

@@ -93,8 +93,10 @@ func (p Payloads) All(yield func([]byte) bool) {
 	}
 }
 
-// Unpack returns them as a list.
-func (p Payloads) Unpack() [][]byte { return slices.Collect(p.All) }
+// Unpack returns a copy of them.
+func (p Payloads) Unpack() [][]byte {
+	return slices.Collect(Payloads{p.count, slices.Clone(p.data)}.All)
+}
 
 func (p Payloads) drop(n int) Payloads {
 	r := wire.NewReader(p.data)
@@ -154,8 +156,7 @@ type Receipt struct {
 // appendReceipt adds r to a list, as part of the last entry if it only continues that.
 func appendReceipt(list []Receipt, r Receipt) []Receipt {
 	if n := len(list) - 1; n >= 0 && r.State != Refused {
-		if last := &list[n]; last.Stream == r.Stream && last.Last+1 == r.First &&
-			last.State == r.State && last.MayHaveArrived == r.MayHaveArrived {
+		if last := &list[n]; last.Stream == r.Stream && last.Last+1 == r.First && last.State == r.State {
 			last.Last = r.Last
 			return list
 		}

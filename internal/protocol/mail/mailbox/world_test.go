@@ -158,7 +158,6 @@ func (a *agent) reconnect() {
 func (a *agent) attach(n *node.Node) {
 	a.node = n
 	a.port = n.Mailbox.Attach(a.id, a.update, func(err error) { a.w.t.Errorf("agent %d was ended: %v", a.id, err) })
-	a.port.Borrows = true
 	if !a.absent {
 		_ = n.Mailbox.Confirm(a.cursor)
 		a.port.Receive()
