@@ -75,7 +75,7 @@ func (w *world) offencesOf(name string, number uint64) (proofs []core.Proof) {
 	other, _ := send(builder(x), a, nil)
 	proofs = append(proofs, *first.CheckRun(w.Chain, 0), *broken, *tooltest.Must(record.Replay(w.Chain)), block.ForkProof(&first.Header, &other.Header, other.Header.Head(), nil))
 
-	forged := block.NewBundle(author("a"), 1, nil)
+	forged := block.NewBundle(author("a"), 1, nil, nil)
 	forged[len(forged)-1]++
 	passed, _ := send(builder(x), b, nil, block.NewPacket(core.Path{x.Host, b}, core.PortBundles, core.ClassRound, 0, forged))
 	proofs = append(proofs, block.ForgedBundle(passed.Runs[0].Packets[0].Source, passed.Runs[0].Packets[0].Raw, 0))

@@ -3,6 +3,7 @@ package block
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/blame"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
@@ -11,14 +12,16 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
 
-// BundlePurpose marks the signature of a bundle.
-const BundlePurpose keys.Purpose = "bundle"
+// bundleTag begins what a bundle's hash covers, so that no part of that hash is the leaf of a ballot.
+const bundleTag = "bundle"
 
 const (
 	// MaxBundles is the most bytes in a packet of bundles. A proof holds one such packet.
 	MaxBundles = 4 << 10
-	// MaxBundlePayload leaves room for a bundle's envelope.
+	// MaxBundlePayload is for a bundle's payload and leaves, and leaves room for its envelope.
 	MaxBundlePayload = MaxBundles - 128
+	// MaxBundleLeaves leaves room in a batch for the bundle's own hash.
+	MaxBundleLeaves = signing.MaxBatch - hashSize/signing.LeafSize
 	// maxSource is enough for the citation of any run.
 	maxSource = 2 << 10
 )
@@ -26,8 +29,11 @@ const (
 // Bundle is something that its origin has signed for junctions to flood. A packet on
 // wire.PortBundles is bundles end to end, and the host that sends it answers for their signatures.
 type Bundle struct {
-	// Statement's body is Sequence and Payload.
-	signing.Statement
+	Manifest    uint64
+	Host        manifest.HostID
+	Incarnation signing.Incarnation
+	// Leaves are those of the ballots in the payload. The one signature covers them too, as a batch.
+	Leaves []byte
 	// Sequence counts the bundles of one incarnation.
 	Sequence uint64
 	Payload  []byte
@@ -36,15 +42,17 @@ type Bundle struct {
 }
 
 // NewBundle returns the bytes of a bundle that the author has signed.
-func NewBundle(author signing.Author, sequence uint64, payload []byte) []byte {
-	var body, w wire.Writer
-	body.Uint(sequence)
-	body.Raw(payload)
-	s := author.Sign(BundlePurpose, body)
+func NewBundle(author signing.Author, sequence uint64, leaves, payload []byte) []byte {
+	b := Bundle{Leaves: leaves, Sequence: sequence, Payload: payload}
+	s := author.Sign(signing.PurposeBatch, b.batch())
+	w := make(wire.Writer, 0, len(leaves)+len(payload)+128)
 	w.Uint(s.Manifest)
 	wire.PutID(&w, s.Host)
 	s.Incarnation.Put(&w)
-	w.Bytes(body)
+	w.Count(len(leaves) / signing.LeafSize)
+	w.Raw(leaves)
+	w.Uint(sequence)
+	w.Bytes(payload)
 	w.Raw(s.Signature[:])
 	return w
 }
@@ -52,13 +60,26 @@ func NewBundle(author signing.Author, sequence uint64, payload []byte) []byte {
 // Read reads the next bundle of a packet. It does not check the signature.
 func (b *Bundle) Read(r *wire.Reader) {
 	start := r.Offset()
-	b.Purpose, b.Manifest, b.Host, b.Incarnation, b.Body = BundlePurpose, r.Uint(), readHost(r), signing.ReadIncarnation(r), r.Bytes(MaxBundles)
-	r.Fill(b.Signature[:])
-	body := wire.NewReader(b.Body)
-	b.Sequence, b.Payload, b.Raw = body.Uint(), body.Rest(), r.Since(start)
-	if body.Err() != nil {
-		r.Fail("a bundle has no number")
-	}
+	b.Manifest, b.Host, b.Incarnation = r.Uint(), readHost(r), signing.ReadIncarnation(r)
+	b.Leaves, b.Sequence, b.Payload = r.Raw(r.Count(MaxBundleLeaves)*signing.LeafSize), r.Uint(), r.Bytes(MaxBundles)
+	r.Raw(len(keys.Signature{}))
+	b.Raw = r.Since(start)
+}
+
+func (b *Bundle) batch() []byte {
+	w := wire.Borrow()
+	defer w.Return()
+	w.Text(bundleTag)
+	w.Uint(b.Sequence)
+	w.Raw(b.Payload)
+	hash := keys.Sum(*w)
+	return slices.Concat(b.Leaves, hash[:])
+}
+
+// Statement returns what the origin of a bundle that was read without error has signed, if it is genuine: a batch of its leaves and its hash.
+func (b *Bundle) Statement() signing.Statement {
+	signature := keys.Signature(b.Raw[len(b.Raw)-len(keys.Signature{}):])
+	return signing.Statement{Purpose: signing.PurposeBatch, Manifest: b.Manifest, Host: b.Host, Incarnation: b.Incarnation, Body: b.batch(), Signature: signature}
 }
 
 // carriesSource reports whether a routed packet travels with its Source, once it has been forwarded.
@@ -98,7 +119,7 @@ func CheckForgedBundle(chain *manifest.Chain, evidence []byte) blame.Verdict {
 		return blame.Refuted(ErrNoOffence)
 	}
 	return convict(chain, &cited.header, func() string {
-		if signedUnder(chain, &cited.header, &b.Statement) {
+		if statement := b.Statement(); signedUnder(chain, &cited.header, &statement) {
 			return ""
 		}
 		return fmt.Sprintf("passed on replies in the name of %s, which that host did not sign", name(chain, b.Host))

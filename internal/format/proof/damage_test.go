@@ -62,7 +62,7 @@ func offences(t *testing.T, chain *manifest.Chain, culprit, neighbour signing.Au
 	second, record := send(log, 2, []*block.Group{overheard.Receipt})
 	_, broken := second.Follows(&first.Header)
 	other, _ := send(builder(culprit), 0, nil)
-	forged := block.NewBundle(neighbour, 1, nil)
+	forged := block.NewBundle(neighbour, 1, nil, nil)
 	forged[len(forged)-1]++
 	passed, _ := send(builder(culprit), 2, nil, block.NewPacket(core.Path{1, 2}, core.PortBundles, core.ClassRound, 0, forged))
 	proofs = append(proofs, block.ForgedBundle(passed.Runs[0].Packets[0].Source, passed.Runs[0].Packets[0].Raw, 0))

@@ -21,9 +21,6 @@ type (
 // Defined by the formats.
 const (
 	PurposeBallot = signing.PurposeBallot
-	PurposeBatch  = signing.PurposeBatch
-	LeafSize      = signing.LeafSize
-	MaxBatch      = signing.MaxBatch
 	MaxPayload    = wire.MaxPayload
 	MaxFrame      = wire.MaxFrame
 	PortGather    = wire.PortGather

@@ -30,8 +30,8 @@ const (
 type Reader interface {
 	// For appends the hosts that may still want something of a payload, whose signature may not have been checked.
 	For(payload []byte, hosts []core.HostID) []core.HostID
-	// Take is given a payload that its origin signed, and that is for this host.
-	Take(origin core.HostID, payload []byte)
+	// Take is given a payload that is for this host, with the batch by which its origin signed it.
+	Take(batch *core.Statement, payload []byte)
 }
 
 // Stats counts the bundles of other hosts since this one started.
@@ -82,6 +82,8 @@ type name struct {
 
 type bundle struct {
 	block.Bundle
+	// batch is set from its check on.
+	batch core.Statement
 	// by is how it came, in the packet and at the offset in that one's payload.
 	by     *way
 	packet *core.Packet
@@ -106,11 +108,11 @@ func New(env *core.Env, reader Reader) *Flooder {
 // Stats returns the counts so far.
 func (f *Flooder) Stats() Stats { return f.stats }
 
-// Flood signs a payload of at most block.MaxBundlePayload, and floods it. The caller keeps to core.BundleGap.
-func (f *Flooder) Flood(payload []byte) {
+// Flood signs a payload and its ballots' leaves, at most block.MaxBundlePayload together, and floods them. The caller keeps to core.BundleGap.
+func (f *Flooder) Flood(leaves, payload []byte) {
 	f.sequence++
 	b := &bundle{at: f.env.Now()}
-	b.Read(wire.NewReader(block.NewBundle(f.env.Author(), f.sequence, payload)))
+	b.Read(wire.NewReader(block.NewBundle(f.env.Author(), f.sequence, leaves, payload)))
 	f.hosts = f.reader.For(payload, f.hosts[:0])
 	f.spread(b, f.hosts)
 }
@@ -214,7 +216,8 @@ func (f *Flooder) check(batch []*bundle, now time.Duration) {
 			f.skipped = true
 			return true
 		}
-		signed, err := b.Signed(f.env.Chain)
+		b.batch = b.Statement()
+		signed, err := b.batch.Signed(f.env.Chain)
 		if err != nil {
 			f.blame(b, now)
 			return true
@@ -263,7 +266,7 @@ func (f *Flooder) admit(b *bundle, now time.Duration) {
 		*o = origin{incarnation: b.Incarnation, spent: o.spent}
 	}
 	o.seen.Add(b.Sequence)
-	if !f.env.Presence.Observe(&b.Statement) {
+	if !f.env.Presence.Observe(&b.batch) {
 		return
 	}
 	f.hosts = f.reader.For(b.Payload, f.hosts[:0])
@@ -278,7 +281,7 @@ func (f *Flooder) admit(b *bundle, now time.Duration) {
 		}
 	}
 	if mine {
-		f.reader.Take(b.Host, b.Payload)
+		f.reader.Take(&b.batch, b.Payload)
 	}
 }
 

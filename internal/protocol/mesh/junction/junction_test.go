@@ -40,7 +40,9 @@ func (r reader) For(payload []byte, hosts []core.HostID) []core.HostID {
 	return append(hosts, core.HostID(payload[0]))
 }
 
-func (r reader) Take(origin core.HostID, _ []byte) { r.got[r.self] = append(r.got[r.self], origin) }
+func (r reader) Take(batch *core.Statement, _ []byte) {
+	r.got[r.self] = append(r.got[r.self], batch.Host)
+}
 
 func newMesh(edges string) *mesh {
 	body := sim.Layout(edges)
@@ -53,14 +55,14 @@ func newMesh(edges string) *mesh {
 func (m *mesh) id(name string) core.HostID { return m.Host(name).ID }
 
 func (m *mesh) flood(from, to core.HostID, size int) {
-	m.Hosts[from].Do(func(*node.Node) { m.flooders[from].Flood(append(make([]byte, 0, size), byte(to))[:size]) })
+	m.Hosts[from].Do(func(*node.Node) { m.flooders[from].Flood(nil, append(make([]byte, 0, size), byte(to))[:size]) })
 }
 
 // bundle returns one for a that signer has signed in the name of a host.
 func (m *mesh) bundle(name, signer string, sequence uint64, rest ...byte) []byte {
 	author := m.Host(name).Node.Env.Author()
 	author.Signer = m.Host(signer).Signer
-	return block.NewBundle(author, sequence, append([]byte{byte(m.id("a"))}, rest...))
+	return block.NewBundle(author, sequence, nil, append([]byte{byte(m.id("a"))}, rest...))
 }
 
 func (m *mesh) send(path string, bundles ...[]byte) {

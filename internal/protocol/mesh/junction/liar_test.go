@@ -114,9 +114,9 @@ func TestConfinedHostsPacketsCrossNoJunction(t *testing.T) {
 func TestBundleOfAnEndedIncarnationIsCheckedAtMostOnce(t *testing.T) {
 	m := newMesh(star)
 	author := m.Host("v").Node.Env.Author()
-	ended := block.NewBundle(author, 1, []byte{byte(m.id("a"))})
+	ended := block.NewBundle(author, 1, nil, []byte{byte(m.id("a"))})
 	author.Incarnation.Number++
-	m.send("v j", block.NewBundle(author, 1, []byte{byte(m.id("a"))}))
+	m.send("v j", block.NewBundle(author, 1, nil, []byte{byte(m.id("a"))}))
 	for range 100 {
 		m.Run(20 * time.Millisecond)
 		m.send("liar j", ended)

@@ -186,27 +186,26 @@ func (c *Call) deliver(from core.HostID, payload []byte) {
 	}
 }
 
-// take counts the replies in a bundle whose origin is certain. It came by a route, or was flooded if that is nil.
-func (g *Gatherer) take(origin core.HostID, came core.Path, data []byte) {
-	var b Bundle
-	if len(g.calls) == 0 || b.Decode(data) != nil {
+func (g *Gatherer) takeLone(origin core.HostID, came core.Path, data []byte) {
+	if l, err := DecodeLoneReply(data); err == nil {
+		g.take(&core.Statement{Manifest: l.Manifest, Host: origin, Incarnation: l.Incarnation}, came, &l.Entry)
+	}
+}
+
+// take counts a reply whose origin is certain, and named by its batch. It came by a route, or was flooded if that is nil.
+func (g *Gatherer) take(batch *core.Statement, came core.Path, e *Entry) {
+	c, origin := g.calls[e.Tag], batch.Host
+	if c == nil || e.Caller != g.env.Self {
 		return
 	}
-	for i := range b.Entries {
-		e := &b.Entries[i]
-		c := g.calls[e.Tag]
-		if c == nil || e.Caller != g.env.Self {
-			continue
-		}
-		sent, asked := c.sent[origin]
-		if !asked {
-			continue
-		}
-		c.noteArrival(origin, came, e.Held)
-		content, _ := e.split()
-		if id := keys.Sum(content); len(sent) < maxRepliesEach && !slices.Contains(sent, id) {
-			c.sent[origin] = append(sent, id)
-			g.Deliver(c, origin, c.request.Expect.restore(origin, &b, e))
-		}
+	sent, asked := c.sent[origin]
+	if !asked {
+		return
+	}
+	c.noteArrival(origin, came, e.Held)
+	content, _ := e.split()
+	if id := keys.Sum(content); len(sent) < maxRepliesEach && !slices.Contains(sent, id) {
+		c.sent[origin] = append(sent, id)
+		g.Deliver(c, origin, c.request.Expect.restore(batch, e))
 	}
 }

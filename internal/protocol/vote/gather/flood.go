@@ -15,9 +15,7 @@ const (
 	// The first bundle after a pause waits one part in lingerShare of core.BundleGap.
 	lingerShare = 4
 	// maxInBundle keeps the proof against a batched ballot small.
-	maxInBundle = core.MaxBatch
-	// fullBundle leaves room for a bundle's own fields.
-	fullBundle = block.MaxBundlePayload - 128
+	maxInBundle = block.MaxBundleLeaves
 
 	// maxFloodsEach is how often one reply is flooded, since a link that resets loses it.
 	maxFloodsEach = 3
@@ -57,7 +55,9 @@ func (g *Gatherer) floodSoon() {
 // floodWaiting floods, as one bundle, the waiting replies that are still of use and that an allowance covers.
 func (g *Gatherer) floodWaiting() {
 	env, o, now := g.env, &g.outbox, g.env.Now()
-	b, size := Bundle{Manifest: env.Manifest().Number, Incarnation: env.Incarnation}, 0
+	var entries Entries
+	var leaves, tooLarge []byte
+	size := 0
 	// Callers take turns at the spare allowance. Small replies go first, and then all voters choose alike, so that some calls get a quorum.
 	slices.SortFunc(o.waiting, func(a, b *Incoming) int {
 		tagA, tagB := a.latest.Tag(), b.latest.Tag()
@@ -67,26 +67,28 @@ func (g *Gatherer) floodWaiting() {
 		if !in.ofUse() {
 			return true
 		}
-		entry := in.shorten(in.reply, true)
-		cost := entryOverhead + len(entry.Data)
-		if len(b.Entries) == maxInBundle || size > 0 && size+cost > fullBundle || !in.pay(entry.Form, cost) {
+		entry, leaf := in.shorten(in.reply, true)
+		cost := entryOverhead + len(entry.Data) + len(leaf)
+		if len(entries) == maxInBundle || size > 0 && size+cost > block.MaxBundlePayload || !in.pay(entry.Form, cost) {
 			return false
 		}
-		b.Entries, size = append(b.Entries, entry), size+cost
+		if cost > block.MaxBundlePayload { // It is rare, and would make the proof against a forger large.
+			tooLarge = in.alone(in.reply)
+		}
+		entries, leaves, size = append(entries, entry), append(leaves, leaf...), size+cost
 		in.floods, in.floodedAt = in.floods+1, now
 		return true
 	})
 	o.timer = nil
-	if len(b.Entries) > 0 {
+	if len(entries) > 0 {
 		o.lastAt = now
-		b.sign(env)
-		if data := b.Encode(); len(data) <= block.MaxBundlePayload {
-			g.flooder.Flood(data)
-		} else { // It is rare, and would make the proof against a forger large.
-			env.Net.Flood(nil, core.PortGather, core.ClassRound, data)
+		if tooLarge == nil {
+			g.flooder.Flood(leaves, entries.Encode())
+		} else {
+			env.Net.Flood(nil, core.PortGather, core.ClassRound, tooLarge)
 		}
 		g.stats.ReplyFloods++
-		g.stats.FloodedReplies += uint64(len(b.Entries))
+		g.stats.FloodedReplies += uint64(len(entries))
 	}
 	g.floodSoon()
 }
@@ -113,22 +115,29 @@ func (in *Incoming) pay(form Form, cost int) bool {
 // bundleReader implements junction.Reader.
 type bundleReader struct {
 	*Gatherer
-	scratch Bundle
+	scratch Entries
 }
 
 func (r *bundleReader) For(payload []byte, callers []core.HostID) []core.HostID {
 	if r.scratch.Decode(payload) != nil {
 		return callers
 	}
-	for i := range r.scratch.Entries {
-		if e := &r.scratch.Entries[i]; !r.isOver(e) {
+	for i := range r.scratch {
+		if e := &r.scratch[i]; !r.isOver(e) {
 			callers = append(callers, e.Caller)
 		}
 	}
 	return callers
 }
 
-func (r *bundleReader) Take(origin core.HostID, payload []byte) { r.take(origin, nil, payload) }
+func (r *bundleReader) Take(batch *core.Statement, payload []byte) {
+	var entries Entries
+	if entries.Decode(payload) == nil {
+		for i := range entries {
+			r.take(batch, nil, &entries[i])
+		}
+	}
+}
 
 // isOver reports whether this host knows, from the caller itself, that a reply is of no more use.
 func (g *Gatherer) isOver(e *Entry) bool {

@@ -22,7 +22,7 @@ type detour struct {
 	*routetest.Mesh
 	t *testing.T
 	// bundles holds the floods of replies that have crossed p, on the long way.
-	bundles []gather.Bundle
+	bundles []gather.Entries
 }
 
 func newDetour(t *testing.T) *detour {
@@ -30,7 +30,7 @@ func newDetour(t *testing.T) *detour {
 	d.Conduct[d.Host("p").ID] = func(_ core.HostID, p *core.Packet) time.Duration {
 		for r := wire.NewReader(p.Payload); p.Port == core.PortBundles && p.Origin == d.Host("v").ID && r.Left() > 0; {
 			var signed block.Bundle
-			var b gather.Bundle
+			var b gather.Entries
 			signed.Read(r)
 			if err := b.Decode(signed.Payload); err != nil {
 				t.Fatal(err)
@@ -113,7 +113,7 @@ func (d *detour) hand(caller string, m gather.CallMessage) {
 
 func (d *detour) flooded() (replies int) {
 	for _, b := range d.bundles {
-		replies += len(b.Entries)
+		replies += len(b)
 	}
 	return replies
 }
@@ -170,8 +170,7 @@ func TestFloodedShareTakesUnder64Bytes(t *testing.T) {
 	prefix := share.Statement.Body[:len(share.Statement.Body)-len(share.Share)]
 	d.order(gather.CallMessage{Number: 1, Expect: gather.Template{Purpose: tally.PurposeSignedShare, Prefix: prefix}})
 	d.Run(period / 10)
-	empty := gather.Bundle{Manifest: d.bundles[0].Manifest, Incarnation: d.bundles[0].Incarnation}
-	if size := len(d.bundles[0].Encode()) - len(empty.Encode()); size >= 64 {
+	if size := len(d.bundles[0].Encode()); size >= 64 {
 		t.Errorf("it takes %d bytes", size)
 	}
 }
@@ -242,14 +241,14 @@ func TestOnlyAVotersOwnRepliesToThatCallCount(t *testing.T) {
 
 	var got []string
 	d.answer(func(in *gather.Incoming) {
-		var b gather.Bundle
 		body, mac := earlier[:len(earlier)-gather.MACSize], earlier[len(earlier)-gather.MACSize:]
-		if err := b.Decode(body); err != nil {
+		b, err := gather.DecodeLoneReply(body)
+		if err != nil {
 			t.Fatal(err)
 		}
-		b.Entries[0].Tag = (&gather.CallMessage{Incarnation: in.Incarnation, Number: 2}).Tag()
+		b.Tag = (&gather.CallMessage{Incarnation: in.Incarnation, Number: 2}).Tag()
 		for i := range byte(10) {
-			b.Entries[0].Data = []byte{i}
+			b.Data = []byte{i}
 			for _, junk := range [][]byte{earlier, append(b.Encode(), mac...)} {
 				d.Host("v").Node.Env.Net.Send(in.Route(), core.PortGather, core.ClassRound, junk)
 			}

@@ -150,9 +150,9 @@ func (g *Gatherer) receive(p core.Packet) {
 	switch kind := p.Payload[0]; {
 	case kind == KindCall && p.Flooded:
 		g.hear(p)
-	case kind == KindReplies && p.Flooded:
-		g.take(p.Origin, nil, p.Payload)
-	case kind == KindReplies:
-		g.take(p.Origin, p.Path, g.macs.check(p))
+	case kind == KindReply && p.Flooded:
+		g.takeLone(p.Origin, nil, p.Payload)
+	case kind == KindReply:
+		g.takeLone(p.Origin, p.Path, g.macs.check(p))
 	}
 }

@@ -254,7 +254,7 @@ func TestUnsignedCallsAndJunkAreIgnored(t *testing.T) {
 	mesh := newMesh(sim.Layout("a-b b-c c-d"), 1)
 	mesh.Host("d").Node.Gather.Handle(func(in *gather.Incoming) { t.Errorf("took a call from host %d", in.Caller) })
 	env, call := mesh.Host("a").Node.Env, gather.CallMessage{Number: 1, Audience: []byte{1 << 3}}
-	for _, payload := range [][]byte{call.Encode(), append(call.Encode(), make([]byte, gather.MACSize)...), nil, {gather.KindReplies, 9}} {
+	for _, payload := range [][]byte{call.Encode(), append(call.Encode(), make([]byte, gather.MACSize)...), nil, {gather.KindReply, 9}} {
 		mesh.Host("a").Do(func(*node.Node) {
 			env.Net.Send(mesh.IDs("a", "b", "c", "d"), core.PortGather, core.ClassRound, payload)
 		})

@@ -189,7 +189,7 @@ func dropping(when func(p *poll, packet *core.Packet) bool) func(*poll) routetes
 }
 
 func isReply(p *core.Packet) bool {
-	return p.Port == core.PortBundles || p.Payload[0] == gather.KindReplies
+	return p.Port == core.PortBundles || p.Payload[0] == gather.KindReply
 }
 
 var attacks = []attack{

@@ -18,8 +18,8 @@ const MaxPayload = 17 << 10
 const (
 	// KindCall is a CallMessage, which is flooded.
 	KindCall byte = iota + 1
-	// KindReplies is a Bundle. One that is routed ends with a MAC.
-	KindReplies
+	// KindReply is a LoneReply. One that is routed ends with a MAC.
+	KindReply
 )
 
 const (
@@ -105,12 +105,12 @@ const (
 	Unsigned
 	// Signed ends with the statement's signature.
 	Signed
-	// Batched ends with the statement's leaf. The bundle's signature covers all its leaves.
+	// Batched leaves it out too, since the flooded bundle's signature covers the statement's leaf.
 	Batched
 	numForms
 )
 
-// Entry is one reply in a bundle. A signed share takes about 60 bytes.
+// Entry is one reply. A signed share takes about 60 bytes.
 type Entry struct {
 	Caller core.HostID
 	Tag    Tag
@@ -123,44 +123,64 @@ type Entry struct {
 // entryOverhead is the most that an Entry adds to its data.
 const entryOverhead = 16
 
-// Bundle is replies of one voter: one if it is routed, and all that were waiting if it is flooded.
-type Bundle struct {
-	// Manifest and Incarnation are those of the statements that travel in part.
-	Manifest    uint64
-	Incarnation core.Incarnation
-	Entries     []Entry
-	// Signature is empty unless an entry is Batched.
-	Signature []byte
-}
+// Entries is the payload of a block.Bundle: the replies that were waiting to be flooded.
+type Entries []Entry
 
-// Encode returns the payload of a PortGather packet, but for a routed one's MAC.
-func (b *Bundle) Encode() []byte {
-	w := append(make(wire.Writer, 0, 128+96*len(b.Entries)), KindReplies)
-	w.Uint(b.Manifest)
-	b.Incarnation.Put(&w)
-	wire.PutList(&w, b.Entries, func(w *wire.Writer, e Entry) {
-		wire.PutID(w, e.Caller)
-		w.Raw(e.Tag[:])
-		putSpan(w, e.Held)
-		w.Byte(byte(e.Form))
-		w.Bytes(e.Data)
-	})
-	w.Bytes(b.Signature)
+// Encode returns the payload.
+func (entries Entries) Encode() []byte {
+	w := make(wire.Writer, 0, 96*len(entries))
+	for i := range entries {
+		entries[i].put(&w)
+	}
 	return w
 }
 
-// Decode reads what Encode wrote. It uses the memory of the last Entries again.
-func (b *Bundle) Decode(data []byte) error {
-	r := readerOf(data, KindReplies)
-	b.Manifest, b.Incarnation, b.Entries = r.Uint(), core.ReadIncarnation(r), b.Entries[:0]
-	for n := r.Count(maxInBundle); n > 0 && r.Err() == nil; n-- {
-		e := Entry{Caller: wire.ID[core.HostID](r)}
-		r.Fill(e.Tag[:])
-		e.Held, e.Form, e.Data = readSpan(r), Form(r.Below(int(numForms))), r.Bytes(MaxPayload)
-		b.Entries = append(b.Entries, e)
+// Decode reads what Encode wrote. It uses the memory of the last entries again.
+func (entries *Entries) Decode(data []byte) error {
+	r := wire.NewReader(data)
+	for *entries = (*entries)[:0]; r.Left() > 0 && r.Err() == nil && len(*entries) < maxInBundle; {
+		*entries = append(*entries, readEntry(r))
 	}
-	b.Signature = r.Bytes(len(keys.Signature{}))
 	return r.Finish()
+}
+
+// LoneReply is a reply in a packet of its own: it is routed, or too large for a bundle.
+type LoneReply struct {
+	// Manifest and Incarnation are those of a statement that travels in part.
+	Manifest    uint64
+	Incarnation core.Incarnation
+	Entry
+}
+
+// Encode returns the payload of a PortGather packet, but for a routed one's MAC.
+func (l *LoneReply) Encode() []byte {
+	w := append(make(wire.Writer, 0, 64+len(l.Data)), KindReply)
+	w.Uint(l.Manifest)
+	l.Incarnation.Put(&w)
+	l.put(&w)
+	return w
+}
+
+// DecodeLoneReply reads what LoneReply.Encode wrote.
+func DecodeLoneReply(data []byte) (LoneReply, error) {
+	r := readerOf(data, KindReply)
+	l := LoneReply{Manifest: r.Uint(), Incarnation: core.ReadIncarnation(r), Entry: readEntry(r)}
+	return l, r.Finish()
+}
+
+func (e *Entry) put(w *wire.Writer) {
+	wire.PutID(w, e.Caller)
+	w.Raw(e.Tag[:])
+	putSpan(w, e.Held)
+	w.Byte(byte(e.Form))
+	w.Bytes(e.Data)
+}
+
+func readEntry(r *wire.Reader) Entry {
+	e := Entry{Caller: wire.ID[core.HostID](r)}
+	r.Fill(e.Tag[:])
+	e.Held, e.Form, e.Data = readSpan(r), Form(r.Below(int(numForms))), r.Bytes(MaxPayload)
+	return e
 }
 
 func readerOf(data []byte, kind byte) *wire.Reader {

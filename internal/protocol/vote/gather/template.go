@@ -16,10 +16,10 @@ type Template struct {
 	Prefix  []byte
 }
 
-// shorten returns a reply of this host's as an entry. With batch it leaves a ballot's signature to Bundle.sign.
-func (in *Incoming) shorten(payload []byte, batch bool) Entry {
+// shorten returns a reply of this host's as an entry. With batch it returns a ballot's leaf, in place of its signature.
+func (in *Incoming) shorten(payload []byte, batch bool) (entry Entry, leaf []byte) {
 	env, expect := in.g.env, in.latest.Expect
-	entry := Entry{Caller: in.Caller, Tag: in.latest.Tag(), Held: in.held, Data: payload}
+	entry = Entry{Caller: in.Caller, Tag: in.latest.Tag(), Held: in.held, Data: payload}
 	s, err := core.DecodeStatement(payload, expect.Purpose)
 	rest, fits := bytes.CutPrefix(s.Body, expect.Prefix)
 	switch {
@@ -28,47 +28,37 @@ func (in *Incoming) shorten(payload []byte, batch bool) Entry {
 	case s.Purpose != core.PurposeBallot:
 		entry.Form, entry.Data = Unsigned, rest
 	case batch:
-		entry.Form, entry.Data = Batched, slices.Concat(rest, s.Leaf(env.Manifest()))
+		entry.Form, entry.Data, leaf = Batched, rest, s.Leaf(env.Manifest())
 	default:
 		entry.Form, entry.Data = Signed, slices.Concat(rest, s.Signature[:])
 	}
-	return entry
+	return entry, leaf
 }
 
-// split returns an entry's content, and the signature or leaf that follows it.
+// alone returns a reply of this host's for a packet of its own.
+func (in *Incoming) alone(payload []byte) []byte {
+	l := LoneReply{Manifest: in.g.env.Manifest().Number, Incarnation: in.g.env.Incarnation}
+	l.Entry, _ = in.shorten(payload, false)
+	return l.Encode()
+}
+
+// split returns an entry's content, and any signature that follows it.
 func (e *Entry) split() (content, signature []byte) {
-	size := [numForms]int{Signed: len(keys.Signature{}), Batched: core.LeafSize}[e.Form]
-	at := max(0, len(e.Data)-size)
-	return e.Data[:at], e.Data[at:]
-}
-
-func (b *Bundle) leaves() (leaves []byte) {
-	for i := range b.Entries {
-		if e := &b.Entries[i]; e.Form == Batched {
-			_, leaf := e.split()
-			leaves = append(leaves, leaf...)
-		}
+	if at := len(e.Data) - len(keys.Signature{}); e.Form == Signed && at >= 0 {
+		return e.Data[:at], e.Data[at:]
 	}
-	return leaves
+	return e.Data, nil
 }
 
-// sign covers the bundle's ballots with one signature.
-func (b *Bundle) sign(env *core.Env) {
-	if leaves := b.leaves(); leaves != nil {
-		signature := env.Sign(core.PurposeBatch, leaves).Signature
-		b.Signature = signature[:]
-	}
-}
-
-// restore returns the payload of one of a voter's entries.
-func (t Template) restore(voter core.HostID, b *Bundle, e *Entry) []byte {
+// restore returns the payload of an entry that came with a batch.
+func (t Template) restore(batch *core.Statement, e *Entry) []byte {
 	if e.Form == Whole {
 		return e.Data
 	}
 	content, signature := e.split()
-	s := core.Statement{Purpose: t.Purpose, Manifest: b.Manifest, Host: voter, Incarnation: b.Incarnation, Body: slices.Concat(t.Prefix, content)}
+	s := core.Statement{Purpose: t.Purpose, Manifest: batch.Manifest, Host: batch.Host, Incarnation: batch.Incarnation, Body: slices.Concat(t.Prefix, content)}
 	if e.Form == Batched {
-		s.Batch, signature = b.leaves(), b.Signature
+		s.Batch, signature = batch.Body, batch.Signature[:]
 	}
 	copy(s.Signature[:], signature)
 	return s.Encode()

@@ -212,9 +212,7 @@ func (in *Incoming) SendBy(path core.Path, payload []byte) bool {
 	if path == nil {
 		return false
 	}
-	env := in.g.env
-	b := Bundle{Manifest: env.Manifest().Number, Incarnation: env.Incarnation, Entries: []Entry{in.shorten(payload, false)}}
-	return env.Net.Send(path, core.PortGather, core.ClassRound, in.g.macs.add(in.Caller, b.Encode()))
+	return in.g.env.Net.Send(path, core.PortGather, core.ClassRound, in.g.macs.add(in.Caller, in.alone(payload)))
 }
 
 // ofUse reports whether the caller still wants replies, as far as this host has heard.

@@ -236,7 +236,7 @@ func (a *authority) onSlotCall(req request, c *Call) {
 	sl, record := a.hear(req.Caller, c.Value)
 	switch {
 	case record != nil && c.Kind != CallGaveUp && c.View > 0:
-		if electorate, err := tally.Of(a.env.Chain, c.Slot); err == nil && a.charge(req.Caller, signingCost) {
+		if electorate, err := tally.Of(a.env.Chain, c.Slot); err == nil && a.volunteers(electorate) && a.charge(req.Caller, signingCost) {
 			req.Reply((&Report{Slot: c.Slot, Record: record}).Sign(a.signerOf(a.seatIn(electorate))))
 		}
 	case sl == nil || sl.Slot != c.Slot:

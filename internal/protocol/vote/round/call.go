@@ -65,6 +65,8 @@ type Call struct {
 	// sets of answers, the first in ViewChange. Without, it asks for answers.
 	Nonces  []uint64
 	Answers *tally.ViewChange
+	// Holds is the rank of a lock that a polling closer has checked. Voters with one of that rank need not show it.
+	Holds uint64
 }
 
 func (c *Call) aboutRound() bool { return c.Kind <= CallOverdue }
@@ -140,6 +142,7 @@ func (c *Call) Put(w *wire.Writer) {
 	tally.PutOptional(w, c.ViewChange)
 	wire.PutList(w, c.Nonces, (*wire.Writer).Fixed64)
 	tally.PutOptional(w, c.Answers)
+	w.Uint(c.Holds)
 }
 
 // Encode returns the call's bytes.
@@ -173,6 +176,7 @@ func (c *Call) readRound(r *wire.Reader) {
 	}
 	c.View, c.Turn, c.ViewChange = tally.ReadView(r), r.Uint(), tally.ReadOptional(r, tally.ReadViewChange)
 	c.Nonces, c.Answers = wire.List(r, maxNonces, (*wire.Reader).Fixed64), tally.ReadOptional(r, tally.ReadViewChange)
+	c.Holds = tally.ReadView(r)
 }
 
 // fits holds the rules that need no signature checked.

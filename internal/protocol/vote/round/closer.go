@@ -46,6 +46,10 @@ func (sl *slot) close(turn uint64) {
 	if sl.gone || (c != nil && c.turn >= turn && sl.turnIsNear(c.turn)) || sl.member < 0 || !sl.env.CatchUp.Complete() || sl.attended() || sl.auth.room() == 0 {
 		return
 	}
+	if sl.Lock != nil && !sl.closing.lockChecked {
+		sl.withCheckedLock(func() { sl.close(turn) })
+		return
+	}
 	if c != nil && c.repeats < maxRepeats && c.call.View >= sl.View && c.call.stage() >= sl.closing.attendance.stage {
 		// The replies so far still count, and so do those that are on their way.
 		c.turn = turn
@@ -135,8 +139,13 @@ func (c *closer) poll(askers wire.Bits, nonces []uint64, answers *tally.ViewChan
 	if answers != nil && c.best != nil {
 		call.Carry(c.best)
 	}
+	var own *tally.Lock
+	if c.sl.closing.lockChecked && c.sl.Lock.Rank() <= call.View {
+		own = c.sl.Lock
+	}
+	call.Holds = own.Rank()
 	c.next(call)
-	p := &polling{closer: c, askers: askers, ranks: map[keys.Hash]uint64{}, restarted: map[int]uint64{}}
+	p := &polling{closer: c, own: own, askers: askers, ranks: map[keys.Hash]uint64{}, restarted: map[int]uint64{}}
 	p.signedShares = c.calls.newSignedShares(p.onReply, func(certificates map[keys.Hash]tally.Certificate) {
 		certified := &tally.ViewChange{View: call.View, Asked: call.asks()}
 		for digest, certificate := range certificates {
@@ -145,7 +154,7 @@ func (c *closer) poll(askers wire.Bits, nonces []uint64, answers *tally.ViewChan
 		slices.SortFunc(certified.Groups, func(a, b tally.Group) int { return cmp.Compare(a.Rank, b.Rank) })
 		done(certified)
 	})
-	p.enough, p.expect = p.suffice, c.calls.expecting(tally.PurposeSignedShare, c.sl.ViewChangeDigest(call.View, call.asks(), 0))
+	p.enough, p.expect = p.suffice, c.calls.expecting(tally.PurposeSignedShare, c.sl.ViewChangeDigest(call.View, call.asks(), call.Holds))
 	c.step = p.signedShares
 	p.ask(call)
 }

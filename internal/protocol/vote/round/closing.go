@@ -17,6 +17,13 @@ import (
 // An honest one needs at most three, and a liar must not outrun everyone else for ever.
 const maxRaises = 3
 
+// recordSenders is about how many voters answer a closer with the slot's record, if all have it. One would do, and each may have to flood it.
+const recordSenders = 16
+
+func (a *authority) volunteers(electorate tally.Agreement) bool {
+	return len(electorate.Members) <= recordSenders || a.env.Rand.IntN(len(electorate.Members)) < recordSenders
+}
+
 // closing is what surrounds a voter's agreement in the views after the opener's.
 type closing struct {
 	// fetchedAt is when history was last asked for the outcome, or 0.
@@ -170,7 +177,10 @@ func (sl *slot) obey(req request, c *Call) {
 			sl.Recover(c.answers(), sl.absent())
 		}
 		out = sl.AnswerPoll(c.View, c.ViewChange, c.asks())
-		wrap = &Report{Slot: sl.Slot, Lock: sl.Lock}
+		wrap = &Report{Slot: sl.Slot}
+		if sl.Lock.Rank() != c.Holds {
+			wrap.Lock = sl.Lock
+		}
 	case CallEndorse:
 		out = sl.Endorse(c.proposal(), sl.promised())
 	default:

@@ -16,26 +16,25 @@ func TestForgedRepliesDoNotCrowdOutGenuineOnes(t *testing.T) {
 	w := newWorld(t, 4)
 	w.guilty[3] = true
 	env := w.Hosts[3].Node.Env
-	var spam []byte
+	var spam [][]byte
 	deliver := env.Ports[core.PortGather]
 	env.Ports[core.PortGather] = func(p core.Packet) {
 		deliver(p)
 		if call := callIn(p.Payload); call != nil && call.Kind <= round.CallCommit && p.Origin == 0 {
 			message, _ := gather.DecodeCall(p.Payload)
-			var replies gather.Bundle
+			spam = nil
 			for i := range 32 {
 				forged := &tally.SignedShare{Slot: call.Slot}
 				forged.Sign(env.Sign)
 				forged.Statement.Host = core.HostID(1 + i%2)
-				replies.Entries = append(replies.Entries, gather.Entry{Tag: message.Tag(), Data: tally.Encode(forged)})
+				spam = append(spam, (&gather.LoneReply{Entry: gather.Entry{Tag: message.Tag(), Data: tally.Encode(forged)}}).Encode())
 			}
-			spam = replies.Encode()
 		}
 	}
 	var send func()
 	send = func() {
-		if spam != nil {
-			env.Net.Send(core.Path{3, 0}, core.PortGather, core.ClassRound, spam)
+		for _, reply := range spam {
+			env.Net.Send(core.Path{3, 0}, core.PortGather, core.ClassRound, reply)
 		}
 		env.After(500*time.Microsecond, send)
 	}

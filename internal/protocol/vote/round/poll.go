@@ -15,6 +15,8 @@ import (
 type polling struct {
 	*closer
 	*signedShares
+	// own is the lock whose rank the poll names, or nil.
+	own *tally.Lock
 	// askers are the restarted members that an asking poll is for.
 	askers wire.Bits
 	ranks  map[keys.Hash]uint64
@@ -36,8 +38,11 @@ type heldReport struct {
 
 func (p *polling) onReply(member int, reply Reply) {
 	report := reply.Report
-	if reply.SignedShare != nil { // The answer of a voter with no lock.
-		report = &Report{SignedShare: reply.SignedShare, Statement: reply.SignedShare.Statement}
+	if share := reply.SignedShare; share != nil { // The answer of a voter with no lock, or with one like the closer's.
+		report = &Report{SignedShare: share, Statement: share.Statement}
+		if share.Digest == p.ViewChangeDigest(p.call.View, p.call.asks(), p.own.Rank()) {
+			report.Lock = p.own
+		}
 	}
 	if report == nil || p.tried.Has(member) {
 		return

@@ -94,8 +94,8 @@ func (e *exhauster) floodReplies() {
 		}
 	}
 	e.bundles++
-	replies := gather.Bundle{Entries: []gather.Entry{{Caller: e.honestHost(), Data: e.noise(200)}}}
-	bundle := block.NewBundle(e.env.Author(), e.bundles, replies.Encode())
+	replies := gather.Entries{{Caller: e.honestHost(), Data: e.noise(200)}}
+	bundle := block.NewBundle(e.env.Author(), e.bundles, nil, replies.Encode())
 	for _, neighbour := range e.neighbours() {
 		e.Node.Relay.Send(core.Path{e.env.Self, neighbour}, core.PortBundles, core.ClassRound, bundle)
 	}

@@ -77,8 +77,8 @@ func injectRelay(c *campaign) {
 		pretender.Incarnation, _ = c.env.Presence.Newest(victim)
 		switch c.env.Rand.IntN(4) {
 		case 2:
-			replies := gather.Bundle{Entries: []gather.Entry{{Caller: c.env.Self, Data: payload}}}
-			packet = block.NewPacket(core.Path{c.env.Self, to}, core.PortBundles, core.ClassRound, c.env.Rand.Uint32(), block.NewBundle(pretender.Author(), 1<<40, replies.Encode()))
+			replies := gather.Entries{{Caller: c.env.Self, Data: payload}}
+			packet = block.NewPacket(core.Path{c.env.Self, to}, core.PortBundles, core.ClassRound, c.env.Rand.Uint32(), block.NewBundle(pretender.Author(), 1<<40, nil, replies.Encode()))
 		case 0:
 			packet.Group = stolen
 		case 1:

@@ -101,16 +101,16 @@ func (s *smotherer) answerForAll(opener core.HostID, message gather.CallMessage,
 // falseReplies returns well-formed replies to a call: the voter's answer to an earlier one if this
 // host has seen any, as it was and under this call's tag, and reports in its name that it never signed.
 func (s *smotherer) falseReplies(voter, opener core.HostID, message gather.CallMessage, call *round.Call) (replies [][]byte) {
-	var earlier gather.Bundle
-	if heard := s.overheard[voter]; len(heard) > gather.MACSize && earlier.Decode(heard[:len(heard)-gather.MACSize]) == nil && len(earlier.Entries) > 0 {
-		earlier.Entries[0].Caller, earlier.Entries[0].Tag = opener, message.Tag()
+	heard := s.overheard[voter]
+	if earlier, err := gather.DecodeLoneReply(heard[:max(0, len(heard)-gather.MACSize)]); err == nil {
+		earlier.Caller, earlier.Tag = opener, message.Tag()
 		replies = append(replies, heard, append(earlier.Encode(), heard[len(heard)-gather.MACSize:]...))
 	}
 	pretender := &core.Env{Self: voter, Signer: s.env.Signer, Chain: s.env.Chain}
 	pretender.Incarnation, _ = s.env.Presence.Newest(voter)
 	for len(replies) < junkPerVoter {
 		report := (&round.Report{Slot: call.Slot}).Sign(pretender.Sign)
-		junk := gather.Bundle{Entries: []gather.Entry{{Caller: opener, Tag: message.Tag(), Data: report}}}
+		junk := gather.LoneReply{Entry: gather.Entry{Caller: opener, Tag: message.Tag(), Data: report}}
 		replies = append(replies, append(junk.Encode(), make([]byte, gather.MACSize)...))
 		pretender.Incarnation.Nonce++
 	}

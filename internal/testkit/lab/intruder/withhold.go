@@ -25,7 +25,7 @@ func isKind(packet *block.Packet, only string) bool {
 	case scenario.OnlyVotes:
 		return class == core.ClassRound
 	case scenario.OnlyReplies:
-		return isBundles(packet) || packet.Entry.Port() == core.PortGather && bytes.HasPrefix(payloadOf(packet), []byte{gather.KindReplies})
+		return isBundles(packet) || packet.Entry.Port() == core.PortGather && bytes.HasPrefix(payloadOf(packet), []byte{gather.KindReply})
 	case scenario.OnlyProofs:
 		return class == core.ClassProof
 	case scenario.OnlyMessages:

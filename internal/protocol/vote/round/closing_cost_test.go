@@ -1,0 +1,70 @@
+package round_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// watchReports collects the reports that voters send from now on.
+func (w *world) watchReports() *[]*round.Report {
+	var reports []*round.Report
+	for _, h := range w.Hosts {
+		send := h.Node.Gather.Reply
+		h.Node.Gather.Reply = func(in *gather.Incoming, payload []byte) {
+			if report := sure(round.DecodeReply(payload)).Report; report != nil {
+				reports = append(reports, report)
+			}
+			send(in, payload)
+		}
+	}
+	return &reports
+}
+
+// A lock is a dozen times the size of a share, and under attack each copy crosses every link.
+func TestVotersDoNotShowACloserTheLockThatItHolds(t *testing.T) {
+	w := newWorld(t, 7)
+	reports := w.watchReports()
+	w.swallow(round.CallOutcome)
+	slot := w.propose(0)
+	w.Run(period / 2)
+	w.Hosts[0].Crash()
+	w.want(round.Saved, slot, 3*period, 1, 2, 3, 4, 5, 6)
+	if len(*reports) > 0 {
+		t.Errorf("%d voters sent more than a share", len(*reports))
+	}
+}
+
+func TestOnlySomeVotersSendACloserTheRecord(t *testing.T) {
+	const hosts = 64
+	w := worldOf(t, starOf(hosts))
+	reports := w.watchReports()
+	slot := w.propose(0)
+	record := w.want(round.Saved, slot, period, 0, hosts-1).Record
+	var voters []core.HostID
+	for host := range core.HostID(hosts) {
+		voters = append(voters, host)
+	}
+	poll := &round.Call{Kind: round.CallPoll, Slot: record.Slot, Value: &record.Value, View: 1}
+	closer := w.Hosts[1].Node
+	closer.Env.After(0, func() {
+		closer.Gather.NewSeries(0, closer.Env.Now()+period).Call(gather.Request{Payload: poll.Encode(), Voters: voters})
+	})
+	w.Run(period)
+	if n := len(*reports); n == 0 || n > hosts/2 {
+		t.Errorf("%d of %d voters sent the record", n, hosts)
+	}
+}
+
+func starOf(hosts int) sim.Options {
+	var edges []string
+	for leaf := 1; leaf < hosts; leaf++ {
+		edges = append(edges, fmt.Sprintf("h0-h%d", leaf))
+	}
+	return sim.Options{Body: sim.Layout(strings.Join(edges, " ")), Seed: 1}
+}
