@@ -122,7 +122,7 @@ func (r *Relay) flush() {
 			continue
 		}
 		urgent = urgent || reason <= withBundles
-		l.prompt = r.hurried || l.queue.count[atOnce]+l.queue.count[withBundles] > 0
+		l.prompt = r.hurried || l.queue.pressing()
 		l.full = r.fill(l, now)
 		l.eager = l.queue.bytes > 0 && (l.eager || l.full)
 	}
@@ -146,12 +146,14 @@ func (l *link) needless(it *item, now time.Duration) bool {
 // fill adds a link's next frame to the draft, and reports whether it was too small for all that waits.
 func (r *Relay) fill(l *link, now time.Duration) (full bool) {
 	urgent, braked := l.queue.count[atOnce] > 0, now < l.brake.freeAt()
+	// On a slow link, whatever rides with a reply delays it at each hop.
+	noRiders := braked || l.budget < startBudget && l.queue.pressing()
 	for size := 0; l.queue.bytes > 0; {
 		full = size >= l.budget || len(r.picked) > block.MaxPackets-block.MaxGroup
 		if full || (urgent && l.queue.count[atOnce] == 0 && (braked || size >= maxRiders)) {
 			break
 		}
-		if size > 0 && braked && l.queue.count[atOnce]+l.queue.count[withBundles] == 0 {
+		if size > 0 && noRiders && !l.queue.pressing() {
 			break
 		}
 		start := len(r.picked)

@@ -37,6 +37,9 @@ var classTurn = [...]int{
 	core.ClassMessage: 3 * quantum, core.ClassAudit: quantum / 2, excess: quantum / 2, bundles: 12 * quantum,
 }
 
+// classOrder is that in which the classes are served, while they have some of their turn left.
+var classOrder = [...]core.Class{core.ClassProof, core.ClassRound, bundles, core.ClassMessage, core.ClassAudit, excess}
+
 // item is a queued packet.
 type item struct {
 	block.Packet
@@ -47,8 +50,8 @@ type item struct {
 	next     *item
 }
 
-// share is a node of a link's tree of shares: the link, then classes, then lanes
-// (the link that packets came by), then flows (their origin). The children of a
+// share is a node of a link's tree of shares: classes, then lanes (the link
+// that packets came by), then flows (their origin). The children of a
 // node take turns. One may overdraw its credit by some packets, and pays that off
 // before it sends again or is forgotten, so large packets gain nothing.
 type share struct {
@@ -100,10 +103,14 @@ func (s *spares) item() *item { return take(&s.items) }
 
 // queue holds what waits for one link.
 type queue struct {
-	share
-	count [numHastes]int
-	spare *spares
+	classes [len(classTurn)]share
+	bytes   int
+	count   [numHastes]int
+	spare   *spares
 }
+
+// pressing reports whether a packet waits that a round or a proof may be waiting for.
+func (q *queue) pressing() bool { return q.count[atOnce]+q.count[withBundles] > 0 }
 
 func (q *queue) child(parent *share, key, turn int) *share {
 	child := parent.children[key]
@@ -127,11 +134,10 @@ func (q *queue) hasRoom(class core.Class, self, flow core.HostID) bool {
 	if q.bytes < maxOwnQueued {
 		return true
 	}
-	inClass := q.children[int(class)]
-	if inClass == nil || inClass.children[int(self)] == nil {
+	lane := q.classes[class].children[int(self)]
+	if lane == nil {
 		return true
 	}
-	lane := inClass.children[int(self)]
 	own := lane.children[int(flow)%maxFlows]
 	return own == nil || own.bytes == 0 || (own.bytes < maxOwnQueued && lane.bytes < maxOwnLane)
 }
@@ -148,7 +154,7 @@ func (q *queue) push(it *item, from, origin core.HostID) (dropped uint64) {
 	} else if it.haste != hasteOf(queuedAs) {
 		queuedAs = excess
 	}
-	class := q.child(&q.share, int(queuedAs), classTurn[queuedAs])
+	class := &q.classes[queuedAs]
 	lane := q.child(class, int(from), quantum)
 	flow := q.child(lane, int(origin)%maxFlows, quantum)
 	if flow.head == nil {
@@ -157,12 +163,17 @@ func (q *queue) push(it *item, from, origin core.HostID) (dropped uint64) {
 		flow.tail.next = it
 	}
 	flow.tail = it
-	for _, s := range [...]*share{&q.share, class, lane, flow} {
+	for _, s := range [...]*share{class, lane, flow} {
 		s.bytes += it.cost
 	}
+	q.bytes += it.cost
 	q.count[it.haste]++
 	for ; q.bytes > maxQueued; dropped++ {
-		class = q.fullest()
+		for i := range q.classes {
+			if q.classes[i].bytes > class.bytes {
+				class = &q.classes[i]
+			}
+		}
 		lane = class.fullest()
 		give(&q.spare.items, q.remove(class, lane, lane.fullest()))
 	}
@@ -183,7 +194,7 @@ func (s *share) fullest() *share {
 // share its group: each frame that a group is split over must carry its inclusion proof
 // and its entries again. The queue must not be empty.
 func (q *queue) pop(picked []*item) []*item {
-	class := q.due(&q.share)
+	class := q.dueClass()
 	lane := q.due(class)
 	flow := q.due(lane)
 	for group, size := flow.head.Group, 0; ; {
@@ -204,11 +215,27 @@ func (q *queue) remove(class, lane, flow *share) *item {
 	if flow.head == nil {
 		flow.tail = nil
 	}
-	for _, s := range [...]*share{&q.share, class, lane, flow} {
+	for _, s := range [...]*share{class, lane, flow} {
 		s.bytes -= it.cost
 	}
+	q.bytes -= it.cost
 	q.count[it.haste]--
 	return it
+}
+
+// dueClass returns the first class that has packets and credit. All get their next turn only when there is none.
+// So a vote goes before the bulk that waits, and yet no class gets less than its share.
+func (q *queue) dueClass() *share {
+	for {
+		for _, key := range classOrder {
+			if class := &q.classes[key]; class.bytes > 0 && class.credit > 0 {
+				return class
+			}
+		}
+		for key, turn := range classTurn {
+			q.classes[key].credit = min(q.classes[key].credit, 0) + turn
+		}
+	}
 }
 
 // due returns the child whose turn it is. The parent must hold a packet.

@@ -246,8 +246,8 @@ func (r *Relay) Room(neighbour core.HostID) int {
 		return maxQueued
 	}
 	// Only this host's own count, or a liar that keeps the chain full would leave it none.
-	if class := l.queue.children[int(bundles)]; class != nil && class.children[int(r.env.Self)] != nil {
-		return 2*l.budget - class.children[int(r.env.Self)].bytes
+	if own := l.queue.classes[bundles].children[int(r.env.Self)]; own != nil {
+		return 2*l.budget - own.bytes
 	}
 	return 2 * l.budget
 }

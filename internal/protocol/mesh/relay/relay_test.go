@@ -176,3 +176,29 @@ func TestShutOutIncarnationIsHeardOnlyOnPresence(t *testing.T) {
 	m.Run(time.Second)
 	m.wantPayloads("c", "hello")
 }
+
+// A full frame holds this link for 18 ms. On average a reply must wait for half of one, and for no other packet.
+func TestRepliesOvertakeAllThatWaitsForASlowLink(t *testing.T) {
+	for _, port := range []core.Port{core.PortGather, core.PortBundles} {
+		m := newMesh(t, "a-b")
+		m.Link(m.id("a"), m.id("b")).BytesPerSecond = 250_000
+		var sentAt, total time.Duration
+		replies := 0
+		m.Host("b").Node.Env.Ports[port] = func(core.Packet) { total, replies = total+m.Now()-sentAt, replies+1 }
+		fill := func() {
+			for m.relay("a").Queued(m.id("b")) < 64<<10 {
+				m.send("a b", core.ClassMessage, strings.Repeat("x", 400))
+				m.send("a b", core.ClassAudit, strings.Repeat("x", 400))
+			}
+		}
+		m.every(50*time.Millisecond, time.Second, fill)
+		m.every(50*time.Millisecond, 5*time.Second, func() {
+			fill()
+			sentAt = m.Now()
+			m.Host("a").Do(func(n *node.Node) { n.Relay.Send(m.path("a b"), port, core.ClassRound, []byte("yes")) })
+		})
+		if replies != 100 || total/100 > 14*time.Millisecond {
+			t.Errorf("on port %d, %d of 100 replies came, after %v on average", port, replies, total/100)
+		}
+	}
+}
