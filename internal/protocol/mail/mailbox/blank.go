@@ -71,9 +71,11 @@ func (m *Mailbox) takeAgain(from *peer, s *inStream, again *inRun, present bool)
 	for ; at < len(s.runs) && s.runs[at].first <= again.last(); at++ {
 		r := s.runs[at]
 		if r.blank == 0 {
-			if r.date != nil && r.last() <= again.last() { // Its sender's host knows better than any wall clock.
-				r.date = nil
+			if r.date != nil && r.last() <= again.last() {
 				m.shorten(r, again.deadline)
+				if again.blank == 0 { // Its sender's host knows better than any wall clock. For a row that it has lost, it knows only a bound.
+					r.date = nil
+				}
 			}
 			r.heard = max(r.heard, again.life, 1)
 			continue

@@ -170,3 +170,28 @@ func waitThroughAnOutage(t *testing.T, edges, restarts, wrong string, clockError
 	}
 	return r
 }
+
+// The sender's host sends a gap for the row, with the latest deadline that its running time allows.
+func TestRowThatTheSenderHasLostPutsOffNoExpiry(t *testing.T) {
+	mesh := newCrowd()
+	a, c := mesh.Host("a"), mesh.Host("c")
+	if err := post(a, toHere(1), 1, "open", 20*time.Second); err != nil {
+		t.Fatal(err)
+	}
+	mesh.Run(3 * time.Second)
+	a.Crash()
+	c.Crash()
+	var row []byte
+	a.Disk.Scan("mail-out", nil, func(key, _ []byte) bool {
+		row = key
+		return true
+	})
+	a.Disk.Put("mail-out", row, []byte{0xff})
+	a.Disk = a.Disk.Copy()
+	mesh.Run(10 * time.Minute)
+	a.Start()
+	c.Start()
+	r := read(mesh, c, here)
+	mesh.Run(5 * time.Second)
+	r.want(t, "gap")
+}
