@@ -16,6 +16,8 @@ A stored deadline went by the host's own wall clock, and the receiver's judged w
 With an even split the host stores both middle clocks, and compares each with its like. So two clocks that merely differ end nothing, and a jump of either makes nothing late.
 The rule rests on half of the clocks that a host hears. A lying neighbour that is the only one can end its waiting messages at a restart, which it could have dropped anyway.
 
+A copy that the sender sends again replaces the date. We first let a gap do that too. But for a row that it has lost, a sender gives only a bound, and seed 1100140768 delivered 1.6 s late.
+
 **Impossible: a host that hears no neighbour.** Take a host that is cut off, stores a message, is down for ten minutes, and starts with its clock ten minutes back. Take another that was down for no time.
 Their disks, clocks and inputs are the same. Delivering is late for the first, and not delivering loses a saved message at a plain restart of the second. The same holds for a host whose clock was ahead
 while it took the message and heard nobody, for an even split, and for a mesh whose clocks all go back together.
@@ -27,6 +29,11 @@ The receiver always got every gap. But the host told the sender of each confirm 
 
 **Impossible: an exact receipt from a bounded cursor.** After the loss of the receiver's disk, the cursor is the only record of the confirms that the sender has not heard of. For n messages there are 2ⁿ patterns, so any bounded cursor gives two of them the same
 value. For a message in which they differ, "may have arrived" is the only true answer. Holding deliveries back until the sender has heard would bound n, but would let messages expire at a host whose agent is waiting for them.
+
+## A receiver with no cursor skips what it has had
+
+In seed 1100141040 an old disk gave such a receiver messages 1 to 4 again, marked. The sender's word then came that all up to 12 were consumed, and 13 followed. The simulator called that a hole.
+No host still held 5 to 12, and a gap for them would have been false. The check now lets that one agent skip forward, but only over numbers that it has been given before.
 
 ## A sender that loses its disk
 

@@ -33,6 +33,8 @@ type post struct {
 	// cursors outlive their hosts, as the receiving agents do. reached is the same, but forgets no stream.
 	cursors map[core.HostID][]mailbox.Position
 	reached map[mailbox.Stream]uint64
+	// had is the furthest that reached has ever been.
+	had map[mailbox.Stream]uint64
 	// careless is a host whose agent keeps no cursor from one start to the next, or none.
 	careless core.HostID
 	// furthest is the most that each host's clock has been ahead, and setBack how far clocks have gone back over restarts in all.
@@ -72,7 +74,7 @@ type letter struct {
 
 func newPost(w *world, random *rand.Rand) *post {
 	return &post{
-		w: w, cursors: map[core.HostID][]mailbox.Position{}, reached: map[mailbox.Stream]uint64{},
+		w: w, cursors: map[core.HostID][]mailbox.Position{}, reached: map[mailbox.Stream]uint64{}, had: map[mailbox.Stream]uint64{},
 		furthest: map[core.HostID]time.Duration{}, careless: pick(random, nobody, nobody, core.HostID(random.IntN(4))),
 		away:      map[*node.Node]func(){},
 		awayOneIn: pick(random, 1, 3, 1000, 1000), small: random.IntN(2) == 0,
@@ -261,19 +263,21 @@ func (p *post) listed(at core.HostID, stream mailbox.Stream) bool {
 func (p *post) take(at core.HostID, d mailbox.Delivery) {
 	w := p.w
 	w.tell("host %d delivers %v from number %d: %d messages, gap %d", at, d.Stream, d.First, d.Payloads.Count(), d.Gap)
-	if at == p.careless && !p.listed(at, d.Stream) {
-		p.reached[d.Stream] = min(p.reached[d.Stream], d.First-1)
+	// An agent with no cursor may begin again anywhere in what it has had, and later be spared the rest of that.
+	if at == p.careless && d.First-1 <= p.had[d.Stream] && (!p.listed(at, d.Stream) || d.First-1 > p.reached[d.Stream]) {
+		p.reached[d.Stream] = d.First - 1
 	}
 	if d.First != p.reached[d.Stream]+1 {
 		w.broke("M1", "host %d delivered number %d of a stream after number %d", at, d.First, p.reached[d.Stream])
 	}
 	p.reached[d.Stream] += d.Gap + uint64(d.Payloads.Count())
+	p.had[d.Stream] = max(p.had[d.Stream], p.reached[d.Stream])
 	i := slices.IndexFunc(p.cursors[at], func(position mailbox.Position) bool { return position.Stream == d.Stream })
 	if i < 0 {
 		i, p.cursors[at] = len(p.cursors[at]), append(p.cursors[at], mailbox.Position{Stream: d.Stream, Mark: mailbox.Mark{Sequence: d.First - 1}})
 	}
 	position := &p.cursors[at][i]
-	position.Life = max(position.Life, d.Life)
+	position.Sequence, position.Life = d.First-1, max(position.Life, d.Life)
 	if d.Gap > 0 {
 		w.count("gaps delivered")
 		position.Mark = position.Miss(position.Sequence + d.Gap)
