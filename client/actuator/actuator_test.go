@@ -46,7 +46,7 @@ func makeHistory(t *testing.T) *history {
 	h.brief = decide(t, m, "main", "brief", "feeder 7", time.Millisecond)
 	h.other = decide(t, m, "other", "other", "feeder 7", time.Minute)
 	h.last = decide(t, m, "main", "last", "feeder 9", 5*time.Minute)
-	h.second, h.fork = amend(m, "the true one"), amend(m, "a fork")
+	h.second, h.fork = amend(m, "the true one", time.Now()), amend(m, "a fork", time.Now().Add(2*time.Second))
 	m.Stop("d")
 	tooltest.Must(0, m.Folder("d").SaveChain(h.second))
 	m.Start("d")
@@ -108,6 +108,12 @@ func TestPromisesHoldAgainstAHostThatLies(t *testing.T) {
 			r := run(t, s.config())
 			r.finish(h.older, "superseded")
 			r.finish(h.elsewhere)
+			r.finish(h.newer)
+		},
+		"a start while a handover waits finds the orders from before the manifest": func(t *testing.T, s *script) {
+			s.manifests, s.listed = h.fork.Files(), []*client.Result{h.older, h.newer}
+			r := run(t, s.config())
+			r.finish(h.older, "superseded")
 			r.finish(h.newer)
 		},
 		"an order that has expired unseen still supersedes": func(t *testing.T, s *script) {

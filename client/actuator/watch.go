@@ -253,17 +253,20 @@ func (a *Actuator) take(ctx context.Context, results []*client.Result) bool {
 
 // subject returns false for an outcome that is no order, or none for this program.
 func (a *Actuator) subject(o *verify.Outcome) (string, bool) {
-	allowsAmount := o.AllowsAmount
+	// Its own times are judged later. Whether a manifest that replaces its term is dated ahead depends on the present.
+	timeless, now := *o, a.config.Now()
+	timeless.Opened, timeless.Expires = now, now
+	allowsAmount := timeless.AllowsAmount
 	if a.config.AtLeast {
-		allowsAmount = o.AllowsAtLeast
+		allowsAmount = timeless.AllowsAtLeast
 	}
-	_, noAmount := allowsAmount(a.config.Authority, a.config.Steps(o.Body), o.Opened)
+	_, noAmount := allowsAmount(a.config.Authority, a.config.Steps(o.Body), now)
 	if noAmount != nil && o.Ordered && o.Winner != "" {
 		if _, ours := a.config.Subject(o); ours {
 			a.config.Log.Warn("an amount is no order: see Config.Steps", "slot", o.Slot, "id", o.ID, "error", noAmount)
 		}
 	}
-	if noAmount != nil && o.Allows(a.config.Authority, o.Winner, o.Opened) != nil {
+	if noAmount != nil && timeless.Allows(a.config.Authority, o.Winner, now) != nil {
 		return "", false
 	}
 	return a.config.Subject(o)

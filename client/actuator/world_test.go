@@ -53,8 +53,8 @@ func decide(t *testing.T, m *hosttest.Mesh, authority, id, body string, validFor
 }
 
 // amend returns a chain with one more manifest, in which the authorities have a new term.
-func amend(m *hosttest.Mesh, note string) *manifest.Chain {
-	draft := m.Chain.Latest().Next(time.Now(), note)
+func amend(m *hosttest.Mesh, note string, date time.Time) *manifest.Chain {
+	draft := m.Chain.Latest().Next(date, note)
 	draft.Authorities[0].Deadline += time.Second
 	draft.SetTerms(m.Chain.Latest())
 	draft.Sign(keys.Standard.NewSigner(m.Operator.Signing))
