@@ -95,6 +95,10 @@ func TestPromisesHoldAgainstAHostThatLies(t *testing.T) {
 			r := run(t, s.config())
 			r.finish(h.last)
 		},
+		"an order that an overdue round follows does not wait for a listing": func(t *testing.T, s *script) {
+			s.stalls, s.listed, s.latest = true, []*client.Result{h.last}, &client.Result{Slot: h.last.GetSlot() + 1, State: client.Overdue}
+			run(t, s.config()).finish(h.last)
+		},
 		"an order that cannot be judged yet does not wait for a listing": func(t *testing.T, s *script) {
 			s.stalls = true
 			r := run(t, s.config())

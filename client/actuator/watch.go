@@ -60,6 +60,10 @@ func (a *Actuator) readLatest(ctx context.Context) {
 		if err != nil {
 			break // The listing will tell.
 		}
+		if len(result.GetEvidence()) == 0 && result.GetSlot() > 1 && ctx.Err() == nil { // An overdue round does not say which came before it.
+			slot = result.GetSlot() - 1
+			continue
+		}
 		outcome, err := a.judge(ctx, result.GetEvidence())
 		if err != nil || a.config.Now().After(outcome.Expires) {
 			break

@@ -180,9 +180,9 @@ func (f *feed) authorities(who *follower) (ids []manifest.AuthorityID, err error
 }
 
 // present returns the place of a follower that starts now: after every outcome that is known, and
-// before every round that may still be running.
+// before every round that may still be running, or is overdue and could yet be acted on.
 func (f *feed) present(id manifest.AuthorityID) *place {
-	p := placeAt(id, f.oldestRunning(id))
+	p := placeAt(id, f.node.Rounds.Log(id).OldestAwaited(f.oldestRunning(id)))
 	f.replay(&p, func(*round.Result) bool { return true })
 	return &p
 }

@@ -41,6 +41,36 @@ func TestFollowThatBeganUnderAClockALittleAheadGetsTheNextOutcome(t *testing.T) 
 	}
 }
 
+func TestFollowThatBeginsWhileARoundIsOverdueGetsItsOutcomeUnlessItHasExpired(t *testing.T) {
+	for validFor, want := range map[time.Duration]int{time.Minute: 1, time.Second: 0} {
+		mesh := sim.New(sim.Options{Body: sim.Layout("a-b a-c a-d b-c b-d c-d"), Seed: 1})
+		mesh.Run(6*time.Second + 5*time.Millisecond)
+		mesh.Partition(0, 1)
+		mesh.Hosts[0].Do(func(n *node.Node) {
+			if _, err := n.Rounds.Propose(0, tally.Question{ID: "shed", Options: []string{"yes", "no"}, ValidFor: validFor}); err != nil {
+				t.Error(err)
+			}
+		})
+		mesh.Run(10 * time.Second)
+		var results []*qmeshv1.Result
+		mesh.Hosts[1].Do(func(n *node.Node) {
+			newFeed(n).attach(&follower{
+				who: caller{role: operatorRole}, interest: &qmeshv1.FollowRequest{Results: true},
+				deliver: func(events *qmeshv1.Events) bool {
+					results = append(results, events.GetResults()...)
+					return true
+				},
+				end: func(err error) { t.Error(err) },
+			})
+		})
+		mesh.Heal()
+		mesh.Run(20 * time.Second)
+		if len(results) != want {
+			t.Errorf("of a round that was valid for %v, the follower got %v", validFor, results)
+		}
+	}
+}
+
 // The authority leaves every other slot empty, so each round is a run of its own in the cursor.
 func TestFollowerFarBehindASparseAuthorityGetsEachOutcomeOnce(t *testing.T) {
 	t.Run("all voters are up", func(t *testing.T) { followFromFarBehind(t, "a-b", func(*sim.Mesh) {}) })
