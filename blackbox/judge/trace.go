@@ -21,8 +21,8 @@ const (
 	lookBack = 35 * time.Second
 	// leadIn is how long before a breach's first moment its trace begins.
 	leadIn = 3 * time.Second
-	// mostLines is how much a trace quotes from one log.
-	mostLines = 40
+	// mostAlike is how many lines of one kind a trace quotes from a log: the first and the last.
+	mostAlike = 12
 )
 
 var (
@@ -134,6 +134,9 @@ func (r *run) cast(e episode) (lines []string) {
 		}
 		lines = append(lines, place(host)+" is next to "+strings.Join(neighbours, ", "))
 	}
+	for _, archiver := range r.site.Archivers {
+		lines = append(lines, "pruned slots are read from "+place(archiver))
+	}
 	return lines
 }
 
@@ -203,6 +206,13 @@ func (r *run) slotStory(e episode) (lines []string) {
 	return lines
 }
 
+type logEntry struct {
+	Time  time.Time
+	Msg   string
+	line  string
+	place int // among those of its kind, from 1
+}
+
 // quotes gives what an episode's hosts logged meanwhile, by their own clocks.
 func (r *run) quotes(e episode, logs fs.FS) (lines []string) {
 	for _, host := range e.hosts {
@@ -210,20 +220,27 @@ func (r *run) quotes(e episode, logs fs.FS) (lines []string) {
 		if err != nil {
 			lines = append(lines, err.Error())
 		}
-		var quoted []string
+		var entries []logEntry
+		counts := map[string]int{}
 		for line := range strings.SplitSeq(string(text), "\n") {
-			var entry struct{ Time time.Time }
+			entry := logEntry{line: line}
 			if json.Unmarshal([]byte(line), &entry) != nil {
 				continue
 			}
 			if at := entry.Time.Sub(r.Start); e.from <= at && at <= e.to {
-				quoted = append(quoted, fmt.Sprintf("%s %s: %s", seconds(at), r.name(host), r.shorten(line)))
+				counts[entry.Msg]++
+				entry.place = counts[entry.Msg]
+				entries = append(entries, entry)
 			}
 		}
-		if over := len(quoted) - mostLines; over > 0 {
-			quoted = slices.Replace(quoted, mostLines/2, mostLines/2+over, fmt.Sprintf("(%d lines more)", over))
+		for _, entry := range entries {
+			at, count := seconds(entry.Time.Sub(r.Start)), counts[entry.Msg]
+			if entry.place <= mostAlike/2 || entry.place > count-mostAlike/2 {
+				lines = append(lines, fmt.Sprintf("%s %s: %s", at, r.name(host), r.shorten(entry.line)))
+			} else if entry.place == mostAlike/2+1 {
+				lines = append(lines, fmt.Sprintf("%s %s: %s, %d times more", at, r.name(host), entry.Msg, count-mostAlike))
+			}
 		}
-		lines = append(lines, quoted...)
 	}
 	return lines
 }

@@ -72,3 +72,16 @@ func TestAQuoteNamesTheHostsOfAPath(t *testing.T) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
+
+func TestManyLinesOfOneKindCrowdNoOtherOutOfATrace(t *testing.T) {
+	st := newStory(t)
+	st.say(1, record.Read, client.CatchingUp)
+	line := func(msg string) string {
+		return fmt.Sprintf(`{"time":%q,"level":"INFO","msg":%q}`+"\n", st.Start.Add(13*sec).Format(time.RFC3339), msg)
+	}
+	noise := strings.Repeat(line("noise"), 100)
+	trace := st.trace(fstest.MapFS{"h1.log": {Data: []byte(noise + line("link down") + noise)}})
+	if !strings.Contains(trace, "link down") || !strings.Contains(trace, "noise, 188 times more") || strings.Count(trace, "noise") > 50 {
+		t.Errorf("got:\n%s", trace)
+	}
+}
