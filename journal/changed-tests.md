@@ -76,6 +76,17 @@ its setting was run again on the new code, to see what had become of the promise
 | The simulator's thief passes over a member with no key in the term | It panicked there |
 | The outside check works out bounds, not a median | It took the number of abstentions from the verifier. `true-verdict` and `true-votes` now check that |
 
+### Races in a test's own set-up
+
+Each failed by chance on a busy machine. No limit, seed or assertion changed. These have not yet had a second reading.
+
+| Test | The race | Now |
+| --- | --- | --- |
+| `TestRotationLeavesABusyHostsLogSound` | Manifests travel in the handshake, so the rotation could end before the host had signed a block. 4 of 240 runs failed | The hosts are ready first. None of 136 failed |
+| `TestAHostWithANewKeyBringsTheManifestThatAdmitsIt` | Both ends dialled, and one connection replaced the other under the only frame. 3 of about 300 | One end of that link dials. None of 1,800 |
+| "calls that are never finished", in the test of an agent's share | 600 calls on a client with no connection dialled about 500, and the host closed one before it refused a call. Seen once | One call opens the connection first |
+| `TestMQTTWithMosquitto` | It took the gateway's answer for an order, though the round might have had no winner. Seen once. The first subscriber could also come back and take the command | `answers` wants a winner too, and that subscriber is ended |
+
 ### Messages on credit
 
 | Change | Why | What is held now |
