@@ -12,7 +12,7 @@ func (j *judge) checkNoCulpritCounted(s *slot, tally Outcome, known history.Time
 	opener := tally.Verdict.Motion.Opener
 	for host := range s.counts.All() {
 		c := j.proved[host]
-		if c == nil || j.truth.nextReadmission(host, c.holders[0].At) <= known {
+		if c == nil || j.truth.keyReplaced(host, c.holders[0].At) <= known {
 			continue
 		}
 		if opener >= 0 && j.truth.honest(opener, known) && c.heldAt[opener]+j.slack < s.signedAfter {

@@ -61,6 +61,17 @@ func TestReadmittedHostStartsClean(t *testing.T) {
 	}
 }
 
+func TestProofThatComesAfterAReadmissionBarsOnlyTheStolenKey(t *testing.T) {
+	readmitted := event("5s", "readmit", cutVertex)
+	for events, broken := range map[string][]string{readmitted: nil, readmitted + event("5020ms", "break-chain", cutVertex): {"T1"}} {
+		s, culprit := attacked(t, "break-chain", events)
+		s.doctor = func(*told) {} // Every tally counts the host.
+		s.prove(culprit, always(5050*milli))
+		s.recorder.Proved(culprit, culprit, "conflicting-ballots", []byte(strconv.Itoa(culprit)), 5050*milli)
+		s.want(s.judge(), broken, nil)
+	}
+}
+
 func TestProofMustVerifyAgainstItsCulprit(t *testing.T) {
 	for _, evidence := range []string{"junk", "3"} {
 		s, culprit := attacked(t, "fork-log", "")

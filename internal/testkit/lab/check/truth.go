@@ -143,6 +143,18 @@ func (t *truth) nextReadmission(host int, after history.Time) history.Time {
 	return next
 }
 
+// keyReplaced returns when a readmission ends the key that a proof of the given time is against, or Never.
+// That is the key that was stolen last, and it may be gone before anybody holds the proof.
+func (t *truth) keyReplaced(host int, provedAt history.Time) history.Time {
+	stolen := provedAt
+	for _, s := range t.compromised[host] {
+		if s.from <= provedAt {
+			stolen = s.from
+		}
+	}
+	return t.nextReadmission(host, stolen)
+}
+
 func (t *truth) honest(host int, at history.Time) bool { return !t.compromised[host].touch(at, at) }
 
 // epoch numbers the stretches of time in which nothing changes.
