@@ -20,6 +20,8 @@ type debt struct {
 	floor time.Duration
 	// settled says that the healthy, connected voters alone fix the result.
 	settled bool
+	// winnerInReach says that votes which give a winner could arrive in time for the last two steps.
+	winnerInReach bool
 }
 
 // member is a voting host in one round.
@@ -29,6 +31,7 @@ type member struct {
 	// meanDelay includes the links' jitter. silent is set if one of its agents does not vote.
 	meanDelay time.Duration
 	silent    bool
+	choices   []plan.Choice
 }
 
 // fits reports whether its think time and three round trips take at most two thirds of the deadline.
@@ -37,11 +40,16 @@ func (m member) fits(deadline time.Duration) bool { return 3*(m.think+3*2*m.dela
 // possible reports whether a host that took no time of its own could meet the deadline. It gives one ballot,
 // and must wait for a silent agent through the round's first half. Two and a half round trips follow.
 func (m member) possible(deadline time.Duration) bool {
-	ballot := m.meanDelay + m.think
+	return m.ballotIn(deadline)+4*m.meanDelay <= deadline
+}
+
+// ballotIn returns the least age of the round at which the opener has its ballot.
+func (m member) ballotIn(deadline time.Duration) time.Duration {
+	given := m.meanDelay + m.think
 	if m.silent {
-		ballot = max(ballot, deadline/2)
+		given = max(given, deadline/2)
 	}
-	return ballot+5*m.meanDelay <= deadline
+	return given + m.meanDelay
 }
 
 // owed reports whether the mesh had to save the round by its deadline.
@@ -75,6 +83,7 @@ func (j *judge) winnable(round plan.Round, opener int) (debt, bool) {
 			byHost[host] = member{
 				agents: m.agents + 1, think: max(m.think, vote.Think), silent: m.silent || vote.Choice == plan.Silent,
 				delay: d.view.delay(d.acting, host, false), meanDelay: d.view.delay(d.acting, host, j.plan.Scenario.Mesh.LinkJitter > 0),
+				choices: append(m.choices, vote.Choice),
 			}
 		}
 	}
@@ -90,10 +99,25 @@ func (j *judge) winnable(round plan.Round, opener int) (debt, bool) {
 			d.hosts, d.agents = d.hosts+1, d.agents+m.agents
 		}
 	}
-	slices.SortFunc(members, func(a, b member) int { return cmp.Compare(a.delay, b.delay) })
-	for hosts, agents := 0, 0; !enough(hosts, agents); hosts++ {
-		d.floor, agents = 2*members[hosts].delay, agents+members[hosts].agents
+	quorumTrip := func(delay func(member) time.Duration) (trip time.Duration) {
+		slices.SortFunc(members, func(a, b member) int { return cmp.Compare(delay(a), delay(b)) })
+		for hosts, agents := 0, 0; !enough(hosts, agents); hosts++ {
+			trip, agents = 2*delay(members[hosts]), agents+members[hosts].agents
+		}
+		return trip
 	}
+	d.floor = quorumTrip(func(m member) time.Duration { return m.delay })
+
+	var inReach plan.Count
+	latest := deadline - 2*quorumTrip(func(m member) time.Duration { return m.meanDelay })
+	for _, m := range members {
+		if min(m.ballotIn(deadline), deadline/2+m.meanDelay) <= latest { // It need not wait for the second half's votes.
+			for _, choice := range m.choices {
+				inReach.Add(choice)
+			}
+		}
+	}
+	d.winnerInReach = j.plan.Winner(&inReach, len(authority.Voters)) != ""
 	return d, enough(d.hosts, d.agents)
 }
 

@@ -41,3 +41,21 @@ func TestCompromisedOpenerKeepsTheSlotAfterItsUnsavedRoundOnlyByOpeningIt(t *tes
 		}
 	}
 }
+
+// The nearest voters say yes. With this jitter three round trips to a quorum fit in the deadline, but not if the first is to the farthest voter.
+func TestWinnerThatNoHostCouldSaveInTimeIsNotOwed(t *testing.T) {
+	for _, c := range []struct {
+		yesShare, jitter string
+		owed             bool
+	}{
+		{"0.53", "200ms", true},
+		{"0.5", "200ms", true},
+		{"0.47", "200ms", false},
+		{"0.47", "190ms", true},
+	} {
+		s := newStory(t, smallMesh, "voting.votes_by=distance", "voting.yes_share=["+c.yesShare+","+c.yesShare+"]", "mesh.link_jitter="+c.jitter)
+		if owed := s.judge().Rounds[3].Owed; owed != c.owed {
+			t.Errorf("%+v: owed is %v", c, owed)
+		}
+	}
+}

@@ -32,13 +32,28 @@ func (j *judge) checkVerdict(s *slot, tally Outcome, known history.Time) {
 
 // checkInconclusive catches an authority that closed an owed round without votes that it had ample time to hear.
 func (j *judge) checkInconclusive(s *slot, d debt, round Round) {
-	early := s.count(func(vote history.Vote) bool {
-		return vote.At <= round.Opens+j.plan.Scenario.Voting.Deadline/2 && d.view.joins(d.acting, j.hostOf(vote.Agent))
-	})
-	if winner := j.plan.Winner(&early, len(j.plan.Authorities[s.ID.Authority].Voters)); winner != "" {
+	if early, winner := j.firstHalf(s, d, round); winner != "" {
 		j.result.violate("L1", missedFigure(round.Opens), 1, "%s is inconclusive, but the honest, connected votes of its first half were %v, so %q won",
 			j.roundName(round.Round), early, winner)
 	}
+}
+
+// firstHalf counts the honest, connected votes of a round's first half.
+func (j *judge) firstHalf(s *slot, d debt, round Round) (early plan.Count, winner string) {
+	early = s.count(func(vote history.Vote) bool {
+		return vote.At <= round.Opens+j.plan.Scenario.Voting.Deadline/2 && d.view.joins(d.acting, j.hostOf(vote.Agent))
+	})
+	return early, j.plan.Winner(&early, len(j.plan.Authorities[s.ID.Authority].Voters))
+}
+
+// winsOutOfReach reports whether the first half gave a winner that no opener could have saved in time.
+// It must then be either late or inconclusive.
+func (j *judge) winsOutOfReach(s *slot, d debt, round Round) bool {
+	if s == nil || d.winnerInReach {
+		return false
+	}
+	_, winner := j.firstHalf(s, d, round)
+	return winner != ""
 }
 
 // count adds up each agent's first vote among those that it is to take.
