@@ -210,13 +210,17 @@ func (p *Presence) Heard(s *core.Statement) bool {
 	if p.Observe(s) {
 		return true
 	}
-	e, now := p.entry(s.Host), p.env.Now()
+	host, e, now := s.Host, p.entry(s.Host), p.env.Now()
+	limit := mayLinger(s.Incarnation, e.newest)
 	if e.shutOut != s.Incarnation {
 		e.shutOut, e.heardAt, e.lingered = s.Incarnation, now, 0
-		p.exchange.show(s.Host, s.Host)
+		p.exchange.show(host, host)
+		// One that is shut out has little to say, so it is asked. An honest one has ended before it reads the questions.
+		for _, after := range []time.Duration{limit / 3, limit * 2 / 3, limit} {
+			p.env.After(after, func() { p.exchange.gossip.Compare(host) })
+		}
 	}
 	// One long gap shows nothing: either end may have been paused, with a frame on its way.
-	limit := mayLinger(s.Incarnation, e.newest)
 	e.lingered, e.heardAt = e.lingered+min(now-e.heardAt, limit/2), now
 	if e.lingered >= limit && e.announced == e.newest {
 		if newer, ok := p.Announcement(s.Host); ok {

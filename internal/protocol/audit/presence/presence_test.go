@@ -130,6 +130,28 @@ func TestShutOutIncarnationThatKeepsSendingIsReported(t *testing.T) {
 	}
 }
 
+// stubborn is the loop of a process that does not give way to its twin.
+type stubborn struct{ core.Loop }
+
+func (stubborn) Restart(string) {}
+
+// Two processes of b start together, each with one link, and neither gives way. Nothing else makes the older one speak.
+func TestQuietTwinIsReportedWithinASecond(t *testing.T) {
+	mesh := start()
+	a, b, c := mesh.Host("a"), mesh.Host("b"), mesh.Host("c")
+	b.Crash()
+	twin := mesh.AddHost(b.ID, mesh.Secrets[b.ID].Signing, mesh.Chain)
+	twin.Disk, twin.Shuns, b.Shuns = b.Disk.Copy(), []core.HostID{a.ID}, []core.HostID{c.ID}
+	for _, face := range []*sim.Host{b, twin} {
+		face.Start()
+		face.Node.Env.Loop = stubborn{face.Node.Env.Loop}
+	}
+	mesh.Run(time.Second)
+	if a.Node.Presence.Twin(b.ID) == nil && c.Node.Presence.Twin(b.ID) == nil {
+		t.Error("neither neighbour has an alarm")
+	}
+}
+
 // Nobody holds the announcement of b's start in the future any more, but e comes across something that it signed.
 func TestOldStatementOfAForgottenHigherIncarnationShutsNobodyOut(t *testing.T) {
 	mesh := start()
