@@ -149,3 +149,73 @@ So the host gives its clock in each answer, and the library dates a batch by the
 
 **Not traced.** The other breaches came while the machine was short of CPU. They include one order that an actuator missed in a handover, and reads of pruned slots that took over 5 s.
 If the record of a contested slot is the cut-off opener's own round, its motion names none of the tallies that it missed. That host got them only by the routine check, within 90 s. It now compares the unused slots on both sides of a round that fails.
+
+## Tracing what a large run broke
+
+**Problem.** The run of 99df589 on 216 hosts broke `true-motions`, `readable` and `delivered`. Its record was too large to carry off its machine, so only the first was understood.
+
+| Option | Why, or why not |
+| --- | --- |
+| Carry the record off in parts | It needs a person with the record, a query tool and the machines still running |
+| Have each check name its hosts and times in a type | It touches all 71 checks, and each edit can loosen one |
+| Read the hosts, slot and times out of a breach's words (chosen) | No check changes. A test doctors a record for each check of every run, and wants a trace |
+
+The two breaches were then looked for in the simulator, on a mesh of the same shape with whole machines silent. Both showed within three seeds. They fit the symptoms, but without the record nothing proves that they were the cause.
+
+| Check | Cause | Before | After |
+| --- | --- | --- | --- |
+| `true-motions` | The check. A cut-off host opened a saved id again, in a slot that the other side had saved, and that proposal stood only among the repeats | | A repeat vouches for a motion, in the slot that it opened and no other |
+| `delivered` | A flow with a second path took its segments off the dead one before that timed out. Emptied, the dead path seemed the best again, and its timeout began anew. It takes a flow in each direction | 8 to 12 of about 12,000 owed messages lost, on each of 3 seeds | None, and the longest delay is 1.75 s |
+| `readable` | A pruned slot needs a quorum's reports, and each request that met a dead relay cost 2 s | With 2 of 8 machines hung: median 2.3 s, and 1 of 435 reads took 6 s | Median 0.8 s, longest 4.4 s |
+
+**Wrong guesses.** We first gave every read its own early repeats. An intruder that reads in a loop then sent twice as much, and made a round of `attacks-on-thin-links` late. A host now repeats early once in 2 s.
+The case passes again, but its slowest round takes 1,993 of its 2,000 ms. We also expected slots that hosts still hold to be slow, and none took over 0.36 s.
+
+Two checks became stricter. `no-culprit-counted` went by the opener's own alarms, so it never judged an intruder's tallies. `followed-once` left alarms out.
+
+### Runs
+
+The first six shared 32 cores with other work. In seed 103 the hosts waited ten times as long for a core as they ran, so these runs say little about time.
+
+| Commit | Seed | Load average at the end | Checks broken |
+| --- | --: | --: | --: |
+| db54d11 | 101 | 91 | 0 |
+| 9001bde | 102 | 124 | 16 |
+| 7eb5539 | 103 | 233 | 14 |
+| 717978d | 104 | 207 | 11 |
+| 43fd5d5 | 105 | 150 | 11 |
+| 5b1fac1 | 106 | 102 | 10 |
+| 452666e or near it, on idle machines of 8 cores | 201 to 210 | | 3, 9, 0, 2, 1, 7, 0, 5, 0 and 2 |
+
+Seed 107 was stopped to spare the machine. Starved hosts did bring out faults that no lack of time excuses:
+
+| Fault | Check | Now |
+| --- | --- | --- |
+| A cursor with over 32 gaps forgot its oldest outcomes, and a host with an empty disk then gave them again: 411 in seed 103 | `followed-once` | Fixed in 43fd5d5 |
+| An actuator that had loaded a new manifest dropped the orders in force that had opened before it | `orders-arrive` | Fixed |
+| A new follower began one deadline back, so an actuator that started while a round was overdue heard of its tally only from a slow listing | `orders-arrive` | Fixed |
+| A host that was restored together with three other voters lacked two records, which the mesh then pruned. It opened their ids again, and the voters refused. We infer that it had compared with those three | `repeat-returns` | Open |
+| A host that gets no slot refuses its waiting proposals, and the Go library sends each again after its own pause, so they change places | `queue-order` | Open |
+| While messages take from 0.5 to several seconds, hosts call paths full that carry under 2 kB a second, and refuse | `full-lifetime` | Open. It did not show on idle machines |
+
+`kept` broke in seeds 102, 104 and 206, but nothing was lost. With archivers, every host reads the whole run from the same two at the end, and some listings took over their 20 s. In one idle run they took 2 s at most.
+One host has two actuators and a reader under one credential, which may have two reads under way. That host was the slow one in three of the four idle runs with slow reads. We left the workload as it is.
+
+So the wide runs stay out of CI, with their limits unchanged.
+
+### The first release
+
+The check of 4dd6410 was run on the hosts of 6679ffd (seed 1, `--attacks equivocate-ballot --rogue equivocate-tally`). It kept 41 checks, broke 29, and had no case for `amount`.
+
+| Known fault | Check | Breaches |
+| --- | --- | --: |
+| Pruned tallies read `empty` once the disks are replaced | `never-denied`, `empty-stays-empty`, `kept` | 132, 132 and 128 |
+| An id is saved again | `one-tally-an-id` | 9 |
+| Messages get no final receipt, and receipts are forgotten | `plain-receipts`, `plain-remembered` | 2,666 and 89 |
+| A revoked host's messages are delivered | `revoked-withheld` | 20 of 20 |
+| A vote counts though it names another motion's digest | `forbidden` | 381 |
+| A validity beyond the cap is taken | `forbidden` | 128 |
+| Honest hosts of one authority open against each other | `uncontested` | 117 of 155 |
+| Silence is called abstention, and a vote that the absent could have decided `undecided` | `true-votes`, `true-verdict` | 73 and 174 |
+
+No message came twice to a receiver with a cursor in this run. The other breaches show a missing feature, or the load average of 160 to 230, which may also have added to `uncontested`.
