@@ -198,7 +198,7 @@ Seed 107 was stopped to spare the machine. Starved hosts did bring out faults th
 | A host that gets no slot refuses its waiting proposals, and the Go library sends each again after its own pause, so they change places | `queue-order` | Open |
 | While messages take from 0.5 to several seconds, hosts call paths full that carry under 2 kB a second, and refuse | `full-lifetime` | Open. It did not show on idle machines |
 
-`kept` broke in seeds 102, 104 and 206, but nothing was lost. With archivers, every host reads the whole run from the same two at the end, and some listings took over their 20 s. In one idle run they took 2 s at most.
+`kept` broke in seeds 102, 104 and 206, but nothing was lost. With archivers, every host reads the whole run from the same two at the end, and some listings took over their 20 s. With CPU to spare they once took 2 s at most.
 One host has two actuators and a reader under one credential, which may have two reads under way. That host was the slow one in three of the four idle runs with slow reads. We left the workload as it is.
 
 So the wide runs stay out of CI, with their limits unchanged.

@@ -60,11 +60,7 @@ func runPlan(c *cobra.Command, plan local.Plan, bin, dir string) error {
 		return err
 	}
 	report, err := local.Run(c.Context(), plan, bin, dir)
-	if err != nil {
-		report.Print(c.OutOrStdout(), defaultExamples)
-		return err
-	}
-	return conclude(c, report, defaultExamples, filepath.Join(dir, local.Logs))
+	return cmp.Or(err, conclude(c, report, defaultExamples, filepath.Join(dir, local.Logs)))
 }
 
 func checkCommand() *cobra.Command {
