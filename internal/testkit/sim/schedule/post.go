@@ -118,8 +118,17 @@ func (p *post) attach(n *node.Node) {
 // watchHost follows a starting host's clock, and puts the relay that takes hostages before its mail.
 func (p *post) watchHost(env *core.Env) {
 	self, h := env.Self, p.w.Hosts[env.Self]
-	p.setBack += max(p.furthest[self]-h.ClockError, 0)
-	env.Idle.Watch(func() { p.furthest[self] = max(p.furthest[self], h.ClockError) })
+	// A restart lasts until a neighbour bears out the host's clock. If both step back before that, it looks like its own clock's correction.
+	back, restarting := max(p.furthest[self]-h.ClockError, 0), true
+	p.setBack += back
+	env.Idle.Watch(func() {
+		alike := func(neighbour core.HostID) bool { return p.w.Hosts[neighbour].ClockError == h.ClockError }
+		if further := p.furthest[self] - h.ClockError - back; restarting && further > 0 && slices.ContainsFunc(env.Manifest().Neighbours(self), alike) {
+			back, p.setBack = back+further, p.setBack+further
+		}
+		restarting = restarting && env.Now() < lateAllowance && !env.ClockIsBacked()
+		p.furthest[self] = max(p.furthest[self], h.ClockError)
+	})
 	if self == p.careless {
 		p.cursors[self] = nil
 	}
