@@ -90,7 +90,7 @@ func (a *alone) answers(question, want string, options ...string) {
 		result := tooltest.Must(a.proposer.Decide(hosttest.Context(a.t), &client.Proposal{
 			Authority: "main", Id: id, Body: []byte(question), Options: options, Ordered: options[0] == "10", ValidForMs: 30_000,
 		}))
-		return result.GetWinner() != "" && regexp.MustCompile(`(voted|abstaining).* id=` + id + ` .*` + regexp.QuoteMeta(want)).MatchString(a.Output())
+		return result.GetWinner() != "" && regexp.MustCompile(`(voted|abstaining).* id=`+id+` .*`+regexp.QuoteMeta(want)).MatchString(a.Output())
 	})
 }
 
