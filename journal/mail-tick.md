@@ -32,7 +32,7 @@ TLS and gRPC keep their goroutines, since their writes must be able to block. Pa
 
 The hand-written codec is a second definition of four messages, which is why it was turned down when decoding was 2.6% of a host. A fuzz test holds it against the generated code, and fails on a field that it lacks.
 
-A buffer is used again only if the port has promised to keep nothing. An agent can confirm a message that it has not been told of yet, so an update that the pipe turns down is copied.
+A port keeps nothing of an update, so its buffers are used again. An agent can confirm a message that it has not been told of yet, so an update that the pipe turns down is copied.
 Each run still allocates its own record on each host, about 1% of the CPU. Too many lists refer to a finished run for that to be used again safely.
 
 ## Saving
@@ -45,9 +45,31 @@ a second, from 31 and 115, and in the second run 4 of 12 rounds were saved, from
 
 **An overloaded host asks for no tick to tell an agent.** When it did, the next packet waited a whole stretched gap. Messages with 2 s to live then expired behind a failed relay in 25 of 30 timings, from none.
 
+## What is left in the largest costs
+
+Each row is a throwaway switch, side by side with the same build without it, on a machine with five times as much work as cores. Two or three turns, unless it says one; they agree within about 3%.
+
+| By itself | Without, with | Gain | Kept |
+| --- | --- | --: | --- |
+| Huge pages for the heap, gathered once after 4 s | 31.6, 29.2; 32.2, 29.6; 31.8, 29.6 | 7.5% | yes, for 2 MiB |
+| Only marking the heap for them, or a fresh 16 MiB of it | 33.1, 33.1; 31.6, 32.4 | none | no |
+| Frames of bulk wake nobody, and links are read on the tick (one turn) | 34.0, 27.3 | 20% | no: see below |
+| Such a frame wakes its reader, but not the loop | 33.1, 32.7; 31.8, 31.4 | 1% | no |
+| No check of frames' signatures: the most that any trick could save | 33.8, 30.6; 30.8, 29.2 | 5 to 9% | no |
+| Frames' buffers are used again | 33.8, 32.6; 30.8, 31.1 | under 4% | no: cores keep payloads, and it lost messages |
+| One reading of the clock for a tick | 31.8, 30.8; 31.6, 31.0 | 2.5% | only by reading it less for each run |
+| No message hurries a frame | 34.5, 34.4; 36.0, 34.8 | under 3% | no |
+| The lab's agents on 2 threads, of 32 (the lab's own CPU, in cores) | 0.475, 0.383 | 4% of hosts and lab together | no: their votes would queue |
+
+The kept changes together gave 37.9 against 34.5, and 38.3 against 35.3. Framing records in place is within the noise of that.
+
+**Frames that wake nobody** cut a host's switches from 156 a second to 54, but in the trial votes waited for the tick too. They need a wake-up of their own. TCP's urgent data would give one, but a proxy that
+does not ask for it drops that byte from the stream, which ends TLS. That leaves a second connection for each link, which is not built. We infer that about half of the gain is the lab's, whose emulator wakes a host twice for each frame.
+
 ## How far from the limit
 
-Side by side, the prototype took 13.0 and this 39.1, three times as much; 703455c took 54.2 where this took 37.0. The roofline, with warm caches, is 6.9.
+Side by side in three turns, the prototype took 14.1, 13.8 and 13.8, and this 35.5, 34.8 and 34.8: 2.5 times as much. 703455c took 50.4, 49.5 and 52.7, and delivered everything only in the last.
+The roofline, with warm caches, is 6.9, a fifth of this. The shares are from before the huge pages.
 
 | Share of a host | |
 | --- | --: |
