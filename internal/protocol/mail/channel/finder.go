@@ -11,17 +11,11 @@ import (
 const (
 	// maxWays is how many paths a channel remembers. One that has not been heard for idleWay is forgotten, unless it is the best.
 	maxWays, idleWay = 6, 2 * time.Second
-	// trialEvery is the longest time between trials of a path that may be better.
-	trialEvery = 5 * time.Second
-	// A path may keep a packet for a waitShare of its messages' time to live. At half of that, the channel looks for a better one.
-	waitShare = 4
 	// leaderPause is the longest wait between tries while something is at stake, and idlePause the longest otherwise.
 	leaderPause, idlePause = time.Second, 5 * time.Minute
 	// A try holds up to smallTry bytes, and so counts as the smallest search. Once the other host is
 	// known to be within reach it holds the backlog, up to what one origin may flood at once.
 	smallTry, largeTry = 900, 7 << 10
-	// slowFor is how long a slow answer sets the pace of tries. Where most are lost, the next may be long in coming.
-	slowFor = 3 * maxTimeout
 	// An answer counts if it is to one of the last maxQuestions.
 	maxQuestions = 16
 )
@@ -31,8 +25,8 @@ type finder struct {
 	questions []question
 	// At trialAt, while other ways worked, the router preferred one path. trial is the one that was asked then, until it answers.
 	preferred, trial core.Path
-	// Trials thin out from poorSince, while the ways stay poor. answeredAt is when a question last had an answer.
-	trialAt, poorSince, answeredAt time.Duration
+	// Trials thin out from poorSince, while the ways stay poor.
+	trialAt, poorSince time.Duration
 	// outage is nil while a way is believed to work, as one has since mendedAt.
 	outage   *outage
 	mendedAt time.Duration
@@ -55,7 +49,7 @@ type outage struct {
 	carried []core.Path
 	// trying says that a try awaits nextTry, and idling that this was set for a host with nothing at stake.
 	trying, idling bool
-	// aliveUntil is how long a packet from the other host shows that it can be reached.
+	// aliveUntil is how long a flood from the other host shows that searches reach it.
 	aliveUntil time.Duration
 }
 
@@ -80,7 +74,11 @@ func (c *Channel) wayFor(path core.Path, now time.Duration) *way {
 		oldest := slices.MinFunc(out.ways, func(a, b *way) int { return cmp.Compare(a.heardAt, b.heardAt) })
 		c.forget(func(w *way) bool { return w == oldest })
 	}
-	out.ways = append(out.ways, &way{path: path, window: firstWindow, heardAt: now})
+	window := firstWindow
+	if out.full() {
+		window = leastWindow // It may lead through the same queue.
+	}
+	out.ways = append(out.ways, &way{path: path, window: window, heardAt: now})
 	return out.ways[len(out.ways)-1]
 }
 
@@ -98,25 +96,28 @@ func (c *Channel) forget(which func(*way) bool) {
 func (c *Channel) lookForWays(now time.Duration) {
 	out, routes := &c.out, c.set.env.Routes
 	end := len(out.flight)
-	if out.outage != nil || end == 0 || out.flight[end-1].way == nil {
+	if out.outage != nil || end == 0 || out.flight[end-1].way == nil || !c.end.Leads() {
 		return
 	}
 	best := c.choose(now)
 	c.forget(func(w *way) bool { return w != best && w.flying == 0 && now > max(w.heardAt+idleWay, w.shunnedUntil) })
-	poor := c.isBehind(best, now) || best.price(now)-ticks(best.path) > c.end.Lifetime()/waitShare/2
-	gap, first := trialEvery, end-1
+	poor := c.isBehind(best, now) || best.roundTrip(now) > c.patience()/2
+	gap, first := memory, end-1
 	if poor { // Links are full, so the trial takes no segment.
-		gap, first = min(max(best.smooth, minTimeout, (now-out.poorSince)/2), gap), end
+		gap, first = min(max(minTimeout, best.base, (now-out.poorSince)/2), gap), end
 	} else if now > out.trialAt+leaderPause {
 		out.poorSince = now
 	}
-	path := routes.Path(c.Host)
-	if now < out.trialAt+gap && slices.Equal(path, out.preferred) || !c.end.Leads() {
+	if now < out.trialAt+gap && slices.Equal(routes.Path(c.Host), out.preferred) {
 		return
 	}
 	if out.trial != nil && !poor {
 		routes.Lost(out.trial)
 	}
+	if best.roundTrip(now) > c.patience() && now >= out.trialAt+gap {
+		routes.Lost(best.path)
+	}
+	path := routes.Path(c.Host)
 	out.trial, out.preferred = nil, path
 	if poor && (path == nil || out.wayOf(path) != nil) {
 		path, out.trialAt = routes.Detour(best.path), now
@@ -167,10 +168,11 @@ func (c *Channel) try(now time.Duration) {
 	if holder != nil && d.carried == nil {
 		d.carried = []core.Path{holder.path}
 	}
-	if !slices.ContainsFunc(d.carried, func(p core.Path) bool { return slices.Equal(p, path) }) {
-		d.carried = append(d.carried[max(0, len(d.carried)-maxQuestions):], path)
-	} else if room == smallTry && len(out.flight[0].data) > smallTry+smallTry/8 {
+	had := slices.ContainsFunc(d.carried, func(p core.Path) bool { return slices.Equal(p, path) })
+	if room == smallTry && len(out.flight[0].data) > smallTry+smallTry/8 && (had || env.Routes.Searches(c.Host)) {
 		count = 0
+	} else if !had {
+		d.carried = append(d.carried[max(0, len(d.carried)-maxQuestions):], path)
 	}
 	sealed := c.question(0, count, now)
 	d.path, _ = env.Routes.Send(c.Host, core.PortMail, core.ClassMessage, sealed)
@@ -179,17 +181,18 @@ func (c *Channel) try(now time.Duration) {
 		env.Net.Send(back, core.PortMail, core.ClassMessage, sealed)
 		c.in.back = nil
 	}
-	wait := min((now-d.since)/4, leaderPause)
-	d.idling = wait == leaderPause && !alive && !c.end.Leads()
+	wait, longest := max(min((now-d.since)/4, leaderPause), minTimeout+ticks(d.path)/4), c.patience()
+	d.idling = wait >= leaderPause && !alive && !c.end.Leads()
 	if d.idling {
 		wait = min(max((now-d.since)/16, wait), idlePause)
 	}
-	d.nextTry = now + max(wait, minTimeout+ticks(d.path)/4)
-	for _, w := range out.ways { // Tries that follow each other faster than they can be answered only lengthen the queues.
-		if now < w.heardAt+slowFor {
-			d.nextTry = max(d.nextTry, now+min(w.base, c.end.Lifetime()/waitShare))
-		}
+	if !c.end.Leads() {
+		longest *= 2
 	}
+	for _, w := range out.ways { // Tries that follow each other faster than they can be answered only lengthen the queues.
+		wait = max(wait, min(w.base, longest))
+	}
+	d.nextTry = now + wait
 	c.set.watch(c, d.nextTry)
 }
 
@@ -206,7 +209,7 @@ func (c *Channel) answered(serial uint64, path core.Path, now time.Duration) {
 	if roundTrip > maxTimeout || len(q.answered) == maxWays || slices.ContainsFunc(q.answered, isThis) {
 		return
 	}
-	q.answered, out.answeredAt = append(q.answered, path), now
+	q.answered = append(q.answered, path)
 	c.set.env.Routes.Delivered(path, roundTrip)
 	if isThis(out.trial) {
 		out.trial = nil
@@ -215,7 +218,7 @@ func (c *Channel) answered(serial uint64, path core.Path, now time.Duration) {
 		return
 	}
 	out.mend(now)
-	c.wayFor(path, now).measure(roundTrip, c.believed(), false, now)
+	c.wayFor(path, now).measure(roundTrip, c.patience(), false, now)
 	c.Wake()
 }
 
@@ -227,7 +230,7 @@ func (c *Channel) worthTaking(path core.Path, roundTrip, now time.Duration) bool
 	}
 	price := roundTrip + ticks(path)
 	if longer := len(path) - len(best.path); longer > 0 && c.isBehind(best, now) {
-		price -= time.Duration(longer) * (2*core.TickGap + min(best.base, c.believed())/time.Duration(len(best.path)-1))
+		price -= time.Duration(longer) * (2*core.TickGap + best.base/time.Duration(len(best.path)-1))
 	}
 	return price < best.price(now)-best.queueing(now)/2
 }
@@ -254,7 +257,9 @@ func (c *Channel) heard(p *packet, arrival core.Packet, now time.Duration) {
 	if d == nil {
 		return
 	}
-	d.aliveUntil = now + maxTimeout
+	if arrival.Flooded {
+		d.aliveUntil = now + maxTimeout
+	}
 	if follows && p.ask != askEach && !c.end.Leads() {
 		c.out.mend(now)
 	}

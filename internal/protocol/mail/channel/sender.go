@@ -30,7 +30,11 @@ func (c *Channel) Progress() (done, cut int) {
 
 // Limited reports whether the paths set the pace, and not an outage or a window that is still opening. If so, there has been no outage since a time.
 func (c *Channel) Limited() (since time.Duration, ok bool) {
-	return c.out.mendedAt, c.out.outage == nil && slices.ContainsFunc(c.out.ways, func(w *way) bool { return w.full && !w.silent })
+	return c.out.mendedAt, c.out.outage == nil && c.out.full()
+}
+
+func (s *sender) full() bool {
+	return slices.ContainsFunc(s.ways, func(w *way) bool { return w.full && !w.silent })
 }
 
 // transmit sends what the windows allow, and then any acknowledgement that is still owed.
@@ -61,7 +65,7 @@ func (c *Channel) fillWindows(now time.Duration) {
 			// The End's answers pass a full window, in place of the acknowledgement that would be sent anyway.
 			size := 0
 			if open {
-				size = min(maxSegment, max(w.window/4, maxSegment/2))
+				size = min(maxSegment, max(w.window/4, leastWindow))
 			}
 			i = len(out.flight)
 			if !open && !c.in.owesEcho() || !c.cutSegment(size) {
@@ -78,14 +82,14 @@ func (c *Channel) fillWindows(now time.Duration) {
 	c.lookForWays(now)
 }
 
-// rescue takes the segments out of a long queue, once another way would bring them much sooner.
+// rescue takes the segments out of a long queue, once a way without one would bring them much sooner.
 func (c *Channel) rescue(now time.Duration) {
 	if c.out.outage != nil || len(c.out.ways) < 2 || len(c.out.flight) == 0 {
 		return
 	}
-	if w, best := c.out.flight[0].way, c.choose(now); w != nil && !w.silent && best != nil && w.price(now) > 2*best.price(now)+minTimeout && c.isOpen(best, now) {
+	if w, best := c.out.flight[0].way, c.choose(now); w != nil && !w.silent && best != nil && w.price(now) > 2*best.price(now)+minTimeout && c.isOpen(best, now) && best.queued == 0 {
 		c.out.lose(w, c.set.serial)
-		w.shunnedUntil = now + shunFor // Emptied, it would seem the best again, and its timeout would begin anew.
+		w.shunnedUntil = now + memory // Emptied, it would seem the best again, and its timeout would begin anew.
 	}
 }
 
@@ -121,8 +125,10 @@ func (c *Channel) isOpen(w *way, now time.Duration) bool {
 
 func (c *Channel) urgent() bool { return c.end.Lifetime() <= urgentLifetime }
 
-// believed is the longest round trip that is taken for a path's own, and not for a queue.
-func (c *Channel) believed() time.Duration { return c.end.Lifetime() / waitShare / waitShare }
+// patience is how long a path may keep a packet, and leave time to try others before the messages expire.
+func (c *Channel) patience() time.Duration {
+	return min(max(c.end.Lifetime()/4, 2*minTimeout), maxTimeout/2)
+}
 
 // lost reports whether a segment waits for a way. If its own was only slow and is heard again, it waits no more.
 func (s segment) lost() bool { return s.data != nil && (s.way == nil || s.way.silent) }
@@ -172,7 +178,7 @@ func (c *Channel) sendOn(w *way, first int, now time.Duration) {
 	if w.flying == 0 {
 		w.heardAt = now
 	}
-	alone := w.flying <= leastWindow
+	alone := w.flying == 0 || w.flying+size <= leastWindow
 	for i := range p.segments {
 		s := &p.segments[i]
 		if s.way != nil {
@@ -181,7 +187,7 @@ func (c *Channel) sendOn(w *way, first int, now time.Duration) {
 		s.way, s.serial, s.sentAt, s.patience = w, c.set.serial, now, patience
 		w.flying += s.cost()
 	}
-	w.unechoed = append(w.unechoed[max(0, len(w.unechoed)-maxFlight):], departure{c.set.serial, now, patience, w.flying, alone, !out.behind && w.flying <= maxSegment/2})
+	w.unechoed = append(w.unechoed[max(0, len(w.unechoed)-maxFlight):], departure{c.set.serial, now, patience, w.flying, alone})
 	c.hurryIfNeighbour(p.ask, w.path)
 	c.set.watch(c, c.timeoutOf(w))
 }
@@ -201,22 +207,10 @@ func (c *Channel) seal(p packet, e *echo, now time.Duration) []byte {
 	return p.seal(c.sealing, &c.set.sealed)
 }
 
-// timeoutOf is when a way with segments on it has been silent for too long, or has only trickled. However
-// slow it has become, that leaves time to try other paths before the messages expire.
+// timeoutOf is when a way with segments on it has been silent for too long, or has kept one for so long that others must be tried.
 func (c *Channel) timeoutOf(w *way) time.Duration {
-	allowed := min(max(c.end.Lifetime()/waitShare, 2*minTimeout), maxTimeout/2)
 	oldest := c.out.flight[slices.IndexFunc(c.out.flight, func(s segment) bool { return s.way == w })]
-	silent := w.heardAt + min(w.timeLimit(), max(allowed, 5*w.smooth/4))
-	trickled := oldest.sentAt + max(3*allowed/2, 5*w.base/4)
-	if c.out.answeredAt+trialEvery > oldest.sentAt { // Other paths can be had, and are no better.
-		trickled += allowed
-	}
-	return min(silent, trickled) + oldest.patience + min(c.heldOn(w), c.end.Lifetime()/4)
-}
-
-// heldOn returns what overload adds to a way's round trip. If this host is short of time the others likely are too, and each holds a packet and its answer for longer.
-func (c *Channel) heldOn(w *way) time.Duration {
-	return time.Duration(2*(len(w.path)-1)) * c.end.Hold()
+	return min(w.heardAt+w.timeLimit(), oldest.sentAt+max(3*c.patience()/2, 5*w.smooth/4)) + oldest.patience
 }
 
 // checkTimeouts gives up what is overdue, and returns when to look again, or 0.
@@ -249,7 +243,7 @@ func (c *Channel) checkTimeouts(now time.Duration) (next time.Duration) {
 
 // giveUp has a way's segments sent again by another.
 func (c *Channel) giveUp(w *way, now time.Duration) {
-	w.silent, w.shunnedUntil, w.window = true, now+shunFor, min(w.window, firstWindow)
+	w.silent, w.shunnedUntil, w.window = true, now+memory, min(w.window, firstWindow)
 	if slices.Equal(w.path, c.in.back) {
 		c.in.back = nil
 	}
@@ -282,12 +276,11 @@ func (c *Channel) acknowledged(p *packet, arrival core.Packet, now time.Duration
 	}
 	out.land(p, &c.set.segments)
 	for _, w := range out.ways {
-		w.held = c.heldOn(w)
-		if p.echoWay != byItsPath || arrival.Flooded || !w.echoed(p.echoSerial, now-p.echoTime, c.believed(), now) {
+		if p.echoWay != byItsPath || arrival.Flooded || !w.echoed(p.echoSerial, now-p.echoTime, c.patience(), now) {
 			continue
 		}
 		// An echo that came by another path may be of a packet that crossed before its own failed.
-		if w.silent && (!isReverse(w.path, arrival.Path) || now-p.echoTime > c.end.Lifetime()/waitShare) {
+		if w.silent && (!isReverse(w.path, arrival.Path) || now-p.echoTime > c.patience()) {
 			break
 		}
 		if w.silent {
@@ -299,7 +292,7 @@ func (c *Channel) acknowledged(p *packet, arrival core.Packet, now time.Duration
 		c.set.env.Routes.Delivered(w.path, w.base)
 		// Links keep order, so a later packet that took the same path shows an earlier one to be lost.
 		if out.lose(w, p.echoSerial) {
-			w.shunnedUntil = now + shunFor
+			w.shunnedUntil = now + memory
 			c.set.env.Routes.Lost(w.path)
 		}
 	}

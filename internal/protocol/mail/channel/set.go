@@ -42,8 +42,6 @@ type End interface {
 	OwesAck()
 	// Lifetime is how long the most urgent of the recent messages had to live, whichever way it went.
 	Lifetime() time.Duration
-	// Hold is how much longer than usual this host gathers messages, for lack of time.
-	Hold() time.Duration
 	// Leads reports whether this host has something at stake. It then picks the path, and tries
 	// hard to find one. Otherwise it answers by the way that the other host's packets came.
 	Leads() bool

@@ -84,9 +84,6 @@ func (p *peer) Leads() bool {
 // Lifetime implements channel.End.
 func (p *peer) Lifetime() time.Duration { return p.shortest.lifetime }
 
-// Hold implements channel.End.
-func (p *peer) Hold() time.Duration { return p.m.hold() }
-
 func (p *peer) noteLifetime(lifetime, now time.Duration) {
 	p.shortest.note(lifetime, now)
 	p.m.shortest.note(lifetime, now)

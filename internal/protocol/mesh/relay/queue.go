@@ -17,6 +17,9 @@ const (
 	maxFlows = 1024
 	// quantum is the bytes that a lane or a flow may send in its turn.
 	quantum = 512
+	// A lane of messages has a turn for each of its flows, or a far one's share would halve wherever two lanes meet.
+	// maxLaneWeight bounds what a neighbour gains by making origins up, until that convicts it.
+	maxLaneWeight = 16
 	// maxOverdraft is how far a flow may go past its turn to finish a group.
 	maxOverdraft = 4 << 10
 	// itemOverhead is about what a queued packet takes in memory, beside its bytes.
@@ -157,6 +160,9 @@ func (q *queue) push(it *item, from, origin core.HostID) (dropped uint64) {
 	class := &q.classes[queuedAs]
 	lane := q.child(class, int(from), quantum)
 	flow := q.child(lane, int(origin)%maxFlows, quantum)
+	if queuedAs == core.ClassMessage {
+		lane.turn = quantum * min(len(lane.children), maxLaneWeight)
+	}
 	if flow.head == nil {
 		flow.head = it
 	} else {

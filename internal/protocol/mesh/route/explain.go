@@ -42,7 +42,7 @@ func (r *Router) Explain(from, to core.HostID) (Explanation, error) {
 	passedOver := []core.Path{Hosts(atlas.BFS(int(from)).Path(int(to)))}
 	cost := atlas.Cost
 	if from == r.env.Self {
-		e.Path, cost = r.Path(to), r.cost(atlas, 0)
+		e.Path, cost = r.Path(to), r.cost(atlas)
 		e.Why, passedOver = r.destinations[to].why(), append(passedOver, r.destinations[to].failed...)
 	} else {
 		e.Path = Hosts(atlas.Cheapest(int(from), cost).Path(int(to)))

@@ -15,8 +15,8 @@ const maxDetours = 24
 //
 // Suspicion cannot do this. It judges each relay apart, so it ends by blaming the narrow places that all paths
 // share, and then learns nothing from further losses.
-func (r *Router) guess(failed []core.Path) core.Path {
-	if !r.affords(spareDebt) {
+func (r *Router) guess(d *destination, failed []core.Path) core.Path {
+	if len(failed) < searchAfter || d.losses > keenTries && !d.reached || !r.affords(spareDebt) {
 		return nil
 	}
 	atlas := r.atlas()
@@ -27,7 +27,7 @@ func (r *Router) guess(failed []core.Path) core.Path {
 		if price == graph.Impassable || accused[b] || a == from && r.down.Has(b) {
 			return graph.Impassable
 		}
-		return price + int(10*HopCost*r.suspicion.doubt(a))
+		return price + int(50*HopCost*r.suspicion.doubt(a))
 	}
 	open, detours := Hosts(atlas.CheapestPath(from, to, cost)), 1
 	for unexplained := slices.Clone(failed); len(unexplained) > 0 && open != nil && detours < maxDetours; {
@@ -47,7 +47,7 @@ func (r *Router) guess(failed []core.Path) core.Path {
 		}
 		unexplained = slices.DeleteFunc(unexplained, func(p core.Path) bool { return slices.Contains(p, relay) })
 	}
-	r.spend(detours, 0)
+	r.spendOnPath(detours)
 	if containsPath(failed, open) {
 		return nil
 	}

@@ -89,8 +89,8 @@ func (b *byRate) times(other byRate) {
 func (s *Suspicion) Gathered(tree graph.Tree, fate func(host int) Fate) {
 	// in and out are the likelihoods of a host's branch by the rate at its input and at its output.
 	type branch struct {
-		in, out, chances        byRate
-		used, relays, delivered bool
+		in, out, chances byRate
+		used, relays     bool
 	}
 	branches := make([]branch, len(tree.Parent))
 	for _, v := range tree.Order {
@@ -109,12 +109,6 @@ func (s *Suspicion) Gathered(tree graph.Tree, fate func(host int) Fate) {
 		}
 		b.out.times(s.relays[v].explain(&b.in))
 		parent.in.times(s.links[link(v)].explain(&b.out))
-		if b.delivered {
-			s.relays[v].tried = 1
-		}
-		if b.delivered || own == Arrived {
-			parent.delivered, s.links[link(v)].tried = true, 1
-		}
 		parent.relays = true
 	}
 	branches[tree.Order[0]].chances[0] = 1

@@ -38,19 +38,11 @@ func (r *Router) Lost(path core.Path) {
 	if d.losses == 0 {
 		d.searchedAt, d.retryAt = now, now+relapseWithin
 	}
-	d.losses, d.carries, d.others = d.losses+1, false, nil
+	d.losses, d.others = d.losses+1, nil
 	if (d.path == nil || slices.Equal(d.path, path)) && r.affords(mostDebt) {
 		d.path, d.atlas, d.found = r.nextPath(atlas, to, d), atlas, false
 	}
 	r.env.Log.Debug("a path lost a packet", "path", path, "losses", d.losses, "next", d.path)
-	if d.losses >= searchAfter {
-		// A resend that comes at once rides on the search; otherwise it goes empty.
-		r.env.After(lossGap/4, func() {
-			if !d.carries || !d.fitted && d.searchGap == 0 {
-				r.search(d, Search{To: to, Port: core.PortRoute}, core.ClassMessage)
-			}
-		})
-	}
 }
 
 // Hint takes the way back of a search as the next path to try, and reports whether it did.
@@ -62,7 +54,7 @@ func (r *Router) Hint(path core.Path) bool {
 	atlas := r.atlas()
 	r.suspicion.Alive(path[len(path)-1])
 	// The host can be reached, so searches are worth their cost.
-	d.searchGap = min(d.searchGap, firstSearchGap)
+	d.searchGap = min(d.searchGap, searchGap)
 	d.reached = d.losses > 0
 	if !d.reached {
 		return false
@@ -85,9 +77,10 @@ func (r *Router) Detour(path core.Path) core.Path {
 	if !r.affords(spareDebt) {
 		return nil
 	}
-	r.spend(1, searchBytes)
+	r.spendOnPath(1)
+	r.spendOnPacket(2 << 10) // For its trial, and the answer.
 	atlas := r.atlas()
-	cost := r.cost(atlas, 0)
+	cost := r.cost(atlas)
 	// Nothing tells which link is full, so each is avoided by a detour of its own worth.
 	detours := map[[2]int]int{}
 	for i := 1; i < len(path); i++ {
@@ -103,43 +96,36 @@ func (r *Router) Detour(path core.Path) core.Path {
 }
 
 // otherPaths returns paths for copies of a packet.
-func (r *Router) otherPaths(d *destination, size int) (paths []core.Path) {
-	if d.path == nil || !d.keen() {
-		return nil
-	}
+func (r *Router) otherPaths(d *destination, size int) []core.Path {
 	tried := append(slices.Clip(d.failed), d.path)
-	for range copies {
-		path := r.guess(tried)
+	for d.path != nil && len(tried) <= len(d.failed)+copies {
+		path := r.guess(d, tried)
 		if path == nil {
 			break
 		}
-		r.spend(0, size)
-		tried, paths = append(tried, path), append(paths, path)
+		r.spendOnPacket(size)
+		tried = append(tried, path)
 	}
-	return paths
+	return tried[len(d.failed)+1:]
 }
 
-func (d *destination) keen() bool { return d.reached || d.losses <= keenTries }
-
-// nextPath returns the path to try after a loss: at first the one that shares fewest relays and links with
-// the failed one, and then the most trusted, or if that has failed, a guess.
+// nextPath returns the path to try after a loss: a guess, or else the one that shares fewest relays and links with the last to fail.
+// Once searches have found nothing either, every other one may cross removed hosts.
 func (r *Router) nextPath(atlas *Atlas, to core.HostID, d *destination) core.Path {
-	self, cost := int(r.env.Self), r.cost(atlas, untriedCost)
-	r.spend(1, 0)
+	cost, shunned := r.cost(atlas), 1
+	r.spendOnPath(1)
 	if d.losses >= lastResortAfter && d.losses%2 == 0 && atlas.AnyConvicted() {
-		recent := d.failed[max(0, len(d.failed)-lastResortAfter):]
-		return Hosts(atlas.CheapestPath(self, int(to), Shunning(ThroughRemoved(cost), recent...)))
-	}
-	trusted := Hosts(atlas.CheapestPath(self, int(to), cost))
-	if d.losses > 1 && !d.tried(trusted) {
-		return trusted
-	}
-	if len(d.failed) >= searchAfter && d.keen() {
-		if path := r.guess(d.failed); path != nil {
-			return path
+		strict := cost
+		shunned, cost = min(lastResortAfter, len(d.failed)), func(from, to int) int {
+			if price := strict(from, to); price != graph.Impassable {
+				return price
+			}
+			return HopCost
 		}
+	} else if path := r.guess(d, d.failed); path != nil {
+		return path
 	}
-	return Hosts(atlas.CheapestPath(self, int(to), Shunning(cost, d.failed[len(d.failed)-1])))
+	return Hosts(atlas.CheapestPath(int(r.env.Self), int(to), Shunning(cost, d.failed[len(d.failed)-shunned:]...)))
 }
 
 func (d *destination) tried(path core.Path) bool { return containsPath(d.failed, path) }

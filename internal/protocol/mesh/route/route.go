@@ -26,8 +26,6 @@ const (
 	// An answer is late when it takes lateFactor times the usual and lateMargin more.
 	lateFactor = 3
 	lateMargin = 300 * time.Millisecond
-	// untriedCost leans a retry towards links that other packets have crossed.
-	untriedCost = 2 * HopCost
 	// endHops is what the work at a path's two ends is worth, in hops.
 	endHops = 3
 )
@@ -51,11 +49,10 @@ type Router struct {
 	// budget pays for looking for paths, and searches is what relays allow this host to flood.
 	budget, searches pace.Allowance
 	crowd            crowd
-	// searchedAt is when this host last searched. That search's weight, and luck from 0 to 2, scale its wait for the next turn.
-	searchedAt   time.Duration
-	searchWeight int
-	luck         float64
-	floods       uint64
+	// This host last searched at searchedAt. That search's weight, times luck from 0 to 2, scales its wait for the next turn.
+	searchedAt time.Duration
+	luck       float64
+	floods     uint64
 }
 
 type destination struct {
@@ -81,20 +78,15 @@ type trouble struct {
 	retryAt time.Duration
 	// reached says that a packet has come from the host, so some way to it is open.
 	reached bool
-	// carries says that a packet has been sent since the last loss, and others holds the paths of its copies.
-	carries bool
-	others  []core.Path
-	// fitted says that the last packet was one that a search could carry.
-	fitted bool
-	// searchGap is the least wait after the search at searchedAt, which counted as searchWeight searches.
-	// Before any search it is zero, and searchedAt is the time of the first loss.
+	// others holds the paths of the copies that were sent since the last loss, and is nil until there was a packet.
+	others []core.Path
+	// searchGap is the least wait after the search at searchedAt. Before any it is zero, and searchedAt is the time of the first loss.
 	searchedAt, searchGap time.Duration
-	searchWeight          int
 }
 
 // New makes the router, and sets env.Routes.
 func New(env *core.Env) *Router {
-	r := &Router{env: env, atlases: NewAtlases(env), luck: 2 * env.Rand.Float64()}
+	r := &Router{env: env, atlases: NewAtlases(env), luck: 2 * env.Rand.Float64(), crowd: crowd{counted: pace.Allowances[core.HostID]{}}}
 	env.Routes, env.Ports[core.PortRoute] = r, r.receive
 	env.LinkUp.Watch(func(peer core.HostID) { r.down.Remove(int(peer)); r.met.Add(int(peer)); r.bestFor = nil })
 	env.LinkDown.Watch(func(peer core.HostID) { r.down.Add(int(peer)); r.bestFor = nil })
@@ -152,7 +144,7 @@ func intact(atlas *Atlas, path core.Path) bool {
 
 // review moves a destination to the best path, if that is clearly cheaper than its own.
 func (r *Router) review(atlas *Atlas, to core.HostID, d *destination) {
-	now, cost := r.env.Now(), r.cost(atlas, 0)
+	now, cost := r.env.Now(), r.cost(atlas)
 	if r.bestFor != atlas || now-r.bestAt > reviewEvery/2 {
 		r.best, r.bestFor, r.bestAt = atlas.Cheapest(int(r.env.Self), cost), atlas, now
 	}
@@ -165,7 +157,7 @@ func (r *Router) review(atlas *Atlas, to core.HostID, d *destination) {
 
 // cost prices hops from this host. Among equally short paths it prefers relays
 // with few links, which carry least, and then its own draw, so that senders spread out.
-func (r *Router) cost(atlas *Atlas, untried int) graph.Cost {
+func (r *Router) cost(atlas *Atlas) graph.Cost {
 	self := int(r.env.Self)
 	return r.suspicion.Price(func(from, to int) int {
 		price := atlas.Cost(from, to)
@@ -177,7 +169,7 @@ func (r *Router) cost(atlas *Atlas, untried int) graph.Cost {
 		}
 		draw := (uint64(self)<<32 | uint64(to)) * 0x9e3779b97f4a7c15 >> 61
 		return price + min(len(atlas.Neighbours(to)), 10) + int(draw)
-	}, untried)
+	})
 }
 
 func priceOf(path core.Path, cost graph.Cost) (total int) {
@@ -204,17 +196,13 @@ func (r *Router) Send(to core.HostID, port core.Port, class core.Class, payload 
 	if d == nil || d.losses < searchAfter {
 		return path, sent
 	}
-	if !d.carries {
-		d.carries, d.others = true, r.otherPaths(d, len(payload))
+	if d.others == nil {
+		d.others = r.otherPaths(d, len(payload))
 		for _, other := range d.others {
 			sent = r.env.Net.Send(other, port, class, payload) || sent
 		}
 	}
-	if len(payload) <= MaxSearchPayload {
-		sent = r.search(d, Search{To: to, Port: port, Payload: payload}, class) || sent
-		d.fitted = d.reached || len(payload) < searchBytes
-	}
-	return path, sent
+	return path, r.search(d, Search{To: to, Port: port, Payload: payload}, class) || sent
 }
 
 // Delivered implements core.Routes. A late answer counts against its path, which
@@ -235,10 +223,11 @@ func (r *Router) Delivered(path core.Path, roundTrip time.Duration) {
 	if now-d.lostAt > relapseWithin {
 		d.failed = nil
 	}
-	if !late {
+	inUse := slices.Equal(path, d.path)
+	if !late || !inUse {
 		r.suspicion.Passed(path)
 	}
-	if !slices.Equal(path, d.path) {
+	if !inUse {
 		return
 	}
 	d.slow, d.answeredAt = late, now
@@ -277,16 +266,6 @@ func (r *Router) destinationOf(path core.Path) *destination {
 }
 
 func (r *Router) blame(path core.Path) {
-	r.suspicion.Failed(path, false)
+	r.suspicion.Failed(path)
 	r.bestFor = nil
-}
-
-// ThroughRemoved lets a path cross removed hosts, for when searches have found no other.
-func ThroughRemoved(cost graph.Cost) graph.Cost {
-	return func(from, to int) int {
-		if price := cost(from, to); price != graph.Impassable {
-			return price
-		}
-		return HopCost
-	}
 }

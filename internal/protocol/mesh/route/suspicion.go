@@ -46,14 +46,7 @@ type Suspicion struct {
 }
 
 // part is what is known of one relay, link or far end.
-type part struct {
-	odds float32
-	// tried is 1 when it has just delivered, and fades. Losses leave it alone: they
-	// also fall on the sound parts of a path, and must not turn those into strangers.
-	tried float32
-}
-
-func (p part) untried() bool { return p.tried < 0.25 }
+type part struct{ odds float32 }
 
 // Refresh must come before each use. It fades what is known, and fits it to the graph.
 func (s *Suspicion) Refresh(graph *graph.Graph, now time.Duration) {
@@ -76,7 +69,7 @@ func (s *Suspicion) Refresh(graph *graph.Graph, now time.Duration) {
 
 func fade(table []part, prior, kept float32) {
 	for i, p := range table {
-		table[i] = part{odds: prior + (p.odds-prior)*kept, tried: p.tried * kept}
+		table[i] = part{prior + (p.odds-prior)*kept}
 	}
 }
 
@@ -84,7 +77,7 @@ func fade(table []part, prior, kept float32) {
 func (s *Suspicion) doubt(relay int) float32 { return min(s.relays[relay].odds, suspectOdds) }
 
 // eachPart visits each link and relay of a path, and its far end, with the prior for its kind.
-func (s *Suspicion) eachPart(path core.Path, withEnd bool, visit func(p *part, prior float32)) {
+func (s *Suspicion) eachPart(path core.Path, visit func(p *part, prior float32)) {
 	for i := 1; i < len(path); i++ {
 		link := s.graph.EdgeIndex(int(path[i-1]), int(path[i]))
 		if link == graph.Unreachable {
@@ -93,20 +86,15 @@ func (s *Suspicion) eachPart(path core.Path, withEnd bool, visit func(p *part, p
 		visit(&s.links[link], linkPrior)
 		if i < len(path)-1 {
 			visit(&s.relays[path[i]], relayPrior)
-		} else if withEnd {
+		} else {
 			visit(&s.ends[path[i]], endPrior)
 		}
 	}
 }
 
-func trust(p *part, prior float32) { *p = part{odds: max(p.odds*faultyPass, prior/maxTrust), tried: 1} }
-
 // Passed notes that a packet crossed the path.
-func (s *Suspicion) Passed(path core.Path) { s.eachPart(path, true, trust) }
-
-// Crossed notes the trail of a flood. It shows parts to be up, and not to be honest.
-func (s *Suspicion) Crossed(trail core.Path) {
-	s.eachPart(trail, false, func(p *part, _ float32) { p.tried = 1 })
+func (s *Suspicion) Passed(path core.Path) {
+	s.eachPart(path, func(p *part, prior float32) { p.odds = max(p.odds*faultyPass, prior/maxTrust) })
 }
 
 // Alive notes a sign of life from a host, so that losses on the way to it fall on the way.
@@ -123,21 +111,19 @@ func (s *Suspicion) Suspect(host core.HostID) {
 	}
 }
 
-// Failed notes that a packet on the path was lost or late. Unless the far end
-// is known to have done its part, it takes its share of the blame.
-func (s *Suspicion) Failed(path core.Path, endAnswered bool) {
+// Failed notes that a packet on the path was lost or late.
+func (s *Suspicion) Failed(path core.Path) {
 	pass := func(p *part) float32 { return (1 + faultyPass*p.odds) / (1 + p.odds) }
 	whole := float32(soundPass)
-	s.eachPart(path, !endAnswered, func(p *part, _ float32) { whole *= pass(p) })
-	s.eachPart(path, !endAnswered, func(p *part, _ float32) {
+	s.eachPart(path, func(p *part, _ float32) { whole *= pass(p) })
+	s.eachPart(path, func(p *part, _ float32) {
 		others := whole / pass(p)
 		p.odds = min(maxOdds, p.odds*(1-faultyPass*others)/(1-others))
 	})
 }
 
-// Price returns base plus the suspicion of each hop. A link or relay that has delivered
-// nothing lately costs untried more, which can keep paths on those that have.
-func (s *Suspicion) Price(base graph.Cost, untried int) graph.Cost {
+// Price returns base plus the suspicion of each hop.
+func (s *Suspicion) Price(base graph.Cost) graph.Cost {
 	return func(from, to int) int {
 		price := base(from, to)
 		if price == graph.Impassable {
@@ -145,15 +131,7 @@ func (s *Suspicion) Price(base graph.Cost, untried int) graph.Cost {
 		}
 		// Charging a relay on the way out of it spares the far end.
 		relay, link := s.relays[from], s.links[s.graph.EdgeIndex(from, to)]
-		price += int(oddsCost * (max(0, relay.odds-relayPrior) + max(0, link.odds-linkPrior)))
-		if link.untried() {
-			price += untried
-		}
-		// A dropper's own packets vouch for its links, but not for it.
-		if relay.untried() {
-			price += untried
-		}
-		return price
+		return price + int(oddsCost*(max(0, relay.odds-relayPrior)+max(0, link.odds-linkPrior)))
 	}
 }
 

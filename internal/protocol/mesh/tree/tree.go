@@ -101,7 +101,7 @@ func (p *Planner) Choose(authority manifest.AuthorityID, voters []core.HostID, a
 		return nil
 	}
 	atlas, self := p.atlases.Current(), int(p.env.Self)
-	price := p.suspicion().Price(tolled(atlas, tolls), 0)
+	price := p.suspicion().Price(tolled(atlas, tolls))
 	t := &Tree{Manifest: atlas.Manifest, Tree: atlas.Cheapest(self, func(from, to int) int {
 		if from == self && p.down.Has(to) {
 			return graph.Impassable
