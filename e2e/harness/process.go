@@ -104,7 +104,7 @@ func start(t testing.TB, input io.Reader, env []string, program string, args []s
 		p.Kill()
 		if t.Failed() && !p.command.ProcessState.Success() {
 			output := p.Output()
-			t.Logf("%s %s:\n%s", filepath.Base(program), strings.Join(args, " "), output[max(0, len(output)-3000):])
+			t.Logf("%s %s (%v):\n%s", filepath.Base(program), strings.Join(args, " "), p.command.ProcessState, output[max(0, len(output)-3000):])
 		}
 	})
 	return p
