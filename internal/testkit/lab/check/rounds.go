@@ -224,9 +224,8 @@ func (j *judge) withoutOutcome(s *slot) Ending {
 	for _, h := range s.heard {
 		for _, from := range j.truth.changesIn(h.First+j.plan.Scenario.Voting.Deadline, j.record.End-settleTime) {
 			v := j.truth.healthy(from, from+settleTime)
-			// A readmitted host is a new voter, with a new key and an empty disk, and has heard of nothing.
 			asks := func(host int32) bool {
-				return v.reachesQuorum(int(host), s.ID.Authority) && j.truth.nextReadmission(int(host), h.First) > from
+				return v.reachesQuorum(int(host), s.ID.Authority) && j.truth.remembers(int(host), h.First, from)
 			}
 			if i := slices.IndexFunc(h.Hosts, asks); i >= 0 {
 				j.result.violate("T3", "rounds.unresolved", 1,

@@ -200,6 +200,24 @@ func TestRoundWithoutAQuorumIsCutOffUntilOneReturns(t *testing.T) {
 	}
 }
 
+func TestRoundIsUnresolvedUnlessAllWhoHeardOfItHaveLostTheirDisks(t *testing.T) {
+	home := newStory(t, smallMesh).home()
+	for _, c := range []struct {
+		disk       string
+		othersHear bool
+		unresolved float64
+	}{{"empty", false, 0}, {"old", false, 0}, {"empty", true, 1}, {"torn", false, 1}, {"intact", false, 1}} {
+		s := newStory(t, smallMesh+event("4020ms", "kill", "count = 1\npick = \"authorities\"\nfor = \"1s\"\ndisk = \""+c.disk+"\""))
+		s.onRound(3, func(r *told) {
+			r.voters = slices.DeleteFunc(slices.Clone(r.voters), func(a int) bool { return s.plan.Agents[a].Host != home && !c.othersHear })
+			r.learners = nil
+		})
+		if got := s.judge().Figures["rounds.unresolved"]; got != c.unresolved {
+			t.Errorf("%+v: %v are unresolved", c, got)
+		}
+	}
+}
+
 func TestFloorIsOneRoundTripToAQuorum(t *testing.T) {
 	s := newStory(t, smallMesh)
 	tree := s.plan.Graph.BFS(s.home())

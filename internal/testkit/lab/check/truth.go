@@ -143,6 +143,14 @@ func (t *truth) nextReadmission(host int, after history.Time) history.Time {
 	return next
 }
 
+// remembers reports whether a host has, at the second time, the disk that it had at the first. A readmitted one has not.
+func (t *truth) remembers(host int, from, until history.Time) bool {
+	return t.nextReadmission(host, from) > until && !slices.ContainsFunc(t.effects, func(e history.Effect) bool {
+		disk := t.event(e).Disk
+		return (disk == scenario.DiskEmpty || disk == scenario.DiskOld) && from <= e.From && e.From <= until && slices.Contains(e.Hosts, host)
+	})
+}
+
 // keyReplaced returns when a readmission ends the key that a proof of the given time is against, or Never.
 // That is the key that was stolen last, and it may be gone before anybody holds the proof.
 func (t *truth) keyReplaced(host int, provedAt history.Time) history.Time {
