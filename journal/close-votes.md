@@ -37,3 +37,18 @@ Neither cured them, and in 7001 small frames made more messages expire, so we ke
 that alone mended `attacks-on-thin-links`. An intruder can still send packets of 32 KiB. Only frames that a vote can interrupt would stop that.
 
 A second ballot from a host, which adds the votes that its first lacked, would free the quorum from silent agents. It changes what a proof of conflicting ballots is, and we did not build it.
+
+## A winner that is too far away
+
+On long chains with jitter (338, with five seeds), seven owed close rounds were late, failed or inconclusive. We guessed that the opener waited too long, or that its tree took detours. Neither was so:
+paths with the fewest hops were also the quickest, and each late round was signed as its deciding ballot came. Times are in milliseconds, and the deadline is 2,000.
+
+| Seed | Deciding ballot and two steps, at the links' mean delay | Played |
+| --- | --- | --- |
+| 338 | 1,054 + 2 × 514 = 2,082 | 1,377 + 622, and no time for the last step |
+| 8 | 708 + 2 × 458 = 1,624 | 884 + 566 + 581 |
+| 11 | 722 + 2 × 500 = 1,722 | 936 + 625 + 601 |
+| 2 | 810 + 2 × 364 = 1,538 | signed at 960, inconclusive. The ballot came at 1,100, and the steps took 447 + 455 |
+
+The checker owed the first, which no host could save, and no longer does. It still owes the others. There each hop takes about a quarter longer than its mean delay, for the wire, the play's own jitter and work.
+No time of signing is both right and punctual, so only quicker hops can mend them. The promise leaves a third of the deadline for such things on the way to a quorum, and nothing on the way to a far voter.

@@ -74,6 +74,9 @@ It held a standby to a slot that it had left to another claimant (8127). On real
 It owed rounds that no host could save in time: it left out jitter, and gave a silent agent no think time although its host must wait half the deadline. We first wanted to count both within the two thirds,
 but that moves the limit. Now a round is excused only if its least time by design exceeds the whole deadline.
 
+It held a proof against a name. One that was first found just after a readmission then barred the new key, and sound tallies broke T1 (6093, 9064).
+It demanded an outcome of a round that only its opener had seen, a millisecond before it lost its disk (9195).
+
 The lab's attackers had two faults. An equivocator's second ballot took a detour through a partition five rounds running, so nobody saw its offence (20243). And the ambusher struck at the one voter with which an opener
 tries a fading suspect. That cost the round nothing and exposed it again, so on a mesh with several ways round it never struck a quorum. It now waits until two thirds of its voters use it.
 
@@ -81,7 +84,9 @@ tries a fading suspect. That cost the round nothing and exposed it again, so on 
 
 - **Thin rings with silent agents** (7001, 8472512): see [close votes](close-votes.md).
 - **The longest owed paths.** A round is owed up to a bare round trip of 444 ms. With jitter, three real trips then take 1.7 to 1.9 s. The round in which a relay turns has no time for a timeout (6948616, 6948623),
-  and a close vote none for the far voters (338).
+  and a close vote none for the [far voters](close-votes.md#a-winner-that-is-too-far-away).
+- **Twins of about a second.** One that is shut out sent only a heartbeat a second, too little to tell it from late frames (8019, 9066), so its neighbour now questions it. With five twins of 1 s in each of 12 plays,
+  12 plays missed an alarm before, and 4 do now; with 1.4 s, one does. Connecting takes much of that time, and an overlap of under 0.4 s looks like an honest restart.
 - **A partition that heals within about 0.3 s of a slot's start**, now and then: see [claims](claims.md#two-openers-after-a-heal).
 - **`rogue-authorities` on real hosts** kept every promise, but its slowest voter learned after 7.2 s against a goal of 3.5 s, with the CPU full for one period. Played, it meets the goal.
   We suspect that any overload at all brings back the 3 s wait, and have not measured a higher threshold.
