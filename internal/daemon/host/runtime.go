@@ -16,7 +16,7 @@ const heapSettles = 4 * time.Second
 
 // tuneRuntime runs the host's Go code on one thread, unless the environment says
 // otherwise. Its work is one loop; more threads only wake each other. Syncs still run
-// beside it, since they leave the Go scheduler while they last, and long jobs add a thread.
+// beside it, since they leave the Go scheduler while they last, and the loop adds threads for long jobs and heavy load.
 func tuneRuntime() {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(1)

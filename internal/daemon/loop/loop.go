@@ -34,6 +34,7 @@ type Loop struct {
 	wall     func() time.Time
 	timers   timers.Queue
 	overload pace.Overload
+	usage    usage
 	ended    error
 
 	wake    chan struct{}
@@ -49,7 +50,7 @@ type job struct{ compute, done func() }
 
 // New returns a loop that reads the wall clock from wall.
 func New(wall func() time.Time) *Loop {
-	return &Loop{began: time.Now(), uptime: uptime, booted: uptime(), wall: wall, wake: make(chan struct{}, 1)}
+	return &Loop{began: time.Now(), uptime: uptime, booted: uptime(), wall: wall, usage: usage{cpu: processTime, used: processTime()}, wake: make(chan struct{}, 1)}
 }
 
 // Post queues f as an event, or drops it if the loop has ended. Each caller bounds how many it has waiting.
@@ -72,6 +73,7 @@ func wakeUp(wake chan<- struct{}) {
 // Run runs events, and endBatch after each batch of them, until ctx ends or a core stops the host.
 func (l *Loop) Run(ctx context.Context, endBatch func()) error {
 	defer l.stop()
+	defer l.usage.setBusy(false)
 	defer context.AfterFunc(ctx, func() { l.Post(func() { l.Halt(context.Cause(ctx)) }) })()
 	alarm, err := socket.NewAlarm()
 	if err != nil {
@@ -110,6 +112,7 @@ func (l *Loop) Run(ctx context.Context, endBatch func()) error {
 
 func (l *Loop) ringTimers() {
 	now := l.Now()
+	l.usage.follow(now)
 	if at, ok := l.timers.Next(); ok && at <= now {
 		l.overload.Note(now, now-at)
 	}
@@ -198,8 +201,8 @@ func (l *Loop) work(urgency core.Urgency) {
 	runtime.Gosched() // The frames of the batch that asked for this job leave first.
 	socket.WakeMonitor()
 	if urgency >= core.Background {
-		secondThread.hold()
-		defer secondThread.release()
+		threads.ask(jobThreads, 1)
+		defer threads.ask(jobThreads, -1)
 	}
 	for {
 		next, ok := l.take(urgency)

@@ -3,34 +3,84 @@ package loop
 import (
 	"runtime"
 	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
-// secondThread lets long jobs run beside the loop in a process that has one thread for Go code.
-// On the loop's own thread, a job would hold up every packet for 10 ms at a time.
-var secondThread extraThread
+const (
+	// A long job gets a thread of its own. On the loop's, it would hold up every packet for 10 ms at a time.
+	jobThreads = 2
+	// A host that is using half a core gets threads for its links and its signatures. See journal/threads.md.
+	// It goes by the time that it was given: on a machine with none to spare, more threads only cost more.
+	busyThreads = 3
+	// The use is measured over busyWindow. The threads stay for busyLinger, which spans the lull between two rounds.
+	busyWindow, busyLinger = 250 * time.Millisecond, 3 * time.Second
+)
 
-type extraThread struct {
-	mu      sync.Mutex
-	holders int
-	added   bool
+// threads adds threads to a process that has one for Go code. It leaves any other process alone.
+var threads threadCount
+
+type threadCount struct {
+	mu sync.Mutex
+	// asked counts those who want each number of threads.
+	asked [busyThreads + 1]int
+	added bool
 }
 
-func (t *extraThread) hold() {
+// ask changes how many want a number of threads.
+func (t *threadCount) ask(threads, change int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.holders++
-	if runtime.GOMAXPROCS(0) == 1 {
-		runtime.GOMAXPROCS(2)
-		t.added = true
+	t.asked[threads] += change
+	most := 1
+	for count, askers := range t.asked {
+		if askers > 0 {
+			most = count
+		}
+	}
+	if t.added || runtime.GOMAXPROCS(0) == 1 {
+		runtime.GOMAXPROCS(most)
+		t.added = most > 1
 	}
 }
 
-func (t *extraThread) release() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.holders--
-	if t.holders == 0 && t.added {
-		runtime.GOMAXPROCS(1)
-		t.added = false
+// usage follows the share of a core that the process uses.
+type usage struct {
+	// cpu reads the process's processor time, which was used at readAt.
+	cpu          func() time.Duration
+	used, readAt time.Duration
+	// busyAt is when a window last ended in which that was over a half.
+	busyAt time.Duration
+	busy   bool
+}
+
+func processTime() time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &t) // Every process has this clock.
+	return time.Duration(t.Nano())
+}
+
+func (u *usage) follow(now time.Duration) {
+	if now-u.readAt < busyWindow {
+		return
 	}
+	used := u.cpu()
+	if 2*(used-u.used) > now-u.readAt {
+		u.busyAt = now
+		u.setBusy(runtime.NumCPU() > 1)
+	} else if now-u.busyAt > busyLinger {
+		u.setBusy(false)
+	}
+	u.used, u.readAt = used, now
+}
+
+func (u *usage) setBusy(busy bool) {
+	switch {
+	case busy && !u.busy:
+		threads.ask(busyThreads, 1)
+	case u.busy && !busy:
+		threads.ask(busyThreads, -1)
+	}
+	u.busy = busy
 }
