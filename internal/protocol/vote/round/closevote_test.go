@@ -60,18 +60,35 @@ func TestCloseVoteOnLongPathsClosesInTime(t *testing.T) {
 func TestLateVoteThatTheTreeLosesStillDecides(t *testing.T) {
 	w := newWorld(t, 10)
 	w.choose = func(agent manifest.AgentID) int { return []int{no, no, no, no, yes, yes, yes, yes, yes, silent}[agent] }
-	env := w.Hosts[0].Node.Env
-	deliver := env.Ports[core.PortGather]
-	env.Ports[core.PortGather] = func(p core.Packet) {
-		if p.Flooded || p.Origin != 9 {
-			deliver(p)
-		}
-	}
+	w.loseRoutedReplies(9)
 	slot := w.propose(0)
 	w.Run(period * 49 / 100)
 	w.Hosts[9].Do(func(n *node.Node) { n.Rounds.Vote(9, 0, slot, yes) })
 	if result := w.want(round.Saved, slot, period/2, 0); result.Count.Winner != yes || result.Late {
 		t.Errorf("winner %d, late %v", result.Count.Winner, result.Late)
+	}
+}
+
+// A step takes 0.38 s, so the flood that brings the deciding vote must start soon after the quorum's ballots have come.
+func TestDecidingVoteThatTheTreeLosesIsAskedForInTimeOnLongPaths(t *testing.T) {
+	w := newWorld(t, 22)
+	w.choose = func(agent manifest.AgentID) int { return []int{no, yes}[min(1, agent/10)] }
+	w.delayLinks(190 * time.Millisecond)
+	w.want(round.Saved, w.propose(0), period, 0)
+	w.loseRoutedReplies(21)
+	if result := w.want(round.Saved, w.propose(0), period, 0); result.Count.Winner != yes || result.Late {
+		t.Errorf("winner %d, late %v", result.Count.Winner, result.Late)
+	}
+}
+
+// loseRoutedReplies has only floods bring a voter's replies to host 0.
+func (w *world) loseRoutedReplies(voter core.HostID) {
+	env := w.Hosts[0].Node.Env
+	deliver := env.Ports[core.PortGather]
+	env.Ports[core.PortGather] = func(p core.Packet) {
+		if p.Flooded || p.Origin != voter {
+			deliver(p)
+		}
 	}
 }
 
