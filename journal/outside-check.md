@@ -175,7 +175,7 @@ Two checks became stricter. `no-culprit-counted` went by the opener's own alarms
 
 ### Runs
 
-The first six shared 32 cores with other work. In seed 103 the hosts waited ten times as long for a core as they ran, so these runs say little about time.
+The first seven shared 32 cores with other work. In seed 103 the hosts waited ten times as long for a core as they ran, so these runs say little about time.
 
 | Commit | Seed | Load average at the end | Checks broken |
 | --- | --: | --: | --: |
@@ -185,6 +185,7 @@ The first six shared 32 cores with other work. In seed 103 the hosts waited ten 
 | 717978d | 104 | 207 | 11 |
 | 43fd5d5 | 105 | 150 | 11 |
 | 5b1fac1 | 106 | 102 | 10 |
+| eacc689 | 108 | 136 | 3 |
 | 452666e or near it, on idle machines of 8 cores | 201 to 210 | | 3, 9, 0, 2, 1, 7, 0, 5, 0 and 2 |
 
 Seed 107 was stopped to spare the machine. Starved hosts did bring out faults that no lack of time excuses:
@@ -194,12 +195,17 @@ Seed 107 was stopped to spare the machine. Starved hosts did bring out faults th
 | A cursor with over 32 gaps forgot its oldest outcomes, and a host with an empty disk then gave them again: 411 in seed 103 | `followed-once` | Fixed in 43fd5d5 |
 | An actuator that had loaded a new manifest dropped the orders in force that had opened before it | `orders-arrive` | Fixed |
 | A new follower began one deadline back, so an actuator that started while a round was overdue heard of its tally only from a slow listing | `orders-arrive` | Fixed |
-| A host that was restored together with three other voters lacked two records, which the mesh then pruned. It opened their ids again, and the voters refused. We infer that it had compared with those three | `repeat-returns` | Open |
+| A host that lost its disk together with other voters lacked some records, which the mesh then pruned. It opened their ids again, and the voters refused. Seeds 102 and 108 | `repeat-returns` | Open: see below |
 | A host that gets no slot refuses its waiting proposals, and the Go library sends each again after its own pause, so they change places | `queue-order` | Open |
 | While messages take from 0.5 to several seconds, hosts call paths full that carry under 2 kB a second, and refuse | `full-lifetime` | Open. It did not show on idle machines |
 
 `kept` broke in seeds 102, 104 and 206, but nothing was lost. With archivers, every host reads the whole run from the same two at the end, and some listings took over their 20 s. With CPU to spare they once took 2 s at most.
 One host has two actuators and a reader under one credential, which may have two reads under way. That host was the slow one in three of the four idle runs with slow reads. We left the workload as it is.
+
+**Copying from peers that are as empty.** A host takes its history for whole once three peers have shown it theirs, or one has and four were silent. Those may have lost their disks too.
+In the simulator, 4 of 16 voters got empty disks together and were cut off for their first 15 s. In 79 of 80 cases such a host then said that it had caught up, and lacked tallies 5 s later. With no cut it never did.
+Beginning the comparison again until the host has heard a quorum left 4 or 10 cases, by where the rule stood, so we kept neither. A peer will have to say that it is still copying.
+The routine check mends the gap within minutes, unless the next disks are replaced or the rounds pruned first. We infer that this is what the two runs met.
 
 So the wide runs stay out of CI, with their limits unchanged.
 
