@@ -1,6 +1,8 @@
 package route
 
 import (
+	"slices"
+
 	"github.com/quarantine-mesh/qmesh/internal/format/graph"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
@@ -24,11 +26,6 @@ type Atlas struct {
 	convicted, removed wire.Bits
 }
 
-// NewAtlas returns the atlas of a manifest in which nobody is quarantined.
-func NewAtlas(m *manifest.Manifest) *Atlas {
-	return &Atlas{Graph: m.Graph(), Manifest: m}
-}
-
 func (a *Atlas) withStanding(standing core.Standing) *Atlas {
 	next := &Atlas{Graph: a.Graph, Manifest: a.Manifest}
 	for v := range a.Len() {
@@ -50,6 +47,20 @@ func (a *Atlas) AnyConvicted() bool { return len(a.convicted) > 0 }
 
 // Removed reports whether a host may no longer carry traffic.
 func (a *Atlas) Removed(v int) bool { return a.removed.Has(v) }
+
+func (a *Atlas) walkable(path core.Path) bool {
+	for i := 1; i < len(path); i++ {
+		if !a.HasEdge(int(path[i-1]), int(path[i])) {
+			return false
+		}
+	}
+	return true
+}
+
+// intact reports whether a path's links exist and none of its relays is quarantined.
+func (a *Atlas) intact(path core.Path) bool {
+	return a.walkable(path) && !slices.ContainsFunc(relaysOf(path), func(relay core.HostID) bool { return a.Convicted(int(relay)) })
+}
 
 // Cost is a graph.Cost that counts hops and shuns quarantined hosts. It
 // shuns them while they still carry, so that paths have moved before links go.
@@ -140,7 +151,7 @@ func NewAtlases(env *core.Env) *Atlases {
 // Current returns the same atlas until the manifest or a host's standing changes.
 func (a *Atlases) Current() *Atlas {
 	if m := a.env.Manifest(); a.atlas == nil || a.atlas.Manifest != m {
-		a.atlas, a.stale = NewAtlas(m), true
+		a.atlas, a.stale = &Atlas{Graph: m.Graph(), Manifest: m}, true
 	}
 	if a.stale {
 		a.atlas, a.stale = a.atlas.withStanding(a.env.Standing), false

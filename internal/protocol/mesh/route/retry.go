@@ -51,7 +51,6 @@ func (r *Router) Hint(path core.Path) bool {
 	if d == nil {
 		return false
 	}
-	atlas := r.atlas()
 	r.suspicion.Alive(path[len(path)-1])
 	// The host can be reached, so searches are worth their cost.
 	d.searchGap = min(d.searchGap, searchGap)
@@ -67,7 +66,7 @@ func (r *Router) Hint(path core.Path) bool {
 		}
 		d.retryAt = now + retryEvery
 	}
-	d.path, d.atlas, d.found = path, atlas, true
+	d.path, d.atlas, d.found = path, r.atlas(), true
 	return true
 }
 

@@ -32,11 +32,10 @@ const (
 
 // Router implements core.Routes.
 type Router struct {
-	env       *core.Env
-	atlases   *Atlases
-	suspicion Suspicion
-	// destinations is by host, and nil for those that nothing was sent to.
-	destinations []*destination
+	env          *core.Env
+	atlases      *Atlases
+	suspicion    Suspicion
+	destinations map[core.HostID]*destination
 	// down holds the neighbours to which a connection has ended and not come back, or was
 	// needed and has never begun. met holds those to which one has begun.
 	down, met wire.Bits
@@ -86,7 +85,8 @@ type trouble struct {
 
 // New makes the router, and sets env.Routes.
 func New(env *core.Env) *Router {
-	r := &Router{env: env, atlases: NewAtlases(env), luck: 2 * env.Rand.Float64(), crowd: crowd{counted: pace.Allowances[core.HostID]{}}}
+	r := &Router{env: env, atlases: NewAtlases(env), destinations: map[core.HostID]*destination{}, luck: 2 * env.Rand.Float64()}
+	r.crowd.counted = pace.Allowances[core.HostID]{}
 	env.Routes, env.Ports[core.PortRoute] = r, r.receive
 	env.LinkUp.Watch(func(peer core.HostID) { r.down.Remove(int(peer)); r.met.Add(int(peer)); r.bestFor = nil })
 	env.LinkDown.Watch(func(peer core.HostID) { r.down.Add(int(peer)); r.bestFor = nil })
@@ -105,13 +105,7 @@ func (r *Router) destination(to core.HostID) *destination {
 	if to == r.env.Self || !r.env.Manifest().Active(to) {
 		return nil
 	}
-	if missing := int(to) + 1 - len(r.destinations); missing > 0 {
-		r.destinations = append(r.destinations, make([]*destination, missing)...)
-	}
-	if r.destinations[to] == nil {
-		r.destinations[to] = &destination{}
-	}
-	return r.destinations[to]
+	return core.Entry(r.destinations, to)
 }
 
 // Path keeps a destination's path for as long as it works, so a change to the
@@ -122,7 +116,7 @@ func (r *Router) Path(to core.HostID) core.Path {
 		return nil
 	}
 	atlas := r.atlas()
-	if d.path != nil && (r.down.Has(int(d.path[1])) || d.atlas != atlas && !intact(atlas, d.path)) {
+	if d.path != nil && (r.down.Has(int(d.path[1])) || d.atlas != atlas && !atlas.intact(d.path)) {
 		d.path = nil
 	}
 	d.atlas = atlas
@@ -130,16 +124,6 @@ func (r *Router) Path(to core.HostID) core.Path {
 		r.review(atlas, to, d)
 	}
 	return d.path
-}
-
-// intact reports whether a path's links exist and none of its relays is quarantined.
-func intact(atlas *Atlas, path core.Path) bool {
-	for i := 1; i < len(path); i++ {
-		if !atlas.HasEdge(int(path[i-1]), int(path[i])) || i > 1 && atlas.Convicted(int(path[i-1])) {
-			return false
-		}
-	}
-	return true
 }
 
 // review moves a destination to the best path, if that is clearly cheaper than its own.
@@ -216,7 +200,7 @@ func (r *Router) Delivered(path core.Path, roundTrip time.Duration) {
 	// A slow path is better than none, and any other is better than a slow one.
 	// Nor is one kept that its users have left.
 	left := d.answeredAt > 0 && now > d.answeredAt+lateMargin
-	if (d.losses > 0 || d.slow && !late || left) && !slices.Equal(path, d.path) && (intact(atlas, path) || !intact(atlas, d.path)) {
+	if (d.losses > 0 || d.slow && !late || left) && !slices.Equal(path, d.path) && (atlas.intact(path) || !atlas.intact(d.path)) {
 		d.path, d.reviewAt = path, now+reviewEvery
 	}
 	d.trouble = trouble{}
@@ -258,8 +242,9 @@ func (r *Router) Refused(host core.HostID) {
 	r.bestFor = nil
 }
 
+// destinationOf returns nil for a path that is not this host's, or has a link that the manifest no longer has.
 func (r *Router) destinationOf(path core.Path) *destination {
-	if len(path) < 2 || path[0] != r.env.Self {
+	if len(path) < 2 || path[0] != r.env.Self || !r.atlas().walkable(path) {
 		return nil
 	}
 	return r.destination(path[len(path)-1])

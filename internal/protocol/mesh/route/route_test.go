@@ -296,3 +296,21 @@ func TestFailedPathIsTriedAgainWhenAPacketComesByItAfterALongOutage(t *testing.T
 		t.Errorf("the hints that were taken are %v, want %v", taken, want)
 	}
 }
+
+// An answer can be on its way while a manifest removes a link of its path, and of the one in use.
+func TestAnswerByALinkThatHasGoneIsNoRoute(t *testing.T) {
+	e := layout("a-b b-x a-c c-x x-d a-p p-q q-r r-d")
+	a, d := e.Host("a"), e.Host("d").ID
+	old := a.Node.Routes.Path(d)
+	e.Quarantine(core.Confined, e.Host("p").ID)
+	a.Do(func(n *node.Node) {
+		n.Routes.Lost(old)
+		n.Routes.Path(d)
+		n.Routes.Hint(e.IDs("a", "p", "q", "r", "d"))
+		n.Routes.Delivered(e.IDs("a", "b", "d"), time.Millisecond)
+	})
+	e.Run(time.Minute)
+	if path := a.Node.Routes.Path(d); path == nil || slices.Equal(path, e.IDs("a", "b", "d")) {
+		t.Errorf("the path is %v", path)
+	}
+}

@@ -79,11 +79,7 @@ func (s *Suspicion) doubt(relay int) float32 { return min(s.relays[relay].odds, 
 // eachPart visits each link and relay of a path, and its far end, with the prior for its kind.
 func (s *Suspicion) eachPart(path core.Path, visit func(p *part, prior float32)) {
 	for i := 1; i < len(path); i++ {
-		link := s.graph.EdgeIndex(int(path[i-1]), int(path[i]))
-		if link == graph.Unreachable {
-			return // The path is from another manifest.
-		}
-		visit(&s.links[link], linkPrior)
+		visit(&s.links[s.graph.EdgeIndex(int(path[i-1]), int(path[i]))], linkPrior)
 		if i < len(path)-1 {
 			visit(&s.relays[path[i]], relayPrior)
 		} else {
@@ -98,11 +94,7 @@ func (s *Suspicion) Passed(path core.Path) {
 }
 
 // Alive notes a sign of life from a host, so that losses on the way to it fall on the way.
-func (s *Suspicion) Alive(host core.HostID) {
-	if int(host) < len(s.ends) {
-		s.ends[host].odds = endPrior / maxTrust
-	}
-}
+func (s *Suspicion) Alive(host core.HostID) { s.ends[host].odds = endPrior / maxTrust }
 
 // Suspect raises a relay to a suspect, on other grounds than loss.
 func (s *Suspicion) Suspect(host core.HostID) {
