@@ -82,14 +82,17 @@ func (c *Channel) fillWindows(now time.Duration) {
 	c.lookForWays(now)
 }
 
-// rescue takes the segments out of a long queue, once a way without one would bring them much sooner.
+// rescue takes segments out of a long queue, as far as a way without one has room and would bring them much sooner.
 func (c *Channel) rescue(now time.Duration) {
-	if c.out.outage != nil || len(c.out.ways) < 2 || len(c.out.flight) == 0 {
-		return
-	}
-	if w, best := c.out.flight[0].way, c.choose(now); w != nil && !w.silent && best != nil && w.price(now) > 2*best.price(now)+minTimeout && c.isOpen(best, now) && best.queued == 0 {
-		c.out.lose(w, c.set.serial)
-		w.shunnedUntil = now + memory // Emptied, it would seem the best again, and its timeout would begin anew.
+	for i := 0; i < len(c.out.flight) && len(c.out.ways) > 1 && c.out.outage == nil; i++ {
+		w, best := c.out.flight[i].way, c.choose(now)
+		if best == nil || best.queued > 0 || best.flying >= best.limit(now) {
+			return
+		}
+		if w != nil && !w.silent && w.roundTrip(now) > 2*best.roundTrip(now)+ticks(best.path)+minTimeout {
+			w.shunnedUntil = now + memory // Emptied, it would seem the best again, and its timeout would begin anew.
+			c.sendOn(best, i, now)
+		}
 	}
 }
 
@@ -286,6 +289,7 @@ func (c *Channel) acknowledged(p *packet, arrival core.Packet, now time.Duration
 		if w.silent {
 			w.silent, w.shunnedUntil = false, 0
 			out.mend(now)
+			c.set.watch(c, now+minTimeout) // It may still hold segments.
 		}
 		// The router hears of a path's delay without its queues. If all flows fled
 		// those by longer paths, they would spread the overload to the whole mesh.

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// A segment may always hold leastWindow. A flow's first path gets firstWindow. maxWindow is what a relay queues for one destination.
+	// A path gets firstWindow, or leastWindow if another is full. maxWindow is what a relay queues for one destination.
 	leastWindow, firstWindow, maxWindow = maxSegment / 2, 2 * maxSegment, 256 << 10
 	// packetCost is about what headers and inclusion proofs add to a packet on a full link. Since a
 	// window counts it, a channel that meets a queue sends fewer and larger packets.

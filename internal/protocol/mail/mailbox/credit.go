@@ -10,7 +10,7 @@ const (
 	// A lane that has just fallen behind may have burstShare of a new message's expiry waiting, since a burst is soon over.
 	// One that stays behind for as long may have steadyShare. The rest is for the confirmation, and for a path that slows or fails.
 	burstShare, steadyShare = 0.5, 0.3
-	// leastCredit is what any lane may have waiting.
+	// leastCredit is what any lane may have waiting, besides what the channel has taken.
 	leastCredit = 4 << 10
 	// Credit fades over creditMemory. With under leastProof of waiting in it, nothing shows the path to be the limit.
 	creditMemory, leastProof = 2 * time.Second, 250 * time.Millisecond
@@ -82,7 +82,7 @@ func (l *outLane) congested(r *outRun) error {
 	if 2*largest > waiting {
 		waiting -= largest
 	}
-	if float64(waiting+min(waiting, r.onWire())) <= leastCredit+rate*share*expiry {
+	if waiting-c.flying < leastCredit || float64(waiting+min(waiting, r.onWire())) <= leastCredit+rate*share*expiry {
 		return nil
 	}
 	return fmt.Errorf("%w: it carries %.0f bytes a second for this receiver, and %d are waiting", ErrCongested, rate, waiting)
