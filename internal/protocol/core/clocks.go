@@ -18,9 +18,9 @@ type clockReading struct {
 type Date struct {
 	// Own is in Unix milliseconds, by this host's clock.
 	Own int64
-	// Least and Most are how many milliseconds the middle one of its own and its neighbours' clocks was ahead of that.
-	// They differ if the clocks were evenly split.
-	Least, Most int64
+	// Near and Far are how many milliseconds the middle one of its own and its neighbours' clocks was ahead of that.
+	// They differ if the clocks were evenly split. Near is then for the half that its own was in.
+	Near, Far int64
 	// Heard says that some neighbour's clock was known.
 	Heard bool
 }
@@ -58,14 +58,18 @@ func (e *Env) ClockIsBacked() bool {
 // DateIn returns the moment after so long.
 func (e *Env) DateIn(d time.Duration) Date {
 	leads := e.leads()
-	return Date{e.Wall().Add(d).UnixMilli(), leads[(len(leads)-1)/2], leads[len(leads)/2], len(leads) > 1}
+	near, far := leads[(len(leads)-1)/2], leads[len(leads)/2]
+	if near < 0 {
+		near, far = far, near
+	}
+	return Date{e.Wall().Add(d).UnixMilli(), near, far, len(leads) > 1}
 }
 
 // Until returns the time left before a date, or 0. Where clocks are evenly split, it goes by the half that leaves less.
 func (e *Env) Until(d Date) time.Duration {
 	now, moved := e.DateIn(0), int64(0)
 	if now.Heard {
-		moved = max(now.Least-d.Least, now.Most-d.Most)
+		moved = max(now.Near-d.Near, now.Far-d.Far)
 	}
 	return max(time.UnixMilli(d.Own-moved).Sub(time.UnixMilli(now.Own)), 0)
 }

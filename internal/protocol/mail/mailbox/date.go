@@ -20,8 +20,8 @@ func (m *Mailbox) putDeadline(w *wire.Writer, r *run) core.Date {
 }
 
 func putClocks(w *wire.Writer, date core.Date) {
-	w.Int(date.Least)
-	w.Int(date.Most)
+	w.Int(date.Near)
+	w.Int(date.Far)
 	w.Bool(date.Heard)
 }
 
@@ -31,7 +31,7 @@ func (m *Mailbox) readDeadline(r *wire.Reader) (*core.Date, time.Duration) {
 }
 
 func readClocks(r *wire.Reader, date *core.Date) {
-	date.Least, date.Most, date.Heard = r.Int(), r.Int(), r.Bool()
+	date.Near, date.Far, date.Heard = r.Int(), r.Int(), r.Bool()
 }
 
 // knowsTime is false for a host that has just started, until a neighbour bears out its clock or all have had time to speak.

@@ -119,7 +119,7 @@ func TestOneWrongClockNeitherRevivesNorEndsAWaitingMessage(t *testing.T) {
 	for _, edges := range []string{"a-b b-c a-d d-c b-d", "a-b b-c c-d d-b"} {
 		for _, restarts := range []string{"a", "c"} {
 			for _, wrong := range []string{restarts, "b"} {
-				for _, errs := range [][2]time.Duration{{off, 0}, {0, -off}, {-off, 0}, {0, off}, {off, off}, {-off, -off}} {
+				for _, errs := range [][2]time.Duration{{off, 0}, {0, -off}, {-off, 0}, {0, off}, {off, off}, {-off, -off}, {off, -off}, {-off, off}} {
 					// A host with one neighbour cannot tell whose clock has jumped, and takes no risk.
 					evenSplit := edges == "a-b b-c c-d d-b" && restarts == "a" && errs[1] > errs[0]
 					t.Run(fmt.Sprint(edges, restarts, wrong, errs), func(t *testing.T) {
