@@ -30,9 +30,11 @@ type authority struct {
 	slots map[uint64]*slot // Those without an outcome.
 	// dropped holds the slots that have left memory. Should the store lose one, this host counts as restarted there.
 	dropped history.Spans
-	offers  map[keys.Hash]bool
-	orphans pacing.Allowances[core.HostID]
-	holdUps map[holder]holdUp
+	// askedFor holds the slots with a record about which a closer has called.
+	askedFor history.Spans
+	offers   map[keys.Hash]bool
+	orphans  pacing.Allowances[core.HostID]
+	holdUps  map[holder]holdUp
 
 	terms     *terms
 	lease     *lease

@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/agreement"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 )
 
 // maxRaises is how often one closer may raise a voter's view in two paces.
@@ -20,8 +21,12 @@ const maxRaises = 3
 // recordSenders is about how many voters answer a closer with the slot's record, if all have it. One would do, and each may have to flood it.
 const recordSenders = 16
 
+// volunteers leaves only a slot's first call to chance. If another comes, this host may be the only one that has the record.
 func (a *authority) volunteers(electorate tally.Agreement) bool {
-	return len(electorate.Members) <= recordSenders || a.env.Rand.IntN(len(electorate.Members)) < recordSenders
+	number := electorate.Slot.Number
+	again := a.askedFor.Has(number)
+	a.askedFor = a.askedFor.Overstated(history.Span{From: number, Below: number + 1})
+	return again || len(electorate.Members) <= recordSenders || a.env.Rand.IntN(len(electorate.Members)) < recordSenders
 }
 
 // closing is what surrounds a voter's agreement in the views after the opener's.

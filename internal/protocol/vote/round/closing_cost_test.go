@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
@@ -64,7 +65,27 @@ func TestOnlySomeVotersSendACloserTheRecord(t *testing.T) {
 func starOf(hosts int) sim.Options {
 	var edges []string
 	for leaf := 1; leaf < hosts; leaf++ {
-		edges = append(edges, fmt.Sprintf("h0-h%d", leaf))
+		edges = append(edges, fmt.Sprintf("h%d-h%d", leaf/64, leaf))
 	}
 	return sim.Options{Body: sim.Layout(strings.Join(edges, " ")), Seed: 1}
+}
+
+// The opener alone has the record, and a third of the voters are dead. So no closer gets a quorum, and each needs the opener's answer.
+func TestSlotClosesThoughOnlyOneVoterOfABareQuorumHasTheRecord(t *testing.T) {
+	const hosts, opener = 103, 50
+	for seed := range uint64(5) {
+		options := starOf(hosts)
+		a := &options.Body.Authorities[0]
+		options.Seed, a.Openers, a.Proposers = seed, []core.HostID{opener}, nil
+		w := worldOf(t, options)
+		w.swallow(round.CallOutcome)
+		slot := w.propose(opener)
+		w.want(round.Saved, slot, period, opener)
+		for _, h := range w.Hosts[hosts-hosts/3:] {
+			h.Crash()
+		}
+		w.Run(period / 2)
+		w.tap = nil
+		w.want(round.Saved, slot, 5*time.Second)
+	}
 }
