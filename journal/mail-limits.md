@@ -13,7 +13,7 @@ A stored deadline went by the host's own wall clock, and the receiver's judged w
 | The error that `watch` works out | Not built. It is measured against the own wall clock, and so is wrong for 4 s after each jump |
 | The middle clock of the host and its neighbours, kept against the running clock | Chosen. Greetings and heartbeats already carry the readings, and the receiver's judgement and its flag could go |
 
-With an even split the host stores both middle clocks, and compares each with its like. So two clocks that merely differ end nothing, and a jump of either makes nothing late.
+With an even split the host stores both middle clocks, and compares that of its own half with its own half's. Pairing them by order, as we first did, let two clocks that changed places make a message late. So two clocks that merely differ end nothing, and a jump of either makes nothing late.
 The rule rests on half of the clocks that a host hears. A lying neighbour that is the only one can end its waiting messages at a restart, which it could have dropped anyway.
 
 A copy that the sender sends again replaces the date. We first let a gap do that too. But for a row that it has lost, a sender gives only a bound, and seed 1100140768 delivered 1.6 s late.

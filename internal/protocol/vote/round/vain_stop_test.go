@@ -7,6 +7,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -140,4 +141,33 @@ func TestClocksThatJumpAheadWhileAVoterAsksToBeReleasedPutOffNoHandover(t *testi
 	w.Heal()
 	w.Run(5 * period)
 	w.wantTerm(2)
+}
+
+// Host 1 starts with its clock hours ahead, and the liar asks it to sign no stop until then. The handover needs host 1.
+func TestLiarBarsNoStopOfAVoterThatOnceStartedWithItsClockAhead(t *testing.T) {
+	for name, waits := range map[string]bool{"with no handover in sight": false, "while one waits": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 4)
+			asked := sure(tally.Of(w.Chain, tally.Slot{Term: 1, Number: w.slot() + 1000}))
+			w.tap = func(_ core.HostID, call *round.Call) bool { return call.Kind <= round.CallOverdue }
+			if waits {
+				w.publish(0, changeRules)
+				w.Run(period)
+			} else {
+				asked.Slot.Term = 0
+			}
+			w.Hosts[1].ClockError = 4 * time.Hour
+			w.restart(1, nil)
+			w.Run(period)
+			w.Hosts[3].Do(func(n *node.Node) { n.Rounds.Log(0).AskUnstopped(asked, func() {}) })
+			w.Run(period)
+			w.Hosts[3].Crash()
+			w.Hosts[1].ClockError, w.tap = 0, nil
+			if !waits {
+				w.publish(0, changeRules)
+			}
+			w.Run(10 * period)
+			w.wantTerm(2)
+		})
+	}
 }

@@ -1,6 +1,8 @@
 package round
 
 import (
+	"time"
+
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
@@ -41,10 +43,11 @@ func (a *authority) voteOn() {
 }
 
 // promiseNoStop answers such a host. The slot must have passed, or a liar could put off every stop for ever.
-// Nor may the clock have only jumped over it.
+// Nor may the clock have only jumped over it, or be ahead of half of the neighbours'.
 func (a *authority) promiseNoStop(slot tally.Slot, done func()) {
-	present := min(a.currentSlot(), a.spec().SlotAt(a.firstReading.Add(a.env.Now())))
-	if a.hasStopped(slot) || a.terms.next(slot.Term) == 0 || slot.Number >= present {
+	now := a.env.DateIn(0)
+	present := min(a.spec().SlotAt(time.UnixMilli(now.Own+min(now.Near, now.Far, 0))), a.spec().SlotAt(a.firstReading.Add(a.env.Now())))
+	if a.hasStopped(slot) || slot.Term < a.terms.from(endOfTime) || a.terms.next(slot.Term) == 0 || slot.Number >= present {
 		return
 	}
 	a.promises.noStop = max(a.promises.noStop, slot.Number)
