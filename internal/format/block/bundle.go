@@ -3,7 +3,6 @@ package block
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/blame"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
@@ -12,7 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
 
-// bundleTag begins what a bundle's hash covers, so that no part of that hash is the leaf of a ballot.
+// bundleTag begins what a bundle's hash covers.
 const bundleTag = "bundle"
 
 const (
@@ -21,7 +20,7 @@ const (
 	// MaxBundlePayload is for a bundle's payload and leaves, and leaves room for its envelope.
 	MaxBundlePayload = MaxBundles - 128
 	// MaxBundleLeaves leaves room in a batch for the bundle's own hash.
-	MaxBundleLeaves = signing.MaxBatch - hashSize/signing.LeafSize
+	MaxBundleLeaves = signing.MaxLeavesBeforeHash
 	// maxSource is enough for the citation of any run.
 	maxSource = 2 << 10
 )
@@ -72,8 +71,7 @@ func (b *Bundle) batch() []byte {
 	w.Text(bundleTag)
 	w.Uint(b.Sequence)
 	w.Raw(b.Payload)
-	hash := keys.Sum(*w)
-	return slices.Concat(b.Leaves, hash[:])
+	return signing.WithHash(b.Leaves, keys.Sum(*w))
 }
 
 // Statement returns what the origin of a bundle that was read without error has signed, if it is genuine: a batch of its leaves and its hash.

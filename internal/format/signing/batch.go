@@ -22,7 +22,15 @@ const (
 	LeafSize = 16
 	// MaxBatch is the most leaves in a batch.
 	MaxBatch = 128
+
+	// MaxLeavesBeforeHash leaves room in a batch for what WithHash adds.
+	MaxLeavesBeforeHash = (MaxBatch*LeafSize - tailSize) / LeafSize
+	tailSize            = len(keys.Hash{}) + 1
 )
+
+// WithHash returns the body of a batch that also covers a hash. The odd byte at its end says that no part of the hash is a leaf.
+// Others may choose what is hashed, so in 2^64 tries they could make such a part stand for a ballot of their own making.
+func WithHash(leaves []byte, hash keys.Hash) []byte { return slices.Concat(leaves, hash[:], []byte{0}) }
 
 func (s *Statement) batched() bool { return len(s.Batch) > 0 && s.Purpose == PurposeBallot }
 
@@ -33,7 +41,11 @@ func (s *Statement) Leaf(m *manifest.Manifest) []byte {
 }
 
 func (s *Statement) inBatch(digest keys.Hash) bool {
-	for leaf := range slices.Chunk(s.Batch, LeafSize) {
+	leaves := s.Batch
+	if n := len(leaves) - tailSize; n >= 0 && n%LeafSize == 0 {
+		leaves = leaves[:n]
+	}
+	for leaf := range slices.Chunk(leaves, LeafSize) {
 		if bytes.Equal(leaf, digest[:LeafSize]) {
 			return true
 		}
