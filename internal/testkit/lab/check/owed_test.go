@@ -3,6 +3,8 @@ package check
 import (
 	"testing"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
 )
 
 func TestRoundThatNoHostCouldSaveInTimeIsNotOwed(t *testing.T) {
@@ -57,5 +59,14 @@ func TestWinnerThatNoHostCouldSaveInTimeIsNotOwed(t *testing.T) {
 		if owed := s.judge().Rounds[3].Owed; owed != c.owed {
 			t.Errorf("%+v: owed is %v", c, owed)
 		}
+	}
+}
+
+// Its opener could have saved it in time, as inconclusive.
+func TestRoundWhoseWinnerIsOutOfReachMustStillBeSaved(t *testing.T) {
+	s := newStory(t, smallMesh, "voting.votes_by=distance", "voting.yes_share=[0.47,0.47]", "mesh.link_jitter=200ms")
+	s.onRound(3, func(r *told) { r.tally.Verdict.State = history.Failed })
+	if missed := s.judge().Figures["rounds.owed_missed"]; missed != 1 {
+		t.Errorf("%v owed rounds are missed", missed)
 	}
 }

@@ -110,7 +110,7 @@ func (j *judge) checkRound(round plan.Round, attempts []attempt, samples *roundS
 		judged.Took, judged.savedIn = j.proposerTime(decided.saved, judged.Opens), decided
 	}
 	debt, owed := j.owed(round)
-	owed = owed && !j.winsOutOfReach(decided, debt, judged)
+	owed = owed && (ending == Failed || !j.winsOutOfReach(decided, debt, judged))
 	judged.Owed, judged.Acting = owed, debt.acting
 	if owed && ending != Saved {
 		j.result.violate("L1", missedFigure(judged.Opens), 1, "%s, which was to open at %s, %s. It was owed: %s",
