@@ -163,7 +163,9 @@ func TestPromisesHoldAgainstAHostThatLies(t *testing.T) {
 			r.finish(h.elsewhere)
 			r.stop()
 			s.listed = []*client.Result{h.elsewhere}
-			for _, spoil := range []func() error{func() error { return os.WriteFile(s.state, old, 0o600) }, func() error { return os.Remove(s.state) }} {
+			restore := func() error { return os.WriteFile(s.state, old, 0o600) }
+			toANewDisk := func() error { return errors.Join(os.Remove(s.state+".stamp"), restore()) }
+			for _, spoil := range []func() error{restore, toANewDisk, func() error { return os.Remove(s.state) }} {
 				time.Sleep(20 * time.Millisecond) // The system dates files by its ticks.
 				tooltest.Must(0, spoil())
 				r = run(t, s.config())

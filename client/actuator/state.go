@@ -44,6 +44,8 @@ type state struct {
 	ManifestHash string `json:"manifestHash"`
 	// SweptBelow is the slot before which no tally of the first release waits to be handed over.
 	SweptBelow uint64 `json:"sweptBelow,omitempty"`
+	// Stamped is false in a file of an earlier release, which kept no stamp beside it.
+	Stamped bool `json:"stamped,omitempty"`
 	// Orders is sorted by slot.
 	Orders []*record `json:"orders"`
 
@@ -90,18 +92,20 @@ func openState(path, network, authority string, now time.Time) (*state, error) {
 }
 
 func (s *state) load(now time.Time) error {
+	data, err := os.ReadFile(s.file.Path)
+	network, authority := s.Network, s.Authority
+	first, body, _ := bytes.Cut(data, []byte("\n"))
+	sound := string(first) == fmt.Sprintf(header, sha256.Sum256(body)) && json.Unmarshal(body, s) == nil
+	s.file.HadStamp, s.Stamped = s.Stamped, true
 	if err := s.file.Open(now); err != nil {
 		return err
 	}
-	data, err := os.ReadFile(s.file.Path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return s.save()
 	} else if err != nil {
 		return err
 	}
-	network, authority := s.Network, s.Authority
-	first, body, _ := bytes.Cut(data, []byte("\n"))
-	if string(first) != fmt.Sprintf(header, sha256.Sum256(body)) || json.Unmarshal(body, s) != nil {
+	if !sound {
 		return fmt.Errorf("%w. Check the equipment and remove the file: the orders still in force will then come again, marked as interrupted", ErrDamaged)
 	}
 	if s.Network != network || s.Authority != authority {

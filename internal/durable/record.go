@@ -18,6 +18,8 @@ type Record struct {
 	Path string
 	// Restored is when the file was last found to be a copy, or to be lost. It may lack what was done before then.
 	Restored time.Time
+	// HadStamp may be set before Open, if the file says so of itself. One that has lost its stamp is then a copy.
+	HadStamp bool
 }
 
 func (r *Record) stamp() string { return r.Path + ".stamp" }
@@ -37,6 +39,8 @@ func (r *Record) Open(now time.Time) error {
 		if !intact || r.Restored.UnmarshalText(text) != nil || r.Restored.After(now) {
 			r.Restored = now.Round(0)
 		}
+	} else if r.HadStamp {
+		r.Restored = now.Round(0)
 	}
 	// The new stamp must not pass for a sign of a restore, however far this gets.
 	next := r.stamp() + ".next"
