@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
@@ -16,25 +17,21 @@ func TestForgedRepliesDoNotCrowdOutGenuineOnes(t *testing.T) {
 	w := newWorld(t, 4)
 	w.guilty[3] = true
 	env := w.Hosts[3].Node.Env
+	var asked *gather.Incoming
 	var spam [][]byte
-	deliver := env.Ports[core.PortGather]
-	env.Ports[core.PortGather] = func(p core.Packet) {
-		deliver(p)
-		if call := callIn(p.Payload); call != nil && call.Kind <= round.CallCommit && p.Origin == 0 {
-			message, _ := gather.DecodeCall(p.Payload)
-			spam = nil
-			for i := range 32 {
-				forged := &tally.SignedShare{Slot: call.Slot}
-				forged.Sign(env.Sign)
-				forged.Statement.Host = core.HostID(1 + i%2)
-				spam = append(spam, (&gather.LoneReply{Entry: gather.Entry{Tag: message.Tag(), Data: tally.Encode(forged)}}).Encode())
-			}
+	w.Hosts[3].Node.Gather.Reply = func(in *gather.Incoming, _ []byte) {
+		asked, spam = in, nil
+		for i := range 32 {
+			forged := &tally.SignedShare{Slot: sure(round.DecodeCall(in.Payload)).Slot, Digest: keys.Hash{byte(i)}}
+			forged.Sign(env.Sign)
+			forged.Statement.Host = core.HostID(1 + i%2)
+			spam = append(spam, tally.Encode(forged))
 		}
 	}
 	var send func()
 	send = func() {
 		for _, reply := range spam {
-			env.Net.Send(core.Path{3, 0}, core.PortGather, core.ClassRound, reply)
+			asked.SendBy(core.Path{3, 0}, reply)
 		}
 		env.After(500*time.Microsecond, send)
 	}
