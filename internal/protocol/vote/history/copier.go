@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -31,6 +32,9 @@ type copier struct {
 	missing Spans
 	pass    *pass
 	started bool
+	// from is where the gap began that this host started with. Until that is filled, sources holds the voters that hold more, if any.
+	from    uint64
+	sources []core.HostID
 	// awaited is set while this host's start waits for a first page.
 	awaited bool
 	// unjudged is set when a page held a record of a term whose end this host does not know yet.
@@ -66,8 +70,33 @@ func (l *Log) startCopier() {
 	if open := l.openSlots(Span{0, from}); len(open) > 0 { // An old disk may lack their locks.
 		from = open[len(open)-1]
 	}
+	c.from = from
 	l.copy(Span{from, endOfTime}, 0)
 	l.checkLater()
+}
+
+// wholeUpTo returns the newest outcome below which this host has nothing left to copy, or 0.
+func (l *Log) wholeUpTo() uint64 {
+	below := append(slices.Clip(l.copier.missing), Span{From: l.present() + 1})[0].From
+	if !l.informed {
+		below = min(below, l.copier.from)
+	}
+	return l.LastDecided(below)
+}
+
+// copyFromSample compares the starting gap with those of the greeted voters whose history reaches into it. The first peers that
+// answered may have lost their disks along with this host, but not most of a fair sample. whole gives each one's wholeUpTo.
+func (l *Log) copyFromSample(voters []core.HostID, whole func(core.HostID) uint64) {
+	c := &l.copier
+	voters = slices.DeleteFunc(voters, func(host core.HostID) bool { return whole(host) <= c.from })
+	if len(voters) == 0 {
+		return
+	}
+	slices.SortStableFunc(voters, func(a, b core.HostID) int { return cmp.Compare(whole(a), whole(b)) })
+	c.sources = voters[len(voters)/3:] // The lowest may have old disks too.
+	l.copy(Span{c.from, endOfTime}, 0)
+	c.pass.misses = 0
+	l.hurry()
 }
 
 // Expect looks at a motion that is new to this host, and fetches the round before it if that is unknown too.
@@ -104,6 +133,7 @@ func (l *Log) copy(span Span, pause time.Duration) {
 func (l *Log) nextPass(pause time.Duration) {
 	c := &l.copier
 	if len(c.missing) == 0 {
+		c.sources = nil
 		l.env.Disk.Delete(stateTable, l.key(rowGap))
 		return
 	}
@@ -172,6 +202,9 @@ func (l *Log) compare() {
 	p := c.pass
 	p.timer = nil
 	peers := l.holders(p.From, len(p.compared) == 0 && p.misses%2 == 0)
+	if sources := slices.DeleteFunc(slices.Clone(c.sources), l.unfit); len(sources) > 0 && p.misses < 2*maxMisses {
+		peers, p.compared = sources, slices.DeleteFunc(p.compared, func(host core.HostID) bool { return !slices.Contains(sources, host) })
+	}
 	peers = slices.DeleteFunc(peers, func(host core.HostID) bool { return slices.Contains(p.compared, host) })
 	if len(peers) > 0 && len(p.compared) < peersPerPass && (len(p.compared) == 0 || p.misses < maxMisses) {
 		// The nearest peer would be drawn again and again, however silent it is.

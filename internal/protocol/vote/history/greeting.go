@@ -18,7 +18,7 @@ const (
 	clockMargin = 5 * time.Second
 )
 
-// A greeting shows which marks a host holds. Its answer has the newer ones, and what the peer knows of the time.
+// A greeting shows which marks a host holds. Its answer has the newer ones, what the peer knows of the time, and how far its history is whole.
 // A host greets its fellow voters when it starts, and when its clock jumps.
 type greeting struct {
 	canvass *canvass
@@ -31,6 +31,8 @@ type greeting struct {
 // welcome is the answer to a greeting.
 type welcome struct {
 	passed Spans
+	// whole holds the peer's wholeUpTo for each authority.
+	whole []uint64
 	// behind is set if the peer's clock is behind this host's.
 	behind bool
 }
@@ -63,6 +65,10 @@ func (h *History) onGreeting(r *wire.Reader, answer respond) {
 	w.Bool(len(newer) > maxMarks)
 	w.Int(h.env.Wall().UnixMilli())
 	h.clock.passed().Put(&w)
+	w.Count(len(h.env.Manifest().Authorities))
+	for id := range h.env.Manifest().Authorities {
+		w.Uint(h.Log(manifest.AuthorityID(id)).wholeUpTo())
+	}
 	answer(newer[:min(len(newer), maxMarks)], w)
 }
 
@@ -111,13 +117,14 @@ func (h *History) widen(c *canvass, order []int, few int) {
 
 func (h *History) onWelcome(host core.HostID, r *wire.Reader) bool {
 	more, wall, passed := r.Bool(), time.UnixMilli(r.Int()), readSpans(r)
+	whole := wire.List(r, manifest.MaxAuthorities, (*wire.Reader).Uint)
 	g := &h.greeting
 	if r.Finish() != nil || more || len(passed) > maxRuns {
 		g.canvass.query = h.greetingQuery()
 		return false
 	}
 	behind := wall.Before(h.env.Wall().Add(-clockMargin))
-	g.answers[host] = welcome{passed, behind}
+	g.answers[host] = welcome{passed, whole, behind}
 	h.each(func(l *Log) {
 		if a, err := l.Newest(); err == nil && !g.sampled.Has(int(l.id)) {
 			l.welcomed(a)
@@ -147,6 +154,14 @@ func (l *Log) welcomed(a tally.Agreement) {
 		l.greeting.sampled.Add(int(l.id))
 	} else if self, votes := a.Member(l.env.Self); !votes || !a.IsQuorum(withMember(answered, self)) {
 		return
+	}
+	if !l.informed {
+		l.copyFromSample(a.HostIDs(), func(host core.HostID) uint64 {
+			if whole := l.greeting.answers[host].whole; int(l.id) < len(whole) {
+				return whole[l.id]
+			}
+			return 0
+		})
 	}
 	l.informed = true
 	most := len(answers)/2 + 1
