@@ -101,7 +101,7 @@ func (a *Agent) vote(ctx context.Context, vote *qmeshv1.VoteRequest) (*VoteReply
 // Propose puts a motion to an authority, waits for its turn, and returns when its round has opened.
 // After ErrUncertain, do not propose the same id while its round could still be saved. Decide sees to that.
 func (a *Agent) Propose(ctx context.Context, p *Proposal) (*Opening, error) {
-	reply, err := a.once(ctx, &qmeshv1.Call{Request: &qmeshv1.Call_Propose{Propose: p}})
+	reply, err := a.once(ctx, &qmeshv1.Call{Request: &qmeshv1.Call_Propose{Propose: p}, KeepWaiting: true})
 	return reply.GetPropose(), err
 }
 
@@ -111,7 +111,7 @@ func (a *Agent) once(ctx context.Context, request *qmeshv1.Call) (*qmeshv1.Reply
 	var reply *qmeshv1.Reply
 	var unanswered error
 	err := a.conn.retry(ctx, func() error {
-		c, err := a.start(ctx, &qmeshv1.Call{Request: request.GetRequest()}, 1)
+		c, err := a.start(ctx, &qmeshv1.Call{Request: request.GetRequest(), KeepWaiting: request.GetKeepWaiting()}, 1)
 		if err != nil {
 			return err
 		}

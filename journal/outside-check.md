@@ -204,7 +204,14 @@ One host has two actuators and a reader under one credential, which may have two
 
 **Copying from peers that are as empty.** A host takes its history for whole once three peers have shown it theirs, or one has and four were silent. Those may have lost their disks too.
 In the simulator, 4 of 16 voters got empty disks together and were cut off for their first 15 s. In 79 of 80 cases such a host then said that it had caught up, and lacked tallies 5 s later. With no cut it never did.
-Beginning the comparison again until the host has heard a quorum left 4 or 10 cases, by where the rule stood, so we kept neither. A peer will have to say that it is still copying.
+Beginning the comparison again until the host has heard a quorum left 4 or 10 cases, by where the rule stood, so we kept neither.
+
+| Option | Verdict |
+| --- | --- |
+| A page says that its sender is still copying, and does not count | After a blackout every sender says so. Waiting for a third of them costs the square of the electorate. Not built |
+| **Each answer to a greeting says how far that voter's history is whole, and the gap is compared with those that hold more** | Chosen: 0 of 80. The greeting is a sample that no relay can pick, and costs nothing extra. A new network and a blackout show nobody who holds more, so nobody waits |
+
+Whose word: three of the sample's upper two thirds. Liars there can hide records, as any peer could, until the routine check or a read. After eight silences any voter will do.
 The routine check mends the gap within minutes, unless the next disks are replaced or the rounds pruned first. We infer that this is what the two runs met.
 
 So the wide runs stay out of CI, with their limits unchanged.

@@ -29,6 +29,8 @@ type proposal struct {
 	done   func(*qmeshv1.ProposeResponse, error)
 	queue  *proposalQueue
 	waited bool
+	// patient is set if the caller would only propose again, and lose its place, were it told that the queue is stuck.
+	patient bool
 }
 
 // proposalQueue holds this host's proposals to one authority: the urgent ones first, and each kind in the order of arrival.
@@ -140,7 +142,7 @@ func (q *proposalQueue) run() {
 	wait, blocked := q.node.Env.Manifest().Authorities[q.authority].Period, false
 	q.waiting = slices.DeleteFunc(q.waiting, func(p *proposal) (answered bool) {
 		anySlot := p.request.GetSlot() == 0
-		if anySlot && blocked {
+		if anySlot && blocked && !q.givesUpOn(p) {
 			return false
 		}
 		busy := q.try(p)
@@ -154,6 +156,12 @@ func (q *proposalQueue) run() {
 	}
 }
 
+// givesUpOn reports whether a proposal should wait no longer. A host that is able to open has had its turn long before this.
+func (q *proposalQueue) givesUpOn(p *proposal) bool {
+	a := &q.node.Env.Manifest().Authorities[q.authority]
+	return !p.patient && q.node.Env.Now()-q.moved > time.Duration(2*len(a.Openers)+standby.MaxAhead)*a.Period+a.Deadline
+}
+
 // try answers a proposal, or returns why it must go on waiting.
 func (q *proposalQueue) try(p *proposal) *round.BusyError {
 	env, slot := q.node.Env, p.request.GetSlot()
@@ -165,10 +173,8 @@ func (q *proposalQueue) try(p *proposal) *round.BusyError {
 	now := env.Wall()
 	opened, err := q.node.Rounds.ProposeIn(q.authority, slot, p.question())
 	busy, isBusy := errors.AsType[*round.BusyError](err)
-	// A host that is able to open has had its turn long before this.
-	stuck := env.Now()-q.moved > time.Duration(2*len(a.Openers)+standby.MaxAhead)*a.Period+a.Deadline
 	switch {
-	case isBusy && slot == 0 && stuck:
+	case isBusy && slot == 0 && q.givesUpOn(p):
 		p.done(nil, refuse(connect.CodeUnavailable, "nothing was opened: %w", err))
 		return nil
 	case isBusy && (slot == 0 || slot >= a.SlotAt(now.Add(busy.RetryAfter))):

@@ -206,7 +206,7 @@ func (s *session) handle(n *node.Node, call *qmeshv1.Call) {
 	case call.GetFollow() != nil:
 		s.follow(id, who, call.GetFollow())
 	case call.GetPropose() != nil:
-		s.propose(n, id, who, call.GetPropose())
+		s.propose(n, id, who, call)
 	default:
 		s.fail(id, refuse(connect.CodeUnimplemented, "the call holds no request that this host knows"))
 	}
@@ -231,8 +231,8 @@ func (s *session) follow(id uint64, who caller, interest *qmeshv1.FollowRequest)
 	s.server.feed.attach(f)
 }
 
-func (s *session) propose(n *node.Node, id uint64, who caller, request *qmeshv1.ProposeRequest) {
-	p := &proposal{who: who, request: request, done: func(opened *qmeshv1.ProposeResponse, err error) {
+func (s *session) propose(n *node.Node, id uint64, who caller, call *qmeshv1.Call) {
+	p := &proposal{who: who, request: call.GetPropose(), patient: call.GetKeepWaiting(), done: func(opened *qmeshv1.ProposeResponse, err error) {
 		delete(s.running, id)
 		if err != nil {
 			s.fail(id, err)

@@ -1023,7 +1023,9 @@ type Call struct {
 	//	*Call_Vote
 	//	*Call_Propose
 	//	*Call_Cancel
-	Request       isCall_Request `protobuf_oneof:"request"`
+	Request isCall_Request `protobuf_oneof:"request"`
+	// A proposal keeps its place until it opens or is cancelled, however long the host gets no slot.
+	KeepWaiting   bool `protobuf:"varint,7,opt,name=keep_waiting,json=keepWaiting,proto3" json:"keep_waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1111,6 +1113,13 @@ func (x *Call) GetCancel() bool {
 		if x, ok := x.Request.(*Call_Cancel); ok {
 			return x.Cancel
 		}
+	}
+	return false
+}
+
+func (x *Call) GetKeepWaiting() bool {
+	if x != nil {
+		return x.KeepWaiting
 	}
 	return false
 }
@@ -1439,7 +1448,7 @@ const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"\x04host\x18\x02 \x01(\tH\x00R\x04hostB\x06\n" +
 	"\x04what\"-\n" +
 	"\x05Calls\x12$\n" +
-	"\x05calls\x18\x01 \x03(\v2\x0e.qmesh.v1.CallR\x05calls\"\xf1\x01\n" +
+	"\x05calls\x18\x01 \x03(\v2\x0e.qmesh.v1.CallR\x05calls\"\x94\x02\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1448,7 +1457,8 @@ const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"\x06follow\x18\x03 \x01(\v2\x17.qmesh.v1.FollowRequestH\x00R\x06follow\x12+\n" +
 	"\x04vote\x18\x04 \x01(\v2\x15.qmesh.v1.VoteRequestH\x00R\x04vote\x124\n" +
 	"\apropose\x18\x05 \x01(\v2\x18.qmesh.v1.ProposeRequestH\x00R\apropose\x12\x18\n" +
-	"\x06cancel\x18\x06 \x01(\bH\x00R\x06cancelB\t\n" +
+	"\x06cancel\x18\x06 \x01(\bH\x00R\x06cancel\x12!\n" +
+	"\fkeep_waiting\x18\a \x01(\bR\vkeepWaitingB\t\n" +
 	"\arequest\"4\n" +
 	"\aReplies\x12)\n" +
 	"\areplies\x18\x01 \x03(\v2\x0f.qmesh.v1.ReplyR\areplies\"\xe3\x01\n" +

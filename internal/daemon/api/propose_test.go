@@ -1,0 +1,46 @@
+package api
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+)
+
+func TestPatientProposalsKeepTheirOrderWhileTheHostGetsNoSlot(t *testing.T) {
+	mesh := sim.New(sim.Options{Body: sim.Layout("a-b a-c a-d b-c"), Seed: 1})
+	host := mesh.Hosts[0]
+	mesh.Run(6 * time.Second)
+	host.Disk.Full = true
+	mesh.Run(time.Minute)
+	var answers []string
+	host.Do(func(n *node.Node) {
+		n.Env.Disk.Sync(func(error) {})
+		q := &proposalQueue{node: n}
+		for _, id := range []string{"first", "impatient", "second", "third"} {
+			n.Env.After(time.Second, func() {
+				q.add(&proposal{
+					who: caller{role: agentRole, share: &share{life: t.Context()}}, patient: id != "impatient",
+					request: &qmeshv1.ProposeRequest{Id: id, Options: []string{"yes", "no"}},
+					done: func(_ *qmeshv1.ProposeResponse, err error) {
+						if (connect.CodeOf(err) == connect.CodeUnavailable) != (id == "impatient") || (err != nil && id != "impatient") {
+							t.Errorf("%s: %v", id, err)
+						}
+						answers = append(answers, id)
+					},
+				})
+			})
+		}
+	})
+	mesh.Run(time.Minute)
+	host.Disk.Full = false
+	mesh.Run(time.Minute)
+	if !slices.Equal(answers, []string{"impatient", "first", "second", "third"}) {
+		t.Errorf("the answers came in the order %q", answers)
+	}
+}
