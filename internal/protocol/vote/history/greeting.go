@@ -31,8 +31,8 @@ type greeting struct {
 // welcome is the answer to a greeting.
 type welcome struct {
 	passed Spans
-	// whole holds the peer's wholeUpTo for each authority.
-	whole []uint64
+	// whole holds the peer's wholeUpTo for each authority of which it holds any.
+	whole map[manifest.AuthorityID]uint64
 	// behind is set if the peer's clock is behind this host's.
 	behind bool
 }
@@ -65,9 +65,11 @@ func (h *History) onGreeting(r *wire.Reader, answer respond) {
 	w.Bool(len(newer) > maxMarks)
 	w.Int(h.env.Wall().UnixMilli())
 	h.clock.passed().Put(&w)
-	w.Count(len(h.env.Manifest().Authorities))
 	for id := range h.env.Manifest().Authorities {
-		w.Uint(h.Log(manifest.AuthorityID(id)).wholeUpTo())
+		if slot := h.Log(manifest.AuthorityID(id)).wholeUpTo(); slot != 0 {
+			w.Count(id)
+			w.Uint(slot)
+		}
 	}
 	answer(newer[:min(len(newer), maxMarks)], w)
 }
@@ -117,7 +119,11 @@ func (h *History) widen(c *canvass, order []int, few int) {
 
 func (h *History) onWelcome(host core.HostID, r *wire.Reader) bool {
 	more, wall, passed := r.Bool(), time.UnixMilli(r.Int()), readSpans(r)
-	whole := wire.List(r, manifest.MaxAuthorities, (*wire.Reader).Uint)
+	whole := map[manifest.AuthorityID]uint64{}
+	for r.Err() == nil && r.Left() > 0 {
+		id := r.Below(manifest.MaxAuthorities)
+		whole[manifest.AuthorityID(id)] = r.Uint()
+	}
 	g := &h.greeting
 	if r.Finish() != nil || more || len(passed) > maxRuns {
 		g.canvass.query = h.greetingQuery()
@@ -156,12 +162,7 @@ func (l *Log) welcomed(a tally.Agreement) {
 		return
 	}
 	if !l.informed {
-		l.copyFromSample(a.HostIDs(), func(host core.HostID) uint64 {
-			if whole := l.greeting.answers[host].whole; int(l.id) < len(whole) {
-				return whole[l.id]
-			}
-			return 0
-		})
+		l.copyFromSample(a.HostIDs(), func(host core.HostID) uint64 { return l.greeting.answers[host].whole[l.id] })
 	}
 	l.informed = true
 	most := len(answers)/2 + 1
