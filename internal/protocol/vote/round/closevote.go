@@ -88,11 +88,12 @@ func (o *opening) keepWaiting() {
 	until := min(w.within, w.latest)
 	if o.awaitsTheLiving() {
 		until = max(until, latestClose(o.Deadline, (o.ballots.call.IfAmbushed(2)+o.auth.lately.steps)/2))
+		until = max(until, min(w.quorumAfter+lull, w.latest)) // They may be just behind a quorum that was itself late.
 	} else { // Those who are missing were so a round ago. They get no time that slow steps may need.
 		until = min(until, latestClose(o.Deadline, step*3/2))
 	}
 	if o.env.Now()-w.ballotAt < lull || o.ballots.checking {
-		until = max(until, min(o.firstHalfIn(), w.within+maxLulls*lull))
+		until = max(until, min(max(o.firstHalfIn(), w.latest), w.within+maxLulls*lull))
 	}
 	w.over = w.over || age >= until
 	if w.over {

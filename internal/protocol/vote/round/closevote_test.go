@@ -35,6 +35,40 @@ func TestBallotsThatAreStillStreamingInAreWaitedFor(t *testing.T) {
 	}
 }
 
+// The paths leave no time for a timeout. The quorum is complete only after 1.3 s, and the deciding ballots are close behind.
+func TestBallotsBehindALateQuorumAreWaitedForWhileTwoStepsFit(t *testing.T) {
+	w := newWorld(t, 10)
+	w.choose = func(agent manifest.AgentID) int { return []int{no, yes}[min(1, agent/4)] }
+	w.delayLinks(100 * time.Millisecond)
+	w.want(round.Saved, w.propose(0), period, 0)
+	slot := w.closeVoteAt(900 * time.Millisecond)
+	for i := range 4 {
+		w.stall(6+i, time.Duration(320+30*i)*time.Millisecond)
+	}
+	if result := w.want(round.Saved, slot, period, 0); result.Count.Winner != yes || result.Late {
+		t.Errorf("winner %d, late %v", result.Count.Winner, result.Late)
+	}
+}
+
+// The same, but the ballot that completes the quorum is a silent agent's.
+func TestBallotsBehindALateAbstentionAreWaitedFor(t *testing.T) {
+	w := newWorld(t, 10)
+	w.choose = func(agent manifest.AgentID) int {
+		return []int{no, no, no, yes, yes, yes, silent, yes, yes, yes}[agent]
+	}
+	w.delayLinks(100 * time.Millisecond)
+	w.want(round.Saved, w.propose(0), period, 0)
+	slot := w.propose(0)
+	for i := range 3 {
+		w.stall(7+i, time.Duration(1240+10*i)*time.Millisecond)
+	}
+	w.Run(900 * time.Millisecond)
+	w.stall(6, 320*time.Millisecond)
+	if result := w.want(round.Saved, slot, period, 0); result.Count.Winner != yes || result.Late {
+		t.Errorf("winner %d, late %v", result.Count.Winner, result.Late)
+	}
+}
+
 func TestBallotsThatHaveStoppedComingDoNotCostTheRound(t *testing.T) {
 	if result := closeVote(t, 1370*time.Millisecond, 2*period, 2*period); result.Count.Winner != tally.Undecided || result.Late {
 		t.Errorf("winner %d, late %v", result.Count.Winner, result.Late)
