@@ -38,6 +38,14 @@ that alone mended `attacks-on-thin-links`. An intruder can still send packets of
 
 A second ballot from a host, which adds the votes that its first lacked, would free the quorum from silent agents. It changes what a proof of conflicting ballots is, and we did not build it.
 
+## Two waits that ended with time to spare
+
+A relay died in a slow round (8009). The burst of the quorum's ballots counted as a tree that keeps up, so the missing were listed at 913 ms, too late for a tally at 1,087. Waiting longer would cost each round with a dead voter,
+so the list now leaves once the tree has fallen quiet: at 688 ms there.
+
+A quorum came at 1,310 ms, after every wait was over, and was signed at once with steps of 120 ms (8109). Living voters now get one lull after the quorum, and streaming ballots more, as long as two steps fit.
+Either rule alone left that round inconclusive.
+
 ## A winner that is too far away
 
 On long chains with jitter (338, with five seeds), seven owed close rounds were late, failed or inconclusive. We guessed that the opener waited too long, or that its tree took detours. Neither was so:

@@ -85,6 +85,8 @@ tries a fading suspect. That cost the round nothing and exposed it again, so on 
 - **Thin rings with silent agents** (7001, 8472512): see [close votes](close-votes.md).
 - **The longest owed paths.** A round is owed up to a bare round trip of 444 ms. With jitter, three real trips then take 1.7 to 1.9 s. The round in which a relay turns has no time for a timeout (6948616, 6948623),
   and a close vote none for the [far voters](close-votes.md#a-winner-that-is-too-far-away).
+- **Close votes whose steps take over 0.3 s**, where the opener must guess whether the missing are dead or on their way. It waited too long in 9093, 9216 and 9474, and not long enough in 9322 and 9400.
+- **The slot after a hidden claim** (8123). An intruder's claim reached some voters and not the opener, which lost that round and then left the next slot unused, waiting for one that it owns.
 - **Twins of about a second.** One that is shut out sent only a heartbeat a second, too little to tell it from late frames (8019, 9066), so its neighbour now questions it. With five twins of 1 s in each of 12 plays,
   12 plays missed an alarm before, and 4 do now; with 1.4 s, one does. Connecting takes much of that time, and an overlap of under 0.4 s looks like an honest restart.
 - **A partition that heals within about 0.3 s of a slot's start**, now and then: see [claims](claims.md#two-openers-after-a-heal).
