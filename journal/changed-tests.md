@@ -319,3 +319,8 @@ The two removed tests of expiring messages are back, and the test of push-back a
 Two tests of the commands each failed once in a full run, and were changed. One exported a round from a voter the instant that its opener had it, and now waits for that voter. The other wanted the slots
 before the network's start to read `empty` at one instant, just after two voters were paused. It now waits for that, since `catching up` is a true answer meanwhile. We did not trace why it lasted.
 An independent reading found those two as strict as before. It did not accept that the outside check's wide runs left CI: they find real faults, and belong there once those are fixed.
+
+## No refusal for overload
+
+The rule went, and so two tests of it were replaced. `TestOverloadedHostSlowsItsAgentsAndRefusesNothingThatItCanCarry` wants every message consumed, where its forerunner wanted 30 to 50% refused.
+`TestRefusalHoldsUpNoLaterBatch` gets its refusals from a full path, and now also checks that there were some.

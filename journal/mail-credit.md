@@ -1,3 +1,5 @@
+Replaced in part by [mail-queues.md](mail-queues.md): windows, rescue, detours and the empty search have changed.
+
 # Messages on credit, over several paths
 
 **Problem.** On `radio-bursts.toml` a fifth of the messages did not arrive. A flow had one path, and moved whole when a trial looked good, so flows herded. Small messages

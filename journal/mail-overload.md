@@ -1,4 +1,4 @@
-Hubs no longer push back, and batches follow [bulk-tick.md](bulk-tick.md). No timeout or route follows the overload since [mail-credit.md](mail-credit.md).
+Refusal for overload is gone: see [mail-queues.md](mail-queues.md). Hubs no longer push back, and batches follow [bulk-tick.md](bulk-tick.md). No timeout or route follows the overload since [mail-credit.md](mail-credit.md).
 
 # Messages that give way to rounds
 

@@ -15,8 +15,6 @@ const (
 	copies = 3
 	// A host that has not been heard in keenTries losses is most likely gone, and worth one path a try.
 	keenTries = 12
-	// retryEvery spaces the hints that lead back to a failed path, since a relay may pass floods and nothing else.
-	retryEvery = time.Second
 	// detourCost is the longest detour that one link of a full path is worth.
 	detourCost = 8 * HopCost
 )
@@ -58,13 +56,12 @@ func (r *Router) Hint(path core.Path) bool {
 	if !d.reached {
 		return false
 	}
-	// A path that failed early in a long outage may have been mended since.
-	if d.tried(path) {
-		now := r.env.Now()
+	// A path that failed early in a long outage may have been mended since. But a relay may pass floods and nothing else.
+	if now := r.env.Now(); containsPath(d.failed, path) {
 		if now < d.retryAt {
 			return false
 		}
-		d.retryAt = now + retryEvery
+		d.retryAt = now + time.Second
 	}
 	d.path, d.atlas, d.found = path, r.atlas(), true
 	return true
@@ -73,25 +70,28 @@ func (r *Router) Hint(path core.Path) bool {
 // Detour implements core.Routes. It suspects nobody: the host's smaller flows get their
 // fair share of the same links, and would only spread the load by leaving.
 func (r *Router) Detour(path core.Path) core.Path {
-	if !r.affords(spareDebt) {
+	d := r.destinationOf(path)
+	if d == nil || !r.affords(spareDebt) {
 		return nil
 	}
 	r.spendOnPath(1)
 	r.spendOnPacket(2 << 10) // For its trial, and the answer.
-	atlas := r.atlas()
-	cost := r.cost(atlas)
-	// Nothing tells which link is full, so each is avoided by a detour of its own worth.
-	detours := map[[2]int]int{}
-	for i := 1; i < len(path); i++ {
-		detours[[2]int{int(path[i-1]), int(path[i])}] = r.env.Rand.IntN(detourCost)
-	}
-	return Hosts(atlas.CheapestPath(int(r.env.Self), int(path[len(path)-1]), func(from, to int) int {
-		price := cost(from, to)
-		if price != graph.Impassable {
-			price += detours[[2]int{from, to}]
+	// Nothing tells which link is full, so each is avoided by a detour of its own worth. The last detours did not help either.
+	atlas, worth := r.atlas(), map[[2]int]int{}
+	for _, full := range append(slices.Clip(d.detours), path) {
+		for i := 1; i < len(full); i++ {
+			worth[[2]int{int(full[i-1]), int(full[i])}] = r.env.Rand.IntN(detourCost)
 		}
-		return price
+	}
+	cost := r.cost(atlas)
+	detour := Hosts(atlas.CheapestPath(int(r.env.Self), int(path[len(path)-1]), func(from, to int) int {
+		if price := cost(from, to); price != graph.Impassable {
+			return price + worth[[2]int{from, to}]
+		}
+		return graph.Impassable
 	}))
+	d.detours = append(d.detours[max(0, len(d.detours)-copies):], detour)
+	return detour
 }
 
 // otherPaths returns paths for copies of a packet.
@@ -126,8 +126,6 @@ func (r *Router) nextPath(atlas *Atlas, to core.HostID, d *destination) core.Pat
 	}
 	return Hosts(atlas.CheapestPath(int(r.env.Self), int(to), Shunning(cost, d.failed[len(d.failed)-shunned:]...)))
 }
-
-func (d *destination) tried(path core.Path) bool { return containsPath(d.failed, path) }
 
 func containsPath(paths []core.Path, path core.Path) bool {
 	return slices.ContainsFunc(paths, func(p core.Path) bool { return slices.Equal(p, path) })

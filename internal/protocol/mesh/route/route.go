@@ -23,11 +23,8 @@ const (
 	relapseWithin = 5 * time.Second
 	// lossGap makes the losses of packets that were in flight together count once.
 	lossGap = 100 * time.Millisecond
-	// An answer is late when it takes lateFactor times the usual and lateMargin more.
-	lateFactor = 3
+	// An answer is late when it takes three times the usual and lateMargin more.
 	lateMargin = 300 * time.Millisecond
-	// endHops is what the work at a path's two ends is worth, in hops.
-	endHops = 3
 )
 
 // Router implements core.Routes.
@@ -66,7 +63,7 @@ type destination struct {
 	found      bool // Whether path came from a search.
 	answers    pace.Allowance
 	// failed holds the paths that have lost packets. It outlasts a delivery, since a relay may pass each try and nothing else.
-	failed []core.Path
+	failed, detours []core.Path
 	trouble
 }
 
@@ -208,14 +205,12 @@ func (r *Router) Delivered(path core.Path, roundTrip time.Duration) {
 		d.failed = nil
 	}
 	inUse := slices.Equal(path, d.path)
+	if inUse {
+		d.slow, d.answeredAt = late, now
+	}
 	if !late || !inUse {
 		r.suspicion.Passed(path)
-	}
-	if !inUse {
-		return
-	}
-	d.slow, d.answeredAt = late, now
-	if late && now-d.lostAt >= lossGap {
+	} else if now-d.lostAt >= lossGap {
 		r.blame(path)
 		d.lostAt, d.reviewAt = now, 0
 	}
@@ -223,7 +218,7 @@ func (r *Router) Delivered(path core.Path, roundTrip time.Duration) {
 
 // late judges a round trip by those of all this host's paths, so a mesh that is slow everywhere has no suspects.
 func (r *Router) late(path core.Path, roundTrip time.Duration) bool {
-	hops := len(path) - 1 + endHops
+	hops := len(path) + 2 // The work at its ends is worth three.
 	switch sample := roundTrip / time.Duration(hops); {
 	case r.hopTime == 0:
 		r.hopTime = sample
@@ -232,7 +227,7 @@ func (r *Router) late(path core.Path, roundTrip time.Duration) bool {
 	default:
 		r.hopTime -= r.hopTime / 16
 	}
-	return roundTrip > time.Duration(lateFactor*hops)*r.hopTime+lateMargin
+	return roundTrip > time.Duration(3*hops)*r.hopTime+lateMargin
 }
 
 // Refused implements core.Routes.

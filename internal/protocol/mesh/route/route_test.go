@@ -314,3 +314,18 @@ func TestAnswerByALinkThatHasGoneIsNoRoute(t *testing.T) {
 		t.Errorf("the path is %v", path)
 	}
 }
+
+// Three short ways are as full as the one in use.
+func TestDetoursDoNotKeepToThoseThatDidNotHelp(t *testing.T) {
+	e := layout("a-b b-d a-c c-d a-e e-d a-f f-d a-p p-q q-r r-d")
+	routes, long := e.Host("a").Node.Routes, 0
+	for range 40 {
+		if len(routes.Detour(e.IDs("a", "b", "d"))) > 3 {
+			long++
+		}
+		e.Run(time.Second)
+	}
+	if long < 5 {
+		t.Errorf("%d of 40 detours took the long way", long)
+	}
+}
