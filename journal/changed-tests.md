@@ -3,7 +3,36 @@
 A test that its own author loosens after a failure proves little. So each change to a test, checker, scenario or limit was read again, apart from
 the work that made it, and where possible the old form was run. A change stood only if it was as strict, or the old test was wrong.
 
-## Since 703455c
+## Since db54d11
+
+Every hunk that takes a line out of a test, a checker, the intruder, a model or a CI script was read. No scenario lost a goal or changed its seed.
+
+### Strict again
+
+| Change | What we found | Now |
+| --- | --- | --- |
+| The lab owes no round whose first half gave a winner that no opener could save in time | Such a round cannot be both punctual and right, so the old check was wrong. But it can be saved, and the excuse let it fail | It may be late or inconclusive. `TestRoundWhoseWinnerIsOutOfReachMustStillBeSaved` |
+| `TestForgedRepliesDoNotCrowdOutGenuineOnes` sends its 32 replies one by one | As strict as before, but neither form had a MAC, so the opener read none of them | They have a good one, and differ. It passes |
+
+### These stand
+
+| Change | Why it stands | With a fault put in |
+| --- | --- | --- |
+| The simulator lets a voter that lost its disk go back on a stop that is never certified | The others release such a voter by design. A quorum behind that stop still fails the run | A voter that ignores its stop: seed 176. Trusting the disk escapes both forms in 2,500 seeds, and fails two tests of `round` |
+| It owes no round of a waiting term that has been asked to stop, and leaves ended terms out | Both apply only where it demanded nothing before | Never releasing a voter: seeds 308 and 422 |
+| It excuses a voter that has promised no stop for hours, after a start with its clock ahead | **Looser**, and it reads the host's own row. One liar could bring that about, which is [mended](what-rounds-cannot-have.md) | Only `TestLiarBarsNoStopOfAVoterThatOnceStartedWithItsClockAhead` shows it |
+| Clocks that go back just after a start count like those that did just before | **A little looser.** Until a neighbour has borne it out, a host cannot tell this from its own clock's correction | Not counting the time down: 8 of 800 seeds |
+| The agent with no cursor may skip forward | Only over numbers that it has had | Not tried |
+| The lab holds a proof against the key that was stolen, not its successor | A proof convicts only the key that signed it | Its test steals the new key too, and T1 breaks |
+| The lab owes no outcome if all who heard of the round have lost their disks | Nothing is left of it | Its test keeps one hearer, or one disk, and T3 breaks |
+| `true-motions` takes the round that a repeated id opened | That motion was proposed. `repeat-returns` judges the repeat | Its test has five ways to differ, and each is caught |
+| The gateway's test of repeats has a silent device, not one that answers and does nothing | That looks like a pulse, which must not come twice. It now gets one command and the alarm | A new case keeps the three commands where `confirm` is set |
+| The mailbox's tests of refusal for overload went with that refusal | The new one demands that all is consumed. **Lost:** only credit bounds what an overloaded host takes from an agent that will not pause | Not tried |
+| The tests of cursors and of a missed round follow the new rule for gaps | The same assertions, and the missed round has 2 s, not ten minutes | Not tried |
+| `.ci/run` runs six steps side by side, and goes on after a failure | Every step still runs, and any failure fails the whole | Not tried |
+| The intruder, the packets' vectors and the tests of challenges follow new formats | The same attacks and assertions | Not tried |
+
+## From 703455c to db54d11
 
 Every hunk that takes a line out of a test, a checker, the intruder, a model or a CI script was read. No scenario lost a goal or changed its seed. Where a test went with its mechanism,
 its setting was run again on the new code, to see what had become of the promise behind it.
@@ -78,7 +107,7 @@ its setting was run again on the new code, to see what had become of the promise
 
 ### Races in a test's own set-up
 
-Each failed by chance on a busy machine. No limit, seed or assertion changed. These have not yet had a second reading.
+Each failed by chance on a busy machine. No limit, seed or assertion changed. A second reading found each as strict as before.
 
 | Test | The race | Now |
 | --- | --- | --- |

@@ -77,3 +77,15 @@ One call for many slots was not built. Calls made in one event already share fra
 We took out each of 38 timers and conditions of turns, close votes and closing, one at a time, and ran the package's tests. Those that survived got a test that fails without them.
 Two still have none: the doubling of the time that silent voters get after a refusal (`maxDoublings`), and a poll's short wait for stragglers. Both matter only
 when a restarted or refusing voter meets slow links, and we did not dare remove them unmeasured.
+
+## Who answers with the record
+
+Each voter that had the record answered a closer with it, and under attack each copy was flooded. Then about 16 did, by chance. But one voter of a bare quorum may be the only one that has it, and no closer gets on without that voter.
+
+| Who answers | Slowest of 12 seeds, with 103 voters and 34 dead |
+| --- | --: |
+| All | 3.4 s |
+| About 16, at each call | 20.2 s |
+| **About 16 at a slot's first call, and all at later ones** | 4.6 s |
+
+**Not mended.** Each dead closer costs a turn, and with 100 or 200 voters the rotation's stride is only 3. With the last 33 of 100 dead, the same slot took 6.6 s.

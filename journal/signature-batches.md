@@ -38,3 +38,9 @@ went from 10.5% of CPU to 7.2%, though only the second run had its two intruders
 - Floods join the batch before their frame's verdict is known. Such a neighbour could buy a thousand checks with each unsigned frame,
   so its frames are checked first.
 - Frames now wait for the end of the turn. They are still served before the timers that are due, and before their connection's end is announced.
+
+## A bundle's hash in the batch
+
+One signature covers a bundle's ballots and its hash. At first that hash was simply two more leaves, and we thought that a tag in it kept them apart from ballots.
+But a leaf has 16 bytes, and a rogue caller chooses the tags of replies whose shares it has seen before. So it could search both sides for a match, in about 2^64 hashes, and convict an honest voter.
+A last odd byte now marks the hash as no leaf. It does not travel.
