@@ -3,8 +3,6 @@ package keys
 import (
 	"bytes"
 	"crypto/ed25519"
-	"runtime"
-	"slices"
 	"testing"
 )
 
@@ -21,21 +19,5 @@ func TestSignaturesAreThoseOfTheStandardLibrary(t *testing.T) {
 		if Standard.Verify(key, digest, signature) || ed25519.Verify(key[:], digest[:], signature[:]) {
 			t.Fatalf("a changed signature of seed %d passes", n)
 		}
-	}
-}
-
-func TestBatchThatThreadsShareNamesEachBadSignature(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(3))
-	host := Standard.NewSigner(Seed{1})
-	var batch []Signed
-	var want []bool
-	for n := range byte(minShared + 1) {
-		batch, want = append(batch, Signed{host.Public(), Hash{n}, host.Sign(Hash{n})}), append(want, n%23 != 1)
-		if !want[n] {
-			batch[n].Digest[1]++
-		}
-	}
-	if got := Standard.VerifyBatch(batch); !slices.Equal(got, want) {
-		t.Errorf("the verdicts are %v", got)
 	}
 }

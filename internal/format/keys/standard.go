@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
-	"runtime"
 	"strconv"
 	"sync"
 
@@ -84,20 +83,7 @@ const minBatch = 3
 
 var spareVerifiers = sync.Pool{New: func() any { return ed25519.NewBatchVerifier() }}
 
-// minShared is the smallest batch that is worth waking another thread for.
-const minShared = 48
-
 func (s *standard) VerifyBatch(batch []Signed) []bool {
-	// A second thread is there for long jobs, so only a third is spare.
-	if len(batch) < minShared || runtime.GOMAXPROCS(0) <= 2 {
-		return s.verifyTogether(batch)
-	}
-	second := make(chan []bool, 1)
-	go func() { second <- s.verifyTogether(batch[len(batch)/2:]) }()
-	return append(s.verifyTogether(batch[:len(batch)/2]), <-second...)
-}
-
-func (s *standard) verifyTogether(batch []Signed) []bool {
 	if len(batch) < minBatch {
 		verdicts := make([]bool, len(batch))
 		for i, entry := range batch {

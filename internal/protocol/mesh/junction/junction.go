@@ -20,6 +20,8 @@ const (
 	batchGap = 8 * time.Millisecond
 	// maxBatch bounds the signatures that are checked at once, and so what one forgery can spoil.
 	maxBatch = 128
+	// A largeBatch is checked beside the loop, where a busy junction has a thread for it. A smaller one is not worth the wake-ups.
+	largeBatch = 48
 	// allowanceDepth is how much of an origin's allowance may come at once.
 	allowanceDepth = 2 * time.Second
 	// forgeryCost is how long an inlet's bundles are ignored after a forgery, and forgeryDepth how much of that is let off.
@@ -56,6 +58,8 @@ type Flooder struct {
 	// if a forger's bundles go unchecked, or it could stop any bundle by sending it first.
 	repeats []*core.Packet
 	skipped bool
+	// checking says that a job is reading checks.
+	checking bool
 	// backlog has the ways with bundles that wait.
 	backlog []*way
 	alarm   *core.Alarm
@@ -176,30 +180,44 @@ func (f *Flooder) runIfDue() {
 	}
 	if now := f.env.Now(); now >= f.nextAt {
 		f.nextAt = now + batchGap
-		f.checkAll(now)
-		f.backlog = slices.DeleteFunc(f.backlog, func(w *way) bool { return f.send(w, now) })
+		if due := f.unchecked; !f.checking {
+			f.unchecked = nil
+			f.check(due, len(f.repeats))
+		}
+		f.sendAll()
 	}
 	if len(f.unchecked)+len(f.backlog) > 0 {
 		f.alarm.By(f.nextAt)
 	}
 }
 
-// checkAll verifies the new bundles together, but for those of a sender that has lied.
-func (f *Flooder) checkAll(now time.Duration) {
-	all := f.unchecked
-	for len(all) > 0 {
+// check verifies bundles together, but for those of a sender that has lied. So many of the repeats had come when they were due.
+func (f *Flooder) check(due []*bundle, repeats int) {
+	for len(due) > 0 {
 		size := 1
-		for size < min(len(all), maxBatch) && !f.doubts(all[0].by) && !f.doubts(all[size].by) {
+		for size < min(len(due), maxBatch) && !f.doubts(due[0].by) && !f.doubts(due[size].by) {
 			size++
 		}
-		f.check(all[:size], now)
-		all = all[size:]
+		batch, suite := f.screen(due[:size]), f.env.Manifest().Suite
+		due = due[size:]
+		if len(batch) < largeBatch {
+			f.judge(batch, suite.VerifyBatch(f.checks))
+			continue
+		}
+		var verdicts []bool
+		f.checking = true
+		f.env.Work(core.Urgent, func() { verdicts = suite.VerifyBatch(f.checks) }, func() {
+			f.checking = false
+			f.judge(batch, verdicts)
+			f.check(due, repeats)
+			f.sendAll()
+		})
+		return
 	}
-	repeats, skipped := f.repeats, f.skipped
-	clear(f.unchecked)
-	f.unchecked, f.repeats, f.skipped = f.unchecked[:0], nil, false
-	for i := 0; skipped && i < len(repeats); i++ {
-		f.receive(*repeats[i])
+	again, skipped := f.repeats, f.skipped
+	f.repeats, f.skipped = slices.Clone(again[repeats:]), false
+	for i := 0; skipped && i < len(again); i++ {
+		f.receive(*again[i])
 	}
 }
 
@@ -207,33 +225,37 @@ func (f *Flooder) doubts(w *way) bool {
 	return w.forgeries != 0 || len(w.path) > 0 && f.env.Standing.Quarantined(w.end())
 }
 
-func (f *Flooder) check(batch []*bundle, now time.Duration) {
-	m := f.env.Manifest()
+// screen returns the bundles that are worth a check, and puts those in checks.
+func (f *Flooder) screen(batch []*bundle) []*bundle {
+	now := f.env.Now()
 	f.checks = f.checks[:0]
-	batch = slices.DeleteFunc(batch, func(b *bundle) bool {
-		f.release(b)
+	return slices.DeleteFunc(batch, func(b *bundle) bool {
 		if b.by.forgeries.Debt(now) > forgeryDepth {
 			f.skipped = true
+			f.release(b)
 			return true
 		}
 		b.batch = b.Statement()
 		signed, err := b.batch.Signed(f.env.Chain)
 		if err != nil {
+			f.release(b)
 			f.blame(b, now)
-			return true
-		}
-		if !m.Active(b.Host) || m.Hosts[b.Host].Key != signed.Key {
 			return true
 		}
 		f.checks = append(f.checks, signed)
 		return false
 	})
+}
+
+func (f *Flooder) judge(batch []*bundle, verdicts []bool) {
+	m, now := f.env.Manifest(), f.env.Now()
 	f.stats.Checked += uint64(len(batch))
-	for i, good := range m.Suite.VerifyBatch(f.checks) {
-		if good {
-			f.admit(batch[i], now)
-		} else {
-			f.blame(batch[i], now)
+	for i, b := range batch {
+		f.release(b)
+		if !verdicts[i] {
+			f.blame(b, now)
+		} else if m.Trusts(b.Host, f.checks[i].Key) {
+			f.admit(b, now)
 		}
 	}
 }

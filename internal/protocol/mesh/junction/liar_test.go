@@ -125,3 +125,31 @@ func TestBundleOfAnEndedIncarnationIsCheckedAtMostOnce(t *testing.T) {
 		t.Errorf("a heard %d bundles, and j made %d checks", m.heard("v"), m.checked("j"))
 	}
 }
+
+func TestBundleThatALiarSendsFirstDuringALargeCheckStillArrives(t *testing.T) {
+	m := newMesh(star)
+	m.Quarantine(core.Confined, m.id("liar"))
+	m.Host("j").WorkTime = time.Second
+	var large, forgeries []byte
+	m.hand("x j", m.bundle("x", "x", 1)) // What follows at once shares the next batch.
+	m.Run(time.Millisecond)
+	for i := range uint64(25) {
+		large = append(large, m.bundle("x", "x", 2+i)...)
+		forgeries = append(forgeries, m.bundle("x", "liar", 100+i)...)
+	}
+	m.hand("x j", large)
+	for i := range uint64(25) {
+		m.hand("y j", m.bundle("y", "y", 1+i))
+	}
+	m.Run(10 * time.Millisecond)
+	if m.checked("j") != 1 {
+		t.Fatal("the large batch was checked on the loop")
+	}
+	signed := m.bundle("v", "v", 1)
+	m.hand("liar j", forgeries, signed)
+	m.hand("v j", signed)
+	m.Run(2 * time.Second)
+	if m.heard("v") != 1 || m.heard("x") != 26 || m.heard("y") != 25 {
+		t.Errorf("a heard %v", m.got[m.id("a")])
+	}
+}

@@ -127,6 +127,11 @@ func (f *Flooder) enqueue(w *way, b *bundle) {
 	b.queued++
 }
 
+func (f *Flooder) sendAll() {
+	now := f.env.Now()
+	f.backlog = slices.DeleteFunc(f.backlog, func(w *way) bool { return f.send(w, now) })
+}
+
 // send fills packets for a way, no faster than its link takes them, and reports whether nothing is left.
 func (f *Flooder) send(w *way, now time.Duration) bool {
 	closed := slices.ContainsFunc(w.path, func(host core.HostID) bool { return f.env.Standing.Carriage(host) == core.Removed })
