@@ -57,6 +57,20 @@ func (n *neighbour) hasteFor(p *block.Packet, now, perKiB time.Duration) haste {
 	return atOnce
 }
 
+// A relay that is short of processor time takes only so much bulk of one origin from a neighbour, after a second's burst.
+// Fair shares of each link are no help there: one host could fill all the links on its paths, and so their hosts' processors.
+const scarceBytesPerSecond = 1 << 20
+
+// sheds charges a packet of bulk from this neighbour to its origin, and reports whether that has had its share.
+func (n *neighbour) sheds(p *block.Packet, now time.Duration) bool {
+	spent := &n.bulk[p.Entry.Origin()%maxFlows]
+	if spent.Debt(now) > time.Second {
+		return true
+	}
+	spent.Spend(now, time.Duration(len(p.Raw)+itemOverhead)*time.Second/scarceBytesPerSecond)
+	return false
+}
+
 type sourceKey struct {
 	origin core.HostID
 	class  core.Class

@@ -94,3 +94,24 @@ func TestOverloadedRelayStillPassesMessagesSeveralTimesASecond(t *testing.T) {
 		}
 	}
 }
+
+func TestRelayShortOfTimeCarriesLittleOfOneOriginsBulkAndAllOfOthers(t *testing.T) {
+	for overload, want := range map[time.Duration][2]int{0: {9_900, 10_000}, time.Millisecond: {2_000, 3_000}} {
+		m := newMesh(t, "x-a y-a a-b b-c")
+		m.Host("b").Overload = overload
+		m.every(time.Millisecond, 2*time.Second, func() {
+			m.send("y a b c", core.ClassMessage, "reading")
+			for class := range 5 {
+				m.send("x a b c", core.Class(class%int(core.NumClasses)), strings.Repeat("x", 1000))
+			}
+		})
+		m.Run(time.Second)
+		got := map[core.HostID]int{}
+		for _, d := range m.at("c") {
+			got[d.Origin]++
+		}
+		if junk := got[m.id("x")]; junk < want[0] || junk > want[1] || got[m.id("y")] != 2000 {
+			t.Errorf("with an overload of %v, %d of x's 10,000 packets came, and %d of y's 2,000", overload, junk, got[m.id("y")])
+		}
+	}
+}

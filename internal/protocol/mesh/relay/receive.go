@@ -212,6 +212,10 @@ func (r *Relay) takePacket(l *link, run *block.Run, p *block.Packet, now time.Du
 		if haste != withBundles || r.shape().isJunction {
 			haste = l.hasteFor(p, now, r.urgentPrice)
 		}
+		if haste >= withBulk && r.env.Overload() > 0 && l.sheds(p, now) {
+			r.stats.Limited++
+			return
+		}
 		r.enqueue(next, p, l.peer, origin, haste)
 	default:
 		if path := route.Path(); r.walkable(path) {

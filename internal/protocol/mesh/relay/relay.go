@@ -46,7 +46,7 @@ type Stats struct {
 	// and Routed the part of Relayed that was not flooded.
 	Sent, Relayed, Routed, Delivered [core.NumClasses]Traffic
 	// Packets were dropped for a full queue, a link that was down, a bad route or
-	// a forgery, for being replays, for an origin over its flood rate, or by containment.
+	// a forgery, for being replays, for an origin over its allowance, or by containment.
 	Overflowed, Unroutable, Rejected, Replayed, Limited, Contained uint64
 	// Stale packets had waited too long for a link, or were floods that the neighbour had meanwhile sent.
 	Stale uint64
@@ -97,9 +97,9 @@ func (r *Relay) shape() *shape {
 
 // neighbour is what outlasts a connection, so that a reset does not wipe the slate.
 type neighbour struct {
-	checks    pace.Allowance
-	forwarded *forwarded
-	urgent    [maxFlows]pace.Allowance // By origin.
+	checks       pace.Allowance
+	forwarded    *forwarded
+	urgent, bulk [maxFlows]pace.Allowance // By origin.
 	// spoiler says that it has sent something false. A false signature triples the cost of its batch, so its frames are checked apart.
 	spoiler bool
 }
