@@ -171,3 +171,16 @@ func TestLiarBarsNoStopOfAVoterThatOnceStartedWithItsClockAhead(t *testing.T) {
 		})
 	}
 }
+
+// Each of the others needs host 1's promise before it votes again.
+func TestOldTermVotesOnThoughAVoterStartedWithItsClockBehind(t *testing.T) {
+	w := waitingHandover(t)
+	w.Hosts[1].ClockError = -time.Hour
+	for host := range 5 {
+		w.restart(host, nil)
+	}
+	w.Run(5 * time.Second)
+	w.setClocks(0)
+	w.Run(10 * period)
+	w.wantTerm(1)
+}

@@ -23,6 +23,9 @@ func (a *authority) mayHaveStopped(term uint64) bool {
 // voteOn notes the wait on disk, or after a restart asks to be released. Only a host whose disk has seen the wait does
 // that. With an older one it cannot tell the wait from a term that ended long ago, and whose hosts are now a thief's.
 func (a *authority) voteOn() {
+	if now := a.env.DateIn(0); now.Near > 0 { // This clock is behind, so its correction will be no jump.
+		a.firstReading = time.UnixMilli(now.Own + now.Near).Add(-a.env.Now())
+	}
 	w, key := &a.waiting, core.RowKey(a.id, markWaiting)
 	term := max(a.terms.first(), a.terms.starts.Last().Term)
 	old, err := tally.Of(a.env.Chain, tally.Slot{Authority: a.id, Term: term, Number: a.horizon(a.startedAt())})
