@@ -238,8 +238,10 @@ func (f *Flooder) screen(batch []*bundle) []*bundle {
 		b.batch = b.Statement()
 		signed, err := b.batch.Signed(f.env.Chain)
 		if err != nil {
-			f.release(b)
 			f.blame(b, now)
+		}
+		if err != nil || !f.env.Manifest().Trusts(b.Host, signed.Key) { // Nobody would pay for the check of a retired key.
+			f.release(b)
 			return true
 		}
 		f.checks = append(f.checks, signed)

@@ -153,3 +153,19 @@ func TestBundleThatALiarSendsFirstDuringALargeCheckStillArrives(t *testing.T) {
 		t.Errorf("a heard %v", m.got[m.id("a")])
 	}
 }
+
+// No allowance would be charged for them, so a thief could have them checked without end.
+func TestBundlesUnderARetiredKeyCostNoCheck(t *testing.T) {
+	m := newMesh(star)
+	thief := m.Host("v").Node.Env.Author()
+	thief.Incarnation.Number += 100
+	m.Rekey(m.Host("v"), m.Host("j"), false)
+	m.Run(time.Second)
+	for i := range uint64(100) {
+		m.hand("liar j", block.NewBundle(thief, 1+i, nil, []byte{byte(m.id("a"))}))
+		m.Run(10 * time.Millisecond)
+	}
+	if m.checked("j") > 0 || m.heard("v") > 0 {
+		t.Errorf("j made %d checks, and a heard %d bundles", m.checked("j"), m.heard("v"))
+	}
+}
