@@ -33,13 +33,22 @@ func turnAt(a tally.Agreement, t time.Time) uint64 {
 	return uint64(max(0, t.UnixNano()) / int64(turnLength(a)))
 }
 
-// closerOf returns the member that closes in a turn. Members with close numbers
-// often fail together, so the rotation strides through them. The stride is a prime
-// above any electorate's size, and so visits each member once.
+// closerOf returns the member that closes in a turn. Members with close numbers often fail together, so the rotation
+// strides through them by the golden section, which soon leaves any such run. It visits each member once.
 func closerOf(a tally.Agreement, turn uint64) int {
-	const stride = 1_000_003
 	n := uint64(len(a.Members))
+	stride := (n*618 + 500) / 1000
+	for gcd(stride, n) != 1 {
+		stride++
+	}
 	return int(((turn + uint64(a.Slot.Authority)) % n) * stride % n)
+}
+
+func gcd(a, b uint64) uint64 {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a
 }
 
 // turnIsNear reports whether a closer may still, or already, act on a turn.
