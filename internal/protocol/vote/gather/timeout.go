@@ -76,8 +76,6 @@ func (c *Call) list() {
 		return
 	}
 	quiet, missing, owed := age-c.lastNews, c.missing(), c.quorum()-c.heard.Count()
-	// A quorum's replies say nothing of the rest once the tree has fallen quiet, and a close vote cannot wait.
-	stalled := owed <= 0 && quiet >= c.patience()/4
 	if owed <= 0 {
 		owed = missing.Count()
 	}
@@ -88,7 +86,7 @@ func (c *Call) list() {
 	case quiet < c.patience() && (age < c.cutoff || m.FloodAll):
 		c.listAfter(c.patience() - quiet)
 		return
-	case age < c.cutoff+c.patience() && !stalled && c.keepsUp(owed):
+	case age < c.cutoff+c.patience() && quiet < c.patience()/4 && c.keepsUp(owed): // A burst says nothing of the rest once it is over.
 		c.listAfter(c.patience() / 4)
 		return
 	}
