@@ -18,6 +18,8 @@ The rule rests on half of the clocks that a host hears. A lying neighbour that i
 
 A copy that the sender sends again replaces the date. We first let a gap do that too. But for a row that it has lost, a sender gives only a bound, and seed 1100140768 delivered 1.6 s late.
 
+A restarted host first read the clocks only when it next looked at a message, up to 100 ms after it knew the time. In seed 1200138650 they all stepped back in between. It now dates everything at once.
+
 **Impossible: a host that hears no neighbour.** Take a host that is cut off, stores a message, is down for ten minutes, and starts with its clock ten minutes back. Take another that was down for no time.
 Their disks, clocks and inputs are the same. Delivering is late for the first, and not delivering loses a saved message at a plain restart of the second. The same holds for a host whose clock was ahead
 while it took the message and heard nobody, for an even split, and for a mesh whose clocks all go back together.
@@ -34,6 +36,11 @@ value. For a message in which they differ, "may have arrived" is the only true a
 
 In seed 1100141040 an old disk gave such a receiver messages 1 to 4 again, marked. The sender's word then came that all up to 12 were consumed, and 13 followed. The simulator called that a hole.
 No host still held 5 to 12, and a gap for them would have been false. The check now lets that one agent skip forward, but only over numbers that it has been given before.
+
+## A disk that is newer than the manifests
+
+In seed 1200184575 a receiver's host started with the manifest that revoked a sender, and a message under the key that readmitted it. It made a gap of the message, which the sender still held.
+A key that no manifest names shows only that the host is behind, so the message is now asked for again.
 
 ## A sender that loses its disk
 

@@ -37,6 +37,14 @@ func readClocks(r *wire.Reader, date *core.Date) {
 // knowsTime is false for a host that has just started, until a neighbour bears out its clock or all have had time to speak.
 func (m *Mailbox) knowsTime() bool { return m.env.Now() >= m.graceEnds || m.env.ClockIsBacked() }
 
+// dateRestored fixes the restored deadlines as soon as the time is known, before clocks can step back and put them off.
+func (m *Mailbox) dateRestored() {
+	if m.undated && m.knowsTime() {
+		m.undated = false
+		m.expire()
+	}
+}
+
 // redate takes the time that the host was down out of a restored run's life.
 func (m *Mailbox) redate(r *run, now time.Duration) {
 	if r.date != nil && m.knowsTime() {

@@ -3,6 +3,8 @@ package mailbox
 import (
 	"slices"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 )
 
 // startGrace is the longest that a starting host waits for the word of senders' hosts and its neighbours' clocks, before it trusts its own disk and clock.
@@ -57,6 +59,7 @@ func (m *Mailbox) doubtRestored() {
 		}
 	}
 	if m.out.held.runs > 0 || slices.ContainsFunc(m.in.list, func(l *inLane) bool { return l.restored }) {
+		m.undated = true
 		m.env.After(startGrace, m.endDoubt)
 	}
 }
@@ -92,6 +95,7 @@ func (l *inLane) trustDisk() {
 
 // withdraw takes back the waiting messages of hosts that are quarantined or revoked, and leaves gaps.
 // A key that has only been replaced may have been stolen too, so its host must send them again under the new one.
+// So it must if the key is from a manifest that this host has lost, which may have readmitted it.
 // This host needs no key to know what it took from its own agents.
 func (m *Mailbox) withdraw(lanes []*inLane) {
 	for _, lane := range lanes {
@@ -116,7 +120,7 @@ func (m *Mailbox) judgeKey(r *inRun) {
 	holder, known := m.env.Chain.HolderOf(r.key)
 	switch {
 	case !convicted && (known && holder == m.env.Self || current && manifest.Active(host)):
-	case convicted || m.peerOf(r.stream.From) == nil:
+	case convicted || m.peerOf(r.stream.From) == nil && (known || r.key == keys.Public{}):
 		m.giveUp(r)
 	default:
 		m.miss(r)

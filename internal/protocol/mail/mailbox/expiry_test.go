@@ -195,3 +195,23 @@ func TestRowThatTheSenderHasLostPutsOffNoExpiry(t *testing.T) {
 	mesh.Run(5 * time.Second)
 	r.want(t, "gap")
 }
+
+// The clocks are right when the host starts, and all step back before it next looks at the message.
+func TestClocksThatStepBackJustAfterARestartPutOffNoExpiry(t *testing.T) {
+	mesh := newCrowd()
+	a, c := mesh.Host("a"), mesh.Host("c")
+	if err := post(a, toHere(1), 1, "open", 20*time.Second); err != nil {
+		t.Fatal(err)
+	}
+	mesh.Run(3 * time.Second)
+	a.Crash()
+	c.Crash()
+	mesh.Run(time.Minute)
+	c.Start()
+	mesh.Run(100 * time.Millisecond)
+	mesh.Host("b").ClockError, c.ClockError = -time.Minute, -time.Minute
+	restart(mesh.Host("b"), nil) // Its greeting tells its clock.
+	r := read(mesh, c, here)
+	mesh.Run(5 * time.Second)
+	r.want(t, "gap")
+}

@@ -37,6 +37,8 @@ type Mailbox struct {
 	agents int
 	// ageAtStart is how long the host had run on this disk before this start, and graceEnds is startGrace after that.
 	ageAtStart, graceEnds time.Duration
+	// undated says that runs were read from the disk, and the time is not yet known.
+	undated bool
 	// eras remembers those of senders under the present manifest.
 	eras map[AgentID]uint64
 
@@ -63,6 +65,7 @@ func New(env *core.Env) *Mailbox {
 		out:    outbox{lanes: map[pair]*outLane{}, streams: map[Stream]*outStream{}, senders: map[AgentID]*sender{}},
 		in:     inbox{lanes: map[pair]*inLane{}, streams: map[Stream]*inStream{}, boxes: map[AgentID]*box{}},
 	}
+	env.Idle.Watch(m.dateRestored)
 	m.followTick()
 	m.channels = channel.NewSet(env, func(c *channel.Channel) channel.End { return newPeer(m, c) })
 	m.expiry = core.NewAlarm(env, m.expire)

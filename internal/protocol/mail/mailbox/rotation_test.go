@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
@@ -97,4 +98,29 @@ func TestGapBehindMessagesThatAwaitANewKeyDoesNotCoverThemAfterARestart(t *testi
 	if !slices.Contains(r.texts, "message 1") {
 		t.Errorf("the agent got %q", r.texts)
 	}
+}
+
+func TestMessageFromAReadmittedHostOutlivesItsReceiversLossOfTheManifest(t *testing.T) {
+	mesh := newCrowd()
+	a, c := mesh.Host("a"), mesh.Host("c")
+	before := mesh.Chain.Latest()
+	a.Crash()
+	amend(t, mesh, func(draft *manifest.Draft) { draft.Drop(a.ID) })
+	revoked := mesh.Chain
+	a.Signer = sim.Cheap.NewSigner(keys.Seed{9})
+	amend(t, mesh, func(draft *manifest.Draft) {
+		draft.Hosts[a.ID] = setup.Enrol(a.Name, before.Hosts[a.ID].Address, a.Signer, len(before.Hosts[a.ID].Seats))
+		draft.Links, draft.Agents = before.Links, before.Agents
+	})
+	a.Start()
+	mustPost(t, a, toHere(1), 1, "open")
+	mesh.Run(3 * time.Second)
+	c.Crash()
+	c.Chain = revoked
+	c.Start()
+	r := read(mesh, c, here)
+	mesh.Run(time.Second)
+	c.Install(mesh.Chain)
+	mesh.Run(10 * time.Second)
+	r.want(t, "open?")
 }
