@@ -44,5 +44,9 @@ their clocks jump. That only narrows the window, and delays every handover after
 
 The simulator excuses a missed round for the third and fourth rows, and after a stop that the new term's voters, or a liar among the old, did not follow up.
 
+**A disk and a clock that both go back.** In seed 1200086504 a voter endorsed at 16:00 under wrong clocks, lost its disk at 12:00, and then signed a stop. Beside one liar of four, that can void a tally of 16:00.
+The threat model counts such a voter as a liar, so the simulator excuses that one stop. It still checks the outcomes.
+Not built: a voter on a new disk could ask a quorum for their furthest lock before it stops. It would need the lock as proof, or one liar could put off every stop.
+
 **Narrowed.** A forced manifest that is installed late would void the tallies that a living old electorate had saved since its slot. A host that holds one now refuses to install it.
 That rests on the host's own store. With an old disk it installs the manifest, as every host did before.

@@ -140,6 +140,7 @@ func (w *world) loseDisk(h *sim.Host) {
 	w.tell("host %d loses its disk", h.ID)
 	w.count("lost disks")
 	w.past.lostDisks = append(w.past.lostDisks, h.ID)
+	w.ledger.forgetFarEndorsements(h.ID)
 	old := pick(w.Rand, append(slices.Clip(w.past.backups[h.ID]), backup{disk: sim.NewDisk()})...)
 	h.Disk = old.disk.Copy()
 	if old.key == h.Signer.Public() {

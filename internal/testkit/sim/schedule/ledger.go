@@ -74,6 +74,8 @@ type question struct {
 	decisive bool
 	// undone is set once a signer of this stop has voted after it.
 	undone bool
+	// forgotten holds the signers of this endorsement whose disks and clocks have both gone back to before it.
+	forgotten wire.Bits
 }
 
 func (q *question) String() string {

@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
 // proofSpread is the time that Q2 gives a proof to arrive.
@@ -113,12 +114,24 @@ func (l *ledger) checkStops(host core.HostID, b *book, q *question) {
 			if undoes && slices.Contains(l.w.past.lostDisks, host) {
 				earlier.undone = true
 				l.checkUndone(other, earlier, host)
-			} else if undoes || q.kind == round.CallStop && opens(earlier) && other.Slot.Number >= b.Slot.Number {
+			} else if undoes || q.kind == round.CallStop && opens(earlier) && other.Slot.Number >= b.Slot.Number && !earlier.forgotten.Has(int(host)) {
 				l.w.broke("pledge", "host %d sent %v in slot %d, and later %v in slot %d", host, earlier, other.Slot.Number, q, b.Slot.Number)
 			}
 		}
 	}
 	l.checkUndone(b, q, host)
+}
+
+// forgetFarEndorsements is for a host that loses its disk after its clock has come back from hours ahead.
+// It counts as a liar in the slots that it voted in there, so they no longer stand in the way of its stop.
+func (l *ledger) forgetFarEndorsements(host core.HostID) {
+	for _, b := range l.books {
+		if b.Start().After(sim.Epoch.Add(l.w.Now() + time.Hour)) {
+			for _, q := range b.pledged[host] {
+				q.forgotten.Add(int(host))
+			}
+		}
+	}
 }
 
 // checkUndone sees that no quorum, with the faulty hosts and one more signer, stands behind a stop that a voter has gone back on.
