@@ -22,6 +22,8 @@ Every hunk that takes a line out of a test, a checker, the intruder, a model or 
 | It owes no round of a waiting term that has been asked to stop, and leaves ended terms out | Both apply only where it demanded nothing before | Never releasing a voter: seeds 308 and 422 |
 | It excuses a voter that has promised no stop for hours, after a start with its clock ahead | **Looser**, and it reads the host's own row. One liar could bring that about, which is [mended](what-rounds-cannot-have.md) | Only `TestLiarBarsNoStopOfAVoterThatOnceStartedWithItsClockAhead` shows it |
 | Clocks that go back just after a start count like those that did just before | **A little looser.** Until a neighbour has borne it out, a host cannot tell this from its own clock's correction | Not counting the time down: 8 of 800 seeds |
+| A voter may stop before a slot that it endorsed in hours ahead, if it has since lost its disk | **Looser.** Its disk and clock have both gone back, which is a hard limit. The excuse does not ask whether the clock really came back, or whether the backup held the endorsement | Not tried |
+| The test of a batch of signatures that threads share went | That code went too | A new test holds the check beside the loop |
 | The agent with no cursor may skip forward | Only over numbers that it has had | Not tried |
 | The lab holds a proof against the key that was stolen, not its successor | A proof convicts only the key that signed it | Its test steals the new key too, and T1 breaks |
 | The lab owes no outcome if all who heard of the round have lost their disks | Nothing is left of it | Its test keeps one hearer, or one disk, and T3 breaks |

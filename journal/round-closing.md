@@ -88,4 +88,4 @@ Each voter that had the record answered a closer with it, and under attack each 
 | About 16, at each call | 20.2 s |
 | **About 16 at a slot's first call, and all at later ones** | 4.6 s |
 
-**Not mended.** Each dead closer costs a turn, and with 100 or 200 voters the rotation's stride is only 3. With the last 33 of 100 dead, the same slot took 6.6 s.
+Each dead closer costs a turn too. With 100 or 200 voters the rotation's stride was only 3, and with the last 33 of 100 dead the same slot took 6.6 s. It now strides by the golden section.
