@@ -19,13 +19,22 @@ func (a *authority) claim(slots []uint64) {
 	c := standby.Claim{Authority: a.id, Incarnation: a.env.Incarnation, Serial: a.rota.claims[self].Serial + 1, Slots: slots}
 	c.Yields = a.yields(slots)
 	a.env.Log.Debug("slots are claimed", "authority", a.spec().Name, "slots", slots, "yields", c.Yields)
-	// A claim that the others were not told would start a contest.
+	// A claim that the others were not told would start a contest, unless this host needs none of them for a round.
 	sent := a.env.Net.Flood(a.gatherer.Scope(route.SetOf(a.concerned(a.terms.at(a.currentSlot()))), false), core.PortClaim, core.ClassRound, c.Encode())
 	a.rota.yielded = a.lastYielded(a.currentSlot())
-	if sent || len(slots) == 0 {
+	if sent || len(slots) == 0 || a.isOnlyVoter() {
 		a.noteClaim(self, c)
 	}
 	a.repeatClaimSoon()
+}
+
+func (a *authority) isOnlyVoter() bool {
+	electorate, err := a.agreement(a.currentSlot())
+	if err != nil {
+		return false
+	}
+	_, votes := electorate.Member(a.env.Self)
+	return votes && len(electorate.Members) == 1
 }
 
 // yields returns the slots that go to another host even if this one claims the given ones.

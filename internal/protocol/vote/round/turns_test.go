@@ -426,3 +426,14 @@ func TestVoterIsNotLeftOutOfTalliesThatOnlyACulpritCouldHaveChanged(t *testing.T
 		t.Errorf("it accuses an honest opener: %+v", left)
 	}
 }
+
+func TestStandbyThatIsTheOnlyVoterTakesOverThoughNobodyHearsItsClaim(t *testing.T) {
+	body := sim.Layout(complete(3))
+	a := &body.Authorities[0]
+	a.Voters, a.Openers, a.Proposers = a.Voters[1:2], []manifest.HostID{0, 1}, nil
+	w := worldOf(t, sim.Options{Body: body})
+	w.Hosts[0].Crash()
+	w.Hosts[2].Crash()
+	w.Run(10 * period)
+	w.want(round.Saved, w.propose(1), period, 1)
+}
