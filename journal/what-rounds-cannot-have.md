@@ -19,6 +19,10 @@ Whose word: a quorum besides the voter. It meets any quorum that stopped in an h
 Its first form let a jump of the clocks bar every stop for four hours (seed 1000053396). A voter now promises only for slots that have passed since its start by the time that it has run.
 One liar could still get that promise from a voter that had started with its own clock ahead, and with no handover in sight. So the term must be the one that waits, and the neighbours' clocks count too.
 It now takes a restart under many wrong clocks, and is then the third row below. A voter whose clock is behind counts from its neighbours' clocks, or it would never promise. If half of them start far behind too, their correction looks like that jump, and the term waits until they start again.
+The newest manifest's date has passed too, so a voter counts from that at the least (seed 1400022658). That is the operators' word. If it is ahead, the clocks must still agree that the slot has passed.
+
+**Still open: a rotation during the wait.** A motion must be signed with the key that its term lists, and with the opener's present one. A ballot counts only under the present key. So a rotated host endorses
+in the old term, but can neither open nor be counted there (seeds 1400045526, 1400159870 and 1400166932, which the simulator does not excuse). Taking the old key would give its thief a say, and taking the new one changes what a verifier accepts.
 
 **What is left.** A voter whose disk has not seen the wait does not ask. Take B with an empty disk, and let it reach only A, C and D. In one history the new voters are not up yet.
 In the other the term ended a year ago, and an intruder has since taken A, C and D. B sees the same, and in the second it must give the term no say. A voter that was down when the manifest came has such a disk too.

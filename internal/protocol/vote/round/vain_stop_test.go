@@ -184,3 +184,15 @@ func TestOldTermVotesOnThoughAVoterStartedWithItsClockBehind(t *testing.T) {
 	w.Run(10 * period)
 	w.wantTerm(1)
 }
+
+// The clocks are corrected before any neighbour hears them, so only the manifest's date shows that this is no jump ahead.
+func TestOldTermVotesOnThoughAllVotersStartedWithTheirClocksBeforeTheManifest(t *testing.T) {
+	w := waitingHandover(t)
+	w.setClocks(-time.Hour)
+	for host := range 5 {
+		w.restart(host, nil)
+	}
+	w.setClocks(0)
+	w.Run(10 * period)
+	w.wantTerm(1)
+}

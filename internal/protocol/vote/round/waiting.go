@@ -26,6 +26,9 @@ func (a *authority) voteOn() {
 	if now := a.env.DateIn(0); now.Near > 0 { // This clock is behind, so its correction will be no jump.
 		a.firstReading = time.UnixMilli(now.Own + now.Near).Add(-a.env.Now())
 	}
+	if earliest := a.env.Manifest().Issued.Add(-a.env.Now()); a.firstReading.Before(earliest) { // So is one that reads before the manifest's date.
+		a.firstReading = earliest
+	}
 	w, key := &a.waiting, core.RowKey(a.id, markWaiting)
 	term := max(a.terms.first(), a.terms.starts.Last().Term)
 	old, err := tally.Of(a.env.Chain, tally.Slot{Authority: a.id, Term: term, Number: a.horizon(a.startedAt())})
