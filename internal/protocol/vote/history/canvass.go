@@ -51,12 +51,23 @@ func (c *canvass) try(host core.HostID, failures int) {
 		return
 	}
 	blame := c.gap == readGap || (failures >= blameAfter && !c.lenient)
+	began := c.env.Now()
 	c.ask(asking{c.query, host, func() bool { return !c.stopped }, blame, c.gap == readGap, func(r *wire.Reader) {
 		settled := c.stopped || (r != nil && c.onAnswer(host, r))
+		wait, failed := backoff(failures), failures+1
+		// A host that has answered before has started, so a request that got lost on the way needs another path, and no pause.
+		if r == nil && c.env.Now()-began >= answerWait && c.peer(host).answered && c.holdsUpStart() {
+			wait, failed = firstRetry, max(failed, blameAfter)
+		}
 		if !settled {
-			c.env.After(backoff(failures), func() { c.try(host, failures+1) })
+			c.env.After(wait, func() { c.try(host, failed) })
 		}
 	}})
+}
+
+// holdsUpStart reports whether this host is catching up until the canvass ends.
+func (c *canvass) holdsUpStart() bool {
+	return !c.lenient && (c.query.kind == kindGreeting || c.query.kind == kindIDs)
 }
 
 // hedge asks the silent once more, by other paths. A dead relay takes many requests, and each would cost a reader answerWait.

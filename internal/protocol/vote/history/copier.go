@@ -35,6 +35,8 @@ type copier struct {
 	// from is where the gap began that this host started with. Until that is filled, sources holds the voters that hold more, if any.
 	from    uint64
 	sources []core.HostID
+	// silent holds the peers that the last pass ended without.
+	silent wire.Bits
 	// awaited is set while this host's start waits for a first page.
 	awaited bool
 	// unjudged is set when a page held a record of a term whose end this host does not know yet.
@@ -206,7 +208,9 @@ func (l *Log) compare() {
 		peers, p.compared = sources, slices.DeleteFunc(p.compared, func(host core.HostID) bool { return !slices.Contains(sources, host) })
 	}
 	peers = slices.DeleteFunc(peers, func(host core.HostID) bool { return slices.Contains(p.compared, host) })
-	if len(peers) > 0 && len(p.compared) < peersPerPass && (len(p.compared) == 0 || p.misses < maxMisses) {
+	// Peers that let the last pass down get one try, or a dead one would hold up each gap in turn.
+	hopeful := slices.ContainsFunc(peers, func(host core.HostID) bool { return !p.missed.Has(int(host)) || !c.silent.Has(int(host)) })
+	if len(peers) > 0 && len(p.compared) < peersPerPass && (len(p.compared) == 0 || (p.misses < maxMisses && hopeful)) {
 		// The nearest peer would be drawn again and again, however silent it is.
 		if others := slices.DeleteFunc(slices.Clone(peers), func(host core.HostID) bool { return p.missed.Has(int(host)) }); len(others) > 0 {
 			peers = others
@@ -219,7 +223,7 @@ func (l *Log) compare() {
 	if l.archives() && max(p.From, 1) < l.floor() { // The voters could show nothing under the mark.
 		l.refill(p.From)
 	}
-	c.missing, c.pass = c.missing.without(p.Span), nil
+	c.missing, c.pass, c.silent = c.missing.without(p.Span), nil, p.missed
 	l.nextPass(0)
 }
 
@@ -227,7 +231,9 @@ func (l *Log) compare() {
 func (l *Log) copyFrom(peer core.HostID, below uint64) {
 	p := l.copier.pass
 	from := min(max(p.From, l.keepsFrom()), below-1)
-	l.copyPage(peer, Span{from, below}, p.misses >= 2*maxMisses, func(reached uint64, ok bool) {
+	// A source has answered this host's greeting, so its second silence is most likely the path's.
+	blame := p.misses >= 2*maxMisses || (p.missed.Has(int(peer)) && slices.Contains(l.copier.sources, peer))
+	l.copyPage(peer, Span{from, below}, blame, func(reached uint64, ok bool) {
 		switch {
 		case !ok && l.env.Disk.Err() != nil: // No peer is to blame, and the pass must not end.
 			p.timer = l.env.After(lastRetry, l.compare)
@@ -241,6 +247,7 @@ func (l *Log) copyFrom(peer core.HostID, below uint64) {
 		case reached <= from:
 			l.arrive()
 			p.compared = append(p.compared, peer)
+			p.missed.Remove(int(peer))
 			l.compare()
 		default:
 			l.arrive()

@@ -69,8 +69,8 @@ type exchange struct {
 
 // peer is what this host remembers of another. It belongs to that host's key.
 type peer struct {
-	// slow is set if its last answer was late.
-	slow bool
+	// slow is set if its last answer was late, and answered once any has been taken.
+	slow, answered bool
 	// served is the peer's share on this host, and asked is this host's share on the peer.
 	served, asked pace.Allowance
 	shunnedUntil  time.Duration
@@ -267,7 +267,7 @@ func (h *History) send(a asking) bool {
 			a.done(nil)
 			return
 		}
-		h.peer(a.to).slow = h.env.Now()-sentAt > answerWait
+		h.peer(a.to).slow, h.peer(a.to).answered = h.env.Now()-sentAt > answerWait, true
 		if a.blame && !h.exchange.flooded {
 			h.env.Routes.Delivered(path, h.env.Now()-sentAt)
 		}

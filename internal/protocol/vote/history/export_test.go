@@ -27,3 +27,5 @@ func (l *Log) Lie(below uint64) {
 	l.marks.shown = below
 	l.certify(below, false)
 }
+
+func (l *Log) CopyingIDs() bool { return l.ids != nil }
