@@ -35,6 +35,8 @@ type copier struct {
 	// from is where the gap began that this host started with. Until that is filled, sources holds the voters that hold more, if any.
 	from    uint64
 	sources []core.HostID
+	// held is the newest outcome that this host started with, below any gap that it had stored.
+	held uint64
 	// silent holds the peers that the last pass ended without.
 	silent wire.Bits
 	// awaited is set while this host's start waits for a first page.
@@ -66,8 +68,9 @@ func (l *Log) startCopier() {
 		l.awaited++
 	}
 	from := max(l.LastUsed(l.present()+1), overlap) - overlap
+	c.held = l.LastDecided(l.present() + 1)
 	if stored, ok := l.state(rowGap); ok {
-		from = min(from, stored)
+		from, c.held = min(from, stored), l.LastDecided(stored)
 	}
 	if open := l.openSlots(Span{0, from}); len(open) > 0 { // An old disk may lack their locks.
 		from = open[len(open)-1]
@@ -77,11 +80,14 @@ func (l *Log) startCopier() {
 	l.checkLater()
 }
 
-// wholeUpTo returns the newest outcome below which this host has nothing left to copy, or 0.
+// wholeUpTo returns the newest outcome below which this host knows of nothing that it lacks, or 0.
 func (l *Log) wholeUpTo() uint64 {
 	below := append(slices.Clip(l.copier.missing), Span{From: l.present() + 1})[0].From
 	if !l.informed {
 		below = min(below, l.copier.from)
+	}
+	if below == l.copier.from { // After a blackout all are starting, and the newest outcomes may be all that a new disk lacks.
+		return max(l.LastDecided(below), l.copier.held)
 	}
 	return l.LastDecided(below)
 }
