@@ -24,8 +24,9 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | Question | Answer | Earlier designs |
 | --- | --- | --- |
 | How does a reply get past a relay that drops it? | [two-ways](two-ways.md) | [reply-routes](reply-routes.md), [scouts](scouts.md), [tree-and-flood](tree-and-flood.md), [held-floods](held-floods.md), [routes-before-floods](routes-before-floods.md) |
-| How is a flood of replies made cheap? | [junction-flood](junction-flood.md) | [signature-batches](signature-batches.md) |
+| How is a flood of replies made cheap? | [junction-flood](junction-flood.md), [flood-bytes](flood-bytes.md) | [signature-batches](signature-batches.md) |
 | Why may a reply wait at a relay? | [reply-hold](reply-hold.md) | |
+| What keeps a busy junction from falling behind? | [threads](threads.md) | |
 | Where does a round's CPU go? | [vote-path-costs](vote-path-costs.md) | |
 
 ## Relaying and load

@@ -42,3 +42,29 @@ Skipping the hosts that a flood's trail names would save frames. But nobody sign
 host further on and hide the flood from it, after honest hosts had already marked it as seen. Dropping a flood for a
 looped or overlong trail has the same hole. A host therefore forwards on all other links, and puts a shortest path in the
 place of a trail that it cannot use.
+
+## Classes in order
+
+Classes took plain turns. A vote that came during another class's turn left behind it, in the same frame, and a frame is read only when it is whole. Now the first class with credit goes first, and all get new credit when none has any (d0736f2).
+The shares are the same. On a slow link nothing rides with a bundle either.
+
+On a full link of 2 Mbit/s, a vote took 14.5 ms and a bundle 29.2. They take 9.7 and 12.8. Over eight seeds of each of five cases on such links, 43 owed rounds were missed before:
+
+| Change, each on top of the last | Missed | p50 ms of `rounds-behind-messages` | Kept |
+| --- | --: | --: | --- |
+| none | 43 | 881 | |
+| Classes in order | 33 | 702 | yes |
+| No riders with bundles | 27 | 705 | yes |
+| Frames of 2 KiB, not 4 | 21 | 693 | no: headers would take 13% of a thin link, and messages already expire there |
+| of 1 KiB | 19 | 730 | no |
+
+An earlier cutoff for a round that had already sent a list gained nothing: 70 missed against 66, over 16 seeds.
+What is left is a round's own bytes. A call of 900 bytes holds such a link for 5 ms, at each of 25 hops.
+
+## A fair share of the processor
+
+A flooder takes no more than its share of a link that others want. But fast links are mostly idle, so its junk filled every link on its paths, and their hosts' processors. Ten flooders doubled the time of a step.
+An overloaded relay now takes at most 1 MiB a second of one origin's bulk from a neighbour (988bc0f). A host with time to spare limits nothing, so a fast stream keeps its rate.
+Under `long-chains` the worst period fell from 0.279 core a host to 0.256, together with the change in [threads.md](threads.md). An honest stream through an overloaded relay is held to the same rate.
+
+We first dropped an origin's surplus of votes and proofs at any load. A test rightly wants those carried where there is room, and an attacker could have sent messages instead.

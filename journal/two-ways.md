@@ -34,6 +34,8 @@ We had no time to measure the three apart, so the counters say what each did:
 
 A close vote waited for hosts that had not answered for a round, until just two steps were left. They now get no time that steps half as slow again would need.
 
+The first of these counted a burst of replies for a whole timeout, so on thin links a list left 250 ms late. A tree that has been quiet for a quarter of a timeout now gets no more.
+
 ## What is still wrong
 
 - An opener that droppers have cut off keeps all its voters flooding, and so do its closers. With a quarter of the authorities cut off, the junctions never rest. 703455c let such callers rest, at the price of their first round after a heal.

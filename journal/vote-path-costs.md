@@ -39,13 +39,14 @@ All 40 rounds open at once, and a machine's cores are then about 70% full for 50
 The naps were a cheap trial of one loop that polls its sockets. They gained nothing because frames come to the mean host less often than once in 2 ms, so there is nothing to gather.
 We did not build that loop. It could save part of the 10% in the scheduler, and none of the kernel's work. For messages alone, links and scheduler are 31%, and it may be worth more there.
 
-The 256 is no finding. With 512 one kept case on thin links missed a round, and with 0, 200, 320 or 400 that or another kept case or test failed. So those cases stand at their limits,
-and pass by their timing. What slows a vote on a 2 Mbit/s chain, 15 to 25 ms a hop, is still there.
+The 256 is no finding. With 512 one kept case on thin links missed a round, and with 0, 200, 320 or 400 that or another kept case or test failed.
+The cause was [the order in which a link served its classes](fair-queues.md#classes-in-order).
 
 We did not try tables for neighbours' keys, which gain 1.8 ms a period on a warm core.
 
 ## What is left
 
-Under attack the mesh stands at an edge. One build missed no owed round in one `half-droppers`, and nearly the same a sixth of them on another seed. Late rounds need closers, closers' replies
-add a third or more to the flood, and more rounds are late. Giving closers half the bytes, with messages giving way sooner, still missed 55 of 461 on that seed, and left slots open for over 5 s.
-The cure has to be a cheaper flood, or fewer callers who need one: see [two-ways.md](two-ways.md#what-is-still-wrong).
+Under attack the mesh stood at an edge: late rounds need closers, closers' replies swelled the flood, and more rounds were late. [Smaller replies](flood-bytes.md) and [threads for busy junctions](threads.md) moved that edge.
+
+Calm rounds are where they were. In `versus-cometbft` a host sends 25 frames a period: 10 with replies, 5 with calls, and 10 for audits and reports. Shares and records take 10% of its time, and no other part over 10%.
+A relay that waited for all its children could save up to 7 of those frames. We have not tried that.
