@@ -56,7 +56,7 @@ func (c *canvass) try(host core.HostID, failures int) {
 		settled := c.stopped || (r != nil && c.onAnswer(host, r))
 		wait, failed := backoff(failures), failures+1
 		// A host that has answered before has started, so a request that got lost on the way needs another path, and no pause.
-		if r == nil && c.env.Now()-began >= answerWait && c.peer(host).answered && c.holdsUpStart() {
+		if r == nil && c.env.Now()-began >= answerWait && c.peer(host).answered && c.holdsUpStart(failures) {
 			wait, failed = firstRetry, max(failed, blameAfter)
 		}
 		if !settled {
@@ -65,9 +65,10 @@ func (c *canvass) try(host core.HostID, failures int) {
 	}})
 }
 
-// holdsUpStart reports whether this host is catching up until the canvass ends.
-func (c *canvass) holdsUpStart() bool {
-	return !c.lenient && (c.query.kind == kindGreeting || c.query.kind == kindIDs)
+// holdsUpStart reports whether this host is catching up until the canvass ends. The first
+// greetings do not count: when all hosts start together they fill thin links, and haste would add to that.
+func (c *canvass) holdsUpStart(failures int) bool {
+	return !c.lenient && (c.query.kind == kindIDs || (c.query.kind == kindGreeting && failures >= blameAfter))
 }
 
 // hedge asks the silent once more, by other paths. A dead relay takes many requests, and each would cost a reader answerWait.
