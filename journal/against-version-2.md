@@ -1,5 +1,34 @@
 # Against version 2
 
+## Version 3 as it stands
+
+Each pair took turns on the same machines, once. The share in brackets is the most time that one machine of the run lost to others. Version 3 is df102e9 or a650766.
+
+| 320 cores | 703455c | Version 3 |
+| --- | --- | --- |
+| `tidewater`, 30 s: p99 ms | 878 (28%), 566 (11%) | 1,140 (51%), 515 (11%) |
+| its core a host | 0.130, 0.120 | 0.115, 0.102 |
+| `half-droppers`: owed rounds missed | 264 of 559 (45%) | 3 of 577 (30%) |
+| its worst period, core a host; messages delivered | 0.257; 77% | 0.212; 99.9% |
+| `thirty-central`: owed rounds missed; p99 ms | 6 of 607; 1,686 (10%) | 7 of 608; 1,921 (10%) |
+| `stall-and-recover`, 30 s on 128 cores: saved of 600 | 45 | 0 |
+
+| One machine, three turns | 703455c | Version 3 |
+| --- | --- | --- |
+| `versus-cometbft`: p99 ms | 61, 74, 71 | 70, 88, 147 |
+| its CPU-ms a decision | 1,470, 1,626, 1,491 | 1,418, 1,667, 2,110 |
+| `first-rounds`: p99 ms | 888, 1,243, 827 | 1,022, 828, and none saved |
+| its core a host | 0.0166, 0.0179, 0.0164 | 0.0184, 0.0176, 0.0250 |
+| `message-load`: core a host | 0.057, 0.059, 0.060 | 0.036, 0.038, 0.037 |
+
+In version 3's third turn the machine waited 794 s for its cores, and in the other five 6 to 56 s. We have not shown that this is why no round was saved.
+So messages cost 0.63 of what they did, and a calm host 0.85. Calm rounds alone cost no less, and are no quicker.
+
+Version 3 no longer refuses messages for overload, nor allows for it in their timeouts. We put the allowance back, and then both, and ran db54d11 too, which had both. On those machines each saved none of 400 rounds of `stall-and-recover`.
+So they stay out, though the trial below once gained by the allowance.
+
+## Before the flood was made smaller
+
 Each pair ran on the same 40 machines of 8 cores, once. Their speed drifted: the prototype's p99 in the first attacked period was 1,265 ms, and 1,445 ms an hour and a half later, where others had measured 1,000.
 The rows of the last hour are so all worse than earlier ones, for both versions.
 
@@ -18,7 +47,7 @@ The rows of the last hour are so all worse than earlier ones, for both versions.
 So calm hosts cost 15% less, and half-droppers do less harm. But where the CPU runs out, version 3 does worse. It deleted the rules by which closers, timeouts and hubs gave way under overload, as
 heuristics that no kept case needed. The kept cases were too small to show that they were needed.
 
-## Trials on `stall-and-recover`
+### Trials on `stall-and-recover`
 
 Rounds are missed there from the start, before the stall. Each trial is one run of 20 s on 128 cores.
 
@@ -30,9 +59,9 @@ Rounds are missed there from the start, before the stall. Each trial is one run 
 | That, with no floods and earlier refusals | 0 |
 
 The first and third ran on the machines of 703455c's run, and the others on sixteen more, where nothing ever saved a round. We had blamed the floods. The cause was that every host
-stretched its tick, flows took that for lost paths, and their resends took the CPU. The third trial is kept. It goes against the aim that no timeout reads the overload, and no small test needs it.
+stretched its tick, flows took that for lost paths, and their resends took the CPU. The third trial was kept until f7941e7.
 
-## On one machine
+### On one machine
 
 Three turns each, with the candidate between 99df589 and d6ff974. The machine waited for its cores in the candidate's first turn and 703455c's second.
 

@@ -216,6 +216,8 @@ The routine check mends the gap within minutes, unless the next disks are replac
 
 So the wide runs stay out of CI, with their limits unchanged.
 
+The run on 216 hosts was repeated on 6e8c267, with the same site and faults. It kept 70 of 71 checks, where 99df589 had kept 68. Three reads timed out, each while a machine was down or paused.
+
 ### The first release
 
 The check of 4dd6410 was run on the hosts of 6679ffd (seed 1, `--attacks equivocate-ballot --rogue equivocate-tally`). It kept 41 checks, broke 29, and had no case for `amount`.

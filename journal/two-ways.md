@@ -39,4 +39,4 @@ The first of these counted a burst of replies for a whole timeout, so on thin li
 ## What is still wrong
 
 - An opener that droppers have cut off keeps all its voters flooding, and so do its closers. With a quarter of the authorities cut off, the junctions never rest. 703455c let such callers rest, at the price of their first round after a heal.
-- 703455c is still better in `long-chains`, whose junk fills the machines: its second routes cost far less than a flood when only a few replies are lost. We have not built a cheap way for a few replies.
+- When only a few replies are lost, the second routes of 703455c cost far less than a flood. We have not built a cheap way for a few replies.
