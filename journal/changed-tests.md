@@ -116,6 +116,7 @@ Each failed by chance on a busy machine. No limit, seed or assertion changed. A 
 | `TestRotationLeavesABusyHostsLogSound` | Manifests travel in the handshake, so the rotation could end before the host had signed a block. 4 of 240 runs failed | The hosts are ready first. None of 136 failed |
 | `TestAHostWithANewKeyBringsTheManifestThatAdmitsIt` | Both ends dialled, and one connection replaced the other under the only frame. 3 of about 300 | One end of that link dials. None of 1,800 |
 | "calls that are never finished", in the test of an agent's share | 600 calls on a client with no connection dialled about 500, and the host closed one before it refused a call. Seen once | One call opens the connection first |
+| `pruning_helps_though_others_took_the_reserve`, in `.ci/check-field` | The set-up saw a failure that the host got over in 265 ms, so others never took its reserve. Seen once | The host must still take no writes after the last fill |
 | `TestMQTTWithMosquitto` | It took the gateway's answer for an order, though the round might have had no winner. Seen once. The first subscriber could also come back and take the command | `answers` wants a winner too, and that subscriber is ended |
 
 ### Messages on credit

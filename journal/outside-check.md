@@ -217,6 +217,7 @@ The routine check mends the gap within minutes, unless the next disks are replac
 So the wide runs stay out of CI, with their limits unchanged.
 
 The run on 216 hosts was repeated on 6e8c267, with the same site and faults. It kept 70 of 71 checks, where 99df589 had kept 68. Three reads timed out, each while a machine was down or paused.
+2d9ea34 then kept all 71. No change in between was aimed at those reads.
 
 ### The first release
 
