@@ -31,6 +31,7 @@ func (h *incarnation) serve(ctx context.Context, kept *store.Store) (stop func()
 	kept.OnLoss(func(cause string) {
 		server.SetTrouble("data", cause+": messages that only this host held may be lost. Check the disk; a restart clears this notice")
 	})
+	h.links.Branched.Watch(func(words string) { server.SetTrouble("manifests", words) })
 	agents := port{"api", h.settings.API, server.Serve}
 	listener, err := h.open(agents)
 	if errors.Is(err, api.ErrBadAddress) {

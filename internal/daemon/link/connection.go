@@ -28,7 +28,8 @@ const (
 	kindFrame
 	kindManifest
 	kindGoodbye
-	kindBulk // A frame that may wait for the tick.
+	kindBulk  // A frame that may wait for the tick.
+	kindHolds // The number and the hash of a manifest, for a peer that has one of that number already.
 )
 
 const (
@@ -160,7 +161,11 @@ func (l *Links) readAll(c *connection) error {
 		case kindGoodbye:
 			return errGoodbye
 		default:
-			if k != kindHeartbeat || len(body) > 0 {
+			if k == kindHolds {
+				if err := l.compareMessage(body); err != nil {
+					return err
+				}
+			} else if k != kindHeartbeat || len(body) > 0 {
 				return fmt.Errorf("a message of kind %d and %d bytes is out of place", k, len(body))
 			}
 			c.pause(c.heartbeats.Wait(time.Since(c.opened), heartbeatGap, heartbeatBurst))

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -30,13 +31,14 @@ const (
 )
 
 // protocol names what hosts speak to each other. Hosts that differ in it refuse each other's links, and blame nobody.
-const protocol = "qmesh/3"
+const protocol = "qmesh/4"
 
 // dialledProtocols also names the earlier ones, only so that a dialler can say which its neighbour speaks.
-var dialledProtocols = []string{protocol, "qmesh/2", "qmesh/1"}
+var dialledProtocols = []string{protocol, "qmesh/3", "qmesh/2", "qmesh/1"}
 
 var (
 	errOtherProtocol = errors.New("the neighbour runs another release; upgrade all hosts to the same one")
+	errNoManifests   = errors.New("the peer did not send the manifests that it claims")
 	errStalled       = errors.New("the address takes the connection, but the handshake does not finish: the neighbour is stalled, or the path loses large packets; " + mtuCure)
 )
 
@@ -112,6 +114,7 @@ func (l *Links) greet(ctx context.Context, raw net.Conn, dial *attempt) (*connec
 	timeout := time.AfterFunc(greetingTimeout, c.close)
 	defer timeout.Stop()
 	if err := l.introduce(c, secure, timeout, dial); err != nil {
+		l.noteBranch(c.peerKey, err)
 		if c.ctx.Err() != nil {
 			err = errStalled
 		}
@@ -156,18 +159,12 @@ func (l *Links) introduce(c *connection, secure *tls.Conn, timeout *time.Timer, 
 	if err != nil {
 		return err
 	}
-	for l.Manifests.Chain().Latest().Number < claimed {
-		timeout.Reset(manifestTimeout)
-		k, body, err := c.readMessage()
-		if err == nil && k != kindManifest {
-			err = errors.New("the peer did not send the manifests that it claims")
+	if err := l.catchUp(c, timeout, claimed); err != nil {
+		if apart, ok := errors.AsType[*branchError](err); ok {
+			// A peer with fewer manifests cannot see it from the hello.
+			_, _ = c.Write(appendMessage(nil, kindHolds, apart.ours.encode()))
 		}
-		if err == nil {
-			err = l.install(c, body)
-		}
-		if err != nil {
-			return err
-		}
+		return err
 	}
 	m = l.Manifests.Chain().Latest()
 	c.peer, ok = m.HostByKey(c.peerKey)
@@ -179,33 +176,54 @@ func (l *Links) introduce(c *connection, secure *tls.Conn, timeout *time.Timer, 
 	return l.bringUpToDate(c, timeout, func(uint64) bool { return true })
 }
 
-// exchangeHellos returns the number of the peer's newest manifest.
-func (l *Links) exchangeHellos(c *connection) (uint64, error) {
+// catchUp takes the manifests that a peer claims, and makes sure that both ends then agree on them.
+func (l *Links) catchUp(c *connection, timeout *time.Timer, claimed edition) error {
+	for l.Manifests.Chain().Latest().Number < claimed.number {
+		timeout.Reset(manifestTimeout)
+		k, body, err := c.readMessage()
+		switch {
+		case err != nil:
+		case k == kindManifest:
+			err = l.install(c, body)
+		case k == kindHolds:
+			err = cmp.Or(l.compareMessage(body), errNoManifests)
+		default:
+			err = errNoManifests
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return l.compare(claimed)
+}
+
+// exchangeHellos returns the peer's newest manifest.
+func (l *Links) exchangeHellos(c *connection) (edition, error) {
 	m := l.Manifests.Chain().Latest()
 	network := m.NetworkID()
 	var hello wire.Writer
 	hello.Raw(network[:])
-	hello.Uint(m.Number)
+	hello.Raw(edition{m.Number, m.Hash}.encode())
 	hello.Fixed64(l.nonce)
 	if _, err := c.Write(appendMessage(nil, kindHello, hello)); err != nil {
-		return 0, err
+		return edition{}, err
 	}
 	k, body, err := c.readMessage()
 	if err != nil {
-		return 0, err
+		return edition{}, err
 	}
 	var theirs keys.Hash
 	r := wire.NewReader(body) // Later versions may add fields.
 	r.Fill(theirs[:])
-	claimed := r.Uint()
+	claimed := readEdition(r)
 	c.peerNonce = r.Fixed64()
-	if k != kindHello || r.Err() != nil || claimed == 0 {
-		return 0, errors.New("the peer's greeting is malformed")
+	if k != kindHello || r.Err() != nil || claimed.number == 0 {
+		return edition{}, errors.New("the peer's greeting is malformed")
 	}
 	if theirs != network {
-		return 0, fmt.Errorf("the peer belongs to network %v", theirs)
+		return edition{}, fmt.Errorf("the peer belongs to network %v", theirs)
 	}
 	c.received = m.Number
-	c.peerHolds.Store(claimed)
+	c.peerHolds.Store(claimed.number)
 	return claimed, nil
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -27,7 +28,7 @@ type peer struct {
 	links  *Links
 	chain  atomic.Pointer[manifest.Chain]
 	mu     sync.Mutex
-	frames chan string
+	frames chan string // Also what Branched says.
 	core.Standing
 	removesAll bool
 }
@@ -108,6 +109,12 @@ func (m mesh) start(t *testing.T, id core.HostID, seed keys.Seed, chain *manifes
 	if err != nil {
 		t.Fatal(err)
 	}
+	p.links.Branched.Watch(func(words string) {
+		select {
+		case p.frames <- words:
+		default:
+		}
+	})
 	l.Post(env.Started.Fire)
 	ended := make(chan error)
 	go func() { ended <- l.Run(t.Context(), func() {}) }()
@@ -163,7 +170,7 @@ func TestOnlyNeighboursWhoKeepToTheFormatAreHeard(t *testing.T) {
 	m := newMesh(t, "a-b b-c")
 	a := m.start(t, 0, m.Secrets[0].Signing, m.Chain)
 	network := m.Chain.Latest().NetworkID()
-	hello := appendMessage(nil, kindHello, append(network[:], 1, 0, 0, 0, 0, 0, 0, 0, 0))
+	hello := appendMessage(nil, kindHello, slices.Concat(network[:], edition{1, network}.encode(), make([]byte, 8)))
 	frame := appendMessage(nil, kindFrame, []byte("forbidden"))
 	for name, c := range map[string]struct {
 		seed keys.Seed

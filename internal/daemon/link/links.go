@@ -47,6 +47,9 @@ type Options struct {
 // Links implements core.Links. Only the loop may call its methods.
 type Links struct {
 	Options
+	// Branched fires with what the operator must know of neighbours that hold other manifests, or with "" once there are none.
+	Branched core.Event[string]
+
 	env   *core.Env
 	log   *slog.Logger
 	self  core.HostID
@@ -61,6 +64,7 @@ type Links struct {
 
 	connections map[core.HostID]*connection
 	dialers     map[core.HostID]*dialer
+	apart       map[core.HostID]*branchError
 
 	lastChangeFrom uint64
 	lastChange     []byte
@@ -77,7 +81,7 @@ func New(env *core.Env, options Options) (*Links, error) {
 	}
 	l := &Links{
 		Options: options, env: env, log: env.Log, self: env.Self, nonce: rand.Uint64(), tls: config,
-		connections: map[core.HostID]*connection{}, dialers: map[core.HostID]*dialer{},
+		connections: map[core.HostID]*connection{}, dialers: map[core.HostID]*dialer{}, apart: map[core.HostID]*branchError{},
 	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	env.Started.Watch(func() {
@@ -131,6 +135,7 @@ func (l *Links) adopt(c *connection) {
 	}
 	l.connections[c.peer] = c
 	l.noteStandings()
+	l.reportBranches()
 	l.offer(c)
 	l.running.Go(c.writeAll)
 	l.running.Go(func() {
@@ -173,6 +178,7 @@ func (l *Links) manifestChanged() {
 			l.env.LinkDown.Fire(peer)
 		}
 	}
+	l.reportBranches()
 	l.dialMissing()
 }
 

@@ -15,9 +15,15 @@ func (l *Links) HandOn() {
 	}
 }
 
-// offer queues the manifests that have come since the greeting.
+// offer queues the manifests that have come since the greeting. Of those whose numbers the peer has
+// already, it queues a hash, so that the peer reads no frame that rests on another manifest than its own.
 func (l *Links) offer(c *connection) {
-	for c.offered = max(c.offered, c.peerHolds.Load()); c.offered < l.env.Manifest().Number; c.offered++ {
+	if held := min(c.peerHolds.Load(), l.env.Manifest().Number); held > c.offered {
+		hash, _ := l.env.Chain.HashAt(held) // It is within the chain.
+		c.enqueue(kindHolds, edition{held, hash}.encode())
+		c.offered = held
+	}
+	for ; c.offered < l.env.Manifest().Number; c.offered++ {
 		if l.lastChangeFrom != c.offered {
 			change, err := l.env.Chain.Change(c.offered + 1)
 			if err != nil {

@@ -14,7 +14,7 @@ func TestHostsOfTwoReleasesRefuseEachOtherAndSayWhy(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	old.NextProtos = []string{"qmesh/1"}
+	old.NextProtos = []string{"qmesh/3"}
 	go func() {
 		for {
 			raw, err := m.listeners[1].Accept()
@@ -25,7 +25,7 @@ func TestHostsOfTwoReleasesRefuseEachOtherAndSayWhy(t *testing.T) {
 			_ = raw.Close()
 		}
 	}()
-	if _, err := a.links.dial(t.Context(), &attempt{peer: 1, address: m.listeners[1].Addr().String()}); !errors.Is(err, errOtherProtocol) || !strings.Contains(err.Error(), "qmesh/1") {
+	if _, err := a.links.dial(t.Context(), &attempt{peer: 1, address: m.listeners[1].Addr().String()}); !errors.Is(err, errOtherProtocol) || !strings.Contains(err.Error(), "qmesh/3") {
 		t.Errorf("dialling the older host gave %v", err)
 	}
 	if _, err := tls.Dial("tcp", m.listeners[0].Addr().String(), old); err == nil || !strings.Contains(err.Error(), "no application protocol") {

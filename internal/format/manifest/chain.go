@@ -181,6 +181,14 @@ func (c *Chain) hashOf(number uint64) keys.Hash {
 	return c.latest.history.hashes[number-1]
 }
 
+// HashAt returns the hash of the manifest with the given number. It reads no file.
+func (c *Chain) HashAt(number uint64) (keys.Hash, error) {
+	if err := c.knows(number); err != nil {
+		return keys.Hash{}, err
+	}
+	return c.hashOf(number), nil
+}
+
 // At returns the manifest with the given number. Only a number past the newest gives ErrUnknownManifest.
 // Rebuilding an old one takes milliseconds, so a number that a peer chose is for KeyAt, LinkedAt or CheckTerm.
 func (c *Chain) At(number uint64) (*Manifest, error) {
