@@ -3,6 +3,9 @@ package core
 // Table names one ordered map of the store. Each core declares its own.
 type Table string
 
+// AnyTable stands for a loss that may have touched every table.
+const AnyTable Table = ""
+
 // Disk is the host's durable store. Reads see all earlier writes, synced or not.
 // A crash keeps some prefix of the writes, which includes all that were synced,
 // and never splits the writes made during one event. Nothing tells a host that

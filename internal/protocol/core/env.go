@@ -66,6 +66,9 @@ type Env struct {
 	StandingChanged Signal
 	// OldKeysDone fires when no term needs OldSigners any more, so that they can be deleted.
 	OldKeysDone Signal
+	// RowsLost fires when damage has cost a table rows that had been synced, or with AnyTable if nobody knows which.
+	// What a start finds follows Started in the same event. Each loss is told once, so a core notes on disk what it must fetch.
+	RowsLost Event[Table]
 	// LinkUp and LinkDown fire for each connection to a neighbour, and alternate.
 	LinkUp, LinkDown Event[HostID]
 	// LinkDrained answers Links.AwaitDrain.
