@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarantine-mesh/qmesh/internal/gateway"
+	"github.com/quarantine-mesh/qmesh/internal/logqueue"
 	"github.com/quarantine-mesh/qmesh/internal/release"
 )
 
@@ -25,7 +26,9 @@ func newRoot() *cobra.Command {
 	}
 	withFile := func(name, short string, do func(*cobra.Command, *gateway.Gateway) error) *cobra.Command {
 		return &cobra.Command{Use: name + " FILE", Short: short, Args: cobra.ExactArgs(1), RunE: func(cmd *cobra.Command, args []string) error {
-			g, err := gateway.Load(args[0], slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
+			lines := logqueue.New(cmd.ErrOrStderr())
+			defer lines.End()
+			g, err := gateway.Load(args[0], slog.New(slog.NewTextHandler(lines, nil)))
 			if err != nil {
 				return err
 			}
@@ -47,6 +50,7 @@ func newRoot() *cobra.Command {
 }
 
 func main() {
+	signal.Ignore(syscall.SIGPIPE) // The log's reader may go away.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := newRoot().ExecuteContext(ctx)
 	stop()

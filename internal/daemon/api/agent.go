@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
@@ -19,7 +20,10 @@ type agentService struct{ *Server }
 func (s agentService) Describe(ctx context.Context, _ *connect.Request[qmeshv1.DescribeRequest]) (*connect.Response[qmeshv1.DescribeResponse], error) {
 	return respond(onLoop(ctx, s.Server, func(n *node.Node) (*qmeshv1.DescribeResponse, error) {
 		who, m := callerOf(ctx), n.Env.Manifest()
-		answer := &qmeshv1.DescribeResponse{Agent: who.name, Host: m.Hosts[n.Env.Self].Name, Network: m.NetworkID().String(), PresentSlots: map[string]uint64{}}
+		answer := &qmeshv1.DescribeResponse{
+			Agent: who.name, Host: m.Hosts[n.Env.Self].Name, Network: m.NetworkID().String(), PresentSlots: map[string]uint64{},
+			Now: timestamppb.New(n.Env.Wall()), Manifest: m.Number,
+		}
 		for id := range m.Authorities {
 			a := &m.Authorities[id]
 			if who.votesFor(a) && !a.Retired {

@@ -75,7 +75,27 @@ func readMessage(n *node.Node, r *round.Result, evidence bool) *qmeshv1.Result {
 	return message
 }
 
+// heldResult returns a result for which the mesh need not be asked, or nil. Such a read does not wait for a turn behind those that ask.
+func heldResult(n *node.Node, r *qmeshv1.GetResultRequest) *qmeshv1.Result {
+	id, known := n.Env.Manifest().AuthorityByName(r.GetAuthority())
+	if !known {
+		return nil
+	}
+	if r.GetSlot() != 0 {
+		if result, _ := n.Rounds.Log(id).Held(r.GetSlot()); result.Record != nil {
+			return readMessage(n, &result, true)
+		}
+	} else if latest := n.Rounds.Latest(id, 1); len(latest) > 0 && n.Rounds.Serves(id) {
+		return readMessage(n, &latest[0], true)
+	}
+	return nil
+}
+
 func (s agentService) GetResult(ctx context.Context, r *connect.Request[qmeshv1.GetResultRequest]) (*connect.Response[qmeshv1.Result], error) {
+	held, err := onLoop(ctx, s.Server, func(n *node.Node) (*qmeshv1.Result, error) { return heldResult(n, r.Msg), nil })
+	if held != nil || err != nil {
+		return respond(held, err)
+	}
 	return respond(readRound(ctx, s.Server, r.Msg.GetAuthority(), r.Msg.GetSlot(), func(n *node.Node, result *round.Result) (*qmeshv1.Result, error) {
 		return readMessage(n, result, true), nil
 	}))

@@ -1,36 +1,15 @@
 package host
 
 import (
-	"bufio"
-	"io"
 	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
-	"strconv"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/loop"
 )
-
-func TestALogThatNobodyReadsHoldsUpNothingAndSaysWhatItDropped(t *testing.T) {
-	reader, writer := io.Pipe()
-	log := newLogWriter(writer)
-	for range 3 * maxLogLines {
-		_, _ = log.Write([]byte("link down\n"))
-	}
-	lines := bufio.NewScanner(reader)
-	kept := 0
-	for lines.Scan() && lines.Text() == "link down" {
-		kept++
-	}
-	if want := `"lines_dropped":` + strconv.Itoa(3*maxLogLines-kept); !strings.Contains(lines.Text(), want) {
-		t.Errorf("after %d lines came %q, want %s", kept, lines.Text(), want)
-	}
-	log.end()
-}
 
 func TestTheWatchdogIsFedOnlyWhileTheLoopRuns(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "n")

@@ -18,6 +18,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/loop"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/store"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/logqueue"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
@@ -75,8 +76,8 @@ func Run(ctx context.Context, options Options) error {
 	}
 	options.fillDefaults()
 	if options.Log == nil {
-		lines := newLogWriter(os.Stderr)
-		defer lines.end()
+		lines := logqueue.New(os.Stderr)
+		defer lines.End()
 		options.Log = slog.New(slog.NewJSONHandler(lines, &slog.HandlerOptions{Level: settings.LogLevel}))
 	}
 	if !options.SharesProcess {

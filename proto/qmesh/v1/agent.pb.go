@@ -125,7 +125,11 @@ type DescribeResponse struct {
 	// The authorities to which the caller may propose on this host.
 	ProposesTo []string `protobuf:"bytes,5,rep,name=proposes_to,json=proposesTo,proto3" json:"proposes_to,omitempty"`
 	// The present slot of each of those, by the host's clock.
-	PresentSlots  map[string]uint64 `protobuf:"bytes,6,rep,name=present_slots,json=presentSlots,proto3" json:"present_slots,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	PresentSlots map[string]uint64 `protobuf:"bytes,6,rep,name=present_slots,json=presentSlots,proto3" json:"present_slots,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The host's clock.
+	Now *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=now,proto3" json:"now,omitempty"`
+	// The number of the newest manifest that the host holds.
+	Manifest      uint64 `protobuf:"varint,8,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,6 +204,20 @@ func (x *DescribeResponse) GetPresentSlots() map[string]uint64 {
 		return x.PresentSlots
 	}
 	return nil
+}
+
+func (x *DescribeResponse) GetNow() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Now
+	}
+	return nil
+}
+
+func (x *DescribeResponse) GetManifest() uint64 {
+	if x != nil {
+		return x.Manifest
+	}
+	return 0
 }
 
 type ProposeRequest struct {
@@ -1379,7 +1397,7 @@ var File_qmesh_v1_agent_proto protoreflect.FileDescriptor
 const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x14qmesh/v1/agent.proto\x12\bqmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x14qmesh/v1/round.proto\"\x11\n" +
-	"\x0fDescribeRequest\"\xa8\x02\n" +
+	"\x0fDescribeRequest\"\xf2\x02\n" +
 	"\x10DescribeResponse\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\tR\x05agent\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x18\n" +
@@ -1387,7 +1405,9 @@ const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"\tvotes_for\x18\x04 \x03(\tR\bvotesFor\x12\x1f\n" +
 	"\vproposes_to\x18\x05 \x03(\tR\n" +
 	"proposesTo\x12Q\n" +
-	"\rpresent_slots\x18\x06 \x03(\v2,.qmesh.v1.DescribeResponse.PresentSlotsEntryR\fpresentSlots\x1a?\n" +
+	"\rpresent_slots\x18\x06 \x03(\v2,.qmesh.v1.DescribeResponse.PresentSlotsEntryR\fpresentSlots\x12,\n" +
+	"\x03now\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x03now\x12\x1a\n" +
+	"\bmanifest\x18\b \x01(\x04R\bmanifest\x1a?\n" +
 	"\x11PresentSlotsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd4\x01\n" +
@@ -1532,45 +1552,46 @@ var file_qmesh_v1_agent_proto_goTypes = []any{
 }
 var file_qmesh_v1_agent_proto_depIdxs = []int32{
 	18, // 0: qmesh.v1.DescribeResponse.present_slots:type_name -> qmesh.v1.DescribeResponse.PresentSlotsEntry
-	19, // 1: qmesh.v1.ProposeResponse.deadline:type_name -> google.protobuf.Timestamp
-	0,  // 2: qmesh.v1.VoteResponse.status:type_name -> qmesh.v1.VoteStatus
-	20, // 3: qmesh.v1.Events.motions:type_name -> qmesh.v1.Motion
-	21, // 4: qmesh.v1.Events.results:type_name -> qmesh.v1.Result
-	22, // 5: qmesh.v1.Events.alarms:type_name -> qmesh.v1.Alarm
-	21, // 6: qmesh.v1.ListSlotsResponse.slots:type_name -> qmesh.v1.Result
-	9,  // 7: qmesh.v1.ExportRequest.round:type_name -> qmesh.v1.GetResultRequest
-	14, // 8: qmesh.v1.Calls.calls:type_name -> qmesh.v1.Call
-	7,  // 9: qmesh.v1.Call.follow:type_name -> qmesh.v1.FollowRequest
-	5,  // 10: qmesh.v1.Call.vote:type_name -> qmesh.v1.VoteRequest
-	3,  // 11: qmesh.v1.Call.propose:type_name -> qmesh.v1.ProposeRequest
-	16, // 12: qmesh.v1.Replies.replies:type_name -> qmesh.v1.Reply
-	8,  // 13: qmesh.v1.Reply.events:type_name -> qmesh.v1.Events
-	6,  // 14: qmesh.v1.Reply.vote:type_name -> qmesh.v1.VoteResponse
-	4,  // 15: qmesh.v1.Reply.propose:type_name -> qmesh.v1.ProposeResponse
-	17, // 16: qmesh.v1.Reply.failure:type_name -> qmesh.v1.Failure
-	1,  // 17: qmesh.v1.AgentService.Describe:input_type -> qmesh.v1.DescribeRequest
-	3,  // 18: qmesh.v1.AgentService.Propose:input_type -> qmesh.v1.ProposeRequest
-	5,  // 19: qmesh.v1.AgentService.Vote:input_type -> qmesh.v1.VoteRequest
-	7,  // 20: qmesh.v1.AgentService.Poll:input_type -> qmesh.v1.FollowRequest
-	7,  // 21: qmesh.v1.AgentService.Follow:input_type -> qmesh.v1.FollowRequest
-	9,  // 22: qmesh.v1.AgentService.GetResult:input_type -> qmesh.v1.GetResultRequest
-	10, // 23: qmesh.v1.AgentService.ListSlots:input_type -> qmesh.v1.ListSlotsRequest
-	12, // 24: qmesh.v1.AgentService.Export:input_type -> qmesh.v1.ExportRequest
-	13, // 25: qmesh.v1.AgentService.Session:input_type -> qmesh.v1.Calls
-	2,  // 26: qmesh.v1.AgentService.Describe:output_type -> qmesh.v1.DescribeResponse
-	4,  // 27: qmesh.v1.AgentService.Propose:output_type -> qmesh.v1.ProposeResponse
-	6,  // 28: qmesh.v1.AgentService.Vote:output_type -> qmesh.v1.VoteResponse
-	8,  // 29: qmesh.v1.AgentService.Poll:output_type -> qmesh.v1.Events
-	8,  // 30: qmesh.v1.AgentService.Follow:output_type -> qmesh.v1.Events
-	21, // 31: qmesh.v1.AgentService.GetResult:output_type -> qmesh.v1.Result
-	11, // 32: qmesh.v1.AgentService.ListSlots:output_type -> qmesh.v1.ListSlotsResponse
-	23, // 33: qmesh.v1.AgentService.Export:output_type -> qmesh.v1.Bundle
-	15, // 34: qmesh.v1.AgentService.Session:output_type -> qmesh.v1.Replies
-	26, // [26:35] is the sub-list for method output_type
-	17, // [17:26] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	19, // 1: qmesh.v1.DescribeResponse.now:type_name -> google.protobuf.Timestamp
+	19, // 2: qmesh.v1.ProposeResponse.deadline:type_name -> google.protobuf.Timestamp
+	0,  // 3: qmesh.v1.VoteResponse.status:type_name -> qmesh.v1.VoteStatus
+	20, // 4: qmesh.v1.Events.motions:type_name -> qmesh.v1.Motion
+	21, // 5: qmesh.v1.Events.results:type_name -> qmesh.v1.Result
+	22, // 6: qmesh.v1.Events.alarms:type_name -> qmesh.v1.Alarm
+	21, // 7: qmesh.v1.ListSlotsResponse.slots:type_name -> qmesh.v1.Result
+	9,  // 8: qmesh.v1.ExportRequest.round:type_name -> qmesh.v1.GetResultRequest
+	14, // 9: qmesh.v1.Calls.calls:type_name -> qmesh.v1.Call
+	7,  // 10: qmesh.v1.Call.follow:type_name -> qmesh.v1.FollowRequest
+	5,  // 11: qmesh.v1.Call.vote:type_name -> qmesh.v1.VoteRequest
+	3,  // 12: qmesh.v1.Call.propose:type_name -> qmesh.v1.ProposeRequest
+	16, // 13: qmesh.v1.Replies.replies:type_name -> qmesh.v1.Reply
+	8,  // 14: qmesh.v1.Reply.events:type_name -> qmesh.v1.Events
+	6,  // 15: qmesh.v1.Reply.vote:type_name -> qmesh.v1.VoteResponse
+	4,  // 16: qmesh.v1.Reply.propose:type_name -> qmesh.v1.ProposeResponse
+	17, // 17: qmesh.v1.Reply.failure:type_name -> qmesh.v1.Failure
+	1,  // 18: qmesh.v1.AgentService.Describe:input_type -> qmesh.v1.DescribeRequest
+	3,  // 19: qmesh.v1.AgentService.Propose:input_type -> qmesh.v1.ProposeRequest
+	5,  // 20: qmesh.v1.AgentService.Vote:input_type -> qmesh.v1.VoteRequest
+	7,  // 21: qmesh.v1.AgentService.Poll:input_type -> qmesh.v1.FollowRequest
+	7,  // 22: qmesh.v1.AgentService.Follow:input_type -> qmesh.v1.FollowRequest
+	9,  // 23: qmesh.v1.AgentService.GetResult:input_type -> qmesh.v1.GetResultRequest
+	10, // 24: qmesh.v1.AgentService.ListSlots:input_type -> qmesh.v1.ListSlotsRequest
+	12, // 25: qmesh.v1.AgentService.Export:input_type -> qmesh.v1.ExportRequest
+	13, // 26: qmesh.v1.AgentService.Session:input_type -> qmesh.v1.Calls
+	2,  // 27: qmesh.v1.AgentService.Describe:output_type -> qmesh.v1.DescribeResponse
+	4,  // 28: qmesh.v1.AgentService.Propose:output_type -> qmesh.v1.ProposeResponse
+	6,  // 29: qmesh.v1.AgentService.Vote:output_type -> qmesh.v1.VoteResponse
+	8,  // 30: qmesh.v1.AgentService.Poll:output_type -> qmesh.v1.Events
+	8,  // 31: qmesh.v1.AgentService.Follow:output_type -> qmesh.v1.Events
+	21, // 32: qmesh.v1.AgentService.GetResult:output_type -> qmesh.v1.Result
+	11, // 33: qmesh.v1.AgentService.ListSlots:output_type -> qmesh.v1.ListSlotsResponse
+	23, // 34: qmesh.v1.AgentService.Export:output_type -> qmesh.v1.Bundle
+	15, // 35: qmesh.v1.AgentService.Session:output_type -> qmesh.v1.Replies
+	27, // [27:36] is the sub-list for method output_type
+	18, // [18:27] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_qmesh_v1_agent_proto_init() }

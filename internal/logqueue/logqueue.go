@@ -1,4 +1,5 @@
-package host
+// Package logqueue keeps a program from waiting for whoever reads its log.
+package logqueue
 
 import (
 	"bytes"
@@ -9,21 +10,22 @@ import (
 )
 
 const (
-	// maxLogLines wait for a reader that has stopped. Later ones are counted and dropped.
-	maxLogLines = 1024
-	// lastLinesTime is how long a host that ends waits for its reader.
+	// maxLines wait for a reader that has stopped. Later ones are counted and dropped.
+	maxLines = 1024
+	// lastLinesTime is how long a program that ends waits for its reader.
 	lastLinesTime = time.Second
 )
 
-// logWriter takes whole lines, and never waits for whoever reads them.
-type logWriter struct {
+// Writer takes whole lines, and never waits for whoever reads them.
+type Writer struct {
 	lines   chan []byte
 	dropped atomic.Int64
 	ended   chan struct{}
 }
 
-func newLogWriter(out io.Writer) *logWriter {
-	w := &logWriter{lines: make(chan []byte, maxLogLines), ended: make(chan struct{})}
+// New returns a Writer that passes its lines on to out.
+func New(out io.Writer) *Writer {
+	w := &Writer{lines: make(chan []byte, maxLines), ended: make(chan struct{})}
 	go func() {
 		defer close(w.ended)
 		for line := <-w.lines; line != nil; line = <-w.lines {
@@ -36,7 +38,7 @@ func newLogWriter(out io.Writer) *logWriter {
 	return w
 }
 
-func (w *logWriter) Write(line []byte) (int, error) {
+func (w *Writer) Write(line []byte) (int, error) {
 	select {
 	case w.lines <- bytes.Clone(line):
 	default:
@@ -45,8 +47,8 @@ func (w *logWriter) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-// end writes what waits, if that is quick.
-func (w *logWriter) end() {
+// End writes what waits, if that is quick.
+func (w *Writer) End() {
 	limit := time.After(lastLinesTime)
 	select {
 	case w.lines <- nil:
