@@ -169,7 +169,7 @@ func (m *Mail) exchange() error {
 	for listening := false; ; listening = true {
 		update := new(qmeshv1.ExchangeResponse)
 		if err := stream.Receive(update); err != nil {
-			if connect.IsWireError(err) {
+			if connect.IsWireError(err) && !errors.As(err, new(pipe.Passing)) {
 				return err
 			}
 			return connect.NewError(connect.CodeUnavailable, err)

@@ -65,6 +65,9 @@ func answerReceipts(n *node.Node, done func(*qmeshv1.Receipts, error)) func([]ma
 }
 
 func (s mailService) Confirm(ctx context.Context, request *connect.Request[qmeshv1.ConfirmRequest]) (*connect.Response[qmeshv1.ConfirmResponse], error) {
+	if len(request.Msg.GetCursor()) > maxPositions {
+		return nil, errLongCursor
+	}
 	return respond(await(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.ConfirmResponse, error)) {
 		cursor, _ := readCursor(n.Env.Manifest(), callerOf(ctx).agent, request.Msg.GetCursor())
 		if err := n.Mailbox.Confirm(cursor); err != nil {
@@ -89,7 +92,7 @@ func (s mailService) Receive(ctx context.Context, request *connect.Request[qmesh
 		return nil, refuse(connect.CodeInvalidArgument, "wait is %v, and must be from 0 to %v", wait, maxReceiveWait)
 	}
 	if len(request.Msg.GetCursor()) > maxPositions {
-		return nil, connect.NewError(connect.CodeInvalidArgument, errLongCursor)
+		return nil, errLongCursor
 	}
 	stop := func() {} // set and called on the loop
 	defer s.loop.Do(func(*node.Node) { stop() })

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 
@@ -13,8 +14,8 @@ import (
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
-// exchangeDepth is how many requests may wait for the loop, and how many updates for the socket.
-const exchangeDepth = 4
+// maxRefusals bounds the refusals that an exchange holds for an agent which does not read them.
+const maxRefusals = 256
 
 // exchangeStream is a gRPC stream, or a pipe.
 type exchangeStream interface {
@@ -25,11 +26,17 @@ type exchangeStream interface {
 // exchange is one Exchange call. Encoding and decoding happen on its two goroutines, off the loop.
 type exchange struct {
 	*Server
-	agent   mailbox.AgentID
-	port    *mailbox.Port // only the loop touches it
+	agent mailbox.AgentID
+	// Only the loop touches these two.
+	port     *mailbox.Port
+	finished bool
+	// unsent counts the updates that the socket has not taken. Messages wait in the mailbox meanwhile,
+	// where they can still expire, and wanted says that it has more.
 	updates chan *qmeshv1.ExchangeResponse
-	// requests holds a token for each request that the loop has not handled yet.
-	requests  chan struct{}
+	unsent  atomic.Int32
+	wanted  atomic.Bool
+	// refusals are those of batches that never reached the mailbox.
+	refusals  chan *qmeshv1.ExchangeResponse
 	ended     chan error
 	receivers map[string]mailbox.AgentID
 }
@@ -44,39 +51,40 @@ func (s mailService) exchange(ctx context.Context, stream exchangeStream) error 
 		return err
 	}
 	if len(first.GetConfirm()) > maxPositions {
-		return connect.NewError(connect.CodeInvalidArgument, errLongCursor)
+		return errLongCursor
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	e := &exchange{
 		Server:    s.Server,
 		agent:     callerOf(ctx).agent,
-		updates:   make(chan *qmeshv1.ExchangeResponse, exchangeDepth),
-		requests:  make(chan struct{}, exchangeDepth),
+		updates:   make(chan *qmeshv1.ExchangeResponse, 2),
+		refusals:  make(chan *qmeshv1.ExchangeResponse),
 		ended:     make(chan error, 1),
 		receivers: map[string]mailbox.AgentID{},
 	}
-	s.loop.Do(func(n *node.Node) {
-		e.updates <- &qmeshv1.ExchangeResponse{ClockMs: mailbox.Clock(n.Env.Now())} // Nothing else is in the channel yet.
-		e.port = n.Mailbox.Attach(e.agent, func(update mailbox.Update) bool {
-			if len(e.updates) == exchangeDepth { // Or it would be copied for nothing.
-				return false
-			}
-			select {
-			case e.updates <- writeUpdate(n.Env.Manifest(), &update, mailbox.Clock(n.Env.Now())):
-				return true
-			default:
-				return false
-			}
-		}, e.fail)
+	defer s.loop.Do(func(*node.Node) { e.port.Close() })
+	e.post(ctx, func(n *node.Node) {
+		e.port = n.Mailbox.Attach(e.agent, func(update mailbox.Update) bool { return e.offer(n, &update) }, e.fail)
+		e.offer(n, &mailbox.Update{})
 		if first.GetReceive() {
 			reader := &mailReader{node: n, agent: e.agent, port: e.port, fail: e.fail, pending: first.GetConfirm()}
 			reader.begin()
 		}
 	})
-	defer s.loop.Do(func(*node.Node) { e.port.Close() })
 	go func() { e.end(e.read(ctx, stream, first)) }()
 	return e.write(ctx, stream)
+}
+
+// offer runs on the loop, which alone writes to updates. An agent that has finished gets its last one in any case.
+func (e *exchange) offer(n *node.Node, update *mailbox.Update) bool {
+	if e.unsent.Load() > 0 && !e.finished || len(e.updates) == cap(e.updates) {
+		e.wanted.Store(true)
+		return false
+	}
+	e.unsent.Add(1)
+	e.updates <- writeUpdate(n.Env.Manifest(), update, mailbox.Clock(n.Env.Now()))
+	return true
 }
 
 func (e *exchange) fail(err error) { e.end(mailError(err)) }
@@ -88,11 +96,22 @@ func (e *exchange) end(err error) {
 	}
 }
 
+// write begins with the answer that says that the host is listening.
 func (e *exchange) write(ctx context.Context, stream exchangeStream) error {
+	var refusals <-chan *qmeshv1.ExchangeResponse
 	for {
 		select {
 		case update := <-e.updates:
 			if err := stream.Send(update); err != nil {
+				return err
+			}
+			refusals = e.refusals
+			e.unsent.Add(-1)
+			if e.wanted.Swap(false) {
+				e.loop.Do(func(*node.Node) { e.port.Tell() })
+			}
+		case refused := <-refusals:
+			if err := stream.Send(refused); err != nil {
 				return err
 			}
 		case err := <-e.ended:
@@ -131,6 +150,7 @@ func (e *exchange) read(ctx context.Context, stream exchangeStream, request *qme
 	}
 	_, err = await(ctx, e.Server, func(n *node.Node, done func(struct{}, error)) {
 		n.Mailbox.Sync(func(err error) {
+			e.finished = true
 			e.port.Tell()
 			if err != nil {
 				err = connect.NewError(connect.CodeUnavailable, err)
@@ -142,9 +162,9 @@ func (e *exchange) read(ctx context.Context, stream exchangeStream, request *qme
 }
 
 func (e *exchange) handle(ctx context.Context, request *qmeshv1.ExchangeRequest) error {
-	batches := make([]mailbox.Batch, 0, len(request.GetBatches()))
+	var batches []mailbox.Batch
 	var refused []*qmeshv1.Receipt
-	for _, given := range request.GetBatches() {
+	for i, given := range request.GetBatches() {
 		batch, err := readBatch(e.agent, given)
 		if err == nil {
 			batch.To, err = e.receiver(ctx, given.GetTo())
@@ -160,30 +180,25 @@ func (e *exchange) handle(ctx context.Context, request *qmeshv1.ExchangeRequest)
 		default:
 			batches = append(batches, batch)
 		}
-	}
-	if len(refused) > 0 {
-		select {
-		case e.updates <- &qmeshv1.ExchangeResponse{Receipts: refused}:
-		case <-ctx.Done():
-			return errGone
+		if len(refused) == maxRefusals || len(refused) > 0 && i == len(request.GetBatches())-1 {
+			select {
+			case e.refusals <- &qmeshv1.ExchangeResponse{Receipts: refused}:
+				refused = nil
+			case <-ctx.Done():
+				return errGone
+			}
 		}
 	}
-	select {
-	case e.requests <- struct{}{}:
-	case <-ctx.Done():
-		return errGone
-	}
-	e.post(ctx, func(n *node.Node) {
-		<-e.requests
+	return e.do(ctx, func(n *node.Node) error {
 		cursor, _ := readCursor(n.Env.Manifest(), e.agent, request.GetConfirm())
 		if err := n.Mailbox.Confirm(cursor); err != nil {
-			e.fail(err)
+			return mailError(err)
 		}
 		for _, batch := range batches {
 			e.port.Send(batch)
 		}
+		return nil
 	})
-	return nil
 }
 
 // receiver remembers the names that it has found, since a name means one agent for ever.

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -24,7 +23,7 @@ const (
 	maxPositions = 1 << 16
 )
 
-var errLongCursor = fmt.Errorf("a request may have %d positions", maxPositions)
+var errLongCursor = refuse(connect.CodeInvalidArgument, "a request may have %d positions", maxPositions)
 
 // loopPipes has the tick read the pipes of busy agents.
 type loopPipes struct {
@@ -66,6 +65,8 @@ type loopPipe struct {
 	// unread lies in buffer, unless it is a larger frame, for which the share holds so many bytes.
 	unread, buffer []byte
 	held           int
+	// weight is what the share holds for the request in hand.
+	weight int
 	// What is left of the request in hand, and what it has said so far.
 	request fields
 	inHand  bool
@@ -239,7 +240,10 @@ func (p *loopPipe) beginFrame() error {
 	p.unread, err = p.unread[size:], pipe.Ending(kind, body)
 	if !errors.Is(err, io.EOF) {
 		p.request, p.inHand = fields{rest: body}, true
-		return err
+		if err != nil {
+			return err
+		}
+		return p.weigh(body)
 	}
 	p.finished = true
 	p.node.Mailbox.Sync(func(err error) {
@@ -252,13 +256,22 @@ func (p *loopPipe) beginFrame() error {
 	return nil
 }
 
+func (p *loopPipe) weigh(request []byte) error {
+	weight, err := weighBinary(request, exchangeRequest)
+	if err != nil || weight <= smallWeight {
+		return err
+	}
+	if err := p.share.take(decodedBytes, weight); err != nil {
+		return err
+	}
+	p.weight = weight
+	return nil
+}
+
 func (p *loopPipe) takePosition(data []byte) error {
 	position, from, err := decodePosition(data)
 	if err != nil {
 		return err
-	}
-	if len(p.cursor)+len(p.pending) >= maxPositions {
-		return errLongCursor
 	}
 	position.From, err = p.findAgent(from)
 	if err == nil {
@@ -322,9 +335,18 @@ func (p *loopPipe) endRequest() {
 	}
 	p.cursor = p.cursor[:0]
 	if p.held > 0 {
-		p.share.adjust(heldBytes, -p.held)
-		p.held, p.unread, p.request, p.cursor, p.batch = 0, nil, fields{}, nil, givenBatch{}
+		p.unread = nil
 	}
+	if p.held+p.weight > 0 {
+		p.letGo()
+	}
+}
+
+// letGo drops the memory of a large request, and gives its share back.
+func (p *loopPipe) letGo() {
+	p.share.adjust(heldBytes, -p.held)
+	p.share.adjust(decodedBytes, -p.weight)
+	p.held, p.weight, p.request, p.cursor, p.batch = 0, 0, fields{}, nil, givenBatch{}
 }
 
 // offer takes an update once the last has been written. An agent that has finished gets its last one in any case.
@@ -368,7 +390,8 @@ func (p *loopPipe) sayLast(reason error) {
 		return
 	}
 	p.port.Close()
-	p.over, p.busyUntil, p.pending, p.cursor, p.out = true, 0, nil, nil, pipe.AppendEnd(p.out, reason)
+	p.letGo()
+	p.over, p.busyUntil, p.pending, p.unread, p.out = true, 0, nil, nil, pipe.AppendEnd(p.out, reason)
 	p.again.By(0)
 	p.linger = p.node.Env.After(pipeLinger, p.close)
 }
@@ -379,6 +402,6 @@ func (p *loopPipe) close() {
 	}
 	p.port.Close()
 	p.socket.Close()
-	p.share.adjust(heldBytes, -p.held)
-	p.over, p.closed, p.held, p.out, p.linger = true, true, 0, nil, nil
+	p.letGo()
+	p.over, p.closed, p.unread, p.out, p.linger = true, true, nil, nil, nil
 }

@@ -63,7 +63,7 @@ func (s mailService) servePipe(w http.ResponseWriter, r *http.Request) {
 	}
 	frames := &meteredBody{
 		ReadCloser: io.NopCloser(bufio.NewReader(io.MultiReader(bytes.NewReader(early), conn))),
-		ctx:        r.Context(), share: callerOf(r.Context()).share, price: bytePrice, limit: maxRequest, enveloped: true,
+		ctx:        r.Context(), share: callerOf(r.Context()).share, method: methodAt(pipe.MailPath), limit: maxRequest, enveloped: true,
 	}
 	defer frames.finish()
 	stream := &mailPipe{Pipe: pipe.New(frames, conn, maxRequest)}

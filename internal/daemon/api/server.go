@@ -111,7 +111,7 @@ func New(loop Host, folder config.Folder, secret keys.Secret) (*Server, error) {
 // It then closes the listener and all connections, and the context of every request ends.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	mux := s.watchRoutes()
-	mux.Handle(s.guard(anyRole)(qmeshv1connect.NewAgentServiceHandler(agentService{s}, handlerOptions, connect.WithCodec(countedBatches{}))))
+	mux.Handle(s.guard(anyRole)(qmeshv1connect.NewAgentServiceHandler(agentService{s}, handlerOptions)))
 	mux.Handle(s.guard(agentRole)(qmeshv1connect.NewMailServiceHandler(mailService{s}, handlerOptions)))
 	mux.Handle(s.guard(agentRole)("GET "+pipe.MailPath, http.HandlerFunc(mailService{s}.servePipe)))
 	mux.Handle(s.guard(operatorRole)(qmeshv1connect.NewAdminServiceHandler(adminService{s}, handlerOptions, connect.WithReadMaxBytes(maxAdminRequest))))
@@ -145,6 +145,7 @@ func (s *Server) watchRoutes() *http.ServeMux {
 var handlerOptions = connect.WithHandlerOptions(
 	connect.WithReadMaxBytes(maxRequest),
 	connect.WithCompression("gzip", nil, nil),
+	connect.WithCodec(leanBinary{}),
 	connect.WithCodec(strictJSON("json")),
 	connect.WithCodec(strictJSON("json; charset=utf-8")),
 )
@@ -193,7 +194,12 @@ func await[T any](ctx context.Context, s *Server, start func(n *node.Node, done 
 	}
 	answered := make(chan answer, 1)
 	s.post(ctx, func(n *node.Node) {
-		start(n, func(value T, err error) { answered <- answer{value, err} })
+		start(n, func(value T, err error) {
+			select {
+			case answered <- answer{value, err}:
+			default: // The loop waits for nobody, even if an answer comes twice.
+			}
+		})
 	})
 	select {
 	case a := <-answered:

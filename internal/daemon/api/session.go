@@ -29,6 +29,8 @@ const (
 	writeBytes = 256 << 10
 )
 
+var errManyCalls = refuse(connect.CodeInvalidArgument, "a batch holds at most %d calls", maxCalls)
+
 // session is one stream that carries the calls of many agents. It is charged to the credential that opened it.
 type session struct {
 	server *Server
@@ -88,7 +90,7 @@ func (s *session) read(ctx context.Context, stream *sessionStream) error {
 		}
 		calls := batch.GetCalls()
 		if len(calls) > maxCalls {
-			return refuse(connect.CodeInvalidArgument, "a batch holds at most %d calls, not %d", maxCalls, len(calls))
+			return errManyCalls
 		}
 		s.share.charge(time.Duration(len(calls)) * callPrice)
 		for len(calls) > 0 {
@@ -213,6 +215,15 @@ func (s *session) handle(n *node.Node, call *qmeshv1.Call) {
 }
 
 func (s *session) follow(id uint64, who caller, interest *qmeshv1.FollowRequest) {
+	// A follow keeps its request after the batch is done with.
+	weight := proto.Size(interest) + len(interest.GetAuthorities())*entryWeight
+	if weight <= smallWeight {
+		weight = 0
+	} else if err := who.share.take(decodedBytes, weight); err != nil {
+		s.fail(id, err)
+		return
+	}
+	release := sync.OnceFunc(func() { who.share.adjust(decodedBytes, -weight) })
 	f := &follower{
 		who: who, interest: interest,
 		deliver: func(events *qmeshv1.Events) bool {
@@ -223,11 +234,15 @@ func (s *session) follow(id uint64, who caller, interest *qmeshv1.FollowRequest)
 			return true
 		},
 		end: func(err error) {
+			release()
 			delete(s.running, id)
 			s.fail(id, err)
 		},
 	}
-	s.running[id] = func() { s.server.feed.detach(f) }
+	s.running[id] = func() {
+		release()
+		s.server.feed.detach(f)
+	}
 	s.server.feed.attach(f)
 }
 

@@ -2,11 +2,13 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/quarantine-mesh/qmesh/internal/daemon/pipe"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
@@ -17,8 +19,10 @@ const (
 	maxSessions = 32
 	// maxHeldBytes bounds its large messages that are half read or half written. One may go past it.
 	maxHeldBytes = 8 << 20
-	// smallMessage is not counted there, since maxRequests bounds those. So a vote always gets through.
-	smallMessage = 4 << 10
+	// maxDecodedBytes does the same for the weights of the messages that are being handled.
+	maxDecodedBytes = 16 << 20
+	// smallMessage and smallWeight are not counted there, since maxRequests bounds those. So a vote always gets through.
+	smallMessage, smallWeight = 4 << 10, 16 << 10
 	// maxPosted is how many of its calls wait on the loop.
 	maxPosted = 4
 	// maxReading is how many of its reads of results are under way. They may have to ask the mesh.
@@ -27,6 +31,11 @@ const (
 	allConnections                     = 2048
 	fewestConnections, mostConnections = 4, 128
 )
+
+// pools is what all agents together may hold. None may hold more than is left for the others, but each may have fewestRequests.
+var pools = [numResources]int{requests: 4096, heldBytes: 32 << 20, decodedBytes: 48 << 20}
+
+const fewestRequests = 16
 
 // What one credential may spend of the processor.
 const (
@@ -53,12 +62,15 @@ const (
 	sessions
 	connections
 	heldBytes
+	decodedBytes
 	// unsentBytes counts the replies that wait in its sessions.
 	unsentBytes
 	numResources
 )
 
-var resourceNames = [numResources]string{"calls in progress", "sessions", "connections", "bytes of unfinished calls and unread answers"}
+var resourceNames = [numResources]string{
+	"calls in progress", "sessions", "connections", "bytes of unfinished calls and unread answers", "bytes of decoded calls",
+}
 
 // shares holds the shares that divide one budget of processor time.
 type shares struct {
@@ -66,6 +78,8 @@ type shares struct {
 	mu      sync.Mutex
 	all     map[*share]bool
 	refused uint64
+	// pooled is what the agents hold.
+	pooled [numResources]int
 }
 
 func newShares() *shares { return &shares{began: time.Now(), all: map[*share]bool{}} }
@@ -88,11 +102,12 @@ type share struct {
 	// The rest is guarded by shares.mu.
 	spent        pace.Allowance
 	held, limits [numResources]int
+	agent        bool
 }
 
 func (all *shares) add() *share {
 	s := &share{shares: all, posted: make(chan struct{}, maxPosted), reading: make(chan struct{}, maxReading)}
-	s.limits = [numResources]int{requests: maxRequests, sessions: maxSessions, connections: mostConnections, heldBytes: maxHeldBytes}
+	s.limits = [numResources]int{requests: maxRequests, sessions: maxSessions, connections: mostConnections, heldBytes: maxHeldBytes, decodedBytes: maxDecodedBytes}
 	s.life, s.end = context.WithCancel(context.Background())
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -107,9 +122,11 @@ func (s *share) remove() {
 	delete(s.all, s)
 }
 
+// divideConnections makes the share that of one of so many agents.
 func (s *share) divideConnections(agents int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.agent = true
 	s.limits[connections] = min(max(allConnections/agents, fewestConnections), mostConnections)
 }
 
@@ -117,19 +134,32 @@ func (s *share) divideConnections(agents int) {
 func (s *share) take(what resource, amount int) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.held[what] >= s.limits[what] {
-		s.refused++
-		return refuse(connect.CodeResourceExhausted, "one credential may have %d %s at a time", s.limits[what], resourceNames[what])
+	var refusal error
+	switch held := s.held[what]; {
+	case held >= s.limits[what]:
+		refusal = fmt.Errorf("one credential may have %d %s at a time", s.limits[what], resourceNames[what])
+	case s.agent && pools[what] > 0 && held >= pools[what]-s.pooled[what] && (what != requests || held >= fewestRequests):
+		refusal = fmt.Errorf("this host's agents may have %d %s at a time, and none more than is left for the others", pools[what], resourceNames[what])
+	default:
+		s.count(what, amount)
+		return nil
 	}
+	s.refused++
+	return connect.NewError(connect.CodeResourceExhausted, pipe.Passing{Err: refusal})
+}
+
+func (s *share) count(what resource, amount int) {
 	s.held[what] += amount
-	return nil
+	if s.agent {
+		s.pooled[what] += amount
+	}
 }
 
 // adjust changes what the share holds, whatever its limit, and returns the new amount.
 func (s *share) adjust(what resource, by int) int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.held[what] += by
+	s.count(what, by)
 	return s.held[what]
 }
 

@@ -83,6 +83,7 @@ func AppendEnd(out []byte, reason error) []byte {
 		if coded := new(connect.Error); errors.As(reason, &coded) {
 			f.Message = coded.Message()
 		}
+		f.Passing = errors.As(reason, new(Passing))
 		text, _ = json.Marshal(f) // Any code and any string can be written.
 	}
 	return append(binary.BigEndian.AppendUint32(append(out, kindEnd), uint32(len(text))), text...)
@@ -155,13 +156,22 @@ func (p *Pipe) read(size int) ([]byte, error) {
 type failure struct {
 	Code    connect.Code `json:"code"`
 	Message string       `json:"message"`
+	Passing bool         `json:"passing,omitempty"`
 }
+
+// Passing is a refusal for room that other calls hold. The same request may succeed on another pipe.
+type Passing struct{ Err error }
+
+func (p Passing) Error() string { return p.Err.Error() }
 
 // Refusal reads the other end's error from JSON.
 func Refusal(text []byte) error {
 	var f failure
 	if err := json.Unmarshal(text, &f); err != nil || f.Code == 0 {
 		return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("the other end gave an error that cannot be read: %.100q", text))
+	}
+	if f.Passing {
+		return connect.NewWireError(f.Code, Passing{errors.New(f.Message)})
 	}
 	return connect.NewWireError(f.Code, errors.New(f.Message))
 }
