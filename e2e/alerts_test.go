@@ -26,7 +26,11 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/proof/prooftest"
+	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
@@ -226,11 +230,24 @@ func TestEachAlertFiresInARealPrometheusThatScrapesHostsWithNoVote(t *testing.T)
 	admin := client.Service(conn, mesh.Secrets[0].OperatorCredential(), qmeshv1connect.NewAdminServiceClient)
 	_, err := admin.InstallManifest(t.Context(), connect.NewRequest(&qmeshv1.InstallManifestRequest{File: draft.Encode()}))
 	must(t, err)
-	await(slices.DeleteFunc(slices.Clone(alerts), func(name string) bool { return name == "QmeshNoHostInView" })...)
+	await(slices.DeleteFunc(slices.Clone(alerts), func(name string) bool { return name == "QmeshNoHostInView" || name == "QmeshCulpritUnsettled" })...)
 	hosttest.Eventually(t, "the authority that lost two of four hosts, and not one that lost one, to lack a quorum", func() bool {
 		without := query(`ALERTS{alertname="QmeshNoQuorum",alertstate="firing"}`, "authority")
 		return slices.Contains(without, "broken") && !slices.Contains(without, "quiet")
 	})
+
+	second := tooltest.Must(mesh.Chain.Extend(draft.Encode())).Latest()
+	j, _ := second.HostByName("j")
+	draft = second.Next(time.Now(), "a rotation that a proof comes too late for")
+	draft.Hosts[j] = setup.Enrol("j", draft.Hosts[j].Address, keys.Standard.NewSigner(keys.Seed{7}), len(draft.Hosts[j].Seats))
+	draft.SetTerms(second)
+	draft.SetRotations(second)
+	draft.Sign(keys.Standard.NewSigner(mesh.Operator.Signing))
+	_, err = admin.InstallManifest(t.Context(), connect.NewRequest(&qmeshv1.InstallManifestRequest{File: draft.Encode()}))
+	must(t, err)
+	guilt := prooftest.Guilt(&sim.Host{ID: j, Chain: mesh.Chain, Signer: keys.Standard.NewSigner(mesh.Secrets[j].Signing)})
+	mesh.Do("a", func(n *node.Node) { n.Quarantine.Report(guilt) })
+	await("QmeshCulpritUnsettled")
 
 	if fired["QmeshNoHostInView"] {
 		t.Error("no host was said to be in view while the office was")

@@ -83,6 +83,13 @@ groups:
           summary: "{{ $value }} hosts are proved to be compromised"
           runbook: docs/runbook.md#a-host-is-quarantined
 
+      - alert: QmeshCulpritUnsettled
+        expr: max(qmesh_hosts_unsettled) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} hosts vote under a new key, although an earlier one is proved guilty"
+          runbook: docs/runbook.md#a-host-is-quarantined
+
       - alert: QmeshTwin
         # The alarm stays on record, so only a new one fires.
         expr: max(qmesh_hosts{state="twin"}) > max(min_over_time(qmesh_hosts{state="twin"}[1h]))

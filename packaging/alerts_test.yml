@@ -77,3 +77,14 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 5m
         exp_samples: [{labels: '{alertname="QmeshNoOpener"}', value: 2}]
+
+  - name: one host that holds a proof against a rotated key pages
+    interval: 1m
+    input_series:
+      - {series: 'qmesh_ready{instance="a"}', values: 1x5}
+      - {series: 'qmesh_hosts_unsettled{instance="a"}', values: 1x5}
+      - {series: 'qmesh_hosts_unsettled{instance="b"}', values: 0x5}
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{alertname="QmeshCulpritUnsettled",severity="page"}', value: 1}]

@@ -83,6 +83,11 @@ func printReview(out io.Writer, chain *manifest.Chain, draft *manifest.Draft, al
 	return printManifest(out, draft, review.Lines(last, &draft.Body, all))
 }
 
+// remarker returns the function by which a command says what it has passed over.
+func remarker(command *cobra.Command) func(string) {
+	return func(words string) { fmt.Fprintf(command.ErrOrStderr(), "qmesh: %s\n", printable(words)) }
+}
+
 func allFlag(command *cobra.Command) *bool {
 	return command.Flags().Bool("all", false, "list every fact that changes, however many")
 }
@@ -103,7 +108,10 @@ func newManifestReviewCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := enrol.Check(chain, draft); err != nil {
+		if err := enrol.CheckNew(chain, draft); err != nil {
+			return fmt.Errorf("%s: %w", args[0], err)
+		}
+		if err := enrol.CheckProofs(chain, &draft.Body, folder.Proofs(), remarker(command)); err != nil {
 			return fmt.Errorf("%s: %w", args[0], err)
 		}
 		return printReview(command.OutOrStdout(), chain, draft, *all)
@@ -136,6 +144,9 @@ func newManifestSignCommand() *cobra.Command {
 			return err
 		}
 		complete, err := enrol.Approve(chain, draft, keys.Standard.NewSigner(secret.Signing))
+		if err == nil {
+			err = enrol.CheckProofs(chain, &draft.Body, folder.Proofs(), remarker(command))
+		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", args[0], err)
 		}

@@ -40,7 +40,7 @@ Hosts, links, agents and authorities that the files no longer name are retired.`
 	flags.StringArrayVar(&wanted.Archivers, "archiver", nil, "a host that keeps all outcomes; give all of them, two or more, to set or change the list")
 	wanted.Caps = capsFlags(command)
 	flags.StringArrayVar(&wanted.Revoke, "revoke", nil, "a host whose key must never be trusted again")
-	flags.StringArrayVar(&wanted.Readmit, "readmit", nil, "a host that has been cleaned, and whose new key ends its quarantine")
+	flags.StringArrayVar(&wanted.Readmit, "readmit", nil, "a host that has been cleaned, and whose new key ends its quarantine or revocation")
 	flags.Uint8Var(&wanted.Settings.Version, "format-version", 0, "the format version to switch to, once every host speaks it")
 	flags.IntVar(&wanted.Settings.Witnesses, "witnesses", 0, "how many hosts audit each host (at first, 5)")
 	flags.IntVar(&wanted.Settings.AuditOneIn, "audit-one-in", 0, "witnesses replay one block in this many, from 1 to 100 (at first, 100)")
@@ -66,8 +66,11 @@ Hosts, links, agents and authorities that the files no longer name are retired.`
 		if err != nil {
 			return err
 		}
-		wanted.ForceAt = time.Now().Add(forceIn)
+		wanted.ForceAt, wanted.Remark = time.Now().Add(forceIn), remarker(command)
 		draft, err := enrol.Draft(chain, wanted, time.Now())
+		if err == nil {
+			err = enrol.CheckProofs(chain, &draft.Body, folder.Proofs(), wanted.Remark)
+		}
 		if err != nil {
 			return err
 		}

@@ -25,6 +25,7 @@ func newManifestInstallCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		held := chain
 		for _, path := range args {
 			file, err := os.ReadFile(path)
 			if err != nil {
@@ -36,6 +37,9 @@ func newManifestInstallCommand() *cobra.Command {
 			case !errors.Is(err, manifest.ErrHeld):
 				return fmt.Errorf("%s: %w", path, err)
 			}
+		}
+		if err := enrol.CheckProofs(held, &chain.Latest().Body, folder.Proofs(), remarker(command)); err != nil {
+			return err
 		}
 		if err := folder.SaveChain(chain); err != nil {
 			return err

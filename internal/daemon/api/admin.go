@@ -1,12 +1,15 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
 	"connectrpc.com/connect"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/blame"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/proof"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
@@ -21,7 +24,7 @@ func (s adminService) InstallManifest(
 	longer, err := s.loop.Chain().Extend(r.Msg.GetFile())
 	if err == nil {
 		stays, err = onLoop(ctx, s.Server, func(n *node.Node) (bool, error) {
-			return longer.Latest().Trusts(n.Env.Self, n.Env.Signer.Public()), overridesTally(n, longer.Latest())
+			return longer.Latest().Trusts(n.Env.Self, n.Env.Signer.Public()), cmp.Or(freesCulprit(n, longer.Latest()), overridesTally(n, longer.Latest()))
 		})
 		if err != nil {
 			return nil, err
@@ -37,6 +40,18 @@ func (s adminService) InstallManifest(
 	return respond(onLoop(ctx, s.Server, func(n *node.Node) (*qmeshv1.InstallManifestResponse, error) {
 		return &qmeshv1.InstallManifestResponse{Manifest: n.Env.Manifest().Number}, nil
 	}))
+}
+
+// freesCulprit refuses a manifest that rotates a key against which this host holds a proof.
+func freesCulprit(n *node.Node, m *manifest.Manifest) error {
+	var guilty []blame.Finding
+	for _, record := range n.Quarantine.Records() {
+		guilty = append(guilty, record.Finding)
+	}
+	if err := proof.CheckRotations(n.Env.Chain, &m.Body, guilty); err != nil {
+		return refuse(connect.CodeFailedPrecondition, "%s", validText(err.Error()))
+	}
+	return nil
 }
 
 // overridesTally refuses a manifest that forces a handover at or before a tally which this host holds. The new term would undo it.

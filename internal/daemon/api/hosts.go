@@ -109,9 +109,6 @@ func (s survey) view(host core.HostID) *qmeshv1.HostView {
 	case qmeshv1.HostView_STATE_CONFINED, qmeshv1.HostView_STATE_REMOVED:
 		record := n.Quarantine.Against(host)
 		view.Reason, view.Since = validText(proof.Explain(n.Env.Chain, record.Finding)), timestamppb.New(record.Received)
-		if !m.Trusts(host, record.Finding.Key) {
-			view.Reason = "It awaits readmission: nothing is proved against its present key, but no manifest was drafted with --readmit for it. " + view.GetReason()
-		}
 		view.Dependents = hostNames(m, n.Quarantine.Containment().Dependants(host))
 	case qmeshv1.HostView_STATE_TWIN:
 		twin := n.Presence.Twin(host)
@@ -189,13 +186,7 @@ func (s survey) concerns(troubled []*qmeshv1.HostView) (concerns []string) {
 		}
 		list(kind.words, names)
 	}
-	var rekeyed []string
-	for id, host := range s.node.Env.Manifest().Hosts {
-		if s.node.Quarantine.RekeyedUnawares(core.HostID(id)) {
-			rekeyed = append(rekeyed, host.Name)
-		}
-	}
-	list("whose earlier key is proved guilty, and that await readmission", rekeyed)
+	list("whose earlier key is proved guilty, and that await readmission or revocation, and vote meanwhile", s.unsettled())
 	var archivers []string
 	for _, host := range s.node.Env.Manifest().Archivers {
 		if !s.running(host) {
@@ -209,6 +200,16 @@ func (s survey) concerns(troubled []*qmeshv1.HostView) (concerns []string) {
 	list("pairs of neighbours whose link is down", s.pairNames(s.watch.LinksDown()))
 	list("pairs of neighbours whose clocks differ", s.pairNames(s.watch.ClocksApart()))
 	return concerns
+}
+
+// unsettled names the hosts that have a new key, and whose earlier one is convicted, perhaps unknown to the operator.
+func (s survey) unsettled() (names []string) {
+	for id, host := range s.node.Env.Manifest().Hosts {
+		if s.node.Quarantine.RekeyedUnawares(core.HostID(id)) {
+			names = append(names, host.Name)
+		}
+	}
+	return names
 }
 
 func (s survey) withFault(fault watch.Faults) (names []string) {

@@ -114,7 +114,7 @@ func validText(text string) string { return strings.ToValidUTF8(text, "\ufffd") 
 
 func proofMessage(n *node.Node, record *quarantine.Record) *qmeshv1.Alarm {
 	chain, host := n.Env.Chain, record.Finding.Host
-	return about(chain, host, record.Finding.Key, n.Quarantine.Against(host) == record, &qmeshv1.Alarm{
+	return about(chain, host, record.Finding.Key, chain.RotatedIn(host, record.Finding.Key) != 0, &qmeshv1.Alarm{
 		Kind:        qmeshv1.Alarm_KIND_PROOF,
 		Offence:     proof.Name(record.Proof.Kind),
 		Explanation: validText(proof.Explain(chain, record.Finding)),
@@ -122,12 +122,14 @@ func proofMessage(n *node.Node, record *quarantine.Record) *qmeshv1.Alarm {
 	})
 }
 
-// about says whom an alarm concerns, and whether it still does.
-func about(chain *manifest.Chain, host manifest.HostID, key keys.Public, quarantined bool, alarm *qmeshv1.Alarm) *qmeshv1.Alarm {
+// about says whom an alarm concerns, and whether it still does. An unsettled key was replaced without a readmission.
+func about(chain *manifest.Chain, host manifest.HostID, key keys.Public, unsettled bool, alarm *qmeshv1.Alarm) *qmeshv1.Alarm {
 	m := chain.Latest()
-	alarm.Host, alarm.Key, alarm.Past = m.Hosts[host].Name, key.String(), !m.Trusts(host, key) && (!quarantined || !m.Active(host))
+	alarm.Host, alarm.Key, alarm.Past = m.Hosts[host].Name, key.String(), !m.Trusts(host, key) && (!unsettled || !m.Active(host))
 	if alarm.GetPast() {
 		alarm.Explanation += " That key is no longer in use."
+	} else if unsettled {
+		alarm.Explanation += " The host has another key now, under which it votes, but it has not been readmitted."
 	}
 	return alarm
 }

@@ -163,6 +163,7 @@ func (r *readings) addFaults(hosts survey) {
 	for _, kind := range faults {
 		r.add("hosts_with_fault", "Hosts anywhere that report a fault of their own.", float64(len(hosts.withFault(kind.fault))), "fault", kind.label)
 	}
+	r.add("hosts_unsettled", "Hosts whose earlier key is proved guilty, and that have been neither readmitted nor revoked since.", float64(len(hosts.unsettled())))
 	r.add("mesh_clocks_apart", "Pairs of neighbours whose clocks differ, with neither outvoted.", float64(len(hosts.watch.ClocksApart())))
 }
 

@@ -1,7 +1,9 @@
 package host_test
 
 import (
+	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,6 +15,8 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/hostlog"
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/operator/enrol"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
@@ -52,31 +56,59 @@ func TestRotationEndsNoQuarantineUnlessTheOperatorAsks(t *testing.T) {
 		return is
 	}
 	hosttest.Eventually(t, "the quarantine", func() bool { return quarantined("a") && quarantined("c") })
-	check := func(number uint64, readmitted bool) {
-		for _, at := range []string{"a", "c"} {
-			awaitManifest(t, m, at, number)
-			if quarantined(at) == readmitted {
-				t.Errorf("under manifest %d, %s holds b in quarantine: %v", number, at, readmitted)
-			}
-		}
-		for events, err := range m.Agent("a").Follow(hosttest.Context(t), &client.Interest{Alarms: true}) {
+	file := rotateB(t, m)
+	if err := publish(t, m, "a", file); connect.CodeOf(err) != connect.CodeFailedPrecondition || !strings.Contains(err.Error(), "--readmit b") {
+		t.Errorf("publishing a rotation of the convicted key: %v", err)
+	}
+	rotation := &tooltest.Must(manifest.Decode(file)).Body
+	hosttest.Eventually(t, "the proofs in c's folder to refuse it too", func() bool {
+		return enrol.CheckProofs(m.Chain, rotation, m.Folder("c").Proofs(), func(string) {}) != nil
+	})
+	if !quarantined("a") || !quarantined("c") {
+		t.Error("the quarantine has ended")
+	}
+
+	draft := tooltest.Must(manifest.Decode(file))
+	draft.Rotations, draft.Signatures = nil, nil
+	draft.Sign(keys.Standard.NewSigner(m.Operator.Signing))
+	must(t, publish(t, m, "a", draft.Encode()))
+	awaitManifest(t, m, "c", 2)
+	if quarantined("a") || quarantined("c") {
+		t.Error("the readmission has not ended the quarantine")
+	}
+}
+
+func TestProofThatComesAfterARotationStandsUntilTheReadmission(t *testing.T) {
+	t.Parallel()
+	m := hosttest.Start(t, sim.Layout("a-b b-c c-a"))
+	check := func(unsettled int) {
+		hosttest.Eventually(t, "c's metrics to count the unsettled hosts", func() bool {
+			_, page := hosttest.HTTP(m.Socket("c"), "GET", "/metrics", m.Secrets[2].OperatorCredential(), "")
+			return strings.Contains(string(page), fmt.Sprintf("\nqmesh_hosts_unsettled %d\n", unsettled))
+		})
+		for events, err := range m.Agent("c").Follow(hosttest.Context(t), &client.Interest{Alarms: true}) {
 			must(t, err)
-			if alarms := events.GetAlarms(); len(alarms) != 1 || alarms[0].GetPast() != readmitted {
-				t.Errorf("under manifest %d, an agent that starts is told %v", number, alarms)
+			if alarms := events.GetAlarms(); len(alarms) != 1 || alarms[0].GetPast() != (unsettled == 0) {
+				t.Errorf("with %d unsettled, an agent that starts is told %v", unsettled, alarms)
 			}
 			break
 		}
 	}
+	m.AwaitReady("a")
 	file := rotateB(t, m)
-	must(t, publish(t, m, "b", file)) // The culprit spreads it.
-	check(2, false)
+	must(t, publish(t, m, "a", file))
+	m.Convict("b", "a")
+	check(1)
 
 	rotated := tooltest.Must(m.Chain.Extend(file)).Latest()
 	draft := rotated.Next(time.Now(), "b was cleaned")
+	draft.Hosts[1] = setup.Enrol("b", draft.Hosts[1].Address, keys.Standard.NewSigner(keys.Seed{7}), len(draft.Hosts[1].Seats))
+	draft.SetTerms(rotated)
 	draft.SetRotations(rotated, 1)
 	draft.Sign(keys.Standard.NewSigner(m.Operator.Signing))
+	m.Stop("b")
 	must(t, publish(t, m, "a", draft.Encode()))
-	check(3, true)
+	check(0)
 }
 
 func TestRotationLeavesABusyHostsLogSound(t *testing.T) {

@@ -42,6 +42,8 @@ func (h *incarnation) serve(ctx context.Context, kept *store.Store) (stop func()
 	serving.Go(func() { h.keepServing(ctx, server, agents, listener) })
 	serving.Go(func() { h.keepServing(ctx, server, port{"console", h.settings.Console, server.ServeConsole}, nil) })
 	serving.Go(func() { h.notifySystemd(ctx) })
+	copyProofs := h.proofCopier()
+	serving.Go(func() { copyProofs(ctx) })
 	if !kept.Unreachable() {
 		serving.Go(func() { server.WatchDisk(ctx, hostlog.In(h.Folder.Data()).Available) })
 	}

@@ -66,7 +66,7 @@ type Body struct {
 	Authorities []Authority
 	// Archivers are the hosts that keep every authority's outcomes, in rising order.
 	Archivers []HostID
-	// Rotations are in the order of their hosts. A new key ends a quarantine unless its host is among them.
+	// Rotations are in the order of their hosts. A host with a new key has been readmitted unless it is among them.
 	Rotations []Rotation
 
 	history history

@@ -39,6 +39,13 @@ func (c *Chain) RotatedIn(host HostID, key keys.Public) uint64 {
 	return 0
 }
 
+// RotatesOut reports whether the body keeps a host in the mesh under another key than the one that
+// an earlier manifest gave it, with no readmission since. That would free a host whose key is convicted.
+func (b *Body) RotatesOut(earlier *Manifest, host HostID, key keys.Public) bool {
+	since := b.RotatedSince(host)
+	return b.Active(host) && earlier.Hosts[host].Key == key && b.Hosts[host].Key != key && since != 0 && since <= earlier.Number
+}
+
 // SetRotations notes each key that replaces one of the last manifest's, but for the hosts that the operator readmits.
 func (b *Body) SetRotations(last *Manifest, readmitted ...HostID) {
 	for id, was := range last.Hosts {

@@ -55,6 +55,30 @@ func Check(chain *manifest.Chain, draft *manifest.Draft) error {
 	return cmp.Or(checkSeats(draft.Hosts, changed), checkOperators(&draft.Body), checkAddresses(&draft.Body, was), checkNames(&draft.Body, was))
 }
 
+// CheckNew is Check for a draft that is yet to be signed. It also refuses slips that earlier releases let through.
+func CheckNew(chain *manifest.Chain, draft *manifest.Draft) error {
+	if err := Check(chain, draft); err != nil || chain == nil {
+		return err
+	}
+	last := chain.Latest()
+	for at, host := range draft.Hosts {
+		id := manifest.HostID(at)
+		if holder, ok := last.HostByKey(host.Key); ok && holder != id {
+			return fmt.Errorf("host %q has the key of host %q: was a machine enrolled under another's name?", host.Name, last.Hosts[holder].Name)
+		}
+		if !host.Retired && at < len(last.Hosts) && !last.Active(id) && draft.RotatedSince(id) != 0 {
+			return fmt.Errorf("host %q was revoked or retired, and comes back only with --readmit", host.Name)
+		}
+	}
+	// A name that is typed in another way would retire its entry, and begin one with no history.
+	retyped := manifest.Body{
+		Hosts:       slices.Concat(last.Hosts, draft.Hosts[len(last.Hosts):]),
+		Agents:      slices.Concat(last.Agents, draft.Agents[len(last.Agents):]),
+		Authorities: slices.Concat(last.Authorities, draft.Authorities[len(last.Authorities):]),
+	}
+	return checkNames(&retyped, &last.Body)
+}
+
 // checkKeys refuses weak keys, seat keys without a proof of possession, and a
 // sealing key that another entry has too, since its holder could read the host's messages.
 func checkKeys(hosts []manifest.Host, changed []int) error {

@@ -2,17 +2,13 @@ package enrol
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/inventory"
-	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
-	"github.com/quarantine-mesh/qmesh/internal/operator/sheet"
 	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
 )
 
@@ -35,16 +31,17 @@ type Wanted struct {
 	Settings  manifest.Settings
 	// Revoke names hosts whose present keys must never be used again.
 	Revoke []string
-	// Readmit names hosts that have been cleaned. Any other keeps its quarantine under a new key.
+	// Readmit names hosts that have been cleaned. No other comes back once it has been revoked or retired.
 	Readmit []string
 	// Force names authorities whose new term begins at ForceAt without the old electorate's consent.
 	Force   []string
 	ForceAt time.Time
 	Note    string
+	// Remark, unless nil, is told of each thing that the files ask for in vain.
+	Remark func(string)
 }
 
 // Draft returns the unsigned manifest that follows chain, or the first if chain is nil.
-// A host whose enrolment holds a key that was retired, revoked or replaced stays out.
 func Draft(chain *manifest.Chain, wanted Wanted, now time.Time) (*manifest.Draft, error) {
 	draft := &manifest.Draft{Body: manifest.Body{Number: 1, Issued: now, Note: wanted.Note, Settings: manifest.DefaultSettings}}
 	if chain != nil {
@@ -86,7 +83,7 @@ func Draft(chain *manifest.Chain, wanted Wanted, now time.Time) (*manifest.Draft
 			return nil, err
 		}
 	}
-	return draft, Check(chain, draft)
+	return draft, CheckNew(chain, draft)
 }
 
 // readmit also takes a host that was given its new key by an earlier manifest.
@@ -118,53 +115,6 @@ func operatorNames(wanted Wanted, last *manifest.Body) []string {
 	return names
 }
 
-func giveKeys(body *manifest.Body, chain *manifest.Chain, wanted Wanted) error {
-	revoked := map[keys.Public]bool{}
-	ended := func(key keys.Public) bool { return revoked[key] || spent(chain, key) }
-	for _, name := range wanted.Revoke {
-		at := slices.IndexFunc(body.Hosts, func(h manifest.Host) bool { return h.Name == name })
-		if at < 0 || body.Hosts[at].Key == (keys.Public{}) {
-			return fmt.Errorf("there is no host %q to revoke", name)
-		}
-		revoked[body.Hosts[at].Key] = true
-	}
-	var out []manifest.HostID
-	for id, seats := range setup.SeatsNeeded(body) {
-		host := &body.Hosts[id]
-		enrolled, ok := wanted.Enrolments[host.Name]
-		switch {
-		case host.Retired:
-		case ok && !ended(enrolled.Key):
-			// Seat keys are most of a manifest's size, so it holds only those that have been needed.
-			keep := max(seats, 1)
-			if enrolled.Key == host.Key {
-				keep = max(keep, len(host.Seats))
-			}
-			*host = enrolled
-			host.Seats = host.Seats[:min(keep, len(host.Seats))]
-		case host.Key == keys.Public{}:
-			misspelt := sheet.Misspelt(host.Name, slices.Collect(maps.Keys(wanted.Enrolments)))
-			return errors.Join(fmt.Errorf("host %q is in the topology, but no enrolment with a fresh key is there for it", host.Name), misspelt)
-		case ended(host.Key):
-			out = append(out, manifest.HostID(id))
-		}
-	}
-	body.Drop(out...)
-	return nil
-}
-
-// spent reports whether a manifest has named a key, and the newest no longer trusts it.
-func spent(chain *manifest.Chain, key keys.Public) bool {
-	if chain == nil {
-		return false
-	}
-	if id, ok := chain.Latest().HostByKey(key); ok {
-		return !chain.Latest().Active(id)
-	}
-	_, named := chain.HolderOf(key)
-	return named
-}
-
 // Adopt returns the chain with one more manifest. A nil chain takes a first manifest.
 func Adopt(chain *manifest.Chain, file []byte) (*manifest.Chain, error) {
 	if chain == nil {
@@ -175,7 +125,7 @@ func Adopt(chain *manifest.Chain, file []byte) (*manifest.Chain, error) {
 
 // Approve checks a draft, adds an operator's signature, and reports whether it needs no more.
 func Approve(chain *manifest.Chain, draft *manifest.Draft, operator keys.Signer) (complete bool, err error) {
-	if err := Check(chain, draft); err != nil {
+	if err := CheckNew(chain, draft); err != nil {
 		return false, err
 	}
 	if now := time.Now(); draft.Issued.After(now.Add(clockAllowance)) {

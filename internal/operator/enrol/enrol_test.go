@@ -67,7 +67,7 @@ func TestARevokedHostStaysOutUntilItEnrolsANewKey(t *testing.T) {
 		t.Fatalf("a draft that brings the old key back: %v", err)
 	}
 
-	wanted.Enrolments["z"] = entry("z", 4)
+	wanted.Enrolments["z"], wanted.Readmit = entry("z", 4), []string{"z"}
 	if m := extend(t, chain, wanted).Latest(); !m.Active(2) || m.Hosts[2].Key != wanted.Enrolments["z"].Key || len(m.Authorities[0].Voters) != 3 {
 		t.Fatalf("after the readmission: %s", strings.Join(m.Facts(), "\n"))
 	}

@@ -24,7 +24,9 @@ func Lines(last *manifest.Manifest, draft *manifest.Body, all bool) []string {
 		c.was, facts = &last.Body, manifest.Changes(&last.Body, draft)
 	}
 	lines := section("CHECK THESE FIRST", "No change of a risky kind.", c.risks())
-	lines = append(lines, section("In all", "Nothing changes.", c.totals())...)
+	if totals := c.totals(); len(totals) > 0 || len(facts) == 0 {
+		lines = append(lines, section("In all", "Nothing changes.", totals)...)
+	}
 	if !all && len(facts) > factsShown {
 		return append(lines, "", fmt.Sprintf("--all lists the %d facts behind this, with each host's key.", len(facts)))
 	}

@@ -32,6 +32,8 @@ func TestTheRiskOfAChangeComesBeforeTheRest(t *testing.T) {
 		`NEW KEY, to confirm with their owners: "b"`:        func(d *manifest.Draft) { d.Hosts[1].Seats[0].Key[0]++ },
 		`"main" (valid up to 24h0m0s, was valid up to 1h0m`: func(d *manifest.Draft) { d.Authorities[0].MaxValidity *= 24 },
 		`a third or more: "main" (+0, -3 of 8)`:             func(d *manifest.Draft) { d.Authorities[0].Voters = d.Authorities[0].Voters[:5] },
+		`or force the handover: "main"`:                     func(d *manifest.Draft) { d.Drop(5, 6, 7) },
+		`proposers removed: "a" of "main"`:                  func(d *manifest.Draft) { d.Authorities[0].Proposers = d.Authorities[0].Proposers[1:] },
 		`HANDOVER FORCED`:                                   func(d *manifest.Draft) { d.Authorities[0].ForcedFrom = 9 },
 		`on whose word hosts delete tallies: "a" "b"`:       func(d *manifest.Draft) { d.Archivers = []manifest.HostID{0, 1} },
 		`No change of a risky kind`:                         func(d *manifest.Draft) { d.Agents = append(d.Agents, manifest.Agent{Name: "new"}) },
@@ -74,5 +76,17 @@ func TestAChangeOfArchiversIsListed(t *testing.T) {
 	text := strings.Join(Lines(last, &draft.Body, false), "\n")
 	if !strings.Contains(text, `archivers added: "c"`) || !strings.Contains(text, `refilling: "a"`) {
 		t.Errorf("got%s", text)
+	}
+}
+
+func TestOnlyADraftThatChangesNothingIsSaidTo(t *testing.T) {
+	last := first(t, "a-b b-c c-d d-a")
+	draft := last.Next(time.Now(), "")
+	draft.Settings = last.Settings
+	for _, changed := range []bool{false, true} {
+		if text := strings.Join(Lines(last, &draft.Body, false), "\n"); strings.Contains(text, "Nothing changes") == changed {
+			t.Errorf("got%s", text)
+		}
+		draft.Hosts[0].Address = "elsewhere:7400"
 	}
 }

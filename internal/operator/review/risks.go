@@ -50,11 +50,31 @@ func (c comparison) outages() []string {
 		known := id < len(c.was.Authorities) && !c.was.Authorities[id].Retired
 		f.note(!a.Retired && after.Down[id], "AUTHORITIES THAT CANNOT DECIDE, since none of their hosts reaches a quorum", "%q", a.Name)
 		f.note(a.Retired && known, "AUTHORITIES RETIRED", "%q", a.Name)
+		f.note(!a.Retired && known && c.cannotHandOver(manifest.AuthorityID(id), after.Stranded),
+			"AUTHORITIES THAT WILL STOP, since no quorum of the old electorate is left to hand over; replace fewer hosts at a time, or force the handover", "%q", a.Name)
 		if points := after.SinglePoints[id]; !a.Retired && len(points) > 0 && (!known || len(before.SinglePoints[id]) == 0) {
 			f.note(true, "authorities that the loss of one host would stop", "%q (%q)", a.Name, c.now.Hosts[points[0]].Name)
 		}
 	}
 	return f.lines()
+}
+
+// cannotHandOver reports whether an authority begins a term, and the draft takes away a quorum that could end the last.
+// A rotated host keeps its old key for that. A rebuilt one does not.
+func (c comparison) cannotHandOver(id manifest.AuthorityID, stranded []int) bool {
+	if a := c.now.Authorities[id]; a.Term != c.now.Number || a.ForcedFrom != 0 {
+		return false
+	}
+	var held []int
+	members := c.was.AgentsByHost(id)
+	for at, agents := range members {
+		host := manifest.HostID(at)
+		rebuilt := c.now.Hosts[at].Key != c.was.Hosts[at].Key && c.now.RotatedSince(host) == 0
+		if c.now.Active(host) && !rebuilt && !slices.Contains(stranded, at) {
+			held = append(held, agents)
+		}
+	}
+	return manifest.Spare(held, len(members), len(c.was.Authorities[id].Voters)) < 0
 }
 
 func (c comparison) hostRisks() []string {
@@ -71,7 +91,7 @@ func (c comparison) hostRisks() []string {
 		}
 		readmitted := before != 0 && (after == 0 || after > before)
 		f.note(readmitted, "HOSTS READMITTED, which lose any quarantine and must have been cleaned", "%q", now.Name)
-		f.note(!readmitted && now.Key != was.Key, "hosts that keep any quarantine, since --readmit does not name them", "%q", now.Name)
+		f.note(!readmitted && !now.Retired && now.Key != was.Key, "hosts whose key is rotated; sign only if `qmesh status` shows none of them quarantined", "%q", now.Name)
 		f.note(now.Address != was.Address, "hosts with a new address", "%q at %q", now.Name, now.Address)
 	}
 	remote := slices.ContainsFunc(c.now.Hosts, func(h manifest.Host) bool { return !h.Retired && !isLoopback(h.Address) })
@@ -108,6 +128,10 @@ func (c comparison) authorityRisks() []string {
 		for _, agent := range c.newcomers(a.Proposers, was.Proposers) {
 			f.note(true, "new proposers", "%q of %q", c.now.Agents[agent].Name, a.Name)
 		}
+		for _, agent := range c.newcomers(was.Proposers, a.Proposers) {
+			f.note(!slices.Contains(a.Proposers, agent), "proposers removed", "%q of %q", c.now.Agents[agent].Name, a.Name)
+		}
+		f.note(!was.Retired && !slices.Equal(a.Openers, was.Openers), "authorities whose rounds other hosts open", "%q (%s)", a.Name, c.now.HostNames(a.Openers))
 	}
 	lines := f.lines()
 	for i, rule := range slices.Sorted(maps.Keys(rules)) {

@@ -155,7 +155,7 @@ type Alarm_Kind int32
 
 const (
 	Alarm_KIND_UNSPECIFIED Alarm_Kind = 0
-	// The key is convicted. Unless the alarm is past, the host is quarantined.
+	// The key is convicted. Unless the alarm is past, the host is quarantined, or has another key and awaits readmission.
 	Alarm_KIND_PROOF Alarm_Kind = 1
 	// Two processes use the host's key. The older is shut out; nobody is quarantined.
 	Alarm_KIND_TWIN Alarm_Kind = 2
@@ -642,7 +642,7 @@ type Alarm struct {
 	Evidence []byte `protobuf:"bytes,5,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	// The key that signed them, in hex. A host that is readmitted keeps its name and gets a new key.
 	Key string `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
-	// The operator has since revoked that key, or replaced it and left no quarantine in force, so the alarm says nothing about the host as it is now.
+	// The operator has since revoked that key, or replaced it (for a proof: by a readmission), so the alarm says nothing about the host as it is now.
 	Past          bool `protobuf:"varint,7,opt,name=past,proto3" json:"past,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -15,8 +15,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
-// table maps the order of arrival, the manifest as of which it was first found true, and this host's
-// newest manifest when it arrived, to a proof. Neighbours refill it if it is lost.
+// table maps the order of arrival, and the manifest as of which it was first found true, to a proof. Neighbours refill it if it is lost.
 const table core.Table = "proofs"
 
 // longAgo is when a proof that was read from disk counts as having arrived.
@@ -25,11 +24,9 @@ const longAgo = -24 * time.Hour
 // Record is a proof that this host holds.
 type Record struct {
 	proof.Conviction
-	// Received is when this host first held it, by its own wall clock.
+	// Received is when this host first held it, by its own wall clock. It is only for people to read.
 	Received time.Time
 
-	// heldAt is this host's newest manifest when the proof came. It is 0 for one of release 2, whose manifests have no rotations.
-	heldAt  uint64
 	since   time.Duration
 	drained bool   // The rounds that were in flight when it arrived are over.
 	offer   []byte // The packet that passes it on, once signed.
@@ -74,7 +71,7 @@ func (k *Keeper) load() {
 		if err != nil {
 			k.env.Log.Error("a stored proof is damaged; neighbours will send it again", "entry", k.nextKey-1, "cause", err)
 		} else if k.byKey[verdict.Finding.Key] == nil {
-			k.index(&Record{Conviction: verdict, Received: received, heldAt: place.Uint(), since: longAgo, drained: true})
+			k.index(&Record{Conviction: verdict, Received: received, since: longAgo, drained: true})
 		}
 		return true
 	})
@@ -96,13 +93,12 @@ func (k *Keeper) admit(verdict proof.Conviction) *Record {
 	if k.byKey[verdict.Finding.Key] != nil {
 		return nil
 	}
-	record := &Record{Conviction: verdict, Received: k.env.Wall(), heldAt: k.env.Manifest().Number, since: k.env.Now()}
+	record := &Record{Conviction: verdict, Received: k.env.Wall(), since: k.env.Now()}
 	k.index(record)
 
 	var key, value wire.Writer
 	key.Fixed64(k.nextKey)
 	key.Uint(verdict.AsOf)
-	key.Uint(record.heldAt)
 	k.nextKey++
 	value.Int(record.Received.UnixMilli())
 	value.Raw(proof.Encode(verdict.Proof))
@@ -136,18 +132,12 @@ func (k *Keeper) index(record *Record) {
 	k.match(record)
 }
 
-// match quarantines the holder of a convicted key. If a rotation has replaced that key, the host awaits a readmission, but only
-// where the proof came before the operator made that rotation: retired keys get stolen, and this host may have heard of it late.
+// match quarantines the holder of a convicted key, and never the holder of its successor: retired keys get stolen,
+// and nothing in a proof tells that from a cheat whose key was rotated. The operator's tools refuse such a rotation.
 func (k *Keeper) match(record *Record) {
 	k.containment = nil
-	host, m := record.Finding.Host, k.env.Manifest()
-	if holder, ok := m.HostByKey(record.Finding.Key); ok {
+	if holder, ok := k.env.Manifest().HostByKey(record.Finding.Key); ok {
 		k.byHost[holder] = record
-	} else if number := k.env.Chain.RotatedIn(host, record.Finding.Key); number > record.heldAt && m.Active(host) {
-		// If its file is damaged, this host sends nothing more, and mends it.
-		if rotation, err := k.env.Chain.At(number); err == nil && !record.Received.Truncate(time.Second).After(rotation.Issued) {
-			k.byHost[host] = record
-		}
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 const square = "a-b b-c c-x x-a a-c b-y"
@@ -77,7 +78,8 @@ func TestProofAgainstAReplacedKeyAlarmsEveryHostAndSparesTheNewKey(t *testing.T)
 	}
 }
 
-func TestRotationEndsAQuarantineOnNoHost(t *testing.T) {
+// The operator's tools refuse such a rotation. If it gets in, all hosts agree, whatever their disks and clocks.
+func TestRotatedCulpritAlarmsEveryHostUntilItIsReadmitted(t *testing.T) {
 	mesh := start(square)
 	a, b, c, x, y := mesh.Host("a"), mesh.Host("b"), mesh.Host("c"), mesh.Host("x"), mesh.Host("y")
 	accuse(a, x)
@@ -95,13 +97,10 @@ func TestRotationEndsAQuarantineOnNoHost(t *testing.T) {
 		h.Start()
 	}
 	mesh.Run(5 * time.Second)
-	for _, h := range []*sim.Host{a, b, c} {
-		if number := h.Node.Env.Manifest().Number; number != 3 || !h.Node.Quarantine.Quarantined(x.ID) {
-			t.Errorf("%s has manifest %d, and holds x in quarantine: %v", h.Name, number, h.Node.Quarantine.Quarantined(x.ID))
+	for _, h := range []*sim.Host{a, b, c, y} {
+		if k, number := h.Node.Quarantine, h.Node.Env.Manifest().Number; number != 3 || k.Quarantined(x.ID) || !k.RekeyedUnawares(x.ID) {
+			t.Errorf("%s has manifest %d, shuts the new key out: %v, and is alarmed: %v", h.Name, number, k.Quarantined(x.ID), k.RekeyedUnawares(x.ID))
 		}
-	}
-	if !y.Node.Quarantine.RekeyedUnawares(x.ID) {
-		t.Error("a host that has lost its disk does not tell the operator")
 	}
 	mesh.Rekey(x, a, true)
 	x.Start()
@@ -169,8 +168,15 @@ func TestNeighbourThatMislabelsAProofWaitsLongForItsNextCheck(t *testing.T) {
 }
 
 func TestThiefOfARetiredKeyShutsNobodyOutThroughAHostThatMissedTheRotation(t *testing.T) {
+	for _, clockError := range []time.Duration{0, -time.Hour} {
+		t.Run(clockError.String(), func(t *testing.T) { stealRetiredKey(t, clockError) })
+	}
+}
+
+func stealRetiredKey(t *testing.T, clockError time.Duration) {
 	mesh := start("a-x a-b b-y")
 	a, b, x, y := mesh.Host("a"), mesh.Host("b"), mesh.Host("x"), mesh.Host("y")
+	y.ClockError = clockError
 	guilt := prooftest.Guilt(x)
 	b.Crash()
 	mesh.Rekey(x, a, false)
@@ -209,5 +215,23 @@ func TestFurtherRotationsEndNoAlarm(t *testing.T) {
 		if !h.Node.Quarantine.RekeyedUnawares(x.ID) {
 			t.Errorf("%s no longer tells the operator", h.Name)
 		}
+	}
+}
+
+func TestAllHostsLearnTheAnnouncementOfAHostThatIsReadmittedLater(t *testing.T) {
+	mesh := start(square)
+	a, x, y := mesh.Host("a"), mesh.Host("x"), mesh.Host("y")
+	accuse(a, x)
+	mesh.Run(time.Second)
+	mesh.Rekey(x, a, false)
+	x.Start()
+	mesh.Run(5 * time.Second)
+	draft := a.Chain.Latest().Next(sim.Epoch, "")
+	draft.SetRotations(a.Chain.Latest(), x.ID)
+	draft.Sign(a.Chain.Latest().Suite.NewSigner(mesh.Operator.Signing))
+	a.Install(tooltest.Must(a.Chain.Extend(draft.Encode())))
+	mesh.Run(5 * time.Second)
+	if _, err := y.Node.Presence.Shared(x.ID); err != nil {
+		t.Errorf("y cannot seal a message for x: %v", err)
 	}
 }

@@ -17,3 +17,11 @@
     src: "{{ qmesh_dir }}/host.enrolment"
     dest: "{{ qmesh_office_path }}/enrolments/{{ inventory_hostname }}.enrolment"
     flat: true
+
+- name: Bring the host's proofs to the office, so that no draft rotates a convicted key
+  ansible.builtin.fetch:
+    src: "{{ qmesh_dir }}/proofs/held.json"
+    dest: "{{ qmesh_office_path }}/proofs/{{ inventory_hostname }}.json"
+    flat: true
+    fail_on_missing: false
+    validate_checksum: false # The host may replace the file meanwhile.
