@@ -5,16 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"syscall"
 
-	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
-	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/credential"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
-	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
 // hostCredentials is what --all prints.
@@ -32,7 +28,7 @@ func newCredentialCommand() *cobra.Command {
 		Short: "Print or replace the API credential of one of a host's agents, or without a name, of its operator",
 		Long: `Print or replace the API credential of one of a host's agents, or without a name, of its operator.
 
-A credential that is replaced stops working at once, and its connections are closed. Replacing the
+A credential that is replaced has stopped working when the command ends, and its connections are closed. Replacing the
 operator's replaces the viewer's too. The key file records it, so back that up again afterwards.`,
 		Args: cobra.MaximumNArgs(1),
 	}
@@ -65,11 +61,13 @@ operator's replaces the viewer's too. The key file records it, so back that up a
 			if err := credential.Replace(*folder, holder); err != nil {
 				return err
 			}
+			ctx, cancel := context.WithTimeout(command.Context(), readTimeout)
+			defer cancel()
+			if err := credential.AwaitHost(ctx, *folder); err != nil {
+				return fmt.Errorf("the credential is replaced on disk, but the old one may still work, since %w", err)
+			}
 			held, err = credentialsOf(*folder)
 			if err != nil {
-				return err
-			}
-			if err := introduce(command.Context(), folder, pick()); err != nil {
 				return err
 			}
 		}
@@ -84,17 +82,21 @@ operator's replaces the viewer's too. The key file records it, so back that up a
 	return command
 }
 
+// credentialsOf changes nothing in the folder. A next key has the same credentials as the present one.
 func credentialsOf(folder config.Folder) (hostCredentials, error) {
 	chain, err := folder.Chain()
 	if err != nil {
 		return hostCredentials{}, err
 	}
 	m := chain.Latest()
-	self, secret, err := folder.Identity(m)
+	self, err := folder.Owner(chain)
 	if err != nil {
 		return hostCredentials{}, err
 	}
-	book, err := credential.Load(folder, secret)
+	if !m.Active(self) {
+		return hostCredentials{}, fmt.Errorf("%s, manifest %d: %w", folder.KeyFile(), m.Number, config.ErrNotEnrolled)
+	}
+	book, err := credential.Open(folder)
 	if err != nil {
 		return hostCredentials{}, err
 	}
@@ -105,19 +107,4 @@ func credentialsOf(folder config.Folder) (hostCredentials, error) {
 		}
 	}
 	return held, nil
-}
-
-// introduce shows a running host a new credential, which makes it drop the old one. A stopped host does that as it starts.
-func introduce(ctx context.Context, folder *config.Folder, token string) error {
-	conn, err := (&target{folder: folder}).dial()
-	if err == nil {
-		defer conn.Close()
-		ctx, cancel := context.WithTimeout(ctx, readTimeout)
-		defer cancel()
-		_, err = client.Service(conn, token, agentService).Describe(ctx, connect.NewRequest(&qmeshv1.DescribeRequest{}))
-	}
-	if err == nil || errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ECONNREFUSED) {
-		return nil
-	}
-	return fmt.Errorf("the credential is replaced on disk, but the old one may work until the host restarts: %w", inPlainWords(err))
 }

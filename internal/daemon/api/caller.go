@@ -18,8 +18,6 @@ import (
 )
 
 const (
-	// rereadGap is the least time between two readings of the credentials' file.
-	rereadGap = 200 * time.Millisecond
 	// badCredentialGap is the least time between two log lines about bad credentials.
 	badCredentialGap = 10 * time.Second
 )
@@ -100,7 +98,7 @@ func (s *Server) holderOf(token string) (caller, bool) {
 }
 
 // identifyAfresh is identify for a goroutine that may wait. An unknown credential may be a replacement, so the
-// host then reads the folder's record of those again. That is also what ends the credential that was replaced.
+// host then reads the folder's record of those again.
 func (s *Server) identifyAfresh(ctx context.Context, token string, allowed role) (caller, error) {
 	payer := connectionOf(ctx).payer.Load()
 	if _, known := s.holderOf(token); known || token == "" {
@@ -110,30 +108,8 @@ func (s *Server) identifyAfresh(ctx context.Context, token string, allowed role)
 		return s.identify(token, allowed)
 	}
 	defer payer.adjust(requests, -1)
-	asked := time.Now()
-	s.rereading.Lock()
-	defer s.rereading.Unlock()
-	// A reading that had begun already may have missed the replacement.
-	if s.reread.Before(asked) {
-		time.Sleep(time.Until(s.reread.Add(rereadGap)))
-		s.reread = time.Now()
-		s.loadBook(ctx)
-	}
+	s.reloadBook(ctx)
 	return s.identify(token, allowed)
-}
-
-func (s *Server) loadBook(ctx context.Context) {
-	book, err := s.readBook()
-	_ = s.do(ctx, func(n *node.Node) error { // If ctx ends first, this still runs.
-		if err != nil {
-			n.Env.Log.Warn("cannot read which credentials were replaced", "error", err)
-		} else if !book.Equal(s.book) {
-			s.book = book
-			s.admit(n.Env)
-			n.Env.Log.Info("credentials were replaced")
-		}
-		return nil
-	})
 }
 
 // badCredentials counts the calls whose credential belongs to nobody.

@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -72,10 +71,7 @@ type Server struct {
 	callers atomic.Pointer[callers]
 	shares  *shares
 	bad     badCredentials
-	// rereading is held while readBook is called, and guards reread, which is when that last began.
-	rereading sync.Mutex
-	reread    time.Time
-	readBook  func() (*credential.Book, error)
+	keyFile keyFile
 
 	// The rest belongs to the loop.
 	book      *credential.Book
@@ -90,17 +86,17 @@ type Server struct {
 // New returns a server that checks credentials against the secret and the replacements of a host's folder.
 func New(loop Host, folder config.Folder, secret keys.Secret) (*Server, error) {
 	s := &Server{loop: loop, shares: newShares(), troubles: map[string]string{}, proposals: map[manifest.AuthorityID]*proposalQueue{}}
-	s.readBook = func() (*credential.Book, error) { return credential.Load(folder, secret) }
-	book, err := s.readBook()
+	s.keyFile.folder, s.keyFile.secret = folder, secret
+	book, err := credential.Load(folder, secret)
 	if err != nil {
 		return nil, err
 	}
-	s.book, s.metrics = book, newMetrics(s)
+	s.metrics = newMetrics(s)
 	s.callers.Store(&callers{})
 	loop.Do(func(n *node.Node) {
 		s.feed, s.watch = newFeed(n), watch.New(n)
 		s.pipes.watch(n.Env)
-		s.admit(n.Env)
+		s.takeBook(n.Env, book)
 		s.metrics.count(n)
 		n.Env.ManifestChanged.Watch(func() { s.admit(n.Env) })
 	})
@@ -155,6 +151,9 @@ func (s *Server) serve(ctx context.Context, listener net.Listener, handler http.
 	if err := s.do(ctx, func(*node.Node) error { return nil }); err != nil {
 		return listener.Close()
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.followKeyFile(ctx)
 	server := &http.Server{
 		Handler:           handler,
 		BaseContext:       func(net.Listener) context.Context { return ctx },

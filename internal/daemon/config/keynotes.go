@@ -1,8 +1,10 @@
 package config
 
 import (
+	"bytes"
 	"encoding/pem"
 	"errors"
+	"io"
 	"os"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
@@ -34,11 +36,18 @@ func (f Folder) promoteNextKey() error {
 	})
 }
 
+// appendSynced begins on a new line, even in a file that has lost its last newline.
 func appendSynced(path, text string) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_APPEND, 0)
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteString(text)
+	before, err := io.ReadAll(file)
+	if !bytes.HasSuffix(before, []byte("\n")) {
+		text = "\n" + text
+	}
+	if err == nil {
+		_, err = file.WriteString(text)
+	}
 	return errors.Join(err, file.Sync(), file.Close())
 }

@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
@@ -39,7 +40,16 @@ func Agent(name string) Holder { return Holder("agent " + name) }
 type Book struct {
 	secret keys.Secret
 	salts  map[Holder]string
+	// changes are all replacements, the oldest first.
+	changes []change
 }
+
+type change struct {
+	holder Holder
+	salt   string
+}
+
+func (c change) String() string { return fmt.Sprintf(replacement, c.holder, c.salt) }
 
 // Load returns the book of a host's folder.
 func Load(folder config.Folder, secret keys.Secret) (*Book, error) {
@@ -48,18 +58,66 @@ func Load(folder config.Folder, secret keys.Secret) (*Book, error) {
 		return nil, err
 	}
 	b := &Book{secret: secret, salts: map[Holder]string{}}
-	for line := range strings.Lines(notes) {
-		var holder Holder
-		var salt string
-		_, err := fmt.Sscanf(line, replacement, &holder, &salt)
-		random, _, checked := strings.Cut(salt, ".") // Those of earlier releases have no check.
-		if (err != nil && strings.TrimSpace(line) != "") || (checked && salt != checkedSalt(holder, random)) {
-			return nil, fmt.Errorf("a line after the key in %s is damaged: restore the file, or delete the line and run `qmesh credential --all --replace`", folder.KeyFile())
-		}
-		b.salts[holder] = salt
+	if !b.read(notes) {
+		return nil, fmt.Errorf("a line after the key in %s is damaged: restore the file, or delete the line and run `qmesh credential --all --replace`", folder.KeyFile())
 	}
 	return b, nil
 }
+
+// read adds the replacements that some lines record, and reports whether all are sound.
+func (b *Book) read(notes string) bool {
+	for line := range strings.Lines(notes) {
+		if strings.TrimSpace(line) == "" {
+			continue
+		}
+		var c change
+		_, err := fmt.Sscanf(line, replacement, &c.holder, &c.salt)
+		random, _, checked := strings.Cut(c.salt, ".") // Those of earlier releases have no check.
+		if err != nil || (checked && c.salt != checkedSalt(c.holder, random)) {
+			return false
+		}
+		b.add(c)
+	}
+	return true
+}
+
+func (b *Book) add(c change) {
+	b.changes = append(slices.DeleteFunc(b.changes, func(earlier change) bool { return earlier == c }), c)
+	b.salts[c.holder] = c.salt
+}
+
+// Notes returns the replacements, for With.
+func (b *Book) Notes() (notes string) {
+	for _, c := range b.changes {
+		notes += c.String()
+	}
+	return notes
+}
+
+// With returns the book as it is if the replacements in notes were made first. Those that the book has too keep their place in notes.
+func (b *Book) With(notes string) *Book {
+	all := &Book{secret: b.secret, salts: map[Holder]string{}}
+	all.read(notes)
+	for _, c := range b.changes {
+		if !slices.Contains(all.changes, c) {
+			all.add(c)
+		}
+	}
+	return all
+}
+
+// Lacking returns the lines that would make the key file of another book give this one's credentials.
+func (b *Book) Lacking(in *Book) (notes string) {
+	for _, c := range b.changes {
+		if c.salt == b.salts[c.holder] && c.salt != in.salts[c.holder] {
+			notes += c.String()
+		}
+	}
+	return notes
+}
+
+// Seed names the seed that the credentials come from, and gives nothing away.
+func (b *Book) Seed() keys.Hash { return keys.Hash(b.secret.Credentials.Derive("name")) }
 
 // Open is Load with the secret in the folder's key file.
 func Open(folder config.Folder) (*Book, error) {
@@ -70,9 +128,9 @@ func Open(folder config.Folder) (*Book, error) {
 	return Load(folder, secret)
 }
 
-// Replace ends a holder's credential for good.
+// Replace ends a holder's credential for good. AwaitHost says when a running host has done so.
 func Replace(folder config.Folder, holder Holder) error {
-	return folder.AddKeyNote(fmt.Sprintf(replacement, holder, checkedSalt(holder, rand.Text())))
+	return folder.AddKeyNote(change{holder, checkedSalt(holder, rand.Text())}.String())
 }
 
 // checkedSalt shows damage to a line, which could otherwise bring a replaced credential back.

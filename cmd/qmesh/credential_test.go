@@ -1,0 +1,93 @@
+package main
+
+import (
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
+)
+
+func printedCredential(t *testing.T, folder config.Folder, flags ...string) string {
+	t.Helper()
+	var out strings.Builder
+	command := newCredentialCommand()
+	command.SetOut(&out)
+	command.SetArgs(append(flags, "--dir", string(folder)))
+	if err := command.Execute(); err != nil {
+		t.Fatal(err)
+	}
+	return strings.TrimSpace(out.String())
+}
+
+// credentialWorks waits until host a answers at all.
+func credentialWorks(t *testing.T, mesh *hosttest.Mesh, token string) bool {
+	var status int
+	hosttest.Eventually(t, "an answer", func() bool {
+		status, _ = hosttest.HTTP(mesh.Socket("a"), http.MethodPost, qmeshv1connect.AgentServiceDescribeProcedure, token, "{}")
+		return status != 0
+	})
+	return status == http.StatusOK
+}
+
+func TestReplacedCredentialHasEndedEvenIfTheCommandCannotDialItsHost(t *testing.T) {
+	mesh := hosttest.Start(t, sim.Layout("a-b"))
+	folder := mesh.Folder("a")
+	old := printedCredential(t, folder)
+	if !credentialWorks(t, mesh, old) {
+		t.Fatal("the first credential is refused")
+	}
+	tooltest.Must(0, os.WriteFile(folder.ConfigFile(), []byte(`api = "unix:elsewhere.sock"`), 0o600))
+	successor := printedCredential(t, folder, "--replace")
+	if credentialWorks(t, mesh, old) || !credentialWorks(t, mesh, successor) {
+		t.Error("the old credential works, or its successor does not")
+	}
+}
+
+func TestRestoredKeyFileRevivesNoCredential(t *testing.T) {
+	mesh := hosttest.Start(t, sim.Layout("a-b"))
+	folder := mesh.Folder("a")
+	dead := []string{printedCredential(t, folder)}
+	credentialWorks(t, mesh, dead[0])
+	dead = append(dead, printedCredential(t, folder, "--replace"))
+	backup := tooltest.Must(os.ReadFile(folder.KeyFile()))
+	live := printedCredential(t, folder, "--replace")
+
+	mesh.Stop("a")
+	tooltest.Must(0, os.WriteFile(folder.KeyFile(), backup, 0o600))
+	agent := printedCredential(t, folder, "a", "--replace")
+	mesh.Start("a")
+	for i, token := range dead {
+		if credentialWorks(t, mesh, token) {
+			t.Errorf("credential %d works again", i)
+		}
+	}
+	if !credentialWorks(t, mesh, live) || !credentialWorks(t, mesh, agent) || printedCredential(t, folder) != live {
+		t.Error("a present credential is refused, or the key file has not been mended")
+	}
+}
+
+func TestPrintingACredentialLeavesARotationToTheHost(t *testing.T) {
+	mesh := hosttest.New(t, sim.Layout("a-b"))
+	folder, next := mesh.Folder("a"), keys.Secret{Signing: keys.Seed{7}, Credentials: mesh.Secrets[0].Credentials}
+	draft := mesh.Chain.Latest().Next(time.Now(), "")
+	draft.Hosts[0] = setup.Enrol("a", draft.Hosts[0].Address, keys.Standard.NewSigner(next.Signing), 1)
+	draft.SetTerms(mesh.Chain.Latest())
+	draft.Sign(keys.Standard.NewSigner(mesh.Operator.Signing))
+	tooltest.Must(0, config.SaveKey(folder.NextKeyFile(), next))
+	tooltest.Must(0, folder.SaveChain(tooltest.Must(mesh.Chain.Extend(draft.Encode()))))
+	if printedCredential(t, folder) != next.OperatorCredential() {
+		t.Error("it is not the host's credential")
+	}
+	if _, err := os.Stat(folder.NextKeyFile()); err != nil {
+		t.Error(err)
+	}
+}

@@ -1,0 +1,119 @@
+package api
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/credential"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+)
+
+const (
+	// rereadGap is the least time between two readings of the key file, and rereadEvery the most.
+	rereadGap   = 200 * time.Millisecond
+	rereadEvery = time.Second
+)
+
+// replacedTable maps a seed of credentials to a copy of its replacements, so that an old key file revives none.
+const replacedTable core.Table = "replaced"
+
+// keyFile is where a server learns which credentials were replaced.
+type keyFile struct {
+	folder config.Folder
+	secret keys.Secret
+
+	// The lock is held while the file is read.
+	sync.Mutex
+	read    time.Time        // When that last began.
+	inUse   *credential.Book // What the loop was last known to go by.
+	failure string           // The last that was logged.
+}
+
+// takeBook goes by the key file's book and the store's copy together. It runs on the loop.
+func (s *Server) takeBook(env *core.Env, inFile *credential.Book) {
+	seed := inFile.Seed()
+	kept := string(env.Disk.Get(replacedTable, seed[:]))
+	book := inFile.With(kept)
+	if book.Notes() != kept {
+		env.Disk.Put(replacedTable, seed[:], []byte(book.Notes()))
+	}
+	if s.book != nil && !book.Equal(s.book) {
+		env.Log.Info("credentials were replaced")
+	}
+	s.book = book
+	s.admit(env)
+}
+
+// reloadBook returns the book that the host goes by, after a reading of the key file that began during the call. It is nil before the first that works.
+func (s *Server) reloadBook(ctx context.Context) *credential.Book {
+	f, asked := &s.keyFile, time.Now()
+	f.Lock()
+	defer f.Unlock()
+	if !f.read.Before(asked) {
+		return f.inUse
+	}
+	time.Sleep(time.Until(f.read.Add(rereadGap)))
+	f.read = time.Now()
+	inFile, err := credential.Load(f.folder, f.secret)
+	if err == nil && (f.inUse == nil || !inFile.Equal(f.inUse)) {
+		book, gone := onLoop(ctx, s, func(n *node.Node) (*credential.Book, error) {
+			s.takeBook(n.Env, inFile)
+			return s.book, nil
+		})
+		if gone != nil {
+			return f.inUse
+		}
+		f.inUse = book
+		if lacking := book.Lacking(inFile); lacking != "" { // It has been restored from an old copy.
+			err = f.folder.AddKeyNote(lacking)
+		}
+	}
+	if err == nil {
+		f.failure = ""
+	} else if err.Error() != f.failure {
+		f.failure = err.Error()
+		s.loop.Do(func(n *node.Node) {
+			n.Env.Log.Warn("cannot keep up with the replaced credentials in the key file", "error", err)
+		})
+	}
+	return f.inUse
+}
+
+// followKeyFile ends the credentials that are replaced while a port is served, and shows commands that it has.
+// It reads the file once before it returns, and goes on until ctx ends.
+func (s *Server) followKeyFile(ctx context.Context) {
+	use, _ := credential.BeginUse(s.keyFile.folder) // If that fails, it is tried again.
+	book := s.reloadBook(ctx)
+	go func() {
+		var shown *credential.Book
+		for {
+			if use != nil && book != nil && book != shown && s.synced(ctx) && use.Show(book) == nil {
+				shown = book
+			}
+			select {
+			case <-time.After(rereadEvery):
+			case <-ctx.Done():
+				if use != nil {
+					_ = use.End() // Nothing was written.
+				}
+				return
+			}
+			if use == nil {
+				use, _ = credential.BeginUse(s.keyFile.folder)
+			}
+			book = s.reloadBook(ctx)
+		}
+	}()
+}
+
+// synced waits until the store has the copy, or has failed to write it, which does not keep a credential alive. It is false if ctx ends first.
+func (s *Server) synced(ctx context.Context) bool {
+	done, _ := await(ctx, s, func(n *node.Node, done func(bool, error)) {
+		n.Env.Disk.Sync(func(error) { done(true, nil) })
+	})
+	return done
+}

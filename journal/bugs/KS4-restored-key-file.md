@@ -1,0 +1,14 @@
+# KS4: restoring a copy of the key file revived a credential that was replaced
+
+State: partly fixed
+
+**Found** in the manual's own table of restores, and shown on real hosts by a model-run test of access.
+
+**Cause.** Replacements were recorded only in the key file.
+
+**Fix.** The store keeps a copy, which is synced before `--replace` ends. The host goes by both, the store's first, and appends to the key file what that lacks.
+
+**What stays.** If the key file is old and `data/` is lost or as old, the folder is byte for byte one in which the replacement never happened. Nothing on the host can tell, and replacements are never sent to other hosts.
+The same holds for one that was made on a stopped host and undone before its next start.
+
+**Test.** `TestRestoredKeyFileRevivesNoCredential`.
