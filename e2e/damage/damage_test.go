@@ -27,7 +27,7 @@ func TestMain(m *testing.M) { harness.Main(m) }
 
 // files are patterns for all that a host's folder holds.
 var files = []string{
-	"config.toml", "host.key", "next.key", "api.sock",
+	"config.toml", "host.key", "next.key", "api.sock", "proofs/held.json",
 	"manifests/000001.manifest", "manifests/000002.manifest", "manifests/000003.manifest", "manifests/000004.manifest", "manifests/000005.manifest",
 	"data/store.db", "data/store.wal", "data/store.keys", "data/reserve", "data/log/*.log",
 }
