@@ -128,16 +128,20 @@ func outweighs(a tally.Agreement, member int) bool {
 	if len(a.Members) == 1 || 3*len(a.Members[member].Agents) <= len(a.Voters) {
 		return false
 	}
-	var others []int
+	// most[agents] is the most members, this one included, among which the others hold exactly so many agents. It is 0 if none do.
+	most := make([]int, (len(a.Voters)+2)/3)
+	most[0] = 1
 	for at, other := range a.Members {
-		if at != member {
-			others = append(others, len(other.Agents))
+		for agents := len(most) - 1; at != member && agents >= len(other.Agents); agents-- {
+			if without := most[agents-len(other.Agents)]; without > 0 {
+				most[agents] = max(most[agents], without+1)
+			}
 		}
 	}
-	slices.Sort(others)
-	agents := 0
-	for _, held := range others[:2*len(a.Members)/3] {
-		agents += held
+	for agents, hosts := range most {
+		if a.Quorum(hosts, agents+len(a.Members[member].Agents)) {
+			return true
+		}
 	}
-	return 3*agents < len(a.Voters)
+	return false
 }

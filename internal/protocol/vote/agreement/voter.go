@@ -126,7 +126,7 @@ func (v *Voter) AnswerPoll(view uint64, previous *tally.ViewChange, asked keys.H
 	return Output{Sign: v.electorate.ViewChangeDigest(view, asked, v.Lock.Rank()), Sync: true}
 }
 
-// Endorse signs one value in a view. In view 0 it needs no sync, since the caller keeps a restarted host out of that view.
+// Endorse signs one value in a view. The caller keeps a restarted host out of view 0.
 func (v *Voter) Endorse(p Proposal, promised Promises) Output {
 	if !p.Justified() {
 		return Output{Refusal: Forbidden}
@@ -140,7 +140,7 @@ func (v *Voter) Endorse(p Proposal, promised Promises) Output {
 		return Output{Refusal: Forbidden}
 	}
 	v.endorsed = &value
-	return Output{Sign: v.electorate.EndorseDigest(p.View, value), Sync: p.View > 0}
+	return Output{Sign: v.electorate.EndorseDigest(p.View, value), Sync: true}
 }
 
 // Commit keeps a lock, and signs that it has. The opener's lock may be unverified, so only

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
@@ -61,7 +62,7 @@ func want(t *testing.T, what string, out agreement.Output, refusal agreement.Ref
 
 func TestVoterEndorsesOneValueInAViewAndNeverGoesBack(t *testing.T) {
 	v := agreement.New(fourVoters(t), 0)
-	want(t, "the opener's tally", v.Endorse(agreement.Proposal{Value: first}, free), agreement.Signs, false)
+	want(t, "the opener's tally", v.Endorse(agreement.Proposal{Value: first}, free), agreement.Signs, true)
 	want(t, "its second tally", v.Endorse(agreement.Proposal{Value: second}, free), agreement.Forbidden, false)
 	v.Leave()
 	want(t, "a tally after the deadline", v.Endorse(agreement.Proposal{Value: first}, free), agreement.Overtaken, false)
@@ -154,5 +155,19 @@ func TestVoterThatIsGoneCountsAsHavingAnsweredOnlyWhereNoQuorumIsLeft(t *testing
 	}
 	if !agreement.OthersSuffice(seven, bits(1, 2, 3, 4), agreement.Absent{Gone: bits(5, 6)}, 0) {
 		t.Error("the answers of all that are left were not enough")
+	}
+}
+
+// With 3, 3, 1 and 1 agents, the first host and the two small ones are no quorum. With 3, 2, 1 and 1 they are, and both may lie.
+func TestAllOthersSpeakForALargeVoterUnlessLiarsCouldMakeItsQuorum(t *testing.T) {
+	for agents, suffice := range map[[4]int]bool{{3, 3, 1, 1}: true, {3, 2, 1, 1}: false} {
+		electorate := &manifest.Electorate{Authority: &manifest.Authority{}}
+		for _, held := range agents {
+			electorate.Members = append(electorate.Members, manifest.Member{Agents: make([]manifest.AgentID, held)})
+			electorate.Voters = append(electorate.Voters, make([]manifest.AgentID, held)...)
+		}
+		if got := agreement.OthersSuffice(tally.Agreement{Electorate: electorate}, bits(1, 2, 3), agreement.Absent{}, 0); got != suffice {
+			t.Errorf("with %v agents, the others suffice: %t", agents, got)
+		}
 	}
 }

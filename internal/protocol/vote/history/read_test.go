@@ -328,14 +328,16 @@ func TestFalseMarkGetsItsSenderIgnored(t *testing.T) {
 	}
 }
 
-// After a blackout the voters come back without their notes of the last round, and the opener stays away.
+// After a blackout the voters come back without an earlier release's notes of the last round, and the opener stays away.
 func TestEmptyStaysEmptyUnderScatteredReads(t *testing.T) {
 	w := newWorld(t, layout(7, 7))
 	w.scatter(6)
 	w.save()
 	var synced []*sim.Disk
 	for _, h := range w.Hosts {
-		synced = append(synced, h.Disk.Copy())
+		disk := h.Disk.Copy()
+		disk.Put("round-marks", []byte("lease\x00\x00\x00\x00"), disk.Get("round-marks", []byte("voting-lease\x00\x00\x00\x00")))
+		synced = append(synced, disk)
 	}
 	slot := w.save()
 	for _, h := range w.Hosts {

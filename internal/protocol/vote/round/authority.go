@@ -283,7 +283,7 @@ func (a *authority) decide(record *tally.Record) {
 			record = &explained
 		}
 		sl.drop()
-		a.env.Disk.Delete(pendingTable, core.RowKey(a.id, number))
+		a.forgetPending(&sl.cause)
 		a.resume(sl)
 		if !record.Saved() && !a.behind() {
 			a.history.LookAround(number)

@@ -126,12 +126,14 @@ func TestSlotsOfAnOutageAreEmptyOnceTheHostsHaveRunAsLongAgain(t *testing.T) {
 	wantStates(t, w.slots(2, last, 1), round.Empty)
 }
 
-// forgetLock has a blackout strike once host 0 holds a lock. The others come back without their unsynced endorsements.
+// forgetLock has a blackout strike once host 0 holds a lock. The others ran an earlier release, and come back without their unsynced endorsements.
 func (w *world) forgetLock() (slot uint64, lock *tally.Lock) {
 	w.want(round.Saved, w.propose(0), period/2)
 	var synced []*sim.Disk
 	for _, h := range w.Hosts {
-		synced = append(synced, h.Disk.Copy())
+		disk := h.Disk.Copy()
+		disk.Put("round-marks", []byte("lease\x00\x00\x00\x00"), disk.Get("round-marks", []byte("voting-lease\x00\x00\x00\x00")))
+		synced = append(synced, disk)
 	}
 	w.tap = func(_ core.HostID, call *round.Call) bool {
 		lock = cmp.Or(lock, call.Lock())

@@ -166,7 +166,7 @@ func (a *authority) mayStop(old seat) bool {
 		return false
 	}
 	return a.hasStopped(old.Slot) ||
-		(number > max(a.promises.signed, a.promises.noStop) && !a.history.PledgedFrom(number) && !a.lease.barsFrom(old.Start()) && a.env.Presence.MayVote(old.Start()))
+		(number > max(a.promises.signed, a.promises.noStop) && !a.history.PledgedFrom(number) && !a.lease.unnotedFrom(old.Start()) && a.env.Presence.MayVote(old.Start()))
 }
 
 func (a *authority) hasStopped(slot tally.Slot) bool {

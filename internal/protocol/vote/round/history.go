@@ -60,10 +60,14 @@ func (o openSlots) PromiseNoStop(slot tally.Slot, done func()) { o.a.promiseNoSt
 
 func (o openSlots) Forget(slots history.Span) {
 	for number := o.LastOpen(slots.Below); number >= max(slots.From, 1); number = o.LastOpen(number) {
+		cause := &tally.Value{Slot: tally.Slot{Number: number}, Motion: &tally.Motion{}} // The row may be damaged.
+		if state := o.state(number); state != nil {
+			cause = &state.cause
+		}
 		if sl := o.a.slots[number]; sl != nil {
 			sl.drop()
 		}
-		o.a.env.Disk.Delete(pendingTable, core.RowKey(o.a.id, number))
+		o.a.forgetPending(cause)
 	}
 }
 
@@ -79,9 +83,9 @@ func (j judgedTerms) End(id manifest.AuthorityID, term uint64) (slot uint64, kno
 	return slot, known
 }
 
-// leased returns the times that earlier incarnations' leases may have covered, those that are too old to be kept included.
+// leased returns the times at which an earlier release may have endorsed with no note on disk, those that are too old to be kept included.
 func (s *Service) leased(id manifest.AuthorityID) (times history.Spans) {
-	inherited := s.leaseOf(id).inherited
+	inherited := s.leaseOf(id).unnoted
 	if len(inherited) == maxInherited {
 		times = history.Spans{{Below: inherited[0].From}}
 	}

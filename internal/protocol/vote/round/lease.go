@@ -20,33 +20,41 @@ const (
 	maxInherited = 16
 )
 
-// leaseRow begins the key of each authority's lease. Alone, it is the key of the one lease that the first release kept for all.
-const leaseRow = "lease"
+// leaseRow begins the key of each authority's lease. unnotedRow did so in the releases that
+// endorsed under a lease with no sync. Alone, it is the key of the one lease that the first kept for all.
+const leaseRow, unnotedRow = "voting-lease", "lease"
 
-// lease lets a host endorse without a sync. It syncs, ahead of use, a range of
+// lease lets a host show a motion and cast a ballot without a sync. It syncs, ahead of use, a range of
 // times in which the slots that it may vote in begin, and later incarnations stay
 // out of that range whatever their clocks say. Older slots need no lease, because
 // the same sync covered their entries in pendingTable. It is a range and not a
 // high-water mark, so that a clock which once jumped ahead does not lock the host out.
-// Each authority has its own, or a vote in one would keep the host from stopping another's term.
 type lease struct {
 	env             *core.Env
 	key             []byte
 	inherited       []history.Span // In the order of their incarnations.
+	unnoted         []history.Span // Those of earlier releases.
 	written, synced history.Span
 }
 
 func (s *Service) leaseOf(id manifest.AuthorityID) *lease {
 	if s.leases[id] == nil {
 		key := append([]byte(leaseRow), core.RowPrefix(id)...)
-		row := s.env.Disk.Get(markTable, key)
-		if row == nil {
-			row = s.env.Disk.Get(markTable, []byte(leaseRow))
-		}
-		stored, _ := tally.Decode(row, func(r *wire.Reader) []history.Span { return wire.List(r, len(row), history.ReadSpan) })
-		s.leases[id] = &lease{env: s.env, key: key, inherited: stored[max(0, len(stored)-maxInherited):]}
+		earlier := [][]byte{append([]byte(unnotedRow), core.RowPrefix(id)...), []byte(unnotedRow)}
+		s.leases[id] = &lease{env: s.env, key: key, inherited: s.storedLeases(key, earlier[0], earlier[1]), unnoted: s.storedLeases(earlier...)}
 	}
 	return s.leases[id]
+}
+
+// storedLeases reads the first of some rows that exists.
+func (s *Service) storedLeases(keys ...[]byte) []history.Span {
+	for _, key := range keys {
+		if row := s.env.Disk.Get(markTable, key); row != nil {
+			stored, _ := tally.Decode(row, func(r *wire.Reader) []history.Span { return wire.List(r, len(row), history.ReadSpan) })
+			return stored[max(0, len(stored)-maxInherited):]
+		}
+	}
+	return nil
 }
 
 func nanos(t time.Time) uint64 { return uint64(max(0, t.UnixNano())) }
@@ -56,9 +64,9 @@ func (l *lease) bars(start time.Time) bool {
 	return slices.ContainsFunc(l.inherited, func(s history.Span) bool { return s.Has(nanos(start)) })
 }
 
-// barsFrom is bars for any slot from this start on.
-func (l *lease) barsFrom(start time.Time) bool {
-	return slices.ContainsFunc(l.inherited, func(s history.Span) bool { return s.Below > nanos(start) })
+// unnotedFrom reports whether an earlier release may have endorsed, with no note of it, in any slot from this start on.
+func (l *lease) unnotedFrom(start time.Time) bool {
+	return slices.ContainsFunc(l.unnoted, func(s history.Span) bool { return s.Below > nanos(start) })
 }
 
 // extend writes a lease that reaches from this slot into the next, for the next sync to cover.

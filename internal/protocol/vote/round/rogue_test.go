@@ -219,8 +219,8 @@ func TestBadShareIsFoundWithoutCostingTheRound(t *testing.T) {
 	}
 }
 
-func TestOnlyOldProofsStopATally(t *testing.T) {
-	for age, endorsements := range map[time.Duration]int{0: 2, 6 * time.Second: 0} {
+func TestOnlyProofsFromBeforeTheOpeningStopATally(t *testing.T) {
+	for before, endorsements := range map[bool]int{false: 2, true: 0} {
 		w := worldOf(t, sim.Options{Body: sim.Layout(complete(4))})
 		w.guilty[3] = true
 		culprit := w.Hosts[3].Node.Env
@@ -231,12 +231,16 @@ func TestOnlyOldProofsStopATally(t *testing.T) {
 		}
 		r := w.rogue()
 		proof, _ := tally.Conflict(&ballot(r, keys.Hash{1}).Statement, &ballot(r, keys.Hash{2}).Statement)
-		w.Hosts[1].Do(func(n *node.Node) { n.Env.Standing.Report(proof) })
-		w.Run(age)
-		r = w.rogue()
 		m := r.motion("open")
+		w.Run(10 * time.Millisecond)
+		w.Hosts[1].Do(func(n *node.Node) { n.Env.Standing.Report(proof) })
+		w.wantQuarantined(3)
+		if before {
+			r = w.rogue()
+			m = r.motion("open")
+		}
 		if got := r.endorsements(r.tally(m, append(r.ballots(m, 1, 2), ballot(r, m.Hash))), 1, 2); len(got) != endorsements {
-			t.Errorf("with a proof older than %v, got %d endorsements", age, len(got))
+			t.Errorf("with a proof from before the opening (%t), got %d endorsements", before, len(got))
 		}
 	}
 }

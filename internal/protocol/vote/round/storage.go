@@ -14,6 +14,8 @@ import (
 const (
 	// pendingTable holds the promises made in slots without an outcome. Recovery makes up for their loss.
 	pendingTable core.Table = "pending"
+	// endorsedTable gives, by motion id, the open slot in which this host has endorsed a tally. Without it, pendingTable shows which it may have.
+	endorsedTable core.Table = "endorsed-ids"
 	// boundaryTable holds each authority's newest certificate of where its terms begin. Peers are asked for a lost one.
 	boundaryTable core.Table = "boundaries"
 	// handoverTable holds the handovers with which the first release began terms, until those have a certificate.
@@ -33,7 +35,7 @@ const (
 
 // An authority's rows in markTable.
 const (
-	markSigned  uint64 = 2 // No later slot has this host's endorsement or commitment, unless a lease covers it.
+	markSigned  uint64 = 2 // No later slot has this host's endorsement or commitment, unless an earlier release's lease covers it.
 	markWaiting uint64 = 5 // This host has voted on in this term while the next one waited.
 	markNoStop  uint64 = 6 // This host has promised to sign no new stop up to this slot.
 )

@@ -7,8 +7,6 @@ import (
 )
 
 const (
-	// proofSpread is how long a proof may take to reach an opener. A voter holds only older proofs against a tally.
-	proofSpread = 5 * time.Second
 	// motionSyncWait is how long a slow disk may hold up an opening in a slot that the lease covers.
 	motionSyncWait = 25 * time.Millisecond
 

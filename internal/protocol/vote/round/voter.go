@@ -61,7 +61,7 @@ func (sl *slot) objection(m *tally.Motion) string {
 	case m.Permitted(sl.Authority) != nil:
 		return "the motion asks for more validity than the manifest allows"
 	case sl.auth.repeats(m):
-		return "the motion's id is that of an earlier round, which has not failed"
+		return refusedForID
 	case !sl.auth.mayOpen(m.Opener()) || !sl.Holds(m.Opener(), sl.env.Manifest().Hosts[m.Opener()].Key):
 		return "the opener is quarantined or revoked"
 	case sl.auth.outranked(sl.Slot.Number, m.Opener()):
@@ -70,19 +70,6 @@ func (sl *slot) objection(m *tally.Motion) string {
 		return "the opener has a newer incarnation"
 	}
 	return ""
-}
-
-// repeats reports whether a motion has the id of a round that was saved, or of a tally that this host may have endorsed. So no id is
-// saved twice for an opener that has not heard of the first round, or has lost it. A tally that this host has
-// only been told of does not count: an opener can make one up for any id, and a true one has a quorum of endorsers.
-func (a *authority) repeats(m *tally.Motion) bool {
-	for number, sl := range a.slots {
-		if number != m.Slot.Number && sl.cause.Motion.ID == m.ID && sl.cause.Saved() && (sl.voting.followed != nil || sl.reloaded) {
-			return true
-		}
-	}
-	first, repeated := a.history.Repeats(m)
-	return repeated && a.slots[first] == nil
 }
 
 // follows makes this host follow a motion if it may, and otherwise tells the opener why not.
@@ -102,7 +89,7 @@ func (sl *slot) follows(req request, m *tally.Motion) bool {
 		}
 		sl.leaveAt(m.Opened.Add(sl.Deadline))
 	}
-	// An opener whose clock is far ahead follows only itself, and a lease out there would keep it from handing over.
+	// An opener whose clock is far ahead follows only itself, and a lease out there would cost it those slots.
 	sl.voting.leased = sl.auth.lease.covers(sl.Start())
 	if sl.opening == nil {
 		sl.takeLease()
@@ -182,10 +169,14 @@ func (sl *slot) onTally(req request, v *tally.Value) {
 	}
 	for member := range sl.Count(v.Tally, v.Motion).Members.All() {
 		host := sl.Members[member].Host
-		if proof, since, ok := sl.env.Standing.Convicted(sl.Manifest.Hosts[host].Key); ok && since+proofSpread <= sl.voting.opened {
+		if proof, since, ok := sl.env.Standing.Convicted(sl.Manifest.Hosts[host].Key); ok && since <= sl.voting.opened {
 			sl.refuse(req, &Report{Refusal: "the tally counts quarantined host " + sl.auth.hostName(host), Proof: &proof})
 			return
 		}
+	}
+	if sl.auth.repeats(v.Motion) { // The other round may have had no tally yet when this host followed.
+		sl.refuse(req, &Report{Refusal: refusedForID})
+		return
 	}
 	out := sl.Endorse(agreement.Proposal{Value: v}, sl.promised())
 	if out.Refusal != agreement.Signs {
@@ -194,7 +185,7 @@ func (sl *slot) onTally(req request, v *tally.Value) {
 	if sl.opening != nil {
 		sl.takeLease()
 	}
-	out.Sync = !sl.voting.leased // Only the lease keeps a restarted host out of this view.
+	sl.noteEndorsed(v)
 	sl.promise(req, out, nil)
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // unannounced reports whether this host has opened a round whose motion still waits for the disk. No other host may hear of it.
@@ -19,7 +18,7 @@ func (o *opening) withdraw(reason string) {
 	o.seen = slices.DeleteFunc(o.seen, func(v *tally.Value) bool { return v.Motion.Hash == o.motion.Hash })
 	if len(o.seen) == 0 {
 		o.drop()
-		o.env.Disk.Delete(pendingTable, core.RowKey(o.auth.id, o.Slot.Number))
+		o.auth.forgetPending(&o.cause)
 	} else {
 		o.cause = (&pending{cause: *o.seen[0]}).under(o.Slot).cause
 		o.cause.Ceded = false

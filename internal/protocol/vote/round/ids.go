@@ -1,0 +1,46 @@
+package round
+
+import (
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// A voter endorses a tally only if every other tally of that id which it has endorsed has failed.
+// Two quorums share an honest voter, so no id is saved twice, whatever the openers know of each other.
+
+const refusedForID = "the motion's id is that of an earlier round, which has not failed"
+
+func (a *authority) endorsedKey(id string) []byte { return append(core.RowPrefix(a.id), id...) }
+
+// noteEndorsed writes down the opener's tally, for the sync that comes before the endorsement.
+func (sl *slot) noteEndorsed(v *tally.Value) {
+	sl.cause, sl.gaveUp = *v, false
+	sl.env.PutNumber(endorsedTable, sl.auth.endorsedKey(v.Motion.ID), sl.Slot.Number)
+}
+
+// forgetPending deletes what the disk holds of an open slot.
+func (a *authority) forgetPending(cause *tally.Value) {
+	key := a.endorsedKey(cause.Motion.ID)
+	if number, _ := a.env.GetNumber(endorsedTable, key); number == cause.Slot.Number {
+		a.env.Disk.Delete(endorsedTable, key)
+	}
+	a.env.Disk.Delete(pendingTable, core.RowKey(a.id, cause.Slot.Number))
+}
+
+// repeats reports whether a motion has the id of a round that was saved, or of a tally that this host may have endorsed.
+// A tally that it has only been told of does not count: an opener can make one up for any id, and a true one has a quorum of endorsers.
+func (a *authority) repeats(m *tally.Motion) bool {
+	rival := func(p *pending) bool {
+		return p != nil && p.cause.Slot.Number != m.Slot.Number && p.cause.Motion.ID == m.ID && p.cause.Saved()
+	}
+	if number, noted := a.env.GetNumber(endorsedTable, a.endorsedKey(m.ID)); noted && rival(openSlots{a}.state(number)) {
+		return true
+	}
+	for _, sl := range a.slots {
+		if rival(&sl.pending) && (sl.Lock != nil || sl.recovering() || sl.reloaded) { // The note may be lost with a disk.
+			return true
+		}
+	}
+	first, repeated := a.history.Repeats(m)
+	return repeated && a.slots[first] == nil
+}

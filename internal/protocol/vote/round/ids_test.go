@@ -1,0 +1,84 @@
+package round_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// slowRounds has a deadline of ten periods, so that rounds overlap.
+func slowRounds(t *testing.T) *world {
+	body := sim.Layout(complete(4))
+	body.Authorities[0].Deadline = 10 * period
+	return worldOf(t, sim.Options{Body: body})
+}
+
+// count has the voters cast their ballots on an id, and signs the tally.
+func (r *rogue) count(id string) *tally.Value {
+	m := &tally.Motion{Slot: r.Slot, Question: question(id), Opened: r.env.Wall(), VoteWithin: r.Deadline / 2}
+	m.Sign(r.env.Sign)
+	return r.tally(m, r.ballots(m, 0, 1, 2, 3))
+}
+
+func TestVoterThatFollowedTwoRoundsOfAnIDEndorsesOnlyOne(t *testing.T) {
+	w := slowRounds(t)
+	first := w.rogue()
+	earlier := first.count("shed-7")
+	second := w.rogue()
+	later := second.count("shed-7")
+	if one, other := second.endorsements(later, 1, 2, 3), first.endorsements(earlier, 1, 2, 3); len(one) != 3 || len(other) != 0 {
+		t.Errorf("got %d endorsements of one round, and %d of the other", len(one), len(other))
+	}
+}
+
+func TestVoterRemembersAnEndorsedIDThroughACrash(t *testing.T) {
+	w := slowRounds(t)
+	w.want(round.Saved, w.propose(0), period) // Its lease covers the next slot.
+	r := w.rogue()
+	value := r.count("shed-7")
+	if len(r.endorsements(value, 1, 2)) != 2 {
+		t.Fatal("the tally was not endorsed")
+	}
+	w.Partition(0)
+	w.restart(1, nil)
+	w.restart(2, nil)
+	w.Run(3 * period)
+	w.Heal()
+	w.Run(period)
+	r = w.rogue()
+	again := &tally.Motion{Slot: r.Slot, Question: question("shed-7"), Opened: r.env.Wall(), VoteWithin: r.Deadline / 2}
+	again.Sign(r.env.Sign)
+	if ballots := r.ballots(again, 1, 2, 3); ballots[0] != nil || ballots[1] != nil || ballots[2] == nil {
+		t.Errorf("ballots from the endorsers: %t and %t; from the other voter: %t", ballots[0] != nil, ballots[1] != nil, ballots[2] != nil)
+	}
+}
+
+func TestNoEndorsementLeavesBeforeItIsOnDisk(t *testing.T) {
+	w := newWorld(t, 4)
+	w.want(round.Saved, w.propose(0), period)
+	r := w.rogue()
+	value := r.count("shed-7")
+	w.Hosts[1].SyncTime = time.Hour
+	if got := r.endorsements(value, 1, 2); len(got) != 1 {
+		t.Errorf("%d endorsements, with one of two disks stalled", len(got))
+	}
+}
+
+// Only ballots were cast while the clocks were ahead, and those decide nothing.
+func TestLeaseFromAFastClockPutsOffNoHandover(t *testing.T) {
+	w := newWorld(t, 4)
+	w.tap = func(_ core.HostID, call *round.Call) bool { return call.Kind == round.CallMotion }
+	w.setClocks(4 * time.Hour)
+	r := w.rogue().at(1, w.slot()+uint64(4*time.Hour/period))
+	r.ballots(r.motion("m"), 1, 2, 3)
+	w.setClocks(0)
+	w.tap = nil
+	w.restartAll()
+	w.Run(3 * period)
+	w.publish(0, changeRules)
+	w.wantTerm(2)
+}

@@ -1,0 +1,10 @@
+# KH5: after a blackout a slot was neither saved nor failed
+
+State: partly fixed
+
+Known from [empty-slots.md](../empty-slots.md). Voters that might have lost an unsynced endorsement renounced the slot, and a lock that came to light later could be neither saved nor failed.
+
+**Fix.** Every endorsement is synced before it leaves ([FH10](FH10-one-id-in-two-slots.md)), so this release renounces no slot of its own. `TestNoEndorsementLeavesBeforeItIsOnDisk` shows it.
+
+**What is left.** The slots of the blackout itself read `catching up` for as long as it lasted, or until a newer manifest comes. A blackout and a jump of all
+clocks are the same input to a host, so that is the true answer.

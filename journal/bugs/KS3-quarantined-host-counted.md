@@ -1,0 +1,9 @@
+# KS3: a rogue opener could count a quarantined host for 10 s
+
+State: fixed
+
+Found by reading the manual against itself. A proof takes up to 5 s to reach a voter, and the voter then allowed the opener another 5 s.
+
+**Fix.** A voter refuses a tally that counts a host whose proof it held before the round opened. `TestOnlyProofsFromBeforeTheOpeningStopATally` shows it.
+
+**Cost.** An honest opener that gets a proof a whole round trip after a third of its voters loses that one round, and the refusals bring it the proof.
