@@ -17,6 +17,11 @@ import (
 // manifest whole into every bundle, so beyond this they are kept as differences.
 const wholeBytes = 16 << 20
 
+// maxShrinking is how many times smaller than an earlier one a manifest may be, and still be kept as a difference.
+const maxShrinking = 4
+
+var noShelf = manifest.Shelf(func(uint64) ([]byte, error) { return nil, manifest.ErrMissing })
+
 var errTooLarge = fmt.Errorf("larger than the limit of %d MiB", MaxBundle>>20)
 
 // bundleReader takes a bundle's manifests out of its JSON one at a time.
@@ -26,6 +31,8 @@ type bundleReader struct {
 	left      *io.LimitedReader
 	manifests [][]byte
 	bytes     int
+	// largest is the size of the largest so far. A difference counts as the largest that it could unfold into.
+	largest int
 }
 
 // splitBundle returns a bundle's manifests, and its JSON without them.
@@ -87,7 +94,12 @@ func (r *bundleReader) list() error {
 			return err
 		}
 		kept := file.GetValue()
-		if r.bytes > wholeBytes {
+		r.largest = max(r.largest, len(kept))
+		if _, err := noShelf.Whole(kept); err != nil {
+			r.largest = manifest.MaxBytes
+		}
+		// Nothing is verified yet, so the work on a base must be in proportion to the bytes just read.
+		if r.bytes > wholeBytes && r.largest <= maxShrinking*len(kept) {
 			kept = shelf.Compact(kept)
 			r.left.N += int64(len(file.GetValue())-len(kept)) * 4 / 3
 		}

@@ -3,8 +3,10 @@ package verify_test
 import (
 	"bytes"
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"io"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -52,5 +54,23 @@ func TestABundleHasOneListOfManifestsAndNothingAfterIt(t *testing.T) {
 		if _, err := verify.ReadBundle(strings.NewReader(text)); err == nil {
 			t.Errorf("%s was read", text)
 		}
+	}
+}
+
+// Nothing in the file is signed. Each small manifest names a large one as its base.
+func TestCraftedManifestsCostNoMoreThanTheirBytes(t *testing.T) {
+	network := tooltest.Must(setup.Build(keys.Standard, keys.Seed{}, sim.Layout("a-b")))
+	second := network.Chain.Latest().Next(time.Now(), "").Encode()
+	files := [][]byte{append(network.Chain.Latest().File(), make([]byte, 17<<20)...)}
+	for range 100 {
+		files = append(files, append(bytes.Clone(second), make([]byte, 17<<10)...))
+	}
+	text := tooltest.Must(json.Marshal(map[string]any{"manifests": files}))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	tooltest.Must(verify.ReadBundle(bytes.NewReader(text)))
+	runtime.ReadMemStats(&after)
+	if spent := after.TotalAlloc - before.TotalAlloc; spent > uint64(20*len(text)) {
+		t.Errorf("reading %d bytes allocated %d", len(text), spent)
 	}
 }

@@ -124,12 +124,7 @@ func (n *Network) outcome(encoded []byte, lenient bool) (*Outcome, error) {
 		Opened: m.Opened.UTC(), Deadline: m.Deadline(n.chain).UTC(), Expires: m.Expires(n.chain).UTC(),
 		Agents: len(a.Voters), Hosts: len(a.Members), Unconfirmed: unconfirmed,
 	}
-	o.replaced = n.dateRelied(record.Slot)
-	// Whoever steals an ended term's keys could date a tally within that term, and give it a validity of years.
-	latest := o.Deadline.Add(n.chain.Latest().Authorities[a.ID].MaxValidity)
-	if !tally.InOffice(n.chain, a.ID, record.Slot.Term) && o.Expires.After(latest) {
-		o.Expires = latest
-	}
+	o.replaced = n.dateRelied(record)
 	if o.Saved {
 		o.count(a, record.Tally, m)
 	} else if record.Tally != nil {

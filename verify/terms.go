@@ -31,6 +31,7 @@ func (n *Network) learn(b *tally.Boundaries) error {
 	if err := b.Verify(n.chain); err != nil {
 		return err
 	}
+	n.noteBegun(b.Authority, b.Last().Term)
 	if tally.NextTerm(n.chain, b.Authority, b.Last().Term) == 0 {
 		n.boundaries.LoadOrStore(b.Authority, b)
 	}
@@ -51,7 +52,15 @@ func (n *Network) judgeTerm(evidence tally.Evidence) error {
 	if newest, ok := n.boundaries.Load(evidence.Record.Slot.Authority); ok {
 		b = newest.(*tally.Boundaries)
 	}
-	return b.Judge(n.chain, &evidence.Record.Value)
+	record := evidence.Record
+	err := b.Judge(n.chain, record)
+	if errors.Is(err, tally.ErrNoBoundary) && n.goesOn(record) {
+		err = nil
+	}
+	if err == nil && record.Saved() {
+		n.noteBegun(record.Slot.Authority, record.Slot.Term)
+	}
+	return err
 }
 
 // mayPredateBoundaries reports whether evidence could be the first release's, and its file is the only word that its term
@@ -65,12 +74,16 @@ func (n *Network) mayPredateBoundaries(evidence tally.Evidence) bool {
 	return evidence.Boundaries == nil && n.trusted < successor
 }
 
-// dateRelied returns the date of the manifest that replaced a slot's term, unless there is none or boundaries are known.
-func (n *Network) dateRelied(slot tally.Slot) time.Time {
+// dateRelied returns the date of the manifest that ended a record's term, if only that date shows that the term held the slot.
+func (n *Network) dateRelied(record *tally.Record) time.Time {
+	slot := record.Slot
+	if date, retired, _ := n.chain.Retirement(slot.Authority, slot.Term); retired {
+		return date
+	}
 	_, bounded := n.boundaries.Load(slot.Authority)
 	slot.Term = tally.NextTerm(n.chain, slot.Authority, slot.Term)
 	successor, err := tally.Of(n.chain, slot)
-	if bounded || err != nil || successor.ForcedFrom != 0 {
+	if bounded || err != nil || successor.ForcedFrom != 0 || n.goesOn(record) {
 		return time.Time{}
 	}
 	return successor.Manifest.Issued

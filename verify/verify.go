@@ -44,6 +44,11 @@ type Network struct {
 	trusted uint64
 	// boundaries holds the verified *tally.Boundaries of each authority's newest term, once they have been met.
 	boundaries sync.Map
+
+	mu sync.Mutex
+	// begun holds the newest term of each authority that is known to have begun, and remembered those for which the caller stores that.
+	begun      map[manifest.AuthorityID]uint64
+	remembered map[manifest.AuthorityID]bool
 }
 
 // Open checks that the manifests of a bundle belong to the network with a trusted
@@ -60,7 +65,7 @@ func Open(identity string, manifests ...[]byte) (*Network, error) {
 	if got := chain.Latest().NetworkID(); got != want {
 		return nil, verdict("the chain of manifests", fmt.Errorf("it is of network %v, not the trusted %v", got, want))
 	}
-	return &Network{chain: chain}, nil
+	return newNetwork(chain, 0), nil
 }
 
 // OpenTrusting is Open for someone who holds trusted manifest files in place of the identity. The
@@ -82,7 +87,11 @@ func OpenTrusting(trusted, offered [][]byte) (*Network, error) {
 	if err != nil {
 		return nil, verdict("the chain of manifests", err)
 	}
-	return &Network{chain: chain, trusted: newest}, nil
+	return newNetwork(chain, newest), nil
+}
+
+func newNetwork(chain *manifest.Chain, trusted uint64) *Network {
+	return &Network{chain: chain, trusted: trusted, begun: map[manifest.AuthorityID]uint64{}, remembered: map[manifest.AuthorityID]bool{}}
 }
 
 // Identity returns the network's identity, in hex.

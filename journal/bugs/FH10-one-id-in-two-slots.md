@@ -19,4 +19,4 @@ earlier release wrote keep their old meaning.
 **Cost.** One more sync in each round, on each voter.
 
 **On the way.** `TestDeadVoterDelaysEachLaterCopyByOneWait` failed once the extra sync had moved the simulator's draws. It had passed only because an
-earlier copy happened to meet the dead voter. A voter that has left the greeting unanswered now gets one try too.
+earlier copy happened to meet the dead voter. The copier and its test have since been replaced.

@@ -128,6 +128,9 @@ func (v authorityView) addOwnPart(own round.Status) {
 	for _, left := range own.LeftOut {
 		v.concern("host %s has left this host's ballot out of %d tallies that it could have changed", v.node.Env.Manifest().Hosts[left.Opener].Name, left.Rounds)
 	}
+	if own.Unconfirmed {
+		v.stop("no actuator may act on its tallies until the handover ends, since too many of the old electorate's keys have been replaced")
+	}
 	if own.HandingOver {
 		v.concern("a new electorate waits for the old one to hand over")
 	}

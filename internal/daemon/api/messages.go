@@ -72,6 +72,10 @@ func resultMessage(n *node.Node, r *round.Result, evidence bool) *qmeshv1.Result
 	if r.State == round.Saved && n.Env.Wall().Before(r.Motion.InForceFrom()) {
 		message.Expires, message.Reason = nil, "not in force, since it was opened under clocks that ran ahead: "+message.GetReason()
 	}
+	if r.State == round.Saved && !n.Rounds.Confirmed(r.Record) {
+		message.Unconfirmed, message.Expires = true, nil
+		message.Reason = "not in force, since a manifest has replaced its voters, and nothing shows yet that they still held the slot: " + message.GetReason()
+	}
 	// A vote without a digest is taken for the motion shown, so no agent may learn of another while it can vote.
 	if r.State == round.InProgress && r.Motion != nil && !n.Rounds.MayShow(r.Motion) {
 		message.Motion = nil

@@ -59,7 +59,7 @@ func (s agentService) Propose(ctx context.Context, r *connect.Request[qmeshv1.Pr
 func (s *Server) submit(n *node.Node, p *proposal) {
 	id, err := findAuthority(n.Env.Manifest(), p.request.GetAuthority())
 	if err == nil {
-		err = p.who.mayPropose(n.Env.Manifest(), id)
+		err = p.who.mayPropose(n, id)
 	}
 	if err != nil {
 		p.done(nil, err)
@@ -77,11 +77,12 @@ func (s *Server) submit(n *node.Node, p *proposal) {
 	s.proposals[id].add(p)
 }
 
-func (c caller) mayPropose(m *manifest.Manifest, id manifest.AuthorityID) error {
+func (c caller) mayPropose(n *node.Node, id manifest.AuthorityID) error {
+	m := n.Env.Manifest()
 	if c.share.life.Err() != nil {
 		return refuse(connect.CodeUnauthenticated, "the credential has been replaced, or its agent retired")
 	}
-	if a := &m.Authorities[id]; !c.proposesTo(a) {
+	if a := &m.Authorities[id]; !c.proposesTo(a) && !c.proposesTo(n.Rounds.Outgoing(id)) {
 		return refuse(connect.CodePermissionDenied, "manifest %d does not list the caller as a proposer of %q", m.Number, a.Name)
 	}
 	return nil
@@ -165,7 +166,7 @@ func (q *proposalQueue) givesUpOn(p *proposal) bool {
 // try answers a proposal, or returns why it must go on waiting.
 func (q *proposalQueue) try(p *proposal) *round.BusyError {
 	env, slot := q.node.Env, p.request.GetSlot()
-	if err := p.who.mayPropose(env.Manifest(), q.authority); err != nil {
+	if err := p.who.mayPropose(q.node, q.authority); err != nil {
 		p.done(nil, err)
 		return nil
 	}

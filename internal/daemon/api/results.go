@@ -181,16 +181,19 @@ func (s agentService) Export(ctx context.Context, r *connect.Request[qmeshv1.Exp
 
 func (s agentService) exportRound(ctx context.Context, wanted *qmeshv1.GetResultRequest) (*qmeshv1.Bundle, error) {
 	var chain *manifest.Chain
-	var slot tally.Slot
 	bundle, err := readRound(ctx, s.Server, wanted.GetAuthority(), wanted.GetSlot(), func(n *node.Node, result *round.Result) (*qmeshv1.Bundle, error) {
 		if result.Record == nil {
 			return nil, refuse(connect.CodeFailedPrecondition, "slot %d has no certified outcome to export: it is %v (%s)", result.Slot, result.State, validText(result.Reason))
 		}
-		chain, slot = n.Env.Chain, result.Record.Slot
+		chain = n.Env.Chain
 		return &qmeshv1.Bundle{Outcomes: [][]byte{n.Rounds.Evidence(result.Record)}}, nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	evidence, err := tally.DecodeEvidence(bundle.GetOutcomes()[0])
 	if err == nil {
-		bundle.Manifests, err = chain.Excerpt(slot.Authority, slot.Term)
+		bundle.Manifests, err = chain.Excerpt(evidence.Record.Slot.Authority, evidence.Terms()...)
 	}
 	return bundle, err
 }

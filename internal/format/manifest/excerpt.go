@@ -3,7 +3,6 @@ package manifest
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -103,8 +102,8 @@ func (c *Chain) outline(number uint64) *Manifest {
 	return m
 }
 
-// Excerpt returns files for NewChain that suffice to judge an authority's outcomes in the given terms. It
-// adds the term after each, and the newest. Their size follows that of the electorate, not of the network.
+// Excerpt returns files for NewChain that suffice to judge an authority's outcomes in the given terms. It adds
+// the newest term, and those that show where each ended. Their size follows that of the electorate, not of the network.
 func (c *Chain) Excerpt(id AuthorityID, terms ...uint64) ([][]byte, error) {
 	all := c.terms()[uint32(id)]
 	if c.latest.FirstLayout || c.latest.partial || len(all) == 0 {
@@ -121,18 +120,19 @@ func (c *Chain) Excerpt(id AuthorityID, terms ...uint64) ([][]byte, error) {
 	w.Raw(termList(all))
 	files = append(files, w)
 
-	wanted, active := map[uint64]bool{}, c.Terms(id)
-	for i, term := range active {
-		if slices.Contains(terms, term) || i == len(active)-1 || (i > 0 && slices.Contains(terms, active[i-1])) {
-			wanted[term] = true
+	newest := slices.Max(append(c.Terms(id), 0))
+	ending := false // It is set until a wanted term's end is shown.
+	for _, term := range all {
+		wanted := slices.Contains(terms, term.from)
+		if !wanted && !ending && term.from != newest {
+			continue
 		}
-	}
-	for _, term := range slices.Sorted(maps.Keys(wanted)) {
-		m, err := c.Term(id, term)
+		m, err := c.sheetOrWhole(term)
 		if err != nil {
 			return nil, err
 		}
 		files = append(files, m.sheet(id))
+		ending = wanted || (ending && (!term.active || m.Authorities[id].ForcedFrom != 0))
 	}
 	return files, nil
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 )
@@ -87,9 +88,29 @@ func (c *Chain) Term(id AuthorityID, term uint64) (*Manifest, error) {
 	if err := c.CheckTerm(id, term); err != nil {
 		return nil, err
 	}
-	hash := c.terms()[uint32(id)].at(term).value
-	if sheet, ok := c.sheets[hash]; ok {
-		return c.recent.get(hash, c.latest, func() (*Manifest, error) { return c.fromSheet(term, sheet) })
+	return c.sheetOrWhole(c.terms()[uint32(id)].at(term))
+}
+
+func (c *Chain) sheetOrWhole(term change) (*Manifest, error) {
+	if sheet, ok := c.sheets[term.value]; ok {
+		return c.recent.get(term.value, c.latest, func() (*Manifest, error) { return c.fromSheet(term.from, sheet) })
 	}
-	return c.At(term)
+	return c.At(term.from)
+}
+
+// Retirement reports whether a term ended in its authority's retirement, and gives the date of the manifest that said so.
+func (c *Chain) Retirement(id AuthorityID, term uint64) (date time.Time, retired bool, err error) {
+	all := c.terms()[uint32(id)]
+	later := all[len(all.upTo(term)):]
+	if len(later) == 0 || later[0].active {
+		return date, false, nil
+	}
+	m := c.latest
+	if later[0].from != m.Number {
+		m, err = c.sheetOrWhole(later[0])
+	}
+	if err != nil {
+		return date, true, err
+	}
+	return m.Issued, true, nil
 }

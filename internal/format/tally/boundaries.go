@@ -1,7 +1,6 @@
 package tally
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
@@ -11,9 +10,6 @@ import (
 
 // MaxBoundaries is how many of an authority's newest terms a certificate lists, at about four bytes each.
 const MaxBoundaries = 1024
-
-// ErrNoBoundary marks a record that only a later term's Boundaries could tell from one made with stolen keys.
-var ErrNoBoundary = fmt.Errorf("%w: no certificate shows which slots its term held", manifest.ErrCannotJudge)
 
 // Boundary is the first slot of a term.
 type Boundary struct{ Term, Start uint64 }
@@ -142,97 +138,4 @@ func (b *Boundaries) Extend(chain *manifest.Chain, id manifest.AuthorityID, term
 	}
 	longer.Starts = longer.Starts[max(0, len(longer.Starts)-MaxBoundaries):]
 	return longer, nil
-}
-
-// Judge says whether a record's term had a say in its slot. b must be nil or verified.
-//
-// The newest term has it everywhere, since its quorum is trusted. An ended term has it between its
-// boundaries. Without those, the manifests' dates show slots that were surely its own, and the rest cannot be judged.
-// An ended term's boundaries are trusted only as far as its records are, and never to refuse a record.
-func (b *Boundaries) Judge(chain *manifest.Chain, v *Value) error {
-	id, term, number := v.Slot.Authority, v.Slot.Term, v.Slot.Number
-	if InOffice(chain, id, term) {
-		return nil
-	}
-	own, err := Of(chain, v.Slot)
-	if err != nil {
-		return err
-	}
-	dated := term == NextTerm(chain, id, 0) || own.MayFail()
-	if signers := b.Last().Term; signers > term && unreplaced(chain, Slot{id, signers, number}) {
-		_, hasStart := b.Start(term)
-		_, hasEnd := b.Start(NextTerm(chain, id, term))
-		holder := b.TermAt(number)
-		// A term also fails those earlier slots that the term before has ceded to it.
-		outside := holder > term || (hasStart && holder < term && v.Saved())
-		switch {
-		case outside && NextTerm(chain, id, signers) == 0:
-			return invalid("term %d had no say in slot %d, as term %d has certified: the record was made with keys that were not in office", term, number, signers)
-		case !outside && hasEnd && (holder == term || dated):
-			return nil
-		}
-	}
-	if dated && unreplaced(chain, v.Slot) {
-		return nil
-	}
-	return ErrNoBoundary
-}
-
-// MayFail reports whether the slot is late enough to be ceded to this term: it does not end before the term's date.
-func (a Agreement) MayFail() bool {
-	return a.End().After(a.Manifest.Issued) || (a.ForcedFrom != 0 && a.Slot.Number >= a.ForcedFrom)
-}
-
-// InOffice reports whether no manifest has replaced a term, or retired its authority.
-func InOffice(chain *manifest.Chain, id manifest.AuthorityID, term uint64) bool {
-	return NextTerm(chain, id, term) == 0 && !chain.Latest().Authorities[id].Retired
-}
-
-// unreplaced reports whether the manifests alone show that no later term can have begun by a slot.
-func unreplaced(chain *manifest.Chain, slot Slot) bool {
-	if InOffice(chain, slot.Authority, slot.Term) {
-		return true
-	}
-	next := NextTerm(chain, slot.Authority, slot.Term)
-	if next == 0 { // The authority is retired.
-		own, err := Of(chain, slot)
-		return err == nil && !own.Start().After(chain.Latest().Issued)
-	}
-	successor, err := Of(chain, Slot{slot.Authority, next, slot.Number})
-	switch {
-	case err != nil:
-		return false
-	case successor.ForcedFrom != 0:
-		return slot.Number < successor.ForcedFrom
-	}
-	return !successor.Start().After(successor.Manifest.Issued)
-}
-
-// Evidence is a record as programs get it. Boundaries follows it only where the manifests' dates do not vouch for its term.
-type Evidence struct {
-	Record     *Record
-	Boundaries *Boundaries
-}
-
-// EvidenceOf returns the bytes from which a verifier can judge a record. b may be nil.
-func EvidenceOf(chain *manifest.Chain, record *Record, b *Boundaries) []byte {
-	w := wire.Writer(record.Encode())
-	if b.Last().Term > record.Slot.Term && (*Boundaries)(nil).Judge(chain, &record.Value) != nil && b.Judge(chain, &record.Value) == nil {
-		b.Put(&w)
-	}
-	return w
-}
-
-// DecodeEvidence reads what EvidenceOf wrote. It checks no signature.
-func DecodeEvidence(data []byte) (Evidence, error) {
-	return Decode(data, func(r *wire.Reader) (e Evidence) {
-		e.Record = ReadRecord(r)
-		if r.Left() > 0 {
-			e.Boundaries = ReadBoundaries(r)
-			if e.Boundaries.Authority != e.Record.Slot.Authority {
-				r.Fail("the boundaries are those of another authority")
-			}
-		}
-		return e
-	})
 }

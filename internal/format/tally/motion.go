@@ -239,9 +239,6 @@ func (m *Motion) Deadline(chain *manifest.Chain) time.Time {
 	return m.Opened.Add(term.Authorities[m.Slot.Authority].Deadline)
 }
 
-// Expires returns when the round's result must no longer be acted on. The motion must have passed Verify.
-func (m *Motion) Expires(chain *manifest.Chain) time.Time { return m.Deadline(chain).Add(m.ValidFor) }
-
 // InForceFrom returns when the round's result may first be acted on.
 func (m *Motion) InForceFrom() time.Time { return m.Opened.Add(-ClockAllowance) }
 

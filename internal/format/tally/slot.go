@@ -109,9 +109,23 @@ func (a Agreement) Agents(members wire.Bits) (agents int) {
 	return agents
 }
 
+// Everyone returns the set of all members.
+func (a Agreement) Everyone() (members wire.Bits) {
+	for member := range a.Members {
+		members.Add(member)
+	}
+	return members
+}
+
 // IsQuorum reports whether a set of members is a quorum.
 func (a Agreement) IsQuorum(members wire.Bits) bool {
 	return members.Within(len(a.Members)) && a.Quorum(members.Count(), a.Agents(members))
+}
+
+// IncludesHonest reports whether a set of members is too large for all of them to be faulty.
+func (a Agreement) IncludesHonest(members wire.Bits) bool {
+	return members.Within(len(a.Members)) && members.Count() >= min(2, len(a.Members)) &&
+		3*members.Count() >= len(a.Members) && 3*a.Agents(members) >= len(a.Voters)
 }
 
 // Holds reports whether key is the one that host has in this term.

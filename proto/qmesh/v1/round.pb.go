@@ -443,7 +443,7 @@ type Result struct {
 	Late bool `protobuf:"varint,9,opt,name=late,proto3" json:"late,omitempty"`
 	// Why the slot is in this state, in plain words.
 	Reason string `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
-	// Do not act on the result after this time. It is left out while the host's clock is before in_force_from.
+	// Do not act on the result after this time. It is left out while the host's clock is before in_force_from, or the tally is unconfirmed.
 	Expires *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=expires,proto3" json:"expires,omitempty"`
 	// The signed outcome, if it was asked for. The Go package verify checks it against a manifest.
 	Evidence []byte `protobuf:"bytes,12,opt,name=evidence,proto3" json:"evidence,omitempty"`
@@ -461,7 +461,10 @@ type Result struct {
 	Silent uint32 `protobuf:"varint,18,opt,name=silent,proto3" json:"silent,omitempty"`
 	// In a listing: the slot has no certified outcome, and its electorate has been replaced and
 	// has lost so many voters that nobody may ever know more. Archiving and pruning go past it.
-	Stranded      bool `protobuf:"varint,19,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	Stranded bool `protobuf:"varint,19,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	// The tally is no ground to act: a manifest has replaced its electorate's keys, and nothing shows that it still held the slot.
+	// The end of the handover confirms a true one, so read it again. The motion has the time at which it would expire.
+	Unconfirmed   bool `protobuf:"varint,20,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -625,6 +628,13 @@ func (x *Result) GetSilent() uint32 {
 func (x *Result) GetStranded() bool {
 	if x != nil {
 		return x.Stranded
+	}
+	return false
+}
+
+func (x *Result) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
 	}
 	return false
 }
@@ -1080,7 +1090,7 @@ const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\aat_most\x18\x05 \x01(\tR\x06atMost\x12\x16\n" +
 	"\x06median\x18\x01 \x01(\tR\x06median\x12\x10\n" +
 	"\x03low\x18\x02 \x01(\tR\x03low\x12\x12\n" +
-	"\x04high\x18\x03 \x01(\tR\x04high\"\x9e\x05\n" +
+	"\x04high\x18\x03 \x01(\tR\x04high\"\xc0\x05\n" +
 	"\x06Result\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x12%\n" +
@@ -1103,7 +1113,8 @@ const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\rin_force_from\x18\x10 \x01(\v2\x1a.google.protobuf.TimestampR\vinForceFrom\x12+\n" +
 	"\averdict\x18\x11 \x01(\x0e2\x11.qmesh.v1.VerdictR\averdict\x12\x16\n" +
 	"\x06silent\x18\x12 \x01(\rR\x06silent\x12\x1a\n" +
-	"\bstranded\x18\x13 \x01(\bR\bstranded\"\x80\x02\n" +
+	"\bstranded\x18\x13 \x01(\bR\bstranded\x12 \n" +
+	"\vunconfirmed\x18\x14 \x01(\bR\vunconfirmed\"\x80\x02\n" +
 	"\x05Alarm\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.qmesh.v1.Alarm.KindR\x04kind\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x18\n" +

@@ -187,6 +187,9 @@ func (a *authority) takesUp(from core.HostID, m *tally.Motion, electorate tally.
 		if key, _, err := a.env.Chain.KeyAt(m.Statement.Manifest, m.Opener()); err == nil && key == a.env.Manifest().Hosts[m.Opener()].Key {
 			return true
 		}
+		if from == m.Opener() && m.Slot.Term == a.terms.inForce() && a.speaksIn(electorate, from) { // It came under the opener's present key.
+			return true
+		}
 	}
 	// A host that has just left or joined may have heard the round, and needs it closed too.
 	concerned := slices.Contains(a.concerned(m.Slot.Term), from) || slices.Contains(a.concerned(electorate.Slot.Term), from)

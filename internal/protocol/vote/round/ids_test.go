@@ -17,9 +17,9 @@ func slowRounds(t *testing.T) *world {
 	return worldOf(t, sim.Options{Body: body})
 }
 
-// count has the voters cast their ballots on an id, and signs the tally.
-func (r *rogue) count(id string) *tally.Value {
-	m := &tally.Motion{Slot: r.Slot, Question: question(id), Opened: r.env.Wall(), VoteWithin: r.Deadline / 2}
+// count has the voters cast their ballots on the id shed-7, and signs the tally.
+func (r *rogue) count() *tally.Value {
+	m := &tally.Motion{Slot: r.Slot, Question: question("shed-7"), Opened: r.env.Wall(), VoteWithin: r.Deadline / 2}
 	m.Sign(r.env.Sign)
 	return r.tally(m, r.ballots(m, 0, 1, 2, 3))
 }
@@ -27,9 +27,9 @@ func (r *rogue) count(id string) *tally.Value {
 func TestVoterThatFollowedTwoRoundsOfAnIDEndorsesOnlyOne(t *testing.T) {
 	w := slowRounds(t)
 	first := w.rogue()
-	earlier := first.count("shed-7")
+	earlier := first.count()
 	second := w.rogue()
-	later := second.count("shed-7")
+	later := second.count()
 	if one, other := second.endorsements(later, 1, 2, 3), first.endorsements(earlier, 1, 2, 3); len(one) != 3 || len(other) != 0 {
 		t.Errorf("got %d endorsements of one round, and %d of the other", len(one), len(other))
 	}
@@ -39,7 +39,7 @@ func TestVoterRemembersAnEndorsedIDThroughACrash(t *testing.T) {
 	w := slowRounds(t)
 	w.want(round.Saved, w.propose(0), period) // Its lease covers the next slot.
 	r := w.rogue()
-	value := r.count("shed-7")
+	value := r.count()
 	if len(r.endorsements(value, 1, 2)) != 2 {
 		t.Fatal("the tally was not endorsed")
 	}
@@ -61,7 +61,7 @@ func TestNoEndorsementLeavesBeforeItIsOnDisk(t *testing.T) {
 	w := newWorld(t, 4)
 	w.want(round.Saved, w.propose(0), period)
 	r := w.rogue()
-	value := r.count("shed-7")
+	value := r.count()
 	w.Hosts[1].SyncTime = time.Hour
 	if got := r.endorsements(value, 1, 2); len(got) != 1 {
 		t.Errorf("%d endorsements, with one of two disks stalled", len(got))

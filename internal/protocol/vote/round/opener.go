@@ -132,8 +132,7 @@ func (o *opening) onReport(member int, report *Report) {
 
 // eligible reports whether a member's ballot may be counted now.
 func (o *opening) eligible(member int) bool {
-	host, latest := o.Members[member].Host, o.env.Manifest()
-	return latest.Active(host) && o.Holds(host, latest.Hosts[host].Key) && !o.env.Standing.Quarantined(host)
+	return o.auth.speaksIn(o.Agreement, o.Members[member].Host)
 }
 
 // countable returns the ballots that a tally would count, and whether those still to come could change its result.
@@ -252,6 +251,7 @@ func (o *opening) seekEndorsement(value *tally.Value) {
 			o.auth.lately.noteSteps(o.env.Now() - o.signedAt)
 			o.publish(o.calls, &tally.Record{Lock: *lock, Committed: committed})
 		})
+		o.step.preferTrusted()
 	})
 }
 

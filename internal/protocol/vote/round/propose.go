@@ -50,7 +50,7 @@ func (s *Service) Examine(id manifest.AuthorityID, question *tally.Question) (Op
 	if err := s.knownAuthority(id); err != nil {
 		return Opened{}, err
 	}
-	a := s.authorities[id]
+	a := s.takeUpToOpen(id)
 	if a == nil || !a.mayOpen(s.env.Self) {
 		return Opened{}, ErrNotOpener
 	}
@@ -130,7 +130,8 @@ func (a *authority) unready(slot tally.Agreement) string {
 		return "this host is catching up"
 	case a.env.Disk.Err() != nil:
 		return "this host's disk is full or failing"
-	case !slices.Contains(slot.Openers, self) || !slot.Holds(self, a.env.Signer.Public()) || a.stoppedAt(slot.Slot) || !a.begunAt(slot.Slot):
+	case !slices.Contains(slot.Openers, self) || !slot.Holds(self, a.seatIn(slot).key.Public()) || !a.speaksIn(slot, self) ||
+		a.stoppedAt(slot.Slot) || !a.begunAt(slot.Slot):
 		return "the electorate is handing over"
 	}
 	return ""

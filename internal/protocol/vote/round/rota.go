@@ -57,10 +57,11 @@ func (s *Service) watchTurns() {
 	})
 }
 
-// mayOpen reports whether a host is one of the authority's, and in good standing.
+// mayOpen reports whether a host opens for the term in force or for the newest, and is in good standing.
 func (a *authority) mayOpen(host core.HostID) bool {
 	spec := a.spec()
-	return !spec.Retired && slices.Contains(spec.Openers, host) && a.env.Manifest().Active(host) && !a.env.Standing.Quarantined(host)
+	named := slices.Contains(spec.Openers, host) || slices.Contains(a.terms.openers(), host)
+	return !spec.Retired && named && a.env.Manifest().Active(host) && !a.env.Standing.Quarantined(host)
 }
 
 // hasTurns is mayOpen, except for a host whose key keeps running twice.
@@ -71,7 +72,7 @@ func (a *authority) hasTurns(host core.HostID) bool {
 // order returns the hosts that may open a slot, those with the better right first.
 func (a *authority) order(number uint64) []core.HostID {
 	var ahead, behind []core.HostID
-	for _, host := range standby.Order(a.spec().Openers, number) {
+	for _, host := range standby.Order(a.terms.openers(), number) {
 		if a.hasTurns(host) {
 			ahead = append(ahead, host)
 		} else if a.mayOpen(host) {
@@ -101,17 +102,17 @@ func (a *authority) acting(number uint64) core.HostID {
 }
 
 func (a *authority) firstInGoodStanding() core.HostID {
-	openers := a.spec().Openers
+	openers := a.terms.openers()
 	return openers[max(0, slices.IndexFunc(openers, a.hasTurns))]
 }
 
 // needsOwnSlot reports whether a rival has cost this host a round, as a late or hidden claim can. It then opens only a slot that it owns.
 func (a *authority) needsOwnSlot() bool {
-	return len(a.spec().Openers) > 1 && a.rota.lostIn > a.rota.savedIn
+	return len(a.terms.openers()) > 1 && a.rota.lostIn > a.rota.savedIn
 }
 
 func (a *authority) owns(number uint64) bool {
-	return standby.NextOwned(a.spec().Openers, number, a.env.Self) == number
+	return standby.NextOwned(a.terms.openers(), number, a.env.Self) == number
 }
 
 // foundNoQuorum reports whether a round, which may be nil, is newer than the last saved one and will have had its time to gather
@@ -153,7 +154,7 @@ func (a *authority) awaitTurn(wanted uint64) {
 		return
 	}
 	from := max(wanted, first)
-	own := standby.NextOwned(a.spec().Openers, from, a.env.Self)
+	own := standby.NextOwned(a.terms.openers(), from, a.env.Self)
 	last := own
 	if wanted != 0 {
 		last = wanted

@@ -146,6 +146,9 @@ func (s *Service) withTerms(from core.HostID, c *Call, act func(*authority)) {
 	}
 	a := s.called(c.Slot)
 	if a == nil {
+		if t := s.known[c.Slot.Authority]; t != nil && c.Kind == CallTerms && t.mayAskAt != 0 {
+			t.take(from, c, func(bool) {})
+		}
 		return
 	}
 	a.terms.take(from, c, func(ok bool) {
@@ -164,20 +167,33 @@ type seat struct {
 }
 
 func (s *Service) seatIn(electorate tally.Agreement) seat {
-	if member, ok := electorate.Member(s.env.Self); ok {
-		for _, key := range append([]keys.Signer{s.env.Signer}, s.env.OldSigners...) {
-			if electorate.Holds(s.env.Self, key.Public()) {
-				return seat{electorate, member, key}
-			}
+	member, votes := electorate.Member(s.env.Self)
+	if !votes {
+		member = -1
+	}
+	for _, key := range append([]keys.Signer{s.env.Signer}, s.env.OldSigners...) {
+		if electorate.Holds(s.env.Self, key.Public()) {
+			return seat{electorate, member, key}
 		}
 	}
 	return seat{electorate, -1, s.env.Signer}
 }
 
-// signerOf returns a way to sign as this incarnation that may be used beside the loop. A rotated key signs under the manifest of its term.
+// speaksIn reports whether a host's key in a term still opens rounds and casts ballots there. A rotated one does:
+// calls and replies travel under the host's present key, which a thief of the old one lacks.
+func (s *Service) speaksIn(a tally.Agreement, host core.HostID) bool {
+	if !s.env.Manifest().Active(host) || !a.Manifest.Active(host) || s.env.Standing.Quarantined(host) {
+		return false
+	}
+	_, _, convicted := s.env.Standing.Convicted(a.Manifest.Hosts[host].Key)
+	return !convicted
+}
+
+// signerOf returns a way to sign as this incarnation that may be used beside the loop.
+// It signs under the manifest of the term, so that a record needs no later one.
 func (s *Service) signerOf(own seat) tally.Sign {
 	self, incarnation, m := s.env.Self, s.env.Incarnation, s.env.Manifest()
-	if own.key.Public() != m.Hosts[self].Key && own.Holds(self, own.key.Public()) {
+	if own.Holds(self, own.key.Public()) {
 		m = own.Manifest
 	}
 	return func(purpose keys.Purpose, body []byte) core.Statement {

@@ -43,6 +43,20 @@ func (from caller) certify(c *Call, digest keys.Hash, onReport func(int, *Report
 	return collected
 }
 
+// preferTrusted waits a little for a quorum whose keys no manifest has replaced, if there is one.
+// While a handover waits, an actuator takes no other.
+func (c *signedShares) preferTrusted() {
+	trusted := func(members wire.Bits) bool { return c.IsQuorum(c.Trusted(c.env.Chain, members)) }
+	if tally.InOffice(c.env.Chain, c.Slot.Authority, c.Slot.Term) || !trusted(c.Everyone()) {
+		return
+	}
+	c.enough = trusted
+	c.env.After(pace(c.Agreement)/8, func() {
+		c.enough = c.IsQuorum
+		c.sumUp()
+	})
+}
+
 func (c *signedShares) stop() {
 	if c != nil {
 		c.inquiry.stop()

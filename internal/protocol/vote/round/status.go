@@ -10,6 +10,8 @@ type Status struct {
 	// Term is the one in force, and HandingOver is set while a newer one waits.
 	Term        uint64
 	HandingOver bool
+	// Unconfirmed is set if no actuator may act on that term's tallies meanwhile.
+	Unconfirmed bool
 	// CatchingUp is set while its history may be incomplete.
 	CatchingUp bool
 	// LeftOut lists the openers that keep leaving out this host's ballot.
@@ -45,6 +47,9 @@ func (s *Service) StatusOf(id manifest.AuthorityID) (Status, bool) {
 	}
 	if last := s.Latest(a.id, 1); len(last) > 0 {
 		status.Last = &last[0]
+	}
+	if last := status.Last; status.HandingOver {
+		status.Unconfirmed = !agreement.IsQuorum(agreement.Trusted(s.env.Chain, agreement.Everyone())) || (last != nil && last.State == Saved && !s.Confirmed(last.Record))
 	}
 	for _, sl := range a.slots {
 		if sl.closing.left && sl.Slot.Number <= a.currentSlot() {

@@ -36,7 +36,7 @@ const (
 // An authority's rows in markTable.
 const (
 	markSigned  uint64 = 2 // No later slot has this host's endorsement or commitment, unless an earlier release's lease covers it.
-	markWaiting uint64 = 5 // This host has voted on in this term while the next one waited.
+	markWaiting uint64 = 5 // This host has seen this term in force.
 	markNoStop  uint64 = 6 // This host has promised to sign no new stop up to this slot.
 )
 

@@ -2,7 +2,6 @@ package round
 
 import (
 	"cmp"
-	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -24,6 +23,8 @@ type terms struct {
 	forced, looked uint64
 	// starts adds those, and the terms that the operator forced, to certified. It is not signed.
 	starts *tally.Boundaries
+	// mayAskAt paces the questions of a host that takes no part in the rounds.
+	mayAskAt time.Duration
 }
 
 func (s *Service) termsOf(id manifest.AuthorityID) *terms {
@@ -227,56 +228,4 @@ func (t *terms) keep(b *tally.Boundaries, handovers ...*tally.Handover) {
 			a.driveSoon()
 		}
 	}
-}
-
-// judgedTerms shows history the terms. It implements history.Terms.
-type judgedTerms struct{ *Service }
-
-func (s judgedTerms) Boundaries(id manifest.AuthorityID) []byte {
-	return s.termsOf(id).news(CallTerms, 0).Encode()
-}
-
-func (s judgedTerms) TakeBoundaries(id manifest.AuthorityID, from core.HostID, evidence []byte, done func()) {
-	c, err := DecodeCall(evidence)
-	if err != nil || c.Kind != CallTerms || c.Slot.Authority != id {
-		done()
-		return
-	}
-	s.termsOf(id).take(from, c, func(bool) { done() })
-}
-
-func (s judgedTerms) Admits(record *tally.Record) error {
-	return s.termsOf(record.Slot.Authority).admits(record)
-}
-
-// admits says whether the term of a verified record held its slot. Until a replaced term's
-// successor has certified a start, a host takes that term's word only in rounds that it has witnessed.
-func (t *terms) admits(record *tally.Record) error {
-	number, term := record.Slot.Number, record.Slot.Term
-	err := t.certified.Judge(t.env.Chain, &record.Value)
-	if !errors.Is(err, tally.ErrNoBoundary) || t.at(number) != term {
-		return err
-	}
-	if !t.uncertified() { // The authority is retired, or nobody kept the first release's handover.
-		return nil
-	}
-	if a := t.authorities[t.id]; a != nil && a.slots[number] != nil && a.slots[number].witnessed(record) {
-		return nil
-	}
-	return err
-}
-
-// Evidence returns a record as programs get it: with all that a verifier needs besides the manifests.
-func (s *Service) Evidence(record *tally.Record) []byte {
-	return tally.EvidenceOf(s.env.Chain, record, s.termsOf(record.Slot.Authority).certified)
-}
-
-// Boundaries returns the certificates that this host holds of where terms begin.
-func (s *Service) Boundaries() (all [][]byte) {
-	for id := range s.env.Manifest().Authorities {
-		if b := s.env.Disk.Get(boundaryTable, core.RowKey(manifest.AuthorityID(id), 0)); b != nil {
-			all = append(all, b)
-		}
-	}
-	return all
 }

@@ -62,7 +62,7 @@ func (sl *slot) objection(m *tally.Motion) string {
 		return "the motion asks for more validity than the manifest allows"
 	case sl.auth.repeats(m):
 		return refusedForID
-	case !sl.auth.mayOpen(m.Opener()) || !sl.Holds(m.Opener(), sl.env.Manifest().Hosts[m.Opener()].Key):
+	case sl.auth.spec().Retired || !sl.auth.speaksIn(sl.Agreement, m.Opener()):
 		return "the opener is quarantined or revoked"
 	case sl.auth.outranked(sl.Slot.Number, m.Opener()):
 		return refusedForClaim

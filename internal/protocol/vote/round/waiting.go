@@ -20,8 +20,8 @@ func (a *authority) mayHaveStopped(term uint64) bool {
 	return term < a.promises.atStart && term != a.waiting.released
 }
 
-// voteOn notes the wait on disk, or after a restart asks to be released. Only a host whose disk has seen the wait does
-// that. With an older one it cannot tell the wait from a term that ended long ago, and whose hosts are now a thief's.
+// voteOn notes the term in force on disk, or after a restart asks to be released. Only a host whose disk has seen that term
+// in force does so. With an empty one it cannot tell the wait from a term that ended long ago, and whose hosts are now a thief's.
 func (a *authority) voteOn() {
 	if now := a.env.DateIn(0); now.Near > 0 { // This clock is behind, so its correction will be no jump.
 		a.firstReading = time.UnixMilli(now.Own + now.Near).Add(-a.env.Now())
@@ -36,7 +36,7 @@ func (a *authority) voteOn() {
 		w.stopAsking()
 		w.asked = tally.Slot{}
 	}
-	if err != nil || a.terms.next(term) == 0 || !a.env.CatchUp.Complete() {
+	if err != nil || !a.env.CatchUp.Complete() {
 		return
 	}
 	switch waited, _ := a.env.GetNumber(markTable, key); {

@@ -1,0 +1,191 @@
+package tally
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+)
+
+// ErrNoBoundary marks a record that only a later term's Boundaries could tell from one made with stolen keys.
+var ErrNoBoundary = fmt.Errorf("%w: no certificate shows which slots its term held", manifest.ErrCannotJudge)
+
+// Judge says whether a verified record's term had a say in its slot. b must be nil or verified.
+//
+// The newest term has it everywhere, since its quorum is trusted. An ended term has it between its
+// boundaries. Without those, the manifests' dates show slots that were surely its own, and the rest cannot be judged.
+// An ended term's boundaries are trusted only as far as its records are, and never to refuse a record.
+// No successor says where a retired term ended. After the retirement's date only keys that are still trusted count.
+func (b *Boundaries) Judge(chain *manifest.Chain, r *Record) error {
+	id, term, number := r.Slot.Authority, r.Slot.Term, r.Slot.Number
+	if InOffice(chain, id, term) {
+		return nil
+	}
+	own, err := Of(chain, r.Slot)
+	if err != nil {
+		return err
+	}
+	if afterRetirement(chain, r.Slot) && !r.trusted(chain) {
+		return ErrNoBoundary
+	}
+	dated := term == NextTerm(chain, id, 0) || own.MayFail()
+	if signers := b.Last().Term; signers > term && unreplaced(chain, Slot{id, signers, number}) && !afterRetirement(chain, Slot{id, signers, number}) {
+		_, hasStart := b.Start(term)
+		holder := b.TermAt(number)
+		// A term also fails those earlier slots that the term before has ceded to it.
+		outside := holder > term || (hasStart && holder < term && r.Saved())
+		switch {
+		case outside && NextTerm(chain, id, signers) == 0:
+			return invalid("term %d had no say in slot %d, as term %d has certified: the record was made with keys that were not in office", term, number, signers)
+		case !outside && b.ends(chain, term) && (holder == term || dated):
+			return nil
+		}
+	}
+	if dated && unreplaced(chain, r.Slot) {
+		return nil
+	}
+	return ErrNoBoundary
+}
+
+// after returns the first listed term after the given one, or 0.
+func (b *Boundaries) after(term uint64) uint64 {
+	for i := 0; b != nil && i < len(b.Starts); i++ {
+		if b.Starts[i].Term > term {
+			return b.Starts[i].Term
+		}
+	}
+	return 0
+}
+
+// ends reports whether b shows where a term ended: it lists the next, or one that was forced past those between.
+func (b *Boundaries) ends(chain *manifest.Chain, term uint64) bool {
+	listed := b.after(term)
+	if listed == NextTerm(chain, b.Authority, term) {
+		return true
+	}
+	later, err := Of(chain, Slot{Authority: b.Authority, Term: listed})
+	return err == nil && later.ForcedFrom != 0
+}
+
+// GoesOn reports whether a verified record may be that of a term which votes on while its handover waits. begun is the newest
+// term that the caller has ever seen begin. A caller that could forget that must not ask: a former quorum's thief would have a say again.
+func (r *Record) GoesOn(chain *manifest.Chain, begun uint64) bool {
+	id := r.Slot.Authority
+	for _, term := range chain.Terms(id) {
+		if term <= r.Slot.Term {
+			continue
+		}
+		if later, err := Of(chain, Slot{Authority: id, Term: term}); err != nil || (later.ForcedFrom != 0 && later.ForcedFrom <= r.Slot.Number) {
+			return false
+		}
+	}
+	return r.Slot.Term >= begun && !chain.Latest().Authorities[id].Retired && r.trusted(chain)
+}
+
+// trusted reports whether a quorum committed to the record with keys that no manifest has replaced or revoked.
+func (r *Record) trusted(chain *manifest.Chain) bool {
+	a, err := Of(chain, r.Slot)
+	return err == nil && a.IsQuorum(a.Trusted(chain, r.Committed.Members))
+}
+
+// Trusted returns those of some members whose keys in this term the newest manifest still trusts.
+func (a Agreement) Trusted(chain *manifest.Chain, members wire.Bits) (trusted wire.Bits) {
+	for at, member := range a.Members {
+		if members.Has(at) && chain.Latest().Trusts(member.Host, a.Manifest.Hosts[member.Host].Key) {
+			trusted.Add(at)
+		}
+	}
+	return trusted
+}
+
+// MayFail reports whether the slot is late enough to be ceded to this term: it does not end before the term's date.
+func (a Agreement) MayFail() bool {
+	return a.End().After(a.Manifest.Issued) || (a.ForcedFrom != 0 && a.Slot.Number >= a.ForcedFrom)
+}
+
+// InOffice reports whether no manifest has replaced a term, or retired its authority.
+func InOffice(chain *manifest.Chain, id manifest.AuthorityID, term uint64) bool {
+	return NextTerm(chain, id, term) == 0 && !chain.Latest().Authorities[id].Retired
+}
+
+// afterRetirement reports whether a slot's term ended in a retirement, which the manifests do not show to be dated later than the slot.
+func afterRetirement(chain *manifest.Chain, slot Slot) bool {
+	date, retired, err := chain.Retirement(slot.Authority, slot.Term)
+	return retired && (err != nil || chain.Latest().Authorities[slot.Authority].SlotStart(slot.Number).After(date))
+}
+
+// unreplaced reports whether the manifests alone show that no later term can have begun by a slot.
+// An override names a slot that may be far ahead, and a later override can overtake it.
+func unreplaced(chain *manifest.Chain, slot Slot) bool {
+	forced := false
+	for slot.Term = NextTerm(chain, slot.Authority, slot.Term); slot.Term != 0; slot.Term = NextTerm(chain, slot.Authority, slot.Term) {
+		later, err := Of(chain, slot)
+		switch {
+		case err != nil || (later.ForcedFrom != 0 && slot.Number >= later.ForcedFrom):
+			return false
+		case !later.Start().After(later.Manifest.Issued):
+			return true
+		case later.ForcedFrom == 0 && !forced:
+			return false
+		}
+		forced = true
+	}
+	return true
+}
+
+// Expires returns when the round's result must no longer be acted on. The motion must have passed Verify.
+//
+// Whoever steals an ended term's keys could date a tally within that term, and give it a validity of years, so the
+// newest cap holds for those. A round that was opened while its authority was retired is never in force.
+func (m *Motion) Expires(chain *manifest.Chain) time.Time {
+	id := m.Slot.Authority
+	if InOffice(chain, id, m.Slot.Term) {
+		return m.Deadline(chain).Add(m.ValidFor)
+	}
+	if afterRetirement(chain, m.Slot) && unreplaced(chain, m.Slot) {
+		return m.Opened
+	}
+	limit := chain.Latest().Authorities[id].MaxValidity
+	if limit == 0 { // An excerpt has it only in the sheet.
+		if newest, err := Of(chain, Slot{Authority: id, Term: slices.Max(chain.Terms(id))}); err == nil {
+			limit = newest.MaxValidity
+		}
+	}
+	return m.Deadline(chain).Add(min(m.ValidFor, limit))
+}
+
+// Evidence is a record as programs get it. Boundaries follows it only where the manifests' dates do not vouch for its term.
+type Evidence struct {
+	Record     *Record
+	Boundaries *Boundaries
+}
+
+// Terms returns those whose manifests a verifier needs, for Chain.Excerpt.
+func (e Evidence) Terms() []uint64 {
+	return []uint64{e.Record.Motion.Slot.Term, e.Record.Slot.Term, e.Boundaries.after(e.Record.Slot.Term), e.Boundaries.Last().Term}
+}
+
+// EvidenceOf returns the bytes from which a verifier can judge a record. b may be nil.
+func EvidenceOf(chain *manifest.Chain, record *Record, b *Boundaries) []byte {
+	w := wire.Writer(record.Encode())
+	if b.Last().Term > record.Slot.Term && (*Boundaries)(nil).Judge(chain, record) != nil && b.Judge(chain, record) == nil {
+		b.Put(&w)
+	}
+	return w
+}
+
+// DecodeEvidence reads what EvidenceOf wrote. It checks no signature.
+func DecodeEvidence(data []byte) (Evidence, error) {
+	return Decode(data, func(r *wire.Reader) (e Evidence) {
+		e.Record = ReadRecord(r)
+		if r.Left() > 0 {
+			e.Boundaries = ReadBoundaries(r)
+			if e.Boundaries.Authority != e.Record.Slot.Authority {
+				r.Fail("the boundaries are those of another authority")
+			}
+		}
+		return e
+	})
+}

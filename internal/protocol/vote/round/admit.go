@@ -1,0 +1,116 @@
+package round
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// judgedTerms shows history the terms. It implements history.Terms.
+type judgedTerms struct{ *Service }
+
+func (s judgedTerms) Boundaries(id manifest.AuthorityID) []byte {
+	return s.termsOf(id).news(CallTerms, 0).Encode()
+}
+
+func (s judgedTerms) TakeBoundaries(id manifest.AuthorityID, from core.HostID, evidence []byte, done func()) {
+	c, err := DecodeCall(evidence)
+	if err != nil || c.Kind != CallTerms || c.Slot.Authority != id {
+		done()
+		return
+	}
+	s.termsOf(id).take(from, c, func(bool) { done() })
+}
+
+func (s judgedTerms) Admits(record *tally.Record) error {
+	return s.termsOf(record.Slot.Authority).admits(record)
+}
+
+// admits says whether the term of a verified record held its slot. Until a replaced term's successor has certified
+// a start, its keys alone show nothing: this host, or an honest voter of the newest term, must know it to be in force.
+func (t *terms) admits(record *tally.Record) error {
+	number, term := record.Slot.Number, record.Slot.Term
+	err := t.certified.Judge(t.env.Chain, record)
+	if !errors.Is(err, tally.ErrNoBoundary) || t.at(number) != term {
+		return err
+	}
+	if !t.uncertified() { // The authority is retired, or nobody kept the first release's handover.
+		return nil
+	}
+	a := t.authorities[t.id]
+	if a != nil && a.slots[number] != nil && a.slots[number].witnessed(record) {
+		return nil
+	}
+	if t.goesOn(record) && (t.vouchedByNewest(record) || (a != nil && a.takesPartIn(record.Slot))) {
+		return nil
+	}
+	return err
+}
+
+func (t *terms) goesOn(record *tally.Record) bool {
+	return record.GoesOn(t.env.Chain, t.certified.Last().Term)
+}
+
+// vouchedByNewest reports whether an honest voter of the newest term has committed to a record, under the key that it has there.
+func (t *terms) vouchedByNewest(record *tally.Record) bool {
+	own, err := tally.Of(t.env.Chain, record.Slot)
+	newest, newestErr := t.Log(t.id).Newest()
+	if err != nil || newestErr != nil {
+		return false
+	}
+	var members wire.Bits
+	for at := range own.Trusted(t.env.Chain, record.Committed.Members).All() {
+		if member, votes := newest.Member(own.Members[at].Host); votes {
+			members.Add(member)
+		}
+	}
+	return newest.IncludesHonest(members)
+}
+
+// takesPartIn reports whether this host votes or opens in a slot's term, and would still follow a round there.
+func (a *authority) takesPartIn(slot tally.Slot) bool {
+	electorate, err := tally.Of(a.env.Chain, slot)
+	return err == nil && a.env.CatchUp.Complete() && !a.hasStopped(slot) && !a.mayHaveStopped(slot.Term) &&
+		(slices.Contains(electorate.Openers, a.env.Self) || electorate.Manifest.VotesIn(a.env.Self, a.id))
+}
+
+// Confirmed reports whether an actuator may act on a record that this host holds.
+func (s *Service) Confirmed(record *tally.Record) bool {
+	t := s.termsOf(record.Slot.Authority)
+	err := t.certified.Judge(s.env.Chain, record)
+	return err == nil || (errors.Is(err, tally.ErrNoBoundary) && t.goesOn(record))
+}
+
+// Evidence returns a record as programs get it: with all that a verifier needs besides the manifests.
+func (s *Service) Evidence(record *tally.Record) []byte {
+	return tally.EvidenceOf(s.env.Chain, record, s.termsOf(record.Slot.Authority).certified)
+}
+
+// Boundaries returns the certificates that this host holds of where terms begin. It asks the voters for those that it lacks, for the next caller.
+func (s *Service) Boundaries() (all [][]byte) {
+	for i := range s.env.Manifest().Authorities {
+		id := manifest.AuthorityID(i)
+		if b := s.env.Disk.Get(boundaryTable, core.RowKey(id, 0)); b != nil {
+			all = append(all, b)
+		}
+		if s.authorities[id] == nil {
+			s.termsOf(id).askFromOutside()
+		}
+	}
+	return all
+}
+
+// askFromOutside is askForTerms for a host that takes no part in the authority's rounds, and so asks only when it is asked.
+func (t *terms) askFromOutside() {
+	if !t.uncertified() || t.env.Now() < t.mayAskAt {
+		return
+	}
+	if newest, err := t.Log(t.id).Newest(); err == nil {
+		t.mayAskAt = t.env.Now() + pace(newest)/2
+		t.notify(newest.Members[t.env.Rand.IntN(len(newest.Members))].Host, t.news(CallAskTerms, 0))
+	}
+}

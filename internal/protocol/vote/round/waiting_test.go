@@ -1,0 +1,147 @@
+package round_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/verify"
+)
+
+// growing has four voters, and a manifest that adds hosts 4 to 6, which are cut off. Host 7 has no part.
+func growing(t *testing.T, suite keys.Suite, change func(*manifest.Authority)) *world {
+	body := sim.Layout(complete(8))
+	a := &body.Authorities[0]
+	all := a.Voters
+	a.Voters, a.Openers, a.Proposers = all[:4], []manifest.HostID{0}, nil
+	w := worldOf(t, sim.Options{Body: body, Suite: suite})
+	w.Partition(4, 5, 6)
+	w.publish(1, func(b *manifest.Body) {
+		b.Authorities[0].Voters = all[:7]
+		change(&b.Authorities[0])
+	})
+	w.Run(2 * period)
+	return w
+}
+
+func nothingElse(*manifest.Authority) {}
+
+// verifier returns what a program makes of a host's manifests and boundaries.
+func (w *world) verifier(host int) *verify.Network {
+	h := w.Hosts[host]
+	network := sure(verify.OpenTrusting([][]byte{h.Chain.Latest().File()}, h.Chain.Files()))
+	if err := network.Learn(h.Node.Rounds.Boundaries()...); err != nil {
+		w.t.Fatal(err)
+	}
+	return network
+}
+
+func (w *world) allows(network *verify.Network, evidence []byte) error {
+	outcome, err := network.Outcome(evidence)
+	if err != nil {
+		return err
+	}
+	return outcome.Allows("main", "yes", sim.Epoch.Add(w.Now()))
+}
+
+func TestTallyOfAWaitIsAnOrderUntilALaterTermIsSeenToBegin(t *testing.T) {
+	w := growing(t, keys.Standard, nothingElse)
+	record := w.want(round.Saved, w.propose(0), period, 0).Record
+	evidence, actuator := w.Hosts[0].Node.Rounds.Evidence(record), w.verifier(0)
+	if err := w.allows(actuator, evidence); !errors.Is(err, verify.ErrNoBoundary) {
+		t.Errorf("a verifier with no memory says %v", err)
+	}
+	actuator.Remember("main", 1)
+	if err := w.allows(actuator, evidence); err != nil || !actuator.Waiting("main") || !w.Hosts[0].Node.Rounds.Confirmed(record) {
+		t.Fatalf("the tally is no order (%v), or the wait is not seen", err)
+	}
+
+	w.Heal()
+	w.Run(5 * period)
+	w.wantTerm(2)
+	w.Hosts[7].Do(func(n *node.Node) { n.Rounds.Boundaries() })
+	w.Run(period)
+	begun := w.verifier(7).Begun("main")
+	if begun != 2 {
+		t.Fatalf("a host outside the electorate shows that term %d has begun", begun)
+	}
+	// Its host now hides the boundaries. The thief holds keys that no manifest has replaced.
+	restarted := sure(verify.Open(actuator.Identity(), w.Hosts[0].Chain.Files()...))
+	restarted.Remember("main", begun)
+	if err := w.allows(restarted, w.thief().record(w.slot()).Encode()); !errors.Is(err, verify.ErrNoBoundary) {
+		t.Errorf("of a former quorum's record it says %v", err)
+	}
+}
+
+func TestReplacedKeysMakeNoOrderWhileAHandoverWaits(t *testing.T) {
+	w := growing(t, keys.Standard, nothingElse)
+	w.rekey(3, true, 1)
+	w.Run(5 * period)
+	actuator := w.verifier(3)
+	actuator.Remember("main", 1)
+	if err := w.allows(actuator, w.thief().record(w.slot()).Encode()); !errors.Is(err, verify.ErrNoBoundary) {
+		t.Errorf("of a quorum that needs a replaced key it says %v", err)
+	}
+	w.Hosts[3].SyncTime = 50 * time.Millisecond // The rotated voter commits first.
+	if err := w.allows(actuator, w.want(round.Saved, w.propose(0), period, 0).Record.Encode()); err != nil {
+		t.Errorf("three voters kept their keys, and their tally is no order: %v", err)
+	}
+
+	w.rekey(3, true, 2)
+	w.Run(5 * period)
+	record, rounds := w.want(round.Saved, w.propose(0), period, 0).Record, w.Hosts[0].Node.Rounds
+	if rounds.Confirmed(record) || !rounds.Status()[0].Unconfirmed {
+		t.Error("with two of four keys replaced, the host does not say that no actuator may act")
+	}
+	w.Heal()
+	w.Run(10 * period)
+	if !rounds.Confirmed(record) || rounds.Status()[0].Unconfirmed {
+		t.Error("the handover has not confirmed the tally")
+	}
+}
+
+func TestEveryHostReadsATallyOfAWait(t *testing.T) {
+	w := growing(t, sim.Cheap, nothingElse)
+	w.Hosts[3].Crash()
+	slot := w.propose(0)
+	w.want(round.Saved, slot, period, 0)
+	w.Run(period)
+	w.Hosts[3].Start()
+	w.want(round.Saved, slot, 5*period, 3)
+	wantStates(t, w.slots(7, slot, 1), round.Saved)
+}
+
+func TestRotatedHostOpensAndVotesWhileAHandoverWaits(t *testing.T) {
+	w := growing(t, sim.Cheap, nothingElse)
+	w.rekey(1, true, 0)
+	w.Run(5 * period)
+	w.Hosts[3].Crash()
+	w.want(round.Saved, w.propose(0), period, 0, 1, 2)
+}
+
+func TestVoterThatWasDownWhenTheManifestCameVotesWhileTheHandoverWaits(t *testing.T) {
+	w := twoElectorates(t)
+	w.Partition(5, 6, 7)
+	w.Hosts[3].Crash()
+	w.publish(0, func(b *manifest.Body) { toSecondElectorate(&b.Authorities[0]) })
+	w.Run(2 * period)
+	w.Hosts[3].Start()
+	w.Run(6 * period)
+	w.Hosts[2].Crash()
+	w.want(round.Saved, w.propose(0), period, 0, 3)
+}
+
+func TestOutgoingOpenerGoesOnWhileAHandoverWaits(t *testing.T) {
+	w := growing(t, sim.Cheap, func(a *manifest.Authority) { a.Openers = []manifest.HostID{4} })
+	w.want(round.Saved, w.propose(0), period, 0)
+	w.Heal()
+	w.Run(5 * period)
+	if _, err := w.try(0, question("m")); !errors.Is(err, round.ErrNotOpener) {
+		t.Errorf("after the handover it got %v", err)
+	}
+}

@@ -1,0 +1,10 @@
+# FR3: hosts that missed a round of a waiting handover could not read it
+
+State: partly fixed
+
+Found by model-run tests of rounds and of the record. A host took a replaced term's record only if it had followed the round.
+
+**Fix.** See [FR1](FR1-no-order-while-a-handover-waits.md). `TestEveryHostReadsATallyOfAWait` shows it.
+
+**What is left.** If the old and the new electorate share less than a third of the new one, a host outside the old term reads such a round only after the handover.
+It sees the same bytes as when a former quorum has been stolen and it has not heard of the handover. Taking them would give that slot two outcomes.

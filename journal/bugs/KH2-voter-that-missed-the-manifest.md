@@ -1,0 +1,9 @@
+# KH2: a voter that was down when the manifest came never voted in the waiting term again
+
+State: partly fixed
+
+Known from [what-rounds-cannot-have.md](../what-rounds-cannot-have.md). A restarted voter asked to be released only if its disk had seen the wait.
+
+**Fix.** It asks if its disk has seen the term in force. The answers come under present keys. An empty disk still does not ask. `TestVoterThatWasDownWhenTheManifestCameVotesWhileTheHandoverWaits` shows it.
+
+**What is left.** If half of the voters start with clocks that are far behind, and after the manifest's date, the correction and a jump ahead are the same input. They promise nothing until they are restarted.
