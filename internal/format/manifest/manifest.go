@@ -84,7 +84,7 @@ type Settings struct {
 	AuditOneIn int
 }
 
-// DefaultSettings suit most networks.
+// DefaultSettings suit most first manifests. Those have no branches, so they need only the format that every verifier reads.
 var DefaultSettings = Settings{Version: 1, Witnesses: 5, AuditOneIn: 100}
 
 // Host is one machine of the mesh.
@@ -227,9 +227,20 @@ func (m *Manifest) NetworkID() keys.Hash { return m.network }
 // File returns the signed manifest whole.
 func (m *Manifest) File() []byte { return (&Draft{m.Body, m.signatures}).Encode() }
 
-// Digest binds body to this network, the format version in force and a purpose, for signing.
+// Digest binds body to this manifest, the format version in force and a purpose, for signing.
 func (m *Manifest) Digest(purpose keys.Purpose, body []byte) keys.Hash {
-	return keys.Digest(m.network, m.Settings.Version, purpose, body)
+	return digest(m.network, m.Hash, m.Settings.Version, purpose, body)
+}
+
+// BranchVersion is the first format whose signatures cover the hash of the manifest that they name. If two
+// manifests are signed with one number, what a host says under one then verifies nowhere under the other.
+const BranchVersion = 2
+
+func digest(network, manifest keys.Hash, version byte, purpose keys.Purpose, body []byte) keys.Hash {
+	if version < BranchVersion {
+		return keys.Digest(network, version, purpose, body)
+	}
+	return keys.Digest(manifest, version, purpose, body)
 }
 
 // Active reports whether id is a host, and not retired.

@@ -39,7 +39,7 @@ func (c *Chain) LinkedAt(number uint64, a, b HostID) (bool, error) {
 
 // DigestAt is the Digest of a manifest that the chain holds.
 func (c *Chain) DigestAt(number uint64, purpose keys.Purpose, body []byte) keys.Hash {
-	return keys.Digest(c.latest.network, c.latest.history.versions.at(number).value[0], purpose, body)
+	return digest(c.latest.network, c.hashOf(number), c.latest.history.versions.at(number).value[0], purpose, body)
 }
 
 // HolderOf returns the last host that a manifest gave a key to, even if the key has been replaced since.

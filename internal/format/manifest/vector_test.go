@@ -1,6 +1,7 @@
 package manifest_test
 
 import (
+	"crypto/sha256"
 	"encoding/hex"
 	"os"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestTheManualsVectorStillHolds(t *testing.T) {
@@ -34,5 +36,16 @@ func TestTheManualsVectorStillHolds(t *testing.T) {
 		if !strings.Contains(string(page), want) {
 			t.Errorf("the page lacks %s", want)
 		}
+	}
+}
+
+func TestFromTheSecondManifestOnADigestCoversTheManifestsHash(t *testing.T) {
+	network := tooltest.Must(setup.Build(keys.Standard, keys.Seed{}, sim.Layout("a-b")))
+	draft := network.Chain.Latest().Next(sim.Epoch, "")
+	draft.Sign(keys.Standard.NewSigner(network.Operator.Signing))
+	chain, hash := tooltest.Must(network.Chain.Extend(draft.Encode())), draft.Hash()
+	want := keys.Hash(sha256.Sum256([]byte("\x05qmesh" + string(hash[:]) + "\x02\x07examplehello")))
+	if chain.Latest().Digest("example", []byte("hello")) != want || chain.DigestAt(2, "example", []byte("hello")) != want {
+		t.Error("the digest is not the manual's")
 	}
 }

@@ -3,4 +3,4 @@
 package manifest
 
 // Version is the newest format version that this build speaks.
-const Version = 1
+const Version = 2

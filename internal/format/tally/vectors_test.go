@@ -30,6 +30,7 @@ type vector struct {
 func (f *fixture) nextTerm() (*fixture, *tally.Boundaries) {
 	draft := f.chain.Latest().Next(f.SlotStart(900), "")
 	draft.FirstLayout, draft.Authorities[0].WinPermille = false, 750
+	draft.Settings = f.chain.Latest().Settings // The published vectors are of format 1.
 	draft.SetTerms(f.chain.Latest())
 	draft.Sign(keys.Standard.NewSigner(keys.Seed{}.Derive("operator")))
 	next := &fixture{chain: tooltest.Must(f.chain.Extend(draft.Encode())), envs: f.envs}

@@ -184,7 +184,10 @@ func (c comparison) settingRisks() (lines []string) {
 	if len(now.Archivers) < 2 && (now.Number == 1 || len(was.Archivers) != len(now.Archivers)) {
 		lines = append(lines, "fewer than two archivers, so hosts delete no tallies by themselves and their disks fill")
 	}
-	if now.Number > 1 && was.Settings != now.Settings {
+	if now.Number > 1 && was.Settings.Version != now.Settings.Version {
+		lines = append(lines, fmt.Sprintf("the format becomes version %d; first upgrade any host, gateway, actuator or verifier that does not speak it", now.Settings.Version))
+	}
+	if now.Number > 1 && (was.Settings.Witnesses != now.Settings.Witnesses || was.Settings.AuditOneIn != now.Settings.AuditOneIn) {
 		lines = append(lines, fmt.Sprintf("settings become %v; they were %v", now.Settings, was.Settings))
 	}
 	if now.Issued.Before(was.Issued) {
