@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
@@ -10,7 +11,37 @@ import (
 // archiverLag is how far an archiver may be behind before that is a concern. It is usually a minute.
 const archiverLag = time.Hour
 
-func archiverConcerns(n *node.Node) (concerns []string) {
+// namedHosts is how many silent hosts a concern names.
+const namedHosts = 5
+
+// copyingConcerns says what holds up the copying of history. That an authority in use is being copied is no concern by itself.
+func copyingConcerns(n *node.Node) (concerns []string) {
+	m := n.Env.Manifest()
+	for _, c := range n.Rounds.Copying() {
+		authority := &m.Authorities[c.Authority]
+		concern := fmt.Sprintf("this host is still copying the history of %s", authority.Name)
+		if !c.Votes && !authority.Retired {
+			concern += ", and takes no part in its rounds until it has the saved ids"
+		}
+		var silent []string
+		for _, host := range c.Silent[:min(len(c.Silent), namedHosts)] {
+			silent = append(silent, m.Hosts[host].Name)
+		}
+		if more := len(c.Silent) - len(silent); more > 0 {
+			silent = append(silent, fmt.Sprintf("%d more", more))
+		}
+		if len(silent) > 0 {
+			concern += "; it has had no answer from " + strings.Join(silent, ", ")
+		}
+		if authority.Retired || !c.Votes || len(silent) > 0 {
+			concerns = append(concerns, concern+": replace no other voter's disk yet")
+		}
+	}
+	return concerns
+}
+
+func historyConcerns(n *node.Node) (concerns []string) {
+	concerns = copyingConcerns(n)
 	archiving, _ := n.Rounds.Archiving()
 	if archiving.Refilling {
 		concerns = append(concerns, "this archiver is still copying pruned rounds from the others: replace no other archiver's disk yet")

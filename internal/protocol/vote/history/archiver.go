@@ -34,7 +34,10 @@ func (h *History) step(longest time.Duration) time.Duration {
 func (l *Log) archiveSoon() {
 	if l.archives() && !l.archiver.running {
 		l.archiver.running = true
-		l.startCopier()
+		if l.debt.term == 0 {
+			l.owe()
+		}
+		l.refill(l.archivedHere()) // Its disk may be new or old, and no voter may be left to show it a mark.
 		l.env.After(time.Duration(l.env.Rand.Int64N(int64(l.step(followEvery)))), l.archive)
 	}
 }
@@ -46,9 +49,9 @@ func (l *Log) archive() {
 		return
 	}
 	from := l.archivedHere()
-	if from < l.floor() { // Two other archivers have got ahead of this one, or its disk is new.
+	if from < l.archivedBelow() { // It was no archiver meanwhile, or its disk is new.
 		l.refill(from)
-		from = l.floor()
+		from = l.archivedBelow()
 		l.setState(rowArchived, from)
 	}
 	l.resumeRefill()
@@ -132,7 +135,7 @@ func (h *History) Archiving() (a Archiving, isArchiver bool) {
 		if here != 0 {
 			a.Behind = max(a.Behind, h.env.Wall().Sub(l.spec().SlotStart(here)))
 		}
-		a.Refilling = a.Refilling || here < l.floor() || l.refilling()
+		a.Refilling = a.Refilling || here < l.archivedBelow() || l.refilling()
 	}
 	return a, true
 }

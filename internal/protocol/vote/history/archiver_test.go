@@ -22,8 +22,11 @@ func withArchivers() manifest.Body {
 
 // age makes a world's rounds older than history.DefaultKeep, with a manifest whose date vouches for the time.
 func (w *world) age() {
+	w.ageBy(history.DefaultKeep + 2*time.Hour)
+}
+
+func (w *world) ageBy(age time.Duration) {
 	w.Run(2 * time.Minute)
-	const age = history.DefaultKeep + 2*time.Hour
 	w.setClocks(age)
 	chain := w.Hosts[0].Chain
 	draft := chain.Latest().Next(sim.Epoch.Add(w.Now()+age), "")
@@ -68,8 +71,7 @@ func TestATallyIsNotPrunedWhileItIsInForce(t *testing.T) {
 	}
 	w.age()
 	w.wantHolders(opened.Motion.Slot.Number, 0, 1, 2, 3, 4, 5)
-	w.setClocks(lasting.ValidFor)
-	w.Run(5 * time.Minute)
+	w.ageBy(lasting.ValidFor)
 	w.wantHolders(opened.Motion.Slot.Number, 4, 5)
 }
 

@@ -52,7 +52,7 @@ func (c *canvass) try(host core.HostID, failures int) {
 	}
 	blame := c.gap == readGap || (failures >= blameAfter && !c.lenient)
 	began := c.env.Now()
-	c.ask(asking{c.query, host, func() bool { return !c.stopped }, blame, c.gap == readGap, func(r *wire.Reader) {
+	c.ask(asking{query: c.query, to: host, wanted: func() bool { return !c.stopped }, blame: blame, forReader: c.gap == readGap, done: func(r *wire.Reader) {
 		settled := c.stopped || (r != nil && c.onAnswer(host, r))
 		wait, failed := backoff(failures), failures+1
 		// A host that has answered before has started, so a request that got lost on the way needs another path, and no pause.
@@ -80,7 +80,7 @@ func (c *canvass) hedge(heard wire.Bits) {
 	for silent := range c.asked.All() {
 		if host := core.HostID(silent); !heard.Has(silent) && c.heeds(host) {
 			c.env.Routes.Lost(c.env.Routes.Path(host))
-			c.ask(asking{c.query, host, func() bool { return !c.stopped }, true, true, func(r *wire.Reader) {
+			c.ask(asking{query: c.query, to: host, wanted: func() bool { return !c.stopped }, blame: true, forReader: true, done: func(r *wire.Reader) {
 				if r != nil && !c.stopped {
 					c.onAnswer(host, r)
 				}

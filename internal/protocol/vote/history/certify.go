@@ -31,20 +31,19 @@ type certifier struct {
 }
 
 // claim returns how far this host has reason to say that the slots are archived: by an earlier mark, by its
-// operator's word, or by that of two archivers, for the slots that it finds old enough itself.
+// operator's word, or by that of all archivers, for the slots that it finds old enough itself.
 func (l *Log) claim() uint64 {
 	claim := max(l.marks.dropped, l.marks.shown)
 	if below, sure := l.reach(l.marks.taken); sure && !l.ahead(below) {
 		claim = max(claim, below)
 	}
-	held := []uint64{0, 0}
-	for _, archiver := range l.env.Manifest().Archivers {
-		if !l.env.Standing.Quarantined(archiver) {
-			held = append(held, l.marks.receipts[archiver])
-		}
+	archivers, receipt := l.trustedArchivers(), uint64(endOfTime)
+	if len(archivers) < minArchivers {
+		return claim
 	}
-	slices.Sort(held)
-	receipt := held[len(held)-2]
+	for _, archiver := range archivers {
+		receipt = min(receipt, l.marks.receipts[archiver])
+	}
 	if receipt <= claim || l.CatchingUp() {
 		return claim
 	}

@@ -31,7 +31,9 @@ func TestDeadVoterDelaysEachLaterCopyByOneWait(t *testing.T) {
 	w := newWorld(t, layout(4, 4))
 	slot := w.save()
 	w.Hosts[3].Crash()
-	w.replaceDisk(0, sim.NewDisk())
+	w.replaceDisk(0, nil)
+	w.Hosts[0].Do(func(n *node.Node) { n.Rounds.Log(0).Fetch(slot) })
+	w.Run(time.Minute)
 	log := w.Hosts[0].Node.Rounds.Log(0)
 	w.Hosts[0].Do(func(*node.Node) { log.Fetch(slot) })
 	if !log.CatchingUp() || !w.RunUntil(3*time.Second, func() bool { return !log.CatchingUp() }) {

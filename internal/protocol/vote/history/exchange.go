@@ -63,6 +63,8 @@ type exchange struct {
 	total   pace.Allowance
 	// hedges spaces this host's early repeats for readers.
 	hedges pace.Allowance
+	// floods spaces the requests that this host floods.
+	floods pace.Allowance
 	// flooded says how the answer that is being handled came.
 	flooded bool
 }
@@ -88,7 +90,7 @@ func (h *History) peer(host core.HostID) *peer { return core.Entry(h.exchange.pe
 
 // heeds reports whether this host has dealings with another.
 func (h *History) heeds(host core.HostID) bool {
-	return h.env.Manifest().Active(host) && !h.env.Standing.Quarantined(host) && h.env.Now() >= h.peer(host).shunnedUntil
+	return h.inMesh(host) && h.env.Now() >= h.peer(host).shunnedUntil
 }
 
 func (h *History) shun(host core.HostID) { h.peer(host).shunnedUntil = h.env.Now() + shunFor }
@@ -214,6 +216,8 @@ type asking struct {
 	blame  bool
 	// forReader keeps the wait short, so that a lost request is repeated before the read gives up.
 	forReader bool
+	// flood sends the request by every way, past relays that drop all else.
+	flood bool
 	// done is given the answer's body once its marks have been taken, or nil if none came.
 	done func(*wire.Reader)
 }
@@ -254,7 +258,11 @@ func (h *History) send(a asking) bool {
 		wire.PutID(&w, a.authority)
 		w.Raw(a.body)
 		s := h.env.Sign(PurposeRequest, w)
-		path, sent = h.env.Routes.Send(a.to, core.PortHistory, core.ClassMessage, slices.Concat([]byte{packetRequest}, s.Encode()))
+		packet := slices.Concat([]byte{packetRequest}, s.Encode())
+		if a.flood {
+			return h.env.Net.Flood(nil, core.PortHistory, core.ClassMessage, packet)
+		}
+		path, sent = h.env.Routes.Send(a.to, core.PortHistory, core.ClassMessage, packet)
 		return sent
 	}, func(data []byte, _ bool) {
 		s, err := core.DecodeStatement(data, PurposeAnswer)

@@ -18,7 +18,7 @@ const (
 	clockMargin = 5 * time.Second
 )
 
-// A greeting shows which marks a host holds. Its answer has the newer ones, what the peer knows of the time, and how far its history is whole.
+// A greeting shows which marks a host holds. Its answer has the newer ones, what the peer knows of the time, and which authorities have saved anything.
 // A host greets its fellow voters when it starts, and when its clock jumps.
 type greeting struct {
 	canvass *canvass
@@ -31,8 +31,8 @@ type greeting struct {
 // welcome is the answer to a greeting.
 type welcome struct {
 	passed Spans
-	// whole holds the peer's wholeUpTo for each authority of which it holds any.
-	whole map[manifest.AuthorityID]uint64
+	// used holds the authorities of which the peer knows a saved tally or a mark.
+	used wire.Bits
 	// behind is set if the peer's clock is behind this host's.
 	behind bool
 }
@@ -65,12 +65,13 @@ func (h *History) onGreeting(r *wire.Reader, answer respond) {
 	w.Bool(len(newer) > maxMarks)
 	w.Int(h.env.Wall().UnixMilli())
 	h.clock.passed().Put(&w)
+	var used wire.Bits
 	for id := range h.env.Manifest().Authorities {
-		if slot := h.Log(manifest.AuthorityID(id)).wholeUpTo(); slot != 0 {
-			w.Count(id)
-			w.Uint(slot)
+		if !h.Log(manifest.AuthorityID(id)).unused(holding{}) {
+			used.Add(id)
 		}
 	}
+	w.Bytes(used)
 	answer(newer[:min(len(newer), maxMarks)], w)
 }
 
@@ -118,19 +119,14 @@ func (h *History) widen(c *canvass, order []int, few int) {
 }
 
 func (h *History) onWelcome(host core.HostID, r *wire.Reader) bool {
-	more, wall, passed := r.Bool(), time.UnixMilli(r.Int()), readSpans(r)
-	whole := map[manifest.AuthorityID]uint64{}
-	for r.Err() == nil && r.Left() > 0 {
-		id := r.Below(manifest.MaxAuthorities)
-		whole[manifest.AuthorityID(id)] = r.Uint()
-	}
+	more, wall, passed, used := r.Bool(), time.UnixMilli(r.Int()), readSpans(r), r.Bits(manifest.MaxAuthorities)
 	g := &h.greeting
 	if r.Finish() != nil || more || len(passed) > maxRuns {
 		g.canvass.query = h.greetingQuery()
 		return false
 	}
 	behind := wall.Before(h.env.Wall().Add(-clockMargin))
-	g.answers[host] = welcome{passed, whole, behind}
+	g.answers[host] = welcome{passed, used, behind}
 	h.each(func(l *Log) {
 		if a, err := l.Newest(); err == nil && !g.sampled.Has(int(l.id)) {
 			l.welcomed(a)
@@ -156,13 +152,18 @@ func (l *Log) welcomed(a tally.Agreement) {
 	// Relays choose which answers get through, so a sample counts only if most of it has answered.
 	asked := among(a, l.greeting.canvass.asked)
 	// Where a quorum needs this host, it makes do with the rest of that quorum, and goes on greeting the absent.
-	if (len(answers) >= sampleSize && 3*len(answers) > 2*asked.Count()) || l.othersSuffice(a, answered) {
+	sampled := len(answers) >= sampleSize && 3*len(answers) > 2*asked.Count()
+	silent := slices.ContainsFunc(a.HostIDs(), func(host core.HostID) bool {
+		_, ok := l.greeting.answers[host]
+		return !ok && host != l.env.Self && l.inMesh(host)
+	})
+	if sampled || !silent || l.othersSuffice(a, answered) {
 		l.greeting.sampled.Add(int(l.id))
 	} else if self, votes := a.Member(l.env.Self); !votes || !a.IsQuorum(withMember(answered, self)) {
 		return
 	}
-	if !l.informed {
-		l.copyFromSample(a.HostIDs(), func(host core.HostID) uint64 { return l.greeting.answers[host].whole[l.id] })
+	if sampled && !slices.ContainsFunc(answers, func(w welcome) bool { return w.used.Has(int(l.id)) }) {
+		l.beginUnused()
 	}
 	l.informed = true
 	most := len(answers)/2 + 1

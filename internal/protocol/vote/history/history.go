@@ -47,6 +47,10 @@ type Terms interface {
 	// TermAt returns the newest term that is known to hold a slot, and End the slot at which a later term's quorum says that it took over.
 	TermAt(id manifest.AuthorityID, slot uint64) uint64
 	End(id manifest.AuthorityID, term uint64) (slot uint64, known bool)
+	// Start returns the first slot of a term, if that is known. The first term has none.
+	Start(id manifest.AuthorityID, term uint64) (slot uint64, known bool)
+	// TakeUp makes this host follow an authority again, if it voted in the term that holds a slot.
+	TakeUp(id manifest.AuthorityID, slot uint64)
 }
 
 // History is a host's part in keeping all authorities' outcomes. Only the loop may call it.
@@ -70,7 +74,8 @@ type History struct {
 	greeting greeting
 	former   formerArchivers
 	lookups  int
-	surveys  pace.Allowance
+	// surveys paces readers' requests, and comparing those of comparisons with large electorates.
+	surveys, comparing pace.Allowance
 	// copyAt is when this host may next check a page that no reader waits for.
 	copyAt time.Duration
 	// awaited counts the authorities whose recent outcomes a starting host still waits for.
@@ -84,10 +89,16 @@ func New(env *core.Env, leased func(manifest.AuthorityID) Spans, judge Terms) *H
 	h.exchange.init(h)
 	env.Ports[core.PortHistory] = h.receive
 	env.Started.Watch(func() {
+		h.loadAll()
 		h.clock.start(env, h.greetVoters)
 		env.After(0, h.start) // By then, Follow has been called for this host's authorities.
 	})
-	env.ManifestChanged.Watch(h.manifestChanged)
+	env.ManifestChanged.Watch(func() {
+		h.manifestChanged()
+		h.each((*Log).prepareToJoin)
+	})
+	env.StandingChanged.Watch(func() { h.each(func(l *Log) { l.debt.comparison.judgeSoon() }) })
+	env.RowsLost.Watch(h.rowsLost)
 	env.LinkUp.Watch(func(core.HostID) { h.hurry() })
 	return h
 }
@@ -104,6 +115,7 @@ func (h *History) manifestChanged() {
 	for id := range h.env.Manifest().Authorities {
 		l := h.Log(manifest.AuthorityID(id))
 		clear(l.marks.receipts)
+		l.debt.comparison.judgeSoon()
 		l.certifySoon()
 		l.deleteSoon()
 		l.archiveSoon()
@@ -124,6 +136,7 @@ type Log struct {
 
 	marks    marks
 	pledges  pledges
+	debt     debt
 	copier   copier
 	archiver archiver
 	settler  settler
@@ -141,6 +154,7 @@ func (h *History) Log(id manifest.AuthorityID) *Log {
 		l := &Log{History: h, id: id}
 		l.loadMarks()
 		l.loadPledges()
+		l.loadCustody()
 		l.packer.next, _ = l.state(rowPacked)
 		h.logs[id] = l
 	}
@@ -150,7 +164,7 @@ func (h *History) Log(id manifest.AuthorityID) *Log {
 // Follow makes this host keep all of the authority's outcomes, as one that votes or opens for it.
 func (l *Log) Follow(rounds Rounds) {
 	l.rounds = rounds
-	l.startCopier()
+	l.owe()
 	l.indexOld()
 	l.env.After(0, func() {
 		rounds.Forget(Span{0, l.archivedBelow()})
@@ -174,7 +188,7 @@ func (h *History) any(test func(*Log) bool) (found bool) {
 
 // CatchingUp reports whether this host may still lack outcomes or marks that its peers hold.
 func (l *Log) CatchingUp() bool {
-	return len(l.copier.missing.within(Span{l.expendable(), endOfTime})) > 0 || l.ids != nil || !l.informed || !l.env.CatchUp.Complete()
+	return l.debt.comparison != nil || len(l.copier.missing.within(Span{l.expendable(), endOfTime})) > 0 || l.ids != nil || !l.informed || !l.env.CatchUp.Complete()
 }
 
 func (l *Log) spec() *manifest.Authority { return &l.env.Manifest().Authorities[l.id] }

@@ -17,7 +17,7 @@ func (l *Log) idKey(id string) []byte { return append(core.RowPrefix(l.id), id..
 
 // rememberedFrom returns the oldest slot whose motion id must be remembered.
 func (l *Log) rememberedFrom() uint64 {
-	return l.spec().SlotAt(l.env.Wall().Add(-min(RememberIDs, rememberSlots*l.spec().Period)))
+	return l.spec().SlotAt(l.passedUntil().Add(-min(RememberIDs, rememberSlots*l.spec().Period)))
 }
 
 // Index notes which slot carries the id of a motion that has no outcome yet.
@@ -31,6 +31,9 @@ func (l *Log) Index(m *tally.Motion) {
 func (l *Log) indexRecord(record *tally.Record) {
 	switch id, slot := record.Motion.ID, record.Slot.Number; {
 	case l.rounds == nil:
+		if _, begun := l.state(rowIndexed); begun {
+			l.env.Disk.Delete(stateTable, l.key(rowIndexed))
+		}
 	case record.Saved():
 		l.env.PutNumber(idTable, l.idKey(id), slot)
 	default:
@@ -87,8 +90,13 @@ func (l *Log) forgetIDs() (more bool) {
 	return len(slots) == batch
 }
 
+func (l *Log) indexed() bool {
+	below, begun := l.state(rowIndexed)
+	return begun && below == 0
+}
+
 // indexOld indexes, a batch at a time, the recent rounds that were stored with no index: by
-// an archiver before it followed the authority, or by a release in which only openers kept one.
+// an archiver while it did not follow the authority, or by a release in which only openers kept one.
 func (l *Log) indexOld() {
 	below, begun := l.state(rowIndexed)
 	if !begun {

@@ -79,8 +79,10 @@ type lookup struct {
 	enough func() bool
 	done   func()
 
-	began  time.Time
-	survey *canvass
+	began time.Time
+	// deadline is the longest that a round may take.
+	deadline time.Duration
+	survey   *canvass
 	// electorates holds the terms that are being asked, newest first, and older those that are not, oldest first.
 	electorates []tally.Agreement
 	older       []uint64
@@ -99,7 +101,7 @@ type lookup struct {
 }
 
 func (l *Log) newLookup(from uint64, count int) *lookup {
-	k := &lookup{Log: l, from: from, results: make([]Result, count), began: l.env.Wall(), wait: lookupWait}
+	k := &lookup{Log: l, from: from, results: make([]Result, count), began: l.env.Wall(), deadline: l.deadline(), wait: lookupWait}
 	for i := range k.results {
 		slot := from + uint64(i)
 		result, held := l.Held(slot)
@@ -137,13 +139,35 @@ func (k *lookup) run(done func()) error {
 		wait = k.surveys.Wait(k.env.Now(), readGap, surveyBurst)
 		k.surveys.Spend(k.env.Now(), time.Duration(len(newest.Members))*readGap)
 	}
-	k.done, k.reports, k.fetches = done, map[core.HostID]*Report{}, map[core.HostID]int{}
-	k.electorates, k.older = []tally.Agreement{newest}, slices.DeleteFunc(k.terms(), func(term uint64) bool { return term >= newest.Slot.Term })
+	k.done, k.fetches = done, map[core.HostID]int{}
+	k.beginWith(newest)
 	k.env.After(wait, func() {
 		k.ask(false)
 		k.timeout = k.env.After(k.wait, k.finish)
 	})
 	return nil
+}
+
+// beginWith chooses the terms to ask first: the newest and, while that waits, all back to the one in force.
+func (k *lookup) beginWith(newest tally.Agreement) {
+	k.reports, k.untried = map[core.HostID]*Report{}, nil
+	k.electorates, k.older = []tally.Agreement{newest}, slices.DeleteFunc(k.terms(), func(term uint64) bool { return term >= newest.Slot.Term })
+	for inForce := k.judge.TermAt(k.id, k.present()); k.electorates[len(k.electorates)-1].Slot.Term > inForce; {
+		if !k.addOlderTerm() {
+			return
+		}
+	}
+}
+
+func (k *lookup) addOlderTerm() bool {
+	if len(k.older) == 0 {
+		return false
+	}
+	a, err := k.term(k.older[len(k.older)-1])
+	if err == nil {
+		k.electorates, k.older = append(k.electorates, a), k.older[:len(k.older)-1]
+	}
+	return err == nil
 }
 
 // ask begins a survey, which ends with the last unknown slot.
@@ -155,6 +179,9 @@ func (k *lookup) ask(allUp bool) {
 	for _, a := range k.electorates {
 		k.survey.add(a.HostIDs())
 	}
+	if k.depleted(k.electorates[0]) { // Its outcomes may be left only on the archivers.
+		k.survey.add(k.env.Manifest().Archivers)
+	}
 }
 
 func (k *lookup) onReport(host core.HostID, r *wire.Reader) bool {
@@ -162,7 +189,14 @@ func (k *lookup) onReport(host core.HostID, r *wire.Reader) bool {
 	if r.Finish() != nil || report.From != k.from {
 		return false
 	}
-	k.heard.Add(int(host))
+	if newest, err := k.Newest(); err == nil && newest.Slot.Term != k.electorates[0].Slot.Term {
+		k.beginWith(newest)
+		k.ask(false)
+		return true
+	}
+	if !report.OtherTerm {
+		k.heard.Add(int(host))
+	}
 	k.reports[host], k.untried = report, append(k.untried, host)
 	if !k.forArchive && includesHonest(k.electorates[0], k.answered(k.electorates[0])) { // Liars alone must not set the pace.
 		survey, heard := k.survey, k.heard.Count()
@@ -179,7 +213,7 @@ func (k *lookup) onReport(host core.HostID, r *wire.Reader) bool {
 			k.proceed()
 		})
 	}
-	return true
+	return !report.OtherTerm
 }
 
 func (k *lookup) running() bool { return !k.survey.stopped }
@@ -238,18 +272,13 @@ func (k *lookup) awaits(i int, heardQuorum bool) bool {
 }
 
 func (k *lookup) mayBeOpen(i int, now time.Time) bool {
-	return now.Before(k.spec().SlotStart(k.from + uint64(i) + 1).Add(k.spec().Deadline))
+	return now.Before(k.spec().SlotStart(k.from + uint64(i) + 1).Add(k.deadline))
 }
 
 // askOlderTerms brings in the earlier electorates that may hold some of the slots.
 func (k *lookup) askOlderTerms() {
-	for len(k.older) > 0 && !k.since(k.electorates[len(k.electorates)-1].Slot.Term, 0) {
-		a, err := k.term(k.older[len(k.older)-1])
-		if err != nil {
-			return
-		}
-		k.electorates, k.older = append(k.electorates, a), k.older[:len(k.older)-1]
-		k.survey.add(a.HostIDs())
+	for !k.since(k.electorates[len(k.electorates)-1].Slot.Term, 0) && k.addOlderTerm() {
+		k.survey.add(k.electorates[len(k.electorates)-1].HostIDs())
 	}
 }
 
@@ -265,7 +294,10 @@ func (k *lookup) since(term uint64, i int) bool {
 // The newest term's quorum alone would not do: it need not meet the one that saved an older slot.
 func (k *lookup) vouched(i int) bool {
 	for at, a := range k.electorates {
-		gone := k.forArchive && at > 0 && k.depleted(a)
+		silent := func(host core.HostID) bool {
+			return k.inMesh(host) && (k.reports[host] == nil || !k.reports[host].Pledged.Has(i))
+		}
+		gone := k.forArchive && at > 0 && k.depleted(a) && !slices.ContainsFunc(a.HostIDs(), silent)
 		if !gone && !k.pledgedBy(a, i) {
 			return false
 		}
@@ -277,7 +309,7 @@ func (k *lookup) vouched(i int) bool {
 }
 
 // pledgedBy reports whether those who pledged a slot include an honest holder of any lock in it. They
-// must be a quorum even without one that has restarted since, and may have lost its disk.
+// must be a quorum even without one that has restarted since, and may have lost its disk, or else be all there are.
 func (k *lookup) pledgedBy(a tally.Agreement, i int) bool {
 	members := membersWhere(a, func(host core.HostID) bool { return k.reports[host] != nil && k.reports[host].Pledged.Has(i) })
 	restarted := -1
@@ -287,7 +319,7 @@ func (k *lookup) pledgedBy(a tally.Agreement, i int) bool {
 			restarted = at
 		}
 	}
-	return a.IsQuorum(members) && (restarted < 0 || len(a.Members) == 1 || agreement.OthersSuffice(a, members, agreement.Absent{}, restarted))
+	return a.IsQuorum(members) && (restarted < 0 || members.Count() == len(a.Members) || agreement.OthersSuffice(a, members, agreement.Absent{}, restarted))
 }
 
 // fetchNext asks the next host that says it holds a slot which has not been found.
@@ -297,7 +329,7 @@ func (k *lookup) fetchNext() {
 		host := k.untried[at]
 		k.untried = slices.Delete(k.untried, at, at+1)
 		wanted := slices.DeleteFunc(slices.Collect(k.unknown.All()), func(i int) bool { return !k.reports[host].Used.Has(i) })
-		if len(wanted) == 0 {
+		if len(wanted) == 0 || k.fetches[host] > maxFetches {
 			continue
 		}
 		k.fetching++
@@ -324,7 +356,7 @@ func (k *lookup) fetchFrom(host core.HostID, span Span) {
 			k.fetchFrom(host, Span{span.From, p.reached})
 			return
 		}
-		if p == nil && k.fetches[host] < maxFetches { // The path was blamed, so the next try takes another.
+		if p == nil && k.fetches[host] < maxFetches && k.reports[host] != nil { // The path was blamed, so the next try takes another.
 			k.untried = append(k.untried, host)
 		}
 		k.fetching--

@@ -19,7 +19,7 @@ func (h *History) Extent(id manifest.AuthorityID, done func(Extent)) error {
 	return l.askOldest(func(oldest uint64) {
 		own := append(l.decided(Span{0, endOfTime}, 1), endOfTime)[0]
 		ended := l.spec().SlotAt(h.env.Wall().Add(-l.spec().Period - l.spec().Deadline - justEnded))
-		if oldest == 0 && l.Stranded(l.present()) { // No quorum will ever answer.
+		if oldest == 0 && l.Stranded(l.present()) && l.holdsAll() { // No quorum will ever answer.
 			oldest = endOfTime
 		}
 		extent := Extent{min(oldest, own, ended), l.archivedBelow()}
@@ -28,6 +28,14 @@ func (h *History) Extent(id manifest.AuthorityID, done func(Extent)) error {
 		}
 		done(extent)
 	})
+}
+
+// holdsAll reports whether this host keeps the authority's history, and has all of it that is left in the mesh.
+func (l *Log) holdsAll() bool {
+	if l.archives() {
+		return l.debt.comparison == nil && !l.refilling()
+	}
+	return l.rounds != nil && l.debt.comparison == nil
 }
 
 // startsHistory reports whether the round in a slot says that it was the authority's first.

@@ -15,18 +15,26 @@ const (
 	pageSlots   = 512
 	pageEntries = 32
 	pageBytes   = core.MaxPayload - 2<<10
+	// A brief page ends after briefBytes.
+	briefBytes = 2 << 10
 )
 
 // pageRequest asks a peer for what it holds of some slots, newest first, apart from those in have.
 type pageRequest struct {
 	Span
 	have Spans
+	pageStyle
 }
+
+// pageStyle says whether a page should be brief, and whether the peer should seal the slots of ended terms before it lists them.
+type pageStyle struct{ brief, seal bool }
 
 func (q pageRequest) Put(w *wire.Writer) {
 	w.Uint(q.From)
 	w.Uint(q.Below)
 	q.have.Put(w)
+	w.Bool(q.brief)
+	w.Bool(q.seal)
 }
 
 // page answers a pageRequest. Its entries carry their own signatures; that nothing is left out is only the peer's word.
@@ -36,7 +44,10 @@ type page struct {
 	boundaries []byte
 	records    []*tally.Record
 	// open holds rounds that have no outcome on the peer.
-	open []*OpenRound
+	open     []*OpenRound
+	standing standing
+	// full says that the page ended for want of room. unjudged is set if this host had to leave a record out. Neither is sent.
+	full, unjudged bool
 }
 
 // OpenRound is a round with no outcome. If the host that shows it has a lock in the slot, Value is the lock's.
@@ -79,20 +90,26 @@ func (p *page) Put(w *wire.Writer) {
 	w.Bytes(p.boundaries)
 	wire.PutList(w, p.records, func(w *wire.Writer, record *tally.Record) { record.Put(w) })
 	wire.PutList(w, p.open, func(w *wire.Writer, o *OpenRound) { o.Put(w) })
+	p.standing.Put(w)
 }
 
 func readPage(r *wire.Reader) *page {
-	return &page{r.Uint(), r.Bytes(core.MaxPayload), wire.List(r, pageEntries, tally.ReadRecord), wire.List(r, pageEntries, readOpenRound)}
+	p := &page{reached: r.Uint(), boundaries: r.Bytes(core.MaxPayload)}
+	p.records, p.open, p.standing = wire.List(r, pageEntries, tally.ReadRecord), wire.List(r, pageEntries, readOpenRound), readStanding(r)
+	return p
 }
 
 func (l *Log) onPage(r *wire.Reader, answer func([]byte)) {
-	q := pageRequest{Span{r.Uint(), r.Uint()}, readSpans(r)}
+	q := pageRequest{Span{r.Uint(), r.Uint()}, readSpans(r), pageStyle{r.Bool(), r.Bool()}}
 	if r.Finish() != nil {
 		return
 	}
-	p, size := &page{reached: q.Below}, 0
+	p, size, room := &page{reached: q.Below, standing: l.standing(q.seal)}, 0, pageBytes/2
+	if q.brief {
+		room = briefBytes
+	}
 	p.boundaries = l.judge.Boundaries(l.id)
-	for i := 0; i < pageSlots && len(p.records)+len(p.open) < pageEntries && size < pageBytes/2; i++ {
+	for i := 0; i < pageSlots && len(p.records)+len(p.open) < pageEntries && size < room; i++ {
 		slot := l.LastUsed(p.reached)
 		if slot < max(q.From, 1) {
 			p.reached = q.From
@@ -148,6 +165,7 @@ func (l *Log) fetch(a asking, q pageRequest, done func(*page)) {
 			finish(nil)
 			return
 		}
+		p.full = p.reached > q.From
 		l.judge.TakeBoundaries(l.id, a.to, p.boundaries, func() { l.takePage(a.to, p, finish) })
 	}
 	l.ask(a)
@@ -167,13 +185,17 @@ func (l *Log) takePage(peer core.HostID, p *page, done func(*page)) {
 		}
 		return errors.Join(verdicts...)
 	}, func(err error) {
-		for _, record := range p.records {
-			if err == nil {
-				err = l.judge.Admits(record)
+		p.records = slices.DeleteFunc(p.records, func(record *tally.Record) bool {
+			if err != nil {
+				return false
 			}
-		}
+			if err = l.judge.Admits(record); !errors.Is(err, tally.ErrNoBoundary) {
+				return false
+			}
+			err, p.unjudged = nil, true
+			return true
+		})
 		if err != nil {
-			l.copier.unjudged = errors.Is(err, tally.ErrNoBoundary)
 			if !errors.Is(err, manifest.ErrCannotJudge) {
 				l.shun(peer)
 			}

@@ -41,7 +41,9 @@ func (l *Log) loadPledges() {
 }
 
 // Pledged reports whether this host has promised to follow no opener in a slot.
-func (l *Log) Pledged(slot uint64) bool { return l.pledges.pledged.Has(slot) || l.Archived(slot) }
+func (l *Log) Pledged(slot uint64) bool {
+	return l.pledges.pledged.Has(slot) || l.debt.sealed(slot) || l.Archived(slot)
+}
 
 // PledgedFrom is Pledged for any slot from the given one on.
 func (l *Log) PledgedFrom(slot uint64) bool {
@@ -79,6 +81,8 @@ type Report struct {
 	Newest    wire.Bits
 	// Oldest is the first slot above the host's mark in which it knows of a round, or 0 while it is catching up.
 	Oldest uint64
+	// OtherTerm is set if the reader and the host know of different newest terms. Then the report shows only Used.
+	OtherTerm bool
 }
 
 // Put appends the report.
@@ -91,10 +95,11 @@ func (r *Report) Put(w *wire.Writer) {
 	w.Uint(r.FirstTerm)
 	w.Bytes(r.Newest)
 	w.Uint(r.Oldest)
+	w.Bool(r.OtherTerm)
 }
 
 func readReport(r *wire.Reader) *Report {
-	return &Report{wire.ID[manifest.AuthorityID](r), r.Uint(), r.Bits(MaxSpan), r.Bits(MaxSpan), r.Uint(), r.Uint(), r.Bits(MaxSpan), r.Uint()}
+	return &Report{wire.ID[manifest.AuthorityID](r), r.Uint(), r.Bits(MaxSpan), r.Bits(MaxSpan), r.Uint(), r.Uint(), r.Bits(MaxSpan), r.Uint(), r.Bool()}
 }
 
 // onSurvey tells a reader which slots are in use, and pledges those of the others that have passed.
@@ -106,12 +111,17 @@ func (l *Log) onSurvey(r *wire.Reader, answer func([]byte)) {
 	}
 	// A reader that has missed a manifest must not take an old term's word for a slot of the next.
 	if s.Term != a.Slot.Term {
+		answer(tally.Encode(&Report{Authority: l.id, From: s.From, Used: l.used(s), OtherTerm: true}))
 		return
 	}
 	reply := func() {
 		report := l.report(s)
 		l.Reporting.Fire(report)
 		answer(tally.Encode(report))
+	}
+	if l.rounds == nil && !l.debt.intact { // A former voter with a new disk must copy before it can pledge.
+		l.judge.TakeUp(l.id, s.From)
+		l.judge.TakeUp(l.id, s.From+uint64(s.Count))
 	}
 	p := &l.pledges
 	if l.env.CatchUp.Complete() {
@@ -128,11 +138,6 @@ func (l *Log) onSurvey(r *wire.Reader, answer func([]byte)) {
 		}
 		reply()
 	})
-}
-
-// knows reports whether this host would know of a slot's round, or that it has been archived, even if its disk is new.
-func (l *Log) knows(slot uint64) bool {
-	return l.env.CatchUp.Complete() && (slot > l.startedIn() || l.rounds == nil || (l.informed && !l.copier.missing.Has(slot)))
 }
 
 // doubtful returns the slots in which an earlier incarnation may have endorsed a tally and lost the note of it.
@@ -170,12 +175,16 @@ func (l *Log) pledge(asked Span, allUp bool) {
 	l.env.Disk.Put(stateTable, l.key(rowRenounced), tally.Encode(p.renounced))
 }
 
-func (l *Log) report(s survey) *Report {
-	report := &Report{Authority: l.id, From: s.From, Started: l.startedIn()}
+func (l *Log) used(s survey) (offsets wire.Bits) {
 	span := Span{s.From, s.From + uint64(s.Count)}
 	for _, slot := range slices.Concat(l.decided(span, MaxSpan), l.openSlots(span)) {
-		report.Used.Add(int(slot - s.From))
+		offsets.Add(int(slot - s.From))
 	}
+	return offsets
+}
+
+func (l *Log) report(s survey) *Report {
+	report := &Report{Authority: l.id, From: s.From, Started: l.startedIn(), Used: l.used(s)}
 	synced, doubtful := l.pledges.synced, l.doubtful()
 	archivedBelow := l.archivedBelow()
 	for i := range s.Count {

@@ -17,8 +17,11 @@ const (
 	sweepSpread = 2 * time.Second
 )
 
+// minArchivers is how many archivers the mesh needs to prune itself.
+const minArchivers = 2
+
 // pruner deletes an authority's outcomes. That takes two things: a Synced mark, so that no slot is ever closed again,
-// and the word of whoever must hold the outcome from now on, which is two archivers or else this host's operator.
+// and the word of whoever must hold the outcome from now on, which is every archiver or else this host's operator.
 type pruner struct {
 	// deleting is set during a sweep, and idle holds what waits for its end. refused is set while the archivers lack something.
 	deleting, refused bool
@@ -33,10 +36,15 @@ type pruner struct {
 }
 
 // Unshown returns this host's oldest results, up to limit, that its operator must find in an archive before they can be pruned.
+// They end before the first tally that is in force, since an actuator that starts must still find it.
 func (h *History) Unshown(id manifest.AuthorityID, limit int) []Result {
 	l := h.Log(id)
 	stranded := func(r Result) bool { return r.Record == nil && l.Stranded(r.Slot) }
-	return slices.DeleteFunc(h.Known(id, l.marks.shown, limit+len(l.openSlots(Span{0, endOfTime}))), stranded)
+	held := slices.DeleteFunc(h.Known(id, l.marks.shown, limit+len(l.openSlots(Span{0, endOfTime}))), stranded)
+	if at := slices.IndexFunc(held, func(r Result) bool { return l.inForce(r.Record) }); at >= 0 {
+		return held[:at]
+	}
+	return held
 }
 
 // Show notes that the operator's archive holds all that this host does of the slots below the given one, and returns
@@ -71,7 +79,12 @@ func (h *History) Waiting(id manifest.AuthorityID) bool {
 }
 
 // hasArchivers reports whether the mesh prunes itself.
-func (h *History) hasArchivers() bool { return len(h.env.Manifest().Archivers) >= 2 }
+func (h *History) hasArchivers() bool { return len(h.env.Manifest().Archivers) >= minArchivers }
+
+// trustedArchivers returns those that must each hold an outcome before another host deletes it.
+func (h *History) trustedArchivers() []core.HostID {
+	return slices.DeleteFunc(slices.Clone(h.env.Manifest().Archivers), h.env.Standing.Quarantined)
+}
 
 // archives reports whether this host is an archiver.
 func (h *History) archives() bool { return slices.Contains(h.env.Manifest().Archivers, h.env.Self) }
@@ -81,7 +94,7 @@ func (h *History) archives() bool { return slices.Contains(h.env.Manifest().Arch
 func (l *Log) expendable() uint64 {
 	below := l.marks.shown
 	if l.hasArchivers() {
-		below = max(below, l.spec().SlotAt(l.env.Wall().Add(-l.KeepFor)))
+		below = max(below, l.spec().SlotAt(l.passedUntil().Add(-l.KeepFor)))
 	}
 	return min(below, l.floor())
 }
@@ -196,23 +209,24 @@ func spansOf(slots []uint64) (spans Spans) {
 	return spans.With()
 }
 
-// askArchivers gives done those of the slots whose outcomes two of the present archivers hold.
+// askArchivers gives done those of the slots whose outcomes all of the present archivers hold.
 func (l *Log) askArchivers(slots []uint64, done func(held []uint64)) {
-	q, archivers := holdsRequest{l.env.Manifest().Number, spansOf(slots)}, l.env.Manifest().Archivers
-	var once, twice Spans
-	waiting := len(archivers)
+	q, archivers := holdsRequest{l.env.Manifest().Number, spansOf(slots)}, l.trustedArchivers()
+	held, waiting := q.slots, len(archivers)
+	if waiting < minArchivers {
+		done(nil)
+		return
+	}
 	for _, archiver := range archivers {
-		l.ask(asking{l.query(kindHolds, q), archiver, func() bool { return waiting > 0 }, true, false, func(r *wire.Reader) {
+		l.ask(asking{query: l.query(kindHolds, q), to: archiver, wanted: func() bool { return true }, blame: true, done: func(r *wire.Reader) {
+			var theirs Spans
 			if r != nil {
-				held := readSpans(r).within(q.slots...)
-				once, twice = once.With(held...), twice.With(once.within(held...)...)
+				theirs = readSpans(r)
 			}
-			waiting--
-			if waiting != 0 && (waiting < 0 || !slices.Equal(twice, q.slots)) {
-				return
+			held = held.within(theirs...)
+			if waiting--; waiting == 0 {
+				done(slices.DeleteFunc(slices.Clone(slots), func(slot uint64) bool { return !held.Has(slot) || l.env.Manifest().Number != q.manifest }))
 			}
-			waiting = 0
-			done(slices.DeleteFunc(slices.Clone(slots), func(slot uint64) bool { return !twice.Has(slot) || l.env.Manifest().Number != q.manifest }))
 		}})
 	}
 }
@@ -230,7 +244,7 @@ func (l *Log) onHolds(asker core.HostID, r *wire.Reader, answer func([]byte)) {
 	have := spansOf(held)
 	if !slices.Equal(have, q.slots) {
 		l.peer(asker).served.Spend(l.env.Now(), pageEntries*requestGap)
-		l.fetch(asking{to: asker, wanted: l.archives}, pageRequest{Span{q.slots[0].From, q.slots[len(q.slots)-1].Below}, have}, func(*page) {})
+		l.fetch(asking{to: asker, wanted: l.archives}, pageRequest{Span: Span{q.slots[0].From, q.slots[len(q.slots)-1].Below}, have: have}, func(*page) {})
 	}
 	l.env.Disk.Sync(func(err error) {
 		if err == nil {

@@ -227,8 +227,7 @@ func TestSavedIDIsNotOpenedAgainAfterAPrune(t *testing.T) {
 	if _, err := w.try(0, question("motion 1")); !errors.Is(err, round.ErrIDInUse) {
 		t.Errorf("proposing the id again gave %v", err)
 	}
-	w.setClocks(history.RememberIDs + time.Hour)
-	w.Run(2 * time.Minute)
+	w.ageBy(history.RememberIDs + time.Hour)
 	if rows, _ := w.stored(0, "motion-ids", "pruned-ids"); rows != 0 {
 		t.Errorf("%d rows of ids are left a day later", rows)
 	}

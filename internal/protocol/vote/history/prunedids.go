@@ -30,6 +30,7 @@ func (l *Log) onIDs(r *wire.Reader, answer func([]byte)) {
 	slices.Sort(slots)
 	slots = slices.Compact(slots)
 	var w wire.Writer
+	l.standing(true).Put(&w)
 	wire.PutList(&w, slots[:min(len(slots), pageIDs)], func(w *wire.Writer, slot uint64) {
 		id := string(l.env.Disk.Get(prunedIDTable, l.key(slot)))
 		if record := l.Record(slot); record != nil && record.Saved() {
@@ -53,45 +54,46 @@ func (l *Log) copyIDs(from uint64) {
 func (l *Log) copyIDsFrom(from uint64) {
 	l.ids.stop()
 	span := Span{max(from, l.rememberedFrom()), l.archivedBelow()}
-	a, err := l.Newest()
-	if l.rounds == nil || err != nil || span.From >= span.Below {
+	if l.rounds == nil || span.From >= span.Below {
 		l.env.Disk.Delete(stateTable, l.key(rowIDGap))
 		l.ids = nil
+		l.debt.comparison.judgeSoon()
 		return
 	}
 	l.setState(rowIDGap, span.From)
-	page := &idPage{Log: l, span: span, electorates: []tally.Agreement{a}, reached: span.Below, vouchers: map[usedID]wire.Bits{}}
-	if terms := l.terms(); len(terms) > 1 { // A new electorate may share no host with the last.
-		if last, err := l.term(terms[len(terms)-2]); err == nil {
-			page.electorates = append(page.electorates, last)
-		}
+	page := &idPage{hearing: l.newHearing(span.From, l.debt.intact), span: span, reached: span.Below, vouchers: map[usedID]wire.Bits{}}
+	for term, ok := l.nextHolding(nil, span.From); ok; term, ok = l.nextHolding(page.held, span.From) {
+		page.held = append(page.held, term)
 	}
 	var w wire.Writer
 	w.Uint(span.From)
 	w.Uint(span.Below)
 	page.canvass = &canvass{History: l.History, query: query{kindIDs, l.id, w}, gap: backgroundGap, onAnswer: page.onAnswer}
 	l.ids = page.canvass
-	for _, a := range page.electorates {
-		page.canvass.add(a.HostIDs())
+	for _, term := range page.held {
+		page.canvass.add(slices.DeleteFunc(slices.Concat(term.HostIDs(), l.helpers(term.Agreement)), func(host core.HostID) bool { return !l.inMesh(host) }))
 	}
+	page.asked = page.canvass.asked
+	l.env.After(answerWait+time.Duration(max(0, page.asked.Count()-askAtOnce))*backgroundGap, func() {
+		page.patient = true
+		page.conclude()
+	})
 }
 
 // idPage gathers all voters' lists of the first ids of a span.
 type idPage struct {
-	*Log
-	span        Span
-	electorates []tally.Agreement
-	canvass     *canvass
+	hearing
+	span    Span
+	canvass *canvass
 	// reached is the slot below which every list is whole.
 	reached uint64
 	// answered and vouchers hold hosts.
 	answered wire.Bits
 	vouchers map[usedID]wire.Bits
-	waiting  bool
 }
 
 func (p *idPage) onAnswer(host core.HostID, r *wire.Reader) bool {
-	next := p.span.From
+	next, standing := p.span.From, readStanding(r)
 	list := wire.List(r, pageIDs, func(r *wire.Reader) usedID {
 		used := usedID{r.Uint(), r.Text(tally.MaxMotionID)}
 		if used.slot < next || used.slot >= p.span.Below {
@@ -112,15 +114,18 @@ func (p *idPage) onAnswer(host core.HostID, r *wire.Reader) bool {
 		p.vouchers[used] = hosts
 	}
 	p.answered.Add(int(host))
-	switch newest := p.electorates[0]; {
-	case p.answered.Count() == p.canvass.asked.Count():
-		p.finish()
-	case !p.waiting && newest.IsQuorum(among(newest, p.answered)):
-		// Liars may answer first, so the rest get their time.
-		p.waiting, p.canvass.lenient = true, true
-		p.env.After(answerWait+time.Duration(max(0, p.canvass.asked.Count()-askAtOnce))*backgroundGap, p.finish)
+	if host != p.env.Self {
+		p.words[host] = standing
 	}
-	return true
+	p.conclude()
+	return p.final(host, standing)
+}
+
+// conclude ends the page once the answers are enough. Liars may answer first, so the rest get their time.
+func (p *idPage) conclude() {
+	if (p.patient || p.answered.Count() == p.asked.Count()) && p.enough(toVote) {
+		p.finish()
+	}
 }
 
 func among(a tally.Agreement, hosts wire.Bits) wire.Bits {
@@ -132,14 +137,19 @@ func (p *idPage) finish() {
 		return
 	}
 	for _, used := range slices.SortedFunc(maps.Keys(p.vouchers), func(a, b usedID) int { return cmp.Or(cmp.Compare(a.slot, b.slot), cmp.Compare(a.id, b.id)) }) {
-		vouched := slices.ContainsFunc(p.electorates, func(a tally.Agreement) bool {
-			members := among(a, p.vouchers[used])
-			return includesHonest(a, members) || (len(members) > 0 && p.othersSuffice(a, members))
-		})
+		vouched := slices.ContainsFunc(p.held, func(term holding) bool {
+			members := among(term.Agreement, p.vouchers[used])
+			return includesHonest(term.Agreement, members) || (len(members) > 0 && p.othersSuffice(term.Agreement, members))
+		}) || p.archiversVouch(p.vouchers[used])
 		if first, taken := p.RoundOf(used.id); vouched && used.id != "" && (!taken || first.Slot != used.slot) {
 			p.env.Disk.Put(prunedIDTable, p.key(used.slot), []byte(used.id))
 			p.env.PutNumber(idTable, p.idKey(used.id), used.slot)
 		}
 	}
 	p.copyIDsFrom(p.reached)
+}
+
+// archiversVouch reports whether hosts include two archivers, on whose word the round was pruned.
+func (h *History) archiversVouch(hosts wire.Bits) bool {
+	return len(slices.DeleteFunc(h.otherArchivers(), func(host core.HostID) bool { return !hosts.Has(int(host)) })) >= minArchivers
 }

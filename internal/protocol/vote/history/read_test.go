@@ -8,7 +8,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
-	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
@@ -188,23 +187,21 @@ func TestRoutineCheckRefillsWhatTheDiskHasLost(t *testing.T) {
 	w.wantHolders(slots[2], 0, 1, 2, 3)
 }
 
-func TestStartInALargeElectorateGreetsOnlyASample(t *testing.T) {
+func TestNewDiskVotesOnAThirdsWordAndIsWholeOnAQuorums(t *testing.T) {
 	w := newWorld(t, layout(30, 30))
-	w.Run(5 * period)
-	w.Hosts[29].Crash()
-	for host := range core.HostID(26) {
-		w.Silence(29, host+2, true)
-	}
-	var greeted wire.Bits
-	w.tap = func(to core.HostID, p core.Packet) bool {
-		if p.Origin == 29 {
-			greeted.Add(int(to))
+	w.save()
+	var answering core.HostID
+	w.tap = func(to core.HostID, p core.Packet) bool { return p.Origin != 29 || to < answering }
+	w.restart(29, sim.NewDisk())
+	for _, step := range []struct {
+		answering    core.HostID
+		votes, whole bool
+	}{{9, false, false}, {20, true, false}, {21, true, true}} {
+		answering = step.answering
+		w.Run(40 * time.Second)
+		if log := w.Hosts[29].Node.Rounds.Log(0); log.KnowsIDs(1) != step.votes || log.CatchingUp() == step.whole {
+			t.Errorf("with %d of 29 answering, it votes: %t, and is catching up: %t", answering, log.KnowsIDs(1), log.CatchingUp())
 		}
-		return true
-	}
-	w.replaceDisk(29, sim.NewDisk())
-	if count := greeted.Count(); count < 12 || count > 24 {
-		t.Errorf("it asked %d of 29 voters", count)
 	}
 }
 

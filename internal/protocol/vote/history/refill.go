@@ -30,7 +30,7 @@ func (h *History) keepers() (hosts []core.HostID, all bool) {
 	h.readFormer()
 	for host := range m.Hosts {
 		id := core.HostID(host)
-		if (f.hosts.Has(host) || slices.Contains(m.Archivers, id)) && id != h.env.Self && m.Active(id) && !h.env.Standing.Quarantined(id) {
+		if (f.hosts.Has(host) || slices.Contains(m.Archivers, id)) && id != h.env.Self && h.inMesh(id) {
 			hosts = append(hosts, id)
 		}
 	}
@@ -91,7 +91,7 @@ func (l *Log) resumeRefill() {
 	for _, keeper := range keepers {
 		r := l.archiver.refills[keeper]
 		if r == nil {
-			r = &Span{from, l.floor()}
+			r = &Span{from, endOfTime}
 			l.archiver.refills[keeper] = r
 			l.env.After(0, func() { l.refillFrom(keeper, r, 0) })
 		}
@@ -111,12 +111,12 @@ func (l *Log) refillFrom(keeper core.HostID, r *Span, misses int) {
 	case r.Below <= r.From:
 		l.resumeRefill()
 	default:
-		l.copyPage(keeper, *r, misses >= 2*maxMisses, func(reached uint64, ok bool) {
-			if !ok {
+		l.copyPage(asking{to: keeper, blame: misses >= 2*maxMisses}, *r, pageStyle{}, func(p *page) {
+			if p == nil || p.unjudged {
 				l.env.After(backoff(misses), func() { l.refillFrom(keeper, r, misses+1) })
 				return
 			}
-			r.Below = reached
+			r.Below = p.reached
 			l.env.After(max(0, l.copyAt-l.env.Now()), func() { l.refillFrom(keeper, r, 0) })
 		})
 	}

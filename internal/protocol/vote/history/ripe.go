@@ -15,6 +15,11 @@ func (l *Log) passedUntil() time.Time {
 	if from == 0 {
 		from = min(l.oldest(), l.present()-1)
 	}
+	return l.passedSince(from)
+}
+
+// passedSince returns the time up to which all has really passed since a slot. A step of the wall clock ages nothing.
+func (l *Log) passedSince(from uint64) time.Time {
 	times := l.clock.passed()
 	if at, has := times.find(millis(l.spec().SlotStart(from + 1))); has {
 		return time.UnixMilli(int64(times[at].Below))
@@ -45,7 +50,7 @@ func (l *Log) ripeBelow(now time.Time) uint64 {
 }
 
 func (l *Log) inForce(record *tally.Record) bool {
-	return record != nil && record.Saved() && record.Motion.Expires(l.env.Chain).After(l.env.Wall())
+	return record != nil && record.Saved() && record.Motion.Expires(l.env.Chain).After(l.passedSince(record.Slot.Number))
 }
 
 // markBefore returns where a mark goes that may reach to a slot: just after the last round of the last whole step.
@@ -73,12 +78,13 @@ func (l *Log) Stranded(slot uint64) bool {
 	return err == nil && l.depleted(a)
 }
 
-// depleted reports whether some of an electorate's voters have been revoked, quarantined or given
-// another key, and the rest are no quorum besides each of themselves, as one that has restarted needs.
+// depleted reports whether some of an electorate's voters have been revoked, quarantined or readmitted, and the rest are
+// no quorum besides each of themselves, as one that has restarted needs. A voter that has rotated its key keeps the old one.
 func (h *History) depleted(a tally.Agreement) bool {
 	m := h.env.Manifest()
 	left := membersWhere(a, func(host core.HostID) bool {
-		return m.Active(host) && !h.env.Standing.Quarantined(host) && a.Holds(host, m.Hosts[host].Key)
+		key := a.Manifest.Hosts[host].Key
+		return h.inMesh(host) && (key == m.Hosts[host].Key || h.env.Chain.RotatedIn(host, key) != 0)
 	})
 	if left.Count() == len(a.Members) {
 		return false

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
@@ -98,10 +99,26 @@ func (c *steadyClock) adopt(run Span) {
 
 // slotsOf returns the slots whose rounds begin and end within spans of Unix milliseconds.
 func (l *Log) slotsOf(times Spans) (slots Spans) {
-	spec := l.spec()
+	spec, deadline := l.spec(), l.deadline()
 	for _, span := range times {
-		from, below := spec.SlotAt(time.UnixMilli(int64(span.From)).Add(spec.Period-1)), spec.SlotAt(time.UnixMilli(int64(span.Below)).Add(-spec.Deadline))
+		from, below := spec.SlotAt(time.UnixMilli(int64(span.From)).Add(spec.Period-1)), spec.SlotAt(time.UnixMilli(int64(span.Below)).Add(-deadline))
 		slots = append(slots, Span{from, below})
 	}
 	return slots.With()
+}
+
+// deadline returns the longest time that a round which may still be running can have. A manifest shortens only those of its own term.
+func (l *Log) deadline() time.Duration {
+	longest := l.spec().Deadline
+	for _, term := range slices.Backward(l.terms()) {
+		a, err := l.term(term)
+		if err != nil {
+			break
+		}
+		if end, ended := l.judge.End(l.id, term); ended && l.env.Wall().After(l.spec().SlotStart(end).Add(a.Deadline)) {
+			break
+		}
+		longest = max(longest, a.Deadline)
+	}
+	return longest
 }

@@ -37,6 +37,7 @@ const (
 	rowIDGap     uint64 = 20 // The ids of pruned rounds may be missing from this slot on.
 	rowMarkTerms uint64 = 21
 	rowRefill    uint64 = 22 // An archiver may lack pruned outcomes from this slot on.
+	rowCustody   uint64 = 23
 )
 
 // endOfTime is above every slot.

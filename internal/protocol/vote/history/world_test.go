@@ -222,6 +222,12 @@ func (w *world) setClocks(off time.Duration) {
 
 func (w *world) amend(change func(*manifest.Body)) {
 	w.t.Helper()
+	w.install(change)
+	w.Run(5 * period)
+}
+
+func (w *world) install(change func(*manifest.Body)) {
+	w.t.Helper()
 	chain := w.Hosts[0].Chain
 	draft := chain.Latest().Next(sim.Epoch.Add(w.Now()), "")
 	change(&draft.Body)
@@ -232,7 +238,7 @@ func (w *world) amend(change func(*manifest.Body)) {
 		w.t.Fatal(err)
 	}
 	w.Hosts[0].Install(longer)
-	w.Run(5 * period)
+	w.Run(0)
 }
 
 // rowKey returns the key of one of authority 0's rows.

@@ -40,6 +40,7 @@ func (a *authority) caughtUp() {
 
 func (a *authority) termsChanged() {
 	a.terms.findForced()
+	a.history.TermsChanged()
 	a.moveSlots()
 	a.driveSoon()
 	if newest, err := a.history.Newest(); err == nil {

@@ -185,10 +185,21 @@ func (a *authority) onProbe(req request, c *Call) {
 	own, ok := a.askedToHandOver(req, c)
 	switch {
 	case !ok:
-	case c.Kind == CallMayStart && a.isNear(own.Agreement):
-		a.replyOnceSynced(req, own, own.ReadyDigest(c.Slot.Term))
+	case c.Kind == CallMayStart:
+		a.offerToStart(req, own)
 	case c.Kind == CallMayStop && a.mayStop(own):
 		a.replyOnceSynced(req, own, own.ReadyDigest(a.terms.next(c.Slot.Term)))
+	}
+}
+
+// offerToStart signs once this host has copied the recent ids, so that the old term votes on meanwhile.
+func (a *authority) offerToStart(req request, own seat) {
+	switch {
+	case !a.isNear(own.Agreement):
+	case a.history.LacksFewIDs():
+		a.replyOnceSynced(req, own, own.ReadyDigest(own.Slot.Term))
+	default:
+		a.env.After(pace(own.Agreement)/32, func() { a.offerToStart(req, own) })
 	}
 }
 

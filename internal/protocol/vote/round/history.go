@@ -83,6 +83,14 @@ func (j judgedTerms) End(id manifest.AuthorityID, term uint64) (slot uint64, kno
 	return slot, known
 }
 
+func (j judgedTerms) Start(id manifest.AuthorityID, term uint64) (slot uint64, known bool) {
+	return j.termsOf(id).starts.Start(term)
+}
+
+func (j judgedTerms) TakeUp(id manifest.AuthorityID, number uint64) {
+	j.called(tally.Slot{Authority: id, Term: j.TermAt(id, number)})
+}
+
 // leased returns the times at which an earlier release may have endorsed with no note on disk, those that are too old to be kept included.
 func (s *Service) leased(id manifest.AuthorityID) (times history.Spans) {
 	inherited := s.leaseOf(id).unnoted

@@ -132,8 +132,13 @@ func (sl *slot) findCloser(turn uint64) {
 	}
 }
 
+// lastTried orders the overdue slots. A round that this host followed gets its first try before any that it has only been told of, which may be made up.
 func (sl *slot) lastTried() time.Duration {
-	return max(sl.closing.attendance.until, sl.closing.gaveWayAt)
+	tried := max(sl.closing.attendance.until, sl.closing.gaveWayAt)
+	if tried == 0 && sl.voting.followed == nil {
+		return 1
+	}
+	return tried
 }
 
 // waitingAhead counts the slots that were tried longer ago than this one. A notice takes no slot past them.

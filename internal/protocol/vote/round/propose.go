@@ -133,6 +133,8 @@ func (a *authority) unready(slot tally.Agreement) string {
 	case !slices.Contains(slot.Openers, self) || !slot.Holds(self, a.seatIn(slot).key.Public()) || !a.speaksIn(slot, self) ||
 		a.stoppedAt(slot.Slot) || !a.begunAt(slot.Slot):
 		return "the electorate is handing over"
+	case !a.history.LacksFewIDs():
+		return "this host is copying the ids of the rounds that were saved"
 	}
 	return ""
 }

@@ -101,8 +101,14 @@ func (s *Service) called(slot tally.Slot) *authority {
 
 func (s *Service) serves(id manifest.AuthorityID) bool {
 	m := s.env.Manifest()
-	spec := &m.Authorities[id]
-	return (!spec.Retired && (slices.Contains(spec.Openers, s.env.Self) || m.VotesIn(s.env.Self, id))) || s.lastPending(id, endOfTime) != 0
+	if m.Authorities[id].Retired { // Its last hosts go on keeping its history.
+		last, err := s.Log(id).Newest()
+		if err != nil {
+			return false
+		}
+		m = last.Manifest
+	}
+	return slices.Contains(m.Authorities[id].Openers, s.env.Self) || m.VotesIn(s.env.Self, id) || s.lastPending(id, endOfTime) != 0
 }
 
 func (s *Service) each(f func(*authority)) {

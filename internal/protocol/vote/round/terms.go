@@ -222,6 +222,7 @@ func (t *terms) keep(b *tally.Boundaries, handovers ...*tally.Handover) {
 		}
 	}
 	t.refresh()
+	t.Log(t.id).TermsChanged()
 	if a := t.authorities[t.id]; a != nil {
 		a.moveSlots()
 		if certified || t.starts.Last() != before {

@@ -27,6 +27,8 @@ type voting struct {
 	told bool
 	// wait casts the ballot.
 	wait core.Timer
+	// later holds a call that came before this host knew the saved ids.
+	later core.Timer
 }
 
 func (v *voting) stop() {
@@ -70,6 +72,17 @@ func (sl *slot) objection(m *tally.Motion) string {
 		return "the opener has a newer incarnation"
 	}
 	return ""
+}
+
+// putOff takes an opener's call up again shortly. The slot keeps only the last.
+func (sl *slot) putOff(call func()) {
+	v := &sl.voting
+	if v.later != nil {
+		v.later.Stop()
+	}
+	if !sl.closing.left {
+		v.later = sl.env.After(recheckAfter, call)
+	}
 }
 
 // follows makes this host follow a motion if it may, and otherwise tells the opener why not.

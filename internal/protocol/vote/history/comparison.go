@@ -1,0 +1,340 @@
+package history
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+const (
+	// firstWave is how many voters of a large electorate a comparison asks at once. The others take turns with all of this host's comparisons.
+	firstWave = 3
+	// A host that cannot vote yet floods one request in each floodGap, until a peer has failed so often that it must be down.
+	floodGap, maxFloodedTries = time.Second / 2, 8
+)
+
+// comparison fetches all outcomes from a slot on. It asks the hosts of each term that may hold some, and ends only
+// when enough of those who can know have shown all that they hold. Silence never ends it.
+type comparison struct {
+	*Log
+	from uint64
+	// held lists the terms that are asked, newest first.
+	held  []holding
+	peers map[core.HostID]*source
+	// unasked holds the peers that wait for their first request, and backlog those that have more to give. One gives at a time, or all would send the same.
+	unasked, backlog []*source
+	drawing          bool
+	// wasIntact says whether this host's own word counts. patient is set once the silent have had time to answer.
+	wasIntact, patient bool
+	// hasIDs is set once this host may vote. copyingIDs is set once it has begun on the ids of pruned rounds.
+	hasIDs, copyingIDs bool
+	due, stopped       bool
+}
+
+// source is one peer's part in a comparison.
+type source struct {
+	host core.HostID
+	// word is its best so far, and next the one that its pages are adding up to.
+	word, next *word
+	// idle is set while it could say no more.
+	asked, idle bool
+	// giving is set while its pages bring outcomes that this host lacked.
+	giving   bool
+	failures int
+	retry    core.Timer
+}
+
+func (l *Log) newComparison(from uint64) *comparison {
+	c := &comparison{Log: l, from: from, peers: map[core.HostID]*source{}, wasIntact: l.debt.intact}
+	l.env.After(0, func() {
+		c.deepen()
+		c.deepen()
+		c.judgeSoon()
+	})
+	l.env.After(answerWait, func() {
+		c.patient = true
+		c.judgeSoon()
+	})
+	if until := l.spec().SlotStart(l.debt.start).Sub(l.env.Wall()); until > 0 {
+		l.env.After(until, c.judgeSoon)
+	}
+	return c
+}
+
+func (c *comparison) stop() {
+	if c != nil {
+		c.stopped = true
+	}
+}
+
+func (c *comparison) bottom() uint64 { return max(c.from, c.keepsFrom()) }
+
+// deepen brings in the next older term, if that may hold a slot of the comparison.
+func (c *comparison) deepen() {
+	if next, ok := c.nextHolding(c.held, c.bottom()); ok && !c.stopped {
+		c.held = append(c.held, next)
+		for _, host := range next.HostIDs() {
+			if s := c.peers[host]; s != nil && s.idle {
+				c.askAgain(s)
+			}
+		}
+		c.ask(next.HostIDs())
+		if len(next.Members) <= peersPerPass || !c.wasIntact {
+			c.ask(c.helpers(next.Agreement))
+		}
+	}
+}
+
+func (c *comparison) ask(hosts []core.HostID) {
+	for place, i := range c.env.Rand.Perm(len(hosts)) {
+		if host := hosts[i]; c.peers[host] == nil && host != c.env.Self {
+			s := &source{host: host}
+			c.peers[host] = s
+			if len(hosts) <= sampleSize+1 || place < firstWave {
+				c.request(s, true)
+			} else {
+				c.enqueue(s)
+			}
+		}
+	}
+}
+
+func (c *comparison) enqueue(s *source) {
+	if c.unasked = append(c.unasked, s); len(c.unasked) == 1 {
+		c.askInTurn()
+	}
+}
+
+func (c *comparison) askInTurn() {
+	now := c.env.Now()
+	wait := c.comparing.Wait(now, backgroundGap, askAtOnce)
+	c.comparing.Spend(now, backgroundGap+c.env.Overload())
+	c.env.After(wait, func() {
+		s := c.unasked[0]
+		c.unasked = c.unasked[1:]
+		c.request(s, true)
+		if len(c.unasked) > 0 && !c.stopped {
+			c.askInTurn()
+		}
+	})
+}
+
+// request asks a peer for its next page. A brief one only shows whether it has more to give.
+func (c *comparison) request(s *source, brief bool) {
+	if c.stopped {
+		return
+	}
+	s.asked, s.idle = true, false
+	below := uint64(endOfTime)
+	if s.next != nil {
+		below = s.next.reached
+	}
+	span, began, ended := Span{min(c.bottom(), below-1), below}, c.env.Now(), false
+	send := func(blame, first bool) {
+		a := asking{to: s.host, wanted: func() bool { return !c.stopped && !ended }, blame: blame}
+		a.flood = !first && c.patient && s.failures < maxFloodedTries && c.exchange.floods.Take(c.env.Now(), floodGap, sampleSize)
+		c.copyPage(a, span, pageStyle{brief: brief, seal: len(c.held) > 1}, func(p *page) {
+			if ended = p != nil || first; !ended {
+				return
+			}
+			if !brief {
+				c.env.After(max(0, c.copyAt-c.env.Now()), c.drawNext)
+			}
+			c.judgeSoon()
+			if s.giving = false; p == nil {
+				c.missed(s, c.env.Now()-began)
+			} else {
+				c.take(s, p, span)
+			}
+		})
+	}
+	send(s.failures >= blameAfter && (!c.large() || !c.hasIDs || c.peer(s.host).answered), true)
+	if !brief || c.large() || c.hasIDs {
+		return
+	}
+	// Rounds wait for this host, so a relay that drops its requests must not cost it answerWait.
+	for wait := hedgeAfter; wait < slowWait; wait += min(wait, answerWait/2) {
+		c.env.After(wait, func() {
+			if !ended && !c.stopped && !c.hasIDs && c.env.Overload() == 0 {
+				c.env.Routes.Lost(c.env.Routes.Path(s.host))
+				send(false, false)
+			}
+		})
+	}
+}
+
+// large reports whether so many hosts are asked that they must take turns.
+func (c *comparison) large() bool { return len(c.peers) > 2*sampleSize }
+
+// take notes a peer's page of a span, and goes on.
+func (c *comparison) take(s *source, p *page, span Span) {
+	c.arrive()
+	if s.next == nil {
+		s.next = &word{standing: p.standing}
+	}
+	s.next.reached, s.next.unjudged = p.reached, s.next.unjudged || p.unjudged
+	complete := p.reached <= span.From
+	if s.word == nil || s.next.reached <= s.word.reached || complete {
+		s.word = s.next
+	}
+	switch {
+	case complete:
+		s.next = nil
+		c.askAgain(s)
+	case p.full:
+		s.giving = len(p.records) > 0
+		if c.backlog = append(c.backlog, s); !c.drawing {
+			c.drawNext()
+		}
+	default:
+		c.resume(s)
+	}
+}
+
+// askAgain waits for a peer to have more to say. An old term's hosts seal its last slot only when that is over.
+func (c *comparison) askAgain(s *source) {
+	if s.idle = !s.word.unjudged && (hearing{held: c.held}).final(s.host, s.word.standing); s.idle {
+		return
+	}
+	if until := c.spec().SlotStart(c.debt.start).Sub(c.env.Wall()); s.word.sealed < c.debt.start && until > 0 && until < lastRetry {
+		s.failures = 0
+		c.tryAgain(s, until)
+		return
+	}
+	c.tryAgain(s, backoff(s.failures))
+}
+
+func (c *comparison) missed(s *source, waited time.Duration) {
+	// A host that has answered before has started, so a request that got lost on the way needs another path, and no pause.
+	if waited >= answerWait && c.peer(s.host).answered && s.failures < 2*blameAfter {
+		s.failures = max(s.failures, blameAfter-1)
+		c.tryAgain(s, firstRetry)
+		return
+	}
+	c.tryAgain(s, backoff(s.failures))
+}
+
+func (c *comparison) tryAgain(s *source, wait time.Duration) {
+	if s.failures++; !c.hasIDs && !c.large() {
+		wait = min(wait, answerWait/2)
+	}
+	s.retry = c.env.After(wait, func() {
+		s.retry = nil
+		c.resume(s)
+	})
+}
+
+func (c *comparison) resume(s *source) {
+	if c.large() && s.failures != 1 {
+		c.enqueue(s)
+	} else {
+		c.request(s, true)
+	}
+}
+
+func (c *comparison) drawNext() {
+	if c.drawing = len(c.backlog) > 0; c.drawing {
+		s := c.backlog[0]
+		c.backlog = c.backlog[1:]
+		c.request(s, false)
+	}
+}
+
+// hurry cuts the waits short, when a link has come up.
+func (c *comparison) hurry() {
+	for _, host := range slices.Sorted(maps.Keys(c.peers)) {
+		if s := c.peers[host]; s.retry != nil {
+			s.retry.Stop()
+			s.failures--
+			c.tryAgain(s, firstRetry)
+		}
+	}
+}
+
+func (c *comparison) judgeSoon() {
+	if c != nil && !c.due {
+		c.due = true
+		c.env.After(0, func() {
+			c.due = false
+			c.conclude()
+		})
+	}
+}
+
+// hearing returns what the peers have shown of the slots from a given one on, and whether any is still bringing outcomes there.
+func (c *comparison) hearing(from uint64) (h hearing, busy bool) {
+	h = c.newHearing(from, c.wasIntact)
+	h.held, h.patient = c.held, c.patient
+	for host, s := range c.peers {
+		if s.asked {
+			h.asked.Add(int(host))
+		}
+		if s.word != nil && s.word.reached <= from {
+			h.words[host] = s.word.standing
+			h.unjudged = h.unjudged || s.word.unjudged
+		}
+		busy = busy || (s.giving && s.next.reached > from)
+	}
+	return h, busy
+}
+
+// conclude draws what follows from the answers so far.
+func (c *comparison) conclude() {
+	if c.stopped || len(c.held) == 0 {
+		return
+	}
+	if c.env.Disk.Err() != nil && c.hasIDs {
+		c.env.After(lastRetry, c.judgeSoon)
+		return
+	}
+	recent, busy := c.hearing(max(c.bottom(), c.rememberedFrom()))
+	if !c.copyingIDs && !busy && recent.enough(toVote) {
+		c.copyingIDs = true
+		c.copyIDs(c.from)
+	}
+	next := c.debt.custody
+	if c.copyingIDs && c.ids == nil {
+		c.hasIDs, next.idsIn, c.debt.joining = true, c.debt.term, false
+		c.arrive()
+	}
+	all, busy := c.hearing(c.bottom())
+	if c.hasIDs && !busy && !next.intact && all.enough(toVote) {
+		next.intact = true
+		if c.unused(c.held[0]) && c.held[0].start == 0 { // There was nothing to lose.
+			c.wasIntact = true
+			all, _ = c.hearing(c.bottom())
+		}
+	}
+	whole := next.intact && c.hasIDs && !busy && all.enough(toAnswer)
+	if whole {
+		next.wholeIn, next.wholeBelow = c.debt.term, c.debt.start
+	}
+	c.setCustody(next)
+	if whole {
+		c.stop()
+		c.debt.comparison, c.debt.since = nil, endOfTime
+		c.storeGap()
+		return
+	}
+	c.widen(all)
+}
+
+// widen asks more hosts, once those that were asked have had their say.
+func (c *comparison) widen(all hearing) {
+	last := c.held[len(c.held)-1]
+	if !c.patient && !last.IsQuorum(all.members(last, anyWord)) {
+		return
+	}
+	for _, h := range c.held {
+		if h.IsQuorum(without(h.Agreement, all.members(h, intactWord))) {
+			c.ask(c.helpers(h.Agreement))
+		}
+	}
+	if terms := len(c.held); !all.inherited() {
+		if c.deepen(); len(c.held) > terms {
+			c.judgeSoon()
+		}
+	}
+}

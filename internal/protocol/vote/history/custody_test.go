@@ -1,0 +1,414 @@
+package history_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// sites returns hosts in sites of four. The first site votes, and the first host of each site may open.
+func sites(count int) manifest.Body {
+	body := layout(4*count, 4)
+	main := &body.Authorities[0]
+	main.Proposers, main.Openers = nil, nil
+	for site := range count {
+		main.Openers = append(main.Openers, manifest.HostID(4*site))
+	}
+	return body
+}
+
+// moveTo gives the authority to a site. With alone set, only that site opens its rounds.
+func moveTo(site int, alone bool) func(*manifest.Body) {
+	return func(b *manifest.Body) {
+		main := &b.Authorities[0]
+		main.Voters = nil
+		for agent := range b.Agents {
+			if int(b.Agents[agent].Host)/4 == site {
+				main.Voters = append(main.Voters, manifest.AgentID(agent))
+			}
+		}
+		if alone {
+			main.Openers = []manifest.HostID{manifest.HostID(4 * site)}
+		}
+	}
+}
+
+// firstSiteAlone returns sites of which only the first has ever had to do with the authority.
+func firstSiteAlone(count int) manifest.Body {
+	body := sites(count)
+	moveTo(0, true)(&body)
+	return body
+}
+
+func (w *world) catchingUp(host int) bool { return w.Hosts[host].Node.Rounds.Log(0).CatchingUp() }
+
+// wantWhole waits until the hosts say that they have caught up, and then looks into their stores.
+func (w *world) wantWhole(slot uint64, hosts ...int) {
+	w.t.Helper()
+	for _, host := range hosts {
+		if !w.RunUntil(time.Minute, func() bool { return !w.catchingUp(host) }) {
+			w.t.Fatalf("host %d never caught up", host)
+		}
+		if w.held(host, slot).Record == nil {
+			w.t.Fatalf("host %d says that it has caught up, and lacks slot %d", host, slot)
+		}
+	}
+}
+
+// wantSavedOnce proposes a saved id again, until the host gives an answer.
+func (w *world) wantSavedOnce(host int, id string, slot uint64) {
+	w.t.Helper()
+	for range 4 {
+		opened, err := w.try(host, question(id))
+		w.Run(2 * period)
+		if err == nil && opened.Motion.Slot.Number != slot && w.saved[opened.Motion.Slot.Number] {
+			w.t.Fatalf("%q is saved in slot %d and again in %d", id, slot, opened.Motion.Slot.Number)
+		}
+		if (err == nil && opened.Repeated && opened.Motion.Slot.Number == slot) || errors.Is(err, round.ErrIDInUse) {
+			return
+		}
+	}
+	w.t.Fatalf("%q never gave its round", id)
+}
+
+// muteHistory drops all that some hosts are sent about history, until the function that it returns is called.
+func (w *world) muteHistory(hosts ...core.HostID) (unmute func()) {
+	w.tap = func(to core.HostID, _ core.Packet) bool { return !slices.Contains(hosts, to) }
+	return func() { w.tap = nil }
+}
+
+func TestNewVotersTakeNoOtherNewVotersWordForTheHistory(t *testing.T) {
+	w := newWorld(t, firstSiteAlone(2))
+	slot := w.save()
+	unmute := w.muteHistory(0, 1, 2, 3)
+	w.amend(moveTo(1, true))
+	w.Run(time.Minute)
+	for host := 4; host < 8; host++ {
+		if copying := w.Hosts[host].Node.Rounds.Copying(); !w.catchingUp(host) || len(copying) != 1 || len(copying[0].Silent) != 4 {
+			t.Fatalf("host %d has heard no old voter, and says %+v", host, copying)
+		}
+	}
+	if status, _ := w.Hosts[1].Node.Rounds.StatusOf(0); !status.HandingOver {
+		t.Error("the old term has stopped for voters that lack its ids")
+	}
+	unmute()
+	w.wantWhole(slot, 4, 5, 6, 7)
+	w.Run(5 * period)
+	w.wantSavedOnce(4, "motion 1", slot)
+}
+
+func TestLastRoundOfATermReachesTheNewVoters(t *testing.T) {
+	w := newWorld(t, sites(2))
+	w.save()
+	w.nextSlot()
+	w.install(moveTo(1, false))
+	w.Run(period / 2)
+	opened, err := w.Hosts[0].Propose(0, question("last"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	last := opened.Motion.Slot.Number
+	w.Run(period / 4)
+	if !w.saved[last] {
+		t.Fatal("the old term did not save its last round")
+	}
+	w.Run(2 * period)
+	w.wantWhole(last, 4, 5, 6, 7)
+}
+
+func TestHistoryFollowsTwoMovesInARow(t *testing.T) {
+	w := newWorld(t, firstSiteAlone(3))
+	slot := w.save()
+	w.install(moveTo(1, true))
+	w.amend(moveTo(2, true))
+	w.Run(5 * period)
+	w.wantWhole(slot, 8, 9, 10, 11)
+	w.wantSavedOnce(8, "motion 1", slot)
+}
+
+func TestVotersThatReturnLearnWhatWasSavedMeanwhile(t *testing.T) {
+	w := newWorld(t, firstSiteAlone(2))
+	w.save()
+	w.amend(moveTo(1, true))
+	opened, err := w.try(4, question("away"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.Run(period)
+	w.amend(moveTo(0, true))
+	w.wantWhole(opened.Motion.Slot.Number, 0, 1, 2, 3)
+	w.wantSavedOnce(0, "away", opened.Motion.Slot.Number)
+}
+
+func TestHeirsAnswerForATermWhoseHostsAreGone(t *testing.T) {
+	w := newWorld(t, firstSiteAlone(2))
+	slot := w.save()
+	w.amend(moveTo(1, true))
+	w.wantWhole(slot, 4, 5, 6, 7)
+	for _, h := range w.Hosts[:4] {
+		h.Crash()
+	}
+	for host := 4; host < 8; host++ {
+		w.replaceDisk(host, sim.NewDisk())
+		w.wantWhole(slot, host)
+	}
+}
+
+func TestRetiredAuthoritysTalliesOutliveEveryDisk(t *testing.T) {
+	w := newWorld(t, layout(4, 4))
+	slot := w.save()
+	w.amend(func(b *manifest.Body) { b.Authorities[0].Retired = true })
+	for host := range 4 {
+		w.replaceDisk(host, sim.NewDisk())
+		w.wantWhole(slot, host)
+	}
+	w.want(history.Saved, slot)
+}
+
+func TestFormerVotersWithNewDisksDenyNoTally(t *testing.T) {
+	w := newWorld(t, firstSiteAlone(2))
+	slot := w.save()
+	w.amend(moveTo(1, true))
+	for host := range 4 {
+		w.restart(host, sim.NewDisk())
+	}
+	w.Run(2 * period)
+	w.want(history.Saved, slot)
+	w.read(4, slot+1)
+	w.Run(2 * period)
+	w.want(history.Empty, slot+1)
+}
+
+func TestNewDiskVotesPastADeadVoterButWaitsForItToBeWhole(t *testing.T) {
+	w := newWorld(t, layout(4, 4))
+	slot := w.save()
+	w.Hosts[3].Crash()
+	w.restart(1, sim.NewDisk())
+	w.Run(time.Minute)
+	w.save()
+	if copying := w.Hosts[1].Node.Rounds.Copying(); len(copying) != 1 || !slices.Equal(copying[0].Silent, []core.HostID{3}) {
+		t.Fatalf("host 1 says %+v", copying)
+	}
+	w.Hosts[3].Start()
+	w.wantWhole(slot, 1)
+}
+
+// Hosts 0 and 1 lose their disks together. Host 2 was down for the round, and host 3, which holds it, is slow to answer.
+func TestVotersThatLostTheirDisksTogetherSaveNoIDAgain(t *testing.T) {
+	w := newWorld(t, layout(4, 4))
+	w.save()
+	w.Run(5 * period)
+	w.Hosts[2].Crash()
+	slot := w.save()
+	w.save()
+	w.Hosts[3].Crash()
+	w.Hosts[2].Start()
+	w.restart(0, sim.NewDisk())
+	w.restart(1, sim.NewDisk())
+	w.Run(period / 2)
+	if opened, err := w.Hosts[0].Propose(0, question("motion 2")); err == nil {
+		t.Fatalf("the id is opened again, in slot %d", opened.Motion.Slot.Number)
+	}
+	w.Run(time.Minute)
+	w.Hosts[3].Start()
+	w.wantWhole(slot, 0, 1)
+	w.wantSavedOnce(0, "motion 2", slot)
+}
+
+func TestOnlyVoterWithANewDiskAsksTheArchivers(t *testing.T) {
+	body := layout(3, 1)
+	body.Archivers, body.Authorities[0].Openers = []manifest.HostID{1, 2}, []manifest.HostID{0}
+	body.Authorities[0].Proposers = nil
+	w := newWorld(t, body)
+	slot := w.save()
+	w.Run(3 * time.Minute)
+	unmute := w.muteHistory(1, 2)
+	w.restart(0, sim.NewDisk())
+	w.Run(5 * period)
+	w.want(history.CatchingUp, slot, 0)
+	unmute()
+	w.wantWhole(slot, 0)
+	w.wantSavedOnce(0, "motion 1", slot)
+}
+
+func TestNewVotersWaitForTheIDsOfPrunedRounds(t *testing.T) {
+	w := newWorld(t, firstSiteAlone(2))
+	slot := w.save()
+	w.Run(5 * period)
+	w.prune(slot+1, 0, 1, 2, 3)
+	unmute := w.muteHistory(1, 2, 3)
+	w.amend(moveTo(1, true))
+	w.Run(20 * time.Second)
+	unmute()
+	w.Run(time.Minute)
+	w.wantSavedOnce(4, "motion 1", slot)
+}
+
+func TestArchiversThatReturnAsVotersKnowTheIDsThatTheyHold(t *testing.T) {
+	body := firstSiteAlone(2)
+	body.Archivers = []manifest.HostID{0, 1, 2}
+	w := newWorld(t, body)
+	w.save()
+	w.amend(moveTo(1, true))
+	for host := range 4 {
+		w.restart(host, nil)
+	}
+	opened, err := w.try(4, question("away"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.Run(3 * time.Minute)
+	w.amend(moveTo(0, true))
+	w.wantSavedOnce(0, "away", opened.Motion.Slot.Number)
+}
+
+func TestEarlierReleasesDiskVotesAtOnceAndFetchesWhatItLacks(t *testing.T) {
+	w := newWorld(t, firstSiteAlone(2))
+	slot := w.save()
+	w.amend(moveTo(1, true))
+	w.Run(time.Minute)
+	for host := 4; host < 8; host++ {
+		disk := w.Hosts[host].Disk.Copy()
+		w.Hosts[host].Crash()
+		disk.Delete("round-marks", []byte("custody"))
+		disk.Delete("round-marks", rowKey(23))
+		disk.Delete("outcomes", rowKey(slot))
+		w.Hosts[host].Disk = disk
+	}
+	unmute := w.muteHistory(0, 1, 2, 3)
+	for _, h := range w.Hosts[4:] {
+		h.Start()
+	}
+	w.Run(2 * period)
+	opened, err := w.try(4, question("next"))
+	if w.Run(period); err != nil || !w.saved[opened.Motion.Slot.Number] || !w.catchingUp(5) {
+		t.Fatalf("the term does not vote, or calls itself whole: %v", err)
+	}
+	unmute()
+	w.wantWhole(slot, 4, 5, 6, 7)
+}
+
+func TestRotatedVoterStrandsNoSlot(t *testing.T) {
+	w := newWorld(t, layout(4, 4))
+	slot := w.save()
+	w.amend(func(b *manifest.Body) {
+		b.Hosts[1] = setup.Enrol(b.Hosts[1].Name, "sim:0", sim.Cheap.NewSigner(keys.Seed{4}), len(b.Hosts[1].Seats))
+		b.SetRotations(w.Chain.Latest())
+	})
+	if w.Hosts[0].Node.Rounds.Log(0).Stranded(slot) {
+		t.Error("the slot counts as stranded, though all its voters are there")
+	}
+}
+
+func TestArchiverSaysThatItRefillsThoughItKnowsNoMark(t *testing.T) {
+	w := newWorld(t, withArchivers())
+	old := w.save()
+	w.age()
+	for _, h := range w.Hosts[:4] {
+		h.Crash()
+	}
+	unmute := w.muteHistory(5)
+	w.restart(4, sim.NewDisk())
+	w.Run(time.Minute)
+	if a, _ := w.Hosts[4].Node.Rounds.Archiving(); !a.Refilling {
+		t.Fatal("an empty archiver that has heard nobody does not say that it is refilling")
+	}
+	unmute()
+	w.Run(time.Minute)
+	w.wantHolders(old, 4, 5)
+}
+
+func TestArchiverRefillsWhatItsStoreHasLost(t *testing.T) {
+	w := newWorld(t, withArchivers())
+	old := w.save()
+	w.age()
+	w.Hosts[4].Do(func(n *node.Node) {
+		n.Env.Disk.Delete("outcomes", rowKey(old))
+		n.Env.RowsLost.Fire("outcomes")
+		if a, _ := n.Rounds.Archiving(); !a.Refilling {
+			t.Error("the archiver does not say that it is refilling")
+		}
+	})
+	w.Run(time.Second)
+	w.wantHolders(old, 4, 5)
+}
+
+func TestNothingIsDeletedUntilEveryArchiverHoldsIt(t *testing.T) {
+	body := layout(7, 4)
+	body.Archivers = []manifest.HostID{4, 5, 6}
+	w := newWorld(t, body)
+	w.Hosts[6].Crash()
+	old := w.save()
+	w.age()
+	w.wantHolders(old, 0, 1, 2, 3, 4, 5)
+	w.Hosts[6].Start()
+	w.Run(10 * time.Minute)
+	w.wantHolders(old, 4, 5, 6)
+}
+
+func TestStepOfAllClocksDeletesNoTallyInForceAndForgetsNoID(t *testing.T) {
+	w := newWorld(t, layout(4, 4))
+	expired := w.save()
+	lasting := question("lasting")
+	lasting.ValidFor = time.Hour
+	opened, err := w.try(0, lasting)
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.Run(5 * period)
+	w.setClocks(48 * time.Hour)
+	w.Run(period)
+	if unshown := w.Hosts[1].Node.Rounds.Unshown(0, 10); len(unshown) != 1 {
+		t.Errorf("%d rounds may be pruned, want only the one that has expired", len(unshown))
+	}
+	w.prune(expired+1, 0, 1, 2, 3)
+	w.setClocks(0)
+	w.wantHolders(opened.Motion.Slot.Number, 0, 1, 2, 3)
+	w.wantSavedOnce(0, "motion 1", expired)
+}
+
+func TestIdleSlotsReadEmptyAfterARestartOfALargeHost(t *testing.T) {
+	body := layout(4, 4)
+	for _, host := range []manifest.HostID{0, 0, 0, 0, 1} {
+		id := len(body.Agents)
+		body.Agents = append(body.Agents, manifest.Agent{Name: "extra" + string(rune('a'+id)), Host: host})
+		body.Authorities[0].Voters = append(body.Authorities[0].Voters, manifest.AgentID(id))
+	}
+	w := newWorld(t, body)
+	slot := w.save()
+	w.Run(5 * period)
+	w.replaceDisk(0, nil)
+	w.want(history.Empty, slot+3)
+}
+
+func TestShorterDeadlineLetsNoReadEndARunningRound(t *testing.T) {
+	body := layout(5, 4)
+	body.Authorities[0].Deadline = 10 * period
+	w := newWorld(t, body)
+	w.nextSlot()
+	slot := w.slot()
+	w.amend(func(b *manifest.Body) { b.Authorities[0].Deadline = period })
+	if got := w.read(4, slot); got.State != history.InProgress {
+		t.Errorf("a slot whose round may run for %v more reads %v", 5*period, got.State)
+	}
+}
+
+func TestSavedSlotIsReadWhileTheNextTermsHostsAreDown(t *testing.T) {
+	w := newWorld(t, firstSiteAlone(3))
+	slot := w.save()
+	for _, h := range w.Hosts[4:8] {
+		h.Crash()
+	}
+	w.amend(moveTo(1, true))
+	w.want(history.Saved, slot, 8)
+}

@@ -1,0 +1,243 @@
+package history
+
+import (
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// When the answers about some history are enough.
+//
+// A saved tally is on a quorum of its term, as a record or as a lock. So a term is accounted for once hosts that have lost nothing, and that
+// meet every such quorum, have shown all that they hold. Hosts of a later term that have done that answer for the earlier terms too.
+
+// standing is what a host says of its own history, with each answer.
+type standing struct {
+	intact bool
+	// It answers for the terms before wholeIn, and will follow no new round below sealed.
+	wholeIn, sealed uint64
+}
+
+func (s standing) Put(w *wire.Writer) {
+	w.Bool(s.intact)
+	w.Uint(s.wholeIn)
+	w.Uint(s.sealed)
+}
+
+func readStanding(r *wire.Reader) standing { return standing{r.Bool(), r.Uint(), r.Uint()} }
+
+func (l *Log) standing(seal bool) standing {
+	s := standing{intact: l.debt.intact, wholeIn: l.debt.wholeIn}
+	if seal {
+		s.sealed = l.seal()
+	}
+	return s
+}
+
+// word is a peer's standing when it began to show all that it holds, which it has done from reached on.
+type word struct {
+	standing
+	reached uint64
+	// unjudged is set if it showed a record of a term whose end this host does not know yet.
+	unjudged bool
+}
+
+// holding is a term that may hold some slots.
+type holding struct {
+	tally.Agreement
+	// start is its first slot, or 0 if that is not known. If its hosts have handed over, they must have sealed the slots below sealedAt.
+	start, sealedAt uint64
+	// waived is set if the operator has forced a later term, and so declared this one's quorum lost.
+	waived bool
+}
+
+// nextHolding returns the term before the given ones, unless those hold all slots from bottom on.
+func (l *Log) nextHolding(newer []holding, bottom uint64) (holding, bool) {
+	var h holding
+	term := l.debt.term
+	if len(newer) > 0 {
+		last := newer[len(newer)-1]
+		if term, h = l.predecessor(last.Slot.Term), last; last.start != 0 && last.start <= bottom {
+			return h, false
+		}
+	}
+	for ; term != 0; term = l.predecessor(term) {
+		a, err := l.term(term)
+		if err != nil {
+			return h, false
+		}
+		start, begun := l.judge.Start(l.id, term)
+		if len(newer) == 0 {
+			return holding{Agreement: a, start: start, waived: l.forcedAfter(term)}, true
+		}
+		if forced := h.ForcedFrom != 0; begun || !forced || l.predecessor(term) == 0 { // A forced term may pass over one that never began.
+			if !sameHosts(a, h.Agreement) {
+				h.sealedAt = h.start
+			}
+			return holding{a, start, h.sealedAt, h.waived || forced}, true
+		}
+	}
+	return h, false
+}
+
+func (l *Log) forcedAfter(term uint64) bool {
+	for term = l.successor(term); term != 0; term = l.successor(term) {
+		if a, err := l.term(term); err == nil && a.ForcedFrom != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// helpers returns the hosts that keep a term's outcomes without a vote.
+func (h *History) helpers(a tally.Agreement) []core.HostID {
+	return slices.DeleteFunc(slices.Concat(a.Openers, h.env.Manifest().Archivers), func(host core.HostID) bool { return !h.inMesh(host) })
+}
+
+// inMesh reports whether an answer can ever come from a host.
+func (h *History) inMesh(host core.HostID) bool {
+	return h.env.Manifest().Active(host) && !h.env.Standing.Quarantined(host)
+}
+
+// unused reports whether this host knows of no saved tally and no mark since a term began.
+func (l *Log) unused(h holding) bool {
+	slot := uint64(endOfTime)
+	for range pageEntries {
+		if slot = l.LastDecided(slot); slot < max(h.start, 1) {
+			return l.archivedBelow() <= h.start
+		}
+		if record := l.Record(slot); record == nil || record.Saved() {
+			break
+		}
+	}
+	return false
+}
+
+// purpose says how sure a host must be.
+type purpose bool
+
+const (
+	// toVote allows for any faults that leave the electorate its quorum, so that no dead voter stops the rounds.
+	toVote purpose = false
+	// toAnswer allows for liars besides. A host needs it to call itself whole, or an old slot empty.
+	toAnswer purpose = true
+)
+
+// hearing is the answers about the slots from a given one on.
+type hearing struct {
+	*Log
+	from uint64
+	// held lists the terms that are asked, newest first.
+	held  []holding
+	asked wire.Bits
+	words map[core.HostID]standing
+	// patient is set once the silent have had time to answer. That alone is never enough.
+	patient, unjudged bool
+}
+
+// newHearing returns a hearing with only this host's own word, which counts if it was intact.
+func (l *Log) newHearing(from uint64, wasIntact bool) hearing {
+	own := standing{intact: wasIntact, wholeIn: l.debt.wholeIn, sealed: l.seal()}
+	return hearing{Log: l, from: from, words: map[core.HostID]standing{l.env.Self: own}}
+}
+
+// final reports whether a peer could say no more if it were asked again.
+func (h hearing) final(host core.HostID, s standing) bool {
+	return !slices.ContainsFunc(h.held, func(term holding) bool {
+		_, votes := term.Member(host)
+		return votes && (!s.intact || s.sealed < term.sealedAt)
+	})
+}
+
+func anyWord(standing, holding) bool        { return true }
+func intactWord(s standing, _ holding) bool { return s.intact }
+func heirsWord(s standing, h holding) bool  { return s.intact && s.wholeIn >= h.Slot.Term }
+
+// members returns those of a term whose last word has come, and passes a test.
+func (h hearing) members(term holding, test func(standing, holding) bool) wire.Bits {
+	return membersWhere(term.Agreement, func(host core.HostID) bool {
+		s, answered := h.words[host]
+		return answered && s.sealed >= term.sealedAt && test(s, term)
+	})
+}
+
+func without(a tally.Agreement, members wire.Bits) (rest wire.Bits) {
+	for member := range a.Members {
+		if !members.Has(member) {
+			rest.Add(member)
+		}
+	}
+	return rest
+}
+
+func (h hearing) enough(p purpose) bool {
+	// While a handover waits, its successor needs only the bulk. It compares the rest when it begins.
+	if h.unjudged && (p == toAnswer || h.successor(h.debt.term) == 0) {
+		return false
+	}
+	for i, term := range h.held {
+		if h.speakFor(p, term, heirsWord) {
+			return true
+		}
+		ownTerm := i == 0 && p == toVote && h.words[h.env.Self].intact && h.takesPart(term.Agreement)
+		if !ownTerm && !h.accountFor(p, term) {
+			return false
+		}
+		if (term.start != 0 && term.start <= h.from) || h.predecessor(term.Slot.Term) == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// inherited reports whether some term that has been asked answers for all before it.
+func (h hearing) inherited() bool {
+	return slices.ContainsFunc(h.held, func(term holding) bool { return h.speakFor(toAnswer, term, heirsWord) })
+}
+
+// speakFor reports whether the members whose word passes a test must include a holder of each tally that the term holds.
+func (h hearing) speakFor(p purpose, term holding, test func(standing, holding) bool) bool {
+	good, answered := h.members(term, test), h.members(term, anyWord)
+	meetsEveryQuorum := !term.IsQuorum(without(term.Agreement, good))
+	if p == toAnswer {
+		// Nothing tells a host that its disk is an old one, so an only voter does not take its own word.
+		_, votes := term.Member(h.env.Self)
+		return (!votes || len(term.Members) > 1) && (term.IsQuorum(good) || (meetsEveryQuorum && h.allAnswered(term)))
+	}
+	return (meetsEveryQuorum && (term.IsQuorum(answered) || h.allAnswered(term) || h.patient)) || h.sampled(term, good)
+}
+
+// sampled reports whether members are most of a large secret sample. Relays choose which answers get through.
+func (h hearing) sampled(term holding, members wire.Bits) bool {
+	return members.Count() > sampleSize && 3*members.Count() > 2*among(term.Agreement, h.asked).Count()
+}
+
+func (h hearing) allAnswered(term holding) bool {
+	answered := h.members(term, anyWord)
+	for at, member := range term.Members {
+		if !answered.Has(at) && h.inMesh(member.Host) {
+			return false
+		}
+	}
+	return true
+}
+
+// accountFor reports whether all that can be had of a term's own slots has been shown.
+func (h hearing) accountFor(p purpose, term holding) bool {
+	silent := func(host core.HostID) bool { _, answered := h.words[host]; return !answered }
+	if h.speakFor(p, term, intactWord) || (h.allAnswered(term) && !slices.ContainsFunc(h.helpers(term.Agreement), silent)) {
+		return true
+	}
+	if p == toAnswer {
+		return false
+	}
+	// When an electorate begins, all its disks are new. Its quorum must vote though the others never come.
+	answered := h.members(term, anyWord)
+	begins := len(term.Members) > 1 && h.unused(term) &&
+		(h.allAnswered(term) || (h.patient && (term.IsQuorum(answered) || h.sampled(term, answered))))
+	// The operator's override does without the silent, but not without those that answer.
+	unsealed := slices.ContainsFunc(term.HostIDs(), func(host core.HostID) bool { return !silent(host) && h.words[host].sealed < term.sealedAt })
+	return begins || (term.waived && h.patient && !unsealed && h.present() >= term.sealedAt)
+}

@@ -1,0 +1,11 @@
+# FH18: under fast clocks, prune deletes a tally in force and forgets its id
+
+State: fixed
+
+Found by a model-run test of clocks. The id was then saved with the opposite winner.
+
+**Cause.** Force, age and the memory of ids went by the wall clock.
+
+**Fix.** All three go by the steady clock, which counts only time that has passed since the round, or that a manifest's date vouches for.
+
+**Test.** `TestStepOfAllClocksDeletesNoTallyInForceAndForgetsNoID`. Two tests that aged rounds by a bare step of the clocks now add a dated manifest.
