@@ -60,7 +60,7 @@ func (w *world) wantWhole(slot uint64, hosts ...int) {
 			w.t.Fatalf("host %d never caught up", host)
 		}
 		if w.held(host, slot).Record == nil {
-			w.t.Fatalf("host %d says that it has caught up, and lacks slot %d", host, slot)
+			w.t.Fatalf("host %d says that it has caught up, and holds slot %d as %v", host, slot, w.held(host, slot).State)
 		}
 	}
 }
@@ -210,7 +210,7 @@ func TestVotersThatLostTheirDisksTogetherSaveNoIDAgain(t *testing.T) {
 	w.Run(5 * period)
 	w.Hosts[2].Crash()
 	slot := w.save()
-	w.save()
+	w.save() // Its sync puts the first record on disk.
 	w.Hosts[3].Crash()
 	w.Hosts[2].Start()
 	w.restart(0, sim.NewDisk())

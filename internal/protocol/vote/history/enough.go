@@ -101,18 +101,26 @@ func (h *History) inMesh(host core.HostID) bool {
 	return h.env.Manifest().Active(host) && !h.env.Standing.Quarantined(host)
 }
 
-// unused reports whether this host knows of no saved tally and no mark since a term began.
+// unused reports whether this host knows of no saved or locked tally, and no mark, since a term began.
 func (l *Log) unused(h holding) bool {
 	slot := uint64(endOfTime)
 	for range pageEntries {
-		if slot = l.LastDecided(slot); slot < max(h.start, 1) {
+		if slot = l.LastUsed(slot); slot < max(h.start, 1) {
 			return l.archivedBelow() <= h.start
 		}
-		if record := l.Record(slot); record == nil || record.Saved() {
+		if l.mayBeSaved(slot) {
 			break
 		}
 	}
 	return false
+}
+
+func (l *Log) mayBeSaved(slot uint64) bool {
+	if record := l.Record(slot); record != nil || l.rounds == nil {
+		return record == nil || record.Saved()
+	}
+	round := l.rounds.Share(slot)
+	return round != nil && round.Lock != nil && round.Saved()
 }
 
 // purpose says how sure a host must be.
