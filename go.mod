@@ -2,6 +2,13 @@ module github.com/quarantine-mesh/qmesh
 
 go 1.26.0
 
+// Checks write here while others list the packages.
+ignore (
+	./bin
+	./out
+	node_modules
+)
+
 require (
 	connectrpc.com/connect v1.21.1
 	connectrpc.com/grpchealth v1.5.0

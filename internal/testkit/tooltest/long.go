@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// long is set by .ci/check-long, which runs whole what `go test ./...` samples or leaves out.
+// long is set by .ci/check-long and .ci/check-alone, which run whole what `go test ./...` samples or leaves out.
 var long = os.Getenv("QMESH_LONG") != ""
 
 // Sweep returns how many cases a sweep tries: a sample, or all of them under .ci/check-long.
@@ -23,6 +23,10 @@ func Heavy(t *testing.T) {
 	}
 }
 
-// Alone leaves a test to .ci/check-long, which runs it with no other beside it.
+// Alone leaves a test to .ci/check-alone, which runs it with no other beside it.
 // It is for a test of real hosts that is long, or that judges a promise with a time limit.
-func Alone(t *testing.T) { Heavy(t) }
+func Alone(t *testing.T) {
+	if !long {
+		t.Skip(".ci/check-alone runs it")
+	}
+}
