@@ -64,11 +64,11 @@ func startVoting(b *testing.B, mesh *harness.Mesh, options, body int) *voting {
 	v.host, v.far = mesh.Host(m.Hosts[m.Authorities[0].Openers[0]].Name), mesh.Host(m.Hosts[len(m.Hosts)-1].Name)
 	for _, member := range m.Electorate(0).Members {
 		host := mesh.Host(m.Hosts[member.Host].Name)
-		_, secret, err := config.Folder(host.Dir).Identity(m)
+		identity, err := config.Folder(host.Dir).Identity(m)
 		must(b, err)
 		conn := host.Dial()
 		for _, id := range member.Agents {
-			go voteUnlessIgnored(b, conn.Agent(secret.Credential(m.Agents[id].Name)))
+			go voteUnlessIgnored(b, conn.Agent(identity.Secret.Credential(m.Agents[id].Name)))
 		}
 	}
 	v.agent, v.proposer = v.host.Name+".1", v.host.Agent(1)
@@ -357,9 +357,9 @@ func (v *voting) changing(b *testing.B) {
 			v.command(b, timed, "is spreading", "manifest", "publish", writeFile(b, "next", string(file)))
 		})
 	})
-	id, secret, err := config.Folder(v.far.Dir).Identity(v.chain.Latest())
+	identity, err := config.Folder(v.far.Dir).Identity(v.chain.Latest())
 	must(b, err)
-	culprit := &sim.Host{ID: id, Chain: v.chain, Signer: keys.Standard.NewSigner(secret.Signing)}
+	culprit := &sim.Host{ID: identity.Host, Chain: v.chain, Signer: keys.Standard.NewSigner(identity.Secret.Signing)}
 	body := asJSON(b, &qmeshv1.ReportProofRequest{Proof: proof.Encode(prooftest.Guilt(culprit))})
 	measure(b, "ReportProof", func(b *testing.B, timed stopwatch) {
 		timed.call(b, v.host, v.operator, "AuditService/ReportProof", body, "{}")

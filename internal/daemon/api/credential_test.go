@@ -100,8 +100,8 @@ func TestReplacedAndRetiredCredentialsStayDead(t *testing.T) {
 	if err := errors.Join(os.WriteFile(bare.KeyFile(), checked(os.ReadFile(folder.KeyFile()))(t), 0o600), config.SaveKey(bare.NextKeyFile(), nextKey)); err != nil {
 		t.Fatal(err)
 	}
-	_, secret, err := bare.Identity(checked(chain.Extend(rotated.Encode()))(t).Latest())
-	if err != nil || secret != nextKey || !checked(credential.Open(bare))(t).Equal(book()) {
+	identity := checked(bare.Identity(checked(chain.Extend(rotated.Encode()))(t).Latest()))(t)
+	if err := bare.Rotate(identity.Replaced); err != nil || identity.Secret != nextKey || !checked(credential.Open(bare))(t).Equal(book()) {
 		t.Errorf("a rotation in a folder that has only the key file changes the credentials, or fails: %v", err)
 	}
 

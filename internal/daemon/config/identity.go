@@ -16,42 +16,53 @@ import (
 // ErrNotEnrolled marks a folder whose key the newest manifest does not name, or has revoked.
 var ErrNotEnrolled = errors.New("this host's key is not in the newest manifest, or is retired or revoked there")
 
-// Identity returns the host that the folder's key belongs to. If the manifest
-// names the folder's next key instead, that one takes the old key's place, and the old one is set aside.
-func (f Folder) Identity(m *manifest.Manifest) (manifest.HostID, keys.Secret, error) {
+// Identity is a host, and the key that the newest manifest names for it.
+type Identity struct {
+	Host   manifest.HostID
+	Secret keys.Secret
+	// Replaced is set while that is still the folder's next key, and is the key that Rotate will set aside.
+	Replaced keys.Signer
+}
+
+// Identity returns the host that the folder's key, or else its next key, belongs to. It changes nothing.
+func (f Folder) Identity(m *manifest.Manifest) (Identity, error) {
+	var replaced keys.Signer
 	for _, path := range []string{f.KeyFile(), f.NextKeyFile()} {
 		secret, err := keys.LoadSecret(path)
 		if errors.Is(err, fs.ErrNotExist) && path == f.NextKeyFile() {
 			break
 		} else if err != nil {
-			return 0, keys.Secret{}, err
+			return Identity{}, err
 		}
-		if id, ok := m.HostByKey(keys.Standard.NewSigner(secret.Signing).Public()); ok && m.Active(id) {
-			if path == f.NextKeyFile() {
-				err = f.rotate()
-			}
-			return id, secret, err
+		signer := keys.Standard.NewSigner(secret.Signing)
+		if id, ok := m.HostByKey(signer.Public()); ok && m.Active(id) {
+			return Identity{id, secret, replaced}, nil
 		}
+		replaced = signer
 	}
-	return 0, keys.Secret{}, fmt.Errorf("%s, manifest %d: %w", f.KeyFile(), m.Number, ErrNotEnrolled)
+	return Identity{}, fmt.Errorf("%s, manifest %d: %w", f.KeyFile(), m.Number, ErrNotEnrolled)
 }
 
 // oldKeyFile names a key that has been rotated out. The pattern "*" matches all.
 func (f Folder) oldKeyFile(pattern string) string { return f.Path("old-" + pattern + ".key") }
 
-// rotate can be cut short at any step and run again.
-func (f Folder) rotate() error {
+// Rotate sets a key aside, and puts the next one in its place. It can be cut short at any step and run again.
+func (f Folder) Rotate(replaced keys.Signer) error {
 	old, err := keys.LoadSecret(f.KeyFile())
 	if err != nil {
 		return err
 	}
-	// It is kept for its signatures alone, so it takes no credentials along.
 	public := keys.Standard.NewSigner(old.Signing).Public()
-	err = SaveKey(f.oldKeyFile(hex.EncodeToString(public[:8])), keys.Secret{Signing: old.Signing})
+	if public != replaced.Public() {
+		return disk.SyncDir(string(f))
+	}
+	// It is kept for its signatures alone, so it takes no credentials along.
+	path := f.oldKeyFile(hex.EncodeToString(public[:8]))
+	err = SaveKey(path, keys.Secret{Signing: old.Signing})
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return errors.Join(f.promoteNextKey(), disk.SyncDir(string(f)))
+	return errors.Join(f.GiveToOwner(path), f.promoteNextKey(), disk.SyncDir(string(f)))
 }
 
 func (f Folder) oldKeyFiles() (paths []string, err error) {
@@ -84,7 +95,7 @@ func (f Folder) DeleteOldKeys() error {
 	return err
 }
 
-// Owner returns the host whose folder this is, even if it has been revoked. Unlike Identity, it changes nothing.
+// Owner returns the host whose folder this is, even if it has been revoked.
 func (f Folder) Owner(chain *manifest.Chain) (manifest.HostID, error) {
 	secret, err := keys.LoadSecret(f.KeyFile())
 	if err != nil {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
 
@@ -18,25 +17,36 @@ var ErrNoManifest = errors.New("holds no manifest")
 
 // Chain checks the folder's newest manifest. The chain reads older ones from the folder when it needs them.
 func (f Folder) Chain() (*manifest.Chain, error) {
-	held, err := f.heldManifests()
+	newest, err := f.NewestManifest()
 	if err != nil {
 		return nil, err
 	}
-	newest := uint64(0)
+	chain, err := f.Shelf().Open(keys.Standard, newest)
+	return chain, f.NameFile(err)
+}
+
+// NewestManifest returns the number up to which the folder has a file for every manifest.
+func (f Folder) NewestManifest() (newest uint64, err error) {
+	held, err := f.heldManifests()
 	for held[f.ManifestFile(newest+1)] {
 		newest++
 	}
-	if newest == 0 {
-		return nil, fmt.Errorf("%s %w: %s is missing", f, ErrNoManifest, f.ManifestFile(1))
+	if err == nil && newest == 0 {
+		err = fmt.Errorf("%s %w: %s is missing", f, ErrNoManifest, f.ManifestFile(1))
 	}
-	chain, err := f.Shelf().Open(keys.Standard, newest)
-	if bad := new(manifest.FileError); errors.As(err, &bad) {
-		if errors.Is(err, manifest.ErrUnknownVersion) {
-			return nil, fmt.Errorf("%s: %w", f.ManifestFile(bad.Number), err)
-		}
-		return nil, fmt.Errorf("%s is damaged: %w", f.ManifestFile(bad.Number), err)
+	return newest, err
+}
+
+// NameFile adds its path to an error about a manifest's file.
+func (f Folder) NameFile(err error) error {
+	switch bad, _ := errors.AsType[*manifest.FileError](err); {
+	case bad == nil:
+		return err
+	case errors.Is(err, manifest.ErrUnknownVersion) || disk.Fault(err):
+		return fmt.Errorf("%s: %w", f.ManifestFile(bad.Number), err)
+	default:
+		return fmt.Errorf("%s is damaged: %w", f.ManifestFile(bad.Number), err)
 	}
-	return chain, err
 }
 
 // Shelf reads the folder's manifests.
@@ -61,29 +71,6 @@ func (f Folder) heldManifests() (map[string]bool, error) {
 		held[filepath.Join(dir, entry.Name())] = true
 	}
 	return held, nil
-}
-
-// MendChain is Chain for a starting host, which can get any manifest but the first again.
-// It sets a damaged one aside, and returns the chain that ends before it.
-func (f Folder) MendChain(log *slog.Logger) (*manifest.Chain, error) {
-	for {
-		chain, err := f.Chain()
-		if !f.SetAside(log, err) {
-			return chain, err
-		}
-	}
-}
-
-// SetAside renames the manifest that err calls damaged, so that a start replaces it. It reports whether it did.
-func (f Folder) SetAside(log *slog.Logger, err error) bool {
-	bad := new(manifest.FileError)
-	if !errors.As(err, &bad) || bad.Number == 1 || errors.Is(err, manifest.ErrUnknownVersion) {
-		return false
-	}
-	log.Error("setting a manifest aside; the store or a neighbour will replace it", "error", err)
-	path := f.ManifestFile(bad.Number)
-	err = os.Rename(path, path+".damaged")
-	return err == nil || errors.Is(err, fs.ErrNotExist)
 }
 
 // SaveChain writes the manifests that the folder lacks.

@@ -83,16 +83,18 @@ func Run(ctx context.Context, options Options) error {
 	if !options.SharesProcess {
 		tuneRuntime()
 	}
-	chain, err := options.Folder.MendChain(options.Log)
+	shelf, chain, newest, err := openShelf(options.Folder, options.Log)
 	if err != nil {
 		return err
 	}
-	var lastStart []byte
-	var replaces uint64
-	for {
-		life := &incarnation{Options: options, settings: settings, loop: loop.New(options.Wall), lastStart: lastStart, replaces: replaces}
+	keeper := store.NewKeeper(store.Options{
+		Dir: options.Folder.Data(), FS: options.FS, ReserveBytes: settings.ReserveMiB << 20, Secret: mailbox.PayloadTables, Log: options.Log,
+	})
+	defer keeper.Close()
+	for last := (legacy{newestManifest: newest}); ; {
+		life := &incarnation{Options: options, settings: settings, loop: loop.New(options.Wall), legacy: last}
 		life.chain.Store(chain)
-		err := life.run(ctx)
+		err := life.run(ctx, keeper)
 		switch {
 		case ctx.Err() != nil:
 			return nil //nolint:nilerr // The host was asked to stop.
@@ -100,57 +102,71 @@ func Run(ctx context.Context, options Options) error {
 			return err
 		}
 		options.Log.Warn("beginning a new incarnation", "cause", err)
-		lastStart, replaces = life.env.LastStart, life.env.Incarnation.Number
-		chain, err = life.nextChain()
-		if err != nil {
-			return err
+		chain = life.Chain()
+		last = legacy{life.env.LastStart, life.env.Incarnation.Number, life.identity, max(last.newestManifest, chain.Latest().Number)}
+		if damage := life.damage.Load(); damage != nil {
+			if chain, err = shelf.before(*damage); err != nil {
+				return err
+			}
 		}
 	}
+}
+
+// legacy is what an incarnation leaves to the next one in the process.
+type legacy struct {
+	// lastStart is its Env.LastStart, and replaces its number.
+	lastStart []byte
+	replaces  uint64
+	identity  config.Identity
+	// newestManifest is ahead of the chain while a damaged file is being replaced.
+	newestManifest uint64
 }
 
 // incarnation is one life of the host, from opening its store to closing it.
 type incarnation struct {
 	Options
+	legacy
 	manifests
+	troubles
 	settings config.Config
-	secret   keys.Secret
 	loop     *loop.Loop
 	env      *core.Env
 	node     *node.Node
 	links    *link.Links
-	// lastStart is the Env.LastStart of the incarnation that this one replaces in the process, and replaces its number.
-	lastStart []byte
-	replaces  uint64
+	// listensAt is the manifest's address that the host's port is open for, and moving the next try at another.
+	listensAt string
+	moving    core.Timer
 }
 
-func (h *incarnation) run(ctx context.Context) (err error) {
-	kept, err := store.Open(h.loop, store.Options{
-		Dir: h.Folder.Data(), FS: h.FS, ReserveBytes: h.settings.ReserveMiB << 20, Secret: mailbox.PayloadTables, Log: h.Log,
-	})
+// abandoning is the loop for the store. A core whose read has failed must not go on as if the row were absent.
+type abandoning struct{ *loop.Loop }
+
+func (l abandoning) Restart(reason string) { l.Abandon(reason) }
+
+func (h *incarnation) run(ctx context.Context, keeper *store.Keeper) (err error) {
+	kept, err := keeper.Open(abandoning{h.loop})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, kept.Close()) }()
 	h.restoreManifests(kept)
 
-	self, secret, err := h.Folder.Identity(h.Chain().Latest())
-	if errors.Is(err, config.ErrNotEnrolled) {
-		return fmt.Errorf("%w: %w", ErrHalted, err)
-	} else if err != nil {
+	if err := h.identify(); err != nil {
 		return err
 	}
+	self, secret := h.identity.Host, h.identity.Secret
 	if err := claimStore(kept, h.Chain(), self); err != nil {
 		return fmt.Errorf("%w: %s: %w", ErrHalted, h.Folder.Data(), err)
 	}
 	entry := h.Chain().Latest().Hosts[self]
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
-	h.secret, h.env = secret, &core.Env{
+	h.env = &core.Env{
 		Self: self, Signer: keys.Standard.NewSigner(secret.Signing), Chain: h.Chain(), Loop: h.loop,
 		Rand: rand.New(rand.NewChaCha8(seed)), Log: h.Log.With("host", entry.Name), LastStart: h.lastStart, Replaces: h.replaces,
 	}
 
-	h.keepOldKeys()
+	defer h.keepOldKeys(ctx)()
 
 	listener, err := h.listenForNeighbours()
 	if err != nil {
@@ -166,10 +182,13 @@ func (h *incarnation) run(ctx context.Context) (err error) {
 	h.node = h.Build(h.env, h.loop.Post)
 	h.node.Rounds.KeepFor = time.Duration(h.settings.ArchiveKeepS) * time.Second
 	if !kept.Unreachable() {
-		defer h.keepLog()()
+		defer h.keepLog(kept.Patience)()
 	}
 	h.loop.Gathered = h.node.Relay.TakeFrames // Or a timeout could overtake the reply that came with it.
-	h.loop.Post(h.env.Started.Fire)
+	h.loop.Post(func() {
+		h.env.Started.Fire()
+		kept.OnRowsLost(h.env.RowsLost.Fire)
+	})
 
 	stopServing, err := h.serve(ctx, kept)
 	if err != nil {
@@ -184,7 +203,10 @@ func (h *incarnation) run(ctx context.Context) (err error) {
 			kept.Flush()
 		}
 	})
-	if errors.Is(err, loop.ErrRestart) {
+	if ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) && h.damage.Load() == nil {
+		kept.Mend()
+	}
+	if errors.Is(err, loop.ErrRestart) || errors.Is(err, loop.ErrNoAlarm) {
 		return err
 	}
 	return fmt.Errorf("%w: %w", ErrHalted, err)

@@ -3,13 +3,12 @@ package host
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/daemon/loop"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
@@ -53,13 +52,7 @@ func (h *incarnation) Install(file []byte) error {
 	} else if err != nil {
 		return err
 	}
-	h.toSave.Store(chain)
-	saved := make(chan struct{})
-	go h.saveNewest(saved)
-	select {
-	case <-saved:
-	case <-time.After(saveWait):
-	}
+	h.save(chain)
 	h.toAdopt.Store(chain)
 	h.loop.Post(h.adopt)
 	h.chain.Store(chain)
@@ -67,25 +60,28 @@ func (h *incarnation) Install(file []byte) error {
 	return nil
 }
 
-func (h *incarnation) saveNewest(done chan<- struct{}) {
-	defer close(done)
-	h.saving.Lock()
-	defer h.saving.Unlock()
-	chain := h.toSave.Swap(nil)
-	if chain != nil {
-		h.saveChain(chain)
-	}
-}
-
-func (h *incarnation) saveChain(chain *manifest.Chain) {
-	if err := h.FS.Commit(func() error { return h.Folder.SaveChain(chain) }); err != nil {
-		h.Log.Error("cannot save a manifest's file; the next start tries again", "error", err)
-	}
+// save writes the files that the folder lacks, and waits for that only briefly.
+func (h *incarnation) save(chain *manifest.Chain) {
+	h.toSave.Store(chain)
+	_, _ = disk.Within(saveWait, func() (any, error) { // It reports for itself, however late.
+		h.saving.Lock()
+		defer h.saving.Unlock()
+		if chain := h.toSave.Swap(nil); chain != nil {
+			if err := h.FS.Commit(func() error { return h.Folder.SaveChain(chain) }); err != nil {
+				h.Log.Error("cannot save a manifest's file; the next start tries again", "error", err)
+			}
+		}
+		return nil, nil
+	})
 }
 
 // restoreManifests gives the store and the folder each the newest manifests, which only the other has.
 func (h *incarnation) restoreManifests(kept core.Disk) {
 	chain := h.Chain()
+	chain.OnDamage(func(err error) {
+		h.damage.CompareAndSwap(nil, &err)
+		h.loop.Post(func() {})
+	})
 	inStore := chain.Latest().Number
 	for inStore > 1 && kept.Get(manifestTable, manifestKey(inStore)) == nil {
 		inStore--
@@ -100,17 +96,8 @@ func (h *incarnation) restoreManifests(kept core.Disk) {
 	}
 	if chain.Latest().Number > 1 {
 		h.chain.Store(chain)
-		h.saveChain(chain)
+		h.save(chain)
 	}
-	chain.OnDamage(func(err error) {
-		if h.Folder.SetAside(h.Log, err) {
-			err = fmt.Errorf("%w: a manifest's file is damaged", loop.ErrRestart)
-		} else if bad, ok := errors.AsType[*manifest.FileError](err); ok {
-			err = fmt.Errorf("%w; copy %s from another host", err, h.Folder.ManifestFile(bad.Number))
-		}
-		h.damage.CompareAndSwap(nil, &err)
-		h.loop.Post(func() {})
-	})
 }
 
 // endsForDamage ends the incarnation if it has failed to read a manifest. Cores may have taken
@@ -118,17 +105,9 @@ func (h *incarnation) restoreManifests(kept core.Disk) {
 func (h *incarnation) endsForDamage() bool {
 	why := h.damage.Load()
 	if why != nil {
-		h.loop.Halt(*why)
+		h.loop.Restart("a manifest's file cannot be used")
 	}
 	return why != nil
-}
-
-// nextChain returns the chain that the next incarnation starts with.
-func (h *incarnation) nextChain() (*manifest.Chain, error) {
-	if h.damage.Load() != nil {
-		return h.Folder.MendChain(h.Log)
-	}
-	return h.Chain(), nil
 }
 
 // storeManifests stores those after a given one. It leaves out one whose file cannot be read, which a neighbour has.
@@ -145,7 +124,7 @@ func (h *incarnation) adopt() {
 	if chain == nil {
 		return
 	}
-	m, address := chain.Latest(), h.env.Manifest().Hosts[h.env.Self].ListenAddress()
+	m := chain.Latest()
 	storeManifests(h.env.Disk, chain, h.env.Manifest().Number)
 	h.env.Chain = chain
 	h.env.Log.Info("new manifest", "number", m.Number, "note", m.Note)
@@ -157,18 +136,5 @@ func (h *incarnation) adopt() {
 		return
 	}
 	h.env.ManifestChanged.Fire()
-	if moved := m.Hosts[h.env.Self].ListenAddress(); moved != address && h.settings.Listen == "" {
-		h.move(moved)
-	}
-}
-
-// move listens at a new address. A host that cannot is still reached over the links that it dials.
-func (h *incarnation) move(address string) {
-	listener, err := h.listenAt(address)
-	if err == nil {
-		err = h.links.Move(listener)
-	}
-	if err != nil {
-		h.env.Log.Error("cannot move to this host's new address; restart it once the machine has that address", "address", address, "error", err)
-	}
+	h.move()
 }

@@ -47,16 +47,21 @@ func awaitManifest(t *testing.T, m *hosttest.Mesh, name string, number uint64) {
 	})
 }
 
+// awaitStored is awaitManifest, and then waits until the store has its copy. A start then reads only the files that it needs.
+func awaitStored(t *testing.T, m *hosttest.Mesh, name string, number uint64) {
+	awaitManifest(t, m, name, number)
+	synced := make(chan error)
+	m.Do(name, func(n *node.Node) { n.Env.Disk.Sync(func(err error) { synced <- err }) })
+	must(t, <-synced)
+}
+
 func TestADamagedManifestFileIsReplacedFromTheStoreOrByANeighbour(t *testing.T) {
 	t.Parallel()
 	m := hosttest.New(t, sim.Layout("a-b"))
 	want := amend(t, m, func(d *manifest.Draft) { d.Authorities[0].Deadline *= 2 }).Latest().File()
 	m.Start("a")
 	m.Start("b")
-	awaitManifest(t, m, "b", 2)
-	synced := make(chan error)
-	m.Do("b", func(n *node.Node) { n.Env.Disk.Sync(func(err error) { synced <- err }) })
-	must(t, <-synced)
+	awaitStored(t, m, "b", 2)
 	m.Stop("a")
 
 	path := m.Folder("b").ManifestFile(2)
@@ -102,7 +107,7 @@ func TestAnOldManifestThatIsFoundDamagedLaterIsReplacedToo(t *testing.T) {
 	}
 	m.Start("a")
 	m.Start("b")
-	awaitManifest(t, m, "b", 4)
+	awaitStored(t, m, "b", 4)
 	m.Stop("b")
 	path := m.Folder("b").ManifestFile(2)
 	want, err := os.ReadFile(path)
@@ -147,19 +152,19 @@ func TestHostSendsNothingThatItMadeAfterItFailedToReadAManifest(t *testing.T) {
 	}
 	m.Start("a")
 	m.Start("b")
-	awaitManifest(t, m, "b", 4)
+	awaitStored(t, m, "b", 4)
 	m.Stop("b")
+	path := m.Folder("b").ManifestFile(2)
+	must(t, os.WriteFile(path, []byte("damaged"), 0o600))
 	m.Start("b")
 	m.AwaitReady("b")
 	var got atomic.Bool
 	var first core.Incarnation
 	m.Do("a", func(n *node.Node) { n.Env.Ports[core.PortRelay] = func(core.Packet) { got.Store(true) } })
-	path := m.Folder("b").ManifestFile(2)
-	must(t, os.Remove(path))
 	m.Do("b", func(n *node.Node) {
 		first = n.Env.Incarnation
 		if _, err := n.Env.Chain.At(2); err == nil || !n.Env.Net.Send(core.Path{1, 0}, core.PortRelay, core.ClassRound, nil) {
-			t.Errorf("the deleted file gave %v, or the link is down", err)
+			t.Errorf("the damaged file gave %v, or the link is down", err)
 		}
 	})
 	hosttest.Eventually(t, "b's next incarnation", func() (next bool) {
@@ -169,7 +174,7 @@ func TestHostSendsNothingThatItMadeAfterItFailedToReadAManifest(t *testing.T) {
 		})
 		return next
 	})
-	if _, err := os.Stat(path); err != nil || got.Load() {
+	if _, err := os.Stat(path + ".damaged"); err != nil || got.Load() {
 		t.Errorf("the file: %v; the packet arrived: %v", err, got.Load())
 	}
 }

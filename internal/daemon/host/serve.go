@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/api"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/hostlog"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/store"
 )
@@ -24,33 +25,73 @@ type port struct {
 
 // serve starts the API, the console's own port if it has one, and the reports to systemd. It returns the function that stops them.
 func (h *incarnation) serve(ctx context.Context, kept *store.Store) (stop func(), err error) {
-	server, err := api.New(h, h.Folder, h.secret)
-	if err != nil {
+	kept.OnLoss(func(cause string) {
+		h.show("data", cause+": messages that only this host held may be lost. Check the disk; a restart clears this notice")
+	})
+	h.links.Branched.Watch(func(words string) { h.show("manifests", words) })
+	ctx, cancel := context.WithCancel(ctx)
+	opened, ended := make(chan error, 1), make(chan struct{})
+	var serving sync.WaitGroup
+	copyProofs := h.proofCopier()
+	serving.Go(func() { copyProofs(ctx) })
+	serving.Go(func() { h.serveAll(ctx, kept.Unreachable(), opened) })
+	go func() {
+		defer close(ended)
+		serving.Wait()
+	}()
+	stop = func() {
+		cancel()
+		disk.Await(kept.Patience(), ended)
+	}
+	if _, err := disk.Within(kept.Patience(), func() (any, error) { return nil, <-opened }); err != nil && !disk.Fault(err) {
+		stop()
 		return nil, err
 	}
-	kept.OnLoss(func(cause string) {
-		server.SetTrouble("data", cause+": messages that only this host held may be lost. Check the disk; a restart clears this notice")
-	})
-	h.links.Branched.Watch(func(words string) { server.SetTrouble("manifests", words) })
+	go h.notifySystemd(ctx)
+	return stop, nil
+}
+
+// serveAll reports its first attempt to open the API. That needs the key's file and a socket, and the host does not wait for a disk that fails.
+func (h *incarnation) serveAll(ctx context.Context, noData bool, opened chan<- error) {
+	server, err := api.New(h, h.Folder, h.identity.Secret)
+	if err != nil {
+		if opened <- err; !disk.Fault(err) {
+			return
+		}
+		h.env.Log.Error("cannot serve the API or the console; trying again", "error", err)
+		if h.awaitKeyFile(ctx) {
+			h.loop.Post(func() { h.loop.Restart("the key's file can be read again") })
+		}
+		return
+	}
+	h.showOn(server)
 	agents := port{"api", h.settings.API, server.Serve}
 	listener, err := h.open(agents)
 	if errors.Is(err, api.ErrBadAddress) {
-		return nil, fmt.Errorf("api: cannot listen: %w", err)
+		opened <- fmt.Errorf("api: cannot listen: %w", err)
+		return
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	close(opened)
+	if !noData {
+		go server.WatchDisk(ctx, hostlog.In(h.Folder.Data()).Available)
+	}
 	var serving sync.WaitGroup
 	serving.Go(func() { h.keepServing(ctx, server, agents, listener) })
 	serving.Go(func() { h.keepServing(ctx, server, port{"console", h.settings.Console, server.ServeConsole}, nil) })
-	serving.Go(func() { h.notifySystemd(ctx) })
-	copyProofs := h.proofCopier()
-	serving.Go(func() { copyProofs(ctx) })
-	if !kept.Unreachable() {
-		serving.Go(func() { server.WatchDisk(ctx, hostlog.In(h.Folder.Data()).Available) })
+	serving.Wait()
+}
+
+func (h *incarnation) awaitKeyFile(ctx context.Context) bool {
+	for {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-time.After(reopenEvery):
+		}
+		if _, err := h.Folder.KeyNotes(); !disk.Fault(err) {
+			return true
+		}
 	}
-	return func() {
-		cancel()
-		serving.Wait()
-	}, nil
 }
 
 func (h *incarnation) open(p port) (net.Listener, error) {

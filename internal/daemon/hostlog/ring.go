@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -35,6 +36,8 @@ const (
 	maxSegments = 1 << 16
 	// indexed is how many of the latest blocks can be found by height. Audits ask for them within seconds.
 	indexed = 4096
+	// readWait is how long such a block is waited for.
+	readWait = time.Second
 )
 
 var errNoRoom = errors.New("what is left of the disk is kept for tallies and messages")
@@ -45,6 +48,8 @@ type Ring struct {
 	dir    Dir
 	budget int64
 	log    *slog.Logger
+
+	hungReads atomic.Int32
 
 	mu       sync.Mutex
 	waiting  batch // Append adds to it.
@@ -121,13 +126,33 @@ func (r *Ring) Record(height uint64) []byte {
 		return nil
 	}
 	if entry == nil {
-		entry, _ = r.read(p.at, p.size) // Pruned, or never written.
+		entry = r.readBriefly(p)
 	}
 	record := recordOf(entry)
 	if record == nil && len(entry) == p.size {
 		r.log.Error("the log is damaged", "block", height, "at", p.at.String())
 	}
 	return record
+}
+
+// readBriefly is for the host's loop, which cannot wait for a hung disk. It returns nil for a block that was pruned or never written, too.
+func (r *Ring) readBriefly(p place) []byte {
+	if r.hungReads.Load() > 0 {
+		return nil
+	}
+	ended := make(chan struct{})
+	entry, err := disk.Within(readWait, func() ([]byte, error) {
+		defer close(ended)
+		return r.read(p.at, p.size)
+	})
+	if errors.Is(err, disk.ErrNoAnswer) {
+		r.hungReads.Add(1)
+		go func() {
+			<-ended
+			r.hungReads.Add(-1)
+		}()
+	}
+	return entry
 }
 
 // Page is Dir.Page. A read from the start first writes out what is waiting.

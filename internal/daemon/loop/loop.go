@@ -20,6 +20,9 @@ import (
 // ErrRestart is wrapped by Run's error when a core asked for a new incarnation.
 var ErrRestart = errors.New("restarting")
 
+// ErrNoAlarm is wrapped by Run's error when the system refused the loop its timer.
+var ErrNoAlarm = errors.New("cannot set a timer")
+
 // Loop implements core.Loop. Only Post, Now and Wall may be called from other goroutines.
 type Loop struct {
 	// Gathered, if set before Run, follows each batch of posted events. It comes before the timers that are due.
@@ -36,6 +39,8 @@ type Loop struct {
 	overload pace.Overload
 	usage    usage
 	ended    error
+	// abandoned is set while an event is being left.
+	running, abandoned bool
 
 	wake    chan struct{}
 	workers [core.NumUrgencies]chan struct{} // Each wakes its worker, or is nil until the first job.
@@ -71,13 +76,19 @@ func wakeUp(wake chan<- struct{}) {
 }
 
 // Run runs events, and endBatch after each batch of them, until ctx ends or a core stops the host.
-func (l *Loop) Run(ctx context.Context, endBatch func()) error {
+func (l *Loop) Run(ctx context.Context, endBatch func()) (err error) {
 	defer l.stop()
+	l.running = true
+	defer func() {
+		if l.running = false; l.abandoned {
+			_, err = recover(), l.ended
+		}
+	}()
 	defer l.usage.setBusy(false)
 	defer context.AfterFunc(ctx, func() { l.Post(func() { l.Halt(context.Cause(ctx)) }) })()
 	alarm, err := socket.NewAlarm()
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: %w", ErrNoAlarm, err)
 	}
 	defer func() { _ = alarm.Close() }()
 	var alarmAt atomic.Int64
@@ -169,6 +180,14 @@ func (l *Loop) Saturated() bool { return l.overload.Saturated() }
 
 // Restart implements core.Loop.
 func (l *Loop) Restart(reason string) { l.Halt(fmt.Errorf("%w: %s", ErrRestart, reason)) }
+
+// Abandon is Restart for an event that must not go on. Within Run, it does not return.
+func (l *Loop) Abandon(reason string) {
+	l.Restart(reason)
+	if l.abandoned = l.running; l.abandoned {
+		panic(reason)
+	}
+}
 
 // Halt implements core.Loop.
 func (l *Loop) Halt(reason error) {

@@ -1,27 +1,20 @@
 package store
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"maps"
-	"math/rand/v2"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime"
-	"runtime/debug"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
-	"github.com/tidwall/btree"
-	bolt "go.etcd.io/bbolt"
-	bolterrors "go.etcd.io/bbolt/errors"
+	"golang.org/x/sys/unix"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
 )
@@ -30,29 +23,39 @@ import (
 var ErrInUse = errors.New("another process is using this folder")
 
 var (
+	// errDamaged marks what has been read and found wrong.
 	errDamaged = errors.New("the store is damaged")
-	// rowsBucket names the layout's version too. Its sequence number is the checkpoint's epoch.
+	errShort   = fmt.Errorf("%w: store.db has been cut short", errDamaged)
+	// layoutBucket is all that the file holds, and makes every earlier release refuse it.
+	// A layout writes its name twice, so that no flipped bit makes another.
+	layoutBucket = []byte("rows-v2rows-v2")
+	// rowsBucket is within that, or was at the top for earlier releases. Its sequence number is the checkpoint's epoch.
 	rowsBucket = []byte("rows-v1")
 )
 
 // base holds the checkpointed rows, each with a checksum, which bbolt lacks.
 type base struct {
 	*damage
-	db *bolt.DB
-	// file is bbolt's own, which it closes.
-	file      *os.File
-	pageSize  int64
-	path      string
+	file *os.File
+	path string
+	// epoch is that of the last checkpoint that is known to be on the disk.
 	epoch     epoch
 	condemned atomic.Bool
-	// counted is the census of the file as it was opened, until a checkpoint has stored it.
-	counted census
 	// fresh says that this process made the file.
 	fresh bool
-	// reading is held during each of the loop's reads, which run beside the store's job.
-	reading sync.Mutex
+
+	// These belong to the store's job.
+	tree    *tree
+	writer  writer
+	counted census
+	survey  survey
 	// released is the least free space in the file since that was last given back.
-	released int
+	released int64
+
+	// reading is held during each of the loop's reads, which run beside the store's job and go through reader.
+	reading sync.Mutex
+	reader  *tree
+	patient patientFile
 }
 
 // openBase sets a damaged file aside and begins an empty one, which peers refill.
@@ -60,7 +63,8 @@ func openBase(path string, damage *damage) (*base, error) {
 	b := &base{path: path, damage: damage}
 	err := b.open()
 	if errors.Is(err, errDamaged) {
-		damage.lost("store.db cannot be read", "error", err)
+		damage.lost(anyTable, "store.db cannot be read", "error", err)
+		damage.rows = nil
 		b.condemn()
 		err = b.close()
 		if err == nil {
@@ -74,118 +78,104 @@ func openBase(path string, damage *damage) (*base, error) {
 	return b, nil
 }
 
-func (b *base) open() error {
-	err := guard(func() (err error) {
-		b.db, err = bolt.Open(b.path, 0o600, &bolt.Options{Timeout: time.Second, FreelistType: bolt.FreelistMapType, OpenFile: b.openFile})
-		if err == nil {
-			b.pageSize = int64(b.db.Info().PageSize)
-		}
+func (b *base) open() (err error) {
+	if b.file, err = os.OpenFile(b.path, os.O_RDWR|os.O_CREATE, 0o600); err != nil {
 		return err
-	})
+	}
+	if err := lock(b.file); err != nil {
+		return err
+	}
+	b.writer.file, b.patient.file = b.file, b.file
+	info, err := b.file.Stat()
 	if err != nil {
-		return openingError(err)
-	}
-	err = guard(func() error {
-		return b.db.View(func(tx *bolt.Tx) (err error) {
-			b.fresh, err = b.inspect(tx)
-			return err
-		})
-	})
-	if err != nil || !b.fresh {
 		return err
 	}
-	return errors.Join(b.save(newRows(), 0), disk.SyncDir(filepath.Dir(b.path)))
-}
-
-func (b *base) openFile(path string, flag int, mode os.FileMode) (_ *os.File, err error) {
-	b.file, err = os.OpenFile(path, flag, mode)
-	return b.file, err
-}
-
-// openingError blames the file only if the system has not refused a call, as for a lack of memory or of space.
-func openingError(err error) error {
-	if errors.Is(err, bolterrors.ErrTimeout) {
-		return ErrInUse
+	if info.Size() == 0 {
+		if err := b.writer.open(); err != nil {
+			return errors.Join(err, b.file.Truncate(0)) // Half of a new file would pass for damage.
+		}
 	}
-	if _, refused := errors.AsType[syscall.Errno](err); refused {
+	if err := b.follow(); err != nil {
 		return err
 	}
-	return fmt.Errorf("%w: %w", errDamaged, err)
+	if b.fresh = b.tree.rows == nil; b.fresh {
+		b.counted = census{}
+		return errors.Join(b.save(newRows(), 0), disk.SyncDir(filepath.Dir(b.path)))
+	}
+	if info.Size() < int64(b.tree.count())*b.tree.size() {
+		return errShort
+	}
+	b.epoch = b.tree.epoch
+	return b.takeCensus()
 }
 
-func (b *base) inspect(tx *bolt.Tx) (fresh bool, err error) {
-	info, err := os.Stat(b.path)
+// lock waits a second for a process that is ending. It takes the lock that bbolt does.
+func lock(file *os.File) error {
+	for range 20 {
+		if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); !errors.Is(err, unix.EWOULDBLOCK) {
+			return os.NewSyscallError("flock", err)
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	return ErrInUse
+}
+
+// follow goes on to the file's newest root. It returns once no read can still be using a page that the last commit freed.
+func (b *base) follow() error {
+	newest, err := newestPages(b.file)
 	if err != nil {
-		return false, err
+		return err
 	}
-	if info.Size() < tx.Size() {
-		return false, fmt.Errorf("%w: cut from %d to %d bytes", errDamaged, tx.Size(), info.Size())
+	next, err := newTree(newest)
+	if err != nil {
+		return err
 	}
-	if err := b.pages(tx).checkTree(uint64(tx.Cursor().Bucket().Root()), branchesCheckedAtOpen); err != nil {
-		return false, err
-	}
-	bucket := tx.Bucket(rowsBucket)
-	if bucket == nil {
-		name, _ := tx.Cursor().First()
-		if name == nil {
-			return true, nil
-		}
-		// Later layouts write their name twice, as "rows-v2rows-v2", so that no flipped bit makes one.
-		if half := len(name) / 2; bytes.HasPrefix(name, []byte("rows-v")) && bytes.Equal(name[:half], name[half:]) {
-			return false, fmt.Errorf("its layout %.16q is newer than this build", name[:half])
-		}
-		return false, fmt.Errorf("%w: it names no layout", errDamaged)
-	}
-	if root := uint64(bucket.Root()); root != 0 { // A small bucket has no page of its own.
-		if err := b.pages(tx).checkTree(root, branchesCheckedAtOpen); err != nil {
-			return false, err
-		}
-	}
-	b.epoch = epoch(bucket.Sequence())
-	b.counted, err = b.takeCensus(bucket)
-	return false, err
-}
-
-// guard turns the panics and faults that a damaged file causes in bbolt into errDamaged.
-func guard(use func() error) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%w: %v", errDamaged, cause)
-		}
-	}()
-	return use()
+	reader := *next
+	reader.file, reader.nodes = &b.patient, map[uint64]*node{}
+	b.reading.Lock()
+	defer b.reading.Unlock()
+	b.tree, b.reader = next, &reader
+	return nil
 }
 
 // condemn has close set the file aside.
 func (b *base) condemn() { b.condemned.Store(true) }
 
-func (b *base) close() (err error) {
-	if b.db != nil {
-		err = b.db.Close()
+func (b *base) close() error {
+	if b.file == nil {
+		return nil
 	}
-	if !b.condemned.Swap(false) {
+	var err error
+	if b.condemned.Swap(false) {
+		err = b.setAside()
+	}
+	err = errors.Join(err, b.writer.close(), unix.Flock(int(b.file.Fd()), unix.LOCK_UN), b.file.Close())
+	return err
+}
+
+// setAside spares a file that someone has put in the place of the damaged one.
+func (b *base) setAside() error {
+	opened, err := b.file.Stat()
+	if now, unseen := os.Stat(b.path); err != nil || unseen != nil || !os.SameFile(opened, now) {
 		return err
 	}
-	// A file system that has just failed makes a sound file unreadable too.
-	if err := probe(filepath.Dir(b.path)); diskFault(err) && !full(err) {
-		return err
-	}
-	aside := fmt.Sprintf("%s.damaged-%d", b.path, time.Now().UnixNano())
+	aside := asideOf(b.path)
 	b.log.Error("keeping the damaged store", "file", aside)
 	return os.Rename(b.path, aside)
 }
 
-func checksum(key string, value []byte) uint32 {
-	return crc32.Update(crc32.Checksum([]byte(key), castagnoli), castagnoli, value)
+func asideOf(path string) string { return fmt.Sprintf("%s.damaged-%d", path, time.Now().UnixNano()) }
+
+func checksum(key, value []byte) uint32 {
+	return crc32.Update(crc32.Checksum(key, castagnoli), castagnoli, value)
 }
 
-func withChecksum(key string, value []byte) []byte {
+func withChecksum(key, value []byte) []byte {
 	return binary.BigEndian.AppendUint32(slices.Clip(value), checksum(key, value))
 }
 
 // checked returns a copy of a stored value, or nil if it fails its checksum.
-func checked(key string, stored []byte) []byte {
+func checked(key, stored []byte) []byte {
 	n := len(stored) - crc32.Size
 	if n > 0 && checksum(key, stored[:n]) == binary.BigEndian.Uint32(stored[n:]) {
 		return slices.Clone(stored[:n])
@@ -193,49 +183,78 @@ func checked(key string, stored []byte) []byte {
 	return nil
 }
 
-// value is checked for the loop, and reports a row that fails.
-func (b *base) value(key string, stored []byte) []byte {
-	value := checked(key, stored)
-	if value == nil && stored != nil {
-		b.lost("a row of store.db is damaged", "key", fmt.Sprintf("%.64q", key))
+// patientFile is the file for the loop, which cannot wait for a hung disk.
+type patientFile struct {
+	file  io.ReaderAt
+	reads uint64
+}
+
+func (f *patientFile) ReadAt(data []byte, at int64) (int, error) {
+	f.reads++
+	if file, ok := f.file.(*os.File); ok { // What is in the kernel's cache needs no other goroutine.
+		if n, _ := unix.Preadv2(int(file.Fd()), [][]byte{data}, at, unix.RWF_NOWAIT); n == len(data) {
+			return n, nil
+		}
 	}
-	return value
+	defer runtime.Gosched() // Two goroutines that wake each other would keep the thread from the store's job.
+	return disk.Within(readStuckAfter, func() (int, error) { return f.file.ReadAt(data, at) })
+}
+
+// view runs one of the loop's reads. What that took from the file counts only if the file is still this store's.
+func (b *base) view(read func(*tree) error) error {
+	b.reading.Lock()
+	defer b.reading.Unlock()
+	if b.reader == nil {
+		return nil
+	}
+	before := b.patient.reads
+	err := read(b.reader)
+	if b.patient.reads == before && err == nil {
+		return nil
+	}
+	return b.reader.confirm(err)
+}
+
+// confirm passes on the result of a read, unless the file has been replaced meanwhile.
+func (p pages) confirm(err error) error {
+	if errors.Is(err, errShort) { // A copy may be under way. The next start judges what is there.
+		return errGone
+	}
+	if err == nil || errors.Is(err, errDamaged) {
+		if changed := p.unchanged(); changed != nil {
+			return changed
+		}
+	}
+	return err
 }
 
 func (b *base) get(key string) (value []byte, err error) {
-	if b.db == nil {
-		return nil, nil
-	}
-	err = b.view(func(rows *bolt.Bucket) { value = b.value(key, rows.Get([]byte(key))) })
-	return value, err
-}
-
-func (b *base) view(read func(rows *bolt.Bucket)) error {
-	b.reading.Lock()
-	defer b.reading.Unlock()
-	return guard(func() error {
-		return b.db.View(func(tx *bolt.Tx) error {
-			read(tx.Bucket(rowsBucket))
-			return nil
-		})
+	present := false
+	err = b.view(func(t *tree) (err error) {
+		value, present, err = t.get([]byte(key))
+		return err
 	})
-}
-
-// outwaitReads returns once no read can still be using a page that the last commit freed.
-func (b *base) outwaitReads() {
-	b.reading.Lock()
-	defer b.reading.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	if present && value == nil {
+		b.spoilt(key)
+	}
+	return value, nil
 }
 
 // walk gives use a function that yields the rows with a prefix, from first on.
-// It takes them in small batches, so that no transaction is open while a core runs.
-func (b *base) walk(prefix, first string, dir direction, use func(next func() (row, bool))) (err error) {
+// It takes them in small batches, so that no checkpoint waits while a core runs. A batch that fails goes to failed.
+func (b *base) walk(prefix, first string, dir direction, failed func(error), use func(next func() (row, bool))) {
 	var batch []row
-	size, skip, more := 2, false, b.db != nil
+	size, skip, more := 2, false, true
 	use(func() (row, bool) {
 		if len(batch) == 0 && more {
-			batch, err = b.read(prefix, first, skip, dir, size)
-			more = err == nil && len(batch) == size
+			var err error
+			if batch, err = b.read(prefix, first, skip, dir, size); err != nil {
+				failed(err)
+			}
+			more = len(batch) == size
 			if more {
 				first, skip, size = batch[size-1].key, true, min(4*size, 128)
 			}
@@ -245,95 +264,24 @@ func (b *base) walk(prefix, first string, dir direction, use func(next func() (r
 		}
 		next := batch[0]
 		batch = batch[1:]
+		if next.value == nil {
+			b.spoilt(next.key)
+		}
 		return next, true
 	})
-	return err
 }
 
 func (b *base) read(prefix, first string, skipFirst bool, dir direction, most int) (rows []row, err error) {
-	err = b.view(func(bucket *bolt.Bucket) {
-		cursor := bucket.Cursor()
-		step := cursor.Next
-		key, stored := cursor.Seek([]byte(first))
-		if dir == downwards {
-			step = cursor.Prev
-			if key == nil {
-				key, stored = cursor.Last()
-			} else if string(key) != first {
-				key, stored = step()
+	err = b.view(func(t *tree) error {
+		return t.scan([]byte(prefix), []byte(first), dir, func(key, value []byte) bool {
+			if !skipFirst || string(key) != first {
+				rows = append(rows, row{key: string(key), value: value})
 			}
-		}
-		if skipFirst && string(key) == first {
-			key, stored = step()
-		}
-		for ; len(rows) < most && strings.HasPrefix(string(key), prefix); key, stored = step() {
-			rows = append(rows, row{key: string(key), value: b.value(string(key), stored)})
-		}
-	})
-	return rows, err
-}
-
-// save writes rows and a new epoch in one transaction.
-func (b *base) save(rows *btree.BTreeG[row], count uint32) error {
-	defer b.outwaitReads()
-	next := epoch(count)<<32 | epoch(rand.Uint32())
-	err := guard(func() error {
-		return b.db.Update(func(tx *bolt.Tx) error {
-			bucket, err := tx.CreateBucketIfNotExists(rowsBucket)
-			if err != nil {
-				return err
-			}
-			bucket.FillPercent = 0.9 // Most keys come in rising order.
-			tables, visited := maps.Clone(b.counted), 0
-			if tables == nil || epoch(bucket.Sequence()) != b.epoch { // A commit that failed may be there all the same.
-				tables, _ = storedCensus(bucket)
-			}
-			rows.Scan(func(r row) bool {
-				visited++
-				if visited%128 == 0 {
-					runtime.Gosched() // The loop may share this core.
-				}
-				key := []byte(r.key)
-				if absent := bucket.Get(key) == nil; absent == (r.value != nil) {
-					tables.note(key, absent)
-				}
-				if r.value == nil {
-					err = bucket.Delete(key)
-				} else {
-					err = bucket.Put(key, withChecksum(r.key, r.value))
-				}
-				return err == nil
-			})
-			return errors.Join(err, bucket.Put([]byte(censusKey), withChecksum(censusKey, tables.encode())), bucket.SetSequence(uint64(next)))
+			return len(rows) < most
 		})
 	})
-	if errors.Is(err, bolterrors.ErrIncompatibleValue) { // A flipped bit has made a row a bucket.
-		return fmt.Errorf("%w: %w", errDamaged, err)
-	} else if err == nil {
-		b.epoch, b.counted = next, nil
+	if err != nil {
+		return nil, err
 	}
-	return err
-}
-
-// roots returns the file's first two pages, which say where its trees begin.
-func (b *base) roots() ([]byte, error) {
-	roots := make([]byte, 2*b.pageSize)
-	if _, err := b.file.ReadAt(roots, 0); err != nil {
-		return nil, fmt.Errorf("%w: %w", errDamaged, err)
-	}
-	return roots, nil
-}
-
-// shrink releases the free pages, once there are many more than after the last time.
-func (b *base) shrink() (freed bool) {
-	free := b.db.Stats().FreeAlloc
-	b.released = min(b.released, free)
-	if free-b.released < releaseBytes {
-		return false
-	}
-	b.released = free
-	if err := guard(b.releaseFreePages); err != nil {
-		b.log.Warn("cannot give the store's free space back; it will be used again", "error", err)
-	}
-	return true
+	return rows, nil
 }

@@ -1,24 +1,23 @@
 package store
 
 import (
-	"bytes"
-	"fmt"
 	"hash/crc32"
 	"maps"
 	"slices"
 	"strings"
-
-	bolt "go.etcd.io/bbolt"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
 
 const (
-	// rowsCheckedAtOpen bounds the search of a table at a start. Only history grows with age, and peers check that.
-	rowsCheckedAtOpen = 1 << 16
-	// Tables with unsharedPrefix are searched whole: no peer holds their messages, and the mailbox's limits bound them.
+	// A start checks so much of each table. Only history grows with age, and a survey checks the rest of it while the host runs.
+	rowsCheckedAtOpen, bytesCheckedAtOpen = 1 << 16, 64 << 20
+	// Tables with unsharedPrefix are checked whole: no peer holds their messages, and the mailbox's limits bound them.
 	unsharedPrefix = "mail-"
-	// uncounted stands for the size of a table that was already too large when it was first seen.
+	// A survey reads so much at a time, between the store's jobs.
+	surveyRows, surveyBytes, surveyEvery = 512, 128 << 10, 10 * time.Millisecond
+	// uncounted stands for the size of a table that has never been counted. Later writes move it a little.
 	uncounted = 1 << 62
 	// censusKey is in no table.
 	censusKey = "\x00census"
@@ -37,14 +36,16 @@ func tableOf(key string) string {
 	return table
 }
 
-func (c census) note(key []byte, added bool) {
-	table, sum := tableOf(string(key)), crc32.Checksum(key, castagnoli)
-	if set := c[table]; added {
-		c[table] = keySet{set.rows + 1, set.sum + sum}
-	} else {
-		c[table] = keySet{set.rows - 1, set.sum - sum}
+func (s keySet) with(key []byte, added bool) keySet {
+	sum := crc32.Checksum(key, castagnoli)
+	if added {
+		return keySet{s.rows + 1, s.sum + sum}
 	}
+	return keySet{s.rows - 1, s.sum - sum}
 }
+
+// belies reports whether what was found is not what was counted.
+func (s keySet) belies(counted keySet) bool { return counted.rows < uncounted/2 && s != counted }
 
 func (c census) encode() []byte {
 	var w wire.Writer
@@ -56,9 +57,7 @@ func (c census) encode() []byte {
 	return w
 }
 
-// storedCensus returns the last checkpoint's, or an empty one if that is missing or damaged.
-func storedCensus(bucket *bolt.Bucket) (c census, sound bool) {
-	row := checked(censusKey, bucket.Get([]byte(censusKey)))
+func decodeCensus(row []byte) (c census, sound bool) {
 	c, r := census{}, wire.NewReader(row)
 	for left := r.Uint(); left > 0 && r.Err() == nil; left-- {
 		table := r.Text(len(row))
@@ -67,38 +66,87 @@ func storedCensus(bucket *bolt.Bucket) (c census, sound bool) {
 	return c, r.Finish() == nil
 }
 
-// takeCensus counts the tables, and reports each that is not as the last checkpoint left it.
-func (b *base) takeCensus(bucket *bolt.Bucket) (census, error) {
-	found := census{}
-	walk, last := bucket.Cursor(), []byte(nil)
-	for key, _ := walk.First(); key != nil; {
-		if bytes.Compare(key, last) <= 0 || bucket.Get(key) == nil {
-			return nil, fmt.Errorf("%w: a key is out of order, or cannot be looked up", errDamaged)
-		}
-		last = key
-		found.note(key, true)
-		if table := tableOf(string(key)); found[table].rows > rowsCheckedAtOpen && !strings.HasPrefix(table, unsharedPrefix) {
-			found[table] = keySet{rows: uncounted}
-			key, _ = walk.Seek([]byte(table + "\x01"))
-		} else {
-			key, _ = walk.Next()
+// takeCensus checks the rows, and reports each table that is not as the last checkpoint left it. It leaves large ones to the survey.
+func (b *base) takeCensus() error {
+	stored, sound := census{}, false
+	b.counted = census{}
+	size := 0
+	for from := []byte{}; from != nil; {
+		first := from
+		from = nil
+		err := b.tree.scan(nil, first, upwards, func(key, value []byte) bool {
+			if string(key) == censusKey {
+				stored, sound = decodeCensus(value)
+				return true
+			}
+			if value == nil {
+				b.spoilt(string(key))
+			}
+			table := tableOf(string(key))
+			set := b.counted[table].with(key, true)
+			if set.rows == 1 {
+				size = 0
+			}
+			if size += len(value); (set.rows > rowsCheckedAtOpen || size > bytesCheckedAtOpen) && !strings.HasPrefix(table, unsharedPrefix) {
+				set, from = keySet{rows: uncounted}, []byte(table+"\x01")
+				b.survey.tables = append(b.survey.tables, table)
+			}
+			b.counted[table] = set
+			return from == nil
+		})
+		if err != nil {
+			return err
 		}
 	}
-	delete(found, tableOf(censusKey))
 	if b.epoch.count() == 0 {
-		return found, nil
+		return nil
 	}
-	stored, sound := storedCensus(bucket)
 	if !sound {
-		b.lost("the list of store.db's rows is damaged")
+		b.lost(anyTable, "the list of store.db's rows is damaged")
 	}
 	for table, set := range stored {
-		switch {
-		case found[table].rows == uncounted:
-			found[table] = set
-		case set.rows < uncounted/2 && set != found[table]:
-			b.lost("rows are missing from store.db", "table", table)
+		if b.counted[table].rows == uncounted {
+			b.counted[table] = set
+		} else if b.counted[table].belies(set) {
+			b.rowsMissing(table)
 		}
 	}
-	return found, nil
+	return nil
+}
+
+// survey goes through the tables that were too large for a start.
+type survey struct {
+	// tables begins with the one in hand. found counts its keys that are below next.
+	tables []string
+	next   string
+	found  keySet
+}
+
+func (s *survey) passed(key string) bool { return key < s.next && tableOf(key) == s.tables[0] }
+
+// surveySome returns the keys of the damaged rows that it met, and a table that it found rows to be missing from.
+func (b *base) surveySome() (spoilt, lacking []string, err error) {
+	s := &b.survey
+	table, rows, size, ended := s.tables[0], 0, 0, true
+	prefix := table + "\x00"
+	err = b.tree.scan([]byte(prefix), []byte(max(prefix, s.next)), upwards, func(key, value []byte) bool {
+		if value == nil {
+			spoilt = append(spoilt, string(key))
+		}
+		s.found, s.next = s.found.with(key, true), string(key)+"\x00"
+		rows, size = rows+1, size+len(value)
+		ended = rows < surveyRows && size < surveyBytes
+		return ended
+	})
+	if err = b.tree.confirm(err); err != nil {
+		*s = survey{}
+		return nil, nil, err
+	}
+	if ended {
+		if s.found.belies(b.counted[table]) {
+			lacking = []string{table}
+		}
+		b.counted[table], *s = s.found, survey{tables: s.tables[1:]}
+	}
+	return spoilt, lacking, nil
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	bolt "go.etcd.io/bbolt"
@@ -66,7 +67,7 @@ func TestAFlippedBitAnywhereInTheLogLosesNothing(t *testing.T) {
 	}
 }
 
-func TestDamageToBothCopiesOfARecordIsToldFromATornTail(t *testing.T) {
+func TestDamageToBothCopiesOfAnyRecordIsReported(t *testing.T) {
 	b := newBench(t)
 	bounds := b.logThreeRows()
 	for at := range bounds[3] {
@@ -76,10 +77,23 @@ func TestDamageToBothCopiesOfARecordIsToldFromATornTail(t *testing.T) {
 			b.reopen("", nil)
 			got, loss := b.rows("t", ""), b.loss()
 			whole, _ := slices.BinarySearch(bounds[1:], at+1)
-			if len(got) < 3 && (!slices.Equal(got, threeRows[:whole]) || (loss == "") != (at >= bounds[2])) {
+			if len(got) < 3 && (!slices.Equal(got, threeRows[:whole]) || loss == "") {
 				t.Fatalf("with byte %d of %v damaged: %v, and the loss %q", at, bounds, got, loss)
 			}
 		}
+	}
+}
+
+func TestARecordThatACrashToreIsNoLoss(t *testing.T) {
+	b := newBench(t)
+	b.logThreeRows()
+	b.Put("t", []byte("4"), bytes.Repeat([]byte("x"), 2*growBytes))
+	b.fail = func() error { return syscall.EIO }
+	if b.sync() == nil {
+		t.Fatal("the write hid its failure")
+	}
+	if b.reopen("", nil); !slices.Equal(b.rows("t", ""), threeRows) || b.loss() != "" {
+		t.Errorf("%.20q are left, and the loss is %q", b.rows("t", ""), b.loss())
 	}
 }
 
@@ -199,19 +213,96 @@ func TestATableTooLargeToCountRaisesNoAlarm(t *testing.T) {
 	}
 }
 
+// hide deletes a row behind the store's back, as damage to a page's count does.
+func (b *bench) hide(table core.Table, key []byte) {
+	b.close()
+	db, err := bolt.Open(filepath.Join(b.dir, dbName), 0o600, nil)
+	if err == nil {
+		err = errors.Join(db.Update(func(tx *bolt.Tx) error {
+			return tx.Bucket(layoutBucket).Bucket(rowsBucket).Delete([]byte(rowKey(table, key)))
+		}), db.Close())
+	}
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	b.open()
+}
+
 func TestAHiddenMessageIsReportedHoweverManyWait(t *testing.T) {
 	b := newBench(t)
 	for i := range rowsCheckedAtOpen + 10 {
 		b.Put("mail-out", numbered(i), []byte("x"))
 	}
 	b.checkpoint()
-	if err := b.files.base.db.Update(func(tx *bolt.Tx) error {
-		return tx.Bucket(rowsBucket).Delete([]byte(rowKey("mail-out", numbered(7))))
-	}); err != nil {
-		t.Fatal(err)
-	}
-	if b.reopen("", nil); b.loss() == "" {
+	if b.hide("mail-out", numbered(7)); b.loss() == "" {
 		t.Error("nothing says that a row is missing")
+	}
+}
+
+// surveying asks the store's job.
+func (b *bench) surveying() bool {
+	answer := make(chan bool)
+	b.jobs <- func() { answer <- len(b.files.base.survey.tables) > 0 }
+	return <-answer
+}
+
+func TestTheSurveyFindsARowHiddenInALargeTableAndNoneThatTheHostChanged(t *testing.T) {
+	b := newBench(t)
+	const rows = rowsCheckedAtOpen + 2000
+	for i := range rows {
+		b.Put("t", numbered(i), []byte("x"))
+	}
+	b.checkpoint()
+	for _, hidden := range []bool{false, true, false} {
+		if b.reopen("", nil); hidden {
+			b.hide("t", numbered(rows-7))
+		}
+		var lost []core.Table
+		b.OnRowsLost(func(table core.Table) { lost = append(lost, table) })
+		for step, more := 0, true; more; step++ { // Rows come and go on both sides of the survey.
+			more = b.surveying()
+			b.Delete("t", numbered(step%1000))
+			b.Put("t", numbered(rows+len(lost)+step), []byte("x"))
+			synced := false
+			b.logged = checkpointBytes
+			b.Sync(func(error) { synced = true })
+			for b.Flush(); !synced; {
+				(<-b.posted)()
+			}
+		}
+		if (len(lost) > 0) != hidden || (hidden && !slices.Equal(lost, []core.Table{"t"})) {
+			t.Fatalf("with a row hidden %v, the cores hear of %q", hidden, lost)
+		}
+	}
+}
+
+func TestADamagedRowIsReportedOnceWithItsTable(t *testing.T) {
+	for _, running := range []bool{false, true} {
+		b := newBench(t)
+		b.fillWithRows()
+		b.Put("u", []byte("k"), []byte("early"))
+		b.checkpoint()
+		spoil := func(data []byte) []byte { return bytes.ReplaceAll(data, []byte("early"), []byte("earlz")) }
+		if running {
+			b.overwrite(dbName, spoil(b.file(dbName)))
+		} else {
+			b.reopen(dbName, spoil)
+		}
+		var lost []core.Table
+		b.OnRowsLost(func(table core.Table) { lost = append(lost, table) })
+		for range 2 {
+			if got := b.Get("u", []byte("k")); got != nil {
+				t.Fatalf("the row reads %q", got)
+			}
+			b.ringTimers()
+		}
+		if !slices.Equal(lost, []core.Table{"u"}) || b.loss() == "" {
+			t.Errorf("running %v: the cores hear of %q, and the status says %q", running, lost, b.loss())
+		}
+		b.mustSync()
+		if b.reopen("", nil); b.Get("u", []byte("k")) != nil || b.loss() != "" {
+			t.Errorf("running %v: the next start reports %q", running, b.loss())
+		}
 	}
 }
 

@@ -1,139 +1,138 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
-	"math/rand/v2"
+	"hash/fnv"
+	"io"
 	"os"
 	"slices"
 
-	bolt "go.etcd.io/bbolt"
 	"golang.org/x/sys/unix"
-
-	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
 
-// bbolt follows a loop of pages until memory runs out, and never gives a free page back to the file system.
-// Mending both needs these few facts of its file format, which is stable.
+// bbolt reads through a map of its file. There a failing disk is a fault that leaves its locks held, a hung one stops the
+// whole process, and a loop of pages is followed until memory runs out. So bbolt only writes, and the store reads the
+// file with plain calls. That needs these facts of the file's format, which is stable.
 const (
 	pageHeader    = 16
-	branchEntry   = 16
+	pageEntry     = 16
 	branchFlag    = 0x01
+	leafFlag      = 0x02
+	freeListFlag  = 0x10
+	metaPageSize  = pageHeader + 8
+	metaRoot      = pageHeader + 16
 	metaFreelist  = pageHeader + 32
+	metaCount     = pageHeader + 40
 	metaTx        = pageHeader + 48
+	metaChecksum  = pageHeader + 56
+	metaBytes     = pageHeader + 64
+	bucketHeader  = 16
 	countOverflow = 0xffff
 )
 
 var native = binary.NativeEndian
 
-const (
-	// releaseBytes is the least free space that is worth giving back. Less is soon used again.
-	releaseBytes = 256 << 10
-	// branchesCheckedAtOpen bounds the pages of one level that a start reads. It covers all of a store of about 1 GB.
-	branchesCheckedAtOpen = 2048
-)
-
-// pages reads the database's file beside bbolt, while nothing writes to it.
+// pages is the database's file as one transaction left it.
 type pages struct {
-	*os.File
-	tx   uint64
-	size int64
-	// count is how many pages the newest transaction uses.
-	count uint64
+	file io.ReaderAt
+	path string
+	// meta is the transaction's root, as the file has it.
+	meta []byte
 }
 
-func (b *base) pages(tx *bolt.Tx) *pages {
-	return &pages{File: b.file, tx: uint64(tx.ID()), size: b.pageSize, count: uint64(tx.Size() / b.pageSize)}
+func (p pages) size() int64   { return int64(native.Uint32(p.meta[metaPageSize:])) }
+func (p pages) count() uint64 { return native.Uint64(p.meta[metaCount:]) }
+func (p pages) tx() uint64    { return native.Uint64(p.meta[metaTx:]) }
+
+// newestPages takes the later of the file's two roots that is sound, as bbolt does.
+func newestPages(file *os.File) (pages, error) {
+	newest := pages{file: file, path: file.Name()}
+	take := func(at int64) error {
+		meta, err := newest.readAt(at, metaBytes)
+		if err != nil {
+			return err
+		}
+		sum, found := fnv.New64a(), pages{meta: meta}
+		_, _ = sum.Write(meta[pageHeader:metaChecksum]) // It never fails.
+		if sum.Sum64() == native.Uint64(meta[metaChecksum:]) && (newest.meta == nil || found.tx() > newest.tx()) {
+			newest.meta = meta
+		}
+		return nil
+	}
+	err, second := take(0), int64(os.Getpagesize())
+	if newest.meta != nil {
+		second = newest.size()
+	}
+	if err == nil {
+		err = take(second)
+	}
+	if err == nil && newest.meta == nil {
+		err = fmt.Errorf("%w: both of its roots are wrong", errDamaged)
+	}
+	return newest, err
 }
 
-func (p *pages) read(id uint64, bytes int) ([]byte, error) {
-	if id >= p.count || int64(bytes) > int64(p.count-id)*p.size {
-		return nil, fmt.Errorf("%w: page %d runs past the end", errDamaged, id)
+func (p pages) readAt(at, length int64) ([]byte, error) {
+	data := make([]byte, length)
+	switch _, err := p.file.ReadAt(data, at); {
+	case errors.Is(err, io.EOF):
+		return nil, errShort
+	case err != nil:
+		return nil, &readError{p.path, at, length, err}
 	}
-	data := make([]byte, bytes)
-	_, err := p.ReadAt(data, int64(id)*p.size)
-	return data, err
+	return data, nil
 }
 
-// free lists the pages that a transaction does not use, in rising order.
-func (p *pages) free() ([]uint64, error) {
-	meta, err := p.read(p.tx%2, metaTx+8)
-	if err != nil {
-		return nil, err
+func (p pages) read(id uint64, length int64) ([]byte, error) {
+	if id < 2 || id >= p.count() || length > int64(p.count()-id)*p.size() {
+		return nil, fmt.Errorf("%w: page %d does not exist, or runs past the end", errDamaged, id)
 	}
-	if native.Uint64(meta[metaTx:]) != p.tx {
-		return nil, fmt.Errorf("%w: its newest root is missing", errDamaged)
+	return p.readAt(int64(id)*p.size(), length)
+}
+
+// unchanged notices another file's content in this one, as when a backup is copied over it.
+// A commit does not disturb it, since that writes the other root.
+func (p pages) unchanged() error {
+	meta, err := p.readAt(int64(p.tx()%2)*p.size(), metaBytes)
+	if errors.Is(err, errShort) || (err == nil && !bytes.Equal(meta, p.meta)) {
+		return errGone
 	}
-	list := native.Uint64(meta[metaFreelist:])
+	return err
+}
+
+// free lists the pages that the transaction does not use, in rising order.
+func (p pages) free() ([]uint64, error) {
+	list := native.Uint64(p.meta[metaFreelist:])
 	head, err := p.read(list, pageHeader+8)
 	if err != nil {
 		return nil, err
 	}
-	start, count := pageHeader, uint64(native.Uint16(head[10:]))
+	start, count := int64(pageHeader), uint64(native.Uint16(head[10:]))
 	if count == countOverflow {
-		start, count = pageHeader+8, min(native.Uint64(head[pageHeader:]), p.count)
+		start, count = pageHeader+8, min(native.Uint64(head[pageHeader:]), p.count())
 	}
-	data, err := p.read(list, start+8*int(count))
+	data, err := p.read(list, start+8*int64(count))
 	if err != nil {
 		return nil, err
 	}
 	ids := make([]uint64, count)
 	for i := range ids {
-		ids[i] = native.Uint64(data[start+8*i:])
+		ids[i] = native.Uint64(data[start+8*int64(i):])
 	}
 	slices.Sort(ids)
-	return ids, nil
-}
-
-// children returns the pages below a branch page, and nothing for a leaf.
-func (p *pages) children(id uint64) ([]uint64, error) {
-	head, err := p.read(id, pageHeader)
-	if err != nil || native.Uint16(head[8:]) != branchFlag {
-		return nil, err
-	}
-	ids := make([]uint64, native.Uint16(head[10:]))
-	data, err := p.read(id, pageHeader+branchEntry*len(ids))
-	if err != nil {
-		return nil, err
-	}
-	for i := range ids {
-		ids[i] = native.Uint64(data[pageHeader+branchEntry*i+8:])
+	if native.Uint64(head) != list || native.Uint16(head[8:]) != freeListFlag || len(slices.Compact(ids)) < len(ids) ||
+		holdsAny(ids, 0, 1) || holdsAny(ids, list, list+uint64(native.Uint32(head[12:]))) || (count > 0 && ids[count-1] >= p.count()) {
+		return nil, fmt.Errorf("%w: its list of free pages is wrong", errDamaged)
 	}
 	return ids, nil
 }
 
-// checkTree refuses a tree that names a page twice, or names a free one. It reads only the branches, which are
-// about a hundredth of the file: all leaves lie at one depth, so any page of a level speaks for the rest.
-// Of a level wider than most it reads a random sample. A loop that it misses ends the process, and a later start finds it.
-func (p *pages) checkTree(root uint64, most int) error {
-	free, err := p.free()
-	if err != nil {
-		return err
-	}
-	var taken wire.Bits
-	for level := slices.Concat(free, []uint64{root}); len(level) > 0; free = nil {
-		for _, id := range level {
-			if id >= p.count || taken.Has(int(id)) {
-				return fmt.Errorf("%w: page %d is named twice, or does not exist", errDamaged, id)
-			}
-			taken.Add(int(id))
-		}
-		var next []uint64
-		level = level[len(free):]
-		rand.Shuffle(len(level), func(i, j int) { level[i], level[j] = level[j], level[i] })
-		for _, id := range level[:min(most, len(level))] {
-			below, err := p.children(id)
-			if err != nil {
-				return err
-			}
-			next = append(next, below...)
-			if len(next) == 0 {
-				break
-			}
-		}
-		level = next
-	}
-	return nil
+func holdsAny(sorted []uint64, first, last uint64) bool {
+	at, _ := slices.BinarySearch(sorted, first)
+	return at < len(sorted) && sorted[at] <= last
 }
 
 func punch(file *os.File, offset, length int64) error {
@@ -144,18 +143,15 @@ func punch(file *os.File, offset, length int64) error {
 // It needs no room, so it works on a full disk. The file keeps its length, with holes.
 // Only the store's one job may call it, after a checkpoint: bbolt's list also names the pages
 // of the tree before, which neither a read nor a power cut can lead to by then.
-func (b *base) releaseFreePages() error {
-	return b.db.View(func(tx *bolt.Tx) error {
-		p := b.pages(tx)
-		free, err := p.free()
-		for len(free) > 0 && err == nil {
-			run := 1
-			for run < len(free) && free[run] == free[0]+uint64(run) {
-				run++
-			}
-			err = punch(p.File, int64(free[0])*p.size, int64(run)*p.size)
-			free = free[run:]
+func (b *base) releaseFreePages() (err error) {
+	size := b.tree.size()
+	for free := b.tree.unused; len(free) > 0 && err == nil; {
+		run := 1
+		for run < len(free) && free[run] == free[0]+uint64(run) {
+			run++
 		}
-		return err
-	})
+		err = punch(b.file, int64(free[0])*size, int64(run)*size)
+		free = free[run:]
+	}
+	return err
 }

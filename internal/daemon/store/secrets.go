@@ -1,14 +1,18 @@
 package store
 
 import (
+	"bufio"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"io"
 	"maps"
+	"os"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
@@ -21,7 +25,8 @@ const (
 	keyBytes  = 16
 	pageBytes = 4096
 	// eraseEvery gathers the keys to overwrite, so that few syncs of the log have one of the keys before them.
-	eraseEvery = 2 * time.Second
+	eraseEvery   = 2 * time.Second
+	sealedSuffix = "+sealed"
 	// tableStore holds the store's own rows.
 	tableStore core.Table = "store"
 )
@@ -39,13 +44,47 @@ type keyring struct {
 	released, spent []int
 }
 
-func readKeyring(file disk.File) (*keyring, error) {
-	size, err := file.Size()
+func newKeyring(keys []byte) *keyring {
+	return &keyring{keys: keys, dirty: map[int]bool{}, slots: map[string]int{}}
+}
+
+// keyFile is the keyring on disk, with a checksum of each page that it should hold.
+type keyFile struct {
+	disk.File
+	sums []uint32
+	// checked is when the file had last been changed, as it was last found to hold those.
+	checked syscall.Timespec
+}
+
+func (f *keyFile) read(path string) (*keyring, error) {
+	size, err := f.Size()
 	if err != nil {
 		return nil, err
 	}
-	keys, err := io.ReadAll(io.NewSectionReader(file, 0, size-size%pageBytes))
-	return &keyring{keys: keys, dirty: map[int]bool{}, slots: map[string]int{}}, err
+	keys, err := io.ReadAll(io.NewSectionReader(f, 0, size-size%pageBytes))
+	if err != nil {
+		return nil, &readError{path, 0, size, err}
+	}
+	for page := range slices.Chunk(keys, pageBytes) {
+		f.sums = append(f.sums, crc32.Checksum(page, castagnoli))
+	}
+	return newKeyring(keys), nil
+}
+
+// intact reports whether the file still holds its keys. It reads them only if someone has changed it.
+func (f *keyFile) intact(now os.FileInfo) bool {
+	changed := now.Sys().(*syscall.Stat_t).Ctim
+	if changed == f.checked {
+		return true
+	}
+	pages, page := bufio.NewReaderSize(io.NewSectionReader(f, 0, now.Size()), 16*pageBytes), make([]byte, pageBytes)
+	for _, sum := range f.sums {
+		if _, err := io.ReadFull(pages, page); err != nil || crc32.Checksum(page, castagnoli) != sum {
+			return false
+		}
+	}
+	f.checked = changed
+	return true
 }
 
 func (k *keyring) cipher(slot int) cipher.AEAD {
@@ -114,24 +153,32 @@ func (k *keyring) beginJob() keyJob {
 	return job
 }
 
-func (j keyJob) write(file disk.File) error {
+func (f *keyFile) write(j keyJob) error {
 	if len(j.pages) == 0 {
 		return nil
 	}
+	f.checked = syscall.Timespec{}
 	for _, page := range slices.Sorted(maps.Keys(j.pages)) {
-		if _, err := file.WriteAt(j.pages[page], int64(page)*pageBytes); err != nil {
+		f.sums = append(f.sums, make([]uint32, max(0, page+1-len(f.sums)))...)
+		f.sums[page] = crc32.Checksum(j.pages[page], castagnoli)
+		if _, err := f.WriteAt(j.pages[page], int64(page)*pageBytes); err != nil {
 			return err
 		}
 	}
-	return file.Sync()
+	return f.Sync()
+}
+
+// distrustFile has the next job write every key.
+func (k *keyring) distrustFile() {
+	for page := range len(k.keys) / pageBytes {
+		k.dirty[page] = true
+	}
 }
 
 func (s *Store) endKeyJob(job keyJob, err error) {
 	k := s.keyring
 	if err != nil {
-		for page := range len(k.keys) / pageBytes {
-			k.dirty[page] = true
-		}
+		k.distrustFile()
 		k.released = append(k.released, job.released...)
 		return
 	}
@@ -147,7 +194,7 @@ func (s *Store) endKeyJob(job keyJob, err error) {
 }
 
 // sealedTable is where a secret table's rows are kept.
-func sealedTable(table core.Table) core.Table { return table + "+sealed" }
+func sealedTable(table core.Table) core.Table { return table + sealedSuffix }
 
 func (s *Store) secret(table core.Table) bool { return slices.Contains(s.files.Secret, table) }
 
@@ -165,7 +212,7 @@ func (s *Store) openSecrets() {
 		for _, r := range s.all(sealedTable(table)) {
 			row := rowKey(sealedTable(table), []byte(r.key))
 			if value, slot := k.open(row, r.value); value == nil {
-				s.damage.lost("store.keys lacks the key of a waiting message")
+				s.damage.lost(string(table), "store.keys lacks the key of a waiting message")
 				s.put(row, nil)
 			} else {
 				k.slots[row], used[slot] = slot, true
@@ -176,9 +223,6 @@ func (s *Store) openSecrets() {
 		if !inUse {
 			k.renew(slot)
 		}
-	}
-	if len(k.dirty) > 0 {
-		s.flushWithin(lazySync)
 	}
 	if len(s.files.Secret) > 0 && s.Get(tableStore, scrubbedKey) == nil {
 		s.sealPlainRows()
@@ -194,19 +238,10 @@ func (s *Store) sealPlainRows() {
 			s.Put(table, []byte(r.key), r.value)
 		}
 	}
-	job := s.keyring.beginJob()
-	err := job.write(s.files.keys)
-	if err == nil {
-		err = s.files.checkpoint(s.recent)
-	}
-	s.endKeyJob(job, err)
-	if err != nil {
-		s.failure = err
-		s.flushWithin(retryEvery)
+	if s.unread != nil || !s.checkpointNow() {
 		return
 	}
-	s.recent, s.unlogged, s.logged = newRows(), nil, 0
-	if err := errors.Join(s.files.log.release(s.files.logPath()), guard(s.files.base.releaseFreePages)); err != nil {
+	if err := errors.Join(s.files.log.release(s.files.logPath()), s.files.base.releaseFreePages()); err != nil {
 		s.log.Warn("old messages may still be readable in the store's files", "error", err)
 		return
 	}

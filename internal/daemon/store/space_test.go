@@ -11,8 +11,6 @@ import (
 	"testing"
 	"time"
 
-	bolt "go.etcd.io/bbolt"
-
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
 )
 
@@ -62,7 +60,7 @@ func TestNoPageIsReleasedUnderAnOpenRead(t *testing.T) {
 	for i := range manyRows {
 		b.Delete("t", numbered(i))
 	}
-	err := b.files.base.view(func(rows *bolt.Bucket) {
+	err := b.files.base.view(func(rows *tree) error {
 		b.Sync(func(error) {})
 		b.Flush()
 		select {
@@ -71,11 +69,11 @@ func TestNoPageIsReleasedUnderAnOpenRead(t *testing.T) {
 		case <-time.After(300 * time.Millisecond):
 		}
 		for i := range manyRows {
-			if !bytes.HasPrefix(rows.Get([]byte(rowKey("t", numbered(i)))), bytes.Repeat(numbered(i), 100)) {
-				t.Errorf("row %d has gone", i)
-				return
+			if got, _, err := rows.get([]byte(rowKey("t", numbered(i)))); !bytes.Equal(got, bytes.Repeat(numbered(i), 100)) {
+				return errors.Join(fmt.Errorf("row %d has gone", i), err)
 			}
 		}
+		return nil
 	})
 	if err != nil {
 		t.Error(err)
@@ -108,9 +106,8 @@ func TestALoopOfPagesIsSetAside(t *testing.T) {
 	for entry := range 3 {
 		b := newBench(t)
 		b.fillWithRows()
-		var root int
-		_ = b.files.base.db.View(func(tx *bolt.Tx) error { root = int(tx.Bucket(rowsBucket).Root()); return nil })
-		at := root*b.files.base.db.Info().PageSize + pageHeader + entry*branchEntry + 8
+		root := b.files.base.tree.rows.start
+		at, root := root+int64(pageHeader+entry*pageEntry+8), root/b.files.base.tree.size()
 		b.reopen("store.db", func(data []byte) []byte {
 			native.PutUint64(data[at:], uint64(root))
 			return data
@@ -121,24 +118,69 @@ func TestALoopOfPagesIsSetAside(t *testing.T) {
 	}
 }
 
-func TestAStartReadsASampleOfALargeTreeAndSomeStartFindsALoop(t *testing.T) {
+func TestALoopOfPagesThatAStartDoesNotReachIsFollowedByNoReadOrWrite(t *testing.T) {
+	last := numbered(rowsCheckedAtOpen * 3 / 2)
+	for name, meet := range map[string]func(*bench){
+		"a read":     func(b *bench) { b.Get("t", last) },
+		"a write":    func(b *bench) { b.Put("t", last, []byte("y")); b.logged = checkpointBytes; _ = b.sync() },
+		"the survey": func(b *bench) { (<-b.posted)() },
+	} {
+		b := newBench(t)
+		for i := range 2 * rowsCheckedAtOpen {
+			b.Put("t", numbered(i), []byte("x"))
+			b.Put("u", numbered(i%20000), []byte("x"))
+		}
+		b.checkpoint()
+		b.posted = make(chan func(), 2) // The survey may find it too.
+		var at, loop int64
+		_, _, _ = b.files.base.tree.find([]byte(rowKey("t", last)), func(branch place, i int) error {
+			at, loop = branch.start+int64(pageHeader+i*pageEntry+8), branch.start/b.files.base.tree.size()
+			return nil
+		})
+		b.reopen(dbName, func(data []byte) []byte {
+			native.PutUint64(data[at:], uint64(loop))
+			return data
+		})
+		if len(b.setAside()) > 0 {
+			t.Fatal("the start has found the loop")
+		}
+		meet(b)
+		if b.reopen("", nil); !b.restarted || len(b.setAside()) != 1 {
+			t.Errorf("after %s the host restarted: %v, and %v were set aside", name, b.restarted, b.setAside())
+		}
+	}
+}
+
+// fillDisk leaves no room until all of the reserve is given up.
+func (b *bench) fillDisk() {
+	b.fail = func() error {
+		if b.files.reserveSize() > 0 {
+			return syscall.ENOSPC
+		}
+		b.fail = func() error { return nil }
+		return nil
+	}
+}
+
+func TestOnlyACheckpointThatFreesSpaceGetsTheLastOfTheReserve(t *testing.T) {
 	b := newBench(t)
 	b.fillWithRows()
-	verdicts := map[bool]int{}
-	err := b.files.base.db.View(func(tx *bolt.Tx) error {
-		p := b.files.base.pages(tx)
-		root := uint64(tx.Bucket(rowsBucket).Root())
-		branches, err := p.children(root)
-		if err == nil {
-			_, err = p.WriteAt(native.AppendUint64(nil, root), int64(branches[3])*p.size+pageHeader+8)
+	b.files.ReserveBytes = 16 << 20
+	b.files.reserveWhatFits()
+	b.fillDisk()
+	for i := range 2 * manyDeleted {
+		b.Delete("t", numbered(i))
+	}
+	for range 3 {
+		if b.sync() == nil || b.files.reserveSize() < b.files.ReserveBytes/4 {
+			t.Fatalf("a few deletions leave %d bytes of the reserve", b.files.reserveSize())
 		}
-		for range 50 * len(branches) {
-			verdicts[errors.Is(p.checkTree(root, 1), errDamaged)]++
-		}
-		return err
-	})
-	if err != nil || verdicts[true] == 0 || verdicts[false] == 0 {
-		t.Errorf("%d starts found the loop and %d did not: %v", verdicts[true], verdicts[false], err)
+	}
+	for i := range manyRows {
+		b.Delete("t", numbered(i))
+	}
+	if err := b.sync(); err != nil || b.Err() != nil {
+		t.Errorf("pruning gives %v, and leaves %v", err, b.Err())
 	}
 }
 
@@ -175,7 +217,8 @@ func TestAStoreThatItsDiskWillNotOpenPromisesNothingAndLosesNothing(t *testing.T
 	b.close()
 	options.FS = readOnly{}
 	var err error
-	b.Store, err = Open(b, options)
+	keeper := NewKeeper(options)
+	b.Store, err = keeper.Open(b)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -187,6 +230,7 @@ func TestAStoreThatItsDiskWillNotOpenPromisesNothingAndLosesNothing(t *testing.T
 	if b.sync() == nil || !b.restarted {
 		t.Error("writes pile up without bound")
 	}
+	keeper.Close()
 	b.reopen("", nil)
 	if got := b.Get("t", []byte("k")); string(got) != "kept" {
 		t.Errorf("with the disk back, the row reads %q", got)

@@ -4,7 +4,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -25,17 +24,19 @@ const (
 	checkpointBytes = 2 << 20
 	// maxSpareBytes bounds a buffer that is kept for the next sync.
 	maxSpareBytes = 256 << 10
-	// lazySync is how long a write may wait if nobody asks for a sync.
+	// lazySync is how long a write may wait if nobody asks for a sync, and how often an idle store looks at its files.
 	lazySync = 2 * time.Second
 	// retryEvery paces attempts on a failing disk.
 	retryEvery = 250 * time.Millisecond
 	// stuckAfter is how long a write may take before the disk counts as failing.
 	stuckAfter = 10 * time.Second
+	// readStuckAfter is how long the loop waits for a read. Then the host starts again, and relays without the store.
+	readStuckAfter = 5 * time.Second
 	// maxUnwritten bounds what piles up in memory on a failing disk. Past it, the host starts again from what was synced.
 	maxUnwritten = 4 * checkpointBytes
 	// deletedBytes is what a deletion counts towards the next checkpoint, which frees its space.
 	deletedBytes = 512
-	// manyDeleted rows show pruning, which a full disk must not hold up.
+	// manyDeleted rows may be pruning, which a full disk must not hold up.
 	manyDeleted = 8
 )
 
@@ -45,6 +46,7 @@ var errStuck = fmt.Errorf("a write has not finished in %v", stuckAfter)
 type Loop interface {
 	Post(func())
 	After(time.Duration, func()) core.Timer
+	// Restart need not return. It should not after a read that failed, or a core would take the row for absent.
 	Restart(reason string)
 }
 
@@ -66,6 +68,9 @@ type Store struct {
 	files   *files
 	keyring *keyring
 	damage  *damage
+	// rowsLost tells the cores of damage, and reporting says that it is about to.
+	rowsLost  func(core.Table)
+	reporting bool
 
 	recent    *btree.BTreeG[row] // Writes since the last checkpoint; a nil value is a deletion.
 	writes    uint64
@@ -76,11 +81,14 @@ type Store struct {
 	waiters   []func(error)
 	lazy      core.Timer
 	due, busy bool
+	hung      bool      // It could not be closed.
 	began     time.Time // The last job.
 	failure   error     // Of the last job; only a checkpoint can mend it.
 	short     error     // Set while the reserve is spent.
+	unread    error     // Why the files must be opened again.
 	jobs      chan func()
 	closed    chan struct{}
+	unclosed  error
 }
 
 type row struct {
@@ -95,26 +103,55 @@ func newRows() *btree.BTreeG[row] {
 
 func rowKey(table core.Table, key []byte) string { return string(table) + "\x00" + string(key) }
 
-// Open opens or creates the store in a folder, which no other process may be using.
+// Open opens or creates the store in a folder, which no other process may be using. A host needs a Keeper, in case its disk fails.
 func Open(loop Loop, options Options) (*Store, error) {
-	s := &Store{
-		loop: loop, log: options.Log, jobs: make(chan func(), 1), closed: make(chan struct{}),
-		recent: newRows(), damage: &damage{log: options.Log},
+	s, err := load(options)
+	if err == nil {
+		s.start(loop)
 	}
-	switch err := s.open(options); {
-	case diskFault(err):
-		s.goWithoutFiles(options, err)
-	case err != nil:
+	return s, err
+}
+
+func newStore(options Options) *Store {
+	return &Store{log: options.Log, jobs: make(chan func(), 2), closed: make(chan struct{}), recent: newRows(), damage: &damage{log: options.Log}}
+}
+
+// load returns a store that has no loop yet.
+func load(options Options) (*Store, error) {
+	s := newStore(options)
+	if err := s.open(options); err != nil {
 		return nil, fmt.Errorf("store in %s: %w", options.Dir, err)
 	}
-	go func() {
-		defer close(s.closed)
-		for job := range s.jobs {
+	return s, nil
+}
+
+func (s *Store) start(loop Loop) {
+	s.loop = loop
+	s.flushWithin(lazySync)
+	go s.work()
+}
+
+// work runs the jobs, and the survey between them.
+func (s *Store) work() {
+	defer close(s.closed)
+	var surveyDue <-chan time.Time
+	for {
+		if surveyDue == nil && len(s.files.base.survey.tables) > 0 {
+			surveyDue = time.After(surveyEvery)
+		}
+		select {
+		case <-surveyDue:
+			surveyDue = nil
+			s.surveySome()
+		case job, open := <-s.jobs:
+			if !open {
+				s.unclosed = s.files.close()
+				return
+			}
 			runtime.Gosched() // A sync keeps the host's one thread for a moment, so the frames of its batch leave first.
 			job()
 		}
-	}()
-	return s, nil
+	}
 }
 
 func (s *Store) open(options Options) (err error) {
@@ -128,7 +165,7 @@ func (s *Store) open(options Options) (err error) {
 	if err != nil {
 		return err
 	}
-	s.keyring, err = readKeyring(s.files.keys)
+	s.keyring, err = s.files.keys.read(s.files.keysPath())
 	if err != nil {
 		return errors.Join(err, s.files.close())
 	}
@@ -136,8 +173,24 @@ func (s *Store) open(options Options) (err error) {
 	if !s.files.base.fresh || s.damage.first != "" {
 		s.logged = checkpointBytes
 	}
-	s.openSecrets()
+	s.reportDamage()
+	if s.openSecrets(); s.unread != nil {
+		return errors.Join(s.unread, s.files.close())
+	}
+	if s.files.base.tree.earlier { // From here on, earlier releases must refuse the folder. If this fails, the first job does it.
+		s.checkpointNow()
+	}
 	return nil
+}
+
+// checkpointNow is for a store that has no loop yet.
+func (s *Store) checkpointNow() (done bool) {
+	if s.failure = s.files.write(job{keys: s.keyring.beginJob(), rows: s.recent}); s.failure != nil {
+		s.keyring.distrustFile()
+		return false
+	}
+	s.recent, s.unlogged, s.logged, s.deleted = newRows(), nil, 0, 0
+	return true
 }
 
 func (s *Store) replay(record []byte) error {
@@ -152,12 +205,44 @@ func (s *Store) replay(record []byte) error {
 	return r.Finish()
 }
 
-// Close waits for the job in hand and closes the files. Call it after the loop has ended. Unsynced writes are lost.
+// Mend writes what the files have lost since the last job, such as a log that was deleted. It is for a host
+// that was asked to stop, and goes before Close: an incarnation that failed may have left an event half done.
+func (s *Store) Mend() {
+	if s.files.absent != nil || s.unread != nil {
+		return
+	}
+	s.keyring.distrustFile()
+	all := job{keys: s.keyring.beginJob(), rows: s.recent}
+	s.jobs <- func() {
+		if !errors.Is(s.files.stillThere(), errCut) && s.files.failed == nil {
+			return
+		}
+		if err, _ := s.files.run(all); err != nil {
+			s.log.Error("the last attempt to write the store has failed", "error", err)
+		}
+	}
+}
+
+// Close closes the files once the job in hand has ended, or gives up waiting for that.
+// Call it after the loop has ended. Unsynced writes are lost.
 func (s *Store) Close() error {
 	close(s.jobs)
-	<-s.closed
-	return s.files.close()
+	if !disk.Await(s.Patience(), s.closed) {
+		s.hung = true
+		return nil
+	}
+	return s.unclosed
 }
+
+// Patience returns how long it is worth waiting for the store's disk: hardly at all, if that is known to hang.
+func (s *Store) Patience() time.Duration {
+	if s.hung || errors.Is(s.unread, disk.ErrNoAnswer) || errors.Is(s.failure, disk.ErrNoAnswer) || s.stuck() {
+		return stuckAfter / 10
+	}
+	return stuckAfter
+}
+
+func (s *Store) stuck() bool { return s.busy && time.Since(s.began) > stuckAfter }
 
 // Get implements core.Disk.
 func (s *Store) Get(table core.Table, key []byte) []byte {
@@ -168,8 +253,12 @@ func (s *Store) Get(table core.Table, key []byte) []byte {
 	if found, ok := s.recent.Get(row{key: full}); ok {
 		return found.value
 	}
+	if s.unread != nil {
+		return nil
+	}
 	value, err := s.files.base.get(full)
 	s.checkRead(err)
+	s.reportSoon()
 	return value
 }
 
@@ -215,7 +304,11 @@ func (s *Store) walk(table core.Table, start []byte, dir direction, visit func(k
 	if dir == downwards {
 		recent = s.recent.Descend
 	}
-	s.checkRead(s.files.base.walk(prefix, first, dir, func(next func() (row, bool)) {
+	if s.unread != nil {
+		return
+	}
+	defer s.reportSoon()
+	s.files.base.walk(prefix, first, dir, s.checkRead, func(next func() (row, bool)) {
 		old, haveOld := next()
 		going := true
 		recent(row{key: first}, func(r row) bool {
@@ -231,13 +324,19 @@ func (s *Store) walk(table core.Table, start []byte, dir direction, visit func(k
 		for ; going && haveOld; old, haveOld = next() {
 			going = emit(old)
 		}
-	}))
+	})
 }
 
 // checkRead starts the host again if the database is unreadable, rather than let cores take that for absence.
+// The file is set aside only if it has been read and found wrong.
 func (s *Store) checkRead(err error) {
-	if err != nil {
+	if err == nil {
+		return
+	}
+	if s.unread = err; errors.Is(err, errDamaged) {
 		s.files.base.condemn()
+	}
+	if s.loop != nil {
 		s.loop.Restart(err.Error())
 	}
 }
@@ -282,14 +381,14 @@ func (s *Store) Err() error {
 	switch {
 	case s.failure != nil:
 		return s.failure
-	case s.busy && time.Since(s.began) > stuckAfter:
+	case s.stuck():
 		return errStuck
 	}
 	return s.short
 }
 
 func (s *Store) flushWithin(d time.Duration) {
-	if s.lazy == nil {
+	if s.lazy == nil && s.loop != nil {
 		s.lazy = s.loop.After(d, func() { s.lazy, s.due = nil, true })
 	}
 }
@@ -312,27 +411,16 @@ func (s *Store) Flush() {
 	if len(record) > 0 {
 		s.logged += recordOverhead + len(record)
 	}
-	deleting := s.deleted >= manyDeleted
-	var snapshot *btree.BTreeG[row]
-	write := func() error { return s.files.log.append(record) }
+	j := job{keys: s.keyring.beginJob(), record: record, awaited: len(waiters) > 0}
 	// After a failure nobody knows what the log holds, so only a checkpoint, which writes everything, will do.
-	if s.failure != nil || s.logged+recordOverhead > checkpointBytes || (s.short != nil && deleting) || s.deleted*deletedBytes > checkpointBytes {
-		snapshot = s.recent.Copy()
-		write = func() error { return s.files.checkpoint(snapshot) }
+	if s.failure != nil || s.logged+recordOverhead > checkpointBytes || (s.short != nil && s.deleted >= manyDeleted) || s.deleted*deletedBytes > checkpointBytes {
+		j.rows = s.recent.Copy()
 	}
-	keys := s.keyring.beginJob()
 	s.jobs <- func() {
-		err := s.files.absent
-		if err == nil {
-			err = keys.write(s.files.keys)
-		}
-		if err == nil {
-			err = cmp.Or(write(), s.files.stillThere())
-		}
-		short := s.files.tendReserve(err, len(waiters) > 0, deleting)
+		err, short := s.files.run(j)
 		s.loop.Post(func() {
-			s.endKeyJob(keys, err)
-			s.finish(snapshot, waiters, err, short)
+			s.endKeyJob(j.keys, err)
+			s.finish(j.rows, waiters, err, short)
 		})
 	}
 }
@@ -340,11 +428,9 @@ func (s *Store) Flush() {
 func (s *Store) finish(snapshot *btree.BTreeG[row], waiters []func(error), err, short error) {
 	was := s.Err()
 	s.busy, s.failure, s.short = false, err, short
-	if errors.Is(err, errDamaged) {
+	_, unread := errors.AsType[*readError](err)
+	if s.files.absent == nil && (unread || errors.Is(err, errDamaged) || errors.Is(err, errGone) || errors.Is(err, errAdrift)) {
 		s.checkRead(err)
-	}
-	if errors.Is(err, errGone) {
-		s.loop.Restart(err.Error())
 	}
 	if err != nil && s.logged > maxUnwritten {
 		s.loop.Restart("too much waits for a disk that takes no writes")
@@ -361,6 +447,7 @@ func (s *Store) finish(snapshot *btree.BTreeG[row], waiters []func(error), err, 
 	} else if was != nil {
 		s.log.Info("the disk works again")
 	}
+	s.flushWithin(lazySync)
 	if err == nil && snapshot != nil {
 		s.logged, s.deleted = 0, 0
 		snapshot.Scan(func(saved row) bool {

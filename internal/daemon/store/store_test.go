@@ -246,10 +246,3 @@ func TestASecondProcessCannotOpenTheFolder(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 }
-
-// bbolt returns the errors of mmap, flock and fdatasync bare.
-func TestAStoreThatTheSystemWillNotMapIsNotTakenForDamaged(t *testing.T) {
-	if err := openingError(syscall.ENOMEM); errors.Is(err, errDamaged) {
-		t.Errorf("the store would be set aside: %v", err)
-	}
-}

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
 )
@@ -21,6 +22,8 @@ const (
 	// secondCopy is where the file holds each record again, far from the first, and logBytes is the file's length.
 	secondCopy = checkpointBytes
 	logBytes   = 2 * secondCopy
+	// endAt is where the file notes how far the log has been synced, in a sector of its own.
+	endAt, endBytes = logBytes, markBytes + 8
 	// growBytes is the step in which the file's holes are filled with zeros. A sync that
 	// overwrites changes no metadata, and takes half the time of one that allocates.
 	growBytes = 64 << 10
@@ -45,20 +48,27 @@ type writeAhead struct {
 	end, filled int64
 	checksum    uint32
 	buffer      []byte
+	// heads holds the beginnings of the last two records that this process wrote.
+	heads []head
+}
+
+type head struct {
+	at    int64
+	bytes [recordOverhead]byte
 }
 
 // recover replays the log that follows a checkpoint, and reports what no crash can explain.
-func (w *writeAhead) recover(after epoch, replay func([]byte) error, damage *damage) error {
+func (w *writeAhead) recover(path string, after epoch, replay func([]byte) error, damage *damage) error {
 	w.mark, w.checksum = after.mark(), after.salt()
 	size, err := w.file.Size()
 	if err != nil {
 		return err
 	}
-	data := make([]byte, logBytes)
+	data := make([]byte, endAt+endBytes)
 	if _, err := w.file.ReadAt(data, 0); err != nil && !errors.Is(err, io.EOF) {
-		return err
+		return &readError{path, 0, int64(len(data)), err}
 	}
-	copies, oneCopyAt := [2][]byte{data, data[secondCopy:]}, int64(-1)
+	copies, oneCopyAt := [2][]byte{data[:logBytes], data[secondCopy:logBytes]}, int64(-1)
 	for {
 		first, second := w.next(copies[0]), w.next(copies[1])
 		record := first
@@ -79,11 +89,11 @@ func (w *writeAhead) recover(after epoch, replay func([]byte) error, damage *dam
 	}
 	switch {
 	case after.count() > 0 && size < logBytes:
-		damage.lost("store.wal was deleted or cut short")
+		damage.lost(anyTable, "store.wal was deleted or cut short")
 	case w.end == 0 && !follows(after, copies):
-		damage.lost("store.wal does not follow from store.db, so one of them was damaged or replaced")
-	case w.writtenAfter(w.end, copies):
-		damage.lost("both copies of a record in store.wal are damaged")
+		damage.lost(anyTable, "store.wal does not follow from store.db, so one of them was damaged or replaced")
+	case w.writtenAfter(w.end, copies) || w.notedEnd(data[endAt:]) > w.end:
+		damage.lost(anyTable, "both copies of a record in store.wal are damaged")
 	case oneCopyAt >= 0 && w.writtenAfter(oneCopyAt, copies):
 		damage.log.Warn("a record in store.wal is damaged; its other copy is sound, so nothing is lost", "offset", oneCopyAt)
 	}
@@ -157,8 +167,39 @@ func (w *writeAhead) append(rows []byte) error {
 	if err := w.file.Sync(); err != nil {
 		return err
 	}
+	w.heads = append(w.heads[max(0, len(w.heads)-1):], head{w.end, [recordOverhead]byte(w.buffer)})
 	w.checksum, w.end, w.filled = checksum, end, filled
+	// The note needs no sync, and may be lost: it never says more than has been synced.
+	_, _ = w.file.WriteAt(w.endNote(uint32(end)), endAt)
 	return nil
+}
+
+// endNote tells damage to both copies of the last record from a write that a crash tore.
+func (w *writeAhead) endNote(end uint32) []byte {
+	note := binary.BigEndian.AppendUint32(slices.Clip(w.mark), end)
+	return binary.BigEndian.AppendUint32(note, crc32.Checksum(note, castagnoli))
+}
+
+// notedEnd returns 0 for a note that is damaged, or is of another checkpoint.
+func (w *writeAhead) notedEnd(note []byte) int64 {
+	if end := binary.BigEndian.Uint32(note[markBytes:]); bytes.Equal(note, w.endNote(end)) {
+		return int64(end)
+	}
+	return 0
+}
+
+// intact reports whether the last record, and the one that it continues, are still in the file. It reports each harm once.
+func (w *writeAhead) intact() bool {
+	for _, h := range w.heads {
+		for _, at := range [...]int64{h.at, secondCopy + h.at} {
+			var found [recordOverhead]byte
+			if _, err := w.file.ReadAt(found[:], at); err != nil || found != h.bytes {
+				w.heads = nil
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // prepare gives the file a first record and its full length before a checkpoint, so that a lack of either shows damage.
@@ -168,15 +209,16 @@ func (w *writeAhead) prepare() error {
 			return err
 		}
 	}
-	if size, err := w.file.Size(); err != nil || size >= logBytes {
-		return err
+	size, err := w.file.Size()
+	if err == nil && size < logBytes {
+		err = w.file.Truncate(logBytes)
 	}
-	return errors.Join(w.file.Truncate(logBytes), w.file.Sync())
+	return errors.Join(err, w.file.Sync())
 }
 
 // restart begins a checkpoint's log with an empty record, which shows a later start that the checkpoint was made.
 func (w *writeAhead) restart(after epoch) error {
-	w.mark, w.checksum, w.end = after.mark(), after.salt(), 0
+	w.mark, w.checksum, w.end, w.heads = after.mark(), after.salt(), 0, nil
 	return w.append(nil)
 }
 

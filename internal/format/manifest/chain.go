@@ -226,10 +226,40 @@ func (c *Chain) Kept(number uint64) ([]byte, error) {
 		return nil, err
 	}
 	file, err := c.shelf(number)
+	if err == nil && number+uint64(len(c.added)) <= c.latest.Number {
+		err = c.recent.checkOnce(number, file, func() error { return c.check(number, file) })
+	}
 	if err != nil {
+		err = c.shelf.blame(c.latest.Suite, number, err)
+		c.recent.damaged(err)
 		return nil, err
 	}
 	return c.shelf.Compact(file), nil
+}
+
+// check finds damage in a file from the shelf, for which whoever was given it would blame this host.
+func (c *Chain) check(number uint64, file []byte) error {
+	if kind, _, _ := open(file); kind == kindExcerpt {
+		return nil
+	}
+	whole, err := c.shelf.Whole(file)
+	if err != nil {
+		return err
+	}
+	h, p, err := split(whole)
+	if err != nil {
+		return err
+	}
+	if h.hash != c.hashOf(number) {
+		return errors.New("its file holds another manifest")
+	}
+	inOffice := h
+	if slices.Contains(c.latest.history.signers, number) {
+		if before, err := c.shelf.headerAt(number - 1); err == nil && number > 1 && before.hash == h.Previous {
+			inOffice = before
+		}
+	}
+	return errors.Join(h.holds(p.content), h.approved(c.latest.Suite, &inOffice.Body))
 }
 
 // Change returns a manifest's file for someone who holds all those before it.

@@ -17,6 +17,8 @@ type recent struct {
 	held     map[keys.Hash]*recentManifest
 	uses     uint64
 	onDamage func(error)
+	// sound holds the hash of each file that has been checked.
+	sound sync.Map
 }
 
 type recentManifest struct {
@@ -79,7 +81,19 @@ func (r *recent) add(hash keys.Hash, m, latest *Manifest) *Manifest {
 	}
 }
 
-// OnDamage has the chain, and all that are made from it, call f when an old manifest cannot be rebuilt.
+func (r *recent) checkOnce(number uint64, file []byte, check func() error) error {
+	sum := keys.Sum(file)
+	if known, _ := r.sound.Load(number); known == sum {
+		return nil
+	}
+	err := check()
+	if err == nil {
+		r.sound.Store(number, sum)
+	}
+	return err
+}
+
+// OnDamage has the chain, and all that are made from it, call f when an old manifest cannot be rebuilt, or passed on.
 func (c *Chain) OnDamage(f func(error)) {
 	c.recent.mu.Lock()
 	defer c.recent.mu.Unlock()

@@ -1,0 +1,14 @@
+# FD5: one bad sector barred the store for good
+
+State: fixed
+
+Found by a model-run test of the store, on real hosts. The host restarted every 2 s and never voted, although the log's other copy was sound.
+
+**Cause.** Any EIO meant a dead disk, and the probe for its return tried only a new file.
+
+**Fix.** The store is opened beside a host that relays, which restarts only once that has worked. A sector counts as bad after five failed reads in 10 s, each between two probes that wrote a file and read it back from the disk,
+if another part of its file can be read; otherwise after five minutes. The file is kept under another name, and what could be read of the log or the keys takes its place.
+
+**Tests.** `TestABadSectorCostsOnlyWhatItHeldAndItsFileIsKept`, `TestNothingIsSetAsideHoweverLongTheWholeDiskFailsItsReads`.
+
+**Not built.** Overwriting the sector would cure it, but destroys sound data if the verdict is wrong. The readable rows of a `store.db` with a bad sector are not salvaged: its loss is reported like any other damage.
