@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"math/big"
 	"strconv"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
@@ -53,12 +54,23 @@ func Nearest(m *Motion, amount float64) (option string, err error) {
 		if option == "" && value > max(amount, 0) {
 			return "", fmt.Errorf("the lowest step of motion %q is %s, which is more than %v", m.GetId(), name, amount)
 		}
-		if amount > last/2+value/2 {
+		if option == "" || amount > midway(last, value) {
 			option = name
 		}
 		last = value
 	}
 	return option, nil
+}
+
+// midway returns the middle of two steps as decimals have it: 0.65 for 0.6 and 0.7, where binary fractions give a little less.
+func midway(a, b float64) float64 {
+	decimal := func(x float64) *big.Rat {
+		exact, _ := new(big.Rat).SetString(strconv.FormatFloat(x, 'g', -1, 64)) // It is finite.
+		return exact
+	}
+	sum := new(big.Rat).Add(decimal(a), decimal(b))
+	middle, _ := sum.Quo(sum, big.NewRat(2, 1)).Float64() // The nearest will do.
+	return middle
 }
 
 // VoteAmount votes for the step nearest to an amount. After an error from Nearest it has not voted, so abstain.

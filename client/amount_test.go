@@ -33,6 +33,11 @@ func TestNearestRoundsOnlyOnRisingNumbers(t *testing.T) {
 			t.Errorf("%v: got %q, %v", amount, got, err)
 		}
 	}
+	for amount, want := range map[float64]string{0.65: "0.6", 0.6500000001: "0.7", 0.75: "0.7"} {
+		if got, _ := client.Nearest(&client.Motion{Ordered: true, Options: []string{"0", "0.6", "0.7", "0.8"}}, amount); got != want {
+			t.Errorf("%v: got %q", amount, got)
+		}
+	}
 	for _, bad := range []*client.Motion{{Options: m.GetOptions()}, {Ordered: true, Options: []string{"0", "900", "5"}}, {Ordered: true, Options: []string{"0", "NaN"}},
 		{Ordered: true, Options: []string{"90", "100"}}} {
 		if got, err := client.Nearest(bad, 1); err == nil {

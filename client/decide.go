@@ -58,14 +58,21 @@ func (a *Agent) Decide(ctx context.Context, p *Proposal) (*Result, error) {
 			return nil, errors.Join(ErrUncertain, err)
 		}
 		if result != nil {
-			// A new round is judged by the clock of the host that timed it.
-			now := result.GetLearned().AsTime()
-			if t.repeated {
-				now = time.Now()
-			}
-			return result, InForce(result, now)
+			return result, InForce(result, slices.MaxFunc([]time.Time{result.GetLearned().AsTime(), a.hostTime(ctx)}, time.Time.Compare))
 		}
 	}
+}
+
+// hostTime is the latest that the host's clock can show, since that timed the round. If the host does not say, it is this machine's.
+func (a *Agent) hostTime(ctx context.Context) time.Time {
+	brief, cancel := context.WithTimeout(ctx, rereadAfter)
+	defer cancel()
+	asked := time.Now()
+	who, err := a.Describe(brief)
+	if err != nil || who.GetNow() == nil {
+		return time.Now()
+	}
+	return who.GetNow().AsTime().Add(time.Since(asked))
 }
 
 // attempt is one proposal of a motion.

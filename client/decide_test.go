@@ -36,7 +36,9 @@ type scriptedHost struct {
 	qmeshv1connect.UnimplementedAgentServiceHandler
 	script           []answer
 	proposals, votes atomic.Int32
-	results          chan *client.Result
+	// blanks is how many follows first get a reply that holds nothing.
+	blanks  atomic.Int32
+	results chan *client.Result
 
 	mu    sync.Mutex
 	last  answer
@@ -84,6 +86,9 @@ func (h *scriptedHost) Session(_ context.Context, stream *connect.BidiStream[qme
 				return errors.New("crash")
 			case call.GetFollow() != nil:
 				follow = call.GetId()
+				if h.blanks.Add(-1) >= 0 {
+					replies = append(replies, &qmeshv1.Reply{Id: follow})
+				}
 			case call.GetPropose() != nil:
 				line := h.script[min(int(h.proposals.Add(1)), len(h.script))-1]
 				h.mu.Lock()
@@ -202,12 +207,22 @@ func TestDecideSaysSoWhenItsTallyIsNotInForce(t *testing.T) {
 	early.InForceFrom, skewed.InForceFrom = timestamppb.New(time.Now().Add(time.Minute)), timestamppb.Now()
 	late := in(5, client.Saved, "m")
 	late.Learned = timestamppb.New(time.Now().Add(2 * time.Hour))
-	for result, want := range map[*client.Result]error{late: client.ErrNotInForce, expired: client.ErrNotInForce, early: client.ErrNotInForce, skewed: nil} {
-		_, agent := startScripted(t, answer{slot: 5, results: []*client.Result{result}, repeated: result != late})
+	stalled := in(5, client.Saved, "m") // Its host had it in time, and the connection held it up.
+	stalled.Learned, stalled.Expires = timestamppb.New(time.Now().Add(-time.Minute)), expired.GetExpires()
+	for result, want := range map[*client.Result]error{late: client.ErrNotInForce, stalled: client.ErrNotInForce, expired: client.ErrNotInForce, early: client.ErrNotInForce, skewed: nil} {
+		_, agent := startScripted(t, answer{slot: 5, results: []*client.Result{result}, repeated: result != late && result != stalled})
 		got, err := agent.Decide(t.Context(), &client.Proposal{Authority: "main", Id: "m"})
 		if got.GetSlot() != 5 || !errors.Is(err, want) {
 			t.Errorf("%v gave %v, %v", result, got, err)
 		}
+	}
+}
+
+func TestReplyThatHoldsNothingOnlyMakesAFollowerAskAgain(t *testing.T) {
+	host, agent := startScripted(t, opens(5, in(5, client.Saved, "m")))
+	host.blanks.Store(1)
+	if got, err := agent.Decide(t.Context(), &client.Proposal{Authority: "main", Id: "m"}); got.GetSlot() != 5 || err != nil {
+		t.Errorf("got %v, %v", got, err)
 	}
 }
 

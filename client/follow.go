@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"slices"
 
@@ -94,6 +95,9 @@ func (f *follower) receive(ctx context.Context) (*Events, error) {
 		f.attached = &c
 	}
 	reply, err := f.attached.next(ctx)
+	if err == nil && reply.GetEvents() == nil {
+		err = connect.NewError(connect.CodeUnavailable, errors.New("the host's reply holds no events"))
+	}
 	return reply.GetEvents(), err
 }
 

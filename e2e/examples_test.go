@@ -1,14 +1,18 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
+	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/e2e/harness"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
@@ -59,5 +63,40 @@ func TestExampleAgentsShedOnlyTheirOwnFeederAndOnlyOnAWinningTally(t *testing.T)
 		if got, want := strings.Count(agent.Output(), "OPENING"), 1-i/2; got != want {
 			t.Errorf("agent %d opened its breaker %d times, want %d", i, got, want)
 		}
+	}
+}
+
+func TestPythonExampleObeysNoOrderThatWasOvertakenDuringAPause(t *testing.T) {
+	t.Parallel()
+	if _, err := exec.LookPath("python3"); err != nil {
+		tooltest.Missing(t, "Python 3")
+	}
+	mesh := harness.New(t, square, harness.Unhurried)
+	mesh.Start(fourHosts...)
+	hosttest.KeepVoting(t, mesh.Host("a").Agent(1), mesh.Host("c").Agent(1), mesh.Host("d").Agent(1))
+	own := mesh.Host("b")
+	agent := harness.Start(t, []string{"QMESH_CREDENTIAL=" + own.Credential("b.1")}, "python3", filepath.Join(harness.Root(), "examples/python/agent.py"),
+		"--qmesh", harness.Build(t, "cmd/qmesh"), "--network", mesh.Network, "--feeder", "7", "--socket", filepath.Join(own.Dir, "api.sock"))
+	hosttest.KeepVoting(t, own.Agent(1))
+	agent.Await("ready")
+	agent.Pause()
+	for _, options := range [][]string{{"shed", "hold"}, {"hold", "shed"}} { // The first option wins.
+		var result *client.Result
+		for try := 0; result.GetWinner() == ""; try++ {
+			result = tooltest.Must(mesh.Host("a").Agent(1).Decide(hosttest.Context(t), &client.Proposal{
+				Authority: "main", Id: fmt.Sprint(options[0], try), Body: []byte("feeder 7"), Options: options, ValidForMs: 600_000,
+			}))
+		}
+		hosttest.Eventually(t, "its host to have the tally", func() bool {
+			latest, _ := own.Agent(1).Result(hosttest.Context(t), "main", 0) // It may hold none yet.
+			return latest.GetSlot() == result.GetSlot() && latest.GetState() == client.Saved
+		})
+	}
+	agent.Signal(syscall.SIGCONT)
+	hosttest.Eventually(t, "a verdict on both", func() bool {
+		return strings.Contains(agent.Output(), "OPENING") || strings.Contains(agent.Output(), "not new")
+	})
+	if strings.Contains(agent.Output(), "OPENING") {
+		t.Errorf("it says:\n%s", agent.Output())
 	}
 }

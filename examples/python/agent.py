@@ -15,7 +15,7 @@ import os
 import socket
 import subprocess
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -52,6 +52,7 @@ class Agent:
     qmesh: str
     cursor: str = ""
     last_slot: int = 0
+    backlog: list[Message] = field(default_factory=list)
 
     def call(self, method: str, request: Message) -> Message:
         headers = {"Content-Type": "application/json", "Authorization": f"Bearer {self.credential}"}
@@ -76,13 +77,20 @@ class Agent:
 
     def poll(self) -> None:
         interest = {"motions": True, "results": True, "authorities": [self.authority]}
-        wait_ms = 30_000 if self.cursor else 0
+        wait_ms = 30_000 if self.cursor and not self.backlog else 0
         events = self.call("Poll", interest | {"cursor": self.cursor, "waitMs": wait_ms})
         for motion in events["motions"]:
             self.vote(motion)
-        for result in events["results"]:
-            if self.is_new_order(result):
-                log.info("OPENING the breaker of feeder %s", self.feeder)
+        # After a pause a newer result may be waiting, so act only once the host has no more.
+        self.backlog += events["results"]
+        while self.backlog and not events["results"]:
+            newest = max(self.backlog, key=lambda result: int(result["slot"]))
+            try:
+                if self.is_new_order(newest):
+                    log.info("OPENING the breaker of feeder %s", self.feeder)
+            except RefusedError as error:
+                log.info("the breaker stays as it is: %s", error)
+            self.backlog.remove(newest)
         if not self.cursor:
             log.info("ready")
         self.cursor = events["cursor"]
@@ -111,16 +119,16 @@ class Agent:
             check=False,
         )
         report = json.loads(checked.stdout or "{}")
+        outcome = (report.get("outcomes") or [{}])[0]
+        body = base64.b64decode(outcome.get("body") or "")
+        is_new = body == f"feeder {self.feeder}".encode() and outcome["slot"] > self.last_slot
+        if is_new and outcome["winner"] and outcome["authority"] == self.authority:
+            self.last_slot = outcome["slot"]  # A "hold" overtakes an older "shed" too.
         if checked.returncode != 0:
             log.info("the breaker stays as it is: %s", report.get("problem", "no verdict"))
-            return False
-        outcome = report["outcomes"][0]
-        body = base64.b64decode(outcome["body"] or "")
-        if body != f"feeder {self.feeder}".encode() or outcome["slot"] <= self.last_slot:
+        elif not is_new:
             log.info("the breaker stays as it is: the order for %r is not ours, or not new", body)
-            return False
-        self.last_slot = outcome["slot"]
-        return True
+        return checked.returncode == 0 and is_new
 
 
 def main() -> None:

@@ -4,11 +4,13 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"flag"
 	"fmt"
 	"log"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
@@ -41,13 +43,14 @@ func run() error {
 	defer cancel()
 
 	// Decide opens the round again if it fails, and waits while it is overdue.
-	result, err := agent.Decide(ctx, &client.Proposal{
+	proposal := &client.Proposal{
 		Authority:  *authority,
 		Id:         *event + "/" + *feeder,
 		Body:       []byte("feeder " + *feeder),
 		Options:    []string{"shed", "hold"},
 		ValidForMs: 10_000,
-	})
+	}
+	result, err := agent.Decide(ctx, proposal)
 	if err != nil {
 		return err
 	}
@@ -62,6 +65,14 @@ func run() error {
 	outcome, err := network.Outcome(result.GetEvidence())
 	if err != nil {
 		return err
+	}
+	return report(outcome, proposal)
+}
+
+func report(outcome *verify.Outcome, proposal *client.Proposal) error {
+	// The evidence is true, but only the host says that it answers this proposal.
+	if outcome.ID != proposal.GetId() || !bytes.Equal(outcome.Body, proposal.GetBody()) || !slices.Equal(outcome.Options, proposal.GetOptions()) {
+		return fmt.Errorf("the host gave the tally of another motion, %q", outcome.ID)
 	}
 	fmt.Print(outcome.Explain(time.Now()))
 	if err := outcome.Allows(*authority, "shed", time.Now()); err != nil {
