@@ -33,6 +33,9 @@ type proposal struct {
 	patient bool
 }
 
+// stallGap is how late a timer may be before the host counts as having been paused, and how long it then leaves for reading.
+const stallGap = 100 * time.Millisecond
+
 // proposalQueue holds this host's proposals to one authority: the urgent ones first, and each kind in the order of arrival.
 type proposalQueue struct {
 	node      *node.Node
@@ -41,6 +44,8 @@ type proposalQueue struct {
 	timer     core.Timer
 	// moved is when the queue last opened a round, or began to fill.
 	moved time.Duration
+	// due is when the timer should fire, and nothing opens before restsUntil.
+	due, restsUntil time.Duration
 }
 
 func (s agentService) Propose(ctx context.Context, r *connect.Request[qmeshv1.ProposeRequest]) (*connect.Response[qmeshv1.ProposeResponse], error) {
@@ -140,6 +145,15 @@ func (q *proposalQueue) run() {
 	if q.timer != nil {
 		q.timer.Stop()
 	}
+	// The host has been paused. Callers may have left meanwhile, and their connections have not been read yet.
+	now := q.node.Env.Now()
+	if q.due != 0 && now-q.due > stallGap {
+		q.restsUntil = now + stallGap
+	}
+	if q.due = 0; now < q.restsUntil {
+		q.timer = q.node.Env.After(q.restsUntil-now, q.run)
+		return
+	}
 	wait, blocked := q.node.Env.Manifest().Authorities[q.authority].Period, false
 	q.waiting = slices.DeleteFunc(q.waiting, func(p *proposal) (answered bool) {
 		anySlot := p.request.GetSlot() == 0
@@ -153,7 +167,7 @@ func (q *proposalQueue) run() {
 		return busy == nil
 	})
 	if len(q.waiting) > 0 {
-		q.timer = q.node.Env.After(wait, q.run)
+		q.timer, q.due = q.node.Env.After(wait, q.run), now+wait
 	}
 }
 

@@ -44,3 +44,29 @@ func TestPatientProposalsKeepTheirOrderWhileTheHostGetsNoSlot(t *testing.T) {
 		t.Errorf("the answers came in the order %q", answers)
 	}
 }
+
+func TestProposalWhoseCallerLeftDuringAPauseNeverOpens(t *testing.T) {
+	mesh := sim.New(sim.Options{Body: sim.Layout("a-b a-c a-d b-c"), Seed: 1})
+	host := mesh.Hosts[0]
+	mesh.Run(6 * time.Second)
+	var opened []string
+	var last *proposal
+	host.Do(func(n *node.Node) {
+		q := &proposalQueue{node: n}
+		for _, id := range []string{"takes the slot", "abandoned"} {
+			last = &proposal{
+				who: caller{role: agentRole, share: &share{life: t.Context()}}, request: &qmeshv1.ProposeRequest{Id: id, Options: []string{"yes", "no"}},
+				done: func(*qmeshv1.ProposeResponse, error) { opened = append(opened, id) },
+			}
+			q.add(last)
+		}
+	})
+	host.Pause()
+	mesh.Run(3 * time.Second)
+	host.Do(func(*node.Node) { last.cancel() }) // Its overdue timer comes first.
+	host.Resume()
+	mesh.Run(time.Minute)
+	if !slices.Equal(opened, []string{"takes the slot"}) {
+		t.Errorf("it has answered %q", opened)
+	}
+}
