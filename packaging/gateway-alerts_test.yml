@@ -30,3 +30,13 @@ tests:
       - expr: count by (instance) (ALERTS{alertstate="firing"})
         eval_time: 60s
         exp_samples: [{labels: '{instance="dead"}', value: 1}, {labels: '{instance="alone"}', value: 1}]
+
+  - name: a handover that goes on waiting is reported, and one that ends is not
+    interval: 1m
+    input_series:
+      - {series: 'qmesh_gateway_health{point="handover_waits",instance="waits"}', values: 1x6}
+      - {series: 'qmesh_gateway_health{point="handover_waits",instance="done"}', values: 1 1 1 0x3}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{instance="waits"}', value: 1}]

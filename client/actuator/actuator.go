@@ -18,14 +18,14 @@ import (
 	"errors"
 	"iter"
 	"log/slog"
-	"maps"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/force"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
@@ -35,12 +35,10 @@ const (
 	// rereadAfter is how often the slots are read on a host that reports outcomes by itself.
 	// Reading an idle slot asks every voter, so it is only the safeguard against a lost report.
 	rereadAfter = 30 * time.Second
-	// catchUpWait is the longest that an interrupted order waits, after a start, for news of an order that has superseded it.
+	// catchUpWait is the longest that Config.CaughtUp waits for the first reading of the slots.
 	catchUpWait = 2 * time.Second
 	// slotsAtOnce is the most that a host lists in one call.
 	slotsAtOnce = 512
-	// maxUnjudged bounds the results that wait for a manifest or a boundary. Any more are left to the reading of the slots.
-	maxUnjudged = 64
 )
 
 // Host is what an actuator needs of a *client.Agent. None of its answers is trusted.
@@ -76,6 +74,9 @@ type Config struct {
 	// Missed, if set, is given each order that has expired before it could be handed over, as far back as the manifest's
 	// longest validity, and again after each start. It is no ground for acting, but for an alarm unless it is superseded.
 	Missed func(Order)
+	// Seen, if set, is given orders as soon as they are verified: also those that are finished, expired or dated ahead, in any order,
+	// and again after each start. It is for a program that works out from all of them what is wanted. It must be safe for concurrent use.
+	Seen func([]*verify.Outcome)
 	// CaughtUp, if set, is called once: when the orders found at the start have been handed over, or after 2 s if the host is down.
 	CaughtUp func()
 	// Log defaults to slog.Default, and Now to time.Now.
@@ -89,8 +90,10 @@ type Order struct {
 	Subject string
 	// Superseded is set if a newer order on the same subject is known. Acting on this one would undo it.
 	Superseded bool
-	// Interrupted is set if the order was handed over before and not finished, or the state file may have lost it. It may be done in part, or in full.
+	// Interrupted is set if the order was handed over before and not finished, or is from before the start, which the state file may have lost. It may be done in part, or in full.
 	Interrupted bool
+	// Unsure is set if the voters could not be asked whether a newer order has been saved. If acting on an old one would do harm, return an error.
+	Unsure bool
 	// Last is the newest order on the subject that was finished without being superseded. Its Slot is 0 if none is remembered.
 	Last Finished
 }
@@ -109,38 +112,42 @@ type Action func(context.Context, Order) error
 // Actuator holds the lock on its state file until it is closed.
 type Actuator struct {
 	config Config
-	// found wakes Run when an order has been added to waiting.
-	found chan struct{}
-	// judging lets one goroutine at a time verify, and guards loaded.
-	judging sync.Mutex
+	clock  *force.Clock
+	// hostClock holds the last time that the host gave, and when that came.
+	hostClock atomic.Pointer[[2]time.Time]
+	// found wakes Run when an order has been added to waiting, reread has the slots read, and wanted starts a survey.
+	found, reread, wanted chan struct{}
+	// trusting is closed once there is a network.
+	trusting chan struct{}
+	// loading lets one goroutine at a time load manifests, and guards loaded. A change of network, refusal or the state's manifest takes mu as well.
+	loading chan struct{}
 	loaded  time.Time
-	// wasAway says that the stream of results has been attached anew since the last reading. It is watch's own.
-	wasAway bool
+	// gaveUp is when a wait for newer orders last ran out. It is Run's own.
+	gaveUp    time.Time
+	whyGaveUp error
 
-	mu      sync.Mutex
-	state   *state
+	mu    sync.Mutex
+	state *state
+	// unsaved is set if the state has orders as over, and its file does not.
+	unsaved bool
 	network *verify.Network
-	// schedule is of network.
+	// schedule is of network, and refusal is why the host's manifests were last refused.
 	schedule verify.Schedule
-	// catchUpBy is when interrupted orders are handed back. The first reading of the slots ends the wait.
-	catchUpBy time.Time
-	// waiting holds the orders that are not finished, by slot.
+	refusal  error
+	hostName string
+	// waitsSince is when a handover was found to wait, or zero.
+	waitsSince time.Time
+	// readAt is when the last reading of the slots ended.
+	readAt                 time.Time
+	lastSurvey, nextSurvey *survey
+	// The maps are by slot.
 	waiting map[uint64]*waiting
 	// settled holds the slots, of those that may be in force, which need not be read again. Each has the time
-	// from which that is so: a tally that seemed expired is read again if the clock is put back.
+	// from which that is so: a tally that seemed expired, and was not verified, is read again if the clock is put back.
 	settled map[uint64]time.Time
-	// early holds when each order was first seen, by the monotonic clock, if that was before its date.
-	early map[uint64]time.Time
-	// unjudged holds the results that may be true, but cannot be verified yet, by the slot that the host gave.
-	unjudged map[uint64]*client.Result
-}
-
-type waiting struct {
-	*verify.Outcome
-	// tried is when its action last failed, by the monotonic clock.
-	tried time.Time
-	// restored is set if it was begun before this start.
-	restored bool
+	// known holds those of them whose outcomes are verified, each with the slot of the round before it.
+	known    map[uint64]uint64
+	unjudged map[uint64]unjudged
 }
 
 // Open reads the state file, or makes it. It does not call the host.
@@ -163,17 +170,21 @@ func Open(config Config) (*Actuator, error) {
 	if config.Now == nil {
 		config.Now = time.Now
 	}
-	s, err := openState(config.State, config.Network, config.Authority, config.Now())
+	s, err := openState(config.State, config.Network, config.Authority)
 	if err != nil {
 		return nil, err
 	}
 	a := &Actuator{
-		config: config, state: s, found: make(chan struct{}, 1),
-		waiting: map[uint64]*waiting{}, settled: map[uint64]time.Time{}, early: map[uint64]time.Time{}, unjudged: map[uint64]*client.Result{},
+		config: config, state: s, trusting: make(chan struct{}), loading: make(chan struct{}, 1),
+		found: make(chan struct{}, 1), reread: make(chan struct{}, 1), wanted: make(chan struct{}, 1),
+		waiting: map[uint64]*waiting{}, settled: map[uint64]time.Time{}, known: map[uint64]uint64{}, unjudged: map[uint64]unjudged{},
 	}
+	a.clock = force.NewClock(config.Now, a.HostTime)
 	for _, r := range s.Orders {
 		if r.Begun != nil {
-			a.waiting[r.Slot] = &waiting{Outcome: r.Begun, restored: true}
+			subject, _ := config.Subject(r.Begun)
+			r.end = a.clock.End(r.Begun.Opened, r.Begun.Expires)
+			a.waiting[r.Slot] = &waiting{Outcome: r.Begun, record: r, subject: subject, found: time.Now(), resumed: true, reported: r.Lapsed}
 		}
 	}
 	return a, nil
@@ -185,127 +196,32 @@ func (a *Actuator) Close() error { return a.state.lock.Unlock() }
 // Run hands each order to act, one at a time. It outlasts anything that the host does, and returns when ctx ends or the
 // state file cannot be written. On a first start it also returns if the host refuses it, or is not of the network or the authority.
 func (a *Actuator) Run(ctx context.Context, act Action) error {
-	a.catchUpBy = time.Now().Add(catchUpWait)
+	began := time.Now()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return a.watch(ctx) })
 	group.Go(func() error {
 		for caughtUp := a.config.CaughtUp; ctx.Err() == nil; {
 			a.mu.Lock()
-			read := time.Now().After(a.catchUpBy)
+			read := !a.readAt.IsZero() || time.Since(began) > catchUpWait
 			a.mu.Unlock()
-			outcome := a.next()
-			if outcome != nil {
-				if err := a.handOver(ctx, outcome, act); err != nil {
+			if w := a.next(); w != nil {
+				if err := a.handOver(ctx, w, act); err != nil {
 					return err
 				}
 				continue
+			}
+			if err := a.saveOver(); err != nil {
+				return err
 			}
 			if read && caughtUp != nil {
 				caughtUp()
 				caughtUp = nil
 			}
-			pause(ctx, retryAfter, a.found)
+			pause(ctx, retryAfter/5, a.found)
 		}
 		return ctx.Err()
 	})
 	return group.Wait()
-}
-
-// next returns the oldest order whose time has come. One that has failed goes after those that have waited longer for a try.
-func (a *Actuator) next() *waiting {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	var next *waiting
-	for _, slot := range slices.Sorted(maps.Keys(a.waiting)) {
-		w := a.waiting[slot]
-		// An interrupted order waits for news of later ones, unless it has expired and is only to be reported.
-		awaitsNews := w.restored && time.Now().Before(a.catchUpBy) && !a.config.Now().After(w.Expires)
-		switch {
-		case a.config.Now().Before(w.InForceFrom()), time.Since(w.tried) < retryAfter, awaitsNews:
-		case next == nil || w.tried.Before(next.tried):
-			next = w
-		}
-	}
-	return next
-}
-
-// handOver records that an order has begun before it calls act, and that it is finished after.
-func (a *Actuator) handOver(ctx context.Context, w *waiting, act Action) error {
-	order := a.describe(ctx, a.byOwnClock(w.Outcome))
-	log := a.config.Log.With("slot", order.Slot, "id", order.ID, "winner", order.Winner)
-	left := order.Expires.Sub(a.config.Now())
-	if left < 0 {
-		if order.Interrupted || a.config.Missed == nil {
-			log.Warn("order expired unfinished", "interrupted", order.Interrupted)
-		}
-		return a.lapse(order)
-	}
-	inForce, cancel := context.WithTimeout(ctx, left)
-	defer cancel()
-	if err := a.begin(order); err != nil || inForce.Err() != nil {
-		return err
-	}
-	order.Interrupted = order.Interrupted || order.Opened.Before(a.state.file.Restored)
-	log.Info("order begun", "superseded", order.Superseded, "interrupted", order.Interrupted)
-	failure := act(inForce, order)
-	if failure != nil {
-		log.Warn("order failed, and will be tried again", "error", failure)
-		w.tried = time.Now()
-		return ctx.Err()
-	}
-	if err := a.finish(order, !order.Superseded); err != nil {
-		return err
-	}
-	log.Info("order finished")
-	return nil
-}
-
-// byOwnClock shortens an order that was seen before its date. It had been opened by then, so it ends within its length, however slow this clock is.
-func (a *Actuator) byOwnClock(o *verify.Outcome) *verify.Outcome {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	seen, early := a.early[o.Slot]
-	ends := a.config.Now().Add(o.Expires.Sub(o.Opened) - time.Since(seen))
-	if !early || !ends.Before(o.Expires) {
-		return o
-	}
-	shortened := *o
-	shortened.Expires = ends.Round(0)
-	return &shortened
-}
-
-func (a *Actuator) begin(order Order) error {
-	if order.Interrupted {
-		return nil
-	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.state.note(order.Outcome, order.Subject).Begun = order.Outcome
-	return a.state.save()
-}
-
-func (a *Actuator) lapse(order Order) error {
-	if order.Interrupted {
-		a.config.Lapsed(order)
-		return a.finish(order, false)
-	}
-	if a.config.Missed != nil {
-		a.config.Missed(order)
-	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	delete(a.waiting, order.Slot)
-	a.settled[order.Slot] = order.Expires
-	return nil
-}
-
-func (a *Actuator) finish(order Order, carriedOut bool) error {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	r := a.state.note(order.Outcome, order.Subject)
-	r.Begun, r.Closed, r.CarriedOut = nil, true, carriedOut
-	delete(a.waiting, order.Slot)
-	return a.state.save()
 }
 
 // pause returns after a time, or when it is woken or ctx ends.

@@ -17,6 +17,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/client/actuator"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
@@ -29,13 +30,14 @@ type history struct {
 	fork                                                 *manifest.Chain
 	older, elsewhere, newer, brief, last, other, renewed *client.Result
 	now                                                  time.Time
+	operator                                             keys.Secret
 	// rounds holds every round from older to newer, also any that was undecided.
 	rounds []*client.Result
 }
 
 func makeHistory(t *testing.T) *history {
 	m := startMesh(t)
-	h := &history{first: m.Chain}
+	h := &history{first: m.Chain, operator: m.Operator}
 	h.older = decide(t, m, "main", "older", "feeder 7", time.Minute)
 	h.elsewhere = decide(t, m, "main", "elsewhere", "feeder 8", time.Minute)
 	h.newer = decide(t, m, "main", "newer", "feeder 7", time.Minute)
@@ -164,9 +166,8 @@ func TestPromisesHoldAgainstAHostThatLies(t *testing.T) {
 			r.stop()
 			s.listed = []*client.Result{h.elsewhere}
 			restore := func() error { return os.WriteFile(s.state, old, 0o600) }
-			toANewDisk := func() error { return errors.Join(os.Remove(s.state+".stamp"), restore()) }
-			for _, spoil := range []func() error{restore, toANewDisk, func() error { return os.Remove(s.state) }} {
-				time.Sleep(20 * time.Millisecond) // The system dates files by its ticks.
+			for _, spoil := range []func() error{restore, func() error { return os.Remove(s.state) }} {
+				s.now = h.now.Add(50 * time.Second)
 				tooltest.Must(0, spoil())
 				r = run(t, s.config())
 				r.finish(h.elsewhere, "interrupted")
@@ -198,12 +199,11 @@ func TestPromisesHoldAgainstAHostThatLies(t *testing.T) {
 				})
 			}
 		},
-		"a crash in mid-action hands the order back, without the host": func(t *testing.T, s *script) {
+		"a crash in mid-action hands the order back, though the host no longer shows it": func(t *testing.T, s *script) {
 			r := run(t, s.config())
 			s.send(h.older)
 			r.begin(h.older)
 			r.stop()
-			s.manifests = nil
 			if order := run(t, s.config()).finish(h.older, "interrupted"); order.Winner != "shed" || string(order.Body) != "feeder 7" {
 				t.Errorf("it came back as %+v", order.Outcome)
 			}

@@ -35,21 +35,19 @@ var (
 	ErrDamaged = errors.New("it is damaged, or is no state file of this release")
 )
 
-// state is an actuator's place. All but SweptBelow has been verified, so no host can spoil it.
+// state is an actuator's place. All of it has been verified, so no host can spoil it.
 type state struct {
 	Network   string `json:"network"`
 	Authority string `json:"authority"`
 	// Manifest is the number of the newest manifest that has been seen.
 	Manifest     uint64 `json:"manifest"`
 	ManifestHash string `json:"manifestHash"`
-	// SweptBelow is the slot before which no tally of the first release waits to be handed over.
-	SweptBelow uint64 `json:"sweptBelow,omitempty"`
-	// Stamped is false in a file of an earlier release, which kept no stamp beside it.
-	Stamped bool `json:"stamped,omitempty"`
+	// Term is the newest of the authority's terms that has been seen to begin. It is 0 in a file of an earlier release.
+	Term uint64 `json:"term,omitempty"`
 	// Orders is sorted by slot.
 	Orders []*record `json:"orders"`
 
-	file durable.Record
+	path string
 	lock *flock.Flock
 }
 
@@ -68,9 +66,17 @@ type record struct {
 	// A Closed order is never handed over again.
 	Closed     bool `json:"closed,omitempty"`
 	CarriedOut bool `json:"carriedOut,omitempty"`
+	// Of a Begun order: it was handed over as Superseded, or has been reported as Lapsed.
+	Superseded bool `json:"superseded,omitempty"`
+	Lapsed     bool `json:"lapsed,omitempty"`
+	// Over is set if its time has run out before it was begun. It is reported again after a start, and never handed over.
+	Over bool `json:"over,omitempty"`
+
+	// end is when its time runs out, by the monotonic clock, if this process has seen it unfinished.
+	end time.Time
 }
 
-func openState(path, network, authority string, now time.Time) (*state, error) {
+func openState(path, network, authority string) (*state, error) {
 	var identity keys.Hash
 	if err := identity.UnmarshalText([]byte(strings.TrimSpace(network))); err != nil {
 		return nil, fmt.Errorf("network identity %q: %w", network, err)
@@ -80,10 +86,10 @@ func openState(path, network, authority string, now time.Time) (*state, error) {
 	if err != nil {
 		target = path
 	}
-	s := &state{Network: identity.String(), Authority: authority, file: durable.Record{Path: target}, lock: flock.New(target + ".lock")}
+	s := &state{Network: identity.String(), Authority: authority, path: target, lock: flock.New(target + ".lock")}
 	locked, err := s.lock.TryLock()
 	if locked {
-		err = s.load(now)
+		err = s.load()
 	}
 	if err != nil || !locked {
 		return nil, errors.Join(fmt.Errorf("state file %s: %w", path, cmp.Or(err, ErrInUse)), s.lock.Unlock())
@@ -91,20 +97,16 @@ func openState(path, network, authority string, now time.Time) (*state, error) {
 	return s, nil
 }
 
-func (s *state) load(now time.Time) error {
-	data, err := os.ReadFile(s.file.Path)
-	network, authority := s.Network, s.Authority
-	first, body, _ := bytes.Cut(data, []byte("\n"))
-	sound := string(first) == fmt.Sprintf(header, sha256.Sum256(body)) && json.Unmarshal(body, s) == nil
-	s.file.HadStamp, s.Stamped = s.Stamped, true
-	if err := s.file.Open(now); err != nil {
-		return err
-	}
+func (s *state) load() error {
+	data, err := os.ReadFile(s.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return s.save()
 	} else if err != nil {
 		return err
 	}
+	network, authority := s.Network, s.Authority
+	first, body, _ := bytes.Cut(data, []byte("\n"))
+	sound := string(first) == fmt.Sprintf(header, sha256.Sum256(body)) && json.Unmarshal(body, s) == nil
 	if !sound {
 		return fmt.Errorf("%w. Check the equipment and remove the file: the orders still in force will then come again, marked as interrupted", ErrDamaged)
 	}
@@ -120,17 +122,20 @@ func (s *state) save() error {
 	if err != nil {
 		return err
 	}
-	return s.file.Replace(fmt.Appendf(nil, header+"\n%s", sha256.Sum256(body), body))
+	return durable.Replace(s.path, fmt.Appendf(nil, header+"\n%s", sha256.Sum256(body), body))
 }
 
 func digest(subject string) string { return fmt.Sprintf("%.12x", sha256.Sum256([]byte(subject))) }
 
-// closed reports whether an order has been dealt with. It asks no clock, so setting one back repeats nothing.
-// An order within a range that outlives all of the range's own cannot be one of them.
-func (s *state) closed(o *verify.Outcome) bool {
-	return slices.ContainsFunc(s.Orders, func(r *record) bool {
-		return r.Closed && r.Slot <= o.Slot && o.Slot <= r.Through && (r.Slot == r.Through || !o.Expires.After(r.Expires))
-	})
+// closed reports whether an order has been dealt with, or lies within a range. It asks no clock, so setting one back repeats nothing.
+// An order that outlives all of a range's own cannot be one of them.
+func (s *state) closed(o *verify.Outcome) (closed, inRange bool) {
+	for _, r := range s.Orders {
+		if r.Closed && r.Slot <= o.Slot && o.Slot <= r.Through {
+			closed, inRange = closed || r.Slot == r.Through, inRange || !o.Expires.After(r.Expires)
+		}
+	}
+	return closed, inRange
 }
 
 // note returns an order's own record, which it adds if there is none.
@@ -152,7 +157,9 @@ func (s *state) describe(o *verify.Outcome, subject string, now time.Time) (orde
 	for _, r := range s.Orders {
 		switch {
 		case r.Slot == o.Slot && r.Begun != nil:
-			order.Interrupted = true
+			order.Interrupted, order.Superseded = true, r.Superseded
+		case r.Slot < o.Slot && r.Through > max(r.Slot, order.Last.Slot): // A range may hold a later order on the subject.
+			order.Last = Finished{}
 		case r.Subject != same:
 		case r.Slot > o.Slot:
 			handedOver := r.Begun != nil || r.Closed
@@ -167,9 +174,11 @@ func (s *state) describe(o *verify.Outcome, subject string, now time.Time) (orde
 
 // compact bounds the records without forgetting an order: it joins old neighbours into a range. It joins
 // the closest, so that no range spans the gap which a clock leaves when it jumps ahead and comes back.
-// It stops at the first order that is open, since the later ones may supersede that.
-func (s *state) compact(now time.Time) {
-	old := slices.IndexFunc(s.Orders, func(r *record) bool { return r.Begun != nil || !r.Expires.Before(now) })
+// It stops at the first order that is open, and at the oldest slot that may hold one, since the later ones may supersede that.
+func (s *state) compact(now time.Time, oldest uint64) {
+	old := slices.IndexFunc(s.Orders, func(r *record) bool {
+		return r.Begun != nil || !r.Expires.Before(now) || r.Through >= oldest || time.Now().Before(r.end)
+	})
 	if old < 0 {
 		old = len(s.Orders)
 	}

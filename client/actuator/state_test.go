@@ -19,11 +19,11 @@ func TestStateFileIsRefusedWithItsCause(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "orders")
 	refused := func(path, network, authority string, want error) {
 		t.Helper()
-		if _, err := openState(path, network, authority, time.Now()); !errors.Is(err, want) || !strings.Contains(err.Error(), path) {
+		if _, err := openState(path, network, authority); !errors.Is(err, want) || !strings.Contains(err.Error(), path) {
 			t.Errorf("got %v, want %v", err, want)
 		}
 	}
-	first, err := openState(path, identity, "main", time.Now())
+	first, err := openState(path, identity, "main")
 	if err := errors.Join(err, os.Symlink(path, path+"-alias")); err != nil {
 		t.Fatal(err)
 	}
@@ -47,6 +47,26 @@ func TestStateFileIsRefusedWithItsCause(t *testing.T) {
 	}
 }
 
+func TestMergingLeavesWhatMaySupersedeAndNamesNoOvertakenOrderAsTheLast(t *testing.T) {
+	s, now := &state{}, time.Now()
+	order := func(slot uint64) *verify.Outcome { return &verify.Outcome{Slot: slot, Expires: now.Add(-time.Hour)} }
+	for _, slot := range []uint64{1, 1001} {
+		r := s.note(order(slot), "feeder 7")
+		r.Closed, r.CarriedOut = true, true
+	}
+	for slot := uint64(1002); slot < 1002+3*keptWhole; slot++ {
+		s.note(order(slot), "feeder 8").Closed = true
+	}
+	s.compact(now, 1000)
+	if late, _ := s.describe(order(1000), "feeder 7", now); !late.Superseded {
+		t.Error("an order that may be in force is no longer superseded")
+	}
+	s.compact(now, 5000)
+	if next, _ := s.describe(order(5000), "feeder 7", now); next.Last.Slot == 1 || len(s.Orders) > 2*keptWhole {
+		t.Errorf("the last order is %+v, of %d records", next.Last, len(s.Orders))
+	}
+}
+
 // The clocks run five years ahead for a while, and come back.
 func TestStateStaysSmallAndForgetsNoFinishedOrder(t *testing.T) {
 	s, random := &state{}, rand.New(rand.NewPCG(1, 1))
@@ -60,18 +80,18 @@ func TestStateStaysSmallAndForgetsNoFinishedOrder(t *testing.T) {
 		now := time.Unix(int64(slot+ahead)*2, 0)
 		o := &verify.Outcome{Slot: slot + ahead, Opened: now, Expires: now.Add(time.Duration(random.IntN(3600)) * time.Second)}
 		order, _ := s.describe(o, "feeder", now)
-		if s.closed(o) || order.Superseded {
+		if closed, inRange := s.closed(o); closed || inRange || order.Superseded {
 			t.Fatalf("new order %d is taken for an old one", i)
 		}
 		s.note(o, "feeder").Closed = true
-		s.compact(now)
+		s.compact(now, o.Slot-1800)
 		finished = append(finished, o)
 		if len(s.Orders) > 5*keptWhole {
 			t.Fatalf("%d records after %d orders", len(s.Orders), i)
 		}
 	}
 	for i, o := range finished {
-		if !s.closed(o) {
+		if closed, inRange := s.closed(o); !closed && !inRange {
 			t.Fatalf("order %d would be repeated", i)
 		}
 	}

@@ -2,8 +2,6 @@ package actuator
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
@@ -14,29 +12,32 @@ import (
 const sweepRest = 4
 
 // sweep reads the slots from before the manifest's cap on validity, where a tally of the first release may still be in force.
-// It reads each once and not at every start, since they can span a year.
+// They can span a year, so it reads each once after a start. How far it has got is the host's word, and is not stored.
 func (a *Actuator) sweep(ctx context.Context) {
-	for ctx.Err() == nil {
+	for swept := uint64(0); ctx.Err() == nil; {
 		began := time.Now()
-		if err := a.sweepOnce(ctx); err != nil {
+		if below, err := a.sweepOnce(ctx, swept); err == nil {
+			swept = below
+		} else {
 			a.complain(ctx, "older slots cannot be read yet", err)
 		}
 		pause(ctx, max(rereadAfter, sweepRest*time.Since(began)), nil)
 	}
 }
 
-func (a *Actuator) sweepOnce(ctx context.Context) error {
+// sweepOnce is given the slot before which all have been read, and returns that anew.
+func (a *Actuator) sweepOnce(ctx context.Context, swept uint64) (uint64, error) {
 	below, _ := a.window()
 	a.mu.Lock()
-	earliest, swept := a.schedule.Uncapped(a.config.Now()), a.state.SweptBelow
+	earliest := a.schedule.Uncapped(a.clock.Own())
 	a.mu.Unlock()
 	if earliest >= below || swept == below {
-		return nil
+		return swept, nil
 	}
 	if swept == 0 || swept > below { // The clock has been put back, so a tally that seemed expired may not be.
 		oldest, err := a.config.Host.OldestSlot(ctx, a.config.Authority)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		swept = oldest
 	}
@@ -46,14 +47,14 @@ func (a *Actuator) sweepOnce(ctx context.Context) error {
 		from := below - min(length, below-earliest)
 		open, err := a.sweepStretch(ctx, from, below)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		if open < below {
 			done = open
 		}
 		below = from
 	}
-	return a.noteSwept(done)
+	return done, nil
 }
 
 // sweepStretch queues the orders in force that a stretch of slots holds. It reads on to the present while one of them may yet turn out
@@ -95,17 +96,6 @@ func (a *Actuator) sweepStretch(ctx context.Context, from, below uint64) (open u
 func (a *Actuator) closed(o *verify.Outcome) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.state.closed(o)
-}
-
-// noteSwept stops short of any order that is unfinished, which a crash would lose. It spares the disk until a listing's worth of slots has passed.
-func (a *Actuator) noteSwept(below uint64) error {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	before := a.state.SweptBelow
-	a.state.SweptBelow = slices.Min(slices.AppendSeq([]uint64{below}, maps.Keys(a.waiting)))
-	if a.state.SweptBelow/slotsAtOnce == before/slotsAtOnce {
-		return nil
-	}
-	return a.state.save()
+	closed, _ := a.state.closed(o)
+	return closed
 }

@@ -31,20 +31,26 @@ func TestOrdersOfTheFirstReleaseAreFoundLongAfterTheCap(t *testing.T) {
 	_, week := firstRelease("week")
 	_, brief := firstRelease("brief")
 	for name, test := range map[string]func(*testing.T, *script){
-		"they are marked, and their slots are read only once": func(t *testing.T, s *script) {
+		"they are marked, and their slots are read only once after a start": func(t *testing.T, s *script) {
 			r := run(t, s.config())
 			r.finish(month, "superseded")
 			r.finish(week)
 			time.Sleep(time.Minute)
-			r.stop()
-			s.listings = 0
-			run(t, s.config())
-			time.Sleep(time.Second)
+			s.with(func() { s.listings = 0 })
+			time.Sleep(2 * time.Minute)
 			s.with(func() {
 				if s.listings > 20 {
-					t.Errorf("%d listings at the second start", s.listings)
+					t.Errorf("%d more listings", s.listings)
 				}
 			})
+		},
+		"one that the host has hidden is found after the next start": func(t *testing.T, s *script) {
+			s.listed = []*client.Result{{Slot: week.GetSlot(), State: client.Empty}}
+			r := run(t, s.config())
+			time.Sleep(time.Minute)
+			r.stop()
+			s.listed[0] = week
+			run(t, s.config()).finish(week)
 		},
 		"one that was found and not begun outlasts a crash": func(t *testing.T, s *script) {
 			r := run(t, s.config())

@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/client/actuator"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
@@ -76,6 +78,9 @@ type script struct {
 	// latest is the newest result that the host holds, if any.
 	latest *client.Result
 
+	// hostClock is nil for a host that does not give the time.
+	hostClock func() time.Time
+
 	mu        sync.Mutex
 	manifests [][]byte
 	loads     int
@@ -112,7 +117,13 @@ func (s *script) Write(line []byte) (int, error) {
 }
 
 func (s *script) Describe(context.Context) (*client.Identity, error) {
-	return &client.Identity{Host: s.host}, nil
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	who := &client.Identity{Host: s.host, Manifest: uint64(len(s.manifests))}
+	if s.hostClock != nil {
+		who.Now = timestamppb.New(s.hostClock())
+	}
+	return who, nil
 }
 
 func (s *script) Manifests(context.Context) (bundle *client.Bundle, err error) {
@@ -134,10 +145,11 @@ func (s *script) Follow(ctx context.Context, _ *client.Interest) iter.Seq2[*clie
 }
 
 func (s *script) Result(_ context.Context, _ string, slot uint64) (result *client.Result, err error) {
-	s.with(func() { result = s.listedIn(slot) })
-	if slot == 0 {
-		result = s.latest
-	}
+	s.with(func() {
+		if result = s.listedIn(slot); slot == 0 {
+			result = s.latest
+		}
+	})
 	if result == nil {
 		return nil, errors.New("no such result")
 	}
@@ -188,18 +200,29 @@ func (s *script) config() actuator.Config {
 
 // running is an actuator, whose orders a test takes one by one.
 type running struct {
+	*actuator.Actuator
 	t      *testing.T
 	orders chan actuator.Order
 	lapsed chan actuator.Order
 	answer chan error
+	// started returns the earliest and the latest time at which it can have started, by its clock. Orders from before come as interrupted.
+	started func() (earliest, latest time.Time)
 	// stop ends it without a word to its state file, as a crash would.
 	stop func()
 }
 
 func run(t *testing.T, config actuator.Config) *running {
 	r := &running{t: t, orders: make(chan actuator.Order), lapsed: make(chan actuator.Order, 8), answer: make(chan error)}
+	before := time.Now()
 	config.Lapsed = func(order actuator.Order) { r.lapsed <- order }
 	a := tooltest.Must(actuator.Open(config))
+	after := time.Now()
+	r.Actuator, r.started = a, func() (time.Time, time.Time) {
+		if config.Now == nil {
+			return before, after
+		}
+		return config.Now().Add(-time.Since(before)), config.Now() // A test's clock may stand still.
+	}
 	ctx, cancel := context.WithCancel(t.Context())
 	var ended sync.WaitGroup
 	ended.Go(func() {
@@ -230,7 +253,9 @@ func (r *running) begin(want *client.Result, marks ...string) actuator.Order {
 	r.t.Helper()
 	select {
 	case order := <-r.orders:
-		if order.Slot != want.GetSlot() || order.Superseded != slices.Contains(marks, "superseded") || order.Interrupted != slices.Contains(marks, "interrupted") {
+		earliest, latest := r.started()
+		doubted := order.Opened.Before(earliest) || (order.Opened.Before(latest) && order.Interrupted)
+		if order.Slot != want.GetSlot() || order.Superseded != slices.Contains(marks, "superseded") || order.Interrupted != (doubted || slices.Contains(marks, "interrupted")) {
 			r.t.Fatalf("got order %s, superseded %v, interrupted %v; want %s %v", order.ID, order.Superseded, order.Interrupted, want.GetMotion().GetId(), marks)
 		}
 		return order

@@ -2,11 +2,13 @@ package field
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -120,6 +122,54 @@ func TestMQTTCommandExpiresWithItsOrderAndOneThatIsDeniedIsReported(t *testing.T
 	hosttest.Eventually(t, "a message", func() bool { return len(device.History()) > 0 })
 	if first := device.History()[0].Value; first != 7 || strings.Contains(g.Output(), `at=denied value=1`+"\n") {
 		t.Errorf("the device first got %d, and the gateway says:\n%s", first, g.Output())
+	}
+}
+
+func TestMQTTCommandArrivesWhateverItsIdAndDoesNotConfirmItself(t *testing.T) {
+	t.Parallel()
+	g := newAlone(t)
+	b := startBroker(t, g.mesh.IP, "")
+	device, subscribed := &subscriber{address: b.address, topic: "breaker"}, make(chan struct{})
+	go device.attend(t.Context(), func() { close(subscribed) })
+	<-subscribed
+	g.start(fmt.Sprintf(`
+		device.broker = { protocol = "mqtt", address = %q }
+		point.state = { device = "broker", at = "breaker", max_age = "1h" }
+	`, b.address) + obeys("shed", `device = "broker", at = "breaker", confirm = "state"`))
+	for result := new(client.Result); result.GetWinner() == ""; g.asked++ {
+		result = tooltest.Must(g.proposer.Decide(hosttest.Context(t), &client.Proposal{
+			Authority: "main", Id: fmt.Sprint(g.asked, "\r"), Body: []byte("shed"), Options: []string{"shed", "hold"}, ValidForMs: 600_000,
+		}))
+	}
+	hosttest.Eventually(t, "the command", func() bool { return len(device.History()) > 0 })
+	time.Sleep(time.Second) // Its own command would have come back by now.
+	g.Await("order is not in effect")
+	if strings.Contains(g.Output(), "output confirmed") {
+		t.Errorf("the device has said nothing, and the gateway says:\n%s", g.Output())
+	}
+}
+
+func TestGatewaySwitchesThoughItsLogIsNotReadOrItsReaderHasGone(t *testing.T) {
+	t.Parallel()
+	g := newAlone(t)
+	for coil, readerStays := range []bool{true, false} {
+		s, question := newStation(t, g.mesh, 50_000, 0), fmt.Sprint("shed", coil)
+		reader, writer, err := os.Pipe()
+		tooltest.Must(0, err)
+		if readerStays {
+			defer func() { _ = reader.Close() }()
+			tooltest.Must(0, writer.SetWriteDeadline(time.Now().Add(time.Second)))
+			_, _ = writer.Write(make([]byte, 4<<20)) // It ends when the pipe is full.
+		} else {
+			tooltest.Must(0, reader.Close())
+		}
+		gateway := exec.CommandContext(t.Context(), harness.Build(t, "cmd/qmesh-gateway"), "run", writeSettings(t, g.mesh, "a", s.tables()+obeys(question, `device = "rtu", at = "coil 0"`)))
+		gateway.Stderr = writer
+		tooltest.Must(0, errors.Join(gateway.Start(), writer.Close()))
+		g.order(question, 10*time.Minute)
+		hosttest.Eventually(t, "the breaker to open", func() bool { return s.commandsTo(0) > 0 })
+		tooltest.Must(0, gateway.Process.Signal(syscall.SIGTERM))
+		tooltest.Must(0, gateway.Wait())
 	}
 }
 

@@ -50,15 +50,17 @@ func actuate(api, credential, network, state string) error {
 
 // configure writes a gateway's files for a host's first agent, and returns the function that starts it.
 func configure(t *testing.T, mesh *harness.Mesh, host, tables string) (start func() *harness.Process) {
+	program, path := harness.Build(t, "cmd/qmesh-gateway"), writeSettings(t, mesh, host, tables)
+	return func() *harness.Process { return harness.Start(t, nil, program, "run", path) }
+}
+
+func writeSettings(t *testing.T, mesh *harness.Mesh, host, tables string) (path string) {
 	dir, h := t.TempDir(), mesh.Host(host)
 	head := fmt.Sprintf("[mesh]\napi = %q\nnetwork = %q\nauthority = 'main'\nstate = 'state'\ncredential_file = 'agent'\nviewer_credential_file = 'viewer'\n", h.API(), mesh.Network)
 	for name, text := range map[string]string{"agent": h.Credential(host + ".1"), "viewer": h.Credential("--viewer"), "gateway.toml": tables + "\n" + head} {
 		tooltest.Must(0, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
 	}
-	program := harness.Build(t, "cmd/qmesh-gateway")
-	return func() *harness.Process {
-		return harness.Start(t, nil, program, "run", filepath.Join(dir, "gateway.toml"))
-	}
+	return filepath.Join(dir, "gateway.toml")
 }
 
 // station is an RTU with a frequency in mHz, which counts the commands to its coils.

@@ -36,7 +36,7 @@ func (r *Record) Open(now time.Time) error {
 			return err
 		}
 		intact := stamp.ModTime().Equal(underWay) || stamp.ModTime().Equal(r.date())
-		if !intact || r.Restored.UnmarshalText(text) != nil || r.Restored.After(now) {
+		if !intact || r.Restored.UnmarshalText(text) != nil {
 			r.Restored = now.Round(0)
 		}
 	} else if r.HadStamp {

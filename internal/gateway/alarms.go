@@ -15,7 +15,7 @@ const (
 	mismatched = "mismatched"
 	// conflicting: another authority asked for something else, and the newer order stands.
 	conflicting = "conflicting"
-	// heldBack: a lockout or an operator's order bars it, it may lower an amount, or the record of it may be lost.
+	// heldBack: a lockout or an operator's order bars it, it may lower an amount, it may be done or overtaken already, or its time has not come.
 	heldBack = "held_back"
 	// unconfirmed: the command was accepted, and nothing can show whether it took.
 	unconfirmed = "unconfirmed"
@@ -38,13 +38,16 @@ func (a alarm) kinds() (kinds []string) {
 	return kinds
 }
 
-func (row *write) alarm(w *wanted) alarm {
-	a := alarm{id: w.ID, why: w.Trouble}
-	if time.Now().Before(w.ConflictEnds) {
-		a.conflict = w.Conflict
+// alarmOf needs the ledger's lock.
+func (g *Gateway) alarmOf(w *wanted) alarm {
+	a, row := alarm{id: w.ID, why: w.Trouble}, w.row
+	if c := g.planOf(row.subject).conflicts[row.output]; g.clock.Own().Before(c.ends) {
+		a.conflict = c.with
 	}
 	switch {
-	case w.Trouble != "" && (w.Stage == barred || (w.Stage == due && w.awaitsReading)):
+	case g.early(w.order):
+		a.kind, a.why = heldBack, "it is dated ahead of this machine's clock"
+	case w.Trouble != "" && (w.Stage == barred || (w.Stage == due && w.waits)):
 		a.kind = heldBack
 	case w.Stage == taken && w.Trouble != "":
 		a.kind = mismatched
@@ -62,36 +65,52 @@ func (row *write) alarm(w *wanted) alarm {
 
 // review returns an output's alarm, and logs a change. It needs the ledger's lock.
 func (g *Gateway) review(o *output) alarm {
-	w, row := g.wantedOf(o)
-	last := o.logged
-	if w == nil {
-		o.logged = alarm{}
-		return o.logged
+	w, last := o.wanted, o.logged
+	var a alarm
+	if w != nil {
+		a = g.alarmOf(w)
 	}
-	a := row.alarm(w)
-	o.logged = a
+	if r := o.unjudged; r != nil {
+		a.id, a.kind, a.why = r.GetMotion().GetId(), missed, "its host calls it saved, and that cannot be verified"
+		if o.logged = a; a.id != last.id || a.kind != last.kind {
+			g.log.Error("order is not in effect", "authority", r.GetAuthority(), "slot", r.GetSlot(), "id", a.id, "device", o.place.Device, "at", o.At, "alarm", a.kind, "why", a.why)
+		}
+		return a
+	}
+	switch well := w != nil && (a.kind == unconfirmed || (a.kind == "" && w.Stage == taken)); {
+	case well && w.refusal != nil:
+		a.id, a.kind, a.why = w.refusal.ID, heldBack, w.refusal.bar
+		w = &wanted{claim: w.refusal, progress: w.progress}
+	case well && w.passed != nil && !w.passed.reached():
+		a.id, a.kind, a.why = w.passed.ID, missed, "it asked for more than the output has, and has expired"
+		w = &wanted{claim: w.passed, progress: w.progress}
+	}
+	if o.logged = a; w == nil {
+		return a
+	}
+	expired := g.left(w.order) <= 0
 	switch changed := a.id != last.id || a.kind != last.kind; {
 	case changed && a.kind == unconfirmed:
-		g.logOutput(slog.LevelWarn, "order is unconfirmed", o, w, "why", a.why)
+		g.logOutput(slog.LevelWarn, "order is unconfirmed", w, "why", a.why)
 	case changed && a.kind != "":
-		g.logOutput(slog.LevelError, "order is not in effect", o, w, "alarm", a.kind, "why", a.why)
-	case a.kind == "" && last.kind == missed && w.Stage == taken && time.Now().After(w.Expires):
-		g.logOutput(slog.LevelWarn, "order is in effect, and may have been carried out after its expiry", o, w)
+		g.logOutput(slog.LevelError, "order is not in effect", w, "alarm", a.kind, "why", a.why)
+	case a.kind == "" && last.kind == missed && w.Stage == taken && expired:
+		g.logOutput(slog.LevelWarn, "order is in effect, and may have been carried out after its expiry", w)
 	case a.kind == "" && last.kind != "" && w.Stage == taken:
-		g.logOutput(slog.LevelInfo, "order is in effect", o, w)
+		g.logOutput(slog.LevelInfo, "order is in effect", w)
 	}
 	if a.conflict != "" && a.conflict != last.conflict {
-		g.logOutput(slog.LevelError, "orders conflict, and this one stands", o, w, "alarm", conflicting, "why", a.conflict)
+		g.logOutput(slog.LevelError, "orders conflict, and this one stands", w, "alarm", conflicting, "why", a.conflict)
 	}
-	if a.kind == missed && !w.lapsed && time.Now().After(w.Expires) {
+	if a.kind == missed && !w.lapsed && expired {
 		w.lapsed = true
-		g.logOutput(slog.LevelError, "order expired unfinished", o, w, "why", a.why)
+		g.logOutput(slog.LevelError, "order expired unfinished", w, "why", a.why)
 	}
 	return a
 }
 
-func (g *Gateway) logOutput(level slog.Level, what string, o *output, w *wanted, more ...any) {
-	about := []any{"authority", w.Authority, "slot", w.Slot, "id", w.ID, "device", o.place.Device, "at", o.At, "value", w.Value}
+func (g *Gateway) logOutput(level slog.Level, what string, w *wanted, more ...any) {
+	about := []any{"authority", w.Authority, "slot", w.Slot, "id", w.ID, "device", w.row.place.Device, "at", w.row.At, "value", w.value()}
 	g.log.Log(context.Background(), level, what, append(about, more...)...)
 }
 

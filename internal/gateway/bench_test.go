@@ -9,10 +9,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/client/actuator"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
@@ -58,13 +60,16 @@ const (
 	validFor = 30 * time.Second
 )
 
-// bench is a gateway on a made-up clock, with equipment in memory and no mesh. Its output "topic" cannot be read.
+// bench is a gateway on a made-up clock, with equipment in memory and no mesh. Its output "topic" cannot be read,
+// and "trip" and "shut" are pulses that move "position".
 type bench struct {
 	t    *testing.T
 	path string
 	g    *Gateway
 	stop func()
 	slot uint64
+	// address ends the name of each output.
+	address string
 
 	mu     sync.Mutex
 	log    strings.Builder
@@ -74,10 +79,36 @@ type bench struct {
 	// answer is the equipment's to a command, and deaf makes it ignore one. Reads fail with unreadable.
 	answer, unreadable error
 	deaf               bool
+	// slow, if set, is called each time that a command is about to get its turn.
+	slow func()
 	// twin is set while another gateway with the same orders holds the outputs.
 	twin    bool
 	reports map[string]func(field.Sample)
+	// unseen holds the saved orders that the gateway gets only if it asks. Nothing answers while cutOff is set.
+	unseen   []*verify.Outcome
+	cutOff   bool
+	unjudged []*client.Result
+	// ownOff and hostOff are the errors of the gateway's clock and its host's.
+	ownOff, hostOff atomic.Int64
 }
+
+func (b *bench) Current(ctx context.Context, _ time.Time) error {
+	var unseen []*verify.Outcome
+	for cutOff := true; ; {
+		b.with(func() { cutOff, unseen = b.cutOff, b.unseen })
+		if !cutOff {
+			b.g.enter(unseen)
+			return nil
+		}
+		if !field.Sleep(ctx, 100*time.Millisecond) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (b *bench) Trouble() ([]*client.Result, error) { return b.unjudged, nil }
+func (b *bench) HandoverWaits() time.Duration       { return 0 }
+func (b *bench) HostTime() time.Time                { return time.Now().Add(time.Duration(b.hostOff.Load())) }
 
 func onBench(t *testing.T, tables string, story func(*bench)) {
 	synctest.Test(t, func(t *testing.T) {
@@ -97,7 +128,9 @@ func (b *bench) start() {
 	b.g = tooltest.Must(loadWith(b.path, slog.New(slog.NewTextHandler(b, nil)), b.protocols()))
 	b.g.owners.machine = b
 	tooltest.Must(0, os.MkdirAll(b.g.mesh.State, 0o700))
-	tooltest.Must(0, b.g.ledger.load())
+	b.g.sources, b.g.wall = []source{b}, func() time.Time { return time.Now().Add(time.Duration(b.ownOff.Load())) }
+	tooltest.Must(0, b.g.openLedger())
+	tooltest.Must(b.g.excludeOthers())
 	ctx, cancel := context.WithCancel(b.t.Context())
 	var tasks sync.WaitGroup
 	b.stop = func() {
@@ -118,6 +151,7 @@ func (b *bench) start() {
 
 func (b *bench) restart() {
 	b.stop()
+	time.Sleep(time.Millisecond)
 	b.start()
 }
 
@@ -162,11 +196,14 @@ func (b *bench) Run(ctx context.Context) error {
 }
 
 func (b *bench) Output(at field.Address) (field.Output, error) {
-	out := field.Output{At: at.At, Cells: []string{at.At}, Held: func(value float64) (float64, error) { return value, nil }}
+	out := field.Output{At: at.At, Cells: []string{at.At + b.address}, Held: func(value float64) (float64, error) { return value, nil }}
 	out.Write = func(ctx context.Context, c field.Command) (err error) {
 		b.with(func() { err = b.answer })
 		if err == field.ErrNotSent { //nolint:errorlint // The story gives this very value.
 			return err
+		}
+		if b.slow != nil {
+			b.slow()
 		}
 		if _, err := c.Begin(ctx, ""); err != nil {
 			return err
@@ -175,12 +212,17 @@ func (b *bench) Output(at field.Address) (field.Output, error) {
 			if err != field.ErrRefused { //nolint:errorlint // As above.
 				b.commands = append(b.commands, fmt.Sprint(at.At, "=", c.Value))
 			}
-			if err != field.ErrRefused && !b.deaf { //nolint:errorlint // As above.
+			switch {
+			case err == field.ErrRefused || b.deaf: //nolint:errorlint // As above.
+			case at.At == "trip", at.At == "shut":
+				b.values["position"] = flag(at.At == "trip")
+			default:
 				b.values[at.At] = c.Value
 			}
 		})
 		return err
 	}
+	out.Unset = func(value float64) bool { return value == 0xffff }
 	if at.At != "topic" {
 		out.Read = func(context.Context) (value float64, err error) {
 			b.with(func() { value, err = b.values[at.At], b.unreadable })

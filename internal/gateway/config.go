@@ -103,6 +103,7 @@ type writeConfig struct {
 	ConfirmValue  *float64       `toml:"confirm_value"`
 	ConfirmWithin field.Duration `toml:"confirm_within"`
 	Lockout       string         `toml:"lockout"`
+	Closes        *bool          `toml:"closes"`
 }
 
 // readConfig also makes the file's paths start at its folder.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -21,16 +22,16 @@ const (
 	defaultRepeatAfter = time.Hour
 )
 
-// lasts reports whether an event is of a question, and is still going on at a time.
+// lasts reports whether the newest event is of a question, and is still going on at a time.
 // A gateway with no propose table cannot tell when the condition ends, so it goes by the order's expiry.
-func (e *event) lasts(q *question, at time.Time) bool {
+func (p *plan) lasts(q *question, at time.Time) bool {
 	switch {
-	case e.Question != q.name || e.From.Sub(at) > tally.ClockAllowance:
+	case p.newest == nil || p.newest.Question != q.name || p.level.Opened.Sub(at) > tally.ClockAllowance:
 		return false
 	case q.propose == nil:
-		return !at.After(e.Expires)
+		return !at.After(p.newest.Expires)
 	}
-	return !e.Cleared && at.Sub(e.From) < q.propose.RepeatAfter.Or(defaultRepeatAfter)
+	return !p.newest.Cleared && at.Sub(p.level.Opened) < q.propose.RepeatAfter.Or(defaultRepeatAfter)
 }
 
 // asked returns the gateway's own vote while the condition of propose holds, and otherwise nothing.
@@ -43,6 +44,9 @@ func (q *question) asked() string {
 		return ""
 	}
 	option, _ := q.vote(value) // No vote asks for nothing.
+	if option == q.otherwise {
+		return ""
+	}
 	return option
 }
 
@@ -50,8 +54,7 @@ func (q *question) asked() string {
 type need struct {
 	// depth is how much its reading asks for, counted from 1. level is the order that falls short of that, or has not taken.
 	depth int
-	level string
-	from  time.Time
+	level *order
 }
 
 // needOf says whether the condition asks for more than is in effect.
@@ -59,27 +62,27 @@ func (g *Gateway) needOf(q *question) need {
 	option := q.asked()
 	g.ledger.mu.Lock()
 	defer g.ledger.mu.Unlock()
-	e := g.ledger.event(q.subject)
-	n := need{1 + q.depth(option), e.Level, e.From}
-	lasts := e.lasts(q, time.Now())
+	p := g.planOf(q.subject)
+	n, lasts := need{1 + q.depth(option), p.level}, p.lasts(q, g.clock.Own())
 	switch {
 	case option == "":
-	case lasts && q.depth(option) > q.depth(e.Level):
+	case lasts && q.depth(option) > q.depth(p.level.Winner):
 		return n
 	case q.restoring():
 		// Only what a gateway's proposal has shed is restored unasked, and only once.
-		if e.Question == q.subject && !e.ByHand {
+		if p.elsewhere || (p.newest != nil && p.newest.Question == q.subject && automatic(p.level.ID)) {
 			return n
 		}
 	case !lasts:
 		return n
 	default:
 		for _, row := range q.writes {
-			w, _ := g.wantedOf(row.output)
-			if w == nil || q.writeTo(row.output, option) != row {
+			w := row.wanted
+			// No proposal within the event sends a pulse again.
+			if w == nil || q.writeTo(row.output, option) != row || (row.mayReset(w.Value) && w.Spent > 0) {
 				continue
 			}
-			if kind := g.review(row.output).kind; kind == mismatched || (kind == missed && time.Now().After(w.Expires)) {
+			if kind := g.alarmOf(w).kind; kind == mismatched || (kind == missed && g.left(w.order) <= 0) {
 				return n
 			}
 		}
@@ -104,10 +107,10 @@ func (g *Gateway) watch(ctx context.Context, q *question, ask func(context.Conte
 	// Only a deeper need than the last that was put, or a new level, ends it.
 	var notBefore time.Time
 	var put need
-	var newest orderRef
+	var newest *order
 	for field.Sleep(ctx, lookEvery) {
 		g.ledger.mu.Lock()
-		order := g.ledger.event(q.subject).orderRef
+		order := g.planOf(q.subject).newest
 		g.ledger.mu.Unlock()
 		if value, err := q.point.read(); err != nil || q.propose.holds(value) || order != newest {
 			failsSince, newest = time.Now(), order
@@ -123,7 +126,7 @@ func (g *Gateway) watch(ctx context.Context, q *question, ask func(context.Conte
 			withdraw()
 			continue
 		}
-		if n.depth > put.depth || n.level != put.level || !n.from.Equal(put.from) {
+		if n.depth > put.depth || n.level != put.level {
 			withdraw()
 			put, notBefore = n, time.Time{}
 		}
@@ -142,9 +145,11 @@ func (g *Gateway) watch(ctx context.Context, q *question, ask func(context.Conte
 
 func (g *Gateway) endEvent(ctx context.Context, q *question) {
 	g.ledger.mu.Lock()
-	e := g.ledger.event(q.subject)
-	ends := e.Question == q.name && !e.Cleared
-	e.Cleared = e.Cleared || ends
+	newest := g.planOf(q.subject).newest
+	ends := newest != nil && newest.Question == q.name && !newest.Cleared
+	if ends {
+		newest.Cleared = true
+	}
 	g.ledger.mu.Unlock()
 	if ends {
 		g.complain(ctx, "the end of the event cannot be recorded", g.ledger.save())
@@ -152,17 +157,43 @@ func (g *Gateway) endEvent(ctx context.Context, q *question) {
 	}
 }
 
+// proposer is what it takes of a *client.Agent to have a motion decided.
+type proposer interface {
+	Describe(ctx context.Context) (*client.Identity, error)
+	Propose(ctx context.Context, p *client.Proposal) (*client.Opening, error)
+	Result(ctx context.Context, authority string, slot uint64) (*client.Result, error)
+}
+
 // ask has one motion decided. Its result is the host's word, so it is left to the actuator.
-func (g *Gateway) ask(ctx context.Context, q *question) error {
-	who, err := g.agent.Describe(ctx)
+func (g *Gateway) ask(ctx context.Context, host proposer, q *question) error {
+	who, err := host.Describe(ctx)
 	if err != nil || !slices.Contains(who.GetProposesTo(), g.mesh.Authority) {
 		return err
 	}
-	id := q.newID()
-	g.log.Info("proposing", "id", id)
-	_, err = g.agent.Decide(ctx, &client.Proposal{
-		Authority: g.mesh.Authority, Id: id, Body: []byte(q.name), Options: q.options, Ordered: q.ordered,
-		ValidForMs: uint32(q.validFor.Milliseconds()), Urgent: q.propose.Urgent,
-	})
-	return err
+	for saved := false; !saved && ctx.Err() == nil; {
+		id := q.newID()
+		g.log.Info("proposing", "id", id)
+		opening, err := host.Propose(ctx, &client.Proposal{
+			Authority: g.mesh.Authority, Id: id, Body: []byte(q.name), Options: q.options, Ordered: q.ordered,
+			ValidForMs: uint32(q.validFor.Milliseconds()), Urgent: q.propose.Urgent,
+		})
+		if err == nil {
+			saved = g.awaitRound(ctx, host, opening, id)
+		} else if !errors.Is(err, client.ErrUncertain) || !field.Sleep(ctx, refusedPause) {
+			return err
+		}
+	}
+	return nil
+}
+
+// awaitRound reports whether a round is saved. It gives up one that is overdue, which it may stay for good: a second order within an event moves nothing twice.
+func (g *Gateway) awaitRound(ctx context.Context, host proposer, opening *client.Opening, id string) bool {
+	brief, cancel := context.WithTimeout(ctx, min(max(time.Until(opening.GetDeadline().AsTime()), 0), time.Minute)+defaultRetry)
+	defer cancel()
+	for field.Sleep(brief, 2*lookEvery) {
+		if r, err := host.Result(brief, g.mesh.Authority, opening.GetSlot()); err == nil && r.GetState() != client.Open && r.GetState() != client.Overdue {
+			return r.GetState() == client.Saved && r.GetMotion().GetId() == id
+		}
+	}
+	return false
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"os"
 	"strings"
 	"testing"
@@ -118,7 +119,7 @@ func TestGatewayRestoresOnceAndOnlyWhatAGatewayHasShed(t *testing.T) {
 		b.automatic("restore", "restore")
 		b.want(second, "", heldBack+" "+unconfirmed)
 		b.order("restore", "restore")
-		b.want(second, "a=0", unconfirmed)
+		b.want(second, "a=0", "")
 	})
 }
 
@@ -221,7 +222,7 @@ func TestRestoreThatIsHeldBackLeavesAnOperatorsOrderToFinish(t *testing.T) {
 		b.automatic("restore", "restore")
 		b.want(5*second, "", missed)
 		b.with(func() { b.answer = nil })
-		b.want(5*second, "a=1 b=1 topic=60", unconfirmed)
+		b.want(5*second, "a=1 b=1 topic=60", heldBack+" "+unconfirmed)
 	})
 }
 
@@ -232,5 +233,35 @@ func TestOrderUnderClocksThatRanAheadHoldsNoProposalBack(t *testing.T) {
 		b.give(o)
 		b.set("frequency", 49)
 		b.wantAsked(second, "breaker")
+	})
+}
+
+// stuckHost leaves its first round overdue for good, and saves the next.
+type stuckHost struct{ ids []string }
+
+func (*stuckHost) Describe(context.Context) (*client.Identity, error) {
+	return &client.Identity{ProposesTo: []string{"main"}}, nil
+}
+
+func (h *stuckHost) Propose(_ context.Context, p *client.Proposal) (*client.Opening, error) {
+	h.ids = append(h.ids, p.GetId())
+	return &client.Opening{Slot: uint64(len(h.ids)), Deadline: timestamppb.New(time.Now().Add(2 * second))}, nil
+}
+
+func (h *stuckHost) Result(_ context.Context, _ string, slot uint64) (*client.Result, error) {
+	if slot == 1 {
+		return &client.Result{State: client.Overdue}, nil
+	}
+	return &client.Result{State: client.Saved, Motion: &client.Motion{Id: h.ids[slot-1]}}, nil
+}
+
+func TestRoundThatStaysOverdueIsGivenUpAndProposedAgain(t *testing.T) {
+	onBench(t, shedTables, func(b *bench) {
+		ctx, cancel := context.WithTimeout(b.t.Context(), 10*second)
+		defer cancel()
+		host := new(stuckHost)
+		if err := b.g.ask(ctx, host, b.g.questions["shed"]); err != nil || ctx.Err() != nil || len(host.ids) != 2 {
+			t.Errorf("it has proposed %q: %v, %v", host.ids, err, ctx.Err())
+		}
 	})
 }

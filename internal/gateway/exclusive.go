@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 )
@@ -93,10 +94,22 @@ func (g *Gateway) becomeWriter(cells []string) error {
 	return nil
 }
 
+// takeOver makes a standby the output's writer if the other has ended. It is for the output's writer.
+func (g *Gateway) takeOver(o *output) {
+	if !o.standby {
+		return
+	}
+	err := g.becomeWriter(o.AllCells())
+	g.ledger.mu.Lock()
+	defer g.ledger.mu.Unlock()
+	o.standby, o.leftAt = errors.Is(err, errStandby), time.Now()
+}
+
 // excludeOthers refuses an output that another gateway on this machine writes for other authorities: neither would know which order is newer.
 func (g *Gateway) excludeOthers() (release func(), err error) {
 	for _, o := range g.outputs {
 		if err := g.becomeWriter(o.AllCells()); errors.Is(err, errStandby) {
+			o.standby = true
 			g.log.Warn("output is only read back", "device", o.place.Device, "at", o.At, "why", err)
 		} else if err != nil {
 			return g.owners.machine.release, err

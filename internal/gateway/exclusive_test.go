@@ -12,9 +12,10 @@ import (
 
 func TestStandbyWritesOnlyOnceTheWriterIsGoneAndHasNotDoneIt(t *testing.T) {
 	onBench(t, shedTables, func(b *bench) {
-		b.with(func() { b.twin = true })
+		b.order("shed", "60") // It learns that the coils keep their values, and so are no pulses.
+		b.want(5*time.Second, "a=1 b=1 topic=60", unconfirmed)
+		b.with(func() { b.twin, b.values["b"] = true, 0 })
 		b.order("shed", "60")
-		b.set("a", 1)
 		b.want(10*time.Second, "", missed)
 		b.with(func() { b.twin = false })
 		b.want(10*time.Second, "b=1", missed) // Nothing can show what became of the topic.

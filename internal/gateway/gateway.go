@@ -21,6 +21,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/client/actuator"
 	"github.com/quarantine-mesh/qmesh/internal/durable"
+	"github.com/quarantine-mesh/qmesh/internal/force"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 	"github.com/quarantine-mesh/qmesh/internal/settings"
@@ -51,7 +52,11 @@ type Gateway struct {
 	authorities []string
 
 	ledger ledger
-	// unread counts the authorities whose orders have not been read since the start. Any of them may have a newer one, so nothing is written.
+	// sources has the actuator of each authority. wall is this machine's clock.
+	sources []source
+	wall    func() time.Time
+	clock   *force.Clock
+	// unread counts the authorities whose orders have not been read since the start. Any of them may have met the need, so nothing is proposed.
 	unread atomic.Int32
 	// metrics is the address for Prometheus, if any, and shown holds the last values of the health points.
 	metrics string
@@ -71,7 +76,7 @@ func loadWith(path string, log *slog.Logger, known map[string]func(field.Setting
 	}
 	g := &Gateway{
 		log: log, mesh: c.Mesh, authorities: append([]string{c.Mesh.Authority}, c.Mesh.OtherAuthorities...),
-		ledger: ledger{file: durable.Record{Path: filepath.Join(c.Mesh.State, "events.json")}, passed: map[[2]string][]orderRef{}}, metrics: c.Metrics.Address, devices: map[string]field.Device{},
+		ledger: ledger{file: durable.Record{Path: filepath.Join(c.Mesh.State, "events.json")}}, wall: time.Now, metrics: c.Metrics.Address, devices: map[string]field.Device{},
 		points: map[string]*point{}, questions: map[string]*question{}, health: map[string]field.Output{}, owners: owners{of: map[string]owner{}, machine: thisMachine()},
 	}
 	// The other tables refer to these, and would only repeat their errors.
@@ -150,16 +155,16 @@ func (g *Gateway) Run(ctx context.Context) error {
 		orders, err := actuator.Open(actuator.Config{
 			Host: g.agent, Network: g.mesh.Network, Authority: authority, State: filepath.Join(g.mesh.State, file),
 			Subject: g.subject, Steps: g.steps, AtLeast: true,
-			Lapsed: g.missed, Missed: g.missed, CaughtUp: func() { g.unread.Add(-1); g.wakeOutputs() }, Log: g.log,
+			Seen: g.enter, Missed: func(actuator.Order) {}, CaughtUp: func() { g.unread.Add(-1) }, Log: g.log,
 		})
 		if err != nil {
 			return err
 		}
 		defer func() { _ = orders.Close() }() // The lock ends with the process anyway.
-		actuators = append(actuators, orders)
+		actuators, g.sources = append(actuators, orders), append(g.sources, orders)
 	}
 	g.unread.Store(int32(len(actuators)))
-	if err := g.ledger.load(); err != nil {
+	if err := g.openLedger(); err != nil {
 		return err
 	}
 	release, err := g.excludeOthers()
@@ -182,7 +187,8 @@ func (g *Gateway) Run(ctx context.Context) error {
 	}
 	for _, q := range g.questions {
 		if q.propose != nil {
-			start(func(ctx context.Context) { g.watch(ctx, q, g.ask) })
+			ask := func(ctx context.Context, q *question) error { return g.ask(ctx, g.agent, q) }
+			start(func(ctx context.Context) { g.watch(ctx, q, ask) })
 		}
 	}
 	if g.metrics != "" {
@@ -198,6 +204,26 @@ func (g *Gateway) Run(ctx context.Context) error {
 		return nil
 	}
 	return err
+}
+
+// openLedger starts the clock, and takes up what the last process left.
+func (g *Gateway) openLedger() error {
+	g.clock = force.NewClock(g.wall, func() (latest time.Time) {
+		for _, s := range g.sources {
+			if said := s.HostTime(); said.After(latest) {
+				latest = said
+			}
+		}
+		return latest
+	})
+	if err := g.ledger.load(g.clock.Own()); err != nil {
+		return err
+	}
+	for _, o := range g.ledger.Orders {
+		o.end = g.clock.End(o.Opened, o.Expires)
+	}
+	g.recall()
+	return g.ledger.save() // A copy from before the first order must be known for one too.
 }
 
 // persist outlasts a part that cannot start, such as a server whose port is taken.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,13 +22,15 @@ const (
 	healthEvery = time.Second
 	// healthLife is how long a health value may be on its way.
 	healthLife = 10 * time.Second
+	// longHandover is how long a handover may wait before that is shown.
+	longHandover = time.Minute
 	// heartbeats is where the heartbeat starts again, so that it fits any register.
 	heartbeats = 1 << 15
 )
 
 // The names of the health points. The second kind comes from the host's status, which needs the viewer's credential.
 var (
-	ownHealth    = []string{"heartbeat", "host_up", "bad_points", "bad_outputs", missed, mismatched, conflicting, heldBack, unconfirmed}
+	ownHealth    = []string{"heartbeat", "host_up", "bad_points", "bad_outputs", "handover_waits", missed, mismatched, conflicting, heldBack, unconfirmed}
 	viewerHealth = []string{"ready", "quorum", "links_up", "spare_hosts", "quarantined", "suspect"}
 )
 
@@ -69,6 +72,7 @@ func (g *Gateway) showHealth(ctx context.Context) {
 		for _, p := range g.points {
 			values["bad_points"] += flag(p.review(g.log))
 		}
+		values["handover_waits"] = flag(slices.ContainsFunc(g.sources, func(s source) bool { return s.HandoverWaits() > longHandover }))
 		g.shown.Store(&values)
 		for name, value := range values {
 			select {
@@ -83,7 +87,9 @@ func (g *Gateway) hostHealth(ctx context.Context) map[string]float64 {
 	brief, cancel := context.WithTimeout(ctx, healthEvery)
 	defer cancel()
 	// A host that refuses the agent's credential takes no vote and gives no order, however well it is.
+	// Nor does one whose manifests cannot be trusted.
 	_, err := g.agent.Describe(brief)
+	err = cmp.Or(g.noteTrouble(), err)
 	var answer *connect.Response[qmeshv1.StatusResponse]
 	if err == nil && g.viewer != nil {
 		answer, err = g.viewer.Status(brief, connect.NewRequest(&qmeshv1.StatusRequest{Rounds: 1}))

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
@@ -24,9 +23,10 @@ const (
 // keep is an output's one writer.
 func (g *Gateway) keep(ctx context.Context, o *output) {
 	for ctx.Err() == nil {
-		pause := checkEvery
-		if g.unread.Load() == 0 {
-			pause = g.step(ctx, o)
+		g.takeOver(o)
+		pause := g.step(ctx, o)
+		if o.standby {
+			pause = min(pause, tryEvery)
 		}
 		select {
 		case <-time.After(pause):
@@ -36,206 +36,148 @@ func (g *Gateway) keep(ctx context.Context, o *output) {
 	}
 }
 
-// wantedOf returns an output's state and the row that gives it, or nil if nothing is wanted of it. It needs the ledger's lock.
-func (g *Gateway) wantedOf(o *output) (*wanted, *write) {
-	e := g.ledger.event(o.subject)
-	w := e.Outputs[o.key()]
-	var row *write
-	if w != nil {
-		row = g.rowFor(o, w.orderRef)
-	}
-	if row == nil || row.values[w.Winner] != w.Value {
-		// The file may have been edited since the newest order came, as to mend a device's address.
-		row = g.rowFor(o, e.orderRef)
-		if row == nil || time.Now().After(e.Expires) {
-			return nil, nil
-		}
-		w = row.want(e, e.orderRef, nil, false)
-		e.Outputs[o.key()] = w
-	}
-	if w.Released {
-		return nil, nil
-	}
-	// Once an event is over, people are free to undo by hand what it did.
-	over := time.Since(w.Expires) > watchFor || (e.Cleared && !w.ByHand && w.Stage == taken)
-	if over && time.Now().After(w.Expires) && (row.question.restoring() || row.question.asked() == "") {
-		w.Released = true
-		return nil, nil
-	}
-	return w, row
-}
-
-func (g *Gateway) rowFor(o *output, order orderRef) *write {
-	if q := g.questions[order.Question]; q != nil {
-		return q.writeTo(o, order.Winner)
-	}
-	return nil
-}
-
 // step reads an output back, writes it if that is called for, and returns the time until the next step.
 func (g *Gateway) step(ctx context.Context, o *output) time.Duration {
 	attempt, abort := context.WithCancel(ctx)
 	defer abort()
 	g.ledger.mu.Lock()
-	w, row := g.wantedOf(o)
+	w := g.follow(o)
 	o.abort = abort
 	if w == nil {
 		g.ledger.mu.Unlock()
 		return checkEvery
 	}
-	if (w.Stage == due || w.Stage == sent) && w.Opened.Before(g.ledger.file.Restored) {
-		w.Stage, w.Trouble = barred, "the state folder is a copy or has lost a file, so it may have been carried out already"
-		if w.Given == nil || math.Abs(w.Value) > math.Abs(*w.Given) {
-			w.Given = new(w.Value)
-		}
-	}
-	// An order from before the start may have been carried out with no record here. A value that was last written by this gateway says nothing of that.
-	mayBeDone := w.refused || (w.Opened.Before(g.ledger.loaded) && (w.Given == nil || *w.Given != w.Value))
-	// A new order is written at once, without a read, unless that could lower an amount.
-	look := row.readBack != nil && (w.Stage != due || mayBeDone || w.RaiseOnly || time.Now().After(w.Expires))
+	// A new order is written at once, without a read, unless that could lower what is in effect.
+	mayLower := w.raiseOnly && (w.row.scale != 0 || w.hasStageAbove())
+	look := w.row.readBack != nil && (w.Stage != due || w.refused || w.waits || g.doubted(w) || mayLower || !g.inForce(w.order))
 	g.ledger.mu.Unlock()
 
 	shows := field.Sample{Err: field.ErrWriteOnly}
 	if look {
-		shows = row.readBack(attempt)
+		shows = w.row.readBack(attempt)
 	}
 	if attempt.Err() != nil {
 		return 0
 	}
 	g.ledger.mu.Lock()
-	was := w.Stage
-	write := row.judge(w, shows, look, mayBeDone)
-	command, now := field.Command{Value: w.Value, Order: w.ID, Expires: w.Expires}, w.Stage
-	if now == taken && was != taken {
-		g.logOutput(slog.LevelInfo, "output confirmed", o, w)
+	was, knew := w.Stage, *o.memory
+	if look {
+		w.learn(shows)
+	}
+	write := g.judge(w, shows, look) && g.mayWrite(w, shows)
+	if w.Stage == taken && was != taken {
+		g.logOutput(slog.LevelInfo, "output confirmed", w)
 	}
 	g.review(o)
-	g.ledger.mu.Unlock()
-
 	pause := tryEvery
-	switch {
-	case write && g.send(attempt, row, w, command):
-		pause = 0
-	case !write && (now == taken || time.Now().After(command.Expires)):
+	if !write && (w.Stage == taken || g.left(w.order) <= 0) {
 		pause = checkEvery
 	}
-	if write || now != was {
+	changed := write || w.Stage != was || *o.memory != knew || w.Over != w.savedOver
+	w.savedOver = w.Over
+	g.ledger.mu.Unlock()
+
+	if write && g.send(attempt, w) {
+		pause = 0
+	}
+	if changed {
 		g.complain(ctx, "the state of the outputs cannot be recorded", g.ledger.save())
 	}
 	return pause
 }
 
-// judge takes in what the read-back shows, if it was looked at, and reports whether to write. It needs the ledger's lock.
-func (row *write) judge(w *wanted, shows field.Sample, looked, mayBeDone bool) (write bool) {
-	inForce := time.Now().Before(w.Expires)
-	if looked {
-		w.writeOnly = errors.Is(shows.Err, field.ErrWriteOnly)
+// doubted reports whether an order is from before this process was the output's writer. It may have been carried out
+// with no record here: nothing tells a snapshot of the whole disk from a gateway that was down.
+func (g *Gateway) doubted(w *wanted) bool {
+	left := w.row.leftAt
+	return w.Opened.Before(g.clock.Began()) || (!left.IsZero() && w.Opened.Before(g.clock.Latest().Add(-time.Since(left))))
+}
+
+// learn takes in what a reading says of the output itself.
+func (w *wanted) learn(shows field.Sample) {
+	row := w.row
+	w.writeOnly, row.shows = errors.Is(shows.Err, field.ErrWriteOnly), nil
+	if shows.Err != nil {
+		return
 	}
+	row.shows = &shows.Value
+	if row.mayReset(w.Value) && w.Stage != due && min(time.Since(w.tried), time.Since(w.since)) >= row.within {
+		row.memory.Holds = shows.Value == row.shown(w.Value)
+		row.memory.Pulses = !row.memory.Holds && (row.memory.Pulses || w.Accepted > 0)
+	}
+}
+
+// judge takes in what the read-back shows, if it was looked at, and reports whether a command is called for. It needs the ledger's lock.
+func (g *Gateway) judge(w *wanted, shows field.Sample, looked bool) (write bool) {
+	row, inForce, doubted := w.row, g.inForce(w.order), g.doubted(w)
 	// A reading from before the command says nothing of it, until the equipment has had its time to change.
 	settled := shows.Err == nil && !shows.Taken.Before(w.tried.Add(row.within))
 	current := shows.Err == nil && (w.Stage == taken || shows.Taken.After(w.tried) || time.Since(w.tried) >= row.within)
+	unread := looked && shows.Err != nil && !w.writeOnly
 	switch {
-	case current && row.lowers(w, shows.Value, row.shown),
-		current && shows.Value == row.shown(w.Value) && (w.Stage != due || mayBeDone || !inForce):
+	case w.bar != "" && w.Stage == due && (!current || shows.Value != row.shown(w.Value)):
+		w.Stage, w.Trouble = barred, w.bar
+	case current && w.raiseOnly && w.exceededBy(shows.Value, false),
+		current && shows.Value == row.shown(w.Value) && (w.Stage != due || w.refused || doubted || !inForce):
 		w.Stage, w.Trouble = taken, ""
-		return false
 	case w.Stage == taken && shows.Err == nil:
 		w.Trouble = fmt.Sprintf("it had taken, and now reads %v", shows.Value)
-		return false
 	case w.Stage == taken, w.Stage == barred:
-		return false
-	case w.Stage == due && w.refused && looked && shows.Err != nil && !w.writeOnly:
-		return false
-	case w.Stage == due && shows.Err != nil && w.Given != nil && row.lowers(w, *w.Given, func(value float64) float64 { return value }):
-		w.awaitsReading, w.Trouble = true, fmt.Sprintf("it would lower the %v that was written last, and nothing shows that to be gone", *w.Given)
-		return false
-	case w.Stage == due && !inForce:
+	case w.Stage == due && unread && (w.refused || (doubted && time.Since(w.since) < min(row.within, g.left(w.order)/2))):
+	case w.Stage == due && shows.Err != nil && w.raiseOnly && g.mayHaveMore(w):
+		w.waits, w.Trouble = true, "it would lower what may have been written last, and nothing shows that to be gone"
+	case w.Stage == due && g.left(w.order) <= 0:
 		w.Trouble = cmp.Or(w.Trouble, "it expired before it could be written")
-		return false
 	case w.Stage == due:
-		return row.unlocked(w)
+		return inForce
 	case settled:
 		w.Trouble = fmt.Sprintf("it reads %v after the command", shows.Value)
 		// A breaker that was closed may have tripped again at once, and must not be closed onto the fault twice.
-		return inForce && w.Spent < maxCommands && !row.question.restoring() && row.unlocked(w)
-	case looked && shows.Err != nil && !w.writeOnly && time.Since(w.tried) >= row.within:
+		return inForce && w.Spent < maxCommands && !row.question.restoring()
+	case unread && time.Since(w.tried) >= row.within:
 		w.Trouble = "it cannot be read back: " + shows.Err.Error()
 	}
 	return false
 }
 
-// lowers reports whether a value is more than an order that must not lower it. unit converts what is written to the value's scale.
-func (row *write) lowers(w *wanted, value float64, unit func(float64) float64) bool {
-	want, nothing := unit(w.Value), unit(row.values[row.question.otherwise])
-	return w.RaiseOnly && (value-want)*(want-nothing) > 0
+// mayHaveMore reports whether more than is wanted was written last, or was ordered at a time of which the ledger has no record.
+func (g *Gateway) mayHaveMore(w *wanted) bool {
+	given := w.row.memory.Given
+	return (given != nil && w.exceededBy(*given, true)) || (w.passed != nil && w.passed.Opened.Before(g.ledger.Whole))
+}
+
+// mayWrite holds back a close or a pulse that may have been carried out already. A shed is sent all the same.
+func (g *Gateway) mayWrite(w *wanted, shows field.Sample) bool {
+	row := w.row
+	unseen := row.scale == 0 && (row.mayReset(w.Value) || errors.Is(shows.Err, field.ErrWriteOnly))
+	copied := w.Opened.Before(g.ledger.file.Restored)
+	if !row.standby && g.doubted(w) && (w.closes() || row.pulses(w.Value) || (unseen && copied)) {
+		w.Stage, w.Doubted, w.Trouble = barred, true, "it is from before this gateway took the output over, so it may have been carried out already"
+		return false
+	}
+	return w.unlocked()
+}
+
+// closes reports whether a command puts load back, by its row or because it is for less than the output has.
+func (w *wanted) closes() bool {
+	row := w.row
+	if row.shows != nil && row.readBack != nil {
+		return row.closes(w.Winner) || w.exceededBy(*row.shows, false)
+	}
+	return row.closes(w.Winner) || (row.memory.Given != nil && w.exceededBy(*row.memory.Given, true))
 }
 
 // unlocked reports whether the lockout lets the row be written. One that is set bars the order for good, so that clearing it moves nothing.
-func (row *write) unlocked(w *wanted) bool {
-	if row.lockout == nil {
-		w.awaitsReading = false
+func (w *wanted) unlocked() bool {
+	lockout := w.row.lockout
+	if lockout == nil {
 		return true
 	}
-	value, err := row.lockout.read()
-	w.awaitsReading = err != nil
+	value, err := lockout.readUndisputed()
 	if err != nil {
-		w.Trouble = "its lockout " + row.lockout.name + " cannot be read"
+		w.waits, w.Trouble = true, "its lockout "+lockout.name+" cannot be read"
 	} else if value != 0 {
-		w.Stage, w.Trouble = barred, "its lockout "+row.lockout.name+" is set"
+		w.Stage, w.Trouble = barred, "its lockout "+lockout.name+" is set"
 	}
 	return err == nil && value == 0
-}
-
-// send makes one attempt, and reports whether a command may have been carried out. That it may is on disk before its first byte leaves.
-func (g *Gateway) send(ctx context.Context, row *write, w *wanted, command field.Command) bool {
-	change := func(do func()) {
-		g.ledger.mu.Lock()
-		defer g.ledger.mu.Unlock()
-		do()
-	}
-	var before stage
-	var given *float64
-	change(func() { before, given = w.Stage, w.Given })
-	command.Sending = func(peer string) error {
-		err := g.mayCommand(row.output, peer)
-		change(func() {
-			if row.unlocked(w) {
-				w.Stage, w.Given = sent, &command.Value
-			} else {
-				err = errors.New(w.Trouble)
-			}
-		})
-		return cmp.Or(err, g.ledger.save())
-	}
-	err := row.Write(ctx, command)
-	// A standby goes on as if it had sent the writer's command. So it sends one of its own, if it takes over, only after a read.
-	standby := errors.Is(err, errStandby)
-	untouched := !standby && (errors.Is(err, field.ErrNotSent) || errors.Is(err, field.ErrRefused))
-	change(func() {
-		w.standby = standby
-		switch {
-		case untouched, standby, errors.Is(err, field.ErrFailed):
-		case row.mayPulse && (err == nil || errors.Is(err, field.ErrOddAnswer)):
-			w.Spent = maxCommands
-		default:
-			w.Spent++
-		}
-		if !untouched {
-			w.tried, w.refused = time.Now(), false
-		} else if w.Stage != barred {
-			w.Stage, w.Given, w.refused = before, given, w.refused || errors.Is(err, field.ErrRefused)
-		}
-		switch {
-		case err == nil && before == due:
-			w.Trouble, w.since = "", time.Now()
-			fallthrough
-		case err == nil:
-			w.Accepted++
-			g.logOutput(slog.LevelInfo, "output written", row.output, w)
-		case ctx.Err() == nil && w.Stage != barred && !standby:
-			w.Trouble = "the write failed: " + err.Error()
-		}
-		g.review(row.output)
-	})
-	return !untouched
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/client/actuator"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	"github.com/quarantine-mesh/qmesh/verify"
@@ -34,7 +33,9 @@ func TestCommandThatHasTakenIsNotRepeatedHoweverItWasAnswered(t *testing.T) {
 
 func TestCommandIsRepeatedOnlyIfTheReadShowsThatItDidNotTake(t *testing.T) {
 	onBench(t, breakerTables, func(b *bench) {
-		b.with(func() { b.answer, b.deaf = errSilent, true })
+		b.order("breaker", "open") // It learns that the coil keeps its value, and so is no pulse.
+		b.want(5*second, "a=1", "")
+		b.with(func() { b.answer, b.deaf, b.values["a"] = errSilent, true, 0 })
 		b.order("breaker", "open")
 		b.want(second, "a=1", missed)
 		b.with(func() { b.answer, b.deaf = nil, false })
@@ -81,7 +82,7 @@ func TestPulseThatTheDeviceHasAnsweredIsNotRepeated(t *testing.T) {
 	})
 }
 
-func TestOlderCopyOfTheStateFolderRepeatsNoCommand(t *testing.T) {
+func TestOlderCopyOfTheStateFolderRepeatsNothingThatMayBeAPulse(t *testing.T) {
 	onBench(t, shedTables, func(b *bench) {
 		state := b.g.mesh.State
 		tooltest.Must(exec.Command("cp", "-a", state, state+".old").CombinedOutput())
@@ -94,7 +95,7 @@ func TestOlderCopyOfTheStateFolderRepeatsNoCommand(t *testing.T) {
 		b.start()
 		b.restart()
 		b.give(o)
-		b.want(time.Minute, "", heldBack)
+		b.want(time.Minute, "topic=60", heldBack+" "+unconfirmed) // An amount can be set twice, but b may be a pulse.
 		b.automatic("shed", "30")
 		b.want(second, "a=1", heldBack) // It must not lower the topic's 60.
 		b.order("shed", "60")
@@ -103,7 +104,7 @@ func TestOlderCopyOfTheStateFolderRepeatsNoCommand(t *testing.T) {
 }
 
 // Nothing tells a snapshot of the whole disk from a gateway that was down.
-func TestOrderFromBeforeTheStartIsReadFirstUnlessTheReadingCanBeOfAnEarlierOne(t *testing.T) {
+func TestOrderFromBeforeTheStartIsReadFirstAndClosesNothing(t *testing.T) {
 	onBench(t, breakerTables, func(b *bench) {
 		catchUp := func(winner string) {
 			b.stop()
@@ -116,9 +117,13 @@ func TestOrderFromBeforeTheStartIsReadFirstUnlessTheReadingCanBeOfAnEarlierOne(t
 		catchUp("open")
 		b.want(second, "", "")
 		catchUp("close")
+		b.want(time.Minute, "", heldBack)
+		b.order("breaker", "close")
 		b.want(second, "a=0", "")
 		catchUp("close")
-		b.want(second, "a=0", "")
+		b.want(second, "", "")
+		catchUp("open")
+		b.want(second, "a=1", "")
 	})
 }
 
@@ -184,7 +189,7 @@ func TestRestartWritesOnlyTheOutputsThatAreNotDone(t *testing.T) {
 }
 
 func TestOrderInForceReachesAnOutputWhoseAddressIsMended(t *testing.T) {
-	for down, commands := range map[time.Duration]string{second: "b=1", validFor: ""} {
+	for down, want := range map[time.Duration][2]string{second: {"b=1", ""}, validFor: {"", missed}} {
 		onBench(t, breakerTables, func(b *bench) {
 			b.with(func() { b.answer = field.ErrNotSent })
 			b.order("breaker", "open")
@@ -194,18 +199,18 @@ func TestOrderInForceReachesAnOutputWhoseAddressIsMended(t *testing.T) {
 			b.answer = nil
 			tooltest.Must(0, os.WriteFile(b.path, []byte(benchTables+strings.ReplaceAll(breakerTables, `"a"`, `"b"`)), 0o600))
 			b.start()
-			b.want(second, commands, "")
+			b.want(second, want[0], want[1])
 		})
 	}
 }
 
-func TestNothingIsWrittenUntilEveryAuthorityIsReadOrWhileItCannotBeRecorded(t *testing.T) {
+func TestNothingIsClosedUntilEveryAuthorityIsReadOrWhileItCannotBeRecorded(t *testing.T) {
 	onBench(t, breakerTables, func(b *bench) {
-		b.g.unread.Store(1)
+		b.with(func() { b.cutOff = true })
 		b.order("breaker", "close")
 		b.want(second, "", "")
 		tooltest.Must(0, os.Mkdir(b.g.ledger.file.Path+".new", 0o700))
-		b.g.unread.Store(0)
+		b.with(func() { b.cutOff = false })
 		b.want(3*second, "", missed)
 		tooltest.Must(0, os.Remove(b.g.ledger.file.Path+".new"))
 		b.want(second, "a=0", "")
@@ -239,13 +244,14 @@ func TestNewerOrderStandsFromWhicheverAuthorityAndTheConflictIsReported(t *testi
 
 func TestOrderThatIsSupersededOrWithdrawnIsNotWritten(t *testing.T) {
 	onBench(t, shedTables, func(b *bench) {
-		tooltest.Must(0, b.g.obey(t.Context(), actuator.Order{Outcome: b.outcome("shed", "60", true), Superseded: true}))
+		superseded := b.outcome("shed", "60", true)
 		other := b.outcome("shed", "30", true)
 		other.Options = []string{"30", "100"}
 		b.give(other)
 		b.automatic("shed", "0")
 		b.want(second, "", "")
 		b.order("shed", "10")
+		b.give(superseded)
 		b.want(second, "topic=10", unconfirmed)
 
 		b.with(func() { b.answer = field.ErrNotSent })
@@ -258,9 +264,7 @@ func TestOrderThatIsSupersededOrWithdrawnIsNotWritten(t *testing.T) {
 
 func TestGatewayThatCatchesUpShedsAsMuchAsOneThatWasUp(t *testing.T) {
 	onBench(t, shedTables, func(b *bench) {
-		tooltest.Must(0, b.g.obey(t.Context(), actuator.Order{Outcome: b.outcome("shed", "60", false), Superseded: true}))
-		b.want(second, "", "")
-		b.automatic("shed", "30")
+		b.g.enter([]*verify.Outcome{b.outcome("shed", "60", false), b.outcome("shed", "30", false)})
 		b.want(second, "a=1 b=1 topic=60", unconfirmed)
 	})
 }
@@ -293,7 +297,7 @@ func TestOrderThatExpiredWhileTheGatewayWasDownRaisesAnAlarmAndIsAskedForAgain(t
 		o := b.outcome("breaker", "open", false)
 		time.Sleep(40 * second)
 		b.start()
-		b.g.missed(actuator.Order{Outcome: o})
+		b.give(o)
 		b.want(second, "", missed)
 		b.wantAsked(0, "breaker")
 		b.automatic("breaker", "open")

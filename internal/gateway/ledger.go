@@ -7,32 +7,46 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/durable"
 )
 
-// ledger remembers, across restarts, the newest order on each subject and what each output should show.
+// ledgerFormat is the number of the file's layout. Earlier releases wrote none.
+const ledgerFormat = 4
+
+// ledger remembers, across restarts, the orders that still bear on an output, and how far each output has got with them.
 type ledger struct {
 	file durable.Record
-	// loaded is when this process began to keep it.
-	loaded time.Time
 
-	mu     sync.Mutex
-	events map[string]*event
-	// passed holds superseded orders until the one that supersedes them comes, by authority and subject.
-	passed map[[2]string][]orderRef
+	mu sync.Mutex
+	books
+	// plans holds what follows from the orders, by subject.
+	plans map[string]*plan
 
 	// saving lets one goroutine write the file, for all that have waited meanwhile. saved is what the file holds.
 	saving sync.Mutex
 	saved  string
 }
 
-// orderRef is what is kept of an order.
+// books is the ledger's file.
+type books struct {
+	Format int `json:"format"`
+	// Whole is when the file was found missing, copied or of the first layout. It may lack what was written before then.
+	Whole time.Time `json:"whole"`
+	// Orders is sorted from the oldest to the newest.
+	Orders []*order `json:"orders"`
+	// Outputs is by the output's key.
+	Outputs map[string]*memory `json:"outputs"`
+}
+
+// orderRef is what is kept of an order's tally.
 type orderRef struct {
 	Authority string `json:"authority"`
 	Slot      uint64 `json:"slot"`
+	Previous  uint64 `json:"previous,omitempty"`
 	ID        string `json:"id"`
 	Question  string `json:"question"`
 	Winner    string `json:"winner"`
@@ -42,26 +56,40 @@ type orderRef struct {
 	Expires time.Time `json:"expires"`
 }
 
-// event is the newest order on a subject, with those before it that answered the same spell of one condition.
-type event struct {
+type order struct {
 	orderRef
-	// Level is the most that they have ordered, and From is when. ByHand is set if an operator asked for that.
-	Level  string    `json:"level"`
-	From   time.Time `json:"from"`
-	ByHand bool      `json:"byHand"`
-	// Manual is set from an operator's order to shed until an operator takes it back, across events. No gateway's proposal restores meanwhile.
+	// Manual is set if an earlier release had an operator's order to shed standing when this one came.
 	Manual bool `json:"manual,omitempty"`
-	// Cleared is set once the condition has been false for long enough.
-	Cleared bool `json:"cleared"`
-	// Outputs outlasts the event: an output that a newer order does not write keeps its state.
-	Outputs map[string]*wanted `json:"outputs"`
+	// Cleared is set if the condition has been false for long enough while this was its subject's newest order.
+	Cleared bool `json:"cleared,omitempty"`
+	// Over is set once its time has run out, whatever the wall clock may say later.
+	Over bool `json:"over,omitempty"`
+	// Void is set if it was saved under clocks that ran ahead, and true orders have followed.
+	Void bool `json:"void,omitempty"`
+	// Outputs is by the output's key, and has those that have begun on it.
+	Outputs map[string]*progress `json:"outputs,omitempty"`
+
+	// seen is when this process learned of it, and end when its time runs out, by the monotonic clock.
+	seen, end time.Time
+	// savedOver is set once Over has been written.
+	savedOver bool
+}
+
+// memory is what is known of an output, whatever the order.
+type memory struct {
+	Device string `json:"device,omitempty"`
+	// Given is the last value that may have reached it.
+	Given *float64 `json:"given,omitempty"`
+	// Holds is set once it has been seen to keep a value. Until then, Pulses is set if it has taken a command and not kept it.
+	Holds  bool `json:"holds,omitempty"`
+	Pulses bool `json:"pulses,omitempty"`
 }
 
 // stage says how far an output has got with an order.
 type stage string
 
 const (
-	// due: no command can have been carried out.
+	// due: no command is known to have been carried out.
 	due stage = "due"
 	// sent: one may have been, so only the read-back can justify another.
 	sent stage = "sent"
@@ -71,58 +99,75 @@ const (
 	barred stage = "barred"
 )
 
-// wanted is an output's state: that of the newest order that writes to it.
-type wanted struct {
-	orderRef
+// progress is what an output has done about an order.
+type progress struct {
 	Value float64 `json:"value"`
 	Stage stage   `json:"stage"`
 	// Spent is how much of maxCommands is used up, and Accepted counts the commands that the device or broker has accepted.
 	Spent    int `json:"spent,omitempty"`
 	Accepted int `json:"accepted,omitempty"`
-	// RaiseOnly is set if a greater amount that is in effect must stay.
-	RaiseOnly bool `json:"raiseOnly,omitempty"`
-	// Given is the last value that may have reached the output, under this order or an earlier one.
-	Given *float64 `json:"given,omitempty"`
-	// ByHand is set if an operator asked for the value.
-	ByHand bool `json:"byHand,omitempty"`
 	// Trouble says why the value is not known to be in effect. It is empty if nothing has gone wrong.
 	Trouble string `json:"trouble,omitempty"`
-	// Conflict names another authority's order that asked for something else, and is reported until ConflictEnds.
-	Conflict     string    `json:"conflict,omitempty"`
-	ConflictEnds time.Time `json:"conflictEnds,omitzero"`
+	// Doubted is set if it is barred because it may have been carried out already.
+	Doubted bool `json:"doubted,omitempty"`
 	// Released is set once the output is no longer watched.
 	Released bool `json:"released,omitempty"`
 
-	// since is when this process learned of the order, and tried when its last write ended.
+	// since is when this process began on the order, and tried when its last write ended.
 	since, tried time.Time
 	// refused is set if the last write was, writeOnly if the device cannot read the output back, and lapsed once the expiry is logged.
 	refused, writeOnly, lapsed bool
-	// awaitsReading is set while the lockout cannot be read, or an amount that the order must not lower.
-	awaitsReading bool
+	// waits is set while Trouble keeps the order from being written, and may pass.
+	waits bool
 	// standby is set if its last command was left to another gateway.
 	standby bool
 }
 
-func (l *ledger) load() error {
-	l.loaded = time.Now()
-	if err := l.file.Open(l.loaded); err != nil {
-		return err
-	}
+func (l *ledger) load(now time.Time) error {
 	data, err := os.ReadFile(l.file.Path)
+	l.Whole = now
 	if err == nil {
-		err = json.Unmarshal(data, &l.events)
+		l.file.HadStamp, err = l.decode(data)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s: %w. Check the equipment and remove the file: it records which outputs have been written", l.file.Path, err)
 	}
-	maps.DeleteFunc(l.events, func(_ string, e *event) bool { return e == nil })
-	for _, e := range l.events {
-		maps.DeleteFunc(e.Outputs, func(_ string, w *wanted) bool { return w == nil })
-		for _, w := range e.Outputs {
-			w.since, w.tried = time.Now(), time.Now()
+	if err := l.file.Open(now); err != nil {
+		return err
+	}
+	if l.file.Restored.After(l.Whole) {
+		l.Whole = l.file.Restored
+	}
+	l.Format, l.plans = ledgerFormat, map[string]*plan{}
+	if l.Outputs == nil {
+		l.Outputs = map[string]*memory{}
+	}
+	maps.DeleteFunc(l.Outputs, func(_ string, m *memory) bool { return m == nil })
+	l.Orders = slices.DeleteFunc(l.Orders, func(o *order) bool { return o == nil })
+	for _, o := range l.Orders {
+		maps.DeleteFunc(o.Outputs, func(_ string, p *progress) bool { return p == nil })
+		for _, p := range o.Outputs {
+			p.since, p.tried = time.Now(), time.Now()
 		}
 	}
-	return l.save() // A copy from before the first order must be known for one too.
+	return nil
+}
+
+// decode reads any release's file, and reports whether that release kept a stamp beside it.
+func (b *books) decode(data []byte) (stamped bool, err error) {
+	var head struct {
+		Format any `json:"format"`
+	}
+	if err := json.Unmarshal(data, &head); err != nil {
+		return false, err
+	}
+	switch format, numbered := head.Format.(float64); {
+	case !numbered:
+		return b.decodeEvents(data)
+	case format != ledgerFormat:
+		return false, errors.New("it is of a later release")
+	}
+	return true, json.Unmarshal(data, b)
 }
 
 // save returns nil only once all changes so far would survive a power cut. The caller must not hold l.mu.
@@ -130,7 +175,7 @@ func (l *ledger) save() error {
 	l.saving.Lock()
 	defer l.saving.Unlock()
 	l.mu.Lock()
-	data, err := json.Marshal(l.events)
+	data, err := json.Marshal(l.books)
 	l.mu.Unlock()
 	if err != nil || string(data) == l.saved {
 		return err
@@ -143,17 +188,18 @@ func (l *ledger) save() error {
 	return nil
 }
 
-// event returns a subject's event, which is empty if it has had no order. It needs l.mu.
-func (l *ledger) event(subject string) *event {
-	if l.events == nil {
-		l.events = map[string]*event{}
+// add puts an order in its place, and returns it, or the one that was there already. Each is opened within its slot, so dates order them across authorities.
+func (b *books) add(ref orderRef) (o *order, isNew bool) {
+	at, found := slices.BinarySearchFunc(b.Orders, ref, func(o *order, ref orderRef) int { return o.compare(ref) })
+	if !found {
+		b.Orders = slices.Insert(b.Orders, at, &order{orderRef: ref})
 	}
-	if l.events[subject] == nil {
-		l.events[subject] = &event{}
+	return b.Orders[at], !found
+}
+
+func (o *order) begin(key string, p *progress) {
+	if o.Outputs == nil {
+		o.Outputs = map[string]*progress{}
 	}
-	e := l.events[subject]
-	if e.Outputs == nil {
-		e.Outputs = map[string]*wanted{}
-	}
-	return e
+	o.Outputs[key] = p
 }

@@ -3,15 +3,27 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/client/actuator"
-	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
+
+// keptOrders is how many of each question's newest orders the ledger keeps, whatever they are.
+const keptOrders = 16
+
+// source is one authority's actuator.
+type source interface {
+	Current(ctx context.Context, since time.Time) error
+	Trouble() (unjudged []*client.Result, refusal error)
+	HostTime() time.Time
+	HandoverWaits() time.Duration
+}
 
 // orderIn returns the order that a tally holds, if any. One for the option that asks for nothing must not supersede a
 // real order, unless somebody has asked for it on purpose and it has something to write.
@@ -20,12 +32,27 @@ func (g *Gateway) orderIn(o *verify.Outcome) (order orderRef, ok bool) {
 	if q == nil || !q.asks(o.Options, o.Ordered) {
 		return order, false
 	}
-	order = orderRef{Authority: o.Authority, Slot: o.Slot, ID: o.ID, Question: q.name, Winner: o.Winner, Opened: o.Opened, Expires: o.Expires}
-	if o.Winner == "" && o.Amount != nil && q.lowerBound && q.purpose(o.Amount.AtLeast) == "+" {
+	order = orderRef{Authority: o.Authority, Slot: o.Slot, Previous: o.Previous, ID: o.ID, Question: q.name, Winner: o.Winner, Opened: o.Opened, Expires: o.Expires}
+	if o.Winner == "" && o.Amount != nil && !q.restoring() && q.purpose(o.Amount.AtLeast) == "+" {
 		order.Winner, order.Bound = o.Amount.AtLeast, true
+	}
+	if q.ordered && !order.Bound && order.Winner != "" && order.Winner != q.otherwise && q.purpose(order.Winner) == "-" {
+		order.Winner = q.fallen(o)
 	}
 	writes := slices.ContainsFunc(q.writes, func(w *write) bool { return q.writeTo(w.output, order.Winner) != nil })
 	return order, order.Winner != "" && q.mayOrder(o.ID, order.Winner) && (order.Winner != q.otherwise || writes)
+}
+
+// fallen returns the amount that a tally orders below the one that asks for nothing, if any. A tally counts each vote for all
+// lower steps too, so votes for nothing would back any fall. It is the lowest step that most of all agents asked for or went below.
+func (q *question) fallen(o *verify.Outcome) string {
+	backers := 0
+	for at, step := range q.options[:slices.Index(q.options, q.otherwise)] {
+		if backers += o.Votes[at]; 2*backers > o.Agents && at >= slices.Index(q.options, o.Winner) {
+			return step
+		}
+	}
+	return ""
 }
 
 func (g *Gateway) steps(body []byte) []string {
@@ -43,153 +70,111 @@ func (g *Gateway) subject(o *verify.Outcome) (string, bool) {
 	return g.questions[order.Question].subject, true
 }
 
-// obey is the actuator's action. It only records what is wanted: each output's writer does the rest.
+// obey is the actuator's action. The order has been seen, so it only makes sure of the record: each output's writer does the rest.
 func (g *Gateway) obey(_ context.Context, given actuator.Order) error {
-	order, ok := g.orderIn(given.Outcome)
-	if !ok { // It was begun under another configuration.
-		return nil
-	}
-	if !g.enter(order, given.Superseded) && time.Now().Before(order.Expires) {
-		g.log.Info("order passed over, since a newer one stands", "authority", order.Authority, "slot", order.Slot, "id", order.ID)
-	}
-	defer g.wakeOutputs()
+	g.enter([]*verify.Outcome{given.Outcome})
 	return g.ledger.save()
 }
 
-// enter puts an order in the ledger. A gateway that catches up must come to the state of one that saw each order in its time:
-// 30 MW takes back nothing of an earlier 60. So superseded orders are entered too, but only in one step with the order that stands.
-func (g *Gateway) enter(order orderRef, superseded bool) (stands bool) {
+// enter puts orders in the ledger. It does not matter in which order they come, or how often.
+func (g *Gateway) enter(outcomes []*verify.Outcome) {
 	l := &g.ledger
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	key := [2]string{order.Authority, g.questions[order.Question].subject}
-	if superseded {
-		if e := l.event(key[1]); e.Authority != order.Authority || e.Slot < order.Slot {
-			l.passed[key] = append(l.passed[key], order)
-		}
-		return false
-	}
-	for _, earlier := range l.passed[key] {
-		if earlier.Slot < order.Slot {
-			g.take(earlier)
+	var entered []*order
+	for _, outcome := range outcomes {
+		if ref, ok := g.orderIn(outcome); ok {
+			if o, isNew := l.add(ref); isNew {
+				o.seen, o.end = time.Now(), g.clock.End(o.Opened, o.Expires)
+				entered = append(entered, o)
+			}
 		}
 	}
-	delete(l.passed, key)
-	return g.take(order)
-}
-
-// missed takes an order that has expired. Nothing is written for it, but its outputs are read, and raise an alarm if they differ.
-func (g *Gateway) missed(order actuator.Order) {
-	g.complain(context.Background(), "a missed order cannot be recorded", g.obey(context.Background(), order))
-}
-
-// take makes an order its subject's newest, unless another authority has a newer one. It needs the ledger's lock.
-func (g *Gateway) take(order orderRef) (stands bool) {
-	q := g.questions[order.Question]
-	e := g.ledger.event(q.subject)
-	last := e.orderRef
-	if last.Authority == order.Authority && last.Slot == order.Slot {
-		return true
+	if len(entered) == 0 {
+		return
 	}
-	stands = !last.outranks(order)
-	followUp := automatic(order.ID) && e.lasts(q, order.Opened)
+	clear(l.plans)
+	for _, o := range entered {
+		if p := g.planOf(g.questions[o.Question].subject); p.newest != o && g.left(o) > 0 {
+			g.log.Info("order is not the newest that stands", "authority", o.Authority, "slot", o.Slot, "id", o.ID)
+		}
+	}
+	g.prune()
 	for _, o := range g.outputs {
-		if o.subject != q.subject {
+		c, w := g.chosen(o), o.wanted
+		if w == nil || (c != nil && ((c.order == w.order && c.bar == w.bar) || c.repeats(w.claim))) {
 			continue
 		}
-		row, before := q.writeTo(o, order.Winner), e.Outputs[o.key()]
-		if e.bars(q, order) && before != nil && before.Question != q.name && before.Stage != taken && time.Now().Before(before.Expires) {
-			continue // The order to shed is still being carried out.
+		if o.abort(); w.Stage == due && g.left(w.order) > 0 {
+			g.logOutput(slog.LevelInfo, "order is followed no further, since another stands", w)
 		}
-		conflict := row != nil && before != nil && before.Value != row.values[order.Winner] && before.contends(order)
-		switch {
-		case stands && row != nil:
-			e.Outputs[o.key()] = row.want(e, order, before, followUp)
-		case before == nil, before.Released, before.Stage == taken, time.Now().After(before.Expires):
-		case stands && (!order.onlyAdds() || before.Question != q.name):
-			g.logOutput(slog.LevelInfo, "order is followed no further, since a newer one stands", o, before)
-			before.Released = true
-			o.abort()
+	}
+	g.wakeOutputs()
+}
+
+// prune bounds the ledger. It keeps the newest order of each kind, since that outranks the others, and those on which a plan or an output rests.
+func (g *Gateway) prune() {
+	l, needed := &g.ledger, map[*order]bool{}
+	for _, q := range g.questions {
+		p := g.planOf(q.subject)
+		needed[p.standing], needed[p.first], needed[p.level] = true, true, true
+		for _, s := range p.shed {
+			needed[s.first] = true
 		}
-		w := e.Outputs[o.key()]
-		if w != before {
-			o.abort()
+	}
+	for _, o := range g.outputs {
+		if o.wanted != nil {
+			needed[o.wanted.order] = true
 		}
-		if conflict {
-			loser := order
-			if w != before {
-				loser = before.orderRef
+	}
+	kinds, counts := map[any]bool{}, map[string]int{}
+	for _, o := range slices.Backward(l.Orders) {
+		kind := [...]any{o.Authority, o.Question, o.Winner, o.Bound, automatic(o.ID), o.Manual, o.Cleared, o.Void, len(o.Outputs) > 0}
+		needed[o] = needed[o] || !kinds[kind] || counts[o.Question] < keptOrders
+		kinds[kind] = true
+		counts[o.Question]++
+	}
+	l.Orders = slices.DeleteFunc(l.Orders, func(o *order) bool { return !needed[o] })
+	clear(l.plans)
+}
+
+// askForNewer returns nil once all orders that any authority has saved since a time are in the ledger.
+func (g *Gateway) askForNewer(ctx context.Context, since time.Time, limit time.Duration) error {
+	brief, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	var all errgroup.Group
+	for _, s := range g.sources {
+		all.Go(func() error { return s.Current(brief, since) })
+	}
+	return all.Wait()
+}
+
+// noteTrouble tells each output of a saved order for it that cannot be verified, and returns why the host's manifests are refused, if they are.
+func (g *Gateway) noteTrouble() (refusal error) {
+	var results []*client.Result
+	for _, s := range g.sources {
+		unjudged, err := s.Trouble()
+		results, refusal = append(results, unjudged...), cmp.Or(refusal, err)
+	}
+	g.ledger.mu.Lock()
+	defer g.ledger.mu.Unlock()
+	for _, o := range g.outputs {
+		o.unjudged = nil
+		for _, r := range results {
+			m, newest := r.GetMotion(), g.planOf(o.subject).newest
+			q, winner := g.questions[string(m.GetBody())], cmp.Or(r.GetWinner(), r.GetAmount().GetAtLeast())
+			if q == nil || q.writeTo(o, winner) == nil || !q.mayOrder(m.GetId(), winner) {
+				continue
 			}
-			w.Conflict = fmt.Sprintf("authority %q ordered %q in slot %d", loser.Authority, loser.Winner, loser.Slot)
-			w.ConflictEnds = slices.MaxFunc([]time.Time{before.Expires, order.Expires}, time.Time.Compare)
+			// It is dealt with once a later order that can be verified has come for the output, or has superseded it.
+			later := func(c *claim) bool { return c.Opened.After(m.GetOpened().AsTime()) }
+			superseded := newest != nil && newest.Opened.After(m.GetOpened().AsTime()) && !newest.onlyAdds()
+			if !superseded && !slices.ContainsFunc(g.planOf(o.subject).claims[o], later) {
+				o.unjudged = r
+			}
 		}
 	}
-	if stands {
-		e.orderRef, e.Cleared = order, false
-	}
-	if stands && !automatic(order.ID) {
-		e.Manual = !q.restoring() && order.Winner != q.otherwise
-	}
-	if stands && (!followUp || q.depth(order.Winner) > q.depth(e.Level)) {
-		e.Level, e.From, e.ByHand = order.Winner, order.Opened, !automatic(order.ID)
-	}
-	return stands
-}
-
-// bars reports whether an order is a gateway's proposal to restore, after an operator has shed.
-func (e *event) bars(q *question, order orderRef) bool {
-	return e.Manual && q.restoring() && automatic(order.ID)
-}
-
-// onlyAdds reports whether an order may ask for more than earlier ones on its question, and never for less.
-func (r orderRef) onlyAdds() bool { return r.Bound || automatic(r.ID) }
-
-// outranks reports whether r is a newer order than one of another authority. Within one authority the actuator has judged that by slots.
-// An order that is dated ahead of the clock outranks nothing, or it would do so until its date.
-func (r orderRef) outranks(other orderRef) bool {
-	newer := cmp.Or(r.Opened.Compare(other.Opened), cmp.Compare(r.Authority, other.Authority)) > 0
-	return r.Authority != other.Authority && newer && time.Until(r.Opened) <= tally.ClockAllowance
-}
-
-// contends reports whether two orders are of different authorities, and were in force together.
-func (r orderRef) contends(other orderRef) bool {
-	return r.Authority != other.Authority && !r.Opened.After(other.Expires) && !other.Opened.After(r.Expires)
-}
-
-// want returns an output's state under a new order. A follow-up is a gateway's proposal in an event that has had an order already:
-// it never takes back what that ordered, and it writes nothing again that has been done.
-func (w *write) want(e *event, order orderRef, before *wanted, followUp bool) *wanted {
-	q := w.question
-	next := &wanted{orderRef: order, Value: w.values[order.Winner], Stage: due, RaiseOnly: order.onlyAdds() && w.scale != 0, ByHand: !automatic(order.ID), since: time.Now()}
-	if e.bars(q, order) {
-		next.Stage, next.Trouble = barred, "an operator has shed, so only an operator restores"
-	}
-	if before == nil {
-		return next
-	}
-	next.Given = before.Given
-	same := before.Value == next.Value
-	next.ByHand = next.ByHand || (same && before.ByHand && !q.restoring())
-	if same {
-		next.Conflict, next.ConflictEnds = before.Conflict, before.ConflictEnds
-	}
-	switch {
-	case next.Stage == barred, !order.onlyAdds() || before.Question != q.name || before.Released:
-	case !same && q.depth(order.Winner) < q.depth(before.Winner) && (followUp || !order.Opened.After(before.Expires)):
-		return before
-	case !followUp || !same:
-	case q.restoring() && before.Stage != due:
-		return before
-	case before.Stage == barred:
-	case w.readBack != nil && before.Stage != due && !before.writeOnly:
-		// It is read first, and written only if it differs.
-		before.orderRef, before.Stage, before.Spent, before.Accepted, before.lapsed, before.since = order, sent, 0, 0, false, time.Now()
-		return before
-	case !order.Opened.After(before.Expires) && (before.Stage == due || w.alarm(before).kind != missed):
-		before.orderRef = order
-		return before
-	}
-	return next
+	return refusal
 }
 
 func (g *Gateway) wakeOutputs() {

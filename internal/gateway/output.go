@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 )
 
@@ -19,14 +20,24 @@ const (
 	noReadBack = "none"
 )
 
-// output is a point that orders set. It has one writer, keep, and one wanted state, in the ledger.
+// output is a point that orders set. It has one writer, keep.
 type output struct {
 	field.Output
 	place   place
 	subject string
 	wake    chan struct{}
 
-	// The ledger's lock guards the rest. abort ends the attempt that is under way, and logged is the last alarm in the log.
+	// The ledger's lock guards the rest. wanted is what its writer is following, or nil.
+	wanted *wanted
+	memory *memory
+	// shows is the last reading of its read-back, if there has been one since its last command.
+	shows *float64
+	// unjudged is a saved order for it that cannot be verified, or nil.
+	unjudged *client.Result
+	// standby is set while another gateway is its writer, and leftAt is when that was last so, by the monotonic clock.
+	standby bool
+	leftAt  time.Time
+	// abort ends the attempt that is under way, and logged is the last alarm in the log.
 	abort  context.CancelFunc
 	logged alarm
 }
@@ -39,7 +50,8 @@ type write struct {
 	values map[string]float64
 	// scale is 0 unless the amount itself is written.
 	scale float64
-	// readBack shows the output's state. It is nil if nothing does.
+	// confirm is as the file has it. readBack shows the output's state, and is nil if nothing does.
+	confirm  string
 	readBack func(context.Context) field.Sample
 	// mayPulse is set if readBack reads the output itself, which shows nothing of a command that has taken if it resets itself.
 	mayPulse bool
@@ -48,6 +60,11 @@ type write struct {
 	within time.Duration
 	// lockout bars the row unless it reads 0. It may be nil.
 	lockout *point
+	// undoes holds the outputs whose shedding the row restores, if it does. They are guessed if the file links it to none.
+	undoes  []*output
+	guessed bool
+	// saidToClose is the file's word on whether the row closes, or nil.
+	saidToClose *bool
 }
 
 // key names the output in the ledger.
@@ -74,7 +91,7 @@ func (g *Gateway) outputAt(q *question, p place) (*output, error) {
 }
 
 func (g *Gateway) addWrite(q *question, c writeConfig) (err error) {
-	w := &write{question: q, values: map[string]float64{}, within: c.ConfirmWithin.Or(defaultConfirmWithin)}
+	w := &write{question: q, confirm: c.Confirm, saidToClose: c.Closes, values: map[string]float64{}, within: c.ConfirmWithin.Or(defaultConfirmWithin)}
 	w.output, err = g.outputAt(q, c.place)
 	if err != nil {
 		return err
@@ -157,7 +174,13 @@ func (g *Gateway) addReadBack(w *write, c writeConfig) error {
 		}
 	default:
 		p, err := lookUp("confirm", c.Confirm, g.points)
-		w.readBack = func(context.Context) field.Sample { return p.sample() }
+		w.readBack = func(context.Context) field.Sample {
+			s := p.sample()
+			if errors.Is(s.Err, field.ErrWriteOnly) { // That says nothing of the output: the point should be one that can be read.
+				s.Err = errors.New(s.Err.Error())
+			}
+			return s
+		}
 		w.shown = func(value float64) float64 {
 			if c.ConfirmValue != nil {
 				return *c.ConfirmValue
@@ -167,6 +190,21 @@ func (g *Gateway) addReadBack(w *write, c writeConfig) error {
 		return err
 	}
 	return nil
+}
+
+// findUndone links a row that restores to those that write the same output, or have the same confirm point. Failing that it may restore any.
+func (w *write) findUndone(shed *question) {
+	for _, w.guessed = range []bool{false, true} {
+		for _, other := range shed.writes {
+			linked := other.output == w.output || (other.confirm == w.confirm && w.confirm != "" && w.confirm != noReadBack)
+			if (linked || w.guessed) && !slices.Contains(w.undoes, other.output) {
+				w.undoes = append(w.undoes, other.output)
+			}
+		}
+		if len(w.undoes) > 0 {
+			return
+		}
+	}
 }
 
 // writeTo returns the row that writes to an output when an option wins, or nil.

@@ -36,6 +36,8 @@ type point struct {
 	latest field.Sample
 	// ignored is why the last message did not replace latest, if it did not.
 	ignored error
+	// disputed is set if one that is dated ahead has given another value since.
+	disputed bool
 	// dated is the newest sample by its date. retained is the last that had the flag and no date, and the end of a run of so many.
 	dated, retained field.Sample
 	run             int
@@ -84,8 +86,8 @@ func (p *point) report(s field.Sample) {
 	switch {
 	case errors.Is(s.Err, field.ErrNoNews):
 		p.ignored = s.Err
-	case s.Err != nil:
-		p.ignored = nil
+	case s.Err != nil: // Each new connection brings the retained value again, so none goes on with the run of the last.
+		p.ignored, p.run = nil, 0
 	case !s.Dated.IsZero():
 		p.ignored = p.date(&s)
 	case s.Retained:
@@ -93,8 +95,15 @@ func (p *point) report(s field.Sample) {
 	default:
 		p.ignored = nil
 	}
-	if p.ignored == nil {
-		p.latest = s
+	// A message that may be the newest does not count, and neither does a reading that it contradicts.
+	differs := s.Err == nil && p.latest.Err == nil && s.Value != p.latest.Value
+	switch {
+	case p.ignored == nil:
+		p.latest, p.disputed = s, false
+	case differs && s.Dated.IsZero():
+		p.latest = field.Sample{Err: p.ignored}
+	case differs && s.Dated.After(p.dated.Dated):
+		p.disputed = true
 	}
 }
 
@@ -140,6 +149,17 @@ func (p *point) followRetained(s field.Sample) error {
 func (p *point) read() (float64, error) {
 	s := p.sample()
 	return s.Value, s.Err
+}
+
+// readUndisputed is read for a point that bars a command.
+func (p *point) readUndisputed() (float64, error) {
+	value, err := p.read()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.disputed {
+		return 0, fmt.Errorf("%s is in doubt: a message that is dated ahead gives another value", p.name)
+	}
+	return value, err
 }
 
 func (p *point) sample() field.Sample {

@@ -23,6 +23,31 @@ func TestLogNamesADevicesFirstErrorOnceThoughThePointWasUnreadBefore(t *testing.
 	}
 }
 
+func TestRetainedValueThatEachNewConnectionBringsNeverCounts(t *testing.T) {
+	p := &point{scale: 1, most: 100, maxAge: time.Hour}
+	for range 2 * liveRun {
+		p.report(field.Sample{Err: errSilent})
+		p.report(field.Sample{Value: 49, Taken: time.Now(), Retained: true})
+		if value, err := p.read(); err == nil {
+			t.Fatalf("it reads %v", value)
+		}
+	}
+}
+
+func TestLockoutThatAnUntrustedMessageContradictsCannotBeRead(t *testing.T) {
+	now := time.Now()
+	for _, messages := range [][2]field.Sample{{{}, {Value: 1, Retained: true}}, {{Dated: now}, {Value: 1, Dated: now.Add(time.Hour)}}} {
+		p := &point{scale: 1, most: 1, maxAge: time.Hour}
+		for i, m := range messages {
+			m.Taken = now
+			p.report(m)
+			if _, err := p.readUndisputed(); (err == nil) != (i == 0) {
+				t.Errorf("after %+v it gives %v", m, err)
+			}
+		}
+	}
+}
+
 func TestOnlyAFreshReadingCountsAndTheNewestByItsDate(t *testing.T) {
 	type message struct {
 		// It comes after a pause, and is dated so much ahead of its arrival, if the case is dated.

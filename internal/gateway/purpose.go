@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -35,13 +36,22 @@ func (q *question) purpose(option string) string {
 	return "-"
 }
 
-func (q *question) purposes() string {
-	var all []string
-	for option := range q.depths {
-		all = append(all, q.purpose(option))
+// purposes lists the options from the one that asks for least, so that a gateway with no propose table knows their order.
+func (q *question) purposes() (all string) {
+	for _, option := range slices.SortedFunc(maps.Keys(q.depths), func(a, b string) int { return q.depths[a] - q.depths[b] }) {
+		if !q.ordered || !strings.Contains(all, q.purpose(option)) {
+			all += q.purpose(option)
+		}
 	}
-	slices.Sort(all)
-	return strings.Join(slices.Compact(all), "")
+	return all
+}
+
+func purposesIn(id string) (purposes string, given bool) {
+	at := strings.LastIndex(id, purposeMark)
+	if at < 0 || !automatic(id) {
+		return "", false
+	}
+	return id[at+len(purposeMark):], true
 }
 
 // mayOrder reports whether a motion can order an option. A gateway's proposal can order only what it was made for.
@@ -49,10 +59,34 @@ func (q *question) mayOrder(id, option string) bool {
 	if !automatic(id) {
 		return true
 	}
-	if at := strings.LastIndex(id, purposeMark); at >= 0 && !strings.Contains(id[at+len(purposeMark):], q.purpose(option)) {
+	if purposes, given := purposesIn(id); given && !strings.Contains(purposes, q.purpose(option)) {
 		return false
 	}
 	return option != q.otherwise && (q.propose == nil || q.depth(option) > 0)
+}
+
+// rank is depth. Where this gateway's tables do not tell, it goes by the id of a motion.
+func (q *question) rank(id, option string) int {
+	if q.ordered || q.propose != nil {
+		return q.depth(option)
+	}
+	purposes, _ := purposesIn(id)
+	return 1 + strings.Index(purposes, q.purpose(option))
+}
+
+// stages reports whether two options ask for more or less of one action.
+func (q *question) stages(id, a, b string) bool {
+	return a == b || (q.rank(id, a) > 0 && q.rank(id, b) > 0 && (!q.ordered || q.purpose(a) == q.purpose(b)))
+}
+
+// deeper reports whether option a asks for more of what b asks for.
+func (q *question) deeper(id, a, b string) bool {
+	return q.stages(id, a, b) && q.rank(id, a) > q.rank(id, b)
+}
+
+// adds reports whether an order of this question leaves the one before it standing. Any other supersedes it on every output.
+func (q *question) adds(before, o orderRef) bool {
+	return o.onlyAdds() && before.Question == o.Question && q.stages(o.ID, before.Winner, o.Winner)
 }
 
 // depth is 0 for an option that the question's proposals are not for, and is higher for one that asks for more.
@@ -100,10 +134,30 @@ func (q *question) telltales() (values []float64) {
 		}
 	}
 	slices.Sort(values)
-	if q.propose.Below != nil {
+	if q.lowerIsWorse(values) {
 		slices.Reverse(values)
 	}
 	return values
+}
+
+// lowerIsWorse is given rising readings. If the condition has both ends, a row of vote within it that has one end tells,
+// and failing that, the option that is listed later is the one that asks for more.
+func (q *question) lowerIsWorse(values []float64) bool {
+	if q.propose.Below == nil || q.propose.Above == nil {
+		return q.propose.Below != nil
+	}
+	var listed []int
+	for _, value := range values {
+		at := slices.IndexFunc(q.rows, func(r row) bool { return r.holds(value) })
+		if at < 0 || !q.propose.holds(value) || q.rows[at].option == q.otherwise {
+			continue
+		}
+		if r := q.rows[at]; r.Below == nil || r.Above == nil {
+			return r.Below != nil
+		}
+		listed = append(listed, slices.Index(q.options, q.rows[at].option))
+	}
+	return len(listed) > 0 && listed[0] > listed[len(listed)-1]
 }
 
 // opposed reports whether two rows of vote are not stages of one action: one clears what the other sets, or they lie at opposite ends of the scale.

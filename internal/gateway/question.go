@@ -45,7 +45,7 @@ type row struct {
 
 func (g *Gateway) addQuestion(name string, c questionConfig) (err error) {
 	q := &question{name: name, options: c.Options, ordered: c.Amounts != nil, validFor: c.ValidFor.Or(defaultValidFor), propose: c.Propose, subject: cmp.Or(c.Restores, name)}
-	q.lowerBound = !q.restoring() && slices.ContainsFunc(c.Write, func(w writeConfig) bool { return w.AtLeast != nil })
+	q.lowerBound = !q.restoring() && (len(c.Write) == 0 || slices.ContainsFunc(c.Write, func(w writeConfig) bool { return w.AtLeast != nil }))
 	if c.LowerBound != nil {
 		q.lowerBound = *c.LowerBound
 	}
@@ -85,6 +85,11 @@ func (g *Gateway) checkRestores(_ string, q *question) error {
 	restored, err := lookUp("restores", q.subject, g.questions)
 	if err == nil && q.restoring() && restored.restoring() {
 		return fmt.Errorf("restores: %q is itself a question that restores", q.subject)
+	}
+	for _, w := range q.writes {
+		if err == nil && q.restoring() {
+			w.findUndone(restored)
+		}
 	}
 	return err
 }

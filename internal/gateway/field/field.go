@@ -53,6 +53,8 @@ type Output struct {
 	Read func(context.Context) (float64, error)
 	// Held returns what Read gives once a value is written, or why the point cannot hold it. It touches no network.
 	Held func(value float64) (float64, error)
+	// Unset reports whether a value that Read gives is one by which devices say that they have none. It may be nil.
+	Unset func(value float64) bool
 	// Volatile is set if the value is lost with the gateway's process, so that it cannot carry an order.
 	Volatile bool
 }
@@ -83,6 +85,8 @@ type Command struct {
 	Order string
 	// Expires is when the value must no longer reach the device.
 	Expires time.Time
+	// Left, if set, gives the time until then in place of the wall clock, which may have been set back.
+	Left func() time.Duration
 	// Sending, if set, is called when the first byte is about to leave for a numeric address. After an error nothing is sent.
 	Sending func(peer string) error
 }
@@ -94,6 +98,9 @@ func (c Command) Begin(ctx context.Context, peer string) (left time.Duration, er
 		err = c.Sending(peer)
 	}
 	left = time.Until(c.Expires.Round(0))
+	if c.Left != nil {
+		left = c.Left()
+	}
 	if left <= 0 {
 		err = context.DeadlineExceeded
 	}

@@ -33,18 +33,18 @@ var errEcho = fmt.Errorf("%w: the device answers a read as if it were a command"
 // exception is a device's answer that it has not done, or not yet done, what it was asked.
 type exception byte
 
-const illegalFunction, illegalAddress, acknowledge, unitSilent exception = 1, 2, 5, 11
+const illegalFunction, illegalAddress, acknowledge, noPath, unitSilent exception = 1, 2, 5, 10, 11
 
 var exceptionNames = map[exception]string{
 	illegalFunction: "illegal function", illegalAddress: "illegal data address", 3: "illegal data value", 4: "device failure", acknowledge: "under way",
-	6: "device busy", 10: "no path to the unit", unitSilent: "the unit does not answer",
+	6: "device busy", noPath: "no path to the unit", unitSilent: "the unit does not answer",
 }
 
 func (e exception) Error() string { return fmt.Sprintf("exception %d: %s", byte(e), exceptionNames[e]) }
 
 // Is tells the exceptions that a device gives before it acts from those that leave this open.
 func (e exception) Is(target error) bool {
-	return (target == field.ErrRefused && slices.Contains([]exception{illegalFunction, illegalAddress, 3, 6, 10}, e)) ||
+	return (target == field.ErrRefused && slices.Contains([]exception{illegalFunction, illegalAddress, 3, 6, noPath}, e)) ||
 		(target == field.ErrFailed && e != unitSilent) ||
 		(target == field.ErrWriteOnly && (e == illegalFunction || e == illegalAddress))
 }
@@ -113,7 +113,7 @@ func (c *client) Output(at field.Address) (field.Output, error) {
 	}
 	silent, plural, echoes := false, r.words > 1, false
 	return field.Output{
-		At: r.String(), Cells: r.cells(fmt.Sprint("unit ", unit, " at ", c.link.name)), Address: c.link.name, Aliases: c.link.aliases, Held: r.held,
+		At: r.String(), Cells: r.cells(fmt.Sprint("unit ", unit, " at ", c.link.name)), Address: c.link.name, Aliases: c.link.aliases, Held: r.held, Unset: r.meansNoValue,
 		Read: func(ctx context.Context) (float64, error) {
 			if echoes {
 				return 0, errEcho

@@ -220,6 +220,41 @@ func TestCommandGoesAheadOfPollsAndSilentRegistersStarveNoOther(t *testing.T) {
 	}
 }
 
+func TestUnitsThatAConverterAnswersForLeaveTheLinkToTheSoundOnes(t *testing.T) {
+	for name, dead := range map[string]func(*rtu.Request){
+		"it says nothing": func(*rtu.Request) {},
+		"it answers for them": func(q *rtu.Request) {
+			time.Sleep(300 * time.Millisecond)
+			q.Reply(q.Function|exceptionBit, byte(unitSilent))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, field.Settings{Timeout: duration("500ms"), Poll: duration("1ms")})
+			asked := make(chan uint16, 100_000)
+			r.Answer(func(q *rtu.Request) {
+				if asked <- q.Address; q.Address == 0 {
+					q.Reply(q.Do()...)
+				} else {
+					dead(q)
+				}
+			})
+			for address := range 4 {
+				tooltest.Must(0, r.devices[0].Input(field.Address{At: fmt.Sprint("coil ", address)}, func(field.Sample) {}))
+			}
+			r.run()
+			// A sound point comes to be read many times in a row.
+			for run, others := 0, 0; run < 5 && !t.Failed(); {
+				if run++; <-asked != 0 {
+					run, others = 0, others+1
+				}
+				if others > 40 {
+					t.Error("the dead points keep their turns")
+				}
+			}
+		})
+	}
+}
+
 func TestLateReplyIsNotTakenForAnother(t *testing.T) {
 	r := newRig(t, hasty)
 	var late atomic.Pointer[rtu.Request]

@@ -18,6 +18,8 @@ const (
 	headerBytes, maxFrameBytes = 7, 260
 	// idleLimit is how long a connection may lie unused. After that the device or a firewall may have forgotten it, and would swallow a command.
 	idleLimit = 5 * time.Second
+	// longestRest is how long the link is left to the sound points after a request has gone unanswered again, so that their readings are fresh for a while.
+	longestRest = time.Second
 )
 
 var errSilent = errors.New("the device does not answer")
@@ -85,7 +87,14 @@ func (l *link) ask(ctx context.Context, r request, silent *bool) (reply []byte, 
 	} else if *silent {
 		select {
 		case l.doubtful <- struct{}{}:
-			defer func() { <-l.doubtful }()
+			began := time.Now()
+			defer func() {
+				if *silent {
+					time.AfterFunc(min(time.Since(began), longestRest), func() { <-l.doubtful })
+				} else {
+					<-l.doubtful
+				}
+			}()
 		case <-ctx.Done():
 		}
 	}
@@ -95,7 +104,9 @@ func (l *link) ask(ctx context.Context, r request, silent *bool) (reply []byte, 
 		dequeued()
 		began := time.Now()
 		reply, err = l.exchange(ctx, r)
-		*silent = err != nil && time.Since(began) >= r.timeout
+		// A converter waits for a dead unit as well, and then answers in its place.
+		spokenFor := err == nil && reply[0]&exceptionBit != 0 && (exception(reply[1]) == unitSilent || exception(reply[1]) == noPath)
+		*silent = spokenFor || (err != nil && time.Since(began) >= r.timeout)
 	}
 	select {
 	case queue <- job:

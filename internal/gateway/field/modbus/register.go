@@ -91,11 +91,10 @@ func (r register) decode(words []uint16) float64 {
 	return float64(bits)
 }
 
-// encode refuses a value that would wrap around.
+// encode refuses a value that would wrap around, or be rounded.
 func (r register) encode(value float64) ([]uint16, error) {
 	bits := math.Float32bits(float32(value))
 	if !r.float {
-		value = math.Round(value)
 		bits = uint32(int64(value))
 	}
 	if math.IsNaN(value) || value < r.least || value > r.most {
@@ -104,6 +103,10 @@ func (r register) encode(value float64) ([]uint16, error) {
 	words := []uint16{uint16(bits >> 16), uint16(bits)}[2-r.words:]
 	if r.lowWordFirst {
 		slices.Reverse(words)
+	}
+	// A float keeps any number to seven digits, which is the same amount unless a whole one is lost.
+	if held := r.decode(words); held != value && (!r.float || math.Abs(held-value) >= 1) {
+		return nil, fmt.Errorf("%v would hold %g as %g. Give the row a scale, or the register another type", r, value, held)
 	}
 	return words, nil
 }

@@ -23,6 +23,8 @@ func TestNumbersLieInRegistersAsDevicesExpect(t *testing.T) {
 		{"float32", false, 49.3, []uint16{0x4245, 0x3333}},
 		{"uint16", false, 65536, nil},
 		{"uint32", false, -1, nil},
+		{"uint16", false, 2.5, nil},
+		{"float32", false, 16777217, nil},
 		{"int16", false, 32767.6, nil},
 	} {
 		r, err := parseRegister(field.Address{At: "holding 0", Type: c.kind}, c.lowWordFirst)

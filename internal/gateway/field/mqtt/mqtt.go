@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+	"unicode"
 
 	"github.com/eclipse/paho.golang/packets"
 	"github.com/eclipse/paho.golang/paho"
@@ -120,7 +121,7 @@ func (b *broker) publish(ctx context.Context, topic string, c field.Command, asJ
 	defer context.AfterFunc(attempt, func() { b.end(s) })()
 	properties := &paho.PublishProperties{MessageExpiry: &seconds}
 	if c.Order != "" {
-		properties.User.Add("order", c.Order).Add("expires", stamp(c.Expires))
+		properties.User.Add("order", printable(c.Order)).Add("expires", stamp(c.Expires))
 		// A broker that has stalled since the probe must answer this before it reads the command, and so finds the connection reset.
 		if _, err := packets.NewControlPacket(packets.PINGREQ).WriteTo(s.conn); err != nil {
 			b.end(s)
@@ -140,6 +141,16 @@ func (b *broker) publish(ctx context.Context, topic string, c field.Command, asJ
 		return fmt.Errorf("%w by the broker: no device subscribes to the topic", field.ErrRefused)
 	}
 	return nil
+}
+
+// printable replaces what a broker may refuse in a text, such as a control character.
+func printable(text string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsGraphic(r) {
+			return r
+		}
+		return unicode.ReplacementChar
+	}, text)
 }
 
 // probe has the broker answer something. One that has stalled would find a command in its socket
@@ -179,6 +190,10 @@ func (b *broker) fail(topic string, err error) {
 }
 
 func (b *broker) receive(m paho.PublishReceived) (bool, error) {
+	// A gateway's command is no reading, or it would confirm itself on a topic that carries both.
+	if p := m.Packet.Properties; p != nil && p.User.Get("order") != "" && p.User.Get("expires") != "" {
+		return true, nil
+	}
 	for _, s := range b.inputs[m.Packet.Topic] {
 		s.report(parse(s.Address, m.Packet.Payload, m.Packet.Retain, time.Now()))
 	}

@@ -33,6 +33,9 @@ func parse(at field.Address, payload []byte, retained bool, now time.Time) field
 	}
 	if at.TimeKey != "" {
 		sample.Dated, sample.Err = moment(string(member(payload, at.TimeKey)))
+		if sample.Err == nil && sample.Dated.IsZero() { // It would pass for a value that has no date, and so for a new one.
+			sample.Err = fmt.Errorf("field %q holds a time that was never set", at.TimeKey)
+		}
 	}
 	return sample
 }

@@ -35,6 +35,7 @@ func TestPayloadGivesAValueWithItsAgeOrAnError(t *testing.T) {
 		{dated, `{"v": 1, "t": 1799999000000}`, false, 1000 * time.Second},
 		{dated, `{"v": 1, "t": "2027-01-15T08:59:00+01:00"}`, true, time.Minute},
 		{dated, `{"v": 1, "t": "2027-01-15 07:59:00"}`, true, refused},
+		{dated, `{"v": 1, "t": "0001-01-01T00:00:00Z"}`, false, refused},
 		{dated, `{"v": 1}`, false, refused},
 	} {
 		s := parse(c.at, []byte(c.payload), c.retained, now)

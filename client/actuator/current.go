@@ -1,0 +1,184 @@
+package actuator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/verify"
+)
+
+const (
+	// justNow is how old news may be. The voters are not asked what has followed a round that opened so lately.
+	justNow = time.Second
+	// recentSlots is how far back a host outside the electorate is asked for rounds while a reading of all slots is held up.
+	recentSlots = 10 * time.Second
+)
+
+var errNoHost = errors.New("the host does not answer")
+
+// Current returns nil once every order that was opened since a time, and has been saved, is known here. Otherwise it says why
+// one may be missing, at the latest when ctx ends. It is the word of the host, which asks the voters. Run must be running.
+func (a *Actuator) Current(ctx context.Context, since time.Time) error {
+	select {
+	case <-a.trusting:
+	case <-ctx.Done():
+		return errNoHost
+	}
+	from := a.slotAt(since)
+	if err := a.readLatest(ctx, from); err != nil || a.clock.Latest().Sub(since).Abs() < justNow {
+		return err
+	}
+	s, err := a.awaitSurvey(ctx, from)
+	if err == nil && time.Since(s.began) > justNow { // Its answers are no newer than its question. The next has less to ask.
+		_, err = a.awaitSurvey(ctx, from)
+	}
+	if err != nil {
+		return err
+	}
+	return a.readLatest(ctx, from)
+}
+
+// readLatest takes the newest rounds that the host holds, back to a slot. It does not wait for the mesh, as a listing does for seconds if voters are down.
+func (a *Actuator) readLatest(ctx context.Context, from uint64) error {
+	var outcomes []*verify.Outcome
+	defer func() { a.queue(outcomes) }()
+	for slot, asked := uint64(0), 0; asked < slotsAtOnce; asked++ {
+		result, err := a.config.Host.Result(ctx, a.config.Authority, slot)
+		switch {
+		case err != nil && ctx.Err() != nil && asked == 0:
+			return errNoHost
+		case err != nil:
+			return nil //nolint:nilerr // It holds no more. A listing will tell.
+		}
+		before, known := a.roundBefore(result.GetSlot())
+		switch {
+		case known:
+		case len(result.GetEvidence()) == 0: // An overdue round does not say which came before it.
+			before = max(result.GetSlot(), 1) - 1
+		default:
+			outcome, err := a.judgeResult(ctx, result)
+			if err != nil && result.GetSlot() >= from {
+				return err
+			} else if err != nil {
+				return nil //nolint:nilerr // It is older than what was asked for.
+			}
+			outcomes, before = append(outcomes, outcome), outcome.Previous
+		}
+		for known = true; known && before >= max(from, 1); {
+			slot = before
+			before, known = a.roundBefore(slot)
+		}
+		if known {
+			break
+		}
+	}
+	return nil
+}
+
+// roundBefore returns the slot that a verified round names as the one before it.
+func (a *Actuator) roundBefore(slot uint64) (before uint64, known bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	before, known = a.known[slot]
+	return min(before, slot-1), known
+}
+
+// survey is one listing of the slots from one on, for all who wanted it while the last ran. A host gives a caller few at a time.
+type survey struct {
+	from  uint64
+	began time.Time
+	done  chan struct{}
+	// unknown is the newest slot whose round, if it has one, may have been saved unseen.
+	unknown uint64
+	err     error
+}
+
+func (a *Actuator) awaitSurvey(ctx context.Context, from uint64) (*survey, error) {
+	a.mu.Lock()
+	s := a.lastSurvey
+	if s == nil || s.from > from || max(time.Since(s.began), time.Since(s.began.Round(0))) > justNow/2 {
+		if a.nextSurvey == nil {
+			a.nextSurvey = &survey{from: from, done: make(chan struct{})}
+		}
+		s = a.nextSurvey
+		s.from = min(s.from, from)
+		signal(a.wanted)
+	}
+	a.mu.Unlock()
+	select {
+	case <-s.done:
+	case <-ctx.Done():
+		return nil, fmt.Errorf("the host has no word from the voters of %q", a.config.Authority)
+	}
+	if s.err == nil && s.unknown >= from {
+		return nil, fmt.Errorf("the outcome of slot %d of %q is not known", s.unknown, a.config.Authority)
+	}
+	return s, s.err
+}
+
+// keepSurveying also stands in for the reports that a host outside the electorate does not give.
+func (a *Actuator) keepSurveying(ctx context.Context) {
+	for ; ctx.Err() == nil; pause(ctx, retryAfter, a.wanted) {
+		reports, recent := a.hostReports(), a.slotAt(a.clock.Own().Add(-recentSlots))
+		a.mu.Lock()
+		s := a.nextSurvey
+		if s == nil && !reports && time.Since(a.readAt) > justNow {
+			s = &survey{from: recent, done: make(chan struct{})}
+		}
+		if s != nil {
+			s.began, a.lastSurvey, a.nextSurvey = time.Now(), s, nil
+		}
+		a.mu.Unlock()
+		if s != nil {
+			s.unknown, s.err = a.list(ctx, s.from)
+			close(s.done)
+		}
+	}
+}
+
+// list takes what the slots from one to the present hold, and returns the newest that stays unknown.
+func (a *Actuator) list(ctx context.Context, from uint64) (unknown uint64, err error) {
+	oldest, present := a.window()
+	// A host lists nothing beyond its own present, and its clock may be behind.
+	owed := a.slotAt(a.clock.Own().Add(-tally.ClockAllowance))
+	for from = max(from, oldest, 1); ; from += slotsAtOnce {
+		for a.isKnown(from) {
+			from++
+		}
+		results, err := a.config.Host.SlotsWithEvidence(ctx, a.config.Authority, from, slotsAtOnce)
+		if err != nil {
+			return 0, err
+		}
+		for _, r := range results {
+			if holdsNoTally(r) && r.GetSlot() <= present {
+				a.settle(r.GetSlot(), time.Time{})
+			}
+		}
+		a.take(ctx, results)
+		for _, r := range slices.Backward(results) {
+			if r.GetState() != client.Open && !holdsNoTally(r) && !a.isKnown(r.GetSlot()) {
+				unknown = r.GetSlot()
+				break
+			}
+		}
+		end := from + uint64(len(results))
+		if len(results) < slotsAtOnce && end <= owed {
+			return owed, nil
+		} else if len(results) < slotsAtOnce || end > present {
+			return unknown, nil
+		}
+	}
+}
+
+// isKnown reports whether a slot's outcome has been verified, or it holds no tally.
+func (a *Actuator) isKnown(slot uint64) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	from, settled := a.settled[slot]
+	return settled && from.IsZero()
+}

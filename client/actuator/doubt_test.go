@@ -1,0 +1,232 @@
+package actuator_test
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/client/actuator"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
+
+// ticking is a script whose clocks run, from a second before the oldest order.
+type ticking struct {
+	*script
+	missed chan actuator.Order
+	// ownOff and hostOff are the errors of the actuator's clock and its host's.
+	ownOff, hostOff atomic.Int64
+	trueTime        func() time.Time
+}
+
+func (s *ticking) start() *running {
+	config := s.config()
+	config.Now = func() time.Time { return s.trueTime().Add(time.Duration(s.ownOff.Load())) }
+	config.Missed = func(o actuator.Order) { s.missed <- o }
+	r := run(s.t, config)
+	time.Sleep(time.Second - time.Millisecond)
+	return r
+}
+
+func (s *ticking) until(r *client.Result) {
+	time.Sleep(r.GetMotion().GetOpened().AsTime().Sub(s.trueTime()))
+}
+
+func (s *ticking) setClocks(own, host time.Duration) {
+	s.ownOff.Store(int64(own))
+	s.hostOff.Store(int64(host))
+}
+
+func (r *running) wantNone(wait time.Duration) {
+	r.t.Helper()
+	select {
+	case order := <-r.orders:
+		r.t.Fatalf("order %s is handed over: %+v", order.ID, order)
+	case <-time.After(wait):
+	}
+}
+
+var errJammed = errors.New("the breaker is stuck")
+
+func TestNoOldOrderPassesForANewOne(t *testing.T) {
+	t.Parallel()
+	h := makeHistory(t)
+	for name, test := range map[string]func(*testing.T, *ticking){
+		"only an order from before the start is in doubt": func(t *testing.T, s *ticking) {
+			r := s.start()
+			s.until(h.newer)
+			s.send(h.older)
+			if order := r.finish(h.older); order.Interrupted || order.Unsure {
+				t.Errorf("got %+v", order)
+			}
+			r.stop()
+			time.Sleep(time.Second)
+			s.listed = []*client.Result{h.newer}
+			s.start().finish(h.newer, "interrupted")
+		},
+		"after a pause, the backlog's first order is known to be superseded": func(_ *testing.T, s *ticking) {
+			r := s.start()
+			s.until(h.last)
+			s.with(func() { s.latest, s.listed = h.newer, h.rounds })
+			s.send(h.older)
+			r.finish(h.older, "superseded")
+		},
+		"after a cut, the voters are asked for a newer order": func(_ *testing.T, s *ticking) {
+			r := s.start()
+			time.Sleep(10 * time.Second)
+			s.until(h.last)
+			s.with(func() { s.listed = []*client.Result{h.newer} })
+			s.send(h.older)
+			r.finish(h.older, "superseded")
+		},
+		"without them a late order is marked, and an interrupted one lapses": func(t *testing.T, s *ticking) {
+			s.stalls = true
+			r := s.start()
+			time.Sleep(5 * time.Second)
+			s.send(h.older)
+			if !r.begin(h.older).Unsure {
+				t.Error("it has no mark")
+			}
+			r.stop()
+			r = s.start()
+			r.wantNone(2 * time.Minute)
+			if len(r.lapsed) != 1 {
+				t.Errorf("%d reports", len(r.lapsed))
+			}
+		},
+		"a start finds an order behind one that has expired, with no listing": func(_ *testing.T, s *ticking) {
+			s.until(h.brief)
+			time.Sleep(3 * time.Second)
+			s.stalls, s.latest, s.listed = true, h.brief, append([]*client.Result{h.newer}, h.rounds...)
+			r := s.start()
+			r.finish(h.older, "superseded")
+			r.finish(h.newer, "superseded")
+			r.finish(h.elsewhere)
+		},
+		"a slow clock marks an order by one that is far ahead, also after a crash": func(_ *testing.T, s *ticking) {
+			s.setClocks(-36*time.Second, 0)
+			r := s.start()
+			s.until(h.newer)
+			s.send(h.older, h.newer)
+			time.Sleep(20 * time.Second)
+			r.begin(h.older, "superseded")
+			r.stop()
+			s.manifests = nil
+			s.start().finish(h.older, "superseded", "interrupted")
+		},
+		"a clock that is set back lengthens no order, and revives none after a start": func(_ *testing.T, s *ticking) {
+			r := s.start()
+			s.until(h.last)
+			s.send(h.older)
+			r.begin(h.older)
+			time.Sleep(40 * time.Second)
+			s.setClocks(-40*time.Second, -40*time.Second)
+			time.Sleep(30 * time.Second)
+			r.answer <- errJammed
+			r.wantNone(time.Second)
+			r.stop()
+			s.listed = []*client.Result{h.older}
+			s.start().wantNone(time.Minute)
+		},
+		"a slow clock runs no order that has expired by its host's": func(t *testing.T, s *ticking) {
+			time.Sleep(90 * time.Second)
+			s.setClocks(-time.Minute, 0)
+			s.listed = []*client.Result{h.older}
+			s.start().wantNone(time.Minute)
+			if len(s.missed) != 1 {
+				t.Errorf("%d reports", len(s.missed))
+			}
+		},
+		"a jump ahead ends no unfinished order": func(_ *testing.T, s *ticking) {
+			r := s.start()
+			s.until(h.last)
+			s.send(h.last)
+			r.begin(h.last)
+			s.setClocks(time.Hour, time.Hour)
+			r.answer <- errJammed
+			r.wantNone(3 * time.Second)
+			s.setClocks(0, 0)
+			r.finish(h.last, "interrupted")
+		},
+		"a result that comes before the manifests is not judged": func(t *testing.T, s *ticking) {
+			s.now, s.hostClock = h.newer.GetInForceFrom().AsTime().Add(-time.Millisecond), nil
+			r := run(t, s.config())
+			s.send(h.newer, h.older)
+			r.begin(h.older)
+			r.stop()
+			s.manifests, s.listed = nil, h.rounds
+			run(t, s.config()).wantNone(5 * time.Second)
+		},
+		"a manifest is taken though no round follows": func(t *testing.T, s *ticking) {
+			r := s.start()
+			s.with(func() { s.manifests = h.second.Files() })
+			time.Sleep(3 * time.Second)
+			s.with(func() { s.manifests = h.first.Files() })
+			time.Sleep(3 * time.Second)
+			if _, refusal := r.Trouble(); refusal == nil {
+				t.Error("the host has taken it back to the first manifest")
+			}
+		},
+		"a term that has been seen to begin is not forgotten": func(t *testing.T, s *ticking) {
+			s.manifests = h.second.Files()
+			for _, waits := range []bool{true, false} {
+				r := s.start()
+				if got := r.HandoverWaits() > 0; got != waits {
+					t.Errorf("the handover waits: %v", got)
+				}
+				s.until(h.renewed)
+				s.send(h.renewed, h.renewed)
+				r.stop()
+			}
+		},
+		"a saved result that cannot be judged is trouble until it can": func(t *testing.T, s *ticking) {
+			r := s.start()
+			s.until(h.renewed)
+			s.send(h.renewed)
+			for _, want := range []int{1, 0} {
+				time.Sleep(3 * time.Second)
+				if results, _ := r.Trouble(); len(results) != want {
+					t.Errorf("%d results are trouble, want %d", len(results), want)
+				}
+				s.with(func() { s.manifests = h.second.Files() })
+			}
+		},
+		"a replaced operator signs no way on from the manifest that replaced him": func(t *testing.T, s *ticking) {
+			old, successor := keys.Standard.NewSigner(h.operator.Signing), keys.Standard.NewSigner(keys.NewSecret().Signing)
+			draft := h.first.Latest().Next(h.now, "a new operator")
+			draft.Operators = []keys.Public{successor.Public()}
+			draft.Sign(old)
+			draft.Sign(successor)
+			replaced := tooltest.Must(h.first.Extend(draft.Encode()))
+			// His manifest names the true second as its parent, and has the history of one that changed no operator.
+			parent := *h.second.Latest()
+			parent.Hash = replaced.Latest().Hash
+			forged := parent.Next(h.now.Add(time.Second), "forged")
+			forged.Sign(old)
+			files := append(replaced.Files(), forged.Encode())
+			tooltest.Must(manifest.NewChain(keys.Standard, files...)) // The identity alone does not show it up.
+
+			s.manifests = replaced.Files()
+			r := s.start()
+			s.with(func() { s.manifests = files })
+			time.Sleep(3 * time.Second)
+			if _, refusal := r.Trouble(); refusal == nil {
+				t.Error("the forged manifest is taken")
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				began := time.Now()
+				s := &ticking{script: newScript(t, h.first, h.now), missed: make(chan actuator.Order, 8)}
+				s.trueTime = func() time.Time { return h.older.GetMotion().GetOpened().AsTime().Add(time.Since(began) - time.Second) }
+				s.hostClock = func() time.Time { return s.trueTime().Add(time.Duration(s.hostOff.Load())) }
+				test(t, s)
+			})
+		})
+	}
+}

@@ -1,0 +1,171 @@
+package actuator
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/verify"
+)
+
+const (
+	// askFor is how long an order waits at a time for word that no newer one has been saved.
+	askFor = 400 * time.Millisecond
+	// patience is how long one from before the start waits for that in all, if its host answers and it was never begun.
+	patience = 3 * time.Second
+)
+
+// waiting is an order that is neither finished nor over.
+type waiting struct {
+	*verify.Outcome
+	record  *record
+	subject string
+	// found is when it was verified, and tried when it last failed or had to wait, by the monotonic clock.
+	found, tried time.Time
+	// resumed is set if it was begun before this start, and has not been handed back yet.
+	resumed bool
+	// reported is set while it seems to have expired, and the program has been told.
+	reported bool
+}
+
+// next returns the oldest order that is to be handed over or reported. One that has failed goes after those that have waited longer for a try.
+func (a *Actuator) next() *waiting {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	var next *waiting
+	for _, slot := range slices.Sorted(maps.Keys(a.waiting)) {
+		w := a.waiting[slot]
+		due := !a.clock.Own().Before(w.InForceFrom()) && time.Since(w.tried) >= retryAfter
+		if a.left(w) < 0 {
+			due = !w.reported || time.Now().After(w.record.end)
+		}
+		if due && (next == nil || w.tried.Before(next.tried)) {
+			next = w
+		}
+	}
+	return next
+}
+
+func (a *Actuator) left(w *waiting) time.Duration { return a.clock.Left(w.Expires, w.record.end) }
+
+// handOver records that an order has begun before it calls act, and that it is finished after.
+func (a *Actuator) handOver(ctx context.Context, w *waiting, act Action) error {
+	// The state file may be an older copy, and no program can tell. So it is no witness of what was done before the start.
+	doubted := w.Opened.Before(a.clock.Began())
+	order := a.describe(ctx, w)
+	if !order.Superseded && a.left(w) >= 0 {
+		err := a.askForNewer(ctx, w)
+		order = a.describe(ctx, w)
+		order.Unsure = !order.Superseded && (order.Unsure || err != nil)
+		waited := !errors.Is(err, errNoHost) && (time.Since(w.found) >= patience || a.left(w) < patience/2)
+		if err != nil && !order.Superseded && (w.resumed || (doubted && !order.Interrupted && !waited)) {
+			w.tried = time.Now()
+			return nil
+		}
+	}
+	left := a.left(w)
+	if ends := a.clock.Own().Add(left); order.Expires.Sub(ends) > time.Millisecond {
+		shortened := *w.Outcome
+		shortened.Expires, order.Outcome = ends, &shortened
+	}
+	log := a.config.Log.With("slot", order.Slot, "id", order.ID, "winner", order.Winner)
+	if left < 0 {
+		if !w.reported && (order.Interrupted || a.config.Missed == nil) {
+			log.Warn("order expired unfinished", "interrupted", order.Interrupted)
+		}
+		return a.lapse(w, order)
+	}
+	inForce, cancel := context.WithTimeout(ctx, left)
+	defer cancel()
+	if err := a.begin(w, order); err != nil || inForce.Err() != nil {
+		return err
+	}
+	order.Interrupted = order.Interrupted || doubted
+	log.Info("order begun", "superseded", order.Superseded, "interrupted", order.Interrupted, "unsure", order.Unsure)
+	failure := act(inForce, order)
+	if failure != nil {
+		log.Warn("order failed, and will be tried again", "error", failure)
+		w.tried = time.Now()
+		return ctx.Err()
+	}
+	if err := a.finish(w, !order.Superseded); err != nil {
+		return err
+	}
+	log.Info("order finished")
+	return nil
+}
+
+// askForNewer is Current for an order. A wait that has run out stands for the next orders too, or each would hold up the rest.
+func (a *Actuator) askForNewer(ctx context.Context, w *waiting) error {
+	if time.Since(a.gaveUp) < retryAfter && w.found.Before(a.gaveUp.Add(-askFor)) {
+		return a.whyGaveUp
+	}
+	brief, cancel := context.WithTimeout(ctx, min(askFor, a.left(w)/2))
+	defer cancel()
+	err := a.Current(brief, w.Opened)
+	if err != nil && brief.Err() != nil {
+		a.gaveUp, a.whyGaveUp = time.Now(), err
+	}
+	return err
+}
+
+func (a *Actuator) begin(w *waiting, order Order) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	r := w.record
+	w.resumed, w.reported = false, false
+	if r.Begun != nil && r.Superseded == order.Superseded && !r.Lapsed {
+		return nil
+	}
+	r.Begun, r.Superseded, r.Lapsed = order.Outcome, order.Superseded, false
+	return a.state.save()
+}
+
+// lapse reports an order that has expired. Only elapsed time ends it for good, since the clock may have jumped.
+func (a *Actuator) lapse(w *waiting, order Order) error {
+	switch {
+	case w.reported:
+	case order.Interrupted:
+		a.config.Lapsed(order)
+	case a.config.Missed != nil:
+		a.config.Missed(order)
+	}
+	w.reported = true
+	over := time.Now().After(w.record.end)
+	if over && order.Interrupted {
+		return a.finish(w, false)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if over {
+		a.unsaved = a.unsaved || !w.record.Over
+		w.record.Over = true
+		delete(a.waiting, w.Slot)
+	} else if order.Interrupted {
+		w.record.Lapsed = true
+		return a.state.save()
+	}
+	return nil
+}
+
+// saveOver records the orders that have gone by unhandled. A start may find thousands, so they are saved together.
+func (a *Actuator) saveOver() error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !a.unsaved {
+		return nil
+	}
+	a.unsaved = false
+	return a.state.save()
+}
+
+func (a *Actuator) finish(w *waiting, carriedOut bool) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	r := w.record
+	r.Begun, r.Closed, r.CarriedOut, r.Superseded, r.Lapsed = nil, true, carriedOut, false, false
+	delete(a.waiting, w.Slot)
+	return a.state.save()
+}

@@ -1,0 +1,242 @@
+package gateway
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+	"github.com/quarantine-mesh/qmesh/verify"
+)
+
+var pulseTables = strings.Replace(shedTables, `at = "a"`, `at = "trip"`, 1)
+
+func TestAuthoritiesAreAskedForANewerOrderBeforeACommandLeaves(t *testing.T) {
+	onBench(t, breakerTables, func(b *bench) {
+		old, newer := b.outcome("breaker", "close", true), b.after("breaker", "open", true)
+		newer.Authority = "south"
+		b.with(func() { b.cutOff, b.unseen = true, []*verify.Outcome{newer} })
+		b.give(old)
+		b.want(5*second, "", heldBack)
+		b.with(func() { b.cutOff = false })
+		b.want(5*second, "a=1", conflicting)
+	})
+	onBench(t, breakerTables, func(b *bench) { // The gateway is paused just before the command leaves.
+		turns := 0
+		b.slow = func() {
+			if turns++; turns == 2 {
+				newer := b.after("breaker", "open", true)
+				b.with(func() { b.unseen = []*verify.Outcome{newer} })
+				time.Sleep(4 * second)
+			}
+		}
+		b.order("breaker", "close")
+		b.want(time.Minute, "a=1", "")
+	})
+}
+
+func TestShedDoesNotWaitForAnAuthorityThatIsDown(t *testing.T) {
+	onBench(t, breakerTables, func(b *bench) {
+		b.with(func() { b.cutOff = true })
+		b.order("breaker", "open")
+		b.want(second, "a=1", "")
+	})
+}
+
+func TestLockoutThatIsSetWhileACommandIsRecordedBarsIt(t *testing.T) {
+	onBench(t, restoreTables, func(b *bench) {
+		b.set("a", 1)
+		turns := 0
+		b.slow = func() {
+			if turns++; turns == 2 {
+				b.set("lockout", 1)
+				time.Sleep(second / 2)
+			}
+		}
+		b.order("restore", "restore")
+		b.want(time.Minute, "", heldBack)
+	})
+}
+
+func TestLostStateFolderClosesNoBreakerAgainAndStillSheds(t *testing.T) {
+	onBench(t, bothTables, func(b *bench) {
+		loseState := func(o *verify.Outcome) {
+			b.stop()
+			tooltest.Must(0, os.RemoveAll(b.g.mesh.State))
+			b.start()
+			b.give(o)
+		}
+		restore := b.outcome("restore", "restore", true)
+		b.give(restore)
+		b.want(second, "a=0 b=0", "")
+		b.set("a", 1) // It trips.
+		loseState(restore)
+		b.want(time.Minute, "", heldBack)
+		shed := b.outcome("shed", "60", true)
+		time.Sleep(second)
+		loseState(shed)
+		b.want(time.Minute, "b=1", "")
+	})
+}
+
+func TestEditedAddressKeepsWhatItsOutputsHaveDone(t *testing.T) {
+	onBench(t, shedTables, func(b *bench) {
+		b.order("shed", "60")
+		b.want(second, "a=1 b=1 topic=60", unconfirmed)
+		b.set("a", 0)
+		b.stop()
+		b.address = " at another address"
+		b.start()
+		b.want(time.Minute, "", mismatched+" "+unconfirmed)
+		b.automatic("shed", "30")
+		b.want(5*second, "a=1", heldBack)
+	})
+}
+
+func TestPulseIsSentOnceInAnEventThoughItsAnswerIsLost(t *testing.T) {
+	for _, answer := range []error{nil, errSilent} {
+		for _, tables := range []string{pulseTables, strings.Replace(pulseTables, `value = 1 }`, `value = 1, confirm = "none" }`, 1)} {
+			onBench(t, tables, func(b *bench) {
+				b.with(func() { b.answer, b.values["frequency"] = answer, 48.5 })
+				for _, amount := range []string{"30", "60", "60"} {
+					b.automatic("shed", amount)
+					time.Sleep(time.Minute)
+				}
+				b.with(func() {
+					if got := strings.Join(b.commands, " "); strings.Count(got, "trip") != 1 {
+						t.Errorf("the commands are %s", got)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestStandbyRepeatsNoPulseAndNoRestoreThoughItCouldNotReachTheDevice(t *testing.T) {
+	for tables, order := range map[string][2]string{strings.Replace(breakerTables, `"a"`, `"trip"`, 1): {"breaker", "open"}, restoreTables: {"restore", "restore"}} {
+		onBench(t, tables, func(b *bench) {
+			b.with(func() { b.twin, b.answer, b.values["a"] = true, field.ErrNotSent, 1 })
+			b.restart()
+			b.order(order[0], order[1])
+			b.want(5*second, "", missed)
+			b.with(func() { b.twin, b.answer = false, nil })
+			b.want(time.Minute, "", missed)
+		})
+	}
+}
+
+func TestConfirmPointThatIsRefusedPages(t *testing.T) {
+	onBench(t, strings.Replace(breakerTables, "value = 1 }", `value = 1, confirm = "position" }`, 1), func(b *bench) {
+		b.with(func() {
+			b.reports["position"] = func(field.Sample) { b.g.points["position"].report(field.Sample{Err: field.ErrWriteOnly}) }
+		})
+		b.give(b.after("breaker", "open", true))
+		b.want(10*second, "a=1", missed)
+	})
+}
+
+func (b *bench) setClocks(own, host time.Duration) {
+	b.ownOff.Store(int64(own))
+	b.hostOff.Store(int64(host))
+}
+
+func TestClockThatIsSetBackRevivesNoOrder(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		onBench(t, breakerTables, func(b *bench) {
+			b.with(func() { b.answer = field.ErrNotSent })
+			b.order("breaker", "open")
+			b.want(validFor+10*second, "", missed)
+			b.setClocks(-validFor, -validFor)
+			if restart {
+				b.restart()
+			}
+			b.with(func() { b.answer = nil })
+			b.want(10*second, "", missed)
+		})
+	}
+	onBench(t, breakerTables, func(b *bench) { // It expired while the gateway was down.
+		o := b.outcome("breaker", "open", true)
+		time.Sleep(validFor + 10*second)
+		b.setClocks(-validFor, 0)
+		b.restart()
+		b.give(o)
+		b.want(10*second, "", missed)
+	})
+}
+
+func TestClockThatIsAheadForAMomentLosesNoOrder(t *testing.T) {
+	for _, host := range []time.Duration{0, 2 * time.Hour} {
+		onBench(t, breakerTables, func(b *bench) {
+			b.setClocks(2*time.Hour, host)
+			b.order("breaker", "open")
+			b.want(5*second, "", missed)
+			b.setClocks(0, 0)
+			b.want(5*second, "a=1", "")
+		})
+	}
+	onBench(t, breakerTables, func(b *bench) { // Its folder is found to be a copy meanwhile.
+		b.setClocks(24*time.Hour, 0)
+		tooltest.Must(0, os.Remove(b.g.ledger.file.Path+".stamp"))
+		b.restart()
+		b.setClocks(0, 0)
+		b.give(b.after("breaker", "close", true))
+		b.want(second, "a=0", "")
+	})
+}
+
+func TestSlowClockObeysNoOrderThatOneDatedAheadHasOvertaken(t *testing.T) {
+	onBench(t, breakerTables, func(b *bench) {
+		b.setClocks(-15*second, -15*second)
+		b.restart()
+		b.order("breaker", "close")
+		time.Sleep(6 * second)
+		newer := b.outcome("breaker", "open", true)
+		newer.Authority = "south"
+		b.give(newer)
+		b.want(7*second, "", conflicting+" "+heldBack)
+		b.want(5*second, "a=1", conflicting)
+	})
+}
+
+func TestOrderFromClocksThatRanAheadOutranksNoTrueOne(t *testing.T) {
+	onBench(t, breakerTables, func(b *bench) {
+		far := b.outcome("breaker", "close", true)
+		far.Slot, far.Opened, far.Expires = 1<<30, far.Opened.AddDate(5, 0, 0), far.Expires.AddDate(5, 0, 0)
+		b.give(far)
+		b.want(5*second, "", heldBack)
+		b.order("breaker", "open")
+		b.want(5*second, "a=1", "")
+	})
+}
+
+// The file is as version 3 wrote it: an operator's 60, and then a gateway's 30.
+func TestLedgerOfTheLastReleaseKeepsWhatWasShed(t *testing.T) {
+	onBench(t, restoreTables, func(b *bench) {
+		b.stop()
+		tooltest.Must(0, os.WriteFile(b.g.ledger.file.Path, tooltest.Must(os.ReadFile("testdata/events-3.json")), 0o600))
+		b.with(func() { b.values["a"], b.values["b"] = 1, 1 })
+		time.Sleep(2 * watchFor)
+		b.start()
+		b.automatic("shed", "30")
+		b.want(5*second, "a=1", heldBack)
+		b.automatic("restore", "restore")
+		b.want(5*second, "", heldBack)
+	})
+}
+
+// Version 2 kept no record of an operator's order, so it is known only from the host.
+func TestProposalLowersNoAmountFromBeforeTheLedger(t *testing.T) {
+	onBench(t, shedTables, func(b *bench) {
+		b.stop()
+		shed := b.outcome("shed", "60", true)
+		time.Sleep(time.Minute)
+		tooltest.Must(0, os.WriteFile(b.g.ledger.file.Path, []byte(`{}`), 0o600))
+		b.with(func() { b.values["a"], b.values["b"] = 1, 1 })
+		b.start()
+		b.give(shed)
+		b.automatic("shed", "30")
+		b.want(5*second, "", heldBack)
+	})
+}

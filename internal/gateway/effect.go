@@ -1,0 +1,98 @@
+package gateway
+
+import (
+	"maps"
+	"regexp"
+	"slices"
+)
+
+// An option that is named for what it does to a breaker needs no closes in its row.
+var (
+	closingName = regexp.MustCompile(`(?i)(^|[^a-z])((re)?(close|connect|energi[sz]e)|restore|unshed)`)
+	openingName = regexp.MustCompile(`(?i)(^|[^a-z])(open|trip|shed|disconnect|curtail)`)
+)
+
+// closes reports whether the row's command for a winner may put load back. Where nothing tells which of two opposed options does, both may.
+func (row *write) closes(winner string) bool {
+	q := row.question
+	switch {
+	case q.restoring():
+		return true
+	case row.saidToClose != nil:
+		return *row.saidToClose
+	case closingName.MatchString(winner):
+		return true
+	case openingName.MatchString(winner):
+		return false
+	case winner == q.otherwise, q.ordered && q.purpose(winner) != "+":
+		return true
+	case q.ordered, q.depth(winner) > 0:
+		return false
+	}
+	return slices.ContainsFunc(q.writes, func(other *write) bool {
+		for option, value := range other.values {
+			sameThing := other.output == row.output || (other.confirm == row.confirm && other.readBack != nil && !other.mayPulse)
+			mine, its := row.values[winner], value
+			if other.output != row.output && sameThing {
+				mine, its = row.shown(mine), other.shown(its)
+			}
+			if option != winner && option != q.otherwise && sameThing && (mine == 0) != (its == 0) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// mayReset reports whether a value may be a pulse, which the output does not keep.
+func (row *write) mayReset(value float64) bool {
+	return row.mayPulse && row.scale == 0 && value != 0 && !row.memory.Holds
+}
+
+// pulses reports whether a value is known to be a pulse, with nothing to show whether one has been sent.
+func (row *write) pulses(value float64) bool {
+	return (row.mayReset(value) && row.memory.Pulses) || (row.confirm == noReadBack && row.scale == 0 && value != 0)
+}
+
+// exceededBy reports whether an output with a value has more than a claim asks for. The value is one that was written, or else what the read-back shows.
+func (c *claim) exceededBy(value float64, written bool) bool {
+	row, q := c.row, c.row.question
+	unit := func(r *write, value float64) float64 {
+		if written {
+			return value
+		}
+		return r.shown(value)
+	}
+	if !written && row.mayPulse && row.Unset != nil && row.Unset(value) {
+		return false
+	}
+	if row.scale != 0 {
+		want, nothing := unit(row, c.value()), unit(row, row.values[q.otherwise])
+		return (value-want)*(want-nothing) > 0
+	}
+	return slices.ContainsFunc(q.writes, func(other *write) bool {
+		for option, its := range other.values {
+			comparable := other.output == row.output && (written || other.confirm == row.confirm)
+			if comparable && its != c.value() && unit(other, its) == value && q.deeper(c.ID, option, c.Winner) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// hasStageAbove reports whether the output has a value that stands for more than a claim asks for.
+func (c *claim) hasStageAbove() bool {
+	return slices.ContainsFunc(c.row.question.writes, func(other *write) bool {
+		return other.output == c.row.output && slices.ContainsFunc(slices.Collect(maps.Values(other.values)), func(value float64) bool { return c.exceededBy(value, true) })
+	})
+}
+
+// reached reports whether the output has what a claim asks for, by its read-back or else by what was written last.
+func (c *claim) reached() bool {
+	if shows := c.row.shows; shows != nil && c.row.readBack != nil {
+		return *shows == c.row.shown(c.value()) || c.exceededBy(*shows, false)
+	}
+	given := c.row.memory.Given
+	return given != nil && (*given == c.value() || c.exceededBy(*given, true))
+}

@@ -1,0 +1,209 @@
+package gateway
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+const byOperator = "an operator has shed, so only an operator restores"
+
+// conflictShown is the least time for which a conflict is reported, so that it is scraped however brief its orders are.
+const conflictShown = 30 * time.Second
+
+// plan is what a subject's orders ask for. It follows from the set of them, and not from when or in which order they came.
+type plan struct {
+	// newest is the last order, and standing the last that is not barred.
+	newest, standing *order
+	// An event is the orders that answered one spell of one condition. first began it, and level is the first that asked for the most.
+	first, level *order
+	// manual is set from an operator's order to shed until an operator takes any of it back, across events.
+	manual bool
+	// shed holds the outputs that have been ordered to shed, and not to be restored since.
+	shed map[*output]shedding
+	// elsewhere is set if other gateways may have shed on a lower bound, which this one does not act on.
+	elsewhere bool
+	// claims holds the orders that write to each output and that none has superseded, oldest first. Each only adds to those before it.
+	claims    map[*output][]*claim
+	conflicts map[*output]conflict
+}
+
+// shedding is the first order that an output is shed by, and whether an operator's is among them.
+type shedding struct {
+	first  *order
+	byHand bool
+}
+
+// claim is an order's part in one output.
+type claim struct {
+	*order
+	row *write
+	// event is the first order of its event.
+	event *order
+	// raiseOnly is set if more that is in effect must stay.
+	raiseOnly bool
+	// bar is why it must not be written, if it must not.
+	bar string
+	// news is the time from which an order that is not known could overrule it.
+	news time.Time
+}
+
+func (c *claim) value() float64 { return c.row.values[c.Winner] }
+
+// conflict names another authority's order that asked for something else.
+type conflict struct {
+	with string
+	ends time.Time
+}
+
+// planOf needs the ledger's lock.
+func (g *Gateway) planOf(subject string) *plan {
+	p := g.ledger.plans[subject]
+	if p != nil {
+		return p
+	}
+	p = &plan{shed: map[*output]shedding{}, claims: map[*output][]*claim{}, conflicts: map[*output]conflict{}}
+	for _, o := range g.ledger.Orders {
+		if q := g.questions[o.Question]; q != nil && q.subject == subject && !o.Void {
+			p.take(q, o)
+		}
+	}
+	g.ledger.plans[subject] = p
+	return p
+}
+
+// take applies the next order.
+func (p *plan) take(q *question, o *order) {
+	if o.Bound && !q.lowerBound {
+		p.elsewhere = p.elsewhere || (automatic(o.ID) && !p.manual)
+		return
+	}
+	p.manual = p.manual || o.Manual
+	claims, unasked := p.claimsOf(q, o), q.restoring() && automatic(o.ID)
+	again := unasked && p.standing != nil && p.standing.Question != q.subject
+	if p.elsewhere = false; again && len(claims) == 0 && len(q.writes) > 0 {
+		return // It has been restored already, so whatever is open now was opened by somebody else.
+	}
+	adds := again || (p.standing != nil && q.adds(p.standing.orderRef, o.orderRef))
+	followUp := automatic(o.ID) && p.lasts(q, o.Opened) && q.adds(p.newest.orderRef, o.orderRef)
+	if !followUp {
+		p.first = o
+	}
+	if !followUp || q.deeper(o.ID, o.Winner, p.level.Winner) {
+		p.level = o
+	}
+	p.newest = o
+	barred := unasked && (p.manual || slices.ContainsFunc(claims, func(c *claim) bool { return c.bar == byOperator }))
+	before := p.claims
+	if !barred && !adds {
+		p.claims = map[*output][]*claim{}
+	}
+	for _, c := range claims {
+		if barred && c.bar == "" { // The part that is not barred supersedes what it undoes.
+			maps.DeleteFunc(p.claims, func(o *output, _ []*claim) bool { return slices.Contains(c.row.undoes, o) })
+		}
+		c.event, c.raiseOnly = p.first, o.onlyAdds() && (q.ordered || followUp || (adds && !o.Opened.After(p.standing.Expires)))
+		p.noteConflict(c, before[c.row.output], adds)
+		p.claims[c.row.output] = append(p.claims[c.row.output], c)
+		p.noteShed(c)
+	}
+	if !barred {
+		p.standing = o
+	}
+	if !automatic(o.ID) {
+		p.manual = o.Manual || (!q.restoring() && o.Winner != q.otherwise)
+	}
+}
+
+// claimsOf returns what an order writes. A gateway's proposal restores only what a gateway's proposal has shed, output by output.
+func (p *plan) claimsOf(q *question, o *order) (claims []*claim) {
+	for _, row := range q.writes {
+		if _, writes := row.values[o.Winner]; !writes {
+			continue
+		}
+		c := &claim{order: o, row: row, news: o.Opened}
+		if !q.restoring() || !automatic(o.ID) || p.mayRestore(c) {
+			claims = append(claims, c)
+		}
+	}
+	return claims
+}
+
+// mayRestore reports whether a gateway's proposal has anything to restore at an output, and bars it if that is not for a gateway to do.
+func (p *plan) mayRestore(c *claim) bool {
+	open, byHand := 0, p.manual
+	for _, o := range c.row.undoes {
+		if s, is := p.shed[o]; is {
+			open, byHand = open+1, byHand || s.byHand
+			c.news = slices.MinFunc([]time.Time{c.news, s.first.Opened}, time.Time.Compare)
+		}
+	}
+	q, earlier := c.row.question, p.claims[c.row.output]
+	switch {
+	case byHand:
+		c.bar = byOperator
+	case p.standing == nil:
+		c.bar = "no order to shed is known here, so only an operator restores"
+	case open > 0 && open < len(c.row.undoes) && c.row.guessed:
+		c.bar = "only some outputs were shed, and nothing says which of them this one restores. Give both rows one confirm point"
+	case len(c.row.undoes) == 0:
+		return p.standing.Question == q.subject
+	case open == 0: // It may be a further stage of restoring.
+		return len(earlier) > 0 && earlier[len(earlier)-1].Question == q.name && q.deeper(c.ID, c.Winner, earlier[len(earlier)-1].Winner)
+	}
+	return true
+}
+
+func (p *plan) noteShed(c *claim) {
+	q, o := c.row.question, c.row.output
+	switch {
+	case c.bar != "":
+	case q.restoring():
+		for _, undone := range c.row.undoes {
+			if c.Winner != q.otherwise {
+				delete(p.shed, undone)
+			}
+		}
+	case c.Winner == q.otherwise:
+		delete(p.shed, o)
+	default:
+		p.shed[o] = shedding{cmp.Or(p.shed[o].first, c.order), p.shed[o].byHand || !automatic(c.ID)}
+	}
+}
+
+// noteConflict compares a claim with the order that stood before it. That may have written elsewhere, as to a trip coil and not a close coil.
+func (p *plan) noteConflict(c *claim, before []*claim, adds bool) {
+	if c.bar != "" {
+		return
+	}
+	rival, differs := p.standing, false
+	if len(before) > 0 {
+		last := before[len(before)-1]
+		if differs = last.value() != c.value(); differs && last.contends(c.orderRef) {
+			rival = last.order
+		}
+	}
+	switch {
+	case rival != nil && rival.contends(c.orderRef) && (differs || (!adds && (rival.Question != c.Question || rival.Winner != c.Winner))):
+		p.conflicts[c.row.output] = conflict{
+			with: fmt.Sprintf("authority %q ordered %q in slot %d", rival.Authority, rival.Winner, rival.Slot),
+			ends: slices.MaxFunc([]time.Time{rival.Expires, c.Expires, c.Opened.Add(conflictShown)}, time.Time.Compare),
+		}
+	case differs || len(before) == 0:
+		delete(p.conflicts, c.row.output)
+	}
+}
+
+// onlyAdds reports whether an order may ask for more than earlier ones on its question, and never for less.
+func (r orderRef) onlyAdds() bool { return r.Bound || automatic(r.ID) }
+
+func (r orderRef) compare(other orderRef) int {
+	return cmp.Or(r.Opened.Compare(other.Opened), cmp.Compare(r.Authority, other.Authority), cmp.Compare(r.Slot, other.Slot))
+}
+
+// contends reports whether two orders are of different authorities, and were in force together.
+func (r orderRef) contends(other orderRef) bool {
+	return r.Authority != other.Authority && !r.Opened.After(other.Expires) && !other.Opened.After(r.Expires)
+}

@@ -1,0 +1,156 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+)
+
+const (
+	// Before a command, the authorities are asked for a newer order. One that sheds waits for the answer for shedWait, or for startWait
+	// if it is in doubt, and then goes without. One that closes never does, and raises an alarm after closeWait.
+	shedWait, startWait, closeWait = 400 * time.Millisecond, 2 * time.Second, 2 * time.Second
+	// justNow is how old that answer may be when the command leaves.
+	justNow = time.Second
+)
+
+var (
+	errOvertaken  = errors.New("a newer order may have been saved")
+	errUnrecorded = errors.New("the command is not on record yet")
+	errLocked     = errors.New("it may be locked out")
+)
+
+// sending is one attempt at a command.
+type sending struct {
+	*Gateway
+	w *wanted
+	// before and given are the stage and the last value from before the attempt.
+	before stage
+	given  *float64
+	closes bool
+	// recorded is set once the ledger has the command as sent.
+	recorded bool
+	// asked is when the authorities last answered.
+	asked time.Time
+}
+
+func (g *Gateway) locked(do func()) {
+	g.ledger.mu.Lock()
+	defer g.ledger.mu.Unlock()
+	do()
+}
+
+// send makes one attempt, and reports whether a command may have been carried out.
+func (g *Gateway) send(ctx context.Context, w *wanted) bool {
+	s, wait := &sending{Gateway: g, w: w}, shedWait
+	g.locked(func() {
+		s.before, s.given, s.closes = w.Stage, w.row.memory.Given, w.closes()
+		if g.doubted(w) {
+			wait = startWait
+		}
+		if wait = min(wait, g.left(w.order)/2); s.closes {
+			wait = g.left(w.order)
+		}
+	})
+	if w.row.standby {
+		return s.note(ctx, errStandby)
+	}
+	command := field.Command{
+		Value: w.Value, Order: w.ID, Expires: w.Expires, Sending: func(peer string) error { return s.leave(ctx, peer) },
+		Left: func() (left time.Duration) {
+			g.locked(func() { left = g.left(w.order) })
+			return left
+		},
+	}
+	err := s.ask(ctx, wait)
+	if err == nil {
+		err = w.row.Write(ctx, command)
+	}
+	// The device can be reached. That the command may be carried out goes on disk now, while the device's link is free for polls.
+	if errors.Is(err, errUnrecorded) {
+		g.locked(func() { w.Stage, w.row.memory.Given, w.row.shows = sent, &w.Value, nil })
+		if err, s.recorded = field.NotSent(g.ledger.save()), true; err == nil {
+			err = w.row.Write(ctx, command)
+		}
+	}
+	return s.note(ctx, err)
+}
+
+// ask has newer orders entered, which ends ctx if one of them overrules the command.
+func (s *sending) ask(ctx context.Context, wait time.Duration) error {
+	if s.closes {
+		defer time.AfterFunc(closeWait, func() {
+			s.locked(func() {
+				if s.w.Stage == due && ctx.Err() == nil {
+					s.w.waits, s.w.Trouble = true, errOvertaken.Error()+", and the authorities have not said"
+				}
+			})
+		}).Stop()
+	}
+	err := s.askForNewer(ctx, s.w.news, wait)
+	s.asked = time.Now()
+	if err != nil && s.closes {
+		return field.NotSent(fmt.Errorf("%w: %w", errOvertaken, err))
+	}
+	return field.NotSent(ctx.Err())
+}
+
+// leave is the last step before the first byte. The device or the disk may have been slow, or the gateway paused, so it looks at everything again.
+func (s *sending) leave(ctx context.Context, peer string) error {
+	err := s.mayCommand(s.w.row.output, peer)
+	switch {
+	case err != nil:
+		return err
+	case !s.recorded:
+		return errUnrecorded
+	case max(time.Since(s.asked), time.Since(s.asked.Round(0))) > justNow: // Only the wall clock counts a suspension.
+		err = s.ask(ctx, shedWait)
+	}
+	s.locked(func() {
+		if err == nil && !s.w.unlocked() {
+			err = fmt.Errorf("%w: %s", errLocked, s.w.Trouble)
+		}
+	})
+	return err
+}
+
+// note records what became of the attempt, and reports whether a command may have been carried out.
+func (s *sending) note(ctx context.Context, err error) bool {
+	w, row := s.w, s.w.row
+	standby := errors.Is(err, errStandby)
+	untouched := !standby && (errors.Is(err, field.ErrNotSent) || errors.Is(err, field.ErrRefused))
+	s.ledger.mu.Lock()
+	defer s.ledger.mu.Unlock()
+	w.standby, w.waits = standby, errors.Is(err, errOvertaken) || errors.Is(err, errLocked)
+	switch {
+	case untouched, errors.Is(err, field.ErrFailed):
+	case row.mayReset(w.Value), row.mayPulse && (err == nil || errors.Is(err, field.ErrOddAnswer)):
+		w.Spent = maxCommands
+	case !standby:
+		w.Spent++
+	}
+	switch {
+	case !untouched: // A standby goes on as if it had sent the writer's command, whether or not it can reach the device.
+		w.Stage, row.memory.Given, w.tried, w.refused = sent, &w.Value, time.Now(), false
+	case w.Stage == barred:
+		row.memory.Given = s.given
+	default:
+		w.Stage, row.memory.Given, w.refused = s.before, s.given, w.refused || errors.Is(err, field.ErrRefused)
+	}
+	switch {
+	case err == nil && s.before == due:
+		w.Trouble, w.since = "", time.Now()
+		fallthrough
+	case err == nil:
+		w.Accepted++
+		s.logOutput(slog.LevelInfo, "output written", w)
+	case ctx.Err() == nil && w.Stage != barred && !standby:
+		w.Trouble = "the write failed: " + err.Error()
+	}
+	s.review(row.output)
+	return !untouched
+}
