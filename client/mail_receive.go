@@ -103,8 +103,10 @@ type inKey struct {
 
 type inStream struct {
 	inKey
-	sender              *inSender
+	sender *inSender
+	// received has only the gaps beyond confirmed. The host has been told of those up to written.
 	confirmed, received mark.Mark
+	written             uint64
 	// life goes with confirmed, and becomes nextLife once that has reached nextLifeFrom.
 	life, nextLife, nextLifeFrom uint64
 	due                          bool
@@ -124,7 +126,7 @@ func newInbox(cursor []byte) (inbox, error) {
 	for _, p := range stored.GetCursor() {
 		s := in.stream(p.GetFrom(), p.GetSession())
 		s.confirmed = mark.Of(p)
-		s.received, s.life = s.confirmed, p.GetLife()
+		s.received, s.life = mark.Mark{Sequence: s.confirmed.Sequence}, p.GetLife()
 	}
 	return in, nil
 }
@@ -144,9 +146,15 @@ func (in *inbox) stream(from string, session uint64) *inStream {
 
 func (in *inbox) cursor() []*qmeshv1.Position {
 	cursor := make([]*qmeshv1.Position, 0, len(in.streams))
+	long := 0
+	for _, s := range in.streams {
+		if len(s.confirmed.Gaps) > mark.FewGaps {
+			long++
+		}
+	}
 	for _, s := range in.streams {
 		if s.confirmed.Sequence > 0 {
-			cursor = append(cursor, s.confirmed.Position(s.from, s.session, s.life))
+			cursor = append(cursor, s.confirmed.Keep(mark.CursorRoom(long)).Position(s.from, s.session, s.life))
 		}
 	}
 	return cursor
@@ -212,7 +220,8 @@ func (in *inbox) confirm(message Message) {
 	if s == nil || message.Sequence <= s.confirmed.Sequence {
 		return
 	}
-	s.confirmed = s.received.Through(min(message.Sequence, s.received.Sequence))
+	s.confirmed = s.confirmed.Extend(s.received.Through(min(message.Sequence, s.received.Sequence)))
+	s.received = s.received.After(s.confirmed.Sequence)
 	if s.confirmed.Sequence >= s.nextLifeFrom {
 		s.life = max(s.life, s.nextLife)
 	}
@@ -226,7 +235,8 @@ func (in *inbox) confirm(message Message) {
 func (in *inbox) takeConfirms() (positions []*qmeshv1.Position, messages int) {
 	for _, s := range in.due {
 		s.due = false
-		positions = append(positions, s.confirmed.Position(s.from, s.session, s.life))
+		positions = append(positions, s.confirmed.Settle(s.written).Position(s.from, s.session, s.life))
+		s.written, s.confirmed = s.confirmed.Sequence, s.confirmed.Keep(mark.CursorRoom(1))
 	}
 	messages = in.confirms
 	in.due, in.confirms = in.due[:0], 0

@@ -105,12 +105,13 @@ type outbox struct {
 }
 
 type outStream struct {
-	to      string
-	last    uint64
-	runs    []*run
-	bytes   int
-	due     bool
-	retryAt time.Time
+	to string
+	// last is the highest number given out, and consumed the highest with that receipt.
+	last, consumed uint64
+	runs           []*run
+	bytes          int
+	due            bool
+	retryAt        time.Time
 }
 
 // run is consecutive messages that travel as one batch and share a state.
@@ -204,7 +205,7 @@ func (o *outbox) takeBatches(now time.Time) (batches []*qmeshv1.Batch, more bool
 				}
 				batches = append(batches, &qmeshv1.Batch{
 					To: s.to, Session: o.session, First: r.first, Payloads: r.payloads,
-					Expiry: durationpb.New(left), Skip: r.first - 1 - previous,
+					Expiry: durationpb.New(left), Skip: r.first - 1 - previous, Consumed: s.consumed,
 					FirstTry: r.offers == 0, Again: r.offers > 0, Prompt: o.prompt, NoLateRepeats: true,
 				})
 				r.due, r.written = false, true
@@ -265,6 +266,9 @@ func (o *outbox) advance(s *outStream, r *run, receipt *qmeshv1.Receipt, now tim
 func (o *outbox) report(s *outStream, r *run, receipt Receipt) (final bool) {
 	receipt.To, receipt.First, receipt.Last = s.to, r.first, r.last()
 	r.state = receipt.State
+	if r.state == MessageConsumed {
+		s.consumed = max(s.consumed, r.last())
+	}
 	o.receipts = append(o.receipts, receipt)
 	if receipt.Final() {
 		s.bytes -= r.bytes

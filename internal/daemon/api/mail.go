@@ -74,7 +74,7 @@ func (s mailService) Confirm(ctx context.Context, request *connect.Request[qmesh
 			done(nil, mailError(err))
 			return
 		}
-		n.Mailbox.SyncConfirms(func(err error) {
+		n.Mailbox.Sync(func(err error) {
 			if err != nil {
 				err = connect.NewError(connect.CodeUnavailable, err)
 			}

@@ -125,6 +125,8 @@ func (b *givenBatch) decode(data []byte) error {
 			b.Again = f.value != 0
 		case 11<<3 | number:
 			b.Written = f.value
+		case 12<<3 | number:
+			b.Consumed = f.value
 		}
 	}
 	return f.err

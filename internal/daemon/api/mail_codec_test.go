@@ -34,7 +34,7 @@ func whole(t testing.TB, message proto.Message) []byte {
 func FuzzPipeReadsAsTheGeneratedCodeDoes(f *testing.F) {
 	f.Add(whole(f, &qmeshv1.Batch{
 		To: "b", Session: 1 << 63, First: 9, Payloads: [][]byte{{}, make([]byte, 200)}, Expiry: durationpb.New(1500 * time.Millisecond),
-		Skip: 3, FirstTry: true, Prompt: true, NoLateRepeats: true, Again: true, WrittenMs: 8,
+		Skip: 3, FirstTry: true, Prompt: true, NoLateRepeats: true, Again: true, WrittenMs: 8, Consumed: 2,
 	}))
 	f.Add(whole(f, &qmeshv1.Position{From: "a", Session: 7, Sequence: 20, Gaps: []*qmeshv1.Gap{{First: 9, Last: 30}, {First: 2, Last: 3}}, Life: 4}))
 	for _, odd := range []string{"", "\x00", "\x0a\x01\xff", "\x22\x00\x2a\x00", "\x22\x00\x38\x01", "\x22\x00\x40\x01", "\x22\x00\x48\x01", "\x22\x00\x20\x01\x7b\x7c", "\x2a\x01\x08"} {

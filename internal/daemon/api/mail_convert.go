@@ -35,7 +35,7 @@ func readBatch(from mailbox.AgentID, b *qmeshv1.Batch) (mailbox.Batch, error) {
 	}
 	return mailbox.Batch{
 		Stream: mailbox.Stream{From: from, Session: b.GetSession()},
-		First:  b.GetFirst(), Skip: b.GetSkip(), Payloads: payloads, Expiry: expiry, Written: b.GetWrittenMs(),
+		First:  b.GetFirst(), Skip: b.GetSkip(), Consumed: b.GetConsumed(), Payloads: payloads, Expiry: expiry, Written: b.GetWrittenMs(),
 		FirstTry: b.GetFirstTry(), Again: b.GetAgain(), Prompt: b.GetPrompt(), NoLateRepeats: b.GetNoLateRepeats(),
 	}, err
 }

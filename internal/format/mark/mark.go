@@ -1,17 +1,23 @@
 // Package mark says how far a receiver has come in a stream, and what it missed on the way.
 //
-// The agent and both hosts each keep a Mark. Marks only grow, so they can be merged in any order,
-// whoever has lost a disk, and no merge ever turns a missed message into a consumed one.
+// The agent and both hosts each keep a Mark. To stay short a mark may join its oldest gaps, which puts the messages
+// between them in doubt. Nothing turns a missed message into a consumed one, and nothing doubts what a mark already says.
 package mark
 
 import (
 	"cmp"
 	"slices"
+	"sort"
 )
 
-// MaxGaps is how many gaps a Mark tells apart. Beyond it the two oldest are joined, which puts the
-// messages between them in doubt.
-const MaxGaps = 8
+const (
+	// FewGaps is how many gaps a mark tells apart in any case.
+	FewGaps = 8
+	// MaxGaps is how many it does at most.
+	MaxGaps = 1 << 14
+	// cursorGaps is how many one entry of a cursor has at most. It is well above what a reader is given ahead of its confirms.
+	cursorGaps = 1 << 11
+)
 
 // Range is the numbers First to Last.
 type Range struct{ First, Last uint64 }
@@ -20,7 +26,7 @@ type Range struct{ First, Last uint64 }
 type Mark struct {
 	// Sequence is the number up to which the receiver has dealt with everything.
 	Sequence uint64
-	// Gaps cover all that it did not get up to there. They are in order, and none touches the next.
+	// Gaps cover all that it did not get up to there. They are in order, and none touches the next. Only the first can be a joined one.
 	Gaps []Range
 }
 
@@ -38,36 +44,80 @@ func New(sequence uint64, gaps []Range) Mark {
 			joined = append(joined, gap)
 		}
 	}
-	if excess := len(joined) - MaxGaps; excess > 0 {
-		joined[excess].First = joined[0].First
-		joined = slices.Clone(joined[excess:])
-	}
-	return Mark{sequence, joined}
+	return Mark{sequence, joined}.Keep(MaxGaps)
 }
 
-// Merge returns what m and other know together.
-func (m Mark) Merge(other Mark) Mark {
-	if len(other.Gaps) == 0 || slices.Equal(m.Gaps, other.Gaps) {
-		return Mark{max(m.Sequence, other.Sequence), m.Gaps}
+// endingBy counts the gaps that end at or before a number.
+func (m Mark) endingBy(number uint64) int {
+	return sort.Search(len(m.Gaps), func(i int) bool { return m.Gaps[i].Last > number })
+}
+
+// Keep returns m with its oldest gaps joined, so that it has no more than so many.
+func (m Mark) Keep(gaps int) Mark {
+	excess := len(m.Gaps) - gaps
+	if excess <= 0 {
+		return m
 	}
-	return New(max(m.Sequence, other.Sequence), slices.Concat(m.Gaps, other.Gaps))
+	kept := slices.Clone(m.Gaps[excess:])
+	kept[0].First = m.Gaps[0].First
+	return Mark{m.Sequence, kept}
+}
+
+// Settle returns m with only a few of the gaps up to some number, for a reader that knows those already.
+func (m Mark) Settle(through uint64) Mark { return m.Keep(len(m.Gaps) - m.endingBy(through) + FewGaps) }
+
+// After returns m without what it says of the messages up to some number.
+func (m Mark) After(number uint64) Mark {
+	m.Gaps = m.Gaps[m.endingBy(number):]
+	if len(m.Gaps) > 0 && m.Gaps[0].First <= number {
+		m.Gaps = slices.Concat([]Range{{number + 1, m.Gaps[0].Last}}, m.Gaps[1:])
+	}
+	return m
+}
+
+// Extend returns m, and beyond it what other says.
+func (m Mark) Extend(other Mark) Mark {
+	if other.Sequence <= m.Sequence {
+		return m
+	}
+	more := other.After(m.Sequence).Gaps
+	if len(more) == 0 {
+		return Mark{other.Sequence, m.Gaps}
+	}
+	gaps := slices.Concat(m.Gaps, more)
+	if n := len(m.Gaps); n > 0 && gaps[n-1].Last+1 == gaps[n].First {
+		gaps[n-1].Last = gaps[n].Last
+		gaps = slices.Delete(gaps, n, n+1)
+	}
+	return Mark{other.Sequence, gaps}.Keep(MaxGaps)
 }
 
 // Miss returns m moved on to through, over messages that the receiver did not get.
-func (m Mark) Miss(through uint64) Mark {
-	if through <= m.Sequence {
-		return m
-	}
-	return m.Merge(Mark{through, []Range{{m.Sequence + 1, through}}})
-}
+func (m Mark) Miss(through uint64) Mark { return m.Extend(Mark{through, []Range{{1, through}}}) }
 
 // Through returns m as it stood at an earlier number.
 func (m Mark) Through(sequence uint64) Mark {
-	if n := len(m.Gaps); n == 0 || m.Gaps[n-1].Last <= sequence {
-		return Mark{sequence, m.Gaps}
+	n := m.endingBy(sequence)
+	if n < len(m.Gaps) && m.Gaps[n].First <= sequence {
+		return Mark{sequence, slices.Concat(m.Gaps[:n], []Range{{m.Gaps[n].First, sequence}})}
 	}
-	return New(sequence, m.Gaps)
+	return Mark{sequence, m.Gaps[:n:n]}
 }
+
+// Stretch reports whether a gap covers some number, and up to where that stays so.
+func (m Mark) Stretch(number uint64) (last uint64, missed bool) {
+	switch n := m.endingBy(number - 1); {
+	case n == len(m.Gaps):
+		return m.Sequence, false
+	case m.Gaps[n].First > number:
+		return m.Gaps[n].First - 1, false
+	default:
+		return m.Gaps[n].Last, true
+	}
+}
+
+// CursorRoom is how many gaps each entry of a cursor may have, if so many have more than a few.
+func CursorRoom(long int) int { return min(FewGaps+MaxGaps/max(long, 1), cursorGaps) }
 
 // Equal reports whether two marks say the same.
 func (m Mark) Equal(other Mark) bool {

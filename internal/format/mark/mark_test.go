@@ -25,15 +25,15 @@ func TestNoMergeTurnsAGapIntoAMessage(t *testing.T) {
 			} else {
 				m.Sequence += count
 			}
-			copies = append(copies, m)
+			copies = append(copies, m.Keep(FewGaps))
 		}
 		var merged Mark
 		for range 5 {
 			m := copies[random.IntN(len(copies))]
-			merged = merged.Merge(m.Through(random.Uint64N(m.Sequence + 1)))
+			merged = merged.Extend(m.Through(random.Uint64N(m.Sequence + 1))).Keep(FewGaps)
 		}
 		for n := uint64(1); n <= merged.Sequence; n++ {
-			if doubted := merged.doubts(n); missed[n] && !doubted || doubted && !missed[n] && gaps <= MaxGaps || len(merged.Gaps) > MaxGaps {
+			if doubted := merged.doubts(n); missed[n] && !doubted || doubted && !missed[n] && gaps <= FewGaps || len(merged.Gaps) > FewGaps {
 				t.Fatalf("seed %d: message %d was missed: %v; the mark is %+v", seed, n, missed[n], merged)
 			}
 		}

@@ -104,8 +104,8 @@ type Batch struct {
 	// No earlier call can have carried these messages, and if the host refuses them for lack of processor
 	// time they are given up. The batches behind them then need not be sent again.
 	FirstTry bool `protobuf:"varint,7,opt,name=first_try,json=firstTry,proto3" json:"first_try,omitempty"`
-	// Has both hosts write the messages at once, as Send always does. Otherwise a busy host waits for up
-	// to 1.5 s, in case they are consumed first and need no `queued` or `acknowledged` receipt.
+	// Has the receiver's host write the messages at once, as Send always does. Otherwise a busy host waits
+	// for up to 1.5 s, in case they are consumed first and need no `acknowledged` receipt.
 	Prompt bool `protobuf:"varint,8,opt,name=prompt,proto3" json:"prompt,omitempty"`
 	// Promises that the sender neither repeats these messages nor asks about them once they have expired.
 	// Without it, both hosts keep room for the session for 24 h longer.
@@ -115,7 +115,10 @@ type Batch struct {
 	Again bool `protobuf:"varint,10,opt,name=again,proto3" json:"again,omitempty"`
 	// On an exchange: an earlier `clock_ms` of the host's, plus the time since that came. The expiry then counts from
 	// this moment, however long the batch waits for a host that is paused. Otherwise it counts from when the host reads it.
-	WrittenMs     uint64 `protobuf:"varint,11,opt,name=written_ms,json=writtenMs,proto3" json:"written_ms,omitempty"`
+	WrittenMs uint64 `protobuf:"varint,11,opt,name=written_ms,json=writtenMs,proto3" json:"written_ms,omitempty"`
+	// The highest number of the stream that the sender has been told is consumed. If the hosts have forgotten
+	// an idle session, the receiver then gets no gap for messages that it has had.
+	Consumed      uint64 `protobuf:"varint,12,opt,name=consumed,proto3" json:"consumed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +226,13 @@ func (x *Batch) GetAgain() bool {
 func (x *Batch) GetWrittenMs() uint64 {
 	if x != nil {
 		return x.WrittenMs
+	}
+	return 0
+}
+
+func (x *Batch) GetConsumed() uint64 {
+	if x != nil {
+		return x.Consumed
 	}
 	return 0
 }
@@ -992,7 +1002,7 @@ var File_qmesh_v1_mail_proto protoreflect.FileDescriptor
 
 const file_qmesh_v1_mail_proto_rawDesc = "" +
 	"\n" +
-	"\x13qmesh/v1/mail.proto\x12\bqmesh.v1\x1a\x1egoogle/protobuf/duration.proto\"\xbc\x02\n" +
+	"\x13qmesh/v1/mail.proto\x12\bqmesh.v1\x1a\x1egoogle/protobuf/duration.proto\"\xd8\x02\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +
@@ -1006,7 +1016,8 @@ const file_qmesh_v1_mail_proto_rawDesc = "" +
 	"\x05again\x18\n" +
 	" \x01(\bR\x05again\x12\x1d\n" +
 	"\n" +
-	"written_ms\x18\v \x01(\x04R\twrittenMs\"\xef\x01\n" +
+	"written_ms\x18\v \x01(\x04R\twrittenMs\x12\x1a\n" +
+	"\bconsumed\x18\f \x01(\x04R\bconsumed\"\xef\x01\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +

@@ -213,7 +213,9 @@ func (c *Channel) seal(p packet, e *echo, now time.Duration) []byte {
 // timeoutOf is when a way with segments on it has been silent for too long, or has kept one for so long that others must be tried.
 func (c *Channel) timeoutOf(w *way) time.Duration {
 	oldest := c.out.flight[slices.IndexFunc(c.out.flight, func(s segment) bool { return s.way == w })]
-	return min(w.heardAt+w.timeLimit(), oldest.sentAt+max(3*c.patience()/2, 5*w.smooth/4)) + oldest.patience
+	// A host that is short of time holds a packet on its way out, and the answer on its way in. No path is to blame for that.
+	limit := max(w.timeLimit(), minTimeout+min(2*c.set.env.Overload(), c.patience()/2))
+	return min(w.heardAt+limit, oldest.sentAt+max(3*c.patience()/2, 5*w.smooth/4)) + oldest.patience
 }
 
 // checkTimeouts gives up what is overdue, and returns when to look again, or 0.

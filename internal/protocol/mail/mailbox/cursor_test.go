@@ -141,7 +141,7 @@ func TestMoreGapsThanACursorListsMakeNoMissedMessageConsumed(t *testing.T) {
 	c, had := mesh.Host("c"), mailbox.Mark{}
 	for _, n := range []uint64{1, 3, 5, 7, 9, 11, 13, 15, 17, 18, 19, 21, 23} {
 		had.Sequence = n - 1
-		had = had.Miss(n)
+		had = had.Miss(n).Keep(8)
 	}
 	restart(c, nil)
 	mesh.Run(time.Second)

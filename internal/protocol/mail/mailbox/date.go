@@ -51,3 +51,14 @@ func (m *Mailbox) redate(r *run, now time.Duration) {
 		r.deadline = now + min(r.deadline-now, m.env.Until(*r.date))
 	}
 }
+
+// redateByAgent takes a repeat from an agent that repeats nothing which has expired. It knows better than any wall clock.
+func (m *Mailbox) redateByAgent(s *outStream, again *outRun) {
+	for _, r := range s.overlapping(again.first, again.last()) {
+		if r.date != nil && r.last() <= again.last() {
+			r.deadline, r.date = min(r.deadline, again.deadline), nil
+			m.expiry.By(r.deadline)
+			s.lane.askTurn()
+		}
+	}
+}

@@ -3,6 +3,8 @@ package mailbox
 import (
 	"slices"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/mark"
 )
 
 // An agent deals with its messages in the order given. So senders take turns, and each gets only a little ahead of the confirms.
@@ -15,8 +17,8 @@ const (
 	windowPeriod = 2 * time.Second
 	// fullBytes of one stream are handed on, or reported consumed, without a wait: its sender would soon fill its window.
 	fullBytes = 256 << 10
-	// maxUpdate is where an update stops taking further runs.
-	maxUpdate = 1 << 20
+	// maxUpdate is where an update stops taking further runs. It is less than a socket holds, so that none waits there behind a file.
+	maxUpdate = 128 << 10
 )
 
 // window is how far one sender's messages are ahead of the reader's confirms.
@@ -89,7 +91,7 @@ func (p *Port) stopReading() {
 	for _, lane := range p.box.lanes {
 		lane.waiting, lane.queued, lane.window = nil, false, window{}
 		for _, s := range lane.streams {
-			s.handed, s.handedLife = s.consumed, 0
+			s.handed, s.handedLife = Mark{Sequence: s.consumed.Sequence}, 0
 			for _, r := range s.runs {
 				if r.handed {
 					r.handed, r.handedBefore = false, true
@@ -104,12 +106,17 @@ func (p *Port) stopReading() {
 // Cursor returns the reader's place after the deliveries so far, that of an update on offer included.
 func (p *Port) Cursor() []Position {
 	var cursor []Position
+	long := 0
 	for _, lane := range p.m.box(p.agent).lanes {
 		for _, s := range lane.streams {
 			if s.listed && s.handed.Sequence > 0 {
-				cursor = append(cursor, Position{s.Stream, s.handed, max(s.handedLife, s.passed)})
+				at := s.consumed.Extend(s.handed)
+				cursor, long = append(cursor, Position{s.Stream, at, max(s.handedLife, s.passed)}), long+change(false, len(at.Gaps) > mark.FewGaps)
 			}
 		}
+	}
+	for i := range cursor {
+		cursor[i].Mark = cursor[i].Keep(mark.CursorRoom(long))
 	}
 	return cursor
 }
@@ -161,6 +168,7 @@ func (p *Port) deliverRun(lane *inLane, now time.Duration) (bytes int) {
 	if r.blank == 0 && r.deadline <= now {
 		p.m.giveUp(r)
 	}
+	p.offered = append(p.offered, offered{r, r.stream.handed.Sequence, r.stream.handedLife})
 	if r.blank > 0 {
 		p.deliverGap(r.stream, r.last())
 		return 0
@@ -175,6 +183,29 @@ func (p *Port) deliverRun(lane *inLane, now time.Duration) (bytes int) {
 	lane.window.bytes += r.size
 	lane.window.messages += r.payloads.count
 	return r.size
+}
+
+// offered is a run of the update on offer, with its stream's place before it.
+type offered struct {
+	run            *inRun
+	sequence, life uint64
+}
+
+// takeBack returns the deliveries of an update that was turned down to their queues, where they can still expire or be withdrawn.
+func (p *Port) takeBack() {
+	for _, o := range slices.Backward(p.offered) {
+		r, s := o.run, o.run.stream
+		s.handed, s.handedLife, s.lane.changed = s.handed.Through(o.sequence), o.life, true
+		if r.handed {
+			r.handed = false
+			s.lane.window.bytes -= r.size
+			s.lane.window.messages -= r.payloads.count
+			p.m.expiry.By(r.deadline)
+		}
+		if !s.lane.queued {
+			s.lane.queued, p.turns = true, append(p.turns, s.lane)
+		}
+	}
 }
 
 func (p *Port) deliverGap(s *inStream, through uint64) {

@@ -31,7 +31,6 @@ var lifeKey = []byte{0}
 func (m *Mailbox) write(outRuns []*outRun, inRuns []*inRun) {
 	u, disk := &m.unsaved, m.env.Disk
 	for _, r := range outRuns {
-		r.stream.lane.awaited = false
 		m.writeOutRun(r)
 		m.saveOut(r.stream)
 	}
@@ -95,20 +94,12 @@ func (m *Mailbox) encodeRun(s Stream, r *run, key keys.Public) wire.Writer {
 	return w
 }
 
-// encode stops before the first run that is not written. After a restart its agent must be able to send that anew.
 func (s *outStream) encode() []byte {
-	accepted, outcomes := s.accepted, s.outcomes
-	if i := slices.IndexFunc(s.runs, func(r *outRun) bool { return !r.stored }); i >= 0 {
-		accepted = s.runs[i].first - 1
-		for len(outcomes) > 0 && outcomes[len(outcomes)-1].first > accepted {
-			outcomes = outcomes[:len(outcomes)-1]
-		}
-	}
 	w := make(wire.Writer, 0, 48)
-	w.Uint(accepted)
+	w.Uint(s.accepted)
 	w.Uint(s.acknowledged)
 	putMark(&w, s.consumed)
-	wire.PutList(&w, outcomes, func(w *wire.Writer, o outcome) {
+	wire.PutList(&w, s.outcomes, func(w *wire.Writer, o outcome) {
 		w.Uint(o.first)
 		w.Uint(o.last)
 		w.Bool(o.state == Consumed)
@@ -116,7 +107,7 @@ func (s *outStream) encode() []byte {
 	})
 	putMillis(&w, s.keepUntil)
 	w.Bool(s.brief)
-	for _, o := range outcomes {
+	for _, o := range s.outcomes {
 		w.Uint(o.id)
 	}
 	if len(s.runs) > 0 {
@@ -260,7 +251,8 @@ func (m *Mailbox) restoreInStream(key, r *wire.Reader) bool {
 
 func (m *Mailbox) restoreStream(stream Stream, consumed Mark, keepUntil time.Duration, listed bool, passed uint64) *inStream {
 	s := m.addInStream(stream, m.ownerOf(stream))
-	s.consumed, s.handed, s.have, s.keepUntil = consumed, consumed, consumed.Sequence, max(s.keepUntil, keepUntil)
+	s.charged.addSessions(gapsCost(consumed))
+	s.consumed, s.handed, s.have, s.keepUntil = consumed, Mark{Sequence: consumed.Sequence}, consumed.Sequence, max(s.keepUntil, keepUntil)
 	s.setListed(listed)
 	s.pass(passed)
 	return s

@@ -50,13 +50,7 @@ func (m *Mailbox) takeWord(s *inStream, known Mark, unfinished bool) {
 // consumed, or their sender's host may have been quarantined meanwhile.
 func (m *Mailbox) doubtRestored() {
 	for _, lane := range m.in.list {
-		for _, s := range lane.streams {
-			if !s.finished() {
-				s.unsure, lane.restored = true, true
-				lane.unsure++
-				s.ask(m.peerOf(s.From))
-			}
-		}
+		m.doubt(lane)
 	}
 	if m.out.held.runs > 0 || slices.ContainsFunc(m.in.list, func(l *inLane) bool { return l.restored }) {
 		m.undated = true
@@ -64,11 +58,31 @@ func (m *Mailbox) doubtRestored() {
 	}
 }
 
+// doubt holds back messages that their agent may have had from another host, or from another life of this one.
+func (m *Mailbox) doubt(lane *inLane) {
+	for _, s := range lane.streams {
+		if s.finished() {
+			continue
+		}
+		lane.unsure += change(s.unsure, true)
+		s.unsure, lane.restored = true, true
+		s.ask(m.peerOf(s.From))
+		for _, r := range s.runs {
+			r.mayRepeat = true
+		}
+	}
+	if lane.restored {
+		lane.trustAt = m.env.Now() + startGrace
+		m.env.After(startGrace, func() {
+			if m.env.Now() >= lane.trustAt {
+				lane.trustDisk()
+			}
+		})
+	}
+}
+
 func (m *Mailbox) endDoubt() {
 	m.expire()
-	for _, lane := range m.in.list {
-		lane.trustDisk()
-	}
 	for _, lane := range m.out.list {
 		lane.askTurn()
 	}

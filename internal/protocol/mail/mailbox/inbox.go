@@ -1,12 +1,9 @@
 package mailbox
 
 import (
-	"fmt"
-	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
-	"github.com/quarantine-mesh/qmesh/internal/format/mark"
 )
 
 // inbox has a lane for each pair that has ever been heard of. The manifest bounds those.
@@ -47,9 +44,13 @@ type inLane struct {
 	raised uint64
 	// missing counts the runs that are.
 	missing int
-	// restored holds the lane back after a start, until unsure of its streams have had their sender's word.
+	// restored holds the lane back after a start or its agent's return, until unsure of its streams have had their sender's word, or until trustAt.
 	restored bool
 	unsure   int
+	trustAt  time.Duration
+	// since is the manifest in which its receiver last moved.
+	since uint64
+	move  move
 	// awaited has the next save write all of the lane's runs.
 	awaited bool
 	window  window
@@ -67,8 +68,12 @@ type inStream struct {
 	have       uint64
 	runs       []*inRun
 	consumed   Mark
-	handed     Mark // to the present reader
+	handed     Mark // to the present reader, with only the gaps beyond consumed
 	handedLife uint64
+	// told is how far this channel has carried the mark, and settled how far the sender's host has it on disk.
+	told, settled uint64
+	// former is a host that the sender has left, and that waits to hear that its gaps have come.
+	former *peer
 	// newest and passed are as in the lane.
 	newest, passed uint64
 	// unanswered counts confirmed bytes up to fullBytes.
@@ -105,6 +110,7 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 	if s == nil {
 		return false
 	}
+	s.settled = max(s.settled, h.settled)
 	m.confirm(s, h.known, 0)
 	lane, now, present := s.lane, m.env.Now(), m.lifeOf(s.From, p.channel.Life())
 	s.keepUntil = max(s.keepUntil, m.age(max(r.deadline, now))+retention(h.brief))
@@ -120,7 +126,8 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 		return false
 	}
 	if r.last() <= s.have {
-		s.statusDue(p) // Its sender evidently does not know.
+		s.told = min(s.told, h.known.Sequence) // Its sender evidently does not know.
+		s.statusDue(p)
 		m.boundWait(lane)
 		return true
 	}
@@ -141,6 +148,13 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 		}
 		s.noteLife(r.life)
 	}
+	m.appendRun(p, r)
+	return true
+}
+
+// appendRun puts a run or a blank that has come at the end of its pair's queue.
+func (m *Mailbox) appendRun(p *peer, r *inRun) {
+	s, lane := r.stream, r.stream.lane
 	m.keep(r)
 	r.place, r.heard, s.have, s.runs = r.id, max(r.life, 1), r.last(), append(s.runs, r)
 	if lane.box.reader != nil {
@@ -156,7 +170,6 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 			p.tellRoom(s.Stream, false)
 		}
 	}
-	return true
 }
 
 // admit returns the stream for a run that ends at last, or nil if the tables of sessions have no room for it.
@@ -175,6 +188,8 @@ func (m *Mailbox) admit(from *peer, key Stream, last uint64) *inStream {
 // keep takes charge of a run that has come.
 func (m *Mailbox) keep(r *inRun) {
 	m.own(&r.run)
+	m.unsaved.taken++
+	m.saveLater()
 	r.charge(m, r.size)
 	m.expiry.By(max(r.deadline, r.takenAt+expiryStep))
 	m.unsaved.inRuns = append(m.unsaved.inRuns, r)
@@ -212,7 +227,7 @@ func (m *Mailbox) box(agent AgentID) *box {
 func (m *Mailbox) inLane(p pair) *inLane {
 	lane := m.in.lanes[p]
 	if lane == nil {
-		lane = &inLane{pair: p, box: m.box(p.To)}
+		lane = &inLane{pair: p, box: m.box(p.To), since: m.env.Chain.AgentSince(p.To)}
 		m.in.lanes[p] = lane
 		m.in.list = append(m.in.list, lane)
 		lane.box.lanes = append(lane.box.lanes, lane)
@@ -236,104 +251,6 @@ func (m *Mailbox) addInStream(key Stream, owner *account) *inStream {
 	m.in.streams[key] = s
 	lane.streams = append(lane.streams, s)
 	return s
-}
-
-// Confirm marks everything up to the positions as consumed. That is not on disk until a Sync.
-// After an error the agent must not receive, since it could get again what its cursor has passed.
-func (m *Mailbox) Confirm(cursor []Position) (err error) {
-	var outrun []*inLane // by what the cursor knows, and this host had forgotten
-	for _, position := range cursor {
-		s := m.in.streams[position.Stream]
-		if s == nil { // Also for a sender whose host is revoked: it may be readmitted with its old disk.
-			s = m.adopt(position.Stream)
-		}
-		if s == nil {
-			err = fmt.Errorf("%w: this host has no room for the %d sessions of the cursor", ErrSessions, len(cursor))
-			continue
-		}
-		m.confirm(s, position.Through(min(position.Sequence, MaxSequence+MaxMessages)), position.Life)
-		if position.Life > s.passed {
-			s.pass(position.Life)
-			m.saveIn(s)
-			if s.lane.held.runs > 0 && !slices.Contains(outrun, s.lane) {
-				outrun = append(outrun, s.lane)
-			}
-		}
-		if !s.listed {
-			m.dropFromCursor(s)
-		}
-	}
-	for _, lane := range outrun {
-		m.dropOvertaken(lane)
-	}
-	return err
-}
-
-// adopt makes a stream that only an agent's cursor tells of, if there is room.
-func (m *Mailbox) adopt(key Stream) *inStream {
-	m.sweepIn()
-	s := m.inStream(key, &m.box(key.To).held, m.agents+len(m.env.Manifest().Hosts))
-	if s != nil {
-		s.keepUntil = m.age(m.env.Now()) + RepeatWithin
-		s.setListed(true)
-	}
-	return s
-}
-
-// confirm takes the life of the last message as its agent had it, or 0. A held run of another life may be a copy that was sent again.
-func (m *Mailbox) confirm(s *inStream, to Mark, life uint64) {
-	if s.consumed.Merge(to).Equal(s.consumed) {
-		return
-	}
-	p := m.peerOf(s.From)
-	// pass moves over a gap. If the mark has to join two gaps for it, the sender first gets it as it
-	// stands, and so need not doubt the messages between them.
-	pass := func(through uint64) {
-		if p != nil && through > s.consumed.Sequence && len(s.consumed.Gaps) == mark.MaxGaps {
-			p.statusNow(s)
-		}
-		s.consumed = s.consumed.Miss(through)
-	}
-	finished := 0
-	for _, r := range s.runs {
-		if r.first > to.Sequence {
-			break
-		}
-		pass(r.first - 1)
-		through := min(r.last(), to.Sequence)
-		switch {
-		case r.isGap():
-			pass(through)
-		case r.missing:
-			s.consumed.Sequence = through
-			s.lane.offer()
-		default:
-			s.consumed.Sequence = through
-			if r.mayRepeat || !r.handed && !r.handedBefore { // Another life of this host may have given the agent a gap in its place.
-				s.consumed = s.consumed.Merge(to.Through(through))
-			}
-			// A gap has no life, and the agent that got it has had nothing of this run's.
-			missed := slices.ContainsFunc(to.Gaps, func(gap mark.Range) bool { return gap.First <= r.first && through <= gap.Last })
-			if r.handed || life == 0 && !missed || life == r.life {
-				s.pass(r.life)
-			}
-			m.noteConfirmed(r, int(through-r.first+1))
-		}
-		if r.last() > to.Sequence {
-			r.trim(to.Sequence)
-			break
-		}
-		r.setMissing(false)
-		m.releaseIn(r)
-		finished++
-	}
-	s.runs = slices.Delete(s.runs, 0, finished)
-	// Beyond what this host has had, it knows of no gaps but the agent's.
-	pass(min(to.Sequence, s.have))
-	s.consumed = s.consumed.Merge(to)
-	s.have, s.handed = max(s.have, s.consumed.Sequence), s.handed.Merge(s.consumed)
-	m.saveIn(s)
-	s.statusDue(p)
 }
 
 func (m *Mailbox) releaseIn(r *inRun) {

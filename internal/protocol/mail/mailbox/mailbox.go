@@ -3,8 +3,8 @@
 // The sender's host holds a message until the receiving agent has confirmed it or it has expired,
 // and sends it again whenever either host restarts. The receiver's host holds a second copy, and
 // drops repeats by the Mark that it, the agent and the sender's host each keep. So no one disk
-// matters, and neither sending nor delivery waits for a sync: only the receipts do. A message that
-// is consumed before anybody asks for those receipts is never written.
+// matters. A message leaves only once it is on the sender's disk. Delivery waits for no sync, and the
+// receiver's host never writes a message that is consumed before anybody asks for its acknowledgement.
 //
 // Agents are told, senders' hosts answered and the disk written on the host's tick. Only lone messages do not wait for it.
 package mailbox
@@ -41,6 +41,8 @@ type Mailbox struct {
 	undated bool
 	// eras remembers those of senders under the present manifest.
 	eras map[AgentID]uint64
+	// formers does the same for the hosts that they have left.
+	formers map[AgentID][]core.HostID
 
 	out      outbox
 	in       inbox
@@ -52,18 +54,19 @@ type Mailbox struct {
 	duePorts []*Port
 
 	// wanted asks for work on the next tick, and due for work after this batch of events.
-	wanted, due   bool
-	alarm, expiry *core.Alarm
+	wanted, due           bool
+	alarm, rested, expiry *core.Alarm
 }
 
 // New returns the host's mailbox, which reads its disk when the host has started.
 func New(env *core.Env) *Mailbox {
 	m := &Mailbox{
-		Limits: DefaultLimits,
-		env:    env,
-		eras:   map[AgentID]uint64{},
-		out:    outbox{lanes: map[pair]*outLane{}, streams: map[Stream]*outStream{}, senders: map[AgentID]*sender{}},
-		in:     inbox{lanes: map[pair]*inLane{}, streams: map[Stream]*inStream{}, boxes: map[AgentID]*box{}},
+		Limits:  DefaultLimits,
+		env:     env,
+		eras:    map[AgentID]uint64{},
+		formers: map[AgentID][]core.HostID{},
+		out:     outbox{lanes: map[pair]*outLane{}, streams: map[Stream]*outStream{}, senders: map[AgentID]*sender{}},
+		in:      inbox{lanes: map[pair]*inLane{}, streams: map[Stream]*inStream{}, boxes: map[AgentID]*box{}},
 	}
 	env.Idle.Watch(m.dateRestored)
 	m.followTick()
@@ -119,9 +122,8 @@ func (m *Mailbox) countAgents() {
 func (m *Mailbox) followManifest() {
 	m.countAgents()
 	clear(m.eras)
-	for _, lane := range m.out.list {
-		lane.moveTo(m.peerOf(lane.To))
-	}
+	clear(m.formers)
+	m.followMoves()
 	m.withdraw(m.in.list)
 	for _, lane := range m.in.list {
 		m.askAgain(lane)

@@ -366,7 +366,7 @@ type stuckDisk struct {
 
 func (d *stuckDisk) Sync(done func(error)) { d.syncs = append(d.syncs, done) }
 
-func TestReceiptsWaitForTheDiskAndDeliveryDoesNot(t *testing.T) {
+func TestReceiptsWaitForBothDisksAndDeliveryOnlyForTheSenders(t *testing.T) {
 	for name, before := range map[string]mailbox.State{"a": 0, "b": mailbox.Queued} {
 		w := newWorld(t, "a-b", 1)
 		w.agent("b").stuck = true
@@ -375,7 +375,7 @@ func TestReceiptsWaitForTheDiskAndDeliveryDoesNot(t *testing.T) {
 		env.Disk = disk
 		m := w.agent("a").send(w.agent("b"), 10, long)
 		w.Run(2 * time.Second)
-		if m.state != before || m.delivered == 0 {
+		if m.state != before || (m.delivered == 0) != (name == "a") {
 			t.Errorf("with no sync on %s, the message is in state %d, and was delivered at %v", name, m.state, m.delivered)
 		}
 		w.Host(name).Do(func(*node.Node) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/mark"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/channel"
 )
@@ -56,9 +57,9 @@ type outLane struct {
 	credit credit
 	// paused waits for the receiver's host to have room, and resume is the answer owed when it has.
 	paused, resume bool
-	queued         bool // in peer.turns
-	// awaited has the next save write all of the lane's runs.
-	awaited bool
+	queued, inLine bool // in peer.turns and peer.line
+	// left says that the sender is no longer on this host, and farewell that the receiver's waits to hear that it has had all.
+	left, farewell bool
 }
 
 type outStream struct {
@@ -72,6 +73,8 @@ type outStream struct {
 	runs     []*outRun // the unfinished, in order
 	outcomes []outcome // the finished, in order
 	consumed Mark
+	// settled is how far the disk has that mark.
+	settled uint64
 	// acknowledged is the most that any incarnation of the receiver's host has had on disk,
 	// and held is what the present one has.
 	acknowledged, held uint64
@@ -92,10 +95,12 @@ type outRun struct {
 	told   State
 	// sentTo is the incarnation of the receiver's host that it last went to.
 	sentTo uint64
+	// settles is how far its stream was consumed when it was written.
+	settles uint64
 }
 
 // Send takes a batch, or refuses all of it that is new. Messages that it has taken before are passed over.
-// It copies the payloads, and returns the numbers of the batch, which are not on disk until a Sync.
+// It copies the payloads, and returns the numbers of the batch, which are not on disk until a Sync. Nothing of it leaves before then.
 func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 	if err := m.check(&b); err != nil {
 		return Stream{}, 0, err
@@ -125,6 +130,9 @@ func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 		takenAt: now, deadline: now + b.Expiry, life: m.lifeOf(b.From, m.env.Incarnation.Number), prompt: b.Prompt, lone: lane.sender.idle(now),
 		mayRepeat: again,
 	}}
+	if s != nil && b.NoLateRepeats {
+		m.redateByAgent(s, r)
+	}
 	if r.last() <= accepted {
 		return b.Stream, b.First, nil
 	}
@@ -146,6 +154,7 @@ func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 	}
 	if s == nil {
 		s = m.outStream(b.Stream)
+		s.consumed = Mark{}.Miss(min(b.Consumed, r.first-1)) // The receiver is owed no gap for these, though all have forgotten them.
 	}
 	s.brief = s.brief && b.NoLateRepeats
 	r.trim(accepted)
@@ -170,13 +179,9 @@ func (m *Mailbox) take(s *outStream, r *outRun) {
 	lane.sender.last = r
 	m.enqueue(s, r)
 	lane.peer.noteLifetime(r.deadline-r.takenAt, r.takenAt)
-	if r.lone && m.hold() == 0 {
-		lane.peer.channel.Hurry()
-	}
 	m.unsaved.outRuns = append(m.unsaved.outRuns, r)
-	if r.prompt {
-		lane.awaited = true
-		m.savePromptly()
+	if r.lone {
+		m.unsaved.restUntil = 0
 	}
 }
 
@@ -224,7 +229,7 @@ func (m *Mailbox) outLane(p pair) *outLane {
 	if lane != nil {
 		return lane
 	}
-	lane = &outLane{pair: p, sender: core.Entry(m.out.senders, p.From)}
+	lane = &outLane{pair: p, sender: core.Entry(m.out.senders, p.From), left: !m.local(p.From)}
 	lane.charged = accounts{&lane.held, &lane.sender.held, &m.out.held}
 	m.out.lanes[p] = lane
 	m.out.list = append(m.out.list, lane)
@@ -253,8 +258,16 @@ func (m *Mailbox) enqueue(s *outStream, r *outRun) {
 	m.expiry.By(r.deadline)
 }
 
+// hasMore counts no run that is not on the disk. If one left, a restart would forget a message that its receiver waits for.
 func (l *outLane) hasMore() bool {
-	return !l.paused && (len(l.unsent) > 0 || l.rest != nil || l.resume)
+	if len(l.unsent) > 0 && !l.unsent[0].synced && l.unsent[0].blank == 0 && !l.unsent[0].done {
+		return !l.paused && l.rest != nil
+	}
+	return !l.paused && (len(l.unsent) > 0 || l.rest != nil || l.resume || l.saysFarewell())
+}
+
+func (l *outLane) saysFarewell() bool {
+	return l.farewell && l.left && len(l.unsent) == 0 && l.rest == nil
 }
 
 func (l *outLane) askTurn() {
@@ -275,13 +288,25 @@ func (l *outLane) moveTo(p *peer) {
 	if old := l.peer; old != nil {
 		old.abandon(l)
 		isThis := func(other *outLane) bool { return other == l }
-		old.lanes, old.turns = slices.DeleteFunc(old.lanes, isThis), slices.DeleteFunc(old.turns, isThis)
+		old.lanes, old.turns, old.line = slices.DeleteFunc(old.lanes, isThis), slices.DeleteFunc(old.turns, isThis), slices.DeleteFunc(old.line, isThis)
 	}
-	l.peer, l.queued, l.place, l.credit = p, false, 0, credit{}
+	for _, s := range l.streams {
+		for _, r := range s.runs {
+			r.mayRepeat = r.mayRepeat || r.sentTo != 0
+		}
+	}
+	l.peer, l.queued, l.inLine, l.farewell, l.place, l.credit = p, false, false, false, 0, credit{}
 	if p != nil {
-		p.lanes = append(p.lanes, l)
-		l.restart()
+		p.lanes, l.credit.at, l.credit.behindFrom = append(p.lanes, l), p.m.env.Now(), p.m.env.Now()
+		l.reopen()
 	}
+}
+
+// reopen is restart within a channel. The other host may still drop the pair's runs, for a cause that this lane has not heard of.
+func (l *outLane) reopen() {
+	l.restart()
+	l.resume = true
+	l.askTurn()
 }
 
 // restart sends everything again, to a host that may have none of it.
@@ -346,49 +371,52 @@ func (m *Mailbox) applyStatus(s *outStream, synced uint64, consumed Mark) {
 		s.acknowledged = synced
 		s.tell()
 	}
-	// Only a host that makes gaps up can split runs this finely. They are left to expire.
-	if len(consumed.Gaps) > 0 && len(s.outcomes) > 2*m.Limits.maxOutcomes() {
-		return
-	}
 	// An old mark can finish runs too: those that an agent sent again after this host lost its disk.
-	s.consumed = s.consumed.Merge(consumed)
+	s.consumed = s.consumed.Extend(consumed.Through(min(consumed.Sequence, s.accepted)))
 	m.finishConsumed(s)
 }
 
-// finishConsumed gives the receipts that a stream's mark implies. The receiver's host reckons a deadline a little
-// early, so as never to be late. A gap for a run that is about to expire therefore waits until it has.
+// finishConsumed gives the receipts that a stream's mark implies.
 func (m *Mailbox) finishConsumed(s *outStream) {
 	m.saveOut(s)
-	for _, gap := range s.consumed.Gaps {
-		now := m.env.Now()
-		m.finishThrough(s, gap.First-1, Consumed)
-		if slices.ContainsFunc(s.overlapping(gap.First, gap.Last), func(r *outRun) bool { return now < r.deadline && r.deadline <= now+channel.MaxTransit }) {
-			return
-		}
-		m.finishThrough(s, gap.Last, Undeliverable)
-	}
-	m.finishThrough(s, s.consumed.Sequence, Consumed)
-}
-
-func (m *Mailbox) finishThrough(s *outStream, through uint64, state State) {
-	finished, bytes := 0, 0
-	for _, r := range s.runs {
-		if r.first > through {
-			break
-		}
-		s.finish(r, min(r.last(), through), state)
-		bytes += r.size
-		if r.lone || bytes >= fullBytes {
+	covered, bytes := s.overlapping(1, s.consumed.Sequence), 0
+	left := slices.DeleteFunc(covered, func(r *outRun) bool {
+		if bytes += r.size; r.lone || bytes >= fullBytes {
 			m.hurry()
 		}
-		if r.last() > through {
-			r.trim(through)
-			break
-		}
-		m.releaseOut(r)
-		finished++
+		return m.finishRun(r)
+	})
+	s.runs = slices.Delete(s.runs, len(left), len(covered))
+	through := s.accepted
+	if len(s.runs) > 0 {
+		through = s.runs[0].first - 1
 	}
-	s.runs = slices.Delete(s.runs, 0, finished)
+	s.consumed = s.consumed.Settle(through).Keep(mark.FewGaps + 2*len(left))
+}
+
+// finishRun reports whether it has finished all of a run. The receiver's host reckons a deadline a little
+// early, so as never to be late. A gap for a run that is about to expire therefore waits until it has.
+func (m *Mailbox) finishRun(r *outRun) bool {
+	s, now := r.stream, m.env.Now()
+	for r.first <= s.consumed.Sequence {
+		last, missed := s.consumed.Stretch(r.first)
+		state := Consumed
+		if missed {
+			state = Undeliverable
+			// Only a host that makes gaps up can split runs this finely. They are left to expire.
+			madeUp := last < r.last() && len(s.outcomes) > 2*m.Limits.maxOutcomes()
+			if madeUp || now < r.deadline && r.deadline <= now+channel.MaxTransit {
+				return false
+			}
+		}
+		s.finish(r, min(last, r.last()), state)
+		if last >= r.last() {
+			m.releaseOut(r)
+			return true
+		}
+		r.trim(last)
+	}
+	return false
 }
 
 func (m *Mailbox) releaseOut(r *outRun) {

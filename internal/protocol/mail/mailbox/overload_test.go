@@ -83,7 +83,7 @@ func (d *countingDisk) Put(table core.Table, key, value []byte) {
 	d.Disk.Put(table, key, value)
 }
 
-func TestBusyHostsWriteNoMessageThatIsSoonConsumed(t *testing.T) {
+func TestOnlyItsSendersHostWritesAMessageThatIsSoonConsumed(t *testing.T) {
 	for _, overload := range []time.Duration{0, pace.MaxOverload / 2} {
 		w := newWorld(t, "a-b", 1)
 		var disks []*countingDisk
@@ -93,7 +93,7 @@ func TestBusyHostsWriteNoMessageThatIsSoonConsumed(t *testing.T) {
 		}
 		offer(w, 20*time.Second)
 		for i, disk := range disks {
-			if disk.bytes > 500_000 {
+			if disk.bytes > 500_000+[]int{10_000_000, 0}[i] {
 				t.Errorf("at an overload of %v, host %d wrote %d bytes for 10 MB of messages", overload, i, disk.bytes)
 			}
 		}

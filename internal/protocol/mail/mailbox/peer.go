@@ -5,13 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/mark"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/channel"
 )
 
 const (
-	// maxEarly bounds the statuses and words that wait, in order, for a channel that takes none. Without a status
-	// a sender may hear "may have arrived" for messages that were consumed between many gaps. A word is asked for again.
+	// maxEarly bounds the words that wait, in order, for a channel that takes none. One that is left out is asked for again.
 	maxEarly = 256 << 10
 	// maxStrangers bounds the pairs that one host can have waiting for a manifest that allows them.
 	maxStrangers = 4096
@@ -36,6 +36,8 @@ type peer struct {
 	// clock is the place in the turns of the lane that last had one, and begun the bytes of the records that are partly sent.
 	clock, begun int
 	taken        []taken
+	// line is those that wait to begin a large record, first come first.
+	line []*outLane
 
 	// As the receiver's host.
 	held     account
@@ -50,6 +52,7 @@ type peer struct {
 type block struct {
 	stream Stream // of the first run dropped
 	size   int
+	left   bool // The run came from a former host.
 	// owed is the record still to send, or 0.
 	owed recordKind
 }
@@ -69,9 +72,11 @@ func (p *peer) Reset() {
 	for _, lane := range p.m.in.list {
 		if host, ok := p.m.hostOf(lane.From); ok && host == p.channel.Host {
 			for _, s := range lane.streams {
-				s.lacks = false // All is about to come again.
+				s.lacks, s.told = false, 0 // All is about to come again.
 			}
 			p.m.askAgain(lane)
+		} else if slices.Contains(lane.move.silent, p) {
+			p.sayOfPair(kindLeft, lane.pair)
 		}
 	}
 }
@@ -117,10 +122,11 @@ func (p *peer) Fill(w *wire.Writer, size int) {
 			l.queued = l.hasMore()
 			return !l.queued
 		})
+		p.tidyLine()
 		var lane *outLane
 		for _, l := range p.turns {
 			l.place = max(l.place, p.clock)
-			if (lane == nil || l.place < lane.place) && p.mayBegin(l) {
+			if p.mayBegin(l) && (lane == nil || l.place < lane.place) {
 				lane = l
 			}
 		}
@@ -141,9 +147,14 @@ func (p *peer) fillLane(w *wire.Writer, lane *outLane, size int) {
 		putRecord(w, kindResume, lane.put)
 		return
 	}
+	if lane.saysFarewell() {
+		lane.farewell = false
+		putRecord(w, kindFarewell, Stream{From: lane.From, To: lane.To}.put)
+		return
+	}
 	if start := len(*w); lane.rest == nil {
 		r := lane.unsent[0]
-		lane.unsent = dropFirst(lane.unsent)
+		lane.unsent, lane.inLine = dropFirst(lane.unsent), false
 		p.fillRun(w, r)
 		if len(*w) <= size+leastPiece {
 			return
@@ -168,7 +179,7 @@ func (p *peer) fillRun(w *wire.Writer, r *outRun) {
 	r.mayRepeat = r.mayRepeat || r.sentTo != 0 && r.sentTo != p.channel.Life()
 	record.mayRepeat, r.sentTo = r.mayRepeat, p.channel.Life()
 	putRun(w, runHeader{
-		stream: s.Stream, known: s.consumed, brief: s.brief, lifetime: r.deadline - r.takenAt,
+		stream: s.Stream, known: s.consumed.Keep(mark.FewGaps), settled: s.settled, brief: s.brief, left: s.lane.left, lifetime: r.deadline - r.takenAt,
 		present: r.life == p.m.lifeOf(s.From, p.m.env.Incarnation.Number),
 	}, &record)
 }
@@ -185,24 +196,22 @@ func (p *peer) fillAnswers(w *wire.Writer) {
 	w.Raw(p.early)
 	p.early = nil
 	sent := 0
-	for ; sent < len(p.statuses) && len(*w) < channel.MaxAnswers; sent++ {
+	for sent < len(p.statuses) && len(*w) < channel.MaxAnswers {
 		if s := p.statuses[sent]; s.statusTo == p {
-			putStatus(w, s.Stream, s.onDisk(), s.consumed, bit(s.asking, flagAsks)|bit(s.lacks, flagLacks))
+			page, last := s.nextPage()
+			putStatus(w, s.Stream, s.onDisk(), page, bit(last && s.asking, flagAsks)|bit(last && s.lacks, flagLacks))
+			if !last {
+				continue
+			}
 			s.statusTo, s.lacks = nil, false
 		}
+		sent++
 	}
 	p.statuses = slices.Delete(p.statuses, 0, sent)
 	for ; len(p.owing) > 0 && len(*w) < channel.MaxAnswers; p.owing = dropFirst(p.owing) {
 		b := p.owing[0]
 		putRecord(w, b.owed, b.stream.pair().put)
 		b.owed = 0
-	}
-}
-
-// statusNow sends a stream's status as it stands, ahead of any later one.
-func (p *peer) statusNow(s *inStream) {
-	if len(p.early) < maxEarly {
-		putStatus(&p.early, s.Stream, 0, s.consumed, 0)
 	}
 }
 
@@ -245,8 +254,16 @@ func (p *peer) Record(record []byte) error {
 			}
 		}
 	case kindResume:
-		if resumed := readPair(r); r.Finish() == nil && !slices.Contains(p.waiting, p.blocked[resumed]) {
-			delete(p.blocked, resumed)
+		if resumed := readPair(r); r.Finish() == nil {
+			p.takeResume(resumed)
+		}
+	case kindLeft:
+		if stream := readStream(r); r.Finish() == nil {
+			p.answerLeft(stream.pair())
+		}
+	case kindFarewell:
+		if stream := readStream(r); r.Finish() == nil {
+			p.takeFarewell(stream.pair())
 		}
 	default:
 		r.Fail("unknown kind %d", kind)
@@ -255,11 +272,10 @@ func (p *peer) Record(record []byte) error {
 }
 
 func (p *peer) receiveStatus(stream Stream, synced uint64, consumed Mark, flags byte) {
-	known, unfinished := Mark{}, false
-	if s := p.m.out.streams[stream]; s != nil && s.lane.peer == p {
+	s := p.m.out.streams[stream]
+	if s != nil && s.lane.peer == p {
 		p.m.applyStatus(s, synced, consumed)
-		known, unfinished = s.consumed, len(s.runs) > 0
-		if flags&flagLacks != 0 && unfinished {
+		if flags&flagLacks != 0 && len(s.runs) > 0 {
 			s.held = synced
 			if !slices.Contains(p.rewinds, s.lane) {
 				p.rewinds = append(p.rewinds, s.lane)
@@ -267,7 +283,11 @@ func (p *peer) receiveStatus(stream Stream, synced uint64, consumed Mark, flags 
 			p.channel.Wake()
 		}
 	}
-	if flags&flagAsks != 0 {
+	if flags&flagAsks != 0 { // The receiver may be back on that host, by a manifest that has yet to come here.
+		known, unfinished := Mark{}, false
+		if s != nil {
+			known, unfinished = s.consumed.Keep(mark.FewGaps), len(s.runs) > 0
+		}
 		p.say(kindWord, stream, func(w *wire.Writer) {
 			putMark(w, known)
 			w.Bool(unfinished)
@@ -300,14 +320,17 @@ func (p *peer) receiveRun(h *runHeader, r run) error {
 		return nil
 	}
 	allowed := p.maySend(agents)
-	if allowed && p.m.takeRun(p, h, &inRun{run: r}) {
+	if allowed && !p.m.awaitsFormer(agents, r.deadline) && p.m.takeRun(p, h, &inRun{run: r}) {
+		return nil
+	}
+	if !allowed && h.left && p.wasLeft(agents) && p.m.takeLeft(p, h, &inRun{run: r}) {
 		return nil
 	}
 	// A pair that is not allowed waits like one without room, for the manifest that the peer may have.
 	if !allowed && len(p.blocked) >= maxStrangers {
 		return errStrangers
 	}
-	p.block(&block{stream: h.stream, size: r.size})
+	p.block(&block{stream: h.stream, size: r.size, left: h.left})
 	return nil
 }
 
@@ -327,6 +350,18 @@ func (p *peer) block(b *block) {
 	p.OwesAck()
 }
 
+// takeResume ends a pair's block. A host also resumes unasked, when it may have missed a word on room. If a block
+// still waits then, the pair is tried again from the start, so that neither host is left waiting for the other.
+func (p *peer) takeResume(agents pair) {
+	b := p.blocked[agents]
+	if at := slices.Index(p.waiting, b); at >= 0 {
+		p.waiting = slices.Delete(p.waiting, at, at+1)
+		p.owe(b, kindReady)
+	} else if b != nil && b.owed == 0 {
+		delete(p.blocked, agents)
+	}
+}
+
 func (p *peer) owe(b *block, kind recordKind) {
 	if b.owed == 0 {
 		p.owing = append(p.owing, b)
@@ -339,10 +374,7 @@ func (p *peer) owe(b *block, kind recordKind) {
 func (m *Mailbox) unblock() {
 	m.in.blocking = slices.DeleteFunc(m.in.blocking, func(p *peer) bool {
 		p.waiting = slices.DeleteFunc(p.waiting, func(b *block) bool {
-			if !p.maySend(b.stream.pair()) {
-				return false
-			}
-			if s := m.admit(p, b.stream, MaxSequence); s == nil || !s.hasRoom(p, b.size+m.Limits.readyBytes()) {
+			if !p.hasRoomAgain(b) {
 				return false
 			}
 			p.owe(b, kindReady)
@@ -353,4 +385,16 @@ func (m *Mailbox) unblock() {
 	if len(m.in.blocking) > 0 {
 		m.later(m.env.Now() + sweepEvery)
 	}
+}
+
+func (p *peer) hasRoomAgain(b *block) bool {
+	m, agents := p.m, b.stream.pair()
+	if !p.maySend(agents) {
+		return b.left && p.wasLeft(agents) && m.admitLeft(p, b.stream, MaxSequence) != nil
+	}
+	if m.awaitsFormer(agents, m.env.Now()+MaxExpiry) {
+		return false
+	}
+	s := m.admit(p, b.stream, MaxSequence)
+	return s != nil && (s.hasRoom(p, b.size+m.Limits.readyBytes()) || s.lane.box.held.runs == 0 && s.lane.box.reader != nil && s.hasRoom(p, b.size))
 }

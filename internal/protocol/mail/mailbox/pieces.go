@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
@@ -14,6 +15,8 @@ const (
 	leastPiece = 256
 	// maxBegun bounds the records that one host has begun to send another. Each takes half of what is left at most.
 	maxBegun = 4 * MaxBytes
+	// smallRecord waits for no larger one.
+	smallRecord = 16 << 10
 )
 
 var errPieces = errors.New("its pieces add up to no run, or to too many")
@@ -24,8 +27,29 @@ type pieces struct {
 	size  int
 }
 
+// mayBegin has large records begin in the order in which they found no room, so that smaller ones cannot keep the largest out.
 func (p *peer) mayBegin(l *outLane) bool {
-	return l.rest != nil || l.resume || 2*(l.unsent[0].onWire()+leastPiece) <= maxBegun-p.begun && (l.unsent[0].date == nil || p.m.knowsTime())
+	if l.rest != nil || l.resume || l.saysFarewell() {
+		return true
+	}
+	if l.unsent[0].date != nil && !p.m.knowsTime() {
+		return false
+	}
+	size := l.unsent[0].onWire()
+	if 2*(size+leastPiece) <= maxBegun-p.begun && (size <= smallRecord || len(p.line) == 0 || p.line[0] == l) {
+		return true
+	}
+	if !l.inLine {
+		l.inLine, p.line = true, append(p.line, l)
+	}
+	return false
+}
+
+func (p *peer) tidyLine() {
+	p.line = slices.DeleteFunc(p.line, func(l *outLane) bool {
+		l.inLine = l.inLine && l.hasMore()
+		return !l.inLine
+	})
 }
 
 func (p *peer) begin(l *outLane, framed []byte) {

@@ -93,3 +93,35 @@ func TestPiecesPastTheirLimitAreRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestLargestMessageGetsItsTurnAmongSmallerFiles(t *testing.T) {
+	const senders = 8
+	body := sim.Layout("a-b")
+	for i := range senders {
+		body.Agents = append(body.Agents, manifest.Agent{Name: fmt.Sprint("bulk", i)})
+	}
+	mesh := sim.New(sim.Options{Body: body})
+	a, b := mesh.Host("a"), mesh.Host("b")
+	mesh.Link(a.ID, b.ID).BytesPerSecond = 16_000_000 / 8
+	mesh.Run(time.Second)
+	r := read(mesh, b, 1)
+	for step := range 150 {
+		for i := range mailbox.AgentID(senders) {
+			if a.Node.Mailbox.Usage().Outbox < 12<<20 {
+				from := 2 + (i+mailbox.AgentID(step))%senders
+				_ = post(a, mailbox.Stream{From: from, To: 1}, 0, string(make([]byte, 350_000+10_000*int(from))), long) // Until it is refused.
+			}
+		}
+		if step == 10 {
+			mustPost(t, a, mailbox.Stream{To: 1}, 0, string(make([]byte, mailbox.MaxBytes)))
+		}
+		mesh.Run(100 * time.Millisecond)
+		for _, text := range r.texts {
+			if len(text) == mailbox.MaxBytes {
+				return
+			}
+		}
+		r.texts, r.story = nil, nil
+	}
+	t.Error("it has not come in 14 s, though its share of the link carries it in 5")
+}

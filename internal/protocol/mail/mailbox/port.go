@@ -1,7 +1,5 @@
 package mailbox
 
-import "bytes"
-
 // maxUnread bounds the receipts kept for a port that takes none. Its agent can ask again.
 const maxUnread = 1 << 15
 
@@ -21,12 +19,13 @@ type Port struct {
 	untold []*outStream
 
 	// While it is the agent's reader.
-	box   *box
-	turns []*inLane // those with something to deliver, next first
+	box     *box
+	turns   []*inLane // those with something to deliver, next first
+	offered []offered
 }
 
-// Attach connects an agent of this host. offer must not block: if it returns false, the update is
-// offered again later, with more in it. Its memory is used again, so offer keeps no part of it, and
+// Attach connects an agent of this host. offer must not block: if it returns false, its receipts are
+// offered again later, with the deliveries that are due then. Its memory is used again, so offer keeps no part of it, and
 // confirms nothing before it has read all. ended is called if the mailbox closes the port.
 func (m *Mailbox) Attach(agent AgentID, offer func(Update) bool, ended func(error)) *Port {
 	return &Port{m: m, agent: agent, offer: offer, ended: ended}
@@ -107,27 +106,25 @@ func (p *Port) Tell() {
 		return
 	}
 	p.gatherReceipts()
-	more, fresh := true, len(p.update.Deliveries) == 0
-	if fresh { // An update that was turned down gets no more, which bounds it.
-		p.gatherForgotten()
-		more = p.gatherDeliveries()
-	}
+	p.gatherForgotten()
+	more := p.gatherDeliveries()
 	update := p.update
 	update.Pause = p.m.hold()
 	taken := len(update.Receipts)+len(update.Deliveries)+len(update.Forget) == 0 || p.offer(update)
-	switch {
-	case p.closed:
+	if p.closed {
 		return
-	case taken:
-		clear(update.Deliveries)
-		p.update = Update{Receipts: update.Receipts[:0], Deliveries: update.Deliveries[:0]}
-	case len(update.Receipts)+len(update.Forget) > maxUnread:
+	}
+	if taken {
+		p.update = Update{Receipts: update.Receipts[:0]}
+	} else {
+		p.takeBack()
+	}
+	clear(update.Deliveries)
+	clear(p.offered)
+	p.update.Deliveries, p.offered = update.Deliveries[:0], p.offered[:0]
+	if len(p.update.Receipts)+len(p.update.Forget) > maxUnread {
 		p.end(ErrUnread)
 		return
-	case fresh: // Its agent can confirm what it has not been told.
-		for i, d := range update.Deliveries {
-			update.Deliveries[i].Payloads.data = bytes.Clone(d.Payloads.data)
-		}
 	}
 	switch {
 	case taken && more && len(p.turns) > 0:

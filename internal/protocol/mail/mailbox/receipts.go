@@ -30,9 +30,9 @@ func (m *Mailbox) BatchReceipts(stream Stream, first, last uint64, done func([]R
 func (m *Mailbox) answerOnDisk(stream Stream, done func([]Receipt, error), describe func(*outStream) []Receipt) {
 	var receipts []Receipt
 	if s := m.out.streams[stream]; s != nil {
-		receipts, s.lane.awaited = describe(s), true
+		receipts = describe(s)
 	}
-	m.SyncConfirms(func(err error) { done(receipts, err) })
+	m.Sync(func(err error) { done(receipts, err) })
 }
 
 func (s *outStream) describe(first, last uint64) []Receipt {

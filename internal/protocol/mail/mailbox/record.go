@@ -34,6 +34,10 @@ const (
 	kindRoom
 	// From the sender's host: a part of the record of a run.
 	kindPiece
+	// From the receiver's host, to one that the sender has left: it waits for the last of the pair's runs.
+	kindLeft
+	// The answer, behind those runs.
+	kindFarewell
 )
 
 // The flags of a run's record.
@@ -44,6 +48,7 @@ const (
 	flagEarlierLife
 	flagBlank
 	flagMayRepeat
+	flagLeft
 )
 
 // The flags of a status.
@@ -204,7 +209,10 @@ type runHeader struct {
 	stream Stream
 	// known is how far the sender's host has heard that the stream is consumed.
 	known Mark
-	brief bool
+	// settled is how far it has that on disk.
+	settled uint64
+	// left says that the sender is no longer on that host.
+	brief, left bool
 	// lifetime is how long the run had to live when it was taken. What is left of it on arrival would make every late message look urgent.
 	lifetime time.Duration
 	// present says that the running incarnation of the sender's host took it.
@@ -215,8 +223,9 @@ func putRun(w *wire.Writer, h runHeader, r *run) {
 	putRecord(w, kindRun, func(w *wire.Writer) {
 		h.stream.put(w)
 		putMark(w, h.known)
+		w.Uint(h.known.Sequence - h.settled)
 		w.Byte(bit(h.brief, flagBrief) | bit(r.prompt, flagPrompt) | bit(r.lone, flagLone) | bit(!h.present, flagEarlierLife) |
-			bit(r.blank > 0, flagBlank) | bit(r.mayRepeat, flagMayRepeat))
+			bit(r.blank > 0, flagBlank) | bit(r.mayRepeat, flagMayRepeat) | bit(h.left, flagLeft))
 		putMillis(w, r.deadline)
 		w.Byte(byte(min(h.lifetime/lifetimeUnit, math.MaxUint8)))
 		r.putMessages(w)
@@ -238,7 +247,8 @@ func bit(set bool, flag byte) byte {
 
 // readRun leaves the deadline on the other host's clock.
 func readRun(r *wire.Reader) (runHeader, run) {
-	stream, known, flags, deadline, lifetime := readStream(r), readMark(r), r.Byte(), readMillis(r), time.Duration(r.Byte())*lifetimeUnit
+	stream, known, unsettled := readStream(r), readMark(r), r.Uint()
+	flags, deadline, lifetime := r.Byte(), readMillis(r), time.Duration(r.Byte())*lifetimeUnit
 	messages := readMessages(r)
 	if flags&flagEarlierLife != 0 {
 		messages.life = r.Uint()
@@ -250,7 +260,10 @@ func readRun(r *wire.Reader) (runHeader, run) {
 		r.Fail("a run has either messages or a gap")
 	}
 	messages.deadline, messages.prompt, messages.lone, messages.mayRepeat = deadline, flags&flagPrompt != 0, flags&flagLone != 0, flags&flagMayRepeat != 0
-	return runHeader{stream: stream, known: known, brief: flags&flagBrief != 0, lifetime: lifetime, present: flags&flagEarlierLife == 0}, messages
+	return runHeader{
+		stream: stream, known: known, settled: known.Sequence - min(unsettled, known.Sequence),
+		brief: flags&flagBrief != 0, left: flags&flagLeft != 0, lifetime: lifetime, present: flags&flagEarlierLife == 0,
+	}, messages
 }
 
 func putStatus(w *wire.Writer, s Stream, synced uint64, consumed Mark, flags byte) {

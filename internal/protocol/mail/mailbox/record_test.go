@@ -22,7 +22,7 @@ func TestRecordsMatchTheirPage(t *testing.T) {
 	}
 	var messages, status wire.Writer
 	stream, known := Stream{From: 1, To: 2, Session: 3}, Mark{Sequence: 6, Gaps: []mark.Range{{First: 4, Last: 5}}}
-	putRun(&messages, runHeader{stream: stream, known: known, brief: true, lifetime: time.Second, present: true}, &run{first: 7, payloads: payloads, deadline: time.Second})
+	putRun(&messages, runHeader{stream: stream, known: known, settled: 6, brief: true, lifetime: time.Second, present: true}, &run{first: 7, payloads: payloads, deadline: time.Second})
 	putStatus(&status, stream, 8, known, 0)
 	for _, record := range [][]byte{messages, status} {
 		if !strings.Contains(string(page), hex.EncodeToString(record)) {

@@ -9,8 +9,9 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
 
-// A save waits for saveStep for each run that has come since the last, so a quiet host writes almost at once.
-// A host that reaches longestSave writes only the runs that are that old, and by then most are consumed.
+// The outbox's runs are written as soon as the last sync is over. For all else, a save waits for saveStep for each run that has
+// come since the last, so a quiet host writes almost at once. A host that reaches longestSave writes only the inbox's runs
+// that are that old, and by then most are consumed.
 const (
 	saveStep    = 25 * time.Millisecond
 	longestSave = 750 * time.Millisecond
@@ -20,6 +21,8 @@ const (
 	// promptBurst is how many saves in a row senders can have at once. After that each is followed
 	// by a rest of saveStep for each run that had come, up to promptRuns.
 	promptBurst, promptRuns = 64, 7
+	// outboxRest spaces the saves of the outbox, unless a run is lone.
+	outboxRest = core.TickGap / 3
 )
 
 // unsaved is what the next save may write. A run that is finished before then is never written.
@@ -33,7 +36,10 @@ type unsaved struct {
 	// pending says that a save is on its way since some time, and urgent that it waits only until urgentAt.
 	pending, urgent bool
 	since, urgentAt time.Duration
-	// taken counts the runs that have come lately.
+	// syncing counts the saves that wait for the disk. None is begun for the outbox before restUntil, or failedUntil.
+	syncing                int
+	restUntil, failedUntil time.Duration
+	// taken counts the inbox's runs that have come lately.
 	taken   int
 	prompts pace.Allowance
 }
@@ -85,8 +91,6 @@ func (m *Mailbox) own(r *run) {
 	m.lastID++
 	r.id, r.buffer = m.lastID, m.buffers.Clone(r.payloads.data)
 	r.payloads.data = r.buffer
-	m.unsaved.taken++
-	m.saveLater()
 }
 
 func (m *Mailbox) release(r *run, table core.Table) {
@@ -98,16 +102,8 @@ func (m *Mailbox) release(r *run, table core.Table) {
 	}
 }
 
-// Sync calls done once all that has been sent and confirmed is on disk.
+// Sync calls done once all that has been sent and confirmed is on disk. It waits for no other work.
 func (m *Mailbox) Sync(done func(error)) {
-	for _, r := range m.unsaved.outRuns {
-		r.stream.lane.awaited = true
-	}
-	m.SyncConfirms(done)
-}
-
-// SyncConfirms calls done once all that has been confirmed is on disk. It waits for no other work.
-func (m *Mailbox) SyncConfirms(done func(error)) {
 	m.unsaved.waiters = append(m.unsaved.waiters, done)
 	m.saveBy(m.env.Now())
 }
@@ -134,33 +130,57 @@ func (m *Mailbox) saveIfDue() {
 	waiters := u.waiters
 	u.waiters, u.pending, u.urgent, u.taken = nil, false, false, min(u.taken, 2*busyRuns)/2
 	m.save(takenBy, waiters)
-	if len(u.outRuns)+len(u.inRuns) > 0 {
+	if len(u.inRuns) > 0 {
 		m.saveLater()
 	}
 }
 
-// save writes what has changed, with the runs that are awaited or were taken by some time.
+// saveOutbox writes the runs that wait to leave, after any batch of events. Those that come during a sync share the next.
+func (m *Mailbox) saveOutbox() {
+	u, now := &m.unsaved, m.env.Now()
+	if len(u.outRuns) == 0 || u.syncing > 0 {
+		return
+	}
+	if due := max(u.restUntil, u.failedUntil); now < due {
+		m.rested.By(due)
+		return
+	}
+	m.save(-1, nil)
+}
+
+func (m *Mailbox) saveAgain() {
+	m.unsaved.failedUntil = m.env.Now() + retryPause
+	m.saveBy(m.unsaved.failedUntil)
+}
+
+// save writes what has changed, with the outbox's runs, and those of the inbox that are awaited or were taken by some time.
 func (m *Mailbox) save(takenBy time.Duration, waiters []func(error)) {
 	u := &m.unsaved
 	u.outRuns = slices.DeleteFunc(u.outRuns, func(r *outRun) bool { return r.done })
 	u.inRuns = slices.DeleteFunc(u.inRuns, func(r *inRun) bool { return r.done })
-	if err := m.env.Disk.Err(); err != nil { // Messages still flow from memory, where they are bounded. Only the promises stop.
-		m.saveBy(m.env.Now() + retryPause)
+	if err := m.env.Disk.Err(); err != nil { // The inbox still delivers from memory, where it is bounded. Only the promises stop.
+		m.saveAgain()
 		tellAll(waiters, err)
 		return
 	}
-	outRuns := extract(&u.outRuns, func(r *outRun) bool { return r.takenAt <= takenBy || r.stream.lane.awaited })
+	outRuns := u.outRuns
+	u.outRuns = nil
 	inRuns := extract(&u.inRuns, func(r *inRun) bool { return r.takenAt <= takenBy || r.stream.lane.awaited })
 	m.write(outRuns, inRuns)
 	if len(outRuns)+len(inRuns)+len(waiters) == 0 {
 		return // Nothing is promised on the strength of the other writes.
 	}
+	for _, r := range outRuns {
+		r.settles = r.stream.consumed.Sequence
+	}
+	u.syncing, u.restUntil = u.syncing+1, m.env.Now()+outboxRest
 	m.env.Disk.Sync(func(err error) {
+		u.syncing--
 		if err == nil {
 			m.synced(outRuns, inRuns)
 		} else {
 			u.outRuns, u.inRuns = append(outRuns, u.outRuns...), append(inRuns, u.inRuns...)
-			m.saveBy(m.env.Now() + retryPause)
+			m.saveAgain()
 		}
 		tellAll(waiters, err)
 	})
@@ -183,9 +203,17 @@ func tellAll(waiters []func(error), err error) {
 
 func (m *Mailbox) synced(outRuns []*outRun, inRuns []*inRun) {
 	for _, r := range outRuns {
-		r.synced = true
+		s := r.stream
+		if s.lane.peer != nil {
+			s.lane.fade(m.env.Now())
+		}
+		r.synced, s.settled = true, max(s.settled, r.settles)
+		s.lane.askTurn()
+		if r.lone && m.hold() == 0 {
+			m.env.Hurry.Fire()
+		}
 		if !r.done {
-			r.stream.tell()
+			s.tell()
 		}
 		if r.prompt {
 			m.hurry()

@@ -107,7 +107,7 @@ func (m *Mailbox) sweepOut() {
 	m.out.list = slices.DeleteFunc(m.out.list, func(lane *outLane) bool {
 		excess := m.Limits.spare(len(lane.streams), m.out.held)
 		lane.streams = slices.DeleteFunc(lane.streams, func(s *outStream) bool {
-			if excess <= 0 || len(s.runs) > 0 || s.keepUntil > m.age(now) {
+			if excess <= 0 || m.owesGaps(s) || len(s.runs) > 0 || s.keepUntil > m.age(now) {
 				return false
 			}
 			excess--
@@ -123,6 +123,12 @@ func (m *Mailbox) sweepOut() {
 		delete(m.out.lanes, lane.pair)
 		return true
 	})
+}
+
+// owesGaps reports whether a receiver has yet to confirm the end of a stream. One that is retired never will.
+func (m *Mailbox) owesGaps(s *outStream) bool {
+	agents := m.env.Manifest().Agents
+	return s.consumed.Sequence < s.accepted && (int(s.To) >= len(agents) || !agents[s.To].Retired)
 }
 
 func (m *Mailbox) sweepIn() {
@@ -149,7 +155,7 @@ func (m *Mailbox) sweepIn() {
 				return false
 			}
 			delete(m.in.streams, s.Stream)
-			s.charged.addSessions(-sessionBytes)
+			s.charged.addSessions(-sessionBytes - gapsCost(s.consumed))
 			m.saveIn(s)
 			return true
 		})

@@ -361,7 +361,7 @@ func TestUnwrittenMessageIsNotTakenForPartOfALaterGap(t *testing.T) {
 	stream := mailbox.Stream{To: 1, Session: 1}
 	err := errors.Join(post(a, stream, 1, "open", long), post(a, stream, 2, "stale", 200*time.Millisecond))
 	mesh.Run(time.Second)
-	b.Do(func(n *node.Node) { n.Mailbox.SyncConfirms(func(error) {}) })
+	b.Do(func(n *node.Node) { n.Mailbox.Sync(func(error) {}) })
 	mesh.Run(200 * time.Millisecond)
 	restart(b, nil)
 	r := read(mesh, b, 1)

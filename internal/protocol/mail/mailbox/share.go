@@ -48,8 +48,8 @@ const (
 
 	mostUnheard = 1 << 10
 
-	// What a run, a session and a range of final receipts count for, besides payloads.
-	runOverhead, sessionBytes, outcomeBytes = 192, 320, 32
+	// What a run, a session, a range of final receipts and a gap count for, besides payloads.
+	runOverhead, sessionBytes, outcomeBytes, gapBytes = 192, 320, 32, 16
 )
 
 // account is what a pair, an agent, a host or a whole box holds, in bytes.
@@ -93,11 +93,19 @@ func (l Limits) fits(size, pair, owner, used, owners int) bool {
 }
 
 // hasRoom is the inbox's rule. A run that it turns away waits at its sender's host, so only readers need the reserve.
+// Each of them is sure of an equal part of half of it, whatever stalled readers and flooding hosts hold.
 func (s *inStream) hasRoom(from *peer, size int) bool {
 	l := from.m.Limits
 	box, free := s.lane.box, l.BoxBytes-from.m.in.held.runs
-	if box.reader != nil && s.lane.held.runs < l.readerBytes() {
-		return size <= free && from.held.runs+size <= smallShare*free
+	if box.reader != nil && box.held.runs+size <= l.reserveBytes()/2/max(from.m.agents, 1) {
+		return size <= free
 	}
-	return size <= free-l.reserveBytes() && box.held.runs+size <= free && from.held.runs+size <= ownerShare*free
+	if box.reader == nil || s.lane.held.runs >= l.readerBytes() {
+		return size <= free-l.reserveBytes() && box.held.runs+size <= free && from.held.runs+size <= ownerShare*free
+	}
+	share := ownerShare
+	if s.lane.held.runs+size <= l.smallBytes() {
+		share = ownerShare + 1
+	}
+	return size <= free-l.reserveBytes()/2 && box.held.runs+size <= share*free && from.held.runs+size <= smallShare*free
 }

@@ -19,6 +19,8 @@ func (m *Mailbox) followTick() {
 	m.alarm = core.NewAlarm(m.env, func() { m.due = true })
 	m.env.Tick.Watch(func() { m.due = true })
 	m.env.Idle.Watch(m.work)
+	m.rested = core.NewAlarm(m.env, m.saveOutbox)
+	m.env.Idle.Watch(m.saveOutbox)
 	m.env.Ticked.Watch(func() {
 		if m.wanted {
 			m.env.WantTick()

@@ -115,7 +115,9 @@ type Batch struct {
 	Stream
 	First uint64
 	// Skip is how many numbers just before First the sender has finished with.
-	Skip     uint64
+	Skip uint64
+	// Consumed is a number that the sender has been told is consumed, or 0.
+	Consumed uint64
 	Payloads Payloads
 	Expiry   time.Duration
 	// Written is when its agent wrote it, in milliseconds of Env.Now, or 0 if the agent does not say.
@@ -124,7 +126,7 @@ type Batch struct {
 	FirstTry bool
 	// Again says that an earlier batch may have carried them.
 	Again bool
-	// Prompt has both hosts write the batch at once. Otherwise a busy one first waits to see if it is consumed.
+	// Prompt has the receiver's host write the batch at once. Otherwise a busy one first waits to see if it is consumed.
 	Prompt bool
 	// NoLateRepeats promises that the sender neither repeats these messages nor asks about them once they have expired.
 	NoLateRepeats bool

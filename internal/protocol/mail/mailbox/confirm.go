@@ -1,0 +1,150 @@
+package mailbox
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/mark"
+)
+
+// pageGaps is how many new gaps one status tells of.
+const pageGaps = 64
+
+// Confirm marks everything up to the positions as consumed. That is not on disk until a Sync.
+// After an error the agent must not receive, since it could get again what its cursor has passed.
+func (m *Mailbox) Confirm(cursor []Position) (err error) {
+	var outrun []*inLane // by what the cursor knows, and this host had forgotten
+	for _, position := range cursor {
+		s := m.in.streams[position.Stream]
+		if s == nil { // Also for a sender whose host is revoked: it may be readmitted with its old disk.
+			s = m.adopt(position.Stream)
+		}
+		if s == nil {
+			err = fmt.Errorf("%w: this host has no room for the %d sessions of the cursor", ErrSessions, len(cursor))
+			continue
+		}
+		m.confirm(s, position.Through(min(position.Sequence, MaxSequence+MaxMessages)), position.Life)
+		if position.Life > s.passed {
+			s.pass(position.Life)
+			m.saveIn(s)
+			if s.lane.held.runs > 0 && !slices.Contains(outrun, s.lane) {
+				outrun = append(outrun, s.lane)
+			}
+		}
+		if !s.listed {
+			m.dropFromCursor(s)
+		}
+	}
+	for _, lane := range outrun {
+		m.dropOvertaken(lane)
+	}
+	return err
+}
+
+// adopt makes a stream that only an agent's cursor tells of, if there is room.
+func (m *Mailbox) adopt(key Stream) *inStream {
+	m.sweepIn()
+	s := m.inStream(key, &m.box(key.To).held, m.agents+len(m.env.Manifest().Hosts))
+	if s != nil {
+		s.keepUntil = m.age(m.env.Now()) + RepeatWithin
+		s.setListed(true)
+	}
+	return s
+}
+
+// confirm takes the life of the last message as its agent had it, or 0. A held run of another life may be a copy that was sent again.
+func (m *Mailbox) confirm(s *inStream, to Mark, life uint64) {
+	if to.Sequence <= s.consumed.Sequence {
+		return
+	}
+	// gaps are those that this host knows of, and fresh the messages in whose place no other life of it can have given one.
+	var gaps, fresh []mark.Range
+	next, finished := s.consumed.Sequence+1, 0
+	pass := func(through uint64) {
+		if next <= through {
+			gaps, next = append(gaps, mark.Range{First: next, Last: through}), through+1
+		}
+	}
+	for _, r := range s.runs {
+		if r.first > to.Sequence {
+			break
+		}
+		pass(r.first - 1)
+		through := min(r.last(), to.Sequence)
+		switch {
+		case r.isGap():
+			pass(through)
+		case r.missing:
+			s.lane.offer()
+		default:
+			if !r.mayRepeat && (r.handed || r.handedBefore) {
+				fresh = append(fresh, mark.Range{First: r.first, Last: through})
+			}
+			// A gap has no life, and the agent that got it has had nothing of this run's.
+			last, missed := to.Stretch(r.first)
+			if r.handed || life == 0 && (!missed || last < through) || life == r.life {
+				s.pass(r.life)
+			}
+			m.noteConfirmed(r, int(through-r.first+1))
+		}
+		next = through + 1
+		if r.last() > to.Sequence {
+			r.trim(to.Sequence)
+			break
+		}
+		r.setMissing(false)
+		m.releaseIn(r)
+		finished++
+	}
+	s.runs = slices.Delete(s.runs, 0, finished)
+	// Beyond what this host has had, it knows of no gaps but the agent's.
+	pass(min(to.Sequence, s.have))
+	m.setConsumed(s, s.consumed.Extend(reconcile(s.consumed, mark.New(to.Sequence, gaps), to, fresh)))
+	s.have, s.handed = max(s.have, to.Sequence), s.handed.Extend(to).After(to.Sequence)
+	m.saveIn(s)
+	s.statusDue(m.peerOf(s.From))
+	if s.former != nil && s.finished() {
+		s.former.tellFormer(s, s.consumed)
+	}
+}
+
+// reconcile returns the gaps that the host or the agent knows of, beyond those of before. The agent's
+// first may be several joined, if it begins with one of the host's. It then says nothing against fresh messages.
+func reconcile(before, seen, told Mark, fresh []mark.Range) Mark {
+	if len(told.Gaps) == 0 {
+		return seen
+	}
+	first, gaps := told.Gaps[0], slices.Concat(seen.Gaps, told.Gaps[1:])
+	_, missedBefore := before.Stretch(first.First)
+	if _, missed := seen.Stretch(first.First); missed || missedBefore {
+		for _, had := range fresh {
+			if first.First < had.First {
+				gaps = append(gaps, mark.Range{First: first.First, Last: min(first.Last, had.First-1)})
+			}
+			first.First = max(first.First, had.Last+1)
+		}
+	}
+	return mark.New(seen.Sequence, slices.DeleteFunc(append(gaps, first), func(gap mark.Range) bool { return gap.First > gap.Last }))
+}
+
+// setConsumed keeps every gap apart until the sender's host has it on disk, as far as the stream's accounts have room.
+func (m *Mailbox) setConsumed(s *inStream, to Mark) {
+	to = to.Settle(s.settled)
+	if more := gapsCost(to) - gapsCost(s.consumed); more > 0 && !m.Limits.fitsSession(s.charged, more, m.agents+len(m.env.Manifest().Hosts)) {
+		to = to.Keep(max(len(s.consumed.Gaps), mark.FewGaps))
+	}
+	s.charged.addSessions(gapsCost(to) - gapsCost(s.consumed))
+	s.consumed = to
+}
+
+func gapsCost(m Mark) int { return max(len(m.Gaps)-mark.FewGaps, 0) * gapBytes }
+
+// nextPage returns the mark for the next status, and whether that is all.
+func (s *inStream) nextPage() (page Mark, last bool) {
+	page = s.consumed.Settle(s.told)
+	if len(page.Gaps) > mark.FewGaps+pageGaps {
+		page = page.Through(page.Gaps[mark.FewGaps+pageGaps].First - 1)
+	}
+	s.told = page.Sequence
+	return page, page.Sequence == s.consumed.Sequence
+}

@@ -1,0 +1,163 @@
+package mailbox
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/mark"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// A host that an agent has left speaks for it no more, so none of its runs is delivered. It can still say which messages
+// it holds. Those count as missing: the agent may send them again from its new host, and otherwise they become gaps.
+
+// formerGrace is the longest that the first run from a sender's new host waits for the word of its former ones.
+const formerGrace = 3 * time.Second
+
+// move is what a lane of the inbox knows of its sender's last one.
+type move struct {
+	// since is the manifest that made it.
+	since uint64
+	// silent lists the former hosts that may have more, which are waited for until some time.
+	silent []*peer
+	until  time.Duration
+}
+
+func (m *Mailbox) formerHosts(agent AgentID) []core.HostID {
+	hosts, known := m.formers[agent]
+	if !known && int(agent) < len(m.env.Manifest().Agents) {
+		hosts = m.env.Chain.FormerHosts(agent)
+		m.formers[agent] = hosts
+	}
+	return hosts
+}
+
+// wasLeft is maySend for a host that the sender has left.
+func (p *peer) wasLeft(agents pair) bool {
+	return p.m.local(agents.To) && slices.Contains(p.m.formerHosts(agents.From), p.channel.Host)
+}
+
+// movedIn returns the lowest life of a sender on its present host.
+func (m *Mailbox) movedIn(agent AgentID) uint64 {
+	return (max(m.env.Chain.AgentSince(agent), 1) - 1) << eraShift
+}
+
+// admitLeft leaves most of a pair's sessions to the host that its sender is on.
+func (m *Mailbox) admitLeft(from *peer, key Stream, last uint64) *inStream {
+	if lane := m.inLane(key.pair()); m.in.streams[key] == nil && lane.listed >= m.Limits.listRoom(lane)/2 {
+		m.sweepIn()
+		return nil
+	}
+	return m.admit(from, key, last)
+}
+
+// takeLeft is takeRun from a former host.
+func (m *Mailbox) takeLeft(p *peer, h *runHeader, r *inRun) bool {
+	s := m.admitLeft(p, h.stream, r.last())
+	if s == nil {
+		return false
+	}
+	now := m.env.Now()
+	if _, placed := m.hostOf(s.From); placed {
+		if s.newest >= m.movedIn(s.From) { // The session has gone on, so its own host tells of its gaps.
+			p.tellFormer(s, Mark{}.Miss(r.last()))
+			return true
+		}
+		r.life = min(r.life, m.movedIn(s.From)-1)
+		r.missing = r.blank == 0 && r.deadline > now && !s.overtaken(r.life)
+	}
+	s.former, s.keepUntil = p, max(s.keepUntil, m.age(max(r.deadline, now))+retention(h.brief))
+	m.confirm(s, h.known, 0)
+	if r.last() <= s.have {
+		p.tellFormer(s, s.consumed)
+		return true
+	}
+	r.trim(s.have)
+	r.makeBlank()
+	r.stream, r.takenAt, r.owner, r.size = s, now, &p.held, 0
+	if r.missing && s.lane.missing < mark.MaxGaps {
+		s.lane.missing++
+	} else {
+		r.missing, r.deadline = false, now
+	}
+	m.appendRun(p, r)
+	return true
+}
+
+// tellFormer lets a former host forget a stream.
+func (p *peer) tellFormer(s *inStream, consumed Mark) {
+	if len(p.early) < maxEarly {
+		putStatus(&p.early, s.Stream, 0, consumed.Keep(mark.FewGaps), 0)
+		p.channel.Wake()
+	}
+}
+
+// awaitsFormer reports whether a run from a sender's new host must wait, so that its former hosts' gaps come first.
+// None waits for over half of the time that it has left.
+func (m *Mailbox) awaitsFormer(agents pair, deadline time.Duration) bool {
+	since := m.env.Chain.AgentSince(agents.From)
+	if since == 0 {
+		return false
+	}
+	lane, now := m.inLane(agents), m.env.Now()
+	if lane.move.since != since && lane.newest < m.movedIn(agents.From) {
+		lane.move = move{since: since, until: now + formerGrace}
+		for _, host := range m.formerHosts(agents.From) {
+			if m.env.Manifest().Active(host) && !m.env.Standing.Quarantined(host) {
+				former, _ := m.channels.To(host).(*peer)
+				lane.move.silent = append(lane.move.silent, former)
+				former.sayOfPair(kindLeft, agents)
+			}
+		}
+	}
+	if len(lane.move.silent) == 0 {
+		return false
+	}
+	lane.move.until = min(lane.move.until, (now+deadline)/2)
+	if now >= lane.move.until {
+		lane.move.silent = nil
+		return false
+	}
+	m.later(lane.move.until)
+	return true
+}
+
+func (p *peer) sayOfPair(kind recordKind, agents pair) {
+	p.say(kind, Stream{From: agents.From, To: agents.To}, func(*wire.Writer) {})
+}
+
+// answerLeft tells the receiver's host when it has had all of a pair's runs.
+func (p *peer) answerLeft(agents pair) {
+	if lane := p.m.out.lanes[agents]; lane != nil && lane.peer == p {
+		lane.farewell = true
+		lane.askTurn()
+	} else {
+		p.sayOfPair(kindFarewell, agents)
+	}
+}
+
+func (p *peer) takeFarewell(agents pair) {
+	if lane := p.m.in.lanes[agents]; lane != nil && p.blocked[agents] == nil {
+		lane.move.silent = slices.DeleteFunc(lane.move.silent, func(former *peer) bool { return former == p })
+		p.m.soon()
+	}
+}
+
+// followMoves has the outbox go by a new manifest, and doubts what waits for an agent that has been elsewhere meanwhile.
+func (m *Mailbox) followMoves() {
+	for _, lane := range m.out.list {
+		left := !m.local(lane.From)
+		lane.moveTo(m.peerOf(lane.To))
+		if lane.left != left {
+			lane.left = left
+			lane.reopen()
+		}
+	}
+	for _, lane := range m.in.list {
+		if since := m.env.Chain.AgentSince(lane.To); lane.since != since {
+			lane.since = since
+			m.doubt(lane)
+		}
+	}
+}

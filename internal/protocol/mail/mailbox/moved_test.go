@@ -1,0 +1,173 @@
+package mailbox_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+func move(t *testing.T, mesh *sim.Mesh, agent mailbox.AgentID, to *sim.Host) {
+	t.Helper()
+	amend(t, mesh, func(draft *manifest.Draft) { draft.Agents[agent].Host = to.ID })
+	mesh.Run(time.Second)
+}
+
+func fromThere(session uint64) mailbox.Stream {
+	return mailbox.Stream{From: there, To: here, Session: session}
+}
+
+// leaveQueued has "open" wait at b for c, which is down, and then moves its sender to a.
+func leaveQueued(t *testing.T) (mesh *sim.Mesh, a, b, c *sim.Host) {
+	t.Helper()
+	mesh = newCrowd()
+	a, b, c = mesh.Host("a"), mesh.Host("b"), mesh.Host("c")
+	c.Crash()
+	mustPost(t, b, fromThere(1), 1, "open")
+	mesh.Run(time.Second)
+	move(t, mesh, there, a)
+	return mesh, a, b, c
+}
+
+func TestMessageThatAMovedSenderLeftBehindIsAGapAheadOfItsNext(t *testing.T) {
+	mesh, a, b, c := leaveQueued(t)
+	mustPost(t, a, fromThere(2), 1, "close")
+	b.Crash() // So that its gap cannot come first by chance.
+	b.Start()
+	c.Start()
+	r := read(mesh, c, here)
+	mesh.Run(20 * time.Second)
+	r.want(t, "gap", "close?")
+	if held := b.Node.Mailbox.Usage().Outbox; held > 0 {
+		t.Errorf("the former host still holds %d bytes", held)
+	}
+}
+
+func TestMovedSenderCanSendAgainWhatItLeftBehind(t *testing.T) {
+	mesh, a, _, c := leaveQueued(t)
+	c.Start()
+	r := read(mesh, c, here)
+	mesh.Run(20 * time.Second)
+	mustPost(t, a, fromThere(1), 1, "open")
+	mesh.Run(5 * time.Second)
+	r.want(t, "open?")
+}
+
+func TestMessageThatARetiredSenderLeftBehindIsAGap(t *testing.T) {
+	mesh := newCrowd()
+	b, c := mesh.Host("b"), mesh.Host("c")
+	c.Crash()
+	mustPost(t, b, fromThere(1), 1, "open")
+	amend(t, mesh, func(draft *manifest.Draft) { draft.Agents[there].Retired = true })
+	c.Start()
+	r := read(mesh, c, here)
+	mesh.Run(10 * time.Second)
+	r.want(t, "gap")
+}
+
+func TestFormerHostThatIsDownHoldsUpAMovedSenderOnlyBriefly(t *testing.T) {
+	mesh := newCrowd()
+	a, b, c := mesh.Host("a"), mesh.Host("b"), mesh.Host("c")
+	move(t, mesh, there, a)
+	move(t, mesh, there, b)
+	a.Crash()
+	r := read(mesh, c, here)
+	postBrief(t, b, fromThere(1), 1, "urgent")
+	mesh.Run(2 * time.Second)
+	r.want(t, "urgent")
+}
+
+func TestAgentThatIsMovedBackGetsNothingThatItConsumedElsewhere(t *testing.T) {
+	for _, senderIsUp := range []bool{true, false} {
+		mesh := newCrowd()
+		a, b, c := mesh.Host("a"), mesh.Host("b"), mesh.Host("c")
+		mustPost(t, a, toHere(1), 1, "open")
+		mesh.Run(2 * time.Second)
+		move(t, mesh, here, b)
+		mustPost(t, a, toHere(1), 2, "close")
+		elsewhere := read(mesh, b, here)
+		mesh.Run(2 * time.Second)
+		elsewhere.want(t, "open?", "close")
+		var want []string
+		if !senderIsUp {
+			a.Crash()
+			want = []string{"open?"}
+		}
+		move(t, mesh, here, c)
+		back := read(mesh, c, here)
+		mesh.Run(5 * time.Second)
+		back.want(t, want...)
+	}
+}
+
+// The receiver's host says that it has room again while the sender's has the agent elsewhere.
+func TestPairThatWaitedForRoomGoesOnWhenItsReceiverIsMovedBack(t *testing.T) {
+	mesh := newCrowd()
+	a, b, c := mesh.Host("a"), mesh.Host("b"), mesh.Host("c")
+	c.Node.Mailbox.Limits = tiny
+	for n := range uint64(8) {
+		mustPost(t, a, toHere(1), n+1, strings.Repeat("x", 10_000))
+	}
+	mesh.Run(2 * time.Second)
+	mesh.Partition(c.ID)
+	read(mesh, c, here)
+	mesh.Run(time.Second)
+	move(t, mesh, here, b)
+	read(mesh, b, here)
+	mesh.Heal()
+	mesh.Run(20 * time.Second)
+	move(t, mesh, here, c)
+	r := read(mesh, c, here)
+	mustPost(t, a, toHere(2), 1, "open")
+	mesh.Run(10 * time.Second)
+	r.want(t, "open")
+}
+
+func postOnce(t *testing.T, h *sim.Host, b mailbox.Batch) {
+	t.Helper()
+	var err error
+	b.Payloads, _ = mailbox.Pack([][]byte{[]byte("text")})
+	b.NoLateRepeats = true
+	h.Do(func(n *node.Node) { _, _, err = n.Mailbox.Send(b) })
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestNoSessionIsForgottenBeforeItsGapHasCome(t *testing.T) {
+	mesh := newCrowd()
+	a, c := mesh.Host("a"), mesh.Host("c")
+	c.Crash()
+	for session := range uint64(300) {
+		postOnce(t, a, mailbox.Batch{Stream: toHere(session + 1), First: 1, Expiry: time.Second})
+	}
+	mesh.Run(70 * time.Second)
+	mustPost(t, a, toHere(1000), 1, "last")
+	c.Start()
+	r := read(mesh, c, here)
+	mesh.Run(20 * time.Second)
+	r.want(t, append(slices.Repeat([]string{"gap"}, 300), "last")...)
+}
+
+func TestForgottenSessionGoesOnWithNoGapForWhatWasConsumed(t *testing.T) {
+	mesh := newCrowd()
+	a, c := mesh.Host("a"), mesh.Host("c")
+	r := read(mesh, c, here)
+	for session := range uint64(300) {
+		postOnce(t, a, mailbox.Batch{Stream: toHere(session + 1), First: 1, Expiry: 2 * time.Second})
+		mesh.Run(time.Second / 2)
+	}
+	for session := range uint64(100) { // Each has both hosts look for sessions to forget.
+		postOnce(t, a, mailbox.Batch{Stream: toHere(session + 1000), First: 1, Expiry: 2 * time.Second})
+		mesh.Run(time.Second)
+	}
+	r.story = nil
+	postOnce(t, a, mailbox.Batch{Stream: toHere(2), First: 2, Skip: 1, Consumed: 1, Expiry: long})
+	mesh.Run(2 * time.Second)
+	r.want(t, "text")
+}

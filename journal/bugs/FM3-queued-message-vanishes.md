@@ -1,0 +1,19 @@
+# FM3: a queued message vanished with no gap
+
+State: fixed
+
+**Found by** model-run tests of messages and of the clients, on real processes.
+
+**How it showed.** With the receiver's host down, `qmesh send --until queued` succeeded. The sender was then moved, or 256 later sessions followed. The receiver got neither the message nor a gap.
+
+**Causes.** The receiver's host refused every run from a host that the sender had left, gaps too. And the outbox forgot a session by its age, whether or not its gaps had come.
+
+**Fix.** A session is kept until the receiver has confirmed its end. A former host's runs carry a flag, and the receiver takes their numbers as missing, never their payloads: that host no longer speaks for the agent.
+The agent can still send them again. The first run from the new host waits until the former ones have said all that they have, for 3 s at most (`mailbox/moved.go`). A retired sender's messages become gaps in the same way.
+
+**Tests.** `TestMessageThatAMovedSenderLeftBehindIsAGapAheadOfItsNext`, `TestMessageThatARetiredSenderLeftBehindIsAGap` and `TestNoSessionIsForgottenBeforeItsGapHasCome`.
+
+**Cost.** Two more kinds of record. The next message after one that was left behind waits up to 10 s. A receiver that never confirms fills its senders' tables of sessions, and they are then refused.
+A former host can announce false gaps in sessions that the new host has not used, in up to half of the pair's room.
+
+**Not built.** A gap at once, with no wait. It would always beat the agent's own repeat from its new host, which works today.

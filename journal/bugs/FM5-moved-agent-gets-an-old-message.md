@@ -1,0 +1,15 @@
+# FM5: an agent that was moved back got a consumed message again, unmarked
+
+State: fixed
+
+**Found by** a model-run test of messages, on real processes.
+
+**How it showed.** "open" waited for an absent agent, which was moved, consumed "open" and "close", and was moved back. It got "open" again.
+
+**Cause.** A new manifest left the inbox of an agent that had gone as it was. The sender also marked a repeat by the number of the receiving incarnation, which two hosts can share.
+
+**Fix.** Any move of an agent puts its inbox in the same doubt as a start does: the runs are marked, and wait for their sender's word. The sender marks all that it has sent before when a lane moves.
+
+**Test.** `TestAgentThatIsMovedBackGetsNothingThatItConsumedElsewhere`.
+
+**Cost.** Up to 3 s after a return, if the sender's host is out of reach.
