@@ -167,7 +167,7 @@ func (f *follower) resultsUntil(ctx context.Context, until time.Time) ([]*Result
 	brief, cancel := context.WithDeadline(ctx, until)
 	defer cancel()
 	events, err := f.next(brief)
-	if err != nil && brief.Err() != nil {
+	if errors.Is(err, ErrGap) || (err != nil && brief.Err() != nil) { // The slots are read anyway.
 		return nil, ctx.Err()
 	}
 	return events.GetResults(), err

@@ -3,8 +3,10 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -12,17 +14,21 @@ import (
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
+// ErrGap marks the error of a follower that can no longer be given some outcomes, as when they were pruned while it was away.
+var ErrGap = errors.New("the follower has a gap")
+
 // Follow yields the events of interest in batches, each event once, across the host's restarts.
 // The first batch comes as soon as the host is reached, and may hold only a cursor. An agent that
 // stores a batch's cursor after handling it can resume there after its own restart.
-// The sequence ends after an error, which is the context's or a refusal.
+// The sequence ends after an error, which is the context's or a refusal. Only after ErrGap, which names
+// the slots, can the loop go on, and it then gets the other outcomes.
 func (a *Agent) Follow(ctx context.Context, interest *Interest) iter.Seq2[*Events, error] {
 	return func(yield func(*Events, error) bool) {
 		f := follower{agent: a, interest: interest, cursor: interest.GetCursor()}
 		defer f.detach()
 		for {
 			events, err := f.next(ctx)
-			if !yield(events, err) || err != nil {
+			if !yield(events, err) || (err != nil && !errors.Is(err, ErrGap)) {
 				return
 			}
 		}
@@ -76,6 +82,11 @@ func (f *follower) next(ctx context.Context) (*Events, error) {
 			}
 		}
 	})
+	if failure, ok := errors.AsType[*connect.Error](err); ok && failure.Code() == connect.CodeDataLoss {
+		at := strings.LastIndex(failure.Message(), " ")
+		f.cursor = failure.Message()[at+1:]
+		return nil, fmt.Errorf("%w: %w", ErrGap, err)
+	}
 	if err != nil {
 		return nil, err
 	}

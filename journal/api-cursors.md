@@ -60,4 +60,4 @@ The archivers' survey does the work, so nothing new is trusted. Whose word: a qu
 The cursor no longer reads the motions' word at all, and never forgets a run.
 
 With one of four voters dead and another restarted, no older slot can be called empty. A cursor that waited for that would fill, and its follower would get no new order.
-So a full one takes the plain answers of a quorum. It then misses a round only if a liar hides it, the restarted voter has lost its disk, and the only other holder is the dead one.
+A full one first took the plain answers of a quorum, and now [ends the follow with an error](bugs/KW16-full-cursor-passes-unsettled-slots.md).

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -26,6 +27,9 @@ func (l *Load) roam(a *site.Authority, started func()) {
 		cancel()
 		if isRefusal(err) {
 			l.refused(h, "Poll with another host's cursor", err)
+		}
+		if connect.CodeOf(err) == connect.CodeDataLoss { // The message ends with the cursor that goes on past pruned rounds.
+			request.Cursor = err.Error()[strings.LastIndex(err.Error(), " ")+1:]
 		}
 		if err == nil {
 			request.Cursor = reply.Msg.Cursor

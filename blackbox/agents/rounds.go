@@ -3,6 +3,7 @@ package agents
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
@@ -196,6 +197,9 @@ func (l *Load) follow(h *host, started func()) {
 		}
 	}
 	for events, err := range h.first(h.rounds).Follow(l.listening, interest) {
+		if l.site.Wide() && errors.Is(err, client.ErrGap) { // Hosts prune, and the judge knows which rounds a follower may miss.
+			continue
+		}
 		if err != nil {
 			l.refused(h, "Follow", err)
 			return

@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-func noRounds(span, bool) bool { return true }
+func noRounds(span) bool { return true }
 
 func (s span) has(slot uint64) bool { return s.start <= slot && slot < s.end }
 
@@ -17,7 +17,7 @@ func TestCursorGivesEachOutcomeOnceInAnyOrder(t *testing.T) {
 		for range 300 {
 			// No more slots than make fewSpans runs, and a few from before the start.
 			slot := 995 + random.Uint64N(2*fewSpans)
-			if got, want := c.places[0].takeOutcome(slot, noRounds), slot >= 1000 && !given[slot]; got != want {
+			if got, want := c.places[0].takeOutcome(slot, 0, noRounds), slot >= 1000 && !given[slot]; got != want {
 				t.Fatalf("seed %d: slot %d taken: %v, want %v", seed, slot, got, want)
 			}
 			given[slot] = true
@@ -31,14 +31,14 @@ func TestCursorGivesEachOutcomeOnceInAnyOrder(t *testing.T) {
 }
 
 func TestCursorStaysSmallAndStillTakesAnOutcomeThatIsLongOverdue(t *testing.T) {
-	p, overdue := placeAt(0, 1000), func(gap span, _ bool) bool { return !gap.has(1003) }
+	p, overdue := placeAt(0, 1000), func(gap span) bool { return !gap.has(1003) }
 	for slot := uint64(1002); slot < 100_000; slot += 2 {
-		p.takeOutcome(slot, overdue)
+		p.takeOutcome(slot, 0, overdue)
 	}
 	if c := (cursor{places: []place{p}}); len(c.String()) > 200 {
 		t.Errorf("the cursor has grown to %d bytes", len(c.String()))
 	}
-	if !p.takeOutcome(1001, overdue) || !p.takeOutcome(1003, overdue) {
+	if !p.takeOutcome(1001, 0, overdue) || !p.takeOutcome(1003, 0, overdue) {
 		t.Error("a late outcome was lost")
 	}
 }
@@ -48,12 +48,12 @@ func TestCursorKeepsLookingForMissedRoundsOfAnAuthorityThatLeavesSlotsEmpty(t *t
 	p := placeAt(0, 1000)
 	// A host that was away gets its history back newest first.
 	for slot := uint64(1000 + every*rounds); slot > 1000; slot -= every {
-		if next, _ := p.delivered(p.replayFrom); next > slot || !p.takeOutcome(slot, noRounds) {
+		if next, _ := p.delivered(p.replayFrom); next > slot || !p.takeOutcome(slot, 0, noRounds) {
 			t.Fatalf("a follower that resumes now would miss slot %d", slot)
 		}
 	}
 	for slot := uint64(1000 + every); slot <= 1000+every*rounds; slot += every {
-		if p.takeOutcome(slot, noRounds) {
+		if p.takeOutcome(slot, 0, noRounds) {
 			t.Fatalf("slot %d came twice", slot)
 		}
 	}
@@ -61,11 +61,11 @@ func TestCursorKeepsLookingForMissedRoundsOfAnAuthorityThatLeavesSlotsEmpty(t *t
 
 // Every other slot is overdue.
 func TestCursorNeverGivesUpARoundThatItsHostKnows(t *testing.T) {
-	everySlot := func(span, bool) bool { return false }
+	everySlot := func(span) bool { return false }
 	p, delivered := placeAt(0, 1000), map[uint64]int{}
 	const end = 1000 + 3*maxSpans
 	for slot := uint64(1001); slot < end; slot += 2 {
-		if p.takeOutcome(slot, everySlot) {
+		if p.takeOutcome(slot, 0, everySlot) {
 			delivered[slot]++
 		}
 	}
@@ -75,7 +75,7 @@ func TestCursorNeverGivesUpARoundThatItsHostKnows(t *testing.T) {
 	}
 	p = c.places[0]
 	for slot := p.replayFrom; slot < end; slot++ {
-		if p.takeOutcome(slot, everySlot) {
+		if p.takeOutcome(slot, 0, everySlot) {
 			delivered[slot]++
 		}
 	}
@@ -89,9 +89,9 @@ func TestCursorNeverGivesUpARoundThatItsHostKnows(t *testing.T) {
 func TestCursorKeepsTheGapsThatNoQuorumHasCalledEmpty(t *testing.T) {
 	p := placeAt(0, 1000)
 	for slot := uint64(1000); slot < 1400; slot += 2 {
-		p.takeOutcome(slot, func(span, bool) bool { return false })
+		p.takeOutcome(slot, 0, func(span) bool { return false })
 	}
-	if !p.takeOutcome(1003, noRounds) {
+	if !p.takeOutcome(1003, 0, noRounds) {
 		t.Error("a round that came 200 rounds late was lost")
 	}
 	if len(p.done) > fewSpans {
@@ -102,14 +102,27 @@ func TestCursorKeepsTheGapsThatNoQuorumHasCalledEmpty(t *testing.T) {
 func TestCursorMadeUnderAClockThatHadJumpedAheadHearsAgain(t *testing.T) {
 	p := placeAt(0, 9000)
 	p.rewind(1030, 1000)
-	if !p.takeOutcome(1000, noRounds) {
+	if !p.takeOutcome(1000, 0, noRounds) {
 		t.Error("the present slot is still behind the cursor")
+	}
+}
+
+// An earlier release gave this cursor after slots 1002 and 1005 of authority 3.
+func TestCursorOfAnEarlierReleaseKeepsItsPlace(t *testing.T) {
+	c, err := parseCursor("AQUCAQPoB-gHAAAAAgIBAAIBAA")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for slot, fresh := range map[uint64]bool{999: false, 1000: true, 1002: false, 1003: true, 1005: false, 1006: true} {
+		if c.place(3).takeOutcome(slot, 0, noRounds) != fresh {
+			t.Errorf("slot %d is new: %v", slot, !fresh)
+		}
 	}
 }
 
 func FuzzCursor(f *testing.F) {
 	p := placeAt(1, 7)
-	p.takeOutcome(9, noRounds)
+	p.takeOutcome(9, 0, noRounds)
 	f.Add((&cursor{places: []place{p}, incarnation: 5, alarms: 2}).String())
 	f.Fuzz(func(t *testing.T, text string) {
 		c, err := parseCursor(text)

@@ -5,13 +5,10 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/presence"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/quarantine"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
@@ -21,14 +18,13 @@ const (
 	maxFollows = 256
 	// replayPage is how many stored results a follower gets before the loop turns to other work.
 	replayPage = 32
-	// clockSlack is how far ahead of the clock a cursor may be before it is put down to a jump.
-	clockSlack = time.Minute
 )
 
 // feed hands a host's events to followers. It queues nothing for them: one that is behind reads
 // the store from its cursor. It belongs to the loop.
 type feed struct {
 	node      *node.Node
+	fetcher   fetcher
 	followers map[*follower]bool
 	follows   map[caller]int
 	// alarms holds one for each key and kind, in rising order of number.
@@ -48,6 +44,8 @@ type follower struct {
 	who      caller
 	interest *qmeshv1.FollowRequest
 	cursor   cursor
+	// served is when slots were last fetched for it.
+	served time.Duration
 	// deliver must not block. It returns false if the follower is too far behind to take more.
 	deliver func(*qmeshv1.Events) bool
 	// end is called once, unless the follower detaches first.
@@ -56,6 +54,7 @@ type follower struct {
 
 func newFeed(n *node.Node) *feed {
 	f := &feed{node: n, followers: map[*follower]bool{}, follows: map[caller]int{}}
+	f.fetcher = fetcher{node: n, found: f.onResult, idle: f.fetchMore, authorities: map[manifest.AuthorityID]*fetched{}}
 	onProof := func(record *quarantine.Record) {
 		f.onAlarm(func() *qmeshv1.Alarm { return proofMessage(n, record) })
 	}
@@ -87,18 +86,26 @@ func newFeed(n *node.Node) *feed {
 
 // attach sends a follower what it has missed, and then what happens.
 func (f *feed) attach(who *follower) {
-	if err := f.position(who); err != nil {
+	err := f.position(who)
+	if err == nil {
+		err = f.gapError(who)
+	}
+	events := &qmeshv1.Events{}
+	if err == nil && who.interest.GetResults() {
+		if events.Results = f.missedResults(who); len(events.Results) == 0 {
+			err = f.gapError(who) // The cursor may have turned out to be full.
+		}
+	}
+	if err != nil {
 		who.end(err)
 		return
 	}
 	f.followers[who] = true
 	f.follows[who.who]++
-	events := &qmeshv1.Events{}
 	if who.interest.GetMotions() && who.who.role == agentRole {
 		for _, open := range f.node.Rounds.OpenMotions(who.who.agent) {
 			p := who.cursor.place(open.Motion.Slot.Authority)
-			fresh := p != nil && advance(&p.nextMotion, open.Motion.Slot.Number)
-			if fresh {
+			if p != nil && p.use != carried && advance(&p.nextMotion, open.Motion.Slot.Number) {
 				events.Motions = append(events.Motions, motionMessage(f.node.Env.Chain, open.Motion))
 			}
 		}
@@ -110,101 +117,45 @@ func (f *feed) attach(who *follower) {
 			}
 		}
 	}
-	for i := 0; who.interest.GetResults() && i < len(who.cursor.places); i++ {
-		f.replay(&who.cursor.places[i], func(r *round.Result) bool {
-			events.Results = append(events.Results, resultMessage(f.node, r, who.interest.GetEvidence()))
-			return len(events.Results) < replayPage
-		})
-	}
 	f.send(who, events)
 	heldBack := slices.ContainsFunc(who.cursor.places, func(p place) bool { return p.heldBack })
-	if len(events.Results) >= replayPage || (heldBack && len(events.Results) > 0) {
+	if len(events.Results) >= replayPage || (len(events.Results) > 0 && (heldBack || f.gapError(who) != nil)) {
 		f.drop(who, errResume)
 	}
 }
 
-// position gives a follower a place with each authority that it follows.
-func (f *feed) position(who *follower) error {
-	if f.follows[who.who] >= maxFollows {
-		return refuse(connect.CodeResourceExhausted, "one credential may have %d follows at a time", maxFollows)
-	}
-	if i := who.interest; !i.GetMotions() && !i.GetResults() && !i.GetAlarms() {
-		return refuse(connect.CodeInvalidArgument, "ask for motions, results or alarms")
-	}
-	given, err := parseCursor(who.interest.GetCursor())
-	if err != nil {
-		return connect.NewError(connect.CodeInvalidArgument, err)
-	}
-	authorities, err := f.authorities(who)
-	if err != nil {
-		return err
-	}
-	who.cursor.incarnation = f.node.Env.Incarnation.Nonce
-	if given.incarnation == who.cursor.incarnation {
-		who.cursor.alarms = given.alarms
-	}
-	for _, id := range authorities {
-		p := given.place(id)
-		if p == nil {
-			p = f.present(id)
+// missedResults takes a page of the results that this host has and a follower lacks, and has more fetched once there are none.
+func (f *feed) missedResults(who *follower) (results []*qmeshv1.Result) {
+	for i := range who.cursor.places {
+		p := &who.cursor.places[i]
+		if p.use == carried {
+			continue
 		}
-		f.rewind(p)
-		who.cursor.places = append(who.cursor.places, *p)
-	}
-	return nil
-}
-
-func (f *feed) authorities(who *follower) (ids []manifest.AuthorityID, err error) {
-	m := f.node.Env.Manifest()
-	switch {
-	case !who.interest.GetMotions() && !who.interest.GetResults():
-		return nil, nil
-	case len(who.interest.GetAuthorities()) > len(m.Authorities):
-		return nil, refuse(connect.CodeInvalidArgument, "more authorities are named than the %d of manifest %d", len(m.Authorities), m.Number)
-	case len(who.interest.GetAuthorities()) == 0:
-		for id := range m.Authorities {
-			if a := &m.Authorities[id]; who.who.role != agentRole || who.who.votesFor(a) || who.who.proposesTo(a) {
-				ids = append(ids, manifest.AuthorityID(id))
+		f.replay(p, func(r *round.Result) bool {
+			if !who.owed(p, r) {
+				return false
 			}
+			if f.take(p, r, false) {
+				results = append(results, resultMessage(f.node, r, who.interest.GetEvidence()))
+			}
+			return len(results) < replayPage
+		})
+		if len(results) < replayPage {
+			f.fetchFor(p)
 		}
 	}
-	for _, name := range who.interest.GetAuthorities() {
-		id, err := findAuthority(m, name)
-		if err != nil {
-			return nil, err
-		}
-		ids = append(ids, id)
-	}
-	slices.Sort(ids)
-	return slices.Compact(ids), nil
+	return results
 }
 
-// present returns the place of a follower that starts now: after every outcome that is known, and
-// before every round that may still be running, or is overdue and could yet be acted on.
-func (f *feed) present(id manifest.AuthorityID) *place {
-	p := placeAt(id, f.node.Rounds.Log(id).OldestAwaited(f.oldestRunning(id)))
-	f.replay(&p, func(*round.Result) bool { return true })
-	return &p
-}
-
-// oldestRunning returns the first slot whose round may still be running.
-func (f *feed) oldestRunning(id manifest.AuthorityID) uint64 {
-	a := &f.node.Env.Manifest().Authorities[id]
-	return a.SlotAt(f.node.Env.Wall().Add(-a.Deadline - a.Period))
-}
-
-func (f *feed) rewind(p *place) {
-	a, now := &f.node.Env.Manifest().Authorities[p.authority], f.node.Env.Wall()
-	p.rewind(a.SlotAt(now.Add(clockSlack)), a.SlotAt(now))
-	p.beginBy(f.oldestRunning(p.authority))
-}
-
-// replay takes each stored result that lies beyond a place, until visit returns false.
+// replay visits each result that this host has beyond a place, until visit returns false.
 func (f *feed) replay(p *place, visit func(*round.Result) bool) {
 	for slot := p.replayFrom; ; slot++ {
 		slot, _ = p.delivered(slot)
 		known := f.node.Rounds.Known(p.authority, slot, 1)
-		if len(known) == 0 || (f.take(p, &known[0], false) && !visit(&known[0])) {
+		if read := f.fetcher.from(p.authority, slot); len(read) > 0 && (len(known) == 0 || read[0].Slot <= known[0].Slot) {
+			known = read
+		}
+		if len(known) == 0 || !visit(&known[0]) {
 			return
 		}
 		slot = known[0].Slot
@@ -215,11 +166,38 @@ func (f *feed) replay(p *place, visit func(*round.Result) bool) {
 }
 
 func (f *feed) take(p *place, r *round.Result, news bool) bool {
-	log := f.node.Rounds.Log(p.authority)
-	return p.take(r, news, func(gap span, surely bool) bool {
-		slots := history.Span{From: gap.start, Below: gap.end}
-		return (log.Settled(slots) || (!surely && log.Surveyed(slots))) && log.LastUsed(gap.end) < gap.start
-	})
+	return p.take(r, news, f.barren(p.authority))
+}
+
+// holds reports whether all of an authority's outcomes come to this host unasked.
+func (f *feed) holds(id manifest.AuthorityID) bool {
+	m, self := f.node.Env.Manifest(), f.node.Env.Self
+	return f.node.Rounds.Serves(id) && (m.Authorities[id].Retired || m.VotesIn(self, id) || slices.Contains(m.Authorities[id].Openers, self))
+}
+
+func (f *feed) fetchFor(p *place) {
+	if p.use == followed && !f.holds(p.authority) {
+		f.fetcher.want(p)
+	}
+}
+
+// fetchMore goes on reading an authority, for the follower that has waited longest for its turn.
+func (f *feed) fetchMore(id manifest.AuthorityID) {
+	var next *follower
+	for who := range f.followers {
+		if p := who.cursor.place(id); p != nil && p.use == followed && who.interest.GetResults() && (next == nil || who.served < next.served) {
+			next = who
+		}
+	}
+	if next == nil {
+		return
+	}
+	next.served = f.node.Env.Now()
+	if p := next.cursor.place(id); p.heldBack || f.gapError(next) != nil {
+		f.drop(next, errResume)
+	} else {
+		f.fetchFor(p)
+	}
 }
 
 // resumeHeldBack has those followers read the store again whose cursors had no room for an outcome.
@@ -232,6 +210,7 @@ func (f *feed) resumeHeldBack(id manifest.AuthorityID) {
 }
 
 func (f *feed) send(who *follower, events *qmeshv1.Events) {
+	who.cursor.used = f.node.Env.Wall().Unix()
 	events.Cursor = who.cursor.String()
 	taken := who.deliver(events)
 	if !taken {
@@ -271,7 +250,7 @@ func (f *feed) onMotion(open round.Open) {
 	slot, message := open.Motion.Slot, motionMessage(f.node.Env.Chain, open.Motion)
 	for who := range f.followers {
 		p := who.cursor.place(slot.Authority)
-		if p != nil && who.interest.GetMotions() && who.who.role == agentRole && slices.Contains(open.Agents, who.who.agent) {
+		if p != nil && p.use != carried && who.interest.GetMotions() && who.who.role == agentRole && slices.Contains(open.Agents, who.who.agent) {
 			advance(&p.nextMotion, slot.Number)
 			f.send(who, &qmeshv1.Events{Motions: []*qmeshv1.Motion{message}})
 		}
@@ -285,12 +264,18 @@ func (f *feed) onResult(r round.Result) {
 	bare, full := message(false), message(true)
 	for who := range f.followers {
 		p := who.cursor.place(r.Authority)
-		if p == nil || !who.interest.GetResults() {
+		if p == nil || !who.interest.GetResults() || !who.owed(p, &r) {
 			continue
 		}
-		f.rewind(p)
-		fresh := f.take(p, &r, true)
-		if !fresh {
+		first, wasHeldBack := p.first, p.heldBack
+		if f.rewind(p); p.first < first { // The store may hold outcomes that the follower was wrongly thought to be past.
+			f.drop(who, errResume)
+			continue
+		}
+		if !f.take(p, &r, true) {
+			if p.heldBack && !wasHeldBack {
+				f.drop(who, errResume)
+			}
 			continue
 		}
 		wanted := bare
@@ -298,7 +283,7 @@ func (f *feed) onResult(r round.Result) {
 			wanted = full
 		}
 		f.send(who, &qmeshv1.Events{Results: []*qmeshv1.Result{wanted()}})
-		if p.heldBack { // This one may have made room.
+		if p.heldBack || f.gapError(who) != nil { // This one may have made room, or shown a gap.
 			f.drop(who, errResume)
 		}
 	}

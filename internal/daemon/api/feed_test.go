@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
@@ -73,17 +75,24 @@ func TestFollowThatBeginsWhileARoundIsOverdueGetsItsOutcomeUnlessItHasExpired(t 
 
 // The authority leaves every other slot empty, so each round is a run of its own in the cursor.
 func TestFollowerFarBehindASparseAuthorityGetsEachOutcomeOnce(t *testing.T) {
-	t.Run("all voters are up", func(t *testing.T) { followFromFarBehind(t, "a-b", func(*sim.Mesh) {}) })
+	t.Run("all voters are up", func(t *testing.T) {
+		if gaps := followFromFarBehind(t, "a-b", func(*sim.Mesh) {}); gaps != 0 {
+			t.Errorf("the follower was told of %d gaps", gaps)
+		}
+	})
 	t.Run("no quorum can call a slot empty", func(t *testing.T) {
-		followFromFarBehind(t, "a-b a-c a-d b-c", func(mesh *sim.Mesh) {
+		gaps := followFromFarBehind(t, "a-b a-c a-d b-c", func(mesh *sim.Mesh) {
 			mesh.Hosts[3].Crash()
 			mesh.Hosts[2].Crash()
 			mesh.Hosts[2].Start()
 		})
+		if gaps == 0 {
+			t.Error("the cursor passed over slots that may hold a round, and did not say so")
+		}
 	})
 }
 
-func followFromFarBehind(t *testing.T, links string, fault func(*sim.Mesh)) {
+func followFromFarBehind(t *testing.T, links string, fault func(*sim.Mesh)) (gaps int) {
 	const rounds = maxSpans + 100
 	body := sim.Layout(links)
 	a := &body.Authorities[0]
@@ -94,7 +103,7 @@ func followFromFarBehind(t *testing.T, links string, fault func(*sim.Mesh)) {
 	var f *feed
 	host.Do(func(n *node.Node) {
 		f = newFeed(n)
-		latest = (&cursor{places: []place{*f.present(0)}}).String()
+		latest = (&cursor{places: []place{f.present(0)}}).String()
 	})
 	for i := range rounds {
 		if _, err := mesh.Hosts[0].Propose(0, tally.Question{ID: fmt.Sprint(i), Options: []string{"yes", "no"}}); err != nil {
@@ -114,7 +123,12 @@ func followFromFarBehind(t *testing.T, links string, fault func(*sim.Mesh)) {
 				latest = events.GetCursor()
 				return true
 			},
-			end: func(error) { f.node.Env.After(0, follow) },
+			end: func(err error) {
+				if connect.CodeOf(err) == connect.CodeDataLoss {
+					gaps, latest = gaps+1, cursorPast(err)
+				}
+				f.node.Env.After(0, follow)
+			},
 		})
 	}
 	host.Do(func(*node.Node) { follow() })
@@ -122,4 +136,5 @@ func followFromFarBehind(t *testing.T, links string, fault func(*sim.Mesh)) {
 	if counts := slices.Collect(maps.Values(got)); len(counts) != rounds || slices.Max(counts) != 1 {
 		t.Errorf("the follower got %d of %d outcomes, and one %d times", len(counts), rounds, slices.Max(counts))
 	}
+	return gaps
 }

@@ -56,7 +56,7 @@ func (s *Server) follow(ctx context.Context, interest *qmeshv1.FollowRequest, vi
 // Follow implements the stream. It takes over the library's job of resuming from the cursor.
 func (s agentService) Follow(ctx context.Context, r *connect.Request[qmeshv1.FollowRequest], stream *connect.ServerStream[qmeshv1.Events]) error {
 	for {
-		var cursor string
+		cursor := r.Msg.GetCursor()
 		err := s.follow(ctx, r.Msg, func(events *qmeshv1.Events) error {
 			cursor = events.GetCursor()
 			return stream.Send(events)

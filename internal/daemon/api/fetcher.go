@@ -1,0 +1,178 @@
+package api
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+)
+
+const (
+	// fetchSlots is how many slots one read covers. A host keeps two reads' outcomes of an authority, and maxEmptyRuns runs of its empty slots.
+	fetchSlots, maxEmptyRuns = 256, 4096
+	// fetchPause follows a read that has reached the present, and retiredPause takes its place once no new round is to be expected.
+	fetchPause, retiredPause = time.Second, time.Minute
+	// askAgainAfter is how long slots that a read left unsettled are passed over.
+	askAgainAfter = 10 * time.Second
+	// farBehind is how many slots it is worth asking where the history begins for.
+	farBehind = 8 * fetchSlots
+)
+
+// fetcher reads outcomes through the mesh, for those who follow an authority whose rounds do not come to this host.
+// It has one read under way at a time, however many they are. It belongs to the loop.
+type fetcher struct {
+	node *node.Node
+	// found is given each outcome that is read, and idle is called when a read may be wanted again.
+	found func(round.Result)
+	idle  func(manifest.AuthorityID)
+
+	authorities map[manifest.AuthorityID]*fetched
+	queue       []manifest.AuthorityID
+}
+
+// fetched is what has been read of one authority.
+type fetched struct {
+	// outcomes is in order of slot.
+	outcomes         []round.Result
+	empty, unsettled history.Spans
+	retryAt          time.Duration
+	// from is the next slot to read. busy lasts from when it is wanted to the end of the pause after its read.
+	from uint64
+	busy bool
+	// oldest is a slot before which there is nothing to read, or 0 if the voters have not said.
+	oldest uint64
+}
+
+func (f *fetcher) of(id manifest.AuthorityID) *fetched {
+	if f.authorities[id] == nil {
+		f.authorities[id] = &fetched{}
+	}
+	return f.authorities[id]
+}
+
+// from returns the outcomes that have been read, from a slot on.
+func (f *fetcher) from(id manifest.AuthorityID, slot uint64) []round.Result {
+	outcomes := f.of(id).outcomes
+	at, _ := slices.BinarySearchFunc(outcomes, slot, func(r round.Result, slot uint64) int { return cmp.Compare(r.Slot, slot) })
+	return outcomes[at:]
+}
+
+func (f *fetcher) has(id manifest.AuthorityID, slot uint64) bool {
+	later := f.from(id, slot)
+	return len(later) > 0 && later[0].Slot == slot
+}
+
+// skipEmpty returns the first slot from a given one on that may have an outcome to read.
+func (f *fetcher) skipEmpty(id manifest.AuthorityID, slot uint64) uint64 {
+	a := f.of(id)
+	return a.empty.Skip(max(slot, a.oldest, f.node.Rounds.Log(id).ArchivedBelow()))
+}
+
+func (f *fetcher) empty(id manifest.AuthorityID, slots history.Span) bool {
+	return f.skipEmpty(id, slots.From) >= slots.Below
+}
+
+// asked reports whether a read has left some of the slots unsettled.
+func (f *fetcher) asked(id manifest.AuthorityID, slots history.Span) bool {
+	return f.of(id).unsettled.Has(f.skipEmpty(id, slots.From))
+}
+
+// want has the first slots read that a place lacks.
+func (f *fetcher) want(p *place) {
+	id, a := p.authority, f.of(p.authority)
+	if a.busy {
+		return
+	}
+	a.from = max(p.replayFrom, 1)
+	for before := uint64(0); a.from != before; {
+		before = a.from
+		a.from, _ = p.delivered(a.unsettled.Skip(f.skipEmpty(id, a.from)))
+	}
+	a.busy, f.queue = true, append(f.queue, id)
+	if len(f.queue) == 1 {
+		f.read()
+	}
+}
+
+func (f *fetcher) read() {
+	id := f.queue[0]
+	a, spec := f.of(id), &f.node.Env.Manifest().Authorities[id]
+	end := spec.SlotAt(f.node.Env.Wall()) + 1
+	var err error
+	switch {
+	case a.from >= end:
+		f.node.Env.After(0, func() { f.finish(true) })
+	case a.oldest == 0 && end-a.from > farBehind:
+		err = f.node.Rounds.Extent(id, func(e history.Extent) {
+			a.oldest = min(e.Oldest, end-fetchSlots)
+			f.finish(a.oldest == 0)
+		})
+	default:
+		err = f.node.Rounds.Slots(id, a.from, int(min(fetchSlots, end-a.from)), func(results []round.Result) {
+			f.finish(!f.keep(a, results) || results[len(results)-1].Slot+1 == end)
+		})
+	}
+	if err != nil {
+		f.node.Env.After(0, func() { f.finish(true) })
+	}
+}
+
+// keep notes what a read has found, and reports whether all its slots are over.
+func (f *fetcher) keep(a *fetched, results []round.Result) (over bool) {
+	var outcomes []round.Result
+	var empty, unsettled history.Spans
+	over = true
+	for _, r := range results {
+		switch slot := (history.Span{From: r.Slot, Below: r.Slot + 1}); {
+		case r.Record != nil:
+			outcomes = append(outcomes, r)
+		case r.State == round.InProgress:
+			over = false
+		case r.State == history.Empty:
+			empty = append(empty, slot)
+		default:
+			unsettled = append(unsettled, slot)
+		}
+	}
+	if len(a.unsettled) == 0 {
+		a.retryAt = f.node.Env.Now() + askAgainAfter
+	}
+	a.empty, a.unsettled = a.empty.With(empty...), a.unsettled.With(unsettled...)
+	a.empty, a.unsettled = a.empty[max(0, len(a.empty)-maxEmptyRuns):], a.unsettled[max(0, len(a.unsettled)-maxEmptyRuns):]
+	if len(a.outcomes)+len(outcomes) > 2*fetchSlots {
+		a.outcomes = nil
+	}
+	a.outcomes = slices.Concat(a.outcomes, outcomes)
+	slices.SortFunc(a.outcomes, func(x, y round.Result) int { return cmp.Compare(x.Slot, y.Slot) })
+	a.outcomes = slices.CompactFunc(a.outcomes, func(x, y round.Result) bool { return x.Slot == y.Slot })
+	for _, r := range outcomes {
+		f.found(r)
+	}
+	return over
+}
+
+// finish ends the read at the head of the queue, and begins the next.
+func (f *fetcher) finish(upToDate bool) {
+	id, pause := f.queue[0], time.Duration(0)
+	a := f.of(id)
+	if upToDate {
+		pause = fetchPause
+		if f.node.Env.Manifest().Authorities[id].Retired && f.node.Env.Wall().Sub(f.node.Env.Manifest().Issued) > retiredPause {
+			pause = retiredPause
+		}
+		if f.node.Env.Now() >= a.retryAt {
+			a.unsettled = nil
+		}
+	}
+	f.node.Env.After(pause, func() {
+		a.busy = false
+		f.idle(id)
+	})
+	if f.queue = f.queue[1:]; len(f.queue) > 0 {
+		f.read()
+	}
+}

@@ -1,0 +1,99 @@
+package api
+
+import (
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
+)
+
+// gapError returns the error that ends a follow which cannot be given every outcome, or nil.
+// It names the slots, and ends with a cursor that goes on without them.
+func (f *feed) gapError(who *follower) error {
+	for i, p := range who.cursor.places {
+		if p.use != followed || !who.interest.GetResults() {
+			continue
+		}
+		p.done = slices.Clone(p.done)
+		why := "the hosts have pruned them, so read them from an archive"
+		missed := f.passPruned(&p)
+		if len(missed) == 0 {
+			missed, why = f.passUnsettled(&p), "too few voters are up to say which of them held rounds, and the cursor is full"
+		}
+		if len(missed) == 0 {
+			continue
+		}
+		past := who.cursor
+		past.places = slices.Clone(past.places)
+		past.places[i] = p
+		return refuse(connect.CodeDataLoss, "outcomes of %q in slots %d to %d may have been missed: %s. To go on without them, follow from the cursor %s",
+			f.node.Env.Manifest().Authorities[p.authority].Name, missed[0].From, missed[len(missed)-1].Below-1, why, past.String())
+	}
+	return nil
+}
+
+// passPruned moves a place past the rounds that it is known to lack and that have been pruned, and returns their slots.
+func (f *feed) passPruned(p *place) (missed history.Spans) {
+	log := f.node.Rounds.Log(p.authority)
+	if log.ArchivedBelow() <= p.first {
+		return nil
+	}
+	used := []uint64{log.ArchivedBelow() - 1}
+	for _, s := range p.done {
+		used = append(used, s.awaits)
+	}
+	for _, slot := range used {
+		if _, done := p.delivered(slot); !done && slot != 0 && log.Pruned(slot) && !f.fetcher.has(p.authority, slot) {
+			from := max(p.gapStart(p.find(slot)), log.LastDecided(slot)+1)
+			p.add(span{start: from, end: slot + 1})
+			missed = missed.With(history.Span{From: from, Below: slot + 1})
+		}
+	}
+	if len(p.done) > maxSpans {
+		missed = missed.With(slotsOf(p.gap(1)))
+		p.merge(1)
+	}
+	return missed
+}
+
+// passUnsettled makes room in a full place, by closing the gaps that a quorum has been asked about in vain, and returns their slots.
+func (f *feed) passUnsettled(p *place) (missed history.Spans) {
+	if !p.heldBack {
+		return nil
+	}
+	log := f.node.Rounds.Log(p.authority)
+	for _, despiteRounds := range []bool{false, true} {
+		p.closeGaps(maxSpans/2, func(gap span) bool {
+			asked := log.Surveyed(slotsOf(gap)) || (!f.holds(p.authority) && f.fetcher.asked(p.authority, slotsOf(gap)))
+			if !asked || log.LastDecided(gap.end) >= gap.start || (!despiteRounds && log.LastUsed(gap.end) >= gap.start) {
+				return false
+			}
+			missed = append(missed, slotsOf(gap))
+			return true
+		})
+		if len(missed) > 0 {
+			break
+		}
+	}
+	return missed
+}
+
+// barren returns the test of whether a gap in an authority's slots may be closed.
+func (f *feed) barren(id manifest.AuthorityID) barren {
+	log := f.node.Rounds.Log(id)
+	return func(gap span) bool {
+		// Pruning settles nothing for a follower that was owed one of those rounds.
+		last := log.ArchivedBelow() - 1
+		if (gap.awaits != 0 && log.Archived(gap.awaits)) || slotsOf(gap).Has(last) {
+			return false
+		}
+		if !f.holds(id) {
+			return f.fetcher.empty(id, slotsOf(gap)) && log.LastUsed(gap.end) < gap.start
+		}
+		return log.Settled(slotsOf(gap)) && log.LastUsed(gap.end) < gap.start
+	}
+}
+
+func slotsOf(s span) history.Span { return history.Span{From: s.start, Below: s.end} }

@@ -1,0 +1,181 @@
+package api
+
+import (
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+)
+
+// clockSlack is how far ahead of the clock a cursor may be before it is put down to a jump.
+const clockSlack = time.Minute
+
+// position gives a follower a place with each authority that it follows. It keeps all the other places of its cursor.
+func (f *feed) position(who *follower) error {
+	if f.follows[who.who] >= maxFollows {
+		return refuse(connect.CodeResourceExhausted, "one credential may have %d follows at a time", maxFollows)
+	}
+	if i := who.interest; !i.GetMotions() && !i.GetResults() && !i.GetAlarms() {
+		return refuse(connect.CodeInvalidArgument, "ask for motions, results or alarms")
+	}
+	given, err := parseCursor(who.interest.GetCursor())
+	if err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	m, c := f.node.Env.Manifest(), &who.cursor
+	identity := m.NetworkID()
+	*c = given
+	c.network, c.manifest = [len(c.network)]byte(identity[:]), max(given.manifest, m.Number)
+	if given.manifest != 0 && given.network != c.network {
+		return refuse(connect.CodeInvalidArgument, "the cursor came from a host of another network")
+	}
+	authorities, err := f.authorities(who)
+	if err != nil && given.manifest > m.Number {
+		return refuse(connect.CodeUnavailable, "this host has manifest %d, and the cursor has met manifest %d", m.Number, given.manifest)
+	} else if err != nil {
+		return err
+	}
+	if c.incarnation = f.node.Env.Incarnation.Nonce; c.incarnation != given.incarnation {
+		c.alarms = 0
+		for i := range c.places {
+			c.places[i].begun = 0
+		}
+	}
+	if who.byDefault() {
+		c.byDefault = max(c.byDefault, m.Number)
+		for i := range c.places {
+			if p := &c.places[i]; given.byDefault != 0 && int(p.authority) < len(m.Authorities) {
+				p.use = left
+			}
+		}
+	}
+	for _, id := range authorities {
+		if c.place(id) == nil {
+			c.places = append(c.places, f.firstPlace(who, &given, id))
+		}
+		c.place(id).use = followed
+		f.rewind(c.place(id))
+	}
+	return nil
+}
+
+// byDefault reports whether a follower leaves it to the manifest which authorities it follows.
+func (who *follower) byDefault() bool {
+	return len(who.interest.GetAuthorities()) == 0 && (who.interest.GetMotions() || who.interest.GetResults())
+}
+
+func (who *follower) takesPartIn(a *manifest.Authority) bool {
+	return who.who.role != agentRole || who.who.votesFor(a) || who.who.proposesTo(a)
+}
+
+// owed reports whether a follower should get a result of one of its places.
+func (who *follower) owed(p *place, r *round.Result) bool {
+	return p.use == followed || (p.use == left && r.Electorate != nil && who.takesPartIn(r.Electorate.Authority))
+}
+
+func (f *feed) authorities(who *follower) (ids []manifest.AuthorityID, err error) {
+	m := f.node.Env.Manifest()
+	switch {
+	case who.byDefault():
+		for id := range m.Authorities {
+			if who.takesPartIn(&m.Authorities[id]) {
+				ids = append(ids, manifest.AuthorityID(id))
+			}
+		}
+	case !who.interest.GetMotions() && !who.interest.GetResults():
+		return nil, nil
+	case len(who.interest.GetAuthorities()) > len(m.Authorities):
+		return nil, refuse(connect.CodeInvalidArgument, "more authorities are named than the %d of manifest %d", len(m.Authorities), m.Number)
+	}
+	for _, name := range who.interest.GetAuthorities() {
+		id, err := findAuthority(m, name)
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, id)
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids), nil
+}
+
+// firstPlace returns where a follower begins with an authority for which its cursor has no place.
+// That is the present, unless the follower has been owed the authority's outcomes since some manifest.
+func (f *feed) firstPlace(who *follower, given *cursor, id manifest.AuthorityID) place {
+	chain := f.node.Env.Chain
+	a := &chain.Latest().Authorities[id]
+	switch terms := chain.Terms(id); {
+	case given.manifest == 0:
+		if last := f.lastHeard(given); who.byDefault() && !last.IsZero() {
+			return placeAt(id, a.SlotAt(last))
+		}
+	case len(terms) > 0 && terms[0] > given.manifest:
+		return placeAt(id, 0)
+	case who.byDefault() && given.byDefault != 0 && given.byDefault < chain.Latest().Number:
+		// A draft can wait for days. What had been pruned when the cursor was last used was saved before its agent joined.
+		start := min(f.node.Rounds.Log(id).ArchivedBelow(), a.SlotAt(time.Unix(given.used, 0)))
+		if next, err := chain.At(given.byDefault + 1); err == nil {
+			start = max(start, a.SlotAt(next.Issued))
+		}
+		return placeAt(id, start)
+	}
+	return f.present(id)
+}
+
+// lastHeard returns when the newest slot of a cursor began.
+func (f *feed) lastHeard(c *cursor) (last time.Time) {
+	authorities := f.node.Env.Manifest().Authorities
+	for _, p := range c.places {
+		if int(p.authority) >= len(authorities) {
+			continue
+		}
+		if start := authorities[p.authority].SlotStart(p.gapStart(len(p.done))); start.After(last) {
+			last = start
+		}
+	}
+	return last
+}
+
+// present returns the place of a follower that starts now: after every outcome that is known, and
+// before every round that may still be running, or is overdue and could yet be acted on.
+func (f *feed) present(id manifest.AuthorityID) place {
+	log := f.node.Rounds.Log(id)
+	start := log.OldestAwaited(f.oldestRunning(id, 0))
+	if f.holds(id) && !log.CatchingUp() { // Then the clock need not be believed.
+		start = min(start, max(log.LastUsed(start)+1, log.ArchivedBelow()))
+	}
+	p := placeAt(id, start)
+	p.earliest, p.begun = min(start, max(log.LastDecided(start)+1, log.ArchivedBelow())), max(f.node.Env.Now(), time.Millisecond)
+	if pruned := log.ArchivedBelow(); pruned > start {
+		p.add(span{start: start, end: pruned})
+	}
+	f.replay(&p, func(r *round.Result) bool {
+		f.take(&p, r, false)
+		return true
+	})
+	return p
+}
+
+// oldestRunning returns the first slot whose round may have been running so long ago.
+func (f *feed) oldestRunning(id manifest.AuthorityID, ago time.Duration) uint64 {
+	a := &f.node.Env.Manifest().Authorities[id]
+	return a.SlotAt(f.node.Env.Wall().Add(-ago - a.Deadline - a.Period))
+}
+
+// rewind mends a place that was made, or moved on, under a clock that was ahead.
+func (f *feed) rewind(p *place) {
+	m, now := f.node.Env.Manifest(), f.node.Env.Wall()
+	if now.Before(m.Issued.Add(-clockSlack)) { // It is this clock that is wrong.
+		return
+	}
+	a := &m.Authorities[p.authority]
+	if p.begun != 0 {
+		p.beginBy(max(p.earliest, f.oldestRunning(p.authority, f.node.Env.Now()-p.begun)))
+	} else if p.first > a.SlotAt(now) {
+		p.beginBy(p.earliest)
+	}
+	p.beginBy(f.oldestRunning(p.authority, 0))
+	p.rewind(a.SlotAt(now.Add(clockSlack))+1, a.SlotAt(now))
+}

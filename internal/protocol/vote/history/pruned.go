@@ -1,0 +1,18 @@
+package history
+
+// ArchivedBelow returns the slot below which outcomes may have been pruned. The slot before it held a round.
+func (l *Log) ArchivedBelow() uint64 {
+	if below := l.archivedBelow(); below == 0 || l.Archived(below-1) {
+		return below
+	}
+	return l.floor()
+}
+
+// Pruned reports whether a slot is archived, and this host neither holds its outcome nor is about to copy it.
+func (l *Log) Pruned(slot uint64) bool {
+	copying := l.Wants(slot) && ((l.rounds != nil && l.CatchingUp()) || (l.archives() && l.refilling()))
+	return l.Archived(slot) && !l.Decided(slot) && !copying
+}
+
+// Skip returns the first number from n on that is not in the set.
+func (s Spans) Skip(n uint64) uint64 { return s.skip(n) }

@@ -1,0 +1,14 @@
+# FH19: under one wrong clock, a new cursor missed rounds, and `decisions` left rounds out
+
+State: partly fixed
+
+Found by a model-run test of clocks.
+
+**Cause.** A new cursor began at its host's present, and a correction moved it back only to the time of the correction.
+
+**Fix.** On a host that has caught up, a cursor begins after the last round that the host knows, and no clock is asked. Elsewhere it notes the host's elapsed time, from which its true beginning
+follows once the clock is right. It never moves back past the last outcome that the host held then.
+
+**Test.** `TestCursorThatBeganOnAFastHostMissesNoRound`.
+
+**Cost.** A new follower on a host that is cut off also gets the rounds that were saved earlier in the cut.
