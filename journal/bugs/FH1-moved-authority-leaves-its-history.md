@@ -15,7 +15,9 @@ With one level, a new disk would either stop an electorate of four while one vot
 
 Time ends no comparison. It is a further condition in two cases: an electorate that knows of no tally waits 2 s for absent voters before its first round, and so does a forced term for the old voters.
 
-**Tests.** `history/custody_test.go`: `TestNewVotersTakeNoOtherNewVotersWordForTheHistory`, `TestHeirsAnswerForATermWhoseHostsAreGone`, and `TestEarlierReleasesDiskVotesAtOnceAndFetchesWhatItLacks` for the upgrade.
+`publish` refuses to retire a quorum of a term, or a keeper of pruned rounds, until hosts that stay say that they hold that history (`lastcopies.go`). A manifest now tells a revocation from a retirement, since that must never wait.
+
+**Tests.** `history/lastcopies_test.go`, and `history/custody_test.go`: `TestNewVotersTakeNoOtherNewVotersWordForTheHistory`, `TestHeirsAnswerForATermWhoseHostsAreGone`, and `TestEarlierReleasesDiskVotesAtOnceAndFetchesWhatItLacks` for the upgrade.
 
 **Cost.** Pages, greetings and lists of ids have new fields. A start asks a quorum of each electorate where it asked three voters: 20 requests a second in the background, so a host in 15 electorates of 300 is whole after about 150 s (worked out, not measured).
 A new disk sits out until it has a day's ids. With one of four voters dead it votes, but stays "still copying" until that voter returns or is revoked. If all old voters are cut off between their stop and the new term's first slot, the new term waits.

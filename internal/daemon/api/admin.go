@@ -21,8 +21,12 @@ func (s adminService) InstallManifest(
 	ctx context.Context, r *connect.Request[qmeshv1.InstallManifestRequest],
 ) (*connect.Response[qmeshv1.InstallManifestResponse], error) {
 	stays := true
-	longer, err := s.loop.Chain().Extend(r.Msg.GetFile())
+	chain := s.loop.Chain()
+	longer, err := chain.Extend(r.Msg.GetFile())
 	if err == nil {
+		if err := s.keepsHistory(ctx, chain, longer.Latest()); err != nil {
+			return nil, err
+		}
 		stays, err = onLoop(ctx, s.Server, func(n *node.Node) (bool, error) {
 			return longer.Latest().Trusts(n.Env.Self, n.Env.Signer.Public()), cmp.Or(freesCulprit(n, longer.Latest()), overridesTally(n, longer.Latest()))
 		})

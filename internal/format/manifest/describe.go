@@ -20,7 +20,7 @@ func (b *Body) Facts() (lines []string) {
 		say("archiver %q", b.Hosts[host].Name)
 	}
 	for _, h := range b.Hosts {
-		say("host %q%s: address %q, key %v, %d seats, enrolment %.16s", h.Name, retired(h.Retired, " (retired or revoked)"), h.Address, h.Key, len(h.Seats), h.Fingerprint())
+		say("host %q%s: address %q, key %v, %d seats, enrolment %.16s", h.Name, retired(h.Retired && !h.Revoked, " (retired or revoked)")+retired(h.Retired && h.Revoked, " (revoked)"), h.Address, h.Key, len(h.Seats), h.Fingerprint())
 	}
 	for _, r := range b.Rotations {
 		say("host %q: keeps any quarantine that it has had since manifest %d", b.Hosts[r.Host].Name, r.Since)

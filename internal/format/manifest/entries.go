@@ -115,7 +115,14 @@ func PutHost(w *wire.Writer, h Host) {
 		w.Raw(s.Key[:])
 		w.Raw(s.Possession[:])
 	})
-	w.Bool(h.Retired)
+	standing := 0
+	if h.Retired {
+		standing = 1
+		if h.Revoked {
+			standing = 2
+		}
+	}
+	w.Count(standing)
 }
 
 // ReadHost reads what PutHost wrote.
@@ -128,7 +135,8 @@ func ReadHost(r *wire.Reader) (h Host) {
 		r.Fill(s.Possession[:])
 		return s
 	})
-	h.Retired = r.Bool()
+	standing := r.Below(3)
+	h.Retired, h.Revoked = standing > 0, standing == 2
 	return h
 }
 

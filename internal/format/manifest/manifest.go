@@ -95,6 +95,7 @@ type Host struct {
 	Seal    keys.SealKey
 	Seats   []Seat
 	Retired bool // Retired or revoked: no longer part of the mesh.
+	Revoked bool // It must go at once, whatever only it holds.
 }
 
 // Addresses returns the host's addresses, the preferred one first.

@@ -36,7 +36,7 @@ func giveKeys(body *manifest.Body, chain *manifest.Chain, wanted Wanted) error {
 			if fresh {
 				host.Key = enrolled.Key // The thief has the next key too. Once a manifest has named it, no later one can.
 			}
-			out = append(out, id)
+			out, host.Revoked = append(out, id), true
 		case host.Retired:
 		case !isNew && !chain.Latest().Active(id) && (!readmitted || !fresh):
 			remark("host %q stays out, since it was revoked or retired: enrol it with a new key, and name it with --readmit", host.Name)

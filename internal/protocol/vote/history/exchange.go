@@ -38,6 +38,7 @@ const (
 	kindIDs
 	kindHolds
 	kindUnstopped
+	kindHoldings
 	numKinds
 )
 
@@ -199,6 +200,8 @@ func (h *History) serve(asker core.HostID, q query, answer respond) {
 		l.onHolds(asker, r, withMarks)
 	case kindUnstopped:
 		l.onUnstopped(r, withMarks)
+	case kindHoldings:
+		withMarks(tally.Encode(l.holdings()))
 	case kindClaim:
 		l.onClaim(asker, r, withMarks)
 	default:

@@ -1,0 +1,37 @@
+package api
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
+)
+
+// keepsHistory refuses a manifest that retires the hosts which hold the last copies of saved tallies.
+func (s *Server) keepsHistory(ctx context.Context, chain *manifest.Chain, next *manifest.Manifest) error {
+	risks, err := history.Risks(chain, next)
+	if err != nil {
+		return connect.NewError(connect.CodeUnavailable, err)
+	}
+	for _, risk := range risks {
+		outlives, err := await(ctx, s, func(n *node.Node, done func(bool, error)) {
+			n.Rounds.Outlives(risk, next, func(outlives bool) { done(outlives, nil) })
+		})
+		const otherwise = "; if they are stolen or lost, draft it with --revoke for them"
+		switch name := next.Authorities[risk.Authority].Name; {
+		case err != nil:
+			return err
+		case outlives:
+		case risk.Term == 0:
+			return refuse(connect.CodeFailedPrecondition, "the manifest retires hosts that may hold the last copies of the pruned rounds of %q: "+
+				"keep them until an archiver that stays is up and no longer refilling"+otherwise, name)
+		default:
+			return refuse(connect.CodeFailedPrecondition, "the manifest retires hosts that may hold the last copies of tallies that %q saved under manifest %d: "+
+				"keep them until its new voters or an archiver have copied those, or until they are archived and pruned"+otherwise, name, risk.Term)
+		}
+	}
+	return nil
+}
