@@ -135,7 +135,7 @@ func (c *comparison) request(s *source, brief bool) {
 	send := func(blame, first bool) {
 		a := asking{to: s.host, wanted: func() bool { return !c.stopped && !ended }, blame: blame}
 		a.flood = !first && c.patient && s.failures < maxFloodedTries && c.exchange.floods.Take(c.env.Now(), floodGap, sampleSize)
-		c.copyPage(a, span, pageStyle{brief: brief, seal: len(c.held) > 1}, func(p *page) {
+		c.copyPage(a, span, pageStyle{brief: brief || !first, seal: len(c.held) > 1}, func(p *page) {
 			if ended = p != nil || first; !ended {
 				return
 			}
@@ -151,7 +151,7 @@ func (c *comparison) request(s *source, brief bool) {
 		})
 	}
 	send(s.failures >= blameAfter && (!c.large() || !c.hasIDs || c.peer(s.host).answered), true)
-	if !brief || c.large() || c.hasIDs {
+	if c.large() || c.hasIDs {
 		return
 	}
 	// Rounds wait for this host, so a relay that drops its requests must not cost it answerWait.
