@@ -11,6 +11,9 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
+// retirement names the one change that may retire an authority.
+const retirement = "retirement"
+
 // amend has the operator sign a manifest that changes one thing about one host, and give it to some host.
 func (w *world) amend() {
 	last, h := w.chain.Latest(), w.anyHost()
@@ -69,7 +72,7 @@ func (w *world) publish(draft *manifest.Draft, change string) bool {
 	draft.Sign(sim.Cheap.NewSigner(w.Operator.Signing))
 	longer, err := w.chain.Extend(draft.Encode())
 	retires := slices.ContainsFunc(draft.Authorities, func(a manifest.Authority) bool { return a.Retired })
-	if err != nil || retires || !w.overrun && !w.tolerated(&draft.Body) {
+	if err != nil || (retires && change != retirement) || !w.overrun && !w.tolerated(&draft.Body) {
 		return false // The operator's tools refuse the first, and no promise covers the last.
 	}
 	w.tell("manifest %d changes the %s: %+v", draft.Number, change, draft.Authorities)

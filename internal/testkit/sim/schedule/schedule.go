@@ -109,6 +109,7 @@ func Run(seed uint64, options Options) (report Report) {
 	}
 	w.tryCulprits()
 	w.frameEveryone()
+	w.succeed()
 	return w.report
 }
 
