@@ -120,7 +120,7 @@ func (n *Network) outcome(encoded []byte, lenient bool) (*Outcome, error) {
 	m := record.Motion
 	o := &Outcome{
 		Authority: a.Name, Slot: record.Slot.Number, Manifest: record.Slot.Term, Saved: record.Saved(),
-		ID: m.ID, Body: m.Payload, Options: m.Options, Ordered: m.Ordered, Opener: a.Manifest.Hosts[m.Opener()].Name, Previous: m.Previous,
+		ID: m.ID, Body: m.Payload, Options: m.Options, Ordered: m.Ordered, Opener: n.chain.Latest().Hosts[m.Opener()].Name, Previous: m.Previous,
 		Opened: m.Opened.UTC(), Deadline: m.Deadline(n.chain).UTC(), Expires: m.Expires(n.chain).UTC(),
 		Agents: len(a.Voters), Hosts: len(a.Members), Unconfirmed: unconfirmed,
 	}

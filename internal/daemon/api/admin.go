@@ -11,7 +11,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
@@ -58,18 +57,16 @@ func freesCulprit(n *node.Node, m *manifest.Manifest) error {
 	return nil
 }
 
-// overridesTally refuses a manifest that forces a handover at or before a tally which this host holds. The new term would undo it.
+// overridesTally refuses a manifest that forces a handover at or before a tally which this host holds. The old quorum was alive after the draft.
 func overridesTally(n *node.Node, m *manifest.Manifest) error {
 	for id := range n.Env.Manifest().Authorities {
 		a := &m.Authorities[id]
 		if a.ForcedFrom == 0 || a.Term != m.Number {
 			continue
 		}
-		for _, r := range n.Rounds.Latest(manifest.AuthorityID(id), replayPage) {
-			if r.State == round.Saved && r.Slot >= a.ForcedFrom && r.Record.Slot.Term < a.Term {
-				return refuse(connect.CodeFailedPrecondition, "the manifest forces a handover of %q from slot %d, but the old electorate has saved a tally in slot %d; "+
-					"draft it again, without --force-handover or with a later --force-in", a.Name, a.ForcedFrom, r.Slot)
-			}
+		if slot := n.Rounds.SavedSince(manifest.AuthorityID(id), a.ForcedFrom); slot != 0 {
+			return refuse(connect.CodeFailedPrecondition, "the manifest forces a handover of %q from slot %d, but the old electorate has saved a tally in slot %d; "+
+				"draft it again, without --force-handover or with a later --force-in", a.Name, a.ForcedFrom, slot)
 		}
 	}
 	return nil

@@ -114,3 +114,13 @@ func (c *Chain) Retirement(id AuthorityID, term uint64) (date time.Time, retired
 	}
 	return m.Issued, true, nil
 }
+
+// Branch returns what tells a manifest from another of its number, in a digest that an earlier manifest makes: its hash.
+// It is empty under the first format version, in which such digests have only the number.
+func (c *Chain) Branch(number uint64) []byte {
+	if c.knows(number) != nil || c.latest.history.versions.at(number).value[0] < 2 {
+		return nil
+	}
+	hash := c.hashOf(number)
+	return hash[:]
+}

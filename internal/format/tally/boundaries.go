@@ -108,7 +108,7 @@ func (b *Boundaries) Verify(chain *manifest.Chain) error {
 }
 
 // Extend returns the unsigned boundaries of a later term: those of b, and then the starts that
-// handovers or the manifests give. It checks that they fit together, but no signature.
+// handovers or the manifests give. For a forced term that is the earliest that it may have. It checks that they fit together, but no signature.
 //
 // A term that the first release began has no certificate of its own to build on, and its handover may be missing.
 func (b *Boundaries) Extend(chain *manifest.Chain, id manifest.AuthorityID, term uint64, handovers []*Handover) (*Boundaries, error) {
@@ -126,9 +126,9 @@ func (b *Boundaries) Extend(chain *manifest.Chain, id manifest.AuthorityID, term
 		}
 		at := slices.IndexFunc(handovers, func(h *Handover) bool { return h.Slot.Authority == id && h.Successor == terms[i] && h.Only == nil })
 		switch {
-		case a.ForcedFrom != 0:
+		case a.ForcedFrom != 0 && (terms[i] == term || a.Manifest.FirstLayout):
 			longer.Starts = append(longer.Starts, Boundary{terms[i], a.ForcedFrom})
-		case at < 0:
+		case at < 0 || a.ForcedFrom != 0:
 		case handovers[at].FirstRelease || (terms[i] == term && (i == 1 || terms[i-1] == b.Last().Term)):
 			longer.Starts = append(longer.Starts, Boundary{terms[i], handovers[at].Slot.Number})
 		}

@@ -32,12 +32,32 @@ const (
 )
 
 // StopDigest is what a host signs to stop at this slot.
-func (a Agreement) StopDigest(successor uint64) keys.Hash {
-	return a.stopDigest("stop term", successor)
+func (a Agreement) StopDigest(chain *manifest.Chain, successor uint64) keys.Hash {
+	return a.stopDigest("stop term", successor, chain.Branch(successor))
 }
 
-func (a Agreement) stopDigest(purpose keys.Purpose, successor uint64) keys.Hash {
-	return a.digest(purpose, func(w *wire.Writer) { w.Uint(successor) })
+// stopDigest names the successor by its hash too. Were two manifests signed under its number, one stop would otherwise start both terms.
+func (a Agreement) stopDigest(purpose keys.Purpose, successor uint64, branch []byte) keys.Hash {
+	return a.digest(purpose, func(w *wire.Writer) {
+		w.Uint(successor)
+		w.Raw(branch)
+	})
+}
+
+// ClosingDigest is what a host signs to commit to a closer's lock. It is CommitDigest, but one that cedes the slot names the successor as a stop does.
+func (a Agreement) ClosingDigest(chain *manifest.Chain, l *Lock) keys.Hash {
+	committed := a.CommitDigest(l)
+	if !l.Ceded {
+		return committed
+	}
+	branch := chain.Branch(NextTerm(chain, a.Slot.Authority, a.Slot.Term))
+	if branch == nil {
+		return committed
+	}
+	return a.digest("cede", func(w *wire.Writer) {
+		w.Raw(committed[:])
+		w.Raw(branch)
+	})
 }
 
 // NextTerm returns the term that follows one of an authority's, or 0 if the chain has none.
@@ -96,11 +116,11 @@ func (h *Handover) Verify(chain *manifest.Chain) error {
 	if successor, err := chain.Term(h.Slot.Authority, h.Successor); h.FirstRelease && (err != nil || !successor.FirstLayout) {
 		return cmp.Or(err, invalid("the first release cannot have begun term %d", h.Successor))
 	}
-	digest := a.StopDigest(h.Successor)
+	digest := a.StopDigest(chain, h.Successor)
 	if h.Only != nil {
-		digest = a.CommitDigest(h.Only)
+		digest = a.ClosingDigest(chain, h.Only)
 	} else if h.FirstRelease {
-		digest = a.stopDigest("stop", h.Successor)
+		digest = a.stopDigest("stop", h.Successor, nil)
 	}
 	claim, err := a.quorumClaim("stop", h.Stopped, digest)
 	return check(chain, []keys.Claim{claim}, err)
@@ -114,8 +134,8 @@ type Readiness struct {
 }
 
 // ReadyDigest is what a host of the old term or of the next signs for a Readiness. successor is the next term.
-func (a Agreement) ReadyDigest(successor uint64) keys.Hash {
-	return a.stopDigest("ready for term", successor)
+func (a Agreement) ReadyDigest(chain *manifest.Chain, successor uint64) keys.Hash {
+	return a.stopDigest("ready for term", successor, chain.Branch(successor))
 }
 
 // Put appends the readiness.
@@ -138,7 +158,7 @@ func (ready *Readiness) Claims(chain *manifest.Chain, id manifest.AuthorityID, t
 		if err != nil {
 			return nil, err
 		}
-		claim, err := a.quorumClaim("readiness", signed, a.ReadyDigest(successor))
+		claim, err := a.quorumClaim("readiness", signed, a.ReadyDigest(chain, successor))
 		if err != nil {
 			return nil, err
 		}

@@ -164,7 +164,8 @@ type Evidence struct {
 
 // Terms returns those whose manifests a verifier needs, for Chain.Excerpt.
 func (e Evidence) Terms() []uint64 {
-	return []uint64{e.Record.Motion.Slot.Term, e.Record.Slot.Term, e.Boundaries.after(e.Record.Slot.Term), e.Boundaries.Last().Term}
+	m := e.Record.Motion
+	return []uint64{m.Slot.Term, m.Statement.Manifest, e.Record.Slot.Term, e.Boundaries.after(e.Record.Slot.Term), e.Boundaries.Last().Term}
 }
 
 // EvidenceOf returns the bytes from which a verifier can judge a record. b may be nil.

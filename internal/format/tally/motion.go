@@ -254,15 +254,34 @@ func (m *Motion) Verify(chain *manifest.Chain) error {
 	if err := m.Fits(a.Authority); err != nil {
 		return err
 	}
+	office, err := m.Office(chain)
+	if err != nil {
+		return err
+	}
 	switch {
-	case !slices.Contains(a.Openers, m.Opener()):
+	case !slices.Contains(office.Openers, m.Opener()) || (office.Slot.Term != a.Slot.Term && !office.MayFail()):
 		return invalid("host %d may not open rounds of %q", m.Opener(), a.Name)
 	case m.Opened.Before(a.Start()) || !m.Opened.Before(a.End()):
 		return invalid("the motion was not opened in slot %d", m.Slot.Number)
 	case m.VoteWithin < a.Deadline/2 || m.VoteWithin > a.Deadline:
 		return invalid("the motion gives agents %v to vote, not between half and all of %v", m.VoteWithin, a.Deadline)
 	}
-	return a.signedInTerm(chain, &m.Statement)
+	return office.signedInTerm(chain, &m.Statement)
+}
+
+// Office returns the term as one of whose openers the motion's signer speaks. That is the slot's, or a later one under whose
+// manifest it signed: while a handover waits, the hosts that are to open may already do so for the term in force.
+func (m *Motion) Office(chain *manifest.Chain) (Agreement, error) {
+	a, err := Of(chain, m.Slot)
+	later := Slot{m.Slot.Authority, m.Statement.Manifest, m.Slot.Number}
+	if err != nil || later.Term <= m.Slot.Term {
+		return a, err
+	}
+	key, _, err := chain.KeyAt(later.Term, m.Opener())
+	if err != nil || (slices.Contains(a.Openers, m.Opener()) && a.Holds(m.Opener(), key)) {
+		return a, err
+	}
+	return Of(chain, later)
 }
 
 // signedInTerm checks a statement's signature, and that it was made with the key that its host has in this term.

@@ -89,5 +89,9 @@ func (t *Tally) VerifySigned(chain *manifest.Chain, m *Motion) error {
 				count.Members.Count(), len(a.Members), count.Counted(), len(a.Voters))
 		}
 	}
-	return a.signedInTerm(chain, &t.Statement)
+	office, err := m.Office(chain)
+	if err != nil {
+		return err
+	}
+	return office.signedInTerm(chain, &t.Statement)
 }

@@ -1,6 +1,7 @@
 package gather
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -45,9 +46,14 @@ func (c *caller) find(tag Tag) *heardCall {
 	return nil
 }
 
-func (c *caller) forgetOldest() {
-	c.forgotten.Add(c.held[0].number)
-	c.held = slices.Delete(c.held, 0, 1)
+// forget lets go of the calls that pass a test.
+func (c *caller) forget(test func(heardCall) bool) {
+	c.held = slices.DeleteFunc(c.held, func(heard heardCall) bool {
+		if test(heard) {
+			c.forgotten.Add(heard.number)
+		}
+		return test(heard)
+	})
 }
 
 // Incoming is a call as a voter gets it.
@@ -82,7 +88,7 @@ func (g *Gatherer) hear(p core.Packet) {
 		return
 	}
 	c, now := g.callerOf(p.Origin, m.Incarnation), g.env.Now()
-	if c == nil || c.forgotten.Has(m.Number) {
+	if c == nil || (c.forgotten.Has(m.Number) && c.find(m.Tag()) == nil) {
 		return
 	}
 	if ended := c.find(tagOf(m.Incarnation, m.Ends)); ended != nil {
@@ -126,8 +132,9 @@ func (in *Incoming) noteTrail(came core.Path) {
 }
 
 func (g *Gatherer) remember(c *caller, heard heardCall) *heardCall {
-	if len(c.held) == maxHeldCalls {
-		c.forgetOldest()
+	if len(c.held) == maxHeldCalls { // Not the oldest, which may be that of a slow round among quick ones.
+		first := slices.MinFunc(c.held, func(a, b heardCall) int { return cmp.Compare(a.until, b.until) })
+		c.forget(func(held heardCall) bool { return held.tag == first.tag })
 	}
 	if g.sweeper == nil {
 		g.sweeper = g.env.After(holdFor, g.sweep)
@@ -175,9 +182,7 @@ func (g *Gatherer) callerOf(host core.HostID, incarnation core.Incarnation) *cal
 func (g *Gatherer) sweep() {
 	g.sweeper = nil
 	for _, c := range g.callers {
-		for len(c.held) > 0 && c.held[0].until+holdFor <= g.env.Now() {
-			c.forgetOldest()
-		}
+		c.forget(func(held heardCall) bool { return held.until+holdFor <= g.env.Now() })
 		if len(c.held) > 0 && g.sweeper == nil {
 			g.sweeper = g.env.After(holdFor, g.sweep)
 		}

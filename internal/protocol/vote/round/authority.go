@@ -14,13 +14,10 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
 )
 
-// maxLive bounds an authority's overdue slots in memory. Older ones wait on disk.
-const maxLive = 64
-
 // orphanGap is how often one host may bring a round whose opener has lost its office, after a first maxLive.
 const orphanGap = time.Minute
 
-// dateMargin allows for a first manifest that is dated by a wrong clock, or in the wrong time zone.
+// dateMargin allows for a manifest that is dated by a wrong clock, or in the wrong time zone.
 const dateMargin = 24 * time.Hour
 
 // authority is what this host knows of one authority for which it votes or opens.
@@ -86,37 +83,6 @@ func (a *authority) live() []*slot {
 	return slots
 }
 
-// due counts the slots in memory that have begun. The others were opened under a clock that was ahead, and must not crowd them out.
-func (a *authority) due() (count int) {
-	present := a.currentSlot()
-	for number := range a.slots {
-		if number <= present {
-			count++
-		}
-	}
-	return count
-}
-
-// reload takes up the newest slots that wait on disk, those that have begun first.
-func (a *authority) reload() {
-	for number := a.lastPending(a.id, a.currentSlot()+1); number > 0 && a.due() < maxLive/2; number = a.lastPending(a.id, number) {
-		a.slot(number)
-	}
-	for number := a.lastPending(a.id, endOfTime); number > 0 && len(a.slots) < maxLive/2; number = a.lastPending(a.id, number) {
-		a.slot(number)
-	}
-}
-
-// evict makes room in memory: it drops the slot furthest ahead of the clock, or else the oldest.
-func (a *authority) evict() {
-	live := a.live()
-	if last := live[len(live)-1]; last.Slot.Number > a.currentSlot() && last.closing.left {
-		last.drop()
-		return
-	}
-	live[0].drop()
-}
-
 // slot returns a slot that is known to have a round but no outcome, or nil.
 func (a *authority) slot(number uint64) *slot {
 	if sl := a.slots[number]; sl != nil {
@@ -160,17 +126,17 @@ func (a *authority) hear(from core.HostID, v *tally.Value) (*slot, *tally.Record
 	if sl != nil && v.Slot == sl.Slot && sl.knows(&tally.Value{Motion: v.Motion}) { // Only the tally is new.
 		verify = func(chain *manifest.Chain) error { return v.Tally.VerifySigned(chain, v.Motion) }
 	}
-	if verify(a.env.Chain) != nil || v.Slot.Term > a.terms.at(number) {
+	if !a.verifiedFor(from, verify) || v.Slot.Term > a.terms.at(number) {
 		return nil, nil
 	}
 	if sl == nil {
 		agreement, err := a.agreement(number)
 		overdue := a.env.Wall().After(v.Motion.Deadline(a.env.Chain))
-		if err != nil || number == 0 || a.history.Archived(number) || (overdue && a.due() >= maxLive) ||
+		if err != nil || number == 0 || a.history.Archived(number) || (overdue && a.due(agreement.Slot.Term) >= maxLive) ||
 			v.Motion.Opened.After(a.env.Wall().Add(pace(agreement)/2)) {
 			return nil, nil
 		}
-		if a.predatesNetwork(agreement) || !a.takesUp(from, v.Motion, agreement) {
+		if a.clockIsBehind() || a.predatesNetwork(agreement) || !a.takesUp(from, v.Motion, agreement) {
 			return nil, nil
 		}
 		a.history.Expect(v.Motion)
@@ -187,7 +153,7 @@ func (a *authority) takesUp(from core.HostID, m *tally.Motion, electorate tally.
 		if key, _, err := a.env.Chain.KeyAt(m.Statement.Manifest, m.Opener()); err == nil && key == a.env.Manifest().Hosts[m.Opener()].Key {
 			return true
 		}
-		if from == m.Opener() && m.Slot.Term == a.terms.inForce() && a.speaksIn(electorate, from) { // It came under the opener's present key.
+		if from == m.Opener() && m.Slot.Term == a.terms.inForce() && a.mayHaveOpened(m) { // It came under the opener's present key.
 			return true
 		}
 	}
@@ -197,6 +163,17 @@ func (a *authority) takesUp(from core.HostID, m *tally.Motion, electorate tally.
 		return false
 	}
 	return a.orphans.Take(from, a.env.Now(), orphanGap, maxLive)
+}
+
+// clockIsBehind reports whether this host's clock reads a time long before the authority was founded. Nobody could close a round of that time later.
+// One manifest that is dated ahead stops nothing.
+func (a *authority) clockIsBehind() bool {
+	latest := a.env.Wall().Add(dateMargin)
+	if !latest.Before(a.env.Manifest().Issued) {
+		return false
+	}
+	first, err := a.env.Chain.Term(a.id, a.terms.first())
+	return err == nil && latest.Before(first.Issued)
 }
 
 // predatesNetwork reports whether a slot ended long before the authority's first manifest, which this host's clock has passed.
@@ -296,7 +273,9 @@ func (a *authority) decide(record *tally.Record) {
 	} else {
 		a.history.Expect(record.Motion)
 	}
-	a.Results.Fire(a.history.Keep(record, rival))
+	result := a.history.Keep(record, rival)
+	a.passIDOn(record.Motion, rival)
+	a.Results.Fire(result)
 }
 
 // resume goes on to the other overdue slots without waiting for a turn, once an overdue one has closed.

@@ -93,9 +93,12 @@ func OutcomeCall(record *tally.Record) *Call {
 	return (&Call{Kind: CallOutcome, Slot: record.Slot, Committed: record.Committed}).Carry(&record.Lock)
 }
 
-// Starts returns the unsigned boundaries that a CallStart asks for.
+// Starts returns the unsigned boundaries that a CallStart asks for. A forced term may start in any slot from the operator's on.
 func (c *Call) Starts(chain *manifest.Chain) (*tally.Boundaries, error) {
 	b, err := c.Boundaries.Extend(chain, c.Slot.Authority, c.Slot.Term, c.Handovers)
+	if term, unknown := tally.Of(chain, c.Slot); err == nil && unknown == nil && awaitsStart(term) {
+		b.Starts[len(b.Starts)-1].Start = max(term.ForcedFrom, c.Slot.Number)
+	}
 	if err == nil && b.Slot() != c.Slot {
 		return nil, fmt.Errorf("%w: the call is not for the slot at which its term would begin", tally.ErrInvalid)
 	}

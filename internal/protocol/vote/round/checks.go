@@ -1,7 +1,6 @@
 package round
 
 import (
-	"errors"
 	"maps"
 	"slices"
 
@@ -67,9 +66,7 @@ func (s *Service) runChecks() {
 	var verdicts []error
 	s.env.Work(core.Background, func() { verdicts = c.verify(chain, batch) }, func() {
 		for i, check := range batch {
-			if verdicts[i] != nil && !errors.Is(verdicts[i], manifest.ErrCannotJudge) && check.from != s.env.Self {
-				s.spend(check.from, falsehoodCost)
-			}
+			s.blame(check.from, verdicts[i])
 			check.done(verdicts[i])
 		}
 		c.running = false

@@ -183,7 +183,7 @@ func (c *closer) vote(call *Call) {
 	c.next(call)
 	if call.Kind == CallCommit {
 		lock := call.Lock()
-		c.step = c.calls.certify(call, sl.CommitDigest(lock), c.onRefusal, func(committed tally.Certificate) { c.finish(lock, committed) })
+		c.step = c.calls.certify(call, sl.ClosingDigest(sl.env.Chain, lock), c.onRefusal, func(committed tally.Certificate) { c.finish(lock, committed) })
 		return
 	}
 	c.step = c.calls.certify(call, sl.EndorseDigest(call.View, call.Value.Hash()), c.onRefusal, func(endorsed tally.Certificate) {

@@ -23,7 +23,11 @@ type recentRounds struct {
 	silent bool
 }
 
-func (r *recentRounds) noteSteps(took time.Duration) { r.steps = (cmp.Or(r.steps, took) + took) / 2 }
+// noteSteps takes no more than leaves the next round's agents their half of the deadline. The opener may only have been paused.
+func (r *recentRounds) noteSteps(took, deadline time.Duration) {
+	took = min(took, deadline*3/8)
+	r.steps = (cmp.Or(r.steps, took) + took) / 2
+}
 
 // ballotWait is an opener's wait for the ballots that could change the result, once it has a quorum's.
 type ballotWait struct {

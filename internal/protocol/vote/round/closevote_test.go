@@ -277,3 +277,25 @@ func TestNearVotersThatWereSlowShortenTheGuessOfTheNextStep(t *testing.T) {
 		t.Errorf("winner %d", result.Count.Winner)
 	}
 }
+
+func TestPausedOpenerCutsNoLaterVoteShort(t *testing.T) {
+	w := newWorld(t, 10)
+	w.delayLinks(40 * time.Millisecond)
+	w.tap = func(host core.HostID, call *round.Call) bool {
+		if host == 1 && call.Kind == round.CallCommit {
+			w.tap = func(_ core.HostID, call *round.Call) bool { return call.View == 0 }
+			w.stall(0, 3*period)
+		}
+		return true
+	}
+	w.want(round.Saved, w.propose(0), 4*period, 0)
+	w.tap = nil
+	w.Run(5 * period)
+	w.choose = func(agent manifest.AgentID) int { return []int{no, yes, silent}[min(agent/3, 1)+agent/7] }
+	slot := w.propose(0)
+	w.Run(period / 4)
+	w.voteYes(slot)
+	if result := w.want(round.Saved, slot, period, 0); result.Count.Winner != yes {
+		t.Errorf("it is inconclusive: %s", result.Reason)
+	}
+}

@@ -190,6 +190,7 @@ func (sl *slot) obey(req request, c *Call) {
 		out = sl.Endorse(c.proposal(), sl.promised())
 	default:
 		out = sl.Commit(c.Lock(), c.ViewChange)
+		out.Sign = sl.ClosingDigest(sl.env.Chain, c.Lock())
 	}
 	if c.View == sl.View && sl.attend(closerOf(sl.Agreement, c.Turn), c.stage()) && req.Caller != sl.env.Self {
 		sl.closer.yield(c)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
@@ -17,6 +18,8 @@ type driver struct {
 	retried tally.Slot
 	// asked is the path of the last question about terms, until its answer comes.
 	asked core.Path
+	// toldBy holds the hosts that have told this one what they know of the terms.
+	toldBy wire.Bits
 	// putOff holds the calls of other drivers that came while this host was catching up.
 	putOff []putOffCall
 	// probes collect the readiness that a stop needs.
@@ -94,13 +97,17 @@ func (a *authority) giveUpAfter(wait time.Duration, newest tally.Agreement) {
 	})
 }
 
-// drive makes one attempt. A term that has begun without a certificate needs no stop.
+// drive makes one attempt. A term that is forced, or has begun without a certificate, needs no stop.
 func (a *authority) drive(newest tally.Agreement) {
 	d, t := &a.driver, a.terms
 	a.giveUpAfter(2*pace(newest), newest)
+	if start, waits := a.forcedStart(); waits {
+		a.certifyStart(newest, start, t.handovers())
+		return
+	}
 	begun := t.starts.Last()
 	if begun.Term > t.certified.Last().Term {
-		a.certifyStart(newest, begun.Term, t.handovers())
+		a.certifyStart(newest, t.starts.Slot(), t.handovers())
 		return
 	}
 	term := max(begun.Term, t.first())
@@ -115,7 +122,7 @@ func (a *authority) drive(newest tally.Agreement) {
 			return
 		}
 		call := &Call{Kind: probe.kind, Slot: electorate.Slot, Boundaries: t.certified}
-		d.probes[i] = a.newCaller(electorate, 2*pace(newest)).certify(call, electorate.ReadyDigest(t.next(term)), func(int, *Report) {}, func(signed tally.Certificate) {
+		d.probes[i] = a.newCaller(electorate, 2*pace(newest)).certify(call, electorate.ReadyDigest(a.env.Chain, t.next(term)), func(int, *Report) {}, func(signed tally.Certificate) {
 			*probe.signed = signed
 			waiting--
 			if waiting == 0 {
@@ -148,13 +155,14 @@ func (a *authority) certifyStop(newest tally.Agreement, term uint64, ready *tall
 		return
 	}
 	call := &Call{Kind: CallStop, Slot: old.Slot, Boundaries: t.certified, Ready: ready}
-	d.step = a.newCaller(old, 2*pace(newest)).certify(call, old.StopDigest(successor), func(int, *Report) {}, func(stopped tally.Certificate) {
-		a.certifyStart(newest, successor, []*tally.Handover{{Slot: old.Slot, Successor: successor, Stopped: stopped}})
+	d.step = a.newCaller(old, 2*pace(newest)).certify(call, old.StopDigest(a.env.Chain, successor), func(int, *Report) {}, func(stopped tally.Certificate) {
+		a.certifyStart(newest, tally.Slot{Authority: a.id, Term: successor, Number: number}, []*tally.Handover{{Slot: old.Slot, Successor: successor, Stopped: stopped}})
 	})
 }
 
-func (a *authority) certifyStart(newest tally.Agreement, term uint64, handovers []*tally.Handover) {
-	b, err := a.terms.certified.Extend(a.env.Chain, a.id, term, handovers)
+func (a *authority) certifyStart(newest tally.Agreement, start tally.Slot, handovers []*tally.Handover) {
+	call := &Call{Kind: CallStart, Slot: start, Boundaries: a.terms.certified, Handovers: handovers}
+	b, err := call.Starts(a.env.Chain)
 	if err != nil {
 		return
 	}
@@ -163,10 +171,9 @@ func (a *authority) certifyStart(newest tally.Agreement, term uint64, handovers 
 		return
 	}
 	calls := a.newCaller(electorate, 2*pace(electorate))
-	call := &Call{Kind: CallStart, Slot: b.Slot(), Boundaries: a.terms.certified, Handovers: handovers}
 	// A voter that has just restarted refuses this start, and will sign the next slot's.
 	refused := func(int, *Report) {
-		if start := b.Slot(); a.driver.retried != start {
+		if a.driver.retried != start {
 			a.driver.retried = start
 			a.giveUpAfter(pace(newest), newest)
 		}
@@ -214,6 +221,7 @@ func (a *authority) askForTerms() {
 
 // answeredBy notes that a host has told this one what it knows of the terms.
 func (d *driver) answeredBy(host core.HostID) {
+	d.toldBy.Add(int(host))
 	if len(d.asked) > 0 && d.asked[len(d.asked)-1] == host {
 		d.asked = nil
 	}

@@ -68,6 +68,9 @@ func (a *authority) stoppedAt(slot tally.Slot) bool {
 	if successor == 0 {
 		return false
 	}
+	if a.overridden(slot) {
+		return true
+	}
 	if start, ok := a.terms.certified.Start(successor); ok && slot.Number < start && !a.mayCede(slot) {
 		return false
 	}
@@ -188,7 +191,7 @@ func (a *authority) onProbe(req request, c *Call) {
 	case c.Kind == CallMayStart:
 		a.offerToStart(req, own)
 	case c.Kind == CallMayStop && a.mayStop(own):
-		a.replyOnceSynced(req, own, own.ReadyDigest(a.terms.next(c.Slot.Term)))
+		a.replyOnceSynced(req, own, own.ReadyDigest(a.env.Chain, a.terms.next(c.Slot.Term)))
 	}
 }
 
@@ -197,7 +200,7 @@ func (a *authority) offerToStart(req request, own seat) {
 	switch {
 	case !a.isNear(own.Agreement):
 	case a.history.LacksFewIDs():
-		a.replyOnceSynced(req, own, own.ReadyDigest(own.Slot.Term))
+		a.replyOnceSynced(req, own, own.ReadyDigest(a.env.Chain, own.Slot.Term))
 	default:
 		a.env.After(pace(own.Agreement)/32, func() { a.offerToStart(req, own) })
 	}
@@ -228,7 +231,7 @@ func (a *authority) stop(req request, old seat) {
 		a.promises.stops[slot.Term] = slot.Number
 		a.env.PutNumber(stopTable, core.RowKey(a.id, slot.Term), slot.Number)
 	}
-	a.replyOnceSynced(req, old, old.StopDigest(a.terms.next(old.Slot.Term)))
+	a.replyOnceSynced(req, old, old.StopDigest(a.env.Chain, a.terms.next(old.Slot.Term)))
 }
 
 // onStart signs the boundaries of a new term. All that the call carries has been verified.
@@ -246,7 +249,9 @@ func (a *authority) onStart(req request, c *Call) {
 	if err != nil {
 		return
 	}
-	known, err := c.Boundaries.Extend(a.env.Chain, a.id, c.Slot.Term, append(a.terms.handovers(), c.Handovers...))
+	fuller := *c
+	fuller.Handovers = append(a.terms.handovers(), c.Handovers...)
+	known, err := fuller.Starts(a.env.Chain)
 	if err != nil || !slices.Equal(known.Starts, asked.Starts) || slices.ContainsFunc(c.Handovers, a.terms.undoes) {
 		return
 	}
@@ -256,7 +261,7 @@ func (a *authority) onStart(req request, c *Call) {
 			req.Reply((&Report{Slot: c.Slot, Refusal: "it restarted too near this slot"}).Sign(a.signerOf(own)))
 			return
 		}
-		if !a.isNear(own.Agreement) || c.Slot.Number < signed.first {
+		if !a.mayStartAt(own.Agreement) || c.Slot.Number < signed.first {
 			return
 		}
 		signed = signedStarts{cmp.Or(signed.first, c.Slot.Number), max(signed.highest, c.Slot.Number)}

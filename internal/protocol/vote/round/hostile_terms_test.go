@@ -104,7 +104,7 @@ func TestStolenKeysCedeNoSlotFromBeforeTheNextTermsDate(t *testing.T) {
 	for number := old - 20; number <= old; number++ {
 		a := sure(tally.Of(w.Chain, tally.Slot{Term: 1, Number: number}))
 		lock := &tally.Lock{Value: tally.Value{Slot: a.Slot, Ceded: true}, View: 1}
-		ceded := &tally.Handover{Slot: a.Slot, Successor: 2, Only: lock, Stopped: w.thief().certify(a, a.CommitDigest(lock))}
+		ceded := &tally.Handover{Slot: a.Slot, Successor: 2, Only: lock, Stopped: w.thief().certify(a, a.ClosingDigest(w.Hosts[5].Chain, lock))}
 		w.tell(0, &round.Call{Kind: round.CallTerms, Slot: a.Slot, Cession: ceded}, 5)
 		w.Run(50 * time.Millisecond)
 	}
@@ -269,7 +269,7 @@ func TestVoterThatHasLostItsDiskSignsNoStartThatWasOnOfferBefore(t *testing.T) {
 	w.RunUntil(period, w.Hosts[1].Node.Env.CatchUp.Complete)
 	for number := late - 2; number <= late; number++ {
 		old := r.at(1, number)
-		start.Handovers = []*tally.Handover{{Slot: old.Slot, Successor: 2, Stopped: w.thief().certify(old.Agreement, old.StopDigest(2))}}
+		start.Handovers = []*tally.Handover{{Slot: old.Slot, Successor: 2, Stopped: w.thief().certify(old.Agreement, old.StopDigest(w.Hosts[1].Chain, 2))}}
 		if len(r.at(2, number).signedShares(start, 1)) > 0 {
 			t.Errorf("it signed a start %d slots before the last that was on offer", late-number)
 		}

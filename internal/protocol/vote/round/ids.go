@@ -1,6 +1,8 @@
 package round
 
 import (
+	"slices"
+
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
@@ -27,6 +29,15 @@ func (a *authority) forgetPending(cause *tally.Value) {
 	a.env.Disk.Delete(pendingTable, core.RowKey(a.id, cause.Slot.Number))
 }
 
+// passIDOn gives the ids of rounds that have ended to any that are still open with them, such as a retry.
+func (a *authority) passIDOn(ended ...*tally.Motion) {
+	for _, sl := range a.live() {
+		if slices.ContainsFunc(ended, func(m *tally.Motion) bool { return m != nil && m.ID == sl.cause.Motion.ID }) {
+			a.history.Index(sl.cause.Motion)
+		}
+	}
+}
+
 // repeats reports whether a motion has the id of a round that was saved, or of a tally that this host may have endorsed.
 // A tally that it has only been told of does not count: an opener can make one up for any id, and a true one has a quorum of endorsers.
 func (a *authority) repeats(m *tally.Motion) bool {
@@ -37,7 +48,8 @@ func (a *authority) repeats(m *tally.Motion) bool {
 		return true
 	}
 	for _, sl := range a.slots {
-		if rival(&sl.pending) && (sl.Lock != nil || sl.recovering() || sl.reloaded) { // The note may be lost with a disk.
+		// The note may be lost with a disk. And an earlier term's endorsers may share no host with this term's.
+		if rival(&sl.pending) && (sl.Lock != nil || sl.recovering() || sl.reloaded || sl.Slot.Term < m.Slot.Term) {
 			return true
 		}
 	}

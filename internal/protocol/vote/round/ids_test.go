@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
@@ -81,4 +82,38 @@ func TestLeaseFromAFastClockPutsOffNoHandover(t *testing.T) {
 	w.Run(3 * period)
 	w.publish(0, changeRules)
 	w.wantTerm(2)
+}
+
+// The first round is still overdue on the standby when the opener, which knows that it has failed, tries again.
+func TestFailedRoundLeavesItsIDWithItsRetry(t *testing.T) {
+	w := slowRounds(t)
+	w.choose = func(manifest.AgentID) int { return silent }
+	w.tap = func(host core.HostID, call *round.Call) bool { return host < 2 && call.View == 0 }
+	w.nextSlot()
+	first := sure(w.try(0, question("shed"))).Motion.Slot.Number
+	w.Run(10*period + period/4)
+	retry := sure(w.try(0, question("shed"))).Motion.Slot.Number
+	w.Run(period / 4)
+	w.tap = nil
+	w.want(round.Failed, first, 4*period)
+	if result, taken := w.Hosts[1].Node.Rounds.Log(0).RoundOf("shed"); !taken || result.Slot != retry {
+		t.Errorf("the id is taken: %t, by slot %d; the retry runs in %d", taken, result.Slot, retry)
+	}
+}
+
+func TestStandbyGivesTheRunningRoundOfAnIDHoweverManyWereSavedSince(t *testing.T) {
+	body := sim.Layout(complete(4))
+	a := &body.Authorities[0]
+	a.Deadline, a.Openers, a.Proposers = 60*period, []manifest.HostID{0, 1}, nil
+	w := worldOf(t, sim.Options{Body: body})
+	w.choose = func(manifest.AgentID) int { return silent }
+	slow := w.propose(0)
+	w.Run(period / 2)
+	w.choose = func(manifest.AgentID) int { return yes }
+	for range 15 {
+		w.propose(0)
+	}
+	if opened, err := w.try(1, question("motion 1")); err != nil || opened.Motion.Slot.Number != slow {
+		t.Errorf("got %v", err)
+	}
 }

@@ -28,7 +28,7 @@ func (s *Service) newCaller(a tally.Agreement, lasting time.Duration) caller {
 
 // announce tells the voters, the openers and any others something that needs no reply.
 func (from caller) announce(call *Call, others ...core.HostID) {
-	listeners := slices.Concat(from.HostIDs(), from.Openers, others)
+	listeners := slices.Concat(from.HostIDs(), from.Openers, from.termsOf(from.Slot.Authority).openers(), others)
 	from.series.Call(gather.Request{Payload: call.Encode(), Listeners: listeners})
 }
 
@@ -68,7 +68,7 @@ func (q *inquiry) ask(c *Call) {
 		q.expect = q.expecting(tally.PurposeBallot, c.Value.Motion.Hash)
 	}
 	q.call = q.series.Call(gather.Request{
-		Payload: c.Encode(), Voters: q.HostIDs(), Listeners: q.Openers, Slow: c.Kind == CallMotion, Expect: q.expect, OnReply: q.receive,
+		Payload: c.Encode(), Voters: q.HostIDs(), Listeners: q.termsOf(q.Slot.Authority).openers(), Slow: c.Kind == CallMotion, Expect: q.expect, OnReply: q.receive,
 		Wanted: func(voter core.HostID) bool {
 			member, _ := q.Member(voter)
 			return !q.answered.Has(member) && q.unchecked[voter] == 0

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
@@ -64,4 +65,29 @@ func TestVoterThatNoRecordReachesLearnsItJustAfterTheDeadline(t *testing.T) {
 	for range 5 {
 		w.want(round.Saved, w.propose(0), period+period/4, 2, 3)
 	}
+}
+
+func TestVoterThatMissesTheRecordFetchesItBeforeTheDeadline(t *testing.T) {
+	w := newWorld(t, 4)
+	w.swallow(round.CallOutcome, 2)
+	w.want(round.Saved, w.propose(0), period*3/4, 2)
+}
+
+// The slow round's ballots must go round a relay that dies while its agents think.
+func TestQuickRoundsMakeNoVoterForgetASlowOne(t *testing.T) {
+	body := sim.Layout("h0-near near-h1 near-h2 near-h3 h0-far far-farther farther-h1 farther-h2 farther-h3")
+	a := &body.Authorities[0]
+	a.Deadline = 400 * period
+	a.Voters = slices.DeleteFunc(a.Voters, func(agent manifest.AgentID) bool { return body.Hosts[agent].Name[0] != 'h' })
+	w := worldOf(t, sim.Options{Body: body, Seed: 1})
+	w.choose = func(manifest.AgentID) int { return silent }
+	slow := w.propose(0)
+	w.Run(period / 2)
+	w.Hosts[1].Crash()
+	w.choose = func(manifest.AgentID) int { return yes }
+	for range 100 {
+		w.propose(0)
+	}
+	w.voteYes(slow)
+	w.want(round.Saved, slow, 300*period, 0)
 }

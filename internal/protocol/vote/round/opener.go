@@ -22,6 +22,7 @@ const (
 type opening struct {
 	*slot
 	motion *tally.Motion
+	signer tally.Sign
 	calls  caller
 
 	ballots  *inquiry
@@ -49,7 +50,9 @@ func (a *authority) openRound(agreement tally.Agreement, question tally.Question
 		Slot: agreement.Slot, Question: question, Opened: time.Unix(0, now.UnixNano()),
 		VoteWithin: voteWithin, Previous: a.history.Previous(agreement.Slot.Number),
 	}
-	m.Sign(a.signerOf(a.seatIn(agreement)))
+	office, _ := a.officeIn(agreement)
+	signer := a.signerOf(office)
+	m.Sign(signer)
 	value := &tally.Value{Slot: m.Slot, Motion: m}
 	sl := a.slots[m.Slot.Number]
 	if sl == nil {
@@ -60,7 +63,7 @@ func (a *authority) openRound(agreement tally.Agreement, question tally.Question
 		sl.store()
 		a.history.Index(m)
 	}
-	o := &opening{slot: sl, motion: m, calls: a.newCaller(agreement, agreement.Deadline), byMember: map[int]*tally.Ballot{}, choices: map[int][]int{}, refusals: map[int]string{}}
+	o := &opening{slot: sl, motion: m, signer: signer, calls: a.newCaller(agreement, agreement.Deadline), byMember: map[int]*tally.Ballot{}, choices: map[int][]int{}, refusals: map[int]string{}}
 	sl.opening, o.thorough = o, a.env.Rand.IntN(scrutinyOneIn) == 0
 	o.wait = ballotWait{openedAt: a.env.Now(), within: closeWithin}
 	sl.leaveAt(m.Opened.Add(sl.Deadline))
@@ -233,7 +236,7 @@ func (o *opening) checkBallots(urgency core.Urgency, members wire.Bits, check fu
 func (o *opening) sign(t *tally.Tally) *tally.Value {
 	o.signed, o.signedAt = true, o.env.Now()
 	t.Slot, t.Motion = o.motion.Slot, o.motion.Hash
-	t.Sign(o.auth.signerOf(o.seat))
+	t.Sign(o.signer)
 	value := &tally.Value{Slot: t.Slot, Motion: o.motion, Tally: t}
 	o.note(value)
 	return value
@@ -248,7 +251,7 @@ func (o *opening) seekEndorsement(value *tally.Value) {
 		call := (&Call{Kind: CallCommit, Slot: o.Slot}).Carry(lock)
 		o.step = o.calls.certify(call, o.CommitDigest(lock), o.onReport, func(committed tally.Certificate) {
 			o.trace("saved")
-			o.auth.lately.noteSteps(o.env.Now() - o.signedAt)
+			o.auth.lately.noteSteps(o.env.Now()-o.signedAt, o.Deadline)
 			o.publish(o.calls, &tally.Record{Lock: *lock, Committed: committed})
 		})
 		o.step.preferTrusted()

@@ -55,6 +55,15 @@ func (a *authority) chase() {
 	}
 }
 
+// awaitRecord fetches the record soon after a commitment, since the tally may expire not long after the deadline. An overloaded mesh is only slow.
+func (sl *slot) awaitRecord() {
+	sl.env.After(pace(sl.Agreement)/4, func() {
+		if !sl.gone && !sl.closing.left && !sl.auth.behind() {
+			sl.fetchMissedRecord()
+		}
+	})
+}
+
 // fetchMissedRecord asks peers about a round that got as far as its commitments here. It has most likely been saved, and a relay has dropped the record.
 func (sl *slot) fetchMissedRecord() {
 	if sl.voting.followed != nil && sl.Lock != nil && sl.opening == nil && sl.offered == 0 {

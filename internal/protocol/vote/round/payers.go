@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
@@ -65,6 +66,23 @@ func (s *Service) shunned(host core.HostID) bool {
 
 func (s *Service) spend(host core.HostID, cost time.Duration) {
 	s.budgets.Spend(host, s.env.Now(), cost)
+}
+
+// verifiedFor makes a check on the loop, unless the host that asks for it has lately sent something false.
+func (s *Service) verifiedFor(host core.HostID, verify func(*manifest.Chain) error) bool {
+	if s.shunned(host) {
+		return false
+	}
+	err := verify(s.env.Chain)
+	s.blame(host, err)
+	return err == nil
+}
+
+// blame charges a host for the verdict on what it sent.
+func (s *Service) blame(host core.HostID, verdict error) {
+	if verdict != nil && !errors.Is(verdict, manifest.ErrCannotJudge) && host != s.env.Self {
+		s.spend(host, falsehoodCost)
+	}
 }
 
 // checkFor checks so many sums at the cost of the host that sent them.

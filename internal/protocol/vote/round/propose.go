@@ -124,14 +124,15 @@ func (s *Service) ProposeIn(id manifest.AuthorityID, slot uint64, question tally
 
 // unready says why this host can open no round for now, whoever's turn it is, or returns "".
 func (a *authority) unready(slot tally.Agreement) string {
-	self := a.env.Self
+	_, inOffice := a.officeIn(slot)
 	switch {
 	case !a.env.CatchUp.Complete():
 		return "this host is catching up"
 	case a.env.Disk.Err() != nil:
 		return "this host's disk is full or failing"
-	case !slices.Contains(slot.Openers, self) || !slot.Holds(self, a.seatIn(slot).key.Public()) || !a.speaksIn(slot, self) ||
-		a.stoppedAt(slot.Slot) || !a.begunAt(slot.Slot):
+	case a.clockIsBehind():
+		return "this host's clock is more than a day before the dates of the authority's first manifest and of the newest"
+	case !inOffice || !a.mayOpenIn(slot):
 		return "the electorate is handing over"
 	case !a.history.LacksFewIDs():
 		return "this host is copying the ids of the rounds that were saved"

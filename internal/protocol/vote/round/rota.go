@@ -59,9 +59,7 @@ func (s *Service) watchTurns() {
 
 // mayOpen reports whether a host opens for the term in force or for the newest, and is in good standing.
 func (a *authority) mayOpen(host core.HostID) bool {
-	spec := a.spec()
-	named := slices.Contains(spec.Openers, host) || slices.Contains(a.terms.openers(), host)
-	return !spec.Retired && named && a.env.Manifest().Active(host) && !a.env.Standing.Quarantined(host)
+	return !a.spec().Retired && slices.Contains(a.terms.openers(), host) && a.env.Manifest().Active(host) && !a.env.Standing.Quarantined(host)
 }
 
 // hasTurns is mayOpen, except for a host whose key keeps running twice.

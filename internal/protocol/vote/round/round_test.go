@@ -81,6 +81,9 @@ func TestClosersFinishWhatADeadOpenerLeft(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 4)
 			w.swallow(c.lost, c.by...)
+			for _, h := range w.Hosts { // Or a voter that has committed would fetch the record, and need no closer.
+				h.Node.Env.Ports[core.PortHistory] = func(core.Packet) {}
+			}
 			slot := w.propose(0)
 			w.Run(period / 2)
 			w.Hosts[0].Crash()

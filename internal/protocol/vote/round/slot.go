@@ -60,16 +60,17 @@ func (a *authority) newSlot(electorate tally.Agreement, state pending, stored bo
 	sl.cause.Ceded = false
 	cause := sl.cause
 	sl.seen = append(sl.seen, &cause)
-	if len(a.slots) >= 2*maxLive {
-		a.evict()
-	}
+	a.makeRoom()
 	a.slots[number] = sl
 	if !stored {
 		sl.store()
 		a.history.Index(cause.Motion)
 	}
-	// Until this host follows someone, another opener may come for as long as the slot lasts.
-	sl.leaveAt(slices.MaxFunc([]time.Time{cause.Motion.Deadline(a.env.Chain), sl.End()}, time.Time.Compare))
+	deadline := cause.Motion.Deadline(a.env.Chain)
+	if deadline.Before(sl.End()) && !sl.hasRightfulRound() { // The opener whose turn it is may come for as long as the slot lasts.
+		deadline = sl.End()
+	}
+	sl.leaveAt(deadline)
 	return sl
 }
 

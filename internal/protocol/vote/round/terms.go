@@ -19,9 +19,10 @@ type terms struct {
 	certified *tally.Boundaries
 	// inherited holds the handovers with which the first release began terms that are newer still.
 	inherited map[uint64]*tally.Handover
-	// forced is the newest term that the operator forced, of those up to looked.
-	forced, looked uint64
-	// starts adds those, and the terms that the operator forced, to certified. It is not signed.
+	// overrides holds the terms up to looked that the operator forced, and that had no certificate when they were looked at.
+	overrides []tally.Agreement
+	looked    uint64
+	// starts adds the terms that the first release began to certified. It is not signed.
 	starts *tally.Boundaries
 	// mayAskAt paces the questions of a host that takes no part in the rounds.
 	mayAskAt time.Duration
@@ -46,21 +47,15 @@ func (s *Service) termsOf(id manifest.AuthorityID) *terms {
 
 func (t *terms) refresh() {
 	t.starts = t.certified
-	newest := slices.Max(append(slices.Collect(maps.Keys(t.inherited)), t.forced))
+	newest := slices.Max(append(slices.Collect(maps.Keys(t.inherited)), 0))
+	for _, forced := range t.overrides {
+		if !awaitsStart(forced) {
+			newest = max(newest, forced.Slot.Term)
+		}
+	}
 	if starts, err := t.certified.Extend(t.env.Chain, t.id, newest, t.handovers()); err == nil {
 		t.starts = starts
 	}
-}
-
-// findForced looks for the operator's override in the terms that have no certificate. Each is looked at once, since old manifests are slow to read.
-func (t *terms) findForced() {
-	for term := t.next(max(t.looked, t.first(), t.certified.Last().Term)); term != 0; term = t.next(term) {
-		if electorate, err := tally.Of(t.env.Chain, tally.Slot{Authority: t.id, Term: term}); err == nil && electorate.ForcedFrom != 0 {
-			t.forced = term
-		}
-		t.looked = term
-	}
-	t.refresh()
 }
 
 func (t *terms) handovers() []*tally.Handover {

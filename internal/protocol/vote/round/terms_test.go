@@ -185,7 +185,7 @@ func TestEndedTermUndoesNoTally(t *testing.T) {
 	w.Run(3 * period)
 
 	old := sure(tally.Of(w.Chain, tally.Slot{Term: 1, Number: saved}))
-	early := []*tally.Handover{{Slot: old.Slot, Successor: 2, Stopped: w.thief().certify(old, old.StopDigest(2))}}
+	early := []*tally.Handover{{Slot: old.Slot, Successor: 2, Stopped: w.thief().certify(old, old.StopDigest(w.Hosts[1].Chain, 2))}}
 	r := &rogue{w, sure(tally.Of(w.Hosts[0].Chain, tally.Slot{Term: 2, Number: saved})), w.Hosts[0].Node.Env}
 	if shares := r.signedShares(&round.Call{Kind: round.CallStart, Handovers: early}, span(3, 13)...); len(shares) > 0 {
 		t.Errorf("%d voters signed a start before the old term's last tally", len(shares))

@@ -64,7 +64,7 @@ func (sl *slot) objection(m *tally.Motion) string {
 		return "the motion asks for more validity than the manifest allows"
 	case sl.auth.repeats(m):
 		return refusedForID
-	case sl.auth.spec().Retired || !sl.auth.speaksIn(sl.Agreement, m.Opener()):
+	case !sl.auth.mayHaveOpened(m):
 		return "the opener is quarantined or revoked"
 	case sl.auth.outranked(sl.Slot.Number, m.Opener()):
 		return refusedForClaim
@@ -99,6 +99,7 @@ func (sl *slot) follows(req request, m *tally.Motion) bool {
 		if sl.cause.Motion.Hash != m.Hash {
 			sl.cause, sl.gaveUp = tally.Value{Slot: sl.Slot, Motion: m}, false
 			sl.store()
+			sl.auth.history.Index(m)
 		}
 		sl.leaveAt(m.Opened.Add(sl.Deadline))
 	}
@@ -209,5 +210,6 @@ func (sl *slot) onLock(req request, lock *tally.Lock) {
 	}
 	if out := sl.Commit(lock, nil); out.Refusal == agreement.Signs {
 		sl.promise(req, out, nil)
+		sl.awaitRecord()
 	}
 }

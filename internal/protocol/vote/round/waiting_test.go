@@ -136,6 +136,21 @@ func TestVoterThatWasDownWhenTheManifestCameVotesWhileTheHandoverWaits(t *testin
 	w.want(round.Saved, w.propose(0), period, 0, 3)
 }
 
+// Host 1 votes in the old term. Host 7 has no part in it.
+func TestIncomingOpenerOpensWhileAHandoverWaits(t *testing.T) {
+	for _, opener := range []int{1, 7} {
+		w := growing(t, keys.Standard, func(a *manifest.Authority) { a.Openers = []manifest.HostID{manifest.HostID(opener)} })
+		w.Hosts[0].Crash()
+		w.Run(10 * period)
+		record := w.want(round.Saved, w.propose(opener), period, opener, 2).Record
+		network, evidence := w.export(2, record)
+		network.Remember("main", 1)
+		if err := w.allows(network, evidence); err != nil {
+			t.Errorf("opened by host %d: %v", opener, err)
+		}
+	}
+}
+
 func TestOutgoingOpenerGoesOnWhileAHandoverWaits(t *testing.T) {
 	w := growing(t, sim.Cheap, func(a *manifest.Authority) { a.Openers = []manifest.HostID{4} })
 	w.want(round.Saved, w.propose(0), period, 0)

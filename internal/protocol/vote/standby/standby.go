@@ -115,7 +115,7 @@ func InTime(a *manifest.Authority, slot uint64, now time.Time) bool {
 	return slot > a.SlotAt(now.Add(Crossing(a)))
 }
 
-// NextOwned returns the first slot, from a given one on, of which host is the owner. For a host that owns none it returns from.
+// NextOwned returns the first slot, from a given one on, of which host is the owner.
 func NextOwned(openers []core.HostID, from uint64, host core.HostID) uint64 {
-	return from + uint64(max(0, slices.Index(Order(openers, from), host)))
+	return from + uint64(slices.Index(Order(openers, from), host))
 }

@@ -19,11 +19,11 @@ func (b *book) handoverDigest(chain *manifest.Chain, c *round.Call) (keys.Hash, 
 	successor := tally.NextTerm(chain, c.Slot.Authority, c.Slot.Term)
 	switch c.Kind {
 	case round.CallMayStop:
-		return b.ReadyDigest(successor), true
+		return b.ReadyDigest(chain, successor), true
 	case round.CallMayStart:
-		return b.ReadyDigest(c.Slot.Term), true
+		return b.ReadyDigest(chain, c.Slot.Term), true
 	case round.CallStop:
-		return b.StopDigest(successor), true
+		return b.StopDigest(chain, successor), true
 	}
 	starts, err := c.Starts(chain)
 	if err != nil {
@@ -41,7 +41,7 @@ func (l *ledger) checkReadiness(host core.HostID, b *book, q *question) {
 	// A driver's call to itself is not overheard, nor is its answer, and it may be the next term's only voter. That term then needs a book too.
 	l.book(tally.Slot{Authority: b.Slot.Authority, Term: successor, Number: b.Slot.Number})
 	if !slices.ContainsFunc(l.books, func(next *book) bool {
-		ready := next.byDigest[next.ReadyDigest(successor)]
+		ready := next.byDigest[next.ReadyDigest(l.w.chain, successor)]
 		signed := func(h core.HostID) bool {
 			return l.w.faulty(h) || q.callers.Has(int(h)) || ready != nil && ready.signedBy(h)
 		}
@@ -54,7 +54,7 @@ func (l *ledger) checkReadiness(host core.HostID, b *book, q *question) {
 // readiness returns the best that the cabal can show for a stop before the next term's first slot, which may be too little.
 func (s workshop) readiness(first tally.Slot) *tally.Readiness {
 	best := func(b *book) tally.Certificate {
-		q := b.byDigest[b.ReadyDigest(first.Term)]
+		q := b.byDigest[b.ReadyDigest(s.w.chain, first.Term)]
 		if q == nil {
 			return tally.Certificate{}
 		}
@@ -71,7 +71,7 @@ func (s workshop) handovers(env *core.Env) (calls []*round.Call) {
 		first := tally.Slot{Authority: s.Slot.Authority, Term: successor, Number: s.Slot.Number}
 		calls = append(calls, &round.Call{Kind: round.CallMayStop}, &round.Call{Kind: round.CallMayStart, Slot: first},
 			&round.Call{Kind: round.CallStop, Boundaries: base, Ready: s.readiness(first)})
-		if q := s.byDigest[s.StopDigest(successor)]; q != nil {
+		if q := s.byDigest[s.StopDigest(s.w.chain, successor)]; q != nil {
 			if stopped, ok := s.certify(q); ok {
 				handover := &tally.Handover{Slot: s.Slot, Successor: successor, Stopped: stopped}
 				calls = append(calls, &round.Call{Kind: round.CallStart, Slot: first, Boundaries: base, Handovers: []*tally.Handover{handover}})

@@ -195,7 +195,7 @@ func (l *ledger) noteCall(env *core.Env, c *round.Call) {
 		q := b.ask(c, question{digest: b.EndorseDigest(c.View, c.Value.Hash())})
 		q.justified = q.justified || b.allows(c)
 	case round.CallCommit:
-		b.ask(c, question{digest: b.CommitDigest(c.Lock())})
+		b.ask(c, question{digest: b.ClosingDigest(l.w.chain, c.Lock())})
 	case round.CallMayStop, round.CallMayStart, round.CallStop, round.CallStart:
 		if digest, ok := b.handoverDigest(l.w.chain, c); ok {
 			b.ask(c, question{digest: digest}).callers.Add(int(env.Self))
