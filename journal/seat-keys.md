@@ -1,5 +1,7 @@
 # Seat keys: timing, and keys that cancel
 
+Signing is in constant time again: see [KS6](bugs/KS6-seat-keys-in-variable-time.md).
+
 ## Signing
 
 **Problem.** gnark-crypto multiplies in variable time. We split each key into a random factor of 63 bits and the rest, and thought that

@@ -3,59 +3,67 @@ package keys
 import (
 	"crypto/hkdf"
 	"crypto/sha256"
-	"math/big"
 
+	"github.com/cloudflare/circl/ecc/bls12381"
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
-	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 )
 
+// All that touches a seat's private key is in this file, and uses circl, which multiplies in constant time.
+// Checks handle only public values, and use gnark-crypto, which is faster and does not.
+
 // seat derives a seat's private key, as the IETF's BLS draft does.
-func (s Seed) seat(seat int) *fr.Element {
+func (s Seed) seat(seat int) *bls12381.Scalar {
 	const length = 48
-	salt, private := sha256.Sum256([]byte("BLS-SIG-KEYGEN-SALT-")), new(fr.Element)
-	for ; private.IsZero(); salt = sha256.Sum256(salt[:]) {
+	salt, private := sha256.Sum256([]byte("BLS-SIG-KEYGEN-SALT-")), new(bls12381.Scalar)
+	for ; private.IsZero() == 1; salt = sha256.Sum256(salt[:]) {
 		wide, err := hkdf.Key(sha256.New, append(s.seatMaterial(seat), 0), salt[:], string([]byte{0, length}), length)
 		if err != nil {
 			panic(err) // The length is fixed, and allowed.
 		}
-		private.SetBytes(wide)
+		private = reduce(wide)
 	}
 	return private
 }
 
-// split returns two factors of a private key. Each is new and uniform over the whole field, so neither says anything
-// about the key. The library's time depends on the factor, so it is never given the key: journal/seat-keys.md.
-func split(private *fr.Element) (first, second *big.Int) {
-	var mask, rest fr.Element
-	for mask.IsZero() {
-		mask.MustSetRandom()
+// reduce reads a number modulo the group's order, a byte at a time. Scalar.SetBytes would divide in variable time.
+func reduce(bigEndian []byte) *bls12381.Scalar {
+	var sum, base, digit bls12381.Scalar
+	base.SetUint64(256)
+	for _, b := range bigEndian {
+		digit.SetUint64(uint64(b))
+		sum.Mul(&sum, &base)
+		sum.Add(&sum, &digit)
 	}
-	return mask.BigInt(new(big.Int)), rest.Div(private, &mask).BigInt(new(big.Int))
+	return &sum
 }
 
-func signPoint(private *fr.Element, hash *bls.G1Affine) Share {
-	first, second := split(private)
-	point := times(hash, first)
-	return affine(point.ScalarMultiplication(point, second)).Bytes()
+func (s *signer) seat(seat int) *bls12381.Scalar {
+	return s.seats.get(seat, maxCachedKeys, s.seed.seat)
 }
-
-func (s *signer) seat(seat int) *fr.Element { return s.seats.get(seat, maxCachedKeys, s.seed.seat) }
 
 func (s *signer) SeatKey(seat int) SeatKey {
-	first, second := split(s.seat(seat))
-	key := new(bls.G2Jac).ScalarMultiplicationBase(first)
-	return new(bls.G2Affine).FromJacobian(key.ScalarMultiplication(key, second)).Bytes()
+	var key bls12381.G2
+	key.ScalarMult(s.seat(seat), bls12381.G2Generator())
+	return SeatKey(key.BytesCompressed())
 }
 
 func (s *signer) Possession(seat int) Share {
 	key := s.SeatKey(seat)
-	return signPoint(s.seat(seat), hashToCurve(key[:], possessionDomain))
+	var point bls12381.G1
+	point.Hash(key[:], possessionDomain)
+	point.ScalarMult(s.seat(seat), &point)
+	return Share(point.BytesCompressed())
 }
 
 func (s *signer) SignShare(seats []int, digest Hash) Share {
-	var sum fr.Element
+	var sum bls12381.Scalar
 	for _, seat := range seats {
 		sum.Add(&sum, s.seat(seat))
 	}
-	return signPoint(&sum, s.suite.hash(digest))
+	var point bls12381.G1
+	point.Hash(digest[:], shareDomain)
+	// A voter checks the very digests that it has just signed, and copying the point costs less than hashing again.
+	s.suite.hashes.get(digest, maxCachedHashes, func(Hash) *bls.G1Affine { return decode[bls.G1Affine](point.Bytes()) })
+	point.ScalarMult(&sum, &point)
+	return Share(point.BytesCompressed())
 }

@@ -1,25 +1,33 @@
 package keys
 
 import (
-	"math/big"
+	"go/ast"
+	"go/parser"
+	"go/token"
 	"testing"
-
-	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 )
 
-// A short factor can be found by search from the long one and the public key. One of 200 bits or fewer comes by chance once in 2^54.
-func TestSeatKeyIsSplitAnewIntoTwoFactorsOfFullWidth(t *testing.T) {
-	private, seen := Seed{1}.seat(0), map[string]bool{}
-	for range 100 {
-		first, second := split(private)
-		if product := new(fr.Element).SetBigInt(new(big.Int).Mul(first, second)); !product.Equal(private) {
-			t.Fatal("the factors are not the key's")
-		}
-		for _, factor := range []*big.Int{first, second} {
-			if factor.BitLen() <= 200 || seen[factor.String()] {
-				t.Fatalf("the factor %x is short, or was used before", factor)
+// Time cannot be measured reliably on a shared machine, so this holds the code to its rule: gnark-crypto and
+// math/big take variable time, and the file with the private keys may use the first only to name a point's type.
+func TestSeatKeysMeetNoArithmeticThatTakesVariableTime(t *testing.T) {
+	file, err := parser.ParseFile(token.NewFileSet(), "seat.go", nil, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	multiplications := 0
+	ast.Inspect(file, func(node ast.Node) bool {
+		if use, ok := node.(*ast.SelectorExpr); ok {
+			from, _ := use.X.(*ast.Ident)
+			switch name := use.Sel.Name; {
+			case name == "ScalarMult":
+				multiplications++
+			case name == "SetBytes", name == "ScalarMultiplication", from != nil && (from.Name == "big" || from.Name == "fr" || from.Name == "bls" && name != "G1Affine"):
+				t.Errorf("seat.go uses %s", name)
 			}
-			seen[factor.String()] = true
 		}
+		return true
+	})
+	if multiplications != 3 {
+		t.Errorf("%d multiplications are circl's: want those of the key, its proof and a share", multiplications)
 	}
 }

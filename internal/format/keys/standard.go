@@ -9,8 +9,8 @@ import (
 	"strconv"
 	"sync"
 
+	"github.com/cloudflare/circl/ecc/bls12381"
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
-	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
@@ -150,7 +150,7 @@ type signer struct {
 	seed    Seed
 	private ed25519.PrivateKey
 	seal    *ecdh.PrivateKey
-	seats   cache[int, *fr.Element]
+	seats   cache[int, *bls12381.Scalar]
 }
 
 func (s *standard) NewSigner(seed Seed) Signer {
