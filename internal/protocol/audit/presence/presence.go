@@ -25,6 +25,10 @@ type Presence struct {
 	leaving   bool        // This incarnation is about to restart or halt.
 	doubting  bool        // A neighbour's clock was far behind this one's start.
 	exchange  exchange
+
+	// earlier is the newest start before this one that is known. earlierUnknown says that only peers knew it, so it may still be running.
+	earlier        core.Incarnation
+	earlierUnknown bool
 }
 
 // entry is what is known of one host under its present key.
@@ -112,6 +116,9 @@ func (p *Presence) learn(a *incarnation.Announcement, encoded []byte, afford fun
 	e := p.entry(a.Host)
 	if bytes.Equal(encoded, e.announcement) {
 		return true
+	}
+	if a.Host == p.env.Self {
+		p.noteEarlier(a, afford)
 	}
 	if e.announcement != nil || e.checked || e.newest != (core.Incarnation{}) && e.newest != a.Incarnation {
 		p.checkAnnouncement(a.Host, e)

@@ -174,15 +174,20 @@ func TestOldStatementOfAForgottenHigherIncarnationShutsNobodyOut(t *testing.T) {
 	wantAlarms(t, mesh)
 }
 
-func TestOfTwoProcessesWithOneKeyOneHaltsAndAllAreTold(t *testing.T) {
-	for name, copied := range map[string]bool{"a copy of the disk": true, "an empty disk": false} {
-		t.Run(name, func(t *testing.T) {
+func TestOfTwoProcessesWithOneKeyTheOlderHaltsAndAllAreTold(t *testing.T) {
+	for _, disk := range []string{"a copy of the disk", "an old copy", "an empty disk"} {
+		t.Run(disk, func(t *testing.T) {
 			mesh := start()
 			original := mesh.Host("b")
 			clone := mesh.AddHost(original.ID, mesh.Secrets[original.ID].Signing, mesh.Chain)
-			halts, runs := clone, original
-			if copied {
-				clone.Disk, halts, runs = original.Disk.Copy(), original, clone
+			halts, runs := original, clone
+			if disk != "an empty disk" {
+				clone.Disk = original.Disk.Copy()
+			}
+			if disk == "an old copy" {
+				original.Crash()
+				original.Start()
+				mesh.Run(5 * time.Second)
 			}
 			clone.Start()
 			mesh.Run(10 * time.Second)

@@ -1,6 +1,7 @@
 package presence
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -24,6 +25,8 @@ const (
 	clockWatch = time.Second
 	// lastWords is how long a halting host stays up to pass on its alarm.
 	lastWords = time.Second
+	// processMark is the bits of a nonce that a process keeps when it moves past another incarnation. The rest tell its lives apart.
+	processMark uint64 = 0xffffff << 40
 )
 
 // ErrTwin is wrapped by the reason of a host that halts because its key runs elsewhere.
@@ -46,7 +49,10 @@ func (p *Presence) begin() {
 		last.Incarnation = core.Incarnation{} // A thief of the last key has driven it up.
 	}
 	env.Incarnation = core.Incarnation{Number: max(last.Incarnation.Number+1, uint64(max(0, now.UnixMilli()))), Nonce: env.Rand.Uint64()}
-	p.votesFrom = votesFrom
+	if nonce, moved := p.nonceMovedWith(); moved {
+		env.Incarnation.Nonce = nonce&processMark | env.Incarnation.Nonce&^processMark
+	}
+	p.votesFrom, p.earlier = votesFrom, last.Incarnation
 
 	var seed wire.Writer
 	for len(seed) < len(keys.Seed{}) {
@@ -65,7 +71,9 @@ func (p *Presence) begin() {
 // lastStart returns this host's newest start that the disk or the process has kept, or a zero one. VotesFrom is zero if only an orphan shows it.
 func (p *Presence) lastStart() (last incarnation.Announcement) {
 	for _, kept := range [][]byte{p.env.Disk.Get(selfTable, lastKey), p.env.LastStart} {
-		if s, err := core.DecodeStatement(kept, ""); err == nil && s.Incarnation.Compare(last.Incarnation) > 0 {
+		r := wire.NewReader(kept)
+		if s := core.ReadStatement(r, ""); r.Err() == nil && s.Incarnation.Compare(last.Incarnation) > 0 {
+			var err error
 			last, err = incarnation.ParseAnnouncement(s)
 			if err != nil {
 				last = incarnation.Announcement{Statement: s}
@@ -73,6 +81,21 @@ func (p *Presence) lastStart() (last incarnation.Announcement) {
 		}
 	}
 	return last
+}
+
+// nonceMovedWith returns the nonce of the incarnation that this one replaces in its process, if movePast ended that.
+func (p *Presence) nonceMovedWith() (uint64, bool) {
+	r := wire.NewReader(p.env.LastStart)
+	core.ReadStatement(r, "")
+	nonce := r.Fixed64()
+	return nonce, r.Finish() == nil
+}
+
+// noteEarlier takes an announcement of this host's that lies between the last start that it knew and this one.
+func (p *Presence) noteEarlier(a *incarnation.Announcement, afford func() bool) {
+	if a.Incarnation.Compare(p.earlier) > 0 && a.Incarnation.Compare(p.env.Incarnation) < 0 && afford() && a.VerifyCurrent(p.env.Chain) == nil {
+		p.earlier, p.earlierUnknown = a.Incarnation, true
+	}
 }
 
 func (p *Presence) noteStart(statement []byte) {
@@ -114,8 +137,11 @@ func (p *Presence) checkClock() {
 // If it names this incarnation, it began later, and so is a twin. If not, it may be
 // an earlier life that the disk has forgotten. Moving past it is right either way:
 // the next incarnation will name it, and if it is alive it will halt.
+//
+// A process keeps its mark when it moves past. So one that was running before this
+// one began, and has only moved past it, is known for the older, and is passed in turn.
 func (p *Presence) superseded(newer *incarnation.Announcement) {
-	if p.leaving || newer.Follows != p.env.Incarnation {
+	if p.leaving || newer.Follows != p.env.Incarnation || p.earlierUnknown && newer.Incarnation.Nonce&processMark == p.earlier.Nonce&processMark {
 		p.movePast(&newer.Statement)
 		return
 	}
@@ -139,6 +165,7 @@ func (p *Presence) movePast(higher *core.Statement) {
 		return
 	}
 	p.noteStart(higher.Encode())
+	p.env.LastStart = binary.BigEndian.AppendUint64(higher.Encode(), p.env.Incarnation.Nonce)
 	reason := fmt.Sprintf("peers know incarnation %v of this host, which is above this one", higher.Incarnation)
 	p.env.After(0, func() { p.env.Restart(reason) })
 }
