@@ -47,6 +47,7 @@ type columns struct {
 	agent, host, authority, role, archiver sheet.Column
 	settings                               []sheet.Column // One for each of the settings.
 	others                                 []*otherColumn
+	stray                                  string // A note on the first setting that is given for no authority.
 }
 
 // otherColumn is one whose heading is unknown. A setting that is passed over would leave its default
@@ -97,8 +98,12 @@ func (c *columns) readSettings(a *Authority, row sheet.Row) error {
 // refuseSettings is for a row without an authority.
 func (c *columns) refuseSettings(row sheet.Row) error {
 	for _, column := range c.settings {
-		if c.authority.At < 0 && row.Cell(column) != "" {
+		switch {
+		case row.Cell(column) == "":
+		case c.authority.At < 0:
 			return fmt.Errorf(`%s is a setting of an authority, but no column is headed "authority"`, column.Text)
+		default:
+			c.stray = cmp.Or(c.stray, fmt.Sprintf("%s %.60q has no effect on the row of agent %.60q, nor has any other setting on a row with no authority", column.Text, row.Cell(column), row.Cell(c.agent)))
 		}
 	}
 	return nil
@@ -118,7 +123,11 @@ func (c *columns) judgeOthers() ([]string, error) {
 		}
 		unread = append(unread, other.Column)
 	}
-	return sheet.Unread(unread), nil
+	notes := sheet.Unread(unread)
+	if c.stray != "" {
+		notes = append(notes, c.stray)
+	}
+	return notes, nil
 }
 
 func set[T comparable](setting *T, value T, isSet bool) error {

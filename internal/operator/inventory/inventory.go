@@ -21,7 +21,7 @@ const maxFileBytes = 64 << 20
 type Inventory struct {
 	Agents      []Agent
 	Authorities []*Authority
-	// Archivers are hosts. The list is nil if the file has no such column.
+	// Archivers are hosts. The list is nil if no row says yes or no.
 	Archivers []string
 	// Defaults, unless nil, changes each authority's caps before those that the file gives apply.
 	Defaults func(*manifest.Caps)
@@ -77,6 +77,7 @@ type reader struct {
 	hostOf                     map[string]string
 	authorities                map[string]*Authority
 	seen                       map[[3]string]bool // Authority, agent and role.
+	hashed                     string             // The first name at the start of a row that begins as a comment does.
 }
 
 func parse(text string) (*Inventory, error) {
@@ -96,9 +97,6 @@ func parse(text string) (*Inventory, error) {
 		columns: found, agentNames: sheet.Spellings{}, authorityNames: sheet.Spellings{},
 		hostOf: map[string]string{}, authorities: map[string]*Authority{}, seen: map[[3]string]bool{},
 	}
-	if r.archiver.At >= 0 {
-		r.Archivers = []string{}
-	}
 	if err := table.Each(r.addRow); err != nil {
 		return nil, err
 	}
@@ -108,6 +106,9 @@ func parse(text string) (*Inventory, error) {
 	r.Notes, err = r.judgeOthers()
 	if err != nil {
 		return nil, err
+	}
+	if r.hashed != "" {
+		r.Notes = append(r.Notes, fmt.Sprintf(`%.60q is read as a name, like any other cell that begins with "#" and no space; to leave a row out, begin it with "# "`, r.hashed))
 	}
 	for _, a := range r.Authorities {
 		if len(a.Voters) == 0 || len(a.Proposers) == 0 {
@@ -122,6 +123,9 @@ func (r *reader) addRow(row sheet.Row) error {
 	agent, name := Agent{row.Cell(r.agent), row.Cell(r.host)}, row.Cell(r.authority)
 	if err := cmp.Or(r.addAgent(agent, row), r.agentNames.Add(agent.Name), r.authorityNames.Add(name), r.addArchiver(agent.Host, row)); err != nil {
 		return err
+	}
+	if strings.HasPrefix(row[0], "#") && slices.Contains([]string{agent.Name, agent.Host, name}, row[0]) {
+		r.hashed = cmp.Or(r.hashed, row[0])
 	}
 	if name == "" {
 		if role := row.Cell(r.role); role != "" {
@@ -161,7 +165,11 @@ func (r *reader) addAgent(agent Agent, row sheet.Row) error {
 
 func (r *reader) addArchiver(host string, row sheet.Row) error {
 	switch text := row.Cell(r.archiver); strings.ToLower(text) {
-	case "", "no", "n", "false", "0":
+	case "":
+	case "no", "n", "false", "0":
+		if r.Archivers == nil {
+			r.Archivers = []string{}
+		}
 	case "yes", "y", "true", "1", "x":
 		if !slices.Contains(r.Archivers, host) {
 			r.Archivers = append(r.Archivers, host)

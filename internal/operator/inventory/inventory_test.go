@@ -119,3 +119,19 @@ func TestAccentsMayBeSavedInEitherUnicodeFormAndRenameNothing(t *testing.T) {
 		t.Errorf("want %+v,\ngot %+v from mixed forms,\nand %+v from files that were saved again", want, mixed, again)
 	}
 }
+
+func TestWhatMayBeMeantOtherwiseIsRemarkedOnOrLeftAsBefore(t *testing.T) {
+	const file = "agent,host,authority,role,period,archiver\na,x,north,both,,\n"
+	for rows, note := range map[string]string{"": "", "#b,y,north,voter,,\n": `"#b" is read as a name`, "meter,x,,,5s,\n": `period "5s" has no effect`} {
+		inv, err := parse(file + rows)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if notes := strings.Join(inv.Notes, "; "); !strings.Contains(notes, note) || (notes == "") != (note == "") || inv.Archivers != nil {
+			t.Errorf("with %q the notes are %q, and the archivers %#v", rows, notes, inv.Archivers)
+		}
+	}
+	if inv, err := parse(file + "b,y,north,voter,,no\n"); err != nil || inv.Archivers == nil {
+		t.Errorf(`a column that says "no" leaves the archivers as they were: %v`, err)
+	}
+}
