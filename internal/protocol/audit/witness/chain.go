@@ -50,6 +50,8 @@ func (s *Span) fork(h *block.Header) *core.Proof {
 type window struct {
 	spans []Span // In order of arrival, each as long as a proof allows.
 	begun []time.Duration
+	// heldUntil is set while a partner is out of reach, and may yet show a header from before the idlePeriod.
+	heldUntil time.Duration
 }
 
 // add returns a proof if the latest span is complete, and contradicts an earlier one.
@@ -63,7 +65,11 @@ func (w *window) add(s *Span, now time.Duration) *core.Proof {
 	}
 	proof := w.ownFork()
 	w.spans, w.begun = append(w.spans, Span{s.Header, s.Base, slices.Clone(s.Skipped)}), append(w.begun, now)
-	for kept := recentBlocks / block.MaxGap; len(w.spans) > kept+1 && now-w.begun[kept+1] > idlePeriod; {
+	kept := recentBlocks / block.MaxGap
+	if now < w.heldUntil {
+		kept = heldBlocks / block.MaxGap
+	}
+	for len(w.spans) > kept+1 && now-w.begun[kept+1] > idlePeriod {
 		w.spans, w.begun = w.spans[1:], w.begun[1:]
 	}
 	return proof

@@ -248,3 +248,25 @@ func TestForkIsProvedByOneNeighbourThatIsShownBothBranches(t *testing.T) {
 		t.Error("the fork stayed hidden")
 	}
 }
+
+func TestForkIsProvedAfterItsNeighboursHaveBeenApartForMinutes(t *testing.T) {
+	w := newWorld(t, sim.Layout("f-a f-b a-x x-b"), 1)
+	f, b, x := w.Host("f"), w.Host("b"), w.Host("x")
+	w.attack(f.ID, "refuse-audit", 1)
+	w.dropsFrom(f, b)
+	w.dropsFrom(f, w.Host("a"))
+	w.chatter(20*time.Millisecond, f.ID)
+	w.Run(3 * time.Second)
+	w.Partition(x.ID)
+	rejoin := fork(f, b)
+	w.Run(100 * time.Millisecond)
+	f.Do(func(n *node.Node) { n.Env.Links.Reset(b.ID) })
+	rejoin()
+	if w.RunUntil(6*time.Minute, w.proved(f.ID)) {
+		t.Fatal("the neighbours were not apart")
+	}
+	w.Heal()
+	if !w.RunUntil(30*time.Second, w.proved(f.ID)) {
+		t.Error("the fork stayed hidden")
+	}
+}

@@ -26,6 +26,8 @@ const (
 
 	// recentBlocks is how far back a spot check may reach.
 	recentBlocks = 1024
+	// heldBlocks is how many more are remembered for a partner that is out of reach. They take about 2 MiB.
+	heldBlocks = 1 << 16
 
 	// A host's neighbours together check about briefsPerHost of its blocks a second, and
 	// each at least minBriefs. At 6, one that falsifies a fifth lasts 10 s once in 600,000 times.

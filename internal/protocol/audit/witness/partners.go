@@ -41,7 +41,8 @@ type partner struct {
 	sentAt, heardAt time.Duration
 	awaited         time.Duration // Since when it has owed a sign of life, or 0.
 	misses          int
-	found           core.Path // A path that a flood has found.
+	missedUntil     time.Duration // An idlePeriod after it was last found out of reach. Until then it is shown all ends.
+	found           core.Path     // A path that a flood has found.
 }
 
 // pathAround returns a shortest path to a host that avoids a neighbour and all quarantined hosts, or nil.
@@ -65,6 +66,10 @@ func (w *Witness) compareHeads(n *neighbour, moved bool) (again bool) {
 			continue // It is this host, or only the neighbour joins the two.
 		}
 		p := n.partner(host)
+		if p.misses > 0 {
+			p.missedUntil = w.env.Now() + idlePeriod
+			n.heldUntil = p.missedUntil
+		}
 		if p.awaited != 0 && p.misses < maxMisses {
 			again = true
 			if w.env.Now()-p.awaited > partnerWait<<(2*p.misses) {
@@ -121,10 +126,10 @@ func (w *Witness) ended(n *neighbour, last block.Header) {
 }
 
 // heads returns the packet that shows a neighbour's latest header, after the ends of its recent runs.
-func (w *Witness) heads(n *neighbour) []byte {
+func (w *Witness) heads(n *neighbour, p *partner) []byte {
 	var heads []block.Header
 	for _, e := range n.ends {
-		if w.env.Now()-e.at < idlePeriod {
+		if now := w.env.Now(); now-e.at < idlePeriod || now < p.missedUntil {
 			heads = append(heads, e.header)
 		}
 	}
@@ -140,7 +145,7 @@ func (n *neighbour) partner(host core.HostID) *partner {
 
 func (w *Witness) showHeads(n *neighbour, p *partner, path core.Path) {
 	p.behind, p.sentAt = false, w.env.Now()
-	w.send(path, w.heads(n))
+	w.send(path, w.heads(n, p))
 }
 
 // search floods the heads to a partner that has not been heard from: first nearby, and the last time
@@ -168,7 +173,7 @@ func (w *Witness) flood(n *neighbour, p *partner, kind byte, reach int) bool {
 			scope.Add(v)
 		}
 	}
-	packet := w.heads(n)
+	packet := w.heads(n, p)
 	packet[0] = kind
 	w.cost.Floods++
 	w.env.Net.Flood(scope, core.PortWitness, core.ClassAudit, packet)
