@@ -59,16 +59,30 @@ func (n *neighbour) hasteFor(p *block.Packet, now, perKiB time.Duration) haste {
 
 // A relay that is short of processor time takes only so much bulk of one origin from a neighbour, after a second's burst.
 // Fair shares of each link are no help there: one host could fill all the links on its paths, and so their hosts' processors.
+// Two colluders can make origins up, so a neighbour's bulk counts as that of maxLaneWeight origins at most.
 const scarceBytesPerSecond = 1 << 20
 
 // sheds charges a packet of bulk from this neighbour to its origin, and reports whether that has had its share.
 func (n *neighbour) sheds(p *block.Packet, now time.Duration) bool {
 	spent := &n.bulk[p.Entry.Origin()%maxFlows]
-	if spent.Debt(now) > time.Second {
+	if spent.Debt(now) > time.Second || n.overflows(p, now) {
 		return true
 	}
-	spent.Spend(now, time.Duration(len(p.Raw)+itemOverhead)*time.Second/scarceBytesPerSecond)
+	spent.Spend(now, scarcePrice(p))
 	return false
+}
+
+// overflows charges a packet of bulk to this neighbour, and reports whether that has had its share.
+func (n *neighbour) overflows(p *block.Packet, now time.Duration) bool {
+	if n.allBulk.Debt(now) > time.Second {
+		return true
+	}
+	n.allBulk.Spend(now, scarcePrice(p)/maxLaneWeight)
+	return false
+}
+
+func scarcePrice(p *block.Packet) time.Duration {
+	return time.Duration(len(p.Raw)+itemOverhead) * time.Second / scarceBytesPerSecond
 }
 
 type sourceKey struct {

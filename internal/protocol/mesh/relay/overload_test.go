@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -112,6 +113,27 @@ func TestRelayShortOfTimeCarriesLittleOfOneOriginsBulkAndAllOfOthers(t *testing.
 		}
 		if junk := got[m.id("x")]; junk < want[0] || junk > want[1] || got[m.id("y")] != 2000 {
 			t.Errorf("with an overload of %v, %d of x's 10,000 packets came, and %d of y's 2,000", overload, junk, got[m.id("y")])
+		}
+	}
+}
+
+func TestHostShortOfTimeTakesOnlySoMuchBulkOfOneNeighbourWhateverItsOrigins(t *testing.T) {
+	const origins, seconds, mib = 32, 3, 1 << 20
+	edges, text := "a-hub hub-c", strings.Repeat("x", 16<<10)
+	for i := range origins {
+		edges += fmt.Sprintf(" x%d-a", i)
+	}
+	for _, to := range []string{"hub", "hub c"} {
+		m := newMesh(t, edges)
+		m.Host("hub").Overload = time.Millisecond
+		m.every(20*time.Millisecond, seconds*time.Second, func() {
+			for i := range origins {
+				m.send(fmt.Sprintf("x%d a %s", i, to), core.ClassMessage, text)
+			}
+		})
+		m.Run(time.Second)
+		if took := (len(m.at("hub")) + len(m.at("c"))) * len(text) / mib; took < 16*seconds || took > 16*(seconds+1) {
+			t.Errorf("of 75 MiB for %q, the hub took %d", to, took)
 		}
 	}
 }

@@ -217,6 +217,8 @@ func (r *Relay) takePacket(l *link, run *block.Run, p *block.Packet, now time.Du
 			return
 		}
 		r.enqueue(next, p, l.peer, origin, haste)
+	case hasteOf(p.Entry.Class()) >= withBulk && r.env.Overload() > 0 && l.overflows(p, now):
+		r.stats.Limited++
 	default:
 		if path := route.Path(); r.walkable(path) {
 			r.deliver(p, core.Packet{Path: path, Payload: p.Payload()})

@@ -100,6 +100,8 @@ type neighbour struct {
 	checks       pace.Allowance
 	forwarded    *forwarded
 	urgent, bulk [maxFlows]pace.Allowance // By origin.
+	// allBulk is what bulk counts, for all origins together.
+	allBulk pace.Allowance
 	// spoiler says that it has sent something false. A false signature triples the cost of its batch, so its frames are checked apart.
 	spoiler bool
 }
