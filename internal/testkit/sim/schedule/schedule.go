@@ -110,6 +110,7 @@ func Run(seed uint64, options Options) (report Report) {
 	w.tryCulprits()
 	w.frameEveryone()
 	w.succeed()
+	w.tryKeys()
 	return w.report
 }
 

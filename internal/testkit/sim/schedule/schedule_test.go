@@ -17,6 +17,7 @@ func TestNoScheduleBreaksAPromise(t *testing.T) {
 		"tallies pruned", "slots listed as archived", "disks replaced in turn", "motion ids repeated",
 		"tallies moved to new archivers", "archivers stolen", "last rounds of a term", "disks replaced after a move", "motion ids repeated after a move",
 		"motions rigged", "amounts won", "amounts with only a lower bound", "tallies inconclusive", "tallies undecided",
+		"plain rotations", "rotations refused", "old keys stolen", "forked manifests",
 		"messages sent again", "gaps delivered", "mail packets held", "restores under a new key", "possible repeats marked", "messages refused by a full table",
 	}
 	sample := uint64(tooltest.Sweep(100, all))
