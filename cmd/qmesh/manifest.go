@@ -37,6 +37,26 @@ func chainIfAny(folder config.Folder) (*manifest.Chain, error) {
 	return chain, err
 }
 
+// officeChain is chainIfAny for a command that works on the next manifest. After a lost file, that would be a second one with its number.
+func officeChain(folder config.Folder) (*manifest.Chain, error) {
+	chain, err := chainIfAny(folder)
+	if err != nil {
+		return nil, err
+	}
+	later, err := folder.ManifestsAfter(numberOf(chain))
+	if len(later) > 0 {
+		return nil, fmt.Errorf("%s is missing, though %s is there: copy it from a host", folder.ManifestFile(numberOf(chain)+1), filepath.Base(later[0]))
+	}
+	return chain, err
+}
+
+func numberOf(chain *manifest.Chain) uint64 {
+	if chain == nil {
+		return 0
+	}
+	return chain.Latest().Number
+}
+
 // readWhole returns a manifest's file. If it is a difference in a folder of manifests, those beside it make it whole.
 func readWhole(path string) ([]byte, error) {
 	file, err := os.ReadFile(path)
@@ -100,7 +120,7 @@ func newManifestReviewCommand() *cobra.Command {
 	}
 	folder, all := folderFlag(command), allFlag(command)
 	command.RunE = func(command *cobra.Command, args []string) error {
-		chain, err := chainIfAny(*folder)
+		chain, err := officeChain(*folder)
 		if err != nil {
 			return err
 		}
@@ -131,7 +151,7 @@ func newManifestSignCommand() *cobra.Command {
 	command.Flags().StringVar(&keyFile, "key", "", "the operator's key file")
 	cobra.CheckErr(command.MarkFlagRequired("key"))
 	command.RunE = func(command *cobra.Command, args []string) error {
-		chain, err := chainIfAny(*folder)
+		chain, err := officeChain(*folder)
 		if err != nil {
 			return err
 		}

@@ -3,10 +3,12 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 
 	"github.com/spf13/cobra"
 
+	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/enrol"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
@@ -20,25 +22,25 @@ func newManifestInstallCommand() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 	}
 	folder := folderFlag(command)
+	leave := command.Flags().Bool("leave-branch", false, "if the folder holds other manifests under the same numbers, set those aside")
 	command.RunE = func(command *cobra.Command, args []string) error {
-		chain, err := chainIfAny(*folder)
+		held, err := chainIfAny(*folder)
 		if err != nil {
 			return err
 		}
-		held := chain
-		for _, path := range args {
-			file, err := os.ReadFile(path)
-			if err != nil {
-				return err
-			}
-			switch longer, err := enrol.Adopt(chain, file); {
-			case err == nil:
-				chain = longer
-			case !errors.Is(err, manifest.ErrHeld):
-				return fmt.Errorf("%s: %w", path, err)
-			}
+		chain, common, err := adoptAll(held, args, *leave)
+		if err != nil {
+			return err
 		}
-		if err := enrol.CheckProofs(held, &chain.Latest().Body, folder.Proofs(), remarker(command)); err != nil {
+		if err := enrol.CheckProofs(common, &chain.Latest().Body, folder.Proofs(), remarker(command)); err != nil {
+			return err
+		}
+		if common != held {
+			err = leaveBranch(command, *folder, held, common, chain)
+		} else {
+			err = checkLater(*folder, held, chain)
+		}
+		if err != nil {
 			return err
 		}
 		if err := folder.SaveChain(chain); err != nil {
@@ -48,6 +50,67 @@ func newManifestInstallCommand() *cobra.Command {
 		return err
 	}
 	return command
+}
+
+// adoptAll returns the chain with the manifests in some files, and as much of the held one as that has kept.
+func adoptAll(held *manifest.Chain, paths []string, mayLeave bool) (chain, common *manifest.Chain, err error) {
+	chain, common = held, held
+	for _, path := range paths {
+		file, err := os.ReadFile(path)
+		if err != nil {
+			return nil, nil, err
+		}
+		longer, err := enrol.Adopt(chain, file)
+		if errors.Is(err, manifest.ErrOtherBranch) {
+			number, _ := manifest.NumberOf(file) // Adopt has read it.
+			if number > 1 && !mayLeave {
+				err = fmt.Errorf("%w; if the network goes by this one, add --leave-branch", err)
+			} else if number > 1 && common != nil && number <= common.Latest().Number {
+				if common, err = held.UpTo(number - 1); err == nil {
+					longer, err = common.Extend(file)
+				}
+			}
+		}
+		switch {
+		case err == nil:
+			chain = longer
+		case !errors.Is(err, manifest.ErrHeld):
+			return nil, nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return chain, common, nil
+}
+
+func leaveBranch(command *cobra.Command, folder config.Folder, left, common, kept *manifest.Chain) error {
+	data, err := os.ReadDir(folder.Data())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if len(data) > 0 && !kept.KeepsMeaningOf(left) {
+		return fmt.Errorf("%s: %w", folder.Data(), config.ErrDataOfOtherBranch)
+	}
+	aside, err := folder.LeaveBranch(left, common.Latest().Number)
+	if err == nil {
+		_, err = fmt.Fprintf(command.OutOrStdout(), "the other branch, from manifest %d on, is now in %s\n", common.Latest().Number+1, aside)
+	}
+	return err
+}
+
+// checkLater refuses to fill a gap in a folder with other manifests than those that the files behind the gap follow.
+func checkLater(folder config.Folder, held, chain *manifest.Chain) error {
+	paths, err := folder.ManifestsAfter(numberOf(held))
+	if err != nil {
+		return err
+	}
+	for _, path := range paths {
+		if path > folder.ManifestFile(chain.Latest().Number+1) {
+			break
+		}
+		if chain, _, err = adoptAll(chain, []string{path}, false); err != nil {
+			return fmt.Errorf("a manifest that the folder holds already does not agree with those given: %w", err)
+		}
+	}
+	return nil
 }
 
 func newManifestPublishCommand() *cobra.Command {

@@ -149,6 +149,9 @@ func (h *incarnation) run(ctx context.Context, keeper *store.Keeper) (err error)
 		return err
 	}
 	defer func() { err = errors.Join(err, kept.Close()) }()
+	if err := h.followBranch(kept); err != nil {
+		return err
+	}
 	h.restoreManifests(kept)
 
 	if err := h.identify(); err != nil {

@@ -21,6 +21,8 @@ var (
 	ErrTooFewSignatures = errors.New("too few operator signatures")
 	// ErrHeld marks a manifest that the chain has already.
 	ErrHeld = errors.New("it is held already")
+	// ErrOtherBranch marks a manifest whose number the chain has, with another hash.
+	ErrOtherBranch = errors.New("another manifest with that number is held already")
 )
 
 // Chain is a network's manifests from the first to the newest known. Only the newest is sure to be in
@@ -97,7 +99,7 @@ func (c *Chain) comesNext(h *header) error {
 	case h.Number >= 1 && h.Number <= last.Number && h.hash == c.hashOf(h.Number):
 		return ErrHeld
 	case h.Number >= 1 && h.Number <= last.Number:
-		return errors.New("another manifest with that number is held already")
+		return ErrOtherBranch
 	case h.Number != last.Number+1:
 		return fmt.Errorf("manifest %d must come next", last.Number+1)
 	case h.Network != last.network || h.Previous != last.Hash:

@@ -1,0 +1,112 @@
+package main
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
+
+// signedAfter returns the files of manifests that follow the mesh's first, one for each change.
+func signedAfter(t *testing.T, mesh *hosttest.Mesh, note string, changes ...func(*manifest.Draft)) (paths []string) {
+	chain := mesh.Chain
+	for _, change := range changes {
+		draft := chain.Latest().Next(time.Now(), note)
+		change(draft)
+		draft.SetTerms(chain.Latest())
+		draft.Sign(keys.Standard.NewSigner(mesh.Operator.Signing))
+		chain, paths = tooltest.Must(chain.Extend(draft.Encode())), append(paths, filepath.Join(t.TempDir(), note))
+		tooltest.Must(0, os.WriteFile(paths[len(paths)-1], draft.Encode(), 0o600))
+	}
+	return paths
+}
+
+func noChange(*manifest.Draft) {}
+
+func manifestCommand(folder config.Folder, verb string, args ...string) error {
+	command := newManifestCommand()
+	command.SetOut(io.Discard)
+	command.SetErr(io.Discard)
+	command.SetArgs(append([]string{verb, "--dir", string(folder)}, args...))
+	return command.Execute()
+}
+
+func wantFailure(t *testing.T, err error, cause string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), cause) {
+		t.Fatalf("want %q, got %v", cause, err)
+	}
+}
+
+func TestHostLeavesABranchWithItsData(t *testing.T) {
+	mesh := hosttest.New(t, sim.Layout("a-b"))
+	left, right := signedAfter(t, mesh, "left", noChange, noChange), signedAfter(t, mesh, "right", noChange)
+	folder := mesh.Folder("a")
+	tooltest.Must(0, manifestCommand(folder, "install", left...))
+	tooltest.Must(0, manifestCommand(mesh.Folder("b"), "install", right...))
+	mesh.Start("b")
+	runAndKeep := func() {
+		mesh.Start("a")
+		synced := make(chan error, 1)
+		mesh.Do("a", func(n *node.Node) { n.Env.Disk.Sync(func(err error) { synced <- err }) })
+		tooltest.Must(0, <-synced)
+	}
+	runAndKeep()
+	mesh.Stop("a")
+	wantFailure(t, manifestCommand(folder, "install", right...), "--leave-branch")
+	tooltest.Must(0, manifestCommand(folder, "install", append(right, "--leave-branch")...))
+	runAndKeep()
+	mesh.AwaitReady("a")
+
+	// The store, which mends a lost file, has left the branch too.
+	mesh.Stop("a")
+	tooltest.Must(0, os.Remove(folder.ManifestFile(2)))
+	mesh.Start("a")
+	mesh.Do("a", func(n *node.Node) {
+		if m := n.Env.Manifest(); m.Number != 2 || m.Note != "right" {
+			t.Errorf("it holds manifest %d of the %s", m.Number, m.Note)
+		}
+	})
+}
+
+func TestDataOfATermOnAnotherBranchIsNeverRead(t *testing.T) {
+	mesh := hosttest.New(t, sim.Layout("a-b"))
+	left := signedAfter(t, mesh, "left", func(d *manifest.Draft) { d.Authorities[0].WinPermille = 600 })
+	right, folder := signedAfter(t, mesh, "right", noChange), mesh.Folder("a")
+	tooltest.Must(0, manifestCommand(folder, "install", left...))
+	mesh.Start("a")
+	synced := make(chan error, 1)
+	mesh.Do("a", func(n *node.Node) { n.Env.Disk.Sync(func(err error) { synced <- err }) })
+	tooltest.Must(0, <-synced)
+	mesh.Stop("a")
+	wantFailure(t, manifestCommand(folder, "install", right[0], "--leave-branch"), "move it away")
+
+	tooltest.Must(0, os.Rename(folder.Data(), folder.Path("old")))
+	tooltest.Must(0, manifestCommand(folder, "install", right[0], "--leave-branch"))
+	tooltest.Must(0, os.Rename(folder.Path("old"), folder.Data()))
+	wantFailure(t, host.Run(hosttest.Context(t), mesh.Options("a")), "move it away")
+}
+
+func TestOfficeWithALostManifestBeginsNoBranch(t *testing.T) {
+	mesh := hosttest.New(t, sim.Layout("a-b"))
+	left, right := signedAfter(t, mesh, "left", noChange, noChange), signedAfter(t, mesh, "right", noChange)
+	folder := mesh.Folder("a")
+	tooltest.Must(0, manifestCommand(folder, "install", left...))
+	tooltest.Must(0, os.Remove(folder.ManifestFile(2)))
+	for _, args := range [][]string{{"draft", filepath.Join(t.TempDir(), "next")}, {"review", right[0]}, {"sign", right[0], "--key", "none"}} {
+		wantFailure(t, manifestCommand(folder, args[0], args[1:]...), "000002.manifest is missing")
+	}
+	wantFailure(t, manifestCommand(folder, "install", right...), "does not agree")
+	tooltest.Must(0, manifestCommand(folder, "install", left[0]))
+}
