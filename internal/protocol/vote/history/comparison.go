@@ -170,7 +170,9 @@ func (c *comparison) large() bool { return len(c.peers) > 2*sampleSize }
 
 // take notes a peer's page of a span, and goes on.
 func (c *comparison) take(s *source, p *page, span Span) {
-	c.arrive()
+	if c.large() {
+		c.arrive()
+	}
 	if s.next == nil {
 		s.next = &word{standing: p.standing}
 	}
@@ -297,7 +299,6 @@ func (c *comparison) conclude() {
 	next := c.debt.custody
 	if c.copyingIDs && c.ids == nil {
 		c.hasIDs, next.idsIn, c.debt.joining = true, c.debt.term, false
-		c.arrive()
 	}
 	all, busy := c.hearing(c.bottom())
 	if c.hasIDs && !busy && !next.intact && all.enough(toVote) {
@@ -312,7 +313,13 @@ func (c *comparison) conclude() {
 		next.wholeIn, next.wholeBelow = c.debt.term, c.debt.start
 	}
 	c.setCustody(next)
+	if whole || (!busy && len(all.held[0].Members) > 1 && all.accountFor(toVote, all.held[0])) {
+		c.arrive()
+	}
 	if whole {
+		if c.wasIntact { // It began on them before it had the marks.
+			c.copyIDs(c.from)
+		}
 		c.stop()
 		c.debt.comparison, c.debt.since = nil, endOfTime
 		c.storeGap()

@@ -412,3 +412,33 @@ func TestSavedSlotIsReadWhileTheNextTermsHostsAreDown(t *testing.T) {
 	w.amend(moveTo(1, true))
 	w.want(history.Saved, slot, 8)
 }
+
+func TestRestoredVoterWaitsForTheRoundsThatItMissedBeforeItIsReady(t *testing.T) {
+	w := newWorld(t, layout(4, 4))
+	w.save()
+	w.Run(time.Minute)
+	backup := w.Hosts[1].Disk.Copy()
+	slot := w.save()
+	w.tap = func(to core.HostID, p core.Packet) bool { return to != 1 || w.Hosts[1].Node.Env.Now() > time.Second/4 }
+	w.restart(1, backup)
+	w.Run(0)
+	if !w.RunUntil(time.Minute, w.Hosts[1].Node.Env.CatchUp.Complete) || w.Hosts[1].Node.Env.Now() < time.Second/4 {
+		t.Fatalf("it is ready after %v, before it has heard of slot %d", w.Hosts[1].Node.Env.Now(), slot)
+	}
+}
+
+func TestVotersThatReturnAfterARestartCopyBeforeTheOldTermStops(t *testing.T) {
+	w := newWorld(t, firstSiteAlone(2))
+	w.save()
+	w.amend(moveTo(1, true))
+	w.Run(time.Minute)
+	for host := range 4 {
+		w.restart(host, w.Hosts[host].Disk.Copy())
+	}
+	w.Run(5 * period)
+	w.muteHistory(4, 5, 6, 7)
+	w.amend(moveTo(0, true))
+	if status, _ := w.Hosts[5].Node.Rounds.StatusOf(0); !status.HandingOver {
+		t.Error("the old term has stopped for voters that lack its ids")
+	}
+}

@@ -44,7 +44,7 @@ type debt struct {
 	// This host has listed the rounds below sealedBelow for a later term, and follows only those. A restart keeps it out of such slots too.
 	sealedBelow    uint64
 	openWhenSealed []uint64
-	// awaited is set while this host's start waits for a first page, and joining while it copies what it missed when it was no voter.
+	// awaited is set while this host's start waits for the recent outcomes, and joining while it copies what it missed when it was no voter.
 	awaited, joining bool
 }
 
@@ -186,6 +186,7 @@ func (l *Log) compareAnew() {
 	if begun, err := l.term(d.term); err != nil || d.wholeIn < d.term || (l.rounds != nil && !l.takesPart(begun)) {
 		from = min(from, d.wholeBelow)
 	}
+	d.joining = l.joins()
 	d.comparison.stop()
 	d.comparison = nil
 	if from != endOfTime {
@@ -194,14 +195,19 @@ func (l *Log) compareAnew() {
 	l.storeGap()
 }
 
-// prepareToJoin has a host that a manifest brings back copy what it has missed, before the new term begins.
-func (l *Log) prepareToJoin() {
+// joins reports whether this host has a part in a term that waits, and none in the one before.
+func (l *Log) joins() bool {
 	if l.rounds == nil {
-		return
+		return false
 	}
 	begun, err := l.term(l.debt.term)
-	if newest, errNewest := l.Newest(); err == nil && errNewest == nil && l.takesPart(newest) && !l.takesPart(begun) {
-		l.debt.joining = true
+	newest, errNewest := l.Newest()
+	return err == nil && errNewest == nil && l.takesPart(newest) && !l.takesPart(begun)
+}
+
+// prepareToJoin has a host that a manifest brings back copy what it has missed, before the new term begins.
+func (l *Log) prepareToJoin() {
+	if l.joins() {
 		l.compareAnew()
 	}
 }
