@@ -22,6 +22,8 @@ type termPromises struct {
 	starts map[uint64]signedStarts
 	// signed is the last slot in which it has endorsed or committed.
 	signed uint64
+	// locked is, for each term, the last slot in which a peer has shown it a lock. It may have endorsed that and lost its disk.
+	locked map[uint64]uint64
 	// atStart is the newest term when this host had caught up, or 0 before that.
 	atStart uint64
 	// knownAtStart is the newest term whose start was on this host's disk.
@@ -38,7 +40,7 @@ func (s signedStarts) Put(w *wire.Writer) {
 }
 
 func (a *authority) loadPromises() {
-	a.promises = termPromises{stops: map[uint64]uint64{}, starts: map[uint64]signedStarts{}}
+	a.promises = termPromises{stops: map[uint64]uint64{}, starts: map[uint64]signedStarts{}, locked: map[uint64]uint64{}}
 	a.env.ScanRows(stopTable, a.id, 0, func(term uint64, value []byte) bool {
 		a.promises.stops[term] = wire.NewReader(value).Uint()
 		return true
@@ -169,7 +171,16 @@ func (a *authority) mayStop(old seat) bool {
 		return false
 	}
 	return a.hasStopped(old.Slot) ||
-		(number > max(a.promises.signed, a.promises.noStop) && !a.history.PledgedFrom(number) && !a.lease.unnotedFrom(old.Start()) && a.env.Presence.MayVote(old.Start()))
+		(number > max(a.promises.signed, a.promises.noStop) && a.knowsUnused(old.Slot) &&
+			!a.history.PledgedFrom(number) && !a.lease.unnotedFrom(old.Start()) && a.env.Presence.MayVote(old.Start()))
+}
+
+// knowsUnused reports whether this host has made up for a lost disk, and has found no lock or outcome of the term from a slot on.
+// Clocks that were ahead leave such slots, and a stop before one would undo its tally.
+func (a *authority) knowsUnused(from tally.Slot) bool {
+	last := a.history.Record(a.history.LastDecided(endOfTime))
+	return a.history.LacksFewIDs() && from.Number > a.promises.locked[from.Term] &&
+		(last == nil || last.Slot.Number < from.Number || last.Slot.Term != from.Term)
 }
 
 func (a *authority) hasStopped(slot tally.Slot) bool {

@@ -196,3 +196,25 @@ func TestOldTermVotesOnThoughAllVotersStartedWithTheirClocksBeforeTheManifest(t 
 	w.Run(10 * period)
 	w.wantTerm(1)
 }
+
+// Hosts 0 to 2 save a tally under clocks that are hours ahead. Host 1 then loses its disk, and the liar needs its stop.
+func TestVoterWithANewDiskSignsNoStopBeforeASlotThatOthersShowItWasUsed(t *testing.T) {
+	for name, lost := range map[string]round.CallKind{"as a record": round.CallGaveUp, "as a lock": round.CallOutcome} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 4)
+			w.tap = func(host core.HostID, call *round.Call) bool { return host != 3 && call.Kind != lost && call.View == 0 }
+			w.setClocks(4 * time.Hour)
+			w.want(round.Saved, w.propose(0), period/8, 0)
+			w.setClocks(0)
+			w.restart(0, sim.NewDisk()) // As a liar would, it shows nothing.
+			w.restart(1, sim.NewDisk())
+			w.Run(5 * period)
+			w.tap = func(_ core.HostID, call *round.Call) bool { return call.Kind != round.CallStop }
+			w.publish(0, changeRules)
+			w.Run(period)
+			if ready := w.rogue().at(1, w.slot()+1).signedShares(&round.Call{Kind: round.CallMayStop}, 1); len(ready) > 0 {
+				t.Error("the voter is ready to stop")
+			}
+		})
+	}
+}

@@ -159,7 +159,12 @@ func (o *outcomes) checkTally(b *book, v *tally.Value) {
 	if !b.share(func(h core.HostID) bool { return slices.Contains(hosts, h) }).quorum() {
 		w.broke("T1", "slot %d saved a tally of hosts %v, which are no quorum", b.Slot.Number, hosts)
 	}
-	if !slices.Contains(b.Openers, v.Tally.Statement.Host) {
+	// A waiting term's openers may open for the term in force, from the date of their manifest on.
+	if !slices.ContainsFunc(w.chain.Terms(b.Slot.Authority), func(term uint64) bool {
+		m, err := w.chain.Term(b.Slot.Authority, term)
+		return err == nil && slices.Contains(m.Authorities[b.Slot.Authority].Openers, v.Tally.Statement.Host) &&
+			(term == b.Slot.Term || term > b.Slot.Term && b.End().After(m.Issued))
+	}) {
 		w.broke("T1", "slot %d saved a tally by host %d, which may not open", b.Slot.Number, v.Tally.Statement.Host)
 	}
 	choices(b, v, func(agent manifest.AgentID, choice int) {

@@ -1,0 +1,11 @@
+# KH3: a round under clocks that were hours ahead keeps its term from ending
+
+State: partly fixed
+
+Known from [what-rounds-cannot-have.md](../what-rounds-cannot-have.md).
+
+**Fix.** A lease from such a time no longer bars a stop ([FH10](FH10-one-id-in-two-slots.md)), so only a real endorsement does. `TestLeaseFromAFastClockPutsOffNoHandover` shows it.
+The old term's orders are obeyed during the wait ([FR1](FR1-no-order-while-a-handover-waits.md)).
+
+**What is left.** After a real endorsement the term still ends only when that slot has passed, or by an override, which voids the far tally. The way out is a manifest that names the spent slots,
+which the old term keeps and the new one never opens. That changes the manifest and every verifier, and was not tried.

@@ -1,0 +1,8 @@
+# KS7: a false share convicts nobody
+
+State: open
+
+Known from [guilt-and-keys.md](../guilt-and-keys.md).
+
+**No fix convicts.** A share travels without its signature, so a false one is no proof. Keeping the signature would cost a check for every share, and the liar would then send a bad signature
+with it, which proves nothing either. As it is, a false share costs its receiver one search in a term, and then counts as silence, which the liar could have had for nothing.
