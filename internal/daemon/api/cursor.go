@@ -57,6 +57,11 @@ func putPlace(w *wire.Writer, p place) {
 	}
 	w.Uint(p.earliest)
 	w.Int(p.begun.Milliseconds())
+	last := uint64(0)
+	wire.PutList(w, p.shown, func(w *wire.Writer, slot uint64) {
+		w.Uint(slot - last)
+		last = slot
+	})
 	end := p.first
 	wire.PutList(w, p.done, func(w *wire.Writer, s span) {
 		w.Uint(s.start - end)
@@ -107,11 +112,19 @@ func readFeedCursor(r *wire.Reader) cursor {
 func readPlace(r *wire.Reader, version byte) place {
 	p := place{authority: wire.ID[manifest.AuthorityID](r)}
 	for _, slot := range p.marks() {
+		if version == 1 && slot == &p.nextOverdue {
+			p.shown = []uint64{max(r.Uint(), 1) - 1}
+		}
 		*slot = r.Uint()
 	}
 	p.earliest = p.first
 	if version > 1 {
 		p.earliest, p.begun = r.Uint(), time.Duration(r.Int())*time.Millisecond
+		last := uint64(0)
+		p.shown = wire.List(r, maxSpans, func(r *wire.Reader) uint64 {
+			last += r.Uint()
+			return last
+		})
 	}
 	end := p.first
 	p.done = wire.List(r, maxSpans, func(r *wire.Reader) (s span) {

@@ -105,7 +105,7 @@ func (f *feed) attach(who *follower) {
 	if who.interest.GetMotions() && who.who.role == agentRole {
 		for _, open := range f.node.Rounds.OpenMotions(who.who.agent) {
 			p := who.cursor.place(open.Motion.Slot.Authority)
-			if p != nil && p.use != carried && advance(&p.nextMotion, open.Motion.Slot.Number) {
+			if p != nil && p.use != carried && f.takeMotion(p, open.Motion.Slot.Number) {
 				events.Motions = append(events.Motions, motionMessage(f.node.Env.Chain, open.Motion))
 			}
 		}
@@ -167,6 +167,17 @@ func (f *feed) replay(p *place, visit func(*round.Result) bool) {
 
 func (f *feed) take(p *place, r *round.Result, news bool) bool {
 	return p.take(r, news, f.barren(p.authority))
+}
+
+func (f *feed) takeMotion(p *place, slot uint64) bool {
+	running := f.oldestRunning(p.authority, 0)
+	return p.takeMotion(slot, func(old uint64) bool {
+		if old >= running {
+			return false
+		}
+		result, _ := f.node.Rounds.Log(p.authority).Held(old) // An earlier term may have had a longer deadline.
+		return result.State != round.InProgress
+	})
 }
 
 // holds reports whether all of an authority's outcomes come to this host unasked.
@@ -251,7 +262,7 @@ func (f *feed) onMotion(open round.Open) {
 	for who := range f.followers {
 		p := who.cursor.place(slot.Authority)
 		if p != nil && p.use != carried && who.interest.GetMotions() && who.who.role == agentRole && slices.Contains(open.Agents, who.who.agent) {
-			advance(&p.nextMotion, slot.Number)
+			f.takeMotion(p, slot.Number)
 			f.send(who, &qmeshv1.Events{Motions: []*qmeshv1.Motion{message}})
 		}
 	}

@@ -19,8 +19,10 @@ type place struct {
 	authority manifest.AuthorityID
 	// Nothing below first is ever delivered, and nothing below replayFrom is searched for.
 	first, replayFrom uint64
-	// The slots after the latest delivered motion, overdue notice, and failure that has no certificate yet.
-	nextMotion, nextOverdue, nextGivenUp uint64
+	// The slots after the latest delivered overdue notice, and failure that has no certificate yet.
+	nextOverdue, nextGivenUp uint64
+	// shown holds the slots of the delivered motions that may still be open, in rising order. Motions too can come out of order.
+	shown []uint64
 	// The slots whose outcomes were delivered, in rising order, with gaps between the spans.
 	done []span
 	// The follower began after every slot below earliest, whatever the clock said. It began
@@ -55,8 +57,8 @@ func placeAt(authority manifest.AuthorityID, slot uint64) place {
 	return place{authority: authority, first: slot, replayFrom: slot, earliest: slot}
 }
 
-func (p *place) marks() [5]*uint64 {
-	return [...]*uint64{&p.first, &p.replayFrom, &p.nextMotion, &p.nextOverdue, &p.nextGivenUp}
+func (p *place) marks() [4]*uint64 {
+	return [...]*uint64{&p.first, &p.replayFrom, &p.nextOverdue, &p.nextGivenUp}
 }
 
 // find returns the position of the first span that ends after a slot.
@@ -158,6 +160,16 @@ func (p *place) take(r *round.Result, news bool, empty barren) bool {
 	}
 	_, done := p.delivered(r.Slot)
 	return !done && (advance(next, r.Slot) || news)
+}
+
+// takeMotion records a motion as delivered, and returns false if it had been already. It forgets those that are over.
+func (p *place) takeMotion(slot uint64, over func(slot uint64) bool) bool {
+	at, had := slices.BinarySearch(p.shown, slot)
+	if !had {
+		p.shown = slices.DeleteFunc(slices.Insert(p.shown, at, slot), func(old uint64) bool { return old != slot && over(old) })
+		p.shown = p.shown[max(0, len(p.shown)-maxSpans):]
+	}
+	return !had
 }
 
 // advance moves next past slot, and returns false if it was past already.

@@ -224,6 +224,24 @@ func TestCursorGivesNoticesOnceUnderALongPeriod(t *testing.T) {
 	}
 }
 
+// A host that was away can hear of an open round after a newer one.
+func TestCursorIsShownAMotionThatComesAfterANewerOne(t *testing.T) {
+	r := newRoamer(t, func(a *manifest.Authority) { a.Period, a.Deadline = time.Second, 80*time.Second })
+	r.who, r.interest = caller{role: agentRole, agent: 3}, &qmeshv1.FollowRequest{Motions: true}
+	r.want("d")
+	opened, err := r.Hosts[0].Propose(0, tally.Question{ID: "older", Options: []string{"yes", "no"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.Run(5 * time.Second)
+	c, _ := parseCursor(r.interest.GetCursor())
+	r.Host("d").Do(func(n *node.Node) { r.feeds[n].takeMotion(c.place(0), opened.Motion.Slot.Number+2) })
+	r.interest.Cursor = c.String()
+	if r.want("d"); r.notices != 1 {
+		t.Errorf("the older motion came %d times", r.notices)
+	}
+}
+
 func TestFollowerIsToldOfRoundsThatWerePrunedWhileItWasAway(t *testing.T) {
 	for _, host := range []string{"b", "e"} {
 		r := newRoamer(t, nil)
