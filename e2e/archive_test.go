@@ -98,6 +98,9 @@ func TestArchiversKeepWhatTheVotersPruneByThemselves(t *testing.T) {
 		}
 		return result.GetState() == client.Saved
 	})
+	onVoter := filepath.Join(t.TempDir(), "on a voter")
+	hosttest.Eventually(t, "a first archive on a voter to be up to date", func() bool { return a.qmesh(t, "b", "archive", onVoter).Wait() == 0 })
+	a.offline(t, "verify", onVoter).Want(0, ": 2 saved", ": 1 saved")
 	a.archive(t, 2)
 	a.decide(t, "main", "fourth")
 	a.archive(t, 3)
@@ -187,7 +190,11 @@ func editFiles(t *testing.T, folder, pattern string, edit func(*qmeshv1.Bundle))
 
 // amend publishes the next manifest at host a.
 func (a *archived) amend(t *testing.T, change func(*manifest.Body)) {
-	draft := a.Chain.Latest().Next(time.Now(), "")
+	a.publish(t, time.Now(), change)
+}
+
+func (a *archived) publish(t *testing.T, drafted time.Time, change func(*manifest.Body)) {
+	draft := a.Chain.Latest().Next(drafted, "")
 	change(&draft.Body)
 	draft.SetTerms(a.Chain.Latest())
 	draft.Sign(keys.Standard.NewSigner(a.Operator.Signing))
@@ -207,6 +214,8 @@ func TestArchiveHoldsTheLastRoundsOfARetiredAuthority(t *testing.T) {
 		a.qmesh(t, "a", "archive", a.folder).Wait()
 		return strings.Contains(a.offline(t, "decisions", "east", "--archive", a.folder).Want(0), "tuesday")
 	})
+	// It may have come back since the last run.
+	a.offline(t, "decisions", "east", "--archive", a.folder, "--from", "2000-01-01").Want(1, "the archive ends earlier")
 }
 
 // Two of four voters die in a round. One returns and the other is revoked, so no quorum can ever close the slot.

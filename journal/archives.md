@@ -41,4 +41,5 @@ Version 2's index was unsigned, since a signature is only one host's word. But t
 | Each index lists the new files' digests and names the last index, and the archiving host signs and dates it | Chosen |
 
 Deleting every index would leave what looks like an old archive. Motions of version 3 show that it is not, so that is reported too.
-Cutting the folder back to last week leaves a genuine archive, and so does letting the next run sign files that no index lists. The report gives the first and last dates for that. Only a second copy proves it.
+Cutting the folder back to last week leaves a genuine archive. The report gives the first and last dates for that. Only a second copy proves it.
+At first the next run also signed files that no index listed, [unchecked](bugs/KW18-archive-signs-unlisted-files.md).

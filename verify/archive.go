@@ -36,15 +36,16 @@ type Coverage struct {
 	Stranded []Gap `json:"stranded,omitempty"`
 
 	// digest is that of one file. indexed is set if the release that wrote it signs indexes.
-	digest  keys.Hash
-	indexed bool
+	// late is set if it holds one outcome that came after its slot had been archived.
+	digest        keys.Hash
+	indexed, late bool
 }
 
 // Gap is the slots from From up to but not including Below.
 type Gap struct {
 	From  uint64 `json:"from"`
 	Below uint64 `json:"below"`
-	// Witnessed is set if a signed motion shows that there was a round. Otherwise no file covers the slots.
+	// Witnessed is set if a signed motion or index shows that there was a round. Otherwise no file covers the slots.
 	Witnessed bool `json:"witnessed"`
 }
 
@@ -55,11 +56,15 @@ func (n *Network) cover(bundle *qmeshv1.Bundle, outcomes []*Outcome) (*Coverage,
 		return nil, fmt.Errorf("there is no authority %.128q", covers.GetAuthority())
 	}
 	a, from, below := &m.Authorities[id], covers.GetFromSlot(), covers.GetBelowSlot()
+	late := archiveindex.Late(covers) && len(outcomes) == 1
+	if late {
+		below++
+	}
 	if from >= below || below >= uint64(math.MaxInt64/a.Period)-1 {
 		return nil, fmt.Errorf("slots %d to %d are no range", from, below)
 	}
 	c := &Coverage{Authority: a.Name, From: from, Below: below, Start: a.SlotStart(from).UTC(), End: a.SlotStart(below).UTC(), Gaps: []Gap{}}
-	c.digest = archiveindex.FileDigest(bundle)
+	c.digest, c.late = archiveindex.FileDigest(bundle), late
 	if len(outcomes) > 0 {
 		last, err := tally.DecodeEvidence(bundle.GetOutcomes()[len(outcomes)-1])
 		c.indexed = err == nil && !last.Record.Motion.Legacy
@@ -86,9 +91,10 @@ func (n *Network) cover(bundle *qmeshv1.Bundle, outcomes []*Outcome) (*Coverage,
 
 // Join merges the coverage of an archive's files into one for each authority.
 func Join(files []*Coverage) (joined []*Coverage, err error) {
-	files = slices.SortedFunc(slices.Values(files), func(a, b *Coverage) int {
+	all := slices.SortedFunc(slices.Values(files), func(a, b *Coverage) int {
 		return cmp.Or(cmp.Compare(a.Authority, b.Authority), cmp.Compare(a.From, b.From))
 	})
+	files = slices.DeleteFunc(slices.Clone(all), func(c *Coverage) bool { return c.late })
 	for i, next := range files {
 		if i == 0 || files[i-1].Authority != next.Authority {
 			first := *next
@@ -111,7 +117,25 @@ func Join(files []*Coverage) (joined []*Coverage, err error) {
 		c.Below, c.End, c.Last, c.Gaps = next.Below, next.End, max(c.Last, next.Last), append(c.Gaps, next.Gaps...)
 		c.Saved, c.Failed = c.Saved+next.Saved, c.Failed+next.Failed
 	}
+	for _, file := range slices.Backward(all) {
+		if at := slices.IndexFunc(joined, func(c *Coverage) bool { return c.Authority == file.Authority }); file.late && at >= 0 {
+			joined[at].addLate(file)
+		}
+	}
 	return joined, nil
+}
+
+func (c *Coverage) addLate(file *Coverage) {
+	c.fill(file.From)
+	if c.Earlier == file.From {
+		c.Earlier = file.Earlier
+	}
+	c.Saved, c.Failed, c.Last = c.Saved+file.Saved, c.Failed+file.Failed, max(c.Last, file.Last)
+}
+
+// fill removes the gap that a motion shows in a slot.
+func (c *Coverage) fill(slot uint64) {
+	c.Gaps = slices.DeleteFunc(c.Gaps, func(gap Gap) bool { return gap.Witnessed && gap.From == slot })
 }
 
 // Explain says in plain words what is covered, and what is missing.
@@ -121,7 +145,7 @@ func (c *Coverage) Explain() string {
 		c.Authority, c.From, c.Below-1, formatTime(c.Start), formatTime(c.End), c.Saved, c.Failed)
 	for _, gap := range c.Gaps {
 		if gap.Witnessed {
-			fmt.Fprintf(&text, "GAP: a later motion shows that slot %d had a round, and its outcome is missing.\n", gap.From)
+			fmt.Fprintf(&text, "GAP: a later motion or a signed index shows that slot %d had a round, and its outcome is missing.\n", gap.From)
 		} else {
 			fmt.Fprintf(&text, "GAP: no file covers slots %d to %d.\n", gap.From, gap.Below-1)
 		}
@@ -133,7 +157,7 @@ func (c *Coverage) Explain() string {
 		text.WriteString("No gap: every round that these motions name in that range is here.\n")
 	}
 	if c.Earlier != 0 {
-		fmt.Fprintf(&text, "There were rounds before that range, the last in slot %d.\n", c.Earlier)
+		fmt.Fprintf(&text, "There were rounds before that range, up to slot %d.\n", c.Earlier)
 	}
 	if tail := max(c.From, c.Last+1); tail < c.Below {
 		fmt.Fprintf(&text, "That the slots from %d on are empty is only the word of the host that wrote the archive.\n", tail)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -40,32 +39,85 @@ func (a *Archive) signed() []*index {
 	return signed
 }
 
-// fileName is an authority and the slot at which one of its files begins.
+// fileName is an authority, the slot at which one of its files begins, and whether that holds a late outcome.
 type fileName struct {
 	authority string
 	from      uint64
+	late      bool
 }
 
-// listed returns the files that the signed indexes name. One that was lost and written again counts as it was last listed.
-func (a *Archive) listed() map[fileName]*qmeshv1.ArchivedFile {
-	files := map[fileName]*qmeshv1.ArchivedFile{}
+func nameOf(covers *qmeshv1.SlotRange) fileName {
+	return fileName{covers.GetAuthority(), covers.GetFromSlot(), archiveindex.Late(covers)}
+}
+
+func (c *Coverage) name() fileName { return fileName{c.Authority, c.From, c.late} }
+
+// Listed returns the files that the signed indexes name, oldest first. One that was lost and written again comes twice.
+func (a *Archive) Listed() (files []*qmeshv1.ArchivedFile) {
 	for _, x := range a.signed() {
-		for _, file := range x.GetFiles() {
-			files[fileName{file.GetCovers().GetAuthority(), file.GetCovers().GetFromSlot()}] = file
-		}
+		files = append(files, x.GetFiles()...)
 	}
 	return files
+}
+
+// listed returns each file as it was last listed.
+func (a *Archive) listed() map[fileName]*qmeshv1.ArchivedFile {
+	files := map[fileName]*qmeshv1.ArchivedFile{}
+	for _, file := range a.Listed() {
+		files[nameOf(file.GetCovers())] = file
+	}
+	return files
+}
+
+// LastSigned returns the date of the newest signed index.
+func (a *Archive) LastSigned() (date time.Time) {
+	for _, x := range a.signed() {
+		date = x.date
+	}
+	return date
+}
+
+// Lost returns the ranges that signed indexes list and that no file holds now. exists says whether the file of a range is there.
+func (a *Archive) Lost(exists func(covers *qmeshv1.SlotRange) bool) (lost []*qmeshv1.SlotRange) {
+	listed := a.listed()
+	var late []*qmeshv1.SlotRange
+	for _, file := range a.Listed() {
+		switch covers := file.GetCovers(); {
+		case !archiveindex.Late(covers) && (listed[nameOf(covers)] != file || !exists(covers)):
+			lost = append(archiveindex.Without(lost, covers), covers)
+		case listed[nameOf(covers)] == file && !exists(covers):
+			late = append(late, covers)
+		}
+	}
+	for name, file := range listed {
+		if len(lost) > 0 && !name.late && exists(file.GetCovers()) {
+			lost = archiveindex.Without(lost, file.GetCovers())
+		}
+	}
+	return append(lost, late...)
 }
 
 // Altered returns the ranges of the files so far added that are not what a signed index lists.
 func (a *Archive) Altered() (altered []*qmeshv1.SlotRange) {
 	listed := a.listed()
 	for _, c := range a.files {
-		if file := listed[fileName{c.Authority, c.From}]; file != nil && !bytes.Equal(file.GetDigest(), c.digest[:]) {
-			altered = append(altered, file.GetCovers())
+		if file := listed[c.name()]; file != nil && !bytes.Equal(file.GetDigest(), c.digest[:]) {
+			altered = append(altered, archiveindex.Slots(file.GetCovers()))
 		}
 	}
 	return altered
+}
+
+// Unlisted returns the ranges of the files so far added that no signed index lists, unless there is no such index.
+// A run that was cut short leaves those, and so does whoever deletes the last index to hide a change.
+func (a *Archive) Unlisted() (unlisted []*qmeshv1.SlotRange) {
+	listed, signed := a.listed(), len(a.signed()) > 0
+	for _, c := range a.files {
+		if signed && listed[c.name()] == nil {
+			unlisted = append(unlisted, &qmeshv1.SlotRange{Authority: c.Authority, FromSlot: c.From, BelowSlot: c.Below})
+		}
+	}
+	return unlisted
 }
 
 // Unindexed reports whether signed indexes are missing: an earlier one that a later one names, or
@@ -82,7 +134,7 @@ func (a *Archive) Unindexed() bool {
 
 // checkSigned holds the files against the signed indexes. If only is not empty, it checks that authority's alone.
 func (a *Archive) checkSigned(i *Inventory, only string) {
-	signed, listed, unlisted := a.signed(), a.listed(), 0
+	signed := a.signed()
 	if a.Unindexed() {
 		i.lack("a signed index, so rounds may have been taken out")
 	}
@@ -90,22 +142,22 @@ func (a *Archive) checkSigned(i *Inventory, only string) {
 		i.Unvouched = append(i.Unvouched, "that it holds every proof and twin alarm, or that no round was taken out of it: it has no index that a host has signed")
 		return
 	}
-	for _, covers := range a.Altered() {
-		if only == "" || only == covers.GetAuthority() {
-			i.lack("slots %d to %d of authority %.128q as a signed index lists them: their file has been changed", covers.GetFromSlot(), covers.GetBelowSlot()-1, covers.GetAuthority())
-		}
-	}
+	held := map[fileName]bool{}
 	for _, c := range a.files {
-		if listed[fileName{c.Authority, c.From}] == nil {
-			unlisted++
-		}
-		delete(listed, fileName{c.Authority, c.From})
+		held[c.name()] = true
 	}
-	for _, name := range slices.SortedFunc(maps.Keys(listed), func(x, y fileName) int {
-		return cmp.Or(cmp.Compare(x.authority, y.authority), cmp.Compare(x.from, y.from))
-	}) {
-		if only == "" || only == name.authority {
-			i.lack("the file of authority %.128q from slot %d, which a signed index lists", name.authority, name.from)
+	lack := func(ranges []*qmeshv1.SlotRange, why string) {
+		for _, r := range ranges {
+			if only == "" || only == r.GetAuthority() {
+				i.lack("slots %d to %d of authority %.128q as a signed index lists them: %s", r.GetFromSlot(), archiveindex.Slots(r).GetBelowSlot()-1, r.GetAuthority(), why)
+			}
+		}
+	}
+	lack(a.Altered(), "their file has been changed")
+	lack(a.Lost(func(covers *qmeshv1.SlotRange) bool { return held[nameOf(covers)] }), "their file is gone")
+	for _, r := range a.Unlisted() {
+		if only == "" || only == r.GetAuthority() {
+			i.lack("a signed index for the file of authority %.128q from slot %d. The next run of `qmesh archive` compares that with the mesh, and signs one", r.GetAuthority(), r.GetFromSlot())
 		}
 	}
 	for _, x := range signed {
@@ -116,23 +168,28 @@ func (a *Archive) checkSigned(i *Inventory, only string) {
 	i.FirstSigned, i.LastSigned = signed[0].date.UTC(), signed[len(signed)-1].date.UTC()
 	i.Unvouched = append(i.Unvouched, fmt.Sprintf("that it holds every proof and twin alarm, or was not cut back to an earlier run. Its indexes were signed from %s to %s, by %q: check that these are your first and last runs",
 		formatTime(i.FirstSigned), formatTime(i.LastSigned), i.Signers))
-	if unlisted > 0 {
-		i.Unvouched = append(i.Unvouched, fmt.Sprintf("that %d of its files are unchanged: no signed index lists them yet", unlisted))
-	}
 }
 
-// setStrandedApart notes the slots that the authority's newest signed index has gone past, which are no gaps.
-func (a *Archive) setStrandedApart(c *Coverage) {
+// heedIndex applies what the authority's newest signed index says of slots without an outcome. Those that it has gone past are no gaps.
+func (a *Archive) heedIndex(c *Coverage) {
+	var newest *qmeshv1.ArchiveIndex
 	for _, x := range a.signed() {
-		var stranded []Gap
-		for _, r := range x.GetStranded() {
-			if r.GetAuthority() == c.Authority {
-				stranded = append(stranded, Gap{From: r.GetFromSlot(), Below: r.GetBelowSlot()})
-			}
+		if len(archiveindex.Of(x.GetRounds(), c.Authority)) > 0 {
+			newest = x.ArchiveIndex
 		}
-		if slices.ContainsFunc(x.GetRounds(), func(r *qmeshv1.SlotRange) bool { return r.GetAuthority() == c.Authority }) {
-			c.Stranded = stranded
+	}
+	for _, r := range archiveindex.Of(slices.Concat(newest.GetUnused(), newest.GetMissing()), c.Authority) {
+		c.fill(r.GetFromSlot())
+	}
+	for _, r := range archiveindex.Of(newest.GetMissing(), c.Authority) {
+		if r.GetFromSlot() >= c.From {
+			c.Gaps = append(c.Gaps, Gap{r.GetFromSlot(), r.GetBelowSlot(), true})
+		} else if c.Earlier == 0 {
+			c.Earlier = r.GetBelowSlot() - 1
 		}
+	}
+	for _, r := range archiveindex.Of(newest.GetStranded(), c.Authority) {
+		c.Stranded = append(c.Stranded, Gap{From: r.GetFromSlot(), Below: r.GetBelowSlot()})
 	}
 	slices.SortFunc(c.Stranded, func(x, y Gap) int { return cmp.Compare(x.From, y.From) })
 	c.Gaps = slices.DeleteFunc(c.Gaps, func(gap Gap) bool {

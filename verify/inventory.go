@@ -63,7 +63,7 @@ func (a *Archive) Inventory(only string) (*Inventory, error) {
 	for _, name := range authorities {
 		if at := slices.IndexFunc(rounds, func(c *Coverage) bool { return c.Authority == name }); at >= 0 {
 			a.compareWithIndexes(rounds[at])
-			a.setStrandedApart(rounds[at])
+			a.heedIndex(rounds[at])
 		} else {
 			i.lack("the rounds of authority %q: no file covers any of its slots", name)
 		}

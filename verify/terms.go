@@ -19,6 +19,11 @@ func (n *Network) Learn(boundaries ...[]byte) error {
 		if err == nil {
 			err = n.learn(b)
 		}
+		if err == nil {
+			if older, ok := n.learned.Load(b.Authority); !ok || older.(*tally.Boundaries).Last().Term < b.Last().Term {
+				n.learned.Store(b.Authority, b)
+			}
+		}
 		// Those of an authority or a manifest that this network was not given can judge nothing here.
 		if err != nil && !errors.Is(err, ErrCannotJudge) {
 			return verdict("the boundaries between electorates", err)
@@ -48,6 +53,9 @@ func (n *Network) judgeTerm(evidence tally.Evidence) error {
 		} else if err != nil {
 			return err
 		}
+	}
+	if learned, ok := n.learned.Load(evidence.Record.Slot.Authority); ok && b == nil {
+		b = learned.(*tally.Boundaries)
 	}
 	if newest, ok := n.boundaries.Load(evidence.Record.Slot.Authority); ok {
 		b = newest.(*tally.Boundaries)

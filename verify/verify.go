@@ -44,6 +44,8 @@ type Network struct {
 	trusted uint64
 	// boundaries holds the verified *tally.Boundaries of each authority's newest term, once they have been met.
 	boundaries sync.Map
+	// learned holds the newest that Learn was given, of whatever term. They stand in where evidence carries none.
+	learned sync.Map
 
 	mu sync.Mutex
 	// begun holds the newest term of each authority that is known to have begun, and remembered those for which the caller stores that.
@@ -85,6 +87,13 @@ func OpenTrusting(trusted, offered [][]byte) (*Network, error) {
 	}
 	chain, err := manifest.NewChainTrusting(keys.Standard, trusted, offered)
 	if err != nil {
+		// The offered manifests are not to blame if the trusted ones are unusable by themselves.
+		switch _, alone := manifest.NewChainTrusting(keys.Standard, trusted, nil); {
+		case alone != nil && errors.Is(err, manifest.ErrNotWhole):
+			return nil, fmt.Errorf("%w: a trusted manifest is kept as its difference from an earlier one, so give it from within a whole manifests folder", ErrCannotJudge)
+		case alone != nil && !errors.Is(alone, ErrCannotJudge):
+			return nil, fmt.Errorf("%w: the trusted manifest is unusable: %s", ErrCannotJudge, alone.Error())
+		}
 		return nil, verdict("the chain of manifests", err)
 	}
 	return newNetwork(chain, newest), nil

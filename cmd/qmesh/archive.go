@@ -6,13 +6,11 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/operator/archive"
-	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
 
@@ -26,13 +24,13 @@ func newArchiveCommand() *cobra.Command {
 Each run goes on where the folder ends, and changes no file. The first begins with the
 oldest round that the mesh holds. "qmesh prune" then lets each host delete its copies.
 
-Exit status: 0 the archive is up to date, 1 some authority's is not, or this run went
-past slots that can no longer be closed, 2 an error.`,
+Exit status: 0 the archive is up to date, 1 some authority's is not, it lacks something,
+or this run went past slots that can no longer be closed, 2 an error.`,
 		Args: cobra.ExactArgs(1),
 	}
 	host := targetFlags(command)
 	command.Flags().StringArrayVar(&names, "authority", nil, "archive only this authority's rounds; may be repeated")
-	command.Flags().Uint64Var(&from, "from", 0, "with one --authority: skip to this slot, asking the mesh for what this host lacks")
+	command.Flags().Uint64Var(&from, "from", 0, "with one --authority: skip to this slot, or compare the archive with the host from there on")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		if from != 0 && len(names) != 1 {
 			return errors.New("--from needs one --authority, since each has its own slots")
@@ -45,16 +43,24 @@ past slots that can no longer be closed, 2 an error.`,
 		if err := os.MkdirAll(args[0], 0o750); err != nil {
 			return err
 		}
-		writer, err := archive.NewWriter(command.Context(), args[0], client.Service(conn, credential, agentService), client.Service(conn, credential, qmeshv1connect.NewAdminServiceClient))
+		writer, err := archive.NewWriter(command.Context(), args[0], archive.Host{
+			Agent: client.Service(conn, credential, agentService), Admin: client.Service(conn, credential, qmeshv1connect.NewAdminServiceClient),
+		})
+		if errors.Is(err, archive.ErrUncompared) {
+			fmt.Fprintln(command.OutOrStdout(), printable(err.Error()))
+			return needsAttention
+		}
 		if err != nil {
 			return inPlainWords(err)
 		}
-		authorities, err := authoritiesNamed(command.Context(), host, writer, names)
-		if err != nil {
-			return inPlainWords(err)
+		if len(names) == 0 {
+			names = writer.Authorities()
 		}
-		behind := false
-		for _, authority := range authorities {
+		behind := writer.Unindexed()
+		if behind {
+			fmt.Fprintln(command.OutOrStdout(), "a signed index of the archive is missing: restore it from your second copy")
+		}
+		for _, authority := range names {
 			complete, err := archiveRounds(command.Context(), command.OutOrStdout(), writer, authority, from)
 			if err != nil {
 				return inPlainWords(err)
@@ -74,36 +80,12 @@ past slots that can no longer be closed, 2 an error.`,
 	return command
 }
 
-func authoritiesNamed(ctx context.Context, host *target, writer *archive.Writer, names []string) ([]*qmeshv1.AuthorityView, error) {
-	status, err := ask(ctx, host, operatorService, operatorCalls.Status, &qmeshv1.StatusRequest{Rounds: 1})
-	if err != nil {
-		return nil, err
-	}
-	if len(names) == 0 {
-		names = writer.Authorities()
-	}
-	views := make([]*qmeshv1.AuthorityView, len(names))
-	for i, name := range names {
-		// A retired authority is in no status, but the host may still hold its rounds.
-		views[i] = &qmeshv1.AuthorityView{Name: name}
-		if at := slices.IndexFunc(status.GetAuthorities(), func(a *qmeshv1.AuthorityView) bool { return a.GetName() == name }); at >= 0 {
-			views[i] = status.GetAuthorities()[at]
-		}
-	}
-	return views, nil
-}
-
-func archiveRounds(ctx context.Context, out io.Writer, writer *archive.Writer, authority *qmeshv1.AuthorityView, from uint64) (complete bool, err error) {
-	name := authority.GetName()
-	from, err = writer.Start(ctx, name, from, authority.GetOldestSlot())
+func archiveRounds(ctx context.Context, out io.Writer, writer *archive.Writer, name string, from uint64) (complete bool, err error) {
+	progress, err := writer.Rounds(ctx, name, from)
 	if errors.Is(err, archive.ErrNoStart) {
 		fmt.Fprintf(out, "%s: %v\n", name, err)
 		return false, nil
 	}
-	if err != nil {
-		return false, err
-	}
-	progress, err := writer.Rounds(ctx, name, from)
 	if err != nil {
 		return false, err
 	}
@@ -114,8 +96,11 @@ func archiveRounds(ctx context.Context, out io.Writer, writer *archive.Writer, a
 	for _, slot := range progress.Open {
 		fmt.Fprintf(out, "%s: the round in slot %d is still open, and is not in the archive\n", name, slot)
 	}
+	for _, lack := range progress.Lacks {
+		fmt.Fprintf(out, "%s: %s\n", name, printable(lack))
+	}
 	if stuck := progress.Stuck; stuck != nil {
 		fmt.Fprintf(out, "%s: stopped at slot %d, which is %s: %s\n", name, stuck.GetSlot(), verdictOf(stuck), printable(stuck.GetReason()))
 	}
-	return progress.Stuck == nil && !progress.Skipped, nil
+	return progress.Stuck == nil && !progress.Skipped && len(progress.Lacks) == 0, nil
 }

@@ -30,7 +30,7 @@ Exit status: 0 the list is whole, 1 it may lack what is named on standard error,
 	}
 	host, flags := targetFlags(command), command.Flags()
 	flags.StringVar(&from, "from", "", "the first date to list (default: the oldest round)")
-	flags.StringVar(&to, "to", "", "the last date to list (default: now)")
+	flags.StringVar(&to, "to", "", "the last date to list (default: the newest round)")
 	flags.StringVar(&dir, "archive", "", "read this folder of \"qmesh archive\", and ask no host")
 	trust.addTrustFlags(command)
 	command.RunE = func(command *cobra.Command, args []string) (err error) {
@@ -39,6 +39,7 @@ Exit status: 0 the list is whole, 1 it may lack what is named on standard error,
 		if err != nil {
 			return err
 		}
+		list.Past = list.To.Before(time.Now())
 		if dir != "" {
 			list.OpenEnded = from == "" && to == ""
 			err = list.FromArchive(command.OutOrStdout(), dir)
@@ -77,9 +78,9 @@ func listFromHost(command *cobra.Command, host *target, list *archive.Decisions,
 	return list.FromHost(command.Context(), command.OutOrStdout(), client.Service(conn, credential, agentService))
 }
 
-// parseDates returns the first moment to list, and the first after that which is not.
+// parseDates returns the first moment to list, and the first after that which is not. No clock ends the list, since it may be slow.
 func parseDates(from, to string, now time.Time) (first, end time.Time, err error) {
-	first, end = time.Unix(0, 0), now
+	first, end = time.Unix(0, 0), archive.Never
 	if from != "" {
 		first, _, err = parseDate(from)
 	}
@@ -92,8 +93,10 @@ func parseDates(from, to string, now time.Time) (first, end time.Time, err error
 	case err != nil:
 	case !first.Before(end):
 		err = fmt.Errorf("--from %s is not before %s", from, end.UTC().Format(time.DateTime))
-	case end.After(now):
-		end = now
+	case first.After(now) && to == "":
+		err = fmt.Errorf("--from %s is not before %s", from, now.UTC().Format(time.DateTime))
+	case end.After(archive.Never):
+		end = archive.Never
 	}
 	if first.Unix() < 0 {
 		first = time.Unix(0, 0)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,12 +19,13 @@ func newPruneCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "prune ARCHIVE",
 		Short: "Let a host delete the outcomes that an archive holds",
-		Long: `Let a host delete the outcomes that an archive holds. The host compares each with its
+		Long: `Let a host delete the outcomes that an archive holds. Each file is checked first, and a
+damaged one ends the run. The host compares each outcome with its
 own copy, and stops at the first of its own that the archive lacks or that is still in force.
 Proofs and manifests stay. Nothing goes until over a third of the voters have been shown
 the archive, and a quorum is up. A mesh whose manifest names two archivers prunes itself.
 
-Exit status: 0 done, 1 the archive lacks something that the host holds, 2 an error.`,
+Exit status: 0 done, 1 the archive lacks a file or something that the host holds, 2 an error.`,
 		Args: cobra.ExactArgs(1),
 	}
 	host := targetFlags(command)
@@ -34,8 +36,8 @@ Exit status: 0 done, 1 the archive lacks something that the host holds, 2 an err
 			return err
 		}
 		defer conn.Close()
-		admin := client.Service(conn, credential, qmeshv1connect.NewAdminServiceClient)
-		totals, err := archive.Prune(command.Context(), admin, args[0], keep)
+		host := archive.Host{Agent: client.Service(conn, credential, agentService), Admin: client.Service(conn, credential, qmeshv1connect.NewAdminServiceClient)}
+		totals, err := archive.Prune(command.Context(), host, args[0], keep)
 		lacking := false
 		for _, name := range slices.Sorted(maps.Keys(totals)) {
 			fmt.Fprintf(command.OutOrStdout(), "%s: deleted %d outcomes\n", printable(name), totals[name].GetDeleted())
@@ -46,10 +48,14 @@ Exit status: 0 done, 1 the archive lacks something that the host holds, 2 an err
 				fmt.Fprintf(command.OutOrStdout(), "%s: kept slot %d and all after it: the archive has no outcome of it\n", printable(name), slot)
 				lacking = true
 			}
+			for _, r := range totals[name].Lost {
+				fmt.Fprintf(command.OutOrStdout(), "%s: the archive has lost its file from slot %d: restore that, or run `qmesh archive`\n", printable(name), r.GetFromSlot())
+				lacking = true
+			}
 		}
 		switch {
 		case err != nil:
-			return inPlainWords(err)
+			return errors.New(printable(inPlainWords(err).Error()))
 		case len(totals) == 0:
 			return fmt.Errorf("%s holds no rounds written by `qmesh archive`", args[0])
 		case lacking:

@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarantine-mesh/qmesh/internal/operator/archive"
-	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
@@ -30,9 +29,8 @@ type verifier struct {
 	amounts string
 	steps   []string
 	atLeast bool
-	// boundaries names an export of the manifests, and present is what it shows.
+	// boundaries names an export of the manifests.
 	boundaries string
-	present    *verify.Network
 }
 
 func newVerifyCommand() *cobra.Command {
@@ -134,11 +132,17 @@ func (v *verifier) checkAll(stdin io.Reader, path string) (found *findings, err 
 			err = fmt.Errorf("%s holds no .json file", path)
 		}
 	}
+	judge := &archive.Judge{Open: v.open}
+	if err == nil && v.boundaries != "" {
+		err = judge.Consult(v.boundaries)
+	} else if folder {
+		judge.ConsultIndexes(path)
+	}
 	found = &findings{Genuine: true}
 	var files verify.Archive
 	for i := 0; i < len(paths) && err == nil; i++ {
 		var report *verify.Report
-		report, err = v.check(stdin, paths[i])
+		report, err = checkFile(judge, stdin, paths[i])
 		if err == nil {
 			files.Add(report)
 			found.add(report, folder)
@@ -172,45 +176,16 @@ func (f *findings) add(report *verify.Report, folder bool) {
 	}
 }
 
-func (v *verifier) check(stdin io.Reader, path string) (report *verify.Report, err error) {
-	var bundle *qmeshv1.Bundle
-	if path == "-" {
-		bundle, err = verify.ReadBundle(stdin)
-	} else {
-		bundle, err = archive.Read(path)
+func checkFile(judge *archive.Judge, stdin io.Reader, path string) (*verify.Report, error) {
+	if path != "-" {
+		_, report, err := judge.File(path)
+		return report, err
 	}
+	bundle, err := verify.ReadBundle(stdin)
 	if err != nil {
 		return nil, err
 	}
-	network, err := v.open(bundle.GetManifests())
-	// The export has every manifest, so it does not matter if an old file's do not reach the trusted one.
-	if v.boundaries != "" && (err == nil || errors.Is(err, verify.ErrCannotJudge)) {
-		network, err = v.openBoundaries()
-	}
-	if err == nil {
-		report, err = network.Bundle(bundle)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return report, nil
-}
-
-func (v *verifier) openBoundaries() (*verify.Network, error) {
-	if v.present != nil {
-		return v.present, nil
-	}
-	bundle, err := archive.Read(v.boundaries)
-	if err == nil {
-		v.present, err = v.open(bundle.GetManifests())
-	}
-	if err == nil {
-		err = v.present.Learn(bundle.GetBoundaries()...)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", v.boundaries, err)
-	}
-	return v.present, nil
+	return judge.Check(bundle)
 }
 
 func (v *verifier) open(offered [][]byte) (*verify.Network, error) {

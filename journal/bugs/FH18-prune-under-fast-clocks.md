@@ -9,3 +9,4 @@ Found by a model-run test of clocks. The id was then saved with the opposite win
 **Fix.** All three go by the steady clock, which counts only time that has passed since the round, or that a manifest's date vouches for.
 
 **Test.** `TestStepOfAllClocksDeletesNoTallyInForceAndForgetsNoID`. Two tests that aged rounds by a bare step of the clocks now add a dated manifest.
+`prune` sends its `--keep` to the host, which applies it by the steady clock too: `TestPruneAgesNoRoundByAStepOfTheClocks`.

@@ -9,6 +9,7 @@ Found by model-run tests of rounds, the record and the operator's tools.
 | a retirement | A round between the draft and the publishing lay past the term's end | [FQ3](FQ3-retired-keys-allow-an-action.md): it is genuine while its keys are trusted | `TestTallySavedBetweenTheDraftAndThePublishingOfARetirementVerifies` |
 | an override past a waiting term | Only the next term's start ended a term, and that one had none | A forced start ends it too | `TestTallyOfAWaitVerifiesAfterAnOverridePassesTheWaitingTerm` |
 | later terms | The excerpt lacked the sheet of the boundaries' signers | `Evidence.Terms` names it | the same |
+| any later manifest, for a whole archive | Each file was judged alone | [NO4](NO4-archive-during-a-draft-cannot-be-judged.md): the indexes carry the manifests and boundaries | `TestArchiveThatWasWrittenWhileDraftsWaitedIsJudgedByLaterManifests` |
 
 **What is left.** If over a third of a retired authority's keys are then replaced or revoked, its rounds from after the retirement's date cannot be told from a thief's. Only the operator
 could sign the last slot, and manifests have no field for that.

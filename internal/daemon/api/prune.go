@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -37,8 +39,8 @@ func (s adminService) Prune(ctx context.Context, r *connect.Request[qmeshv1.Prun
 			return refuse(connect.CodeFailedPrecondition, "this host is an archiver, and keeps every outcome")
 		}
 		held = n.Rounds.Unshown(id, len(r.Msg.GetOutcomes())+1)
-		// An actuator that starts must still find every order that is in force.
-		if at := slices.IndexFunc(held, func(r round.Result) bool { return r.State == round.Saved && n.Env.Wall().Before(r.Expires) }); at >= 0 {
+		keep := time.Duration(min(r.Msg.GetKeepMs(), math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond
+		if at := slices.IndexFunc(held, func(r round.Result) bool { return keep > 0 && n.Rounds.Log(id).Age(r.Slot) <= keep }); at >= 0 {
 			held = held[:at]
 		}
 		return nil

@@ -116,6 +116,14 @@ func (s agentService) ListSlots(ctx context.Context, r *connect.Request[qmeshv1.
 			extent(n, id, done)
 			return
 		}
+		if r.Msg.GetHeld() {
+			list := &qmeshv1.ListSlotsResponse{ArchivedBelow: n.Rounds.Log(id).ArchivedBelow()}
+			for _, result := range n.Rounds.Known(id, r.Msg.GetFromSlot(), int(count)) {
+				list.Slots = append(list.Slots, readMessage(n, &result, r.Msg.GetEvidence()))
+			}
+			done(list, nil)
+			return
+		}
 		end := n.Env.Manifest().Authorities[id].SlotAt(n.Env.Wall()) + 1
 		from, list := cmp.Or(r.Msg.GetFromSlot(), end-min(end, count)), &qmeshv1.ListSlotsResponse{}
 		if from >= end {

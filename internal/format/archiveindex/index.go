@@ -43,6 +43,10 @@ func Digest(index *qmeshv1.ArchiveIndex) keys.Hash {
 	})
 	w.Uint(index.GetNumber())
 	w.Bytes(index.GetPrevious())
+	if len(index.GetMissing())+len(index.GetUnused()) > 0 {
+		wire.PutList(&w, index.GetMissing(), putRange)
+		wire.PutList(&w, index.GetUnused(), putRange)
+	}
 	return keys.Sum(w)
 }
 

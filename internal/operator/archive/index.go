@@ -3,7 +3,6 @@ package archive
 import (
 	"context"
 	"fmt"
-	"maps"
 	"net/url"
 	"path/filepath"
 	"regexp"
@@ -26,7 +25,10 @@ func signedIndexes(dir string) ([]string, error) {
 
 // follow begins the index that comes after another, which may be nil.
 func follow(last *qmeshv1.ArchiveIndex) *qmeshv1.ArchiveIndex {
-	next := &qmeshv1.ArchiveIndex{Number: last.GetNumber() + 1, Rounds: slices.Clone(last.GetRounds()), Stranded: slices.Clone(last.GetStranded())}
+	next := &qmeshv1.ArchiveIndex{
+		Number: last.GetNumber() + 1, Rounds: slices.Clone(last.GetRounds()),
+		Stranded: slices.Clone(last.GetStranded()), Missing: slices.Clone(last.GetMissing()), Unused: slices.Clone(last.GetUnused()),
+	}
 	if last != nil {
 		digest := archiveindex.Digest(last)
 		next.Previous = digest[:]
@@ -34,42 +36,22 @@ func follow(last *qmeshv1.ArchiveIndex) *qmeshv1.ArchiveIndex {
 	return next
 }
 
-// loadIndex goes on from the newest index, and lists the files that it does not: those
-// of an earlier release, of a run that was cut short, or of another folder that was copied in.
-func (w *Writer) loadIndex() error {
-	paths, err := signedIndexes(w.dir)
-	var last *qmeshv1.Bundle
-	if len(paths) > 0 {
-		last, err = Read(paths[len(paths)-1])
-	}
-	if err != nil {
-		return err
-	}
-	w.index = follow(last.GetIndex())
-	series, err := roundFiles(w.dir)
-	for _, name := range slices.Sorted(maps.Keys(series)) {
-		for _, file := range series[name] {
-			holds := func(r *qmeshv1.SlotRange) bool {
-				return prefix(r.GetAuthority()) == name && r.GetFromSlot() <= file.from && file.from < r.GetBelowSlot()
-			}
-			if slices.ContainsFunc(last.GetIndex().GetRounds(), holds) && !slices.ContainsFunc(last.GetIndex().GetStranded(), holds) {
-				continue
-			}
-			bundle, err := Read(file.path)
-			if err != nil {
-				return err
-			}
-			w.list(bundle)
-		}
-	}
-	return err
-}
-
 // list adds a file of rounds to the next index.
 func (w *Writer) list(bundle *qmeshv1.Bundle) {
 	covers, digest := bundle.GetCovers(), archiveindex.FileDigest(bundle)
-	w.index.Files = append(w.index.Files, &qmeshv1.ArchivedFile{Covers: covers, Digest: digest[:]})
-	all := &qmeshv1.SlotRange{Authority: covers.GetAuthority(), FromSlot: covers.GetFromSlot(), BelowSlot: covers.GetBelowSlot()}
+	file := &qmeshv1.ArchivedFile{Covers: covers, Digest: digest[:]}
+	w.index.Files, w.listed[w.path(covers)] = append(w.index.Files, file), file
+	if archiveindex.Late(covers) {
+		w.index.Missing = archiveindex.Without(w.index.Missing, archiveindex.Slots(covers))
+		return
+	}
+	w.extend(covers)
+	w.index.Stranded = archiveindex.Without(w.index.Stranded, covers)
+}
+
+// extend makes the next index's range for an authority reach over a file's.
+func (w *Writer) extend(covers *qmeshv1.SlotRange) {
+	all := archiveindex.Slots(covers)
 	w.index.Rounds = slices.DeleteFunc(w.index.Rounds, func(r *qmeshv1.SlotRange) bool {
 		if r.GetAuthority() == all.GetAuthority() {
 			all.FromSlot, all.BelowSlot = min(all.FromSlot, r.GetFromSlot()), max(all.BelowSlot, r.GetBelowSlot())
@@ -77,27 +59,12 @@ func (w *Writer) list(bundle *qmeshv1.Bundle) {
 		return r.GetAuthority() == all.GetAuthority()
 	})
 	w.index.Rounds = append(w.index.Rounds, all)
-	w.index.Stranded = without(w.index.Stranded, covers)
-}
-
-// without returns some ranges less the slots of another.
-func without(ranges []*qmeshv1.SlotRange, hole *qmeshv1.SlotRange) (rest []*qmeshv1.SlotRange) {
-	for _, r := range ranges {
-		if r.GetAuthority() != hole.GetAuthority() {
-			rest = append(rest, r)
-			continue
-		}
-		rest = append(rest,
-			&qmeshv1.SlotRange{Authority: r.GetAuthority(), FromSlot: r.GetFromSlot(), BelowSlot: min(r.GetBelowSlot(), hole.GetFromSlot())},
-			&qmeshv1.SlotRange{Authority: r.GetAuthority(), FromSlot: max(r.GetFromSlot(), hole.GetBelowSlot()), BelowSlot: r.GetBelowSlot()})
-	}
-	return slices.DeleteFunc(rest, func(r *qmeshv1.SlotRange) bool { return r.GetFromSlot() >= r.GetBelowSlot() })
 }
 
 // Finish archives the host's proofs and twin alarms that the archive lacks, and returns how many the host holds. Then it has
 // the host sign an index, so that whoever checks the archive can name what has been lost or changed since.
 func (w *Writer) Finish(ctx context.Context) (int, error) {
-	events, err := w.host.Poll(ctx, connect.NewRequest(&qmeshv1.FollowRequest{Alarms: true}))
+	events, err := w.host.Agent.Poll(ctx, connect.NewRequest(&qmeshv1.FollowRequest{Alarms: true}))
 	if err != nil {
 		return 0, err
 	}
@@ -126,7 +93,7 @@ func (w *Writer) Finish(ctx context.Context) (int, error) {
 
 func (w *Writer) saveIndex(ctx context.Context) error {
 	digest := archiveindex.Digest(w.index)
-	signed, err := w.admin.SignArchiveIndex(ctx, connect.NewRequest(&qmeshv1.SignArchiveIndexRequest{Digest: digest[:]}))
+	signed, err := w.host.Admin.SignArchiveIndex(ctx, connect.NewRequest(&qmeshv1.SignArchiveIndexRequest{Digest: digest[:]}))
 	if err != nil {
 		return err
 	}

@@ -3,75 +3,96 @@ package archive
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/api"
+	"github.com/quarantine-mesh/qmesh/internal/format/archiveindex"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
-	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
 
-// Prune shows a host the archived outcomes of rounds that are older than keep. The host itself keeps any that is in force. For each
-// authority it returns how many the host deleted, and what it holds that the archive lacks.
-func Prune(ctx context.Context, host qmeshv1connect.AdminServiceClient, dir string, keep time.Duration) (map[string]*qmeshv1.PruneResponse, error) {
-	series, err := roundFiles(dir)
+// Pruned is what became of one authority's outcomes on a host.
+type Pruned struct {
+	*qmeshv1.PruneResponse
+	// Lost holds the ranges whose files the archive has lost.
+	Lost []*qmeshv1.SlotRange
+}
+
+// Prune shows a host the archived outcomes of rounds that are older than keep, from files that verify. The host
+// itself keeps any that is in force, or is not that old by elapsed time. It returns what it did for each authority.
+func Prune(ctx context.Context, host Host, dir string, keep time.Duration) (map[string]Pruned, error) {
+	chain, f, err := host.openFolder(ctx, dir)
 	if err != nil {
 		return nil, err
 	}
-	totals := map[string]*qmeshv1.PruneResponse{}
-	for _, files := range series {
-		newest, err := Read(files[len(files)-1].path)
-		if err != nil {
+	totals, lost, unknown := map[string]Pruned{}, f.lost(), maps.Clone(f.series)
+	for _, a := range chain.Latest().Authorities {
+		p, total := pruner{f, host, a.Name, keep}, Pruned{Lost: archiveindex.Of(lost, a.Name)}
+		if delete(unknown, prefix(a.Name)); len(f.series[prefix(a.Name)].rounds)+len(total.Lost) == 0 {
+			continue
+		}
+		if total.PruneResponse, err = p.prune(ctx, total.Lost); err != nil {
 			return totals, err
 		}
-		p := pruner{host: host, authority: newest.GetCovers().GetAuthority(), keep: keep}
-		total, err := p.prune(ctx, files)
-		if err != nil {
-			return totals, err
-		}
-		totals[p.authority] = total
+		totals[a.Name] = total
 	}
-	return totals, nil
+	if len(unknown) > 0 {
+		err = fmt.Errorf("the files %s* are of no authority in this host's manifest", slices.Min(slices.Collect(maps.Keys(unknown))))
+	}
+	return totals, err
 }
 
 // pruner shows a host one authority's files.
 type pruner struct {
-	host      qmeshv1connect.AdminServiceClient
+	*folder
+	host      Host
 	authority string
 	keep      time.Duration
 }
 
 func (p pruner) show(ctx context.Context, outcomes [][]byte, more bool) (*qmeshv1.PruneResponse, error) {
-	response, err := p.host.Prune(ctx, connect.NewRequest(&qmeshv1.PruneRequest{Authority: p.authority, Outcomes: outcomes, More: more}))
+	request := &qmeshv1.PruneRequest{Authority: p.authority, Outcomes: outcomes, More: more, KeepMs: uint64(max(0, p.keep.Milliseconds()))}
+	response, err := p.host.Admin.Prune(ctx, connect.NewRequest(request))
 	if err != nil {
 		return nil, err
 	}
 	return response.Msg, nil
 }
 
-// prune reads only the files that the host has not been shown before.
-func (p pruner) prune(ctx context.Context, files []roundFile) (*qmeshv1.PruneResponse, error) {
+// prune reads only the files of which the host still holds rounds, or which it has not been shown.
+func (p pruner) prune(ctx context.Context, lost []*qmeshv1.SlotRange) (*qmeshv1.PruneResponse, error) {
 	last, err := p.show(ctx, nil, true)
 	if err != nil {
 		return nil, err
 	}
-	for len(files) > 1 && files[1].from <= last.GetShownBelow() {
-		files = files[1:]
+	held, _, err := p.host.firstHeld(ctx, p.authority, 1)
+	if err != nil {
+		return nil, err
 	}
-	for all := true; all && len(files) > 0; files = files[1:] {
-		var old [][]byte
-		old, all, err = p.oldOutcomes(files[0].path)
+	from := last.GetShownBelow()
+	if held != nil {
+		from = min(from, held.GetSlot())
+	}
+	if slices.ContainsFunc(lost, func(r *qmeshv1.SlotRange) bool {
+		return archiveindex.Slots(r).GetBelowSlot() > from && r.GetFromSlot() < last.GetShownBelow()
+	}) {
+		return last, nil // The host was shown that file, and must not delete on its word.
+	}
+	err = p.series[prefix(p.authority)].each(from, endOfTime, func(paths []string) (bool, error) {
+		old, all, err := p.oldOutcomes(paths)
 		for page := range slices.Chunk(old, api.MaxPrune) {
 			if err == nil && last.GetUnarchivedSlot() == 0 {
 				last, err = p.show(ctx, page, true)
 			}
 		}
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", files[0].path, err)
-		}
+		return all, err
+	})
+	if err != nil {
+		return nil, err
 	}
 	total, err := p.show(ctx, nil, false)
 	if err == nil {
@@ -80,21 +101,29 @@ func (p pruner) prune(ctx context.Context, files []roundFile) (*qmeshv1.PruneRes
 	return total, err
 }
 
-// oldOutcomes returns those of a file's outcomes that may be pruned, and whether that is all of them.
-func (p pruner) oldOutcomes(path string) (old [][]byte, all bool, err error) {
-	bundle, err := Read(path)
-	if err != nil {
-		return nil, false, err
-	}
-	for i, evidence := range bundle.GetOutcomes() {
-		decoded, err := tally.DecodeEvidence(evidence)
+// oldOutcomes returns, in order of slot, those of some files' outcomes that may be pruned, and whether that is all of them.
+func (p pruner) oldOutcomes(paths []string) (old [][]byte, all bool, err error) {
+	outcomes, young := map[uint64][]byte{}, uint64(endOfTime)
+	for _, path := range paths {
+		bundle, err := p.sound(path)
 		if err != nil {
-			return nil, false, fmt.Errorf("outcomes[%d]: %w", i, err)
+			return nil, false, fmt.Errorf("%w. Nothing in it was pruned: restore it, or move it out of the folder and run `qmesh archive`", err)
 		}
-		if time.Since(decoded.Record.Motion.Opened) <= p.keep {
-			return old, false, nil
+		for _, evidence := range bundle.GetOutcomes() {
+			decoded, err := tally.DecodeEvidence(evidence)
+			if err != nil {
+				return nil, false, fmt.Errorf("%s: %w", path, err)
+			}
+			outcomes[decoded.Record.Slot.Number] = evidence
+			if time.Since(decoded.Record.Motion.Opened) <= p.keep {
+				young = min(young, decoded.Record.Slot.Number)
+			}
 		}
-		old = append(old, evidence)
 	}
-	return old, true, nil
+	for _, slot := range slices.Sorted(maps.Keys(outcomes)) {
+		if slot < young {
+			old = append(old, outcomes[slot])
+		}
+	}
+	return old, young == endOfTime, nil
 }

@@ -5,37 +5,23 @@ import (
 	"context"
 	"slices"
 
-	"connectrpc.com/connect"
-
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
-	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
-
-// pageSlots keeps each read short on the host's loop.
-const pageSlots = 256
-
-func extentOf(ctx context.Context, host qmeshv1connect.AgentServiceClient, authority string) (*qmeshv1.ListSlotsResponse, error) {
-	extent, err := host.ListSlots(ctx, connect.NewRequest(&qmeshv1.ListSlotsRequest{Authority: authority, Extent: true}))
-	if err != nil {
-		return nil, err
-	}
-	return extent.Msg, nil
-}
-
-func listSlots(ctx context.Context, host qmeshv1connect.AgentServiceClient, authority string, from uint64) ([]*qmeshv1.Result, error) {
-	page, err := host.ListSlots(ctx, connect.NewRequest(&qmeshv1.ListSlotsRequest{Authority: authority, FromSlot: from, Limit: pageSlots, Evidence: true}))
-	if err != nil {
-		return nil, err
-	}
-	return page.Msg.GetSlots(), nil
-}
 
 // noRoundSince reports whether an outcome's motion says that there was no round from an earlier slot up to its own.
 func noRoundSince(earlier, outcome *qmeshv1.Result) bool {
+	return len(outcome.GetEvidence()) > 0 && previous(outcome) < earlier.GetSlot()
+}
+
+// previous returns the slot that an outcome's motion names as the last in use before it. A result without evidence names its own.
+func previous(outcome *qmeshv1.Result) uint64 {
 	decoded, err := tally.DecodeEvidence(outcome.GetEvidence())
-	return err == nil && decoded.Record.Motion.Previous < earlier.GetSlot()
+	if err != nil {
+		return outcome.GetSlot()
+	}
+	return decoded.Record.Motion.Previous
 }
 
 // mayBeEmpty reports whether nobody will ever say of a slot that it is empty, though it may well have been.
@@ -45,7 +31,7 @@ func mayBeEmpty(slot *qmeshv1.Result) bool {
 
 // reader goes through an authority's slots in order, from next up to the present or to below.
 type reader struct {
-	host        qmeshv1connect.AgentServiceClient
+	host        Host
 	authority   string
 	next, below uint64
 	// unsure is the first slot since the last outcome that may be empty.
@@ -56,7 +42,7 @@ type reader struct {
 // page returns the next slots, and whether there may be more.
 func (r *reader) page(ctx context.Context) (slots []*qmeshv1.Result, more bool, err error) {
 	if r.next < r.below {
-		slots, err = listSlots(ctx, r.host, r.authority, r.next)
+		slots, err = r.host.slots(ctx, r.authority, r.next)
 	}
 	slots = slices.DeleteFunc(slots, func(slot *qmeshv1.Result) bool { return slot.GetSlot() >= r.below })
 	return slots, len(slots) == pageSlots, err

@@ -3,10 +3,9 @@ package archive
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"maps"
 	"math"
-	"net/url"
 	"path/filepath"
 	"slices"
 
@@ -15,11 +14,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
+	"github.com/quarantine-mesh/qmesh/internal/format/archiveindex"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
-	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
 
 // fileBytes of evidence end a file, far below the most that verify reads.
@@ -27,9 +26,8 @@ const fileBytes = 16 << 20
 
 // Writer adds to an archive. It never changes a file, and each appears whole and synced or not at all.
 type Writer struct {
-	dir   string
-	host  qmeshv1connect.AgentServiceClient
-	admin qmeshv1connect.AdminServiceClient
+	*folder
+	host  Host
 	chain *manifest.Chain
 	// index is the next to be signed.
 	index *qmeshv1.ArchiveIndex
@@ -46,27 +44,32 @@ type Progress struct {
 	Stranded []*qmeshv1.SlotRange
 	Skipped  bool
 	Open     []uint64
+	// Lacks says what else the archive lacks, in plain words.
+	Lacks []string
 }
 
-// NewWriter begins a run, which Finish ends.
-func NewWriter(ctx context.Context, dir string, host qmeshv1connect.AgentServiceClient, admin qmeshv1connect.AdminServiceClient) (*Writer, error) {
-	exported, err := host.Export(ctx, connect.NewRequest(&qmeshv1.ExportRequest{}))
+// NewWriter begins a run, which Finish ends. It refuses a folder whose indexes are not of the host's network.
+func NewWriter(ctx context.Context, dir string, host Host) (*Writer, error) {
+	chain, f, err := host.openFolder(ctx, dir)
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{dir: dir, host: host, admin: admin}
-	w.chain, err = manifest.NewChain(keys.Standard, exported.Msg.GetManifests()...)
-	if err != nil {
-		return nil, err
+	w := &Writer{folder: f, host: host, chain: chain, index: follow(f.newest)}
+	for _, file := range f.files.Listed() { // Some may have been copied in with their own indexes.
+		if !archiveindex.Late(file.GetCovers()) {
+			w.extend(file.GetCovers())
+		}
 	}
-	return w, w.loadIndex()
+	for _, name := range slices.Sorted(maps.Keys(f.series)) {
+		if err := w.adopt(ctx, f.series[name]); err != nil {
+			return nil, err
+		}
+	}
+	return w, nil
 }
 
-// prefix begins the name of each of an authority's files, and of no other's. The hash keeps
-// names apart that differ only in case, or after the part that fits.
-func prefix(authority string) string {
-	return fmt.Sprintf("rounds-%.64s-%.8s-", url.QueryEscape(authority), keys.Sum([]byte(authority)).String())
-}
+// Unindexed reports whether a signed index is missing that a later one names.
+func (w *Writer) Unindexed() bool { return w.files.Unindexed() }
 
 // Authorities names all that the network has or had. One that is retired may have saved rounds since the last run.
 func (w *Writer) Authorities() (names []string) {
@@ -77,65 +80,69 @@ func (w *Writer) Authorities() (names []string) {
 }
 
 func (w *Writer) stranded(authority string) []*qmeshv1.SlotRange {
-	return slices.DeleteFunc(slices.Clone(w.index.GetStranded()), func(r *qmeshv1.SlotRange) bool { return r.GetAuthority() != authority })
+	return archiveindex.Of(w.index.GetStranded(), authority)
 }
 
 // end returns the slot after an authority's last file, or after the last that the archive has gone past, or 0.
-func (w *Writer) end(authority string) (below uint64, err error) {
-	for _, r := range w.stranded(authority) {
+func (w *Writer) end(authority string) (below uint64) {
+	for _, r := range archiveindex.Of(slices.Concat(w.index.GetRounds(), w.index.GetStranded()), authority) {
 		below = max(below, r.GetBelowSlot())
 	}
-	series, err := roundFiles(w.dir)
-	files := series[prefix(authority)]
-	if err != nil || len(files) == 0 {
-		return below, err
-	}
-	last, err := Read(files[len(files)-1].path)
-	return max(below, last.GetCovers().GetBelowSlot()), err
+	return below
 }
 
-// ErrNoStart means that the archive holds nothing of an authority, and that nobody can say where it should begin.
-var ErrNoStart = errors.New("this host holds none of its rounds, and no quorum of its voters has answered")
-
-// Start returns the slot at which the archive of an authority goes on: where its files end, or skipTo if that
-// is later. A new one begins with the oldest round that the mesh holds, or else with held, the oldest on this host.
-func (w *Writer) Start(ctx context.Context, authority string, skipTo, held uint64) (uint64, error) {
-	end, err := w.end(authority)
-	if err != nil || max(end, skipTo) != 0 {
-		return max(end, skipTo), err
-	}
-	extent, err := extentOf(ctx, w.host, authority)
-	switch {
-	case connect.CodeOf(err) != connect.CodeFailedPrecondition:
-		return min(extent.GetOldestSlot(), cmp.Or(held, math.MaxUint64)), err
-	case held == 0:
-		return 0, ErrNoStart
-	}
-	return held, nil
-}
-
-// Rounds tries again the slots that earlier runs went past. Then it archives an authority's slots
-// from the given one to the first that is neither settled nor stranded.
-func (w *Writer) Rounds(ctx context.Context, authority string, from uint64) (Progress, error) {
-	p := Progress{From: from}
-	for _, r := range w.stranded(authority) {
-		if err := w.walk(ctx, &p, reader{host: w.host, authority: authority, next: r.GetFromSlot(), below: r.GetBelowSlot()}, nil); err != nil {
+// Rounds tries again the slots that earlier runs went past, and those of lost files. Then it archives an authority's slots, from where
+// its files end or from skipTo, to the first that is neither settled nor stranded. Last it looks for outcomes that have come late.
+func (w *Writer) Rounds(ctx context.Context, authority string, skipTo uint64) (p Progress, err error) {
+	p.From = max(w.end(authority), skipTo)
+	if w.end(authority) == 0 {
+		if p.From, err = w.begin(ctx, authority, skipTo); err != nil {
 			return p, err
 		}
+	}
+	recheckFrom := cmp.Or(skipTo, p.From)
+	if files := w.series[prefix(authority)].rounds; len(files) > 0 {
+		recheckFrom = min(recheckFrom, files[max(0, len(files)-recheckFiles)].from)
+	}
+	if err := w.mend(ctx, &p, authority); err != nil {
+		return p, err
 	}
 	below, err := w.lastSlot(ctx, authority)
 	if err != nil {
 		return p, err
 	}
-	err = w.walk(ctx, &p, reader{host: w.host, authority: authority, next: from, below: below}, func(skipped *qmeshv1.SlotRange) error {
+	err = w.walk(ctx, &p, reader{host: w.host, authority: authority, next: p.From, below: below}, func(skipped *qmeshv1.SlotRange) error {
 		w.index.Stranded, p.Skipped = append(w.index.Stranded, skipped), true
 		return w.saveIndex(ctx) // Before any later file, or a run that is cut short would leave a gap that no other comes back to.
 	})
+	if err == nil {
+		err = w.recheck(ctx, &p, authority, recheckFrom)
+	}
 	p.Stranded = w.stranded(authority)
 	if err == nil && p.Stuck == nil {
 		w.index.Complete = append(w.index.Complete, authority)
 	}
 	return p, err
+}
+
+// mend archives what the mesh now has of an authority's stranded slots, and of those whose files have been lost.
+func (w *Writer) mend(ctx context.Context, p *Progress, authority string) error {
+	lost := archiveindex.Of(w.lost(), authority)
+	for i, r := range slices.Concat(lost, w.stranded(authority)) {
+		if archiveindex.Late(r) {
+			w.index.Missing = append(archiveindex.Without(w.index.Missing, archiveindex.Slots(r)), archiveindex.Slots(r))
+			continue
+		}
+		outcomes := Progress{}
+		if err := w.walk(ctx, &outcomes, reader{host: w.host, authority: authority, next: r.GetFromSlot(), below: r.GetBelowSlot()}, nil); err != nil {
+			return err
+		}
+		p.Outcomes, p.Open = p.Outcomes+outcomes.Outcomes, append(p.Open, outcomes.Open...)
+		if i < len(lost) && outcomes.Below < r.GetBelowSlot() {
+			p.Lacks = append(p.Lacks, fmt.Sprintf("the file of slots %d to %d is lost, and the mesh cannot give them: restore it from your second copy", outcomes.Below, r.GetBelowSlot()-1))
+		}
+	}
+	return nil
 }
 
 // lastSlot returns where an authority's archive ends for good. Only one that is retired and has lost its voters has such an end:
@@ -145,7 +152,7 @@ func (w *Writer) lastSlot(ctx context.Context, authority string) (below uint64, 
 	if !known || !w.chain.Latest().Authorities[id].Retired {
 		return math.MaxUint64, nil
 	}
-	present, err := w.host.ListSlots(ctx, connect.NewRequest(&qmeshv1.ListSlotsRequest{Authority: authority, Limit: 1}))
+	present, err := w.host.Agent.ListSlots(ctx, connect.NewRequest(&qmeshv1.ListSlotsRequest{Authority: authority, Limit: 1}))
 	if err != nil || !slices.ContainsFunc(present.Msg.GetSlots(), (*qmeshv1.Result).GetStranded) {
 		return math.MaxUint64, err
 	}
@@ -154,7 +161,7 @@ func (w *Writer) lastSlot(ctx context.Context, authority string) (below uint64, 
 	if err != nil {
 		return 0, err
 	}
-	last, err := w.host.GetResult(ctx, connect.NewRequest(&qmeshv1.GetResultRequest{Authority: authority}))
+	last, err := w.host.Agent.GetResult(ctx, connect.NewRequest(&qmeshv1.GetResultRequest{Authority: authority}))
 	if err == nil {
 		below = last.Msg.GetSlot()
 	} else if connect.CodeOf(err) != connect.CodeFailedPrecondition {
@@ -206,23 +213,32 @@ func (w *Writer) writeSettled(ctx context.Context, p *Progress, r *reader) error
 		if bundle.Covers.BelowSlot == p.Below {
 			break
 		}
-		if err := w.save(ctx, fmt.Sprintf("%s%020d", prefix(r.authority), p.Below), bundle); err != nil {
+		if err := w.saveRounds(ctx, bundle); err != nil {
 			return err
 		}
-		w.list(bundle)
 		p.Below, p.Outcomes = bundle.Covers.BelowSlot, p.Outcomes+len(bundle.Outcomes)
 	}
 	return nil
 }
 
+func (w *Writer) saveRounds(ctx context.Context, bundle *qmeshv1.Bundle) error {
+	err := w.save(ctx, fileName(bundle.GetCovers()), bundle)
+	if err == nil {
+		w.list(bundle)
+	}
+	return err
+}
+
 // save adds the manifests last, so that they are at least as new as anything in the bundle needs.
 func (w *Writer) save(ctx context.Context, name string, bundle *qmeshv1.Bundle) error {
-	exported, err := w.host.Export(ctx, connect.NewRequest(&qmeshv1.ExportRequest{}))
+	exported, err := w.host.Agent.Export(ctx, connect.NewRequest(&qmeshv1.ExportRequest{}))
 	if err != nil {
 		return err
 	}
 	bundle.Manifests = exported.Msg.GetManifests()
-	if bundle.GetCovers() != nil || bundle.GetIndex() != nil {
+	if bundle.GetIndex() != nil && w.judge.lacks(exported.Msg) { // Earlier files cannot know where their terms were to end.
+		bundle.Boundaries = exported.Msg.GetBoundaries()
+	} else if bundle.GetCovers() != nil || bundle.GetIndex() != nil {
 		if err := cutManifests(bundle); err != nil {
 			return err
 		}
@@ -246,7 +262,7 @@ func cutManifests(bundle *qmeshv1.Bundle) error {
 		if err != nil {
 			return err
 		}
-		terms = slices.Compact(append(terms, decoded.Record.Motion.Slot.Term, decoded.Record.Slot.Term))
+		terms = slices.Compact(slices.Sorted(slices.Values(append(terms, decoded.Terms()...))))
 	}
 	id, _ := chain.Latest().AuthorityByName(bundle.GetCovers().GetAuthority())
 	bundle.Manifests, err = chain.Excerpt(id, terms...)

@@ -116,7 +116,9 @@ type PruneRequest struct {
 	// The evidence of up to 256 of its outcomes.
 	Outcomes [][]byte `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// Another call follows, so the host only compares, and deletes nothing yet.
-	More          bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	More bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	// Keep the rounds that are not yet this old. A step of the host's clock ages none.
+	KeepMs        uint64 `protobuf:"varint,4,opt,name=keep_ms,json=keepMs,proto3" json:"keep_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,6 +172,13 @@ func (x *PruneRequest) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+func (x *PruneRequest) GetKeepMs() uint64 {
+	if x != nil {
+		return x.KeepMs
+	}
+	return 0
 }
 
 type PruneResponse struct {
@@ -341,11 +350,12 @@ const file_qmesh_v1_admin_proto_rawDesc = "" +
 	"\x16InstallManifestRequest\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\"5\n" +
 	"\x17InstallManifestResponse\x12\x1a\n" +
-	"\bmanifest\x18\x01 \x01(\x04R\bmanifest\"\\\n" +
+	"\bmanifest\x18\x01 \x01(\x04R\bmanifest\"u\n" +
 	"\fPruneRequest\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x1a\n" +
 	"\boutcomes\x18\x02 \x03(\fR\boutcomes\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"\x8d\x01\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\x12\x17\n" +
+	"\akeep_ms\x18\x04 \x01(\x04R\x06keepMs\"\x8d\x01\n" +
 	"\rPruneResponse\x12\x18\n" +
 	"\adeleted\x18\x01 \x01(\x04R\adeleted\x12'\n" +
 	"\x0funarchived_slot\x18\x02 \x01(\x04R\x0eunarchivedSlot\x12\x1f\n" +

@@ -769,7 +769,9 @@ type ListSlotsRequest struct {
 	// Include the evidence of each outcome.
 	Evidence bool `protobuf:"varint,4,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	// List no slot, and ask the voters where the authority's history begins.
-	Extent        bool `protobuf:"varint,5,opt,name=extent,proto3" json:"extent,omitempty"`
+	Extent bool `protobuf:"varint,5,opt,name=extent,proto3" json:"extent,omitempty"`
+	// Ask no other host, and list only the results that this one holds, from from_slot on. It gives archived_below too.
+	Held          bool `protobuf:"varint,6,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -835,6 +837,13 @@ func (x *ListSlotsRequest) GetEvidence() bool {
 func (x *ListSlotsRequest) GetExtent() bool {
 	if x != nil {
 		return x.Extent
+	}
+	return false
+}
+
+func (x *ListSlotsRequest) GetHeld() bool {
+	if x != nil {
+		return x.Held
 	}
 	return false
 }
@@ -1451,13 +1460,14 @@ const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"D\n" +
 	"\x10GetResultRequest\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x12\n" +
-	"\x04slot\x18\x02 \x01(\x04R\x04slot\"\x97\x01\n" +
+	"\x04slot\x18\x02 \x01(\x04R\x04slot\"\xab\x01\n" +
 	"\x10ListSlotsRequest\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x1b\n" +
 	"\tfrom_slot\x18\x02 \x01(\x04R\bfromSlot\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1a\n" +
 	"\bevidence\x18\x04 \x01(\bR\bevidence\x12\x16\n" +
-	"\x06extent\x18\x05 \x01(\bR\x06extent\"\x83\x01\n" +
+	"\x06extent\x18\x05 \x01(\bR\x06extent\x12\x12\n" +
+	"\x04held\x18\x06 \x01(\bR\x04held\"\x83\x01\n" +
 	"\x11ListSlotsResponse\x12&\n" +
 	"\x05slots\x18\x01 \x03(\v2\x10.qmesh.v1.ResultR\x05slots\x12\x1f\n" +
 	"\voldest_slot\x18\x02 \x01(\x04R\n" +

@@ -748,9 +748,10 @@ type Bundle struct {
 	Proofs [][]byte `protobuf:"bytes,3,rep,name=proofs,proto3" json:"proofs,omitempty"`
 	Twins  [][]byte `protobuf:"bytes,4,rep,name=twins,proto3" json:"twins,omitempty"`
 	// Set in a file of an archive, which claims to hold every outcome of these slots.
+	// An empty range marks a file with the one outcome of from_slot, which came after that slot had been archived.
 	Covers *SlotRange `protobuf:"bytes,5,opt,name=covers,proto3" json:"covers,omitempty"`
 	// For each authority whose electorate has changed, the certificate of which slots each electorate held.
-	// It is in an export of the manifests alone. An outcome that needs it carries it.
+	// It is in an export of the manifests alone, and in an archive's first index after a change. An outcome that needs it carries it.
 	Boundaries [][]byte `protobuf:"bytes,16,rep,name=boundaries,proto3" json:"boundaries,omitempty"`
 	// Set in the index of an archive.
 	Index         *ArchiveIndex `protobuf:"bytes,17,opt,name=index,proto3" json:"index,omitempty"`
@@ -854,8 +855,12 @@ type ArchiveIndex struct {
 	// Its place among the archive's signed indexes, from 1, and the digest of the one before.
 	Number   uint64 `protobuf:"varint,7,opt,name=number,proto3" json:"number,omitempty"`
 	Previous []byte `protobuf:"bytes,8,opt,name=previous,proto3" json:"previous,omitempty"`
-	// A host's dated signature on all the fields above: see docs/formats/history.md. Format version 2 had only the first three.
-	Signature     []byte `protobuf:"bytes,9,opt,name=signature,proto3" json:"signature,omitempty"`
+	// A host's dated signature on all the other fields: see docs/formats/history.md. Format version 2 had only the first three.
+	Signature []byte `protobuf:"bytes,9,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Slots that held rounds which the mesh could not give, such as those that were pruned before the archive began.
+	Missing []*SlotRange `protobuf:"bytes,10,rep,name=missing,proto3" json:"missing,omitempty"`
+	// Slots that a motion names as used, and that a quorum has called empty.
+	Unused        []*SlotRange `protobuf:"bytes,11,rep,name=unused,proto3" json:"unused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -949,6 +954,20 @@ func (x *ArchiveIndex) GetPrevious() []byte {
 func (x *ArchiveIndex) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+func (x *ArchiveIndex) GetMissing() []*SlotRange {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
+}
+
+func (x *ArchiveIndex) GetUnused() []*SlotRange {
+	if x != nil {
+		return x.Unused
 	}
 	return nil
 }
@@ -1137,7 +1156,7 @@ const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\n" +
 	"boundaries\x18\x10 \x03(\fR\n" +
 	"boundaries\x12,\n" +
-	"\x05index\x18\x11 \x01(\v2\x16.qmesh.v1.ArchiveIndexR\x05index\"\xb6\x02\n" +
+	"\x05index\x18\x11 \x01(\v2\x16.qmesh.v1.ArchiveIndexR\x05index\"\x92\x03\n" +
 	"\fArchiveIndex\x12+\n" +
 	"\x06rounds\x18\x01 \x03(\v2\x13.qmesh.v1.SlotRangeR\x06rounds\x12\x16\n" +
 	"\x06proofs\x18\x02 \x03(\tR\x06proofs\x12\x14\n" +
@@ -1147,7 +1166,10 @@ const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\x05files\x18\x06 \x03(\v2\x16.qmesh.v1.ArchivedFileR\x05files\x12\x16\n" +
 	"\x06number\x18\a \x01(\x04R\x06number\x12\x1a\n" +
 	"\bprevious\x18\b \x01(\fR\bprevious\x12\x1c\n" +
-	"\tsignature\x18\t \x01(\fR\tsignature\"S\n" +
+	"\tsignature\x18\t \x01(\fR\tsignature\x12-\n" +
+	"\amissing\x18\n" +
+	" \x03(\v2\x13.qmesh.v1.SlotRangeR\amissing\x12+\n" +
+	"\x06unused\x18\v \x03(\v2\x13.qmesh.v1.SlotRangeR\x06unused\"S\n" +
 	"\fArchivedFile\x12+\n" +
 	"\x06covers\x18\x01 \x01(\v2\x13.qmesh.v1.SlotRangeR\x06covers\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\"e\n" +
@@ -1219,12 +1241,14 @@ var file_qmesh_v1_round_proto_depIdxs = []int32{
 	10, // 15: qmesh.v1.ArchiveIndex.rounds:type_name -> qmesh.v1.SlotRange
 	10, // 16: qmesh.v1.ArchiveIndex.stranded:type_name -> qmesh.v1.SlotRange
 	9,  // 17: qmesh.v1.ArchiveIndex.files:type_name -> qmesh.v1.ArchivedFile
-	10, // 18: qmesh.v1.ArchivedFile.covers:type_name -> qmesh.v1.SlotRange
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	10, // 18: qmesh.v1.ArchiveIndex.missing:type_name -> qmesh.v1.SlotRange
+	10, // 19: qmesh.v1.ArchiveIndex.unused:type_name -> qmesh.v1.SlotRange
+	10, // 20: qmesh.v1.ArchivedFile.covers:type_name -> qmesh.v1.SlotRange
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_qmesh_v1_round_proto_init() }

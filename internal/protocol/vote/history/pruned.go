@@ -1,5 +1,12 @@
 package history
 
+import "time"
+
+// Age returns how much time has really passed since a slot began.
+func (l *Log) Age(slot uint64) time.Duration {
+	return l.passedSince(slot).Sub(l.spec().SlotStart(slot))
+}
+
 // ArchivedBelow returns the slot below which outcomes may have been pruned. The slot before it held a round.
 func (l *Log) ArchivedBelow() uint64 {
 	if below := l.archivedBelow(); below == 0 || l.Archived(below-1) {

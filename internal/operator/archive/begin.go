@@ -1,0 +1,86 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/archiveindex"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+)
+
+// ErrNoStart means that the archive holds nothing of an authority, and that nobody can say where it should begin.
+var ErrNoStart = errors.New("nothing was archived")
+
+// begin returns where a new archive of an authority begins: at skipTo, or else with the oldest round that the mesh holds.
+// No later run goes back, so it does not guess. It notes in the index if there were rounds before.
+func (w *Writer) begin(ctx context.Context, authority string, skipTo uint64) (from uint64, err error) {
+	held, missingBelow, err := w.host.firstHeld(ctx, authority, 1)
+	switch {
+	case err != nil:
+	case skipTo == 0:
+		from, missingBelow, err = w.oldest(ctx, authority, held)
+	case held != nil && held.GetSlot() < skipTo:
+		from, missingBelow = skipTo, skipTo
+	default:
+		from = skipTo
+	}
+	if err != nil {
+		return 0, err
+	}
+	missing := &qmeshv1.SlotRange{Authority: authority, BelowSlot: min(missingBelow, from)}
+	w.index.Missing = archiveindex.Without(w.index.Missing, &qmeshv1.SlotRange{Authority: authority, BelowSlot: endOfTime})
+	if missing.BelowSlot > 0 {
+		w.index.Missing = append(w.index.Missing, missing)
+	}
+	later, err := w.host.skipMisdated(ctx, w.chain, authority, from)
+	if later > from {
+		w.index.Missing = append(w.index.Missing, oneSlot(authority, from)) // recheck fetches it.
+	}
+	return later, err
+}
+
+// oldest returns the oldest slot that the mesh holds, and the slot below which it has lost rounds to pruning. held is the host's own oldest, or nil.
+func (w *Writer) oldest(ctx context.Context, authority string, held *qmeshv1.Result) (from, missingBelow uint64, err error) {
+	extent, err := w.host.extent(ctx, authority)
+	switch unanswered := connect.CodeOf(err) == connect.CodeFailedPrecondition; {
+	case unanswered && held != nil && previous(held) == 0:
+		return held.GetSlot(), 0, nil
+	case unanswered:
+		return 0, 0, fmt.Errorf("%w: this host does not hold the first round, and no quorum of the voters has answered. --from begins at a slot of your choice", ErrNoStart)
+	case err != nil:
+		return 0, 0, err
+	}
+	from, missingBelow = extent.GetOldestSlot(), extent.GetArchivedBelow()
+	if held != nil {
+		from = min(from, held.GetSlot())
+	}
+	if held != nil && held.GetSlot() < missingBelow {
+		missingBelow = min(previous(held)+1, held.GetSlot())
+	}
+	m := w.chain.Latest()
+	// The voters do not know where the archivers' rounds begin, but each motion names the round before it.
+	for missingBelow > 1 && len(m.Archivers) > 0 {
+		slots, err := w.host.slots(ctx, authority, max(missingBelow, pageSlots+1)-pageSlots)
+		if err != nil {
+			return 0, 0, err
+		}
+		slots = slices.DeleteFunc(slots, func(slot *qmeshv1.Result) bool { return len(slot.GetEvidence()) == 0 || slot.GetSlot() >= missingBelow })
+		if len(slots) == 0 {
+			break
+		}
+		from, missingBelow = min(from, slots[0].GetSlot()), min(previous(slots[0])+1, slots[0].GetSlot())
+	}
+	if missingBelow <= 1 {
+		return from, 0, nil
+	}
+	self, err := w.host.Agent.Describe(ctx, connect.NewRequest(&qmeshv1.DescribeRequest{}))
+	if err == nil && len(m.Archivers) > 0 && !slices.ContainsFunc(m.Archivers, func(id manifest.HostID) bool { return m.Hosts[id].Name == self.Msg.GetHost() }) {
+		err = fmt.Errorf("%w: no archiver gave the round of slot %d. Run this on an archiver, or begin later with --from %d", ErrNoStart, missingBelow-1, from)
+	}
+	return from, missingBelow, err
+}

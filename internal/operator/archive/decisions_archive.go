@@ -1,0 +1,137 @@
+package archive
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/archiveindex"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+	"github.com/quarantine-mesh/qmesh/verify"
+)
+
+// FromArchive lists the decisions in an archive. It reads only the files that may hold some, and the next one, which shows if the last is missing.
+func (d *Decisions) FromArchive(out io.Writer, dir string) error {
+	f, err := openFolder(dir, d.Open)
+	if err != nil {
+		return err
+	}
+	newest, err := d.newestManifest(f)
+	if err != nil {
+		return err
+	}
+	authorities, err := d.wanted(newest)
+	if err != nil {
+		return err
+	}
+	if err := d.begin(out); err != nil {
+		return err
+	}
+	lost := f.lost()
+	for _, a := range authorities {
+		if err := d.addFiles(f, a); err != nil {
+			return err
+		}
+		d.lackAll(a, lost, "their file is gone")
+		d.lackAll(a, f.files.Altered(), "their file was changed after its index was signed")
+		d.lackAll(a, f.files.Unlisted(), "no signed index lists their file")
+		d.lackAll(a, f.newest.GetMissing(), "the mesh no longer had them for this archive")
+		d.lackAll(a, f.newest.GetStranded(), "too few voters were left to close these slots")
+	}
+	if f.files.Unindexed() {
+		d.Lacks = append(d.Lacks, "any authority: a signed index of the archive is missing")
+	}
+	return d.end()
+}
+
+func (d *Decisions) lackAll(a *manifest.Authority, ranges []*qmeshv1.SlotRange, why string) {
+	for _, r := range archiveindex.Of(ranges, a.Name) {
+		d.lack(a, r.GetFromSlot(), archiveindex.Slots(r).GetBelowSlot(), why)
+	}
+}
+
+func (d *Decisions) newestManifest(f *folder) (newest *manifest.Manifest, err error) {
+	paths, err := signedIndexes(f.dir)
+	if err != nil {
+		return nil, err
+	}
+	if len(f.series) == 0 {
+		return nil, fmt.Errorf("%s holds no rounds written by `qmesh archive`", f.dir)
+	}
+	paths = paths[max(0, len(paths)-1):]
+	for _, s := range f.series {
+		files := slices.Concat(s.late, s.rounds)
+		paths = append(paths, files[len(files)-1].path)
+	}
+	for _, path := range paths {
+		bundle, err := Read(path)
+		if err != nil {
+			return nil, err
+		}
+		chain, err := d.chain(bundle)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		if newest == nil || chain.Latest().Number > newest.Number {
+			newest = chain.Latest()
+		}
+	}
+	return newest, nil
+}
+
+func (d *Decisions) addFiles(f *folder, a *manifest.Authority) error {
+	from, below := d.slots(a)
+	files, found := f.series[prefix(a.Name)], false
+	var covered []*verify.Coverage
+	// Only an outcome can tell whether there were rounds before the first file, so the reading goes on to one.
+	err := files.each(from, endOfTime, func(paths []string) (more bool, err error) {
+		var outcomes []*verify.Outcome
+		first := len(covered)
+		for _, path := range paths {
+			bundle, report, err := f.judge.File(path)
+			if err != nil {
+				return false, err
+			}
+			if f.path(bundle.GetCovers()) != path {
+				return false, fmt.Errorf("%s does not hold the rounds that its name says", path)
+			}
+			f.files.Add(report)
+			outcomes, covered = append(outcomes, report.Outcomes...), append(covered, report.Coverage)
+		}
+		slices.SortStableFunc(outcomes, func(x, y *verify.Outcome) int { return cmp.Compare(x.Slot, y.Slot) })
+		found = found || len(outcomes) > 0
+		return covered[first].From < below || (!found && from < covered[0].From), d.add(slices.CompactFunc(outcomes, func(x, y *verify.Outcome) bool { return x.Slot == y.Slot }))
+	})
+	if err != nil {
+		return err
+	}
+	joined, err := verify.Join(covered)
+	if len(joined) == 0 {
+		d.lack(a, from, below, "the archive holds none of its rounds")
+		return err
+	}
+	c := joined[0]
+	if c.Earlier != 0 {
+		d.lack(a, 0, c.Earlier+1, "the archive begins later")
+	}
+	for _, gap := range c.Gaps {
+		if !gap.Witnessed || !archiveindex.Has(f.newest.GetUnused(), a.Name, gap.From) {
+			d.lack(a, gap.From, gap.Below, "the archive has a gap")
+		}
+	}
+	// An earlier release did not say which authorities were up to date, and passed over those that were retired.
+	complete := slices.Contains(f.newest.GetComplete(), a.Name) || (f.newest == nil && !a.Retired)
+	for _, r := range archiveindex.Of(f.newest.GetRounds(), a.Name) {
+		complete = complete && r.GetBelowSlot() <= c.Below
+	}
+	end := c.Below
+	if complete && a.Retired { // It had no later round by the last run, but may have come back since.
+		end = max(end, a.SlotAt(f.files.LastSigned()))
+	}
+	if !complete || !d.OpenEnded {
+		d.lack(a, end, below, "the archive ends earlier")
+	}
+	return nil
+}

@@ -1,0 +1,194 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
+	"github.com/quarantine-mesh/qmesh/verify"
+)
+
+const (
+	// runningWait is the longest that a list waits for the rounds that were opened before its end, and askAgain how often it looks.
+	runningWait, askAgain = time.Minute, 500 * time.Millisecond
+	// clockSlack is how far ahead of a host's clock its newest round may lie.
+	clockSlack = time.Minute
+)
+
+// hostList is one authority's part of a list that is read from a host.
+type hostList struct {
+	*Decisions
+	host    Host
+	chain   *manifest.Chain
+	network *verify.Network
+	a       *manifest.Authority
+	// unsure is the first and the last of a run of slots in one state that is no outcome, and not empty either.
+	unsure []*qmeshv1.Result
+}
+
+// FromHost lists the decisions that a host holds, or can fetch through the mesh.
+func (d *Decisions) FromHost(ctx context.Context, out io.Writer, agent qmeshv1connect.AgentServiceClient) error {
+	exported, err := agent.Export(ctx, connect.NewRequest(&qmeshv1.ExportRequest{}))
+	if err != nil {
+		return err
+	}
+	network, err := d.Open(exported.Msg.GetManifests())
+	if err == nil {
+		err = network.Learn(exported.Msg.GetBoundaries()...)
+	}
+	if err != nil {
+		return err
+	}
+	chain, err := d.chain(exported.Msg)
+	if err != nil {
+		return err
+	}
+	authorities, err := d.wanted(chain.Latest())
+	if err != nil {
+		return err
+	}
+	if err := d.begin(out); err != nil {
+		return err
+	}
+	for _, a := range authorities {
+		l := hostList{Decisions: d, host: Host{Agent: agent}, chain: chain, network: network, a: a}
+		if err := l.addAll(ctx); err != nil {
+			return err
+		}
+	}
+	return d.end()
+}
+
+func (l *hostList) addAll(ctx context.Context) error {
+	from, below := l.slots(l.a)
+	extent, err := l.host.extent(ctx, l.a.Name)
+	if connect.CodeOf(err) == connect.CodeFailedPrecondition {
+		l.lack(l.a, from, below, "no quorum of its voters has answered, so the list has only what this host holds")
+		_, err = l.addHeld(ctx, from, below)
+		return err
+	} else if err != nil {
+		return err
+	}
+	l.lack(l.a, from, min(extent.GetArchivedBelow(), extent.GetOldestSlot()), "the hosts have pruned these rounds, so list them from an archive")
+	from = max(from, extent.GetOldestSlot())
+	if from, err = l.addMisdated(ctx, from, extent.GetOldestSlot()); err != nil {
+		return err
+	}
+	if from, err = l.addSlots(ctx, from, below); err != nil || from >= below {
+		return err
+	}
+	// The listing has reached the host's present.
+	last, err := l.addHeld(ctx, from, below)
+	self, describeErr := l.host.Agent.Describe(ctx, connect.NewRequest(&qmeshv1.DescribeRequest{}))
+	if err != nil || describeErr != nil {
+		return errors.Join(err, describeErr)
+	}
+	present := l.a.SlotAt(self.Msg.GetNow().AsTime().Add(clockSlack))
+	if l.Past || last > present || l.a.SlotAt(time.Now()) > present {
+		l.lack(l.a, from, below, "the host's clock has not reached that time")
+	}
+	return err
+}
+
+// addMisdated lists the rounds that wrong clocks have put before the authority existed, and returns where the others begin.
+func (l *hostList) addMisdated(ctx context.Context, from, oldest uint64) (uint64, error) {
+	later, err := l.host.skipMisdated(ctx, l.chain, l.a.Name, from)
+	if err != nil || later == from {
+		return later, err
+	}
+	if held, _, err := l.host.firstHeld(ctx, l.a.Name, oldest); err == nil && held.GetSlot() != oldest {
+		l.lack(l.a, from, later, "they were saved under wrong clocks, and only a host that holds them can list them")
+	}
+	_, err = l.addHeld(ctx, from, later)
+	return later, err
+}
+
+// addHeld lists what the host itself holds of some slots, and returns the last of those.
+func (l *hostList) addHeld(ctx context.Context, from, below uint64) (last uint64, err error) {
+	err = l.host.held(ctx, &qmeshv1.SlotRange{Authority: l.a.Name, FromSlot: from, BelowSlot: below}, func(page []*qmeshv1.Result) (bool, error) {
+		for _, outcome := range page {
+			last = outcome.GetSlot()
+		}
+		return true, l.addOutcomes(page)
+	})
+	return last, err
+}
+
+func (l *hostList) addOutcomes(slots []*qmeshv1.Result) error {
+	page := &qmeshv1.Bundle{}
+	for _, slot := range slots {
+		if len(slot.GetEvidence()) > 0 {
+			page.Outcomes = append(page.Outcomes, slot.GetEvidence())
+		}
+	}
+	report, err := l.network.Bundle(page)
+	if err != nil {
+		return err
+	}
+	return l.add(report.Outcomes)
+}
+
+// addSlots lists slots up to below or to the host's present, and returns the first that it has not listed.
+func (l *hostList) addSlots(ctx context.Context, from, below uint64) (uint64, error) {
+	defer l.noteUnsure()
+	// Archived slots are followed to the next round, which may show that they were empty.
+	for from < below || l.inArchived() {
+		slots, err := l.page(ctx, from, below)
+		if err != nil {
+			return from, err
+		}
+		for _, slot := range slots {
+			l.note(slot)
+		}
+		if err := l.addOutcomes(slots); err != nil {
+			return from, err
+		}
+		if from += uint64(len(slots)); len(slots) < pageSlots {
+			break
+		}
+	}
+	return from, nil
+}
+
+// page waits a while for slots in which a round that belongs in the list may still be running.
+func (l *hostList) page(ctx context.Context, from, below uint64) ([]*qmeshv1.Result, error) {
+	running := func(slot *qmeshv1.Result) bool { return slot.GetState() == client.Open && slot.GetSlot() < below }
+	for end := time.Now().Add(min(runningWait, 2*l.a.Deadline+l.a.Period+4*askAgain)); ; time.Sleep(askAgain) {
+		slots, err := l.host.slots(ctx, l.a.Name, from)
+		if !l.Past || !slices.ContainsFunc(slots, running) || time.Now().After(end) {
+			return slots, err
+		}
+	}
+}
+
+func (l *hostList) inArchived() bool {
+	return len(l.unsure) > 0 && l.unsure[0].GetState() == client.Archived
+}
+
+func (l *hostList) note(slot *qmeshv1.Result) {
+	if l.inArchived() && noRoundSince(l.unsure[0], slot) {
+		l.unsure = nil
+	}
+	decided := len(slot.GetEvidence()) > 0
+	if len(l.unsure) > 0 && (slot.GetState() != l.unsure[0].GetState() || decided) {
+		l.noteUnsure()
+	}
+	if !decided && slot.GetState() != client.Empty && (slot.GetState() != client.Open || l.Past) {
+		l.unsure = append(l.unsure[:min(len(l.unsure), 1)], slot)
+	}
+}
+
+func (l *hostList) noteUnsure() {
+	if len(l.unsure) > 0 {
+		l.lack(l.a, l.unsure[0].GetSlot(), l.unsure[len(l.unsure)-1].GetSlot()+1, l.unsure[0].GetReason())
+	}
+	l.unsure = nil
+}

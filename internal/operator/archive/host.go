@@ -1,0 +1,123 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
+	"github.com/quarantine-mesh/qmesh/verify"
+)
+
+const (
+	// pageSlots keeps each read short on the host's loop.
+	pageSlots = 256
+	// officeSlack is how far ahead the clock may have been that dated a manifest.
+	officeSlack = 24 * time.Hour
+)
+
+// Host is the services of one host.
+type Host struct {
+	Agent qmeshv1connect.AgentServiceClient
+	Admin qmeshv1connect.AdminServiceClient
+}
+
+// openFolder returns the host's manifests, and opens an archive of its network.
+func (h Host) openFolder(ctx context.Context, dir string) (*manifest.Chain, *folder, error) {
+	exported, err := h.Agent.Export(ctx, connect.NewRequest(&qmeshv1.ExportRequest{}))
+	if err != nil {
+		return nil, nil, err
+	}
+	chain, err := manifest.NewChain(keys.Standard, exported.Msg.GetManifests()...)
+	if err != nil {
+		return nil, nil, err
+	}
+	f, err := openFolder(dir, func(manifests [][]byte) (*verify.Network, error) {
+		return verify.Open(chain.Latest().NetworkID().String(), manifests...)
+	})
+	if err != nil {
+		return nil, nil, fmt.Errorf("the folder is damaged, or is not this network's archive: %w", err)
+	}
+	return chain, f, nil
+}
+
+func (h Host) list(ctx context.Context, request *qmeshv1.ListSlotsRequest) (*qmeshv1.ListSlotsResponse, error) {
+	list, err := h.Agent.ListSlots(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, err
+	}
+	return list.Msg, nil
+}
+
+func (h Host) extent(ctx context.Context, authority string) (*qmeshv1.ListSlotsResponse, error) {
+	return h.list(ctx, &qmeshv1.ListSlotsRequest{Authority: authority, Extent: true})
+}
+
+// slots lists a page of slots, through the mesh if need be.
+func (h Host) slots(ctx context.Context, authority string, from uint64) ([]*qmeshv1.Result, error) {
+	page, err := h.list(ctx, &qmeshv1.ListSlotsRequest{Authority: authority, FromSlot: from, Limit: pageSlots, Evidence: true})
+	return page.GetSlots(), err
+}
+
+func (h Host) result(ctx context.Context, authority string, slot uint64) (*qmeshv1.Result, error) {
+	result, err := h.Agent.GetResult(ctx, connect.NewRequest(&qmeshv1.GetResultRequest{Authority: authority, Slot: slot}))
+	if err != nil {
+		return nil, err
+	}
+	return result.Msg, nil
+}
+
+// firstHeld returns the host's first result from a slot on, which may be nil, and the slot below which outcomes may have been pruned.
+func (h Host) firstHeld(ctx context.Context, authority string, from uint64) (first *qmeshv1.Result, archivedBelow uint64, err error) {
+	page, err := h.list(ctx, &qmeshv1.ListSlotsRequest{Authority: authority, FromSlot: from, Limit: 1, Evidence: true, Held: true})
+	return append(page.GetSlots(), nil)[0], page.GetArchivedBelow(), err
+}
+
+// held gives visit the outcomes that the host itself holds in a range, a page at a time, until it returns false.
+func (h Host) held(ctx context.Context, r *qmeshv1.SlotRange, visit func([]*qmeshv1.Result) (bool, error)) error {
+	for from := r.GetFromSlot(); from < r.GetBelowSlot(); {
+		page, err := h.list(ctx, &qmeshv1.ListSlotsRequest{Authority: r.GetAuthority(), FromSlot: from, Limit: pageSlots, Evidence: true, Held: true})
+		slots := page.GetSlots()
+		if len(slots) == 0 {
+			return err
+		}
+		from = slots[len(slots)-1].GetSlot() + 1
+		slots = slices.DeleteFunc(slots, func(slot *qmeshv1.Result) bool {
+			return len(slot.GetEvidence()) == 0 || slot.GetSlot() >= r.GetBelowSlot()
+		})
+		if more, err := visit(slots); !more || err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// founded returns the slot of an authority's first manifest, and the slot below which a round can have been saved only under wrong clocks.
+func founded(chain *manifest.Chain, authority string) (slot, misdatedBelow uint64) {
+	id, _ := chain.Latest().AuthorityByName(authority)
+	m, err := chain.Term(id, append(chain.Terms(id), 0)[0])
+	if err != nil || m.Issued.Unix() <= 0 {
+		return 0, 0
+	}
+	a := &chain.Latest().Authorities[id]
+	return a.SlotAt(m.Issued), a.SlotAt(m.Issued.Add(-officeSlack))
+}
+
+// skipMisdated returns where to list from, in place of a slot before the authority existed. To ask about each slot of those years would never end.
+func (h Host) skipMisdated(ctx context.Context, chain *manifest.Chain, authority string, oldest uint64) (uint64, error) {
+	first, misdatedBelow := founded(chain, authority)
+	if oldest >= misdatedBelow {
+		return oldest, nil
+	}
+	next, _, err := h.firstHeld(ctx, authority, misdatedBelow)
+	if next != nil && (next.GetSlot() < first || previous(next) < misdatedBelow) {
+		return next.GetSlot(), nil
+	}
+	return first, err
+}
