@@ -19,6 +19,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"connectrpc.com/connect"
@@ -64,7 +65,11 @@ func Dial(address string) (*Conn, error) {
 	transport := &http.Transport{
 		Protocols: new(http.Protocols),
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, at.Network, at.Address)
+			conn, err := new(net.Dialer).DialContext(ctx, at.Network, at.Address)
+			if at.Network == "unix" && errors.Is(err, syscall.EAGAIN) {
+				return awaitTurn(ctx, at.Address)
+			}
+			return conn, err
 		},
 	}
 	transport.Protocols.SetUnencryptedHTTP2(true)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -83,7 +84,7 @@ func (a *Agent) Mail(options MailOptions) (*Mail, error) {
 		arrived:    make(chan struct{}, 1),
 		out:        outbox{session: binary.BigEndian.Uint64(session[:]) | 1, prompt: options.Prompt, streams: map[string]*outStream{}},
 		in:         in,
-		rested:     time.Now(),
+		rested:     steadyNow(),
 		write:      time.NewTimer(time.Hour),
 		expire:     time.NewTimer(time.Hour),
 	}
@@ -97,7 +98,7 @@ func (a *Agent) Mail(options MailOptions) (*Mail, error) {
 // Session returns the number under which receivers see this Mail's messages.
 func (m *Mail) Session() uint64 { return m.out.session }
 
-// Done is closed when the Mail has ended: by Close, by a refused credential, or by a newer receiver.
+// Done is closed when the Mail has ended: by Close, by a refused credential or cursor, or by a newer receiver.
 func (m *Mail) Done() <-chan struct{} { return m.life.Done() }
 
 // Err returns why the Mail has ended, or nil.
@@ -114,7 +115,7 @@ func (m *Mail) Err() error {
 func (m *Mail) Flush() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.writeBy(time.Now())
+	m.writeBy(steadyNow())
 }
 
 // Close hands the last sends and confirms to the host, if it can be reached, and ends the Mail.
@@ -133,7 +134,7 @@ func (m *Mail) writeBy(due time.Time) {
 	}
 	if m.writeDue.IsZero() || due.Before(m.writeDue) {
 		m.writeDue = due
-		m.write.Reset(time.Until(due))
+		m.write.Reset(due.Sub(steadyNow()))
 	}
 }
 
@@ -162,7 +163,7 @@ func (m *Mail) exchange() error {
 		return err
 	}
 	m.mu.Lock()
-	hello := &qmeshv1.ExchangeRequest{Receive: m.options.Receive, Confirm: m.in.cursor()}
+	hello := &qmeshv1.ExchangeRequest{Receive: m.options.Receive, Confirm: m.in.cursor(), Ticket: m.in.ticket}
 	m.mu.Unlock()
 	_ = stream.Send(hello) // Receive reports the cause of a failure.
 
@@ -178,15 +179,16 @@ func (m *Mail) exchange() error {
 			// Waiting for the host's answer keeps "never arrived" true of what is sent while it is down.
 			m.mu.Lock()
 			m.out.rewind()
-			m.clock = hostClock{update.GetClockMs(), time.Now()}
-			m.writeBy(time.Now())
+			m.in.ticket, m.in.agent = update.GetTicket(), cmp.Or(update.GetAgent(), m.in.agent)
+			m.clock = hostClock{update.GetClockMs(), steadyNow()}
+			m.writeBy(steadyNow())
 			m.mu.Unlock()
 			writer.Go(func() { m.writeAll(ctx, stream) })
 		}
 		m.update(func() {
-			m.clock.hear(update.GetClockMs(), time.Now())
+			m.clock.hear(update.GetClockMs(), steadyNow())
 			m.out.pause = time.Duration(update.GetPauseMs()) * time.Millisecond
-			m.out.apply(update.GetReceipts(), time.Now())
+			m.out.apply(update.GetReceipts(), steadyNow())
 			if !m.out.retryAt.IsZero() {
 				m.writeBy(m.out.retryAt)
 			}
@@ -221,7 +223,7 @@ func (m *Mail) writeAll(ctx context.Context, stream *pipe.Pipe) {
 func (m *Mail) nextRequest() (*qmeshv1.ExchangeRequest, bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	now := time.Now()
+	now := steadyNow()
 	confirm, items := m.in.takeConfirms()
 	batches, more := m.out.takeBatches(now)
 	for _, batch := range batches {
@@ -254,7 +256,7 @@ func (m *Mail) watchExpiry() {
 		}
 		m.update(func() {
 			m.expireDue = time.Time{}
-			if next := m.out.expire(time.Now()); !next.IsZero() {
+			if next := m.out.expire(steadyNow()); !next.IsZero() {
 				m.expireBy(next)
 			}
 		})
@@ -264,7 +266,7 @@ func (m *Mail) watchExpiry() {
 func (m *Mail) expireBy(due time.Time) {
 	if m.expireDue.IsZero() || due.Before(m.expireDue) {
 		m.expireDue = due
-		m.expire.Reset(time.Until(due))
+		m.expire.Reset(due.Sub(steadyNow()))
 	}
 }
 

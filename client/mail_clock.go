@@ -1,6 +1,21 @@
 package client
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
+
+// longestAsleep is the most that suspended has returned.
+var longestAsleep atomic.Int64
+
+// steadyNow reads a clock that never jumps and, unlike Go's, runs on while the machine is suspended.
+// The result is good only for comparing with others of its kind.
+func steadyNow() time.Time {
+	if asleep := int64(suspended()); asleep > longestAsleep.Load() {
+		longestAsleep.Store(asleep)
+	}
+	return time.Now().Add(time.Duration(longestAsleep.Load()))
+}
 
 // driftOneIn bounds how fast two machines' clocks move apart.
 const driftOneIn = 5000
@@ -18,11 +33,11 @@ func (c *hostClock) hear(ms uint64, now time.Time) {
 	}
 }
 
-// read returns 0 for a host that gives no readings. It goes by the wall clock too, since only that runs while the machine is suspended.
+// read returns 0 for a host that gives no readings.
 func (c *hostClock) read(now time.Time) uint64 {
 	if c.ms == 0 {
 		return 0
 	}
-	since := max(now.Sub(c.at), now.Round(0).Sub(c.at))
+	since := now.Sub(c.at)
 	return c.ms + uint64((since + since/driftOneIn).Milliseconds())
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"testing"
 	"time"
+	"unsafe"
 )
 
 func TestNeitherALateReadingNorDriftMakesABatchSeemOld(t *testing.T) {
@@ -20,5 +21,34 @@ func TestNeitherALateReadingNorDriftMakesABatchSeemOld(t *testing.T) {
 	c.hear(day-gain, at(day))
 	if got := c.read(at(day)); got != day-gain {
 		t.Errorf("a slow host's %d reads %d", day-gain, got)
+	}
+}
+
+// steppedBy returns a time whose wall clock alone has moved, which package time has no call for.
+func steppedBy(now time.Time, step time.Duration) time.Time {
+	type parts struct {
+		wall      uint64
+		monotonic int64
+	}
+	stepped := now.Add(step)
+	(*parts)(unsafe.Pointer(&stepped)).monotonic = (*parts)(unsafe.Pointer(&now)).monotonic
+	return stepped
+}
+
+func TestStepOfTheWallClockNeitherStrandsAMessageNorDatesItAhead(t *testing.T) {
+	now := steadyNow()
+	stepped := steppedBy(now, time.Hour)
+	if stepped.Sub(now) != 0 || stepped.Round(0).Sub(now) != time.Hour {
+		t.Fatal("package time has changed its form")
+	}
+	if got := (&hostClock{1, now}).read(stepped); got != 1 {
+		t.Errorf("the host's 1 reads %d", got)
+	}
+	o := outbox{streams: map[string]*outStream{}}
+	if _, err := o.add("b", nil, now.Add(time.Minute)); err != nil {
+		t.Fatal(err)
+	}
+	if batches, _ := o.takeBatches(stepped); len(batches) != 1 || batches[0].GetExpiry().AsDuration() != time.Minute {
+		t.Errorf("the host is offered %v", batches)
 	}
 }

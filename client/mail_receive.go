@@ -1,11 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -70,7 +70,7 @@ func (m *Mail) Confirm(messages ...Message) {
 	}
 	m.in.confirms += len(messages)
 	if m.out.bytes == 0 { // No sends are likely to join them.
-		m.rested = time.Now()
+		m.rested = steadyNow()
 	}
 	m.writeSoon()
 }
@@ -92,6 +92,9 @@ type inbox struct {
 	turns    []*inSender // those with unread messages
 	due      []*inStream // those with a confirm to write
 	confirms int
+	// agent is whose cursor this is, and ticket its place among that agent's receivers. The host tells both.
+	agent  string
+	ticket uint64
 }
 
 type inSender struct{ unread []Message }
@@ -125,7 +128,7 @@ func newInbox(cursor []byte) (inbox, error) {
 	}
 	for _, p := range stored.GetCursor() {
 		s := in.stream(p.GetFrom(), p.GetSession())
-		s.confirmed = mark.Of(p)
+		s.confirmed, in.agent = mark.Of(p), cmp.Or(p.GetTo(), in.agent)
 		s.received, s.life = mark.Mark{Sequence: s.confirmed.Sequence}, p.GetLife()
 	}
 	return in, nil
@@ -156,6 +159,9 @@ func (in *inbox) cursor() []*qmeshv1.Position {
 		if s.confirmed.Sequence > 0 {
 			cursor = append(cursor, s.confirmed.Keep(mark.CursorRoom(long)).Position(s.from, s.session, s.life))
 		}
+	}
+	if len(cursor) > 0 {
+		cursor[0].To = in.agent
 	}
 	return cursor
 }

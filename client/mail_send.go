@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
@@ -68,6 +70,9 @@ func (r Receipt) Final() bool { return r.State >= MessageConsumed }
 // which counts from 1. It does not wait: OnReceipt tells what becomes of the message, which is
 // undeliverable if it is not confirmed within expiry. The payload must not be changed afterwards.
 func (m *Mail) Send(to string, payload []byte, expiry time.Duration) (uint64, error) {
+	if len(to) > manifest.MaxName || !utf8.ValidString(to) {
+		return 0, fmt.Errorf("%.*q is no agent's name, which is UTF-8 text of up to %d bytes", manifest.MaxName, to, manifest.MaxName)
+	}
 	if len(payload) > MaxPayload {
 		return 0, fmt.Errorf("the payload has %d bytes, and the limit is %d", len(payload), MaxPayload)
 	}
@@ -77,7 +82,7 @@ func (m *Mail) Send(to string, payload []byte, expiry time.Duration) (uint64, er
 	if err := m.Err(); err != nil {
 		return 0, err
 	}
-	now := time.Now()
+	now := steadyNow()
 	deadline := now.Add(expiry)
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -129,11 +134,6 @@ type run struct {
 }
 
 func (r *run) last() uint64 { return r.first + uint64(len(r.payloads)) - 1 }
-
-// left goes by the wall clock too, since the other stands still while the machine is suspended.
-func (r *run) left(now time.Time) time.Duration {
-	return min(r.deadline.Sub(now), time.Duration(r.deadline.UnixNano()-now.UnixNano()))
-}
 
 func (o *outbox) add(to string, payload []byte, deadline time.Time) (uint64, error) {
 	s := o.streams[to]
@@ -194,7 +194,7 @@ func (o *outbox) takeBatches(now time.Time) (batches []*qmeshv1.Batch, more bool
 		}
 		var previous uint64
 		for _, r := range s.runs {
-			left := r.left(now)
+			left := r.deadline.Sub(now)
 			if left <= 0 {
 				continue
 			}

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -273,4 +275,138 @@ func TestMessageThatWaitsForAPausedHostGainsNoTime(t *testing.T) {
 		t.Errorf("after its sender was told that it had expired, came %+v", got[0])
 	}
 	wantNumbered(t, got[1:], 3, 3)
+}
+
+func TestNameThatIsNotTextIsRefusedAndStopsNoOtherMessage(t *testing.T) {
+	t.Parallel()
+	mesh := hosttest.Start(t, sim.Layout("a-b"))
+	s := newSender(t, mesh.Agent("a"))
+	for _, name := range []string{"caf\xe9", strings.Repeat("b", 5<<20)} {
+		if _, err := s.Send(name, nil, time.Hour); err == nil {
+			t.Errorf("%.10q was taken", name)
+		}
+	}
+	s.await(client.MessageQueued, 1, s.send("b", nil, time.Hour))
+}
+
+func TestMailWaitsWhileItsAgentsOtherCallsHoldTheHostsRoom(t *testing.T) {
+	t.Parallel()
+	mesh := hosttest.Start(t, sim.Layout("a-b"))
+	mesh.AwaitReady("a")
+	_, credential := mesh.Dial("a")
+	var unfinished []net.Conn
+	for range 2 {
+		conn, err := new(net.Dialer).DialContext(t.Context(), "unix", mesh.Socket("a"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		unfinished = append(unfinished, conn)
+		_, err = fmt.Fprintf(conn, "POST /qmesh.v1.MailService/Send HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\n"+
+			"Content-Type: application/json\r\nContent-Length: %d\r\n\r\n%s", credential, 4<<20, strings.Repeat(" ", 3<<20))
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	s := newSender(t, mesh.Agent("a"))
+	s.send("b", make([]byte, client.MaxPayload), time.Hour)
+	hosttest.Eventually(t, "a refusal", func() bool {
+		_, page := hosttest.HTTP(mesh.Socket("a"), "GET", "/metrics", mesh.Secrets[0].OperatorCredential(), "")
+		return bytes.Contains(page, []byte("\nqmesh_api_over_share_total ")) && !bytes.Contains(page, []byte("\nqmesh_api_over_share_total 0\n"))
+	})
+	for _, conn := range unfinished {
+		_ = conn.Close()
+	}
+	s.await(client.MessageQueued, 1, 1)
+}
+
+func TestHostThatHasHeardNoNeighbourEndsNoMailForAnUnknownCredential(t *testing.T) {
+	t.Parallel()
+	mesh := hosttest.New(t, sim.Layout("a-b"))
+	mesh.Start("a")
+	conn, _ := mesh.Dial("a")
+	if _, err := mesh.Agent("a").Describe(hosttest.Context(t)); err != nil {
+		t.Fatal(err)
+	}
+	mail := startMail(t, conn.Agent("that of a newer agent"), client.MailOptions{Receive: true})
+	select {
+	case <-mail.Done():
+		t.Fatalf("it ended with %v", mail.Err())
+	case <-time.After(time.Second):
+	}
+	mesh.Start("b")
+	if _, err := mail.Receive(hosttest.Context(t)); connect.CodeOf(err) != connect.CodeUnauthenticated {
+		t.Errorf("once the host had heard, it ended with %v", err)
+	}
+}
+
+func TestCursorOfAnotherAgentIsRefused(t *testing.T) {
+	t.Parallel()
+	mesh := hosttest.Start(t, sim.Layout("a-b"))
+	s, b := newSender(t, mesh.Agent("a")), startMail(t, mesh.Agent("b"), client.MailOptions{Receive: true})
+	s.send("b", nil, time.Hour)
+	got, err := b.Receive(hosttest.Context(t))
+	b.Confirm(got...)
+	cursor, cursorErr := b.Cursor()
+	if err != nil || cursorErr != nil {
+		t.Fatal(err, cursorErr)
+	}
+	other := startMail(t, mesh.Agent("a"), client.MailOptions{Receive: true, Cursor: cursor})
+	if _, err := other.Receive(hosttest.Context(t)); connect.CodeOf(err) != connect.CodeInvalidArgument || !strings.Contains(err.Error(), "another agent") {
+		t.Errorf("got %v", err)
+	}
+}
+
+// The older reaches its host through a link, which is gone while the host restarts and the newer attaches.
+func TestOlderReceiverThatConnectsAgainDoesNotEndTheNewer(t *testing.T) {
+	t.Parallel()
+	mesh := hosttest.Start(t, sim.Layout("a-b"))
+	_, credential := mesh.Dial("b")
+	path := mesh.Socket("b") + "2"
+	link := func() {
+		if err := os.Symlink(mesh.Socket("b"), path); err != nil {
+			t.Fatal(err)
+		}
+	}
+	link()
+	conn, err := client.Dial("unix:" + path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	s, ctx := newSender(t, mesh.Agent("a")), hosttest.Context(t)
+	receive := func(mail *client.Mail) {
+		t.Helper()
+		s.send("b", nil, time.Hour)
+		if _, err := mail.Receive(ctx); err != nil {
+			t.Fatal(err)
+		}
+	}
+	older := startMail(t, conn.Agent(credential), client.MailOptions{Receive: true})
+	receive(older)
+	if err := os.Remove(path); err != nil {
+		t.Fatal(err)
+	}
+	mesh.Stop("b")
+	mesh.Start("b")
+	newer := startMail(t, mesh.Agent("b"), client.MailOptions{Receive: true})
+	receive(newer)
+	link()
+	select {
+	case <-older.Done():
+	case <-newer.Done():
+	}
+	if newer.Err() != nil || connect.CodeOf(older.Err()) != connect.CodeAborted {
+		t.Errorf("the older ended with %v, and the newer with %v", older.Err(), newer.Err())
+	}
+}
+
+func TestCallThatCannotBeSentIsRefusedAtOnce(t *testing.T) {
+	t.Parallel()
+	agent := hosttest.Start(t, sim.Layout("a-b")).Agent("a")
+	for _, p := range []*client.Proposal{{Id: "caf\xe9"}, {Id: "large", Body: make([]byte, 3<<20)}} {
+		p.Authority, p.Options = "main", []string{"shed", "hold"}
+		if _, err := agent.Decide(hosttest.Context(t), p); connect.CodeOf(err) != connect.CodeInvalidArgument {
+			t.Errorf("%q gave %v", p.GetId(), err)
+		}
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
@@ -17,8 +18,8 @@ import (
 const (
 	// maxUnsent bounds the calls that pile up for a host that has stopped reading.
 	maxUnsent = 8192
-	// maxBatch keeps a batch of the largest proposals under the host's limit on a request.
-	maxBatch = 128
+	// A batch ends at maxBatch calls, or once it has maxCallBytes. So it stays under the host's limit on a request.
+	maxBatch, maxCallBytes = 128, 512 << 10
 	// maxUnread is how far a follower may lag before it is detached, to resume from its cursor.
 	// Waiting for it instead would hold up every other agent on the connection.
 	maxUnread = 16
@@ -84,7 +85,10 @@ func (s *session) write(stream *sessionStream) {
 		s.unsent = nil
 		s.mu.Unlock()
 		for len(unsent) > 0 && err == nil {
-			n := min(len(unsent), maxBatch)
+			n := 0
+			for bytes := 0; n < min(len(unsent), maxBatch) && bytes < maxCallBytes; n++ {
+				bytes += proto.Size(unsent[n])
+			}
 			err = stream.Send(&qmeshv1.Calls{Calls: unsent[:n]})
 			unsent = unsent[n:]
 		}
@@ -130,6 +134,13 @@ type call struct {
 
 // start queues a request. After an error the host is sure not to have seen it.
 func (s *session) start(request *qmeshv1.Call, unread int) (call, error) {
+	// A call that cannot be sent would end the stream for every agent.
+	switch encoded, err := proto.Marshal(request); {
+	case err != nil:
+		return call{}, connect.NewWireError(connect.CodeInvalidArgument, err)
+	case len(encoded) > maxCallBytes:
+		return call{}, connect.NewWireError(connect.CodeInvalidArgument, fmt.Errorf("the call has %d bytes, and the limit is %d", len(encoded), maxCallBytes))
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.life.Err() != nil {

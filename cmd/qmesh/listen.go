@@ -46,6 +46,7 @@ or has "may_repeat" in JSON. It can be a repeat only if the cursor was lost, or 
 		if count < 0 {
 			return fmt.Errorf("--count is %d, and must not be negative", count)
 		}
+		heedSignals(command)
 		l := listener{command: command, cursorFile: cursorFile, asJSON: asJSON, format: messageAsText}
 		if asJSON {
 			l.format = messageAsJSON
@@ -107,7 +108,7 @@ func (l *listener) run(count int) error {
 		}
 		var text bytes.Buffer
 		taken := 0
-		for ; taken < len(messages) && (count == 0 || printed < count); taken++ {
+		for ; taken < len(messages) && (count == 0 || printed < count) && l.command.Context().Err() == nil; taken++ {
 			l.format(&text, messages[taken])
 			if m := messages[taken]; m.MayRepeat && !l.asJSON {
 				l.command.PrintErrf("%s: message %d may be a repeat\n", printable(m.From), m.Sequence)
@@ -116,7 +117,9 @@ func (l *listener) run(count int) error {
 				printed++
 			}
 		}
-		if _, err := text.WriteTo(l.command.OutOrStdout()); err != nil {
+		if _, err := text.WriteTo(l.command.OutOrStdout()); errors.Is(err, context.Canceled) {
+			return nil
+		} else if err != nil {
 			return err
 		}
 		l.mail.Confirm(messages[:taken]...)

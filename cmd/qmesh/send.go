@@ -57,6 +57,7 @@ Exit status: 0 all messages got as far as --until, 1 some were refused or undeli
 			return err
 		}
 		defer conn.Close()
+		heedSignals(command)
 		d := &dispatch{to: args[0], expiry: expiry, goal: goal, report: command.OutOrStdout(), sizes: map[uint64]int{}, moved: make(chan struct{}, 1)}
 		d.mail, err = conn.Agent(credential).Mail(client.MailOptions{OnReceipt: d.note, Prompt: goal < client.MessageConsumed})
 		if err != nil {

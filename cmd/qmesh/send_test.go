@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -105,4 +106,28 @@ func TestListenRepeatsNothingAfterItsHostGetsAnOldDisk(t *testing.T) {
 	mesh.Stop("a")
 	restore()
 	want("a #2: close\n", "b", "listen", "--count", "1")
+}
+
+func TestListenStopsWhenToldThoughNobodyReadsItsOutput(t *testing.T) {
+	mesh := hosttest.Start(t, sim.Layout("a-b"))
+	if _, err := mailCommandsOn(t, mesh)("a", "", "send", "b", "open", "--until", "queued"); err != nil {
+		t.Fatal(err)
+	}
+	unread, output := io.Pipe()
+	defer func() { _ = unread.Close() }()
+	ctx, stop := context.WithCancel(t.Context())
+	root, ended := newRootCommand(), make(chan error, 1)
+	root.SetArgs([]string{"listen", "--as", "b", "--dir", string(mesh.Folder("b"))})
+	root.SetOut(output)
+	go func() { ended <- root.ExecuteContext(ctx) }()
+	_, _ = unread.Read(make([]byte, 1)) // It is now in the middle of a write.
+	stop()
+	select {
+	case err := <-ended:
+		if err != nil {
+			t.Error(err)
+		}
+	case <-time.After(hosttest.WaitLimit):
+		t.Error("it is still running")
+	}
 }

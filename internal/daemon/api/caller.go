@@ -18,6 +18,8 @@ import (
 )
 
 const (
+	// manifestWait is how long after its first link a host has surely had that neighbour's manifests.
+	manifestWait = 5 * time.Second
 	// badCredentialGap is the least time between two log lines about bad credentials.
 	badCredentialGap = 10 * time.Second
 )
@@ -85,11 +87,31 @@ func (s *Server) identify(token string, allowed role) (caller, error) {
 	switch {
 	case token == "":
 		return caller{}, refuse(connect.CodeUnauthenticated, "no credential: send \"Authorization: Bearer\" and what `qmesh credential` prints")
+	case !known && allowed&agentRole != 0 && !s.informed.Load():
+		return caller{}, refuse(connect.CodeUnavailable, "the credential belongs to no agent that this host knows of, but it has yet to hear the newest manifest from a neighbour")
 	case !known:
 		s.noteBadCredential(token)
 		return caller{}, refuse(connect.CodeUnauthenticated, "the credential belongs to no agent or operator of this host")
 	}
 	return who, who.may(allowed)
+}
+
+// awaitManifests notes when the host has had its neighbours' word. Until then its folder may be an old one, which lacks an agent.
+func (s *Server) awaitManifests(env *core.Env) {
+	heard := len(env.Manifest().Neighbours(env.Self)) == 0
+	s.informed.Store(heard)
+	check := func() {
+		if heard && env.CatchUp.Complete() {
+			s.informed.Store(true)
+		}
+	}
+	env.CatchUp.Done.Watch(check)
+	env.LinkUp.Watch(func(core.HostID) {
+		if !heard {
+			heard = true
+			env.After(manifestWait, func() { s.informed.Store(true) })
+		}
+	})
 }
 
 func (s *Server) holderOf(token string) (caller, bool) {

@@ -69,8 +69,7 @@ func (s mailService) Confirm(ctx context.Context, request *connect.Request[qmesh
 		return nil, errLongCursor
 	}
 	return respond(await(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.ConfirmResponse, error)) {
-		cursor, _ := readCursor(n.Env.Manifest(), callerOf(ctx).agent, request.Msg.GetCursor())
-		if err := n.Mailbox.Confirm(cursor); err != nil {
+		if _, err := confirm(n, callerOf(ctx).agent, request.Msg.GetCursor()); err != nil {
 			done(nil, mailError(err))
 			return
 		}
@@ -138,18 +137,28 @@ type mailReader struct {
 	fail  func(error)
 	// pending is the part of the cursor that waits for a manifest with its senders.
 	pending []*qmeshv1.Position
+	// ticket is 0 for a new receiver.
+	ticket uint64
 }
 
 func (r *mailReader) begin() {
 	r.port.OnManifest = r.confirmPending
 	r.confirmPending()
-	r.port.Receive()
+	r.port.Resume(r.ticket)
+}
+
+// greeting is the first answer of an exchange.
+func (r *mailReader) greeting() *qmeshv1.ExchangeResponse {
+	greeting := &qmeshv1.ExchangeResponse{ClockMs: mailbox.Clock(r.node.Env.Now()), Ticket: r.port.Ticket()}
+	if greeting.Ticket != 0 {
+		greeting.Agent = agentName(r.node.Env.Manifest(), r.agent)
+	}
+	return greeting
 }
 
 func (r *mailReader) confirmPending() {
-	var cursor []mailbox.Position
-	cursor, r.pending = readCursor(r.node.Env.Manifest(), r.agent, r.pending)
-	if err := r.node.Mailbox.Confirm(cursor); err != nil {
+	var err error
+	if r.pending, err = confirm(r.node, r.agent, r.pending); err != nil {
 		r.port.Close()
 		r.fail(err)
 	}
@@ -159,7 +168,7 @@ func (r *mailReader) confirmPending() {
 func mailError(err error) error {
 	code := connect.CodeUnavailable
 	switch {
-	case errors.Is(err, mailbox.ErrInvalid):
+	case errors.Is(err, mailbox.ErrInvalid), errors.Is(err, errForeignCursor):
 		code = connect.CodeInvalidArgument
 	case errors.Is(err, mailbox.ErrUnknownAgent):
 		code = connect.CodeNotFound

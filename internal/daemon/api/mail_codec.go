@@ -133,7 +133,7 @@ func (b *givenBatch) decode(data []byte) error {
 }
 
 // decodePosition leaves the agents to its caller.
-func decodePosition(data []byte) (p mailbox.Position, from []byte, err error) {
+func decodePosition(data []byte) (p mailbox.Position, from, to []byte, err error) {
 	f := fields{rest: data}
 	for f.next() {
 		switch f.tag {
@@ -149,10 +149,12 @@ func decodePosition(data []byte) (p mailbox.Position, from []byte, err error) {
 			p.Gaps = append(p.Gaps, gap)
 		case 5<<3 | number:
 			p.Life = f.value
+		case 6<<3 | nested:
+			to = f.name()
 		}
 	}
 	p.Mark = mark.New(p.Sequence, p.Gaps)
-	return p, from, f.err
+	return p, from, to, f.err
 }
 
 // encoder appends the fields of an ExchangeResponse to out.

@@ -36,7 +36,7 @@ func FuzzPipeReadsAsTheGeneratedCodeDoes(f *testing.F) {
 		To: "b", Session: 1 << 63, First: 9, Payloads: [][]byte{{}, make([]byte, 200)}, Expiry: durationpb.New(1500 * time.Millisecond),
 		Skip: 3, FirstTry: true, Prompt: true, NoLateRepeats: true, Again: true, WrittenMs: 8, Consumed: 2,
 	}))
-	f.Add(whole(f, &qmeshv1.Position{From: "a", Session: 7, Sequence: 20, Gaps: []*qmeshv1.Gap{{First: 9, Last: 30}, {First: 2, Last: 3}}, Life: 4}))
+	f.Add(whole(f, &qmeshv1.Position{From: "a", Session: 7, Sequence: 20, Gaps: []*qmeshv1.Gap{{First: 9, Last: 30}, {First: 2, Last: 3}}, Life: 4, To: "b"}))
 	for _, odd := range []string{"", "\x00", "\x0a\x01\xff", "\x22\x00\x2a\x00", "\x22\x00\x38\x01", "\x22\x00\x40\x01", "\x22\x00\x48\x01", "\x22\x00\x20\x01\x7b\x7c", "\x2a\x01\x08"} {
 		f.Add([]byte(odd))
 	}
@@ -55,11 +55,11 @@ func FuzzPipeReadsAsTheGeneratedCodeDoes(f *testing.F) {
 			}
 		}
 		var want qmeshv1.Position
-		got, from, err := decodePosition(data)
+		got, from, to, err := decodePosition(data)
 		if wantErr := proto.Unmarshal(data, &want); (wantErr == nil) != (err == nil) {
 			t.Fatalf("as a position: got %v, want %v", err, wantErr)
 		}
-		if err == nil && (string(from) != want.GetFrom() || got.Session != want.GetSession() || got.Life != want.GetLife() || !got.Equal(mark.Of(&want))) {
+		if err == nil && (string(from) != want.GetFrom() || string(to) != want.GetTo() || got.Session != want.GetSession() || got.Life != want.GetLife() || !got.Equal(mark.Of(&want))) {
 			t.Errorf("got %+v from %q, want %v", got, from, &want)
 		}
 	})
@@ -82,7 +82,9 @@ func TestPipeWritesAsTheGeneratedCodeDoes(t *testing.T) {
 		update.Deliveries = append(update.Deliveries, mailbox.Delivery{Stream: stream, First: 5, Payloads: payloads, Gap: 6, Life: 7, MayRepeat: true})
 	}
 	want := writeUpdate(names, &update, 8)
-	for _, message := range []proto.Message{want, want.GetReceipts()[0], want.GetDeliveries()[0]} {
+	greeted := proto.CloneOf(want) // The generated code writes the greeting.
+	greeted.Ticket, greeted.Agent = 1, "b"
+	for _, message := range []proto.Message{greeted, want.GetReceipts()[0], want.GetDeliveries()[0]} {
 		whole(t, message)
 	}
 	var e encoder

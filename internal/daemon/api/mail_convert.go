@@ -7,8 +7,11 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/mark"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
+
+var errForeignCursor = errors.New("the cursor belongs to another agent")
 
 var messageStates = [...]qmeshv1.MessageState{
 	mailbox.Queued:        qmeshv1.MessageState_MESSAGE_STATE_QUEUED,
@@ -41,9 +44,12 @@ func readBatch(from mailbox.AgentID, b *qmeshv1.Batch) (mailbox.Batch, error) {
 }
 
 // readCursor also returns the entries for senders that the manifest lacks: a host restored from a backup may be behind.
-func readCursor(m *manifest.Manifest, to mailbox.AgentID, given []*qmeshv1.Position) (cursor []mailbox.Position, unknown []*qmeshv1.Position) {
+func readCursor(m *manifest.Manifest, to mailbox.AgentID, given []*qmeshv1.Position) (cursor []mailbox.Position, unknown []*qmeshv1.Position, err error) {
 	cursor = make([]mailbox.Position, 0, len(given))
 	for _, p := range given {
+		if err := checkOwner(m, to, p.GetTo()); err != nil {
+			return nil, nil, err
+		}
 		from, ok := m.AgentByName(p.GetFrom())
 		if !ok {
 			unknown = append(unknown, p)
@@ -51,13 +57,33 @@ func readCursor(m *manifest.Manifest, to mailbox.AgentID, given []*qmeshv1.Posit
 		}
 		cursor = append(cursor, mailbox.Position{Stream: mailbox.Stream{From: from, To: to, Session: p.GetSession()}, Mark: mark.Of(p), Life: p.GetLife()})
 	}
-	return cursor, unknown
+	return cursor, unknown, nil
+}
+
+// checkOwner refuses another agent's cursor. One session sends to many agents, so it would confirm messages that this one never had.
+func checkOwner(m *manifest.Manifest, agent mailbox.AgentID, owner string) error {
+	if name := agentName(m, agent); owner != "" && owner != name {
+		return fmt.Errorf("%w: it is that of %.*q, and this agent is %q", errForeignCursor, manifest.MaxName, owner, name)
+	}
+	return nil
+}
+
+// confirm returns the entries that wait for a manifest.
+func confirm(n *node.Node, agent mailbox.AgentID, given []*qmeshv1.Position) ([]*qmeshv1.Position, error) {
+	cursor, unknown, err := readCursor(n.Env.Manifest(), agent, given)
+	if err != nil {
+		return nil, err
+	}
+	return unknown, n.Mailbox.Confirm(cursor)
 }
 
 func writeCursor(m *manifest.Manifest, cursor []mailbox.Position) []*qmeshv1.Position {
 	positions := make([]*qmeshv1.Position, len(cursor))
 	for i, p := range cursor {
 		positions[i] = p.Position(agentName(m, p.From), p.Session, p.Life)
+	}
+	if len(cursor) > 0 {
+		positions[0].To = agentName(m, cursor[0].To)
 	}
 	return positions
 }

@@ -66,11 +66,12 @@ func (s mailService) exchange(ctx context.Context, stream exchangeStream) error 
 	defer s.loop.Do(func(*node.Node) { e.port.Close() })
 	e.post(ctx, func(n *node.Node) {
 		e.port = n.Mailbox.Attach(e.agent, func(update mailbox.Update) bool { return e.offer(n, &update) }, e.fail)
-		e.offer(n, &mailbox.Update{})
+		reader := &mailReader{node: n, agent: e.agent, port: e.port, fail: e.fail, pending: first.GetConfirm(), ticket: first.GetTicket()}
 		if first.GetReceive() {
-			reader := &mailReader{node: n, agent: e.agent, port: e.port, fail: e.fail, pending: first.GetConfirm()}
 			reader.begin()
 		}
+		e.unsent.Add(1)
+		e.updates <- reader.greeting() // It is the first.
 	})
 	go func() { e.end(e.read(ctx, stream, first)) }()
 	return e.write(ctx, stream)
@@ -190,8 +191,7 @@ func (e *exchange) handle(ctx context.Context, request *qmeshv1.ExchangeRequest)
 		}
 	}
 	return e.do(ctx, func(n *node.Node) error {
-		cursor, _ := readCursor(n.Env.Manifest(), e.agent, request.GetConfirm())
-		if err := n.Mailbox.Confirm(cursor); err != nil {
+		if _, err := confirm(n, e.agent, request.GetConfirm()); err != nil {
 			return mailError(err)
 		}
 		for _, batch := range batches {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/pipe"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/socket"
@@ -221,6 +222,8 @@ func (p *loopPipe) step() error {
 			p.request.err = p.takePosition(p.request.bytes)
 		case 3<<3 | nested:
 			p.request.err = p.takeBatch(p.request.bytes)
+		case 4<<3 | number:
+			p.ticket = p.request.value
 		}
 		return nil
 	}
@@ -269,7 +272,10 @@ func (p *loopPipe) weigh(request []byte) error {
 }
 
 func (p *loopPipe) takePosition(data []byte) error {
-	position, from, err := decodePosition(data)
+	position, from, to, err := decodePosition(data)
+	if err == nil {
+		err = checkOwner(p.node.Env.Manifest(), p.agent, string(to))
+	}
 	if err != nil {
 		return err
 	}
@@ -322,9 +328,6 @@ func (p *loopPipe) findAgent(name []byte) (id mailbox.AgentID, err error) {
 func (p *loopPipe) endRequest() {
 	first := !p.greeted
 	p.inHand, p.greeted = false, true
-	if first {
-		p.frame(&mailbox.Update{})
-	}
 	if first && !p.receive { // An agent has one receiver, so it has one such list.
 		p.pending = nil
 	}
@@ -332,6 +335,11 @@ func (p *loopPipe) endRequest() {
 		p.fail(err)
 	} else if first && p.receive {
 		p.mailReader.begin()
+	}
+	if first && !p.over {
+		start := len(p.out)
+		p.out, _ = proto.MarshalOptions{}.MarshalAppend(pipe.Begin(p.out), p.greeting()) // A manifest's names are text.
+		pipe.Finish(p.out[start:])
 	}
 	p.cursor = p.cursor[:0]
 	if p.held > 0 {

@@ -69,9 +69,11 @@ type Server struct {
 	metrics *metrics
 
 	callers atomic.Pointer[callers]
-	shares  *shares
-	bad     badCredentials
-	keyFile keyFile
+	// informed says that the host has had the chance to learn of all its agents.
+	informed atomic.Bool
+	shares   *shares
+	bad      badCredentials
+	keyFile  keyFile
 
 	// The rest belongs to the loop.
 	book      *credential.Book
@@ -96,6 +98,7 @@ func New(loop Host, folder config.Folder, secret keys.Secret) (*Server, error) {
 	loop.Do(func(n *node.Node) {
 		s.feed, s.watch = newFeed(n), watch.New(n)
 		s.pipes.watch(n.Env)
+		s.awaitManifests(n.Env)
 		s.takeBook(n.Env, book)
 		s.metrics.count(n)
 		n.Env.ManifestChanged.Watch(func() { s.admit(n.Env) })

@@ -165,7 +165,7 @@ func (h *incarnation) run(ctx context.Context, keeper *store.Keeper) (err error)
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	h.env = &core.Env{
-		Self: self, Signer: keys.Standard.NewSigner(secret.Signing), Chain: h.Chain(), Loop: h.loop,
+		Self: self, Signer: keys.Standard.NewSigner(secret.Signing), Chain: h.Chain(), Loop: h.loop, Boot: h.loop.Boot(),
 		Rand: rand.New(rand.NewChaCha8(seed)), Log: h.Log.With("host", entry.Name), LastStart: h.lastStart, Replaces: h.replaces,
 	}
 

@@ -8,13 +8,24 @@ import (
 // sameClock is how far two wall clocks may differ, a reading's time on its way included, and count as one.
 const sameClock = time.Second
 
+// plainlyWrong is how far a clock must be from the others before they may put off what it calls due.
+const plainlyWrong = time.Minute
+
 // clockReading is a neighbour's wall clock at some time on Loop.Now's, so that no jump of this host's own changes it.
 type clockReading struct {
 	wall time.Time
 	at   time.Duration
 }
 
-// Date is a moment by wall clocks, the only ones that outlive a process.
+// Boot is one run of the machine, from when it is switched on. Its clock outlives a process, and never jumps.
+type Boot struct {
+	// ID is 0 if it is not known.
+	ID uint64
+	// Uptime is what that clock read when Loop.Now read 0.
+	Uptime time.Duration
+}
+
+// Date is a moment by wall clocks, the only ones that outlive a Boot.
 type Date struct {
 	// Own is in Unix milliseconds, by this host's clock.
 	Own int64
@@ -66,10 +77,14 @@ func (e *Env) DateIn(d time.Duration) Date {
 }
 
 // Until returns the time left before a date, or 0. Where clocks are evenly split, it goes by the half that leaves less.
+// So it does between its own and the others, if they are close: little is lost by that.
 func (e *Env) Until(d Date) time.Duration {
 	now, moved := e.DateIn(0), int64(0)
 	if now.Heard {
 		moved = max(now.Near-d.Near, now.Far-d.Far)
+	}
+	if moved < 0 && -moved < plainlyWrong.Milliseconds() {
+		moved = 0
 	}
 	return max(time.UnixMilli(d.Own-moved).Sub(time.UnixMilli(now.Own)), 0)
 }

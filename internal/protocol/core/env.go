@@ -27,6 +27,7 @@ type Env struct {
 	LastStart []byte
 	// Replaces is the number of the incarnation that a Restart ended, or 0. An old disk would name another.
 	Replaces uint64
+	Boot     Boot
 	// Chain is replaced by a longer one just before ManifestChanged.
 	Chain *manifest.Chain
 	// Rand is unpredictable on real hosts, and seeded in simulations.

@@ -30,6 +30,8 @@ type Host struct {
 	Halted error
 	// ClockError is added to the wall clock.
 	ClockError time.Duration
+	// Boot names the run of its machine. With 0, each start follows a loss of power.
+	Boot uint64
 	// WorkTime and SyncTime are the longest that a job and a sync take.
 	WorkTime, SyncTime time.Duration
 	// SyncDelay is added to each sync.
@@ -74,6 +76,9 @@ func (h *Host) start(lastStart []byte, replaces uint64) {
 		Self: h.ID, Signer: h.Signer, OldSigners: h.OldSigners, Chain: l.open(h.Chain), Loop: l, Disk: l, Links: l, LastStart: lastStart, Replaces: replaces,
 		Rand: rand.New(rand.NewPCG(h.mesh.Rand.Uint64(), 1)),
 		Log:  slog.New(h.mesh.options.Log).With("host", h.Name, "at", clock{h.mesh}),
+	}
+	if h.Boot != 0 {
+		l.env.Boot = core.Boot{ID: h.Boot, Uptime: h.mesh.now}
 	}
 	l.env.OldKeysDone.Watch(func() { h.OldSigners = nil })
 	h.life, h.Halted = l, nil

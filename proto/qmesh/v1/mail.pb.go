@@ -545,7 +545,9 @@ type Position struct {
 	Gaps []*Gap `protobuf:"bytes,4,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// The highest `life` of the deliveries up to there. With it, a message from a restored disk cannot
 	// follow one of a later session, even if the receiver's host has lost its disk too.
-	Life          uint64 `protobuf:"varint,5,opt,name=life,proto3" json:"life,omitempty"`
+	Life uint64 `protobuf:"varint,5,opt,name=life,proto3" json:"life,omitempty"`
+	// The receiver. A cursor that names another agent is refused. A host sets it in the first entry.
+	To            string `protobuf:"bytes,6,opt,name=to,proto3" json:"to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -613,6 +615,13 @@ func (x *Position) GetLife() uint64 {
 		return x.Life
 	}
 	return 0
+}
+
+func (x *Position) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
 }
 
 // Gap is the messages `first` to `last`, which the receiver may not have had.
@@ -858,9 +867,12 @@ func (*ConfirmResponse) Descriptor() ([]byte, []int) {
 type ExchangeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the first request only: become the agent's receiver, at the cursor in `confirm`.
-	Receive       bool        `protobuf:"varint,1,opt,name=receive,proto3" json:"receive,omitempty"`
-	Confirm       []*Position `protobuf:"bytes,2,rep,name=confirm,proto3" json:"confirm,omitempty"`
-	Batches       []*Batch    `protobuf:"bytes,3,rep,name=batches,proto3" json:"batches,omitempty"`
+	Receive bool        `protobuf:"varint,1,opt,name=receive,proto3" json:"receive,omitempty"`
+	Confirm []*Position `protobuf:"bytes,2,rep,name=confirm,proto3" json:"confirm,omitempty"`
+	Batches []*Batch    `protobuf:"bytes,3,rep,name=batches,proto3" json:"batches,omitempty"`
+	// With `receive`, from a receiver that connects again: the `ticket` that it was given. If a newer
+	// receiver has attached meanwhile, this one is ended with ABORTED, and that one goes on.
+	Ticket        uint64 `protobuf:"varint,4,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -916,6 +928,13 @@ func (x *ExchangeRequest) GetBatches() []*Batch {
 	return nil
 }
 
+func (x *ExchangeRequest) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
 type ExchangeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For the streams that this exchange has sent batches of.
@@ -928,7 +947,10 @@ type ExchangeResponse struct {
 	// grow. If that is not enough, it refuses some.
 	PauseMs uint32 `protobuf:"varint,4,opt,name=pause_ms,json=pauseMs,proto3" json:"pause_ms,omitempty"`
 	// The host's clock, for `written_ms`. It holds for this exchange alone. 0 says nothing.
-	ClockMs       uint64 `protobuf:"varint,5,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	ClockMs uint64 `protobuf:"varint,5,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	// In the first answer to a receiver: its place among the agent's receivers, and the agent's name.
+	Ticket        uint64 `protobuf:"varint,6,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Agent         string `protobuf:"bytes,7,opt,name=agent,proto3" json:"agent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -998,6 +1020,20 @@ func (x *ExchangeResponse) GetClockMs() uint64 {
 	return 0
 }
 
+func (x *ExchangeResponse) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+func (x *ExchangeResponse) GetAgent() string {
+	if x != nil {
+		return x.Agent
+	}
+	return ""
+}
+
 var File_qmesh_v1_mail_proto protoreflect.FileDescriptor
 
 const file_qmesh_v1_mail_proto_rawDesc = "" +
@@ -1041,13 +1077,14 @@ const file_qmesh_v1_mail_proto_rawDesc = "" +
 	"\x03gap\x18\x05 \x01(\x04R\x03gap\x12\x12\n" +
 	"\x04life\x18\x06 \x01(\x04R\x04life\x12\x1d\n" +
 	"\n" +
-	"may_repeat\x18\a \x01(\bR\tmayRepeat\"\x8b\x01\n" +
+	"may_repeat\x18\a \x01(\bR\tmayRepeat\"\x9b\x01\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12!\n" +
 	"\x04gaps\x18\x04 \x03(\v2\r.qmesh.v1.GapR\x04gaps\x12\x12\n" +
-	"\x04life\x18\x05 \x01(\x04R\x04life\"/\n" +
+	"\x04life\x18\x05 \x01(\x04R\x04life\x12\x0e\n" +
+	"\x02to\x18\x06 \x01(\tR\x02to\"/\n" +
 	"\x03Gap\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"k\n" +
@@ -1061,11 +1098,12 @@ const file_qmesh_v1_mail_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x03(\v2\x12.qmesh.v1.PositionR\x06cursor\"<\n" +
 	"\x0eConfirmRequest\x12*\n" +
 	"\x06cursor\x18\x01 \x03(\v2\x12.qmesh.v1.PositionR\x06cursor\"\x11\n" +
-	"\x0fConfirmResponse\"\x84\x01\n" +
+	"\x0fConfirmResponse\"\x9c\x01\n" +
 	"\x0fExchangeRequest\x12\x18\n" +
 	"\areceive\x18\x01 \x01(\bR\areceive\x12,\n" +
 	"\aconfirm\x18\x02 \x03(\v2\x12.qmesh.v1.PositionR\aconfirm\x12)\n" +
-	"\abatches\x18\x03 \x03(\v2\x0f.qmesh.v1.BatchR\abatches\"\xd7\x01\n" +
+	"\abatches\x18\x03 \x03(\v2\x0f.qmesh.v1.BatchR\abatches\x12\x16\n" +
+	"\x06ticket\x18\x04 \x01(\x04R\x06ticket\"\x85\x02\n" +
 	"\x10ExchangeResponse\x12-\n" +
 	"\breceipts\x18\x01 \x03(\v2\x11.qmesh.v1.ReceiptR\breceipts\x122\n" +
 	"\n" +
@@ -1073,7 +1111,9 @@ const file_qmesh_v1_mail_proto_rawDesc = "" +
 	"deliveries\x12*\n" +
 	"\x06forget\x18\x03 \x03(\v2\x12.qmesh.v1.PositionR\x06forget\x12\x19\n" +
 	"\bpause_ms\x18\x04 \x01(\rR\apauseMs\x12\x19\n" +
-	"\bclock_ms\x18\x05 \x01(\x04R\aclockMs*\xbf\x01\n" +
+	"\bclock_ms\x18\x05 \x01(\x04R\aclockMs\x12\x16\n" +
+	"\x06ticket\x18\x06 \x01(\x04R\x06ticket\x12\x14\n" +
+	"\x05agent\x18\a \x01(\tR\x05agent*\xbf\x01\n" +
 	"\fMessageState\x12\x1d\n" +
 	"\x19MESSAGE_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14MESSAGE_STATE_QUEUED\x10\x01\x12\x1e\n" +

@@ -19,6 +19,8 @@ const (
 type clock struct {
 	// least is a bound on our clock less theirs, as of at.
 	least, at time.Duration
+	// most is the bound on the other side: no packet came before it left.
+	most time.Duration
 	// echo is the newest packet of ours to be echoed, which was at echoedAt, in a packet that seemed late by usual.
 	echo            uint64
 	echoedAt, usual time.Duration
@@ -32,6 +34,9 @@ type clock struct {
 // no wall clock. It is early by about the time that packets take on their way to that host.
 func (c *Channel) Local(theirs time.Duration) time.Duration { return theirs + c.in.clock.least }
 
+// Latest is Local with a result that is never early.
+func (c *Channel) Latest(theirs time.Duration) time.Duration { return theirs + c.in.clock.most }
+
 // time is the least that the other host's clock can read. Drift counts in whole milliseconds, so that it adds nothing to a round trip.
 func (e *echo) time(now time.Duration) time.Duration {
 	return now - e.skew - ((now - e.cameAt) / driftShare).Truncate(time.Millisecond)
@@ -40,10 +45,12 @@ func (e *echo) time(now time.Duration) time.Duration {
 // readClock takes a packet's times, and hands over the records that have waited for them.
 func (c *Channel) readClock(p *packet, now time.Duration) {
 	k := &c.in.clock
-	bound := p.echoTime - p.sent
+	bound, most := p.echoTime-p.sent, now-p.sent
 	if k.at > 0 {
-		bound = max(bound, k.least-(now-k.at)/driftShare)
+		drift := (now - k.at) / driftShare
+		bound, most = max(bound, k.least-drift), min(most, k.most+drift)
 	}
+	k.most = most
 	k.least, k.at = min(bound, now-p.sent), now
 	late := now - p.sent - k.least
 	if p.echoTime > 0 && p.echoSerial > k.echo {

@@ -11,6 +11,9 @@ import (
 // resendGrace is how long an agent gets to send again what its host has lost.
 const resendGrace = 10 * time.Second
 
+// maxMissing bounds the runs of a pair that are missing from the moment that they come, and so pay for no room.
+const maxMissing = 1 << 10
+
 // giveUp makes a gap of a run.
 func (m *Mailbox) giveUp(r *inRun) {
 	m.empty(r)
@@ -23,14 +26,18 @@ func (m *Mailbox) giveUp(r *inRun) {
 func (m *Mailbox) miss(r *inRun) {
 	m.empty(r)
 	r.setMissing(true)
-	r.stream.lacks = true
-	r.stream.ask(m.peerOf(r.stream.From))
+	r.stream.askForMissing(m.peerOf(r.stream.From))
+}
+
+func (s *inStream) askForMissing(p *peer) {
+	s.lacks = true
+	s.ask(p)
 }
 
 func (m *Mailbox) empty(r *inRun) {
 	m.releaseIn(r)
 	r.makeBlank()
-	r.size, r.done, r.stored, r.synced = 0, false, false, false
+	r.size, r.done, r.stored, r.synced, r.sent = 0, false, false, false, sentFor{}
 	m.saveIn(r.stream)
 }
 
@@ -40,7 +47,7 @@ func (r *inRun) setMissing(missing bool) {
 }
 
 func (m *Mailbox) shorten(r *inRun, deadline time.Duration) {
-	r.deadline = min(r.deadline, deadline)
+	r.deadline, r.sent = min(r.deadline, deadline), sentFor{}
 	m.expiry.By(r.deadline)
 }
 
@@ -71,16 +78,20 @@ func (m *Mailbox) takeAgain(from *peer, s *inStream, again *inRun, present bool)
 	for ; at < len(s.runs) && s.runs[at].first <= again.last(); at++ {
 		r := s.runs[at]
 		if r.blank == 0 {
-			if r.date != nil && r.last() <= again.last() {
+			if r.restored && r.last() <= again.last() {
 				m.shorten(r, again.deadline)
 				if again.blank == 0 { // Its sender's host knows better than any wall clock. For a row that it has lost, it knows only a bound.
-					r.date = nil
+					r.date, r.restored = nil, false
 				}
 			}
 			r.heard = max(r.heard, again.life, 1)
 			continue
 		}
 		if !r.missing {
+			continue
+		}
+		if again.missing {
+			s.askForMissing(from)
 			continue
 		}
 		part := *again
@@ -132,7 +143,7 @@ func (m *Mailbox) refill(missing, r *inRun) {
 }
 
 // expireIn makes gaps of what no reader has taken in time, and joins gaps that follow each other.
-func (m *Mailbox) expireIn(passed func(*run) bool) {
+func (m *Mailbox) expireIn(expire func(*inRun)) {
 	for _, lane := range m.in.list {
 		if lane.missing > 0 {
 			m.limitWait(lane)
@@ -140,8 +151,8 @@ func (m *Mailbox) expireIn(passed func(*run) bool) {
 		for _, s := range lane.streams {
 			var before *inRun
 			s.runs = slices.DeleteFunc(s.runs, func(r *inRun) bool {
-				if !r.isGap() && !r.handed && passed(&r.run) {
-					m.giveUp(r)
+				if !r.isGap() && !r.handed {
+					expire(r)
 				}
 				if before == nil || !before.isGap() || !r.isGap() {
 					before = r

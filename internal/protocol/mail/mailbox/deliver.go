@@ -62,11 +62,22 @@ func (m *Mailbox) noteConfirmed(r *inRun, count int) {
 
 // Receive makes the port the agent's reader, in place of any other. It is given everything that has
 // not been confirmed, so a cursor goes to Mailbox.Confirm first.
-func (p *Port) Receive() {
+func (p *Port) Receive() { p.Resume(0) }
+
+// Resume is Receive for a receiver that has had a ticket, unless that is 0. The port ends if a newer one has attached since.
+func (p *Port) Resume(ticket uint64) {
 	b := p.m.box(p.agent)
 	if p.closed || b.reader == p {
 		return
 	}
+	if ticket == 0 { // The clock puts it above those of earlier starts.
+		ticket = max(b.ticket+1, uint64(max(p.m.env.Wall().UnixMilli(), 0)))
+	}
+	if ticket = min(ticket, MaxSequence); ticket < b.ticket {
+		p.end(ErrReplaced)
+		return
+	}
+	b.ticket = ticket
 	if b.reader != nil {
 		b.reader.end(ErrReplaced)
 	}
@@ -83,6 +94,14 @@ func (p *Port) Receive() {
 			lane.offer()
 		}
 	}
+}
+
+// Ticket returns the reader's place among its agent's receivers, or 0 for a port that does not read.
+func (p *Port) Ticket() uint64 {
+	if p.box == nil {
+		return 0
+	}
+	return p.box.ticket
 }
 
 // stopReading leaves what the reader has not confirmed to the next.
@@ -160,13 +179,14 @@ func (p *Port) gatherDeliveries() (full bool) {
 
 func (p *Port) deliverRun(lane *inLane, now time.Duration) (bytes int) {
 	r := lane.waiting[0]
-	lane.waiting = dropFirst(lane.waiting)
-	if r.done {
+	if !r.done && r.blank == 0 {
+		p.m.expireRun(r, now)
+	}
+	if r.missing {
 		return 0
 	}
-	p.m.redate(&r.run, now)
-	if r.blank == 0 && r.deadline <= now {
-		p.m.giveUp(r)
+	if lane.waiting = dropFirst(lane.waiting); r.done {
+		return 0
 	}
 	p.offered = append(p.offered, offered{r, r.stream.handed.Sequence, r.stream.handedLife})
 	if r.blank > 0 {

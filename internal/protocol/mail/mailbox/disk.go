@@ -19,7 +19,8 @@ const (
 	tableOutStreams core.Table = "mail-sent"
 	tableInRuns     core.Table = "mail-in"
 	tableInStreams  core.Table = "mail-had"
-	// tableLife has one row: the host's age.
+	tableStarts     core.Table = "mail-starts"
+	// tableLife has one row: the host's age, and the number and the life of its incarnation.
 	tableLife core.Table = "mail-life"
 )
 
@@ -30,6 +31,9 @@ var lifeKey = []byte{0}
 
 func (m *Mailbox) write(outRuns []*outRun, inRuns []*inRun) {
 	u, disk := &m.unsaved, m.env.Disk
+	if len(outRuns)+len(inRuns) > 0 {
+		m.noteStart()
+	}
 	for _, r := range outRuns {
 		m.writeOutRun(r)
 		m.saveOut(r.stream)
@@ -39,14 +43,13 @@ func (m *Mailbox) write(outRuns []*outRun, inRuns []*inRun) {
 		if r.blank == 0 {
 			w := m.encodeRun(r.stream.Stream, &r.run, r.key)
 			w.Uint(r.place)
+			m.putStart(&w, &r.run)
 			disk.Put(tableInRuns, runKey(r.id), w)
 		}
 		m.saveIn(r.stream)
 	}
 	if len(u.outStreams)+len(u.inStreams) > 0 {
-		var age wire.Writer
-		putMillis(&age, m.age(m.env.Now()))
-		disk.Put(tableLife, lifeKey, age)
+		m.writeLife()
 	}
 	for _, key := range u.outStreams {
 		if s := m.out.streams[key]; s == nil {
@@ -70,6 +73,26 @@ func (m *Mailbox) write(outRuns []*outRun, inRuns []*inRun) {
 	u.outStreams, u.inStreams, u.deletes = u.outStreams[:0], u.inStreams[:0], u.deletes[:0]
 }
 
+func (m *Mailbox) writeLife() {
+	var w wire.Writer
+	putMillis(&w, m.age(m.env.Now()))
+	w.Uint(m.env.Incarnation.Number)
+	w.Uint(m.life)
+	m.env.Disk.Put(tableLife, lifeKey, w)
+}
+
+// restoreLife returns that of the incarnation which this one replaces, or 0.
+func (m *Mailbox) restoreLife() (replaced uint64) {
+	r := wire.NewReader(m.env.Disk.Get(tableLife, lifeKey))
+	m.ageAtStart = readMillis(r)
+	number, life := r.Uint(), r.Uint()
+	m.life = max(m.env.Incarnation.Number, min(life, incarnationMask)+1)
+	if number == m.env.Replaces && number > 0 {
+		return life
+	}
+	return m.env.Replaces
+}
+
 func runKey(id uint64) []byte { return binary.BigEndian.AppendUint64(make([]byte, 0, 8), id) }
 
 func streamKey(s Stream) []byte {
@@ -79,12 +102,14 @@ func streamKey(s Stream) []byte {
 }
 
 func (m *Mailbox) writeOutRun(r *outRun) {
-	m.env.Disk.Put(tableOutRuns, runKey(r.id), m.encodeRun(r.stream.Stream, &r.run, keys.Public{}))
+	w := m.encodeRun(r.stream.Stream, &r.run, keys.Public{})
+	m.putStart(&w, &r.run)
+	m.env.Disk.Put(tableOutRuns, runKey(r.id), w)
 }
 
 func (m *Mailbox) encodeRun(s Stream, r *run, key keys.Public) wire.Writer {
 	r.stored = true
-	w := make(wire.Writer, 0, len(r.payloads.data)+104)
+	w := make(wire.Writer, 0, len(r.payloads.data)+128)
 	s.put(&w)
 	date := m.putDeadline(&w, r)
 	r.putMessages(&w)
@@ -140,11 +165,13 @@ func (m *Mailbox) encodeIn(s *inStream) []byte {
 // Rows of format version 1 end before the fields that were added since.
 func (m *Mailbox) restore() {
 	m.countAgents()
-	m.graceEnds, m.ageAtStart = m.env.Now()+startGrace, readMillis(wire.NewReader(m.env.Disk.Get(tableLife, lifeKey)))
+	m.graceEnds = m.env.Now() + startGrace
+	replaced := m.restoreLife()
+	m.restoreStarts()
 	m.scan(tableOutStreams, m.restoreOutStream)
 	m.scan(tableInStreams, m.restoreInStream)
 	oldStreams, oldRows := m.readOldStreams()
-	m.scan(tableOutRuns, m.restoreOutRun)
+	m.scan(tableOutRuns, func(key, r *wire.Reader) bool { return m.restoreOutRun(key, r, replaced) })
 	// Nothing shows whose run a damaged row was. So the inbox goes back to before it, as on an old disk, and senders' hosts refill it in order.
 	damaged := uint64(math.MaxUint64)
 	m.scan(tableInRuns, func(key, r *wire.Reader) bool {
@@ -160,8 +187,9 @@ func (m *Mailbox) restore() {
 		}
 	}
 	m.migrate(oldStreams, oldRows)
-	if m.env.Replaces > 0 {
-		m.inherit(m.env.Replaces)
+	m.forgetStarts()
+	if replaced > 0 {
+		m.inherit(replaced)
 	}
 	for _, lane := range m.out.list {
 		lane.restart()
@@ -170,14 +198,20 @@ func (m *Mailbox) restore() {
 	m.doubtRestored()
 }
 
-// inherit makes the runs of the incarnation that this one replaces its own. That one may have had a lower number
+// inherit gives the present life to the runs of one that it replaces. That one may have been lower
 // than a life which its disk had forgotten, and its runs would seem to have been overtaken.
 func (m *Mailbox) inherit(life uint64) {
 	for _, lane := range m.out.list {
-		for _, r := range lane.unsent {
-			if r.life == m.lifeOf(lane.From, life) {
-				r.life = m.lifeOf(lane.From, m.env.Incarnation.Number)
-				m.writeOutRun(r)
+		for _, s := range lane.streams {
+			for _, r := range s.runs {
+				if r.life != m.lifeOf(lane.From, life) {
+					continue
+				}
+				if r.life = m.lifeOf(lane.From, m.life); r.stored {
+					m.noteStart()
+					m.writeOutRun(r)
+					m.writeLife()
+				}
 			}
 		}
 	}
@@ -239,7 +273,7 @@ func (m *Mailbox) restoreInStream(key, r *wire.Reader) bool {
 		b := &inRun{place: r.Uint(), run: run{first: max(readSequence(r), 1)}}
 		b.blank, b.life, b.missing = max(readSequence(r), b.first)-b.first+1, r.Uint(), r.Bool()
 		b.date, b.deadline = m.readDeadline(r)
-		readClocks(r, b.date)
+		readClocks(r, &b.date.Date)
 		blanks = append(blanks, b)
 	}
 	if key.Finish() != nil || r.Finish() != nil {
@@ -284,15 +318,16 @@ func (m *Mailbox) readStored(key, r *wire.Reader) (stream Stream, stored run, se
 		r.Fill(sender[:])
 	}
 	if r.Left() > 0 {
-		readClocks(r, date)
+		readClocks(r, &date.Date)
 	}
 	stored.id, stored.stored, stored.mayRepeat, stored.deadline, stored.date = id, true, true, deadline, date
 	m.lastID = max(m.lastID, id)
 	return stream, stored, sender, key.Finish() == nil && stored.payloads.count > 0
 }
 
-func (m *Mailbox) restoreOutRun(key, r *wire.Reader) bool {
+func (m *Mailbox) restoreOutRun(key, r *wire.Reader, replaced uint64) bool {
 	stream, stored, _, ok := m.readStored(key, r)
+	m.readStart(r, &stored)
 	if !ok || r.Finish() != nil {
 		return false
 	}
@@ -306,7 +341,7 @@ func (m *Mailbox) restoreOutRun(key, r *wire.Reader) bool {
 		}
 	}
 	// This process took it, and so has not been down since. Its clock may have been wrong all along, with no neighbour to say so.
-	if m.env.Replaces > 0 && stored.life&incarnationMask == m.env.Replaces && !stored.date.Heard {
+	if replaced > 0 && stored.life&incarnationMask == replaced && stored.date != nil && !stored.date.Heard {
 		stored.deadline, stored.date = min(stored.deadline, m.env.Now()+time.UnixMilli(stored.date.Own).Sub(m.env.Wall())), nil
 	}
 	m.enqueue(s, &outRun{run: stored, synced: true})
@@ -319,6 +354,7 @@ func (m *Mailbox) restoreInRun(key, r *wire.Reader) bool {
 	if r.Left() > 0 {
 		place = r.Uint()
 	}
+	m.readStart(r, &stored)
 	if !ok || r.Finish() != nil {
 		return false
 	}
@@ -326,7 +362,7 @@ func (m *Mailbox) restoreInRun(key, r *wire.Reader) bool {
 	if s == nil {
 		s = m.restoreStream(stream, Mark{}, m.age(stored.deadline)+RepeatWithin, true, 0)
 	}
-	s.runs = append(s.runs, &inRun{run: stored, stream: s, place: place, key: sender, owner: m.ownerOf(stream), synced: true})
+	s.runs = append(s.runs, &inRun{run: stored, stream: s, place: place, key: sender, owner: m.ownerOf(stream), synced: true, restored: stored.date != nil})
 	return true
 }
 

@@ -27,6 +27,8 @@ type box struct {
 	listed int
 	forget []*inStream
 	reader *Port
+	// ticket is that of its newest receiver.
+	ticket uint64
 	// confirmedAt is when the agent last confirmed a message.
 	confirmedAt time.Duration
 }
@@ -98,6 +100,9 @@ type inRun struct {
 	owner *account
 	// heard is the latest life in which its sender's host has said that it took it, or 0 if only the disk says.
 	heard uint64
+	sent  sentFor
+	// restored says that its deadline is from the disk.
+	restored bool
 
 	// handed is to the present reader, and handedBefore to an earlier one of this life.
 	handed, handedBefore, synced, missing bool
@@ -112,15 +117,15 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 	}
 	s.settled = max(s.settled, h.settled)
 	m.confirm(s, h.known, 0)
-	lane, now, present := s.lane, m.env.Now(), m.lifeOf(s.From, p.channel.Life())
+	lane, now, present := s.lane, m.env.Now(), m.lifeOf(s.From, p.life())
 	s.keepUntil = max(s.keepUntil, m.age(max(r.deadline, now))+retention(h.brief))
 	r.stream, r.key, r.owner, r.takenAt = s, m.env.Manifest().Hosts[p.channel.Host].Key, &p.held, now
 	r.life = min(r.life, present)
 	if h.present {
 		r.life = lane.raise(present)
 	}
-	if r.deadline <= now {
-		r.makeBlank()
+	if r.blank == 0 {
+		m.judgeArrival(r, now)
 	}
 	if r.first <= s.have && !m.takeAgain(p, s, r, h.present) {
 		return false
@@ -133,10 +138,16 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 	}
 	r.trim(s.have)
 	switch {
-	case r.blank > 0 || !h.present && s.overtaken(r.life):
+	case r.isGap() || !h.present && s.overtaken(r.life) || r.missing && lane.missing >= maxMissing:
 		r.makeBlank()
-		r.size = 0
+		r.size, r.missing, r.sent = 0, false, sentFor{}
 		r.deadline = now // The next search for expired runs joins it to its neighbours.
+	case r.missing:
+		r.size = 0
+		lane.missing++
+		s.noteLife(r.life)
+		s.askForMissing(p)
+		m.hurryAnswer(s)
 	case !s.hasRoom(p, r.size):
 		return false
 	default:

@@ -39,6 +39,16 @@ type Mailbox struct {
 	ageAtStart, graceEnds time.Duration
 	// undated says that runs were read from the disk, and the time is not yet known.
 	undated bool
+	// started is this start, as the disk has it if startStored. The wall clocks are next looked at at clockLookAt.
+	started     start
+	startStored bool
+	clockLookAt time.Duration
+	// starts has the earlier ones while the disk is read, and startsInUse those that its runs name.
+	starts      map[uint64]start
+	startsInUse []uint64
+	// life is that of the runs which this incarnation takes, without an era. lifeIsSure says that no clock raises it any more.
+	life       uint64
+	lifeIsSure bool
 	// eras remembers those of senders under the present manifest.
 	eras map[AgentID]uint64
 	// formers does the same for the hosts that they have left.
@@ -68,7 +78,7 @@ func New(env *core.Env) *Mailbox {
 		out:     outbox{lanes: map[pair]*outLane{}, streams: map[Stream]*outStream{}, senders: map[AgentID]*sender{}},
 		in:      inbox{lanes: map[pair]*inLane{}, streams: map[Stream]*inStream{}, boxes: map[AgentID]*box{}},
 	}
-	env.Idle.Watch(m.dateRestored)
+	env.Idle.Watch(m.followClocks)
 	m.followTick()
 	m.channels = channel.NewSet(env, func(c *channel.Channel) channel.End { return newPeer(m, c) })
 	m.expiry = core.NewAlarm(env, m.expire)
@@ -138,13 +148,20 @@ func (m *Mailbox) followManifest() {
 
 func (m *Mailbox) expire() {
 	now := m.env.Now()
-	passed := func(r *run) bool {
-		m.redate(r, now)
+	lookAgain := func(r *run) {
 		if r.deadline > now {
 			m.expiry.By(max(r.deadline, now+expiryStep))
 		}
-		return r.deadline <= now
 	}
-	m.expireOut(passed)
-	m.expireIn(passed)
+	m.expireOut(func(r *run) bool {
+		m.redate(r, now)
+		lookAgain(r)
+		return r.deadline <= now
+	})
+	m.expireIn(func(r *inRun) {
+		m.expireRun(r, now)
+		if !r.isGap() {
+			lookAgain(&r.run)
+		}
+	})
 }

@@ -76,7 +76,7 @@ func (m *Mailbox) takeLeft(p *peer, h *runHeader, r *inRun) bool {
 	r.trim(s.have)
 	r.makeBlank()
 	r.stream, r.takenAt, r.owner, r.size = s, now, &p.held, 0
-	if r.missing && s.lane.missing < mark.MaxGaps {
+	if r.missing && s.lane.missing < maxMissing {
 		s.lane.missing++
 	} else {
 		r.missing, r.deadline = false, now

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"time"
 )
 
 // A life says when a sender's host took a run. Its high bits are the era: the manifests before the one that gave the
-// sender its present host and key. The rest are the number of the incarnation. So lives rise under any change of key.
+// sender its present host and key. The rest are the number of the incarnation, which is the time of its start, or more if
+// its clock was behind. So lives rise under any change of key or disk.
 //
 // Within a life a host sends a pair's runs in order, with a gap in place of each that it passes over. Only an old disk
 // can then send a run after one of a later life, and the highest life is all that the receiver must remember of a pair.
@@ -29,6 +31,31 @@ func (m *Mailbox) lifeOf(agent AgentID, incarnation uint64) uint64 {
 		m.eras[agent] = era
 	}
 	return min(era, 1<<(64-eraShift)-1)<<eraShift | min(incarnation, incarnationMask)
+}
+
+// life returns that of the other host's running incarnation, without an era.
+func (p *peer) life() uint64 { return max(p.channel.Life(), p.raised) }
+
+// raiseLife puts this incarnation's life at the time of its start, if other clocks show that its own was behind.
+// On a new disk, its messages would otherwise count as older than those of a backup. No time before the manifest's date counts.
+func (m *Mailbox) raiseLife() {
+	if m.lifeIsSure {
+		return
+	}
+	now, issued := m.env.DateIn(0), m.env.Manifest().Issued.UnixMilli()
+	shown := now.Own + min(now.Near, now.Far)
+	if shown < issued {
+		shown = now.Own + max(now.Near, now.Far)
+	}
+	if shown < issued || !now.Heard && m.life >= uint64(max(issued, 0)) {
+		return
+	}
+	m.lifeIsSure = now.Own >= issued && m.env.ClockIsBacked()
+	if began := uint64(max(shown-m.env.Now().Milliseconds(), 0)); began > m.life+uint64(time.Second.Milliseconds()) {
+		was := m.life
+		m.life = began
+		m.inherit(was)
+	}
 }
 
 // raise returns the life that runs of the sender's running incarnation count as. They follow all others, even if

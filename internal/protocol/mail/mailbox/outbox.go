@@ -112,6 +112,7 @@ func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 	if b.Expiry <= 0 {
 		return Stream{}, 0, fmt.Errorf("%w: it expired before this host could read it", ErrInvalid)
 	}
+	m.raiseLife()
 	if m.out.streams[b.Stream] == nil { // As it is for session 0.
 		m.sweepOut()
 	}
@@ -127,7 +128,7 @@ func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 	}
 	r := &outRun{run: run{
 		first: b.First, payloads: b.Payloads, size: len(b.Payloads.data) + runOverhead,
-		takenAt: now, deadline: now + b.Expiry, life: m.lifeOf(b.From, m.env.Incarnation.Number), prompt: b.Prompt, lone: lane.sender.idle(now),
+		takenAt: now, deadline: now + b.Expiry, life: m.lifeOf(b.From, m.life), prompt: b.Prompt, lone: lane.sender.idle(now),
 		mayRepeat: again,
 	}}
 	if s != nil && b.NoLateRepeats {

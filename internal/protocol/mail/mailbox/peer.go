@@ -28,6 +28,10 @@ type peer struct {
 	dueSince     time.Duration
 	early        wire.Writer
 	shortest     shortest
+	// epoch counts the times that the channel has begun.
+	epoch int
+	// raised is the life that the other host has named in this one, and toldLife the one that it has been told, if any.
+	raised, toldLife uint64
 
 	// As the sender's host.
 	lanes   []*outLane
@@ -65,6 +69,7 @@ func newPeer(m *Mailbox, c *channel.Channel) *peer {
 func (p *peer) Reset() {
 	p.early, p.blocked, p.waiting, p.owing = nil, nil, nil, nil
 	p.pieces, p.begun, p.taken = pieces{}, 0, nil
+	p.epoch, p.raised, p.toldLife = p.epoch+1, 0, 0
 	for _, lane := range p.lanes {
 		lane.rest, lane.credit = nil, credit{}
 		lane.restart()
@@ -147,6 +152,11 @@ func (p *peer) fillLane(w *wire.Writer, lane *outLane, size int) {
 		putRecord(w, kindResume, lane.put)
 		return
 	}
+	if life := p.m.life; life != max(p.toldLife, p.m.env.Incarnation.Number) {
+		p.toldLife = life
+		putRecord(w, kindLife, func(w *wire.Writer) { w.Uint(life) })
+		return
+	}
 	if lane.saysFarewell() {
 		lane.farewell = false
 		putRecord(w, kindFarewell, Stream{From: lane.From, To: lane.To}.put)
@@ -180,7 +190,7 @@ func (p *peer) fillRun(w *wire.Writer, r *outRun) {
 	record.mayRepeat, r.sentTo = r.mayRepeat, p.channel.Life()
 	putRun(w, runHeader{
 		stream: s.Stream, known: s.consumed.Keep(mark.FewGaps), settled: s.settled, brief: s.brief, left: s.lane.left, lifetime: r.deadline - r.takenAt,
-		present: r.life == p.m.lifeOf(s.From, p.m.env.Incarnation.Number),
+		present: r.life == p.m.lifeOf(s.From, p.m.life),
 	}, &record)
 }
 
@@ -257,6 +267,10 @@ func (p *peer) Record(record []byte) error {
 		if resumed := readPair(r); r.Finish() == nil {
 			p.takeResume(resumed)
 		}
+	case kindLife:
+		if life := r.Uint(); r.Finish() == nil {
+			p.raised = life
+		}
 	case kindLeft:
 		if stream := readStream(r); r.Finish() == nil {
 			p.answerLeft(stream.pair())
@@ -315,12 +329,13 @@ func (p *peer) maySend(agents pair) bool {
 
 func (p *peer) receiveRun(h *runHeader, r run) error {
 	agents := h.stream.pair()
+	sent := sentFor{p, p.epoch, r.deadline}
 	r.deadline = min(p.channel.Local(r.deadline), p.m.env.Now()+MaxExpiry)
 	if p.blocked[agents] != nil {
 		return nil
 	}
 	allowed := p.maySend(agents)
-	if allowed && !p.m.awaitsFormer(agents, r.deadline) && p.m.takeRun(p, h, &inRun{run: r}) {
+	if allowed && !p.m.awaitsFormer(agents, r.deadline) && p.m.takeRun(p, h, &inRun{run: r, sent: sent}) {
 		return nil
 	}
 	if !allowed && h.left && p.wasLeft(agents) && p.m.takeLeft(p, h, &inRun{run: r}) {

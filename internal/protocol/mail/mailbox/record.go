@@ -9,7 +9,6 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/mark"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // recordKind is the first byte of a record on a channel. The numbers are part of the wire format.
@@ -38,6 +37,8 @@ const (
 	kindLeft
 	// The answer, behind those runs.
 	kindFarewell
+	// From the sender's host: the life of its running incarnation, where that is above its number.
+	kindLife
 )
 
 // The flags of a run's record.
@@ -88,8 +89,8 @@ type run struct {
 	prompt, lone bool
 	// mayRepeat says that its receiver may have had it before.
 	mayRepeat bool
-	// date is set only for a run from the disk.
-	date *core.Date
+	// date is set only for a run from the disk, until its deadline is sure.
+	date *dated
 }
 
 func (r *run) last() uint64 { return r.first + uint64(r.payloads.count) + r.blank - 1 }

@@ -1,0 +1,148 @@
+package mailbox_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// newWatchedRing has hosts that tell each other their clocks all the time, and the agent here on c.
+func newWatchedRing() (mesh *sim.Mesh, a, c *sim.Host) {
+	body := sim.Layout("a-b b-c c-a")
+	body.Issued, body.Agents = sim.Epoch, append(body.Agents, manifest.Agent{Name: "here", Host: 2})
+	mesh = sim.New(sim.Options{Body: body, Build: func(env *core.Env) *node.Node {
+		n := node.New(env)
+		env.Started.Watch(func() { watch.New(n) })
+		return n
+	}})
+	mesh.Run(time.Second)
+	return mesh, mesh.Host("a"), mesh.Host("c")
+}
+
+const to1970 = -40 * 365 * 24 * time.Hour
+
+func TestBackupDoesNotOvertakeWhatANewDiskSentUnderASlowClock(t *testing.T) {
+	for _, slow := range []time.Duration{to1970, -time.Hour} {
+		mesh, a, c := newWatchedRing()
+		mesh.Run(2 * time.Minute)
+		restart(a, nil)
+		c.Crash()
+		mustPost(t, a, toHere(1), 1, "open")
+		mesh.Run(5 * time.Second)
+		backup := a.Disk.Copy()
+		a.Crash()
+		restart(mesh.Host("b"), sim.NewDisk())
+		c.Disk, a.ClockError = sim.NewDisk(), slow
+		c.Start()
+		restart(a, sim.NewDisk())
+		mesh.Run(3 * time.Second)
+		r := read(mesh, c, here)
+		mustPost(t, a, toHere(2), 1, "close")
+		mesh.Run(3 * time.Second)
+		a.ClockError = 0
+		restart(a, backup)
+		mesh.Run(10 * time.Second)
+		r.want(t, "close", "gap")
+	}
+}
+
+func TestMessageTakenUnderAWrongClockOutlivesARestartUnderTheRightOne(t *testing.T) {
+	mesh, a, c := newWatchedRing()
+	for _, h := range mesh.Hosts {
+		h.Crash()
+	}
+	a.ClockError = to1970
+	a.Start()
+	mustPost(t, a, toHere(1), 1, "open")
+	mesh.Run(2 * time.Second)
+	a.ClockError = 0
+	mesh.Host("b").Start()
+	mesh.Run(15 * time.Second)
+	restart(a, nil)
+	c.Start()
+	r := read(mesh, c, here)
+	mesh.Run(10 * time.Second)
+	r.want(t, "open?")
+}
+
+// The receiver's host has the only copies, and is down for a minute while its machine runs on.
+func TestNoWallClockHasASayWhenOnlyTheProcessRestarts(t *testing.T) {
+	for _, errs := range [][2]time.Duration{{0, -time.Hour}, {-time.Hour, -time.Hour}, {24 * time.Hour, 24 * time.Hour}, {0, 24 * time.Hour}} {
+		mesh, a, c := newWatchedRing()
+		c.Boot = 1
+		restart(c, nil)
+		mesh.Run(3 * time.Second)
+		if err := post(a, toHere(1), 1, "brief", 20*time.Second); err != nil {
+			t.Fatal(err)
+		}
+		mustPost(t, a, toHere(1), 2, "lasting")
+		mesh.Run(3 * time.Second)
+		a.Crash()
+		c.Crash()
+		mesh.Run(time.Minute)
+		c.ClockError, mesh.Host("b").ClockError = errs[0], errs[1]
+		restart(a, sim.NewDisk())
+		a.ClockError = errs[1]
+		c.Start()
+		r := read(mesh, c, here)
+		mesh.Run(10 * time.Second)
+		r.want(t, "gap", "lasting?")
+	}
+}
+
+func TestNeighboursThatAreALittleBehindAtARestartPutOffNoExpiry(t *testing.T) {
+	mesh, a, c := newWatchedRing()
+	if err := post(a, toHere(1), 1, "open", 10*time.Second); err != nil {
+		t.Fatal(err)
+	}
+	mesh.Run(3 * time.Second)
+	c.Crash()
+	restart(a, sim.NewDisk())
+	mesh.Run(9 * time.Second)
+	a.ClockError, mesh.Host("b").ClockError = -20*time.Second, -20*time.Second
+	c.Start()
+	r := read(mesh, c, here)
+	mesh.Run(5 * time.Second)
+	r.want(t, "gap")
+}
+
+// Its first bound on the sender's clock is loose by the time between the two starts.
+func TestFirstShortMessageOfAChannelIsNotGivenUp(t *testing.T) {
+	mesh := newCrowd()
+	a, c := mesh.Host("a"), mesh.Host("c")
+	a.Crash()
+	restart(c, nil)
+	mesh.Run(700 * time.Millisecond)
+	a.Start()
+	mesh.Run(3 * time.Second)
+	r := read(mesh, c, here)
+	if err := post(a, toHere(1), 1, "open", 400*time.Millisecond); err != nil {
+		t.Fatal(err)
+	}
+	mesh.Run(time.Second)
+	r.want(t, "open")
+}
+
+// The paused host reads the question late, so its echo understates the asker's clock by the whole pause.
+func TestAnswerAfterAPauseIsNotGivenUp(t *testing.T) {
+	mesh := newCrowd()
+	b, c := mesh.Host("b"), mesh.Host("c")
+	b.Pause()
+	mustPost(t, c, mailbox.Stream{From: here, To: there, Session: 1}, 1, "question")
+	mesh.Run(100 * time.Millisecond)
+	r := read(mesh, c, here)
+	c.Pause() // So that it repeats nothing.
+	mesh.Run(4 * time.Second)
+	b.Resume()
+	mesh.Run(100 * time.Millisecond)
+	c.Resume()
+	postBrief(t, b, fromThere(1), 1, "answer")
+	mesh.Run(2 * time.Second)
+	r.want(t, "answer")
+}

@@ -1,0 +1,54 @@
+package mailbox
+
+import "time"
+
+// A deadline comes on the clock of the sender's host, which this one knows only between two bounds. It hands nothing over
+// after the earlier. But that can be far too early, after a start, a pause or a stall, so it proves no expiry.
+
+// worthAsking is the least time that a run may have left for its sender to be asked for it again.
+const worthAsking = 100 * time.Millisecond
+
+// sentFor is a deadline as it came, and the channel whose clock it is on.
+type sentFor struct {
+	peer     *peer
+	epoch    int
+	deadline time.Duration
+}
+
+// lapsed reports whether a run that has payloads cannot be handed over. If so, until is how long it may be alive all the same, or 0.
+func (m *Mailbox) lapsed(r *inRun, now time.Duration) (lapsed bool, until time.Duration) {
+	m.redate(&r.run, now)
+	p := r.sent.peer
+	if r.deadline > now || p == nil || p.epoch != r.sent.epoch {
+		return r.deadline <= now, 0
+	}
+	earliest, latest := p.channel.Local(r.sent.deadline), p.channel.Latest(r.sent.deadline)
+	if r.deadline = max(r.deadline, min(earliest, r.takenAt+MaxExpiry)); r.deadline > now {
+		return false, 0
+	}
+	// A run that has waited for longer than the doubt has had time for a better bound, and its agent time to take it.
+	if latest-now > worthAsking && now-r.takenAt < latest-earliest {
+		return true, min(latest, r.takenAt+MaxExpiry)
+	}
+	return true, 0
+}
+
+// expireRun lets a run or a missing one go if its time is over.
+func (m *Mailbox) expireRun(r *inRun, now time.Duration) {
+	switch lapsed, until := m.lapsed(r, now); {
+	case until > 0:
+		r.deadline = until
+		m.miss(r)
+		m.hurryAnswer(r.stream)
+	case lapsed:
+		m.giveUp(r)
+	}
+}
+
+// judgeArrival makes a blank of a run that comes too late, or may have.
+func (m *Mailbox) judgeArrival(r *inRun, now time.Duration) {
+	if lapsed, until := m.lapsed(r, now); lapsed {
+		r.makeBlank()
+		r.missing, r.deadline, r.sent = until > 0, max(r.deadline, until), sentFor{}
+	}
+}

@@ -1,0 +1,21 @@
+# KW6: wrong clocks at a restart made a message late, or ended it early
+
+State: partly fixed
+
+**Found by** the simulator, in seed 1600130256 of f74d572: the neighbours were 2.5 s behind at a start, and lengthened a message's life.
+
+**Cause.** Only wall clocks told a host how long it had been down, and it read them for the rest of the message's life.
+
+**Fix.**
+- If only the process has restarted, the kernel's time since boot decides, and no wall clock has a say.
+- After a reboot, clocks that differ by under a minute count by the one that leaves less.
+- A Go sender's repeat replaces the date, as its host's does at the receiver.
+- A deadline is final once a neighbour has borne out the clock.
+
+**Tests.** `TestNoWallClockHasASayWhenOnlyTheProcessRestarts` and `TestNeighboursThatAreALittleBehindAtARestartPutOffNoExpiry`.
+
+**What is left, and why no fix is possible.** Take a machine that is off for a minute and comes back with its clock an hour ahead. Take another that is off for an hour and a minute, while its neighbours' clocks fall an hour behind.
+Their disks, clocks and inputs are the same. A message with ten minutes to live must be delivered by the first, and must not be by the second. The host goes by the majority, so it is right whenever only one clock is wrong.
+With one neighbour it ends the message, and its sender is told. With none, or with all clocks behind, it can be late ([mail-limits.md](../mail-limits.md)).
+
+**Not built.** Never letting neighbours lengthen a life. One fast clock would then end every waiting message at a reboot.
