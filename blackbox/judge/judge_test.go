@@ -77,7 +77,7 @@ var doctorings = map[string]func(*story){
 	"no-culprit-counted: counted": func(st *story) { st.tally().Ballots[st.culprit.Agents[0].Name] = "shed" },
 	"no-culprit-counted: by an opener that hides its proof": func(st *story) {
 		st.Alarms = st.Alarms[1:]
-		st.countCulprit(12 * sec)
+		st.countCulprit(8 * sec)
 	},
 	"followed-once: an alarm twice": func(st *story) { st.Alarms = append(st.Alarms, st.Alarms[1]) },
 	"one-outcome: saved and failed": func(st *story) {
@@ -192,7 +192,7 @@ func TestOnlyAFaultThatTakesTheQuorumExcusesARound(t *testing.T) {
 func TestAnOpenerWithoutTheProofMayCountACulpritWhileTheProofSpreads(t *testing.T) {
 	st := newStory(t)
 	st.Alarms = st.Alarms[1:]
-	st.countCulprit(10 * sec)
+	st.countCulprit(4 * sec)
 	if v := st.verdict("no-culprit-counted"); len(v.Breaches) > 0 {
 		t.Errorf("%+v", v)
 	}

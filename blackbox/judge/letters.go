@@ -150,14 +150,11 @@ func (r *run) plainReceipts(v *Verdict) {
 	})
 }
 
-// plainLifetime: a message is not given up before its expiry, across restarts too, unless a disk or a clock failed at either end.
+// plainLifetime: a message is not given up before its expiry, whatever restarts and clocks do, unless its sender's host lost the disk that held it.
 func (r *run) plainLifetime(v *Verdict) {
 	r.eachPair(func(p *record.Pair, name string) {
 		for n, l := range p.Letters {
-			excused := func(host int) bool {
-				return r.hit(host, l.Called-recovery, l.FinalAt, func(f record.Fault) bool { return f.LosesDisk() || f.Kind == record.Clock })
-			}
-			if l.Final != 0 && !excused(p.From) && !excused(p.To) {
+			if l.Final != 0 && !r.lostDisk(p.From, l.Called, l.FinalAt) {
 				v.want(l.Final == client.MessageConsumed || l.FinalAt >= l.Called+l.Expiry, "%s: letter %d, sent at %v for %v, was %v at %v", name, n, l.Called, l.Expiry, l.Final, l.FinalAt)
 			}
 		}

@@ -46,7 +46,7 @@ func (r *run) lateMarked(v *Verdict) {
 }
 
 // winnable calls do for each round whose opener was joined to a healthy quorum until the deadline.
-// It leaves out slots that another of the authority's hosts also opened, or that belonged to one.
+// It leaves out slots that another of the authority's hosts also opened, or that belonged to one: see uncontested.
 func (r *run) winnable(do func(record.Proposal)) {
 	openers := map[record.Slot]int{}
 	for _, p := range r.Proposals {

@@ -229,14 +229,14 @@ func (r *run) noCulpritCounted(v *Verdict) {
 	}
 }
 
-// noKnownCulpritCounted: whatever the opener knows, a voter endorses no tally that counts a host whose proof it has held since
-// 5 s before the opening. So there is no such tally unless the other voters are a quorum.
+// noKnownCulpritCounted: whatever the opener knows, a voter endorses no tally that counts a host whose proof it held
+// before the opening. So there is no such tally unless the other voters are a quorum.
 func (r *run) noKnownCulpritCounted(v *Verdict) {
 	for accused, times := range r.proofTimes() {
 		culprit := r.site.Index(accused)
 		for slot, o := range r.tallies {
 			a, saved := r.electorate(o), r.firstSave[slot]
-			since := min(o.Opened.Sub(r.Start), saved) - proofSpread - reportSlack
+			since := min(o.Opened.Sub(r.Start), saved) - reportSlack
 			healthy := r.partsDuring(since, saved)
 			unaware := func(voter int) bool {
 				at, ok := times[voter]

@@ -67,7 +67,24 @@ func (r *run) standbySaves(v *Verdict) {
 }
 
 // uncontested: while all hosts of an honest authority are joined to a quorum, each round that one opens is saved in time.
+// So is one round of any slot that several such hosts open, whatever has befallen the authority's other hosts.
 func (r *run) uncontested(v *Verdict) {
+	rivals := map[record.Slot][]record.Proposal{}
+	for _, p := range r.Proposals {
+		if p.Number != 0 && p.Authority != site.Rogue && !p.Again {
+			rivals[p.Slot] = append(rivals[p.Slot], p)
+		}
+	}
+	for slot, opened := range rivals {
+		a := r.site.Authority(slot.Authority)
+		troubled := func(p record.Proposal) bool {
+			return !r.reachesQuorum(r.partsDuring(p.Answered, p.Answered+a.Deadline), p.Host, a)
+		}
+		if len(opened) > 1 && !slices.ContainsFunc(opened, troubled) {
+			v.want(slices.ContainsFunc(opened, r.savedInTime), "%v was opened %d times from %v, by healthy hosts, and not saved in time", slot, len(opened), opened[0].Answered)
+		}
+	}
+
 	a := r.site.Authority(site.Shared)
 	for _, p := range r.Proposals {
 		if p.Authority != a.Name || p.Number == 0 {
@@ -75,10 +92,15 @@ func (r *run) uncontested(v *Verdict) {
 		}
 		healthy := r.partsDuring(p.Answered-a.Deadline, p.Answered+a.Deadline)
 		if !slices.ContainsFunc(a.Proposers, func(host int) bool { return !r.reachesQuorum(healthy, host, a) }) {
-			said := r.followed[hostSlot{p.Host, p.Slot}]
-			v.want(len(said) > 0 && said[0].State == client.Saved && said[0].ID == p.ID && !said[0].Late, "%v opened at %v, and %s said %v", p.Round, p.Answered, r.name(p.Host), words(said))
+			v.want(r.savedInTime(p), "%v opened at %v, and %s said %v", p.Round, p.Answered, r.name(p.Host), words(r.followed[hostSlot{p.Host, p.Slot}]))
 		}
 	}
+}
+
+// savedInTime reports whether the first that a proposal's host said of its slot is that it saved that motion, and not late.
+func (r *run) savedInTime(p record.Proposal) bool {
+	said := r.followed[hostSlot{p.Host, p.Slot}]
+	return len(said) > 0 && said[0].State == client.Saved && said[0].ID == p.ID && !said[0].Late
 }
 
 // queueOrder: of two proposals that wait on a running host, the urgent one opens first, or else the earlier.

@@ -53,6 +53,13 @@ var wideDoctorings = map[string]func(*story){
 		st.Results = slices.DeleteFunc(st.Results, func(r record.Result) bool { return r.Authority == site.Rogue && r.Number > 50 })
 	},
 	"uncontested: lost to a rival": func(st *story) { st.proposal(site.Shared, 20*sec).ID = "other" },
+	"uncontested: two openers, and no tally": func(st *story) {
+		lost := st.proposal("a0", 20*sec)
+		st.Results = slices.DeleteFunc(st.Results, func(r record.Result) bool { return r.Slot == lost.Slot })
+		rival := *lost
+		rival.Host, rival.ID = st.site.Authority("a0").Proposers[1], "other"
+		st.Proposals = append(st.Proposals, rival)
+	},
 	"queue-order: overtaken": func(st *story) {
 		first, second := st.proposal(site.Shared, 20*sec), st.proposal(site.Shared, 22*sec)
 		first.Called, second.Called = second.Called, first.Called
@@ -94,6 +101,15 @@ var wideDoctorings = map[string]func(*story){
 	"plain-lifetime: cut short":          expired,
 	"plain-remembered: forgotten":        func(st *story) { st.Pairs[1].Letters[0].Forgotten = []time.Duration{70 * sec} },
 	"plain-delivered: expired":           expired,
+	"plain-lifetime: by a clock": func(st *story) {
+		expired(st)
+		st.fault(record.Clock, 0, 60*sec, st.site.Hosts[st.Pairs[record.OneSession].From].Machine)
+	},
+	"plain-lifetime: by the receiver's disk": func(st *story) {
+		expired(st)
+		pair := st.Pairs[record.OneSession]
+		st.loseDisk(pair.To, pair.Letters[0].Called)
+	},
 	"plain-delivered: after an absence": func(st *story) {
 		expired(st)
 		st.Pairs[record.OneSession].Absences = []record.Interval{{To: 15 * sec}}

@@ -7,7 +7,7 @@ import (
 )
 
 // checkNoCulpritCounted catches a tally that counts a quarantined host. An honest opener must leave it out
-// once it holds the proof. Whoever the opener is, voters must refuse the tally once they have held it for settleTime.
+// once it holds the proof. Whoever the opener is, voters must refuse the tally if they held it before the opening.
 func (j *judge) checkNoCulpritCounted(s *slot, tally Outcome, known history.Time) {
 	opener := tally.Verdict.Motion.Opener
 	for host := range s.counts.All() {
@@ -20,7 +20,7 @@ func (j *judge) checkNoCulpritCounted(s *slot, tally Outcome, known history.Time
 				j.slotName(s), clock(s.signedAfter), j.plan.Hosts[host], clock(c.heldAt[opener]))
 			return
 		}
-		if since := j.earliestOpening(s) - settleTime; !isQuorum(j.plan, j.unaware(tally.Electorate, c, since, known), tally.Electorate) {
+		if since := j.earliestOpening(s); !isQuorum(j.plan, j.unaware(tally.Electorate, c, since, known), tally.Electorate) {
 			j.result.violate("T1", "", 1, "%s: the tally counts host %s, although no quorum could endorse it without voters that had held the proof since %s",
 				j.slotName(s), j.plan.Hosts[host], clock(since))
 			return

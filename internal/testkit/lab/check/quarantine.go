@@ -183,7 +183,7 @@ func (j *judge) checkSpread(culprit int, c *conviction) {
 // owesProof reports whether honest hosts were in a position to prove the offence, from then until the given time.
 func (j *judge) owesProof(o history.Offence, until history.Time) bool {
 	do := j.plan.Scenario.Events[o.Event].Do
-	if !do.OwesProof() || j.truth.faulty[o.Host].touch(o.At, until) && !j.forkOutlivesForker(o, until) {
+	if !do.OwesProof() || j.truth.faulty[o.Host].touch(o.At, until) && !j.outlivesCulprit(o, until) {
 		return false
 	}
 	// A ballot goes to the opener alone, which listens only for that round.
@@ -211,11 +211,11 @@ func (j *judge) owesProof(o history.Offence, until history.Time) bool {
 	}
 }
 
-// forkOutlivesForker reports whether an offence is a fork whose branches had both arrived before its host failed.
-// Those who hold them need nothing more from that host, as long as it keeps its key.
-func (j *judge) forkOutlivesForker(o history.Offence, until history.Time) bool {
+// outlivesCulprit reports whether all evidence of an offence had arrived before its host failed. Those who hold it need
+// nothing more from that host, as long as it keeps its key. A falsified log shows only in an audit, which the host must answer.
+func (j *judge) outlivesCulprit(o history.Offence, until history.Time) bool {
 	arrived := o.At + j.plan.Scenario.Voting.Deadline/4
-	return j.plan.Scenario.Events[o.Event].Do == scenario.ForkLog && !j.truth.faulty[o.Host].touch(o.At, arrived) &&
+	return j.plan.Scenario.Events[o.Event].Do != scenario.FalsifyLog && !j.truth.faulty[o.Host].touch(o.At, arrived) &&
 		j.truth.nextReadmission(o.Host, o.At) > until && !j.truth.revoked[o.Host].touch(o.At, until) &&
 		!slices.ContainsFunc(o.Shown, func(host int) bool { return j.truth.linkDown[j.truth.link(o.Host, host)].touch(o.At, arrived) })
 }

@@ -121,6 +121,9 @@ func TestOffenceMustBeProvedWhenItCanBe(t *testing.T) {
 		"fork, and then a new key":      {"fork-log", event("5s", "readmit", cutVertex), "24 27", 0},
 		"fork shown to parted hosts":    {"fork-log", "", "24 26", 0},
 		"ballots sent to the opener":    {"equivocate-ballot", "", "1", 1},
+		"ballots, and then a crash":     {"equivocate-ballot", event("5s", "kill", cutVertex), "1", 1},
+		"relay, and then a pause":       {"tamper-relay", event("5s", "pause", cutVertex+"\nfor = \"1s\""), "", 1},
+		"false log, and then a crash":   {"falsify-log", event("5s", "kill", cutVertex), "", 0},
 		"ballots that cannot leave":     {"equivocate-ballot", event("3s", "partition", "hosts = [\"25\"]\nfor = \"3s\""), "1", 0},
 		"silence":                       {"drop-relay", "", "", 0},
 	} {

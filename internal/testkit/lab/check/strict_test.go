@@ -117,7 +117,7 @@ func TestHostMayShowOnlyOneMotionInASlot(t *testing.T) {
 }
 
 func TestRogueOpenerMayNotCountAnOldCulprit(t *testing.T) {
-	for countedUntil, broken := range map[history.Time][]string{6 * second: nil, 18 * second: {"T1"}} {
+	for countedUntil, broken := range map[history.Time][]string{4 * second: nil, 6 * second: {"T1"}, 18 * second: {"T1"}} {
 		s := rogueAuthority(t, "censor-ballots", event("500ms", "equivocate-ballot", `hosts = ["26"]`))
 		s.prove(s.host("26"), always(second))
 		s.doctor = func(r *told) {
