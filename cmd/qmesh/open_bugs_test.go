@@ -1,0 +1,28 @@
+//go:build open_bugs
+
+package main
+
+import (
+	"os"
+	"testing"
+
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
+
+func TestRestoredKeyFileRevivesNoCredentialOnALostDisk(t *testing.T) {
+	mesh := hosttest.Start(t, sim.Layout("a-b"))
+	folder := mesh.Folder("a")
+	dead, backup := printedCredential(t, folder), tooltest.Must(os.ReadFile(folder.KeyFile()))
+	credentialWorks(t, mesh, dead)
+	printedCredential(t, folder, "--replace")
+	mesh.Stop("a")
+	mesh.Wipe("a")
+	tooltest.Must(0, os.WriteFile(folder.KeyFile(), backup, 0o600))
+	mesh.Start("a")
+	mesh.AwaitReady("a")
+	if credentialWorks(t, mesh, dead) {
+		t.Error("the replaced credential works again")
+	}
+}
