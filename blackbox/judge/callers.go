@@ -20,7 +20,7 @@ func (r *run) chosenSlot(v *Verdict) {
 	}
 }
 
-// cursorRoams: a follower that moves from voter to voter gets no outcome twice, and each tally that was saved in good time.
+// cursorRoams: a follower that moves from voter to voter gets no outcome twice, and each tally, however late it was saved.
 func (r *run) cursorRoams(v *Verdict) {
 	had := map[record.Slot]int{}
 	for _, result := range r.Results {
@@ -29,9 +29,8 @@ func (r *run) cursorRoams(v *Verdict) {
 			v.want(had[result.Slot] == 1, "%v came again, from %s: %v", result.Slot, r.name(result.Host), what(result))
 		}
 	}
-	for slot, o := range r.tallies {
-		a, saved := r.site.Authority(slot.Authority), r.firstSave[slot]
-		if a.Ordinary() && saved < o.Opened.Sub(r.Start)+a.Deadline+tallySpread && saved < r.LoadEnded-tallySpread {
+	for slot, saved := range r.firstSave {
+		if r.site.Authority(slot.Authority).Ordinary() && saved < r.LoadEnded-tallySpread {
 			v.want(had[slot] > 0, "%v was saved at %v, and never reached the follower that roams", slot, saved)
 		}
 	}

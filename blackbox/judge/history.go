@@ -35,17 +35,10 @@ func (r *run) archivedForNow(result record.Result) bool {
 		!slices.ContainsFunc(r.site.Archivers, func(archiver int) bool { return healthy.joined(result.Host, archiver) })
 }
 
-// mayMiss reports whether a follower is not owed a tally: its host did not vote in that term or has left the electorate,
-// or the tally may have been pruned before its host was joined to a quorum again.
+// mayMiss reports whether a follower is not owed a tally, which may have been pruned before its host was joined to a quorum again.
 func (r *run) mayMiss(voter int, slot record.Slot) bool {
 	a, saved := r.site.Authority(slot.Authority), r.firstSave[slot]
-	if !slices.Contains(r.votersOf(slot), voter) {
-		return true
-	}
-	if r.reachesQuorum(r.partsDuring(saved-a.Deadline, saved+a.Deadline+tallySpread), voter, a) {
-		return false
-	}
-	return !slices.Contains(r.site.Under(a, r.site.Newest()).Voters, voter) || r.mayBePruned(slot, r.LoadEnded)
+	return r.mayBePruned(slot, r.LoadEnded) && !r.reachesQuorum(r.partsDuring(saved-a.Deadline, saved+a.Deadline+tallySpread), voter, a)
 }
 
 // archiveWhole: the operator's archive verifies, and holds the same outcome as the hosts gave for each slot that it covers.

@@ -90,9 +90,13 @@ func (st *story) addWideRound(a *site.Authority, at time.Duration) {
 		for _, agent := range st.site.Hosts[voter].Agents {
 			o.Ballots[agent.Name] = "5"
 		}
-		result.Host = voter
 		motion := record.Motion{Round: round, Host: voter, Opener: o.Opener, Options: o.Options, At: at}
-		st.Motions, st.Polled, st.Results = append(st.Motions, motion), append(st.Polled, motion), append(st.Results, result)
+		st.Motions, st.Polled = append(st.Motions, motion), append(st.Polled, motion)
+	}
+	for result.Host = range st.site.Hosts {
+		if st.site.EverVotes(a, result.Host) {
+			st.Results = append(st.Results, result)
+		}
 	}
 	o.Votes = []int{0, len(o.Ballots), 0}
 	if o.Ordered {

@@ -131,6 +131,15 @@ var wideDoctorings = map[string]func(*story){
 	},
 	"one-tally-an-id: after a prune":        savedAgain,
 	"true-motions: by an honest rogue host": func(st *story) { st.outcome(site.Rogue, 8*sec).ID = "other" },
+	"followed-once: on a host that has left": func(st *story) {
+		late := st.proposal(site.Changing, 70*sec)
+		voters := st.site.Under(st.site.Authority(site.Changing), st.site.Newest()).Voters
+		st.Results = slices.DeleteFunc(st.Results, func(r record.Result) bool { return r.Round == late.Round && !slices.Contains(voters, r.Host) })
+	},
+	"cursor-roams: missed a late one": func(st *story) {
+		st.Evidence[st.Results[0].Evidence-1].Outcome.Opened = st.Start.Add(-time.Minute)
+		st.Results = st.Results[1:]
+	},
 	"followed-once: pruned later": func(st *story) {
 		st.Results = slices.DeleteFunc(st.Results, func(r record.Result) bool {
 			return r.Round == st.proposal(site.Pruned, 4*sec).Round && r.Host == st.site.Authority(site.Pruned).Proposers[1]
