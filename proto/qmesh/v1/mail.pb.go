@@ -101,8 +101,8 @@ type Batch struct {
 	// How many numbers just before `first` the sender has finished with: consumed, undeliverable or
 	// given up. A host that has lost its disk lets a stream go on only if this accounts for the hole.
 	Skip uint64 `protobuf:"varint,6,opt,name=skip,proto3" json:"skip,omitempty"`
-	// No earlier call can have carried these messages, and if the host refuses them for lack of processor
-	// time they are given up. The batches behind them then need not be sent again.
+	// No earlier call can have carried these messages, and if the host refuses them because their path is full
+	// they are given up. The batches behind them then need not be sent again.
 	FirstTry bool `protobuf:"varint,7,opt,name=first_try,json=firstTry,proto3" json:"first_try,omitempty"`
 	// Has the receiver's host write the messages at once, as Send always does. Otherwise a busy host waits
 	// for up to 1.5 s, in case they are consumed first and need no `acknowledged` receipt.
