@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
@@ -63,7 +64,25 @@ func (t *target) dial() (*client.Conn, error) {
 	if !roots.AppendCertsFromPEM(certificates) {
 		return nil, fmt.Errorf("%s holds no PEM certificate", ca)
 	}
-	return client.DialTLS(at.Address, &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13}), nil
+	settings := &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13}
+	if t.api == "" { // The address on which a host listens, such as 0.0.0.0, need not be one that its certificate names.
+		settings.ServerName = firstName(certificates)
+	}
+	return client.DialTLS(at.Address, settings), nil
+}
+
+// firstName returns a name for which the first certificate of a PEM file is valid, if there is one.
+func firstName(certificates []byte) string {
+	for block, rest := pem.Decode(certificates); block != nil; block, rest = pem.Decode(rest) {
+		switch leaf, err := x509.ParseCertificate(block.Bytes); {
+		case err != nil:
+		case len(leaf.DNSNames) > 0:
+			return strings.Replace(leaf.DNSNames[0], "*", "host", 1)
+		case len(leaf.IPAddresses) > 0:
+			return leaf.IPAddresses[0].String()
+		}
+	}
+	return ""
 }
 
 // connect returns a connection and the named agent's credential, or without a name, the operator's.

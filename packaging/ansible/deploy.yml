@@ -1,6 +1,16 @@
 ---
-- name: Give each host the signed manifests, start it, and check that it can vote
+- name: Find the quarantined hosts
   hosts: all
+  become: true
+  gather_facts: false
+  tasks:
+    - name: Ask
+      ansible.builtin.import_role:
+        name: qmesh
+        tasks_from: accused
+
+- name: Give the others the signed manifests, and start them
+  hosts: all:!qmesh_accused
   become: true
   gather_facts: false
   tasks:
@@ -8,7 +18,29 @@
       ansible.builtin.import_role:
         name: qmesh
         tasks_from: distribute
-    - name: Check
+
+# A quarantined host would accept and spread a manifest that rotates its key, which the others refuse.
+- name: Give them to the quarantined hosts, if no other has refused
+  hosts: all:!qmesh_trusted
+  become: true
+  gather_facts: false
+  tasks:
+    - name: Require that the others took them
+      ansible.builtin.assert:
+        that: groups.qmesh_trusted | default([]) | map('extract', hostvars) | rejectattr('qmesh_given', 'defined') | list | length == 0
+        fail_msg: "{{ inventory_hostname }} is quarantined, and gets no manifest that another host has not taken"
+        quiet: true
+    - name: Distribute
       ansible.builtin.import_role:
         name: qmesh
-        tasks_from: check
+        tasks_from: distribute
+
+- name: Check that each host can vote
+  hosts: all
+  become: true
+  gather_facts: false
+  tasks:
+    - name: Confirm
+      ansible.builtin.import_role:
+        name: qmesh
+        tasks_from: confirm

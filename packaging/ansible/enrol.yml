@@ -9,8 +9,8 @@
         name: qmesh
         tasks_from: compare
 
-- name: Upgrade those one at a time, and stop at the first that does not come back
-  hosts: all:!qmesh_to_leave
+- name: Upgrade those one at a time, beginning with any that may be down, and stop at the first that does not come back
+  hosts: qmesh_in_doubt:qmesh_to_upgrade
   serial: "{{ qmesh_at_once | default(1) }}"
   any_errors_fatal: true
   become: true
@@ -29,7 +29,7 @@
     - name: Install
       ansible.builtin.import_role:
         name: qmesh
-        tasks_from: install
+        tasks_from: rest
     - name: Enrol
       ansible.builtin.import_role:
         name: qmesh

@@ -209,7 +209,7 @@ func (h *incarnation) run(ctx context.Context, keeper *store.Keeper) (err error)
 	if ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) && h.damage.Load() == nil {
 		kept.Mend()
 	}
-	if errors.Is(err, loop.ErrRestart) || errors.Is(err, loop.ErrNoAlarm) {
+	if errors.Is(err, loop.ErrRestart) || errors.Is(err, loop.ErrNoAlarm) || errors.Is(err, errStaleMount) {
 		return err
 	}
 	return fmt.Errorf("%w: %w", ErrHalted, err)

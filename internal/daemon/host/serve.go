@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/api"
@@ -48,6 +49,9 @@ func (h *incarnation) serve(ctx context.Context, kept *store.Store) (stop func()
 		return nil, err
 	}
 	go h.notifySystemd(ctx)
+	if errors.Is(kept.Err(), syscall.EROFS) {
+		go h.awaitRemount(ctx)
+	}
 	return stop, nil
 }
 

@@ -5,18 +5,17 @@
     fail_msg: set either qmesh_package or qmesh_binary
     quiet: true
 
-- name: Ask
-  ansible.builtin.import_tasks: ask.yml
+- name: Examine
+  ansible.builtin.import_tasks: examine.yml
 
-- name: Compare the build with the one that was last installed
-  ansible.builtin.copy:
-    src: "{{ [qmesh_here, qmesh_package or qmesh_binary] | path_join }}"
-    dest: "{{ '/var/cache/qmesh.deb' if qmesh_package else qmesh_command }}"
-    mode: "{{ '0644' if qmesh_package else '0755' }}"
-  check_mode: true
-  register: qmesh_build
+- name: Note whether any host must restart # noqa: run-once[task]
+  ansible.builtin.set_fact:
+    qmesh_upgrading: "{{ ansible_play_hosts | map('extract', hostvars, 'qmesh_outdated') | select | list | length > 0 }}"
+  run_once: true
 
 - name: Sort the hosts
+  vars:
+    qmesh_doubted: "{{ inventory_hostname in qmesh_not_back or (qmesh_upgrading and qmesh_running and not qmesh_answers) }}"
   ansible.builtin.group_by:
-    key: "qmesh_{{ 'to_upgrade' if qmesh_running and qmesh_build.changed else 'to_leave' }}"
+    key: "qmesh_{{ 'in_doubt' if qmesh_doubted | bool else 'to_upgrade' if qmesh_outdated else 'to_leave' }}"
   changed_when: false

@@ -12,12 +12,13 @@
     fail_msg: "{{ qmesh_office_path }}/manifests is empty: draft, sign and install a manifest there first"
     quiet: true
 
+# Only the host can tell whether what it holds under a number is the office's, so it is always given the newest.
 - name: Give the host the manifests that it lacks
   vars:
-    qmesh_held: "{{ (qmesh_status.stdout | from_json).manifest if qmesh_running else 0 }}"
-    qmesh_new: "{{ qmesh_manifests[qmesh_held | int :] }}"
+    qmesh_held: "{{ (qmesh_status.stdout | from_json).manifest if qmesh_answers else 0 }}"
+    qmesh_lacks: "{{ qmesh_held | int < qmesh_manifests | length }}"
+    qmesh_new: "{{ qmesh_manifests[qmesh_held | int :] or qmesh_manifests[-1:] }}"
     qmesh_copies: "{{ qmesh_new | map('basename') | map('regex_replace', '^', qmesh_dir + '/incoming/') | list }}"
-  when: qmesh_new | length > 0
   block:
     - name: Copy them
       ansible.builtin.copy:
@@ -26,25 +27,31 @@
         mode: "0644"
         directory_mode: "0755"
       loop: "{{ qmesh_new }}"
-    - name: Install them on a stopped host
+      changed_when: qmesh_lacks | bool
+    - name: Install them on a host that does not answer
       ansible.builtin.command:
         argv: "{{ qmesh_run + ['manifest', 'install'] + qmesh_copies }}"
-      when: not qmesh_running
+      when: not qmesh_answers
       changed_when: true
     - name: Publish them to a running host
       ansible.builtin.command:
         argv: "{{ qmesh_run + ['manifest', 'publish', item] }}"
-      loop: "{{ qmesh_copies if qmesh_running else [] }}"
+      loop: "{{ qmesh_copies if qmesh_answers else [] }}"
       # A host that takes up a new key restarts, perhaps before it has answered.
       register: qmesh_published
       until: qmesh_published.rc == 0 or 'does not answer' not in qmesh_published.stderr
       retries: 15
       delay: 2
-      changed_when: true
+      changed_when: qmesh_lacks | bool
     - name: Remove the copies
       ansible.builtin.file:
         path: "{{ qmesh_dir }}/incoming"
         state: absent
+      changed_when: qmesh_lacks | bool
+
+- name: Note that it took them
+  ansible.builtin.set_fact:
+    qmesh_given: true
 
 - name: Start the service
   ansible.builtin.systemd:

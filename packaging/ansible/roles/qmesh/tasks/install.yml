@@ -1,18 +1,12 @@
 ---
+# Unlike the apt module, this also finishes an installation that failed, and takes another build of the same version.
 - name: Install the package
-  when: qmesh_package | length > 0
-  block:
-    - name: Copy the package
-      ansible.builtin.copy:
-        src: "{{ [qmesh_here, qmesh_package] | path_join }}"
-        dest: /var/cache/qmesh.deb
-        mode: "0644"
-      register: qmesh_copied
-    - name: Install it
-      ansible.builtin.apt:
-        deb: /var/cache/qmesh.deb
-        allow_downgrade: true
-      when: not (ansible_check_mode and qmesh_copied.changed) # A dry run has copied nothing.
+  ansible.builtin.command: # noqa: command-instead-of-module
+    argv: [apt-get, install, -qy, --reinstall, --allow-downgrades, -o, "Dpkg::Options::=--force-confold", -o, "DPkg::Lock::Timeout=60", /var/cache/qmesh.deb]
+  environment:
+    DEBIAN_FRONTEND: noninteractive
+  when: qmesh_package | length > 0 and qmesh_to_install
+  changed_when: true
 
 - name: Install the binary
   when: qmesh_binary | length > 0
@@ -30,6 +24,6 @@
         mode: "0751"
     - name: Copy the binary
       ansible.builtin.copy:
-        src: "{{ [qmesh_here, qmesh_binary] | path_join }}"
+        src: "{{ qmesh_build_path }}"
         dest: "{{ qmesh_command }}"
         mode: "0755"

@@ -1,0 +1,19 @@
+---
+- name: Ask
+  ansible.builtin.import_tasks: ask.yml
+
+- name: Note whom it holds proofs against
+  ansible.builtin.set_fact:
+    qmesh_accuses: >-
+      {{ (qmesh_status.stdout | from_json if qmesh_answers else {}).troubled | default([])
+         | selectattr('state', 'in', ['STATE_CONFINED', 'STATE_REMOVED']) | map(attribute='name') | list }}
+
+- name: Gather those # noqa: run-once[task]
+  ansible.builtin.set_fact:
+    qmesh_all_accused: "{{ ansible_play_hosts | map('extract', hostvars, 'qmesh_accuses') | flatten | unique }}"
+  run_once: true
+
+- name: Sort the hosts
+  ansible.builtin.group_by:
+    key: "qmesh_{{ 'accused' if inventory_hostname in qmesh_all_accused else 'trusted' }}"
+  changed_when: false

@@ -1,0 +1,10 @@
+---
+- name: Check
+  ansible.builtin.import_tasks: check.yml
+
+- name: Require the office's newest manifest
+  ansible.builtin.assert:
+    that: qmesh_ready.stdout | regex_search('manifest ([0-9]+),', '\\1') | first | int >= qmesh_manifests | length
+    fail_msg: "{{ inventory_hostname }} runs without the office's newest manifest, so run this again"
+    quiet: true
+  when: not ansible_check_mode
