@@ -7,17 +7,22 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/client/actuator"
 	"github.com/quarantine-mesh/qmesh/e2e/harness"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/rtu"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // release is a network that an earlier release left behind: the write_test.go beside it says how.
@@ -38,12 +43,16 @@ type releasedRound struct {
 	Evidence      []byte
 	// Undecided is set unless "shed" won. The second release's amounts won by a rule that new rounds no longer follow.
 	Undecided bool
+	// Inconclusive is what the third release calls that, if a missing vote could have changed it.
+	Inconclusive bool
 }
 
 func (round releasedRound) keepsItsVerdict(result *client.Result) bool {
 	winner, verdict := "shed", client.Won
 	if round.Undecided {
 		winner, verdict = "", client.Undecided
+	} else if round.Inconclusive {
+		winner, verdict = "", client.Inconclusive
 	}
 	return result.GetState() == client.Saved && result.GetMotion().GetId() == round.ID && result.GetWinner() == winner && result.GetVerdict() == verdict
 }
@@ -52,6 +61,8 @@ func (round releasedRound) keepsItsVerdict(result *client.Result) bool {
 func (round releasedRound) verdict() string {
 	if round.Undecided {
 		return "It is UNDECIDED"
+	} else if round.Inconclusive {
+		return "It is INCONCLUSIVE"
 	}
 	return ` is "shed"`
 }
@@ -67,7 +78,7 @@ var honestReleasedHosts = strings.Fields("a b c d e f")
 // eachRelease runs a test for each folder of testdata that holds a network.
 func eachRelease(t *testing.T, test func(t *testing.T, name string)) {
 	t.Parallel()
-	for _, name := range []string{"first-release", "second-release"} {
+	for _, name := range []string{"first-release", "second-release", "third-release"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test(t, name)
@@ -263,5 +274,58 @@ func (u *upgraded) wantArchiveToGoOn() {
 	hosttest.Eventually(u.t, "the archive to reach the locked round", func() bool {
 		u.qmesh("a", "archive", archive).Wait()
 		return !strings.Contains(harness.Qmesh(u.t, "verify", archive, "--network", u.Network).Want(0), u.archived("main"))
+	})
+}
+
+// The third release also left a listener's cursor, and the state of an actuator and of a gateway on host f, which obey "side".
+func TestClientsOfTheThirdReleaseGoOnWhereTheyWere(t *testing.T) {
+	t.Parallel()
+	stopped := unpackRelease(t, "third-release").Stopped
+	u := upgrade(t, "third-release", time.Since(stopped)) // The gateway is a process, with the machine's clock.
+	if time.Now().Before(stopped) {
+		t.Skip("this machine's clock is behind the release")
+	}
+	u.qmesh("a", "send", "b", "new", "--as", "a", "--until", "acknowledged").Want(0)
+	listener := u.qmesh("b", "listen", "--as", "b", "--cursor", filepath.Join(u.dir, "b.cursor"))
+	if listener.Await("new"); strings.Contains(listener.Output(), "consumed") {
+		t.Errorf("the listener repeats itself:\n%s", listener.Output())
+	}
+
+	orders, err := actuator.Open(actuator.Config{Host: u.agents["f"], Network: u.Network, Authority: "side", State: filepath.Join(u.dir, "actuator.state")})
+	must(t, err)
+	var acted, commanded atomic.Bool
+	ctx, stop := context.WithCancel(u.ctx)
+	var running sync.WaitGroup
+	defer func() {
+		stop()
+		running.Wait()
+		must(t, orders.Close())
+	}()
+	running.Go(func() {
+		_ = orders.Run(ctx, func(_ context.Context, order actuator.Order) error { // It ends with ctx.
+			if acted.Store(true); order.Slot <= u.Locked.Slot {
+				t.Errorf("the order of slot %d is handed over again", order.Slot)
+			}
+			return nil
+		})
+	})
+
+	device := tooltest.Must(rtu.FreeAddress("127.0.0.1"))
+	unplug := tooltest.Must(rtu.RTU{
+		Input: func(uint16) uint16 { return 49000 }, Coil: func(uint16) bool { return commanded.Load() }, SetCoil: func(uint16, bool) { commanded.Store(true) },
+	}.Serve(device))
+	defer func() { must(t, unplug()) }()
+	path := filepath.Join(u.dir, "gateway", "gateway.toml")
+	settings := regexp.MustCompile(`unix:[^"]*`).ReplaceAllLiteral(tooltest.Must(os.ReadFile(path)), []byte("unix:"+u.mesh.Socket("f")))
+	must(t, os.WriteFile(path, regexp.MustCompile(`127\.0\.0\.1:\d+`).ReplaceAllLiteral(settings, []byte(device)), 0o600))
+	harness.Start(t, nil, harness.Build(t, "cmd/qmesh-gateway"), "run", path).Await("ready")
+
+	try := 0
+	hosttest.Eventually(t, "both to obey a new order", func() bool {
+		try++
+		_, _ = u.agents["a"].Decide(u.ctx, &client.Proposal{ // One that fails is followed by another.
+			Authority: "side", Id: fmt.Sprint("upgraded-", try), Body: []byte("feeder 7"), Options: []string{"shed", "hold"}, ValidForMs: 30_000,
+		})
+		return acted.Load() && commanded.Load()
 	})
 }
