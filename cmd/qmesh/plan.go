@@ -5,15 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
+	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/sizing"
 	"github.com/quarantine-mesh/qmesh/internal/operator/survey"
+	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
 )
 
 // namesShown keeps a survey of 800 hosts on one screen; --json has everything.
@@ -35,7 +38,7 @@ func newPlanCommand() *cobra.Command {
 		Long: `Report cut vertices, the fewest hosts whose loss stops each authority, the links most worth
 adding, and what links and hosts need to carry a period in which an attack forces every reply to be flooded.
 It exits with 1 if a link or host cannot carry that, or cannot carry --messages even in a calm period, or if an
-authority would be down after --stop.`,
+authority would be down after --stop. Hosts that the manifests beside TOPOLOGY have revoked are left out.`,
 		Args: cobra.RangeArgs(1, 2),
 	}
 	command.Flags().StringSliceVar(&stop, "stop", nil, "hosts to suppose stopped, with commas between")
@@ -55,15 +58,16 @@ authority would be down after --stop.`,
 		if err := agents.Lay(&body, mesh); err != nil {
 			return err
 		}
-		var stopped []int
 		for _, name := range stop {
-			host, ok := mesh.Index(strings.TrimSpace(name))
-			if !ok {
+			if _, ok := mesh.Index(strings.TrimSpace(name)); !ok {
 				return fmt.Errorf("--stop: %s has no host %q", args[0], name)
 			}
-			stopped = append(stopped, host)
 		}
-		p := plan{Report: survey.New(&body, stopped, links)}
+		standing, err := withoutRevoked(&body, mesh, config.Folder(filepath.Dir(args[0])), remarker(command))
+		if err != nil {
+			return err
+		}
+		p := plan{Report: survey.New(standing, hostsNamed(standing, mesh, stop), links)}
 		if len(body.Authorities) > 0 {
 			p.Sizing = new(sizing.New(&body, given))
 		} else if given.Rate != 0 || given.Messages != 0 || len(given.Machines) > 0 {
@@ -80,6 +84,43 @@ authority would be down after --stop.`,
 		return err
 	}
 	return command
+}
+
+// withoutRevoked leaves out the hosts that the office has revoked or retired. They may stay in its files, and no draft takes them back unasked.
+func withoutRevoked(body *manifest.Body, mesh *topology.Topology, office config.Folder, remark func(string)) (*manifest.Body, error) {
+	chain, err := chainIfAny(office)
+	if chain == nil {
+		return body, err
+	}
+	var names []string
+	for _, host := range chain.Latest().Hosts {
+		if host.Retired {
+			names = append(names, host.Name)
+		}
+	}
+	gone := hostsNamed(body, mesh, names)
+	if len(gone) == 0 {
+		return body, nil
+	}
+	for _, host := range gone {
+		remark(fmt.Sprintf("host %s is left out: manifest %d has it revoked or retired", body.Hosts[host].Name, chain.Latest().Number))
+	}
+	standing, lost := survey.Without(body, gone)
+	for _, name := range lost {
+		remark(fmt.Sprintf("authority %s is left out: it has no host or no voter left", name))
+	}
+	return standing, nil
+}
+
+// hostsNamed returns those of a body's hosts that the topology knows by one of the names.
+func hostsNamed(body *manifest.Body, mesh *topology.Topology, names []string) (hosts []int) {
+	for _, name := range names {
+		known, ok := mesh.Index(strings.TrimSpace(name))
+		if at := slices.IndexFunc(body.Hosts, func(h manifest.Host) bool { return ok && h.Name == mesh.Names[known] }); at >= 0 {
+			hosts = append(hosts, at)
+		}
+	}
+	return hosts
 }
 
 func (p plan) fails() bool {
@@ -121,7 +162,7 @@ func (p plan) print(out io.Writer) error {
 		fmt.Fprintf(w, "\nIf these stop: %s\nCut off: %s\n", someNames(o.Stopped), someNames(o.CutOff))
 		for _, a := range o.Authorities {
 			if a.Opener == "" {
-				fmt.Fprintf(w, "%s\tDOWN: its hosts reach at most %d voting hosts with %d agents\n", a.Name, a.Hosts, a.Agents)
+				fmt.Fprintf(w, "%s\tDOWN: its hosts reach at most %d voting hosts with %d agents, too few for a quorum or for the winning share\n", a.Name, a.Hosts, a.Agents)
 			} else {
 				fmt.Fprintf(w, "%s\tdecides from host %s, with %d hosts to spare\n", a.Name, a.Opener, a.Spare)
 			}

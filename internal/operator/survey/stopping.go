@@ -21,12 +21,14 @@ func (w weight) plus(o weight) weight {
 
 func (w weight) minus(o weight) weight { return w.plus(weight{-o.members, -o.agents, -o.openers}) }
 
-// stopper looks for the fewest hosts whose loss leaves none of an authority's hosts connected to a quorum.
+// stopper looks for the fewest hosts whose loss leaves none of an authority's hosts connected to a quorum in which an option can win.
 type stopper struct {
 	graph   *graph.Graph
 	weights []weight // By host.
 	all     weight
 	openers []manifest.HostID
+	// winning is the fewest agents that can make an option win.
+	winning int
 	stopped []bool
 	// tried marks hosts for which every set that holds them has been ruled out, on this branch.
 	tried []bool
@@ -41,7 +43,7 @@ type stopper struct {
 func (n network) newStopper(id int, stopped []int) *stopper {
 	hosts := len(n.Hosts)
 	s := &stopper{
-		graph: n.graph, weights: make([]weight, hosts), openers: n.Authorities[id].Openers,
+		graph: n.graph, weights: make([]weight, hosts), openers: n.Authorities[id].Openers, winning: n.winning(id),
 		stopped: make([]bool, hosts), tried: make([]bool, hosts), order: make([]int, hosts), low: make([]int, hosts),
 	}
 	for host, agents := range n.seats[id] {
@@ -58,7 +60,7 @@ func (n network) newStopper(id int, stopped []int) *stopper {
 }
 
 func (s *stopper) decides(w weight) bool {
-	return w.openers > 0 && manifest.Supermajority(w.members, s.all.members) && manifest.Supermajority(w.agents, s.all.agents)
+	return w.openers > 0 && manifest.Supermajority(w.members, s.all.members) && manifest.Supermajority(w.agents, s.all.agents) && w.agents >= s.winning
 }
 
 // reach returns the running hosts that an opener is connected to, nearest first, and the way back from each.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"runtime"
 	"slices"
+	"sort"
 
 	"golang.org/x/sync/errgroup"
 
@@ -56,7 +57,7 @@ type Outage struct {
 // Outlook is an authority's best case in an outage.
 type Outlook struct {
 	Name string `json:"name"`
-	// Opener is the first of its hosts that reaches a quorum; none if the authority is down.
+	// Opener is the first of its hosts that reaches a quorum in which an option can win; none if the authority is down.
 	Opener string `json:"opener,omitempty"`
 	Hosts  int    `json:"hosts_reached"`
 	Agents int    `json:"agents_reached"`
@@ -92,6 +93,12 @@ func New(body *manifest.Body, stopped []int, newLinks int) Report {
 		report.Outage = &Outage{n.names(stopped), n.names(n.graph.CutOff(stopped...)), n.outlooks(stopped...)}
 	}
 	return report
+}
+
+// winning returns the fewest agents that can make an option win. With a large winning share, a quorum may have fewer.
+func (n network) winning(id int) int {
+	e := manifest.Electorate{Authority: &n.Authorities[id]}
+	return sort.Search(len(e.Voters), e.Wins)
 }
 
 func (n network) eachAuthority(do func(id int)) {
@@ -173,7 +180,7 @@ func (n network) outlook(id, opener int, part []int) Outlook {
 			o.Hosts, o.Agents = o.Hosts+1, o.Agents+agents
 		}
 	}
-	if manifest.Supermajority(o.Hosts, len(n.seats[id])) && manifest.Supermajority(o.Agents, len(a.Voters)) {
+	if manifest.Supermajority(o.Hosts, len(n.seats[id])) && manifest.Supermajority(o.Agents, len(a.Voters)) && o.Agents >= n.winning(id) {
 		o.Opener = n.Hosts[opener].Name
 	}
 	return o
