@@ -2,15 +2,23 @@ package e2e
 
 import (
 	"context"
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/pem"
 	"fmt"
+	"math/big"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/e2e/harness"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // awaitOutput runs a command until it exits with a code and prints all the texts, and returns what it printed.
@@ -65,4 +73,62 @@ func TestEveryHostNamesTheDeadAndOnlyTheDeadAndRemembersWhoWasMissing(t *testing
 	awaitOutput(t, g, "hosts", 0, "(7)")
 	awaitOutput(t, g, "status", 1, "it has gone quiet")
 	g.Qmesh("status", "--ready").Want(0)
+}
+
+func TestARoundIsExplainedAlikeAWeekLater(t *testing.T) {
+	t.Parallel()
+	mesh := hosttest.New(t, sim.Layout("a-b b-c c-a c-d"))
+	names := strings.Fields("a b c")
+	for _, name := range names {
+		mesh.Start(name)
+		hosttest.KeepVoting(t, mesh.Agent(name))
+	}
+	mesh.AwaitReady(names...)
+	result, err := mesh.Agent("a").Decide(hosttest.Context(t), &client.Proposal{Authority: "main", Id: "storm", Options: []string{"shed", "hold"}})
+	must(t, err)
+	explained := func() {
+		for _, name := range names {
+			hosttest.Eventually(t, name+" to name the missing host", func() bool {
+				why := harness.Qmesh(t, "why", fmt.Sprint("main/", result.GetSlot()), "--dir", string(mesh.Folder(name)))
+				why.Wait()
+				return strings.Contains(why.Output(), "1 of the voting hosts (d): no answer")
+			})
+		}
+	}
+	explained()
+	for _, name := range names {
+		synced := make(chan error)
+		hosttest.Eventually(t, name+" to store the list", func() (stored bool) {
+			mesh.Do(name, func(n *node.Node) {
+				n.Env.Disk.Scan("rolls", nil, func(_, _ []byte) bool { stored = true; return false })
+			})
+			return stored
+		})
+		mesh.Do(name, func(n *node.Node) { n.Env.Disk.Sync(func(err error) { synced <- err }) })
+		must(t, <-synced)
+	}
+	for _, name := range names {
+		mesh.Stop(name)
+	}
+	mesh.Wall = func() time.Time { return time.Now().Add(8 * 24 * time.Hour) }
+	for _, name := range append(names, "d") {
+		mesh.Start(name)
+	}
+	explained()
+}
+
+func TestCommandsReachAHostWhoseCertificateDoesNotNameTheAddressThatItListensOn(t *testing.T) {
+	t.Parallel()
+	mesh := harness.New(t, "a-b")
+	a := mesh.Host("a")
+	public, private, err := ed25519.GenerateKey(nil)
+	must(t, err)
+	named := &x509.Certificate{SerialNumber: big.NewInt(1), DNSNames: []string{"a.example"}, NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().Add(time.Hour)}
+	pair := slices.Concat(
+		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: tooltest.Must(x509.CreateCertificate(nil, named, named, public, private))}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: tooltest.Must(x509.MarshalPKCS8PrivateKey(private))}),
+	)
+	a.Configure(fmt.Sprintf("api = '%s:7443'\ntls_cert = %q\ntls_key = %[2]q", mesh.IP, writeFile(t, "pair.pem", string(pair))))
+	a.Start()
+	awaitOutput(t, a, "status", 3, "no neighbour is connected")
 }

@@ -15,27 +15,35 @@ groups:
           runbook: docs/runbook.md#no-host-is-in-view
 
       - alert: QmeshNoOpener
-        expr: quantile by (authority) (0.5, qmesh_authority_openers) == 0
+        expr: quantile by (authority) (0.5, qmesh_authority_openers) == 0 unless quantile by (authority) (0.5, qmesh_authority_spare_hosts) < 0
         for: 10s
         labels: {severity: page}
         annotations:
-          summary: "No host that may open a round of authority {{ $labels.authority }} is running and in good standing"
+          summary: "No host that may open a round of authority {{ $labels.authority }} is running, able to and in good standing"
           runbook: docs/runbook.md#an-authority-has-gone-quiet
 
       - alert: QmeshRoundsNotSaved
-        # A rare failure is retried by its proposer. This fires on more than one round in twenty, on most hosts.
+        # A rare failure is retried by its proposer. This fires on more than one round in twenty, on most hosts,
+        # unless a lost quorum or opener has paged for them.
         expr: |
           quantile by (authority) (0.5,
             sum by (authority, instance) (increase(qmesh_rounds_total{result=~"failed|overdue"}[5m]))
             / (sum by (authority, instance) (increase(qmesh_rounds_total[5m])) > 0)
           ) > 0.05
+          unless quantile by (authority) (0.5, qmesh_authority_spare_hosts) < 0
+          unless quantile by (authority) (0.5, qmesh_authority_openers) == 0
+          unless on (authority) max_over_time(ALERTS{alertname=~"QmeshNoQuorum|QmeshNoOpener", alertstate="firing"}[6m])
+        for: 15s
         labels: {severity: page}
         annotations:
           summary: "Rounds of authority {{ $labels.authority }} are failing or overdue"
           runbook: docs/runbook.md#rounds-are-not-saved
 
       - alert: QmeshAuthorityQuiet
-        expr: quantile by (authority) (0.5, qmesh_authority_quiet) > 0 unless quantile by (authority) (0.5, qmesh_authority_openers) == 0
+        expr: |
+          quantile by (authority) (0.5, qmesh_authority_quiet) > 0
+          unless quantile by (authority) (0.5, qmesh_authority_spare_hosts) < 0
+          unless quantile by (authority) (0.5, qmesh_authority_openers) == 0
         labels: {severity: page}
         annotations:
           summary: "Authority {{ $labels.authority }} had regular rounds, and they have stopped"
@@ -69,7 +77,7 @@ groups:
           runbook: docs/runbook.md#rounds-are-not-saved
 
       - alert: QmeshNoVotesToSpare
-        expr: quantile by (authority) (0.5, qmesh_authority_spare_hosts) <= 0
+        expr: quantile by (authority) (0.5, qmesh_authority_spare_hosts) == 0
         for: 1m
         labels: {severity: page}
         annotations:
@@ -77,10 +85,10 @@ groups:
           runbook: docs/runbook.md#no-votes-to-spare
 
       - alert: QmeshHostQuarantined
-        expr: max(sum by (instance) (qmesh_hosts{state=~"removed|confined"})) > 0
+        expr: max by (host) (qmesh_host_quarantined)
         labels: {severity: page}
         annotations:
-          summary: "{{ $value }} hosts are proved to be compromised"
+          summary: "Host {{ $labels.host }} is proved to be compromised"
           runbook: docs/runbook.md#a-host-is-quarantined
 
       - alert: QmeshCulpritUnsettled

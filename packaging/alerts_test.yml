@@ -31,10 +31,12 @@ tests:
       - {series: 'qmesh_round_deadline_share_bucket{authority="south",le="0.8"}', values: 0x30}
       - {series: 'qmesh_round_deadline_share_bucket{authority="south",le="1"}', values: 0+30x30}
       - {series: 'qmesh_round_deadline_share_bucket{authority="south",le="+Inf"}', values: 0+30x30}
-      - {series: 'qmesh_authority_spare_hosts{authority="north",instance="a"}', values: -1x30}
-      - {series: 'qmesh_authority_spare_hosts{authority="north",instance="b"}', values: 0x30}
-      - {series: 'qmesh_hosts{instance="a",state="removed"}', values: 2x30}
-      - {series: 'qmesh_hosts{instance="b",state="removed"}', values: 2x30}
+      - {series: 'qmesh_authority_spare_hosts{authority="east",instance="a"}', values: -1x30}
+      - {series: 'qmesh_authority_spare_hosts{authority="east",instance="b"}', values: 0x30}
+      - {series: 'qmesh_authority_spare_hosts{authority="west",instance="a"}', values: 0x30}
+      - {series: 'qmesh_authority_spare_hosts{authority="west",instance="b"}', values: 0x30}
+      - {series: 'qmesh_host_quarantined{instance="a",host="mill"}', values: 1x30}
+      - {series: 'qmesh_host_quarantined{instance="b",host="mill"}', values: 1x30}
       - {series: 'qmesh_hosts{instance="a",state="twin"}', values: 0x25 1x5}
       - {series: 'qmesh_hosts{instance="b",state="twin"}', values: 0x25 1x5}
       - {series: 'qmesh_manifest{instance="a"}', values: 3x30}
@@ -54,6 +56,29 @@ tests:
           - {labels: '{alertname="QmeshHostsCannotVote"}', value: 1}
           - {labels: '{alertname="QmeshRoundsNearDeadline"}', value: 1}
           - {labels: '{alertname="QmeshManifestLag"}', value: 1}
+
+  - name: a lost quorum pages once, also while its failed rounds are still in the window
+    interval: 10s
+    input_series:
+      - {series: 'qmesh_ready{instance="a"}', values: 1x90}
+      - {series: 'qmesh_authority_spare_hosts{authority="north",instance="a"}', values: 2x10 -1x20 2x58}
+      - {series: 'qmesh_authority_quiet{authority="north",instance="a"}', values: 0x14 1x16 0x58}
+      - {series: 'qmesh_rounds_total{authority="north",instance="a",result="overdue"}', values: 0x9 5+5x21 110x58}
+      - {series: 'qmesh_rounds_total{authority="north",instance="a",result="saved"}', values: 0+5x9 45x21 50+5x58}
+    promql_expr_test:
+      - expr: count by (alertname) (max_over_time(ALERTS{alertstate="firing"}[15m]))
+        eval_time: 15m
+        exp_samples: [{labels: '{alertname="QmeshNoQuorum"}', value: 1}]
+
+  - name: a second quarantine is an alert of its own
+    interval: 1m
+    input_series:
+      - {series: 'qmesh_host_quarantined{instance="a",host="mill"}', values: 1x30}
+      - {series: 'qmesh_host_quarantined{instance="a",host="ridge"}', values: _x20 1x10}
+    promql_expr_test:
+      - expr: count by (host) (ALERTS{alertname="QmeshHostQuarantined",alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{host="mill"}', value: 1}, {labels: '{host="ridge"}', value: 1}]
 
   - name: a mesh that dies whole pages within a minute, and a restart of the one scraped host does not
     interval: 10s

@@ -53,7 +53,9 @@ func writeStatus(p *page, s *qmeshv1.StatusResponse) {
 			stopped = append(stopped, a.GetName())
 		}
 	}
-	if len(stopped) > 0 {
+	if len(stopped) > 0 && s.GetLinksUp() == 0 && s.GetHosts() > 1 {
+		p.line("VOTING MAY HAVE STOPPED, or this host may only be cut off, in: %s", someNames(stopped))
+	} else if len(stopped) > 0 {
 		p.line("VOTING HAS STOPPED, as far as this host can see, in: %s", someNames(stopped))
 	}
 	p.line("host %s: %s", s.GetHost(), ready)

@@ -45,7 +45,7 @@ func (s survey) authority(id manifest.AuthorityID, rounds int) *qmeshv1.Authorit
 		v.OldestSlot = oldest[0].Slot
 	}
 	v.addOpeners(e)
-	v.addLedger(rounds)
+	v.addLedger(e, rounds)
 	own, followed := n.Rounds.StatusOf(id)
 	v.Followed = followed
 	v.addOwnPart(own)
@@ -79,12 +79,17 @@ func (v authorityView) addOpeners(e *manifest.Electorate) {
 	switch {
 	case !slices.ContainsFunc(standing, v.running):
 		v.stop("none of its hosts can be reached, so no round can open")
+	case !slices.ContainsFunc(standing, v.canOpen):
+		reached := standing[slices.IndexFunc(standing, v.running)]
+		v.stop("none of its hosts can open a round: %s says that %s", m.Hosts[reached].Name, v.handicap(reached))
+	case v.running(acting) && !v.canOpen(acting):
+		v.concern("its acting host, %s, says that %s, and no standby has opened a round since", v.GetActing(), v.handicap(acting))
 	case !v.running(acting):
 		v.concern("its acting host, %s, cannot be reached, and no standby has opened a round since", v.GetActing())
 	}
 }
 
-func (v authorityView) addLedger(rounds int) {
+func (v authorityView) addLedger(e *manifest.Electorate, rounds int) {
 	m := v.node.Env.Manifest()
 	for _, mark := range v.ledger.Newest(rounds) {
 		v.Marks = append(v.Marks, &qmeshv1.RoundMark{
@@ -99,21 +104,36 @@ func (v authorityView) addLedger(rounds int) {
 	}
 	last, used := v.ledger.Last()
 	v.Quiet = v.ledger.Quiet()
+	source := ""
+	if used && !v.ledger.Followed() {
+		source = fmt.Sprintf(", by the word of host %s", m.Hosts[last.Reporter].Name)
+	}
 	if v.GetQuiet() {
-		v.stop("it has gone quiet: no round for %v, where one came every %v", v.node.Env.Wall().Sub(last.Opened).Round(time.Second), v.ledger.UsualGap())
+		v.stop("it has gone quiet: no round for %v, where one came every %v%s", v.node.Env.Wall().Sub(last.Opened).Round(time.Second), v.ledger.UsualGap(), source)
 	}
 	if run := v.ledger.UndecidedRun(); run >= undecidedAfter {
 		v.concern("its last %d tallies had no winner", run)
 	}
 	if marks := v.ledger.Newest(stoppedAfter); len(marks) == stoppedAfter && !slices.ContainsFunc(marks, func(m watch.Mark) bool { return m.State == round.Saved }) {
-		v.stop("none of its last %d rounds was saved", stoppedAfter)
+		if v.mendedSince(e, last.Opened) {
+			v.concern("none of its last %d rounds was saved%s, and none has been tried since hosts came back", stoppedAfter, source)
+		} else {
+			v.stop("none of its last %d rounds was saved%s", stoppedAfter, source)
+		}
 	}
 	if times := v.ledger.Relapses(relapseRounds); times > 1 {
 		v.concern("its rounds have begun to fail %d times in the last %d", times, relapseRounds)
 	}
 	if used && last.State != round.Saved && !v.ledger.Followed() {
-		v.concern("its hosts say that its last round, in slot %d, was not saved", last.Slot)
+		v.concern("host %s says that its last round, in slot %d, was not saved", m.Hosts[last.Reporter].Name, last.Slot)
 	}
+}
+
+// mendedSince reports whether a voting host that is well now was in trouble after a round opened. That round then says little of the next.
+func (v authorityView) mendedSince(e *manifest.Electorate, opened time.Time) bool {
+	return slices.ContainsFunc(e.Members, func(member manifest.Member) bool {
+		return v.canOpen(member.Host) && v.watch.TroubledSince(member.Host, opened)
+	})
 }
 
 // addOwnPart adds what a host knows from taking part in an authority's rounds.
@@ -140,6 +160,7 @@ func (v authorityView) addOwnPart(own round.Status) {
 func (v authorityView) addVoters(e *manifest.Electorate) {
 	m := v.node.Env.Manifest()
 	var unexplained []string
+	agents := 0
 	v.Spare = int32(e.Spare(func(at int) bool {
 		host := e.Members[at].Host
 		report, name := v.watch.Report(host), m.Hosts[host].Name
@@ -159,9 +180,14 @@ func (v authorityView) addVoters(e *manifest.Electorate) {
 		}
 		if !able {
 			v.Missing = append(v.Missing, name)
+		} else {
+			agents += len(e.Members[at].Agents)
 		}
 		return able
 	}))
+	if v.GetSpare() >= 0 && !e.Wins(agents) {
+		v.stop("only %d of its %d agents are left, too few for any option to have the winning share", agents, len(e.Voters))
+	}
 	if len(unexplained) > 0 {
 		v.concern("its last rounds went without %s", some(unexplained))
 	}

@@ -39,16 +39,22 @@ type survey struct {
 func (s *Server) survey(n *node.Node) survey {
 	s.watch.Refresh()
 	v := survey{n, s.watch, map[core.HostID]string{}}
-	if s.watch.ExplainsLosses() {
+	if s.watch.LostLately() {
 		return v
 	}
-	for _, suspect := range slices.Concat(n.Routes.Suspects(), n.Gather.Suspects()) {
-		if suspect.Host == suspect.Peer {
-			v.suspects[suspect.Host] = strings.TrimPrefix(suspect.String(), "suspect: ")
+	suspect := func(host core.HostID, reason string) {
+		if s.watch.Lossy() {
+			reason += "; hosts are down, which may explain that"
+		}
+		v.suspects[host] = reason
+	}
+	for _, found := range slices.Concat(n.Routes.Suspects(), n.Gather.Suspects()) {
+		if found.Host == found.Peer {
+			suspect(found.Host, strings.TrimPrefix(found.String(), "suspect: "))
 		}
 	}
 	for _, host := range n.Witness.Suspects() {
-		v.suspects[host] = "it has not met this host's audit challenges"
+		suspect(host, "it has not met this host's audit challenges")
 	}
 	return v
 }
@@ -83,6 +89,11 @@ func (s survey) running(host core.HostID) bool {
 	return s.node.Env.Manifest().Active(host) && !s.node.Quarantine.Quarantined(host) && s.watch.Reach(host) == watch.Reached
 }
 
+// canOpen is running, for a host whose disk and clock let it open a round.
+func (s survey) canOpen(host core.HostID) bool {
+	return s.running(host) && !(s.watch.Report(host).Faults &^ watch.NotCounted).StopVoting()
+}
+
 // handicap says what stops a host from voting now, or returns "".
 func (s survey) handicap(host core.HostID) string {
 	switch outage := s.watch.Outage(host); outage.Reach {
@@ -113,13 +124,16 @@ func (s survey) view(host core.HostID) *qmeshv1.HostView {
 	case qmeshv1.HostView_STATE_TWIN:
 		twin := n.Presence.Twin(host)
 		view.Reason, view.Since = twin.Explain(n.Env.Chain), timestamppb.New(twin.Received)
-		if handicap := s.handicap(host); handicap != "" {
-			view.Reason += " Now " + handicap + "."
-		}
 	case qmeshv1.HostView_STATE_DOWN, qmeshv1.HostView_STATE_CUT_OFF:
 		view.Reason, view.Basis, view.Since = s.handicap(host), qmeshv1.Basis_BASIS_CLAIMED, timestamppb.New(s.watch.Outage(host).Since)
 	default:
 		view.Reason, view.Basis = cmp.Or(s.handicap(host), s.suspects[host], s.unwitnessed(host)), qmeshv1.Basis_BASIS_CLAIMED
+	}
+	if state := view.GetState(); state == qmeshv1.HostView_STATE_TWIN || state == qmeshv1.HostView_STATE_CONFINED {
+		view.Down = s.watch.Reach(host) == watch.Down
+		if handicap := s.handicap(host); handicap != "" {
+			view.Reason += " Now " + handicap + "."
+		}
 	}
 	s.addEvidence(view, host)
 	return view
@@ -180,7 +194,7 @@ func (s survey) concerns(troubled []*qmeshv1.HostView) (concerns []string) {
 	} {
 		var names []string
 		for _, host := range troubled {
-			if host.GetState() == kind.state {
+			if host.GetState() == kind.state || (host.GetDown() && kind.state == qmeshv1.HostView_STATE_DOWN) {
 				names = append(names, host.GetName())
 			}
 		}

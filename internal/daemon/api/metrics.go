@@ -153,6 +153,12 @@ func (r *readings) addStatus(s *qmeshv1.StatusResponse) {
 	hosts := map[qmeshv1.HostView_State]int{}
 	for _, host := range s.GetTroubled() {
 		hosts[host.GetState()]++
+		if host.GetDown() {
+			hosts[qmeshv1.HostView_STATE_DOWN]++
+		}
+		if state := host.GetState(); state == qmeshv1.HostView_STATE_CONFINED || state == qmeshv1.HostView_STATE_REMOVED {
+			r.add("host_quarantined", "1 for each host that this one holds a proof against.", 1, "host", host.GetName())
+		}
 	}
 	for state := qmeshv1.HostView_STATE_SUSPECT; state <= qmeshv1.HostView_STATE_CANNOT_VOTE; state++ {
 		r.add("hosts", "Hosts in each state other than ok, as this host sees them.", float64(hosts[state]), "state", strings.ToLower(strings.TrimPrefix(state.String(), "STATE_")))
@@ -174,9 +180,9 @@ func (r *readings) addOpeners(hosts survey) {
 		}
 		var running float64
 		for _, host := range a.Openers {
-			running += oneIf(hosts.running(host))
+			running += oneIf(hosts.canOpen(host))
 		}
-		r.add("authority_openers", "The hosts that may open the authority's rounds, and are within reach and not quarantined. Absent while this host cannot tell.", running, "authority", a.Name)
+		r.add("authority_openers", "The hosts that may open the authority's rounds, and are within reach, not quarantined and able to. Absent while this host cannot tell.", running, "authority", a.Name)
 	}
 }
 

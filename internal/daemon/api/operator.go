@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -46,8 +45,10 @@ func (s *Server) readiness(n *node.Node) *qmeshv1.ReadyResponse {
 	if len(reasons) == 0 && n.Rounds.SitsOut() {
 		reasons = append(reasons, "it has just started, and waits for a slot that no earlier start can have voted in")
 	}
-	if neighbours := n.Env.Manifest().Neighbours(n.Env.Self); len(neighbours) > 0 && !slices.ContainsFunc(neighbours, s.watch.Hears) {
+	if neighbours := n.Env.Manifest().Neighbours(n.Env.Self); len(neighbours) > 0 && s.watch.Isolated() {
 		reasons = append(reasons, "no neighbour is connected")
+	} else if s.watch.Isolated() {
+		reasons = append(reasons, "the manifest gives it no link")
 	}
 	if behind := s.watch.ClockError().Round(10 * time.Millisecond); behind > 0 {
 		reasons = append(reasons, fmt.Sprintf("its clock is %v behind its neighbours' clocks", behind))

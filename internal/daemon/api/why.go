@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -25,6 +26,7 @@ func (s operatorService) Why(ctx context.Context, r *connect.Request[qmeshv1.Why
 		if !n.Rounds.Serves(result.Authority) { // It learned the outcome only by asking, so its own times say nothing of the round.
 			e.Result.Late, e.Result.Learned = false, nil
 		}
+		e.Certified = result.Record != nil
 		e.write()
 		return e.WhyResponse, nil
 	}))
@@ -52,8 +54,8 @@ func (e *explanation) write() {
 		e.claimed("The slot is %v: %s.", r.State, r.Reason)
 		return
 	}
-	e.verified("Host %s opened motion %q at %s UTC, with %v to its deadline.",
-		e.Result.GetMotion().GetOpener(), r.Motion.ID, r.Motion.Opened.UTC().Format("2006-01-02 15:04:05.000"), r.Electorate.Deadline)
+	e.verified("Host %s opened motion %s at %s UTC, with %v to its deadline.",
+		e.Result.GetMotion().GetOpener(), strconv.QuoteToGraphic(r.Motion.ID), r.Motion.Opened.UTC().Format("2006-01-02 15:04:05.000"), r.Electorate.Deadline)
 	switch {
 	case r.State == round.Saved:
 		e.writeSaved()
@@ -64,7 +66,7 @@ func (e *explanation) write() {
 		e.claimed("The round is %v: %s. Do not act on it.", r.State, r.Reason)
 	}
 	if r.Rival != nil {
-		e.claimed("Host %s opened motion %q in the same slot. That round has failed.", e.Result.GetRival().GetOpener(), r.Rival.ID)
+		e.claimed("Host %s opened motion %s in the same slot. That round has failed.", e.Result.GetRival().GetOpener(), strconv.QuoteToGraphic(r.Rival.ID))
 	}
 	e.writeAbsent()
 }
@@ -74,7 +76,7 @@ func (e *explanation) writeSaved() {
 	var votes []string
 	for option, count := range r.Count.Votes {
 		if count > 0 || !r.Motion.Ordered {
-			votes = append(votes, fmt.Sprintf("%d voted %q", count, r.Motion.Options[option]))
+			votes = append(votes, fmt.Sprintf("%d voted %s", count, strconv.QuoteToGraphic(r.Motion.Options[option])))
 		}
 	}
 	e.verified("The tally is saved: %s.", r.Reason)
@@ -177,7 +179,13 @@ func (e *explanation) writeRest(roll *tally.Roll) {
 	case roll == nil:
 		e.claimed("This host does not know who was missing: it holds no word on that from the opener, which follows the deadline by a few seconds.")
 	case r.State == round.Saved:
-		e.claimed("%d more took part, and the tally was signed without their ballots.", rest)
+		var agents []string
+		for _, seat := range e.Seats {
+			if !seat.GetCounted() && !slices.Contains(e.Missing, seat.GetHost()) {
+				agents = append(agents, seat.GetAgent())
+			}
+		}
+		e.claimed("%d more hosts answered the opener, and the tally was signed without their ballots. It does not show whether their agents voted: %s.", rest, some(agents))
 	case len(e.Missing) == 0:
 		e.claimed("Every voting host answered the opener at some step.")
 	}

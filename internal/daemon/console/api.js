@@ -6,20 +6,22 @@
  * @typedef {{authority: string, slot: string, state: string, late: boolean, winner: string, verdict?: string, learned?: string, motion?: MotionView}} RoundView
  * @typedef {{slot: string, state: string, late: boolean, undecided: boolean, opened: string, tookMs: number}} MarkView
  * @typedef {{kind: string, fromSlot: string, toSlot: string, rounds: number, partial: boolean}} IncidentView
- * @typedef {{name: string, state: string, reason: string, basis: string, dependents: string[], since?: string, evidence: boolean}} HostView
+ * @typedef {{name: string, state: string, reason: string, basis: string, dependents: string[], since?: string, evidence: boolean, down?: boolean}} HostView
  * @typedef {{name: string, acting: string, hosts: number, spare: number, spareUnknown: boolean, followed: boolean, quiet: boolean, stopped: string, deadlineMs: number,
  *   periodNs: string, offsetNs: string, marks: MarkView[], incidents: IncidentView[], missing: string[], concerns: string[]}} AuthorityView
  * @typedef {{a: string, b: string}} LinkView
- * @typedef {{host: string, network: string, manifest: string, hosts: number, taken: string, readiness: {ready: boolean, reasons: string[]},
+ * @typedef {{host: string, network: string, manifest: string, hosts: number, linksUp: number, uptimeS: string, taken: string, readiness: {ready: boolean, reasons: string[]},
  *   troubled: HostView[], linksDown: LinkView[], authorities: AuthorityView[], concerns: string[]}} StatusView
- * @typedef {{result: RoundView, findings: {text: string, basis: string}[], missing: string[], missingKnown: boolean}} WhyView
+ * @typedef {{result: RoundView, findings: {text: string, basis: string}[], missing: string[], missingKnown: boolean, certified: boolean}} WhyView
  */
 
 /** Calls the host. An error's message is fit to show. @param {string} method @param {object} request @returns {Promise<Response>} */
 async function post(method, request) {
+  const LONGEST = 1000; // The host would refuse a much longer header before it looked at the credential.
+  const credential = (sessionStorage.getItem("credential") ?? "").slice(0, LONGEST).replace(/[^!-~]/g, "?");
   const response = await fetch(`qmesh.v1.${method}`, {
     method: "POST",
-    headers: { "Content-Type": "application/json", Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem("credential") ?? "")}` },
+    headers: { "Content-Type": "application/json", Authorization: `Bearer ${encodeURIComponent(credential)}` },
     body: JSON.stringify(request),
     // Anything but a status may have to ask the mesh.
     signal: AbortSignal.timeout(method.endsWith("/Status") ? 5000 : 30000),

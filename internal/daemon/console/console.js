@@ -5,7 +5,7 @@ class MeshConsole {
   static REFRESH_MS = 1000;
 
   constructor() {
-    /** @type {{manifest: string, map: MeshMap, index: Map<string, number>} | undefined} */
+    /** @type {{network: string, manifest: string, map: MeshMap, index: Map<string, number>} | undefined} */
     this.mesh = undefined;
     /** @type {StatusView | undefined} */
     this.status = undefined;
@@ -61,7 +61,14 @@ class MeshConsole {
   async refresh() {
     /** @type {StatusView} */
     const status = await call("OperatorService/Status", { rounds: 20 });
-    if (this.mesh?.manifest !== status.manifest) this.mesh = await this.loadMesh();
+    if (this.mesh && this.mesh.network !== status.network) {
+      this.select("", undefined);
+      this.history.show(undefined, 0);
+    }
+    if (this.mesh?.network !== status.network || this.mesh.manifest !== status.manifest) this.mesh = { network: status.network, ...await this.loadMesh() };
+    // What is said of a host that is ok depends on the others.
+    if (this.host && JSON.stringify([status.manifest, status.troubled]) !== JSON.stringify([this.status?.manifest, this.status?.troubled])) void this.readHost(this.host);
+    this.history.since = Date.parse(status.taken) - 1000 * Number(status.uptimeS);
     this.status = status;
     this.updated = Date.now();
     const { map, index } = this.mesh, states = new Map(status.troubled.map((host) => [host.name, word(host.state)]));
@@ -76,8 +83,8 @@ class MeshConsole {
   }
 
   /** @param {StatusView} status */
-  showHeader({ host, network, manifest, hosts, authorities, readiness: { ready, reasons }, concerns: { length } }) {
-    const voting = votingTrouble(authorities);
+  showHeader({ host, network, manifest, hosts, linksUp, authorities, readiness: { ready, reasons }, concerns: { length } }) {
+    const voting = votingTrouble(authorities, linksUp === 0 && hosts > 1);
     if (element("#voting").textContent !== voting) element("#voting").textContent = voting; // A screen reader says each change.
     element("#source").textContent = `as host ${host} sees it · network ${network.slice(0, 12)} · manifest ${manifest} · ${hosts} hosts`;
     Object.assign(element("#ready"), { className: ready ? (voting ? "" : "good") : "bad", textContent: ready ? "this host is able to vote" : `this host cannot vote: ${reasons.join("; ")}` });
@@ -164,7 +171,7 @@ class MeshConsole {
     const { state, motion } = why.result, old = Date.parse(this.status?.taken ?? "") - Date.parse(motion?.deadline ?? "") > 60000;
     round.settled = state === "STATE_EMPTY" || state === "STATE_ARCHIVED" || (state === "STATE_SAVED" && (why.missingKnown || old));
     this.shade("", why.missing);
-    this.fillDetail(why.findings, () => roundPanel(why, network, this.open));
+    this.fillDetail([why.findings, why.certified], () => roundPanel(why, network, this.open));
   }
 }
 

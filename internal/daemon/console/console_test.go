@@ -23,8 +23,12 @@ const markup = `<img src=x onerror=alert(1)>`
 
 // startWithConsole starts a mesh's first host with a console, and returns its address and credential.
 func startWithConsole(t testing.TB, mesh *hosttest.Mesh) (address, viewer string) {
-	name := mesh.Chain.Latest().Hosts[0].Name
 	address = fmt.Sprintf("127.%d.%d.1:7380", 1+rand.N(250), rand.N(250))
+	return address, startWithConsoleAt(t, mesh, address)
+}
+
+func startWithConsoleAt(t testing.TB, mesh *hosttest.Mesh, address string) (viewer string) {
+	name := mesh.Chain.Latest().Hosts[0].Name
 	if err := os.WriteFile(mesh.Folder(name).ConfigFile(), fmt.Appendf(nil, "console = %q", address), 0o600); err != nil {
 		t.Fatal(err)
 	}
@@ -32,7 +36,7 @@ func startWithConsole(t testing.TB, mesh *hosttest.Mesh) (address, viewer string
 	if _, err := mesh.Agent(mesh.Chain.Latest().Agents[0].Name).Describe(hosttest.Context(t)); err != nil {
 		t.Fatal(err)
 	}
-	return address, credential.FirstViewer(mesh.Secrets[0])
+	return credential.FirstViewer(mesh.Secrets[0])
 }
 
 func clickHost(page *browsertest.Page, name string) {

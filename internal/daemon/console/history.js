@@ -15,6 +15,8 @@ class HistoryPanel {
     /** The host's present slot, and the page's first. While following is set, the page moves with the present. */
     this.present = this.from = 0;
     this.following = true;
+    /** When the host started, by its clock. It knows of no incident before that. */
+    this.since = 0;
     /** Counts the reads, so that a late answer cannot replace a newer one. */
     this.reads = 0;
     this.rereadAt = Infinity;
@@ -42,6 +44,7 @@ class HistoryPanel {
     this.authority = authority;
     this.present = slotAt(authority, now);
     element("#history h2").textContent = `History of ${authority.name}`;
+    element("#history .since").textContent = `This host started ${duration(now - this.since)} ago, and lists no outage from before that. The slots below go further back.`;
     fill(element("#history .incidents"), [authority.name, authority.incidents], () => authority.incidents.toReversed().map((incident) => this.incidentLine(authority, incident)));
     if (Date.now() >= this.rereadAt) void this.read();
   }

@@ -67,9 +67,9 @@ const MEANINGS = {
 /** @param {HostView} host @param {string[]} neighbours @param {string} network @param {Openers} open */
 function hostPanel(host, neighbours, network, open) {
   const state = word(host.state);
-  const parts = [make("h2", "", `Host ${host.name}: ${state}`)];
+  const parts = [make("h2", "", `Host ${host.name}: ${state}${host.down ? ", and down" : ""}`)];
   if (host.reason) parts.push(make("p", "", badge(host.basis), " ", host.reason));
-  parts.push(make("p", "", MEANINGS[state]));
+  parts.push(make("p", "", host.down && state === "confined" ? "Quarantined: it has no vote. While it is down, it carries nothing for the hosts that depend on it." : MEANINGS[state]));
   if (host.dependents.length) parts.push(make("p", "", `Hosts that depend on it (${host.dependents.length}, shaded on the map): `, ...hostLinks(host.dependents, open)));
   parts.push(make("p", "", "Neighbours: ", ...(neighbours.length ? hostLinks(neighbours, open) : ["none"])));
   if (host.since) parts.push(make("p", "hint", `Known here since ${dateAndTime(Date.parse(host.since))}.`));
@@ -78,13 +78,13 @@ function hostPanel(host, neighbours, network, open) {
 }
 
 /** @param {WhyView} why @param {string} network @param {Openers} open */
-function roundPanel({ result, findings, missing }, network, open) {
+function roundPanel({ result, findings, missing, certified }, network, open) {
   const { authority, slot } = result, saved = result.state === "STATE_SAVED";
   const parts = [make("h2", "", `${authority}/${slot}: ${word(result.state)}${saved ? `, ${result.winner || word(result.verdict ?? "no winner")}` : ""}${result.late ? " (learned here late)" : ""}`)];
   if (result.motion) parts.push(make("p", "hint", `Opened at ${dateAndTime(Date.parse(result.motion.opened))}, in this browser's time zone.`));
   parts.push(...findings.map((f) => make("p", "", badge(f.basis), " ", f.text)));
   if (missing.length) parts.push(make("p", "", "Missing, shaded on the map: ", ...hostLinks(missing, open)));
-  if (saved || result.state === "STATE_FAILED") parts.push(...downloadOffer(saved ? "tally" : "outcome", `${authority}-${slot}`, { round: { authority, slot } }, network));
+  if (certified) parts.push(...downloadOffer(saved ? "tally" : "outcome", `${authority}-${slot}`, { round: { authority, slot } }, network));
   return parts;
 }
 
@@ -95,8 +95,8 @@ const STATE_CONCERN = /^\d+ (quarantined and removed|quarantined, and still carr
 function attentionLines(status, open) {
   const lines = [];
   for (const state of ["removed", "confined", "twin", "down", "cut off", "suspect"]) {
-    const hosts = status.troubled.filter((host) => word(host.state) === state);
-    if (hosts.length) lines.push(make("p", "", badge(hosts[0].basis), ` ${hosts.length} ${state}: `, ...hostLinks(hosts.map((h) => h.name), open)));
+    const hosts = status.troubled.filter((host) => word(host.state) === state || (host.down && state === "down"));
+    if (hosts.length) lines.push(make("p", "", badge(state === "down" ? "BASIS_CLAIMED" : hosts[0].basis), ` ${hosts.length} ${state}: `, ...hostLinks(hosts.map((h) => h.name), open)));
   }
   lines.push(...status.concerns.filter((text) => !STATE_CONCERN.test(text)).map((text) => make("p", "", text)));
   if (!lines.length) lines.push(make("p", "hint", "No host is quarantined, a twin or a suspect here, and none reports a fault."));
@@ -104,11 +104,14 @@ function attentionLines(status, open) {
   return revoked.length ? [...lines, make("p", "hint", "Revoked, with evidence against them: ", ...hostLinks(revoked, open))] : lines;
 }
 
-/** The header's word on the voting as a whole, or "" if nothing is known to have stopped it. @param {AuthorityView[]} authorities */
-function votingTrouble(authorities) {
+/**
+ * The header's word on the voting as a whole, or "" if nothing is known to have stopped it. A host that hears nobody cannot know.
+ * @param {AuthorityView[]} authorities @param {boolean} isolated
+ */
+function votingTrouble(authorities, isolated) {
   /** @param {AuthorityView[]} some */
   const which = (some) => (some.length === 1 ? some[0].name : `${some.length === authorities.length ? "all" : `${some.length} of`} ${authorities.length} authorities`);
-  const stopped = authorities.filter((a) => a.stopped), unknown = authorities.filter((a) => a.spareUnknown);
+  const stopped = authorities.filter((a) => a.stopped && !isolated), unknown = authorities.filter((a) => a.stopped || a.spareUnknown);
   if (stopped.length) return `voting has stopped in ${which(stopped)}`;
   return unknown.length ? `voting may have stopped in ${which(unknown)}` : "";
 }

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -38,12 +39,8 @@ func (l *Ledger) noteIncidents(mark Mark) {
 	if l.quietAt(mark.Opened) {
 		l.Incidents = append(l.Incidents, Incident{Kind: Quiet, From: last.Slot + 1, To: mark.Slot - 1, Partial: unseen})
 	}
-	kind := Undecided
-	if mark.State != round.Saved {
-		kind = NotSaved
-	}
-	switch n := len(l.Incidents); {
-	case mark.State == round.Saved && !mark.Undecided:
+	switch n, kind := len(l.Incidents), mark.incident(); {
+	case kind == 0:
 	case n > 0 && l.Incidents[n-1].Kind == kind && l.Incidents[n-1].To == last.Slot:
 		l.Incidents[n-1].To = mark.Slot
 		l.Incidents[n-1].Rounds++
@@ -51,6 +48,36 @@ func (l *Ledger) noteIncidents(mark Mark) {
 		l.Incidents = append(l.Incidents, Incident{kind, mark.Slot, mark.Slot, 1, unseen})
 	}
 	l.Incidents = newest(l.Incidents, maxIncidents)
+}
+
+// incident returns 0 for a round that decided something.
+func (m *Mark) incident() IncidentKind {
+	switch {
+	case m.State != round.Saved:
+		return NotSaved
+	case m.Undecided:
+		return Undecided
+	}
+	return 0
+}
+
+// noteOvertaken is given a mark that goes before the one at an index. A round that fails ends at its deadline, which later ones may beat.
+func (l *Ledger) noteOvertaken(mark Mark, at int) {
+	kind := mark.incident()
+	if kind == 0 {
+		return
+	}
+	partial := at == 0 || l.w.TroubledSince(l.w.env.Self, l.Marks[at-1].Opened)
+	whole := Incident{kind, mark.Slot, mark.Slot, 1, partial}
+	l.Incidents = slices.DeleteFunc(l.Incidents, func(i Incident) bool {
+		touches := i.Kind == kind && i.From <= l.Marks[at].Slot && (i.To > mark.Slot || (at > 0 && i.To == l.Marks[at-1].Slot))
+		if touches {
+			whole = Incident{kind, min(whole.From, i.From), max(whole.To, i.To), whole.Rounds + i.Rounds, whole.Partial || i.Partial}
+		}
+		return touches
+	})
+	place, _ := slices.BinarySearchFunc(l.Incidents, whole.From, func(i Incident, from uint64) int { return cmp.Compare(i.From, from) })
+	l.Incidents = newest(slices.Insert(l.Incidents, place, whole), maxIncidents)
 }
 
 // refuteQuiet is given each round that this host learns of out of order. Of a quiet time that held it, only the longer side is left.

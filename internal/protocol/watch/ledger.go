@@ -33,6 +33,8 @@ type Mark struct {
 	Opened          time.Time
 	// Took is how long after its opening a saved round's tally was known.
 	Took time.Duration
+	// Reporter is the host whose word the mark is, if this one takes no part in the authority.
+	Reporter core.HostID
 	// counted holds the members in the tally, if this host has checked it.
 	counted wire.Bits
 }
@@ -136,6 +138,7 @@ func (l *Ledger) add(mark Mark) bool {
 		l.noteIncidents(mark)
 	} else {
 		l.refuteQuiet(mark.Slot)
+		l.noteOvertaken(mark, at)
 	}
 	l.Marks = slices.Insert(l.Marks, at, mark)
 	if len(l.Marks) > maxMarks {
@@ -157,9 +160,10 @@ func (l *Ledger) Last() (Mark, bool) {
 	return l.Marks[len(l.Marks)-1], true
 }
 
-// UsualGap returns the median time between the last rounds, or 0 if they are too few to show a habit.
+// UsualGap returns the median time between the last saved rounds, or 0 if they are too few to show a habit.
+// Rounds that were not saved show none, since they may all be one motion's retries.
 func (l *Ledger) UsualGap() time.Duration {
-	marks := l.Newest(paceSample)
+	marks := newest(slices.DeleteFunc(slices.Clone(l.Marks), func(m Mark) bool { return m.State != round.Saved }), paceSample)
 	if len(marks) < regularAfter {
 		return 0
 	}

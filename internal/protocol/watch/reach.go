@@ -2,6 +2,7 @@ package watch
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -40,7 +41,7 @@ type reach struct {
 	links []manifest.Link
 	// lossy says that lost links have put some host out of reach. One that the manifest leaves with no link loses no packets.
 	lossy bool
-	// explainsUntil is when the last outage no longer explains lost packets.
+	// explainsUntil is when the last beginning or end of an outage no longer explains lost packets.
 	explainsUntil time.Duration
 }
 
@@ -71,7 +72,8 @@ func (w *Watch) Refresh() {
 		}
 	}
 	w.reach.lossy = len(lost) > 0 && len(w.reach.outages) > 0
-	if w.pastStartup() && (w.reach.lossy || (len(lost) > 0 && !slices.Equal(w.reach.links, before.links))) {
+	sameHosts := maps.EqualFunc(w.reach.outages, before.outages, func(_, _ Outage) bool { return true })
+	if w.pastStartup() && ((!sameHosts && (w.reach.lossy || before.lossy)) || (len(lost) > 0 && !slices.Equal(w.reach.links, before.links))) {
 		w.reach.explainsUntil = w.env.Now() + aftermath
 	}
 }
@@ -126,7 +128,13 @@ func (w *Watch) Outage(host core.HostID) Outage { return w.reach.outages[host] }
 // LinksDown returns the lost links whose ends are both within reach.
 func (w *Watch) LinksDown() []manifest.Link { return w.reach.links }
 
-// ExplainsLosses reports whether a host is down, or a host or link went down lately. Lost packets then say little against the relays on their way.
-func (w *Watch) ExplainsLosses() bool {
-	return w.reach.lossy || w.env.Now() < w.reach.explainsUntil
+// Lossy reports whether hosts are out of reach. Packets for them are then lost through no fault of the relays on their way.
+func (w *Watch) Lossy() bool { return w.reach.lossy }
+
+// LostLately reports whether an outage has begun or ended so lately that the relays around it may still be under suspicion.
+func (w *Watch) LostLately() bool { return w.env.Now() < w.reach.explainsUntil }
+
+// TroubledSince reports whether a host has been down, starting or unable to vote after a time.
+func (w *Watch) TroubledSince(host core.HostID, at time.Time) bool {
+	return w.troubledAt[host].After(at)
 }

@@ -109,6 +109,7 @@ func (w *Watch) takeSummaries(from core.HostID, r *wire.Reader) {
 			l.runsOf(from).take(run)
 		}
 		for i := 0; i < len(marks) && !l.Followed(); i++ {
+			marks[i].Reporter = from
 			l.takeMark(marks[i])
 		}
 	}

@@ -112,7 +112,18 @@ func New(n *node.Node) *Watch {
 
 // Informed reports whether this host hears a neighbour, and has run for long enough to know what is wrong elsewhere.
 func (w *Watch) Informed() bool {
-	return w.pastStartup() && w.env.CatchUp.Complete() && (len(w.neighbours) == 0 || slices.ContainsFunc(w.env.Manifest().Neighbours(w.env.Self), w.Hears))
+	return w.pastStartup() && w.env.CatchUp.Complete() && !w.Isolated()
+}
+
+// Isolated reports whether this host hears no neighbour, although the network has other hosts.
+func (w *Watch) Isolated() bool {
+	m := w.env.Manifest()
+	for id := range m.Hosts {
+		if host := core.HostID(id); host != w.env.Self && m.Active(host) {
+			return !slices.ContainsFunc(m.Neighbours(w.env.Self), w.Hears)
+		}
+	}
+	return false
 }
 
 // pastStartup is false while a neighbour that has not connected may simply be starting too.

@@ -408,3 +408,53 @@ func TestRoundsThatAHostMissedAreNoQuietTime(t *testing.T) {
 		t.Errorf("a host that was paused is sure of the incidents %+v", got)
 	}
 }
+
+func TestRoundsThatWereNotSavedShowNoPace(t *testing.T) {
+	w := newWorld(t, sim.Layout(ring(4, 0)))
+	w.Hosts[2].Crash()
+	w.Hosts[3].Crash()
+	w.rounds(6)
+	w.Hosts[2].Start()
+	w.Hosts[3].Start()
+	w.Run(10 * time.Second)
+	w.rounds(1)
+	w.Run(time.Minute)
+	if ledger := w.watches[1].Ledger(0); len(ledger.Marks) != 7 || ledger.Quiet() {
+		t.Errorf("after %d rounds, of which one was saved, the authority is quiet: %v", len(ledger.Marks), ledger.Quiet())
+	}
+}
+
+func TestRoundsThatEndAfterLaterOnesAreInTheIncidents(t *testing.T) {
+	body := sim.Layout(ring(4, 0))
+	body.Authorities[0].Deadline = 4 * period
+	w := newWorld(t, body)
+	w.rounds(2)
+	for slot := range 6 {
+		for host := range core.HostID(4) {
+			w.thinks[host] = map[bool]time.Duration{true: time.Hour}[slot < 2]
+		}
+		w.Run(period - w.Now()%period + 5*time.Millisecond)
+		if _, err := w.Hosts[0].Propose(0, tally.Question{ID: fmt.Sprint("spell ", slot), Options: []string{"yes", "no"}}); err != nil {
+			t.Fatal(err)
+		}
+		w.Run(period / 2)
+	}
+	w.Run(5 * period)
+	if got := w.watches[1].Ledger(0).Incidents; len(got) != 1 || got[0].Kind != watch.Undecided || got[0].Rounds != 2 || got[0].To != got[0].From+1 {
+		t.Errorf("two rounds with no winner give %+v", got)
+	}
+}
+
+func TestAHostThatStaysDownExcusesNoRelayForEver(t *testing.T) {
+	w := newWorld(t, sim.Layout(ring(4, 0)))
+	viewer := w.watches[0]
+	for _, change := range []func(){w.Hosts[2].Crash, w.Hosts[2].Start} {
+		change()
+		if w.Run(10 * time.Second); !viewer.LostLately() {
+			t.Error("a change excuses nobody")
+		}
+		if w.Run(3 * time.Minute); viewer.LostLately() {
+			t.Error("three minutes later, it still does")
+		}
+	}
+}

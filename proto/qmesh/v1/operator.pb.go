@@ -1192,7 +1192,9 @@ type HostView struct {
 	// When the answering host first held the proof, or first found the host down or cut off.
 	Since *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=since,proto3" json:"since,omitempty"`
 	// Export gives a proof or a twin alarm against it. That may be against a key that it no longer has: reason says so.
-	Evidence      bool `protobuf:"varint,7,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	Evidence bool `protobuf:"varint,7,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	// Its neighbours have lost it, although its state is the graver CONFINED or TWIN.
+	Down          bool `protobuf:"varint,8,opt,name=down,proto3" json:"down,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1276,6 +1278,13 @@ func (x *HostView) GetEvidence() bool {
 	return false
 }
 
+func (x *HostView) GetDown() bool {
+	if x != nil {
+		return x.Down
+	}
+	return false
+}
+
 type WhyRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Authority string                 `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
@@ -1336,8 +1345,10 @@ type WhyResponse struct {
 	// Every agent of the electorate, if a tally was saved.
 	Seats []*SeatView `protobuf:"bytes,3,rep,name=seats,proto3" json:"seats,omitempty"`
 	// The voting hosts that gave the opener no answer or refused, by the opener's word. Empty also if missing_known is not set.
-	Missing       []string `protobuf:"bytes,4,rep,name=missing,proto3" json:"missing,omitempty"`
-	MissingKnown  bool     `protobuf:"varint,5,opt,name=missing_known,json=missingKnown,proto3" json:"missing_known,omitempty"`
+	Missing      []string `protobuf:"bytes,4,rep,name=missing,proto3" json:"missing,omitempty"`
+	MissingKnown bool     `protobuf:"varint,5,opt,name=missing_known,json=missingKnown,proto3" json:"missing_known,omitempty"`
+	// A quorum has certified the outcome, so Export gives it.
+	Certified     bool `protobuf:"varint,6,opt,name=certified,proto3" json:"certified,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1403,6 +1414,13 @@ func (x *WhyResponse) GetMissing() []string {
 func (x *WhyResponse) GetMissingKnown() bool {
 	if x != nil {
 		return x.MissingKnown
+	}
+	return false
+}
+
+func (x *WhyResponse) GetCertified() bool {
+	if x != nil {
+		return x.Certified
 	}
 	return false
 }
@@ -1872,7 +1890,7 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\bmanifest\x18\x03 \x01(\x04R\bmanifest\"\"\n" +
 	"\x04Link\x12\f\n" +
 	"\x01a\x18\x01 \x01(\tR\x01a\x12\f\n" +
-	"\x01b\x18\x02 \x01(\tR\x01b\"\xc1\x03\n" +
+	"\x01b\x18\x02 \x01(\tR\x01b\"\xd5\x03\n" +
 	"\bHostView\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.qmesh.v1.HostView.StateR\x05state\x12\x16\n" +
@@ -1882,7 +1900,8 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"dependents\x18\x05 \x03(\tR\n" +
 	"dependents\x120\n" +
 	"\x05since\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12\x1a\n" +
-	"\bevidence\x18\a \x01(\bR\bevidence\"\xc3\x01\n" +
+	"\bevidence\x18\a \x01(\bR\bevidence\x12\x12\n" +
+	"\x04down\x18\b \x01(\bR\x04down\"\xc3\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bSTATE_OK\x10\x01\x12\x11\n" +
@@ -1899,13 +1918,14 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"WhyRequest\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x12\n" +
-	"\x04slot\x18\x02 \x01(\x04R\x04slot\"\xcf\x01\n" +
+	"\x04slot\x18\x02 \x01(\x04R\x04slot\"\xed\x01\n" +
 	"\vWhyResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.qmesh.v1.ResultR\x06result\x12-\n" +
 	"\bfindings\x18\x02 \x03(\v2\x11.qmesh.v1.FindingR\bfindings\x12(\n" +
 	"\x05seats\x18\x03 \x03(\v2\x12.qmesh.v1.SeatViewR\x05seats\x12\x18\n" +
 	"\amissing\x18\x04 \x03(\tR\amissing\x12#\n" +
-	"\rmissing_known\x18\x05 \x01(\bR\fmissingKnown\"D\n" +
+	"\rmissing_known\x18\x05 \x01(\bR\fmissingKnown\x12\x1c\n" +
+	"\tcertified\x18\x06 \x01(\bR\tcertified\"D\n" +
 	"\aFinding\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12%\n" +
 	"\x05basis\x18\x02 \x01(\x0e2\x0f.qmesh.v1.BasisR\x05basis\"z\n" +

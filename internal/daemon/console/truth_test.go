@@ -1,0 +1,147 @@
+package console_test
+
+import (
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/console"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/browsertest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
+
+// watched starts the named hosts, and shows the console of the layout's first, which it starts too.
+func watched(t *testing.T, body manifest.Body, others ...string) (*hosttest.Mesh, *browsertest.Page) {
+	mesh := hosttest.New(t, body)
+	address, credential := startWithConsole(t, mesh)
+	for _, name := range others {
+		mesh.Start(name)
+	}
+	return mesh, browsertest.Open(t, console.Address(address, credential))
+}
+
+func TestAHostThatHearsNobodyClaimsNeitherThatVotingHasStoppedNorThatItCanVote(t *testing.T) {
+	t.Parallel()
+	mesh, page := watched(t, sim.Layout("leaf-a a-b b-c c-a"), "a", "b", "c")
+	page.Await("#ready", "is able to vote")
+	mesh.Stop("a")
+	page.Await("#attention", "too few of its 4 voting hosts")
+	page.Await("#voting", "may have stopped")
+
+	mesh.Stop("leaf")
+	draft := mesh.Chain.Latest().Next(time.Now(), "")
+	draft.Drop(1)
+	draft.SetTerms(mesh.Chain.Latest())
+	draft.Sign(keys.Standard.NewSigner(mesh.Operator.Signing))
+	tooltest.Must(0, mesh.Folder("leaf").SaveChain(tooltest.Must(mesh.Chain.Extend(draft.Encode()))))
+	mesh.Start("leaf")
+	page.Await("#ready", "the manifest gives it no link")
+}
+
+func TestAnOpenPanelFollowsTheHostsAroundIt(t *testing.T) {
+	t.Parallel()
+	mesh, page := watched(t, sim.Layout("a-b b-c c-a c-d d-e"), "b", "c", "d", "e")
+	mesh.AwaitReady("a", "b", "c", "d", "e")
+	page.Await("#ready", "is able to vote")
+	clickHost(page, "e")
+	page.Await("#detail", "Host e: ok")
+	mesh.Convict("d", "a")
+	page.Await("#detail", "all its neighbours are quarantined")
+	mesh.Stop("d")
+	page.Await("#attention", "1 down: d")
+	clickHost(page, "d")
+	page.Await("#detail", "Host d: confined, and down")
+}
+
+func TestAnAgentWhoseBallotTheTallyLacksIsNamedAndNotSaidToHaveTakenPart(t *testing.T) {
+	t.Parallel()
+	body := sim.Layout("a-b b-c c-d d-a")
+	body.Authorities[0].Deadline = 5 * time.Second
+	mesh, page := watched(t, body, "b", "c", "d")
+	mesh.AwaitReady("a", "b", "c", "d")
+	hosttest.KeepVoting(t, mesh.Agent("a"), mesh.Agent("b"), mesh.Agent("c"))
+	var result *client.Result
+	for try := 0; result.GetWinner() == ""; try++ {
+		id := fmt.Sprint("feeder\u00a0", try)
+		result = tooltest.Must(mesh.Agent("a").Decide(hosttest.Context(t), &client.Proposal{Authority: "main", Id: id, Options: []string{"shed", "hold"}}))
+	}
+	page.Click(fmt.Sprintf(`.bars [title*="/%d:"]`, result.GetSlot()))
+	hosttest.Eventually(t, "the console to name agent d, or its host", func() bool {
+		text := page.MustElement("#detail").MustText()
+		if strings.Contains(text, "took part") || strings.Contains(text, `\u00a0`) {
+			t.Fatal(text)
+		}
+		return strings.Contains(text, "whether their agents voted: d.") || strings.Contains(text, "(d): no answer")
+	})
+}
+
+func TestAnIdleAuthorityWhoseHostsAreBackIsNotCalledStopped(t *testing.T) {
+	t.Parallel()
+	body := sim.Layout("a-b b-c c-d d-a")
+	body.Authorities[0].Period, body.Authorities[0].Deadline = 200*time.Millisecond, time.Second
+	mesh, page := watched(t, body, "b", "c", "d")
+	mesh.AwaitReady("a", "b", "c", "d")
+	mesh.Stop("c")
+	mesh.Stop("d")
+	var last *client.Opening
+	for i := range 3 {
+		last = tooltest.Must(mesh.Agent("a").Propose(hosttest.Context(t), &client.Proposal{Authority: "main", Id: fmt.Sprint(i), Options: []string{"shed", "hold"}}))
+	}
+	page.Await("#attention", "none of its last 3 rounds was saved")
+	page.Await("#voting", "voting has stopped")
+	page.Click(fmt.Sprintf(`.bars [title*="/%d:"]`, last.GetSlot()))
+	page.Await("#detail", "Do not act on it")
+	if page.MustHas("#detail .download") {
+		t.Error("an outcome that nobody has certified is offered")
+	}
+	mesh.Start("c")
+	mesh.Start("d")
+	page.Await("#detail", "Download the outcome")
+	page.Await("#attention", "none has been tried since hosts came back")
+	hosttest.Eventually(t, "the header to clear", func() bool { return page.MustEval(`() => document.querySelector("#voting").textContent`).Str() == "" })
+	page.Click(`[title="main"] button`)
+	page.Await("#history", "lists no outage from before that")
+}
+
+type readOnly struct{ disk.OS }
+
+func (readOnly) Open(string) (disk.File, error) { return nil, syscall.EROFS }
+
+func TestVotingHasStoppedIfTheOnlyOpenerCannotWrite(t *testing.T) {
+	t.Parallel()
+	body := sim.Layout("a-b b-c c-d d-a")
+	body.Authorities[0].Openers, body.Authorities[0].Proposers = []manifest.HostID{3}, []manifest.AgentID{3}
+	mesh, page := watched(t, body, "b", "c")
+	options, ended := mesh.Options("d"), make(chan error)
+	options.FS = readOnly{}
+	go func() { ended <- host.Run(t.Context(), options) }()
+	t.Cleanup(func() { tooltest.Must(0, <-ended) })
+	page.Await("#attention", "none of its hosts can open a round: d says that its disk takes no writes")
+	page.Await("#voting", "voting has stopped")
+}
+
+func TestTheConsoleOutlastsAHugeCredentialAndAnotherNetworkAtItsAddress(t *testing.T) {
+	t.Parallel()
+	first := hosttest.New(t, sim.Layout("a-b"))
+	address, viewer := startWithConsole(t, first)
+	page := browsertest.Open(t, console.Address(address, strings.Repeat("x", 30_000)))
+	page.Await("#trouble", "does not accept that credential")
+	signIn := func(credential string) { page.MustEval(`(credential) => sessionStorage.setItem("credential", credential)`, credential) }
+	signIn(viewer)
+	page.Await("#source", "2 hosts")
+	first.Stop("a")
+	signIn(startWithConsoleAt(t, hosttest.New(t, sim.Layout("x-y y-z")), address))
+	page.Await("#source", "3 hosts")
+	if names := page.MustEval(`() => meshConsole.mesh.map.graph.hosts.join("")`).Str(); names != "xyz" {
+		t.Errorf("the map shows %q", names)
+	}
+}

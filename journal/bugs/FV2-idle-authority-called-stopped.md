@@ -1,0 +1,9 @@
+# FV2: an idle, healthy authority was called stopped
+
+State: fixed
+
+Found by a model-run test of the console, in Chromium. One motion's retries in an outage passed for a habit, and three failed rounds meant "stopped" until the next round.
+
+**Fix.** Only saved rounds show a pace. Failed rounds from before a voter came back are a concern, and no stop.
+
+**Tests.** `TestRoundsThatWereNotSavedShowNoPace`, `TestAnIdleAuthorityWhoseHostsAreBackIsNotCalledStopped`.
