@@ -6,7 +6,7 @@
     that: qmesh_others | length == 0 or inventory_hostname in qmesh_not_back or ansible_check_mode
     fail_msg: >-
       {{ qmesh_others | join(', ') }} was stopped for an upgrade, and has not been seen to vote since. Mend it, and include it in the run.
-      If it is gone for good, delete its file in {{ qmesh_not_back_path }}.
+      If it is gone for good, delete its file {{ qmesh_office_path }}/NAME.upgrading.
     quiet: true
 
 - name: Examine
@@ -18,7 +18,7 @@
 
 - name: Note in the office that it is being stopped
   ansible.builtin.command:
-    argv: [install, -D, -m, "644", /dev/null, "{{ qmesh_not_back_path }}/{{ inventory_hostname }}"]
+    argv: [install, -D, -m, "644", /dev/null, "{{ qmesh_not_back_file }}"]
   delegate_to: localhost
   become: false
   when: qmesh_must_vote and qmesh_outdated
@@ -61,7 +61,7 @@
 
 - name: Note in the office that it is back
   ansible.builtin.file:
-    path: "{{ qmesh_not_back_path }}/{{ inventory_hostname }}"
+    path: "{{ qmesh_not_back_file }}"
     state: absent
   delegate_to: localhost
   become: false
