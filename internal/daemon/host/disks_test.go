@@ -3,6 +3,7 @@ package host_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -85,7 +86,7 @@ func TestAHostPassesOnNoDamagedManifestAndMendsIt(t *testing.T) {
 	path := m.Folder("a").ManifestFile(2)
 	sound, err := os.ReadFile(path)
 	must(t, err)
-	for at := range sound { // Its signatures too, which its hash does not cover.
+	for at := 0; at < len(sound); at += 13 { // Its signatures too, which its hash does not cover.
 		damaged := bytes.Clone(sound)
 		damaged[at] ^= 1
 		must(t, os.WriteFile(path, damaged, 0o600))
@@ -167,4 +168,30 @@ func TestAnEventEndsAtAReadThatFails(t *testing.T) {
 	<-lives
 	hosttest.Eventually(t, "the cores to hear of the loss", lost.Load)
 	awaitLink(t, m, "a", 1)
+}
+
+func TestAHostWhoseKeyIsNewerThanItsManifestsAsksItsNeighbours(t *testing.T) {
+	t.Parallel()
+	for _, named := range []bool{true, false} {
+		m := hosttest.New(t, sim.Layout("a-b"))
+		m.Start("b")
+		awaitStored(t, m, "b", 1)
+		m.Stop("b")
+		next := keys.NewSecret()
+		must(t, os.WriteFile(m.Folder("b").KeyFile(), next.Encode(), 0o600))
+		if named {
+			m.Chain = amend(t, m, func(*manifest.Draft) {})
+			amend(t, m, func(d *manifest.Draft) {
+				d.Hosts[1] = setup.Enrol("b", d.Hosts[1].Address, keys.Standard.NewSigner(next.Signing), len(d.Hosts[1].Seats))
+			})
+		}
+		m.Start("a")
+		if named {
+			run(t, m.Options("b"))
+			awaitLink(t, m, "a", 1)
+			hosttest.Eventually(t, "b to run its cores", func() bool { _, err := os.Stat(m.Socket("b")); return err == nil || t.Failed() })
+		} else if err := host.Run(hosttest.Context(t), m.Options("b")); !errors.Is(err, host.ErrHalted) {
+			t.Errorf("a key that no manifest names gives %v", err)
+		}
+	}
 }

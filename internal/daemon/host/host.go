@@ -155,33 +155,18 @@ func (h *incarnation) run(ctx context.Context, keeper *store.Keeper) (err error)
 	h.restoreManifests(kept)
 
 	if err := h.identify(); err != nil {
-		return err
+		return h.askNeighbours(ctx, kept, err)
 	}
-	self, secret := h.identity.Host, h.identity.Secret
-	if err := claimStore(kept, h.Chain(), self); err != nil {
+	if err := claimStore(kept, h.Chain(), h.identity.Host); err != nil {
 		return fmt.Errorf("%w: %s: %w", ErrHalted, h.Folder.Data(), err)
 	}
-	entry := h.Chain().Latest().Hosts[self]
-	var seed [32]byte
-	_, _ = cryptorand.Read(seed[:]) // It never fails.
-	h.env = &core.Env{
-		Self: self, Signer: keys.Standard.NewSigner(secret.Signing), Chain: h.Chain(), Loop: h.loop, Boot: h.loop.Boot(),
-		Rand: rand.New(rand.NewChaCha8(seed)), Log: h.Log.With("host", entry.Name), LastStart: h.lastStart, Replaces: h.replaces,
+	closeLinks, err := h.connect(kept)
+	if err != nil {
+		return err
 	}
-
+	defer func() { err = errors.Join(err, closeLinks()) }()
 	defer h.keepOldKeys(ctx)()
 
-	listener, err := h.listenForNeighbours()
-	if err != nil {
-		return fmt.Errorf("cannot listen for neighbours: %w", err)
-	}
-	links, err := link.New(h.env, link.Options{Seed: secret.Signing, Manifests: h, Listener: listener, Dial: h.Dial, LookUp: h.LookUp, Post: h.loop.Post})
-	if err != nil {
-		return errors.Join(err, listener.Close())
-	}
-	defer func() { err = errors.Join(err, links.Close()) }()
-
-	h.env.Disk, h.env.Links, h.links = kept, links, links
 	h.node = h.Build(h.env, h.loop.Post)
 	h.node.Rounds.KeepFor = time.Duration(h.settings.ArchiveKeepS) * time.Second
 	if !kept.Unreachable() {
@@ -199,7 +184,7 @@ func (h *incarnation) run(ctx context.Context, keeper *store.Keeper) (err error)
 	}
 	defer stopServing()
 
-	h.env.Log.Info("started", "incarnation", h.env.Incarnation.String(), "manifest", h.env.Manifest().Number, "listen", listener.Addr().String())
+	h.env.Log.Info("started", "incarnation", h.env.Incarnation.String(), "manifest", h.env.Manifest().Number, "listen", h.links.Listener.Addr().String())
 	err = h.loop.Run(ctx, func() {
 		if !h.endsForDamage() {
 			h.node.EndBatch()
@@ -213,6 +198,27 @@ func (h *incarnation) run(ctx context.Context, keeper *store.Keeper) (err error)
 		return err
 	}
 	return fmt.Errorf("%w: %w", ErrHalted, err)
+}
+
+// connect makes the Env and its links, and returns the function that closes those.
+func (h *incarnation) connect(kept core.Disk) (closeLinks func() error, err error) {
+	self, secret := h.identity.Host, h.identity.Secret
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // It never fails.
+	h.env = &core.Env{
+		Self: self, Signer: keys.Standard.NewSigner(secret.Signing), Chain: h.Chain(), Loop: h.loop, Boot: h.loop.Boot(), Disk: kept,
+		Rand: rand.New(rand.NewChaCha8(seed)), Log: h.Log.With("host", h.Chain().Latest().Hosts[self].Name), LastStart: h.lastStart, Replaces: h.replaces,
+	}
+	listener, err := h.listenForNeighbours()
+	if err != nil {
+		return nil, fmt.Errorf("cannot listen for neighbours: %w", err)
+	}
+	h.links, err = link.New(h.env, link.Options{Seed: secret.Signing, Manifests: h, Listener: listener, Dial: h.Dial, LookUp: h.LookUp, Post: h.loop.Post})
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	h.env.Links = h.links
+	return h.links.Close, nil
 }
 
 // Do queues a call on the node's loop. It is dropped if the incarnation ends first.

@@ -18,13 +18,28 @@ const ownerTable core.Table = "owner"
 
 var ownerKey = []byte("owner")
 
+func markOf(chain *manifest.Chain, host core.HostID) []byte {
+	network := chain.Latest().NetworkID()
+	mark := wire.Writer(network[:])
+	wire.PutID(&mark, host)
+	return mark
+}
+
+// ownerOf returns the host of the newest manifest that has marked a store as its own.
+func ownerOf(kept core.Disk, chain *manifest.Chain) (core.HostID, bool) {
+	found := kept.Get(ownerTable, ownerKey)
+	for id := range chain.Latest().Hosts {
+		if host := core.HostID(id); bytes.Equal(found, markOf(chain, host)) {
+			return host, chain.Latest().Active(host)
+		}
+	}
+	return 0, false
+}
+
 // claimStore marks a store as this host's, or refuses one that is another's.
 // The mark comes before any row of a core, and a crash keeps writes in order.
 func claimStore(kept core.Disk, chain *manifest.Chain, self core.HostID) error {
-	network := chain.Latest().NetworkID()
-	mark := wire.Writer(network[:])
-	wire.PutID(&mark, self)
-	found := kept.Get(ownerTable, ownerKey)
+	mark, found := markOf(chain, self), kept.Get(ownerTable, ownerKey)
 	switch {
 	case bytes.Equal(found, mark):
 		return nil
