@@ -10,7 +10,7 @@
         tasks_from: compare
 
 - name: Upgrade those one at a time, beginning with any that may be down, and stop at the first that does not come back
-  hosts: qmesh_in_doubt:qmesh_to_upgrade
+  hosts: qmesh_in_doubt:all:!qmesh_to_leave
   serial: "{{ qmesh_at_once | default(1) }}"
   any_errors_fatal: true
   become: true

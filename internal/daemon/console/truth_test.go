@@ -135,7 +135,9 @@ func TestTheConsoleOutlastsAHugeCredentialAndAnotherNetworkAtItsAddress(t *testi
 	address, viewer := startWithConsole(t, first)
 	page := browsertest.Open(t, console.Address(address, strings.Repeat("x", 30_000)))
 	page.Await("#trouble", "does not accept that credential")
-	signIn := func(credential string) { page.MustEval(`(credential) => sessionStorage.setItem("credential", credential)`, credential) }
+	signIn := func(credential string) {
+		page.MustEval(`(credential) => sessionStorage.setItem("credential", credential)`, credential)
+	}
 	signIn(viewer)
 	page.Await("#source", "2 hosts")
 	first.Stop("a")

@@ -44,7 +44,9 @@ func (h *incarnation) askNeighbours(ctx context.Context, kept core.Disk, refusal
 	h.env.LinkUp.Watch(func(core.HostID) { h.loop.Halt(refusal) })
 	h.env.Log.Warn("no manifest here names this host's key; asking its neighbours for newer ones", "manifest", h.env.Manifest().Number)
 	h.loop.Post(h.env.Started.Fire)
-	h.loop.After(askFor, func() { h.loop.Halt(fmt.Errorf("no neighbour has brought a manifest in %v: %s", askFor, refusal.Error())) })
+	h.loop.After(askFor, func() {
+		h.loop.Halt(fmt.Errorf("no neighbour has brought a manifest in %v: %s", askFor, refusal.Error()))
+	})
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go h.notifySystemd(ctx)
