@@ -208,7 +208,7 @@ func TestEachAlertFiresInARealPrometheusThatScrapesHostsWithNoVote(t *testing.T)
 	}
 
 	endCalm()
-	slow.Store(int64(1200 * time.Millisecond))
+	slow.Store(int64(700 * time.Millisecond)) // A tally is endorsed in time, and its third sync ends just after the deadline.
 	stuck.Store(int64(time.Hour))
 	skew.Store(int64(time.Minute))
 	mesh.Stop("c")

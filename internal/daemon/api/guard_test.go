@@ -206,6 +206,8 @@ func TestMetricsAndReadinessFollowTheHost(t *testing.T) {
 	await("/metrics", 200, "qmesh_ready 1", `qmesh_rounds_total{authority="main",result="saved"} 2`, `qmesh_rounds_total{authority="main",result="failed"} 0`,
 		`qmesh_round_deadline_share_count{authority="main"} 2`, `qmesh_authority_spare_hosts{authority="main"} 1`, "qmesh_links_up 3")
 
+	mesh.Convict("d", "a")
+	await("/metrics", 200, `qmesh_hosts{state="removed"} 1`, `qmesh_host_quarantined{host="d"} 1`, `qmesh_authority_spare_hosts{authority="main"} 0`)
 	_, page := hosttest.HTTP(mesh.Socket("a"), http.MethodGet, "/metrics", viewer, "")
 	for _, name := range regexp.MustCompile(`qmesh_\w+`).FindAll(checked(os.ReadFile("../../../packaging/alerts.yml"))(t), -1) {
 		if !bytes.Contains(page, name) {
@@ -213,8 +215,6 @@ func TestMetricsAndReadinessFollowTheHost(t *testing.T) {
 		}
 	}
 
-	mesh.Convict("d", "a")
-	await("/metrics", 200, `qmesh_hosts{state="removed"} 1`, `qmesh_authority_spare_hosts{authority="main"} 0`)
 	for _, name := range fourHosts[1:] {
 		mesh.Stop(name)
 	}
