@@ -33,6 +33,9 @@ type Mark struct {
 	Opened          time.Time
 	// Took is how long after its opening a saved round's tally was known.
 	Took time.Duration
+	// Retry says that another of the last rounds was on the same motion. id is that motion's, if this host takes part.
+	Retry bool
+	id    string
 	// Reporter is the host whose word the mark is, if this one takes no part in the authority.
 	Reporter core.HostID
 	// counted holds the members in the tally, if this host has checked it.
@@ -80,7 +83,7 @@ func (l *Ledger) spec() *manifest.Authority { return &l.w.env.Manifest().Authori
 func (l *Ledger) Followed() bool { return l.w.node.Rounds.Serves(l.id) }
 
 func markOf(r *round.Result) Mark {
-	mark := Mark{Slot: r.Slot, State: r.State, Late: r.Late, Opener: r.Motion.Opener(), Opened: r.Motion.Opened}
+	mark := Mark{Slot: r.Slot, State: r.State, Late: r.Late, Opener: r.Motion.Opener(), Opened: r.Motion.Opened, id: r.Motion.ID}
 	if r.State == round.Saved {
 		mark.Undecided, mark.Took = r.Count.Winner == tally.Undecided, max(0, r.Learned.Sub(r.Motion.Opened))
 		mark.counted = r.Count.Members
@@ -128,11 +131,15 @@ func (l *Ledger) add(mark Mark) bool {
 		if was := l.Marks[at].State; was == mark.State || was == round.Saved || mark.State == round.Overdue {
 			return false
 		}
+		mark.Retry = l.Marks[at].Retry
 		l.Marks[at] = mark
 		if mark.State == round.Saved {
 			l.refuteNotSaved(mark.Slot)
 		}
 		return true
+	}
+	if mark.id != "" {
+		mark.Retry = slices.ContainsFunc(l.Marks, func(m Mark) bool { return m.id == mark.id })
 	}
 	if at == len(l.Marks) {
 		l.noteIncidents(mark)
@@ -160,10 +167,9 @@ func (l *Ledger) Last() (Mark, bool) {
 	return l.Marks[len(l.Marks)-1], true
 }
 
-// UsualGap returns the median time between the last saved rounds, or 0 if they are too few to show a habit.
-// Rounds that were not saved show none, since they may all be one motion's retries.
+// UsualGap returns the median time between the last motions, or 0 if they are too few to show a habit.
 func (l *Ledger) UsualGap() time.Duration {
-	marks := newest(slices.DeleteFunc(slices.Clone(l.Marks), func(m Mark) bool { return m.State != round.Saved }), paceSample)
+	marks := newest(slices.DeleteFunc(slices.Clone(l.Marks), func(m Mark) bool { return m.Retry }), paceSample)
 	if len(marks) < regularAfter {
 		return 0
 	}

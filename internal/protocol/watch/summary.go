@@ -85,6 +85,7 @@ func (l *Ledger) putSummary(w *wire.Writer) {
 		w.Byte(byte(mark.State))
 		w.Bool(mark.Late)
 		w.Bool(mark.Undecided)
+		w.Bool(mark.Retry)
 		wire.PutID(w, mark.Opener)
 		for _, d := range []time.Duration{mark.Opened.Sub(l.spec().SlotStart(slot)), mark.Took} {
 			w.Uint(uint64(min(max(0, d.Milliseconds()), maxMillis-1)))
@@ -130,7 +131,7 @@ func (l *Ledger) readMarks(r *wire.Reader) []Mark {
 	millis := func() time.Duration { return time.Duration(r.Below(maxMillis)) * time.Millisecond }
 	return wire.List(r, maxSummarised, func(r *wire.Reader) Mark {
 		slot += r.Uint()
-		mark := Mark{Slot: slot, State: round.State(r.Below(int(round.Overdue) + 1)), Late: r.Bool(), Undecided: r.Bool()}
+		mark := Mark{Slot: slot, State: round.State(r.Below(int(round.Overdue) + 1)), Late: r.Bool(), Undecided: r.Bool(), Retry: r.Bool()}
 		mark.Opener = core.HostID(r.Below(len(l.w.env.Manifest().Hosts)))
 		mark.Opened = l.spec().SlotStart(slot).Add(min(millis(), l.spec().Period))
 		mark.Took = millis()

@@ -409,18 +409,20 @@ func TestRoundsThatAHostMissedAreNoQuietTime(t *testing.T) {
 	}
 }
 
-func TestRoundsThatWereNotSavedShowNoPace(t *testing.T) {
-	w := newWorld(t, sim.Layout(ring(4, 0)))
+func TestOneMotionsRetriesShowNoPace(t *testing.T) {
+	w := newWorld(t, outsider(9, 4))
 	w.Hosts[2].Crash()
 	w.Hosts[3].Crash()
-	w.rounds(6)
-	w.Hosts[2].Start()
-	w.Hosts[3].Start()
-	w.Run(10 * time.Second)
-	w.rounds(1)
-	w.Run(time.Minute)
-	if ledger := w.watches[1].Ledger(0); len(ledger.Marks) != 7 || ledger.Quiet() {
-		t.Errorf("after %d rounds, of which one was saved, the authority is quiet: %v", len(ledger.Marks), ledger.Quiet())
+	w.Hosts[5].Crash()
+	for range 6 {
+		w.proposed = 0
+		w.rounds(1)
+	}
+	w.Run(2 * time.Minute)
+	for _, viewer := range []core.HostID{1, 8} {
+		if ledger := w.watches[viewer].Ledger(0); len(ledger.Marks) != 6 || ledger.Quiet() {
+			t.Errorf("after %d rounds on one motion, host %d finds the authority quiet: %v", len(ledger.Marks), viewer, ledger.Quiet())
+		}
 	}
 }
 
