@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/e2e/harness"
@@ -238,6 +239,24 @@ func TestArchiveTakesAnOutcomeThatComesAfterItsSlotWasArchived(t *testing.T) {
 	if strings.Index(listed, ",unheard,") > strings.Index(listed, ",after,") {
 		t.Errorf("the rows are out of order:\n%s", listed)
 	}
+	s.pruneAll()
+}
+
+func TestArchiveGoesPastASlotThatIsLongOverdueAndComesBackForItsOutcome(t *testing.T) {
+	t.Parallel()
+	s := startFourVoters(t, 3*time.Second)
+	s.save("before")
+	slow, after := s.save("slow"), s.save("after")
+	s.archiveRetold(after.GetSlot(), func(_ *qmeshv1.ListSlotsRequest, list *qmeshv1.ListSlotsResponse) {
+		if at := slices.IndexFunc(list.GetSlots(), func(r *qmeshv1.Result) bool { return r.GetSlot() == slow.GetSlot() }); at >= 0 {
+			motion := &qmeshv1.Motion{Deadline: timestamppb.New(time.Now().Add(-time.Minute))}
+			list.Slots[at] = &qmeshv1.Result{Authority: "main", Slot: slow.GetSlot(), State: client.Overdue, Motion: motion}
+		}
+	})
+	s.offline(t, "verify", s.folder).Want(0, "2 saved", "STRANDED")
+	s.offline(t, "decisions", "--archive", s.folder).Want(1, "still open at the last run")
+	s.upTo("slow")
+	s.offline(t, "verify", s.folder).Want(0, "3 saved", "No gap")
 	s.pruneAll()
 }
 

@@ -151,7 +151,7 @@ func (c *Coverage) Explain() string {
 		}
 	}
 	for _, s := range c.Stranded {
-		fmt.Fprintf(&text, "STRANDED: slots %d to %d have no outcome, and too few of their voters are left to give one.\n", s.From, s.Below-1)
+		fmt.Fprintf(&text, "STRANDED: slots %d to %d had no outcome at the last run, and may never get one.\n", s.From, s.Below-1)
 	}
 	if len(c.Gaps)+len(c.Stranded) == 0 {
 		text.WriteString("No gap: every round that these motions name in that range is here.\n")

@@ -25,7 +25,7 @@ Each run goes on where the folder ends, and changes no file. The first begins wi
 oldest round that the mesh holds. "qmesh prune" then lets each host delete its copies.
 
 Exit status: 0 the archive is up to date, 1 some authority's is not, it lacks something,
-or this run went past slots that can no longer be closed, 2 an error.`,
+or this run went past slots that may never be closed, 2 an error.`,
 		Args: cobra.ExactArgs(1),
 	}
 	host := targetFlags(command)
@@ -91,7 +91,7 @@ func archiveRounds(ctx context.Context, out io.Writer, writer *archive.Writer, n
 	}
 	fmt.Fprintf(out, "%s: %d outcomes in %d new slots, up to slot %d\n", name, progress.Outcomes, progress.Below-progress.From, progress.Below-1)
 	for _, r := range progress.Stranded {
-		fmt.Fprintf(out, "%s: went past slots %d to %d: they have no outcome, and too few of their voters are left to give one\n", name, r.GetFromSlot(), r.GetBelowSlot()-1)
+		fmt.Fprintf(out, "%s: went past slots %d to %d: they have no outcome, and may never get one\n", name, r.GetFromSlot(), r.GetBelowSlot()-1)
 	}
 	for _, slot := range progress.Open {
 		fmt.Fprintf(out, "%s: the round in slot %d is still open, and is not in the archive\n", name, slot)

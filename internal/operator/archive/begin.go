@@ -19,7 +19,11 @@ var ErrNoStart = errors.New("nothing was archived")
 // begin returns where a new archive of an authority begins: at skipTo, or else with the oldest round that the mesh holds.
 // No later run goes back, so it does not guess. It notes in the index if there were rounds before.
 func (w *Writer) begin(ctx context.Context, authority string, skipTo uint64) (from uint64, err error) {
-	held, missingBelow, err := w.host.firstHeld(ctx, authority, 1)
+	held, err := w.host.firstHeld(ctx, authority, 1)
+	if err != nil {
+		return 0, err
+	}
+	missingBelow, err := w.host.archivedBelow(ctx, authority)
 	switch {
 	case err != nil:
 	case skipTo == 0:
@@ -38,7 +42,11 @@ func (w *Writer) begin(ctx context.Context, authority string, skipTo uint64) (fr
 		w.index.Missing = append(w.index.Missing, missing)
 	}
 	later, err := w.host.skipMisdated(ctx, w.chain, authority, from)
-	if later > from {
+	if later <= from {
+		return later, err
+	}
+	misdated, err := w.host.result(ctx, authority, from)
+	if len(misdated.GetEvidence()) > 0 {
 		w.index.Missing = append(w.index.Missing, oneSlot(authority, from)) // recheck fetches it.
 	}
 	return later, err

@@ -38,7 +38,7 @@ func (d *Decisions) FromArchive(out io.Writer, dir string) error {
 		d.lackAll(a, f.files.Altered(), "their file was changed after its index was signed")
 		d.lackAll(a, f.files.Unlisted(), "no signed index lists their file")
 		d.lackAll(a, f.newest.GetMissing(), "the mesh no longer had them for this archive")
-		d.lackAll(a, f.newest.GetStranded(), "too few voters were left to close these slots")
+		d.lackAll(a, f.newest.GetStranded(), "these slots were still open at the last run")
 	}
 	if f.files.Unindexed() {
 		d.Lacks = append(d.Lacks, "any authority: a signed index of the archive is missing")

@@ -30,6 +30,7 @@ type hostList struct {
 	chain   *manifest.Chain
 	network *verify.Network
 	a       *manifest.Authority
+	extent  *qmeshv1.ListSlotsResponse
 	// unsure is the first and the last of a run of slots in one state that is no outcome, and not empty either.
 	unsure []*qmeshv1.Result
 }
@@ -78,7 +79,7 @@ func (l *hostList) addAll(ctx context.Context) error {
 		return err
 	}
 	l.lack(l.a, from, min(extent.GetArchivedBelow(), extent.GetOldestSlot()), "the hosts have pruned these rounds, so list them from an archive")
-	from = max(from, extent.GetOldestSlot())
+	l.extent, from = extent, max(from, extent.GetOldestSlot())
 	if from, err = l.addMisdated(ctx, from, extent.GetOldestSlot()); err != nil {
 		return err
 	}
@@ -104,7 +105,7 @@ func (l *hostList) addMisdated(ctx context.Context, from, oldest uint64) (uint64
 	if err != nil || later == from {
 		return later, err
 	}
-	if held, _, err := l.host.firstHeld(ctx, l.a.Name, oldest); err == nil && held.GetSlot() != oldest {
+	if held, err := l.host.firstHeld(ctx, l.a.Name, oldest); err == nil && held.GetSlot() != oldest {
 		l.lack(l.a, from, later, "they were saved under wrong clocks, and only a host that holds them can list them")
 	}
 	_, err = l.addHeld(ctx, from, later)
@@ -178,6 +179,9 @@ func (l *hostList) note(slot *qmeshv1.Result) {
 		l.unsure = nil
 	}
 	decided := len(slot.GetEvidence()) > 0
+	if named := previous(slot); decided && named < l.extent.GetOldestSlot() && named >= max(l.extent.GetArchivedBelow(), 1) {
+		l.lack(l.a, named, named+1, "a later motion names a round here, and no quorum has its outcome")
+	}
 	if len(l.unsure) > 0 && (slot.GetState() != l.unsure[0].GetState() || decided) {
 		l.noteUnsure()
 	}

@@ -73,10 +73,19 @@ func (h Host) result(ctx context.Context, authority string, slot uint64) (*qmesh
 	return result.Msg, nil
 }
 
-// firstHeld returns the host's first result from a slot on, which may be nil, and the slot below which outcomes may have been pruned.
-func (h Host) firstHeld(ctx context.Context, authority string, from uint64) (first *qmeshv1.Result, archivedBelow uint64, err error) {
-	page, err := h.list(ctx, &qmeshv1.ListSlotsRequest{Authority: authority, FromSlot: from, Limit: 1, Evidence: true, Held: true})
-	return append(page.GetSlots(), nil)[0], page.GetArchivedBelow(), err
+// archivedBelow returns the slot below which outcomes may have been pruned, as far as the host knows.
+func (h Host) archivedBelow(ctx context.Context, authority string) (uint64, error) {
+	page, err := h.list(ctx, &qmeshv1.ListSlotsRequest{Authority: authority, FromSlot: endOfTime, Limit: 1, Held: true})
+	return page.GetArchivedBelow(), err
+}
+
+// firstHeld returns the host's first outcome from a slot on, or nil.
+func (h Host) firstHeld(ctx context.Context, authority string, from uint64) (first *qmeshv1.Result, err error) {
+	err = h.held(ctx, &qmeshv1.SlotRange{Authority: authority, FromSlot: from, BelowSlot: endOfTime}, func(page []*qmeshv1.Result) (bool, error) {
+		first = append(page, nil)[0]
+		return first == nil, nil
+	})
+	return first, err
 }
 
 // held gives visit the outcomes that the host itself holds in a range, a page at a time, until it returns false.
@@ -115,7 +124,7 @@ func (h Host) skipMisdated(ctx context.Context, chain *manifest.Chain, authority
 	if oldest >= misdatedBelow {
 		return oldest, nil
 	}
-	next, _, err := h.firstHeld(ctx, authority, misdatedBelow)
+	next, err := h.firstHeld(ctx, authority, misdatedBelow)
 	if next != nil && (next.GetSlot() < first || previous(next) < misdatedBelow) {
 		return next.GetSlot(), nil
 	}

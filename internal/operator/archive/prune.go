@@ -69,7 +69,7 @@ func (p pruner) prune(ctx context.Context, lost []*qmeshv1.SlotRange) (*qmeshv1.
 	if err != nil {
 		return nil, err
 	}
-	held, _, err := p.host.firstHeld(ctx, p.authority, 1)
+	held, err := p.host.firstHeld(ctx, p.authority, 1)
 	if err != nil {
 		return nil, err
 	}

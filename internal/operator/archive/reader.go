@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
@@ -27,6 +28,14 @@ func previous(outcome *qmeshv1.Result) uint64 {
 // mayBeEmpty reports whether nobody will ever say of a slot that it is empty, though it may well have been.
 func mayBeEmpty(slot *qmeshv1.Result) bool {
 	return slot.GetState() == client.Archived || (slot.GetStranded() && slot.GetState() == client.CatchingUp)
+}
+
+// overdueWait is how long an overdue slot holds up an archive.
+const overdueWait = 30 * time.Second
+
+// mayStayOpen reports whether a slot may never get an outcome. The archive goes past it, and each later run tries it again.
+func mayStayOpen(slot *qmeshv1.Result) bool {
+	return slot.GetStranded() || (slot.GetState() == client.Overdue && time.Since(slot.GetMotion().GetDeadline().AsTime()) > overdueWait)
 }
 
 // reader goes through an authority's slots in order, from next up to the present or to below.
@@ -76,13 +85,13 @@ func (r *reader) addSettled(bundle *qmeshv1.Bundle, slots []*qmeshv1.Result) boo
 	return true
 }
 
-// skipStranded moves on over the stranded slots that are not settled, and returns those of them in which a round is open.
-func (r *reader) skipStranded(ctx context.Context) (open []uint64, err error) {
+// skipUnsettled moves on over the slots that may stay open, and returns those of them in which a round is open.
+func (r *reader) skipUnsettled(ctx context.Context) (open []uint64, err error) {
 	for more := true; more && err == nil; {
 		var slots []*qmeshv1.Result
 		slots, more, err = r.page(ctx)
 		for _, slot := range slots {
-			if !slot.GetStranded() || slot.GetState() == client.Empty || slot.GetState() == client.Open {
+			if !mayStayOpen(slot) || slot.GetState() == client.Empty || slot.GetState() == client.Open {
 				return open, nil
 			}
 			if slot.GetMotion() != nil {

@@ -51,11 +51,13 @@ func (w *Writer) recheck(ctx context.Context, p *Progress, authority string, fro
 	if err != nil {
 		return err
 	}
-	_, archivedBelow, err := w.host.firstHeld(ctx, authority, endOfTime)
-	if err == nil {
-		err = w.host.held(ctx, &qmeshv1.SlotRange{Authority: authority, FromSlot: archivedBelow, BelowSlot: from}, func(page []*qmeshv1.Result) (bool, error) {
-			return false, c.add(ctx, page...)
-		})
+	archivedBelow, err := w.host.archivedBelow(ctx, authority)
+	for _, oldest := range slices.Compact([]uint64{0, archivedBelow}) {
+		if err == nil {
+			err = w.host.held(ctx, &qmeshv1.SlotRange{Authority: authority, FromSlot: oldest, BelowSlot: from}, func(page []*qmeshv1.Result) (bool, error) {
+				return len(page) == 0, c.add(ctx, page...)
+			})
+		}
 	}
 	if err == nil {
 		err = c.addHeld(ctx, from)
@@ -182,7 +184,7 @@ func (c *comparison) addHeld(ctx context.Context, from uint64) error {
 
 // addTail adds what the mesh holds of slots that no later motion speaks of.
 func (c *comparison) addTail(ctx context.Context, tail *qmeshv1.SlotRange) error {
-	_, archivedBelow, err := c.host.firstHeld(ctx, c.authority, endOfTime)
+	archivedBelow, err := c.host.archivedBelow(ctx, c.authority)
 	if archivedBelow > tail.GetFromSlot() {
 		c.named[archivedBelow-1] = true // A mark lies just after a round.
 	}

@@ -92,7 +92,7 @@ func (w *Writer) end(authority string) (below uint64) {
 }
 
 // Rounds tries again the slots that earlier runs went past, and those of lost files. Then it archives an authority's slots, from where
-// its files end or from skipTo, to the first that is neither settled nor stranded. Last it looks for outcomes that have come late.
+// its files end or from skipTo, to the first that is not settled, and soon may be. Last it looks for outcomes that have come late.
 func (w *Writer) Rounds(ctx context.Context, authority string, skipTo uint64) (p Progress, err error) {
 	p.From = max(w.end(authority), skipTo)
 	if w.end(authority) == 0 {
@@ -170,7 +170,7 @@ func (w *Writer) lastSlot(ctx context.Context, authority string) (below uint64, 
 	return max(below, a.SlotAt(retirement.Issued)) + 1, nil
 }
 
-// walk writes files of the settled slots that a reader finds. It tells skip, unless that is nil, of the stranded ones between them.
+// walk writes files of the settled slots that a reader finds. It tells skip, unless that is nil, of those between them that may stay open.
 func (w *Writer) walk(ctx context.Context, p *Progress, start reader, skip func(*qmeshv1.SlotRange) error) error {
 	for {
 		r := start
@@ -182,11 +182,11 @@ func (w *Writer) walk(ctx context.Context, p *Progress, start reader, skip func(
 		if r.next >= r.below {
 			p.Stuck = r.unsure
 		}
-		if !p.Stuck.GetStranded() {
+		if !mayStayOpen(p.Stuck) {
 			return nil
 		}
 		start.next = p.Stuck.GetSlot()
-		open, err := start.skipStranded(ctx)
+		open, err := start.skipUnsettled(ctx)
 		p.Open = append(p.Open, open...)
 		if err == nil && start.next == p.Stuck.GetSlot() { // It has just been settled.
 			return nil

@@ -846,7 +846,7 @@ type ArchiveIndex struct {
 	// The hosts against which it held a proof, and those with a twin alarm.
 	Proofs []string `protobuf:"bytes,2,rep,name=proofs,proto3" json:"proofs,omitempty"`
 	Twins  []string `protobuf:"bytes,3,rep,name=twins,proto3" json:"twins,omitempty"`
-	// The slots that it went past, since they were stranded: see Result.stranded.
+	// The slots that it went past, since they were long overdue or stranded: see Result.stranded.
 	Stranded []*SlotRange `protobuf:"bytes,4,rep,name=stranded,proto3" json:"stranded,omitempty"`
 	// The authorities that this run brought up to date.
 	Complete []string `protobuf:"bytes,5,rep,name=complete,proto3" json:"complete,omitempty"`

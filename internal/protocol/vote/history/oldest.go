@@ -1,6 +1,8 @@
 package history
 
 import (
+	"slices"
+
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
@@ -22,7 +24,8 @@ func (h *History) Extent(id manifest.AuthorityID, done func(Extent)) error {
 		if oldest == 0 && l.Stranded(l.present()) && l.holdsAll() { // No quorum will ever answer.
 			oldest = endOfTime
 		}
-		extent := Extent{min(oldest, own, ended), l.archivedBelow()}
+		open := slices.Min(append(l.openSlots(Span{l.archivedBelow(), endOfTime}), endOfTime)) // It may yet get an outcome.
+		extent := Extent{min(oldest, own, open, ended), l.archivedBelow()}
 		if own < extent.ArchivedBelow && l.startsHistory(own) {
 			extent.ArchivedBelow = 0
 		}
