@@ -81,6 +81,8 @@ type bench struct {
 	deaf               bool
 	// slow, if set, is called each time that a command is about to get its turn.
 	slow func()
+	// witness, if set, is called under mu with each command that the equipment gets.
+	witness func(at string, c field.Command)
 	// twin is set while another gateway with the same orders holds the outputs.
 	twin    bool
 	reports map[string]func(field.Sample)
@@ -211,6 +213,9 @@ func (b *bench) Output(at field.Address) (field.Output, error) {
 		b.with(func() {
 			if err != field.ErrRefused { //nolint:errorlint // As above.
 				b.commands = append(b.commands, fmt.Sprint(at.At, "=", c.Value))
+				if b.witness != nil {
+					b.witness(at.At, c)
+				}
 			}
 			switch {
 			case err == field.ErrRefused || b.deaf: //nolint:errorlint // As above.

@@ -94,12 +94,15 @@ func (g *Gateway) enter(outcomes []*verify.Outcome) {
 		return
 	}
 	clear(l.plans)
+	g.prune()
+	if !slices.ContainsFunc(entered, func(o *order) bool { return slices.Contains(l.Orders, o) }) {
+		return
+	}
 	for _, o := range entered {
 		if p := g.planOf(g.questions[o.Question].subject); p.newest != o && g.left(o) > 0 {
 			g.log.Info("order is not the newest that stands", "authority", o.Authority, "slot", o.Slot, "id", o.ID)
 		}
 	}
-	g.prune()
 	for _, o := range g.outputs {
 		c, w := g.chosen(o), o.wanted
 		if w == nil || (c != nil && ((c.order == w.order && c.bar == w.bar) || c.repeats(w.claim))) {

@@ -16,6 +16,8 @@ const (
 	shedWait, startWait, closeWait = 400 * time.Millisecond, 2 * time.Second, 2 * time.Second
 	// justNow is how old that answer may be when the command leaves.
 	justNow = time.Second
+	// maxTurns is how often a recorded command asks for its link in one attempt.
+	maxTurns = 10
 )
 
 var (
@@ -74,10 +76,21 @@ func (g *Gateway) send(ctx context.Context, w *wanted) bool {
 	if errors.Is(err, errUnrecorded) {
 		g.locked(func() { w.Stage, w.row.memory.Given, w.row.shows = sent, &w.Value, nil })
 		if err, s.recorded = field.NotSent(g.ledger.save()), true; err == nil {
-			err = w.row.Write(ctx, command)
+			err = s.write(ctx, command)
 		}
 	}
 	return s.note(ctx, err)
+}
+
+// write gives a command further turns if its lockout was stale at the first, as it is when a silent unit has just held the link.
+func (s *sending) write(ctx context.Context, command field.Command) (err error) {
+	for turn, barredNow := 1, false; ; turn++ {
+		err = s.w.row.Write(ctx, command)
+		s.locked(func() { barredNow = s.w.Stage == barred })
+		if !errors.Is(err, errLocked) || barredNow || turn == maxTurns || !field.Sleep(ctx, lookEvery) {
+			return err
+		}
+	}
 }
 
 // ask has newer orders entered, which ends ctx if one of them overrules the command.
