@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -111,7 +113,11 @@ func (a *Agent) once(ctx context.Context, request *qmeshv1.Call) (*qmeshv1.Reply
 	var reply *qmeshv1.Reply
 	var unanswered error
 	err := a.conn.retry(ctx, func() error {
-		c, err := a.start(ctx, &qmeshv1.Call{Request: request.GetRequest(), KeepWaiting: request.GetKeepWaiting()}, 1)
+		try := &qmeshv1.Call{Request: request.GetRequest(), KeepWaiting: request.GetKeepWaiting()}
+		if deadline, set := ctx.Deadline(); set && request.GetPropose() != nil {
+			try.GiveUpMs = uint32(min(max(time.Until(deadline).Milliseconds(), 0)+1, math.MaxUint32))
+		}
+		c, err := a.start(ctx, try, 1)
 		if err != nil {
 			return err
 		}

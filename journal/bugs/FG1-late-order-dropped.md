@@ -9,3 +9,5 @@ State: fixed
 - **Test.** `TestOperatorsShedCountsThoughItComesAfterANewerOrder`, `TestLedgerStaysSmallAndKeepsAnOperatorsShed`.
 - **Cost.** `events.json` has a new layout, which earlier releases refuse. It keeps the newest order of each kind and 16 more for each question.
 - **Tried and dropped.** One progress record for each output: a late order then moved it backwards, which could repeat a command.
+
+`TestBreakerGetsNoStaleOrRepeatedCloseAndMissesNoOrderInSilence` draws orders and faults for the whole rule, and judges by what the breaker gets. The last release fails 5 of its first 12 seeds, even without the steps of the clock. 1,500 seeds pass now.

@@ -31,6 +31,8 @@ type proposal struct {
 	waited bool
 	// patient is set if the caller would only propose again, and lose its place, were it told that the queue is stuck.
 	patient bool
+	// until is when the caller stops waiting, or 0. A host that has been paused may not have heard that it has.
+	until time.Duration
 }
 
 // stallGap is how late a timer may be before the host counts as having been paused, and how long it then leaves for reading.
@@ -54,6 +56,9 @@ func (s agentService) Propose(ctx context.Context, r *connect.Request[qmeshv1.Pr
 	defer s.loop.Do(func(*node.Node) { p.cancel() })
 	return respond(await(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.ProposeResponse, error)) {
 		p.done = done
+		if deadline, set := ctx.Deadline(); set {
+			p.until = n.Env.Now() + time.Until(deadline)
+		}
 		if ctx.Err() == nil {
 			s.submit(n, p)
 		}
@@ -182,6 +187,10 @@ func (q *proposalQueue) try(p *proposal) *round.BusyError {
 	env, slot := q.node.Env, p.request.GetSlot()
 	if err := p.who.mayPropose(q.node, q.authority); err != nil {
 		p.done(nil, err)
+		return nil
+	}
+	if p.until != 0 && env.Now() > p.until {
+		p.done(nil, refuse(connect.CodeDeadlineExceeded, "nothing was opened: the caller's time has run out"))
 		return nil
 	}
 	a := &env.Manifest().Authorities[q.authority]

@@ -53,10 +53,17 @@ func TestProposalWhoseCallerLeftDuringAPauseNeverOpens(t *testing.T) {
 	var last *proposal
 	host.Do(func(n *node.Node) {
 		q := &proposalQueue{node: n}
-		for _, id := range []string{"takes the slot", "abandoned"} {
+		for _, id := range []string{"takes the slot", "timed out", "abandoned"} {
 			last = &proposal{
 				who: caller{role: agentRole, share: &share{life: t.Context()}}, request: &qmeshv1.ProposeRequest{Id: id, Options: []string{"yes", "no"}},
-				done: func(*qmeshv1.ProposeResponse, error) { opened = append(opened, id) },
+				done: func(_ *qmeshv1.ProposeResponse, err error) {
+					if err == nil {
+						opened = append(opened, id)
+					}
+				},
+			}
+			if id == "timed out" { // Its host never hears that its caller has left.
+				last.until = n.Env.Now() + time.Second
 			}
 			q.add(last)
 		}
@@ -67,6 +74,6 @@ func TestProposalWhoseCallerLeftDuringAPauseNeverOpens(t *testing.T) {
 	host.Resume()
 	mesh.Run(time.Minute)
 	if !slices.Equal(opened, []string{"takes the slot"}) {
-		t.Errorf("it has answered %q", opened)
+		t.Errorf("it has opened %q", opened)
 	}
 }

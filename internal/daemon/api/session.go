@@ -255,6 +255,9 @@ func (s *session) propose(n *node.Node, id uint64, who caller, call *qmeshv1.Cal
 		}
 		s.reply(&qmeshv1.Reply{Id: id, Response: &qmeshv1.Reply_Propose{Propose: opened}})
 	}}
+	if wait := call.GetGiveUpMs(); wait > 0 {
+		p.until = n.Env.Now() + time.Duration(wait)*time.Millisecond
+	}
 	s.running[id] = p.cancel
 	s.server.submit(n, p)
 }

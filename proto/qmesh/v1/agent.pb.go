@@ -1052,7 +1052,9 @@ type Call struct {
 	//	*Call_Cancel
 	Request isCall_Request `protobuf_oneof:"request"`
 	// A proposal keeps its place until it opens or is cancelled, however long the host gets no slot.
-	KeepWaiting   bool `protobuf:"varint,7,opt,name=keep_waiting,json=keepWaiting,proto3" json:"keep_waiting,omitempty"`
+	KeepWaiting bool `protobuf:"varint,7,opt,name=keep_waiting,json=keepWaiting,proto3" json:"keep_waiting,omitempty"`
+	// If set, a proposal does not open later than this after the host has read it. Give the time for which the caller will wait.
+	GiveUpMs      uint32 `protobuf:"varint,8,opt,name=give_up_ms,json=giveUpMs,proto3" json:"give_up_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1149,6 +1151,13 @@ func (x *Call) GetKeepWaiting() bool {
 		return x.KeepWaiting
 	}
 	return false
+}
+
+func (x *Call) GetGiveUpMs() uint32 {
+	if x != nil {
+		return x.GiveUpMs
+	}
+	return 0
 }
 
 type isCall_Request interface {
@@ -1478,7 +1487,7 @@ const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"\x04host\x18\x02 \x01(\tH\x00R\x04hostB\x06\n" +
 	"\x04what\"-\n" +
 	"\x05Calls\x12$\n" +
-	"\x05calls\x18\x01 \x03(\v2\x0e.qmesh.v1.CallR\x05calls\"\x94\x02\n" +
+	"\x05calls\x18\x01 \x03(\v2\x0e.qmesh.v1.CallR\x05calls\"\xb2\x02\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1488,7 +1497,9 @@ const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"\x04vote\x18\x04 \x01(\v2\x15.qmesh.v1.VoteRequestH\x00R\x04vote\x124\n" +
 	"\apropose\x18\x05 \x01(\v2\x18.qmesh.v1.ProposeRequestH\x00R\apropose\x12\x18\n" +
 	"\x06cancel\x18\x06 \x01(\bH\x00R\x06cancel\x12!\n" +
-	"\fkeep_waiting\x18\a \x01(\bR\vkeepWaitingB\t\n" +
+	"\fkeep_waiting\x18\a \x01(\bR\vkeepWaiting\x12\x1c\n" +
+	"\n" +
+	"give_up_ms\x18\b \x01(\rR\bgiveUpMsB\t\n" +
 	"\arequest\"4\n" +
 	"\aReplies\x12)\n" +
 	"\areplies\x18\x01 \x03(\v2\x0f.qmesh.v1.ReplyR\areplies\"\xe3\x01\n" +
