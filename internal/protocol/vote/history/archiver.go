@@ -3,6 +3,7 @@ package history
 import (
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
@@ -12,6 +13,8 @@ const (
 	// An archiver fetches an authority's new outcomes every followEvery, and marks advance in steps of markEvery. A short KeepFor shortens both.
 	followEvery, markEvery = time.Minute, time.Hour
 	stepsPerKeep           = 4
+	// passAfter is how long an archiver waits for a slot to be settled before it goes on to the next.
+	passAfter = 10 * time.Minute
 )
 
 // archiver follows an authority on a host that the manifest names to keep all outcomes.
@@ -51,11 +54,12 @@ func (l *Log) archive() {
 	from := l.archivedHere()
 	if from < l.archivedBelow() { // It was no archiver meanwhile, or its disk is new.
 		l.refill(from)
+		l.setUnsettled(l.unsettled().With(l.marks.excepted.within(Span{from, endOfTime})...))
 		from = l.archivedBelow()
 		l.setState(rowArchived, from)
 	}
 	l.resumeRefill()
-	later := func() { l.env.After(l.step(followEvery), l.archive) }
+	later := func() { l.retryUnsettled(func() { l.env.After(l.step(followEvery), l.archive) }) }
 	end := l.spec().SlotAt(l.env.Wall().Add(-l.spec().Deadline))
 	switch {
 	case l.env.Disk.Err() != nil || from >= end:
@@ -87,8 +91,14 @@ func (l *Log) findStart(later func()) {
 }
 
 func (l *Log) archivePage(span Span, later func()) {
-	l.settle(span, func(settled Spans, _ bool) {
+	l.settle(span, func(settled Spans, heardQuorum bool) {
 		below := settled.skip(span.From)
+		if old := min(span.Below, l.spec().SlotAt(l.passedSince(span.From).Add(-l.step(passAfter)))); heardQuorum && old > below {
+			if unsettled := l.unsettled().With(Spans{{below, old}}.minus(settled)...); len(unsettled) <= maxExceptions {
+				l.setUnsettled(unsettled)
+				below = settled.skip(old)
+			}
+		}
 		l.setState(rowArchived, below)
 		if below == span.From+MaxSpan {
 			l.env.After(max(batchPause, time.Duration(len(l.env.Manifest().Authorities))*requestGap), l.archive)
@@ -96,6 +106,33 @@ func (l *Log) archivePage(span Span, later func()) {
 		}
 		l.giveReceipt(below)
 		later()
+	})
+}
+
+// unsettled returns the slots that this archiver has gone past, though they may yet get an outcome.
+func (l *Log) unsettled() Spans {
+	spans, _ := tally.Decode(l.env.Disk.Get(stateTable, l.key(rowUnsettled)), readSpans)
+	return spans
+}
+
+func (l *Log) setUnsettled(spans Spans) {
+	l.env.Disk.Put(stateTable, l.key(rowUnsettled), tally.Encode(spans.newest()))
+}
+
+// retryUnsettled asks again about a page of those slots, and about more for as long as that settles any. Then it calls done.
+func (l *Log) retryUnsettled(done func()) {
+	left := l.unsettled().minus(l.archived())
+	if len(left) == 0 {
+		done()
+		return
+	}
+	span := left[l.env.Rand.IntN(len(left))]
+	l.settle(Span{span.From, min(span.Below, span.From+MaxSpan)}, func(settled Spans, _ bool) {
+		if l.setUnsettled(l.unsettled().minus(l.archived()).minus(settled)); len(settled) == 0 {
+			done()
+			return
+		}
+		l.env.After(batchPause, func() { l.retryUnsettled(done) })
 	})
 }
 

@@ -42,7 +42,7 @@ func (l *Log) claim() uint64 {
 		return claim
 	}
 	for _, archiver := range archivers {
-		receipt = min(receipt, l.marks.receipts[archiver])
+		receipt = min(receipt, l.marks.receipts[archiver].below)
 	}
 	if receipt <= claim || l.CatchingUp() {
 		return claim
@@ -93,17 +93,19 @@ func (l *Log) certifyIn(wait time.Duration) {
 type claimRequest struct {
 	rank
 	receipt bool
+	except  Spans
 }
 
 func (q claimRequest) Put(w *wire.Writer) {
 	q.rank.Put(w)
 	w.Bool(q.receipt)
+	q.except.Put(w)
 }
 
 // certify tries to have the voters certify a mark, in place of any try for another that is under way.
 func (l *Log) certify(below uint64, receipt bool) {
-	c, goal := &l.marks.certifier, claimRequest{rank{l.spec().Term, below}, receipt}
-	if c.canvass != nil && c.goal == goal {
+	c, goal := &l.marks.certifier, claimRequest{rank: rank{l.spec().Term, below}, receipt: receipt}
+	if c.canvass != nil && c.goal.rank == goal.rank && c.goal.receipt == receipt {
 		return
 	}
 	c.goal = goal
@@ -119,12 +121,12 @@ func (l *Log) tryMark(below uint64, receipt bool, tryLower func(uint64), done fu
 	c.alarm.Stop()
 	c.canvass.stop()
 	a, err := l.Newest()
-	if err != nil || l.certified(below) {
+	mark := l.newMark(a.Slot.Term, below, c.goal.receipt)
+	if below = mark.Slot.Number; err != nil || l.certified(below) {
 		done()
 		return
 	}
 	c.alarm.By(l.env.Now() + certifyFor + time.Duration(len(a.Members))*2*backgroundGap)
-	slot := tally.Slot{Authority: l.id, Term: a.Slot.Term, Number: below}
 	claims := map[core.HostID]uint64{}
 	onClaim := func(member int, r *wire.Reader) { claims[a.Members[member].Host] = r.Uint() }
 	short := func() bool {
@@ -135,8 +137,8 @@ func (l *Log) tryMark(below uint64, receipt bool, tryLower func(uint64), done fu
 		tryLower(lower)
 		return true
 	}
-	l.collect(a, &Mark{Slot: slot}, l.query(kindClaim, claimRequest{rank{slot.Term, below}, receipt}), onClaim, short, func(claimed *Mark) {
-		l.collect(a, &Mark{Slot: slot, Stage: Synced}, l.query(kindSync, claimed), func(int, *wire.Reader) {}, func() bool { return false }, func(synced *Mark) {
+	l.collect(a, mark, l.query(kindClaim, claimRequest{mark.rank(), receipt, mark.Except}), onClaim, short, func(claimed *Mark) {
+		l.collect(a, &Mark{Slot: mark.Slot, Stage: Synced, Except: mark.Except}, l.query(kindSync, claimed), func(int, *wire.Reader) {}, func() bool { return false }, func(synced *Mark) {
 			l.keepMark(synced)
 			l.spread(synced)
 			done()
@@ -207,12 +209,13 @@ func (l *Log) collect(a tally.Agreement, mark *Mark, q query, head func(member i
 
 // onClaim tells this host's claim, and signs the mark if that reaches far enough.
 func (l *Log) onClaim(asker core.HostID, r *wire.Reader, answer func([]byte)) {
-	q := claimRequest{readRank(r), r.Bool()}
+	q := claimRequest{readRank(r), r.Bool(), readExceptions(r)}
 	if r.Finish() != nil {
 		return
 	}
+	mark := &Mark{Slot: tally.Slot{Authority: l.id, Term: q.term, Number: q.below}, Except: q.except}
 	if q.receipt && slices.Contains(l.env.Manifest().Archivers, asker) {
-		l.marks.receipts[asker] = q.below
+		l.marks.receipts[asker] = receipt{q.below, mark.covers(q.below)}
 	}
 	claim := l.claim()
 	var head wire.Writer
@@ -221,7 +224,12 @@ func (l *Log) onClaim(asker core.HostID, r *wire.Reader, answer func([]byte)) {
 		answer(head)
 		return
 	}
-	l.signMark(asker, &Mark{Slot: tally.Slot{Authority: l.id, Term: q.term, Number: q.below}}, func(share []byte) { answer(append(head, share...)) })
+	if len(l.unvouched(q.below).minus(q.except)) > 0 || l.reopens(mark) {
+		l.certifySoon() // With the exceptions that it needs.
+		answer(head)
+		return
+	}
+	l.signMark(asker, mark, func(share []byte) { answer(append(head, share...)) })
 }
 
 // onSync signs a Synced mark, once the Claimed one is on disk.
@@ -231,13 +239,14 @@ func (l *Log) onSync(asker core.HostID, r *wire.Reader, answer func([]byte)) {
 		return
 	}
 	l.takeMarks(asker, []*Mark{claimed}, func() {
-		if claimed.rank().above(l.marks.best[Claimed].rank()) || claimed.Slot.Number > l.floor() {
+		if claimed.rank().above(l.marks.best[Claimed].rank()) || claimed.Slot.Number > l.floor() ||
+			!slices.Equal(claimed.Except, l.marks.excepted.within(Span{0, claimed.Slot.Number})) {
 			answer(nil)
 			return
 		}
 		l.env.Disk.Sync(func(err error) {
 			if err == nil {
-				l.signMark(asker, &Mark{Slot: claimed.Slot, Stage: Synced}, answer)
+				l.signMark(asker, &Mark{Slot: claimed.Slot, Stage: Synced, Except: claimed.Except}, answer)
 			}
 		})
 	})

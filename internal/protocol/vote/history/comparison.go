@@ -69,7 +69,7 @@ func (c *comparison) stop() {
 	}
 }
 
-func (c *comparison) bottom() uint64 { return max(c.from, c.keepsFrom()) }
+func (c *comparison) bottom() uint64 { return max(c.from, c.needsFrom()) }
 
 // deepen brings in the next older term, if that may hold a slot of the comparison.
 func (c *comparison) deepen() {

@@ -167,7 +167,7 @@ func (l *Log) Follow(rounds Rounds) {
 	l.owe()
 	l.indexOld()
 	l.env.After(0, func() {
-		rounds.Forget(Span{0, l.archivedBelow()})
+		l.forgetArchived()
 		l.greetVoters()
 	})
 }

@@ -71,7 +71,7 @@ func (h holdings) Put(w *wire.Writer) {
 func (l *Log) holdings() holdings {
 	h := holdings{standing: l.standing(false), lastUsed: l.LastUsed(endOfTime)}
 	if l.archives() && !l.refilling() {
-		h.archived = l.archivedHere()
+		h.archived = append(l.unsettled().minus(l.archived()), Span{From: l.archivedHere()})[0].From
 	}
 	return h
 }

@@ -28,16 +28,21 @@ const (
 
 var stagePurposes = [numStages]keys.Purpose{"archive claimed", "archive synced"}
 
-// Mark certifies that all of an authority's slots below Slot have been archived.
+// Mark certifies that all of an authority's slots below Slot have been archived, but for those in Except.
 type Mark struct {
 	Slot        tally.Slot
 	Stage       Stage
 	Certificate tally.Certificate
+	Except      Spans
 }
 
 // Digest returns what the voters of the mark's term sign.
 func (m *Mark) Digest(a tally.Agreement) keys.Hash {
-	return a.Manifest.Digest(stagePurposes[m.Stage], tally.Encode(m.Slot))
+	w := wire.Writer(tally.Encode(m.Slot))
+	if len(m.Except) > 0 {
+		m.Except.Put(&w)
+	}
+	return a.Manifest.Digest(stagePurposes[m.Stage], w)
 }
 
 // enough reports whether members can certify the mark.
@@ -63,13 +68,25 @@ func (m *Mark) Verify(chain *manifest.Chain) error {
 // Put appends the mark.
 func (m *Mark) Put(w *wire.Writer) {
 	m.Slot.Put(w)
-	w.Count(int(m.Stage))
+	if len(m.Except) == 0 {
+		w.Count(int(m.Stage))
+	} else {
+		w.Count(int(numStages + m.Stage))
+		m.Except.Put(w)
+	}
 	m.Certificate.Put(w)
 }
 
 func readMark(r *wire.Reader) *Mark {
-	return &Mark{tally.ReadSlot(r), Stage(r.Below(int(numStages))), tally.ReadCertificate(r)}
+	m := &Mark{Slot: tally.ReadSlot(r), Stage: Stage(r.Below(int(2 * numStages)))}
+	if m.Stage >= numStages {
+		m.Stage, m.Except = m.Stage-numStages, readExceptions(r)
+	}
+	m.Certificate = tally.ReadCertificate(r)
+	return m
 }
+
+func readExceptions(r *wire.Reader) Spans { return Spans(wire.List(r, maxExceptions, ReadSpan)).With() }
 
 func putMarks(w *wire.Writer, marks []*Mark) {
 	wire.PutList(w, marks, func(w *wire.Writer, m *Mark) { m.Put(w) })
@@ -110,9 +127,11 @@ type marks struct {
 	hearsay rank
 	// dropped is how far an earlier release deleted this host's copies with no mark.
 	dropped uint64
-	// shown is how far this host's operator has shown it an archive, and receipts how far each archiver says that it holds all.
+	// excepted holds the slots that the marks have passed and none has covered, and kept those that no Synced one has covered.
+	excepted, kept Spans
+	// shown is how far this host's operator has shown it an archive.
 	shown    uint64
-	receipts map[core.HostID]uint64
+	receipts map[core.HostID]receipt
 
 	certifier certifier
 }
@@ -128,13 +147,20 @@ func (m *marks) held() (held []*Mark) {
 
 func (l *Log) loadMarks() {
 	m := &l.marks
-	m.receipts, m.certifier.alarm = map[core.HostID]uint64{}, core.NewAlarm(l.env, l.onCertifierAlarm)
+	m.receipts, m.certifier.alarm = map[core.HostID]receipt{}, core.NewAlarm(l.env, l.onCertifierAlarm)
 	floor, hasFloor := l.state(rowFloor)
 	terms, err := tally.Decode(l.env.Disk.Get(stateTable, l.key(rowMarkTerms)), func(r *wire.Reader) [2]uint64 { return [...]uint64{r.Uint(), r.Uint()} })
 	m.taken, m.hearsay.term = rank{terms[0], floor}, terms[1]
 	r := wire.NewReader(l.env.Disk.Get(stateTable, l.key(rowMarks)))
 	deletable, dropped, hearsay, shown, held := r.Uint(), r.Uint(), r.Uint(), r.Uint(), readMarks(r)
+	if r.Left() > 0 {
+		m.excepted, m.kept = readSpans(r), readSpans(r)
+	}
 	if r.Finish() != nil {
+		m.excepted, m.kept = nil, nil
+		if err == nil { // Its exceptions are lost with the row. Peers show the marks again.
+			m.taken = rank{}
+		}
 		if err != nil && len(l.numbers(stateTable, Span{rowMarks, rowMarks + 1}, 1)) == 0 { // Format version 1 had no marks. A damaged row has a key.
 			m.shown, m.dropped = floor, floor
 		}
@@ -160,6 +186,8 @@ func (l *Log) storeMarks() {
 	w.Uint(m.hearsay.below)
 	w.Uint(m.shown)
 	putMarks(&w, m.held())
+	m.excepted.Put(&w)
+	m.kept.Put(&w)
 	terms.Uint(m.taken.term)
 	terms.Uint(m.hearsay.term)
 	l.env.Disk.Put(stateTable, l.key(rowMarks), w)
@@ -200,6 +228,9 @@ func (l *Log) archivedBelow() uint64 {
 
 // Archived reports whether a slot has been archived. This host must then never take up, close or answer for a round in it.
 func (l *Log) Archived(slot uint64) bool {
+	if l.marks.excepted.Has(slot) {
+		return false
+	}
 	if _, sure := l.reach(l.marks.taken); !sure && l.rounds == nil { // It closes nothing, and may never hear where the term ended.
 		return slot < max(l.beforeSuccessor(l.marks.taken), l.marks.dropped)
 	}
@@ -233,7 +264,20 @@ func (h *History) isNews(m *Mark) bool {
 		return false
 	}
 	l := h.Log(m.Slot.Authority)
-	return m.rank().above(l.marks.best[m.Stage].rank()) && (m.Stage == Synced || l.successor(m.Slot.Term) == 0)
+	if l.successor(m.Slot.Term) != 0 {
+		return m.Stage == Synced && l.outranks(m)
+	}
+	left := l.marks.excepted
+	if m.Stage == Synced {
+		left = l.marks.kept
+	}
+	return l.outranks(m) || len(left.within(m.covers(m.Slot.Number)...)) > 0 || m.Slot.Number > l.floor()
+}
+
+// outranks reports whether a mark should replace the one that this host shows. A Claimed one that
+// reopens a slot does not, or its maker would never be shown the mark that has covered that slot.
+func (l *Log) outranks(m *Mark) bool {
+	return m.rank().above(l.marks.best[m.Stage].rank()) && (m.Stage == Synced || !l.reopens(m))
 }
 
 // early reports whether a mark of the newest term covers slots that are still to come. Either it is false, or this host's clock is.
@@ -253,7 +297,10 @@ func (l *Log) keepMark(mark *Mark) {
 		return
 	}
 	m, below := &l.marks, mark.Slot.Number
-	m.best[mark.Stage] = mark
+	if l.outranks(mark) {
+		m.best[mark.Stage] = mark
+	}
+	reached := l.archivedBelow()
 	taken, _ := l.reach(m.taken)
 	switch hearsay, _ := l.reach(m.hearsay); {
 	case l.successor(mark.Slot.Term) != 0:
@@ -266,13 +313,14 @@ func (l *Log) keepMark(mark *Mark) {
 		fallthrough
 	default:
 		if mark.Stage == Synced {
+			m.kept = mark.except(m.kept, m.deletable, below)
 			m.deletable, m.movedAt = max(m.deletable, below), l.env.Now()
 		}
 	}
+	m.excepted = mark.except(m.excepted, reached, below)
 	l.storeMarks()
-	if missed := l.openSlots(Span{0, l.archivedBelow()}); len(missed) > 0 {
-		l.rounds.Forget(Span{0, l.archivedBelow()})
-		l.copyIDs(missed[len(missed)-1])
+	if missed := l.forgetArchived(); missed != 0 {
+		l.copyIDs(missed)
 	}
 	if mark.Stage == Synced {
 		l.deleteSoon()

@@ -152,8 +152,8 @@ func (l *Log) doubtful() (slots Spans) {
 // pledge writes down, for the next sync, the pledges that this host can give in answer to a survey. Sets that are full take no more.
 func (l *Log) pledge(asked Span, allUp bool) {
 	p, now := &l.pledges, l.env.Now()
-	archived := Span{0, l.floor()}
-	next := promises{p.pledged.With(archived), p.renounced.With(archived)}
+	archived := Spans{{0, l.floor()}}.minus(l.marks.excepted)
+	next := promises{p.pledged.With(archived...), p.renounced.With(archived...)}
 	for _, run := range l.slotsOf(l.clock.passed()) {
 		if inRun := next.pledged.With(asked).within(run); len(inRun) > 0 {
 			next.pledged = next.pledged.With(Span{inRun[0].From, inRun[len(inRun)-1].Below})
@@ -186,10 +186,10 @@ func (l *Log) used(s survey) (offsets wire.Bits) {
 func (l *Log) report(s survey) *Report {
 	report := &Report{Authority: l.id, From: s.From, Started: l.startedIn(), Used: l.used(s)}
 	synced, doubtful := l.pledges.synced, l.doubtful()
-	archivedBelow := l.archivedBelow()
+	archived := l.archived()
 	for i := range s.Count {
 		slot := s.From + uint64(i)
-		known := slot >= archivedBelow && l.knows(slot)
+		known := !archived.Has(slot) && l.knows(slot)
 		if known && !report.Used.Has(i) && synced.pledged.Has(slot) && (!doubtful.Has(slot) || synced.renounced.Has(slot)) {
 			report.Pledged.Add(i)
 		}
@@ -204,7 +204,7 @@ func (l *Log) report(s survey) *Report {
 		}
 	}
 	if !l.CatchingUp() {
-		report.Oldest = min(l.firstOpen(), l.oldest())
+		report.Oldest = min(append(l.closable().within(Span{l.floor(), endOfTime}), Span{From: endOfTime})[0].From, l.oldest())
 	}
 	return report
 }

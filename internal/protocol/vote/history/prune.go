@@ -39,8 +39,8 @@ type pruner struct {
 // They end before the first tally that is in force, since an actuator that starts must still find it.
 func (h *History) Unshown(id manifest.AuthorityID, limit int) []Result {
 	l := h.Log(id)
-	stranded := func(r Result) bool { return r.Record == nil && l.Stranded(r.Slot) }
-	held := slices.DeleteFunc(h.Known(id, l.marks.shown, limit+len(l.openSlots(Span{0, endOfTime}))), stranded)
+	open := func(r Result) bool { return r.Record == nil }
+	held := slices.DeleteFunc(h.Known(id, l.marks.shown, limit+len(l.openSlots(Span{0, endOfTime}))), open)
 	if at := slices.IndexFunc(held, func(r Result) bool { return l.inForce(r.Record) }); at >= 0 {
 		return held[:at]
 	}
@@ -48,10 +48,9 @@ func (h *History) Unshown(id manifest.AuthorityID, limit int) []Result {
 }
 
 // Show notes that the operator's archive holds all that this host does of the slots below the given one, and returns
-// how far it has now been shown. That stops short of a slot that is still open here, or that may not have passed yet.
+// how far it has now been shown. It does not reach to a slot that may not have passed yet, and says nothing of those that are open here.
 func (h *History) Show(id manifest.AuthorityID, below uint64) uint64 {
 	l := h.Log(id)
-	below = min(below, l.firstOpen())
 	if below > l.marks.shown && (below <= l.floor() || l.spec().SlotStart(below-1).Before(l.passedUntil())) {
 		l.marks.shown = below
 		l.storeMarks()
@@ -140,6 +139,11 @@ func (l *Log) sweep(from uint64) {
 		l.endSweep()
 		return
 	}
+	next := slots[len(slots)-1] + 1
+	if slots = slices.DeleteFunc(slots, l.marks.kept.Has); len(slots) == 0 {
+		l.sweep(next)
+		return
+	}
 	drop := func(held []uint64) {
 		l.pruner.refused = l.pruner.refused || len(held) < len(slots)
 		if len(held) == 0 {
@@ -147,7 +151,7 @@ func (l *Log) sweep(from uint64) {
 			return
 		}
 		l.drop(held)
-		l.env.Disk.Sync(func(error) { l.env.After(batchPause, func() { l.sweep(slots[len(slots)-1] + 1) }) })
+		l.env.Disk.Sync(func(error) { l.env.After(batchPause, func() { l.sweep(next) }) })
 	}
 	if l.hasArchivers() {
 		l.askArchivers(slots, drop)

@@ -27,11 +27,11 @@ func (l *Log) passedSince(from uint64) time.Time {
 	return l.spec().SlotStart(from)
 }
 
-// ripeBelow returns the slot below which all rounds were KeepFor old at some time, have
-// an outcome or never will, and are no longer in force. An actuator that starts must still find such a tally.
+// ripeBelow returns the slot below which all rounds were KeepFor old at some time,
+// and are no longer in force. An actuator that starts must still find such a tally.
 // It reads one batch of outcomes at most, and sets pruner.scanning if a further call would get further.
 func (l *Log) ripeBelow(now time.Time) uint64 {
-	p, below := &l.pruner, min(l.spec().SlotAt(now.Add(-l.KeepFor)), l.firstOpen())
+	p, below := &l.pruner, l.spec().SlotAt(now.Add(-l.KeepFor))
 	slots := l.decided(Span{max(p.expiredBelow, l.floor()), below}, batch)
 	p.scanning = false
 	for _, slot := range slots {
@@ -60,11 +60,6 @@ func (l *Log) markBefore(slot uint64) uint64 {
 		return 0
 	}
 	return last + 1
-}
-
-// firstOpen returns this host's oldest slot that has no outcome and may yet get one, or endOfTime.
-func (l *Log) firstOpen() uint64 {
-	return slices.Min(append(slices.DeleteFunc(l.openSlots(Span{0, endOfTime}), l.Stranded), endOfTime))
 }
 
 // Stranded reports whether a slot lies in a term that has ended, and has lost so many voters that nobody may ever

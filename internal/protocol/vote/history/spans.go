@@ -88,6 +88,15 @@ func (s Spans) without(hole Span) (rest Spans) {
 	return rest.With()
 }
 
+// minus returns the set less another.
+func (s Spans) minus(other Spans) Spans {
+	s = s.With()
+	for _, hole := range other {
+		s = s.without(hole)
+	}
+	return s
+}
+
 // within returns the part of the set that lies in another.
 func (s Spans) within(other ...Span) (common Spans) {
 	for _, a := range s {

@@ -38,6 +38,7 @@ const (
 	rowMarkTerms uint64 = 21
 	rowRefill    uint64 = 22 // An archiver may lack pruned outcomes from this slot on.
 	rowCustody   uint64 = 23
+	rowUnsettled uint64 = 24 // An archiver has gone past these slots.
 )
 
 // endOfTime is above every slot.
@@ -145,7 +146,9 @@ func (l *Log) Record(slot uint64) *tally.Record {
 func (l *Log) Decided(slot uint64) bool { return l.row(slot) != nil }
 
 // Wants reports whether this host should keep a record of a slot.
-func (l *Log) Wants(slot uint64) bool { return slot >= l.keepsFrom() && !l.Decided(slot) }
+func (l *Log) Wants(slot uint64) bool {
+	return (slot >= l.keepsFrom() || l.marks.excepted.Has(slot)) && !l.Decided(slot)
+}
 
 // Keep stores a verified record. rival is the other motion that this host opened or followed in the slot, or nil.
 // It needs no sync: a quorum holds the lock, from which closers would reach the record again.

@@ -1,0 +1,77 @@
+package history
+
+import "slices"
+
+// A slot that cannot close must hold up no pruning, and must never be forced shut. So a mark lists such slots as exceptions. They keep
+// their locks, and close as any other does. A slot is archived once any mark covers it, and no voter signs a mark that would take that back.
+
+// maxExceptions bounds the spans that a mark excepts. It ends before the next.
+const maxExceptions = 64
+
+// covers returns the slots that a mark calls archived, as far as a given one.
+func (m *Mark) covers(below uint64) Spans { return Spans{{0, below}}.minus(m.Except) }
+
+// except returns the exceptions that are left of some, which reached to a slot, once a mark has been taken as far as below.
+func (m *Mark) except(earlier Spans, reached, below uint64) Spans {
+	return earlier.With(m.Except.within(Span{reached, endOfTime})...).minus(m.covers(below))
+}
+
+// archived returns all the slots that this host knows to be archived.
+func (l *Log) archived() Spans { return Spans{{0, l.archivedBelow()}}.minus(l.marks.excepted) }
+
+// reopens reports whether a mark excepts a slot that is archived already.
+func (l *Log) reopens(m *Mark) bool { return len(m.Except.within(l.archived()...)) > 0 }
+
+// closable returns this host's slots that have no outcome and may yet get one.
+func (l *Log) closable() Spans {
+	return spansOf(slices.DeleteFunc(l.openSlots(Span{0, endOfTime}), l.Stranded))
+}
+
+// unvouched returns the slots below a given one of which this host has no reason to say that they are archived.
+func (l *Log) unvouched(below uint64) Spans {
+	m, byArchivers := &l.marks, Spans{}
+	if archivers := l.trustedArchivers(); len(archivers) >= minArchivers {
+		byArchivers = Spans{{0, endOfTime}}
+		for _, archiver := range archivers {
+			byArchivers = byArchivers.within(m.receipts[archiver].covers...)
+		}
+	}
+	vouched := byArchivers.With(Span{0, max(m.shown, m.dropped)}).minus(l.closable())
+	return Spans{{0, below}}.minus(vouched).minus(l.archived())
+}
+
+// receipt is an archiver's word that it holds every outcome of some slots, which lie below a given one.
+type receipt struct {
+	below  uint64
+	covers Spans
+}
+
+// newMark returns the highest mark up to a slot that this host can ask for, by its own reasons or as an archiver.
+func (l *Log) newMark(term, below uint64, asArchiver bool) *Mark {
+	except := l.unvouched(below)
+	if asArchiver {
+		except = l.unsettled().With(l.closable()...).within(Span{0, below}).minus(l.archived())
+	}
+	if len(except) > maxExceptions {
+		below, except = except[maxExceptions].From, except[:maxExceptions]
+	}
+	mark := &Mark{Except: except}
+	mark.Slot.Authority, mark.Slot.Term, mark.Slot.Number = l.id, term, below
+	return mark
+}
+
+// forgetArchived drops the open slots that have been archived, and returns the oldest, or 0.
+func (l *Log) forgetArchived() (oldest uint64) {
+	for _, span := range slices.Backward(l.archived()) {
+		if open := l.openSlots(span); len(open) > 0 {
+			oldest = open[len(open)-1]
+			l.rounds.Forget(span)
+		}
+	}
+	return oldest
+}
+
+// needsFrom returns the first slot of which this host must know what its peers do.
+func (l *Log) needsFrom() uint64 {
+	return min(l.keepsFrom(), append(slices.Clip(l.marks.excepted), Span{From: endOfTime})[0].From)
+}

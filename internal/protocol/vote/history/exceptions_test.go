@@ -1,0 +1,76 @@
+package history_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// leaveOpen returns a slot that only host 3, which is dead, could help to close: host 2 restarts in its round.
+func (w *world) leaveOpen() uint64 {
+	w.t.Helper()
+	w.Hosts[3].Crash()
+	w.Hosts[2].Crash()
+	slot := w.open()
+	w.Run(period / 4)
+	w.Hosts[2].Start()
+	w.Run(10 * period)
+	w.want(history.Overdue, slot, 1, 2)
+	return slot
+}
+
+func TestOpenSlotHoldsUpNoPruningAndStillCloses(t *testing.T) {
+	w := newWorld(t, layout(4, 4))
+	before := w.save()
+	open := w.leaveOpen()
+	after := w.save()
+	w.Run(5 * period)
+	w.prune(after+1, 0, 1, 2)
+	w.wantHolders(before)
+	w.wantHolders(after)
+	w.restart(1, nil)
+	w.Run(time.Minute)
+	w.want(history.Overdue, open, 1, 2)
+
+	w.Hosts[3].Start()
+	w.Run(time.Minute)
+	w.want(history.Failed, open)
+	w.wantHolders(open, 0, 1, 2, 3)
+	last := w.save()
+	w.Run(5 * period)
+	w.prune(last+1, 0, 1, 2, 3)
+	w.wantHolders(open)
+	w.want(history.Archived, open)
+}
+
+func TestArchiversGoPastAnOpenSlotAndFetchItsOutcomeLater(t *testing.T) {
+	w := newWorld(t, withArchivers())
+	w.save()
+	open := w.leaveOpen()
+	after := w.save()
+	w.age()
+	w.Run(10 * time.Minute)
+	w.wantHolders(after, 4, 5)
+	w.want(history.Overdue, open, 1, 2)
+
+	w.Hosts[3].ClockError = w.Hosts[0].ClockError
+	w.Hosts[3].Start()
+	w.Run(10 * time.Minute)
+	w.wantHolders(open, 0, 1, 2, 3, 4, 5)
+}
+
+func TestNewDiskLearnsOfAnOpenSlotBelowTheMark(t *testing.T) {
+	w := newWorld(t, layout(4, 4))
+	w.save()
+	open := w.leaveOpen()
+	after := w.save()
+	w.Run(5 * period)
+	w.prune(after+1, 0, 1, 2)
+	w.restart(1, sim.NewDisk())
+	w.Run(time.Minute)
+	if got := w.held(1, open).State; got != history.Overdue || w.Hosts[1].Node.Rounds.Log(0).Archived(open) {
+		t.Errorf("the new disk holds the slot as %v", got)
+	}
+}

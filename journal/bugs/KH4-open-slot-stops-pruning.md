@@ -1,0 +1,17 @@
+# KH4: a slot that stays overdue stops archiving and pruning
+
+State: partly fixed
+
+Found by a reading of the code, and shown by model-run tests of rounds and of the client record. A voter with over a third of the agents restarts in a round, or one of four is dead and another restarts.
+
+**Cause.** A mark said that all slots below it were archived, so none could pass an open slot without dropping its lock.
+
+**Fix.** A mark lists exceptions (`history/exceptions.go`). A voter signs one only if it excepts every slot that the voter holds open or has no archive's word for, and none that is archived already.
+Excepted slots keep their locks, are compared by new disks, and close as usual. Archivers pass an unsettled slot after ten minutes, and their receipts name it.
+
+**Tests.** `history/exceptions_test.go`.
+
+**Cost.** A mark has a new field, which is left out when empty, so old marks keep their bytes. With 64 runs of open slots, pruning stops at the next.
+
+**What has no fix.** The slot itself stays `overdue`. The restarted voter may have an old disk, and those who answer may lie or not know. So one history in which a tally was saved, and one in which none was, show the same bytes.
+Only the absent voter's word tells them apart, and with a host that holds over a third there is no such word.
