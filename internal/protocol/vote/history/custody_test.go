@@ -419,7 +419,7 @@ func TestRestoredVoterWaitsForTheRoundsThatItMissedBeforeItIsReady(t *testing.T)
 	w.Run(time.Minute)
 	backup := w.Hosts[1].Disk.Copy()
 	slot := w.save()
-	w.tap = func(to core.HostID, p core.Packet) bool { return to != 1 || w.Hosts[1].Node.Env.Now() > time.Second/4 }
+	w.tap = func(to core.HostID, _ core.Packet) bool { return to != 1 || w.Hosts[1].Node.Env.Now() > time.Second/4 }
 	w.restart(1, backup)
 	w.Run(0)
 	if !w.RunUntil(time.Minute, w.Hosts[1].Node.Env.CatchUp.Complete) || w.Hosts[1].Node.Env.Now() < time.Second/4 {
