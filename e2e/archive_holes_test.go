@@ -2,11 +2,14 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -190,6 +193,44 @@ func TestNoCommandPassesOverAHoleInAnArchive(t *testing.T) {
 		hosttest.Eventually(t, "a new archive", func() bool { return s.qmesh(t, "a", "archive", folder).Wait() == 0 })
 		s.offline(t, "decisions", "--archive", folder, "--to", opened(wednesday, time.Millisecond)).Want(1, "the mesh no longer had them")
 	})
+}
+
+func TestFollowersGoOnAfterAGapThatPruningLeft(t *testing.T) {
+	t.Parallel()
+	if _, err := exec.LookPath("python3"); err != nil {
+		tooltest.Missing(t, "Python 3")
+	}
+	s, interest := startFourVoters(t, 3*time.Second), &client.Interest{Results: true}
+	_, token := s.Dial("b")
+	python := harness.Start(t, []string{"QMESH_CREDENTIAL=" + token}, "python3", filepath.Join(harness.Root(), "examples/python/agent.py"),
+		"--qmesh", harness.Build(t, "cmd/qmesh"), "--network", s.Chain.Latest().NetworkID().String(), "--feeder", "7", "--socket", s.Socket("b"))
+	python.Await("ready")
+	python.Pause()
+	for events := range s.Agent("b").Follow(hosttest.Context(t), interest) {
+		interest.Cursor = events.GetCursor()
+		break
+	}
+	s.save("first")
+	s.save("second")
+	s.upTo("second")
+	s.pruneAll()
+	python.Signal(syscall.SIGCONT)
+	python.Await("going on")
+	later, gaps := s.save("later"), 0
+	python.Await("the breaker stays")
+	for events, err := range s.Agent("b").Follow(hosttest.Context(t), interest) {
+		if errors.Is(err, client.ErrGap) {
+			gaps++
+			continue
+		}
+		must(t, err)
+		if slices.ContainsFunc(events.GetResults(), func(r *client.Result) bool { return r.GetSlot() == later.GetSlot() }) {
+			break
+		}
+	}
+	if gaps != 1 {
+		t.Errorf("the follower was told of %d gaps", gaps)
+	}
 }
 
 // retold is a host whose listings are changed on their way.

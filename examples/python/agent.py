@@ -28,6 +28,10 @@ class RefusedError(Exception):
     """The host understood the call and said no."""
 
 
+class GapError(Exception):
+    """Some results can no longer be given. The last word is a cursor that goes on without them."""
+
+
 class UnixConnection(http.client.HTTPConnection):
     """HTTP over the host's Unix socket."""
 
@@ -61,6 +65,8 @@ class Agent:
         answer: Message = json.load(response)
         if response.status == http.HTTPStatus.SERVICE_UNAVAILABLE:
             raise ConnectionError(answer["message"])
+        if answer.get("code") == "data_loss":
+            raise GapError(answer["message"])
         if response.status != http.HTTPStatus.OK:
             raise RefusedError(answer["message"])
         return answer
@@ -69,6 +75,10 @@ class Agent:
         while True:
             try:
                 self.poll()
+            except GapError as gap:
+                # Hosts prune no order that is in force.
+                log.info("going on: %s", gap)
+                self.cursor = str(gap).split()[-1]
             except (OSError, http.client.HTTPException) as error:
                 # The cursor stays good while the host restarts, even without its disk.
                 log.info("waiting for the host: %s", error)

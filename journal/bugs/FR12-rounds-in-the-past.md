@@ -1,0 +1,14 @@
+# FR12: a round in 1970 stopped pruning, and one saved years ago hung `archive` and `decisions`
+
+State: fixed
+
+Found by a model-run test of clocks. A host that started in 1970 opened a slot that nobody could close. When all clocks went back 1,024 weeks, a round was saved there, and the tools walked 310 million slots.
+
+**Cause.** A host opened and followed rounds at a time before its authority existed. The tools asked about every slot from the oldest outcome on.
+
+**Fix.** A host whose clock is long before the authority's first manifest opens and follows nothing. For such rounds that earlier releases saved, the tools begin at that manifest's date, and take
+the older outcomes from the host's store. The archive keeps each in a file of its own.
+
+**Tests.** `TestHostWhoseClockIsBeforeTheFirstManifestOpensNothing`, `TestArchiveAndDecisionsDoNotWalkTheYearsBeforeTheNetwork`.
+
+**Cost.** On a host that does not hold such a round, `decisions` names those years, and exits with 1.
