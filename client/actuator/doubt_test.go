@@ -12,6 +12,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+	"github.com/quarantine-mesh/qmesh/verify"
 )
 
 // ticking is a script whose clocks run, from a second before the oldest order.
@@ -160,6 +161,20 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 			r.stop()
 			s.manifests, s.listed = nil, h.rounds
 			run(t, s.config()).wantNone(5 * time.Second)
+		},
+		"an order that was carried out long ago is seen again": func(t *testing.T, s *ticking) {
+			r := s.start()
+			s.send(h.older)
+			r.finish(h.older)
+			time.Sleep(time.Hour)
+			r.stop()
+			s.listed = []*client.Result{h.older}
+			config, seen := s.config(), make(chan uint64, 1)
+			config.Now, config.Seen = s.trueTime, func(orders []*verify.Outcome) { seen <- orders[0].Slot }
+			run(t, config).wantNone(time.Minute)
+			if len(seen) == 0 || <-seen != h.older.GetSlot() {
+				t.Error("it is not")
+			}
 		},
 		"a manifest is taken though no round follows": func(t *testing.T, s *ticking) {
 			r := s.start()

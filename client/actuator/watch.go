@@ -8,11 +8,14 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/verify"
 )
 
 const (
 	// longestRest is the longest pause between two readings while a slot is owed.
 	longestRest = 5 * time.Second
+	// recalled is how many orders a start recalls.
+	recalled = 64
 	// keptUnjudged is the least time for which a result without a verdict is trouble.
 	keptUnjudged = time.Hour
 )
@@ -32,7 +35,7 @@ func (a *Actuator) watch(ctx context.Context) error {
 	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	for _, task := range []func(context.Context){a.follow, a.keepUp, a.keepSurveying, a.judgeAgain, a.sweep} {
+	for _, task := range []func(context.Context){a.follow, a.keepUp, a.keepSurveying, a.judgeAgain, a.sweep, a.recall} {
 		tasks.Go(func() { task(ctx) })
 	}
 	// The slots up to the one in which the stream was attached are owed to the reading, which goes on until all are settled.
@@ -75,6 +78,29 @@ func (a *Actuator) follow(ctx context.Context) {
 			first = false
 		}
 	}
+}
+
+// recall gives Config.Seen the last orders that were carried out before the slots that a start reads. They have expired, but what they did may stand.
+func (a *Actuator) recall(ctx context.Context) {
+	oldest, _ := a.window()
+	var slots []uint64
+	a.mu.Lock()
+	for _, r := range slices.Backward(a.state.Orders) {
+		if a.config.Seen != nil && r.CarriedOut && r.Slot < oldest && len(slots) < recalled {
+			slots = append(slots, r.Slot)
+		}
+	}
+	a.mu.Unlock()
+	var outcomes []*verify.Outcome
+	for _, slot := range slots {
+		result, _ := a.config.Host.Result(ctx, a.config.Authority, slot) // No answer is no evidence.
+		outcome, err := a.judge(ctx, result.GetEvidence())
+		if err != nil {
+			break // An older one must not pass for the last.
+		}
+		outcomes = append(outcomes, outcome)
+	}
+	a.queue(outcomes)
 }
 
 func (a *Actuator) complain(ctx context.Context, what string, err error) {
