@@ -13,6 +13,8 @@ const (
 	firstWave = 3
 	// A host that cannot vote yet floods one request in each floodGap, until a peer has failed so often that it must be down.
 	floodGap, maxFloodedTries = time.Second / 2, 8
+	// leisurelyGap spaces the requests of a comparison that all hosts make at once, and that no round waits for.
+	leisurelyGap = 400 * time.Millisecond
 )
 
 // comparison fetches all outcomes from a slot on. It asks the hosts of each term that may hold some, and ends only
@@ -30,7 +32,9 @@ type comparison struct {
 	wasIntact, patient bool
 	// hasIDs is set once this host may vote. copyingIDs is set once it has begun on the ids of pruned rounds.
 	hasIDs, copyingIDs bool
-	due, stopped       bool
+	// foundUnused is set if it began with the authority, so that there is nothing to copy.
+	foundUnused  bool
+	due, stopped bool
 }
 
 // source is one peer's part in a comparison.
@@ -109,8 +113,12 @@ func (c *comparison) enqueue(s *source) {
 
 func (c *comparison) askInTurn() {
 	now := c.env.Now()
-	wait := c.comparing.Wait(now, backgroundGap, askAtOnce)
-	c.comparing.Spend(now, backgroundGap+c.env.Overload())
+	turns, gap, burst := &c.comparing, backgroundGap, askAtOnce
+	if c.leisurely() {
+		turns, gap, burst = &c.comparingAtLeisure, leisurelyGap, 1
+	}
+	wait := turns.Wait(now, gap, burst)
+	turns.Spend(now, gap+c.env.Overload())
 	c.env.After(wait, func() {
 		s := c.unasked[0]
 		c.unasked = c.unasked[1:]
@@ -147,6 +155,9 @@ func (c *comparison) request(s *source, brief bool) {
 				c.missed(s, c.env.Now()-began)
 			} else {
 				c.take(s, p, span)
+				if !brief && !p.full {
+					c.dropBacklog()
+				}
 			}
 		})
 	}
@@ -167,6 +178,13 @@ func (c *comparison) request(s *source, brief bool) {
 
 // large reports whether so many hosts are asked that they must take turns.
 func (c *comparison) large() bool { return len(c.peers) > 2*sampleSize }
+
+// leisurely reports whether this host has lost nothing and votes already, as when a term begins that keeps most voters.
+// All the others then compare too, and at full speed the square of their number would crowd out rounds and messages.
+func (c *comparison) leisurely() bool {
+	d := &c.debt
+	return d.intact && d.idsIn >= d.term && !d.joining && !d.awaited && (d.since == endOfTime || c.foundUnused)
+}
 
 // take notes a peer's page of a span, and goes on.
 func (c *comparison) take(s *source, p *page, span Span) {
@@ -229,7 +247,7 @@ func (c *comparison) tryAgain(s *source, wait time.Duration) {
 }
 
 func (c *comparison) resume(s *source) {
-	if c.large() && s.failures != 1 {
+	if c.large() && (s.failures != 1 || c.leisurely()) {
 		c.enqueue(s)
 	} else {
 		c.request(s, true)
@@ -241,6 +259,15 @@ func (c *comparison) drawNext() {
 		s := c.backlog[0]
 		c.backlog = c.backlog[1:]
 		c.request(s, false)
+	}
+}
+
+// dropBacklog runs once a peer has given all that it holds. The others most likely have nothing to add, and need not queue to say so.
+func (c *comparison) dropBacklog() {
+	backlog := c.backlog
+	c.backlog = nil
+	for _, s := range backlog {
+		c.resume(s)
 	}
 }
 

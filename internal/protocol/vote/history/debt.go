@@ -216,7 +216,7 @@ func (l *Log) prepareToJoin() {
 // saved. When a whole mesh starts, to ask that sample again for each authority would hold up the first rounds.
 func (l *Log) beginUnused() {
 	if c := l.debt.comparison; c != nil && !c.hasIDs && len(l.terms()) == 1 && l.unused(holding{}) {
-		c.copyingIDs, c.wasIntact = true, true
+		c.copyingIDs, c.wasIntact, c.foundUnused = true, true, true
 		l.setCustody(custody{intact: true})
 		c.judgeSoon()
 	}

@@ -74,8 +74,8 @@ type History struct {
 	greeting greeting
 	former   formerArchivers
 	lookups  int
-	// surveys paces readers' requests, and comparing those of comparisons with large electorates.
-	surveys, comparing pace.Allowance
+	// surveys paces readers' requests, and the others those of comparisons with large electorates.
+	surveys, comparing, comparingAtLeisure pace.Allowance
 	// copyAt is when this host may next check a page that no reader waits for.
 	copyAt time.Duration
 	// awaited counts the authorities whose recent outcomes a starting host still waits for.

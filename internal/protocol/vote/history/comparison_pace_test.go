@@ -1,0 +1,41 @@
+package history_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+func TestNewTermOfALargeElectorateComparesAtLeisureWhileItVotes(t *testing.T) {
+	const voters, watched = 36, 4 * time.Second
+	w := newWorld(t, layout(voters, voters))
+	slot := w.save()
+	w.Run(time.Minute / 2)
+	packets := 0
+	w.tap = func(core.HostID, core.Packet) bool { packets++; return true }
+	w.install(func(b *manifest.Body) { b.Authorities[0].Voters = b.Authorities[0].Voters[:voters-1] })
+	w.Run(watched)
+	if each := packets / voters; each > 2*20 {
+		t.Errorf("in %v each host had %d requests and answers", watched, each)
+	}
+	w.save()
+	w.wantWhole(slot, 0, 1, voters-2)
+}
+
+func TestVoterWithANewDiskDoesNotWaitForEachPeerInTurn(t *testing.T) {
+	const voters, delay = 24, 100 * time.Millisecond
+	w := newWorld(t, layout(voters, voters))
+	for range 8 {
+		w.save()
+	}
+	for peer := range core.HostID(voters - 1) {
+		w.Link(peer, voters-1).Delay = delay
+	}
+	w.restart(voters-1, sim.NewDisk())
+	if !w.RunUntil(10*2*delay, func() bool { return w.Hosts[voters-1].Node.Rounds.Log(0).KnowsIDs(w.spec().Term) }) {
+		t.Error("it cannot vote after ten round trips")
+	}
+}
