@@ -74,8 +74,9 @@ func (o openSlots) Forget(slots history.Span) {
 	}
 }
 
+// TermAt goes by the starts alone. Were a ceded slot to count, the next term's voters would wait for its ids before they began it.
 func (j judgedTerms) TermAt(id manifest.AuthorityID, number uint64) uint64 {
-	return j.termsOf(id).at(number)
+	return j.termsOf(id).from(number)
 }
 
 func (j judgedTerms) End(id manifest.AuthorityID, term uint64) (slot uint64, known bool) {

@@ -218,3 +218,19 @@ func TestVoterWithANewDiskSignsNoStopBeforeASlotThatOthersShowItWasUsed(t *testi
 		})
 	}
 }
+
+func TestVoterIsReadyForATermToWhichARecentSlotWasCeded(t *testing.T) {
+	w := newWorld(t, 4)
+	w.tap = func(_ core.HostID, call *round.Call) bool { return call.Kind != round.CallStop }
+	w.publish(0, changeRules)
+	w.Run(3 * period)
+	r := w.rogue()
+	old := r.at(1, w.slot()-2).Agreement
+	lock := &tally.Lock{Value: tally.Value{Slot: old.Slot, Ceded: true}, View: 1}
+	ceded := &tally.Handover{Slot: old.Slot, Successor: 2, Only: lock, Stopped: w.thief().certify(old, old.ClosingDigest(w.Hosts[1].Chain, lock))}
+	w.tell(0, &round.Call{Kind: round.CallTerms, Slot: old.Slot, Cession: ceded}, 1)
+	w.Run(50 * time.Millisecond)
+	if len(r.at(2, w.slot()+1).signedShares(&round.Call{Kind: round.CallMayStart}, 1)) == 0 {
+		t.Error("it signs no readiness")
+	}
+}

@@ -1,0 +1,206 @@
+//go:build open_bugs
+
+package round_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// savesIn returns the term in which a host saves a round that it opens in the next slot, or 0.
+func (w *world) savesIn(host int) uint64 {
+	w.nextSlot()
+	opened, err := w.try(host, question(w.Now().String()))
+	w.Run(period)
+	if err != nil || w.known(host, opened.Motion.Slot.Number).State != round.Saved {
+		return 0
+	}
+	return opened.Motion.Slot.Term
+}
+
+func TestOutsiderReadsATallyWhileAMoveToOtherHostsWaits(t *testing.T) {
+	body := sim.Layout(complete(9))
+	a := &body.Authorities[0]
+	a.Voters, a.Openers, a.Proposers = a.Voters[:4], []manifest.HostID{0}, nil
+	w := worldOf(t, sim.Options{Body: body})
+	w.Partition(4, 5, 6, 7)
+	w.publish(0, func(b *manifest.Body) { toSecondElectorate(&b.Authorities[0]) })
+	w.Run(period)
+	slot := w.propose(0)
+	w.want(round.Saved, slot, period, 0)
+	if state := w.slots(8, slot, 1)[0].State; state != round.Saved {
+		t.Errorf("bug: it reads %v", state)
+	}
+}
+
+func TestLastTallyOfARetiredAuthorityVerifiesAfterItsKeysAreRotated(t *testing.T) {
+	w := realPilot(t)
+	w.Partition(7)
+	w.publish(7, retire)
+	last := w.want(round.Saved, w.propose(0), period, 0).Record
+	w.Heal()
+	w.rekey(7, true, 0, 1)
+	w.Run(3 * period)
+	if _, err := w.verifier(7).Outcome(last.Encode()); err != nil {
+		t.Errorf("bug: %v", err)
+	}
+}
+
+// Host 2 alone still holds the tally, and is down while host 1 makes up for its disk.
+func TestVoterWithANewDiskSignsNoStopBeforeATallyWhoseHolderIsSilent(t *testing.T) {
+	w := newWorld(t, 4)
+	w.Partition(3)
+	backups := []*sim.Disk{w.Hosts[0].Disk.Copy(), w.Hosts[1].Disk.Copy()}
+	w.setClocks(4 * time.Hour)
+	w.want(round.Saved, w.propose(0), period/8, 0, 1, 2)
+	w.setClocks(0)
+	w.Hosts[2].Crash()
+	w.restart(0, backups[0]) // As a liar would, it shows nothing.
+	w.restart(1, sim.NewDisk())
+	w.Heal()
+	w.Run(5 * period)
+	w.publish(0, changeRules)
+	w.Run(5 * period)
+	if w.savesIn(0) == 2 {
+		t.Error("bug: the term has ended before a slot in which it saved a tally")
+	}
+}
+
+// Host 3 is cut off with the manifest. Hosts 0 to 2 hand over, and their keys, which no manifest has replaced, are then stolen.
+func TestCutOffVoterCallsNoRoundOfAFormerQuorumSaved(t *testing.T) {
+	w := twoElectorates(t)
+	w.publish(3, func(b *manifest.Body) { toSecondElectorate(&b.Authorities[0]) })
+	w.tap = func(host core.HostID, call *round.Call) bool { return host != 3 || call.Kind <= round.CallOverdue }
+	ports := &w.Hosts[3].Node.Env.Ports
+	(*ports)[core.PortRound], (*ports)[core.PortHistory] = func(core.Packet) {}, func(core.Packet) {}
+	w.Run(5 * period)
+	forged := w.thief().record(w.slot())
+	w.tell(0, round.OutcomeCall(forged), 3)
+	w.Run(period / 4)
+	if w.known(3, forged.Slot.Number).State == round.Saved && w.Hosts[3].Node.Rounds.Confirmed(forged) {
+		t.Error("bug: it calls the round saved")
+	}
+}
+
+// Term 2 has begun among hosts 0 to 2. Host 3 has not heard, and host 1 is then restored from a backup. Host 0 is the liar.
+func TestTermGetsNoSecondStart(t *testing.T) {
+	w := newWorld(t, 4)
+	w.Partition(3)
+	backups := []*sim.Disk{w.Hosts[0].Disk.Copy(), w.Hosts[1].Disk.Copy()}
+	w.publish(0, changeRules)
+	w.wantTerm(2)
+	first := sure(tally.Decode(w.Hosts[1].Node.Rounds.Boundaries()[0], tally.ReadBoundaries)).Last()
+	w.Hosts[2].Crash()
+	w.restart(0, backups[0])
+	w.restart(1, backups[1])
+	w.Heal()
+	w.Run(10 * period)
+	for _, b := range w.Hosts[3].Node.Rounds.Boundaries() {
+		if second := sure(tally.Decode(b, tally.ReadBoundaries)).Last(); second != first {
+			t.Errorf("bug: term 2 began in slot %d, and again in %d", first.Start, second.Start)
+		}
+	}
+}
+
+func TestOverrideGivesNoSlotTwoTalliesWhileTheOldVotersAreCutOff(t *testing.T) {
+	w := twoElectorates(t)
+	w.Partition(0, 1, 2, 3)
+	w.publish(4, func(b *manifest.Body) {
+		toSecondElectorate(&b.Authorities[0])
+		b.Authorities[0].Openers, b.Authorities[0].Proposers, b.Authorities[0].ForcedFrom = []manifest.HostID{4}, nil, w.slot()+1
+	})
+	w.Run(5 * period)
+	if w.savesIn(4) == 2 && w.savesIn(0) == 1 {
+		t.Error("bug: both terms save rounds")
+	}
+}
+
+func TestOldTermVotesOnThoughAllVotersStartedWithTheirClocksBehind(t *testing.T) {
+	w := waitingHandover(t)
+	w.Run(10 * time.Minute)
+	w.setClocks(-5 * time.Minute)
+	for host := range 5 {
+		w.restart(host, nil)
+	}
+	w.Run(5 * time.Second)
+	w.setClocks(0)
+	w.Run(10 * period)
+	if w.savesIn(0) == 0 {
+		t.Error("bug: no round is saved")
+	}
+}
+
+func TestTermEndsThoughItSavedARoundUnderClocksThatWereAhead(t *testing.T) {
+	w := newWorld(t, 4)
+	w.setClocks(4 * time.Hour)
+	w.want(round.Saved, w.propose(0), period)
+	w.setClocks(0)
+	w.publish(0, changeRules)
+	w.Run(10 * period)
+	if w.savesIn(0) != 2 {
+		t.Error("bug: the handover waits")
+	}
+}
+
+func TestSlotOfABlackoutIsSoonEmpty(t *testing.T) {
+	body := sim.Layout(complete(4))
+	body.Issued = sim.Epoch
+	w := worldOf(t, sim.Options{Body: body})
+	for _, h := range w.Hosts {
+		h.Crash()
+	}
+	w.Run(time.Hour)
+	slot := w.slot() - 10
+	w.restartAll()
+	w.Run(time.Minute)
+	if state := w.slots(2, slot, 1)[0].State; state != round.Empty {
+		t.Errorf("bug: it reads %v", state)
+	}
+}
+
+// Host 1 has endorsed in a slot that is far ahead. The liar, host 0, is ready to stop, and then gives neither its stop nor a vote.
+func TestLiarThatWithholdsItsStopHaltsNoAuthority(t *testing.T) {
+	w := worldWithOpeners(t, 0, 2)
+	w.tap = func(host core.HostID, call *round.Call) bool { return host == 1 || call.Kind == round.CallMotion }
+	w.setClocks(4 * time.Hour)
+	r := w.rogue().at(1, w.slot()+uint64(4*time.Hour/period))
+	m := r.motion("far")
+	r.endorsements(r.tally(m, r.ballots(m, 1, 2, 3)), 1)
+	w.setClocks(0)
+	w.tap = func(host core.HostID, call *round.Call) bool { return host != 0 || call.Kind != round.CallStop }
+	w.Hosts[0].Node.Gather.Reply = func(reply func(*gather.Incoming, []byte)) func(*gather.Incoming, []byte) {
+		return func(in *gather.Incoming, payload []byte) {
+			if kind := sure(round.DecodeCall(in.Payload)).Kind; kind == round.CallMayStop || kind == round.CallMayStart {
+				reply(in, payload)
+			}
+		}
+	}(w.Hosts[0].Node.Gather.Reply)
+	w.publish(2, changeRules)
+	w.Run(10 * period)
+	for range 4 {
+		if w.savesIn(2) != 0 {
+			return
+		}
+	}
+	t.Error("bug: three honest voters save no round")
+}
+
+func TestFalseShareConvictsItsSender(t *testing.T) {
+	w := newWorld(t, 4)
+	w.guilty[3] = true
+	w.Hosts[2].Crash() // So that the opener needs the forger's share.
+	env, good := w.Hosts[3].Node.Env, 1
+	env.Signer = badShares{env.Signer, &good}
+	w.propose(0)
+	w.Run(period - 100*time.Millisecond)
+	if !w.Hosts[0].Node.Env.Standing.Quarantined(3) {
+		t.Error("bug: it is only left out")
+	}
+}
