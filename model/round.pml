@@ -7,8 +7,6 @@
  * call that voters would accept may reach any of them at any time, or never. Replies
  * are kept for ever. Any voter may crash, and voter 0 may come back with an old disk.
  *
- * With REPLACED, no disk is lost, but a new machine has taken the seat of voter 1. Recovery then does without its answers.
- *
  * The claim: once a quorum has committed to a value in some view, no other value has a
  * lock in that view or a later one. Every outcome rests on a lock, so no slot has two.
  *
@@ -30,16 +28,7 @@
 #define QUORUM(set) (((set) & ((set) - 1)) != 0)
 #endif
 
-#if defined(REPLACED_AFTER_LOST_DISK)
-#define GONE(h) ((h) == 1)
 #define FORGETFUL (me == 0)
-#elif defined(REPLACED)
-#define GONE(h) ((h) == 1)
-#define FORGETFUL false
-#else
-#define GONE(h) false
-#define FORGETFUL (me == 0)
-#endif
 
 #define HONEST 3
 #define EVERYONE 7
@@ -113,7 +102,7 @@ hidden byte i;
 /* The call that ends recovery carries both others' two answers, and a lock as high as the second answers show. */
 #define SECOND(k) ME.secondAnswer[(me + k) % HONEST]
 #define SHOWN (MAX(SECOND(1), SECOND(2)) - 1)
-#define ANSWERED(k) (GONE((me + k) % HONEST) || ME.firstAnswers & 1 << (me + k) % HONEST && SECOND(k) != 0)
+#define ANSWERED(k) (ME.firstAnswers & 1 << (me + k) % HONEST && SECOND(k) != 0)
 #define MAY_RECOVER (OPEN && ME.recovering && ME.recoversIn == v && ANSWERED(1) && ANSWERED(2) && SHOWN <= v)
 
 #define LOCKED_SINCE(x) (LOCK(3, x) || decisive <= 2 && LOCK(2, x) || decisive <= 1 && LOCK(1, x) || decisive == 0 && LOCK(0, x))

@@ -16,7 +16,7 @@ earlier release wrote keep their old meaning.
 
 **Tests.** `round/ids_test.go`.
 
-**Cost.** One more sync in each round, on each voter.
+**Cost.** One more sync in each round, on each voter. With a deadline of 4 s and silent agents, syncs of 600 ms save a round at 3.83 s where it was 3.25 s, and syncs of 1.2 s fail it where it was saved late.
 
 **On the way.** `TestDeadVoterDelaysEachLaterCopyByOneWait` failed once the extra sync had moved the simulator's draws. It had passed only because an
 earlier copy happened to meet the dead voter. The copier and its test have since been replaced.

@@ -54,11 +54,11 @@ func (a Answers) Fit() bool {
 // Recover ends recovery, if the answers allow it. The first set shows a view above which this voter
 // has never voted, whatever its disk has lost. The second comes from voters that have left that
 // view, so it shows any lock that the lost votes could have helped to decide.
-func (v *Voter) Recover(a Answers, absent Absent) {
+func (v *Voter) Recover(a Answers, liars wire.Bits) {
 	if v.Phase() != Recovering || !a.Fit() || !slices.Contains(a.Nonces, v.recovery.nonce) || a.Second.View <= v.recovery.storedView {
 		return
 	}
-	if !OthersSuffice(v.electorate, a.First.Members(), absent, v.member) || !OthersSuffice(v.electorate, a.Second.Members(), absent, v.member) {
+	if !OthersSuffice(v.electorate, a.First.Members(), liars, v.member) || !OthersSuffice(v.electorate, a.Second.Members(), liars, v.member) {
 		return
 	}
 	if a.Lock.Rank() > v.Lock.Rank() {
@@ -85,37 +85,12 @@ func (v *Voter) Wants(lock *tally.Lock) bool {
 	return v.Phase() == Recovering && lock.Rank() > v.Lock.Rank()
 }
 
-// Absent holds the members from which no answer can come.
-type Absent struct {
-	// Liars have been proved so. They count as having answered, since they could have given any answer at all.
-	Liars wire.Bits
-	// Gone have been replaced, and answer as an empty disk does. They may have held the only honest lock, so
-	// that counts only where the rest could never make a quorum.
-	Gone wire.Bits
-}
-
-// excused returns the members that count as having answered a restarted one.
-func (x Absent) excused(a tally.Agreement, restarted int) wire.Bits {
-	var rest wire.Bits
-	for member := range a.Members {
-		if member != restarted && !x.Gone.Has(member) {
-			rest.Add(member)
-		}
-	}
-	excused := slices.Clone(x.Liars)
-	if !a.IsQuorum(rest) {
-		for member := range x.Gone.All() {
-			excused.Add(member)
-		}
-	}
-	return excused
-}
-
-// OthersSuffice reports whether the members that answered can speak for one that has restarted: they are
-// a quorum without it or, where no quorum is without it, they are everyone else.
-func OthersSuffice(a tally.Agreement, answered wire.Bits, absent Absent, restarted int) bool {
+// OthersSuffice reports whether the members that answered can speak for one that has restarted: they are a quorum without
+// it or, where no quorum is without it, they are everyone else. Proved liars count as having answered, since they could have given any answer at all.
+// A voter that is dead or replaced does not: it may have held the only honest lock.
+func OthersSuffice(a tally.Agreement, answered, liars wire.Bits, restarted int) bool {
 	others := slices.Clone(answered)
-	for member := range absent.excused(a, restarted).All() {
+	for member := range liars.All() {
 		others.Add(member)
 	}
 	others.Remove(restarted)

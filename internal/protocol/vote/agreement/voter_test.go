@@ -133,28 +133,10 @@ func TestRestartedVoterVotesOnlyAfterTwoSetsOfAnswers(t *testing.T) {
 		want(t, name+": an answer", v.AnswerPoll(2, quorumIn(1, 0), keys.Hash{1}), agreement.Signs, true)
 		given := answers(3, lock)
 		c.spoil(&given)
-		v.Recover(given, agreement.Absent{Liars: c.faulty})
+		v.Recover(given, c.faulty)
 		if recovered := v.Phase() == agreement.Closing; recovered != c.recovers || (recovered && (v.Lock != lock || v.View != 3)) {
 			t.Errorf("%s: phase %d, view %d, rank %d", name, v.Phase(), v.View, v.Lock.Rank())
 		}
-	}
-}
-
-// A voter that is gone may have held the only honest lock. Of seven it is not needed, so it must not stand in for one that could still answer.
-func TestVoterThatIsGoneCountsAsHavingAnsweredOnlyWhereNoQuorumIsLeft(t *testing.T) {
-	network, err := setup.Build(sim.Cheap, keys.Seed{}, sim.Layout("a-b b-c c-d d-e e-f f-g"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	seven, err := tally.Of(network.Chain, tally.Slot{Term: 1, Number: 1})
-	if err != nil {
-		t.Fatal(err)
-	}
-	if agreement.OthersSuffice(seven, bits(1, 2, 3, 4), agreement.Absent{Gone: bits(6)}, 0) {
-		t.Error("four answers were enough, although a fifth voter could give one")
-	}
-	if !agreement.OthersSuffice(seven, bits(1, 2, 3, 4), agreement.Absent{Gone: bits(5, 6)}, 0) {
-		t.Error("the answers of all that are left were not enough")
 	}
 }
 
@@ -166,7 +148,7 @@ func TestAllOthersSpeakForALargeVoterUnlessLiarsCouldMakeItsQuorum(t *testing.T)
 			electorate.Members = append(electorate.Members, manifest.Member{Agents: make([]manifest.AgentID, held)})
 			electorate.Voters = append(electorate.Voters, make([]manifest.AgentID, held)...)
 		}
-		if got := agreement.OthersSuffice(tally.Agreement{Electorate: electorate}, bits(1, 2, 3), agreement.Absent{}, 0); got != suffice {
+		if got := agreement.OthersSuffice(tally.Agreement{Electorate: electorate}, bits(1, 2, 3), nil, 0); got != suffice {
 			t.Errorf("with %v agents, the others suffice: %t", agents, got)
 		}
 	}

@@ -319,7 +319,7 @@ func (k *lookup) pledgedBy(a tally.Agreement, i int) bool {
 			restarted = at
 		}
 	}
-	return a.IsQuorum(members) && (restarted < 0 || members.Count() == len(a.Members) || agreement.OthersSuffice(a, members, agreement.Absent{}, restarted))
+	return a.IsQuorum(members) && (restarted < 0 || members.Count() == len(a.Members) || agreement.OthersSuffice(a, members, nil, restarted))
 }
 
 // fetchNext asks the next host that says it holds a slot which has not been found.

@@ -27,7 +27,6 @@ const (
 	CallStart                        // Asks a new term's voters to sign the boundaries that follow from Boundaries and Handovers.
 	CallTerms                        // Tells where terms begin.
 	CallAskTerms                     // Tells the same, and asks for whatever is newer.
-	CallKeyLost                      // Tells that the sender no longer has its key of Slot's term, and has nothing to report of Slot.
 	CallMayStop                      // Asks a term's voters to sign that they could stop at Slot, which promises nothing.
 	CallMayStart                     // Asks a new term's voters to sign that they are there.
 	numCallKinds

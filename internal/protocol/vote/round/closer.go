@@ -43,7 +43,8 @@ type closer struct {
 // close takes the slot up in a turn of this host's, unless another closer is at work on it. A turn that it took under a clock that was ahead does not count.
 func (sl *slot) close(turn uint64) {
 	c := sl.closer
-	if sl.gone || (c != nil && c.turn >= turn && sl.turnIsNear(c.turn)) || sl.member < 0 || !sl.env.CatchUp.Complete() || sl.attended() || sl.auth.room() == 0 {
+	if sl.gone || (c != nil && c.turn >= turn && sl.turnIsNear(c.turn)) || sl.member < 0 || sl.beyondRecovery() ||
+		!sl.env.CatchUp.Complete() || sl.attended() || sl.auth.room() == 0 {
 		return
 	}
 	if sl.Lock != nil && !sl.closing.lockChecked {

@@ -42,8 +42,6 @@ type closing struct {
 	raises      map[core.HostID][]time.Duration
 	// last is the last call to endorse or commit that this host has obeyed.
 	last *Call
-	// keyless holds the members that have said that they no longer have this term's key, and have nothing to report.
-	keyless wire.Bits
 
 	attendance attendance
 	// notified is the last turn whose closer was told of the slot.
@@ -80,10 +78,6 @@ func (sl *slot) jobDone() {
 func (sl *slot) onCloserCall(req request, c *Call) {
 	if sl.gone || sl.Members[closerOf(sl.Agreement, c.Turn)].Host != req.Caller || !sl.turnIsNear(c.Turn) || !sl.auth.charge(req.Caller, signingCost) {
 		return
-	}
-	// Without its key a member can only say that it has nothing to report, so it does so only where that is true.
-	if _, named := sl.Member(sl.env.Self); named && sl.member < 0 && len(c.Nonces) > 0 && sl.Lock == nil && sl.Evidence == nil {
-		sl.auth.newCaller(sl.Agreement, 0).announce(&Call{Kind: CallKeyLost, Slot: sl.Slot})
 	}
 	sl.verifyCall(req, c)
 }
@@ -178,8 +172,8 @@ func (sl *slot) obey(req request, c *Call) {
 	var wrap *Report
 	switch c.Kind {
 	case CallPoll:
-		if c.Answers != nil {
-			sl.Recover(c.answers(), sl.absent())
+		if c.Answers != nil && !sl.beyondRecovery() {
+			sl.Recover(c.answers(), sl.liars())
 		}
 		out = sl.AnswerPoll(c.View, c.ViewChange, c.asks())
 		wrap = &Report{Slot: sl.Slot}
@@ -236,47 +230,19 @@ func (sl *slot) mayRaise(closer core.HostID) bool {
 	return may
 }
 
-// absent returns the members whose answers a recovery can do without. A revoked one may hold the only honest
-// lock, so it is among them only once the operator has given its seat to a new machine, and so to an empty disk.
-func (sl *slot) absent() agreement.Absent {
-	absent := agreement.Absent{Gone: slices.Clone(sl.closing.keyless)}
-	var revoked []int
+// liars returns the members whose answers a recovery can do without.
+func (sl *slot) liars() (liars wire.Bits) {
 	for at, member := range sl.Members {
-		_, _, convicted := sl.env.Standing.Convicted(sl.Manifest.Hosts[member.Host].Key)
-		if convicted {
-			absent.Liars.Add(at)
-		} else if !sl.env.Manifest().Active(member.Host) {
-			revoked = append(revoked, at)
+		if _, _, convicted := sl.env.Standing.Convicted(sl.Manifest.Hosts[member.Host].Key); convicted {
+			liars.Add(at)
 		}
 	}
-	if len(revoked) <= sl.newMachines() {
-		for _, at := range revoked {
-			absent.Gone.Add(at)
-		}
-	}
-	return absent
+	return liars
 }
 
-// newMachines counts the authority's voting hosts that have been enrolled since the slot's term was drawn up.
-func (sl *slot) newMachines() (count int) {
-	newest := sl.env.Manifest()
-	for host := len(sl.Manifest.Hosts); host < len(newest.Hosts); host++ {
-		if newest.VotesIn(core.HostID(host), sl.Slot.Authority) {
-			count++
-		}
-	}
-	return count
-}
-
-func (a *authority) onKeyLost(from core.HostID, c *Call) {
-	sl := a.slots[c.Slot.Number]
-	if sl == nil || sl.Slot != c.Slot {
-		return
-	}
-	if member, ok := sl.Member(from); ok {
-		sl.closing.keyless.Add(member)
-		if sl.closer != nil {
-			sl.closer.step.sumUp()
-		}
-	}
+// beyondRecovery reports whether this host is an only voter that cannot know what it went on to sign. Its disk may be a backup from
+// the middle of the round, and nobody else can speak for it. A lock, or the opener's word that it gave up, leaves only one outcome.
+func (sl *slot) beyondRecovery() bool {
+	gaveUp := sl.cause.Tally != nil && sl.cause.Tally.Failed()
+	return len(sl.Members) == 1 && sl.recovering() && sl.Lock == nil && !gaveUp
 }

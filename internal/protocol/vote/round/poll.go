@@ -124,12 +124,12 @@ func (p *polling) suffice(members wire.Bits) bool {
 		return false
 	}
 	helped := 0
-	var absent agreement.Absent
+	var liars wire.Bits
 	if len(p.askers) > 0 {
-		absent = p.sl.absent()
+		liars = p.sl.liars()
 	}
 	for asker := range p.askers.All() {
-		if agreement.OthersSuffice(p.Agreement, members, absent, asker) {
+		if agreement.OthersSuffice(p.Agreement, members, liars, asker) {
 			helped++
 		}
 	}

@@ -66,40 +66,21 @@ func TestRotatedKeyIsDeletedOnlyAfterItsTermHasEnded(t *testing.T) {
 	}
 }
 
-func TestSlotClosesOnceTheDeadVoterThatARecoveryWaitsForIsReplaced(t *testing.T) {
-	for name, replace := range map[string]func(*world){
-		"under a new name": func(w *world) {
-			w.publish(0, func(b *manifest.Body) {
-				b.Drop(3)
+// Host 2 has the only lock that an honest host remembers. Host 0 denies its own, as a liar would.
+func TestRecoveryWaitsForAVoterThatIsRevokedOrReplaced(t *testing.T) {
+	for name, lose := range map[string]func(*world){
+		"revoked": func(w *world) { w.publish(3, func(b *manifest.Body) { b.Drop(2) }) },
+		"replaced under a new name": func(w *world) {
+			w.Hosts[2].Crash()
+			w.publish(3, func(b *manifest.Body) {
+				b.Drop(2)
 				b.Hosts = append(b.Hosts, setup.Enrol("spare", "sim:0", sim.Cheap.NewSigner(keys.Seed{9}), 1))
-				b.Links = append(b.Links, manifest.Link{A: 2, B: 4})
+				b.Links = append(b.Links, manifest.Link{A: 3, B: 4})
 				b.Agents = append(b.Agents, manifest.Agent{Name: "spare", Host: 4})
 				b.Authorities[0].Voters = append(b.Authorities[0].Voters, 4)
 			})
 		},
-		"under its own name": func(w *world) { w.rekey(0, false, 3) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := newWorld(t, 4)
-			w.Hosts[3].Crash()
-			w.swallow(round.CallEndorse)
-			slot := w.propose(0)
-			w.Run(period / 4)
-			w.restart(1, nil)
-			w.Run(10 * period)
-			if state := w.known(0, slot).State; state != round.Overdue {
-				t.Fatalf("while the dead voter may come back, the slot is %v", state)
-			}
-			replace(w)
-			w.want(round.Failed, slot, 5*time.Second, 0, 1, 2)
-		})
-	}
-}
-
-// Host 2 has the only lock that an honest host remembers. Host 0 denies its own, as a liar would.
-func TestRecoveryWaitsForAVoterThatIsRevokedButStillHasItsDisk(t *testing.T) {
-	for name, lose := range map[string]func(*world){
-		"revoked": func(w *world) { w.publish(3, func(b *manifest.Body) { b.Drop(2) }) },
+		"replaced under its own name": func(w *world) { w.rekey(3, false, 2) },
 		"with a new key alone": func(w *world) {
 			w.rekey(3, true, 2)
 			w.Hosts[2].OldSigners = nil

@@ -424,3 +424,34 @@ func TestLockOutlivesItsHoldersDisksWhenTheyAreReplacedInTurn(t *testing.T) {
 		w.want(round.Saved, slot, 10*period)
 	}
 }
+
+func TestOnlyVoterClosesNoSlotWhoseOutcomeItsDiskMayLack(t *testing.T) {
+	for name, c := range map[string]struct {
+		backupAt round.CallKind
+		want     round.State
+	}{"before its endorsement": {round.CallEndorse, round.Overdue}, "with its lock": {round.CallOutcome, round.Saved}} {
+		t.Run(name, func(t *testing.T) {
+			body := sim.Layout(complete(3))
+			a := &body.Authorities[0]
+			a.Voters, a.Openers, a.Proposers = a.Voters[1:2], []manifest.HostID{0}, nil
+			w := worldOf(t, sim.Options{Body: body})
+			var backup *sim.Disk
+			w.tap = func(_ core.HostID, call *round.Call) bool {
+				if call.Kind == c.backupAt && backup == nil {
+					backup = w.Hosts[1].Disk.Copy()
+				}
+				return true
+			}
+			slot := w.propose(0)
+			w.want(round.Saved, slot, period, 0, 1)
+			w.Partition(0)
+			w.restart(1, backup)
+			w.Run(10 * period)
+			if state := w.known(1, slot).State; state != c.want {
+				t.Errorf("the slot is %v", state)
+			}
+			w.Heal()
+			w.want(round.Saved, slot, time.Minute, 1)
+		})
+	}
+}

@@ -134,8 +134,6 @@ func (s *Service) onCall(req request) {
 			a.onceCaughtUp(req, c, a.onStart)
 		case CallMayStop, CallMayStart:
 			a.onceCaughtUp(req, c, a.onProbe)
-		case CallKeyLost:
-			a.onKeyLost(req.Caller, c)
 		case CallOutcome:
 			a.offerFrom(req.Caller, c.Record(), func() {})
 		case CallTerms, CallAskTerms:
