@@ -79,7 +79,7 @@ func TestCutOffVoterCallsNoRoundOfAFormerQuorumSaved(t *testing.T) {
 	w.publish(3, func(b *manifest.Body) { toSecondElectorate(&b.Authorities[0]) })
 	w.tap = func(host core.HostID, call *round.Call) bool { return host != 3 || call.Kind <= round.CallOverdue }
 	ports := &w.Hosts[3].Node.Env.Ports
-	(*ports)[core.PortRound], (*ports)[core.PortHistory] = func(core.Packet) {}, func(core.Packet) {}
+	ports[core.PortRound], ports[core.PortHistory] = func(core.Packet) {}, func(core.Packet) {}
 	w.Run(5 * period)
 	forged := w.thief().record(w.slot())
 	w.tell(0, round.OutcomeCall(forged), 3)
