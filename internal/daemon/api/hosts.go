@@ -44,7 +44,7 @@ func (s *Server) survey(n *node.Node) survey {
 	}
 	suspect := func(host core.HostID, reason string) {
 		if s.watch.Lossy() {
-			reason += "; hosts are down, which may explain that"
+			reason += "; hosts or links are down, or were lately, which may explain that"
 		}
 		v.suspects[host] = reason
 	}

@@ -67,7 +67,7 @@ func (o *Options) fillDefaults() {
 
 // Run runs a host until ctx ends, and then returns nil; or until the host has to stop, and then returns why.
 func Run(ctx context.Context, options Options) error {
-	settings, err := options.Folder.Config()
+	settings, err := disk.Within(fileWait, options.Folder.Config)
 	if err != nil {
 		return err
 	}

@@ -56,7 +56,7 @@ func (s *shelf) read(number uint64) (file []byte, err error) {
 // openShelf returns a starting host's chain. It ends before the newest file if one is damaged or unreadable.
 func openShelf(folder config.Folder, log *slog.Logger) (s *shelf, chain *manifest.Chain, newest uint64, err error) {
 	s = &shelf{folder: folder, log: log, files: map[uint64][]byte{}}
-	newest, err = folder.NewestManifest()
+	newest, err = disk.Within(fileWait, folder.NewestManifest)
 	if err != nil {
 		return nil, nil, 0, err
 	}

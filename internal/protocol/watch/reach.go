@@ -43,6 +43,8 @@ type reach struct {
 	lossy bool
 	// explainsUntil is when the last beginning or end of an outage no longer explains lost packets.
 	explainsUntil time.Duration
+	// unsettledSince is the first of those changes that have followed each other so closely.
+	unsettledSince time.Duration
 }
 
 func linkOf(a, b core.HostID) manifest.Link { return manifest.Link{A: min(a, b), B: max(a, b)} }
@@ -74,6 +76,9 @@ func (w *Watch) Refresh() {
 	w.reach.lossy = len(lost) > 0 && len(w.reach.outages) > 0
 	sameHosts := maps.EqualFunc(w.reach.outages, before.outages, func(_, _ Outage) bool { return true })
 	if w.pastStartup() && ((!sameHosts && (w.reach.lossy || before.lossy)) || (len(lost) > 0 && !slices.Equal(w.reach.links, before.links))) {
+		if w.env.Now() >= w.reach.explainsUntil {
+			w.reach.unsettledSince = w.env.Now()
+		}
 		w.reach.explainsUntil = w.env.Now() + aftermath
 	}
 }
@@ -128,11 +133,14 @@ func (w *Watch) Outage(host core.HostID) Outage { return w.reach.outages[host] }
 // LinksDown returns the lost links whose ends are both within reach.
 func (w *Watch) LinksDown() []manifest.Link { return w.reach.links }
 
-// Lossy reports whether hosts are out of reach. Packets for them are then lost through no fault of the relays on their way.
-func (w *Watch) Lossy() bool { return w.reach.lossy }
+// Lossy reports whether hosts are out of reach, or hosts or links were lately. Packets are then lost through no fault of the relays on their way.
+func (w *Watch) Lossy() bool { return w.reach.lossy || w.env.Now() < w.reach.explainsUntil }
 
 // LostLately reports whether an outage has begun or ended so lately that the relays around it may still be under suspicion.
-func (w *Watch) LostLately() bool { return w.env.Now() < w.reach.explainsUntil }
+// A link that flaps for ever, or that a liar says does, is no such excuse.
+func (w *Watch) LostLately() bool {
+	return w.env.Now() < min(w.reach.explainsUntil, w.reach.unsettledSince+2*aftermath)
+}
 
 // TroubledSince reports whether a host has been down, starting or unable to vote after a time.
 func (w *Watch) TroubledSince(host core.HostID, at time.Time) bool {

@@ -447,7 +447,7 @@ func TestRoundsThatEndAfterLaterOnesAreInTheIncidents(t *testing.T) {
 	}
 }
 
-func TestAHostThatStaysDownExcusesNoRelayForEver(t *testing.T) {
+func TestAHostThatStaysDownOrFlapsExcusesNoRelayForEver(t *testing.T) {
 	w := newWorld(t, sim.Layout(ring(4, 0)))
 	viewer := w.watches[0]
 	for _, change := range []func(){w.Hosts[2].Crash, w.Hosts[2].Start} {
@@ -458,5 +458,14 @@ func TestAHostThatStaysDownExcusesNoRelayForEver(t *testing.T) {
 		if w.Run(3 * time.Minute); viewer.LostLately() {
 			t.Error("three minutes later, it still does")
 		}
+	}
+	for range 5 {
+		w.Hosts[2].Crash()
+		w.Run(30 * time.Second)
+		w.Hosts[2].Start()
+		w.Run(30 * time.Second)
+	}
+	if viewer.LostLately() || !viewer.Lossy() {
+		t.Error("a host that has flapped for five minutes still hides suspects, or explains no loss")
 	}
 }
