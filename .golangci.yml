@@ -1,4 +1,6 @@
 version: "2"
+run:
+  build-tags: [open_bugs]
 linters:
   default: standard
   enable:

@@ -1,6 +1,6 @@
 # FR12: a round in 1970 stopped pruning, and one saved years ago hung `archive` and `decisions`
 
-State: fixed
+State: partly fixed
 
 Found by a model-run test of clocks. A host that started in 1970 opened a slot that nobody could close. When all clocks went back 1,024 weeks, a round was saved there, and the tools walked 310 million slots.
 
@@ -12,3 +12,5 @@ the older outcomes from the host's store. The archive keeps each in a file of it
 **Tests.** `TestHostWhoseClockIsBeforeTheFirstManifestOpensNothing`, `TestArchiveAndDecisionsDoNotWalkTheYearsBeforeTheNetwork`.
 
 **Cost.** On a host that does not hold such a round, `decisions` names those years, and exits with 1.
+
+**What is left.** The slots that pass while all clocks are years behind read `catching up` afterwards, as [those of a blackout](KH5-renounced-slots.md) do. `archive` and `decisions` stop at them, and say so.
