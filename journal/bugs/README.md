@@ -1,0 +1,266 @@
+# Bugs
+
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 192, 160 are fixed, 27 partly fixed and 5 open.
+The README's [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and [the list of open bugs](../../e2e/open-bugs/list.toml) has their tests.
+
+## Saved tallies that were lost, denied or saved twice
+
+| | What happened | State |
+| --- | --- | --- |
+| [FH1](FH1-moved-authority-leaves-its-history.md) | An authority that moves leaves its history behind | fixed |
+| [FH2](FH2-last-round-of-a-term.md) | A term's last round never reaches the new voters | fixed |
+| [FH3](FH3-two-manifests-in-a-row.md) | After two manifests in a row, the history stays two terms back | fixed |
+| [FH4](FH4-voters-that-return.md) | Voters that return never learn what was saved meanwhile | fixed |
+| [FH5](FH5-retired-authority.md) | A retired authority's tallies vanish as disks are replaced | fixed |
+| [FH6](FH6-archiver-does-not-refill.md) | A replaced or damaged archiver does not refill | fixed |
+| [FH7](FH7-rotated-voter-counts-as-gone.md) | A rotated voter counts as gone, so pruning destroys a saved tally | fixed |
+| [FH8](FH8-prune-trusts-a-damaged-archive.md) | `prune` deleted on the word of a file that `verify` called forged | fixed |
+| [FH9](FH9-cursor-skips-an-authority.md) | A cursor silently skipped an authority that was new, or that its host did not know | fixed |
+| [FH10](FH10-one-id-in-two-slots.md) | One id was saved in two slots | fixed |
+| [FH11](FH11-id-saved-again-while-copying.md) | An id is saved again by voters that lack it | fixed |
+| [FH12](FH12-late-override-undoes-a-tally.md) | A forced handover that came late undid saved tallies | fixed |
+| [FH13](FH13-only-voter-denies-archivers.md) | An only voter with a new disk calls empty what archivers hold | fixed |
+| [FH15](FH15-decisions-exits-0-with-rounds-missing.md) | `decisions` and `archive` exited 0 with rounds missing | fixed |
+| [FH16](FH16-follower-on-a-host-that-is-no-voter.md) | A follower on a host that is no voter got nothing, and no error | fixed |
+| [FH17](FH17-long-period-repeats-events.md) | With a period over a minute, each poll repeated the motion and its failure | fixed |
+| [FH18](FH18-prune-under-fast-clocks.md) | Under fast clocks, prune deletes a tally in force and forgets its id | fixed |
+| [FH19](FH19-wrong-clock-shortens-cursors-and-lists.md) | Under one wrong clock, a new cursor missed rounds, and `decisions` left rounds out | fixed |
+
+## Honest hosts quarantined, and access that did not end
+
+| | What happened | State |
+| --- | --- | --- |
+| [FQ1](FQ1-two-manifests-with-one-number.md) | Two manifests with one number got honest hosts quarantined | fixed |
+| [FQ2](FQ2-revoke-only-rotates.md) | `--revoke` only rotated a host whose next key was enrolled | fixed |
+| [FQ3](FQ3-retired-keys-allow-an-action.md) | `verify --allows` took a tally that revoked keys made after their retirement | fixed |
+| [FQ4](FQ4-slow-office-clock.md) | A slow clock at the office let a rotation end a quarantine | fixed |
+| [FQ5](FQ5-replaced-credential-keeps-working.md) | A replaced credential kept working if the command could not dial its host | fixed |
+| [FQ6](FQ6-credential-as-root.md) | `qmesh credential`, run as root, locked a host out of its old key | fixed |
+| [FQ7](FQ7-key-file-without-newline.md) | `credential --replace` spoilt a key file that had no last newline | fixed |
+| [FQ8](FQ8-readmitted-host-gets-no-messages.md) | A host that was readmitted with no further key got messages only from its neighbours | fixed |
+| [FQ9](FQ9-retyped-name.md) | Retyping `north` as `North` retired the authority | fixed |
+| [FQ10](FQ10-newer-twin-halts.md) | Of two processes with one key the newer halted, if it had no `data/` | fixed |
+| [FQ11](FQ11-replaced-operator-commands.md) | A replaced operator's key opened a breaker | fixed |
+| [FQ12](FQ12-quiet-gateway-obeys-old-keys.md) | A gateway obeyed replaced voters' keys until the next round | fixed |
+| [FQ13](FQ13-revoked-host-returns.md) | A revoked host voted again with no `--readmit` | fixed |
+| [FQ14](FQ14-fast-host-clock.md) | A host whose clock had been ahead freed a culprit at a rotation | fixed |
+| [FQ15](FQ15-second-override.md) | After two forced handovers, replaced keys still allowed an action | fixed |
+| [FQ16](FQ16-crafted-export.md) | A crafted export tied up `qmesh verify` | fixed |
+| [FQ17](FQ17-draft-and-review-slips.md) | `draft` swapped keys and left hosts out silently, and the review missed changes | fixed |
+
+## Breakers and orders
+
+| | What happened | State |
+| --- | --- | --- |
+| [FG1](FG1-late-order-dropped.md) | An order that came after a newer one was dropped, and gateways closed what an operator had shed | fixed |
+| [FG2](FG2-old-close-on-another-coil.md) | An old close followed a newer open on a breaker with two coils | fixed |
+| [FG3](FG3-old-close-after-a-pause.md) | After a pause or a cut, an old close was sent although a newer open was saved | fixed |
+| [FG4](FG4-second-restore.md) | A proposer that had been cut off restored again | fixed |
+| [FG5](FG5-overtaken-order-unmarked.md) | The actuator handed over an overtaken order with no mark | fixed |
+| [FG6](FG6-retained-reading-revived.md) | Three reconnections made a dead meter's retained value count | fixed |
+| [FG7](FG7-stalled-log.md) | The gateway stopped switching when its log was not read | fixed |
+| [FG8](FG8-edited-address-forgets.md) | An edited address or an upgrade forgot what was shed | fixed |
+| [FG9](FG9-standby-repeats.md) | A standby or a follow-up repeated a restore or a pulse | fixed |
+| [FG10](FG10-stage-lowered.md) | A proposal lowered a stage | fixed |
+| [FG11](FG11-smaller-order-never-written.md) | After an RTU lost its set point, smaller orders were never written | fixed |
+| [FG12](FG12-overdue-slot-stops-proposals.md) | One overdue slot stopped a gateway's proposals for good | fixed |
+| [FG13](FG13-decide-takes-an-expired-tally.md) | Decide reported success for a tally that had expired | fixed |
+| [FG14](FG14-host-leaves-electorate.md) | Orders were missed once the host had left the electorate | fixed |
+| [FG15](FG15-actuator-panics.md) | The actuator panicked if its host answered late at a start | fixed |
+| [FG16](FG16-wrong-pages.md) | A failed order did not page, and a good restore did | fixed |
+| [FG17](FG17-control-character-in-id.md) | A carriage return in an id kept its order from MQTT devices | fixed |
+| [FG18](FG18-slow-clock-revives.md) | A clock that was set back, dead or slow revived an order | fixed |
+| [FG19](FG19-fast-clock-drops.md) | A clock that was ahead for a moment dropped an order, or held back all new ones | fixed |
+| [FG20](FG20-refused-manifests-raise-no-alarm.md) | One wrong bit in an old manifest stopped all orders, with no alarm | fixed |
+| [FG21](FG21-year-one-date.md) | A reading dated 0001-01-01 counted as fresh | fixed |
+| [FG22](FG22-rounded-values.md) | 2.5 was written as 3, and a tie between decimal steps went up | fixed |
+| [FG23](FG23-empty-reply.md) | One empty reply crashed any follower | fixed |
+| [FG24](FG24-start-misses-an-order.md) | A start missed an order in force, and Last named an overtaken one | fixed |
+| [FG25](FG25-example-takes-another-tally.md) | The example authority took another round's tally for its own | fixed |
+| [FG26](FG26-conflict-unseen.md) | Conflicting orders raised no alarm, or did not page | fixed |
+| [FG27](FG27-dead-units-starve.md) | Dead units behind a converter made a sound meter stale | fixed |
+| [FG28](FG28-proposes-for-nothing.md) | A gateway proposed while its reading asked for nothing | fixed |
+
+## Handovers, open slots, and voting that stopped
+
+| | What happened | State |
+| --- | --- | --- |
+| [FR1](FR1-no-order-while-a-handover-waits.md) | No order was obeyed while a handover waited | fixed |
+| [FR3](FR3-rounds-of-a-wait-unreadable.md) | Hosts that missed a round of a waiting handover could not read it | **partly fixed** |
+| [FR4](FR4-new-opener-stops-rounds.md) | A manifest that moved the proposer stopped all rounds while its handover waited | fixed |
+| [FR5](FR5-true-tallies-cannot-be-judged.md) | True tallies and archives were "cannot judge" | **partly fixed** |
+| [FR6](FR6-late-failure-stops-pruning.md) | A slot that was archived as empty failed later, and pruning stopped there for good | fixed |
+| [FR7](FR7-restart-of-a-large-host.md) | A clean restart of a host with over a third of the agents stops archiving | fixed |
+| [FR8](FR8-open-slots-crowd-out-others.md) | Past 64 stranded slots, or 128 running rounds, rounds stayed overdue | fixed |
+| [FR9](FR9-shorter-deadline.md) | After a manifest shortens the deadline, a read ends a running round | fixed |
+| [FR10](FR10-review-misses-a-lost-handover.md) | The review did not say that a manifest would stop an authority | fixed |
+| [FR11](FR11-export-expires-at-a-handover.md) | Any change of term made an export expire at its deadline | fixed |
+| [FR12](FR12-rounds-in-the-past.md) | A round in 1970 stopped pruning, and one saved years ago hung `archive` and `decisions` | **partly fixed** |
+
+## Messages
+
+| | What happened | State |
+| --- | --- | --- |
+| [FM1](FM1-empty-batches-freeze-the-host.md) | Empty batches on `Exchange` froze the whole host | fixed |
+| [FM2](FM2-three-calls-run-a-host-out-of-memory.md) | Three calls within the limits ran a host out of memory | fixed |
+| [FM3](FM3-queued-message-vanishes.md) | A queued message vanished with no gap | fixed |
+| [FM4](FM4-confirmed-messages-undeliverable.md) | Confirmed messages ended `undeliverable` | fixed |
+| [FM5](FM5-moved-agent-gets-an-old-message.md) | An agent that was moved back got a consumed message again, unmarked | fixed |
+| [FM6](FM6-handed-over-late.md) | A message behind a full socket was handed over after its expiry | fixed |
+| [FM7](FM7-fresh-messages-dropped-as-expired.md) | Fresh messages were dropped as expired | fixed |
+| [FM8](FM8-stalled-receiver-stops-others.md) | One stalled receiver stopped the messages of the other agents on its host | fixed |
+| [FM9](FM9-stream-stuck-after-a-return.md) | A pair's stream was stuck after its receiver was moved and moved back | fixed |
+| [FM10](FM10-consumed-receipts-stop.md) | `consumed` receipts stopped after 8,192 expiries | fixed |
+| [FM11](FM11-a-mail-stops-for-good.md) | A `Mail` stopped for good | fixed |
+| [FM12](FM12-older-receiver-ends-the-newer.md) | A paused older receiver threw out the newer one | fixed |
+| [FM13](FM13-false-gap.md) | A gap came for messages that were consumed | fixed |
+| [FM14](FM14-large-message-starves.md) | A message of 1 MiB starved behind smaller files | fixed |
+| [FM15](FM15-listen-ignores-sigterm.md) | `qmesh listen` with a full output ignored SIGTERM | fixed |
+| [FM16](FM16-restored-message-overtakes.md) | After a start in 1970, a restored "open" was delivered after "close" | fixed |
+| [FM17](FM17-clock-steps-and-expiry.md) | A step of one clock put off an expiry, ended a message early, or stranded one | fixed |
+
+## Disks and the daemon
+
+| | What happened | State |
+| --- | --- | --- |
+| [FD1](FD1-backup-copied-over-a-running-host.md) | A backup copied over a running host lost what was queued afterwards | fixed |
+| [FD2](FD2-passing-read-error-discards-the-store.md) | One second of read errors threw a sound store away | fixed |
+| [FD3](FD3-earlier-release-deletes-messages.md) | Version 2 deleted acknowledged messages from an upgraded folder | fixed |
+| [FD4](FD4-dead-disk-deadlocks-the-host.md) | A dead disk, or an emptied store.db, deadlocked the host | fixed |
+| [FD5](FD5-bad-sector-bars-the-store.md) | One bad sector barred the store for good | fixed |
+| [FD6](FD6-deleted-log-at-a-clean-stop.md) | A deleted log was not written again at a clean stop | fixed |
+| [FD7](FD7-dead-disk-exits-with-3.md) | A dead disk ended the host with the status that systemd never restarts | fixed |
+| [FD8](FD8-rotation-on-a-bad-disk.md) | A rotation ended a host whose disk was read-only or full | fixed |
+| [FD9](FD9-bad-manifest-file-cuts-links.md) | A bad manifest file cut the host off, or kept a neighbour out | fixed |
+| [FD10](FD10-deletions-spend-the-reserve.md) | Ordinary deletions spent the reserve that pruning needs | fixed |
+| [FD11](FD11-hung-disk-stops-relaying.md) | With a hung disk, a read or a start stopped relaying | fixed |
+| [FD12](FD12-second-address.md) | A host that got a second address did not listen there | fixed |
+| [FD13](FD13-damage-notice-never-clears.md) | The notice of a damaged row never cleared | fixed |
+
+## Packages, playbooks, alerts and `plan`
+
+| | What happened | State |
+| --- | --- | --- |
+| [FO1](FO1-playbooks-restart-all-hosts.md) | The playbooks restarted all hosts at once, and exited 0 | fixed |
+| [FO2](FO2-second-run-stops-another-host.md) | A failed upgrade that was run again stopped another host | fixed |
+| [FO3](FO3-plan-says-decides.md) | Plan said "decides" where voting would stop | fixed |
+| [FO4](FO4-playbooks-succeed-with-nothing-done.md) | The playbooks exited 0 with their work undone | fixed |
+| [FO5](FO5-pages-missing-or-repeated.md) | Two causes did not page, and one paged three times | fixed |
+| [FO6](FO6-unit-hinders-the-host.md) | Under the unit, link-local addresses never connected, and a mended disk stayed read-only | fixed |
+
+## The console and `status`
+
+| | What happened | State |
+| --- | --- | --- |
+| [FV1](FV1-silent-agent-took-part.md) | A silent agent was said to have taken part | fixed |
+| [FV2](FV2-idle-authority-called-stopped.md) | An idle, healthy authority was called stopped | fixed |
+| [FV3](FV3-cut-off-host-says-stopped.md) | A host that heard nobody said that voting had stopped | fixed |
+| [FV4](FV4-able-to-vote-with-no-link.md) | A host with no link was able to vote | fixed |
+| [FV5](FV5-outages-listed-in-part.md) | Outages were listed in part, or not at all | fixed |
+| [FV6](FV6-dead-confined-host-still-carries.md) | A dead confined host was said to carry traffic | fixed |
+| [FV7](FV7-open-panel-goes-stale.md) | The panel of a host that was ok did not refresh | fixed |
+| [FV8](FV8-small-faults-of-the-console.md) | Five small faults of the console | fixed |
+
+## Known before: lost data and wrong answers
+
+| | What happened | State |
+| --- | --- | --- |
+| [KW1](KW1-state-without-stamp.md) | A state folder that was restored without its stamp repeated an order | fixed |
+| [KW2](KW2-snapshot-repeats.md) | Orders ran again after a snapshot was restored or the state was lost | **partly fixed** |
+| [KW3](KW3-merged-records.md) | Merged records and a lost host gave wrong marks | fixed |
+| [KW4](KW4-order-missed-in-wide-runs.md) | An actuator missed an order in 6 of 10 wide outside runs | **open** |
+| [KW5](KW5-unwritten-message-given-up.md) | A message with 12 h to live ended `undeliverable` within 4 s | fixed |
+| [KW6](KW6-clocks-at-a-restart.md) | Wrong clocks at a restart made a message late, or ended it early | **partly fixed** |
+| [KW7](KW7-restart-undoes-confirms.md) | A restart of the receiver's host made consumed messages `undeliverable` | fixed |
+| [KW8](KW8-queued-on-a-lost-disk.md) | A message that was only `queued` is lost with its disk, with no gap | **partly fixed** |
+| [KW9](KW9-only-voter-fails-a-saved-slot.md) | An only voter that was restored from a backup failed a slot that it had saved | fixed |
+| [KW10](KW10-stop-before-a-far-tally.md) | A voter that had lost its disk signed a stop before a slot that it had endorsed | **partly fixed** |
+| [KW11](KW11-forged-round-in-a-wait.md) | A host that could not know that a handover had ended called a forged round saved | **partly fixed** |
+| [KW12](KW12-recovery-without-a-dead-voter.md) | Recovery did without a replaced voter, and failed a saved slot | **partly fixed** |
+| [KW13](KW13-override-voids-tallies.md) | A forced handover voided tallies, or gave a slot two | **partly fixed** |
+| [KW14](KW14-two-archivers-suffice.md) | Hosts delete once two archivers hold a round, however many are named | **partly fixed** |
+| [KW15](KW15-sample-of-twelve.md) | A starting voter calls itself caught up on a sample | fixed |
+| [KW16](KW16-full-cursor-passes-unsettled-slots.md) | A full cursor took a quorum's plain answers, and could silently miss a saved round | fixed |
+| [KW17](KW17-losses-that-passed-unseen.md) | Two kinds of loss in the store passed unseen | fixed |
+| [KW18](KW18-archive-signs-unlisted-files.md) | `archive` signed files that no index listed, and an archive that was cut back still verified | **partly fixed** |
+| [KW19](KW19-what-the-status-cannot-know.md) | The status hid suspects, and passed claims on as facts | **partly fixed** |
+
+## Known before: containment
+
+| | What happened | State |
+| --- | --- | --- |
+| [KS1](KS1-thief-of-a-retired-key.md) | The thief of a retired key shut out its honest successor | fixed |
+| [KS2](KS2-rotated-cheat-votes.md) | A proved cheat voted again under a rotated key | **partly fixed** |
+| [KS3](KS3-quarantined-host-counted.md) | A rogue opener could count a quarantined host for 10 s | fixed |
+| [KS4](KS4-restored-key-file.md) | Restoring a copy of the key file revived a credential that was replaced | **partly fixed** |
+| [KS5](KS5-connecting-without-pause.md) | A process that connected without pause kept the operator out | fixed |
+| [KS6](KS6-seat-keys-in-variable-time.md) | Seat keys signed in variable time | fixed |
+| [KS7](KS7-false-shares.md) | A false share convicts nobody | **open** |
+| [KS7](KS7-forks-that-are-never-proved.md) | Some forks that have ended were never proved | **partly fixed** |
+| [KS8](KS8-false-signatures.md) | A false signature on a round was charged to nobody | fixed |
+| [KS8](KS8-shares-of-a-relay.md) | A neighbour could claim 16 shares of a link, and any number of an overloaded host's bytes | **partly fixed** |
+
+## Known before: crashes, hangs and lasting stops
+
+| | What happened | State |
+| --- | --- | --- |
+| [KH1](KH1-rotation-while-a-handover-waits.md) | A host that was rotated during a waiting handover neither opened nor voted | fixed |
+| [KH2](KH2-voter-that-missed-the-manifest.md) | A voter that was down when the manifest came never voted in the waiting term again | **partly fixed** |
+| [KH3](KH3-clocks-ahead-hold-up-a-handover.md) | A round under clocks that were hours ahead keeps its term from ending | **partly fixed** |
+| [KH4](KH4-open-slot-stops-pruning.md) | A slot that stays overdue stops archiving and pruning | **partly fixed** |
+| [KH5](KH5-renounced-slots.md) | After a blackout a slot was neither saved nor failed | **partly fixed** |
+| [KH6](KH6-liar-withholds-its-stop.md) | A liar that withholds its stop halts an authority while a voter has a far slot | **open** |
+| [KH7](KH7-large-voter-never-recovers.md) | Pruning stalled although every voter was shown the archive | fixed |
+| [KH8](KH8-loop-of-pages.md) | A loop among the store's pages could end the process at every start | fixed |
+
+## Known before: rounds and messages that come late or never
+
+| | What happened | State |
+| --- | --- | --- |
+| [KL4](KL4-two-honest-openers.md) | Two honest hosts open one slot when a partition heals just as it begins | **open** |
+| [KL6](KL6-record-comes-late.md) | A relay that dropped only records made voters learn a tally late | **partly fixed** |
+
+## Checks that hid bugs
+
+| | What happened | State |
+| --- | --- | --- |
+| [KT1](KT1-wide-runs-out-of-ci.md) | The wide outside runs had been taken out of CI | **partly fixed** |
+| [KT2](KT2-failing-runs-ran-nowhere.md) | Failing seeds and unsolved scenarios ran nowhere | fixed |
+| [KT4](KT4-excuses-of-the-lab.md) | The lab excused what the brief does not | **partly fixed** |
+| [KT5](KT5-excuses-of-the-outside-check.md) | The outside check excused what the brief does not | **partly fixed** |
+| [KT7](KT7-tests-that-fail-by-chance.md) | Tests failed now and then | **partly fixed** |
+
+## Found while the others were being fixed
+
+| | What happened | State |
+| --- | --- | --- |
+| [NA1](NA1-restore-of-what-was-never-shed.md) | A proposal restored a breaker that no order had opened | fixed |
+| [NA2](NA2-retained-lockout.md) | A lockout that came with the retain flag was ignored | fixed |
+| [NA3](NA3-partial-restore.md) | An operator's partial restore freed the rest for gateways | fixed |
+| [NA4](NA4-unset-register.md) | A register that read 0xFFFF swallowed orders | fixed |
+| [NA5](NA5-abandoned-proposal.md) | A proposal opened after its caller had left, during a pause of its host | **partly fixed** |
+| [NA6](NA6-bad-motion-breaks-a-shared-conn.md) | One bad motion broke the calls of every agent on a `Conn` | fixed |
+| [NA7](NA7-falling-amount.md) | An amount below otherwise won with one vote | fixed |
+| [NA8](NA8-slow-disk-and-lockout.md) | A close was sent 3 s after its lockout was set | fixed |
+| [NA9](NA9-barred-restore-hides-loss.md) | A barred restore hid the loss of a shed | fixed |
+| [NA10](NA10-any-proposer-is-an-operator.md) | Any proposer can pass for an operator | **open** |
+| [NA11](NA11-dead-health-unit.md) | A dead health display stopped a restore | fixed |
+| [NA12](NA12-lower-bound-never-restored.md) | What a lower bound had shed was never restored | fixed |
+| [NA13](NA13-another-agents-cursor.md) | Another agent's cursor confirmed messages that nobody had | fixed |
+| [NA14](NA14-python-example.md) | The Python example obeyed an overtaken order | fixed |
+| [NC1](NC1-failed-round-frees-its-retry.md) | A failed round freed the id of its own retry | fixed |
+| [NC2](NC2-quick-rounds-evict-a-slow-one.md) | An opener's quick rounds made voters forget its slow one | fixed |
+| [NC3](NC3-pause-cuts-votes-short.md) | One pause of an opener made its later close votes inconclusive | fixed |
+| [NC4](NC4-older-motion-is-never-shown.md) | A polling agent was never shown a motion that reached its host after a newer one | fixed |
+| [NC5](NC5-long-period-keeps-a-slot-overdue.md) | With a long period, a slot stayed overdue until the period ended | fixed |
+| [NC6](NC6-standby-refuses-a-running-id.md) | A standby refused the id of a round that was still open | fixed |
+| [ND1](ND1-comparisons-crowd-out-messages.md) | Comparisons of history crowded out messages, and kept returning voters out | fixed |
+| [NO1](NO1-override-passes-behind-32-rounds.md) | An old voter installed a forced handover over a tally that it held | fixed |
+| [NO2](NO2-first-archive-on-a-voter.md) | The first `archive` on a voter left out what only the archivers held | fixed |
+| [NO3](NO3-decisions-passes-over-rounds.md) | Three more ways in which `decisions` exited 0 with rounds missing | fixed |
+| [NO4](NO4-archive-during-a-draft-cannot-be-judged.md) | One `archive` run while a draft waited made the whole archive "cannot judge" | fixed |
+| [NO5](NO5-archive-in-another-networks-folder.md) | `archive` went on in another network's folder | fixed |
+| [NO6](NO6-draft-passes-a-lost-manifest.md) | With a file lost from the office, `draft` began a second branch and undid a revocation | fixed |
+| [NO7](NO7-restored-folder-with-newest-key.md) | A host restored from before its rotation halted as if revoked | fixed |
+| [NO8](NO8-lone-difference-calls-true-files-forged.md) | `verify` called true files forged when the trusted manifest was a lone difference | fixed |
+| [NO9](NO9-inventory-misread.md) | `draft` took three inventories with another meaning, and said nothing | fixed |
