@@ -32,20 +32,33 @@ func TestRunningRoundIsKeptHoweverManyFollowIt(t *testing.T) {
 	w.want(round.Saved, first, period)
 }
 
-func TestStrandedSlotsKeepNoSlotOfTheNextTermOverdue(t *testing.T) {
+// stranded saves a tally, loses two of four voters, opens 110 rounds in vain, and forces a handover that brings in hosts 4 and 5.
+func stranded(t *testing.T) (w *world, saved uint64) {
 	body := sim.Layout(complete(6))
 	a := &body.Authorities[0]
 	a.Voters, a.Openers, a.Proposers = a.Voters[:4], []manifest.HostID{0}, nil
-	w := worldOf(t, sim.Options{Body: body})
+	w = worldOf(t, sim.Options{Body: body})
+	saved = w.propose(0)
+	w.Run(period / 2)
 	w.Hosts[2].Crash()
 	w.Hosts[3].Crash()
-	for range 70 {
+	for range 110 {
 		w.propose(0)
 	}
 	w.publish(0, func(b *manifest.Body) {
 		b.Authorities[0].Voters, b.Authorities[0].ForcedFrom = []manifest.AgentID{0, 1, 4, 5}, w.slot()+2
 	})
 	w.Run(10 * period)
+	return w, saved
+}
+
+func TestStrandedSlotsHideNoOlderTallyFromNewVoters(t *testing.T) {
+	w, saved := stranded(t)
+	w.want(round.Saved, saved, 10*period, 4, 5)
+}
+
+func TestStrandedSlotsKeepNoSlotOfTheNextTermOverdue(t *testing.T) {
+	w, _ := stranded(t)
 	w.Partition(4, 5)
 	slot := w.propose(0)
 	w.Run(2 * period)

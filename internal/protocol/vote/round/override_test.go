@@ -5,6 +5,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 )
 
@@ -46,9 +47,7 @@ func TestForcedTermStartsInNoSlotThatHasBegun(t *testing.T) {
 	w := newWorld(t, 4)
 	r := w.rogue()
 	saved := w.slot()
-	for _, h := range w.Hosts[2:] {
-		h.Crash()
-	}
+	w.tap = func(_ core.HostID, call *round.Call) bool { return call.Slot.Number == saved } // No honest driver gets through.
 	w.publish(1, func(b *manifest.Body) { b.Authorities[0].ForcedFrom = saved - 1 })
 	w.Run(period / 4)
 	if len(r.at(2, saved).signedShares(&round.Call{Kind: round.CallStart}, 1)) > 0 {
