@@ -138,7 +138,7 @@ const (
 	HostView_STATE_TWIN HostView_State = 3
 	// Quarantined, and still carrying for the hosts that depend on it.
 	HostView_STATE_CONFINED HostView_State = 4
-	// Quarantined, and carrying nothing.
+	// Quarantined, and on no path, except as a last resort for messages.
 	HostView_STATE_REMOVED HostView_State = 5
 	// Retired or revoked by the operator. That is no quarantine.
 	HostView_STATE_RETIRED HostView_State = 6

@@ -78,7 +78,8 @@ func (Verdict) EnumDescriptor() ([]byte, []int) {
 	return file_qmesh_v1_round_proto_rawDescGZIP(), []int{0}
 }
 
-// State is what a host knows of an authority's slot. Only SAVED and FAILED are outcomes: they never change.
+// State is what a host knows of an authority's slot. Only SAVED and FAILED are outcomes: they never change for
+// their round, nor for its slot once there is evidence.
 type State int32
 
 const (
@@ -96,7 +97,7 @@ const (
 	State_STATE_EMPTY State = 5
 	// The host lacks this part of the history, and no quorum that holds it has answered yet.
 	State_STATE_CATCHING_UP State = 6
-	// The hosts have pruned the slot. It is in the operator's archive.
+	// The hosts have pruned the slot. Its outcome is with the archivers or in the operator's archive, unless it is stranded.
 	State_STATE_ARCHIVED State = 7
 )
 
