@@ -8,6 +8,7 @@ Found by a model-run test of clocks. A host that started in 1970 opened a slot t
 
 **Fix.** A host whose clock is long before the authority's first manifest opens and follows nothing. For such rounds that earlier releases saved, the tools begin at that manifest's date, and take
 the older outcomes from the host's store. The archive keeps each in a file of its own.
+The case then still failed at times: the steady clock stood still while the wall clock was years behind, so the slots of those seconds turned empty only as long afterwards. It now runs on under a reading that is before the manifest's date.
 
 **Tests.** `TestHostWhoseClockIsBeforeTheFirstManifestOpensNothing`, `TestArchiveAndDecisionsDoNotWalkTheYearsBeforeTheNetwork`.
 

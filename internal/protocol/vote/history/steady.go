@@ -71,7 +71,9 @@ func (c *steadyClock) passed() Spans {
 	grown := make(Spans, len(c.runs))
 	for i, run := range c.runs {
 		grown[i] = Span{run.From, max(run.Below, min(run.Below+ran, wall))}
-		if grown[i].Below+leeway >= wall && run.From <= wall {
+		if wall < millis(c.env.Manifest().Issued) && run.Below >= millis(c.env.Manifest().Issued) { // This reading is known to be wrong, and holds nothing back.
+			grown[i].Below = run.Below + ran
+		} else if grown[i].Below+leeway >= wall && run.From <= wall {
 			grown[i].Below = max(run.Below, wall)
 		}
 	}
