@@ -14,4 +14,5 @@ The case then still failed at times: the steady clock stood still while the wall
 
 **Cost.** On a host that does not hold such a round, `decisions` names those years, and exits with 1.
 
-**What is left.** The slots that pass while all clocks are years behind read `catching up` afterwards, as [those of a blackout](KH5-renounced-slots.md) do. `archive` and `decisions` stop at them, and say so.
+**Left.** Nothing hangs, but the script still fails in about half of its runs. Its one `archive`, ten seconds after the correction, stops at a slot that reads `catching up`, and exits with 1.
+A traced host began a new incarnation at the step, with a steady clock that was stored up to 10 s before, and noticed the correction only at its next tick. A listing a few seconds later was whole.

@@ -68,8 +68,17 @@ func (f *fetcher) has(id manifest.AuthorityID, slot uint64) bool {
 
 // skipEmpty returns the first slot from a given one on that may have an outcome to read.
 func (f *fetcher) skipEmpty(id manifest.AuthorityID, slot uint64) uint64 {
-	a := f.of(id)
-	return a.empty.Skip(max(slot, a.oldest, f.node.Rounds.Log(id).ArchivedBelow()))
+	a, log := f.of(id), f.node.Rounds.Log(id)
+	for {
+		next := log.SkipArchived(slot)
+		if next >= log.ArchivedBelow() {
+			next = max(next, a.oldest)
+		}
+		if next = a.empty.Skip(next); next == slot {
+			return slot
+		}
+		slot = next
+	}
 }
 
 func (f *fetcher) empty(id manifest.AuthorityID, slots history.Span) bool {

@@ -89,6 +89,9 @@ func (f *feed) barren(id manifest.AuthorityID) barren {
 		if (gap.awaits != 0 && log.Archived(gap.awaits)) || slotsOf(gap).Has(last) {
 			return false
 		}
+		if log.SkipArchived(gap.start) < min(gap.end, log.ArchivedBelow()) { // A mark left this slot open.
+			return false
+		}
 		if !f.holds(id) {
 			return f.fetcher.empty(id, slotsOf(gap)) && log.LastUsed(gap.end) < gap.start
 		}

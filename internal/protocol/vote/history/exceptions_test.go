@@ -33,6 +33,9 @@ func TestOpenSlotHoldsUpNoPruningAndStillCloses(t *testing.T) {
 	w.restart(1, nil)
 	w.Run(time.Minute)
 	w.want(history.Overdue, open, 1, 2)
+	if log := w.Hosts[1].Node.Rounds.Log(0); log.SkipArchived(before) != open || log.SkipArchived(open+1) != after+1 {
+		t.Errorf("a follower would look next at slots %d and %d, not %d and %d", log.SkipArchived(before), log.SkipArchived(open+1), open, after+1)
+	}
 
 	w.Hosts[3].Start()
 	w.Run(time.Minute)

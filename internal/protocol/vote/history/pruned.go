@@ -15,6 +15,15 @@ func (l *Log) ArchivedBelow() uint64 {
 	return l.floor()
 }
 
+// SkipArchived returns the first slot from a given one on that is not archived. A mark leaves out the slots that were still open.
+func (l *Log) SkipArchived(slot uint64) uint64 {
+	below := l.ArchivedBelow()
+	if open := l.marks.excepted.within(Span{slot, below}); len(open) > 0 {
+		return open[0].From
+	}
+	return max(slot, below)
+}
+
 // Pruned reports whether a slot is archived, and this host neither holds its outcome nor is about to copy it.
 func (l *Log) Pruned(slot uint64) bool {
 	copying := l.Wants(slot) && ((l.rounds != nil && l.CatchingUp()) || (l.archives() && l.refilling()))
