@@ -190,9 +190,11 @@ func (b *bench) Input(at field.Address, report func(field.Sample)) error {
 
 func (b *bench) Run(ctx context.Context) error {
 	for alive := true; alive; alive = field.Sleep(ctx, 100*time.Millisecond) {
-		for at, report := range b.reports {
-			b.with(func() { report(field.Sample{Value: b.values[at], Taken: time.Now()}) })
-		}
+		b.with(func() {
+			for at, report := range b.reports {
+				report(field.Sample{Value: b.values[at], Taken: time.Now()})
+			}
+		})
 	}
 	return nil
 }
