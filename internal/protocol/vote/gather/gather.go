@@ -2,8 +2,8 @@
 // replies up, within a deadline and past relays that drop, delay or mislead.
 //
 // A reply has two ways: a tree, and a flood. Once the tree has gone quiet the caller lists the missing, who
-// flood their replies. If the tree brought no quorum, later calls order floods at once, until it does again.
-// Nothing here depends on a host's load. docs/replies.md has the rules and their costs.
+// flood their replies. If only floods brought a quorum, later calls order floods at once, until it does again.
+// An overloaded caller waits longer, so that lateness and floods cannot feed each other. docs/replies.md has the rules and their costs.
 package gather
 
 import (
@@ -129,7 +129,9 @@ func (g *Gatherer) NewSeries(authority manifest.AuthorityID, deadline time.Durat
 	if s.began >= e.ownUntil {
 		e.flooding = e.othersFlood
 	}
-	s.flooding, e.ownUntil = e.flooding, deadline+s.span()/2
+	// A closer has time to try routes first, and on an overloaded mesh its floods would make the next rounds fail too.
+	s.flooding = e.flooding && (g.env.Overload() == 0 || g.opens(g.env.Self, authority))
+	e.ownUntil = deadline + s.span()/2
 	return s
 }
 

@@ -37,7 +37,7 @@ func TestTreeThatLosesAMinorityCostsOneListAndIsMendedByTheNextRound(t *testing.
 	}
 }
 
-func TestNoTimeoutOrFloodDependsOnLoad(t *testing.T) {
+func TestOverloadPutsOffAFloodByNoMoreThanItself(t *testing.T) {
 	outcome := func(overload time.Duration) (time.Duration, gather.Stats) {
 		p := newFork()
 		for _, h := range p.Hosts {
@@ -46,7 +46,7 @@ func TestNoTimeoutOrFloodDependsOnLoad(t *testing.T) {
 		return p.run()[0], p.stats()
 	}
 	calm, calmStats := outcome(0)
-	if took, stats := outcome(period / 4); took != calm || stats != calmStats {
+	if took, stats := outcome(period / 4); took > calm+period/4+period/100 || stats != calmStats {
 		t.Errorf("a round took %v with %+v, and under overload %v with %+v", calm, calmStats, took, stats)
 	}
 }

@@ -22,7 +22,7 @@ const (
 // electorate is what a caller remembers about reaching one authority's voters.
 type electorate struct {
 	authority manifest.AuthorityID
-	// flooding says that the last tree brought no quorum, and floods brought more.
+	// flooding says that the last tree brought no quorum, and floods made one.
 	flooding bool
 	// othersFlood says that another opener's last call ordered floods. Until ownUntil this host goes by its own calls.
 	othersFlood bool
@@ -92,10 +92,14 @@ func (g *Gatherer) crossesRemoved(path core.Path) bool {
 	return atlas.AnyConvicted() && slices.ContainsFunc(path, func(host core.HostID) bool { return atlas.Removed(int(host)) })
 }
 
-// neededFloods reports whether routes have brought no quorum, which counts the caller too, and floods have brought more.
+// neededFloods reports whether routes have brought no quorum, and floods have brought more.
 func (c *Call) neededFloods() bool {
-	routed := c.routed.Count()
-	return c.heard.Count() > routed && !manifest.Supermajority(routed+1, len(c.voters)+1)
+	return c.heard.Count() > c.routed.Count() && !c.isQuorum(c.routed)
+}
+
+// isQuorum counts the caller too.
+func (c *Call) isQuorum(voters wire.Bits) bool {
+	return manifest.Supermajority(voters.Count()+1, len(c.voters)+1)
 }
 
 func (c *Call) quorum() int { return 2*len(c.voters)/3 + 1 }
@@ -137,6 +141,10 @@ func (c *Call) review() {
 		}
 	}
 	e.flooding, e.missed = c.neededFloods(), missed
+	// If floods have brought no quorum either, this host is cut off or the mesh has no time, and more of them would mend neither.
+	if !c.isQuorum(c.heard) {
+		e.flooding, e.missed = false, nil
+	}
 	e.stranded = c.stranded || silenceCounts && c.heard.Count() < len(c.voters)
 	c.g.trees.Weigh(c.tree, func(v int) route.Fate { return fates[v] })
 }

@@ -79,12 +79,17 @@ func (c *Call) list() {
 	if owed <= 0 {
 		owed = missing.Count()
 	}
+	// Where hosts are short of time, replies are late without any attack, and floods would make them later.
+	late := g.env.Overload()
 	switch {
 	case len(missing) == 0:
 		c.listAfter(c.patience()) // A reply may yet fail its check.
 		return
 	case quiet < c.patience() && (age < c.cutoff || m.FloodAll):
 		c.listAfter(c.patience() - quiet)
+		return
+	case late > 0 && quiet < c.patience()+late && (age < c.cutoff+late || m.FloodAll):
+		c.listAfter(min(c.patience()/4, late))
 		return
 	case age < c.cutoff+c.patience() && quiet < c.patience()/4 && c.keepsUp(owed): // A burst says nothing of the rest once it is over.
 		c.listAfter(c.patience() / 4)

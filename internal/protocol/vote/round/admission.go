@@ -14,6 +14,8 @@ const (
 	// The first cut waits for rounds to fail through failingPeriods more, since a stall alone can cost the rounds of two.
 	// That wait is skipped for waryPeriods after the last cut.
 	failingPeriods, waryPeriods = 2, 10
+	// An overdue slot holds new rounds back for at most backlogPeriods, since it may be one that cannot close.
+	backlogPeriods = 5
 )
 
 const restsForCPU = "the mesh is short of processor time, so it leaves this slot out to save rounds in others"
@@ -64,8 +66,27 @@ func (s *Service) noteSaved(r *Result, spec *manifest.Authority) {
 // behind is the gate for new rounds, this host's own and late ones of others.
 func (s *Service) behind() bool { return s.env.Overload() > 0 }
 
+// closesFirst reports whether this host has no time left, and overdue slots have begun to pile up.
+// To close a round costs several times as much as to save it, so one that was opened now would fail, and add to the pile.
+func (a *authority) closesFirst() bool {
+	if !a.behind() || !a.env.Saturated() {
+		return false
+	}
+	overdue := 0
+	for _, sl := range a.slots {
+		// One that has only just become overdue may yet be saved by the commitments that are on their way.
+		if age := a.env.Now() - sl.closing.leftAt; sl.closing.left && age > sl.Period/8 && age < backlogPeriods*sl.Period {
+			overdue++
+		}
+	}
+	return overdue > 1
+}
+
 // rests reports whether this host leaves a slot out. All of an authority's hosts draw the same lot, so no standby steps in.
 func (a *authority) rests(slot uint64) bool {
+	if a.closesFirst() {
+		return true
+	}
 	if a.admission.cuts == 0 || !a.behind() {
 		return false
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 )
@@ -80,5 +81,18 @@ func TestCutsEndOnceRoundsAreSavedInTime(t *testing.T) {
 	w.delayLinks(75 * time.Millisecond)
 	if left := w.leftOut(150); left > 30 {
 		t.Errorf("%d of 150 slots were left out", left)
+	}
+}
+
+func TestSaturatedOpenerLetsOverdueSlotsCloseFirstButNotForEver(t *testing.T) {
+	w := newWorld(t, 4)
+	w.tap = func(host core.HostID, call *round.Call) bool { return host == 0 || call.Kind == round.CallMotion }
+	w.leftOut(3)
+	w.Hosts[0].Overload, w.Hosts[0].Saturated = pace.MaxOverload, true
+	if left := w.leftOut(3); left < 3 {
+		t.Errorf("%d of 3 slots were left out behind two overdue ones", left)
+	}
+	if left := w.leftOut(3); left == 3 {
+		t.Error("slots that cannot close go on holding new rounds back")
 	}
 }

@@ -72,3 +72,24 @@ func TestMessagesOutliveTheirHostsAndExpireOnlyWithoutOne(t *testing.T) {
 		t.Errorf("the figures are %v, with the violations %v", r.Figures, r.Violations)
 	}
 }
+
+// The hosts have about a sixth of their time to spare, and save every round before the stall.
+func TestMeshWithLittleTimeToSpareComesBackAfterAStall(t *testing.T) {
+	s, err := scenario.Parse("../../../../scenarios/played.toml", []byte(`
+warmup = "6s"
+duration = "40s"
+mesh.topology = "../topologies/grid30.csv"
+voting = {authorities = 8, agents_per_authority = 30, hosts_per_authority = 30}
+hosts.cpu_slowdown = 20
+event = [{at = "8100ms", do = "pause", count = 30, for = "3s"}]`), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, r, err := Run(t.Context(), s, io.Discard, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if share := r.Figures["rounds.saved_share"]; share < 0.75 {
+		t.Errorf("%.2f of the rounds were saved, with the violations %v", share, r.Violations)
+	}
+}

@@ -1,0 +1,85 @@
+package gather_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route/routetest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+)
+
+// floodsInAdvance counts, from now on, a host's calls that order floods before any reply is missing.
+func floodsInAdvance(env *core.Env) *int {
+	count := new(int)
+	env.Net = tapped{env.Net, func(_ block.Course, m gather.CallMessage) {
+		if m.Attempt == 0 && (m.FloodAll || len(m.Flood) > 0) {
+			*count++
+		}
+	}}
+	return count
+}
+
+func TestOverloadedCallerStartsNoFloodForRepliesThatAreOnlyLate(t *testing.T) {
+	for _, overload := range []time.Duration{0, period / 4} {
+		d := newDetour(t)
+		d.round()
+		d.Host("a").Overload = overload
+		d.delay(period/10, "x", "q")
+		if lists := d.round(); (lists > 0) != (overload == 0) {
+			t.Errorf("an overload of %v gave %d lists", overload, lists)
+		}
+	}
+}
+
+func TestOverloadedCloserTriesRoutesFirstAndStillGetsPastDroppers(t *testing.T) {
+	for _, overload := range []time.Duration{0, period / 4} {
+		d := newDetour(t)
+		d.dropRouted("x", "q")
+		d.Host("a").Node.Env.Net = everyoneHears{d.Host("a").Node.Env.Net, d.Host("r").ID}
+		d.round()
+		d.round()
+		d.Host("r").Overload = overload
+		ordered := floodsInAdvance(d.Host("r").Node.Env)
+		if took := d.call(d.series("r"), gather.Request{}); took > period/3+overload || (*ordered > 0) != (overload == 0) {
+			t.Errorf("with an overload of %v, %d calls ordered floods, and the reply took %v", overload, *ordered, took)
+		}
+	}
+}
+
+// everyoneHears adds a listener to each call.
+type everyoneHears struct {
+	core.Net
+	listener core.HostID
+}
+
+func (n everyoneHears) Cast(course block.Course, port core.Port, class core.Class, payload []byte) bool {
+	if m, err := gather.DecodeCall(payload); err == nil {
+		m.Audience.Add(int(n.listener))
+		payload = m.Encode()
+	}
+	return n.Net.Cast(course, port, class, payload)
+}
+
+// Floods bring v1 past x, but v2 to v4 and f are down, so nothing can make a quorum.
+func TestOpenerThatNoFloodCanHelpKeepsNoVoterFlooding(t *testing.T) {
+	p := newFork()
+	for _, host := range p.IDs("v2", "v3", "v4", "f") {
+		p.Hosts[host].Crash()
+	}
+	p.corrupt(p.IDs("x", "y"), func(_ core.HostID, packet *core.Packet) time.Duration {
+		if isReply(packet) && !packet.Flooded && packet.Port != core.PortBundles {
+			return routetest.Drop
+		}
+		return 0
+	})
+	p.run()
+	ordered := floodsInAdvance(p.Host("a").Node.Env)
+	for range 3 {
+		p.run()
+	}
+	if *ordered > 0 || !p.heard[0].Has(int(p.Host("v1").ID)) {
+		t.Errorf("%d calls ordered floods, and these were heard: %v", *ordered, p.heard[0])
+	}
+}
