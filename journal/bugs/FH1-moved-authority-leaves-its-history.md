@@ -19,7 +19,7 @@ Time ends no comparison. It is a further condition in two cases: an electorate t
 
 **Tests.** `history/lastcopies_test.go`, and `history/custody_test.go`: `TestNewVotersTakeNoOtherNewVotersWordForTheHistory`, `TestHeirsAnswerForATermWhoseHostsAreGone`, and `TestEarlierReleasesDiskVotesAtOnceAndFetchesWhatItLacks` for the upgrade.
 
-**Cost.** Pages, greetings and lists of ids have new fields. A start asks a quorum of each electorate where it asked three voters: 20 requests a second in the background, so a host in 15 electorates of 300 is whole after about 150 s (worked out, not measured).
+**Cost.** Pages, greetings and lists of ids have new fields. A start asks a quorum of each electorate where it asked three voters: 20 requests a second in the background, so a host in 15 electorates of 300 is whole after about 150 s (worked out, not measured). After a change that keeps most voters it asks eight times more slowly, since all compare at once: at full speed that made messages expire on thin links.
 A new disk sits out until it has a day's ids. With one of four voters dead it votes, but stays "still copying" until that voter returns or is revoked. If all old voters are cut off between their stop and the new term's first slot, the new term waits.
 
 **Wrong guesses.** Holding the opener back until it had the old term's last round lost the first moments of each new term, in 6 of 4,000 schedules; the voters' refusal is enough. A new disk behind relays that drop all but floods took over 8 s to hear a quorum,

@@ -19,3 +19,4 @@
   ansible.builtin.group_by:
     key: "qmesh_{{ 'in_doubt' if qmesh_doubted | bool else 'to_upgrade' if qmesh_outdated else 'to_leave' }}"
   changed_when: false
+  throttle: 1 # Or the hosts are upgraded in the order in which they finish this task.
