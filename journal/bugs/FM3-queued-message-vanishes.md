@@ -16,4 +16,6 @@ The agent can still send them again. The first run from the new host waits until
 **Cost.** Two more kinds of record. The next message after one that was left behind waits up to 10 s. A receiver that never confirms fills its senders' tables of sessions, and they are then refused.
 A former host can announce false gaps in sessions that the new host has not used, in up to half of the pair's room.
 
+**What went wrong on the way.** An expired run from the new host ended the wait for the former ones at once. The simulator's new removals found that.
+
 **Not built.** A gap at once, with no wait. It would always beat the agent's own repeat from its new host, which works today.

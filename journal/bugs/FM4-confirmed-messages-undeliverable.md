@@ -17,4 +17,6 @@ One more cause turned up in the reading: a gap that waited for its run's expiry 
 
 **Cost.** A run's record has one more number. A cursor can be about 70 kB longer for each stream with many gaps, and 600 kB in all. Past these bounds a host cannot know, and says "may have arrived".
 
+**What went wrong on the way.** We first kept only eight of the gaps that the sender had on disk. An outside run in which a sender's disk was wiped then gave five such receipts, probably for that reason. The last 256 now stay apart.
+
 **Not built.** Holding deliveries back until the sender has heard. Acknowledged messages would then expire while their agent waits for them.

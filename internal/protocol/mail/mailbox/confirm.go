@@ -10,6 +10,9 @@ import (
 // pageGaps is how many new gaps one status tells of.
 const pageGaps = 64
 
+// keptGaps stay apart in any case, for a sender whose host loses its disk before its agent has asked.
+const keptGaps = 256
+
 // Confirm marks everything up to the positions as consumed. That is not on disk until a Sync.
 // After an error the agent must not receive, since it could get again what its cursor has passed.
 func (m *Mailbox) Confirm(cursor []Position) (err error) {
@@ -129,7 +132,7 @@ func reconcile(before, seen, told Mark, fresh []mark.Range) Mark {
 
 // setConsumed keeps every gap apart until the sender's host has it on disk, as far as the stream's accounts have room.
 func (m *Mailbox) setConsumed(s *inStream, to Mark) {
-	to = to.Settle(s.settled)
+	to = to.Keep(max(len(to.Settle(s.settled).Gaps), keptGaps))
 	if more := gapsCost(to) - gapsCost(s.consumed); more > 0 && !m.Limits.fitsSession(s.charged, more, m.agents+len(m.env.Manifest().Hosts)) {
 		to = to.Keep(max(len(s.consumed.Gaps), mark.FewGaps))
 	}

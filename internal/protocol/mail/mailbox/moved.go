@@ -94,7 +94,7 @@ func (p *peer) tellFormer(s *inStream, consumed Mark) {
 }
 
 // awaitsFormer reports whether a run from a sender's new host must wait, so that its former hosts' gaps come first.
-// None waits for over half of the time that it has left.
+// None that is alive waits for over half of the time that it has left.
 func (m *Mailbox) awaitsFormer(agents pair, deadline time.Duration) bool {
 	since := m.env.Chain.AgentSince(agents.From)
 	if since == 0 {
@@ -114,7 +114,9 @@ func (m *Mailbox) awaitsFormer(agents pair, deadline time.Duration) bool {
 	if len(lane.move.silent) == 0 {
 		return false
 	}
-	lane.move.until = min(lane.move.until, (now+deadline)/2)
+	if deadline > now {
+		lane.move.until = min(lane.move.until, (now+deadline)/2)
+	}
 	if now >= lane.move.until {
 		lane.move.silent = nil
 		return false

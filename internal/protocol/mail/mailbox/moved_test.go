@@ -171,3 +171,21 @@ func TestForgottenSessionGoesOnWithNoGapForWhatWasConsumed(t *testing.T) {
 	mesh.Run(2 * time.Second)
 	r.want(t, "text")
 }
+
+// The old host is the further off, so its gap cannot come first by chance.
+func TestExpiredMessageFromANewHostDoesNotEndTheWaitForTheFormer(t *testing.T) {
+	mesh := newCrowd()
+	a, b, c := mesh.Host("a"), mesh.Host("b"), mesh.Host("c")
+	mesh.Link(a.ID, b.ID).Delay = 200 * time.Millisecond
+	move(t, mesh, there, a)
+	c.Crash()
+	mustPost(t, a, fromThere(1), 1, "open")
+	move(t, mesh, there, b)
+	postBrief(t, b, fromThere(2), 1, "expires")
+	mustPost(t, b, fromThere(2), 2, "close")
+	mesh.Run(5 * time.Second)
+	c.Start()
+	r := read(mesh, c, here)
+	mesh.Run(20 * time.Second)
+	r.want(t, "gap", "gap", "close?")
+}

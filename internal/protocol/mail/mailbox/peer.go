@@ -331,11 +331,12 @@ func (p *peer) receiveRun(h *runHeader, r run) error {
 	agents := h.stream.pair()
 	sent := sentFor{p, p.epoch, r.deadline}
 	r.deadline = min(p.channel.Local(r.deadline), p.m.env.Now()+MaxExpiry)
+	allowed := p.maySend(agents)
+	waits := allowed && p.m.awaitsFormer(agents, r.deadline)
 	if p.blocked[agents] != nil {
 		return nil
 	}
-	allowed := p.maySend(agents)
-	if allowed && !p.m.awaitsFormer(agents, r.deadline) && p.m.takeRun(p, h, &inRun{run: r, sent: sent}) {
+	if allowed && !waits && p.m.takeRun(p, h, &inRun{run: r, sent: sent}) {
 		return nil
 	}
 	if !allowed && h.left && p.wasLeft(agents) && p.m.takeLeft(p, h, &inRun{run: r}) {

@@ -151,3 +151,20 @@ func TestStalledReceiversLeaveRoomForTheOtherAgentsOfTheirHost(t *testing.T) {
 		t.Errorf("the agent got %d messages, and the inbox holds %d bytes", len(r.texts), b.Node.Mailbox.Usage().Inbox)
 	}
 }
+
+func TestSenderWhoseHostLosesItsDiskLaterIsStillToldWhatWasConsumed(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	want := alternate(t, mesh, 20)
+	k.pollFor(mesh, 2*time.Second)
+	mustPost(t, a, toHere(1), 41, "lasts")
+	k.pollFor(mesh, 2*time.Second)
+	restart(a, sim.NewDisk())
+	mesh.Run(3 * time.Second)
+	for n := range uint64(41) {
+		mustPost(t, a, toHere(1), n+1, "again")
+	}
+	if got := consumedOf(mesh); !slices.Equal(got, append(want, 41)) {
+		t.Errorf("these are called consumed: %v", got)
+	}
+}

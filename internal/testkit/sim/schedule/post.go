@@ -37,9 +37,8 @@ type post struct {
 	had map[mailbox.Stream]uint64
 	// careless is a host whose agent keeps no cursor from one start to the next, or none.
 	careless core.HostID
-	// furthest is the most that each host's clock has been ahead, and setBack how far clocks have gone back over restarts in all.
-	furthest map[core.HostID]time.Duration
-	setBack  time.Duration
+	// furthest is the most that each host's clock has been ahead, and setBack how far it has gone back over restarts of its machine in all.
+	furthest, setBack map[core.HostID]time.Duration
 	// hostage is the host whose mail a relay keeps back, and until when.
 	hostage   core.HostID
 	heldUntil time.Duration
@@ -60,9 +59,11 @@ type letter struct {
 	never bool
 	// arrived and missed say that the receiver was given the message, or a gap in its place.
 	arrived, missed bool
+	// displaced says that when the gap came, the hosts could no longer give the message its place.
+	displaced bool
 	// place is when its host first took it, and lastPlace when it last did: one that no host has kept is taken anew.
 	place, lastPlace int
-	// deadline is that of the last time, less post.setBack as of the first.
+	// deadline is that of the last time, less the setBack of its hosts as of the first.
 	deadline, setBack time.Duration
 	// acknowledged says that its receiver's host has had it on disk in its first place, and refused that a full table turned its last repeat away.
 	acknowledged, refused bool
@@ -75,7 +76,8 @@ type letter struct {
 func newPost(w *world, random *rand.Rand) *post {
 	return &post{
 		w: w, cursors: map[core.HostID][]mailbox.Position{}, reached: map[mailbox.Stream]uint64{}, had: map[mailbox.Stream]uint64{},
-		furthest: map[core.HostID]time.Duration{}, careless: pick(random, nobody, nobody, core.HostID(random.IntN(4))),
+		furthest: map[core.HostID]time.Duration{}, setBack: map[core.HostID]time.Duration{},
+		careless:  pick(random, nobody, nobody, core.HostID(random.IntN(4))),
 		away:      map[*node.Node]func(){},
 		awayOneIn: pick(random, 1, 3, 1000, 1000), small: random.IntN(2) == 0,
 	}
@@ -119,12 +121,14 @@ func (p *post) attach(n *node.Node) {
 func (p *post) watchHost(env *core.Env) {
 	self, h := env.Self, p.w.Hosts[env.Self]
 	// A restart lasts until a neighbour bears out the host's clock. If both step back before that, it looks like its own clock's correction.
-	back, restarting := max(p.furthest[self]-h.ClockError, 0), true
-	p.setBack += back
+	back, restarting := max(p.furthest[self]-h.ClockError, 0), h.Boot == 0
+	if restarting {
+		p.setBack[self] += back
+	}
 	env.Idle.Watch(func() {
 		alike := func(neighbour core.HostID) bool { return p.w.Hosts[neighbour].ClockError == h.ClockError }
 		if further := p.furthest[self] - h.ClockError - back; restarting && further > 0 && slices.ContainsFunc(env.Manifest().Neighbours(self), alike) {
-			back, p.setBack = back+further, p.setBack+further
+			back, p.setBack[self] = back+further, p.setBack[self]+further
 		}
 		restarting = restarting && env.Now() < lateAllowance && !env.ClockIsBacked()
 		p.furthest[self] = max(p.furthest[self], h.ClockError)
@@ -191,7 +195,7 @@ func (p *post) sendAs(from, to core.HostID, expiry time.Duration, numbered bool)
 	calm := !w.stormy
 	w.Hosts[from].Do(func(n *node.Node) {
 		payloads, _ := mailbox.Pack([][]byte{strconv.AppendInt(nil, int64(len(p.letters)), 10)}) // One short payload is valid.
-		l := &letter{from: from, to: to, numbered: numbered, setBack: p.setBack, disks: len(w.past.lostDisks), key: n.Env.Signer, batch: mailbox.Batch{
+		l := &letter{from: from, to: to, numbered: numbered, setBack: p.setBack[from] + p.setBack[to], disks: len(w.past.lostDisks), key: n.Env.Signer, batch: mailbox.Batch{
 			Stream: mailbox.Stream{From: firstAgent(from), To: firstAgent(to)}, Payloads: payloads, Expiry: expiry, FirstTry: true,
 		}}
 		if l.numbered {
@@ -316,6 +320,10 @@ func (p *post) miss(l *letter) {
 	if !l.missed && !l.arrived && !slices.Contains(p.w.past.lostDisks[l.disks:], l.from) && l.state > 0 && p.follows(l, l.lastPlace) {
 		p.w.broke("M1", "host %d delivered the gap for message %d behind a later message", l.to, slices.Index(p.letters, l))
 	}
+	lost := p.w.past.lostDisks[l.disks:]
+	later := slices.ContainsFunc(p.letters, func(o *letter) bool { return o.lastPlace > l.place && o != l && o.from == l.from && o.to == l.to })
+	// The sender's host has lost it. Then a backup's copy comes behind a later message, or the receiver's copy goes with a key or a disk.
+	l.displaced = l.displaced || slices.Contains(lost, l.from) && (later || p.w.Hosts[l.from].Signer != l.key || slices.Contains(lost, l.to))
 	l.missed = true
 }
 
@@ -325,7 +333,7 @@ func (p *post) arrive(id int, marked bool) {
 	if l.acknowledged && !slices.Contains(w.past.lostDisks[l.disks:], l.to) {
 		place = l.place
 	}
-	switch late := w.Now() - l.deadline - p.setBack; {
+	switch late := w.Now() - l.deadline - p.setBack[l.from] - p.setBack[l.to]; {
 	case late > lateAllowance:
 		w.broke("M1", "host %d delivered message %d %v after its expiry", l.to, id, late)
 	case l.never:
@@ -351,7 +359,7 @@ func (p *post) debt(l *letter) string {
 	case l.state == 0:
 	case l.refused && !p.listed(l.to, l.batch.Stream) && (!l.acknowledged || slices.Contains(lost, l.to)):
 		// Only its sender knows of it, and has been told that there is no room for a new session.
-	case kept && !withheld && l.batch.Expiry == longExpiry && !l.arrived && (!l.missed || !slices.Contains(lost, l.from)):
+	case kept && !withheld && l.batch.Expiry == longExpiry && !l.arrived && !l.displaced:
 		return "has not arrived"
 	case kept && l.state < mailbox.Consumed:
 		return "has no final receipt"

@@ -109,6 +109,9 @@ func Run(seed uint64, options Options) (report Report) {
 	}
 	w.tryCulprits()
 	w.frameEveryone()
+	if seed%removalsOneIn == 0 {
+		w.playRemovals()
+	}
 	w.succeed()
 	w.tryKeys()
 	return w.report
@@ -139,6 +142,9 @@ func (w *world) begin(random *rand.Rand) {
 	}
 	for _, h := range w.Hosts {
 		h.ClockError = w.rightClock()
+		if w.seed%3 == 0 { // Only processes end, and no machine loses its power.
+			h.Boot = 1
+		}
 		h.Start()
 	}
 	w.Run(w.period() - 100*time.Millisecond)
@@ -230,9 +236,7 @@ func (w *world) tell(format string, args ...any) {
 
 func (w *world) oneIn(n int) bool { return w.Rand.IntN(n) == 0 }
 
-func (w *world) upTo(d time.Duration) time.Duration {
-	return time.Duration(w.Rand.Int64N(int64(d) + 1))
-}
+func (w *world) upTo(d time.Duration) time.Duration { return upTo(w.Rand, d) }
 
 func pick[T any](random *rand.Rand, from ...T) T { return from[random.IntN(len(from))] }
 
