@@ -68,7 +68,7 @@ func (l *ledger) checkSignedShare(env *core.Env, b *book, q *question) {
 		l.w.broke("pledge", "in slot %d host %d sent %v, which no view-change certificate allows", b.Slot.Number, env.Self, q)
 	}
 	// A host that lost its disk cannot know better in its answers, nor recover a lock that decided nothing.
-	forgetful := slices.Contains(l.w.past.lostDisks, env.Self)
+	forgetful := l.w.post.lostWholeDisk(env.Self)
 	for _, earlier := range b.pledged[env.Self] {
 		var wrong bool
 		switch {
@@ -111,7 +111,7 @@ func (l *ledger) checkStops(host core.HostID, b *book, q *question) {
 		}
 		for _, earlier := range other.pledged[host] {
 			undoes := earlier.kind == round.CallStop && opens(q) && b.Slot.Number >= other.Slot.Number
-			if undoes && slices.Contains(l.w.past.lostDisks, host) {
+			if undoes && l.w.post.lostWholeDisk(host) {
 				earlier.undone = true
 				l.checkUndone(other, earlier, host)
 			} else if undoes || q.kind == round.CallStop && opens(earlier) && other.Slot.Number >= b.Slot.Number && !earlier.forgotten.Has(int(host)) {

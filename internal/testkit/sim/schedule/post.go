@@ -42,6 +42,8 @@ type post struct {
 	// hostage is the host whose mail a relay keeps back, and until when.
 	hostage   core.HostID
 	heldUntil time.Duration
+	// outboxesLost has the places in past.lostDisks where a host lost nothing else.
+	outboxesLost []int
 	// sends counts the times that a host has taken a message.
 	sends int
 	// away holds, while the storm lasts, the receivers that are yet to attach.
@@ -71,6 +73,8 @@ type letter struct {
 	key keys.Signer
 	// disks is how many disks had been lost in all when it was sent.
 	disks int
+	// lastDisks is the same for when its host last took it.
+	lastDisks int
 }
 
 func newPost(w *world, random *rand.Rand) *post {
@@ -227,6 +231,7 @@ func (p *post) sendAs(from, to core.HostID, expiry time.Duration, numbered bool)
 
 func (p *post) taken(l *letter) {
 	p.sends++
+	l.lastDisks = len(p.w.past.lostDisks)
 	l.lastPlace, l.deadline = p.sends, p.w.Now()+l.batch.Expiry-l.setBack
 }
 
@@ -323,7 +328,8 @@ func (p *post) miss(l *letter) {
 	lost := p.w.past.lostDisks[l.disks:]
 	later := slices.ContainsFunc(p.letters, func(o *letter) bool { return o.lastPlace > l.place && o != l && o.from == l.from && o.to == l.to })
 	// The sender's host has lost it. Then a backup's copy comes behind a later message, or the receiver's copy goes with a key or a disk.
-	l.displaced = l.displaced || slices.Contains(lost, l.from) && (later || p.w.Hosts[l.from].Signer != l.key || slices.Contains(lost, l.to))
+	kept := l.place != l.lastPlace && !slices.Contains(p.w.past.lostDisks[l.lastDisks:], l.from) && p.w.Hosts[l.from].Signer == l.key
+	l.displaced = l.displaced || !kept && slices.Contains(lost, l.from) && (later || p.w.Hosts[l.from].Signer != l.key || slices.Contains(lost, l.to))
 	l.missed = true
 }
 

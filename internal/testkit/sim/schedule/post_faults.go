@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -93,20 +94,40 @@ func (p *post) restoreUnderANewKey(_, to core.HostID) {
 	})
 }
 
-// leaveAStaleCopy has a message reach a backup of the receiver's host, though the sender's never wrote it.
+// leaveAStaleCopy has a message reach a backup of the receiver's host, and the sender's lose its outbox.
 func (p *post) leaveAStaleCopy(from, _ core.HostID) {
 	w := p.w
 	sender, receiver, backup := w.Hosts[from], w.Hosts[w.forgetful], sim.NewDisk()
 	send := func() { p.sendAs(from, receiver.ID, longExpiry, true) }
 	ask := func() { p.askAboutAll(from) }
-	p.inTurn(func() { p.swapDisk(receiver, receiver.Disk, true) }, func() {
-		send()
-		sender.Disk.Full = true
-	}, func() {
-		backup, sender.Disk.Full = receiver.Disk.Copy(), false
-		p.swapDisk(sender, sender.Disk, false)
+	p.inTurn(func() { p.swapDisk(receiver, receiver.Disk, true) }, send, func() {
+		backup = receiver.Disk.Copy()
+		w.knockOut(sender)
+		p.outboxesLost = append(p.outboxesLost, len(w.past.lostDisks))
+		p.swapDisk(sender, withoutOutbox(sender.Disk), false)
 		p.swapDisk(receiver, sim.NewDisk(), false)
 	}, send, func() { p.swapDisk(receiver, receiver.Disk, true) }, ask, ask, func() { p.swapDisk(receiver, backup, false) })
+}
+
+func (p *post) lostWholeDisk(host core.HostID) bool {
+	for at, loser := range p.w.past.lostDisks {
+		if loser == host && !slices.Contains(p.outboxesLost, at) {
+			return true
+		}
+	}
+	return false
+}
+
+// withoutOutbox leaves all else, since only some hosts may forget what they have signed.
+func withoutOutbox(disk *sim.Disk) *sim.Disk {
+	left := disk.Copy()
+	for _, table := range []core.Table{"mail-out", "mail-sent"} {
+		disk.Scan(table, nil, func(key, _ []byte) bool {
+			left.Delete(table, key)
+			return true
+		})
+	}
+	return left.Copy() // So that no crash takes the deletions back.
 }
 
 // fillTables sends in more sessions than small tables hold, between two losses of a disk.
