@@ -10,6 +10,9 @@ State: fixed
 
 **Fix.** Any move of an agent puts its inbox in the same doubt as a start does: the runs are marked, and wait for their sender's word. The sender marks all that it has sent before when a lane moves.
 
+The simulator then found a kin, about once in 2,000 schedules. If the sender has moved too, its new host cannot speak for the old copy, which came marked, but after a later message. Such a copy now counts as missing
+(`TestMessageThatWaitedWhileBothItsAgentsMovedDoesNotFollowALaterOne`). By our reading it can still come so, to an agent without its cursor, if the receiver's host is down from before its agent leaves until after it is back.
+
 **Test.** `TestAgentThatIsMovedBackGetsNothingThatItConsumedElsewhere`.
 
 **Cost.** Up to 3 s after a return, if the sender's host is out of reach.

@@ -160,6 +160,20 @@ func (m *Mailbox) followMoves() {
 		if since := m.env.Chain.AgentSince(lane.To); lane.since != since {
 			lane.since = since
 			m.doubt(lane)
+			m.dropLeftBehind(lane)
 		}
 	}
+}
+
+// dropLeftBehind is for a receiver that has moved. What its sender sent before a move of its own has no place any more:
+// the sender's new host cannot say whether later messages have gone to the receiver elsewhere.
+func (m *Mailbox) dropLeftBehind(lane *inLane) {
+	for _, s := range lane.streams {
+		for _, r := range s.runs {
+			if r.blank == 0 && !r.handed && max(r.life, r.heard) < m.movedIn(s.From) {
+				m.miss(r)
+			}
+		}
+	}
+	m.boundWait(lane)
 }

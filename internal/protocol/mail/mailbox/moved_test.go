@@ -189,3 +189,22 @@ func TestExpiredMessageFromANewHostDoesNotEndTheWaitForTheFormer(t *testing.T) {
 	mesh.Run(20 * time.Second)
 	r.want(t, "gap", "gap", "close?")
 }
+
+func TestMessageThatWaitedWhileBothItsAgentsMovedDoesNotFollowALaterOne(t *testing.T) {
+	mesh := newCrowd()
+	a, b, c := mesh.Host("a"), mesh.Host("b"), mesh.Host("c")
+	move(t, mesh, there, a)
+	mustPost(t, a, fromThere(1), 1, "open")
+	mesh.Run(2 * time.Second)
+	a.Crash()
+	move(t, mesh, there, b)
+	move(t, mesh, here, b)
+	mustPost(t, b, fromThere(2), 1, "close")
+	elsewhere := read(mesh, b, here)
+	mesh.Run(5 * time.Second)
+	elsewhere.want(t, "close?") // Within one host, a plain numbered send is always marked.
+	move(t, mesh, here, c)
+	back := read(mesh, c, here)
+	mesh.Run(15 * time.Second)
+	back.want(t, "gap")
+}
