@@ -30,4 +30,5 @@ They succeed the tests of overloaded callers and closers that went at 59c7d5e (K
 
 **Cost.** An attack on the tree costs an overloaded opener up to 0.5 s more. A round after one that had no quorum pays one timeout again.
 
-**Wrong guesses.** Longer waits alone saved 126 of 200. Resting at the first overdue slot recovered on slower hosts still, but cost two more slots where time was ample, since closers wait for the present slot's round.
+**Wrong guesses.** At first any step that met the deadline ended the floods. In 48 runs of `attacks-on-thin-links` 43 rounds then failed, and not 18. On a calm host only the ballots do so now, and 20 fail.
+Longer waits alone saved 126 of 200. Resting at the first overdue slot recovered on slower hosts still, but cost two more slots where time was ample, since closers wait for the present slot's round.

@@ -7,4 +7,6 @@ Known from [outside-check.md](../outside-check.md). A voter that had committed a
 **Fix.** It asks a quarter of a deadline after its commitment, unless the mesh is overloaded. `TestVoterThatMissesTheRecordFetchesItBeforeTheDeadline` shows it.
 `TestClosersFinishWhatADeadOpenerLeft` now mutes that fetch, or its voters would need no closer.
 
-**Not tried.** A cut-off opener still keeps the voters flooding their replies.
+An opener to which floods bring no quorum now orders none in advance: see [FR2](FR2-no-recovery-after-a-stall.md), and `TestOpenerThatNoFloodCanHelpKeepsNoVoterFlooding`.
+
+**Still open.** Each of its rounds still lists the missing, and those that hear a list flood their replies.

@@ -142,7 +142,8 @@ func (c *Call) review() {
 	}
 	e.flooding, e.missed = c.neededFloods(), missed
 	// If floods have brought no quorum either, this host is cut off or the mesh has no time, and more of them would mend neither.
-	if !c.isQuorum(c.heard) {
+	// A later step may only have met the deadline.
+	if !c.isQuorum(c.heard) && (c.step == 0 || c.g.env.Overload() > 0) {
 		e.flooding, e.missed = false, nil
 	}
 	e.stranded = c.stranded || silenceCounts && c.heard.Count() < len(c.voters)
