@@ -23,7 +23,7 @@ as to save, so rounds that were opened beside the closing failed, and had to be 
 | The first two rules | 180, 0 | 155, 13 | 134, 21 | 84, 47 | 38, 81 |
 | All three | 179, 0 | 174, 0 | 145, 23 | 112, 29 | 46, 67 |
 
-**Not shown.** The real `small-stall` could be run only on a busy machine, where 8 cores were too few before the pause: f74d572 saved no round there, and 703455c 54%. So it stays an expected failure until an idle machine has run it.
+**Not shown.** The real `small-stall` could be run only on a busy machine, where 8 cores were too few before the pause: f74d572 saved no round there, and 703455c 54%. Real runs of the attack scenarios were short of CPU too: `every-proof` missed no owed round, `slow-links` 10 of 90, and `silent-relays` opened none. So the case stays an expected failure until an idle machine has run it.
 
 **Tests.** `TestMeshWithLittleTimeToSpareComesBackAfterAStall` (51% without the fix), those of `gather/overload_test.go`, and `TestSaturatedOpenerLetsOverdueSlotsCloseFirstButNotForEver`.
 They succeed the tests of overloaded callers and closers that went at 59c7d5e (KT6). `TestNoTimeoutOrFloodDependsOnLoad` held the rule that caused the fault. It now allows the overload's delay, and the same floods.
