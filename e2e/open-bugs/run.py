@@ -73,7 +73,7 @@ def run_once(test: Test, cores: list[int]) -> tuple[str, str]:
         return "passes", ""
     symptoms = [line for line in lines if re.search(test.shows, line)]
     if status > 0 and symptoms:
-        return "shows", "\n".join(symptoms[:8])
+        return "shows", "\n".join(symptoms[:20])
     return "cannot run", "\n".join([*lines[-30:], f"status {status}"])
 
 
