@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 192, 160 are fixed, 27 partly fixed and 5 open.
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 205, 161 are fixed, 31 partly fixed and 13 open.
 The README's [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and [the list of open bugs](../../e2e/open-bugs/list.toml) has their tests.
 
 ## Saved tallies that were lost, denied or saved twice
@@ -20,6 +20,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [FH11](FH11-id-saved-again-while-copying.md) | An id is saved again by voters that lack it | fixed |
 | [FH12](FH12-late-override-undoes-a-tally.md) | A forced handover that came late undid saved tallies | fixed |
 | [FH13](FH13-only-voter-denies-archivers.md) | An only voter with a new disk calls empty what archivers hold | fixed |
+| [FH14](FH14-stranded-slots-hide-tallies.md) | Over 64 stranded slots hid older tallies from new voters | fixed |
 | [FH15](FH15-decisions-exits-0-with-rounds-missing.md) | `decisions` and `archive` exited 0 with rounds missing | fixed |
 | [FH16](FH16-follower-on-a-host-that-is-no-voter.md) | A follower on a host that is no voter got nothing, and no error | fixed |
 | [FH17](FH17-long-period-repeats-events.md) | With a period over a minute, each poll repeated the motion and its failure | fixed |
@@ -86,6 +87,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | | What happened | State |
 | --- | --- | --- |
 | [FR1](FR1-no-order-while-a-handover-waits.md) | No order was obeyed while a handover waited | fixed |
+| [FR2](FR2-no-recovery-after-a-stall.md) | After a pause of 3 s the mesh never recovered | **partly fixed** |
 | [FR3](FR3-rounds-of-a-wait-unreadable.md) | Hosts that missed a round of a waiting handover could not read it | **partly fixed** |
 | [FR4](FR4-new-opener-stops-rounds.md) | A manifest that moved the proposer stopped all rounds while its handover waited | fixed |
 | [FR5](FR5-true-tallies-cannot-be-judged.md) | True tallies and archives were "cannot judge" | **partly fixed** |
@@ -212,13 +214,21 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [KH6](KH6-liar-withholds-its-stop.md) | A liar that withholds its stop halts an authority while a voter has a far slot | **open** |
 | [KH7](KH7-large-voter-never-recovers.md) | Pruning stalled although every voter was shown the archive | fixed |
 | [KH8](KH8-loop-of-pages.md) | A loop among the store's pages could end the process at every start | fixed |
+| [KH9](KH9-collapse-with-too-little-cpu.md) | With too little CPU the mesh collapses | **partly fixed** |
+| [KH10](KH10-slow-refill-and-reads.md) | An archiver refilled slowly, and reads took over 5 s after a machine failed | **open** |
+| [KH11](KH11-seen-once-and-never-traced.md) | Three failures that were each seen once | **open** |
 
 ## Known before: rounds and messages that come late or never
 
 | | What happened | State |
 | --- | --- | --- |
+| [KL1](KL1-slow-steps.md) | Where a step takes over 0.3 s, owed rounds are late | **open** |
+| [KL2](KL2-messages-refused-with-room.md) | Messages are refused, or expire, although a path has room | **open** |
+| [KL3](KL3-slow-past-droppers.md) | A flow needs over 5 s to get past droppers that pass floods | **open** |
 | [KL4](KL4-two-honest-openers.md) | Two honest hosts open one slot when a partition heals just as it begins | **open** |
+| [KL5](KL5-missed-rounds-at-full-size.md) | Owed rounds are missed under attack at 800 hosts | **open** |
 | [KL6](KL6-record-comes-late.md) | A relay that dropped only records made voters learn a tally late | **partly fixed** |
+| [KL7](KL7-plan-accepts-too-little.md) | `plan` accepted a network that missed a round | **open** |
 
 ## Checks that hid bugs
 
@@ -226,9 +236,12 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | --- | --- | --- |
 | [KT1](KT1-wide-runs-out-of-ci.md) | The wide outside runs had been taken out of CI | **partly fixed** |
 | [KT2](KT2-failing-runs-ran-nowhere.md) | Failing seeds and unsolved scenarios ran nowhere | fixed |
+| [KT3](KT3-excuses-of-the-simulator.md) | The simulator excuses what the brief does not | **open** |
 | [KT4](KT4-excuses-of-the-lab.md) | The lab excused what the brief does not | **partly fixed** |
 | [KT5](KT5-excuses-of-the-outside-check.md) | The outside check excused what the brief does not | **partly fixed** |
+| [KT6](KT6-tests-that-were-dropped.md) | Tests of overload were deleted, and two tests were changed to avoid a real sequence | **partly fixed** |
 | [KT7](KT7-tests-that-fail-by-chance.md) | Tests failed now and then | **partly fixed** |
+| [KT8](KT8-contradictions.md) | The manual contradicted itself in 15 places, and three changes had no review | **partly fixed** |
 
 ## Found while the others were being fixed
 
