@@ -50,6 +50,9 @@ func (c *canvass) try(host core.HostID, failures int) {
 	if c.stopped {
 		return
 	}
+	if c.query.kind == kindGreeting { // It tells this host's uptime and marks as they are now.
+		c.query = c.greetingQuery()
+	}
 	blame := c.gap == readGap || (failures >= blameAfter && !c.lenient)
 	began := c.env.Now()
 	c.ask(asking{query: c.query, to: host, wanted: func() bool { return !c.stopped }, blame: blame, forReader: c.gap == readGap, done: func(r *wire.Reader) {

@@ -116,9 +116,14 @@ func (c *comparison) askInTurn() {
 	turns, gap, burst := &c.comparing, backgroundGap, askAtOnce
 	if c.leisurely() {
 		turns, gap, burst = &c.comparingAtLeisure, leisurelyGap, 1
+	} else if !c.hasIDs {
+		turns = &c.comparingToVote
 	}
 	wait := turns.Wait(now, gap, burst)
-	turns.Spend(now, gap+c.env.Overload())
+	if c.hasIDs { // Until then rounds wait for it.
+		gap += c.env.Overload()
+	}
+	turns.Spend(now, gap)
 	c.env.After(wait, func() {
 		s := c.unasked[0]
 		c.unasked = c.unasked[1:]
@@ -188,7 +193,7 @@ func (c *comparison) leisurely() bool {
 
 // take notes a peer's page of a span, and goes on.
 func (c *comparison) take(s *source, p *page, span Span) {
-	if c.large() {
+	if c.large() && c.hasIDs {
 		c.arrive()
 	}
 	if s.next == nil {
@@ -340,7 +345,7 @@ func (c *comparison) conclude() {
 		next.wholeIn, next.wholeBelow = c.debt.term, c.debt.start
 	}
 	c.setCustody(next)
-	if whole || (!busy && len(all.held[0].Members) > 1 && all.accountFor(toVote, all.held[0])) {
+	if whole || c.foundUnused || (!busy && len(all.held[0].Members) > 1 && all.accountFor(toVote, all.held[0])) {
 		c.arrive()
 	}
 	if whole {

@@ -442,3 +442,17 @@ func TestVotersThatReturnAfterARestartCopyBeforeTheOldTermStops(t *testing.T) {
 		t.Error("the old term has stopped for voters that lack its ids")
 	}
 }
+
+// The last host to start is slow to be heard, and meanwhile the others save their first tally.
+func TestHostThatStartedBeforeTheFirstTallyVotesOnItsGreetings(t *testing.T) {
+	w := newWorld(t, layout(30, 30))
+	unmute := w.muteHistory(29)
+	w.restart(29, sim.NewDisk())
+	w.Run(5 * period)
+	w.save()
+	unmute()
+	w.tap = func(to core.HostID, p core.Packet) bool { return p.Origin != 29 || to == 29 || !history.AsksForPage(p) }
+	if !w.RunUntil(time.Minute, func() bool { return w.Hosts[29].Node.Rounds.Log(0).KnowsIDs(1) }) {
+		t.Error("it never votes")
+	}
+}

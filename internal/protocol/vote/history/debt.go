@@ -213,9 +213,9 @@ func (l *Log) prepareToJoin() {
 }
 
 // beginUnused lets this host vote in a large first term, once a sample of it has greeted this host and knows of nothing
-// saved. When a whole mesh starts, to ask that sample again for each authority would hold up the first rounds.
+// saved before it started. When a whole mesh starts, to ask that sample again for each authority would hold up the first rounds.
 func (l *Log) beginUnused() {
-	if c := l.debt.comparison; c != nil && !c.hasIDs && len(l.terms()) == 1 && l.unused(holding{}) {
+	if c := l.debt.comparison; c != nil && !c.hasIDs && len(l.terms()) == 1 && l.unusedIn(Span{0, l.startedIn() + 1}) {
 		c.copyingIDs, c.wasIntact, c.foundUnused = true, true, true
 		l.setCustody(custody{intact: true})
 		c.judgeSoon()

@@ -102,11 +102,13 @@ func (h *History) inMesh(host core.HostID) bool {
 }
 
 // unused reports whether this host knows of no saved or locked tally, and no mark, since a term began.
-func (l *Log) unused(h holding) bool {
-	slot := uint64(endOfTime)
+func (l *Log) unused(h holding) bool { return l.unusedIn(Span{h.start, endOfTime}) }
+
+func (l *Log) unusedIn(span Span) bool {
+	slot := span.Below
 	for range pageEntries {
-		if slot = l.LastUsed(slot); slot < max(h.start, 1) {
-			return l.archivedBelow() <= h.start
+		if slot = l.LastUsed(slot); slot < max(span.From, 1) {
+			return l.archivedBelow() <= span.From
 		}
 		if l.mayBeSaved(slot) {
 			break

@@ -16,9 +16,13 @@ const (
 	sampleSize = 12
 	// clockMargin is how far behind this host's a peer's clock may be, and still bear it out.
 	clockMargin = 5 * time.Second
+	// votersSkew is how far apart the clocks of hosts that vote together can be.
+	votersSkew = time.Second
+	// maxUptimeMs is the most of a greeter's uptime that counts. To count less only shows it more.
+	maxUptimeMs = 600_000
 )
 
-// A greeting shows which marks a host holds. Its answer has the newer ones, what the peer knows of the time, and which authorities have saved anything.
+// A greeting shows which marks a host holds. Its answer has the newer ones, what the peer knows of the time, and which authorities had saved anything before the greeter started.
 // A host greets its fellow voters when it starts, and when its clock jumps.
 type greeting struct {
 	canvass *canvass
@@ -31,7 +35,7 @@ type greeting struct {
 // welcome is the answer to a greeting.
 type welcome struct {
 	passed Spans
-	// used holds the authorities of which the peer knows a saved tally or a mark.
+	// used holds the authorities of which the peer knows a mark, or a tally from before this host started.
 	used wire.Bits
 	// behind is set if the peer's clock is behind this host's.
 	behind bool
@@ -39,6 +43,7 @@ type welcome struct {
 
 func (h *History) greetingQuery() query {
 	var w wire.Writer
+	w.Uint(uint64(h.env.Now().Milliseconds()))
 	w.Count(len(h.env.Manifest().Authorities))
 	for id := range h.env.Manifest().Authorities {
 		for _, mark := range h.Log(manifest.AuthorityID(id)).marks.best {
@@ -49,6 +54,7 @@ func (h *History) greetingQuery() query {
 }
 
 func (h *History) onGreeting(r *wire.Reader, answer respond) {
+	started := h.env.Wall().Add(-time.Duration(min(r.Uint(), maxUptimeMs)) * time.Millisecond)
 	theirs := wire.List(r, manifest.MaxAuthorities, func(r *wire.Reader) [numStages]rank { return [...]rank{readRank(r), readRank(r)} })
 	if r.Finish() != nil {
 		return
@@ -67,7 +73,7 @@ func (h *History) onGreeting(r *wire.Reader, answer respond) {
 	h.clock.passed().Put(&w)
 	var used wire.Bits
 	for id := range h.env.Manifest().Authorities {
-		if !h.Log(manifest.AuthorityID(id)).unused(holding{}) {
+		if l := h.Log(manifest.AuthorityID(id)); !l.unusedIn(Span{0, l.spec().SlotAt(started.Add(votersSkew)) + 1}) {
 			used.Add(id)
 		}
 	}
@@ -122,7 +128,6 @@ func (h *History) onWelcome(host core.HostID, r *wire.Reader) bool {
 	more, wall, passed, used := r.Bool(), time.UnixMilli(r.Int()), readSpans(r), r.Bits(manifest.MaxAuthorities)
 	g := &h.greeting
 	if r.Finish() != nil || more || len(passed) > maxRuns {
-		g.canvass.query = h.greetingQuery()
 		return false
 	}
 	behind := wall.Before(h.env.Wall().Add(-clockMargin))

@@ -75,7 +75,7 @@ type History struct {
 	former   formerArchivers
 	lookups  int
 	// surveys paces readers' requests, and the others those of comparisons with large electorates.
-	surveys, comparing, comparingAtLeisure pace.Allowance
+	surveys, comparing, comparingToVote, comparingAtLeisure pace.Allowance
 	// copyAt is when this host may next check a page that no reader waits for.
 	copyAt time.Duration
 	// awaited counts the authorities whose recent outcomes a starting host still waits for.
