@@ -1,6 +1,6 @@
 # FM3: a queued message vanished with no gap
 
-State: fixed
+State: partly fixed
 
 **Found by** model-run tests of messages and of the clients, on real processes.
 
@@ -19,3 +19,5 @@ A former host can announce false gaps in sessions that the new host has not used
 **What went wrong on the way.** An expired run from the new host ended the wait for the former ones at once. The simulator's new removals found that.
 
 **Not built.** A gap at once, with no wait. It would always beat the agent's own repeat from its new host, which works today.
+
+**What is left.** The gap for a message that a moved sender left behind comes late if its old host is out of reach, and never if that host is revoked. That has no expected failure.

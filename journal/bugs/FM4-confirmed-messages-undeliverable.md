@@ -1,6 +1,6 @@
 # FM4: confirmed messages ended `undeliverable`
 
-State: fixed
+State: partly fixed
 
 **Found by** model-run tests of messages and of the clients' record, on real processes. KW7 and FM10 share this account.
 
@@ -20,3 +20,5 @@ One more cause turned up in the reading: a gap that waited for its run's expiry 
 **What went wrong on the way.** We first kept only eight of the gaps that the sender had on disk. An outside run in which a sender's disk was wiped then gave five such receipts, probably for that reason. The last 256 now stay apart.
 
 **Not built.** Holding deliveries back until the sender has heard. Acknowledged messages would then expire while their agent waits for them.
+
+**What is left.** After a sender's disk is lost, a confirmed message with over 256 gaps behind it can end `undeliverable`. That has no expected failure.

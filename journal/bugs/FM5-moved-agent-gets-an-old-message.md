@@ -1,6 +1,6 @@
 # FM5: an agent that was moved back got a consumed message again, unmarked
 
-State: fixed
+State: partly fixed
 
 **Found by** a model-run test of messages, on real processes.
 
@@ -16,3 +16,5 @@ The simulator then found a kin, about once in 2,000 schedules. If the sender has
 **Test.** `TestAgentThatIsMovedBackGetsNothingThatItConsumedElsewhere`.
 
 **Cost.** Up to 3 s after a return, if the sender's host is out of reach.
+
+**What is left.** By reading: if both agents are moved while the receiver's first host is down, a receiver with no cursor can get an old message, marked, after a later one. That has no expected failure.

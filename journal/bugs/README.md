@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 205, 161 are fixed, 31 partly fixed and 13 open.
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 205, 158 are fixed, 34 partly fixed and 13 open.
 The README's [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and [the list of open bugs](../../e2e/open-bugs/list.toml) has their tests.
 
 ## Saved tallies that were lost, denied or saved twice
@@ -105,9 +105,9 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | --- | --- | --- |
 | [FM1](FM1-empty-batches-freeze-the-host.md) | Empty batches on `Exchange` froze the whole host | fixed |
 | [FM2](FM2-three-calls-run-a-host-out-of-memory.md) | Three calls within the limits ran a host out of memory | fixed |
-| [FM3](FM3-queued-message-vanishes.md) | A queued message vanished with no gap | fixed |
-| [FM4](FM4-confirmed-messages-undeliverable.md) | Confirmed messages ended `undeliverable` | fixed |
-| [FM5](FM5-moved-agent-gets-an-old-message.md) | An agent that was moved back got a consumed message again, unmarked | fixed |
+| [FM3](FM3-queued-message-vanishes.md) | A queued message vanished with no gap | **partly fixed** |
+| [FM4](FM4-confirmed-messages-undeliverable.md) | Confirmed messages ended `undeliverable` | **partly fixed** |
+| [FM5](FM5-moved-agent-gets-an-old-message.md) | An agent that was moved back got a consumed message again, unmarked | **partly fixed** |
 | [FM6](FM6-handed-over-late.md) | A message behind a full socket was handed over after its expiry | fixed |
 | [FM7](FM7-fresh-messages-dropped-as-expired.md) | Fresh messages were dropped as expired | fixed |
 | [FM8](FM8-stalled-receiver-stops-others.md) | One stalled receiver stopped the messages of the other agents on its host | fixed |
