@@ -112,6 +112,10 @@ func (c *comparison) enqueue(s *source) {
 }
 
 func (c *comparison) askInTurn() {
+	if !c.stopped && !c.informed && c.rounds != nil && !c.hasIDs && len(c.terms()) == 1 && c.unused(holding{}) { // The greetings may show that a new network has nothing to compare.
+		c.env.After(hedgeAfter/4, c.askInTurn)
+		return
+	}
 	now := c.env.Now()
 	turns, gap, burst := &c.comparing, backgroundGap, askAtOnce
 	if c.leisurely() {
