@@ -119,6 +119,16 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 			s.manifests = nil
 			s.start().finish(h.older, "superseded", "interrupted")
 		},
+		"a slow clock does not end an interrupted order early": func(_ *testing.T, s *ticking) {
+			s.setClocks(-36*time.Second, 0)
+			r := s.start()
+			s.send(h.older)
+			time.Sleep(32 * time.Second)
+			r.begin(h.older)
+			r.stop()
+			s.listed = []*client.Result{h.older}
+			s.start().finish(h.older, "interrupted")
+		},
 		"a clock that is set back lengthens no order, and revives none after a start": func(_ *testing.T, s *ticking) {
 			r := s.start()
 			s.until(h.last)

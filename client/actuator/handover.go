@@ -119,7 +119,7 @@ func (a *Actuator) begin(w *waiting, order Order) error {
 	if r.Begun != nil && r.Superseded == order.Superseded && !r.Lapsed {
 		return nil
 	}
-	r.Begun, r.Superseded, r.Lapsed = order.Outcome, order.Superseded, false
+	r.Begun, r.Superseded, r.Lapsed = w.Outcome, order.Superseded, false
 	return a.state.save()
 }
 

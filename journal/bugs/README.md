@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 205, 158 are fixed, 34 partly fixed and 13 open.
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 206, 159 are fixed, 34 partly fixed and 13 open.
 The README's [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and [the list of open bugs](../../e2e/open-bugs/list.toml) has their tests.
 
 ## Saved tallies that were lost, denied or saved twice
@@ -268,6 +268,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [NC5](NC5-long-period-keeps-a-slot-overdue.md) | With a long period, a slot stayed overdue until the period ended | fixed |
 | [NC6](NC6-standby-refuses-a-running-id.md) | A standby refused the id of a round that was still open | fixed |
 | [ND1](ND1-comparisons-crowd-out-messages.md) | Comparisons of history crowded out messages, and kept returning voters out | fixed |
+| [ND2](ND2-slow-clock-ends-an-interrupted-order.md) | Under a slow clock, an interrupted order lapses early | fixed |
 | [NO1](NO1-override-passes-behind-32-rounds.md) | An old voter installed a forced handover over a tally that it held | fixed |
 | [NO2](NO2-first-archive-on-a-voter.md) | The first `archive` on a voter left out what only the archivers held | fixed |
 | [NO3](NO3-decisions-passes-over-rounds.md) | Three more ways in which `decisions` exited 0 with rounds missing | fixed |
