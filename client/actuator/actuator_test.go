@@ -167,7 +167,7 @@ func TestPromisesHoldAgainstAHostThatLies(t *testing.T) {
 			s.listed = []*client.Result{h.elsewhere}
 			restore := func() error { return os.WriteFile(s.state, old, 0o600) }
 			for _, spoil := range []func() error{restore, func() error { return os.Remove(s.state) }} {
-				s.now = h.now.Add(50 * time.Second)
+				s.now = h.elsewhere.GetExpires().AsTime().Add(-30 * time.Second)
 				tooltest.Must(0, spoil())
 				r = run(t, s.config())
 				r.finish(h.elsewhere, "interrupted")

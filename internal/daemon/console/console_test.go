@@ -65,7 +65,7 @@ func TestConsoleShowsRoundsProofsAndDependantsAndNeverPassesAnOldViewForLive(t *
 
 	mesh.AwaitReady("a", "b", "c", "d", "e")
 	hosttest.KeepVoting(t, mesh.Agent("a"), mesh.Agent("b"), mesh.Agent("c"), mesh.Agent("d"), mesh.Agent("e"))
-	if _, err := mesh.Agent("a").Decide(hosttest.Context(t), &client.Proposal{Authority: "main", Id: markup, Options: []string{"shed", "hold"}}); err != nil {
+	if _, err := mesh.Agent("a").Decide(hosttest.Context(t), &client.Proposal{Authority: "main", Id: markup, Options: []string{"shed", "hold"}, ValidForMs: 600_000}); err != nil {
 		t.Fatal(err)
 	}
 	page.Click(".bars :is(.saved, .late, .undecided)")

@@ -72,7 +72,7 @@ func TestAnAgentWhoseBallotTheTallyLacksIsNamedAndNotSaidToHaveTakenPart(t *test
 	var result *client.Result
 	for try := 0; result.GetWinner() == ""; try++ {
 		id := fmt.Sprint("feeder\u00a0", try)
-		result = tooltest.Must(mesh.Agent("a").Decide(hosttest.Context(t), &client.Proposal{Authority: "main", Id: id, Options: []string{"shed", "hold"}}))
+		result = tooltest.Must(mesh.Agent("a").Decide(hosttest.Context(t), &client.Proposal{Authority: "main", Id: id, Options: []string{"shed", "hold"}, ValidForMs: 600_000}))
 	}
 	page.Click(fmt.Sprintf(`.bars [title*="/%d:"]`, result.GetSlot()))
 	hosttest.Eventually(t, "the console to name agent d, or its host", func() bool {
