@@ -2,7 +2,7 @@
 
 State: open
 
-Found by drawn scenarios. `attacks-on-thin-links` showed it again in `.ci/check-drawn`, in each build that we tried from 90f1ea8 on.
+Found by drawn scenarios. `attacks-on-thin-links` showed it again in `.ci/check-drawn`, in each build that we tried from 90f1ea8 to 0230bfc.
 
 **Cause, in that run.** Steps take 450 ms on its 2 Mbit/s chains. The last call of one round is lost at a relay, most likely as the exhauster breaks a link, with 815 ms left.
 The list leaves after half of that, and floods need 620 ms. With 64 seeds the scenario breaks a promise twice at f74d572, and five times just after the fix of FR2, counting its own seed.

@@ -304,7 +304,7 @@ func (h *History) Copying() (all []Copying) {
 		}
 		copying := Copying{Authority: l.id, Votes: l.debt.idsIn >= l.judge.TermAt(l.id, l.present()) || !c.patient}
 		for _, host := range slices.Sorted(maps.Keys(c.peers)) {
-			if s := c.peers[host]; c.patient && s.word == nil && s.failures > 0 && l.inMesh(host) {
+			if s := c.peers[host]; c.patient && s.word == nil && s.failures > 1 && l.inMesh(host) {
 				copying.Silent = append(copying.Silent, host)
 			}
 		}
