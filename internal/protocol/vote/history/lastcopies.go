@@ -120,7 +120,10 @@ func (l *Log) outlives(term uint64, next *manifest.Manifest, answers map[core.Ho
 	}
 	answered := func(host core.HostID) bool { _, ok := answers[host]; return ok }
 	if term == 0 { // The marks came with the answers.
-		return archived >= max(l.archivedBelow(), 1) || (l.archivedBelow() == 0 && (l.depleted(newest) || newest.IsQuorum(membersWhere(newest, answered))))
+		// Once the voters are gone, the archivers alone hold all that was saved, pruned or not.
+		mayHold := func(host core.HostID) bool { return !answered(host) || answers[host].lastUsed != 0 }
+		noneHeld := l.depleted(newest) && !slices.ContainsFunc(l.env.Manifest().Archivers, mayHold)
+		return archived >= max(l.archivedBelow(), 1) || (l.archivedBelow() == 0 && (noneHeld || newest.IsQuorum(membersWhere(newest, answered))))
 	}
 	heirs := membersWhere(newest, func(host core.HostID) bool {
 		return next.Active(host) && answers[host].intact && answers[host].wholeIn > term

@@ -83,3 +83,18 @@ func TestLastArchiverThatHoldsThePrunedRoundsIsNotRetired(t *testing.T) {
 		t.Error("an archiver may go while the other refills from it")
 	}
 }
+
+func TestArchiversOfAnAuthorityWhoseVotersAreGoneAreNotBothRetired(t *testing.T) {
+	body := layout(7, 4)
+	body.Archivers = []manifest.HostID{4, 5}
+	w := newWorld(t, body)
+	w.save()
+	w.Run(3 * time.Minute)
+	w.amend(func(b *manifest.Body) { b.Drop(1, 2, 3) })
+	w.amend(func(b *manifest.Body) { b.Drop(0) })
+	w.Hosts[6].Install(w.Hosts[0].Chain)
+	w.Run(period)
+	if w.mayRetire(6, false, 4, 5) || !w.mayRetire(6, false, 4) {
+		t.Error("both archivers may go, or one may not")
+	}
+}
