@@ -16,7 +16,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 TRIES = 3
-LIMIT_S = 600
+LIMIT_S = 1200
 
 
 @dataclass

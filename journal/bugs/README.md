@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 206, 159 are fixed, 34 partly fixed and 13 open.
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 212, 160 are fixed, 34 partly fixed and 18 open.
 The README's [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and [the list of open bugs](../../e2e/open-bugs/list.toml) has their tests.
 
 ## Saved tallies that were lost, denied or saved twice
@@ -269,6 +269,9 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [NC6](NC6-standby-refuses-a-running-id.md) | A standby refused the id of a round that was still open | fixed |
 | [ND1](ND1-comparisons-crowd-out-messages.md) | Comparisons of history crowded out messages, and kept returning voters out | fixed |
 | [ND2](ND2-slow-clock-ends-an-interrupted-order.md) | Under a slow clock, an interrupted order lapses early | fixed |
+| [NH1](NH1-publish-retires-the-last-archivers.md) | `publish` let both archivers go once an authority's voters were gone | fixed |
+| [NH2](NH2-only-voter-waits-for-absent-hosts.md) | A new authority of one voter saves nothing while a standby or an archiver is absent | open |
+| [NH3](NH3-upgraded-heirs-wait-for-old-voters.md) | After an upgrade, a new disk waits for former voters that were switched off | open |
 | [NO1](NO1-override-passes-behind-32-rounds.md) | An old voter installed a forced handover over a tally that it held | fixed |
 | [NO2](NO2-first-archive-on-a-voter.md) | The first `archive` on a voter left out what only the archivers held | fixed |
 | [NO3](NO3-decisions-passes-over-rounds.md) | Three more ways in which `decisions` exited 0 with rounds missing | fixed |
@@ -278,3 +281,6 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [NO7](NO7-restored-folder-with-newest-key.md) | A host restored from before its rotation halted as if revoked | fixed |
 | [NO8](NO8-lone-difference-calls-true-files-forged.md) | `verify` called true files forged when the trusted manifest was a lone difference | fixed |
 | [NO9](NO9-inventory-misread.md) | `draft` took three inventories with another meaning, and said nothing | fixed |
+| [NR1](NR1-message-lost-with-a-retired-host.md) | A queued message is lost with no gap when its sender moves and its host is retired | open |
+| [NR2](NR2-follower-misses-an-open-slot.md) | A new follower never gets the outcome of a round that was overdue | open |
+| [NR3](NR3-archive-on-the-opener-stops.md) | `archive` on a round's opener never goes past a slot that cannot close | open |
