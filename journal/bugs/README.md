@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 212, 160 are fixed, 34 partly fixed and 18 open.
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 220, 160 are fixed, 34 partly fixed and 26 open.
 The README's [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and [the list of open bugs](../../e2e/open-bugs/list.toml) has their tests.
 
 ## Saved tallies that were lost, denied or saved twice
@@ -269,6 +269,14 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [NC6](NC6-standby-refuses-a-running-id.md) | A standby refused the id of a round that was still open | fixed |
 | [ND1](ND1-comparisons-crowd-out-messages.md) | Comparisons of history crowded out messages, and kept returning voters out | fixed |
 | [ND2](ND2-slow-clock-ends-an-interrupted-order.md) | Under a slow clock, an interrupted order lapses early | fixed |
+| [NG1](NG1-dead-meter-swallows-the-next-shed.md) | With a dead meter, the next sag's shed is never sent | open |
+| [NG2](NG2-close-named-like-a-shed-is-repeated.md) | A close that is named like a shed is repeated after a restore of the state | open |
+| [NG3](NG3-missed-restore-is-forgotten.md) | A smaller shed clears the alarm of a missed restore | open |
+| [NG4](NG4-partial-restore-ends-the-watch.md) | A partial restore stops the read-back of feeders that are still shed | open |
+| [NG5](NG5-upgrade-merges-two-events.md) | After an upgrade in the middle of a sag, the deeper shed is never proposed | open |
+| [NG6](NG6-standby-never-sends-a-first-shed.md) | A standby that takes over never sends a coil's first shed | open |
+| [NG7](NG7-shed-named-like-a-close-is-held.md) | A shed that is named like a close is held back after a restart | open |
+| [NG8](NG8-old-missed-amount-pages-later-events.md) | An old missed amount pages falsely in a later event | open |
 | [NH1](NH1-publish-retires-the-last-archivers.md) | `publish` let both archivers go once an authority's voters were gone | fixed |
 | [NH2](NH2-only-voter-waits-for-absent-hosts.md) | A new authority of one voter saves nothing while a standby or an archiver is absent | open |
 | [NH3](NH3-upgraded-heirs-wait-for-old-voters.md) | After an upgrade, a new disk waits for former voters that were switched off | open |
